@@ -2,6 +2,7 @@ package keystead
 
 import (
 	"context"
+	"iter"
 	"syscall"
 
 	"keystead.example/keystead/internal/host/wholefile"
@@ -113,7 +114,8 @@ var remedies = map[replica.Kind]Remedy{
 	FindingMembership:    RemedyConfirmOrRemove,
 }
 
-// errorCodes has the error that matters most first, since one error may match several.
+// errorCodes is the one table of errors: it also says which cross a daemon's socket.
+// It has the error that matters most first, since one error may match several.
 var errorCodes = []struct {
 	err  error
 	code string
@@ -127,6 +129,17 @@ var errorCodes = []struct {
 	{ErrIncomplete, "incomplete"}, {ErrNotFound, "not-found"}, {ErrExists, "exists"}, {ErrInvalid, "invalid"},
 	{ErrUnreached, "unreached"}, {ErrBehind, "behind"}, {ErrLocalOnly, "local-only"},
 	{context.DeadlineExceeded, "timeout"}, {context.Canceled, "canceled"},
+}
+
+// ErrorCodes yields each code that ErrorCode can give but "other", with its error.
+func ErrorCodes() iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for _, known := range errorCodes {
+			if !yield(known.code, known.err) {
+				return
+			}
+		}
+	}
 }
 
 // ErrorCode names the error of this package that err matches, for programs that cannot use errors.Is:

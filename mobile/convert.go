@@ -2,13 +2,13 @@ package mobile
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"strings"
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // Task bounds the calls that are given it. A nil one sets no bound.
@@ -110,35 +110,25 @@ func plain[T any](result T, err error) (T, error) { return result, coded(err) }
 
 func edit(e keystead.Edit, err error) (string, error) { return string(e), coded(err) }
 
-func asJSON[T any](result T, err error) (string, error) {
-	if err != nil {
-		return "", coded(err)
-	}
-	text, err := json.Marshal(result)
-	return string(text), coded(err)
+func asJSON[T any](result T, err error) (string, error) { return plain(ops.JSON(result, err)) }
+
+// show runs an operation, and returns its result as JSON.
+func show[In, Out any](v *Vault, op ops.Op[In, Out], in In) (string, error) {
+	return plain(op.JSON(op.Call(context.Background(), ops.Local{Vault: v.vault}, in)))
 }
 
-// fromJSON refuses unknown keys, since a misspelt one would silently leave a value unsaved.
-func fromJSON[T any](text string) (value T, err error) {
-	decoder := json.NewDecoder(strings.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&value); err != nil {
-		return value, fmt.Errorf("%w JSON: %w", keystead.ErrInvalid, err)
-	}
-	if strings.TrimSpace(text[decoder.InputOffset():]) != "" {
-		return value, fmt.Errorf("%w JSON: text follows the value", keystead.ErrInvalid)
-	}
-	if err := checkExact(text); err != nil {
-		return value, fmt.Errorf("%w JSON: %w", keystead.ErrInvalid, err)
-	}
-	return value, nil
+// takeJSON are the operations whose input an app gives as JSON.
+var takeJSON = ops.Allowed{
+	ops.Put.Row, ops.Choose.Row, ops.Resolve.Row, ops.Accept.Row, ops.Discard.Row, ops.Undo.Row,
+	ops.Purge.Row, ops.PurgeVersions.Row, ops.PurgeHistory.Row, ops.EmptyTrash.Row, ops.Unpurge.Row,
 }
 
-// editAll calls one of the library's methods with a JSON array as its arguments.
-func editAll[T any](method func(...T) (keystead.Edit, error), array string) (string, error) {
-	all, err := fromJSON[[]T](array)
-	if err != nil {
-		return "", coded(err)
-	}
-	return edit(method(all...))
+func (v *Vault) call(name, input string) (string, error) {
+	return plain(takeJSON.Call(context.Background(), ops.Local{Vault: v.vault}, name, input))
+}
+
+// save is call for an operation that returns an edit, which an app gets without JSON's quotes.
+func (v *Vault) save(name, input string) (string, error) {
+	quoted, err := v.call(name, input)
+	return strings.Trim(quoted, `"`), err
 }

@@ -4,6 +4,7 @@ import (
 	"strings"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // JoinListener hears how a Join goes. The owner compares check with the inviting device's. missing counts
@@ -59,7 +60,7 @@ func (i *Invitation) Close() { i.invitation.Close() }
 
 // PlanRemoval returns, as JSON, the device that a removal would remove, and those that it has paired.
 func (v *Vault) PlanRemoval(nameOrID string, overrule bool) (string, error) {
-	return asJSON(v.vault.PlanRemoval(nameOrID, overrule))
+	return show(v, ops.PlanRemoval, ops.Planning{Device: nameOrID, Overrule: overrule})
 }
 
 // RemoveDevice removes another device for good.
@@ -67,7 +68,7 @@ func (v *Vault) RemoveDevice(nameOrID string) error { return coded(v.vault.Remov
 
 // PlanOverruling is PlanRemoval for OverruleDeviceKeeping. Show the owner its roll.
 func (v *Vault) PlanOverruling(nameOrID, keep string) (string, error) {
-	return asJSON(v.vault.PlanRemoval(nameOrID, true, lines(keep)...))
+	return show(v, ops.PlanRemoval, ops.Planning{Device: nameOrID, Overrule: true, Keep: lines(keep)})
 }
 
 // OverruleDevice is OverruleDeviceKeeping with no keep: the other paired devices stay.
@@ -78,7 +79,7 @@ func (v *Vault) OverruleDevice(nameOrID, paperKey string) (string, error) {
 // OverruleDeviceKeeping has the paper key remove a device and list the members: this one, and those in keep, one to a line.
 // It returns a JSON array of the devices that are paired again.
 func (v *Vault) OverruleDeviceKeeping(nameOrID, paperKey, keep string) (string, error) {
-	return asJSON(v.vault.OverruleDevice(nameOrID, paperKey, lines(keep)...))
+	return show(v, ops.OverruleDevice, ops.Overruling{Device: nameOrID, PaperKey: paperKey, Keep: lines(keep)})
 }
 
 func lines(text string) []string {

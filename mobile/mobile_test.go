@@ -59,3 +59,21 @@ func TestBadInputHasACodeAndSavesNothing(t *testing.T) {
 		t.Errorf("a source that gives too much: %v", err)
 	}
 }
+
+func TestEachCallThatTakesJSONFindsItsOperation(t *testing.T) {
+	v := newVault(t)
+	edit, err := v.Put(`[{"path": "bank", "set": {"password": "x"}}]`)
+	if err == nil {
+		_, err = v.Undo(`["` + edit + `"]`)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	for i, call := range []func(string) (string, error){
+		v.Put, v.Choose, v.Resolve, v.Accept, v.Discard, v.Undo, v.Purge, v.PurgeVersions, v.PurgeHistory, v.EmptyTrash, v.Unpurge,
+	} {
+		if _, err := call("7"); err == nil || !strings.HasPrefix(err.Error(), "invalid: invalid JSON") {
+			t.Errorf("call %d: %v", i, err)
+		}
+	}
+}

@@ -1,6 +1,9 @@
 package mobile
 
-import "keystead.example/keystead"
+import (
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
+)
 
 // Reader reads a vault from a second process, such as an autofill extension, whether or not the app has it open.
 type Reader struct{ reader *keystead.Reader }
@@ -21,7 +24,7 @@ func (r *Reader) Unlock(passphrase []byte) error { return coded(r.reader.Unlock(
 func (r *Reader) UnlockWithKey(key []byte) error { return coded(r.reader.UnlockWithKey(key)) }
 
 // Get returns a record, as JSON.
-func (r *Reader) Get(path string) (string, error) { return recordJSON(r.reader.Get(path)) }
+func (r *Reader) Get(path string) (string, error) { return plain(ops.Get.JSON(r.reader.Get(path))) }
 
 // List returns a JSON array of records without their fields; all includes trash and archive.
 func (r *Reader) List(all bool) (string, error) { return asJSON(r.reader.List(all)) }
@@ -30,7 +33,9 @@ func (r *Reader) List(all bool) (string, error) { return asJSON(r.reader.List(al
 func (r *Reader) Search(words string) (string, error) { return asJSON(r.reader.Search(words)) }
 
 // Logins returns a JSON array of the records that may be filled in at an address, each as Get gives it.
-func (r *Reader) Logins(address string) (string, error) { return recordsJSON(r.reader.Logins(address)) }
+func (r *Reader) Logins(address string) (string, error) {
+	return plain(ops.Logins.JSON(r.reader.Logins(address)))
+}
 
 // ReadAttachment writes out an attachment's contents.
 func (r *Reader) ReadAttachment(path, name string, to Sink) error {

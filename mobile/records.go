@@ -1,48 +1,49 @@
 package mobile
 
-import "keystead.example/keystead"
+import (
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
+)
 
 // Get returns a record, as JSON.
-func (v *Vault) Get(path string) (string, error) { return recordJSON(v.vault.Get(path)) }
+func (v *Vault) Get(path string) (string, error) { return show(v, ops.Get, path) }
 
 // Inspect is Get for any path that List gives, the trash included.
-func (v *Vault) Inspect(path string) (string, error) { return recordJSON(v.vault.Inspect(path)) }
+func (v *Vault) Inspect(path string) (string, error) { return show(v, ops.Inspect, path) }
 
 // List returns a JSON array of records without their fields; all includes trash and archive.
-func (v *Vault) List(all bool) (string, error) { return asJSON(v.vault.List(all)) }
+func (v *Vault) List(all bool) (string, error) { return show(v, ops.List, all) }
 
 // Paths returns a JSON array of the paths that List would give, several times sooner.
-func (v *Vault) Paths(all bool) (string, error) { return asJSON(v.vault.Paths(all)) }
+func (v *Vault) Paths(all bool) (string, error) { return show(v, ops.Paths, all) }
 
 // Search returns a JSON array of the records that hold all the words.
-func (v *Vault) Search(words string) (string, error) { return asJSON(v.vault.Search(words)) }
+func (v *Vault) Search(words string) (string, error) { return show(v, ops.Search, words) }
 
 // Logins returns a JSON array of the records that may be filled in at an address, each as Get gives it.
-func (v *Vault) Logins(address string) (string, error) { return recordsJSON(v.vault.Logins(address)) }
+func (v *Vault) Logins(address string) (string, error) { return show(v, ops.Logins, address) }
 
 // NearPaths returns a JSON array of the paths for which this one may be a slip.
-func (v *Vault) NearPaths(path string) (string, error) { return asJSON(v.vault.NearPaths(path)) }
+func (v *Vault) NearPaths(path string) (string, error) { return show(v, ops.NearPaths, path) }
 
 // History returns a JSON array of a record's values, newest first.
-func (v *Vault) History(path string) (string, error) { return valuesJSON(v.vault.History(path)) }
+func (v *Vault) History(path string) (string, error) { return show(v, ops.History, path) }
 
 // Conflicts returns a JSON array of the fields that have concurrent values.
-func (v *Vault) Conflicts() (string, error) { return conflictsJSON(v.vault.Conflicts()) }
+func (v *Vault) Conflicts() (string, error) { return show(v, ops.Conflicts, ops.None{}) }
 
 // ConflictsAt is Conflicts for the record with this path.
-func (v *Vault) ConflictsAt(path string) (string, error) {
-	return conflictsJSON(v.vault.ConflictsAt(path))
-}
+func (v *Vault) ConflictsAt(path string) (string, error) { return show(v, ops.ConflictsAt, path) }
 
 // Held returns a JSON array of the values that take effect only if they are accepted.
-func (v *Vault) Held() (string, error) { return valuesJSON(v.vault.Held()) }
+func (v *Vault) Held() (string, error) { return show(v, ops.Held, ops.None{}) }
 
 // Log returns a JSON array of changes, newest first. A limit of 0 means all that are kept.
-func (v *Vault) Log(limit int32) (string, error) { return asJSON(v.vault.Log(int(limit))) }
+func (v *Vault) Log(limit int32) (string, error) { return show(v, ops.Log, int(limit)) }
 
 // Put saves a JSON array of changes, all or none, such as [{"path": "bank", "set": {"password": "x"}}].
 // A change may also have "unset", a list of fields, and "base", the version that the owner was looking at.
-func (v *Vault) Put(changes string) (string, error) { return editAll(v.vault.Put, changes) }
+func (v *Vault) Put(changes string) (string, error) { return v.save("put", changes) }
 
 // Move gives a record another path.
 func (v *Vault) Move(from, to string) (string, error) { return edit(v.vault.Move(from, to)) }
@@ -69,21 +70,21 @@ func (v *Vault) DeleteFolder(folder string) (string, error) {
 func (v *Vault) Undelete(path string) (string, error) { return edit(v.vault.Undelete(path)) }
 
 // Purge erases the records in a JSON array of paths, with their history.
-func (v *Vault) Purge(paths string) (string, error) { return editAll(v.vault.Purge, paths) }
+func (v *Vault) Purge(paths string) (string, error) { return v.save("purge", paths) }
 
 // PurgeVersions erases the records in a JSON array of versions, or none if any has changed since.
 func (v *Vault) PurgeVersions(versions string) (string, error) {
-	return editAll(v.vault.PurgeVersions, versions)
+	return v.save("purge-versions", versions)
 }
 
 // PurgeHistory is PurgeVersions for the records' earlier values and attachments alone.
 func (v *Vault) PurgeHistory(versions string) (string, error) {
-	return editAll(v.vault.PurgeHistory, versions)
+	return v.save("purge-history", versions)
 }
 
 // EmptyTrash purges the records in a JSON array of IDs, if they are still in the trash.
 // One that is given by its version is spared also if it has changed since.
-func (v *Vault) EmptyTrash(ids string) (string, error) { return editAll(v.vault.EmptyTrash, ids) }
+func (v *Vault) EmptyTrash(ids string) (string, error) { return v.save("empty-trash", ids) }
 
 // ErasedFor returns for how many more milliseconds the paper key can bring back something erased.
 func (v *Vault) ErasedFor() (int64, error) {
@@ -93,32 +94,26 @@ func (v *Vault) ErasedFor() (int64, error) {
 
 // Unpurge brings back erased records. It takes the library's Unpurging as JSON, such as
 // {"PaperKey": "...", "Paths": ["bank"]}, and returns its Unpurged.
-func (v *Vault) Unpurge(request string) (string, error) {
-	u, err := fromJSON[keystead.Unpurging](request)
-	if err != nil {
-		return "", coded(err)
-	}
-	return asJSON(v.vault.Unpurge(u))
-}
+func (v *Vault) Unpurge(request string) (string, error) { return v.call("unpurge", request) }
 
 // ForgetPurged erases at once what Unpurge could bring back on this device.
 func (v *Vault) ForgetPurged() error { return coded(v.vault.ForgetPurged()) }
 
 // Choose makes the values in a JSON array of IDs current.
-func (v *Vault) Choose(ids string) (string, error) { return editAll(v.vault.Choose, ids) }
+func (v *Vault) Choose(ids string) (string, error) { return v.save("choose", ids) }
 
 // Resolve is Choose for an app that asks first. It takes a JSON array such as [{"id": "...", "base": "..."}], where
 // "base" is the conflict's version, and saves nothing if a field has gained a value since.
-func (v *Vault) Resolve(choices string) (string, error) { return editAll(v.vault.Resolve, choices) }
+func (v *Vault) Resolve(choices string) (string, error) { return v.save("resolve", choices) }
 
 // Accept applies the held values in a JSON array of IDs.
-func (v *Vault) Accept(ids string) (string, error) { return editAll(v.vault.Accept, ids) }
+func (v *Vault) Accept(ids string) (string, error) { return v.save("accept", ids) }
 
 // Discard drops the held values in a JSON array of IDs.
-func (v *Vault) Discard(ids string) (string, error) { return editAll(v.vault.Discard, ids) }
+func (v *Vault) Discard(ids string) (string, error) { return v.save("discard", ids) }
 
 // Undo reverts the edits in a JSON array.
-func (v *Vault) Undo(edits string) (string, error) { return editAll(v.vault.Undo, edits) }
+func (v *Vault) Undo(edits string) (string, error) { return v.save("undo", edits) }
 
 // Attach adds a file to a record.
 func (v *Vault) Attach(path, name string, from Source) (string, error) {
@@ -136,7 +131,7 @@ func (v *Vault) Detach(path, name string) (string, error) { return edit(v.vault.
 // ImportEntries is the library's Import, a name that Java reserves. It takes a JSON array of
 // entries, and returns the counts as JSON.
 func (v *Vault) ImportEntries(entries string, dryRun bool) (string, error) {
-	all, err := parseEntries(entries)
+	all, err := ops.ParseEntries(entries)
 	if err != nil {
 		return "", coded(err)
 	}
@@ -146,15 +141,15 @@ func (v *Vault) ImportEntries(entries string, dryRun bool) (string, error) {
 // ImportStream is ImportEntries for attachments that do not fit in memory together. Sums is a JSON array with each
 // file's "sha256", as Base64, and "size", in order. Contents holds the files one after another.
 func (v *Vault) ImportStream(entries, sums string, contents Source, dryRun bool) (string, error) {
-	all, err := parseEntries(entries)
+	all, err := ops.ParseEntries(entries)
 	if err != nil {
 		return "", coded(err)
 	}
-	given, err := fromJSON[[]struct {
+	var given []struct {
 		SHA256 []byte `json:"sha256"`
 		Size   int64  `json:"size"`
-	}](sums)
-	if err != nil {
+	}
+	if err := ops.ParseJSON(sums, &given); err != nil {
 		return "", coded(err)
 	}
 	parsed := make([]keystead.FileSum, len(given))
@@ -166,7 +161,10 @@ func (v *Vault) ImportStream(entries, sums string, contents Source, dryRun bool)
 }
 
 // ExportEntries is the library's Export. It returns a JSON array of every record, with its files and history.
-func (v *Vault) ExportEntries() (string, error) { return entriesJSON(v.vault.Export()) }
+func (v *Vault) ExportEntries() (string, error) {
+	all, err := v.vault.Export()
+	return asJSON(ops.ShapeEntries(all), err)
+}
 
 // ExportPartial returns a JSON object with "entries", as ExportEntries gives them, and "warnings",
 // which say why they may not be the whole vault. It works where ExportEntries fails with the code "partial",
@@ -175,6 +173,6 @@ func (v *Vault) ExportPartial(skipMissing bool) (string, error) {
 	all, err := v.vault.ExportPartial(skipMissing)
 	return asJSON(struct {
 		keystead.Exported
-		Entries []entry `json:"entries"`
-	}{all, each(all.Entries, newEntry)}, err)
+		Entries any `json:"entries"`
+	}{all, ops.ShapeEntries(all.Entries)}, err)
 }

@@ -1,12 +1,15 @@
 package mobile
 
-import "keystead.example/keystead"
+import (
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
+)
 
 // Status describes the device and its peers, as JSON. An app must show its alarms.
-func (v *Vault) Status() (string, error) { return asJSON(v.vault.Status()) }
+func (v *Vault) Status() (string, error) { return show(v, ops.Status, ops.None{}) }
 
 // Findings returns a JSON array of what the device has noticed, newest first.
-func (v *Vault) Findings() (string, error) { return asJSON(v.vault.Findings(), nil) }
+func (v *Vault) Findings() (string, error) { return show(v, ops.Findings, ops.None{}) }
 
 // Acknowledge silences a finding until it happens again.
 func (v *Vault) Acknowledge(finding string) error { return coded(v.vault.Acknowledge(finding)) }

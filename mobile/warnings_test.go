@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 type backupFile struct{ file }
@@ -63,7 +64,7 @@ func TestAnAppLearnsWhoSignedABackupAndCanRefuseIt(t *testing.T) {
 
 func TestARecordSaysThatItMayBeOutdated(t *testing.T) {
 	for _, r := range []keystead.Record{{}, {Held: []string{"password"}}, {Unreadable: 1}} {
-		text, err := recordJSON(r, nil)
+		text, err := ops.Get.JSON(r, nil)
 		if err != nil || strings.Contains(text, `"may_be_outdated":true`) != r.MayBeOutdated() {
 			t.Errorf("%s, %v", text, err)
 		}

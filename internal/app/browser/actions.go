@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/passgen"
 	"keystead.example/keystead/internal/vault/site"
 )
@@ -43,7 +44,7 @@ type given struct {
 
 // offers returns the ways to fill in a page. The library decides which records those are.
 func (v vault) offers(address string) ([]offer, error) {
-	records, err := daemon.Logins.Peek(v.ctx, v.client, address)
+	records, err := ops.Logins.Peek(v.ctx, v.client, address)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func (v vault) offers(address string) ([]offer, error) {
 	for _, r := range records {
 		var conflicts []keystead.Conflict
 		if len(r.Conflicts) > 0 {
-			if conflicts, err = daemon.ConflictsAt.Peek(v.ctx, v.client, r.Path); err != nil {
+			if conflicts, err = ops.ConflictsAt.Peek(v.ctx, v.client, r.Path); err != nil {
 				return nil, err
 			}
 		}
@@ -112,6 +113,6 @@ func (vault) generate(call) (fields, error) {
 }
 
 func (v vault) lock(call) (fields, error) {
-	_, err := daemon.Lock.Peek(v.ctx, v.client, daemon.None{})
+	_, err := daemon.Lock.Peek(v.ctx, v.client, ops.None{})
 	return fields{}, err
 }

@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // maxQueued is how many requests may wait for the vault before the host stops reading.
@@ -153,7 +154,7 @@ func (h *host) run(ctx context.Context, c call) (fields, error) {
 	}
 	client := daemon.NewGuest(h.daemon) // A connection costs little, and one that is kept may be to a daemon that has gone.
 	defer client.Release()              //nolint:errcheck // only closing a vault can fail
-	status, err := daemon.Status.Peek(ctx, client, daemon.None{})
+	status, err := ops.Status.Peek(ctx, client, ops.None{})
 	if err == nil {
 		err = h.admit(c, status.Vault)
 	}

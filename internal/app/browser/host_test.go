@@ -12,6 +12,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 const (
@@ -113,10 +114,10 @@ func TestABrowserThatClosesWithdrawsItsRequest(t *testing.T) {
 	x := r.connect()
 	x.untilOpen()
 	x.post("associate", fields{"idKey": x.key})
-	r.until("it waits", func() bool { return len(do(r, daemon.Approvals, daemon.None{})) == 1 })
+	r.until("it waits", func() bool { return len(do(r, daemon.Approvals, ops.None{})) == 1 })
 	r.ok(x.in.Close())
 	r.ok(<-x.ended)
-	r.until("it has gone", func() bool { return len(do(r, daemon.Approvals, daemon.None{})) == 0 })
+	r.until("it has gone", func() bool { return len(do(r, daemon.Approvals, ops.None{})) == 0 })
 }
 
 func TestNothingIsServedAfterALock(t *testing.T) {
@@ -126,7 +127,7 @@ func TestNothingIsServedAfterALock(t *testing.T) {
 	x := r.approved()
 	uuid := x.logins(bank)[0].UUID
 	for _, step := range []struct{ lock, unlock func() }{
-		{func() { do(r, daemon.Lock, daemon.None{}) }, func() { r.unlock(0) }},
+		{func() { do(r, daemon.Lock, ops.None{}) }, func() { r.unlock(0) }},
 		{func() { x.want(x.ask("lock-database", fields{}), 0) }, func() { r.unlock(0) }},
 		{r.stop, r.start}, // The host has the passphrase within reach, and could open the vault itself.
 	} {

@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/totp"
 )
 
@@ -59,7 +60,7 @@ func TestALoginGoesOnlyToItsSite(t *testing.T) {
 	r.put("bank", set{"url": "bank.example", "url2": "bücher.example", "email": "ada", "password": "pä\"ss 🔑", "notes": "notes.example", "KPH: pin": "7"})
 	r.put("bookmark", set{"url": "bank.example"})
 	r.put("old", bankLogin)
-	do(r, daemon.Archive, daemon.Archiving{Path: "old", Archived: true})
+	do(r, ops.Archive, ops.Archiving{Path: "old", Archived: true})
 	x := r.approved()
 	for _, url := range []string{bank, "https://www.bank.example:443/a%", "https://xn--bcher-kva.example"} {
 		entries := x.logins(url)
@@ -126,7 +127,7 @@ func TestANewLoginReplacesNoRecord(t *testing.T) {
 	}
 	x.want(x.save("", url, "ada", ""), 6)
 	x.wantList(x.logins("https://bank.example:8443"), "ada/\n:first", "ada/\n:second")
-	if got := do(r, daemon.Get, "web/bank.example/ada__").Fields["url"]; got != "https://bank.example:8443" {
+	if got := do(r, ops.Get, "web/bank.example/ada__").Fields["url"]; got != "https://bank.example:8443" {
 		t.Errorf("the address is stored as %q", got)
 	}
 
@@ -136,7 +137,7 @@ func TestANewLoginReplacesNoRecord(t *testing.T) {
 		x.want(x.ask("set-login", fields{"url": "https://c.example", "password": "x", "groupUuid": group}), 0)
 	}
 	want := []string{"a/b/c.example", "c.example", "web/bank.example/ada__", "web/bank.example/ada__ (2)", "work/c.example", "work/mail"}
-	if got := do(r, daemon.Paths, true); !slices.Equal(got, want) {
+	if got := do(r, ops.Paths, true); !slices.Equal(got, want) {
 		t.Errorf("the vault has %q", got)
 	}
 }
@@ -150,7 +151,7 @@ func TestAnUpdateChangesOnlyWhatWasTyped(t *testing.T) {
 	x.carry(phone)
 	x.want(x.save(uuid, "https://www.bank.example/settings", "ada", "new"), 0)
 	want := set{"url": "bank.example", "username": "lovelace", "password": "new", "totp": totpKey}
-	if got := do(x.rig, daemon.Get, "money/bank"); !maps.Equal(got.Fields, want) || len(got.Conflicts) > 0 {
+	if got := do(x.rig, ops.Get, "money/bank"); !maps.Equal(got.Fields, want) || len(got.Conflicts) > 0 {
 		t.Errorf("the record is %+v", got)
 	}
 }
@@ -283,7 +284,7 @@ func BenchmarkLookup(b *testing.B) {
 			"username": "ann", "password": fmt.Sprint(i), "url": fmt.Sprintf("https://site-%d.example/login", i),
 		}}
 	}
-	do(r, daemon.Import, daemon.Importing{Entries: entries})
+	do(r, ops.Import, ops.Importing{Entries: entries})
 	r.carry(phone)
 	r.put("web/0", set{"password": "here"})
 	putOn(r, phone, "web/0", set{"password": "there"})
@@ -307,7 +308,7 @@ func BenchmarkLookup(b *testing.B) {
 	}
 	spread := func(i int) int { return 1 + i*7919%(len(entries)-1) }
 	run("after an unlock", spread, 1, func(int) {
-		do(r, daemon.Lock, daemon.None{})
+		do(r, daemon.Lock, ops.None{})
 		r.unlock(0)
 	})
 	run("after an edit", spread, 1, func(i int) { r.put("web/1", set{"password": fmt.Sprint("edit ", i)}) })
@@ -322,8 +323,8 @@ func TestAnUpdateOfARecordThatIsNotThePagesBecomesANewLogin(t *testing.T) {
 		meanwhile func(*rig)
 		page      string
 	}{
-		"purged":       {func(r *rig) { do(r, daemon.Purge, []string{"bank"}) }, bank},
-		"archived":     {func(r *rig) { do(r, daemon.Archive, daemon.Archiving{Path: "bank", Archived: true}) }, bank},
+		"purged":       {func(r *rig) { do(r, ops.Purge, []string{"bank"}) }, bank},
+		"archived":     {func(r *rig) { do(r, ops.Archive, ops.Archiving{Path: "bank", Archived: true}) }, bank},
 		"moved":        {func(r *rig) { r.put("bank", set{"url": "moved.example"}) }, bank},
 		"another site": {func(*rig) {}, other},
 	} {

@@ -20,6 +20,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/labhook"
 )
 
@@ -134,12 +135,12 @@ func (r *rig) carry(phone *keystead.Vault) {
 	r.Helper()
 	var bundle bytes.Buffer
 	r.ok(phone.WriteBundle(&bundle, true))
-	stream(r, daemon.ReadBundle, daemon.None{}, daemon.Streams{In: &bundle})
-	stream(r, daemon.WriteBundle, true, daemon.Streams{Out: &bundle})
+	stream(r, ops.ReadBundle, ops.None{}, ops.Streams{In: &bundle})
+	stream(r, ops.WriteBundle, true, ops.Streams{Out: &bundle})
 	r.ok(phone.ReadBundle(&bundle))
 }
 
-func stream[In, Out any](r *rig, op daemon.Op[In, Out], in In, s daemon.Streams) Out {
+func stream[In, Out any](r *rig, op ops.Op[In, Out], in In, s ops.Streams) Out {
 	r.Helper()
 	c := daemon.NewClient(r.cfg)
 	out, err := op.Stream(r.ctx, c, in, s)
@@ -148,14 +149,14 @@ func stream[In, Out any](r *rig, op daemon.Op[In, Out], in In, s daemon.Streams)
 }
 
 // do runs an operation as the owner.
-func do[In, Out any](r *rig, op daemon.Op[In, Out], in In) Out {
+func do[In, Out any](r *rig, op ops.Op[In, Out], in In) Out {
 	r.Helper()
-	return stream(r, op, in, daemon.Streams{})
+	return stream(r, op, in, ops.Streams{})
 }
 
 func (r *rig) put(path string, fields set) {
 	r.Helper()
-	do(r, daemon.Put, []keystead.Change{{Path: path, Set: fields}})
+	do(r, ops.Put, []keystead.Change{{Path: path, Set: fields}})
 }
 
 func (r *rig) unlock(autoLock time.Duration) {
@@ -164,7 +165,7 @@ func (r *rig) unlock(autoLock time.Duration) {
 
 func (r *rig) decide(allow bool) {
 	var waiting []daemon.Approval
-	r.until("a request waits", func() bool { waiting = do(r, daemon.Approvals, daemon.None{}); return len(waiting) > 0 })
+	r.until("a request waits", func() bool { waiting = do(r, daemon.Approvals, ops.None{}); return len(waiting) > 0 })
 	do(r, daemon.Decide, daemon.Decision{ID: waiting[0].ID, Allow: allow})
 }
 

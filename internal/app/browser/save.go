@@ -12,7 +12,7 @@ import (
 	"unicode"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/vault/site"
 )
 
@@ -48,7 +48,7 @@ func (v vault) setLogin(c call) (fields, error) {
 	}
 	changes, err := draft(c)
 	if err == nil {
-		_, err = daemon.Put.Stream(v.ctx, v.client, changes, daemon.Streams{})
+		_, err = ops.Put.Call(v.ctx, v.client, changes)
 	}
 	return fields{"error": "success"}, err // the only word by which the extension knows that it was saved
 }
@@ -63,7 +63,7 @@ func (v vault) update(c call) ([]keystead.Change, error) {
 	if !ok {
 		return nil, errNotGiven
 	}
-	records, err := daemon.Logins.Peek(v.ctx, v.client, c.URL)
+	records, err := ops.Logins.Peek(v.ctx, v.client, c.URL)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func (v vault) creation(c call) ([]keystead.Change, error) {
 	parts := []string{folderOf(c.GroupUUID), page.Host(), pathPart(c.Login)}
 	first := strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/")
 	for n, path := 2, first; ; n, path = n+1, fmt.Sprintf("%s (%d)", first, n) {
-		r, err := daemon.Get.Peek(v.ctx, v.client, path)
+		r, err := ops.Get.Peek(v.ctx, v.client, path)
 		if errors.Is(err, keystead.ErrNotFound) {
 			return []keystead.Change{{Path: path, Base: keystead.NoRecord, Set: set}}, nil
 		}
@@ -143,7 +143,7 @@ func folderOf(uuid string) string {
 
 // getFolders lists the folders at the top. The extension asks before it saves a new login.
 func (v vault) getFolders(call) (fields, error) {
-	paths, err := daemon.Paths.Peek(v.ctx, v.client, false)
+	paths, err := ops.Paths.Peek(v.ctx, v.client, false)
 	top := group{"Keystead", topUUID, []group{groupOf(defaultFolder)}}
 	listed := map[string]bool{"": true, defaultFolder: true}
 	for _, path := range paths {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 const (
@@ -56,7 +57,7 @@ func (h *host) follow(ctx context.Context, states chan<- state) {
 func (h *host) watch(ctx context.Context, report func(state)) error {
 	client := daemon.NewGuest(h.daemon)
 	defer client.Release() //nolint:errcheck // only closing a vault can fail
-	status, err := daemon.Status.Peek(ctx, client, daemon.None{})
+	status, err := ops.Status.Peek(ctx, client, ops.None{})
 	if err != nil {
 		return err
 	}
@@ -88,7 +89,7 @@ func (h *host) watch(ctx context.Context, report func(state)) error {
 func (h *host) rebuildIndex(ctx context.Context) {
 	client := daemon.NewGuest(h.daemon)
 	defer client.Release() //nolint:errcheck // only closing a vault can fail
-	_, _ = daemon.Logins.Peek(ctx, client, "localhost")
+	_, _ = ops.Logins.Peek(ctx, client, "localhost")
 }
 
 // announce tells the extension when the vault opens and closes. Without that, an open tab would go on filling.

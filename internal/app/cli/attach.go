@@ -13,6 +13,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/vault/records"
 )
@@ -24,7 +25,7 @@ func (a *app) attachCmd() *cobra.Command {
 		if args[1] == "-" && name == "" {
 			return usagef("a file from stdin needs --name")
 		}
-		file := daemon.FileName{Path: args[0], Name: cmp.Or(name, filepath.Base(args[1]))}
+		file := ops.FileName{Path: args[0], Name: cmp.Or(name, filepath.Base(args[1]))}
 		var edit keystead.Edit
 		err := a.streamFile(args[1], "attaching", func(r io.Reader) (err error) {
 			if sizeOf(args[1]) == 0 && !a.daemonIsUnlocked() {
@@ -33,10 +34,10 @@ func (a *app) attachCmd() *cobra.Command {
 					return err
 				}
 			}
-			edit, err = stream(a, daemon.Attach, file, daemon.Streams{In: &emptyCheck{r: r, ok: allowEmpty}})
+			edit, err = stream(a, ops.Attach, file, ops.Streams{In: &emptyCheck{r: r, ok: allowEmpty}})
 			if errors.Is(err, errEmptyInput) {
 				if err = a.refuseToEmpty(file); err == nil {
-					edit, err = stream(a, daemon.Attach, file, daemon.Streams{In: bytes.NewReader(nil)})
+					edit, err = stream(a, ops.Attach, file, ops.Streams{In: bytes.NewReader(nil)})
 				}
 			}
 			return err
@@ -53,7 +54,7 @@ func (a *app) daemonIsUnlocked() bool {
 	if err != nil || !daemon.Runs(a.ctx, cfg) {
 		return false
 	}
-	status, err := ask(a, daemon.Status)
+	status, err := ask(a, ops.Status)
 	return err == nil && !status.Locked
 }
 
@@ -83,8 +84,8 @@ func (e *emptyCheck) Read(p []byte) (int, error) {
 }
 
 // refuseToEmpty is refuseToBlank for an attachment.
-func (a *app) refuseToEmpty(file daemon.FileName) error {
-	record, err := call(a, daemon.Get, file.Path)
+func (a *app) refuseToEmpty(file ops.FileName) error {
+	record, err := call(a, ops.Get, file.Path)
 	if err != nil && !errors.Is(err, keystead.ErrNotFound) {
 		return err
 	}
@@ -102,18 +103,18 @@ func (a *app) attachmentCmd() *cobra.Command {
 		if err := out.choose(args[2:]); err != nil {
 			return err
 		}
-		record, err := call(a, daemon.Inspect, args[0])
+		record, err := call(a, ops.Inspect, args[0])
 		if err != nil {
 			return err
 		}
 		a.warnOfNewer(record)
 		a.warnOfConflicts(record, keystead.FieldFile+args[1])
 		out.plainText = true
-		return download(a, out, daemon.ReadAttachment, daemon.FileName{Path: args[0], Name: args[1]})
+		return download(a, out, ops.ReadAttachment, ops.FileName{Path: args[0], Name: args[1]})
 	})
 	out.register(get)
 	ls := a.pathCommand("ls PATH", "List a record's attachments", 1, 1, func(args []string) error {
-		record, err := call(a, daemon.Get, args[0])
+		record, err := call(a, ops.Get, args[0])
 		if err != nil {
 			return err
 		}
@@ -123,7 +124,7 @@ func (a *app) attachmentCmd() *cobra.Command {
 		})
 	})
 	rm := a.pathCommand("rm PATH NAME", "Remove an attachment", 2, 2, func(args []string) error {
-		return save(a, daemon.Detach, daemon.FileName{Path: args[0], Name: args[1]},
+		return save(a, ops.Detach, ops.FileName{Path: args[0], Name: args[1]},
 			fmt.Sprintf("remove %q", args[1]), fmt.Sprintf("removed %q from %q", args[1], args[0]))
 	})
 	return a.parent("attachment", "List, get or remove attachments", ls, get, rm)

@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/browser"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // approvalPatience is how long a browser's host may take to note that it was approved.
@@ -55,7 +56,7 @@ func (a *app) waitingBrowsers(names ...string) ([]daemon.Approval, error) {
 }
 
 func (a *app) approvedBrowsers() ([]browser.Approval, error) {
-	status, err := ask(a, daemon.Status)
+	status, err := ask(a, ops.Status)
 	if err != nil {
 		return nil, err
 	}

@@ -1,5 +1,5 @@
 // Package cli is the keystead command: arguments, prompts and wording. What the
-// commands do to a vault is in package daemon.
+// commands do to a vault is in package ops.
 //
 // Standard output carries data alone. Everything meant for a person, prompts
 // included, goes to standard error.
@@ -22,6 +22,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // app is one run of one command.
@@ -144,16 +145,16 @@ func (a *app) parent(use, short string, children ...*cobra.Command) *cobra.Comma
 }
 
 // call runs one operation on the vault.
-func call[In, Out any](a *app, op daemon.Op[In, Out], in In) (Out, error) {
-	return stream(a, op, in, daemon.Streams{})
+func call[In, Out any](a *app, op ops.Op[In, Out], in In) (Out, error) {
+	return stream(a, op, in, ops.Streams{})
 }
 
 // ask is call for an operation with no input.
-func ask[Out any](a *app, op daemon.Op[daemon.None, Out]) (Out, error) {
-	return call(a, op, daemon.None{})
+func ask[Out any](a *app, op ops.Op[ops.None, Out]) (Out, error) {
+	return call(a, op, ops.None{})
 }
 
-func stream[In, Out any](a *app, op daemon.Op[In, Out], in In, s daemon.Streams) (Out, error) {
+func stream[In, Out any](a *app, op ops.Op[In, Out], in In, s ops.Streams) (Out, error) {
 	if err := a.attach(); err != nil {
 		var none Out
 		return none, err

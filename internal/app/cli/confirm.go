@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 )
 
@@ -52,7 +52,7 @@ func isNamed(name string) func(keystead.DeviceName) bool {
 func (a *app) confirmRemovals(name string, yes bool) (met int, err error) {
 	refused := map[string]error{}
 	for ; ; met++ {
-		status, err := ask(a, daemon.Status)
+		status, err := ask(a, ops.Status)
 		if err != nil {
 			return met, err
 		}
@@ -75,7 +75,7 @@ func (a *app) confirmRemovals(name string, yes bool) (met int, err error) {
 			}
 			continue
 		}
-		if _, err := call(a, daemon.ConfirmRemoval, u.ID); err != nil {
+		if _, err := call(a, ops.ConfirmRemoval, u.ID); err != nil {
 			return met, fmt.Errorf("confirm: %w", err)
 		}
 		a.say("confirmed on this device: %s", u.What)
@@ -112,7 +112,7 @@ func (a *app) vouchFor(u keystead.UnconfirmedRemoval, name string, yes bool) err
 
 // nothingToConfirm fails if the name is of no device that is out, since its removal may have yet to arrive.
 func (a *app) nothingToConfirm(name string) error {
-	status, err := ask(a, daemon.Status)
+	status, err := ask(a, ops.Status)
 	isOut := func(d keystead.Device) bool {
 		return d.State != keystead.Paired && isNamed(name)(keystead.DeviceName{ID: d.ID, Name: d.Name})
 	}
@@ -134,7 +134,7 @@ func (a *app) mayAskOfRemovals() bool {
 	if !typed || !atTerminal || a.askedOfRemovals || a.client == nil || !a.client.Attached() {
 		return false
 	}
-	status, _ := ask(a, daemon.Status)
+	status, _ := ask(a, ops.Status)
 	return len(status.Unconfirmed) > 0
 }
 
@@ -161,7 +161,7 @@ func (a *app) printErasing(s keystead.Status) {
 
 // tellOfErasing follows a purge, which is saved even if this fails.
 func (a *app) tellOfErasing() {
-	if status, _ := ask(a, daemon.Status); status.Erasing != nil {
+	if status, _ := ask(a, ops.Status); status.Erasing != nil {
 		a.say("%s; %s", status.Erasing.What, status.Erasing.Next)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // Of a removed device's edits, only those apply that its remover had. `devices remove` signs before it syncs, since
@@ -44,7 +45,7 @@ func (a *app) prepareRound(f roundFlags) error {
 // sendRemoval syncs after a removal has been saved. The removal stands even if this fails.
 func (a *app) sendRemoval(f roundFlags) {
 	p := startProgress("syncing")
-	_, err := call(a, daemon.Sync, time.Now().Add(f.timeout))
+	_, err := call(a, ops.Sync, time.Now().Add(f.timeout))
 	if p.stop(); err != nil && (!fellShort(err) || errors.Is(err, keystead.ErrUnreached)) {
 		a.warn("the removal is saved, but may not have left this device (%v); run `keystead sync` when you can", err)
 	}
@@ -52,7 +53,7 @@ func (a *app) sendRemoval(f roundFlags) {
 
 // sayPending says who has yet to hear of some removals.
 func (a *app) sayPending(plans []keystead.Removal) {
-	status, _ := ask(a, daemon.Status)
+	status, _ := ask(a, ops.Status)
 	for _, d := range status.Devices {
 		if removes(plans, d.ID) && len(d.Pending) > 0 {
 			a.say("The removal is pending until %s %s it. Any edit of %q that only reaches this device later is held: `keystead held` lists those.",
@@ -73,7 +74,7 @@ func quotedNames(names []string) string {
 // it offers to take each back in. before lists the devices as they were just before the removal.
 func (a *app) offerCutOff(plans []keystead.Removal, before []keystead.Device, asks bool) error {
 	asks = asks && isTerminal(os.Stdin)
-	status, err := ask(a, daemon.Status)
+	status, err := ask(a, ops.Status)
 	if err != nil || status.Standing != keystead.Paired {
 		return err
 	}
@@ -96,7 +97,7 @@ func (a *app) offerCutOff(plans []keystead.Removal, before []keystead.Device, as
 		if !asks || a.confirm(false, "Approve %q now? Say no unless you paired it yourself.", d.Name) != nil {
 			continue
 		}
-		if _, err := call(a, daemon.ApproveDevice, d.ID); err != nil {
+		if _, err := call(a, ops.ApproveDevice, d.ID); err != nil {
 			a.warn("approve %q: %v", d.Name, err)
 		} else {
 			a.saved("approved %q", d.Name)
@@ -129,11 +130,11 @@ const renewalEdits = 20
 func (a *app) syncForRenewal(f roundFlags, yes bool) error {
 	shortfall := "it has not synced"
 	if !f.skip {
-		if _, err := ask(a, daemon.Held); err != nil { // so that no prompt for the passphrase uses up the time
+		if _, err := ask(a, ops.Held); err != nil { // so that no prompt for the passphrase uses up the time
 			return err
 		}
 		p := startProgress("syncing")
-		plan, err := call(a, daemon.PlanRenewal, time.Now().Add(f.timeout))
+		plan, err := call(a, ops.PlanRenewal, time.Now().Add(f.timeout))
 		if p.stop(); err != nil {
 			return fmt.Errorf("renew: %w", err)
 		}

@@ -9,11 +9,12 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 func (a *app) devicesCmd() *cobra.Command {
 	cmd := a.command("devices", "List, remove or approve devices, and confirm removals", 0, 0, func([]string) error {
-		status, err := ask(a, daemon.Status)
+		status, err := ask(a, ops.Status)
 		if err != nil {
 			return err
 		}
@@ -23,7 +24,7 @@ func (a *app) devicesCmd() *cobra.Command {
 	})
 	cmd.AddCommand(a.removeDeviceCmd(), a.confirmRemovalCmd(),
 		a.command("approve NAME", "Vouch for a device that is suspended, as when its sponsor was removed", 1, 1, func(args []string) error {
-			if _, err := call(a, daemon.ApproveDevice, args[0]); err != nil {
+			if _, err := call(a, ops.ApproveDevice, args[0]); err != nil {
 				return fmt.Errorf("approve %q: %w", args[0], err)
 			}
 			a.saved("approved %q", args[0])
@@ -54,7 +55,7 @@ func (a *app) passphraseCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if _, err := call(a, daemon.ChangePassphrase, daemon.Rekeying{Old: old, New: next}); err != nil {
+		if _, err := call(a, ops.ChangePassphrase, ops.Rekeying{Old: old, New: next}); err != nil {
 			return passphraseFailure(err)
 		}
 		a.say("changed, on this device only; earlier copies of its folder still open with the old passphrase")
@@ -65,7 +66,7 @@ func (a *app) passphraseCmd() *cobra.Command {
 
 func (a *app) serversCmd() *cobra.Command {
 	show := func([]string) error {
-		servers, err := ask(a, daemon.Servers)
+		servers, err := ask(a, ops.Servers)
 		switch {
 		case err != nil:
 			return err
@@ -91,9 +92,9 @@ func (a *app) setServersCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		_, err = call(a, daemon.SetServers, servers)
+		_, err = call(a, ops.SetServers, servers)
 		if errors.Is(err, keystead.ErrListOrder) && a.confirm(yes, "%s: %v. Adopt it all the same?", args[0], err) == nil {
-			_, err = call(a, daemon.ReplaceServers, servers)
+			_, err = call(a, ops.ReplaceServers, servers)
 		}
 		if err != nil {
 			return fmt.Errorf("adopt %s: %w", args[0], err)

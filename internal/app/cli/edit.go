@@ -15,13 +15,13 @@ import (
 	"golang.org/x/text/transform"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 func (a *app) editCmd() *cobra.Command {
 	return a.pathCommand("edit PATH", "Edit or create a record in $VISUAL or $EDITOR", 1, 1, func(args []string) error {
 		path := args[0]
-		record, err := call(a, daemon.Get, path)
+		record, err := call(a, ops.Get, path)
 		shown := record.Fields
 		if errors.Is(err, keystead.ErrNotFound) {
 			shown = map[string]string{"username": "", "password": "", "url": ""}
@@ -111,7 +111,7 @@ func withKeysLineEnd(value string) string {
 
 // warnOfOvertaking says what others did to a record while its form was open, if that bears on what was saved.
 func (a *app) warnOfOvertaking(saved keystead.Change, base keystead.Record) {
-	now, err := call(a, daemon.Get, saved.Path)
+	now, err := call(a, ops.Get, saved.Path)
 	if err != nil && !errors.Is(err, keystead.ErrNotFound) {
 		return
 	}

@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/host/wholefile"
 )
 
@@ -128,16 +128,16 @@ func (o *output) write(label string, fill func(io.Writer) error) error {
 }
 
 // download writes an operation's output stream to out.
-func download[In any](a *app, out output, op daemon.Op[In, daemon.None], in In) error {
+func download[In any](a *app, out output, op ops.Op[In, ops.None], in In) error {
 	return out.write("writing "+out.name, func(w io.Writer) error {
-		_, err := stream(a, op, in, daemon.Streams{Out: w})
+		_, err := stream(a, op, in, ops.Streams{Out: w})
 		return err
 	})
 }
 
 // downloadSealed is download for an encrypted snapshot, during which the vault
 // stands still. A pipe may be slow, so it is fed from a temporary file.
-func downloadSealed[In any](a *app, out output, op daemon.Op[In, daemon.None], in In) error {
+func downloadSealed[In any](a *app, out output, op ops.Op[In, ops.None], in In) error {
 	if out.name != "-" {
 		return download(a, out, op, in)
 	}
@@ -149,7 +149,7 @@ func downloadSealed[In any](a *app, out output, op daemon.Op[In, daemon.None], i
 		defer os.Remove(spool.Name()) //nolint:errcheck // nothing more can be done
 	}
 	defer spool.Close()
-	if _, err := stream(a, op, in, daemon.Streams{Out: spool}); err != nil {
+	if _, err := stream(a, op, in, ops.Streams{Out: spool}); err != nil {
 		return err
 	}
 	if err := a.finish(); err != nil {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 func isOpen(f keystead.Finding) bool      { return !f.Acknowledged && !f.Resolved }
@@ -21,7 +21,7 @@ func isAnnouncement(f keystead.Finding) bool { return f.Kind == "membership" }
 // announce shows each membership change once, and each alarm until it is
 // acknowledged. The command has done its work, so a failure here is not its failure.
 func (a *app) announce() {
-	findings, err := ask(a, daemon.Findings)
+	findings, err := ask(a, ops.Findings)
 	if err != nil {
 		return
 	}
@@ -33,7 +33,7 @@ func (a *app) announce() {
 			}
 		case isAnnouncement(f) && !f.Acknowledged:
 			a.say("notice: %s", f.What)
-			_, _ = call(a, daemon.Acknowledge, f.ID) // or it is shown again
+			_, _ = call(a, ops.Acknowledge, f.ID) // or it is shown again
 		}
 	}
 }
@@ -54,7 +54,7 @@ func writeFinding(w io.Writer, f keystead.Finding) {
 func (a *app) forksCmd() *cobra.Command {
 	var all bool
 	cmd := a.command("forks", "List diverged histories and caught lies; exit 5 on an alarm", 0, 0, func([]string) error {
-		findings, err := ask(a, daemon.Findings)
+		findings, err := ask(a, ops.Findings)
 		if err != nil {
 			return err
 		}
@@ -86,7 +86,7 @@ func (a *app) exportProofCmd() *cobra.Command {
 			return err
 		}
 		if len(args) == 0 {
-			findings, err := ask(a, daemon.Findings)
+			findings, err := ask(a, ops.Findings)
 			if err != nil {
 				return err
 			}
@@ -96,7 +96,7 @@ func (a *app) exportProofCmd() *cobra.Command {
 			}
 			args = []string{findings[i].ID}
 		}
-		proof, err := call(a, daemon.Proof, args[0])
+		proof, err := call(a, ops.Proof, args[0])
 		if err != nil {
 			return withHint(fmt.Errorf("export a proof: %w", err), "`keystead forks` marks the findings that have one")
 		}
@@ -135,7 +135,7 @@ func (a *app) ackCmd() *cobra.Command {
 			return usagef("give either IDs or --all")
 		}
 		if all {
-			findings, err := ask(a, daemon.Findings)
+			findings, err := ask(a, ops.Findings)
 			if err != nil {
 				return err
 			}
@@ -146,7 +146,7 @@ func (a *app) ackCmd() *cobra.Command {
 			}
 		}
 		for _, id := range ids {
-			if _, err := call(a, daemon.Acknowledge, id); err != nil {
+			if _, err := call(a, ops.Acknowledge, id); err != nil {
 				return fmt.Errorf("acknowledge %s: %w", id, err)
 			}
 		}

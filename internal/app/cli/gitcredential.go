@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 const (
@@ -70,7 +70,7 @@ func (a *app) gitGet(c credential, logins []login) error {
 	l, ok := c.offer(logins)
 	if !ok {
 		// The login may be in an edit that is not shown.
-		if status, err := ask(a, daemon.Status); err == nil && unshown(status) != nil {
+		if status, err := ask(a, ops.Status); err == nil && unshown(status) != nil {
 			a.warn("%v", unshown(status))
 		}
 		return nil
@@ -130,7 +130,7 @@ func (a *app) gitStore(c credential, logins []login) error {
 		}
 	}
 	if err = a.put(change); err == nil && r.Archived { // or git would never be given it
-		_, err = call(a, daemon.Archive, daemon.Archiving{Path: r.Path})
+		_, err = call(a, ops.Archive, ops.Archiving{Path: r.Path})
 	}
 	return err
 }
@@ -147,7 +147,7 @@ func (a *app) gitErase(c credential, logins []login) error {
 			a.say("keystead: %s refused the password in %q. That record is unchanged, and is not offered again until it changes.", c.host, l.Path)
 			a.warnOfNewer(l.Record)
 			a.warnOfConflicts(l.Record, "password")
-			_, err = call(a, daemon.Put, []keystead.Change{{Path: gitRefusals, Set: map[string]string{l.refusal: l.Version}}})
+			_, err = call(a, ops.Put, []keystead.Change{{Path: gitRefusals, Set: map[string]string{l.refusal: l.Version}}})
 		}
 		if err != nil {
 			return err

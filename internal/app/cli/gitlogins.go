@@ -10,7 +10,7 @@ import (
 	"strings"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 )
 
@@ -56,17 +56,17 @@ func lowerASCII(host string) string {
 
 // logins returns the logins for c's address, of any user: the closest to it first, and among equals git's own.
 func (a *app) logins(c credential) ([]login, error) {
-	found, err := call(a, daemon.Search, c.host)
+	found, err := call(a, ops.Search, c.host)
 	if err != nil {
 		return nil, err
 	}
-	refusals, err := call(a, daemon.Get, gitRefusals)
+	refusals, err := call(a, ops.Get, gitRefusals)
 	if err != nil && !errors.Is(err, keystead.ErrNotFound) {
 		return nil, err
 	}
 	var all []login
 	for _, r := range found {
-		if r, err = call(a, daemon.Get, r.Path); err != nil {
+		if r, err = call(a, ops.Get, r.Path); err != nil {
 			return nil, err
 		}
 		if l, ok := c.match(r); ok {

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 )
 
@@ -21,13 +21,13 @@ func (a *app) storedByGit(r keystead.Record) (bool, error) {
 	if _, own := names.InFolder(r.Path, gitFolder); !own || r.Fields[gitMark] != gitMarkValue {
 		return false, nil
 	}
-	history, err := call(a, daemon.History, r.Path)
+	history, err := call(a, ops.History, r.Path)
 	if err != nil {
 		return false, err
 	}
 	values := slices.DeleteFunc(slices.Clone(history), func(v keystead.Value) bool { return !v.Current })
 	if len(r.Conflicts) > 0 {
-		conflicts, err := ask(a, daemon.Conflicts)
+		conflicts, err := ask(a, ops.Conflicts)
 		if err != nil {
 			return false, err
 		}
@@ -53,7 +53,7 @@ func (a *app) recordFor(c credential, logins []login) (keystead.Record, error) {
 		return logins[i].Record, nil
 	}
 	for n, path := 2, c.recordPath(); ; n, path = n+1, fmt.Sprintf("%s (%d)", c.recordPath(), n) {
-		r, err := call(a, daemon.Get, path)
+		r, err := call(a, ops.Get, path)
 		if errors.Is(err, keystead.ErrNotFound) {
 			return keystead.Record{Path: path, Version: keystead.NoRecord}, nil
 		}

@@ -10,14 +10,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 )
 
 func (a *app) heldCmd() *cobra.Command {
 	var reveal bool
 	cmd := a.command("held", "List values that wait for your word: of removed devices, or of a restore that crossed a purge", 0, 0, func([]string) error {
-		values, err := ask(a, daemon.Held)
+		values, err := ask(a, ops.Held)
 		if err != nil {
 			return err
 		}
@@ -29,7 +29,7 @@ func (a *app) heldCmd() *cobra.Command {
 	})
 	revealFlag(cmd, &reveal)
 	cmd.AddCommand(a.acceptHeldCmd(), a.settleHeldCmd("discard", "Drop held edits", func(values []keystead.Value) error {
-		return save(a, daemon.Discard, valueIDs(values), "discard", "discarded "+count(len(values), "held value"))
+		return save(a, ops.Discard, valueIDs(values), "discard", "discarded "+count(len(values), "held value"))
 	}))
 	return cmd
 }
@@ -51,7 +51,7 @@ func (a *app) acceptHeldCmd() *cobra.Command {
 }
 
 func (a *app) accept(values []keystead.Value) error {
-	return save(a, daemon.Accept, valueIDs(values), "accept", "accepted "+count(len(values), "held value"))
+	return save(a, ops.Accept, valueIDs(values), "accept", "accepted "+count(len(values), "held value"))
 }
 
 // acceptPurgesApart accepts values, but the purges among them only if the owner agrees to those as well.
@@ -98,7 +98,7 @@ func (a *app) settleHeldCmd(verb, short string, settle func([]keystead.Value) er
 		if given := []bool{all, device != "", len(ids) > 0}; len(slices.DeleteFunc(given, func(b bool) bool { return !b })) != 1 {
 			return usagef("give either IDs, --device or --all")
 		}
-		values, err := ask(a, daemon.Held)
+		values, err := ask(a, ops.Held)
 		switch {
 		case err != nil:
 			return err
@@ -174,7 +174,7 @@ func (a *app) offerHeld(h *keystead.HandOver) error {
 
 // heldOf returns the held values of the device with an ID, if it has any.
 func (a *app) heldOf(id string) ([]keystead.Value, error) {
-	values, err := ask(a, daemon.Held)
+	values, err := ask(a, ops.Held)
 	values, _ = writtenBy(values, id)
 	return values, err
 }

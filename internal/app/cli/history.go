@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 )
 
@@ -53,7 +53,7 @@ func (a *app) historyCmd() *cobra.Command {
 	var reveal bool
 	var field string
 	cmd := a.pathCommand("history PATH", "List a record's present and earlier values, newest first", 1, 1, func(args []string) error {
-		values, err := call(a, daemon.History, args[0])
+		values, err := call(a, ops.History, args[0])
 		if err != nil {
 			return err
 		}
@@ -73,23 +73,23 @@ func (a *app) restoreCmd() *cobra.Command {
 		path, ids := args[0], args[1:]
 		what := fmt.Sprintf("restore %q", path)
 		if len(ids) == 0 {
-			return save(a, daemon.Undelete, path, what, fmt.Sprintf("brought %q back from the trash", path))
+			return save(a, ops.Undelete, path, what, fmt.Sprintf("brought %q back from the trash", path))
 		}
-		values, err := call(a, daemon.History, path)
+		values, err := call(a, ops.History, path)
 		if err != nil {
 			return err
 		}
 		if _, err := withIDs(values, ids); err != nil {
 			return withHint(fmt.Errorf("%s: %w", what, err), "`keystead history` lists the IDs")
 		}
-		return save(a, daemon.Choose, ids, what, fmt.Sprintf("restored %s of %q", count(len(ids), "value"), path))
+		return save(a, ops.Choose, ids, what, fmt.Sprintf("restored %s of %q", count(len(ids), "value"), path))
 	})
 }
 
 func (a *app) conflictsCmd() *cobra.Command {
 	var reveal bool
 	cmd := a.command("conflicts", "List fields that two devices set without seeing each other", 0, 0, func([]string) error {
-		conflicts, err := ask(a, daemon.Conflicts)
+		conflicts, err := ask(a, ops.Conflicts)
 		if err != nil {
 			return err
 		}
@@ -119,7 +119,7 @@ func (a *app) resolveCmd() *cobra.Command {
 	var field, keep string
 	var reveal bool
 	cmd := a.pathCommand("resolve PATH|ID...", "Settle conflicts, by a value's ID or a record's path", 1, many, func(args []string) error {
-		conflicts, err := ask(a, daemon.Conflicts)
+		conflicts, err := ask(a, ops.Conflicts)
 		if err != nil {
 			return err
 		}
@@ -142,7 +142,7 @@ func (a *app) resolveCmd() *cobra.Command {
 				return withHint(reword(keystead.ErrNotFound, "%q names no conflict", arg), "`keystead conflicts` lists them")
 			}
 		}
-		return hintChanged(save(a, daemon.Resolve, choices, "resolve", "resolved "+count(len(choices), "conflict")))
+		return hintChanged(save(a, ops.Resolve, choices, "resolve", "resolved "+count(len(choices), "conflict")))
 	})
 	fieldFlag(cmd, &field, "")
 	revealFlag(cmd, &reveal)

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 )
 
@@ -54,7 +54,7 @@ func (a *app) devicesOf(f logFilter) (ids []string, err error) {
 	if f.device == "" {
 		return nil, nil
 	}
-	status, err := ask(a, daemon.Status)
+	status, err := ask(a, ops.Status)
 	if err != nil {
 		return nil, err
 	}
@@ -75,7 +75,7 @@ func (a *app) warnOfClocks(f logFilter) error {
 	if f.since == "" {
 		return nil
 	}
-	status, err := ask(a, daemon.Status)
+	status, err := ask(a, ops.Status)
 	for _, d := range status.Devices {
 		if d.ClockSkew != 0 && (f.device == "" || f.names(d.Name, d.ID)) {
 			a.warn("the clock of %q is off by %s, so the times of its edits are estimates", d.Name, span(d.ClockSkew.Abs()))
@@ -87,7 +87,7 @@ func (a *app) warnOfClocks(f logFilter) error {
 // changes returns the newest entries of the log that pass the filter; all of them if limit is 0.
 func (a *app) changes(f logFilter, limit int) ([]keystead.LogEntry, error) {
 	if f.empty() {
-		return call(a, daemon.Log, limit)
+		return call(a, ops.Log, limit)
 	}
 	since, err := parseSince(f.since)
 	if err != nil {
@@ -96,7 +96,7 @@ func (a *app) changes(f logFilter, limit int) ([]keystead.LogEntry, error) {
 	if _, err := a.devicesOf(f); err != nil {
 		return nil, err
 	}
-	entries, err := call(a, daemon.Log, 0)
+	entries, err := call(a, ops.Log, 0)
 	return newest(a.passing(f, entries, since), limit), err
 }
 
@@ -143,7 +143,7 @@ func (a *app) withPurges(entries []keystead.LogEntry, f logFilter, limit int) ([
 	if err != nil {
 		return nil, err
 	}
-	purges, err := ask(a, daemon.Purges)
+	purges, err := ask(a, ops.Purges)
 	purges = a.passing(f, purges, since)
 	if f.device != "" {
 		a.tellOfPurges(purges)
@@ -224,7 +224,7 @@ func (a *app) undoCmd() *cobra.Command {
 			slices.Sort(edits)
 			edits = slices.Compact(edits)
 		}
-		return save(a, daemon.Undo, edits, "undo", "undid "+count(len(edits), "edit"))
+		return save(a, ops.Undo, edits, "undo", "undid "+count(len(edits), "edit"))
 	})
 	cmd.Long = `Revert changes from the log, by ID or by device and time.
 
@@ -239,7 +239,7 @@ them whose paths are given. The paper key is read from a prompt or stdin. With
 
 func (a *app) trashCmd() *cobra.Command {
 	cmd := a.command("trash", "List or empty the trash", 0, 0, func([]string) error {
-		records, err := ask(a, daemon.Trash)
+		records, err := ask(a, ops.Trash)
 		if err != nil {
 			return err
 		}
@@ -247,7 +247,7 @@ func (a *app) trashCmd() *cobra.Command {
 	})
 	var yes bool
 	empty := a.command("empty", "Purge every record in the trash", 0, 0, func([]string) error {
-		records, err := ask(a, daemon.Trash)
+		records, err := ask(a, ops.Trash)
 		if err != nil {
 			return err
 		}
@@ -258,11 +258,11 @@ func (a *app) trashCmd() *cobra.Command {
 		if err := a.confirmPurge(yes || len(records) == 0, count(len(records), "record")); err != nil {
 			return err
 		}
-		if err := save(a, daemon.EmptyTrash, versions, "empty the trash", "emptied the trash"); err != nil {
+		if err := save(a, ops.EmptyTrash, versions, "empty the trash", "emptied the trash"); err != nil {
 			return err
 		}
 		a.tellOfErasing()
-		if left, err := ask(a, daemon.Trash); err == nil && len(left) > 0 {
+		if left, err := ask(a, ops.Trash); err == nil && len(left) > 0 {
 			a.warn("the trash still has %s, deleted or changed meanwhile", count(len(left), "record"))
 		}
 		return nil

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 )
 
@@ -18,7 +18,7 @@ import (
 type tree []string
 
 func (a *app) tree() (paths tree, err error) {
-	records, err := call(a, daemon.List, true)
+	records, err := call(a, ops.List, true)
 	for _, r := range records {
 		if !r.Trashed {
 			paths = append(paths, r.Path)
@@ -61,11 +61,11 @@ func (a *app) mvCmd() *cobra.Command {
 		if !exact {
 			to = paths.destination(from, to)
 		}
-		op, what := daemon.Move, fmt.Sprintf("%q", from)
+		op, what := ops.Move, fmt.Sprintf("%q", from)
 		if paths.isFolder(from) {
-			op, what = daemon.MoveFolder, "the folder "+what
+			op, what = ops.MoveFolder, "the folder "+what
 		}
-		return save(a, op, daemon.Renaming{From: from, To: to}, "move "+what, fmt.Sprintf("moved %s to %q", what, to))
+		return save(a, op, ops.Renaming{From: from, To: to}, "move "+what, fmt.Sprintf("moved %s to %q", what, to))
 	})
 	cmd.Flags().BoolVar(&exact, "exact", false, "take TO as the new path itself, even if it names a folder or ends in /")
 	return cmd
@@ -75,7 +75,7 @@ func (a *app) mvCmd() *cobra.Command {
 func (a *app) trashRecord(r keystead.Record) error {
 	path := r.Path
 	if len(r.Rivals) > 0 {
-		all, err := call(a, daemon.List, true)
+		all, err := call(a, ops.List, true)
 		if err != nil {
 			return err
 		}
@@ -85,7 +85,7 @@ func (a *app) trashRecord(r keystead.Record) error {
 		}
 		path = all[i].Path
 	}
-	return save(a, daemon.Delete, path, fmt.Sprintf("remove %q", r.Path), fmt.Sprintf("moved %q to the trash", r.Path))
+	return save(a, ops.Delete, path, fmt.Sprintf("remove %q", r.Path), fmt.Sprintf("moved %q to the trash", r.Path))
 }
 
 // remove moves records to the trash, and whole folders where that is plainly meant. It looks up every name first.
@@ -99,7 +99,7 @@ func (a *app) remove(typed []string, recursive bool) error {
 	for _, name := range typed {
 		switch {
 		case !paths.isFolder(name):
-			r, err := call(a, daemon.Get, name)
+			r, err := call(a, ops.Get, name)
 			if err != nil {
 				return a.explainMiss(fmt.Errorf("remove %q: %w", name, err), name)
 			}
@@ -119,7 +119,7 @@ func (a *app) remove(typed []string, recursive bool) error {
 		}
 	}
 	for _, name := range folders {
-		err := save(a, daemon.DeleteFolder, name,
+		err := save(a, ops.DeleteFolder, name,
 			fmt.Sprintf("remove the folder %q", name), fmt.Sprintf("moved the folder %q to the trash", name))
 		if err != nil && !errors.Is(err, keystead.ErrNotFound) { // all in it may have gone under other names
 			return err

@@ -14,6 +14,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/sync/pairing"
 )
@@ -114,7 +115,7 @@ func (a *app) inviteCmd() *cobra.Command {
 			return err
 		}
 		var refusal error
-		newcomer, err := stream(a, daemon.Invite, daemon.None{}, daemon.Streams{
+		newcomer, err := stream(a, daemon.Invite, ops.None{}, ops.Streams{
 			Out: writerFunc(func(code []byte) (int, error) { return len(code), a.showCode(string(code)) }),
 			Confirm: func(n keystead.Newcomer) bool {
 				a.say("%q asks to join, with check code %s", n.Name, n.Check)

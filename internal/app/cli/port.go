@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/app/exporter"
 	"keystead.example/keystead/internal/app/importer"
 	"keystead.example/keystead/internal/app/kdbx"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 func (a *app) importCmd() *cobra.Command {
@@ -65,11 +66,11 @@ func (a *app) importCmd() *cobra.Command {
 
 func (a *app) importEntries(file importer.Result, dryRun bool) (keystead.Imported, error) {
 	if file.Stash == nil {
-		return call(a, daemon.Import, daemon.Importing{Entries: file.Entries, DryRun: dryRun})
+		return call(a, ops.Import, ops.Importing{Entries: file.Entries, DryRun: dryRun})
 	}
 	defer file.Stash.Close()
 	sums, contents := file.Stash.Files(file.Entries)
-	return stream(a, daemon.ImportStream, daemon.Importing{Entries: file.Entries, DryRun: dryRun, Sums: sums}, daemon.Streams{In: contents})
+	return stream(a, ops.ImportStream, ops.Importing{Entries: file.Entries, DryRun: dryRun, Sums: sums}, ops.Streams{In: contents})
 }
 
 func (a *app) readExport(name, keyFile string) (importer.Result, error) {
@@ -156,7 +157,7 @@ func (a *app) exportCmd() *cobra.Command {
 			return usagef("--split needs a file's name")
 		}
 		var entries daemon.Entries
-		said, err := stream(a, daemon.Export, skipMissing, daemon.Streams{Out: &entries})
+		said, err := stream(a, daemon.Export, skipMissing, ops.Streams{Out: &entries})
 		if errors.Is(err, keystead.ErrIncomplete) {
 			err = withHint(err, "run `keystead sync`, or pass --skip-missing to export all the rest")
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 func (a *app) purgeCmd() *cobra.Command {
@@ -45,11 +45,11 @@ paper key opens.`
 func (a *app) purge(paths []string, history, yes bool) error {
 	records := count(len(paths), "record")
 	if yes && !history {
-		return save(a, daemon.Purge, paths, "purge", "purged "+records)
+		return save(a, ops.Purge, paths, "purge", "purged "+records)
 	}
 	var versions []string
 	for _, path := range paths {
-		r, err := call(a, daemon.Inspect, path)
+		r, err := call(a, ops.Inspect, path)
 		if err != nil {
 			return fmt.Errorf("purge: %w", err)
 		}
@@ -59,12 +59,12 @@ func (a *app) purge(paths []string, history, yes bool) error {
 		if err := a.confirm(yes, "Erase the earlier values and attachments of %s, on every device?", records); err != nil {
 			return err
 		}
-		return hintChanged(save(a, daemon.PurgeHistory, versions, "purge", "purged the history of "+records))
+		return hintChanged(save(a, ops.PurgeHistory, versions, "purge", "purged the history of "+records))
 	}
 	if err := a.confirmPurge(false, records); err != nil {
 		return err
 	}
-	return hintChanged(save(a, daemon.PurgeVersions, versions, "purge", "purged "+records))
+	return hintChanged(save(a, ops.PurgeVersions, versions, "purge", "purged "+records))
 }
 
 // makePurgesFinal is `purge --now`.
@@ -73,7 +73,7 @@ func (a *app) makePurgesFinal(yes bool) error {
 		return fmt.Errorf("purge: %w", err)
 	}
 	a.say("purges so far are final here; other devices keep a sealed copy for 30 days, unless you run `keystead purge --now` there too")
-	if stores, _ := ask(a, daemon.StoresPurged); stores { // The vault has just answered.
+	if stores, _ := ask(a, ops.StoresPurged); stores { // The vault has just answered.
 		a.say("their bytes have yet to leave this device's store")
 		a.tellOfErasing()
 	}
@@ -82,17 +82,17 @@ func (a *app) makePurgesFinal(yes bool) error {
 
 func (a *app) forgetPurged(yes bool) error {
 	if yes {
-		_, err := ask(a, daemon.ForgetPurged)
+		_, err := ask(a, ops.ForgetPurged)
 		return err
 	}
-	edits, err := ask(a, daemon.EditCount)
+	edits, err := ask(a, ops.EditCount)
 	if err != nil {
 		return err
 	}
 	if err := a.confirm(false, "Make every purge so far final on this device? Not even the paper key can undo one here then."); err != nil {
 		return err
 	}
-	if _, err = call(a, daemon.ForgetPurgedAt, edits); errors.Is(err, keystead.ErrChanged) {
+	if _, err = call(a, ops.ForgetPurgedAt, edits); errors.Is(err, keystead.ErrChanged) {
 		return withHint(err, "nothing was made final; see what `keystead undo --paper` lists, and run the command again")
 	}
 	return err
@@ -117,7 +117,7 @@ func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
 	if u.PaperKey, err = a.readPaperKey(); err != nil {
 		return err
 	}
-	found, err := call(a, daemon.Unpurge, u)
+	found, err := call(a, ops.Unpurge, u)
 	if err != nil {
 		return fmt.Errorf("undo: %w", hintPaperKey(err))
 	}
@@ -145,6 +145,6 @@ func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
 		a.warn("an attachment of %q never reached this device, and stays lost", path)
 	}
 	u.Paths, u.DryRun = found.Paths, false
-	done, err := call(a, daemon.Unpurge, u)
+	done, err := call(a, ops.Unpurge, u)
 	return a.reportEdit(done.Edit, err, "undo", "brought back "+count(len(done.Paths), "record"))
 }

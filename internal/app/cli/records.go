@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/site"
@@ -73,7 +73,7 @@ func (a *app) explainMiss(err error, path string) error {
 
 // suggestion asks whether a near name was meant, if there is one and the typed path does not exist.
 func (a *app) suggestion(typed string) string {
-	if _, err := call(a, daemon.Inspect, typed); !errors.Is(err, keystead.ErrNotFound) {
+	if _, err := call(a, ops.Inspect, typed); !errors.Is(err, keystead.ErrNotFound) {
 		return ""
 	}
 	paths, _ := a.tree() // on failure there is nothing to suggest
@@ -88,8 +88,8 @@ func (a *app) completePath(cmd *cobra.Command, args []string, typed string) ([]s
 	}
 	a.flags, a.announced = cmd.Flags(), true
 	var paths []string
-	if status, err := ask(a, daemon.Status); err == nil && !status.Locked {
-		paths, _ = call(a, daemon.Paths, false) // on failure there is nothing to offer
+	if status, err := ask(a, ops.Status); err == nil && !status.Locked {
+		paths, _ = call(a, ops.Paths, false) // on failure there is nothing to offer
 		paths = slices.DeleteFunc(paths, func(path string) bool {
 			return !strings.HasPrefix(names.Normal(path), names.Normal(typed)) || safe(path) != path
 		})
@@ -104,7 +104,7 @@ func fieldFlag(cmd *cobra.Command, field *string, fallback string) {
 
 // save runs an operation that edits the vault, and reports it. What says what
 // is being done, as in `set "a"`, and done what has been.
-func save[In any](a *app, op daemon.Op[In, keystead.Edit], in In, what, done string) error {
+func save[In any](a *app, op ops.Op[In, keystead.Edit], in In, what, done string) error {
 	edit, err := call(a, op, in)
 	return a.reportEdit(edit, err, what, done)
 }
@@ -130,7 +130,7 @@ func hintChanged(err error) error {
 }
 
 func (a *app) put(change keystead.Change) error {
-	return save(a, daemon.Put, []keystead.Change{change}, fmt.Sprintf("save %q", change.Path), fmt.Sprintf("saved %q", change.Path))
+	return save(a, ops.Put, []keystead.Change{change}, fmt.Sprintf("save %q", change.Path), fmt.Sprintf("saved %q", change.Path))
 }
 
 func (a *app) setCmd() *cobra.Command {
@@ -156,7 +156,7 @@ func (a *app) setCmd() *cobra.Command {
 
 // refuseToBlank fails if the field has a value. Empty input is more often a failed command before the pipe than a wish.
 func (a *app) refuseToBlank(path, field string) error {
-	record, err := call(a, daemon.Get, path)
+	record, err := call(a, ops.Get, path)
 	if name, ok := record.FieldName(field); ok && record.Fields[name] != "" {
 		return withHint(fmt.Errorf("the value is empty, so the %s of %q was left as it is", field, path),
 			"pass --allow-empty to blank it, or remove it with `keystead rm PATH --field NAME`")
@@ -169,7 +169,7 @@ func (a *app) refuseToBlank(path, field string) error {
 
 // field returns one value of a record.
 func (a *app) field(path, field string) (string, error) {
-	record, err := call(a, daemon.Get, path)
+	record, err := call(a, ops.Get, path)
 	if err != nil {
 		return "", err
 	}
@@ -201,7 +201,7 @@ func (a *app) getCmd() *cobra.Command {
 func (a *app) showCmd() *cobra.Command {
 	var reveal bool
 	cmd := a.pathCommand("show PATH", "Show a record, with its secrets hidden", 1, 1, func(args []string) error {
-		record, err := call(a, daemon.Inspect, args[0])
+		record, err := call(a, ops.Inspect, args[0])
 		if err != nil {
 			return err
 		}
@@ -284,13 +284,13 @@ func (a *app) lsCmd() *cobra.Command {
 		const none = "no records"
 		outside := func(path string) bool { return len(args) > 0 && !inFolder(path, args[0]) }
 		if !long && !a.json {
-			paths, err := call(a, daemon.Paths, all)
+			paths, err := call(a, ops.Paths, all)
 			if err != nil {
 				return err
 			}
 			return list(a, slices.DeleteFunc(paths, outside), none, func(path string) []string { return []string{path} })
 		}
-		records, err := call(a, daemon.List, all)
+		records, err := call(a, ops.List, all)
 		if err != nil {
 			return err
 		}
@@ -311,7 +311,7 @@ func (a *app) searchCmd() *cobra.Command {
 			return a.listLogins(address)
 		}
 		query := strings.Join(args, " ")
-		records, err := call(a, daemon.Search, query)
+		records, err := call(a, ops.Search, query)
 		if err != nil {
 			return err
 		}
@@ -329,7 +329,7 @@ func (a *app) listLogins(address string) error {
 	if _, err := site.Parse(address); err != nil {
 		return usagef("--site: %w", err)
 	}
-	logins, err := call(a, daemon.Logins, address)
+	logins, err := call(a, ops.Logins, address)
 	if err != nil {
 		return err
 	}
@@ -342,7 +342,7 @@ func (a *app) listLogins(address string) error {
 func (a *app) archiveCmd() *cobra.Command {
 	var undo bool
 	cmd := a.pathCommand("archive PATH", "Keep a record out of listings", 1, 1, func(args []string) error {
-		return save(a, daemon.Archive, daemon.Archiving{Path: args[0], Archived: !undo},
+		return save(a, ops.Archive, ops.Archiving{Path: args[0], Archived: !undo},
 			fmt.Sprintf("archive %q", args[0]), fmt.Sprintf("%sarchived %q", when(undo, "un"), args[0]))
 	})
 	cmd.Flags().BoolVar(&undo, "undo", false, "bring it back from the archive")

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // signerDigits is how much of a device's ID the owner notes: too much for a thief to find keys that share it.
@@ -24,14 +24,14 @@ func (a *app) backupCmd() *cobra.Command {
 		if err := out.choose(args); err != nil {
 			return err
 		}
-		status, err := ask(a, daemon.Status)
+		status, err := ask(a, ops.Status)
 		if err != nil {
 			return err
 		}
 		if lacksEdits := status.Restored || status.AwaitHistory > 0; lacksEdits || status.MissingChunks > 0 {
 			a.warn("this device lacks some %s, and so will the backup; sync, then back up again", cmp.Or(when(lacksEdits, "edits"), "attachments"))
 		}
-		if err := downloadSealed(a, out, daemon.Backup, daemon.None{}); err != nil {
+		if err := downloadSealed(a, out, ops.Backup, ops.None{}); err != nil {
 			return fmt.Errorf("back up: %w", err)
 		}
 		a.say("backed up; with the paper key, `keystead recover --backup FILE` restores the vault from it")
@@ -191,7 +191,7 @@ func (a *app) renewCmd() *cobra.Command {
 		if err := a.prepareRound(round); err != nil {
 			return err
 		}
-		status, err := ask(a, daemon.Status)
+		status, err := ask(a, ops.Status)
 		if err != nil {
 			return err
 		}
@@ -215,7 +215,7 @@ func (a *app) renewCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if _, err := call(a, daemon.Renew, daemon.Renewing{Name: name, Passphrase: passphrase, KeepOld: keepOld}); err != nil {
+		if _, err := call(a, ops.Renew, ops.Renewing{Name: name, Passphrase: passphrase, KeepOld: keepOld}); err != nil {
 			return fmt.Errorf("renew: %w", err)
 		}
 		a.saved("this device is now %q, with new keys", name)

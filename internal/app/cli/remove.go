@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // A round lets in whatever a thief has left waiting through any device that is still paired. So `devices remove` signs
@@ -31,14 +31,14 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		if err := a.prepareRound(round); err != nil {
 			return err
 		}
-		plans, err := a.planRemovals(args, daemon.Planning{Overrule: paper, Keep: keep})
+		plans, err := a.planRemovals(args, ops.Planning{Overrule: paper, Keep: keep})
 		if err != nil {
 			return err
 		}
 		if err := a.askToRemove(plans, yes); err != nil {
 			return err
 		}
-		before, err := ask(a, daemon.Status)
+		before, err := ask(a, ops.Status)
 		if err != nil {
 			return err
 		}
@@ -59,7 +59,7 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		a.say("The removed device keeps what it already held. If it was stolen, change those passwords.")
 		a.say("Edits that it had not synced stay behind. If you still have it, look at its `keystead status` before you wipe it: pairing its folder again brings them.")
 		a.warnUnprotected()
-		purges, _ := ask(a, daemon.Purges) // The removal is saved even if this fails.
+		purges, _ := ask(a, ops.Purges) // The removal is saved even if this fails.
 		for _, name := range slices.Compact(args) {
 			a.tellOfPurges(a.passing(logFilter{device: name}, slices.Clone(purges), time.Time{}))
 		}
@@ -73,9 +73,9 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 }
 
 // planRemovals checks every device before any is removed. The plans go by ID, since a name may be another device's by then.
-func (a *app) planRemovals(names []string, how daemon.Planning) (plans []keystead.Removal, err error) {
+func (a *app) planRemovals(names []string, how ops.Planning) (plans []keystead.Removal, err error) {
 	for _, how.Device = range names {
-		plan, err := call(a, daemon.PlanRemoval, how)
+		plan, err := call(a, ops.PlanRemoval, how)
 		if err != nil {
 			return nil, fmt.Errorf("remove %q: %w", how.Device, err)
 		}
@@ -111,7 +111,7 @@ func (a *app) removeDevice(plan keystead.Removal) error {
 	if plan.Roll != nil {
 		return a.overrule(plan)
 	}
-	_, err := call(a, daemon.RemoveDevice, plan.ID)
+	_, err := call(a, ops.RemoveDevice, plan.ID)
 	return err
 }
 
@@ -138,7 +138,7 @@ func (a *app) followRemovals(plans []keystead.Removal, round roundFlags, asks bo
 func (a *app) warnOfStaying(plans []keystead.Removal, named map[string]bool) {
 	for _, plan := range plans {
 		paper := plan.Roll != nil
-		if now, err := call(a, daemon.PlanRemoval, daemon.Planning{Device: plan.ID}); err == nil {
+		if now, err := call(a, ops.PlanRemoval, ops.Planning{Device: plan.ID}); err == nil {
 			plan = now
 		}
 		for _, d := range plan.Stays {
@@ -154,7 +154,7 @@ func (a *app) warnOfStaying(plans []keystead.Removal, named map[string]bool) {
 
 // warnUnprotected names the devices that cannot read a removal. The removal is saved even if this fails.
 func (a *app) warnUnprotected() {
-	status, _ := ask(a, daemon.Status)
+	status, _ := ask(a, ops.Status)
 	var names []string
 	for _, d := range status.Devices {
 		if d.NotUpgraded {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 func keepFlag(cmd *cobra.Command, keep *[]string) {
@@ -44,7 +44,7 @@ func (a *app) overrule(plan keystead.Removal) error {
 	for _, d := range plan.Roll.Members {
 		keep = append(keep, d.ID)
 	}
-	back, err := call(a, daemon.OverruleDevice, daemon.Overruling{Device: plan.ID, PaperKey: key, Keep: keep})
+	back, err := call(a, ops.OverruleDevice, ops.Overruling{Device: plan.ID, PaperKey: key, Keep: keep})
 	for _, name := range back {
 		a.say("%q is paired again.", name)
 	}

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/totp"
 	"keystead.example/keystead/internal/names"
 )
@@ -23,7 +23,7 @@ func (a *app) saveTyped(change keystead.Change) error {
 				"nothing was saved; give the site's otpauth:// link or Base32 secret, or keep this text in a field of another name")
 		}
 	}
-	before, err := call(a, daemon.Get, change.Path)
+	before, err := call(a, ops.Get, change.Path)
 	created := errors.Is(err, keystead.ErrNotFound)
 	if err != nil && !created {
 		return fmt.Errorf("%s: %w", what, err)
@@ -32,14 +32,14 @@ func (a *app) saveTyped(change keystead.Change) error {
 	if created {
 		done = "created"
 	}
-	if err := save(a, daemon.Put, []keystead.Change{change}, what, fmt.Sprintf("%s %q", done, change.Path)); err != nil {
+	if err := save(a, ops.Put, []keystead.Change{change}, what, fmt.Sprintf("%s %q", done, change.Path)); err != nil {
 		return err
 	}
 	a.warnOfNearFields(change, before)
 	if !created {
 		return nil
 	}
-	if near, _ := call(a, daemon.NearPaths, change.Path); len(near) > 0 { // The record is saved even if this fails.
+	if near, _ := call(a, ops.NearPaths, change.Path); len(near) > 0 { // The record is saved even if this fails.
 		a.warn("that is a new record, and %s is as it was; if you meant that one, save there and `keystead rm` this one", quotedOr(near))
 	}
 	return nil

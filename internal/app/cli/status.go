@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 func (a *app) statusCmd() *cobra.Command {
@@ -36,7 +36,7 @@ func (a *app) statusCmd() *cobra.Command {
 		case len(status.Alarms) > 0:
 			return exitStatus(exitAlarm)
 		case check:
-			_, err := ask(a, daemon.Verify)
+			_, err := ask(a, ops.Verify)
 			return cmp.Or(err, localOnly(status), unshown(status))
 		}
 		return nil
@@ -47,12 +47,12 @@ func (a *app) statusCmd() *cobra.Command {
 
 // status has the conflicts counted first, if that needs no prompt.
 func (a *app) status() (keystead.Status, error) {
-	status, err := ask(a, daemon.Status)
+	status, err := ask(a, ops.Status)
 	if err != nil || !status.Uncounted || os.Getenv(envPassphraseFile) == "" {
 		return status, err
 	}
-	_, _ = ask(a, daemon.Conflicts) // If it fails, the status still says that they are uncounted.
-	return ask(a, daemon.Status)
+	_, _ = ask(a, ops.Conflicts) // If it fails, the status still says that they are uncounted.
+	return ask(a, ops.Status)
 }
 
 func (a *app) printStatusJSON(s keystead.Status) error {
@@ -65,7 +65,7 @@ func (a *app) printStatusJSON(s keystead.Status) error {
 
 // erasedDays returns for how many more days the paper key can bring back something erased.
 func (a *app) erasedDays() int {
-	left, _ := ask(a, daemon.ErasedFor) // The status has just been read the same way.
+	left, _ := ask(a, ops.ErasedFor) // The status has just been read the same way.
 	return int(math.Ceil(left.Hours() / 24))
 }
 
@@ -115,7 +115,7 @@ func byAddress(paths []keystead.PathInfo) (all []keystead.PathInfo) {
 const recentMembership = 7 * 24 * time.Hour
 
 func (a *app) printMembership() error {
-	findings, err := ask(a, daemon.Findings)
+	findings, err := ask(a, ops.Findings)
 	findings = slices.DeleteFunc(findings, func(f keystead.Finding) bool {
 		return !isAnnouncement(f) || time.Since(f.Last) > recentMembership
 	})

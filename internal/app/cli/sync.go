@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/proto/words"
 )
 
@@ -26,7 +27,7 @@ func (a *app) syncCmd() *cobra.Command {
 		go words.List() // for the head's fingerprint
 		p := startProgress("syncing")
 		deadline := time.Now().Add(timeout)
-		_, verdict := call(a, daemon.Sync, deadline)
+		_, verdict := call(a, ops.Sync, deadline)
 		p.stop()
 		if time.Now().After(deadline) {
 			a.warn("the round was not over after %v", timeout)
@@ -118,12 +119,12 @@ func (a *app) doctorCmd() *cobra.Command {
 			return err
 		}
 		p := startProgress("checking")
-		checks, err := call(a, daemon.Doctor, time.Now().Add(timeout))
+		checks, err := call(a, ops.Doctor, time.Now().Add(timeout))
 		p.stop()
 		if err != nil {
 			return err
 		}
-		status, err := ask(a, daemon.Status)
+		status, err := ask(a, ops.Status)
 		if err != nil {
 			return err
 		}
@@ -159,7 +160,7 @@ func (a *app) bundleCmd() *cobra.Command {
 		if err := out.choose(args); err != nil {
 			return err
 		}
-		if err := downloadSealed(a, out, daemon.WriteBundle, all); err != nil {
+		if err := downloadSealed(a, out, ops.WriteBundle, all); err != nil {
 			return fmt.Errorf("write a bundle: %w", err)
 		}
 		a.say("written; run `keystead bundle read FILE` on another device, and bring a bundle back to confirm it")
@@ -170,7 +171,7 @@ func (a *app) bundleCmd() *cobra.Command {
 
 	read := a.command("read FILE", "Verify and take in another device's bundle", 1, 1, func(args []string) error {
 		err := a.streamFile(args[0], "reading "+args[0], func(r io.Reader) error {
-			_, err := stream(a, daemon.ReadBundle, daemon.None{}, daemon.Streams{In: r})
+			_, err := stream(a, ops.ReadBundle, ops.None{}, ops.Streams{In: r})
 			return err
 		})
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 func TestAnInterruptAfterTheRequestSaysThatItMayHaveRun(t *testing.T) {
@@ -17,10 +18,10 @@ func TestAnInterruptAfterTheRequestSaysThatItMayHaveRun(t *testing.T) {
 		interrupt()
 		_, _ = io.Copy(io.Discard, conn)
 	})
-	_, err := Put.Call(ctx, c, []keystead.Change{{Path: "mail"}})
+	_, err := ops.Put.Call(ctx, c, []keystead.Change{{Path: "mail"}})
 	check(t, err, context.Canceled)
 	check(t, err, ErrInterrupted)
-	if _, err = Put.Call(ctx, c, nil); errors.Is(err, ErrInterrupted) {
+	if _, err = ops.Put.Call(ctx, c, nil); errors.Is(err, ErrInterrupted) {
 		t.Error("a request that was never sent may have run")
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 const (
@@ -41,20 +42,20 @@ type Decision struct {
 var (
 	// AwaitApproval returns once the owner has allowed a request. Otherwise it fails with keystead.ErrDeclined
 	// or keystead.ErrExpired. A client that leaves withdraws its request.
-	AwaitApproval = define("await-approval", worksLocked, func(ctx context.Context, s *session, in Approval) (None, error) {
+	AwaitApproval = define("await-approval", ops.WorksLocked, func(ctx context.Context, s *session, in Approval) (ops.None, error) {
 		ctx, cancel := context.WithTimeoutCause(ctx, approvalLasts, keystead.ErrExpired)
 		defer cancel()
 		s.log.Info("a request waits for approval", "kind", in.Kind, "name", in.Name)
-		return None{}, s.approvals.await(ctx, in)
+		return ops.None{}, s.approvals.await(ctx, in)
 	})
 	// Approvals lists the requests that wait, the oldest first.
-	Approvals = define("approvals", worksLocked, func(_ context.Context, s *session, _ None) ([]Approval, error) {
+	Approvals = define("approvals", ops.WorksLocked, func(_ context.Context, s *session, _ ops.None) ([]Approval, error) {
 		return s.approvals.list(), nil
 	})
 	// Decide answers a request, and fails with keystead.ErrNotFound if that waits no longer. Only somebody who may
 	// read the vault may let another in.
-	Decide = define("decide", needsKeys, func(_ context.Context, s *session, in Decision) (None, error) {
-		return None{}, s.approvals.decide(in)
+	Decide = define("decide", ops.NeedsKeys, func(_ context.Context, s *session, in Decision) (ops.None, error) {
+		return ops.None{}, s.approvals.decide(in)
 	})
 )
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // lapse makes it as if the vault had gone unused for long, and the timer had fired.
@@ -40,7 +41,7 @@ func TestAStalledReaderDoesNotPutOffAutoLock(t *testing.T) {
 		check(t, get(t, newClient(t, cfg, Brief, "")), keystead.ErrLocked)
 		waitUntilLocked(t, h)
 	}}
-	_, err = ReadAttachment.Stream(t.Context(), newClient(t, cfg, Brief, ""), FileName{"mail", "file"}, Streams{Out: out})
+	_, err = ops.ReadAttachment.Stream(t.Context(), newClient(t, cfg, Brief, ""), ops.FileName{Path: "mail", Name: "file"}, ops.Streams{Out: out})
 	if check(t, err, nil); !bytes.Equal(out.Bytes(), file) {
 		t.Error("the stream was cut short")
 	}

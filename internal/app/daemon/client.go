@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 const (
@@ -214,20 +215,17 @@ func sleep(ctx context.Context, d time.Duration) error {
 	}
 }
 
-// Streams are what a call may read, write and ask while it runs.
-type Streams struct {
-	In      io.Reader
-	Out     io.Writer
-	Confirm func(keystead.Newcomer) bool
-}
-
-// call runs a request to its end, giving the passphrase and changing host as needed.
-func (c *Client) call(ctx context.Context, req request, s Streams, result any) error {
+// Call runs a request to its end, giving the passphrase and changing host as needed.
+func (c *Client) Call(ctx context.Context, r ops.Request) error {
+	req, err := newRequest(r)
+	if err != nil {
+		return err
+	}
 	for {
 		if err := c.Attach(ctx); err != nil {
 			return err
 		}
-		err := c.exchange(ctx, req, s, result)
+		err := c.exchange(ctx, req, r.Streams, r.Out)
 		if errors.Is(err, errUnproven) {
 			if err = c.prove(ctx); err == nil {
 				continue
@@ -248,19 +246,19 @@ func (c *Client) prove(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	req, err := lease.request(passphrase)
+	req, err := newRequest(ops.Request{Op: lease.Row, In: passphrase})
 	if err != nil {
 		return err
 	}
 	defer clear(req.Input)
-	if err = c.exchange(ctx, req, Streams{}, new(None)); errors.Is(err, ErrInterrupted) {
+	if err = c.exchange(ctx, req, ops.Streams{}, new(ops.None)); errors.Is(err, ErrInterrupted) {
 		return errAgain
 	}
 	return err
 }
 
 // exchange makes one attempt at a request.
-func (c *Client) exchange(ctx context.Context, req request, s Streams, result any) error {
+func (c *Client) exchange(ctx context.Context, req request, s ops.Streams, result any) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -288,7 +286,7 @@ func (c *Client) exchange(ctx context.Context, req request, s Streams, result an
 			}
 			return failure
 		default:
-			if err := s.answer(conn, f); err != nil {
+			if err := answer(conn, f, s); err != nil {
 				_ = conn.Close() // which fails the call at the host
 				return err
 			}
@@ -297,7 +295,7 @@ func (c *Client) exchange(ctx context.Context, req request, s Streams, result an
 	switch {
 	case ctx.Err() == nil:
 		return lost
-	case operations[req.Op].access == needsKeys && s.Out == nil: // as every change is, which the host may yet finish
+	case ops.Named(req.Op).Has(ops.NeedsKeys) && s.Out == nil: // as every change is, which the host may yet finish
 		return errors.Join(ctx.Err(), ErrInterrupted)
 	}
 	return ctx.Err()
@@ -305,7 +303,7 @@ func (c *Client) exchange(ctx context.Context, req request, s Streams, result an
 
 // answer handles a frame in the middle of a call. It leaves a broken connection
 // for the next read to find.
-func (s Streams) answer(conn net.Conn, f frame) error {
+func answer(conn net.Conn, f frame, s ops.Streams) error {
 	switch {
 	case f.kind == frameData && s.Out != nil:
 		_, err := s.Out.Write(f.body)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/labhook"
 )
@@ -25,10 +26,6 @@ func check(t *testing.T, err, want error) {
 	if !errors.Is(err, want) {
 		t.Fatalf("got error %v, want %v", err, want)
 	}
-}
-
-func (o Op[In, Out]) Call(ctx context.Context, c *Client, in In) (Out, error) {
-	return o.Stream(ctx, c, in, Streams{})
 }
 
 func giving(passphrase string) func() ([]byte, error) {
@@ -75,7 +72,7 @@ func newHost(t *testing.T, cfg Config) *host {
 
 func get(t *testing.T, c *Client) error {
 	t.Helper()
-	_, err := Get.Call(t.Context(), c, "mail")
+	_, err := ops.Get.Call(t.Context(), c, "mail")
 	return err
 }
 
@@ -132,10 +129,10 @@ func TestBrokenInputSavesNothing(t *testing.T) {
 	c := newClient(t, cfg, Brief, "horse")
 	broken := errors.New("the disk went away")
 	file := io.MultiReader(bytes.NewReader(make([]byte, 3*streamChunk)), iotest.ErrReader(broken))
-	_, err := Attach.Stream(t.Context(), c, FileName{"mail", "scan"}, Streams{In: file})
+	_, err := ops.Attach.Stream(t.Context(), c, ops.FileName{Path: "mail", Name: "scan"}, ops.Streams{In: file})
 	check(t, err, broken)
 
-	record, err := Get.Call(t.Context(), c, "mail")
+	record, err := ops.Get.Call(t.Context(), c, "mail")
 	if err != nil || len(record.Attachments) > 0 {
 		t.Fatalf("got %+v, %v", record, err)
 	}
@@ -151,7 +148,7 @@ func TestCallsSurviveHandOvers(t *testing.T) {
 		wg.Go(func() {
 			for i := range each {
 				change := keystead.Change{Path: fmt.Sprintf("r%d-%d", w, i), Set: map[string]string{"password": "x"}}
-				if edit, err := Put.Call(t.Context(), c, []keystead.Change{change}); err != nil || edit == "" {
+				if edit, err := ops.Put.Call(t.Context(), c, []keystead.Change{change}); err != nil || edit == "" {
 					t.Errorf("%s: edit %q, %v", change.Path, edit, err) // a repeat would change nothing
 				}
 				if i%2 == 1 {
@@ -163,7 +160,7 @@ func TestCallsSurviveHandOvers(t *testing.T) {
 		})
 	}
 	wg.Wait()
-	records, err := List.Call(t.Context(), newClient(t, cfg, Brief, "horse"), false)
+	records, err := ops.List.Call(t.Context(), newClient(t, cfg, Brief, "horse"), false)
 	if err != nil || len(records) != writers*each+1 {
 		t.Fatalf("%d records, %v", len(records), err)
 	}
@@ -250,7 +247,7 @@ func TestLongFolderPath(t *testing.T) {
 
 func FuzzFrame(f *testing.F) {
 	var seed bytes.Buffer
-	_ = writeValue(&seed, frameCall, must(Put.request([]keystead.Change{{Path: "a\xff"}})))
+	_ = writeValue(&seed, frameCall, must(newRequest(ops.Request{Op: ops.Put.Row, In: []keystead.Change{{Path: "a\xff"}}})))
 	f.Add(seed.Bytes())
 	f.Add([]byte{byte(frameData), 0x7f, 0xff, 0xff, 0xff, 1})
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -305,10 +302,10 @@ func TestExportSendsAttachmentsApart(t *testing.T) {
 			in[i].Files = []keystead.File{{Name: "scan", Data: bytes.Repeat([]byte{byte(i)}, size)}}
 		}
 	}
-	_, err := Import.Call(t.Context(), c, Importing{Entries: in})
+	_, err := ops.Import.Call(t.Context(), c, ops.Importing{Entries: in})
 	check(t, err, nil)
 	var out largestWrite
-	_, err = Export.Stream(t.Context(), c, false, Streams{Out: &out})
+	_, err = Export.Stream(t.Context(), c, false, ops.Streams{Out: &out})
 	if err != nil || len(out.Entries) != len(in)+1 || out.largest > 2*size {
 		t.Fatalf("%d entries in frames of up to %d bytes, %v", len(out.Entries), out.largest, err)
 	}

@@ -2,8 +2,8 @@ package daemon
 
 import (
 	"errors"
+	"maps"
 	"slices"
-	"syscall"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/host/wholefile"
@@ -30,32 +30,27 @@ var (
 	errUnproven = errors.New("the passphrase is needed")
 )
 
-// knownErrors keep their identity across the socket, by position: only append.
-var knownErrors = []error{
-	errAgain, errUnproven, ErrNoDaemon, ErrInterrupted,
-	keystead.ErrNoVault, keystead.ErrExists, keystead.ErrInUse, keystead.ErrDamaged,
-	keystead.ErrPassphrase, keystead.ErrLocked, keystead.ErrNotFound, keystead.ErrNotPaired,
-	keystead.ErrLocalOnly, keystead.ErrClosed,
-	syscall.ENOSPC, keystead.ErrJoining,
-	keystead.ErrUnreached, keystead.ErrBehind,
-	keystead.ErrMaybeSaved, keystead.ErrReplaced, keystead.ErrReadOnly,
-	keystead.ErrListOrder,
-	keystead.ErrInvalid, keystead.ErrIncomplete, keystead.ErrKeystore,
-	keystead.ErrNameTaken, keystead.ErrDeclined, keystead.ErrExpired,
-	keystead.ErrChanged, keystead.ErrDropsRemoval,
-}
+// knownErrors keep their identity across the socket, by code: the library's, and these.
+var knownErrors = func() map[string]error {
+	all := map[string]error{"again": errAgain, "unproven": errUnproven, "no-daemon": ErrNoDaemon, "interrupted": ErrInterrupted}
+	maps.Insert(all, keystead.ErrorCodes())
+	// The end of the host's context must not pass for the end of the caller's.
+	delete(all, "timeout")
+	delete(all, "canceled")
+	return all
+}()
 
 // remoteError is an error as the host reported it.
 type remoteError struct {
 	Message string
-	Known   []int // positions in knownErrors
+	Codes   []string // of the knownErrors that it matched
 }
 
 func newRemoteError(err error) *remoteError {
 	e := &remoteError{Message: err.Error()}
-	for i, known := range knownErrors {
+	for code, known := range knownErrors {
 		if wholefile.Is(err, known) {
-			e.Known = append(e.Known, i)
+			e.Codes = append(e.Codes, code)
 		}
 	}
 	return e
@@ -64,6 +59,5 @@ func newRemoteError(err error) *remoteError {
 func (e *remoteError) Error() string { return e.Message }
 
 func (e *remoteError) Is(target error) bool {
-	i := slices.Index(knownErrors, target)
-	return i >= 0 && slices.Contains(e.Known, i)
+	return slices.ContainsFunc(e.Codes, func(code string) bool { return errors.Is(knownErrors[code], target) })
 }

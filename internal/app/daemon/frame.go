@@ -8,10 +8,12 @@ import (
 	"net"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // protocolVersion changes with the frames. What an operation means is settled by the release, which hosts of version 1 did not compare.
-const protocolVersion = 2
+const protocolVersion = 3
 
 const (
 	// maxFrame bounds one frame. The largest is a whole import.
@@ -68,6 +70,11 @@ type request struct {
 	Op    string
 	Input cbor.RawMessage
 	Peek  bool // the call does not put off auto-lock
+}
+
+func newRequest(r ops.Request) (request, error) {
+	input, err := encMode.Marshal(r.In)
+	return request{r.Op.Name, input, r.Peek}, err
 }
 
 // Strings travel as bytes, since a value need not be UTF-8, and nil slices as

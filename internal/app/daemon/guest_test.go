@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 func newGuest(t *testing.T, cfg Config) *Client {
@@ -60,7 +61,7 @@ func TestOnlyAPeekLeavesAutoLockAlone(t *testing.T) {
 		return h.keys.lastUse
 	}
 	unlocked := lastUse()
-	r, err := Get.Peek(t.Context(), c, "mail")
+	r, err := ops.Get.Peek(t.Context(), c, "mail")
 	if check(t, err, nil); r.Fields["password"] != "hunter2" || !lastUse().Equal(unlocked) {
 		t.Errorf("a peek gave %v, and moved the last use by %v", r.Fields, lastUse().Sub(unlocked))
 	}
@@ -68,7 +69,7 @@ func TestOnlyAPeekLeavesAutoLockAlone(t *testing.T) {
 		t.Error("an ordinary call was no use")
 	}
 	lapse(h)
-	_, err = Get.Peek(t.Context(), c, "mail")
+	_, err = ops.Get.Peek(t.Context(), c, "mail")
 	check(t, err, keystead.ErrLocked)
 }
 
@@ -93,7 +94,7 @@ func TestEventsNamePathsOnlyWhileUnlocked(t *testing.T) {
 		check(t, get(t, owner), nil)
 		next, _ := watch(t, cfg)
 		next(LockChanged)
-		_, err := Put.Call(t.Context(), owner, []keystead.Change{{Path: "mail", Set: map[string]string{"password": password}}})
+		_, err := ops.Put.Call(t.Context(), owner, []keystead.Change{{Path: "mail", Set: map[string]string{"password": password}}})
 		check(t, err, nil)
 		return next(keystead.Changed).Records
 	}
@@ -120,7 +121,7 @@ func TestARequestWaitsForTheOwnersAnswer(t *testing.T) {
 			answer <- err
 		}()
 		next(ApprovalsChanged)
-		waiting, err := Approvals.Call(t.Context(), owner, None{})
+		waiting, err := Approvals.Call(t.Context(), owner, ops.None{})
 		if check(t, err, nil); len(waiting) != 1 || waiting[0].Name != "firefox" {
 			t.Fatalf("waiting: %+v", waiting)
 		}

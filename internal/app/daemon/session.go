@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // session is the host's side of one client. It runs one call at a time, and is
@@ -86,11 +87,12 @@ func (s *session) next(ctx context.Context) bool {
 }
 
 func (s *session) run(ctx context.Context, req request) (any, error) {
-	op, ok := operations[req.Op]
-	if !ok {
+	op := ops.Named(req.Op)
+	if op == nil {
 		return nil, fmt.Errorf("%w: it has no %q", ErrVersion, req.Op)
 	}
-	if op.access == needsKeys {
+	s.doneWithKeys = func() {}
+	if op.Has(ops.NeedsKeys) {
 		done, ok := s.keys.use(s.leased, req.Peek)
 		if !ok {
 			return nil, errUnproven
@@ -103,7 +105,22 @@ func (s *session) run(ctx context.Context, req request) (any, error) {
 		return nil, err
 	}
 	s.input, s.inputDone = nil, false
-	return op.run(ctx, s, req.Input)
+	defer clear(req.Input)
+	in, out := op.New()
+	if err := decMode.Unmarshal(req.Input, in); err != nil {
+		return nil, err
+	}
+	err := op.Run(ctx, ops.Session{Vault: s.vault, Stream: handOut{s}}, in, out)
+	if op.Has(ops.Hashes) {
+		s.keys.trim()
+	}
+	if op.Has(ops.Repeats) && s.closing.Err() != nil {
+		return nil, errAgain
+	}
+	if status, ok := out.(*keystead.Status); ok { // Another session's lease opens nothing to this one.
+		status.Locked = s.keys.locked()
+	}
+	return out, err
 }
 
 // writer returns the connection, on which a closing host waits only so long.

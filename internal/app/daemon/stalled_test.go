@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"testing"
 	"time"
+
+	"keystead.example/keystead/internal/app/ops"
 )
 
 func TestAStalledBackupDoesNotHoldUpOtherCommands(t *testing.T) {
@@ -22,11 +24,11 @@ func TestAStalledBackupDoesNotHoldUpOtherCommands(t *testing.T) {
 	out := &pager{stalled: func() {
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 		defer cancel()
-		_, err := Get.Call(ctx, other, "mail")
+		_, err := ops.Get.Call(ctx, other, "mail")
 		check(t, err, nil)
-		_, err = Lock.Call(ctx, other, None{})
+		_, err = Lock.Call(ctx, other, ops.None{})
 		check(t, err, nil)
 	}}
-	_, err = Backup.Stream(t.Context(), newClient(t, cfg, Brief, ""), None{}, Streams{Out: out})
+	_, err = ops.Backup.Stream(t.Context(), newClient(t, cfg, Brief, ""), ops.None{}, ops.Streams{Out: out})
 	check(t, err, nil)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // A batch of an export ends at so many entries, or after one with files.
@@ -12,7 +13,7 @@ const exportBatch = 256
 // Export writes the vault's entries to an [Entries]. They travel in batches, so that
 // the two ends work at once and no frame has to hold all the attachments.
 // Its argument is that of ExportPartial, and it returns the rest of that one's result.
-var Export = define("export-partial", needsKeys, func(_ context.Context, s *session, skipMissing bool) (keystead.Exported, error) {
+var Export = define("export-partial", ops.NeedsKeys, func(_ context.Context, s *session, skipMissing bool) (keystead.Exported, error) {
 	all, err := s.vault.ExportPartial(skipMissing)
 	entries := all.Entries
 	all.Entries = nil

@@ -1,4 +1,4 @@
-package mobile
+package ops
 
 import (
 	"encoding/json"
@@ -11,7 +11,7 @@ import (
 func FuzzChanges(f *testing.F) {
 	f.Add(`[{"path":"bank","set":{"password":"one"}}]`)
 	f.Fuzz(func(t *testing.T, text string) {
-		_, err := fromJSON[[]keystead.Change](text)
+		err := ParseJSON(text, new([]keystead.Change))
 		if err != nil && !errors.Is(err, keystead.ErrInvalid) || err == nil && !json.Valid([]byte(text)) {
 			t.Fatalf("got %v", err)
 		}

@@ -1,4 +1,4 @@
-package mobile
+package ops
 
 import (
 	"fmt"
@@ -42,23 +42,16 @@ func newRecord(r keystead.Record) record {
 	return out
 }
 
-func recordJSON(r keystead.Record, err error) (string, error) { return asJSON(newRecord(r), err) }
+func newRecords(all []keystead.Record) []record { return each(all, newRecord) }
 
-func recordsJSON(all []keystead.Record, err error) (string, error) {
-	return asJSON(each(all, newRecord), err)
+func newValues(all []keystead.Value) []value { return each(all, newValue) }
+
+func newConflicts(all []keystead.Conflict) []conflict {
+	return each(all, func(c keystead.Conflict) conflict { return conflict{c, newValues(c.Values)} })
 }
 
-func valuesJSON(all []keystead.Value, err error) (string, error) {
-	return asJSON(each(all, newValue), err)
-}
-
-func conflictsJSON(all []keystead.Conflict, err error) (string, error) {
-	return asJSON(each(all, func(c keystead.Conflict) conflict { return conflict{c, each(c.Values, newValue)} }), err)
-}
-
-func entriesJSON(all []keystead.Entry, err error) (string, error) {
-	return asJSON(each(all, newEntry), err)
-}
+// ShapeEntries gives entries the shape that they have as JSON.
+func ShapeEntries(all []keystead.Entry) any { return each(all, newEntry) }
 
 func newValue(v keystead.Value) value {
 	if utf8.ValidString(v.Value) {
@@ -77,9 +70,10 @@ func newEntry(e keystead.Entry) entry {
 	return out
 }
 
-// parseEntries is the inverse of entriesJSON.
-func parseEntries(text string) ([]keystead.Entry, error) {
-	given, err := fromJSON[[]entry](text)
+// ParseEntries is the inverse of ShapeEntries.
+func ParseEntries(text string) ([]keystead.Entry, error) {
+	var given []entry
+	err := ParseJSON(text, &given)
 	if err != nil {
 		return nil, err
 	}

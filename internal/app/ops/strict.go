@@ -1,4 +1,4 @@
-package mobile
+package ops
 
 import (
 	"encoding/json"

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // The kinds of event that a daemon adds to the vault's.
@@ -21,7 +22,7 @@ type Event struct {
 	Locked bool
 }
 
-var events = define("events", worksLocked, func(ctx context.Context, s *session, _ None) (None, error) {
+var events = define("events", ops.WorksLocked, func(ctx context.Context, s *session, _ ops.None) (ops.None, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	ofVault, turned, asked := s.vault.Events(ctx), s.keys.turned.next(), s.approvals.changed.next()
@@ -31,7 +32,7 @@ var events = define("events", worksLocked, func(ctx context.Context, s *session,
 			e.Records = &keystead.ChangedRecords{All: true}
 		}
 		if err := writeValue(s.writer(), frameData, Event{e, locked}); err != nil {
-			return None{}, err
+			return ops.None{}, err
 		}
 		select {
 		case e, open = <-ofVault:
@@ -41,13 +42,13 @@ var events = define("events", worksLocked, func(ctx context.Context, s *session,
 			e, asked = keystead.Event{Kind: ApprovalsChanged}, s.approvals.changed.next()
 		}
 	}
-	return None{}, ErrInterrupted
+	return ops.None{}, ErrInterrupted
 })
 
 // Watch calls each with every event, until ctx ends or the daemon goes, and returns the reason. It works
 // while the daemon is locked, and does not put off auto-lock. The client serves nothing else meanwhile.
 func Watch(ctx context.Context, c *Client, each func(Event)) error {
-	_, err := events.Stream(ctx, c, None{}, Streams{Out: eventSink(each)})
+	_, err := events.Stream(ctx, c, ops.None{}, ops.Streams{Out: eventSink(each)})
 	return err
 }
 

@@ -1,0 +1,69 @@
+package daemon
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/host/transport"
+)
+
+// define adds to the table an operation that only a host can run, since it needs the session.
+func define[In, Out any](name string, t ops.Traits, run func(context.Context, *session, In) (Out, error)) ops.Op[In, Out] {
+	return ops.Define(name, t, func(ctx context.Context, s ops.Session, in In) (Out, error) {
+		return run(ctx, s.Stream.(handOut).session, in)
+	})
+}
+
+// Unlocking opens a daemon to every command until it goes unused for AutoLock:
+// for good if that is zero, and for the daemon's own setting if it is nil.
+type Unlocking struct {
+	Passphrase []byte
+	AutoLock   *time.Duration
+}
+
+// Operations on who may read the vault, and on the host itself.
+var (
+	lease = define("lease", ops.WorksLocked, func(ctx context.Context, s *session, passphrase []byte) (ops.None, error) {
+		if s.leased {
+			return ops.None{}, errProtocol
+		}
+		err := s.keys.lease(ctx, passphrase)
+		s.leased = err == nil
+		return ops.None{}, err
+	})
+	// Unlock opens a daemon to every command of its owner, and returns the auto-lock time.
+	Unlock = define("unlock", ops.WorksLocked, func(ctx context.Context, s *session, in Unlocking) (time.Duration, error) {
+		if s.role != resident {
+			return 0, ErrNoDaemon
+		}
+		autoLock := *cmp.Or(in.AutoLock, &s.autoLock)
+		return autoLock, s.keys.share(ctx, in.Passphrase, autoLock)
+	})
+	// Lock undoes Unlock.
+	Lock = define("lock", ops.WorksLocked, func(_ context.Context, s *session, _ ops.None) (ops.None, error) {
+		s.keys.unshare()
+		return ops.None{}, nil
+	})
+	// Invite writes a one-time code to the output stream, confirms the newcomer
+	// that uses it, and returns once that device holds the vault.
+	Invite = define("invite", ops.NeedsKeys, func(ctx context.Context, s *session, _ ops.None) (keystead.Newcomer, error) {
+		invitation, err := s.vault.Invite()
+		if err != nil {
+			return keystead.Newcomer{}, err
+		}
+		_, _ = s.Write([]byte(invitation.Code)) // if the client has gone, ctx ends and withdraws the invitation
+		newcomer, err := invitation.Wait(ctx, s.confirm)
+		if err != nil && s.closing.Err() != nil {
+			err = ErrInterrupted
+		}
+		return newcomer, err
+	})
+	// Proxy returns the proxy in the host's environment, without its password, or "" if it has none.
+	Proxy = define("proxy", ops.WorksLocked, func(context.Context, *session, ops.None) (string, error) {
+		_, proxy := transport.DescribeProxy()
+		return proxy, nil
+	})
+)
