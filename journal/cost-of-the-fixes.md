@@ -60,3 +60,14 @@ All of this ran at 5e32839. One product change followed: [a shorter wait was und
 | All 63 fuzzers, 20 s each | no failing input |
 | The simulator | [14 failures in about 22,000 runs](bugs/remainders-from-long-sweeps.md#the-last-sweep) |
 | Five workloads of 20,000 devices | [two fail](bugs/H8-crowds-miss-the-deadlines.md) |
+
+## Agreement, exact cuts and the roll
+
+The same benchmark of an edit, against 22f47cc, on a quiet machine of 32 cores, the two builds in turn. It covers those three rules, the version gate, six mailboxes and the local fixes together, and none by itself.
+
+| Build | p50, ms | p99, ms | Bytes an edit |
+|---|---|---|---|
+| 22f47cc | 3.20, 3.32, 3.09 | 5.07, 5.31, 5.02 | 14,653, 14,751, 14,636 |
+| fde6a20 | 3.34, 3.50, 3.20 | 5.58, 5.43, 4.84 | 14,673, 14,660, 14,695 |
+
+The median of p50 is 4% higher and that of p99 7%, both just above 22f47cc's range. The whole run took 13% longer, and 5% more processor time. None of it was traced.
