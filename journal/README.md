@@ -56,8 +56,10 @@ their figures are of the commits that they name. For the product as it is, read 
 | The store | [store-faults](store-faults.md), [power-cuts](power-cuts.md) | replaced files, full disks and lost power |
 | | [tail-on-slow-disks](tail-on-slow-disks.md) | whether the write-ahead tail earns its place |
 | Programs | [replica](replica.md) | splitting what is accepted from when it is sent |
+| | [the-move](the-move.md) | a tree and names that show the layers |
 | | [public-api](public-api.md) †, [apps](apps.md) | the library's calls, and what a phone app needs |
 | | [daemon](daemon.md) | sharing one vault between commands |
+| | [operations](operations.md) | one table of operations for every client |
 | | [browser](browser.md), [site-matching](site-matching.md) | filling in a browser, and which site gets a login |
 | | [import-export](import-export.md) | other password managers' files |
 | Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [simulated-turns](simulated-turns.md), [long-runs](long-runs.md) | the simulator, and what it found |

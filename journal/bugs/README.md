@@ -11,15 +11,20 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
 - [A lying mailbox stays unconvicted for hours if an honest one brings the edit at once](H-a-quick-answer-spares-a-lying-mailbox.md)
 - [A restored device whose new edits pass the quota never agrees by mailbox](H1-a-branch-larger-than-the-quota-stalls.md)
+- [Devices that take turns at a small quota do not agree, after many pairings](H10-turns-stall-at-a-small-quota.md)
 - [A chain that was cut short of a recovery's past proved nothing](H4-a-chain-is-cut-short-at-a-recovery.md)
 - [In a vault that has had some 400 devices, a removed one cannot come back by mailbox alone](H4-a-large-roll-does-not-bring-its-signer-back-by-mailbox.md)
 - [After two removals that cross, devices repeat a dismissal every 26 seconds](H4-crossed-removers-repeat-a-dismissal.md)
 - [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
+- [Nine ways in which an edit is late on a real network](H5-nine-delays-on-real-networks.md)
 - [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
+- [A vault in which an earlier release erased too early can still lose an edit, or show an old password](L11-what-an-earlier-release-erased-too-early.md)
 - [A device gives up edits, if it was handed an agreed checkpoint and no device that agreed is left](L12-a-checkpoint-outlives-all-who-agreed.md)
+- [A guess that a checkpoint has kept can move a concurrent password into the history](L4-a-kept-guess-ends-a-concurrent-value.md)
 - [Beside a device on 49c67af: its `undo` applies a thief's password, and two waits do not end](S1-beside-a-device-on-the-last-release.md)
 - [What chains of keys and overrulings leave](S2-what-chains-of-keys-and-overrulings-leave.md)
+- [A restore that crosses `purge --history` brings the old passwords back, without a word](S3-a-crossed-restore-recalls-a-purged-history.md)
 - [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
 - [Erasing waits for the key of a snapshot](S3-erasing-waits-for-a-peer-or-a-key.md)
 - [Renewing a disk that was put back suspends a device that no third one has heard of](W-a-renewed-disk-suspends-its-only-peer.md)
@@ -111,6 +116,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A device that is not upgraded yet still drops old values for all](L10-an-earlier-release-still-drops-old-values.md)
 - [Eleven rejected passwords and an unrelated purge erased the one in force](L10-retries-erase-the-working-password.md)
 - [Weeks beside a removed device lost an edit, called one synced, and brought back old values](L11-weeks-beside-a-removed-device.md)
+- [A piece of an erased snapshot could leave the disk without passing through the attic](L13-a-shared-piece-skips-the-attic.md)
 - [L2. A checkpoint drops an edit that it never read](L2-key-ahead-of-its-history.md)
 - [L2. A locked device erases the last copy of a given-up edit](L2-timer-erases-a-last-copy.md)
 - [A folder that was paired again vouched for itself](L3-a-folder-paired-again-vouches-for-itself.md)
@@ -122,7 +128,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [An edit was called synced because its author was a peer](L3-author-taken-to-hold-its-edit.md)
 - [L3. A joining peer confirms an edit](L3-joining-peer-confirms-an-edit.md)
 - [The owner was told too soon that the old device could go](L3-old-device-can-go-too-soon.md)
-- [A guess that a checkpoint has kept can move a concurrent password into the history](L4-a-kept-guess-ends-a-concurrent-value.md)
 - [Accepting held edits replaced the wrong values, at a quadratic cost](L4-accept-replaces-too-much.md)
 - [`held discard` erased the owner's own password](L4-discard-destroys-a-twin.md)
 - [Accepting a salvaged value can move one that it never replaced into the history](L4-salvaged-value-with-a-broken-line.md)
@@ -201,6 +206,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A device that had changed its keys was judged by part of its chain](S2-a-device-is-judged-by-part-of-its-chain.md)
 - [The paper key leaves a thief's victim out, if the stolen device had paired its first remover](S2-a-first-remover-that-the-stolen-device-paired.md)
 - [A wrong clock lets a stolen device's recovery outlive its removal](S2-a-recovery-outlives-a-removal-by-its-clock.md)
+- [A removal of several devices stops half way](S2-a-removal-of-several-stops-half-way.md)
 - [A thief could remove a device unannounced, by marking the removal as a repeat](S2-a-removal-passes-for-a-repeat.md)
 - [A removal's own sync lets in what a thief has left through another device](S2-a-removals-sync-lets-in-another-stolen-device.md)
 - [A device that the thief's machine has removed lets an overruled removal stand](S2-a-removed-remover-lets-an-overruled-removal-stand.md)
