@@ -71,7 +71,7 @@ linters:
         safety:
           files:
             - "!$test"
-            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,txn,kv}/*.go"
+            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,keys,txn,kv}/*.go"
             - "**/internal/proto/{format,crypt}/*.go"
           list-mode: lax
           allow:
@@ -79,6 +79,7 @@ linters:
             - keystead.example/keystead/internal/proto/crypt
             - keystead.example/keystead/internal/proto/format
             - keystead.example/keystead/internal/vault/history
+            - keystead.example/keystead/internal/vault/keys
             - keystead.example/keystead/internal/vault/kv
             - keystead.example/keystead/internal/labhook
             - keystead.example/keystead/internal/vault/legacy

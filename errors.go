@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
@@ -35,7 +36,7 @@ var (
 	ErrPartial = errors.New("the export would not be the whole vault")
 	// ErrKeystore says that the link key is wrapped, and that Options.Keystore is missing or has failed.
 	// If its key is gone for good, Join or Recover in the same folder keeps all that the folder holds.
-	ErrKeystore = replica.ErrKeystore
+	ErrKeystore = keys.ErrKeystore
 	// ErrChanged says that a Reader needs data that the app has erased since. Open another.
 	// From Resolve and PurgeVersions, it says that a record is no longer as the owner saw it. Ask again.
 	ErrChanged = store.ErrChanged

@@ -10,8 +10,8 @@ import (
 
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/replica"
 )
 
 // Reader reads a vault as it stood at one moment, no earlier than the call of OpenReader. It is for a second
@@ -68,7 +68,7 @@ func freeze(ctx context.Context, o Options) (*frozen, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &Vault{options: o, marks: store.Marks(o.StateDir), started: time.Now(), guard: replica.LinkGuard{Optional: true}}
+	v := &Vault{options: o, marks: store.Marks(o.StateDir), started: time.Now(), guard: keys.LinkGuard{Optional: true}}
 	if v.core, err = core.Open(v.configFor(snapshot)); err != nil {
 		return nil, err
 	}

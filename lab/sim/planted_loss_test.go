@@ -20,7 +20,7 @@ var plantedInLosses = []bug{
 	{"value that a late edit replaced stays dead", "vault/replica/genuine.go", "if !k.Provenance.OtherHistory {", "if false {"},
 	{"seal not taken back", "vault/replica/takeback.go", "if lacked[seal.Ref()] &&", "if false &&"},
 	{"given-up edits not numbered", "vault/replica/summarize.go", "op.Lacks = runsOf(state.Lacks())", "op.Lacks = nil"},
-	{"edit written under a key that is ahead of its history", "vault/replica/keys.go", " && r.graph.Holds(a.Ref()) {", " {"},
+	{"edit written under a key that is ahead of its history", "vault/keys/plan.go", " && f.History.Holds(a.Ref()) {", " {"},
 	{"edits held ahead of their cut's tip", "vault/replica/acts.go", "	r.beginProvisional(before)\n", ""},
 	{"provisional edits forgotten by a restart", "vault/replica/open.go", ", r.loadProvisional())", ")"},
 	{"provisional edits not warned of", "vault/replica/unshown.go", " + len(r.provisional)", ""},

@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/txn"
@@ -105,7 +106,7 @@ func (r *Replica) rosterOf(acts []*format.Revision) *membership.Roster {
 
 // rosterChanged drops all that was derived from the earlier roster.
 func (r *Replica) rosterChanged() {
-	r.records, r.writeKey, r.given, r.onPaper = nil, nil, nil, nil
+	r.records, r.writeKey, r.grants, r.onPaper = nil, nil, keys.Grants{}, nil
 	r.retryChecks()
 	r.tx.Mark(txn.Records | txn.Upkeep)
 	r.openGrants()

@@ -50,7 +50,7 @@ func (r *Replica) aheadOfTheirKeys() (count int) {
 			}
 			if body := r.body(n); len(body) >= len(format.KeyID{}) && n.Pos > r.recoveredAt() {
 				id := format.KeyID(body)
-				if !r.keysGiven(r.id)[id] && !r.keysGiven(author)[id] && !r.awaitsKey(id) && !r.setOf(r.active...).Has(n.Ref) {
+				if !r.grants.To(r.roster, r.id)[id] && !r.grants.To(r.roster, author)[id] && !r.awaitsKey(id) && !r.setOf(r.active...).Has(n.Ref) {
 					count++
 				}
 			}
@@ -66,15 +66,15 @@ func (r *Replica) expectsKey(content []byte) bool {
 }
 
 func (r *Replica) awaitsKey(id format.KeyID) bool {
-	if r.keysGiven(r.id)[id] {
+	if r.grants.To(r.roster, r.id)[id] {
 		return false
 	}
-	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.keysGiven(p.ID)[id] }) || r.paperKeys()[id]
+	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.grants.To(r.roster, p.ID)[id] }) || r.paperKeys()[id]
 }
 
 // lacksExpectedKey reports whether this device awaits any content key. It spares reading bodies.
 func (r *Replica) lacksExpectedKey() bool {
-	own := r.keysGiven(r.id)
+	own := r.grants.To(r.roster, r.id)
 	lacksOneOf := func(keys map[format.KeyID]bool) bool {
 		for id := range keys {
 			if !own[id] {
@@ -83,7 +83,7 @@ func (r *Replica) lacksExpectedKey() bool {
 		}
 		return false
 	}
-	return lacksOneOf(r.paperKeys()) || slices.ContainsFunc(r.peers, func(p *Peer) bool { return lacksOneOf(r.keysGiven(p.ID)) })
+	return lacksOneOf(r.paperKeys()) || slices.ContainsFunc(r.peers, func(p *Peer) bool { return lacksOneOf(r.grants.To(r.roster, p.ID)) })
 }
 
 // paperKeys returns the content keys that were granted to the paper key, but for the grants that this device's own

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
 )
@@ -22,17 +23,11 @@ type Scanner interface {
 func Dump(d Scanner, visit func(kv.Write) error) error {
 	for _, t := range backupTables {
 		err := d.Scan(t, func(key, value []byte) error {
-			if t == kv.Meta && slices.Equal(key, keyedAuthorKey) {
-				return nil
+			w, keep, err := keys.ForBackup(kv.Write{Table: t, Key: key, Value: value})
+			if !keep {
+				return err
 			}
-			if t == kv.Meta && slices.Equal(key, identityKey) {
-				var self identity
-				if format.DecodeStored(value, &self) != nil {
-					return kv.ErrDamaged
-				}
-				value = format.Encode(&identity{Vault: self.Vault, Device: self.Device})
-			}
-			return visit(kv.Write{Table: t, Key: key, Value: value})
+			return visit(w)
 		})
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -43,7 +44,7 @@ func (r *Replica) RecordsOf(old *Replica) (*records.State, error) {
 	if !slices.Contains(r.Predecessors(), old.id) {
 		return nil, ErrJoining // Version 1 took no keys from it, so it would show only part of its records.
 	}
-	old.unlocked = unlocked{author: r.author, keys: r.inheritedKeys(r.asSelf())}
+	old.unlocked = unlocked{author: r.author, keys: keys.NewRing(old.self.Vault, r.inheritedKeys(r.asSelf()))}
 	old.retryChecks()
 	return old.Records()
 }

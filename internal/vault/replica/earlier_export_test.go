@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/keys"
 )
 
 // Stores still hold the acts of releases that went by clocks, so tests need to sign such acts.
@@ -38,8 +39,8 @@ func (r *Replica) RecoverAsEarlier(paper, d *crypt.Device) error {
 	if !r.backup && r.Self().Paired() {
 		admission.Target = new(old)
 	}
-	r.unlocked = unlocked{keys: crypt.Keyring{}}
-	r.openGrantsOf(w.id, w.author)
+	r.unlocked = unlocked{keys: keys.NewRing(r.self.Vault, nil)}
+	r.keys.OpenGrants(r.roster, w.id, w.author)
 	if err = r.succeed(w, d, crypt.Wrapped{}, admission); err == nil && !r.backup {
 		err = r.remove(w, format.Op{}, old)
 	}

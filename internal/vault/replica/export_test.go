@@ -5,16 +5,11 @@ import (
 	"compress/gzip"
 
 	"keystead.example/keystead/internal/labhook"
-	"keystead.example/keystead/internal/proto/crypt"
-	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
-// For the tests outside the package.
-var (
-	UnpackList  = unpackList
-	IdentityKey = identityKey
-)
+// UnpackList is for the tests outside the package.
+var UnpackList = unpackList
 
 // EraseOnTimeout makes a device erase as earlier releases did: when every peer uses a checkpoint, or else after a week.
 // Their stores are still opened, and a newcomer or a restored disk is as far behind as one that they left out.
@@ -29,16 +24,6 @@ func Gzipped(data []byte) []byte {
 	_, _ = w.Write(data)
 	_ = w.Close()
 	return packed.Bytes()
-}
-
-// IdentityWith returns a stored identity that has only a link key.
-func IdentityWith(link crypt.Secret) []byte { return format.Encode(&identity{Link: link}) }
-
-// LinkIn returns the link key that a stored identity holds in the clear, or zero.
-func LinkIn(stored []byte) crypt.Secret {
-	var self storedIdentity
-	_ = format.Decode(stored, &self)
-	return self.Link
 }
 
 // ForgetLedger leaves the store with no list of confirmed removals, as earlier releases did.

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
@@ -167,9 +168,9 @@ func (r *Replica) readAll(nodes []*history.Node) (purges bool, unread []format.H
 func (r *Replica) floorOf(state *records.State) *erasure {
 	pieces, attachments := state.Pieces()
 	floor := &erasure{attachments: slices.DeleteFunc(attachments, func(h format.Hash) bool { return !r.hasChunk(h) })}
-	if keys := sortedKeyIDs(r.keys); len(keys) > 0 {
+	if ids := keys.SortedIDs(r.keys.Keyring); len(ids) > 0 {
 		for _, piece := range pieces {
-			floor.add(kv.Meta, floorKey, r.keys.Seal(r.cfg.Rand, keys[0], r.floorContext(), piece))
+			floor.add(kv.Meta, floorKey, r.keys.Seal(r.cfg.Rand, ids[0], r.floorContext(), piece))
 		}
 	}
 	return floor

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 )
@@ -50,7 +51,7 @@ func (r *Replica) addSpared(e *erasure, k *checkpoint, final *finality) []format
 }
 
 func (r *Replica) addTrimmedPieces(e *erasure, k format.Hash, pieces [][]byte) {
-	key := sortedKeyIDs(r.keys)[0]
+	key := keys.SortedIDs(r.keys.Keyring)[0]
 	for _, piece := range pieces {
 		e.add(kv.Meta, append([]byte(trimmedKey), k[:]...), r.keys.Seal(r.cfg.Rand, key, r.trimmedContext(k), piece))
 	}

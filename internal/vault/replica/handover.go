@@ -214,9 +214,8 @@ func (h *rejoining) takeKeys() {
 	for _, a := range h.roster.Of(format.Keys) {
 		for _, g := range a.Op.Grants {
 			for _, id := range g.IDs {
-				_, known := h.Replica.keys[id]
-				if key, ok := h.keys[id]; ok && !known {
-					h.Replica.keys[id], h.records = key, nil
+				if key, ok := h.keys[id]; ok && !h.Replica.keys.Has(id) {
+					h.Replica.keys.Keyring[id], h.records = key, nil
 				}
 			}
 		}

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/lab/memdisk"
@@ -150,7 +151,7 @@ func TestAlteredStoreCannotSpeakForAPairedDevice(t *testing.T) {
 	laptop.set("bank", "good")
 	phone := laptop.pair("phone", nil)
 	laptop.ok(laptop.Remove(phone.id))
-	sealed := phone.Replica.keys.Seal(phone.cfg.Rand, sortedKeyIDs(phone.Replica.keys)[0], phone.contentContext("body", laptop.id), phone.draft("bank", "evil").Bodies[0].Data)
+	sealed := phone.Replica.keys.Seal(phone.cfg.Rand, keys.SortedIDs(phone.Replica.keys.Keyring)[0], phone.contentContext("body", laptop.id), phone.draft("bank", "evil").Bodies[0].Data)
 	_, err := phone.write(writer{laptop.id, phone.link, phone.author}, format.Header{Kind: format.Edit}, sealed)
 	phone.ok(err)
 	laptop.pair("again", phone).expect([]string{"good"}, "evil")
@@ -195,11 +196,11 @@ func TestCarriedEditsOfVersion1AreHandedOver(t *testing.T) {
 			"d-removed":   {Ref: format.Ref{Author: gone.id}, Inherited: true},
 		} {
 			o.Ref.Seq, o.Ref.Hash = 1, format.Sum(value)
-			keys, context := phone.Replica.keys, phone.contentContext("body", o.Ref.Author)
+			ring, context := phone.Replica.keys.Keyring, phone.contentContext("body", o.Ref.Author)
 			if o.Inherited {
-				keys, context = crypt.Keyring{derived.ID(): derived}, o.Ref.Hash
+				ring, context = crypt.Keyring{derived.ID(): derived}, o.Ref.Hash
 			}
-			o.Body = keys.Seal(phone.cfg.Rand, sortedKeyIDs(keys)[0], context, phone.draft(value, value).Bodies[0].Data)
+			o.Body = ring.Seal(phone.cfg.Rand, keys.SortedIDs(ring)[0], context, phone.draft(value, value).Bodies[0].Data)
 			phone.tx.Put(kv.CarriedEdits, o.Ref.Hash[:], format.Encode(&o))
 		}
 		if phone.restart(); pairedAgain {

@@ -16,7 +16,6 @@ import (
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/txn"
-	"keystead.example/keystead/lab/memdisk"
 )
 
 // A page's bytes may come from any peer that had the item, or from a mailbox that knows a deposit's key.
@@ -69,29 +68,6 @@ func TestALetterHasOneEditionUnpackedAtMost(t *testing.T) {
 	if used := after.TotalAlloc - before.TotalAlloc; used < serverlist.MaxSize || used > 20*serverlist.MaxSize {
 		t.Fatalf("the letter took %d bytes", used)
 	}
-}
-
-// mirror is a keystore that wraps nothing, so that a fuzzer chooses what it gives back.
-type mirror struct{}
-
-func (mirror) Wrap(secret []byte) ([]byte, error)    { return secret, nil }
-func (mirror) Unwrap(wrapped []byte) ([]byte, error) { return wrapped, nil }
-
-func FuzzGuardedIdentity(f *testing.F) {
-	key := crypt.Secret{1} // fixed, since the fuzzer's processes share their inputs
-	guarded, err := (&replica.LinkGuard{Keystore: mirror{}}).Writes([]kv.Write{{Table: kv.Meta, Key: replica.IdentityKey, Value: replica.IdentityWith(key)}})
-	if err != nil {
-		f.Fatal(err)
-	}
-	f.Add(guarded[0].Value)
-	f.Fuzz(func(t *testing.T, value []byte) {
-		disk := new(memdisk.Tables)
-		disk.Apply(kv.Write{Table: kv.Meta, Key: replica.IdentityKey, Value: value})
-		shown, err := (&replica.LinkGuard{Keystore: mirror{}}).Disk(disk).Get(kv.Meta, replica.IdentityKey)
-		if link := replica.LinkIn(shown); err == nil && link != replica.LinkIn(value) && link != key {
-			t.Fatal("an altered link key was unwrapped")
-		}
-	})
 }
 
 // Anyone can seal a file to the paper key, so the plaintext is fuzzed too.

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -18,8 +19,8 @@ func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 	}
 	clear(r.state.Boxes)
 	r.leapt, r.said = false, nil
-	r.become(identity{Vault: r.self.Vault, Device: d.Identity.ID(), Link: d.Link.Seed, Wrapped: wrapped})
-	r.tx.Put(kv.Meta, identityKey, format.Encode(&r.self))
+	r.become(keys.Identity{Vault: r.self.Vault, Device: d.Identity.ID(), Link: d.Link.Seed, Wrapped: wrapped})
+	r.tx.Put(kv.Meta, keys.IdentityKey, format.Encode(&r.self))
 	r.RemoveUnlockKey()
 	r.Unlock(d.Author)
 	r.cfg.Observer.Renewed()
@@ -49,7 +50,7 @@ func (r *Replica) Create(d *crypt.Device, wrapped crypt.Wrapped, paper *format.I
 }
 
 // become makes the core speak as the given identity.
-func (r *Replica) become(self identity) {
+func (r *Replica) become(self keys.Identity) {
 	r.self, r.id, r.link = self, self.Device, crypt.NewLink(self.Link)
 	r.post = crypt.NewPost(r.link, r.secret)
 	r.counter = r.state.Lease
@@ -117,9 +118,9 @@ func (r *Replica) succeed(w writer, d *crypt.Device, wrapped crypt.Wrapped, op *
 		}
 	}
 	r.keepOldRecovery(r.oldRecovery())
-	keys := r.keys
+	held := r.keys.Keyring
 	r.adoptIdentity(d, wrapped)
-	r.keys = keys
+	r.keys.Keyring = held
 	r.tx.Mark(txn.Scrub)
 	return nil
 }

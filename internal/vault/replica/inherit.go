@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 )
@@ -207,10 +208,10 @@ func (r *Replica) renewed(admission *format.Revision) bool {
 var inheritedKeysContext = format.Sum("inherited keys")
 
 // sealKeys seals keys to this device, and to the paper key in case it is recovered before they are handed over.
-func (r *Replica) sealKeys(keys crypt.Keyring) (grants []format.Grant, err error) {
+func (r *Replica) sealKeys(ring crypt.Keyring) (grants []format.Grant, err error) {
 	var plain []byte
-	for _, id := range sortedKeyIDs(keys) {
-		key := keys[id]
+	for _, id := range keys.SortedIDs(ring) {
+		key := ring[id]
 		plain = append(plain, key[:]...)
 	}
 	for _, to := range []format.DeviceID{r.id, r.roster.Paper.ID} {
@@ -225,7 +226,7 @@ func (r *Replica) sealKeys(keys crypt.Keyring) (grants []format.Grant, err error
 
 // inheritedKeys returns, in a new ring, this device's content keys and those that previous stores seal to w.
 func (r *Replica) inheritedKeys(w writer) crypt.Keyring {
-	keys := maps.Clone(r.keys)
+	keys := maps.Clone(r.keys.Keyring)
 	for _, o := range r.carriedEdits {
 		if o.PreviousStore == nil {
 			continue

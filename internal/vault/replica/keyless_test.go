@@ -41,7 +41,7 @@ func TestALockedDeviceWarnsOfAnEditAheadOfItsKeysAct(t *testing.T) {
 		t.Fatalf("with every key, it says %+v", laptop.Unread())
 	}
 	key := crypt.Secret{7}
-	phone.Replica.keys[key.ID()], phone.writeKey = key, new(key.ID())
+	phone.Replica.keys.Keyring[key.ID()], phone.writeKey = key, new(key.ID())
 	phone.set("bank", "new")
 	if laptop.take(phone); laptop.Unread() != (Unread{Unreadable: 1}) {
 		t.Errorf("without the key, it says %+v", laptop.Unread())

@@ -1,12 +1,11 @@
 package replica
 
 import (
-	"bytes"
-	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -18,12 +17,12 @@ func (r *Replica) Wrapped() crypt.Wrapped { return r.self.Wrapped }
 func (r *Replica) Rewrap(wrapped crypt.Wrapped) {
 	r.self.Wrapped = wrapped
 	r.tx.Mark(txn.Scrub)
-	r.tx.Put(kv.Meta, identityKey, format.Encode(&r.self))
+	r.tx.Put(kv.Meta, keys.IdentityKey, format.Encode(&r.self))
 }
 
 // Unlock hands the core this device's author keys.
 func (r *Replica) Unlock(author *crypt.Author) {
-	r.unlocked = unlocked{author: author, keys: crypt.Keyring{}}
+	r.unlocked = unlocked{author: author, keys: keys.NewRing(r.self.Vault, nil)}
 	r.openGrants()
 	r.retryChecks()
 	r.tx.Mark(txn.Upkeep | txn.Status)
@@ -40,116 +39,59 @@ func (r *Replica) Lock() {
 // Author returns the keys given to Unlock, or nil while locked.
 func (r *Replica) Author() *crypt.Author { return r.author }
 
+// SetUnlockKey stores the author keys under a second secret, beside the passphrase.
+func (r *Replica) SetUnlockKey(key crypt.Secret) error {
+	if r.author == nil {
+		return ErrLocked
+	}
+	keys.SetUnlockKey(r.tx, r.cfg.Rand, r.id, r.author, key)
+	return nil
+}
+
+// RemoveUnlockKey erases what SetUnlockKey stored.
+func (r *Replica) RemoveUnlockKey() { keys.RemoveUnlockKey(r.tx) }
+
+// AuthorByKey returns the author keys that SetUnlockKey stored, or nil if the key does not open them.
+func (r *Replica) AuthorByKey(key crypt.Secret) (*crypt.Author, error) {
+	return keys.AuthorByKey(r.tx, r.id, key)
+}
+
 func (r *Replica) contentContext(label string, device format.DeviceID) format.Hash {
 	return format.Sum(label, r.self.Vault[:], device[:])
 }
 
 func (r *Replica) openGrants() {
 	if r.author != nil {
-		r.openGrantsOf(r.id, r.author)
+		r.keys.OpenGrants(r.roster, r.id, r.author)
 	}
 }
 
-// openGrantsOf adds the keys granted to a member.
-func (r *Replica) openGrantsOf(id format.DeviceID, author *crypt.Author) {
-	unknown := func(id format.KeyID) bool { _, ok := r.keys[id]; return !ok }
-	for _, a := range r.roster.Of(format.Keys) {
-		for _, g := range a.Op.Grants {
-			if g.To != id || !slices.ContainsFunc(g.IDs, unknown) {
-				continue
-			}
-			keys, _ := author.Open(r.contentContext("grant", id), g.Sealed)
-			r.addKeys(keys, g.IDs)
-		}
-	}
-	r.openEarlier()
-}
-
-// shareKeys grants every paired member the content keys that it lacks. With forWriting
-// it also settles on a key that only paired members know, making one if need be.
+// shareKeys signs the grants that paired members lack. With forWriting it also settles on a key to write under.
 func (r *Replica) shareKeys(forWriting bool) error {
-	type holding struct {
-		member format.DeviceID
-		key    format.KeyID
+	plan, err := r.keys.PlanGrants(keys.Facts{Roster: r.roster, History: r.graph, ForWriting: forWriting, Rand: r.cfg.Rand, Seal: r.cfg.Seal})
+	if err != nil {
+		return err
 	}
-	r.openEarlier()
-	granted, recent, exposed := map[holding]bool{}, map[format.KeyID]bool{}, map[format.KeyID]bool{}
-	removals := r.roster.Exclusions()
-	for _, a := range r.roster.Of(format.Keys) {
-		trusted := r.roster.Get(a.Author).Paired()
-		// A removal may arrive ahead of the grant that gave its target an older key.
-		// A key may arrive ahead of its history too. An edit would not follow that act, and could reach a peer without it.
-		if a.Op.Fresh != nil && trusted && a.Op.Generation >= removals && r.graph.Holds(a.Ref()) {
-			recent[*a.Op.Fresh] = true
-		}
-		// Whoever has the key that seals these has them too.
-		for _, id := range earlierIDs(a) {
-			exposed[id] = true
-		}
-		for _, g := range a.Op.Grants {
-			for _, id := range g.IDs {
-				// What an unpaired device sealed may be rubbish, so it is granted again.
-				granted[holding{g.To, id}] = granted[holding{g.To, id}] || trusted
-				exposed[id] = exposed[id] || !trusted || !r.roster.Get(g.To).Paired()
-			}
-		}
-	}
-	ids := r.outerKeys()
-	i := slices.IndexFunc(ids, func(id format.KeyID) bool { return recent[id] && !exposed[id] })
-	op := new(format.Op)
-	if i < 0 && forWriting {
-		key := crypt.NewSecret(r.cfg.Rand)
-		r.keys[key.ID()] = key
-		op.Fresh, op.Generation, op.Earlier = new(key.ID()), removals, r.sealEarlier(key, ids)
-		i, ids = 0, []format.KeyID{key.ID()}
-	}
-	for _, m := range r.roster.Members {
-		g := format.Grant{To: m.ID}
-		var keys []byte
-		for _, id := range ids {
-			if key := r.keys[id]; m.Paired() && !granted[holding{m.ID, id}] {
-				g.IDs, keys = append(g.IDs, id), append(keys, key[:]...)
-			}
-		}
-		if keys == nil {
-			continue
-		}
-		var err error
-		if g.Sealed, err = r.cfg.Seal(m.Identity, r.contentContext("grant", m.ID), keys); err != nil {
-			return err
-		}
-		op.Grants = append(op.Grants, g)
-	}
-	if op.Grants != nil {
+	if plan.Op != nil {
 		// This device's own grants change no record.
 		merged := r.records
-		if _, err := r.write(r.asSelf(), format.Header{Kind: format.Keys, Op: op}, nil); err != nil {
+		if _, err := r.write(r.asSelf(), format.Header{Kind: format.Keys, Op: plan.Op}, nil); err != nil {
 			return err
 		}
 		r.records = merged
 	}
-	if i >= 0 {
-		r.writeKey = &ids[i]
+	if plan.WriteKey != nil {
+		r.writeKey = plan.WriteKey
 	}
 	return nil
-}
-
-func sortedKeyIDs(keys crypt.Keyring) []format.KeyID {
-	return slices.SortedFunc(maps.Keys(keys), func(a, b format.KeyID) int { return bytes.Compare(a[:], b[:]) })
-}
-
-// granted reports whether a device has been given the key of some encrypted content.
-func (r *Replica) granted(to format.DeviceID, content []byte) bool {
-	return len(content) >= len(format.KeyID{}) && r.keysGiven(to)[format.KeyID(content)]
 }
 
 // hasKeys reports whether this device has some content keys, or while locked, whether it was granted them.
 func (r *Replica) hasKeys(ids []format.KeyID) bool {
 	return !slices.ContainsFunc(ids, func(id format.KeyID) bool {
 		if r.author == nil {
-			return !r.granted(r.id, id[:])
+			return !r.grants.Opens(r.roster, r.id, id[:])
 		}
-		_, ok := r.keys[id]
-		return !ok
+		return !r.keys.Has(id)
 	})
 }

@@ -16,7 +16,7 @@ func TestAnEditAheadOfItsKeyIsNotSummedUpUnread(t *testing.T) {
 	laptop.set("junk", "x")
 	phone.take(laptop)
 	key := crypt.Secret{7}
-	phone.Replica.keys[key.ID()], phone.writeKey = key, new(key.ID())
+	phone.Replica.keys.Keyring[key.ID()], phone.writeKey = key, new(key.ID())
 	phone.set("bank", "new")
 	laptop.take(phone)
 	laptop.ok(laptop.Remove(phone.id))
@@ -30,7 +30,7 @@ func TestAnEditAheadOfItsKeyIsNotSummedUpUnread(t *testing.T) {
 	if unread := laptop.Status().Unreadable; unread != 1 || laptop.setOf(laptop.checkpoints...).Has(edit) || laptop.graph.Get(edit.Hash) == nil {
 		t.Fatalf("it warns of %d edits, or has summed up or erased the one that it cannot read", unread)
 	}
-	laptop.Replica.keys[key.ID()], laptop.records = key, nil
+	laptop.Replica.keys.Keyring[key.ID()], laptop.records = key, nil
 	state, err := laptop.Records()
 	laptop.ok(err)
 	if _, err := state.Get("bank"); err != nil {

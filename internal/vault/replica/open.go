@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -17,7 +18,7 @@ import (
 func (r *Replica) Load() error { return r.loadAs(false) }
 
 func (r *Replica) loadAs(foreign bool) error {
-	data, err := r.tx.Stored().Get(kv.Meta, identityKey)
+	data, err := r.tx.Stored().Get(kv.Meta, keys.IdentityKey)
 	if err != nil {
 		return err
 	}

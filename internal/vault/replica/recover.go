@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/membership"
 )
 
@@ -58,8 +59,8 @@ func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, pla
 		// If not even the paper key opens it, only a checkpoint tells other devices to stop waiting.
 		r.state.Purge = r.state.Pos
 	}
-	r.unlocked = unlocked{keys: crypt.Keyring{}}
-	r.openGrantsOf(w.id, w.author)
+	r.unlocked = unlocked{keys: keys.NewRing(r.self.Vault, nil)}
+	r.keys.OpenGrants(r.roster, w.id, w.author)
 	old, admission, call := r.id, new(format.Op), membership.Call{}
 	if !r.backup {
 		call.Own = r.ownIdentities()

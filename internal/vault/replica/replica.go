@@ -17,6 +17,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
@@ -72,7 +73,7 @@ type Replica struct {
 	tx   *txn.Tx
 	wall int64 // read once for each input
 
-	self   identity
+	self   keys.Identity
 	backup bool // self is the device that wrote a backup, not this one
 	id     format.DeviceID
 	link   *crypt.Link
@@ -93,10 +94,10 @@ type Replica struct {
 	provisional  []format.Ref // see provisional.go
 	carriedEdits []carriedEdit
 	roster       *membership.Roster
-	signers      signers                                   // the roster's, and those that unenacted admits
-	given        map[format.DeviceID]map[format.KeyID]bool // answers of keysGiven
-	onPaper      map[format.KeyID]bool                     // the answer of paperKeys
-	intro        *introduction                             // nil unless the device is joining from a short welcome
+	signers      signers // the roster's, and those that unenacted admits
+	grants       keys.Grants
+	onPaper      map[format.KeyID]bool // the answer of paperKeys
+	intro        *introduction         // nil unless the device is joining from a short welcome
 	peers        []*Peer
 	hints        []format.Ref
 	findings     []*Finding
@@ -124,14 +125,13 @@ type Replica struct {
 
 // unlocked is what only the passphrase releases.
 type unlocked struct {
-	author      *crypt.Author
-	keys        crypt.Keyring
-	writeKey    *format.KeyID
-	sealedUnder map[format.Hash][]format.KeyID // the keys that were found in each act's Earlier
-	records     *records.State                 // nil until needed
-	shown       shownRecords                   // see unfinished.go
-	saving      []byte                         // the plaintext of the edit being saved
-	unreadable  int                            // edits of paired devices whose key has not arrived
+	author     *crypt.Author
+	keys       keys.Ring
+	writeKey   *format.KeyID
+	records    *records.State // nil until needed
+	shown      shownRecords   // see unfinished.go
+	saving     []byte         // the plaintext of the edit being saved
+	unreadable int            // edits of paired devices whose key has not arrived
 }
 
 // New returns an empty replica. Call Load, LoadBackup, Create or Join before anything else.

@@ -1,25 +1,13 @@
 package replica
 
 import (
-	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-var (
-	identityKey = []byte("identity")
-	stateKey    = []byte("state")
-)
-
-// identity is who this device is.
-type identity struct {
-	Vault   format.Hash     `cbor:"1,keyasint"`
-	Device  format.DeviceID `cbor:"2,keyasint"`
-	Link    crypt.Secret    `cbor:"3,keyasint"`
-	Wrapped crypt.Wrapped   `cbor:"4,keyasint"`
-}
+var stateKey = []byte("state")
 
 // state is the anti-rollback state. Its size follows the number of devices and
 // mailboxes, never the number of edits.

@@ -1,4 +1,4 @@
-package replica
+package keys
 
 import (
 	"bytes"
@@ -35,11 +35,11 @@ type LinkGuard struct {
 
 // storedIdentity is an identity as it lies on disk. If GuardedLink is set, Link is zero.
 type storedIdentity struct {
-	identity
+	Identity
 	GuardedLink []byte `cbor:"60,keyasint,omitempty"`
 }
 
-func isIdentity(w kv.Write) bool { return w.Table == kv.Meta && bytes.Equal(w.Key, identityKey) }
+func isIdentity(w kv.Write) bool { return w.Table == kv.Meta && bytes.Equal(w.Key, IdentityKey) }
 
 // Disk returns d as the replica should read it.
 func (g *LinkGuard) Disk(d kv.Disk) kv.Disk { return guardedDisk{d, g} }
@@ -131,17 +131,13 @@ func (g *LinkGuard) wrap(self *storedIdentity) error {
 	return err
 }
 
-// Adopt has a replica store its link key again, if there is now a keystore to wrap it.
-func (g *LinkGuard) Adopt(r *Replica) {
-	if g.bare && g.Keystore != nil {
-		r.Rewrap(r.self.Wrapped)
-	}
-}
+// WantsRewrite reports whether the identity should be stored again, since there is now a keystore to wrap its link key.
+func (g *LinkGuard) WantsRewrite() bool { return g.bare && g.Keystore != nil }
 
 // Disarm returns the writes that take the keys out of a store which is no longer the folder's vault: the author keys under
 // an unlock key, the bare link key if there is a keystore, and if asked the author keys under the passphrase.
 func (g *LinkGuard) Disarm(d kv.Disk, passphrase bool) (writes []kv.Write, err error) {
-	stored, err := d.Get(kv.Meta, identityKey)
+	stored, err := d.Get(kv.Meta, IdentityKey)
 	if err != nil {
 		return nil, err
 	}
@@ -159,7 +155,7 @@ func (g *LinkGuard) Disarm(d kv.Disk, passphrase bool) (writes []kv.Write, err e
 		self.Wrapped.Sealed = nil
 	}
 	if bare || opens {
-		writes = append(writes, kv.Write{Table: kv.Meta, Key: identityKey, Value: format.Encode(&self)})
+		writes = append(writes, kv.Write{Table: kv.Meta, Key: IdentityKey, Value: format.Encode(&self)})
 	}
 	keyed, err := d.Get(kv.Meta, keyedAuthorKey)
 	if keyed != nil {
