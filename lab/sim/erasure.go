@@ -34,6 +34,8 @@ type atticFile struct {
 	wall        time.Time
 	edits       set
 	attachments []format.Hash
+	// owed is the pieces of its snapshots that it lacks, since another checkpoint still had them.
+	owed []format.Hash
 }
 
 // growOlder counts the time that a disk has lived through. A stop or a step of the clock is a day at most.
@@ -57,6 +59,7 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 		kept := atticFile{name: file.Name, data: file.Data, age: d.disk.age, at: w.now, wall: d.wall()}
 		kept.edits, kept.attachments = w.contentsOf(erased)
 		kept.attachments = slices.DeleteFunc(kept.attachments, func(h format.Hash) bool { return !d.disk.hasChunk(h) })
+		kept.owed = w.piecesOutside(erased)
 		saved, d.disk.attic = append(saved, erased...), append(slices.Clip(d.disk.attic), kept)
 	}
 	for _, name := range out.Expired {
@@ -81,7 +84,7 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 		if write.Table == kv.Chunks && d.disk.atticNeeds(format.Hash(write.Key)) {
 			fail("attic", "%s deleted the attachment %.3x of the history in its attic", d.name, write.Key)
 		}
-		if !w.isHistory(d.disk, write, value, shed) {
+		if !w.isHistory(d.disk, write, value, shed) && (write.Table != kv.Chunks || !w.atticAwaits(d, format.Hash(write.Key))) {
 			continue
 		}
 		// A checkpoint's entry may have been rewritten in this transaction.
@@ -154,6 +157,30 @@ func (w *world) shedBy(d *device, writes []kv.Write) (shed set) {
 		}
 	}
 	return shed
+}
+
+// piecesOutside returns the pieces that an attic file lacks of its snapshots, but for those that were shed.
+func (w *world) piecesOutside(erased []kv.Write) (pieces []format.Hash) {
+	for _, write := range erased {
+		var stored storedCheckpoint
+		if write.Table != kv.Checkpoints || must(&stored, format.Decode(write.Value, &stored)).Shed {
+			continue
+		}
+		if k := w.checkpointIn(write.Value); k != nil {
+			pieces = append(pieces, k.Chunks[:k.Op.Snapshot]...)
+		}
+	}
+	return slices.DeleteFunc(pieces, func(h format.Hash) bool { return hasPiece(erased, h) })
+}
+
+func hasPiece(erased []kv.Write, h format.Hash) bool {
+	return slices.ContainsFunc(erased, func(write kv.Write) bool { return write.Table == kv.Chunks && bytes.Equal(write.Key, h[:]) })
+}
+
+// atticAwaits reports whether a snapshot in a device's attic needs a piece that no file there has.
+func (w *world) atticAwaits(d *device, h format.Hash) bool {
+	return slices.ContainsFunc(d.disk.attic, func(f atticFile) bool { return slices.Contains(f.owed, h) }) &&
+		!slices.ContainsFunc(d.disk.attic, func(f atticFile) bool { return hasPiece(w.openAttic(d, f.data), h) })
 }
 
 func (d *disk) atticNeeds(chunk format.Hash) bool {
