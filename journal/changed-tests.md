@@ -765,3 +765,82 @@ One test changed with [the device that turns up late](bugs/S4-a-device-that-turn
 `lost-attachment-held` asked for no local-only edit in the instant at which `settle` ends. Beside a lost attachment `settle` does not wait for that, and since checkpoints keep lost values the last letters are then still on their way.
 It failed 13 seeds of 20, though not the one that CI runs, and none with 3 s more. It now gives the promised 30 s, and asks again an hour later.
 A model that did not write this found it right: looser only by those 30 s, stricter by the hour, and unchanged in `to-come`, which shows its bug. It passes 20 seeds of 20. The old form fails 13 at df6d85b too.
+
+## Agreement, exact cuts and the roll
+
+A model that wrote none of these changes read the differences since 22f47cc in the tests, their data, the simulator, the fleet's checker and the outside check. It asked three things of each change:
+does the new rule require it, would the new form still fail on the old bug, and does a check now take the product's word? No person has read them.
+
+### Closed, although the bug can still be reached
+
+| Test | Change | Verdict, and what was done |
+|---|---|---|
+| `TestEditAfterAKeptGuessSparesAValueThatItNeverSaw` | An expected failure became a plain test that let the password go into the history | **Looser without need.** The merge gives the same wrong answer. The test has both demands now, and [the bug](bugs/L4-a-kept-guess-ends-a-concurrent-value.md) is open again |
+| Nine scripts about erasing too early | They became scenarios, since no device erases on a timeout any more | Right for a new vault. **But eight still fail if the vault is upgraded after the erasing,** and nothing tested that. They are expected failures of [a new open bug](bugs/L11-what-an-earlier-release-erased-too-early.md) too. The ninth passes so, and is a scenario in that form as well |
+| `TestAValueThatOnlyErasedEditsHadSeenStaysReplaced` | An expected failure passes, with a snapshot that keeps every old value | The same. Its old form is back beside it, under that bug |
+
+### Looser than the rule, and tightened
+
+"Planted" gives the seeds that failed with a bug planted in a scratch copy, before and after the tightening.
+
+| Check | Change | Now | Planted |
+|---|---|---|---|
+| simulator, `secret` and `authentic` | Beside a roll they ask the product who is removed, and `roll` checked only who is paired | `roll` also requires that a removal stands if no roll knew of it, and its signer is a member by each | Removals by a device paired since the roll are set aside: 0 of 200, then 6 |
+| simulator, `cut` | It read a removal's tips, but not the revisions named below them, which the model takes on trust. It passed over rolls | Those must lie under the tips. A roll may allow only what its signer holds, or an earlier cut allows | A peer's tip above the cut is named: 10 of 200 by `replay`, then 13 by `cut` |
+| simulator, `turns` and `erasure` | The owner confirms whatever the product asks about, so a needless wait passed | A device may not ask about a removal that it or the paper key signed | It asks about its own: 0 of 60, then 32 |
+| simulator, `false-alarm` | Any two rolls excused the alarm for crossed ones | Two of which neither knew the other | The alarm follows a second roll: 0 of 100, then 1 |
+| simulator, `attic` | A piece of a snapshot that the store marks as shed need not go to the attic. That also excused a piece which a snapshot in the attic shares | Such a piece must go there | [A real bug](bugs/L13-a-shared-piece-skips-the-attic.md), put back: 1 of 600, then 7 |
+| outside check, `saved` | A removed device's synced edit may end held, unless the remover had read that very value | Nor if the remover showed a head that the author had shown since the edit. A clean record now uses the excuse | A new doctored record |
+| `lying-mailboxes-without-relays` | The liar's conviction within 30 s moved to an expected failure. It failed 61 seeds of 200 at 22f47cc too | The scenario requires it within the six hours that [the bug's file](bugs/H-a-quick-answer-spares-a-lying-mailbox.md) states | |
+| `TestThePaperKeyBringsBackARemoverWithNewKeys` | It no longer required that a removed device's acts are not stored | Required again, unless that device has a roll, which is stored whoever brings it | |
+| `TestARemovalThatDiedWithItsSignersKeepsAPhoneOut` | It looked at the desktop in the instant at which the phone began to connect | The phone is online while a new password goes round | |
+| `TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked` | The test writes the checkpoint that ends the bug | It first requires that the checkpoint is due | |
+| `TestAcrossTheGateOneAtATime` | Nothing was asked of the count of local-only edits after the upgrade | It must not be zero. The old count of exactly one cannot hold, since no earlier release's word counts | |
+
+### Checks from outside the project that were replaced
+
+These ran the real programs or the simulator, and a new rule changes a step of each.
+
+| What it checked | Replacement | Verdict |
+|---|---|---|
+| A purge is erased beside holes and a dead peer | `purge-waits-for-a-dead-peer-until-it-is-removed` | **Not as strict:** it reached no hole in 20 seeds, and the holes were the bug. `holes-beside-a-dead-peer` is new, and has them |
+| A synced edit on an old copy outlives the others' erasing | `synced-on-an-old-copy-beside-unagreed-checkpoints` | Nothing is erased there, and `synced-on-an-old-branch` has other steps. `synced-on-an-old-copy-beside-erased-history` is new, with the same steps |
+| A cut's tip is out of reach | `upgrade-cut-tip-out-of-reach` | Stricter: the value is asked for before the removal too |
+| A slow remover holds no synced edit | `slow-remover` | The opposite, as exact cuts require. It asks for the warning, and that accepting works |
+| An approval, a late renewal or a late puppet applies no edit of the thief's | `approve_renewed_thief.txt`, `late_renewal.txt`, `late_puppet.txt` | As strict: the same steps with `--no-sync`, and exact values on both devices |
+| The paper key on the NAS brings the laptop back, without the thief's edit | `roll.txt`, `overrule.txt` | **Not as strict:** neither did both in one command, and the laptop's password was not read. `roll_named.txt` is new, and `roll.txt` reads it |
+| Two recoveries raise no alarm that cannot be ended; bundles cross after two new identities | `roll_crossed.txt` | It left out the alarms of one device, and that both edits are confirmed. Both are added |
+| A suspended backup holds up no `get` | `TestASuspendedBackupHoldsUpNoOtherCommand` | Stricter, but skipped unless root runs it |
+
+### Looser, and left so
+
+| Check | Change | Verdict |
+|---|---|---|
+| simulator, `lost-edit`; fleet's checker | An edit that a remover lacked may be held, and no keep is assumed | Exact cuts require it. What the remover had is the model's own account, and the checker is stricter about what may apply |
+| simulator, `late-edit` and `replay` | What the owner's devices erased by agreement applies | The rule's stated price. `erasure` checks each such agreement first |
+| simulator, `turns` | Nothing is erased beside an absent device | Required. Half the seeds, and both scenarios, then remove it and must erase in four days, not 17 |
+| simulator, `attic` | 30 days of the world's time end it too | Sound, since that is the promise. Without it 6 seeds of 600 failed; in the one that was traced 40 days had passed |
+| simulator, `erasure` | A newcomer counts its sponsor's removals as confirmed, even if a short welcome left them out | Left. With the welcome alone 1 seed of 900 failed, over a removal that the sponsor had signed. By a reading, a folder that was recovered and then paired again takes what arrives ahead of its old admission for confirmed |
+| simulator, `false-alarm` and `purged` | A backdated admission explains `stale`; a purge need not end another record's value | Faults of the model, and both excuses are narrow |
+| fleet's checker, `no_loss` | A file that is only late counts under `converged` | The run still fails. Seven cases test the difference |
+| outside check, `checkpoints` | It believes `status`, where it counted lost old values | No other sign is left. `TestCheckpointsBoundHistoryAndStrandNobody` counts the stored revisions |
+| Five tests of `sync`, two of them expected failures | Deleted or cut: an edit lay only where the device could not reach | That is now a stated limit. New tests require the first sync to bring the password from the further mailboxes |
+| `TestThePaperKeyBringsBackARemoverWithNewKeys`, `overruled-where-the-thief-came-first` | The paper key is used on the laptop; the good password shows only once the remover has synced | The roll requires both. **Users lose something:** tried on the NAS, the paper key did not bring back a laptop whose new keys it did not know, in any of 20 chains |
+| Tests of a device that waits for approval | A machine that a removed one paired is no longer listed after an earlier release's recovery, nor a late phone on a newcomer | Neither becomes a peer, which is still required |
+| Five planted bugs | Only a unit test catches them now | Weaker: no script shows whole devices come to those rules |
+
+### As strict, or gone with their rule
+
+| Change | Why |
+|---|---|
+| 135 scenarios only gained `old-erasing`, `upgrade` or `confirms`; tests of the repair code switch the old timeout on | Their expectations are unchanged |
+| Scenarios that now expect a held edit, a wait, an approval or a third recovery | Each follows a rule's stated price, and asks for the value or the erasing afterwards, or names what is held |
+| `trap06-split-pairs` has three mailboxes, not four | An honest fourth would end the split at once. The pairs must still meet, now by a relay alone |
+| Tests of measured leads, of `--trust-clock`, of acts that were set aside, of the limit of ten old values, and of what only 49c67af read; seven planted bugs | Their code is gone. The test of a clock's slip, whose rule stays, has only moved |
+| Wording, pinned bytes, `set`'s last newline, the proxy's schemes, the purges that a locked device lists | They follow deliberate changes, and are as exact |
+
+With the tighter checks, 300 fresh seeds of each of seven kinds of script were run, and 1,400 more after the change to `attic`. None failed by a tightened check. Three seeds failed by others: one by the shared piece, before its fix;
+`--turns` 5051 by `turns`, as at 22f47cc; and default 5212 by `silence`, which was not traced.
+
+**Not done.** The model compared the text of the outside checks with their replacements', and did not run them, nor the project's own outside check after tightening it. It ran 15 of the planted bugs, chiefly those that the new rules had hidden, and all were caught.
+It did not check that each of the 135 scenarios still reaches what it did. It read new tests only where they replace an old one, and did not read the renaming and moving of packages.
