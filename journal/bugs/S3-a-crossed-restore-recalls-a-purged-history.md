@@ -1,6 +1,6 @@
 # A restore that crosses `purge --history` brings the old passwords back, without a word
 
-State: open
+State: fixed
 
 **Found by** a model that crossed `purge --history` with each other kind of edit, on the real programs.
 
@@ -10,8 +10,15 @@ The present values are right, and no conflict or held edit points to the record.
 **Cause.** A restore writes a [past reserve](../../docs/records.md#reserves) of every old value, so that [a purge which crosses it loses none](L8-a-crossed-restore-loses-old-passwords.md).
 After a whole purge the present values are held, and the owner decides about both. A purge of the history writes the present values again, so nothing is held.
 
-**Why it is open.** Not listing those reserves would leave the passwords in every snapshot, where nobody sees them. They would have to be held, or dropped by an edit that some device signs unasked.
+**Fix** (`internal/vault/records/reserve_past.go`). In a record that a purge of its history has written anew, a past reserve that is the last copy of its value is held. Discarding drops it, with any plain reserve of that value.
+Accepting only takes it off the list, so that it is history again; the present value stays. Which writes are alive does not change, so checkpoints have the same digests.
 
-**Meanwhile.** Purge the history again once the devices have synced.
+| Other way | Why not |
+|---|---|
+| Do not list those reserves | The passwords would stay in every snapshot, where nobody sees them |
+| Drop them by an edit that a device signs unasked | It needs an unlocked device, and would drop a value that the purger never saw |
+| Write no past reserves | That was the earlier loss |
 
-**Test.** `TestARestoreThatCrossesThePurgeOfAHistoryRecallsNothingUnseen`, which is expected to fail.
+**What remains.** An accepted value is held again after the next delete and restore. By reading: if the restoring device was behind, its reserve of an attachment that had been replaced stays unlisted until that attachment is written or the record is deleted.
+
+**Tests.** `purged_history_test.go`. The first two failed before.

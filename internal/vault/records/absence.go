@@ -120,7 +120,7 @@ func (r *record) hasTie(to uint64) bool {
 func (e *editor) purgeOnly(r *record, pass func(*change) bool) {
 	spill := e.s.spillFrom(e.s.shown(r.id))
 	ids, through := map[uint64][]changeID{}, uint64(0)
-	for _, c := range r.toPurge() {
+	for _, c := range r.toPurge(maxClock) {
 		if h := c.header(); pass(c) && !spill.spills(c) {
 			ids[h.record], through = append(ids[h.record], c.id), max(through, h.clock)
 		}

@@ -96,7 +96,8 @@ func (a *accepting) run(chosen []write) {
 			a.acceptPurge(w)
 		}
 	}
-	reserves := slices.DeleteFunc(slices.Clone(chosen), func(w write) bool { return !w.isReserve() })
+	a.markDiscarded(slices.DeleteFunc(slices.Clone(chosen), func(w write) bool { return !w.isPastReserve() })) // See heldPast.
+	reserves := slices.DeleteFunc(slices.Clone(chosen), func(w write) bool { return !w.isReserve() || w.isPastReserve() })
 	a.acceptReserves(reserves)
 	writes := a.withMarks(slices.DeleteFunc(chosen, func(w write) bool { return w.key == keyPurge || w.isReserve() }))
 	for _, w := range writes {

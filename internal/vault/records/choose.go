@@ -78,7 +78,7 @@ func (s *State) values(ids []string) (map[uint64][]write, error) {
 	for _, at := range places {
 		for w := range at.of.writes() {
 			if id := s.shown(at.of.header().record).id; w.index == at.index && !seen[at] {
-				if w.key[0] == tagPastReserve {
+				if w.isPastReserve() && !s.shown(id).heads(nil).holdsPast(w) {
 					w = w.plain() // It is an old value, and not a held one.
 				}
 				out[id], seen[at] = append(out[id], w), true

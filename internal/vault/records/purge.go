@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"slices"
 	"strconv"
 )
@@ -48,16 +49,18 @@ func (s *State) PurgeHistory(now int64, random io.Reader, versions ...string) (D
 			if s.inConflict(r) || r.tally.held > 0 || r.trashed {
 				return fmt.Errorf("%w purge: %q is in the trash, or has a conflict or a held value; settle that first", ErrInvalid, s.name(r))
 			}
-			e.rewrite(r) // first, for a device that gets only part of the edit
-			e.purge(r)
+			// The rewrite must rank above what is erased, and no held change may decide how high that is.
+			applied := r.history()
+			e.rewrite(r, applied[0].header().clock) // first, for a device that gets only part of the edit
+			e.purgeThrough(r, lastValueClock(slices.Values(applied)))
 		}
 		e.chunks = 0 // It adds no attachment.
 		return nil
 	})
 }
 
-// rewrite writes a record's present values again, in changes that replace nothing.
-func (e *editor) rewrite(r *record) {
+// rewrite writes a record's present values again, in changes that replace nothing. last is its newest applied change's clock.
+func (e *editor) rewrite(r *record, last uint64) {
 	var writes []staged
 	for _, w := range r.heads(nil) {
 		if w.unset() || w.isReserve() || w.key[0] == tagTie || w.key[0] == tagDiscard || w.key == keyState || w.key == keyCreated {
@@ -66,10 +69,7 @@ func (e *editor) rewrite(r *record) {
 		writes = append(writes, staged{cell: w.cell, fresh: true})
 	}
 	// It takes the lowest clock that the purge spares, so that it does not outrank an edit which crosses it.
-	h := header{record: r.id, flags: changeAfterPurge, time: r.modified}
-	for c := range r.all() {
-		h.clock = max(h.clock, min(c.header().clock+1, maxClock))
-	}
+	h := header{record: r.id, flags: changeAfterPurge, clock: min(last+1, maxClock), time: r.modified}
 	e.emit(h, append(writes, staged{cell: stateCell(stateEdited), fresh: true}, staged{cell: createdCell(r.created), fresh: true}), nil)
 }
 
@@ -94,15 +94,24 @@ func (s *State) EmptyTrash(now int64, random io.Reader, records ...string) (Draf
 
 // purge kills all of a record's writes and erases its history.
 func (e *editor) purge(r *record) {
-	// A delete holds no value. Leaving it out spares the history of a concurrent edit.
-	var through uint64
-	for c := range r.all() {
+	// A held change's clock may be ahead of the vault's. Erasing up to it would take the history of later edits too.
+	e.purgeThrough(r, min(lastValueClock(r.all()), max(e.s.clock, 1)))
+}
+
+// lastValueClock leaves out deletes, which hold no value. That spares the history of a concurrent edit.
+func lastValueClock(changes iter.Seq[*change]) (through uint64) {
+	for c := range changes {
 		if w, ok := c.find(keyState); !ok || !w.removes() || c.header().count > 1 {
 			through = max(through, c.header().clock)
 		}
 	}
+	return through
+}
+
+// purgeThrough is purge, with the clock up to which it erases. Above that it erases the values that it names.
+func (e *editor) purgeThrough(r *record, through uint64) {
 	spills := e.s.spillFrom(r).spills
-	seen := slices.DeleteFunc(r.toPurge(), spills)
+	seen := slices.DeleteFunc(r.toPurge(through), spills)
 	// A twin that this device has forgotten may still have history on another.
 	for _, id := range e.s.twinsToPurge(r, seen) {
 		var ids []changeID
@@ -149,9 +158,10 @@ func (s *State) twinsToPurge(r *record, purged []*change) []uint64 {
 
 // toPurge lists the changes that a purge names, newest first. The record's history is among them: an
 // old value is alive on a device that lacks the edit which replaced it, or holds that edit back.
-func (r *record) toPurge() (changes []*change) {
+func (r *record) toPurge(through uint64) (changes []*change) {
 	for c := range r.all() {
-		if !c.spent || c.unknown != 0 || slices.ContainsFunc(slices.Collect(c.writes()), r.remembers) {
+		heldAbove := !c.applied() && c.header().clock > through
+		if !c.spent || c.unknown != 0 || heldAbove || slices.ContainsFunc(slices.Collect(c.writes()), r.remembers) {
 			changes = append(changes, c)
 		}
 	}

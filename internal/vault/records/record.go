@@ -28,7 +28,7 @@ type record struct {
 	erased  uint64    // dead writes at or below this clock were purged
 	stale   bool      // what follows is yet to be refreshed
 
-	outlived map[slot]bool // dead writes that were not purged, whatever their clocks
+	outlived map[slot]bool // whether some dead writes were spared by the purges, whatever their clocks
 
 	sibling *record   // the next of its family
 	shown   *record   // what the owner sees: this record, or one that stands for it and its twins
@@ -66,7 +66,10 @@ func (r *record) remembers(w write) bool {
 	}
 	h := w.of.header()
 	twin := r.twin(h.record)
-	return h.clock > twin.erased || twin.outlived[w.slot()]
+	if outlived, said := twin.outlived[w.slot()]; said && (outlived || w.content()) {
+		return outlived
+	}
+	return h.clock > twin.erased
 }
 
 // heads is a record's applied writes that are not dead, by key, the shown one first.
@@ -191,9 +194,9 @@ func discardKey(w write) string {
 	return string(append(append([]byte{tagDiscard}, w.of.id[:]...), byte(w.index)))
 }
 
-// held returns the held writes and stranded reserves that the owner has yet to choose or discard.
+// held returns the held writes and the reserves that the owner has yet to choose or discard.
 func (r *record) held(h heads) (out []write) {
-	out = r.stranded(h)
+	out = append(r.stranded(h), r.heldPast(h)...)
 	for _, c := range r.live {
 		if c.applied() {
 			continue

@@ -203,7 +203,9 @@ func (e *editor) acceptReserves(chosen []write) {
 
 // discardReserves drops the reserves that go with some held values: equal ones, and those of a held restore.
 func (e *editor) discardReserves(r *record, h heads, discarded []write) {
-	drop := slices.DeleteFunc(h.reserves(), func(w write) bool { return !slices.ContainsFunc(discarded, w.sameReserve) })
+	drop := slices.DeleteFunc(h.reserves(), func(w write) bool {
+		return !slices.ContainsFunc(discarded, func(o write) bool { return w.sameReserve(o) || o.isPastReserve() && w.fieldValue() == o.fieldValue() })
+	})
 	for _, c := range r.live {
 		restores := func(w write) bool { return w.key == keyState && w.of.src.edit == c.src.edit }
 		if !c.applied() && slices.ContainsFunc(discarded, restores) {

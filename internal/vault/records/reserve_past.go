@@ -8,8 +8,8 @@ import (
 )
 
 // A purge that crosses a restore takes the record's old values too. So a restore also writes a past reserve of each value
-// that a field has or has had: a change of its own, with that value's date. It is never applied or held. It is listed
-// in the history once the write that it repeats is gone.
+// that a field has or has had: a change of its own, with that value's date. It is never applied. It is listed
+// in the history once the write that it repeats is gone, unless the owner purged just that history: then it is held.
 
 // pastReserves returns the writes to the keys of past reserves, removals included.
 func (h heads) pastReserves() (out heads) {
@@ -23,6 +23,8 @@ func (h heads) pastReserves() (out heads) {
 	}
 	return out
 }
+
+func (w write) isPastReserve() bool { return w.key[0] == tagPastReserve }
 
 func (h heads) hasPastReserves() bool {
 	return slices.ContainsFunc(h.pastReserves(), func(w write) bool { return !w.unset() })
@@ -58,9 +60,25 @@ func (r *record) recalled(h heads) (out heads) {
 	return out
 }
 
-// showRecalled lists them as old values.
+// isRewrite reports whether a write of a record's date is the one that a purge of its history made.
+func (w write) isRewrite() bool { return w.creates() && w.of.header().flags&changeAfterPurge != 0 }
+
+// holdsPast reports whether a recalled value waits for the owner, since he has purged the history that it would join.
+func (h heads) holdsPast(w write) bool {
+	return slices.ContainsFunc(h.of(keyCreated), write.isRewrite) && !h.has(discardKey(w))
+}
+
+// heldPast returns those values. Discarding one drops it. Accepting one only marks it as off the list, and so it is history.
+func (r *record) heldPast(h heads) heads {
+	if !slices.ContainsFunc(h.pastReserves(), h.holdsPast) {
+		return nil
+	}
+	return slices.DeleteFunc(r.recalled(h), func(w write) bool { return !h.holdsPast(w) })
+}
+
+// showRecalled lists the other recalled values as old ones.
 func (r *record) showRecalled(h heads, path string) (out []Value) {
-	for _, w := range r.recalled(h) {
+	for _, w := range slices.DeleteFunc(r.recalled(h), h.holdsPast) {
 		v := w.plain().show(path, false)
 		v.Replaced = true
 		out = append(out, v)

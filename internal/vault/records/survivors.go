@@ -17,7 +17,7 @@ func (s *State) noteSurvivors(r *record) {
 	if erased == 0 {
 		return
 	}
-	var later []*change
+	var later, named []*change
 	purged, outlived := map[changeID]bool{}, map[slot]bool{}
 	for m := range s.members(r) {
 		m.outlived = outlived
@@ -26,6 +26,9 @@ func (s *State) noteSurvivors(r *record) {
 			if w, ok := c.purge(h); ok && w.dead() {
 				for id := range h.parentIDs() {
 					purged[id] = true
+					if p := s.changes[id]; p != nil && c.applied() && p.header().clock > erased {
+						named = append(named, p)
+					}
 				}
 			} else if c.applied() && h.flags&changeAfterPurge != 0 && h.clock > erased {
 				later = append(later, c)
@@ -38,5 +41,14 @@ func (s *State) noteSurvivors(r *record) {
 				outlived[slot{id, w.key}] = !purged[id]
 			}
 		}
+	}
+	// A change that was held when it was purged may have a higher clock than the purge erases, and may apply by now.
+	for _, c := range named {
+		for w := range c.writes() {
+			outlived[w.slot()] = false
+		}
+	}
+	for m := range s.members(r) {
+		s.heads = m.summarize(s.heads) // Whether a past reserve is held depends on what the record remembers.
 	}
 }
