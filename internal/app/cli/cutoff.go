@@ -144,6 +144,14 @@ func (a *app) syncForRenewal(f roundFlags, yes bool) error {
 	if shortfall == "" {
 		return nil
 	}
+	status, err := ask(a, ops.Status)
+	if err != nil {
+		return err
+	}
+	// The vault would refuse, whatever the answer.
+	if !yes && status.Restored && slices.ContainsFunc(status.Devices, func(d keystead.Device) bool { return !d.Self && d.State == keystead.Paired }) {
+		return errors.New("renew: this device has not been refilled since it was restored: sync with another device first")
+	}
 	a.warn("this device may lack some of its own past: %s", shortfall)
 	a.say("If its folder was restored or copied, edits made since then under its old keys will be held until `keystead held accept`, " +
 		"and devices paired since will be suspended until `keystead devices approve`. The edits that it has here stay in force.")
