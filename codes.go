@@ -75,6 +75,8 @@ const (
 	RemedyConfirmRemoval Remedy = "confirm-removal"
 	// RemedySyncOrRemove: bring each of ErasingWait.Devices online, or RemoveDevice on one that is gone for good.
 	RemedySyncOrRemove Remedy = "sync-or-remove"
+	// RemedyPurgeHistory: offer PurgeHistory on the records with the most earlier attachments or values.
+	RemedyPurgeHistory Remedy = "purge-history"
 	// RemedyUnlock: call Unlock.
 	RemedyUnlock Remedy = "unlock"
 	// RemedyReviewHeld: show Held, and offer RemoveDevice on that device.

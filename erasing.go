@@ -132,6 +132,10 @@ func describeRemoval(r agreement.Removal) UnconfirmedRemoval {
 // erasingWait returns nil if nothing holds up erasing. The status must have all else.
 func (v *Vault) erasingWait(s Status) *ErasingWait {
 	wait := v.core.Replica.ErasingWait()
+	tooLarge := v.core.Replica.TooLargeSince()
+	if tooLarge != 0 && (wait.Since == 0 || tooLarge < wait.Since) {
+		wait.Since = tooLarge
+	}
 	if wait.Since == 0 {
 		return nil
 	}
@@ -175,6 +179,10 @@ func (v *Vault) erasingWait(s Status) *ErasingWait {
 		}
 		until, w.Remedy = append(until, fmt.Sprintf("you have confirmed here what became of %s", quoted(out))), RemedyConfirmRemoval
 		steps = slices.Insert(steps, 0, "if that was your doing, run "+next)
+	}
+	if tooLarge != 0 {
+		until, w.Remedy = append(until, "the vault's history is small enough for a checkpoint again"), RemedyPurgeHistory
+		steps = slices.Insert(steps, 0, "run `keystead purge --history PATH` on the records with the most earlier attachments or values")
 	}
 	if slices.Contains(wait.Devices, v.core.Replica.ID()) {
 		until, w.Remedy = append(until, "this device has been unlocked once since its upgrade"), RemedyUnlock

@@ -56,7 +56,7 @@ type Status struct {
 	NewerFormat int `json:"newer_format"`
 	// Unconfirmed lists the removals that the owner has to confirm on this device.
 	Unconfirmed []UnconfirmedRemoval `json:"unconfirmed"`
-	// Erasing is nil unless a device or one of those removals holds up erasing.
+	// Erasing is nil unless a device, one of those removals or the size of the history holds up erasing.
 	Erasing *ErasingWait `json:"erasing"`
 	// Alarms and Warnings are the open, unacknowledged findings of each severity.
 	Alarms   []Finding `json:"alarms"`

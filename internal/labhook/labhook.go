@@ -66,6 +66,8 @@ type Hooks struct {
 	NoSync bool
 	// EarlierErasing is as in replica.Config: it makes the stores that a release with a timeout has left.
 	EarlierErasing func(k format.Hash, age time.Duration, used bool) bool
+	// MaxListed is as in replica.Config: it lets a few attachments be too many for a checkpoint.
+	MaxListed int
 	// DiskSpace replaces the measuring of the disk, in bytes.
 	DiskSpace func() (free, total int64)
 	// PublisherTLS replaces the settings for fetching server lists, so that a test's own certificate is trusted.

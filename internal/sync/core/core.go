@@ -37,6 +37,8 @@ type Config struct {
 	EarlierErasing func(k format.Hash, age time.Duration, used bool) bool
 	// SpineSpan replaces history.Span.
 	SpineSpan uint64
+	// MaxListed is as in replica.Config.
+	MaxListed int
 }
 
 // What a driver is handed.
@@ -57,7 +59,7 @@ type Core struct {
 func start(cfg Config, fill func(*replica.Replica) error) (*Core, error) {
 	inner := replica.Config{
 		Disk: cfg.Disk, Room: cfg.Room, AtticRoom: cfg.AtticRoom, Seal: cfg.Seal,
-		CheckpointEvery: cfg.CheckpointEvery, SpineSpan: cfg.SpineSpan, EarlierErasing: cfg.EarlierErasing,
+		CheckpointEvery: cfg.CheckpointEvery, SpineSpan: cfg.SpineSpan, EarlierErasing: cfg.EarlierErasing, MaxListed: cfg.MaxListed,
 	}
 	if cfg.AlwaysOn {
 		inner.Beacon = schedule.Beacon()

@@ -2,11 +2,13 @@ package replica
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Devices that add attachments while apart can together have more than a checkpoint's header can name. The checkpoint
@@ -19,6 +21,7 @@ const (
 	indexLabel = "chunk index 1:"
 	// maxIndexChunks has room for more than each of the most devices may add.
 	maxIndexChunks = 64
+	perIndexChunk  = format.ChunkSize / len(format.Hash{})
 )
 
 // indexSize returns the number of chunks that an ID announces, or 0 if it may be a key's.
@@ -69,13 +72,16 @@ func fitsCheckpoint(h *format.Header) bool {
 }
 
 // makeFit moves a draft's attachments to an index if it is too large, adds that to made, and reports whether it fits.
-func makeFit(h *format.Header, made map[format.Hash][]byte) bool {
+func makeFit(h *format.Header, made map[format.Hash][]byte, maxListed int) bool {
+	essential := h.Op.Snapshot + h.Op.Spine
+	if len(h.Chunks[essential:]) > maxListed {
+		return false
+	}
 	if fitsCheckpoint(h) {
 		return true
 	}
-	essential := h.Op.Snapshot + h.Op.Spine
 	var index []format.Hash
-	for some := range slices.Chunk(h.Chunks[essential:], format.ChunkSize/len(format.Hash{})) {
+	for some := range slices.Chunk(h.Chunks[essential:], perIndexChunk) {
 		var data []byte
 		for _, attachment := range some {
 			data = append(data, attachment[:]...)
@@ -85,5 +91,28 @@ func makeFit(h *format.Header, made map[format.Hash][]byte) bool {
 	}
 	h.Chunks, h.Op.Snapshot = slices.Concat(index, h.Chunks[:essential]), h.Op.Snapshot+len(index)
 	h.Op.Keys = append(h.Op.Keys, format.KeyID(binary.BigEndian.AppendUint16([]byte(indexLabel), uint16(len(index)))))
-	return len(index) <= maxIndexChunks && fitsCheckpoint(h)
+	return fitsCheckpoint(h)
+}
+
+// tooLarge is stored, so that a locked device can say why it erases nothing.
+type tooLarge struct {
+	// Purge is the state's at the last try. A later purge may have made room.
+	Purge uint64 `cbor:"1,keyasint"`
+	// Since is the time of day of the first try.
+	Since int64 `cbor:"2,keyasint"`
+}
+
+func (r *Replica) noteTooLarge() {
+	if was := r.state.TooLarge; was.Purge != r.state.Purge {
+		r.state.TooLarge = tooLarge{r.state.Purge, cmp.Or(was.Since, r.wall)}
+		r.tx.Mark(txn.State | txn.Status)
+	}
+}
+
+// TooLargeSince returns since when a purge has waited for a checkpoint that does not fit, or 0.
+func (r *Replica) TooLargeSince() int64 {
+	if r.state.TooLarge.Purge != r.state.Purge || !r.Self().Paired() {
+		return 0
+	}
+	return r.state.TooLarge.Since
 }

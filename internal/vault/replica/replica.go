@@ -54,6 +54,8 @@ type Config struct {
 	EarlierErasing func(k format.Hash, age time.Duration, used bool) bool
 	// SpineSpan replaces history.Span. All devices of a vault must have the same.
 	SpineSpan uint64
+	// MaxListed replaces the number of chunks of attachments that a checkpoint can list, with a lower one.
+	MaxListed int
 }
 
 // Transaction is what has changed since the last Commit.
@@ -141,6 +143,9 @@ func New(cfg Config) *Replica {
 	}
 	if cfg.CheckpointEvery == 0 {
 		cfg.CheckpointEvery = checkpointEvery
+	}
+	if cfg.MaxListed == 0 {
+		cfg.MaxListed = maxIndexChunks * perIndexChunk
 	}
 	if cfg.SpineSpan == 0 {
 		cfg.SpineSpan = history.Span

@@ -71,6 +71,8 @@ type state struct {
 	Undeposited uint64 `cbor:"241,keyasint,omitempty"`
 	// Unreserved lasts from an upgrade until the first unlock, if an earlier release's restore may need reserves.
 	Unreserved *unreserved `cbor:"250,keyasint,omitempty"`
+	// TooLarge says that the checkpoint for a purge did not fit.
+	TooLarge tooLarge `cbor:"320,keyasint,omitzero"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16, 19 to 22, 80, 85, 87 and 187.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }

@@ -144,7 +144,8 @@ func (r *Replica) WriteCheckpoint() {
 		r.regainOldValues(s.state)
 	}
 	h, chunks := r.draftCheckpoint(s)
-	if !makeFit(&h, chunks) {
+	if !makeFit(&h, chunks, r.cfg.MaxListed) {
+		r.noteTooLarge()
 		return
 	}
 	for _, id := range h.Chunks[:h.Op.Snapshot] {
@@ -153,6 +154,7 @@ func (r *Replica) WriteCheckpoint() {
 		}
 	}
 	r.state.Purge, r.owesGivenUp, r.owesOldValues = 0, false, false
+	r.state.TooLarge = tooLarge{}
 	hasOldValues := r.holes.digest == nil
 	made := r.madeFrom(slices.Concat(r.active, found.snapshots), s.state)
 	rev, err := r.write(r.asSelf(), h, nil)
