@@ -71,11 +71,12 @@ linters:
         safety:
           files:
             - "!$test"
-            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,keys,txn,kv}/*.go"
+            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,chunks,keys,txn,kv}/*.go"
             - "**/internal/proto/{format,crypt}/*.go"
           list-mode: lax
           allow:
             - keystead.example/keystead/internal/vault/agreement
+            - keystead.example/keystead/internal/vault/chunks
             - keystead.example/keystead/internal/proto/crypt
             - keystead.example/keystead/internal/proto/format
             - keystead.example/keystead/internal/vault/history

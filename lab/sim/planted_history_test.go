@@ -25,7 +25,7 @@ var plantedInHistory = []bug{
 	{"removed device's checkpoint used", "vault/replica/review.go", "if !applies(k.Ref()) ||", "if false ||"},
 	{"checkpoint over late edits used", "vault/replica/review.go", "return !m.Paired() && m.ID != r.id &&", "return false &&"},
 	{"checkpoint over a late checkpoint used", "vault/replica/review.go", "k.HasValues() || k == format.Checkpoint", "k.HasValues()"},
-	{"checkpoint used before its snapshot", "vault/replica/review.go", "!r.hasChunks(k.snapshotChunks()) ||", ""},
+	{"checkpoint used before its snapshot", "vault/replica/review.go", "!r.chunks.HasAll(k.snapshotChunks()) ||", ""},
 	{"piece reused although it has changed", "vault/replica/summarize.go", "chunk, ok := sealed[sha256.Sum256(part)]",
 		"chunk, ok := sealed[sha256.Sum256(part)]\nfor sum, other := range sealed {\nif !ok && sum[0] < 64 {\nchunk, ok = other, true\n}\n}"},
 	{"checkpoint written on stale word", "vault/replica/summarize.go", " || !r.heardSinceDue() {", " {"},
@@ -36,7 +36,7 @@ var plantedInHistory = []bug{
 	{"false checkpoint not replaced", "vault/replica/summarize.go", "r.needsRepair() ||", ""},
 
 	// Holes.
-	{"holes not fetched", "vault/replica/chunks.go", "	r.await(r.holes.wanted)\n", ""},
+	{"holes not fetched", "vault/replica/chunks.go", "	r.chunks.Await(r.holes.wanted)\n", ""},
 	{"holes given up at once", "vault/replica/summarize.go", "r.holes.digest != nil && !r.holesAreForGood() {", "false {"},
 	{"holes acknowledged", "vault/replica/synced.go", "highest := row.Hole", "highest := uint64(0)"},
 	{"void checkpoint's holes acknowledged", "vault/replica/synced.go", "if k.Verdict == refuted || !r.checkpointApplies(k, r.applier()) {", "if false {"},

@@ -40,5 +40,5 @@ var plantedInReplica = []bug{
 	{"discarded attachment stays local-only", "vault/replica/skipped.go", "return !stays && !k.names(h)", "return !stays && false"},
 	{"no checkpoint revives an attachment", "vault/replica/summarize.go", " || r.mustReviveAttachment() ||\n\t\tr.leftOutUnexplained()", ""},
 	{"held attachment that turns up stays lost", "vault/replica/skipped.go", "if !stillHolds && ", "if (stillHolds || true) && "},
-	{"revived attachment not fetched", "vault/replica/chunks.go", "	r.await(r.revived)\n", ""},
+	{"revived attachment not fetched", "vault/replica/chunks.go", "	r.chunks.Await(r.revived)\n", ""},
 }

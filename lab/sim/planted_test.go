@@ -40,7 +40,7 @@ var planted = []bug{
 	{"one branch taken for a confession", "vault/replica/branches.go", "(len(tips) > 1 || t.Seq <= r.graph.Top(author))", "(len(tips) > 1 || t.Seq <= r.graph.Top(author)+1)"},
 	{"only a store's own edits handed over", "vault/replica/inherit.go", "if n.Kind.HasValues() || n.Kind.IsAct() {", "if n.Local && n.Kind == format.Edit {"},
 	{"snapshots not handed over", "vault/replica/inherit.go", "range erased {", "range erased[:0] {"},
-	{"attachments not handed over", "vault/replica/inherit.go", "if r.hasChunk(h) || !old.hasChunk(h) {", "if true {"},
+	{"attachments not handed over", "vault/replica/inherit.go", "if r.chunks.Has(h) || !old.chunks.Has(h) {", "if true {"},
 	{"renewing undoes a removal", "vault/replica/handover.go", "return !h.lost(e) && !e.removedByAnother(", "return !e.removedByAnother("},
 	{"recovery loses what waits to be handed over", "vault/replica/recover.go", "	r.handOver(w)\n", ""},
 	{"removed store trusted", "vault/replica/handover.go", "return !h.lost(e) && !e.removedByAnother(h.roster.Get(author))", "return true"},

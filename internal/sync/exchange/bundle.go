@@ -73,7 +73,7 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 		seal(x.replica.EncloseChunk(new(format.Letter), h))
 	}
 	x.replica.Paginate(nil, nodes, -1, sealPage)
-	return held(chunks), errors.Join(err, x.replica.Err(), x.replica.RotIn(essential...))
+	return held(chunks), errors.Join(err, x.replica.Err(), x.replica.Chunks().RotIn(essential...))
 }
 
 // BundleChunk seals a chunk that BeginBundle has left, or returns nil if that has been erased since.
@@ -81,5 +81,5 @@ func (x *Exchange) BundleChunk(h format.Hash) (envelope []byte, err error) {
 	if x.replica.HoldsChunk(h) {
 		envelope = x.SealFull(x.replica.EncloseChunk(new(format.Letter), h), x.replica.Peers()...)
 	}
-	return envelope, errors.Join(x.replica.Err(), x.replica.RotIn(h))
+	return envelope, errors.Join(x.replica.Err(), x.replica.Chunks().RotIn(h))
 }

@@ -153,7 +153,7 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 func (b *Mailbox) hasNothing(p *replica.Peer) bool {
 	x := b.x
 	// A chunk that has rotted may lie in a deposit that was passed over, and its author then has no cause to write again.
-	hasChunks := x.replica.HasRot() || len(x.replica.MissingChunks()) > 0 && x.replica.HasChunksFor(p)
+	hasChunks := x.replica.Chunks().HasRot() || len(x.replica.MissingChunks()) > 0 && x.replica.HasChunksFor(p)
 	return !x.replica.MustFetchFrom(p) && !hasChunks && (p.AsOf == p.Stated.Counter || !x.replica.MayWant(p))
 }
 

@@ -9,7 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/exchange"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/chunks"
 )
 
 // A device fetches from one source at a time, so that it pays for each missing byte once. Pages and chunks
@@ -24,7 +24,7 @@ var errChunk = errors.New("a chunk that is not the one offered")
 
 type downloading struct {
 	lanes    [lanes]lane
-	partials *replica.Partials // nil until needed
+	partials *chunks.Partials // nil until needed
 	// Whole chunks gather in memory, so that an attachment costs few writes. They and partials are stored at keepAt.
 	arrived []arrival
 	keepAt  time.Duration
@@ -325,7 +325,7 @@ func (s *Scheduler) needed(src *source, kind int) []format.Item {
 	})
 }
 
-func (s *Scheduler) partial() *replica.Partials {
+func (s *Scheduler) partial() *chunks.Partials {
 	if s.partials == nil {
 		s.partials = s.replica.LoadPartials()
 	}

@@ -53,7 +53,7 @@ func (s *Scheduler) servePull(r request) {
 	if r.Purpose == format.Pull {
 		nodes = s.encloseBacklog(letter, p, r.asker())
 	} else {
-		x.OfferChunks(letter, s.replica.WantsOf(r.Letter), s.inlineLimit())
+		x.OfferChunks(letter, s.replica.Chunks().WantsOf(r.Letter), s.inlineLimit())
 	}
 	s.sendTo(r.contact, s.seal(letter, nodes, p.known))
 }

@@ -224,7 +224,7 @@ func (s *Scheduler) failLane(kind int) {
 	s.lanes[kind].release()
 	s.penalise(src, kind)
 	if kind == chunkLane {
-		s.replica.RotateWants()
+		s.replica.Chunks().RotateWants()
 	}
 }
 

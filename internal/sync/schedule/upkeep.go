@@ -64,7 +64,7 @@ func (s *Scheduler) hearConfessions() {
 
 // watchRot asks every peer for the chunks that have been found rotted, if need be by mailbox.
 func (s *Scheduler) watchRot() {
-	if s.replica.TakeRotNews() {
+	if s.replica.Chunks().TakeRotNews() {
 		s.newRound = true
 		s.newsForAll()
 	}

@@ -227,7 +227,7 @@ func (r *Replica) attach(rev *format.Revision, local bool) error {
 		r.merge(n, rev.Raw.Body)
 	}
 	r.noteSequel(n, rev)
-	r.expect(n)
+	r.chunks.Expect(n)
 	if !hole && n.Seq <= top {
 		r.equivocated(n.Author)
 	}

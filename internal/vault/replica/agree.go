@@ -53,7 +53,7 @@ func (r *Replica) erasedUnagreed(a *format.Revision) bool {
 
 // oldErasedTips returns the tips up to which this store had erased under version 1.
 func (r *Replica) oldErasedTips() (tips []format.Ref) {
-	own := slices.DeleteFunc(sealsAmong(r.graph.Log()), func(n *history.Node) bool { return !n.Local || !r.canRead(r.chunksOfSeal(n).essential) })
+	own := slices.DeleteFunc(sealsAmong(r.graph.Log()), func(n *history.Node) bool { return !n.Local || !r.chunks.CanRead(r.chunksOfSeal(n).essential) })
 	seals, _ := r.unpack(own, r.applier())
 	for _, base := range legacy.BasesIn(seals) {
 		tips = append(tips, base.Parents...)

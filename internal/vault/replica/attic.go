@@ -99,7 +99,7 @@ func (r *Replica) atticHasRoomFor(k *checkpoint) bool {
 	}
 	for _, h := range r.storedOf(pieces) {
 		if !slices.Contains(k.snapshotChunks(), h) {
-			size += r.chunks[h]
+			size += r.chunks.Size(h)
 		}
 	}
 	room := r.cfg.AtticRoom()

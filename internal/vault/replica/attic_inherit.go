@@ -49,7 +49,7 @@ func (r *Replica) unerased() *erasure {
 // storedOf returns those of some chunks that are stored, sound or not, each once.
 func (r *Replica) storedOf(chunks []format.Hash) []format.Hash {
 	slices.SortFunc(chunks, format.Hash.Compare)
-	return slices.DeleteFunc(slices.Compact(chunks), func(h format.Hash) bool { return !r.hasChunk(h) && r.rotted[h] == sound })
+	return slices.DeleteFunc(slices.Compact(chunks), func(h format.Hash) bool { return !r.chunks.Stores(h) })
 }
 
 // UnnotedAttic returns those of the folder's attic files that are still to be kept, and of which the store has no note.
@@ -86,8 +86,8 @@ func (r *Replica) adoptChunks(old *Replica, chunks []format.Hash, commit func([]
 	const batchChunks = 32
 	var total int64
 	for _, h := range old.storedOf(slices.Clone(chunks)) {
-		if _, known := r.chunks[h]; !known {
-			total += int64(old.chunks[h])
+		if !r.chunks.Knows(h) {
+			total += int64(old.chunks.Size(h))
 		}
 	}
 	if r.cfg.AtticRoom != nil && total > r.cfg.AtticRoom() {
@@ -97,10 +97,10 @@ func (r *Replica) adoptChunks(old *Replica, chunks []format.Hash, commit func([]
 		var batch []kv.Write
 		size := 0
 		for _, h := range some {
-			if _, known := r.chunks[h]; known || r.rotted[h] != sound || !old.hasChunk(h) {
+			if r.chunks.Knows(h) || r.chunks.IsRotted(h) || !old.chunks.Has(h) {
 				continue
 			}
-			if data, err := old.soundChunk(h); err == nil {
+			if data, err := old.chunks.Read(h); err == nil {
 				batch, size = append(batch, kv.Write{Table: kv.Chunks, Key: h[:], Value: data}), size+len(data)
 			}
 		}
@@ -114,7 +114,7 @@ func (r *Replica) adoptChunks(old *Replica, chunks []format.Hash, commit func([]
 			return err
 		}
 		for _, w := range batch {
-			r.chunks[format.Hash(w.Key)] = len(w.Value)
+			r.chunks.NoteStored(format.Hash(w.Key), len(w.Value))
 		}
 	}
 	return nil

@@ -50,7 +50,7 @@ func (k *checkpoint) contentKeys() []format.KeyID {
 // readIndex must precede any use of a checkpoint, and follow the arrival of its chunks.
 func (r *Replica) readIndex(k *checkpoint) {
 	index := k.indexChunks()
-	if k.indexed != nil || !r.canRead(index) {
+	if k.indexed != nil || !r.chunks.CanRead(index) {
 		return
 	}
 	for _, h := range index {
@@ -63,7 +63,7 @@ func (r *Replica) readIndex(k *checkpoint) {
 
 // lacksIndex reports whether rot hides which attachments a checkpoint names.
 func (r *Replica) lacksIndex() bool {
-	unread := func(k *checkpoint) bool { return k.indexed == nil && r.anyRotted(k.indexChunks()) }
+	unread := func(k *checkpoint) bool { return k.indexed == nil && r.chunks.AnyRotted(k.indexChunks()) }
 	return slices.ContainsFunc(r.checkpoints, unread)
 }
 

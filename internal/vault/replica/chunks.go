@@ -6,88 +6,53 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// chunkSet tracks the chunks of attachments and snapshots.
-type chunkSet struct {
-	chunks          map[format.Hash]int  // sizes; zero for one that is missing
-	staged          map[format.Hash]bool // stored for an edit that is not saved yet
-	rotted          map[format.Hash]rot  // stored, and damaged (rot.go)
-	spares          spares
-	rotNews         bool            // peers have yet to be asked for them
-	missing         []format.Hash   // in the order to ask for them
-	awaitedEditions []format.Hash   // those of missing that are server lists
-	incomplete      []*history.Node // edits with a chunk missing
-	revived         []format.Hash   // the answer of revivedAttachments
-	lastOutlook     outlook         // at the last Upkeep
-}
+// Chunks returns what the device holds and lacks of attachments and snapshots.
+func (r *Replica) Chunks() chunks.View { return r.chunks }
 
-func (r *Replica) hasChunk(h format.Hash) bool { return r.chunks[h] > 0 || r.rotted[h] == inRecords }
-
-func (r *Replica) hasChunks(chunks []format.Hash) bool {
-	return !slices.ContainsFunc(chunks, func(h format.Hash) bool { return !r.hasChunk(h) })
-}
-
-func (r *Replica) await(chunks []format.Hash) {
-	for _, h := range chunks {
-		if _, listed := r.chunks[h]; !listed {
-			r.chunks[h] = 0
-			r.missing = append(r.missing, h)
-		}
-	}
-}
-
-// expect notes the attachments that a new revision needs.
-func (r *Replica) expect(n *history.Node) {
-	if n.Kind != format.Checkpoint && !r.hasChunks(n.Chunks) {
-		r.await(n.Chunks)
-		r.incomplete = append(r.incomplete, n)
-	}
-}
+// LoadPartials reads the items that were part-way when the device stopped. Call it once.
+func (r *Replica) LoadPartials() *chunks.Partials { return chunks.LoadPartials(r.tx) }
 
 // takeStock works out afresh which chunks are missing: snapshots first, since
 // records wait for them.
 func (r *Replica) takeStock() {
-	for _, h := range r.missing {
-		delete(r.chunks, h)
-	}
-	r.missing, r.incomplete = nil, nil
-	r.await(slices.DeleteFunc(r.rottedChunks(), func(h format.Hash) bool { return !r.hasChunk(h) }))
+	r.chunks.ForgetMissing()
+	r.chunks.Await(slices.DeleteFunc(r.chunks.Rotted(), func(h format.Hash) bool { return !r.chunks.Has(h) }))
 	applies := r.applier()
 	for _, k := range r.checkpoints {
 		if k.Spine == nil && !k.Shed && k.Verdict != refuted {
-			r.await(k.essentialChunks())
+			r.chunks.Await(k.essentialChunks())
 		}
 	}
 	// The newest makes the others needless, and peers may have shed those.
 	for _, k := range slices.Backward(r.checkpoints) {
 		switch {
-		case k.Spine == nil || k.Shed || k.Verdict == refuted || r.hasChunks(k.snapshotChunks()):
+		case k.Spine == nil || k.Shed || k.Verdict == refuted || r.chunks.HasAll(k.snapshotChunks()):
 		case r.checkpointApplies(k, applies) && (!r.supersededBy(r.active, k) || r.wouldMakeUp(k)):
-			r.await(k.snapshotChunks())
+			r.chunks.Await(k.snapshotChunks())
 		}
 	}
-	r.await(r.holes.wanted)
+	r.chunks.Await(r.holes.wanted)
 	r.awaitedEditions = r.wantedEditions()
-	r.await(r.awaitedEditions)
+	r.chunks.Await(r.awaitedEditions)
 	for _, n := range r.graph.Log() {
-		r.expect(n)
+		r.chunks.Expect(n)
 	}
 	for _, k := range r.checkpoints {
 		if r.standsIn(k) {
-			r.await(k.attachments())
+			r.chunks.Await(k.attachments())
 		}
 	}
 	r.revived = r.revivedAttachments()
-	r.await(r.revived)
-	r.await(r.rottedChunks())
+	r.chunks.Await(r.revived)
+	r.chunks.Await(r.chunks.Rotted())
 }
 
 // standsIn reports whether a checkpoint may name attachments that no stored edit does.
@@ -99,17 +64,13 @@ func (r *Replica) standsIn(k *checkpoint) bool {
 const baseGap = format.MaxCount
 
 func (r *Replica) lacksBaseChunks() bool {
-	incomplete := func(k *checkpoint) bool { return r.standsIn(k) && !r.hasChunks(k.attachments()) }
-	return len(r.missing) > 0 && (r.lacksIndex() || !r.hasChunks(r.revived) || slices.ContainsFunc(r.checkpoints, incomplete))
+	incomplete := func(k *checkpoint) bool { return r.standsIn(k) && !r.chunks.HasAll(k.attachments()) }
+	return len(r.chunks.Missing()) > 0 && (r.lacksIndex() || !r.chunks.HasAll(r.revived) || slices.ContainsFunc(r.checkpoints, incomplete))
 }
 
 // gap returns the lowest sequence number of an author's with a chunk missing, or 0.
-func (r *Replica) gap(author format.DeviceID) (seq uint64) {
-	for _, n := range r.incomplete {
-		if n.Author == author && (seq == 0 || n.Seq < seq) {
-			seq = n.Seq
-		}
-	}
+func (r *Replica) gap(author format.DeviceID) uint64 {
+	seq := r.chunks.Gap(author)
 	if seq == 0 && r.lacksBaseChunks() {
 		return baseGap
 	}
@@ -132,8 +93,8 @@ func (r *Replica) chunksToCome() int {
 	spare := r.forgottenChunks()
 	for _, k := range r.checkpoints {
 		for _, h := range k.snapshotChunks() {
-			needed := r.rotted[h] != sound && r.RestsOnRot()
-			if r.missesChunk(h) && k.Spine != nil && r.holes.digest == nil && !needed {
+			needed := r.chunks.IsRotted(h) && r.RestsOnRot()
+			if r.chunks.Misses(h) && k.Spine != nil && r.holes.digest == nil && !needed {
 				spare[h] = true
 			}
 		}
@@ -143,23 +104,21 @@ func (r *Replica) chunksToCome() int {
 	}
 	if r.awaitsKeyOfBase() {
 		for _, h := range r.holes.wanted {
-			if r.missesChunk(h) {
+			if r.chunks.Misses(h) {
 				spare[h] = true
 			}
 		}
 	}
-	return len(r.missing) - len(spare) - len(r.awaitedEditions)
+	return len(r.chunks.Missing()) - len(spare) - len(r.awaitedEditions)
 }
 
 func (r *Replica) storeChunk(h format.Hash, data []byte) {
-	if _, awaited := r.chunks[h]; awaited {
-		r.missing = slices.DeleteFunc(r.missing, func(o format.Hash) bool { return o == h })
+	if r.chunks.Put(h, data) {
+		// Take up what the rot had put off.
+		r.tx.Mark(txn.Checkpoints | txn.Upkeep)
+		r.rereadFrontiers()
 	}
-	r.chunks[h] = len(data)
-	r.repaired(h, data)
 	r.noteWanted(h)
-	r.tx.Put(kv.Chunks, h[:], data)
-	r.tx.Trace().Chunks = append(r.tx.Trace().Chunks, h)
 }
 
 // takeChunks stores those chunks of a letter that a stored revision names.
@@ -175,7 +134,7 @@ func (r *Replica) takeChunks(m *Mail) {
 			continue
 		}
 		h := sha256.Sum256(data)
-		if r.missesChunk(h) && len(data) <= format.MaxChunk && r.takeRoom(h, len(data)) {
+		if r.chunks.Misses(h) && len(data) <= format.MaxChunk && r.takeRoom(h, len(data)) {
 			if r.storeChunk(h, data); r.inSeal(h) {
 				r.sealsChanged()
 			}
@@ -186,7 +145,7 @@ func (r *Replica) takeChunks(m *Mail) {
 		}
 	}
 	if stored {
-		r.incomplete = slices.DeleteFunc(r.incomplete, func(n *history.Node) bool { return r.hasChunks(n.Chunks) })
+		r.chunks.DropCompleted()
 		m.Progress = true
 		r.tx.Mark(txn.Upkeep | txn.Records)
 		r.advanced()
@@ -196,8 +155,8 @@ func (r *Replica) takeChunks(m *Mail) {
 // PutChunk stores a chunk for an edit that is about to be saved.
 func (r *Replica) PutChunk(data []byte) format.Hash {
 	h := sha256.Sum256(data)
-	r.staged[h] = true
-	if !r.hasChunk(h) {
+	r.chunks.Stage(h)
+	if !r.chunks.Has(h) {
 		r.storeChunk(h, data)
 	}
 	return h
@@ -205,42 +164,37 @@ func (r *Replica) PutChunk(data []byte) format.Hash {
 
 // Chunk returns a stored chunk.
 func (r *Replica) Chunk(h format.Hash) ([]byte, error) {
-	if r.rotted[h] == sound && !r.hasChunk(h) {
+	if !r.chunks.Stores(h) {
 		return nil, fmt.Errorf("%w: part of the attachment has not reached this device yet", ErrNotFound)
 	}
 	data := r.chunkIfSound(h)
-	return data, cmp.Or(r.tx.Err(), r.RotIn(h))
+	return data, cmp.Or(r.tx.Err(), r.chunks.RotIn(h))
 }
 
 // Abandon erases chunks that were stored for an edit which was then not saved.
 func (r *Replica) Abandon(chunks []format.Hash) {
 	for _, h := range chunks {
-		delete(r.staged, h)
+		r.chunks.Unstage(h)
 	}
 	r.dropUnnamed(slices.Values(chunks))
 }
 
 // Strays lists the stored chunks that nothing names, such as a kill leaves part-way through an attachment.
-func (r *Replica) Strays() []format.Hash { return r.unnamed(maps.Keys(r.chunks)) }
+func (r *Replica) Strays() []format.Hash { return r.unnamed(r.chunks.Known()) }
 
 // dropChunks erases the chunks that nothing names any more.
 func (r *Replica) dropChunks() {
-	r.dropUnnamed(maps.Keys(r.chunks))
-	if len(r.rotted) > 0 {
-		r.dropUnnamed(maps.Keys(r.rotted))
+	r.dropUnnamed(r.chunks.Known())
+	if r.chunks.HasRot() {
+		r.dropUnnamed(slices.Values(r.chunks.Rotted()))
 		r.takeStock()
 	}
-	r.dropSpares()
+	r.chunks.DropSpares()
 }
 
 func (r *Replica) dropUnnamed(among iter.Seq[format.Hash]) {
 	for _, h := range r.unnamed(among) {
-		if r.missesChunk(h) {
-			r.missing = slices.DeleteFunc(r.missing, func(o format.Hash) bool { return o == h })
-		}
-		delete(r.chunks, h)
-		delete(r.rotted, h)
-		r.tx.Put(kv.Chunks, h[:], nil)
+		r.chunks.Delete(h)
 	}
 }
 
@@ -278,28 +232,21 @@ func (r *Replica) unused(among iter.Seq[format.Hash]) []format.Hash {
 	for _, o := range r.carriedEdits {
 		name(o.Chunks)
 	}
-	var unused []format.Hash
-	for h := range among {
-		if (r.hasChunk(h) || r.rotted[h] != sound) && !named[h] && !r.staged[h] {
-			unused = append(unused, h)
-		}
-	}
-	slices.SortFunc(unused, format.Hash.Compare)
-	return slices.Compact(unused)
+	return r.chunks.Unused(among, named)
 }
 
 // A peer asks for one of its holes, or for an edition of the server list, as it would for a chunk.
 // So the next three methods also take the hash of a stored edit or checkpoint, or the ID of the edition in use.
 
 // HoldsChunk reports whether this device can give a peer something that it wants.
-func (r *Replica) HoldsChunk(h format.Hash) bool { return r.chunks[h] > 0 || r.givesWhole(h) }
+func (r *Replica) HoldsChunk(h format.Hash) bool { return r.chunks.Size(h) > 0 || r.givesWhole(h) }
 
 // ChunkSize returns the length of ChunkData, or 0.
 func (r *Replica) ChunkSize(h format.Hash) int {
 	if r.givesWhole(h) {
 		return len(r.ChunkData(h))
 	}
-	return r.chunks[h]
+	return r.chunks.Size(h)
 }
 
 // ChunkData returns what a peer wants, which this device must hold, or nil if that turns out to have rotted.

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
@@ -42,7 +43,7 @@ func (r *Replica) BeginRecords() (work func(), err error) {
 		err = ErrJoining
 	default:
 		if r.review(); r.records == nil && r.startsFromRot(r.active) {
-			err = errRotted // To read it would fail the step, and keep the device from fetching it.
+			err = chunks.ErrRotted // To read it would fail the step, and keep the device from fetching it.
 		} else if r.records == nil {
 			work, err = r.beginRecords()
 		}
@@ -219,7 +220,7 @@ func (r *Replica) snapshotContext() format.Hash { return format.Sum("piece", r.s
 func (r *Replica) openSnapshot(k *checkpoint) ([]byte, error) {
 	var chunks []*content
 	for _, h := range k.pieces() {
-		chunks = append(chunks, &content{key: h[:], context: r.snapshotContext(), size: r.chunks[h]})
+		chunks = append(chunks, &content{key: h[:], context: r.snapshotContext(), size: r.chunks.Size(h)})
 	}
 	if r.unseal(kv.Chunks, chunks); r.tx.Err() != nil {
 		return nil, r.tx.Err()

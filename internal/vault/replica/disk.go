@@ -52,3 +52,24 @@ func nonNil(value []byte) []byte {
 	}
 	return value
 }
+
+// readBlock is readChunk for the history.
+func (r *Replica) readBlock(h format.Hash) []byte {
+	data, err := r.chunks.Read(h)
+	r.tx.Fail(err)
+	return data
+}
+
+// spareNeeded follows work that each start repeats. Unless the graph is new, TakeNeeded must precede that work.
+func (r *Replica) spareNeeded() {
+	for h := range r.graph.TakeNeeded() {
+		r.chunks.Spare(h)
+	}
+}
+
+// addNode adds a revision to the history. One that branches off erased history is attached inside a block.
+func (r *Replica) addNode(n *history.Node) error {
+	r.graph.TakeNeeded()
+	defer r.spareNeeded()
+	return r.graph.Add(n)
+}

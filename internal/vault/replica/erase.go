@@ -177,7 +177,7 @@ func (r *Replica) dueForAttic(base *checkpoint, pieces []format.Hash) []format.H
 	due := r.unnamed(slices.Values(pieces))
 	for _, k := range r.unshed() {
 		for _, h := range k.pieces() {
-			if erasing[h] && !k.Base && r.hasChunk(h) {
+			if erasing[h] && !k.Base && r.chunks.Has(h) {
 				due = append(due, h)
 			}
 		}

@@ -167,7 +167,7 @@ func (r *Replica) readAll(nodes []*history.Node) (purges bool, unread []format.H
 // floorOf seals a snapshot under a content key, since anyone can seal a file to the paper key.
 func (r *Replica) floorOf(state *records.State) *erasure {
 	pieces, attachments := state.Pieces()
-	floor := &erasure{attachments: slices.DeleteFunc(attachments, func(h format.Hash) bool { return !r.hasChunk(h) })}
+	floor := &erasure{attachments: slices.DeleteFunc(attachments, func(h format.Hash) bool { return !r.chunks.Has(h) })}
 	if ids := keys.SortedIDs(r.keys.Keyring); len(ids) > 0 {
 		for _, piece := range pieces {
 			floor.add(kv.Meta, floorKey, r.keys.Seal(r.cfg.Rand, ids[0], r.floorContext(), piece))

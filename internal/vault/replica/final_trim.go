@@ -32,10 +32,10 @@ func (r *Replica) waitsToTrim(k *checkpoint) bool {
 // addSpared adds a superseded checkpoint to an erasure, and returns the chunks of its snapshot that the caller must add.
 func (r *Replica) addSpared(e *erasure, k *checkpoint, final *finality) []format.Hash {
 	whole := r.addCheckpoint(e, k)
-	if !final.mustTrim(k) || !r.hasChunks(whole) || !r.hasKeys(k.contentKeys()) {
+	if !final.mustTrim(k) || !r.chunks.HasAll(whole) || !r.hasKeys(k.contentKeys()) {
 		return whole
 	}
-	if r.anyRotted(k.pieces()) {
+	if r.chunks.AnyRotted(k.pieces()) {
 		return k.summaryChunks() // It cannot be trimmed, and its sound pieces may hold what is final.
 	}
 	snapshot, err := r.openSnapshot(k)

@@ -111,7 +111,7 @@ func (r *Replica) vouchersOf(k *checkpoint) (vouchers []format.Ref) {
 // invalidatedBases returns the unusable checkpoints that may have genuine values.
 func (r *Replica) invalidatedBases() []*checkpoint {
 	return slices.DeleteFunc(r.unusableBases(), func(k *checkpoint) bool {
-		return k.Verdict == refuted || !r.hasChunks(k.snapshotChunks()) || !k.Provenance.Merged && !allApply(r.vouchersOf(k), r.applier())
+		return k.Verdict == refuted || !r.chunks.HasAll(k.snapshotChunks()) || !k.Provenance.Merged && !allApply(r.vouchersOf(k), r.applier())
 	})
 }
 

@@ -280,10 +280,10 @@ func (h *rejoining) nameAttachments() error {
 	brought := map[format.Hash]bool{}
 	for _, o := range h.carriedEdits {
 		for _, chunk := range o.Chunks {
-			brought[chunk] = h.hasChunk(chunk)
+			brought[chunk] = h.chunks.Has(chunk)
 		}
 	}
-	chunks := state.AttachmentsWithout(func(chunk format.Hash) bool { return !h.hasChunk(chunk) })
+	chunks := state.AttachmentsWithout(func(chunk format.Hash) bool { return !h.chunks.Has(chunk) })
 	chunks = slices.DeleteFunc(chunks, func(chunk format.Hash) bool { return !brought[chunk] })
 	applied := state.AttachmentsWithout(func(format.Hash) bool { return true })
 	held := slices.DeleteFunc(slices.Clone(chunks), func(chunk format.Hash) bool {

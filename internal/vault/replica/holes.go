@@ -92,7 +92,7 @@ func (r *Replica) unusableBases() []*checkpoint {
 
 // isHole reports whether a revision that the graph holds is wanted whole.
 func (r *Replica) isHole(rev *format.Revision) bool {
-	return r.holes.wanted != nil && r.missesChunk(rev.Hash) && r.graph.Get(rev.Hash) == nil
+	return r.holes.wanted != nil && r.chunks.Misses(rev.Hash) && r.graph.Get(rev.Hash) == nil
 }
 
 // fillHole stores a revision that has come in place of a chunk, and reports whether it was wanted.

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
@@ -244,20 +245,20 @@ func (r *Replica) inheritedKeys(w writer) crypt.Keyring {
 }
 
 // inheritChunks copies attachments from the earlier store. Those of edits that the vault has need not be fetched then.
-func (r *Replica) inheritChunks(old *Replica, chunks []format.Hash, commit func([]kv.Write) error) error {
+func (r *Replica) inheritChunks(old *Replica, named []format.Hash, commit func([]kv.Write) error) error {
 	const batchChunks = 32
 	var batch []kv.Write
-	for _, h := range chunks {
-		if r.hasChunk(h) || !old.hasChunk(h) {
+	for _, h := range named {
+		if r.chunks.Has(h) || !old.chunks.Has(h) {
 			continue
 		}
-		data, err := old.soundChunk(h)
-		if errors.Is(err, errRotted) {
+		data, err := old.chunks.Read(h)
+		if errors.Is(err, chunks.ErrRotted) {
 			continue // It is fetched like any that the folder lacked.
 		} else if err != nil {
 			return err
 		}
-		r.chunks[h] = len(data)
+		r.chunks.NoteStored(h, len(data))
 		r.tx.Trace().Chunks = append(r.tx.Trace().Chunks, h)
 		if batch = append(batch, kv.Write{Table: kv.Chunks, Key: h[:], Value: data}); len(batch) == batchChunks {
 			if err := commit(batch); err != nil {

@@ -19,7 +19,7 @@ import (
 // holdInvalidatedPurges writes such deletes, once no peer can be expected to send the edits themselves.
 func (r *Replica) holdInvalidatedPurges() {
 	bases := r.latest(slices.DeleteFunc(r.unusableBases(), func(k *checkpoint) bool {
-		return k.Verdict == refuted || !r.canRead(k.snapshotChunks()) || !r.hasKeys(k.contentKeys())
+		return k.Verdict == refuted || !r.chunks.CanRead(k.snapshotChunks()) || !r.hasKeys(k.contentKeys())
 	}))
 	if len(bases) == 0 || !r.canCopy() || len(r.provisional) > 0 || r.holes.digest != nil && !r.holesAreForGood() {
 		return

@@ -19,14 +19,14 @@ type outlook struct{ noHolder, lost bool }
 
 func (r *Replica) outlook() outlook {
 	noHolder := r.missingHaveNoHolder()
-	return outlook{noHolder, noHolder && slices.ContainsFunc(r.missing, r.allLack)}
+	return outlook{noHolder, noHolder && slices.ContainsFunc(r.chunks.Missing(), r.allLack)}
 }
 
 // allLack reports whether every peer's latest letter asks for a chunk. Silence shows nothing, since a peer may have got
 // it since it last spoke. So may one that had yet to hear of a removal, from the removed device.
 func (r *Replica) allLack(h format.Hash) bool {
 	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
-		return !p.lacks.has(h) || p.AsOf != p.Stated.Counter || p.Stated.Roster != r.roster.Digest
+		return !p.lacks.Has(h) || p.AsOf != p.Stated.Counter || p.Stated.Roster != r.roster.Digest
 	})
 }
 
@@ -37,7 +37,7 @@ func (r *Replica) missingHaveNoHolder() bool {
 
 // missingHaveNoAuthor reports whether chunks are missing, and none can be expected from the author of its edit.
 func (r *Replica) missingHaveNoAuthor() bool {
-	return len(r.missing) > 0 && !r.IsRestored() && !slices.ContainsFunc(r.incomplete, r.awaited)
+	return len(r.chunks.Missing()) > 0 && !r.IsRestored() && !slices.ContainsFunc(r.chunks.Incomplete(), r.awaited)
 }
 
 // editedLast reports whether the newest revision is this device's edit. A command that ends a wait may be the only time
@@ -49,7 +49,7 @@ func (r *Replica) editedLast() bool {
 
 // LacksOnlyLostAttachments reports whether every missing chunk is part of an attachment that no device is known to hold.
 func (r *Replica) LacksOnlyLostAttachments() bool {
-	return r.missingHaveNoHolder() && r.holes.wanted == nil && !slices.ContainsFunc(r.missing, r.inSnapshot)
+	return r.missingHaveNoHolder() && r.holes.wanted == nil && !slices.ContainsFunc(r.chunks.Missing(), r.inSnapshot)
 }
 
 // heldByPeers returns the missing attachments that some peer's latest word shows it to have. Unlike HasChunksFor,
@@ -57,15 +57,15 @@ func (r *Replica) LacksOnlyLostAttachments() bool {
 func (r *Replica) heldByPeers() map[format.Hash]bool {
 	held := map[format.Hash]bool{}
 	for _, p := range r.peers {
-		listsAll := p.lacks.whole && p.AsOf == p.Stated.Counter
+		listsAll := p.lacks.Whole && p.AsOf == p.Stated.Counter
 		note := func(chunks []format.Hash, noGap bool) {
 			for _, h := range chunks {
-				if r.missesChunk(h) && (noGap || listsAll && !p.lacks.has(h)) {
+				if r.chunks.Misses(h) && (noGap || listsAll && !p.lacks.Has(h)) {
 					held[h] = true
 				}
 			}
 		}
-		for _, n := range r.incomplete {
+		for _, n := range r.chunks.Incomplete() {
 			if row := p.Stated.Row(n.Author); row == nil || history.TopOf(p.Frontier, n.Author) < n.Seq {
 				if p.ID == n.Author && r.awaited(n) {
 					note(n.Chunks, true)
@@ -112,11 +112,11 @@ func (k *checkpoint) splitAttachments() (awaited, unawaited []format.Hash) {
 
 // awaitsAnyOf reports whether one of some chunks is not stored, and no active checkpoint marks it as unawaited.
 func (r *Replica) awaitsAnyOf(chunks []format.Hash) bool {
-	if r.hasChunks(chunks) {
+	if r.chunks.HasAll(chunks) {
 		return false
 	}
 	marked := r.unawaited()
-	return slices.ContainsFunc(chunks, func(h format.Hash) bool { return !marked[h] && !r.hasChunk(h) })
+	return slices.ContainsFunc(chunks, func(h format.Hash) bool { return !marked[h] && !r.chunks.Has(h) })
 }
 
 // unawaited returns the chunks that an active checkpoint marks.
@@ -136,7 +136,7 @@ func (r *Replica) unawaited() map[format.Hash]bool {
 func (r *Replica) toLeaveUnawaited(state *records.State) map[format.Hash]bool {
 	marked, held := r.unawaited(), r.heldByPeers()
 	for _, h := range state.Attachments() {
-		if !r.hasChunk(h) && !held[h] {
+		if !r.chunks.Has(h) && !held[h] {
 			marked[h] = true
 		}
 	}
@@ -153,7 +153,7 @@ func (r *Replica) misjudgesWait() bool {
 		return false
 	}
 	held := r.heldByPeers()
-	if len(held) == len(r.missing) {
+	if len(held) == len(r.chunks.Missing()) {
 		return false
 	}
 	state, err := r.Records()
@@ -162,13 +162,13 @@ func (r *Replica) misjudgesWait() bool {
 	}
 	// A checkpoint also gives up a seal's pack, and may leave out edits that the records lack. Those need every peer's word.
 	set := r.setOf(r.active...)
-	lacksPack := func(n *history.Node) bool { return !set.Has(n.Ref) && !r.hasChunks(r.chunksOfSeal(n).essential) }
+	lacksPack := func(n *history.Node) bool { return !set.Has(n.Ref) && !r.chunks.HasAll(r.chunksOfSeal(n).essential) }
 	parts, _ := r.unfinished()
-	if (parts != nil || r.unreadable > 0 || slices.ContainsFunc(sealsAmong(r.incomplete), lacksPack)) && !r.outlook().lost {
+	if (parts != nil || r.unreadable > 0 || slices.ContainsFunc(sealsAmong(r.chunks.Incomplete()), lacksPack)) && !r.outlook().lost {
 		return false
 	}
 	var awaited, unawaited []format.Hash
-	for _, n := range r.incomplete {
+	for _, n := range r.chunks.Incomplete() {
 		switch {
 		case set.Has(n.Ref):
 		case n.Kind == format.Edit, n.Kind == format.Seal && !r.awaitsSeal(n):
@@ -188,7 +188,7 @@ func (r *Replica) misjudgesWait() bool {
 	present := state.PresentAttachments()
 	misjudged := func(h format.Hash) bool {
 		_, needed := slices.BinarySearchFunc(present, h, format.Hash.Compare)
-		return r.missesChunk(h) && !r.hasChunk(h) && !held[h] && needed != counted[h]
+		return r.chunks.Misses(h) && !r.chunks.Has(h) && !held[h] && needed != counted[h]
 	}
 	return slices.ContainsFunc(awaited, misjudged) || slices.ContainsFunc(unawaited, misjudged)
 }
@@ -197,7 +197,7 @@ func (r *Replica) misjudgesWait() bool {
 // the active checkpoints names them, or they are unawaited and no peer is known to have them.
 func (r *Replica) forgottenChunks() map[format.Hash]bool {
 	forgotten := map[format.Hash]bool{}
-	if len(r.missing) == 0 || len(r.active) == 0 {
+	if len(r.chunks.Missing()) == 0 || len(r.active) == 0 {
 		return forgotten
 	}
 	var needed, unawaited []format.Hash
@@ -205,13 +205,13 @@ func (r *Replica) forgottenChunks() map[format.Hash]bool {
 		for _, h := range chunks {
 			if !spare {
 				needed = append(needed, h)
-			} else if r.missesChunk(h) {
+			} else if r.chunks.Misses(h) {
 				forgotten[h] = true
 			}
 		}
 	}
 	set := r.setOf(r.active...)
-	for _, n := range r.incomplete {
+	for _, n := range r.chunks.Incomplete() {
 		sort(n.Chunks, set.Has(n.Ref))
 	}
 	for _, k := range r.checkpoints {
@@ -225,7 +225,7 @@ func (r *Replica) forgottenChunks() map[format.Hash]bool {
 	if unawaited != nil {
 		held := r.heldByPeers()
 		for i, h := range unawaited {
-			sort(unawaited[i:i+1], !held[h] && !r.hasChunk(h))
+			sort(unawaited[i:i+1], !held[h] && !r.chunks.Has(h))
 		}
 	}
 	for _, h := range needed {

@@ -18,7 +18,7 @@ import (
 
 // mayHaveLostSeal reports whether an unusable base has read more of version 1 than any active checkpoint, and has yet to be searched.
 func (r *Replica) mayHaveLostSeal(base *checkpoint) bool {
-	if base.Op.Summary == 0 || base.SealsCopied || base.Verdict == refuted || !r.hasChunks(base.snapshotChunks()) || !r.hasKeys(base.Op.Keys) {
+	if base.Op.Summary == 0 || base.SealsCopied || base.Verdict == refuted || !r.chunks.HasAll(base.snapshotChunks()) || !r.hasKeys(base.Op.Keys) {
 		return false
 	}
 	summary := r.summaryOf(base)

@@ -11,31 +11,26 @@ import (
 
 // MayHaveChunks reports whether some missing chunk is not one that the peer asks for itself.
 func (r *Replica) MayHaveChunks(p *Peer) bool {
-	return slices.ContainsFunc(r.MissingChunks(), func(h format.Hash) bool { return !p.lacks.has(h) })
+	return slices.ContainsFunc(r.MissingChunks(), func(h format.Hash) bool { return !p.lacks.Has(h) })
 }
 
 // HasChunksFor reports whether a peer's statement shows that it holds a chunk missing here.
 func (r *Replica) HasChunksFor(p *Peer) bool {
-	offered := func(h format.Hash) bool { return r.missesChunk(h) && !p.lacks.has(h) }
+	offered := func(h format.Hash) bool { return r.chunks.Misses(h) && !p.lacks.Has(h) }
 	holds := func(n *history.Node) bool {
 		row := p.Stated.Row(n.Author)
 		if row == nil || history.TopOf(p.Frontier, n.Author) < n.Seq {
 			return false
 		}
 		// Behind a gap, only a whole list of what it lacks shows what it has.
-		return row.Gap == 0 || row.Gap > n.Seq || p.lacks.whole && p.AsOf == p.Stated.Counter && slices.ContainsFunc(n.Chunks, offered)
+		return row.Gap == 0 || row.Gap > n.Seq || p.lacks.Whole && p.AsOf == p.Stated.Counter && slices.ContainsFunc(n.Chunks, offered)
 	}
-	return slices.ContainsFunc(r.incomplete, holds) ||
+	return slices.ContainsFunc(r.chunks.Incomplete(), holds) ||
 		slices.ContainsFunc(r.holes.wanted, offered) || r.AwaitsEditionOf(p) ||
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
 			listed := slices.Contains(p.Stated.Bases, k.Hash.Short()) || slices.Contains(p.Stated.Uses, k.Hash.Short())
 			return (k.Author == p.ID || listed) && (slices.ContainsFunc(k.Chunks, offered) || slices.ContainsFunc(k.indexed, offered))
 		})
-}
-
-func (r *Replica) missesChunk(h format.Hash) bool {
-	size, listed := r.chunks[h]
-	return listed && size == 0
 }
 
 // NoteRepeats handles a page that held nothing new. That happens when a chain has
@@ -79,13 +74,6 @@ func (r *Replica) DropHints() { r.hints = nil }
 
 // MissingChunks lists the chunks that this device lacks and has room for, in the order to ask for them.
 func (r *Replica) MissingChunks() []format.Hash { return r.missingThatFit() }
-
-// RotateWants asks for other chunks first, so that those which nobody has do not hide the rest.
-func (r *Replica) RotateWants() {
-	if len(r.missing) > format.MaxWant {
-		r.missing = slices.Concat(r.missing[format.MaxWant:], r.missing[:format.MaxWant])
-	}
-}
 
 // MayLackActsOf reports whether whoever made a statement may have acts or checkpoints that are not stored here.
 func (r *Replica) MayLackActsOf(s *format.SignedStatement) bool {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/membership"
@@ -28,8 +29,8 @@ type traced struct {
 
 // lineage does without what has rotted, as without what has yet to arrive, since each start needs it.
 func (r *Replica) lineage() *traced {
-	nodes := slices.DeleteFunc(sealsAmong(r.graph.Log()), func(n *history.Node) bool { return !r.canRead(r.chunksOfSeal(n).essential) })
-	checkpoints := r.checkpointsThat(func(k *checkpoint) bool { return k.Verdict != refuted && r.canRead(k.summaryChunks()) })
+	nodes := slices.DeleteFunc(sealsAmong(r.graph.Log()), func(n *history.Node) bool { return !r.chunks.CanRead(r.chunksOfSeal(n).essential) })
+	checkpoints := r.checkpointsThat(func(k *checkpoint) bool { return k.Verdict != refuted && r.chunks.CanRead(k.summaryChunks()) })
 	var sources []format.Hash
 	for _, n := range nodes {
 		sources = append(sources, n.Hash)
@@ -169,7 +170,7 @@ func (v vouching) oldTips() (tips []format.Ref) {
 		return nil
 	}
 	if v.startsFromRot(v.active) {
-		v.tx.Fail(errRotted) // A cut is for good, so it must not be made from part of the lineage.
+		v.tx.Fail(chunks.ErrRotted) // A cut is for good, so it must not be made from part of the lineage.
 	}
 	t, id := v.lineage(), v.target.ID
 	take := func(refs []format.Ref, all bool) {

@@ -25,7 +25,7 @@ func (r *Replica) oldErasureDue() bool {
 // that no peer has fetched yet. Unlike an edit, a seal has its values in its chunks, and those go when it is erased.
 func (r *Replica) aloneWithSealUnder(k *checkpoint) bool {
 	return r.missedSeals(k) != nil || slices.ContainsFunc(sealsAmong(r.graph.Chain(r.id)), func(n *history.Node) bool {
-		return r.setOf(k).Has(n.Ref) && r.hasChunks(n.Chunks) && !r.acknowledger(r.id)(n)
+		return r.setOf(k).Has(n.Ref) && r.chunks.HasAll(n.Chunks) && !r.acknowledger(r.id)(n)
 	})
 }
 
@@ -81,7 +81,7 @@ func (r *Replica) pastOfSeals(p *past) (applies func(format.Ref) bool, snapshots
 
 func (r *Replica) pastChunks(p *past) func(format.Hash) []byte {
 	return func(h format.Hash) []byte {
-		if r.hasChunk(h) {
+		if r.chunks.Has(h) {
 			return r.readChunk(h)
 		}
 		return p.pieces[h]

@@ -44,7 +44,7 @@ func (r *Replica) takeOld(m *Mail) {
 		}
 	}
 	r.takeChunks(m)
-	if r.hasChunks(wanted) || r.old.loose.Size() > maxLoose {
+	if r.chunks.HasAll(wanted) || r.old.loose.Size() > maxLoose {
 		if err := r.FinishOldLetters(); err != nil {
 			m.refuse(err)
 		}
@@ -93,7 +93,7 @@ func (r *Replica) FinishOldLetters() (err error) {
 	switch loose := r.old.loose; {
 	case len(loose.Revisions)+len(loose.Bases) == 0:
 		return nil
-	case !r.hasChunks(loose.Snapshots()):
+	case !r.chunks.HasAll(loose.Snapshots()):
 		err = errOldSnapshot
 	case !r.Self().Paired() || r.state.Joining != nil || r.checkSeal(r.id) != nil:
 		err = errOldLetter
@@ -109,7 +109,7 @@ func (r *Replica) FinishOldLetters() (err error) {
 // FinishOldDeposit is FinishOldLetters for a deposit that has been read to its end, since its attachments may not
 // have fitted the quota. A snapshot that it lacks may still be on its way from another mailbox.
 func (r *Replica) FinishOldDeposit() error {
-	if !r.hasChunks(r.old.loose.Snapshots()) {
+	if !r.chunks.HasAll(r.old.loose.Snapshots()) {
 		return nil
 	}
 	return r.FinishOldLetters()

@@ -26,7 +26,7 @@ func (k *checkpoint) summaryChunks() []format.Hash {
 
 // summaryOf returns what a checkpoint has seen of version 1. One that does not say has seen nothing.
 func (r *Replica) summaryOf(k *checkpoint) *legacy.Summary {
-	if !r.hasChunks(k.summaryChunks()) {
+	if !r.chunks.HasAll(k.summaryChunks()) {
 		return new(legacy.Summary)
 	}
 	return readSummary(k, r.readChunk)

@@ -68,7 +68,7 @@ func (r *Replica) storesEditUnder(tips []format.Ref) bool {
 func (r *Replica) basesWithHistory() []*checkpoint {
 	return r.checkpointsThat(func(k *checkpoint) bool {
 		matched := k.Verdict != refuted && k.Provenance.Merged && !k.Provenance.OtherHistory
-		return k.Base && (slices.Contains(r.usable, k) || matched && r.hasChunks(k.snapshotChunks()))
+		return k.Base && (slices.Contains(r.usable, k) || matched && r.chunks.HasAll(k.snapshotChunks()))
 	})
 }
 

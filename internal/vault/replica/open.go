@@ -136,7 +136,7 @@ func (r *Replica) load() error {
 		return fmt.Errorf("%w: its first revision is missing", kv.ErrDamaged)
 	}
 	bodies, err := r.hashBodies()
-	if err = errors.Join(err, r.tx.Stored().Sizes(kv.Chunks, r.loadChunk)); err != nil {
+	if err = errors.Join(err, r.tx.Stored().Sizes(kv.Chunks, r.chunks.Load)); err != nil {
 		return err
 	}
 	r.graph = r.emptyGraph()

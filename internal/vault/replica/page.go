@@ -51,7 +51,7 @@ func (m *Mail) Enclosed() []*format.Revision { return m.revisions }
 func (r *Replica) Now() int64 { return r.wall }
 
 // MissesChunk reports whether a chunk is one that this device waits for.
-func (r *Replica) MissesChunk(id format.Hash) bool { return r.missesChunk(id) }
+func (r *Replica) MissesChunk(id format.Hash) bool { return r.chunks.Misses(id) }
 
 // TakeChunk stores a chunk that this device waits for, and reports whether the data was that chunk.
 func (r *Replica) TakeChunk(id format.Hash, data []byte) bool {

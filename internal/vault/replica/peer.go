@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/membership"
 )
@@ -32,7 +33,7 @@ type Peer struct {
 	// deferred holds what its statements could not be compared with, for lack of the rows that they leave out.
 	deferred []comparison
 
-	lacks      lacking
+	lacks      chunks.Lacking
 	listed     actList
 	stored     storedStatement
 	standing   standing

@@ -148,7 +148,7 @@ func (r *Replica) lacksOwnAttachments(p *Peer) bool {
 		if n.Seq < row.Gap {
 			break
 		}
-		if n.Kind == format.Edit && len(n.Chunks) > 0 && r.hasChunks(n.Chunks) && r.mayLackChunks(p, row, n) {
+		if n.Kind == format.Edit && len(n.Chunks) > 0 && r.chunks.HasAll(n.Chunks) && r.mayLackChunks(p, row, n) {
 			return true
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
@@ -121,7 +122,12 @@ type Replica struct {
 	savedAge       int64
 
 	old oldHistory
-	chunkSet
+
+	chunks          *chunks.Set
+	awaitedEditions []format.Hash // the missing chunks that are server lists
+	revived         []format.Hash // the answer of revivedAttachments
+	lastOutlook     outlook       // at the last Upkeep
+
 	unlocked
 }
 
@@ -152,7 +158,7 @@ func New(cfg Config) *Replica {
 	}
 	r := &Replica{cfg: cfg, tx: txn.New(cfg.Disk), acts: map[format.Hash]*act{}, graph: history.New(nil)}
 	r.state.makeMaps()
-	r.chunks, r.staged = map[format.Hash]int{}, map[format.Hash]bool{}
+	r.chunks = chunks.NewSet(r.tx)
 	r.tx.Mark(txn.Statement | txn.Upkeep)
 	r.Tick()
 	return r
@@ -171,7 +177,7 @@ func (r *Replica) Since(wall int64) time.Duration {
 }
 
 // MustWrite reports whether Commit has something to write, whatever it is told.
-func (r *Replica) MustWrite() bool { return r.tx.MustWrite() || r.spares.damaged }
+func (r *Replica) MustWrite() bool { return r.tx.MustWrite() || r.chunks.MustSaveSpares() }
 
 // Commit hands over what has changed. With all, that includes what the Observer was told is Unsaved.
 func (r *Replica) Commit(all bool) (Transaction, error) {
@@ -181,7 +187,7 @@ func (r *Replica) Commit(all bool) (Transaction, error) {
 	}
 	r.graph.Release()
 	if r.MustWrite() {
-		r.saveSpares()
+		r.chunks.SaveSpares()
 	}
 	if all || r.MustWrite() {
 		r.saveState()

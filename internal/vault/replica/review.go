@@ -60,7 +60,7 @@ func (r *Replica) chooseCheckpoints() {
 
 // mayUse reports whether a checkpoint is usable, unless a check or rot shows otherwise.
 func (r *Replica) mayUse(k *checkpoint, applies func(format.Ref) bool) bool {
-	if k.Shed || k.Spine == nil || !r.hasChunks(k.snapshotChunks()) || !r.hasKeys(k.contentKeys()) {
+	if k.Shed || k.Spine == nil || !r.chunks.HasAll(k.snapshotChunks()) || !r.hasKeys(k.contentKeys()) {
 		return false
 	}
 	return k.Verdict != refuted && (k.exempt() || r.checkpointApplies(k, applies))
@@ -104,7 +104,7 @@ func (r *Replica) connect(k *checkpoint) {
 	case !r.graph.Holds(k.Ref()) && !r.offered(k.Hash):
 		r.dropCheckpoint(k)
 		r.dropChunks()
-	case k.Verdict != refuted && r.hasChunks(k.essentialChunks()) && r.hasRoomForBase():
+	case k.Verdict != refuted && r.chunks.HasAll(k.essentialChunks()) && r.hasRoomForBase():
 		r.crossGap(k)
 	}
 }
@@ -121,7 +121,7 @@ func (r *Replica) proveFromHistory(k *checkpoint) {
 		return
 	}
 	for _, h := range k.spineChunks() {
-		if !r.hasChunk(h) && !k.Shed {
+		if !r.chunks.Has(h) && !k.Shed {
 			r.storeChunk(h, made[h])
 		}
 	}
@@ -205,6 +205,6 @@ func (r *Replica) signatureOf(ref format.Ref) (format.Signature, bool) {
 // AwaitsSnapshotOf reports whether a peer's revisions are of no use until a snapshot has arrived.
 func (r *Replica) AwaitsSnapshotOf(p *Peer) bool {
 	return slices.ContainsFunc(r.basesOf(p), func(k *checkpoint) bool {
-		return k.Spine == nil && k.Verdict != refuted && !r.hasChunks(k.essentialChunks())
+		return k.Spine == nil && k.Verdict != refuted && !r.chunks.HasAll(k.essentialChunks())
 	})
 }

@@ -41,13 +41,13 @@ func (r *Replica) missingInSnapshots() []format.Hash {
 	for _, k := range r.checkpoints {
 		add(k.essentialChunks())
 	}
-	return slices.DeleteFunc(slices.Clone(r.missing), func(h format.Hash) bool { return !urgent[h] && !r.urgentInSeal(h) })
+	return slices.DeleteFunc(slices.Clone(r.chunks.Missing()), func(h format.Hash) bool { return !urgent[h] && !r.urgentInSeal(h) })
 }
 
 // missingThatFit leaves out no attachment while any would fit, since those that it kept might be the lost ones.
 func (r *Replica) missingThatFit() []format.Hash {
-	if len(r.missing) == 0 || r.chunksThatFit() > 0 {
-		return r.missing
+	if len(r.chunks.Missing()) == 0 || r.chunksThatFit() > 0 {
+		return r.chunks.Missing()
 	}
 	return r.missingInSnapshots()
 }
@@ -69,7 +69,7 @@ func (r *Replica) ThatFit(items []format.Item) []format.Item {
 }
 
 // WaitsForRoom reports whether part of an attachment is missing, and no more of any will fit.
-func (r *Replica) WaitsForRoom() bool { return len(r.missingThatFit()) < len(r.missing) }
+func (r *Replica) WaitsForRoom() bool { return len(r.missingThatFit()) < len(r.chunks.Missing()) }
 
 // takeRoom reports whether a chunk that has come may be stored, and if so counts it.
 func (r *Replica) takeRoom(h format.Hash, size int) bool {

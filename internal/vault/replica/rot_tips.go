@@ -13,9 +13,9 @@ import (
 // liesInRot reports whether only a rotted block could say if a tip is held.
 func (r *Replica) liesInRot(t format.Ref) bool {
 	inside := func(b history.Block) bool {
-		return r.rotted[b.Chunk] != sound && b.Author == t.Author && b.First <= t.Seq && t.Seq < b.Last
+		return r.chunks.IsRotted(b.Chunk) && b.Author == t.Author && b.First <= t.Seq && t.Seq < b.Last
 	}
-	return len(r.rotted) > 0 && slices.ContainsFunc(r.bases(), func(k *checkpoint) bool { return slices.ContainsFunc(k.Spine, inside) })
+	return r.chunks.HasRot() && slices.ContainsFunc(r.bases(), func(k *checkpoint) bool { return slices.ContainsFunc(k.Spine, inside) })
 }
 
 // legibleTips returns a statement's frontier without such tips.

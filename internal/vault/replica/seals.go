@@ -87,7 +87,7 @@ func (r *Replica) sealLoose() (last *format.Ref) {
 		last, op = new(rev.Ref()), new(format.Op)
 	}
 	for _, h := range chunks {
-		delete(r.staged, h)
+		r.chunks.Unstage(h)
 	}
 	return last
 }
@@ -120,7 +120,7 @@ func (r *Replica) chunksOfSeal(n *history.Node) sealChunks {
 
 // inSeal reports whether a missing chunk is one that the records wait for.
 func (r *Replica) inSeal(h format.Hash) bool {
-	return slices.ContainsFunc(r.incomplete, func(n *history.Node) bool {
+	return slices.ContainsFunc(r.chunks.Incomplete(), func(n *history.Node) bool {
 		return n.Kind == format.Seal && slices.Contains(r.chunksOfSeal(n).essential, h)
 	})
 }
@@ -136,12 +136,12 @@ func (r *Replica) sealsChanged() {
 // awaitsSeal reports whether a seal's revisions have yet to arrive, and some peer may have them.
 func (r *Replica) awaitsSeal(n *history.Node) bool {
 	mayHave := func(p *Peer) bool { return p.ID == n.Author || statesWhole(p, n) }
-	return !r.hasChunks(r.chunksOfSeal(n).essential) && slices.ContainsFunc(r.peers, mayHave)
+	return !r.chunks.HasAll(r.chunksOfSeal(n).essential) && slices.ContainsFunc(r.peers, mayHave)
 }
 
 // sealsToCome returns the seals that the records lack for want of their chunks.
 func (r *Replica) sealsToCome() []*history.Node {
-	return slices.DeleteFunc(sealsAmong(r.incomplete), func(n *history.Node) bool {
+	return slices.DeleteFunc(sealsAmong(r.chunks.Incomplete()), func(n *history.Node) bool {
 		return !r.awaitsSeal(n) || r.setOf(r.active...).Has(n.Ref)
 	})
 }
@@ -150,7 +150,7 @@ func (r *Replica) sealsToCome() []*history.Node {
 func (r *Replica) awaitedSeals() (count int) {
 	for _, n := range r.sealsToCome() {
 		mayGive := func(p *Peer) bool {
-			offered := func(h format.Hash) bool { return r.missesChunk(h) && !p.lacks.has(h) }
+			offered := func(h format.Hash) bool { return r.chunks.Misses(h) && !p.lacks.Has(h) }
 			holds := history.TopOf(slices.Concat(r.state.Joining, p.Frontier), n.Author) >= n.Seq
 			return holds && r.Since(p.Arrived) < sponsorWait && slices.ContainsFunc(r.chunksOfSeal(n).essential, offered)
 		}
@@ -177,7 +177,7 @@ func (r *Replica) sealReader() *legacy.Reader {
 func (r *Replica) unpack(nodes []*history.Node, applies func(format.Ref) bool) (seals []*legacy.Seal, awaited int) {
 	for _, n := range nodes {
 		chunks := r.chunksOfSeal(n)
-		if !r.hasChunks(chunks.essential) {
+		if !r.chunks.HasAll(chunks.essential) {
 			if r.awaitsSeal(n) {
 				awaited++
 			}

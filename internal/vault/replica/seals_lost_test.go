@@ -18,7 +18,7 @@ func TestANewcomerWaitsOnlyForSealsThatItsSponsorHas(t *testing.T) {
 		tablet := laptop.pair("tablet", nil)
 		tablet.take(laptop)
 		tablet.Replica.state.Joining = laptop.graph.Frontier()
-		tablet.peer(laptop.id).lacks = tablet.lackingIn(&format.Letter{Want: laptop.WantedChunks()})
+		tablet.peer(laptop.id).lacks = tablet.chunks.LackingIn(&format.Letter{Want: laptop.WantedChunks()})
 		if tablet.Upkeep(false); tablet.Joining() != sponsorHasIt || tablet.Unread().Absent != 1 {
 			t.Errorf("the sponsor has the pack: %t; joining: %t; %+v", sponsorHasIt, tablet.Joining(), tablet.Unread())
 		}

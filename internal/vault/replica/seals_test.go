@@ -213,7 +213,7 @@ func (f *folder) giveChunks(to *folder) {
 	to.review()
 	letter := new(format.Letter)
 	for _, h := range to.MissingChunks() {
-		if f.hasChunk(h) {
+		if f.chunks.Has(h) {
 			letter.Chunks = append(letter.Chunks, f.readChunk(h))
 		}
 	}

@@ -42,7 +42,7 @@ func (r *Replica) unshed() []*checkpoint {
 
 // canMergeFromBases reports whether the bases and the stored edits are all of the history, with no repair under way.
 func (r *Replica) canMergeFromBases() bool {
-	whole := r.holes.digest == nil && r.unusableBases() == nil && len(r.rotted) == 0 && len(sealsAmong(r.incomplete)) == 0
+	whole := r.holes.digest == nil && r.unusableBases() == nil && !r.chunks.HasRot() && len(sealsAmong(r.chunks.Incomplete())) == 0
 	return whole && r.state.Joining == nil && r.state.Unreserved == nil && r.oldLine == nil
 }
 

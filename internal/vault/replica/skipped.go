@@ -81,7 +81,7 @@ func (r *Replica) hasUnknownBase(p *Peer) bool {
 
 // neverAskedFor reports whether this device holds an attachment that none of a peer's checkpoints is known to name.
 func (r *Replica) neverAskedFor(p *Peer, h format.Hash) bool {
-	return r.hasChunk(h) && !slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
+	return r.chunks.Has(h) && !slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
 		short := k.Hash.Short()
 		return (slices.Contains(p.Stated.Bases, short) || slices.Contains(p.Stated.Uses, short)) && k.names(h)
 	})
@@ -110,7 +110,7 @@ func (r *Replica) mustReviveAttachment() bool {
 	if err != nil {
 		return false
 	}
-	attachments := state.AttachmentsWithout(func(h format.Hash) bool { return !r.hasChunk(h) })
+	attachments := state.AttachmentsWithout(func(h format.Hash) bool { return !r.chunks.Has(h) })
 	return len(unnamedBy(attachments, r.active, r.graph.Lacking(parentsOf(r.active), history.Proved))) > 0
 }
 

@@ -44,7 +44,7 @@ func TestAHeldAttachmentThatTheLastReleaseLeftOutIsBroughtBack(t *testing.T) {
 	}
 	nas.WriteCheckpoint()
 	laptop.catchUp(nas)
-	if laptop.catchUp(nas); !laptop.hasChunk(edit.Chunks[0]) {
+	if laptop.catchUp(nas); !laptop.chunks.Has(edit.Chunks[0]) {
 		t.Error("the laptop has not fetched the attachment")
 	}
 }

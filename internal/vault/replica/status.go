@@ -80,7 +80,7 @@ func (r *Replica) deviceStatus(m *membership.Member) DeviceStatus {
 // Missing counts what a newcomer still has to receive. It is zero once it holds the whole vault.
 func (r *Replica) Missing() int {
 	// Its sponsor waits until it wants no chunk, so a snapshot counts even if it has the history too.
-	chunks := len(r.missing) - len(r.awaitedEditions)
+	chunks := len(r.chunks.Missing()) - len(r.awaitedEditions)
 	if r.state.Joining != nil {
 		return max(r.graph.Lag(r.state.Joining), 1) + chunks
 	}

@@ -107,7 +107,7 @@ func (r *Replica) WriteCheckpoint() {
 		return
 	}
 	overdue := r.overdueSeals()
-	if slices.ContainsFunc(r.incomplete, func(n *history.Node) bool { return r.waitsForChunksOf(n) && !slices.Contains(overdue, n) }) {
+	if slices.ContainsFunc(r.chunks.Incomplete(), func(n *history.Node) bool { return r.waitsForChunksOf(n) && !slices.Contains(overdue, n) }) {
 		return
 	}
 	if r.holes.digest != nil && !r.holesAreForGood() {
@@ -149,7 +149,7 @@ func (r *Replica) WriteCheckpoint() {
 		return
 	}
 	for _, id := range h.Chunks[:h.Op.Snapshot] {
-		if r.chunks[id] == 0 { // An index or a summary may be the same as one that has rotted.
+		if r.chunks.Size(id) == 0 { // An index or a summary may be the same as one that has rotted.
 			r.storeChunk(id, chunks[id])
 		}
 	}
@@ -189,7 +189,7 @@ type scope struct {
 func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]byte) {
 	op, frontier, state := new(format.Op), s.frontier, s.state
 	h := format.Header{Kind: format.Checkpoint, Parents: frontier, Op: op}
-	if slices.ContainsFunc(sealsAmong(r.incomplete), func(n *history.Node) bool { return !r.hasChunks(r.chunksOfSeal(n).essential) }) {
+	if slices.ContainsFunc(sealsAmong(r.chunks.Incomplete()), func(n *history.Node) bool { return !r.chunks.HasAll(r.chunksOfSeal(n).essential) }) {
 		state.MissSeal()
 	}
 	pieces, attachments := state.Pieces()

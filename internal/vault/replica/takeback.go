@@ -126,11 +126,11 @@ func (r *Replica) copyFromInvalidated(p *past, judged map[format.Hash]checkpoint
 
 // takeBackChunks stores some chunks again, if the attic has all that are missing.
 func (r *Replica) takeBackChunks(p *past, chunks []format.Hash) bool {
-	if slices.ContainsFunc(chunks, func(h format.Hash) bool { return !r.hasChunk(h) && p.pieces[h] == nil }) {
+	if slices.ContainsFunc(chunks, func(h format.Hash) bool { return !r.chunks.Has(h) && p.pieces[h] == nil }) {
 		return false
 	}
 	for _, h := range chunks {
-		if !r.hasChunk(h) {
+		if !r.chunks.Has(h) {
 			r.storeChunk(h, p.pieces[h])
 		}
 	}

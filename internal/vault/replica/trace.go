@@ -29,7 +29,7 @@ func (r *Replica) Contents() labhook.Commit {
 	for _, n := range r.graph.Log() {
 		all.Revisions = append(all.Revisions, traceNode(n))
 	}
-	for h := range r.chunks {
+	for h := range r.chunks.Known() {
 		if r.HoldsChunk(h) {
 			all.Chunks = append(all.Chunks, h)
 		}

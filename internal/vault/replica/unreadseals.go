@@ -47,7 +47,7 @@ func (r *Replica) checkSealSize(seal *format.Revision) error {
 		chunks := r.chunksOfSeal(n)
 		named += len(chunks.essential)
 		for _, h := range chunks.attachments {
-			if !r.hasChunk(h) {
+			if !r.chunks.Has(h) {
 				unseen++
 			}
 		}
@@ -65,7 +65,7 @@ func (r *Replica) overdueSeals() []*history.Node {
 			return true
 		}
 		_, awaited := r.unpack([]*history.Node{n}, r.applier())
-		return awaited == 0 && (r.hasChunks(n.Chunks) || !r.awaited(n))
+		return awaited == 0 && (r.chunks.HasAll(n.Chunks) || !r.awaited(n))
 	})
 }
 
@@ -138,7 +138,7 @@ func (r *Replica) missedSeals(checkpoints ...*checkpoint) (missed []*history.Nod
 // the later one's author had neither the seal nor that snapshot yet. The seal itself may be erased everywhere.
 func (r *Replica) readSealsMissedBy(earlier, k *checkpoint) bool {
 	ours, theirs := earlier.summaryChunks(), k.summaryChunks()
-	if slices.Equal(ours, theirs) || !r.hasChunks(ours) || !r.hasChunks(theirs) || slices.Contains(k.Op.After, earlier.Hash) {
+	if slices.Equal(ours, theirs) || !r.chunks.HasAll(ours) || !r.chunks.HasAll(theirs) || slices.Contains(k.Op.After, earlier.Hash) {
 		return false
 	}
 	if !r.setOf(k).Has(earlier.Ref()) {
@@ -159,7 +159,7 @@ func (r *Replica) readSealsMissedBy(earlier, k *checkpoint) bool {
 // lacksOnlySummedPack reports whether a revision is a seal under a checkpoint, and has all its attachments. Its
 // signer may have erased the other chunks, which then never come.
 func (r *Replica) lacksOnlySummedPack(n *history.Node) bool {
-	return n.Kind == format.Seal && r.setOf(r.active...).Has(n.Ref) && r.hasChunks(r.chunksOfSeal(n).attachments)
+	return n.Kind == format.Seal && r.setOf(r.active...).Has(n.Ref) && r.chunks.HasAll(r.chunksOfSeal(n).attachments)
 }
 
 // mayBeMissedByPeers reports whether a checkpoint has missed a seal, and no peer uses one that has merged it.

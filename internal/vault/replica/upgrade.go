@@ -146,7 +146,7 @@ func (r *Replica) aloneWithSealOf(author format.DeviceID) bool {
 		return false
 	}
 	acknowledged := r.acknowledger(author)
-	unvouched := func(n *history.Node) bool { return r.hasChunks(r.chunksOfSeal(n).essential) && !acknowledged(n) }
+	unvouched := func(n *history.Node) bool { return r.chunks.HasAll(r.chunksOfSeal(n).essential) && !acknowledged(n) }
 	if slices.ContainsFunc(sealsAmong(r.graph.Chain(author)), unvouched) {
 		return true
 	}

@@ -72,7 +72,7 @@ func (r *Replica) AwaitsSponsor() bool {
 	if p == nil || r.gaveUpOnSponsor() {
 		return p != nil
 	}
-	return r.chunksToCome() > 0 && !r.WaitsForRoom() && r.HasChunksFor(p) && (!p.hasGap() || p.lacks.whole)
+	return r.chunksToCome() > 0 && !r.WaitsForRoom() && r.HasChunksFor(p) && (!p.hasGap() || p.lacks.Whole)
 }
 
 // aloneWithOthersUnder reports whether a checkpoint includes a stored edit that no peer holds, and that this

@@ -2,121 +2,33 @@ package replica
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// A letter asks for a few chunks by hash. Those may all be lost, so if it needs more it also names them briefly. Whatever
-// is concluded from a chunk's absence from a letter needs a list that is known to be whole.
-
-// moreWanted ends a list of wanted chunks that leaves some out for lack of room. No chunk has this hash.
-var moreWanted format.Hash
-
 // WantedChunks is what a letter asks for by hash.
-func (r *Replica) WantedChunks() []format.Hash {
-	wanted := r.MissingChunks()
-	if len(wanted) < len(r.missing) {
-		wanted = append(wanted, moreWanted)
-	}
-	return wanted[:min(len(wanted), format.MaxWant)]
-}
+func (r *Replica) WantedChunks() []format.Hash { return r.chunks.Wanted(r.MissingChunks()) }
 
-// listsAll reports whether the sender of a letter lacks no chunks but those that it asks for by hash.
-func listsAll(wanted []format.Hash) bool {
-	return len(wanted) < format.MaxWant && !slices.Contains(wanted, moreWanted)
-}
-
-// Lacks returns what a letter says beside WantedChunks, or nil if that is all. Where even the brief names are too
-// many, each turn has another stretch of them, so that every chunk is asked for without a cursor to lose.
+// Lacks returns what a letter says beside WantedChunks, or nil if that is all. It may differ from turn to turn.
 func (r *Replica) Lacks(turn uint64) *format.Lacks {
-	if listsAll(r.WantedChunks()) {
+	if chunks.ListsAll(r.WantedChunks()) {
 		return nil
 	}
-	names := r.missingNames()
-	lacks := &format.Lacks{Names: names, NoRoom: r.chunksThatFit() == 0}
-	if len(names) > format.MaxLacks {
-		start := format.Sum("turn", format.Encode([]uint64{r.Counter(), turn}))
-		first := binary.BigEndian.Uint64(start[:]) % uint64(len(names))
-		lacks.Names, lacks.Sum = slices.Concat(names[first:], names[:first])[:format.MaxLacks], new(sumOfNames(names))
-	}
-	return lacks
-}
-
-func (r *Replica) missingNames() []format.Digest {
-	names := make([]format.Digest, len(r.missing))
-	for i, h := range r.missing {
-		names[i] = h.Short()
-	}
-	slices.SortFunc(names, func(a, b format.Digest) int { return bytes.Compare(a[:], b[:]) })
-	return names
-}
-
-func sumOfNames(names []format.Digest) format.Hash { return format.Sum("lacks", format.Encode(names)) }
-
-// lacking is what a letter says of the chunks that its sender lacks.
-type lacking struct {
-	names  map[format.Digest]bool
-	whole  bool // it lacks no others
-	noRoom bool // it wants only those that it asks for by hash
-}
-
-func (l lacking) has(h format.Hash) bool { return l.names[h.Short()] }
-
-func (r *Replica) lackingIn(letter *format.Letter) lacking {
-	l := lacking{whole: listsAll(letter.Want)}
-	var names []format.Digest
-	if more := letter.Lacks; more != nil {
-		names, l.whole, l.noRoom = more.Names, more.Sum == nil, more.NoRoom
-		if !l.whole {
-			if own := r.missingNames(); sumOfNames(own) == *more.Sum {
-				names, l.whole = own, true
-			}
-		}
-	}
-	if len(names)+len(letter.Want) > 0 {
-		l.names = make(map[format.Digest]bool, len(names)+len(letter.Want))
-	}
-	for _, name := range names {
-		l.names[name] = true
-	}
-	for _, h := range letter.Want {
-		l.names[h.Short()] = true
-	}
-	return l
-}
-
-// heldOf returns the chunks held here that a letter names, in order of hash.
-func (r *Replica) heldOf(l lacking) (held []format.Hash) {
-	for h, size := range r.chunks {
-		if size > 0 && l.has(h) {
-			held = append(held, h)
-		}
-	}
-	slices.SortFunc(held, format.Hash.Compare)
-	return held
-}
-
-// WantsOf returns the chunks that a letter asks for by hash, and then those held here that it asks for briefly.
-func (r *Replica) WantsOf(letter *format.Letter) []format.Hash {
-	if letter.Lacks == nil || letter.Lacks.NoRoom {
-		return letter.Want
-	}
-	asked := func(h format.Hash) bool { return slices.Contains(letter.Want, h) }
-	return slices.Concat(letter.Want, slices.DeleteFunc(r.heldOf(r.lackingIn(letter)), asked))
+	return r.chunks.Lacks(r.Counter(), turn, r.chunksThatFit() == 0)
 }
 
 // TakeWants notes what a peer's latest letter asks for, and reports whether that has changed.
 func (r *Replica) TakeWants(p *Peer, m *Mail) (changed bool) {
-	wants := r.WantsOf(m.Letter)
+	wants := r.chunks.WantsOf(m.Letter)
 	changed = !slices.Equal(p.Wants, wants) || !slices.Equal(p.Hints, m.Marks)
-	if p.AsOf, p.lacks = m.Stated.Counter, r.lackingIn(m.Letter); changed {
+	if p.AsOf, p.lacks = m.Stated.Counter, r.chunks.LackingIn(m.Letter); changed {
 		p.Wants, p.Hints = wants, m.Marks
 	}
 	// A copy of the peer may have made another statement under the same counter.
-	if bytes.Equal(m.Stated.Raw, p.Stated.Raw) && p.lacks.whole && !slices.ContainsFunc(wants, r.HoldsChunk) && (!p.lacks.noRoom || r.heldOf(p.lacks) == nil) {
+	if bytes.Equal(m.Stated.Raw, p.Stated.Raw) && p.lacks.Whole && !slices.ContainsFunc(wants, r.HoldsChunk) && (!p.lacks.NoRoom || r.chunks.HeldOf(p.lacks) == nil) {
 		p.Supplied = m.Stated.Counter
 	} else {
 		r.unsate(p)
@@ -146,11 +58,11 @@ func sameGaps(a, b *format.SignedStatement) bool {
 // noteWanted adds a chunk that has come to the wants of the peers that had named it briefly.
 func (r *Replica) noteWanted(chunk format.Hash) {
 	for _, p := range r.peers {
-		if !p.lacks.has(chunk) && (p.lacks.whole || !p.hasGap()) {
+		if !p.lacks.Has(chunk) && (p.lacks.Whole || !p.hasGap()) {
 			continue
 		}
 		r.unsate(p)
-		if p.lacks.has(chunk) && !p.lacks.noRoom && !slices.Contains(p.Wants, chunk) {
+		if p.lacks.Has(chunk) && !p.lacks.NoRoom && !slices.Contains(p.Wants, chunk) {
 			p.Wants = append(p.Wants, chunk)
 		}
 	}
@@ -159,7 +71,7 @@ func (r *Replica) noteWanted(chunk format.Hash) {
 // MayWantUnsaid returns what a peer's statement leaves it open that it lacks, unless its latest letter is at hand and
 // names all. Letters are not stored, so a bundle is seldom written with one.
 func (r *Replica) MayWantUnsaid(p *Peer) (chunks []format.Hash) {
-	if p.Stated.Raw == nil || p.AsOf == p.Stated.Counter && p.lacks.whole && p.Stated.Holes == nil {
+	if p.Stated.Raw == nil || p.AsOf == p.Stated.Counter && p.lacks.Whole && p.Stated.Holes == nil {
 		return nil
 	}
 	for _, n := range r.graph.Log() {

@@ -19,9 +19,9 @@ func stocked(t *testing.T, room int64, held, missing []format.Hash) *Replica {
 	r := firstFolder(t).Replica
 	r.cfg.Room, r.room = func() int64 { return room }, nil
 	for _, h := range held {
-		r.chunks[h] = 1
+		r.chunks.NoteStored(h, 1)
 	}
-	r.await(missing)
+	r.chunks.Await(missing)
 	return r
 }
 
@@ -68,7 +68,7 @@ func TestLostChunksHideNoOthers(t *testing.T) {
 func TestAPeerWithNoRoomAsksForNoAttachmentAndIsNotSupplied(t *testing.T) {
 	chunks := numbered(0, 100)
 	holder := stocked(t, 1<<40, chunks, nil)
-	if p := hear(t, holder, stocked(t, 0, nil, chunks), 0); p.Supplied != 0 || slices.ContainsFunc(p.Wants, holder.hasChunk) {
+	if p := hear(t, holder, stocked(t, 0, nil, chunks), 0); p.Supplied != 0 || slices.ContainsFunc(p.Wants, holder.chunks.Has) {
 		t.Fatalf("sated at %d, with %d wants", p.Supplied, len(p.Wants))
 	}
 }

@@ -69,7 +69,7 @@ func (r *Replica) writable() error {
 // Save stores a draft as revisions of this device, and returns the hash of the last.
 func (r *Replica) Save(draft records.Draft) (format.Hash, error) {
 	for _, b := range draft.Bodies {
-		if slices.ContainsFunc(b.Chunks, func(h format.Hash) bool { _, listed := r.chunks[h]; return !listed }) {
+		if slices.ContainsFunc(b.Chunks, func(h format.Hash) bool { return !r.chunks.Knows(h) }) {
 			return format.Hash{}, errors.New("the attachment's contents are no longer on this device")
 		}
 	}
@@ -104,7 +104,7 @@ func (r *Replica) save(draft records.Draft, op *format.Op) (last format.Hash, er
 			return last, err
 		}
 		for _, h := range b.Chunks {
-			delete(r.staged, h)
+			r.chunks.Unstage(h)
 		}
 		last = rev.Hash
 	}

@@ -1,4 +1,4 @@
-package replica
+package chunks
 
 import (
 	"bytes"
@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Bytes of a page or chunk that have arrived are kept across timeouts, paths and restarts. They are
@@ -28,14 +29,14 @@ type partial struct {
 
 // Partials holds the items that have arrived in part.
 type Partials struct {
-	r    *Replica
+	tx   *txn.Tx
 	list []*partial
 }
 
 // LoadPartials reads the items that were part-way when the device stopped. Call it once.
-func (r *Replica) LoadPartials() *Partials {
-	all := &Partials{r: r}
-	r.tx.Fail(r.tx.Stored().Scan(kv.Meta, func(key, value []byte) error {
+func LoadPartials(tx *txn.Tx) *Partials {
+	all := &Partials{tx: tx}
+	tx.Fail(tx.Stored().Scan(kv.Meta, func(key, value []byte) error {
 		name, ok := bytes.CutPrefix(key, []byte(partialPrefix))
 		if !ok || len(name) != len(format.Hash{})+4 {
 			return nil
@@ -95,7 +96,7 @@ func (all *Partials) Remove(id format.Hash) []byte {
 	p := all.list[i]
 	all.list = slices.Delete(all.list, i, i+1)
 	for _, key := range p.keys {
-		all.r.tx.Put(kv.Meta, key, nil)
+		all.tx.Put(kv.Meta, key, nil)
 	}
 	return p.data
 }
@@ -114,7 +115,7 @@ func (all *Partials) Save() {
 			continue
 		}
 		key := binary.BigEndian.AppendUint32(append([]byte(partialPrefix), p.id[:]...), uint32(p.saved))
-		all.r.tx.Put(kv.Meta, key, bytes.Clone(p.data[p.saved:]))
+		all.tx.Put(kv.Meta, key, bytes.Clone(p.data[p.saved:]))
 		p.keys, p.saved = append(p.keys, key), len(p.data)
 	}
 }

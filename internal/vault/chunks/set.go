@@ -1,0 +1,172 @@
+package chunks
+
+import (
+	"bytes"
+	"iter"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Set is the chunks that a device holds or awaits. Slices that it returns must not be changed.
+type Set struct {
+	tx         *txn.Tx
+	sizes      map[format.Hash]int  // zero for one that is missing
+	staged     map[format.Hash]bool // stored for an edit that is not saved yet
+	missing    []format.Hash        // in the order to ask for them
+	incomplete []*history.Node      // edits with a chunk missing
+	rotted     map[format.Hash]rot
+	rotNews    bool // peers have yet to be asked for them
+	spares     spares
+}
+
+// View is what the layers above the replica may do with a Set. None of it changes what is stored.
+type View interface {
+	WantsOf(letter *format.Letter) []format.Hash
+	RotateWants()
+	HasRot() bool
+	RotIn(chunks ...format.Hash) error
+	TakeRotNews() bool
+	SpareKeys() [][]byte
+}
+
+// NewSet returns an empty set. Load fills it from a store.
+func NewSet(tx *txn.Tx) *Set {
+	return &Set{tx: tx, sizes: map[format.Hash]int{}, staged: map[format.Hash]bool{}}
+}
+
+// Load notes an entry of the Chunks table.
+func (s *Set) Load(key []byte, size int) {
+	if len(key) == len(format.Hash{}) {
+		s.sizes[format.Hash(key)] = size
+	} else if name, ok := bytes.CutPrefix(key, []byte(sparePrefix)); ok && len(name) == len(format.Hash{}) {
+		s.spares.note(format.Hash(name))
+	}
+}
+
+// NoteStored notes a chunk that has been written past the transaction.
+func (s *Set) NoteStored(h format.Hash, size int) { s.sizes[h] = size }
+
+// Size returns the length of a held chunk, or 0.
+func (s *Set) Size(h format.Hash) int { return s.sizes[h] }
+
+// Knows reports whether a chunk is held or missing.
+func (s *Set) Knows(h format.Hash) bool {
+	_, listed := s.sizes[h]
+	return listed
+}
+
+// Known visits the chunks that are held or missing, in no order.
+func (s *Set) Known() iter.Seq[format.Hash] { return maps.Keys(s.sizes) }
+
+// Has reports whether a chunk is held. A rotted one counts if the records are made from it.
+func (s *Set) Has(h format.Hash) bool { return s.sizes[h] > 0 || s.rotted[h] == inRecords }
+
+// HasAll is Has for several.
+func (s *Set) HasAll(chunks []format.Hash) bool {
+	return !slices.ContainsFunc(chunks, func(h format.Hash) bool { return !s.Has(h) })
+}
+
+// Misses reports whether a chunk is asked for.
+func (s *Set) Misses(h format.Hash) bool {
+	size, listed := s.sizes[h]
+	return listed && size == 0
+}
+
+// Missing lists the chunks that are asked for, in the order to ask for them.
+func (s *Set) Missing() []format.Hash { return s.missing }
+
+// Incomplete lists the revisions that have a chunk missing.
+func (s *Set) Incomplete() []*history.Node { return s.incomplete }
+
+// Await makes missing those of some chunks that are not known yet.
+func (s *Set) Await(chunks []format.Hash) {
+	for _, h := range chunks {
+		if _, listed := s.sizes[h]; !listed {
+			s.sizes[h] = 0
+			s.missing = append(s.missing, h)
+		}
+	}
+}
+
+// Expect notes the attachments that a new revision needs.
+func (s *Set) Expect(n *history.Node) {
+	if n.Kind != format.Checkpoint && !s.HasAll(n.Chunks) {
+		s.Await(n.Chunks)
+		s.incomplete = append(s.incomplete, n)
+	}
+}
+
+// DropCompleted takes the revisions whose chunks have all come out of Incomplete.
+func (s *Set) DropCompleted() {
+	s.incomplete = slices.DeleteFunc(s.incomplete, func(n *history.Node) bool { return s.HasAll(n.Chunks) })
+}
+
+// ForgetMissing awaits nothing, so that the caller can say afresh what is needed.
+func (s *Set) ForgetMissing() {
+	for _, h := range s.missing {
+		delete(s.sizes, h)
+	}
+	s.missing, s.incomplete = nil, nil
+}
+
+// Gap returns the lowest sequence number of an author's with a chunk missing, or 0.
+func (s *Set) Gap(author format.DeviceID) (seq uint64) {
+	for _, n := range s.incomplete {
+		if n.Author == author && (seq == 0 || n.Seq < seq) {
+			seq = n.Seq
+		}
+	}
+	return seq
+}
+
+// Put stores a chunk, and reports whether it replaces a rotted one that the records are made from.
+func (s *Set) Put(h format.Hash, data []byte) (repairsRecords bool) {
+	if s.Knows(h) {
+		s.stopAwaiting(h)
+	}
+	s.sizes[h] = len(data)
+	if s.spares.stored[h] {
+		s.spares.owe(h, data) // That has rotted too, or the chunk would not have been asked for.
+	}
+	repairsRecords = s.rotted[h] == inRecords
+	delete(s.rotted, h)
+	s.tx.Put(kv.Chunks, h[:], data)
+	s.tx.Trace().Chunks = append(s.tx.Trace().Chunks, h)
+	return repairsRecords
+}
+
+// Delete erases a chunk.
+func (s *Set) Delete(h format.Hash) {
+	if s.Misses(h) {
+		s.stopAwaiting(h)
+	}
+	delete(s.sizes, h)
+	delete(s.rotted, h)
+	s.tx.Put(kv.Chunks, h[:], nil)
+}
+
+func (s *Set) stopAwaiting(h format.Hash) {
+	s.missing = slices.DeleteFunc(s.missing, func(o format.Hash) bool { return o == h })
+}
+
+// Stage keeps a chunk out of Unused while its edit is being made.
+func (s *Set) Stage(h format.Hash) { s.staged[h] = true }
+
+// Unstage ends that.
+func (s *Set) Unstage(h format.Hash) { delete(s.staged, h) }
+
+// Unused returns those of some chunks that are stored, and neither named nor staged, in order of hash.
+func (s *Set) Unused(among iter.Seq[format.Hash], named map[format.Hash]bool) (unused []format.Hash) {
+	for h := range among {
+		if s.Stores(h) && !named[h] && !s.staged[h] {
+			unused = append(unused, h)
+		}
+	}
+	slices.SortFunc(unused, format.Hash.Compare)
+	return slices.Compact(unused)
+}
