@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A letter asked for 64 chunks, and a chunk that it did not name was taken to be held. The turn through the rest lived in memory, as did a peer's wants. Each missing chunk was sized as 256 KiB, which sent every one through a search of all checkpoints.
 
-**Fix** (`replica/wants.go`). A letter whose list is cut also names all that it lacks by 8 bytes each, up to 2,048. Past that it has a stretch of them, picked by its counter and serial, and a hash of them all. Only a whole list, or an equal hash, shows that a peer lacks nothing.
+**Fix** (`chunks/wants.go`). A letter whose list is cut also names all that it lacks by 8 bytes each, up to 2,048. Past that it has a stretch of them, picked by its counter and serial, and a hash of them all. Only a whole list, or an equal hash, shows that a peer lacks nothing.
 A bundle that is written with no letter at hand carries all that the peer's statement leaves open, holes and snapshots too. Room is counted by the offered sizes.
 
 **Designs not taken.** A stored cursor needs four round trips for each 64 MiB that is lost, and never shows that a peer has everything. A hash alone shows that, but does not say what to send. A bitmap needs a list that both have.

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A start reads the blocks that overlap or are not straight, to build the history. Without the history a device has no head and no statement, so it cannot ask for anything.
 
-**Fix** (`replica/spare.go`). Each block that a start needs is stored twice, and either copy mends the other with no peer. The graph reports which blocks it has looked at, so no list of kinds has to be kept right.
+**Fix** (`chunks/spare.go`). Each block that a start needs is stored twice, and either copy mends the other with no peer. The graph reports which blocks it has looked at, so no list of kinds has to be kept right.
 The copy is written in the commit that brings the need, or with the first write of an older folder. A rotted block of a checkpoint that is no base is packed anew from the history.
 
 **Tries that failed.**
