@@ -37,7 +37,7 @@ func NewExaminer(paperKey string, devices ...*device) (*Examiner, error) {
 	for _, v := range devices {
 		err := v.view(func(c *core.Core) error {
 			e.vault = c.Replica.Vault()
-			for keys := reflect.ValueOf(c.Replica).Elem().FieldByName("keys").MapRange(); keys.Next(); {
+			for keys := reflect.ValueOf(c.Replica).Elem().FieldByName("keys").FieldByName("Keyring").MapRange(); keys.Next(); {
 				var key crypt.Secret
 				for i := range key {
 					key[i] = byte(keys.Value().Index(i).Uint())
