@@ -24,7 +24,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A guess that a checkpoint has kept can move a concurrent password into the history](L4-a-kept-guess-ends-a-concurrent-value.md)
 - [Beside a device on 49c67af: its `undo` applies a thief's password, and two waits do not end](S1-beside-a-device-on-the-last-release.md)
 - [What chains of keys and overrulings leave](S2-what-chains-of-keys-and-overrulings-leave.md)
-- [A restore that crosses `purge --history` brings the old passwords back, without a word](S3-a-crossed-restore-recalls-a-purged-history.md)
 - [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
 - [Erasing waits for the key of a snapshot](S3-erasing-waits-for-a-peer-or-a-key.md)
 - [Renewing a disk that was put back suspends a device that no third one has heard of](W-a-renewed-disk-suspends-its-only-peer.md)
@@ -232,6 +231,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A device on 49c67af kept out a victim whom the paper key had brought back](S2-the-last-release-takes-a-repeat-for-a-removal.md)
 - [The paper key left a thief's victim out, on a device that had removed him second](S2-the-paper-key-on-a-second-remover.md)
 - [A thief's purge left no trace](S2-thiefs-purge-leaves-no-trace.md)
+- [A restore that crosses `purge --history` brings the old passwords back, without a word](S3-a-crossed-restore-recalls-a-purged-history.md)
 - [Part of a forked author's edit stopped erasing for good](S3-a-forked-authors-cut-edit-stops-erasing.md)
 - [A purge of version 1 was dropped when only a spoilt checkpoint had read its seal](S3-a-purge-in-a-lost-seal-is-dropped.md)
 - [A purged record returned after a removal from a device that was far behind](S3-a-removal-from-a-drawer-brings-back-a-purged-record.md)
@@ -318,6 +318,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A new key's edition does not reach a peer if it has the old key's serial](W2-two-keys-sign-one-serial.md)
 - [Two newcomers of a restored sponsor vouched for each other](W2-two-newcomers-vouch-for-each-other.md)
 - [A restored sponsor still makes `sync` exit 0 when behind, or 7 when in step](W2-what-a-restored-sponsor-leaves.md)
+- [A removed device's held edit decided what a purge erases, and which password is shown](W3-a-held-edit-sets-a-purges-clock.md)
 - [A password that had outlived a purge was erased by the next `set`](W3-survivor-of-a-purge-has-no-history.md)
 - [`undo` merged two records, trashed a live one, or left a deleted one at its path](W3-undo-does-not-check-its-result.md)
 - [Undo dropped a held reserve, and an edit to a record of reserves took another's path](W3-undo-drops-a-held-reserve.md)
@@ -334,6 +335,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A device recovered from a removed device's backup raises `disputed` without cause](W4-false-disputed-after-a-rescue.md)
 - [W4. A device takes its own deposit for a copy's](W4-own-deposit-raises-restored.md)
 - [Reading an old copy of a folder made the live one raise `restored`, and then hid a rollback](W4-reading-a-copy-marks-the-live-folder.md)
+- [`renew` asked "Renew all the same?", and refused after a yes](W4-renew-asks-and-then-refuses.md)
 - [W4. A restored device signs a grant, and forks itself](W4-restored-device-forks-itself.md)
 - [W4. A locked device does not warn of a held edit that was given up](W4-settle-covers-a-given-up-edit.md)
 - [A mailbox that shows online devices different boxes is not found out](W4-split-of-online-devices-is-unproved.md)
