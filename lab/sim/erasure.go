@@ -59,7 +59,8 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 		kept := atticFile{name: file.Name, data: file.Data, age: d.disk.age, at: w.now, wall: d.wall()}
 		kept.edits, kept.attachments = w.contentsOf(erased)
 		kept.attachments = slices.DeleteFunc(kept.attachments, func(h format.Hash) bool { return !d.disk.hasChunk(h) })
-		kept.owed = w.piecesOutside(erased)
+		// A piece that the device did not have was not kept back, even if it comes later for another store of that folder.
+		kept.owed = slices.DeleteFunc(w.piecesOutside(erased), func(h format.Hash) bool { return !d.disk.hasChunk(h) })
 		saved, d.disk.attic = append(saved, erased...), append(slices.Clip(d.disk.attic), kept)
 	}
 	for _, name := range out.Expired {
