@@ -170,7 +170,7 @@ func TestDoctorNamesTheObstacle(t *testing.T) {
 	d.run("", d.setUp("init", world.list)...)
 	for proxy, want := range map[string]string{
 		"":                                     "set HTTPS_PROXY",
-		"http://ann:no@" + proxyAddr + ":3128": "check HTTPS_PROXY and its password",
+		"http://ann:no@" + proxyAddr + ":3128": "check the proxy in HTTPS_PROXY or ALL_PROXY and its password",
 	} {
 		if out, err := d.try("", "env", "HTTPS_PROXY="+proxy, "keystead", "doctor"); err == nil || !strings.Contains(out, want) {
 			t.Errorf("want a failure that says %q, got %v:\n%s", want, err, out)
