@@ -331,11 +331,19 @@ func (m *model) someHeld(o *owner) (some []Value, all bool) {
 func (m *model) discard(o *owner) {
 	some, _ := m.someHeld(o)
 	m.say("  discards %v", texts(some))
-	before, held := o.Export(), len(o.Held())
+	before, held := o.Export(), o.Held()
 	draft, err := o.Discard(o.now, o.random, idsOf(some)...)
 	m.settled = m.do(o, "", nil, draft, err) != "" || m.settled
 	equal(m, "records after a discard", o.Export(), before)
-	equal(m, "held after a discard", len(o.Held()), held-len(some))
+	left := slices.DeleteFunc(held, func(v Value) bool { return slices.Contains(idsOf(some), v.ID) })
+	// A held removal is not listed once there is nothing for it to remove.
+	idle := func(v Value) bool {
+		valued := func(o Value) bool { return o.Path == v.Path && o.Field == v.Field && !o.Unset }
+		_, shown := look(o.State)[v.Path].Fields[v.Field]
+		return v.Unset && v.Field[0] != '@' && !shown && slices.ContainsFunc(some, valued) && !slices.ContainsFunc(left, valued) &&
+			!slices.Contains(idsOf(o.Held()), v.ID)
+	}
+	equal(m, "held after a discard", slices.Sorted(slices.Values(idsOf(o.Held()))), slices.Sorted(slices.Values(idsOf(slices.DeleteFunc(slices.Clone(left), idle)))))
 }
 
 // seenBy returns the values that the authors of some writes replaced, directly or not.
