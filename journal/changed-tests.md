@@ -844,3 +844,16 @@ With the tighter checks, 300 fresh seeds of each of seven kinds of script were r
 
 **Not done.** The model compared the text of the outside checks with their replacements', and did not run them, nor the project's own outside check after tightening it. It ran 15 of the planted bugs, chiefly those that the new rules had hidden, and all were caught.
 It did not check that each of the 135 scenarios still reaches what it did. It read new tests only where they replace an old one, and did not read the renaming and moving of packages.
+
+## The last changes of that round
+
+A model that wrote none of the first five read and ran them. No person has read them.
+
+| Change | Verdict |
+|---|---|
+| simulator, `attic`: a piece is owed only if the disk had it when the file was written (90b2d5c) | Right: a device cannot put in the attic what it never had. With the shared-piece bug planted, the same 6 seeds of 60 fail under both forms, and none without it. By a reading, a file that is inherited at a new pairing now owes nothing, so this check would not see a piece left out of one |
+| `piece-shared-with-a-shed-snapshot`, the test of that bug | Sound, but thin: of the 20 seeds that a race gets, only 11 and 19 catch the plant. A change of timing could hide it from those, and the run of the plants then tries 300 |
+| `TestDoctorNamesTheObstacle` expects "check the proxy in HTTPS_PROXY or ALL_PROXY and its password" | As strict: it is the hint's present wording, and still asks for the setting and the password. Compared with the source, and not run |
+| The known bug of a restore across `purge --history` became plain tests (e81ad7a) | Stricter: they name what is held and listed, on both devices. The real programs did the same, also on a device paired afterwards |
+| The product's [allowance for doubt in any join](bugs/W6-a-join-with-a-lacking-checkpoint-is-disputed.md) | Needed: without it 9 seeds of 50 accuse an honest device, and none with it. Still bounded: allowing it for every checkpoint fails `TestDoubtIsNotDisputedWhereTwoCheckpointsJoin`. It excuses only writes of version 1, but all of those in a record of which one is held. By a reading, a liar could already get that by joining two whole checkpoints |
+| `TestCommandsDoWhatTheGuideSays`, after a discard | Seed 259 was the model's fault: discarding a held value also unlists [a held removal of it](bugs/S3-held-names-a-purged-file.md), which has nothing left to remove. The check now excuses just that, and compares IDs where it compared a count. **That reader made this change, and it has had no second reader** |

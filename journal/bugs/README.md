@@ -8,6 +8,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 
 ## Open
 
+- [The simulator's `silence` counts the calls that follow a late confirmation](C2-a-late-confirmation-falls-in-the-idle-hour.md)
 - [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
 - [A lying mailbox stays unconvicted for hours if an honest one brings the edit at once](H-a-quick-answer-spares-a-lying-mailbox.md)
 - [A restored device whose new edits pass the quota never agrees by mailbox](H1-a-branch-larger-than-the-quota-stalls.md)
@@ -186,6 +187,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A machine that the thief has removed with a later date can edit until some device is unlocked](S1-a-postdated-removal-waits-for-an-unlock.md)
 - [Renewing a disk that was put back applied a thief's edit](S1-a-renewed-disk-sets-aside-its-own-removal.md)
 - [A restored device with no peer does not show an edit that it has taken back](S1-a-restored-device-hides-a-given-up-edit.md)
+- [The paper key's list, signed on a device that was out, made a thief's late edit apply](S1-a-roll-keeps-a-spoilt-base.md)
 - [A thief who removed other devices could still have history erased at once](S1-a-thief-removes-an-edits-author.md)
 - [A thief's purge was listed as a delete by the owner's own device](S1-a-thiefs-purge-is-held-as-the-owners-delete.md)
 - [S1. What a device erased too early does not always come back whole](S1-after-erasing-too-early.md)
