@@ -857,3 +857,6 @@ A model that wrote none of the first five read and ran them. No person has read 
 | The known bug of a restore across `purge --history` became plain tests (e81ad7a) | Stricter: they name what is held and listed, on both devices. The real programs did the same, also on a device paired afterwards |
 | The product's [allowance for doubt in any join](bugs/W6-a-join-with-a-lacking-checkpoint-is-disputed.md) | Needed: without it 9 seeds of 50 accuse an honest device, and none with it. Still bounded: allowing it for every checkpoint fails `TestDoubtIsNotDisputedWhereTwoCheckpointsJoin`. It excuses only writes of version 1, but all of those in a record of which one is held. By a reading, a liar could already get that by joining two whole checkpoints |
 | `TestCommandsDoWhatTheGuideSays`, after a discard | Seed 259 was the model's fault: discarding a held value also unlists [a held removal of it](bugs/S3-held-names-a-purged-file.md), which has nothing left to remove. The check now excuses just that, and compares IDs where it compared a count. **That reader made this change, and it has had no second reader** |
+
+**A plant that a second defence hid.** Once a purge also erased what it names, "accepted purge leaves accepted values as history" changed nothing that its test could see. That test now also looks at the purge's clock, which only makes it stricter.
+The line that the plant removes may have become needless; that was not settled. This change has had no second reader.

@@ -71,3 +71,18 @@ The same benchmark of an edit, against 22f47cc, on a quiet machine of 32 cores, 
 | fde6a20 | 3.34, 3.50, 3.20 | 5.58, 5.43, 4.84 | 14,673, 14,660, 14,695 |
 
 The median of p50 is 4% higher and that of p99 7%, both just above 22f47cc's range. The whole run took 13% longer, and 5% more processor time. None of it was traced.
+
+### 20,000 devices
+
+Single runs on 32 cores, which were shared with other tenants to a degree that changed from run to run. "Waited" is how long those cores waited for their host, in all.
+
+| Workload | Build | Waited, s | Violations | Wake to current, p99 |
+|---|---|---|---|---|
+| `ordinary-day` | 2b5f088 | 821 | none | 11.7 s |
+| `total-outage` | 2b5f088 | 506 | 1 `converged` | not noted; a path's return took 16.4 s |
+| `stale-mailbox` | 2b5f088 | 1,468 | 1,622 `converged`, 72 `fork_flagged` | 30 s |
+| `stale-mailbox`, on another machine | 22f47cc | 348 | 28 `fork_flagged` | 15.3 s |
+| `stale-mailbox`, just after that | 811f9c8 | 133 | 5 `fork_flagged` | 13.1 s |
+
+None had a `no_loss`. The first `stale-mailbox` looked like a cost of the six mailboxes, so it was run again beside 22f47cc. The violations follow the wait and not the build, but one run each cannot show that the new rules cost nothing.
+`total-outage` had no violation at 5e32839. The `fork_flagged` were not traced, and `relay-storm` and `offline-week` were not run.

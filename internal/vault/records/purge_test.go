@@ -64,7 +64,10 @@ func TestAcceptedPurgeErasesWhatWasAcceptedBeforeIt(t *testing.T) {
 			a.accept(heldValue(a, "secret"))
 			a.want("bank", "password", "secret", "note", "keeps the record")
 		}
+		accepted := a.clock
 		a.accept(a.Held()...)
 		equal(t, "it is remembered", remembers(a.State, "secret"), false)
+		// A purge also erases what it names, which would hide a clock that is too low.
+		equal(t, "the purge's clock covers the acceptance", !apart || a.lookup("bank").erased >= accepted, true)
 	}
 }
