@@ -69,3 +69,14 @@ At 5e32839, 14 of about 22,000 runs failed: 10,600 of `--thieves` (none failed),
 | default 14001520; `--turns` 15000204 | Edits stay local-only | Not examined |
 | default 14000326, 14001634, 15000507 (also `--turns`); `--checkpoint 2` 15000238 | Still restored | Not examined. Those of this form that were examined waited for a dead peer |
 | default 14001643, 14002340, 15000318 (also `--turns`); `--turns` 15000330 | Devices stay apart after recoveries | Not examined. Most of this form that were examined waited for an approval, which `settle` never gives |
+
+## Under agreement, exact cuts and the roll
+
+At 4281caa, 1,000 fresh seeds each of `--thieves`, `--tangles` and `--upgrades` passed, from 31000000. Three of 1,000 default ones failed, and were shrunk. None lost an edit.
+
+| Seeds | How it shows | What is known |
+|---|---|---|
+| 31000191, 31000733 | Still restored | Both earlier peers are destroyed and not removed: the cost of [waiting for an earlier peer](W-a-newcomer-from-before-the-alarm-refills.md) |
+| 31000822 | A copied device goes on showing an edit as local-only | 20 seeds of 20 fail, at 22f47cc too, and none if its peer is unlocked. The cause was not traced, and no fix was tried. The script is `local-only-beside-a-locked-peer` |
+
+One record under load at that commit, of 2,453 edits and 43 faults on real programs, had no lost or wrong value. It ended early: a device that was paired unknown to the signer of a roll stayed suspended, as [the rule](../the-roll.md) says, and the harness never approves one.
