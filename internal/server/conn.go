@@ -33,6 +33,7 @@ type conn struct {
 	// Set by Hello, before other goroutines can reach the connection.
 	channel *channel
 	id      uint32
+	token   tokenID
 	tap     Interceptor
 
 	// The reader's own.

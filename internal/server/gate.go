@@ -47,7 +47,7 @@ func (s *Server) admit(addr netip.AddrPort, newLink func(*conn) link) *conn {
 	g, source := &s.gate, SourceOf(addr.Addr())
 	g.mu.Lock()
 	a := g.accounts[source]
-	if why := s.objection(a); why != nil {
+	if why := s.objection(addr.Addr(), a); why != nil {
 		g.mu.Unlock()
 		why.note(addr)
 		return nil
@@ -68,11 +68,13 @@ func (s *Server) admit(addr netip.AddrPort, newLink func(*conn) link) *conn {
 	return c
 }
 
-func (s *Server) objection(a *account) *cause {
+func (s *Server) objection(addr netip.Addr, a *account) *cause {
 	refused := &s.metrics.refused
 	switch {
 	case s.gate.shut:
 		return refused.draining
+	case s.rules.Load().denies(addr):
+		return refused.denied
 	case len(s.gate.conns) >= s.limits.Conns:
 		return refused.conns
 	case s.memory.Load() >= s.limits.Memory:

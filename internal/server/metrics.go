@@ -29,7 +29,7 @@ type metrics struct {
 	dropped struct{ noPeer, queue, memory prometheus.Counter }
 	refused struct {
 		accept, conns, memory, draining, version, token *cause
-		oldClient                                       *cause
+		oldClient, denied                               *cause
 		addrConns, addrHandshakes, addrRate             *cause
 	}
 	closed struct {
@@ -84,6 +84,7 @@ func (m *metrics) register(s *Server, registry prometheus.Registerer, logger *sl
 		"accept_failed": &r.accept, "connections": &r.conns, "memory": &r.memory, "draining": &r.draining,
 		"version": &r.version, "token": &r.token, "address_connections": &r.addrConns,
 		"address_handshakes": &r.addrHandshakes, "address_rate": &r.addrRate, "device_needs_upgrade": &r.oldClient,
+		"denied": &r.denied,
 	})
 	causes(byCause("closed_total", "Connections that the server ended."), "closed a connection", map[string]**cause{
 		"handshake_failed": &c.handshake, "handshake_timeout": &c.handshakeTimeout, "idle": &c.idle,

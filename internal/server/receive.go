@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
@@ -206,8 +205,7 @@ func (c *conn) hello(m *wire.Hello, b *batch) {
 		c.refuse(wire.RefusedVersion, why)
 		return
 	}
-	// Tokens are looked up by hash, so that timing says nothing about them.
-	if len(s.tokens) > 0 && !s.tokens[sha256.Sum256([]byte(m.Token))] {
+	if c.token = tokenIDOf(m.Token); !s.rules.Load().admits(c.token) {
 		c.refuse(wire.RefusedToken, s.metrics.refused.token)
 		return
 	}
@@ -227,6 +225,7 @@ func (c *conn) hello(m *wire.Hello, b *batch) {
 	// read it may be missed: so join between queueing it and writing it.
 	c.enqueue(c.outbound(welcome))
 	c.joined.Store(true)
+	c.enforce(s.rules.Load()) // which may have changed meanwhile
 	b.touch(c)
 }
 

@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/sha256"
 	"crypto/tls"
 	"log/slog"
 	"net"
@@ -26,8 +25,8 @@ const acceptPause = 50 * time.Millisecond
 // Config sets up a Server. Only Key is required.
 type Config struct {
 	Key     ed25519.PrivateKey
-	Handler Handler  // nil for a relay
-	Tokens  []string // if any, a Hello must carry one of them
+	Handler Handler // nil for a relay
+	Access  Access
 	Limits  Limits
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
@@ -39,7 +38,7 @@ type Config struct {
 type Server struct {
 	tls       *tls.Config
 	handler   Handler
-	tokens    map[[sha256.Size]byte]bool
+	rules     atomic.Pointer[rules]
 	limits    Limits
 	intercept func(Client) Interceptor
 	started   time.Time
@@ -69,15 +68,12 @@ func New(config Config) (*Server, error) {
 	s := &Server{
 		tls: tlsConfig, handler: config.Handler, limits: limits, intercept: config.Intercept, started: time.Now(),
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
-		tokens:   map[[sha256.Size]byte]bool{},
 		gate:     gate{conns: map[*conn]struct{}{}, accounts: map[Source]*account{}, empty: make(chan struct{})},
 		hub:      hub{channels: map[wire.Name]*channel{}},
 		checkIns: newTurns(maxCheckIns),
 		fetches:  newTurns(maxFetches),
 	}
-	for _, token := range config.Tokens {
-		s.tokens[sha256.Sum256([]byte(token))] = true
-	}
+	s.rules.Store(config.Access.rules())
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.metrics.register(s, config.Metrics, s.log)
 	s.workers.Go(s.sweep)

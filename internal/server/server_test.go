@@ -134,7 +134,7 @@ func TestComingAndGoingDisturbsNobody(t *testing.T) {
 
 func TestRefusalsSayWhy(t *testing.T) {
 	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
-		r := start(Config{Tokens: []string{"one", "two"}})
+		r := start(Config{Access: Access{Tokens: []string{"one", "two"}}})
 		good := wire.Append(nil, &wire.Hello{Version: wire.Version, Token: "two"})
 		behind := wire.Append(nil, &wire.Packet{Data: make([]byte, 200_000)})
 		for _, c := range []struct {

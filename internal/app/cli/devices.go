@@ -87,7 +87,7 @@ func (a *app) serversCmd() *cobra.Command {
 
 func (a *app) setServersCmd() *cobra.Command {
 	var yes bool
-	cmd := a.command("set FILE", "Adopt a server list on all devices", 1, 1, func(args []string) error {
+	cmd := a.command("set FILE|URL", "Adopt a server list on all devices", 1, 1, func(args []string) error {
 		servers, err := a.readServers(args[0])
 		if err != nil {
 			return err

@@ -15,7 +15,6 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
-	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/sync/pairing"
 )
 
@@ -28,7 +27,7 @@ func (d *newDevice) register(a *app, cmd *cobra.Command, withServers bool) {
 	if withServers {
 		// No server is built in: keystead.Setup.Servers says why, and when to give a list.
 		// Nearest entry: journal/server-lists.md.
-		cmd.Flags().StringVar(&d.servers, "servers", "", "server list `file` (default: the local network only)")
+		cmd.Flags().StringVar(&d.servers, "servers", "", "server list: a `file` or an https address (default: the local network only)")
 	}
 	a.settings.register(cmd, networkSettings...)
 }
@@ -41,17 +40,6 @@ func (d *newDevice) prepare(a *app) (daemon.Config, keystead.Setup, error) {
 		setup.Servers, err = a.readServers(d.servers)
 	}
 	return cfg, setup, err
-}
-
-func (a *app) readServers(name string) ([]byte, error) {
-	data, err := a.readFile(name, maxInput)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := serverlist.Parse(data); err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	return data, nil
 }
 
 func (a *app) initCmd() *cobra.Command {

@@ -19,7 +19,7 @@ func Main(version string) int {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(ServeCommand(wire.Relay, nil), ServeCommand(wire.Mailbox, nil), clusterCommand(), listCommand())
+	root.AddCommand(ServeCommand(wire.Relay, nil), ServeCommand(wire.Mailbox, nil), bothCommand(), clusterCommand(), listCommand())
 	understood := false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		err := cmd.ValidateRequiredFlags()

@@ -46,7 +46,7 @@ type Options struct {
 	WSListen       string
 	TrustedProxies []netip.Prefix
 	MetricsListen  string // empty for none
-	Tokens         []string
+	Access         AccessFiles
 	Limits         server.Limits
 	Mailbox        mailbox.Config // only its limits are read
 	Drain          time.Duration
@@ -61,13 +61,21 @@ type Options struct {
 	WrapHandler func(server.Handler, ed25519.PrivateKey) server.Handler
 	Intercept   func(server.Client) server.Interceptor
 
-	waiting int // how many connections may wait to become WebSockets
+	access  *accessWatch // Access, if it has been read already
+	host    string       // for the server list, with the port of Listen
+	files   int          // its share of the open files, if not all
+	waiting int          // how many connections may wait to become WebSockets
 }
 
 // Run serves until ctx ends, and then drains.
 func Run(ctx context.Context, o Options) (err error) {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.Limits.Conns, o.waiting = o.connLimits(openFileLimit())
+	o.Limits.Conns, o.waiting = o.connLimits(cmp.Or(o.files, openFileLimit()))
+	if o.access == nil {
+		if o.access, err = watchAccess(o.Access, o.Logger); err != nil {
+			return err
+		}
+	}
 	key := o.Key
 	if key == nil {
 		key, err = server.LoadKey(o.Dir, mailbox.StoreDir)
@@ -79,7 +87,7 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	config := server.Config{Key: key, Tokens: o.Tokens, Limits: o.Limits, Logger: o.Logger, Metrics: registry, Intercept: o.Intercept}
+	config := server.Config{Key: key, Access: o.access.inForce, Limits: o.Limits, Logger: o.Logger, Metrics: registry, Intercept: o.Intercept}
 	var serving atomic.Pointer[server.Server]
 	health := func() error { return nil }
 	if o.Role == wire.Mailbox {
@@ -161,6 +169,7 @@ func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, r
 		}
 	}
 	group.Go(func() error { return srv.Serve(ln) })
+	go o.access.follow(ctx, srv)
 	o.Logger.Info("listening", started...)
 	if o.Ready != nil {
 		o.Ready(entry)
@@ -177,7 +186,9 @@ func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, r
 // standard output often ends up in a log.
 func (o *Options) entry(listening net.Addr, key wire.Key) (wire.Server, error) {
 	addr := cmp.Or(o.Advertise, listening.String())
-	if tcp, ok := listening.(*net.TCPAddr); ok && o.Advertise == "" && tcp.IP.IsUnspecified() {
+	if tcp, ok := listening.(*net.TCPAddr); ok && o.host != "" {
+		addr = net.JoinHostPort(o.host, fmt.Sprint(tcp.Port))
+	} else if ok && o.Advertise == "" && tcp.IP.IsUnspecified() {
 		host, err := os.Hostname()
 		if err != nil {
 			return wire.Server{}, err

@@ -1,0 +1,72 @@
+package servercmd
+
+import (
+	"bufio"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+func TestAccessFilesAreTakenOnlyWholeAndValid(t *testing.T) {
+	files := AccessFiles{filepath.Join(t.TempDir(), "tokens"), filepath.Join(t.TempDir(), "deny")}
+	write := func(path, text string) { must(0, os.WriteFile(path, []byte(text), 0o600)) }
+	write(files.Tokens, "one\n")
+	write(files.Deny, "")
+	var log strings.Builder
+	w := must(watchAccess(files, slog.New(slog.NewTextHandler(&log, nil))))
+	const changed = "{[one two] [192.0.2.1/32 2001:db8::1/64 10.0.0.0/8]}"
+	for _, step := range []struct{ path, text, want, logged string }{
+		{files.Tokens, "one\r\ntwo\r\n", "{[one two] []}", "tokens=2"},
+		{files.Deny, "\ufeff192.0.2.1 # filled the disk\n2001:db8::1\n::ffff:10.0.0.0/104", changed, "denied=3"},
+		{files.Deny, "# why\nexample.org\n", changed, "deny:2: neither"},
+		{files.Deny, "\xff\xfe1\x00", changed, "UTF-16"},
+		{files.Deny, "", "{[one two] []}", "denied=0"},
+		{files.Tokens, "", "{[one two] []}", "holds no token"},
+	} {
+		log.Reset()
+		if write(step.path, step.text); w.look() {
+			t.Errorf("%q was taken before the file had settled", step.text)
+		}
+		if w.look(); fmt.Sprint(w.inForce) != step.want || !strings.Contains(log.String(), step.logged) {
+			t.Errorf("after %q: %v, and the log has %s", step.text, w.inForce, &log)
+		}
+	}
+}
+
+func TestBothListsItsServersAndFollowsItsTokens(t *testing.T) {
+	t.Parallel()
+	dir, tokens := t.TempDir(), filepath.Join(t.TempDir(), "tokens")
+	must(0, os.WriteFile(tokens, []byte("sesame\n"), 0o600))
+	cmd := exec.CommandContext(t.Context(), "keystead-server", "both", "--dir", dir, "--advertise", "localhost", "--token-file", tokens,
+		"--relay-listen", "127.0.0.1:0", "--mailbox-listen", "127.0.0.1:0", "--until-stdin-closes", "--drain", "1ms")
+	stdin, stdout := must(cmd.StdinPipe()), must(cmd.StdoutPipe())
+	must(0, cmd.Start())
+	list := must(serverlist.Parse(must(os.ReadFile(strings.TrimSpace(must(bufio.NewReader(stdout).ReadString('\n')))))))
+	var later []func() wire.Message
+	for i, s := range []wire.Server{list.Relays[0], list.Mailboxes[0]} {
+		c := must(dial(s))
+		defer c.Close()
+		must(0, c.SetDeadline(time.Now().Add(time.Minute)))
+		must(c.Write(wire.Append(nil, &wire.Hello{Version: wire.Version, Token: s.Token})))
+		if welcome := must(wire.Read(c)).(*wire.Welcome); (welcome.Quota > 0) != (i == 1) || !strings.HasPrefix(s.Addr, "localhost:") {
+			t.Errorf("server %d at %s has the quota %d", i, s.Addr, welcome.Quota)
+		}
+		later = append(later, func() wire.Message { return must(wire.Read(c)) })
+	}
+	must(0, os.WriteFile(tokens, []byte("another\n"), 0o600))
+	for _, read := range later {
+		if r := read().(*wire.Refusal); r.Code != wire.RefusedToken {
+			t.Errorf("got %+v", r)
+		}
+	}
+	must(0, stdin.Close())
+	must(0, cmd.Wait())
+}
