@@ -2,6 +2,7 @@ package keystead
 
 import (
 	"crypto/rand"
+	"fmt"
 
 	"keystead.example/keystead/internal/vault/records"
 )
@@ -17,6 +18,16 @@ func (v *Vault) draft(f func(s *records.State, now int64) (records.Draft, error)
 func (v *Vault) Put(changes ...Change) (Edit, error) {
 	in := mapped(changes, func(c Change) records.Change { return records.Change(c) })
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Put(now, rand.Reader, in...) })
+}
+
+// Add saves a new record. If one outside the trash has that path, it fails with ErrExists and changes nothing.
+func (v *Vault) Add(path string, fields map[string]string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		if r, err := s.Get(path); err == nil && !r.Trashed {
+			return records.Draft{}, fmt.Errorf("record %q %w", path, ErrExists)
+		}
+		return s.Put(now, rand.Reader, records.Change{Path: path, Set: fields})
+	})
 }
 
 // Move gives a record another path. It fails with ErrExists if that is taken.

@@ -28,3 +28,17 @@ None was built.
 
 `EmptyTrash` was added in the same reading. Listing the trash and then purging by path erased a record that had been made
 or restored in between, and no sequence of the other calls closes that gap.
+
+## Files, passwords and codes
+
+A model that built an app from `go doc` alone could pair, list and save, but could not import, export, show a one-time code or make a password: those were internal.
+Its "add a login" used `Put`, which at a taken path replaced that account's name and password and kept its one-time-code key.
+
+| Option | For | Against |
+|---|---|---|
+| Move the four packages out of `internal` | no new code | the stash, the size estimates and the JSON document become promises; the steps around them, such as trying an export on the importer, stay in the command, and each app writes them again |
+| Methods of `Vault` | one package | the readers import the library for `Entry`, so that is a cycle; every app would link them |
+| **One package, `kit`, in front of them** | four entry points; the command's steps moved there, so they exist once | one more layer of names |
+
+`Add` is a method and not a value of `Change.Base`: `NoRecord` already means "the path was free when I looked", and must save a conflict, not refuse.
+The daemon's rows `import-file` and `export-file` carry a file whole, since a client that speaks JSON has no stream. The command still reads and writes files in its own process.

@@ -12,8 +12,8 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
-	"keystead.example/keystead/internal/app/importer"
 	"keystead.example/keystead/internal/host/wholefile"
+	"keystead.example/keystead/kit"
 )
 
 // The exit codes. Scripts rely on them.
@@ -71,9 +71,9 @@ var (
 
 // advice is the exit code and the way out for each error that has a general one.
 var advice = []failure{
+	{kit.ErrFilePassword, exitPassphrase, "give the file's own password, and --key-file if it has one"},
 	{keystead.ErrPassphrase, exitPassphrase, "each device has its own; if this one's is lost, run `keystead recover --keep-others` with the paper key"},
 	{keystead.ErrLocked, exitPassphrase, "run this in a terminal, set KEYSTEAD_PASSPHRASE_FILE, or `keystead unlock` a running daemon"},
-	{importer.ErrWrongPassword, exitPassphrase, "give the file's own password, and --key-file if it has one"},
 	{keystead.ErrLocalOnly, exitLocalOnly, "nothing is lost; let another device sync, then sync again (`keystead doctor` says what is in the way)"},
 	{keystead.ErrUnreached, exitNotCurrent, "edits made elsewhere may be missing here; `keystead doctor` says what is in the way"},
 	{keystead.ErrBehind, exitNotCurrent, "sync again, with a longer --timeout on a slow link, or while the other devices are online"},

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"time"
@@ -9,21 +10,20 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/passgen"
-	"keystead.example/keystead/internal/app/totp"
+	"keystead.example/keystead/kit"
 )
 
 func (a *app) generateCmd() *cobra.Command {
 	var (
-		options passgen.Options
-		words   int
+		options kit.Recipe
 		field   string
 		clip    clipboard
 	)
 	cmd := a.pathCommand("generate [PATH]", "Make a random password; with a path, save it first", 0, 1, func(args []string) error {
-		password, err := passgen.Password(options)
 		if a.flags.Changed("words") {
-			password, err = passgen.Passphrase(words, "-")
+			options = kit.Recipe{Words: cmp.Or(options.Words, passgen.DefaultWords)}
 		}
+		password, err := kit.Generate(options)
 		if err != nil {
 			return usagef("%w", err)
 		}
@@ -41,7 +41,7 @@ func (a *app) generateCmd() *cobra.Command {
 	})
 	flags := cmd.Flags()
 	flags.IntVarP(&options.Length, "length", "l", passgen.DefaultLength, "this many characters")
-	flags.IntVarP(&words, "words", "w", 0, "this many words instead of characters")
+	flags.IntVarP(&options.Words, "words", "w", 0, "this many words instead of characters")
 	flags.BoolVar(&options.NoSymbols, "no-symbols", false, "no punctuation")
 	flags.BoolVar(&options.NoDigits, "no-digits", false, "no digits")
 	flags.BoolVar(&options.NoUpper, "no-upper", false, "no capital letters")
@@ -64,18 +64,17 @@ func (a *app) totpCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		key, err := totp.Parse(secret)
+		code, err := kit.OneTimeCode(secret, time.Now())
 		if err != nil {
 			return withHint(fmt.Errorf("field %q of %q: %w", field, args[0], err), "set it to the site's otpauth:// link or Base32 secret")
 		}
-		code, left := key.Code(time.Now())
 		if a.json && !clip.wanted {
-			return a.printJSON(map[string]any{"code": code, "seconds_left": int(left.Seconds())})
+			return a.printJSON(code)
 		}
 		if isTerminal(os.Stderr) {
-			a.say("valid for %s", span(left))
+			a.say("valid for %s", span(time.Duration(code.SecondsLeft)*time.Second))
 		}
-		return a.deliver(clip, code)
+		return a.deliver(clip, code.Code)
 	})
 	fieldFlag(cmd, &field, "totp")
 	clip.register(cmd)

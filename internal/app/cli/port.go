@@ -6,17 +6,15 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
-	"keystead.example/keystead/internal/app/exporter"
-	"keystead.example/keystead/internal/app/importer"
 	"keystead.example/keystead/internal/app/kdbx"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/kit"
 )
 
 func (a *app) importCmd() *cobra.Command {
@@ -29,28 +27,24 @@ func (a *app) importCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		defer file.Close()
 		for _, warning := range file.Warnings {
 			a.warn("%s", warning)
 		}
-		p.set(count(len(file.Entries), "record"))
-		result, err := a.importEntries(file, dryRun)
+		p.set(count(file.Records, "record"))
+		result, err := file.Into(importTarget{a}, dryRun)
 		p.stop()
 		if err != nil {
 			return fmt.Errorf("import %s: %w", args[0], err)
 		}
-		for _, warning := range result.Warnings {
+		for _, warning := range result.Imported.Warnings {
 			a.warn("%s", warning)
 		}
 		if result.Edit != "" && !dryRun {
 			a.saved("saved as edit %s", shortID(result.Edit))
 		}
 		if a.json {
-			return a.printJSON(struct {
-				keystead.Imported
-				Format   string   `json:"format"`
-				DryRun   bool     `json:"dry_run"`
-				Warnings []string `json:"warnings"`
-			}{result, file.Format, dryRun, orEmpty(append(file.Warnings, result.Warnings...))})
+			return a.printJSON(result)
 		}
 		a.line("%s: %s", file.Format, phrases(when(dryRun, "would add ")+when(!dryRun, "added ")+count(result.Added, "record"),
 			when(result.Renamed > 0, fmt.Sprintf("%d of them renamed because the path was taken", result.Renamed)),
@@ -64,30 +58,32 @@ func (a *app) importCmd() *cobra.Command {
 	return cmd
 }
 
-func (a *app) importEntries(file importer.Result, dryRun bool) (keystead.Imported, error) {
-	if file.Stash == nil {
-		return call(a, ops.Import, ops.Importing{Entries: file.Entries, DryRun: dryRun})
-	}
-	defer file.Stash.Close()
-	sums, contents := file.Stash.Files(file.Entries)
-	return stream(a, ops.ImportStream, ops.Importing{Entries: file.Entries, DryRun: dryRun, Sums: sums}, ops.Streams{In: contents})
+// importTarget is the vault as package kit needs it, wherever it is open.
+type importTarget struct{ a *app }
+
+func (t importTarget) Import(entries []keystead.Entry, dryRun bool) (keystead.Imported, error) {
+	return call(t.a, ops.Import, ops.Importing{Entries: entries, DryRun: dryRun})
 }
 
-func (a *app) readExport(name, keyFile string) (importer.Result, error) {
-	options := importer.Options{Password: func() ([]byte, error) { return a.readSecret("Password of " + name) }}
+func (t importTarget) ImportStream(entries []keystead.Entry, sums []keystead.FileSum, contents io.Reader, dryRun bool) (keystead.Imported, error) {
+	return stream(t.a, ops.ImportStream, ops.Importing{Entries: entries, DryRun: dryRun, Sums: sums}, ops.Streams{In: contents})
+}
+
+func (a *app) readExport(name, keyFile string) (*kit.Import, error) {
+	options := kit.Secrets{Password: func() ([]byte, error) { return a.readSecret("Password of " + name) }}
 	if keyFile != "" {
 		var err error
 		if options.KeyFile, err = a.loadFile(keyFile, kdbx.ReadKeyFile); err != nil {
-			return importer.Result{}, err
+			return nil, err
 		}
 	}
 	f, err := interruptible(a, func() (io.ReadCloser, error) { return a.open(name) })
 	if err != nil {
-		return importer.Result{}, err
+		return nil, err
 	}
 	defer f.Close()
-	result, err := importer.ReadFrom(interruptibleReader{a, f}, sizeOf(name), options)
-	if name == "-" && errors.Is(err, importer.ErrWrongPassword) {
+	result, err := kit.ReadImport(interruptibleReader{a, f}, sizeOf(name), options)
+	if name == "-" && errors.Is(err, kit.ErrFilePassword) {
 		err = withHint(err, "name the file, so that stdin or a prompt can give its password")
 	}
 	if _, named := errors.AsType[*os.PathError](err); err != nil && !named {
@@ -167,15 +163,12 @@ func (a *app) exportCmd() *cobra.Command {
 		if err := a.finish(); err != nil {
 			return err
 		}
-		warnings := []string{"a JSON export is not encrypted: whoever can read it has every password"}
-		if format == "kdbx" {
-			warnings = exporter.KDBXLosses(entries)
-		}
-		warnings = slices.Concat(warnings, said.Losses, said.Warnings)
-		parts, err := interruptible(a, func() ([][]keystead.Entry, error) { return exportParts(entries, format, split) })
+		said.Entries = entries
+		export, err := interruptible(a, func() (*kit.Export, error) { return planExport(said, format, split) })
 		if err != nil {
 			return err
 		}
+		parts, warnings := export.Parts, export.Warnings
 		outs, err := out.numbered(len(parts))
 		if err != nil {
 			return err
@@ -187,13 +180,13 @@ func (a *app) exportCmd() *cobra.Command {
 			return err
 		}
 		var password []byte
-		if format == "kdbx" {
+		if export.Encrypted {
 			if password, err = a.chooseSecret("Choose a password for the export"); err != nil {
 				return err
 			}
 		}
 		for i, part := range parts {
-			if err := outs[i].write("exporting", func(w io.Writer) error { return writeExport(w, format, part, password) }); err != nil {
+			if err := outs[i].write("exporting", func(w io.Writer) error { return export.Write(w, i, password) }); err != nil {
 				return fmt.Errorf("export: %w", err)
 			}
 			a.say("exported %s%s", count(len(part), "record"), when(len(parts) > 1, " to "+outs[i].name)+when(len(said.Warnings) > 0, "; this may not be the whole vault"))
@@ -209,44 +202,10 @@ func (a *app) exportCmd() *cobra.Command {
 	return cmd
 }
 
-// exportParts returns the entries of each file to write. It fails if an empty vault would refuse one.
-func exportParts(entries []keystead.Entry, format string, split bool) ([][]keystead.Entry, error) {
-	whole := [][]keystead.Entry{entries}
-	switch {
-	case split:
-		return exporter.Parts(entries), nil
-	case !exporter.FilesFit(entries):
-		return nil, refusedByImport(errors.New("the attachments are more than one vault takes"))
-	case exporter.TextFits(entries):
-		return whole, nil
+func planExport(all keystead.Exported, format string, split bool) (*kit.Export, error) {
+	export, err := kit.PlanExport(all, format, split)
+	if errors.Is(err, kit.ErrTooLarge) {
+		err = withHint(fmt.Errorf("nothing was exported, since `keystead import` would fail: %w", err), "--split writes it as files that each fit")
 	}
-	// That is only an upper bound, which vaults well within the limit pass.
-	return whole, checkImportable(func(w io.Writer, password []byte) error { return writeExport(w, format, entries, password) })
-}
-
-func refusedByImport(cause error) error {
-	return withHint(fmt.Errorf("nothing was exported, since `keystead import` would fail: %w", cause), "--split writes it as files that each fit")
-}
-
-func writeExport(w io.Writer, format string, entries []keystead.Entry, password []byte) error {
-	if format == "kdbx" {
-		return exporter.KDBX(w, entries, password)
-	}
-	return exporter.JSON(w, entries)
-}
-
-// checkImportable gives an export straight to the importer, and refuses it if that does.
-func checkImportable(write func(w io.Writer, password []byte) error) error {
-	password := []byte("trial") // This export goes no further than the pipe.
-	r, w := io.Pipe()
-	defer r.Close()
-	go func() { w.CloseWithError(write(w, password)) }()
-	file, err := importer.ReadFrom(r, 0, importer.Options{Password: func() ([]byte, error) { return password, nil }})
-	if err != nil {
-		return refusedByImport(err)
-	}
-	if file.Stash != nil {
-		file.Stash.Close()
-	}
-	return nil
+	return export, err
 }
