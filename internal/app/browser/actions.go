@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/app/page/origin"
 	"keystead.example/keystead/internal/app/passgen"
 	"keystead.example/keystead/internal/vault/site"
 )
@@ -63,7 +64,7 @@ func (v vault) offers(address string) ([]offer, error) {
 
 func (v vault) getLogins(c call) (fields, error) {
 	page, err := site.Parse(c.URL)
-	if err != nil {
+	if err != nil || origin.Is(page) {
 		return nil, errNoLogins
 	}
 	address := page.String()

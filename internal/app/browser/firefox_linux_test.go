@@ -20,6 +20,7 @@ import (
 	"keystead.example/keystead/internal/app/totp"
 	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/lab/firefox"
 )
 
 func TestMain(m *testing.M) {
@@ -86,16 +87,35 @@ func (o owner) set(path, field, value string) {
 	must(o.T, err)
 }
 
-func (f *firefox) fills(want string) {
-	f.Helper()
-	f.clickUntil("kpxc-username-icon", func() error { return f.is("pass.value", want) })
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
-func (f *firefox) logIn(user, password string) {
+// extensionOrigin is fixed by a preference. Firefox would otherwise draw it at random.
+const extensionOrigin = "11111111-2222-4333-8444-555555555555"
+
+// extended is a Firefox that has the extension.
+type extended struct{ *firefox.Browser }
+
+func startFirefox(t *testing.T, env []string, proxy *net.TCPAddr, extension string) extended {
+	f := firefox.Start(t, env, proxy, firefox.Object{"extensions.webextensions.uuids": `{"keepassxc-browser@keepassxc.org":"` + extensionOrigin + `"}`})
+	must(t, f.Call("webExtension.install", firefox.Object{"extensionData": firefox.Object{"type": "path", "path": extension}}, nil))
+	return extended{f}
+}
+
+func (f extended) fills(want string) {
 	f.Helper()
-	must(f.T, f.is(fmt.Sprintf("(user.value = %q, pass.value = %q)", user, password), password))
-	must(f.T, f.click("send"))
-	until(f.T, func() error { return f.is("document.title", "Welcome") })
+	f.ClickUntil("kpxc-username-icon", func() error { return f.Is("pass.value", want) })
+}
+
+func (f extended) logIn(user, password string) {
+	f.Helper()
+	must(f.T, f.Is(fmt.Sprintf("(user.value = %q, pass.value = %q)", user, password), password))
+	must(f.T, f.Click("send"))
+	firefox.Until(f.T, func() error { return f.Is("document.title", "Welcome") })
 }
 
 // TestTheRealExtensionInFirefox follows an owner through the commands and the unchanged extension. It needs firefox-esr,
@@ -115,76 +135,76 @@ func TestTheRealExtensionInFirefox(t *testing.T) {
 	for field, value := range map[string]string{"url": "http://bank.test", "username": "ada", "password": password, "totp": totpKey} {
 		o.set("bank", field, value)
 	}
-	background(t, o.command("daemon"))
-	until(t, func() error { _, err := o.try("", "unlock"); return err })
+	firefox.Background(t, o.command("daemon"))
+	firefox.Until(t, func() error { _, err := o.try("", "unlock"); return err })
 	o.run("browser", "install", "firefox")
 
 	sites := httptest.NewServer(http.HandlerFunc(loginPage))
 	t.Cleanup(sites.Close)
-	f := startFirefox(t, browserEnv, t.TempDir(), sites.Listener.Addr().(*net.TCPAddr), extension)
+	f := startFirefox(t, browserEnv, sites.Listener.Addr().(*net.TCPAddr), extension)
 
 	t.Log("connect")
 	popup := "moz-extension://" + extensionOrigin + "/popups/popup.html"
-	f.open(popup)
+	f.Open(popup)
 	// The extension gives its host 500 ms to start. On a busy machine it needs its Reload button, as it would for a person.
-	until(t, func() error {
-		if err := f.is(`browser.runtime.sendMessage({action: "get_status"}).then(s => s.keePassXCAvailable && !s.databaseClosed)`, "true"); err != nil {
-			return errors.Join(err, f.is(`browser.runtime.sendMessage({action: "reconnect"}).then(Boolean)`, "true"))
+	firefox.Until(t, func() error {
+		if err := f.Is(`browser.runtime.sendMessage({action: "get_status"}).then(s => s.keePassXCAvailable && !s.databaseClosed)`, "true"); err != nil {
+			return errors.Join(err, f.Is(`browser.runtime.sendMessage({action: "reconnect"}).then(Boolean)`, "true"))
 		}
 		return nil
 	})
-	must(t, f.is(`browser.storage.local.get("settings").then(s => browser.storage.local.set({settings: {...s.settings, usePasswordGeneratorIcons: true}}))`, "undefined"))
-	f.open(popup)
+	must(t, f.Is(`browser.storage.local.get("settings").then(s => browser.storage.local.set({settings: {...s.settings, usePasswordGeneratorIcons: true}}))`, "undefined"))
+	f.Open(popup)
 	approve := func() error { _, err := o.try("", "browser", "approve"); return err }
-	f.clickUntil("connect-button", approve)
+	f.ClickUntil("connect-button", approve)
 
 	t.Log("fill")
-	f.open("http://www.bank.test/code")
+	f.Open("http://www.bank.test/code")
 	f.fills(password)
-	must(t, f.is("user.value", "ada"))
+	must(t, f.Is("user.value", "ada"))
 	key, err := totp.Parse(totpKey)
 	must(t, err)
 	codes := []string{}
-	f.clickUntil("kpxc-totp-icon", func() error {
+	f.ClickUntil("kpxc-totp-icon", func() error {
 		code, _ := key.Code(time.Now())
 		codes = append(codes, code)
-		return f.is("code.value", codes...)
+		return f.Is("code.value", codes...)
 	})
 
 	t.Log("generate, on a site that only looks alike")
-	f.open("http://mybank.test/")
-	f.clickUntil("kpxc-pwgen-icon", func() error { return f.is("pass.value.length >= 16", "true") })
+	f.Open("http://mybank.test/")
+	f.ClickUntil("kpxc-pwgen-icon", func() error { return f.Is("pass.value.length >= 16", "true") })
 
 	t.Log("save")
 	f.logIn("bob", "first")
-	f.clickUntil("kpxc-banner-btn-new", func() error { return f.shows("kpxc-notification-success") })
+	f.ClickUntil("kpxc-banner-btn-new", func() error { return f.Shows("kpxc-notification-success") })
 	const saved = "web/mybank.test/bob"
 	if got := o.run("get", saved); got != "first" {
 		t.Fatalf("saved %q", got)
 	}
-	f.open("http://mybank.test/again")
+	f.Open("http://mybank.test/again")
 	f.fills("first") // on one click, so the bank's login is not offered too
 
 	t.Log("update beside an edit that the page did not see")
 	f.logIn("bob", "from the browser")
 	o.set(saved, "password", "from elsewhere")
-	f.clickUntil("kpxc-banner-btn-update", func() error { return f.shows("kpxc-notification-success") })
+	f.ClickUntil("kpxc-banner-btn-update", func() error { return f.Shows("kpxc-notification-success") })
 	if got := o.run("conflicts", "--reveal"); !strings.Contains(got, "from the browser") || !strings.Contains(got, "from elsewhere") {
 		t.Fatalf("the conflicts are %q", got)
 	}
-	f.open("http://mybank.test/later")
-	f.clickUntil("kpxc-username-icon", func() error { return f.shows("Keystead is unsure") })
-	must(t, f.is("pass.value", ""))
-	f.clickUntil("[conflict: laptop", func() error { return f.is("pass.value", "from the browser", "from elsewhere") })
+	f.Open("http://mybank.test/later")
+	f.ClickUntil("kpxc-username-icon", func() error { return f.Shows("Keystead is unsure") })
+	must(t, f.Is("pass.value", ""))
+	f.ClickUntil("[conflict: laptop", func() error { return f.Is("pass.value", "from the browser", "from elsewhere") })
 
 	t.Log("lock, with the login in a tab that is behind")
-	behind := f.open("http://bank.test/")
+	behind := f.Open("http://bank.test/")
 	f.fills(password)
-	must(t, f.is(`(user.value = pass.value = "")`, ""))
-	f.open("http://other.test/")
+	must(t, f.Is(`(user.value = pass.value = "")`, ""))
+	f.Open("http://other.test/")
 	o.run("lock")
-	until(t, func() error { return f.shows("lock-moz") })
-	f.show(behind)
+	firefox.Until(t, func() error { return f.Shows("lock-moz") })
+	f.Show(behind)
 	f.forgets("bank (ada)")
 
 	t.Log("unlock")
@@ -192,15 +212,15 @@ func TestTheRealExtensionInFirefox(t *testing.T) {
 	f.fills(password)
 
 	t.Log("revoke")
-	must(t, f.is(`(user.value = pass.value = "")`, ""))
-	f.clickUntil("user", func() error { return f.shows("bank (ada)") })
+	must(t, f.Is(`(user.value = pass.value = "")`, ""))
+	f.ClickUntil("user", func() error { return f.Shows("bank (ada)") })
 	o.run("browser", "revoke", strings.Fields(o.run("browser", "list"))[0])
 	f.forgets("bank (ada)")
 
 	t.Log("connect again")
-	f.open(popup)
-	f.clickUntil("connect-button", approve)
-	f.open("http://bank.test/last")
+	f.Open(popup)
+	f.ClickUntil("connect-button", approve)
+	f.Open("http://bank.test/last")
 	f.fills(password)
 
 	manifest, err := os.ReadFile(filepath.Join(extension, "manifest.json"))
@@ -211,17 +231,17 @@ func TestTheRealExtensionInFirefox(t *testing.T) {
 
 // withholdsFromFramer fails if a stranger's page that shows a site in a frame has its own form filled.
 // That form comes after the frame's lookup, for which each try allows more time.
-func (f *firefox) withholdsFromFramer(site string) error {
+func (f extended) withholdsFromFramer(site string) error {
 	f.Helper()
 	for wait := time.Second; wait < 10*time.Second; wait *= 2 {
-		f.open("http://stranger.test/empty")
-		must(f.T, f.is(fmt.Sprintf("void (document.body.innerHTML = '<iframe width=700 height=400 src=%s></iframe>')", site), "undefined"))
+		f.Open("http://stranger.test/empty")
+		must(f.T, f.Is(fmt.Sprintf("void (document.body.innerHTML = '<iframe width=700 height=400 src=%s></iframe>')", site), "undefined"))
 		time.Sleep(wait)
-		must(f.T, f.is(`void document.body.insertAdjacentHTML("afterbegin", "<form><input name=username><input id=pass type=password></form>")`, "undefined"))
+		must(f.T, f.Is(`void document.body.insertAdjacentHTML("afterbegin", "<form><input name=username><input id=pass type=password></form>")`, "undefined"))
 		time.Sleep(wait)
-		until(f.T, func() error { return f.click("kpxc-username-icon") })
+		firefox.Until(f.T, func() error { return f.Click("kpxc-username-icon") })
 		time.Sleep(wait)
-		if err := f.is("pass.value", ""); err != nil {
+		if err := f.Is("pass.value", ""); err != nil {
 			return err
 		}
 	}
@@ -229,19 +249,19 @@ func (f *firefox) withholdsFromFramer(site string) error {
 }
 
 // forgets waits until neither the list under a field nor the icon gives a login.
-func (f *firefox) forgets(login string) {
+func (f extended) forgets(login string) {
 	f.Helper()
-	until(f.T, func() error {
-		if err := f.click("user"); err != nil {
+	firefox.Until(f.T, func() error {
+		if err := f.Click("user"); err != nil {
 			return err
 		}
 		time.Sleep(500 * time.Millisecond)
-		if f.shows(login) == nil {
+		if f.Shows(login) == nil {
 			return fmt.Errorf("the tab still offers %q", login)
 		}
 		return nil
 	})
-	must(f.T, f.click("kpxc-username-icon"))
+	must(f.T, f.Click("kpxc-username-icon"))
 	time.Sleep(500 * time.Millisecond)
-	must(f.T, f.is("pass.value", ""))
+	must(f.T, f.Is("pass.value", ""))
 }

@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/app/page/origin"
 	"keystead.example/keystead/internal/app/totp"
 )
 
@@ -52,6 +53,28 @@ func newPair(t *testing.T) (*extension, *keystead.Vault) {
 	r.put("bank", bankLogin)
 	r.carry(phone)
 	return r.approved(), phone
+}
+
+func TestNothingGoesToOrComesFromTheLocalPage(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	listener, err := origin.Listen(t.Context())
+	r.ok(err)
+	r.ok(listener.Close()) // A banner that offers to save can outlast the page.
+	own, other := "http://"+listener.Addr().String()+"/", "http://127.0.0.1:8384/"
+	r.put("local", set{"url": own, "url2": other, "username": "ada", "password": "hunter2"})
+	x := r.approved()
+	x.want(x.lookUp(own), 15)
+	entries := x.logins(other)
+	for _, uuid := range []string{"", entries[0].UUID} {
+		if reply := fmt.Sprint(x.save(uuid, own, "", passphrase)); !strings.Contains(reply, "own page") {
+			t.Errorf("a save got %s", reply)
+		}
+	}
+	x.wantList(x.logins(other), "ada:hunter2")
+	if paths := do(r, ops.Paths, true); len(paths) != 1 {
+		t.Errorf("the records are %q", paths)
+	}
 }
 
 func TestALoginGoesOnlyToItsSite(t *testing.T) {

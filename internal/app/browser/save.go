@@ -13,6 +13,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/app/page/origin"
 	"keystead.example/keystead/internal/vault/site"
 )
 
@@ -27,7 +28,10 @@ const (
 	maxPathPart = 100
 )
 
-var errNoPassword = errors.New("the password is empty, so nothing was saved")
+var (
+	errNoPassword = errors.New("the password is empty, so nothing was saved")
+	errOwnPage    = errors.New("nothing is saved from Keystead's own page, since it may be the passphrase")
+)
 
 // digestKey keeps a digest from being looked up in a table of passwords.
 var digestKey = []byte(rand.Text())
@@ -41,6 +45,9 @@ func digest(value string) [sha256.Size]byte {
 func (v vault) setLogin(c call) (fields, error) {
 	if c.Password == "" {
 		return nil, errNoPassword
+	}
+	if page, err := site.Parse(c.URL); err == nil && origin.Is(page) {
+		return nil, errOwnPage
 	}
 	draft := v.creation
 	if c.UUID != "" {

@@ -33,16 +33,8 @@ func fieldNames(fields map[string]string) []string {
 	})
 }
 
-// masked returns a value as it is shown without --reveal. An address may hold a password, also in a title.
-func masked(field, value string) string {
-	switch {
-	case records.IsSecret(field):
-		return hiddenValue
-	case site.IsField(field) || strings.Contains(value, "://"):
-		return site.Mask(value, hiddenValue)
-	}
-	return value
-}
+// masked returns a value as it is shown without --reveal.
+func masked(field, value string) string { return records.Masked(field, value, hiddenValue) }
 
 // isSecret reports whether any of a value is hidden. JSON then leaves all of it out, so that no program takes a mask for the value.
 func isSecret(field, value string) bool {

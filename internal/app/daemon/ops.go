@@ -42,6 +42,11 @@ var (
 		autoLock := *cmp.Or(in.AutoLock, &s.autoLock)
 		return autoLock, s.keys.share(ctx, in.Passphrase, autoLock)
 	})
+	// CheckPassphrase fails unless the daemon is unlocked and this is its passphrase. It is for a client
+	// that wants to know that the owner is still the one at the screen.
+	CheckPassphrase = define("check-passphrase", ops.NeedsKeys|ops.Hashes, func(ctx context.Context, s *session, passphrase []byte) (ops.None, error) {
+		return ops.None{}, s.keys.unlock(ctx, passphrase, func() {})
+	})
 	// Lock undoes Unlock.
 	Lock = define("lock", ops.WorksLocked, func(_ context.Context, s *session, _ ops.None) (ops.None, error) {
 		s.keys.unshare()

@@ -3,6 +3,8 @@ package records
 import (
 	"slices"
 	"strings"
+
+	"keystead.example/keystead/internal/vault/site"
 )
 
 // openFields are shown without being asked for, also with a number after them.
@@ -14,4 +16,15 @@ var openFields = []string{
 // IsSecret errs towards hiding: an imported field of any name may hold a PIN.
 func IsSecret(field string) bool {
 	return !slices.Contains(openFields, strings.TrimRight(field, "0123456789"))
+}
+
+// Masked returns a value with mask in place of what is secret. An address may hold a password, also in a title.
+func Masked(field, value, mask string) string {
+	switch {
+	case IsSecret(field):
+		return mask
+	case site.IsField(field) || strings.Contains(value, "://"):
+		return site.Mask(value, mask)
+	}
+	return value
 }

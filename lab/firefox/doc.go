@@ -1,0 +1,2 @@
+// Package firefox lets tests drive a headless Firefox by WebDriver BiDi. It works on Linux only.
+package firefox
