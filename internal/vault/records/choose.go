@@ -68,7 +68,7 @@ func (s *State) values(ids []string) (map[uint64][]write, error) {
 				p.offer(w.handle(), place{w.of, w.index})
 			}
 		}
-		for _, w := range r.recalled(r.heads(nil)) {
+		for _, w := range append(r.recalled(r.heads(nil)), s.salvagedPast(r)...) {
 			p.offer(w.handle(), place{w.of, w.index})
 		}
 	}

@@ -7,6 +7,11 @@ import "slices"
 
 // BareWithPast is Bare, with each old value from which an unbroken line of applied writes leads to a present one.
 func (s *State) BareWithPast() []Batch {
+	return s.bare(s.pastThrough(func(write) bool { return true }))
+}
+
+// pastThrough returns those old values, following each line back only through the writes that pass.
+func (s *State) pastThrough(pass func(write) bool) map[*change]uint64 {
 	past := map[*change]uint64{}
 	var todo []write
 	for _, c := range s.changes {
@@ -15,6 +20,9 @@ func (s *State) BareWithPast() []Batch {
 		}
 	}
 	for kept := s.oldValues(); len(todo) > 0; todo = todo[1:] {
+		if !pass(todo[0]) {
+			continue
+		}
 		for p := range s.parentsOf(todo[0].of) {
 			w, ok := p.find(todo[0].key)
 			if ok && w.content() && p.applied() && todo[0].of.replaces(p)&kept[p]&^past[p]&w.bit() != 0 {
@@ -22,7 +30,7 @@ func (s *State) BareWithPast() []Batch {
 			}
 		}
 	}
-	return s.bare(past)
+	return past
 }
 
 // withoutUnsafePast returns a bare change without its old values, if s has had part of their line from another snapshot.

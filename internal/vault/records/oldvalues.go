@@ -40,6 +40,9 @@ func (s *State) oldValues() map[*change]uint64 {
 	for _, r := range s.records {
 		keep(r.history(), r.remembers)
 		keep(s.heldHistory(r), func(w write) bool { return w.key != keyPurge && !s.discarded(w) })
+		for _, w := range s.salvagedPast(r) {
+			kept[w.of] |= w.bit()
+		}
 	}
 	return kept
 }

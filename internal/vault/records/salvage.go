@@ -8,13 +8,14 @@ import (
 	"slices"
 )
 
-// Salvage adds, as held for good, the live writes of other that s does not know and whose origin passes.
+// Salvage adds, as held for good, the live writes and old values of other that s does not know and whose origin passes.
 // other is a snapshot that cannot be trusted, so nothing in it kills a write of s. But whoever has replaced
 // or purged a salvaged write did so in place of what it had replaced, and that tombstone is passed on.
 // saw reports whether other was made with knowledge of a revision.
 func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
+	past := s.pastToSalvage(other, pass)
 	s.reviveLinks(other, pass)
-	for _, c := range other.sorted(func(c *change) bool { return !c.spent && pass(c.src.Origin) }) {
+	for _, c := range other.sorted(func(c *change) bool { return (!c.spent || past[c] != 0) && pass(c.src.Origin) }) {
 		if known := s.changes[c.id]; known != nil {
 			if known.copied && !known.applied() {
 				// A held copy has come, but it too lacks the changes in between.
@@ -28,8 +29,9 @@ func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 		src := *c.src
 		src.standing = quarantined
 		replaced, guessed := s.replacedIn(other, c, saw)
-		raw := withMoreParents(c.without(c.dead), slices.Concat(replaced, s.absentAncestors(other, c), guessed))
-		salvaged, passesState := &change{id: c.id, unproven: true, dead: c.dead, unknown: c.dead, raw: raw, src: &src}, s.passesState(c)
+		dead := c.dead &^ past[c]
+		raw := withMoreParents(c.without(dead), slices.Concat(replaced, s.absentAncestors(other, c), guessed))
+		salvaged, passesState := &change{id: c.id, unproven: true, dead: dead, unknown: dead, raw: raw, src: &src}, s.passesState(c)
 		if r := s.add(salvaged); r != nil {
 			if passesState {
 				s.endStates(salvaged, other)

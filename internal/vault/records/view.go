@@ -274,6 +274,9 @@ func (s *State) History(path string) ([]Value, error) {
 			}
 		}
 	}
+	for _, w := range s.salvagedPast(r) {
+		out = append(out, w.show(path, false))
+	}
 	return append(out, r.showRecalled(h, path)...), nil
 }
 

@@ -57,7 +57,7 @@ func TestWhatIsSalvagedFollowsALaterEdit(t *testing.T) {
 	laptop.take(desk)
 	laptop.review()
 	laptop.ok(laptop.attach(first, false))
-	laptop.expect([]string{"first"}, "last")
+	laptop.expect([]string{"first"}, "last", "between")
 
 	desk.set("bank", "newer")
 	laptop.take(desk)
