@@ -37,12 +37,32 @@ func (a *app) statusCmd() *cobra.Command {
 			return exitStatus(exitAlarm)
 		case check:
 			_, err := ask(a, ops.Verify)
-			return cmp.Or(err, localOnly(status), unshown(status))
+			return cmp.Or(err, localOnly(status), unshown(status), unsentRemovals(status))
 		}
 		return nil
 	})
-	cmd.Flags().BoolVar(&check, "check", false, "also read the whole store; exit 1 if it is damaged, 4 if an edit is local-only, or 7 if one is held or cannot be read, or while joining")
+	cmd.Flags().BoolVar(&check, "check", false, "also read the whole store; exit 1 if it is damaged, 4 if an edit or a removal is local-only, or 7 if one is held or cannot be read, or while joining")
 	return cmd
+}
+
+// unsentRemovals fails if no other device is known to have some removal. They all still trust its target meanwhile.
+func unsentRemovals(s keystead.Status) error {
+	peers := 0
+	for _, d := range s.Devices {
+		if !d.Self && d.State == keystead.Paired {
+			peers++
+		}
+	}
+	var names []string
+	for _, d := range s.Devices {
+		if d.State == keystead.Removed && !d.Renewed && len(d.Pending) >= max(peers, 1) {
+			names = append(names, d.Name)
+		}
+	}
+	if names == nil || s.Standing != keystead.Paired {
+		return nil
+	}
+	return reword(keystead.ErrLocalOnly, "the removal of %s is still local-only: no other device has confirmed storing it", quotedNames(names))
 }
 
 // status has the conflicts counted first, if that needs no prompt.
