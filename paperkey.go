@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/names"
@@ -151,6 +152,13 @@ type Recovery struct {
 	Keep []string
 	// CheckRoll, if set, is told the list of members before it is signed. An error ends the recovery. It must not use the vault.
 	CheckRoll func(Roll) error
+	// SyncFor, unless zero, is how long a folder may sync before it signs. A disk that was put back then fetches its own later
+	// edits and pairings, which would otherwise be held and suspended. It applies only with KeepOthers and no Keep, since a
+	// round would let in whatever a device that is about to be removed has left waiting. It is off by default, because Recover
+	// otherwise uses no network. Set it unless a copy of this folder may be in other hands. See journal/exact-cuts.md.
+	SyncFor time.Duration
+	// Synced, if set, is told what that round has brought, before CheckRoll. It must not use the vault.
+	Synced func(RecoverySync)
 	// TrustClock does nothing.
 	//
 	// Deprecated: a recovery reads no clock.
@@ -207,10 +215,15 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 		if backup == nil {
 			v.guard.Optional = true // The paper key must work after the keystore is lost.
 			v.mu.Lock()
+			syncs := false
 			if err = v.load(); err == nil {
+				syncs = r.syncsFirst(v, paper)
 				err = v.takeBackEarlier(recovery)
 			}
 			v.mu.Unlock()
+			if err == nil && syncs {
+				err = r.sync(ctx, v)
+			}
 			if err == nil {
 				err = v.do(recovery)
 			}

@@ -17,7 +17,7 @@ import (
 
 // Of a removed device's edits, only those apply that its remover had. `devices remove` signs before it syncs, since
 // a round would let in whatever a thief has left waiting, and then offers what it had missed. `renew` removes this
-// device's own keys, whose edits are the owner's, so it syncs first.
+// device's own keys, whose edits are the owner's, so it syncs first. So does a `recover` that removes nobody else.
 
 // roundFlags are the flags of a command that does a round beside its main work.
 type roundFlags struct {
@@ -26,18 +26,26 @@ type roundFlags struct {
 }
 
 func (a *app) registerRound(cmd *cobra.Command, f *roundFlags, skipping string) {
+	f.register(cmd, skipping)
+	a.settings.register(cmd, networkSettings...)
+}
+
+func (f *roundFlags) register(cmd *cobra.Command, skipping string) {
 	cmd.Flags().BoolVar(&f.skip, "no-sync", false, skipping)
 	cmd.Flags().DurationVar(&f.timeout, "timeout", 30*time.Second, "give up on syncing after this long")
-	a.settings.register(cmd, networkSettings...)
+}
+
+func (f *roundFlags) check() error {
+	if f.timeout <= 0 {
+		return usagef("--timeout must be more than zero")
+	}
+	return nil
 }
 
 // prepareRound reaches the vault in such a way that a round can follow. It opens no connection.
 func (a *app) prepareRound(f roundFlags) error {
-	switch {
-	case f.timeout <= 0:
-		return usagef("--timeout must be more than zero")
-	case f.skip:
-		return nil
+	if err := f.check(); err != nil || f.skip {
+		return err
 	}
 	return a.goOnline(daemon.Syncing)
 }
@@ -152,10 +160,24 @@ func (a *app) syncForRenewal(f roundFlags, yes bool) error {
 	if !yes && status.Restored && slices.ContainsFunc(status.Devices, func(d keystead.Device) bool { return !d.Self && d.State == keystead.Paired }) {
 		return errors.New("renew: this device has not been refilled since it was restored: sync with another device first")
 	}
+	a.warnOfOwnPast(shortfall)
+	return a.confirm(yes, "Renew all the same?")
+}
+
+func (a *app) warnOfOwnPast(shortfall string) {
 	a.warn("this device may lack some of its own past: %s", shortfall)
 	a.say("If its folder was restored or copied, edits made since then under its old keys will be held until `keystead held accept`, " +
 		"and devices paired since will be suspended until `keystead devices approve`. The edits that it has here stay in force.")
-	return a.confirm(yes, "Renew all the same?")
+}
+
+func (a *app) sayRecoveryBrought(round keystead.RecoverySync) {
+	a.sayRenewalBrought(keystead.RenewalPlan{Paired: round.Paired})
+	if round.Forgotten {
+		a.say("The sync brought changes under this device's keys that this folder lacked. They stay in force: look at `keystead log`, and `keystead undo` any that is not yours.")
+	}
+	if round.Shortfall != "" {
+		a.warnOfOwnPast(round.Shortfall)
+	}
 }
 
 func (a *app) sayRenewalBrought(plan keystead.RenewalPlan) {

@@ -52,6 +52,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		backup, signer  string
 		keepOthers, yes bool
 		keep            []string
+		round           roundFlags
 	)
 	cmd := a.command("recover", "Take the vault back with the paper key", 0, 0, func([]string) error {
 		if backup == "-" {
@@ -65,6 +66,9 @@ func (a *app) recoverCmd() *cobra.Command {
 				return usagef("--signer: %w", err)
 			}
 		}
+		if err := round.check(); err != nil {
+			return err
+		}
 		cfg, setup, err := device.prepare(a)
 		if err != nil {
 			return err
@@ -75,6 +79,9 @@ func (a *app) recoverCmd() *cobra.Command {
 			return err
 		}
 		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers, Keep: keep, Signer: signer}
+		if !round.skip {
+			r.SyncFor, r.Synced = round.timeout, a.sayRecoveryBrought
+		}
 		r.CheckRoll = func(roll keystead.Roll) error {
 			a.sayRoll(roll)
 			return a.confirm(yes || !keepOthers, "Sign that list with the paper key?")
@@ -125,6 +132,7 @@ and a new passphrase.`
 	cmd.Flags().StringVar(&signer, "signer", "", "refuse the backup unless the device with this `ID` signed it; keystead backup prints it")
 	cmd.Flags().BoolVar(&keepOthers, "keep-others", false, "leave the other devices paired, as after a forgotten passphrase")
 	keepFlag(cmd, &keep)
+	round.register(cmd, "do not sync first, as --keep-others does with no --keep; what the old keys signed elsewhere is then held")
 	// A script that had to pass it must still be able to recover.
 	cmd.Flags().Bool("trust-clock", false, "does nothing")
 	_ = cmd.Flags().MarkHidden("trust-clock")

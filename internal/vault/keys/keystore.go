@@ -69,6 +69,9 @@ func (d guardedDisk) Get(t kv.Table, key []byte) ([]byte, error) {
 	return format.Encode(&self), nil
 }
 
+// Missing reports whether the store was opened without its link key, as Optional allows.
+func (g *LinkGuard) Missing() bool { return g.missing }
+
 // unwrap checks the device's ID, which is wrapped with the key, since a keystore may not notice
 // that it has been given another's bytes. Signing with the wrong key would ruin the device's chain.
 func (g *LinkGuard) unwrap(device format.DeviceID, wrapped []byte) (crypt.Secret, error) {
