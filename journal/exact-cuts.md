@@ -61,6 +61,20 @@ So the command signs, then syncs, and lists what is held or suspended. A termina
 `renew` is the other way round. It removes the folder's own keys, and after a restore the edits that it lacks are nearly always the owner's. It syncs first, and names what came, since [a thief with a copy](bugs/W-renewal-of-an-unnoticed-restore-suspends-others.md)
 gains by that as above. `--no-sync` is for an owner who suspects one. With `--keep-old` it does not sync: nothing is removed, and a round under shared keys would raise alarms.
 
+### Recoveries
+
+A recovery removes the folder's own keys too, and [on a disk that was put back it held the folder's own edits](bugs/W-a-recovery-holds-its-own-synced-edits.md). These options were reasoned, and only the last was built.
+
+| Sync first | A thief gains | The owner |
+|---|---|---|
+| Never, but offer what is held afterwards | nothing | sees old passwords on every device until he accepts, and a script accepts nothing |
+| Always | all that he gains before `devices remove`, and against the paper key | loses nothing |
+| Only for what this folder's keys have signed | the same as below | still lacks the other devices' edits that those build on, and it needs a new kind of round |
+| **If the recovery removes nobody else** | with a copy of this folder, what he gains by `renew`. With another device, nothing: it stays on the list, so its edits apply in any case | passes `--no-sync` if he suspects a copy |
+
+So `--keep`, a plain recovery and one from a backup still sign first. The paper key is checked before the round, and the list is drawn up and shown after it, so it leaves out a device whose removal the disk had forgotten.
+The price: a folder that learns from a mailbox that it was put back must now reach a peer, remove its peers or recover without them. The library syncs only if given `SyncFor`, since `Recover` has always been offline.
+
 ## What went, and what stayed
 
 The leads of fast clocks, the repeats of postdated removals, keeps of keeps, and the arrival times of version 1 are gone. A base still remembers when its edits arrived, which dates them for `undo --since`.

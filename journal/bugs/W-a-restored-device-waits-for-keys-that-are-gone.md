@@ -12,5 +12,7 @@ To A that is a peer which is switched off and may hold its lost edits.
 **The second seed was [the simulator's fault](C2-the-simulator-misjudges-a-purge-a-stranger-and-a-pairing.md).** Its `rejoin` did not name the folder's earlier keys in the admission, as `invite` does.
 
 **Not taken,** by reasoning. Counting a removed device's folder would let it end the state while C, were it only away, has the lost edits.
+Only the removed B vouches that C has new keys, and a thief at B could say the same of a C that is switched off. So the wait is a limit, which only the owner can end.
+Pairing C's folder again from A does not end it, in the simulator.
 
 **Test.** `lab/sim/known/restored-waits-for-keys-that-are-gone.txt`. It passes without B's pairing of C.

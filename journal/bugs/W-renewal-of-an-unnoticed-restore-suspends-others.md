@@ -20,9 +20,7 @@ The folder takes in whatever its old keys have signed, and its cut then lists th
 So each way of sparing the forgotten phone spares the thief's machine. Suspending both and asking the owner is the cautious side.
 
 **Since [exact cuts](../exact-cuts.md#why-devices-remove-does-not-sync-first)** the command `renew` does sync first, and names the pairings and edits that this brings, because the disk's forgotten edits would now be held too.
-What is described above remains for `--no-sync`, for a renewal that the owner goes on with when nobody answers, and for `recover --keep-others`.
+[So does `recover --keep-others`](W-a-recovery-holds-its-own-synced-edits.md). What is described above remains for `--no-sync`, for `--keep`, and for an owner who goes on after the warning that nobody has answered.
+That is a limit: the device then has no byte that tells his pairing from a thief's.
 
 **Tests.** `TestRenewingADiskThatWasPutBackLeavesTheOthersPaired`, and `renewed-after-an-unnoticed-restore.txt` and `recovered-after-an-unnoticed-restore.txt` in `lab/sim/known`. They pass while the bug shows.
-
-**`recover --keep-others` does not sync first,** and does not warn. On such a disk the folder's own synced edits since the copy are then held, with a warning, until `held accept`. A model tester's load on the real programs showed that three times,
-with 4, 16 and 1,222 edits. Where a peer can be reached this is no limit: the command could sync and ask as `renew` does. That is not built, and no test checks those edits.
