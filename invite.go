@@ -21,8 +21,6 @@ import (
 
 const (
 	codeLifetime = 10 * time.Minute
-	// The two sides of a pairing meet on this many relays and as many mailboxes.
-	pairingDepth = 3
 	// requestEvery is how often a newcomer repeats itself.
 	requestEvery = 250 * time.Millisecond
 	// refusalWait is how long a sponsor that has refused stays to say so again, since a packet may be lost.
@@ -81,16 +79,12 @@ type Invitation struct {
 }
 
 // Invite opens an invitation. The vault must be unlocked, and stays online until it ends.
+// It returns once a server has answered, so that the code names one that works, or after four seconds.
 func (v *Vault) Invite() (*Invitation, error) {
 	i := &Invitation{vault: v, expired: make(chan struct{}), asked: make(chan struct{}), replied: map[wire.Path]time.Time{}}
 	i.ends = v.options.Now().Round(0).Add(codeLifetime)
 	err := v.view(func(c *core.Core) error {
 		i.code = pairing.NewCode(crypt.NewSecret(rand.Reader), c.Replica.Vault(), c.Replica.ID())
-		if !v.options.Network.NoServers {
-			i.paths = i.code.Paths(c.Replica.Servers(), pairingDepth)
-		}
-		i.code.NameServers(i.paths)
-		i.Code, i.Words = i.code.Text(), i.code.Words()
 		return c.Replica.CanAdmit("")
 	})
 	if err != nil {
@@ -101,6 +95,9 @@ func (v *Vault) Invite() (*Invitation, error) {
 		v.invitations = append(v.invitations, i)
 		v.steer()
 	})
+	if err == nil {
+		err = i.nameServers()
+	}
 	if err != nil {
 		i.end()
 		return nil, err

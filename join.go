@@ -242,8 +242,10 @@ func (j *joining) ask(ctx context.Context, m *pairing.Message, wrapping func() c
 	manager = paths.New(config)
 	defer manager.Abort()
 	defer close(done)
+	var widen <-chan time.Time
 	if !j.vault.options.Network.NoServers {
 		manager.Want(j.code.NewcomerPaths(j.list, pairingDepth))
+		widen = time.After(widenAfter)
 	}
 	manager.Meet(j.code.Direct())
 	wrapping()
@@ -264,7 +266,9 @@ func (j *joining) ask(ctx context.Context, m *pairing.Message, wrapping func() c
 				return nil, refusal(m)
 			}
 			silence.Reset(sponsorSilence)
-			gap = requestEvery
+			gap, widen = requestEvery, nil
+		case <-widen:
+			manager.Want(j.code.NewcomerPaths(j.list, widePairingDepth))
 		case <-again.C:
 			for path := range up.Range {
 				if path, ok := path.(wire.Path); ok {

@@ -1,0 +1,52 @@
+package keystead_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"testing"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// Of twelve relays one works, so three codes in four rank only dead ones first.
+func TestAPairingFindsTheServerThatWorks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	live := w.serve(wire.Relay)
+	list := serverlist.List{Serial: 1, Relays: []wire.Server{live}}
+	for i := range 11 {
+		list.Relays = append(list.Relays, wire.Server{Addr: fmt.Sprintf("gone%d.test:443", i), Key: wire.Key{byte(i + 1)}})
+	}
+	w.list = list.Marshal()
+	dial := func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if addr != live.Addr {
+			return nil, errors.New("connection refused")
+		}
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}
+	sponsor := w.blank()
+	sponsor.options.Network.Dial = dial
+	var err error
+	sponsor.Vault, _, err = keystead.Create(w.context(sponsor), sponsor.options, w.setup("sponsor"))
+	w.ok(err)
+	for i := range 6 {
+		invitation, err := sponsor.Invite()
+		w.ok(err)
+		d, setup, code := w.blank(), w.setup(fmt.Sprint("d", i)), invitation.Words
+		if d.options.Network.Dial = dial; i%2 == 0 {
+			setup.Servers, code = nil, invitation.Code
+		}
+		done, ctx := make(chan error, 1), w.context(d)
+		go func() {
+			_, err := invitation.Wait(ctx, func(keystead.Newcomer) bool { return true })
+			done <- err
+		}()
+		d.Vault, err = keystead.Join(ctx, d.options, setup, code, nil)
+		w.ok(err)
+		w.ok(<-done)
+	}
+}
