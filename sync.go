@@ -137,11 +137,14 @@ func (v *Vault) reached(r round) bool {
 }
 
 // awaitSomebody gives a round that has reached nobody a while longer, and reports whether there was a reason to.
-// A round ends sooner than a silent connection is given up, and sooner than a mailbox with a busy disk may answer.
+// A round ends sooner than a silent connection is given up, and sooner than a mailbox with a busy disk or a third name server may answer.
 func (v *Vault) awaitSomebody(ctx context.Context, r round) bool {
 	over := func(c *core.Core) bool { return c != r.core || v.reached(r) }
 	done, late := true, false
-	_ = v.view(func(c *core.Core) error { done, late = over(c), c.Scheduler.AwaitsMailbox(); return nil })
+	_ = v.view(func(c *core.Core) error {
+		done, late = over(c), c.Scheduler.AwaitsMailbox() || v.manager != nil && v.manager.AwaitsNames()
+		return nil
+	})
 	if done {
 		return false
 	}

@@ -16,17 +16,10 @@ import (
 	"keystead.example/keystead/internal/host/transport"
 )
 
-const (
-	// rejoinGap is the pause before an mDNS socket that failed is opened again.
-	rejoinGap = time.Second
-	// maxMDNSPacket is the limit of RFC 6762. On Windows, a packet too long for the buffer is a read error.
-	maxMDNSPacket = 9000
-)
+// rejoinGap is the pause before an mDNS socket that failed is opened again.
+const rejoinGap = time.Second
 
-var (
-	groupV4 = &net.UDPAddr{IP: net.IPv4(224, 0, 0, 251), Port: 5353}
-	groupV6 = &net.UDPAddr{IP: net.ParseIP("ff02::fb"), Port: 5353}
-)
+var groupV4, groupV6 = transport.MDNSv4, transport.MDNSv6
 
 // discovery announces an endpoint by mDNS and hears others. It never queries:
 // a newcomer announces itself, and those who can read its name knock. A name is
@@ -127,7 +120,7 @@ func openChannel(ifi *net.Interface, group *net.UDPAddr) (net.PacketConn, error)
 
 // read passes on the announcements that a channel hears. If the channel fails, it opens another.
 func (d *discovery) read(c *channel) {
-	b := make([]byte, maxMDNSPacket)
+	b := make([]byte, transport.MaxMDNSPacket)
 	for {
 		n, from, err := c.conn.ReadFrom(b)
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/host/direct/reflector"
+	"keystead.example/keystead/internal/host/transport"
 )
 
 const (
@@ -201,7 +202,7 @@ func (e *Endpoint) seek(ctx context.Context, index int) {
 		e.mu.Unlock()
 		var retry <-chan time.Time
 		if !linked {
-			addrs, err := resolve(ctx, p.addr)
+			addrs, err := transport.LookUp(ctx, p.addr)
 			for _, addr := range addrs {
 				for _, key := range keys {
 					e.knock(addr, key, knock{peer: uint16(index + 1)})
@@ -236,27 +237,4 @@ func (e *Endpoint) Unlinked() (some, answered bool) {
 		}
 	}
 	return some, answered
-}
-
-// resolve returns a host's first IPv4 and first IPv6 address.
-func resolve(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
-	if literal, err := netip.ParseAddrPort(hostPort); err == nil {
-		return []netip.AddrPort{literal}, nil
-	}
-	host, service, err := net.SplitHostPort(hostPort)
-	if err != nil {
-		return nil, err
-	}
-	port, err := net.DefaultResolver.LookupPort(ctx, "udp", service)
-	if err != nil {
-		return nil, err
-	}
-	ips, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	var addrs []netip.AddrPort
-	for _, ip := range ips {
-		if ip = ip.Unmap(); len(addrs) == 0 || len(addrs) == 1 && addrs[0].Addr().Is4() != ip.Is4() {
-			addrs = append(addrs, netip.AddrPortFrom(ip, uint16(port)))
-		}
-	}
-	return addrs, err
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/host/direct/reflector"
+	"keystead.example/keystead/internal/host/transport"
 )
 
 const (
@@ -81,7 +82,7 @@ func reflectors(relays []*Relay) (addrs []string) {
 
 // ask repeats its requests to one relay until they are answered or ctx ends.
 func (e *Endpoint) ask(ctx context.Context, relay string, answered func(netip.AddrPort)) {
-	addrs, _ := resolve(ctx, relay)
+	addrs, _ := transport.LookUp(ctx, relay)
 	ids, answers := make([]reflector.ID, len(addrs)), make(chan netip.AddrPort, len(addrs))
 	for i := range ids {
 		_, _ = rand.Read(ids[i][:])

@@ -101,6 +101,9 @@ func (e *Endpoint) open() (*socket, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening a UDP socket: %w", err)
 	}
+	if udp, ok := conn.(*net.UDPConn); ok && e.config.Listen != "" { // Others are asked only where they have said.
+		conn = newAnsweringConn(udp)
+	}
 	s := &socket{local: addrPort(conn.LocalAddr()), Transport: &quic.Transport{
 		Conn: conn, ConnContext: e.admit, DisableVersionNegotiationPackets: true,
 	}}

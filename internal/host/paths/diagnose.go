@@ -202,7 +202,7 @@ func hint(err error) string {
 	if failure, ok := errors.AsType[*transport.Error](err); ok {
 		stage = failure.Stage
 	}
-	_, dns := errors.AsType[*net.DNSError](err)
+	name, dns := errors.AsType[*net.DNSError](err)
 	switch {
 	case errors.Is(err, errNotMailbox):
 		return "move it to the relays of the server list, and run `keystead servers set`"
@@ -210,6 +210,8 @@ func hint(err error) string {
 		return "the server list is out of date, or this network intercepts TLS; a wss:// address passes through such networks"
 	case stage == transport.StageProxy:
 		return "check the proxy in HTTPS_PROXY or ALL_PROXY and its password, and that it allows connections to this port"
+	case dns && transport.IsLocalName(name.Name):
+		return "no machine on the local network answers to this name by mDNS: check that it is on and near, or list its address"
 	case dns:
 		return "the name does not resolve: check this device's DNS, and the address in the server list"
 	case stage == transport.StageTCP:

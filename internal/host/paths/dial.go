@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"net/netip"
 	"time"
 
 	"keystead.example/keystead/internal/host/transport"
@@ -66,20 +67,49 @@ func (r *route) open(ctx context.Context) (conn *transport.Conn, err error) {
 }
 
 // connect reaches the server's machine, or its proxy, in the time that the device's budget allows.
+// Looking up its name comes before that, since it puts no load on the server.
 func (r *route) connect(ctx context.Context, network, addr string) (net.Conn, error) {
+	dial := r.m.config.Dial
+	if dial == nil {
+		addrs, err := r.lookUp(ctx, addr)
+		if err != nil {
+			return nil, err
+		}
+		dial = func(ctx context.Context, _, _ string) (net.Conn, error) { return transport.DialAny(ctx, addrs) }
+	}
 	m, began := r.m, time.Now()
 	m.mu.Lock()
 	deadline := began.Add(m.budget.ConnectWithin(began, &r.retry))
 	m.mu.Unlock()
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	conn, err := m.dialer.Dial(ctx, network, addr)
+	conn, err := dial(ctx, network, addr)
 	if now := time.Now(); now.Before(deadline) && ctx.Err() == nil {
 		m.mu.Lock()
 		m.budget.Answered(deadline, now.Sub(began))
 		m.mu.Unlock()
 	}
 	return conn, err
+}
+
+func (r *route) lookUp(ctx context.Context, addr string) ([]netip.AddrPort, error) {
+	began := time.Now()
+	r.slowName.Store(true)
+	addrs, err := transport.LookUp(ctx, addr)
+	r.slowName.Store(err == nil && time.Since(began) > briefConnect)
+	return addrs, err
+}
+
+// AwaitsNames reports whether a server's name is being looked up, or took long to find.
+func (m *Manager) AwaitsNames() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, r := range m.wanted {
+		if r.slowName.Load() {
+			return true
+		}
+	}
+	return false
 }
 
 // join sends Hello with the device's first messages, and waits for Welcome.

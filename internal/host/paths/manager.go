@@ -89,9 +89,6 @@ type Manager struct {
 
 // New returns a Manager that contacts nothing until Want or Meet.
 func New(config Config) *Manager {
-	if config.Dial == nil {
-		config.Dial = transport.NetDialer().DialContext
-	}
 	m := &Manager{
 		config:  config,
 		log:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"keystead.example/keystead/internal/host/direct"
@@ -19,7 +20,8 @@ type route struct {
 	done   chan struct{}
 	hurry  chan time.Duration // asks for the next dial within this long
 
-	endsOutage bool // the latest session is the first of its role since they failed
+	endsOutage bool        // the latest session is the first of its role since they failed
+	slowName   atomic.Bool // its name is being looked up, or took long to find
 
 	// Guarded by m.mu.
 	session *session

@@ -162,7 +162,11 @@ func (d Dialer) dial(ctx context.Context, addr string) (net.Conn, error) {
 	if d.Dial != nil {
 		return d.Dial(ctx, "tcp", addr)
 	}
-	return NetDialer().DialContext(ctx, "tcp", addr)
+	addrs, err := LookUp(ctx, addr)
+	if err != nil {
+		return nil, err
+	}
+	return DialAny(ctx, addrs)
 }
 
 // NetDialer returns the system's dialer as it suits a connection to a server.

@@ -64,13 +64,13 @@ func Serve(conn *net.UDPConn) {
 		b[0] = kindAnswer
 		*(*[16]byte)(b[14:]) = from.Addr().As16()
 		binary.BigEndian.PutUint16(b[30:], from.Port())
-		_, _, _ = conn.WriteMsgUDPAddrPort(b[:size], answerFrom(control[:controlSize]), from) // the device asks again
+		_, _, _ = conn.WriteMsgUDPAddrPort(b[:size], AnswerFrom(control[:controlSize]), from) // the device asks again
 	}
 }
 
-// answerFrom turns a request's control message into one that sends from the address that was
+// AnswerFrom turns a request's control message into one that sends from the address that was
 // asked. On a machine with several, the system may pick another, and a NAT would drop that.
-func answerFrom(control []byte) []byte {
+func AnswerFrom(control []byte) []byte {
 	var (
 		v4 ipv4.ControlMessage
 		v6 ipv6.ControlMessage

@@ -1,0 +1,108 @@
+package transport
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"net/netip"
+	"time"
+)
+
+const (
+	// maxAddrs bounds the addresses of one name that are tried.
+	maxAddrs = 16
+	// nextAddrAfter is how long one address has to itself, as in RFC 8305.
+	nextAddrAfter = 300 * time.Millisecond
+)
+
+// LookUp returns the addresses of a host:port, best first, with the two families in turn.
+func LookUp(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
+	if literal, err := netip.ParseAddrPort(hostPort); err == nil {
+		return []netip.AddrPort{literal}, nil
+	}
+	host, service, err := net.SplitHostPort(hostPort)
+	if err != nil {
+		return nil, err
+	}
+	port, err := net.DefaultResolver.LookupPort(ctx, "tcp", service)
+	if err != nil {
+		return nil, err
+	}
+	sources := []func(context.Context) ([]netip.Addr, error){
+		func(ctx context.Context) ([]netip.Addr, error) {
+			return net.DefaultResolver.LookupNetIP(ctx, "ip", host)
+		},
+	}
+	if IsLocalName(host) {
+		sources = append(sources, func(ctx context.Context) ([]netip.Addr, error) { return askNeighbours(ctx, host) })
+	}
+	ips, err := firstOf(ctx, sources, func([]netip.Addr) {})
+	var families [2][]netip.AddrPort
+	for _, ip := range ips {
+		family := 0
+		if ip = ip.Unmap(); ip.Is4() != ips[0].Unmap().Is4() {
+			family = 1
+		}
+		families[family] = append(families[family], netip.AddrPortFrom(ip, uint16(port)))
+	}
+	var addrs []netip.AddrPort
+	for i := range ips {
+		for _, family := range families {
+			if i < len(family) && len(addrs) < maxAddrs {
+				addrs = append(addrs, family[i])
+			}
+		}
+	}
+	return addrs, err
+}
+
+// DialAny makes a TCP connection to whichever of a host's addresses answers first.
+func DialAny(ctx context.Context, addrs []netip.AddrPort) (net.Conn, error) {
+	var dials []func(context.Context) (net.Conn, error)
+	for _, addr := range addrs {
+		dials = append(dials, func(ctx context.Context) (net.Conn, error) { return NetDialer().DialContext(ctx, "tcp", addr.String()) })
+	}
+	return firstOf(ctx, dials, func(c net.Conn) { _ = c.Close() })
+}
+
+// firstOf starts each attempt when the one before has failed or had its turn. It returns the first
+// success or else the first error, and gives later successes to discard.
+func firstOf[T any](ctx context.Context, attempts []func(context.Context) (T, error), discard func(T)) (none T, err error) {
+	if len(attempts) == 1 {
+		return attempts[0](ctx)
+	}
+	type result struct {
+		value T
+		err   error
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, over := make(chan result), make(chan struct{})
+	defer close(over)
+	for started, failed := 0, 0; failed < len(attempts); {
+		var next <-chan time.Time
+		if started < len(attempts) {
+			attempt := attempts[started]
+			started, next = started+1, time.After(nextAddrAfter)
+			go func() {
+				value, err := attempt(ctx)
+				select {
+				case results <- result{value, err}:
+				case <-over:
+					if err == nil {
+						discard(value)
+					}
+				}
+			}()
+		}
+		select {
+		case <-next:
+		case r := <-results:
+			if r.err == nil {
+				return r.value, nil
+			}
+			failed, err = failed+1, cmp.Or(err, r.err)
+		}
+	}
+	return none, err
+}
