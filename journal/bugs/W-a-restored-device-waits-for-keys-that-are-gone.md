@@ -2,7 +2,7 @@
 
 State: open
 
-**Found by** the simulator, in default seeds 11001710 and 11001721. The real programs have not been tried.
+**Found by** the simulator, in default seeds 11001710 and 11001721.
 
 **How it shows.** B pairs C's folder again. A has not heard of that, is restored, removes B, and pairs B's folder again. A then stays restored, so its `sync` fails. Removing C's old keys should end that, as removing any last earlier peer does.
 
@@ -16,3 +16,4 @@ Only the removed B vouches that C has new keys, and a thief at B could say the s
 Pairing C's folder again from A does not end it, in the simulator.
 
 **Test.** `lab/sim/known/restored-waits-for-keys-that-are-gone.txt`. It passes without B's pairing of C.
+`restored_until_gone_keys_are_removed.txt` shows the way out on the real commands.
