@@ -17,6 +17,6 @@ and 49c67af would merge the same edits otherwise. The [deduction that mended han
 
 **Test.** `TestAcceptedSalvageSparesAValueThatItNeverReplaced`, which was expected to fail. It now also passes the records through a snapshot, and wants the conflict.
 
-**What is left.** [An edit that replaces the value](L4-a-kept-guess-ends-a-concurrent-value.md) can still pass the guess on.
+**Since then** [the merge heeds a guess](L4-a-kept-guess-ends-a-concurrent-value.md), so accepting no longer writes the other value again.
 
 **Cost.** Accepting a salvaged field that was changed more than ten times gives a conflict with the value that it did replace. 20 bytes for each guess in a snapshot.

@@ -20,6 +20,19 @@ That is so if it wrote both, or if one of its acts or whole revisions before the
 | Rule that out by the purges that the checkpoint tells | The list is bounded and unchecked, and 49c67af writes none |
 | Put the lines in the snapshot | This would work. It changes the snapshot's format, and was not tried |
 
+**A record's first value** no longer returns there (`creationKnownToAll`). Whoever edits a record without having its creation gives it another date. So if the snapshot has one date for the record, and no twin, every author had the creation.
+`TestAValueThatOnlyErasedEditsHadSeenStaysReplacedUnderAnEarlierReleasesSnapshot` failed without that.
+
+**For a later value it is a limit.** The tablet changes a password to T, and the laptop then changes it twelve times, to L1 and on to L12.
+
+| History | Right answer |
+|---|---|
+| The laptop had T, and L1 replaced it | L12 alone |
+| The laptop lacked T. A thief's own program then purged that one change | L12 in conflict with T |
+
+Only L1's parents differ, and the old snapshot has dropped L1. What is left of it is a salted hash, and a link with no parents by other authors. Both snapshots have L2 to L12 and lack T, and both histories can have a late edit by the thief that is erased too.
+So the owner is asked: L12 is shown, each read warns of the conflict, and nothing is lost (`TestALaterValueThatAnEarlierReleasesSnapshotForgotIsInConflictBehindTheNewest`, which runs the first history).
+
 **Wrong at first.** I looked for the proof only in the graph's whole revisions. An act that came across a gap is not among those.
 
 **Tests.** `TestAValueThatItsAuthorReplacedLongAgoStaysReplaced` and `TestAValueThatAnotherReplacedLongAgoStaysReplaced` failed before. `TestAValueThatWasNeverSeenStaysInConflictWithManyChanges` guards the other side.

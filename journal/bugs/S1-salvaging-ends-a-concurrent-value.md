@@ -15,7 +15,7 @@ C's last edit passes that blow on. It is the guess that [accepting no longer tru
 **Fix.** The guess is not made for a value that an edit has replaced, if the snapshot no longer has the record's creation, which shows that it was purged there. A purge's blow is passed on as before.
 This is decided when the value is salvaged, so the merge is the same in every release. A checkpoint over holes cannot be checked, so 49c67af uses it as it is.
 
-**What is left.** A guess that a checkpoint has kept [still carries a later edit's blow](L4-a-kept-guess-ends-a-concurrent-value.md).
+**Since then** a guess that a checkpoint has kept [no longer carries a later edit's blow](L4-a-kept-guess-ends-a-concurrent-value.md).
 
 **Test.** The scenario `salvage-ends-a-concurrent-value`, which failed 17 of 20 seeds.
 

@@ -43,7 +43,7 @@ Rows 5, 11, 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-
 | Verdict | Notes |
 |---|---|
 | Gone | A rotted chunk that [`doctor` found](L7-doctor-misses-a-rotted-chunk.md) is [fetched again](L7-a-rotted-chunk-is-not-fetched-again.md). A [copy with no tail](L7-slow-copy.md) [says so](L7-a-copy-without-its-tail-looks-whole.md). [Final bytes in a seal](L5-final-bytes-reach-the-attic.md) [are trimmed](L5-a-later-seal-takes-final-bytes-to-the-attic.md). [Two kills](W2-sync-exits-0-while-behind.md) and [earlier lists](W2-lagging-peer-is-looked-for-elsewhere.md) [leave a sign](W2-a-restored-disk-lags-with-no-sign.md), but for 5 and 6. [Two keys with one serial](W2-two-keys-sign-one-serial.md), [a peer that has not heard of a list](W2-a-moved-vault-vouches-for-peers-that-stayed.md), [a part inside a checkpoint](W-a-checkpoint-brings-part-of-an-edit.md), [a purge in a lost seal](S3-a-purge-in-a-lost-seal-is-dropped.md) and [a removal that misses a recovery](S2-removal-misses-a-recovery.md) have their own fixes |
-| Open in another file | [Distant dismissals](H4-newcomer-cannot-check-a-distant-dismissal.md), [kept guesses](L4-a-kept-guess-ends-a-concurrent-value.md), [slow clocks and `undo`](W5-undo-since-misses-an-edit-under-a-slow-clock.md), [chains of keys](S2-what-chains-of-keys-and-overrulings-leave.md), [a rubbish key](S3-edits-after-a-rubbish-key-stay-on-disk.md), [waits to erase](S3-erasing-waits-for-a-peer-or-a-key.md) and [waits for a visit](C3-faults-that-were-filed-as-limits.md) |
+| Open in another file | [Distant dismissals](H4-newcomer-cannot-check-a-distant-dismissal.md), [slow clocks and `undo`](W5-undo-since-misses-an-edit-under-a-slow-clock.md), [chains of keys](S2-what-chains-of-keys-and-overrulings-leave.md), [a rubbish key](S3-edits-after-a-rubbish-key-stay-on-disk.md), [waits to erase](S3-erasing-waits-for-a-peer-or-a-key.md) and [waits for a visit](C3-faults-that-were-filed-as-limits.md) |
 | Fixed in another file | [Postdated removals](S1-a-postdated-removal-waits-for-an-unlock.md), [a fast remover](S1-a-fast-remover-applies-a-thiefs-edits.md), [a first remover](S2-a-first-remover-that-the-stolen-device-paired.md), and 49c67af's [removals](S2-the-last-release-misreads-two-kinds-of-removal.md), [restores](L8-a-restore-on-the-last-release-is-lost-to-a-purge.md) and [checkpoints](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md) |
 | A cost in time | [Over 2,048 missing chunks](H3-wanted-chunks-stop-at-64.md), [a silent peer's hour](H4-sponsors-hour-is-put-off.md), [a dropped notice](H5-devices-stop-asking.md), [a holder that does not stay to push](H7-only-the-author-pushes.md), [a flood from several addresses](S5-one-address-denies-service.md), [holes on 49c67af until it is upgraded](S3-merged-attachments-end-all-erasing.md) |
 | A cost in bother | [`--split` for a large export](L1-large-export-needs-an-option.md), [an own purge listed as possible](S2-own-purge-listed-as-possible.md), [an alarm that must be acknowledged](W-the-alarm-for-a-cut-edit-went-by-what-was-stored.md), [two records at one path](W1-two-records-claim-one-path.md), [a short lie that is not proved](W4-split-of-online-devices-is-unproved.md), [tests under a stall](C1-tests-under-a-stall.md) |

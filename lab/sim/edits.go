@@ -130,6 +130,9 @@ func (d *device) purge(l *line) error {
 	noted := &write{path: l.word()}
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
 		noted.replaces = l.seen(slices.Concat(shown(state, noted.path, ""), trashed(state, noted.path), held(state, noted.path, "")))
+		if state.Lacks() != nil {
+			noted.replaces = d.w.withAncestors(noted.replaces)
+		}
 		// A held value at this path may have been written over one that is shown as another record's.
 		for _, r := range state.List(false) {
 			if r.Path != noted.path {
@@ -141,6 +144,18 @@ func (d *device) purge(l *line) error {
 		noted.replaces = append(noted.replaces, noted.buries...)
 		return state.Purge(now, d.random, noted.path)
 	})
+}
+
+// withAncestors adds to some writes all that they descend from.
+func (w *world) withAncestors(writes []*write) []*write {
+	for i := 0; i < len(writes); i++ {
+		for _, old := range w.writes {
+			if writes[i].names(old) && !slices.Contains(writes, old) {
+				writes = append(writes, old)
+			}
+		}
+	}
+	return slices.DeleteFunc(writes, func(old *write) bool { return old.value == "" })
 }
 
 func (d *device) rename(l *line) error {

@@ -141,6 +141,7 @@ func (a *accepting) inPlaceOf(w write) []changeID {
 	for p := range a.s.parentsOf(w.of) {
 		switch old, ok := p.find(w.key); {
 		case !ok || familyOf(p.header().record) != familyOf(w.of.header().record):
+		case w.content() && w.of.guesses(p):
 		case !p.applied():
 			ids = append(ids, a.inPlaceOf(old)...)
 		case !old.dead():
@@ -187,13 +188,6 @@ func (a *accepting) accept(w write, replaces []changeID) changeID {
 	if len(rivals) > 0 {
 		// Undo should bring back the value that is shown now.
 		slices.SortStableFunc(replaces, func(x, y changeID) int { return falseFirst(x != rivals[0].of.id, y != rivals[0].of.id) })
-	}
-	// The held write will pass on its tombstone, so a value that it may never have replaced is written again, as a conflict.
-	for _, rival := range rivals {
-		if w.content() && w.of.guesses(rival.of.id) && !rival.same(w.cell) && a.s.hasChunks(rival) {
-			a.step++
-			a.emit(a.header(rival.of.header().record, a.step), []staged{{cell: rival.cell, replaces: []changeID{rival.of.id}}}, nil)
-		}
 	}
 	a.step++
 	h, written := a.header(w.of.header().record, a.step), w.of.header().time

@@ -39,6 +39,8 @@ const (
 	changeImported   = 1 // it came from an imported file
 	changeAccepted   = 2 // its one write repeats that of its last parent, which was held
 	changeAfterPurge = 4 // what it replaces had outlived a purge; see survivors.go
+
+	changeEndsAncestors = 8 // it is a purge whose author lacked edits; see purge_ancestors.go
 )
 
 // A write's flags. Unknown ones are kept and ignored.

@@ -204,7 +204,8 @@ func (s *State) NotePurged(data []byte, purged map[uint64]bool) {
 func (s *State) purged(c *change) bool {
 	_, gone := s.gone[c.id]
 	purges := func(child *change) bool { return child.isPurge() && (child.applied() || child.spent) }
-	return gone || s.tombstones.purges(c) || slices.ContainsFunc(s.waiting[c.id], purges)
+	isAncestor := slices.Contains(s.tombstones[c.id], ancestorTombstone(c.header().record))
+	return gone || isAncestor || s.tombstones.purges(c) || slices.ContainsFunc(s.waiting[c.id], purges)
 }
 
 // outlived reports whether a change that s lacks has been replaced or purged all the same.

@@ -52,6 +52,8 @@ type editor struct {
 	err   error
 	ticks int      // by which its later changes come after its earlier ones
 	past  [][]byte // the changes that backwards is holding back
+	// purgeFlags are those of the purges that it writes.
+	purgeFlags byte
 	// Buffers that each change uses again.
 	scratch, cells, raw []byte
 	chunks              int

@@ -53,10 +53,26 @@ func (how Copying) endedBy(s *State, c *change) []changeID {
 	if how.AuthorSaw == nil {
 		return ids
 	}
-	for _, id := range (Folder{State: how.Snapshot, Saw: how.AuthorSaw}).replacedBy(s, c) {
+	creation := how.Snapshot.creationKnownToAll(c.header().record)
+	saw := func(o Origin) bool { return creation != nil && creation.src.Origin == o || how.AuthorSaw(o) }
+	for _, id := range (Folder{State: how.Snapshot, Saw: saw}).replacedBy(s, c) {
 		if old := s.changes[id]; old.applied() && old.header().record == c.header().record && !slices.Contains(ids, id) {
 			ids = append(ids, id)
 		}
 	}
 	return ids
+}
+
+// creationKnownToAll returns the change that created a record, if everyone who has edited the record had it. One who
+// lacked it would have given the record another date, or have known the record by a twin.
+func (s *State) creationKnownToAll(record uint64) *change {
+	r := s.records[record]
+	if r == nil || !s.alone(r) {
+		return nil
+	}
+	h := r.heads(nil)
+	if dates := h.of(keyCreated); len(dates) == 1 && dates[0].creates() && len(r.ties(h)) == 0 {
+		return dates[0].of
+	}
+	return nil
 }

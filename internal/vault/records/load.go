@@ -94,6 +94,7 @@ func (s *State) fill(entries []*change, batches []Batch, doubt *doubt) {
 			all = touch(all, s.add(c))
 		}
 	}
+	s.finishPurges(all...)
 	doubt.holdPurged(s)
 	doubt.presume(s)
 

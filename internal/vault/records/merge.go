@@ -59,6 +59,8 @@ type change struct {
 	alias    *changeID // the other ID of a change that has come bare
 	also     []*source // the other held revisions that carry it, in order, since any may be the one to be lifted
 	next     *change   // of the same record, in no set order
+	// guessed has the parents that it names twice; see guesses.go.
+	guessed map[changeID]bool
 }
 
 // write is one write of a change.
@@ -133,6 +135,10 @@ type State struct {
 	// lacks is the edits that were given up, and hasHoles says that some of them are being given up now.
 	lacks    lacks
 	hasHoles bool
+	// guessing has the families in which a change guesses a parent.
+	guessing map[family]bool
+	// endsAncestors says that some change has the flag changeEndsAncestors.
+	endsAncestors bool
 	// paths lists the visible records that claim each path, in its normal spelling, its owner first.
 	paths  map[string][]*record
 	bySite siteIndex
@@ -185,7 +191,9 @@ func (s *State) Apply(b Batch) {
 		known := s.changes[c.id]
 		s.unordered = s.unordered || known != nil && known.unproven || s.aliases[c.id] != nil
 	}
-	for _, r := range s.addBatch(b, changes, nil) {
+	stale := s.addBatch(b, changes, nil)
+	s.finishPurges(stale...)
+	for _, r := range stale {
 		if r.stale { // or else it was refreshed with its family
 			s.refresh(r)
 		}
@@ -284,6 +292,8 @@ func (s *State) add(c *change) *record {
 	if known == nil {
 		s.changes[c.id] = c
 		s.kept.add(c)
+		s.noteGuesses(c, h)
+		s.endsAncestors = s.endsAncestors || h.flags&changeEndsAncestors != 0
 		c.next, r.changes, r.live = r.changes, c, append(r.live, c)
 		for p := range h.parentIDs() {
 			if s.changes[p] == nil {
@@ -365,8 +375,9 @@ func (c *change) replaces(parent *change) (mask uint64) {
 			keys = append(keys, w.key)
 		}
 	}
+	guessed := c.guesses(parent)
 	for w := range parent.writes() {
-		if _, ok := slices.BinarySearch(keys, w.key); ok {
+		if _, ok := slices.BinarySearch(keys, w.key); ok && (!guessed || !w.content()) {
 			mask |= w.bit()
 		}
 	}

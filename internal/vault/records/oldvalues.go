@@ -44,6 +44,7 @@ func (s *State) oldValues() map[*change]uint64 {
 			kept[w.of] |= w.bit()
 		}
 	}
+	s.keepOpenGuesses(kept)
 	return kept
 }
 

@@ -3,7 +3,11 @@
 
 package records
 
-import "bytes"
+import (
+	"bytes"
+
+	"keystead.example/keystead/internal/proto/format"
+)
 
 // Confirms reports whether s has each live value that applies in other, just so and from the same revision.
 func (s *State) Confirms(other *State) bool {
@@ -41,4 +45,15 @@ func (s *State) AllFrom(pass func(Origin) bool) bool {
 		}
 	}
 	return true
+}
+
+// CopiesOf returns the revisions in s that are copies of those that pass.
+func (s *State) CopiesOf(pass func(original format.Ref) bool) map[Origin]bool {
+	copies := map[Origin]bool{}
+	for _, c := range s.changes {
+		if c.src.original.Seq != 0 && pass(c.src.original) {
+			copies[c.src.Origin] = true
+		}
+	}
+	return copies
 }

@@ -17,7 +17,7 @@ func (s *State) Purge(now int64, random io.Reader, paths ...string) (Draft, erro
 			if r == nil {
 				return notFound(path)
 			}
-			e.purge(r)
+			e.purgeWhole(r)
 		}
 		return nil
 	})
@@ -31,7 +31,7 @@ func (s *State) PurgeVersions(now int64, random io.Reader, versions ...string) (
 			if err != nil {
 				return err
 			}
-			e.purge(r)
+			e.purgeWhole(r)
 		}
 		return nil
 	})
@@ -85,7 +85,7 @@ func (s *State) EmptyTrash(now int64, random io.Reader, records ...string) (Draf
 				return fmt.Errorf("%w record ID %.60q", ErrInvalid, text)
 			}
 			if r != nil && r.visible && r.trashed {
-				e.purge(r)
+				e.purgeWhole(r)
 			}
 		}
 		return nil
@@ -131,10 +131,12 @@ func (e *editor) purgeThrough(r *record, through uint64) {
 
 // emitPurge kills some changes, and erases one record's history up to a clock.
 func (e *editor) emitPurge(record, through uint64, ids []changeID) {
+	h := e.header(record, 1)
+	h.flags = e.purgeFlags
 	for first := true; first || len(ids) > 0; first = false {
 		n := min(len(ids), maxParents)
 		w := staged{cell: cell{key: keyPurge, value: numberValue(through)}, replaces: ids[:n], fresh: true}
-		e.emit(e.header(record, 1), []staged{w}, nil)
+		e.emit(h, []staged{w}, nil)
 		ids = ids[n:]
 	}
 }

@@ -19,10 +19,13 @@ func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 		if known := s.changes[c.id]; known != nil {
 			if known.copied && !known.applied() {
 				// A held copy has come, but it too lacks the changes in between.
-				replaced, _ := s.replacedIn(other, c, saw)
-				known.raw = withMoreParents(known.raw, replaced)
+				replaced, guessed := s.replacedIn(other, c, saw)
+				known.raw = withMoreParents(known.raw, slices.Concat(replaced, guessed))
+				s.noteGuesses(known, known.header())
 				s.spread(known)
-				s.refresh(s.records[known.header().record])
+				r := s.records[known.header().record]
+				s.finishPurges(r)
+				s.refresh(r)
 			}
 			continue
 		}
@@ -36,6 +39,7 @@ func (s *State) Salvage(other *State, saw, pass func(Origin) bool) {
 			if passesState {
 				s.endStates(salvaged, other)
 			}
+			s.finishPurges(r)
 			s.refresh(r)
 		}
 	}
@@ -107,14 +111,6 @@ func (s *State) replacedIn(other *State, by *change, saw func(Origin) bool) (ids
 		}
 	}
 	return ids, guessed
-}
-
-// guesses reports whether a salvaged change is only thought to replace another. It then names that twice, which
-// a snapshot keeps and which means nothing to the merge of any release.
-func (c *change) guesses(id changeID) bool {
-	parents := slices.Collect(c.header().parentIDs())
-	i := slices.Index(parents, id)
-	return c.unproven && c.alias == nil && i >= 0 && slices.Contains(parents[i+1:], id)
 }
 
 // absentAncestors lists the changes that s lacks, and from which one of other's descends. Any of them may yet come,

@@ -94,7 +94,7 @@ func (s *State) tombstonesToKeep() tombstones {
 	for _, c := range s.changes {
 		strike := func(id changeID) {
 			if struck, awaited := kept[id]; awaited {
-				kept[id] = c.appendTombstones(struck)
+				kept[id] = c.appendTombstones(struck, s.changes[id])
 			}
 		}
 		for id := range c.header().parentIDs() {
@@ -113,13 +113,19 @@ func (s *State) tombstonesToKeep() tombstones {
 func (s *State) strikeAbsentParents(c *change) {
 	for id := range c.header().parentIDs() {
 		if s.changes[id] == nil {
-			s.tombstones[id] = c.appendTombstones(s.tombstones[id])
+			s.tombstones[id] = c.appendTombstones(s.tombstones[id], nil)
 		}
 	}
 }
 
-func (c *change) appendTombstones(struck []tombstone) []tombstone {
+// appendTombstones appends those that a change leaves on a parent, which is nil if it is absent.
+func (c *change) appendTombstones(struck []tombstone, parent *change) []tombstone {
 	for w := range c.writes() {
+		if parent != nil && w.content() && c.guesses(parent) {
+			if old, has := parent.find(w.key); has && !old.dead() {
+				continue
+			}
+		}
 		if c.applied() || w.dead() {
 			struck = append(struck, tombstoneAt(c, w.key))
 		}

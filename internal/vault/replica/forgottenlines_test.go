@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"testing"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -67,7 +66,27 @@ func TestAValueThatOnlyErasedEditsHadSeenStaysReplacedUnderAnEarlierReleasesSnap
 	t.Parallel()
 	tablet, _ := removeFromADrawerAfter(t, func(_, tablet *device) { tablet.put("bank") }, func(laptop, _ *device) { laptop.put("between") },
 		func(laptop, _ *device) { laptop.changeOften("bank") })
-	knownbug.Shows(t, "L11-what-an-earlier-release-erased-too-early", tablet.conflictError())
+	if err := tablet.conflictError(); err != nil {
+		t.Error(err)
+	}
+}
+
+// Nothing that is left tells whether the laptop had the tablet's password, so the owner is asked.
+func TestALaterValueThatAnEarlierReleasesSnapshotForgotIsInConflictBehindTheNewest(t *testing.T) {
+	t.Parallel()
+	change := func(_, tablet *device) {
+		tablet.edit(func(s *records.State) (records.Draft, error) {
+			return s.Put(tablet.vault.wall, rand.Reader, records.Change{Path: "bank", Set: map[string]string{"password": "later"}})
+		})
+	}
+	tablet, _ := removeFromADrawerAfter(t, func(laptop, tablet *device) { tablet.put("bank"); change(laptop, tablet) },
+		func(laptop, _ *device) { laptop.put("between") }, func(laptop, _ *device) { laptop.changeOften("bank") })
+	state, err := tablet.Records()
+	tablet.vault.ok(err)
+	conflicts := state.Conflicts()
+	if len(conflicts) != 1 || conflicts[0].Values[0].Value != fmt.Sprint("new", records.FormerDepth+1) || conflicts[0].Values[1].Value != "later" {
+		t.Errorf("the conflicts are %+v", conflicts)
+	}
 }
 
 func TestAValueThatWasNeverSeenStaysInConflictWithManyChanges(t *testing.T) {

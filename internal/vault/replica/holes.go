@@ -174,10 +174,14 @@ func (r *Replica) doWithoutHoles(state *records.State) {
 // salvage lists as held what the unusable bases say of the holes. Nothing else may be left of those edits.
 func (r *Replica) salvage(state *records.State) {
 	inHole := func(o records.Origin) bool { return r.holes.edits[o.Rev] == refOf(o) || r.mayBeInSealHole(refOf(o)) }
+	covered := r.setOf(r.active...)
 	for _, k := range r.unusableBases() {
 		if theirs, _, err := r.replay([]*checkpoint{k}, nil, r.applier()); err == nil {
 			set, old := r.setOf(k), r.summaryOf(k)
-			state.Salvage(theirs, func(o records.Origin) bool { return set.Has(refOf(o)) || old.Names(o) }, inHole)
+			// What a checkpoint in use has merged and does not keep was replaced or purged, and a copy must not bring it back.
+			merged := theirs.CopiesOf(func(original format.Ref) bool { return covered.Has(original) && !state.DoesWithout(original) })
+			lacked := func(o records.Origin) bool { return inHole(o) && !merged[o] }
+			state.Salvage(theirs, func(o records.Origin) bool { return set.Has(refOf(o)) || old.Names(o) }, lacked)
 		}
 	}
 }

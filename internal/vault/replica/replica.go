@@ -52,6 +52,7 @@ type Config struct {
 	CheckpointEvery int
 	// EarlierErasing, if it is set, decides in place of agreement whether to erase to a checkpoint of some age, which is then
 	// not agreed. Only tests set it, to reach the states that a release with a timeout has left in stores.
+	// See journal/erasing-by-agreement.md.
 	EarlierErasing func(k format.Hash, age time.Duration, used bool) bool
 	// SpineSpan replaces history.Span. All devices of a vault must have the same.
 	SpineSpan uint64

@@ -66,6 +66,7 @@ func (r *Replica) check(k *checkpoint) {
 		}
 		switch {
 		case ours.state.AppliedDigest() == theirs.state.AppliedDigest() || r.differsOnlyInDoubt(k, len(inputs), ours, theirs.state):
+		case ours.state.HasGuesses() && r.agreesTrustingGuesses(k, inputs, edits, by, theirs.state):
 		case r.readMoreSeals(k, ours) && records.AgreeBeyondOld(ours.state, theirs.state, r.isOld):
 		case !containsAll(theirs.state.Lacks(), ours.state.Lacks()):
 			// Its author had edits that were given up here, so there is nothing whole to compare it with.
@@ -108,6 +109,16 @@ func (r *Replica) agreesWithoutLacks(k *checkpoint, inputs []*checkpoint, edits 
 	}
 	ours, err := r.replayAs(inputs, r.sealsAsReadBy(k, inputs, rest), by)
 	return err == nil && ours.state.AppliedDigest() == theirs.AppliedDigest()
+}
+
+// agreesTrustingGuesses reports whether a checkpoint is what an earlier release would have merged.
+func (r *Replica) agreesTrustingGuesses(k *checkpoint, inputs []*checkpoint, edits []*history.Node, by judge, theirs *records.State) bool {
+	ours, err := r.replayAs(inputs, r.sealsAsReadBy(k, inputs, edits), by)
+	if err != nil {
+		return false
+	}
+	ours.state.TrustGuesses()
+	return ours.state.AppliedDigest() == theirs.AppliedDigest()
 }
 
 // crossedRemoval reports whether an edit's author is suspended, or was removed by a device that had not seen the edit.
