@@ -173,6 +173,10 @@ func TestFoldersOfTheFifthReleaseOpenWhole(t *testing.T) {
 	forEachStory(t, func(f *fifth) {
 		for _, name := range f.devices {
 			d, before := f.open(name), f.showed(name)
+			if before.AwaitHistory > 0 { // That release did not list an old password which only an unusable snapshot had.
+				before.Past = append(before.Past, "mail password=mail-2")
+				slices.Sort(before.Past)
+			}
 			for range 2 { // as it was stored, and as this release has stored it
 				now := f.shown(d)
 				now.LocalOnly = before.LocalOnly // No peer's word counts until that is upgraded.
