@@ -89,12 +89,27 @@ func (r *Replica) HoldsLastCopies() bool {
 // device has yet to merge it, or the peer to use the result.
 func (r *Replica) givenUpOn(p *Peer, edit format.Ref) bool {
 	return slices.ContainsFunc(r.usable, func(k *checkpoint) bool {
-		if !numbers(k.Op.Lacks, runOf(edit)) || !r.setOf(k).Has(edit) {
+		if !numbers(k.Op.Lacks, runOf(edit)) || !r.setOf(k).Has(edit) || !r.mayBeUnder(k.Op.Without, edit) {
 			return false
 		}
 		unused := func(later *checkpoint) bool { return later.MadeUp && r.supersedes(later, k) && !r.startsFrom(p, later) }
 		return slices.Contains(r.active, k) && r.awaitsSearch(k) || slices.ContainsFunc(r.usable, unused)
 	})
+}
+
+// mayBeUnder reports whether an edit may be in the set of a checkpoint that was done without. Only such edits are given up,
+// which tells apart two that a forked author has given one number.
+func (r *Replica) mayBeUnder(without []format.Ref, edit format.Ref) bool {
+	var tips []format.Ref
+	for _, ref := range without {
+		k := r.checkpoint(ref.Hash)
+		if k == nil || k.Spine == nil {
+			return true
+		}
+		tips = append(tips, k.Parents...)
+	}
+	hasNamesake := history.TopOf(tips, edit.Author) >= edit.Seq
+	return len(without) == format.MaxBases || !hasNamesake || r.graph.Under(tips).Has(edit)
 }
 
 func (r *Replica) markSearched() {

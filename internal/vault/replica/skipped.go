@@ -54,10 +54,17 @@ func (r *Replica) leftOutUnexplained() bool {
 
 // mayHaveSkipped reports whether a peer may hold an edit only as a link, without an attachment that is still needed.
 func (r *Replica) mayHaveSkipped(p *Peer, n *history.Node) bool {
-	if !r.hasUnknownBase(p) && !r.setOf(r.basesOf(p)...).Has(n.Ref) {
+	if !r.hasUnknownBase(p) && !r.setOf(r.basesOf(p)...).Has(n.Ref) || r.mergesWhole(p, n.Ref) {
 		return false
 	}
 	return slices.ContainsFunc(r.stillNeeded(n), func(h format.Hash) bool { return r.neverAskedFor(p, h) })
+}
+
+// mergesWhole reports whether a revision is outside every checkpoint that a peer uses. Whatever its bases, the peer then
+// stores that whole, and its gaps tell of the attachments, or it says that it has a hole there.
+func (r *Replica) mergesWhole(p *Peer, rev format.Ref) bool {
+	used := r.usedBy(p)
+	return len(used) == len(p.Stated.Uses) && len(used) < format.MaxBases && !r.setOf(used...).Has(rev)
 }
 
 // mayHaveSkippedErased is mayHaveSkipped for the edits that this device has erased. Which of them had which

@@ -29,10 +29,20 @@ func (r *Replica) acknowledger(author format.DeviceID) func(*history.Node) bool 
 	}
 }
 
-// highestHole returns the highest number in a row of a peer's that it may hold only as a link. Besides the holes
+// sharesHoles reports whether a peer's holes are exactly this device's. Their digest tells that where a number cannot.
+// Neither then has more than the other, unless this device's attic does.
+func (r *Replica) sharesHoles(p *Peer) bool {
+	return r.holes.digest != nil && slices.Equal(p.Stated.Holes, r.holes.digest) && !slices.ContainsFunc(r.findings, isErasedEarly)
+}
+
+// highestHole returns the highest number in a row of a peer's of which it may have less than this device. Besides the holes
 // that it knows of, it will have some if it rests on a checkpoint that is void or false, and has yet to hear so.
+// This device's own edits are never let off, since the owner saved them here.
 func (r *Replica) highestHole(p *Peer, row *format.Row) uint64 {
 	highest := row.Hole
+	if row.Device != r.id && r.sharesHoles(p) {
+		highest = 0
+	}
 	for _, k := range r.basesOf(p) {
 		// A locked peer goes on using a false checkpoint beside its replacement, but that leaves it no holes.
 		if slices.Contains(r.usable, k) || !slices.Contains(p.Stated.Uses, k.Hash.Short()) || r.startsFrom(p, k) {
@@ -184,6 +194,9 @@ func (r *Replica) Synced(edit format.Hash) bool {
 func (r *Replica) erasedAndSynced(edit format.Hash) bool {
 	if r.spineHasRot() {
 		return false // Each read of a record asks, and must not fail the step.
+	}
+	if _, isHole := r.holes.edits[edit]; isHole && slices.ContainsFunc(r.peers, r.sharesHoles) {
+		return false
 	}
 	for _, author := range r.graph.Authors() {
 		if r.graph.Floor(author) == 0 {

@@ -31,6 +31,9 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	if r.state.Joining != nil && r.arrived() && r.awaitedSeals() == 0 {
 		r.state.Joining = nil
 		r.tx.Mark(txn.Records | txn.State)
+		if r.lacksOwnAdmission() {
+			r.advanced() // Only a new statement shows peers that it has joined.
+		}
 	}
 	r.noteVersions()
 	r.resolve(Equivocation, r.roster.Paper.ID) // Earlier releases raised it.

@@ -11,10 +11,11 @@ import (
 // been put back, or the edit may come from a backup or a copy of its folder that it never saw.
 
 // vouches reports whether a peer's statement counts at all. One that is still joining can be neither read nor recovered.
+// It shows that it has joined by reaching its admission, or by a row about itself.
 func (r *Replica) vouches(p *Peer) bool {
 	admission := p.Admission.Ref()
 	joining := p.Admission.Version == format.Version &&
-		history.TopOf(p.Frontier, admission.Author) < admission.Seq && history.TopOf(p.Frontier, p.ID) == 0
+		history.TopOf(p.Frontier, admission.Author) < admission.Seq && p.Stated.Row(p.ID) == nil
 	return !p.Stated.Restored && !p.Stated.Outdated() && !joining && !r.mayBeGone(p)
 }
 
