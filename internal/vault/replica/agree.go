@@ -108,7 +108,7 @@ func (r *Replica) AwaitsConfirming(m *membership.Member) bool {
 // ErasingWait says which devices and removals hold up erasing.
 func (r *Replica) ErasingWait() agreement.Wait {
 	r.review()
-	waiting := r.toErase()
+	waiting := append(r.agreementOn(r.erasedWithoutAgreement()), r.toErase()...)
 	if r.state.Purge != 0 && r.Self().Paired() {
 		// No peer can have agreed to the checkpoint that is about to be written.
 		due := agreement.Checkpoint{Stored: r.wall}
@@ -134,30 +134,37 @@ func (r *Replica) toErase() (waiting []agreement.Checkpoint) {
 	if r.state.Joining != nil || !r.Self().Paired() || !r.checkpointWaits() {
 		return nil
 	}
-	agreedBy := map[*Peer][]*checkpoint{}
-	for _, p := range r.peers {
-		agreedBy[p] = r.agreedBy(p)
-	}
-	for _, k := range r.usable {
-		if k.Erased {
-			continue
-		}
+	unerased := slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return k.Erased })
+	for i, facts := range r.agreementOn(unerased) {
+		k := unerased[i]
 		lacksOld := r.mayLackOldValues(k)
 		if lacksOld && !slices.Contains(r.active, k) {
 			continue // It goes with the one that supersedes it.
 		}
-		facts := agreement.Checkpoint{ID: k.Hash, Stored: k.stored}
 		if r.state.Unreserved != nil || lacksOld {
-			facts.Silent = []format.DeviceID{r.id}
+			facts.Silent = append(facts.Silent, r.id)
 		}
+		waiting = append(waiting, facts)
+	}
+	return waiting
+}
+
+// agreementOn says, for each of some usable checkpoints, which peers have not agreed to it.
+func (r *Replica) agreementOn(checkpoints []*checkpoint) (all []agreement.Checkpoint) {
+	agreedBy := map[*Peer][]*checkpoint{}
+	for _, p := range r.peers {
+		agreedBy[p] = r.agreedBy(p)
+	}
+	for _, k := range checkpoints {
+		facts := agreement.Checkpoint{ID: k.Hash, Stored: k.stored}
 		for _, p := range r.peers {
 			if !r.amongOrUnder(agreedBy[p], k) {
 				facts.Silent = append(facts.Silent, p.ID)
 			}
 		}
-		waiting = append(waiting, facts)
+		all = append(all, facts)
 	}
-	return waiting
+	return all
 }
 
 // agreed reports whether this device has erased to a checkpoint by agreement. It is then never judged again: the device

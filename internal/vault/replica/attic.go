@@ -264,6 +264,10 @@ func (r *Replica) AtticLasts() (left time.Duration) {
 
 func (r *Replica) expireAttic() {
 	r.dateAttic()
+	if r.atticAwaitsAgreement() {
+		r.waiting = true
+		return
+	}
 	surely, _ := r.timeBounds()
 	expired := func(e atticEntry) bool { return e.expired(r.state.Age, surely) }
 	for _, e := range r.attic {

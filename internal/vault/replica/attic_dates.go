@@ -55,7 +55,8 @@ func (r *Replica) atticIsDue() bool {
 		return false
 	}
 	surely, now := r.timeBounds()
-	return now != 0 && slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.undated() || e.expired(r.state.Age, surely) })
+	expired := func(e atticEntry) bool { return e.expired(r.state.Age, surely) }
+	return now != 0 && (slices.ContainsFunc(r.attic, atticEntry.undated) || slices.ContainsFunc(r.attic, expired) && !r.atticAwaitsAgreement())
 }
 
 // dateAttic dates the entries whose time has begun, once the time is known. So a slow clock shortens nothing.

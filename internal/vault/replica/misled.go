@@ -37,6 +37,7 @@ func (r *Replica) reportErased() {
 	switch standing := slices.ContainsFunc(r.findings, isErasedEarly); {
 	case lacks && !standing:
 		r.Report(Finding{Kind: Contested, Devices: []format.DeviceID{r.id}, Detail: ErasedEarly})
+		r.restartAttic()
 	case !lacks && standing && r.stillWithout() == nil:
 		r.resolveErased()
 	}

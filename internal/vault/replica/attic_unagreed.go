@@ -1,0 +1,52 @@
+package replica
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/kv"
+)
+
+// An earlier release may have erased on its timeout, to a checkpoint that a removal is yet to invalidate. The attic then
+// has the only copy of those edits, and deleting it would finish that guess. So it waits for agreement, as erasing does.
+
+// erasedWithoutAgreement returns the checkpoints in use that an earlier release has erased to, once the attic waits for nothing else.
+func (r *Replica) erasedWithoutAgreement() []*checkpoint {
+	if r.cfg.EarlierErasing != nil || len(r.attic) == 0 || !r.Self().Paired() {
+		return nil
+	}
+	surely, _ := r.timeBounds()
+	if !slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.expired(r.state.Age, surely) }) {
+		return nil
+	}
+	return r.checkpointsThat(func(k *checkpoint) bool { return (k.Erased || k.Judged) && !k.Agreed && slices.Contains(r.usable, k) })
+}
+
+func (r *Replica) atticAwaitsAgreement() bool {
+	erased := r.erasedWithoutAgreement()
+	return erased != nil && len(agreement.Decide(r.agreementOn(erased), r.Unconfirmed()).Agreed) < len(erased)
+}
+
+// restartAttic gives the owner the attic's whole time to take edits back, from when he is told to.
+func (r *Replica) restartAttic() {
+	if len(r.attic) == 0 || r.cfg.EarlierErasing != nil {
+		return
+	}
+	notes := r.erasedPurges()
+	for i, e := range r.attic {
+		if e.Age == notYet {
+			continue
+		}
+		r.attic[i].Age, r.attic[i].Date = r.state.Age, 0
+		for j := range notes {
+			if notes[j].Age == e.Age {
+				notes[j].Age = r.state.Age
+			}
+		}
+	}
+	if len(notes) > 0 {
+		r.tx.Put(kv.Meta, purgesKey, format.Encode(notes))
+	}
+	r.saveAttic()
+}
