@@ -304,6 +304,9 @@ func (t *traitor) checkpoint(falsify func(*traitor, *format.Header, []byte) []by
 func (d *device) betray(l *line) error {
 	kind := l.word()
 	falsify := falseCheckpoints[kind]
+	if kind == "swap" {
+		falsify = swapLastValue
+	}
 	if falsify == nil && falseStatements[kind] == nil {
 		fail("script", "unknown lie %q", kind)
 	}
@@ -335,4 +338,11 @@ func (d *device) betray(l *line) error {
 	d.broadcast(&t.letter)
 	l.stats["lies by members: "+kind]++
 	return nil
+}
+
+// swapLastValue puts the script's latest value in capitals, and leaves it under its author's name. It is in no group,
+// since the model does not follow such a value.
+func swapLastValue(t *traitor, _ *format.Header, snapshot []byte) []byte {
+	value := []byte(t.w.writes[len(t.w.writes)-1].value)
+	return bytes.ReplaceAll(snapshot, value, bytes.ToUpper(value))
 }
