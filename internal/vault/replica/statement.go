@@ -62,7 +62,7 @@ func (r *Replica) Draft() format.Statement {
 		if p := r.peer(m.ID); p != nil {
 			row.Echo, row.EchoTime, row.EchoStamp = p.Stated.Counter, p.Stated.Time, p.Stated.Stamp
 			row.Diverged = p.Diverged
-		} else if row.Tips == nil && (!m.Paper || row.Gap == 0) && (m.ID != r.id || !r.lacksOwnAdmission()) {
+		} else if row.Tips == nil && (!m.Paper || row.Gap == 0) && (m.ID != r.id || !r.mustSayJoined()) {
 			// The paper key writes no edits, so its row is always free to carry baseGap.
 			// An empty row about this device says that it has joined, which it can do while locked.
 			continue

@@ -31,7 +31,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	if r.state.Joining != nil && r.arrived() && r.awaitedSeals() == 0 {
 		r.state.Joining = nil
 		r.tx.Mark(txn.Records | txn.State)
-		if r.lacksOwnAdmission() {
+		if r.mustSayJoined() {
 			r.advanced() // Only a new statement shows peers that it has joined.
 		}
 	}

@@ -19,6 +19,13 @@ func (r *Replica) vouches(p *Peer) bool {
 	return !p.Stated.Restored && !p.Stated.Outdated() && !joining && !r.mayBeGone(p)
 }
 
+// mustSayJoined reports whether this device has joined, and its tips do not show that. Like its peers it goes by number,
+// since no statement may depend on reading a spine, which can have rotted.
+func (r *Replica) mustSayJoined() bool {
+	admission := r.Self().Admission
+	return r.state.Joining == nil && admission.Version == format.Version && r.graph.Top(admission.Author) < admission.Seq
+}
+
 // mayBeGone reports whether a peer's folder has been paired again since its latest statement. The disk that it spoke
 // of is then the newcomer's. If only a copy was paired again, the peer will hear of that, and say so.
 func (r *Replica) mayBeGone(p *Peer) bool {
@@ -34,7 +41,7 @@ func (r *Replica) lacksOwnAdmission() bool {
 	return r.state.Joining == nil && admission.Version == format.Version && !r.graph.Holds(admission.Ref())
 }
 
-// showJoined has such a device sign an empty hand-over, since its statements show no other sign that they count.
+// showJoined has such a device sign an empty hand-over, which reaches peers as any revision does.
 func (r *Replica) showJoined() {
 	if r.lacksOwnAdmission() && r.graph.Top(r.id) == 0 && !r.HandingOver() && !r.IsRestored() && r.writable() == nil {
 		err := r.shareKeys(false) // Upkeep puts grants off during a transfer, and the device may be locked before that ends.
