@@ -14,6 +14,6 @@ In seed 6 of the shrunk script it is `mayHaveSkipped`, for another device's seal
 
 **Fix.** The holes came from erasing on a timeout, and [that is gone](../erasing-by-agreement.md). The script failed 34 seeds of 200 at 22f47cc, and now none.
 
-**What is left.** With the old erasing switched on it still fails 34 of 200. So a vault that an earlier release has brought to this state shows the false count still. The code for holes is frozen.
+**Since then** that comparison of digests [has been built](H3-edits-that-a-peer-has-stay-local-only.md), for vaults that an earlier release has brought to this state. Those had still failed 34 seeds of 200.
 
 **Test.** The scenario `seal-local-only-after-a-fork`.

@@ -13,6 +13,6 @@ A password that the thief had purged was lost. Another was held, and the one bef
 
 **Not taken.** Keeping the attic for as long as the alarm stands. That ends only when the edits are back, which may be never.
 
-**Cost.** In such a vault, purged values stay in the attic until an absent device syncs or is removed. `status` names it. In the simulator, the three stories below differ from before only in that.
+**Cost.** In such a vault, purged values stay in the attic until an absent device syncs or is removed. `status` names it.
 
 **Tests.** The scenarios `attic-of-an-earlier-release-awaits-agreement`, `-outlasts-a-thiefs-purge` and `-ends-by-agreement`. Each failed 4 seeds of 4, and now passes 10.

@@ -12,14 +12,24 @@ plain scenarios. Eight of the nine still fail if their devices erase by the old 
 | `upgraded-after-a-thiefs-purge` | An edit that the thief purged is lost, after six weeks | 10 | [S1](S1-after-erasing-too-early.md) |
 | `upgraded-without-an-own-edit` | A device no longer shows an edit of its own | 6 | [L11](L11-weeks-beside-a-removed-device.md) |
 | `upgraded-while-locked-beside-a-removed-device`, `upgraded-while-locked-beside-a-thiefs-purge` | The last password is held, and the one before it shown | 10 each | L11 |
-| `upgraded-while-locked-after-pairing-again` | An edit stays local-only | 3 | L11 |
-| `upgraded-seal-stays-local-only` | The same | 1 | [H3](H3-a-seal-stays-local-only-after-a-fork.md) |
 
-Two more brought back a purged password, and [are fixed](L11-a-purged-value-returns-with-a-repair.md). Under a stored snapshot with ten old values, a replaced value can return in a conflict, which is [a limit](S1-a-locked-device-has-no-lines.md) unless it was the record's first.
+Two more brought back a purged password, and [are fixed](L11-a-purged-value-returns-with-a-repair.md), as are [two that showed an edit as local-only](H3-edits-that-a-peer-has-stay-local-only.md). Under a stored snapshot with ten old values, a replaced value can return in a conflict, which is [a limit](S1-a-locked-device-has-no-lines.md) unless it was the record's first.
 
-**Cause.** Each file in the last column has its own. The code that repairs holes is frozen, and makes the same mistakes as before. In the first row no fix is possible: the edit and the attic that had it were gone before the upgrade.
-In the others nothing new was tried.
+**Cause.** In every row the earlier release had erased the edit and, 30 days later, deleted the attic that had it. A device that is upgraded before that [now keeps the attic](L11-the-attic-expires-after-the-upgrade.md).
+In the first row nothing is left of the value. In the others it is left only in a removed device's snapshot, which the device never confirmed: it was locked, or in the second row had crossed a gap.
+
+**This is a limit.** Take two histories. In both, D sets `bank` from `old` to `good`, is locked, and for 38 days hears only A, which B has removed.
+
+| | A's snapshot says that D's edit set | Applying that is |
+|---|---|---|
+| A is the owner's | `good` | right |
+| A is stolen | a value of the thief's | a removed device's write, under the owner's name |
+
+At the upgrade D has the snapshot and the edit's link. The link is a hash over a body that was encrypted under a random nonce, which is gone, so no value can be tested against it. No program can tell the two stores apart.
+So the value is held under D's name. Reads warn on every device, D raises `contested`, and `held accept --device D` brings it back. If a thief's purge has broken its line, it is then in conflict with the older value.
+
+**Not taken.** In the second row the device was unlocked, and could have noted that the snapshot matched the edits which it did have. The script would probably pass, since the simulator runs today's code before the upgrade too. No real store of an earlier release has such a note.
 
 **What to do.** After upgrading a vault from which a device was removed, sync all its devices. On `contested`, run `undo --paper`, and look at `held`.
 
-**Tests.** Those scripts, each of which passes without the old erasing. All are expected to fail.
+**Tests.** Those scripts, each of which passes without the old erasing. All are expected to fail. The two histories are the scenarios `upgraded-while-locked-holds-the-last-password` and `upgraded-while-locked-beside-a-forged-password`.
