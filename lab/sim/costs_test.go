@@ -149,7 +149,7 @@ var situations = []situation{
 		action: "start all", after: "wait 25s",
 		// Missed: it should take 150 kB at most.
 		limits:  figures{"mailbox fsyncs": 18},
-		reached: spent{260, 75, 56, 215, 48, 18},
+		reached: spent{310, 88, 65, 225, 56, 18},
 	},
 	{
 		name:   "empty wake",

@@ -251,6 +251,9 @@ func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
 	self = self || unpaired && caller != nil && !s.outstanding(caller)
 	l := from.link
 	if caller == nil {
+		if s.x.IsOwn(t) && len(others) == 0 && !unpaired {
+			s.takeOwnCall()
+		}
 		if self || !s.x.IsOwn(t) && !s.asksInVain(t) { // If it calls only others, it may not know this device either.
 			s.askWho(from)
 		}

@@ -73,6 +73,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	add(s.saveAt, s.upkeepAt, s.checkpointAt, s.roomAt, s.keepAt, s.rival.speak.at)
 	for _, p := range s.peers {
 		add(p.confessedAt)
+		add(p.elsewhereAt)
 	}
 	if !s.online {
 		return wake

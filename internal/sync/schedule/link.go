@@ -31,6 +31,7 @@ type link struct {
 	promptAt  time.Duration        // when a peer last answered promptly by it
 	heardAt   time.Duration        // when it last carried anything to this device
 
+	shown   bool          // any copy of this device there has had a sign of it since it opened
 	greet   bool          // it has yet to be greeted in this round
 	greetAt time.Duration // before which that waits
 	// calledBy says when each peer's call was last answered here, and hushed until when another device calls for each.
@@ -143,7 +144,7 @@ func (s *Scheduler) openLink(l *link, roundTrip time.Duration) {
 	if alone && l.failing && s.throttle(&s.reopenedAt, tuning.roundLimit) {
 		s.newRound = true
 	}
-	l.open, l.rtt, l.firstDial, l.lateDial = true, roundTrip, false, false
+	l.open, l.rtt, l.firstDial, l.lateDial, l.shown = true, roundTrip, false, false, false
 	l.calledBy, l.hushed = map[format.DeviceID]time.Duration{}, map[format.DeviceID]time.Duration{}
 	if l.greetAt = 0; l.Role == wire.Mailbox && roundTrip > tuning.liveFor/2 && s.relayOpen() {
 		l.greetAt = s.now + tuning.maxStall // Peers' answers by relay are probably just as late.

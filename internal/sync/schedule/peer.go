@@ -73,6 +73,8 @@ type peer struct {
 
 	copiedAt    time.Duration // when it last said that a copy of it is running
 	restoredAt  time.Duration // or that it was restored, as a copy does at first
+	doubtedAt   time.Duration // when news last came in its name that may be a copy's
+	elsewhereAt time.Duration // when it is told of that on its other paths
 	confessedAt time.Duration // when a second branch in its statement raises the alarm
 }
 
@@ -83,6 +85,7 @@ type contact struct {
 }
 
 func (s *Scheduler) sendTo(c contact, data []byte) {
+	c.link.shown = c.link.shown || c.conn == 0 && !exchange.IsToken(data)
 	s.send(c.link, &wire.Packet{Peer: c.conn, Data: data})
 }
 

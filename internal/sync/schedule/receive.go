@@ -126,7 +126,7 @@ func (s *Scheduler) sight(sum [sha256.Size]byte, m mail) {
 // takeCopy follows an envelope that has come before, which only shows that its path works.
 func (s *Scheduler) takeCopy(from contact, first sighting) {
 	if p := s.peer(first.sender); p != nil {
-		s.heardOn(p, from)
+		s.noteCarried(s.heardOn(p, from))
 		p.owedAck = s.preferRelay(p, from) && first.revisions || p.owedAck
 	}
 }
@@ -172,11 +172,15 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 		s.askAgain(src)
 	}
 	s.heardOn(p, from).revive(m.Purpose)
+	if m.Stated != nil && m.Stated.Hash == p.known.Stated.Hash {
+		s.noteCarried(p.source(from.link, false))
+	}
 	if m.SpellOut {
 		s.x.SetSpellOut(p.known, true)
 	}
 	if p.known.Stated.Counter > before || m.Progress {
 		s.replied(p, m)
+		s.mindCopies(p, m)
 	} else if m.Stated != nil && m.Stated.Counter == before {
 		s.preferRelay(p, from)
 	}

@@ -22,6 +22,9 @@ type source struct {
 	pace     pace
 	fails    [lanes]int
 	retry    [lanes]retry
+	// carriedAt is when this way last brought the peer's latest statement, and written is the peer's last revision in that.
+	carriedAt time.Duration
+	written   uint64
 	// askedFor is the chunks that were missing at its last pull, and lacked the same once it has answered with none.
 	askedFor []format.Hash
 	lacked   map[format.Hash]bool

@@ -212,6 +212,8 @@ func (s *Scheduler) speak() {
 	}
 	s.greetings = slices.DeleteFunc(s.greetings, func(r request) bool { return !s.answerable(r) || s.upToDate(r) })
 	s.tell()
+	s.tellElsewhere()
+	s.showSelf()
 	if s.passed(s.wordAt) || s.wordAt != 0 && s.leaving {
 		s.giveWord()
 	}
