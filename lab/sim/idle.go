@@ -39,6 +39,10 @@ func (w *world) idle(budget int) {
 	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.running() && d.core.Replica.Joining() }) {
 		w.pass(time.Hour)
 	}
+	// So is an answer that the owner is about to give, and the erasing that follows it.
+	for w.ownerAnswers(w.now-time.Hour/2, w.now+time.Hour) {
+		w.pass(time.Hour / 2)
+	}
 	missed := map[*device]bool{}
 	for _, d := range w.devices {
 		d.idleness, missed[d] = idleness{calls: map[wire.Path]int{}}, w.missesPeer(d)
@@ -58,6 +62,18 @@ func (w *world) idle(budget int) {
 			fail("silence", "%s sent %d calls on one path in an idle hour", d.name, most)
 		}
 	}
+}
+
+// ownerAnswers reports whether the owner confirms a removal between two moments.
+func (w *world) ownerAnswers(after, by time.Duration) bool {
+	for _, d := range w.devices {
+		for _, at := range d.answersAt {
+			if at != never && at > after && at <= by {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // missesPeer reports whether a paired device counts one as paired with which it cannot talk.

@@ -143,6 +143,7 @@ func settleHeld(accept bool) func(*device, *line) error {
 	return func(d *device, l *line) error {
 		author := l.optional("")
 		var settled []*write
+		var purged []string
 		known := len(l.revisions)
 		err := d.edit(nil, func(state *records.State, now int64) (records.Draft, error) {
 			var ids []string
@@ -151,6 +152,9 @@ func settleHeld(accept bool) func(*device, *line) error {
 					continue
 				}
 				ids = append(ids, v.ID)
+				if v.Field == records.FieldPurge {
+					purged = append(purged, v.Path)
+				}
 				if write := cmp.Or(l.values[strings.TrimPrefix(v.Field, records.FieldFile)], l.values[v.Value]); write != nil {
 					settled = append(settled, write)
 				}
@@ -165,9 +169,11 @@ func settleHeld(accept bool) func(*device, *line) error {
 		})
 		for _, r := range l.revisions[known:] {
 			for _, write := range settled {
+				// To discard a whole record is to purge it. If that is held in turn, accepting it discards the value again.
+				again := len(write.discarded) > 0 && slices.Contains(purged, write.path)
 				switch {
 				case r.Kind != format.Edit:
-				case accept:
+				case accept && !again:
 					write.accepted = write.accepted.with(r)
 				default:
 					write.discarded = append(write.discarded, r)
