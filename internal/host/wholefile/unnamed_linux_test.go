@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"keystead.example/keystead/internal/knownbug"
 )
 
 func password(f *os.File) error { _, err := f.WriteString("password"); return err }
@@ -78,4 +80,27 @@ func TestFilesAreWrittenWhereLinksAreForbidden(t *testing.T) {
 		t.Errorf("a name that is taken gives %v", err)
 	}
 	expectOnly(t, name)
+}
+
+// A kill leaves whatever has a name at that moment.
+func TestPlainTextHasNoNameWhileItIsWritten(t *testing.T) {
+	run := func() (wrong error) {
+		dir := t.TempDir()
+		err := ReplacePlainText(filepath.Join(dir, "export"), func(f *os.File) error {
+			err := password(f)
+			if files, _ := os.ReadDir(dir); len(files) > 0 {
+				wrong = errors.New("a kill would leave the password in " + files[0].Name())
+			}
+			return err
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		return wrong
+	}
+	if err := run(); err != nil {
+		t.Fatal(err)
+	}
+	forbidLinks(t)
+	knownbug.Shows(t, "remainders-of-fixed-bugs", run())
 }
