@@ -51,6 +51,14 @@ type Letter struct {
 	Lacks *Lacks `cbor:"41,keyasint,omitempty"`
 	// HeldEarlier names the acts for which Held has no room.
 	HeldEarlier []Digest `cbor:"42,keyasint,omitempty"`
+	// Outsiders names writers of deposits for which nobody need wait.
+	Outsiders *Outsiders `cbor:"60,keyasint,omitempty"`
+}
+
+// Outsiders names link keys that are in no stored admission, and have shown that they are not paired.
+type Outsiders struct {
+	Seen []Digest `cbor:"1,keyasint,omitempty"` // by the sender
+	Told []Digest `cbor:"2,keyasint,omitempty"` // by its peers
 }
 
 // Lacks names briefly the chunks that a device lacks.
@@ -63,6 +71,8 @@ type Lacks struct {
 }
 
 const (
+	// MaxOutsiders bounds each list of Outsiders.
+	MaxOutsiders = wire.MaxSlots
 	// MaxListed bounds Letter.Held.
 	MaxListed = 512
 	// MaxListedEarlier bounds Letter.HeldEarlier. It is nine acts for each of MaxMembers, and as long as a list may be.
@@ -112,7 +122,8 @@ var errOversized = malformed("oversized letter")
 func (l *Letter) checkLimits() error {
 	if len(l.Gossip) > 2*MaxPaired || len(l.Want) > MaxWant || len(l.Marks) > MaxMembers ||
 		len(l.Receipts) > wire.MaxSlots || len(l.Offer) > wire.MaxParts || len(l.Held) > MaxListed ||
-		l.Lacks != nil && len(l.Lacks.Names) > MaxLacks {
+		l.Lacks != nil && len(l.Lacks.Names) > MaxLacks ||
+		l.Outsiders != nil && max(len(l.Outsiders.Seen), len(l.Outsiders.Told)) > MaxOutsiders {
 		return errOversized
 	}
 	if slices.ContainsFunc(l.Offer, func(i Item) bool { return i.Size == 0 || i.Size > MaxItem }) {

@@ -100,6 +100,7 @@ func (x *Exchange) Letter(purpose format.Purpose) *format.Letter {
 		x.replica.ListActs(letter)
 	}
 	letter.Lacks, letter.Handovers = x.replica.Lacks(x.serial), x.replica.Handovers()
+	letter.Outsiders = x.replica.Outsiders()
 	return letter
 }
 

@@ -57,6 +57,12 @@ func (s *Scheduler) vetInTurn(m mail, strangersAfter *time.Duration) bool {
 	if heard && unknown && m.link != nil && m.Purpose == format.Tell && m.Statement == nil && m.Short == nil {
 		s.newRound = true // It has answered this device's credentials, and waits to be greeted.
 	}
+	if m.NewOutsider {
+		s.announce = true
+		for _, p := range s.peers {
+			s.waitsForNews(p)
+		}
+	}
 	// Anyone who was ever a member can make up keys, so after a costly failure a path must wait.
 	const cheapTrial, waitPerAct = 8, 10 * time.Millisecond
 	if m.Wasted > cheapTrial {

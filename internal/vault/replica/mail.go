@@ -30,6 +30,8 @@ type Mail struct {
 
 	// Progress says that the letter brought something new, and Skipped that it had revisions which could not be stored.
 	Progress, Skipped bool
+	// NewOutsider says that it has shown its unknown sender not to be paired, which peers have yet to hear.
+	NewOutsider bool
 	// Wasted counts the acts that were tried in vain, to learn who an unknown sender is.
 	Wasted int
 	// Refused lists what was rejected. It holds no secret.
@@ -166,6 +168,7 @@ func (r *Replica) Take(m *Mail) *Peer {
 	r.noteLater(p, m.later)
 	r.noteRelease(p, m)
 	r.noteHandovers(p, m)
+	r.takeOutsiders(p, m)
 	if m.Stated != nil && m.Stated != p.Stated {
 		r.completeAfter(p.Stated, m.Stated) // A request is answered from the statement that came with it.
 	}
@@ -252,6 +255,7 @@ func (r *Replica) introduce(m *Mail) {
 			r.contest(m, roster, sender)
 			r.takeStrangersDismissal(m)
 			r.notesUnapproved(m)
+			r.noteOutsider(m, roster, sender)
 		}
 		// The deposits of a renewed device's earlier identities repeat stored acts, and must not use up its successor's turn.
 		stored := func(rev *format.Revision) bool { return r.acts[rev.Hash] != nil }

@@ -73,6 +73,10 @@ type state struct {
 	Unreserved *unreserved `cbor:"250,keyasint,omitempty"`
 	// TooLarge says that the checkpoint for a purge did not fit.
 	TooLarge tooLarge `cbor:"320,keyasint,omitzero"`
+	// Outsiders says when each of those link keys last showed that it is not paired.
+	Outsiders map[format.PublicKey]int64 `cbor:"370,keyasint,omitempty"`
+	// Heeded is the head in the last mark that this store was found to be behind.
+	Heeded format.Hash `cbor:"371,keyasint,omitzero"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16, 19 to 22, 80, 85, 87 and 187.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }
@@ -133,6 +137,8 @@ type peerState struct {
 	UnopenedAt int64  `cbor:"81,keyasint,omitempty"`
 	// Deposited says that it has left a statement for this folder in a mailbox, and so had read one without finding itself restored.
 	Deposited bool `cbor:"300,keyasint,omitempty"`
+	// Outsiders is as in its latest letter.
+	Outsiders format.Outsiders `cbor:"370,keyasint,omitzero"`
 	// Short stands in for Statement on disk.
 	Short []byte `cbor:"32,keyasint,omitempty"`
 }

@@ -97,6 +97,9 @@ func (r *Replica) MayBeMet(u Unmet) bool {
 	if r.roster.ByLinkKey(u.Key, format.DeviceID{}) != nil {
 		return r.isUnheard(u.Key)
 	}
+	if r.isOutsider(u.Key) {
+		return false
+	}
 	if current, _ := r.Rendezvous(); u.Place == placeName(current) {
 		return true
 	}

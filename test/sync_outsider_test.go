@@ -1,0 +1,60 @@
+package keystead_test
+
+import "testing"
+
+// afterAThiefsRenewals returns a device that has removed a phone, whose thief had left deposits under new keys.
+func afterAThiefsRenewals(t *testing.T, renewals int) (*world, *device) {
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	phone.Disconnect()
+	laptop.Disconnect()
+	for range renewals {
+		w.ok(phone.Renew("", passphrase, false))
+		_ = phone.Sync(w.context(phone)) // It leaves a deposit, which no peer confirms.
+	}
+	w.ok(phone.Close())
+	w.ok(laptop.RemoveDevice("d1"))
+	laptop.Connect()
+	return w, laptop
+}
+
+func TestAThiefsNewKeysDoNotFailANewcomersSync(t *testing.T) {
+	t.Parallel()
+	w, laptop := afterAThiefsRenewals(t, 1)
+	newcomer := w.pair(laptop, w.blank(), "new")
+	w.converge(laptop, newcomer)
+	w.reopen(newcomer)
+	w.ok(newcomer.Sync(w.context(newcomer)))
+}
+
+func TestANewcomerPassesOnWordOfAThiefsNewKeys(t *testing.T) {
+	t.Parallel()
+	w, laptop := afterAThiefsRenewals(t, 2)
+	first := w.pair(laptop, w.blank(), "first")
+	w.converge(laptop, first)
+	w.ok(laptop.Close())
+	second := w.pair(first, w.blank(), "second")
+	w.converge(first, second)
+	w.reopen(second)
+	w.ok(second.Sync(w.context(second)))
+}
+
+func TestWordOfAThiefsLaterKeysComesByMailbox(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	phone.Disconnect()
+	w.ok(laptop.RemoveDevice("d1"))
+	newcomer := w.pair(laptop, w.blank(), "new")
+	w.converge(laptop, newcomer)
+	w.reopen(laptop)
+	w.reopen(newcomer)
+	w.ok(phone.Renew("", passphrase, false))
+	_ = phone.Sync(w.context(phone)) // It hears of its removal.
+	w.ok(phone.Close())
+	w.ok(laptop.Sync(w.context(laptop)))
+	w.ok(laptop.Close())
+	w.ok(newcomer.Sync(w.context(newcomer)))
+}
