@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -30,11 +31,6 @@ func (v *Vault) ownMarkName(id format.DeviceID) format.DeviceID {
 	return markName("own mark", id[:], v.path())
 }
 
-// heededMarkName is that of the device's mark as this folder was last compared with it, so that one loss raises one alarm.
-func (v *Vault) heededMarkName(id format.DeviceID) format.DeviceID {
-	return markName("heeded mark", id[:], v.path())
-}
-
 // further reports whether one of a device's marks shows more history than another. Its successor's is past all of its own.
 func further(id format.DeviceID, a, b kv.Mark) bool {
 	switch {
@@ -52,18 +48,17 @@ func wentAside(shared, own kv.Mark) bool {
 	return shared.Device == own.Device && shared.Counter > own.Counter && shared.Pos <= own.Pos && shared.Head != own.Head
 }
 
-func (v *Vault) readMark(id format.DeviceID) kv.Mark {
-	own, shared := v.marks.Read(v.ownMarkName(id)), v.marks.Read(id)
-	if wentAside(shared, own) {
-		return shared // The alarm takes the folder's counter past it, so it is raised once.
+// checkMarks compares a store that has just been opened with all that is kept outside its folder.
+func (v *Vault) checkMarks(c *core.Core) {
+	id := c.Replica.ID()
+	c.CheckMark(machine{v})
+	if own, shared := v.readMark(id), v.marks.Read(id); further(id, shared, own) || wentAside(shared, own) {
+		c.Replica.CompareOnce(shared)
 	}
-	if !further(id, shared, own) || own != (kv.Mark{}) && !further(id, shared, v.marks.Read(v.heededMarkName(id))) {
-		return own
-	}
-	v.heeded = shared
-	shared.Counter = max(shared.Counter, own.Counter)
-	return shared
+	v.checkTenant(c)
 }
+
+func (v *Vault) readMark(id format.DeviceID) kv.Mark { return v.marks.Read(v.ownMarkName(id)) }
 
 // goesOn reports whether this folder has stored history since its last mark, which a copy that is only read does not.
 func (v *Vault) goesOn(id format.DeviceID, mark kv.Mark) bool {
@@ -71,16 +66,12 @@ func (v *Vault) goesOn(id format.DeviceID, mark kv.Mark) bool {
 	return own != (kv.Mark{}) && further(id, mark, own)
 }
 
-// writeMark follows a commit, so any alarm that readMark's answer called for is on disk.
+// writeMark follows a commit, so any alarm that checkMarks raised is on disk.
 func (v *Vault) writeMark(id format.DeviceID, mark kv.Mark) error {
 	shared := v.marks.Read(id)
 	level := mark.Device == shared.Device && mark.Pos == shared.Pos && mark.Head == shared.Head
 	latest := further(id, mark, shared) || mark.Counter > shared.Counter && (level || mark.Device == shared.Device && v.goesOn(id, mark))
 	err := v.marks.Write(v.ownMarkName(id), mark)
-	if v.heeded != (kv.Mark{}) && further(id, v.heeded, mark) {
-		err = errors.Join(err, v.marks.Write(v.heededMarkName(id), v.heeded))
-	}
-	v.heeded = kv.Mark{}
 	if latest {
 		err = errors.Join(err, v.marks.Write(id, mark))
 	}

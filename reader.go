@@ -73,8 +73,7 @@ func freeze(ctx context.Context, o Options) (*frozen, error) {
 		return nil, err
 	}
 	known := v.core.Replica.IsRestored()
-	v.core.CheckMark(machine{v})
-	v.checkTenant(v.core)
+	v.checkMarks(v.core)
 	if snapshot.Behind() {
 		v.core.Replica.FoundBehind()
 	}

@@ -178,10 +178,27 @@ func (r *Replica) Compare(m kv.Mark) {
 	switch {
 	case m == kv.Mark{}:
 	case m.Device != r.id:
-		r.swappedBack(0) // It has been succeeded, and each identity counts from zero.
+		r.heed(m.Head, 0) // It has been succeeded, and each identity counts from zero.
 	case m.Counter > own.Counter || m.Pos > own.Pos || m.Pos == own.Pos && m.Head != own.Head:
-		r.swappedBack(m.Counter)
+		r.heed(m.Head, m.Counter)
 	}
+}
+
+// CompareOnce is Compare for a mark that may stay ahead for good, on history that a restore has lost.
+// The store itself remembers the alarm, so that moving its folder raises no other.
+func (r *Replica) CompareOnce(m kv.Mark) {
+	if m.Head != r.state.Heeded {
+		r.Compare(m)
+	}
+}
+
+// heed raises the alarm for a mark. A second leap in one start would pass for a sign of a running copy.
+func (r *Replica) heed(head format.Hash, counter uint64) {
+	if !r.leapt || counter > r.counter {
+		r.swappedBack(counter)
+	}
+	r.state.Heeded = head
+	r.tx.Mark(txn.State)
 }
 
 // CompareTenant checks the store against the device that last used its folder. A store made in
