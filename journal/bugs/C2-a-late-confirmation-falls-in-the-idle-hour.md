@@ -1,6 +1,6 @@
 # The simulator's `silence` counts the calls that follow a late confirmation
 
-State: open
+State: fixed
 
 **Found by** the simulator, in default seed 5212. The fault is the check's. Nothing is lost, and the real programs were not tried.
 
@@ -11,6 +11,6 @@ For 20 minutes after any such change it calls a peer that has had a running copy
 
 Shrunk, the script fails 5 seeds of 20. It fails none with three hours more before `idle`, and none if the owner never confirms.
 
-**Not done.** `idle` could start its wait again when the owner confirms. That would loosen a check, and there was no time to sweep it. Until then a sweep can fail in this way.
+**Fix.** `idle` begins to count only half an hour after the last confirmation that would fall near its hour. The hour and its budget are unchanged.
 
-**Test.** `lab/sim/known/late-confirmation-in-the-idle-hour.txt`.
+**Test.** The scenario `late-confirmation-in-the-idle-hour`, which was expected to fail.

@@ -14,7 +14,10 @@ With all of them hung, a plain `sync` gave up after 20 s of its 30, and said tha
 
 **Tried, and undone.** `Sync` told the scheduler its deadline, and the wait for mailboxes ended 10 s before it, or halfway if that was later. The short `sync` then met its peer.
 A model tester of that fix ran `doctor`, which syncs for 5 s, beside a mailbox that answered 4 to 8 s late with word of a removal. The removed phone was met first, and read a new password, in 8 runs of 8 (`doctor-gives-a-removed-phone-the-new-password`).
-That is worse than a `sync` that fails and says so. The end would be to carry the time waited from one process to the next, which was not tried.
+That is worse than a `sync` that fails and says so.
+
+**Considered, not built.** Carrying the time waited from one process to the next has the same fault. Four runs of `doctor` would add up to 20 s, and none would have given that mailbox its 8 s.
+Within a short run, a hung mailbox and a slow one with word of a removal look alike, so this is the price of waiting for slow ones.
 
 **Fix of the rest.** After a step that was held up, the round waits for the answer.
 

@@ -26,8 +26,12 @@ So a folder that stayed in its place, while an older copy went on elsewhere, gav
 
 **Tests.** In `oldcopy_test.go`. `TestReadingACopyOfTheFolderLeavesTheLiveOneAsItWas` was seen to fail before the first fix, and `TestReadingACopyBesideARunningDeviceHidesNoRollback` and `TestACopyThatWasCurrentOnceIsAlarmedAfterAnOlderOneIsRead` with it.
 
-**Cost.** Up to two more small files for each folder. Each commit that moves the head reads one small file and writes one more, without fsync; not measured.
-False alarms that remain: a folder at a new path, if a copy with the same history and a lower counter was read first, or if it was once restored and has stored nothing since.
+**Cost.** One more small file for each folder. Each commit that moves the head reads one small file and writes one more, without fsync; not measured.
+False alarms that remain: a folder at a new path, if a copy with the same history and a lower counter was read first.
 A copy that 49c67af opens still lowers the device's mark, but not the folder's.
-A store that is put back in its own place raises the alarm at two starts, if nothing is stored between them: the first goes by the folder's mark, and so does not note that the device's was heeded.
-That and the move after a restore [have tests](remainders-of-fixed-bugs.md). One try at the move after a copy was read raised no alarm, probably since the live folder had never gone online to raise its counter.
+One try at the move after a copy was read raised no alarm, probably since the live folder had never gone online to raise its counter.
+
+**Two false alarms were left.** Which mark had been heeded was kept in a file named by the folder's path, and only if the device's mark had raised the alarm. So a store that was put back in its place
+raised it at two starts, and again when it was moved. The store now remembers the head by which it was last alarmed (`CompareOnce`), and that file is gone.
+The folder's own mark is still compared every time, or a copy that has had its alarm could replace the live store in silence. The tests are in `oldcopy_once_test.go`; the first two were expected to fail.
+A folder that 22f47cc found restored, and that has stored nothing since, raises the alarm once more after the upgrade. That is from a reading.

@@ -11,6 +11,8 @@ State: fixed
 **Fix.** An empty file tries the link before anything is written. Copying after a failed link was the other option; it needs twice the room, and by then the old file may be gone.
 Plain text that replaces a file now removes the old one and takes its name, so it never has a second. A kill between the two leaves neither, which costs one more export;
 backups, which are encrypted and may be the only copy, are still replaced in one step. Systems with no unnamed files must write under some name, so there a kill still leaves one until the next write.
+That is a limit. Writing under the final name would leave the same text, looking like a whole export. A second process that tidies up would not outlast a power cut, a pulled stick or a kill of both.
+`TestPlainTextHasNoNameWhileItIsWritten` passes with unnamed files, and is expected to fail where links are forbidden.
 
 **Tests.** `TestFilesAreWrittenWhereLinksAreForbidden`, `TestPlainTextReplacesAFileWithoutASecondName`.
 

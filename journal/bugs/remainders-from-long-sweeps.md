@@ -27,13 +27,12 @@ None loses a value or brings one back. None was tried on the real programs, and 
 
 | Seeds | How it shows | What is known | Script |
 |---|---|---|---|
-| `--copies` 11001125, 11000589 | A folder and its copy both run. The folder lacks the copy's edit, and has no alarm, still after ten minutes | The peer passes the edit on by one relay, which the folder reaches just afterwards. The copy's acknowledgement counts for both, since they are one device. A `sync` or the peer's next edit ends it, and so does a day's wait | `copy-misses-what-its-twin-confirms` |
 | `--traitor checkpoints` 11000589 | A locked device shows a thief's edit as local-only, still after nine days | He hid another edit with that number under a checkpoint, and the peer has given that one up. An unlock ends it. Probably `givenUpOn`, which goes by number | `locked-beside-a-forked-edit` |
 | default 12000321 | About 700 messages in each idle hour, still after a day | A removed device pairs a folder again, which stays joining. A newcomer that the folder had just paired calls for its old keys, and it answers every call | `answers-calls-for-ever` |
 | `--turns` 13003038 | A device at 64 kbit/s that only takes turns goes on showing two edits as local-only, in 5 seeds of 60 | Its peers have them. In the traced seed it reads six boxes at once, no answer comes whole within 26 s, and it drops them all, at every turn. It passes without that link, or with all online | `local-only-in-turns-on-a-slow-link` |
-| `--tangles` 13001392 | `lost-edit`, by the model's fault | A folder discards a held record and is paired again, so that is held as a purge. The owner accepts all that is listed, the purge too, and the model does not note that. The value stays if he accepts only its author's edits | `model-misses-an-accepted-purge` |
 
-**Fixed since.** `undo --paper` or a recovery [brought back a purged value](L11-weeks-beside-a-removed-device.md), and `held` [named a purged file](S3-held-names-a-purged-file.md). A removed phone was listed as waiting, which [the roll](../the-roll.md) ended.
+**Fixed since.** A folder [lacked its running copy's edit](W-a-copy-confirms-for-its-folder.md). `--tangles` 13001392 was the model's fault: it missed that accepting the held purge of a discarded record discards its value again (`accepted-purge-of-a-discarded-record`).
+`undo --paper` or a recovery [brought back a purged value](L11-weeks-beside-a-removed-device.md), and `held` [named a purged file](S3-held-names-a-purged-file.md). A removed phone was listed as waiting, which [the roll](../the-roll.md) ended.
 With the roll `no-bundle-tells-a-recovered-device` also stopped failing, and is now a scenario; why was not traced.
 
 ## Seeds that belong elsewhere

@@ -17,7 +17,6 @@ The worst are first. Scripts are in `lab/sim/known`; each failed in 20 seeds of 
 | 13 | [The paper key still opens what I purged with `--now`](L5-final-purge-comes-back.md): after recovery from an older backup, after pairing again before any peer had the purge, or if the mark of 49c67af's `--now` is lost. The bytes can also reach the attic [in a peer's snapshot](L5-purge-now-ends-the-wrong-purges.md) or [an unreadable seal](L5-a-later-seal-takes-final-bytes-to-the-attic.md) | Change a password that must be dead | `TestAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup` |
 | 14 | [A purged record is back after pairing again](S3-pairing-again-drops-a-purge-of-the-last-release.md), if 49c67af began that pairing and left it unfinished for 30 days. Where a delete is held for it, [accepting that leaves the value in the trash](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) | Purge it again | `TestAcceptingAPurgeWhosePairingTheSecondReleaseBeganLeavesNoValue`, for the trash |
 | 18 | [A vault of version 1 cannot be upgraded](L1-large-upgrade-is-refused.md), with an error, if its edits pass about 3.5 GiB. A peer without room for a large seal waits for it | Export and import instead; make room on the peer | `TestAPackOfMoreChunksThanOneSealNamesIsSealed`, with as many chunks and far fewer bytes. None for the peer |
-| 19 | [A false `restored` alarm](W4-reading-a-copy-marks-the-live-folder.md) on a folder that was once restored and is then moved, at the second start after a store was put back, or after 49c67af has opened a copy | Sync with a peer | `TestAFolderThatWasOnceRestoredIsNotAlarmedAgainWhenItIsMoved`, `TestAStoreThatIsPutBackInItsPlaceRaisesOneAlarm`. None for 49c67af |
 
 Rows 5, 11, 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-design-removes), and keep their tests. The rows that have left the table:
 
@@ -30,9 +29,10 @@ Rows 5, 11, 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-
 | 9: `--paper` pairs a stolen device again | Fixed by [the roll](../the-roll.md) |
 | 10: `log --device` omits a thief's purge | [Fixed](S2-thiefs-purge-leaves-no-trace.md) |
 | 12: a crossed restore loses old passwords | [Fixed](L8-a-crossed-restore-loses-old-passwords.md) |
-| 15: a killed export leaves plain text | [Fixed](W8-no-file-is-written-without-hard-links.md) where a file can be written with no name, as on Linux. Elsewhere it remains, with no test |
-| 16: part of a large edit shows | [Fixed](W-a-peer-shows-part-of-a-large-edit.md) |
+| 15: a killed export leaves plain text | [Fixed](W8-no-file-is-written-without-hard-links.md) where a file can be written with no name, as on Linux. Elsewhere it is a stated limit, which `TestPlainTextHasNoNameWhileItIsWritten` shows |
+| 16: part of a large edit shows | [Fixed](W-a-peer-shows-part-of-a-large-edit.md), but for [a stated limit](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md), which `TestSuchAPartIsWarnedOfThoughNoPeerThatWasHeardHasTheRest` shows |
 | 17: a purge waits for an absent device's part | The price of [erasing by agreement](../erasing-by-agreement.md#the-price) |
+| 19: false `restored` alarms | [Fixed](W4-reading-a-copy-marks-the-live-folder.md) after a move and at a second start. One remains after 49c67af has opened a copy: that program writes the mark of a copy that has gone on |
 
 **Rows 9 to 20** were found by a reading. Where a row lists several ways, its test shows the one that it names, and the others have none.
 
