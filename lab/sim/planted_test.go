@@ -19,7 +19,7 @@ var planted = []bug{
 	{"numbers compared without hashes", "vault/history/cover.go", "case s == nil && trust == Likely && t.Seq > c.top():", "case s == nil && t.Seq >= c.top():"},
 	{"attachments left out of synced", "vault/replica/synced.go", "(len(n.Chunks) == 0 || !r.may", "(true || !r.may"},
 	{"divergence not flagged", "vault/replica/observe.go", "&& r.graph.Lead(r.atMost(p)) > 0; p.apart {", "&& r.graph.Lead(r.atMost(p)) > 1; p.apart {"},
-	{"swapped folder not noticed", "vault/replica/rollback.go", "		r.swappedBack(m.Counter)\n", ""},
+	{"swapped folder not noticed", "vault/replica/rollback.go", "		r.heed(m.Head, m.Counter)\n", ""},
 	{"echo believed without its stamp", "vault/replica/observe.go", "if !p.falseEcho {", "if true {"},
 	{"act without a cause stored", "vault/replica/allowance.go", "case !r.hasCause(rev):", "case false:"},
 	{"earlier keys left sealed", "vault/keys/ring.go", "found = r.addKeys(plain, a.Op.Earlier.IDs)", "found, _ = a.Op.Earlier.IDs, plain"},
