@@ -27,7 +27,6 @@ None loses a value or brings one back. None was tried on the real programs, and 
 
 | Seeds | How it shows | What is known | Script |
 |---|---|---|---|
-| `--traitor checkpoints` 11000589 | A locked device shows a thief's edit as local-only, still after nine days | He hid another edit with that number under a checkpoint, and the peer has given that one up. An unlock ends it. Probably `givenUpOn`, which goes by number | `locked-beside-a-forked-edit` |
 | default 12000321 | About 700 messages in each idle hour, still after a day | A removed device pairs a folder again, which stays joining. A newcomer that the folder had just paired calls for its old keys, and it answers every call | `answers-calls-for-ever` |
 | `--turns` 13003038 | A device at 64 kbit/s that only takes turns goes on showing two edits as local-only, in 5 seeds of 60 | Its peers have them. In the traced seed it reads six boxes at once, no answer comes whole within 26 s, and it drops them all, at every turn. It passes without that link, or with all online | `local-only-in-turns-on-a-slow-link` |
 
@@ -76,6 +75,6 @@ At 4281caa, 1,000 fresh seeds each of `--thieves`, `--tangles` and `--upgrades` 
 | Seeds | How it shows | What is known |
 |---|---|---|
 | 31000191, 31000733 | Still restored | Both earlier peers are destroyed and not removed: the cost of [waiting for an earlier peer](W-a-newcomer-from-before-the-alarm-refills.md) |
-| 31000822 | A copied device goes on showing an edit as local-only | 20 seeds of 20 fail, at 22f47cc too, and none if its peer is unlocked. The cause was not traced, and no fix was tried. The script is `local-only-beside-a-locked-peer` |
+| 31000822 | A copied device goes on showing an edit as local-only | 20 seeds of 20 fail, at 22f47cc too, and none if its peer is unlocked. It [is fixed](H3-edits-that-a-peer-has-stay-local-only.md), as is `--traitor checkpoints` 11000589 |
 
 One record under load at that commit, of 2,453 edits and 43 faults on real programs, had no lost or wrong value. It ended early: a device that was paired unknown to the signer of a roll stayed suspended, as [the rule](../the-roll.md) says, and the harness never approves one.
