@@ -48,4 +48,7 @@ func TestSalvagedValueOfARecordMadeAnewSparesTheFirstRecord(t *testing.T) {
 	thief.set("bank", "password", "later")
 	a.receive(thief.batches[len(thief.batches)-1])
 	equal(t, "the first record's value is current", liveValues(a.State)[[3]string{"bank", "password", "first record"}], true)
+	thief.purge("bank")
+	a.receive(thief.newest())
+	equal(t, "it outlives the second record's purge", liveValues(a.State)[[3]string{"bank", "password", "first record"}], true)
 }
