@@ -20,8 +20,10 @@ It is a rule of the merge, so it holds whether the edit comes from an attic, a p
 | Name the absent parents | That reaches one step back |
 | Sign the purge again at `undo --paper` | It misses an edit that a peer brings, and a restored device signs nothing |
 
-**What still returns.** A change that is not shown to be an ancestor outlives the purge, as a concurrent edit does, with a conflict on `@path`. That includes an ancestor whose line runs through an edit that never comes back.
+**What still returns.** A change that is not shown to be an ancestor outlives the purge, as a concurrent edit does, with a conflict on `@path`. That includes an ancestor whose line runs through an edit that never comes back, or that a snapshot has forgotten. A merge of the whole history would end that one.
 A purge that an earlier release wrote ends only what it names, since its bytes are also those of a discard.
+
+**Wrong at first.** The line also broke at a salvaged change that had been purged before its edit came back. A sweep found that (`--tangles --midway` 31200132), and it is the scenario `upgraded-purge-passes-a-forgotten-change`.
 
 **Tests.** The scenario `upgraded-undo-brings-back-a-later-purge`, and `purge_ancestors_test.go`, of which three failed before and one guards the other side.
 The simulator's model now counts those ancestors among what such a purge ends, and so requires that they are gone.

@@ -130,6 +130,8 @@ type State struct {
 	waiting map[changeID][]*change
 	// gone holds the copied changes that a snapshot left out because they were spent.
 	gone map[changeID]struct{}
+	// goneLines has the parents of those that have come again since.
+	goneLines map[changeID][]changeID
 	// tombstones is what the bases remember for changes that have yet to come whole.
 	tombstones tombstones
 	// lacks is the edits that were given up, and hasHoles says that some of them are being given up now.
@@ -270,6 +272,7 @@ func touch(stale []*record, r *record) []*record {
 func (s *State) add(c *change) *record {
 	s.unmask(c)
 	if _, gone := s.gone[c.id]; gone {
+		s.noteGoneLine(c)
 		return nil
 	}
 	alias := c.alias

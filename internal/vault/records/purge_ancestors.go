@@ -72,7 +72,7 @@ func (s *State) purgeAncestors(r *record) {
 		c.kill(c.header().all())
 		for id := range c.header().parentIDs() {
 			if s.changes[id] == nil && !c.guessed[id] {
-				s.addTombstone(id, struck)
+				todo = s.strikeAncestor(todo, id, struck)
 			}
 		}
 		for p := range s.parentsOf(c) {
@@ -81,6 +81,38 @@ func (s *State) purgeAncestors(r *record) {
 			}
 		}
 	}
+}
+
+// noteGoneLine keeps the parents of a change that has come after a snapshot let go of it, since a purge may pass through it.
+func (s *State) noteGoneLine(c *change) {
+	if c.unproven {
+		return
+	}
+	if s.goneLines == nil {
+		s.goneLines = map[changeID][]changeID{}
+	}
+	h := c.header()
+	s.goneLines[c.id] = slices.Collect(h.parentIDs())
+	if struck := ancestorTombstone(h.record); slices.Contains(s.tombstones[c.id], struck) {
+		s.strikeAncestor(nil, c.id, struck)
+	}
+}
+
+// strikeAncestor puts a tombstone on a change and along the lines of those that are gone. It appends those that s has to found.
+func (s *State) strikeAncestor(found []*change, first changeID, struck tombstone) []*change {
+	s.addTombstone(first, struck)
+	for todo := []changeID{first}; len(todo) > 0; todo = todo[1:] {
+		if c := s.changes[todo[0]]; c != nil {
+			found = append(found, c)
+		}
+		for _, id := range s.goneLines[todo[0]] {
+			if !slices.Contains(s.tombstones[id], struck) {
+				s.addTombstone(id, struck)
+				todo = append(todo, id)
+			}
+		}
+	}
+	return found
 }
 
 // shieldsTwin reports whether killing a held change would end a value of another record.

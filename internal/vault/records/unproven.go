@@ -61,8 +61,10 @@ func (s *State) tombstonesToKeep() tombstones {
 			kept[id] = slices.Clip(s.tombstones[id])
 		}
 	}
-	for id := range s.tombstones {
-		if !isPurgeMark(id) {
+	for id, struck := range s.tombstones {
+		if _, gone := s.gone[id]; gone && len(s.lacks) > 0 {
+			kept[id] = slices.Clip(struck) // It may yet come, and lead a purge on to its parents.
+		} else if !isPurgeMark(id) {
 			await(id)
 		}
 	}
