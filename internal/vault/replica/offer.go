@@ -41,7 +41,9 @@ func (r *Replica) actsFor(p *Peer) []*act {
 				continue
 			}
 			n := r.graph.Get(a.Hash)
-			if n == nil || (all || a.Kind.IsMembership()) && !r.graph.Covers(p.Frontier, n, history.Proved) {
+			passed := n != nil && r.graph.Covers(p.Frontier, n, history.Proved)
+			// Its tips may have passed an act by links alone. Only its list shows that, and no history will bring it.
+			if n == nil || passed && p.HasListed() || !passed && (all || a.Kind.IsMembership()) {
 				acts = append(acts, a)
 			}
 		}

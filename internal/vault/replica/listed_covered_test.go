@@ -1,0 +1,25 @@
+package replica_test
+
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// A restored device can take a base whose links pass an act that it never got.
+func TestAnActThatAPeerDoesNotListIsSentThoughItsTipsAreBeyondIt(t *testing.T) {
+	t.Parallel()
+	laptop, _ := largeFolder(t)
+	stated, pull := *laptop.Statement(), new(format.Letter)
+	stated.Roster[0]++
+	laptop.ListActs(pull)
+	last := len(pull.Held) - 1
+	lacked := pull.Held[last]
+	pull.Held = pull.Held[:last]
+	asker := replica.Asker(&stated, nil)
+	asker.TakeList(&replica.Mail{Letter: pull, Stated: &stated})
+	if acts := laptop.ActsFor(asker); len(acts) != 1 || acts[0].Hash.Short() != lacked {
+		t.Errorf("%d acts are sent, want only the one that is lacked", len(acts))
+	}
+}
