@@ -12,6 +12,7 @@ plain scenarios. Eight of the nine still fail if their devices erase by the old 
 | `upgraded-after-a-thiefs-purge` | An edit that the thief purged is lost, after six weeks | 10 | [S1](S1-after-erasing-too-early.md) |
 | `upgraded-without-an-own-edit` | A device no longer shows an edit of its own | 6 | [L11](L11-weeks-beside-a-removed-device.md) |
 | `upgraded-while-locked-beside-a-removed-device`, `upgraded-while-locked-beside-a-thiefs-purge` | The last password is held, and the one before it shown | 10 each | L11 |
+| `upgraded-with-a-line-that-a-purge-broke` | A replaced password is in conflict with the newest | 5 of 5 | `--tangles --midway`, seed 73000185 |
 
 Two more brought back a purged password, and [are fixed](L11-a-purged-value-returns-with-a-repair.md), as are [two that showed an edit as local-only](H3-edits-that-a-peer-has-stay-local-only.md). Under a stored snapshot with ten old values, a replaced value can return in a conflict, which is [a limit](S1-a-locked-device-has-no-lines.md) unless it was the record's first.
 
@@ -27,6 +28,13 @@ In the first row nothing is left of the value. In the others it is left only in 
 
 At the upgrade D has the snapshot and the edit's link. The link is a hash over a body that was encrypted under a random nonce, which is gone, so no value can be tested against it. No program can tell the two stores apart.
 So the value is held under D's name. Reads warn on every device, D raises `contested`, and `held accept --device D` brings it back. If a thief's purge has broken its line, it is then in conflict with the older value.
+
+**The last row** has the same cause. The edits between the two values were only on devices that are gone, and the removed device's purge took their line out of its snapshot.
+The last of them may have replaced the older value, or have been saved from a form that was opened without it, or be the thief's own under the owner's name. So it is a guess, and a guess is shown as a conflict.
+That one device wrote both values settles none of the three. Those other histories were reasoned, not run. The scenario `upgraded-with-a-broken-line-asks-the-owner` holds the conflict.
+
+Seeds 31100040 and 31100137 of `--thieves --midway` shrink to the first row: the thief purges, and 48 days pass. In the first the lost edit is a delete, so the record is back. They fail in 10 and 5 of 10 seeds,
+and in none if the devices are upgraded, or meet, before the attic's 30 days are up.
 
 **Not taken.** In the second row the device was unlocked, and could have noted that the snapshot matched the edits which it did have. The script would probably pass, since the simulator runs today's code before the upgrade too. No real store of an earlier release has such a note.
 
