@@ -12,7 +12,12 @@ import (
 // Each message has one valid form: whatever decodes, Append writes back as it was.
 //
 // The exception is a Hello of another version, of which only Version is read.
-func Decode(frame []byte) (Message, error) {
+func Decode(frame []byte) (Message, error) { return decode(frame, false) }
+
+// DecodeUnsigned is Decode for a frame of AppendUnsigned's.
+func DecodeUnsigned(frame []byte) (Message, error) { return decode(frame, true) }
+
+func decode(frame []byte, unsigned bool) (Message, error) {
 	h, err := ParseHeader(frame)
 	if err != nil {
 		return nil, err
@@ -20,7 +25,7 @@ func Decode(frame []byte) (Message, error) {
 	if h.Size == 0 || len(frame) != h.Size+h.Body {
 		return nil, fmt.Errorf("%w: not exactly one frame", ErrMalformed)
 	}
-	return decodeBody(h.Type, frame[h.Size:])
+	return decodeBody(h.Type, decoder{rest: frame[h.Size:], unsigned: unsigned})
 }
 
 // DecodePacket decodes the body of a Packet's frame without allocating.
@@ -30,8 +35,7 @@ func DecodePacket(body []byte) (Packet, error) {
 	return p, d.finish(TypePacket)
 }
 
-func decodeBody(t Type, body []byte) (Message, error) {
-	d := decoder{rest: body}
+func decodeBody(t Type, d decoder) (Message, error) {
 	m := d.message(t)
 	if err := d.finish(t); err != nil {
 		return nil, err
@@ -41,8 +45,9 @@ func decodeBody(t Type, body []byte) (Message, error) {
 
 // decoder yields zeros after its first failure, which finish reports.
 type decoder struct {
-	rest   []byte
-	failed bool
+	rest     []byte
+	failed   bool
+	unsigned bool
 }
 
 func (d *decoder) message(t Type) Message {
@@ -50,7 +55,7 @@ func (d *decoder) message(t Type) Message {
 	case TypeHello:
 		return d.hello()
 	case TypeWelcome:
-		return &Welcome{Version: d.byte(), Observed: d.addrPort(), Quota: uint32(d.uint(math.MaxUint32))}
+		return &Welcome{Version: d.byte(), Observed: d.addrPort(), Quota: uint32(d.uint(math.MaxUint32)), Ticket: d.ticket()}
 	case TypeRefusal:
 		return &Refusal{RefusalCode(d.byte()), time.Duration(d.uint(math.MaxUint32)) * time.Millisecond, d.limit()}
 	case TypePacket:
@@ -118,9 +123,13 @@ func (d *decoder) checkedIn() *CheckedIn {
 	d.fill(r.Incarnation[:])
 	d.fill(r.Follows[:])
 	d.fill(r.Nonce[:])
-	r.Time = d.uint(math.MaxUint64)
+	if !d.unsigned {
+		r.Time = d.uint(math.MaxUint64)
+	}
 	r.Marks = list(d, MaxSlots, func() Mark { return Mark{d.id(), d.uint(math.MaxUint64), d.id()} })
-	d.fill(r.Sig[:])
+	if !d.unsigned {
+		d.fill(r.Sig[:])
+	}
 	m.Slots = list(d, MaxSlots, d.slot)
 	m.Backlog = list(d, MaxSlots, d.backlog)
 	m.Held = list(d, MaxParts, d.extent)
@@ -136,6 +145,16 @@ func (d *decoder) limit() Limit {
 	l := Limit(d.byte())
 	d.require(l != 0)
 	return l
+}
+
+// ticket reads a Welcome's last field, which is left out when it would be empty.
+func (d *decoder) ticket() string {
+	if len(d.rest) == 0 {
+		return ""
+	}
+	b := d.bytes(maxTicket)
+	d.require(len(b) > 0)
+	return string(b)
 }
 
 func (d *decoder) positions() []Position { return list(d, MaxSlots, d.position) }

@@ -10,15 +10,21 @@ import (
 
 // Append appends m's frame to dst. The caller keeps m within the limits of the
 // protocol: the other end refuses a frame that is not.
-func Append(dst []byte, m Message) []byte {
+func Append(dst []byte, m Message) []byte { return appendFrame(dst, m, false) }
+
+// AppendUnsigned is Append without a receipt's time and signature. What is left is the
+// same for each repeat of a request, as long as the box is.
+func AppendUnsigned(dst []byte, m Message) []byte { return appendFrame(dst, m, true) }
+
+func appendFrame(dst []byte, m Message, unsigned bool) []byte {
 	if p, ok := m.(*Packet); ok {
 		dst = slices.Grow(dst, MaxPacketHeader+len(p.Data))
 		return append(AppendPacketHeader(dst, p.Peer, len(p.Data)), p.Data...)
 	}
 	// The first pass only measures, so that dst grows once and nothing moves.
-	measure := encoder{measuring: true}
+	measure := encoder{measuring: true, unsigned: unsigned}
 	t := measure.body(m)
-	e := encoder{buf: append(slices.Grow(dst, MaxHeader+measure.size), byte(t))}
+	e := encoder{buf: append(slices.Grow(dst, MaxHeader+measure.size), byte(t)), unsigned: unsigned}
 	e.count(measure.size)
 	e.body(m)
 	return e.buf
@@ -39,6 +45,7 @@ type encoder struct {
 	buf       []byte
 	size      int
 	measuring bool
+	unsigned  bool
 }
 
 func (e *encoder) body(m Message) Type {
@@ -53,6 +60,9 @@ func (e *encoder) body(m Message) Type {
 		e.bytes(m.Observed.Addr().AsSlice())
 		e.uint(uint64(m.Observed.Port()))
 		e.uint(uint64(m.Quota))
+		if m.Ticket != "" {
+			e.bytes([]byte(m.Ticket))
+		}
 		return TypeWelcome
 	case *Refusal:
 		e.byte(byte(m.Code))
@@ -118,14 +128,18 @@ func (e *encoder) checkedIn(m *CheckedIn) {
 	e.raw(r.Incarnation[:])
 	e.raw(r.Follows[:])
 	e.raw(r.Nonce[:])
-	e.uint(r.Time)
+	if !e.unsigned {
+		e.uint(r.Time)
+	}
 	e.count(len(r.Marks))
 	for i := range r.Marks {
 		e.raw(r.Marks[i].Slot[:])
 		e.uint(r.Marks[i].Counter)
 		e.raw(r.Marks[i].Digest[:])
 	}
-	e.raw(r.Sig[:])
+	if !e.unsigned {
+		e.raw(r.Sig[:])
+	}
 	e.count(len(m.Slots))
 	for i := range m.Slots {
 		e.slot(&m.Slots[i])

@@ -40,6 +40,8 @@ const (
 	MaxToken = 128
 	// maxHello leaves room for later versions, which must be read to be refused.
 	maxHello = 512
+	// maxTicket bounds the ticket in a Welcome.
+	maxTicket = 256
 )
 
 // ErrMalformed is wrapped by every error about the contents of a frame.
@@ -48,7 +50,7 @@ var ErrMalformed = errors.New("malformed frame")
 // maxBody lets a reader refuse an oversized frame from its header alone.
 var maxBody = [...]int{
 	TypeHello:      maxHello,
-	TypeWelcome:    32,
+	TypeWelcome:    32 + maxTicket,
 	TypeRefusal:    8,
 	TypePacket:     binary.MaxVarintLen32 + MaxData,
 	TypePing:       0,
@@ -118,7 +120,7 @@ func Read(r io.Reader) (Message, error) {
 		}
 		body = next
 	}
-	return decodeBody(h.Type, body)
+	return decodeBody(h.Type, decoder{rest: body})
 }
 
 func truncated(err error) error {

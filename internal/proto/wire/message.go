@@ -65,6 +65,7 @@ type Welcome struct {
 	Version  uint8
 	Observed netip.AddrPort // the client's address as the server sees it
 	Quota    uint32         // bytes of parts that one slot may hold; 0 on a relay
+	Ticket   string         // for datagrams, and only if the handshake agreed on those
 }
 
 // Packet carries an envelope through a channel, on relays and mailboxes alike.

@@ -51,6 +51,20 @@ type Receipt struct {
 	Time        uint64      // Unix milliseconds, which never go back within an incarnation
 	Marks       []Mark      // every slot, expired ones too, ascending by Slot
 	Sig         [64]byte
+
+	// Index and Path place the receipt in a batch that was signed as one. No frame carries them.
+	Index uint8
+	Path  [][32]byte
+}
+
+// MaxDepth bounds a receipt's Path, and MaxBatch the receipts of a batch.
+const MaxDepth, MaxBatch = 5, 1 << 5
+
+// SignBatch signs up to MaxBatch receipts.
+func SignBatch(key ed25519.PrivateKey, receipts []*Receipt) {
+	for _, r := range receipts {
+		r.Sign(key)
+	}
 }
 
 // Dated reports whether the receipt has a nonce or a time. Those of version 1,
