@@ -46,6 +46,8 @@ type Commit struct {
 	Frontier  []Ref // nil if unchanged
 	// Sizes of the latest statement and of the stored anti-rollback state; 0 if unchanged.
 	StatementBytes, StateBytes int
+	// Envelopes that the device has sealed, and has opened, since its last step.
+	Sealed, Opened int
 }
 
 // AfterAWeek is the EarlierErasing of the releases that erased once every peer used a checkpoint, or else on a timeout.
@@ -74,6 +76,8 @@ type Hooks struct {
 	PublisherTLS *tls.Config
 	// OnCommit runs under the vault's lock and must not call the vault.
 	OnCommit func(Commit)
+	// OnStep is the same, and also runs for a step that stores nothing.
+	OnStep func(step Commit, wrote bool, sent int)
 	// OnOpen is called once in Open, with all that the store holds.
 	OnOpen func(Commit)
 	// OnJoin is given the *keystead.Vault once Join has a store, before it syncs.

@@ -38,14 +38,20 @@ type Folder struct {
 	locked fs.FileInfo
 	// Space measures the folder's disk.
 	Space func(dir string) Space
-	// NoSync is labhook.Hooks.NoSync.
-	NoSync bool
+	// NoSync has every commit go straight to bbolt, unflushed, unless keepsTail is set too.
+	NoSync, keepsTail bool
 	// These are syncData and syncDir, unless a test watches.
 	flush    func(*os.File) error
 	flushDir func(string) error
 	above    []string // the folders to flush before a first vault is installed
 	frozen   []*Frozen
 	named    atomic.Bool // this process has made the vault's name durable
+}
+
+// SkipFlushes is labhook.Hooks.NoSync. Commits take the same way as ever, and only the flushes are left out.
+func (f *Folder) SkipFlushes() {
+	f.NoSync, f.keepsTail = true, true
+	f.flush, f.flushDir = func(*os.File) error { return nil }, func(string) error { return nil }
 }
 
 // Lock takes a folder. Unless create is set, it must hold a vault.

@@ -165,7 +165,9 @@ func (s *Store) Commit(writes []kv.Write) error {
 	return maybeSaved(s.Check())
 }
 
-func (s *Store) usesTail() bool { return s.db != nil && !s.db.NoSync && s.name == fileName }
+func (s *Store) usesTail() bool {
+	return s.db != nil && (!s.db.NoSync || s.folder.keepsTail) && s.name == fileName
+}
 
 // Last says that Settle will follow the next Commit, which then does its folding too.
 func (s *Store) Last() { s.tail.last = true }

@@ -12,6 +12,34 @@ type clock struct {
 	// again says that work has fallen due since the last Flush began.
 	again  bool
 	wakeAt time.Duration // as the last Flush asked
+	waited time.Duration // by the latest input, in this device's own queue
+	// lagged is how late a timer ran, at laggedAt.
+	lagged, laggedAt time.Duration
+}
+
+// Waited says how long the next input has lain in this device's own queue.
+func (c *clock) Waited(d time.Duration) { c.waited = d }
+
+// ArrivedAt is when the input being handled left the network, as far as the driver can tell.
+func (c *clock) ArrivedAt() time.Duration { return c.now - c.waited }
+
+// Lag is how late this device's timers have lately run. They queue behind its input, so each
+// message has probably waited as long for the processor before the driver saw it.
+func (c *clock) Lag() time.Duration {
+	if !c.within(c.laggedAt, tuning.lateFor) {
+		return 0
+	}
+	return c.lagged
+}
+
+// noteLag begins a Flush, and returns how far that is behind its timer.
+func (c *clock) noteLag() time.Duration {
+	if !c.passed(c.wakeAt) {
+		return 0
+	}
+	late := min(c.now-c.wakeAt, tuning.liveFor) // More is a pause, and no queue.
+	c.lagged, c.laggedAt = max(late, c.Lag()/2), c.now
+	return late
 }
 
 // passed reports whether a deadline is set and has come. Like every question here, it arms no timer:

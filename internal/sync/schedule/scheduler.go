@@ -117,8 +117,9 @@ func (s *Scheduler) readClocks() int64 {
 // Flush finishes the work that inputs have left, and hands over what must be done.
 func (s *Scheduler) Flush() (Output, error) {
 	s.replica.Tick()
-	if s.again = false; s.online && s.wakeAt != 0 && s.now-s.wakeAt > tuning.minPatience/2 {
-		s.noteLate(min(s.now-s.wakeAt, tuning.liveFor)) // Answers wait for the same processor.
+	s.again = false
+	if late := s.noteLag(); s.online && late > tuning.minPatience/2 {
+		s.noteLate(late) // Answers wait for the same processor.
 	}
 	s.watchRoom()
 	s.watchRot()

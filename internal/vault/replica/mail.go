@@ -74,6 +74,7 @@ func (r *Replica) Open(envelope []byte) (*Mail, error) {
 	if errors.Is(err, crypt.ErrNotForUs) {
 		err = nil
 	} else if err == nil {
+		r.tx.Trace().Opened++
 		err = m.parse(r.self.Vault, o.Version, o.Letter)
 	}
 	if err != nil {
@@ -201,6 +202,7 @@ var errOwnLetter = errors.New("a letter of this device's own that passes the lim
 
 // Seal closes a letter for some readers.
 func (r *Replica) Seal(letter *format.Letter, readers ...format.PublicKey) []byte {
+	r.tx.Trace().Sealed++
 	letter.Release = r.Release
 	data, err := letter.Marshal()
 	envelope := r.post.Seal(r.cfg.Rand, readers, data)
