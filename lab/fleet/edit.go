@@ -54,6 +54,7 @@ func (d *device) makeEdits(ctx context.Context) {
 	defer func() { release() }()
 	prepare := func(s *session) {
 		if s != unlocked {
+			defer d.meter.forLab()()
 			release()
 			unlocked = s
 			release, _ = s.unlock()     // the edit will fail, and say why

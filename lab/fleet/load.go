@@ -49,6 +49,7 @@ type load struct {
 	Busy       float64  `json:"busy"`      // summed over seconds
 	DeviceCPUS float64  `json:"device_cpu_s"`
 	DeviceRSS  int      `json:"device_rss"`
+	Work       work     `json:"work"`
 
 	lastCPU time.Duration
 }

@@ -167,6 +167,7 @@ func (d *device) noteClaims(s *session) {
 	if d.brief(d.node) {
 		return
 	}
+	defer d.meter.forLab()()
 	asked := d.log.now()
 	before := d.plan.Offset(asked)
 	status, err := s.Status()

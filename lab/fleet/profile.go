@@ -18,10 +18,10 @@ func (r *serverRun) profileName() string {
 	return filepath.Join(r.share.Out, "profiles", fmt.Sprintf("%s-%d-at%.0f", r.plan.Role, r.index, r.log.now().Seconds()))
 }
 
-// profile writes this process's CPU profile, over the whole run, and its heap profile at the end.
+// profile writes this process's CPU profile, for as long as work is counted, and its heap profile at the end.
 func (w *worker) profile(ctx context.Context, n int) error {
 	var cpu, heap bytes.Buffer
-	w.log.wait(ctx, 0)
+	w.log.wait(ctx, workFrom(w.Workload))
 	if err := pprof.StartCPUProfile(&cpu); err != nil {
 		return err
 	}

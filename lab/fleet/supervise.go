@@ -85,12 +85,16 @@ func (s *supervisor) listen(w *workerProcess) {
 func (s *supervisor) totals() (sum bulletin) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	sum.Work = new(work)
 	for _, w := range s.workers {
 		sum.Seeded += w.latest.Seeded
 		sum.Edits += w.latest.Edits
 		sum.Unmade += w.latest.Unmade
 		sum.Inspected += w.latest.Inspected
 		sum.Late.merge(w.latest.Late)
+		if w.latest.Work != nil {
+			sum.Work.add(*w.latest.Work, 1)
+		}
 	}
 	return sum
 }
@@ -121,6 +125,7 @@ func (s *supervisor) runWorkers(ctx context.Context) {
 	defer s.mu.Unlock()
 	s.load.Late.merge(totals.Late)
 	s.load.Unmade += totals.Unmade
+	s.load.Work.add(*totals.Work, 1)
 }
 
 func (s *supervisor) stopWorkers() {

@@ -93,3 +93,10 @@ func measureCPU() (idle, total float64) {
 	}
 	return idle, total
 }
+
+// threadTime returns the calling thread's processor time so far.
+func threadTime() time.Duration {
+	var t unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t) // zero means unknown
+	return time.Duration(t.Nano())
+}

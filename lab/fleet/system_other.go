@@ -4,6 +4,7 @@ package fleet
 
 import (
 	"net"
+	"time"
 
 	"keystead.example/keystead/lab/record"
 )
@@ -15,3 +16,5 @@ func dialer(string, int) *net.Dialer    { return &net.Dialer{KeepAlive: -1} }
 func measureMachine(string) resources   { return unlimited }
 func measureProcess(int) *record.Usage  { return nil }
 func measureCPU() (idle, total float64) { return 0, 0 }
+
+func threadTime() time.Duration { return 0 }

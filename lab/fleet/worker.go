@@ -36,6 +36,7 @@ type bulletin struct {
 	Ready                            bool // it has seeded, and waits for the start time; said once
 	Seeded, Edits, Unmade, Inspected int
 	Late                             lateness
+	Work                             *work // nil until the run has settled
 }
 
 // worker is a process that holds many devices.
@@ -49,6 +50,7 @@ type worker struct {
 	history  history
 	log      *recorder
 	abort    context.CancelCauseFunc
+	meter    meter
 
 	seededCount, edits, unmade, inspected atomic.Int64
 	sizes                                 atomic.Pointer[record.Sizes] // the largest so far
@@ -112,7 +114,7 @@ func (p *placement) workerOf(device, workers int) int {
 
 func (w *worker) tell(parent *child.Pipe, ready bool) error {
 	w.tally.Lock()
-	b := bulletin{ready, int(w.seededCount.Load()), int(w.edits.Load()), int(w.unmade.Load()), int(w.inspected.Load()), w.late}
+	b := bulletin{ready, int(w.seededCount.Load()), int(w.edits.Load()), int(w.unmade.Load()), int(w.inspected.Load()), w.late, w.meter.total.Load()}
 	w.tally.Unlock()
 	return parent.Send(b)
 }
@@ -192,6 +194,7 @@ func (w *worker) live(ctx context.Context, devices []*device) {
 	var all sync.WaitGroup
 	defer all.Wait()
 	all.Go(func() { w.watch(active, devices) })
+	all.Go(func() { w.countWork(active) })
 	if w.share.Profile {
 		all.Go(func() { w.fail(w.profile(active, w.number)) })
 	}
@@ -236,12 +239,14 @@ func (w *worker) watch(ctx context.Context, devices []*device) {
 		if n%(2*beatsPerSweep) == 0 {
 			w.noteRejections()
 		}
+		done := w.meter.forLab()
 		for i := n % beatsPerSweep; i < len(devices); i += beatsPerSweep {
 			devices[i].noteLinks(now, &links)
 			if due > time.Second && n/beatsPerSweep%2 == 0 { // not before the set-up's bytes are written off
 				devices[i].sampleTraffic()
 			}
 		}
+		done()
 	}
 }
 

@@ -29,6 +29,7 @@ type Report struct {
 	// Liars stands in for the checker's shorter account of them.
 	Liars     []Liar             `json:"liars"`
 	Generator Generator          `json:"generator"`
+	Work      Work               `json:"work"`
 	Clocks    *Clocks            `json:"clocks,omitempty"` // nil on one machine
 	Workload  *workload.Workload `json:"workload"`
 }
@@ -163,6 +164,9 @@ func (r *Report) Summarize(w io.Writer) error {
 	}
 	if err := table.Flush(); err != nil {
 		return err
+	}
+	if r.Work.Steps > 0 {
+		fmt.Fprintln(w, r.Work)
 	}
 	if len(r.Liars) > 0 {
 		fmt.Fprintln(w, "lies:", r.LiesInBrief())
