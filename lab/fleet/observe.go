@@ -167,6 +167,7 @@ func (d *device) noteClaims(s *session) {
 	if d.brief(d.node) {
 		return
 	}
+	_ = s.hooks.Inside.View(func(any) error { return nil }) // A step that is due is the device's own work.
 	defer d.meter.forLab()()
 	asked := d.log.now()
 	before := d.plan.Offset(asked)
