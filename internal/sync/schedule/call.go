@@ -205,7 +205,7 @@ func (s *Scheduler) turn() int {
 // relays may be at fault.
 func (s *Scheduler) repeatByMailbox(peers []*peer) {
 	letter, nodes := s.x.Greeting(s.urgentActs(onChance, peers...), true)
-	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.box == nil }), s.seal(letter, nodes, facts(peers...)...))
+	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.box == nil || l.leased }), s.seal(letter, nodes, facts(peers...)...))
 }
 
 // call asks some peers, on every path, to greet this device. It skips a path where other devices call them all.

@@ -235,7 +235,7 @@ func (s *Scheduler) choosePaths() {
 			s.lose(l)
 		}
 	}
-	if !s.out.Moved || !s.online {
+	if s.chooseHeld(); !s.out.Moved || !s.online {
 		return
 	}
 	s.out.Meet = s.meet

@@ -60,7 +60,7 @@ func (p *peer) written() uint64 { return history.TopOf(p.known.Frontier, p.known
 func (s *Scheduler) showSelf() {
 	for _, l := range s.links {
 		switch {
-		case !l.open || l.shown || l.greet || l.standby || s.jammed():
+		case !l.open || l.shown || l.greet || l.standby || l.connecting() || s.jammed():
 		case l.Role == wire.Relay:
 			s.stateOn(l, s.peers)
 		case l == s.traceLink():

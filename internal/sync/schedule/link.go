@@ -14,6 +14,7 @@ import (
 type link struct {
 	wire.Path
 	place crypt.Secret
+	leasing
 
 	wanted    bool
 	open      bool // messages can be sent
@@ -72,7 +73,7 @@ func (s *Scheduler) prompt(l *link) bool {
 func (s *Scheduler) anyLink(pass func(*link) bool) bool { return slices.ContainsFunc(s.links, pass) }
 
 func (s *Scheduler) relayOpen() bool {
-	return s.anyLink(func(l *link) bool { return l.open && l.Role == wire.Relay })
+	return s.anyLink(func(l *link) bool { return l.open && !l.leased && l.Role == wire.Relay })
 }
 
 // relayHoped reports whether a relay is open, or may be soon.
@@ -144,7 +145,7 @@ func (s *Scheduler) openLink(l *link, roundTrip time.Duration) {
 	if alone && l.failing && s.throttle(&s.reopenedAt, tuning.roundLimit) {
 		s.newRound = true
 	}
-	l.open, l.rtt, l.firstDial, l.lateDial, l.shown = true, roundTrip, false, false, false
+	l.open, l.rtt, l.firstDial, l.lateDial, l.shown, l.leased = true, roundTrip, false, false, false, false
 	l.calledBy, l.hushed = map[format.DeviceID]time.Duration{}, map[format.DeviceID]time.Duration{}
 	if l.greetAt = 0; l.Role == wire.Mailbox && roundTrip > tuning.liveFor/2 && s.relayOpen() {
 		l.greetAt = s.now + tuning.maxStall // Peers' answers by relay are probably just as late.

@@ -24,6 +24,7 @@ type box struct {
 
 	sentAt, lateAt, deadAt time.Duration
 	backlogBy              time.Duration // until when others wait for the small parts that it was asked for
+	hedged                 bool          // its first read asked for a few of them all the same
 	heavy                  bool          // the outstanding request carries parts
 
 	strangersAfter time.Duration // when the heads that were put off are checked
@@ -129,7 +130,7 @@ func (s *Scheduler) readBox(l *link) {
 		b.readChanges = s.replica.Changes()
 	}
 	b.fruitless = b.noticed
-	s.request(l, b.Read(backlog, b.wantsDeposits), 0)
+	s.request(l, s.hedge(l, b.Read(backlog, b.wantsDeposits)), 0)
 	b.readAt, b.noticed, b.wantsDeposits = 0, false, false
 }
 

@@ -69,8 +69,7 @@ func (s *Scheduler) answerable(r request) bool {
 func (s *Scheduler) carriers() (links []*link) {
 	relayed := s.relayOpen()
 	for _, l := range s.links {
-		reaches := func(p *peer) bool { return p.presence == here && p.via != nil && p.via.link == l }
-		if l.open && (!l.standby && (l.box == nil || !relayed) || s.anyPeer(reaches)) {
+		if l.open && (!l.standby && !l.leased && (l.box == nil || !relayed) || s.anyPeer(l.reaches)) {
 			links = append(links, l)
 		}
 	}
@@ -237,6 +236,10 @@ func (s *Scheduler) greet(l *link) {
 		if readers = slices.DeleteFunc(readers, func(p *peer) bool { return p.presence != away }); len(readers) > 0 {
 			s.callOn(l, readers)
 		}
+		return
+	}
+	if l.leased {
+		s.callLeased(l, readers)
 		return
 	}
 	if len(readers) == 0 && !first && l.Role != wire.Direct {

@@ -91,7 +91,7 @@ func (s *Scheduler) judgeRound() {
 func (s *Scheduler) waitsFor(l *link) time.Duration {
 	var since time.Duration
 	switch {
-	case l.wanted && !l.open && (!l.failing || l.lateDial):
+	case l.wanted && !l.open && (!l.failing || l.lateDial), l.connecting():
 		since = l.since
 	case l.box != nil && l.box.Outstanding():
 		since = l.box.sentAt

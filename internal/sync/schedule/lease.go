@@ -1,0 +1,105 @@
+package schedule
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// A path that is leased is open by datagram alone. It reads, checks in and carries tokens at once. Any larger packet costs
+// a dial at both ends, so nothing goes there on the chance that a peer listens: a call finds that out first.
+
+// spareBacklog is the room for small parts in a second mailbox's first answer. It is enough for an edit or two.
+const spareBacklog = 2 << 10
+
+// leasing is how a link is carried.
+type leasing struct {
+	leased   bool
+	held     bool // the driver has been told to keep a connection
+	missedAt time.Duration
+}
+
+// Leased says whether an open path is without a connection. It follows Opening, and each change.
+func (s *Scheduler) Leased(path wire.Path, leased bool) {
+	s.replica.Tick()
+	l := s.byPath[path]
+	if l == nil || !l.open || l.leased == leased {
+		return
+	}
+	switch l.leased = leased; {
+	case leased:
+	case l.held:
+		l.greet = true
+	case s.within(l.missedAt, tuning.maxStall):
+		// Somebody has sent what did not fit the lease, and has been heard by nobody.
+		unheard := s.peersThat(func(p *peer) bool { return !s.answered(p) || p.presence != here || s.outstanding(p) })
+		if len(unheard) > 0 {
+			s.askOn(contact{link: l}, onChance, unheard...)
+		}
+	}
+}
+
+// Missed says that a notice or a packet on a path may have been lost.
+func (s *Scheduler) Missed(path wire.Path) {
+	s.replica.Tick()
+	l := s.byPath[path]
+	if l == nil || !l.open {
+		return
+	}
+	// A liar can have this said any number of times.
+	var wait time.Duration
+	if s.within(l.missedAt, tuning.liveFor) {
+		wait = tuning.liveFor
+	}
+	if !l.greet {
+		l.greet, l.greetAt = true, s.now+wait
+	}
+	if l.missedAt = s.now; l.box != nil {
+		l.box.noticed = false
+		s.sooner(&l.box.readAt, wait)
+	}
+}
+
+// Holds reports whether a wanted path should keep a connection. Output.Moved announces a change.
+func (s *Scheduler) Holds(path wire.Path) bool {
+	l := s.byPath[path]
+	return l != nil && l.held
+}
+
+// chooseHeld keeps connections where edits stream: to the relays in use, to the mailboxes
+// of a list that has no relays, and to any other server by which a peer is speaking.
+func (s *Scheduler) chooseHeld() {
+	relayed := s.anyLink(func(l *link) bool { return l.Role == wire.Relay })
+	for _, l := range s.links {
+		held := l.wanted && (!l.standby && (l.Role == wire.Relay || !relayed) || s.anyPeer(l.reaches))
+		l.held, s.out.Moved = held, s.out.Moved || held != l.held
+	}
+}
+
+// reaches reports whether a peer is here, and last spoke by this link.
+func (l *link) reaches(p *peer) bool { return p.presence == here && p.via != nil && p.via.link == l }
+
+// callLeased stands in for the greeting on a leased link. One that is about to have a connection is greeted then.
+func (s *Scheduler) callLeased(l *link, readers []*peer) {
+	if l.held {
+		return
+	}
+	for _, p := range readers {
+		s.expect(p)
+	}
+	s.callOn(l, readers)
+}
+
+// connecting reports whether a link is open, and yet cannot do what it is wanted for.
+func (l *link) connecting() bool {
+	return l.open && l.leased && (l.held || !l.welcomed && l.box == nil)
+}
+
+// hedge has a second mailbox send a short backlog too, so that one lost datagram does not cost a wake a round trip.
+func (s *Scheduler) hedge(l *link, read *wire.ReadBox) *wire.ReadBox {
+	hedged := func(o *link) bool { return o.box != nil && o.box.hedged && !o.box.Answered() }
+	if l.leased && read.Backlog == 0 && !l.box.Answered() && !s.anyLink(hedged) {
+		read.Backlog, l.box.hedged = spareBacklog, true
+	}
+	return read
+}
