@@ -44,6 +44,16 @@ func (a Access) rules() *rules {
 
 func (r *rules) admits(token tokenID) bool { return len(r.tokens) == 0 || r.tokens[token] }
 
+// withdraws reports whether r refuses a token that old admits.
+func (r *rules) withdraws(old *rules) bool {
+	for token := range old.tokens {
+		if !r.admits(token) {
+			return true
+		}
+	}
+	return len(old.tokens) == 0 && len(r.tokens) > 0
+}
+
 func (r *rules) denies(addr netip.Addr) bool {
 	return slices.ContainsFunc(r.lengths, func(bits int) bool {
 		p, err := addr.Unmap().Prefix(bits)
@@ -54,7 +64,10 @@ func (r *rules) denies(addr netip.Addr) bool {
 // SetAccess replaces the server's Access, and ends the connections that it would not let in.
 func (s *Server) SetAccess(a Access) {
 	r := a.rules()
-	s.rules.Store(r)
+	if r.withdraws(s.rules.Swap(r)) {
+		// A lease does not remember its token, so every holder must show his ticket again.
+		s.datagrams.Load().tellAll(s.draining, &wire.Refusal{Code: wire.RefusedToken})
+	}
 	for _, c := range s.gate.list(nil) {
 		c.enforce(r)
 	}

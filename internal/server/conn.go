@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/booth"
 )
 
 // link moves a connection's bytes. It passes what it reads to conn.receive,
@@ -26,6 +27,7 @@ type link interface {
 type conn struct {
 	server  *Server
 	link    link
+	tls     *tls.Conn // for a ticket's secret; nil behind a proxy, which datagrams do not pass
 	addr    netip.AddrPort
 	account *account // nil on loopback
 	memory  atomic.Int64
@@ -77,13 +79,19 @@ func (c *conn) Send(m wire.Message) {
 	c.link.flush()
 }
 
-func (c *conn) Notify(m wire.Message) {
-	for _, to := range c.channel.list() {
-		if to != c && to.joined.Load() && !to.closing.Load() {
-			c.spend(to.enqueue(to.outbound(m)))
+func (c *conn) member() booth.Member { return booth.Member{Channel: c.channel.name, ID: c.id} }
+
+func (c *conn) Notify(m wire.Message) { c.spend(c.server.notify(c.member(), c.channel.list(), m)) }
+
+// notify sends m to a channel's connections and leases, all but from, and returns what that cost.
+func (s *Server) notify(from booth.Member, conns []*conn, m wire.Message) (cost int) {
+	for _, to := range conns {
+		if to.id != from.ID && to.joined.Load() && !to.closing.Load() {
+			cost += to.enqueue(to.outbound(m))
 			to.link.flush()
 		}
 	}
+	return cost + s.datagrams.Load().tell(from, 0, m)*datagramCost
 }
 
 func (c *conn) outbound(m wire.Message) wire.Message {

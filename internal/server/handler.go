@@ -9,12 +9,21 @@ type Handler interface {
 	// Serve answers one of the requests of package wire, and may keep it. It runs
 	// on a goroutine of its own and may block, as for a group commit. One
 	// connection's requests are served one at a time, so replies are in order.
+	// Datagrams have no such order, and a request may come more than once.
 	// A nil reply sends nothing. A Refusal other than RefusedFull also ends the
 	// connection.
 	Serve(c Client, request wire.Message) (reply wire.Message)
 }
 
-// Client is a connection that has joined its channel. Its methods never block,
+// PromptReader is a Handler that can answer most reads at once. Those that come by datagram then need no
+// goroutine, and share a signature.
+type PromptReader interface {
+	// ReadNow returns the answer with its receipt unsigned, or nil if it would have to wait.
+	ReadNow(box wire.Name, r *wire.ReadBox) *wire.CheckedIn
+}
+
+// Client is a connection that has joined its channel, or the sender of a request by datagram.
+// Its methods never block,
 // and may be called from any goroutine, also after the connection has ended.
 type Client interface {
 	// ID is the connection's Peer number within its channel.

@@ -57,6 +57,16 @@ func (h *hub) leave(c *conn) {
 	}
 }
 
+// list returns a channel's connections.
+func (h *hub) list(name wire.Name) []*conn {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if ch := h.channels[name]; ch != nil {
+		return ch.list()
+	}
+	return nil
+}
+
 func (h *hub) count() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"keystead.example/keystead/internal/host/udpport"
 )
 
 // An event's tag is its socket's descriptor, or one of these.
@@ -130,7 +132,7 @@ func (l *loop) run() {
 func (l *loop) turns(uintptr) bool {
 	var events [eventsPerTurn]unix.EpollEvent
 	for work := 0; !l.stopped; {
-		n := pollNow(l.epoll, events[:])
+		n := udpport.PollNow(l.epoll, events[:])
 		for _, e := range events[:n] {
 			l.handle(e)
 		}

@@ -8,6 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
+
+	"keystead.example/keystead/internal/server/booth"
 )
 
 // cause is one reason for turning a client away. Every case is counted, and one
@@ -26,7 +28,7 @@ func (c *cause) note(addr netip.AddrPort) {
 type metrics struct {
 	accepted, packets, bytes, throttled prometheus.Counter
 
-	dropped struct{ noPeer, queue, memory prometheus.Counter }
+	dropped struct{ noPeer, queue, memory, denied, rate, busy prometheus.Counter }
 	refused struct {
 		accept, conns, memory, draining, version, token *cause
 		oldClient, denied                               *cause
@@ -67,6 +69,13 @@ func (m *metrics) register(s *Server, registry prometheus.Registerer, logger *sl
 
 	gauge("connections", "Open connections.", s.gate.count)
 	gauge("connections_limit", "The most connections that the server takes.", func() int { return s.limits.Conns })
+	gauge("leases", "Devices that watch by datagram.", s.Leases)
+	gauge("leases_limit", "The most leases that the server gives; 0 without a UDP port.", func() int {
+		if s.datagrams.Load() == nil {
+			return 0
+		}
+		return s.limits.Leases
+	})
 	gauge("channels", "Channels with a connection.", s.hub.count)
 	gauge("buffered_bytes", "Memory in buffers and queues.", func() int { return int(s.memory.Load()) })
 	m.accepted = counter("joined_total", "Connections that joined a channel.")
@@ -78,6 +87,23 @@ func (m *metrics) register(s *Server, registry prometheus.Registerer, logger *sl
 	m.dropped.noPeer = dropped.WithLabelValues("no_peer")
 	m.dropped.queue = dropped.WithLabelValues("queue_full")
 	m.dropped.memory = dropped.WithLabelValues("memory")
+	m.dropped.denied = dropped.WithLabelValues("denied")
+	m.dropped.rate = dropped.WithLabelValues("max_rate")
+	m.dropped.busy = dropped.WithLabelValues("busy")
+
+	counts := new(booth.Counts) // guarded by the booth's lock
+	for outcome, count := range map[string]*uint64{
+		"request": &counts.Requests, "ask": &counts.Asks, "sent": &counts.Sent, "junk": &counts.Junk, "bad_ticket": &counts.Refused,
+		"stale": &counts.Stale, "repeated": &counts.Repeated, "no_lease": &counts.Reset, "address_rate": &counts.Limited, "no_room": &counts.Full,
+	} {
+		opts := prometheus.CounterOpts{Name: prefix + "datagrams_total", Help: "Datagrams, by what became of them.", ConstLabels: prometheus.Labels{"outcome": outcome}}
+		auto.NewCounterFunc(opts, func() (n float64) {
+			if d := s.datagrams.Load(); d != nil {
+				d.locked(func() { *counts = d.booth.Counts; n = float64(*count) })
+			}
+			return n
+		})
+	}
 
 	r, c := &m.refused, &m.closed
 	causes(byCause("refused_total", "Connections that were not let in."), "refused a connection", map[string]**cause{

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/booth"
 )
 
 // batch gathers the effects of some reads, so that each connection is written to
@@ -214,10 +215,8 @@ func (c *conn) hello(m *wire.Hello, b *batch) {
 	}
 	s.gate.joined(c)
 	s.metrics.accepted.Inc()
-	welcome := &wire.Welcome{Version: wire.Version, Observed: c.addr}
-	if s.handler != nil {
-		welcome.Quota = s.handler.Quota()
-	}
+	welcome := s.welcome()
+	welcome.Observed, welcome.Ticket = c.addr, c.ticket()
 	if s.intercept != nil {
 		c.tap = s.intercept(c)
 	}
@@ -229,25 +228,40 @@ func (c *conn) hello(m *wire.Hello, b *batch) {
 	b.touch(c)
 }
 
-func (c *conn) forward(p wire.Packet, b *batch) {
-	f := outFrame{head: wire.AppendPacketHeader(b.head[:0], c.id, len(p.Data)), body: p.Data}
+func (s *Server) welcome() *wire.Welcome {
+	welcome := &wire.Welcome{Version: wire.Version}
+	if s.handler != nil {
+		welcome.Quota = s.handler.Quota()
+	}
+	return welcome
+}
+
+func (c *conn) forward(p wire.Packet, b *batch) { c.server.forward(c.member(), c.channel.list(), p, b) }
+
+// forward passes a packet on to a channel's connections and leases.
+func (s *Server) forward(from booth.Member, conns []*conn, p wire.Packet, b *batch) {
+	f := outFrame{head: wire.AppendPacketHeader(b.head[:0], from.ID, len(p.Data)), body: p.Data}
 	found := false
-	for _, to := range c.channel.list() {
-		if to == c || p.Peer != 0 && p.Peer != to.id || !to.joined.Load() || to.closing.Load() {
+	for _, to := range conns {
+		if to.id == from.ID || p.Peer != 0 && p.Peer != to.id || !to.joined.Load() || to.closing.Load() {
 			continue
 		}
 		found = true
 		b.cost += frameCost + len(p.Data)
 		if to.tap != nil {
-			if m := to.tap.Outbound(&wire.Packet{Peer: c.id, Data: bytes.Clone(p.Data)}); m != nil {
-				to.put(c.id, &outFrame{whole: wire.Append(nil, m)}, b)
+			if m := to.tap.Outbound(&wire.Packet{Peer: from.ID, Data: bytes.Clone(p.Data)}); m != nil {
+				to.put(from.ID, &outFrame{whole: wire.Append(nil, m)}, b)
 			}
-		} else if to.put(c.id, &f, b) {
+		} else if to.put(from.ID, &f, b) {
 			b.packets++
 			b.bytes += len(p.Data)
 		}
 	}
+	if d := s.datagrams.Load(); d != nil && d.leased.Load() && (p.Peer == 0 || !found) {
+		told := d.tell(from, p.Peer, &wire.Packet{Peer: from.ID, Data: p.Data})
+		b.cost, found = b.cost+told*frameCost, found || told > 0
+	}
 	if !found {
-		c.server.metrics.dropped.noPeer.Inc()
+		s.metrics.dropped.noPeer.Inc()
 	}
 }

@@ -1,5 +1,5 @@
-// Package server is a relay: it takes TLS connections within its limits, and
-// forwards packets among those that joined the same channel. With a Handler it
+// Package server is a relay: it takes TLS connections and datagrams within its limits,
+// and forwards packets among those that joined the same channel. With a Handler it
 // is a mailbox too.
 package server
 
@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -36,6 +37,7 @@ type Config struct {
 
 // Server serves connections from any number of listeners.
 type Server struct {
+	key       ed25519.PrivateKey
 	tls       *tls.Config
 	handler   Handler
 	rules     atomic.Pointer[rules]
@@ -43,6 +45,8 @@ type Server struct {
 	intercept func(Client) Interceptor
 	started   time.Time
 	log       *slog.Logger
+
+	datagrams atomic.Pointer[datagrams] // nil without a UDP port
 
 	gate    gate
 	hub     hub
@@ -66,7 +70,7 @@ func New(config Config) (*Server, error) {
 	}
 	limits := config.Limits.withDefaults()
 	s := &Server{
-		tls: tlsConfig, handler: config.Handler, limits: limits, intercept: config.Intercept, started: time.Now(),
+		key: config.Key, tls: datagram.Offer(tlsConfig), handler: config.Handler, limits: limits, intercept: config.Intercept, started: time.Now(),
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		gate:     gate{conns: map[*conn]struct{}{}, accounts: map[Source]*account{}, empty: make(chan struct{})},
 		hub:      hub{channels: map[wire.Name]*channel{}},
@@ -104,6 +108,7 @@ func (s *Server) Shutdown(ctx context.Context) error {
 			c.abort(s.metrics.closed.draining)
 		}
 	}
+	s.datagrams.Load().drain(ctx)
 	select {
 	case <-s.gate.empty:
 	case <-ctx.Done():
@@ -113,12 +118,14 @@ func (s *Server) Shutdown(ctx context.Context) error {
 }
 
 // Recall ends every connection with a refusal, and goes on taking new ones. Devices check in as they come back.
+// Those with a lease are told to read.
 func (s *Server) Recall() {
 	for _, c := range s.gate.list(nil) {
 		if c.joined.Load() {
 			c.refuse(wire.RefusedStorage, s.metrics.closed.storeReset)
 		}
 	}
+	go s.datagrams.Load().tellAll(s.draining, &wire.Refusal{Code: wire.RefusedStorage})
 }
 
 // Close ends every connection at once, and waits for the Handler's calls to return.
@@ -134,11 +141,20 @@ func (s *Server) endAll() {
 	for _, c := range s.gate.list(nil) {
 		c.Close()
 	}
+	s.datagrams.Load().close()
 	<-s.gate.empty
 }
 
 // Connections returns how many are open, unfinished handshakes included.
 func (s *Server) Connections() int { return s.gate.count() }
+
+// Leases returns how many devices watch the server by datagram.
+func (s *Server) Leases() (n int) {
+	if d := s.datagrams.Load(); d != nil {
+		d.locked(func() { n = d.booth.Leases() })
+	}
+	return n
+}
 
 func (s *Server) now() time.Duration { return time.Since(s.started) }
 

@@ -76,6 +76,7 @@ func (s *socket) start(place *list.Element) {
 	l := s.loop
 	l.waiting.Remove(s.queued)
 	s.queued, s.tls, s.worker = nil, tls.Server(s, s.conn.server.tls), l.takeWorker(s, place)
+	s.conn.tls = s.tls
 	l.sockets = append(l.sockets, make([]*socket, max(0, s.fd+1-len(l.sockets)))...)
 	l.sockets[s.fd] = s
 	if l.watch(unix.EPOLL_CTL_ADD, s.fd, int32(s.fd), unix.EPOLLET|inputEvents) != nil {

@@ -44,7 +44,7 @@ func (s *Server) serveStreams(ln net.Listener) error {
 		}
 		addr, _ := netip.ParseAddrPort(nc.RemoteAddr().String()) // other networks count as loopback
 		if st := s.admitStream(addr); st != nil {
-			st.start(nc)
+			st.start(nc, false)
 		} else {
 			_ = nc.Close()
 		}
@@ -60,9 +60,11 @@ func (s *Server) admitStream(addr netip.AddrPort) (st *stream) {
 	return st
 }
 
-func (st *stream) start(nc net.Conn) {
+func (st *stream) start(nc net.Conn, proxied bool) {
 	st.Conn = nc
-	st.tls = tls.Server(st, st.conn.server.tls)
+	if st.tls = tls.Server(st, st.conn.server.tls); !proxied {
+		st.conn.tls = st.tls
+	}
 	context.AfterFunc(st.ctx, func() { _ = nc.Close() })
 	go func() {
 		if st.handshake() {

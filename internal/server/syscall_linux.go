@@ -9,15 +9,6 @@ import (
 // These calls never block, so they are not interrupted and need not tell the
 // scheduler. recvfrom and sendto skip the file layer of read and write.
 
-func pollNow(epoll int, events []unix.EpollEvent) int {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll),
-		uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0) //nolint:gosec // A system call's argument.
-	if errno != 0 {
-		panic("server: epoll_pwait: " + errno.Error())
-	}
-	return int(n)
-}
-
 func recv(fd int, b []byte) (int, unix.Errno) { return transfer(unix.SYS_RECVFROM, fd, b, 0) }
 func send(fd int, b []byte) (int, unix.Errno) {
 	return transfer(unix.SYS_SENDTO, fd, b, unix.MSG_NOSIGNAL)

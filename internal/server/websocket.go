@@ -42,7 +42,7 @@ func (s *Server) WebSocket(trusted []netip.Prefix) http.Handler {
 			return
 		}
 		m.ResponseWriter = nil // or an idle connection would keep its request
-		st.start(counted{websocket.NetConn(st.ctx, ws, websocket.MessageBinary), func(n int) { m.framing.Add(-int64(n)) }})
+		st.start(counted{websocket.NetConn(st.ctx, ws, websocket.MessageBinary), func(n int) { m.framing.Add(-int64(n)) }}, true)
 	})
 }
 

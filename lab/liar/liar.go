@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/booth"
 )
 
 // Behaviour is a way to misbehave, named as in workload files.
@@ -119,12 +120,14 @@ type conn struct {
 	Conn
 	opened time.Time
 	side   int
+	number uint32       // alternates between odd and even within a channel
 	slot   *wire.SlotID // nil until it has checked in or read
 }
 
 type channel struct {
 	conns   map[uint32]*conn
 	trait   uint64 // a random number that varies a behaviour between channels
+	leases  uint32 // how many have been opened
 	old     []wire.Message
 	replies map[wire.SlotID]*wire.CheckedIn
 	sides   map[wire.SlotID]int
@@ -154,7 +157,11 @@ func (l *Liar) Open(now time.Time, c Conn, side int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.close(c)
-	opened := &conn{Conn: c, opened: now, side: side}
+	opened := &conn{Conn: c, opened: now, side: side, number: c.ID}
+	if ch := l.channel(c.Channel); c.ID >= booth.FirstID { // whose IDs are random
+		ch.leases++
+		opened.number = ch.leases
+	}
 	l.channel(c.Channel).conns[c.ID] = opened
 	l.conns = append(l.conns, opened)
 }
@@ -212,7 +219,9 @@ func (l *Liar) channel(name wire.Name) *channel {
 }
 
 // conn returns a connection, or a blank one if it has ended or was never opened.
-func (ch *channel) conn(id uint32) *conn { return cmp.Or(ch.conns[id], &conn{Conn: Conn{ID: id}}) }
+func (ch *channel) conn(id uint32) *conn {
+	return cmp.Or(ch.conns[id], &conn{Conn: Conn{ID: id}, number: id})
+}
 
 // lie returns the lie that is being told, or nil.
 func (l *Liar) lie(now time.Time) *Lie {

@@ -122,7 +122,7 @@ func (l *Liar) side(ch *channel, c *conn) int {
 	case l.config.Role == wire.Mailbox:
 		return 0
 	}
-	return 1 + int(c.ID%2)
+	return 1 + int(c.number%2)
 }
 
 // spared reports whether a Stale liar tells c the truth.

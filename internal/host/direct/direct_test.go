@@ -277,7 +277,16 @@ func TestDropBacksOff(t *testing.T) {
 // joinChannel stands in for a relay, and returns the count of signals it carried.
 func joinChannel(t *testing.T, proxied bool, nodes ...*node) *atomic.Int64 {
 	udp, signals := loopback(t), new(atomic.Int64)
-	go reflector.Serve(udp.(*net.UDPConn))
+	go func() {
+		for conn, r, b := udp.(*net.UDPConn), reflector.New(), make([]byte, 100); ; {
+			n, from, err := conn.ReadFromUDPAddrPort(b)
+			if err != nil {
+				return
+			} else if r.Answer(b[:n], from) {
+				_, _ = conn.WriteToUDPAddrPort(b[:n], from)
+			}
+		}
+	}()
 	relays := make([]*Relay, len(nodes))
 	for from := range nodes {
 		relays[from] = &Relay{Reflector: udp.LocalAddr().String(), Proxied: proxied, Send: func(m wire.Message) {

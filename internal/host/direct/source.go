@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/net/ipv4"
 
-	"keystead.example/keystead/internal/host/direct/reflector"
+	"keystead.example/keystead/internal/host/udpport"
 )
 
 // answeringConn writes to each peer from the address at which that peer knocked, as RFC 1122 asks. On a machine
@@ -39,7 +39,7 @@ func (c *answeringConn) ReadBatch(messages []ipv4.Message, flags int) (int, erro
 			if len(c.sources) >= maxExpected {
 				clear(c.sources)
 			}
-			c.sources[peer] = reflector.AnswerFrom(m.OOB[:m.NN])
+			c.sources[peer] = udpport.AnswerFrom(m.OOB[:m.NN])
 		}
 	}
 	return n, err
@@ -50,7 +50,7 @@ func (c *answeringConn) WriteMsgUDP(packet, control []byte, to *net.UDPAddr) (in
 	c.mu.Lock()
 	source := c.sources[addrPort(to)]
 	c.mu.Unlock()
-	if source != nil && reflector.AnswerFrom(control) == nil { // or else quic-go has named one
+	if source != nil && udpport.AnswerFrom(control) == nil { // or else quic-go has named one
 		if n, controlSize, err := c.UDPConn.WriteMsgUDP(packet, slices.Concat(source, control), to); err == nil {
 			return n, controlSize, nil
 		} // The machine may have lost that address.

@@ -13,7 +13,7 @@ import (
 // connLimits keeps connections from taking the descriptors that all else needs. Conns is for those that
 // the server has admitted, on either port, and waiting for those that are yet to become WebSockets.
 func (o *Options) connLimits(files int) (conns, waiting int) {
-	spare := 128
+	spare := 128 // half of them for the UDP port
 	if o.Role == wire.Mailbox {
 		spare += 1024 // the store's tables
 	}

@@ -23,7 +23,6 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
-	"keystead.example/keystead/internal/host/direct/reflector"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
@@ -42,6 +41,7 @@ type Options struct {
 	Listen    string
 	Advertise string // the address for the server list, if not Listen
 	Operator  string
+	TCPOnly   bool // open no UDP port
 
 	WSListen       string
 	TrustedProxies []netip.Prefix
@@ -70,7 +70,8 @@ type Options struct {
 // Run serves until ctx ends, and then drains.
 func Run(ctx context.Context, o Options) (err error) {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
-	o.Limits.Conns, o.waiting = o.connLimits(cmp.Or(o.files, openFileLimit()))
+	o.files = cmp.Or(o.files, openFileLimit())
+	o.Limits.Conns, o.waiting = o.connLimits(o.files)
 	if o.access == nil {
 		if o.access, err = watchAccess(o.Access, o.Logger); err != nil {
 			return err
@@ -125,7 +126,7 @@ func Run(ctx context.Context, o Options) (err error) {
 }
 
 func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, registry prometheus.Gatherer, health func() error) error {
-	ln, err := server.Listen(ctx, o.Listen)
+	ln, err := o.listen(ctx, srv)
 	if err != nil {
 		return err
 	}
@@ -158,14 +159,6 @@ func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, r
 		// Not fatal, since a server must start on a full disk.
 		if err := os.WriteFile(filepath.Join(o.Dir, MetricsFile), []byte(status.Addr+"\n"), 0o600); err != nil {
 			o.Logger.Warn("cannot record the metrics address", "error", err)
-		}
-	}
-	if o.Role == wire.Relay {
-		if udp, err := net.ListenPacket("udp", ln.Addr().String()); err != nil {
-			o.Logger.Warn("cannot tell devices their public UDP address", "error", err)
-		} else {
-			defer udp.Close()
-			go reflector.Serve(udp.(*net.UDPConn))
 		}
 	}
 	group.Go(func() error { return srv.Serve(ln) })

@@ -88,6 +88,9 @@ func (o *serveFlags) addShared(f *pflag.FlagSet) {
 	f.StringVar(&o.Access.Tokens, "token-file", "", "admit only devices with a token from this `file`, one to a line")
 	// A deny list shuts out an address that abuses the server, and is empty until one does. See journal/bounding-the-bill.md.
 	f.StringVar(&o.Access.Deny, "deny-file", "", "serve no address or CIDR range in this `file`, one to a line")
+	// --tcp-only spares devices their tries where a firewall drops UDP. It is off because each device then
+	// needs a connection, at some forty times the memory. Turn it on behind such a firewall. See journal/datagrams.md.
+	f.BoolVar(&o.TCPOnly, "tcp-only", false, "open no UDP port")
 	// --log-json is for a log collector, and is off because pairs are easier for people to read.
 	// Nothing was measured, and no journal entry covers it.
 	f.BoolVar(&o.logJSON, "log-json", false, "log JSON instead of key=value pairs")
@@ -122,6 +125,7 @@ func untilSignal(ctx context.Context) (context.Context, context.CancelFunc) {
 func limitFlags(f *pflag.FlagSet, o *Options) {
 	l := &o.Limits
 	f.Var(count(&l.Conns), "max-connections", "connections in all, lowered to fit the open-file limit")
+	f.Var(count(&l.Leases), "max-leases", "devices that watch by datagram")
 	f.Var(count(&l.Handshakes), "max-handshakes", "TLS handshakes under way")
 	f.Var(size(&l.Memory), "max-memory", "buffers and queues in all")
 	// --max-rate is off by default: server.Limits.ByteRate says why, and when to set it. See journal/servers-third-reading.md.
@@ -129,6 +133,7 @@ func limitFlags(f *pflag.FlagSet, o *Options) {
 	f.Var(count(&l.AddrConns), "address-connections", "connections from one address")
 	f.Var(count(&l.AddrHandshakes), "address-handshakes", "unfinished handshakes from one address")
 	f.Var(count(&l.AddrConnRate), "address-connect-rate", "new connections a second from one address")
+	f.Var(count(&l.AddrDatagramRate), "address-datagram-rate", "datagrams a second from and to one address")
 	f.Var(byteRate(&l.AddrByteRate), "address-rate", "traffic a second from one address")
 	if o.Role != wire.Mailbox {
 		return

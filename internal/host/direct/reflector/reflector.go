@@ -8,12 +8,8 @@ package reflector
 
 import (
 	"encoding/binary"
-	"errors"
-	"net"
 	"net/netip"
 
-	"golang.org/x/net/ipv4"
-	"golang.org/x/net/ipv6"
 	"golang.org/x/time/rate"
 )
 
@@ -46,45 +42,19 @@ func ParseAnswer(b []byte) (id ID, observed netip.AddrPort, ok bool) {
 	return ID(b[2:14]), netip.AddrPortFrom(netip.AddrFrom16([16]byte(b[14:30])).Unmap(), binary.BigEndian.Uint16(b[30:])), true
 }
 
-// Serve answers requests until conn is closed.
-func Serve(conn *net.UDPConn) {
-	// Either fails for a socket of the other family, or on a system that cannot tell. The system then picks the source.
-	_ = ipv4.NewPacketConn(conn).SetControlMessage(ipv4.FlagDst, true)
-	_ = ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true)
-	limit := rate.NewLimiter(maxRate, maxRate)
-	b, control := make([]byte, size+1), append(ipv4.NewControlMessage(ipv4.FlagDst), ipv6.NewControlMessage(ipv6.FlagDst)...)
-	for {
-		n, controlSize, _, from, err := conn.ReadMsgUDPAddrPort(b, control)
-		if errors.Is(err, net.ErrClosed) {
-			return
-		}
-		if err != nil || n != size || b[0] != kindRequest || b[1] != version || !limit.Allow() {
-			continue
-		}
-		b[0] = kindAnswer
-		*(*[16]byte)(b[14:]) = from.Addr().As16()
-		binary.BigEndian.PutUint16(b[30:], from.Port())
-		_, _, _ = conn.WriteMsgUDPAddrPort(b[:size], AnswerFrom(control[:controlSize]), from) // the device asks again
-	}
-}
+// Reflector is a relay's end.
+type Reflector struct{ limit *rate.Limiter }
 
-// AnswerFrom turns a request's control message into one that sends from the address that was
-// asked. On a machine with several, the system may pick another, and a NAT would drop that.
-func AnswerFrom(control []byte) []byte {
-	var (
-		v4 ipv4.ControlMessage
-		v6 ipv6.ControlMessage
-	)
-	_, _ = v4.Parse(control), v6.Parse(control)
-	asked := v4.Dst
-	if asked == nil {
-		asked = v6.Dst
+// New returns a Reflector.
+func New() *Reflector { return &Reflector{rate.NewLimiter(maxRate, maxRate)} }
+
+// Answer turns b into its answer, and reports false if it is no request or must go unanswered.
+func (r *Reflector) Answer(b []byte, from netip.AddrPort) bool {
+	if len(b) != size || b[0] != kindRequest || b[1] != version || !r.limit.Allow() {
+		return false
 	}
-	switch {
-	case asked == nil:
-		return nil
-	case asked.To4() != nil:
-		return (&ipv4.ControlMessage{Src: asked}).Marshal()
-	}
-	return (&ipv6.ControlMessage{Src: asked}).Marshal()
+	b[0] = kindAnswer
+	*(*[16]byte)(b[14:]) = from.Addr().As16()
+	binary.BigEndian.PutUint16(b[30:], from.Port())
+	return true
 }

@@ -1,0 +1,152 @@
+package udpport
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/netip"
+	"os"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/bpf"
+	"golang.org/x/sys/unix"
+)
+
+// perTurn bounds the datagrams that are read before the turn ends and other goroutines run.
+const perTurn = 128
+
+// queues is a Port of many sockets, which the kernel fills by source address and Serve reads
+// in turn. So one address can fill only one of them, and delays the others by one datagram.
+type queues struct {
+	sockets []int
+	epoll   *os.File // so that waiting parks a goroutine and not a thread
+	closing atomic.Bool
+	in, out message
+}
+
+// Listen opens a port with n queues. The caller must hold the TCP port of that number,
+// since the kernel would let another process of this user's share this one.
+func Listen(addr netip.AddrPort, n int) (Port, error) {
+	addr = netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	err = unix.SetNonblock(epoll, true)
+	q := &queues{epoll: os.NewFile(uintptr(epoll), "epoll"), out: message{ipv6: addr.Addr().Is6()}}
+	// Setting a deadline fails if the runtime could not take the file into its poller.
+	for err = errors.Join(err, q.epoll.SetDeadline(time.Time{})); err == nil && len(q.sockets) < n; {
+		err = q.add(epoll, addr)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("listen udp %s: %w", addr, err), q.Close())
+	}
+	// Without these the port is less fair, or drops more of a burst, but it works.
+	_ = spreadBySource(q.sockets[0], n)
+	_ = unix.SetsockoptInt(q.sockets[0], unix.SOL_SOCKET, unix.SO_SNDBUF, 4*queueSize)
+	return q, nil
+}
+
+func (q *queues) add(epoll int, addr netip.AddrPort) error {
+	family, level, tellAddress := unix.AF_INET6, unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO
+	var at unix.Sockaddr = &unix.SockaddrInet6{Addr: addr.Addr().As16(), Port: int(addr.Port())}
+	if addr.Addr().Is4() {
+		family, level, tellAddress = unix.AF_INET, unix.IPPROTO_IP, unix.IP_PKTINFO
+		at = &unix.SockaddrInet4{Addr: addr.Addr().As4(), Port: int(addr.Port())}
+	}
+	fd, err := unix.Socket(family, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	q.sockets = append(q.sockets, fd)
+	set := func(level, option, value int) { err = errors.Join(err, unix.SetsockoptInt(fd, level, option, value)) }
+	set(unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
+	set(unix.SOL_SOCKET, unix.SO_RCVBUF, queueSize)
+	if family == unix.AF_INET6 {
+		set(level, unix.IPV6_V6ONLY, 0)
+	}
+	if addr.Addr().IsUnspecified() {
+		set(level, tellAddress, 1)
+	}
+	return errors.Join(err, unix.Bind(fd, at), unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}))
+}
+
+// spreadBySource has the kernel pick a socket by a keyed hash of the source's IPv4 address or IPv6 /64.
+func spreadBySource(fd, n int) error {
+	const ipHeader = 0xfff00000 // SKF_NET_OFF
+	program, err := bpf.Assemble([]bpf.Instruction{
+		bpf.LoadAbsolute{Off: ipHeader, Size: 1},
+		bpf.JumpIf{Cond: bpf.JumpGreaterOrEqual, Val: 6 << 4, SkipTrue: 4},
+		// IPv4. Loopback stands for many devices, so it gets no valid socket, and the kernel goes by port too.
+		bpf.LoadAbsolute{Off: ipHeader + 12, Size: 4},
+		bpf.JumpIf{Cond: bpf.JumpEqual, Val: 127<<24 | 1, SkipTrue: 1},
+		bpf.Jump{Skip: 6},
+		bpf.RetConstant{Val: math.MaxUint32},
+		// IPv6.
+		bpf.LoadAbsolute{Off: ipHeader + 8, Size: 4},
+		bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: rand.Uint32() | 1},
+		bpf.TAX{},
+		bpf.LoadAbsolute{Off: ipHeader + 12, Size: 4},
+		bpf.ALUOpX{Op: bpf.ALUOpAdd},
+		// Both: the high bits of a product, scaled to n.
+		bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: rand.Uint32() | 1},
+		bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 16},
+		bpf.ALUOpConstant{Op: bpf.ALUOpMul, Val: uint32(n)},
+		bpf.ALUOpConstant{Op: bpf.ALUOpShiftRight, Val: 16},
+		bpf.RetA{},
+	})
+	if err != nil {
+		return err
+	}
+	var code []unix.SockFilter
+	for _, i := range program {
+		code = append(code, unix.SockFilter{Code: i.Op, Jt: i.Jt, Jf: i.Jf, K: i.K})
+	}
+	return unix.SetsockoptSockFprog(fd, unix.SOL_SOCKET, unix.SO_ATTACH_REUSEPORT_CBPF, &unix.SockFprog{Len: uint16(len(code)), Filter: &code[0]})
+}
+
+func (q *queues) Serve(r Reader) {
+	if raw, err := q.epoll.SyscallConn(); err == nil {
+		_ = raw.Read(func(epoll uintptr) bool { // fails only once the port is closed
+			for q.turn(int(epoll), r) && !q.closing.Load() {
+				runtime.Gosched()
+			}
+			return q.closing.Load()
+		})
+	}
+}
+
+// turn reports whether more may be waiting.
+func (q *queues) turn(epoll int, r Reader) bool {
+	defer r.EndTurn()
+	var events [MaxQueues]unix.EpollEvent
+	for taken := 0; taken < perTurn; {
+		ready := events[:PollNow(epoll, events[:])]
+		if len(ready) == 0 {
+			return false
+		}
+		for _, e := range ready {
+			if from, b, ok := q.in.receive(int(e.Fd)); ok {
+				r.Take(from, b)
+			}
+		}
+		taken += len(ready)
+	}
+	return true
+}
+
+func (q *queues) Send(to Addr, b []byte) { q.out.send(q.sockets[0], to, b) }
+
+func (q *queues) Close() error {
+	if q.closing.Swap(true) {
+		return nil
+	}
+	err := q.epoll.Close() // waits for Serve's turn to end
+	for _, fd := range q.sockets {
+		err = errors.Join(err, unix.Close(fd))
+	}
+	return err
+}

@@ -1,0 +1,101 @@
+//nolint:gosec // unsafe is only for the arguments of system calls.
+package udpport
+
+import (
+	"encoding/binary"
+	"net/netip"
+	"strconv"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// These calls never block, so they are not interrupted and need not tell the scheduler.
+// Package unix's own would allocate for each datagram, and ask for the socket's protocol.
+
+// PollNow returns how many events are ready.
+func PollNow(epoll int, events []unix.EpollEvent) int {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		panic("epoll_pwait: " + errno.Error())
+	}
+	return int(n)
+}
+
+// message is the arguments of recvmsg or sendmsg. IPv4's forms are smaller, and lie over IPv6's.
+type message struct {
+	ipv6    bool
+	header  unix.Msghdr
+	vector  unix.Iovec
+	remote  unix.RawSockaddrInet6
+	control struct {
+		unix.Cmsghdr
+		local unix.Inet6Pktinfo
+	}
+	data [readSize]byte
+}
+
+func (m *message) port() []byte { return (*[2]byte)(unsafe.Pointer(&m.remote.Port))[:] }
+
+func (m *message) remote4() *unix.RawSockaddrInet4 {
+	return (*unix.RawSockaddrInet4)(unsafe.Pointer(&m.remote))
+}
+
+func (m *message) local4() *unix.Inet4Pktinfo {
+	return (*unix.Inet4Pktinfo)(unsafe.Pointer(&m.control.local))
+}
+
+func (m *message) call(number uintptr, fd int, b []byte, controlSize int) (int, bool) {
+	m.vector.Base = unsafe.SliceData(b)
+	m.vector.SetLen(len(b))
+	m.header = unix.Msghdr{
+		Name: (*byte)(unsafe.Pointer(&m.remote)), Namelen: unix.SizeofSockaddrInet6,
+		Iov: &m.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&m.control)),
+	}
+	m.header.SetControllen(controlSize)
+	n, _, errno := unix.RawSyscall(number, uintptr(fd), uintptr(unsafe.Pointer(&m.header)), 0)
+	return int(n), errno == 0
+}
+
+func (m *message) receive(fd int) (from Addr, b []byte, ok bool) {
+	n, ok := m.call(unix.SYS_RECVMSG, fd, m.data[:], int(unsafe.Sizeof(m.control)))
+	if !ok {
+		return from, nil, false
+	}
+	remote, local := netip.AddrFrom4(m.remote4().Addr), netip.AddrFrom4(m.local4().Addr)
+	if m.remote.Family == unix.AF_INET6 {
+		remote, local = netip.AddrFrom16(m.remote.Addr).Unmap(), netip.AddrFrom16(m.control.local.Addr).Unmap()
+		if m.remote.Scope_id != 0 {
+			local = local.WithZone(strconv.Itoa(int(m.remote.Scope_id)))
+		}
+	}
+	if from.Remote = netip.AddrPortFrom(remote, binary.BigEndian.Uint16(m.port())); m.header.Controllen > 0 {
+		from.Local = local
+	}
+	return from, m.data[:n], true
+}
+
+func (m *message) send(fd int, to Addr, b []byte) {
+	c, size := &m.control, 0
+	if m.ipv6 {
+		m.remote = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: to.Remote.Addr().As16()}
+		if zone := to.Local.Zone(); zone != "" {
+			scope, _ := strconv.Atoi(zone) // receive wrote it
+			m.remote.Scope_id = uint32(scope)
+		}
+	} else {
+		*m.remote4() = unix.RawSockaddrInet4{Family: unix.AF_INET, Addr: to.Remote.Addr().As4()}
+	}
+	binary.BigEndian.PutUint16(m.port(), to.Remote.Port())
+	switch {
+	case !to.Local.IsValid():
+	case m.ipv6:
+		c.Level, c.Type, size = unix.IPPROTO_IPV6, unix.IPV6_PKTINFO, unix.CmsgLen(unix.SizeofInet6Pktinfo)
+		c.local = unix.Inet6Pktinfo{Addr: to.Local.As16()}
+	default:
+		c.Level, c.Type, size = unix.IPPROTO_IP, unix.IP_PKTINFO, unix.CmsgLen(unix.SizeofInet4Pktinfo)
+		*m.local4() = unix.Inet4Pktinfo{Spec_dst: to.Local.As4()}
+	}
+	c.SetLen(size)
+	m.call(unix.SYS_SENDMSG, fd, b, size)
+}

@@ -1,0 +1,86 @@
+package udpport
+
+import (
+	"net"
+	"testing"
+	"time"
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+type readerFunc func(Addr, []byte)
+
+func (f readerFunc) Take(from Addr, b []byte) { f(from, b) }
+func (readerFunc) EndTurn()                   {}
+
+// open returns a port of so many queues, or the portable kind for 0.
+func open(t *testing.T, network, host string, queues int) (Port, uint16) {
+	conn, err := net.ListenUDP(network, &net.UDPAddr{IP: net.ParseIP(host)})
+	if err != nil {
+		t.Skip(err)
+	}
+	addr, port := conn.LocalAddr().(*net.UDPAddr).AddrPort(), Plain(conn)
+	if queues > 0 {
+		must(0, conn.Close())
+		port = must(Listen(addr, queues))
+	}
+	t.Cleanup(func() { _ = port.Close() })
+	return port, addr.Port()
+}
+
+func TestAnswersFromTheAddressThatWasAsked(t *testing.T) {
+	for _, c := range [][3]string{
+		{"udp4", "127.0.0.2", "127.0.0.2"}, {"udp4", "0.0.0.0", "127.0.0.2"}, {"udp", "::", "127.0.0.2"}, {"udp", "::1", "::1"}, {"udp", "::", "::1"},
+	} {
+		for _, queues := range []int{0, 4} {
+			port, number := open(t, c[0], c[1], queues)
+			go port.Serve(readerFunc(func(from Addr, _ []byte) { port.Send(from, []byte(from.Remote.String())) }))
+			// A connected socket, like a NAT, takes packets only from the address that it wrote to.
+			client := must(net.DialUDP("udp", nil, &net.UDPAddr{IP: net.ParseIP(c[2]), Port: int(number)}))
+			defer client.Close()
+			must(client.Write([]byte("?")))
+			must(0, client.SetReadDeadline(time.Now().Add(20*time.Second)))
+			b := make([]byte, 100)
+			if n, err := client.Read(b); string(b[:n]) != client.LocalAddr().String() {
+				t.Errorf("%v with %d queues: got %q, %v", c, queues, b[:n], err)
+			}
+		}
+	}
+}
+
+func TestOneAddressFillsOnlyItsOwnQueue(t *testing.T) {
+	port, number := open(t, "udp4", "127.0.0.1", MaxQueues)
+	send := func(host byte, n int) {
+		c := must(net.DialUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 1, host, host)}, &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(number)}))
+		defer c.Close()
+		for range n {
+			must(c.Write([]byte{host}))
+		}
+	}
+	for range 200 { // from as many ports
+		send(0, 1)
+	}
+	q := port.(*queues)
+	filled := func() (n int) {
+		for _, fd := range q.sockets {
+			if _, _, ok := q.in.receive(fd); ok {
+				n++
+			}
+		}
+		return n
+	}
+	if n := filled(); n != 1 {
+		t.Errorf("one address reached %d queues", n)
+	}
+	for host := range byte(200) {
+		send(host, 1)
+	}
+	if n := filled(); n < 2 {
+		t.Errorf("200 addresses reached %d queues", n)
+	}
+}

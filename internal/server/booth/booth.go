@@ -1,0 +1,222 @@
+// Package booth decides what a server does with datagrams: which requests to serve, what may be sent to an
+// address, and who holds a lease. It has no socket, clock or goroutine, so the simulator can run it too.
+// docs/datagrams.md gives the rules.
+package booth
+
+import (
+	"encoding/binary"
+	"io"
+	"net/netip"
+	"time"
+
+	"keystead.example/keystead/internal/host/udpport"
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+const (
+	// gain is the bytes that an unproved address is sent for each that came in its name, as in RFC 9000.
+	gain = 3
+	// creditLife keeps a forger from saving up for a burst.
+	creditLife = 2 * time.Second
+)
+
+// Addr is both ends of a datagram.
+type Addr = udpport.Addr
+
+// Config sets up a Booth. All but Quota is required.
+type Config struct {
+	Random io.Reader
+	Send   func(to Addr, b []byte)   // must not keep b, or call the Booth
+	Admits func(*datagram.Pass) bool // asked at every request, since tokens can be withdrawn
+	Quota  uint32
+
+	Leases           int   // the most at once
+	AddrDatagramRate int   // datagrams a second, from and to one address
+	AddrByteRate     int64 // likewise in bytes
+}
+
+// Counts says what has become of datagrams.
+type Counts struct {
+	Requests, Asks, Sent                                 uint64
+	Junk, Refused, Stale, Repeated, Reset, Limited, Full uint64
+}
+
+// Booth is not safe for concurrent use.
+type Booth struct {
+	Counts Counts
+
+	config    Config
+	responder *datagram.Responder
+	leaseKeys datagram.Key // with a lease's serial, gives its key
+	serial    uint64
+	started   time.Time
+	now       time.Duration // since then
+
+	leases  leases
+	floors  floors
+	tries   tries
+	rates   rates
+	repeats [len(repeatAfter)][]repeat
+	sweepAt time.Duration
+
+	pass datagram.Pass // of the request at hand
+	buf  [datagram.MaxSize]byte
+}
+
+// New returns a Booth, which needs SetKeys before any other call.
+func New(config Config, now time.Time) *Booth {
+	b := &Booth{
+		config: config, responder: datagram.NewResponder(config.Random), started: now,
+		leases: newLeases(), floors: floors{limit: config.Leases, life: datagram.TicketLife + 48*time.Hour},
+		tries: tries{limit: maxTries, life: tryLife},
+	}
+	datagram.Fill(config.Random, b.leaseKeys[:])
+	b.rates.seed = b.random() | 1
+	return b
+}
+
+func (b *Booth) random() uint64 {
+	datagram.Fill(b.config.Random, b.buf[:8])
+	return binary.BigEndian.Uint64(b.buf[:])
+}
+
+func (b *Booth) setClock(now time.Time) { b.now = max(b.now, now.Sub(b.started)) }
+
+// SetKeys gives the keys that open tickets. Today's seals.
+func (b *Booth) SetKeys(keys map[datagram.Day]datagram.Key, today datagram.Day) {
+	b.responder.SetKeys(keys, today)
+}
+
+// Issue returns the ticket for a Welcome. The secret is the connection's, and TCP has proved the address.
+func (b *Booth) Issue(now time.Time, secret datagram.Key, channel wire.Name, token [8]byte, to netip.Addr) string {
+	p := datagram.Pass{Device: b.random(), Secret: secret, Channel: channel, Born: datagram.DayOf(now), Token: token, Origin: datagram.NetworkOf(to)}
+	p.SentTo(p.Origin, now)
+	return string(b.responder.Seal(&p))
+}
+
+// Member is the holder of a ticket. Its ID is its Peer number, and outlasts its leases.
+type Member struct {
+	Channel wire.Name
+	ID      uint32
+}
+
+// FirstID is the lowest ID of a member. Connections are numbered from 1.
+const FirstID = 1 << 31
+
+func idOf(device uint64) uint32 { return uint32(device) | FirstID }
+
+// Request is a message from a member. Where its reply may go, and how large that may be, is fixed as it arrives.
+type Request struct {
+	Member
+	Message wire.Message
+	// Payer is the address whose allowances a write uses: the source if that is proved, or else that of the ticket's handshake.
+	Payer netip.Addr
+	// Answered is set for a Packet that came with an ask. Any other Request needs Answer or Busy.
+	Answered bool
+
+	from   Addr
+	serial uint64
+	reply  datagram.Reply
+}
+
+// Take acts on a datagram, which it does not keep. If that completes a request, it fills in r and returns true.
+func (b *Booth) Take(now time.Time, from Addr, data []byte, r *Request) bool {
+	b.setClock(now)
+	switch {
+	case datagram.IsRequest(data):
+		return b.request(now, from, data, r)
+	case datagram.TypeOf(data) == datagram.TypeUp && len(data) >= datagram.BareSize:
+		return b.up(from, data, r)
+	}
+	b.Counts.Junk++
+	return false
+}
+
+func (b *Booth) request(now time.Time, from Addr, data []byte, r *Request) bool {
+	pass, network := &b.pass, datagram.NetworkOf(from.Remote.Addr())
+	var ok bool
+	if *pass, ok = b.responder.Admit(data, now); !ok || !b.config.Admits(pass) {
+		return b.turnAway(from, b.responder.Refuse(data), &b.Counts.Refused)
+	}
+	proved := pass.Proves(network, now)
+	if b.overRate(from, proved) {
+		return false
+	}
+	piece, ok := b.responder.Open(data, pass)
+	if !ok {
+		b.Counts.Junk++
+		return false
+	}
+	if floor, _ := b.floors.get(pass.Device); piece.Stamp <= floor.stamp() {
+		if floor == floorOf(&piece) || piece.Index > 0 {
+			b.Counts.Repeated++
+			return false
+		}
+		return b.turnAway(from, b.responder.Stale(pass, piece.Try, floor.stamp()), &b.Counts.Stale)
+	}
+	whole, received, fresh := b.gather(tryKey{pass.Device, piece.Try}, from.Remote, &piece, len(data))
+	if !fresh {
+		b.Counts.Repeated++
+		return false
+	}
+	// Only now is it sure to come from the ticket's holder, and not from someone who has seen the ticket.
+	if b.charge(from.Remote.Addr(), proved, len(data)); whole == nil {
+		return false
+	}
+	m, wanted, ok := datagram.ParseRequest(whole)
+	if !ok {
+		return b.turnAway(from, b.responder.Refuse(data), &b.Counts.Junk)
+	}
+	b.floors.put(b.now, pass.Device, floorOf(&piece))
+	l := b.grant(pass, from, proved)
+	if l == nil {
+		return b.turnAway(from, b.responder.Refuse(data), &b.Counts.Full)
+	}
+	b.Counts.Requests++
+	pass.SentTo(network, now)
+	*r = Request{Member: l.member(), Message: m, Payer: from.Remote.Addr(), from: from, serial: l.serial, reply: datagram.Reply{
+		Try: piece.Try, Pass: *pass, Wanted: wanted, LeaseKey: b.keyOf(l), Quota: b.config.Quota, Unproved: !proved, Credit: gain * received,
+		Version: l.version, // from before the box is read, so that no deposit falls between the two
+	}}
+	if !proved {
+		r.Payer = pass.Origin.Addr()
+	}
+	return true
+}
+
+// turnAway answers a datagram that anyone could have sent, with a smaller one. It returns false.
+func (b *Booth) turnAway(to Addr, answer []byte, count *uint64) bool {
+	if *count++; !b.overRate(to, false) {
+		b.send(to, false, answer)
+	}
+	return false
+}
+
+func (b *Booth) send(to Addr, proved bool, data []byte) {
+	b.Counts.Sent++
+	b.charge(to.Remote.Addr(), proved, len(data))
+	b.config.Send(to, data)
+}
+
+// Answer sends the reply to a request, once.
+func (b *Booth) Answer(r *Request, m wire.Message) {
+	if r.Answered {
+		return
+	}
+	r.Answered = true
+	proved := !r.reply.Unproved
+	spent := b.responder.Answer(&r.reply, m, func(data []byte) { b.send(r.from, proved, data) })
+	if proved {
+		return
+	}
+	if l := b.leases.at(r.from.Remote); l != nil && l.serial == r.serial {
+		l.allowance = uint16(max(r.reply.Credit-spent, 0))
+	}
+}
+
+// Busy answers a request by asking for another try after a wait.
+func (b *Booth) Busy(r *Request, wait time.Duration) {
+	r.Answered = true
+	b.send(r.from, !r.reply.Unproved, b.responder.Busy(&r.reply.Pass, r.reply.Try, wait))
+}

@@ -1,0 +1,246 @@
+package server
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keystead.example/keystead/internal/host/direct/reflector"
+	"keystead.example/keystead/internal/host/udpport"
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/booth"
+)
+
+// datagrams is the server's second way in. It gives a booth its port, clock and keys,
+// and takes that booth's requests to the Handler and the channels that connections use.
+type datagrams struct {
+	server *Server
+	port   udpport.Port
+	files  ticketFiles
+	closed chan struct{}
+	sooner chan struct{} // the booth has work before the time that keep waits for
+	leased atomic.Bool   // there has been a lease
+
+	// The reader's own.
+	reflector *reflector.Reflector // nil on a mailbox
+	reader    PromptReader         // nil if the Handler is none
+	turn      [wire.MaxBatch]booth.Request
+	shown     []*wire.CheckedIn // the unsigned answers to the first of those
+
+	mu    sync.Mutex
+	booth *booth.Booth
+	shut  bool
+	due   time.Time
+	work  work
+	taps  map[booth.Member]*tap
+}
+
+// ServeDatagrams makes the server take datagrams on port, and give out tickets for them. It returns at
+// once, and may be called once, before Serve. The server closes the port. It keeps the keys of tickets in dir.
+func (s *Server) ServeDatagrams(port udpport.Port, dir string) {
+	d := &datagrams{
+		server: s, port: port, files: ticketFiles{dir: dir, log: s.log}, closed: make(chan struct{}), sooner: make(chan struct{}, 1),
+		work: work{channels: map[wire.Name]int{}}, taps: map[booth.Member]*tap{},
+	}
+	config := booth.Config{
+		Random: bufio.NewReader(rand.Reader), Send: d.send, Admits: d.admits, Quota: s.welcome().Quota,
+		Leases: s.limits.Leases, AddrDatagramRate: s.limits.AddrDatagramRate, AddrByteRate: s.limits.AddrByteRate,
+	}
+	if s.handler == nil {
+		d.reflector = reflector.New()
+	} else if s.intercept == nil {
+		d.reader, _ = s.handler.(PromptReader)
+	}
+	d.booth = booth.New(config, time.Now())
+	d.booth.SetFloors(d.files.load())
+	d.renewKeys()
+	s.datagrams.Store(d)
+	s.workers.Go(func() { port.Serve(d) })
+	s.workers.Go(d.keep)
+}
+
+func (d *datagrams) locked(f func()) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	f()
+}
+
+// send needs the lock.
+func (d *datagrams) send(to udpport.Addr, b []byte) {
+	if !d.shut {
+		d.server.spend(len(b) + datagramCost)
+		d.port.Send(to, b)
+	}
+}
+
+// spend counts datagrams' bytes against the rate for all.
+func (s *Server) spend(bytes int) {
+	if s.limits.ByteRate > 0 {
+		s.bytes.spend(s.now(), int64(bytes), s.limits.ByteRate)
+	}
+}
+
+// overRate allows datagrams more debt than connections, which would otherwise shut them out by using the whole rate.
+func (s *Server) overRate() bool {
+	return s.limits.ByteRate > 0 && s.bytes.ahead(s.now()) > 2*byteBurst
+}
+
+func (d *datagrams) admits(p *datagram.Pass) bool {
+	r := d.server.rules.Load()
+	return r.admits(p.Token) && !r.denies(p.Origin.Addr()) && d.server.draining.Err() == nil
+}
+
+// ticket returns the one for c's Welcome, or nothing.
+func (c *conn) ticket() (ticket string) {
+	if d := c.server.datagrams.Load(); d != nil && c.tls != nil {
+		if secret, ok := datagram.Export(new(c.tls.ConnectionState()), c.channel.name); ok {
+			d.locked(func() { ticket = d.booth.Issue(time.Now(), secret, c.channel.name, c.token, c.addr.Addr()) })
+		}
+	}
+	return ticket
+}
+
+// Take implements udpport.Reader.
+func (d *datagrams) Take(from udpport.Addr, b []byte) {
+	s, r := d.server, &d.turn[len(d.shown)]
+	if s.rules.Load().denies(from.Remote.Addr()) {
+		s.metrics.dropped.denied.Inc()
+		return
+	} else if s.overRate() {
+		s.metrics.dropped.rate.Inc()
+		return
+	}
+	if d.reflector != nil && d.reflector.Answer(b, from.Remote) {
+		d.locked(func() { d.send(from, b) })
+		return
+	}
+	d.mu.Lock()
+	whole := d.booth.Take(time.Now(), from, b, r)
+	d.mu.Unlock()
+	if !whole {
+		return
+	}
+	d.leased.Store(true)
+	s.spend(len(b) + datagramCost)
+	if read, ok := r.Message.(*wire.ReadBox); ok && d.reader != nil {
+		if shown := d.reader.ReadNow(r.Channel, read); shown != nil {
+			if d.shown = append(d.shown, shown); len(d.shown) == len(d.turn) {
+				d.EndTurn()
+			}
+			return
+		}
+	}
+	d.visit(*r)
+}
+
+// EndTurn signs the turn's receipts as one, and sends them. Nothing waits for a fuller batch.
+func (d *datagrams) EndTurn() {
+	if len(d.shown) == 0 {
+		return
+	}
+	receipts := make([]*wire.Receipt, 0, wire.MaxBatch)
+	for _, shown := range d.shown {
+		receipts = append(receipts, &shown.Receipt)
+	}
+	wire.SignBatch(d.server.key, receipts)
+	for i, shown := range d.shown {
+		d.locked(func() { d.booth.Answer(&d.turn[i], shown) })
+	}
+	clear(d.shown)
+	d.shown = d.shown[:0]
+}
+
+// tell passes m to the leases of the sender's channel: all others, or the one with the ID to. It returns how many there were.
+func (d *datagrams) tell(from booth.Member, to uint32, m wire.Message) (told int) {
+	if d == nil || !d.leased.Load() {
+		return 0
+	}
+	d.mu.Lock()
+	members := d.booth.AppendMembers(make([]booth.Member, 0, 8), from.Channel)
+	d.mu.Unlock()
+	for _, member := range members {
+		if member != from && (to == 0 || to == member.ID) {
+			d.deliver(member, d.tapOf(member).unasked(m))
+			told++
+		}
+	}
+	return told
+}
+
+// tellAll passes m to every lease, until ctx ends.
+func (d *datagrams) tellAll(ctx context.Context, m wire.Message) {
+	var members []booth.Member
+	for page, more := 0, d != nil; more && ctx.Err() == nil; page++ {
+		d.locked(func() { members, more = d.booth.Page(page) })
+		for _, member := range members {
+			d.deliver(member, m)
+		}
+	}
+}
+
+func (d *datagrams) deliver(to booth.Member, m wire.Message) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.booth.Tell(time.Now(), to, m)
+	if due := d.booth.Due(); due.Before(d.due) && len(d.sooner) == 0 {
+		d.due = due
+		d.sooner <- struct{}{}
+	}
+}
+
+// keep is the booth's clock.
+func (d *datagrams) keep() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-d.closed:
+			return
+		case <-d.sooner:
+		case <-timer.C:
+		}
+		d.locked(func() {
+			d.booth.Tick(time.Now())
+			d.due = d.booth.Due()
+			timer.Reset(max(time.Until(d.due), minTick))
+		})
+		d.closeTaps()
+		d.renewKeys()
+	}
+}
+
+func (d *datagrams) renewKeys() {
+	if d.files.renew(time.Now()) {
+		d.locked(func() { d.booth.SetKeys(d.files.keys, d.files.today) })
+	}
+}
+
+// drain sends the holders of leases elsewhere, once the requests under way have been answered.
+func (d *datagrams) drain(ctx context.Context) {
+	for working := d != nil; working && ctx.Err() == nil; {
+		if d.locked(func() { working = len(d.work.channels) > 0 }); working {
+			time.Sleep(minTick)
+		}
+	}
+	d.tellAll(ctx, &wire.Refusal{Code: wire.RefusedDraining})
+}
+
+func (d *datagrams) close() {
+	wasShut := true
+	if d != nil {
+		d.locked(func() { wasShut, d.shut = d.shut, true })
+	}
+	if wasShut {
+		return
+	}
+	close(d.closed)
+	_ = d.port.Close() // nothing waits to be written
+	d.closeTaps()
+	var floors []byte
+	d.locked(func() { floors = d.booth.Floors() })
+	d.files.saveFloors(floors)
+}

@@ -1,0 +1,30 @@
+package servercmd
+
+import (
+	"context"
+	"net"
+	"strings"
+
+	"keystead.example/keystead/internal/host/udpport"
+	"keystead.example/keystead/internal/server"
+)
+
+// listen opens the TCP port, and gives srv the UDP port of the same number. Without that one a server still serves.
+func (o *Options) listen(ctx context.Context, srv *server.Server) (net.Listener, error) {
+	for tries := 10; ; tries-- {
+		ln, err := server.Listen(ctx, o.Listen)
+		if err != nil || o.TCPOnly {
+			return ln, err
+		}
+		port, err := udpport.Listen(ln.Addr().(*net.TCPAddr).AddrPort(), min(max(o.files/16, 1), udpport.MaxQueues))
+		if err == nil {
+			srv.ServeDatagrams(port, o.Dir)
+			return ln, nil
+		}
+		if tries == 0 || !strings.HasSuffix(o.Listen, ":0") {
+			o.Logger.Warn("cannot take datagrams, so each device needs a connection; --tcp-only accepts that", "error", err)
+			return ln, nil
+		}
+		_ = ln.Close() // The system chose a number that is free only for TCP.
+	}
+}

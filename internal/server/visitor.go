@@ -1,0 +1,130 @@
+package server
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/booth"
+)
+
+// visitor is the Client of one request that came by datagram.
+type visitor struct {
+	d       *datagrams
+	request booth.Request
+}
+
+func (v *visitor) ID() uint32         { return v.request.ID }
+func (v *visitor) Channel() wire.Name { return v.request.Channel }
+func (v *visitor) Source() Source     { return SourceOf(v.request.Payer) }
+func (v *visitor) Close()             { v.d.deliver(v.request.Member, &wire.Refusal{Code: wire.RefusedBusy}) }
+
+func (v *visitor) Spend(bytes int) {
+	v.d.server.spend(bytes)
+	v.d.locked(func() { v.d.booth.Spend(&v.request, bytes) })
+}
+
+func (v *visitor) Send(m wire.Message) {
+	if asker := v.d.tapOf(v.request.Member).awaiting(m); asker != nil {
+		asker.answer(m)
+	} else {
+		v.d.deliver(v.request.Member, m)
+	}
+}
+
+func (v *visitor) Notify(m wire.Message) {
+	s := v.d.server
+	v.Spend(s.notify(v.request.Member, s.hub.list(v.request.Channel), m))
+}
+
+func (v *visitor) answer(m wire.Message) {
+	if m != nil {
+		v.d.locked(func() { v.d.booth.Answer(&v.request, m) })
+	}
+}
+
+// visit does for a request what conn.handle does for a frame.
+func (d *datagrams) visit(r booth.Request) {
+	s, v := d.server, &visitor{d, r}
+	tap := d.openTap(v)
+	switch m := tap.inbound(v, r.Message).(type) {
+	case *wire.Ping:
+		v.answer(tap.reply(v, &wire.Pong{}))
+	case *wire.Packet:
+		if !r.Answered {
+			v.answer(tap.reply(v, &wire.Pong{})) // first, since the peers' answers need its lease and what it leaves of the credit
+		}
+		var b batch
+		s.forward(r.Member, s.hub.list(r.Channel), *m, &b)
+		b.flush()
+		v.Spend(b.cost)
+	case *wire.ReadBox, *wire.CheckIn:
+		if s.handler == nil {
+			v.answer(&wire.Refusal{Code: wire.RefusedMalformed})
+			return
+		}
+		_, writes := m.(*wire.CheckIn)
+		began := s.now()
+		if !d.beginWork(v, writes, began) {
+			return
+		}
+		v.Spend(requestCost)
+		s.workers.Go(func() {
+			s.checkIns.with(r.Channel, d.closed, func() { v.answer(tap.reply(v, s.handler.Serve(v, m))) })
+			d.locked(func() { d.work.end(r.Channel, writes, s.now()-began) })
+		})
+	}
+}
+
+// beginWork reports whether there is room for a request. If not, a check-in is told when to come
+// back. A read is dropped, since a refusal costs half of what an answer does.
+func (d *datagrams) beginWork(v *visitor, writes bool, now time.Duration) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	wait := d.work.begin(v.request.Channel, writes, now)
+	if wait == 0 {
+		return true
+	}
+	if d.server.metrics.dropped.busy.Inc(); writes {
+		d.booth.Busy(&v.request, wait)
+	}
+	return false
+}
+
+// work counts the requests by datagram that wait for the Handler or are in it. Unlike
+// a connection, a sender of datagrams cannot be made to wait by not reading from it.
+type work struct {
+	reads, writes int
+	channels      map[wire.Name]int
+	writeTakes    time.Duration // lately
+	booked        time.Duration // until when those who were refused will keep the disk busy
+}
+
+// begin counts a request and returns 0, or else returns how long its sender should wait.
+func (w *work) begin(channel wire.Name, writes bool, now time.Duration) time.Duration {
+	turn := min(max(w.writeTakes, minBusy), maxBusy)
+	switch {
+	case w.channels[channel] >= workPerChannel, !writes && w.reads >= maxCheckIns:
+		return turn
+	case !writes:
+		w.reads++
+	case w.writes >= maxCheckIns:
+		// Each refusal books the next free turn, so that a crowd comes back at the pace of the disk.
+		w.booked = min(max(w.booked, now+turn)+turn/maxCheckIns, now+maxBusy)
+		return w.booked - now
+	default:
+		w.writes++
+	}
+	w.channels[channel]++
+	return 0
+}
+
+func (w *work) end(channel wire.Name, writes bool, took time.Duration) {
+	if w.channels[channel]--; w.channels[channel] == 0 {
+		delete(w.channels, channel)
+	}
+	if writes {
+		w.writes, w.writeTakes = w.writes-1, w.writeTakes+(took-w.writeTakes)/64
+	} else {
+		w.reads--
+	}
+}

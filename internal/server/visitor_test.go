@@ -1,0 +1,43 @@
+package server
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+func TestRefusedCheckInsAreBookedAtThePaceOfTheDisk(t *testing.T) {
+	w := work{channels: map[wire.Name]int{}, writeTakes: time.Second}
+	for i := range 3 * maxCheckIns {
+		want := time.Duration(i+1) * time.Second / maxCheckIns
+		if i < maxCheckIns {
+			want = 0
+		}
+		if got := w.begin(wire.Name{1, byte(i)}, true, 0); got != want {
+			t.Fatalf("check-in %d waits %v, not %v", i, got, want)
+		}
+	}
+	for i := range workPerChannel + 1 {
+		if got := w.begin(wire.Name{2}, false, 0); (got == 0) != (i < workPerChannel) {
+			t.Fatalf("one channel's read %d waits %v", i, got)
+		}
+	}
+	if w.end(wire.Name{1}, true, time.Second); w.begin(wire.Name{3}, true, 0) != 0 {
+		t.Error("a free turn is not given out")
+	}
+}
+
+func TestTicketKeysChangeDailyAndAreErased(t *testing.T) {
+	dir, now, keys := t.TempDir(), time.Now(), map[datagram.Key]bool{}
+	for day := range 35 {
+		f := ticketFiles{dir: dir, log: slog.Default()}
+		f.load()
+		f.renew(now.Add(time.Duration(day) * 24 * time.Hour))
+		if keys[f.keys[f.today]] = true; len(keys) != day+1 || len(f.keys) != min(day+1, 31) {
+			t.Fatalf("on day %d there are %d keys, of %d so far", day, len(f.keys), len(keys))
+		}
+	}
+}
