@@ -125,7 +125,7 @@ var errorCodes = []struct {
 	{ErrMaybeSaved, "maybe-saved"}, {ErrReplaced, "replaced"}, {ErrDamaged, "damaged"}, {ErrKeystore, "keystore"},
 	{ErrReadOnly, "read-only"}, {syscall.ENOSPC, "no-space"}, {ErrNoLocks, "no-locks"}, {ErrClosed, "closed"},
 	{ErrNoVault, "no-vault"}, {ErrInUse, "in-use"}, {ErrChanged, "changed"},
-	{ErrPassphrase, "passphrase"}, {ErrLocked, "locked"}, {ErrNotPaired, "not-paired"}, {ErrJoining, "joining"},
+	{ErrPassphrase, "passphrase"}, {ErrLocked, "locked"}, {ErrNotPaired, "not-paired"}, {ErrJoining, "joining"}, {ErrMoved, "moved"},
 	{ErrNameTaken, "name-taken"}, {ErrDeclined, "declined"}, {ErrExpired, "expired"}, {ErrNoAnswer, "no-answer"},
 	{ErrDropsRemoval, "drops-removal"}, {ErrListOrder, "list-order"}, {ErrPartial, "partial"}, {ErrSigner, "signer"},
 	{ErrIncomplete, "incomplete"}, {ErrNotFound, "not-found"}, {ErrExists, "exists"}, {ErrInvalid, "invalid"},

@@ -34,6 +34,9 @@ var (
 	// ErrPartial says that an export might lack records or have old values: this device has edits that are
 	// held or that it cannot read, or is joining, or was restored. ExportPartial gives what there is.
 	ErrPartial = errors.New("the export would not be the whole vault")
+	// ErrMoved refuses a save to a vault that the owner has left, since whoever has its paper key could read it.
+	// Join follows to the new vault, and Vault.Stay takes the move back.
+	ErrMoved = errors.New("the owner has moved to a new vault")
 	// ErrKeystore says that the link key is wrapped, and that Options.Keystore is missing or has failed.
 	// If its key is gone for good, Join or Recover in the same folder keeps all that the folder holds.
 	ErrKeystore = keys.ErrKeystore

@@ -52,6 +52,8 @@ type JoinProgress struct {
 	Missing int    // revisions and chunks still to come
 	// Brought is set in the last report, if the folder has been in the vault before.
 	Brought *HandOver
+	// Followed is set in the last report, if the folder has left another vault.
+	Followed *Followed
 }
 
 // Invitation is an open offer to pair one device. It ends when Wait returns, at Close,

@@ -33,6 +33,10 @@ const sponsorSilence = 30 * time.Second
 // Those that a removed device may have made are held: see JoinProgress.Brought and Vault.Held.
 // Its removals that the vault lacks are dropped. That fails with ErrDropsRemoval if they may be the owner's: see Setup.DropRemovals.
 // If that Join ends with ErrJoining, reads, Backup and Recover use what the folder held before, until a sync completes it.
+//
+// If o.Dir holds a vault from which ReplacePaperKey has moved to the code's, it follows: values that only it had come as held.
+// Its passphrase must be the one in s, and it must have heard of the move, or else needs Setup.Follow. Any other vault is an ErrExists.
+// A folder that fails to follow stays as it was.
 func Join(ctx context.Context, o Options, s Setup, code string, progress func(JoinProgress)) (*Vault, error) {
 	c, err := pairing.ParseCode(code)
 	if err != nil {
@@ -47,11 +51,15 @@ func Join(ctx context.Context, o Options, s Setup, code string, progress func(Jo
 	if progress == nil {
 		progress = func(JoinProgress) {}
 	}
-	return start(ctx, o, true, func(v *Vault) error {
+	v, err := start(ctx, o, true, func(v *Vault) error {
 		j := &joining{vault: v, code: c, list: list, progress: progress}
 		defer j.close()
 		return j.run(ctx, s)
 	})
+	if errors.Is(err, errVaultExists) {
+		return followMove(ctx, o, s, code, c.Vault, progress)
+	}
+	return v, err
 }
 
 type joining struct {

@@ -2,9 +2,11 @@ package keystead
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"keystead.example/keystead/internal/proto/words"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -132,6 +135,20 @@ func (v *Vault) OverruleDevice(nameOrID, paperKey string, keep ...string) (back 
 	return back, err
 }
 
+// CheckPaperKey fails with ErrPassphrase unless these words are the vault's paper key. It changes nothing, and works while locked.
+func (v *Vault) CheckPaperKey(paperKey string) error {
+	paper, err := paperDevice(paperKey)
+	if err != nil {
+		return err
+	}
+	return v.view(func(c *core.Core) error {
+		if paper.Identity.ID() != c.Replica.Roster().Paper.ID {
+			return kindError{replica.ErrPaperKey, ErrPassphrase}
+		}
+		return nil
+	})
+}
+
 func paperDevice(paperKey string) (*crypt.Device, error) {
 	secret, err := words.Decode(paperKey, len(crypt.Secret{}))
 	if err != nil {
@@ -233,24 +250,76 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 			return err
 		}
 		return v.install(func(disk *store.Store) (*core.Core, error) {
-			if err := readBackup(backup, paper.Author, disk.Commit); err != nil {
-				return nil, err
-			}
-			c, err := core.OpenBackup(v.config(disk))
-			if err != nil {
-				return nil, err
-			}
-			origin, err := originOf(c)
-			if err == nil && r.Signer != "" {
-				err = origin.CheckSigner(r.Signer)
-			}
-			if err == nil && r.CheckBackup != nil {
-				err = r.CheckBackup(origin)
-			}
+			c, err := r.openBackup(backup, paper, v.config(disk), disk)
 			if err != nil {
 				return nil, err
 			}
 			return c, recovery(c)
 		}, nil)
 	})
+}
+
+// openBackup fills an empty store from a backup, and checks where that came from.
+func (r Recovery) openBackup(backup io.Reader, paper *crypt.Device, config core.Config, disk *store.Store) (*core.Core, error) {
+	if err := readBackup(backup, paper.Author, disk.Commit); err != nil {
+		return nil, err
+	}
+	c, err := core.OpenBackup(config)
+	if err != nil {
+		return nil, err
+	}
+	origin, err := originOf(c)
+	if err == nil && r.Signer != "" {
+		err = origin.CheckSigner(r.Signer)
+	}
+	if err == nil && r.CheckBackup != nil {
+		err = r.CheckBackup(origin)
+	}
+	return c, err
+}
+
+// BackupContents is what a recovery from a backup would give.
+type BackupContents struct {
+	Origin BackupOrigin `json:"origin"`
+	// Vault is as in Status.
+	Vault   string `json:"vault"`
+	Records int    `json:"records"`
+	// Warnings say what the device that wrote it lacked. They hold no secret.
+	Warnings []string `json:"warnings"`
+}
+
+// VerifyBackup goes through a whole recovery from a backup, and keeps nothing of it. It needs no vault, but room for
+// the backup in the system's temporary folder. A wrong paper key is an ErrPassphrase.
+func VerifyBackup(ctx context.Context, paperKey string, backup io.Reader) (found BackupContents, err error) {
+	paper, err := paperDevice(paperKey)
+	if err != nil {
+		return found, err
+	}
+	dir, err := os.MkdirTemp("", "keystead-verify-")
+	if err != nil {
+		return found, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
+	v, err := newVault(ctx, Options{Dir: dir, StateDir: dir}, true)
+	if err != nil {
+		return found, err
+	}
+	defer func() { _ = v.shutDown(false) }() // Nothing in it is to be kept.
+	if v.store, err = v.folder.Stage(); err != nil {
+		return found, err
+	}
+	r := Recovery{CheckBackup: func(o BackupOrigin) error { found.Origin = o; return nil }}
+	if v.core, err = r.openBackup(backup, paper, v.config(v.store), v.store); err != nil {
+		return found, err
+	}
+	// This core is never flushed, so no key and nothing that the paper key signs reaches the disk.
+	if err := r.by(paper, crypt.NewDevice(rand.Reader, "trial"), crypt.Wrapped{})(v.core); err != nil {
+		return found, err
+	}
+	err = v.asFormer(func(_ *core.Core, from records.Former) error {
+		found.Vault, found.Warnings = from.Vault.String(), v.lacking(from)
+		found.Records, _, _ = from.Counts()
+		return nil
+	})
+	return found, err
 }

@@ -81,6 +81,18 @@ func exportLosses(s *records.State) (losses []string) {
 
 // unexported says what this device knows that its records lack. It must be called under the lock.
 func (v *Vault) unexported(s *records.State) []string {
+	warnings := v.unreceived()
+	if _, _, held := s.Counts(); held > 0 {
+		warnings = append(warnings, "the export leaves out "+counted(held, "held value")+", which may be newer; accept or discard what is held first")
+	}
+	if move := v.moveIn(s); move != nil {
+		warnings = append(warnings, move.String()+", so records may be missing or out of date")
+	}
+	return warnings
+}
+
+// unreceived says what this device knows that it has not received, or cannot read. It must be called under the lock.
+func (v *Vault) unreceived() []string {
 	const so = ", so records may be missing or out of date"
 	warnings, unread := []string{}, v.core.Replica.Unread()
 	warn := func(applies bool, text string) {
@@ -88,12 +100,10 @@ func (v *Vault) unexported(s *records.State) []string {
 			warnings = append(warnings, text)
 		}
 	}
-	_, _, held := s.Counts()
 	warn(v.core.Replica.Joining(), "this device has not yet received the whole vault"+so)
 	warn(v.core.Replica.IsRestored(), "this device was restored from an older copy, and no other has refilled it yet"+so)
 	warn(unread.Unreadable > 0, "this device cannot read "+counted(unread.Unreadable, "edit")+" until a key or more history arrives"+so)
 	warn(unread.Newer > 0, "this device cannot read "+counted(unread.Newer, "edit")+" until Keystead is upgraded"+so)
 	warn(v.core.Replica.HasUnopened(), "this device cannot open what another has left until that has synced again"+so)
-	warn(held > 0, "the export leaves out "+counted(held, "held value")+", which may be newer; accept or discard what is held first")
 	return warnings
 }

@@ -23,12 +23,14 @@ type chunkBatch struct {
 }
 
 func (b *chunkBatch) seal(r io.Reader) (records.File, error) {
-	return records.Seal(r, rand.Reader, func(chunk []byte) error {
-		if b.chunks, b.size = append(b.chunks, chunk), b.size+len(chunk); b.size < chunkBatchSize {
-			return nil
-		}
-		return b.flush()
-	})
+	return records.Seal(r, rand.Reader, b.add)
+}
+
+func (b *chunkBatch) add(chunk []byte) error {
+	if b.chunks, b.size = append(b.chunks, chunk), b.size+len(chunk); b.size < chunkBatchSize {
+		return nil
+	}
+	return b.flush()
 }
 
 func (b *chunkBatch) flush() error {

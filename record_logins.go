@@ -17,7 +17,9 @@ func (v *Vault) Logins(address string) ([]Record, error) {
 	if err != nil {
 		return nil, kindError{err, ErrInvalid}
 	}
-	return query(v, func(s *records.State) ([]Record, error) { return mapped(s.Logins(page), v.wholeRecord), nil })
+	return query(v, func(s *records.State) ([]Record, error) {
+		return mapped(s.Logins(page), func(r records.Record) Record { return v.wholeRecord(s, r) }), nil
+	})
 }
 
 // NearPaths returns up to three paths for which this one may be a slip of case or of the fingers, the likeliest first.

@@ -75,9 +75,13 @@ func publicRecord(r records.Record, localOnly bool) Record {
 }
 
 func (v *Vault) publicValue(x records.Value) Value {
+	device := v.deviceName(x.Writer)
+	if x.Earlier != "" {
+		device = fmt.Sprintf("%s (via %s)", x.Earlier, v.deviceName(x.Origin.Author))
+	}
 	return Value{
 		ID: x.ID, Path: x.Path, Field: x.Field, Value: x.Value, Unset: x.Unset, Current: x.Current,
-		Device: v.deviceName(x.Writer), DeviceID: x.Writer.String(), Time: recordTime(x.Time), Edit: Edit(x.Origin.Rev.String()),
+		Device: device, DeviceID: x.Writer.String(), Time: recordTime(x.Time), Edit: Edit(x.Origin.Rev.String()),
 	}
 }
 
@@ -95,7 +99,7 @@ func (v *Vault) Get(path string) (Record, error) {
 func (v *Vault) Inspect(path string) (Record, error) {
 	return query(v, func(s *records.State) (Record, error) {
 		found, err := s.Get(path)
-		r := v.wholeRecord(found)
+		r := v.wholeRecord(s, found)
 		if err == nil {
 			return r, nil
 		}
@@ -107,11 +111,12 @@ func (v *Vault) Inspect(path string) (Record, error) {
 }
 
 // wholeRecord adds to a record all that bears on whether it is up to date. It must be called under the lock.
-func (v *Vault) wholeRecord(found records.Record) Record {
+func (v *Vault) wholeRecord(s *records.State, found records.Record) Record {
 	r, unread := publicRecord(found, v.core.Replica.IsLocalOnly(found.Path)), v.core.Replica.Unread()
 	r.Unchecked = r.Sync == RecordLocalOnly && v.core.Replica.UncheckedTest()(found.Path)
 	r.Unreadable, r.AwaitHistory, r.NewerFormat = unread.Unreadable, unread.Absent, unread.Newer
 	r.Unopened = v.core.Replica.HasUnopened()
+	_, _, r.Moved = s.MovedTo()
 	return r
 }
 
@@ -122,6 +127,8 @@ func unlessShown(err error, r Record) error {
 		return fmt.Errorf("%w, but a held edit has values for it", err)
 	case r.Unopened:
 		return fmt.Errorf("%w, but this device cannot open what another has left until that has synced again", err)
+	case r.Moved:
+		return fmt.Errorf("%w, but this device has not followed the move to a new vault", err)
 	case r.MayBeOutdated():
 		return fmt.Errorf("%w, but this device cannot read %s yet", err, counted(r.Unreadable+r.NewerFormat, "edit"))
 	}

@@ -7,9 +7,14 @@ import (
 	"keystead.example/keystead/internal/vault/records"
 )
 
-// draft saves what f drafts.
+// draft saves what f drafts, unless the owner has left the vault.
 func (v *Vault) draft(f func(s *records.State, now int64) (records.Draft, error)) (Edit, error) {
-	edit, err := v.write(f)
+	edit, err := v.write(func(s *records.State, now int64) (records.Draft, error) {
+		if move := v.moveIn(s); move != nil {
+			return records.Draft{}, kindError{fmt.Errorf("nothing was saved: %s", move), ErrMoved}
+		}
+		return f(s, now)
+	})
 	return edit, publicError(err)
 }
 

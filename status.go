@@ -54,6 +54,8 @@ type Status struct {
 	AwaitHistory int `json:"await_history,omitempty"`
 	// NewerFormat counts stored edits that only a later release can read.
 	NewerFormat int `json:"newer_format"`
+	// OldStore is the folder with the vault that this device has left. It is deleted once no edit is local-only.
+	OldStore string `json:"old_store,omitempty"`
 	// Unconfirmed lists the removals that the owner has to confirm on this device.
 	Unconfirmed []UnconfirmedRemoval `json:"unconfirmed"`
 	// Erasing is nil unless a device, one of those removals or the size of the history holds up erasing.
@@ -162,6 +164,9 @@ func (v *Vault) Status() (s Status, err error) {
 		slices.SortStableFunc(s.Devices, func(a, b Device) int { return cmp.Compare(a.Name, b.Name) })
 		if fault := v.currentFault(); fault != nil {
 			s.Fault = fault.Error()
+		}
+		if v.hasOldStore {
+			s.OldStore = v.folder.OldDir()
 		}
 		s.NoRoom = c.Replica.WaitsForRoom()
 		s.Unconfirmed = describeRemovals(c.Replica.Unconfirmed())

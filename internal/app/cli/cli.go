@@ -106,7 +106,7 @@ func (a *app) root() *cobra.Command {
 		a.logCmd(), a.undoCmd(), a.trashCmd(), a.purgeCmd())
 	group("Syncing", a.syncCmd(), a.statusCmd(), a.forksCmd(), a.doctorCmd(), a.bundleCmd(), a.serversCmd(),
 		a.configCmd(), a.daemonCmd(), a.unlockCmd(), a.lockCmd())
-	group("Recovery", a.backupCmd(), a.recoverCmd(), a.renewCmd())
+	group("Recovery", a.paperKeyCmd(), a.backupCmd(), a.recoverCmd(), a.renewCmd())
 	group("Other programs", a.importCmd(), a.exportCmd(), a.runCmd(), a.gitCredentialCmd(), a.browserCmd())
 	root.AddCommand(a.versionCmd(), a.clearClipboardCmd())
 	return root

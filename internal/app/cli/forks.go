@@ -21,6 +21,7 @@ func isAnnouncement(f keystead.Finding) bool { return f.Kind == "membership" }
 // announce shows each membership change once, and each alarm until it is
 // acknowledged. The command has done its work, so a failure here is not its failure.
 func (a *app) announce() {
+	a.warnIfMoved()
 	findings, err := ask(a, ops.Findings)
 	if err != nil {
 		return

@@ -64,7 +64,7 @@ func (a *app) initCmd() *cobra.Command {
 			shown = true
 			return printDurably(key)
 		}
-		vault, _, err := keystead.Create(a.ctx, cfg.Options, setup)
+		vault, key, err := keystead.Create(a.ctx, cfg.Options, setup)
 		if err != nil {
 			return fmt.Errorf("make a vault: %w%s", err, when(shown, "; that paper key is void"))
 		}
@@ -75,7 +75,13 @@ func (a *app) initCmd() *cobra.Command {
 		if setup.Servers == nil {
 			a.say("With no server list, devices sync on the local network; `keystead servers set FILE` adds one.")
 		}
-		return cmp.Or(vault.Close(), a.keepSettings(cfg.Options.Dir))
+		if err := cmp.Or(vault.Close(), a.keepSettings(cfg.Options.Dir)); err != nil {
+			return err
+		}
+		if os.Getenv(envPassphraseFile) == "" { // A script that was started from a terminal must not begin to wait.
+			a.askWordsBack(key)
+		}
+		return nil
 	})
 	device.register(a, cmd, true)
 	return cmd
@@ -176,13 +182,13 @@ func writeQR(w io.Writer, text string) error {
 
 func (a *app) joinCmd() *cobra.Command {
 	var device newDevice
-	var dropRemovals bool
+	var dropRemovals, follow bool
 	cmd := a.command("join", "Pair this device, with a code from `keystead invite`", 0, 0, func([]string) error {
 		cfg, setup, err := device.prepare(a)
 		if err != nil {
 			return err
 		}
-		setup.DropRemovals = dropRemovals
+		setup.DropRemovals, setup.Follow = dropRemovals, follow
 		var code string
 		if isTerminal(os.Stdin) {
 			code, err = a.readAnswer("Code from `keystead invite`:")
@@ -223,6 +229,9 @@ func (a *app) joinCmd() *cobra.Command {
 		if errors.Is(err, keystead.ErrJoining) { // the device exists, and its next sync must keep to its settings
 			err = errors.Join(err, a.keepSettings(cfg.Options.Dir))
 		}
+		if errors.Is(err, keystead.ErrExists) && !follow {
+			err = withHint(err, "--dir picks another folder; if you have replaced the paper key, and that code is from your own device, pass --follow")
+		}
 		if err != nil {
 			return fmt.Errorf("join: %w", err)
 		}
@@ -232,9 +241,11 @@ func (a *app) joinCmd() *cobra.Command {
 			a.say("paired as %q; this device holds the whole vault", setup.Name)
 		}
 		a.sayBrought("this folder", last.Brought)
+		a.sayFollowed(last.Followed)
 		return a.keepSettings(cfg.Options.Dir)
 	})
 	device.register(a, cmd, true)
+	cmd.Flags().BoolVar(&follow, "follow", false, "take all that this folder holds to the vault that paper-key replace has made")
 	cmd.Flags().BoolVar(&dropRemovals, "drop-removals", false, "pair this folder again even if devices that it had removed stay paired")
 	return cmd
 }

@@ -43,6 +43,7 @@ func (a *app) backupCmd() *cobra.Command {
 		return nil
 	})
 	out.register(cmd)
+	cmd.AddCommand(a.verifyBackupCmd())
 	return cmd
 }
 

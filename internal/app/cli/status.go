@@ -163,6 +163,9 @@ func (a *app) printWaiting(s keystead.Status) {
 	if s.AwaitsUnlock {
 		a.line("unlock:     this device may have edits that no other has, and can pass them on only while it is unlocked")
 	}
+	if s.OldStore != "" {
+		a.line("old vault:  kept in %s until another device has all that is here", s.OldStore)
+	}
 	if s.Restored {
 		a.line("restored:   this folder is an older copy, and may lack edits until another device has refilled it")
 	}

@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -85,6 +87,27 @@ func (term *terminal) exits(want int) {
 	}
 }
 
+// readPaperBack answers init's questions about the paper key, after one slip.
+func (term *terminal) readPaperBack() {
+	term.t.Helper()
+	question := regexp.MustCompile(`Word (\d+): `)
+	for n := range 4 {
+		if !poll(func() bool { return len(question.FindAllString(term.text(), -1)) > n }) {
+			term.t.Fatalf("no question %d on the screen:\n%s", n+1, term.text())
+		}
+		_, key, _ := strings.Cut(term.text(), "only this once:")
+		i, _ := strconv.Atoi(question.FindAllStringSubmatch(term.text(), -1)[n][1])
+		answer := strings.Split(strings.Fields(key)[0], "-")[i-1]
+		if n == 0 {
+			answer += "x"
+		}
+		if _, err := term.pty.WriteString(answer + "\n"); err != nil {
+			term.t.Fatal(err)
+		}
+	}
+	term.expect("Those are right")
+}
+
 func TestTerminal(t *testing.T) {
 	t.Parallel()
 	home := t.TempDir()
@@ -97,6 +120,7 @@ func TestTerminal(t *testing.T) {
 	term := startTerminal(t, home, "until test -e servers/servers.json; do sleep 0.02; done; exec keystead init --name a --servers servers/servers.json")
 	term.secret("Choose a passphrase", "horse\n")
 	term.secret("Once more", "horse\n")
+	term.readPaperBack()
 	term.exits(0)
 	if _, err := os.Stat(filepath.Join(home, ".local/share/keystead/device")); err != nil {
 		t.Errorf("the default folder: %v", err)

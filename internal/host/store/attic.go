@@ -67,5 +67,5 @@ func (f *Folder) RemoveKept() error {
 			err = errors.Join(err, os.Remove(f.path(e.Name())))
 		}
 	}
-	return err
+	return errors.Join(err, f.DropOld())
 }

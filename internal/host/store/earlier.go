@@ -29,11 +29,7 @@ func (s *Store) SetAside(now time.Time) error {
 	if err := s.seal(); err != nil {
 		return err
 	}
-	name := keptName(now, earlierSuffix)
-	if os.Link(s.folder.path(fileName), s.folder.path(name)) == nil {
-		return s.folder.flushNames()
-	}
-	return s.folder.copy(fileName, name) // Not every file system has links.
+	return s.folder.duplicate(fileName, keptName(now, earlierSuffix))
 }
 
 // Earlier names the earlier stores in dir.

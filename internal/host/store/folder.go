@@ -136,7 +136,7 @@ func (f *Folder) Open() (*Store, error) {
 		s.tail.sign(s.db.file)
 	}
 	// If any of this fails, the vault can still be used and the next Open tries again.
-	_, _ = f.discard(stagedName), f.discard(partialName)
+	_, _, _ = f.discard(stagedName), f.discard(partialName), f.SettleMove()
 	if s.unscrubbed {
 		if err := s.Scrub(); s.db == nil {
 			return s, err
@@ -218,6 +218,14 @@ func (f *Folder) Expire(now time.Time) (kept []string) {
 		}
 	}
 	return kept
+}
+
+// duplicate gives a file that will not be written again a second name.
+func (f *Folder) duplicate(from, to string) error {
+	if os.Link(f.path(from), f.path(to)) == nil {
+		return f.flushNames()
+	}
+	return f.copy(from, to) // Not every file system has links.
 }
 
 func (f *Folder) copy(from, to string) error {

@@ -50,6 +50,8 @@ type Value struct {
 	Origin                 Origin
 	// Writer is Origin's author, or if the value is a held copy, the author of its original.
 	Writer format.DeviceID
+	// Earlier, if Origin's author has moved the value here from an old vault, names the device that it says wrote it there.
+	Earlier string
 }
 
 // Conflict is the concurrent values of one field, the shown one first.
@@ -270,7 +272,7 @@ func (s *State) History(path string) ([]Value, error) {
 		for w := range c.writes() {
 			// The path that a record has had from the start is not news.
 			if r.remembers(w) && w.notable() && (w.key != keyPath || w.dead() || w.prior != 0) {
-				out = append(out, w.show(path, !w.dead() && h.of(w.key)[0].of == c))
+				out = append(out, s.credited(w, path, !w.dead() && h.of(w.key)[0].of == c))
 			}
 		}
 	}
@@ -296,7 +298,7 @@ func (s *State) conflicts(r *record, h heads) (out []Conflict) {
 		}
 		c := Conflict{Path: path, Field: strings.Clone(label(of[0].key))}
 		for i, w := range of.distinct() {
-			c.Values = append(c.Values, w.show(path, i == 0))
+			c.Values = append(c.Values, s.credited(w, path, i == 0))
 		}
 		out = append(out, c)
 	}
@@ -359,7 +361,7 @@ func (s *State) Held() (out []Value) {
 		writes := r.held(r.heads(nil))
 		slices.SortStableFunc(writes, func(a, b write) int { return newestFirst(a.of, b.of) })
 		for _, w := range writes {
-			out = append(out, w.plain().show(s.name(r), false))
+			out = append(out, s.credited(w.plain(), s.name(r), false))
 		}
 	}
 	return out

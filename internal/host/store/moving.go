@@ -1,0 +1,88 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+)
+
+// A folder changes to another vault by one rename. The new vault is first made whole in a folder of its own, so until
+// then nothing has changed, and from then on nothing is missing.
+const (
+	nextDir    = "move-next"
+	leavingDir = "move-leaving"
+	oldDir     = "moved-from"
+)
+
+// NextDir returns where to make the vault that is to take this one's place. The next Open deletes what is left there.
+func (f *Folder) NextDir() (string, error) { return f.path(nextDir), f.SettleMove() }
+
+// Supplant closes both stores, and makes next, which is in NextDir, the folder's vault. This one stays in OldDir.
+// After ErrMaybeSaved the folder has either vault, and after any other error this one.
+func (s *Store) Supplant(next *Store) error {
+	f := s.folder
+	if err := errors.Join(next.seal(), s.seal()); err != nil {
+		return err
+	}
+	next.tail.close()
+	ours, err := f.Attic()
+	theirs, nextErr := next.folder.Attic()
+	if err := errors.Join(err, nextErr, next.folder.Unlock(), os.Mkdir(f.path(leavingDir), 0o700)); err != nil {
+		return err
+	}
+	err = f.duplicate(fileName, filepath.Join(leavingDir, fileName))
+	for _, name := range ours {
+		err = errors.Join(err, f.duplicate(AtticFileName(name), filepath.Join(leavingDir, AtticFileName(name))))
+	}
+	for _, name := range theirs { // Whichever vault opens next deletes the other's.
+		err = errors.Join(err, f.rename(filepath.Join(nextDir, AtticFileName(name)), AtticFileName(name)))
+	}
+	if err := errors.Join(err, f.flushDir(f.path(leavingDir))); err != nil {
+		return err
+	}
+	if err := f.rename(filepath.Join(nextDir, fileName), fileName); err != nil {
+		return fmt.Errorf("%w: %w", ErrMaybeSaved, err)
+	}
+	_ = f.SettleMove() // The next Open tries again.
+	return nil
+}
+
+// SettleMove finishes a move that got as far as its rename, and clears away any other.
+func (f *Folder) SettleMove() (err error) {
+	switch {
+	case !f.has(nextDir):
+		return nil
+	case f.has(filepath.Join(nextDir, fileName)):
+		err = os.RemoveAll(f.path(leavingDir))
+	case f.has(leavingDir):
+		if err = f.DropOld(); err == nil { // The store that takes its place has all that it had.
+			err = f.rename(leavingDir, oldDir)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(f.path(nextDir))
+}
+
+func (f *Folder) has(name string) bool {
+	_, err := os.Lstat(f.path(name))
+	return err == nil
+}
+
+// OldDir returns the folder with the vault that this one has left, or "" if that is not kept. It opens like any device's.
+func (f *Folder) OldDir() string {
+	if !f.has(oldDir) {
+		return ""
+	}
+	return f.path(oldDir)
+}
+
+// DropOld deletes OldDir, durably.
+func (f *Folder) DropOld() error {
+	if !f.has(oldDir) {
+		return nil
+	}
+	return errors.Join(os.RemoveAll(f.path(oldDir)), f.flushNames())
+}

@@ -1,0 +1,346 @@
+package keystead
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// A vault's first revision names its paper key, so a new paper key takes a new vault. journal/new-paper-key.md has the reasons.
+
+const (
+	// farewellWait bounds the sync that tells the old vault of a move.
+	farewellWait = 15 * time.Second
+	// broughtWait is how long a device that has followed waits for its values to be synced. The inviting one may have gone offline.
+	broughtWait = 2 * time.Second
+)
+
+// Move is an edit which says that the owner has moved to a new vault. Any paired device can write one, a stolen one too.
+type Move struct {
+	Device   string    `json:"device"`
+	DeviceID string    `json:"device_id"`
+	Time     time.Time `json:"time"`
+	// CutShort says that this device wrote it. Unless this is its Status.OldStore or a copy, there is no new vault.
+	CutShort bool `json:"cut_short,omitempty"`
+}
+
+// String says who claims the move.
+func (m Move) String() string {
+	if m.CutShort {
+		return "this device began to move to a new vault, and this is still the old one"
+	}
+	return fmt.Sprintf("%q said on %s that you have moved to a new vault", m.Device, m.Time.Local().Format(time.DateOnly))
+}
+
+// moveIn must be called under the lock.
+func (v *Vault) moveIn(s *records.State) *Move {
+	_, by, moved := s.MovedTo()
+	if !moved {
+		return nil
+	}
+	return &Move{v.deviceName(by.Author), by.Author.String(), recordTime(v.core.Replica.MadeAt(by)), by.Author == v.core.Replica.ID()}
+}
+
+// Moved returns the edit for which saves fail with ErrMoved, or nil.
+func (v *Vault) Moved() (*Move, error) {
+	return query(v, func(s *records.State) (*Move, error) { return v.moveIn(s), nil })
+}
+
+// Stay takes that edit back, on every device of this vault. If a thief wrote it, remove his device first.
+func (v *Vault) Stay() (Edit, error) {
+	return v.write(func(s *records.State, now int64) (records.Draft, error) { return s.Stay(now, rand.Reader) })
+}
+
+// MovePlan is what the owner should know before ReplacePaperKey. Sync first, so that it is fresh.
+type MovePlan struct {
+	// Others are the devices that have to follow. Each may have edits that this one lacks, from after
+	// its LastHeard, or if it is not Current, from before.
+	Others []Device `json:"others"`
+	// Warnings say what this device knows of and cannot take along. They hold no secret.
+	Warnings []string `json:"warnings"`
+}
+
+// PlanMove says what ReplacePaperKey would leave for other devices to bring.
+func (v *Vault) PlanMove() (MovePlan, error) {
+	status, err := v.Status()
+	if err != nil {
+		return MovePlan{}, err
+	}
+	plan := MovePlan{Others: slices.DeleteFunc(status.Devices, func(d Device) bool {
+		return d.Self || d.Renewed || d.State == Removed && status.Standing == Paired // or else a thief may have removed them all
+	})}
+	err = v.asFormer(func(_ *core.Core, from records.Former) error {
+		plan.Warnings = v.lacking(from)
+		return nil
+	})
+	if status.Standing != Paired {
+		plan.Warnings = append(plan.Warnings, "this device is not paired, so it cannot tell the others of the move")
+	}
+	return plan, err
+}
+
+// lacking says what this device knows of, and could not give to another. It needs the lock.
+func (v *Vault) lacking(from records.Former) []string {
+	warnings := v.unreceived()
+	for _, file := range from.Unmovable() {
+		warnings = append(warnings, fmt.Sprintf("%q: a version of the attachment %q has not reached this device", file.Path, strings.TrimPrefix(file.Field, FieldFile)))
+	}
+	return warnings
+}
+
+// asFormer runs f under the lock, on the vault as one that is being left.
+func (v *Vault) asFormer(f func(*core.Core, records.Former) error) error {
+	return v.view(func(c *core.Core) error {
+		s, err := c.Replica.Shown()
+		if err != nil {
+			return err
+		}
+		return f(c, records.Former{State: s, Vault: c.Replica.Vault(), Self: c.Replica.ID(), Name: v.deviceName, Holds: c.Replica.HoldsChunk})
+	})
+}
+
+// ReplacePaperKey moves this device to a new vault, with a new paper key and all its records: their history, attachments and
+// conflicts, the trash, and held values, which stay held. It needs no paper key, and works on a removed device too.
+// It tells the old vault, if it can within 15 seconds. Each other device then follows with Join.
+//
+// Show is given the new key before anything has changed, and its error ends the move. After ErrMaybeSaved or a crash the folder has
+// one vault or the other, whole, and CheckPaperKey tells which. After any other error it has the old one, and the new key is void.
+//
+// On success the Vault is closed, as it may be after an error: Open the folder again. The unlock key and the subscription end.
+func (v *Vault) ReplacePaperKey(ctx context.Context, passphrase []byte, show func(paperKey string) error) error {
+	if err := v.Unlock(passphrase); err != nil {
+		return err
+	}
+	options, setup, err := v.prepareMove(Setup{Passphrase: passphrase})
+	if err != nil {
+		return err
+	}
+	next, paperKey, err := Create(ctx, options, setup)
+	defer v.abandonMove(next)
+	if err != nil {
+		return err
+	}
+	if err := v.carry(ctx, next, (*records.State).MoveIn); err != nil {
+		return err
+	}
+	if err := v.carry(ctx, next, bringing(new(int))); err != nil {
+		return err
+	}
+	var id format.Hash
+	if err := next.view(func(c *core.Core) error { id = c.Replica.Vault(); return ctx.Err() }); err != nil {
+		return err
+	}
+	if err := show(paperKey); err != nil {
+		return err
+	}
+	switch _, err := v.write(func(s *records.State, now int64) (records.Draft, error) { return s.Leave(now, rand.Reader, id) }); {
+	case err == nil:
+		farewell, cancel := context.WithTimeout(ctx, farewellWait)
+		_ = v.Sync(farewell) // A device that does not hear of the move can still follow.
+		cancel()
+	case !errors.Is(err, ErrNotPaired):
+		return err
+	}
+	// The others may have heard by now, so an interruption no longer ends the move. What came meanwhile is held.
+	v.Disconnect()
+	return v.giveWay(context.WithoutCancel(ctx), next)
+}
+
+// prepareMove returns how to set up the vault that will take this one's place: by default, as this one is.
+func (v *Vault) prepareMove(s Setup) (Options, Setup, error) {
+	o := v.options
+	err := v.do(func(c *core.Core) (err error) {
+		if v.store.ReadOnly() {
+			return ErrReadOnly
+		} else if c.Replica.Joining() {
+			return ErrJoining
+		}
+		if s.Name == "" {
+			s.Name = c.Replica.Self().Name
+		}
+		if list := c.Replica.Servers(); s.Servers == nil && list != nil {
+			s.Servers = list.Marshal()
+		}
+		if o.Dir, err = v.folder.NextDir(); err != nil {
+			return err
+		}
+		return c.Replica.CanBequeath()
+	})
+	return o, s, err
+}
+
+// abandonMove clears away the next vault, which may be nil, unless it has taken this one's place.
+func (v *Vault) abandonMove(next *Vault) {
+	if next != nil {
+		_ = next.Close()
+	}
+	_ = v.view(func(*core.Core) error { return v.folder.SettleMove() }) // or else the next Open does
+}
+
+// mover drafts, for the next vault, something of the former one.
+type mover func(next *records.State, now int64, random io.Reader, from records.Former) (records.Draft, error)
+
+func (v *Vault) carry(ctx context.Context, next *Vault, move mover) error {
+	return v.asFormer(func(c *core.Core, from records.Former) error { return next.take(ctx, c, from, move) })
+}
+
+// take saves what move drafts, with its attachments. The former vault's lock must be held.
+func (v *Vault) take(ctx context.Context, former *core.Core, from records.Former, move mover) error {
+	draft, err := query(v, func(s *records.State) (records.Draft, error) {
+		return move(s, v.options.Now().UnixMilli(), rand.Reader, from)
+	})
+	if err != nil {
+		return err
+	}
+	_, err = v.withFiles(func(batch *chunkBatch) error {
+		for _, body := range draft.Bodies {
+			for _, id := range body.Chunks {
+				chunk, err := former.Replica.Chunk(id)
+				if err == nil {
+					err = batch.add(chunk)
+				}
+				if err = cmp.Or(err, ctx.Err()); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}, func(*records.State, int64) (records.Draft, error) { return draft, nil })
+	return err
+}
+
+var errUnrelated = fmt.Errorf("%w, and the inviting device's vault was not made from it", errVaultExists)
+
+// bringing is the mover of all that the next vault has not taken yet. It adds their number to count.
+func bringing(count *int) mover {
+	return func(next *records.State, now int64, random io.Reader, from records.Former) (records.Draft, error) {
+		if !next.CameFrom(from.Vault) {
+			return records.Draft{}, errUnrelated
+		}
+		draft, values, err := next.Bring(now, random, from)
+		*count += values
+		return draft, err
+	}
+}
+
+// giveWay closes both vaults, and puts the next one in this one's place. It first brings what has arrived
+// in the meantime, under the same hold of the lock, so that no edit is acknowledged here and left behind.
+func (v *Vault) giveWay(ctx context.Context, next *Vault) error {
+	v.finishPushes(ctx)
+	defer func() {
+		select {
+		case <-v.Done():
+			_ = v.Close() // its connections
+		default:
+		}
+	}()
+	return v.asFormer(func(c *core.Core, from records.Former) error {
+		if err := next.take(ctx, c, from, bringing(new(int))); err != nil {
+			return err
+		}
+		return next.view(func(*core.Core) error {
+			err := v.store.Supplant(next.store)
+			_, _, _ = next.closeFiles(), v.folder.SettleMove(), v.closeFiles() // Supplant has made durable all that matters.
+			return err
+		})
+	})
+}
+
+// followMove is Join in a folder that holds another vault than the code's.
+func followMove(ctx context.Context, o Options, s Setup, code string, to format.VaultHint, progress func(JoinProgress)) (*Vault, error) {
+	old, err := Open(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	last, err := old.followTo(ctx, s, code, to, progress)
+	if _ = old.Close(); err != nil {
+		return nil, err
+	}
+	v, err := Open(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	if err := v.Unlock(s.Passphrase); err != nil {
+		return nil, errors.Join(err, v.Close())
+	}
+	progress(last)
+	v.Connect()
+	return v, nil
+}
+
+func (v *Vault) followTo(ctx context.Context, s Setup, code string, to format.VaultHint, progress func(JoinProgress)) (last JoinProgress, err error) {
+	followed := new(Followed)
+	if err := v.Unlock(s.Passphrase); errors.Is(err, ErrPassphrase) && !s.Follow {
+		return last, fmt.Errorf("%w, under another passphrase", errVaultExists)
+	} else if err != nil {
+		return last, err
+	}
+	// The folder is about to give all that it has to whoever showed the code. Only a device that can read it anyway may invite that.
+	err = v.asFormer(func(c *core.Core, from records.Former) error {
+		id, by, moved := from.MovedTo()
+		if author := c.Replica.Roster().Get(by.Author); s.Follow || moved && id.Hint() == to && author != nil && author.Paired() {
+			followed.Warnings = v.unreceived()
+			return nil
+		}
+		return errVaultExists
+	})
+	if errors.Is(err, ErrJoining) && !s.Follow {
+		err = errVaultExists
+	}
+	if err != nil {
+		return last, err
+	}
+	options, s, err := v.prepareMove(s)
+	if err != nil {
+		return last, err
+	}
+	next, err := Join(ctx, options, s, code, func(p JoinProgress) { last = p; progress(p) })
+	defer v.abandonMove(next)
+	const ghost = "this folder is as it was; remove %q on the inviting device, which has paired it"
+	if errors.Is(err, ErrJoining) { // No sync will complete it.
+		return last, fmt.Errorf("the pairing was cut short, and "+ghost, s.Name)
+	} else if err != nil {
+		return last, err
+	}
+	last.Followed = followed
+	if err = v.carry(ctx, next, bringing(&last.Followed.Held)); err == nil {
+		wait, cancel := context.WithTimeout(ctx, broughtWait)
+		_ = next.await(wait, func(c *core.Core) bool { return c.Replica.LocalOnly() == 0 }) // or else the next sync sends them
+		cancel()
+		err = v.giveWay(context.WithoutCancel(ctx), next)
+	}
+	if err != nil && !errors.Is(err, ErrMaybeSaved) {
+		err = fmt.Errorf("%w; "+ghost, err, s.Name)
+	}
+	return last, err
+}
+
+// Followed is what a folder brought from the vault that it has left.
+type Followed struct {
+	// Held counts the values that the new vault lacked. See Vault.Held.
+	Held int `json:"held"`
+	// Warnings say what it had not received there, or could not read. The device that wrote that can still bring it.
+	Warnings []string `json:"warnings"`
+}
+
+// tendOldStore follows each step, and deletes the store of the vault that was left once no edit is on this device alone. It needs the lock.
+func (v *Vault) tendOldStore() {
+	r := v.core.Replica
+	if !v.hasOldStore || v.store.ReadOnly() || r.Joining() || r.IsRestored() || len(r.Peers()) == 0 || r.Missing() > 0 || r.LocalOnly() > 0 {
+		return
+	}
+	v.hasOldStore = false
+	if err := v.folder.DropOld(); err != nil {
+		v.options.Logger.Warn("cannot delete the store of the vault that this device has left", "error", err)
+	}
+}

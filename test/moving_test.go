@@ -1,0 +1,224 @@
+package keystead_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+// replace moves a device to a new vault, and opens that.
+func (w *world) replace(d *device) (paperKey string) {
+	w.Helper()
+	w.ok(d.ReplacePaperKey(w.context(d), passphrase, func(key string) error { paperKey = key; return nil }))
+	w.reopen(d)
+	return paperKey
+}
+
+// tryToFollow pairs a folder that holds another vault. After an error, it opens the folder again.
+func (w *world) tryToFollow(sponsor, d *device, name string, insist bool) error {
+	w.Helper()
+	w.ok(d.Close())
+	invitation, err := sponsor.Invite()
+	w.ok(err)
+	go func() { _, _ = invitation.Wait(w.Context(), func(keystead.Newcomer) bool { return true }) }()
+	setup := w.setup(name)
+	setup.Follow = insist
+	v, err := keystead.Join(w.context(d), d.options, setup, invitation.Code, func(p keystead.JoinProgress) { d.joined = p })
+	if err != nil {
+		w.reopen(d)
+		return err
+	}
+	d.Vault = v
+	return nil
+}
+
+func (w *world) fails(what string, err, want error) {
+	w.Helper()
+	if !errors.Is(err, want) {
+		w.Fatalf("%s: got %v, want %v", what, err, want)
+	}
+}
+
+func trySave(d *device) error {
+	_, err := d.Put(keystead.Change{Path: "probe", Set: map[string]string{"password": "x"}})
+	return err
+}
+
+func (w *world) heldTexts(d *device) (texts []string) {
+	held, err := d.Held()
+	w.ok(err)
+	for _, v := range held {
+		texts = append(texts, fmt.Sprintf("%s %s %.8s by %s", v.Path, v.Field, v.Value, v.Device))
+	}
+	return texts
+}
+
+func TestANewPaperKeyTakesEverythingAlong(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(3)
+	a, b, c := all[0], all[1], all[2]
+	for _, path := range []string{"bank", "mail", "junk", "secret"} {
+		w.set(a, path, "first")
+	}
+	for _, text := range []string{"earlier", strings.Repeat("present", 100_000)} {
+		_, err := a.Attach("bank", "card", strings.NewReader(text))
+		w.ok(err)
+	}
+	mail, err := a.Get("mail")
+	w.ok(err)
+	w.set(a, "mail", "one side")
+	_, err = a.Put(keystead.Change{Path: "mail", Base: mail.Version, Set: map[string]string{"password": "other side"}})
+	w.ok(err)
+	_, err = a.Delete("junk")
+	w.ok(err)
+	w.converge(all...)
+	c.Disconnect()
+	w.set(c, "bank", "c's own")
+	_, err = c.Attach("bank", "scan", strings.NewReader("only on c"))
+	w.ok(err)
+	before, err := a.ExportPartial(false)
+	w.ok(err)
+
+	key := w.replace(a)
+	w.ok(a.CheckPaperKey(key))
+	w.fails("the old key", a.CheckPaperKey(w.paper), keystead.ErrPassphrase)
+	if after, err := a.ExportPartial(false); err != nil || !reflect.DeepEqual(after, before) || len(after.Losses) != 2 {
+		t.Fatalf("the new vault differs (%v); its conflicts and earlier attachments: %q", err, after.Losses)
+	}
+	var backup bytes.Buffer
+	w.ok(a.Backup(&backup))
+	_, err = keystead.VerifyBackup(t.Context(), w.paper, bytes.NewReader(backup.Bytes()))
+	w.fails("the old key on a new backup", err, keystead.ErrPassphrase)
+	if found, err := keystead.VerifyBackup(t.Context(), key, &backup); err != nil || found.Records != 3 || len(found.Warnings) > 0 {
+		t.Fatalf("the new backup: %+v, %v", found, err)
+	}
+
+	// One device has heard of the move, and follows with nothing but the code.
+	w.fails("a save in the old vault", trySave(b), keystead.ErrMoved)
+	if r, _ := b.Get("bank"); !r.MayBeOutdated() || r.Fields["password"] != "first" || w.status(a).OldStore == "" {
+		t.Fatalf("a read in the old vault gives %+v, and the mover's old store is %q", r, w.status(a).OldStore)
+	}
+	a.Connect()
+	w.ok(w.tryToFollow(a, b, "d1", false))
+	_, err = b.Purge("secret")
+	w.ok(err)
+	w.converge(a, b)
+
+	// The other has not.
+	w.fails("following unheard", w.tryToFollow(a, c, "d2", false), keystead.ErrExists)
+	w.ok(w.tryToFollow(b, c, "d2", true))
+	w.converge(all...)
+	if got, want := w.heldTexts(a), []string{"bank @file/scan 9 bytes, by d2", "bank password c's own by d2"}; !slices.Equal(got, want) || c.joined.Followed.Held != 2 {
+		t.Fatalf("held: %q, and the follower says %+v", got, c.joined.Followed)
+	}
+	w.expect(a, "bank", "first")
+	held, _ := a.Held()
+	_, err = a.Accept(held[0].ID, held[1].ID)
+	w.ok(err)
+	history, _ := a.History("bank")
+	_, err = a.Choose(history[slices.IndexFunc(history, func(v keystead.Value) bool { return strings.HasPrefix(v.Value, "7 bytes") })].ID)
+	w.ok(err)
+	w.converge(all...)
+	w.quiet(all...)
+	for _, d := range all {
+		var files bytes.Buffer
+		w.expect(d, "bank", "c's own")
+		w.ok(errors.Join(d.ReadAttachment("bank", "scan", &files), d.ReadAttachment("bank", "card", &files)))
+		if left, _ := filepath.Glob(filepath.Join(d.options.Dir, "move*")); files.String() != "only on cearlier" || left != nil {
+			t.Errorf("attachments %.40q, and left in the folder: %q", files.String(), left)
+		}
+	}
+}
+
+func TestAThiefsWordOfAMoveOnlyStopsSavesUntilItIsTakenBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(3)
+	a, b, thief := all[0], all[1], all[2]
+	w.set(a, "bank", "first")
+	w.converge(all...)
+	w.replace(thief)
+	w.eventually("both hear", func() bool { x, _ := a.Moved(); y, _ := b.Moved(); return x != nil && y != nil && x.Device == "d2" })
+	w.expect(a, "bank", "first")
+	w.ok(a.RemoveDevice("d2"))
+	w.converge(a, b)
+	w.fails("following a removed device's word", w.tryToFollow(thief, b, "d1", false), keystead.ErrExists)
+	b.Connect()
+	_, err := a.Stay()
+	w.ok(err)
+	w.converge(a, b)
+	w.ok(trySave(b))
+	w.ok(a.CheckPaperKey(w.paper))
+}
+
+func TestADeviceThatAThiefHasRemovedCanMove(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	a, thief := all[0], all[1]
+	w.set(a, "bank", "first")
+	w.converge(all...)
+	w.ok(thief.RemoveDevice("d0"))
+	w.eventually("it hears", func() bool { return w.status(a).Standing == keystead.Removed })
+	if plan, err := a.PlanMove(); err != nil || len(plan.Warnings) != 1 {
+		t.Fatalf("the plan: %+v, %v", plan, err)
+	}
+	w.replace(a)
+	w.expect(a, "bank", "first")
+	w.ok(trySave(a))
+	w.quiet(a)
+
+	// With no peer its old store stays, but not beyond the passphrase that opens it.
+	old := w.status(a).OldStore
+	w.ok(a.ChangePassphrase(passphrase, []byte("another")))
+	if _, err := os.Stat(old); old == "" || err == nil {
+		t.Errorf("the old store %q was not kept, or is still there", old)
+	}
+}
+
+func TestAFolderGivesNothingToAVaultThatWasNotMadeFromIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	home, work := w.create("home"), w.create("work")
+	w.set(home, "bank", "private")
+	work.Connect()
+	w.fails("following", w.tryToFollow(work, home, "home", true), keystead.ErrExists)
+	w.expect(home, "bank", "private")
+	if held := w.heldTexts(work); held != nil {
+		t.Errorf("the other vault got %q", held)
+	}
+}
+
+func TestAMoveWhoseKeyIsNotShownChangesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	a := w.create("a")
+	head := w.status(a).Head
+	w.fails("the move", a.ReplacePaperKey(w.context(a), passphrase, func(string) error { return os.ErrClosed }), os.ErrClosed)
+	if left, _ := filepath.Glob(filepath.Join(a.options.Dir, "move*")); w.status(a).Head != head || left != nil {
+		t.Errorf("the head has changed, or this is left: %q", left)
+	}
+}
+
+func TestAnEditThatArrivesDuringAMoveIsHeld(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	a, b := all[0], all[1]
+	w.set(a, "bank", "first")
+	w.converge(all...)
+	w.ok(a.ReplacePaperKey(w.context(a), passphrase, func(string) error { return b.WaitSynced(w.context(b), w.set(b, "bank", "late")) }))
+	w.reopen(a)
+	if held := w.heldTexts(a); !slices.Equal(held, []string{"bank password late by d1 (via d0)"}) {
+		t.Errorf("held: %q", held)
+	}
+}
