@@ -2,6 +2,7 @@ package keystead_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"keystead.example/keystead"
 )
@@ -220,5 +222,29 @@ func TestAnEditThatArrivesDuringAMoveIsHeld(t *testing.T) {
 	w.reopen(a)
 	if held := w.heldTexts(a); !slices.Equal(held, []string{"bank password late by d1 (via d0)"}) {
 		t.Errorf("held: %q", held)
+	}
+}
+
+func TestFoldersOfEarlierReleasesMoveWhole(t *testing.T) {
+	moves := func(w *world, d *device) {
+		before := w.shown(d)
+		ctx, cancel := context.WithCancel(w.context(d)) // No peer would answer the last sync.
+		defer cancel()
+		w.ok(d.ReplacePaperKey(ctx, passphrase, func(string) error { cancel(); return nil }))
+		w.reopen(d)
+		if now := w.shown(d); !slices.Equal(now.Values, before.Values) || !slices.Equal(now.Past, before.Past) || !slices.Equal(now.Held, before.Held) {
+			w.Errorf("%s showed\n%+v, and now\n%+v", d.options.Dir, before, now)
+		}
+	}
+	forEachStory(t, func(f *fifth) {
+		for _, name := range f.devices {
+			moves(f.world, f.open(name))
+		}
+	})
+	first := unpackRelease(t, time.Hour)
+	for _, name := range append([]string{"lost"}, releasePaired...) {
+		d := first.open(name)
+		first.ok(d.Unlock(passphrase))
+		moves(first.world, d)
 	}
 }
