@@ -191,11 +191,11 @@ func (v *Vault) abandonMove(next *Vault) {
 type mover func(next *records.State, now int64, random io.Reader, from records.Former) (records.Draft, error)
 
 func (v *Vault) carry(ctx context.Context, next *Vault, move mover) error {
-	return v.asFormer(func(c *core.Core, from records.Former) error { return next.take(ctx, c, from, move) })
+	return v.asFormer(func(c *core.Core, from records.Former) error { return next.receiveMoved(ctx, c, from, move) })
 }
 
-// take saves what move drafts, with its attachments. The former vault's lock must be held.
-func (v *Vault) take(ctx context.Context, former *core.Core, from records.Former, move mover) error {
+// receiveMoved saves what move drafts, with its attachments. The former vault's lock must be held.
+func (v *Vault) receiveMoved(ctx context.Context, former *core.Core, from records.Former, move mover) error {
 	draft, err := query(v, func(s *records.State) (records.Draft, error) {
 		return move(s, v.options.Now().UnixMilli(), rand.Reader, from)
 	})
@@ -245,7 +245,7 @@ func (v *Vault) giveWay(ctx context.Context, next *Vault) error {
 		}
 	}()
 	return v.asFormer(func(c *core.Core, from records.Former) error {
-		if err := next.take(ctx, c, from, bringing(new(int))); err != nil {
+		if err := next.receiveMoved(ctx, c, from, bringing(new(int))); err != nil {
 			return err
 		}
 		return next.view(func(*core.Core) error {

@@ -25,6 +25,8 @@ Only the last was built. A property test compares all that the owner sees before
 - A record that only its reserves kept in the list vanished from it. It now gets a date, as after an edit.
 - A held purge that named a reserve came to name the value which that had become, and accepting both then erased it.
 
+Moving the stored folders of earlier releases found a fourth: salvaged old values were left out. A move now asks `History` what it lists, and keeps no list of kinds.
+
 A new vault's values are all signed by the mover. With no more, `held accept --device laptop` would take a thief's held values for the laptop's own.
 So each old device's values form an edit of their own, with a note that names it. The signer is still shown, and the log ignores the note, so it hides nothing from `undo`.
 
@@ -44,6 +46,9 @@ Instead the new vault is made whole in a folder of its own, by the ordinary `Cre
 
 The old vault must be told before that rename, since afterwards nothing here speaks for it. A kill in between leaves a vault that refuses saves and has nowhere to go.
 The device then sees its own word, and says that the move was cut short.
+
+The real command was killed after each call that flushes or changes a folder, 49 runs for a move and 59 for following, and was given a disk with 16 KiB more room each time. The folder always had one vault
+or the other, whole. No power cut was tried. With 30,000 records, one move took 4.3 s on a busy machine.
 
 ## What a thief can do with the last edit
 

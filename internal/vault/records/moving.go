@@ -37,7 +37,7 @@ func (f Former) records() []*record {
 // Unmovable lists the attachments, earlier and held ones too, that have not wholly reached the device.
 func (f Former) Unmovable() (out []Value) {
 	for _, r := range f.records() {
-		for _, w := range r.worthMoving() {
+		for _, w := range f.worthMoving(r) {
 			if f.lacksChunks(w) {
 				out = append(out, w.plain().show(f.name(r), false))
 			}
@@ -46,10 +46,33 @@ func (f Former) Unmovable() (out []Value) {
 	return out
 }
 
+// otherPast returns the writes that the history lists although they were never a value of the record here, such as past reserves.
+// It asks History, so that a move keeps whatever that shows.
+func (f Former) otherPast(r *record) map[slot]bool {
+	past, others := map[slot]bool{}, map[string]slot{}
+	for c := range r.all() {
+		for w := range c.writes() {
+			if !c.applied() || w.isReserve() {
+				others[w.handle()] = w.slot()
+			}
+		}
+	}
+	if len(others) == 0 {
+		return past
+	}
+	history, _ := f.History(f.name(r)) // A record that is not listed has none.
+	for _, v := range history {
+		if at, is := others[v.ID]; is {
+			past[at] = true
+		}
+	}
+	return past
+}
+
 // worthMoving returns, oldest first, the writes that are current, history or held, with the bookkeeping of their changes.
-func (r *record) worthMoving() (out []write) {
-	h, listed := r.heads(nil), map[slot]bool{}
-	for _, w := range append(r.held(h), r.recalled(h)...) {
+func (f Former) worthMoving(r *record) (out []write) {
+	h, listed := r.heads(nil), f.otherPast(r)
+	for _, w := range r.held(h) {
 		listed[w.slot()] = true
 	}
 	for _, c := range slices.Backward(slices.SortedFunc(r.all(), newestFirst)) {
@@ -153,13 +176,13 @@ func (s *State) MoveIn(now int64, random io.Reader, from Former) (Draft, error) 
 
 // sortOut returns a record's old values and its current ones, each oldest first.
 func (m *moving) sortOut(r *record) (old, current []write) {
-	h, shown := r.heads(nil), map[slot]write{}
+	h, shown, otherPast := r.heads(nil), map[slot]write{}, m.from.otherPast(r)
 	for _, w := range h {
 		shown[w.slot()] = w
 	}
-	for _, w := range r.worthMoving() {
-		recalled := w.isPastReserve() && !h.holdsPast(w)
-		if !w.of.applied() || w.isReserve() && !recalled || m.from.lacksChunks(w) {
+	for _, w := range m.from.worthMoving(r) {
+		recalled := otherPast[w.slot()]
+		if (!w.of.applied() || w.isReserve()) && !recalled || m.from.lacksChunks(w) {
 			continue
 		}
 		m.taken[w.ticket()] = true
@@ -224,7 +247,7 @@ func (m *moving) moveRecord(r *record) {
 func (r *record) ranks() map[*change]uint64 {
 	ranks := map[*change]uint64{}
 	var before *change
-	for _, c := range slices.Backward(r.history()) {
+	for _, c := range slices.Backward(slices.SortedFunc(r.all(), newestFirst)) {
 		ranks[c] = ranks[before]
 		if before == nil || r.tally.conflicts > 0 || before.src.edit != c.src.edit || before.header().clock != c.header().clock {
 			ranks[c]++

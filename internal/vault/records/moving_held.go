@@ -41,7 +41,7 @@ type bringing struct {
 
 // news returns the writes to bring: those that the owner has to see, and the bookkeeping of their edits.
 func (b *bringing) news(r *record, had map[ticket]bool) []write {
-	news := slices.DeleteFunc(r.worthMoving(), func(w write) bool { return had[w.ticket()] || b.from.lacksChunks(w) })
+	news := slices.DeleteFunc(b.from.worthMoving(r), func(w write) bool { return had[w.ticket()] || b.from.lacksChunks(w) })
 	var shown heads
 	if there := b.to.shown(r.id); there != nil && len(news) > 0 {
 		shown = there.heads(nil)
