@@ -35,14 +35,18 @@ func (v *Vault) Export() ([]Entry, error) {
 // and names, the attachments that have not arrived.
 func (v *Vault) ExportPartial(skipMissing bool) (Exported, error) {
 	var out Exported
-	entries, err := query(v, func(s *records.State) ([]records.Entry, error) {
-		out.Warnings = v.unexported(s)
-		out.Losses = exportLosses(s)
-		return s.Export(), nil
-	})
+	var all *records.Survey[records.Entry]
+	var conflicts *records.Survey[records.Conflict]
+	var earlier *records.Survey[records.EarlierFile]
+	err := v.survey(func(s *records.State) []stepper {
+		all, conflicts, earlier = s.SurveyExport(), s.SurveyConflicts(), s.SurveyEarlierFiles()
+		return []stepper{all, conflicts, earlier}
+	}, func(s *records.State) { out.Warnings = v.unexported(s) })
 	if err != nil {
 		return Exported{}, err
 	}
+	entries := all.Result()
+	out.Losses = exportLosses(conflicts.Result(), earlier.Result())
 	out.Entries = mapped(entries, func(e records.Entry) Entry {
 		return Entry{
 			Path: e.Path, Fields: e.Fields, Archived: e.Archived, Trashed: e.Trashed,
@@ -69,11 +73,11 @@ func (v *Vault) ExportPartial(skipMissing bool) (Exported, error) {
 	return out, nil
 }
 
-func exportLosses(s *records.State) (losses []string) {
-	for _, path := range slices.Compact(mapped(s.Conflicts(), func(c records.Conflict) string { return c.Path })) {
+func exportLosses(conflicts []records.Conflict, earlier []records.EarlierFile) (losses []string) {
+	for _, path := range slices.Compact(mapped(conflicts, func(c records.Conflict) string { return c.Path })) {
 		losses = append(losses, fmt.Sprintf("%q is in conflict, and the export shows one side as if it were sure; resolve it first", path))
 	}
-	for _, f := range s.EarlierFiles() {
+	for _, f := range earlier {
 		losses = append(losses, fmt.Sprintf("%q: the export leaves out an earlier attachment %q, which only the history has", f.Path, f.Name))
 	}
 	return losses

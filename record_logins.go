@@ -17,6 +17,9 @@ func (v *Vault) Logins(address string) ([]Record, error) {
 	if err != nil {
 		return nil, kindError{err, ErrInvalid}
 	}
+	if err := v.survey(func(s *records.State) []stepper { return []stepper{stepFunc(s.IndexSites)} }, nil); err != nil {
+		return nil, err
+	}
 	return query(v, func(s *records.State) ([]Record, error) {
 		return mapped(s.Logins(page), func(r records.Record) Record { return v.wholeRecord(s, r) }), nil
 	})

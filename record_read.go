@@ -48,14 +48,23 @@ func mapped[A, B any](in []A, f func(A) B) []B {
 
 func recordTime(ms int64) time.Time { return time.UnixMilli(ms).UTC() }
 
-// publicRecords must be called under the lock.
-func (v *Vault) publicRecords(all ...records.Record) []Record {
-	localOnly, unchecked := v.core.Replica.LocalOnlyTest(), v.core.Replica.UncheckedTest()
-	return mapped(all, func(r records.Record) Record {
+// listed runs a survey that lists records.
+func (v *Vault) listed(begin func(*records.State, func(records.Record) Record) *records.Survey[Record]) ([]Record, error) {
+	var survey *records.Survey[Record]
+	var localOnly, unchecked func(path string) bool // Each holds for one turn.
+	convert := func(r records.Record) Record {
 		out := publicRecord(r, localOnly(r.Path))
 		out.Unchecked = out.Sync == RecordLocalOnly && unchecked(r.Path)
 		return out
+	}
+	step := stepFunc(func() bool {
+		localOnly, unchecked = v.core.Replica.LocalOnlyTest(), v.core.Replica.UncheckedTest()
+		return survey.Step()
 	})
+	if err := v.survey(func(s *records.State) []stepper { survey = begin(s, convert); return []stepper{step} }, nil); err != nil {
+		return nil, err
+	}
+	return orEmpty(survey.Result()), nil
 }
 
 func publicRecord(r records.Record, localOnly bool) Record {
@@ -96,18 +105,23 @@ func (v *Vault) Get(path string) (Record, error) {
 }
 
 // Inspect is Get for any path that List gives, the trash included.
-func (v *Vault) Inspect(path string) (Record, error) {
-	return query(v, func(s *records.State) (Record, error) {
-		found, err := s.Get(path)
-		r := v.wholeRecord(s, found)
-		if err == nil {
-			return r, nil
-		}
-		if s.HeldAt(path) {
-			r.Held = []string{FieldPath}
-		}
-		return Record{}, unlessShown(err, r)
-	})
+func (v *Vault) Inspect(path string) (r Record, err error) {
+	if v.glance(path, func(s *records.State) { r, err = v.inspect(s, path) }) {
+		return r, publicError(err)
+	}
+	return query(v, func(s *records.State) (Record, error) { return v.inspect(s, path) })
+}
+
+func (v *Vault) inspect(s *records.State, path string) (Record, error) {
+	found, err := s.Get(path)
+	r := v.wholeRecord(s, found)
+	if err == nil {
+		return r, nil
+	}
+	if s.HeldAt(path) {
+		r.Held = []string{FieldPath}
+	}
+	return Record{}, unlessShown(err, r)
 }
 
 // wholeRecord adds to a record all that bears on whether it is up to date. It must be called under the lock.
@@ -137,18 +151,22 @@ func unlessShown(err error, r Record) error {
 
 // List returns records by path, without fields; all includes trash and archive.
 func (v *Vault) List(all bool) ([]Record, error) {
-	return query(v, func(s *records.State) ([]Record, error) { return v.publicRecords(s.List(all)...), nil })
+	return v.listed(func(s *records.State, convert func(records.Record) Record) *records.Survey[Record] {
+		return records.SurveyList(s, all, convert)
+	})
 }
 
 // Paths returns the paths of the records that List would, several times sooner.
 func (v *Vault) Paths(all bool) ([]string, error) {
-	return query(v, func(s *records.State) ([]string, error) { return s.Paths(all), nil })
+	return surveyed(v, func(s *records.State) *records.Survey[string] { return s.SurveyPaths(all) })
 }
 
 // Search lists the records outside the trash that hold all the words, whatever their case and
 // accents, in their path, an attachment's name or a field other than "password" and "totp".
 func (v *Vault) Search(words string) ([]Record, error) {
-	return query(v, func(s *records.State) ([]Record, error) { return v.publicRecords(s.Search(words)...), nil })
+	return v.listed(func(s *records.State, convert func(records.Record) Record) *records.Survey[Record] {
+		return records.SurveySearch(s, words, convert)
+	})
 }
 
 // History lists a record's values, newest first. All are kept until the record is purged.
@@ -161,7 +179,8 @@ func (v *Vault) History(path string) ([]Value, error) {
 
 // Conflicts lists the fields that have concurrent values, by path.
 func (v *Vault) Conflicts() ([]Conflict, error) {
-	return query(v, func(s *records.State) ([]Conflict, error) { return mapped(s.Conflicts(), v.publicConflict), nil })
+	all, err := surveyed(v, (*records.State).SurveyConflicts)
+	return mappedInTurns(v, all, err, v.publicConflict)
 }
 
 // ConflictsAt is Conflicts for the record with this path, if there is one, and does not go through the others.
@@ -176,18 +195,18 @@ func (v *Vault) publicConflict(c records.Conflict) Conflict {
 // Held lists the values that are stored but take effect only if they are chosen, such
 // as those that a device wrote after it was removed.
 func (v *Vault) Held() ([]Value, error) {
-	return query(v, func(s *records.State) ([]Value, error) { return mapped(s.Held(), v.publicValue), nil })
+	all, err := surveyed(v, (*records.State).SurveyHeld)
+	return mappedInTurns(v, all, err, v.publicValue)
 }
 
 // Log lists changes, newest first. A limit of 0 means all that are kept. Times are by this device's clock: another
 // device's are corrected by its ClockSkew, and are never later than the edit's arrival.
 func (v *Vault) Log(limit int) ([]LogEntry, error) {
-	return query(v, func(s *records.State) ([]LogEntry, error) {
-		return mapped(s.Log(limit), func(e records.LogEntry) LogEntry {
-			entry := v.logEntry(e.Origin, e.Action)
-			entry.Path, entry.Fields = e.Path, e.Fields
-			return entry
-		}), nil
+	all, err := surveyed(v, (*records.State).SurveyLog)
+	return mappedInTurns(v, records.LogOf(all, limit), err, func(e records.LogEntry) LogEntry {
+		entry := v.logEntry(e.Origin, e.Action)
+		entry.Path, entry.Fields = e.Path, e.Fields
+		return entry
 	})
 }
 

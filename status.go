@@ -148,6 +148,7 @@ func (v *Vault) deviceState(m *membership.Member) DeviceState {
 
 // Status describes the device and its peers.
 func (v *Vault) Status() (s Status, err error) {
+	v.awaitRecords()
 	err = v.view(func(c *core.Core) error {
 		if err := v.store.Check(); err != nil {
 			return v.recoverFrom(err)

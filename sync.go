@@ -71,6 +71,7 @@ func (v *Vault) Sync(ctx context.Context) error {
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
+	v.awaitRecords()
 	return v.view(func(c *core.Core) error {
 		switch {
 		case c != r.core:
@@ -220,7 +221,7 @@ func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what 
 // finishRound waits for the servers, and then looks on the local network and at the configured
 // addresses for the peers that they have not brought.
 func (v *Vault) finishRound(ctx context.Context, began *core.Core) error {
-	over := func(c *core.Core) bool { return c != began || c.Scheduler.Idle() }
+	over := func(c *core.Core) bool { return c != began || c.Scheduler.Idle() && !v.busyAside() }
 	start := time.Now()
 	err := v.await(ctx, over)
 	for first := true; err == nil; first = false {

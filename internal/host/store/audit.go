@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // audited is what a reading of the whole file has found.
@@ -144,12 +145,32 @@ func tableOf(bucket []byte) (t kv.Table, ok bool) {
 }
 
 // Audit reads the file again, for damage that has come since it was opened.
-func (s *Store) Audit() error {
-	if err := s.Check(); err != nil {
-		return err
-	} else if s.db == nil {
-		return errClosed
+func (s *Store) Audit() error { return s.AuditInTurns(txn.AtOnce) }
+
+// AuditInTurns is Audit for a store that is in use. A commit may reuse a page that is being read,
+// so a failure counts only if it is repeated within a turn.
+func (s *Store) AuditInTurns(turn txn.Turn) error {
+	var file *os.File
+	find := func() error {
+		if err := s.Check(); err != nil {
+			return err
+		} else if s.db == nil {
+			return errClosed
+		}
+		file = s.db.file
+		return nil
 	}
-	_, err := audit(s.db.file, nil)
-	return err
+	read := func() error {
+		_, err := audit(file, nil)
+		return err
+	}
+	if err := inTurn(turn, find); err != nil || read() == nil {
+		return err
+	}
+	return inTurn(turn, func() error {
+		if err := find(); err != nil {
+			return err
+		}
+		return read()
+	})
 }

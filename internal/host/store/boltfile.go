@@ -52,6 +52,14 @@ type stamp struct {
 	tallied     bool
 }
 
+// tally returns that of what the file holds.
+func (b *boltFile) tally() tally {
+	if b.stamp.tallied {
+		return b.stamp.tally
+	}
+	return b.opened
+}
+
 func stampOf(tx *bolt.Tx) stamp {
 	s := stamp{transaction: tx.ID()}
 	if versions := tx.Bucket(versionKey); versions != nil {

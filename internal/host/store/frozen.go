@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,28 +10,32 @@ import (
 )
 
 // Frozen is a store's tables as they stood at one moment, for a slow reader that must not hold up the store's owner.
-// Chunks may be gigabytes, so each stays in the store until it is read, or until a commit is about to erase it.
+// It implements kv.Disk, but the chunks can be scanned only once, and not be read after that. They may be gigabytes,
+// so each stays in the store, as other large values do, unless a commit is about to erase it.
 type Frozen struct {
 	store  *Store
 	owner  sync.Locker
-	tables [kv.NumTables][]kv.Write
-	unread map[string][]byte // chunks; nil while the store has one
+	tables [kv.NumTables][]frozenEntry
+}
+
+type frozenEntry struct {
+	key, value []byte
+	size       int
+	inStore    bool // in place of value
 }
 
 // Freeze must be called under owner, the lock that guards the store. The Frozen's methods take it themselves.
 func (s *Store) Freeze(owner sync.Locker) (*Frozen, error) {
-	f := &Frozen{store: s, owner: owner, unread: map[string][]byte{}}
+	f := &Frozen{store: s, owner: owner}
 	for t := range kv.NumTables {
-		add := func(key, value []byte) error {
-			f.tables[t] = append(f.tables[t], kv.Write{Key: key, Value: value})
-			return nil
-		}
-		var err error
-		if t == kv.Chunks {
-			err = s.Sizes(t, func(key []byte, _ int) { f.unread[string(key)], _ = nil, add(slices.Clone(key), nil) })
-		} else {
-			err = s.Scan(t, add)
-		}
+		err := s.each(t, func(key, stored []byte) (err error) {
+			e := frozenEntry{key: bytes.Clone(key), size: len(stored) - checksumSize}
+			if e.inStore = t == kv.Chunks || t == kv.Bodies && e.size >= apartSize; !e.inStore {
+				e.value, err = checked(key, stored)
+			}
+			f.tables[t] = append(f.tables[t], e)
+			return err
+		})
 		if err != nil {
 			return nil, err
 		}
@@ -39,12 +44,18 @@ func (s *Store) Freeze(owner sync.Locker) (*Frozen, error) {
 	return f, nil
 }
 
-// OmitChunk leaves a chunk out of the scan. It must be called under the lock.
-func (f *Frozen) OmitChunk(key []byte) {
-	f.tables[kv.Chunks] = slices.DeleteFunc(f.tables[kv.Chunks], func(w kv.Write) bool { return slices.Equal(w.Key, key) })
+func (f *Frozen) find(t kv.Table, key []byte) (int, bool) {
+	return slices.BinarySearchFunc(f.tables[t], key, func(e frozenEntry, key []byte) int { return bytes.Compare(e.key, key) })
 }
 
-// Close ends the keeping of erased chunks.
+// OmitChunk leaves a chunk out. It must be called under the lock.
+func (f *Frozen) OmitChunk(key []byte) {
+	if i, found := f.find(kv.Chunks, key); found {
+		f.tables[kv.Chunks] = slices.Delete(f.tables[kv.Chunks], i, i+1)
+	}
+}
+
+// Close ends the keeping of erased values.
 func (f *Frozen) Close() {
 	f.owner.Lock()
 	defer f.owner.Unlock()
@@ -52,14 +63,29 @@ func (f *Frozen) Close() {
 	folder.frozen = slices.DeleteFunc(folder.frozen, func(other *Frozen) bool { return other == f })
 }
 
-// Scan visits a table in the order of its keys, once. visit runs without the lock.
-func (f *Frozen) Scan(t kv.Table, visit func(key, value []byte) error) (err error) {
-	for _, w := range f.tables[t] {
-		if t == kv.Chunks {
-			w.Value, err = f.takeChunk(w.Key)
-		}
+// Get implements kv.Disk.
+func (f *Frozen) Get(t kv.Table, key []byte) ([]byte, error) {
+	if i, found := f.find(t, key); found {
+		return f.read(t, &f.tables[t][i], false)
+	}
+	return nil, nil
+}
+
+// Sizes implements kv.Disk.
+func (f *Frozen) Sizes(t kv.Table, visit func(key []byte, size int)) error {
+	for i := range f.tables[t] {
+		visit(f.tables[t][i].key, f.tables[t][i].size)
+	}
+	return nil
+}
+
+// Scan implements kv.Disk. visit runs without the lock.
+func (f *Frozen) Scan(t kv.Table, visit func(key, value []byte) error) error {
+	for i := range f.tables[t] {
+		e := &f.tables[t][i]
+		value, err := f.read(t, e, t == kv.Chunks)
 		if err == nil {
-			err = visit(w.Key, w.Value)
+			err = visit(bytes.Clone(e.key), value)
 		}
 		if err != nil {
 			return err
@@ -68,23 +94,28 @@ func (f *Frozen) Scan(t kv.Table, visit func(key, value []byte) error) (err erro
 	return nil
 }
 
-func (f *Frozen) takeChunk(key []byte) (chunk []byte, err error) {
+func (f *Frozen) read(t kv.Table, e *frozenEntry, last bool) (value []byte, err error) {
 	f.owner.Lock()
 	defer f.owner.Unlock()
-	if chunk = f.unread[string(key)]; chunk == nil {
-		chunk, err = f.store.Get(kv.Chunks, key)
+	if value = bytes.Clone(e.value); e.inStore {
+		value, err = f.store.Get(t, e.key)
 	}
-	if delete(f.unread, string(key)); err == nil && chunk == nil {
-		err = fmt.Errorf("%w: a chunk could not be read before it was erased", kv.ErrDamaged)
+	if last {
+		e.value, e.inStore = nil, false
 	}
-	return chunk, err
+	if err == nil && value == nil {
+		err = fmt.Errorf("%w: an entry could not be read before it was erased", kv.ErrDamaged)
+	}
+	return value, err
 }
 
-// rescue copies the unread chunks that some writes will erase. takeChunk reports a failure.
+// rescue copies the values that some writes will erase. read reports a failure.
 func (f *Frozen) rescue(writes []kv.Write) {
 	for _, w := range writes {
-		if kept, unread := f.unread[string(w.Key)]; unread && kept == nil && w.Table == kv.Chunks && w.Value == nil {
-			f.unread[string(w.Key)], _ = f.store.Get(kv.Chunks, w.Key)
+		if i, found := f.find(w.Table, w.Key); found && w.Value == nil && f.tables[w.Table][i].inStore {
+			e := &f.tables[w.Table][i]
+			e.value, _ = f.store.Get(w.Table, w.Key)
+			e.inStore = false
 		}
 	}
 }

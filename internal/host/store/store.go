@@ -8,7 +8,6 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
-	"syscall"
 
 	bolt "go.etcd.io/bbolt"
 
@@ -200,6 +199,9 @@ func (s *Store) Settle() error {
 
 // Close closes the store without writing, and deletes it if it was never installed.
 func (s *Store) Close() error {
+	if s.name == fileName {
+		s.folder.interruptRewrite()
+	}
 	s.tail.close()
 	var err error
 	if s.db != nil {
@@ -236,42 +238,5 @@ func (s *Store) Install() error {
 	return s.reopen(staged.stamp)
 }
 
-// Scrub rewrites the vault's file, so that deleted data is gone from it and its size
-// follows its contents.
-func (s *Store) Scrub() error {
-	if s.name != fileName {
-		return nil
-	}
-	if err := cmp.Or(s.writable(), s.Settle()); err != nil {
-		return err
-	}
-	if err := s.Audit(); err != nil {
-		return err // A copy would lack what the damage hides, and replace the only file that has it.
-	}
-	if err := s.folder.discard(stagedName); err != nil {
-		return err
-	}
-	if s.copyCannotFit() {
-		return errors.Join(syscall.ENOSPC, s.Shrink()) // Trying would fill the disk for a while, at every Open.
-	}
-	next := &Store{folder: s.folder}
-	if err := next.openNew(stagedName); err != nil {
-		return err
-	}
-	err := guard(func() error {
-		if err := bolt.Compact(next.db.DB, s.db.DB, 8<<20); err != nil {
-			return err
-		}
-		return next.db.update(func(tx *bolt.Tx) error { return tx.Bucket(versionKey).Delete(scrubKey) })
-	})
-	// Copying takes a while, and what another program has put here meanwhile must not be lost to it.
-	if err := cmp.Or(s.Check(), err); err != nil {
-		// With no room for a copy, the space of what was erased can still be given back.
-		return errors.Join(err, next.Close(), s.Shrink())
-	}
-	if err := errors.Join(s.Close(), next.Install()); err != nil {
-		return errors.Join(err, next.Close(), s.open(fileName))
-	}
-	*s = *next
-	return nil
-}
+// Unscrubbed reports whether the file's free space may hold data that should be gone.
+func (s *Store) Unscrubbed() bool { return s.unscrubbed }

@@ -39,6 +39,8 @@ type Config struct {
 	SpineSpan uint64
 	// MaxListed is as in replica.Config.
 	MaxListed int
+	// AsideFrom is as in replica.Config. A driver that sets it must run the replica's NextWork.
+	AsideFrom int
 }
 
 // What a driver is handed.
@@ -58,7 +60,7 @@ type Core struct {
 // start returns a core whose replica has been filled.
 func start(cfg Config, fill func(*replica.Replica) error) (*Core, error) {
 	inner := replica.Config{
-		Disk: cfg.Disk, Room: cfg.Room, AtticRoom: cfg.AtticRoom, Seal: cfg.Seal,
+		Disk: cfg.Disk, Room: cfg.Room, AtticRoom: cfg.AtticRoom, Seal: cfg.Seal, AsideFrom: cfg.AsideFrom,
 		CheckpointEvery: cfg.CheckpointEvery, SpineSpan: cfg.SpineSpan, EarlierErasing: cfg.EarlierErasing, MaxListed: cfg.MaxListed,
 	}
 	if cfg.AlwaysOn {

@@ -43,7 +43,7 @@ func (s *Scheduler) doUpkeep() {
 	}
 	if s.passed(s.checkpointAt) {
 		s.checkpointAt = 0
-		s.replica.WriteCheckpoint()
+		s.replica.BeginCheckpoint()
 	}
 }
 

@@ -1,7 +1,6 @@
 package records
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 )
@@ -10,24 +9,25 @@ import (
 type EarlierFile struct{ Path, Name string }
 
 // EarlierFiles lists what Export leaves out of the records' histories, in order of path.
-func (s *State) EarlierFiles() (out []EarlierFile) {
-	for r := range s.allShown() {
+func (s *State) EarlierFiles() []EarlierFile { return s.SurveyEarlierFiles().atOnce() }
+
+// SurveyEarlierFiles is EarlierFiles in steps.
+func (s *State) SurveyEarlierFiles() *Survey[EarlierFile] {
+	return survey(s, func(r *record, emit func(string, EarlierFile)) {
 		if !r.visible || r.hollow {
-			continue
+			return
 		}
+		var listed []string
 		for c := range r.all() {
 			for w := range c.writes() {
-				if w.key[0] != tagFile || w.unset() || !w.dead() || !r.remembers(w) {
+				if w.key[0] != tagFile || w.unset() || !w.dead() || !r.remembers(w) || slices.Contains(listed, w.key) {
 					continue
 				}
 				if !slices.ContainsFunc(r.heads(nil), func(now write) bool { return now.key[0] == tagFile && now.value == w.value }) {
-					out = append(out, EarlierFile{s.name(r), strings.Clone(w.key[1:])})
+					listed = append(listed, w.key)
+					emit(s.name(r)+"\x00"+w.key, EarlierFile{s.name(r), strings.Clone(w.key[1:])})
 				}
 			}
 		}
-	}
-	slices.SortFunc(out, func(a, b EarlierFile) int {
-		return cmp.Or(strings.Compare(a.Path, b.Path), strings.Compare(a.Name, b.Name))
 	})
-	return slices.Compact(out)
 }

@@ -62,8 +62,8 @@ func (s *State) purgeGuesses(r *record) {
 }
 
 // keepOpenGuesses adds to the dead writes that a snapshot keeps those through which a purge may yet reach a guessed value.
-func (s *State) keepOpenGuesses(kept map[*change]uint64) {
-	for f := range s.guessing {
+func (s *State) keepOpenGuesses(f family, kept map[*change]uint64) {
+	if s.guessing[f] {
 		for m := range s.members(s.families[f]) {
 			for c := range m.all() {
 				for p := range s.parentsOf(c) {

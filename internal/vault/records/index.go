@@ -12,12 +12,17 @@ import (
 // replaced those of its twins.
 func (s *State) refresh(r *record) {
 	for m := range s.members(r) {
+		s.revisitNeighbours(m.shown)
 		s.leave(m.shown)
 	}
 	for m := range s.members(r) {
 		s.heads = m.summarize(s.heads)
 	}
 	s.enter(r)
+	s.revisit(r)
+	for m := range s.members(r) {
+		s.revisitNeighbours(m.shown)
+	}
 }
 
 // enter adds a summarized record, with all its family, to the path index and the counts.

@@ -11,11 +11,8 @@ import (
 // A snapshot leaves out purged changes, and one of an earlier release all but the latest old ones. If it then has to be given up, its values must
 // still end the older ones that they descend from, and only the changes that it left out led to those.
 
-// ForgottenLines returns, oldest first, the ID of each change that a snapshot of s leaves out, followed by its
-// parents' IDs. So it says nothing of any record.
-func (s *State) ForgottenLines() (lines [][]byte) {
-	kept := s.oldValues()
-	forgotten := s.sorted(func(c *change) bool { return c.spent && kept[c] == 0 && len(c.header().parents) > 0 && !c.isPurge() })
+// linesOf returns the Lines of a Forgotten.
+func linesOf(forgotten []*change) (lines [][]byte) {
 	slices.SortFunc(forgotten, newestFirst)
 	for _, c := range slices.Backward(forgotten) {
 		lines = append(lines, slices.Concat(c.id[:], c.header().parents))
@@ -23,7 +20,7 @@ func (s *State) ForgottenLines() (lines [][]byte) {
 	return lines
 }
 
-// Recall lets a value's ancestors be followed through some ForgottenLines.
+// Recall lets a value's ancestors be followed through the Lines of a Forgotten.
 func (s *State) Recall(lines [][]byte) {
 	s.lines = map[changeID][]changeID{}
 	for _, line := range lines {

@@ -42,9 +42,13 @@ func Begin(bases []Base, batches []Batch) (s *State, work func(), err error) {
 
 // Begin is the function Begin, for a vault that version 1 made.
 func (h Hindsight) Begin(bases []Base, batches []Batch) (s *State, work func(), err error) {
+	return h.begin(bases, batches, nil)
+}
+
+func (h Hindsight) begin(bases []Base, batches []Batch, only *sieve) (s *State, work func(), err error) {
 	bases, suspects := splitSuspects(bases)
 	doubt := new(doubt)
-	entries, merged, err := join(bases, doubt)
+	entries, merged, err := join(bases, doubt, only)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -18,49 +18,66 @@ type LogEntry struct {
 
 // Log lists what the applied edits did, newest first, as far back as history is kept.
 // A limit of 0 means all.
-func (s *State) Log(limit int) (out []LogEntry) {
-	type key struct{ edit, record uint64 }
-	type item struct {
-		changes []*change
-		header  header // of the newest
-	}
-	var items []*item
-	byKey, last := map[key]*item{}, map[uint64]*source{}
-	for _, c := range s.changes {
-		h, edit := c.header(), c.src.edit
-		if !c.applied() {
-			continue
+func (s *State) Log(limit int) []LogEntry { return LogOf(s.SurveyLog().atOnce(), limit) }
+
+// Logged is one edit's changes to one record, on their way to LogOf.
+type Logged struct {
+	entry         LogEntry // with no Action if it is not to be listed
+	last          *source  // among these changes
+	clock, record uint64
+}
+
+// SurveyLog is the part of Log that reads the records.
+func (s *State) SurveyLog() *Survey[*Logged] {
+	var changes []*change
+	var h heads
+	return survey(s, func(r *record, emit func(string, *Logged)) {
+		changes = slices.DeleteFunc(slices.AppendSeq(changes[:0], r.all()), func(c *change) bool { return !c.applied() })
+		slices.SortFunc(changes, func(a, b *change) int { return cmp.Compare(a.src.edit, b.src.edit) })
+		for rest, path := changes, s.name(r); len(rest) > 0; {
+			it, n := &Logged{last: rest[0].src, record: r.id}, 0
+			for ; n < len(rest) && rest[n].src.edit == it.last.edit; n++ {
+				if it.clock = max(it.clock, rest[n].header().clock); rest[n].src.compare(it.last) > 0 {
+					it.last = rest[n].src
+				}
+			}
+			if it.entry.Path = path; r.visible {
+				h = r.written(rest[:n], h[:0])
+				it.entry.Action, it.entry.Fields = describe(h)
+			}
+			emit("", it)
+			rest = rest[n:]
 		}
-		if last[edit] == nil || c.src.compare(last[edit]) > 0 {
-			last[edit] = c.src
-		}
-		h.record = s.shown(h.record).id
-		it := byKey[key{edit, h.record}]
-		if it == nil {
-			it = &item{header: h}
-			byKey[key{edit, h.record}], items = it, append(items, it)
-		}
-		it.changes, it.header.clock = append(it.changes, c), max(it.header.clock, h.clock)
-	}
-	slices.SortFunc(items, func(a, b *item) int {
-		x, y := last[a.changes[0].src.edit], last[b.changes[0].src.edit]
-		return cmp.Or(cmp.Compare(b.header.clock, a.header.clock), cmp.Compare(y.Time, x.Time),
-			cmp.Compare(x.edit, y.edit), cmp.Compare(a.header.record, b.header.record))
 	})
-	for _, it := range items {
-		if limit > 0 && len(out) == limit {
-			break
+}
+
+// LogOf is the rest of Log.
+func LogOf(all []*Logged, limit int) (out []LogEntry) {
+	last := map[uint64]*source{}
+	for _, it := range all {
+		if known := last[it.last.edit]; known == nil || it.last.compare(known) > 0 {
+			last[it.last.edit] = it.last
 		}
-		r := s.shown(it.header.record)
-		if action, fields := describe(r.written(it.changes)); r.visible && action != "" {
-			out = append(out, LogEntry{last[it.changes[0].src.edit].Origin, s.name(r), action, fields})
-		}
+	}
+	all = slices.DeleteFunc(all, func(it *Logged) bool { return it.entry.Action == "" })
+	for _, it := range all {
+		it.last = last[it.last.edit]
+	}
+	slices.SortFunc(all, func(a, b *Logged) int {
+		return cmp.Or(cmp.Compare(b.clock, a.clock), cmp.Compare(b.last.Time, a.last.Time), cmp.Compare(a.last.edit, b.last.edit), cmp.Compare(a.record, b.record))
+	})
+	if limit > 0 {
+		all = all[:min(limit, len(all))]
+	}
+	for _, it := range all {
+		it.entry.Origin = it.last.Origin
+		out = append(out, it.entry)
 	}
 	return out
 }
 
 // written returns what the record remembers of some changes, by key, newest first.
-func (r *record) written(changes []*change) (h heads) {
+func (r *record) written(changes []*change, h heads) heads {
 	for _, c := range changes {
 		for w := range c.writes() {
 			if r.remembers(w) && !w.redates() && (w.notable() || w.key == keyCreated) {

@@ -142,10 +142,11 @@ type State struct {
 	// endsAncestors says that some change has the flag changeEndsAncestors.
 	endsAncestors bool
 	// paths lists the visible records that claim each path, in its normal spelling, its owner first.
-	paths  map[string][]*record
-	bySite siteIndex
-	clock  uint64
-	total  tally
+	paths    map[string][]*record
+	bySite   siteIndex
+	attached attached
+	clock    uint64
+	total    tally
 	// claims indexes the held values by path.
 	claims heldClaims
 	kept   keptChunks
@@ -176,6 +177,10 @@ type State struct {
 	scratch []byte
 	heads   heads
 	loading *loading
+	// only is nil unless the State was made by LoadPath.
+	only *sieve
+	// toVisit has each family once, and again after each change that bears on it; see walk.go.
+	toVisit []family
 	// watched is the paths that have changed; nil until Watch.
 	watched map[string]struct{}
 	// stores is what SetStore was given.
@@ -233,6 +238,9 @@ func (b Batch) decode(scratch *[]byte) []change {
 		src.standing = quarantined
 	} else if b.Held {
 		src.standing = held
+	}
+	if b.only != nil {
+		parsed.changes = slices.DeleteFunc(parsed.changes, func(raw []byte) bool { return !b.only.wants(&change{raw: raw}) })
 	}
 	changes := make([]change, len(parsed.changes))
 	for i, raw := range parsed.changes {

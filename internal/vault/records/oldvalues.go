@@ -19,7 +19,19 @@ func (s *State) Changes() int { return len(s.changes) }
 
 // oldValues returns the dead writes that a snapshot keeps: all but bookkeeping, and what the owner has purged or discarded.
 func (s *State) oldValues() map[*change]uint64 {
-	kept, depths := map[*change]uint64{}, map[string]int{}
+	kept := map[*change]uint64{}
+	for _, first := range s.families {
+		s.addOldValues(first, kept)
+	}
+	return kept
+}
+
+// addOldValues adds those of one family.
+func (s *State) addOldValues(first *record, kept map[*change]uint64) {
+	if c := first.changes; first.sibling == nil && (c == nil || c.next == nil && c.dead == 0) {
+		return // Most records have never changed.
+	}
+	depths := map[string]int{}
 	keep := func(newestFirst []*change, wanted func(write) bool) {
 		clear(depths)
 		for _, c := range newestFirst {
@@ -37,15 +49,14 @@ func (s *State) oldValues() map[*change]uint64 {
 			}
 		}
 	}
-	for _, r := range s.records {
+	for r := range s.members(first) {
 		keep(r.history(), r.remembers)
 		keep(s.heldHistory(r), func(w write) bool { return w.key != keyPurge && !s.discarded(w) })
 		for _, w := range s.salvagedPast(r) {
 			kept[w.of] |= w.bit()
 		}
 	}
-	s.keepOpenGuesses(kept)
-	return kept
+	s.keepOpenGuesses(familyOf(first.id), kept)
 }
 
 // heldHistory returns, newest first, the held changes whose dead writes join a record's history if their revisions come

@@ -3,8 +3,8 @@ package records
 import (
 	"bytes"
 	"encoding/binary"
-	"maps"
 	"slices"
+	"sort"
 
 	"keystead.example/keystead/internal/proto/format"
 )
@@ -23,67 +23,89 @@ func (s *State) Snapshot() (data []byte, chunks []format.Hash) {
 	return bytes.Join(pieces, nil), chunks
 }
 
-// entry is a change as a snapshot keeps it.
+// Piece is the part of a snapshot for a range of record IDs.
+type Piece struct {
+	Data    []byte
+	entries []*entry
+}
+
+// entry is a change as a snapshot keeps it. It is never changed.
 type entry struct {
-	*change
+	change // a copy
 	record uint64
+	marks  []byte
 	kept   []byte // raw, with the forgotten writes blank
+}
+
+func newEntry(c *change, record, oldValues uint64) *entry {
+	return &entry{*c, record, c.appendMarks(nil), c.without(c.dead &^ oldValues)}
 }
 
 // Pieces is Snapshot in parts, each for a range of record IDs. A part stays the same,
 // byte for byte, for as long as its records do.
-func (s *State) Pieces() (pieces [][]byte, chunks []format.Hash) { return s.pieces(s.oldValues()) }
+func (s *State) Pieces() (pieces [][]byte, chunks []format.Hash) {
+	return s.BeginPacking().Finish().flat()
+}
 
-func (s *State) pieces(kept map[*change]uint64) (pieces [][]byte, chunks []format.Hash) {
-	gone := slices.Collect(maps.Keys(s.gone))
-	changes := s.sorted(func(c *change) bool {
-		keep := !c.spent || kept[c] != 0 || c.unknown != 0
-		if !keep && (c.copied || c.unproven) {
-			gone = append(gone, c.id)
-		}
-		return keep
-	})
-	slices.SortFunc(gone, func(a, b changeID) int { return bytes.Compare(a[:], b[:]) })
-
-	entries := make([]entry, len(changes))
-	for i, c := range changes {
-		entries[i] = entry{c, c.header().record, c.without(c.dead &^ kept[c])}
+func (p Packed) flat() (pieces [][]byte, chunks []format.Hash) {
+	for _, piece := range p.Pieces {
+		pieces = append(pieces, piece.Data)
 	}
+	return pieces, p.Attachments
+}
+
+// divide groups entries, which are in order of record, into pieces. It returns nil if one will do.
+func divide(entries []*entry) [][]*entry {
 	limit := PieceSize
 	for total := sizeOf(entries); total/limit > maxPieces; {
 		limit *= 2
 	}
 	entries, runs := splitOffRuns(entries, limit)
-	groups := append(split(entries, limit, 63), runs...)
+	before := make([]int, 1, len(entries)+1)
+	for i, e := range entries {
+		before = append(before, before[i]+e.size())
+	}
+	groups := split(entries, before, limit, 63)
 	if len(groups) <= 1 && runs == nil {
-		return s.appendAwaited([][]byte{encodePiece(s.clock, gone, entries)}), s.attachments(kept)
+		return nil
 	}
-	// The clock moves with every edit, so it has a piece to itself.
-	pieces = [][]byte{encodePiece(s.clock, gone, nil)}
-	for _, group := range groups {
-		pieces = append(pieces, encodePiece(0, nil, group))
-	}
-	return s.appendAwaited(pieces), s.attachments(kept)
+	return append(groups, runs...)
 }
 
 // AppliedAttachments returns the chunks that Snapshot would, but for those of held values.
 func (s *State) AppliedAttachments() []format.Hash {
-	return s.attachmentsOf(s.oldValues(), func(w write) bool { return w.of.applied() })
+	return s.attachmentsOf(isApplied)
 }
 
-func (s *State) attachments(kept map[*change]uint64) []format.Hash {
-	return s.attachmentsOf(kept, func(w write) bool { return w.of.applied() || !s.discarded(w) })
-}
+func isApplied(w write) bool { return w.of.applied() }
 
-func (s *State) attachmentsOf(kept map[*change]uint64, pass func(write) bool) (chunks []format.Hash) {
-	for _, c := range s.changes {
-		for w := range c.writes() {
-			remains := !w.dead() || kept[c]&w.bit() != 0
-			if remains && len(w.chunks) > 0 && pass(w) {
-				chunks = w.appendChunks(chunks)
+func (s *State) keepsAttachment(w write) bool { return w.of.applied() || !s.discarded(w) }
+
+// attachmentsOf returns the chunks of those writes in a snapshot that pass.
+func (s *State) attachmentsOf(pass func(write) bool) (chunks []format.Hash) {
+	kept := map[*change]uint64{}
+	for f := range s.withAttachments() {
+		s.addOldValues(s.families[f], kept)
+		for m := range s.members(s.families[f]) {
+			for c := range m.all() {
+				chunks = c.appendAttachments(chunks, kept[c], pass)
 			}
 		}
 	}
+	return onceEach(chunks)
+}
+
+func (c *change) appendAttachments(chunks []format.Hash, oldValues uint64, pass func(write) bool) []format.Hash {
+	for w := range c.writes() {
+		remains := !w.dead() || oldValues&w.bit() != 0
+		if remains && len(w.chunks) > 0 && pass(w) {
+			chunks = w.appendChunks(chunks)
+		}
+	}
+	return chunks
+}
+
+func onceEach(chunks []format.Hash) []format.Hash {
 	slices.SortFunc(chunks, format.Hash.Compare)
 	return slices.Compact(chunks)
 }
@@ -110,12 +132,12 @@ func (c *change) without(writes uint64) []byte {
 	return raw
 }
 
-func (e entry) size() int {
+func (e *entry) size() int {
 	const overhead = 64 // its ID, and a share of a source
 	return overhead + len(e.kept)
 }
 
-func sizeOf(entries []entry) (size int) {
+func sizeOf(entries []*entry) (size int) {
 	for _, e := range entries {
 		size += e.size()
 	}
@@ -124,59 +146,65 @@ func sizeOf(entries []entry) (size int) {
 
 // splitOffRuns takes from each record's spent changes, oldest first, as many runs of about limit bytes as they fill.
 // A later edit leaves those as they are, so a long history is sent once and not with each checkpoint.
-func splitOffRuns(entries []entry, limit int) (rest []entry, runs [][]entry) {
-	spent := map[uint64][]entry{}
-	for _, e := range entries {
+func splitOffRuns(entries []*entry, limit int) (rest []*entry, runs [][]*entry) {
+	var spent []*entry
+	for i, e := range entries {
 		if e.spent {
-			spent[e.record] = append(spent[e.record], e)
+			spent = append(spent, e)
+		}
+		if len(spent) > 0 && (i+1 == len(entries) || entries[i+1].record != e.record) {
+			runs, spent = appendRuns(runs, spent, limit), spent[:0]
 		}
 	}
-	taken := map[*change]bool{}
-	for _, record := range slices.Sorted(maps.Keys(spent)) {
-		slices.SortFunc(spent[record], func(a, b entry) int { return newestFirst(b.change, a.change) })
-		var run []entry
-		size := 0
-		for _, e := range spent[record] {
-			if run, size = append(run, e), size+e.size(); size < limit {
-				continue
-			}
-			for _, e := range run {
-				taken[e.change] = true
-			}
-			slices.SortFunc(run, func(a, b entry) int { return byID(a.change, b.change) })
+	if runs == nil {
+		return entries, nil
+	}
+	taken := map[*entry]bool{}
+	for _, e := range slices.Concat(runs...) {
+		taken[e] = true
+	}
+	return slices.DeleteFunc(entries, func(e *entry) bool { return e.spent && taken[e] }), runs
+}
+
+func appendRuns(runs [][]*entry, spent []*entry, limit int) [][]*entry {
+	if sizeOf(spent) < limit {
+		return runs
+	}
+	slices.SortFunc(spent, func(a, b *entry) int { return newestFirst(&b.change, &a.change) })
+	var run []*entry
+	size := 0
+	for _, e := range spent {
+		if run, size = append(run, e), size+e.size(); size >= limit {
 			runs, run, size = append(runs, run), nil, 0
 		}
 	}
-	return slices.DeleteFunc(entries, func(e entry) bool { return taken[e.change] }), runs
+	return runs
 }
 
-// split divides entries by the bits of their record IDs, from bit downwards, and keeps their order.
-func split(entries []entry, limit, bit int) [][]entry {
+// split divides entries by the bits of their record IDs, from bit downwards. before has their running size, at each and at the end.
+func split(entries []*entry, before []int, limit, bit int) [][]*entry {
 	if len(entries) == 0 {
 		return nil
 	}
-	if bit < 0 || sizeOf(entries) <= limit {
-		return [][]entry{entries}
+	if bit < 0 || before[len(entries)]-before[0] <= limit {
+		return [][]*entry{entries}
 	}
-	var halves [2][]entry
-	for _, e := range entries {
-		half := e.record >> bit & 1
-		halves[half] = append(halves[half], e)
-	}
-	return append(split(halves[0], limit, bit-1), split(halves[1], limit, bit-1)...)
+	half := sort.Search(len(entries), func(i int) bool { return entries[i].record>>bit&1 == 1 })
+	return append(split(entries[:half], before, limit, bit-1), split(entries[half:], before[half:], limit, bit-1)...)
 }
 
-func encodePiece(clock uint64, gone []changeID, entries []entry) []byte {
-	var sources, body []byte
+func encodePiece(clock uint64, gone []changeID, entries []*entry) *Piece {
+	var sources []byte
+	body := make([]byte, 0, sizeOf(entries))
 	index := map[source]int{}
-	for _, e := range entries {
+	for _, e := range slices.SortedFunc(slices.Values(entries), func(a, b *entry) int { return byID(&a.change, &b.change) }) {
 		i, ok := index[*e.src]
 		if !ok {
 			i = len(index)
 			index[*e.src], sources = i, e.src.append(sources)
 		}
 		body = binary.AppendUvarint(append(body, e.id[:]...), uint64(i))
-		body = binary.AppendUvarint(e.appendMarks(body), e.dead)
+		body = binary.AppendUvarint(append(body, e.marks...), e.dead)
 		body = appendList(body, e.kept, 1)
 	}
 	data := make([]byte, 0, 64+len(gone)*idSize+len(sources)+len(body))
@@ -186,7 +214,7 @@ func encodePiece(clock uint64, gone []changeID, entries []entry) []byte {
 		data = append(data, id[:]...)
 	}
 	data = append(binary.AppendUvarint(data, uint64(len(index))), sources...)
-	return append(binary.AppendUvarint(data, uint64(len(entries))), body...)
+	return &Piece{append(binary.AppendUvarint(data, uint64(len(entries))), body...), entries}
 }
 
 func boolByte(b bool) byte {

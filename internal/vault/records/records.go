@@ -3,7 +3,7 @@
 // depends only on the set of batches it was given, never on their order.
 // docs/records.md specifies the rules and the bytes.
 //
-// Only Apply and Complete change a State, and Logins its index; all other methods may run at the same time.
+// A State is not safe for concurrent use. Work on all records can go in steps, between which edits are applied: see Survey and Packing.
 package records
 
 import (
@@ -61,6 +61,7 @@ type Batch struct {
 	Body     []byte
 
 	seen bool // a base was made with knowledge of Original
+	only *sieve
 }
 
 // Version is the latest format of bodies that this release reads.

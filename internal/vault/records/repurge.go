@@ -20,9 +20,9 @@ type PurgeMade struct {
 
 const recordIDSize = 8
 
-// PurgesMade returns the purges that apply, of the edits that s was merged from.
-func (s *State) PurgesMade() (made []PurgeMade) {
-	for _, c := range s.sorted(func(c *change) bool { return c.applied() && c.isPurge() }) {
+func purgesMade(purges []*change) (made []PurgeMade) {
+	slices.SortFunc(purges, byID)
+	for _, c := range purges {
 		made = append(made, PurgeMade{c.src.Origin, slices.Concat(c.id[:], c.raw[recordIDSize:])})
 	}
 	return made

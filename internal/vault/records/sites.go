@@ -10,8 +10,10 @@ import (
 // siteIndex finds the records in use by the hosts of their addresses. The first lookup builds it, so that only a
 // program that fills in logins pays for it, and it then follows each change.
 type siteIndex struct {
+	walk
+	built  bool
 	byHost map[string][]*record
-	sites  map[*record][]site.Site // nil until it is built
+	sites  map[*record][]site.Site // nil until it is begun
 }
 
 func (x *siteIndex) add(r *record) {
@@ -43,13 +45,8 @@ func (x *siteIndex) remove(r *record) {
 // a page gets. Those for the nearest host come first, and equals are in order of path.
 func (s *State) Logins(page site.Site) (out []Record) {
 	x := &s.bySite
-	if x.sites == nil {
-		x.byHost, x.sites = make(map[string][]*record, len(s.paths)), make(map[*record][]site.Site, len(s.paths))
-		for _, claims := range s.paths {
-			for _, r := range claims {
-				x.add(r)
-			}
-		}
+	for !x.built {
+		s.IndexSites()
 	}
 	found := map[*record]bool{}
 	for _, host := range page.Hosts() {
@@ -62,4 +59,20 @@ func (s *State) Logins(page site.Site) (out []Record) {
 		slices.SortFunc(out[nearer:], func(a, b Record) int { return strings.Compare(a.Path, b.Path) })
 	}
 	return out
+}
+
+// IndexSites does a little of the work of the first call of Logins, and reports whether none is left.
+func (s *State) IndexSites() (done bool) {
+	x := &s.bySite
+	if x.sites == nil {
+		x.s, x.byHost, x.sites = s, make(map[string][]*record, len(s.paths)), make(map[*record][]site.Site, len(s.paths))
+	}
+	x.built = x.built || x.step(func(_ family, first *record) {
+		for m := range s.members(first) {
+			if x.sites[m.shown] == nil {
+				x.add(m.shown)
+			}
+		}
+	})
+	return x.built
 }

@@ -150,13 +150,23 @@ func (s *State) readPiece(r *reader, base Base) ([]change, error) {
 		}
 		sources[i] = src
 	}
-	changes := make([]change, r.count(idSize))
-	for i := range changes {
+	count := r.count(idSize)
+	var changes []change
+	if s.only == nil {
+		changes = make([]change, 0, count)
+	}
+	for range count {
+		i := len(changes)
+		changes = append(changes, change{})
 		c := &changes[i]
 		c.id = changeID(r.take(idSize))
 		src := r.uvarint()
 		r.marks(c)
 		c.dead, c.raw = r.uvarint(), r.list(1)
+		if !s.only.wants(c) {
+			changes = changes[:i]
+			continue
+		}
 		blank, ok := checkChange(c.raw)
 		if !ok || blank&^c.dead != 0 || c.unknown&^blank != 0 || src >= uint64(len(sources)) || i > 0 && byID(&changes[i-1], c) >= 0 {
 			return nil, errSnapshot
@@ -177,8 +187,8 @@ func (s *State) readPiece(r *reader, base Base) ([]change, error) {
 
 // join returns an empty state and the changes of the bases to add to it: all but
 // those that some base has seen and no longer keeps.
-func join(bases []Base, doubt *doubt) ([]*change, *State, error) {
-	s := &State{waiting: map[changeID][]*change{}, gone: map[changeID]struct{}{}}
+func join(bases []Base, doubt *doubt, only *sieve) ([]*change, *State, error) {
+	s := &State{only: only, waiting: map[changeID][]*change{}, gone: map[changeID]struct{}{}}
 	// Of equally good copies of a change the first stays, so the order of the bases must not be the caller's.
 	bases = slices.Clone(bases)
 	slices.SortStableFunc(bases, func(a, b Base) int { return bytes.Compare(a.Snapshot, b.Snapshot) })

@@ -6,13 +6,10 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"iter"
 	"maps"
 	"math"
 	"slices"
 	"strings"
-
-	"keystead.example/keystead/internal/parallel"
 )
 
 // Epoch stands for the first moment of 1970 in an Entry that is imported, where a time of 0 is unknown.
@@ -331,21 +328,18 @@ func (h heads) allFiles() []NamedFile {
 
 // Export returns every record, the trash too, in order of path. The values that are
 // not shown in a conflict are in the history, or among the files. Held values are left out.
-func (s *State) Export() []Entry {
-	all := s.inOrder(func(r *record) bool { return !r.hollow })
-	slices.SortStableFunc(all, func(a, b named) int { return strings.Compare(a.record.path, b.record.path) })
-	out := make([]Entry, len(all))
-	shares := slices.Collect(slices.Chunk(all, shareRecords))
-	parallel.Share(shares, len(shares), func(shares iter.Seq2[int, []named]) {
-		var h heads
-		for i, share := range shares {
-			for j, r := range share {
-				h = r.heads(h[:0])
-				out[i*shareRecords+j] = r.entry(h)
-			}
+func (s *State) Export() []Entry { return s.SurveyExport().atOnce() }
+
+// SurveyExport is Export in steps.
+func (s *State) SurveyExport() *Survey[Entry] {
+	var h heads
+	return survey(s, func(r *record, emit func(string, Entry)) {
+		if r.visible && !r.hollow {
+			h = r.heads(h[:0])
+			shown := named{s.name(r), r}
+			emit(r.path+"\x00"+shown.path, shown.entry(h))
 		}
 	})
-	return out
 }
 
 func (r named) entry(h heads) Entry {

@@ -10,11 +10,11 @@ func Trim(snapshot []byte, drop func(Origin) bool) (pieces [][]byte, err error) 
 		if err != nil {
 			return nil, err
 		}
-		var entries []entry
+		var entries []*entry
 		for i := range changes {
-			entries = append(entries, entry{&changes[i], changes[i].header().record, changes[i].raw})
+			entries = append(entries, newEntry(&changes[i], changes[i].header().record, changes[i].dead))
 		}
-		pieces = append(pieces, encodePiece(s.clock, nil, slices.DeleteFunc(entries, func(e entry) bool { return drop(e.src.Origin) })))
+		pieces = append(pieces, encodePiece(s.clock, nil, slices.DeleteFunc(entries, func(e *entry) bool { return drop(e.src.Origin) })).Data)
 	}
 	return pieces, nil
 }

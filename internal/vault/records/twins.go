@@ -26,6 +26,7 @@ func (s *State) newRecord(id uint64) *record {
 	}
 	r := &record{id: id, erased: s.purgedUpTo(id), sibling: s.families[familyOf(id)]}
 	s.records[id], s.families[familyOf(id)] = r, r
+	s.revisit(r)
 	return r
 }
 

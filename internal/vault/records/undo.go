@@ -42,7 +42,7 @@ func (s *State) Undo(now int64, random io.Reader, edits ...string) (Draft, error
 		var plans []*reverting
 		for _, id := range slices.Sorted(maps.Keys(byRecord)) {
 			if r := s.shown(id); r.visible {
-				u := &reverting{s: s, r: r, heads: r.heads(nil), written: r.written(byRecord[id]), undone: undone}
+				u := &reverting{s: s, r: r, heads: r.heads(nil), written: r.written(byRecord[id], nil), undone: undone}
 				if err := u.plan(); err != nil {
 					return err
 				}

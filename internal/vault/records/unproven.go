@@ -135,8 +135,8 @@ func (c *change) appendTombstones(struck []tombstone, parent *change) []tombston
 	return struck
 }
 
-// appendAwaited adds to a snapshot's pieces its tombstones and its lacks, if there are any.
-func (s *State) appendAwaited(pieces [][]byte) [][]byte {
+// awaited returns the piece with a snapshot's tombstones and its lacks, if there are any.
+func (s *State) awaited() []byte {
 	b := s.withPurgeMarks(s.tombstonesToKeep())
 	var items []byte
 	byBytes := func(x, y changeID) int { return bytes.Compare(x[:], y[:]) }
@@ -146,9 +146,9 @@ func (s *State) appendAwaited(pieces [][]byte) [][]byte {
 		}
 	}
 	if items == nil && len(s.lacks) == 0 {
-		return pieces
+		return nil
 	}
-	return append(pieces, s.lacks.append(appendList([]byte{awaitedPiece}, items, tombstoneSize)))
+	return s.lacks.append(appendList([]byte{awaitedPiece}, items, tombstoneSize))
 }
 
 func (s *State) readAwaited(r *reader) error {

@@ -33,7 +33,7 @@ func (f *forgetful) forget() {
 	for _, b := range f.seen {
 		saw[b.Rev] = true
 	}
-	pieces, _ := f.state().pieces(nil)
+	pieces, _ := f.state().piecesWithoutOldValues()
 	f.bases, f.batches = []Base{{Snapshot: slices.Concat(pieces...), Saw: func(o Origin) bool { return saw[o.Rev] }}}, nil
 }
 

@@ -51,7 +51,7 @@ func TestOldValuesThatASnapshotLeftOutComeBackOnce(t *testing.T) {
 	_, _, done := unpurge(whole, nil)
 	equal(t, "records beside a whole snapshot", len(done), 0)
 
-	pieces, _ := a.pieces(nil)
+	pieces, _ := a.piecesWithoutOldValues()
 	s, draft, done := unpurge(slices.Concat(pieces...), nil)
 	equal(t, "records", done, []Unpurged{{Path: "site", To: "site (last seen)", Unsure: true}})
 	n := len(a.batches)

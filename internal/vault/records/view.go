@@ -2,12 +2,12 @@ package records
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/format"
@@ -191,18 +191,23 @@ func (s *State) inOrder(keep func(*record) bool) []named {
 	return out
 }
 
-func (s *State) list(keep func(*record) bool) []Record {
-	found := s.inOrder(keep)
-	out := make([]Record, len(found))
+// listing surveys the visible records that keep accepts. convert is called within a step.
+func listing[T any](s *State, keep func(*record) bool, convert func(Record) T) *Survey[T] {
 	var h heads
-	for i, r := range found {
-		h = r.heads(h[:0])
-		if out[i] = s.summary(r, h); r.trashed {
-			out[i].Version = r.version(h)
+	return survey(s, func(r *record, emit func(string, T)) {
+		if !r.visible || !keep(r) {
+			return
 		}
-	}
-	return out
+		h = r.heads(h[:0])
+		out := s.summary(named{s.name(r), r}, h)
+		if r.trashed {
+			out.Version = r.version(h)
+		}
+		emit(out.Path, convert(out))
+	})
 }
+
+func asIs(r Record) Record { return r }
 
 func listed(all bool) func(*record) bool {
 	return func(r *record) bool { return all || !r.trashed && !r.archived }
@@ -210,28 +215,39 @@ func listed(all bool) func(*record) bool {
 
 // List returns records in order of path, without fields, and with versions only in the trash. That and
 // the archive are left out unless all is set.
-func (s *State) List(all bool) []Record { return s.list(listed(all)) }
+func (s *State) List(all bool) []Record { return SurveyList(s, all, asIs).atOnce() }
+
+// SurveyList is List in steps, within which it calls convert.
+func SurveyList[T any](s *State, all bool, convert func(Record) T) *Survey[T] {
+	return listing(s, listed(all), convert)
+}
 
 // Paths returns the paths of the records that List would.
-func (s *State) Paths(all bool) []string {
-	found := s.inOrder(listed(all))
-	paths := make([]string, len(found))
-	for i, r := range found {
-		paths[i] = r.path
-	}
-	return paths
+func (s *State) Paths(all bool) []string { return s.SurveyPaths(all).atOnce() }
+
+// SurveyPaths is Paths in steps.
+func (s *State) SurveyPaths(all bool) *Survey[string] {
+	return survey(s, func(r *record, emit func(string, string)) {
+		if r.visible && listed(all)(r) {
+			path := s.name(r)
+			emit(path, path)
+		}
+	})
 }
 
 // Search lists the records outside the trash that hold every word of the query, whatever
 // its case and accents, in their path, an attachment's name or a field. It skips the fields
 // "password" and "totp".
-func (s *State) Search(query string) []Record {
+func (s *State) Search(query string) []Record { return SurveySearch(s, query, asIs).atOnce() }
+
+// SurveySearch is Search in steps, within which it calls convert.
+func SurveySearch[T any](s *State, query string, convert func(Record) T) *Survey[T] {
 	words := bytes.Fields(appendFolded(nil, query))
 	var (
 		h    heads
 		text []byte
 	)
-	return s.list(func(r *record) bool {
+	return listing(s, func(r *record) bool {
 		h, text = r.heads(h[:0]), appendFolded(text[:0], r.path)
 		for of := range h.byKey() {
 			switch w := of[0]; {
@@ -243,10 +259,24 @@ func (s *State) Search(query string) []Record {
 			}
 		}
 		return !r.trashed && !slices.ContainsFunc(words, func(word []byte) bool { return !bytes.Contains(text, word) })
-	})
+	}, convert)
 }
 
-func appendFolded(b []byte, s string) []byte { return append(b, names.Fold(s)...) }
+// appendFolded appends what names.Fold returns. Most text is ASCII, and takes one pass and no allocation.
+func appendFolded(b []byte, s string) []byte {
+	start := len(b)
+	b = append(b, s...)
+	var all byte
+	for i, c := range b[start:] {
+		if all |= c; c-'A' < 26 {
+			b[start+i] = c + 'a' - 'A'
+		}
+	}
+	if all >= utf8.RuneSelf {
+		return append(b[:start], names.Fold(s)...)
+	}
+	return b
+}
 
 // history returns the record's applied changes, newest first.
 func (r *record) history() (out []*change) {
@@ -319,12 +349,15 @@ func (s *State) conflicts(r *record, h heads) (out []Conflict) {
 }
 
 // Conflicts lists what the owner has to choose between, in order of path.
-func (s *State) Conflicts() (out []Conflict) {
-	for r := range s.allShown() {
-		out = append(out, s.versionedConflicts(r)...)
-	}
-	slices.SortStableFunc(out, func(a, b Conflict) int { return strings.Compare(a.Path, b.Path) })
-	return out
+func (s *State) Conflicts() []Conflict { return s.SurveyConflicts().atOnce() }
+
+// SurveyConflicts is Conflicts in steps.
+func (s *State) SurveyConflicts() *Survey[Conflict] {
+	return survey(s, func(r *record, emit func(string, Conflict)) {
+		for _, c := range s.versionedConflicts(r) {
+			emit(c.Path, c)
+		}
+	})
 }
 
 // ConflictsAt is Conflicts for the record with this path, if there is one.
@@ -349,20 +382,18 @@ func (s *State) versionedConflicts(r *record) []Conflict {
 
 // Held lists the writes that take effect only if the owner chooses them, in order of
 // path and newest first.
-func (s *State) Held() (out []Value) {
-	var some []*record
-	for r := range s.allShown() {
-		if r.tally.held > 0 {
-			some = append(some, r)
+func (s *State) Held() []Value { return s.SurveyHeld().atOnce() }
+
+// SurveyHeld is Held in steps.
+func (s *State) SurveyHeld() *Survey[Value] {
+	return survey(s, func(r *record, emit func(string, Value)) {
+		if r.tally.held == 0 {
+			return
 		}
-	}
-	slices.SortFunc(some, func(a, b *record) int { return cmp.Or(strings.Compare(a.path, b.path), cmp.Compare(a.id, b.id)) })
-	for _, r := range some {
-		writes := r.held(r.heads(nil))
+		writes, key := r.held(r.heads(nil)), r.path+"\x00"+hexID(r.id)
 		slices.SortStableFunc(writes, func(a, b write) int { return newestFirst(a.of, b.of) })
 		for _, w := range writes {
-			out = append(out, s.credited(w.plain(), s.name(r), false))
+			emit(key, s.credited(w.plain(), s.name(r), false))
 		}
-	}
-	return out
+	})
 }

@@ -204,7 +204,7 @@ func (r *Replica) attach(rev *format.Revision, local bool) error {
 	r.tx.Trace().Revisions = append(r.tx.Trace().Revisions, traceNode(n))
 	if hole || !r.roster.Get(rev.Author).Paired() {
 		// Whatever its kind, it may be the tip by which a cut covers earlier edits.
-		r.records, r.state.Uncounted = nil, true
+		r.dropRecords()
 		r.tx.Mark(txn.Records | txn.Checkpoints)
 	}
 	// It may be the last parent that a checkpoint was waiting for.

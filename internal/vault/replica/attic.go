@@ -286,7 +286,7 @@ func (r *Replica) dropFromAttic(drop func(atticEntry) bool) {
 	for _, e := range r.attic {
 		if drop(e) {
 			r.tx.Expire(e.Name)
-			r.tx.MarkIf(e.Attachments != nil, txn.Scrub)
+			r.tx.MarkIf(e.Attachments != nil, txn.Erased)
 		}
 	}
 	r.attic = slices.DeleteFunc(r.attic, drop)

@@ -24,6 +24,10 @@ type checkpoint struct {
 	tried bool
 	// indexed is the attachments that its index lists, once that has been read.
 	indexed []format.Hash
+	// prepared and readyToErase say that what was set aside for its use, or for erasing to it, is done.
+	prepared, readyToErase bool
+	// match is set with prepared, if it has been found to match the history.
+	match *match
 }
 
 type checkpointState struct {
@@ -260,5 +264,6 @@ func (r *Replica) rebuildGraph(nodes []*history.Node) {
 	}
 	r.spareNeeded()
 	r.changes++
+	r.aside.outdate()
 	r.cfg.Observer.Rebased()
 }

@@ -1,20 +1,15 @@
 package replica
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"iter"
-	"slices"
 
-	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/snapshot"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -42,6 +37,9 @@ func (r *Replica) BeginRecords() (work func(), err error) {
 	case r.state.Joining != nil:
 		err = ErrJoining
 	default:
+		if r.review(); r.usesUnchecked() {
+			r.Hurry()
+		}
 		if r.review(); r.records == nil && r.startsFromRot(r.active) {
 			err = chunks.ErrRotted // To read it would fail the step, and keep the device from fetching it.
 		} else if r.records == nil {
@@ -94,38 +92,12 @@ type replaying struct {
 }
 
 func (r *Replica) beginReplay(checkpoints []*checkpoint, nodes []*history.Node, by judge) (out replaying, err error) {
-	edits := slices.DeleteFunc(slices.Clone(nodes), func(n *history.Node) bool { return n.Kind != format.Edit })
-	var bases []records.Base
-	for _, k := range checkpoints {
-		snapshot, err := r.openSnapshot(k)
-		if err != nil {
-			return replaying{}, err
-		}
-		set := r.setOf(k)
-		bases = append(bases, records.Base{
-			Snapshot: snapshot,
-			Saw:      func(o records.Origin) bool { return set.Has(refOf(o)) },
-			Lifted:   func(o records.Origin) bool { return by.applies(refOf(o)) },
-		})
+	from, err := r.readAtOnce(by.applies).inputs(checkpoints, nodes)
+	if err != nil {
+		return replaying{}, err
 	}
-	bodies := make([]*content, len(edits))
-	for i, n := range edits {
-		bodies[i] = &content{key: posKey(n.Pos), context: r.contentContext("body", n.Author), size: n.Size}
-	}
-	if r.unseal(kv.Bodies, bodies); r.tx.Err() != nil {
-		return replaying{}, r.tx.Err()
-	}
-	batches := make([]records.Batch, 0, len(edits))
-	for i, n := range edits {
-		if body := bodies[i]; body.err == nil {
-			if !allApply(r.followed(n), by.applies) {
-				records.Quarantine(body.data)
-			}
-			batches = append(batches, batch(n, !by.applies(n.Ref), body.data))
-		} else if errors.Is(body.err, crypt.ErrNoKey) && r.mayComeToRead(n, body.data) {
-			out.unreadable++
-		}
-	}
+	bases, batches := from.bases, from.batches
+	out.unreadable = from.unreadable
 	begin := records.Begin
 	if r.beganOld() {
 		old, unreadable := r.mergeOld(checkpoints, bases, nodes, by)
@@ -136,38 +108,6 @@ func (r *Replica) beginReplay(checkpoints []*checkpoint, nodes []*history.Node, 
 	}
 	out.state, out.work, err = begin(bases, batches)
 	return out, err
-}
-
-// content is a stored body or chunk, and what came of opening it.
-type content struct {
-	key     []byte
-	context format.Hash
-	size    int
-
-	data         []byte // still sealed if err is crypt.ErrNoKey
-	err, readErr error
-}
-
-// unseal reads and decrypts contents on all processors.
-func (r *Replica) unseal(t kv.Table, all []*content) {
-	const leastShare = 128 << 10
-	size := 0
-	for _, x := range all {
-		size += x.size
-	}
-	parallel.Share(all, size/leastShare, func(share iter.Seq2[int, *content]) {
-		opener := r.keys.Opener()
-		for _, x := range share {
-			var plain []byte
-			x.data, x.readErr = r.tx.Copy(t, x.key)
-			if plain, x.err = opener.OpenInPlace(x.context, x.data); x.err == nil {
-				x.data = plain
-			}
-		}
-	})
-	for _, x := range all {
-		r.tx.Fail(x.readErr)
-	}
 }
 
 func (r *Replica) openEdit(n *history.Node, body []byte, held bool) (records.Batch, error) {
@@ -196,11 +136,11 @@ func (r *Replica) merge(n *history.Node, body []byte) {
 	switch {
 	case r.records == nil:
 	case n.Original != nil && (r.graph.Holds(*n.Original) || r.beganOld()):
-		r.records, r.state.Uncounted = nil, true // Only a replay asks whether a snapshot has seen the original.
+		r.dropRecords() // Only a replay asks whether a snapshot has seen the original.
 	case r.showsAhead():
-		r.records, r.state.Uncounted = nil, true // Only a replay takes a given-up edit off the lacks.
+		r.dropRecords() // Only a replay takes a given-up edit off the lacks.
 	case r.holes.digest != nil:
-		r.records, r.state.Uncounted = nil, true // What is salvaged depends on the edits that are there.
+		r.dropRecords() // What is salvaged depends on the edits that are there.
 	case r.saving != nil:
 		r.records.Apply(batch(n, false, r.saving))
 	default:
@@ -215,25 +155,7 @@ func (r *Replica) merge(n *history.Node, body []byte) {
 	}
 }
 
-func (r *Replica) snapshotContext() format.Hash { return format.Sum("piece", r.self.Vault[:]) }
-
-func (r *Replica) openSnapshot(k *checkpoint) ([]byte, error) {
-	var chunks []*content
-	for _, h := range k.pieces() {
-		chunks = append(chunks, &content{key: h[:], context: r.snapshotContext(), size: r.chunks.Size(h)})
-	}
-	if r.unseal(kv.Chunks, chunks); r.tx.Err() != nil {
-		return nil, r.tx.Err()
-	}
-	var pieces [][]byte
-	for _, chunk := range chunks {
-		if chunk.err != nil {
-			return nil, fmt.Errorf("the vault's checkpoint cannot be read: %w", chunk.err)
-		}
-		pieces = append(pieces, chunk.data)
-	}
-	return bytes.Join(pieces, nil), nil
-}
+func (r *Replica) snapshotContext() format.Hash { return snapshot.Context(r.self.Vault) }
 
 // merged reports whether the records can be read with no more work.
 func (r *Replica) merged() bool {
@@ -254,4 +176,10 @@ func (r *Replica) countRecords() {
 		r.state.Conflicts, r.state.Held, r.state.Uncounted = conflicts, held, false
 		r.Touch()
 	}
+}
+
+// dropRecords follows a change after which they must be merged anew.
+func (r *Replica) dropRecords() {
+	r.records, r.state.Uncounted = nil, true
+	r.aside.outdate()
 }

@@ -22,6 +22,9 @@ func (r *Replica) eraseHistory() {
 	}
 	for _, k := range slices.Backward(slices.Clone(r.usable)) {
 		if !k.Erased && allowed(k) && r.checkpoint(k.Hash) != nil && r.ripe(k) && r.atticHasRoomFor(k) {
+			if r.putsOffErasing(k) {
+				return
+			}
 			if k.Agreed = r.cfg.EarlierErasing == nil; k.Agreed {
 				r.confirm() // What the ledger began with may rest on a checkpoint that is about to go.
 			}
@@ -135,7 +138,7 @@ func (r *Replica) eraseTo(k *checkpoint) {
 			r.tx.Put(kv.Log, posKey(n.Pos), nil) // The act itself stays.
 		default:
 			if !final.has(n.Ref) {
-				r.addRevision(&erased, n)
+				r.addUnlessAhead(&erased, k, n)
 			}
 			r.tx.Put(kv.Log, posKey(n.Pos), nil)
 			r.tx.Put(kv.Bodies, posKey(n.Pos), nil)
@@ -155,11 +158,12 @@ func (r *Replica) eraseTo(k *checkpoint) {
 	k.Base, k.Erased = true, true
 	r.saveCheckpoint(k)
 	r.rebuildGraph(kept)
-	r.addPieces(&erased, r.dueForAttic(k, pieces))
+	r.addPieces(&erased, slices.DeleteFunc(r.dueForAttic(k, pieces), func(h format.Hash) bool { return r.claimAhead(h) != nil }))
 	erased.attachments = r.storedOutside(k, erased.attachments)
 	r.storeInAttic(&erased)
+	r.endAhead()
 	r.dropChunks()
-	r.tx.Mark(txn.Scrub | txn.Checkpoints)
+	r.tx.Mark(txn.Erased | txn.Checkpoints)
 	r.advanced()
 	r.review()
 }

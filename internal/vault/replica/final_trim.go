@@ -38,7 +38,7 @@ func (r *Replica) addSpared(e *erasure, k *checkpoint, final *finality) []format
 	if r.chunks.AnyRotted(k.pieces()) {
 		return k.summaryChunks() // It cannot be trimmed, and its sound pieces may hold what is final.
 	}
-	snapshot, err := r.openSnapshot(k)
+	snapshot, err := r.readAtOnce(nil).snapshot(k)
 	if err != nil {
 		return whole
 	}

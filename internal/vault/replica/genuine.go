@@ -48,7 +48,7 @@ func (k *checkpoint) trusted() []format.Ref {
 }
 
 // madeFrom returns the provenance of some records that were merged from some checkpoints and from whole edits.
-func (r *Replica) madeFrom(inputs []*checkpoint, merged *records.State) provenance {
+func (r *Replica) madeFrom(inputs []*checkpoint, merged records.Forgotten) provenance {
 	p := provenance{Merged: true}
 	var purges []pastPurge
 	var lines [][]byte
@@ -58,12 +58,12 @@ func (r *Replica) madeFrom(inputs []*checkpoint, merged *records.State) provenan
 		lines = append(lines, k.Provenance.Lines...)
 	}
 	inSnapshot := r.setOf(inputs...)
-	for _, made := range merged.PurgesMade() {
+	for _, made := range merged.Purges {
 		if !p.Stray && !inSnapshot.Has(refOf(made.Origin)) { // A snapshot's may be forged.
 			purges = append(purges, pastPurge{Ref: refOf(made.Origin), Change: made.Change})
 		}
 	}
-	p.Purges, p.Lines = latestThatFit(purges), latestThatFit(append(lines, merged.ForgottenLines()...))
+	p.Purges, p.Lines = latestThatFit(purges), latestThatFit(append(lines, merged.Lines...))
 	slices.SortFunc(p.Trusted, format.Ref.Compare)
 	p.Trusted = r.graph.Ends(slices.Compact(p.Trusted))
 	return p
@@ -81,11 +81,24 @@ func latestThatFit[T any](items []T) (kept []T) {
 	return kept
 }
 
-// noteProvenance gives a checkpoint the provenance of this device's own merge, if that has all the values of its snapshot.
-func (r *Replica) noteProvenance(k *checkpoint, snapshot *records.State, inputs []*checkpoint, merged *records.State) {
-	if merged.Confirms(snapshot) {
-		k.Provenance = r.madeFrom(inputs, merged)
-		k.Provenance.OtherHistory = k.Provenance.OtherHistory || !merged.ConfirmsHistory(snapshot)
+// confirmation is what this device's own merge says of a snapshot.
+type confirmation struct {
+	values, history bool // it has the same
+	records.Forgotten
+}
+
+func confirm(snapshot, merged *records.State) confirmation {
+	if !merged.Confirms(snapshot) {
+		return confirmation{}
+	}
+	return confirmation{true, merged.ConfirmsHistory(snapshot), merged.Forgotten()}
+}
+
+// noteProvenance takes what a merge from some inputs says of a checkpoint's snapshot.
+func (r *Replica) noteProvenance(k *checkpoint, inputs []*checkpoint, merged confirmation) {
+	if merged.values {
+		k.Provenance = r.madeFrom(inputs, merged.Forgotten)
+		k.Provenance.OtherHistory = k.Provenance.OtherHistory || !merged.history
 	}
 }
 

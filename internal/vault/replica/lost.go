@@ -133,14 +133,14 @@ func (r *Replica) unawaited() map[format.Hash]bool {
 
 // toLeaveUnawaited returns the chunks that a new checkpoint is to mark. A mark stays until a present value needs its
 // chunk, or two devices that lack different ones could answer each other's checkpoints for ever.
-func (r *Replica) toLeaveUnawaited(state *records.State) map[format.Hash]bool {
+func (r *Replica) toLeaveUnawaited(packed records.Packed) map[format.Hash]bool {
 	marked, held := r.unawaited(), r.heldByPeers()
-	for _, h := range state.Attachments() {
+	for _, h := range packed.Attachments {
 		if !r.chunks.Has(h) && !held[h] {
 			marked[h] = true
 		}
 	}
-	for _, h := range state.PresentAttachments() {
+	for _, h := range packed.Present {
 		delete(marked, h)
 	}
 	return marked

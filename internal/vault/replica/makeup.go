@@ -109,7 +109,7 @@ func (r *Replica) showGivenUp() {
 // restoredChanged follows the start or the end of being restored.
 func (r *Replica) restoredChanged() {
 	if r.stillWithout() != nil {
-		r.records, r.state.Uncounted = nil, true
+		r.dropRecords()
 		r.tx.Mark(txn.Records)
 	}
 }

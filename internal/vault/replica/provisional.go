@@ -85,7 +85,7 @@ func (r *Replica) endProvisional() {
 		return
 	}
 	r.setProvisional(slices.DeleteFunc(r.provisional, r.isDecided))
-	r.records, r.state.Uncounted = nil, true
+	r.dropRecords()
 	r.tx.Mark(txn.Records | txn.Checkpoints)
 	r.advanced()
 }

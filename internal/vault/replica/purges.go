@@ -39,7 +39,7 @@ func (r *Replica) lookUnderStalled() {
 
 // isComing reports whether the rest of a checkpoint is still expected.
 func (r *Replica) isComing(k *checkpoint) bool {
-	return r.Since(k.stored).Abs() <= PurgePatience || r.speaks(r.peer(k.Author))
+	return r.Since(k.stored).Abs() <= PurgePatience || r.speaks(r.peer(k.Author)) || slices.Contains(r.aside.checkpoints, k)
 }
 
 func (r *Replica) speaks(p *Peer) bool { return p != nil && r.Since(p.Arrived).Abs() <= PurgePatience }
@@ -171,8 +171,12 @@ func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint) (note
 		if r.author == nil {
 			return slices.Contains(read, n.Hash)
 		}
-		b, err := r.openEdit(n, r.body(n), false)
-		return err == nil && records.HasPurge(b.Body) && !records.IsHeldCopy(b.Body) && allApply(r.followed(n), applies)
+		purges, known := r.purging[n.Hash]
+		if !known {
+			b, err := r.openEdit(n, r.body(n), false)
+			purges = err == nil && purgesForItself(b.Body)
+		}
+		return purges && allApply(r.followed(n), applies)
 	}
 	for _, n := range r.graph.Log() {
 		if n.Kind == format.Edit && set.Has(n.Ref) && !final.has(n.Ref) && applies(n.Ref) && isPurge(n) {

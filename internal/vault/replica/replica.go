@@ -58,6 +58,8 @@ type Config struct {
 	SpineSpan uint64
 	// MaxListed replaces the number of chunks of attachments that a checkpoint can list, with a lower one.
 	MaxListed int
+	// AsideFrom is the size in bytes of history and snapshots from which long work is left to NextWork. Zero means never.
+	AsideFrom int
 }
 
 // Transaction is what has changed since the last Commit.
@@ -129,6 +131,9 @@ type Replica struct {
 	revived         []format.Hash // the answer of revivedAttachments
 	lastOutlook     outlook       // at the last Upkeep
 
+	aside aside
+	ahead atticAhead
+
 	unlocked
 }
 
@@ -141,6 +146,9 @@ type unlocked struct {
 	shown      shownRecords   // see unfinished.go
 	saving     []byte         // the plaintext of the edit being saved
 	unreadable int            // edits of paired devices whose key has not arrived
+	// purging says of some stored edits whether they have a purge, to spare reading them again.
+	purging map[format.Hash]bool
+	glanced bool // see glance.go
 }
 
 // New returns an empty replica. Call Load, LoadBackup, Create or Join before anything else.
@@ -195,7 +203,7 @@ func (r *Replica) Commit(all bool) (Transaction, error) {
 	}
 	batch, err := r.tx.Commit()
 	out := Transaction{Batch: batch, Findings: r.raised}
-	r.raised, r.room = nil, nil
+	r.raised, r.room, r.aside.hurried = nil, nil, false
 	return out, err
 }
 

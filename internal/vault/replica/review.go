@@ -27,7 +27,7 @@ func (r *Replica) review() {
 	}
 	r.chooseCheckpoints()
 	if !slices.Equal(active, r.active) || !slices.Equal(holes, r.holes.digest) {
-		r.records, r.state.Uncounted = nil, true
+		r.dropRecords()
 		r.tx.Mark(txn.Records | txn.Upkeep)
 		r.advanced()
 	}
@@ -35,7 +35,8 @@ func (r *Replica) review() {
 
 // chooseCheckpoints works out which checkpoints are usable, what none of them covers, and what to fetch.
 func (r *Replica) chooseCheckpoints() {
-	r.usable = nil
+	used := r.usable
+	r.usable, r.aside.checkpoints = nil, nil
 	r.graph.TakeNeeded()
 	applies := r.applier()
 	for _, k := range r.checkpoints {
@@ -43,7 +44,12 @@ func (r *Replica) chooseCheckpoints() {
 		if !r.mayUse(k, applies) || r.doesWithout(k) {
 			continue
 		}
-		if r.author != nil && k.Verdict == unchecked && !k.tried && !r.recordsHaveRot() && !r.spineHasRot() {
+		if inUse := k.Base || slices.Contains(used, k); r.putsOff(k, inUse) {
+			// One in use stays so, as it would on a locked device.
+			if r.aside.checkpoints = append(r.aside.checkpoints, k); !inUse {
+				continue
+			}
+		} else if r.author != nil && k.Verdict == unchecked && !k.tried && !r.recordsHaveRot() && !r.spineHasRot() {
 			r.spareNeeded()
 			r.check(k)
 			r.graph.TakeNeeded() // No start repeats that.

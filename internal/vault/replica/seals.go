@@ -127,7 +127,7 @@ func (r *Replica) inSeal(h format.Hash) bool {
 
 // sealsChanged follows the arrival of a seal, or of one of its chunks.
 func (r *Replica) sealsChanged() {
-	r.records, r.state.Uncounted = nil, true
+	r.dropRecords()
 	r.tx.Mark(txn.Records | txn.Upkeep)
 	r.old.urgent = nil
 	r.retryChecks()

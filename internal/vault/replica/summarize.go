@@ -3,12 +3,12 @@ package replica
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // This file writes checkpoints.
@@ -102,22 +102,37 @@ func (r *Replica) heardSinceDue() bool {
 
 // WriteCheckpoint signs a snapshot of the records at the present frontier, if one is due and can be made.
 func (r *Replica) WriteCheckpoint() {
+	r.Hurry()
+	r.writeCheckpoint(nil)
+}
+
+// mayWriteCheckpoint also settles on a key to write under, and returns the seals that the checkpoint will not wait for.
+func (r *Replica) mayWriteCheckpoint() (overdue []*history.Node, may bool) {
 	r.review()
 	if r.writable() != nil || r.outdated() || !r.checkpointDue() || r.state.Restored != 0 || r.HandingOver() {
-		return
+		return nil, false
 	}
-	overdue := r.overdueSeals()
+	overdue = r.overdueSeals()
 	if slices.ContainsFunc(r.chunks.Incomplete(), func(n *history.Node) bool { return r.waitsForChunksOf(n) && !slices.Contains(overdue, n) }) {
-		return
+		return nil, false
 	}
 	if r.holes.digest != nil && !r.holesAreForGood() {
-		return
+		return nil, false
 	}
 	if len(r.provisional) > 0 {
-		return
+		return nil, false
 	}
 	if err := r.shareKeys(true); err != nil {
 		r.tx.Fail(err)
+		return nil, false
+	}
+	return overdue, true
+}
+
+// writeCheckpoint uses a draft that was made ahead, if there is one and it fits.
+func (r *Replica) writeCheckpoint(ahead *draft) {
+	overdue, may := r.mayWriteCheckpoint()
+	if !may {
 		return
 	}
 	state, err := r.Records()
@@ -143,6 +158,7 @@ func (r *Replica) WriteCheckpoint() {
 	if r.mayRegain() {
 		r.regainOldValues(s.state)
 	}
+	s.draft = ahead
 	h, chunks := r.draftCheckpoint(s)
 	if !makeFit(&h, chunks, r.cfg.MaxListed) {
 		r.noteTooLarge()
@@ -156,7 +172,7 @@ func (r *Replica) WriteCheckpoint() {
 	r.state.Purge, r.owesGivenUp, r.owesOldValues = 0, false, false
 	r.state.TooLarge = tooLarge{}
 	hasOldValues := r.holes.digest == nil
-	made := r.madeFrom(slices.Concat(r.active, found.snapshots), s.state)
+	made := r.madeFrom(slices.Concat(r.active, found.snapshots), s.forgotten)
 	rev, err := r.write(r.asSelf(), h, nil)
 	if r.tx.Fail(err); err == nil {
 		k := r.checkpoint(rev.Hash)
@@ -182,7 +198,10 @@ func (r *Replica) waitsForChunksOf(n *history.Node) bool {
 type scope struct {
 	frontier []format.Ref
 	replaying
-	makesUp bool // the records have edits that had been given up
+	makesUp bool   // the records have edits that had been given up
+	draft   *draft // nil unless one was made ahead
+	// forgotten is set by draftCheckpoint.
+	forgotten records.Forgotten
 }
 
 // draftCheckpoint returns a checkpoint's header, and the chunks of its snapshot that are new.
@@ -192,25 +211,20 @@ func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]by
 	if slices.ContainsFunc(sealsAmong(r.chunks.Incomplete()), func(n *history.Node) bool { return !r.chunks.HasAll(r.chunksOfSeal(n).essential) }) {
 		state.MissSeal()
 	}
-	pieces, attachments := state.Pieces()
-	sealed, made := r.sealedPieces(), map[format.Hash][]byte{}
-	for _, piece := range pieces {
-		for part := range slices.Chunk(piece, format.ChunkSize) {
-			chunk, ok := sealed[sha256.Sum256(part)]
-			if !ok {
-				data := r.keys.Seal(r.cfg.Rand, *r.writeKey, r.snapshotContext(), part)
-				chunk = sealedPiece{sha256.Sum256(data), *r.writeKey}
-				made[chunk.id] = data
-			}
-			h.Chunks, op.Keys = append(h.Chunks, chunk.id), append(op.Keys, chunk.key)
-		}
+	d := s.draft
+	if d == nil || d.of != state || d.sealer.Key() != *r.writeKey {
+		d = r.beginDraft(txn.AtOnce, state)
 	}
+	packed := d.packing.Finish()
+	sealed := d.sealer.Seal(packed.Pieces)
+	attachments, made := packed.Attachments, sealed.Made
+	h.Chunks, op.Keys, s.forgotten = sealed.Chunks, sealed.Keys, packed.Forgotten
 	addSummary(&h, made, s.old)
 	slices.SortFunc(op.Keys, func(a, b format.KeyID) int { return bytes.Compare(a[:], b[:]) })
 	spine := r.graph.Spine(frontier, r.cfg.SpineSpan, func(history.Block, []byte) {})
 	op.Snapshot, op.Spine, op.Keys = len(h.Chunks), len(spine), slices.Compact(op.Keys)
 	h.Chunks = slices.Concat(h.Chunks, spine.Chunks(), attachments)
-	op.NamesAll, op.Unawaited = true, bitsOf(attachments, r.toLeaveUnawaited(state))
+	op.NamesAll, op.Unawaited = true, bitsOf(attachments, r.toLeaveUnawaited(packed))
 	if op.KeepsAll = state.KeepsAll(); op.KeepsAll {
 		op.Capped = r.cappedNow()
 	}
@@ -219,7 +233,7 @@ func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]by
 		op.Signatures = append(op.Signatures, sig)
 	}
 	op.Applied, op.Without, op.Unfinished = r.appliedTips(frontier), r.doingWithout(), r.partsUnder(frontier)
-	op.Purges = r.purgesToTell(state)
+	op.Purges = r.purgesToTell(packed.Forgotten)
 	if s.makesUp && state.Lacks() == nil {
 		op.Without = nil
 	}
@@ -241,25 +255,6 @@ func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]by
 		}
 	}
 	return h, made
-}
-
-type sealedPiece struct {
-	id  format.Hash
-	key format.KeyID
-}
-
-// sealedPieces lists the chunks of the snapshots in use, by the hash of their plaintext. Peers have them already.
-func (r *Replica) sealedPieces() map[format.Hash]sealedPiece {
-	sealed := map[format.Hash]sealedPiece{}
-	for _, k := range r.active {
-		for _, id := range k.snapshotChunks() {
-			data := r.readChunk(id)
-			if plain, err := r.keys.Open(r.snapshotContext(), data); err == nil {
-				sealed[sha256.Sum256(plain)] = sealedPiece{id, format.KeyID(data)}
-			}
-		}
-	}
-	return sealed
 }
 
 // appliedTips lists, for each author of whom some edits or checkpoints do not apply, an empty reference and the tips of those that apply.

@@ -31,7 +31,7 @@ func (r *Replica) unmergedPurges(k *checkpoint) []pastPurge {
 }
 
 // purgesToTell encodes the latest purges of some records that start from the active checkpoints.
-func (r *Replica) purgesToTell(state *records.State) []byte {
+func (r *Replica) purgesToTell(state records.Forgotten) []byte {
 	var all []pastPurge
 	for _, k := range r.active {
 		if !k.exempt() {

@@ -51,8 +51,10 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	r.searchOldValues()
 	r.upgradeLine()
 	r.tx.Fail(r.reserveOldRestores())
-	r.eraseHistory()
-	r.shedSnapshots()
+	if r.aside.checkpoints == nil && r.aside.staged == nil { // A check may yet fail, and staged chunks may have what is to be erased.
+		r.eraseHistory()
+		r.shedSnapshots()
+	}
 	r.expireAttic()
 	r.forgetEarlierKeys()
 	r.timeHoles()

@@ -36,6 +36,7 @@ func (r *Replica) refute(k *checkpoint, accuse bool) {
 
 // retryChecks follows a change to the keys at hand, or to which edits apply.
 func (r *Replica) retryChecks() {
+	r.aside.outdate()
 	for _, k := range r.checkpoints {
 		k.tried = false
 		r.tx.Mark(txn.Checkpoints)
@@ -44,12 +45,15 @@ func (r *Replica) retryChecks() {
 
 // check gives a verdict on a checkpoint, unless a key is missing. r.usable must have those that came before it.
 func (r *Replica) check(k *checkpoint) {
+	if r.acceptMatch(k) {
+		return
+	}
 	by := judge{applies: r.appliedBy(k).Has, oldCuts: r.summaryOf(k).Cuts}
 	theirs, err := r.replayAs([]*checkpoint{k}, nil, by)
 	if r.tx.Err() != nil {
 		return
 	}
-	if err != nil || !namesAttachments(k, theirs.state) {
+	if err != nil || !namesAttachments(k, theirs.state.AppliedAttachments()) {
 		r.refute(k, true)
 		return
 	}
@@ -60,7 +64,7 @@ func (r *Replica) check(k *checkpoint) {
 		if k.tried = err != nil || ours.unreadable > 0 || ours.state.Newer(); k.tried {
 			return
 		}
-		r.noteProvenance(k, theirs.state, inputs, ours.state)
+		r.noteProvenance(k, inputs, confirm(theirs.state, ours.state))
 		honest := func() bool {
 			return r.mayRestOnFalsehood(k) || lackedMore(inputs, ours.state, theirs.state) || r.agreesWithoutLacks(k, inputs, edits, by, theirs.state)
 		}
@@ -82,7 +86,7 @@ func (r *Replica) check(k *checkpoint) {
 		set := r.setOf(k)
 		edits = slices.DeleteFunc(r.outside(inputs), func(n *history.Node) bool { return !set.Has(n.Ref) })
 		if ours, _, err := r.replay(inputs, edits, r.applier()); err == nil {
-			r.noteProvenance(k, theirs.state, inputs, ours)
+			r.noteProvenance(k, inputs, confirm(theirs.state, ours))
 		}
 	}
 	k.Verdict = accepted
@@ -134,8 +138,8 @@ func (r *Replica) crossedRemoval(edit format.Ref) bool {
 
 // namesAttachments reports whether a checkpoint keeps alive every chunk that its snapshot needs.
 // A held value's may have been lost with its author.
-func namesAttachments(k *checkpoint, snapshot *records.State) bool {
-	return !slices.ContainsFunc(snapshot.AppliedAttachments(), func(h format.Hash) bool {
+func namesAttachments(k *checkpoint, applied []format.Hash) bool {
+	return !slices.ContainsFunc(applied, func(h format.Hash) bool {
 		_, named := slices.BinarySearchFunc(k.attachments(), h, format.Hash.Compare)
 		return !named
 	})
@@ -151,7 +155,11 @@ func (r *Replica) appliedBy(k *checkpoint) history.Set {
 
 // inputsOf returns the checkpoints and edits from which this device can merge a checkpoint's set, and whether they are all of it.
 func (r *Replica) inputsOf(k *checkpoint) (inputs []*checkpoint, edits []*history.Node, whole bool) {
-	inputs = r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(earlier *checkpoint) bool {
+	return r.inputsAmong(r.usable, k)
+}
+
+func (r *Replica) inputsAmong(usable []*checkpoint, k *checkpoint) (inputs []*checkpoint, edits []*history.Node, whole bool) {
+	inputs = r.latest(slices.DeleteFunc(slices.Clone(usable), func(earlier *checkpoint) bool {
 		appliedMore := func(t format.Ref) bool {
 			return r.editBetween(t.Author, k.applied(t.Author), earlier.applied(t.Author))
 		}
@@ -190,4 +198,63 @@ func (r *Replica) mayRestOnFalsehood(k *checkpoint) bool {
 		}
 		return earlier.Verdict == refuted || earlier.Spine != nil && !r.checkpointApplies(earlier, applies)
 	})
+}
+
+// match is what work aside has found of a checkpoint whose records are just those of its history.
+type match struct {
+	inputs      []*checkpoint
+	whole       bool
+	attachments []format.Hash
+	stray       bool
+	confirmation
+}
+
+// compareAside returns nil in all but that plain case, and check then starts afresh. If the history is not
+// stored and nothing came before, as in a folder that erased while locked, there is only the snapshot to read.
+func (r *Replica) compareAside(turn txn.Turn, k *checkpoint) *match {
+	m := new(match)
+	var edits []*history.Node
+	var whole, plain bool
+	turn(func() {
+		if k.Verdict == unchecked && !k.tried {
+			before := r.checkpointsThat(func(other *checkpoint) bool { return other.pos < k.pos && slices.Contains(r.usable, other) })
+			m.inputs, edits, whole = r.inputsAmong(before, k)
+			plain = whole || before == nil
+		}
+	})
+	if !plain {
+		return nil
+	}
+	in := reading{r, turn, func() func(format.Ref) bool { return r.appliedBy(k).Has }}
+	theirs, err := in.merged([]*checkpoint{k}, nil)
+	if err != nil {
+		return nil
+	}
+	m.attachments = theirs.state.AppliedAttachments()
+	inSet, known := in.asking(func() func(format.Ref) bool { return r.setOf(k).Has }), map[records.Origin]bool{}
+	m.stray = !theirs.state.AllFrom(func(o records.Origin) bool { known[o] = known[o] || inSet(o); return known[o] })
+	if m.whole = whole; whole {
+		ours, err := in.merged(m.inputs, edits)
+		if err != nil || ours.unreadable > 0 || ours.state.Newer() || ours.state.AppliedDigest() != theirs.state.AppliedDigest() {
+			return nil
+		}
+		m.confirmation = confirm(theirs.state, ours.state)
+	}
+	return m
+}
+
+// acceptMatch accepts a checkpoint on the strength of its match, if that was made from what check would use.
+func (r *Replica) acceptMatch(k *checkpoint) bool {
+	m := k.match
+	if m == nil || !namesAttachments(k, m.attachments) {
+		return false
+	}
+	if inputs, _, whole := r.inputsOf(k); whole != m.whole || !slices.Equal(inputs, m.inputs) || !whole && r.usable != nil {
+		return false
+	}
+	k.Provenance.Stray = m.stray
+	r.noteProvenance(k, m.inputs, m.confirmation)
+	k.Verdict = accepted
+	r.saveCheckpoint(k)
+	return true
 }

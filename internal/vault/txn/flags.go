@@ -1,7 +1,7 @@
 package txn
 
 // Flag names something that a change has put out of date. Flags combine with |.
-type Flag uint8
+type Flag uint16
 
 // Each of these lasts, across commits, until the work that it asks for clears it.
 const (
@@ -24,6 +24,8 @@ const (
 	Status
 	// Scrub says that the writes replace data that should not linger in free space.
 	Scrub
+	// Erased is Scrub for history, where the host may take its time.
+	Erased
 )
 
 // Mark sets flags.

@@ -30,8 +30,9 @@ type Batch struct {
 	Attic   []AtticFile
 	Writes  []kv.Write
 	Expired []string
-	// Scrub says that Writes replace data that should not linger in free space.
-	Scrub bool
+	// Scrub says that Writes replace data that should not linger in free space. With ScrubNow
+	// that is keys, and the step must not end before they are gone.
+	Scrub, ScrubNow bool
 
 	// Changed says that records may differ, and StatusChanged that the status may.
 	Changed, StatusChanged bool
@@ -148,7 +149,7 @@ func (tx *Tx) Trace() *labhook.Commit { return &tx.batch.Trace }
 // Peek returns what Commit would. The caller must not change it.
 func (tx *Tx) Peek() Batch {
 	batch := tx.batch
-	batch.Changed, batch.StatusChanged, batch.Scrub = tx.Has(Records), tx.Has(Status), tx.Has(Scrub)
+	batch.Changed, batch.StatusChanged, batch.Scrub, batch.ScrubNow = tx.Has(Records), tx.Has(Status), tx.Has(Scrub|Erased), tx.Has(Scrub)
 	return batch
 }
 
@@ -159,7 +160,7 @@ func (tx *Tx) MustWrite() bool { return tx.Has(State) || len(tx.batch.Writes) > 
 func (tx *Tx) Commit() (Batch, error) {
 	batch := tx.Peek()
 	tx.batch, tx.committed = Batch{}, true
-	tx.Clear(Records | Status | Scrub)
+	tx.Clear(Records | Status | Scrub | Erased)
 	return batch, tx.err
 }
 

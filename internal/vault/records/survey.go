@@ -1,0 +1,75 @@
+package records
+
+import (
+	"slices"
+	"strings"
+)
+
+// Survey gathers something from every record, a few records at a time. The State may change between its steps.
+type Survey[T any] struct {
+	walk
+	// of gives what is wanted of one record as the owner sees it, with the keys by which to sort that.
+	of    func(r *record, emit func(key string, value T))
+	found map[family][]surveyed[T]
+}
+
+type surveyed[T any] struct {
+	key   string
+	value T
+}
+
+func survey[T any](s *State, of func(*record, func(string, T))) *Survey[T] {
+	return &Survey[T]{walk{s: s}, of, map[family][]surveyed[T]{}}
+}
+
+// Step reads a few records, and reports whether the Survey has all of them as they now are.
+func (v *Survey[T]) Step() (done bool) {
+	var found []surveyed[T]
+	emit := func(key string, value T) { found = append(found, surveyed[T]{key, value}) }
+	return v.step(func(f family, first *record) {
+		start := len(found)
+		for m := first; m != nil; m = m.sibling {
+			if m.shown.id == m.id {
+				v.of(m.shown, emit)
+			}
+		}
+		if len(found) > start {
+			v.found[f] = found[start:]
+		} else {
+			delete(v.found, f)
+		}
+	})
+}
+
+// Result is as of the last Step, which must have been done. It reads nothing of the State, which may change meanwhile.
+func (v *Survey[T]) Result() (out []T) {
+	type place struct {
+		key   string
+		n     int // keeps the order of a record's equal keys
+		value *T
+	}
+	places := make([]place, 0, len(v.found))
+	for _, some := range v.found {
+		for i := range some {
+			places = append(places, place{some[i].key, i, &some[i].value})
+		}
+	}
+	slices.SortFunc(places, func(a, b place) int {
+		if order := strings.Compare(a.key, b.key); order != 0 {
+			return order
+		}
+		return a.n - b.n
+	})
+	out = slices.Grow(out, len(places))
+	for _, p := range places {
+		out = append(out, *p.value)
+	}
+	return out
+}
+
+func (v *Survey[T]) atOnce() []T {
+	for done := false; !done; {
+		done = v.Step()
+	}
+	return v.Result()
+}
