@@ -21,6 +21,7 @@ func TestEveryBenchmarkRuns(t *testing.T) {
 		"wake --count 1":                  "at the socket",
 		"push --count 1 --round-trip 2ms": "n 4, p50",
 		"join --count 1 --separate":       "n 1, p50",
+		"large --count 1":                 "after a checkpoint",
 		"history --count 150":             "after 150 edits",
 		"attachment --size 2000000":       "n 1, p50",
 		"restart --count 1 --outage 10ms": "n 1, p50",

@@ -139,6 +139,7 @@ func (w *world) checkLateEdits(d *device, state *records.State, applied, provisi
 	}
 	// Another device may have signed the value anew.
 	current, trash := everything(state)
+	trash = slices.DeleteFunc(trash, func(value string) bool { return w.replacedByOwner(state, w.values[value]) })
 	for _, value := range slices.Concat(current, trash) {
 		write := w.values[value]
 		if value != "" && write != nil && late.minus(provisional).has(write.revision) && write.accepted.minus(w.late).empty() {
@@ -147,4 +148,14 @@ func (w *world) checkLateEdits(d *device, state *records.State, applied, provisi
 	}
 	w.stats["late edits found to have no effect"] += late.intersect(w.edits).intersect(d.disk.holds).count()
 	w.stats["late edits found agreed to"] += w.late.minus(late).intersect(w.edits).count()
+}
+
+// replacedByOwner reports whether the owner has written over a value, and its record lists it only as replaced. Outside the trash, histories are not searched at all.
+func (w *world) replacedByOwner(state *records.State, old *write) bool {
+	if old == nil || !slices.ContainsFunc(old.replacedBy, func(by *write) bool { return by.value != "" && !w.late.has(by.revision) }) {
+		return false
+	}
+	history, err := state.History(old.path)
+	return err == nil && slices.ContainsFunc(history, func(v records.Value) bool { return v.Value == old.value && v.Replaced }) &&
+		!slices.ContainsFunc(history, func(v records.Value) bool { return v.Value == old.value && !v.Replaced })
 }

@@ -66,6 +66,7 @@ func (a *agenda) Pop() any {
 
 // world is one vault, its devices and its servers.
 type world struct {
+	workAside
 	ctx    context.Context
 	seed   uint64
 	now    time.Duration

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
 )
 
 type (

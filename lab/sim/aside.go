@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"iter"
+	"time"
+)
+
+// After "setup aside" each device treats its vault as a large one, and does its long work in turns between its steps.
+
+// longestPause is how long such work may go between two turns. A checkpoint takes dozens, so much can happen meanwhile.
+const longestPause = 4 * time.Millisecond
+
+type workAside struct {
+	aside, ended bool
+	unfinished   []func() // each ends one work
+}
+
+func (w *world) asideFrom() int {
+	if w.aside {
+		return 1
+	}
+	return 0
+}
+
+// workAside starts the core's next long work, if it has any.
+func (d *device) workAside() {
+	began := d.core
+	work := began.Replica.NextWork()
+	if work == nil {
+		return
+	}
+	d.w.stats["works set aside"]++
+	next, stop := iter.Pull(func(pause func(struct{}) bool) {
+		work(func(f func()) bool {
+			if d.w.ended || !pause(struct{}{}) || d.core != began {
+				return false
+			}
+			f()
+			return !began.Replica.MustWrite() || d.flush()
+		})
+	})
+	d.w.unfinished = append(d.w.unfinished, stop)
+	var resume func()
+	resume = func() {
+		if d.core == began && d.asleep {
+			d.w.after(time.Second, resume)
+		} else if _, more := next(); more {
+			d.w.after(d.w.upTo(longestPause), resume)
+		} else if d.core == began {
+			d.flush()
+		}
+	}
+	d.w.after(0, resume)
+}
+
+// endAside frees the work that a run leaves unfinished.
+func (w *world) endAside() {
+	w.ended = true
+	for _, stop := range w.unfinished {
+		stop()
+	}
+}
