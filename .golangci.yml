@@ -71,7 +71,7 @@ linters:
         safety:
           files:
             - "!$test"
-            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,chunks,keys,txn,kv}/*.go"
+            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,chunks,keys,snapshot,txn,kv}/*.go"
             - "**/internal/proto/{format,crypt}/*.go"
           list-mode: lax
           allow:
@@ -91,6 +91,7 @@ linters:
             - keystead.example/keystead/internal/proto/serverlist
             - keystead.example/keystead/internal/proto/signature
             - keystead.example/keystead/internal/vault/site
+            - keystead.example/keystead/internal/vault/snapshot
             - keystead.example/keystead/internal/vault/txn
             - keystead.example/keystead/internal/proto/wire
           deny:

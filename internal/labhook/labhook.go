@@ -70,6 +70,8 @@ type Hooks struct {
 	EarlierErasing func(k format.Hash, age time.Duration, used bool) bool
 	// MaxListed is as in replica.Config: it lets a few attachments be too many for a checkpoint.
 	MaxListed int
+	// AsideFrom, unless zero, replaces the size from which a vault counts as large.
+	AsideFrom int
 	// DiskSpace replaces the measuring of the disk, in bytes.
 	DiskSpace func() (free, total int64)
 	// PublisherTLS replaces the settings for fetching server lists, so that a test's own certificate is trusted.

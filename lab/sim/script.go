@@ -31,6 +31,7 @@ func Run(ctx context.Context, script string, seed uint64, trace io.Writer) Resul
 
 func (w *world) run(script string) (result Result) {
 	number := 0
+	defer w.endAside()
 	defer func() {
 		if cause := recover(); cause != nil {
 			failure, ok := cause.(*Failure)

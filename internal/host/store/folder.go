@@ -45,6 +45,7 @@ type Folder struct {
 	flushDir func(string) error
 	above    []string // the folders to flush before a first vault is installed
 	frozen   []*Frozen
+	rewrite  *rewrite    // nil unless the vault's file is being copied
 	named    atomic.Bool // this process has made the vault's name durable
 }
 
@@ -148,6 +149,7 @@ func (f *Folder) Open() (*Store, error) {
 // Stage starts an empty store, which is not durable and not the vault until Install.
 // So a vault file that is empty or has no identity is always damage, never a fresh start.
 func (f *Folder) Stage() (*Store, error) {
+	f.interruptRewrite()
 	if err := f.discard(stagedName); err != nil {
 		return nil, err
 	}

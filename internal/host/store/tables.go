@@ -150,6 +150,9 @@ func (s *Store) Commit(writes []kv.Write) error {
 	for _, f := range s.folder.frozen {
 		f.rescue(writes)
 	}
+	if w := s.folder.rewrite; w != nil {
+		w.note(writes)
+	}
 	durable, visible := false, false
 	if s.usesTail() && !s.old {
 		durable, visible = s.tail.append(s.folder, writes)
@@ -173,7 +176,10 @@ func (s *Store) usesTail() bool {
 func (s *Store) Last() { s.tail.last = true }
 
 // Erasing says that Scrub will follow the next Commit. If a crash comes between, Open does it.
-func (s *Store) Erasing() { s.unscrubbed, s.tail.last = true, true }
+func (s *Store) Erasing() {
+	s.folder.interruptRewrite() // That copy may have what is about to go.
+	s.unscrubbed, s.tail.last = true, true
+}
 
 // Prepare says that commits are coming, so that the file system's part of the first can be done meanwhile.
 func (s *Store) Prepare() {
@@ -222,10 +228,7 @@ func (s *Store) fold(writes []kv.Write) error {
 				return err
 			}
 		}
-		sum := s.db.opened
-		if s.db.stamp.tallied {
-			sum = s.db.stamp.tally
-		}
+		sum := s.db.tally()
 		for _, w := range append(all, writes...) {
 			if err := apply(tx.Bucket(bucketName(w.Table)), w, &sum); err != nil {
 				return err
@@ -277,7 +280,16 @@ func withChecksum(key, value []byte) []byte {
 	return binary.BigEndian.AppendUint32(stored, checksum(key, value))
 }
 
-func apply(b *bolt.Bucket, w kv.Write, sum *tally) (err error) {
+func apply(b *bolt.Bucket, w kv.Write, sum *tally) error {
+	if w.Value != nil {
+		w.Value = withChecksum(w.Key, w.Value)
+	}
+	return putStored(b, w, sum)
+}
+
+// putStored is apply for a value that has its checksum.
+func putStored(b *bolt.Bucket, w kv.Write, sum *tally) (err error) {
+	stored, apart := w.Value, len(w.Value) >= apartSize+checksumSize
 	if old := lookUp(b, w.Key); old != nil {
 		*sum -= tallyOf(w.Table, w.Key, int64(len(old)), old)
 	}
@@ -286,14 +298,13 @@ func apply(b *bolt.Bucket, w kv.Write, sum *tally) (err error) {
 	}
 	if b.Bucket(w.Key) != nil {
 		err = b.DeleteBucket(w.Key)
-	} else if w.Value == nil || len(w.Value) >= apartSize {
+	} else if w.Value == nil || apart {
 		err = b.Delete(w.Key)
 	}
 	if err != nil || w.Value == nil {
 		return err
 	}
-	stored := withChecksum(w.Key, w.Value)
-	if *sum += tallyOf(w.Table, w.Key, int64(len(stored)), stored); len(w.Value) < apartSize {
+	if *sum += tallyOf(w.Table, w.Key, int64(len(stored)), stored); !apart {
 		return b.Put(w.Key, stored)
 	}
 	own, err := b.CreateBucket(w.Key)
