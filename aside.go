@@ -3,6 +3,8 @@ package keystead
 import (
 	"context"
 	"errors"
+	"runtime"
+	"time"
 
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/sync/core"
@@ -17,6 +19,7 @@ const (
 	asideFrom = 256 << 10
 	// scrubAsideFactor times that is the size of a file that takes as long to rewrite.
 	scrubAsideFactor = 16
+	longestPause     = 3 * time.Millisecond
 )
 
 // aside is the state of the one goroutine that does a vault's own long work.
@@ -58,9 +61,23 @@ func (v *Vault) workAside() {
 	v.aside.ended = ended
 	go func() {
 		defer close(ended)
-		work(turn)
+		work(givingWay(turn))
 		_ = v.do(func(*core.Core) error { v.aside.ended = nil; return nil })
 	}()
+}
+
+// givingWay pauses after each turn. An edit needs the lock several times on its way, and would otherwise wait a turn or two for each.
+func givingWay(turn txn.Turn) txn.Turn {
+	return func(f func()) bool {
+		began := time.Now()
+		ran := turn(f)
+		if took := time.Since(began); took > time.Millisecond {
+			time.Sleep(min(took, longestPause))
+		} else {
+			runtime.Gosched()
+		}
+		return ran
+	}
 }
 
 // busyAside needs the lock.
@@ -151,6 +168,7 @@ func (v *Vault) survey(begin func(*records.State) []stepper, end func(*records.S
 		if err != nil {
 			return publicError(err)
 		}
+		runtime.Gosched() // Otherwise it would take the lock again ahead of those that wait.
 	}
 	return nil
 }

@@ -15,19 +15,17 @@ var plantedInHistory = []bug{
 	{"only the newest bases offered", "vault/replica/checkpoint.go", "if len(bases) <= format.MaxBases {", "if true {"},
 
 	// Using one.
-	{"snapshot taken to have seen a branch", "vault/replica/content.go", "return set.Has(refOf(o)) },",
-		"return set.Has(refOf(o)) || o.Seq <= history.TopOf(k.Parents, o.Author) },"},
-	{"snapshot taken to have seen nothing", "vault/replica/content.go", "return set.Has(refOf(o)) },", "return false && set.Has(refOf(o)) },"},
+	{"snapshot taken to have seen a branch", "vault/replica/replay.go", "return r.setOf(k).Has })", "return func(o format.Ref) bool { return r.setOf(k).Has(o) || o.Seq <= history.TopOf(k.Parents, o.Author) } })"},
+	{"snapshot taken to have seen nothing", "vault/replica/replay.go", "return r.setOf(k).Has })", "return r.setOf().Has })"},
 	{"checkpoint supersedes by numbers", "vault/replica/checkpoint.go", "	set := r.setOf(k)\n	return set.Has(earlier.Ref()) &&",
 		"	set := r.setOf(k)\n	return k != earlier || set.Has(earlier.Ref()) &&"},
 	{"one of concurrent checkpoints used", "vault/replica/review.go", "r.active = r.latest(r.usable)", "r.active = r.usable[max(len(r.usable)-1, 0):]"},
-	{"held edit in a snapshot never lifted", "vault/replica/content.go", "return by.applies(refOf(o)) },", "return false },"},
+	{"held edit in a snapshot never lifted", "vault/replica/replay.go", ", Lifted: in.asking(in.applier)}", "}"},
 	{"removed device's checkpoint used", "vault/replica/review.go", "if !applies(k.Ref()) ||", "if false ||"},
 	{"checkpoint over late edits used", "vault/replica/review.go", "return !m.Paired() && m.ID != r.id &&", "return false &&"},
 	{"checkpoint over a late checkpoint used", "vault/replica/review.go", "k.HasValues() || k == format.Checkpoint", "k.HasValues()"},
 	{"checkpoint used before its snapshot", "vault/replica/review.go", "!r.chunks.HasAll(k.snapshotChunks()) ||", ""},
-	{"piece reused although it has changed", "vault/replica/summarize.go", "chunk, ok := sealed[sha256.Sum256(part)]",
-		"chunk, ok := sealed[sha256.Sum256(part)]\nfor sum, other := range sealed {\nif !ok && sum[0] < 64 {\nchunk, ok = other, true\n}\n}"},
+	{"piece reused although it has changed", "vault/snapshot/sealer.go", "\tdata := s.keys.Seal(", "for sum, other := range s.byText {\nif sum[0] < 64 {\nreturn other\n}\n}\ndata := s.keys.Seal("},
 	{"checkpoint written on stale word", "vault/replica/summarize.go", " || !r.heardSinceDue() {", " {"},
 	{"checkpoint written without word", "vault/replica/summarize.go", ") && r.myTurn()", ")"},
 
@@ -68,7 +66,7 @@ var plantedInHistory = []bug{
 
 	// The attic.
 	{"bodies not in the attic", "vault/replica/attic.go", "	e.add(kv.Bodies, posKey(n.Pos), r.body(n))\n", ""},
-	{"snapshots not in the attic", "vault/replica/erase.go", "r.dueForAttic(k, pieces))", "r.dueForAttic(k, pieces)[:0])"},
+	{"snapshots not in the attic", "vault/replica/erase.go", "r.dueForAttic(k, pieces),", "r.dueForAttic(k, pieces)[:0],"},
 	{"piece of a shed snapshot not in the attic", "vault/replica/erase.go", "if erasing[h] && !k.Base", "if false && !k.Base"},
 	{"attic's attachments deleted", "vault/replica/chunks.go", "inAttic[h] = true", "inAttic[h] = false"},
 	{"attic emptied early", "vault/replica/attic.go", "const AtticFor = 30 * day", "const AtticFor = 28 * day"},

@@ -51,7 +51,7 @@ var planted = []bug{
 	{"thief's snapshot trusted", "vault/replica/handover.go", "return !h.lost(e) && h.trusts(e, o.Ref.Author) && !slices.ContainsFunc(e.Summarizers, distrusted)", "return distrusted != nil"},
 	{"store's own acts handed over", "vault/replica/handover.go", "if !harmless &&", "if false && !harmless &&"},
 	{"copy escapes a late removal", "vault/replica/handover.go", "case stillPaired &&", "case false && stillPaired &&"},
-	{"purged copy comes back", "vault/records/pieces.go", "if !keep && (c.copied || c.unproven) {", "if false {"},
+	{"purged copy comes back", "vault/records/packing.go", "c.copied || c.unproven {", "false {"},
 	{"copy outlives its purged original", "vault/records/merge.go", "return b.Saw != nil && ref.Seq != 0 &&", "return false &&"},
 	{"accepting overwrites", "vault/records/accept.go", "replaces: append(replaces, w.of.id)", "replaces: append(a.heads.over(w.cell).replaces, w.of.id)"},
 	{"locked device silent on held edits", "vault/replica/unshown.go", "return max(count, r.state.Held)", "return min(count, r.state.Held)"},

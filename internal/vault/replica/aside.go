@@ -31,6 +31,11 @@ type aside struct {
 
 func (a *aside) outdate() { a.epoch, a.failed = a.epoch+1, false }
 
+// holdsUpErasing reports whether a check may yet fail, staged chunks may have what is to be erased, or an erasure is being prepared.
+func (a *aside) holdsUpErasing() bool {
+	return a.checkpoints != nil || a.staged != nil || a.erasure != nil
+}
+
 // worksAside reports whether long work is left to the driver. Repairs are not: they read the store as they go.
 func (r *Replica) worksAside() bool {
 	if r.cfg.AsideFrom == 0 || r.aside.hurried || r.state.Joining != nil || r.holes.digest != nil || r.chunks.HasRot() || r.beganOld() {
@@ -167,6 +172,7 @@ func (r *Replica) mergeAhead(turn txn.Turn, from []*checkpoint) *mergedAhead {
 	if next.replaying, err = (reading{r, turn, r.applier}).merged(from, nodes); err != nil {
 		return nil
 	}
+	next.state.PresentAttachments() // The first call reads every record.
 	return next
 }
 

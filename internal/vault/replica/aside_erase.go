@@ -60,21 +60,12 @@ func (r *Replica) boundForAttic(k *checkpoint) (nodes []*history.Node, pieces []
 			nodes = append(nodes, n)
 		}
 	}
-	passed := map[format.Hash]bool{}
-	for _, h := range k.snapshotChunks() {
-		passed[h] = true
-	}
-	for _, earlier := range r.checkpointsThat(func(earlier *checkpoint) bool { return r.supersedes(k, earlier) }) {
-		if !final.spares(earlier) || final.mustTrim(earlier) {
-			continue // It may have values that are final.
-		}
-		for _, h := range r.storedOf(earlier.snapshotChunks()) {
-			if !passed[h] {
-				pieces, passed[h] = append(pieces, h), true
-			}
+	for _, earlier := range r.checkpoints {
+		if r.supersedes(k, earlier) && final.spares(earlier) && !final.mustTrim(earlier) { // Others may have values that are final.
+			pieces = append(pieces, earlier.snapshotChunks()...)
 		}
 	}
-	return nodes, pieces
+	return nodes, r.storedBesides(k, pieces)
 }
 
 func (r *Replica) storeAhead(nodes []*history.Node, pieces []format.Hash) {

@@ -97,10 +97,8 @@ func (r *Replica) atticHasRoomFor(k *checkpoint) bool {
 			size, pieces = size+perRevision+perRef*(len(earlier.Parents)+len(earlier.Chunks)+len(earlier.indexed)), append(pieces, earlier.snapshotChunks()...)
 		}
 	}
-	for _, h := range r.storedOf(pieces) {
-		if !slices.Contains(k.snapshotChunks(), h) {
-			size += r.chunks.Size(h)
-		}
+	for _, h := range r.storedBesides(k, pieces) {
+		size += r.chunks.Size(h)
 	}
 	room := r.cfg.AtticRoom()
 	for _, file := range r.tx.Peek().Attic {
@@ -109,6 +107,15 @@ func (r *Replica) atticHasRoomFor(k *checkpoint) bool {
 	fits := size == 0 || int64(size) <= room
 	r.waiting = r.waiting || !fits
 	return fits
+}
+
+// storedBesides returns those of some pieces that are stored, and are not in a checkpoint's snapshot.
+func (r *Replica) storedBesides(k *checkpoint, pieces []format.Hash) []format.Hash {
+	own := make(map[format.Hash]bool, k.Op.Snapshot)
+	for _, h := range k.snapshotChunks() {
+		own[h] = true
+	}
+	return r.storedOf(slices.DeleteFunc(pieces, func(h format.Hash) bool { return own[h] }))
 }
 
 func atticContext(vault format.Hash) format.Hash { return format.Sum("attic", vault[:]) }

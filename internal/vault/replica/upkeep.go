@@ -51,7 +51,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	r.searchOldValues()
 	r.upgradeLine()
 	r.tx.Fail(r.reserveOldRestores())
-	if r.aside.checkpoints == nil && r.aside.staged == nil { // A check may yet fail, and staged chunks may have what is to be erased.
+	if !r.aside.holdsUpErasing() {
 		r.eraseHistory()
 		r.shedSnapshots()
 	}
