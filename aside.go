@@ -62,7 +62,7 @@ func (v *Vault) workAside() {
 	go func() {
 		defer close(ended)
 		work(givingWay(turn))
-		_ = v.do(func(*core.Core) error { v.aside.ended = nil; return nil })
+		_ = v.view(func(*core.Core) error { v.aside.ended = nil; return v.flush() })
 	}()
 }
 

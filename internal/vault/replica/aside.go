@@ -203,6 +203,14 @@ func (r *Replica) usesUnchecked() bool {
 	return slices.ContainsFunc(r.aside.checkpoints, func(k *checkpoint) bool { return slices.Contains(r.usable, k) })
 }
 
+// FinishChecks checks at once any checkpoint that is in use, so that nothing is shown or decided by a false one.
+func (r *Replica) FinishChecks() {
+	if r.review(); r.usesUnchecked() {
+		r.Hurry()
+		r.review()
+	}
+}
+
 // adoptAside checks the first checkpoint that was put off, and merges the records that will start from it.
 // Until then the device goes on with those that it has.
 func (r *Replica) adoptAside(turn txn.Turn) {

@@ -37,10 +37,7 @@ func (r *Replica) BeginRecords() (work func(), err error) {
 	case r.state.Joining != nil:
 		err = ErrJoining
 	default:
-		if r.review(); r.usesUnchecked() {
-			r.Hurry()
-		}
-		if r.review(); r.records == nil && r.startsFromRot(r.active) {
+		if r.FinishChecks(); r.records == nil && r.startsFromRot(r.active) {
 			err = chunks.ErrRotted // To read it would fail the step, and keep the device from fetching it.
 		} else if r.records == nil {
 			work, err = r.beginRecords()

@@ -169,6 +169,7 @@ func New(cfg Config) *Replica {
 	r.state.makeMaps()
 	r.chunks = chunks.NewSet(r.tx)
 	r.tx.Mark(txn.Statement | txn.Upkeep)
+	r.aside.hurried = true // One that is only read, such as a backup's, has no driver.
 	r.Tick()
 	return r
 }
