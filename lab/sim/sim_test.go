@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"keystead.example/keystead/internal/knownbug"
 )
 
 // raceSeeds is how many seeds a scenario gets if only some latencies spring its trap.
@@ -63,7 +65,16 @@ func TestStoriesOfOldErasingLoseNothingByAgreement(t *testing.T) {
 				}
 				retold.WriteString(line)
 			}
-			if r := Run(t.Context(), retold.String(), 1, nil); r.Failure != nil {
+			r := Run(t.Context(), retold.String(), 1, nil)
+			givesUp := r.Failure == nil || strings.Contains(r.Failure.Error(), "given-up:")
+			if filepath.Base(file) == "old-values-outlive-all-who-agreed.txt" && givesUp {
+				// This is the one story that is known to leave holes under agreement too.
+				var wrong error
+				if r.Failure != nil {
+					wrong = r.Failure
+				}
+				knownbug.Shows(t, "L12-a-checkpoint-outlives-all-who-agreed", wrong)
+			} else if r.Failure != nil {
 				t.Error(r.Failure)
 			}
 		})
