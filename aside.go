@@ -110,8 +110,12 @@ func (v *Vault) scrubber() func(txn.Turn) {
 	}
 }
 
-// finishScrub is for a vault that is closing. It needs the lock.
+// finishScrub is for a vault that is closing: it erases to a checkpoint that the last step wrote, and ends any rewriting. It needs the lock.
 func (v *Vault) finishScrub() {
+	if !v.closed && !v.faulty && v.core.Replica.UpkeepDue() {
+		v.core.Scheduler.Settle()
+		_ = v.flush()
+	}
 	if !v.closed && (v.aside.scrub || v.busyAside()) && v.store.Unscrubbed() {
 		v.scrub(true)
 	}

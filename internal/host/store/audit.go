@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
@@ -77,6 +78,7 @@ type contents struct {
 	notes  map[string][]byte  // the bucket "version"
 	tally  tally
 	fault  error // the first value that is not as this release stores it
+	buffer []byte
 }
 
 func (c *contents) gather(file *os.File, m meta) (err error) {
@@ -116,7 +118,7 @@ func (c *contents) visit(buckets [][]byte, key []byte, value extent) error {
 		c.take(t, key, value, nil)
 		return nil
 	}
-	stored, err := c.walk.read(value)
+	stored, err := c.read(value)
 	switch {
 	case err != nil:
 		return err
@@ -134,6 +136,15 @@ func (c *contents) visit(buckets [][]byte, key []byte, value extent) error {
 		c.fault = checkStored(key, stored)
 	}
 	return nil
+}
+
+// read returns a value, which is good until the next call.
+func (c *contents) read(value extent) ([]byte, error) {
+	if int64(len(value.start)) == value.size {
+		return value.start, nil
+	}
+	c.buffer = slices.Grow(c.buffer[:0], int(value.size))[:value.size]
+	return c.buffer, c.walk.fill(c.buffer, value.at)
 }
 
 func tableOf(bucket []byte) (t kv.Table, ok bool) {

@@ -68,7 +68,7 @@ func (s *Store) tailInPlace() error {
 // inPlace reads the file by its name, as a restart would. Comparing inodes instead costs more on
 // Linux, where asking for a file's times makes its next write store new ones.
 func (t *tail) inPlace(path string) error {
-	file, err := openToCheck(path)
+	file, err := openOften(path, os.O_RDONLY)
 	switch {
 	case errors.Is(err, fs.ErrNotExist) && t.end == 0:
 		return nil

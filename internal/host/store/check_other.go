@@ -4,4 +4,4 @@ package store
 
 import "os"
 
-func openToCheck(path string) (*os.File, error) { return os.Open(path) }
+func openOften(path string, flag int) (*os.File, error) { return os.OpenFile(path, flag, 0o600) }

@@ -21,7 +21,14 @@ func (m Marks) path(device format.DeviceID) string {
 
 // Read returns a device's mark, or a zero one.
 func (m Marks) Read(device format.DeviceID) (mark kv.Mark) {
-	data, _ := os.ReadFile(m.path(device))
+	file, err := openOften(m.path(device), os.O_RDONLY)
+	if err != nil {
+		return mark
+	}
+	defer file.Close()
+	var buffer [128]byte // more than a mark takes
+	n, _ := file.Read(buffer[:])
+	data := buffer[:n]
 	end := len(data) - checksumSize
 	if end < 0 || checksum(nil, data[:end]) != binary.BigEndian.Uint32(data[end:]) {
 		return mark
@@ -38,9 +45,9 @@ func (m Marks) Write(device format.DeviceID, mark kv.Mark) error {
 	if err != nil {
 		return err
 	}
-	file, err := os.OpenFile(m.path(device), os.O_WRONLY|os.O_CREATE, 0o600)
+	file, err := openOften(m.path(device), os.O_WRONLY|os.O_CREATE)
 	if errors.Is(err, fs.ErrNotExist) && os.MkdirAll(string(m), 0o700) == nil {
-		file, err = os.OpenFile(m.path(device), os.O_WRONLY|os.O_CREATE, 0o600)
+		file, err = openOften(m.path(device), os.O_WRONLY|os.O_CREATE)
 	}
 	if err != nil {
 		return err

@@ -84,6 +84,8 @@ type Base struct {
 	// Lifted, if not nil, says which held revisions have come to apply since.
 	Lifted   func(Origin) bool
 	Snapshot []byte
+	// Parts, of a merge's only base, may stand in for Snapshot, to spare joining them. The merge fails unless each has whole pieces.
+	Parts [][]byte
 }
 
 // Body is the plaintext for one new revision and the chunks that it refers to.

@@ -91,9 +91,12 @@ func (s *State) digest(include func(*change) bool) format.Hash {
 // readSnapshot returns a base's changes in order of ID, and notes its clock and the
 // changes that are gone.
 func (s *State) readSnapshot(base Base) ([]*change, error) {
-	r := reader{rest: base.Snapshot}
+	r, parts := reader{rest: base.Snapshot}, base.Parts
 	var changes []*change
-	for more := true; more; more = len(r.rest) > 0 {
+	for more := true; more; more = len(r.rest)+len(parts) > 0 {
+		if len(r.rest) == 0 && len(parts) > 0 {
+			r.rest, parts = parts[0], parts[1:]
+		}
 		piece, err := s.readPiece(&r, base)
 		if err != nil {
 			return nil, err

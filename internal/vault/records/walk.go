@@ -53,4 +53,9 @@ func (s *State) revisitClaims(path string, except *record) {
 			s.revisit(claim)
 		}
 	}
+	for held := range s.claims.at[path] { // It has a name even if it is not visible.
+		if held != except {
+			s.revisit(held)
+		}
+	}
 }

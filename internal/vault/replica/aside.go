@@ -169,7 +169,7 @@ func (r *Replica) mergeAhead(turn txn.Turn, from []*checkpoint) *mergedAhead {
 	if !turn(func() { nodes, next.pos = r.outside(from), r.state.Pos }) {
 		return nil
 	}
-	if next.replaying, err = (reading{r, turn, r.applier}).merged(from, nodes); err != nil {
+	if next.replaying, err = r.readAside(turn, r.applier).merged(from, nodes); err != nil {
 		return nil
 	}
 	next.state.PresentAttachments() // The first call reads every record.

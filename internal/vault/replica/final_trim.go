@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -42,7 +43,7 @@ func (r *Replica) addSpared(e *erasure, k *checkpoint, final *finality) []format
 	if err != nil {
 		return whole
 	}
-	pieces, err := records.Trim(snapshot, func(o records.Origin) bool { return final.has(refOf(o)) })
+	pieces, err := records.Trim(bytes.Join(snapshot, nil), func(o records.Origin) bool { return final.has(refOf(o)) })
 	if err != nil {
 		return whole // It may be a later release's, and the last copy.
 	}

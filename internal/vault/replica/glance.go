@@ -23,7 +23,7 @@ func (r *Replica) Glance(turn txn.Turn, path string, read func(*records.State)) 
 	if guarded == nil {
 		return false
 	}
-	from, err := reading{r, guarded, r.applier}.inputs(active, nodes)
+	from, err := r.readAside(guarded, r.applier).inputs(active, nodes)
 	if err != nil || from.unreadable > 0 {
 		return false
 	}

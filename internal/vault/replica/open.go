@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -37,6 +36,15 @@ func (r *Replica) loadAs(foreign bool) error {
 	upgraded := r.state.Layout < stateLayout
 	r.state.Layout = stateLayout
 	if err = r.loadTables(foreign); err == nil && upgraded && !foreign {
+		// An earlier release may have let damage spread. From now on the disk's own checks suffice, which cost a start far less.
+		for _, n := range r.graph.Log() {
+			if !n.Kind.IsAct() {
+				r.checkBody(n)
+			}
+		}
+		if err := r.tx.Err(); err != nil {
+			return err
+		}
 		r.noteUnreserved()
 		r.forgetUnreadSlots()
 		r.heedStoredRolls()
@@ -135,7 +143,8 @@ func (r *Replica) load() error {
 	if r.acts[r.self.Vault] == nil {
 		return fmt.Errorf("%w: its first revision is missing", kv.ErrDamaged)
 	}
-	bodies, err := r.hashBodies()
+	bodies := map[string]int{}
+	err = r.tx.Stored().Sizes(kv.Bodies, func(key []byte, size int) { bodies[string(key)] = size })
 	if err = errors.Join(err, r.tx.Stored().Sizes(kv.Chunks, r.chunks.Load)); err != nil {
 		return err
 	}
@@ -145,9 +154,8 @@ func (r *Replica) load() error {
 			if rev.Kind.IsAct() && r.acts[rev.Hash] == nil || r.graph.Add(newNode(rev, pos, e)) != nil {
 				return fmt.Errorf("%w: a revision is missing", kv.ErrDamaged)
 			}
-			// A replay would take a wrong body for one that a hostile author made unreadable, and pass over it.
-			if !rev.Kind.IsAct() && bodies[string(posKey(pos))] != rev.Body {
-				return fmt.Errorf("%w: the contents of a revision are missing", kv.ErrDamaged)
+			if size, has := bodies[string(posKey(pos))]; !rev.Kind.IsAct() && (!has || e.Signed.Size()+size != e.Size) {
+				return errNoBody
 			}
 			return nil
 		}),
@@ -168,14 +176,7 @@ func (r *Replica) load() error {
 	return errors.Join(r.loadRotted(), r.loadProvisional())
 }
 
-// hashBodies returns the hash of each stored body, by its key.
-func (r *Replica) hashBodies() (map[string]format.Hash, error) {
-	hashes := map[string]format.Hash{}
-	return hashes, r.tx.Stored().Scan(kv.Bodies, func(key, body []byte) error {
-		hashes[string(key)] = sha256.Sum256(body)
-		return nil
-	})
-}
+var errNoBody = fmt.Errorf("%w: the contents of a revision are missing", kv.ErrDamaged)
 
 func scanInto[T any](d kv.Disk, t kv.Table, into *[]T) error {
 	return d.Scan(t, func(_, value []byte) error {

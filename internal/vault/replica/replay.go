@@ -29,10 +29,16 @@ type reading struct {
 	turn txn.Turn
 	// applier is asked anew when the history has grown.
 	applier func() func(format.Ref) bool
+	// mayFail says that the caller will try again at once if the merge fails, so a shortcut is worth the risk.
+	mayFail bool
+}
+
+func (r *Replica) readAside(turn txn.Turn, applier func() func(format.Ref) bool) reading {
+	return reading{r, turn, applier, true}
 }
 
 func (r *Replica) readAtOnce(applies func(format.Ref) bool) reading {
-	return reading{r, txn.AtOnce, func() func(format.Ref) bool { return applies }}
+	return reading{r, txn.AtOnce, func() func(format.Ref) bool { return applies }, false}
 }
 
 // inputs is what a merge starts from.
@@ -46,12 +52,16 @@ type inputs struct {
 func (in reading) inputs(checkpoints []*checkpoint, nodes []*history.Node) (out inputs, err error) {
 	r := in.r
 	for _, k := range checkpoints {
-		data, err := in.snapshot(k)
+		parts, err := in.snapshot(k)
 		if err != nil {
 			return inputs{}, err
 		}
 		saw := in.asking(func() func(format.Ref) bool { return r.setOf(k).Has })
-		out.bases = append(out.bases, records.Base{Snapshot: data, Saw: saw, Lifted: in.asking(in.applier)})
+		base := records.Base{Parts: parts, Saw: saw, Lifted: in.asking(in.applier)}
+		if !in.mayFail || len(checkpoints) > 1 {
+			base.Snapshot, base.Parts = bytes.Join(parts, nil), nil
+		}
+		out.bases = append(out.bases, base)
 	}
 	edits := slices.DeleteFunc(slices.Clone(nodes), func(n *history.Node) bool { return n.Kind != format.Edit })
 	out.batches = make([]records.Batch, 0, len(edits))
@@ -79,6 +89,18 @@ func (r *Replica) addBatches(to *inputs, edits []*history.Node, bodies []*conten
 		} else if errors.Is(body.err, crypt.ErrNoKey) && r.mayComeToRead(n, body.data) {
 			to.unreadable++
 		}
+		if bodies[i].err != nil {
+			r.checkBody(n)
+		}
+	}
+}
+
+// checkBody follows a failure to decrypt one. A wrong body would otherwise pass for one that a hostile author made unreadable.
+func (r *Replica) checkBody(n *history.Node) {
+	signed := r.header(n)
+	signed.Body = r.body(n)
+	if rev, err := format.ParseRevision(r.self.Vault, signed); err != nil || !rev.Whole() {
+		r.tx.Fail(errNoBody)
 	}
 }
 
@@ -125,7 +147,7 @@ func (in reading) bodies(edits []*history.Node) (bodies []*content, err error) {
 	return bodies, cmp.Or(err, in.unseal(kv.Bodies, bodies))
 }
 
-func (in reading) snapshot(k *checkpoint) ([]byte, error) {
+func (in reading) snapshot(k *checkpoint) ([][]byte, error) {
 	var chunks []*content
 	err := in.do(func() {
 		context := snapshot.Context(in.r.self.Vault)
@@ -143,7 +165,7 @@ func (in reading) snapshot(k *checkpoint) ([]byte, error) {
 		}
 		pieces = append(pieces, chunk.data)
 	}
-	return bytes.Join(pieces, nil), nil
+	return pieces, nil
 }
 
 // unseal reads and decrypts contents, on all processors.

@@ -225,7 +225,7 @@ func (r *Replica) compareAside(turn txn.Turn, k *checkpoint) *match {
 	if !plain {
 		return nil
 	}
-	in := reading{r, turn, func() func(format.Ref) bool { return r.appliedBy(k).Has }}
+	in := r.readAside(turn, func() func(format.Ref) bool { return r.appliedBy(k).Has })
 	theirs, err := in.merged([]*checkpoint{k}, nil)
 	if err != nil {
 		return nil

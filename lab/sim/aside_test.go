@@ -1,0 +1,24 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestWorkAsideKeepsThePromises(t *testing.T) {
+	for seed := uint64(1); seed <= 10; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			works := 0
+			for _, script := range []string{Script(seed), TanglesScript(seed), TraitorScript(seed, []string{"wrong", "empty"})} {
+				r := Run(t.Context(), "setup aside\n"+script, seed, nil)
+				if works += r.Stats["works set aside"]; r.Failure != nil {
+					t.Errorf("%v in:\n%s", r.Failure, script)
+				}
+			}
+			if works == 0 {
+				t.Error("no work was set aside")
+			}
+		})
+	}
+}
