@@ -43,14 +43,14 @@ func (m *Manager) Diagnose(ctx context.Context) []Check {
 			servers = append(servers, path)
 		}
 	}
-	checks := make([]Check, len(servers))
+	checks, trials := make([]Check, len(servers)), make([]passage, len(servers))
 	var wg sync.WaitGroup
 	for i, path := range servers {
-		wg.Go(func() { checks[i] = m.checkServer(ctx, path, troubles[path]) })
+		wg.Go(func() { checks[i] = m.checkServer(ctx, path, troubles[path], &trials[i]) })
 	}
 	udp := m.checkDirect(ctx)
 	wg.Wait()
-	return slices.Concat(checks, udp)
+	return slices.Concat(checks, m.checkDatagrams(trials), udp)
 }
 
 // serverOf leaves out a path's channel.
@@ -61,9 +61,9 @@ func (m *Manager) troubles() map[wire.Path]trouble {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	all := map[wire.Path]trouble{}
-	for path, r := range m.wanted {
-		if r.trouble.err != nil {
-			all[serverOf(path)] = r.trouble
+	for path, l := range m.lines {
+		if l.trouble.err != nil {
+			all[serverOf(path)] = l.trouble
 		}
 	}
 	return all
@@ -120,12 +120,14 @@ func (m *Manager) checkUDP(reach direct.Reach) (checks []Check) {
 	return append(checks, check)
 }
 
-func (m *Manager) checkServer(ctx context.Context, path wire.Path, said trouble) Check {
+func (m *Manager) checkServer(ctx context.Context, path wire.Path, said trouble, datagrams *passage) Check {
 	check := Check{Name: fmt.Sprintf("%s %s", path.Role, path.Server.Addr)}
 	_, _ = rand.Read(path.Channel[:]) // not the vault's, whose traffic this connection would be sent
 	dialling, cancel := context.WithTimeout(ctx, diagnoseTime)
 	defer cancel()
-	conn, err := m.dialer.Connect(dialling, path.Server, path.Channel)
+	dialer := m.dialer
+	dialer.AsksTicket = m.takesDatagrams(path.Server)
+	conn, err := dialer.Connect(dialling, path.Server, path.Channel)
 	if err != nil {
 		check.Detail, check.Hint = said.explain(err).Error(), hint(err)
 		return check
@@ -140,6 +142,7 @@ func (m *Manager) checkServer(ctx context.Context, path wire.Path, said trouble)
 		check.Hint = "a VPN or tunnel may be dropping full packets: lower the MTU of its interface, as to 1280; or else the link or the server is overloaded"
 		return check
 	}
+	*datagrams = m.tryDatagrams(ctx, path, conn)
 	check.OK, check.Detail = true, fmt.Sprintf("answers in %v with the listed key", conn.RTT.Round(10*time.Microsecond))
 	if conn.Proxied {
 		check.Detail += ", through the proxy"

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/internal/sync/courier"
 )
 
 // dial returns a session if Opening was due, even with an error.
@@ -17,9 +18,10 @@ func (r *route) dial(ctx context.Context) (*session, error) {
 	defer cancel()
 	m.mu.Lock()
 	r.dialled, r.abandon = time.Now(), cancel
+	dialer := transport.Dialer{Dial: r.connect, AsksTicket: m.courier.WantsTicket(r.path)}
 	m.mu.Unlock()
 
-	conn, err := r.open(attempt)
+	conn, err := r.open(attempt, dialer)
 	if err != nil {
 		return nil, err
 	}
@@ -33,20 +35,18 @@ func (r *route) dial(ctx context.Context) (*session, error) {
 		s.fail(err)
 		return s, err
 	}
-	r.endsOutage = m.roleFailed(r.path.Role) && !m.roleUp(r.path.Role)
-	m.log.Debug("path up", "role", r.path.Role.String(), "addr", r.path.Server.Addr)
-	r.session, r.err = s, nil
+	r.session = s
 	return s, nil
 }
 
 // open makes the connection and checks the server's key. If that is late it reports the
 // path down, so that another stands in for it, and goes on waiting.
-func (r *route) open(ctx context.Context) (conn *transport.Conn, err error) {
+func (r *route) open(ctx context.Context, dialer transport.Dialer) (conn *transport.Conn, err error) {
 	// The handshake needs a large stack, which the route's long-lived goroutine would keep.
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		conn, err = transport.Dialer{Dial: r.connect}.Open(ctx, r.path.Server)
+		conn, err = dialer.Open(ctx, r.path.Server)
 	}()
 	// A moment more lets a connection that times out at LateDial say so itself.
 	late := time.NewTimer(LateDial + firstBackoff)
@@ -54,10 +54,10 @@ func (r *route) open(ctx context.Context) (conn *transport.Conn, err error) {
 	select {
 	case <-done:
 	case <-late.C:
-		r.m.mu.Lock()
-		r.err = &transport.Error{Stage: transport.StageTLS, Err: errLate}
-		r.m.mu.Unlock()
-		r.m.handle(Event{Path: r.path, Down: true})
+		r.report(func(c *courier.Courier, l *line) {
+			l.err = &transport.Error{Stage: transport.StageTLS, Err: errLate}
+			c.Late(r.path)
+		})
 		<-done
 	}
 	if err == nil {
@@ -104,7 +104,7 @@ func (r *route) lookUp(ctx context.Context, addr string) ([]netip.AddrPort, erro
 func (m *Manager) AwaitsNames() bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, r := range m.wanted {
+	for _, r := range m.routes {
 		if r.slowName.Load() {
 			return true
 		}
@@ -114,15 +114,12 @@ func (m *Manager) AwaitsNames() bool {
 
 // join sends Hello with the device's first messages, and waits for Welcome.
 func (r *route) join(ctx context.Context, s *session) error {
-	m := r.m
 	s.outbox.Gather(func() {
 		s.send(transport.Hello(r.path.Server, r.path.Channel))
-		m.mu.Lock()
-		r.opening = s
-		m.mu.Unlock()
-		if m.config.Opening != nil && m.ctx.Err() == nil {
-			m.config.Opening(r.path, s.conn.RTT)
-		}
+		r.report(func(c *courier.Courier, _ *line) {
+			r.opening = s
+			c.Opened(r.path, s.conn.RTT)
+		})
 	})
 	return s.conn.AwaitWelcome(ctx, s)
 }

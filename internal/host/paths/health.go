@@ -6,6 +6,9 @@ import (
 	"net/netip"
 	"slices"
 	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/courier"
 )
 
 const (
@@ -29,7 +32,7 @@ func (m *Manager) beat() {
 	}
 	m.heartbeat.Reset(heartbeat)
 	var next *session
-	for _, r := range m.wanted {
+	for _, r := range m.routes {
 		s := r.session
 		if s == nil || r.idle.pingAfter() != 0 && !s.pingOverdue() {
 			continue
@@ -49,7 +52,8 @@ func (m *Manager) beat() {
 // be at this end: a NAT that forgot one mapping has often forgotten them all.
 // It needs m.mu.
 func (m *Manager) suspectAll() {
-	for _, r := range m.wanted {
+	m.courier.Suspect()
+	for _, r := range m.routes {
 		if s := r.session; s != nil && time.Since(s.lastHeard()) > pingAfter {
 			s.probe()
 		}
@@ -58,21 +62,23 @@ func (m *Manager) suspectAll() {
 
 // outageEnded hurries the other paths when the first of a role has come back, unless
 // that one is merely flapping.
-func (m *Manager) outageEnded(first *route) {
+func (m *Manager) outageEnded(first wire.Path) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if !m.budget.EndsOutage(time.Now()) {
 		return
 	}
-	for _, r := range m.wanted {
-		if r != first {
+	for _, r := range m.routes {
+		if r.path != first {
 			r.redial(AfterOutage)
 		}
 	}
+	m.courier.Suspect()
+	m.step(nil)
 }
 
 // networkChanged is given the addresses that this machine has lost, if known.
-func (m *Manager) networkChanged(lost []netip.Addr) {
+func (m *Manager) networkChanged(lost []netip.Addr, network courier.Network) {
 	m.direct.NetworkChanged()
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -80,7 +86,7 @@ func (m *Manager) networkChanged(lost []netip.Addr) {
 		return
 	}
 	m.budget.Renew()
-	for _, r := range m.wanted {
+	for _, r := range m.routes {
 		r.redial(AfterNetworkChange)
 		switch s := r.session; {
 		case s == nil:
@@ -93,6 +99,11 @@ func (m *Manager) networkChanged(lost []netip.Addr) {
 			s.probe()
 		}
 	}
+	for _, l := range m.lines {
+		l.closeSocket() // It is bound to the source address that it began with.
+	}
+	m.courier.NetworkChanged(network)
+	m.step(nil)
 }
 
 func localIP(conn net.Conn) netip.Addr {

@@ -1,10 +1,11 @@
-// Package paths keeps a device's pipes open: connections to relays and
+// Package paths keeps a device's pipes open: connections and UDP sockets to relays and
 // mailboxes, and direct links. It knows nothing of what they carry.
 package paths
 
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"log/slog"
 	"net"
@@ -16,10 +17,11 @@ import (
 	"keystead.example/keystead/internal/host/direct"
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/courier"
 )
 
-// flushTime is how long Close waits for queued messages to leave.
-const flushTime = 500 * time.Millisecond
+// Close waits flushTime for queued messages to leave. A deposit by datagram has deliverTime, since nothing repeats it afterwards.
+const flushTime, deliverTime = 500 * time.Millisecond, 2 * time.Second
 
 var (
 	errDropped  = errors.New("dropped for making no progress or sending bad data")
@@ -32,6 +34,9 @@ type Config struct {
 	Dial         func(ctx context.Context, network, addr string) (net.Conn, error)
 	ListenPacket func(network, addr string) (net.PacketConn, error)
 	Logger       *slog.Logger
+	// Without Tickets no datagram is sent to a server, nor with Dial and no DialUDP.
+	Tickets TicketStore
+	DialUDP func(ctx context.Context, network, addr string) (net.Conn, error)
 
 	Self        direct.Tag
 	Listen      string   // UDP address for direct links
@@ -45,18 +50,20 @@ type Config struct {
 	Handle func(Event)
 	// Opening, if set, is called as Handle is, once a server has proved its key and
 	// a round trip before Up. Send works from then on, and what is sent during the
-	// call leaves with Hello. Up or Down follows.
-	Opening func(path wire.Path, roundTrip time.Duration)
+	// call leaves with Hello. Up or Down follows. A path with a ticket opens at once, as leased.
+	Opening func(path wire.Path, roundTrip time.Duration, leased bool)
 }
 
-// Event is one of three things. Up carries the *wire.Welcome, or nil on a
+// Event is one of five things. Up carries the *wire.Welcome, or nil on a
 // direct link. Down follows every Up, also when the path is no longer wanted,
 // and every failed dial. It also comes for a dial that is late, which may yet succeed.
-// Otherwise Message has been received.
+// Moved and Missed are the courier's verbs. Otherwise Message has been received.
 type Event struct {
 	Path     wire.Path
 	Up, Down bool
 	Message  wire.Message
+
+	Moved, Leased, Missed bool
 }
 
 // Info is the state of one path.
@@ -80,11 +87,20 @@ type Manager struct {
 
 	mu        sync.Mutex
 	closed    bool
-	wanted    map[wire.Path]*route
-	leaving   map[wire.Path]*route // unwanted, but with events still to deliver
+	changed   sync.Cond // the courier has acted, or a line's events have been handled
+	courier   *courier.Courier
+	timer     *time.Timer // for the courier
+	lines     map[wire.Path]*line
+	routes    map[wire.Path]*route
+	leaving   map[wire.Path]*route // given up, but with messages still to send
 	heartbeat *time.Timer
 	beatAt    int64 // carried, at the last heartbeat
 	budget    Budget
+
+	passes  *courier.Passes
+	tickets TicketStore
+	saving  bool
+	savedAt time.Time
 }
 
 // New returns a Manager that contacts nothing until Want or Meet.
@@ -93,7 +109,10 @@ func New(config Config) *Manager {
 		config:  config,
 		log:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		dialer:  transport.Dialer{Dial: config.Dial},
-		wanted:  map[wire.Path]*route{},
+		passes:  loadPasses(config.Tickets),
+		tickets: config.Tickets,
+		lines:   map[wire.Path]*line{},
+		routes:  map[wire.Path]*route{},
 		leaving: map[wire.Path]*route{},
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
@@ -101,36 +120,20 @@ func New(config Config) *Manager {
 		ListenPacket: config.ListenPacket, Logger: m.log, Self: config.Self, Listen: config.Listen, Peers: config.Peers,
 		NoDiscovery: config.NoDiscovery, NoPunching: config.NoPunching,
 		Handle: func(e direct.Event) {
-			m.handle(Event{wire.Path{Role: wire.Direct, Link: e.Link}, e.Up, e.Down, e.Message})
+			m.handle(Event{Path: wire.Path{Role: wire.Direct, Link: e.Link}, Up: e.Up, Down: e.Down, Message: e.Message})
 		},
 	})
 	m.mu.Lock()
-	m.heartbeat = time.AfterFunc(heartbeat, m.beat)
-	m.mu.Unlock()
-	watcher.add(m)
+	defer m.mu.Unlock()
+	began := time.Now()
+	world := &courier.World{Wall: time.Now, Mono: func() time.Duration { return time.Since(began) }, Rand: rand.Reader}
+	m.courier, m.changed.L = courier.New(world, m.passes, watcher.add(m)), &m.mu
+	m.heartbeat, m.timer = time.AfterFunc(heartbeat, m.beat), time.AfterFunc(time.Hour, m.wake)
 	return m
 }
 
-// Want sets the server paths to keep connected.
-func (m *Manager) Want(paths []wire.Path) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.closed {
-		return
-	}
-	for path, r := range m.wanted {
-		if !slices.Contains(paths, path) {
-			delete(m.wanted, path)
-			m.leaving[path] = r
-			r.leave()
-		}
-	}
-	for _, path := range paths {
-		if m.wanted[path] == nil && path.Role != wire.Direct {
-			m.wanted[path] = m.startRoute(path)
-		}
-	}
-}
+// Want is Keep, for paths that are each to have a connection.
+func (m *Manager) Want(paths []wire.Path) { m.Keep(courier.Wants(courier.Plain, paths)) }
 
 // Meet sets the secrets by which devices recognise each other for direct links.
 // Only the first is used for hole punching.
@@ -146,7 +149,7 @@ func (m *Manager) Unlinked() (some, answered bool) { return m.direct.Unlinked() 
 // it looks for them afresh.
 func (m *Manager) Need(need direct.Need, again bool) { m.direct.SetNeed(need, again) }
 
-// Send queues a copy of message, or drops it if the path is down. Packets are
+// Send queues a message, which must not change afterwards, or drops it if the path is down. Packets are
 // best effort, and small ones overtake large ones. Each request is sent unless
 // Down follows, in order, except that all else overtakes an Upload.
 func (m *Manager) Send(path wire.Path, message wire.Message) {
@@ -154,8 +157,8 @@ func (m *Manager) Send(path wire.Path, message wire.Message) {
 		if packet, ok := message.(*wire.Packet); ok {
 			m.direct.Send(path.Link, packet)
 		}
-	} else if s := m.session(path); s != nil {
-		s.send(message)
+	} else {
+		m.instruct(path, func() { m.courier.Send(path, message) })
 	}
 }
 
@@ -163,29 +166,31 @@ func (m *Manager) Send(path wire.Path, message wire.Message) {
 func (m *Manager) Drop(path wire.Path) {
 	if path.Role == wire.Direct {
 		m.direct.Drop(path.Link)
-	} else if s := m.session(path); s != nil {
-		s.fail(errDropped)
+	} else {
+		m.instruct(path, func() { m.courier.Drop(path) })
 	}
 }
 
-func (m *Manager) session(path wire.Path) *session {
+func (m *Manager) instruct(path wire.Path, tell func()) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if r := m.wanted[path]; r != nil {
-		return cmp.Or(r.session, r.opening)
+	if l := m.lines[path]; l != nil && l.downs == 0 {
+		tell()
+		m.step(nil)
 	}
-	return nil
 }
 
 // NetworkChanged tests every connection and retries every failed dial at once.
-func (m *Manager) NetworkChanged() { m.networkChanged(nil) }
+func (m *Manager) NetworkChanged() { m.networkChanged(nil, networkOf(transport.LocalAddrs())) }
 
 // Info lists the wanted paths and the direct links, by role and address.
 func (m *Manager) Info() []Info {
 	var all []Info
 	m.mu.Lock()
-	for path, r := range m.wanted {
-		all = append(all, Info{path, path.Server.Addr, r.session != nil, r.trouble.explain(r.err)})
+	for _, l := range m.lines {
+		if l.wanted {
+			all = append(all, l.info())
+		}
 	}
 	m.mu.Unlock()
 	for _, d := range m.direct.Info() {
@@ -200,6 +205,7 @@ func (m *Manager) Info() []Info {
 // Close gives queued messages a moment to leave and closes every path. When it
 // returns, Handle is not running and will not run again.
 func (m *Manager) Close() {
+	m.awaitDeposits()
 	ctx, cancel := context.WithTimeout(m.ctx, flushTime)
 	defer cancel()
 	sessions := m.shut()
@@ -210,6 +216,22 @@ func (m *Manager) Close() {
 	m.Abort()
 	m.direct.Wait()
 	m.wg.Wait()
+	m.saveTickets()
+}
+
+func (m *Manager) awaitDeposits() {
+	ctx, cancel := context.WithTimeout(m.ctx, deliverTime)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.changed.Broadcast()
+	})()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for m.courier.Delivering() && ctx.Err() == nil {
+		m.changed.Wait()
+	}
 }
 
 // Abort closes every path at once, as a crash would. It does not wait for calls
@@ -229,10 +251,11 @@ func (m *Manager) shut() (open []*session) {
 	defer m.mu.Unlock()
 	m.closed = true
 	m.heartbeat.Stop()
-	for _, routes := range []map[wire.Path]*route{m.wanted, m.leaving} {
+	m.timer.Stop()
+	for _, routes := range []map[wire.Path]*route{m.routes, m.leaving} {
 		for _, r := range routes {
-			if r.session != nil {
-				open = append(open, r.session)
+			if s := cmp.Or(r.session, r.opening); s != nil {
+				open = append(open, s)
 			}
 		}
 	}

@@ -9,10 +9,10 @@ import (
 
 	"keystead.example/keystead/internal/host/direct"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/courier"
 )
 
-// route keeps one server path connected. One goroutine dials, reads and
-// delivers its events, which is what keeps them in order.
+// route keeps one server path connected, for as long as the courier wants that. One goroutine dials and reads.
 type route struct {
 	m      *Manager
 	path   wire.Path
@@ -20,14 +20,12 @@ type route struct {
 	done   chan struct{}
 	hurry  chan time.Duration // asks for the next dial within this long
 
-	endsOutage bool        // the latest session is the first of its role since they failed
-	slowName   atomic.Bool // its name is being looked up, or took long to find
+	slowName atomic.Bool // its name is being looked up, or took long to find
 
 	// Guarded by m.mu.
 	session *session
-	opening *session // one that the server has yet to welcome
-	err     error
-	trouble trouble
+	opening *session      // one that the server has yet to welcome
+	relay   *direct.Relay // the session, as hole punching knows it
 	idle    idleLimit
 	retry   Backoff
 	dialled time.Time          // when the latest dial began
@@ -78,7 +76,7 @@ func (r *route) run(ctx context.Context) {
 			return
 		}
 		delay := r.failed(err)
-		r.m.handle(Event{Path: r.path, Down: true})
+		r.report(func(c *courier.Courier, _ *line) { c.Closed(r.path) })
 		// A dial that timed out has done its waiting, so the delay counts from its start.
 		asked := retryAfter(err)
 		if cutShort := r.wait(ctx, asked, since.Add(delay)); !cutShort {
@@ -94,37 +92,21 @@ func (r *route) serve(ctx context.Context, s *session) error {
 	if !strings.Contains(r.path.Server.Addr, "://") {
 		relay.Reflector = r.path.Server.Addr
 	}
-	if r.path.Role == wire.Relay {
-		m.direct.AddRelay(relay)
-		defer m.direct.RemoveRelay(relay)
-	}
-	r.hear(s.conn.Welcome)
 	r.keepOpen(s)
-	m.handle(Event{Path: r.path, Up: true, Message: s.conn.Welcome})
-	if r.endsOutage {
-		m.outageEnded(r) // only now, since the device has just given up most of its spare servers
-	}
-	return s.receive(ctx, func(message wire.Message) {
-		switch packet, ok := message.(*wire.Packet); {
-		case !ok:
-			r.hear(message)
-		case direct.IsSignal(packet) && !m.direct.Forged(packet): // The device logs a forgery like any other.
-			m.direct.Signal(relay, packet)
-			return
-		}
-		m.handle(Event{Path: r.path, Message: message})
+	ticket := s.conn.Ticket(r.path.Channel)
+	r.report(func(c *courier.Courier, l *line) {
+		r.relay = relay
+		m.lend(l)
+		c.Welcomed(r.path, s.conn.Welcome, ticket, s.conn.Addr())
 	})
-}
-
-// hear keeps track of what the server says is wrong, and logs each new kind of it.
-func (r *route) hear(message wire.Message) {
-	r.m.mu.Lock()
-	defer r.m.mu.Unlock()
-	before := r.trouble.err
-	r.trouble.hear(r.path.Role, message)
-	if now := r.trouble.err; now != nil && (before == nil || before.Error() != now.Error()) {
-		r.m.log.Info("server does not serve", "role", r.path.Role.String(), "addr", r.path.Server.Addr, "error", now)
-	}
+	return s.receive(ctx, func(message wire.Message) {
+		// The device logs a forged signal like any other forgery.
+		if packet, ok := message.(*wire.Packet); ok && direct.IsSignal(packet) && !m.direct.Forged(packet) {
+			m.direct.Signal(relay, packet)
+		} else {
+			r.report(func(c *courier.Courier, _ *line) { c.Read(r.path, message) })
+		}
+	})
 }
 
 // failed records the end of a dial or session, and returns the back-off.
@@ -132,8 +114,8 @@ func (r *route) failed(err error) time.Duration {
 	m := r.m
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	s, wanted := r.session, !m.closed && m.wanted[r.path] == r
-	r.session, r.err = nil, err
+	s, wanted := r.session, !m.closed && m.routes[r.path] == r
+	r.session, r.relay = nil, nil
 	if errors.Is(err, errLost) {
 		r.idle.closedAfter(time.Since(s.lastHeard()))
 	}
@@ -146,10 +128,15 @@ func (r *route) failed(err error) time.Duration {
 			m.suspectAll()
 		}
 	}
-	if wanted && r.retry.failures == 0 {
-		m.log.Info("path down", "role", r.path.Role.String(), "addr", r.path.Server.Addr, "error", r.trouble.explain(err))
+	if l := m.lines[r.path]; wanted {
+		if r.retry.failures == 0 && l.err == nil {
+			m.log.Info("path down", "role", r.path.Role.String(), "addr", r.path.Server.Addr, "error", l.trouble.explain(err))
+		}
+		l.err = err
+		m.lend(l)
 	}
-	return r.retry.Next(Failure{time.Now(), m.roleUp(r.path.Role), errors.Is(err, errDropped)}, upTo)
+	spare := m.anyLine(func(l *line) bool { return l.up && l.Path.Role == r.path.Role && l.Path != r.path })
+	return r.retry.Next(Failure{time.Now(), spare, errors.Is(err, errDropped)}, upTo)
 }
 
 // turn books the route's next dial in the device's budget.
@@ -188,24 +175,4 @@ func (r *route) redial(within time.Duration) {
 	case r.hurry <- within:
 	default:
 	}
-}
-
-// roleFailed reports whether a path of a role is down after a failure. It needs m.mu.
-func (m *Manager) roleFailed(role wire.Role) bool {
-	for path, r := range m.wanted {
-		if r.err != nil && path.Role == role {
-			return true
-		}
-	}
-	return false
-}
-
-// roleUp needs m.mu.
-func (m *Manager) roleUp(role wire.Role) bool {
-	for path, r := range m.wanted {
-		if r.session != nil && path.Role == role {
-			return true
-		}
-	}
-	return false
 }

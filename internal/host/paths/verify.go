@@ -15,7 +15,7 @@ type Connections []*session
 func (m *Manager) Connections() (open Connections) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, r := range m.wanted {
+	for _, r := range m.routes {
 		if r.session != nil {
 			open = append(open, r.session)
 		}

@@ -1,13 +1,16 @@
 package paths
 
 import (
+	"hash/crc32"
 	"maps"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/internal/sync/courier"
 )
 
 const (
@@ -24,16 +27,31 @@ type machineWatcher struct {
 	mu       sync.Mutex
 	managers map[*Manager]bool
 	stop     chan struct{}
+	network  courier.Network
 }
 
-func (w *machineWatcher) add(m *Manager) {
+// add returns the network that the machine is on.
+func (w *machineWatcher) add(m *Manager) courier.Network {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if len(w.managers) == 0 {
-		w.stop = make(chan struct{})
-		go w.run(w.stop)
+		first := look{time.Now(), transport.LocalAddrs()}
+		w.stop, w.network = make(chan struct{}), networkOf(first.addrs)
+		go w.run(w.stop, first)
 	}
 	w.managers[m] = true
+	return w.network
+}
+
+// networkOf names a network by the machine's addresses on it. It leaves out the part of IPv6's that changes daily.
+func networkOf(addrs []netip.Addr) courier.Network {
+	var lasting []string
+	for _, addr := range addrs {
+		if b := addr.AsSlice(); addr.IsGlobalUnicast() {
+			lasting = append(lasting, string(b[:min(len(b), 8)]))
+		}
+	}
+	return courier.Network(crc32.ChecksumIEEE([]byte(strings.Join(slices.Compact(lasting), ""))))
 }
 
 func (w *machineWatcher) remove(m *Manager) {
@@ -46,10 +64,9 @@ func (w *machineWatcher) remove(m *Manager) {
 	}
 }
 
-func (w *machineWatcher) run(stop <-chan struct{}) {
+func (w *machineWatcher) run(stop <-chan struct{}, last look) {
 	ticker := time.NewTicker(watchEvery)
 	defer ticker.Stop()
-	last := look{time.Now(), transport.LocalAddrs()}
 	for {
 		select {
 		case <-stop:
@@ -59,10 +76,11 @@ func (w *machineWatcher) run(stop <-chan struct{}) {
 		now := look{time.Now(), transport.LocalAddrs()}
 		if lost, changed := now.since(last); changed {
 			w.mu.Lock()
-			managers := slices.Collect(maps.Keys(w.managers))
+			managers, network := slices.Collect(maps.Keys(w.managers)), networkOf(now.addrs)
+			w.network = network
 			w.mu.Unlock()
 			for _, m := range managers {
-				m.networkChanged(lost)
+				m.networkChanged(lost, network)
 			}
 		}
 		last = now

@@ -10,10 +10,12 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strings"
 	"time"
 
+	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -25,6 +27,8 @@ type DialFunc func(ctx context.Context, network, addr string) (net.Conn, error)
 type Dialer struct {
 	Dial  DialFunc
 	Proxy func(*http.Request) (*url.URL, error)
+	// AsksTicket has a server that takes datagrams send a ticket for them.
+	AsksTicket bool
 }
 
 // Stage is a step of making a connection.
@@ -86,6 +90,21 @@ type Conn struct {
 // LocalAddr returns the socket's address.
 func (c *Conn) LocalAddr() net.Addr { return c.socket.LocalAddr() }
 
+// Addr returns the address at the socket's other end, if it has one.
+func (c *Conn) Addr() netip.AddrPort {
+	tcp, _ := c.socket.RemoteAddr().(*net.TCPAddr)
+	return netip.AddrPortFrom(tcp.AddrPort().Addr().Unmap(), tcp.AddrPort().Port())
+}
+
+// Ticket returns the ticket that came with the Welcome, or nil.
+func (c *Conn) Ticket(channel wire.Name) *datagram.Ticket {
+	state := c.ConnectionState()
+	if ticket, ok := datagram.NewTicket(&state, channel, c.Welcome); ok {
+		return &ticket
+	}
+	return nil
+}
+
 // Close closes the socket and never blocks. Frames delimit themselves, so the
 // farewells of TLS and WebSocket would add nothing.
 func (c *Conn) Close() error {
@@ -146,7 +165,7 @@ func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
 		stage, err = StageWebSocket, c.upgrade(ctx, wsURL)
 	}
 	if err == nil {
-		stage, err = StageTLS, c.handshake(ctx, server.Key)
+		stage, err = StageTLS, c.handshake(ctx, server.Key, d.AsksTicket)
 	}
 	if !interrupt() {
 		err = fmt.Errorf("no answer: %w", ctx.Err())
@@ -199,9 +218,13 @@ func hostPort(u *url.URL) string {
 	return net.JoinHostPort(u.Hostname(), "80")
 }
 
-func (c *Conn) handshake(ctx context.Context, key wire.Key) error {
+func (c *Conn) handshake(ctx context.Context, key wire.Key, asksTicket bool) error {
+	config := wire.ClientTLS(key)
+	if asksTicket {
+		datagram.Offer(config)
+	}
 	c.cork = &cork{Conn: c.carrier, handshaking: true}
-	c.Conn = tls.Client(c.cork, wire.ClientTLS(key))
+	c.Conn = tls.Client(c.cork, config)
 	start := time.Now()
 	err := c.HandshakeContext(context.WithoutCancel(ctx))
 	c.RTT, c.cork.handshaking = time.Since(start), false

@@ -48,6 +48,12 @@ func (d Dialer) proxyFor(target string) (*url.URL, error) {
 	return proxy, nil
 }
 
+// ReachesDirectly reports whether neither a proxy nor a web server stands between this device and a server.
+func (d Dialer) ReachesDirectly(server wire.Server) bool {
+	proxy, err := d.proxyFor(server.Addr)
+	return !strings.Contains(server.Addr, "://") && proxy == nil && err == nil
+}
+
 // proxySetting returns the variable that names the proxy, and its value. As in curl, the one for https goes first.
 func proxySetting() (name, value string) {
 	for _, name := range []string{"HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy"} {

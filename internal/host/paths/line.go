@@ -1,0 +1,233 @@
+package paths
+
+import (
+	"cmp"
+	"slices"
+
+	"keystead.example/keystead/internal/host/direct"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/courier"
+)
+
+// line is one server path: its connection and its UDP socket, while it has them, and its events. All is guarded by Manager.mu.
+// The courier decides which of the two is used.
+type line struct {
+	courier.Want
+	wanted bool // or else it has only events left
+	socket *socket
+	lent   *direct.Relay
+
+	up         bool
+	err        error // why it is down
+	trouble    trouble
+	endsOutage bool // it is the first of its role to come up since they failed
+
+	events     []courier.Action
+	delivering bool
+	downs      int // among events. Until those are handled, what is sent is meant for a path that has gone.
+}
+
+// Keep sets the server paths to keep open.
+func (m *Manager) Keep(wants []courier.Want) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.closed {
+		return
+	}
+	wants = slices.DeleteFunc(slices.Clone(wants), func(w courier.Want) bool { return w.Path.Role == wire.Direct })
+	for _, l := range m.lines {
+		l.wanted = false
+	}
+	for i := range wants {
+		w := &wants[i]
+		if !m.takesDatagrams(w.Path.Server) {
+			w.Use = courier.Plain
+		}
+		l := cmp.Or(m.lines[w.Path], new(line))
+		l.Want, l.wanted, m.lines[w.Path] = *w, true, l
+		m.lend(l)
+	}
+	m.courier.Want(wants)
+	m.step(nil)
+	for _, l := range m.lines {
+		if !l.wanted {
+			l.closeSocket()
+			l.up, l.err, l.trouble = false, nil, trouble{}
+			m.forgetIfDone(l)
+		}
+	}
+}
+
+func (m *Manager) forgetIfDone(l *line) {
+	if !l.wanted && !l.delivering && len(l.events) == 0 {
+		delete(m.lines, l.Path)
+	}
+}
+
+// step does what the courier asks. The caller delivers the events of own, if it is not nil. It needs m.mu.
+func (m *Manager) step(own *line) {
+	if m.closed {
+		return
+	}
+	actions, wake := m.courier.Flush()
+	for _, a := range actions {
+		l := m.lines[a.Path]
+		if a.Verb < courier.Opening {
+			m.act(l, a)
+			continue
+		}
+		m.note(l, a)
+		if l.events = append(l.events, a); l != own && !l.delivering {
+			l.delivering = true
+			m.wg.Go(func() {
+				m.mu.Lock()
+				defer m.mu.Unlock()
+				m.deliver(l)
+			})
+		}
+	}
+	m.timer.Reset(wake)
+	m.saveTicketsSoon()
+	m.changed.Broadcast()
+}
+
+func (m *Manager) wake() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.step(nil)
+}
+
+func (m *Manager) act(l *line, a courier.Action) {
+	r := m.routes[l.Path]
+	switch a.Verb {
+	case courier.Transmit:
+		m.transmit(l, a.Datagram)
+	case courier.Connect:
+		m.routes[l.Path] = m.startRoute(l.Path)
+	case courier.Hangup:
+		delete(m.routes, l.Path)
+		m.leaving[l.Path] = r
+		r.leave()
+		m.lend(l)
+	case courier.Write:
+		if s := cmp.Or(r.session, r.opening); s != nil {
+			s.send(a.Message)
+		}
+	case courier.Break:
+		if s := cmp.Or(r.session, r.opening); s != nil {
+			s.fail(errDropped)
+		}
+	}
+}
+
+// note keeps track of how a path is doing, and logs each change.
+func (m *Manager) note(l *line, a courier.Action) {
+	role, addr := l.Path.Role, l.Path.Server.Addr
+	switch a.Verb {
+	case courier.Up:
+		m.log.Debug("path up", "role", role.String(), "addr", addr)
+		l.endsOutage = m.roleFailed(role) && !m.roleUp(role)
+		l.up, l.err = true, nil
+	case courier.Down:
+		if l.downs++; l.wanted {
+			l.err = cmp.Or(l.err, errDropped)
+		}
+		l.up = false
+	}
+	before := l.trouble.err
+	l.trouble.hear(role, a.Message)
+	if now := l.trouble.err; now != nil && (before == nil || before.Error() != now.Error()) {
+		m.log.Info("server does not serve", "role", role.String(), "addr", addr, "error", now)
+	}
+}
+
+// deliver hands over a line's events. It needs m.mu, which it lets go meanwhile, and l.delivering.
+func (m *Manager) deliver(l *line) {
+	for len(l.events) > 0 {
+		a := l.events[0]
+		l.events = slices.Delete(l.events, 0, 1)
+		m.mu.Unlock()
+		if a.Verb != courier.Opening {
+			m.handle(Event{
+				Path: a.Path, Message: a.Message, Leased: a.Leased,
+				Up: a.Verb == courier.Up, Down: a.Verb == courier.Down, Moved: a.Verb == courier.Moved, Missed: a.Verb == courier.Missed,
+			})
+		} else if m.config.Opening != nil && m.ctx.Err() == nil {
+			m.config.Opening(a.Path, a.Trip, a.Leased)
+		}
+		m.mu.Lock()
+		if a.Verb == courier.Down {
+			l.downs--
+		} else if a.Verb == courier.Up && l.endsOutage {
+			m.outageEnded(l.Path) // only now, since the device has just given up most of its spare servers
+		}
+	}
+	l.delivering = false
+	m.forgetIfDone(l)
+	m.changed.Broadcast()
+}
+
+// report tells the courier of a route's connection, unless that has been given up. It returns once
+// the events have been handled, so that a server cannot send faster than the device works.
+func (r *route) report(tell func(*courier.Courier, *line)) {
+	m := r.m
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.routes[r.path] != r {
+		return
+	}
+	l := m.lines[r.path]
+	tell(m.courier, l)
+	if m.step(l); !l.delivering {
+		l.delivering = true
+		m.deliver(l)
+	}
+	for l.delivering {
+		m.changed.Wait()
+	}
+}
+
+// lend gives hole punching a relay's connection while peers listen there. Its offers would make those with a lease dial. It needs m.mu.
+func (m *Manager) lend(l *line) {
+	var relay *direct.Relay
+	if r := m.routes[l.Path]; r != nil && r.session != nil && l.Path.Role == wire.Relay && l.Use != courier.Watch {
+		relay = r.relay
+	}
+	if relay == l.lent {
+		return
+	}
+	if l.lent != nil {
+		m.direct.RemoveRelay(l.lent)
+	}
+	if l.lent = relay; relay != nil {
+		m.direct.AddRelay(relay)
+	}
+}
+
+// roleFailed reports whether a path of a role is down after a failure. It needs m.mu.
+func (m *Manager) roleFailed(role wire.Role) bool {
+	return m.anyLine(func(l *line) bool { return l.Path.Role == role && !l.up && l.err != nil })
+}
+
+// roleUp needs m.mu.
+func (m *Manager) roleUp(role wire.Role) bool {
+	return m.anyLine(func(l *line) bool { return l.Path.Role == role && l.up })
+}
+
+func (m *Manager) anyLine(pass func(*line) bool) bool {
+	for _, l := range m.lines {
+		if pass(l) {
+			return true
+		}
+	}
+	return false
+}
+
+// info needs m.mu.
+func (l *line) info() Info {
+	down := l.err
+	if l.up {
+		down = nil // A dial may have failed beside a lease that works.
+	}
+	return Info{l.Path, l.Path.Server.Addr, l.up, l.trouble.explain(down)}
+}

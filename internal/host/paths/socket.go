@@ -1,0 +1,114 @@
+package paths
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+const (
+	// maxUnhandled bounds the events that datagrams can queue on one path, since nothing slows their sender down. More are lost.
+	maxUnhandled = 64
+	// maxEarly bounds the datagrams that wait for a socket to open.
+	maxEarly = 8
+)
+
+var errNoAddress = errors.New("the server's address is not known")
+
+// socket is one path's UDP socket, and is guarded by Manager.mu. It is connected, so the system drops
+// what comes from elsewhere, and reports a closed port or a missing route at once.
+type socket struct {
+	conn  net.Conn // nil until it is open
+	early [][]byte
+	close context.CancelFunc
+}
+
+// takesDatagrams reports whether the settings allow them for a server. They would go round a proxy.
+func (m *Manager) takesDatagrams(server wire.Server) bool {
+	return m.config.Tickets != nil && (m.config.Dial == nil || m.config.DialUDP != nil) && m.dialer.ReachesDirectly(server)
+}
+
+func (m *Manager) dialUDP(ctx context.Context, server wire.Server, addr netip.AddrPort) (net.Conn, error) {
+	switch {
+	case m.config.DialUDP != nil:
+		return m.config.DialUDP(ctx, "udp", server.Addr)
+	case !addr.IsValid():
+		return nil, errNoAddress
+	}
+	return net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(addr))
+}
+
+// transmit needs m.mu.
+func (m *Manager) transmit(l *line, b []byte) {
+	if l.socket == nil {
+		var addr netip.AddrPort
+		if pass := m.passes.Find(l.Path); pass != nil {
+			addr = pass.Addr
+		}
+		ctx, cancel := context.WithCancel(m.ctx)
+		s, server := &socket{close: cancel}, l.Path.Server
+		l.socket = s
+		m.wg.Go(func() {
+			if conn, err := m.dialUDP(ctx, server, addr); err == nil {
+				context.AfterFunc(ctx, func() { _ = conn.Close() })
+				m.read(l, s, conn)
+			}
+			m.socketFailed(l, s)
+		})
+	}
+	l.socket.write(b)
+}
+
+func (s *socket) write(b []byte) {
+	if s.conn == nil {
+		s.early = append(s.early[max(len(s.early)-maxEarly, 0):], b)
+	} else if _, err := s.conn.Write(b); err != nil {
+		s.close()
+	}
+}
+
+// read gives the courier a socket's datagrams, until it fails or is closed.
+func (m *Manager) read(l *line, s *socket, conn net.Conn) {
+	m.mu.Lock()
+	s.conn = conn
+	for _, b := range s.early {
+		s.write(b)
+	}
+	s.early = nil
+	m.mu.Unlock()
+	b := make([]byte, datagram.MaxSize+1)
+	for {
+		n, err := conn.Read(b)
+		if err != nil {
+			return
+		}
+		m.carried.Add(int64(n))
+		m.mu.Lock()
+		if l.socket == s && len(l.events) < maxUnhandled && m.courier.Take(l.Path, b[:n]) {
+			m.step(nil)
+		}
+		m.mu.Unlock()
+	}
+}
+
+// socketFailed leaves it to the next datagram to open another, as after the system has taken back a suspended app's.
+func (m *Manager) socketFailed(l *line, s *socket) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if l.socket == s {
+		l.closeSocket()
+		m.courier.Unreachable(l.Path)
+		m.step(nil)
+	}
+}
+
+func (l *line) closeSocket() {
+	if l.socket != nil {
+		l.socket.close()
+		l.socket = nil
+	}
+}

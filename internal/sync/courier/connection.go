@@ -1,0 +1,265 @@
+package courier
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+const (
+	// testTries is how often a line on a connection tries a datagram, to learn whether it can do without.
+	testTries = 2
+	// retestAfter is how soon a device that starts on the same network does that again.
+	retestAfter = 10 * time.Minute
+)
+
+// stage is how far a line's connection has come.
+type stage uint8
+
+const (
+	none stage = iota
+	dialling
+	opening
+	welcomed
+)
+
+// connection is what a line knows of the one that the driver keeps for it.
+type connection struct {
+	conn     stage
+	byConn   bool // no request goes by datagram until a connection has been made, and has fallen idle
+	summoned bool // one is worth a dial, but the line stays up without
+	lingers  uint8
+	owed     int // answers
+	trip     time.Duration
+	// When it last carried what a datagram could not, and when the last was given up.
+	usedAt, hungUpAt time.Duration
+	summonAt         time.Duration // before which a dial is made only if the line depends on it
+}
+
+// tendConnection dials or hangs up.
+func (c *Courier) tendConnection(l *line) {
+	switch wanted := c.needsConnection(l); {
+	case wanted && l.conn == none:
+		l.conn = dialling
+		c.do(l, Action{Verb: Connect})
+	case !wanted && l.conn != none:
+		c.hangUp(l)
+	}
+}
+
+func (c *Courier) hangUp(l *line) {
+	l.conn = none
+	c.do(l, Action{Verb: Hangup})
+}
+
+func (c *Courier) needsConnection(l *line) bool {
+	if l.Use != Watch || l.byConn || l.conn >= opening || l.hasBulk() || c.givenUp(l) {
+		return true
+	}
+	// A server can summon a device at will, and so must not set the pace of its dials.
+	asked := l.summoned || slices.ContainsFunc(l.queue, func(m wire.Message) bool { return !isToken(m) })
+	return asked && c.due(l.summonAt)
+}
+
+// hasBulk reports whether a request waits that only a connection can carry.
+func (l *line) hasBulk() bool {
+	return slices.ContainsFunc(l.queue, func(m wire.Message) bool { return !isPacket(m) })
+}
+
+// givenUp reports whether datagrams have gone unanswered for so long that the server should be dialled too.
+func (c *Courier) givenUp(l *line) bool {
+	if l.since == 0 || l.refused {
+		return l.refused
+	}
+	least := dialAfter
+	if c.heardAt >= l.since || isCheckIn(l.request) {
+		least = dialBusyAfter
+	}
+	// Once begun, a dial is not ended by another server's answer.
+	l.overdue = l.overdue || c.due(max(l.since+least, c.afterQueue(l.since)+3*l.patience()))
+	return l.overdue
+}
+
+// Opened says that a server has proved its key. What is written now leaves with Hello.
+func (c *Courier) Opened(path wire.Path, trip time.Duration) {
+	l := c.line(path)
+	if l == nil || l.conn == none {
+		return
+	}
+	if l.hungUpAt != 0 && c.now-l.hungUpAt < regretFor {
+		increment(&l.lingers)
+	} else if l.hungUpAt != 0 {
+		l.lingers = 0
+	}
+	l.conn, l.owed, l.trip, l.usedAt, l.hungUpAt, l.summoned = opening, 0, trip, c.now, 0, false
+	if !l.open {
+		if l.flight != nil && !l.flight.test {
+			l.flight = nil
+		}
+		c.open(l, trip)
+		return
+	}
+	// The same frame goes again, and no answer to its datagrams counts from now on.
+	request, queue := l.request, l.queue
+	l.request, l.queue, l.flight = nil, nil, nil
+	c.endLease(l)
+	if request != nil {
+		c.write(l, request)
+	}
+	for _, message := range queue {
+		c.write(l, message)
+	}
+	c.do(l, Action{Verb: Moved})
+	if request == nil {
+		c.do(l, Action{Verb: Missed})
+	}
+}
+
+// Welcomed follows Opened. It is given the address that answered, and a ticket if one came.
+func (c *Courier) Welcomed(path wire.Path, welcome *wire.Welcome, ticket *datagram.Ticket, addr netip.AddrPort) {
+	l := c.line(path)
+	if l == nil || l.conn != opening || !l.open {
+		return
+	}
+	if ticket != nil && c.passes != nil && l.Use != Plain {
+		c.takeTicket(l, ticket)
+	}
+	if p := l.pass; p != nil {
+		if l.overdue || l.refused && ticket == nil || l.unreachable {
+			c.doubt(l, l.since)
+		}
+		c.passes.Changed = c.passes.Changed || p.Addr != addr
+		p.Addr, p.Trip = addr, min(max(l.trip, 1), longestTrip)
+	}
+	l.conn, l.silence = welcomed, silence{}
+	if !l.up {
+		c.welcome(l, welcome)
+	} else if l.quota != welcome.Quota {
+		c.Drop(path)
+	}
+}
+
+// Read handles a message from a connection.
+func (c *Courier) Read(path wire.Path, message wire.Message) {
+	l := c.line(path)
+	if l == nil || l.conn < opening || !l.open {
+		return
+	}
+	if _, isNotice := message.(*wire.Changed); !isNotice && !isPacket(message) {
+		l.owed = max(l.owed-1, 0)
+	}
+	c.noteCarried(l, message)
+	c.do(l, Action{Verb: Receive, Message: message})
+}
+
+func (c *Courier) write(l *line, message wire.Message) {
+	if !isPacket(message) {
+		l.owed++
+	}
+	c.noteCarried(l, message)
+	c.do(l, Action{Verb: Write, Message: message})
+}
+
+// noteCarried keeps a connection for as long as it carries what datagrams could not.
+func (c *Courier) noteCarried(l *line, message wire.Message) {
+	needed := !isToken(message)
+	switch m := message.(type) {
+	case *wire.ReadBox, *wire.Changed:
+		needed = false
+	case *wire.CheckedIn:
+		needed = m.Limit != 0
+	case *wire.CheckIn:
+		size := len(m.Slot.Head) + len(m.Keep)*len(wire.PartID{})
+		for _, part := range m.Upload {
+			size += len(part.Data)
+		}
+		needed = size > datagram.MaxRequest*3/4
+	}
+	if needed {
+		l.usedAt = c.now
+	}
+}
+
+// Late says that a dial is taking so long that another server should stand in. It may yet succeed.
+func (c *Courier) Late(path wire.Path) {
+	if l := c.line(path); l != nil && (!l.open || l.dependsOnDial() || c.givenUp(l)) {
+		l.byConn = l.dependsOnDial()
+		c.down(l)
+	}
+}
+
+func (l *line) dependsOnDial() bool { return l.Use != Watch || l.byConn || l.hasBulk() }
+
+// Closed says that a dial has failed, or a connection has ended.
+func (c *Courier) Closed(path wire.Path) {
+	l := c.line(path)
+	if l == nil || l.conn == none {
+		return
+	}
+	was := l.conn
+	switch l.conn = dialling; {
+	case was == welcomed && l.open && l.Use == Watch && l.owed == 0 && c.valid(l.pass) && l.pass.Doubt == 0:
+		// It was not in use, so the server's return need not cost a handshake.
+		l.byConn = false
+		c.down(l)
+	case was >= opening || l.dependsOnDial():
+		l.byConn = true
+		c.down(l)
+	case c.givenUp(l):
+		// Neither way works, so the server or the whole network is down. Datagrams are the cheaper way to wait for it.
+		l.silence = silence{timeouts: l.timeouts, redialAt: c.now + redialGap}
+		c.down(l)
+	default:
+		l.queue = slices.DeleteFunc(l.queue, func(m wire.Message) bool { return !isToken(m) })
+		l.summoned, l.summonAt = false, c.now+redialGap
+		l.askBy(c.now)
+	}
+}
+
+// doubt notes that a connection works, and that the datagrams sent since some time did not.
+func (c *Courier) doubt(l *line, since time.Duration) {
+	if l.pass.Doubt = max(l.pass.Doubt, NonePass); c.heardAt >= since {
+		l.pass.Doubt = SomePass
+	}
+	l.pass.Network, c.passes.Changed = c.network, true
+}
+
+// testIfIdle tries for a lease, to take the place of a connection.
+func (c *Courier) testIfIdle(l *line) {
+	if l.flight == nil && c.isIdle(l) {
+		c.test(l)
+	}
+}
+
+func (c *Courier) isIdle(l *line) bool {
+	return l.Use == Watch && l.pass != nil && l.conn == welcomed && l.up && l.owed == 0 && c.due(l.usedAt+doubled(linger, l.lingers, longestLinger))
+}
+
+func (c *Courier) test(l *line) {
+	if x, ok := datagram.NewExchange(&l.pass.Ticket, &wire.Ping{}); ok {
+		l.flight = &flight{Exchange: x, test: true}
+		l.pass.TestedAt, l.pass.Network = c.world.Wall().Unix(), c.network
+	}
+}
+
+func (c *Courier) failTest(l *line) {
+	c.doubt(l, l.flight.sentAt[0])
+	l.flight, l.lease, l.timeouts, l.usedAt = nil, nil, 0, c.now
+	l.lingers = min(l.lingers+2, 16)
+}
+
+func (c *Courier) passTest(l *line) {
+	l.pass.Doubt, l.flight.test = 0, false
+	if !c.isIdle(l) {
+		l.flight = nil
+		c.endLease(l)
+		return
+	}
+	c.hangUp(l)
+	l.byConn, l.hungUpAt, l.seen, l.versioned = false, c.now, l.known, true
+	c.do(l, Action{Verb: Moved, Leased: true})
+	c.do(l, Action{Verb: Missed}) // A notice may have been on its way by the connection.
+}

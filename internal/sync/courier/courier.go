@@ -1,0 +1,237 @@
+// Package courier chooses how each message reaches a server: by datagram where it can, and by a connection where it must.
+// It stands between the scheduler, which sees one path for each server, and a driver's sockets. It has the retries, the
+// leases and the falling back, and no I/O, clock or goroutine: a driver feeds it events, calls Flush, and does what that returns.
+//
+// A path is on one transport at a time. With a ticket it opens at once, and is then watched by a lease. It moves to a
+// connection for what does not fit a datagram or gets no answer, and moves back when that connection is idle.
+package courier
+
+import (
+	"encoding/binary"
+	"io"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// World is what a Courier takes from outside. Many may share one.
+type World struct {
+	// Wall is the time of day, which may be wrong or jump. Mono never goes back.
+	Wall func() time.Time
+	Mono func() time.Duration
+	Rand io.Reader
+}
+
+// Use says what a path is wanted for.
+type Use uint8
+
+// The uses.
+const (
+	// Watch needs a connection only now and then.
+	Watch Use = iota
+	// Hold keeps one, since peers speak through it. A mailbox is still read by datagram until it is made.
+	Hold
+	// Plain keeps one, and neither uses nor gets a ticket.
+	Plain
+)
+
+// Want is a path to keep open.
+type Want struct {
+	Path wire.Path
+	Use  Use
+}
+
+// Wants gives some paths one use.
+func Wants(use Use, paths []wire.Path) (wants []Want) {
+	for _, path := range paths {
+		wants = append(wants, Want{path, use})
+	}
+	return wants
+}
+
+// Verb is the kind of an Action.
+type Verb uint8
+
+// The first verbs are for the driver's sockets. The rest are for the scheduler, which has a method for each.
+const (
+	// Transmit sends Datagram. Each path needs a source port of its own.
+	Transmit Verb = iota
+	// Connect dials, and redials at the driver's own pace, until Hangup. The driver reports with Opened, Welcomed, Read, Late and Closed.
+	Connect
+	// Hangup ends that. Nothing more must be reported of the connection.
+	Hangup
+	// Write puts Message on the connection.
+	Write
+	// Break closes a connection whose server is at fault. Closed and a redial follow.
+	Break
+
+	// Opening says that messages can be sent, and gives the Trip. With Leased, nothing has been heard from the server yet.
+	Opening
+	// Up has the *wire.Welcome in Message.
+	Up
+	// Down says that the path has closed, or could not be opened.
+	Down
+	// Receive has a Message.
+	Receive
+	// Moved says that an open path has changed transport, and is Leased or not.
+	Moved
+	// Missed says that a notice or a Packet may have been lost.
+	Missed
+)
+
+// Action is one thing for the driver to do.
+type Action struct {
+	Verb     Verb
+	Leased   bool // the path has no connection, so anything large must wait for a dial
+	Path     wire.Path
+	Datagram []byte
+	Message  wire.Message
+	Trip     time.Duration
+}
+
+// Courier is one device's dealings with its servers.
+type Courier struct {
+	world  *World
+	passes *Passes
+	lines  []*line
+	out    []Action
+
+	now, wakeAt time.Duration
+	network     Network
+	sampled     bool          // a round trip has been timed on this network
+	heardAt     time.Duration // when any server last answered a datagram
+	movedAt     time.Duration // when a piece of any answer last came
+	// When all leases were last asked, and when a token last brought that about.
+	beatAt, calledAt time.Duration
+	window
+}
+
+// New returns a Courier that uses and updates passes. With nil it sends no datagram.
+func New(world *World, passes *Passes, network Network) *Courier {
+	c := &Courier{world: world, passes: passes, network: network, window: window{size: firstWindow}}
+	c.tick()
+	c.beatAt = c.now
+	return c
+}
+
+// tick reads the clock. Zero is kept to mean never.
+func (c *Courier) tick() { c.now = c.world.Mono() + time.Hour }
+
+// line begins the handling of an event. It returns nil for a path that is not wanted.
+func (c *Courier) line(path wire.Path) *line {
+	c.tick()
+	for _, l := range c.lines {
+		if l.Path.Channel == path.Channel && l.Path == path {
+			return l
+		}
+	}
+	return nil
+}
+
+// Want sets the paths to keep open.
+func (c *Courier) Want(wants []Want) {
+	c.tick()
+	c.lines = slices.DeleteFunc(c.lines, func(l *line) bool {
+		unwanted := !slices.ContainsFunc(wants, func(w Want) bool { return w.Path == l.Path })
+		if unwanted {
+			c.leave(l)
+		}
+		return unwanted
+	})
+	for _, w := range wants {
+		if l := c.line(w.Path); l != nil {
+			l.Use = w.Use
+		} else {
+			l = &line{Want: w}
+			c.lines = append(c.lines, l)
+			c.begin(l)
+		}
+	}
+}
+
+// NetworkChanged follows a change of address, or a sleep. No answer to an earlier try counts after it.
+func (c *Courier) NetworkChanged(network Network) {
+	c.tick()
+	c.network, c.sampled, c.window = network, false, window{size: firstWindow}
+	for _, l := range c.lines {
+		l.flight, l.lease, l.silence, l.resets, l.failures, l.lingers = nil, nil, silence{}, 0, 0, 0
+		if l.conn >= opening {
+			l.usedAt = c.now
+		} else if l.tryAt = c.now + gather; !l.open {
+			c.begin(l)
+		}
+	}
+}
+
+// Suspect has every server tried soon, since a connection has been lost or has come back, and the cause may be common to all.
+func (c *Courier) Suspect() {
+	c.tick()
+	for _, l := range c.lines {
+		switch {
+		case l.lease != nil && c.now-l.heardAt > freshFor:
+			l.askBy(c.now + c.upTo(suspectWithin))
+		case !l.open && !l.byConn:
+			l.flight, l.silence, l.tryAt = nil, silence{}, c.now+c.upTo(firstBackoff)
+		}
+	}
+}
+
+// Flush returns what is to be done, in order, and how soon it must be called again. It is due after any other call.
+func (c *Courier) Flush() (actions []Action, wake time.Duration) {
+	c.tick()
+	c.wakeAt = c.now + longestWake
+	c.beat()
+	// First tries have the window before repeats.
+	for _, repeats := range []bool{false, true} {
+		for _, l := range c.lines {
+			if (l.flight != nil) == repeats {
+				c.tend(l)
+			}
+		}
+	}
+	actions, c.out = c.out, nil
+	return actions, c.wakeAt - c.now
+}
+
+// Delivering reports whether closing now could lose a deposit. A bare statement that is on its way to several mailboxes is left to chance.
+func (c *Courier) Delivering() bool {
+	bare := 0
+	for _, l := range c.lines {
+		if slices.ContainsFunc(l.queue, isCheckIn) {
+			return true
+		}
+		if checkIn, ok := l.request.(*wire.CheckIn); ok && l.up {
+			if bare++; len(checkIn.Upload) > 0 || l.flight == nil || len(l.flight.sentAt) == 0 {
+				return true
+			}
+		}
+	}
+	return bare == 1 && !slices.ContainsFunc(c.lines, func(l *line) bool { return l.up && l.Path.Role == wire.Mailbox && l.request == nil })
+}
+
+// due reports whether a time has come, and otherwise has Flush called then.
+func (c *Courier) due(at time.Duration) bool {
+	if at > c.now {
+		c.wakeAt = min(c.wakeAt, at)
+	}
+	return at <= c.now
+}
+
+func (c *Courier) do(l *line, a Action) {
+	a.Path = l.Path
+	c.out = append(c.out, a)
+}
+
+func (c *Courier) upTo(d time.Duration) time.Duration {
+	var b [8]byte
+	_, _ = io.ReadFull(c.world.Rand, b[:]) // It never fails.
+	return time.Duration(binary.BigEndian.Uint64(b[:]) % uint64(d+1))
+}
+
+// doubled returns d, doubled so many times, up to a limit.
+func doubled(d time.Duration, times uint8, limit time.Duration) time.Duration {
+	return min(d<<min(times, 16), limit)
+}
+
+func increment(n *uint8) { *n = min(*n, 254) + 1 }

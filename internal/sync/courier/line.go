@@ -1,0 +1,232 @@
+package courier
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// maxQueued bounds the Packets that wait for a lease or a connection. The scheduler bounds its requests itself.
+const maxQueued = 32
+
+// line is one wanted path.
+type line struct {
+	Want
+	pass *Pass
+
+	open, up bool   // as the scheduler has been told
+	quota    uint32 // likewise
+	upAt     time.Duration
+	failures uint8 // how often in a row it has gone down soon after opening
+
+	request wire.Message   // the read or check-in that is outstanding, unless it is on the connection
+	queue   []wire.Message // all else that waits: tokens for a lease, and the rest for a connection
+	flight  *flight
+	tryAt   time.Duration // before which no Ping is sent
+	silence
+	watch
+	connection
+}
+
+// silence is what a line knows while its datagrams go unanswered.
+type silence struct {
+	since    time.Duration // when the first was sent that a dial should follow
+	redialAt time.Duration // before which none is, because the last failed
+	timeouts uint8
+	overdue  bool // it is time for that dial
+	// There is a sign, which anyone could forge, that waiting is of no use. With unreachable it came from the network.
+	refused, unreachable bool
+}
+
+// begin opens a line by datagram if it can. The first request then needs no round trip before it.
+func (c *Courier) begin(l *line) {
+	if c.passes != nil && l.Use != Plain {
+		l.pass = c.passes.Find(l.Path)
+	}
+	usable := c.valid(l.pass) && (l.Use == Watch || l.Path.Role == wire.Mailbox)
+	if l.byConn = !usable || l.pass.Doubt != 0; !l.byConn {
+		l.tryAt = c.now + gather
+		c.open(l, l.pass.Trip)
+	} else if usable && (l.pass.Network != c.network || !c.within(l.pass.TestedAt, retestAfter)) {
+		c.test(l)
+	}
+}
+
+func (c *Courier) leave(l *line) {
+	if l.request == nil { // or else the server has replaced it
+		c.endLease(l)
+	}
+	if l.conn != none {
+		c.do(l, Action{Verb: Hangup})
+	}
+	if l.open || l.conn >= opening {
+		c.down(l)
+	}
+}
+
+func (c *Courier) open(l *line, trip time.Duration) {
+	l.open, l.versioned = true, false
+	c.do(l, Action{Verb: Opening, Trip: trip, Leased: l.conn < opening})
+}
+
+func (c *Courier) welcome(l *line, welcome *wire.Welcome) {
+	l.up, l.upAt, l.quota = true, c.now, welcome.Quota
+	c.do(l, Action{Verb: Up, Message: welcome})
+}
+
+// down forgets all that the scheduler has sent, and plans the next try.
+func (c *Courier) down(l *line) {
+	if l.up && c.now-l.upAt > linger {
+		l.failures = 0
+	}
+	if l.open {
+		l.flight, l.tryAt = nil, c.now+c.upTo(doubled(firstBackoff, l.failures, longestBackoff))
+		increment(&l.failures)
+	}
+	l.open, l.up, l.request, l.queue, l.lease, l.summoned = false, false, nil, nil, nil, false
+	c.do(l, Action{Verb: Down})
+}
+
+// Send puts a message on a path, or drops it if that is not open. The message must not change afterwards.
+func (c *Courier) Send(path wire.Path, message wire.Message) {
+	l := c.line(path)
+	_, isRead := message.(*wire.ReadBox)
+	switch {
+	case l == nil || !l.open:
+	case l.conn >= opening:
+		c.write(l, message)
+	case isRead || isCheckIn(message):
+		// Only a device that is leaving sends a second before the first is answered, and it awaits neither.
+		l.request, l.flight = message, nil
+	case !isPacket(message) || len(l.queue) < maxQueued:
+		l.queue = append(l.queue, message)
+	}
+}
+
+// Drop closes a path whose server the scheduler has given up.
+func (c *Courier) Drop(path wire.Path) {
+	l := c.line(path)
+	if l == nil || !l.open {
+		return
+	}
+	// A bad answer may be that of a thief with the ticket, so the server must prove its key. A late one calls for no handshake.
+	if l.byConn = l.byConn || l.request == nil; l.conn >= opening {
+		l.open, l.up = false, false
+		c.do(l, Action{Verb: Break})
+	} else {
+		c.down(l)
+	}
+}
+
+// Take handles a datagram, and reports whether it was meant for this path. It keeps no part of b.
+func (c *Courier) Take(path wire.Path, b []byte) bool {
+	l := c.line(path)
+	if l != nil && l.flight != nil {
+		if progress, ok := l.flight.Take(b); ok {
+			c.takeProgress(l, progress)
+			return true
+		}
+	}
+	if l != nil && l.lease != nil {
+		if down, ok := l.lease.Take(b); ok {
+			c.takeDown(l, down)
+			return true
+		}
+	}
+	return false
+}
+
+// Unreachable says that a datagram could not be sent, or that the server's port is closed.
+func (c *Courier) Unreachable(path wire.Path) {
+	if l := c.line(path); l != nil && l.since != 0 {
+		l.refused, l.unreachable = true, true
+	}
+}
+
+// tend does what is due on a line.
+func (c *Courier) tend(l *line) {
+	if l.byConn || l.conn >= opening {
+		c.testIfIdle(l)
+	} else {
+		c.reportGap(l)
+		c.tendLease(l)
+		c.launch(l)
+	}
+	c.tendFlight(l)
+	c.tendConnection(l)
+}
+
+// await notes that a datagram has been sent which the server should answer.
+func (c *Courier) await(l *line) {
+	if l.since == 0 && c.now >= l.redialAt {
+		l.since = c.now
+	}
+}
+
+// heard follows a server's answer to all that was awaited.
+func (c *Courier) heard(l *line) { l.silence, l.heardAt, c.heardAt = silence{}, c.now, c.now }
+
+// patience is how long a first try is given, going by the server's last answers.
+func (l *line) patience() time.Duration {
+	wait := l.pass.Trip*5/4 + slack
+	if isCheckIn(l.request) {
+		wait += diskWait
+	}
+	return wait
+}
+
+// timeout is how long the next try or ask is given.
+func (c *Courier) timeout(l *line) time.Duration {
+	wait := l.patience()
+	if !c.sampled && l.pass.Network != c.network {
+		wait = max(wait, blindWait)
+	}
+	if l.timeouts == 0 {
+		return wait
+	}
+	wait = doubled(wait, l.timeouts, max(2*wait, c.slowestPace(l)))
+	return wait - c.upTo(wait/4)
+}
+
+// slowestPace is the longest between two tries. All the paths that are down share one turn, so that
+// a device's load on servers in trouble does not grow with their number.
+func (c *Courier) slowestPace(l *line) (pace time.Duration) {
+	for _, other := range c.lines {
+		if other.up && other.Path.Role == l.Path.Role && l.timeouts > spareAfter {
+			return longestBackoff
+		}
+		if !other.up || other == l {
+			pace += turnGap
+		}
+	}
+	return min(pace, longestBackoff)
+}
+
+// afterQueue returns from when a datagram that was sent at some time can be blamed for having no answer.
+func (c *Courier) afterQueue(sent time.Duration) time.Duration {
+	return min(max(sent, c.movedAt), sent+longestQueue)
+}
+
+// timeTrip follows an answer that waited for no disk. The estimate rises at once, and falls by halves.
+func (c *Courier) timeTrip(l *line, took time.Duration) {
+	took = min(max(took, 1), longestTrip)
+	l.pass.Trip, c.sampled = max(took, (l.pass.Trip+took)/2), true
+}
+
+func isCheckIn(m wire.Message) bool {
+	_, ok := m.(*wire.CheckIn)
+	return ok
+}
+
+func isPacket(m wire.Message) bool {
+	_, ok := m.(*wire.Packet)
+	return ok
+}
+
+// isToken reports whether a lease can carry a message.
+func isToken(m wire.Message) bool {
+	p, ok := m.(*wire.Packet)
+	return ok && len(p.Data) <= datagram.MaxToken
+}
