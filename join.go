@@ -245,7 +245,7 @@ func (j *joining) ask(ctx context.Context, m *pairing.Message, wrapping func() c
 			}
 		}
 	})
-	config.Opening = func(path wire.Path, _ time.Duration) { send(path) }
+	config.Opening = func(path wire.Path, _ time.Duration, _ bool) { send(path) }
 	config.NoPunching = true
 	manager = paths.New(config)
 	defer manager.Abort()

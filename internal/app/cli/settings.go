@@ -45,7 +45,7 @@ var valueForms = map[string]string{
 }
 
 // networkSettings are taken by every command that uses the network.
-var networkSettings = []string{"no-discovery", "no-punching", "no-servers", "servers-only", "listen", "peer", "no-push", "push-server"}
+var networkSettings = []string{"no-discovery", "no-punching", "no-servers", "servers-only", "tcp-only", "listen", "peer", "no-push", "push-server"}
 
 // settings are this device's own choices. Each has one name, as a flag, in
 // KEYSTEAD_NETWORK and in the settings file, and the first of those wins.
@@ -70,10 +70,11 @@ func (s *settings) flags() *pflag.FlagSet {
 	s.set.BoolVar(&s.network.NoDiscovery, "no-discovery", false, "do not look for devices on the local network")
 	s.set.BoolVar(&s.network.NoPunching, "no-punching", false, "do not try for direct links through NATs")
 	s.set.BoolVar(&s.network.NoServers, "no-servers", false, "contact no relay or mailbox: direct links only")
-	// servers-only opens no UDP socket and sends no push but to a push-server. With direct links off, a first wake took
+	// servers-only makes no direct link and sends no push but to a push-server. With direct links off, a first wake took
 	// 16.1-20.6 kB against 19.6-25.3, and later ones about the same (journal/direct-links.md, an earlier build).
 	// It is off because nothing then syncs when the servers fail. Turn it on where only they may be contacted.
 	s.set.BoolVar(&s.serversOnly, "servers-only", false, "contact only the vault's servers, their list's publisher and any --push-server")
+	s.set.BoolVar(&s.network.TCPOnly, "tcp-only", false, "open no UDP socket: no datagrams to servers, and no direct links")
 	s.set.StringVar(&s.network.Listen, "listen", "", "UDP `address` for direct links (default: any free port)")
 	s.set.StringSliceVar(&s.network.Peers, "peer", nil, "fixed UDP `address` of another device; may be repeated")
 	s.set.BoolVar(&s.network.NoPush, "no-push", false, "wake no phone, except through a --push-server")
@@ -114,6 +115,9 @@ func (s *settings) check() error {
 	n := s.network
 	if s.serversOnly && (n.NoServers || n.Listen != "" || len(n.Peers) > 0) {
 		return errors.New("servers-only cannot be combined with no-servers, listen or peer")
+	}
+	if n.TCPOnly && (n.NoServers || n.Listen != "" || len(n.Peers) > 0) {
+		return errors.New("tcp-only cannot be combined with no-servers, listen or peer, which need UDP")
 	}
 	if s.autoLock < 0 {
 		return errors.New("auto-lock cannot be negative")

@@ -14,7 +14,7 @@ import (
 type line struct {
 	courier.Want
 	wanted bool // or else it has only events left
-	socket *socket
+	socket *udpSocket
 	lent   *direct.Relay
 
 	up         bool

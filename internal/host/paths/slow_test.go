@@ -18,7 +18,7 @@ func TestFirstRequestLeavesBeforeWelcome(t *testing.T) {
 		var m *Manager
 		m = New(Config{
 			Dial: w.dial, NoDiscovery: true, NoPunching: true, Handle: w.record,
-			Opening: func(path wire.Path, _ time.Duration) { m.Send(path, &wire.Ping{}) },
+			Opening: func(path wire.Path, _ time.Duration, _ bool) { m.Send(path, &wire.Ping{}) },
 		})
 		defer m.Close()
 		m.Want(w.paths)

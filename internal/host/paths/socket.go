@@ -19,9 +19,9 @@ const (
 
 var errNoAddress = errors.New("the server's address is not known")
 
-// socket is one path's UDP socket, and is guarded by Manager.mu. It is connected, so the system drops
+// udpSocket is one path's UDP socket, and is guarded by Manager.mu. It is connected, so the system drops
 // what comes from elsewhere, and reports a closed port or a missing route at once.
-type socket struct {
+type udpSocket struct {
 	conn  net.Conn // nil until it is open
 	early [][]byte
 	close context.CancelFunc
@@ -50,7 +50,7 @@ func (m *Manager) transmit(l *line, b []byte) {
 			addr = pass.Addr
 		}
 		ctx, cancel := context.WithCancel(m.ctx)
-		s, server := &socket{close: cancel}, l.Path.Server
+		s, server := &udpSocket{close: cancel}, l.Path.Server
 		l.socket = s
 		m.wg.Go(func() {
 			if conn, err := m.dialUDP(ctx, server, addr); err == nil {
@@ -63,7 +63,7 @@ func (m *Manager) transmit(l *line, b []byte) {
 	l.socket.write(b)
 }
 
-func (s *socket) write(b []byte) {
+func (s *udpSocket) write(b []byte) {
 	if s.conn == nil {
 		s.early = append(s.early[max(len(s.early)-maxEarly, 0):], b)
 	} else if _, err := s.conn.Write(b); err != nil {
@@ -72,7 +72,7 @@ func (s *socket) write(b []byte) {
 }
 
 // read gives the courier a socket's datagrams, until it fails or is closed.
-func (m *Manager) read(l *line, s *socket, conn net.Conn) {
+func (m *Manager) read(l *line, s *udpSocket, conn net.Conn) {
 	m.mu.Lock()
 	s.conn = conn
 	for _, b := range s.early {
@@ -96,7 +96,7 @@ func (m *Manager) read(l *line, s *socket, conn net.Conn) {
 }
 
 // socketFailed leaves it to the next datagram to open another, as after the system has taken back a suspended app's.
-func (m *Manager) socketFailed(l *line, s *socket) {
+func (m *Manager) socketFailed(l *line, s *udpSocket) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if l.socket == s {

@@ -17,6 +17,8 @@ import (
 
 	"golang.org/x/net/http/httpproxy"
 	netproxy "golang.org/x/net/proxy"
+
+	"keystead.example/keystead/internal/proto/wire"
 )
 
 const (

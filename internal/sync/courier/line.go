@@ -1,7 +1,6 @@
 package courier
 
 import (
-	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/proto/datagram"
