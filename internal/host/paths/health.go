@@ -61,10 +61,8 @@ func (m *Manager) suspectAll() {
 }
 
 // outageEnded hurries the other paths when the first of a role has come back, unless
-// that one is merely flapping.
+// that one is merely flapping. It needs m.mu.
 func (m *Manager) outageEnded(first wire.Path) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	if !m.budget.EndsOutage(time.Now()) {
 		return
 	}

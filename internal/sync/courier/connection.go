@@ -78,8 +78,15 @@ func (c *Courier) givenUp(l *line) bool {
 	if c.heardAt >= l.since || isCheckIn(l.request) {
 		least = dialBusyAfter
 	}
+	from, wait := l.since, 3*l.patience()
+	if l.request == nil {
+		wait = min(wait, dialIdleBy)
+	}
+	if l.timeouts < 2 { // Those have allowed for the queue already.
+		from = c.afterQueue(from)
+	}
 	// Once begun, a dial is not ended by another server's answer.
-	l.overdue = l.overdue || c.due(max(l.since+least, c.afterQueue(l.since)+3*l.patience()))
+	l.overdue = l.overdue || c.due(max(l.since+least, from+wait))
 	return l.overdue
 }
 

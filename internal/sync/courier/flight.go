@@ -107,10 +107,22 @@ func (c *Courier) try(l *line) {
 	}
 	f.sentAt = append(f.sentAt, c.now)
 	f.from, f.wait, f.lost, f.leased = c.now, c.timeout(l), true, false
+	if l.awaitsBacklog() {
+		f.wait += pieceWait
+	}
 	l.askAt, l.askedAt, c.passes.Changed = 0, 0, true
+	if f.wait >= redialGap {
+		l.redialAt = 0 // The next try would be too late.
+	}
 	if !f.test {
 		c.await(l)
 	}
+}
+
+// awaitsBacklog reports whether a line's request leaves room for more than one full datagram can pay for.
+func (l *line) awaitsBacklog() bool {
+	read, ok := l.request.(*wire.ReadBox)
+	return ok && read.Backlog > 3*datagram.MaxSize
 }
 
 // padding returns how many full datagrams a try should fill. A server sends an address that is not proved only three times what came from it.
@@ -124,7 +136,7 @@ func (c *Courier) padding(l *line) int {
 		return 1
 	case !isRead || read.Backlog == 0 || c.proved(l.pass):
 		return 0
-	case len(l.flight.sentAt) > 0 || slices.ContainsFunc(c.lines, padded):
+	case len(l.flight.sentAt) > 0 || !l.awaitsBacklog() || slices.ContainsFunc(c.lines, padded):
 		return 1
 	}
 	return backlogPadding
@@ -168,7 +180,10 @@ func (c *Courier) takeProgress(l *line, p datagram.Progress) {
 		c.heard(l)
 		f.from, f.wait, f.lost = c.now, min(max(p.Busy, l.patience()), longestBusy), false
 	default: // A piece has come, so the next may be just behind it.
-		f.from, f.wait, c.movedAt = c.now, max(f.wait, l.patience()), c.now
+		if f.from, c.movedAt = c.now, c.now; p.Lease != nil && latest && l.timeouts == 0 {
+			f.wait = 0 // The round trip now includes a piece's time on the link.
+		}
+		f.wait = max(f.wait, l.patience())
 	}
 	if l.flight == f && f.answered && f.leased {
 		l.flight = nil

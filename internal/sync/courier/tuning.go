@@ -14,6 +14,9 @@ const (
 	slack, blindWait = 50 * time.Millisecond, time.Second
 	// diskWait is added for a check-in, which is answered only once it is durable.
 	diskWait = 250 * time.Millisecond
+	// pieceWait is added for a read that may draw many datagrams: the first takes that long on the slowest
+	// link, and a needless repeat would bring them all again.
+	pieceWait = 180 * time.Millisecond
 	// longestTrip bounds what one slow answer can do to later waits.
 	longestTrip = 2 * time.Second
 	// While pieces of other answers arrive, a try may only be queued behind them. That excuses it for longestQueue.
@@ -35,6 +38,8 @@ const (
 	// A server is dialled once two tries have had their time, but not before dialAfter. If datagrams are known to
 	// pass it is more likely busy, and a handshake would add to that, so it has dialBusyAfter.
 	dialAfter, dialBusyAfter = 300 * time.Millisecond, 1500 * time.Millisecond
+	// An ask may come askEvery after the news, which leaves little of the 30 seconds, however slow the last answer was.
+	dialIdleBy = 1800 * time.Millisecond
 	// If that dial fails too, the next follows the first unanswered try after redialGap.
 	redialGap = 10 * time.Second
 	// A path that is down is tried after firstBackoff, and then ever more rarely, until the device sends one try in each turnGap.
