@@ -12,13 +12,13 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 )
 
-// Of twelve relays one works, so three codes in four rank only dead ones first.
+// Of five relays one works, so two codes in five rank only dead ones first. The vault itself uses no more than five.
 func TestAPairingFindsTheServerThatWorks(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 0, 0)
 	live := w.serve(wire.Relay)
 	list := serverlist.List{Serial: 1, Relays: []wire.Server{live}}
-	for i := range 11 {
+	for i := range 4 {
 		list.Relays = append(list.Relays, wire.Server{Addr: fmt.Sprintf("gone%d.test:443", i), Key: wire.Key{byte(i + 1)}})
 	}
 	w.list = list.Marshal()
@@ -33,7 +33,7 @@ func TestAPairingFindsTheServerThatWorks(t *testing.T) {
 	var err error
 	sponsor.Vault, _, err = keystead.Create(w.context(sponsor), sponsor.options, w.setup("sponsor"))
 	w.ok(err)
-	for i := range 6 {
+	for i := range 10 {
 		invitation, err := sponsor.Invite()
 		w.ok(err)
 		d, setup, code := w.blank(), w.setup(fmt.Sprint("d", i)), invitation.Words

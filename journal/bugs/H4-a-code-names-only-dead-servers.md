@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** `Invite` returns when a server has answered, and names those first that work. If none does within 2 s, it goes on to twelve of each role. So does a newcomer with the list and only the words. Drawing a new code instead was not taken: it would not help a newcomer whose own network blocks the first three.
 
-**Left.** With every server silent, the code appears after 4 s.
+**Left.** With every server silent, the code appears after 4 s. The newcomer then fetches the vault through the vault's own servers, so one of those must work too.
 
-**Tests.** `TestAPairingFindsTheServerThatWorks`, where one relay of twelve is alive. It failed before.
+**Tests.** `TestAPairingFindsTheServerThatWorks`, where one relay of five is alive. It failed before.

@@ -72,9 +72,10 @@ func TestLocalNetworkHeals(t *testing.T) {
 func TestModesContactNothingElse(t *testing.T) {
 	begin(t)
 	const (
-		servers = "ip daddr 198.51.100.1-198.51.100.3 tcp dport 443"
-		localV4 = "ip daddr { 192.168.1.0/24, 224.0.0.251, 127.0.0.1 } meta l4proto { udp, icmp }"
-		localV6 = "ip6 daddr { fe80::/10, ff02::fb, ::1 } meta l4proto udp"
+		servers   = "ip daddr 198.51.100.1-198.51.100.3 tcp dport 443"
+		datagrams = "ip daddr 198.51.100.1-198.51.100.3 udp dport 443"
+		localV4   = "ip daddr { 192.168.1.0/24, 224.0.0.251, 127.0.0.1 } meta l4proto { udp, icmp }"
+		localV6   = "ip6 daddr { fe80::/10, ff02::fb, ::1 } meta l4proto udp"
 	)
 	for _, c := range []struct {
 		name           string
@@ -82,7 +83,8 @@ func TestModesContactNothingElse(t *testing.T) {
 		strays         bool
 	}{
 		{"no-servers", []string{"--no-servers"}, []string{localV4, localV6}, false},
-		{"servers-only", []string{"--servers-only"}, []string{servers}, false},
+		{"servers-only", []string{"--servers-only"}, []string{servers, datagrams}, false},
+		{"tcp-only", []string{"--tcp-only"}, []string{servers}, false},
 		{"default-beyond-local", nil, []string{localV4, localV6}, true}, // these two show that the meter works
 		{"default-beyond-servers", nil, []string{servers}, true},
 	} {
