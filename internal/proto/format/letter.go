@@ -53,7 +53,19 @@ type Letter struct {
 	HeldEarlier []Digest `cbor:"42,keyasint,omitempty"`
 	// Outsiders names writers of deposits for which nobody need wait.
 	Outsiders *Outsiders `cbor:"60,keyasint,omitempty"`
+	// Muster says whether the sender is waiting for its peers after an outage.
+	Muster MusterStage `cbor:"62,keyasint,omitempty"`
 }
+
+// MusterStage decides only when answers are sent.
+type MusterStage uint8
+
+// The stages.
+const (
+	NoMuster      MusterStage = iota
+	Mustering                 // the sender needs no answer until the reader's own wait is over
+	MusterClosing             // this statement ends the sender's wait
+)
 
 // Outsiders names link keys that are in no stored admission, and have shown that they are not paired.
 type Outsiders struct {

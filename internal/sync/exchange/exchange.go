@@ -35,6 +35,8 @@ type Exchange struct {
 	replica *replica.Replica
 	// Copied goes into letters: another device has lately spoken with this one's key.
 	Copied bool
+	// Muster goes into those for live paths.
+	Muster format.MusterStage
 
 	rand   io.Reader
 	serial uint64
@@ -120,6 +122,7 @@ func (x *Exchange) SealFull(letter *format.Letter, readers ...*replica.Peer) []b
 // SealLive closes a letter for a live path. Its statement leaves out what all the readers should know, and
 // the revisions in enclosed.
 func (x *Exchange) SealLive(letter *format.Letter, enclosed []*history.Node, readers ...*replica.Peer) []byte {
+	letter.Muster = x.Muster
 	needsAll := func(p *replica.Peer) bool { return x.note(p).spellOut || p.Stranger || p.Stated.Outdated() }
 	if letter.Statement == nil || slices.ContainsFunc(readers, needsAll) {
 		return x.SealFull(letter, readers...)

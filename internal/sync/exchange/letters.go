@@ -172,6 +172,12 @@ func NewsTo(p, reader *replica.Peer) bool {
 	return p != reader && (row == nil || row.Echo < p.News)
 }
 
+// Echoes reports whether a reader has shown that it holds a peer's latest statement.
+func Echoes(reader, p *replica.Peer) bool {
+	row := reader.Stated.Row(p.ID)
+	return row != nil && row.Echo >= p.Stated.Counter
+}
+
 // OffServers reports whether a peer was last heard by a direct link or a bundle, so that its statement
 // reaches the others only if it is passed on.
 func OffServers(p *replica.Peer) bool {

@@ -106,6 +106,9 @@ func (s *Scheduler) nextWake() time.Duration {
 	if !s.online {
 		return wake
 	}
+	if m := s.mustering; m != nil {
+		add(m.Next(m.facts()))
+	}
 	add(s.roundDeadlines()...)
 	add(s.pathDeadlines()...)
 	add(s.spreadAt, s.traceAt)

@@ -92,6 +92,9 @@ func (o observer) Signed(statement *format.SignedStatement) {
 
 func (o observer) Heard(known *replica.Peer, moved bool) {
 	s, p := o.s, o.s.peer(known.ID)
+	if s.mustering != nil {
+		s.mustering.Stated(known.ID, s.now)
+	}
 	s.x.Unspare(known)
 	s.x.SetSpellOut(known, s.copied(p))
 	if p.known.Stated.Restored {

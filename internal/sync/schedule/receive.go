@@ -181,6 +181,9 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	if m.Stated != nil && m.Stated.Hash == p.known.Stated.Hash {
 		s.noteCarried(p.source(from.link, false))
 	}
+	if s.mustering != nil {
+		s.mustering.heard(p, m)
+	}
 	if m.SpellOut {
 		s.x.SetSpellOut(p.known, true)
 	}

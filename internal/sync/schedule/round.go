@@ -19,7 +19,8 @@ type round struct {
 	glanced        bool   // a mailbox has answered since the replica was last told that they all had
 	telling        telling
 	tellingAnswers uint64
-	reopenedAt     time.Duration
+	reopenedAt     time.Duration // when an outage last ended
+	mustering      *mustering    // nil unless the device is waiting for its peers since
 	advancedAt     time.Duration // when what this device holds last changed
 }
 
@@ -36,6 +37,9 @@ func (s *Scheduler) Refresh(hurry bool) { s.newRound, s.hurry = true, s.hurry ||
 func (s *Scheduler) startRound() {
 	s.replica.Outdate()
 	s.replica.RequestUpkeep()
+	if s.reopenedAt > s.roundAt && s.mustering == nil {
+		s.mustering = newMustering(s)
+	}
 	s.newRound, s.roundOver, s.roundAt, s.roundCounter = false, false, s.now, s.replica.Counter()+1
 	s.greeting, s.attached, s.telling = greeting{}, nil, telling{}
 	s.sooner(&s.traceAt, tuning.roundLimit) // The last run may have been killed before it left one.
@@ -82,7 +86,7 @@ func (s *Scheduler) Idle() bool { return s.roundOver && !s.newRound && !s.busy()
 
 func (s *Scheduler) busy() bool {
 	working := func(l *link) bool { return l.box != nil && !l.failing && s.boxWorking(l.box) }
-	return s.fetching() || s.uploadTo != nil || s.announce || len(s.greetings)+len(s.fresh)+len(s.putOff) > 0 || s.shareAt != 0 || s.anyLink(working) || s.waitsUntil() > s.now
+	return s.mustering != nil || s.fetching() || s.uploadTo != nil || s.announce || len(s.greetings)+len(s.fresh)+len(s.putOff) > 0 || s.shareAt != 0 || s.anyLink(working) || s.waitsUntil() > s.now
 }
 
 // waitsUntil returns how long an answer that is expected may still take.

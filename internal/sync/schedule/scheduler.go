@@ -134,13 +134,21 @@ func (s *Scheduler) Flush() (Output, error) {
 	s.replica.CatchUp()
 	s.hearConfessions()
 	s.takeNews()
+	if s.mustering != nil {
+		s.mustering.review()
+	}
 	if s.online {
 		s.push()
 		s.download()
 		s.holdRepeats()
-		s.speak()
-		s.serve()
-		s.callPeers()
+		if s.mustering != nil {
+			s.mustering.speak()
+			s.serve()
+		} else {
+			s.speak()
+			s.serve()
+			s.callPeers()
+		}
 		s.followHint()
 		s.tendMailboxes()
 		s.upload()
