@@ -169,6 +169,11 @@ func (v *Vault) Search(words string) ([]Record, error) {
 	})
 }
 
+// SearchPaths returns the paths of the records that Search would, sooner if they are many.
+func (v *Vault) SearchPaths(words string) ([]string, error) {
+	return surveyed(v, func(s *records.State) *records.Survey[string] { return s.SurveySearchPaths(words) })
+}
+
 // History lists a record's values, newest first. All are kept until the record is purged.
 func (v *Vault) History(path string) ([]Value, error) {
 	return query(v, func(s *records.State) ([]Value, error) {

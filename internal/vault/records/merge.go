@@ -179,8 +179,8 @@ type State struct {
 	loading *loading
 	// only is nil unless the State was made by LoadPath.
 	only *sieve
-	// toVisit has each family once, and again after each change that bears on it; see walk.go.
-	toVisit []family
+	// toVisit has the first record of each family, and again after each change that bears on it; see walk.go.
+	toVisit []*record
 	// watched is the paths that have changed; nil until Watch.
 	watched map[string]struct{}
 	// stores is what SetStore was given.

@@ -1,9 +1,14 @@
 package records
 
 import (
+	"iter"
+	"maps"
+	"math"
+	"slices"
 	"strings"
 
 	"keystead.example/keystead/internal/names"
+	"keystead.example/keystead/internal/parallel"
 )
 
 // Families merge apart from each other. So a program that reads one record and ends need merge only those that have ever
@@ -14,8 +19,10 @@ type sieve struct {
 	path     string // in its normal spelling
 	families map[family]bool
 	chosen   bool // all of them have been found
-	// tangled says that a change goes by an ID which is only claimed, and so may bear on another family.
+	// tangled says that a change goes by an ID which is only claimed, and so may bear on another family, or that a part cannot be read alone.
 	tangled bool
+	// lowest and highest bound the families that it has been shown.
+	lowest, highest family
 }
 
 // LoadPath is Load for a State that can answer Get, HeldAt and Origins for one path, and MovedTo, Purges and Newer. It returns nil if that takes a full merge.
@@ -24,14 +31,9 @@ func LoadPath(bases []Base, batches []Batch, path string) *State {
 	if len(bases) > 1 || path == namelessPath || strings.Contains(path, "~") {
 		return nil
 	}
-	only := &sieve{path: names.Normal(path), families: map[family]bool{familyOf(notesRecord): true}}
-	if _, _, err := join(bases, new(doubt), only); err != nil {
-		return nil
-	}
-	for _, b := range batches {
-		only.mayWant(b.Body)
-	}
-	if only.chosen = true; only.tangled {
+	bases = slices.Clone(bases)
+	only := choose(bases, batches, names.Normal(path))
+	if only.tangled {
 		return nil
 	}
 	var wanted []Batch
@@ -49,6 +51,53 @@ func LoadPath(bases []Base, batches []Batch, path string) *State {
 	return s
 }
 
+// choose finds the families for a path, on all processors. It leaves a base only the parts that may bear on them.
+func choose(bases []Base, batches []Batch, path string) *sieve {
+	var parts [][]byte
+	for _, base := range bases {
+		if parts = base.Parts; parts == nil {
+			parts = [][]byte{base.Snapshot}
+		}
+	}
+	each := make([]sieve, len(parts)+len(batches))
+	parallel.Share(each, len(each), func(share iter.Seq2[int, sieve]) {
+		for i := range share {
+			v := &each[i]
+			if v.path, v.lowest = path, math.MaxUint32; i < len(parts) {
+				v.readPart(parts[i])
+			} else {
+				v.mayWant(batches[i-len(parts)].Body)
+			}
+		}
+	})
+	all := &sieve{families: map[family]bool{familyOf(notesRecord): true}, chosen: true}
+	for _, v := range each {
+		maps.Copy(all.families, v.families)
+		all.tangled = all.tangled || v.tangled
+	}
+	var wanted [][]byte
+	families := slices.Sorted(maps.Keys(all.families))
+	for i, part := range parts {
+		if at, _ := slices.BinarySearch(families, each[i].lowest); i == 0 || at < len(families) && families[at] <= each[i].highest {
+			wanted = append(wanted, part)
+		}
+	}
+	for i := range bases {
+		bases[i].Snapshot, bases[i].Parts = nil, wanted
+	}
+	return all
+}
+
+func (v *sieve) readPart(part []byte) {
+	s := &State{only: v, gone: map[changeID]struct{}{}}
+	if _, err := s.readSnapshot(Base{Snapshot: part}); err != nil {
+		v.tangled = true
+	}
+	if len(s.gone)+len(s.tombstones)+len(s.lacks) > 0 {
+		v.lowest, v.highest = 0, math.MaxUint32
+	}
+}
+
 // wants reports whether to merge a change, which may be malformed. A nil sieve wants all, and one that is still choosing none.
 func (v *sieve) wants(c *change) bool {
 	if v == nil {
@@ -60,8 +109,12 @@ func (v *sieve) wants(c *change) bool {
 		return v.families[familyOf(h.record)]
 	}
 	v.tangled = v.tangled || c.unproven || c.alias != nil
+	v.lowest, v.highest = min(v.lowest, familyOf(h.record)), max(v.highest, familyOf(h.record))
 	for range h.count {
 		if w := r.cell(); w.key == keyPurge || w.value != "" && v.mayName(w.hint()) {
+			if v.families == nil {
+				v.families = map[family]bool{}
+			}
 			v.families[familyOf(h.record)] = true
 		}
 	}

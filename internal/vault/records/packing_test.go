@@ -89,3 +89,17 @@ func TestOnePathIsFoundInAnySpellingAndMergesNoOther(t *testing.T) {
 	equal(t, "password", must(one.Get("caf\u00e9")).Fields["password"], "right")
 	equal(t, "records merged", len(one.records), 1)
 }
+
+func TestOnePathIsFoundInAnyPartOfASnapshot(t *testing.T) {
+	d := newDevice(t, 1)
+	for i := range 60 {
+		d.set(fmt.Sprint("site", i%40), "notes", fmt.Sprint(i, strings.Repeat("x", PieceSize)))
+	}
+	d.move("site1", "moved")
+	parts, _ := d.Pieces()
+	for _, path := range d.Paths(true) {
+		equal(t, path, must(LoadPath([]Base{{Parts: parts}}, nil, path).Get(path)), must(d.Get(path)))
+	}
+	whole := slices.Concat(parts...)
+	equal(t, "parts that split a piece", LoadPath([]Base{{Parts: [][]byte{whole[:999], whole[999:]}}}, nil, "moved") == nil, true)
+}

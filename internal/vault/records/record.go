@@ -27,6 +27,7 @@ type record struct {
 	live    []*change // those that are not spent
 	erased  uint64    // dead writes at or below this clock were purged
 	stale   bool      // what follows is yet to be refreshed
+	visit   int       // its family's latest place in State.toVisit
 
 	outlived map[slot]bool // whether some dead writes were spared by the purges, whatever their clocks
 

@@ -10,35 +10,45 @@ type Survey[T any] struct {
 	walk
 	// of gives what is wanted of one record as the owner sees it, with the keys by which to sort that.
 	of    func(r *record, emit func(key string, value T))
-	found map[family][]surveyed[T]
+	found [][]surveyed[T] // by step
+	// again has the latest visit of each family that has changed since the walk was begun, at the place began.
+	again map[family]int
+	began int
 }
 
 type surveyed[T any] struct {
-	key   string
-	value T
+	key    string
+	value  T
+	family family
+	visit  int
 }
 
 func survey[T any](s *State, of func(*record, func(string, T))) *Survey[T] {
-	return &Survey[T]{walk{s: s}, of, map[family][]surveyed[T]{}}
+	return &Survey[T]{walk: walk{s: s}, of: of, again: map[family]int{}, began: len(s.toVisit)}
 }
 
 // Step reads a few records, and reports whether the Survey has all of them as they now are.
 func (v *Survey[T]) Step() (done bool) {
 	var found []surveyed[T]
-	emit := func(key string, value T) { found = append(found, surveyed[T]{key, value}) }
-	return v.step(func(f family, first *record) {
-		start := len(found)
+	var visiting family
+	emit := func(key string, value T) {
+		if found == nil {
+			found = make([]surveyed[T], 0, min(stride, len(v.s.toVisit)-v.at))
+		}
+		found = append(found, surveyed[T]{key, value, visiting, v.at})
+	}
+	done = v.step(func(f family, first *record) {
+		if visiting = f; v.at >= v.began {
+			v.again[f] = v.at
+		}
 		for m := first; m != nil; m = m.sibling {
 			if m.shown.id == m.id {
 				v.of(m.shown, emit)
 			}
 		}
-		if len(found) > start {
-			v.found[f] = found[start:]
-		} else {
-			delete(v.found, f)
-		}
 	})
+	v.found = append(v.found, found)
+	return done
 }
 
 // Result is as of the last Step, which must have been done. It reads nothing of the State, which may change meanwhile.
@@ -48,10 +58,12 @@ func (v *Survey[T]) Result() (out []T) {
 		n     int // keeps the order of a record's equal keys
 		value *T
 	}
-	places := make([]place, 0, len(v.found))
+	places := make([]place, 0, v.began)
 	for _, some := range v.found {
 		for i := range some {
-			places = append(places, place{some[i].key, i, &some[i].value})
+			if it := &some[i]; it.visit >= v.again[it.family] {
+				places = append(places, place{it.key, len(places), &it.value})
+			}
 		}
 	}
 	slices.SortFunc(places, func(a, b place) int {

@@ -226,9 +226,11 @@ func SurveyList[T any](s *State, all bool, convert func(Record) T) *Survey[T] {
 func (s *State) Paths(all bool) []string { return s.SurveyPaths(all).atOnce() }
 
 // SurveyPaths is Paths in steps.
-func (s *State) SurveyPaths(all bool) *Survey[string] {
+func (s *State) SurveyPaths(all bool) *Survey[string] { return s.pathsOf(listed(all)) }
+
+func (s *State) pathsOf(keep func(*record) bool) *Survey[string] {
 	return survey(s, func(r *record, emit func(string, string)) {
-		if r.visible && listed(all)(r) {
+		if r.visible && keep(r) {
 			path := s.name(r)
 			emit(path, path)
 		}
@@ -242,12 +244,19 @@ func (s *State) Search(query string) []Record { return SurveySearch(s, query, as
 
 // SurveySearch is Search in steps, within which it calls convert.
 func SurveySearch[T any](s *State, query string, convert func(Record) T) *Survey[T] {
+	return listing(s, matching(query), convert)
+}
+
+// SurveySearchPaths is SurveySearch for the paths alone.
+func (s *State) SurveySearchPaths(query string) *Survey[string] { return s.pathsOf(matching(query)) }
+
+func matching(query string) func(*record) bool {
 	words := bytes.Fields(appendFolded(nil, query))
 	var (
 		h    heads
 		text []byte
 	)
-	return listing(s, func(r *record) bool {
+	return func(r *record) bool {
 		h, text = r.heads(h[:0]), appendFolded(text[:0], r.path)
 		for of := range h.byKey() {
 			switch w := of[0]; {
@@ -259,7 +268,7 @@ func SurveySearch[T any](s *State, query string, convert func(Record) T) *Survey
 			}
 		}
 		return !r.trashed && !slices.ContainsFunc(words, func(word []byte) bool { return !bytes.Contains(text, word) })
-	}, convert)
+	}
 }
 
 // appendFolded appends what names.Fold returns. Most text is ASCII, and takes one pass and no allocation.

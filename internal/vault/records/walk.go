@@ -17,10 +17,11 @@ type walk struct {
 // step visits the next few families, and reports whether none is left.
 func (w *walk) step(visit func(family, *record)) (done bool) {
 	end := min(w.at+stride, len(w.s.toVisit))
-	for _, f := range w.s.toVisit[w.at:end] {
-		visit(f, w.s.families[f])
+	for ; w.at < end; w.at++ {
+		if first := w.s.toVisit[w.at]; first.visit == w.at {
+			visit(familyOf(first.id), first)
+		}
 	}
-	w.at = end
 	return end == len(w.s.toVisit)
 }
 
@@ -31,7 +32,11 @@ func (w *walk) finish(visit func(family, *record)) {
 }
 
 func (s *State) revisit(r *record) {
-	s.toVisit = append(s.toVisit, familyOf(r.id))
+	first := s.families[familyOf(r.id)]
+	for m := first; m != nil; m = m.sibling {
+		m.visit = len(s.toVisit)
+	}
+	s.toVisit = append(s.toVisit, first)
 }
 
 // revisitNeighbours has walks return to the other records whose names, rivals or held values depend on r.
