@@ -20,6 +20,9 @@ func (v *Vault) Paths(all bool) (string, error) { return show(v, ops.Paths, all)
 // Search returns a JSON array of the records that hold all the words.
 func (v *Vault) Search(words string) (string, error) { return show(v, ops.Search, words) }
 
+// SearchPaths returns a JSON array of the paths that Search would give.
+func (v *Vault) SearchPaths(words string) (string, error) { return show(v, ops.SearchPaths, words) }
+
 // Logins returns a JSON array of the records that may be filled in at an address, each as Get gives it.
 func (v *Vault) Logins(address string) (string, error) { return show(v, ops.Logins, address) }
 

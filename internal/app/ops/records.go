@@ -38,6 +38,7 @@ var (
 	List        = method("list", NeedsKeys, (*vault).List)
 	Paths       = method("paths", NeedsKeys, (*vault).Paths)
 	Search      = method("search", NeedsKeys, (*vault).Search)
+	SearchPaths = method("search-paths", NeedsKeys, (*vault).SearchPaths)
 	NearPaths   = method("near-paths", NeedsKeys, (*vault).NearPaths)
 	Log         = method("log", NeedsKeys, (*vault).Log)
 	Trash       = query("trash", NeedsKeys, func(v *vault) ([]keystead.Record, error) {
