@@ -46,9 +46,10 @@ type network struct {
 
 	mu       sync.Mutex
 	conns    map[*conn]bool
-	severed  []net.Conn              // sockets that the device has lost, and the server not yet
-	contacts []contact               // by node
-	answered map[workload.Target]int // open connections, by role, on which a server has answered
+	sockets  map[*socket]time.Duration // those on which a server has lately answered, and when
+	severed  []net.Conn                // sockets that the device has lost, and the server not yet
+	contacts []contact                 // by node
+	answered map[workload.Target]int   // open connections, by role, on which a server has answered
 }
 
 // contact is a server or direct peer that the device deals with.
@@ -61,7 +62,7 @@ type contact struct {
 func newNetwork(w *worker, device int) *network {
 	return &network{
 		worker: w, index: device, link: slowlink.New(w.Devices[device].Link),
-		peers: map[netip.AddrPort]record.Node{}, conns: map[*conn]bool{}, answered: map[workload.Target]int{},
+		peers: map[netip.AddrPort]record.Node{}, conns: map[*conn]bool{}, sockets: map[*socket]time.Duration{}, answered: map[workload.Target]int{},
 	}
 }
 
@@ -88,6 +89,9 @@ func (n *network) cut(offline bool) {
 	defer n.mu.Unlock()
 	n.offline.Store(offline)
 	if offline {
+		for s := range n.sockets {
+			s.setAnswered(false)
+		}
 		for c := range n.conns {
 			c.broken.Store(true)
 			_ = c.SetDeadline(time.Unix(1, 0)) // wakes its reader; it may be closed already
@@ -178,6 +182,11 @@ func (n *network) dial(ctx context.Context, protocol, addr string) (net.Conn, er
 func (n *network) links(now time.Duration, into *record.Links) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	for s, heard := range n.sockets {
+		if now-heard > leaseLinger {
+			s.setAnswered(false)
+		}
+	}
 	n.contacts = slices.DeleteFunc(n.contacts, func(c contact) bool { return c.dials+c.conns == 0 && now-c.seen > linger })
 	into.Want, into.Up = into.Want[:0], into.Up[:0]
 	for _, c := range n.contacts {

@@ -94,7 +94,7 @@ func run(parent *child.Pipe) error {
 // The limits for the server as a whole stay.
 func liftAddressLimits(o *servercmd.Options) {
 	const none = 1 << 30
-	o.Limits = server.Limits{AddrConns: none, AddrHandshakes: none, AddrConnRate: none, AddrByteRate: none}
+	o.Limits = server.Limits{AddrConns: none, AddrHandshakes: none, AddrConnRate: none, AddrDatagramRate: none, AddrByteRate: none}
 	o.Mailbox.BoxesPerSource = none
 }
 

@@ -11,7 +11,7 @@ import (
 
 type options struct {
 	dir                         string
-	boxes, watchers             int
+	boxes, watchers, readers    int
 	concurrency, rate, wakeRate int
 	duration                    time.Duration
 	even                        bool
@@ -32,6 +32,12 @@ on a copy of it, and prints a line of JSON for each phase:
   paced      the same on a fixed schedule, timed from when each was due
   wake       a new TLS connection for each check-in, over all boxes, on a schedule
 
+With --readers, so many devices only read, by datagram or else on a new connection:
+
+  lease      its memory for each that is online, if it takes datagrams
+  empty      reads that find nothing new, as fast as they are answered
+  one-edit   reads that bring one head and one edit
+
 Any wrong answer ends the run. The filled store stays in DIR for the next run.`,
 		Example: "  keystead-lab mailload --dir /var/tmp/load -- taskset -c 0 keystead-server mailbox",
 		Args:    cobra.MinimumNArgs(1),
@@ -42,7 +48,7 @@ Any wrong answer ends the run. The filled store stays in DIR for the next run.`,
 			if min(o.boxes, o.watchers, o.concurrency, o.rate, o.wakeRate) < 1 || o.duration < time.Second {
 				return errors.New("counts and rates must be at least 1, and --duration at least 1s")
 			}
-			if o.watchers > o.boxes*watchersPerBox {
+			if o.readers == 0 && o.watchers > o.boxes*watchersPerBox {
 				return errors.New("--watchers must be at most three times --boxes")
 			}
 			return run(cmd.Context(), o, args, cmd.OutOrStdout(), cmd.ErrOrStderr())
@@ -52,6 +58,7 @@ Any wrong answer ends the run. The filled store stays in DIR for the next run.`,
 	f.StringVar(&o.dir, "dir", "", "`folder` for the stores, about 10 kB a box")
 	f.IntVar(&o.boxes, "boxes", 150_000, "boxes in the store")
 	f.IntVar(&o.watchers, "watchers", 15_000, "connections held open, three to a box")
+	f.IntVar(&o.readers, "readers", 0, "measure the wakes of so many devices that only read, instead")
 	f.IntVar(&o.concurrency, "concurrency", 256, "check-ins in flight when saturated")
 	f.IntVar(&o.rate, "rate", 3000, "check-ins a second when paced")
 	f.IntVar(&o.wakeRate, "wake-rate", 1000, "wakes a second")

@@ -21,15 +21,15 @@ type conn struct {
 	err     error // set before replies is closed
 }
 
-// dial does not wait for Welcome, so a check-in can follow in the same flight.
-func dial(ctx context.Context, to wire.Server, b *box) (*conn, error) {
+// dial does not wait for Welcome, so the first requests go in the same flight.
+func dial(ctx context.Context, to wire.Server, b *box, first ...wire.Message) (*conn, error) {
 	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: patience}, Config: wire.ClientTLS(to.Key)}
 	socket, err := dialer.DialContext(ctx, "tcp", to.Addr)
 	if err != nil {
 		return nil, err
 	}
 	c := &conn{Conn: socket, replies: make(chan wire.Message, 1)}
-	if err := c.send(&wire.Hello{Version: wire.Version, Channel: b.name()}); err != nil {
+	if err := c.send(&wire.Hello{Version: wire.Version, Channel: b.name()}, first...); err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
 	go func() {
@@ -61,8 +61,12 @@ func (c *conn) read(b *box) error {
 	}
 }
 
-func (c *conn) send(m wire.Message) error {
-	_, err := c.Write(wire.Append(nil, m))
+func (c *conn) send(m wire.Message, more ...wire.Message) error {
+	b := wire.Append(nil, m)
+	for _, m := range more {
+		b = wire.Append(b, m)
+	}
+	_, err := c.Write(b)
 	return err
 }
 
@@ -70,6 +74,10 @@ func (c *conn) ask(m wire.Message) (wire.Message, error) {
 	if err := c.send(m); err != nil {
 		return nil, err
 	}
+	return c.await()
+}
+
+func (c *conn) await() (wire.Message, error) {
 	select {
 	case reply, ok := <-c.replies:
 		if !ok {

@@ -50,6 +50,9 @@ func (b *box) head(slot int, counter uint64) []byte {
 	return head
 }
 
+// edit is the one part that the first slot is seeded with.
+func (b *box) edit() wire.Part { return wire.Part{ID: wire.PartID{1}, Data: b.head(slotsPerBox, 1)} }
+
 // init sets the box to its seeded state, in which every slot has counter 1.
 func (b *box) init(number int) {
 	b.number = number

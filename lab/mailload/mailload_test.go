@@ -29,8 +29,10 @@ func TestASmallLoadOnARealProcess(t *testing.T) {
 	}
 	var out, log bytes.Buffer
 	o := options{dir: t.TempDir(), boxes: 20, watchers: 30, concurrency: 8, rate: 200, wakeRate: 50, duration: 400 * time.Millisecond}
-	if err := run(t.Context(), o, []string{os.Args[0], "mailbox"}, &out, &log); err != nil {
-		t.Fatal(err, "\n", &log)
+	for _, o.readers = range []int{0, 20} {
+		if err := run(t.Context(), o, []string{os.Args[0], "mailbox"}, &out, &log); err != nil {
+			t.Fatal(err, "\n", &log)
+		}
 	}
 	var phases []string
 	for lines := json.NewDecoder(&out); lines.More(); {
@@ -42,7 +44,7 @@ func TestASmallLoadOnARealProcess(t *testing.T) {
 			phases = append(phases, r.Phase)
 		}
 	}
-	if !slices.Equal(phases, []string{"saturated", "paced", "wake"}) {
+	if !slices.Equal(phases, []string{"saturated", "paced", "wake", "empty", "one-edit"}) {
 		t.Fatalf("timed phases: %v", phases)
 	}
 }

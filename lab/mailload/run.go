@@ -1,6 +1,7 @@
 package mailload
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -41,8 +42,9 @@ type load struct {
 	mailbox *gauge.Server
 	out     *json.Encoder
 
-	mu    sync.Mutex
-	times []time.Duration
+	mu     sync.Mutex
+	times  []time.Duration
+	active time.Duration // how long the phase has kept the mailbox busy, if not throughout
 }
 
 func run(ctx context.Context, o options, command []string, stdout, stderr io.Writer) (err error) {
@@ -69,6 +71,9 @@ func run(ctx context.Context, o options, command []string, stdout, stderr io.Wri
 		return err
 	}
 	defer l.mailbox.Kill()
+	if o.readers > 0 {
+		return l.wakePhases(ctx)
+	}
 	return l.phases(ctx)
 }
 
@@ -189,12 +194,12 @@ func (l *load) sample(due time.Time, f func(int) error, i int) error {
 }
 
 func (l *load) timed(phase string, f func() error) error {
-	l.times = nil
+	l.times, l.active = nil, 0
 	before, began := l.mailbox.CPU(), time.Now()
 	if err := f(); err != nil {
 		return err
 	}
-	took := time.Since(began)
+	took := cmp.Or(l.active, time.Since(began))
 	cpu, resident := l.mailbox.CPU()-before, l.mailbox.ResidentMiB()
 	if l.mailbox.Err != nil {
 		return l.mailbox.Err

@@ -27,7 +27,7 @@ func (seeder) Source() server.Source { return server.Source{} }
 // seed returns a mailbox's folder in which each slot has counter 1. It checks
 // in through the real mailbox, without sockets.
 func seed(ctx context.Context, parent string, boxes []box) (string, error) {
-	dir := filepath.Join(parent, fmt.Sprint("seeded-", len(boxes)))
+	dir := filepath.Join(parent, fmt.Sprint("seeded-with-edits-", len(boxes)))
 	if _, err := os.Stat(dir); err == nil {
 		return dir, nil
 	}
@@ -46,6 +46,9 @@ func seed(ctx context.Context, parent string, boxes []box) (string, error) {
 	err = gauge.Each(ctx, len(boxes)*slotsPerBox, 256, func(i int) error {
 		b, slot := &boxes[i%len(boxes)], i/len(boxes)
 		request := &wire.CheckIn{Slot: wire.NewSlot(b.key(slot), b.name(), 1, b.head(slot, 1))}
+		if slot == 0 {
+			request.Keep, request.Upload = []wire.PartID{b.edit().ID}, []wire.Part{b.edit()}
+		}
 		if r, refused := service.Serve(seeder{box: b.name()}, request).(*wire.Refusal); refused {
 			return fmt.Errorf("seeding was refused with code %d; is the disk full?", r.Code)
 		}

@@ -52,6 +52,10 @@ func (w *world) newLink(class workload.LinkClass, servers []*server) *link {
 				context.AfterFunc(w.ctx, func() { _ = listener.Close() })
 				go l.forward(w.ctx, listener, line)
 			}
+			if port, err := new(net.ListenConfig).ListenPacket(w.ctx, "udp", s.Addr); w.ok(err) {
+				context.AfterFunc(w.ctx, func() { _ = port.Close() })
+				go forwardDatagrams(port, line)
+			}
 		}
 	})
 	return l
@@ -100,6 +104,36 @@ func (l *link) forward(ctx context.Context, listener net.Listener, line *slowlin
 			go func() { _, _ = io.Copy(outer, inner); _ = outer.Close() }()
 			_, _ = io.Copy(inner, outer)
 		}()
+	}
+}
+
+// forwardDatagrams is forward for UDP.
+func forwardDatagrams(inner net.PacketConn, line *slowlink.Link) {
+	outers := map[string]net.Conn{}
+	for b := make([]byte, 1500); ; {
+		n, from, err := inner.ReadFrom(b)
+		if err != nil {
+			return
+		}
+		if outers[from.String()] == nil {
+			direct, err := net.Dial("udp", inner.LocalAddr().String())
+			if err != nil {
+				continue
+			}
+			outer := line.ShapeDatagrams(direct)
+			defer outer.Close()
+			outers[from.String()] = outer
+			go func() {
+				for b := make([]byte, 1500); ; {
+					if n, err := outer.Read(b); err == nil {
+						_, _ = inner.WriteTo(b[:n], from)
+					} else if errors.Is(err, net.ErrClosed) {
+						return
+					}
+				}
+			}()
+		}
+		_, _ = outers[from.String()].Write(b[:n])
 	}
 }
 

@@ -1,0 +1,185 @@
+package mailload
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/net/ipv4"
+
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/lab/gauge"
+	"keystead.example/keystead/lab/udpclient"
+)
+
+// wakesPerRound is how many answers are gathered before they are checked. Checking
+// costs more than answering, so doing it at once would leave the mailbox idle.
+const wakesPerRound = 20_000
+
+// sleeper is a device that only reads: the last of its box.
+type sleeper struct {
+	*box
+	mu     sync.Mutex
+	ticket datagram.Ticket
+}
+
+// wakes measures devices that come from nowhere to read, by the cheapest way that the mailbox has.
+type wakes struct {
+	*load
+	sleepers []sleeper
+	clients  chan *udpclient.Client // nil if the mailbox takes no datagrams
+}
+
+func (l *load) wakePhases(ctx context.Context) error {
+	w := &wakes{load: l, sleepers: make([]sleeper, l.readers)}
+	for i := range w.sleepers {
+		w.sleepers[i].box = &l.fleet[i*l.boxes/l.readers]
+	}
+	err := gauge.Each(ctx, l.readers, 32, func(i int) (err error) {
+		w.sleepers[i].ticket, err = udpclient.GetTicket(ctx, l.mailbox.Server, w.sleepers[i].name())
+		return err
+	})
+	if err == nil {
+		err = w.lease(ctx)
+	}
+	if err != nil && !errors.Is(err, udpclient.ErrNoTicket) {
+		return err
+	}
+	if err := l.timed("empty", func() error { return w.read(ctx, false) }); err != nil {
+		return err
+	}
+	return l.timed("one-edit", func() error { return w.read(ctx, true) })
+}
+
+// roaming is a socket that speaks for any device, from that device's own loopback address.
+type roaming struct {
+	*net.UDPConn
+	to     netip.AddrPort
+	device int
+}
+
+func (r *roaming) Write(b []byte) (int, error) {
+	from := ipv4.ControlMessage{Src: net.IPv4(127, byte(1+r.device>>16), byte(r.device>>8), byte(r.device))}
+	n, _, err := r.WriteMsgUDPAddrPort(b, from.Marshal(), r.to)
+	return n, err
+}
+
+// lease brings every device online. Each asks several times, so that the collector's slack is counted too.
+func (w *wakes) lease(ctx context.Context) error {
+	w.clients = make(chan *udpclient.Client, w.concurrency)
+	for range w.concurrency {
+		conn, err := net.ListenUDP("udp4", nil)
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		w.clients <- &udpclient.Client{Conn: &roaming{UDPConn: conn, to: netip.MustParseAddrPort(w.mailbox.Addr)}}
+	}
+	before := w.mailbox.ResidentMiB()
+	err := gauge.Each(ctx, 5*w.readers, w.concurrency, func(i int) error {
+		_, err := w.ask(ctx, i%w.readers, &wire.Ping{})
+		return err
+	})
+	after := w.mailbox.ResidentMiB()
+	if err = errors.Join(err, w.mailbox.Err); err != nil {
+		return err
+	}
+	return w.out.Encode(result{Phase: "lease", RSS: round(after), KiBPerWatcher: round((after - before) * 1024 / float64(w.readers))})
+}
+
+func (w *wakes) ask(ctx context.Context, device int, m wire.Message) (wire.Message, error) {
+	s := &w.sleepers[device]
+	if w.clients == nil {
+		c, err := dial(ctx, w.mailbox.Server, s.box, m)
+		if err != nil {
+			return nil, err
+		}
+		defer c.Close()
+		return c.await()
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := <-w.clients
+	c.Ticket, c.Conn.(*roaming).device = s.ticket, device
+	answer, err := c.Request(m)
+	s.ticket = c.Ticket
+	w.clients <- c
+	return answer, err
+}
+
+func (w *wakes) read(ctx context.Context, missedEdit bool) error {
+	type wake struct {
+		device  int
+		request *wire.ReadBox
+		answer  wire.Message
+	}
+	draw, batch := w.drawer(w.readers), make([]wake, min(wakesPerRound, w.readers))
+	for w.active < w.duration {
+		for i := range batch {
+			device := draw()
+			batch[i] = wake{device: device, request: w.sleepers[device].readRequest(missedEdit)}
+		}
+		began := time.Now()
+		err := gauge.Each(ctx, len(batch), w.concurrency, func(i int) error {
+			return w.sample(time.Now(), func(i int) (err error) {
+				batch[i].answer, err = w.ask(ctx, batch[i].device, batch[i].request)
+				return err
+			}, i)
+		})
+		if w.active += time.Since(began); err == nil {
+			err = gauge.Each(ctx, len(batch), 16, func(i int) error {
+				return w.sleepers[batch[i].device].checkRead(batch[i].request, batch[i].answer, w.mailbox.Key)
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *box) readRequest(missedEdit bool) *wire.ReadBox {
+	r := &wire.ReadBox{Own: b.devices[slotsPerBox-1].id, Backlog: wire.MaxBacklog}
+	datagram.Fill(rand.Reader, r.Nonce[:])
+	for i := range b.devices {
+		if i > 0 || !missedEdit {
+			r.Have = append(r.Have, wire.Position{Slot: b.devices[i].id, Counter: 1})
+		}
+	}
+	return r
+}
+
+// checkRead checks the answer for a box that is as it was seeded.
+func (b *box) checkRead(request *wire.ReadBox, answer wire.Message, mailbox wire.Key) error {
+	reply, ok := answer.(*wire.CheckedIn)
+	if !ok {
+		return fmt.Errorf("a read was answered with %+v", answer)
+	}
+	r := &reply.Receipt
+	if r.Box != b.name() || r.Nonce != request.Nonce || len(r.Marks) != slotsPerBox || !r.Verify(mailbox) {
+		return errors.New("a receipt does not verify")
+	}
+	for i := range b.devices {
+		if digest := sha256.Sum256(b.head(i, 1)); r.Find(b.devices[i].id) != (wire.Mark{Slot: b.devices[i].id, Counter: 1, Digest: [8]byte(digest[:])}) {
+			return errors.New("a receipt has a wrong mark")
+		}
+	}
+	missed := slotsPerBox - len(request.Have)
+	if len(reply.Slots) != missed || len(reply.Backlog) != missed {
+		return fmt.Errorf("a reply has %d slots and %d backlogs, not %d", len(reply.Slots), len(reply.Backlog), missed)
+	}
+	for i, s := range reply.Slots {
+		if parts := reply.Backlog[i].Parts; s.ID() != b.devices[0].id || !b.genuine(&s) || len(parts) != 1 || !bytes.Equal(parts[0].Data, b.edit().Data) {
+			return errors.New("a reply has a wrong slot or edit")
+		}
+	}
+	return nil
+}
