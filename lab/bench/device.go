@@ -132,7 +132,7 @@ func stateDir(dir string) string { return filepath.Join(dir, "keystead") }
 func (a *agent) options() keystead.Options {
 	return keystead.Options{
 		Dir: filepath.Join(a.Dir, "vault"), StateDir: stateDir(a.Dir),
-		Network: keystead.Network{NoDiscovery: !a.Direct, NoPunching: !a.Direct, Dial: a.dial, PushServers: a.PushServers},
+		Network: keystead.Network{NoDiscovery: !a.Direct, NoPunching: !a.Direct, Dial: a.dial, DialUDP: a.dialUDP, PushServers: a.PushServers},
 	}
 }
 
@@ -147,19 +147,39 @@ func (a *agent) dial(ctx context.Context, network, addr string) (net.Conn, error
 	return c, err
 }
 
+func (a *agent) dialUDP(ctx context.Context, network, addr string) (net.Conn, error) {
+	c, err := new(net.Dialer).DialContext(ctx, network, addr)
+	if err != nil {
+		return nil, err
+	}
+	if c = (meter{c, &a.socketBytes}); a.RoundTrip > 0 {
+		c = slowlink.New(&workload.LinkClass{RoundTrip: workload.Duration(a.RoundTrip)}).ShapeDatagrams(c)
+	}
+	return c, nil
+}
+
+// meteredConn keeps the methods of TCP.
 type meteredConn struct {
 	*net.TCPConn
 	bytes *atomic.Int64
 }
 
-func (c meteredConn) Read(b []byte) (int, error) {
-	n, err := c.TCPConn.Read(b)
+func (c meteredConn) Read(b []byte) (int, error)  { return meter{c.TCPConn, c.bytes}.Read(b) }
+func (c meteredConn) Write(b []byte) (int, error) { return meter{c.TCPConn, c.bytes}.Write(b) }
+
+type meter struct {
+	net.Conn
+	bytes *atomic.Int64
+}
+
+func (c meter) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
 	c.bytes.Add(int64(n))
 	return n, err
 }
 
-func (c meteredConn) Write(b []byte) (int, error) {
-	n, err := c.TCPConn.Write(b)
+func (c meter) Write(b []byte) (int, error) {
+	n, err := c.Conn.Write(b)
 	c.bytes.Add(int64(n))
 	return n, err
 }

@@ -96,7 +96,7 @@ func (d *device) options() keystead.Options {
 	o := keystead.Options{
 		Dir: d.faultLog.disk.vault(), StateDir: filepath.Join(string(d.faultLog.disk), "state"),
 		AlwaysOn: d.plan.AlwaysOn, Now: d.wallClock, Logger: slog.New(deviceLog{device: d}),
-		Network: keystead.Network{NoDiscovery: true, NoPunching: true, Dial: d.net.dial, ListenPacket: d.net.listenPacket},
+		Network: keystead.Network{NoDiscovery: true, NoPunching: true, Dial: d.net.dial, DialUDP: d.net.dialUDP, ListenPacket: d.net.listenPacket},
 	}
 	for addr := range d.net.peers {
 		o.Network.Listen = d.listenAddr(d.devices[d.index])
