@@ -108,7 +108,7 @@ var facts = map[string]func(*device, *line) string{
 	},
 	"uses": func(d *device, l *line) string {
 		servers := l.someServers()
-		routes := slices.DeleteFunc(slices.Clone(d.routes), func(r *route) bool { return !slices.Contains(servers, r.server) })
+		routes := slices.DeleteFunc(d.wanted(), func(r *route) bool { return !slices.Contains(servers, r.server) })
 		if len(routes) > 0 && !slices.ContainsFunc(routes, func(r *route) bool { return !d.core.Scheduler.OnStandby(r.path) }) {
 			return "standby"
 		}

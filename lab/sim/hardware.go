@@ -15,6 +15,7 @@ import (
 type hardware struct {
 	up, down pipe
 	budget   paths.Budget
+	udp      udpNetwork
 
 	cost time.Duration // of handling one message; zero for an infinitely fast processor
 	jobs []job         // that wait for the processor; it is working on the first
@@ -79,11 +80,11 @@ func (h *hardware) work(w *world) {
 	})
 }
 
-// handle gives the core an event of a connection, in its turn.
-func (c *conn) handle(messages int, do func(*core.Core)) {
+// handle gives an event of a connection to the device's courier, or else to its core, in its turn.
+func (c *conn) handle(messages int, toCourier func(*carrier), toCore func(*core.Core)) {
 	c.device.process(messages, func() {
-		if !c.closed {
-			c.device.input(do)
+		if !c.closed && !c.tell(toCourier) {
+			c.device.input(toCore)
 		}
 	})
 }

@@ -28,6 +28,19 @@ type route struct {
 	unwanted        bool
 }
 
+func (w *world) newRoute(path wire.Path) *route {
+	return &route{path: path, server: w.servers[slices.IndexFunc(w.servers, func(s *server) bool { return s.entry == path.Server })]}
+}
+
+// tell gives an event of a route to the device's courier, and reports false if there is none.
+func (d *device) tell(r *route, event func(*carrier)) bool {
+	c := d.carrier
+	if c != nil && r != nil && !r.unwanted {
+		c.tell(func() { event(c) })
+	}
+	return c != nil && r != nil
+}
+
 func (r *route) up() bool { return r.conn != nil && r.conn.welcomed }
 
 func (d *device) reaches(s *server) bool { return !d.offline && !d.asleep && !s.down && !d.cut[s] }
@@ -45,8 +58,7 @@ func (d *device) want(wanted []wire.Path) {
 	}
 	for _, path := range wanted {
 		if !slices.ContainsFunc(d.routes, func(r *route) bool { return r.path == path }) {
-			i := slices.IndexFunc(d.w.servers, func(s *server) bool { return s.entry == path.Server })
-			r := &route{path: path, server: d.w.servers[i]}
+			r := d.w.newRoute(path)
 			d.routes = append(d.routes, r)
 			d.dialIn(r, 0)
 		}
@@ -102,7 +114,7 @@ func (d *device) handshake(r *route) {
 	w, h := d.w, d.hardware()
 	trip, spent := d.roundTrip(r.server), w.now-r.dialled
 	if spent+trip > paths.LateDial {
-		w.after(max(paths.LateDial-spent, 0), func() { d.reportDown(r) })
+		w.after(max(paths.LateDial-spent, 0), func() { d.reportDown(r, (*carrier).Late) })
 	}
 	w.after(min(trip, paths.LongestDial-spent), func() {
 		if !d.reaches(r.server) {
@@ -123,11 +135,13 @@ func (d *device) handshake(r *route) {
 	})
 }
 
-func (d *device) reportDown(r *route) {
+func (d *device) reportDown(r *route, how func(*carrier, wire.Path)) {
 	if r.unwanted {
 		return
 	}
-	d.input(func(c *core.Core) { c.Scheduler.Down(r.path) })
+	if !d.tell(r, func(c *carrier) { how(c, r.path) }) {
+		d.input(func(c *core.Core) { c.Scheduler.Down(r.path) })
+	}
 	if !r.failing {
 		r.failing, r.failed = true, d.w.now
 	}
@@ -137,7 +151,7 @@ func (d *device) dialFailed(r *route) {
 	if r.unwanted {
 		return
 	}
-	d.reportDown(r)
+	d.reportDown(r, (*carrier).Closed)
 	// A dial that timed out has done its waiting, so the delay counts from its start.
 	r.due = r.dialled + d.nextBackoff(r, r.dialled, false)
 	if r.parked = !d.reaches(r.server) && d.w.now-r.failed > parkAfter; !r.parked {
@@ -150,7 +164,9 @@ func (d *device) lost(r *route, dropped bool) {
 	if r.conn = nil; r.unwanted {
 		return
 	}
-	r.backoff.Lasted(d.w.now - r.dialled)
+	if r.backoff.Lasted(d.w.now-r.dialled) && !dropped {
+		d.tell(r, (*carrier).Suspect)
+	}
 	r.failing, r.failed = true, d.w.now
 	d.redialIn(r, d.nextBackoff(r, d.w.now, dropped), d.w.now)
 }
@@ -161,6 +177,9 @@ func (d *device) nextBackoff(r *route, at time.Duration, dropped bool) time.Dura
 }
 
 func (d *device) roleUp(role wire.Role) bool {
+	if d.carrier != nil {
+		return d.carrier.has(role, func(l *carried) bool { return l.up })
+	}
 	return slices.ContainsFunc(d.routes, func(r *route) bool { return r.up() && r.path.Role == role })
 }
 
@@ -190,14 +209,24 @@ func (d *device) hurry(r *route, within time.Duration) {
 // cameUp hurries the other routes if this one ends an outage.
 func (d *device) cameUp(r *route) {
 	failed := slices.ContainsFunc(d.routes, func(o *route) bool { return o.failing && o.path.Role == r.path.Role })
-	if failed && !d.roleUp(r.path.Role) && d.hardware().budget.EndsOutage(d.w.time()) {
-		for _, o := range d.routes {
-			if o != r {
-				d.hurry(o, paths.AfterOutage)
-			}
-		}
+	if failed {
+		d.mayEndOutage(r.path)
 	}
 	r.failing = false
+}
+
+func (d *device) mayEndOutage(first wire.Path) {
+	if d.roleUp(first.Role) || !d.hardware().budget.EndsOutage(d.w.time()) {
+		return
+	}
+	for _, o := range d.routes {
+		if o.path != first {
+			d.hurry(o, paths.AfterOutage)
+		}
+	}
+	if c := d.carrier; c != nil {
+		c.tell(c.Suspect)
+	}
 }
 
 // reroute brings a route in line with whether the device can reach its server.

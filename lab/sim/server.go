@@ -23,6 +23,7 @@ type server struct {
 	latency time.Duration
 	conns   []*conn
 	lastID  uint32
+	udpPort
 
 	store, backup *mailbox.MemStore
 	boxes         *mailbox.Boxes
@@ -54,6 +55,7 @@ func (s *server) newBoxes(store *mailbox.MemStore) *mailbox.Boxes {
 func (s *server) restart() {
 	s.hangUp()
 	s.boxes = s.newBoxes(s.store)
+	s.openBooth()
 }
 
 func (s *server) hangUp() {
@@ -81,6 +83,10 @@ func (s *server) accept(c *conn) *wire.Welcome {
 	if s.liar != nil {
 		s.liar.Open(s.w.time(), c.forLiar(), s.side(c))
 	}
+	return s.welcome()
+}
+
+func (s *server) welcome() *wire.Welcome {
 	if s.role == wire.Relay {
 		return &wire.Welcome{Version: wire.Version}
 	}
@@ -153,7 +159,7 @@ func (s *server) emit(c *conn, m wire.Message) {
 	if s.dripping {
 		c.drip(m)
 	} else if s.liar == nil {
-		c.deliver(m)
+		c.later(m)()
 	} else {
 		s.carry(s.liar.Outbound(s.w.time(), c.forLiar(), m))
 	}
@@ -163,7 +169,7 @@ func (s *server) carry(deliveries []liar.Delivery) {
 	for _, d := range deliveries {
 		if i := slices.IndexFunc(s.conns, func(c *conn) bool { return c.id == d.To.ID }); i >= 0 {
 			c := s.conns[i]
-			s.w.after(d.At.Sub(s.w.time()), func() { c.deliver(d.Message) })
+			s.w.after(d.At.Sub(s.w.time()), c.later(d.Message))
 		}
 	}
 }
@@ -215,20 +221,26 @@ func (s *server) truth() {
 	s.frozen, s.dripping, s.liar, s.twin, s.victims = false, false, nil, nil, nil
 }
 
+// dripping is a message that a server holds back.
+type dripping struct {
+	message wire.Message
+	deliver func()
+}
+
 // drip delivers m once all before it, and then it, have had a millisecond for each byte.
 func (c *conn) drip(m wire.Message) {
-	if c.dripped = append(c.dripped, m); len(c.dripped) == 1 {
+	if c.dripped = append(c.dripped, dripping{m, c.later(m)}); len(c.dripped) == 1 {
 		c.dripNext()
 	}
 }
 
 func (c *conn) dripNext() {
-	m := c.dripped[0]
-	c.device.w.after(time.Duration(len(wire.Append(nil, m)))*time.Millisecond, func() {
-		if c.closed || len(c.dripped) == 0 || c.dripped[0] != m {
+	next := c.dripped[0]
+	c.device.w.after(time.Duration(len(wire.Append(nil, next.message)))*time.Millisecond, func() {
+		if c.closed || len(c.dripped) == 0 || c.dripped[0].message != next.message {
 			return
 		}
-		c.deliver(m)
+		next.deliver()
 		if c.dripped = c.dripped[1:]; len(c.dripped) > 0 {
 			c.dripNext()
 		}
@@ -236,8 +248,8 @@ func (c *conn) dripNext() {
 }
 
 func (c *conn) dripAll() {
-	for _, m := range c.dripped {
-		c.deliver(m)
+	for _, held := range c.dripped {
+		held.deliver()
 	}
 	c.dripped = nil
 }

@@ -61,7 +61,7 @@ var forgeries = map[string]func(thief) *format.Letter{
 	// Receipts that contradict those of honest mailboxes.
 	"receipt": func(t thief) *format.Letter {
 		letter := new(format.Letter)
-		for _, r := range t.routes {
+		for _, r := range t.wanted() {
 			if receipt, ok := r.server.receipts[r.path.Channel]; ok {
 				receipt.Marks = []wire.Mark{{Counter: 1}}
 				letter.Receipts = append(letter.Receipts, format.Receipt{Receipt: receipt})

@@ -174,6 +174,7 @@ func (d *device) takeTurn(limit time.Duration) {
 		fail("turns", "%s after %v: %v", d.name, limit, err)
 	}
 	must(0, d.command(func(c *core.Core) error { c.Scheduler.Settle(); c.Scheduler.Leave(); return nil }))
+	d.carrier.finish()
 	d.asleep = true // It does no more, but closing a connection first sends what is queued.
 	d.w.pass(time.Second)
 	d.stop()

@@ -67,6 +67,7 @@ func (a *agenda) Pop() any {
 // world is one vault, its devices and its servers.
 type world struct {
 	workAside
+	datagramSettings
 	ctx    context.Context
 	seed   uint64
 	now    time.Duration
@@ -137,8 +138,7 @@ func (w *world) upTo(d time.Duration) time.Duration {
 // stormLimit is more events than any ten simulated seconds should hold.
 const stormLimit = 30_000
 
-// pass lets time go by.
-func (w *world) pass(d time.Duration) {
+func (w *world) elapse(d time.Duration) {
 	end, from, count := w.now+d, w.now, 0
 	for len(w.agenda) > 0 && w.agenda[0].at <= end {
 		e := heap.Pop(&w.agenda).(event)

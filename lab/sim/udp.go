@@ -1,0 +1,240 @@
+package sim
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/booth"
+)
+
+const udpHeader = 28
+
+// udpNetwork is what a device's network does to datagrams, beside its link's rate, delay and loss.
+type udpNetwork struct {
+	udpFaults
+	source  *rand.ChaCha8
+	random  *rand.Rand
+	network byte // which one the device is on
+	port    uint16
+}
+
+type udpFaults struct {
+	dropsFrom int           // the size from which all are dropped, if any are
+	forgets   time.Duration // how long its NAT keeps an unused mapping, if not for ever
+	messy     bool          // one in twenty each is lost, doubled or late
+}
+
+func (u *udpNetwork) roughen() {
+	u.udpFaults = udpFaults{
+		dropsFrom: []int{0, 0, 0, 0, 0, 0, 1, 1000}[u.random.IntN(8)],
+		forgets:   []time.Duration{0, 30 * time.Second, 30 * time.Second, 10 * time.Second}[u.random.IntN(4)],
+		messy:     u.random.IntN(2) == 0,
+	}
+}
+
+// shapeUDP reads any of "blocked", "small", "messy", "nat TIME" and "moved". Faults that are left out end.
+func (d *device) shapeUDP(l *line) {
+	u := &d.hardware().udp
+	for u.udpFaults = (udpFaults{}); len(l.words) > 0; {
+		switch word := l.word(); word {
+		case "blocked":
+			u.dropsFrom = 1
+		case "small":
+			u.dropsFrom = 1000
+		case "messy":
+			u.messy = true
+		case "nat":
+			u.forgets = l.duration()
+		case "moved":
+			if u.network++; d.carrier != nil {
+				d.carrier.networkChanged()
+			}
+		default:
+			fail("script", "unknown fault %q", word)
+		}
+	}
+}
+
+func (d *device) address() netip.Addr {
+	return netip.AddrFrom4([4]byte{10, 0, d.hardware().udp.network, byte(slices.Index(d.w.devices, d))})
+}
+
+// udpSocket is a path's mapping in the device's NAT.
+type udpSocket struct {
+	addr   netip.AddrPort
+	usedAt time.Duration
+}
+
+func (c *carrier) socket(path wire.Path) (s udpSocket, ok bool) {
+	s, ok = c.sockets[path]
+	forgets := c.d.hardware().udp.forgets
+	return s, ok && (forgets == 0 || c.d.w.now-s.usedAt < forgets)
+}
+
+// fly carries a datagram one way between a device and a server.
+func (d *device) fly(way *pipe, s *server, b []byte, arrive func()) {
+	w, u, size := d.w, &d.hardware().udp, len(b)+udpHeader
+	if !d.reaches(s) {
+		return
+	}
+	w.stats["datagrams"]++
+	w.stats["bytes"] += size
+	way.bytes += size
+	w.digest.Write(b)
+	sometimes := func() bool { return u.messy && u.random.IntN(20) == 0 }
+	if u.dropsFrom > 0 && len(b) >= u.dropsFrom || way.free-w.now > max(queueTime, way.timeFor(minQueue))+way.timeFor(way.burst()) ||
+		u.random.Float64() < way.loss || sometimes() {
+		w.logf("%s loses a datagram of type %x with %s", d.name, b[0], s.name)
+		w.stats["datagrams lost"]++
+		return
+	}
+	way.free = max(way.free, w.now) + way.timeFor(size)
+	for again := true; again; again = sometimes() {
+		// Those that leave together keep their order, unless one is late.
+		takes := way.trip(w.now) + s.latency*3/2
+		if sometimes() {
+			takes += time.Duration(u.random.Int64N(int64(2 * time.Second)))
+		}
+		w.after(takes, func() {
+			if d.reaches(s) || way == &d.hardware().up && !s.down {
+				arrive()
+			}
+		})
+	}
+}
+
+func (c *carrier) transmit(r *route, b []byte) {
+	d, h := c.d, c.d.hardware()
+	socket, ok := c.socket(r.path)
+	if !ok {
+		h.udp.port++
+		socket.addr = netip.AddrPortFrom(d.address(), h.udp.port)
+		r.server.callers[socket.addr] = caller{c, r.path}
+	}
+	socket.usedAt = d.w.now
+	c.sockets[r.path] = socket
+	d.fly(&h.up, r.server, b, func() { r.server.take(socket.addr, b) })
+}
+
+// caller is who is behind an address.
+type caller struct {
+	*carrier
+	path wire.Path
+}
+
+// udpPort is a server's booth.
+type udpPort struct {
+	booth   *booth.Booth
+	source  *rand.ChaCha8
+	callers map[netip.AddrPort]caller
+	tickAt  time.Time
+}
+
+// openBooth follows a start. Tickets outlast that, and leases do not.
+func (s *server) openBooth() {
+	if !s.w.datagrams {
+		return
+	}
+	if s.callers == nil {
+		s.callers, s.source = map[netip.AddrPort]caller{}, s.w.stream("booth of "+s.entry.Addr)
+	}
+	s.booth = booth.New(booth.Config{
+		Random: s.source, Send: s.transmit, Admits: func(*datagram.Pass) bool { return true }, Quota: s.welcome().Quota,
+		Leases: 1000, AddrDatagramRate: 4000, AddrByteRate: 16 << 20,
+	}, s.w.time())
+	s.booth.SetKeys(map[datagram.Day]datagram.Key{0: datagram.Key(s.key)}, 0)
+}
+
+func (s *server) issue(c *conn) *datagram.Ticket {
+	t := new(datagram.Ticket)
+	datagram.Fill(s.source, t.Secret[:])
+	copy(t.Sealed[:], s.booth.Issue(s.w.time(), t.Secret, c.path.Channel, [8]byte{}, c.device.address()))
+	return t
+}
+
+func (s *server) transmit(to booth.Addr, b []byte) {
+	c, b := s.callers[to.Remote], bytes.Clone(b)
+	c.d.fly(&c.d.hardware().down, s, b, func() {
+		if socket, ok := c.socket(c.path); ok && socket.addr == to.Remote {
+			c.d.process(min(len(b)/(2*datagram.BareSize), 1), func() {
+				if c.d.carrier == c.carrier {
+					c.tell(func() { c.Take(c.path, b) })
+				}
+			})
+		}
+	})
+}
+
+func (s *server) take(from netip.AddrPort, b []byte) {
+	r := new(booth.Request)
+	if !s.booth.Take(s.w.time(), booth.Addr{Remote: from}, b, r) {
+		return
+	}
+	c := s.member(s.callers[from], r.Member)
+	switch r.Message.(type) {
+	case *wire.Ping:
+		s.booth.Answer(r, &wire.Pong{})
+		return
+	case *wire.Packet:
+		s.booth.Answer(r, &wire.Pong{})
+	default:
+		s.w.stats["requests by datagram"]++
+	}
+	c.lease.serving = r
+	s.receive(c, r.Message)
+	c.lease.serving = nil
+}
+
+// leaseEnd makes a conn stand for the holder of a ticket, so that the server treats him as any other, and lies to him too.
+type leaseEnd struct {
+	booth.Member
+	serving *booth.Request
+}
+
+func (s *server) member(who caller, m booth.Member) (member *conn) {
+	for _, c := range slices.Clone(s.conns) {
+		if c.lease != nil && c.lease.Member == m {
+			member = c
+		} else if c.lease != nil && !s.booth.Holds(c.lease.Member) {
+			s.release(c)
+		}
+	}
+	if member == nil {
+		member = &conn{device: who.d, path: who.path, route: s.w.newRoute(who.path), lease: &leaseEnd{Member: m}}
+		s.accept(member)
+	}
+	return member
+}
+
+// later returns what delivers m. On a lease, that remembers which request m answers.
+func (c *conn) later(m wire.Message) func() {
+	if c.lease == nil {
+		return func() { c.deliver(m) }
+	}
+	s, request, serves := c.route.server, c.lease.serving, c.route.server.booth
+	return func() {
+		switch {
+		case s.booth != serves:
+		case request != nil && !request.Answered:
+			s.booth.Answer(request, m)
+		default:
+			s.booth.Tell(s.w.time(), c.lease.Member, m)
+			s.tickSoon()
+		}
+	}
+}
+
+// tickSoon wakes the booth for its repeats, but not for sweeps alone.
+func (s *server) tickSoon() {
+	s.booth.Tick(s.w.time())
+	due := s.booth.Due()
+	if wait := due.Sub(s.w.time()); wait < 2*time.Second && !due.Equal(s.tickAt) {
+		s.tickAt = due
+		s.w.after(wait, s.tickSoon)
+	}
+}
