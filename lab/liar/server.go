@@ -65,7 +65,24 @@ type handler struct {
 func connOf(c server.Client) Conn { return Conn{c.Channel(), c.ID()} }
 
 func (h handler) Serve(c server.Client, request wire.Message) wire.Message {
-	return h.liar.Serve(time.Now(), connOf(c), request, func(m wire.Message) wire.Message { return h.Handler.Serve(c, m) })
+	reply := h.liar.Serve(time.Now(), connOf(c), request, func(m wire.Message) wire.Message { return h.Handler.Serve(c, m) })
+	if server.TakesBatches(c) {
+		return InBatch(h.liar.config.Key, reply)
+	}
+	return reply
+}
+
+// InBatch returns a reply as a busy mailbox would have signed it, among others. A bad signature stays bad.
+func InBatch(key ed25519.PrivateKey, reply wire.Message) wire.Message {
+	shown, ok := reply.(*wire.CheckedIn)
+	if !ok || !shown.Receipt.Verify(wire.Key(key[ed25519.SeedSize:])) {
+		return reply
+	}
+	again, draw := *shown, shown.Receipt.Nonce
+	batch := slices.Repeat([]*wire.Receipt{new(wire.Receipt)}, 2+int(draw[0])%(wire.MaxBatch-1))
+	batch[int(draw[1])%len(batch)] = &again.Receipt
+	wire.SignBatch(key, batch)
+	return &again
 }
 
 // Intercept is for server.Config.

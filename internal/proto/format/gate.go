@@ -9,16 +9,21 @@ import "slices"
 // gatedLetter is a letter as it is sent.
 type gatedLetter struct {
 	Letter
-	GatedGossip    [][]byte `cbor:"21,keyasint,omitempty"`
-	GatedActs      []Signed `cbor:"22,keyasint,omitempty"`
-	GatedRevisions []Signed `cbor:"23,keyasint,omitempty"`
+	GatedGossip    [][]byte  `cbor:"21,keyasint,omitempty"`
+	GatedActs      []Signed  `cbor:"22,keyasint,omitempty"`
+	GatedRevisions []Signed  `cbor:"23,keyasint,omitempty"`
+	GatedReceipts  []Receipt `cbor:"24,keyasint,omitempty"`
 }
 
 // gated hides what an earlier release must not take. The acts stay together, since the pin signs their order.
 func (l *Letter) gated() *gatedLetter {
 	g := &gatedLetter{Letter: *l, GatedGossip: l.Gossip, GatedRevisions: l.Revisions}
-	if g.Gossip, g.Revisions = nil, nil; slices.ContainsFunc(l.Acts, opensRecords) {
+	if g.Gossip, g.Revisions = nil, nil; slices.ContainsFunc(l.Acts, needsGate) {
 		g.Acts, g.GatedActs = nil, l.Acts
+	}
+	// It would drop the whole letter for a receipt that it cannot decode.
+	if anyBatched(l.Receipts) {
+		g.Receipts, g.GatedReceipts = nil, l.Receipts
 	}
 	return g
 }
@@ -27,13 +32,21 @@ func (l *Letter) gated() *gatedLetter {
 func (g *gatedLetter) opened() *Letter {
 	l := &g.Letter
 	l.Gossip, l.Acts, l.Revisions = append(l.Gossip, g.GatedGossip...), append(l.Acts, g.GatedActs...), append(l.Revisions, g.GatedRevisions...)
+	l.Receipts = append(l.Receipts, g.GatedReceipts...)
 	return l
 }
 
-// opensRecords reports whether an act has content keys or a snapshot.
-func opensRecords(act Signed) bool {
+// needsGate reports whether an act has content keys, a snapshot or a batched receipt.
+func needsGate(act Signed) bool {
 	var h Header
-	return decodeVersioned(act.Header, 1, &h) == nil && (h.Kind == Keys || h.Kind == Checkpoint)
+	if decodeVersioned(act.Header, 1, &h) != nil {
+		return false
+	}
+	return h.Kind == Keys || h.Kind == Checkpoint || h.Op != nil && h.Op.Fault != nil && anyBatched(h.Op.Fault.Receipts)
+}
+
+func anyBatched(receipts []Receipt) bool {
+	return slices.ContainsFunc(receipts, func(r Receipt) bool { return len(r.Path) > 0 })
 }
 
 // Outdated reports whether a release of an earlier protocol signed the statement. It then says what to send its signer

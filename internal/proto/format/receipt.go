@@ -1,6 +1,10 @@
 package format
 
-import "keystead.example/keystead/internal/proto/wire"
+import (
+	"bytes"
+
+	"keystead.example/keystead/internal/proto/wire"
+)
 
 // Receipt is a mailbox's receipt in a compact encoding.
 type Receipt struct {
@@ -32,6 +36,14 @@ type receiptArray struct {
 	Probe   *probeArray
 }
 
+// batchedArray is a receipt that shares its signature.
+type batchedArray struct {
+	_ struct{} `cbor:",toarray"`
+	receiptArray
+	Index uint8
+	Path  [][32]byte
+}
+
 type markArray struct {
 	_       struct{} `cbor:",toarray"`
 	Slot    wire.SlotID
@@ -51,33 +63,41 @@ func (r Receipt) MarshalCBOR() ([]byte, error) {
 	for _, m := range r.Marks {
 		u.Marks = append(u.Marks, markArray{Slot: m.Slot, Counter: m.Counter, Digest: m.Digest})
 	}
-	if !r.Dated() {
-		return Encode(&u), nil
-	}
 	a := receiptArray{Undated: u, Nonce: r.Nonce, Time: r.Time}
 	if r.Probe != nil {
 		a.Probe = &probeArray{Salt: r.Probe.Salt, Held: r.Probe.Held}
 	}
-	return Encode(&a), nil
+	switch {
+	case len(r.Path) > 0:
+		return Encode(&batchedArray{receiptArray: a, Index: r.Index, Path: r.Path}), nil
+	case r.Dated():
+		return Encode(&a), nil
+	}
+	return Encode(&u), nil
 }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (r *Receipt) UnmarshalCBOR(data []byte) error {
-	const arrayOfFive = 0x85
-	var a receiptArray
-	var into any = &a
-	if len(data) > 0 && data[0] == arrayOfFive {
+	const arrayOfFive, arrayOfSix = "\x85", "\x86"
+	var a batchedArray
+	var into any = &a.receiptArray
+	batched := bytes.HasPrefix(data, []byte(arrayOfSix))
+	if batched {
+		into = &a
+	} else if bytes.HasPrefix(data, []byte(arrayOfFive)) {
 		into = &a.Undated
 	}
 	if err := Decode(data, into); err != nil {
 		return err
 	}
 	u := &a.Undated
-	if len(u.Marks) > wire.MaxSlots || a.Probe != nil && len(a.Probe.Held) > wire.MaxProbed {
+	badPath := batched && len(a.Path) == 0 || len(a.Path) > wire.MaxDepth
+	if badPath || len(u.Marks) > wire.MaxSlots || a.Probe != nil && len(a.Probe.Held) > wire.MaxProbed {
 		return malformed("receipt")
 	}
 	*r = Receipt{Receipt: wire.Receipt{
 		Box: u.Box, Incarnation: u.Incarnation, Follows: u.Follows, Nonce: a.Nonce, Time: a.Time, Sig: u.Sig,
+		Index: a.Index, Path: a.Path,
 	}}
 	for _, m := range u.Marks {
 		r.Marks = append(r.Marks, wire.Mark{Slot: m.Slot, Counter: m.Counter, Digest: m.Digest})

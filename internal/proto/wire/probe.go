@@ -17,7 +17,7 @@ type Nonce [32]byte
 // from telling which receipts those are, or whether there are any.
 type Probe struct {
 	Salt [16]byte
-	Held [][64]byte // the receipts' signatures
+	Held [][64]byte // the receipts' signatures. That of a batch fixes all its receipts
 }
 
 // NewProbe commits to the first MaxProbed receipts. The salt must be fresh and

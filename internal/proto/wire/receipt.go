@@ -57,22 +57,19 @@ type Receipt struct {
 	Path  [][32]byte
 }
 
-// MaxDepth bounds a receipt's Path, and MaxBatch the receipts of a batch.
-const MaxDepth, MaxBatch = 5, 1 << 5
-
-// SignBatch signs up to MaxBatch receipts.
-func SignBatch(key ed25519.PrivateKey, receipts []*Receipt) {
-	for _, r := range receipts {
-		r.Sign(key)
-	}
-}
-
 // Dated reports whether the receipt has a nonce or a time. Those of version 1,
 // which live on in proofs, have neither.
 func (r *Receipt) Dated() bool { return r.Time != 0 || r.Nonce != Nonce{} }
 
+// signed returns what Sig is a signature of.
 func (r *Receipt) signed() []byte {
-	b := make([]byte, 0, 128+24*len(r.Marks))
+	if len(r.Path) > 0 {
+		return signedRoot(r.root())
+	}
+	return r.appendSigned(make([]byte, 0, 128+24*len(r.Marks)))
+}
+
+func (r *Receipt) appendSigned(b []byte) []byte {
 	if r.Dated() {
 		b = append(append(b, "keystead v2 receipt\x00"...), r.Nonce[:]...)
 		b = binary.BigEndian.AppendUint64(b, r.Time)
@@ -86,11 +83,18 @@ func (r *Receipt) signed() []byte {
 	return b
 }
 
-// Sign signs the receipt with the mailbox's key.
-func (r *Receipt) Sign(key ed25519.PrivateKey) { r.Sig = signature.Make(key, r.signed()) }
+// Sign signs the receipt by itself, with the mailbox's key.
+func (r *Receipt) Sign(key ed25519.PrivateKey) {
+	r.Index, r.Path = 0, nil
+	r.Sig = signature.Make(key, r.signed())
+}
 
-// Verify checks that the receipt is well formed and signed by mailbox.
+// Verify checks that the receipt is well formed and signed by mailbox. It is the only
+// check, wherever a receipt comes from, so that what one device accepts is proof to every other.
 func (r *Receipt) Verify(mailbox Key) bool {
+	if len(r.Path) > MaxDepth || r.Index>>len(r.Path) != 0 {
+		return false
+	}
 	for i := 1; i < len(r.Marks); i++ {
 		if bytes.Compare(r.Marks[i-1].Slot[:], r.Marks[i].Slot[:]) >= 0 {
 			return false

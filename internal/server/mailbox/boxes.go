@@ -41,7 +41,8 @@ type Boxes struct {
 	random io.Reader
 	quota  int
 	secret [32]byte
-	latest atomic.Int64 // the time in the latest receipt
+	memory memory
+	dated  int64 // the time in the latest receipt; guarded by memory's lock
 	// After a failed write nobody knows what the store will show, and a receipt
 	// for something that later vanished would convict this mailbox.
 	stopped atomic.Bool
@@ -83,27 +84,30 @@ func (b *Boxes) incarnation(x *index) wire.Incarnation {
 }
 
 // load returns a box's index, which has no slots if there is no such box.
-func (b *Boxes) load(box wire.Name) (*index, error) {
-	if b.stopped.Load() {
+func (d *draft) load(box wire.Name) (*index, error) {
+	if d.stopped.Load() {
 		return nil, errStopped
 	}
-	value, err := b.store.Get(indexKey(box))
+	value, err := d.get(indexKey(box))
 	if err != nil || value == nil {
 		return &index{}, err
 	}
 	return decodeIndex(value)
 }
 
-func (b *Boxes) apply(writes []Write) error {
-	err := b.store.Apply(writes)
-	if err != nil {
-		b.stopped.Store(true)
+// serve answers one request by itself.
+func (b *Boxes) serve(now time.Time, box wire.Name, request wire.Message, room Room) Result {
+	d := &draft{Boxes: b}
+	r := d.add(now, box, request, room)
+	if err := d.commit(now); err != nil {
+		return fail(err)
 	}
-	return err
+	wire.SignBatch(b.key, d.receipts)
+	return r
 }
 
-func (b *Boxes) slot(box wire.Name, e *entry, now int64) (wire.Slot, error) {
-	value, err := b.store.Get(slotKey(box, e.id()))
+func (d *draft) slot(box wire.Name, e *entry, now int64) (wire.Slot, error) {
+	value, err := d.get(slotKey(box, e.id()))
 	if err != nil {
 		return wire.Slot{}, err
 	}
@@ -132,5 +136,6 @@ func (b *Boxes) Discard(box wire.Name) error {
 			writes = append(writes, Write{Key: key})
 		}
 	}
-	return b.apply(writes)
+	d := &draft{Boxes: b, writes: writes}
+	return d.commit(time.Time{}) // It has no receipt to date.
 }

@@ -149,7 +149,8 @@ func TestExpiryKeepsTheSignedCounter(t *testing.T) {
 			if sweep {
 				expire(t, b, now)
 			}
-			return accepted(t, b.CheckIn(now, testBox, c, Ample()).Reply).Slots[0], fetch(t, b, now, c, part.ID)[0].Data
+			older := deposit(testBox, 1, 1, 5000)
+			return accepted(t, b.CheckIn(now, testBox, older, Ample()).Reply).Slots[0], fetch(t, b, now, c, part.ID)[0].Data
 		}
 		if s, data := read(7*day - time.Second); s.Head == nil || data == nil {
 			t.Fatal("expired early")
@@ -189,7 +190,7 @@ func TestContentsFromAClockThatRanAheadStillExpire(t *testing.T) {
 	b.CheckIn(epoch.Add(3650*day), testBox, c, Ample())
 	expire(t, b, epoch)
 	for age, live := range map[time.Duration]bool{6 * day: true, 7 * day: false} {
-		if s := accepted(t, b.CheckIn(epoch.Add(age), testBox, c, Ample()).Reply).Slots[0]; (s.Head != nil) != live {
+		if s := accepted(t, b.CheckIn(epoch.Add(age), testBox, deposit(testBox, 1, 0, 100), Ample()).Reply).Slots[0]; (s.Head != nil) != live {
 			t.Fatalf("after %v the head is %v", age, s.Head)
 		}
 	}

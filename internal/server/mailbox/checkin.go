@@ -59,6 +59,21 @@ type Result struct {
 	Index  int // bytes of the box's index, which each deposit writes anew
 }
 
+// receipt returns the one in the reply, or nil.
+func (r *Result) receipt() *wire.Receipt {
+	if shown, ok := r.Reply.(*wire.CheckedIn); ok {
+		return &shown.Receipt
+	}
+	return nil
+}
+
+func resultOf(reply wire.Message, err error) Result {
+	if err != nil {
+		return fail(err)
+	}
+	return Result{Reply: reply}
+}
+
 func refusal(code wire.RefusalCode) *wire.Refusal {
 	if code == wire.RefusedMalformed {
 		return &wire.Refusal{Code: code}
@@ -89,10 +104,14 @@ func wellFormed(box wire.Name, c *wire.CheckIn) bool {
 // CheckIn writes the sender's slot and reads the others. Everything in the
 // result is durable when it returns.
 func (b *Boxes) CheckIn(now time.Time, box wire.Name, c *wire.CheckIn, room Room) Result {
+	return b.serve(now, box, c, room)
+}
+
+func (d *draft) checkIn(now time.Time, box wire.Name, c *wire.CheckIn, room Room) Result {
 	if !wellFormed(box, c) {
 		return refuse(wire.RefusedMalformed)
 	}
-	x, err := b.load(box)
+	x, err := d.load(box)
 	if err != nil {
 		return fail(err)
 	}
@@ -102,20 +121,22 @@ func (b *Boxes) CheckIn(now time.Time, box wire.Name, c *wire.CheckIn, room Room
 		return full(wire.LimitBox)
 	}
 	if !exists || c.Slot.Counter > x.slots[i].counter {
-		if r = b.deposit(now.Unix(), box, x, c, room); !r.Wrote {
+		if r = d.deposit(now.Unix(), box, x, c, room); !r.Wrote {
 			return r
 		}
 	}
 	// The sender is shown its own slot only if that is not the one that it sent.
 	request := c.Read()
 	request.Have = slices.DeleteFunc(slices.Clone(c.Have), func(p wire.Position) bool { return p.Slot == request.Own })
-	if r.Wrote {
+	if e := x.entry(request.Own); e.mark() == c.Slot.Mark() {
 		request.Have = append(request.Have, wire.Position{Slot: request.Own, Counter: c.Slot.Counter})
+		if !r.Wrote {
+			r.Limit = d.limitAgain(e, c, room)
+		}
 	}
-	reply, err := b.show(now, box, x, request)
+	reply, err := d.show(now, box, x, request)
 	if err != nil {
-		r.Reply, r.Err = refusal(wire.RefusedStorage), err
-		return r
+		return fail(err)
 	}
 	for _, id := range c.Keep {
 		if x.entry(request.Own).held(id, now.Unix()).size == 0 {
@@ -127,7 +148,7 @@ func (b *Boxes) CheckIn(now time.Time, box wire.Name, c *wire.CheckIn, room Room
 }
 
 // deposit stores the check-in and updates x, or returns a refusal.
-func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, room Room) Result {
+func (d *draft) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, room Room) Result {
 	r := Result{Wrote: true, NewBox: len(x.slots) == 0}
 	i, exists := x.find(c.Slot.ID())
 	r.Grew = max(len(c.Slot.Head), baseHead)
@@ -139,7 +160,7 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 	}
 	e := &x.slots[i]
 	e.counter, e.digest, e.head = c.Slot.Counter, [8]byte(c.Slot.Digest[:]), item{now, len(c.Slot.Head)}
-	writes, err := b.erase(now, box, x)
+	writes, err := d.erase(now, box, x)
 	if err != nil {
 		return fail(err)
 	}
@@ -156,12 +177,12 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 		return full(wire.LimitBox)
 	}
 	if r.NewBox || forgotten != nil {
-		if _, err := io.ReadFull(b.random, x.nonce[:]); err != nil {
+		if _, err := io.ReadFull(d.random, x.nonce[:]); err != nil {
 			return fail(err)
 		}
 	}
 	before, count := e.partBytes(), len(e.parts)
-	allowed, limit := b.roomForParts(e, room)
+	allowed, limit := d.roomForParts(e, room)
 	partWrites, turnedAway := replaceParts(now, box, e, c, allowed)
 	if writes = append(writes, partWrites...); turnedAway {
 		r.Limit = limit
@@ -172,9 +193,7 @@ func (b *Boxes) deposit(now int64, box wire.Name, x *index, c *wire.CheckIn, roo
 	writes = append(writes,
 		Write{Key: slotKey(box, e.id()), Value: slices.Concat(c.Slot.Digest[:], c.Slot.Sig[:]), Tail: c.Slot.Head},
 		Write{Key: indexKey(box), Value: value})
-	if err := b.apply(writes); err != nil {
-		return fail(err)
-	}
+	d.stage(writes)
 	if c.Notify {
 		r.Notice = &wire.Changed{Position: wire.Position{Slot: e.id(), Counter: e.counter}}
 	}
@@ -189,6 +208,22 @@ func (b *Boxes) roomForParts(e *entry, room Room) (int, wire.Limit) {
 	return b.quota, wire.LimitQuota
 }
 
+// limitAgain returns the limit that keeps out a part of a check-in that has come before. Its first answer may have been lost.
+func (b *Boxes) limitAgain(e *entry, c *wire.CheckIn, room Room) wire.Limit {
+	allowed, limit := b.roomForParts(e, room)
+	left := allowed - e.partBytes()
+	for _, up := range c.Upload {
+		if offers(c, up) && e.part(up.ID) < 0 && len(up.Data) > left {
+			return limit
+		}
+	}
+	return 0
+}
+
+func offers(c *wire.CheckIn, up wire.Part) bool {
+	return len(up.Data) > 0 && slices.Contains(c.Keep, up.ID)
+}
+
 // replaceParts drops the parts that c does not keep, then takes each upload
 // that leaves the slot within limit bytes.
 func replaceParts(now int64, box wire.Name, e *entry, c *wire.CheckIn, limit int) (writes []Write, turnedAway bool) {
@@ -200,7 +235,7 @@ func replaceParts(now int64, box wire.Name, e *entry, c *wire.CheckIn, limit int
 		return drop
 	})
 	for _, up := range c.Upload {
-		if len(up.Data) == 0 || !slices.Contains(c.Keep, up.ID) {
+		if !offers(c, up) {
 			continue
 		}
 		// The old contents go even if the new do not fit, so that Missing tells

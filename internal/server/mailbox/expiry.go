@@ -10,7 +10,7 @@ import (
 
 // erase removes expired heads and parts from x and returns the writes that
 // remove them from the store. Counters, digests and signatures stay.
-func (b *Boxes) erase(now int64, box wire.Name, x *index) (writes []Write, err error) {
+func (d *draft) erase(now int64, box wire.Name, x *index) (writes []Write, err error) {
 	for i := range x.slots {
 		e := &x.slots[i]
 		e.parts = slices.DeleteFunc(e.parts, func(p part) bool {
@@ -20,7 +20,7 @@ func (b *Boxes) erase(now int64, box wire.Name, x *index) (writes []Write, err e
 			return !p.live(now)
 		})
 		if e.head.size > 0 && !e.head.live(now) {
-			s, err := b.slot(box, e, now)
+			s, err := d.slot(box, e, now)
 			if err != nil {
 				return nil, err
 			}
@@ -76,12 +76,13 @@ func (x *index) restamp(now int64) (changed bool) {
 // had no deposit for BoxLifetime. It reports whether it wrote anything. Reads
 // hide expired contents whether or not Expire has run.
 func (b *Boxes) Expire(now time.Time, box wire.Name) (bool, error) {
-	x, err := b.load(box)
+	d := &draft{Boxes: b, from: storeAlone} // A sweep is no reason to remember a box.
+	x, err := d.load(box)
 	if err != nil || len(x.slots) == 0 {
 		return false, err
 	}
 	restamped := x.restamp(now.Unix())
-	writes, err := b.erase(now.Unix(), box, x)
+	writes, err := d.erase(now.Unix(), box, x)
 	if err != nil {
 		return false, err
 	}
@@ -97,7 +98,8 @@ func (b *Boxes) Expire(now time.Time, box wire.Name) (bool, error) {
 	default:
 		return false, nil
 	}
-	return true, b.apply(writes)
+	d.stage(writes)
+	return true, d.commit(now)
 }
 
 // List returns up to limit boxes, ascending: from the first if after is nil,

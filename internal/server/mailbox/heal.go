@@ -91,7 +91,7 @@ func (s *Service) openLife() error {
 		return err
 	})
 	if err == nil {
-		s.boxes = boxes
+		s.boxes, boxes.memory.limit = boxes, s.config.WakeCache
 		err = s.measure()
 	}
 	if err != nil {

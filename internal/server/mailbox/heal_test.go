@@ -233,6 +233,7 @@ func TestABoxThatDisagreesWithItsIndexIsDiscardedAlone(t *testing.T) {
 			v, other := &vault{box: testBox, size: 100, counter: 2}, fill(t, s, 1, 100, 1)[0]
 			v.read(t, s, first)
 			must(t, s.store.Apply([]Write{write}))
+			s.boxes.memory.forget(write.Key) // or its sound copy would be served
 			if _, served := v.read(t, s, deposit(testBox, 1, 2, 300, v.part(2))); served {
 				t.Fatal("a damaged box was served")
 			}

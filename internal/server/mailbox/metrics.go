@@ -11,7 +11,7 @@ import (
 type metrics struct {
 	written, unchanged, full, malformed, failed prometheus.Counter
 	newBoxes, missing, fetchedBytes, swept      prometheus.Counter
-	reads, uploadedBytes                        prometheus.Counter
+	reads, promptReads, uploadedBytes           prometheus.Counter
 	seconds                                     prometheus.Histogram
 }
 
@@ -37,6 +37,7 @@ func newMetrics(s *Service, r prometheus.Registerer) (*metrics, error) {
 		missing:       counter("parts_missing_total", "Parts that a writer was told are not held."),
 		fetchedBytes:  counter("fetched_bytes_total", "Bytes of parts sent to readers."),
 		reads:         counter("reads_total", "Reads of a box, which write nothing."),
+		promptReads:   counter("reads_from_memory_total", "Those reads that --wake-cache answered."),
 		uploadedBytes: counter("uploaded_bytes_total", "Bytes of parts taken in ranges."),
 		swept:         counter("boxes_swept_total", "Boxes that the expiry sweep trimmed or deleted."),
 		seconds: prometheus.NewHistogram(prometheus.HistogramOpts{
@@ -63,6 +64,23 @@ func newMetrics(s *Service, r prometheus.Registerer) (*metrics, error) {
 		}
 	}
 	return m, nil
+}
+
+func (m *metrics) served(request wire.Message, r *Result, took time.Duration) {
+	switch request := request.(type) {
+	case *wire.CheckIn:
+		m.checkedIn(r, took)
+	case *wire.Upload:
+		if r.Wrote {
+			m.uploadedBytes.Add(float64(len(request.Data)))
+		}
+	case *wire.ReadBox:
+		m.reads.Inc()
+	case *wire.FetchRange:
+		if found, ok := r.Reply.(*wire.Range); ok {
+			m.fetchedBytes.Add(float64(len(found.Data)))
+		}
+	}
 }
 
 func (m *metrics) checkedIn(r *Result, took time.Duration) {

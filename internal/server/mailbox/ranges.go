@@ -26,11 +26,11 @@ func (p part) deletions(box wire.Name, slot wire.SlotID) (writes []Write) {
 
 // readPart returns the bytes of p from from up to to, which must lie within it.
 // The caller must not change them.
-func (b *Boxes) readPart(box wire.Name, slot wire.SlotID, p part, from, to int) ([]byte, error) {
+func (d *draft) readPart(box wire.Name, slot wire.SlotID, p part, from, to int) ([]byte, error) {
 	var pieces [][]byte
 	for size := p.blockSize(); from < to; {
 		start := from - from%size
-		block, err := b.store.Get(blockKey(box, slot, p.id, start/size))
+		block, err := d.get(blockKey(box, slot, p.id, start/size))
 		if err != nil {
 			return nil, err
 		}
@@ -49,13 +49,18 @@ func (b *Boxes) readPart(box wire.Name, slot wire.SlotID, p part, from, to int) 
 // FetchRange answers a request for some bytes of a part. It needs no order with other
 // calls, but one that overlaps a write to the same box may fail as if the box were damaged.
 func (b *Boxes) FetchRange(now time.Time, box wire.Name, f *wire.FetchRange) (*wire.Range, error) {
-	x, err := b.load(box)
+	d := draft{Boxes: b, from: storeAlone}
+	return d.fetchRange(now, box, f)
+}
+
+func (d *draft) fetchRange(now time.Time, box wire.Name, f *wire.FetchRange) (*wire.Range, error) {
+	x, err := d.load(box)
 	if err != nil {
 		return nil, err
 	}
 	p := x.entry(f.Slot).held(f.Part, now.Unix())
 	from := int(min(f.Offset, wire.MaxPart))
-	data, err := b.readPart(box, f.Slot, p, from, min(from+int(min(f.Length, wire.MaxData)), p.size))
+	data, err := d.readPart(box, f.Slot, p, from, min(from+int(min(f.Length, wire.MaxData)), p.size))
 	if err != nil {
 		return nil, err
 	}
@@ -64,7 +69,11 @@ func (b *Boxes) FetchRange(now time.Time, box wire.Name, f *wire.FetchRange) (*w
 
 // Upload adds a range to a part. What the result says is held is durable.
 func (b *Boxes) Upload(now time.Time, box wire.Name, u *wire.Upload, room Room) Result {
-	x, err := b.load(box)
+	return b.serve(now, box, u, room)
+}
+
+func (d *draft) upload(now time.Time, box wire.Name, u *wire.Upload, room Room) Result {
+	x, err := d.load(box)
 	if err != nil {
 		return fail(err)
 	}
@@ -85,7 +94,7 @@ func (b *Boxes) Upload(now time.Time, box wire.Name, u *wire.Upload, room Room) 
 		stored = e.parts[i]
 		grew = next.size - stored.size
 	}
-	allowed, limit := b.roomForParts(e, room)
+	allowed, limit := d.roomForParts(e, room)
 	switch {
 	case !room.Write:
 		return uploaded(held, wire.LimitDisk)
@@ -94,16 +103,14 @@ func (b *Boxes) Upload(now time.Time, box wire.Name, u *wire.Upload, room Room) 
 	case e.partBytes()-stored.size+next.size > allowed:
 		return uploaded(held, limit)
 	}
-	writes, err := b.blocksFor(box, stored, u)
+	writes, err := d.blocksFor(box, stored, u)
 	if err != nil {
 		return fail(err)
 	}
 	worth := e.worth(now.Unix())
 	e.parts = append(slices.DeleteFunc(e.parts, func(p part) bool { return p.id == u.Part }), next)
 	value := x.encode()
-	if err := b.apply(append(writes, Write{Key: indexKey(box), Value: value})); err != nil {
-		return fail(err)
-	}
+	d.stage(append(writes, Write{Key: indexKey(box), Value: value}))
 	r := uploaded(next, 0)
 	r.Cost = e.worth(now.Unix()) - worth
 	r.Wrote, r.Grew, r.Index = true, grew, len(value)+int(u.Offset)%partBlock
@@ -115,13 +122,13 @@ func uploaded(p part, limit wire.Limit) Result {
 }
 
 // blocksFor returns the writes that put a range after, or in place of, the stored part.
-func (b *Boxes) blocksFor(box wire.Name, stored part, u *wire.Upload) (writes []Write, err error) {
+func (d *draft) blocksFor(box wire.Name, stored part, u *wire.Upload) (writes []Write, err error) {
 	offset := int(u.Offset)
 	start := offset - offset%partBlock
 	if offset == 0 || !stored.inBlocks {
 		start, writes = 0, stored.deletions(box, u.Slot)
 	}
-	before, err := b.readPart(box, u.Slot, stored, start, offset)
+	before, err := d.readPart(box, u.Slot, stored, start, offset)
 	if err != nil {
 		return nil, err
 	}

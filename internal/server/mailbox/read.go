@@ -2,6 +2,7 @@ package mailbox
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
@@ -10,18 +11,37 @@ import (
 // Read shows a box and signs for it, and writes nothing. A write that overlapped
 // it could be seen before it was durable, and then be lost.
 func (b *Boxes) Read(now time.Time, box wire.Name, r *wire.ReadBox) (*wire.CheckedIn, error) {
-	x, err := b.load(box)
+	result := b.serve(now, box, r, Room{})
+	shown, _ := result.Reply.(*wire.CheckedIn)
+	return shown, result.Err
+}
+
+// readFromMemory is Read without the signature, or nil if that needs the store. It may overlap any call.
+func (b *Boxes) readFromMemory(now time.Time, box wire.Name, r *wire.ReadBox) *wire.CheckedIn {
+	b.memory.Lock()
+	defer b.memory.Unlock()
+	d := draft{Boxes: b, from: memoryAlone}
+	shown, err := d.read(now, box, r)
+	if err != nil {
+		return nil
+	}
+	b.date(&shown.Receipt, now)
+	return shown
+}
+
+func (d *draft) read(now time.Time, box wire.Name, r *wire.ReadBox) (*wire.CheckedIn, error) {
+	x, err := d.load(box)
 	if err != nil {
 		return nil, err
 	}
 	if len(x.slots) == 0 {
 		// One incarnation for an absent box would be alive both before the box was
 		// made and after it was deleted, and so contradict the one between.
-		if _, err := io.ReadFull(b.random, x.nonce[:]); err != nil {
+		if _, err := io.ReadFull(d.random, x.nonce[:]); err != nil {
 			return nil, err
 		}
 	}
-	reply, err := b.show(now, box, x, r)
+	reply, err := d.show(now, box, x, r)
 	if err != nil {
 		return nil, err
 	}
@@ -29,26 +49,27 @@ func (b *Boxes) Read(now time.Time, box wire.Name, r *wire.ReadBox) (*wire.Check
 	return reply, nil
 }
 
-// show builds the reply to r from x.
-func (b *Boxes) show(now time.Time, box wire.Name, x *index, r *wire.ReadBox) (*wire.CheckedIn, error) {
+// show builds the reply to r from x. Its receipt still lacks a time and a signature.
+func (d *draft) show(now time.Time, box wire.Name, x *index, r *wire.ReadBox) (*wire.CheckedIn, error) {
 	reply := &wire.CheckedIn{Receipt: wire.Receipt{
-		Box: box, Incarnation: b.incarnation(x), Follows: r.Follows, Nonce: r.Nonce, Time: b.stamp(now),
+		Box: box, Incarnation: d.incarnation(x), Follows: r.Follows, Nonce: r.Nonce,
 	}}
+	reply.Receipt.Marks = slices.Grow(reply.Receipt.Marks, len(x.slots))
 	room := int(min(r.Backlog, wire.MaxBacklog))
 	for i := range x.slots {
 		e := &x.slots[i]
-		reply.Receipt.Marks = append(reply.Receipt.Marks, wire.Mark{Slot: e.id(), Counter: e.counter, Digest: e.digest})
+		reply.Receipt.Marks = append(reply.Receipt.Marks, e.mark())
 		if r.Has(e.id(), e.counter) {
 			continue
 		}
-		s, err := b.slot(box, e, now.Unix())
+		s, err := d.slot(box, e, now.Unix())
 		if err != nil {
 			return nil, err
 		}
 		reply.Slots = append(reply.Slots, s)
 		had, _ := r.Had(e.id())
 		if parts, size := e.backlog(had, now.Unix()); len(parts) > 0 && size <= room && e.id() != r.Own {
-			backlog, err := b.readParts(box, e.id(), parts)
+			backlog, err := d.readParts(box, e.id(), parts)
 			if err != nil {
 				return nil, err
 			}
@@ -60,8 +81,11 @@ func (b *Boxes) show(now time.Time, box wire.Name, x *index, r *wire.ReadBox) (*
 			reply.Held = append(reply.Held, wire.Extent{Part: p.id, Size: uint32(p.size)})
 		}
 	}
-	reply.Receipt.Sign(b.key)
 	return reply, nil
+}
+
+func (e *entry) mark() wire.Mark {
+	return wire.Mark{Slot: e.id(), Counter: e.counter, Digest: e.digest}
 }
 
 // backlog returns the small parts that have come since a counter, oldest first, and
@@ -76,9 +100,9 @@ func (e *entry) backlog(since uint64, now int64) (parts []part, size int) {
 	return parts, size + framing
 }
 
-func (b *Boxes) readParts(box wire.Name, slot wire.SlotID, parts []part) (read []wire.Part, err error) {
+func (d *draft) readParts(box wire.Name, slot wire.SlotID, parts []part) (read []wire.Part, err error) {
 	for _, p := range parts {
-		data, err := b.readPart(box, slot, p, 0, p.size)
+		data, err := d.readPart(box, slot, p, 0, p.size)
 		if err != nil {
 			return nil, err
 		}
@@ -87,13 +111,9 @@ func (b *Boxes) readParts(box wire.Name, slot wire.SlotID, parts []part) (read [
 	return read, nil
 }
 
-// stamp returns the time for a receipt. It stands still while the clock is behind
-// an earlier receipt, since a later receipt with an earlier time could convict.
-func (b *Boxes) stamp(now time.Time) uint64 {
-	for {
-		latest := b.latest.Load()
-		if stamp := max(latest, now.UnixMilli()); b.latest.CompareAndSwap(latest, stamp) {
-			return uint64(stamp)
-		}
-	}
+// date gives a receipt its time, which stands still while the clock is behind an earlier receipt,
+// since a later receipt with an earlier time could convict. The caller holds the memory's lock.
+func (b *Boxes) date(r *wire.Receipt, now time.Time) {
+	b.dated = max(b.dated, now.UnixMilli())
+	r.Time = uint64(b.dated)
 }

@@ -26,6 +26,7 @@ import (
 const (
 	DefaultMaxDisk        = 20 << 30
 	DefaultCache          = 128 << 20
+	DefaultWakeCache      = 256 << 20
 	DefaultBoxesPerSource = 5000
 )
 
@@ -40,6 +41,8 @@ type Config struct {
 	Quota   int   // bytes of parts in one slot
 	MaxDisk int64 // bytes in the store; parts and new boxes stop at 90% of it
 	Cache   int64 // bytes of memory for the store, taken only as it is used
+	// WakeCache is more of it, for the indexes, heads and small parts that let a read be answered at once.
+	WakeCache int64
 
 	// What one address may add in a day. Bytes are net growth, and default to a
 	// sixteenth of MaxDisk, so that one address needs weeks to fill it.
@@ -49,6 +52,8 @@ type Config struct {
 	// Emptied is called when a damaged store has been replaced by an empty one.
 	// Connected devices must be told, or they would not refill it for hours.
 	Emptied func()
+	// Discarded is called likewise for one box, if no request found its damage.
+	Discarded func(box wire.Name)
 
 	// CloseWithin replaces closeWithin. Tests that are not about stopping set it, to outlast a busy disk.
 	CloseWithin time.Duration
@@ -71,6 +76,9 @@ type Service struct {
 	sources allowances
 	usage   atomic.Pointer[usage]
 	started time.Time
+
+	waiting  groups[wire.Name, *job] // for the lock of their box
+	unsigned groups[struct{}, *wire.Receipt]
 
 	// The present life.
 	open       sync.RWMutex // read-held while a request uses the store
@@ -95,7 +103,7 @@ type Service struct {
 // Open opens or creates a mailbox, and begins a new incarnation of every box.
 // It sets a damaged store aside. Its errors say how to put them right.
 func Open(c Config) (*Service, error) {
-	if c.Quota < 0 || c.Quota > math.MaxInt32 || c.MaxDisk < 0 || c.Cache < 0 || c.BoxesPerSource < 0 || c.BytesPerSource < 0 {
+	if c.Quota < 0 || c.Quota > math.MaxInt32 || c.MaxDisk < 0 || c.Cache < 0 || c.WakeCache < 0 || c.BoxesPerSource < 0 || c.BytesPerSource < 0 {
 		return nil, errors.New("mailbox limits must not be negative, and the quota must be under 2 GiB")
 	}
 	s := newService(c)
@@ -121,6 +129,7 @@ func Open(c Config) (*Service, error) {
 
 func newService(c Config) *Service {
 	c.Quota, c.MaxDisk, c.Cache = cmp.Or(c.Quota, DefaultQuota), cmp.Or(c.MaxDisk, DefaultMaxDisk), cmp.Or(c.Cache, DefaultCache)
+	c.WakeCache = cmp.Or(c.WakeCache, DefaultWakeCache)
 	if c.Now == nil {
 		c.Now = time.Now
 	}
@@ -155,109 +164,6 @@ func (s *Service) Close() error { return s.close() }
 
 // Quota implements server.Handler.
 func (s *Service) Quota() uint32 { return uint32(s.config.Quota) }
-
-// Serve implements server.Handler.
-func (s *Service) Serve(c server.Client, request wire.Message) wire.Message {
-	growStack(0)
-	s.open.RLock()
-	defer s.open.RUnlock()
-	switch {
-	case s.store == nil:
-		return refusal(wire.RefusedDraining)
-	case s.store.broken.Err() != nil:
-		return refusal(wire.RefusedStorage)
-	}
-	switch m := request.(type) {
-	case *wire.CheckIn:
-		began := time.Since(s.started)
-		r := s.write(c, func(room Room) Result { return s.boxes.CheckIn(s.config.Now(), c.Channel(), m, room) })
-		s.metrics.checkedIn(&r, time.Since(s.started)-began)
-		return r.Reply
-	case *wire.Upload:
-		r := s.write(c, func(room Room) Result { return s.boxes.Upload(s.config.Now(), c.Channel(), m, room) })
-		if r.Wrote {
-			s.metrics.uploadedBytes.Add(float64(len(m.Data)))
-		}
-		return r.Reply
-	case *wire.ReadBox:
-		s.metrics.reads.Inc()
-		return s.locked(c, func() (wire.Message, error) { return s.boxes.Read(s.config.Now(), c.Channel(), m) })
-	case *wire.FetchRange:
-		return s.fetch(c, m)
-	}
-	return refusal(wire.RefusedMalformed)
-}
-
-// growStack gives a new goroutine the stack that a request needs in one step,
-// while there is little to copy. Growing it by degrees took 6% of a check-in.
-//
-//go:noinline
-func growStack(i int) byte {
-	var frame [10 << 10]byte
-	return frame[i]
-}
-
-// write makes a change to c's box, within the room that c has.
-func (s *Service) write(c server.Client, change func(Room) Result) (r Result) {
-	box, source := c.Channel(), c.Source()
-	// The lock is held until the write is durable, so no reply for this box, not
-	// even one that writes nothing, can show what a crash might still undo.
-	s.locks.with(box, func() {
-		room := s.room()
-		if !source.Exempt() {
-			room = s.sources.limit(time.Since(s.started), source, room)
-		}
-		if r = change(room); r.Notice != nil {
-			c.Notify(r.Notice)
-		}
-		s.mend(box, r.Err, c)
-	})
-	if r.Wrote && !source.Exempt() {
-		s.sources.charge(time.Since(s.started), source, &r)
-	}
-	c.Spend(r.Index)
-	s.logRefusal(source, r.Limit)
-	return r
-}
-
-// locked answers while no write to c's box is under way.
-func (s *Service) locked(c server.Client, answer func() (wire.Message, error)) (reply wire.Message) {
-	s.locks.with(c.Channel(), func() {
-		var err error
-		if reply, err = answer(); err != nil {
-			reply = refusal(wire.RefusedStorage)
-		}
-		s.mend(c.Channel(), err, c)
-	})
-	return reply
-}
-
-// fetch answers without waiting for a write, if it can. It signs nothing, so it may.
-func (s *Service) fetch(c server.Client, m *wire.FetchRange) wire.Message {
-	answer := func() (wire.Message, error) { return s.boxes.FetchRange(s.config.Now(), c.Channel(), m) }
-	reply, err := answer()
-	if err != nil { // Without the lock, a part that has just been changed looks like damage.
-		reply = s.locked(c, answer)
-	}
-	if r, ok := reply.(*wire.Range); ok {
-		s.metrics.fetchedBytes.Add(float64(len(r.Data)))
-	}
-	return reply
-}
-
-// mend reports the failure of a call for a box, if there is one, and discards the box if it
-// is damaged. The caller holds the box's lock. The box's devices other than c, which may be
-// nil, are told to come back and refill it.
-func (s *Service) mend(box wire.Name, err error, c server.Client) {
-	s.report(err)
-	if !errors.Is(err, errDamagedBox) || !s.room().Write {
-		return
-	}
-	s.report(s.boxes.Discard(box))
-	if c != nil {
-		c.Notify(refusal(wire.RefusedStorage))
-	}
-}
 
 // room is what the disk allows now.
 func (s *Service) room() Room {

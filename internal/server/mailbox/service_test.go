@@ -197,7 +197,7 @@ func TestAFillingDiskDegradesInSteps(t *testing.T) {
 		t.Fatalf("health on a full disk: %v", err)
 	}
 	refused(t, s.Serve(c, deposit(testBox, 2, 2, 10)), wire.RefusedFull)
-	if reply := accepted(t, s.Serve(c, first)); len(reply.Slots) != 2 || !fetchesPart(s, first) {
+	if reply := accepted(t, s.Serve(c, first)); len(reply.Slots) != 1 || len(reply.Receipt.Marks) != 2 || !fetchesPart(s, first) {
 		t.Fatal("a full disk stopped reads")
 	}
 

@@ -103,7 +103,9 @@ func (s *Service) sweepAfter(now time.Time, after *wire.Name) *wire.Name {
 	for _, box := range names {
 		s.locks.with(box, func() {
 			wrote, err := s.boxes.Expire(now, box)
-			s.mend(box, err, nil)
+			if s.mend(box, err) && s.config.Discarded != nil {
+				s.config.Discarded(box)
+			}
 			if wrote {
 				s.metrics.swept.Inc()
 			}

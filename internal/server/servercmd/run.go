@@ -98,6 +98,11 @@ func Run(ctx context.Context, o Options) (err error) {
 				srv.Recall()
 			}
 		}
+		c.Discarded = func(box wire.Name) {
+			if srv := serving.Load(); srv != nil {
+				srv.RecallChannel(box)
+			}
+		}
 		c.Dir, c.Key, c.Now, c.Logger, c.Metrics = o.Dir, key, o.Now, o.Logger, registry
 		boxes, openErr := mailbox.Open(c)
 		if openErr != nil {

@@ -139,10 +139,11 @@ func limitFlags(f *pflag.FlagSet, o *Options) {
 		return
 	}
 	m := &o.Mailbox
-	m.MaxDisk, m.Cache = mailbox.DefaultMaxDisk, mailbox.DefaultCache
+	m.MaxDisk, m.Cache, m.WakeCache = mailbox.DefaultMaxDisk, mailbox.DefaultCache, mailbox.DefaultWakeCache
 	m.Quota, m.BoxesPerSource = mailbox.DefaultQuota, mailbox.DefaultBoxesPerSource
 	f.Var(size(&m.MaxDisk), "max-disk", "size of the store")
 	f.Var(size(&m.Cache), "cache", "memory for the store")
+	f.Var(size(&m.WakeCache), "wake-cache", "memory for what waking devices read")
 	f.Var(bytesFlag[int]{&m.Quota, mebibyte, 2047 * mebibyte, false}, "quota", "what one device may deposit")
 	f.Var(count(&m.BoxesPerSource), "address-boxes", "new boxes a day from one address")
 	f.Var(size(&m.BytesPerSource), "address-disk", "growth of the store a day from one address (default: a sixteenth of --max-disk)")

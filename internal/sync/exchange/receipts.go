@@ -24,7 +24,7 @@ var errForeignReceipt = errors.New("a peer's receipt with a forged signature")
 func (x *Exchange) TakeReceipt(from *replica.Peer, server wire.Server, open *Mailbox, r format.Receipt) (kept bool, err error) {
 	memory := x.replica.Box(r.Box)
 	ours := &memory.Receipt
-	known := slices.ContainsFunc(memory.Foreign, func(f replica.ForeignReceipt) bool { return f.Receipt.Sig == r.Sig })
+	known := slices.ContainsFunc(memory.Foreign, func(f replica.ForeignReceipt) bool { return f.Receipt.Leaf() == r.Leaf() })
 	contradicts := ours.Contradicts(&r.Receipt)
 	if known || len(r.Marks) == 0 || !contradicts && includes(&ours.Receipt, &r.Receipt) || x.replica.Convicted(server.Key) {
 		return false, nil

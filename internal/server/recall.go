@@ -1,0 +1,11 @@
+package server
+
+import (
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/booth"
+)
+
+// RecallChannel tells the devices of one channel that what they had stored is gone.
+func (s *Server) RecallChannel(name wire.Name) {
+	s.notify(booth.Member{Channel: name}, s.hub.list(name), &wire.Refusal{Code: wire.RefusedStorage, RetryAfter: retryAfter})
+}
