@@ -157,15 +157,18 @@ func (c *carrier) stepIn(delay time.Duration) {
 		if c.timer != timer || c.d.carrier != c {
 			return
 		}
-		if c.due = false; c.d.asleep {
-			return
-		}
-		actions, wake := c.Flush()
-		c.stepIn(wake)
-		for _, a := range actions {
-			c.act(a)
+		if c.due = false; !c.d.asleep {
+			c.step()
 		}
 	})
+}
+
+func (c *carrier) step() {
+	actions, wake := c.Flush()
+	c.stepIn(wake)
+	for _, a := range actions {
+		c.act(a)
+	}
 }
 
 // finish gives a leaving device's deposits their time, as the library does. Its core does no more meanwhile.
@@ -179,6 +182,17 @@ func (c *carrier) finish() {
 	for end := c.d.w.now + 2*time.Second; c.Delivering() && c.d.w.now < end; {
 		c.d.w.pass(10 * time.Millisecond)
 	}
+}
+
+// end sends what the core has just handed over, which the library would not have kept waiting.
+func (c *carrier) end() {
+	if c == nil {
+		return
+	}
+	if c.leaving = true; c.due {
+		c.step()
+	}
+	c.d.carrier = nil
 }
 
 func (c *carrier) networkChanged() {

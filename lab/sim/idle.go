@@ -34,20 +34,20 @@ func (i *idleness) count(c *conn, m wire.Message) {
 
 // idle lets retries die down, and then requires near silence for an hour.
 func (w *world) idle(budget int) {
-	w.pass(time.Hour)
+	w.elapse(time.Hour)
 	// A newcomer waits that long for a sponsor that has gone. What it then hands over is news, and no retry.
 	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.running() && d.core.Replica.Joining() }) {
-		w.pass(time.Hour)
+		w.elapse(time.Hour)
 	}
 	// So is an answer that the owner is about to give, and the erasing that follows it.
 	for w.ownerAnswers(w.now-time.Hour/2, w.now+time.Hour) {
-		w.pass(time.Hour / 2)
+		w.elapse(time.Hour / 2)
 	}
 	missed := map[*device]bool{}
 	for _, d := range w.devices {
 		d.idleness, missed[d] = idleness{calls: map[wire.Path]int{}}, w.missesPeer(d)
 	}
-	w.pass(time.Hour)
+	w.elapse(time.Hour)
 	for _, d := range w.devices {
 		sent, most := d.idleness.messages, 0
 		for _, calls := range d.idleness.calls {
