@@ -332,6 +332,17 @@ func TestACopiedTicketOrAClockThatWentBackCostsOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestAFolderWhoseCopyTookItsLeaseFindsAGap(t *testing.T) {
+	d := newRig().leased(home(1))
+	twin, seen := *d, d.seen
+	twin.at = home(2)
+	twin.ping()
+	d.pass(time.Second)
+	if kind, p := d.ask().Kind, d.ping(); kind != datagram.Reset || p.Version.Box == seen.Box || p.Version.Packets == seen.Packets {
+		t.Errorf("it had seen %v, and its new lease starts at %v", seen, p.Version)
+	}
+}
+
 func TestTicketsEnd(t *testing.T) {
 	d := newRig().device(home(1), wire.Name{})
 	for day := range 33 {
@@ -391,7 +402,6 @@ func TestNoDepositFallsBetweenAnAnswerAndALease(t *testing.T) {
 	d.collect(d.at)
 	d.Answer(first, &wire.CheckedIn{})
 	covered := d.hear().Version
-	d.at = home(2)
 	if p := d.serve(second, &wire.CheckedIn{}); p.Answer != nil || p.Version.Box != covered.Box+1 || d.ask().Version != p.Version {
 		t.Errorf("the answer covers %v, and the later try's lease starts at %v", covered, p.Version)
 	}

@@ -70,7 +70,8 @@ func (b *Booth) makeRoom(pass *datagram.Pass) (datagram.Version, bool) {
 	members := 0
 	for l := range b.leases.in(pass.Channel) {
 		if l.device == pass.Device {
-			version := l.version
+			// The move counts as news. Copies of a folder share a ticket, and neither is told what the other sends.
+			version := datagram.Version{Box: l.version.Box + 1, Packets: l.version.Packets + 1}
 			b.leases.remove(l)
 			return version, true
 		}
