@@ -197,6 +197,7 @@ func (v *Vault) carry(ctx context.Context, next *Vault, move mover) error {
 // receiveMoved saves what move drafts, with its attachments. The former vault's lock must be held.
 func (v *Vault) receiveMoved(ctx context.Context, former *core.Core, from records.Former, move mover) error {
 	draft, err := query(v, func(s *records.State) (records.Draft, error) {
+		s.SetStore(v.core.Replica.HoldsChunk)
 		return move(s, v.options.Now().UnixMilli(), rand.Reader, from)
 	})
 	if err != nil {

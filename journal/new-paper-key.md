@@ -38,6 +38,8 @@ So each old device's values form an edit of their own, with a note that names it
 | Every edit beyond the mover's frontier | a follower that is behind cannot prove that frontier, and the mover may have had an edit without its key, or a thief's purge of it. A wrong guess loses the only copy |
 | **Every change of which the new vault has no ticket** | 8 bytes a change, for good. A record that was purged *before* the move comes back as held, from a device that had not heard |
 
+A ticket can arrive without its attachment, which a tester [turned into a loss](bugs/L14-a-second-follow-leaves-an-attachment-behind.md).
+
 ## One rename
 
 The first plan set the old store aside and joined in its place, as pairing again does. That needs the old keys after a crash, and reads from two vaults meanwhile.

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -247,4 +249,69 @@ func TestFoldersOfEarlierReleasesMoveWhole(t *testing.T) {
 		first.ok(d.Unlock(passphrase))
 		moves(first.world, d)
 	}
+}
+
+func TestFollowingAgainBringsAnAttachmentThatTheFirstTryOnlyNamed(t *testing.T) {
+	t.Parallel()
+	for _, acceptedBetween := range []bool{false, true} {
+		w := newWorld(t, 1, 0)
+		all := w.fleet(2)
+		a, b := all[0], all[1]
+		w.set(a, "bank", "first")
+		w.converge(all...)
+		b.Disconnect()
+		scan := strings.Repeat("only on b", 100_000)
+		_, err := b.Attach("bank", "scan", strings.NewReader(scan))
+		w.ok(err)
+		var roomy atomic.Bool // Until then a takes edits, and no attachment.
+		a.hooks.DiskSpace = func() (free, total int64) {
+			if roomy.Load() {
+				return 1 << 40, 1 << 40
+			}
+			return 0, 1 << 40
+		}
+		w.replace(a)
+		a.Connect()
+
+		// A copy that follows and is thrown away leaves what a kill before the rename does.
+		first := w.copyFolder(b)
+		w.openLocked(first)
+		w.ok(w.tryToFollow(a, first, "ghost", true))
+		w.eventually("its edit arrives", func() bool { return w.heldTexts(a) != nil })
+		w.ok(first.Close())
+		w.ok(a.RemoveDevice("ghost"))
+		if roomy.Store(true); acceptedBetween {
+			w.acceptAll(a)
+		}
+
+		w.ok(w.tryToFollow(a, b, "d1", true))
+		if acceptedBetween { // It has come as held once more, and its contents must stay without that.
+			held, _ := b.Held()
+			_, err = b.Discard(held[0].ID)
+			w.ok(err)
+		} else {
+			w.acceptAll(b)
+		}
+		if w.attached(b, "bank", "scan") != scan {
+			t.Fatal("the follower's attachment differs")
+		}
+		w.eventually("the other device has it", func() bool { return a.ReadAttachment("bank", "scan", io.Discard) == nil })
+		if s := w.status(b); s.Held+s.Conflicts > 0 {
+			t.Errorf("%d values are held, and %d in conflict", s.Held, s.Conflicts)
+		}
+	}
+}
+
+func TestTheOldStoreCanOnlyBeRead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	a := w.create("a")
+	w.set(a, "bank", "first")
+	w.replace(a)
+	a.options.Dir = w.status(a).OldStore
+	w.reopen(a)
+	w.expect(a, "bank", "first")
+	_, err := a.Stay()
+	w.fails("a save", err, keystead.ErrReadOnly)
+	w.fails("a sync", a.Sync(w.context(a)), keystead.ErrReadOnly)
 }

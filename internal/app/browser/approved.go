@@ -86,7 +86,7 @@ func (a Approved) find(vault string, keys ...[]byte) (name string, key []byte, e
 }
 
 func (a Approved) update(change func([]Approval) ([]Approval, error)) error {
-	if err := store.CheckOwner(a.Dir); err != nil {
+	if err := store.CheckWritable(a.Dir); err != nil {
 		return err
 	}
 	return wholefile.Update(a.file(), func() error {

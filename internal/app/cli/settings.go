@@ -241,7 +241,7 @@ func (a *app) goOnline(role daemon.Role) error {
 	if err := a.attach(); err != nil {
 		return err
 	}
-	if err := store.CheckOwner(a.folder); err != nil {
+	if err := store.CheckWritable(a.folder); err != nil {
 		return err
 	}
 	if !a.client.Hosting() && len(a.givenSettings()) > 0 {

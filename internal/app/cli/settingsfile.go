@@ -76,7 +76,7 @@ func parseSettingsFile(data []byte) (map[string]string, error) {
 }
 
 func updateSettings(dir string, change func(saved map[string]string)) error {
-	if err := store.CheckOwner(dir); err != nil {
+	if err := store.CheckWritable(dir); err != nil {
 		return err
 	}
 	return wholefile.Update(filepath.Join(dir, settingsName), func() error { return rewriteSettings(dir, change) })

@@ -47,7 +47,7 @@ type socket struct {
 // listen opens the control socket. The caller has the vault open, which proves
 // that any socket already there was left by a dead process.
 func listen(dir string) (*socket, error) {
-	if err := store.CheckOwner(dir); err != nil { // The owner could not connect to it, nor tell if it is dead.
+	if err := store.CheckWritable(dir); err != nil { // The owner could not connect to it, nor tell if it is dead.
 		return nil, err
 	}
 	path := filepath.Join(dir, socketName)

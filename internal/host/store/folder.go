@@ -73,7 +73,7 @@ func Lock(dir string, create bool) (*Folder, error) {
 	} else if !f.HasVault() {
 		return nil, kv.ErrNoVault
 	}
-	if err := CheckOwner(dir); err != nil && create {
+	if err := CheckWritable(dir); err != nil && create {
 		return nil, err
 	} else if err != nil {
 		return f, nil

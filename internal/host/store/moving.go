@@ -71,12 +71,22 @@ func (f *Folder) has(name string) bool {
 	return err == nil
 }
 
-// OldDir returns the folder with the vault that this one has left, or "" if that is not kept. It opens like any device's.
+// OldDir returns the folder with the vault that this one has left, or "" if that is not kept. It opens only for reading:
+// whatever was saved or confirmed there would go with it.
 func (f *Folder) OldDir() string {
 	if !f.has(oldDir) {
 		return ""
 	}
 	return f.path(oldDir)
+}
+
+// isOldDir reports whether a folder is another's OldDir.
+func isOldDir(dir string) bool {
+	above := dir + string(filepath.Separator) + ".." + string(filepath.Separator) // Join would not follow a link.
+	own, err := os.Stat(dir)
+	old, oldErr := os.Lstat(above + oldDir)
+	_, vaultErr := os.Lstat(above + fileName)
+	return errors.Join(err, oldErr, vaultErr) == nil && os.SameFile(own, old)
 }
 
 // DropOld deletes OldDir, durably.

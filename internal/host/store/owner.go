@@ -6,9 +6,17 @@ import (
 	"path/filepath"
 )
 
-// CheckOwner fails with ErrReadOnly if a file that this process made in a vault's folder would belong to
+// CheckWritable fails with ErrReadOnly for a folder that must not be written, although its permissions may allow it.
+func CheckWritable(dir string) error {
+	if isOldDir(dir) {
+		return fmt.Errorf("%w, since it is the vault that this device has left, and will be deleted", ErrReadOnly)
+	}
+	return checkOwner(dir)
+}
+
+// checkOwner fails with ErrReadOnly if a file that this process made in a vault's folder would belong to
 // another user than the vault does, as under sudo. That user could not read it, and would be locked out.
-func CheckOwner(dir string) error {
+func checkOwner(dir string) error {
 	vault, err := os.Stat(filepath.Join(dir, fileName))
 	if err != nil || owner(vault) == os.Geteuid() {
 		return nil //nolint:nilerr // There is no vault, or opening it will say what is wrong.

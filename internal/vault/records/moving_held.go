@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"io"
 	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
 )
 
 // Bring drafts, as held values, all that a former vault has and this one has not taken yet. It also counts them.
-// Accepting one replaces what its author had seen, as it would have there.
+// Accepting one replaces what its author had seen, as it would have there. SetStore must have been called.
 func (s *State) Bring(now int64, random io.Reader, from Former) (d Draft, values int, err error) {
 	m, had := s.moving(now, random, from), s.takenFrom(from.Vault)
+	absent := s.absentChunks()
 	for _, r := range from.records() {
-		b := bringing{moving: m, wanted: map[slot]bool{}, made: map[slot][]changeID{}}
+		b := bringing{moving: m, absent: absent, wanted: map[slot]bool{}, made: map[slot][]changeID{}}
 		news := b.news(r, had)
 		for _, w := range news {
 			b.wanted[w.slot()], b.taken[w.ticket()] = true, true
@@ -28,9 +31,19 @@ func (s *State) Bring(now int64, random io.Reader, from Former) (d Draft, values
 	return d, values, err
 }
 
+// absentChunks returns the chunks that some value refers to, and the device lacks.
+func (s *State) absentChunks() map[format.Hash]bool {
+	absent := map[format.Hash]bool{}
+	for _, h := range slices.DeleteFunc(s.Attachments(), s.stores) {
+		absent[h] = true
+	}
+	return absent
+}
+
 // bringing is the work of Bring on one record.
 type bringing struct {
 	*moving
+	absent map[format.Hash]bool // in the new vault
 	wanted map[slot]bool
 	made   map[slot][]changeID // the answers of inPlaceOf
 	// byTime has the new vault's changes to each twin.
@@ -39,9 +52,15 @@ type bringing struct {
 	hint   string // the path that the newest write with any gives it
 }
 
+// onlyNamed reports whether the new vault has an attachment without all its contents, as after a try that was cut short.
+// Its ticket then says too much: this may be the only copy.
+func (b *bringing) onlyNamed(w write) bool {
+	return slices.ContainsFunc(w.appendChunks(nil), func(h format.Hash) bool { return b.absent[h] })
+}
+
 // news returns the writes to bring: those that the owner has to see, and the bookkeeping of their edits.
 func (b *bringing) news(r *record, had map[ticket]bool) []write {
-	news := slices.DeleteFunc(b.from.worthMoving(r), func(w write) bool { return had[w.ticket()] || b.from.lacksChunks(w) })
+	news := slices.DeleteFunc(b.from.worthMoving(r), func(w write) bool { return had[w.ticket()] && !b.onlyNamed(w) || b.from.lacksChunks(w) })
 	var shown heads
 	if there := b.to.shown(r.id); there != nil && len(news) > 0 {
 		shown = there.heads(nil)
@@ -55,7 +74,7 @@ func (b *bringing) news(r *record, had map[ticket]bool) []write {
 	}
 	news = slices.DeleteFunc(news, func(w write) bool { // The owner has saved the same on both devices.
 		of := shown.of(w.key)
-		return w.content() && w.of.applied() && writes[w.key] == 1 && len(of) == 1 && of[0].same(w.cell)
+		return w.content() && w.of.applied() && writes[w.key] == 1 && len(of) == 1 && of[0].same(w.cell) && !b.onlyNamed(w)
 	})
 	for _, w := range news {
 		edits[w.of.src.edit] = edits[w.of.src.edit] || w.plain().notable()

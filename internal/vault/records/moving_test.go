@@ -27,6 +27,7 @@ func moved(t tester, name byte, from Former) *device {
 }
 
 func (d *device) bring(from Former) int {
+	d.SetStore(storesAll)
 	draft, values, err := d.Bring(d.now, d.random, from)
 	d.save(draft, err)
 	return values
