@@ -59,6 +59,10 @@ func (l *load) wakePhases(ctx context.Context) error {
 	return l.timed("one-edit", func() error { return w.read(ctx, true) })
 }
 
+func addressOf(device int) netip.Addr {
+	return netip.AddrFrom4([4]byte{127, byte(1 + device>>16), byte(device >> 8), byte(device)})
+}
+
 // roaming is a socket that speaks for any device, from that device's own loopback address.
 type roaming struct {
 	*net.UDPConn
@@ -67,7 +71,7 @@ type roaming struct {
 }
 
 func (r *roaming) Write(b []byte) (int, error) {
-	from := ipv4.ControlMessage{Src: net.IPv4(127, byte(1+r.device>>16), byte(r.device>>8), byte(r.device))}
+	from := ipv4.ControlMessage{Src: addressOf(r.device).AsSlice()}
 	n, _, err := r.WriteMsgUDPAddrPort(b, from.Marshal(), r.to)
 	return n, err
 }
@@ -115,20 +119,35 @@ func (w *wakes) ask(ctx context.Context, device int, m wire.Message) (wire.Messa
 	return answer, err
 }
 
+type wake struct {
+	device  int
+	request *wire.ReadBox
+	answer  wire.Message
+}
+
 func (w *wakes) read(ctx context.Context, missedEdit bool) error {
-	type wake struct {
-		device  int
-		request *wire.ReadBox
-		answer  wire.Message
-	}
-	draw, batch := w.drawer(w.readers), make([]wake, min(wakesPerRound, w.readers))
+	draw, batch := w.drawer(w.readers), make([]wake, min(wakesPerRound, 10*w.readers))
 	for w.active < w.duration {
+		// A device does not wake again while its last wake may still be under way.
+		awakeUntil := map[int]int{}
 		for i := range batch {
 			device := draw()
+			for awakeUntil[device] > i {
+				device = draw()
+			}
+			awakeUntil[device] = i + min(4*w.concurrency, w.readers/2)
 			batch[i] = wake{device: device, request: w.sleepers[device].readRequest(missedEdit)}
+		}
+		if w.clients != nil {
+			if err := w.fire(ctx, batch); err != nil {
+				return err
+			}
 		}
 		began := time.Now()
 		err := gauge.Each(ctx, len(batch), w.concurrency, func(i int) error {
+			if batch[i].answer != nil {
+				return nil
+			}
 			return w.sample(time.Now(), func(i int) (err error) {
 				batch[i].answer, err = w.ask(ctx, batch[i].device, batch[i].request)
 				return err

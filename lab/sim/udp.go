@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/booth"
+	"keystead.example/keystead/lab/liar"
 )
 
 const udpHeader = 28
@@ -221,7 +222,7 @@ func (c *conn) later(m wire.Message) func() {
 		switch {
 		case s.booth != serves:
 		case request != nil && !request.Answered:
-			s.booth.Answer(request, m)
+			s.booth.Answer(request, liar.InBatch(s.key, m))
 		default:
 			s.booth.Tell(s.w.time(), c.lease.Member, m)
 			s.tickSoon()

@@ -15,6 +15,9 @@ import (
 // maxDismissals bounds the removed devices for which a slot holds word.
 const maxDismissals = wire.MaxParts / 8
 
+// wordUnconfirmed stands for no rolls that can be in force.
+var wordUnconfirmed = format.Digest{1}
+
 // shelf is what a mailbox has of this device's.
 type shelf struct {
 	held map[wire.PartID]int // sizes; nil until the mailbox has said
@@ -133,7 +136,12 @@ func (b *Mailbox) addDismissals(request *wire.CheckIn) {
 			request.Upload = append(request.Upload, part)
 		}
 	}
-	b.memory().WordRolls = b.x.replica.Roster().RollsDigest()
+	memory := b.memory()
+	memory.WordRolls = b.x.replica.Roster().RollsDigest()
+	// Word that replaces a part looks held even if this check-in never arrives. So it counts as left only once that is answered.
+	if slices.ContainsFunc(request.Upload, func(p wire.Part) bool { return b.held[p.ID] > 0 }) {
+		b.sent.wordRolls, memory.WordRolls = new(memory.WordRolls), wordUnconfirmed
+	}
 }
 
 // lacksDismissalOf takes no reply for word of a removal. One under the same ID may be from when m was only suspended.

@@ -54,6 +54,9 @@ type request struct {
 	claimed  []wire.Position
 	position uint64 // of this device's log
 	foreign  int    // how many of peers' receipts were held when it was sent
+
+	// wordRolls is for the box's memory, once the word of removals that it carries has arrived.
+	wordRolls *format.Digest
 }
 
 // Mailbox begins the dealings on a new connection. place is the secret that the path follows from.
@@ -227,6 +230,9 @@ func (b *Mailbox) TakeAnswer(reply *wire.CheckedIn) (a Answer) {
 	a.Overtaken = replaced && !slices.Contains(b.x.deposited[b.path.Channel], own)
 	if sent.slot != nil && !replaced {
 		b.memory().WroteAt, b.memory().WrotePos = b.x.replica.Now(), sent.position
+		if sent.wordRolls != nil {
+			b.memory().WordRolls = *sent.wordRolls
+		}
 	}
 	b.noteHeld(reply.Held, replaced || sent.slot == nil && own != before)
 	if early {

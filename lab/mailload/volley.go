@@ -1,0 +1,98 @@
+package mailload
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"keystead.example/keystead/internal/host/udpport"
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/server"
+)
+
+// volley sends a round's requests, which are sealed beforehand, and keeps their replies to be opened afterwards.
+// A client that did either meanwhile would be slower than the mailbox.
+type volley struct {
+	port udpport.Port
+	done chan struct{}
+
+	shots          []shot
+	latest         map[netip.Addr]*shot
+	sent, answered int
+}
+
+type shot struct {
+	*datagram.Exchange
+	to              udpport.Addr
+	request         []byte
+	replies         [][]byte
+	sentAt, endedAt time.Time
+}
+
+// fire leaves a wake without an answer if one of its datagrams is lost.
+func (w *wakes) fire(ctx context.Context, batch []wake) error {
+	v := &volley{done: make(chan struct{}), shots: make([]shot, len(batch)), latest: map[netip.Addr]*shot{}}
+	for i, wake := range batch {
+		x, _ := datagram.NewExchange(&w.sleepers[wake.device].ticket, wake.request)
+		to := udpport.Addr{Remote: netip.MustParseAddrPort(w.mailbox.Addr), Local: addressOf(wake.device)}
+		v.shots[i] = shot{Exchange: x, to: to, request: x.Try(rand.Reader, time.Now(), 0)[0]}
+	}
+	held, err := server.Listen(ctx, "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	defer held.Close()
+	if v.port, err = udpport.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(held.Addr().(*net.TCPAddr).Port)), 1); err != nil {
+		return err
+	}
+	began := time.Now()
+	for range w.concurrency {
+		v.sendNext()
+	}
+	var reading sync.WaitGroup
+	reading.Go(func() { v.port.Serve(v) })
+	select {
+	case <-v.done:
+	case <-time.After(patience):
+	}
+	w.active += time.Since(began)
+	time.Sleep(10 * time.Millisecond) // for the last reply's later pieces
+	err = v.port.Close()
+	reading.Wait()
+	for i, s := range v.shots {
+		for _, b := range s.replies {
+			if p, _ := s.Take(b); p.Answer != nil {
+				batch[i].answer, w.times = p.Answer, append(w.times, s.endedAt.Sub(s.sentAt))
+			}
+		}
+	}
+	return err
+}
+
+func (v *volley) sendNext() {
+	if v.sent < len(v.shots) {
+		s := &v.shots[v.sent]
+		v.sent, v.latest[s.to.Local], s.sentAt = v.sent+1, s, time.Now()
+		v.port.Send(s.to, s.request)
+	}
+}
+
+func (v *volley) Take(from udpport.Addr, b []byte) {
+	s := v.latest[from.Local]
+	if s == nil {
+		return
+	}
+	if s.replies, s.endedAt = append(s.replies, bytes.Clone(b)), time.Now(); len(s.replies) > 1 {
+		return
+	}
+	if v.answered++; v.answered == len(v.shots) {
+		close(v.done)
+	}
+	v.sendNext()
+}
+
+func (*volley) EndTurn() {}

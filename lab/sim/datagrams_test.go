@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+// timedForTCP lists the scenarios that expect something sooner than a lease can bring it. Here they get 2 s for it.
+var timedForTCP = map[string]bool{"both-relays-silent": true, "silent-relay": true}
+
+func TestScenariosWithDatagrams(t *testing.T) {
+	aboutServers := regexp.MustCompile(`(?m)^(lie|cut|down|reboot|rollback|clone) `)
+	for _, file := range must(filepath.Glob("scenarios/*.txt")) {
+		name, script := strings.TrimSuffix(filepath.Base(file), ".txt"), string(must(os.ReadFile(file)))
+		if !aboutServers.MatchString(script) {
+			continue
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if timedForTCP[name] {
+				script = regexp.MustCompile(`within \d+ms`).ReplaceAllString(script, "within 2s")
+			}
+			if r := Run(t.Context(), withDatagrams(script, false), 1, nil); r.Failure != nil {
+				t.Errorf("%v\nreplay: keystead-lab sim --datagrams --seed 1 lab/sim/%s", r.Failure, file)
+			}
+		})
+	}
+}
+
+func TestRoughNetworksKeepThePromisesAndReplay(t *testing.T) {
+	for seed := uint64(1); seed <= 6; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			requests, lost := 0, 0
+			for i, script := range []string{PhonesScript(seed), Script(seed), CopiesScript(seed)} {
+				r := check(t.Context(), withDatagrams(script, true), seed, nil, i == 0)
+				if requests, lost = requests+r.Stats["requests by datagram"], lost+r.Stats["datagrams lost"]; r.Failure != nil {
+					t.Errorf("%v in:\n%s", r.Failure, script)
+				}
+			}
+			if requests == 0 || lost == 0 {
+				t.Errorf("%d requests went by datagram, and %d datagrams were lost", requests, lost)
+			}
+		})
+	}
+}
