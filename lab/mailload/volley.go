@@ -11,7 +11,6 @@ import (
 
 	"keystead.example/keystead/internal/host/udpport"
 	"keystead.example/keystead/internal/proto/datagram"
-	"keystead.example/keystead/internal/server"
 )
 
 // volley sends a round's requests, which are sealed beforehand, and keeps their replies to be opened afterwards.
@@ -41,12 +40,12 @@ func (w *wakes) fire(ctx context.Context, batch []wake) error {
 		to := udpport.Addr{Remote: netip.MustParseAddrPort(w.mailbox.Addr), Local: addressOf(wake.device)}
 		v.shots[i] = shot{Exchange: x, to: to, request: x.Try(rand.Reader, time.Now(), 0)[0]}
 	}
-	held, err := server.Listen(ctx, "127.0.0.1:0")
+	free, err := new(net.ListenConfig).ListenPacket(ctx, "udp4", ":0")
 	if err != nil {
 		return err
 	}
-	defer held.Close()
-	if v.port, err = udpport.Listen(netip.AddrPortFrom(netip.IPv4Unspecified(), uint16(held.Addr().(*net.TCPAddr).Port)), 1); err != nil {
+	_ = free.Close() // It has served to find a port.
+	if v.port, err = udpport.Listen(free.LocalAddr().(*net.UDPAddr).AddrPort(), 1); err != nil {
 		return err
 	}
 	began := time.Now()

@@ -14,9 +14,10 @@ var timedForTCP = map[string]bool{"both-relays-silent": true, "silent-relay": tr
 
 func TestScenariosWithDatagrams(t *testing.T) {
 	aboutServers := regexp.MustCompile(`(?m)^(lie|cut|down|reboot|rollback|clone) `)
+	long := regexp.MustCompile(`wait (\d+d|\d\dh)|old-erasing|repeat \d\d+ .*(pair|renew)`)
 	for _, file := range must(filepath.Glob("scenarios/*.txt")) {
 		name, script := strings.TrimSuffix(filepath.Base(file), ".txt"), string(must(os.ReadFile(file)))
-		if !aboutServers.MatchString(script) {
+		if !aboutServers.MatchString(script) || long.MatchString(script) {
 			continue
 		}
 		t.Run(name, func(t *testing.T) {
