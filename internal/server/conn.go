@@ -45,6 +45,8 @@ type conn struct {
 	reads     int    // by crypto/tls, since the last call of receive
 	tlsBuffer int
 
+	failed bool // a request was refused, so a later answer would pass for that one's. The serving goroutine's own
+
 	// For timeouts, so that the paths that carry data read no clock.
 	joined, heard, midFrame, closing atomic.Bool
 	silent                           atomic.Int64  // a time.Duration
@@ -55,6 +57,7 @@ type conn struct {
 	request requestState
 	gone    chan struct{} // while serving; closed if the connection ends
 	waiting bool          // the reader has another request, and wants a resume
+	behind  *followers    // while serving an Upload, if more may join
 	last    []byte        // a Refusal, to write after everything else
 	writing bool          // the link has not come back since take gave it something
 	done    bool          // nothing more will be written

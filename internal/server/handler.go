@@ -15,6 +15,12 @@ type Handler interface {
 	Serve(c Client, request wire.Message) (reply wire.Message)
 }
 
+// GroupServer is a Handler that can answer several requests of one connection for the price of one commit.
+type GroupServer interface {
+	// ServeAll returns what Serve would for each request in turn.
+	ServeAll(c Client, requests []wire.Message) []wire.Message
+}
+
 // PromptReader is a Handler that can answer most reads at once. Those that come by datagram then need no
 // goroutine, and share a signature.
 type PromptReader interface {
@@ -41,6 +47,12 @@ type Client interface {
 	Spend(bytes int)
 	// Close ends the connection at once.
 	Close()
+}
+
+// TakesBatches reports whether c's receipt may share its signature. Only a datagram has room for the path.
+func TakesBatches(c Client) bool {
+	_, byDatagram := c.(*visitor)
+	return byDatagram
 }
 
 // Interceptor stands between one connection and the server, so that a test can

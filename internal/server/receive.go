@@ -92,7 +92,7 @@ func (c *conn) consume(data []byte, b *batch) (rest []byte, next wire.Header, bl
 		if h.Size == 0 || len(data) < size {
 			return data, h, false
 		}
-		if h.Type.IsRequest() && c.mustWait() || (h.Type.IsRequest() || b.cost > maxUnpaid) && c.throttle(b) {
+		if h.Type.IsRequest() && c.mustWait(h) || (h.Type.IsRequest() || b.cost > maxUnpaid) && c.throttle(b) {
 			return data, h, true
 		}
 		b.cost, c.waited = b.cost+frameCost, false

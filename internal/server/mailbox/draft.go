@@ -65,23 +65,32 @@ func (d *draft) get(key []byte) ([]byte, error) {
 	return value, err
 }
 
+// stage adds writes. A value that they replace is never written, so that many requests cost one index.
 func (d *draft) stage(writes []Write) {
-	if d.latest == nil {
-		d.latest = map[string]int{}
+	if len(d.writes) > 0 {
+		again := placesOf(writes)
+		writes = append(slices.DeleteFunc(slices.Clone(d.writes), func(w Write) bool {
+			_, replaced := again[string(w.Key)]
+			return replaced && w.Frees == 0
+		}), writes...)
 	}
+	d.writes, d.latest = writes, placesOf(writes)
+}
+
+func placesOf(writes []Write) map[string]int {
+	places := make(map[string]int, len(writes))
 	for i, w := range writes {
-		d.latest[string(w.Key)] = len(d.writes) + i
+		places[string(w.Key)] = i
 	}
-	d.writes = append(d.writes, writes...)
+	return places
 }
 
 // add adds a request to the draft. One that fails adds nothing.
 func (d *draft) add(now time.Time, box wire.Name, request wire.Message, room Room) Result {
-	before := d.writes
+	writes, latest := d.writes, d.latest
 	r := d.answer(now, box, request, room)
 	if r.Err != nil {
-		d.writes, d.latest = nil, nil
-		d.stage(before)
+		d.writes, d.latest = writes, latest
 	}
 	// A damaged box is discarded, so only the store's own word may say that it is.
 	if errors.Is(r.Err, errDamagedBox) && d.from == memoryOrStore {

@@ -85,7 +85,7 @@ func (s *Service) fetchNow(box wire.Name, m *wire.FetchRange) *wire.Range {
 	return found
 }
 
-// ServeAll answers requests in order. They share one commit, also with any others that wait for the same box.
+// ServeAll implements server.GroupServer. The requests share one commit, also with any others that wait for the same box.
 func (s *Service) ServeAll(c server.Client, requests []wire.Message) (replies []wire.Message) {
 	began, box, jobs := time.Now(), c.Channel(), make([]*job, len(requests))
 	s.open.RLock()
