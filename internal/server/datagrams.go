@@ -48,7 +48,8 @@ func (s *Server) ServeDatagrams(port udpport.Port, dir string) {
 	}
 	config := booth.Config{
 		Random: bufio.NewReader(rand.Reader), Send: d.send, Admits: d.admits, Quota: s.welcome().Quota,
-		Leases: s.limits.Leases, AddrDatagramRate: s.limits.AddrDatagramRate, AddrByteRate: s.limits.AddrByteRate,
+		Connected: func(channel wire.Name) bool { return len(s.hub.list(channel)) > 0 },
+		Leases:    s.limits.Leases, AddrDatagramRate: s.limits.AddrDatagramRate, AddrByteRate: s.limits.AddrByteRate,
 	}
 	if s.handler == nil {
 		d.reflector = reflector.New()
@@ -102,6 +103,15 @@ func (c *conn) ticket() (ticket string) {
 		}
 	}
 	return ticket
+}
+
+// alone reports whether c's Welcome is to say that nobody else is in its channel.
+func (c *conn) alone() bool {
+	alone := len(c.channel.list()) == 1 && c.tls != nil && datagram.KnowsAlone(new(c.tls.ConnectionState()))
+	if d := c.server.datagrams.Load(); alone && d != nil && d.leased.Load() {
+		d.locked(func() { alone = d.booth.OnlyLease(c.member()) })
+	}
+	return alone
 }
 
 // Take implements udpport.Reader.

@@ -216,7 +216,7 @@ func (c *conn) hello(m *wire.Hello, b *batch) {
 	s.gate.joined(c)
 	s.metrics.accepted.Inc()
 	welcome := s.welcome()
-	welcome.Observed, welcome.Ticket = c.addr, c.ticket()
+	welcome.Observed, welcome.Ticket, welcome.Alone = c.addr, c.ticket(), c.alone()
 	if s.intercept != nil {
 		c.tap = s.intercept(c)
 	}

@@ -15,6 +15,8 @@ const (
 	// At each heartbeat an idle device tests one connection, so that within 30 s
 	// it replaces those that a NAT has forgotten.
 	heartbeat = 25 * time.Second
+	// callGap is just over the time between two calls for an absent peer.
+	callGap = 26*time.Second + 300*time.Millisecond
 	// busyBeat is the bytes between heartbeats that can have built a queue on a slow link.
 	busyBeat = 2 * slowRate
 	// pingEvery is well within the time for which a server keeps a silent client.
@@ -40,6 +42,10 @@ func (m *Manager) beat() {
 		if next == nil || s.lastTested().Before(next.lastTested()) {
 			next = s
 		}
+	}
+	if next != nil && next.calling() > 0 {
+		m.heartbeat.Reset(next.calling())
+		return
 	}
 	carried := m.carried.Load()
 	busy := carried-m.beatAt > busyBeat

@@ -205,7 +205,7 @@ func (m *Manager) Info() []Info {
 // Close gives queued messages a moment to leave and closes every path. When it
 // returns, Handle is not running and will not run again.
 func (m *Manager) Close() {
-	m.awaitDeposits()
+	m.leaveServers()
 	ctx, cancel := context.WithTimeout(m.ctx, flushTime)
 	defer cancel()
 	sessions := m.shut()
@@ -219,7 +219,7 @@ func (m *Manager) Close() {
 	m.saveTickets()
 }
 
-func (m *Manager) awaitDeposits() {
+func (m *Manager) leaveServers() {
 	ctx, cancel := context.WithTimeout(m.ctx, deliverTime)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() {
@@ -232,6 +232,9 @@ func (m *Manager) awaitDeposits() {
 	for m.courier.Delivering() && ctx.Err() == nil {
 		m.changed.Wait()
 	}
+	m.courier.Leave()
+	m.step(nil)
+	m.closed = true
 }
 
 // Abort closes every path at once, as a crash would. It does not wait for calls

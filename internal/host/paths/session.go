@@ -279,6 +279,16 @@ func (s *session) lastHeard() time.Time {
 	return s.heard
 }
 
+// calling returns how much longer the calls for an absent peer stand in for tests of this connection. Each is tested as it is written.
+func (s *session) calling() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.onlyCalls || !s.written.After(s.heard) {
+		return 0
+	}
+	return callGap - time.Since(s.written)
+}
+
 // lastTested is zero if the server is owed a Ping, however much has been heard from it.
 func (s *session) lastTested() time.Time {
 	s.mu.Lock()

@@ -219,7 +219,7 @@ func hostPort(u *url.URL) string {
 }
 
 func (c *Conn) handshake(ctx context.Context, key wire.Key, asksTicket bool) error {
-	config := wire.ClientTLS(key)
+	config := datagram.Decline(wire.ClientTLS(key))
 	if asksTicket {
 		datagram.Offer(config)
 	}

@@ -25,6 +25,7 @@ const (
 
 	flagUnproved = 1
 	flagSigned   = 2 // time[8] signature[64] index depth path
+	flagAlone    = 4
 
 	requestHead = 1 + TicketSize + nonceSize
 	requestCut  = MaxSize - requestHead - tagSize - 7
@@ -172,6 +173,7 @@ type Reply struct {
 	LeaseKey Key
 	Version  Version
 	Quota    uint32
+	Alone    bool // as in Welcome
 	Unproved bool
 	Credit   int // the most bytes to send, if Unproved. The first datagram is sent regardless, if need be with no data
 }
@@ -220,6 +222,9 @@ func (r *Responder) beginFirst(reply *Reply) []byte {
 	text, next := append(r.text[:0], kindFirst, 0), reply.Pass
 	if reply.Unproved {
 		text[1] = flagUnproved
+	}
+	if reply.Alone {
+		text[1] |= flagAlone
 	}
 	next.Secret = next.Secret.successor()
 	text = append(append(text, r.Seal(&next)...), reply.LeaseKey[:]...)

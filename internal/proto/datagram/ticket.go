@@ -9,13 +9,24 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 )
 
-// ALPN names the server protocol with tickets. It is wire's in all but that a Welcome may carry one.
-const ALPN = "keystead-t"
+// These name the server protocol too. They are wire's in all but the Welcome, which may say Alone, and with ALPN carry a ticket.
+const ALPN, ticketlessALPN = "keystead-t", "keystead-a"
 
 // Offer lets a client or a server agree on tickets, if the other end knows them too.
 func Offer(config *tls.Config) *tls.Config {
-	config.NextProtos = []string{ALPN, wire.ALPN}
+	config.NextProtos = []string{ALPN, ticketlessALPN, wire.ALPN}
 	return config
+}
+
+// Decline is Offer for a client that needs no ticket.
+func Decline(config *tls.Config) *tls.Config {
+	config.NextProtos = []string{ticketlessALPN, wire.ALPN}
+	return config
+}
+
+// KnowsAlone reports whether a client can read a Welcome that says so.
+func KnowsAlone(state *tls.ConnectionState) bool {
+	return state.NegotiatedProtocol == ALPN || state.NegotiatedProtocol == ticketlessALPN
 }
 
 // Export returns the secret of a connection's ticket, if both ends offered tickets. It is never sent in the clear.

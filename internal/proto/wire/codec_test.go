@@ -27,8 +27,8 @@ func examples() map[string]Message {
 	nonce, sig := Nonce(run(0x91, 32)), [64]byte(run(0x52, 64))
 	return map[string]Message{
 		"hello":        &Hello{Version, Name(run(0xc1, 32)), "tok"},
-		"welcome-ipv4": &Welcome{Version, netip.MustParseAddrPort("192.0.2.1:443"), 1 << 24, ""},
-		"welcome-ipv6": &Welcome{Version, netip.MustParseAddrPort("[2001:db8::1]:1"), 0, ""},
+		"welcome-ipv4": &Welcome{Version, netip.MustParseAddrPort("192.0.2.1:443"), 1 << 24, "", false},
+		"welcome-ipv6": &Welcome{Version, netip.MustParseAddrPort("[2001:db8::1]:1"), 0, "", false},
 		"welcome-none": &Welcome{Version: Version},
 		"refusal":      &Refusal{RefusedDraining, time.Second, 0},
 		"refusal-full": &Refusal{RefusedFull, time.Second, LimitAddressBytes},

@@ -55,7 +55,7 @@ func (d *decoder) message(t Type) Message {
 	case TypeHello:
 		return d.hello()
 	case TypeWelcome:
-		return &Welcome{Version: d.byte(), Observed: d.addrPort(), Quota: uint32(d.uint(math.MaxUint32)), Ticket: d.ticket()}
+		return &Welcome{Version: d.byte(), Observed: d.addrPort(), Quota: uint32(d.uint(math.MaxUint32)), Ticket: d.ticket(), Alone: d.alone()}
 	case TypeRefusal:
 		return &Refusal{RefusalCode(d.byte()), time.Duration(d.uint(math.MaxUint32)) * time.Millisecond, d.limit()}
 	case TypePacket:
@@ -147,15 +147,16 @@ func (d *decoder) limit() Limit {
 	return l
 }
 
-// ticket reads a Welcome's last field, which is left out when it would be empty.
+// ticket reads a Welcome's, which is left out when it would be empty.
 func (d *decoder) ticket() string {
-	if len(d.rest) == 0 {
+	if len(d.rest) == 0 || d.rest[0] == 0 {
 		return ""
 	}
-	b := d.bytes(maxTicket)
-	d.require(len(b) > 0)
-	return string(b)
+	return string(d.bytes(maxTicket))
 }
+
+// alone reads the zero with which a Welcome may end.
+func (d *decoder) alone() bool { return len(d.rest) > 0 && d.uint(0) == 0 }
 
 func (d *decoder) positions() []Position { return list(d, MaxSlots, d.position) }
 func (d *decoder) position() Position    { return Position{d.id(), d.uint(math.MaxUint64)} }

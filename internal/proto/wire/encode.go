@@ -63,6 +63,9 @@ func (e *encoder) body(m Message) Type {
 		if m.Ticket != "" {
 			e.bytes([]byte(m.Ticket))
 		}
+		if m.Alone {
+			e.byte(0) // No ticket has this length.
+		}
 		return TypeWelcome
 	case *Refusal:
 		e.byte(byte(m.Code))

@@ -66,6 +66,8 @@ type Welcome struct {
 	Observed netip.AddrPort // the client's address as the server sees it
 	Quota    uint32         // bytes of parts that one slot may hold; 0 on a relay
 	Ticket   string         // for datagrams, and only if the handshake agreed on those
+	// Alone says that nobody else is in the channel, likewise only by agreement. It gives a liar nothing, since he could as well drop Packets.
+	Alone bool
 }
 
 // Packet carries an envelope through a channel, on relays and mailboxes alike.

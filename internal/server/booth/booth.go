@@ -24,12 +24,14 @@ const (
 // Addr is both ends of a datagram.
 type Addr = udpport.Addr
 
-// Config sets up a Booth. All but Quota is required.
+// Config sets up a Booth. All but Quota and Connected is required.
 type Config struct {
 	Random io.Reader
 	Send   func(to Addr, b []byte)   // must not keep b, or call the Booth
 	Admits func(*datagram.Pass) bool // asked at every request, since tokens can be withdrawn
 	Quota  uint32
+	// Connected reports whether a channel has a connection. Without it nobody is told that he is alone.
+	Connected func(wire.Name) bool
 
 	Leases           int   // the most at once
 	AddrDatagramRate int   // datagrams a second, from and to one address
@@ -177,10 +179,21 @@ func (b *Booth) request(now time.Time, from Addr, data []byte, r *Request) bool 
 	pass.SentTo(network, now)
 	*r = Request{Member: l.member(), Message: m, Payer: from.Remote.Addr(), from: from, serial: l.serial, reply: datagram.Reply{
 		Try: piece.Try, Pass: *pass, Wanted: wanted, LeaseKey: b.keyOf(l), Quota: b.config.Quota, Unproved: !proved, Credit: gain * received,
+		Alone:   b.config.Connected != nil && b.OnlyLease(l.member()) && !b.config.Connected(pass.Channel),
 		Version: l.version, // from before the box is read, so that no deposit falls between the two
 	}}
 	if !proved {
 		r.Payer = pass.Origin.Addr()
+	}
+	return true
+}
+
+// OnlyLease reports whether nobody but m holds a lease on its channel.
+func (b *Booth) OnlyLease(m Member) bool {
+	for l := range b.leases.in(m.Channel) {
+		if l.member() != m && b.live(l) {
+			return false
+		}
 	}
 	return true
 }

@@ -194,20 +194,29 @@ func (c *Courier) Flush() (actions []Action, wake time.Duration) {
 	return actions, c.wakeAt - c.now
 }
 
-// Delivering reports whether closing now could lose a deposit. A bare statement that is on its way to several mailboxes is left to chance.
+// Delivering reports whether closing now could lose a deposit, since nothing repeats a datagram afterwards.
+// A bare statement for one of several mailboxes is left to chance, if its round trip would add much to a short visit.
 func (c *Courier) Delivering() bool {
-	bare := 0
-	for _, l := range c.lines {
-		if slices.ContainsFunc(l.queue, isCheckIn) {
-			return true
+	const shortVisit = 10 // round trips
+	c.tick()
+	return slices.ContainsFunc(c.lines, func(l *line) bool {
+		checkIn, ok := l.request.(*wire.CheckIn)
+		if !ok || !l.up {
+			return false
 		}
-		if checkIn, ok := l.request.(*wire.CheckIn); ok && l.up {
-			if bare++; len(checkIn.Upload) > 0 || l.flight == nil || len(l.flight.sentAt) == 0 {
-				return true
-			}
+		sent := l.flight != nil && l.flight.lost && l.timeouts == 0
+		others := slices.ContainsFunc(c.lines, func(o *line) bool { return o != l && o.up && o.Path.Role == wire.Mailbox })
+		return len(checkIn.Upload) > 0 || !others || !sent && l.timeouts == 0 || sent && c.now-l.upAt > shortVisit*l.pass.Trip
+	})
+}
+
+// Leave ends the leases, because the device is about to close. They would otherwise last 90 seconds more.
+func (c *Courier) Leave() {
+	for _, l := range c.lines {
+		if l.tryAt = c.now + longestWake; l.request == nil {
+			c.endLease(l)
 		}
 	}
-	return bare == 1 && !slices.ContainsFunc(c.lines, func(l *line) bool { return l.up && l.Path.Role == wire.Mailbox && l.request == nil })
 }
 
 // due reports whether a time has come, and otherwise has Flush called then.

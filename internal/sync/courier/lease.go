@@ -124,7 +124,7 @@ func (c *Courier) takeLease(l *line, p datagram.Progress) {
 		c.open(l, l.pass.Trip)
 	}
 	if !l.up {
-		c.welcome(l, &wire.Welcome{Version: wire.Version, Quota: p.Quota})
+		c.welcome(l, &wire.Welcome{Version: wire.Version, Quota: p.Quota, Alone: p.Alone})
 	}
 	if !l.versioned {
 		l.seen, l.versioned = l.known, true // The scheduler reads and greets on a path that has just opened.

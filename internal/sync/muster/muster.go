@@ -28,7 +28,7 @@ const (
 type Muster struct {
 	began     time.Duration
 	relayedAt time.Duration // when this device first greeted on a relay
-	cameAt time.Duration // when a peer last spoke for the first time
+	cameAt    time.Duration // when a peer last spoke for the first time
 	closingAt time.Duration // when all had spoken, or a peer closed its own muster
 	silent    []format.DeviceID
 	company   []format.DeviceID // the peers that muster too
@@ -77,8 +77,8 @@ func (m *Muster) Stated(peer format.DeviceID, now time.Duration) {
 
 // Letter is one that a peer has sent by a live path.
 type Letter struct {
-	From     format.DeviceID
-	Stage    format.MusterStage
+	From  format.DeviceID
+	Stage format.MusterStage
 	// Request says that it asks for something, and Echo that its sender has heard this device since the outage.
 	Request, Echo bool
 	// Direct says that no server carried it, so that it shows nothing of who has reached one.

@@ -15,6 +15,7 @@ type link struct {
 	wire.Path
 	place crypt.Secret
 	leasing
+	aloneAt time.Duration // when its server said that nobody else is in the channel
 
 	wanted    bool
 	open      bool // messages can be sent
@@ -131,6 +132,7 @@ func (s *Scheduler) Up(path wire.Path, welcome *wire.Welcome) {
 	}
 	s.noteReturn(l)
 	l.welcomed, s.out.StatusChanged = true, true
+	s.noteAlone(l, welcome)
 	if l.box == nil {
 		l.failing = false
 	} else if welcome != nil {

@@ -50,9 +50,9 @@ func (m *mustering) facts() muster.Facts {
 func (m *mustering) heard(p *peer, letter mail) {
 	if letter.Stated != nil && letter.Stated.Counter == p.known.Stated.Counter {
 		m.Heard(muster.Letter{
-From: p.known.ID, Stage: letter.Muster,
-Request: letter.Purpose != format.Tell, Echo: m.s.answered(p), Direct: letter.link.Role == wire.Direct,
-}, m.s.now)
+			From: p.known.ID, Stage: letter.Muster,
+			Request: letter.Purpose != format.Tell, Echo: m.s.answered(p), Direct: letter.link.Role == wire.Direct,
+		}, m.s.now)
 	}
 }
 

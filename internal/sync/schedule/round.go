@@ -121,11 +121,11 @@ func (s *Scheduler) waitsUntil() (until time.Duration) {
 			until = max(until, s.nextChunkPull(p))
 		}
 		if p.presence != away && !s.answered(p) {
-			until = max(until, s.replyBy(p))
+			until = max(until, s.unlessDeserted(s.replyBy(p)))
 		}
 	}
 	if !s.allAnswered() {
-		until = max(until, after(s.standbyCalledAt, s.patience()))
+		until = max(until, s.unlessDeserted(after(s.standbyCalledAt, s.patience())))
 	}
 	switch {
 	case s.allAnswered():
@@ -215,7 +215,7 @@ func (s *Scheduler) reviewRound() {
 		s.hurry = s.hurry && busy
 		s.roundOver = s.roundOver || !busy || s.passed(s.roundAt+tuning.roundLimit)
 	}
-	if s.passed(s.standbyAt()) {
+	if s.passed(s.standbyAt()) || s.hurry && s.mailboxesDeserted() {
 		s.startStandby()
 	}
 	if s.replica.Self().Paired() {
