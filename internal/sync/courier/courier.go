@@ -99,7 +99,7 @@ type Courier struct {
 
 	now, wakeAt time.Duration
 	network     Network
-	sampled     bool          // a round trip has been timed on this network
+	quickest    time.Duration // of the round trips that have been timed on this network
 	heardAt     time.Duration // when any server last answered a datagram
 	movedAt     time.Duration // when a piece of any answer last came
 	// When all leases were last asked, and when a token last brought that about.
@@ -153,7 +153,7 @@ func (c *Courier) Want(wants []Want) {
 // NetworkChanged follows a change of address, or a sleep. No answer to an earlier try counts after it.
 func (c *Courier) NetworkChanged(network Network) {
 	c.tick()
-	c.network, c.sampled, c.window = network, false, window{size: firstWindow}
+	c.network, c.quickest, c.window = network, 0, window{size: firstWindow}
 	for _, l := range c.lines {
 		l.flight, l.lease, l.silence, l.resets, l.failures, l.lingers = nil, nil, silence{}, 0, 0, 0
 		if l.conn >= opening {

@@ -31,7 +31,8 @@ type window struct {
 // launch begins a flight, if a line has a request to make or needs a lease.
 func (c *Courier) launch(l *line) {
 	message := l.request
-	if l.flight != nil || message == nil && (l.lease != nil || len(l.queue) == 0 && !c.due(l.tryAt)) {
+	prompt := len(l.queue) > 0 && l.Path.Role == wire.Relay // A mailbox is about to be read.
+	if l.flight != nil || message == nil && (l.lease != nil || !prompt && !c.due(l.tryAt)) {
 		return
 	}
 	if i := slices.IndexFunc(l.queue, isToken); message == nil && i >= 0 {

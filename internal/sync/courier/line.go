@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"time"
 
 	"keystead.example/keystead/internal/proto/datagram"
@@ -46,7 +47,8 @@ func (c *Courier) begin(l *line) {
 	}
 	usable := c.valid(l.pass) && (l.Use == Watch || l.Path.Role == wire.Mailbox)
 	if l.byConn = !usable || l.pass.Doubt != 0; !l.byConn {
-		l.tryAt = c.now + gather
+		// If no server has answered as fast as this one used to, the device's own link has changed.
+		l.tryAt, l.pass.Trip = c.now+gather, max(l.pass.Trip, min(c.quickest, longestTrip/3))
 		c.open(l, l.pass.Trip)
 	} else if usable && (l.pass.Network != c.network || !c.within(l.pass.TestedAt, retestAfter)) {
 		c.test(l)
@@ -179,7 +181,7 @@ func (l *line) patience() time.Duration {
 // timeout is how long the next try or ask is given.
 func (c *Courier) timeout(l *line) time.Duration {
 	wait := l.patience()
-	if !c.sampled && l.pass.Network != c.network {
+	if c.quickest == 0 && l.pass.Network != c.network {
 		wait = max(wait, blindWait)
 	}
 	if l.timeouts == 0 {
@@ -211,7 +213,7 @@ func (c *Courier) afterQueue(sent time.Duration) time.Duration {
 // timeTrip follows an answer that waited for no disk. The estimate rises at once, and falls by halves.
 func (c *Courier) timeTrip(l *line, took time.Duration) {
 	took = min(max(took, 1), longestTrip)
-	l.pass.Trip, c.sampled = max(took, (l.pass.Trip+took)/2), true
+	l.pass.Trip, c.quickest = max(took, (l.pass.Trip+took)/2), min(took, cmp.Or(c.quickest, took))
 }
 
 func isCheckIn(m wire.Message) bool {

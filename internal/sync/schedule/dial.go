@@ -160,7 +160,7 @@ func (s *Scheduler) drawMap() {
 func (s *Scheduler) conditions() routes.Conditions {
 	c := routes.Conditions{Health: make([]routes.Health, len(s.routed)), Sweep: s.sweepUntil != 0, Slow: s.patience() > tuning.liveFor || s.slow() && s.strained()}
 	for i, l := range s.routed {
-		c.Health[i] = routes.Health{Open: l.welcomed, Failing: l.failing || l.Role == wire.Mailbox && s.replica.Unreliable(l.Server)}
+		c.Health[i] = routes.Health{Open: l.welcomed && !s.outruns(l), Failing: l.failing || l.Role == wire.Mailbox && s.replica.Unreliable(l.Server)}
 	}
 	c.Slow = c.Slow || s.crowdUntil > s.now
 	c.Follow = s.search

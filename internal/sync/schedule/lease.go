@@ -72,7 +72,10 @@ func (s *Scheduler) chooseHeld() {
 	relayed := s.anyLink(func(l *link) bool { return l.Role == wire.Relay })
 	for _, l := range s.links {
 		held := l.wanted && (!l.standby && (l.Role == wire.Relay || !relayed) || s.anyPeer(l.reaches))
-		l.held, s.out.Moved = held, s.out.Moved || held != l.held
+		if held != l.held {
+			// The round may have been waiting for its connection.
+			l.held, s.out.Moved, s.again = held, true, s.again || l.leased && l.open
+		}
 	}
 }
 
@@ -95,11 +98,20 @@ func (l *link) connecting() bool {
 	return l.open && l.leased && (l.held || !l.welcomed && l.box == nil)
 }
 
+// outruns reports whether a link on standby is up before a usual one only because it needs no handshake. That is no reason to use it.
+func (s *Scheduler) outruns(l *link) bool {
+	return l.standby && l.leased && s.anyLink(func(o *link) bool { return o.Role == l.Role && o.wanted && !o.spare && !o.welcomed && !o.failing })
+}
+
 // hedge has a second mailbox send a short backlog too, so that one lost datagram does not cost a wake a round trip.
+// One on standby is asked for no more than that, since it would only repeat what the usual ones have sent.
 func (s *Scheduler) hedge(l *link, read *wire.ReadBox) *wire.ReadBox {
 	hedged := func(o *link) bool { return o.box != nil && o.box.hedged && !o.box.Answered() }
 	if l.leased && read.Backlog == 0 && !l.box.Answered() && !s.anyLink(hedged) {
 		read.Backlog, l.box.hedged = spareBacklog, true
+	}
+	if l.leased && l.standby {
+		read.Backlog = min(read.Backlog, spareBacklog)
 	}
 	return read
 }
