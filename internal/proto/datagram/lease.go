@@ -18,6 +18,10 @@ const (
 	leaseHead = 3
 	// BareSize is the size of an up or a down that carries no frame.
 	BareSize = leaseHead + 7 + tagSize
+	// An up leaves out seen if that is as in the last, and adds unversioned to its kind. An idle device then saves 5 kB an hour.
+	unversioned = 0x80
+	// LeastSize is the size of such an up.
+	LeastSize = BareSize - 4
 )
 
 // Version counts the notices and the Packets that were meant for a lease, so that a lost one shows.
@@ -68,7 +72,12 @@ func (c *Counters) Seal(buf []byte, key Key, t Type, d *Down) []byte {
 	// The nonce is zeros and then the head.
 	var zeros [chacha20poly1305.NonceSize - leaseHead]byte
 	b := be.AppendUint16(append(append(buf[:0], zeros[:]...), byte(t)), c.sent)
-	b = be.AppendUint16(d.Version.append(append(b, byte(d.Kind))), d.Challenge)
+	if t == TypeUp && d.Version == (Version{}) {
+		b = append(b, byte(d.Kind)|unversioned)
+	} else {
+		b = d.Version.append(append(b, byte(d.Kind)))
+	}
+	b = be.AppendUint16(b, d.Challenge)
 	switch d.Kind {
 	case Token:
 		b = wire.Append(b, d.Packet)
@@ -81,13 +90,16 @@ func (c *Counters) Seal(buf []byte, key Key, t Type, d *Down) []byte {
 
 // Open reads an up or a down. One that opens is not fresh if it is a repeat, too old to tell, or malformed.
 func (c *Counters) Open(key Key, t Type, b []byte) (d Down, opens, fresh bool) {
-	if TypeOf(b) != t || len(b) < BareSize {
+	if TypeOf(b) != t || len(b) < LeastSize {
 		return d, false, false
 	}
 	nonce := append(make([]byte, chacha20poly1305.NonceSize-leaseHead, len(b)), b[:leaseHead]...)
 	text, err := must(chacha20poly1305.New(key[:])).Open(nonce[len(nonce):], nonce, b[leaseHead:], nil)
 	if err != nil {
 		return d, false, false
+	}
+	if t == TypeUp && text[0]&unversioned != 0 {
+		text = append(Version{}.append([]byte{text[0] &^ unversioned}), text[1:]...)
 	}
 	d, ok := parseDown(text)
 	return d, true, ok && c.take(be.Uint16(b[1:]))
@@ -121,7 +133,7 @@ func (c *Counters) take(counter uint16) bool {
 	return fresh
 }
 
-// AppendReset appends the answer to an up that did not open, which has at least BareSize bytes.
+// AppendReset appends the answer to an up that did not open, which has at least LeastSize bytes.
 func AppendReset(dst, up []byte) []byte {
 	return append(append(dst, byte(TypeReset)), up[len(up)-tagSize:]...)
 }
@@ -131,6 +143,7 @@ type Lease struct {
 	key       Key
 	counters  Counters
 	challenge uint16
+	seen      Version       // in the latest ask
 	asked     bool          // the latest ask has not drawn a reset
 	tag       [tagSize]byte // its last bytes
 }
@@ -138,7 +151,10 @@ type Lease struct {
 // Ask returns a datagram that renews the lease and draws an Answer. The token, if not nil, has at most
 // MaxToken bytes, and is forwarded. Ask returns nil once the lease is spent, and a request must replace it.
 func (l *Lease) Ask(seen Version, token *wire.Packet) []byte {
-	up := Down{Version: seen, Challenge: l.challenge, Packet: token}
+	up := Down{Challenge: l.challenge, Packet: token}
+	if seen != l.seen {
+		up.Version, l.seen = seen, seen
+	}
 	if token != nil {
 		up.Kind = Token
 	}

@@ -128,7 +128,7 @@ func (b *Booth) Take(now time.Time, from Addr, data []byte, r *Request) bool {
 	switch {
 	case datagram.IsRequest(data):
 		return b.request(now, from, data, r)
-	case datagram.TypeOf(data) == datagram.TypeUp && len(data) >= datagram.BareSize:
+	case datagram.TypeOf(data) == datagram.TypeUp && len(data) >= datagram.LeastSize:
 		return b.up(from, data, r)
 	}
 	b.Counts.Junk++

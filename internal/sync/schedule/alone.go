@@ -6,8 +6,8 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 )
 
-// A server says, as a path comes up, if nobody else is in the channel. When all do, a device that is in a hurry
-// need not wait out its peers' silence. That only ends a wait: what the round then proves rests on the mailboxes' receipts.
+// A server says, as a path comes up, if nobody else is in the channel. When all do, a round
+// need not wait out the peers' silence. That only ends a wait: what the round then proves rests on the mailboxes' receipts.
 
 func (s *Scheduler) noteAlone(l *link, welcome *wire.Welcome) {
 	if l.aloneAt = 0; welcome != nil && welcome.Alone {
@@ -22,7 +22,7 @@ func (s *Scheduler) aloneOn(l *link) bool { return l.welcomed && l.aloneAt >= s.
 func (s *Scheduler) unlessDeserted(until time.Duration) time.Duration {
 	// While a relay is open nobody is greeted by mailbox, and a peer that reaches only those deposits there.
 	peopled := func(l *link) bool { return l.open && !s.aloneOn(l) && (l.box == nil || !s.relayOpen()) }
-	if !s.hurry || s.anyPeer(isHere) || s.anyLink(peopled) {
+	if s.anyPeer(isHere) || s.anyLink(peopled) {
 		return until
 	}
 	return min(until, s.roundAt+tuning.minPatience)
