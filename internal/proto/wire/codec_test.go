@@ -110,7 +110,7 @@ func TestLargestMessagesFitAndLargerDoNot(t *testing.T) {
 	}
 	for _, m := range []Message{
 		&Hello{Version: Version, Token: string(run('t', MaxToken))},
-		&Welcome{Version, netip.MustParseAddrPort("[::1]:65535"), ^uint32(0), ""},
+		&Welcome{Version, netip.MustParseAddrPort("[::1]:65535"), ^uint32(0), "", true},
 		&Refusal{RefusedBusy, time.Duration(^uint32(0)) * time.Millisecond, LimitBox},
 		&Packet{^uint32(0), run(1, MaxData)},
 		&CheckIn{Slot: slot, Keep: ids, Upload: parts, Have: have},
