@@ -63,22 +63,24 @@ func TestScripts(t *testing.T) {
 			dir := t.TempDir()
 			return mountTmpfs(dir, "1m") == nil && exec.Command("umount", dir).Run() == nil, nil
 		},
-		Setup: func(env *testscript.Env) error {
-			l := &lab{running: map[string]*process{}}
-			env.Values[labKey{}] = l
-			env.Defer(l.close)
-			passphrase := filepath.Join(env.WorkDir, "passphrase")
-			env.Setenv("KEYSTEAD_PASSPHRASE_FILE", passphrase)
-			env.Setenv("KEYSTEAD_NETWORK", "servers-only")
-			env.Setenv("XDG_RUNTIME_DIR", env.Getenv("TMPDIR"))
-			return os.WriteFile(passphrase, []byte("correct horse\n"), 0o600)
-		},
+		Setup: setUp,
 		Cmds: commands(map[string]func(*lab, []string){
 			"on": (*lab).on, "eventually": (*lab).eventually, "start": (*lab).start, "signal": (*lab).signal,
 			"await": (*lab).await, "until": (*lab).until, "cluster": (*lab).cluster, "daemon": (*lab).daemon,
 			"pair": (*lab).pair, "capture": (*lab).capture, "address": (*lab).address, "tmpfs": (*lab).tmpfs,
 		}),
 	})
+}
+
+func setUp(env *testscript.Env) error {
+	l := &lab{running: map[string]*process{}}
+	env.Values[labKey{}] = l
+	env.Defer(l.close)
+	passphrase := filepath.Join(env.WorkDir, "passphrase")
+	env.Setenv("KEYSTEAD_PASSPHRASE_FILE", passphrase)
+	env.Setenv("KEYSTEAD_NETWORK", "servers-only")
+	env.Setenv("XDG_RUNTIME_DIR", env.Getenv("TMPDIR"))
+	return os.WriteFile(passphrase, []byte("correct horse\n"), 0o600)
 }
 
 type labKey struct{}
