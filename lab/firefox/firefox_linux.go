@@ -98,7 +98,7 @@ func Start(t *testing.T, env []string, proxy *net.TCPAddr, preferences Object) *
 	}
 	go func() { _, _ = io.Copy(io.Discard, stderr) }()
 
-	conn, _, err := websocket.Dial(t.Context(), address+"/session", nil) //nolint:bodyclose // the library closes it
+	conn, _, err := websocket.Dial(t.Context(), address+"/session", nil)
 	must(t, err)
 	conn.SetReadLimit(-1)
 	t.Cleanup(func() { _ = conn.CloseNow() })
@@ -127,11 +127,18 @@ func (f *Browser) Call(method string, params Object, result any) error {
 // Open shows an address in a new tab, and returns that.
 func (f *Browser) Open(url string) string {
 	f.Helper()
+	f.Visit(url)
+	Until(f.T, func() error { return f.Is("location.href + ' ' + document.readyState", url+" complete") })
+	return f.tab
+}
+
+// Visit is Open without the wait, for an address that leads to another.
+func (f *Browser) Visit(url string) string {
+	f.Helper()
 	var created struct{ Context string }
 	must(f.T, f.Call("browsingContext.create", Object{"type": "tab"}, &created))
 	f.tab = created.Context
 	must(f.T, f.Call("browsingContext.navigate", Object{"context": f.tab, "url": url, "wait": "none"}, nil))
-	Until(f.T, func() error { return f.Is("location.href + ' ' + document.readyState", url+" complete") })
 	return f.tab
 }
 
@@ -250,12 +257,49 @@ func (f *Browser) ClickOn(expression string) error {
 	return f.clickAt(x, y)
 }
 
+// Choose gives a file to the file input that an expression gives.
+func (f *Browser) Choose(expression, file string) error {
+	var input struct{ Result struct{ SharedID string } }
+	if err := f.Call("script.evaluate", Object{"target": Object{"context": f.tab}, "expression": expression, "awaitPromise": false}, &input); err != nil {
+		return err
+	}
+	return f.Call("input.setFiles", Object{"context": f.tab, "element": Object{"sharedId": input.Result.SharedID}, "files": []string{file}}, nil)
+}
+
+// FrameTitles returns the title of each frame in the tab, whatever its origin. That of one which runs no script is empty.
+func (f *Browser) FrameTitles() (titles []string) {
+	f.Helper()
+	var tree struct {
+		Contexts []struct{ Children []struct{ Context string } }
+	}
+	must(f.T, f.Call("browsingContext.getTree", Object{"root": f.tab}, &tree))
+	defer func(tab string) { f.tab = tab }(f.tab)
+	for _, frame := range tree.Contexts[0].Children {
+		f.tab = frame.Context
+		title, _ := f.Text("() => document.title")
+		titles = append(titles, title)
+	}
+	return titles
+}
+
+// Resize sets the size of the tab.
+func (f *Browser) Resize(width, height int) {
+	f.Helper()
+	must(f.T, f.Call("browsingContext.setViewport", Object{"context": f.tab, "viewport": Object{"width": width, "height": height}}, nil))
+}
+
+// Screenshot saves what the tab shows, as a PNG file.
+func (f *Browser) Screenshot(file string) {
+	f.Helper()
+	var shot struct{ Data []byte }
+	must(f.T, f.Call("browsingContext.captureScreenshot", Object{"context": f.tab}, &shot))
+	must(f.T, os.WriteFile(file, shot.Data, 0o600))
+}
+
 // Keys that Type takes among its text.
 const (
-	Tab       = "\uE004"
-	Enter     = "\uE006"
-	Escape    = "\uE00C"
-	ArrowDown = "\uE015"
+	Tab   = "\uE004"
+	Enter = "\uE006"
 )
 
 // Type presses a key for each character.

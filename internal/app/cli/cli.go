@@ -99,6 +99,7 @@ func (a *app) root() *cobra.Command {
 		}
 	}
 	cobra.EnableCommandSorting = false
+	group("Without a terminal", a.uiCmd())
 	group("Devices", a.initCmd(), a.inviteCmd(), a.joinCmd(), a.devicesCmd(), a.passphraseCmd())
 	group("Records", a.setCmd(), a.getCmd(), a.showCmd(), a.lsCmd(), a.searchCmd(), a.editCmd(), a.generateCmd(),
 		a.totpCmd(), a.mvCmd(), a.rmCmd(), a.archiveCmd(), a.attachCmd(), a.attachmentCmd())

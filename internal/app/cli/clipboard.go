@@ -15,6 +15,9 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// clipboardKeeps is how long a secret stays on the clipboard.
+const clipboardKeeps = 45 * time.Second
+
 // clipboard is the command line of a command that can copy instead of printing.
 type clipboard struct {
 	wanted bool
@@ -23,7 +26,7 @@ type clipboard struct {
 
 func (c *clipboard) register(cmd *cobra.Command) {
 	cmd.Flags().BoolVarP(&c.wanted, "clip", "c", false, "copy to the clipboard instead of printing")
-	cmd.Flags().DurationVar(&c.keep, "clear-after", 45*time.Second, "with --clip, clear the clipboard after this long")
+	cmd.Flags().DurationVar(&c.keep, "clear-after", clipboardKeeps, "with --clip, clear the clipboard after this long")
 }
 
 const waylandCopy = "wl-copy"
@@ -113,6 +116,7 @@ func startClearer(secret string, after time.Duration) error {
 	if err := cmd.Start(); err != nil {
 		return err
 	}
+	go func() { _ = cmd.Wait() }() // The page's command outlives it.
 	digest := sha256.Sum256([]byte(secret))
 	_, err = pipe.Write(digest[:])
 	return errors.Join(err, pipe.Close())

@@ -1,0 +1,58 @@
+package page
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
+)
+
+// actions is a fixed list of what the page may ask for. wire.d.ts has the same list for its scripts.
+type actions struct {
+	// table has operations that the page calls as they are. None may answer with a stored secret.
+	table ops.Allowed
+	own   map[string]action
+}
+
+type action func(c *call, input string) (string, error)
+
+func (a actions) has(name string) bool {
+	return a.own[name] != nil || slices.Contains(a.table, ops.Named(name))
+}
+
+// plain actions need only the tab's token. Those that the page repeats by itself do not put off auto-lock.
+var plain = actions{
+	ops.Allowed{
+		ops.Move.Row, ops.Archive.Row, ops.Delete.Row, ops.Undelete.Row, ops.EmptyTrash.Row, ops.Detach.Row, ops.Generate.Row, ops.Code.Row,
+		ops.Resolve.Row, ops.Accept.Row, ops.Discard.Row,
+		ops.Sync.Row, ops.Doctor.Row, ops.Acknowledge.Row, ops.PlanRemoval.Row, ops.PlanRenewal.Row, daemon.Lock.Row,
+	},
+	map[string]action{
+		"events": typed((*call).events), "answer": typed((*call).answer), "start": typed((*call).start),
+		"create": typed((*call).create), "join": typed((*call).join), "unlock": typed((*call).unlock), "touch": typed((*call).touch),
+		"browse": typed((*call).browse), "record": typed((*call).record), "review": typed((*call).review),
+		"reveal": typed((*call).reveal), "copy": typed((*call).copy), "save": typed((*call).save),
+		"attach": typed((*call).attach), "attachment": typed((*call).attachment), "import": typed((*call).importFile),
+		"backup": typed((*call).backup), "proof": typed((*call).proof),
+		"overview": typed((*call).overview), "refuse": typed(decide(false)), "revoke-browser": typed((*call).revokeBrowser),
+	},
+}
+
+// guarded actions need the passphrase again, since what they do outlasts a minute at somebody's unlocked screen.
+var guarded = actions{
+	ops.Allowed{ops.OverruleDevice.Row, ops.ApproveDevice.Row, ops.ConfirmRemoval.Row},
+	map[string]action{
+		"invite": typed((*call).invite), "remove": typed((*call).remove), "renew": typed((*call).renew),
+		"allow": typed(decide(true)), "export": typed((*call).export), "set-servers": typed((*call).setServers),
+	},
+}
+
+func typed[In, Out any](run func(*call, In) (Out, error)) action {
+	return func(c *call, input string) (string, error) {
+		var in In
+		if err := ops.ParseJSON(input, &in); err != nil {
+			return "", err
+		}
+		return ops.JSON(run(c, in))
+	}
+}

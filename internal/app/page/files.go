@@ -1,0 +1,66 @@
+package page
+
+import (
+	"fmt"
+	"io"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/kit"
+)
+
+// maxImport is less than the command takes, since the file goes to the daemon whole.
+const maxImport = 256 << 20
+
+func (c *call) wholeFile(limit int64) ([]byte, error) {
+	data, err := io.ReadAll(io.LimitReader(c.file, limit+1))
+	if int64(len(data)) > limit {
+		return nil, fmt.Errorf("%w file: it is over %d MiB", keystead.ErrInvalid, limit>>20)
+	}
+	return data, err
+}
+
+func (c *call) importFile(in ops.FileImport) (_ kit.Imported, err error) {
+	if in.Data, err = c.wholeFile(maxImport); err != nil {
+		return kit.Imported{}, err
+	}
+	return ops.ImportFile.Call(c.ctx, c.client, in)
+}
+
+// export answers with the file, or in a dry run with what the owner should know first.
+func (c *call) export(in ops.FileExport) (any, error) {
+	file, err := ops.ExportFile.Call(c.ctx, c.client, in)
+	if in.DryRun {
+		return file, err
+	}
+	return c.sendBytes(file.Data, err)
+}
+
+func (c *call) proof(id string) (ops.None, error) {
+	return c.sendBytes(ops.Proof.Call(c.ctx, c.client, id))
+}
+
+func (c *call) sendBytes(data []byte, err error) (ops.None, error) {
+	return c.sendFile(func(w io.Writer) (ops.None, error) {
+		if err == nil {
+			_, err = w.Write(data)
+		}
+		return ops.None{}, err
+	})
+}
+
+func (c *call) backup(none ops.None) (ops.None, error) {
+	return c.sendFile(func(w io.Writer) (ops.None, error) {
+		return ops.Backup.Stream(c.ctx, c.client, none, ops.Streams{Out: w})
+	})
+}
+
+func (c *call) attach(in ops.FileName) (keystead.Edit, error) {
+	return ops.Attach.Stream(c.ctx, c.client, in, ops.Streams{In: c.file})
+}
+
+func (c *call) attachment(in ops.FileName) (ops.None, error) {
+	return c.sendFile(func(w io.Writer) (ops.None, error) {
+		return ops.ReadAttachment.Stream(c.ctx, c.client, in, ops.Streams{Out: w})
+	})
+}

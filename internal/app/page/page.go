@@ -1,0 +1,76 @@
+// Package page serves the local page: the vault in a browser's tab, for its owner alone.
+//
+// It is a client of the daemon. gate.go decides who may ask, actions.go lists what may be asked,
+// and web/ is the page itself, which is served as it is written.
+package page
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"time"
+
+	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/page/origin"
+)
+
+// stallLimit is how long a request may take over its headers, or over ending once the server stops.
+const stallLimit = 10 * time.Second
+
+// Config says which vault the page shows, and what it needs of the machine.
+type Config struct {
+	// Daemon names the vault. If no daemon runs for it, the page runs this one.
+	Daemon daemon.Config
+	// SetUp is called once the page has made the folder a device.
+	SetUp func() error
+	// ClearClipboard is told of a secret that is about to be copied. It says when it will clear that: never, if zero.
+	ClearClipboard func(secret string) time.Duration
+}
+
+// Server serves the page to the one tab that first opens its address.
+type Server struct {
+	Config
+	listener  net.Listener
+	gate      *gate
+	keeper    *keeper
+	questions questions
+}
+
+// Listen opens a port on loopback. Serve closes it.
+func Listen(ctx context.Context, cfg Config) (*Server, error) {
+	listener, err := origin.Listen(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &Server{Config: cfg, listener: listener, gate: newGate(listener.Addr().String())}, nil
+}
+
+// Address opens the page, once. Until then it is a secret, which no command line may hold.
+func (s *Server) Address() string { return "http://" + s.gate.host + "/#" + s.gate.code }
+
+// Serve returns when ctx has ended, and any daemon of its own has closed the vault.
+func (s *Server) Serve(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	s.keeper = &keeper{ctx: ctx, cfg: s.Daemon}
+	defer s.keeper.runs.Wait()
+	defer cancel()
+	s.keeper.start()
+
+	server := &http.Server{
+		Handler:           s.gate.before(http.HandlerFunc(s.act)),
+		BaseContext:       func(net.Listener) context.Context { return ctx },
+		ReadHeaderTimeout: stallLimit,
+	}
+	failed := make(chan error, 1)
+	go func() { failed <- server.Serve(s.listener) }()
+	select {
+	case err := <-failed:
+		return errors.Join(err, server.Close())
+	case <-ctx.Done():
+	}
+	ending, stop := context.WithTimeout(context.WithoutCancel(ctx), stallLimit)
+	defer stop()
+	_ = server.Shutdown(ending) // What has not ended by now is cut off.
+	return server.Close()
+}

@@ -1,0 +1,224 @@
+package page_test
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"keystead.example/keystead/internal/app/cli"
+	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/server/servercmd"
+	"keystead.example/keystead/lab/firefox"
+)
+
+const passphrase = "plum orbit canvas ladder tulip"
+
+func TestMain(m *testing.M) {
+	testscript.Main(m, map[string]func(){
+		"keystead":        func() { os.Exit(cli.Main(labhook.With(context.Background(), &labhook.Hooks{CheapKDF: true}), "test")) },
+		"keystead-server": func() { os.Exit(servercmd.Main("test")) },
+		// This stands for the desktop's, and notes what any user could have read in the list of processes.
+		"xdg-open": func() { _ = os.Symlink(strings.Join(os.Args[1:], " "), filepath.Join(os.Getenv("HOME"), "opened")) },
+	})
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// machine is a home folder in which the command runs.
+type machine struct {
+	*testing.T
+	home string
+}
+
+func newMachine(t *testing.T) machine {
+	m := machine{t, t.TempDir()}
+	m.write("passphrase", passphrase)
+	return m
+}
+
+func (m machine) clone() machine {
+	clone := machine{m.T, m.TempDir()}
+	must(m.T, exec.Command("cp", "-a", m.home+"/.", clone.home).Run())
+	return clone
+}
+
+func (m machine) path(name string) string { return filepath.Join(m.home, name) }
+
+func (m machine) write(name, text string) string {
+	must(m.T, os.WriteFile(m.path(name), []byte(text), 0o600))
+	return m.path(name)
+}
+
+func (m machine) command(args ...string) *exec.Cmd {
+	cmd := exec.Command("keystead", args...)
+	cmd.Env = []string{
+		"PATH=" + os.Getenv("PATH"), "HOME=" + m.home, "KEYSTEAD_DIR=" + m.path("vault"),
+		"KEYSTEAD_PASSPHRASE_FILE=" + m.path("passphrase"), "KEYSTEAD_NETWORK=servers-only",
+	}
+	return cmd
+}
+
+func (m machine) try(input string, args ...string) (string, error) {
+	var stderr strings.Builder
+	cmd := m.command(args...)
+	cmd.Stdin, cmd.Stderr = strings.NewReader(input), &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("%v: %w: %s", cmd.Args, err, &stderr)
+	}
+	return string(out), nil
+}
+
+func (m machine) run(args ...string) {
+	m.Helper()
+	_, err := m.try("", args...)
+	must(m.T, err)
+}
+
+func (m machine) set(path, password string) {
+	m.Helper()
+	_, err := m.try(password, "set", path)
+	must(m.T, err)
+}
+
+// gets syncs until a record has a password.
+func (m machine) gets(path, want string) {
+	m.Helper()
+	firefox.Until(m.T, func() error {
+		m.sync()
+		if got, err := m.try("", "get", path); got != want {
+			return fmt.Errorf("%s has the password %q, want %q (%v)", path, got, want, err)
+		}
+		return nil
+	})
+}
+
+// sync leaves it to the caller to look for its effect, since an alarm or a removal makes it fail.
+func (m machine) sync() { _, _ = m.try("", "sync", "--timeout", "5s") }
+
+// ui runs `keystead ui` until it is interrupted by stop, or the test ends.
+func (m machine) ui(args ...string) (address string, stop func()) {
+	cmd := m.command(append([]string{"ui"}, args...)...)
+	stdout, err := cmd.StdoutPipe()
+	must(m.T, err)
+	firefox.Background(m.T, cmd)
+	stop = func() {
+		_ = cmd.Process.Signal(os.Interrupt)
+		_, _ = io.Copy(io.Discard, stdout)
+	}
+	m.Cleanup(stop)
+	address, err = bufio.NewReader(stdout).ReadString('\n')
+	must(m.T, err)
+	return strings.TrimSpace(address), stop
+}
+
+// person finds things on the page by their words, and uses the mouse and the keyboard.
+type person struct{ *firefox.Browser }
+
+// element is an expression for the first visible element whose text begins so. An open dialog covers the rest.
+func element(selector, text string) string {
+	return fmt.Sprintf(`[...([...document.querySelectorAll("dialog")].pop() ?? document).querySelectorAll(%q)]`+
+		`.find(e => e.checkVisibility() && !e.ariaBusy && e.textContent.startsWith(%q))`, selector, text)
+}
+
+func (p person) until(what string, try func() error) {
+	p.Helper()
+	firefox.Until(p.T, func() error {
+		err := try()
+		if err != nil {
+			text, _ := p.Text("() => document.body.innerText")
+			err = fmt.Errorf("%s: %w; the page says:\n%s", what, err, text)
+		}
+		return err
+	})
+}
+
+func (p person) holds(condition string) {
+	p.Helper()
+	p.until("wait", func() error { return p.Is(condition, "true") })
+}
+
+func (p person) sees(text string) {
+	p.Helper()
+	p.holds(fmt.Sprintf("document.body.innerText.includes(%q)", text))
+}
+
+func (p person) seesNo(text string) {
+	p.Helper()
+	p.holds(fmt.Sprintf("!document.body.textContent.includes(%q)", text))
+}
+
+// clickIn clicks once. It tries again only if the mouse has missed, as when news from another device has moved the button.
+func (p person) clickIn(selector, text string) {
+	p.Helper()
+	noting := `(e => (e.addEventListener("click", () => window.clicked = true), window.clicked = false, e))(` + element(selector, text) + `)`
+	p.until("click "+text, func() error {
+		if err := p.ClickOn(noting); err != nil {
+			return err
+		}
+		return p.Is("window.clicked", "true")
+	})
+}
+
+func (p person) click(texts ...string) {
+	p.Helper()
+	for _, text := range texts {
+		p.clickIn("button", text)
+	}
+}
+
+func (p person) enter(label, text string) {
+	p.Helper()
+	p.clickIn("label > span", label)
+	p.Type(text)
+}
+
+func (p person) choose(label, file string) {
+	p.Helper()
+	p.until("choose "+label, func() error { return p.Choose(element("label", label)+".control", file) })
+}
+
+func (p person) givePassphrase() {
+	p.Helper()
+	p.enter("This device's passphrase", passphrase+firefox.Enter)
+}
+
+func (p person) read(selector string) (text string) {
+	p.Helper()
+	p.until("read "+selector, func() (err error) {
+		text, err = p.Text("() => " + element(selector, "") + ".innerText")
+		return err
+	})
+	return text
+}
+
+// look checks that nothing is too wide for a narrow window. If KEYSTEAD_SCREENSHOTS names a folder, it leaves pictures there.
+func (p person) look(name string) {
+	p.Helper()
+	folder := os.Getenv("KEYSTEAD_SCREENSHOTS")
+	shoot := func(width, scheme string) {
+		if folder != "" {
+			must(p.T, p.Is(fmt.Sprintf("document.documentElement.style.colorScheme = %q", scheme), scheme))
+			p.Screenshot(filepath.Join(folder, name+"-"+width+"-"+scheme+".png"))
+		}
+	}
+	p.Resize(380, 760)
+	shoot("narrow", "dark")
+	p.holds(`[...document.querySelectorAll("html, main, dialog, .record")].every(e => e.scrollWidth <= e.clientWidth)`)
+	p.Resize(1200, 760)
+	shoot("wide", "dark")
+	shoot("wide", "light")
+}

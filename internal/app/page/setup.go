@@ -1,0 +1,114 @@
+package page
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/sync/pairing"
+)
+
+const (
+	// maxServerList is far more than a list of servers takes.
+	maxServerList = 4 << 20
+	// returnLimit is how long a daemon that has stepped aside gets to come back, before the page starts its own.
+	returnLimit = 10 * time.Second
+)
+
+// newDevice describes the device to set up. The request's file is its server list, or empty.
+type newDevice struct {
+	Name, Passphrase string
+	Code             string // of an invitation
+}
+
+func (c *call) serverList() ([]byte, error) {
+	list, err := c.wholeFile(maxServerList)
+	if err != nil || len(list) == 0 {
+		return nil, err
+	}
+	if _, err := serverlist.Parse(list); err != nil {
+		return nil, fmt.Errorf("that file is not a server list: %w", err)
+	}
+	return list, nil
+}
+
+func (c *call) setup(in newDevice) (keystead.Setup, error) {
+	list, err := c.serverList()
+	return keystead.Setup{Name: in.Name, Passphrase: []byte(in.Passphrase), Servers: list}, err
+}
+
+// create makes a vault only once the owner says that its paper key is written down. A tab that closes before then leaves none.
+func (c *call) create(in newDevice) (ops.None, error) {
+	setup, err := c.setup(in)
+	if err != nil {
+		return ops.None{}, err
+	}
+	if daemon.Runs(c.ctx, c.Daemon) {
+		return ops.None{}, fmt.Errorf("a vault %w here; reload this page", keystead.ErrExists)
+	}
+	setup.ShowPaperKey = func(key string) error {
+		if !c.ask("paper_key", key) {
+			return errors.New("the paper key was not written down")
+		}
+		return nil
+	}
+	vault, _, err := keystead.Create(c.ctx, c.Daemon.Options, setup)
+	if err != nil {
+		return ops.None{}, fmt.Errorf("no vault was made, so any paper key that was shown is void: %w", err)
+	}
+	return ops.None{}, errors.Join(vault.Close(), c.open(in.Passphrase))
+}
+
+func (c *call) join(in newDevice) (ops.None, error) {
+	setup, err := c.setup(in)
+	if err != nil {
+		return ops.None{}, err
+	}
+	code := strings.TrimSpace(in.Code)
+	if _, err := pairing.ParseCode(code); err != nil { // before a daemon steps aside in vain
+		return ops.None{}, err
+	}
+	hadDaemon := daemon.Runs(c.ctx, c.Daemon)
+	err = daemon.Alone(c.ctx, c.Daemon, func(waiting func()) error {
+		vault, err := keystead.Join(c.ctx, c.Daemon.Options, setup, code, func(p keystead.JoinProgress) {
+			waiting()
+			_ = c.step(map[string]any{"check": p.Check, "missing": p.Missing}) // If the tab has gone, ctx ends.
+		})
+		if err != nil {
+			return err
+		}
+		return vault.Close()
+	})
+	if err != nil && !errors.Is(err, keystead.ErrJoining) { // After that one the daemon goes on, and the page says so.
+		return ops.None{}, err
+	}
+	for end := time.Now().Add(returnLimit); hadDaemon && time.Now().Before(end) && c.ctx.Err() == nil && !daemon.Runs(c.ctx, c.Daemon); {
+		c.pause()
+	}
+	return ops.None{}, c.open(in.Passphrase)
+}
+
+// open has a daemon serve a new device, unlocked.
+func (c *call) open(passphrase string) error {
+	kept := c.SetUp()
+	_, err := c.start(ops.None{})
+	if err == nil {
+		_, err = c.unlock(passphrase)
+	}
+	return errors.Join(kept, err)
+}
+
+func (c *call) setServers(ops.None) (ops.None, error) {
+	list, err := c.serverList()
+	if err != nil {
+		return ops.None{}, err
+	} else if list == nil {
+		return ops.None{}, fmt.Errorf("%w server list: the file is empty", keystead.ErrInvalid)
+	}
+	return ops.SetServers.Call(c.ctx, c.client, list)
+}

@@ -1,0 +1,95 @@
+// Calls to the page's server. call.go describes them.
+
+/** An error that the server has reported. Its code is one of the library's, or "ended". */
+export class Failure extends Error {
+  /** @param {string} code @param {string} message */
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+  }
+}
+
+/** @param {unknown} error @param {string} code */
+export const hasCode = (error, code) => error instanceof Failure && error.code === code;
+
+/** Swaps the code in the address for this tab's token. After a reload the tab has that already. */
+export async function openSession() {
+  const code = location.hash.slice(1);
+  history.replaceState(null, "", "/");
+  if (!/^\w+$/.test(code)) return;
+  const response = await fetch("/session", { method: "POST", headers: { Authorization: `Bearer ${code}` } });
+  if (!response.ok) return;
+  /** @type {{token: string, proof: string}} */
+  const session = await response.json();
+  sessionStorage.setItem("token", session.token);
+  sessionStorage.setItem("proof", session.proof);
+}
+
+let running = new AbortController();
+
+/** Ends every call that has no signal of its own, so that no answer reaches the page after it has been cleared. */
+export function cancelCalls() {
+  running.abort();
+  running = new AbortController();
+}
+
+/** @typedef {{passphrase?: string, file?: Blob, signal?: AbortSignal}} Options */
+
+/** @param {string} action @param {unknown} input @param {Options} options */
+async function post(action, input, { passphrase, file, signal = running.signal }) {
+  const response = await fetch(`/api/${action}`, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
+    body: new Blob([JSON.stringify({ input, passphrase }), "\n", file ?? ""]),
+    credentials: "omit",
+    signal,
+  });
+  const proof = response.headers.get("Keystead-Proof");
+  if (!proof || proof !== sessionStorage.getItem("proof")) throw new Failure("ended", "this page is no longer connected to Keystead");
+  return response;
+}
+
+/** @template Step @param {Response} response @param {(step: Step) => void} [onStep] @returns {Promise<unknown>} */
+async function resultOf(response, onStep) {
+  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+  let rest = "";
+  for (let chunk = await reader?.read(); chunk?.value !== undefined; chunk = await reader?.read()) {
+    const lines = (rest + chunk.value).split("\n");
+    rest = lines.pop() ?? "";
+    for (const line of lines) {
+      /** @type {{step: Step} | {result: unknown} | {error: {code: string, message: string}}} */
+      const message = JSON.parse(line);
+      if ("error" in message) throw new Failure(message.error.code, message.error.message);
+      if ("result" in message) return message.result;
+      onStep?.(message.step);
+    }
+  }
+  throw new Error("Keystead stopped before it answered");
+}
+
+/**
+ * @template {keyof Actions} A
+ * @param {A} action @param {Actions[A][0]} input @param {Options & {onStep?: (step: StepOf<A>) => void}} options
+ */
+export async function call(action, input, options = {}) {
+  return /** @type {Actions[A][1]} */ (await resultOf(await post(action, input, options), options.onStep));
+}
+
+/**
+ * Has the browser save an action's file. Its type is never one that the browser would show, and so run.
+ * @template {keyof Actions} A
+ * @param {string} name @param {A} action @param {Actions[A][0]} input @param {Options} options
+ */
+export async function download(name, action, input, options = {}) {
+  const response = await post(action, input, options);
+  if (response.headers.get("Content-Type") !== "application/octet-stream") await resultOf(response);
+  const file = await response.blob().catch(() => {
+    throw new Error("the file is incomplete, so it was not saved. Part of it may have yet to arrive from another device");
+  });
+  const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(file), download: name });
+  link.click();
+  URL.revokeObjectURL(link.href);
+}
+
+/** The time by which a call that uses the network must end. */
+export const deadline = () => new Date(Date.now() + 20_000).toISOString();

@@ -1,0 +1,128 @@
+// The devices, how lately each was heard, and what connects them.
+
+import { call, deadline } from "./api.js";
+import { ask, button, tell, toast } from "./controls.js";
+import { badge, commands, h, hint, keep, named, note, p, row, since } from "./dom.js";
+import { approve, overrule, remove } from "./membership.js";
+import { pair } from "./pair.js";
+import { peers } from "./standing.js";
+import { count, sentence } from "./words.js";
+
+export const syncNow = () => call("sync", deadline()).then(() => toast("Synced."));
+
+async function diagnose() {
+  const checks = await call("doctor", deadline());
+  const lines = checks.map((c) =>
+    h("div", {}, row(c.ok ? badge("good", "ok") : badge("alarm", "failed"), h("h3", {}, c.name)), hint(c.detail), !c.ok && p(commands(c.hint))),
+  );
+  tell("What stands in the way", lines);
+}
+
+/** It claims agreement only as of the moment that the device provably spoke. @param {Device} d */
+function standing(d) {
+  if (d.state === "removed") return badge("info", d.renewed ? "old keys" : "removed");
+  if (d.state === "suspended") return badge("alarm", "suspended");
+  if (d.self) return null;
+  return [
+    d.behind > 0 && badge("warning", `lacks ${count(d.behind, "change")}`),
+    d.ahead > 0 && badge("warning", `has ${count(d.ahead, "change")} not yet here`),
+    d.last_heard && d.behind + d.ahead === 0 && badge(d.current ? "good" : "info", "in step when last heard"),
+  ];
+}
+
+/** @param {Device} d */
+function deviceLine(d) {
+  const heard = d.last_heard ? ["Last heard ", since(d.last_heard), d.route !== "none" && ` · route: ${d.route}`] : "Never heard from";
+  const removed = d.state === "removed";
+  const about = [
+    removed ? ["Removed by ", named(d.removed_by)] : !d.self && heard,
+    !removed && d.added_by && ["paired by ", named(d.added_by)],
+    `ID ${d.id.slice(0, 12)}`,
+  ];
+  return h(
+    "div",
+    "line spread device",
+    h(
+      "div",
+      {},
+      row(h("h3", {}, named(d.name)), d.self && badge("info", "this device"), standing(d)),
+      hint(about.filter(Boolean).map((part, i) => [i > 0 && " · ", part])),
+      !!d.pending?.length &&
+        hint(
+          "Not yet known to ",
+          d.pending.map((name, i) => [i > 0 && ", ", named(name)]),
+        ),
+      d.not_upgraded && hint("It needs a newer Keystead, and hears of no removal until then."),
+      d.clock_skew_ns !== 0 && hint(`Its clock is ${d.clock_skew_ns > 0 ? "ahead of" : "behind"} this device's.`),
+    ),
+    !d.self &&
+      row(
+        d.state === "suspended" && button("Approve", () => approve(d)),
+        removed ? button("Use the paper key", () => overrule(d), "quiet") : button("Remove", () => remove(d)),
+      ),
+  );
+}
+
+/** @param {{name: string, since: string}} b */
+function browserLine(b) {
+  const revoke = () =>
+    ask("Shut this browser out?", {
+      body: p(named(b.name), " gets no logins until it is allowed anew."),
+      submit: "Revoke",
+      run: () => call("revoke-browser", b.name),
+    });
+  return h("div", "line spread", h("div", {}, h("h3", {}, named(b.name)), hint("Allowed ", since(b.since))), button("Revoke", revoke));
+}
+
+/** One entry for each server, to which a device may want several connections. @param {Overview} o */
+function connections(o) {
+  const all = o.paths ?? [];
+  return [...new Set(all.map((path) => `${path.role} ${path.addr}`))].map((name) => {
+    const those = all.filter((path) => `${path.role} ${path.addr}` === name);
+    return { name, up: those.some((path) => path.up), error: those.find((path) => path.error)?.error };
+  });
+}
+
+/** @returns {View} */
+export function devicesView() {
+  const card = () => h("div", "card lined");
+  const [notes, devices, fingerprint, browsers, paths, changes] = [h("div", "stack"), card(), h("code"), card(), card(), card()];
+  /** @template Item @param {HTMLElement} parent @param {List<Item>} items @param {(item: Item) => HTMLElement} draw @param {string} none */
+  const list = (parent, items, draw, none) =>
+    items?.length ? keep(parent, items, draw) : keep(parent, [none], (text) => h("div", "line hint", commands(text)));
+  return {
+    node: h(
+      "div",
+      "sheet stack",
+      h("div", "spread", h("h1", {}, "Devices"), row(button("Sync now", syncNow), button("Pair a device", pair, "primary"))),
+      notes,
+      devices,
+      hint("Devices that are in step show the same words: ", fingerprint),
+      h("h2", {}, "Browsers"),
+      browsers,
+      h("div", "spread", h("h2", {}, "Connections"), button("Find what is in the way", diagnose, "quiet")),
+      paths,
+      h("h2", {}, "Pairings and removals"),
+      changes,
+    ),
+    refresh(o) {
+      const alone = peers(o).length === 0 && "If this device is lost, so is the vault. Pair a second one.";
+      keep(notes, [alone, o.erasing && sentence(o.erasing.what)].filter(Boolean), (text) => note("warning", text));
+      const rank = (/** @type {Device} */ d) => (d.self ? 0 : d.state === "removed" ? 2 : 1);
+      keep(
+        devices,
+        o.devices.toSorted((a, b) => rank(a) - rank(b)),
+        deviceLine,
+      );
+      keep(fingerprint, [o.fingerprint], (words) => h("span", {}, words));
+      list(browsers, o.browsers, browserLine, o.browsers_fault || "None fills in your logins. To set that up, run `keystead browser install`.");
+      list(
+        paths,
+        connections(o),
+        (c) => h("div", "line spread", h("div", {}, c.name, c.error && hint(c.error)), badge(c.up ? "good" : "warning", c.up ? "up" : "down")),
+        "None at the moment.",
+      );
+      list(changes, o.changes, (f) => h("div", "line spread", h("span", {}, f.what), hint("heard ", since(f.last))), "None yet.");
+    },
+  };
+}

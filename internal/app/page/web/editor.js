@@ -1,0 +1,118 @@
+// Making or changing a record. Only what the owner has changed is saved, against the version that was open,
+// so another device's edit is never overwritten.
+
+import { call } from "./api.js";
+import { ask, button, field, input, toast } from "./controls.js";
+import { h, row } from "./dom.js";
+import { inOrder, label, usualFields } from "./words.js";
+
+/**
+ * One field. It is a text area, since an input would drop a key's line ends, and browsers offer to save a password input.
+ * @param {VaultRecord | null} record @param {string} name
+ */
+function fieldEditor(record, name) {
+  const stored = record && Object.hasOwn(record.fields, name) ? record.fields[name] : undefined;
+  const oneLine = usualFields.includes(name) && name !== "notes";
+  const area = h("textarea", { rows: name === "notes" ? 3 : 1, autocomplete: "off", autocapitalize: "off", spellcheck: false });
+  let unread = !!stored?.hidden;
+  let removed = false;
+  area.value = unread ? "" : (stored?.text ?? "");
+  let before = area.value; // as read back, since a text area changes line ends
+
+  function update() {
+    area.placeholder = removed ? "will be removed" : unread ? "unchanged" : "";
+    area.rows = Math.min(12, Math.max(area.rows, area.value.split("\n").length));
+  }
+  area.oninput = update;
+  area.onkeydown = (event) => {
+    if (!oneLine || event.key !== "Enter" || event.shiftKey || event.isComposing || area.rows > 1) return;
+    event.preventDefault();
+    area.form?.requestSubmit();
+  };
+  update();
+
+  /** @param {boolean} on */
+  function cover(on) {
+    area.classList.toggle("covered", on);
+    show.textContent = on ? "Show" : "Hide";
+  }
+  const show = button("Show", toggle, "quiet");
+  async function toggle() {
+    if (record && unread && area.value === "") {
+      const text = await call("reveal", { path: record.path, record: record.id, field: name });
+      if (area.value !== "") return;
+      area.value = text;
+      [before, unread] = [area.value, false];
+      update();
+    }
+    cover(!area.matches(".covered"));
+  }
+  const secret = unread || name === "password" || name === "totp";
+  cover(secret);
+
+  async function generate() {
+    area.value = await call("generate", {});
+    cover(false);
+  }
+  function remove() {
+    [area.value, removed] = ["", true];
+    update();
+  }
+  const controls = [secret && show, name === "password" && button("Generate", generate, "quiet"), stored && button("Remove", remove, "quiet")];
+  return {
+    name,
+    area,
+    node: h("div", "edited", field(label(name), area), row(controls)),
+    /** The new value: "" to remove the field, or null if it is unchanged. One pasted line loses its line end. */
+    change() {
+      if (area.value === before && !(removed && before === "")) return null;
+      return oneLine ? area.value.replace(/^(.*)\n$/, "$1") : area.value;
+    },
+  };
+}
+
+/** @param {VaultRecord | null} record null for a new one @param {(path: string) => Promise<void>} saved */
+export function edit(record, saved) {
+  const path = input({ required: true, placeholder: "Work/GitHub" });
+  const editors = inOrder([...usualFields, ...Object.keys(record?.fields ?? {})]).map((name) => fieldEditor(record, name));
+  const fields = h(
+    "div",
+    "stack",
+    editors.map((e) => e.node),
+  );
+
+  const another = input({ placeholder: "Name of another field", ariaLabel: "Name of another field" });
+  function addField() {
+    const name = another.value.trim().normalize();
+    if (name === "") return another.focus();
+    let editor = editors.find((e) => e.name.normalize() === name || label(e.name) === name);
+    if (!editor) {
+      editor = fieldEditor(record, name);
+      editors.push(editor);
+      fields.append(editor.node);
+    }
+    another.value = "";
+    editor.area.focus();
+  }
+  another.onkeydown = (event) => {
+    if (event.key !== "Enter") return;
+    event.preventDefault();
+    addField();
+  };
+
+  async function run() {
+    const changes = editors.map((e) => ({ name: e.name, value: e.change() }));
+    const set = Object.fromEntries(changes.flatMap(({ name, value }) => (value ? [[name, value]] : [])));
+    const unset = changes.filter((c) => c.value === "").map((c) => c.name);
+    const at = record?.path ?? path.value.trim();
+    const made = await call("save", { path: at, set, unset, base: record?.version ?? "" });
+    toast(!made ? "Nothing changed." : record ? "Changed." : "Created.");
+    await saved(at);
+  }
+  const body = [!record && field("Name", path, "A slash makes a folder."), fields, h("div", "another", another, button("Add field", addField))];
+  const box = ask(record ? ["Edit ", h("bdi", {}, record.path)] : "New record", { body, submit: "Save", run });
+  if (record) editors[0]?.area.focus();
+  box.node.onkeydown = (event) => {
+    if (event.key === "Escape" && editors.some((e) => e.change() !== null)) event.preventDefault(); // Only Cancel drops what was typed.
+  };
+}

@@ -1,0 +1,121 @@
+// Alarms and questions, each with what is safe and a button for the next step.
+
+import { call, download } from "./api.js";
+import { ask, button, toast } from "./controls.js";
+import { syncNow } from "./devices.js";
+import { badge, commands, h, hint, named, note, p, row, since } from "./dom.js";
+import { overrule, remove, renew } from "./membership.js";
+
+const titles = new Map([
+  ["equivocation", "One device has two histories"],
+  ["server-fault", "A server has lied"],
+  ["server-reset", "A server has lost data"],
+  ["server-refusal", "A server refuses data"],
+  ["stale", "A device has been silent"],
+  ["contested", "Your devices disagree about a removal"],
+  ["disputed", "A device's summary is wrong"],
+  ["cut-edit", "Part of an edit is missing"],
+  ["restored", "This device was restored or copied"],
+  ["removed", "This device is no longer paired"],
+  ["outdated", "A device needs a newer Keystead"],
+  ["membership", "Was this you?"],
+]);
+
+/** @typedef {Pick<Device, "id" | "name" | "self" | "state">} Member */
+
+/** The next step in words, and its buttons. @param {Finding} f @param {Member[]} devices @param {(to: "Devices" | "Tools") => void} go @returns {[Child, ...Child[]]} */
+function nextStep(f, devices, go) {
+  const those = (f.device_ids ?? []).flatMap((id) => devices.filter((d) => d.id === id));
+  const first = those.filter((d) => d.id === f.device_ids?.[0]);
+  /** @param {Member[]} some */
+  const removals = (some) => some.map((d) => !d.self && d.state !== "removed" && button(["Remove ", named(d.name)], () => remove(d)));
+  const renewal = button("Give this device new keys", renew, "primary");
+  switch (f.remedy) {
+    case "sync":
+      return ["Switch that device on and let it sync. If it is gone for good, remove it.", button("Sync now", syncNow, "primary"), removals(first)];
+    case "renew":
+      return ["Bring another device online, and then give this one new keys.", renewal];
+    case "renew-or-remove":
+      if (first[0]?.self) return ["If you restored or copied this device, give it new keys. If not, remove it on another device.", renewal];
+      return ["If you restored or copied that device, give it new keys on its own page. If not, remove it.", removals(first)];
+    case "confirm-or-remove":
+      return ["If it was not you, remove the device that did it, and any that it has paired.", removals(those)];
+    case "review-held":
+      return ["Remove that device unless it is in your hands. Then look at any held edits.", removals(first)];
+    case "recover":
+      return ["If one of your devices is in other hands, remove it with the paper key.", button("See the devices", () => go("Devices"), "primary")];
+    case "join":
+      return [
+        "See who removed it. If that was you, pair it again. If not, remove that device with the paper key.",
+        button("See the devices", () => go("Devices"), "primary"),
+        button("Pair again", () => dispatchEvent(new Event("rejoin"))),
+      ];
+    case "send-proof":
+      return ["Send the proof to whoever publishes your server list. It holds no secret."];
+    case "change-servers":
+      return ["If it lasts, ask its operator for more room, or use another server list.", button("Change the servers", () => go("Tools"))];
+    default:
+      return [commands(f.next)];
+  }
+}
+
+/** @param {Finding} f @param {Member[]} devices @param {(to: "Devices" | "Tools") => void} go */
+export function findingCard(f, devices, go) {
+  const [next, ...buttons] = nextStep(f, devices, go);
+  const acknowledge = () => call("acknowledge", f.id);
+  const dismiss = () =>
+    ask("Dismiss this alarm?", { body: p("That mends nothing. It shows again only if it happens again."), submit: "Dismiss", run: acknowledge });
+  return h(
+    "section",
+    `card stack finding ${f.severity}`,
+    row(badge(f.severity, f.severity === "info" ? "notice" : f.severity), h("h2", {}, titles.get(f.kind) ?? f.kind), hint(since(f.last))),
+    p(f.what),
+    h("dl", {}, h("dt", {}, "What is safe"), h("dd", {}, f.safe), h("dt", {}, "Next step"), h("dd", {}, next)),
+    row(
+      buttons,
+      f.has_proof && button("Save the proof", () => download("keystead-proof.txt", "proof", f.id)),
+      f.kind === "membership" ? button("It was me", acknowledge) : button("Dismiss", f.severity === "alarm" ? dismiss : acknowledge),
+    ),
+    f.next && h("details", {}, h("summary", {}, "The full advice, for a terminal"), p(commands(f.next))),
+  );
+}
+
+/** @param {Unconfirmed} u */
+export function unconfirmedCard(u) {
+  const confirm = () =>
+    ask("Confirm this?", {
+      body: [p(u.what), p("This device may then erase old and purged values.")],
+      guarded: true,
+      submit: "Confirm",
+      run: (given) => call("confirm-removal", u.id, given).then(() => toast("Confirmed on this device.")),
+    });
+  return h(
+    "section",
+    "card stack",
+    row(badge("warning", "to confirm"), h("h2", {}, "Was this your doing?")),
+    p(u.what),
+    u.signer_out && note("warning", "The device that did it has itself been removed or suspended, as a thief's would be."),
+    hint("It is in force. But a thief could have done it, so this device erases nothing until you say."),
+    row(
+      button("Yes, it was", confirm),
+      button("No, use the paper key", () => overrule(u.signer)),
+    ),
+  );
+}
+
+/** @param {Approval} request */
+export function requestCard(request) {
+  const warning = "Allow it only if you have just clicked Connect in the extension. It can then read your logins while the vault is unlocked.";
+  const allow = () =>
+    ask(["Allow ", named(request.Name), "?"], { body: p(warning), guarded: true, submit: "Allow", run: (given) => call("allow", request.ID, given) });
+  return h(
+    "section",
+    "card stack",
+    row(badge("info", request.Kind), h("h2", {}, named(request.Name), " asks to connect"), hint(since(request.Since))),
+    hint(warning),
+    row(
+      button("Allow", allow),
+      button("Refuse", () => call("refuse", request.ID)),
+    ),
+  );
+}

@@ -1,0 +1,99 @@
+// The records: a list that is searched, beside the one that is open.
+
+import { call } from "./api.js";
+import { button, coalesced, input } from "./controls.js";
+import { h, hint, keep, named, row } from "./dom.js";
+import { edit } from "./editor.js";
+import { marks, recordPane } from "./record.js";
+import { importFile } from "./tools.js";
+import { count, split } from "./words.js";
+
+/** @param {(to: "Review") => void} go @returns {View} */
+export function recordsView(go) {
+  let page = 0;
+  const search = input({ type: "search", id: "search", placeholder: "Search", ariaLabel: "Search" });
+  const shelves = Object.entries({ "": "All records", archive: "Archive", trash: "Trash" });
+  const shelf = h(
+    "select",
+    { ariaLabel: "Which records" },
+    shelves.map(([value, text]) => h("option", { value }, text)),
+  );
+  const [rows, foot] = [h("div", "rows"), h("div", "foot")];
+  const pane = recordPane(() => go("Review"), markOpen);
+
+  function markOpen() {
+    node.classList.toggle("has-open", pane.path() !== "");
+    for (const b of rows.querySelectorAll("button")) b.ariaCurrent = b.value === pane.path() ? "true" : null;
+  }
+
+  /** @param {Listed} r */
+  function drawRow(r) {
+    const [folder, name] = split(r.path);
+    const below = [folder.slice(0, -1), r.login].filter(Boolean).map((text, i) => [i > 0 && " · ", named(text)]);
+    const initial = h("span", { className: "initial", ariaHidden: "true" }, [...name][0]?.toUpperCase());
+    const control = button(
+      [initial, h("span", "lines", named(name), h("small", {}, below)), h("span", "marks", marks(r))],
+      () => pane.open(r.path),
+      "item",
+    );
+    return Object.assign(control, { name: r.id, value: r.path });
+  }
+
+  /** @param {number} to */
+  async function turn(to) {
+    page = to;
+    await list();
+    rows.scrollTop = 0;
+  }
+
+  /** @param {{first: number, last: number, total: number, page: number, filtered: boolean}} at */
+  function drawFoot({ first, last, total, page, filtered }) {
+    if (total === 0 && !filtered)
+      return h(
+        "div",
+        "stack",
+        hint("No records yet. Add one, or bring them from another password manager."),
+        row(button("Import a file", importFile)),
+      );
+    if (first === 0 && last === total) return hint(total ? count(total, "record") : "Nothing here matches.");
+    return row(
+      hint(`${(first + 1).toLocaleString("en")} to ${last.toLocaleString("en")} of ${total.toLocaleString("en")}`),
+      first > 0 && button("Previous", () => turn(page - 1), "quiet"),
+      last < total && button("Next", () => turn(page + 1), "quiet"),
+    );
+  }
+
+  const list = coalesced(async () => {
+    const asked = { words: search.value, shelf: shelf.value, page };
+    const { rows: found, ...at } = await call("browse", asked);
+    keep(rows, found, drawRow);
+    keep(foot, [{ ...at, last: at.first + (found?.length ?? 0), filtered: asked.words + asked.shelf !== "" }], drawFoot);
+    markOpen();
+  });
+  search.oninput = shelf.onchange = () => turn(0);
+
+  const add = button("New", () => edit(null, pane.open), "primary", "n");
+  const side = h("section", { className: "list", ariaLabel: "Records" }, h("div", "head", search, add, shelf), rows, foot);
+  side.onkeydown = async (event) => {
+    if (event.key === "Enter" && event.target === search) {
+      await list();
+      rows.querySelector("button")?.focus();
+      rows.querySelector("button")?.click();
+    }
+    if (event.key === "Escape") search.blur();
+    const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];
+    /** @type {HTMLElement[]} */
+    const stops = [search, ...rows.querySelectorAll("button")];
+    const at = stops.indexOf(/** @type {HTMLElement} */ (event.target));
+    if (!step || at < 0) return;
+    event.preventDefault();
+    stops[at + step]?.focus();
+  };
+  // The list is one stop for Tab, and arrows move within it.
+  rows.addEventListener("focusin", (event) => {
+    for (const b of rows.querySelectorAll("button")) b.tabIndex = b === event.target ? 0 : -1;
+  });
+
+  const node = h("div", "records", side, pane.node);
+  return { node, refresh: () => Promise.all([list(), pane.refresh()]).then(() => {}) };
+}

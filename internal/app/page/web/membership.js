@@ -1,0 +1,141 @@
+// Removing and approving devices, and giving this one new keys.
+
+import { call, deadline } from "./api.js";
+import { ask, button, choice, field, input, tell, toast } from "./controls.js";
+import { bullets, h, named, note, p } from "./dom.js";
+import { count } from "./words.js";
+
+/** A box to tick for each device. @template {Named} D @param {D[]} devices @param {(d: D) => boolean} ticked @param {(d: D) => string} about */
+function ticks(devices, ticked, about) {
+  const boxes = devices.map((d) => ({ d, box: input({ type: "checkbox", checked: ticked(d) }) }));
+  return {
+    nodes: boxes.map(({ d, box }) => choice(box, named(d.name), " ", h("small", {}, d.id.slice(0, 12), about(d)))),
+    ids: () => boxes.filter(({ box }) => box.checked).map(({ d }) => d.id),
+  };
+}
+
+const tellOfRemoval = () =>
+  tell(
+    "Removed",
+    bullets([
+      "It keeps what it already held. If it was stolen, change those passwords.",
+      "Edits of its that arrive from now on are held, and show under Review.",
+      "Devices shows which of the others have yet to hear of this, and any that it had paired.",
+    ]),
+  );
+
+/** @param {Named} device */
+export async function remove(device) {
+  const [plan, { devices, standing }] = await Promise.all([call("plan-removal", { device: device.id }), call("overview", {})]);
+  if (plan.refusal || standing !== "paired") return overrule(device);
+  const others = devices.filter((d) => !d.self && d.id !== device.id && d.state === "paired");
+  const also = ticks(
+    others,
+    () => false,
+    (d) => (plan.stays?.some(({ id }) => id === d.id) ? ", which was paired through it" : ""),
+  );
+  const usePaper = () => {
+    box.close();
+    return overrule(device);
+  };
+  const box = ask(["Remove ", named(device.name), " for good?"], {
+    body: [
+      p("It gets no more edits, and would have to be paired again. Edits that are local-only there stay behind."),
+      others.length > 0 && [p("These stay paired. Tick any that is in the wrong hands too."), also.nodes],
+    ],
+    guarded: true,
+    submit: "Remove",
+    danger: true,
+    run: (given) => call("remove", [device.id, ...also.ids()], { passphrase: given.passphrase }).then(tellOfRemoval),
+    others: button("Use the paper key", usePaper, "quiet"),
+  });
+}
+
+/** Has the paper key sign the list of members, which no device off that list can undo. @param {Named} device */
+export async function overrule(device) {
+  const { devices } = await call("overview", {});
+  const others = devices.filter((d) => !d.self && d.id !== device.id);
+  const held = ticks(
+    others,
+    (d) => d.state === "paired",
+    (d) => `, ${d.renewed ? "old keys" : d.state}`,
+  );
+  /** @param {string} title @param {List<Named> | undefined} some */
+  const listed = (title, some) =>
+    !!some?.length && [h("h3", {}, title), bullets(some.map((d) => [named(d.name), " ", h("small", {}, d.id.slice(0, 12))]))];
+  async function run() {
+    const self = devices.filter((d) => d.self);
+    const keep = [...self.map((d) => d.id), ...held.ids()]; // An empty list would mean all that are paired.
+    const { roll } = await call("plan-removal", { device: device.id, overrule: true, keep });
+    const key = h("textarea", { required: true, rows: 3, autocomplete: "off", spellcheck: false });
+    ask("Sign this list of members?", {
+      body: [
+        listed("Members", [...self, ...(roll?.members ?? [])]),
+        listed("Removed for good", roll?.removed),
+        listed("Stay out", roll?.out),
+        field("Paper key", key),
+      ],
+      guarded: true,
+      submit: "Sign",
+      danger: true,
+      run: (given) => call("overrule-device", { device: device.id, paperKey: key.value.trim(), keep }, given).then(tellOfRemoval),
+    });
+  }
+  const body = [
+    p("The paper key overrules any device, and a thief cannot undo it."),
+    others.length > 0 && p("Tick each other device that is in your hands. The rest are removed."),
+    held.nodes,
+  ];
+  ask(["Remove ", named(device.name), " with the paper key"], { body, submit: "Continue", run });
+}
+
+/** @param {Device} device */
+export const approve = (device) =>
+  ask(["Approve ", named(device.name), "?"], {
+    body: p("Say no unless you paired it yourself. Its edits then apply, and it can read the whole vault."),
+    guarded: true,
+    submit: "Approve",
+    run: (given) => call("approve-device", device.id, given),
+  });
+
+/** @param {RenewalPlan} plan */
+const brought = ({ paired, edits, shortfall }) => [
+  !!paired?.length && [p("The sync brought these pairings. Remove any device that is not yours."), bullets(paired.map((d) => named(d.name)))],
+  !!edits?.length && [
+    p(`The sync brought ${count(edits.length, "change")} that this folder lacked. They stay in force, so check that they are yours.`),
+    bullets(edits.slice(0, 100).map((e) => [named(e.path), `: ${e.action}, by `, named(e.device)])),
+  ],
+  shortfall &&
+    note(
+      "warning",
+      `This device may lack some of its own past: ${shortfall}. Those edits will be held, and devices that it has paired since will be suspended.`,
+    ),
+];
+
+export async function renew() {
+  const { device } = await call("overview", {});
+  const [restored, copied] = [input({ type: "radio", name: "why", required: true }), input({ type: "radio", name: "why" })];
+  /** @param {{signal: AbortSignal}} given */
+  async function run({ signal }) {
+    const keepOld = copied.checked;
+    // A copy removes nobody, and a sync under the keys that it shares would only raise alarms.
+    const plan = !keepOld && (await call("plan-renewal", deadline(), { signal }));
+    const name = input({ required: true, value: keepOld ? `${device}-2` : device });
+    ask("Give this device new keys?", {
+      body: [
+        p("It keeps every record. ", keepOld ? "The original stays paired." : "Its old keys are removed."),
+        plan && brought(plan),
+        field("Name of this device", name),
+      ],
+      guarded: true,
+      submit: "Make new keys",
+      run: ({ passphrase }) =>
+        call("renew", { name: name.value.trim(), passphrase, keepOld }, { passphrase }).then(() => toast("This device has new keys.")),
+    });
+  }
+  const body = [
+    choice(restored, "It was restored from a backup, or moved here."),
+    choice(copied, "It was copied from a machine that is still in use."),
+  ];
+  ask("What happened to this device's folder?", { body, submit: "Continue", run });
+}

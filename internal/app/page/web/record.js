@@ -1,0 +1,187 @@
+// The record that is open.
+
+import { call, download, hasCode } from "./api.js";
+import { ask, button, coalesced, field, input, toast } from "./controls.js";
+import { badge, h, hint, keep, named, note, p, row, since } from "./dom.js";
+import { edit } from "./editor.js";
+import { codeBox, listedValue, valueBox } from "./secret.js";
+import { inOrder, label, size, split } from "./words.js";
+
+const maxAttachment = 100 << 20;
+
+/** @param {Marked} r */
+export const marks = (r) => [
+  !!r.conflicts?.length && badge("alarm", "conflict"),
+  !!r.held?.length && badge("alarm", "held edit"),
+  r.sync === "local-only" && badge("warning", r.unchecked ? "unchecked" : "local-only"),
+  r.trashed ? badge("info", "trash") : r.archived && badge("info", "archived"),
+];
+
+/** @param {Child} title @param {Child} content */
+const line = (title, content) => h("div", { className: "line", role: "group" }, h("div", "label", title), content);
+
+const shortcuts = {
+  "/": "search",
+  n: "new record",
+  c: "copy the password",
+  u: "copy the user name",
+  t: "copy the one-time code",
+  e: "edit",
+  l: "lock",
+};
+
+/** @param {string} why */
+const nothingOpen = (why) =>
+  h(
+    "div",
+    "empty",
+    p(why),
+    h(
+      "div",
+      "keys",
+      Object.entries(shortcuts).map(([key, does]) => [h("kbd", {}, key), h("span", {}, does)]),
+    ),
+  );
+
+/** @param {() => void} review @param {() => void} opened */
+export function recordPane(review, opened) {
+  let asked = { path: "", history: false };
+  const node = h("section", { className: "record", ariaLabel: "The open record" });
+
+  const refresh = coalesced(async () => {
+    const mine = asked;
+    /** @param {unknown} error */
+    const gone = (error) => (hasCode(error, "not-found") ? "That record has been moved or erased." : Promise.reject(error));
+    const found = mine.path ? await call("record", mine).catch(gone) : "Choose a record.";
+    if (mine === asked) keep(node, [found], (r) => (typeof r === "string" ? nothingOpen(r) : draw(r)));
+  });
+
+  /** @param {string} path */
+  async function open(path, history = false) {
+    if (path !== asked.path) node.replaceChildren(); // or a quick key would copy from the last one
+    asked = { path, history };
+    opened();
+    await refresh();
+  }
+
+  /** @param {VaultRecord} r */
+  function draw(r) {
+    const [folder, name] = split(r.path);
+    const disputed = r.conflicts?.length
+      ? "Two devices changed this record without seeing each other."
+      : r.held?.length
+        ? "An edit to this record is held, and may be newer."
+        : "";
+    return h(
+      "article",
+      "stack",
+      button("‹ All records", () => open(""), "quiet back"),
+      h("div", {}, hint(named(folder)), h("h1", {}, named(name))),
+      row(r.sync === "synced" && badge("good", "synced"), marks(r), hint("Changed ", since(r.modified))),
+      disputed
+        ? note("warning", h("span", {}, disputed), button("Compare", review))
+        : r.may_be_outdated && note("warning", "This record may have a newer value, which this device cannot show yet."),
+      h("div", "card lined", fields(r), attachments(r)),
+      row(
+        r.trashed ? trashActions(r, open) : actions(r, open),
+        button(asked.history ? "Hide history" : "History", () => open(r.path, !asked.history), "", "h"),
+      ),
+      asked.history && [
+        h("h2", {}, "History"),
+        h(
+          "div",
+          "card lined history",
+          r.history?.map((value) => earlier(r, value)),
+        ),
+      ],
+    );
+  }
+  return { node, refresh, open, path: () => asked.path };
+}
+
+const copyKeys = new Map([
+  ["password", "c"],
+  ["username", "u"],
+]);
+
+/** @param {VaultRecord} r */
+const fields = (r) =>
+  inOrder(Object.keys(r.fields)).map((name) => {
+    const shown = r.fields[name];
+    const title = [
+      named(label(name)),
+      r.conflicts?.includes(name) && badge("alarm", "conflict"),
+      r.held?.includes(name) && badge("alarm", "held edit"),
+    ];
+    return [
+      name === "totp" && shown?.text && !r.trashed && line("One-time code", codeBox(r.path)),
+      shown && line(title, valueBox(shown, { path: r.path, record: r.id, field: name }, copyKeys.get(name))),
+    ];
+  });
+
+/** @param {VaultRecord} r */
+const attachments = (r) =>
+  r.attachments?.map((file) => {
+    const which = { path: r.path, name: file.name };
+    const remove = () =>
+      ask("Remove this attachment?", {
+        body: p(named(file.name), " stays in the record's history."),
+        submit: "Remove",
+        run: () => call("detach", which),
+      });
+    const save = button("Save", () => download(file.name, "attachment", which), "quiet");
+    return line(
+      `Attachment, ${size(file.size)}`,
+      h("div", "value", h("bdi", "text", file.name), save, !r.trashed && button("Remove", remove, "quiet")),
+    );
+  });
+
+/** @param {VaultRecord} r @param {Value} value */
+function earlier(r, value) {
+  const restore = () =>
+    call("resolve", [{ id: value.id, base: r.version }]).then(() => toast("Restored. The value that it replaced is in the history."));
+  const box = listedValue(value);
+  if (value.current) box.append(badge("good", "current"));
+  else if (!r.trashed) box.append(button("Restore", restore, "quiet"));
+  return line([named(label(value.field)), "·", named(value.device), "·", since(value.time)], box);
+}
+
+/** @typedef {(path: string) => Promise<void>} Open */
+
+/** @param {VaultRecord} r @param {Open} open */
+function actions(r, open) {
+  function rename() {
+    const to = input({ value: r.path, required: true });
+    const run = () => call("move", { from: r.path, to: to.value.trim() }).then(() => open(to.value.trim()));
+    ask("Rename", { body: field("Name", to, "A slash makes a folder."), submit: "Rename", run });
+  }
+  function attach() {
+    const chosen = input({ type: "file", required: true });
+    const run = () => {
+      const file = chosen.files?.[0];
+      if (!file || file.size > maxAttachment) throw new Error("choose a file of at most 100 MiB");
+      return call("attach", { path: r.path, name: file.name }, { file });
+    };
+    ask("Attach a file", { body: field("File", chosen, "It replaces any attachment of the same name."), submit: "Attach", run });
+  }
+  async function remove() {
+    await call("delete", r.path);
+    toast("Moved to the trash.");
+    await open("");
+  }
+  return [
+    button("Edit", () => edit(r, open), "primary", "e"),
+    button("Attach", attach),
+    button("Rename", rename),
+    button(r.archived ? "Unarchive" : "Archive", () => call("archive", { path: r.path, archived: !r.archived })),
+    button("Delete", remove),
+  ];
+}
+
+/** @param {VaultRecord} r @param {Open} open */
+function trashActions(r, open) {
+  const body = p(named(r.path), " and its history are erased on every device. For 30 days, only the paper key can bring them back.");
+  const erase = () =>
+    ask("Erase this record?", { body, submit: "Erase", danger: true, run: () => call("empty-trash", [r.version]).then(() => open("")) });
+  return [button("Put back", () => call("undelete", r.path).then(() => toast("It is back among your records.")), "primary"), button("Erase", erase)];
+}

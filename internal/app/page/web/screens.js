@@ -1,0 +1,50 @@
+// The screens that show no record.
+
+import { call } from "./api.js";
+import { coalesced, field, form, passwordInput } from "./controls.js";
+import { h, hint, keep, note, p } from "./dom.js";
+import { summary } from "./standing.js";
+import { sentence } from "./words.js";
+
+export const brand = () => h("div", "brand", h("img", { src: "icon.svg", alt: "" }), "Keystead");
+
+/** @param {Child} title @param {Child[]} body */
+export const panel = (title, ...body) => h("main", "panel", brand(), h("section", "card stack", h("h1", {}, title), body));
+
+export const startingScreen = () => ({ node: panel("Opening the vault…", hint("If another command has it open, this waits for that.")) });
+
+export const endedScreen = () => ({
+  node: panel(
+    "This page is not connected",
+    p("Keystead has stopped, or this address has been used already. Your vault is as you left it."),
+    p("To open it again, run ", h("code", {}, "keystead ui"), ". You can close this tab."),
+  ),
+});
+
+/** @param {string} problem */
+export const stoppedScreen = (problem) => ({
+  node: panel("The vault is not open", form({ body: p(sentence(problem)), submit: "Open it", run: () => call("start", {}) })),
+});
+
+export function lockedScreen() {
+  const passphrase = passwordInput();
+  const news = h("div", "stack");
+  const run = () => call("unlock", passphrase.value).finally(() => passphrase.select());
+  const node = panel(
+    "Unlock your vault",
+    form({ body: field("This device's passphrase", passphrase), submit: "Unlock", run }),
+    h(
+      "details",
+      {},
+      h("summary", {}, "Forgotten it?"),
+      p("Run ", h("code", {}, "keystead recover --keep-others"), " and give it your paper key. You then choose a new passphrase."),
+    ),
+  );
+  node.append(news);
+  const refresh = coalesced(async () => {
+    const overview = await call("overview", {});
+    const line = `${overview.device} · ${summary(overview).text}. It syncs while it is locked.`;
+    keep(news, [...(overview.alarms ?? []), line], (item) => (typeof item === "string" ? hint(item) : note("alarm", "Alarm: ", item.what)));
+  });
+  return { node, refresh };
+}

@@ -1,0 +1,79 @@
+// Values. The page has a secret only while it shows or copies that.
+
+import { call } from "./api.js";
+import { button, toast } from "./controls.js";
+import { fill, h } from "./dom.js";
+
+/** How long a revealed value stays on the screen. */
+const revealedMs = 60_000;
+
+/** @param {Secret} secret */
+async function copy(secret) {
+  const { text, seconds } = await call("copy", secret);
+  await navigator.clipboard.writeText(text);
+  toast(seconds ? `Copied. The clipboard clears in ${seconds} seconds.` : "Copied. It stays on the clipboard until you copy something else.");
+}
+
+/** Only a web address becomes a link. @param {Shown} shown */
+const linked = ({ text, hidden }) =>
+  !hidden && /^https?:\/\/\S+$/i.test(text) ? h("a", { href: text, target: "_blank", rel: "noreferrer" }, text) : text;
+
+/** A value, with buttons to show and to copy it. @param {Shown} shown @param {Secret} secret @param {string} key a letter that copies it */
+export function valueBox(shown, secret, key = "") {
+  if (shown.text === "") return absent("empty");
+  const text = h("bdi", "text", linked(shown));
+  let timer = 0;
+  function hide() {
+    clearTimeout(timer);
+    text.classList.remove("revealed");
+    text.textContent = shown.text;
+    toggle.textContent = "Show";
+  }
+  async function reveal() {
+    text.textContent = await call("reveal", secret);
+    text.classList.add("revealed");
+    toggle.textContent = "Hide";
+    timer = setTimeout(hide, revealedMs);
+  }
+  const toggle = button("Show", () => (text.matches(".revealed") ? hide() : reveal()), "quiet");
+  return h(
+    "div",
+    "value",
+    text,
+    shown.hidden && toggle,
+    button("Copy", () => copy(secret), "quiet", key),
+  );
+}
+
+/** @param {string} why */
+export const absent = (why) => h("div", "value", h("span", "text hint", `(${why})`));
+
+/** A value from a history, a conflict or a held edit. @param {Value} value */
+export const listedValue = (value) => (value.unset ? absent("removed") : valueBox(value, { path: value.path, value: value.id }));
+
+/** A record's one-time code, which shows until it has run out. @param {string} path */
+export function codeBox(path) {
+  const dots = "••••••";
+  const text = h("span", "text", dots);
+  let timer = 0;
+  async function show() {
+    const { code, seconds_left, doubtful } = await call("code", { path });
+    const end = Date.now() + seconds_left * 1000;
+    const tick = () => {
+      const left = Math.round((end - Date.now()) / 1000);
+      fill(
+        text,
+        left < 0 ? dots : [h("span", "revealed", code), h("small", {}, ` ${left} s left`, doubtful && ", from a key that may be out of date")],
+      );
+      clearTimeout(timer);
+      if (left >= 0) timer = setTimeout(tick, 1000);
+    };
+    tick();
+    return code;
+  }
+  const copyCode = async () => {
+    await navigator.clipboard.writeText(await show());
+    toast("Copied.");
+  };
+  return h("div", "value", text, button("Show", show, "quiet"), button("Copy", copyCode, "quiet", "t"));
+}

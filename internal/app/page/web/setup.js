@@ -1,0 +1,131 @@
+// Making a vault, or joining one.
+
+import { call, cancelCalls } from "./api.js";
+import { button, field, form, input, passwordInput } from "./controls.js";
+import { fill, h, hint, note, p, row } from "./dom.js";
+import { panel } from "./screens.js";
+import { count } from "./words.js";
+
+/** @typedef {(screen: HTMLElement) => void} Go */
+
+/** @param {boolean} again whether the folder has been in the vault before @param {() => void} done */
+export function setupScreen(again, done) {
+  const node = h("div");
+  /** @type {Go} */
+  const go = (screen) => {
+    fill(node, screen);
+    screen.querySelector("input")?.focus();
+  };
+  /** @param {string} title @param {string} text @param {typeof createScreen} screen */
+  const option = (title, text, screen) => button([h("strong", {}, title), hint(text)], () => go(screen(go, done, () => go(welcome))), "option");
+  /** @type {HTMLElement} */
+  const welcome = panel(
+    "Welcome",
+    p("Keystead keeps your passwords the same on all your devices. No server can read or change them."),
+    option("Make a new vault", "This is my first device.", createScreen),
+    option("Join my vault", "Another of my devices has it already.", joinScreen),
+  );
+  go(again ? joinScreen(go, done, done, true) : welcome);
+  return node;
+}
+
+/** @param {boolean} again */
+function deviceFields(again) {
+  const name = input({ required: true, placeholder: "laptop" });
+  const [passphrase, repeated] = [passwordInput(), passwordInput()];
+  const servers = input({ type: "file" });
+  const help = again ? "The one that this device has had." : "It unlocks this device alone. Five or more random words make a good one.";
+  return {
+    nodes: [
+      field("Name of this device", name),
+      field("Passphrase", passphrase, help),
+      !again && field("Passphrase again", repeated),
+      field("Server list (optional)", servers, "Servers carry encrypted edits between networks. A vault with none syncs on the local network."),
+    ],
+    read() {
+      if (!again && passphrase.value !== repeated.value) throw new Error("the two passphrases differ");
+      return { device: { name: name.value.trim(), passphrase: passphrase.value }, file: servers.files?.[0] };
+    },
+  };
+}
+
+/** A form that comes back, as it was filled in, if its work fails. @param {Go} go @param {string} title @param {import("./controls.js").Form} options */
+function firstStep(go, title, options) {
+  const run = async () => {
+    try {
+      await options.run();
+    } catch (error) {
+      go(screen);
+      throw error;
+    }
+  };
+  const screen = panel(title, form({ ...options, run }));
+  return screen;
+}
+
+/** @param {Go} go @param {() => void} done @param {() => void} back */
+function createScreen(go, done, back) {
+  const fields = deviceFields(false);
+  const run = async () => {
+    const { device, file } = fields.read();
+    /** @type {Promise<unknown>} */
+    const made = call("create", device, {
+      file,
+      onStep: ({ question, paper_key }) => showPaperKey(go, paper_key.split("-"), () => call("answer", { question, yes: true }).then(() => made)),
+    });
+    await made.then(done);
+  };
+  return firstStep(go, "Make a new vault", { body: fields.nodes, submit: "Continue", run, others: button("Back", back) });
+}
+
+/** @param {Go} go @param {string[]} words @param {() => Promise<unknown>} written */
+function showPaperKey(go, words, written) {
+  const key = panel(
+    "Write down your paper key",
+    p("These words take your vault back if a passphrase is forgotten or a device is stolen. They are shown only now."),
+    h(
+      "ol",
+      "paper-key",
+      words.map((word) => h("li", {}, word)),
+    ),
+    note("warning", "Whoever has them can take over the vault. Keep them on paper, away from your devices."),
+    row(
+      button("I have written them down", () => go(check), "primary"),
+      button("Cancel", cancelCalls),
+    ),
+  );
+  const third = Math.floor(words.length / 3);
+  const asked = [0, 1, 2].map((part) => ({ at: part * third + Math.floor(Math.random() * third), typed: input({ required: true }) }));
+  const run = () => {
+    const wrong = asked.find(({ at, typed }) => typed.value.trim().toLowerCase() !== words[at]);
+    if (wrong) throw new Error(`word ${wrong.at + 1} is not right. Compare your paper with the key`);
+    return written();
+  };
+  const body = [p("Type these three words from your paper."), asked.map(({ at, typed }) => field(`Word ${at + 1}`, typed))];
+  /** @type {HTMLElement} */
+  const check = panel("Check your paper", form({ body, submit: "Make the vault", run, others: button("Show the key again", () => go(key)) }));
+  go(key);
+}
+
+/** @param {Go} go @param {() => void} done @param {() => void} back */
+function joinScreen(go, done, back, again = false) {
+  const fields = deviceFields(again);
+  const code = input({ required: true });
+  const progress = h("div", { className: "stack", role: "status" });
+  /** @param {StepOf<"join">} step */
+  const onStep = ({ check, missing }) =>
+    fill(
+      progress,
+      p("The other device must show this check code. Confirm it there."),
+      h("div", "check", check),
+      hint(missing ? `${count(missing, "piece")} to come…` : "Waiting for the other device…"),
+    );
+  const run = async () => {
+    const { device, file } = fields.read();
+    fill(progress, hint("Looking for the other device…"));
+    go(panel("Pairing", progress, row(button("Cancel", cancelCalls))));
+    await call("join", { ...device, code: code.value }, { file, onStep }).then(done);
+  };
+  const body = [field("Code", code, "On the other device, choose Devices and then Pair a device."), fields.nodes];
+  return firstStep(go, again ? "Pair this device again" : "Join my vault", { body, submit: "Join", run, others: button("Back", back) });
+}

@@ -1,0 +1,104 @@
+// Moving in and out, backups, and the server list.
+
+import { call, download, hasCode } from "./api.js";
+import { ask, button, field, input, passwordInput, tell, toast } from "./controls.js";
+import { bullets, h, hint, note, p } from "./dom.js";
+import { count, sentence } from "./words.js";
+
+const maxImport = 256 << 20;
+
+/** @param {List<string>} warnings */
+const warned = (warnings) => !!warnings?.length && note("warning", bullets(warnings.map(sentence)));
+
+/** @param {File} file */
+const base64 = async (file) => btoa(Array.from(new Uint8Array(await file.arrayBuffer()), (byte) => String.fromCharCode(byte)).join(""));
+
+export function importFile() {
+  const [chosen, password, keyFile] = [input({ type: "file", required: true }), passwordInput(false), input({ type: "file" })];
+  /** @param {{signal: AbortSignal}} given */
+  async function run({ signal }) {
+    const [file, key] = [chosen.files?.[0], keyFile.files?.[0]];
+    if (!file || file.size > maxImport) throw new Error("this page takes a file of at most 256 MiB. The command keystead import takes more");
+    const secrets = { password: password.value, key_file: key ? await base64(key) : null };
+    const plan = await call("import", { ...secrets, dry_run: true }, { file, signal }).catch((error) => {
+      throw hasCode(error, "passphrase") ? new Error("the file is encrypted, and its password or key file is missing or wrong") : error;
+    });
+    const add = async () => {
+      const done = await call("import", { ...secrets, dry_run: false }, { file });
+      tell(`Added ${count(done.added, "record")}`, p("If the file is not encrypted, delete it: it has all those passwords."));
+    };
+    const counts = [
+      `${count(plan.added, "record")} to add`,
+      plan.renamed > 0 && `${plan.renamed} of them with a number after the name, since that is taken`,
+      plan.duplicates > 0 && `${plan.duplicates} already in the vault`,
+    ];
+    ask(`Import from ${plan.format}?`, { body: [bullets(counts.filter(Boolean)), warned(plan.warnings)], submit: "Import", run: add });
+  }
+  const body = [field("File", chosen), field("Its password, if it has one", password), field("Its key file, if it has one", keyFile)];
+  ask("Import a file", { body, submit: "Continue", run });
+}
+
+function exportFile() {
+  const formats = Object.entries({ kdbx: "KeePass (KDBX), encrypted", json: "JSON, not encrypted" });
+  const format = h(
+    "select",
+    {},
+    formats.map(([value, text]) => h("option", { value }, text)),
+  );
+  const [password, repeated] = [passwordInput(), passwordInput()];
+  const passwords = h("fieldset", "stack", field("Password for the file", password), field("That password again", repeated));
+  format.onchange = () => {
+    passwords.hidden = passwords.disabled = format.value !== "kdbx";
+  };
+  /** @param {{passphrase: string, signal: AbortSignal}} given */
+  async function run(given) {
+    if (!passwords.disabled && password.value !== repeated.value) throw new Error("the file's two passwords differ");
+    const asked = { format: format.value, password: passwords.disabled ? "" : password.value };
+    const plan = await call("export", { ...asked, dry_run: true }, given);
+    const save = () => download(`keystead-export.${asked.format}`, "export", { ...asked, dry_run: false }, { passphrase: given.passphrase });
+    ask(`Export ${count(plan.records, "record")}?`, { body: warned(plan.warnings), submit: "Save the file", run: save });
+  }
+  ask("Export", { body: [field("Format", format), passwords], guarded: true, submit: "Continue", run });
+}
+
+async function backup() {
+  const { devices } = await call("overview", {});
+  await download(`keystead-${new Date().toISOString().slice(0, 10)}.backup`, "backup", {});
+  const id = devices.find((d) => d.self)?.id.slice(0, 24);
+  tell(
+    "Your browser is saving the backup",
+    p("Note this device's ID beside your paper key. A recovery asks for it, to tell your backup from a thief's."),
+    h("code", "invitation", id),
+  );
+}
+
+function setServers() {
+  const chosen = input({ type: "file", required: true });
+  ask("Change the servers", {
+    body: field("Server list", chosen, "All your devices will use it."),
+    guarded: true,
+    submit: "Use this list",
+    run: (given) => call("set-servers", {}, { ...given, file: chosen.files?.[0] }).then(() => toast("The vault uses that list now.")),
+  });
+}
+
+/** @param {string} title @param {string} text @param {() => unknown} work */
+const tool = (title, text, work) => h("div", "line spread", h("div", {}, h("h3", {}, title), hint(text)), button(`${title}…`, work));
+
+/** @returns {View} */
+export const toolsView = () => ({
+  node: h(
+    "div",
+    "sheet stack",
+    h("h1", {}, "Tools"),
+    h(
+      "div",
+      "card lined",
+      tool("Import", "From Bitwarden, 1Password, KeePass, a browser and others. No record of yours is changed.", importFile),
+      tool("Export", "Every record, for another program.", exportFile),
+      tool("Back up", "The whole vault, in a file that only your paper key opens.", backup),
+      tool("Change servers", "They carry encrypted edits between networks, and keep them for devices that are away.", setServers),
+    ),
+  ),
+  refresh() {},
+});

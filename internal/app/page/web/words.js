@@ -1,0 +1,48 @@
+// Putting things into words.
+
+/** @param {number} n @param {string} noun */
+export const count = (n, noun) => `${n.toLocaleString("en")} ${noun}${n === 1 ? "" : "s"}`;
+
+/** @param {string} text */
+export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1) + (/[.?]$/.test(text) ? "" : ".");
+
+/** @param {string} time */
+export function ago(time) {
+  const minutes = Math.trunc((Date.now() - Date.parse(time)) / 60_000);
+  if (minutes < 0 || minutes >= 30 * 24 * 60) return new Date(time).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+  if (minutes >= 48 * 60) return `${count(Math.floor(minutes / 24 / 60), "day")} ago`;
+  if (minutes >= 60) return `${count(Math.floor(minutes / 60), "hour")} ago`;
+  return minutes === 0 ? "just now" : `${count(minutes, "minute")} ago`;
+}
+
+/** @param {number} bytes */
+export function size(bytes) {
+  if (bytes >= 1e6) return `${(bytes / 1e6).toFixed(1)} MB`;
+  return bytes >= 1e3 ? `${Math.round(bytes / 1e3)} kB` : count(bytes, "byte");
+}
+
+const labels = new Map([
+  ["username", "User name"],
+  ["password", "Password"],
+  ["url", "Site"],
+  ["totp", "Key for one-time codes"],
+  ["notes", "Notes"],
+  ["@path", "Name"],
+  ["@state", "Kept or deleted"],
+  ["@archived", "Archived"],
+  ["@purge", "Erased with its history"],
+]);
+
+export const usualFields = [...labels.keys()].filter((field) => !field.startsWith("@"));
+
+/** @param {string} field */
+export const label = (field) => labels.get(field) ?? field.replace(/^@file\//, "Attachment ");
+
+/** The usual fields first, and the rest by name. @param {string[]} fields */
+export const inOrder = (fields) => [...usualFields.filter((f) => fields.includes(f)), ...fields.filter((f) => !usualFields.includes(f)).sort()];
+
+/** A path's folder, with its slash, and its last part. @param {string} path @returns {[string, string]} */
+export function split(path) {
+  const cut = path.lastIndexOf("/", path.length - 2) + 1;
+  return [path.slice(0, cut), path.slice(cut)];
+}

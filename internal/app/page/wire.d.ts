@@ -1,0 +1,161 @@
+// What the page and its server say to each other. actions.go has the other side. Only tsc reads this file.
+
+/** Go sends an empty list as null. */
+type List<T> = T[] | null;
+type Nothing = Record<string, never>;
+type Named = { id: string; name: string };
+type Phase = "new" | "starting" | "stopped" | "locked" | "open";
+
+type Shown = { text: string; hidden: boolean };
+type Secret = { path: string; record: string; field: string } | { path: string; value: string };
+type Value = Shown & { id: string; path: string; field: string; unset: boolean; device: string; time: string; current: boolean };
+
+interface Marked {
+  id: string;
+  path: string;
+  modified: string;
+  sync: "synced" | "local-only";
+  unchecked?: boolean;
+  archived?: boolean;
+  trashed?: boolean;
+  conflicts?: string[];
+  held?: string[];
+}
+type Listed = Marked & { login: string };
+interface VaultRecord extends Marked {
+  version: string;
+  fields: Record<string, Shown>;
+  attachments?: { name: string; size: number }[];
+  may_be_outdated: boolean;
+  history: List<Value>;
+}
+
+type Conflict = { path: string; field: string; version: string; values: Value[] };
+type HeldValue = Value & { record: string; now: Shown | null };
+type HeldOf = { device: Named; shown: HeldValue[]; edits: List<string>; purges: List<string> };
+
+interface Device extends Named {
+  self: boolean;
+  state: "paired" | "suspended" | "removed";
+  added_by: string;
+  removed_by: string;
+  renewed?: boolean;
+  pending: List<string>;
+  last_heard: string | null;
+  behind: number;
+  ahead: number;
+  current: boolean;
+  route: string;
+  not_upgraded?: boolean;
+  clock_skew_ns: number;
+}
+interface Finding {
+  id: string;
+  kind: string;
+  severity: "info" | "warning" | "alarm";
+  devices: List<string>;
+  device_ids?: string[];
+  what: string;
+  safe: string;
+  next: string;
+  remedy: string;
+  last: string;
+  has_proof: boolean;
+  acknowledged: boolean;
+}
+type Unconfirmed = { id: string; signer: Named; signer_out: boolean; what: string };
+type Approval = { ID: string; Kind: string; Name: string; Since: string };
+interface Overview {
+  device: string;
+  fingerprint: string;
+  standing: Device["state"];
+  moved: { device: string; cut_short?: boolean } | null;
+  restored: boolean;
+  joining: boolean;
+  fault: string;
+  local_only: number;
+  conflicts: number;
+  held: number;
+  uncounted: boolean;
+  missing_chunks: number;
+  no_room: boolean;
+  unreadable: number;
+  newer_format: number;
+  unconfirmed: List<Unconfirmed>;
+  erasing: { what: string; overdue: boolean } | null;
+  alarms: List<Finding>;
+  warnings: List<Finding>;
+  changes: List<Finding>;
+  devices: Device[];
+  paths: List<{ role: string; addr: string; up: boolean; error?: string }>;
+  requests: List<Approval>;
+  browsers: List<{ name: string; since: string }>;
+  browsers_fault: string;
+}
+
+type Roll = { members: List<Named>; removed: List<Named>; out: List<Named> };
+type Newcomer = { name: string; check: string; returning?: boolean; removed?: string[]; was?: Named[]; incomplete?: boolean };
+type NewDevice = { name: string; passphrase: string };
+type FileName = { path: string; name: string };
+type Imported = { format: string; added: number; renamed: number; duplicates: number; warnings: List<string> };
+type RenewalPlan = { paired: List<Device>; edits: List<{ path: string; action: string; device: string }>; shortfall: string };
+
+/** Each action's input, its result, and the steps that it sends meanwhile. */
+interface Actions {
+  events: [Nothing, Nothing, { phase: Phase; problem?: string }];
+  answer: [{ question: string; yes: boolean }, Nothing];
+  start: [Nothing, Nothing];
+  create: [NewDevice, Nothing, { question: string; paper_key: string }];
+  join: [NewDevice & { code: string }, Nothing, { check: string; missing: number }];
+  unlock: [string, Nothing];
+  lock: [Nothing, Nothing];
+  touch: [Nothing, Nothing];
+
+  browse: [{ words: string; shelf: string; page: number }, { total: number; page: number; first: number; rows: List<Listed> }];
+  record: [{ path: string; history: boolean }, VaultRecord];
+  reveal: [Secret, string];
+  copy: [Secret, { text: string; seconds: number }];
+  code: [{ path: string }, { code: string; seconds_left: number; doubtful: boolean }];
+  generate: [{ words?: number }, string];
+  save: [{ path: string; set: Record<string, string>; unset: string[]; base: string }, string];
+  move: [{ from: string; to: string }, string];
+  archive: [{ path: string; archived: boolean }, string];
+  delete: [string, string];
+  undelete: [string, string];
+  "empty-trash": [string[], string];
+  attach: [FileName, string];
+  attachment: [FileName, Nothing];
+  detach: [FileName, string];
+
+  review: [Nothing, { conflicts: List<Conflict>; more_conflicts: number; held: List<HeldOf> }];
+  resolve: [{ id: string; base: string }[], string];
+  accept: [string[], string];
+  discard: [string[], string];
+
+  overview: [Nothing, Overview];
+  sync: [string, Nothing];
+  doctor: [string, { name: string; ok: boolean; detail: string; hint: string }[]];
+  acknowledge: [string, Nothing];
+  proof: [string, Nothing];
+  invite: [Nothing, Newcomer, { code: string; qr: boolean[][] } | { question: string; newcomer: Newcomer }];
+  "plan-removal": [{ device: string; overrule?: boolean; keep?: string[] }, Named & { stays: List<Named>; roll?: Roll; refusal?: string }];
+  remove: [string[], Nothing];
+  "overrule-device": [{ device: string; paperKey: string; keep: string[] }, List<string>];
+  "approve-device": [string, Nothing];
+  "confirm-removal": [string, Nothing];
+  "plan-renewal": [string, RenewalPlan];
+  renew: [NewDevice & { keepOld: boolean }, Nothing];
+  allow: [string, Nothing];
+  refuse: [string, Nothing];
+  "revoke-browser": [string, Nothing];
+
+  import: [{ password: string; key_file: string | null; dry_run: boolean }, Imported];
+  export: [{ format: string; password: string; dry_run: boolean }, { records: number; warnings: List<string> }];
+  backup: [Nothing, Nothing];
+  "set-servers": [Nothing, Nothing];
+}
+type StepOf<A extends keyof Actions> = Actions[A] extends [unknown, unknown, infer Step] ? Step : never;
+
+/** A part of the page that keeps itself up to date. */
+type View = { node: HTMLElement; refresh: (overview: Overview) => Promise<void> | void };
+type Child = Node | string | false | null | undefined | Child[];
