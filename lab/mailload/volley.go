@@ -56,7 +56,7 @@ func (w *wakes) fire(ctx context.Context, batch []wake) error {
 	reading.Go(func() { v.port.Serve(v) })
 	select {
 	case <-v.done:
-	case <-time.After(patience):
+	case <-time.After(5 * time.Second):
 	}
 	w.active += time.Since(began)
 	time.Sleep(10 * time.Millisecond) // for the last reply's later pieces

@@ -146,9 +146,28 @@ func (s *server) openBooth() {
 	}
 	s.booth = booth.New(booth.Config{
 		Random: s.source, Send: s.transmit, Admits: func(*datagram.Pass) bool { return true }, Quota: s.welcome().Quota,
-		Leases: 1000, AddrDatagramRate: 4000, AddrByteRate: 16 << 20,
+		Connected: func(channel wire.Name) bool { return s.connections(channel) > 0 },
+		Leases:    1000, AddrDatagramRate: 4000, AddrByteRate: 16 << 20,
 	}, s.w.time())
 	s.booth.SetKeys(map[datagram.Day]datagram.Key{0: datagram.Key(s.key)}, 0)
+}
+
+func (s *server) connections(channel wire.Name) (n int) {
+	for _, c := range s.conns {
+		if c.lease == nil && c.path.Channel == channel {
+			n++
+		}
+	}
+	return n
+}
+
+// alone is for c's Welcome.
+func (s *server) alone(c *conn) bool {
+	if s.booth == nil {
+		return false
+	}
+	s.booth.Tick(s.w.time())
+	return s.connections(c.path.Channel) == 1 && s.booth.OnlyLease(booth.Member{Channel: c.path.Channel})
 }
 
 func (s *server) issue(c *conn) *datagram.Ticket {

@@ -389,7 +389,8 @@ func TestANoticeIsRepeatedUntilItIsSeenOrOutdated(t *testing.T) {
 	if down := d.downs()[0]; down.Kind == datagram.Notice && down.Version.Box == d.seen.Box+3 {
 		d.seen = down.Version
 	}
-	if d.ask(); heard() != "" {
+	d.ask()
+	if d.ask(); heard() != "" { // The second leaves its version out.
 		t.Error("a lost box raised no version, or its notice was repeated after an ask")
 	}
 }

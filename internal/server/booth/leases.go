@@ -114,8 +114,11 @@ func (b *Booth) up(from Addr, data []byte, r *Request) bool {
 	}
 	b.Counts.Asks++
 	b.charge(from.Remote.Addr(), true, len(data))
+	if up.Version != (datagram.Version{}) { // or else it is as in the last
+		l.seen = up.Version
+	}
 	// The first ask is a proof by itself, since the key has just gone to this address alone.
-	if l.heard, l.seen = b.now, up.Version; !l.proved || up.Challenge == l.challenge {
+	if l.heard = b.now; !l.proved || up.Challenge == l.challenge {
 		b.listens(l)
 	}
 	b.down(l, datagram.Down{Kind: datagram.Answer})
@@ -125,7 +128,7 @@ func (b *Booth) up(from Addr, data []byte, r *Request) bool {
 	return up.Packet != nil
 }
 
-// down sends on a lease, if the limits allow. An Answer always goes: it is no larger than its ask.
+// down sends on a lease, if the limits allow. An Answer always goes: it is hardly larger than its ask.
 func (b *Booth) down(l *lease, d datagram.Down) {
 	to, counters := b.leases.addr(l), l.counters
 	d.Version, d.Challenge = l.version, l.challenge
