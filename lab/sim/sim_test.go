@@ -81,6 +81,20 @@ func TestStoriesOfOldErasingLoseNothingByAgreement(t *testing.T) {
 	}
 }
 
+// The known holes end that story above before its values are looked at. An upgrade at its start makes it erase by
+// agreement, with holes allowed, and then each of its expectations must hold.
+func TestOldValuesOutliveAllWhoErasedByAgreement(t *testing.T) {
+	t.Parallel()
+	const start = "\nvault A B C\n"
+	setup, story, _ := strings.Cut(string(must(os.ReadFile("scenarios/old-values-outlive-all-who-agreed.txt"))), start)
+	if story == "" {
+		t.Fatal("the story has another start")
+	}
+	if r := Run(t.Context(), setup+start+"upgrade\n"+story, 1, nil); r.Failure != nil {
+		t.Error(r.Failure)
+	}
+}
+
 func TestUpgradesInMidRepairLoseNothing(t *testing.T) {
 	t.Parallel()
 	givenUp := 0

@@ -340,8 +340,7 @@ func (m *model) discard(o *owner) {
 	idle := func(v Value) bool {
 		valued := func(o Value) bool { return o.Path == v.Path && o.Field == v.Field && !o.Unset }
 		_, shown := look(o.State)[v.Path].Fields[v.Field]
-		return v.Unset && v.Field[0] != '@' && !shown && slices.ContainsFunc(some, valued) && !slices.ContainsFunc(left, valued) &&
-			!slices.Contains(idsOf(o.Held()), v.ID)
+		return v.Unset && v.Field[0] != '@' && !shown && slices.ContainsFunc(some, valued) && !slices.ContainsFunc(left, valued)
 	}
 	equal(m, "held after a discard", slices.Sorted(slices.Values(idsOf(o.Held()))), slices.Sorted(slices.Values(idsOf(slices.DeleteFunc(slices.Clone(left), idle)))))
 }
