@@ -45,7 +45,7 @@ func TestPurgingAVersionErasesNothingElse(t *testing.T) {
 	}
 	seen = must(a.Get("site")).Version
 	a.save(a.PurgeVersions(a.now, a.random, seen))
-	equal(t, "records", a.Paths(true), []string{})
+	equal(t, "records", len(a.Paths(true)), 0)
 }
 
 func TestEmptyingTheTrashSparesARecordThatHasChanged(t *testing.T) {
