@@ -30,7 +30,7 @@ type Use uint8
 const (
 	// Watch needs a connection only now and then.
 	Watch Use = iota
-	// Hold keeps one, since peers speak through it. A mailbox is still read by datagram until it is made.
+	// Hold keeps one, since peers speak through it. The first such mailbox is read by datagram until it is made.
 	Hold
 	// Plain keeps one, and neither uses nor gets a ticket.
 	Plain

@@ -307,6 +307,21 @@ func TestAnOutageIsWaitedOutCheaplyAndEndsWithoutHandshakes(t *testing.T) {
 	r.expect(r.handshakes <= 1, "%d handshakes", r.handshakes) // after a try that was lost in the outage's last moment
 }
 
+func TestCallsForAnAbsentPeerRideInTheAsks(t *testing.T) {
+	r := newRig(t, 9, 0)
+	r.start(0)
+	r.pass(5 * time.Second)
+	for beat := range 20 {
+		clear(r.bytes)
+		for _, s := range r.servers[:3] {
+			r.Send(s.path, &wire.Packet{Data: make([]byte, 17)})
+			r.step()
+		}
+		r.pass(26 * time.Second)
+		r.expect(beat == 0 || r.bytes[true]+r.bytes[false] <= 1000, "beat %d took %v bytes", beat, r.bytes)
+	}
+}
+
 func TestClosingWaitsForADeposit(t *testing.T) {
 	r, s := awake(t)
 	r.lose, s.asked = loseNth(true, 1), &wire.ReadBox{}

@@ -44,7 +44,7 @@ func (c *Courier) beat() {
 	c.due(c.beatAt + askEvery)
 	for _, l := range c.lines {
 		if l.lease != nil && c.now-l.heardAt > freshFor {
-			l.askBy(c.now)
+			l.askBy(c.now + gather) // Its own token may be about to come.
 			l.summoned = l.summoned || !c.valid(l.pass)
 		}
 	}

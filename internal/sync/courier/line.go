@@ -2,6 +2,7 @@ package courier
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/proto/datagram"
@@ -45,7 +46,9 @@ func (c *Courier) begin(l *line) {
 	if c.passes != nil && l.Use != Plain {
 		l.pass = c.passes.Find(l.Path)
 	}
-	usable := c.valid(l.pass) && (l.Use == Watch || l.Path.Role == wire.Mailbox)
+	// Of the paths that will have a connection anyway, one mailbox is worth the bytes of a head start.
+	ahead := slices.ContainsFunc(c.lines, func(o *line) bool { return o.Use == Hold && o.open && o.Path.Role == wire.Mailbox })
+	usable := c.valid(l.pass) && (l.Use == Watch || l.Path.Role == wire.Mailbox && !ahead)
 	if l.byConn = !usable || l.pass.Doubt != 0; !l.byConn {
 		// If no server has answered as fast as this one used to, the device's own link has changed.
 		l.tryAt, l.pass.Trip = c.now+gather, max(l.pass.Trip, min(c.quickest, longestTrip/3))

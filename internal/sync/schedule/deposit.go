@@ -140,7 +140,7 @@ func (s *Scheduler) writes(l *link) bool {
 // review writes a mailbox if a peer that is not here needs it.
 func (s *Scheduler) review(l *link) {
 	b := l.box
-	if !b.Answered() || !l.welcomed || !s.writes(l) || s.mustering != nil {
+	if !b.Answered() || !l.welcomed || !s.writes(l) || s.mustering != nil || l.connecting() && !s.leaving {
 		return
 	}
 	served, waiting := s.served(b)

@@ -30,6 +30,7 @@ func (s *Scheduler) Leased(path wire.Path, leased bool) {
 	case leased:
 	case l.held:
 		l.greet = true
+		s.reviewBoxes(0)
 	case s.within(l.missedAt, tuning.maxStall):
 		// Somebody has sent what did not fit the lease, and has been heard by nobody.
 		unheard := s.peersThat(func(p *peer) bool { return !s.answered(p) || p.presence != here || s.outstanding(p) })
@@ -73,8 +74,11 @@ func (s *Scheduler) chooseHeld() {
 	for _, l := range s.links {
 		held := l.wanted && (!l.standby && (l.Role == wire.Relay || !relayed) || s.anyPeer(l.reaches))
 		if held != l.held {
-			// The round may have been waiting for its connection.
+			// The round or a check-in may have been waiting for its connection.
 			l.held, s.out.Moved, s.again = held, true, s.again || l.leased && l.open
+			if l.leased && l.box != nil {
+				s.sooner(&l.box.reviewAt, 0)
+			}
 		}
 	}
 }
