@@ -12,7 +12,7 @@ import (
 	"keystead.example/keystead/internal/vault/records"
 )
 
-// PageSize is how many records Browse gives at once. Drawing more would take a browser as long as the search does.
+// PageSize is how many records Browse gives at once.
 const PageSize = 50
 
 type (

@@ -104,7 +104,8 @@ export function dialog(title) {
     show(...children) {
       const heading = h("h2", { id: "dialog-title", tabIndex: -1 }, title);
       fill(node, h("div", "stack", heading, children));
-      (node.querySelector("input") ?? heading).focus();
+      const first = node.querySelector("input, textarea, select");
+      (first instanceof HTMLElement ? first : heading).focus();
     },
   };
 }

@@ -84,7 +84,7 @@ function heldValue(v) {
       "sides",
       !v.field.startsWith("@") && side("In your vault now", now),
       side(
-        ["Held", "·", since(v.time)],
+        ["Held ·", since(v.time)],
         listedValue(v),
         row(
           button("Accept", v.field === "@purge" ? erase : accept),

@@ -1,0 +1,51 @@
+# The local page
+
+**Problem.** In an earlier trial by a model, acting as a new user, a login took five commands, `resolve` offered a choice between two rows of stars,
+and an alarm showed only in a terminal. The browser extension can neither take a passphrase nor show "local-only".
+
+## What to build
+
+All of this table is from that trial, and was not measured again.
+
+| Option | Result |
+|---|---|
+| Bitwarden's API, for its apps | worked with seven routes, but broke with each of two later clients, keeps a second vault that `lock` cannot reach, and cannot show two values or an alarm |
+| The library as WebAssembly | a whole device in 27 MB, with patches. Whoever serves the page could take the vault |
+| **A page served by the command** | listed 3,000 records in 94 ms. A strict cookie went to another port of 127.0.0.1, and a token in the tab did not |
+
+## Decisions
+
+The options that lost here were reasoned about, not built.
+
+- **With no daemon, the command runs one itself.** A detached one would stay unlocked unseen. It does not step in when another daemon stops,
+  since a restarting service would then find its place taken. The price: the keys and the port are then in one process.
+- **The browser's host knows the page by a range of ports.** Telling the daemon the port would miss another vault's page, and a save that is offered
+  after the page has ended. Refusing all of 127.0.0.1 would take away real logins. The price is 4,536 ports.
+- **The server proves itself too.** A tab must be able to reconnect, and another user could take the port after the command has ended.
+  Each answer therefore carries a second secret, which the tab never sends.
+- **The server asks for the passphrase again, not the script,** in the request that does the work. There is no state of "recently confirmed".
+- **A vault is made only after three words of its paper key are typed back.** A closed tab leaves no vault whose key nobody has.
+- **Fields are edited in text areas, and only changed ones are sent.** An input drops line ends, and a text area changes CRLF.
+- **No framework.** One function keeps each element whose data is unchanged, so news from a peer takes neither the focus nor a revealed value.
+
+## Search in 30,000 records
+
+The target is 50 ms. The daemon cuts out one page of rows. `BenchmarkSearch` goes through HTTP and the socket. These are means in ms, on 20 to 32 shared cores
+at a load of 20 to 120, so the rows do not compare closely. A quiet machine was not measured.
+
+| | No words | No hit | One hit | A third match | All match |
+|---|---|---|---|---|---|
+| On `Search`, 100 rows (one run) | 22 | 77 | 75 | 165 | 339 |
+| On `SearchPaths`, with the library's cheaper scan (one run) | 29 | 40 | 44 | 52 | 60 |
+| The same, 50 rows (three runs) | 21 to 27 | 44 | 40 to 44 | 45 to 54 | 54 to 70 |
+
+The worst request of the last row took 100 ms. In Firefox, from the input until the list is laid out, narrow searches took 36 to 43 ms and broad ones 52 to 71;
+with 100 rows, 30 to 38 and 55 to 75. So halving the rows gained nothing that showed, and **the target is missed for broad searches.**
+The library still folds every field for each search. Keeping the folded text is the next step.
+
+## Wrong guesses
+
+- That a device notes only other devices' pairings. The page asked "Was this you?" about its own.
+- That a removed device's sync would deliver its late edit. In the test it did not, so that edit now goes through a third device.
+
+Ten rules were broken together on purpose, and twelve tests failed: at least one for each.
