@@ -6,7 +6,7 @@ var plantedInHistory = []bug{
 	{"spine not compared with the history", "vault/replica/review.go", "!slices.Equal(spine.Chunks(), k.spineChunks()) ||", "false ||"},
 	{"spine not checked across a gap", "vault/history/spine.go", "if !slices.Equal(g.Frontier(), tips) ||", "if false && !slices.Equal(g.Frontier(), tips) &&"},
 	{"parents' signatures unchecked", "vault/replica/review.go", "if err != nil || !r.parentsSigned(k, links) {", "if err != nil || links == nil {"},
-	{"fork across a gap not proved", "vault/replica/review.go", "r.graph.Repeats(author) > repeats[author] {", "false && repeats[author] > 0 {"},
+	{"fork across a gap not proved", "vault/replica/review.go", "r.local.Graph.Repeats(author) > repeats[author] {", "false && repeats[author] > 0 {"},
 	{"fork beside a renewal not proved", "vault/replica/copies.go", "range unexplained {", "range unexplained[:0] {"},
 	{"merged fork beside a renewal not proved", "vault/replica/copies.go", "if used[l.Seq] {", "if false && used[l.Seq] {"},
 	{"erased history judged by numbers", "vault/history/chain.go", "	if hash != r.Hash {", "	if false && hash != r.Hash {"},
@@ -22,8 +22,8 @@ var plantedInHistory = []bug{
 	{"one of concurrent checkpoints used", "vault/replica/review.go", "r.active = r.latest(r.usable)", "r.active = r.usable[max(len(r.usable)-1, 0):]"},
 	{"held edit in a snapshot never lifted", "vault/replica/replay.go", ", Lifted: in.asking(in.applier)}", "}"},
 	{"removed device's checkpoint used", "vault/replica/review.go", "if !applies(k.Ref()) ||", "if false ||"},
-	{"checkpoint over late edits used", "vault/replica/review.go", "return !m.Paired() && m.ID != r.id &&", "return false &&"},
-	{"checkpoint over a late checkpoint used", "vault/replica/review.go", "k.HasValues() || k == format.Checkpoint", "k.HasValues()"},
+	{"checkpoint over late edits used", "vault/replica/review.go", "return !m.Paired() && m.ID != r.local.ID &&", "return false &&"},
+	{"checkpoint over a late checkpoint used", "vault/history/questions.go", "k.HasValues() || k == format.Checkpoint", "k.HasValues()"},
 	{"checkpoint used before its snapshot", "vault/replica/review.go", "!r.chunks.HasAll(k.snapshotChunks()) ||", ""},
 	{"piece reused although it has changed", "vault/snapshot/sealer.go", "\tdata := s.keys.Seal(", "for sum, other := range s.byText {\nif sum[0] < 64 {\nreturn other\n}\n}\ndata := s.keys.Seal("},
 	{"checkpoint written on stale word", "vault/replica/summarize.go", " || !r.heardSinceDue() {", " {"},
@@ -58,14 +58,14 @@ var plantedInHistory = []bug{
 	{"cut reaches under an agreed checkpoint", "vault/replica/agree.go", "return k.Agreed && k.Verdict != refuted", "return false"},
 	{"agreed checkpoint waits for its keep", "vault/replica/keeps.go", "r.withAgreed(m.ID, tips)", "tips"},
 	{"erased what no peer has", "vault/replica/erase.go", "len(r.peers) == 0 || !r.aloneUnder(k)", "true"},
-	{"a stop counts in full", "vault/replica/age.go", "min(r.Since(r.state.AgedAt), day)", "r.Since(r.state.AgedAt)"},
+	{"a stop counts in full", "vault/replica/age.go", "min(r.local.Since(r.state.AgedAt), day)", "r.local.Since(r.state.AgedAt)"},
 
 	// Cuts.
 	{"cut without links", "vault/replica/cutproof.go", "if len(proof.Links) > 0 {", "if false {"},
 	{"cut without the tips that peers have stated", "vault/replica/cutproof.go", "min(len(proof.Stated), maxStated/len(cuts))", "0"},
 
 	// The attic.
-	{"bodies not in the attic", "vault/replica/attic.go", "	e.add(kv.Bodies, posKey(n.Pos), r.body(n))\n", ""},
+	{"bodies not in the attic", "vault/replica/attic.go", "\te.add(kv.Bodies, kv.PosKey(n.Pos), r.local.Body(n))\n", ""},
 	{"snapshots not in the attic", "vault/replica/erase.go", "r.dueForAttic(k, pieces),", "r.dueForAttic(k, pieces)[:0],"},
 	{"piece of a shed snapshot not in the attic", "vault/replica/erase.go", "if erasing[h] && !k.Base", "if false && !k.Base"},
 	{"attic's attachments deleted", "vault/replica/chunks.go", "inAttic[h] = true", "inAttic[h] = false"},

@@ -33,7 +33,7 @@ var plantedInReplica = []bug{
 	{"erasing forgets when edits came", "vault/replica/erase.go", "r.arrivalsUnder(k, superseded)", "nil"},
 	{"honest lack disputed", "vault/replica/verdict.go", "return slices.ContainsFunc(inputs, gaveUp) &&", "return false && slices.ContainsFunc(inputs, gaveUp) &&"},
 	{"checkpoint may leave out attachments", "vault/replica/verdict.go", " || !namesAttachments(k, theirs.state.AppliedAttachments())", ""},
-	{"parents' signatures unchecked without a gap", "vault/replica/review.go", " || !r.parentsSigned(k, r.graph)", ""},
+	{"parents' signatures unchecked without a gap", "vault/replica/review.go", " || !r.parentsSigned(k, r.local.Graph)", ""},
 	{"salvaged values merged only once", "vault/replica/content.go", "case r.holes.digest != nil:", "case false:"},
 
 	// Checkpoints of the last release, which left out held attachments that seemed lost.

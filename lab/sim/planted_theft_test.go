@@ -2,7 +2,7 @@ package sim
 
 // oldRulesOfRemoval puts back rules by which earlier releases let a removed device's edit apply. Random thieves must find each.
 var oldRulesOfRemoval = []bug{
-	{"any removal's bound lets an edit apply", "vault/replica/keeps.go", "tips = r.graph.Meet(m.ID, tips, r.allowedBy(b))", "tips = slices.Concat(tips, r.allowedBy(b))"},
+	{"any removal's bound lets an edit apply", "vault/replica/keeps.go", "tips = r.local.Graph.Meet(m.ID, tips, r.allowedBy(b))", "tips = slices.Concat(tips, r.allowedBy(b))"},
 	{"having erased is a reason to use a checkpoint", "vault/replica/carryover.go", "return k.Erased && !k.Judged", "return k.Erased"},
 	{"erased past an unconfirmed removal", "vault/agreement/plan.go", " && len(unconfirmed) == 0 {", " {"},
 	{"keep by the clock", "vault/replica/vouch.go", "if content && v.shown(n.Ref) {",

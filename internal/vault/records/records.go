@@ -127,3 +127,6 @@ func checkName(what, s string, limit int) error {
 func exists(path string) error { return fmt.Errorf("record %q %w", path, ErrExists) }
 
 func notFound(path string) error { return fmt.Errorf("record %q %w", path, ErrNotFound) }
+
+// RefOf names the revision that carried a write.
+func RefOf(o Origin) format.Ref { return format.Ref{Author: o.Author, Seq: o.Seq, Hash: o.Rev} }

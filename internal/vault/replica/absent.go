@@ -11,7 +11,7 @@ import (
 // checkpoints until that has come must ask here, so that the wait ends. It is still fetched if it turns up.
 
 // isAbsent reports whether no word of a peer has come for as long as a checkpoint waits for one.
-func (r *Replica) isAbsent(p *Peer) bool { return r.Since(p.Arrived).Abs() > checkpointGrace }
+func (r *Replica) isAbsent(p *Peer) bool { return r.local.Since(p.Arrived).Abs() > checkpointGrace }
 
 // knownAbsent is isAbsent for a caller that has not checked that this device is in touch. After a week off, all peers look absent.
 func (r *Replica) knownAbsent(p *Peer) bool { return r.isAbsent(p) && r.informed() }
@@ -35,7 +35,7 @@ func (r *Replica) NewSnapshotsFor(p *Peer) (chunks []format.Hash) {
 		}
 	}
 	for _, k := range r.active {
-		if n := r.graph.Get(k.Hash); n != nil && n.Local && !k.Base && history.TopOf(p.Frontier, k.Author) < k.Seq {
+		if n := r.local.Graph.Get(k.Hash); n != nil && n.Local && !k.Base && history.TopOf(p.Frontier, k.Author) < k.Seq {
 			chunks = append(chunks, k.snapshotChunks()...)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 func (f *folder) checkpointsAfterAWeek() {
 	f.t.Helper()
 	writes := func() bool {
-		f.Replica.state.Looked = f.wall
+		f.Replica.state.Looked = f.local.Wall
 		f.state()
 		f.WriteCheckpoint()
 		return len(f.checkpoints) > 0
@@ -38,7 +38,7 @@ func TestACheckpointBySizeWaitsAWeekForAnAbsentPeer(t *testing.T) {
 			phone.set("mail", "last")
 			leave(laptop, phone)
 			phone.greet(laptop)
-			laptop.cfg.CheckpointEvery = len(laptop.graph.Log()) - 1
+			laptop.cfg.CheckpointEvery = len(laptop.local.Graph.Log()) - 1
 			laptop.checkpointsAfterAWeek()
 		})
 	}
@@ -49,7 +49,7 @@ func TestErasingWhatVersion1HadPurgedWaitsAWeekForAnAbsentPeer(t *testing.T) {
 	phone.Replica.state.Joining = nil
 	// A checkpoint of version 1 that no seal starts from was written for a purge, and never carried out.
 	edit := laptop.oldEdit("bank", "old", laptop.author.Sign)
-	forPurge := format.Header{Kind: format.Checkpoint, Author: laptop.id, Seq: 3, Parents: []format.Ref{edit.Ref()}, Op: &format.Op{Snapshot: 1}, Chunks: []format.Hash{{1}}}
+	forPurge := format.Header{Kind: format.Checkpoint, Author: laptop.local.ID, Seq: 3, Parents: []format.Ref{edit.Ref()}, Op: &format.Op{Snapshot: 1}, Chunks: []format.Hash{{1}}}
 	laptop.ok(laptop.sealFor(phone, edit, laptop.signOld(forPurge, nil, laptop.author.Sign)))
 	phone.set("mail", "not sent")
 	phone.greet(laptop)

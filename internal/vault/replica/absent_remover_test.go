@@ -14,7 +14,7 @@ func TestADeviceThatWakesLooksBeforeItGivesUpOnARemover(t *testing.T) {
 	phone.take(laptop)
 	phone.Replica.state.Joining = nil
 	phone.set("bank", "under the removal")
-	phone.ok(phone.Remove(desk.id))
+	phone.ok(phone.Remove(desk.local.ID))
 	removal := phone.roster.Of(format.Remove)[0]
 	phone.ok(phone.tell(laptop, &format.Letter{Acts: []format.Signed{removal.Raw}}))
 	suspect := &legacy.Merged{Suspect: true}
@@ -24,7 +24,7 @@ func TestADeviceThatWakesLooksBeforeItGivesUpOnARemover(t *testing.T) {
 	if laptop.wait(2 * day); !laptop.suspicionMayLift(suspect) {
 		t.Error("the laptop gives up without having read its mailboxes")
 	}
-	if laptop.Replica.state.Looked = laptop.wall; laptop.suspicionMayLift(suspect) {
+	if laptop.Replica.state.Looked = laptop.local.Wall; laptop.suspicionMayLift(suspect) {
 		t.Error("the laptop waits for an absent remover")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -90,7 +91,7 @@ func (r *Replica) admissible(m *Mail, rev *format.Revision) error {
 		return errOldVersion
 	}
 	err := r.delivered(m, rev)
-	if err == nil && rev.Kind == format.Seal && !r.graph.Holds(rev.Ref()) {
+	if err == nil && rev.Kind == format.Seal && !r.local.Graph.Holds(rev.Ref()) {
 		if err = r.checkSeal(rev.Author); err == nil && rev.Author == m.Sender.ID {
 			err = r.checkSealSize(rev)
 		}
@@ -116,11 +117,11 @@ func (r *Replica) delivered(m *Mail, rev *format.Revision) error {
 			return err
 		}
 	}
-	if slices.ContainsFunc(rev.Parents, func(t format.Ref) bool { return t.Seq > r.graph.Top(t.Author)+maxJump }) {
+	if slices.ContainsFunc(rev.Parents, func(t format.Ref) bool { return t.Seq > r.local.Graph.Top(t.Author)+maxJump }) {
 		return errFarAhead
 	}
 	// Each peer may have been shown other branches, and all of them must fit.
-	tips, share := r.graph.Tips(rev.Author), format.MaxTips/(2*max(len(r.peers)+1, 4))
+	tips, share := r.local.Graph.Tips(rev.Author), format.MaxTips/(2*max(len(r.peers)+1, 4))
 	if rev.Author == m.Sender.ID && len(tips) >= share && !slices.ContainsFunc(tips, func(t format.Ref) bool { return slices.Contains(rev.Parents, t) }) {
 		return history.ErrTooManyBranches
 	}
@@ -131,7 +132,7 @@ func (r *Replica) delivered(m *Mail, rev *format.Revision) error {
 func (r *Replica) takeActs(m *Mail) {
 	defer r.enact()
 	for _, rev := range m.acts {
-		offered := rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil && r.offered(rev.Hash) && !r.graph.Holds(rev.Ref())
+		offered := rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil && r.offered(rev.Hash) && !r.local.Graph.Holds(rev.Ref())
 		if !offered && (!rev.Kind.IsAct() || r.holdsAct(rev.Hash) || r.acts[rev.Hash] != nil && !rev.Whole()) {
 			continue
 		}
@@ -155,18 +156,18 @@ func (r *Replica) takeRevisions(m *Mail) {
 	r.review() // A checkpoint that came with them may hold their parents.
 	authors := map[*format.Revision]*format.Identity{}
 	for _, rev := range m.revisions {
-		if author := r.roster.Get(rev.Author); author != nil && !r.graph.Holds(rev.Ref()) {
+		if author := r.roster.Get(rev.Author); author != nil && !r.local.Graph.Holds(rev.Ref()) {
 			authors[rev] = author.Identity
 		}
 	}
 	format.CheckAhead(m.revisions, func(rev *format.Revision) *format.Identity { return authors[rev] })
 	for _, rev := range m.revisions {
-		held := r.graph.Holds(rev.Ref())
+		held := r.local.Graph.Holds(rev.Ref())
 		if held && !r.isHole(rev) {
 			m.repeats = append(slices.DeleteFunc(m.repeats, func(o format.Ref) bool { return o.Author == rev.Author }), rev.Ref())
 			continue
 		}
-		if !held && !r.graph.HoldsAll(rev.Parents) {
+		if !held && !r.local.Graph.HoldsAll(rev.Parents) {
 			m.Skipped, m.marked = true, r.markBranches(rev.Parents) || m.marked
 			continue
 		}
@@ -184,22 +185,22 @@ func (r *Replica) takeRevisions(m *Mail) {
 }
 
 // attach adds a checked revision, whose parents are held or which is a hole, to the history.
-func (r *Replica) attach(rev *format.Revision, local bool) error {
+func (r *Replica) attach(rev *format.Revision, own bool) error {
 	if rev.Version < format.Version {
 		return nil // Its genesis is all of version 1 that comes here, and stays outside the graph.
 	}
-	e := entry{Signed: format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}, Size: rev.Raw.Size(), Stored: r.wall, Local: local}
-	n := newNode(rev, r.state.Pos+1, &e)
-	hole, top := r.graph.Holds(n.Ref), r.graph.Top(n.Author)
-	if err := r.addNode(n); err != nil {
+	e := local.Entry{Signed: format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}, Size: rev.Raw.Size(), Stored: r.local.Wall, Local: own}
+	n := local.NewNode(rev, r.state.Pos+1, &e)
+	hole, top := r.local.Graph.Holds(n.Ref), r.local.Graph.Top(n.Author)
+	if err := r.local.AddNode(n); err != nil {
 		return err
 	}
 	if r.changes++; hole {
 		r.refilled(n)
 	}
-	r.tx.Put(kv.Log, posKey(r.nextPos()), format.Encode(&e))
+	r.tx.Put(kv.Log, kv.PosKey(r.nextPos()), format.Encode(&e))
 	if !rev.Kind.IsAct() {
-		r.tx.Put(kv.Bodies, posKey(n.Pos), nonNil(rev.Raw.Body))
+		r.tx.Put(kv.Bodies, kv.PosKey(n.Pos), kv.NonNil(rev.Raw.Body))
 	}
 	r.tx.Trace().Revisions = append(r.tx.Trace().Revisions, traceNode(n))
 	if hole || !r.roster.Get(rev.Author).Paired() {
@@ -213,11 +214,11 @@ func (r *Replica) attach(rev *format.Revision, local bool) error {
 	}
 	switch {
 	case rev.Kind.IsAct() && !r.holdsAct(rev.Hash):
-		if r.enactSoon(rev); local {
+		if r.enactSoon(rev); own {
 			r.enact()
 		}
 	case rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil:
-		if k := r.storeCheckpoint(rev); local {
+		if k := r.storeCheckpoint(rev); own {
 			k.Verdict = accepted
 		}
 	case rev.Kind == format.Seal:
@@ -231,7 +232,7 @@ func (r *Replica) attach(rev *format.Revision, local bool) error {
 	if !hole && n.Seq <= top {
 		r.equivocated(n.Author)
 	}
-	if local {
+	if own {
 		r.cfg.Observer.Wrote(n)
 	}
 	r.advanced()

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -31,12 +32,12 @@ func (r *Replica) holdsAct(h format.Hash) bool {
 func (r *Replica) storeAct(rev *format.Revision) {
 	a := r.acts[rev.Hash]
 	if a == nil {
-		a = &act{pos: r.nextPos(), stored: r.wall}
+		a = &act{pos: r.nextPos(), stored: r.local.Wall}
 	}
 	a.Revision = rev
 	r.acts[rev.Hash] = a
 	r.tx.Mark(txn.Upkeep)
-	r.tx.Put(kv.Acts, posKey(a.pos), format.Encode(&entry{Signed: rev.Raw, Stored: a.stored}))
+	r.tx.Put(kv.Acts, kv.PosKey(a.pos), format.Encode(&local.Entry{Signed: rev.Raw, Stored: a.stored}))
 }
 
 // enactLater stores a checked act, which takes effect with others at the next enact.
@@ -75,7 +76,7 @@ func (r *Replica) enact(acts ...*format.Revision) {
 		if rev.Kind == format.Keep {
 			r.state.Held = 0 // It may have made them apply, and then no settle will say so.
 		}
-		if rev.Kind == format.Settle && rev.Author != r.id && r.roster.Counts(rev) {
+		if rev.Kind == format.Settle && rev.Author != r.local.ID && r.roster.Counts(rev) {
 			r.state.Held = 0 // The last count is out of date, and unsettled knows better.
 		} else if rev.Kind != format.Evidence {
 			r.announceAct(rev)

@@ -12,9 +12,9 @@ import (
 func (r *Replica) growOlder() {
 	if r.state.AgedAt != 0 {
 		r.noteSlips(r.state.AgedAt)
-		r.state.Age += min(r.Since(r.state.AgedAt), day).Milliseconds()
+		r.state.Age += min(r.local.Since(r.state.AgedAt), day).Milliseconds()
 	}
-	r.state.AgedAt = r.wall
+	r.state.AgedAt = r.local.Wall
 }
 
 // ageOf returns how long ago the store had some age.

@@ -20,7 +20,7 @@ import (
 var confirmedKey = []byte("confirmed removals")
 
 func (r *Replica) membershipFacts() agreement.Facts {
-	return agreement.Facts{Roster: r.roster, Self: r.id, Arrival: func(a *format.Revision) uint64 { return r.acts[a.Hash].pos }}
+	return agreement.Facts{Roster: r.roster, Self: r.local.ID, Arrival: func(a *format.Revision) uint64 { return r.acts[a.Hash].pos }}
 }
 
 // ledger reads the confirmed removals when they are first needed.
@@ -53,7 +53,7 @@ func (r *Replica) erasedUnagreed(a *format.Revision) bool {
 
 // oldErasedTips returns the tips up to which this store had erased under version 1.
 func (r *Replica) oldErasedTips() (tips []format.Ref) {
-	own := slices.DeleteFunc(sealsAmong(r.graph.Log()), func(n *history.Node) bool { return !n.Local || !r.chunks.CanRead(r.chunksOfSeal(n).essential) })
+	own := slices.DeleteFunc(sealsAmong(r.local.Graph.Log()), func(n *history.Node) bool { return !n.Local || !r.chunks.CanRead(r.chunksOfSeal(n).essential) })
 	seals, _ := r.unpack(own, r.applier())
 	for _, base := range legacy.BasesIn(seals) {
 		tips = append(tips, base.Parents...)
@@ -111,7 +111,7 @@ func (r *Replica) ErasingWait() agreement.Wait {
 	waiting := append(r.agreementOn(r.erasedWithoutAgreement()), r.toErase()...)
 	if r.state.Purge != 0 && r.Self().Paired() {
 		// No peer can have agreed to the checkpoint that is about to be written.
-		due := agreement.Checkpoint{Stored: r.wall}
+		due := agreement.Checkpoint{Stored: r.local.Wall}
 		for _, p := range r.peers {
 			due.Silent = append(due.Silent, p.ID)
 		}
@@ -142,7 +142,7 @@ func (r *Replica) toErase() (waiting []agreement.Checkpoint) {
 			continue // It goes with the one that supersedes it.
 		}
 		if r.state.Unreserved != nil || lacksOld {
-			facts.Silent = append(facts.Silent, r.id)
+			facts.Silent = append(facts.Silent, r.local.ID)
 		}
 		waiting = append(waiting, facts)
 	}
@@ -175,7 +175,7 @@ func (k *checkpoint) agreed() bool { return k.Agreed && k.Verdict != refuted }
 // same, but a restored device cannot sign that until it has been refilled.
 func (r *Replica) withAgreed(id format.DeviceID, tips []format.Ref) []format.Ref {
 	for _, k := range r.checkpointsThat((*checkpoint).agreed) {
-		if under := k.standsFor(id); r.contentBetween(id, tips, under) {
+		if under := k.standsFor(id); r.local.Graph.ContentBetween(id, tips, under) {
 			tips = slices.Concat(tips, under)
 		}
 	}

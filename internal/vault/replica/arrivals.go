@@ -37,7 +37,7 @@ func (r *Replica) arrivalsUnder(k *checkpoint, superseded []*checkpoint) (rememb
 		}
 	}
 	note(k.Arrivals...)
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		if n.Kind.HasValues() || n.Kind == format.Checkpoint {
 			note(arrival{Ref: n.Ref, Pos: n.Pos, Stored: n.Stored})
 		}
@@ -48,7 +48,7 @@ func (r *Replica) arrivalsUnder(k *checkpoint, superseded []*checkpoint) (rememb
 			note(arrival{Ref: t, Pos: earlier.pos, Stored: earlier.stored})
 		}
 	}
-	for _, author := range r.graph.Authors() {
+	for _, author := range r.local.Graph.Authors() {
 		remembered = append(remembered, thinned(by[author])...)
 	}
 	// Those who wrote long ago make room.

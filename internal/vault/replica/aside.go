@@ -49,7 +49,7 @@ func (r *Replica) worksAside() bool {
 			}
 		}
 	}
-	return slices.ContainsFunc(r.graph.Log(), func(n *history.Node) bool { size += n.Size; return size >= r.cfg.AsideFrom })
+	return slices.ContainsFunc(r.local.Graph.Log(), func(n *history.Node) bool { size += n.Size; return size >= r.cfg.AsideFrom })
 }
 
 // Busy reports whether work that was set aside is yet to be done.
@@ -182,11 +182,11 @@ func (r *Replica) install(next *mergedAhead) {
 		return
 	}
 	r.records, r.unreadable = next.state, next.unreadable
-	log := r.graph.Log()
+	log := r.local.Graph.Log()
 	late, _ := slices.BinarySearchFunc(log, &history.Node{Pos: next.pos + 1}, history.ByPos)
 	for _, n := range log[late:] {
 		if n.Kind == format.Edit {
-			r.merge(n, r.body(n))
+			r.merge(n, r.local.Body(n))
 		}
 	}
 }

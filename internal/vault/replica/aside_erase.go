@@ -55,7 +55,7 @@ func (r *Replica) prepareErasure(turn txn.Turn) {
 // boundForAttic returns revisions and pieces that erasing to a checkpoint will put there.
 func (r *Replica) boundForAttic(k *checkpoint) (nodes []*history.Node, pieces []format.Hash) {
 	set, final := r.setOf(k), r.finality()
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		if set.Has(n.Ref) && !n.Kind.IsAct() && !final.has(n.Ref) {
 			nodes = append(nodes, n)
 		}

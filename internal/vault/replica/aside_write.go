@@ -40,7 +40,7 @@ func (r *Replica) beginDraft(turn txn.Turn, state *records.State) (d *draft) {
 		var chunks [][]byte
 		turn(func() {
 			for _, id := range ids {
-				chunks = append(chunks, r.readChunk(id))
+				chunks = append(chunks, r.local.ReadChunk(id))
 			}
 		})
 		for i, data := range chunks {
@@ -107,7 +107,7 @@ func (r *Replica) stageDraft(turn txn.Turn, d *draft) bool {
 func (r *Replica) findPurgesAside(turn txn.Turn) {
 	var edits []*history.Node
 	turn(func() {
-		for _, n := range r.graph.Log() {
+		for _, n := range r.local.Graph.Log() {
 			if _, known := r.purging[n.Hash]; !known && n.Kind == format.Edit && r.author != nil {
 				edits = append(edits, n)
 			}

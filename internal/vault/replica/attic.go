@@ -61,8 +61,8 @@ func (e *erasure) add(t kv.Table, key, value []byte) {
 }
 
 func (r *Replica) addRevision(e *erasure, n *history.Node) {
-	e.add(kv.Log, posKey(n.Pos), r.tx.Get(kv.Log, posKey(n.Pos)))
-	e.add(kv.Bodies, posKey(n.Pos), r.body(n))
+	e.add(kv.Log, kv.PosKey(n.Pos), r.tx.Get(kv.Log, kv.PosKey(n.Pos)))
+	e.add(kv.Bodies, kv.PosKey(n.Pos), r.local.Body(n))
 	if n.Kind == format.Edit {
 		e.attachments = append(e.attachments, n.Chunks...)
 	}
@@ -70,7 +70,7 @@ func (r *Replica) addRevision(e *erasure, n *history.Node) {
 
 // addCheckpoint returns the chunks of the snapshot, which the caller must add.
 func (r *Replica) addCheckpoint(e *erasure, k *checkpoint) []format.Hash {
-	e.add(kv.Checkpoints, posKey(k.pos), r.tx.Get(kv.Checkpoints, posKey(k.pos)))
+	e.add(kv.Checkpoints, kv.PosKey(k.pos), r.tx.Get(kv.Checkpoints, kv.PosKey(k.pos)))
 	e.attachments = append(e.attachments, k.attachments()...)
 	return k.snapshotChunks()
 }
@@ -84,7 +84,7 @@ func (r *Replica) atticHasRoomFor(k *checkpoint) bool {
 	const perRevision, perRef = 512, 64
 	size, set, final := 0, r.setOf(k), r.finality()
 	var pieces []format.Hash
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		if set.Has(n.Ref) && !n.Kind.IsAct() && !final.has(n.Ref) {
 			size += perRevision + n.Size + perRef*(len(n.Parents)+len(n.Chunks))
 		}
@@ -115,7 +115,7 @@ func (r *Replica) storedBesides(k *checkpoint, pieces []format.Hash) []format.Ha
 	for _, h := range k.snapshotChunks() {
 		own[h] = true
 	}
-	return r.storedOf(slices.DeleteFunc(pieces, func(h format.Hash) bool { return own[h] }))
+	return r.local.StoredOf(slices.DeleteFunc(pieces, func(h format.Hash) bool { return own[h] }))
 }
 
 func atticContext(vault format.Hash) format.Hash { return format.Sum("attic", vault[:]) }
@@ -133,7 +133,7 @@ func (r *Replica) storeInAtticFrom(e *erasure, age int64) {
 		sealed = append(sealed, data)
 	}
 	file := txn.AtticFile{Data: append([]byte{format.Version}, format.Encode(sealed)...)}
-	file.Name = fmt.Sprintf("%s-%.16s", time.UnixMilli(r.wall).UTC().Format(atticTime), format.Sum("attic file", file.Data))
+	file.Name = fmt.Sprintf("%s-%.16s", time.UnixMilli(r.local.Wall).UTC().Format(atticTime), format.Sum("attic file", file.Data))
 	r.tx.AddToAttic(file)
 	r.attic = append(r.attic, atticEntry{Name: file.Name, Age: age, Attachments: e.attachments})
 	r.saveAttic()
@@ -201,7 +201,7 @@ func (r *Replica) KeepsInAttic(name string) bool {
 		return false
 	}
 	made, err := atticFileTime(name)
-	recent := err != nil || time.UnixMilli(r.wall).Sub(made).Abs() < AtticFor
+	recent := err != nil || time.UnixMilli(r.local.Wall).Sub(made).Abs() < AtticFor
 	return recent || slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.Name == name })
 }
 

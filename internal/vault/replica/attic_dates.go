@@ -21,11 +21,11 @@ var atticDatesKey = []byte("attic dates")
 // timeBounds returns the time that has surely come, and the latest that it may be. Both are 0 unless a peer bears this device's clock out.
 func (r *Replica) timeBounds() (surely, atMost int64) {
 	witnessed := false
-	surely, atMost = r.wall, r.wall
+	surely, atMost = r.local.Wall, r.local.Wall
 	for _, p := range r.peers {
 		said := p.Stated.Time
 		surely, atMost = min(surely, said), max(atMost, said)
-		witnessed = witnessed || time.UnixMilli(said).Sub(time.UnixMilli(r.wall)).Abs() <= witnessWindow
+		witnessed = witnessed || time.UnixMilli(said).Sub(time.UnixMilli(r.local.Wall)).Abs() <= witnessWindow
 	}
 	// While edits are missing, the attic may have their last copy, and the owner gets the longer time to take them back.
 	if !witnessed || len(r.doingWithout()) > 0 {

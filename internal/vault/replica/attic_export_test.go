@@ -22,7 +22,7 @@ func (r *Replica) DumpSignedWithAtticNotes(visit func(kv.Write) error) error {
 func (r *Replica) Plaintexts(paper *crypt.Device, attic []txn.AtticFile) (all []byte) {
 	contexts := []format.Hash{r.snapshotContext(), r.floorContext()}
 	for _, m := range r.roster.Members {
-		contexts = append(contexts, r.contentContext("body", m.ID))
+		contexts = append(contexts, r.local.ContentContext("body", m.ID))
 	}
 	open := func(_, value []byte) error {
 		for _, context := range contexts {

@@ -32,24 +32,18 @@ func (r *Replica) inheritAttic(old *Replica) (attachments []format.Hash) {
 // unerased returns all that would go to the attic if the whole store were erased.
 func (r *Replica) unerased() *erasure {
 	all, final := new(erasure), r.finality()
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		if !n.Kind.IsAct() && !final.has(n.Ref) {
 			r.addRevision(all, n)
 		}
 	}
-	pieces := r.eraseSeals(all, r.sealsIn(r.graph.Under(r.graph.Frontier())))
+	pieces := r.eraseSeals(all, r.sealsIn(r.local.Graph.Under(r.local.Graph.Frontier())))
 	for _, k := range r.checkpointsThat(final.spares) {
 		pieces = append(pieces, r.addSpared(all, k, final)...)
 	}
-	r.addPieces(all, r.storedOf(pieces))
-	all.attachments = r.storedOf(all.attachments)
+	r.addPieces(all, r.local.StoredOf(pieces))
+	all.attachments = r.local.StoredOf(all.attachments)
 	return all
-}
-
-// storedOf returns those of some chunks that are stored, sound or not, each once.
-func (r *Replica) storedOf(chunks []format.Hash) []format.Hash {
-	slices.SortFunc(chunks, format.Hash.Compare)
-	return slices.DeleteFunc(slices.Compact(chunks), func(h format.Hash) bool { return !r.chunks.Stores(h) })
 }
 
 // UnnotedAttic returns those of the folder's attic files that are still to be kept, and of which the store has no note.
@@ -69,7 +63,7 @@ func (r *Replica) AdoptAttic(old *Replica, listed []string, commit func([]kv.Wri
 		if err != nil || !slices.Contains(unnoted, e.Name) {
 			continue
 		}
-		e.Age = r.state.Age - r.Since(made.UnixMilli()).Milliseconds()
+		e.Age = r.state.Age - r.local.Since(made.UnixMilli()).Milliseconds()
 		if err := r.adoptChunks(old, e.Attachments, commit); err != nil {
 			return err
 		}
@@ -85,7 +79,7 @@ var errNoRoomToAdopt = errors.New("the disk has no room")
 func (r *Replica) adoptChunks(old *Replica, chunks []format.Hash, commit func([]kv.Write) error) error {
 	const batchChunks = 32
 	var total int64
-	for _, h := range old.storedOf(slices.Clone(chunks)) {
+	for _, h := range old.local.StoredOf(slices.Clone(chunks)) {
 		if !r.chunks.Knows(h) {
 			total += int64(old.chunks.Size(h))
 		}

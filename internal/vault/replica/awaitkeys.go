@@ -18,11 +18,11 @@ func (r *Replica) unreadToLeaveOut() (unread []*history.Node) {
 		return nil
 	}
 	for _, n := range r.outside(r.active) {
-		expected := r.roster.Get(n.Author).Standing() != removed && r.Since(n.Stored) <= checkpointGrace
-		if n.Kind != format.Edit || expected || r.followsAny(n, unread) {
+		expected := r.roster.Get(n.Author).Standing() != removed && r.local.Since(n.Stored) <= checkpointGrace
+		if n.Kind != format.Edit || expected || r.local.Graph.FollowsAny(n, unread) {
 			continue
 		}
-		if body := r.body(n); !r.keys.Fits(body) && r.mayComeToRead(n, body) {
+		if body := r.local.Body(n); !r.keys.Fits(body) && r.mayComeToRead(n, body) {
 			unread = append(unread, n)
 		}
 	}
@@ -43,14 +43,14 @@ func (r *Replica) mayComeToRead(n *history.Node, body []byte) bool {
 // aheadOfTheirKeys counts the authors whose latest edit is under a key that no stored act gives them or this device.
 // An author that has caught up with that act descends from it, so earlier bodies need not be read.
 func (r *Replica) aheadOfTheirKeys() (count int) {
-	for _, author := range r.graph.Authors() {
-		for _, n := range slices.Backward(r.graph.Chain(author)) {
+	for _, author := range r.local.Graph.Authors() {
+		for _, n := range slices.Backward(r.local.Graph.Chain(author)) {
 			if n.Kind != format.Edit {
 				continue
 			}
-			if body := r.body(n); len(body) >= len(format.KeyID{}) && n.Pos > r.recoveredAt() {
+			if body := r.local.Body(n); len(body) >= len(format.KeyID{}) && n.Pos > r.recoveredAt() {
 				id := format.KeyID(body)
-				if !r.grants.To(r.roster, r.id)[id] && !r.grants.To(r.roster, author)[id] && !r.awaitsKey(id) && !r.setOf(r.active...).Has(n.Ref) {
+				if !r.grants.To(r.roster, r.local.ID)[id] && !r.grants.To(r.roster, author)[id] && !r.awaitsKey(id) && !r.setOf(r.active...).Has(n.Ref) {
 					count++
 				}
 			}
@@ -66,7 +66,7 @@ func (r *Replica) expectsKey(content []byte) bool {
 }
 
 func (r *Replica) awaitsKey(id format.KeyID) bool {
-	if r.grants.To(r.roster, r.id)[id] {
+	if r.grants.To(r.roster, r.local.ID)[id] {
 		return false
 	}
 	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.grants.To(r.roster, p.ID)[id] }) || r.paperKeys()[id]
@@ -74,7 +74,7 @@ func (r *Replica) awaitsKey(id format.KeyID) bool {
 
 // lacksExpectedKey reports whether this device awaits any content key. It spares reading bodies.
 func (r *Replica) lacksExpectedKey() bool {
-	own := r.grants.To(r.roster, r.id)
+	own := r.grants.To(r.roster, r.local.ID)
 	lacksOneOf := func(keys map[format.KeyID]bool) bool {
 		for id := range keys {
 			if !own[id] {

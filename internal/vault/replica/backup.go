@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
 )
 
@@ -47,17 +48,17 @@ func (r *Replica) auditDisk() error {
 	r.link = crypt.NewLink(r.self.Link)
 	var acts, others []*format.Revision
 	err := errors.Join(
-		r.scan(kv.Acts, func(_ uint64, _ *entry, rev *format.Revision) error {
+		r.local.Scan(kv.Acts, func(_ uint64, _ *local.Entry, rev *format.Revision) error {
 			if acts = append(acts, rev); !rev.Whole() && rev.Kind != format.Remove {
 				return errBody
 			}
 			return nil
 		}),
-		r.scan(kv.Log, func(pos uint64, _ *entry, rev *format.Revision) error {
+		r.local.Scan(kv.Log, func(pos uint64, _ *local.Entry, rev *format.Revision) error {
 			if rev.Kind.IsAct() {
 				return nil // load finds it among the acts
 			}
-			rev.Raw.Body = r.tx.Get(kv.Bodies, posKey(pos))
+			rev.Raw.Body = r.tx.Get(kv.Bodies, kv.PosKey(pos))
 			if !rev.Whole() || pos > r.state.Pos || rev.Version < format.Version {
 				return errBody
 			}
@@ -96,7 +97,7 @@ func (r *Replica) auditCheckpoints(roster *membership.Roster) error {
 		if proved[i] == nil && !k.Base || k.Shed {
 			continue // The history will prove it.
 		}
-		spine, links, err := history.ReadSpine(k.Parents, r.cfg.SpineSpan, k.spineChunks(), r.readChunk)
+		spine, links, err := history.ReadSpine(k.Parents, r.cfg.SpineSpan, k.spineChunks(), r.local.ReadChunk)
 		unknown := func(t format.Ref) bool { return roster.Get(t.Author) == nil }
 		if err != nil || !slices.Equal(spine, proved[i]) || slices.ContainsFunc(k.Parents, unknown) || !r.parentsSigned(k, links) {
 			return history.ErrFalseSpine

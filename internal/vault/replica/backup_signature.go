@@ -50,7 +50,7 @@ func (r *Replica) DumpOf(d Scanner) SignedDump { return r.dumpWithout(d, atticKe
 
 func (r *Replica) dumpWithout(d Scanner, omit [][]byte) SignedDump {
 	r.Tick()
-	self, link, now := r.self, r.link, r.wall
+	self, link, now := r.self, r.link, r.local.Wall
 	return func(visit func(kv.Write) error) error {
 		sum, err := hashDump(d, self.Vault, now, omit, visit)
 		if err != nil || self.Link == (crypt.Secret{}) {

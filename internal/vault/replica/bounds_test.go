@@ -16,11 +16,11 @@ func TestAnUpgradeKeepsWhatOneOfTwoRemoversHadSeen(t *testing.T) {
 		phone.set("bank", "new")
 		desk.take(phone)
 		if c.exact {
-			laptop.ok(laptop.Remove(phone.id))
+			laptop.ok(laptop.Remove(phone.local.ID))
 		} else {
-			laptop.ok(laptop.RemoveAsEarlier(phone.id))
+			laptop.ok(laptop.RemoveAsEarlier(phone.local.ID))
 		}
-		desk.ok(desk.RemoveAsEarlier(phone.id))
+		desk.ok(desk.RemoveAsEarlier(phone.local.ID))
 		laptop.take(desk)
 		laptop.Replica.state.Rejudged = !c.upgraded
 		laptop.Upkeep(false)
@@ -35,11 +35,11 @@ func TestAPostdatedRemovalLeavesItsTargetNoTime(t *testing.T) {
 	phone, twin := laptop.pair("phone", nil), laptop.pair("twin", nil)
 	phone.take(laptop)
 	phone.wait(time.Hour)
-	phone.ok(phone.Remove(twin.id))
+	phone.ok(phone.Remove(twin.local.ID))
 	twin.set("bank", "evil")
 	laptop.take(twin)
 	laptop.take(phone)
-	_, err := laptop.Overrule(crypt.PaperDevice(crypt.Secret{1}), phone.id)
+	_, err := laptop.Overrule(crypt.PaperDevice(crypt.Secret{1}), phone.local.ID)
 	laptop.ok(err)
 	laptop.Upkeep(false)
 	laptop.expect(nil, "evil")
@@ -52,12 +52,12 @@ func TestAnEarlierReleasesKeepCountsOnlyForItsOwnKindOfRemoval(t *testing.T) {
 		phone.set("bank", "unseen")
 		nas.take(phone)
 		if exact {
-			laptop.ok(laptop.Remove(phone.id))
+			laptop.ok(laptop.Remove(phone.local.ID))
 		} else {
-			laptop.ok(laptop.RemoveAsEarlier(phone.id))
+			laptop.ok(laptop.RemoveAsEarlier(phone.local.ID))
 		}
 		nas.take(laptop)
-		nas.ok(nas.KeepAsEarlier(phone.id))
+		nas.ok(nas.KeepAsEarlier(phone.local.ID))
 		if laptop.take(nas); len(laptop.roster.Of(format.Keep)) != 1 {
 			t.Fatal("the keep is not stored")
 		}

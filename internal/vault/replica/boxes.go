@@ -71,7 +71,7 @@ func (r *Replica) KeepBoxes(inUse map[wire.Name]bool) {
 
 // NoteLooked says that this device has just read the mailboxes in which its peers would have left news.
 func (r *Replica) NoteLooked() {
-	r.state.Looked = r.wall
+	r.state.Looked = r.local.Wall
 	r.trustPairings()
 	r.Touch()
 }

@@ -32,9 +32,9 @@ func (r *Replica) equivocated(author format.DeviceID) {
 // proveBranch shows both revisions to lie under a signature of their author's, however long ago they were erased.
 func (r *Replica) proveBranch(author format.DeviceID) []byte {
 	proof := format.Proof{Vault: r.self.Vault, Author: r.roster.Get(author).Identity}
-	for _, twin := range r.graph.Twins(author) {
+	for _, twin := range r.local.Graph.Twins(author) {
 		var branch format.Branch
-		path := r.graph.PathUp(twin, func(ref format.Ref) (signed bool) {
+		path := r.local.Graph.PathUp(twin, func(ref format.Ref) (signed bool) {
 			branch.Sig, signed = r.signatureOf(ref)
 			return signed
 		})
@@ -55,7 +55,9 @@ func (r *Replica) ShowsBranch(p *Peer) bool {
 
 func (r *Replica) showBranch(author format.DeviceID, tips []format.Ref) bool {
 	tips = slices.DeleteFunc(slices.Clone(tips), r.isFirstSeal)
-	branches := func(t format.Ref) bool { return !r.graph.Holds(t) && (len(tips) > 1 || t.Seq <= r.graph.Top(author)) }
+	branches := func(t format.Ref) bool {
+		return !r.local.Graph.Holds(t) && (len(tips) > 1 || t.Seq <= r.local.Graph.Top(author))
+	}
 	return slices.ContainsFunc(tips, branches) && !r.forkExplained(author, tips)
 }
 
@@ -76,7 +78,7 @@ func (r *Replica) UnreportedBranch(p *Peer) bool {
 func (r *Replica) ReportBranch(p *Peer) {
 	if r.ShowsBranch(p) {
 		r.Report(Finding{Kind: Equivocation, Devices: []format.DeviceID{p.ID}, Confessed: true})
-		if r.graph.Repeats(p.ID) > 0 {
+		if r.local.Graph.Repeats(p.ID) > 0 {
 			r.equivocated(p.ID) // It has the proof, which it may have passed over while joining.
 		}
 	}

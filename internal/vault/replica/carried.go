@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // carriedEdit is an entry of the Carried edits table: something from this folder's earlier store that the
@@ -57,7 +58,7 @@ func (o *carriedEdit) key() []byte {
 	if o.Place == 0 {
 		return o.Ref.Hash[:]
 	}
-	return posKey(o.Place)
+	return kv.PosKey(o.Place)
 }
 
 func (o *carriedEdit) isEdit() bool {
@@ -78,5 +79,5 @@ func (r *Replica) openCarriedEdit(o *carriedEdit, keys crypt.Keyring) ([]byte, e
 		key := r.author.Seed.Derive("inherited edits")
 		return crypt.Keyring{key.ID(): key}.Open(o.Ref.Hash, o.Body)
 	}
-	return keys.Open(r.contentContext("body", o.Ref.Author), o.Body)
+	return keys.Open(r.local.ContentContext("body", o.Ref.Author), o.Body)
 }

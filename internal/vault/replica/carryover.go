@@ -30,8 +30,8 @@ func (v vouching) joinedTips() (tips []format.Ref) {
 		return nil
 	}
 	for _, b := range v.target.Bounds {
-		if v.target.Voucher != nil && v.roster.Counts(b.Removal) && v.contentBetween(v.target.ID, v.bound.Tips, b.Tips) {
-			tips = append(tips, slices.DeleteFunc(slices.Clone(b.Tips), func(t format.Ref) bool { return !v.graph.Holds(t) })...)
+		if v.target.Voucher != nil && v.roster.Counts(b.Removal) && v.local.Graph.ContentBetween(v.target.ID, v.bound.Tips, b.Tips) {
+			tips = append(tips, slices.DeleteFunc(slices.Clone(b.Tips), func(t format.Ref) bool { return !v.local.Graph.Holds(t) })...)
 		}
 	}
 	return tips

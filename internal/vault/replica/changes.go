@@ -63,7 +63,7 @@ func (r *Replica) unsyncedTest(except func(format.DeviceID) bool) func(path stri
 	}
 	anyOldAlone := r.oldLocalOnly() > 0
 	alone := func(o records.Origin) bool {
-		if except != nil && except(o.Author) || r.graph.Get(o.Rev) == nil && !anyErasedAlone(o.Author) && !anyOldAlone {
+		if except != nil && except(o.Author) || r.local.Graph.Get(o.Rev) == nil && !anyErasedAlone(o.Author) && !anyOldAlone {
 			return false
 		}
 		if _, ok := answers[o.Rev]; !ok {

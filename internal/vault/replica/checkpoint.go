@@ -135,7 +135,7 @@ func (r *Replica) basesByNeed() []*checkpoint {
 	}
 	lacking := map[*checkpoint]int{}
 	for _, p := range r.peers {
-		held := r.graph.Under(p.Frontier)
+		held := r.local.Graph.Under(p.Frontier)
 		for _, k := range bases {
 			if !held.Has(k.Ref()) {
 				lacking[k]++
@@ -175,7 +175,7 @@ func digestsOf(checkpoints []*checkpoint) (digests []format.Digest) {
 
 // setOf returns the revisions that some proved checkpoints stand for.
 func (r *Replica) setOf(checkpoints ...*checkpoint) history.Set {
-	return r.graph.Under(parentsOf(checkpoints))
+	return r.local.Graph.Under(parentsOf(checkpoints))
 }
 
 func parentsOf(checkpoints []*checkpoint) (parents []format.Ref) {
@@ -212,7 +212,7 @@ func (r *Replica) latest(some []*checkpoint) []*checkpoint {
 }
 
 func (r *Replica) storeCheckpoint(rev *format.Revision) *checkpoint {
-	k := &checkpoint{act: &act{Revision: rev, pos: r.nextPos(), stored: r.wall}}
+	k := &checkpoint{act: &act{Revision: rev, pos: r.nextPos(), stored: r.local.Wall}}
 	k.Age = r.state.Age
 	r.checkpoints = append(r.checkpoints, k)
 	r.saveCheckpoint(k)
@@ -221,12 +221,12 @@ func (r *Replica) storeCheckpoint(rev *format.Revision) *checkpoint {
 }
 
 func (r *Replica) saveCheckpoint(k *checkpoint) {
-	r.tx.Put(kv.Checkpoints, posKey(k.pos), format.Encode(&storedCheckpoint{k.Raw, k.stored, k.checkpointState}))
+	r.tx.Put(kv.Checkpoints, kv.PosKey(k.pos), format.Encode(&storedCheckpoint{k.Raw, k.stored, k.checkpointState}))
 }
 
 func (r *Replica) dropCheckpoint(k *checkpoint) {
 	r.checkpoints = slices.DeleteFunc(r.checkpoints, func(other *checkpoint) bool { return other == k })
-	r.tx.Put(kv.Checkpoints, posKey(k.pos), nil)
+	r.tx.Put(kv.Checkpoints, kv.PosKey(k.pos), nil)
 }
 
 func (r *Replica) loadCheckpoints() error {
@@ -245,24 +245,22 @@ func (r *Replica) loadCheckpoints() error {
 	})
 }
 
-func (r *Replica) readChunk(h format.Hash) []byte { return r.tx.Get(kv.Chunks, h[:]) }
-
 // emptyGraph returns a graph of the bases' spines.
 func (r *Replica) emptyGraph() *history.Graph {
 	var spines []history.Spine
 	for _, k := range r.bases() {
 		spines = append(spines, k.Spine)
 	}
-	return history.New(r.readBlock, spines...)
+	return history.New(r.local.ReadBlock, spines...)
 }
 
 // rebuildGraph follows a change of bases, and keeps the given nodes.
 func (r *Replica) rebuildGraph(nodes []*history.Node) {
-	r.graph = r.emptyGraph()
+	r.local.Graph = r.emptyGraph()
 	for _, n := range nodes {
-		r.tx.Fail(r.graph.Add(n))
+		r.tx.Fail(r.local.Graph.Add(n))
 	}
-	r.spareNeeded()
+	r.local.SpareNeeded()
 	r.changes++
 	r.aside.outdate()
 	r.cfg.Observer.Rebased()

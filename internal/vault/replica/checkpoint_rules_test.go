@@ -14,7 +14,7 @@ import (
 // signCheckpoint signs a true checkpoint, after alter has had its way with the header.
 func (f *folder) signCheckpoint(alter func(*format.Header)) *format.Revision {
 	state := f.state()
-	h, chunks := f.draftCheckpoint(&scope{frontier: f.graph.Frontier(), replaying: replaying{state: state, old: f.old.merged}})
+	h, chunks := f.draftCheckpoint(&scope{frontier: f.local.Graph.Frontier(), replaying: replaying{state: state, old: f.old.merged}})
 	for id, data := range chunks {
 		f.storeChunk(id, data)
 	}
@@ -79,7 +79,7 @@ func TestNothingIsErasedOnTheWordOfAPeerThatHasMoreActs(t *testing.T) {
 	phone.catchUp(laptop)
 	laptop.pair("tablet", nil)
 	laptop.greet(phone)
-	if phone.Upkeep(false); phone.graph.Get(edit.Hash) == nil {
+	if phone.Upkeep(false); phone.local.Graph.Get(edit.Hash) == nil {
 		t.Error("the edit is erased")
 	}
 }
@@ -88,7 +88,7 @@ func (f *folder) attachFile(path string) {
 	f.set(path, "kept")
 	file, err := records.Seal(strings.NewReader("contents"), f.cfg.Rand, func(chunk []byte) error { f.PutChunk(chunk); return nil })
 	f.ok(err)
-	draft, err := f.state().Attach(f.wall, f.cfg.Rand, path, "scan", file)
+	draft, err := f.state().Attach(f.local.Wall, f.cfg.Rand, path, "scan", file)
 	f.ok(err)
 	_, err = f.Save(draft)
 	f.ok(err)
@@ -110,8 +110,8 @@ func TestHolesAreNotGivenUpAheadOfARecoveredDevice(t *testing.T) {
 	laptop := firstFolder(t)
 	phone, desk := laptop.pair("phone", nil), laptop.pair("desk", nil)
 	desk.set("bank", "unseen")
-	_, err := desk.Overrule(crypt.PaperDevice(crypt.Secret{1}), phone.id)
-	laptop.ok(errors.Join(err, laptop.Remove(desk.id)))
+	_, err := desk.Overrule(crypt.PaperDevice(crypt.Secret{1}), phone.local.ID)
+	laptop.ok(errors.Join(err, laptop.Remove(desk.local.ID)))
 	laptop.enact(desk.roster.Of(format.Remove)...)
 	if len(laptop.peers) > 0 || laptop.holesAreForGood() {
 		t.Errorf("with %d peers, holes would be given up at once", len(laptop.peers))

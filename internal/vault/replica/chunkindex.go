@@ -54,7 +54,7 @@ func (r *Replica) readIndex(k *checkpoint) {
 		return
 	}
 	for _, h := range index {
-		for data := r.readChunk(h); len(data) >= len(h); data = data[len(h):] {
+		for data := r.local.ReadChunk(h); len(data) >= len(h); data = data[len(h):] {
 			k.indexed = append(k.indexed, format.Hash(data))
 		}
 	}
@@ -104,7 +104,7 @@ type tooLarge struct {
 
 func (r *Replica) noteTooLarge() {
 	if was := r.state.TooLarge; was.Purge != r.state.Purge {
-		r.state.TooLarge = tooLarge{r.state.Purge, cmp.Or(was.Since, r.wall)}
+		r.state.TooLarge = tooLarge{r.state.Purge, cmp.Or(was.Since, r.local.Wall)}
 		r.tx.Mark(txn.State | txn.Status)
 	}
 }

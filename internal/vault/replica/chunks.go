@@ -42,7 +42,7 @@ func (r *Replica) takeStock() {
 	r.chunks.Await(r.holes.wanted)
 	r.awaitedEditions = r.wantedEditions()
 	r.chunks.Await(r.awaitedEditions)
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		r.chunks.Expect(n)
 	}
 	for _, k := range r.checkpoints {
@@ -224,7 +224,7 @@ func (r *Replica) unused(among iter.Seq[format.Hash]) []format.Hash {
 		name(k.neededChunks())
 		name(k.indexed)
 	}
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		if n.Kind != format.Checkpoint {
 			name(n.Chunks)
 		}
@@ -259,10 +259,10 @@ func (r *Replica) ChunkData(h format.Hash) []byte {
 	case k != nil:
 		return format.Encode(&k.Raw)
 	}
-	return format.Encode(r.signed(r.graph.Get(h)))
+	return format.Encode(r.signed(r.local.Graph.Get(h)))
 }
 
 func (r *Replica) givesWhole(h format.Hash) bool {
-	n := r.graph.Get(h)
+	n := r.local.Graph.Get(h)
 	return n != nil && !n.Kind.IsAct() || r.checkpoint(h) != nil || r.packedEdition(h) != nil
 }

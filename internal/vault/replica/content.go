@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/snapshot"
 	"keystead.example/keystead/internal/vault/txn"
@@ -63,7 +64,7 @@ func (r *Replica) beginRecords() (work func(), err error) {
 
 // outside returns the stored revisions that some checkpoints have not merged.
 func (r *Replica) outside(checkpoints []*checkpoint) []*history.Node {
-	return append(r.graph.Lacking(parentsOf(checkpoints), history.Proved), r.missedSeals(checkpoints...)...)
+	return append(r.local.Graph.Lacking(parentsOf(checkpoints), history.Proved), r.missedSeals(checkpoints...)...)
 }
 
 // replay merges checkpoints, and the edits and seals among nodes. It also counts those that it can still expect to read.
@@ -108,23 +109,17 @@ func (r *Replica) beginReplay(checkpoints []*checkpoint, nodes []*history.Node, 
 }
 
 func (r *Replica) openEdit(n *history.Node, body []byte, held bool) (records.Batch, error) {
-	data, err := r.keys.Open(r.contentContext("body", n.Author), body)
+	data, err := r.keys.Open(r.local.ContentContext("body", n.Author), body)
 	return batch(n, held, data), err
 }
 
 func batch(n *history.Node, held bool, plaintext []byte) records.Batch {
-	b := records.Batch{Origin: origin(n), Held: held, Body: plaintext}
+	b := records.Batch{Origin: local.OriginOf(n), Held: held, Body: plaintext}
 	if n.Original != nil {
 		b.Original = *n.Original
 	}
 	return b
 }
-
-func origin(n *history.Node) records.Origin {
-	return records.Origin{Author: n.Author, Seq: n.Seq, Rev: n.Hash, Time: n.Time}
-}
-
-func refOf(o records.Origin) format.Ref { return format.Ref{Author: o.Author, Seq: o.Seq, Hash: o.Rev} }
 
 // merge brings the records up to date with a new edit, if they are in memory.
 func (r *Replica) merge(n *history.Node, body []byte) {
@@ -132,7 +127,7 @@ func (r *Replica) merge(n *history.Node, body []byte) {
 	r.state.Uncounted = r.state.Uncounted || !r.merged()
 	switch {
 	case r.records == nil:
-	case n.Original != nil && (r.graph.Holds(*n.Original) || r.beganOld()):
+	case n.Original != nil && (r.local.Graph.Holds(*n.Original) || r.beganOld()):
 		r.dropRecords() // Only a replay asks whether a snapshot has seen the original.
 	case r.showsAhead():
 		r.dropRecords() // Only a replay takes a given-up edit off the lacks.

@@ -44,7 +44,7 @@ func (r *Replica) renewalsBy(author format.DeviceID) (renewals []*format.Revisio
 
 // renewedUpTo returns the highest counter that a renewed copy of this device can have used.
 func (r *Replica) renewedUpTo() (counter uint64) {
-	for _, a := range r.renewalsBy(r.id) {
+	for _, a := range r.renewalsBy(r.local.ID) {
 		counter = max(counter, a.Op.Renewal)
 	}
 	return counter
@@ -52,15 +52,15 @@ func (r *Replica) renewedUpTo() (counter uint64) {
 
 // startWatching begins afresh when the replica has started, or has taken a new identity.
 func (r *Replica) startWatching() {
-	if r.watched == r.id {
+	if r.watched == r.local.ID {
 		return
 	}
 	if r.watched != (format.DeviceID{}) {
 		r.state.Copy = copySigns{}
 	}
-	r.copyWatch = copyWatch{watched: r.id, ownTips: slices.Clone(r.graph.Tips(r.id))}
+	r.copyWatch = copyWatch{watched: r.local.ID, ownTips: slices.Clone(r.local.Graph.Tips(r.local.ID))}
 	for _, a := range r.roster.Acts {
-		if isRenewal(a) && !r.graph.Holds(a.Ref()) {
+		if isRenewal(a) && !r.local.Graph.Holds(a.Ref()) {
 			r.renewals = append(r.renewals, a)
 		}
 	}
@@ -68,7 +68,7 @@ func (r *Replica) startWatching() {
 
 // suspect records the counter behind a `restored` alarm that is about to be raised.
 func (r *Replica) suspect(counter uint64) {
-	if f := r.about(Restored, r.id); f == nil || f.Acknowledged || f.Resolved {
+	if f := r.about(Restored, r.local.ID); f == nil || f.Acknowledged || f.Resolved {
 		r.state.Copy.Counter = 0
 	}
 	r.state.Copy.Counter = max(r.state.Copy.Counter, counter)
@@ -77,17 +77,17 @@ func (r *Replica) suspect(counter uint64) {
 // watchOwnChain raises `restored` for a revision under this device's key that it did not write.
 // Its signature was checked on the way in, so no peer can make one up.
 func (r *Replica) watchOwnChain() {
-	tips, signs := r.graph.Tips(r.id), &r.state.Copy
-	if r.watched != r.id || slices.Equal(tips, r.ownTips) {
+	tips, signs := r.local.Graph.Tips(r.local.ID), &r.state.Copy
+	if r.watched != r.local.ID || slices.Equal(tips, r.ownTips) {
 		return
 	}
 	known := r.ownTips
 	r.ownTips = slices.Clone(tips)
 	for _, t := range tips {
-		if n := r.graph.Get(t.Hash); slices.Contains(known, t) || n != nil && n.Local {
+		if n := r.local.Graph.Get(t.Hash); slices.Contains(known, t) || n != nil && n.Local {
 			continue
 		}
-		superseded := func(old format.Ref) bool { return r.graph.Under([]format.Ref{t}).Has(old) }
+		superseded := func(old format.Ref) bool { return r.local.Graph.Under([]format.Ref{t}).Has(old) }
 		signs.Tips = append(slices.DeleteFunc(signs.Tips, superseded), t)
 		if !r.leftByCopy(t) {
 			r.metRevision()
@@ -99,25 +99,25 @@ func (r *Replica) metRevision() {
 	r.suspect(0)
 	if r.state.Restored == 0 && !r.leapt {
 		r.rolledBack(0)
-	} else if !r.Raised(Restored, r.id) {
-		r.Report(Finding{Kind: Restored, Devices: []format.DeviceID{r.id}})
+	} else if !r.Raised(Restored, r.local.ID) {
+		r.Report(Finding{Kind: Restored, Devices: []format.DeviceID{r.local.ID}})
 	}
 }
 
 // leftByCopy reports whether a revision leads to a renewal, or may lead to one whose branch is still arriving.
 func (r *Replica) leftByCopy(t format.Ref) bool {
 	return slices.ContainsFunc(r.renewalsBy(t.Author), func(a *format.Revision) bool {
-		if !r.graph.Holds(a.Ref()) {
+		if !r.local.Graph.Holds(a.Ref()) {
 			return t.Seq < a.Seq
 		}
-		return r.graph.Under([]format.Ref{a.Ref()}).Has(t)
+		return r.local.Graph.Under([]format.Ref{a.Ref()}).Has(t)
 	})
 }
 
 // noteRenewal takes in a renewal that has just been stored.
 func (r *Replica) noteRenewal(a *format.Revision) {
 	r.renewals = append(r.renewals, a)
-	if n := r.graph.Get(a.Hash); a.Author != r.id || n != nil && n.Local {
+	if n := r.local.Graph.Get(a.Hash); a.Author != r.local.ID || n != nil && n.Local {
 		return
 	}
 	// Above the copy's counters, any later sign is one that this renewal cannot explain.
@@ -135,7 +135,7 @@ func (r *Replica) closeBranches() {
 		if r.roster.Get(a.Author).Standing() == removed {
 			return true // Its removal has ended them.
 		}
-		if !r.graph.Holds(a.Ref()) {
+		if !r.local.Graph.Holds(a.Ref()) {
 			return false
 		}
 		if !r.forkedBesideRenewals(a.Author) {
@@ -143,7 +143,7 @@ func (r *Replica) closeBranches() {
 		} else {
 			unexplained = append(unexplained, a.Author)
 		}
-		if a.Author == r.id {
+		if a.Author == r.local.ID {
 			r.judgeSigns()
 		}
 		return true
@@ -157,10 +157,10 @@ func (r *Replica) closeBranches() {
 func (r *Replica) judgeSigns() {
 	signs := &r.state.Copy
 	switch strange := slices.ContainsFunc(signs.Tips, func(t format.Ref) bool { return !r.leftByCopy(t) }); {
-	case strange && !r.Raised(Restored, r.id):
+	case strange && !r.Raised(Restored, r.local.ID):
 		r.metRevision()
-	case !strange && signs.Counter <= r.renewedUpTo() && r.Raised(Restored, r.id):
-		r.withdraw(Restored, r.id)
+	case !strange && signs.Counter <= r.renewedUpTo() && r.Raised(Restored, r.local.ID):
+		r.withdraw(Restored, r.local.ID)
 		r.state.Restored, r.leapt = 0, false
 		r.tx.Mark(txn.Statement | txn.Upkeep | txn.State)
 		r.restoredChanged()
@@ -183,7 +183,7 @@ func (r *Replica) openTips(tips []format.Ref) []format.Ref {
 
 // forkedBesideRenewals reports whether an author has a second branch that leads to no renewal, even if it has merged since.
 func (r *Replica) forkedBesideRenewals(author format.DeviceID) bool {
-	tips, used := r.graph.Tips(author), map[uint64]bool{}
+	tips, used := r.local.Graph.Tips(author), map[uint64]bool{}
 	if len(r.openTips(tips)) > 1 {
 		return true
 	}
@@ -191,7 +191,7 @@ func (r *Replica) forkedBesideRenewals(author format.DeviceID) bool {
 	for _, a := range r.renewalsBy(author) {
 		renewed = append(renewed, a.Ref())
 	}
-	for l := range r.graph.Between(author, renewed, tips) {
+	for l := range r.local.Graph.Between(author, renewed, tips) {
 		if used[l.Seq] {
 			return true
 		}
@@ -207,8 +207,8 @@ func (r *Replica) forkExplained(author format.DeviceID, claimed []format.Ref) bo
 	if len(renewals) == 0 {
 		return false
 	}
-	open, claimed := r.openTips(r.graph.Tips(author)), r.openTips(claimed)
-	arriving := func(a *format.Revision) bool { return !r.graph.Holds(a.Ref()) }
-	beside := func(t format.Ref) bool { return !r.graph.Holds(t) && t.Seq <= history.TopOf(open, author) }
+	open, claimed := r.openTips(r.local.Graph.Tips(author)), r.openTips(claimed)
+	arriving := func(a *format.Revision) bool { return !r.local.Graph.Holds(a.Ref()) }
+	beside := func(t format.Ref) bool { return !r.local.Graph.Holds(t) && t.Seq <= history.TopOf(open, author) }
 	return slices.ContainsFunc(renewals, arriving) || !r.forkedBesideRenewals(author) && len(claimed) <= 1 && !slices.ContainsFunc(claimed, beside)
 }

@@ -25,7 +25,7 @@ func (r *Replica) proveCuts(op *format.Op, cuts []format.Cut) {
 	}
 	for i, c := range cuts {
 		left := len(cuts) - i
-		proof := r.graph.Prove(c.Tips, frontiers, most/left, room/left)
+		proof := r.local.Graph.Prove(c.Tips, frontiers, most/left, room/left)
 		op.Stated = append(op.Stated, proof.Stated[:min(len(proof.Stated), maxStated/len(cuts))]...)
 		if len(proof.Links) > 0 {
 			packed := format.PackLinks(proof.Links)
@@ -38,4 +38,6 @@ func (r *Replica) proveCuts(op *format.Op, cuts []format.Cut) {
 const maxStated = 2 * format.MaxPaired
 
 // allowedBy returns the tips up to which one bound allows its device's edits, as far as this device can prove that.
-func (r *Replica) allowedBy(b *membership.Bound) []format.Ref { return r.graph.Reach(b.Tips, b.Below) }
+func (r *Replica) allowedBy(b *membership.Bound) []format.Ref {
+	return r.local.Graph.Reach(b.Tips, b.Below)
+}

@@ -38,7 +38,7 @@ func (r *Replica) judgedActs(id format.DeviceID) []*format.Revision {
 		switch {
 		case m.Paired():
 			rank[m.Voucher] = 3
-		case r.graph.Top(m.ID) > 0:
+		case r.local.Graph.Top(m.ID) > 0:
 			rank[m.Voucher] = 2
 		}
 		if own := slices.DeleteFunc(slices.Clone(m.Removals), func(a *format.Revision) bool { return a.Author != id }); len(own) > 0 {

@@ -31,7 +31,7 @@ func (r *Replica) dismissal(key format.PublicKey, removals []*format.Revision, m
 	switch {
 	case marks != nil: // A stranger sends pages only to a device whose admissions it can check.
 		chainRoom = chainLimit
-	case len(removals) == 1 && removals[0].Author == r.id: // It needs no other chain, and proves nothing without this one.
+	case len(removals) == 1 && removals[0].Author == r.local.ID: // It needs no other chain, and proves nothing without this one.
 		chainRoom = max(chainRoom, UrgentLimit-ActSize(removals[0]))
 	}
 	letter := r.dismissalLetter(removals, chainRoom)
@@ -70,7 +70,7 @@ func (r *Replica) takeDismissal(m *Mail) {
 	acts, roster := r.trial(m, func(rev *format.Revision) bool {
 		return isIntact(rev) && (rev.Author == m.Sender.ID || m.pinned(r.self.Vault))
 	})
-	if !roster.Get(r.id).Paired() {
+	if !roster.Get(r.local.ID).Paired() {
 		r.enact(acts...)
 	}
 }
@@ -95,7 +95,7 @@ func (r *Replica) contest(m *Mail, roster *membership.Roster, sender *membership
 			continue
 		}
 		strikes := func(cut format.Cut) bool {
-			return cut.Device == r.id || r.roster.Get(cut.Device) != nil && !folder[cut.Device] && roster.SignedByFolderOf(cut.Device, against)
+			return cut.Device == r.local.ID || r.roster.Get(cut.Device) != nil && !folder[cut.Device] && roster.SignedByFolderOf(cut.Device, against)
 		}
 		i := slices.IndexFunc(rev.Op.Cuts, strikes)
 		if i < 0 {
@@ -187,7 +187,7 @@ func (r *Replica) DismissalOfDepositor(m *Mail) []byte {
 }
 
 func (r *Replica) isLongStored(a *format.Revision) bool {
-	return r.Since(r.acts[a.Hash].stored) >= dismissFor
+	return r.local.Since(r.acts[a.Hash].stored) >= dismissFor
 }
 
 // Dismissed returns the devices for which this one leaves word of their removal: those that it or the
@@ -196,9 +196,9 @@ func (r *Replica) Dismissed() (members []*membership.Member) {
 	folder := r.roster.Folder(r.Self())
 	for _, m := range r.roster.Members {
 		lately := func(a *format.Revision) bool {
-			ours := a.Author == r.id || a.Author == r.roster.Paper.ID || r.roster.Get(a.Author).RemovedBy(m.ID)
+			ours := a.Author == r.local.ID || a.Author == r.roster.Paper.ID || r.roster.Get(a.Author).RemovedBy(m.ID)
 			ours = ours || folder[a.Author] && !folder[m.ID] // Its earlier keys may have been replaced before they left word.
-			return r.Since(r.acts[a.Hash].stored) < dismissFor && (ours || r.isByOutsider(a, m))
+			return r.local.Since(r.acts[a.Hash].stored) < dismissFor && (ours || r.isByOutsider(a, m))
 		}
 		if slices.ContainsFunc(m.Removals, lately) {
 			members = append(members, m)

@@ -41,7 +41,7 @@ func (r *Replica) Dropped(v *format.Verdicts) (members []*membership.Member, bla
 	// What a device that the folder trusts has paired owes nothing to that device's own sponsor.
 	trusted := slices.Concat(v.Paired, v.Own)
 	shutOut := func(m *membership.Member) bool {
-		return m.ID != r.id && r.roster.DescendsAround(m, trusted, func(o *membership.Member) bool { return unheard[o.ID] })
+		return m.ID != r.local.ID && r.roster.DescendsAround(m, trusted, func(o *membership.Member) bool { return unheard[o.ID] })
 	}
 	independent := func(a *format.Revision) bool {
 		signer := r.roster.Get(a.Author)
@@ -67,7 +67,7 @@ func (r *Replica) identities() (ids []format.DeviceID) {
 // ownIdentities is identities without those that a renewal has left in use on another machine.
 func (r *Replica) ownIdentities() []format.DeviceID {
 	all := r.identities()
-	own := []format.DeviceID{r.id}
+	own := []format.DeviceID{r.local.ID}
 	for i, id := range all[1:] {
 		replaces := func(a *format.Revision) bool {
 			return (a.Author == all[i] || a.Author == r.roster.Paper.ID) && r.roster.Replaces(a, format.Cut{Device: id})

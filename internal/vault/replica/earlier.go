@@ -41,7 +41,7 @@ func (r *Replica) RecordsOf(old *Replica) (*records.State, error) {
 	if r.author == nil {
 		return nil, ErrLocked
 	}
-	if !slices.Contains(r.Predecessors(), old.id) {
+	if !slices.Contains(r.Predecessors(), old.local.ID) {
 		return nil, ErrJoining // Version 1 took no keys from it, so it would show only part of its records.
 	}
 	old.unlocked = unlocked{author: r.author, keys: keys.NewRing(old.self.Vault, r.inheritedKeys(r.asSelf()))}
@@ -58,7 +58,7 @@ func (r *Replica) unshownByPairing() int {
 	case r.author == nil || !r.HandingOver():
 		return 0
 	case r.state.Joining != nil:
-		return max(r.graph.Lag(r.state.Joining), 1)
+		return max(r.local.Graph.Lag(r.state.Joining), 1)
 	}
 	return r.toHandOver()
 }

@@ -35,7 +35,7 @@ func (r *Replica) RecoverAsEarlier(paper, d *crypt.Device) error {
 	if err != nil {
 		return err
 	}
-	old, admission := r.id, new(format.Op)
+	old, admission := r.local.ID, new(format.Op)
 	if !r.backup && r.Self().Paired() {
 		admission.Target = new(old)
 	}

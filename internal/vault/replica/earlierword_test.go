@@ -39,15 +39,15 @@ func TestAnEarlierReleasesWordNeitherSyncsNorAgrees(t *testing.T) {
 	laptop.WriteCheckpoint()
 	phone.take(laptop)
 	for _, h := range laptop.checkpoints[0].essentialChunks() {
-		phone.PutChunk(laptop.readChunk(h))
+		phone.PutChunk(laptop.local.ReadChunk(h))
 	}
 	phone.Upkeep(false)
 	phone.greetAsEarlier(laptop)
-	if laptop.Upkeep(false); laptop.graph.Get(edit.Hash) == nil || len(laptop.ErasingWait().Devices) != 1 {
+	if laptop.Upkeep(false); laptop.local.Graph.Get(edit.Hash) == nil || len(laptop.ErasingWait().Devices) != 1 {
 		t.Errorf("erasing does not wait for the phone: %+v", laptop.ErasingWait())
 	}
 	phone.greet(laptop)
-	if laptop.Upkeep(false); laptop.graph.Get(edit.Hash) != nil {
+	if laptop.Upkeep(false); laptop.local.Graph.Get(edit.Hash) != nil {
 		t.Error("the edit is not erased after the upgrade")
 	}
 }

@@ -246,7 +246,7 @@ func (r *Replica) laterEditionOf(p *Peer) (format.Hash, bool) {
 	id := editionID(theirs, 0)
 	if p.Handovers > r.Handovers() {
 		id = editionID(theirs, p.Handovers)
-	} else if r.editions.index(p) >= 0 || theirs < own && r.Since(p.Arrived) > staleAfter {
+	} else if r.editions.index(p) >= 0 || theirs < own && r.local.Since(p.Arrived) > staleAfter {
 		return format.Hash{}, false
 	}
 	return id, !slices.Contains(r.editions.refused, id)
@@ -322,14 +322,14 @@ func (r *Replica) EditionDue(cutOff bool) (EditionFetch, bool) {
 	}
 	every, next := r.Servers().RefreshEvery(), r.editions.NextFetch
 	// A time too far ahead was set by a clock that was wrong.
-	if r.wall < next && next-r.wall <= every.Milliseconds() {
+	if r.local.Wall < next && next-r.local.Wall <= every.Milliseconds() {
 		return EditionFetch{}, false
 	}
 	leftToPeer := slices.ContainsFunc(r.peers, func(p *Peer) bool {
 		lags := p.Stated.Edition < r.editionSerial() || r.editions.index(p) >= 0 && r.editions.index(p) < len(r.editions.Kept)-1
-		return p.ID.Compare(r.id) < 0 && r.Since(p.Arrived) < every && !lags
+		return p.ID.Compare(r.local.ID) < 0 && r.local.Since(p.Arrived) < every && !lags
 	})
-	if leftToPeer && !cutOff && r.Since(next) < anyoneAfter*every {
+	if leftToPeer && !cutOff && r.local.Since(next) < anyoneAfter*every {
 		return EditionFetch{}, false
 	}
 	_, pinned := r.pinnedLists(1)
@@ -348,6 +348,6 @@ func (r *Replica) EditionFetched(succeeded bool, validator string) {
 	} else {
 		wait = min(wait, refetchAfter)
 	}
-	r.editions.NextFetch = r.wall + wait.Milliseconds()
+	r.editions.NextFetch = r.local.Wall + wait.Milliseconds()
 	r.saveEditions()
 }

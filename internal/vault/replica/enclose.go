@@ -11,11 +11,11 @@ func (r *Replica) Enclose(letter *format.Letter, acts []*format.Revision, nodes 
 	foreign := false
 	for _, a := range acts {
 		letter.Acts, hashes = append(letter.Acts, a.Raw), append(hashes, a.Hash)
-		foreign = foreign || a.Author != r.id
+		foreign = foreign || a.Author != r.local.ID
 	}
 	for _, n := range nodes {
 		letter.Revisions, hashes = append(letter.Revisions, r.signed(n)), append(hashes, n.Hash)
-		foreign = foreign || n.Author != r.id
+		foreign = foreign || n.Author != r.local.ID
 	}
 	if foreign {
 		letter.Pin = new(r.link.Sign(format.PinHash(r.self.Vault, hashes)))

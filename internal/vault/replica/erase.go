@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
@@ -106,18 +105,16 @@ func (r *Replica) informed() bool {
 
 // InTouch reports whether this device has just read its mailboxes or heard from a peer.
 func (r *Replica) InTouch() bool {
-	if r.recent(r.state.Looked) {
+	if r.local.Recent(r.state.Looked) {
 		return true
 	}
-	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Statement != nil && r.recent(p.Arrived) })
+	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Statement != nil && r.local.Recent(p.Arrived) })
 }
-
-func (r *Replica) recent(wall int64) bool { return wall <= r.wall && r.Since(wall) < 10*time.Minute }
 
 // aloneUnder reports whether a checkpoint includes an edit of this device's that no peer holds. Its attachments
 // do not matter here, since the checkpoint keeps those.
 func (r *Replica) aloneUnder(k *checkpoint) bool {
-	return r.editBetween(r.id, r.vouchingTips(r.id, func(*Peer) bool { return true }), k.Parents)
+	return r.local.Graph.EditBetween(r.local.ID, r.vouchingTips(r.local.ID, func(*Peer) bool { return true }), k.Parents)
 }
 
 // eraseTo moves to the attic what a checkpoint stands for, and the checkpoints that it supersedes.
@@ -130,18 +127,18 @@ func (r *Replica) eraseTo(k *checkpoint) {
 	sealed := r.sealsIn(set)
 	var erased erasure
 	final := r.finality()
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		switch {
 		case !set.Has(n.Ref):
 			kept = append(kept, n)
 		case n.Kind.IsAct():
-			r.tx.Put(kv.Log, posKey(n.Pos), nil) // The act itself stays.
+			r.tx.Put(kv.Log, kv.PosKey(n.Pos), nil) // The act itself stays.
 		default:
 			if !final.has(n.Ref) {
 				r.addUnlessAhead(&erased, k, n)
 			}
-			r.tx.Put(kv.Log, posKey(n.Pos), nil)
-			r.tx.Put(kv.Bodies, posKey(n.Pos), nil)
+			r.tx.Put(kv.Log, kv.PosKey(n.Pos), nil)
+			r.tx.Put(kv.Bodies, kv.PosKey(n.Pos), nil)
 		}
 	}
 	pieces := r.eraseSeals(&erased, sealed)
@@ -202,5 +199,5 @@ func (r *Replica) addPieces(e *erasure, pieces []format.Hash) {
 // storedOutside returns those of some attachments that are stored and that a checkpoint does not name. Its
 // own go to the attic with it in turn. Whatever else names one may leave without passing through there.
 func (r *Replica) storedOutside(k *checkpoint, attachments []format.Hash) []format.Hash {
-	return slices.DeleteFunc(r.storedOf(attachments), k.names)
+	return slices.DeleteFunc(r.local.StoredOf(attachments), k.names)
 }

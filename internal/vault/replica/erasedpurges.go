@@ -45,7 +45,7 @@ func (r *Replica) AsksForPredecessors() bool {
 // NoteReachOf notes what a predecessor's snapshots stood for. That proves no purge, since the carried edits may not have all their values.
 func (r *Replica) NoteReachOf(old *Replica) {
 	for _, o := range r.carriedEdits {
-		if o.asksForReach() && *o.Store == old.id {
+		if o.asksForReach() && *o.Store == old.local.ID {
 			var found previousStore
 			old.review()
 			old.noteSummarized(&found, nil)
@@ -93,7 +93,7 @@ func (h *rejoining) handOverPurges() error {
 
 // repeatPurges drafts as held edits the purges that a folder shows, and counts them as a device's.
 func (h *rejoining) repeatPurges(state *records.State, folder *records.Folder, whose format.DeviceID) (copies []copied, err error) {
-	purges, err := state.RepeatPurges(h.wall, h.cfg.Rand, *folder)
+	purges, err := state.RepeatPurges(h.local.Wall, h.cfg.Rand, *folder)
 	for _, purge := range purges {
 		for _, body := range purge.Bodies {
 			draft, _ := state.Copy(body.Data, records.Copying{Hold: true})
@@ -147,27 +147,27 @@ func (h *rejoining) readFolder(store format.DeviceID) *records.Folder {
 // summarizedIn returns the tests of whether a previous store's snapshots have merged a revision, and whether they may have.
 func (h *rejoining) summarizedIn(e *previousStore) (saw, doubts func(records.Origin) bool) {
 	// The vault may lack the snapshots' tips, or have another branch.
-	links := h.graph
+	links := h.local.Graph
 	hasSpines := e.Spines != nil && !slices.ContainsFunc(e.spineChunks(), func(c format.Hash) bool { return h.chunkIfSound(c) == nil })
 	if hasSpines {
-		links = history.New(h.readChunk, e.Spines...)
+		links = history.New(h.local.ReadChunk, e.Spines...)
 	}
 	summaries := e.oldSummaries()
 	// Saving the copies changes the vault's graph, so no cover of it is kept.
 	under := func(o records.Origin) bool {
-		return links.Cover(o.Author, e.Summarized, history.Proved).HasRef(refOf(o))
+		return links.Cover(o.Author, e.Summarized, history.Proved).HasRef(records.RefOf(o))
 	}
 	saw = func(o records.Origin) bool {
-		if h.isOld(o) {
+		if h.local.IsOld(o) {
 			return slices.ContainsFunc(summaries, func(s *legacy.Summary) bool { return s.Names(o) })
 		}
-		return !e.Unnumbered && !numbers(e.Lacks, runOf(refOf(o))) && under(o)
+		return !e.Unnumbered && !numbers(e.Lacks, runOf(records.RefOf(o))) && under(o)
 	}
 	return saw, func(o records.Origin) bool {
-		if h.isOld(o) {
+		if h.local.IsOld(o) {
 			return anyMayCover(summaries, o)
 		}
-		return !numbers(e.Lacks, runOf(refOf(o))) && (under(o) || !hasSpines && o.Seq <= history.TopOf(e.Summarized, o.Author))
+		return !numbers(e.Lacks, runOf(records.RefOf(o))) && (under(o) || !hasSpines && o.Seq <= history.TopOf(e.Summarized, o.Author))
 	}
 }
 
@@ -201,14 +201,14 @@ func (h *rejoining) mayHaveErased(store format.DeviceID) func(records.Origin) bo
 		}
 		whole[o.Ref.Hash] = whole[o.Ref.Hash] || o.Source != fromSnapshot
 		if o.Signed == nil {
-			had(h.beganOld() && !h.graph.Holds(o.Ref), o.Ref)
+			had(h.beganOld() && !h.local.Graph.Holds(o.Ref), o.Ref)
 		} else if rev, err := format.ParseRevision(h.self.Vault, format.Signed{Header: o.Signed.Header, Sig: o.Signed.Sig, Body: o.Body}); err == nil {
 			hadWithParents(rev)
 		}
 	}
 	summaries := e.oldSummaries()
 	return func(o records.Origin) bool {
-		return !whole[o.Rev] && (o.Seq <= top[chain{o.Author, h.isOld(o)}] || h.isOld(o) && anyMayCover(summaries, o))
+		return !whole[o.Rev] && (o.Seq <= top[chain{o.Author, h.local.IsOld(o)}] || h.local.IsOld(o) && anyMayCover(summaries, o))
 	}
 }
 

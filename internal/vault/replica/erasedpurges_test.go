@@ -53,7 +53,7 @@ func (f *folder) acceptAll() {
 	for _, v := range f.state().Held() {
 		ids = append(ids, v.ID)
 	}
-	draft, err := f.state().Accept(f.wall, f.cfg.Rand, ids...)
+	draft, err := f.state().Accept(f.local.Wall, f.cfg.Rand, ids...)
 	f.ok(err)
 	_, err = f.Save(draft)
 	f.ok(err)
@@ -65,8 +65,8 @@ func TestAnErasedPurgeOfAnEditTooOldToBeNamedIsHeldAsADelete(t *testing.T) {
 	edit := laptop.oldEdit("bank", "old", laptop.author.Sign)
 	phone.ok(phone.sealFor(laptop, edit))
 	inferred := func(tip uint64) int {
-		k := &format.Revision{Header: format.Header{Parents: []format.Ref{{Author: laptop.id, Seq: tip}}, Op: new(format.Op)}}
-		e := &previousStore{Summarized: phone.graph.Frontier(), Summaries: [][]byte{legacy.Summarize(k).Marshal()}}
+		k := &format.Revision{Header: format.Header{Parents: []format.Ref{{Author: laptop.local.ID, Seq: tip}}, Op: new(format.Op)}}
+		e := &previousStore{Summarized: phone.local.Graph.Frontier(), Summaries: [][]byte{legacy.Summarize(k).Marshal()}}
 		return laptop.purgesInferred(e)
 	}
 	if got := inferred(edit.Seq - 1); got != 0 {
@@ -110,7 +110,7 @@ func TestAnErasedPurgeIsHandedOverFromWhatTheSecondReleaseWrote(t *testing.T) {
 			laptop.set("bank", "old")
 			laptop.set("shop", "kept")
 			phone := laptop.pair("phone", nil)
-			laptop.ok(laptop.Remove(phone.id))
+			laptop.ok(laptop.Remove(phone.local.ID))
 			laptop.set("wallet", "never seen")
 			phone.purge("bank")
 			phone.purge("mail") // This leaves the snapshot as if it had never had the edit.
@@ -148,7 +148,7 @@ func TestAFolderWithHolesHandsOverItsErasedPurges(t *testing.T) {
 	laptop.set("bank", "old")
 	phone, thief := laptop.pair("phone", nil), laptop.pair("thief", nil)
 	phone.take(laptop)
-	laptop.ok(laptop.Remove(thief.id))
+	laptop.ok(laptop.Remove(thief.local.ID))
 	phone.wait(time.Hour)
 	phone.purge("bank")
 	phone.eraseTo(phone.checkpoint(phone.signCheckpoint(unaltered).Hash))
@@ -160,7 +160,7 @@ func TestAFolderWithHolesHandsOverItsErasedPurges(t *testing.T) {
 	if phone.review(); len(phone.holes.edits) == 0 {
 		t.Fatal("the phone has no holes")
 	}
-	laptop.ok(laptop.Remove(phone.id))
+	laptop.ok(laptop.Remove(phone.local.ID))
 	again := laptop.pair("again", phone)
 	again.expectHeld(heldPurge, "mail password", "mail "+records.FieldPath)
 }
@@ -169,7 +169,7 @@ func TestAFolderWithHolesHandsOverItsErasedPurges(t *testing.T) {
 func (f *folder) takeOnlyCheckpointOf(from *folder) *checkpoint {
 	k := f.storeCheckpoint(from.signCheckpoint(unaltered))
 	for _, h := range k.essentialChunks() {
-		f.storeChunk(h, from.readChunk(h))
+		f.storeChunk(h, from.local.ReadChunk(h))
 	}
 	f.crossGap(k)
 	return k
@@ -186,7 +186,7 @@ func TestAPurgeThatCameAcrossAGapIsHandedOverBeforeItIsErased(t *testing.T) {
 	if phone.expect([]string{"kept"}); stored.Erased {
 		t.Fatal("the phone has erased")
 	}
-	laptop.ok(laptop.Remove(phone.id))
+	laptop.ok(laptop.Remove(phone.local.ID))
 	again := laptop.pair("again", phone)
 	again.expectHeld(heldPurge)
 	again.acceptAll()

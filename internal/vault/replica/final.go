@@ -62,14 +62,14 @@ func (r *Replica) saveLine(line finalLine) {
 
 func (r *Replica) finality() *finality {
 	f := &finality{finalLine: r.line(), r: r, old: new(legacy.Summary)}
-	f.Tips = r.heldPart(f.Tips)
+	f.Tips = r.local.Graph.HeldPart(f.Tips)
 	if r.oldLine != nil {
 		f.Tips = r.checkpointAt(r.oldLine)
 	}
 	if old, err := legacy.ParseSummary(f.Old); err == nil {
 		f.old = old
 	}
-	f.set = r.graph.Under(f.Tips)
+	f.set = r.local.Graph.Under(f.Tips)
 	return f
 }
 
@@ -92,7 +92,7 @@ func (f *finality) hasSeal(n *history.Node) bool {
 
 // below reports whether the line lies below a checkpoint, whose snapshot then has nothing that is final.
 func (f *finality) below(k *checkpoint) bool {
-	return holdsAll(f.r.graph.Under(f.r.heldPart(k.Parents)), f.Tips)
+	return history.HasAll(f.r.local.Graph.Under(f.r.local.Graph.HeldPart(k.Parents)), f.Tips)
 }
 
 // spares reports whether a checkpoint must go to the attic. One that has not seen all the final purges does so only
@@ -102,10 +102,8 @@ func (f *finality) spares(k *checkpoint) bool {
 }
 
 // straddles reports whether a checkpoint has something from above the line, but not all that is under it.
-func (f *finality) straddles(k *checkpoint) bool { return !f.below(k) && !holdsAll(f.set, k.Parents) }
-
-func holdsAll(set history.Set, refs []format.Ref) bool {
-	return !slices.ContainsFunc(refs, func(ref format.Ref) bool { return !set.Has(ref) })
+func (f *finality) straddles(k *checkpoint) bool {
+	return !f.below(k) && !history.HasAll(f.set, k.Parents)
 }
 
 // EmptyAttic makes all purges so far final on this device, also those whose history it has yet to erase.
@@ -125,14 +123,14 @@ func (r *Replica) EmptyAttic(files ...string) error {
 		if err != nil {
 			return err
 		}
-		line, floor = finalLine{Tips: r.graph.Frontier(), Unread: unread}, r.floorOf(state)
+		line, floor = finalLine{Tips: r.local.Graph.Frontier(), Unread: unread}, r.floorOf(state)
 		if r.old.merged != nil {
 			line.Old = r.old.merged.MarshalSummary()
 		}
 		r.state.Purge = r.state.Pos // Only a checkpoint lets this history be erased.
 		r.tx.Mark(txn.Upkeep)
 	} else if len(r.active) == 1 {
-		line.Old = bytes.Join(slices.Collect(contentsOf(r.active[0].summaryChunks(), r.readChunk)), nil)
+		line.Old = bytes.Join(slices.Collect(contentsOf(r.active[0].summaryChunks(), r.local.ReadChunk)), nil)
 	}
 	line.Ended = files
 	r.saveLine(line)
@@ -154,7 +152,7 @@ func (r *Replica) readAll(nodes []*history.Node) (purges bool, unread []format.H
 		case n.Kind == format.Seal:
 			purges = true
 		default:
-			b, err := r.openEdit(n, r.body(n), false)
+			b, err := r.openEdit(n, r.local.Body(n), false)
 			if errors.Is(err, crypt.ErrNoKey) || records.IsNewer(b.Body) {
 				unread = append(unread, n.Hash)
 			}
@@ -180,8 +178,8 @@ func (r *Replica) floorContext() format.Hash { return format.Sum("floor", r.self
 
 // EditCount counts the edits and seals that this device holds, whole or as links.
 func (r *Replica) EditCount() (count int) {
-	for _, author := range r.graph.Authors() {
-		count += r.graph.EditsOutside(author, nil)
+	for _, author := range r.local.Graph.Authors() {
+		count += r.local.Graph.EditsOutside(author, nil)
 	}
 	return count
 }
@@ -190,6 +188,6 @@ func (r *Replica) EditCount() (count int) {
 // a checkpoint that every peer uses.
 func (r *Replica) StoresFinalHistory() bool {
 	final := r.finality()
-	return slices.ContainsFunc(r.graph.Log(), func(n *history.Node) bool { return n.Kind.HasValues() && final.has(n.Ref) }) ||
+	return slices.ContainsFunc(r.local.Graph.Log(), func(n *history.Node) bool { return n.Kind.HasValues() && final.has(n.Ref) }) ||
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return !final.below(k) })
 }

@@ -6,28 +6,16 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // The history under the line outlasts a store: it is in a backup, and a peer sends it again to a folder that is
 // paired anew. So the line goes along, and gets a new floor. That is also how the second release's line is taken over.
 
-// heldPart returns tips for as much of a set as this device holds. The vault may never have all that an earlier
-// store in this folder had, and a line above what it has would keep every checkpoint from being erased to.
-func (r *Replica) heldPart(tips []format.Ref) (held []format.Ref) {
-	for _, t := range tips {
-		if r.graph.Holds(t) {
-			held = append(held, t)
-		} else if t.Seq > r.graph.Top(t.Author) {
-			held = append(held, r.graph.Tips(t.Author)...)
-		}
-	}
-	return held
-}
-
 // settleLine keeps the line from rising above the checkpoint that has just taken the floor's place.
 func (r *Replica) settleLine() {
-	if line := r.line(); !r.graph.HoldsAll(line.Tips) {
-		line.Tips = r.heldPart(line.Tips)
+	if line := r.line(); !r.local.Graph.HoldsAll(line.Tips) {
+		line.Tips = r.local.Graph.HeldPart(line.Tips)
 		r.saveLine(line)
 	}
 }
@@ -61,19 +49,19 @@ func (r *Replica) redrawLine() {
 		return
 	}
 	line.Tips = slices.Clone(line.Tips)
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		if n.Kind.HasValues() && storedBy(n.Pos, upTo) {
 			line.Tips = append(line.Tips, n.Ref)
 		}
 	}
 	slices.SortFunc(line.Tips, format.Ref.Compare)
-	line.Tips = r.graph.Ends(slices.Compact(line.Tips))
+	line.Tips = r.local.Graph.Ends(slices.Compact(line.Tips))
 	if r.saveLine(line); !r.StoresFinalHistory() {
 		return
 	}
 	// The records as they were at the line, since some may have been purged after it.
 	final := r.finality()
-	inputs := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return !k.Base && !holdsAll(final.set, k.Parents) }))
+	inputs := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return !k.Base && !history.HasAll(final.set, k.Parents) }))
 	edits := slices.DeleteFunc(r.outside(inputs), func(n *history.Node) bool { return !final.set.Has(n.Ref) })
 	merged, err := r.replayAs(inputs, edits, r.judgeNow())
 	_, unread, locked := r.readAll(edits)
@@ -86,7 +74,7 @@ func (r *Replica) redrawLine() {
 	r.storeInAtticFrom(r.floorOf(merged.state), notYet)
 }
 
-func storedBy(pos uint64, upTo []byte) bool { return bytes.Compare(posKey(pos), upTo) <= 0 }
+func storedBy(pos uint64, upTo []byte) bool { return bytes.Compare(kv.PosKey(pos), upTo) <= 0 }
 
 // checkpointAt returns the highest line that needs no floor and has no edit from after a position in the log. It
 // stands for the second release's line while the device is locked. That release wrote a purge's checkpoint after the line.
@@ -99,7 +87,7 @@ func (r *Replica) checkpointAt(upTo []byte) (tips []format.Ref) {
 			tips = k.Parents
 		case k.Base: // It has edits that the log lacks, and so have all after it.
 			return tips
-		case !slices.ContainsFunc(r.graph.Log(), differs):
+		case !slices.ContainsFunc(r.local.Graph.Log(), differs):
 			tips = k.Parents
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -51,8 +52,8 @@ func (f *finality) mustTrimSealIn(set history.Set) bool {
 func (r *Replica) addAbove(e *erasure, s *sealAbove) bool {
 	trimmed := make([][][]byte, len(s.bases))
 	for i, k := range s.bases {
-		snapshot, _ := r.openOld(r.keys.Opener(), k, r.readChunk)
-		pieces, err := records.Trim(snapshot, func(o records.Origin) bool { return s.final(refOf(o)) })
+		snapshot, _ := r.openOld(r.keys.Opener(), k, r.local.ReadChunk)
+		pieces, err := records.Trim(snapshot, func(o records.Origin) bool { return s.final(records.RefOf(o)) })
 		if snapshot == nil || err != nil {
 			return false
 		}
@@ -64,7 +65,7 @@ func (r *Replica) addAbove(e *erasure, s *sealAbove) bool {
 	}
 	for _, rev := range s.edits {
 		header := format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}
-		e.add(kv.Log, rev.Hash[:], format.Encode(&entry{Signed: header, Size: rev.Raw.Size(), Stored: r.wall}))
+		e.add(kv.Log, rev.Hash[:], format.Encode(&local.Entry{Signed: header, Size: rev.Raw.Size(), Stored: r.local.Wall}))
 		e.add(kv.Bodies, rev.Hash[:], rev.Raw.Body)
 	}
 	return true

@@ -13,27 +13,27 @@ import (
 
 // oldSequel signs a draft as the edit of version 1 that follows another.
 func (f *folder) oldSequel(before *format.Revision, draft records.Draft) *format.Revision {
-	body := f.Replica.keys.Seal(f.cfg.Rand, *f.writeKey, f.contentContext("body", f.id), draft.Bodies[0].Data)
-	h := format.Header{Kind: format.Edit, Author: f.id, Seq: before.Seq + 1, Parents: []format.Ref{before.Ref()}}
+	body := f.Replica.keys.Seal(f.cfg.Rand, *f.writeKey, f.local.ContentContext("body", f.local.ID), draft.Bodies[0].Data)
+	h := format.Header{Kind: format.Edit, Author: f.local.ID, Seq: before.Seq + 1, Parents: []format.Ref{before.Ref()}}
 	return f.signOld(h, body, f.author.Sign)
 }
 
 // oldCheckpoint signs a checkpoint of version 1 for a chain of edits, and returns it with the one chunk of its snapshot.
 func (f *folder) oldCheckpoint(edits []*format.Revision) (*format.Revision, []byte) {
 	var batches []records.Batch
-	trail := format.Trail{Author: f.id, From: edits[0].Seq}
+	trail := format.Trail{Author: f.local.ID, From: edits[0].Seq}
 	for _, rev := range edits {
 		body, _ := f.openOld(f.Replica.keys.Opener(), rev, nil)
-		batches = append(batches, records.Batch{Origin: records.Origin{Author: f.id, Seq: rev.Seq, Rev: rev.Hash}, Body: body})
+		batches = append(batches, records.Batch{Origin: records.Origin{Author: f.local.ID, Seq: rev.Seq, Rev: rev.Hash}, Body: body})
 		trail.Steps = append(trail.Steps, format.Step{Seq: rev.Seq, Digest: rev.Hash.Short(), Prev: rev.Parents[0].Hash.Short()})
 	}
 	state, err := records.Load(nil, batches)
 	f.ok(err)
 	pieces, _ := state.Pieces()
-	chunk := f.Replica.keys.Seal(f.cfg.Rand, *f.writeKey, f.contentContext("snapshot", f.id), slices.Concat(pieces...))
+	chunk := f.Replica.keys.Seal(f.cfg.Rand, *f.writeKey, f.local.ContentContext("snapshot", f.local.ID), slices.Concat(pieces...))
 	last := edits[len(edits)-1]
 	return f.signOld(format.Header{
-		Kind: format.Checkpoint, Author: f.id, Seq: last.Seq + 1, Parents: []format.Ref{last.Ref()},
+		Kind: format.Checkpoint, Author: f.local.ID, Seq: last.Seq + 1, Parents: []format.Ref{last.Ref()},
 		Chunks: []format.Hash{f.PutChunk(chunk)}, Op: &format.Op{Snapshot: 1, Trails: format.Trails{trail}},
 	}, nil, f.author.Sign), chunk
 }
@@ -98,7 +98,7 @@ func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
 			}
 			vanished, _, err := laptop.Vanished(paper, slices.Values(attic))
 			laptop.ok(err)
-			draft, _, err := vanished.Unpurge(laptop.wall, laptop.cfg.Rand, records.Unpurging{})
+			draft, _, err := vanished.Unpurge(laptop.local.Wall, laptop.cfg.Rand, records.Unpurging{})
 			laptop.ok(err)
 			_, err = laptop.Save(draft)
 			laptop.ok(err)

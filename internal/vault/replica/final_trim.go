@@ -43,7 +43,7 @@ func (r *Replica) addSpared(e *erasure, k *checkpoint, final *finality) []format
 	if err != nil {
 		return whole
 	}
-	pieces, err := records.Trim(bytes.Join(snapshot, nil), func(o records.Origin) bool { return final.has(refOf(o)) })
+	pieces, err := records.Trim(bytes.Join(snapshot, nil), func(o records.Origin) bool { return final.has(records.RefOf(o)) })
 	if err != nil {
 		return whole // It may be a later release's, and the last copy.
 	}

@@ -129,15 +129,15 @@ func (r *Replica) Report(found Finding) {
 	f := r.finding(found.ID)
 	if f == nil {
 		r.makeRoom()
-		found.First, f = r.wall, &found
+		found.First, f = r.local.Wall, &found
 		r.findings = append(r.findings, f)
 	} else if f.Kind == ServerFault {
 		return // More evidence against a server that the vault has left is no news.
 	}
 	// Devices that are merging diverge again with each statement, which is not worth a write.
-	repeat := f.Kind == Diverged && f.Count > 0 && !f.Acknowledged && f.Last/60_000 == r.wall/60_000
+	repeat := f.Kind == Diverged && f.Count > 0 && !f.Acknowledged && f.Last/60_000 == r.local.Wall/60_000
 	f.Count++
-	if f.Last, f.Acknowledged, f.Resolved = r.wall, false, false; !repeat {
+	if f.Last, f.Acknowledged, f.Resolved = r.local.Wall, false, false; !repeat {
 		r.saveFinding(f)
 	}
 	r.raised = append(r.raised, *f)
@@ -202,7 +202,7 @@ func (r *Replica) announceAct(rev *format.Revision) {
 		r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{rev.Author}, Detail: rev.Kind.String()})
 	case rev.Kind == format.Approve:
 		r.announceChange(rev, *rev.Op.Target)
-	case rev.Kind == format.Keep && rev.Author != r.id && !rev.Op.Late:
+	case rev.Kind == format.Keep && rev.Author != r.local.ID && !rev.Op.Late:
 		// A stolen device can sign one while it is locked.
 		for _, cut := range rev.Op.Cuts {
 			if cut.Tips != nil {
@@ -236,14 +236,14 @@ func (r *Replica) standingChanged(before *membership.Roster) {
 		}
 		for _, a := range r.roster.Contested(m) {
 			f := Finding{Kind: Contested, Devices: []format.DeviceID{a.Author, m.ID}}
-			if (m.ID == r.id || r.roster.SignedByFolderOf(m.ID, r.roster.Get(a.Author).Removals)) && r.state.Joining == nil && r.finding(f.id()) == nil {
+			if (m.ID == r.local.ID || r.roster.SignedByFolderOf(m.ID, r.roster.Get(a.Author).Removals)) && r.state.Joining == nil && r.finding(f.id()) == nil {
 				r.Report(f)
 			}
 		}
 	}
 	r.announceRepeats(before)
 	r.rollsChanged(before)
-	switch was, is := before.Get(r.id), r.Self(); {
+	switch was, is := before.Get(r.local.ID), r.Self(); {
 	case was == nil || was.Standing() == is.Standing():
 	case is.Paired():
 		r.endUnpaired()

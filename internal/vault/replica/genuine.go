@@ -59,13 +59,13 @@ func (r *Replica) madeFrom(inputs []*checkpoint, merged records.Forgotten) prove
 	}
 	inSnapshot := r.setOf(inputs...)
 	for _, made := range merged.Purges {
-		if !p.Stray && !inSnapshot.Has(refOf(made.Origin)) { // A snapshot's may be forged.
-			purges = append(purges, pastPurge{Ref: refOf(made.Origin), Change: made.Change})
+		if !p.Stray && !inSnapshot.Has(records.RefOf(made.Origin)) { // A snapshot's may be forged.
+			purges = append(purges, pastPurge{Ref: records.RefOf(made.Origin), Change: made.Change})
 		}
 	}
 	p.Purges, p.Lines = latestThatFit(purges), latestThatFit(append(lines, merged.Lines...))
 	slices.SortFunc(p.Trusted, format.Ref.Compare)
-	p.Trusted = r.graph.Ends(slices.Compact(p.Trusted))
+	p.Trusted = r.local.Graph.Ends(slices.Compact(p.Trusted))
 	return p
 }
 
@@ -104,32 +104,28 @@ func (r *Replica) noteProvenance(k *checkpoint, inputs []*checkpoint, merged con
 
 func (r *Replica) hasStrayValues(k *checkpoint, snapshot *records.State) bool {
 	set, old := r.setOf(k), r.summaryOf(k)
-	return !snapshot.AllFrom(func(o records.Origin) bool { return set.Has(refOf(o)) || old.Names(o) })
+	return !snapshot.AllFrom(func(o records.Origin) bool { return set.Has(records.RefOf(o)) || old.Names(o) })
 }
 
 // vouchersOf returns the last of the checkpoints on whose word a snapshot has some of its values.
 func (r *Replica) vouchersOf(k *checkpoint) (vouchers []format.Ref) {
 	applied := r.appliedBy(k)
-	for _, author := range r.graph.Authors() {
-		for l := range r.graph.Between(author, nil, k.trusted()) {
+	for _, author := range r.local.Graph.Authors() {
+		for l := range r.local.Graph.Between(author, nil, k.trusted()) {
 			if l.Imprint.Kind() == format.Checkpoint && (applied.Has(l.Ref) || l.Ref == k.Ref()) {
 				vouchers = append(vouchers, l.Ref)
 			}
 		}
 	}
 	slices.SortFunc(vouchers, format.Ref.Compare)
-	return r.graph.Ends(vouchers)
+	return r.local.Graph.Ends(vouchers)
 }
 
 // invalidatedBases returns the unusable checkpoints that may have genuine values.
 func (r *Replica) invalidatedBases() []*checkpoint {
 	return slices.DeleteFunc(r.unusableBases(), func(k *checkpoint) bool {
-		return k.Verdict == refuted || !r.chunks.HasAll(k.snapshotChunks()) || !k.Provenance.Merged && !allApply(r.vouchersOf(k), r.applier())
+		return k.Verdict == refuted || !r.chunks.HasAll(k.snapshotChunks()) || !k.Provenance.Merged && !history.AllApply(r.vouchersOf(k), r.applier())
 	})
-}
-
-func allApply(refs []format.Ref, applies func(format.Ref) bool) bool {
-	return !slices.ContainsFunc(refs, func(ref format.Ref) bool { return !applies(ref) })
 }
 
 // copyGenuine writes copies of the genuine values that the records lack.
@@ -158,13 +154,13 @@ func (r *Replica) copyFinds(state *records.State, batches []find) int {
 	// All are drafted before any is saved, since saving one may call for merging the records anew.
 	var copies []copied
 	for _, b := range batches {
-		o := carriedEdit{Ref: refOf(b.Origin)}
+		o := carriedEdit{Ref: records.RefOf(b.Origin)}
 		if b.Original.Seq != 0 {
 			o.Original = &b.Original
 		}
 		how := records.Copying{Links: true, Purged: purged, Snapshot: b.snapshot}
 		if o.Original == nil { // Who signs a copy has not chosen what it replaces.
-			how.AuthorSaw = func(earlier records.Origin) bool { return r.hadSeen(o.Ref, refOf(earlier)) }
+			how.AuthorSaw = func(earlier records.Origin) bool { return r.hadSeen(o.Ref, records.RefOf(earlier)) }
 		}
 		if draft, held := state.Copy(b.Body, how); len(draft.Bodies) > 0 {
 			h.count(&o, held)
@@ -179,8 +175,8 @@ func (r *Replica) copyFinds(state *records.State, batches []find) int {
 // revision links only to its author's own, so another's shows only in the parents of those that are still whole.
 func (r *Replica) hadSeen(erased, earlier format.Ref) bool {
 	tips := []format.Ref{erased}
-	own := r.graph.Under(tips)
-	for _, n := range r.graph.Chain(erased.Author) {
+	own := r.local.Graph.Under(tips)
+	for _, n := range r.local.Graph.Chain(erased.Author) {
 		if own.Has(n.Ref) {
 			tips = append(tips, n.Parents...)
 		}
@@ -190,7 +186,7 @@ func (r *Replica) hadSeen(erased, earlier format.Ref) bool {
 			tips = append(tips, a.Parents...)
 		}
 	}
-	return r.graph.Under(tips).Has(earlier)
+	return r.local.Graph.Under(tips).Has(earlier)
 }
 
 func (h *rejoining) saveAndAnnounce(copies []copied) {
@@ -210,18 +206,20 @@ func (h *rejoining) saveAndAnnounce(copies []copied) {
 func (r *Replica) genuineValues(state *records.State, invalidated []*checkpoint, read func(*checkpoint) (*records.State, error)) (all []find) {
 	applies, lacked := r.applier(), map[format.Ref]bool{}
 	for _, ref := range state.Lacks() {
-		lacked[ref] = r.graph.Get(ref.Hash) == nil && applies(ref)
+		lacked[ref] = r.local.Graph.Get(ref.Hash) == nil && applies(ref)
 	}
 	for _, k := range invalidated {
 		applied := r.appliedBy(k)
 		unfit := func(b records.Batch) bool {
 			_, open := r.holes.edits[b.Rev]
-			return b.Held || !lacked[refOf(b.Origin)] || !applied.Has(refOf(b.Origin)) || open && !k.Judged
+			return b.Held || !lacked[records.RefOf(b.Origin)] || !applied.Has(records.RefOf(b.Origin)) || open && !k.Judged
 		}
 		if theirs, err := read(k); err == nil {
 			if !k.Provenance.OtherHistory {
 				// An edit of version 1 is not in the graph, so nothing here says that it does not apply.
-				theirs.Reinstate(func(o records.Origin) bool { return !r.graph.Holds(refOf(o)) || applies(refOf(o)) })
+				theirs.Reinstate(func(o records.Origin) bool {
+					return !r.local.Graph.Holds(records.RefOf(o)) || applies(records.RefOf(o))
+				})
 			}
 			theirs.Recall(k.Provenance.Lines)
 			all = append(all, r.foundIn(k, theirs, slices.DeleteFunc(theirs.Bare(), unfit))...)
@@ -233,7 +231,7 @@ func (r *Replica) genuineValues(state *records.State, invalidated []*checkpoint,
 		}
 	}
 	return slices.DeleteFunc(all, func(f find) bool {
-		return !allApply(f.follows, applies) || r.graph.Holds(f.Original) && !applies(f.Original)
+		return !history.AllApply(f.follows, applies) || r.local.Graph.Holds(f.Original) && !applies(f.Original)
 	})
 }
 
@@ -258,8 +256,8 @@ type find struct {
 }
 
 func (r *Replica) found(b records.Batch, applies func(format.Ref) bool, restsOn ...format.Ref) find {
-	f := find{Batch: b, follows: append([]format.Ref{refOf(b.Origin)}, restsOn...)}
-	if r.graph.Holds(b.Original) && applies(b.Original) {
+	f := find{Batch: b, follows: append([]format.Ref{records.RefOf(b.Origin)}, restsOn...)}
+	if r.local.Graph.Holds(b.Original) && applies(b.Original) {
 		f.follows = append(f.follows, b.Original)
 	}
 	return f
@@ -267,9 +265,9 @@ func (r *Replica) found(b records.Batch, applies func(format.Ref) bool, restsOn 
 
 // foundIn is found for the values of a snapshot.
 func (r *Replica) foundIn(k *checkpoint, snapshot *records.State, batches []records.Batch) (all []find) {
-	applies, trusted, vouchers := r.applier(), r.graph.Under(k.trusted()), r.vouchersOf(k)
+	applies, trusted, vouchers := r.applier(), r.local.Graph.Under(k.trusted()), r.vouchersOf(k)
 	for _, b := range batches {
-		if ref := refOf(b.Origin); r.graph.Holds(ref) && !trusted.Has(ref) {
+		if ref := records.RefOf(b.Origin); r.local.Graph.Holds(ref) && !trusted.Has(ref) {
 			all = append(all, r.found(b, applies))
 		} else {
 			all = append(all, r.found(b, applies, vouchers...))
@@ -277,16 +275,4 @@ func (r *Replica) foundIn(k *checkpoint, snapshot *records.State, batches []reco
 		all[len(all)-1].snapshot = snapshot
 	}
 	return all
-}
-
-// followed returns what must apply for a stored edit to, beside itself.
-func (r *Replica) followed(n *history.Node) []format.Ref {
-	if n.Original == nil {
-		return nil
-	}
-	rev, err := format.ParseRevision(r.self.Vault, r.header(n))
-	if r.tx.Fail(err); err != nil {
-		return nil
-	}
-	return rev.Op.Follows
 }

@@ -16,7 +16,7 @@ import (
 
 // hasRevision reports whether the vault has a revision, stored or erased.
 func (r *Replica) hasRevision(ref format.Ref) bool {
-	return r.graph.Holds(ref) && r.holes.edits[ref.Hash] != ref || r.hasOld(ref)
+	return r.local.Graph.Holds(ref) && r.holes.edits[ref.Hash] != ref || r.hasOld(ref)
 }
 
 // HandingOver reports whether this device has yet to hand over what its folder's earlier store held.
@@ -49,7 +49,7 @@ func (r *Replica) HoldsHandOver(id format.DeviceID) bool {
 	if p := r.peer(id); p != nil && r.HasChunksFor(p) && !r.WaitsForRoom() {
 		return false
 	}
-	return !slices.ContainsFunc(r.roster.Of(format.HandOver), func(a *format.Revision) bool { return a.Author == id && !r.graph.Holds(a.Ref()) })
+	return !slices.ContainsFunc(r.roster.Of(format.HandOver), func(a *format.Revision) bool { return a.Author == id && !r.local.Graph.Holds(a.Ref()) })
 }
 
 // handOver gives the vault what the carried edits have and it lacks. All of it is one transaction with
@@ -107,7 +107,7 @@ func (h *rejoining) previousStoreOf(o *carriedEdit) *previousStore {
 	if o.Store != nil && h.previousStores[*o.Store] != nil {
 		return h.previousStores[*o.Store]
 	}
-	return &previousStore{Lineage: []format.DeviceID{h.id}}
+	return &previousStore{Lineage: []format.DeviceID{h.local.ID}}
 }
 
 // removedByAnother reports whether a device was removed other than by a store's renewing itself.
@@ -188,11 +188,11 @@ func (h *rejoining) attachOriginals() {
 	defer h.enact()
 	for i := range h.carriedEdits {
 		o := &h.carriedEdits[i]
-		if o.Signed == nil || h.graph.Holds(o.Ref) || !h.roster.Get(o.Ref.Author).Paired() || !h.trusts(h.previousStoreOf(o), o.Ref.Author) {
+		if o.Signed == nil || h.local.Graph.Holds(o.Ref) || !h.roster.Get(o.Ref.Author).Paired() || !h.trusts(h.previousStoreOf(o), o.Ref.Author) {
 			continue
 		}
 		rev, err := format.ParseRevision(h.self.Vault, format.Signed{Header: o.Signed.Header, Sig: o.Signed.Sig, Body: o.Body})
-		if err != nil || rev.Version < format.Version || !h.graph.HoldsAll(rev.Parents) || h.authentic(h.roster, rev) != nil {
+		if err != nil || rev.Version < format.Version || !h.local.Graph.HoldsAll(rev.Parents) || h.authentic(h.roster, rev) != nil {
 			continue
 		}
 		if rev.Kind == format.Seal && slices.ContainsFunc(h.previousStoreOf(o).OldActs, func(a format.Hash) bool { return h.acts[a] == nil }) {
@@ -290,7 +290,7 @@ func (h *rejoining) nameAttachments() error {
 		_, applies := slices.BinarySearchFunc(applied, chunk, format.Hash.Compare)
 		return applies
 	})
-	chunks = slices.Concat(unnamedBy(chunks, h.active, h.outside(h.active)), unnamedBy(held, nil, h.graph.Chain(h.id)))
+	chunks = slices.Concat(unnamedBy(chunks, h.active, h.outside(h.active)), unnamedBy(held, nil, h.local.Graph.Chain(h.local.ID)))
 	slices.SortFunc(chunks, format.Hash.Compare)
 	_, err = h.save(records.Naming(slices.Compact(chunks)), nil)
 	return err
@@ -310,7 +310,7 @@ func (h *rejoining) announce() error {
 // needsNoCopy reports whether the vault has a carried edit, and would gain nothing by a copy.
 func (h *rejoining) needsNoCopy(o *carriedEdit) bool {
 	if o.Source == fromVersion1 {
-		return h.hasOld(o.Ref) || o.Inherited && h.hasRevision(o.Ref) && (o.Delivered || h.graph.Get(o.Ref.Hash) != nil)
+		return h.hasOld(o.Ref) || o.Inherited && h.hasRevision(o.Ref) && (o.Delivered || h.local.Graph.Get(o.Ref.Hash) != nil)
 	}
 	// The vault may be holding an edit only because its author was suspended.
 	return h.hasRevision(o.Ref) && (h.roster.Get(o.Ref.Author).Paired() || !h.applies(o))

@@ -9,7 +9,7 @@ func TestPairingAgainHandsOverOldValuesThatSurviveOnlyInASnapshot(t *testing.T) 
 	laptop := firstFolder(t)
 	laptop.set("bank", "the vault's")
 	phone := laptop.pair("phone", nil)
-	laptop.ok(laptop.Remove(phone.id))
+	laptop.ok(laptop.Remove(phone.local.ID))
 	for _, path := range []string{"bank", "mail"} {
 		for _, value := range []string{"first", "in force", "rejected"} {
 			phone.set(path, value)

@@ -102,8 +102,8 @@ func (f *folder) pairLocked(name string, old *folder) *folder {
 
 // take stores all that another has.
 func (f *folder) take(from *folder) {
-	for _, n := range from.graph.Log() {
-		if !f.graph.Holds(n.Ref) {
+	for _, n := range from.local.Graph.Log() {
+		if !f.local.Graph.Holds(n.Ref) {
 			rev, err := format.ParseRevision(f.Vault(), from.signed(n))
 			f.ok(errors.Join(err, f.attach(rev, false)))
 		}
@@ -118,7 +118,7 @@ func (f *folder) state() *records.State {
 }
 
 func (f *folder) draft(path, value string) records.Draft {
-	draft, err := f.state().Put(f.wall, f.cfg.Rand, records.Change{Path: path, Set: map[string]string{"password": value}})
+	draft, err := f.state().Put(f.local.Wall, f.cfg.Rand, records.Change{Path: path, Set: map[string]string{"password": value}})
 	f.ok(err)
 	return draft
 }
@@ -126,7 +126,7 @@ func (f *folder) draft(path, value string) records.Draft {
 func (f *folder) set(path, value string) *history.Node {
 	hash, err := f.Save(f.draft(path, value))
 	f.ok(err)
-	return f.graph.Get(hash)
+	return f.local.Graph.Get(hash)
 }
 
 func (f *folder) expect(shown []string, held ...string) {
@@ -150,9 +150,9 @@ func TestAlteredStoreCannotSpeakForAPairedDevice(t *testing.T) {
 	laptop := firstFolder(t)
 	laptop.set("bank", "good")
 	phone := laptop.pair("phone", nil)
-	laptop.ok(laptop.Remove(phone.id))
-	sealed := phone.Replica.keys.Seal(phone.cfg.Rand, keys.SortedIDs(phone.Replica.keys.Keyring)[0], phone.contentContext("body", laptop.id), phone.draft("bank", "evil").Bodies[0].Data)
-	_, err := phone.write(writer{laptop.id, phone.link, phone.author}, format.Header{Kind: format.Edit}, sealed)
+	laptop.ok(laptop.Remove(phone.local.ID))
+	sealed := phone.Replica.keys.Seal(phone.cfg.Rand, keys.SortedIDs(phone.Replica.keys.Keyring)[0], phone.local.ContentContext("body", laptop.local.ID), phone.draft("bank", "evil").Bodies[0].Data)
+	_, err := phone.write(writer{laptop.local.ID, phone.link, phone.author}, format.Header{Kind: format.Edit}, sealed)
 	phone.ok(err)
 	laptop.pair("again", phone).expect([]string{"good"}, "evil")
 }
@@ -169,7 +169,7 @@ func TestReturnedStoreBringsAKeyThatTheVaultLacks(t *testing.T) {
 	laptop := firstFolder(t)
 	phone, nas := laptop.pair("phone", nil), laptop.pair("nas", nil)
 	phone.take(laptop)
-	phone.ok(phone.Remove(laptop.id))
+	phone.ok(phone.Remove(laptop.local.ID))
 	phone.set("bank", "new")
 	nas.take(laptop)
 	tablet := nas.pair("tablet", nil)
@@ -186,17 +186,17 @@ func TestCarriedEditsOfVersion1AreHandedOver(t *testing.T) {
 	for _, pairedAgain := range []bool{false, true} {
 		laptop := firstFolder(t)
 		gone := laptop.pair("gone", nil)
-		laptop.ok(laptop.Remove(gone.id))
+		laptop.ok(laptop.Remove(gone.local.ID))
 		phone := laptop.pair("phone", nil)
 		derived := phone.author.Seed.Derive("inherited edits")
 		for value, o := range map[string]carriedEdit{
-			"a-branch":    {Ref: format.Ref{Author: phone.id}},
-			"b-doubtful":  {Ref: format.Ref{Author: phone.id}, Doubtful: true},
+			"a-branch":    {Ref: format.Ref{Author: phone.local.ID}},
+			"b-doubtful":  {Ref: format.Ref{Author: phone.local.ID}, Doubtful: true},
 			"c-inherited": {Ref: format.Ref{Author: format.DeviceID{7}}, Inherited: true},
-			"d-removed":   {Ref: format.Ref{Author: gone.id}, Inherited: true},
+			"d-removed":   {Ref: format.Ref{Author: gone.local.ID}, Inherited: true},
 		} {
 			o.Ref.Seq, o.Ref.Hash = 1, format.Sum(value)
-			ring, context := phone.Replica.keys.Keyring, phone.contentContext("body", o.Ref.Author)
+			ring, context := phone.Replica.keys.Keyring, phone.local.ContentContext("body", o.Ref.Author)
 			if o.Inherited {
 				ring, context = crypt.Keyring{derived.ID(): derived}, o.Ref.Hash
 			}

@@ -33,10 +33,10 @@ func (r *Replica) findHoles() {
 	found := holes{edits: map[format.Hash]format.Ref{}, highest: map[format.DeviceID]uint64{}}
 	covered, linked := parentsOf(r.active), parentsOf(unusable)
 	var hashes []format.Hash
-	for _, author := range r.graph.Authors() {
-		for l := range r.graph.Between(author, covered, linked) {
+	for _, author := range r.local.Graph.Authors() {
+		for l := range r.local.Graph.Between(author, covered, linked) {
 			switch kind := l.Imprint.Kind(); {
-			case r.graph.Get(l.Hash) != nil:
+			case r.local.Graph.Get(l.Hash) != nil:
 			case kind == format.Checkpoint && r.checkpoint(l.Hash) == nil:
 				found.wanted = append(found.wanted, l.Hash)
 			case kind.HasValues():
@@ -59,7 +59,7 @@ func (r *Replica) usedByPeersAlone() (hashes []format.Hash) {
 	if r.stillWithout() == nil {
 		return nil
 	}
-	frontier, unknown := r.graph.Frontier(), map[format.Digest]bool{}
+	frontier, unknown := r.local.Graph.Frontier(), map[format.Digest]bool{}
 	for _, p := range r.peersThat(func(p *Peer) bool { return slices.Equal(p.Frontier, frontier) }) {
 		for _, used := range p.Stated.Uses {
 			unknown[used] = true
@@ -71,8 +71,8 @@ func (r *Replica) usedByPeersAlone() (hashes []format.Hash) {
 	if len(unknown) == 0 {
 		return nil
 	}
-	for _, author := range r.graph.Authors() {
-		for l := range r.graph.Between(author, nil, parentsOf(r.active)) {
+	for _, author := range r.local.Graph.Authors() {
+		for l := range r.local.Graph.Between(author, nil, parentsOf(r.active)) {
 			if l.Imprint.Kind() == format.Checkpoint && unknown[l.Hash.Short()] {
 				hashes = append(hashes, l.Hash)
 			}
@@ -92,7 +92,7 @@ func (r *Replica) unusableBases() []*checkpoint {
 
 // isHole reports whether a revision that the graph holds is wanted whole.
 func (r *Replica) isHole(rev *format.Revision) bool {
-	return r.holes.wanted != nil && r.chunks.Misses(rev.Hash) && r.graph.Get(rev.Hash) == nil
+	return r.holes.wanted != nil && r.chunks.Misses(rev.Hash) && r.local.Graph.Get(rev.Hash) == nil
 }
 
 // fillHole stores a revision that has come in place of a chunk, and reports whether it was wanted.
@@ -102,7 +102,7 @@ func (r *Replica) fillHole(m *Mail, data []byte) bool {
 		return false
 	}
 	rev, err := format.ParseRevision(r.self.Vault, signed)
-	if err != nil || !r.graph.Holds(rev.Ref()) || !r.isHole(rev) {
+	if err != nil || !r.local.Graph.Holds(rev.Ref()) || !r.isHole(rev) {
 		return false
 	}
 	// Its hash is in the history already, so it needs nobody to vouch for it.
@@ -127,7 +127,7 @@ func (r *Replica) holesAreForGood() bool {
 	if len(r.peers) == 0 && r.awaitsRecoveredDevice() {
 		return false
 	}
-	frontier := r.graph.Frontier()
+	frontier := r.local.Graph.Frontier()
 	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
 		if r.awaitedInVain(p) {
 			return false
@@ -158,8 +158,8 @@ func (r *Replica) timeHoles() {
 // The device that was recovered with it may be unknown here, and able to fill the holes.
 func (r *Replica) awaitsRecoveredDevice() bool {
 	return slices.ContainsFunc(r.roster.Of(format.Remove), func(a *format.Revision) bool {
-		ahead := a.Author == r.roster.Paper.ID && a.Version == format.Version && !r.graph.Holds(a.Ref())
-		return ahead && r.Since(r.acts[a.Hash].stored) < checkpointGrace
+		ahead := a.Author == r.roster.Paper.ID && a.Version == format.Version && !r.local.Graph.Holds(a.Ref())
+		return ahead && r.local.Since(r.acts[a.Hash].stored) < checkpointGrace
 	})
 }
 
@@ -173,7 +173,9 @@ func (r *Replica) doWithoutHoles(state *records.State) {
 
 // salvage lists as held what the unusable bases say of the holes. Nothing else may be left of those edits.
 func (r *Replica) salvage(state *records.State) {
-	inHole := func(o records.Origin) bool { return r.holes.edits[o.Rev] == refOf(o) || r.mayBeInSealHole(refOf(o)) }
+	inHole := func(o records.Origin) bool {
+		return r.holes.edits[o.Rev] == records.RefOf(o) || r.mayBeInSealHole(records.RefOf(o))
+	}
 	covered := r.setOf(r.active...)
 	for _, k := range r.unusableBases() {
 		if theirs, _, err := r.replay([]*checkpoint{k}, nil, r.applier()); err == nil {
@@ -181,7 +183,7 @@ func (r *Replica) salvage(state *records.State) {
 			// What a checkpoint in use has merged and does not keep was replaced or purged, and a copy must not bring it back.
 			merged := theirs.CopiesOf(func(original format.Ref) bool { return covered.Has(original) && !state.DoesWithout(original) })
 			lacked := func(o records.Origin) bool { return inHole(o) && !merged[o] }
-			state.Salvage(theirs, func(o records.Origin) bool { return set.Has(refOf(o)) || old.Names(o) }, lacked)
+			state.Salvage(theirs, func(o records.Origin) bool { return set.Has(records.RefOf(o)) || old.Names(o) }, lacked)
 		}
 	}
 }
@@ -232,8 +234,4 @@ func (r *Replica) doingWithout() []format.Ref {
 		}
 	}
 	return without[max(len(without)-format.MaxBases, 0):]
-}
-
-func containsAll(all, some []format.Ref) bool {
-	return !slices.ContainsFunc(some, func(ref format.Ref) bool { return !slices.Contains(all, ref) })
 }

@@ -14,16 +14,16 @@ const (
 
 // OwesHomeVisit reports whether the mailboxes at home are due to be read.
 func (r *Replica) OwesHomeVisit() bool {
-	return r.state.VisitedHome > r.wall || r.Since(r.state.VisitedHome) > homeVisitEvery
+	return r.state.VisitedHome > r.local.Wall || r.local.Since(r.state.VisitedHome) > homeVisitEvery
 }
 
 // VisitsHome reports whether all the usual mailboxes at home should be open.
 func (r *Replica) VisitsHome() bool {
-	return r.OwesHomeVisit() || r.Since(r.state.VisitedHome) < homeVisitLasts
+	return r.OwesHomeVisit() || r.local.Since(r.state.VisitedHome) < homeVisitLasts
 }
 
 // NoteHomeVisit says that they have been read, and have any word of a removal.
 func (r *Replica) NoteHomeVisit() {
-	r.state.VisitedHome = r.wall
+	r.state.VisitedHome = r.local.Wall
 	r.Touch()
 }

@@ -12,10 +12,10 @@ import (
 
 // adoptIdentity stores new keys and starts a new run of statements under them.
 func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
-	r.state.Lease, r.state.Issued, r.state.Restored, r.state.Swept = 0, nil, 0, r.wall
+	r.state.Lease, r.state.Issued, r.state.Restored, r.state.Swept = 0, nil, 0, r.local.Wall
 	r.state.Undeposited = 0
 	for _, p := range r.state.Peers {
-		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: r.wall, peerVersions: p.peerVersions, EchoedEarlier: p.hasEverEchoed(), Deposited: p.Deposited}
+		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: r.local.Wall, peerVersions: p.peerVersions, EchoedEarlier: p.hasEverEchoed(), Deposited: p.Deposited}
 	}
 	clear(r.state.Boxes)
 	r.leapt, r.said = false, nil
@@ -29,6 +29,7 @@ func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 // begin gives an empty core its genesis.
 func (r *Replica) begin(genesis *format.Revision) {
 	r.self.Vault, r.secret, r.state.Layout = genesis.Hash, addressSecret(genesis), stateLayout
+	r.local.Vault = genesis.Hash
 	r.state.Rejudged = true
 	r.storeAct(genesis)
 	r.buildRoster()
@@ -38,7 +39,7 @@ func (r *Replica) begin(genesis *format.Revision) {
 // Create starts a vault whose members are d and the paper key. It is unlocked.
 func (r *Replica) Create(d *crypt.Device, wrapped crypt.Wrapped, paper *format.Identity, servers []byte) error {
 	secret := crypt.NewSecret(r.cfg.Rand)
-	header := format.Header{Kind: format.Genesis, Author: d.Identity.ID(), Seq: 1, Time: r.wall, Op: &format.Op{Device: d.Identity, Paper: paper}}
+	header := format.Header{Kind: format.Genesis, Author: d.Identity.ID(), Seq: 1, Time: r.local.Wall, Op: &format.Op{Device: d.Identity, Paper: paper}}
 	r.begin(format.NewRevision(format.Hash{}, header, secret[:], d.Author.Sign))
 	r.adoptIdentity(d, wrapped)
 	if servers != nil {
@@ -51,7 +52,7 @@ func (r *Replica) Create(d *crypt.Device, wrapped crypt.Wrapped, paper *format.I
 
 // become makes the core speak as the given identity.
 func (r *Replica) become(self keys.Identity) {
-	r.self, r.id, r.link = self, self.Device, crypt.NewLink(self.Link)
+	r.self, r.local.ID, r.link = self, self.Device, crypt.NewLink(self.Link)
 	r.post = crypt.NewPost(r.link, r.secret)
 	r.counter = r.state.Lease
 	r.resumeDeposits()
@@ -89,7 +90,7 @@ func (r *Replica) Renew(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) er
 	if r.handOver(r.asSelf()); r.HandingOver() {
 		return errors.New("this device has not finished pairing: sync with another device first")
 	}
-	old, lacksPast, opening := r.id, r.lacksOwnPast(), r.openingKeys()
+	old, lacksPast, opening := r.local.ID, r.lacksOwnPast(), r.openingKeys()
 	if err := r.succeed(r.asSelf(), d, wrapped, new(format.Op)); err != nil {
 		return err
 	}
@@ -112,7 +113,7 @@ func (r *Replica) succeed(w writer, d *crypt.Device, wrapped crypt.Wrapped, op *
 		return err
 	}
 	for _, f := range r.findings {
-		if f.Kind == Restored || f.Kind == Unpaired || f.Kind == Contested && w.id != r.id && !isErasedEarly(f) {
+		if f.Kind == Restored || f.Kind == Unpaired || f.Kind == Contested && w.id != r.local.ID && !isErasedEarly(f) {
 			f.Resolved = true
 			r.saveFinding(f)
 		}

@@ -69,7 +69,7 @@ func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
 	spare := crypt.NewSecret(r.cfg.Rand)
 	keys[spare.ID()] = spare
 	reseal := func(o *carriedEdit, plaintext []byte) {
-		o.Body = keys.Seal(r.cfg.Rand, spare.ID(), r.contentContext("body", o.Ref.Author), plaintext)
+		o.Body = keys.Seal(r.cfg.Rand, spare.ID(), r.local.ContentContext("body", o.Ref.Author), plaintext)
 	}
 	var all []carriedEdit
 	for _, o := range old.carriedEdits {
@@ -78,7 +78,7 @@ func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
 			reseal(&o, data)
 		}
 		if o.Store == nil {
-			o.Store = &old.id
+			o.Store = &old.local.ID
 		}
 		if o.Waiting = false; o.PreviousStore != nil {
 			o.PreviousStore = new(*o.PreviousStore)
@@ -86,7 +86,7 @@ func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
 		}
 		all = append(all, o)
 	}
-	for _, n := range old.graph.Log() {
+	for _, n := range old.local.Graph.Log() {
 		if n.Kind.HasValues() || n.Kind.IsAct() {
 			all = append(all, old.carriedEditOf(n))
 		}
@@ -101,9 +101,9 @@ func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
 	for _, b := range erased {
 		o := carriedEdit{
 			Ref: format.Ref{Author: b.Author, Seq: b.Seq, Hash: b.Rev}, Time: b.Time, Chunks: records.ChunksOf(b.Body),
-			Held: b.Held, Store: &old.id, Source: fromSnapshot,
+			Held: b.Held, Store: &old.local.ID, Source: fromSnapshot,
 		}
-		if inSeal[b.Rev] || old.graph.Get(b.Rev) != nil {
+		if inSeal[b.Rev] || old.local.Graph.Get(b.Rev) != nil {
 			o.Source = besideEdit
 		}
 		if b.Original.Seq != 0 {
@@ -121,7 +121,7 @@ func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
 	if e.Keys, err = r.sealKeys(keys); err != nil {
 		return err
 	}
-	for i, o := range append(all, carriedEdit{Store: &old.id, PreviousStore: e, Chunks: e.spineChunks(), Source: fromStore}) {
+	for i, o := range append(all, carriedEdit{Store: &old.local.ID, PreviousStore: e, Chunks: e.spineChunks(), Source: fromStore}) {
 		o.Place = uint64(i) + 1
 		r.carriedEdits = append(r.carriedEdits, o)
 		r.tx.Put(kv.CarriedEdits, o.key(), format.Encode(&o))
@@ -135,7 +135,7 @@ func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
 
 func (r *Replica) carriedEditOf(n *history.Node) carriedEdit {
 	s := r.signed(n)
-	o := carriedEdit{Ref: n.Ref, Time: n.Time, Body: s.Body, Chunks: n.Chunks, Store: &r.id, Original: n.Original, Source: fromEdit}
+	o := carriedEdit{Ref: n.Ref, Time: n.Time, Body: s.Body, Chunks: n.Chunks, Store: &r.local.ID, Original: n.Original, Source: fromEdit}
 	if n.Kind != format.Edit {
 		o.Source = fromAct
 	}
@@ -183,7 +183,7 @@ func (r *Replica) previousStore() *previousStore {
 		e.RemovedBy = append(e.RemovedBy, a.Author)
 	}
 	for _, a := range r.roster.Takeovers() {
-		if r.graph.Holds(a.Ref()) {
+		if r.local.Graph.Holds(a.Ref()) {
 			e.Recoveries = append(e.Recoveries, a.Hash)
 		}
 	}
@@ -215,7 +215,7 @@ func (r *Replica) sealKeys(ring crypt.Keyring) (grants []format.Grant, err error
 		key := ring[id]
 		plain = append(plain, key[:]...)
 	}
-	for _, to := range []format.DeviceID{r.id, r.roster.Paper.ID} {
+	for _, to := range []format.DeviceID{r.local.ID, r.roster.Paper.ID} {
 		sealed, err := r.cfg.Seal(r.roster.Get(to).Identity, inheritedKeysContext, plain)
 		if err != nil {
 			return nil, err

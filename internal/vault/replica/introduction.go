@@ -118,7 +118,7 @@ func (r *Replica) endIntroduction() {
 	var last uint64
 	for _, a := range order {
 		if a.pos < last {
-			r.tx.Put(kv.Acts, posKey(a.pos), nil)
+			r.tx.Put(kv.Acts, kv.PosKey(a.pos), nil)
 			a.pos = r.nextPos()
 			r.storeAct(a.Revision)
 		}

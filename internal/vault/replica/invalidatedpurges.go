@@ -39,19 +39,19 @@ func (r *Replica) holdInvalidatedPurges() {
 		h := rejoining{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
 		set, summary := r.setOf(k), r.summaryOf(k)
 		h.saveAndAnnounce(h.deletesFor(state, k, theirs, func(o records.Origin) bool {
-			return r.isOld(o) && summary.MayCover(o) || set.Has(refOf(o)) && !theirs.DoesWithout(refOf(o))
+			return r.local.IsOld(o) && summary.MayCover(o) || set.Has(records.RefOf(o)) && !theirs.DoesWithout(records.RefOf(o))
 		}))
 	}
 }
 
 // mayHideAPurge reports whether some records lack an edit that applies, and whose purges this device cannot repeat.
 func (r *Replica) mayHideAPurge(k *checkpoint, state *records.State) bool {
-	applies, unmerged := r.applier(), r.graph.Under(k.trusted())
+	applies, unmerged := r.applier(), r.local.Graph.Under(k.trusted())
 	if k.Provenance.isFull() {
 		unmerged = r.setOf(k)
 	}
 	return slices.ContainsFunc(state.Lacks(), func(ref format.Ref) bool {
-		return r.graph.Get(ref.Hash) == nil && applies(ref) && unmerged.Has(ref)
+		return r.local.Graph.Get(ref.Hash) == nil && applies(ref) && unmerged.Has(ref)
 	})
 }
 
@@ -67,7 +67,7 @@ func (h *rejoining) deletesFor(state *records.State, k *checkpoint, theirs *reco
 	applies, suspects := h.applier(), map[uint64]format.DeviceID{}
 	for _, p := range k.toldPurges() {
 		// Only a device whose edit is late can be blamed, or a thief could put his purge down to the owner.
-		if h.graph.Holds(p.Ref) && !applies(p.Ref) {
+		if h.local.Graph.Holds(p.Ref) && !applies(p.Ref) {
 			suspects[records.RecordOf(state.PurgeAgain(p.Change))] = p.Ref.Author
 		}
 	}

@@ -14,7 +14,7 @@ import (
 func (r *Replica) lastRoster() *membership.Roster {
 	roster := r.roster
 	// One step back is too few if the removal that first unpaired it has since become void.
-	for self := r.Self(); self != nil && !self.Paired(); self = roster.Get(r.id) {
+	for self := r.Self(); self != nil && !self.Paired(); self = roster.Get(r.local.ID) {
 		earlier := r.beforeUnpairing(roster)
 		if earlier == nil {
 			break
@@ -30,13 +30,13 @@ func (r *Replica) beforeUnpairing(roster *membership.Roster) *membership.Roster 
 		return r.rosterOf(slices.DeleteFunc(slices.Clone(roster.Acts), func(a *format.Revision) bool { return r.acts[a.Hash].pos >= pos }))
 	}
 	var against []*act
-	for _, a := range roster.Against(roster.Get(r.id)) {
+	for _, a := range roster.Against(roster.Get(r.local.ID)) {
 		against = append(against, r.acts[a.Hash])
 	}
 	// Older removals of its sponsors may have left it paired.
 	against = inSendingOrder(against)
 	for _, a := range against {
-		if m := before(a.pos + 1).Get(r.id); m != nil && !m.Paired() {
+		if m := before(a.pos + 1).Get(r.local.ID); m != nil && !m.Paired() {
 			// One dismissal may have brought others ahead of it, whose cuts this device can now never prove.
 			came := func(o *act) bool { return o == a || !o.Whole() && o.stored == a.stored }
 			return before(against[slices.IndexFunc(against, came)].pos)
@@ -52,7 +52,7 @@ func (r *Replica) kept(m *membership.Member) (tips []format.Ref) {
 		if i == 0 {
 			tips = r.allowedBy(b)
 		} else {
-			tips = r.graph.Meet(m.ID, tips, r.allowedBy(b))
+			tips = r.local.Graph.Meet(m.ID, tips, r.allowedBy(b))
 		}
 	}
 	return slices.Clip(r.withAgreed(m.ID, tips))
@@ -63,12 +63,12 @@ func (r *Replica) applier() func(format.Ref) bool {
 	kept, roster := map[format.DeviceID]history.Cover{}, r.lastRoster()
 	return func(edit format.Ref) bool {
 		author := roster.Get(edit.Author)
-		if author == nil || author.Paired() || edit.Author == r.id {
+		if author == nil || author.Paired() || edit.Author == r.local.ID {
 			return true
 		}
 		cover, ok := kept[edit.Author]
 		if !ok {
-			cover = r.graph.Cover(edit.Author, r.appliesUpTo(author), history.Proved)
+			cover = r.local.Graph.Cover(edit.Author, r.appliesUpTo(author), history.Proved)
 			kept[edit.Author] = cover
 		}
 		return cover.HasRef(edit)

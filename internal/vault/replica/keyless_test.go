@@ -11,13 +11,13 @@ func TestHolesUnderASnapshotWithoutItsKeyWaitForTheKey(t *testing.T) {
 	laptop := firstFolder(t)
 	phone, desk := laptop.pair("phone", nil), laptop.pair("desk", nil)
 	tablet := desk.pair("tablet", nil)
-	laptop.ok(laptop.Remove(phone.id))
+	laptop.ok(laptop.Remove(phone.local.ID))
 	laptop.set("bank", "new")
 	k := laptop.checkpoint(laptop.signCheckpoint(unaltered).Hash)
 	laptop.eraseTo(k)
 	laptop.enact(desk.acts[tablet.Self().Admission.Hash].Revision)
 	letter := new(format.Letter)
-	for _, a := range laptop.ActsFor(laptop.peer(tablet.id)) {
+	for _, a := range laptop.ActsFor(laptop.peer(tablet.local.ID)) {
 		letter.Acts = append(letter.Acts, a.Raw)
 	}
 	laptop.greet(tablet)

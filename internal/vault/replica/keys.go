@@ -44,7 +44,7 @@ func (r *Replica) SetUnlockKey(key crypt.Secret) error {
 	if r.author == nil {
 		return ErrLocked
 	}
-	keys.SetUnlockKey(r.tx, r.cfg.Rand, r.id, r.author, key)
+	keys.SetUnlockKey(r.tx, r.cfg.Rand, r.local.ID, r.author, key)
 	return nil
 }
 
@@ -53,22 +53,18 @@ func (r *Replica) RemoveUnlockKey() { keys.RemoveUnlockKey(r.tx) }
 
 // AuthorByKey returns the author keys that SetUnlockKey stored, or nil if the key does not open them.
 func (r *Replica) AuthorByKey(key crypt.Secret) (*crypt.Author, error) {
-	return keys.AuthorByKey(r.tx, r.id, key)
-}
-
-func (r *Replica) contentContext(label string, device format.DeviceID) format.Hash {
-	return format.Sum(label, r.self.Vault[:], device[:])
+	return keys.AuthorByKey(r.tx, r.local.ID, key)
 }
 
 func (r *Replica) openGrants() {
 	if r.author != nil {
-		r.keys.OpenGrants(r.roster, r.id, r.author)
+		r.keys.OpenGrants(r.roster, r.local.ID, r.author)
 	}
 }
 
 // shareKeys signs the grants that paired members lack. With forWriting it also settles on a key to write under.
 func (r *Replica) shareKeys(forWriting bool) error {
-	plan, err := r.keys.PlanGrants(keys.Facts{Roster: r.roster, History: r.graph, ForWriting: forWriting, Rand: r.cfg.Rand, Seal: r.cfg.Seal})
+	plan, err := r.keys.PlanGrants(keys.Facts{Roster: r.roster, History: r.local.Graph, ForWriting: forWriting, Rand: r.cfg.Rand, Seal: r.cfg.Seal})
 	if err != nil {
 		return err
 	}
@@ -90,7 +86,7 @@ func (r *Replica) shareKeys(forWriting bool) error {
 func (r *Replica) hasKeys(ids []format.KeyID) bool {
 	return !slices.ContainsFunc(ids, func(id format.KeyID) bool {
 		if r.author == nil {
-			return !r.grants.Opens(r.roster, r.id, id[:])
+			return !r.grants.Opens(r.roster, r.local.ID, id[:])
 		}
 		return !r.keys.Has(id)
 	})

@@ -12,7 +12,7 @@ func TestAcceptingAPurgeWhosePairingTheSecondReleaseBeganLeavesNoValue(t *testin
 		laptop := firstFolder(t)
 		laptop.set("bank", "old")
 		phone := laptop.pair("phone", nil)
-		laptop.ok(laptop.Remove(phone.id))
+		laptop.ok(laptop.Remove(phone.local.ID))
 		phone.purge("bank")
 		phone.eraseTo(phone.checkpoint(phone.signCheckpoint(unaltered).Hash))
 		again := laptop.pairLocked("again", phone)

@@ -58,7 +58,7 @@ func (k *checkpoint) mayHaveLacksOf(other *checkpoint) bool {
 // mayHaveGivenUpEdits reports whether erasing to a checkpoint may take an edit that it lacks, whole or in an older snapshot.
 func (r *Replica) mayHaveGivenUpEdits(k *checkpoint) bool {
 	lacksAsMuch := func(other *checkpoint) bool {
-		return containsAll(other.Op.Without, k.Op.Without) && (other.Op.Lacks == nil || !other.mayHaveLacksOf(k))
+		return history.ContainsAll(other.Op.Without, k.Op.Without) && (other.Op.Lacks == nil || !other.mayHaveLacksOf(k))
 	}
 	if k.Op.Without == nil || slices.ContainsFunc(r.checkpoints, func(other *checkpoint) bool { return other.Erased && lacksAsMuch(other) }) {
 		return false
@@ -70,7 +70,7 @@ func (r *Replica) mayHaveGivenUpEdits(k *checkpoint) bool {
 	hasLacked := func(earlier *checkpoint) bool {
 		return !lacksAsMuch(earlier) && r.supersedes(k, earlier) && (runs == nil || earlier.mayHaveLacksOf(k))
 	}
-	return slices.ContainsFunc(r.graph.Log(), isLacked) || slices.ContainsFunc(append(r.invalidatedBases(), r.usable...), hasLacked)
+	return slices.ContainsFunc(r.local.Graph.Log(), isLacked) || slices.ContainsFunc(append(r.invalidatedBases(), r.usable...), hasLacked)
 }
 
 // mayBeLastToHave reports whether this device may have edits that a checkpoint lacks, and has yet to merge them.
@@ -109,7 +109,7 @@ func (r *Replica) mayBeUnder(without []format.Ref, edit format.Ref) bool {
 		tips = append(tips, k.Parents...)
 	}
 	hasNamesake := history.TopOf(tips, edit.Author) >= edit.Seq
-	return len(without) == format.MaxBases || !hasNamesake || r.graph.Under(tips).Has(edit)
+	return len(without) == format.MaxBases || !hasNamesake || r.local.Graph.Under(tips).Has(edit)
 }
 
 func (r *Replica) markSearched() {

@@ -19,15 +19,15 @@ func TestAnEditAheadOfItsKeyIsNotSummedUpUnread(t *testing.T) {
 	phone.Replica.keys.Keyring[key.ID()], phone.writeKey = key, new(key.ID())
 	phone.set("bank", "new")
 	laptop.take(phone)
-	laptop.ok(laptop.Remove(phone.id))
+	laptop.ok(laptop.Remove(phone.local.ID))
 	laptop.purge("junk")
 	laptop.WriteCheckpoint()
 	laptop.Upkeep(false)
 	if len(laptop.bases()) == 0 {
 		t.Fatal("it has erased nothing, so what follows proves nothing")
 	}
-	edit := phone.graph.Tips(phone.id)[0]
-	if unread := laptop.Status().Unreadable; unread != 1 || laptop.setOf(laptop.checkpoints...).Has(edit) || laptop.graph.Get(edit.Hash) == nil {
+	edit := phone.local.Graph.Tips(phone.local.ID)[0]
+	if unread := laptop.Status().Unreadable; unread != 1 || laptop.setOf(laptop.checkpoints...).Has(edit) || laptop.local.Graph.Get(edit.Hash) == nil {
 		t.Fatalf("it warns of %d edits, or has summed up or erased the one that it cannot read", unread)
 	}
 	laptop.Replica.keys.Keyring[key.ID()], laptop.records = key, nil
@@ -67,17 +67,17 @@ func TestALockedDeviceKeepsWhatAnOlderCheckpointMayLack(t *testing.T) {
 		nas.take(laptop)
 		nas.Lock()
 		nas.EraseOnTimeout()
-		laptop.signWithout(laptop.state(), format.Ref{Author: laptop.id, Seq: 99}, numbered)
+		laptop.signWithout(laptop.state(), format.Ref{Author: laptop.local.ID, Seq: 99}, numbered)
 		nas.catchUp(laptop)
 		for range 9 {
 			nas.wait(24 * time.Hour)
-			nas.Replica.state.Looked = nas.wall
+			nas.Replica.state.Looked = nas.local.Wall
 			nas.Upkeep(false)
 		}
-		if kept := nas.graph.Get(edit.Hash) != nil; kept == numbered || nas.HoldsLastCopies() == numbered {
+		if kept := nas.local.Graph.Get(edit.Hash) != nil; kept == numbered || nas.HoldsLastCopies() == numbered {
 			t.Fatalf("numbered: %v; the edit is kept: %v", numbered, kept)
 		}
-		if nas.unlock(); nas.graph.Get(edit.Hash) != nil || nas.HoldsLastCopies() {
+		if nas.unlock(); nas.local.Graph.Get(edit.Hash) != nil || nas.HoldsLastCopies() {
 			t.Errorf("numbered: %v; it does not erase after an unlock", numbered)
 		}
 	}

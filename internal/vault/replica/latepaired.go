@@ -27,7 +27,7 @@ func (r *Replica) trustPairingOf(p *Peer) {
 func (r *Replica) doubtedPairing(p *Peer) act {
 	m := p.Member
 	for range r.roster.Members { // The founder admits itself.
-		a, n := r.acts[m.Admission.Hash], r.graph.Get(m.Admission.Hash)
+		a, n := r.acts[m.Admission.Hash], r.local.Graph.Get(m.Admission.Hash)
 		if a != nil && a.pos > r.state.Trusted && n != nil && n.Local && a.Kind == format.Admit && a.Author != r.roster.Paper.ID && !isRenewal(a.Revision) {
 			return *a
 		}

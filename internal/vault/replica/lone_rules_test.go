@@ -47,7 +47,7 @@ func TestWhatIsSalvagedFollowsALaterEdit(t *testing.T) {
 	first, err := format.ParseRevision(laptop.Vault(), laptop.signed(laptop.set("bank", "first")))
 	phone.take(laptop)
 	desk.take(laptop)
-	desk.ok(errors.Join(err, desk.Remove(phone.id)))
+	desk.ok(errors.Join(err, desk.Remove(phone.local.ID)))
 	laptop.wait(time.Hour)
 	phone.set("bank", "between")
 	phone.set("bank", "last")

@@ -159,7 +159,7 @@ func (r *Replica) takeStrangersDismissal(m *Mail) {
 	}
 	acts, roster := r.trial(m, isIntact)
 	acts = thatCount(acts, roster)
-	if len(acts) > 0 && !r.rosterOf(slices.Concat(r.roster.Acts, acts)).Get(r.id).Paired() && !r.setsAside(acts, roster) {
+	if len(acts) > 0 && !r.rosterOf(slices.Concat(r.roster.Acts, acts)).Get(r.local.ID).Paired() && !r.setsAside(acts, roster) {
 		r.enact(acts...)
 	}
 }

@@ -43,7 +43,7 @@ func (r *Replica) missingHaveNoAuthor() bool {
 // editedLast reports whether the newest revision is this device's edit. A command that ends a wait may be the only time
 // that the device is unlocked, so it cannot wait to be in touch.
 func (r *Replica) editedLast() bool {
-	log := r.graph.Log()
+	log := r.local.Graph.Log()
 	return len(log) > 0 && log[len(log)-1].Local && log[len(log)-1].Kind == format.Edit
 }
 

@@ -55,7 +55,7 @@ func (r *Replica) copyLostSeals() {
 		}
 		copies := h.lostPurges(state, base, theirs)
 		for _, b := range r.unmergedOld(theirs) {
-			o := carriedEdit{Ref: refOf(b.Origin)}
+			o := carriedEdit{Ref: records.RefOf(b.Origin)}
 			if b.Original.Seq != 0 {
 				o.Original = &b.Original
 			}
@@ -77,7 +77,7 @@ func (r *Replica) unmergedOld(theirs *records.State) []records.Batch {
 		return nil
 	}
 	return slices.DeleteFunc(theirs.Bare(), func(b records.Batch) bool {
-		return !r.isOld(b.Origin) || r.hasOld(refOf(b.Origin)) || r.doubtsOld(refOf(b.Origin))
+		return !r.local.IsOld(b.Origin) || r.hasOld(records.RefOf(b.Origin)) || r.doubtsOld(records.RefOf(b.Origin))
 	})
 }
 
@@ -88,5 +88,5 @@ func (h *rejoining) lostPurges(state *records.State, k *checkpoint, theirs *reco
 		return nil
 	}
 	summary := h.summaryOf(k)
-	return h.deletesFor(state, k, theirs, func(o records.Origin) bool { return h.isOld(o) && summary.MayCover(o) })
+	return h.deletesFor(state, k, theirs, func(o records.Origin) bool { return h.local.IsOld(o) && summary.MayCover(o) })
 }

@@ -19,7 +19,7 @@ func TestAPurgeInALostSealIsCarriedOver(t *testing.T) {
 		laptop.sealLoose()
 		phone.catchUp(laptop)
 		nas.catchUp(laptop)
-		purge, err := laptop.state().Purge(laptop.wall, laptop.cfg.Rand, "bank")
+		purge, err := laptop.state().Purge(laptop.local.Wall, laptop.cfg.Rand, "bank")
 		laptop.ok(err)
 		chunks := phone.withholdSeal(laptop, laptop.oldSequel(other, purge))
 		nas.take(phone)
@@ -28,7 +28,7 @@ func TestAPurgeInALostSealIsCarriedOver(t *testing.T) {
 		if !lost {
 			phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
 		}
-		laptop.ok(laptop.Remove(phone.id))
+		laptop.ok(laptop.Remove(phone.local.ID))
 		phone.unlock()
 		nas.wait(time.Hour)
 		invalidated := phone.signCheckpoint(unaltered)

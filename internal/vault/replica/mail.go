@@ -123,7 +123,7 @@ func parseRevisions(vault format.Hash, signed []format.Signed) ([]*format.Revisi
 // letter may make an unknown sender paired; checking them costs signatures.
 func (r *Replica) Vet(m *Mail, strangers bool) bool {
 	m.Sender = r.roster.ByLinkKey(m.Key, m.claimed())
-	if m.Letter == nil || m.Sender != nil && m.Sender.ID == r.id {
+	if m.Letter == nil || m.Sender != nil && m.Sender.ID == r.local.ID {
 		return false
 	}
 	if !m.Sender.Paired() && strangers {

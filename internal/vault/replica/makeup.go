@@ -51,11 +51,11 @@ func (r *Replica) findGivenUp() (found recovered) {
 		}
 	}
 	for _, ref := range lacked {
-		n := r.graph.Get(ref.Hash)
+		n := r.local.Graph.Get(ref.Hash)
 		if n == nil || n.Kind != format.Edit {
 			continue
 		}
-		body := r.body(n)
+		body := r.local.Body(n)
 		if _, err := r.openEdit(n, body, false); err == nil {
 			found.edits = append(found.edits, n)
 		} else if errors.Is(err, crypt.ErrNoKey) && r.mayComeToRead(n, body) {
@@ -87,7 +87,7 @@ func (r *Replica) scopeWith(found recovered) *scope {
 		return nil
 	}
 	r.doWithoutHoles(merged.state)
-	return &scope{frontier: r.graph.Frontier(), replaying: merged, makesUp: true}
+	return &scope{frontier: r.local.Graph.Frontier(), replaying: merged, makesUp: true}
 }
 
 // showsAhead reports whether the records have the given-up edits that are stored, ahead of any checkpoint. A restored

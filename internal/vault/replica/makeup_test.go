@@ -12,7 +12,7 @@ import (
 func (f *folder) signWithout(state *records.State, lacked format.Ref, numbered bool) {
 	f.ok(f.shareKeys(true))
 	state.DoWithout([]format.Ref{lacked})
-	h, chunks := f.draftCheckpoint(&scope{frontier: f.graph.Frontier(), replaying: replaying{state: state}})
+	h, chunks := f.draftCheckpoint(&scope{frontier: f.local.Graph.Frontier(), replaying: replaying{state: state}})
 	for id, data := range chunks {
 		f.storeChunk(id, data)
 	}
@@ -28,12 +28,12 @@ func (f *folder) signWithout(state *records.State, lacked format.Ref, numbered b
 // giveUpOwnEdit has a thief write a password, and show another device a checkpoint that did without it.
 func (f *folder) giveUpOwnEdit(to *folder) {
 	// A first checkpoint that lacks a made-up edit keeps the second from being checked.
-	f.signWithout(f.state(), format.Ref{Author: f.id, Seq: 99}, true)
+	f.signWithout(f.state(), format.Ref{Author: f.local.ID, Seq: 99}, true)
 	to.catchUp(f)
 	f.set("bank", "stolen")
 	empty, err := records.Load(nil, nil)
 	f.ok(err)
-	f.signWithout(empty, f.graph.Tips(f.id)[0], true)
+	f.signWithout(empty, f.local.Graph.Tips(f.local.ID)[0], true)
 	to.catchUp(f)
 }
 
@@ -42,7 +42,7 @@ func TestAGivenUpEditIsNoWayPastARemoval(t *testing.T) {
 	laptop := firstFolder(t)
 	phone, desk := laptop.pair("phone", nil), laptop.pair("desk", nil)
 	phone.take(laptop)
-	desk.ok(desk.Remove(phone.id))
+	desk.ok(desk.Remove(phone.local.ID))
 	laptop.wait(time.Hour)
 	phone.giveUpOwnEdit(laptop)
 	laptop.Upkeep(false)
@@ -59,7 +59,7 @@ func TestACopyFallsWithTheEditThatItWasMadeFrom(t *testing.T) {
 	phone := laptop.pair("phone", nil)
 	desk := laptop.pair("desk", nil)
 	phone.take(laptop)
-	desk.ok(desk.Remove(phone.id))
+	desk.ok(desk.Remove(phone.local.ID))
 	laptop.wait(time.Hour)
 	phone.giveUpOwnEdit(laptop)
 	laptop.peers = nil // as if all had agreed
@@ -80,11 +80,11 @@ func TestAKeepIsAnnounced(t *testing.T) {
 	phone, nas := laptop.pair("phone", nil), laptop.pair("nas", nil)
 	phone.set("bank", "unseen")
 	nas.take(phone)
-	laptop.ok(laptop.RemoveAsEarlier(phone.id))
+	laptop.ok(laptop.RemoveAsEarlier(phone.local.ID))
 	nas.take(laptop)
-	nas.ok(nas.KeepAsEarlier(phone.id))
+	nas.ok(nas.KeepAsEarlier(phone.local.ID))
 	laptop.take(nas)
-	notice := Finding{Kind: Membership, Devices: []format.DeviceID{nas.id, phone.id}, Detail: format.Keep.String()}
+	notice := Finding{Kind: Membership, Devices: []format.DeviceID{nas.local.ID, phone.local.ID}, Detail: format.Keep.String()}
 	if laptop.finding(notice.id()) == nil {
 		t.Error("the laptop does not say who has made the removed phone's edit apply")
 	}

@@ -53,5 +53,5 @@ func (r *Replica) HasCredentials(m *Mail) bool {
 
 func (r *Replica) staysPairedBy(m *Mail) bool {
 	_, roster := r.trial(m, func(*format.Revision) bool { return true })
-	return roster.Get(r.id).Standing() == membership.Paired
+	return roster.Get(r.local.ID).Standing() == membership.Paired
 }

@@ -54,7 +54,7 @@ func (r *Replica) Admit(device *format.Identity, consent *format.Consent, was ..
 
 // admit has w admit the device that this replica is about to become.
 func (r *Replica) admit(w writer, op *format.Op) error {
-	if w.id == r.id {
+	if w.id == r.local.ID {
 		op.Renewal = max(r.counter, r.state.Lease, 1)
 	}
 	return r.signAdmission(w, op)
@@ -97,7 +97,7 @@ func (r *Replica) approvalsOf(id format.DeviceID) (approvals []format.Header) {
 		targets = slices.Compact([]format.DeviceID{id, targets[len(targets)-1]})
 	}
 	for _, target := range targets {
-		approvals = append(approvals, format.Header{Kind: format.Approve, Author: r.id, Op: &format.Op{Target: &target, After: hashesOf(r.rollsInForce())}})
+		approvals = append(approvals, format.Header{Kind: format.Approve, Author: r.local.ID, Op: &format.Op{Target: &target, After: hashesOf(r.rollsInForce())}})
 	}
 	return approvals
 }
@@ -148,7 +148,7 @@ func (r *Replica) Removable(m *membership.Member) error {
 	switch {
 	case m == nil || m.Paper:
 		return fmt.Errorf("device: %w", ErrNotFound)
-	case m.ID == r.id:
+	case m.ID == r.local.ID:
 		return errRemovesItself
 	case m.Standing() == removed && !r.AwaitsConfirming(m):
 		return errors.New("that device has been removed already")

@@ -36,7 +36,7 @@ func (r *Replica) reportErased() {
 	lacks := slices.ContainsFunc(slices.Collect(maps.Values(r.holes.edits)), set.Has)
 	switch standing := slices.ContainsFunc(r.findings, isErasedEarly); {
 	case lacks && !standing:
-		r.Report(Finding{Kind: Contested, Devices: []format.DeviceID{r.id}, Detail: ErasedEarly})
+		r.Report(Finding{Kind: Contested, Devices: []format.DeviceID{r.local.ID}, Detail: ErasedEarly})
 		r.restartAttic()
 	case !lacks && standing && r.stillWithout() == nil:
 		r.resolveErased()

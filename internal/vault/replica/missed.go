@@ -22,11 +22,11 @@ func (r *Replica) missedByCuts() (most int) {
 		}
 		var missed []format.Ref
 		for _, tip := range p.Frontier {
-			if author := r.roster.Get(tip.Author); author != nil && !r.graph.Holds(tip) && r.isPastCut(author, tip) {
+			if author := r.roster.Get(tip.Author); author != nil && !r.local.Graph.Holds(tip) && r.isPastCut(author, tip) {
 				missed = append(missed, tip)
 			}
 		}
-		most = max(most, r.graph.Lag(missed))
+		most = max(most, r.local.Graph.Lag(missed))
 	}
 	return most
 }
@@ -34,6 +34,6 @@ func (r *Replica) missedByCuts() (most int) {
 // isPastCut reports whether a revision that is not stored here is sure to lie outside one of its author's bounds.
 func (r *Replica) isPastCut(author *membership.Member, absent format.Ref) bool {
 	return slices.ContainsFunc(author.Bounds, func(b *membership.Bound) bool {
-		return absent.Seq > history.TopOf(b.Tips, author.ID) || r.graph.HoldsAll(b.Tips)
+		return absent.Seq > history.TopOf(b.Tips, author.ID) || r.local.Graph.HoldsAll(b.Tips)
 	})
 }

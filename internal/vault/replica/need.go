@@ -44,7 +44,7 @@ func (r *Replica) NoteRepeats(m *Mail) (marked bool) {
 	for _, ref := range m.repeats {
 		i := slices.IndexFunc(r.hints, func(o format.Ref) bool { return o.Author == ref.Author })
 		switch {
-		case r.graph.Get(ref.Hash) == nil || slices.Contains(r.graph.Tips(ref.Author), ref):
+		case r.local.Graph.Get(ref.Hash) == nil || slices.Contains(r.local.Graph.Tips(ref.Author), ref):
 		case i < 0:
 			r.hints, marked = append(r.hints, ref), true
 		case r.hints[i].Seq < ref.Seq:
@@ -59,7 +59,7 @@ func (r *Replica) NoteRepeats(m *Mail) (marked bool) {
 func (r *Replica) markBranches(parents []format.Ref) (marked bool) {
 	for _, p := range parents {
 		known := func(m format.Ref) bool { return m.Author == p.Author }
-		if !r.graph.Holds(p) && p.Seq <= r.graph.Top(p.Author) && !slices.ContainsFunc(r.hints, known) {
+		if !r.local.Graph.Holds(p) && p.Seq <= r.local.Graph.Top(p.Author) && !slices.ContainsFunc(r.hints, known) {
 			r.hints, marked = append(r.hints, format.Ref{Author: p.Author}), true
 		}
 	}
@@ -77,7 +77,7 @@ func (r *Replica) MissingChunks() []format.Hash { return r.missingThatFit() }
 
 // MayLackActsOf reports whether whoever made a statement may have acts or checkpoints that are not stored here.
 func (r *Replica) MayLackActsOf(s *format.SignedStatement) bool {
-	return s.Roster != r.roster.Digest || !r.graph.HoldsAll(s.Frontier()) && slices.ContainsFunc(s.Bases, func(h format.Digest) bool {
+	return s.Roster != r.roster.Digest || !r.local.Graph.HoldsAll(s.Frontier()) && slices.ContainsFunc(s.Bases, func(h format.Digest) bool {
 		return !slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Hash.Short() == h })
 	})
 }

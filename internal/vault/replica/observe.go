@@ -32,15 +32,15 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 	r.traceExchange(p, s.Counter, frontier)
 	moved := !slices.Equal(frontier, p.Frontier) || s.Roster != p.Stated.Roster || s.Restored != p.Stated.Restored ||
 		!slices.Equal(s.Bases, p.Stated.Bases) || !slices.Equal(s.Uses, p.Stated.Uses) || !slices.Equal(s.Holes, p.Stated.Holes)
-	if moved || r.Since(p.NewsAt) > time.Hour {
-		p.News, p.NewsAt = s.Counter, r.wall
+	if moved || r.local.Since(p.NewsAt) > time.Hour {
+		p.News, p.NewsAt = s.Counter, r.local.Wall
 	}
 	if r.regressed(p.Frontier, frontier) {
-		p.Twin, p.TwinAt = r.sharedTips(p.Stated.Statement.Frontier(), frontier), r.wall
+		p.Twin, p.TwinAt = r.local.Graph.SharedTips(p.Stated.Statement.Frontier(), frontier), r.local.Wall
 	}
 	r.rememberBranch(p)
 	otherGaps := !sameGaps(p.Stated, s)
-	p.Stated, p.Frontier, p.Statement, p.Arrived = s, frontier, s.Raw, r.wall
+	p.Stated, p.Frontier, p.Statement, p.Arrived = s, frontier, s.Raw, r.local.Wall
 	if otherGaps {
 		r.unsate(p)
 	}
@@ -55,12 +55,12 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 	r.tx.MarkIf(moved && r.holes.digest != nil, txn.Checkpoints) // The peer may use one that is lacking here.
 	r.cfg.Observer.Unsaved(moved)
 	r.cfg.Observer.Heard(p, moved)
-	if row := s.Row(r.id); row != nil {
+	if row := s.Row(r.local.ID); row != nil {
 		p.Stranger = false
 		r.hearOfSelf(p, row)
 	}
 	known := p.apart && !moved
-	if p.apart = !r.graph.HoldsAll(frontier) && r.graph.Lead(r.atMost(p)) > 0; p.apart {
+	if p.apart = !r.local.Graph.HoldsAll(frontier) && r.local.Graph.Lead(r.atMost(p)) > 0; p.apart {
 		r.diverged(p, known)
 	} else if p.incomplete {
 		r.deferComparison(p)
@@ -80,29 +80,21 @@ func (r *Replica) diverged(p *Peer, known bool) {
 // regressed reports whether a device's new frontier is known to lack a tip of its old one.
 func (r *Replica) regressed(old, next []format.Ref) bool {
 	return slices.ContainsFunc(old, func(t format.Ref) bool {
-		return !slices.Contains(next, t) && r.graph.Holds(t) && !r.graph.Cover(t.Author, next, history.Likely).HasRef(t)
+		return !slices.Contains(next, t) && r.local.Graph.Holds(t) && !r.local.Graph.Cover(t.Author, next, history.Likely).HasRef(t)
 	})
-}
-
-// sharedTips returns those tips of two frontiers that both contain. The next statement may come from either copy of a device.
-func (r *Replica) sharedTips(a, b []format.Ref) []format.Ref {
-	outside := func(t format.Ref) bool {
-		return !r.graph.Cover(t.Author, a, history.Likely).HasRef(t) || !r.graph.Cover(t.Author, b, history.Likely).HasRef(t)
-	}
-	shared := slices.DeleteFunc(slices.Concat(a, b), outside)
-	slices.SortFunc(shared, format.Ref.Compare)
-	return slices.Compact(shared)
 }
 
 // hearOfSelf takes in what a peer says about this device. A tip that is unknown here is only a reason to fetch.
 func (r *Replica) hearOfSelf(p *Peer, row *format.Row) {
 	// A peer that has a branch unknown here may have taken that one's word for part of ours.
-	foreign := slices.ContainsFunc(row.Tips, func(t format.Tip) bool { return !r.graph.Holds(format.Ref{Author: r.id, Seq: t.Seq, Hash: t.Hash}) })
+	foreign := slices.ContainsFunc(row.Tips, func(t format.Tip) bool {
+		return !r.local.Graph.Holds(format.Ref{Author: r.local.ID, Seq: t.Seq, Hash: t.Hash})
+	})
 	if foreign {
 		r.trustPairingOf(p)
 	}
 	for _, t := range row.Tips {
-		if n := r.graph.Get(t.Hash); n != nil && n.Local && !foreign {
+		if n := r.local.Graph.Get(t.Hash); n != nil && n.Local && !foreign {
 			r.state.Acked = max(r.state.Acked, n.Pos)
 		}
 	}
@@ -120,8 +112,8 @@ func (r *Replica) hearOfSelf(p *Peer, row *format.Row) {
 		}
 		return
 	}
-	if r.echoed(p, row.Echo, row.EchoTime) && r.Since(p.Heard) < time.Minute {
-		p.Skew, p.Measured = p.Stated.Time-r.wall, true
+	if r.echoed(p, row.Echo, row.EchoTime) && r.local.Since(p.Heard) < time.Minute {
+		p.Skew, p.Measured = p.Stated.Time-r.local.Wall, true
 	}
 }
 
@@ -150,7 +142,7 @@ const lastPrintable = 253402214400000
 func (r *Replica) Unchanged(p *Peer, heard Issued) {
 	r.echoed(p, heard.Counter, heard.Time)
 	r.traceExchange(p, p.Stated.Counter, p.Frontier)
-	p.Arrived = r.wall
+	p.Arrived = r.local.Wall
 	r.tx.Mark(txn.Status)
 	r.Touch()
 }

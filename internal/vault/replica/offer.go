@@ -17,9 +17,9 @@ func (r *Replica) Unsent() []*history.Node {
 	}
 	if r.state.Restored != 0 {
 		// Peers' tips are ahead of ours, but on the branch that was lost.
-		return Whole(slices.DeleteFunc(slices.Clone(r.graph.Chain(r.id)), func(n *history.Node) bool { return !n.Local || n.Pos <= r.state.Acked }), InlineLimit)
+		return Whole(slices.DeleteFunc(slices.Clone(r.local.Graph.Chain(r.local.ID)), func(n *history.Node) bool { return !n.Local || n.Pos <= r.state.Acked }), InlineLimit)
 	}
-	return Whole(r.graph.Outside(r.id, r.PeerTips(), history.Likely), InlineLimit)
+	return Whole(r.local.Graph.Outside(r.local.ID, r.PeerTips(), history.Likely), InlineLimit)
 }
 
 func (r *Replica) PeerTips() (tips []format.Ref) {
@@ -40,8 +40,8 @@ func (r *Replica) actsFor(p *Peer) []*act {
 			if p.Lists(a.Hash) {
 				continue
 			}
-			n := r.graph.Get(a.Hash)
-			passed := n != nil && r.graph.Covers(p.Frontier, n, history.Proved)
+			n := r.local.Graph.Get(a.Hash)
+			passed := n != nil && r.local.Graph.Covers(p.Frontier, n, history.Proved)
 			// Its tips may have passed an act by links alone. Only its list shows that, and no history will bring it.
 			if n == nil || passed && p.HasListed() || !passed && (all || a.Kind.IsMembership()) {
 				acts = append(acts, a)
@@ -63,7 +63,7 @@ func inSendingOrder(acts []*act) []*act {
 // basesFor returns the checkpoints that a peer needs in place of history that is not stored here.
 func (r *Replica) basesFor(p *Peer) []*checkpoint {
 	return r.checkpointsThat(func(k *checkpoint) bool {
-		return k.Base && !slices.Contains(p.Stated.Bases, k.Hash.Short()) && !r.graph.Under(p.Frontier).Has(k.Ref())
+		return k.Base && !slices.Contains(p.Stated.Bases, k.Hash.Short()) && !r.local.Graph.Under(p.Frontier).Has(k.Ref())
 	})
 }
 
@@ -79,18 +79,18 @@ func revisionsOf(acts []*act) []*format.Revision {
 // chain as branched, a tip that is unknown here vouches for nothing.
 func (r *Replica) RevisionsFor(p *Peer) []*history.Node {
 	misleads := func(t format.Ref) bool {
-		return !r.graph.Holds(t) && slices.ContainsFunc(p.Hints, func(m format.Ref) bool { return m.Author == t.Author })
+		return !r.local.Graph.Holds(t) && slices.ContainsFunc(p.Hints, func(m format.Ref) bool { return m.Author == t.Author })
 	}
-	return r.graph.Lacking(slices.DeleteFunc(slices.Concat(p.Frontier, p.Hints), misleads), history.Likely)
+	return r.local.Graph.Lacking(slices.DeleteFunc(slices.Concat(p.Frontier, p.Hints), misleads), history.Likely)
 }
 
 // RevisionsForCopyOf returns what a peer's clone may lack. The two share a slot and a counter, so
 // the latest statement speaks for only one of them.
 func (r *Replica) RevisionsForCopyOf(p *Peer) []*history.Node {
-	if p.TwinAt == 0 || r.Since(p.TwinAt) > wire.Retention {
+	if p.TwinAt == 0 || r.local.Since(p.TwinAt) > wire.Retention {
 		return nil
 	}
-	return r.graph.Lacking(slices.Concat(p.Twin, format.TipsOf(p.Stated.Implied)), history.Likely)
+	return r.local.Graph.Lacking(slices.Concat(p.Twin, format.TipsOf(p.Stated.Implied)), history.Likely)
 }
 
 // ActsFor returns the acts and checkpoints that some peers may lack and cannot, or should not, wait to
@@ -118,5 +118,5 @@ func (r *Replica) MayWant(p *Peer) bool {
 		return true
 	}
 	hasAttachments := func(k *checkpoint) bool { return k.Base && len(k.attachments()) > 0 }
-	return r.Since(p.Known) < checkpointGrace && slices.ContainsFunc(r.checkpoints, hasAttachments)
+	return r.local.Since(p.Known) < checkpointGrace && slices.ContainsFunc(r.checkpoints, hasAttachments)
 }

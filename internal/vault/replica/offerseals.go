@@ -16,12 +16,12 @@ func (r *Replica) SealedChunksFor(p *Peer) []format.Hash {
 	}
 	var chunks []format.Hash
 	essential, held := map[format.Hash]bool{}, r.sealedAt(p)
-	for _, n := range sealsAmong(r.graph.Log()) {
+	for _, n := range sealsAmong(r.local.Graph.Log()) {
 		for _, h := range r.chunksOfSeal(n).essential {
 			essential[h] = true
 		}
 	}
-	for _, n := range sealsAmong(r.graph.Lacking(p.Frontier, history.Likely)) {
+	for _, n := range sealsAmong(r.local.Graph.Lacking(p.Frontier, history.Likely)) {
 		chunks = append(chunks, r.chunksOfSeal(n).essential...)
 	}
 	wanted := slices.DeleteFunc(slices.Clone(p.Wants), func(h format.Hash) bool { return !essential[h] })
@@ -46,8 +46,8 @@ func (r *Replica) sealedAt(p *Peer) map[format.Hash]bool {
 	if p.Stated.Bases != nil {
 		return held // It may have erased them.
 	}
-	for _, n := range sealsAmong(r.graph.Log()) {
-		if r.graph.Covers(p.Frontier, n, history.Likely) && statesWhole(p, n) {
+	for _, n := range sealsAmong(r.local.Graph.Log()) {
+		if r.local.Graph.Covers(p.Frontier, n, history.Likely) && statesWhole(p, n) {
 			for _, h := range n.Chunks {
 				held[h] = true
 			}

@@ -29,7 +29,7 @@ type traced struct {
 
 // lineage does without what has rotted, as without what has yet to arrive, since each start needs it.
 func (r *Replica) lineage() *traced {
-	nodes := slices.DeleteFunc(sealsAmong(r.graph.Log()), func(n *history.Node) bool { return !r.chunks.CanRead(r.chunksOfSeal(n).essential) })
+	nodes := slices.DeleteFunc(sealsAmong(r.local.Graph.Log()), func(n *history.Node) bool { return !r.chunks.CanRead(r.chunksOfSeal(n).essential) })
 	checkpoints := r.checkpointsThat(func(k *checkpoint) bool { return k.Verdict != refuted && r.chunks.CanRead(k.summaryChunks()) })
 	var sources []format.Hash
 	for _, n := range nodes {
@@ -88,7 +88,7 @@ func (r *Replica) oldCuts() (cuts []format.Cut) {
 		return nil
 	}
 	for _, m := range r.lastRoster().Members {
-		if !m.Paired() && m.ID != r.id && r.admittedOld(m.ID) {
+		if !m.Paired() && m.ID != r.local.ID && r.admittedOld(m.ID) {
 			cuts = append(cuts, format.Cut{Device: m.ID, Tips: r.oldKept(m)})
 		}
 	}
@@ -98,7 +98,7 @@ func (r *Replica) oldCuts() (cuts []format.Cut) {
 // oldKept returns a member's kept tips of version 1. It has those that lead to others too, if they fit: a merge
 // reads fewer seals and summaries than lineage does, and may not know the way from one to the other.
 func (r *Replica) oldKept(m *membership.Member) []format.Ref {
-	tips := slices.DeleteFunc(allTips(m), r.graph.Holds)
+	tips := slices.DeleteFunc(allTips(m), r.local.Graph.Holds)
 	if len(m.Bounds) > 1 {
 		allowed := r.oldAllowed(m.Bounds)
 		beyond := func(t format.Ref) bool { return !allowed(t) }
@@ -141,7 +141,7 @@ func (r *Replica) oldEnds(refs []format.Ref) []format.Ref {
 
 // tipsToCut returns all that this device has of another.
 func (r *Replica) tipsToCut(id format.DeviceID) []format.Ref {
-	tips := r.graph.Tips(id)
+	tips := r.local.Graph.Tips(id)
 	if r.admittedOld(id) {
 		tips = slices.Concat(tips, r.lineage().withinReach(r.lineage().Tips(id)))
 	}
@@ -180,7 +180,7 @@ func (v vouching) oldTips() (tips []format.Ref) {
 			}
 		}
 	}
-	for _, n := range sealsAmong(v.graph.Log()) {
+	for _, n := range sealsAmong(v.local.Graph.Log()) {
 		take(t.brought[n.Hash], false)
 	}
 	for _, k := range v.bases() {
@@ -199,7 +199,7 @@ func (r *Replica) oldShown() func(format.Ref) bool {
 		if _, ok := covers[ref.Author]; i >= 0 && !ok {
 			covers[ref.Author] = r.lineage().Cover(cuts[i].Tips)
 		}
-		return !r.graph.Holds(ref) && (i < 0 || covers[ref.Author].Has(ref))
+		return !r.local.Graph.Holds(ref) && (i < 0 || covers[ref.Author].Has(ref))
 	}
 }
 

@@ -24,8 +24,8 @@ func (r *Replica) oldErasureDue() bool {
 // aloneWithSealUnder reports whether a checkpoint includes a seal that it has missed, or one of this device's
 // that no peer has fetched yet. Unlike an edit, a seal has its values in its chunks, and those go when it is erased.
 func (r *Replica) aloneWithSealUnder(k *checkpoint) bool {
-	return r.missedSeals(k) != nil || slices.ContainsFunc(sealsAmong(r.graph.Chain(r.id)), func(n *history.Node) bool {
-		return r.setOf(k).Has(n.Ref) && r.chunks.HasAll(n.Chunks) && !r.acknowledger(r.id)(n)
+	return r.missedSeals(k) != nil || slices.ContainsFunc(sealsAmong(r.local.Graph.Chain(r.local.ID)), func(n *history.Node) bool {
+		return r.setOf(k).Has(n.Ref) && r.chunks.HasAll(n.Chunks) && !r.acknowledger(r.local.ID)(n)
 	})
 }
 
@@ -37,7 +37,7 @@ type storedSeal struct {
 // sealsIn returns the stored seals in a set that are not final.
 func (r *Replica) sealsIn(set history.Set) (all []storedSeal) {
 	final := r.finality()
-	for _, n := range sealsAmong(r.graph.Log()) {
+	for _, n := range sealsAmong(r.local.Graph.Log()) {
 		if set.Has(n.Ref) && !final.hasSeal(n) {
 			all = append(all, storedSeal{n, r.chunksOfSeal(n)})
 		}
@@ -65,7 +65,7 @@ func (r *Replica) pastOfSeals(p *past) (applies func(format.Ref) bool, snapshots
 	for _, rev := range p.seals {
 		packs = append(packs, rev.Chunks[:rev.Op.Packed])
 	}
-	for _, n := range sealsAmong(r.graph.Log()) {
+	for _, n := range sealsAmong(r.local.Graph.Log()) {
 		packs = append(packs, r.chunksOfSeal(n).pack)
 	}
 	var seals []*legacy.Seal
@@ -76,13 +76,13 @@ func (r *Replica) pastOfSeals(p *past) (applies func(format.Ref) bool, snapshots
 	}
 	p.edits = append(p.edits, legacy.EditsIn(seals)...)
 	newApplies, oldApplies := r.applier(), r.oldShown()
-	return func(ref format.Ref) bool { return oldApplies(ref) || r.graph.Holds(ref) && newApplies(ref) }, r.oldSnapshots(p, seals)
+	return func(ref format.Ref) bool { return oldApplies(ref) || r.local.Graph.Holds(ref) && newApplies(ref) }, r.oldSnapshots(p, seals)
 }
 
 func (r *Replica) pastChunks(p *past) func(format.Hash) []byte {
 	return func(h format.Hash) []byte {
 		if r.chunks.Has(h) {
-			return r.readChunk(h)
+			return r.local.ReadChunk(h)
 		}
 		return p.pieces[h]
 	}
@@ -92,7 +92,7 @@ func (r *Replica) pastChunks(p *past) func(format.Hash) []byte {
 func (r *Replica) sealedCarriedEdits() (edits []carriedEdit, summarizers []format.DeviceID) {
 	seals, _ := r.unpack(r.sealsOutside(r.usableBases()), r.applier())
 	for _, rev := range legacy.EditsIn(seals) {
-		o := carriedEdit{Ref: rev.Ref(), Time: rev.Time, Body: rev.Raw.Body, Chunks: rev.Chunks, Store: &r.id, Source: fromEdit}
+		o := carriedEdit{Ref: rev.Ref(), Time: rev.Time, Body: rev.Raw.Body, Chunks: rev.Chunks, Store: &r.local.ID, Source: fromEdit}
 		if rev.Whole() && r.authentic(r.roster, rev) == nil {
 			o.Signed = &format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}
 		}

@@ -12,7 +12,7 @@ func TestAKeepNamesAnOldTipThatAMergeCanReach(t *testing.T) {
 	nas, desk := laptop.pair("nas", nil), laptop.pair("desk", nil)
 	phone.take(laptop)
 	nas.take(laptop)
-	phone.ok(phone.Remove(desk.id))
+	phone.ok(phone.Remove(desk.local.ID))
 
 	edit := laptop.oldEdit("bank", "old", laptop.author.Sign)
 	laptop.ok(laptop.sealFor(nas, edit))
@@ -20,9 +20,9 @@ func TestAKeepNamesAnOldTipThatAMergeCanReach(t *testing.T) {
 	desk.ok(desk.sealFor(laptop, laptop.oldSequel(edit, laptop.draft("mail", "later"))))
 	nas.takeOnlyCheckpointOf(desk)
 
-	phone.ok(phone.Remove(laptop.id))
+	phone.ok(phone.Remove(laptop.local.ID))
 	nas.take(phone)
 	// As a recovery does, which was showing all that the checkpoint has.
-	nas.signKeeps(func(ref format.Ref) bool { return !nas.graph.Holds(ref) })
+	nas.signKeeps(func(ref format.Ref) bool { return !nas.local.Graph.Holds(ref) })
 	nas.expect([]string{"old"}, "later")
 }

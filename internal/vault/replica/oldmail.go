@@ -95,7 +95,7 @@ func (r *Replica) FinishOldLetters() (err error) {
 		return nil
 	case !r.chunks.HasAll(loose.Snapshots()):
 		err = errOldSnapshot
-	case !r.Self().Paired() || r.state.Joining != nil || r.checkSeal(r.id) != nil:
+	case !r.Self().Paired() || r.state.Joining != nil || r.checkSeal(r.local.ID) != nil:
 		err = errOldLetter
 	default:
 		r.sealLoose()

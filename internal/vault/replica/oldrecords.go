@@ -29,7 +29,7 @@ func (r *Replica) summaryOf(k *checkpoint) *legacy.Summary {
 	if !r.chunks.HasAll(k.summaryChunks()) {
 		return new(legacy.Summary)
 	}
-	return readSummary(k, r.readChunk)
+	return readSummary(k, r.local.ReadChunk)
 }
 
 func readSummary(k *checkpoint, chunk func(format.Hash) []byte) *legacy.Summary {
@@ -44,7 +44,7 @@ func readSummary(k *checkpoint, chunk func(format.Hash) []byte) *legacy.Summary 
 // It also counts the seals and edits that it can still expect to read.
 func (r *Replica) mergeOld(checkpoints []*checkpoint, bases []records.Base, nodes []*history.Node, by judge) (*legacy.Merged, int) {
 	seals, unreadable := r.unpack(sealsAmong(nodes), by.applies)
-	in := legacy.Sources{Seals: seals, Cuts: by.oldCuts, IsNew: r.graph.Holds}
+	in := legacy.Sources{Seals: seals, Cuts: by.oldCuts, IsNew: r.local.Graph.Holds}
 	for _, a := range r.roster.Acts {
 		if a.Version == legacy.Version {
 			in.Acts = append(in.Acts, a.Ref())
@@ -55,7 +55,7 @@ func (r *Replica) mergeOld(checkpoints []*checkpoint, bases []records.Base, node
 	}
 	opener := r.keys.Opener()
 	in.Open = func(rev *format.Revision) []byte {
-		plain, lacksKey := r.openOld(opener, rev, r.readChunk)
+		plain, lacksKey := r.openOld(opener, rev, r.local.ReadChunk)
 		if lacksKey {
 			unreadable++
 		}
@@ -78,7 +78,7 @@ func (r *Replica) openOld(opener *crypt.Opener, rev *format.Revision, chunk func
 		label, parts = "snapshot", contentsOf(legacy.SnapshotOf(rev), chunk)
 	}
 	for sealed := range parts {
-		part, err := opener.OpenInPlace(r.contentContext(label, rev.Author), bytes.Clone(sealed))
+		part, err := opener.OpenInPlace(r.local.ContentContext(label, rev.Author), bytes.Clone(sealed))
 		if err != nil {
 			return nil, errors.Is(err, crypt.ErrNoKey) && (r.roster.Get(rev.Author).Paired() || r.expectsKey(sealed))
 		}
@@ -96,11 +96,11 @@ func (r *Replica) doubtsOld(ref format.Ref) bool {
 
 // mayBeInSealHole reports whether a revision is of version 1, and may be in a seal that is held only as a link.
 func (r *Replica) mayBeInSealHole(ref format.Ref) bool {
-	if !r.beganOld() || r.graph.Holds(ref) || r.hasOld(ref) {
+	if !r.beganOld() || r.local.Graph.Holds(ref) || r.hasOld(ref) {
 		return false
 	}
 	for _, hole := range r.holes.edits {
-		if link, _ := r.graph.Link(hole); link.Imprint.Kind() == format.Seal {
+		if link, _ := r.local.Graph.Link(hole); link.Imprint.Kind() == format.Seal {
 			return true
 		}
 	}
@@ -119,8 +119,8 @@ func (r *Replica) differsOnlyInDoubt(k *checkpoint, inputs int, ours replaying, 
 	// Its author may have merged a seal that is erased here, in place of the checkpoint that it was erased to.
 	// Or it may have joined a checkpoint that is no input here, as one that lacks some edits is not.
 	joined := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(earlier *checkpoint) bool { return !r.supersedes(k, earlier) }))
-	byAnotherWay := inputs > 1 || len(joined) > 1 || ours.state.HoldsForGood(r.isOld)
-	return (overSeal || byAnotherWay) && records.AgreeBeyondDoubt(ours.state, theirs, r.isOld)
+	byAnotherWay := inputs > 1 || len(joined) > 1 || ours.state.HoldsForGood(r.local.IsOld)
+	return (overSeal || byAnotherWay) && records.AgreeBeyondDoubt(ours.state, theirs, r.local.IsOld)
 }
 
 // suspicionMayLift reports whether a snapshot may be suspect only for the moment, so that a checkpoint should not
@@ -129,17 +129,15 @@ func (r *Replica) suspicionMayLift(old *legacy.Merged) bool {
 	if old == nil || !old.Suspect {
 		return false
 	}
-	recent := slices.ContainsFunc(r.sealsOutside(r.active), func(n *history.Node) bool { return r.Since(n.Stored) < sealPatience })
+	recent := slices.ContainsFunc(r.sealsOutside(r.active), func(n *history.Node) bool { return r.local.Since(n.Stored) < sealPatience })
 	for _, a := range r.roster.Of(format.Remove) {
-		if p := r.peer(a.Author); a.Version == format.Version && p != nil && !r.knownAbsent(p) && !r.graph.Holds(a.Ref()) {
+		if p := r.peer(a.Author); a.Version == format.Version && p != nil && !r.knownAbsent(p) && !r.local.Graph.Holds(a.Ref()) {
 			return true
 		}
-		recent = recent || r.Since(r.acts[a.Hash].stored) < sealPatience
+		recent = recent || r.local.Since(r.acts[a.Hash].stored) < sealPatience
 	}
 	return recent && slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.NotUpgraded(p) && p.Stated.Roster != r.roster.Digest })
 }
-
-func (r *Replica) isOld(o records.Origin) bool { return !r.graph.Holds(refOf(o)) }
 
 // addSummary adds to a draft checkpoint, after its snapshot, what the records have seen of version 1.
 func addSummary(h *format.Header, made map[format.Hash][]byte, old *legacy.Merged) {

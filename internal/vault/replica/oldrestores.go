@@ -23,14 +23,14 @@ type unreserved struct {
 func (r *Replica) noteUnreserved() {
 	seen := map[format.DeviceID]uint64{}
 	for _, id := range r.ownIdentities() {
-		seq := r.graph.Top(id)
+		seq := r.local.Graph.Top(id)
 		for _, p := range r.peers {
-			if seq = min(seq, history.TopOf(p.Frontier, id)); !r.graph.HoldsAll(p.Frontier) {
+			if seq = min(seq, history.TopOf(p.Frontier, id)); !r.local.Graph.HoldsAll(p.Frontier) {
 				seq = 0 // What it has yet to send may be from before it saw any.
 			}
 		}
 		unseen := func(n *history.Node) bool { return n.Kind == format.Edit && n.Seq > seq }
-		if r.graph.Floor(id) > seq || slices.ContainsFunc(r.graph.Chain(id), unseen) {
+		if r.local.Graph.Floor(id) > seq || slices.ContainsFunc(r.local.Graph.Chain(id), unseen) {
 			seen[id] = seq
 		}
 	}
@@ -64,7 +64,7 @@ func (r *Replica) reserveOldRestores() error {
 		return err
 	}
 	then.SetStore(r.HoldsChunk)
-	draft, err := then.Reserve(r.wall, r.cfg.Rand, ids)
+	draft, err := then.Reserve(r.local.Wall, r.cfg.Rand, ids)
 	if err == nil {
 		_, err = r.Save(draft)
 	}

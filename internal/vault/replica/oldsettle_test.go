@@ -14,13 +14,13 @@ func TestASettleLeavesOutOldEditsThatAreKnownOnlyByName(t *testing.T) {
 	chunks := laptop.withholdSeal(phone, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	desk.take(laptop)
 	laptop.ok(laptop.tell(desk, &format.Letter{Chunks: chunks}))
-	phone.ok(phone.Remove(laptop.id))
+	phone.ok(phone.Remove(laptop.local.ID))
 	checkpoint := func() {
 		desk.ok(desk.shareKeys(true))
 		k := desk.checkpoint(desk.signCheckpoint(unaltered).Hash)
 		phone.take(desk)
 		for _, h := range k.essentialChunks() {
-			phone.storeChunk(h, desk.readChunk(h))
+			phone.storeChunk(h, desk.local.ReadChunk(h))
 		}
 		phone.tx.Mark(txn.Checkpoints)
 		phone.review()

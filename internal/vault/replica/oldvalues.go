@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -24,13 +25,13 @@ func (r *Replica) cappedIn(some []*checkpoint) (tips []format.Ref) {
 		tips = append(tips, k.capped()...)
 	}
 	slices.SortFunc(tips, format.Ref.Compare)
-	return r.graph.Ends(slices.DeleteFunc(slices.Compact(tips), func(t format.Ref) bool { return !r.graph.Holds(t) }))
+	return r.local.Graph.Ends(slices.DeleteFunc(slices.Compact(tips), func(t format.Ref) bool { return !r.local.Graph.Holds(t) }))
 }
 
 // cappedNow is capped for a checkpoint that this device writes now. It has whole all that its bases do not stand for.
 func (r *Replica) cappedNow() []format.Ref {
 	active, bases := r.cappedIn(r.active), r.cappedIn(r.bases())
-	if holdsAll(r.graph.Under(bases), active) {
+	if history.HasAll(r.local.Graph.Under(bases), active) {
 		return active
 	}
 	return bases
@@ -43,24 +44,9 @@ func (r *Replica) mayLackOldValues(k *checkpoint) bool {
 	}
 	capped := r.cappedIn([]*checkpoint{k})
 	mayHaveMore := func(base *checkpoint) bool {
-		return base != k && (!slices.Contains(r.usable, base) || !holdsAll(r.graph.Under(r.cappedIn([]*checkpoint{base})), capped))
+		return base != k && (!slices.Contains(r.usable, base) || !history.HasAll(r.local.Graph.Under(r.cappedIn([]*checkpoint{base})), capped))
 	}
-	return slices.ContainsFunc(r.basesWithHistory(), mayHaveMore) || r.storesEditUnder(capped)
-}
-
-func (r *Replica) storesEditUnder(tips []format.Ref) bool {
-	set := r.graph.Under(tips)
-	return slices.ContainsFunc(tips, func(t format.Ref) bool {
-		for _, n := range r.graph.Chain(t.Author) {
-			if n.Seq > t.Seq {
-				break
-			}
-			if n.Kind.HasValues() && set.Has(n.Ref) {
-				return true
-			}
-		}
-		return false
-	})
+	return slices.ContainsFunc(r.basesWithHistory(), mayHaveMore) || r.local.Graph.StoresEditUnder(capped)
 }
 
 // basesWithHistory returns the bases whose old values can be believed: those in use, and invalidated ones that matched this
@@ -81,10 +67,12 @@ func (r *Replica) mayRegain() bool {
 func (r *Replica) regainOldValues(state *records.State) (found bool) {
 	applies, set := r.applier(), r.setOf(r.active...)
 	saw := func(o records.Origin) bool {
-		return set.Has(refOf(o)) || slices.ContainsFunc(r.active, func(k *checkpoint) bool { return r.summaryOf(k).Names(o) })
+		return set.Has(records.RefOf(o)) || slices.ContainsFunc(r.active, func(k *checkpoint) bool { return r.summaryOf(k).Names(o) })
 	}
 	// An edit of version 1 is not in the graph, so nothing here says that it does not apply.
-	stillApplies := func(o records.Origin) bool { return !r.graph.Holds(refOf(o)) || applies(refOf(o)) }
+	stillApplies := func(o records.Origin) bool {
+		return !r.local.Graph.Holds(records.RefOf(o)) || applies(records.RefOf(o))
+	}
 	starts := [][]*checkpoint{nil}
 	for _, base := range r.basesWithHistory() {
 		starts = append(starts, []*checkpoint{base})

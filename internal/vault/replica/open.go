@@ -1,16 +1,13 @@
 package replica
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"iter"
 
-	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 )
 
 // Load reads a device from its disk, locked.
@@ -27,6 +24,7 @@ func (r *Replica) loadAs(foreign bool) error {
 	if format.DecodeStored(data, &r.self) != nil || format.DecodeStored(r.tx.Get(kv.Meta, stateKey), &r.state) != nil {
 		return kv.ErrDamaged
 	}
+	r.local.Vault = r.self.Vault
 	switch {
 	case r.state.Layout > stateLayout:
 		return format.VersionError{Got: int(r.state.Layout)}
@@ -37,9 +35,9 @@ func (r *Replica) loadAs(foreign bool) error {
 	r.state.Layout = stateLayout
 	if err = r.loadTables(foreign); err == nil && upgraded && !foreign {
 		// An earlier release may have let damage spread. From now on the disk's own checks suffice, which cost a start far less.
-		for _, n := range r.graph.Log() {
+		for _, n := range r.local.Graph.Log() {
 			if !n.Kind.IsAct() {
-				r.checkBody(n)
+				r.local.CheckBody(n)
 			}
 		}
 		if err := r.tx.Err(); err != nil {
@@ -80,60 +78,10 @@ func (r *Replica) loadTables(foreign bool) error {
 	return nil
 }
 
-// scanned is a stored revision on its way through scan.
-type scanned struct {
-	key, value []byte
-	entry
-	revision *format.Revision
-	err      error
-}
-
-func (s *scanned) decode(vault format.Hash) {
-	if len(s.key) != 8 || format.DecodeStored(s.value, &s.entry) != nil {
-		s.err = kv.ErrDamaged
-	} else if s.revision, s.err = format.ParseRevision(vault, s.Signed); s.err != nil {
-		s.err = fmt.Errorf("%w: %w", kv.ErrDamaged, s.err)
-	}
-}
-
-// scan visits a table's revisions in order. Decoding is most of a start, so a batch of
-// them is decoded on all processors.
-func (r *Replica) scan(t kv.Table, visit func(pos uint64, e *entry, rev *format.Revision) error) error {
-	const batchSize, leastShare = 2048, 64
-	var batch []*scanned
-	drain := func() error {
-		parallel.Share(batch, len(batch)/leastShare, func(share iter.Seq2[int, *scanned]) {
-			for _, s := range share {
-				s.decode(r.self.Vault)
-			}
-		})
-		for _, s := range batch {
-			if s.err != nil {
-				return s.err
-			}
-			if err := visit(binary.BigEndian.Uint64(s.key), &s.entry, s.revision); err != nil {
-				return err
-			}
-		}
-		batch = batch[:0]
-		return nil
-	}
-	err := r.tx.Stored().Scan(t, func(key, value []byte) error {
-		if batch = append(batch, &scanned{key: key, value: value}); len(batch) < batchSize {
-			return nil
-		}
-		return drain()
-	})
-	if err != nil {
-		return err
-	}
-	return drain()
-}
-
 // load reads every table but Meta. Signatures were checked when the data arrived.
 func (r *Replica) load() error {
-	r.id = r.self.Device
-	err := r.scan(kv.Acts, func(pos uint64, e *entry, rev *format.Revision) error {
+	r.local.ID = r.self.Device
+	err := r.local.Scan(kv.Acts, func(pos uint64, e *local.Entry, rev *format.Revision) error {
 		r.acts[rev.Hash] = &act{Revision: rev, pos: pos, stored: e.Stored}
 		return nil
 	})
@@ -148,55 +96,30 @@ func (r *Replica) load() error {
 	if err = errors.Join(err, r.tx.Stored().Sizes(kv.Chunks, r.chunks.Load)); err != nil {
 		return err
 	}
-	r.graph = r.emptyGraph()
+	r.local.Graph = r.emptyGraph()
 	err = errors.Join(
-		r.scan(kv.Log, func(pos uint64, e *entry, rev *format.Revision) error {
-			if rev.Kind.IsAct() && r.acts[rev.Hash] == nil || r.graph.Add(newNode(rev, pos, e)) != nil {
+		r.local.Scan(kv.Log, func(pos uint64, e *local.Entry, rev *format.Revision) error {
+			if rev.Kind.IsAct() && r.acts[rev.Hash] == nil || r.local.Graph.Add(local.NewNode(rev, pos, e)) != nil {
 				return fmt.Errorf("%w: a revision is missing", kv.ErrDamaged)
 			}
-			if size, has := bodies[string(posKey(pos))]; !rev.Kind.IsAct() && (!has || e.Signed.Size()+size != e.Size) {
-				return errNoBody
+			if size, has := bodies[string(kv.PosKey(pos))]; !rev.Kind.IsAct() && (!has || e.Signed.Size()+size != e.Size) {
+				return local.ErrNoBody
 			}
 			return nil
 		}),
-		scanInto(r.tx.Stored(), kv.Findings, &r.findings),
-		scanInto(r.tx.Stored(), kv.CarriedEdits, &r.carriedEdits),
+		local.ScanInto(r.tx.Stored(), kv.Findings, &r.findings),
+		local.ScanInto(r.tx.Stored(), kv.CarriedEdits, &r.carriedEdits),
 		r.loadAttic(),
 		r.tx.Err(),
 	)
 	if err != nil {
 		return err
 	}
-	if r.graph.Head() != r.state.Head {
+	if r.local.Graph.Head() != r.state.Head {
 		return fmt.Errorf("%w: its history does not lead to its head", kv.ErrDamaged)
 	}
 	r.secret = addressSecret(r.acts[r.self.Vault].Revision)
 	r.buildRoster()
-	r.spareNeeded()
+	r.local.SpareNeeded()
 	return errors.Join(r.loadRotted(), r.loadProvisional())
-}
-
-var errNoBody = fmt.Errorf("%w: the contents of a revision are missing", kv.ErrDamaged)
-
-func scanInto[T any](d kv.Disk, t kv.Table, into *[]T) error {
-	return d.Scan(t, func(_, value []byte) error {
-		var v T
-		if format.DecodeStored(value, &v) != nil {
-			return kv.ErrDamaged
-		}
-		*into = append(*into, v)
-		return nil
-	})
-}
-
-func newNode(r *format.Revision, pos uint64, e *entry) *history.Node {
-	n := &history.Node{
-		Link: r.Link(), Kind: r.Kind, Parents: r.Parents, Chunks: r.Chunks, Time: r.Time,
-		Stored: e.Stored, Pos: pos, Size: e.Size, Local: e.Local,
-	}
-	if r.Op != nil {
-		n.Original, n.BodyVersion, n.More = r.Op.Original, r.Op.BodyVersion, r.Op.More && r.Kind == format.Edit
-		n.Continues = r.Op.Continues && r.Kind == format.Edit
-	}
-	return n
 }

@@ -28,7 +28,7 @@ func (r *Replica) noteOutsider(m *Mail, roster *membership.Roster, sender *membe
 	if sender == nil || !r.meetsStrangers() || len(roster.Against(sender)) == 0 || r.listed(sender.ID) != nil {
 		return
 	}
-	maps.DeleteFunc(r.state.Outsiders, func(_ format.PublicKey, at int64) bool { return r.Since(at).Abs() >= outsiderLife })
+	maps.DeleteFunc(r.state.Outsiders, func(_ format.PublicKey, at int64) bool { return r.local.Since(at).Abs() >= outsiderLife })
 	_, noted := r.state.Outsiders[m.Key]
 	if !noted && len(r.state.Outsiders) >= format.MaxOutsiders {
 		return
@@ -36,7 +36,7 @@ func (r *Replica) noteOutsider(m *Mail, roster *membership.Roster, sender *membe
 	if r.state.Outsiders == nil {
 		r.state.Outsiders = map[format.PublicKey]int64{}
 	}
-	r.state.Outsiders[m.Key], m.NewOutsider = r.wall, !noted
+	r.state.Outsiders[m.Key], m.NewOutsider = r.local.Wall, !noted
 	r.tx.MarkIf(!noted, txn.State) // Its slot is not read again.
 	r.Touch()
 }
@@ -45,7 +45,7 @@ func (r *Replica) noteOutsider(m *Mail, roster *membership.Roster, sender *membe
 func (r *Replica) Outsiders() *format.Outsiders {
 	var seen, told []format.Digest
 	for key, at := range r.state.Outsiders {
-		if r.Since(at).Abs() < outsiderLife && r.roster.ByLinkKey(key, format.DeviceID{}) == nil {
+		if r.local.Since(at).Abs() < outsiderLife && r.roster.ByLinkKey(key, format.DeviceID{}) == nil {
 			seen = append(seen, outsiderName(key))
 		}
 	}

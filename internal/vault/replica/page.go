@@ -48,7 +48,7 @@ func (r *Replica) OpenPage(from *Peer, id format.Hash, page *format.Letter) (m *
 func (m *Mail) Enclosed() []*format.Revision { return m.revisions }
 
 // Now returns the time of day as of the last Tick.
-func (r *Replica) Now() int64 { return r.wall }
+func (r *Replica) Now() int64 { return r.local.Wall }
 
 // MissesChunk reports whether a chunk is one that this device waits for.
 func (r *Replica) MissesChunk(id format.Hash) bool { return r.chunks.Misses(id) }

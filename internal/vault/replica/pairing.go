@@ -102,6 +102,7 @@ func (r *Replica) Join(d *crypt.Device, wrapped crypt.Wrapped, hint format.Vault
 		return errWelcome
 	}
 	r.self.Vault, r.link, r.state.Joining = genesis.Hash, d.Link, w.Frontier
+	r.local.Vault = genesis.Hash
 	r.setIntroduction(w.Intro)
 	if err := r.audit(append([]*format.Revision{genesis}, acts...), r.intro.vouched()...); err != nil {
 		return err
@@ -137,7 +138,7 @@ func (r *Replica) SponsorWaitLeft() time.Duration {
 	if sponsor == nil {
 		return 0
 	}
-	return max(sponsorWait-r.Since(sponsor.Arrived), 0)
+	return max(sponsorWait-r.local.Since(sponsor.Arrived), 0)
 }
 
 // arrived reports whether a newcomer holds all that its sponsor did, or all that is left of it.
@@ -146,17 +147,17 @@ func (r *Replica) arrived() bool {
 	if r.intro != nil {
 		return false
 	}
-	return r.graph.HoldsAll(r.state.Joining) || slices.ContainsFunc(r.sources(), r.isLevelWith)
+	return r.local.Graph.HoldsAll(r.state.Joining) || slices.ContainsFunc(r.sources(), r.isLevelWith)
 }
 
 // sources returns the peers by which a newcomer judges whether it has all that it can get.
 func (r *Replica) sources() []*Peer {
-	if sponsor := r.peer(r.Self().Admission.Author); sponsor != nil && r.Since(sponsor.Arrived) < sponsorWait {
+	if sponsor := r.peer(r.Self().Admission.Author); sponsor != nil && r.local.Since(sponsor.Arrived) < sponsorWait {
 		return []*Peer{sponsor}
 	}
 	return r.peers // Its sponsor is out or gone, and may have taken the rest with it.
 }
 
 func (r *Replica) isLevelWith(p *Peer) bool {
-	return p.Echoed != 0 && !p.Stated.Restored && len(p.Frontier) > 0 && r.graph.HoldsAll(p.Frontier)
+	return p.Echoed != 0 && !p.Stated.Restored && len(p.Frontier) > 0 && r.local.Graph.HoldsAll(p.Frontier)
 }

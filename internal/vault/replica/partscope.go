@@ -14,7 +14,7 @@ import (
 func (r *Replica) scopeWithoutParts(seals, unread []*history.Node, found recovered) *scope {
 	parts, _ := r.unfinished()
 	// A checkpoint must follow all of its own author's revisions.
-	parts = slices.DeleteFunc(parts, func(n *history.Node) bool { return n.Author == r.id })
+	parts = slices.DeleteFunc(parts, func(n *history.Node) bool { return n.Author == r.local.ID })
 	if len(parts) == 0 {
 		return nil
 	}
@@ -24,15 +24,15 @@ func (r *Replica) scopeWithoutParts(seals, unread []*history.Node, found recover
 // partsUnder lists the cuts that a checkpoint with some parents must tell of: those that the owner has not acknowledged.
 func (r *Replica) partsUnder(parents []format.Ref) (parts []format.Ref) {
 	r.reportCutEdits()
-	set := r.graph.Under(parents)
+	set := r.local.Graph.Under(parents)
 	// An alarm can outlast its cause if the rest came in a snapshot, and must then not spread.
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		if n.More && set.Has(n.Ref) && !slices.Contains(parents, n.Ref) && r.hasAlarm(n.Ref) {
 			parts = append(parts, n.Ref)
 		}
 	}
 	for _, t := range parents {
-		if n := r.graph.Get(t.Hash); r.hasAlarm(t) || n != nil && r.isHidden(n) {
+		if n := r.local.Graph.Get(t.Hash); r.hasAlarm(t) || n != nil && r.isHidden(n) {
 			parts = append(parts, t)
 		}
 	}
@@ -49,7 +49,7 @@ func (r *Replica) hasAlarm(part format.Ref) bool {
 func (r *Replica) reportPartsInSnapshots() {
 	for _, k := range r.active {
 		for _, part := range k.Op.Unfinished {
-			onlyLink := r.graph.Get(part.Hash) == nil && r.setOf(k).Has(part)
+			onlyLink := r.local.Graph.Get(part.Hash) == nil && r.setOf(k).Has(part)
 			if onlyLink && r.applier()(part) && !r.restApplies(part.Author, part.Hash.String()) {
 				r.reportCut(part)
 			}

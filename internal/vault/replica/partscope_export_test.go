@@ -23,7 +23,7 @@ func (r *Replica) writeAltered(alter func(*format.Op)) error {
 	if err != nil {
 		return err
 	}
-	h, chunks := r.draftCheckpoint(&scope{frontier: r.graph.Frontier(), replaying: replaying{state: state}})
+	h, chunks := r.draftCheckpoint(&scope{frontier: r.local.Graph.Frontier(), replaying: replaying{state: state}})
 	for id, data := range chunks {
 		r.storeChunk(id, data)
 	}

@@ -55,7 +55,7 @@ func (r *Replica) Peers() []*Peer { return r.peers }
 func (r *Replica) listPeers() {
 	var peers, admitted []*Peer
 	for _, m := range r.roster.Members {
-		if !m.Paired() || m.Paper || m.ID == r.id || !r.heeds(m) {
+		if !m.Paired() || m.Paper || m.ID == r.local.ID || !r.heeds(m) {
 			continue
 		}
 		p := r.peer(m.ID)
@@ -81,7 +81,7 @@ func (r *Replica) listPeers() {
 func (r *Replica) newPeer(id format.DeviceID) *Peer {
 	p := &Peer{peerState: r.state.Peers[id], Stated: new(format.SignedStatement)}
 	if p.peerState == nil {
-		p.peerState = &peerState{Known: r.wall, Arrived: r.wall}
+		p.peerState = &peerState{Known: r.local.Wall, Arrived: r.local.Wall}
 		r.state.Peers[id] = p.peerState
 		for _, b := range r.state.Boxes {
 			maps.DeleteFunc(b.Owners, func(_ wire.SlotID, owner format.DeviceID) bool { return owner == format.DeviceID{} })
@@ -123,7 +123,7 @@ type standing struct {
 func (r *Replica) compare(p *Peer) *standing {
 	s := &p.standing
 	if s.Stated != p.Stated || s.changes != r.changes {
-		*s = standing{p.Stated, r.changes, !r.graph.HoldsAll(p.Frontier), r.graph.Lead(p.Frontier) > 0}
+		*s = standing{p.Stated, r.changes, !r.local.Graph.HoldsAll(p.Frontier), r.local.Graph.Lead(p.Frontier) > 0}
 	}
 	return s
 }
@@ -160,7 +160,7 @@ func (r *Replica) Confirmed(p *Peer, a *format.Revision) bool {
 	if a.Version < format.Version {
 		return r.acts[a.Hash].pos <= p.OldActs
 	}
-	return r.graph.Cover(a.Author, p.Frontier, history.Likely).HasRef(a.Ref())
+	return r.local.Graph.Cover(a.Author, p.Frontier, history.Likely).HasRef(a.Ref())
 }
 
 func (r *Replica) peersThat(pass func(*Peer) bool) (peers []*Peer) {

@@ -41,11 +41,11 @@ func (r *Replica) loadProvisional() error {
 // beginProvisional notes the tips of the devices that have been removed since an earlier roster.
 func (r *Replica) beginProvisional(before *membership.Roster) {
 	for _, m := range r.roster.Members {
-		if m.Removals == nil || m.ID == r.id || !before.Get(m.ID).Paired() || r.state.Joining != nil {
+		if m.Removals == nil || m.ID == r.local.ID || !before.Get(m.ID).Paired() || r.state.Joining != nil {
 			continue
 		}
-		if slices.ContainsFunc(r.graph.Tips(m.ID), r.awaitsCut) {
-			r.setProvisional(append(r.provisional, r.graph.Tips(m.ID)...))
+		if slices.ContainsFunc(r.local.Graph.Tips(m.ID), r.awaitsCut) {
+			r.setProvisional(append(r.provisional, r.local.Graph.Tips(m.ID)...))
 		}
 	}
 }
@@ -54,12 +54,12 @@ func (r *Replica) beginProvisional(before *membership.Roster) {
 // which may yet turn out to follow all that is held of its author.
 func (r *Replica) awaitsCut(ref format.Ref) (awaits bool) {
 	for _, b := range r.roster.Get(ref.Author).Bounds {
-		if r.graph.Under(r.allowedBy(b)).Has(ref) {
+		if r.local.Graph.Under(r.allowedBy(b)).Has(ref) {
 			continue
 		}
 		// Where the removal names another revision with its number, it is on a branch that the cut leaves out.
 		beside := slices.ContainsFunc(b.Below, func(t format.Ref) bool { return t.Seq == ref.Seq })
-		if awaits = !beside && history.TopOf(b.Tips, ref.Author) > r.graph.Top(ref.Author); !awaits {
+		if awaits = !beside && history.TopOf(b.Tips, ref.Author) > r.local.Graph.Top(ref.Author); !awaits {
 			break
 		}
 	}
@@ -72,7 +72,7 @@ func (r *Replica) isDecided(provisional format.Ref) bool {
 		return true
 	}
 	sources := r.peersThat(r.MustFetchFrom)
-	silent := !slices.ContainsFunc(sources, func(p *Peer) bool { return r.Since(p.Arrived).Abs() < sourceSilence })
+	silent := !slices.ContainsFunc(sources, func(p *Peer) bool { return r.local.Since(p.Arrived).Abs() < sourceSilence })
 	// Two devices that hold the same must show the same.
 	level := func(p *Peer) bool { return !r.MustFetchFrom(p) && !r.HasRevisionsFor(p) }
 	return len(sources) == 0 || silent && slices.ContainsFunc(r.peers, level)

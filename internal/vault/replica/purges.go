@@ -39,10 +39,12 @@ func (r *Replica) lookUnderStalled() {
 
 // isComing reports whether the rest of a checkpoint is still expected.
 func (r *Replica) isComing(k *checkpoint) bool {
-	return r.Since(k.stored).Abs() <= PurgePatience || r.speaks(r.peer(k.Author)) || slices.Contains(r.aside.checkpoints, k)
+	return r.local.Since(k.stored).Abs() <= PurgePatience || r.speaks(r.peer(k.Author)) || slices.Contains(r.aside.checkpoints, k)
 }
 
-func (r *Replica) speaks(p *Peer) bool { return p != nil && r.Since(p.Arrived).Abs() <= PurgePatience }
+func (r *Replica) speaks(p *Peer) bool {
+	return p != nil && r.local.Since(p.Arrived).Abs() <= PurgePatience
+}
 
 // AwaitsPurgeCheckpoint reports whether this device will write a checkpoint unless another does within PurgePatience.
 func (r *Replica) AwaitsPurgeCheckpoint() bool {
@@ -51,7 +53,7 @@ func (r *Replica) AwaitsPurgeCheckpoint() bool {
 
 // lacksCheckpoint reports whether another device's purge is under none that is usable, and could be.
 func (r *Replica) lacksCheckpoint(purge records.Origin) bool {
-	n := r.graph.Get(purge.Rev)
+	n := r.local.Graph.Get(purge.Rev)
 	return n != nil && !n.Local && !r.isHidden(n) && !slices.ContainsFunc(r.usable, func(k *checkpoint) bool { return k.mayCover(n) })
 }
 
@@ -65,13 +67,13 @@ func (r *Replica) isOrphan(purge records.Origin) bool {
 	if !r.lacksCheckpoint(purge) {
 		return false
 	}
-	n := r.graph.Get(purge.Rev)
+	n := r.local.Graph.Get(purge.Rev)
 	coming := func(k *checkpoint) bool { return k.mayCover(n) && r.isComing(k) }
 	author := r.peer(n.Author)
 	if slices.ContainsFunc(r.checkpoints, coming) || r.speaks(author) && r.MustFetchFrom(author) {
 		return false
 	}
-	return r.Since(n.Stored).Abs() > PurgePatience || author != nil && author.hasGap()
+	return r.local.Since(n.Stored).Abs() > PurgePatience || author != nil && author.hasGap()
 }
 
 // mustJoin reports whether a purge may have crossed another checkpoint, whose snapshot then keeps the purged record
@@ -81,7 +83,7 @@ func (r *Replica) mustJoin() bool {
 		return false
 	}
 	first := slices.MinFunc(r.active, func(a, b *checkpoint) int { return a.Hash.Compare(b.Hash) })
-	return first.Author == r.id || r.Since(r.active[len(r.active)-1].stored) > PurgePatience
+	return first.Author == r.local.ID || r.local.Since(r.active[len(r.active)-1].stored) > PurgePatience
 }
 
 // purgesKey holds a PurgeNote for each purge in the attic.
@@ -124,7 +126,7 @@ func (r *Replica) Purges() ([]PurgeNote, error) {
 		return nil, ErrLocked
 	}
 	r.review()
-	all := append(r.erasedPurges(), r.storedPurges(r.graph.Under(r.graph.Frontier()), r.usable)...)
+	all := append(r.erasedPurges(), r.storedPurges(r.local.Graph.Under(r.local.Graph.Frontier()), r.usable)...)
 	slices.SortFunc(all, func(a, b PurgeNote) int { return cmp.Or(cmp.Compare(b.Time, a.Time), a.Rev.Compare(b.Rev)) })
 	// One that came with the folder may be in this store's history too.
 	return slices.CompactFunc(all, func(a, b PurgeNote) bool { return a.Rev == b.Rev }), r.tx.Err()
@@ -137,7 +139,7 @@ func (r *Replica) inheritPurges(old *Replica) {
 	// This store has no history yet, so only their numbers can be compared. A purge by keys that the vault
 	// has never heard of is handed over as a copy, and that is listed if it applies.
 	notes = slices.DeleteFunc(notes, func(note PurgeNote) bool {
-		n, author := old.graph.Get(note.Rev), r.roster.Get(note.Author)
+		n, author := old.local.Graph.Get(note.Rev), r.roster.Get(note.Author)
 		past := func(b *membership.Bound) bool { return n.Seq > history.TopOf(b.Tips, n.Author) }
 		return n != nil && (author == nil || n.Local && !author.Paired() && slices.ContainsFunc(author.Bounds, past))
 	})
@@ -173,12 +175,12 @@ func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint) (note
 		}
 		purges, known := r.purging[n.Hash]
 		if !known {
-			b, err := r.openEdit(n, r.body(n), false)
+			b, err := r.openEdit(n, r.local.Body(n), false)
 			purges = err == nil && purgesForItself(b.Body)
 		}
-		return purges && allApply(r.followed(n), applies)
+		return purges && history.AllApply(r.local.Followed(n), applies)
 	}
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		if n.Kind == format.Edit && set.Has(n.Ref) && !final.has(n.Ref) && applies(n.Ref) && isPurge(n) {
 			notes = append(notes, PurgeNote{Author: n.Author, Rev: n.Hash, Time: n.Time, Age: r.state.Age})
 		}
@@ -186,7 +188,7 @@ func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint) (note
 	for _, k := range checkpoints {
 		// A newcomer's first checkpoint has taken nothing from it.
 		crossed := k.Base && r.hadValuesBefore(k)
-		if !k.Erased && (r.author == nil && !slices.Contains(read, k.Hash) || crossed) && !holdsAll(final.set, k.Parents) {
+		if !k.Erased && (r.author == nil && !slices.Contains(read, k.Hash) || crossed) && !history.HasAll(final.set, k.Parents) {
 			notes = append(notes, PurgeNote{Author: k.Author, Rev: k.Hash, Time: k.Time, Unsure: true, Age: r.state.Age})
 			for _, t := range r.otherEditorsUnder(k) {
 				notes = append(notes, PurgeNote{Author: t.Author, Rev: t.Hash, Time: k.Time, Unsure: true, Age: r.state.Age})
@@ -201,14 +203,14 @@ func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint) (note
 func (r *Replica) otherEditorsUnder(k *checkpoint) []format.Ref {
 	before := parentsOf(r.checkpointsThat(func(earlier *checkpoint) bool { return earlier.Spine != nil && r.supersedes(k, earlier) }))
 	tips := slices.DeleteFunc(slices.Clone(k.Parents), func(t format.Ref) bool {
-		return t.Author == k.Author || t.Author == r.id || !r.editBetween(t.Author, before, k.Parents)
+		return t.Author == k.Author || t.Author == r.local.ID || !r.local.Graph.EditBetween(t.Author, before, k.Parents)
 	})
 	return slices.CompactFunc(tips, func(a, b format.Ref) bool { return a.Author == b.Author })
 }
 
 func (r *Replica) hadValuesBefore(k *checkpoint) bool {
 	return slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return earlier.pos < k.pos }) ||
-		slices.ContainsFunc(r.graph.Log(), func(n *history.Node) bool { return n.Pos < k.pos && n.Kind.HasValues() })
+		slices.ContainsFunc(r.local.Graph.Log(), func(n *history.Node) bool { return n.Pos < k.pos && n.Kind.HasValues() })
 }
 
 // notePurges remembers the purges that are about to be erased to a checkpoint.

@@ -48,7 +48,7 @@ func (r *Replica) PushSecret(removals uint64) crypt.Secret {
 // removals is how many there had been when its endpoint was first told.
 func (r *Replica) Subscribe(body []byte, removals uint64) error {
 	r.Tick()
-	last := r.Subscription(r.id)
+	last := r.Subscription(r.local.ID)
 	switch {
 	case !r.Self().Paired():
 		return ErrNotPaired
@@ -63,7 +63,7 @@ func (r *Replica) Subscribe(body []byte, removals uint64) error {
 	}
 	used := len(body)
 	for _, a := range r.roster.Of(format.Subscribe) {
-		if a.Author == r.id {
+		if a.Author == r.local.ID {
 			used += ActSize(a)
 		}
 	}
@@ -83,7 +83,7 @@ func (r *Replica) NewsFor(p *Peer) uint64 {
 	if news := r.latestNews(p, true); news != 0 || !r.lacksOwnAttachments(p) {
 		return news
 	}
-	return r.newsName(latestOf(r.graph.Chain(r.id), worthWaking))
+	return r.newsName(latestOf(r.local.Graph.Chain(r.local.ID), worthWaking))
 }
 
 // OthersNewsFor is NewsFor for what other devices have written.
@@ -96,18 +96,18 @@ func (r *Replica) OthersNewsFor(p *Peer) uint64 {
 
 // OthersNewsIsLater reports whether the last thing worth waking a peer for was written by another device.
 func (r *Replica) OthersNewsIsLater(p *Peer) bool {
-	n := latestOf(r.graph.Log(), func(n *history.Node) bool { return worthWaking(n) && n.Author != p.ID })
-	return n != nil && !n.Local && n.Author != r.id
+	n := latestOf(r.local.Graph.Log(), func(n *history.Node) bool { return worthWaking(n) && n.Author != p.ID })
+	return n != nil && !n.Local && n.Author != r.local.ID
 }
 
 func (r *Replica) latestNews(p *Peer, own bool) uint64 {
 	if !r.compare(p).excess {
 		return 0
 	}
-	n := latestOf(r.graph.Log(), func(n *history.Node) bool {
-		return worthWaking(n) && (n.Local || n.Author == r.id) == own && n.Author != p.ID
+	n := latestOf(r.local.Graph.Log(), func(n *history.Node) bool {
+		return worthWaking(n) && (n.Local || n.Author == r.local.ID) == own && n.Author != p.ID
 	})
-	if n == nil || r.graph.Covers(p.Frontier, n, history.Likely) {
+	if n == nil || r.local.Graph.Covers(p.Frontier, n, history.Likely) {
 		return 0
 	}
 	return r.newsName(n)
@@ -132,7 +132,7 @@ func (r *Replica) newsName(n *history.Node) uint64 {
 	switch {
 	case n == nil:
 		return 0
-	case n.Author == r.id:
+	case n.Author == r.local.ID:
 		return n.Seq
 	}
 	return format.MaxCount + n.Pos
@@ -140,11 +140,11 @@ func (r *Replica) newsName(n *history.Node) uint64 {
 
 // lacksOwnAttachments reports whether a peer has stated that it lacks an attachment of this device's edits, and could be given it.
 func (r *Replica) lacksOwnAttachments(p *Peer) bool {
-	row := p.Stated.Row(r.id)
+	row := p.Stated.Row(r.local.ID)
 	if row == nil || row.Gap == 0 {
 		return false
 	}
-	for _, n := range slices.Backward(r.graph.Chain(r.id)) {
+	for _, n := range slices.Backward(r.local.Graph.Chain(r.local.ID)) {
 		if n.Seq < row.Gap {
 			break
 		}
@@ -188,7 +188,7 @@ func (r *Replica) TakePush(envelope []byte) (sender format.DeviceID, err error) 
 		return sender, crypt.ErrNotForUs
 	case m.Sender == nil:
 		return sender, nil // It may have been paired while this device slept.
-	case m.Sender.Standing() == removed || m.Sender.ID == r.id:
+	case m.Sender.Standing() == removed || m.Sender.ID == r.local.ID:
 		return sender, errUnpaired
 	}
 	notEdit := func(rev *format.Revision) bool { return rev.Kind != format.Edit }

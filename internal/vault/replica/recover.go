@@ -61,7 +61,7 @@ func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, pla
 	}
 	r.unlocked = unlocked{keys: keys.NewRing(r.self.Vault, nil)}
 	r.keys.OpenGrants(r.roster, w.id, w.author)
-	old, admission, call := r.id, new(format.Op), membership.Call{}
+	old, admission, call := r.local.ID, new(format.Op), membership.Call{}
 	if !r.backup {
 		call.Own = r.ownIdentities()
 	}
@@ -76,7 +76,7 @@ func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, pla
 	// It hands over as an unlock would have. After the removals, the folder's earlier store would pass for a thief's.
 	// An earlier roll does not have the new keys, so they then need one of their own for that.
 	if r.carriedEdits != nil && !r.Self().Paired() {
-		if err := r.signRoll(w, membership.Call{Members: append(paired[:min(len(paired), format.MaxPaired-1)], r.id)}); err != nil {
+		if err := r.signRoll(w, membership.Call{Members: append(paired[:min(len(paired), format.MaxPaired-1)], r.local.ID)}); err != nil {
 			return err
 		}
 	}
@@ -98,7 +98,7 @@ func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, pla
 func (r *Replica) nowShown() func(format.Ref) bool {
 	r.review()
 	shown, applies := map[format.Ref]bool{}, r.applier()
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		shown[n.Ref] = n.Kind.HasValues() && applies(n.Ref)
 	}
 	for _, k := range r.checkpoints {

@@ -8,9 +8,9 @@ import (
 
 // unpairedFinding says that this device is out. If that is for a removal which missed its recovery, the owner may have made both.
 func (r *Replica) unpairedFinding() Finding {
-	f := Finding{Kind: Unpaired, Devices: []format.DeviceID{r.id}}
+	f := Finding{Kind: Unpaired, Devices: []format.DeviceID{r.local.ID}}
 	names := func(a *format.Revision) bool {
-		return a.Op.Repeats == nil && slices.ContainsFunc(a.Op.Cuts, func(c format.Cut) bool { return c.Device == r.id })
+		return a.Op.Repeats == nil && slices.ContainsFunc(a.Op.Cuts, func(c format.Cut) bool { return c.Device == r.local.ID })
 	}
 	if removals := r.Self().Removals; removals != nil && !slices.ContainsFunc(removals, names) {
 		f.Detail = Recovered

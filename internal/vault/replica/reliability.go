@@ -24,7 +24,7 @@ func (r *Replica) Distrust(mailbox wire.Server) {
 // since peers that have not seen it lose data may be nowhere else.
 func (r *Replica) Unreliable(mailbox wire.Server) bool {
 	return slices.ContainsFunc(r.findings, func(f *Finding) bool {
-		return f.Kind == ServerReset && f.Detail == resetAgain && f.Server == mailbox.Addr && r.Since(f.Last) < unreliableFor
+		return f.Kind == ServerReset && f.Detail == resetAgain && f.Server == mailbox.Addr && r.local.Since(f.Last) < unreliableFor
 	})
 }
 

@@ -82,7 +82,7 @@ func sizeOfNode(n *history.Node) int { return n.Size }
 func (r *Replica) addBatches(to *inputs, edits []*history.Node, bodies []*content, applies func(format.Ref) bool) {
 	for i, n := range edits {
 		if body := bodies[i]; body.err == nil {
-			if !allApply(r.followed(n), applies) {
+			if !history.AllApply(r.local.Followed(n), applies) {
 				records.Quarantine(body.data)
 			}
 			to.batches = append(to.batches, batch(n, !applies(n.Ref), body.data))
@@ -90,17 +90,8 @@ func (r *Replica) addBatches(to *inputs, edits []*history.Node, bodies []*conten
 			to.unreadable++
 		}
 		if bodies[i].err != nil {
-			r.checkBody(n)
+			r.local.CheckBody(n)
 		}
-	}
-}
-
-// checkBody follows a failure to decrypt one. A wrong body would otherwise pass for one that a hostile author made unreadable.
-func (r *Replica) checkBody(n *history.Node) {
-	signed := r.header(n)
-	signed.Body = r.body(n)
-	if rev, err := format.ParseRevision(r.self.Vault, signed); err != nil || !rev.Whole() {
-		r.tx.Fail(errNoBody)
 	}
 }
 
@@ -122,7 +113,7 @@ func (in reading) asking(makeTest func() func(format.Ref) bool) func(records.Ori
 			if test == nil || asOf != in.r.changes {
 				test, asOf = makeTest(), in.r.changes
 			}
-			yes = test(refOf(o))
+			yes = test(records.RefOf(o))
 		})
 		return yes
 	}
@@ -141,7 +132,7 @@ type content struct {
 func (in reading) bodies(edits []*history.Node) (bodies []*content, err error) {
 	err = in.do(func() {
 		for _, n := range edits {
-			bodies = append(bodies, &content{key: posKey(n.Pos), context: in.r.contentContext("body", n.Author), size: n.Size})
+			bodies = append(bodies, &content{key: kv.PosKey(n.Pos), context: in.r.local.ContentContext("body", n.Author), size: n.Size})
 		}
 	})
 	return bodies, cmp.Or(err, in.unseal(kv.Bodies, bodies))

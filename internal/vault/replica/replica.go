@@ -20,6 +20,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
@@ -75,13 +76,12 @@ type Replica struct {
 	// Release goes into letters: the name and version of the program.
 	Release string
 
-	cfg  Config
-	tx   *txn.Tx
-	wall int64 // read once for each input
+	cfg   Config
+	tx    *txn.Tx
+	local *local.Store
 
 	self   keys.Identity
 	backup bool // self is the device that wrote a backup, not this one
-	id     format.DeviceID
 	link   *crypt.Link
 	post   *crypt.Post
 	secret crypt.Secret
@@ -93,7 +93,6 @@ type Replica struct {
 	leapt   bool // its counter has had to leap since the device started
 	copyWatch
 
-	graph        *history.Graph
 	changes      uint64 // counts changes to what is held
 	acts         map[format.Hash]*act
 	unenacted    []*format.Revision
@@ -165,9 +164,9 @@ func New(cfg Config) *Replica {
 	if cfg.SpineSpan == 0 {
 		cfg.SpineSpan = history.Span
 	}
-	r := &Replica{cfg: cfg, tx: txn.New(cfg.Disk), acts: map[format.Hash]*act{}, graph: history.New(nil)}
+	store := local.New(cfg.Disk)
+	r := &Replica{cfg: cfg, local: store, tx: store.Tx, chunks: store.Chunks, acts: map[format.Hash]*act{}}
 	r.state.makeMaps()
-	r.chunks = chunks.NewSet(r.tx)
 	r.tx.Mark(txn.Statement | txn.Upkeep)
 	r.aside.hurried = true // One that is only read, such as a backup's, has no driver.
 	r.Tick()
@@ -176,14 +175,8 @@ func New(cfg Config) *Replica {
 
 // Tick reads the time of day. The owner's commands do so by themselves.
 func (r *Replica) Tick() {
-	r.wall = r.cfg.Wall()
+	r.local.Wall = r.cfg.Wall()
 	r.growOlder()
-}
-
-// Since returns how long ago a time of day was, and is never negative.
-func (r *Replica) Since(wall int64) time.Duration {
-	const century = 100 * 365 * 24 * 3600 * 1000
-	return time.Duration(min(max(r.wall-wall, 0), century)) * time.Millisecond
 }
 
 // MustWrite reports whether Commit has something to write, whatever it is told.
@@ -195,7 +188,7 @@ func (r *Replica) Commit(all bool) (Transaction, error) {
 	if r.review(); r.tx.Has(txn.Status) {
 		r.reportCutEdits()
 	}
-	r.graph.Release()
+	r.local.Graph.Release()
 	if r.MustWrite() {
 		r.chunks.SaveSpares()
 	}
@@ -218,16 +211,16 @@ func (r *Replica) Err() error { return r.tx.Err() }
 func (r *Replica) Vault() format.Hash { return r.self.Vault }
 
 // ID returns this device's ID.
-func (r *Replica) ID() format.DeviceID { return r.id }
+func (r *Replica) ID() format.DeviceID { return r.local.ID }
 
 // Self returns this device as a member.
-func (r *Replica) Self() *membership.Member { return r.roster.Get(r.id) }
+func (r *Replica) Self() *membership.Member { return r.roster.Get(r.local.ID) }
 
 // Roster returns the current membership. It is never changed in place.
 func (r *Replica) Roster() *membership.Roster { return r.roster }
 
 // Graph returns the stored history, for reading.
-func (r *Replica) Graph() *history.Graph { return r.graph }
+func (r *Replica) Graph() *history.Graph { return r.local.Graph }
 
 // Changes returns a number that rises whenever what the device holds changes.
 func (r *Replica) Changes() uint64 { return r.changes }

@@ -18,7 +18,7 @@ import (
 func (r *Replica) retired() map[format.DeviceID]bool {
 	superseded := map[format.Hash]bool{}
 	for _, a := range r.roster.Of(format.Remove) {
-		if !r.graph.Holds(a.Ref()) {
+		if !r.local.Graph.Holds(a.Ref()) {
 			continue // It has come ahead of its history.
 		}
 		for _, h := range a.Op.After {
@@ -29,13 +29,13 @@ func (r *Replica) retired() map[format.DeviceID]bool {
 		return nil
 	}
 	// A reader goes by the first cut of each device, whichever binds.
-	retired, judged := map[format.DeviceID]bool{}, map[format.DeviceID]bool{r.id: true}
+	retired, judged := map[format.DeviceID]bool{}, map[format.DeviceID]bool{r.local.ID: true}
 	for _, c := range r.cutsOfMembers() {
 		if judged[c.Device] || r.roster.Get(c.Device).Standing() != removed {
 			continue
 		}
 		judged[c.Device] = true
-		if superseded[c.removal.Hash] && slices.Equal(r.graph.Tips(c.Device), c.Tips) && r.graph.Holds(c.removal.Ref()) {
+		if superseded[c.removal.Hash] && slices.Equal(r.local.Graph.Tips(c.Device), c.Tips) && r.local.Graph.Holds(c.removal.Ref()) {
 			retired[c.Device] = true
 		}
 	}
@@ -43,7 +43,7 @@ func (r *Replica) retired() map[format.DeviceID]bool {
 }
 
 // briefFrontier returns the frontier without the tips that the rest imply.
-func (r *Replica) briefFrontier() []format.Ref { return r.withoutRetired(r.graph.Frontier()) }
+func (r *Replica) briefFrontier() []format.Ref { return r.withoutRetired(r.local.Graph.Frontier()) }
 
 func (r *Replica) withoutRetired(tips []format.Ref) []format.Ref {
 	if !slices.ContainsFunc(tips, func(t format.Ref) bool { return !r.roster.Get(t.Author).Paired() }) {
@@ -202,7 +202,7 @@ func (r *Replica) completeAfter(last, s *format.SignedStatement) bool {
 		return true
 	}
 	s.Implied = slices.DeleteFunc(slices.Concat(last.Rows, last.Implied), func(row format.Row) bool {
-		return last.Restored || len(row.Tips) == 0 || row.Device == r.id || s.Statement.Row(row.Device) != nil
+		return last.Restored || len(row.Tips) == 0 || row.Device == r.local.ID || s.Statement.Row(row.Device) != nil
 	})
 	slices.SortFunc(s.Implied, byDevice)
 	return false
@@ -216,7 +216,7 @@ func (r *Replica) atMost(p *Peer) []format.Ref {
 	given := func(t format.Ref) bool {
 		return t.Author == r.roster.Paper.ID || p.Stated.Statement.Row(t.Author) != nil
 	}
-	return append(slices.DeleteFunc(r.graph.Frontier(), given), p.Stated.Statement.Frontier()...)
+	return append(slices.DeleteFunc(r.local.Graph.Frontier(), given), p.Stated.Statement.Frontier()...)
 }
 
 // comparison is a statement that was ahead, and this device's tips at the time of the authors that it leaves out.
@@ -231,10 +231,10 @@ const maxDeferred = 8
 
 // deferComparison keeps what is undecided about a peer's latest statement.
 func (r *Replica) deferComparison(p *Peer) {
-	tips := slices.DeleteFunc(r.graph.Frontier(), func(t format.Ref) bool { return p.Stated.Statement.Row(t.Author) != nil })
+	tips := slices.DeleteFunc(r.local.Graph.Frontier(), func(t format.Ref) bool { return p.Stated.Statement.Row(t.Author) != nil })
 	// Of two statements, the earlier lacks more.
 	repeated := slices.ContainsFunc(p.deferred, func(c comparison) bool { return slices.Equal(c.tips, tips) })
-	if len(tips) > 0 && !repeated && len(p.deferred) < maxDeferred && !r.graph.HoldsAll(p.Frontier) {
+	if len(tips) > 0 && !repeated && len(p.deferred) < maxDeferred && !r.local.Graph.HoldsAll(p.Frontier) {
 		p.deferred = append(p.deferred, comparison{p.Stated, tips})
 	}
 }
@@ -247,7 +247,7 @@ func (r *Replica) finishComparisons(p *Peer) {
 			return false
 		}
 		frontier := c.stated.Frontier()
-		lacked := func(t format.Ref) bool { return !r.graph.Cover(t.Author, frontier, history.Likely).HasRef(t) }
+		lacked := func(t format.Ref) bool { return !r.local.Graph.Cover(t.Author, frontier, history.Likely).HasRef(t) }
 		apart = apart || slices.ContainsFunc(c.tips, lacked)
 		return true
 	})

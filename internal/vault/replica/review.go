@@ -37,7 +37,7 @@ func (r *Replica) review() {
 func (r *Replica) chooseCheckpoints() {
 	used := r.usable
 	r.usable, r.aside.checkpoints = nil, nil
-	r.graph.TakeNeeded()
+	r.local.Graph.TakeNeeded()
 	applies := r.applier()
 	for _, k := range r.checkpoints {
 		r.readIndex(k)
@@ -50,9 +50,9 @@ func (r *Replica) chooseCheckpoints() {
 				continue
 			}
 		} else if r.author != nil && k.Verdict == unchecked && !k.tried && !r.recordsHaveRot() && !r.spineHasRot() {
-			r.spareNeeded()
+			r.local.SpareNeeded()
 			r.check(k)
-			r.graph.TakeNeeded() // No start repeats that.
+			r.local.Graph.TakeNeeded() // No start repeats that.
 		}
 		if k.Verdict != refuted {
 			r.usable = append(r.usable, k)
@@ -61,7 +61,7 @@ func (r *Replica) chooseCheckpoints() {
 	r.active = r.latest(r.usable)
 	r.findHoles()
 	r.takeStock()
-	r.spareNeeded()
+	r.local.SpareNeeded()
 }
 
 // mayUse reports whether a checkpoint is usable, unless a check or rot shows otherwise.
@@ -78,36 +78,17 @@ func (r *Replica) checkpointApplies(k *checkpoint, applies func(format.Ref) bool
 		return false
 	}
 	return !slices.ContainsFunc(r.lastRoster().Members, func(m *membership.Member) bool {
-		return !m.Paired() && m.ID != r.id && r.contentBetween(m.ID, r.appliesUpTo(m), k.applied(m.ID))
+		return !m.Paired() && m.ID != r.local.ID && r.local.Graph.ContentBetween(m.ID, r.appliesUpTo(m), k.applied(m.ID))
 	})
-}
-
-// editBetween reports whether upper contains an edit of an author's that lower does not.
-func (r *Replica) editBetween(author format.DeviceID, lower, upper []format.Ref) bool {
-	return r.anyBetween(author, lower, upper, format.Kind.HasValues)
-}
-
-// contentBetween is editBetween for checkpoints too, since a false one changes records as an edit does.
-func (r *Replica) contentBetween(author format.DeviceID, lower, upper []format.Ref) bool {
-	return r.anyBetween(author, lower, upper, func(k format.Kind) bool { return k.HasValues() || k == format.Checkpoint })
-}
-
-func (r *Replica) anyBetween(author format.DeviceID, lower, upper []format.Ref, pass func(format.Kind) bool) bool {
-	for l := range r.graph.Between(author, lower, upper) {
-		if pass(l.Imprint.Kind()) {
-			return true
-		}
-	}
-	return false
 }
 
 // connect proves a checkpoint's spine and attaches it to the history, once that is possible.
 func (r *Replica) connect(k *checkpoint) {
 	switch {
 	case k.Spine != nil, r.spineHasRot():
-	case k.Verdict != refuted && r.graph.HoldsAll(k.Parents):
+	case k.Verdict != refuted && r.local.Graph.HoldsAll(k.Parents):
 		r.proveFromHistory(k)
-	case !r.graph.Holds(k.Ref()) && !r.offered(k.Hash):
+	case !r.local.Graph.Holds(k.Ref()) && !r.offered(k.Hash):
 		r.dropCheckpoint(k)
 		r.dropChunks()
 	case k.Verdict != refuted && r.chunks.HasAll(k.essentialChunks()) && r.hasRoomForBase():
@@ -117,12 +98,12 @@ func (r *Replica) connect(k *checkpoint) {
 
 // proveFromHistory makes the spine of a checkpoint whose set is held, so its chunks need not be fetched.
 func (r *Replica) proveFromHistory(k *checkpoint) {
-	if !r.graph.Holds(k.Ref()) && r.attach(k.Revision, false) != nil {
+	if !r.local.Graph.Holds(k.Ref()) && r.attach(k.Revision, false) != nil {
 		return
 	}
 	made := map[format.Hash][]byte{}
-	spine := r.graph.Spine(k.Parents, r.cfg.SpineSpan, func(b history.Block, data []byte) { made[b.Chunk] = data })
-	if !slices.Equal(spine.Chunks(), k.spineChunks()) || len(r.graph.Ends(k.Parents)) < len(k.Parents) || !r.parentsSigned(k, r.graph) {
+	spine := r.local.Graph.Spine(k.Parents, r.cfg.SpineSpan, func(b history.Block, data []byte) { made[b.Chunk] = data })
+	if !slices.Equal(spine.Chunks(), k.spineChunks()) || len(r.local.Graph.Ends(k.Parents)) < len(k.Parents) || !r.parentsSigned(k, r.local.Graph) {
 		r.refute(k, true)
 		return
 	}
@@ -141,7 +122,7 @@ func (r *Replica) crossGap(k *checkpoint) {
 	if slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return r.roster.Get(t.Author) == nil }) {
 		return // An admission has yet to arrive.
 	}
-	spine, links, err := history.ReadSpine(k.Parents, r.cfg.SpineSpan, k.spineChunks(), r.readChunk)
+	spine, links, err := history.ReadSpine(k.Parents, r.cfg.SpineSpan, k.spineChunks(), r.local.ReadChunk)
 	if err != nil || !r.parentsSigned(k, links) {
 		r.refute(k, true)
 		return
@@ -150,19 +131,19 @@ func (r *Replica) crossGap(k *checkpoint) {
 		return
 	}
 	repeats := map[format.DeviceID]uint64{}
-	for _, author := range r.graph.Authors() {
-		repeats[author] = r.graph.Repeats(author)
+	for _, author := range r.local.Graph.Authors() {
+		repeats[author] = r.local.Graph.Repeats(author)
 	}
 	k.Spine, k.Base = spine, true
 	r.tx.Mark(txn.Checkpoints)
 	r.saveCheckpoint(k)
-	r.rebuildGraph(r.graph.Log())
-	for _, author := range r.graph.Authors() {
-		if r.graph.Repeats(author) > repeats[author] {
+	r.rebuildGraph(r.local.Graph.Log())
+	for _, author := range r.local.Graph.Authors() {
+		if r.local.Graph.Repeats(author) > repeats[author] {
 			r.equivocated(author)
 		}
 	}
-	if !r.graph.Holds(k.Ref()) {
+	if !r.local.Graph.Holds(k.Ref()) {
 		if err := r.attach(k.Revision, false); err != nil {
 			r.tx.Reject(err)
 		}
@@ -176,8 +157,8 @@ func (r *Replica) tipsFit(k *checkpoint, links *history.Graph) bool {
 	return !slices.ContainsFunc(links.Authors(), func(author format.DeviceID) bool {
 		theirs := history.Of(k.Parents, author)
 		passed := func(t format.Ref) bool { return links.Holds(t) && !slices.Contains(theirs, t) }
-		ours := slices.DeleteFunc(slices.Clone(r.graph.Tips(author)), passed)
-		return len(ours)+len(slices.DeleteFunc(theirs, r.graph.Holds)) > format.MaxTips
+		ours := slices.DeleteFunc(slices.Clone(r.local.Graph.Tips(author)), passed)
+		return len(ours)+len(slices.DeleteFunc(theirs, r.local.Graph.Holds)) > format.MaxTips
 	})
 }
 
@@ -197,8 +178,8 @@ func (r *Replica) parentsSigned(k *checkpoint, links *history.Graph) bool {
 
 // signatureOf finds the checked signature of a revision. There is one for every tip.
 func (r *Replica) signatureOf(ref format.Ref) (format.Signature, bool) {
-	if n := r.graph.Get(ref.Hash); n != nil {
-		return r.header(n).Sig, true
+	if n := r.local.Graph.Get(ref.Hash); n != nil {
+		return r.local.Header(n).Sig, true
 	}
 	for _, k := range r.checkpoints {
 		if i, ok := slices.BinarySearchFunc(k.Parents, ref, format.Ref.Compare); ok && k.Spine != nil {

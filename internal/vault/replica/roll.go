@@ -70,7 +70,7 @@ func (r *Replica) PlanOverruling(id format.DeviceID, keep ...format.DeviceID) (R
 	switch {
 	case target == nil || target.Paper:
 		return RollPlan{}, fmt.Errorf("device: %w", ErrNotFound)
-	case id == r.id:
+	case id == r.local.ID:
 		return RollPlan{}, errRemovesItself
 	}
 	plan, err := r.planRoll(keep, r.Self(), target, r.Self().Name)
@@ -110,7 +110,7 @@ func (r *Replica) callRoll(w writer, plan RollPlan, call membership.Call) error 
 	for _, m := range slices.Concat(plan.Stay, plan.Leave) {
 		r.takeIn(m.ID)
 	}
-	call.Members = append(idsOf(plan.Stay), r.id)
+	call.Members = append(idsOf(plan.Stay), r.local.ID)
 	// An earlier release reads no roll, and hears a device that it takes to be removed only if an overruling undoes that.
 	cut := func(id format.DeviceID) format.Cut { return r.cutSparing(id, call.Members) }
 	if err := r.removeWithCuts(w, format.Op{Ousts: true, Overrules: call.Ousted != nil}, cut, idsOf(plan.Leave)); err != nil {
@@ -139,7 +139,7 @@ func idsOf(members []*membership.Member) (ids []format.DeviceID) {
 func (r *Replica) signRoll(w writer, call membership.Call) error {
 	r.review()
 	roll, exits := r.roster.Draft(call)
-	op := &format.Op{Target: new(r.id), Roll: roll, Exact: true}
+	op := &format.Op{Target: new(r.local.ID), Roll: roll, Exact: true}
 	for _, exit := range exits {
 		op.Cuts = append(op.Cuts, format.Cut{Device: exit.ID, Tips: r.exitTips(exit.Member), Acts: exit.Keeps})
 	}
@@ -163,7 +163,7 @@ func (r *Replica) exitTips(m *membership.Member) []format.Ref {
 	}
 	// A device that is out has judged its bases without the removals that came since.
 	for _, k := range r.usableBases() {
-		if under := k.standsFor(m.ID); r.Self().Paired() && r.contentBetween(m.ID, tips, under) {
+		if under := k.standsFor(m.ID); r.Self().Paired() && r.local.Graph.ContentBetween(m.ID, tips, under) {
 			tips = slices.Concat(tips, under)
 		}
 	}

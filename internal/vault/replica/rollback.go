@@ -52,8 +52,8 @@ func (r *Replica) pass(counter uint64) {
 
 // rolledBack notes that this device's key has said, or written, more than the device knows of.
 func (r *Replica) rolledBack(counter uint64) {
-	if f := r.about(Restored, r.id); !r.leapt && r.state.Restored == 0 || f == nil || f.Acknowledged || f.Resolved {
-		r.Report(Finding{Kind: Restored, Devices: []format.DeviceID{r.id}})
+	if f := r.about(Restored, r.local.ID); !r.leapt && r.state.Restored == 0 || f == nil || f.Acknowledged || f.Resolved {
+		r.Report(Finding{Kind: Restored, Devices: []format.DeviceID{r.local.ID}})
 	}
 	r.pass(counter)
 	if !r.leapt || r.state.Restored != 0 {
@@ -166,7 +166,7 @@ func (r *Replica) IsRestored() bool { return r.state.Restored != 0 }
 
 // Mark returns the mark of the state as of the last Flush.
 func (r *Replica) Mark() kv.Mark {
-	return kv.Mark{Version: kv.MarkVersion, Device: r.id, Counter: r.state.Lease, Pos: r.state.Pos, Head: r.state.Head}
+	return kv.Mark{Version: kv.MarkVersion, Device: r.local.ID, Counter: r.state.Lease, Pos: r.state.Pos, Head: r.state.Head}
 }
 
 // Compare checks the store against a mark taken earlier, which it must not be behind.
@@ -177,7 +177,7 @@ func (r *Replica) Compare(m kv.Mark) {
 	}
 	switch {
 	case m == kv.Mark{}:
-	case m.Device != r.id:
+	case m.Device != r.local.ID:
 		r.heed(m.Head, 0) // It has been succeeded, and each identity counts from zero.
 	case m.Counter > own.Counter || m.Pos > own.Pos || m.Pos == own.Pos && m.Head != own.Head:
 		r.heed(m.Head, m.Counter)

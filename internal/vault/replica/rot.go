@@ -15,9 +15,9 @@ import (
 // Package chunks asks for a rotted chunk again. If it is part of a snapshot, the records fail to be read meanwhile,
 // unless all that the snapshot sums up is still here (doesWithout).
 //
-// There are two ways to read a chunk. chunkIfSound is for work that can do without it. readChunk fails the step, so that
+// There are two ways to read a chunk. chunkIfSound is for work that can do without it. ReadChunk fails the step, so that
 // nothing rests on a wrong answer, and the driver then calls FindRot. A failed step takes the device offline, so work
-// that uses readChunk must be put off while the rot is known, or the chunk could never be fetched.
+// that uses ReadChunk must be put off while the rot is known, or the chunk could never be fetched.
 
 // chunkIfSound returns a chunk, or nil if it is not held. If it has rotted, that is noted.
 func (r *Replica) chunkIfSound(h format.Hash) []byte {
@@ -80,7 +80,7 @@ func (r *Replica) noteRotted(among []format.Hash) error {
 // isEssential reports whether the records are made from a chunk.
 func (r *Replica) isEssential(h format.Hash) bool {
 	inSeal := func(n *history.Node) bool { return slices.Contains(r.chunksOfSeal(n).essential, h) }
-	return slices.ContainsFunc(sealsAmong(r.graph.Log()), inSeal) ||
+	return slices.ContainsFunc(sealsAmong(r.local.Graph.Log()), inSeal) ||
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return slices.Contains(k.essentialChunks(), h) })
 }
 
@@ -144,7 +144,7 @@ func (r *Replica) remakeSpines() {
 	}
 	for _, k := range r.checkpoints {
 		if k.Spine != nil && r.chunks.AnyRotted(k.spineChunks()) && !r.rotOf(r.bases(), (*checkpoint).spineChunks) {
-			r.graph.Spine(k.Parents, r.cfg.SpineSpan, func(b history.Block, data []byte) {
+			r.local.Graph.Spine(k.Parents, r.cfg.SpineSpan, func(b history.Block, data []byte) {
 				if r.chunks.IsRotted(b.Chunk) {
 					r.storeChunk(b.Chunk, data)
 					r.advanced()
@@ -178,7 +178,7 @@ func (r *Replica) readAtStart() (chunks []format.Hash) {
 		chunks = slices.Concat(chunks, k.indexChunks(), k.summaryChunks())
 	}
 	if tracesLineage {
-		for _, n := range sealsAmong(r.graph.Log()) {
+		for _, n := range sealsAmong(r.local.Graph.Log()) {
 			chunks = append(chunks, r.chunksOfSeal(n).pack...)
 		}
 	}

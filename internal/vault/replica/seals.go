@@ -57,7 +57,7 @@ var errSeal = errors.New("a seal where no more can be")
 // checkSeal says why a device may not sign one more seal.
 func (r *Replica) checkSeal(signer format.DeviceID) error {
 	count := 0
-	for l := range r.graph.Between(signer, nil, r.graph.Tips(signer)) {
+	for l := range r.local.Graph.Between(signer, nil, r.local.Graph.Tips(signer)) {
 		if l.Imprint.Kind() == format.Seal {
 			count++
 		}
@@ -106,7 +106,7 @@ func (r *Replica) chunksOfSeal(n *history.Node) sealChunks {
 	if ok {
 		return chunks
 	}
-	rev, err := format.ParseRevision(r.self.Vault, r.header(n))
+	rev, err := format.ParseRevision(r.self.Vault, r.local.Header(n))
 	if r.tx.Fail(err); err != nil {
 		return chunks
 	}
@@ -152,7 +152,7 @@ func (r *Replica) awaitedSeals() (count int) {
 		mayGive := func(p *Peer) bool {
 			offered := func(h format.Hash) bool { return r.chunks.Misses(h) && !p.lacks.Has(h) }
 			holds := history.TopOf(slices.Concat(r.state.Joining, p.Frontier), n.Author) >= n.Seq
-			return holds && r.Since(p.Arrived) < sponsorWait && slices.ContainsFunc(r.chunksOfSeal(n).essential, offered)
+			return holds && r.local.Since(p.Arrived) < sponsorWait && slices.ContainsFunc(r.chunksOfSeal(n).essential, offered)
 		}
 		if slices.ContainsFunc(r.sources(), mayGive) {
 			count++
@@ -183,7 +183,7 @@ func (r *Replica) unpack(nodes []*history.Node, applies func(format.Ref) bool) (
 			}
 			continue
 		}
-		seal, err := r.sealReader().Unpack(contentsOf(chunks.pack, r.readChunk), n.Local && !r.backup)
+		seal, err := r.sealReader().Unpack(contentsOf(chunks.pack, r.local.ReadChunk), n.Local && !r.backup)
 		otherActs := func(p *Peer) bool { return p.Statement != nil && p.Stated.Roster != r.roster.Digest }
 		switch {
 		case errors.Is(err, legacy.ErrUnknownAuthor) && slices.ContainsFunc(r.peers, otherActs):
@@ -212,7 +212,7 @@ func (r *Replica) isFirstSeal(ref format.Ref) bool {
 	if ref.Seq != 1 || !r.admittedOld(ref.Author) {
 		return false
 	}
-	link, held := r.graph.Link(ref)
+	link, held := r.local.Graph.Link(ref)
 	return !held || link.Imprint.Kind() == format.Seal
 }
 
@@ -222,10 +222,10 @@ func (r *Replica) onlySealedTwice(author format.DeviceID) bool {
 		return false
 	}
 	var seals uint64
-	for l := range r.graph.Between(author, nil, r.graph.Tips(author)) {
+	for l := range r.local.Graph.Between(author, nil, r.local.Graph.Tips(author)) {
 		if r.isFirstSeal(l.Ref) {
 			seals++
 		}
 	}
-	return seals > 1 && r.graph.Repeats(author) == seals-1
+	return seals > 1 && r.local.Graph.Repeats(author) == seals-1
 }

@@ -17,8 +17,8 @@ func TestANewcomerWaitsOnlyForSealsThatItsSponsorHas(t *testing.T) {
 		}
 		tablet := laptop.pair("tablet", nil)
 		tablet.take(laptop)
-		tablet.Replica.state.Joining = laptop.graph.Frontier()
-		tablet.peer(laptop.id).lacks = tablet.chunks.LackingIn(&format.Letter{Want: laptop.WantedChunks()})
+		tablet.Replica.state.Joining = laptop.local.Graph.Frontier()
+		tablet.peer(laptop.local.ID).lacks = tablet.chunks.LackingIn(&format.Letter{Want: laptop.WantedChunks()})
 		if tablet.Upkeep(false); tablet.Joining() != sponsorHasIt || tablet.Unread().Absent != 1 {
 			t.Errorf("the sponsor has the pack: %t; joining: %t; %+v", sponsorHasIt, tablet.Joining(), tablet.Unread())
 		}
@@ -29,7 +29,7 @@ func TestALostPackCallsForACheckpoint(t *testing.T) {
 	laptop, phone := oldVault(t)
 	laptop.set("mail", "new")
 	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
-	laptop.ok(laptop.Remove(phone.id))
+	laptop.ok(laptop.Remove(phone.local.ID))
 	if laptop.WriteCheckpoint(); len(laptop.checkpoints) != 1 || laptop.chunksToCome() > 0 {
 		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints), laptop.chunksToCome())
 	}
@@ -43,7 +43,7 @@ func TestALockedDeviceKeepsTheOnlySnapshotOfASeal(t *testing.T) {
 	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	nas.take(phone)
 	phone.ok(phone.tell(nas, &format.Letter{Chunks: chunks}))
-	laptop.ok(laptop.Remove(phone.id))
+	laptop.ok(laptop.Remove(phone.local.ID))
 	phone.unlock()
 	nas.wait(time.Hour)
 	invalidated := phone.signCheckpoint(unaltered)
@@ -73,8 +73,8 @@ func TestASealsAttachmentCallsForNoCheckpointWhileASilentPeerMayHaveItsPack(t *t
 	edit := laptop.oldEdit("bank", "old", laptop.author.Sign)
 	edit.Chunks = []format.Hash{{1}}
 	phone.withholdSeal(laptop, laptop.signOld(edit.Header, edit.Raw.Body, laptop.author.Sign))
-	laptop.ok(laptop.Remove(phone.id))
-	laptop.Replica.state.Looked = laptop.wall
+	laptop.ok(laptop.Remove(phone.local.ID))
+	laptop.Replica.state.Looked = laptop.local.Wall
 	if laptop.misjudgesWait() {
 		t.Error("a checkpoint is called for")
 	}

@@ -39,14 +39,14 @@ func oldVault(t *testing.T) (laptop, phone *folder) {
 func (f *folder) sealFor(to *folder, revisions ...*format.Revision) error {
 	f.old.loose = legacy.Seal{Revisions: revisions}
 	chunks := f.old.loose.Pack()
-	seal := f.graph.Get(f.sealLoose().Hash)
+	seal := f.local.Graph.Get(f.sealLoose().Hash)
 	return f.tell(to, &format.Letter{Revisions: []format.Signed{f.signed(seal)}, Chunks: chunks})
 }
 
 func (f *folder) oldEdit(path, value string, sign func(format.Hash) format.Signature) *format.Revision {
-	body := f.Replica.keys.Seal(f.cfg.Rand, *f.writeKey, f.contentContext("body", f.id), f.draft(path, value).Bodies[0].Data)
+	body := f.Replica.keys.Seal(f.cfg.Rand, *f.writeKey, f.local.ContentContext("body", f.local.ID), f.draft(path, value).Bodies[0].Data)
 	genesis := f.acts[f.Vault()].Ref()
-	return f.signOld(format.Header{Kind: format.Edit, Author: f.id, Seq: 2, Parents: []format.Ref{genesis}}, body, sign)
+	return f.signOld(format.Header{Kind: format.Edit, Author: f.local.ID, Seq: 2, Parents: []format.Ref{genesis}}, body, sign)
 }
 
 func TestALockedDeviceCanSealOnlyWhatItsAuthorSigned(t *testing.T) {
@@ -100,7 +100,7 @@ func (f *folder) withholdSeal(to *folder, edit *format.Revision) (chunks [][]byt
 }
 
 func (f *folder) purge(path string) {
-	draft, err := f.state().Purge(f.wall, f.cfg.Rand, path)
+	draft, err := f.state().Purge(f.local.Wall, f.cfg.Rand, path)
 	f.ok(err)
 	_, err = f.Save(draft)
 	f.ok(err)
@@ -174,7 +174,7 @@ func TestAFalseCheckpointOverASealAndACheckpointIsDisputed(t *testing.T) {
 	phone.ok(phone.sealFor(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign)))
 
 	state := phone.state()
-	draft, err := state.Purge(phone.wall, phone.cfg.Rand, "bank")
+	draft, err := state.Purge(phone.local.Wall, phone.cfg.Rand, "bank")
 	phone.ok(err)
 	state.Apply(records.Batch{Body: draft.Bodies[0].Data})
 	phone.Replica.state.Purge = 1
@@ -197,7 +197,7 @@ func TestAMadeUpSealHidesNoLaterEdit(t *testing.T) {
 	empty, _, err := old.Begin(nil, nil)
 	phone.ok(err)
 	empty.Complete()
-	h, chunks := phone.draftCheckpoint(&scope{frontier: phone.graph.Frontier(), replaying: replaying{state: empty, old: old}})
+	h, chunks := phone.draftCheckpoint(&scope{frontier: phone.local.Graph.Frontier(), replaying: replaying{state: empty, old: old}})
 	for id, data := range chunks {
 		phone.storeChunk(id, data)
 	}
@@ -214,14 +214,14 @@ func (f *folder) giveChunks(to *folder) {
 	letter := new(format.Letter)
 	for _, h := range to.MissingChunks() {
 		if f.chunks.Has(h) {
-			letter.Chunks = append(letter.Chunks, f.readChunk(h))
+			letter.Chunks = append(letter.Chunks, f.local.ReadChunk(h))
 		}
 	}
 	f.ok(f.tell(to, letter))
 }
 
 func (f *folder) wait(d time.Duration) {
-	later := f.wall + d.Milliseconds()
+	later := f.local.Wall + d.Milliseconds()
 	f.cfg.Wall = func() int64 { return later }
 	f.Tick()
 }
@@ -237,7 +237,7 @@ func TestASealThatACheckpointCouldNotReadIsStillMerged(t *testing.T) {
 	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	desk.take(phone)
 	phone.ok(phone.tell(desk, &format.Letter{Chunks: chunks}))
-	laptop.ok(laptop.Remove(phone.id))
+	laptop.ok(laptop.Remove(phone.local.ID))
 	laptop.Replica.state.Purge = 1
 	laptop.WriteCheckpoint()
 	desk.catchUp(laptop)
@@ -275,7 +275,7 @@ func TestACheckpointThatCanRepairNothingIsNotWrittenAgainAndAgain(t *testing.T) 
 	laptop, phone := oldVault(t)
 	desk := laptop.pair("desk", nil)
 	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
-	laptop.ok(laptop.Remove(desk.id))
+	laptop.ok(laptop.Remove(desk.local.ID))
 	desk.take(phone)
 	desk.signCheckpoint(unaltered)
 	laptop.take(desk)
@@ -308,7 +308,7 @@ func TestACheckpointThatMissesASealRemembersWhatWasPurgedOfIt(t *testing.T) {
 func TestASealThatPeersHoldOnlyAsALinkIsNotSynced(t *testing.T) {
 	laptop, phone := oldVault(t)
 	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
-	phone.Replica.state.OwnSeal, phone.Replica.state.OldEdits = &phone.graph.Tips(phone.id)[0], 1
+	phone.Replica.state.OwnSeal, phone.Replica.state.OldEdits = &phone.local.Graph.Tips(phone.local.ID)[0], 1
 	missing := laptop.signCheckpoint(unaltered)
 	laptop.eraseTo(laptop.checkpoint(missing.Hash))
 	phone.catchUp(laptop)
@@ -330,7 +330,7 @@ func TestOnlyASecondFirstSealIsNoFork(t *testing.T) {
 		tablet := crypt.NewDevice(laptop.cfg.Rand, "tablet")
 		genesis := []format.Ref{laptop.acts[laptop.Vault()].Ref()}
 		consent := tablet.Consent(laptop.Vault().Hint(), format.Hash{1})
-		admit := format.Header{Kind: format.Admit, Author: laptop.id, Seq: 2, Parents: genesis, Op: &format.Op{Device: tablet.Identity, Consent: consent}}
+		admit := format.Header{Kind: format.Admit, Author: laptop.local.ID, Seq: 2, Parents: genesis, Op: &format.Op{Device: tablet.Identity, Consent: consent}}
 		laptop.enact(laptop.signOld(admit, nil, laptop.author.Sign))
 		for i, kind := range []format.Kind{format.Seal, kind} {
 			h, body := format.Header{Kind: kind, Author: tablet.Identity.ID(), Seq: 1, Time: int64(i), Op: new(format.Op)}, []byte(nil)
@@ -350,7 +350,7 @@ func TestAKeptTipStaysBesideOneThatLeadsToIt(t *testing.T) {
 	laptop, phone := oldVault(t)
 	laptop.ok(laptop.shareKeys(true))
 	earlier := laptop.oldEdit("bank", "old", laptop.author.Sign)
-	next := format.Header{Kind: format.Edit, Author: laptop.id, Seq: 3, Parents: []format.Ref{earlier.Ref()}}
+	next := format.Header{Kind: format.Edit, Author: laptop.local.ID, Seq: 3, Parents: []format.Ref{earlier.Ref()}}
 	later := laptop.signOld(next, earlier.Raw.Body, laptop.author.Sign)
 	phone.ok(phone.sealFor(laptop, earlier, later))
 	kept := []format.Ref{earlier.Ref(), later.Ref()}
@@ -384,7 +384,7 @@ func TestALockedDeviceWarnsOfASealWithSettledEdits(t *testing.T) {
 	desk := laptop.pair("desk", nil)
 	late := laptop.oldEdit("bank", "late", laptop.author.Sign)
 	phone.take(laptop)
-	phone.ok(phone.Remove(laptop.id))
+	phone.ok(phone.Remove(laptop.local.ID))
 	_, err := phone.write(phone.asSelf(), format.Header{Kind: format.Settle, Op: &format.Op{Settled: []format.Ref{late.Ref()}}}, nil)
 	phone.ok(err)
 	desk.take(phone)
@@ -403,7 +403,7 @@ func TestALostAttachmentOfASealCallsForACheckpoint(t *testing.T) {
 	edit.Chunks = []format.Hash{{1}}
 	laptop.old.loose = legacy.Seal{Revisions: []*format.Revision{laptop.signOld(edit.Header, edit.Raw.Body, laptop.author.Sign)}}
 	laptop.sealLoose()
-	laptop.ok(laptop.Remove(phone.id))
+	laptop.ok(laptop.Remove(phone.local.ID))
 	if laptop.WriteCheckpoint(); len(laptop.checkpoints) != 1 || laptop.chunksToCome() > 0 {
 		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints), laptop.chunksToCome())
 	}

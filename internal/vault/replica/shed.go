@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -56,5 +57,5 @@ func (r *Replica) onlyShortCut(k *checkpoint, final *finality) bool {
 		return false
 	}
 	// The snapshot at the line is what a later purge is undone from.
-	return !final.below(k) || !holdsAll(final.set, k.Parents)
+	return !final.below(k) || !history.HasAll(final.set, k.Parents)
 }

@@ -20,9 +20,9 @@ func (k *checkpoint) names(attachment format.Hash) bool {
 func (r *Replica) stillNeeded(n *history.Node) []format.Hash {
 	needed := slices.Clone(n.Chunks)
 	for _, k := range r.active {
-		if r.appliedBy(k).Has(n.Ref) || k.Op.NamesAll && n.Author != r.id && r.setOf(k).Has(n.Ref) {
+		if r.appliedBy(k).Has(n.Ref) || k.Op.NamesAll && n.Author != r.local.ID && r.setOf(k).Has(n.Ref) {
 			needed = slices.DeleteFunc(needed, func(h format.Hash) bool { return !k.names(h) })
-		} else if n.Author != r.id && r.setOf(k).Has(n.Ref) && r.merged() {
+		} else if n.Author != r.local.ID && r.setOf(k).Has(n.Ref) && r.merged() {
 			// An earlier release may have left out a held one only as lost. The records know whether that was purged or discarded.
 			kept := r.records.AttachmentsWithout(func(format.Hash) bool { return false })
 			needed = slices.DeleteFunc(needed, func(h format.Hash) bool {
@@ -37,7 +37,7 @@ func (r *Replica) stillNeeded(n *history.Node) []format.Hash {
 // leftOutUnexplained reports whether an earlier release's checkpoint leaves out the attachment of a held edit. Only the
 // records say whether that was purged or seemed lost, so a locked device needs a checkpoint that names all.
 func (r *Replica) leftOutUnexplained() bool {
-	if slices.ContainsFunc(r.active, func(k *checkpoint) bool { return k.Author == r.id && k.Op.NamesAll }) {
+	if slices.ContainsFunc(r.active, func(k *checkpoint) bool { return k.Author == r.local.ID && k.Op.NamesAll }) {
 		return false // Another would leave out the same.
 	}
 	return slices.ContainsFunc(r.active, func(k *checkpoint) bool {
@@ -45,7 +45,7 @@ func (r *Replica) leftOutUnexplained() bool {
 			return false
 		}
 		set, applied := r.setOf(k), r.appliedBy(k)
-		return slices.ContainsFunc(r.graph.Log(), func(n *history.Node) bool {
+		return slices.ContainsFunc(r.local.Graph.Log(), func(n *history.Node) bool {
 			leftOut := func(h format.Hash) bool { return !k.names(h) }
 			return n.Kind == format.Edit && slices.ContainsFunc(n.Chunks, leftOut) && set.Has(n.Ref) && !applied.Has(n.Ref)
 		})
@@ -83,7 +83,7 @@ func (r *Replica) mayHaveSkippedErased(p *Peer) bool {
 func (r *Replica) hasUnknownBase(p *Peer) bool {
 	bases := r.basesOf(p)
 	unproved := slices.ContainsFunc(bases, func(k *checkpoint) bool { return k.Spine == nil })
-	return unproved || len(bases) < len(p.Stated.Bases) && !r.graph.HoldsAll(p.Frontier)
+	return unproved || len(bases) < len(p.Stated.Bases) && !r.local.Graph.HoldsAll(p.Frontier)
 }
 
 // neverAskedFor reports whether this device holds an attachment that none of a peer's checkpoints is known to name.
@@ -103,7 +103,7 @@ func (r *Replica) revivedAttachments() []format.Hash {
 			attachments = append(attachments, k.attachments()...)
 		}
 	}
-	return unnamedBy(attachments, bases, r.graph.Log())
+	return unnamedBy(attachments, bases, r.local.Graph.Log())
 }
 
 // mustReviveAttachment reports whether the active checkpoints left out a held attachment which has
@@ -118,7 +118,7 @@ func (r *Replica) mustReviveAttachment() bool {
 		return false
 	}
 	attachments := state.AttachmentsWithout(func(h format.Hash) bool { return !r.chunks.Has(h) })
-	return len(unnamedBy(attachments, r.active, r.graph.Lacking(parentsOf(r.active), history.Proved))) > 0
+	return len(unnamedBy(attachments, r.active, r.local.Graph.Lacking(parentsOf(r.active), history.Proved))) > 0
 }
 
 func (r *Replica) heldWhatNowApplies(k *checkpoint) bool {
@@ -130,8 +130,8 @@ func (r *Replica) heldWhatNowApplies(k *checkpoint) bool {
 		if m.Paired() {
 			return true
 		}
-		kept := r.graph.Under(r.kept(m))
-		for l := range r.graph.Between(m.ID, k.applied(m.ID), k.Parents) {
+		kept := r.local.Graph.Under(r.kept(m))
+		for l := range r.local.Graph.Between(m.ID, k.applied(m.ID), k.Parents) {
 			if kept.Has(l.Ref) && l.Imprint.Kind().HasValues() {
 				return true
 			}

@@ -12,12 +12,12 @@ func besideAHeldFile(t *testing.T) (laptop, nas *folder, edit *history.Node) {
 	laptop = firstFolder(t)
 	nas, phone := laptop.pair("nas", nil), laptop.pair("phone", nil)
 	phone.attachFile("bank")
-	tip := phone.graph.Tips(phone.id)[0]
-	laptop.ok(laptop.Remove(phone.id))
+	tip := phone.local.Graph.Tips(phone.local.ID)[0]
+	laptop.ok(laptop.Remove(phone.local.ID))
 	laptop.take(phone)
 	nas.take(laptop)
-	edit = nas.graph.Get(tip.Hash)
-	nas.storeChunk(edit.Chunks[0], phone.readChunk(edit.Chunks[0]))
+	edit = nas.local.Graph.Get(tip.Hash)
+	nas.storeChunk(edit.Chunks[0], phone.local.ReadChunk(edit.Chunks[0]))
 	nas.takeStock()
 	return laptop, nas, edit
 }
@@ -56,7 +56,7 @@ func TestADiscardedAttachmentIsNotNeeded(t *testing.T) {
 		for _, v := range laptop.state().Held() {
 			ids = append(ids, v.ID)
 		}
-		draft, err := laptop.state().Discard(laptop.wall, laptop.cfg.Rand, ids...)
+		draft, err := laptop.state().Discard(laptop.local.Wall, laptop.cfg.Rand, ids...)
 		laptop.ok(err)
 		_, err = laptop.Save(draft)
 		laptop.ok(err)

@@ -8,7 +8,7 @@ func TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked(t *testin
 	for _, v := range laptop.state().Held() {
 		ids = append(ids, v.ID)
 	}
-	draft, err := laptop.state().Discard(laptop.wall, laptop.cfg.Rand, ids...) // This purges a record that has nothing else.
+	draft, err := laptop.state().Discard(laptop.local.Wall, laptop.cfg.Rand, ids...) // This purges a record that has nothing else.
 	laptop.ok(err)
 	_, err = laptop.Save(draft)
 	laptop.ok(err)

@@ -56,7 +56,7 @@ func TestAnErasedEditIsStillDatedByItsArrival(t *testing.T) {
 	before := laptop.MadeAt(origin)
 	laptop.Replica.state.Purge = 1
 	laptop.WriteCheckpoint()
-	if laptop.Upkeep(false); laptop.graph.Get(edit.Hash) != nil {
+	if laptop.Upkeep(false); laptop.local.Graph.Get(edit.Hash) != nil {
 		t.Fatal("the edit is not erased")
 	}
 	if after := laptop.MadeAt(origin); after != before || after >= origin.Time {

@@ -145,9 +145,9 @@ type peerState struct {
 
 func (r *Replica) saveState() {
 	r.countRecords()
-	if head := r.graph.Head(); head != r.state.Head {
+	if head := r.local.Graph.Head(); head != r.state.Head {
 		r.state.Head = head
-		r.tx.Trace().Frontier = traceRefs(r.graph.Frontier())
+		r.tx.Trace().Frontier = traceRefs(r.local.Graph.Frontier())
 	}
 	data := format.Encode(r.storedState())
 	r.tx.Put(kv.Meta, stateKey, data)

@@ -47,7 +47,7 @@ func (r *Replica) Statement() *format.SignedStatement {
 // Draft returns what a statement would say now, apart from its stamp.
 func (r *Replica) Draft() format.Statement {
 	s := format.Statement{
-		Device: r.id, Counter: r.counter, Time: r.wall,
+		Device: r.local.ID, Counter: r.counter, Time: r.local.Wall,
 		Restored: r.state.Restored != 0, Reach: r.Reach,
 		Acts: uint32(len(r.acts)), Roster: r.roster.Digest,
 		Bases: digestsOf(r.basesByNeed()), Uses: digestsOf(r.active), Holes: r.holes.digest, Reads: format.Protocol,
@@ -56,13 +56,13 @@ func (r *Replica) Draft() format.Statement {
 	s.Beacon = uint32(r.cfg.Beacon / time.Minute)
 	for _, m := range r.roster.Members {
 		row := format.Row{Device: m.ID, Gap: r.gap(m.ID), Hole: r.holes.highest[m.ID]}
-		for _, t := range r.graph.Tips(m.ID) {
+		for _, t := range r.local.Graph.Tips(m.ID) {
 			row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
 		}
 		if p := r.peer(m.ID); p != nil {
 			row.Echo, row.EchoTime, row.EchoStamp = p.Stated.Counter, p.Stated.Time, p.Stated.Stamp
 			row.Diverged = p.Diverged
-		} else if row.Tips == nil && (!m.Paper || row.Gap == 0) && (m.ID != r.id || !r.mustSayJoined()) {
+		} else if row.Tips == nil && (!m.Paper || row.Gap == 0) && (m.ID != r.local.ID || !r.mustSayJoined()) {
 			// The paper key writes no edits, so its row is always free to carry baseGap.
 			// An empty row about this device says that it has joined, which it can do while locked.
 			continue

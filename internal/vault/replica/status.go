@@ -44,7 +44,7 @@ func (r *Replica) Status() Status {
 	}
 	s := Status{
 		Unread: r.Unread(),
-		Head:   r.graph.Head(), Locked: r.author == nil, Restored: r.state.Restored != 0, Joining: r.state.Joining != nil,
+		Head:   r.local.Graph.Head(), Locked: r.author == nil, Restored: r.state.Restored != 0, Joining: r.state.Joining != nil,
 		LocalOnly: r.LocalOnly(), Conflicts: r.state.Conflicts, Held: r.held(), MissingChunks: r.chunksToCome(), Uncounted: r.state.Uncounted,
 	}
 	for _, m := range r.Listed() {
@@ -67,10 +67,10 @@ func (r *Replica) deviceStatus(m *membership.Member) DeviceStatus {
 		return d
 	}
 	d.Release, d.Reads, d.Unopened = p.Release, p.Stated.Reads, r.leftUnopened(p)
-	d.Behind, d.Ahead = r.graph.Lead(p.Frontier), r.graph.Lag(p.Frontier)
+	d.Behind, d.Ahead = r.local.Graph.Lead(p.Frontier), r.local.Graph.Lag(p.Frontier)
 	if d.NotUpgraded = r.NotUpgraded(p); p.Echoed != 0 {
 		d.Heard = time.UnixMilli(p.Heard)
-		d.Current = p.Heard <= r.wall && r.Since(p.Heard) < currentFor && !r.MustFetchFrom(p) && r.state.Restored == 0 && r.Self().Paired()
+		d.Current = p.Heard <= r.local.Wall && r.local.Since(p.Heard) < currentFor && !r.MustFetchFrom(p) && r.state.Restored == 0 && r.Self().Paired()
 		d.Current = d.Current && p.Statement != nil && !p.Stated.Outdated() && !r.outdated()
 	}
 	d.Skew = p.knownSkew()
@@ -82,7 +82,7 @@ func (r *Replica) Missing() int {
 	// Its sponsor waits until it wants no chunk, so a snapshot counts even if it has the history too.
 	chunks := len(r.chunks.Missing()) - len(r.awaitedEditions)
 	if r.state.Joining != nil {
-		return max(r.graph.Lag(r.state.Joining), 1) + chunks
+		return max(r.local.Graph.Lag(r.state.Joining), 1) + chunks
 	}
 	return chunks
 }

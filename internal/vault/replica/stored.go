@@ -2,12 +2,10 @@ package replica
 
 import (
 	"bytes"
-	"cmp"
 	"fmt"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/history"
 )
 
 // Peers' statements are stored short, without the IDs and hashes that the history beside them has. Otherwise
@@ -33,25 +31,6 @@ func (r *Replica) MemberIDs() []format.DeviceID {
 	return ids
 }
 
-// HashAt returns the hash of an author's tip or stored revision with a number, or zero.
-func (r *Replica) HashAt(author format.DeviceID, seq uint64) format.Hash {
-	for _, tip := range r.graph.Tips(author) {
-		if tip.Seq == seq {
-			return tip.Hash
-		}
-	}
-	chain := r.graph.Chain(author)
-	if i, found := slices.BinarySearchFunc(chain, seq, func(n *history.Node, seq uint64) int { return cmp.Compare(n.Seq, seq) }); found {
-		return chain[i].Hash
-	}
-	return format.Hash{}
-}
-
-// findable reports whether a revision can be found by its number alone, also after a restart.
-func (r *Replica) findable(ref format.Ref) bool {
-	return r.graph.Repeats(ref.Author) < ref.Seq && r.HashAt(ref.Author, ref.Seq) == ref.Hash
-}
-
 // storedState returns the state as it goes to disk.
 func (r *Replica) storedState() *state {
 	stored := r.state
@@ -69,15 +48,15 @@ func (r *Replica) storedState() *state {
 
 func (r *Replica) shorten(p *Peer) []byte {
 	s := &p.stored
-	gone := func(ref format.Ref) bool { return !r.findable(ref) }
-	arrived := func(ref format.Ref) bool { return !slices.Contains(s.leftOut, ref) && r.findable(ref) }
+	gone := func(ref format.Ref) bool { return !r.local.Graph.Findable(ref) }
+	arrived := func(ref format.Ref) bool { return !slices.Contains(s.leftOut, ref) && r.local.Graph.Findable(ref) }
 	if s.of == p.Stated && s.members == len(r.roster.Members) && !slices.ContainsFunc(s.leftOut, gone) && !slices.ContainsFunc(p.Frontier, arrived) {
 		return s.short
 	}
 	*s = storedStatement{of: p.Stated, members: len(r.roster.Members), leftOut: slices.DeleteFunc(slices.Clone(p.Frontier), gone)}
-	short := p.Stated.Shorten(r.MemberIDs(), r.findable)
+	short := p.Stated.Shorten(r.MemberIDs(), r.local.Graph.Findable)
 	// A peer may have encoded its statement in a way that this device would not.
-	if full, err := short.Expand(r.self.Vault, r.MemberIDs(), r.HashAt); err == nil && bytes.Equal(full.Raw, p.Stated.Raw) {
+	if full, err := short.Expand(r.self.Vault, r.MemberIDs(), r.local.Graph.HashAt); err == nil && bytes.Equal(full.Raw, p.Stated.Raw) {
 		s.short = format.Encode(short)
 	}
 	return s.short
@@ -92,7 +71,7 @@ func (r *Replica) expandStored(p *peerState) {
 	var full *format.SignedStatement
 	err := format.DecodeStored(p.Short, &short)
 	if p.Short = nil; err == nil {
-		full, err = short.Expand(r.self.Vault, r.MemberIDs(), r.HashAt)
+		full, err = short.Expand(r.self.Vault, r.MemberIDs(), r.local.Graph.HashAt)
 	}
 	if err != nil {
 		r.tx.Reject(fmt.Errorf("a stored statement: %w", err)) // The peer counts as not heard from.

@@ -31,10 +31,10 @@ func (r *Replica) needsRepair() bool {
 	}
 	applies := r.applier()
 	return slices.ContainsFunc(unshed, func(k *checkpoint) bool {
-		if slices.Contains(r.usable, k) || !r.graph.Holds(k.Ref()) || !r.graph.HoldsAll(k.Parents) || r.supersededBy(r.active, k) {
+		if slices.Contains(r.usable, k) || !r.local.Graph.Holds(k.Ref()) || !r.local.Graph.HoldsAll(k.Parents) || r.supersededBy(r.active, k) {
 			return false
 		}
-		if k.Author == r.id && r.doesWithout(k) {
+		if k.Author == r.local.ID && r.doesWithout(k) {
 			return true
 		}
 		return k.Base || k.Verdict == refuted || !r.checkpointApplies(k, applies) || !r.roster.Get(k.Author).Paired()
@@ -45,18 +45,18 @@ func (r *Replica) needsRepair() bool {
 func (r *Replica) sinceCheckpoint() (count, enough int) {
 	var last history.Node
 	for _, k := range r.active {
-		if n := r.graph.Get(k.Hash); n != nil {
+		if n := r.local.Graph.Get(k.Hash); n != nil {
 			last.Pos = max(last.Pos, n.Pos)
 		}
 	}
-	i, _ := slices.BinarySearchFunc(r.graph.Log(), &last, history.ByPos)
+	i, _ := slices.BinarySearchFunc(r.local.Graph.Log(), &last, history.ByPos)
 	enough = r.cfg.CheckpointEvery
 	if r.records != nil && enough == checkpointEvery {
 		live, _, _ := r.records.Counts()
 		// A checkpoint costs what its snapshot holds, so a vault with a long history has them further apart.
 		enough = max(enough, live, r.records.Changes()/4)
 	}
-	return len(r.graph.Log()) - i, enough
+	return len(r.local.Graph.Log()) - i, enough
 }
 
 func (r *Replica) longEnough() bool {
@@ -69,15 +69,15 @@ func (r *Replica) longEnough() bool {
 func (r *Replica) myTurn() bool {
 	const overdue = 4 // A device that never hears from anyone must still bound its history.
 	if count, enough := r.sinceCheckpoint(); count > overdue*enough {
-		return r.graph.Log()[len(r.graph.Log())-1].Local
+		return r.local.Graph.Log()[len(r.local.Graph.Log())-1].Local
 	}
-	own := r.graph.Chain(r.id)
+	own := r.local.Graph.Chain(r.local.ID)
 	if len(own) == 0 || !r.informed() || !r.heardSinceDue() {
 		return false
 	}
 	mine := own[len(own)-1]
 	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
-		theirs := r.graph.Chain(p.ID)
+		theirs := r.local.Graph.Chain(p.ID)
 		if r.MustFetchFrom(p) || len(theirs) == 0 || r.isAbsent(p) {
 			return r.expectsRevisionsOf(p)
 		}
@@ -95,8 +95,8 @@ func (r *Replica) heardSinceDue() bool {
 	if count <= enough || len(r.peers) == 0 {
 		return true
 	}
-	log := r.graph.Log()
-	due := min(log[len(log)-count+enough].Stored, r.wall) // The clock may have been set back.
+	log := r.local.Graph.Log()
+	due := min(log[len(log)-count+enough].Stored, r.local.Wall) // The clock may have been set back.
 	return r.state.Looked >= due || slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Arrived >= due })
 }
 
@@ -150,7 +150,7 @@ func (r *Replica) writeCheckpoint(ahead *draft) {
 	case found.any():
 		s = r.scopeWith(found)
 	default:
-		s = &scope{frontier: r.graph.Frontier(), replaying: replaying{state: state, unreadable: r.unreadable, old: r.old.merged}}
+		s = &scope{frontier: r.local.Graph.Frontier(), replaying: replaying{state: state, unreadable: r.unreadable, old: r.old.merged}}
 	}
 	if s == nil || s.unreadable > 0 || s.state.Newer() || r.suspicionMayLift(s.old) {
 		return
@@ -191,7 +191,7 @@ func (r *Replica) waitsForChunksOf(n *history.Node) bool {
 	if r.state.Purge != 0 {
 		patience = PurgePatience
 	}
-	return r.awaited(n) && (n.Kind == format.Seal || r.Since(n.Stored) < patience)
+	return r.awaited(n) && (n.Kind == format.Seal || r.local.Since(n.Stored) < patience)
 }
 
 // scope is what a new checkpoint is to stand for, and the records that this amounts to.
@@ -221,7 +221,7 @@ func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]by
 	h.Chunks, op.Keys, s.forgotten = sealed.Chunks, sealed.Keys, packed.Forgotten
 	addSummary(&h, made, s.old)
 	slices.SortFunc(op.Keys, func(a, b format.KeyID) int { return bytes.Compare(a[:], b[:]) })
-	spine := r.graph.Spine(frontier, r.cfg.SpineSpan, func(history.Block, []byte) {})
+	spine := r.local.Graph.Spine(frontier, r.cfg.SpineSpan, func(history.Block, []byte) {})
 	op.Snapshot, op.Spine, op.Keys = len(h.Chunks), len(spine), slices.Compact(op.Keys)
 	h.Chunks = slices.Concat(h.Chunks, spine.Chunks(), attachments)
 	op.NamesAll, op.Unawaited = true, bitsOf(attachments, r.toLeaveUnawaited(packed))
@@ -242,15 +242,15 @@ func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]by
 	}
 	if _, _, held := state.Counts(); held > 0 {
 		op.Salvaged = r.holes.digest != nil || slices.ContainsFunc(r.active, func(k *checkpoint) bool { return k.Op.Salvaged })
-		op.Salvaged = op.Salvaged || s.old != nil && state.HoldsForGood(r.isOld)
+		op.Salvaged = op.Salvaged || s.old != nil && state.HoldsForGood(r.local.IsOld)
 		// A settle may cover edits that its signer had given up.
-		lackedMore := func(k *checkpoint) bool { return !containsAll(op.Without, k.Op.Without) }
+		lackedMore := func(k *checkpoint) bool { return !history.ContainsAll(op.Without, k.Op.Without) }
 		op.Salvaged = op.Salvaged || s.makesUp || r.mayMakeUp() || slices.ContainsFunc(r.checkpoints, lackedMore)
 		// Nothing else shows a locked device a held copy either, if the snapshot arrives ahead of its hand-over.
-		op.Salvaged = op.Salvaged || state.HoldsForGood(func(o records.Origin) bool { return !r.isOld(o) })
+		op.Salvaged = op.Salvaged || state.HoldsForGood(func(o records.Origin) bool { return !r.local.IsOld(o) })
 	}
 	for _, k := range r.checkpoints {
-		if k.Verdict == refuted && r.graph.Holds(k.Ref()) && !r.supersededBy(r.active, k) {
+		if k.Verdict == refuted && r.local.Graph.Holds(k.Ref()) && !r.supersededBy(r.active, k) {
 			op.After = append(op.After, k.Hash)
 		}
 	}
@@ -260,12 +260,12 @@ func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]by
 // appliedTips lists, for each author of whom some edits or checkpoints do not apply, an empty reference and the tips of those that apply.
 func (r *Replica) appliedTips(frontier []format.Ref) (tips []format.Ref) {
 	for _, m := range r.roster.Members {
-		if m.Paired() || !r.contentBetween(m.ID, r.kept(m), frontier) {
+		if m.Paired() || !r.local.Graph.ContentBetween(m.ID, r.kept(m), frontier) {
 			continue
 		}
-		kept := slices.DeleteFunc(slices.Clone(r.kept(m)), func(t format.Ref) bool { return !r.graph.Holds(t) })
+		kept := slices.DeleteFunc(slices.Clone(r.kept(m)), func(t format.Ref) bool { return !r.local.Graph.Holds(t) })
 		slices.SortFunc(kept, format.Ref.Compare)
-		tips = append(append(tips, format.Ref{Author: m.ID}), r.graph.Ends(slices.Compact(kept))...)
+		tips = append(append(tips, format.Ref{Author: m.ID}), r.local.Graph.Ends(slices.Compact(kept))...)
 	}
 	return tips
 }

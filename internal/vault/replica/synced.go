@@ -19,7 +19,7 @@ func (r *Replica) acknowledger(author format.DeviceID) func(*history.Node) bool 
 	var acks []ack
 	for _, p := range r.peers {
 		if row := p.Stated.Row(author); row != nil && r.vouches(p) {
-			acks = append(acks, ack{p, row, r.graph.Cover(author, p.Frontier, history.Proved), r.highestHole(p, row)})
+			acks = append(acks, ack{p, row, r.local.Graph.Cover(author, p.Frontier, history.Proved), r.highestHole(p, row)})
 		}
 	}
 	return func(n *history.Node) bool {
@@ -40,7 +40,7 @@ func (r *Replica) sharesHoles(p *Peer) bool {
 // This device's own edits are never let off, since the owner saved them here.
 func (r *Replica) highestHole(p *Peer, row *format.Row) uint64 {
 	highest := row.Hole
-	if row.Device != r.id && r.sharesHoles(p) {
+	if row.Device != r.local.ID && r.sharesHoles(p) {
 		highest = 0
 	}
 	for _, k := range r.basesOf(p) {
@@ -68,7 +68,7 @@ func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool 
 	}
 	// An edit whose attachment is not here either is no safer on this device than on the peer. If it is this device's own,
 	// the owner is told of the loss until he ends the wait.
-	foreign := !n.Local && n.Author != r.id || n.Original != nil
+	foreign := !n.Local && n.Author != r.local.ID || n.Original != nil
 	hasAsMuch := p.supplied() && (!r.awaitsAnyOf(n.Chunks) || foreign)
 	return !hasAsMuch && r.behindGap(p, row, n)
 }
@@ -99,12 +99,12 @@ func (r *Replica) vouchingTips(author format.DeviceID, pass func(*Peer) bool) (t
 
 // erasedAlone counts an author's edits that are not stored whole, and that no paired peer is known to hold.
 func (r *Replica) erasedAlone(author format.DeviceID) int {
-	if r.graph.Floor(author) == 0 {
+	if r.local.Graph.Floor(author) == 0 {
 		return 0
 	}
 	outside := func(tips []format.Ref) int {
-		count := r.graph.EditsOutside(author, tips)
-		for _, n := range r.graph.Outside(author, tips, history.Proved) {
+		count := r.local.Graph.EditsOutside(author, tips)
+		for _, n := range r.local.Graph.Outside(author, tips, history.Proved) {
 			if n.Kind == format.Edit {
 				count--
 			}
@@ -130,7 +130,7 @@ func (r *Replica) hasErasedChunks(p *Peer, author format.DeviceID) bool {
 		return false
 	}
 	row := p.Stated.Row(author)
-	behindGap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.graph.Floor(author)
+	behindGap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.local.Graph.Floor(author)
 	return !behindGap || p.supplied()
 }
 
@@ -140,7 +140,7 @@ func (r *Replica) LocalOnly() int {
 	if r.HoldsLastCopies() || r.aloneWithMadeUp() {
 		count++
 	}
-	for _, author := range r.graph.Authors() {
+	for _, author := range r.local.Graph.Authors() {
 		count += r.localOnlyBy(author)
 	}
 	return count
@@ -148,7 +148,7 @@ func (r *Replica) LocalOnly() int {
 
 func (r *Replica) localOnlyBy(author format.DeviceID) int {
 	count, acknowledged := r.erasedAlone(author), r.acknowledger(author)
-	for _, n := range r.graph.Chain(author) {
+	for _, n := range r.local.Graph.Chain(author) {
 		if n.Kind == format.Edit && !acknowledged(n) {
 			count++
 		}
@@ -160,7 +160,7 @@ func (r *Replica) localOnlyBy(author format.DeviceID) int {
 // the rest has come, since a copy of it may have gone another way. It has probably lost nothing, and this device is behind.
 func (r *Replica) awaitsTipOf(author format.DeviceID) bool {
 	p := r.peer(author)
-	return p != nil && r.vouches(p) && p.Twin == nil && history.TopOf(p.Frontier, author) > r.graph.Top(author)
+	return p != nil && r.vouches(p) && p.Twin == nil && history.TopOf(p.Frontier, author) > r.local.Graph.Top(author)
 }
 
 // Unchecked is how many of LocalOnly are by peers whose word cannot be checked yet.
@@ -176,11 +176,11 @@ func (r *Replica) Unchecked() (count int) {
 // Synced reports whether a paired peer has signed that it holds an edit,
 // with the revisions saved together with it.
 func (r *Replica) Synced(edit format.Hash) bool {
-	n := r.graph.Get(edit)
+	n := r.local.Graph.Get(edit)
 	if n == nil {
 		return r.erasedAndSynced(edit) || r.oldSynced(edit)
 	}
-	chain, acknowledged := r.graph.Chain(n.Author), r.acknowledger(n.Author)
+	chain, acknowledged := r.local.Graph.Chain(n.Author), r.acknowledger(n.Author)
 	i, _ := slices.BinarySearchFunc(chain, n, func(a, b *history.Node) int { return a.Compare(b.Ref) })
 	for ; i >= 0 && chain[i].Kind == format.Edit && chain[i].Time == n.Time; i-- {
 		if !acknowledged(chain[i]) {
@@ -198,12 +198,12 @@ func (r *Replica) erasedAndSynced(edit format.Hash) bool {
 	if _, isHole := r.holes.edits[edit]; isHole && slices.ContainsFunc(r.peers, r.sharesHoles) {
 		return false
 	}
-	for _, author := range r.graph.Authors() {
-		if r.graph.Floor(author) == 0 {
+	for _, author := range r.local.Graph.Authors() {
+		if r.local.Graph.Floor(author) == 0 {
 			continue
 		}
-		if l, ok := r.graph.Find(author, edit); ok {
-			return l.Imprint.Kind() == format.Edit && r.graph.Under(r.tipsWithChunks(author)).Has(l.Ref)
+		if l, ok := r.local.Graph.Find(author, edit); ok {
+			return l.Imprint.Kind() == format.Edit && r.local.Graph.Under(r.tipsWithChunks(author)).Has(l.Ref)
 		}
 	}
 	return false

@@ -36,7 +36,7 @@ func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (
 	}
 	applies, lacked := r.applier(), map[format.Ref]bool{}
 	for _, ref := range state.Lacks() {
-		lacked[ref] = r.graph.Get(ref.Hash) == nil && !p.final.has(ref)
+		lacked[ref] = r.local.Graph.Get(ref.Hash) == nil && !p.final.has(ref)
 	}
 	for _, rev := range p.edits {
 		if lacked[rev.Ref()] {
@@ -52,7 +52,7 @@ func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (
 	}
 	// Earlier ones may survive only in a checkpoint that was sound.
 	for _, k := range slices.Backward(p.checkpoints) {
-		if !r.graph.Holds(k.Ref()) || !r.checkpointApplies(k, applies) || p.final.has(k.Ref()) {
+		if !r.local.Graph.Holds(k.Ref()) || !r.checkpointApplies(k, applies) || p.final.has(k.Ref()) {
 			continue
 		}
 		set := r.setOf(k)
@@ -97,13 +97,13 @@ func (r *Replica) copyFromInvalidated(p *past, judged map[format.Hash]checkpoint
 		set := r.setOf(k)
 		return records.Load([]records.Base{{
 			Snapshot: bytes.Join(r.pastPieces(p, k), nil),
-			Saw:      func(o records.Origin) bool { return set.Has(refOf(o)) },
-			Lifted:   func(o records.Origin) bool { return applies(refOf(o)) },
+			Saw:      func(o records.Origin) bool { return set.Has(records.RefOf(o)) },
+			Lifted:   func(o records.Origin) bool { return applies(records.RefOf(o)) },
 		}}, nil)
 	}
 	for _, k := range slices.Backward(p.checkpoints) {
 		was := judged[k.Hash]
-		if !was.Provenance.Merged || was.Verdict == refuted || !r.graph.Holds(k.Ref()) || p.final.has(k.Ref()) || r.checkpointApplies(k, applies) {
+		if !was.Provenance.Merged || was.Verdict == refuted || !r.local.Graph.Holds(k.Ref()) || p.final.has(k.Ref()) || r.checkpointApplies(k, applies) {
 			continue
 		}
 		state, err := r.Records()

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -26,7 +27,7 @@ func (k *checkpoint) toldPurges() (told []pastPurge) {
 
 // unmergedPurges returns the told purges of the edits that this device has not merged itself.
 func (r *Replica) unmergedPurges(k *checkpoint) []pastPurge {
-	unmerged := r.graph.Under(k.trusted())
+	unmerged := r.local.Graph.Under(k.trusted())
 	return slices.DeleteFunc(k.toldPurges(), func(p pastPurge) bool { return !unmerged.Has(p.Ref) })
 }
 
@@ -65,8 +66,8 @@ func (r *Replica) repeatToldPurges() {
 		var copies []copied
 		for _, f := range r.toldPurgesLacked(k, state) {
 			if draft, held := state.Copy(f.Body, records.Copying{Links: true}); len(draft.Bodies) > 0 {
-				h.count(&carriedEdit{Ref: refOf(f.Origin)}, held)
-				copies = append(copies, copied{draft, &format.Op{Original: new(refOf(f.Origin)), Follows: f.follows}})
+				h.count(&carriedEdit{Ref: records.RefOf(f.Origin)}, held)
+				copies = append(copies, copied{draft, &format.Op{Original: new(records.RefOf(f.Origin)), Follows: f.follows}})
 			}
 		}
 		h.saveAndAnnounce(copies)
@@ -77,7 +78,7 @@ func (r *Replica) repeatToldPurges() {
 func (r *Replica) toldPurgesLacked(k *checkpoint, state *records.State) (all []find) {
 	applies := r.applier()
 	for _, p := range r.unmergedPurges(k) {
-		if state.DoesWithout(p.Ref) && r.graph.Get(p.Ref.Hash) == nil && r.appliedBy(k).Has(p.Ref) && applies(p.Ref) {
+		if state.DoesWithout(p.Ref) && r.local.Graph.Get(p.Ref.Hash) == nil && r.appliedBy(k).Has(p.Ref) && applies(p.Ref) {
 			all = append(all, p.again(state)...)
 		}
 	}
@@ -86,7 +87,7 @@ func (r *Replica) toldPurgesLacked(k *checkpoint, state *records.State) (all []f
 	}
 	theirs, _, err := r.replay([]*checkpoint{k}, nil, applies)
 	vouchers := r.vouchersOf(&checkpoint{act: k.act})
-	if err != nil || !allApply(vouchers, applies) {
+	if err != nil || !history.AllApply(vouchers, applies) {
 		return nil
 	}
 	// No device checks what a header tells, so it may only explain what the snapshot lacks.

@@ -25,8 +25,8 @@ func traceNode(n *history.Node) labhook.Stored {
 
 // Contents describes all that the device holds.
 func (r *Replica) Contents() labhook.Commit {
-	all := labhook.Commit{Frontier: traceRefs(r.graph.Frontier())}
-	for _, n := range r.graph.Log() {
+	all := labhook.Commit{Frontier: traceRefs(r.local.Graph.Frontier())}
+	for _, n := range r.local.Graph.Log() {
 		all.Revisions = append(all.Revisions, traceNode(n))
 	}
 	for h := range r.chunks.Known() {
@@ -40,6 +40,6 @@ func (r *Replica) Contents() labhook.Commit {
 
 func (r *Replica) traceExchange(p *Peer, counter uint64, frontier []format.Ref) {
 	r.tx.Trace().Exchanges = append(r.tx.Trace().Exchanges, labhook.Exchange{
-		Peer: p.ID, Counter: counter, Theirs: traceRefs(frontier), Ours: traceRefs(r.graph.Frontier()),
+		Peer: p.ID, Counter: counter, Theirs: traceRefs(frontier), Ours: traceRefs(r.local.Graph.Frontier()),
 	})
 }

@@ -21,11 +21,11 @@ type twinState struct {
 // Twin stands for the copy that has last spoken, if one has lately.
 func (r *Replica) Twin() *Peer {
 	t := &r.state.Twin
-	if t.Statement == nil || r.Since(t.At) > wire.Retention {
+	if t.Statement == nil || r.local.Since(t.At) > wire.Retention {
 		return nil
 	}
 	s, err := format.ParseStatement(r.self.Vault, t.Statement)
-	if err != nil || s.Device != r.id {
+	if err != nil || s.Device != r.local.ID {
 		return nil
 	}
 	r.Complete(s)
@@ -47,10 +47,10 @@ func (r *Replica) MayHaveTwin() bool { return r.Self().Paired() && r.state.Joini
 // TakeFromTwin stores what a letter under this device's own key holds. It reports false if that is none of a twin's.
 func (r *Replica) TakeFromTwin(m *Mail) bool {
 	s := m.Stated
-	if s == nil || s.Device != r.id || m.old.Letter != nil || !r.MayHaveTwin() {
+	if s == nil || s.Device != r.local.ID || m.old.Letter != nil || !r.MayHaveTwin() {
 		return false
 	}
-	foreign := !r.graph.HoldsAll(history.Of(s.Frontier(), r.id))
+	foreign := !r.local.Graph.HoldsAll(history.Of(s.Frontier(), r.local.ID))
 	if !foreign && slices.ContainsFunc(r.state.Issued, func(own Issued) bool { return own.Counter == s.Counter && own.Time == s.Time }) {
 		return false
 	}
@@ -60,7 +60,7 @@ func (r *Replica) TakeFromTwin(m *Mail) bool {
 	}
 	// A higher counter is proof of a copy, as is a revision of its own that this device lacks. The leap gives the
 	// twin its proof, and after that neither need leap.
-	warned := r.MetCopy() && r.Raised(Restored, r.id)
+	warned := r.MetCopy() && r.Raised(Restored, r.local.ID)
 	if s.Counter > r.counter && (!warned || !m.Copied) || foreign && !r.MetCopy() {
 		r.metCounter(s.Counter)
 		m.Progress = true
@@ -68,7 +68,7 @@ func (r *Replica) TakeFromTwin(m *Mail) bool {
 	if !r.MetCopy() {
 		return true
 	}
-	r.state.Twin = twinState{Statement: s.Raw, At: r.wall}
+	r.state.Twin = twinState{Statement: s.Raw, At: r.local.Wall}
 	r.takeActs(m)
 	r.takeRevisions(m)
 	r.review()
@@ -89,7 +89,7 @@ func (r *Replica) highestHeld(marks []format.Ref) (kept []format.Ref) {
 		if i < 0 {
 			i, kept = len(kept), append(kept, format.Ref{Author: mark.Author})
 		}
-		if mark.Seq > kept[i].Seq && r.graph.Holds(mark) {
+		if mark.Seq > kept[i].Seq && r.local.Graph.Holds(mark) {
 			kept[i] = mark
 		}
 	}
@@ -99,9 +99,9 @@ func (r *Replica) highestHeld(marks []format.Ref) (kept []format.Ref) {
 // OwnMarks samples this device's chain, ever more thinly from its tip. Twins use the same numbers, so their tips
 // mislead each other, and these show about where they parted.
 func (r *Replica) OwnMarks() []format.Ref {
-	marks, top := []format.Ref{{Author: r.id}}, history.TopOf(r.graph.Tips(r.id), r.id)
+	marks, top := []format.Ref{{Author: r.local.ID}}, history.TopOf(r.local.Graph.Tips(r.local.ID), r.local.ID)
 	for back := uint64(1); back < top; back *= 2 {
-		marks = append(marks, format.Ref{Author: r.id, Seq: top - back, Hash: r.HashAt(r.id, top-back)})
+		marks = append(marks, format.Ref{Author: r.local.ID, Seq: top - back, Hash: r.local.Graph.HashAt(r.local.ID, top-back)})
 	}
 	return marks
 }

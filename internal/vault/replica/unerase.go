@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -55,16 +56,16 @@ func (r *Replica) fill(v *records.Vanished, p *past) {
 	read := map[format.Hash]bool{}
 	v.Unseen = sync.OnceValue(func() []records.Origin { return r.editsBut(read, p.final) })
 	for _, rev := range p.edits {
-		body, err := r.keys.Open(r.contentContext("body", rev.Author), rev.Raw.Body)
+		body, err := r.keys.Open(r.local.ContentContext("body", rev.Author), rev.Raw.Body)
 		if err == nil && !p.final.has(rev.Ref()) {
 			o := records.Origin{Author: rev.Author, Seq: rev.Seq, Rev: rev.Hash, Time: rev.Time}
 			read[rev.Hash] = true
-			foreign := rev.Version == format.Version && !r.graph.Holds(rev.Ref())
+			foreign := rev.Version == format.Version && !r.local.Graph.Holds(rev.Ref())
 			v.AddEdit(records.Batch{Origin: o, Held: !foreign && !applies(rev.Ref()), Body: body})
 		}
 	}
-	lifted := func(o records.Origin) bool { return applies(refOf(o)) }
-	final, none := func(o records.Origin) bool { return p.final.has(refOf(o)) }, func(records.Origin) bool { return false }
+	lifted := func(o records.Origin) bool { return applies(records.RefOf(o)) }
+	final, none := func(o records.Origin) bool { return p.final.has(records.RefOf(o)) }, func(records.Origin) bool { return false }
 	for _, base := range oldSnapshots {
 		v.AddSnapshot(base, [][]byte{base.Snapshot}, final)
 	}
@@ -75,15 +76,15 @@ func (r *Replica) fill(v *records.Vanished, p *past) {
 		if p.final.below(k) {
 			skip = none
 		}
-		saw := func(o records.Origin) bool { return set.Has(refOf(o)) || old.Names(o) }
+		saw := func(o records.Origin) bool { return set.Has(records.RefOf(o)) || old.Names(o) }
 		v.AddSnapshot(records.Base{Author: k.Author, Saw: saw, Lifted: lifted}, r.pastPieces(p, k), skip)
 	}
 }
 
 // editsBut returns the edits above the line that this device holds, if only as links, and has not read.
 func (r *Replica) editsBut(read map[format.Hash]bool, final *finality) (unseen []records.Origin) {
-	for _, author := range r.graph.Authors() {
-		for l := range r.graph.Between(author, nil, r.graph.Tips(author)) {
+	for _, author := range r.local.Graph.Authors() {
+		for l := range r.local.Graph.Between(author, nil, r.local.Graph.Tips(author)) {
 			if l.Imprint.Kind() == format.Edit && !read[l.Hash] && !final.has(l.Ref) {
 				unseen = append(unseen, records.Origin{Author: author, Seq: l.Seq, Rev: l.Hash})
 			}
@@ -94,11 +95,11 @@ func (r *Replica) editsBut(read map[format.Hash]bool, final *finality) (unseen [
 
 // addErased passes over what is malformed, which no device wrote.
 func (r *Replica) addErased(p *past, erased []kv.Write) {
-	var last entry
+	var last local.Entry
 	for _, w := range erased {
 		switch w.Table {
 		case kv.Log:
-			last = entry{}
+			last = local.Entry{}
 			_ = format.DecodeStored(w.Value, &last)
 		case kv.Bodies:
 			last.Signed.Body = w.Value
@@ -122,7 +123,7 @@ func (r *Replica) addErased(p *past, erased []kv.Write) {
 }
 
 func (r *Replica) addStored(p *past) {
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		if n.Kind == format.Edit {
 			p.edits = append(p.edits, &format.Revision{Header: format.Header{Author: n.Author, Seq: n.Seq, Time: n.Time}, Hash: n.Hash, Raw: r.signed(n)})
 		}
@@ -134,7 +135,7 @@ func (r *Replica) addStored(p *past) {
 // A folder that was paired again can have erased what a vault that was recovered from a backup never had.
 func (r *Replica) addToPast(p *past, signed format.Signed, stored int64) {
 	rev, err := format.ParseRevision(r.self.Vault, signed)
-	if err != nil || !rev.Whole() || !r.graph.Holds(rev.Ref()) && r.authentic(r.roster, rev) != nil {
+	if err != nil || !rev.Whole() || !r.local.Graph.Holds(rev.Ref()) && r.authentic(r.roster, rev) != nil {
 		return
 	}
 	if rev.Kind == format.Edit {

@@ -22,26 +22,11 @@ type shownRecords struct {
 	served bool
 }
 
-// loose yields each chain's last revisions, newest first, if they say that more follows.
-func (r *Replica) loose(yield func([]*history.Node) bool) {
-	for _, author := range r.graph.Authors() {
-		for _, tip := range r.graph.Tips(author) {
-			var run []*history.Node
-			for n := r.graph.Get(tip.Hash); n != nil && n.More; n = r.previous(n) {
-				run = append(run, n)
-			}
-			if run != nil && !yield(run) {
-				return
-			}
-		}
-	}
-}
-
 // hides reports whether the rest of an edit may still come, and the records can be merged without the part that has.
 func (r *Replica) hides(run []*history.Node) bool {
 	tip := run[0]
 	// A later revision that is here already is on another branch, or the part would be no tip.
-	mayFollow := func(t format.Ref) bool { return t.Author == tip.Author && t.Seq > tip.Seq && !r.graph.Holds(t) }
+	mayFollow := func(t format.Ref) bool { return t.Author == tip.Author && t.Seq > tip.Seq && !r.local.Graph.Holds(t) }
 	hasMore := func(p *Peer) bool { return slices.ContainsFunc(p.Frontier, mayFollow) }
 	renewing := func(a *format.Revision) bool { return mayFollow(a.Ref()) && r.peer(a.Op.Device.ID()) != nil }
 	mayCome := r.roster.Get(tip.Author).Paired() || slices.ContainsFunc(r.peers, hasMore) || slices.ContainsFunc(r.renewalsBy(tip.Author), renewing)
@@ -50,7 +35,7 @@ func (r *Replica) hides(run []*history.Node) bool {
 
 // unfinished returns the stored revisions that are hidden until the last of their edits has come, and how many edits those are.
 func (r *Replica) unfinished() (parts []*history.Node, edits int) {
-	for run := range r.loose {
+	for run := range r.local.Graph.LooseEnds {
 		if r.hides(run) {
 			parts, edits = append(parts, run...), edits+1
 		}
@@ -63,7 +48,7 @@ func (r *Replica) unfinished() (parts []*history.Node, edits int) {
 func (r *Replica) mayEndInPart() (count int) {
 	goesOn := func(t format.Ref) bool {
 		hasMore := func(p *Peer) bool { return history.TopOf(p.Frontier, t.Author) > t.Seq }
-		return r.graph.Top(t.Author) == t.Seq && slices.ContainsFunc(r.peers, hasMore)
+		return r.local.Graph.Top(t.Author) == t.Seq && slices.ContainsFunc(r.peers, hasMore)
 	}
 	for _, k := range r.checkpoints {
 		if k.Base && !k.Op.NamesAll && slices.ContainsFunc(k.Parents, goesOn) {
@@ -108,7 +93,7 @@ func (r *Replica) reportCutEdits() {
 	r.resolveCuts()
 	r.reportHeldRests()
 	r.reportPartsInSnapshots()
-	for run := range r.loose {
+	for run := range r.local.Graph.LooseEnds {
 		if !r.hides(run) && r.applier()(run[len(run)-1].Ref) {
 			r.reportCut(run[0].Ref)
 		}
@@ -122,13 +107,13 @@ func (r *Replica) noteSequel(n *history.Node, rev *format.Revision) {
 		if parent.Author != n.Author {
 			continue
 		}
-		part := r.graph.Get(parent.Hash)
+		part := r.local.Graph.Get(parent.Hash)
 		if part == nil || !part.More {
 			continue
 		}
-		continued := func(m *history.Node) bool { return m != n && m.Seq == part.Seq+1 && r.previous(m) == part }
-		if rev.Kind != format.Edit || rev.Op == nil || !rev.Op.Continues || r.previous(n) != part {
-			if !slices.ContainsFunc(r.graph.Chain(n.Author), continued) {
+		continued := func(m *history.Node) bool { return m != n && m.Seq == part.Seq+1 && r.local.Graph.Previous(m) == part }
+		if rev.Kind != format.Edit || rev.Op == nil || !rev.Op.Continues || r.local.Graph.Previous(n) != part {
+			if !slices.ContainsFunc(r.local.Graph.Chain(n.Author), continued) {
 				r.reportCut(part.Ref)
 			}
 		}
@@ -144,14 +129,6 @@ func (r *Replica) linkCopies(before, c copied, of *carriedEdit) {
 	if err == nil && rev.Op != nil && rev.Op.Continues && before.op.Original != nil && before.op.Original.Author == c.op.Original.Author {
 		before.op.More, c.op.Continues = true, true
 	}
-}
-
-func (r *Replica) previous(n *history.Node) *history.Node {
-	i := slices.IndexFunc(n.Parents, func(p format.Ref) bool { return p.Author == n.Author && p.Seq == n.Seq-1 })
-	if i < 0 {
-		return nil
-	}
-	return r.graph.Get(n.Parents[i].Hash)
 }
 
 func (r *Replica) coversAny(nodes []*history.Node, checkpoints ...*checkpoint) bool {

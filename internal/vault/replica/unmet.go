@@ -38,10 +38,10 @@ func (r *Replica) NoteHead(box *Box, place crypt.Secret, slot *wire.Slot, m *Mai
 			box.Unmet = map[wire.SlotID]Unmet{}
 		}
 		if slot.Counter != before.Counter {
-			box.Unmet[slot.ID()] = Unmet{m.Key, slot.Counter, r.wall, placeName(place)}
+			box.Unmet[slot.ID()] = Unmet{m.Key, slot.Counter, r.local.Wall, placeName(place)}
 		}
-		if current, _ := r.Rendezvous(); place != current && m.Sender == nil && r.Since(r.state.Doubted).Abs() >= doubtEvery {
-			r.state.Doubted = r.wall
+		if current, _ := r.Rendezvous(); place != current && m.Sender == nil && r.local.Since(r.state.Doubted).Abs() >= doubtEvery {
+			r.state.Doubted = r.local.Wall
 		}
 	}
 	if box.Unmet[slot.ID()] != before {
@@ -54,7 +54,7 @@ func (r *Replica) NoteHead(box *Box, place crypt.Secret, slot *wire.Slot, m *Mai
 func (r *Replica) OwnLinkKeys() []format.PublicKey {
 	keys, folder := slices.Clone(r.state.FormerKeys), r.roster.Folder(r.Self())
 	for _, m := range r.roster.Members {
-		if folder[m.ID] && m.ID != r.id {
+		if folder[m.ID] && m.ID != r.local.ID {
 			keys = append(keys, m.LinkDH)
 		}
 	}
@@ -91,7 +91,7 @@ func (r *Replica) isUnheard(key format.PublicKey) bool {
 
 // MayBeMet reports whether the writer of such a slot may be paired, and have changes that this device lacks.
 func (r *Replica) MayBeMet(u Unmet) bool {
-	if !r.meetsStrangers() || r.Since(u.At) >= wire.Retention {
+	if !r.meetsStrangers() || r.local.Since(u.At) >= wire.Retention {
 		return false
 	}
 	if r.roster.ByLinkKey(u.Key, format.DeviceID{}) != nil {
@@ -105,7 +105,7 @@ func (r *Replica) MayBeMet(u Unmet) bool {
 	}
 	// A recovery that removed the others has left out every device that is still at the first address.
 	leftOut := u.Place == placeName(r.secret) && len(r.roster.Takeovers()) > 0
-	return !leftOut && r.Since(r.state.Doubted).Abs() < wire.Retention
+	return !leftOut && r.local.Since(r.state.Doubted).Abs() < wire.Retention
 }
 
 // HasUnmet reports whether a mailbox has such a deposit.

@@ -21,7 +21,7 @@ func (r *Replica) HasUnopened() bool {
 // NoteUnopened notes that a mailbox has a peer's statement which this device cannot open.
 func (r *Replica) NoteUnopened(id format.DeviceID, counter uint64) {
 	if p := r.peer(id); p != nil && counter > max(p.Unopened, p.Stated.Counter) {
-		p.Unopened, p.UnopenedAt = counter, r.wall
+		p.Unopened, p.UnopenedAt = counter, r.local.Wall
 		r.tx.Mark(txn.Status)
 		r.cfg.Observer.Unsaved(true)
 	}
@@ -31,7 +31,7 @@ func (r *Replica) NoteUnopened(id format.DeviceID, counter uint64) {
 func (r *Replica) NoteUnopenedStranger() {
 	for _, p := range r.peers {
 		// A newcomer has yet to learn who has been removed, and whose slots those are.
-		if p.Stated.Row(r.id) == nil && (p.Stated.Counter != 0 || r.state.Joining == nil) {
+		if p.Stated.Row(r.local.ID) == nil && (p.Stated.Counter != 0 || r.state.Joining == nil) {
 			r.NoteUnopened(p.ID, r.accountedFor(p)+1)
 		}
 	}
@@ -40,7 +40,7 @@ func (r *Replica) NoteUnopenedStranger() {
 // leftUnopened reports whether a peer may have changed since the last statement of its that is known here.
 // The sign is unproved, so it ends as soon as the peer shows that it knows this device.
 func (r *Replica) leftUnopened(p *Peer) bool {
-	return p.Stated.Row(r.id) == nil && r.Since(p.UnopenedAt) < wire.Retention && p.Unopened > r.accountedFor(p)
+	return p.Stated.Row(r.local.ID) == nil && r.local.Since(p.UnopenedAt) < wire.Retention && p.Unopened > r.accountedFor(p)
 }
 
 // accountedFor returns the counter of a peer's last statement that is known here. A newcomer has none
@@ -64,7 +64,7 @@ func (r *Replica) ownLeases() map[format.DeviceID]uint64 {
 	leases := map[format.DeviceID]uint64{}
 	maps.Copy(leases, r.state.FormerLeases)
 	if !r.IsRestored() && !r.MetCopy() {
-		leases[r.id] = r.state.Lease
+		leases[r.local.ID] = r.state.Lease
 	}
 	return leases
 }

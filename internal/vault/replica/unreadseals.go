@@ -29,7 +29,7 @@ func (r *Replica) urgentInSeal(h format.Hash) bool {
 	if r.old.urgent == nil {
 		r.old.urgent = map[format.Hash]bool{}
 		used := map[format.DeviceID]int{}
-		for _, n := range sealsAmong(r.graph.Log()) {
+		for _, n := range sealsAmong(r.local.Graph.Log()) {
 			for _, chunk := range r.chunksOfSeal(n).essential {
 				if used[n.Author]++; used[n.Author] <= urgentSealChunks {
 					r.old.urgent[chunk] = true
@@ -43,7 +43,7 @@ func (r *Replica) urgentInSeal(h format.Hash) bool {
 // checkSealSize says why a seal that comes from its own signer names too much.
 func (r *Replica) checkSealSize(seal *format.Revision) error {
 	named, unseen := seal.Op.Packed+seal.Op.Snapshot, 0
-	for _, n := range sealsAmong(r.graph.Chain(seal.Author)) {
+	for _, n := range sealsAmong(r.local.Graph.Chain(seal.Author)) {
 		chunks := r.chunksOfSeal(n)
 		named += len(chunks.essential)
 		for _, h := range chunks.attachments {
@@ -61,7 +61,7 @@ func (r *Replica) checkSealSize(seal *format.Revision) error {
 // overdueSeals returns the seals outside the checkpoints that have kept a new one waiting for too long.
 func (r *Replica) overdueSeals() []*history.Node {
 	return slices.DeleteFunc(r.sealsOutside(r.active), func(n *history.Node) bool {
-		if r.Since(n.Stored) < sealPatience {
+		if r.local.Since(n.Stored) < sealPatience {
 			return true
 		}
 		_, awaited := r.unpack([]*history.Node{n}, r.applier())
@@ -76,22 +76,24 @@ func (r *Replica) scopeWithout(seals, unread []*history.Node, found recovered) *
 	var nodes []*history.Node
 	for _, n := range r.outside(r.active) {
 		switch {
-		case r.followsAny(n, unread):
-		case !r.followsAny(n, seals):
+		case r.local.Graph.FollowsAny(n, unread):
+		case !r.local.Graph.FollowsAny(n, seals):
 			nodes, s.frontier = append(nodes, n), append(s.frontier, n.Ref)
 		case n.Kind == format.Edit || n.Kind == format.Checkpoint:
 			return nil // Its signer was unlocked, and is waited for like the author of an attachment.
 		}
 	}
 	slices.SortFunc(s.frontier, format.Ref.Compare)
-	s.frontier = r.graph.Ends(slices.Compact(s.frontier))
+	s.frontier = r.local.Graph.Ends(slices.Compact(s.frontier))
 	var err error
 	if s.replaying, err = r.beginReplay(slices.Concat(r.active, found.snapshots), append(nodes, found.edits...), r.judgeNow()); err != nil || r.holes.digest != nil {
 		return nil
 	}
 	s.state.Complete()
 	covered := r.setOf(r.active...)
-	isNewEdit := func(o records.Origin) bool { return r.graph.Holds(refOf(o)) && !covered.Has(refOf(o)) }
+	isNewEdit := func(o records.Origin) bool {
+		return r.local.Graph.Holds(records.RefOf(o)) && !covered.Has(records.RefOf(o))
+	}
 	if unread != nil {
 		s.state.MissSeal() // The snapshot must remember what has replaced or purged the values that it leaves out.
 	}
@@ -104,16 +106,9 @@ func (r *Replica) scopeWithout(seals, unread []*history.Node, found recovered) *
 	return s
 }
 
-// followsAny reports whether a revision is one of some, or comes after one in its author's chain.
-func (r *Replica) followsAny(n *history.Node, some []*history.Node) bool {
-	return slices.ContainsFunc(some, func(earlier *history.Node) bool {
-		return earlier.Author == n.Author && r.graph.Under([]format.Ref{n.Ref}).Has(earlier.Ref)
-	})
-}
-
 // repairs reports whether a checkpoint with some parents would supersede one that is not usable, and that none does yet.
 func (r *Replica) repairs(parents []format.Ref) bool {
-	set := r.graph.Under(parents)
+	set := r.local.Graph.Under(parents)
 	return slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
 		outside := slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return !set.Has(t) })
 		return set.Has(k.Ref()) && !outside && !slices.Contains(r.usable, k) && !r.supersededBy(r.active, k)
@@ -126,7 +121,7 @@ func (r *Replica) missedSeals(checkpoints ...*checkpoint) (missed []*history.Nod
 	if len(checkpoints) == 0 || !r.beganOld() {
 		return nil
 	}
-	for _, n := range sealsAmong(r.graph.Log()) {
+	for _, n := range sealsAmong(r.local.Graph.Log()) {
 		if r.setOf(checkpoints...).Has(n.Ref) && r.addsTo(n, checkpoints) {
 			missed = append(missed, n)
 		}

@@ -38,12 +38,12 @@ func (r *Replica) Unread() Unread {
 	absent += len(r.sealsToCome())
 	u := Unread{Unreadable: absent + r.aheadOfTheirKeys(), Absent: absent - keyless}
 	applies, lacksKey := r.applier(), r.lacksExpectedKey()
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		switch {
 		case n.Kind != format.Edit:
 		case n.BodyVersion > records.Version && applies(n.Ref):
 			u.Newer++
-		case lacksKey && r.expectsKey(r.body(n)):
+		case lacksKey && r.expectsKey(r.local.Body(n)):
 			u.Unreadable++
 		}
 	}
@@ -66,7 +66,7 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 	answered, roster := map[format.Hash]bool{}, r.lastRoster()
 	for _, a := range r.roster.Of(format.Settle) {
 		// It can arrive ahead of the edits that settled the values.
-		if r.roster.Counts(a) && r.graph.Holds(a.Ref()) {
+		if r.roster.Counts(a) && r.local.Graph.Holds(a.Ref()) {
 			tips = append(tips, r.stillSettled(a, roster)...)
 			for _, h := range a.Op.After {
 				answered[h] = true
@@ -80,7 +80,7 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 			held += int(b.Held)
 		}
 		// The act can arrive ahead of the copies that it counts, and must not be answered without them.
-		arrived := r.graph.Holds(a.Ref())
+		arrived := r.local.Graph.Holds(a.Ref())
 		if held == 0 || answered[a.Hash] || !arrived && !r.roster.Get(a.Author).Paired() {
 			continue
 		}
@@ -90,16 +90,16 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 	}
 	for _, m := range roster.Members {
 		// Copies can also arrive ahead of the act, which always follows them.
-		if chain := r.graph.Chain(m.ID); len(chain) > 0 && chain[len(chain)-1].Original != nil {
+		if chain := r.local.Graph.Chain(m.ID); len(chain) > 0 && chain[len(chain)-1].Original != nil {
 			count = max(count, 1)
 		}
-		if m.Paired() || m.ID == r.id {
+		if m.Paired() || m.ID == r.local.ID {
 			continue
 		}
-		late := r.graph.EditsOutside(m.ID, slices.Concat(r.kept(m), history.Of(tips, m.ID)))
+		late := r.local.Graph.EditsOutside(m.ID, slices.Concat(r.kept(m), history.Of(tips, m.ID)))
 		if count += late; late > 0 {
-			settle.Settled = append(settle.Settled, r.graph.Tips(m.ID)...)
-			settle.Applied = append(settle.Applied, r.graph.Meet(m.ID, r.kept(m), r.graph.Tips(m.ID))...)
+			settle.Settled = append(settle.Settled, r.local.Graph.Tips(m.ID)...)
+			settle.Applied = append(settle.Applied, r.local.Graph.Meet(m.ID, r.kept(m), r.local.Graph.Tips(m.ID))...)
 		}
 		old := r.oldUnsettled(m, tips)
 		count, settle.Settled = count+len(old), append(settle.Settled, r.oldEnds(r.oldMerged(old))...)
@@ -127,7 +127,7 @@ func (r *Replica) stillSettled(settle *format.Revision, roster *membership.Roste
 	lapsed := map[format.DeviceID]bool{}
 	for _, t := range settle.Op.Applied {
 		if m := roster.Get(t.Author); m != nil && !m.Paired() && !lapsed[m.ID] {
-			lapsed[m.ID] = r.editBetween(m.ID, r.kept(m), []format.Ref{t})
+			lapsed[m.ID] = r.local.Graph.EditBetween(m.ID, r.kept(m), []format.Ref{t})
 		}
 	}
 	return slices.DeleteFunc(slices.Clone(settle.Op.Settled), func(t format.Ref) bool { return lapsed[t.Author] })

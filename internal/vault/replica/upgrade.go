@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/local"
 )
 
 // This file upgrades a store of version 1, locked and in one transaction. Its acts stay where they
@@ -28,26 +29,26 @@ func (r *Replica) takeOldHistory() (*oldStore, error) {
 		return nil, kv.ErrDamaged
 	}
 	err := errors.Join(
-		r.scan(kv.Acts, func(pos uint64, e *entry, rev *format.Revision) error {
+		r.local.Scan(kv.Acts, func(pos uint64, e *local.Entry, rev *format.Revision) error {
 			if acts[rev.Hash] = true; rev.Kind != format.Checkpoint {
 				return nil
 			}
-			r.tx.Put(kv.Acts, posKey(pos), nil)
+			r.tx.Put(kv.Acts, kv.PosKey(pos), nil)
 			if slices.Contains(old.State.Bases, rev.Hash) {
 				old.Seal.Bases = append(old.Seal.Bases, rev)
 			}
 			return nil
 		}),
-		r.scan(kv.Log, func(pos uint64, e *entry, rev *format.Revision) error {
+		r.local.Scan(kv.Log, func(pos uint64, e *local.Entry, rev *format.Revision) error {
 			if rev.Version != legacy.Version || rev.Kind.IsAct() && !acts[rev.Hash] {
 				return fmt.Errorf("%w: a revision is missing", kv.ErrDamaged)
 			}
 			if rev.Kind == format.Edit {
-				rev.Raw.Body = r.tx.Get(kv.Bodies, posKey(pos))
+				rev.Raw.Body = r.tx.Get(kv.Bodies, kv.PosKey(pos))
 			}
 			old.Revisions = append(old.Revisions, rev)
-			r.tx.Put(kv.Log, posKey(pos), nil)
-			r.tx.Put(kv.Bodies, posKey(pos), nil)
+			r.tx.Put(kv.Log, kv.PosKey(pos), nil)
+			r.tx.Put(kv.Bodies, kv.PosKey(pos), nil)
 			return nil
 		}),
 		r.tx.Err(),
@@ -59,7 +60,7 @@ func (r *Replica) takeOldHistory() (*oldStore, error) {
 		return nil, fmt.Errorf("%w: its history does not lead to its head", kv.ErrDamaged)
 	}
 	r.old.mark = new(r.Mark())
-	r.state.Layout, r.state.Head = stateLayout, r.graph.Head()
+	r.state.Layout, r.state.Head = stateLayout, r.local.Graph.Head()
 	return old, nil
 }
 
@@ -132,7 +133,7 @@ func (r *Replica) noteAcknowledgements(old *oldStore, statements map[format.Devi
 // oldLocalOnly counts the edits of version 1 that no peer is known to hold. Only those of this device's own seal
 // were ever counted, so any other seal stands for one.
 func (r *Replica) oldLocalOnly() int {
-	if count := r.ownSealLacks(); count > 0 || !r.beganOld() || !slices.ContainsFunc(r.graph.Authors(), r.aloneWithSealOf) {
+	if count := r.ownSealLacks(); count > 0 || !r.beganOld() || !slices.ContainsFunc(r.local.Graph.Authors(), r.aloneWithSealOf) {
 		return count
 	}
 	return 1
@@ -147,11 +148,11 @@ func (r *Replica) aloneWithSealOf(author format.DeviceID) bool {
 	}
 	acknowledged := r.acknowledger(author)
 	unvouched := func(n *history.Node) bool { return r.chunks.HasAll(r.chunksOfSeal(n).essential) && !acknowledged(n) }
-	if slices.ContainsFunc(sealsAmong(r.graph.Chain(author)), unvouched) {
+	if slices.ContainsFunc(sealsAmong(r.local.Graph.Chain(author)), unvouched) {
 		return true
 	}
-	for l := range r.graph.Between(author, r.vouchingTips(author, func(*Peer) bool { return true }), r.graph.Tips(author)) {
-		if l.Imprint.Kind() == format.Seal && r.graph.Get(l.Hash) == nil {
+	for l := range r.local.Graph.Between(author, r.vouchingTips(author, func(*Peer) bool { return true }), r.local.Graph.Tips(author)) {
+		if l.Imprint.Kind() == format.Seal && r.local.Graph.Get(l.Hash) == nil {
 			return true
 		}
 	}
@@ -174,10 +175,10 @@ func (r *Replica) ownSealLacks() int {
 
 func (r *Replica) sealAcknowledged() bool {
 	seal := *r.state.OwnSeal
-	if n := r.graph.Get(seal.Hash); n != nil {
+	if n := r.local.Graph.Get(seal.Hash); n != nil {
 		return r.acknowledger(n.Author)(n) && !r.mayBeMissedByPeers(n)
 	}
-	return r.graph.Under(r.tipsWithChunks(seal.Author)).Has(seal)
+	return r.local.Graph.Under(r.tipsWithChunks(seal.Author)).Has(seal)
 }
 
 // acknowledgedKey names the digests of the revisions that a peer had signed for before the upgrade.

@@ -32,7 +32,7 @@ func (r *Replica) urgentActs(readers []*Peer, chainRoom, room int) []*format.Rev
 		chainRoom -= ActSize(a)
 	}
 	choose(rolls)
-	if slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || p.Stated.Row(r.id) == nil }) {
+	if slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || p.Stated.Row(r.local.ID) == nil }) {
 		chain, _ := r.chainEnd(r.Self(), known, chainRoom)
 		choose(chain)
 	}

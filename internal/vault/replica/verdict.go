@@ -71,8 +71,8 @@ func (r *Replica) check(k *checkpoint) {
 		switch {
 		case ours.state.AppliedDigest() == theirs.state.AppliedDigest() || r.differsOnlyInDoubt(k, len(inputs), ours, theirs.state):
 		case ours.state.HasGuesses() && r.agreesTrustingGuesses(k, inputs, edits, by, theirs.state):
-		case r.readMoreSeals(k, ours) && records.AgreeBeyondOld(ours.state, theirs.state, r.isOld):
-		case !containsAll(theirs.state.Lacks(), ours.state.Lacks()):
+		case r.readMoreSeals(k, ours) && records.AgreeBeyondOld(ours.state, theirs.state, r.local.IsOld):
+		case !history.ContainsAll(theirs.state.Lacks(), ours.state.Lacks()):
 			// Its author had edits that were given up here, so there is nothing whole to compare it with.
 		case k.Op.After == nil:
 			r.refute(k, !honest())
@@ -97,7 +97,7 @@ func (r *Replica) check(k *checkpoint) {
 // concurrent checkpoint has brought here.
 func lackedMore(inputs []*checkpoint, ours, theirs *records.State) bool {
 	gaveUp := func(k *checkpoint) bool { return k.Op.Without != nil }
-	return slices.ContainsFunc(inputs, gaveUp) && !containsAll(ours.Lacks(), theirs.Lacks())
+	return slices.ContainsFunc(inputs, gaveUp) && !history.ContainsAll(ours.Lacks(), theirs.Lacks())
 }
 
 // agreesWithoutLacks reports whether a checkpoint is the merge of all but the edits that it says it lacks, where those
@@ -129,7 +129,7 @@ func (r *Replica) agreesTrustingGuesses(k *checkpoint, inputs []*checkpoint, edi
 func (r *Replica) crossedRemoval(edit format.Ref) bool {
 	m := r.roster.Get(edit.Author)
 	for i := range m.Removals {
-		if !r.graph.Cover(m.ID, m.CutOf(i).Tips, history.Proved).HasRef(edit) {
+		if !r.local.Graph.Cover(m.ID, m.CutOf(i).Tips, history.Proved).HasRef(edit) {
 			return true
 		}
 	}
@@ -150,7 +150,7 @@ func (r *Replica) appliedBy(k *checkpoint) history.Set {
 	unlisted := slices.DeleteFunc(slices.Clone(k.Parents), func(t format.Ref) bool {
 		return slices.ContainsFunc(k.Op.Applied, func(listed format.Ref) bool { return listed.Author == t.Author })
 	})
-	return r.graph.Under(append(unlisted, k.Op.Applied...))
+	return r.local.Graph.Under(append(unlisted, k.Op.Applied...))
 }
 
 // inputsOf returns the checkpoints and edits from which this device can merge a checkpoint's set, and whether they are all of it.
@@ -161,21 +161,21 @@ func (r *Replica) inputsOf(k *checkpoint) (inputs []*checkpoint, edits []*histor
 func (r *Replica) inputsAmong(usable []*checkpoint, k *checkpoint) (inputs []*checkpoint, edits []*history.Node, whole bool) {
 	inputs = r.latest(slices.DeleteFunc(slices.Clone(usable), func(earlier *checkpoint) bool {
 		appliedMore := func(t format.Ref) bool {
-			return r.editBetween(t.Author, k.applied(t.Author), earlier.applied(t.Author))
+			return r.local.Graph.EditBetween(t.Author, k.applied(t.Author), earlier.applied(t.Author))
 		}
-		hadLess := !containsAll(k.Op.Without, earlier.Op.Without)
+		hadLess := !history.ContainsAll(k.Op.Without, earlier.Op.Without)
 		if r.summaryOf(earlier).AppliesMoreThan(r.summaryOf(k)) {
 			return true
 		}
 		return hadLess || slices.Contains(k.Op.After, earlier.Hash) || !r.supersedes(k, earlier) || slices.ContainsFunc(earlier.Parents, appliedMore)
 	}))
 	covered := parentsOf(inputs)
-	for _, author := range r.graph.Authors() {
-		for l := range r.graph.Between(author, covered, k.Parents) {
+	for _, author := range r.local.Graph.Authors() {
+		for l := range r.local.Graph.Between(author, covered, k.Parents) {
 			if !l.Imprint.Kind().HasValues() {
 				continue
 			}
-			n := r.graph.Get(l.Hash)
+			n := r.local.Graph.Get(l.Hash)
 			if n == nil {
 				return nil, nil, false
 			}

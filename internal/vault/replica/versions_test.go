@@ -35,12 +35,12 @@ func (f *folder) greet(to *folder) {
 }
 
 func (f *folder) currentWith(peer *folder) bool {
-	return f.deviceStatus(f.roster.Get(peer.id)).Current
+	return f.deviceStatus(f.roster.Get(peer.local.ID)).Current
 }
 
 func (f *folder) saysOutdated() bool {
 	return slices.ContainsFunc(f.Findings(), func(found Finding) bool {
-		return found.Kind == Outdated && !found.Resolved && found.Devices[0] == f.id
+		return found.Kind == Outdated && !found.Resolved && found.Devices[0] == f.local.ID
 	})
 }
 
@@ -67,7 +67,7 @@ func TestALaterVersionStopsADeviceUntilItsWriterIsRemoved(t *testing.T) {
 				t.Errorf("a locked laptop takes no notice: %+v", laptop.Status())
 			}
 			laptop.unlock()
-			draft, err := laptop.state().Purge(laptop.wall, laptop.cfg.Rand, "bank")
+			draft, err := laptop.state().Purge(laptop.local.Wall, laptop.cfg.Rand, "bank")
 			laptop.ok(err)
 			_, err = laptop.Save(draft)
 			laptop.ok(err)
@@ -75,7 +75,7 @@ func TestALaterVersionStopsADeviceUntilItsWriterIsRemoved(t *testing.T) {
 				t.Error("the laptop has written a checkpoint, or does not warn")
 			}
 
-			laptop.ok(laptop.Remove(phone.id))
+			laptop.ok(laptop.Remove(phone.local.ID))
 			laptop.Upkeep(false)
 			if laptop.WriteCheckpoint(); laptop.saysOutdated() || len(laptop.checkpoints) == 0 || laptop.Unread().Newer > 0 {
 				t.Error("a removed device still holds the laptop up")
@@ -106,16 +106,16 @@ func TestAnOutdatedDeviceErasesNothing(t *testing.T) {
 	laptop.WriteCheckpoint()
 	phone.take(laptop)
 	for _, h := range laptop.checkpoints[0].essentialChunks() {
-		phone.PutChunk(laptop.readChunk(h))
+		phone.PutChunk(laptop.local.ReadChunk(h))
 	}
 	phone.Upkeep(false)
 	phone.greet(laptop)
 	laptop.ok(phone.tell(laptop, &format.Letter{Statement: []byte{format.Protocol + 1}}))
-	if laptop.Upkeep(false); laptop.graph.Get(edit.Hash) == nil {
+	if laptop.Upkeep(false); laptop.local.Graph.Get(edit.Hash) == nil {
 		t.Error("the edit is erased")
 	}
 	laptop.peers[0].Wrote = format.Protocol // as if this device had been upgraded
-	if laptop.Upkeep(false); laptop.graph.Get(edit.Hash) != nil || laptop.saysOutdated() {
+	if laptop.Upkeep(false); laptop.local.Graph.Get(edit.Hash) != nil || laptop.saysOutdated() {
 		t.Error("the upgrade does not end the warning")
 	}
 }
@@ -129,7 +129,7 @@ func TestAVaultOfVersion2TakesNothingOfVersion1(t *testing.T) {
 		t.Errorf("a seal gives %v", err)
 	}
 
-	header := format.Header{Kind: format.Approve, Author: phone.id, Seq: 1, Body: sha256.Sum256(nil), Op: &format.Op{Target: &phone.id}}
+	header := format.Header{Kind: format.Approve, Author: phone.local.ID, Seq: 1, Body: sha256.Sum256(nil), Op: &format.Op{Target: &phone.local.ID}}
 	act, err := format.ParseRevision(phone.Vault(), format.Signed{Header: append([]byte{1}, format.Encode(&header)...)})
 	phone.ok(err)
 	act.Raw.Sig = phone.author.Sign(act.Hash)

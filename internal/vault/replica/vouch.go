@@ -69,7 +69,7 @@ func (v vouching) removals() []*format.Revision {
 // tips returns the target's edits and checkpoints that this device vouches for, and the bound has yet to cover.
 func (v vouching) tips() (tips []format.Ref) {
 	id, allowed := v.target.ID, v.allowedBy(v.bound)
-	for _, n := range v.graph.Outside(id, allowed, history.Proved) {
+	for _, n := range v.local.Graph.Outside(id, allowed, history.Proved) {
 		content := n.Kind.HasValues() || n.Kind == format.Checkpoint
 		if content && v.shown(n.Ref) {
 			tips = append(tips, n.Ref)
@@ -81,14 +81,14 @@ func (v vouching) tips() (tips []format.Ref) {
 			continue
 		}
 		vouched := k.applied(id)
-		if v.contentBetween(id, slices.Concat(allowed, tips), vouched) {
+		if v.local.Graph.ContentBetween(id, slices.Concat(allowed, tips), vouched) {
 			tips = append(tips, vouched...)
 		}
-		if k.Author == id && !v.graph.Under(slices.Concat(allowed, tips)).Has(k.Ref()) && v.graph.Holds(k.Ref()) {
+		if k.Author == id && !v.local.Graph.Under(slices.Concat(allowed, tips)).Has(k.Ref()) && v.local.Graph.Holds(k.Ref()) {
 			tips = append(tips, k.Ref())
 		}
 	}
 	slices.SortFunc(tips, format.Ref.Compare)
-	tips = append(v.graph.Ends(slices.Compact(tips)), v.oldTips()...)
+	tips = append(v.local.Graph.Ends(slices.Compact(tips)), v.oldTips()...)
 	return tips[:min(len(tips), format.MaxTips)]
 }

@@ -23,7 +23,7 @@ func (r *Replica) vouches(p *Peer) bool {
 // since no statement may depend on reading a spine, which can have rotted.
 func (r *Replica) mustSayJoined() bool {
 	admission := r.Self().Admission
-	return r.state.Joining == nil && admission.Version == format.Version && r.graph.Top(admission.Author) < admission.Seq
+	return r.state.Joining == nil && admission.Version == format.Version && r.local.Graph.Top(admission.Author) < admission.Seq
 }
 
 // mayBeGone reports whether a peer's folder has been paired again since its latest statement. The disk that it spoke
@@ -35,15 +35,15 @@ func (r *Replica) mayBeGone(p *Peer) bool {
 // lacksOwnAdmission reports whether this device has ended joining without the history that led to its admission.
 func (r *Replica) lacksOwnAdmission() bool {
 	admission := r.Self().Admission
-	if r.spineHasRot() && admission.Seq <= r.graph.Floor(admission.Author) {
+	if r.spineHasRot() && admission.Seq <= r.local.Graph.Floor(admission.Author) {
 		return false // Each read asks, and only the spine could tell it from another branch's revision.
 	}
-	return r.state.Joining == nil && admission.Version == format.Version && !r.graph.Holds(admission.Ref())
+	return r.state.Joining == nil && admission.Version == format.Version && !r.local.Graph.Holds(admission.Ref())
 }
 
 // showJoined has such a device sign an empty hand-over, which reaches peers as any revision does.
 func (r *Replica) showJoined() {
-	if r.lacksOwnAdmission() && r.graph.Top(r.id) == 0 && !r.HandingOver() && !r.IsRestored() && r.writable() == nil {
+	if r.lacksOwnAdmission() && r.local.Graph.Top(r.local.ID) == 0 && !r.HandingOver() && !r.IsRestored() && r.writable() == nil {
 		err := r.shareKeys(false) // Upkeep puts grants off during a transfer, and the device may be locked before that ends.
 		if err == nil {
 			err = (&rejoining{Replica: r}).announce()
@@ -56,14 +56,14 @@ func (r *Replica) showJoined() {
 // A sponsor that has answered with less has been restored, and what it had is gone.
 func (r *Replica) gaveUpOnSponsor() bool {
 	p := r.peer(r.Self().Admission.Author)
-	return p != nil && r.lacksOwnAdmission() && (p.Echoed == 0 || r.Since(p.Arrived) >= sponsorWait && !r.isLevelWith(p))
+	return p != nil && r.lacksOwnAdmission() && (p.Echoed == 0 || r.local.Since(p.Arrived) >= sponsorWait && !r.isLevelWith(p))
 }
 
 // Reached reports whether a peer has said that it holds a frontier, and wants no
 // chunk that this device could give it.
 func (r *Replica) Reached(id format.DeviceID, frontier []format.Ref) bool {
 	p := r.peer(id)
-	unreached := func(t format.Ref) bool { return !r.graph.Cover(t.Author, p.Frontier, history.Likely).HasRef(t) }
+	unreached := func(t format.Ref) bool { return !r.local.Graph.Cover(t.Author, p.Frontier, history.Likely).HasRef(t) }
 	return p != nil && !p.Stated.Restored && !slices.ContainsFunc(frontier, unreached) && !slices.ContainsFunc(p.Wants, r.HoldsChunk)
 }
 
@@ -90,12 +90,12 @@ func (r *Replica) aloneWithOthersUnder(k *checkpoint) bool {
 	for _, p := range r.peersThat(r.vouches) {
 		tips = append(tips, p.Frontier...)
 	}
-	brought, _ := r.HandedOver(r.id)
+	brought, _ := r.HandedOver(r.local.ID)
 	ours := func(n *history.Node) bool {
 		return n.Local || slices.ContainsFunc(brought, func(b format.Brought) bool { return b.Author == n.Author })
 	}
-	set, vouched := r.setOf(k), r.graph.Under(tips)
-	return slices.ContainsFunc(r.graph.Log(), func(n *history.Node) bool {
-		return n.Author != r.id && n.Kind.HasValues() && ours(n) && set.Has(n.Ref) && !vouched.Has(n.Ref)
+	set, vouched := r.setOf(k), r.local.Graph.Under(tips)
+	return slices.ContainsFunc(r.local.Graph.Log(), func(n *history.Node) bool {
+		return n.Author != r.local.ID && n.Kind.HasValues() && ours(n) && set.Has(n.Ref) && !vouched.Has(n.Ref)
 	})
 }

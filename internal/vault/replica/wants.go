@@ -74,7 +74,7 @@ func (r *Replica) MayWantUnsaid(p *Peer) (chunks []format.Hash) {
 	if p.Stated.Raw == nil || p.AsOf == p.Stated.Counter && p.lacks.Whole && p.Stated.Holes == nil {
 		return nil
 	}
-	for _, n := range r.graph.Log() {
+	for _, n := range r.local.Graph.Log() {
 		if row := p.Stated.Row(n.Author); row != nil && n.Seq <= row.Hole && n.Kind.HasValues() {
 			chunks = append(chunks, n.Hash)
 		}
@@ -85,7 +85,7 @@ func (r *Replica) MayWantUnsaid(p *Peer) (chunks []format.Hash) {
 		}
 	}
 	erased := func(row format.Row) bool {
-		return row.Gap == baseGap || row.Gap != 0 && row.Gap <= r.graph.Floor(row.Device)
+		return row.Gap == baseGap || row.Gap != 0 && row.Gap <= r.local.Graph.Floor(row.Device)
 	}
 	// A lost attachment leaves such a gap for good.
 	if slices.ContainsFunc(p.Stated.Rows, erased) && !p.supplied() {

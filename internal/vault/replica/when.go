@@ -51,7 +51,7 @@ func (r *Replica) MadeBy(o records.Origin) int64 {
 
 // arrivalOf returns the position and the time by which an edit had come, or the greatest values if nothing says.
 func (r *Replica) arrivalOf(o records.Origin) (pos uint64, stored int64) {
-	if n := r.graph.Get(o.Rev); n != nil {
+	if n := r.local.Graph.Get(o.Rev); n != nil {
 		return n.Pos, n.Stored
 	}
 	pos, stored = math.MaxUint64, math.MaxInt64
@@ -83,8 +83,8 @@ const maxSlips = 16
 // noteSlips compares the clock with its last reading.
 func (r *Replica) noteSlips(last int64) {
 	for i, s := range r.state.Slips {
-		if s.Until == 0 && r.wall >= s.From {
-			r.state.Slips[i].Until, r.state.Slips[i].Skews = r.wall, nil
+		if s.Until == 0 && r.local.Wall >= s.From {
+			r.state.Slips[i].Until, r.state.Slips[i].Skews = r.local.Wall, nil
 			// The clock was wrong either before the step or since, and a skew that it measured then has that error in it.
 			for id, p := range r.state.Peers {
 				if before, measured := s.Skews[id]; isNearer(before, p.Skew) {
@@ -116,7 +116,7 @@ func (r *Replica) knownSkews() map[format.DeviceID]int64 {
 
 // behind returns how far the clock is behind a time, or zero if that is too little to report.
 func (r *Replica) behind(then int64) time.Duration {
-	if lag := time.UnixMilli(then).Sub(time.UnixMilli(r.wall)); lag > skewLimit {
+	if lag := time.UnixMilli(then).Sub(time.UnixMilli(r.local.Wall)); lag > skewLimit {
 		return lag
 	}
 	return 0

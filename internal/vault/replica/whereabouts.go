@@ -73,7 +73,7 @@ func (r *Replica) HasChangedServers() bool { return len(r.roster.Of(format.Serve
 // visitTurn returns which of the older lists are now visited, of so many earlier ones.
 func (r *Replica) visitTurn(earlier int) int {
 	turns := max(earlier-recentLists+olderPerVisit-1, olderPerVisit) / olderPerVisit
-	return int(max(r.wall, 0) / homeVisitEvery.Milliseconds() % int64(turns))
+	return int(max(r.local.Wall, 0) / homeVisitEvery.Milliseconds() % int64(turns))
 }
 
 // ListsAfter returns what leads a device that was restored to the time of one list to the present one: the later

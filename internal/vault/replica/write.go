@@ -18,18 +18,18 @@ type writer struct {
 	author *crypt.Author
 }
 
-func (r *Replica) asSelf() writer { return writer{r.id, r.link, r.author} }
+func (r *Replica) asSelf() writer { return writer{r.local.ID, r.link, r.author} }
 
 // write completes, signs and stores a new revision.
 func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revision, error) {
-	h.Author, h.Seq, h.Time = w.id, r.graph.Top(w.id)+1, r.wall
+	h.Author, h.Seq, h.Time = w.id, r.local.Graph.Top(w.id)+1, r.local.Wall
 	if h.Kind != format.Checkpoint { // A checkpoint's parents are what it stands for.
-		h.Parents = r.graph.Frontier()
+		h.Parents = r.local.Graph.Frontier()
 	}
-	if tips := r.graph.Tips(w.id); len(tips) == 1 && h.Kind != format.Checkpoint {
-		if last := r.graph.Get(tips[0].Hash); last != nil && last.Local {
+	if tips := r.local.Graph.Tips(w.id); len(tips) == 1 && h.Kind != format.Checkpoint {
+		if last := r.local.Graph.Get(tips[0].Hash); last != nil && last.Local {
 			h.Parents = slices.DeleteFunc(h.Parents, func(t format.Ref) bool {
-				n := r.graph.Get(t.Hash)
+				n := r.local.Graph.Get(t.Hash)
 				return n == nil || n.Pos < last.Pos
 			})
 		}
@@ -95,7 +95,7 @@ func (r *Replica) save(draft records.Draft, op *format.Op) (last format.Hash, er
 			h.Op = new(*cmp.Or(op, &format.Op{}))
 			h.Op.More, h.Op.Continues = h.Op.More || i < len(draft.Bodies)-1, h.Op.Continues || i > 0
 		}
-		body := r.keys.Seal(r.cfg.Rand, *r.writeKey, r.contentContext("body", r.id), b.Data)
+		body := r.keys.Seal(r.cfg.Rand, *r.writeKey, r.local.ContentContext("body", r.local.ID), b.Data)
 		r.saving = b.Data
 		rev, err := r.write(r.asSelf(), h, body)
 		if r.saving = nil; err != nil {

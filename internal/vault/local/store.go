@@ -1,0 +1,44 @@
+// Package local is what every part of a replica starts from: which device of which vault this is, the time of the
+// present step, and the revisions and chunks that the device stores. It reads those back, and judges none of them.
+package local
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/chunks"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Store is one device's. The replica keeps its fields up to date, and the packages between only read them. It has no key.
+type Store struct {
+	Vault format.Hash
+	ID    format.DeviceID
+	// Wall is the time of day in Unix milliseconds, read once for each input.
+	Wall int64
+
+	Tx     *txn.Tx
+	Chunks *chunks.Set
+	// Graph is replaced when history is erased.
+	Graph *history.Graph
+}
+
+// New returns a Store that has read nothing from its disk yet.
+func New(disk kv.Disk) *Store {
+	tx := txn.New(disk)
+	return &Store{Tx: tx, Chunks: chunks.NewSet(tx), Graph: history.New(nil)}
+}
+
+func (st *Store) Recent(wall int64) bool { return wall <= st.Wall && st.Since(wall) < 10*time.Minute }
+
+func (st *Store) ContentContext(label string, device format.DeviceID) format.Hash {
+	return format.Sum(label, st.Vault[:], device[:])
+}
+
+// Since returns how long ago a time of day was, and is never negative.
+func (st *Store) Since(wall int64) time.Duration {
+	const century = 100 * 365 * 24 * 3600 * 1000
+	return time.Duration(min(max(st.Wall-wall, 0), century)) * time.Millisecond
+}
