@@ -49,7 +49,7 @@ var plantedInHistory = []bug{
 	{"locked device silent on salvaged values", "vault/replica/unshown.go", "if k.Op.Salvaged &&", "if false &&"},
 
 	// Erasing.
-	{"erased on a timeout", "vault/replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {", "if !r.amongOrUnder(agreedBy[p], k) && r.ageOf(k.Age) < 7*day {"},
+	{"erased on a timeout", "vault/replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {", "if !r.amongOrUnder(agreedBy[p], k) && r.ageOf(k.Age) < 7*findings.Day {"},
 	{"erased because one peer uses it", "vault/replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {",
 		"if !slices.ContainsFunc(r.peers, func(o *Peer) bool { return r.amongOrUnder(agreedBy[o], k) }) {"},
 	{"erased because a peer has", "vault/replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {", "if !r.amongOrUnder(agreedBy[p], k) && !r.offered(k.Hash) {"},
@@ -58,7 +58,7 @@ var plantedInHistory = []bug{
 	{"cut reaches under an agreed checkpoint", "vault/replica/agree.go", "return k.Agreed && k.Verdict != refuted", "return false"},
 	{"agreed checkpoint waits for its keep", "vault/replica/keeps.go", "r.withAgreed(m.ID, tips)", "tips"},
 	{"erased what no peer has", "vault/replica/erase.go", "len(r.peers) == 0 || !r.aloneUnder(k)", "true"},
-	{"a stop counts in full", "vault/replica/age.go", "min(r.local.Since(r.state.AgedAt), day)", "r.local.Since(r.state.AgedAt)"},
+	{"a stop counts in full", "vault/replica/age.go", "min(r.local.Since(r.state.AgedAt), findings.Day)", "r.local.Since(r.state.AgedAt)"},
 
 	// Cuts.
 	{"cut without links", "vault/replica/cutproof.go", "if len(proof.Links) > 0 {", "if false {"},
@@ -69,7 +69,7 @@ var plantedInHistory = []bug{
 	{"snapshots not in the attic", "vault/replica/erase.go", "r.dueForAttic(k, pieces),", "r.dueForAttic(k, pieces)[:0],"},
 	{"piece of a shed snapshot not in the attic", "vault/replica/erase.go", "if erasing[h] && !k.Base", "if false && !k.Base"},
 	{"attic's attachments deleted", "vault/replica/chunks.go", "inAttic[h] = true", "inAttic[h] = false"},
-	{"attic emptied early", "vault/replica/attic.go", "const AtticFor = 30 * day", "const AtticFor = 28 * day"},
+	{"attic emptied early", "vault/replica/attic.go", "const AtticFor = 30 * findings.Day", "const AtticFor = 28 * findings.Day"},
 	{"attic never emptied", "vault/replica/upkeep.go", "	r.expireAttic()\n", ""},
 
 	{"state grows with history", "vault/replica/statement.go", "r.state.Issued[max(len(r.state.Issued)-issuedKept+1, 0):]", "r.state.Issued"},

@@ -16,7 +16,7 @@ var plantedInLosses = []bug{
 	{"a copy outlives the edit that it was made from", "vault/replica/genuine.go", ", Follows: b.follows}", "}"},
 	{"given-up edit synced before a peer has it", "vault/replica/synced.go", " && !r.givenUpOn(a.peer, n.Ref)", ""},
 	{"holes awaited while unpaired", "vault/replica/holes.go", " && r.Self().Paired()", ""},
-	{"recovery ends the attic alarm", "vault/replica/identity.go", " && !isErasedEarly(f)", ""},
+	{"recovery ends the attic alarm", "vault/replica/identity.go", " && !findings.IsErasedEarly(f)", ""},
 	{"value that a late edit replaced stays dead", "vault/replica/genuine.go", "if !k.Provenance.OtherHistory {", "if false {"},
 	{"seal not taken back", "vault/replica/takeback.go", "if lacked[seal.Ref()] &&", "if false &&"},
 	{"given-up edits not numbered", "vault/replica/summarize.go", "op.Lacks = runsOf(state.Lacks())", "op.Lacks = nil"},

@@ -12,6 +12,9 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
+// Day is the unit of the long waits.
+const Day = 24 * time.Hour
+
 // Store is one device's. The replica keeps its fields up to date, and the packages between only read them. It has no key.
 type Store struct {
 	Vault format.Hash

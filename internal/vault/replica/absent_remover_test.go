@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/legacy"
 )
 
@@ -18,10 +19,10 @@ func TestADeviceThatWakesLooksBeforeItGivesUpOnARemover(t *testing.T) {
 	removal := phone.roster.Of(format.Remove)[0]
 	phone.ok(phone.tell(laptop, &format.Letter{Acts: []format.Signed{removal.Raw}}))
 	suspect := &legacy.Merged{Suspect: true}
-	if laptop.wait(checkpointGrace - day); !laptop.suspicionMayLift(suspect) {
+	if laptop.wait(checkpointGrace - findings.Day); !laptop.suspicionMayLift(suspect) {
 		t.Fatal("the laptop does not wait for the history under the removal")
 	}
-	if laptop.wait(2 * day); !laptop.suspicionMayLift(suspect) {
+	if laptop.wait(2 * findings.Day); !laptop.suspicionMayLift(suspect) {
 		t.Error("the laptop gives up without having read its mailboxes")
 	}
 	if laptop.Replica.state.Looked = laptop.local.Wall; laptop.suspicionMayLift(suspect) {

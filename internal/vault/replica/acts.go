@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
@@ -80,7 +81,7 @@ func (r *Replica) enact(acts ...*format.Revision) {
 			r.state.Held = 0 // The last count is out of date, and unsettled knows better.
 		} else if rev.Kind != format.Evidence {
 			r.announceAct(rev)
-		} else if f := rev.Op.Fault; !faulted[f.Server] && len(faulted) < MaxFindings && r.state.Joining == nil {
+		} else if f := rev.Op.Fault; !faulted[f.Server] && len(faulted) < findings.MaxFindings && r.state.Joining == nil {
 			faulted[f.Server] = true
 			r.reportFault(f)
 		}

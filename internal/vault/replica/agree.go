@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
@@ -92,7 +93,7 @@ func (r *Replica) Unconfirmed() []agreement.Removal {
 // ConfirmRemoval notes that the owner vouches for a removal. That is never sent, and needs no key.
 func (r *Replica) ConfirmRemoval(removal format.Hash) error {
 	if a := r.acts[removal]; a == nil || a.Kind != format.Remove {
-		return fmt.Errorf("removal: %w", ErrNotFound)
+		return fmt.Errorf("removal: %w", findings.ErrNotFound)
 	}
 	r.confirm(removal)
 	r.tx.Mark(txn.Upkeep | txn.Status)
@@ -102,7 +103,7 @@ func (r *Replica) ConfirmRemoval(removal format.Hash) error {
 // AwaitsConfirming reports whether a device is removed, but by no removal that is confirmed here. The owner may then
 // remove it himself.
 func (r *Replica) AwaitsConfirming(m *membership.Member) bool {
-	return m.Standing() == removed && slices.ContainsFunc(r.Unconfirmed(), func(u agreement.Removal) bool { return slices.Contains(u.Out, m) })
+	return m.Standing() == membership.Removed && slices.ContainsFunc(r.Unconfirmed(), func(u agreement.Removal) bool { return slices.Contains(u.Out, m) })
 }
 
 // ErasingWait says which devices and removals hold up erasing.

@@ -10,6 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
@@ -19,7 +20,7 @@ import (
 // thief's purge can be undone. Attachments stay where they are meanwhile, since their keys go to the attic.
 
 // AtticFor is how long erased history can be brought back with the paper key.
-const AtticFor = 30 * day
+const AtticFor = 30 * findings.Day
 
 const atticTime = "20060102T150405Z"
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -13,7 +14,7 @@ import (
 // peer's may be a thief's.
 
 // witnessWindow is how near to this device's clock some peer's latest word must be. It can lie in a mailbox for a week.
-const witnessWindow = 7 * day
+const witnessWindow = 7 * findings.Day
 
 // atticDatesKey holds the Date of each atticEntry, by its name.
 var atticDatesKey = []byte("attic dates")

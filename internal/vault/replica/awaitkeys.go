@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/membership"
 )
 
 // An edit or a snapshot can arrive without its content key, which was granted only to the devices that its author
@@ -18,7 +19,7 @@ func (r *Replica) unreadToLeaveOut() (unread []*history.Node) {
 		return nil
 	}
 	for _, n := range r.outside(r.active) {
-		expected := r.roster.Get(n.Author).Standing() != removed && r.local.Since(n.Stored) <= checkpointGrace
+		expected := r.roster.Get(n.Author).Standing() != membership.Removed && r.local.Since(n.Stored) <= checkpointGrace
 		if n.Kind != format.Edit || expected || r.local.Graph.FollowsAny(n, unread) {
 			continue
 		}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 )
 
@@ -18,15 +19,15 @@ func (r *Replica) equivocated(author format.DeviceID) {
 	if r.state.Joining != nil && !r.roster.Get(author).Paired() {
 		return // That was dealt with before this device came.
 	}
-	f := Finding{Kind: Equivocation, Devices: []format.DeviceID{author}}
-	known := r.about(Equivocation, author)
+	f := findings.Finding{Kind: findings.Equivocation, Devices: []format.DeviceID{author}}
+	known := r.findings.About(findings.Equivocation, author)
 	if known == nil || known.Proof == nil {
 		f.Proof = r.proveBranch(author)
 	}
 	if known != nil && known.Proof == nil {
 		known.Proof = f.Proof
 	}
-	r.Report(f)
+	r.findings.Report(f)
 }
 
 // proveBranch shows both revisions to lie under a signature of their author's, however long ago they were erased.
@@ -64,20 +65,20 @@ func (r *Replica) showBranch(author format.DeviceID, tips []format.Ref) bool {
 // rememberBranch keeps what a statement showed, before the next replaces it. Once the
 // second branch has outgrown the first, statements of it only seem to be ahead.
 func (r *Replica) rememberBranch(p *Peer) {
-	if tips := history.Of(p.Frontier, p.ID); r.showBranch(p.ID, tips) && !r.Raised(Equivocation, p.ID) {
+	if tips := history.Of(p.Frontier, p.ID); r.showBranch(p.ID, tips) && !r.findings.Raised(findings.Equivocation, p.ID) {
 		p.confessed = tips
 	}
 }
 
 // UnreportedBranch reports whether a peer's statement shows a second branch for which no alarm stands.
 func (r *Replica) UnreportedBranch(p *Peer) bool {
-	return r.compare(p).lacks && !r.Raised(Equivocation, p.ID) && r.ShowsBranch(p)
+	return r.compare(p).lacks && !r.findings.Raised(findings.Equivocation, p.ID) && r.ShowsBranch(p)
 }
 
 // ReportBranch raises the alarm if a peer's statement still shows a second branch.
 func (r *Replica) ReportBranch(p *Peer) {
 	if r.ShowsBranch(p) {
-		r.Report(Finding{Kind: Equivocation, Devices: []format.DeviceID{p.ID}, Confessed: true})
+		r.findings.Report(findings.Finding{Kind: findings.Equivocation, Devices: []format.DeviceID{p.ID}, Confessed: true})
 		if r.local.Graph.Repeats(p.ID) > 0 {
 			r.equivocated(p.ID) // It has the proof, which it may have passed over while joining.
 		}

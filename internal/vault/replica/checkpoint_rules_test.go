@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -45,7 +46,7 @@ func TestACheckpointMustKeepItsAttachmentsAndItsParentsSignatures(t *testing.T) 
 		laptop.attachFile("bank")
 		laptop.signCheckpoint(alter)
 		phone.catchUp(laptop)
-		disputed := slices.ContainsFunc(phone.Findings(), func(f Finding) bool { return f.Kind == Disputed })
+		disputed := slices.ContainsFunc(phone.findings.Findings(), func(f findings.Finding) bool { return f.Kind == findings.Disputed })
 		if used := len(phone.active) == 1; used != (name == "true") || used == disputed {
 			t.Errorf("%s: the checkpoint is used: %t, and disputed: %t", name, used, disputed)
 		}

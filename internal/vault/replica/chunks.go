@@ -10,6 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/chunks"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -165,7 +166,7 @@ func (r *Replica) PutChunk(data []byte) format.Hash {
 // Chunk returns a stored chunk.
 func (r *Replica) Chunk(h format.Hash) ([]byte, error) {
 	if !r.chunks.Stores(h) {
-		return nil, fmt.Errorf("%w: part of the attachment has not reached this device yet", ErrNotFound)
+		return nil, fmt.Errorf("%w: part of the attachment has not reached this device yet", findings.ErrNotFound)
 	}
 	data := r.chunkIfSound(h)
 	return data, cmp.Or(r.tx.Err(), r.chunks.RotIn(h))

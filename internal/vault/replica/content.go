@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/chunks"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/local"
@@ -34,9 +35,9 @@ func (r *Replica) Records() (*records.State, error) {
 func (r *Replica) BeginRecords() (work func(), err error) {
 	switch {
 	case r.author == nil:
-		err = ErrLocked
+		err = findings.ErrLocked
 	case r.state.Joining != nil:
-		err = ErrJoining
+		err = findings.ErrJoining
 	default:
 		if r.FinishChecks(); r.records == nil && r.startsFromRot(r.active) {
 			err = chunks.ErrRotted // To read it would fail the step, and keep the device from fetching it.

@@ -4,7 +4,9 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -68,7 +70,7 @@ func (r *Replica) startWatching() {
 
 // suspect records the counter behind a `restored` alarm that is about to be raised.
 func (r *Replica) suspect(counter uint64) {
-	if f := r.about(Restored, r.local.ID); f == nil || f.Acknowledged || f.Resolved {
+	if f := r.findings.About(findings.Restored, r.local.ID); f == nil || f.Acknowledged || f.Resolved {
 		r.state.Copy.Counter = 0
 	}
 	r.state.Copy.Counter = max(r.state.Copy.Counter, counter)
@@ -99,8 +101,8 @@ func (r *Replica) metRevision() {
 	r.suspect(0)
 	if r.state.Restored == 0 && !r.leapt {
 		r.rolledBack(0)
-	} else if !r.Raised(Restored, r.local.ID) {
-		r.Report(Finding{Kind: Restored, Devices: []format.DeviceID{r.local.ID}})
+	} else if !r.findings.Raised(findings.Restored, r.local.ID) {
+		r.findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{r.local.ID}})
 	}
 }
 
@@ -132,14 +134,14 @@ func (r *Replica) noteRenewal(a *format.Revision) {
 func (r *Replica) closeBranches() {
 	var unexplained []format.DeviceID
 	r.renewals = slices.DeleteFunc(r.renewals, func(a *format.Revision) bool {
-		if r.roster.Get(a.Author).Standing() == removed {
+		if r.roster.Get(a.Author).Standing() == membership.Removed {
 			return true // Its removal has ended them.
 		}
 		if !r.local.Graph.Holds(a.Ref()) {
 			return false
 		}
 		if !r.forkedBesideRenewals(a.Author) {
-			r.withdraw(Equivocation, a.Author)
+			r.findings.Withdraw(findings.Equivocation, a.Author)
 		} else {
 			unexplained = append(unexplained, a.Author)
 		}
@@ -157,20 +159,14 @@ func (r *Replica) closeBranches() {
 func (r *Replica) judgeSigns() {
 	signs := &r.state.Copy
 	switch strange := slices.ContainsFunc(signs.Tips, func(t format.Ref) bool { return !r.leftByCopy(t) }); {
-	case strange && !r.Raised(Restored, r.local.ID):
+	case strange && !r.findings.Raised(findings.Restored, r.local.ID):
 		r.metRevision()
-	case !strange && signs.Counter <= r.renewedUpTo() && r.Raised(Restored, r.local.ID):
-		r.withdraw(Restored, r.local.ID)
+	case !strange && signs.Counter <= r.renewedUpTo() && r.findings.Raised(findings.Restored, r.local.ID):
+		r.findings.Withdraw(findings.Restored, r.local.ID)
 		r.state.Restored, r.leapt = 0, false
 		r.tx.Mark(txn.Statement | txn.Upkeep | txn.State)
 		r.restoredChanged()
 	}
-}
-
-// withdraw resolves a finding. One that was raised since the last Commit is not announced at all.
-func (r *Replica) withdraw(kind Kind, device format.DeviceID) {
-	r.resolve(kind, device)
-	r.raised = slices.DeleteFunc(r.raised, func(f Finding) bool { return f.Kind == kind && f.Devices[0] == device })
 }
 
 // openTips leaves out the tips that are renewals.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 )
 
@@ -31,12 +32,9 @@ func (r *Replica) reportHeldRests() {
 
 // resolveCuts ends the alarms of edits that have become whole.
 func (r *Replica) resolveCuts() {
-	for _, f := range r.findings {
-		if f.Kind == CutEdit && !f.Resolved && r.restApplies(f.Devices[0], f.Detail) {
-			f.Resolved = true
-			r.saveFinding(f)
-		}
-	}
+	r.findings.ResolveAll(func(f *findings.Finding) bool {
+		return f.Kind == findings.CutEdit && !f.Resolved && r.restApplies(f.Devices[0], f.Detail)
+	})
 }
 
 // mayBeCutAgain reports whether an edit that was whole may have ceased to be. Its rest may merely have been erased.

@@ -5,10 +5,9 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
 )
-
-const removed = membership.Removed
 
 // Dismissal tells the holder of a link key why this device does not listen to it.
 // It holds the removals that concern it, without their new addresses, and what is
@@ -101,9 +100,9 @@ func (r *Replica) contest(m *Mail, roster *membership.Roster, sender *membership
 		if i < 0 {
 			continue
 		}
-		f := Finding{Kind: Contested, Devices: []format.DeviceID{known.ID, rev.Op.Cuts[i].Device}}
-		if r.finding(f.id()) == nil && rev.SignedBy(roster.Get(rev.Author).Identity) {
-			r.Report(f)
+		f := findings.Finding{Kind: findings.Contested, Devices: []format.DeviceID{known.ID, rev.Op.Cuts[i].Device}}
+		if r.findings.Get(f.Name()) == nil && rev.SignedBy(roster.Get(rev.Author).Identity) {
+			r.findings.Report(f)
 		}
 	}
 }
@@ -177,7 +176,7 @@ func (r *Replica) DismissalOfDepositor(m *Mail) []byte {
 		return r.DismissalOf(m)
 	case m.IsFromStranger():
 		return r.credentials(m.Key)
-	case m.Sender != nil && m.Sender.Standing() == removed && !slices.ContainsFunc(removals, r.isLongStored):
+	case m.Sender != nil && m.Sender.Standing() == membership.Removed && !slices.ContainsFunc(removals, r.isLongStored):
 		return nil // Its remover has left word.
 	}
 	if len(removals) == 0 {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
@@ -39,10 +40,10 @@ func (r *Replica) MaySucceed(old *Replica) bool {
 // unlocks this device will do. The predecessor must be discarded afterwards.
 func (r *Replica) RecordsOf(old *Replica) (*records.State, error) {
 	if r.author == nil {
-		return nil, ErrLocked
+		return nil, findings.ErrLocked
 	}
 	if !slices.Contains(r.Predecessors(), old.local.ID) {
-		return nil, ErrJoining // Version 1 took no keys from it, so it would show only part of its records.
+		return nil, findings.ErrJoining // Version 1 took no keys from it, so it would show only part of its records.
 	}
 	old.unlocked = unlocked{author: r.author, keys: keys.NewRing(old.self.Vault, r.inheritedKeys(r.asSelf()))}
 	old.retryChecks()

@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -71,7 +72,7 @@ func (r *Replica) forgetEarlierKeys() {
 // paired a device which is unknown here, and has not heard.
 func (r *Replica) isSpent(key crypt.OpeningKey) bool {
 	m := r.roster.ByLinkKey(key.Public(), format.DeviceID{})
-	if m == nil || m.Standing() != removed {
+	if m == nil || m.Standing() != membership.Removed {
 		return true
 	}
 	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {

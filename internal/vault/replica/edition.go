@@ -12,6 +12,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -21,7 +22,7 @@ import (
 
 const (
 	// earlierFor is how long the servers of an edition are kept in use for a peer that is still on it.
-	earlierFor = 30 * day
+	earlierFor = 30 * findings.Day
 	// refetchAfter is the longest wait after a failed fetch.
 	refetchAfter = 15 * time.Minute
 	// anyoneAfter is after how many refresh periods each device fetches, in case the usual one keeps editions back.
@@ -246,7 +247,7 @@ func (r *Replica) laterEditionOf(p *Peer) (format.Hash, bool) {
 	id := editionID(theirs, 0)
 	if p.Handovers > r.Handovers() {
 		id = editionID(theirs, p.Handovers)
-	} else if r.editions.index(p) >= 0 || theirs < own && r.local.Since(p.Arrived) > staleAfter {
+	} else if r.editions.index(p) >= 0 || theirs < own && r.local.Since(p.Arrived) > findings.StaleAfter {
 		return format.Hash{}, false
 	}
 	return id, !slices.Contains(r.editions.refused, id)

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
@@ -148,7 +149,7 @@ func (r *Replica) readAll(nodes []*history.Node) (purges bool, unread []format.H
 		switch {
 		case !n.Kind.HasValues():
 		case r.author == nil:
-			return false, nil, ErrLocked
+			return false, nil, findings.ErrLocked
 		case n.Kind == format.Seal:
 			purges = true
 		default:

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // The layers above may ask these of the packages below. They are not handed those, or they could change them.
@@ -15,3 +17,28 @@ func (r *Replica) HashAt(author format.DeviceID, seq uint64) format.Hash {
 
 // Since returns how long ago a time of day was, and is never negative.
 func (r *Replica) Since(wall int64) time.Duration { return r.local.Since(wall) }
+
+func (r *Replica) Raised(kind findings.Kind, device format.DeviceID) bool {
+	return r.findings.Raised(kind, device)
+}
+
+func (r *Replica) Report(found findings.Finding) { r.findings.Report(found) }
+
+// Findings returns every finding, newest first.
+func (r *Replica) Findings() []findings.Finding { return r.findings.Findings() }
+
+// Acknowledge silences a finding until it recurs.
+func (r *Replica) Acknowledge(id string) error { return r.findings.Acknowledge(id) }
+
+// Distrust notes that a mailbox has lost data once more.
+func (r *Replica) Distrust(mailbox wire.Server) { r.findings.Distrust(mailbox) }
+
+// Unreliable reports whether another mailbox should stand in for this one. It stays in use too,
+// since peers that have not seen it lose data may be nowhere else.
+func (r *Replica) Unreliable(mailbox wire.Server) bool { return r.findings.Unreliable(mailbox) }
+
+// NoteAnswer is given every message from a mailbox. It raises a finding when the mailbox meets
+// a limit, and resolves it when the mailbox holds all that this device has for it.
+func (r *Replica) NoteAnswer(mailbox wire.Server, message wire.Message) {
+	r.findings.NoteAnswer(mailbox, message)
+}

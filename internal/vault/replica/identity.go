@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
@@ -112,12 +113,9 @@ func (r *Replica) succeed(w writer, d *crypt.Device, wrapped crypt.Wrapped, op *
 	if err := r.admit(w, op); err != nil {
 		return err
 	}
-	for _, f := range r.findings {
-		if f.Kind == Restored || f.Kind == Unpaired || f.Kind == Contested && w.id != r.local.ID && !isErasedEarly(f) {
-			f.Resolved = true
-			r.saveFinding(f)
-		}
-	}
+	r.findings.ResolveAll(func(f *findings.Finding) bool {
+		return f.Kind == findings.Restored || f.Kind == findings.Unpaired || f.Kind == findings.Contested && w.id != r.local.ID && !findings.IsErasedEarly(f)
+	})
 	r.keepOldRecovery(r.oldRecovery())
 	held := r.keys.Keyring
 	r.adoptIdentity(d, wrapped)

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
@@ -42,7 +43,7 @@ func (r *Replica) Author() *crypt.Author { return r.author }
 // SetUnlockKey stores the author keys under a second secret, beside the passphrase.
 func (r *Replica) SetUnlockKey(key crypt.Secret) error {
 	if r.author == nil {
-		return ErrLocked
+		return findings.ErrLocked
 	}
 	keys.SetUnlockKey(r.tx, r.cfg.Rand, r.local.ID, r.author, key)
 	return nil

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -84,8 +85,8 @@ func TestAKeepIsAnnounced(t *testing.T) {
 	nas.take(laptop)
 	nas.ok(nas.KeepAsEarlier(phone.local.ID))
 	laptop.take(nas)
-	notice := Finding{Kind: Membership, Devices: []format.DeviceID{nas.local.ID, phone.local.ID}, Detail: format.Keep.String()}
-	if laptop.finding(notice.id()) == nil {
+	notice := findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{nas.local.ID, phone.local.ID}, Detail: format.Keep.String()}
+	if laptop.findings.Get(notice.Name()) == nil {
 		t.Error("the laptop does not say who has made the removed phone's edit apply")
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
 )
 
@@ -43,7 +44,7 @@ func (r *Replica) Admit(device *format.Identity, consent *format.Consent, was ..
 		return errors.New("that device has been a member before")
 	}
 	was = slices.DeleteFunc(slices.Clone(was), func(id format.DeviceID) bool {
-		return r.roster.Get(id) != nil && r.roster.Get(id).Standing() == removed
+		return r.roster.Get(id) != nil && r.roster.Get(id).Standing() == membership.Removed
 	})
 	if err := r.signAdmission(r.asSelf(), &format.Op{Device: device, Consent: consent, Was: was[:min(len(was), maxWas)]}); err != nil {
 		return err
@@ -147,10 +148,10 @@ func (r *Replica) Remove(id format.DeviceID) error {
 func (r *Replica) Removable(m *membership.Member) error {
 	switch {
 	case m == nil || m.Paper:
-		return fmt.Errorf("device: %w", ErrNotFound)
+		return fmt.Errorf("device: %w", findings.ErrNotFound)
 	case m.ID == r.local.ID:
 		return errRemovesItself
-	case m.Standing() == removed && !r.AwaitsConfirming(m):
+	case m.Standing() == membership.Removed && !r.AwaitsConfirming(m):
 		return errors.New("that device has been removed already")
 	}
 	return nil

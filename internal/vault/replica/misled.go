@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 )
 
@@ -34,25 +35,11 @@ func (r *Replica) reportErased() {
 	})
 	set := r.setOf(misleading...)
 	lacks := slices.ContainsFunc(slices.Collect(maps.Values(r.holes.edits)), set.Has)
-	switch standing := slices.ContainsFunc(r.findings, isErasedEarly); {
+	switch standing := r.findings.Any(findings.IsErasedEarly); {
 	case lacks && !standing:
-		r.Report(Finding{Kind: Contested, Devices: []format.DeviceID{r.local.ID}, Detail: ErasedEarly})
+		r.findings.Report(findings.Finding{Kind: findings.Contested, Devices: []format.DeviceID{r.local.ID}, Detail: findings.ErasedEarly})
 		r.restartAttic()
 	case !lacks && standing && r.stillWithout() == nil:
-		r.resolveErased()
-	}
-}
-
-// isErasedEarly reports whether a finding is that alarm, and stands. It may name keys that this folder had earlier.
-func isErasedEarly(f *Finding) bool {
-	return f.Kind == Contested && f.Detail == ErasedEarly && !f.Resolved
-}
-
-func (r *Replica) resolveErased() {
-	for _, f := range r.findings {
-		if isErasedEarly(f) {
-			f.Resolved = true
-			r.saveFinding(f)
-		}
+		r.findings.ResolveErased()
 	}
 }

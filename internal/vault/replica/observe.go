@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -74,7 +75,7 @@ func (r *Replica) diverged(p *Peer, known bool) {
 	if r.tx.Mark(txn.Statement); !known {
 		r.cfg.Observer.Diverged()
 	}
-	r.Report(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
+	r.findings.Report(findings.Finding{Kind: findings.Diverged, Devices: []format.DeviceID{p.ID}})
 }
 
 // regressed reports whether a device's new frontier is known to lack a tip of its old one.
@@ -100,7 +101,7 @@ func (r *Replica) hearOfSelf(p *Peer, row *format.Row) {
 	}
 	if row.Diverged != 0 && row.Diverged != p.Told {
 		p.Told = row.Diverged
-		r.Report(Finding{Kind: Diverged, Devices: []format.DeviceID{p.ID}})
+		r.findings.Report(findings.Finding{Kind: findings.Diverged, Devices: []format.DeviceID{p.ID}})
 	}
 	notOurs := func(s Issued) bool { return s.Counter == row.Echo && s.Time != row.EchoTime }
 	if row.Echo > r.counter || slices.ContainsFunc(r.state.Issued, notOurs) {
@@ -129,7 +130,7 @@ func (r *Replica) echoed(p *Peer, counter uint64, signed int64) bool {
 		p.Diverged = 0
 	}
 	if !r.Overdue(p) {
-		r.resolve(Stale, p.ID)
+		r.findings.Resolve(findings.Stale, p.ID)
 	}
 	return true
 }

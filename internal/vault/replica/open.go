@@ -107,7 +107,7 @@ func (r *Replica) load() error {
 			}
 			return nil
 		}),
-		local.ScanInto(r.tx.Stored(), kv.Findings, &r.findings),
+		r.findings.Load(),
 		local.ScanInto(r.tx.Stored(), kv.CarriedEdits, &r.carriedEdits),
 		r.loadAttic(),
 		r.tx.Err(),

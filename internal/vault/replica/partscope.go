@@ -27,22 +27,16 @@ func (r *Replica) partsUnder(parents []format.Ref) (parts []format.Ref) {
 	set := r.local.Graph.Under(parents)
 	// An alarm can outlast its cause if the rest came in a snapshot, and must then not spread.
 	for _, n := range r.local.Graph.Log() {
-		if n.More && set.Has(n.Ref) && !slices.Contains(parents, n.Ref) && r.hasAlarm(n.Ref) {
+		if n.More && set.Has(n.Ref) && !slices.Contains(parents, n.Ref) && r.findings.HasAlarm(n.Ref) {
 			parts = append(parts, n.Ref)
 		}
 	}
 	for _, t := range parents {
-		if n := r.local.Graph.Get(t.Hash); r.hasAlarm(t) || n != nil && r.isHidden(n) {
+		if n := r.local.Graph.Get(t.Hash); r.findings.HasAlarm(t) || n != nil && r.isHidden(n) {
 			parts = append(parts, t)
 		}
 	}
 	return parts[:min(len(parts), format.MaxMembers)]
-}
-
-func (r *Replica) hasAlarm(part format.Ref) bool {
-	return slices.ContainsFunc(r.findings, func(f *Finding) bool {
-		return f.Kind == CutEdit && !f.Acknowledged && !f.Resolved && f.Devices[0] == part.Author && f.Detail == part.Hash.String()
-	})
 }
 
 // reportPartsInSnapshots raises the alarm for the parts that this device has only through a checkpoint.

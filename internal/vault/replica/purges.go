@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
@@ -123,7 +124,7 @@ type PurgeNote struct {
 // Purges lists the purges in the store and the attic that are not final, newest first.
 func (r *Replica) Purges() ([]PurgeNote, error) {
 	if r.author == nil {
-		return nil, ErrLocked
+		return nil, findings.ErrLocked
 	}
 	r.review()
 	all := append(r.erasedPurges(), r.storedPurges(r.local.Graph.Under(r.local.Graph.Frontier()), r.usable)...)

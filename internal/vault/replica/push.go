@@ -8,7 +8,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/membership"
 )
 
 // This file says what a push holds, and what a pushed letter may do. A push service is one more untrusted
@@ -51,9 +53,9 @@ func (r *Replica) Subscribe(body []byte, removals uint64) error {
 	last := r.Subscription(r.local.ID)
 	switch {
 	case !r.Self().Paired():
-		return ErrNotPaired
+		return findings.ErrNotPaired
 	case r.state.Joining != nil:
-		return ErrJoining
+		return findings.ErrJoining
 	case last == nil && len(body) == 0:
 		return nil
 	case last != nil && bytes.Equal(last.Raw.Body, body) && last.Op.Generation == removals:
@@ -188,7 +190,7 @@ func (r *Replica) TakePush(envelope []byte) (sender format.DeviceID, err error) 
 		return sender, crypt.ErrNotForUs
 	case m.Sender == nil:
 		return sender, nil // It may have been paired while this device slept.
-	case m.Sender.Standing() == removed || m.Sender.ID == r.local.ID:
+	case m.Sender.Standing() == membership.Removed || m.Sender.ID == r.local.ID:
 		return sender, errUnpaired
 	}
 	notEdit := func(rev *format.Revision) bool { return rev.Kind != format.Edit }

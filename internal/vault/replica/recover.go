@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/membership"
 )
@@ -19,7 +20,7 @@ func (r *Replica) PlanRecovery(name string, keepOthers bool, keep ...format.Devi
 		return r.planRoll(keep, signer, nil, name)
 	}
 	for _, m := range r.roster.Members {
-		if !m.Paper && m != signer && m.Standing() != removed {
+		if !m.Paper && m != signer && m.Standing() != membership.Removed {
 			plan.Leave = append(plan.Leave, m)
 		}
 	}
@@ -41,7 +42,7 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 		return err
 	}
 	if r.state.Joining != nil && !r.giveUpJoining() {
-		return ErrJoining
+		return findings.ErrJoining
 	}
 	opening := r.openingKeys()
 	err = r.takeOver(w, d, wrapped, plan, keepOthers)

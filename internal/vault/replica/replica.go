@@ -9,7 +9,6 @@
 package replica
 
 import (
-	"errors"
 	"io"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
 	"keystead.example/keystead/internal/vault/chunks"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
@@ -24,14 +24,6 @@ import (
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
-)
-
-// Errors that callers can tell apart.
-var (
-	ErrLocked    = errors.New("the vault is locked")
-	ErrNotPaired = errors.New("this device is no longer paired")
-	ErrJoining   = errors.New("this device has not received the whole vault yet")
-	ErrNotFound  = records.ErrNotFound
 )
 
 // Config is everything that a Replica takes from outside.
@@ -66,7 +58,7 @@ type Config struct {
 // Transaction is what has changed since the last Commit.
 type Transaction struct {
 	txn.Batch
-	Findings []Finding // those that are new
+	Findings []findings.Finding // those that are new
 }
 
 // Replica is one device's copy of one vault.
@@ -105,11 +97,10 @@ type Replica struct {
 	intro        *introduction         // nil unless the device is joining from a short welcome
 	peers        []*Peer
 	hints        []format.Ref
-	findings     []*Finding
-	raised       []Finding // since the last Commit
-	waiting      bool      // a checkpoint waits for its time
-	room         *int64    // what this transaction has left for attachments; nil until measured
-	wasInformed  bool      // at the last Upkeep
+	findings     *findings.List
+	waiting      bool   // a checkpoint waits for its time
+	room         *int64 // what this transaction has left for attachments; nil until measured
+	wasInformed  bool   // at the last Upkeep
 
 	checkpoints    []*checkpoint // in order of arrival
 	usable, active []*checkpoint // the records start from the active ones
@@ -166,6 +157,7 @@ func New(cfg Config) *Replica {
 	}
 	store := local.New(cfg.Disk)
 	r := &Replica{cfg: cfg, local: store, tx: store.Tx, chunks: store.Chunks, acts: map[format.Hash]*act{}}
+	r.findings = findings.NewList(store)
 	r.state.makeMaps()
 	r.tx.Mark(txn.Statement | txn.Upkeep)
 	r.aside.hurried = true // One that is only read, such as a backup's, has no driver.
@@ -196,8 +188,8 @@ func (r *Replica) Commit(all bool) (Transaction, error) {
 		r.saveState()
 	}
 	batch, err := r.tx.Commit()
-	out := Transaction{Batch: batch, Findings: r.raised}
-	r.raised, r.room, r.aside.hurried = nil, nil, false
+	out := Transaction{Batch: batch, Findings: r.findings.TakeRaised()}
+	r.room, r.aside.hurried = nil, false
 	return out, err
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/membership"
 )
 
 // A removal lists the tips of the device that it removes, and descends from them. So whoever holds the
@@ -31,7 +32,7 @@ func (r *Replica) retired() map[format.DeviceID]bool {
 	// A reader goes by the first cut of each device, whichever binds.
 	retired, judged := map[format.DeviceID]bool{}, map[format.DeviceID]bool{r.local.ID: true}
 	for _, c := range r.cutsOfMembers() {
-		if judged[c.Device] || r.roster.Get(c.Device).Standing() != removed {
+		if judged[c.Device] || r.roster.Get(c.Device).Standing() != membership.Removed {
 			continue
 		}
 		judged[c.Device] = true

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
 )
 
@@ -36,7 +37,7 @@ type RollPlan struct {
 func (r *Replica) planRoll(named []format.DeviceID, signer, ousted *membership.Member, name string) (plan RollPlan, err error) {
 	for _, id := range named {
 		if m := r.listed(id); m == nil || m.Paper {
-			return plan, fmt.Errorf("device: %w", ErrNotFound)
+			return plan, fmt.Errorf("device: %w", findings.ErrNotFound)
 		}
 		if ousted != nil && id == ousted.ID {
 			return plan, fmt.Errorf("%q cannot be both removed and kept", ousted.Name)
@@ -69,7 +70,7 @@ func (r *Replica) PlanOverruling(id format.DeviceID, keep ...format.DeviceID) (R
 	target := r.listed(id)
 	switch {
 	case target == nil || target.Paper:
-		return RollPlan{}, fmt.Errorf("device: %w", ErrNotFound)
+		return RollPlan{}, fmt.Errorf("device: %w", findings.ErrNotFound)
 	case id == r.local.ID:
 		return RollPlan{}, errRemovesItself
 	}
@@ -86,9 +87,9 @@ func (r *Replica) Overrule(paper *crypt.Device, id format.DeviceID, keep ...form
 	case err != nil:
 		return nil, err
 	case r.author == nil:
-		return nil, ErrLocked
+		return nil, findings.ErrLocked
 	case r.state.Joining != nil:
-		return nil, ErrJoining
+		return nil, findings.ErrJoining
 	}
 	plan, err := r.PlanOverruling(id, keep...)
 	if err != nil {
@@ -246,7 +247,7 @@ func (r *Replica) endsRemovedKeys(a *format.Revision) bool {
 
 // announceRoll tells the owner of a new roll, and of the devices that it has brought back.
 func (r *Replica) announceRoll(roll *format.Revision, before *membership.Roster) {
-	r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{roll.Author, *roll.Op.Target}, Detail: Rolled})
+	r.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{roll.Author, *roll.Op.Target}, Detail: findings.Rolled})
 	for _, id := range roll.Op.Roll.Members {
 		if was := before.Get(id); was != nil && !was.Paired() && r.roster.Get(id).Paired() && id != *roll.Op.Target {
 			r.announceChange(roll, id)
@@ -272,13 +273,10 @@ func (r *Replica) rollsChanged(before *membership.Roster) {
 // That names the paper key for the device of an earlier release's takeover, which may be unknown here.
 func (r *Replica) judgeContests() {
 	judged := func(id format.DeviceID) bool { m := r.roster.Get(id); return m.Paired() || m != nil && m.LeftOut() }
-	for _, f := range r.findings {
-		decided := f.Detail == CrossedRolls || f.Detail == "" && slices.ContainsFunc(f.Devices, judged)
-		if f.Kind == Contested && decided && !f.Resolved && !r.roster.RollsDisagree() {
-			f.Resolved = true
-			r.saveFinding(f)
-		}
-	}
+	r.findings.ResolveAll(func(f *findings.Finding) bool {
+		decided := f.Detail == findings.CrossedRolls || f.Detail == "" && slices.ContainsFunc(f.Devices, judged)
+		return f.Kind == findings.Contested && decided && !f.Resolved && !r.roster.RollsDisagree()
+	})
 	if !r.roster.RollsDisagree() {
 		return
 	}
@@ -287,7 +285,7 @@ func (r *Replica) judgeContests() {
 	if len(rolls) > 1 {
 		other = *rolls[len(rolls)-1].Op.Target
 	}
-	r.Report(Finding{Kind: Contested, Devices: []format.DeviceID{*rolls[0].Op.Target, other}, Detail: CrossedRolls})
+	r.findings.Report(findings.Finding{Kind: findings.Contested, Devices: []format.DeviceID{*rolls[0].Op.Target, other}, Detail: findings.CrossedRolls})
 }
 
 // heedStoredRolls follows an upgrade. An earlier release stores rolls and judges without them, so its alarms may be wrong now.
@@ -297,9 +295,9 @@ func (r *Replica) heedStoredRolls() {
 	}
 	r.judgeContests()
 	if r.Self().Paired() {
-		r.endUnpaired()
-	} else if !slices.ContainsFunc(r.findings, func(f *Finding) bool { return f.Kind == Unpaired && !f.Resolved }) {
-		r.Report(r.unpairedFinding())
+		r.findings.EndUnpaired()
+	} else if !r.findings.Any(func(f *findings.Finding) bool { return f.Kind == findings.Unpaired && !f.Resolved }) {
+		r.findings.Report(r.unpairedFinding())
 	}
 }
 

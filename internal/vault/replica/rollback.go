@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/txn"
@@ -52,8 +53,8 @@ func (r *Replica) pass(counter uint64) {
 
 // rolledBack notes that this device's key has said, or written, more than the device knows of.
 func (r *Replica) rolledBack(counter uint64) {
-	if f := r.about(Restored, r.local.ID); !r.leapt && r.state.Restored == 0 || f == nil || f.Acknowledged || f.Resolved {
-		r.Report(Finding{Kind: Restored, Devices: []format.DeviceID{r.local.ID}})
+	if f := r.findings.About(findings.Restored, r.local.ID); !r.leapt && r.state.Restored == 0 || f == nil || f.Acknowledged || f.Resolved {
+		r.findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{r.local.ID}})
 	}
 	r.pass(counter)
 	if !r.leapt || r.state.Restored != 0 {

@@ -10,6 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
@@ -182,7 +183,7 @@ func TestAFalseCheckpointOverASealAndACheckpointIsDisputed(t *testing.T) {
 	laptop.take(phone)
 	phone.giveChunks(laptop)
 	laptop.expect([]string{"old", "true"})
-	if !slices.ContainsFunc(laptop.Findings(), func(f Finding) bool { return f.Kind == Disputed }) {
+	if !slices.ContainsFunc(laptop.findings.Findings(), func(f findings.Finding) bool { return f.Kind == findings.Disputed }) {
 		t.Error("nothing is disputed")
 	}
 }
@@ -204,7 +205,7 @@ func TestAMadeUpSealHidesNoLaterEdit(t *testing.T) {
 	_, err = phone.write(phone.asSelf(), h, nil)
 	phone.ok(err)
 	laptop.catchUp(phone)
-	if laptop.expect([]string{"new"}); !laptop.raised(Disputed) {
+	if laptop.expect([]string{"new"}); !laptop.raised(findings.Disputed) {
 		t.Error("nothing is disputed")
 	}
 }
@@ -226,8 +227,8 @@ func (f *folder) wait(d time.Duration) {
 	f.Tick()
 }
 
-func (f *folder) raised(kind Kind) bool {
-	return slices.ContainsFunc(f.Findings(), func(found Finding) bool { return found.Kind == kind })
+func (f *folder) raised(kind findings.Kind) bool {
+	return slices.ContainsFunc(f.findings.Findings(), func(found findings.Finding) bool { return found.Kind == kind })
 }
 
 func TestASealThatACheckpointCouldNotReadIsStillMerged(t *testing.T) {
@@ -248,7 +249,7 @@ func TestASealThatACheckpointCouldNotReadIsStillMerged(t *testing.T) {
 	desk.WriteCheckpoint()
 	laptop.catchUp(desk)
 	laptop.expect([]string{"old", "new"})
-	if len(desk.checkpoints) != 2 || laptop.raised(Disputed) || desk.raised(Disputed) {
+	if len(desk.checkpoints) != 2 || laptop.raised(findings.Disputed) || desk.raised(findings.Disputed) {
 		t.Errorf("there are %d checkpoints, or one is disputed", len(desk.checkpoints))
 	}
 }
@@ -266,7 +267,7 @@ func TestACheckpointThatMissesASealDoesNotReplaceOneThatReadIt(t *testing.T) {
 	desk.catchUp(laptop)
 	desk.expect([]string{"old"})
 	desk.WriteCheckpoint()
-	if desk.expect([]string{"old"}); len(desk.active) != 1 || desk.raised(Disputed) {
+	if desk.expect([]string{"old"}); len(desk.active) != 1 || desk.raised(findings.Disputed) {
 		t.Errorf("%d checkpoints are in use, or one is disputed", len(desk.active))
 	}
 }
@@ -339,7 +340,7 @@ func TestOnlyASecondFirstSealIsNoFork(t *testing.T) {
 			}
 			laptop.ok(laptop.attach(format.NewRevision(laptop.Vault(), h, body, tablet.Link.Sign), false))
 		}
-		if laptop.raised(Equivocation) != isFork {
+		if laptop.raised(findings.Equivocation) != isFork {
 			t.Errorf("a first %s beside a first seal: an alarm is due: %t", kind, isFork)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
 )
 
@@ -100,7 +101,7 @@ func (r *Replica) announceServers(rev *format.Revision) {
 			detail = "publisher"
 		}
 	}
-	r.Report(Finding{Kind: Membership, Devices: []format.DeviceID{rev.Author}, Detail: detail})
+	r.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{rev.Author}, Detail: detail})
 }
 
 // Convict writes into the history that the vault leaves a mailbox, with the receipts that prove
@@ -117,7 +118,7 @@ func (r *Replica) Convict(server wire.Server, earlier, later format.Receipt) {
 	// A restored device would sign under a number that it has used before.
 	if r.IsRestored() || !r.writeIfAllowed(format.Evidence, &format.Op{Fault: fault}) {
 		r.reportFault(fault)
-		r.Distrust(server)
+		r.findings.Distrust(server)
 	}
 }
 
@@ -134,7 +135,7 @@ func (r *Replica) reportFault(f *format.Fault) {
 	}
 	fault := format.Fault{Server: f.Server, Addr: list.Mailboxes[i].Addr, Receipts: f.Receipts}
 	if fault.Proved() {
-		r.Report(Finding{Kind: ServerFault, Server: fault.Addr, Proof: (&format.Proof{Fault: &fault}).Marshal()})
+		r.findings.Report(findings.Finding{Kind: findings.ServerFault, Server: fault.Addr, Proof: (&format.Proof{Fault: &fault}).Marshal()})
 	}
 }
 

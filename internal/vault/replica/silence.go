@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 	"time"
+
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // LongSilent reports whether no word of a peer has come for a week.
@@ -12,7 +14,7 @@ func (r *Replica) LongSilent(p *Peer) bool { return r.isAbsent(p) }
 // than it promised.
 func (r *Replica) Overdue(p *Peer) bool {
 	promised := time.Duration(min(p.Stated.Beacon, 1<<20)) * time.Minute
-	return r.local.Since(r.silentSince(p)) > staleAfter || promised > 0 && r.local.Since(p.Arrived) > promised*5/2
+	return r.local.Since(r.silentSince(p)) > findings.StaleAfter || promised > 0 && r.local.Since(p.Arrived) > promised*5/2
 }
 
 // silentSince returns when a peer last answered this device. One that never has is not given three fresh days because

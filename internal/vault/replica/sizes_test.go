@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -134,8 +135,8 @@ func TestWhateverIsStoredIsReadAgain(t *testing.T) {
 	}
 	o := carriedEdit{Place: 1, PreviousStore: e, Source: fromStore, Chunks: make([]format.Hash, 2*format.MaxChunksPerCheckpoint+1)}
 	f.tx.Put(kv.CarriedEdits, o.key(), format.Encode(&o))
-	f.Report(Finding{Kind: ServerFault, Server: "caf\xe9"})
-	if f.restart(); len(f.carriedEdits) != 1 || len(f.carriedEdits[0].PreviousStore.Names) != len(e.Names) || len(f.Findings()) != 1 {
+	f.findings.Report(findings.Finding{Kind: findings.ServerFault, Server: "caf\xe9"})
+	if f.restart(); len(f.carriedEdits) != 1 || len(f.carriedEdits[0].PreviousStore.Names) != len(e.Names) || len(f.findings.Findings()) != 1 {
 		t.Error("something is gone")
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
 )
@@ -52,7 +53,7 @@ func TestACheckpointMayLackWhatItsInputsGaveUp(t *testing.T) {
 func TestAnErasedEditIsStillDatedByItsArrival(t *testing.T) {
 	laptop := firstFolder(t)
 	edit := laptop.set("bank", "old")
-	origin := records.Origin{Author: edit.Author, Seq: edit.Seq, Rev: edit.Hash, Time: edit.Time + day.Milliseconds()}
+	origin := records.Origin{Author: edit.Author, Seq: edit.Seq, Rev: edit.Hash, Time: edit.Time + findings.Day.Milliseconds()}
 	before := laptop.MadeAt(origin)
 	laptop.Replica.state.Purge = 1
 	laptop.WriteCheckpoint()

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
@@ -14,7 +15,7 @@ import (
 // This file writes checkpoints.
 
 // attachmentPatience is how long one that no purge calls for waits for an attachment.
-const attachmentPatience = day
+const attachmentPatience = findings.Day
 
 // checkpointDue reports whether this device should write a checkpoint, if it is unlocked.
 func (r *Replica) checkpointDue() bool {

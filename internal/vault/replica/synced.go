@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 )
 
@@ -32,7 +33,7 @@ func (r *Replica) acknowledger(author format.DeviceID) func(*history.Node) bool 
 // sharesHoles reports whether a peer's holes are exactly this device's. Their digest tells that where a number cannot.
 // Neither then has more than the other, unless this device's attic does.
 func (r *Replica) sharesHoles(p *Peer) bool {
-	return r.holes.digest != nil && slices.Equal(p.Stated.Holes, r.holes.digest) && !slices.ContainsFunc(r.findings, isErasedEarly)
+	return r.holes.digest != nil && slices.Equal(p.Stated.Holes, r.holes.digest) && !r.findings.Any(findings.IsErasedEarly)
 }
 
 // highestHole returns the highest number in a row of a peer's of which it may have less than this device. Besides the holes

@@ -71,7 +71,7 @@ func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (
 	r.searchGivenUp()
 	r.WriteCheckpoint()
 	if taken > 0 && r.holes.digest == nil {
-		r.resolveErased()
+		r.findings.ResolveErased()
 	}
 	return taken, r.tx.Err()
 }

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 )
 
@@ -60,7 +61,7 @@ func (r *Replica) TakeFromTwin(m *Mail) bool {
 	}
 	// A higher counter is proof of a copy, as is a revision of its own that this device lacks. The leap gives the
 	// twin its proof, and after that neither need leap.
-	warned := r.MetCopy() && r.Raised(Restored, r.local.ID)
+	warned := r.MetCopy() && r.findings.Raised(findings.Restored, r.local.ID)
 	if s.Counter > r.counter && (!warned || !m.Copied) || foreign && !r.MetCopy() {
 		r.metCounter(s.Counter)
 		m.Progress = true

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 )
@@ -68,9 +69,9 @@ func (r *Replica) isHidden(n *history.Node) bool {
 
 // A part that cannot be hidden is shown, since it may be the last copy of its values. That raises an alarm.
 
-func cutAt(last format.Ref) Finding {
-	f := Finding{Kind: CutEdit, Devices: []format.DeviceID{last.Author}, Detail: last.Hash.String()}
-	f.ID = f.id()
+func cutAt(last format.Ref) findings.Finding {
+	f := findings.Finding{Kind: findings.CutEdit, Devices: []format.DeviceID{last.Author}, Detail: last.Hash.String()}
+	f.ID = f.Name()
 	return f
 }
 
@@ -78,14 +79,14 @@ func cutAt(last format.Ref) Finding {
 // One that has ended comes again if the rest stops applying.
 func (r *Replica) reportCut(last format.Ref) {
 	cut := cutAt(last)
-	told := func(f *Finding) bool {
+	told := func(f *findings.Finding) bool {
 		if f.ID == cut.ID {
 			return !f.Resolved || !r.mayBeCutAgain(last)
 		}
-		return f.Kind == CutEdit && f.Devices[0] == last.Author && !f.Acknowledged && !f.Resolved
+		return f.Kind == findings.CutEdit && f.Devices[0] == last.Author && !f.Acknowledged && !f.Resolved
 	}
-	if r.state.Joining == nil && !slices.ContainsFunc(r.findings, told) {
-		r.Report(cut)
+	if r.state.Joining == nil && !r.findings.Any(told) {
+		r.findings.Report(cut)
 	}
 }
 

@@ -6,13 +6,14 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Until a stranger has been met, its deposit may hold changes that this device lacks. That sign is unproved. At the
 // current address only a paired device can make it, but at an earlier one a removed device can, again and again.
 // So there it counts for one week in each doubtEvery, unless a stranger turns out to be paired.
-const doubtEvery = 35 * day
+const doubtEvery = 35 * findings.Day
 
 // Unmet is a slot whose head a stranger had sealed to others.
 type Unmet struct {

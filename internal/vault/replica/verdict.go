@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
@@ -30,7 +31,7 @@ func (r *Replica) refute(k *checkpoint, accuse bool) {
 	r.saveCheckpoint(k)
 	r.tx.Reject(errCheckpoint)
 	if accuse {
-		r.Report(Finding{Kind: Disputed, Devices: []format.DeviceID{k.Author}})
+		r.findings.Report(findings.Finding{Kind: findings.Disputed, Devices: []format.DeviceID{k.Author}})
 	}
 }
 
@@ -79,7 +80,7 @@ func (r *Replica) check(k *checkpoint) {
 			return
 		case !honest():
 			// Either it or what it replaces is false. Replacing a replacement could go on for ever.
-			r.Report(Finding{Kind: Disputed, Devices: []format.DeviceID{k.Author}})
+			r.findings.Report(findings.Finding{Kind: findings.Disputed, Devices: []format.DeviceID{k.Author}})
 		}
 	} else if inputs = r.latest(r.usable); inputs != nil {
 		// Part of its set may be erased under a checkpoint that was written at the same time.

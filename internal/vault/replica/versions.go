@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
@@ -91,21 +92,18 @@ func (r *Replica) noteVersions() {
 		if r.beganOld() && p.Stated.Roster == r.roster.Digest {
 			p.OldActs = r.state.Pos
 		}
-		f := Finding{Kind: Outdated, Devices: []format.DeviceID{p.ID}}
+		f := findings.Finding{Kind: findings.Outdated, Devices: []format.DeviceID{p.ID}}
 		if wroteLater(p) {
 			f.Devices = []format.DeviceID{r.local.ID, p.ID}
 		} else if !r.runsEarlierRelease(p) || r.state.Joining != nil || !r.Self().Paired() {
 			continue
 		}
-		if known := r.finding(f.id()); known == nil || known.Resolved {
-			r.Report(f)
+		if known := r.findings.Get(f.Name()); known == nil || known.Resolved {
+			r.findings.Report(f)
 		}
-		standing = append(standing, f.id())
+		standing = append(standing, f.Name())
 	}
-	for _, f := range r.findings {
-		if f.Kind == Outdated && !f.Resolved && !slices.Contains(standing, f.ID) {
-			f.Resolved = true
-			r.saveFinding(f)
-		}
-	}
+	r.findings.ResolveAll(func(f *findings.Finding) bool {
+		return f.Kind == findings.Outdated && !f.Resolved && !slices.Contains(standing, f.ID)
+	})
 }

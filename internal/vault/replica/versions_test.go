@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -39,8 +40,8 @@ func (f *folder) currentWith(peer *folder) bool {
 }
 
 func (f *folder) saysOutdated() bool {
-	return slices.ContainsFunc(f.Findings(), func(found Finding) bool {
-		return found.Kind == Outdated && !found.Resolved && found.Devices[0] == f.local.ID
+	return slices.ContainsFunc(f.findings.Findings(), func(found findings.Finding) bool {
+		return found.Kind == findings.Outdated && !found.Resolved && found.Devices[0] == f.local.ID
 	})
 }
 

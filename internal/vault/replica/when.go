@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -13,7 +14,7 @@ import (
 
 // knownSkew returns how far a peer's clock is ahead, if that is more than a slow link could explain.
 func (p *peerState) knownSkew() time.Duration {
-	if skew := time.Duration(min(max(p.Skew, -1<<42), 1<<42)) * time.Millisecond; skew.Abs() > skewLimit {
+	if skew := time.Duration(min(max(p.Skew, -1<<42), 1<<42)) * time.Millisecond; skew.Abs() > findings.SkewLimit {
 		return skew
 	}
 	return 0
@@ -116,7 +117,7 @@ func (r *Replica) knownSkews() map[format.DeviceID]int64 {
 
 // behind returns how far the clock is behind a time, or zero if that is too little to report.
 func (r *Replica) behind(then int64) time.Duration {
-	if lag := time.UnixMilli(then).Sub(time.UnixMilli(r.local.Wall)); lag > skewLimit {
+	if lag := time.UnixMilli(then).Sub(time.UnixMilli(r.local.Wall)); lag > findings.SkewLimit {
 		return lag
 	}
 	return 0

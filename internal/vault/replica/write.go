@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -57,11 +58,11 @@ func (r *Replica) writable() error {
 	r.Tick()
 	switch {
 	case r.author == nil:
-		return ErrLocked
+		return findings.ErrLocked
 	case !r.Self().Paired():
-		return ErrNotPaired
+		return findings.ErrNotPaired
 	case r.state.Joining != nil:
-		return ErrJoining
+		return findings.ErrJoining
 	}
 	return r.tx.Err()
 }

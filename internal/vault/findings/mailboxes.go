@@ -1,4 +1,4 @@
-package replica
+package findings
 
 import (
 	"slices"
@@ -16,21 +16,21 @@ const unreliableFor = wire.Retention
 const resetAgain = "left"
 
 // Distrust notes that a mailbox has lost data once more.
-func (r *Replica) Distrust(mailbox wire.Server) {
-	r.Report(Finding{Kind: ServerReset, Server: mailbox.Addr, Detail: resetAgain})
+func (l *List) Distrust(mailbox wire.Server) {
+	l.Report(Finding{Kind: ServerReset, Server: mailbox.Addr, Detail: resetAgain})
 }
 
 // Unreliable reports whether another mailbox should stand in for this one. It stays in use too,
 // since peers that have not seen it lose data may be nowhere else.
-func (r *Replica) Unreliable(mailbox wire.Server) bool {
-	return slices.ContainsFunc(r.findings, func(f *Finding) bool {
-		return f.Kind == ServerReset && f.Detail == resetAgain && f.Server == mailbox.Addr && r.local.Since(f.Last) < unreliableFor
+func (l *List) Unreliable(mailbox wire.Server) bool {
+	return slices.ContainsFunc(l.all, func(f *Finding) bool {
+		return f.Kind == ServerReset && f.Detail == resetAgain && f.Server == mailbox.Addr && l.local.Since(f.Last) < unreliableFor
 	})
 }
 
 // NoteAnswer is given every message from a mailbox. It raises a finding when the mailbox meets
 // a limit, and resolves it when the mailbox holds all that this device has for it.
-func (r *Replica) NoteAnswer(mailbox wire.Server, message wire.Message) {
+func (l *List) NoteAnswer(mailbox wire.Server, message wire.Message) {
 	var limit wire.Limit
 	holdsAll := false
 	switch m := message.(type) {
@@ -41,14 +41,14 @@ func (r *Replica) NoteAnswer(mailbox wire.Server, message wire.Message) {
 	case *wire.CheckedIn:
 		limit, holdsAll = m.Limit, len(m.Missing) == 0
 	}
-	i := slices.IndexFunc(r.findings, func(f *Finding) bool {
+	i := slices.IndexFunc(l.all, func(f *Finding) bool {
 		return f.Kind == ServerRefusal && f.Server == mailbox.Addr && !f.Resolved
 	})
 	switch {
 	case limit != 0 && i < 0:
-		r.Report(Finding{Kind: ServerRefusal, Server: mailbox.Addr, Detail: limit.String()})
+		l.Report(Finding{Kind: ServerRefusal, Server: mailbox.Addr, Detail: limit.String()})
 	case limit == 0 && holdsAll && i >= 0:
-		r.findings[i].Resolved = true
-		r.saveFinding(r.findings[i])
+		l.all[i].Resolved = true
+		l.save(l.all[i])
 	}
 }
