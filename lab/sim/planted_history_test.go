@@ -8,10 +8,10 @@ var plantedInHistory = []bug{
 	{"parents' signatures unchecked", "vault/replica/review.go", "if err != nil || !r.parentsSigned(k, links) {", "if err != nil || links == nil {"},
 	{"fork across a gap not proved", "vault/replica/review.go", "r.local.Graph.Repeats(author) > repeats[author] {", "false && repeats[author] > 0 {"},
 	{"fork beside a renewal not proved", "vault/replica/copies.go", "range unexplained {", "range unexplained[:0] {"},
-	{"merged fork beside a renewal not proved", "vault/replica/copies.go", "if used[l.Seq] {", "if false && used[l.Seq] {"},
+	{"merged fork beside a renewal not proved", "vault/trust/renewals.go", "if used[l.Seq] {", "if false && used[l.Seq] {"},
 	{"erased history judged by numbers", "vault/history/chain.go", "	if hash != r.Hash {", "	if false && hash != r.Hash {"},
 	{"spine may open any number of branches", "vault/replica/review.go", "if !r.tipsFit(k, links) {", "if false {"},
-	{"removed device's bases keep others out", "vault/replica/checkpoint.go", "k.Base && r.roster.Get(k.Author).Paired()", "k.Base"},
+	{"removed device's bases keep others out", "vault/replica/checkpoint.go", "k.Base && r.trust.Roster().Get(k.Author).Paired()", "k.Base"},
 	{"only the newest bases offered", "vault/replica/checkpoint.go", "if len(bases) <= format.MaxBases {", "if true {"},
 
 	// Using one.
@@ -49,7 +49,7 @@ var plantedInHistory = []bug{
 	{"locked device silent on salvaged values", "vault/replica/unshown.go", "if k.Op.Salvaged &&", "if false &&"},
 
 	// Erasing.
-	{"erased on a timeout", "vault/replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {", "if !r.amongOrUnder(agreedBy[p], k) && r.ageOf(k.Age) < 7*findings.Day {"},
+	{"erased on a timeout", "vault/replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {", "if !r.amongOrUnder(agreedBy[p], k) && r.ageOf(k.Age) < 7*local.Day {"},
 	{"erased because one peer uses it", "vault/replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {",
 		"if !slices.ContainsFunc(r.peers, func(o *Peer) bool { return r.amongOrUnder(agreedBy[o], k) }) {"},
 	{"erased because a peer has", "vault/replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {", "if !r.amongOrUnder(agreedBy[p], k) && !r.offered(k.Hash) {"},
@@ -58,7 +58,7 @@ var plantedInHistory = []bug{
 	{"cut reaches under an agreed checkpoint", "vault/replica/agree.go", "return k.Agreed && k.Verdict != refuted", "return false"},
 	{"agreed checkpoint waits for its keep", "vault/replica/keeps.go", "r.withAgreed(m.ID, tips)", "tips"},
 	{"erased what no peer has", "vault/replica/erase.go", "len(r.peers) == 0 || !r.aloneUnder(k)", "true"},
-	{"a stop counts in full", "vault/replica/age.go", "min(r.local.Since(r.state.AgedAt), findings.Day)", "r.local.Since(r.state.AgedAt)"},
+	{"a stop counts in full", "vault/replica/age.go", "min(r.local.Since(r.state.AgedAt), local.Day)", "r.local.Since(r.state.AgedAt)"},
 
 	// Cuts.
 	{"cut without links", "vault/replica/cutproof.go", "if len(proof.Links) > 0 {", "if false {"},
@@ -69,7 +69,7 @@ var plantedInHistory = []bug{
 	{"snapshots not in the attic", "vault/replica/erase.go", "r.dueForAttic(k, pieces),", "r.dueForAttic(k, pieces)[:0],"},
 	{"piece of a shed snapshot not in the attic", "vault/replica/erase.go", "if erasing[h] && !k.Base", "if false && !k.Base"},
 	{"attic's attachments deleted", "vault/replica/chunks.go", "inAttic[h] = true", "inAttic[h] = false"},
-	{"attic emptied early", "vault/replica/attic.go", "const AtticFor = 30 * findings.Day", "const AtticFor = 28 * findings.Day"},
+	{"attic emptied early", "vault/replica/attic.go", "const AtticFor = 30 * local.Day", "const AtticFor = 28 * local.Day"},
 	{"attic never emptied", "vault/replica/upkeep.go", "	r.expireAttic()\n", ""},
 
 	{"state grows with history", "vault/replica/statement.go", "r.state.Issued[max(len(r.state.Issued)-issuedKept+1, 0):]", "r.state.Issued"},

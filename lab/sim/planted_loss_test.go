@@ -15,7 +15,7 @@ var plantedInLosses = []bug{
 	{"given-up edit in a snapshot erased while locked", "vault/replica/lastcopy.go", " || slices.ContainsFunc(append(", " || false && slices.ContainsFunc(append("},
 	{"a copy outlives the edit that it was made from", "vault/replica/genuine.go", ", Follows: b.follows}", "}"},
 	{"given-up edit synced before a peer has it", "vault/replica/synced.go", " && !r.givenUpOn(a.peer, n.Ref)", ""},
-	{"holes awaited while unpaired", "vault/replica/holes.go", " && r.Self().Paired()", ""},
+	{"holes awaited while unpaired", "vault/replica/holes.go", " && r.trust.Self().Paired()", ""},
 	{"recovery ends the attic alarm", "vault/replica/identity.go", " && !findings.IsErasedEarly(f)", ""},
 	{"value that a late edit replaced stays dead", "vault/replica/genuine.go", "if !k.Provenance.OtherHistory {", "if false {"},
 	{"seal not taken back", "vault/replica/takeback.go", "if lacked[seal.Ref()] &&", "if false &&"},

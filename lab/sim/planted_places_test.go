@@ -5,7 +5,7 @@ func init() {
 	rules = append(rules, []struct{ scenario, file, old, new string }{
 		{"suspended-hears-by-mailbox", "sync/exchange/replies.go", "if b.held[id] > 0 &&", "if false &&"},
 		{"suspended-by-unknown-recovery", "vault/replica/dismissal.go", "case m.IsFromStranger():", "case false:"},
-		{"removed-hears-after-months", "vault/replica/dismissal.go", " && !slices.ContainsFunc(removals, r.isLongStored):", ":"},
+		{"removed-hears-after-months", "vault/replica/dismissal.go", " && !slices.ContainsFunc(removals, r.trust.IsLongStored):", ":"},
 		{"recovery-past-lying-servers", "sync/routes/choose.go", "case m.replica.VisitsHome():", "case false:"},
 		{"recovery-is-found-on-a-visit-home", "vault/replica/home.go", "= 6 * time.Hour", "= 600 * time.Hour"},
 		{"first-address-fills-up", "sync/schedule/mailbox.go", " || !s.hasMoved(l) {", " || true {"},

@@ -8,14 +8,14 @@ var plantedInReplica = []bug{
 	// The paper key's roll.
 	{"paper key brings nobody back", "vault/replica/roll.go", "case slices.Contains(named, m.ID), len", "case m.Paired() && slices.Contains(named, m.ID), len"},
 	{"a roll keeps the thief's later cuts", "vault/membership/draft.go", "return d.late[removal] && m != nil", "return false && m != nil"},
-	{"any paper key signs a roll", "vault/replica/roll.go", "if paper.Identity.ID() != r.roster.Paper.ID {", "if false {"},
+	{"any paper key signs a roll", "vault/replica/roll.go", "if paper.Identity.ID() != r.trust.Roster().Paper.ID {", "if false {"},
 	{"any device signs a roll", "vault/membership/roll.go", " && a.Author == r.Paper.ID\n}\n\n// Rolls", "\n}\n\n// Rolls"},
 
-	{"void removal implies no row", "vault/replica/retired.go", "len(withVoid) > len(all) &&", "false &&"},
-	{"removal ahead of its admission implies no row", "vault/replica/retired.go", "return len(all) > len(ofMembers) &&", "return false &&"},
+	{"void removal implies no row", "vault/trust/retired.go", "len(withVoid) > len(all) &&", "false &&"},
+	{"removal ahead of its admission implies no row", "vault/trust/retired.go", "return len(all) > len(ofMembers) &&", "return false &&"},
 	{"crossed removals keep a known address", "vault/replica/upkeep.go", "\t\tr.moveOn()\n", ""},
-	{"locked signer's acts unbounded", "vault/replica/allowance.go", "used+ActSize(rev) > allowed {", "used > allowed && false {"},
-	{"backup's signature unchecked", "vault/replica/backup_signature.go", "if !r.Self().LinkSign.Signed(sum, signature.Sig) {", "if sum == (format.Hash{}) {"},
+	{"locked signer's acts unbounded", "vault/trust/allowance.go", "used+ActSize(rev) > allowed {", "used > allowed && false {"},
+	{"backup's signature unchecked", "vault/replica/backup_signature.go", "if !r.trust.Self().LinkSign.Signed(sum, signature.Sig) {", "if sum == (format.Hash{}) {"},
 	{"backup's signature leaves out the values", "vault/replica/backup_signature.go", "\t\tentries.Write(w.Value)\n", ""},
 	{"backup's signature leaves out its time", "vault/replica/backup_signature.go", "entries.Sum(nil), format.Encode(time))", "entries.Sum(nil))"},
 

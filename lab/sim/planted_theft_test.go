@@ -2,11 +2,11 @@ package sim
 
 // oldRulesOfRemoval puts back rules by which earlier releases let a removed device's edit apply. Random thieves must find each.
 var oldRulesOfRemoval = []bug{
-	{"any removal's bound lets an edit apply", "vault/replica/keeps.go", "tips = r.local.Graph.Meet(m.ID, tips, r.allowedBy(b))", "tips = slices.Concat(tips, r.allowedBy(b))"},
+	{"any removal's bound lets an edit apply", "vault/replica/keeps.go", "tips = r.local.Graph.Meet(m.ID, tips, r.trust.AllowedBy(b))", "tips = slices.Concat(tips, r.trust.AllowedBy(b))"},
 	{"having erased is a reason to use a checkpoint", "vault/replica/carryover.go", "return k.Erased && !k.Judged", "return k.Erased"},
 	{"erased past an unconfirmed removal", "vault/agreement/plan.go", " && len(unconfirmed) == 0 {", " {"},
 	{"keep by the clock", "vault/replica/vouch.go", "if content && v.shown(n.Ref) {",
-		"if a := v.bound.Removal; content && (v.shown(n.Ref) || a != nil && n.Pos <= v.acts[a.Hash].pos && n.Stored <= a.Time) {"},
+		"if a := v.bound.Removal; content && (v.shown(n.Ref) || a != nil && n.Pos <= v.acts[a.Hash].Pos && n.Stored <= a.Time) {"},
 }
 
 // plantedInTheft breaks the rules of removal in ways that those scripts have not been seen to reach.
@@ -17,10 +17,10 @@ var plantedInTheft = []bug{
 	{"a roll lets in what it has missed", "vault/membership/roll.go", "return slices.Contains(a.Op.After, h.Hash) && cuts.allow(a)", "return cuts.allow(a)"},
 	{"one of two crossed rolls wins", "vault/membership/roll.go", "if r.Settles(h.Revision) {", "if r.Settles(h.Revision) || r.heads != nil {"},
 	{"a roll is taken only from a peer", "vault/replica/mail.go", "		r.takeRolls(m)\n", ""},
-	{"a roll's cuts need their tips", "vault/replica/roll.go", "	r.proveCuts(op, r.latestCuts(op.Cuts))\n", ""},
-	{"a roll comes with a folder that is paired again", "vault/replica/handover.go", " || h.roster.IsRoll(rev) {", " {"},
-	{"renewal of a removed device approved", "vault/replica/members.go", "case r.roster.RenewsRemoved(m):", "case false:"},
-	{"approval pairs other devices too", "vault/replica/members.go", "if others != nil {", "if false {"},
+	{"a roll's cuts need their tips", "vault/replica/roll.go", "\tr.proveCuts(op, r.trust.LatestCuts(op.Cuts))\n", ""},
+	{"a roll comes with a folder that is paired again", "vault/replica/handover.go", " || h.trust.Roster().IsRoll(rev) {", " {"},
+	{"renewal of a removed device approved", "vault/trust/removals.go", "case ac.roster.RenewsRemoved(m):", "case false:"},
+	{"approval pairs other devices too", "vault/trust/removals.go", "if others != nil {", "if false {"},
 	{"genuine values not copied", "vault/replica/upkeep.go", "	r.copyGenuine()\n", ""},
 	{"purge forgotten with its checkpoint", "vault/replica/genuine.go", "if lacked[purge.Ref] {", "if false {"},
 }

@@ -6,11 +6,11 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"time"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -136,26 +136,15 @@ func (l *List) Findings() []Finding {
 func (l *List) Acknowledge(id string) error {
 	f := l.Get(id)
 	if f == nil {
-		return fmt.Errorf("finding %q: %w", id, ErrNotFound)
+		return fmt.Errorf("finding %q: %w", id, records.ErrNotFound)
 	}
 	f.Acknowledged = true
 	l.save(f)
 	return nil
 }
 
-const Day = 24 * time.Hour
-
-// What a device tells its owner about its peers.
-const (
-	// CurrentFor is how long an echo shows that this device is up to date with a peer.
-	CurrentFor = 5 * time.Minute
-	// StaleAfter is how long a peer may be silent without a warning.
-	StaleAfter = 3 * Day
-	// SkewLimit is the least difference between clocks that is reported.
-	SkewLimit = 5 * time.Minute
-	// MaxFindings is how many findings a device keeps.
-	MaxFindings = 128
-)
+// MaxFindings is how many findings a device keeps.
+const MaxFindings = 128
 
 // IsErasedEarly reports whether a finding is that alarm, and stands. It may name keys that this folder had earlier.
 func IsErasedEarly(f *Finding) bool {

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/local"
 )
 
 // checkpointsAfterAWeek requires that a device puts a checkpoint off for a silent peer, and writes it on the eighth day.
@@ -16,10 +16,10 @@ func (f *folder) checkpointsAfterAWeek() {
 		f.WriteCheckpoint()
 		return len(f.checkpoints) > 0
 	}
-	if f.wait(checkpointGrace - findings.Day); writes() {
+	if f.wait(checkpointGrace - local.Day); writes() {
 		f.t.Fatal("it does not wait for its peer")
 	}
-	if f.wait(2 * findings.Day); !writes() {
+	if f.wait(2 * local.Day); !writes() {
 		f.t.Fatal("it still waits for a peer that has been silent for a week")
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/local"
 )
 
 // To a device that has been off for a week, every peer looks absent.
@@ -16,13 +16,13 @@ func TestADeviceThatWakesLooksBeforeItGivesUpOnARemover(t *testing.T) {
 	phone.Replica.state.Joining = nil
 	phone.set("bank", "under the removal")
 	phone.ok(phone.Remove(desk.local.ID))
-	removal := phone.roster.Of(format.Remove)[0]
+	removal := phone.trust.Roster().Of(format.Remove)[0]
 	phone.ok(phone.tell(laptop, &format.Letter{Acts: []format.Signed{removal.Raw}}))
 	suspect := &legacy.Merged{Suspect: true}
-	if laptop.wait(checkpointGrace - findings.Day); !laptop.suspicionMayLift(suspect) {
+	if laptop.wait(checkpointGrace - local.Day); !laptop.suspicionMayLift(suspect) {
 		t.Fatal("the laptop does not wait for the history under the removal")
 	}
-	if laptop.wait(2 * findings.Day); !laptop.suspicionMayLift(suspect) {
+	if laptop.wait(2 * local.Day); !laptop.suspicionMayLift(suspect) {
 		t.Error("the laptop gives up without having read its mailboxes")
 	}
 	if laptop.Replica.state.Looked = laptop.local.Wall; laptop.suspicionMayLift(suspect) {

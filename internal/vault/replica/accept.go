@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -31,17 +32,17 @@ var (
 // authentic checks a revision against the keys in roster. It is the only gate
 // between the network and the store, apart from the question of who vouches.
 func (r *Replica) authentic(roster *membership.Roster, rev *format.Revision) error {
-	return r.authenticAmong(signers{roster: roster}, rev)
+	return r.authenticAmong(trust.Signers{Roster: roster}, rev)
 }
 
-func (r *Replica) authenticAmong(known signers, rev *format.Revision) error {
-	author := known.identity(rev.Author)
+func (r *Replica) authenticAmong(known trust.Signers, rev *format.Revision) error {
+	author := known.Identity(rev.Author)
 	switch {
 	case author == nil:
 		return errUnknownAuthor
 	case !rev.SignedBy(author):
 		return errSignature
-	case rev.Version < known.roster.Paper.Admission.Version:
+	case rev.Version < known.Roster.Paper.Admission.Version:
 		return errOldVersion
 	case rev.Kind == format.Genesis && rev.Hash != r.self.Vault:
 		return errForeign
@@ -54,9 +55,9 @@ func (r *Replica) authenticAmong(known signers, rev *format.Revision) error {
 }
 
 // welcomes checks the newcomer of an admission.
-func (r *Replica) welcomes(known signers, sponsor format.DeviceID, op *format.Op) error {
+func (r *Replica) welcomes(known trust.Signers, sponsor format.DeviceID, op *format.Op) error {
 	d, consent := op.Device, op.Consent
-	if known.count() >= format.MaxMembers && sponsor != known.roster.Paper.ID {
+	if known.Count() >= format.MaxMembers && sponsor != known.Roster.Paper.ID {
 		return errCrowd
 	}
 	if !d.Author.Signed(format.ConsentHash(r.self.Vault.Hint(), d.ID(), consent.Token), consent.Sig) {
@@ -71,7 +72,7 @@ func (r *Replica) audit(acts []*format.Revision, vouched ...*format.Identity) er
 	if len(acts) == 0 || acts[0].Kind != format.Genesis || acts[0].Hash != r.self.Vault || !acts[0].Whole() {
 		return errForeign
 	}
-	known := signers{roster: membership.Build(acts[:1], vouched...)}
+	known := trust.Signers{Roster: membership.Build(acts[:1], vouched...)}
 	for _, rev := range acts {
 		if !rev.Kind.IsAct() {
 			return format.ErrMalformed
@@ -79,7 +80,7 @@ func (r *Replica) audit(acts []*format.Revision, vouched ...*format.Identity) er
 		if err := r.authenticAmong(known, rev); err != nil {
 			return err
 		}
-		known.learn(rev)
+		known.Learn(rev)
 	}
 	return nil
 }
@@ -92,7 +93,7 @@ func (r *Replica) admissible(m *Mail, rev *format.Revision) error {
 	}
 	err := r.delivered(m, rev)
 	if err == nil && rev.Kind == format.Seal && !r.local.Graph.Holds(rev.Ref()) {
-		if err = r.checkSeal(rev.Author); err == nil && rev.Author == m.Sender.ID {
+		if err = r.trust.CheckSeal(rev.Author); err == nil && rev.Author == m.Sender.ID {
 			err = r.checkSealSize(rev)
 		}
 	}
@@ -101,19 +102,19 @@ func (r *Replica) admissible(m *Mail, rev *format.Revision) error {
 
 // delivered is the part of admissible that holds for every version.
 func (r *Replica) delivered(m *Mail, rev *format.Revision) error {
-	if err := r.authenticAmong(r.signers, rev); err != nil {
+	if err := r.authenticAmong(r.trust.Signers(), rev); err != nil {
 		return err
 	}
 	// A removal that reached its sender in a dismissal is passed on as it came.
 	if !rev.Whole() && (rev.Kind != format.Remove || len(rev.Raw.Body) > 0 || !slices.Contains(m.acts, rev)) {
 		return errBody
 	}
-	surelyPaired := r.roster.Get(rev.Author).Paired() && !r.tx.Has(txn.Roster)
+	surelyPaired := r.trust.Roster().Get(rev.Author).Paired() && !r.tx.Has(txn.Roster)
 	if rev.Author != m.Sender.ID && !surelyPaired && !m.pinned(r.self.Vault) {
 		return errUnpinned
 	}
 	if rev.Author == m.Sender.ID {
-		if err := r.checkLimits(rev); err != nil {
+		if err := r.trust.CheckLimits(rev); err != nil {
 			return err
 		}
 	}
@@ -133,7 +134,7 @@ func (r *Replica) takeActs(m *Mail) {
 	defer r.enact()
 	for _, rev := range m.acts {
 		offered := rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil && r.offered(rev.Hash) && !r.local.Graph.Holds(rev.Ref())
-		if !offered && (!rev.Kind.IsAct() || r.holdsAct(rev.Hash) || r.acts[rev.Hash] != nil && !rev.Whole()) {
+		if !offered && (!rev.Kind.IsAct() || r.trust.Holds(rev.Hash) || r.trust.Get(rev.Hash) != nil && !rev.Whole()) {
 			continue
 		}
 		if err := r.admissible(m, rev); err != nil {
@@ -156,7 +157,7 @@ func (r *Replica) takeRevisions(m *Mail) {
 	r.review() // A checkpoint that came with them may hold their parents.
 	authors := map[*format.Revision]*format.Identity{}
 	for _, rev := range m.revisions {
-		if author := r.roster.Get(rev.Author); author != nil && !r.local.Graph.Holds(rev.Ref()) {
+		if author := r.trust.Roster().Get(rev.Author); author != nil && !r.local.Graph.Holds(rev.Ref()) {
 			authors[rev] = author.Identity
 		}
 	}
@@ -203,7 +204,7 @@ func (r *Replica) attach(rev *format.Revision, own bool) error {
 		r.tx.Put(kv.Bodies, kv.PosKey(n.Pos), kv.NonNil(rev.Raw.Body))
 	}
 	r.tx.Trace().Revisions = append(r.tx.Trace().Revisions, traceNode(n))
-	if hole || !r.roster.Get(rev.Author).Paired() {
+	if hole || !r.trust.Roster().Get(rev.Author).Paired() {
 		// Whatever its kind, it may be the tip by which a cut covers earlier edits.
 		r.dropRecords()
 		r.tx.Mark(txn.Records | txn.Checkpoints)
@@ -213,7 +214,7 @@ func (r *Replica) attach(rev *format.Revision, own bool) error {
 		r.tx.Mark(txn.Checkpoints)
 	}
 	switch {
-	case rev.Kind.IsAct() && !r.holdsAct(rev.Hash):
+	case rev.Kind.IsAct() && !r.trust.Holds(rev.Hash):
 		if r.enactSoon(rev); own {
 			r.enact()
 		}

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -13,7 +13,7 @@ import (
 func (r *Replica) growOlder() {
 	if r.state.AgedAt != 0 {
 		r.noteSlips(r.state.AgedAt)
-		r.state.Age += min(r.local.Since(r.state.AgedAt), findings.Day).Milliseconds()
+		r.state.Age += min(r.local.Since(r.state.AgedAt), local.Day).Milliseconds()
 	}
 	r.state.AgedAt = r.local.Wall
 }
@@ -25,7 +25,7 @@ func (r *Replica) ageOf(then int64) time.Duration {
 
 // keepAge saves the age often enough that a crash does not set it back.
 func (r *Replica) keepAge() {
-	if r.ageOf(r.savedAge) > findings.Day/2 {
+	if r.ageOf(r.savedAge) > local.Day/2 {
 		r.tx.Mark(txn.State)
 	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
@@ -20,10 +19,6 @@ import (
 
 var confirmedKey = []byte("confirmed removals")
 
-func (r *Replica) membershipFacts() agreement.Facts {
-	return agreement.Facts{Roster: r.roster, Self: r.local.ID, Arrival: func(a *format.Revision) uint64 { return r.acts[a.Hash].pos }}
-}
-
 // ledger reads the confirmed removals when they are first needed.
 func (r *Replica) ledger() *agreement.Ledger {
 	if r.confirmed != nil {
@@ -32,7 +27,7 @@ func (r *Replica) ledger() *agreement.Ledger {
 	var entries []format.Hash
 	if data := r.tx.Optional(confirmedKey); data == nil {
 		oldTips := sync.OnceValue(r.oldErasedTips)
-		entries = agreement.Settled(r.membershipFacts(), func(a *format.Revision) bool {
+		entries = agreement.Settled(r.trust.MembershipFacts(), func(a *format.Revision) bool {
 			return r.erasedUnagreed(a) || a.Version < format.Version && a.Seq <= history.TopOf(oldTips(), a.Author)
 		})
 	} else if format.DecodeStored(data, &entries) != nil {
@@ -48,7 +43,7 @@ func (r *Replica) erasedUnagreed(a *format.Revision) bool {
 	return slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
 		// A thief can sign again under an old number, but cannot make that arrive earlier.
 		under := a.Version < format.Version || a.Seq <= history.TopOf(k.Parents, a.Author)
-		return (k.Erased || k.Judged) && !k.Agreed && under && r.acts[a.Hash].pos < k.pos
+		return (k.Erased || k.Judged) && !k.Agreed && under && r.trust.Get(a.Hash).Pos < k.Pos
 	})
 }
 
@@ -74,7 +69,7 @@ func (r *Replica) confirmIntroduced(heeded []*membership.Member) {
 		return slices.ContainsFunc(heeded, func(h *membership.Member) bool { return h.ID == m.ID })
 	}
 	var removals []format.Hash
-	for _, u := range r.ledger().Unconfirmed(r.membershipFacts()) {
+	for _, u := range r.ledger().Unconfirmed(r.trust.MembershipFacts()) {
 		if !slices.ContainsFunc(u.Out, wasIn) {
 			removals = append(removals, u.Act.Hash)
 		}
@@ -84,16 +79,16 @@ func (r *Replica) confirmIntroduced(heeded []*membership.Member) {
 
 // Unconfirmed returns the removals that the owner has to confirm here before this device erases anything.
 func (r *Replica) Unconfirmed() []agreement.Removal {
-	if r.state.Joining != nil || !r.Self().Paired() {
+	if r.state.Joining != nil || !r.trust.Self().Paired() {
 		return nil
 	}
-	return r.ledger().Unconfirmed(r.membershipFacts())
+	return r.ledger().Unconfirmed(r.trust.MembershipFacts())
 }
 
 // ConfirmRemoval notes that the owner vouches for a removal. That is never sent, and needs no key.
 func (r *Replica) ConfirmRemoval(removal format.Hash) error {
-	if a := r.acts[removal]; a == nil || a.Kind != format.Remove {
-		return fmt.Errorf("removal: %w", findings.ErrNotFound)
+	if a := r.trust.Get(removal); a == nil || a.Kind != format.Remove {
+		return fmt.Errorf("removal: %w", ErrNotFound)
 	}
 	r.confirm(removal)
 	r.tx.Mark(txn.Upkeep | txn.Status)
@@ -110,7 +105,7 @@ func (r *Replica) AwaitsConfirming(m *membership.Member) bool {
 func (r *Replica) ErasingWait() agreement.Wait {
 	r.review()
 	waiting := append(r.agreementOn(r.erasedWithoutAgreement()), r.toErase()...)
-	if r.state.Purge != 0 && r.Self().Paired() {
+	if r.state.Purge != 0 && r.trust.Self().Paired() {
 		// No peer can have agreed to the checkpoint that is about to be written.
 		due := agreement.Checkpoint{Stored: r.local.Wall}
 		for _, p := range r.peers {
@@ -132,7 +127,7 @@ func (r *Replica) agreedNow() []format.Hash {
 // toErase returns the facts about the usable checkpoints that this device has not erased to. Beside an absent
 // device there may be hundreds.
 func (r *Replica) toErase() (waiting []agreement.Checkpoint) {
-	if r.state.Joining != nil || !r.Self().Paired() || !r.checkpointWaits() {
+	if r.state.Joining != nil || !r.trust.Self().Paired() || !r.checkpointWaits() {
 		return nil
 	}
 	unerased := slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return k.Erased })
@@ -157,7 +152,7 @@ func (r *Replica) agreementOn(checkpoints []*checkpoint) (all []agreement.Checkp
 		agreedBy[p] = r.agreedBy(p)
 	}
 	for _, k := range checkpoints {
-		facts := agreement.Checkpoint{ID: k.Hash, Stored: k.stored}
+		facts := agreement.Checkpoint{ID: k.Hash, Stored: k.Stored}
 		for _, p := range r.peers {
 			if !r.amongOrUnder(agreedBy[p], k) {
 				facts.Silent = append(facts.Silent, p.ID)

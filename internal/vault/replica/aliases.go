@@ -1,6 +1,9 @@
 package replica
 
-import "keystead.example/keystead/internal/vault/findings"
+import (
+	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/trust"
+)
 
 const Alarm = findings.Alarm
 const Contested = findings.Contested
@@ -31,3 +34,5 @@ const ServerReset = findings.ServerReset
 const Stale = findings.Stale
 const Unpaired = findings.Unpaired
 const Warning = findings.Warning
+
+var ActSize = trust.ActSize

@@ -45,7 +45,7 @@ func (r *Replica) arrivalsUnder(k *checkpoint, superseded []*checkpoint) (rememb
 	for _, earlier := range superseded {
 		note(earlier.Arrivals...)
 		for _, t := range earlier.Parents {
-			note(arrival{Ref: t, Pos: earlier.pos, Stored: earlier.stored})
+			note(arrival{Ref: t, Pos: earlier.Pos, Stored: earlier.Stored})
 		}
 	}
 	for _, author := range r.local.Graph.Authors() {

@@ -38,7 +38,7 @@ func (a *aside) holdsUpErasing() bool {
 
 // worksAside reports whether long work is left to the driver. Repairs are not: they read the store as they go.
 func (r *Replica) worksAside() bool {
-	if r.cfg.AsideFrom == 0 || r.aside.hurried || r.state.Joining != nil || r.holes.digest != nil || r.chunks.HasRot() || r.beganOld() {
+	if r.cfg.AsideFrom == 0 || r.aside.hurried || r.state.Joining != nil || r.holes.digest != nil || r.chunks.HasRot() || r.trust.BeganOld() {
 		return false
 	}
 	size := 0

@@ -10,9 +10,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -20,7 +20,7 @@ import (
 // thief's purge can be undone. Attachments stay where they are meanwhile, since their keys go to the attic.
 
 // AtticFor is how long erased history can be brought back with the paper key.
-const AtticFor = 30 * findings.Day
+const AtticFor = 30 * local.Day
 
 const atticTime = "20060102T150405Z"
 
@@ -71,7 +71,7 @@ func (r *Replica) addRevision(e *erasure, n *history.Node) {
 
 // addCheckpoint returns the chunks of the snapshot, which the caller must add.
 func (r *Replica) addCheckpoint(e *erasure, k *checkpoint) []format.Hash {
-	e.add(kv.Checkpoints, kv.PosKey(k.pos), r.tx.Get(kv.Checkpoints, kv.PosKey(k.pos)))
+	e.add(kv.Checkpoints, kv.PosKey(k.Pos), r.tx.Get(kv.Checkpoints, kv.PosKey(k.Pos)))
 	e.attachments = append(e.attachments, k.attachments()...)
 	return k.snapshotChunks()
 }
@@ -129,7 +129,7 @@ func (r *Replica) storeInAtticFrom(e *erasure, age int64) {
 	}
 	var sealed [][]byte
 	for _, part := range e.parts {
-		data, err := r.cfg.Seal(r.roster.Paper.Identity, atticContext(r.self.Vault), format.Encode(part))
+		data, err := r.cfg.Seal(r.trust.Roster().Paper.Identity, atticContext(r.self.Vault), format.Encode(part))
 		r.tx.Fail(err)
 		sealed = append(sealed, data)
 	}
@@ -220,7 +220,7 @@ func (r *Replica) oldRecovery() (at int64) {
 		}
 		return at
 	}
-	if self := r.Self(); !r.backup && self != nil && self.Admission != nil && self.Admission.Author == r.roster.Paper.ID {
+	if self := r.trust.Self(); !r.backup && self != nil && self.Admission != nil && self.Admission.Author == r.trust.Roster().Paper.ID {
 		return self.Admission.Time
 	}
 	return 0

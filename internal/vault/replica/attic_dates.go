@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 )
 
 // A store's age misses the time for which a device is off, so by that alone one that is seldom used would keep its attic
@@ -14,7 +14,7 @@ import (
 // peer's may be a thief's.
 
 // witnessWindow is how near to this device's clock some peer's latest word must be. It can lie in a mailbox for a week.
-const witnessWindow = 7 * findings.Day
+const witnessWindow = 7 * local.Day
 
 // atticDatesKey holds the Date of each atticEntry, by its name.
 var atticDatesKey = []byte("attic dates")

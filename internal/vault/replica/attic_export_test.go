@@ -21,7 +21,7 @@ func (r *Replica) DumpSignedWithAtticNotes(visit func(kv.Write) error) error {
 // Plaintexts returns all the records' bytes that this device's keys and the paper key open, on its disk and in its attic.
 func (r *Replica) Plaintexts(paper *crypt.Device, attic []txn.AtticFile) (all []byte) {
 	contexts := []format.Hash{r.snapshotContext(), r.floorContext()}
-	for _, m := range r.roster.Members {
+	for _, m := range r.trust.Roster().Members {
 		contexts = append(contexts, r.local.ContentContext("body", m.ID))
 	}
 	open := func(_, value []byte) error {

@@ -13,7 +13,7 @@ import (
 
 // erasedWithoutAgreement returns the checkpoints in use that an earlier release has erased to, once the attic waits for nothing else.
 func (r *Replica) erasedWithoutAgreement() []*checkpoint {
-	if r.cfg.EarlierErasing != nil || len(r.attic) == 0 || !r.Self().Paired() {
+	if r.cfg.EarlierErasing != nil || len(r.attic) == 0 || !r.trust.Self().Paired() {
 		return nil
 	}
 	surely, _ := r.timeBounds()

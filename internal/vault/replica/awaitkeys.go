@@ -19,7 +19,7 @@ func (r *Replica) unreadToLeaveOut() (unread []*history.Node) {
 		return nil
 	}
 	for _, n := range r.outside(r.active) {
-		expected := r.roster.Get(n.Author).Standing() != membership.Removed && r.local.Since(n.Stored) <= checkpointGrace
+		expected := r.trust.Roster().Get(n.Author).Standing() != membership.Removed && r.local.Since(n.Stored) <= checkpointGrace
 		if n.Kind != format.Edit || expected || r.local.Graph.FollowsAny(n, unread) {
 			continue
 		}
@@ -38,7 +38,7 @@ func (r *Replica) hasReadLeftOut() bool {
 // mayComeToRead reports whether an edit whose key is missing must be waited for. That no stored act names the key
 // proves nothing, since that act may be on its way. Only a recovery that came after the edit shows it to be rubbish.
 func (r *Replica) mayComeToRead(n *history.Node, body []byte) bool {
-	return n.Pos > r.recoveredAt() || r.roster.Get(n.Author).Paired() || r.expectsKey(body)
+	return n.Pos > r.trust.RecoveredAt() || r.trust.Roster().Get(n.Author).Paired() || r.expectsKey(body)
 }
 
 // aheadOfTheirKeys counts the authors whose latest edit is under a key that no stored act gives them or this device.
@@ -49,9 +49,9 @@ func (r *Replica) aheadOfTheirKeys() (count int) {
 			if n.Kind != format.Edit {
 				continue
 			}
-			if body := r.local.Body(n); len(body) >= len(format.KeyID{}) && n.Pos > r.recoveredAt() {
+			if body := r.local.Body(n); len(body) >= len(format.KeyID{}) && n.Pos > r.trust.RecoveredAt() {
 				id := format.KeyID(body)
-				if !r.grants.To(r.roster, r.local.ID)[id] && !r.grants.To(r.roster, author)[id] && !r.awaitsKey(id) && !r.setOf(r.active...).Has(n.Ref) {
+				if !r.grants.To(r.trust.Roster(), r.local.ID)[id] && !r.grants.To(r.trust.Roster(), author)[id] && !r.awaitsKey(id) && !r.setOf(r.active...).Has(n.Ref) {
 					count++
 				}
 			}
@@ -67,15 +67,15 @@ func (r *Replica) expectsKey(content []byte) bool {
 }
 
 func (r *Replica) awaitsKey(id format.KeyID) bool {
-	if r.grants.To(r.roster, r.local.ID)[id] {
+	if r.grants.To(r.trust.Roster(), r.local.ID)[id] {
 		return false
 	}
-	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.grants.To(r.roster, p.ID)[id] }) || r.paperKeys()[id]
+	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.grants.To(r.trust.Roster(), p.ID)[id] }) || r.paperKeys()[id]
 }
 
 // lacksExpectedKey reports whether this device awaits any content key. It spares reading bodies.
 func (r *Replica) lacksExpectedKey() bool {
-	own := r.grants.To(r.roster, r.local.ID)
+	own := r.grants.To(r.trust.Roster(), r.local.ID)
 	lacksOneOf := func(keys map[format.KeyID]bool) bool {
 		for id := range keys {
 			if !own[id] {
@@ -84,7 +84,7 @@ func (r *Replica) lacksExpectedKey() bool {
 		}
 		return false
 	}
-	return lacksOneOf(r.paperKeys()) || slices.ContainsFunc(r.peers, func(p *Peer) bool { return lacksOneOf(r.grants.To(r.roster, p.ID)) })
+	return lacksOneOf(r.paperKeys()) || slices.ContainsFunc(r.peers, func(p *Peer) bool { return lacksOneOf(r.grants.To(r.trust.Roster(), p.ID)) })
 }
 
 // paperKeys returns the content keys that were granted to the paper key, but for the grants that this device's own
@@ -93,11 +93,11 @@ func (r *Replica) paperKeys() map[format.KeyID]bool {
 	if r.onPaper != nil {
 		return r.onPaper
 	}
-	recovered := r.recoveredAt()
+	recovered := r.trust.RecoveredAt()
 	r.onPaper = map[format.KeyID]bool{}
-	for _, a := range r.roster.Of(format.Keys) {
+	for _, a := range r.trust.Roster().Of(format.Keys) {
 		for _, g := range a.Op.Grants {
-			if g.To != r.roster.Paper.ID || r.acts[a.Hash].pos < recovered {
+			if g.To != r.trust.Roster().Paper.ID || r.trust.Get(a.Hash).Pos < recovered {
 				continue
 			}
 			for _, id := range g.IDs {
@@ -106,14 +106,6 @@ func (r *Replica) paperKeys() map[format.KeyID]bool {
 		}
 	}
 	return r.onPaper
-}
-
-// recoveredAt returns the position of this device's admission by the paper key, or 0.
-func (r *Replica) recoveredAt() uint64 {
-	if a := r.acts[r.Self().Admission.Hash]; a != nil && a.Author == r.roster.Paper.ID {
-		return a.pos
-	}
-	return 0
 }
 
 // awaitsKeyOfBase reports whether a snapshot that may have all that is left of some holes will become readable.

@@ -87,7 +87,7 @@ func (r *Replica) auditDisk() error {
 
 // auditCheckpoints proves the spines again, since what a backup says of them is its writer's word.
 func (r *Replica) auditCheckpoints(roster *membership.Roster) error {
-	r.roster = roster
+	r.trust.AssumeRoster(roster)
 	var proved []history.Spine
 	for _, k := range r.checkpoints {
 		proved = append(proved, k.Spine)

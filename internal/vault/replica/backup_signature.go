@@ -76,9 +76,9 @@ func (r *Replica) BackupSigner() (signer *membership.Member, time int64, err err
 	if err != nil {
 		return nil, 0, err
 	}
-	if !r.Self().LinkSign.Signed(sum, signature.Sig) {
+	if !r.trust.Self().LinkSign.Signed(sum, signature.Sig) {
 		return nil, 0, errBackupSignature
 	}
 	r.tx.Put(kv.Meta, signatureKey, nil)
-	return r.Self(), min(max(signature.Time, 0), lastPrintable), nil
+	return r.trust.Self(), min(max(signature.Time, 0), lastPrintable), nil
 }

@@ -58,7 +58,7 @@ func TestAnEarlierReleasesKeepCountsOnlyForItsOwnKindOfRemoval(t *testing.T) {
 		}
 		nas.take(laptop)
 		nas.ok(nas.KeepAsEarlier(phone.local.ID))
-		if laptop.take(nas); len(laptop.roster.Of(format.Keep)) != 1 {
+		if laptop.take(nas); len(laptop.trust.Roster().Of(format.Keep)) != 1 {
 			t.Fatal("the keep is not stored")
 		}
 		if exact {

@@ -13,10 +13,10 @@ import (
 // equivocated raises the alarm for an author of whom two revisions with one number are held.
 func (r *Replica) equivocated(author format.DeviceID) {
 	// The paper key has no store, so two uses that have not seen each other take the same numbers. Each is announced.
-	if author == r.roster.Paper.ID || r.forkExplained(author, nil) || r.onlySealedTwice(author) {
+	if author == r.trust.Roster().Paper.ID || r.trust.ForkExplained(author, nil) || r.onlySealedTwice(author) {
 		return
 	}
-	if r.state.Joining != nil && !r.roster.Get(author).Paired() {
+	if r.state.Joining != nil && !r.trust.Roster().Get(author).Paired() {
 		return // That was dealt with before this device came.
 	}
 	f := findings.Finding{Kind: findings.Equivocation, Devices: []format.DeviceID{author}}
@@ -32,7 +32,7 @@ func (r *Replica) equivocated(author format.DeviceID) {
 
 // proveBranch shows both revisions to lie under a signature of their author's, however long ago they were erased.
 func (r *Replica) proveBranch(author format.DeviceID) []byte {
-	proof := format.Proof{Vault: r.self.Vault, Author: r.roster.Get(author).Identity}
+	proof := format.Proof{Vault: r.self.Vault, Author: r.trust.Roster().Get(author).Identity}
 	for _, twin := range r.local.Graph.Twins(author) {
 		var branch format.Branch
 		path := r.local.Graph.PathUp(twin, func(ref format.Ref) (signed bool) {
@@ -59,7 +59,7 @@ func (r *Replica) showBranch(author format.DeviceID, tips []format.Ref) bool {
 	branches := func(t format.Ref) bool {
 		return !r.local.Graph.Holds(t) && (len(tips) > 1 || t.Seq <= r.local.Graph.Top(author))
 	}
-	return slices.ContainsFunc(tips, branches) && !r.forkExplained(author, tips)
+	return slices.ContainsFunc(tips, branches) && !r.trust.ForkExplained(author, tips)
 }
 
 // rememberBranch keeps what a statement showed, before the next replaces it. Once the

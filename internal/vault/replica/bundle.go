@@ -30,14 +30,14 @@ func (r *Replica) NoteStranger(m *Mail) bool {
 // Peers can open it too, since a reader stops at the first envelope that is not for it.
 func (r *Replica) Introduction() []byte {
 	r.state.Strangers = slices.DeleteFunc(r.state.Strangers, func(key format.PublicKey) bool {
-		return r.roster.ByLinkKey(key, format.DeviceID{}) != nil
+		return r.trust.Roster().ByLinkKey(key, format.DeviceID{}) != nil
 	})
 	if len(r.state.Strangers) == 0 {
 		return nil
 	}
-	chain, _ := r.chainEnd(r.Self(), func(*format.Revision) bool { return false }, chainLimit)
+	chain, _ := r.trust.ChainEnd(r.trust.Self(), func(*format.Revision) bool { return false }, chainLimit)
 	letter := new(format.Letter)
-	if len(chain) < len(r.roster.Chain(r.Self())) {
+	if len(chain) < len(r.trust.Roster().Chain(r.trust.Self())) {
 		letter.Serial = 1 // As a page it does not stop a peer that needs the pages behind it.
 	}
 	readers := slices.Clone(r.state.Strangers)

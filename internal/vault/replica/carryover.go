@@ -30,7 +30,7 @@ func (v vouching) joinedTips() (tips []format.Ref) {
 		return nil
 	}
 	for _, b := range v.target.Bounds {
-		if v.target.Voucher != nil && v.roster.Counts(b.Removal) && v.local.Graph.ContentBetween(v.target.ID, v.bound.Tips, b.Tips) {
+		if v.target.Voucher != nil && v.trust.Roster().Counts(b.Removal) && v.local.Graph.ContentBetween(v.target.ID, v.bound.Tips, b.Tips) {
 			tips = append(tips, slices.DeleteFunc(slices.Clone(b.Tips), func(t format.Ref) bool { return !v.local.Graph.Holds(t) })...)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -18,7 +19,7 @@ import (
 
 // checkpoint is a stored checkpoint, and what this device has made of it.
 type checkpoint struct {
-	*act
+	*trust.Act
 	checkpointState
 	// tried says that it could not be checked with the keys at hand.
 	tried bool
@@ -124,7 +125,7 @@ func (r *Replica) bases() []*checkpoint {
 
 // hasRoomForBase bounds the bases of paired authors. A removed thief's must not keep out the vault's own.
 func (r *Replica) hasRoomForBase() bool {
-	return len(r.checkpointsThat(func(k *checkpoint) bool { return k.Base && r.roster.Get(k.Author).Paired() })) < format.MaxBases
+	return len(r.checkpointsThat(func(k *checkpoint) bool { return k.Base && r.trust.Roster().Get(k.Author).Paired() })) < format.MaxBases
 }
 
 // basesByNeed returns the bases, with those last that most peers lack, since a statement may not have room for all.
@@ -212,7 +213,7 @@ func (r *Replica) latest(some []*checkpoint) []*checkpoint {
 }
 
 func (r *Replica) storeCheckpoint(rev *format.Revision) *checkpoint {
-	k := &checkpoint{act: &act{Revision: rev, pos: r.nextPos(), stored: r.local.Wall}}
+	k := &checkpoint{Act: &trust.Act{Revision: rev, Pos: r.nextPos(), Stored: r.local.Wall}}
 	k.Age = r.state.Age
 	r.checkpoints = append(r.checkpoints, k)
 	r.saveCheckpoint(k)
@@ -221,12 +222,12 @@ func (r *Replica) storeCheckpoint(rev *format.Revision) *checkpoint {
 }
 
 func (r *Replica) saveCheckpoint(k *checkpoint) {
-	r.tx.Put(kv.Checkpoints, kv.PosKey(k.pos), format.Encode(&storedCheckpoint{k.Raw, k.stored, k.checkpointState}))
+	r.tx.Put(kv.Checkpoints, kv.PosKey(k.Pos), format.Encode(&storedCheckpoint{k.Raw, k.Stored, k.checkpointState}))
 }
 
 func (r *Replica) dropCheckpoint(k *checkpoint) {
 	r.checkpoints = slices.DeleteFunc(r.checkpoints, func(other *checkpoint) bool { return other == k })
-	r.tx.Put(kv.Checkpoints, kv.PosKey(k.pos), nil)
+	r.tx.Put(kv.Checkpoints, kv.PosKey(k.Pos), nil)
 }
 
 func (r *Replica) loadCheckpoints() error {
@@ -239,8 +240,8 @@ func (r *Replica) loadCheckpoints() error {
 		if err != nil || rev.Kind != format.Checkpoint || rev.Version < format.Version {
 			return kv.ErrDamaged
 		}
-		a := &act{Revision: rev, pos: binary.BigEndian.Uint64(key), stored: stored.Stored}
-		r.checkpoints = append(r.checkpoints, &checkpoint{act: a, checkpointState: stored.checkpointState})
+		a := &trust.Act{Revision: rev, Pos: binary.BigEndian.Uint64(key), Stored: stored.Stored}
+		r.checkpoints = append(r.checkpoints, &checkpoint{Act: a, checkpointState: stored.checkpointState})
 		return nil
 	})
 }

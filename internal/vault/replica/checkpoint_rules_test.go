@@ -113,7 +113,7 @@ func TestHolesAreNotGivenUpAheadOfARecoveredDevice(t *testing.T) {
 	desk.set("bank", "unseen")
 	_, err := desk.Overrule(crypt.PaperDevice(crypt.Secret{1}), phone.local.ID)
 	laptop.ok(errors.Join(err, laptop.Remove(desk.local.ID)))
-	laptop.enact(desk.roster.Of(format.Remove)...)
+	laptop.enact(desk.trust.Roster().Of(format.Remove)...)
 	if len(laptop.peers) > 0 || laptop.holesAreForGood() {
 		t.Errorf("with %d peers, holes would be given up at once", len(laptop.peers))
 	}

@@ -111,7 +111,7 @@ func (r *Replica) noteTooLarge() {
 
 // TooLargeSince returns since when a purge has waited for a checkpoint that does not fit, or 0.
 func (r *Replica) TooLargeSince() int64 {
-	if r.state.TooLarge.Purge != r.state.Purge || !r.Self().Paired() {
+	if r.state.TooLarge.Purge != r.state.Purge || !r.trust.Self().Paired() {
 		return 0
 	}
 	return r.state.TooLarge.Since

@@ -10,7 +10,6 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/chunks"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -166,7 +165,7 @@ func (r *Replica) PutChunk(data []byte) format.Hash {
 // Chunk returns a stored chunk.
 func (r *Replica) Chunk(h format.Hash) ([]byte, error) {
 	if !r.chunks.Stores(h) {
-		return nil, fmt.Errorf("%w: part of the attachment has not reached this device yet", findings.ErrNotFound)
+		return nil, fmt.Errorf("%w: part of the attachment has not reached this device yet", ErrNotFound)
 	}
 	data := r.chunkIfSound(h)
 	return data, cmp.Or(r.tx.Err(), r.chunks.RotIn(h))
@@ -260,7 +259,7 @@ func (r *Replica) ChunkData(h format.Hash) []byte {
 	case k != nil:
 		return format.Encode(&k.Raw)
 	}
-	return format.Encode(r.signed(r.local.Graph.Get(h)))
+	return format.Encode(r.trust.Signed(r.local.Graph.Get(h)))
 }
 
 func (r *Replica) givesWhole(h format.Hash) bool {

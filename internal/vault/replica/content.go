@@ -6,7 +6,6 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/chunks"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/local"
@@ -35,9 +34,9 @@ func (r *Replica) Records() (*records.State, error) {
 func (r *Replica) BeginRecords() (work func(), err error) {
 	switch {
 	case r.author == nil:
-		err = findings.ErrLocked
+		err = ErrLocked
 	case r.state.Joining != nil:
-		err = findings.ErrJoining
+		err = ErrJoining
 	default:
 		if r.FinishChecks(); r.records == nil && r.startsFromRot(r.active) {
 			err = chunks.ErrRotted // To read it would fail the step, and keep the device from fetching it.
@@ -98,7 +97,7 @@ func (r *Replica) beginReplay(checkpoints []*checkpoint, nodes []*history.Node, 
 	bases, batches := from.bases, from.batches
 	out.unreadable = from.unreadable
 	begin := records.Begin
-	if r.beganOld() {
+	if r.trust.BeganOld() {
 		old, unreadable := r.mergeOld(checkpoints, bases, nodes, by)
 		if r.tx.Err() != nil {
 			return replaying{}, r.tx.Err()
@@ -128,7 +127,7 @@ func (r *Replica) merge(n *history.Node, body []byte) {
 	r.state.Uncounted = r.state.Uncounted || !r.merged()
 	switch {
 	case r.records == nil:
-	case n.Original != nil && (r.local.Graph.Holds(*n.Original) || r.beganOld()):
+	case n.Original != nil && (r.local.Graph.Holds(*n.Original) || r.trust.BeganOld()):
 		r.dropRecords() // Only a replay asks whether a snapshot has seen the original.
 	case r.showsAhead():
 		r.dropRecords() // Only a replay takes a given-up edit off the lacks.

@@ -5,8 +5,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -33,25 +33,6 @@ type copyWatch struct {
 	renewals []*format.Revision
 }
 
-func isRenewal(a *format.Revision) bool { return a.Kind == format.Admit && a.Op.Renewal != 0 }
-
-func (r *Replica) renewalsBy(author format.DeviceID) (renewals []*format.Revision) {
-	for _, a := range r.roster.Acts {
-		if a.Author == author && isRenewal(a) {
-			renewals = append(renewals, a)
-		}
-	}
-	return renewals
-}
-
-// renewedUpTo returns the highest counter that a renewed copy of this device can have used.
-func (r *Replica) renewedUpTo() (counter uint64) {
-	for _, a := range r.renewalsBy(r.local.ID) {
-		counter = max(counter, a.Op.Renewal)
-	}
-	return counter
-}
-
 // startWatching begins afresh when the replica has started, or has taken a new identity.
 func (r *Replica) startWatching() {
 	if r.watched == r.local.ID {
@@ -61,8 +42,8 @@ func (r *Replica) startWatching() {
 		r.state.Copy = copySigns{}
 	}
 	r.copyWatch = copyWatch{watched: r.local.ID, ownTips: slices.Clone(r.local.Graph.Tips(r.local.ID))}
-	for _, a := range r.roster.Acts {
-		if isRenewal(a) && !r.local.Graph.Holds(a.Ref()) {
+	for _, a := range r.trust.Roster().Acts {
+		if trust.IsRenewal(a) && !r.local.Graph.Holds(a.Ref()) {
 			r.renewals = append(r.renewals, a)
 		}
 	}
@@ -91,7 +72,7 @@ func (r *Replica) watchOwnChain() {
 		}
 		superseded := func(old format.Ref) bool { return r.local.Graph.Under([]format.Ref{t}).Has(old) }
 		signs.Tips = append(slices.DeleteFunc(signs.Tips, superseded), t)
-		if !r.leftByCopy(t) {
+		if !r.trust.LeftByCopy(t) {
 			r.metRevision()
 		}
 	}
@@ -104,16 +85,6 @@ func (r *Replica) metRevision() {
 	} else if !r.findings.Raised(findings.Restored, r.local.ID) {
 		r.findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{r.local.ID}})
 	}
-}
-
-// leftByCopy reports whether a revision leads to a renewal, or may lead to one whose branch is still arriving.
-func (r *Replica) leftByCopy(t format.Ref) bool {
-	return slices.ContainsFunc(r.renewalsBy(t.Author), func(a *format.Revision) bool {
-		if !r.local.Graph.Holds(a.Ref()) {
-			return t.Seq < a.Seq
-		}
-		return r.local.Graph.Under([]format.Ref{a.Ref()}).Has(t)
-	})
 }
 
 // noteRenewal takes in a renewal that has just been stored.
@@ -134,13 +105,13 @@ func (r *Replica) noteRenewal(a *format.Revision) {
 func (r *Replica) closeBranches() {
 	var unexplained []format.DeviceID
 	r.renewals = slices.DeleteFunc(r.renewals, func(a *format.Revision) bool {
-		if r.roster.Get(a.Author).Standing() == membership.Removed {
+		if r.trust.Roster().Get(a.Author).Standing() == membership.Removed {
 			return true // Its removal has ended them.
 		}
 		if !r.local.Graph.Holds(a.Ref()) {
 			return false
 		}
-		if !r.forkedBesideRenewals(a.Author) {
+		if !r.trust.ForkedBesideRenewals(a.Author) {
 			r.findings.Withdraw(findings.Equivocation, a.Author)
 		} else {
 			unexplained = append(unexplained, a.Author)
@@ -158,53 +129,13 @@ func (r *Replica) closeBranches() {
 // judgeSigns ends `restored` if renewals account for all that raised it, and raises it for what they leave out.
 func (r *Replica) judgeSigns() {
 	signs := &r.state.Copy
-	switch strange := slices.ContainsFunc(signs.Tips, func(t format.Ref) bool { return !r.leftByCopy(t) }); {
+	switch strange := slices.ContainsFunc(signs.Tips, func(t format.Ref) bool { return !r.trust.LeftByCopy(t) }); {
 	case strange && !r.findings.Raised(findings.Restored, r.local.ID):
 		r.metRevision()
-	case !strange && signs.Counter <= r.renewedUpTo() && r.findings.Raised(findings.Restored, r.local.ID):
+	case !strange && signs.Counter <= r.trust.RenewedUpTo() && r.findings.Raised(findings.Restored, r.local.ID):
 		r.findings.Withdraw(findings.Restored, r.local.ID)
 		r.state.Restored, r.leapt = 0, false
 		r.tx.Mark(txn.Statement | txn.Upkeep | txn.State)
 		r.restoredChanged()
 	}
-}
-
-// openTips leaves out the tips that are renewals.
-func (r *Replica) openTips(tips []format.Ref) []format.Ref {
-	return slices.DeleteFunc(slices.Clone(tips), func(t format.Ref) bool {
-		a := r.acts[t.Hash]
-		return a != nil && isRenewal(a.Revision)
-	})
-}
-
-// forkedBesideRenewals reports whether an author has a second branch that leads to no renewal, even if it has merged since.
-func (r *Replica) forkedBesideRenewals(author format.DeviceID) bool {
-	tips, used := r.local.Graph.Tips(author), map[uint64]bool{}
-	if len(r.openTips(tips)) > 1 {
-		return true
-	}
-	var renewed []format.Ref
-	for _, a := range r.renewalsBy(author) {
-		renewed = append(renewed, a.Ref())
-	}
-	for l := range r.local.Graph.Between(author, renewed, tips) {
-		if used[l.Seq] {
-			return true
-		}
-		used[l.Seq] = true
-	}
-	return false
-}
-
-// forkExplained reports whether all branches of an author's chain but one end in renewals. claimed
-// lists the tips that the author says it has. While such a branch is arriving, nothing can be told yet.
-func (r *Replica) forkExplained(author format.DeviceID, claimed []format.Ref) bool {
-	renewals := r.renewalsBy(author)
-	if len(renewals) == 0 {
-		return false
-	}
-	open, claimed := r.openTips(r.local.Graph.Tips(author)), r.openTips(claimed)
-	arriving := func(a *format.Revision) bool { return !r.local.Graph.Holds(a.Ref()) }
-	beside := func(t format.Ref) bool { return !r.local.Graph.Holds(t) && t.Seq <= history.TopOf(open, author) }
-	return slices.ContainsFunc(renewals, arriving) || !r.forkedBesideRenewals(author) && len(claimed) <= 1 && !slices.ContainsFunc(claimed, beside)
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // proveCuts gives a removal or a roll what other devices need to tell which edits some of its cuts cover, even if no more
@@ -21,7 +21,7 @@ func (r *Replica) proveCuts(op *format.Op, cuts []format.Cut) {
 	const margin = 8 << 10
 	most, room := format.MaxCutLinks, UrgentLimit-margin-len(format.Encode(op))
 	for _, a := range r.UrgentActs(r.peers) {
-		room -= ActSize(a)
+		room -= trust.ActSize(a)
 	}
 	for i, c := range cuts {
 		left := len(cuts) - i
@@ -36,8 +36,3 @@ func (r *Replica) proveCuts(op *format.Op, cuts []format.Cut) {
 
 // maxStated has room for two branches on each peer, or for several devices that are removed at once.
 const maxStated = 2 * format.MaxPaired
-
-// allowedBy returns the tips up to which one bound allows its device's edits, as far as this device can prove that.
-func (r *Replica) allowedBy(b *membership.Bound) []format.Ref {
-	return r.local.Graph.Reach(b.Tips, b.Below)
-}

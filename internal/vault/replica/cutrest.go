@@ -12,7 +12,7 @@ import (
 
 // reportHeldRests raises the alarm where a removal falls between two revisions of one edit.
 func (r *Replica) reportHeldRests() {
-	for _, m := range r.lastRoster().Members {
+	for _, m := range r.trust.LastRoster().Members {
 		if m.Paired() || m.ID == r.local.ID {
 			continue
 		}

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Dismissal tells the holder of a link key why this device does not listen to it.
@@ -31,7 +32,7 @@ func (r *Replica) dismissal(key format.PublicKey, removals []*format.Revision, m
 	case marks != nil: // A stranger sends pages only to a device whose admissions it can check.
 		chainRoom = chainLimit
 	case len(removals) == 1 && removals[0].Author == r.local.ID: // It needs no other chain, and proves nothing without this one.
-		chainRoom = max(chainRoom, UrgentLimit-ActSize(removals[0]))
+		chainRoom = max(chainRoom, UrgentLimit-trust.ActSize(removals[0]))
 	}
 	letter := r.dismissalLetter(removals, chainRoom)
 	letter.Want = marks
@@ -40,13 +41,13 @@ func (r *Replica) dismissal(key format.PublicKey, removals []*format.Revision, m
 
 // dismissalLetter has the rolls in force, the last chainRoom bytes of this device's admissions, and as many removals as fit.
 func (r *Replica) dismissalLetter(removals []*format.Revision, chainRoom int) *format.Letter {
-	acts := Within(r.roster.Rolls(), ActSize, chainLimit)
+	acts := Within(r.trust.Roster().Rolls(), trust.ActSize, chainLimit)
 	room := chainRoom + UrgentLimit/2
 	add := func(m *membership.Member, limit int) {
-		chain, size := r.chainEnd(m, func(a *format.Revision) bool { return slices.Contains(acts, a) }, limit)
+		chain, size := r.trust.ChainEnd(m, func(a *format.Revision) bool { return slices.Contains(acts, a) }, limit)
 		acts, room = append(acts, chain...), room-size
 	}
-	add(r.Self(), chainRoom)
+	add(r.trust.Self(), chainRoom)
 	for _, a := range removals {
 		if room < 0 {
 			break
@@ -55,8 +56,8 @@ func (r *Replica) dismissalLetter(removals []*format.Revision, chainRoom int) *f
 			continue
 		}
 		bare := *a
-		bare.Raw.Body, room = nil, room-ActSize(a)
-		add(r.roster.Get(a.Author), room)
+		bare.Raw.Body, room = nil, room-trust.ActSize(a)
+		add(r.trust.Roster().Get(a.Author), room)
 		acts = append(acts, &bare)
 	}
 	return r.Enclose(&format.Letter{Purpose: format.Dismissal}, acts, nil)
@@ -81,20 +82,20 @@ func (r *Replica) contest(m *Mail, roster *membership.Roster, sender *membership
 		return
 	}
 	against, folder := roster.Reaching(sender), roster.Folder(sender)
-	known := roster.Latest(sender, func(o *membership.Member) bool { return r.roster.Get(o.ID) != nil })
+	known := roster.Latest(sender, func(o *membership.Member) bool { return r.trust.Roster().Get(o.ID) != nil })
 	if len(against) == 0 || known == nil || known.LeftOut() {
 		return
 	}
 	offered := slices.Concat(m.acts, m.revisions)
 	for _, rev := range offered[:min(len(offered), maxTrial)] {
-		if rev.Kind != format.Remove || !folder[rev.Author] || r.acts[rev.Hash] != nil || roster.Get(rev.Author).Paired() {
+		if rev.Kind != format.Remove || !folder[rev.Author] || r.trust.Get(rev.Hash) != nil || roster.Get(rev.Author).Paired() {
 			continue
 		}
 		if len(rev.Op.Cuts) == 1 && folder[rev.Op.Cuts[0].Device] && roster.Replaces(rev, rev.Op.Cuts[0]) {
 			continue
 		}
 		strikes := func(cut format.Cut) bool {
-			return cut.Device == r.local.ID || r.roster.Get(cut.Device) != nil && !folder[cut.Device] && roster.SignedByFolderOf(cut.Device, against)
+			return cut.Device == r.local.ID || r.trust.Roster().Get(cut.Device) != nil && !folder[cut.Device] && roster.SignedByFolderOf(cut.Device, against)
 		}
 		i := slices.IndexFunc(rev.Op.Cuts, strikes)
 		if i < 0 {
@@ -113,7 +114,7 @@ func (r *Replica) RemovalsFirst(batch []*Mail) (groups [][]*Mail) {
 	support := map[format.Hash][]format.DeviceID{}
 	for _, m := range batch {
 		for _, a := range m.acts {
-			if a.Kind == format.Remove && r.acts[a.Hash] == nil && m.Sender.Paired() && !slices.Contains(support[a.Hash], m.Sender.ID) {
+			if a.Kind == format.Remove && r.trust.Get(a.Hash) == nil && m.Sender.Paired() && !slices.Contains(support[a.Hash], m.Sender.ID) {
 				support[a.Hash] = append(support[a.Hash], m.Sender.ID)
 			}
 		}
@@ -147,19 +148,19 @@ func (r *Replica) RemovalsAgainst(m *Mail) (removals []*format.Revision) {
 	// It may rest on an approval that is not stored here.
 	if m.Sender == nil || m.Sender.Standing() == membership.Suspended {
 		for _, a := range m.acts[:min(len(m.acts), maxTrial)] {
-			if sponsor := r.roster.Get(a.Author); vouches(a) && sponsor != nil && !slices.Contains(concerned, sponsor) {
+			if sponsor := r.trust.Roster().Get(a.Author); vouches(a) && sponsor != nil && !slices.Contains(concerned, sponsor) {
 				concerned = append(concerned, sponsor)
 			}
-			if a.Author != r.roster.Paper.ID {
+			if a.Author != r.trust.Roster().Paper.ID {
 				continue
 			}
-			if earlier := r.roster.Predecessor(a); earlier != nil && !slices.Contains(concerned, earlier) {
+			if earlier := r.trust.Roster().Predecessor(a); earlier != nil && !slices.Contains(concerned, earlier) {
 				concerned = append(concerned, earlier)
 			}
 		}
 	}
 	for _, member := range concerned {
-		removals = append(removals, r.roster.Against(member)...)
+		removals = append(removals, r.trust.Roster().Against(member)...)
 	}
 	return removals
 }
@@ -167,7 +168,7 @@ func (r *Replica) RemovalsAgainst(m *Mail) (removals []*format.Revision) {
 // DismissalOfDepositor returns what to tell the writer of a deposit that is not paired, or nil.
 func (r *Replica) DismissalOfDepositor(m *Mail) []byte {
 	// A device that crossed rolls have put out may be the only one that has both.
-	if m.Sender = r.roster.ByLinkKey(m.Key, m.claimed()); m.Sender.Paired() || !r.meetsStrangers() && !r.roster.RollsDisagree() {
+	if m.Sender = r.trust.Roster().ByLinkKey(m.Key, m.claimed()); m.Sender.Paired() || !r.meetsStrangers() && !r.trust.Roster().RollsDisagree() {
 		return nil
 	}
 	removals := r.RemovalsAgainst(m)
@@ -176,7 +177,7 @@ func (r *Replica) DismissalOfDepositor(m *Mail) []byte {
 		return r.DismissalOf(m)
 	case m.IsFromStranger():
 		return r.credentials(m.Key)
-	case m.Sender != nil && m.Sender.Standing() == membership.Removed && !slices.ContainsFunc(removals, r.isLongStored):
+	case m.Sender != nil && m.Sender.Standing() == membership.Removed && !slices.ContainsFunc(removals, r.trust.IsLongStored):
 		return nil // Its remover has left word.
 	}
 	if len(removals) == 0 {
@@ -185,26 +186,22 @@ func (r *Replica) DismissalOfDepositor(m *Mail) []byte {
 	return r.Dismissal(m.Key, removals)
 }
 
-func (r *Replica) isLongStored(a *format.Revision) bool {
-	return r.local.Since(r.acts[a.Hash].stored) >= dismissFor
-}
-
 // Dismissed returns the devices for which this one leaves word of their removal: those that it or the
 // paper key has lately removed, and those that may not listen to their remover, since that is out too.
 func (r *Replica) Dismissed() (members []*membership.Member) {
-	folder := r.roster.Folder(r.Self())
-	for _, m := range r.roster.Members {
+	folder := r.trust.Roster().Folder(r.trust.Self())
+	for _, m := range r.trust.Roster().Members {
 		lately := func(a *format.Revision) bool {
-			ours := a.Author == r.local.ID || a.Author == r.roster.Paper.ID || r.roster.Get(a.Author).RemovedBy(m.ID)
+			ours := a.Author == r.local.ID || a.Author == r.trust.Roster().Paper.ID || r.trust.Roster().Get(a.Author).RemovedBy(m.ID)
 			ours = ours || folder[a.Author] && !folder[m.ID] // Its earlier keys may have been replaced before they left word.
-			return r.local.Since(r.acts[a.Hash].stored) < dismissFor && (ours || r.isByOutsider(a, m))
+			return r.local.Since(r.trust.Get(a.Hash).Stored) < trust.DismissFor && (ours || r.isByOutsider(a, m))
 		}
 		if slices.ContainsFunc(m.Removals, lately) {
 			members = append(members, m)
 		}
 	}
 	if len(members) > format.MaxPaired { // No more fit in a mailbox, so the latest go first.
-		removedAt := func(m *membership.Member) uint64 { return r.acts[m.Removals[0].Hash].pos }
+		removedAt := func(m *membership.Member) uint64 { return r.trust.Get(m.Removals[0].Hash).Pos }
 		slices.SortStableFunc(members, func(a, b *membership.Member) int { return cmp.Compare(removedAt(b), removedAt(a)) })
 		members = members[:format.MaxPaired]
 	}
@@ -213,9 +210,9 @@ func (r *Replica) Dismissed() (members []*membership.Member) {
 
 // isByOutsider reports whether a device was removed by another folder, which is paired under none of its keys.
 func (r *Replica) isByOutsider(removal *format.Revision, m *membership.Member) bool {
-	remover := r.roster.Get(removal.Author)
-	if remover.Paired() || r.roster.Folder(remover)[m.ID] {
+	remover := r.trust.Roster().Get(removal.Author)
+	if remover.Paired() || r.trust.Roster().Folder(remover)[m.ID] {
 		return false
 	}
-	return !slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.roster.Folder(p.Member)[remover.ID] })
+	return !slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.trust.Roster().Folder(p.Member)[remover.ID] })
 }

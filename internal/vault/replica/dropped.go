@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Pairing a folder again drops its removals, since they may be a thief's. They may also be the owner's, and then the thief
@@ -12,18 +13,18 @@ import (
 
 // Verdicts returns what this folder thinks of the other devices.
 func (r *Replica) Verdicts() *format.Verdicts {
-	v := &format.Verdicts{Own: r.ownIdentities()}
-	for _, m := range r.roster.Members {
+	v := &format.Verdicts{Own: r.trust.OwnIdentities()}
+	for _, m := range r.trust.Roster().Members {
 		if m.Paired() && len(v.Paired) < format.MaxVerdicts {
 			v.Paired = append(v.Paired, m.ID)
 		}
 		for i, a := range m.Removals {
-			if !slices.Contains(v.Own, m.ID) && !r.roster.Replaces(a, m.CutOf(i)) {
+			if !slices.Contains(v.Own, m.ID) && !r.trust.Roster().Replaces(a, m.CutOf(i)) {
 				v.Removed = append(v.Removed, format.Verdict{Device: m.ID, Removal: a.Hash})
 			}
 		}
 	}
-	slices.SortStableFunc(v.Removed, func(a, b format.Verdict) int { return byArrival(r.acts[b.Removal], r.acts[a.Removal]) })
+	slices.SortStableFunc(v.Removed, func(a, b format.Verdict) int { return trust.ByArrival(r.trust.Get(b.Removal), r.trust.Get(a.Removal)) })
 	v.Removed = v.Removed[:min(len(v.Removed), format.MaxVerdicts)]
 	return v
 }
@@ -36,45 +37,22 @@ func (r *Replica) Dropped(v *format.Verdicts) (members []*membership.Member, bla
 	}
 	unheard := map[format.DeviceID]bool{}
 	for _, o := range v.Removed {
-		unheard[o.Device] = unheard[o.Device] || r.acts[o.Removal] == nil
+		unheard[o.Device] = unheard[o.Device] || r.trust.Get(o.Removal) == nil
 	}
 	// What a device that the folder trusts has paired owes nothing to that device's own sponsor.
 	trusted := slices.Concat(v.Paired, v.Own)
 	shutOut := func(m *membership.Member) bool {
-		return m.ID != r.local.ID && r.roster.DescendsAround(m, trusted, func(o *membership.Member) bool { return unheard[o.ID] })
+		return m.ID != r.local.ID && r.trust.Roster().DescendsAround(m, trusted, func(o *membership.Member) bool { return unheard[o.ID] })
 	}
 	independent := func(a *format.Revision) bool {
-		signer := r.roster.Get(a.Author)
+		signer := r.trust.Roster().Get(a.Author)
 		return a.Op.Repeats == nil && !slices.Contains(v.Own, a.Author) && !shutOut(signer) && (!signer.Paper || a.Op.Takeover != nil || a.Op.Overrules || a.Op.Ousts)
 	}
-	for _, m := range r.roster.Members {
+	for _, m := range r.trust.Roster().Members {
 		if m.Paired() && shutOut(m) {
 			members = append(members, m)
 		}
 		blamed = blamed || slices.Contains(v.Own, m.ID) && slices.ContainsFunc(m.Removals, independent)
 	}
 	return members, blamed
-}
-
-// identities returns this device, and then the latest of those that its folder has been.
-func (r *Replica) identities() (ids []format.DeviceID) {
-	for m := r.Self(); m != nil && len(ids) < format.MaxVerdicts; m = r.roster.Predecessor(m.Admission) {
-		ids = append(ids, m.ID)
-	}
-	return ids
-}
-
-// ownIdentities is identities without those that a renewal has left in use on another machine.
-func (r *Replica) ownIdentities() []format.DeviceID {
-	all := r.identities()
-	own := []format.DeviceID{r.local.ID}
-	for i, id := range all[1:] {
-		replaces := func(a *format.Revision) bool {
-			return (a.Author == all[i] || a.Author == r.roster.Paper.ID) && r.roster.Replaces(a, format.Cut{Device: id})
-		}
-		if slices.ContainsFunc(r.roster.Get(id).Removals, replaces) {
-			own = append(own, id)
-		}
-	}
-	return own
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
@@ -40,10 +39,10 @@ func (r *Replica) MaySucceed(old *Replica) bool {
 // unlocks this device will do. The predecessor must be discarded afterwards.
 func (r *Replica) RecordsOf(old *Replica) (*records.State, error) {
 	if r.author == nil {
-		return nil, findings.ErrLocked
+		return nil, ErrLocked
 	}
 	if !slices.Contains(r.Predecessors(), old.local.ID) {
-		return nil, findings.ErrJoining // Version 1 took no keys from it, so it would show only part of its records.
+		return nil, ErrJoining // Version 1 took no keys from it, so it would show only part of its records.
 	}
 	old.unlocked = unlocked{author: r.author, keys: keys.NewRing(old.self.Vault, r.inheritedKeys(r.asSelf()))}
 	old.retryChecks()
@@ -67,7 +66,7 @@ func (r *Replica) unshownByPairing() int {
 // giveUpJoining ends a pairing that is incomplete, if the carried edits are all that remains of an earlier store. A
 // recovery then hands them over to what has arrived. It reports whether it could.
 func (r *Replica) giveUpJoining() bool {
-	if r.Predecessors() == nil || r.intro != nil {
+	if r.Predecessors() == nil || r.trust.Introduction() != nil {
 		return false
 	}
 	r.state.Joining = nil

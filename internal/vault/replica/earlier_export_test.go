@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/keys"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Stores still hold the acts of releases that went by clocks, so tests need to sign such acts.
@@ -14,7 +15,7 @@ import (
 // RemoveAsEarlier signs a removal that is not marked as exact, and repeats some others.
 func (r *Replica) RemoveAsEarlier(id format.DeviceID, repeats ...format.Hash) error {
 	r.Tick()
-	op := &format.Op{Cuts: []format.Cut{r.cutOf(id)}, Repeats: repeats, After: hashesOf(r.roster.Heads(format.Remove, (*format.Revision).Whole))}
+	op := &format.Op{Cuts: []format.Cut{r.cutOf(id)}, Repeats: repeats, After: trust.HashesOf(r.trust.Roster().Heads(format.Remove, (*format.Revision).Whole))}
 	secret := crypt.NewSecret(r.cfg.Rand)
 	if _, err := r.write(r.asSelf(), format.Header{Kind: format.Remove, Op: op}, secret[:]); err != nil {
 		return err
@@ -24,7 +25,7 @@ func (r *Replica) RemoveAsEarlier(id format.DeviceID, repeats ...format.Hash) er
 
 // KeepAsEarlier answers a device's removals with a keep for all that is stored of it, as if that had come in time.
 func (r *Replica) KeepAsEarlier(id format.DeviceID) error {
-	op := &format.Op{Cuts: []format.Cut{{Device: id, Tips: slices.Clone(r.tipsToCut(id))}}, After: hashesOf(r.roster.Get(id).Removals)}
+	op := &format.Op{Cuts: []format.Cut{{Device: id, Tips: slices.Clone(r.tipsToCut(id))}}, After: trust.HashesOf(r.trust.Roster().Get(id).Removals)}
 	_, err := r.write(r.asSelf(), format.Header{Kind: format.Keep, Op: op}, nil)
 	return err
 }
@@ -36,11 +37,11 @@ func (r *Replica) RecoverAsEarlier(paper, d *crypt.Device) error {
 		return err
 	}
 	old, admission := r.local.ID, new(format.Op)
-	if !r.backup && r.Self().Paired() {
+	if !r.backup && r.trust.Self().Paired() {
 		admission.Target = new(old)
 	}
 	r.unlocked = unlocked{keys: keys.NewRing(r.self.Vault, nil)}
-	r.keys.OpenGrants(r.roster, w.id, w.author)
+	r.keys.OpenGrants(r.trust.Roster(), w.id, w.author)
 	if err = r.succeed(w, d, crypt.Wrapped{}, admission); err == nil && !r.backup {
 		err = r.remove(w, format.Op{}, old)
 	}
@@ -51,7 +52,7 @@ func (r *Replica) RecoverAsEarlier(paper, d *crypt.Device) error {
 func (r *Replica) OverruleAsEarlier(paper *crypt.Device, id format.DeviceID) error {
 	w, err := r.asPaper(paper)
 	if err == nil {
-		err = r.signRemoval(w, &format.Op{Cuts: []format.Cut{r.roster.Get(id).Cut()}, Overrules: true})
+		err = r.signRemoval(w, &format.Op{Cuts: []format.Cut{r.trust.Roster().Get(id).Cut()}, Overrules: true})
 	}
 	return errors.Join(err, r.shareKeys(true))
 }
@@ -62,11 +63,11 @@ func (r *Replica) TakeOverAsEarlier(paper, d *crypt.Device) error {
 	if err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(idsOf(r.Listed()), func(id format.DeviceID) bool { return id == w.id })
+	others := slices.DeleteFunc(trust.IdsOf(r.Listed()), func(id format.DeviceID) bool { return id == w.id })
 	if err = r.succeed(w, d, crypt.Wrapped{}, new(format.Op)); err != nil {
 		return err
 	}
-	return r.remove(w, format.Op{Takeover: []format.Hash{r.Self().Admission.Hash}}, others...)
+	return r.remove(w, format.Op{Takeover: []format.Hash{r.trust.Self().Admission.Hash}}, others...)
 }
 
 // Enact stores some acts, whoever has brought them.

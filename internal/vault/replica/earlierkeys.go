@@ -60,7 +60,7 @@ func (r *Replica) keepEarlierKeys(keys []crypt.OpeningKey) {
 
 // forgetEarlierKeys erases the keys that have done their job.
 func (r *Replica) forgetEarlierKeys() {
-	if r.roster.Of(format.Remove) == nil {
+	if r.trust.Roster().Of(format.Remove) == nil {
 		return // There are none, so the disk need not be read.
 	}
 	if keys := r.earlierKeys(); slices.ContainsFunc(keys, r.isSpent) {
@@ -71,7 +71,7 @@ func (r *Replica) forgetEarlierKeys() {
 // isSpent reports whether an earlier key is not to be kept. A peer that has more acts may have
 // paired a device which is unknown here, and has not heard.
 func (r *Replica) isSpent(key crypt.OpeningKey) bool {
-	m := r.roster.ByLinkKey(key.Public(), format.DeviceID{})
+	m := r.trust.Roster().ByLinkKey(key.Public(), format.DeviceID{})
 	if m == nil || m.Standing() != membership.Removed {
 		return true
 	}
@@ -101,7 +101,7 @@ func (r *Replica) OpenEarlier(envelope []byte) (m *Mail, stated *format.SignedSt
 		if whole.Stated != nil {
 			letter.Gossip = append(letter.Gossip, whole.Statement)
 		}
-		m = &Mail{Letter: letter, Key: o.Sender, Sender: r.roster.ByLinkKey(o.Sender, whole.claimed()), acts: whole.acts, revisions: whole.revisions}
+		m = &Mail{Letter: letter, Key: o.Sender, Sender: r.trust.Roster().ByLinkKey(o.Sender, whole.claimed()), acts: whole.acts, revisions: whole.revisions}
 		if m.Sender == nil || m.Sender.Paired() {
 			return m, whole.Stated
 		}

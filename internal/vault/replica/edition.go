@@ -12,8 +12,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 )
 
 // The owner's act pins a publisher and one edition of its server list. Later editions stay out of the history.
@@ -22,7 +22,7 @@ import (
 
 const (
 	// earlierFor is how long the servers of an edition are kept in use for a peer that is still on it.
-	earlierFor = 30 * findings.Day
+	earlierFor = 30 * local.Day
 	// refetchAfter is the longest wait after a failed fetch.
 	refetchAfter = 15 * time.Minute
 	// anyoneAfter is after how many refresh periods each device fetches, in case the usual one keeps editions back.
@@ -80,11 +80,11 @@ func unpackList(packed []byte) (*serverlist.List, error) {
 
 // currentEditions returns the editions of the list that the owner has pinned. Kept is empty if there is none.
 func (r *Replica) currentEditions() *editions {
-	if r.editions != nil && r.editionsOf == r.roster {
+	if r.editions != nil && r.editionsOf == r.trust.Roster() {
 		return r.editions
 	}
-	acts, lists := r.pinnedLists(1)
-	switch r.editionsOf = r.roster; {
+	acts, lists := r.trust.PinnedLists(1)
+	switch r.editionsOf = r.trust.Roster(); {
 	case acts == nil:
 		r.editions = new(editions)
 	case r.editions == nil || r.editions.Act != acts[0].Hash:
@@ -184,7 +184,7 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 		return err
 	}
 	// The next start, like a newcomer, has only the pinned edition to check it against.
-	if _, pinned := r.pinnedLists(1); !list.SamePublisher(pinned[0]) {
+	if _, pinned := r.trust.PinnedLists(1); !list.SamePublisher(pinned[0]) {
 		return fmt.Errorf("%w: its succession leaves out the key %x", serverlist.ErrPublisher, pinned[0].Publisher)
 	} else if err := list.MayReplace(pinned[0]); err != nil {
 		return err
@@ -241,13 +241,13 @@ func editionIDs(list *serverlist.List) []format.Hash {
 // key's, though the peer does not say so. But mostly it is one that this device skipped, so a peer that stays away is not asked for ever.
 func (r *Replica) laterEditionOf(p *Peer) (format.Hash, bool) {
 	own, theirs := r.editionSerial(), p.Stated.Edition
-	if own == 0 || theirs == 0 || p.Stated.Roster != r.roster.Digest {
+	if own == 0 || theirs == 0 || p.Stated.Roster != r.trust.Roster().Digest {
 		return format.Hash{}, false
 	}
 	id := editionID(theirs, 0)
 	if p.Handovers > r.Handovers() {
 		id = editionID(theirs, p.Handovers)
-	} else if r.editions.index(p) >= 0 || theirs < own && r.local.Since(p.Arrived) > findings.StaleAfter {
+	} else if r.editions.index(p) >= 0 || theirs < own && r.local.Since(p.Arrived) > staleAfter {
 		return format.Hash{}, false
 	}
 	return id, !slices.Contains(r.editions.refused, id)
@@ -318,7 +318,7 @@ type EditionFetch struct {
 // EditionDue reports whether this device should ask the publisher now. Of the devices that have lately been
 // heard, the one with the lowest ID does. A device that is cut off, and reaches nobody, asks for itself.
 func (r *Replica) EditionDue(cutOff bool) (EditionFetch, bool) {
-	if r.editionSerial() == 0 || !r.Self().Paired() {
+	if r.editionSerial() == 0 || !r.trust.Self().Paired() {
 		return EditionFetch{}, false
 	}
 	every, next := r.Servers().RefreshEvery(), r.editions.NextFetch
@@ -333,7 +333,7 @@ func (r *Replica) EditionDue(cutOff bool) (EditionFetch, bool) {
 	if leftToPeer && !cutOff && r.local.Since(next) < anyoneAfter*every {
 		return EditionFetch{}, false
 	}
-	_, pinned := r.pinnedLists(1)
+	_, pinned := r.trust.PinnedLists(1)
 	urls := slices.DeleteFunc(slices.Compact([]string{r.Servers().URL, pinned[0].URL}), func(url string) bool { return url == "" })
 	return EditionFetch{URLs: urls, Validator: r.editions.Validator}, true
 }

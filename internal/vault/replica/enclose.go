@@ -3,6 +3,7 @@ package replica
 import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Enclose puts acts and revisions in a letter, and signs for those of other authors.
@@ -14,7 +15,7 @@ func (r *Replica) Enclose(letter *format.Letter, acts []*format.Revision, nodes 
 		foreign = foreign || a.Author != r.local.ID
 	}
 	for _, n := range nodes {
-		letter.Revisions, hashes = append(letter.Revisions, r.signed(n)), append(hashes, n.Hash)
+		letter.Revisions, hashes = append(letter.Revisions, r.trust.Signed(n)), append(hashes, n.Hash)
 		foreign = foreign || n.Author != r.local.ID
 	}
 	if foreign {
@@ -31,8 +32,6 @@ func (r *Replica) EncloseChunk(letter *format.Letter, h format.Hash) *format.Let
 }
 
 func NodeSize(n *history.Node) int { return n.Size }
-
-func ActSize(a *format.Revision) int { return a.Raw.Size() }
 
 // Page returns the longest prefix of items within limit bytes, but at least one.
 func Page[T any](items []T, size func(T) int, limit int) []T {
@@ -64,11 +63,11 @@ func Whole(nodes []*history.Node, limit int) []*history.Node {
 // Paginate packs acts, then revisions, into at most limit letters, or all if limit is negative.
 func (r *Replica) Paginate(acts []*format.Revision, nodes []*history.Node, limit int, emit func(letter *format.Letter, last bool)) {
 	for {
-		someActs := Page(acts, ActSize, format.PageSize)
+		someActs := Page(acts, trust.ActSize, format.PageSize)
 		acts = acts[len(someActs):]
 		var someNodes []*history.Node
 		// Acts have no cursor to resume from, so they are never cut short.
-		if len(acts) == 0 && (len(someActs) == 0 || ActSize(someActs[0]) <= format.PageSize) {
+		if len(acts) == 0 && (len(someActs) == 0 || trust.ActSize(someActs[0]) <= format.PageSize) {
 			someNodes = Page(nodes, NodeSize, format.PageSize)
 			nodes = nodes[len(someNodes):]
 			limit--

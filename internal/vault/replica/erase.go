@@ -41,7 +41,7 @@ func (r *Replica) earlierAllows(k *checkpoint) bool {
 
 // ripe reports whether this device could erase to a checkpoint without losing anything that only it has.
 func (r *Replica) ripe(k *checkpoint) bool {
-	if r.state.Joining != nil || r.outdated() || !r.Self().Paired() || len(r.provisional) > 0 {
+	if r.state.Joining != nil || r.outdated() || !r.trust.Self().Paired() || len(r.provisional) > 0 {
 		return false
 	}
 	// A locked device cannot check a snapshot, but can see that another has found it false.

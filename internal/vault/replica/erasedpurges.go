@@ -191,7 +191,7 @@ func (h *rejoining) mayHaveErased(store format.DeviceID) func(records.Origin) bo
 	e := h.previousStores[store]
 	had(false, e.Reached...)
 	for _, id := range e.Lineage {
-		if m := h.roster.Get(id); m != nil {
+		if m := h.trust.Roster().Get(id); m != nil {
 			hadWithParents(m.Admission)
 		}
 	}
@@ -201,7 +201,7 @@ func (h *rejoining) mayHaveErased(store format.DeviceID) func(records.Origin) bo
 		}
 		whole[o.Ref.Hash] = whole[o.Ref.Hash] || o.Source != fromSnapshot
 		if o.Signed == nil {
-			had(h.beganOld() && !h.local.Graph.Holds(o.Ref), o.Ref)
+			had(h.trust.BeganOld() && !h.local.Graph.Holds(o.Ref), o.Ref)
 		} else if rev, err := format.ParseRevision(h.self.Vault, format.Signed{Header: o.Signed.Header, Sig: o.Signed.Sig, Body: o.Body}); err == nil {
 			hadWithParents(rev)
 		}

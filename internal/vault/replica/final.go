@@ -7,7 +7,6 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
@@ -149,7 +148,7 @@ func (r *Replica) readAll(nodes []*history.Node) (purges bool, unread []format.H
 		switch {
 		case !n.Kind.HasValues():
 		case r.author == nil:
-			return false, nil, findings.ErrLocked
+			return false, nil, ErrLocked
 		case n.Kind == format.Seal:
 			purges = true
 		default:

@@ -83,7 +83,7 @@ func (r *Replica) checkpointAt(upTo []byte) (tips []format.Ref) {
 		set := r.setOf(k)
 		differs := func(n *history.Node) bool { return n.Kind.HasValues() && set.Has(n.Ref) != storedBy(n.Pos, upTo) }
 		switch {
-		case storedBy(k.pos, upTo):
+		case storedBy(k.Pos, upTo):
 			tips = k.Parents
 		case k.Base: // It has edits that the log lacks, and so have all after it.
 			return tips

@@ -78,7 +78,7 @@ func (r *Replica) addOldBase(p *past, w kv.Write) {
 		return
 	}
 	k, err := format.ParseRevision(r.self.Vault, signed)
-	if err == nil && k.Version == legacy.Version && k.Kind == format.Checkpoint && r.authentic(r.roster, k) == nil {
+	if err == nil && k.Version == legacy.Version && k.Kind == format.Checkpoint && r.authentic(r.trust.Roster(), k) == nil {
 		p.oldBases = append(p.oldBases, k)
 		delete(p.trimmed, k.Hash) // Several seals can have one snapshot, and its pieces follow each header.
 	}

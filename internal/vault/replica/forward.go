@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/membership"
 )
 
 // The layers above may ask these of the packages below. They are not handed those, or they could change them.
@@ -42,3 +43,10 @@ func (r *Replica) Unreliable(mailbox wire.Server) bool { return r.findings.Unrel
 func (r *Replica) NoteAnswer(mailbox wire.Server, message wire.Message) {
 	r.findings.NoteAnswer(mailbox, message)
 }
+
+// Self returns this device as a member.
+func (r *Replica) Self() *membership.Member { return r.trust.Self() }
+
+// Complete fills in the rows that a statement leaves out, and reports whether it could. It cannot
+// while this device lacks some of the removals, and then leaves the statement as it is.
+func (r *Replica) Complete(s *format.SignedStatement) bool { return r.trust.Complete(s) }

@@ -181,7 +181,7 @@ func (r *Replica) hadSeen(erased, earlier format.Ref) bool {
 			tips = append(tips, n.Parents...)
 		}
 	}
-	for _, a := range r.roster.Acts {
+	for _, a := range r.trust.Roster().Acts {
 		if own.Has(a.Ref()) {
 			tips = append(tips, a.Parents...)
 		}

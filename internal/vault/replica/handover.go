@@ -36,7 +36,7 @@ func (r *Replica) toHandOver() (count int) {
 
 // HandedOver returns what a device brought when it was paired, or false if it has not said.
 func (r *Replica) HandedOver(id format.DeviceID) (brought []format.Brought, ok bool) {
-	for _, a := range r.roster.Of(format.HandOver) {
+	for _, a := range r.trust.Roster().Of(format.HandOver) {
 		if a.Author == id {
 			brought, ok = append(brought, a.Op.Brought...), true
 		}
@@ -49,7 +49,7 @@ func (r *Replica) HoldsHandOver(id format.DeviceID) bool {
 	if p := r.peer(id); p != nil && r.HasChunksFor(p) && !r.WaitsForRoom() {
 		return false
 	}
-	return !slices.ContainsFunc(r.roster.Of(format.HandOver), func(a *format.Revision) bool { return a.Author == id && !r.local.Graph.Holds(a.Ref()) })
+	return !slices.ContainsFunc(r.trust.Roster().Of(format.HandOver), func(a *format.Revision) bool { return a.Author == id && !r.local.Graph.Holds(a.Ref()) })
 }
 
 // handOver gives the vault what the carried edits have and it lacks. All of it is one transaction with
@@ -96,7 +96,7 @@ type rejoining struct {
 func (h *rejoining) lackedOldEdits() map[format.Hash]bool {
 	lacked := map[format.Hash]bool{}
 	for _, o := range h.carriedEdits {
-		if h.beganOld() && o.Source == fromEdit && !h.hasRevision(o.Ref) {
+		if h.trust.BeganOld() && o.Source == fromEdit && !h.hasRevision(o.Ref) {
 			lacked[o.Ref.Hash] = true
 		}
 	}
@@ -117,12 +117,12 @@ func (e *previousStore) removedByAnother(m *membership.Member) bool {
 
 // lost reports whether another device or the paper key removed a store or its sponsor, so that a thief may have had it.
 func (h *rejoining) lost(e *previousStore) bool {
-	if e.Unproved || slices.ContainsFunc(e.RemovedBy, func(id format.DeviceID) bool { return h.roster.Get(id).Paired() }) {
+	if e.Unproved || slices.ContainsFunc(e.RemovedBy, func(id format.DeviceID) bool { return h.trust.Roster().Get(id).Paired() }) {
 		return true
 	}
 	// Renewing does not undo a removal, so the question goes back to the last identity that the vault admitted.
 	for _, id := range e.Lineage {
-		m := h.roster.Get(id)
+		m := h.trust.Roster().Get(id)
 		if e.removedByAnother(m) {
 			return true
 		}
@@ -132,7 +132,7 @@ func (h *rejoining) lost(e *previousStore) bool {
 	}
 	// The vault has not heard of its recovery, and may have removed it under the keys that it had before.
 	for _, id := range e.Earlier {
-		if m := h.roster.Get(id); m != nil && m.Voucher != nil {
+		if m := h.trust.Roster().Get(id); m != nil && m.Voucher != nil {
 			if e.removedByAnother(m) {
 				return true
 			}
@@ -141,7 +141,7 @@ func (h *rejoining) lost(e *previousStore) bool {
 	}
 	// The vault has not admitted it. If its sponsor is out, a thief may have paired it.
 	for _, id := range slices.Concat(e.Lineage, e.Sponsors) {
-		if m := h.roster.Get(id); m != nil {
+		if m := h.trust.Roster().Get(id); m != nil {
 			if !m.Paired() {
 				return true
 			}
@@ -149,26 +149,26 @@ func (h *rejoining) lost(e *previousStore) bool {
 		}
 	}
 	// A recovery removes every device, those that it had not heard of too.
-	return slices.ContainsFunc(h.roster.Takeovers(), func(a *format.Revision) bool { return !slices.Contains(e.Recoveries, a.Hash) })
+	return slices.ContainsFunc(h.trust.Roster().Takeovers(), func(a *format.Revision) bool { return !slices.Contains(e.Recoveries, a.Hash) })
 }
 
 // trusts reports whether what a device signed applies when it comes from a previous store.
 func (h *rejoining) trusts(e *previousStore, author format.DeviceID) bool {
 	if slices.Contains(e.Lineage, author) {
-		return !h.lost(e) && !e.removedByAnother(h.roster.Get(author))
+		return !h.lost(e) && !e.removedByAnother(h.trust.Roster().Get(author))
 	}
-	return h.roster.Get(author).Paired()
+	return h.trust.Roster().Get(author).Paired()
 }
 
 // applies reports whether a carried edit's copy takes effect, or else is held.
 func (h *rejoining) applies(o *carriedEdit) bool {
 	e := h.previousStoreOf(o)
-	stillPaired := slices.ContainsFunc(e.Lineage, func(id format.DeviceID) bool { return h.roster.Get(id).Paired() })
+	stillPaired := slices.ContainsFunc(e.Lineage, func(id format.DeviceID) bool { return h.trust.Roster().Get(id).Paired() })
 	switch {
 	case o.Held || o.Doubtful:
 		return false
 	case o.Source == fromVersion1:
-		author := h.roster.Get(o.Ref.Author)
+		author := h.trust.Roster().Get(o.Ref.Author)
 		return !o.Inherited || !h.hasRevision(o.Ref) && (author == nil || author.Removals == nil)
 	case stillPaired && slices.Contains(e.Lineage, o.Ref.Author):
 		// Its removal may be on its way. That would hold the original, but has no say over a copy.
@@ -188,19 +188,19 @@ func (h *rejoining) attachOriginals() {
 	defer h.enact()
 	for i := range h.carriedEdits {
 		o := &h.carriedEdits[i]
-		if o.Signed == nil || h.local.Graph.Holds(o.Ref) || !h.roster.Get(o.Ref.Author).Paired() || !h.trusts(h.previousStoreOf(o), o.Ref.Author) {
+		if o.Signed == nil || h.local.Graph.Holds(o.Ref) || !h.trust.Roster().Get(o.Ref.Author).Paired() || !h.trusts(h.previousStoreOf(o), o.Ref.Author) {
 			continue
 		}
 		rev, err := format.ParseRevision(h.self.Vault, format.Signed{Header: o.Signed.Header, Sig: o.Signed.Sig, Body: o.Body})
-		if err != nil || rev.Version < format.Version || !h.local.Graph.HoldsAll(rev.Parents) || h.authentic(h.roster, rev) != nil {
+		if err != nil || rev.Version < format.Version || !h.local.Graph.HoldsAll(rev.Parents) || h.authentic(h.trust.Roster(), rev) != nil {
 			continue
 		}
-		if rev.Kind == format.Seal && slices.ContainsFunc(h.previousStoreOf(o).OldActs, func(a format.Hash) bool { return h.acts[a] == nil }) {
+		if rev.Kind == format.Seal && slices.ContainsFunc(h.previousStoreOf(o).OldActs, func(a format.Hash) bool { return h.trust.Get(a) == nil }) {
 			continue
 		}
 		harmless := slices.Contains([]format.Kind{format.Edit, format.Seal, format.Keys, format.Evidence, format.HandOver}, rev.Kind)
 		// A roll that only this folder had would suspend its own new keys.
-		if !harmless && slices.Contains(h.previousStoreOf(o).Lineage, rev.Author) || h.roster.IsRoll(rev) {
+		if !harmless && slices.Contains(h.previousStoreOf(o).Lineage, rev.Author) || h.trust.Roster().IsRoll(rev) {
 			continue
 		}
 		if h.attach(rev, false) == nil && o.isEdit() {
@@ -211,7 +211,7 @@ func (h *rejoining) attachOriginals() {
 
 // takeKeys keeps those of the previous stores' keys that the vault's acts name. Copies need no others.
 func (h *rejoining) takeKeys() {
-	for _, a := range h.roster.Of(format.Keys) {
+	for _, a := range h.trust.Roster().Of(format.Keys) {
 		for _, g := range a.Op.Grants {
 			for _, id := range g.IDs {
 				if key, ok := h.keys[id]; ok && !h.Replica.keys.Has(id) {
@@ -313,7 +313,7 @@ func (h *rejoining) needsNoCopy(o *carriedEdit) bool {
 		return h.hasOld(o.Ref) || o.Inherited && h.hasRevision(o.Ref) && (o.Delivered || h.local.Graph.Get(o.Ref.Hash) != nil)
 	}
 	// The vault may be holding an edit only because its author was suspended.
-	return h.hasRevision(o.Ref) && (h.roster.Get(o.Ref.Author).Paired() || !h.applies(o))
+	return h.hasRevision(o.Ref) && (h.trust.Roster().Get(o.Ref.Author).Paired() || !h.applies(o))
 }
 
 // copied is a copy that is yet to be saved. Its draft may be empty.
@@ -352,10 +352,10 @@ func (h *rejoining) count(o *carriedEdit, held bool) {
 
 // NameOf returns the name of a member, or of an author of edits that were handed over, or "".
 func (r *Replica) NameOf(id format.DeviceID) string {
-	if m := r.roster.Get(id); m != nil {
+	if m := r.trust.Roster().Get(id); m != nil {
 		return m.Name
 	}
-	for _, a := range r.roster.Of(format.HandOver) {
+	for _, a := range r.trust.Roster().Of(format.HandOver) {
 		if i := slices.IndexFunc(a.Op.Brought, func(b format.Brought) bool { return b.Author == id }); i >= 0 {
 			return a.Op.Brought[i].Name
 		}

@@ -104,7 +104,7 @@ func (f *folder) pairLocked(name string, old *folder) *folder {
 func (f *folder) take(from *folder) {
 	for _, n := range from.local.Graph.Log() {
 		if !f.local.Graph.Holds(n.Ref) {
-			rev, err := format.ParseRevision(f.Vault(), from.signed(n))
+			rev, err := format.ParseRevision(f.Vault(), from.trust.Signed(n))
 			f.ok(errors.Join(err, f.attach(rev, false)))
 		}
 	}

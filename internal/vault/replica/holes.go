@@ -106,7 +106,7 @@ func (r *Replica) fillHole(m *Mail, data []byte) bool {
 		return false
 	}
 	// Its hash is in the history already, so it needs nobody to vouch for it.
-	if err = r.authentic(r.roster, rev); err == nil && !rev.Whole() {
+	if err = r.authentic(r.trust.Roster(), rev); err == nil && !rev.Whole() {
 		err = errBody
 	}
 	if err == nil {
@@ -132,7 +132,7 @@ func (r *Replica) holesAreForGood() bool {
 		if r.awaitedInVain(p) {
 			return false
 		}
-		return p.Stated.Roster != r.roster.Digest || !slices.Equal(p.Frontier, frontier) || !slices.Equal(p.Stated.Holes, r.holes.digest)
+		return p.Stated.Roster != r.trust.Roster().Digest || !slices.Equal(p.Frontier, frontier) || !slices.Equal(p.Stated.Holes, r.holes.digest)
 	})
 }
 
@@ -144,7 +144,7 @@ func (r *Replica) awaitedInVain(p *Peer) bool {
 
 // timeHoles keeps count of how long there have been holes. Nobody would fill those of a device that is not paired.
 func (r *Replica) timeHoles() {
-	has := r.holes.digest != nil && r.Self().Paired()
+	has := r.holes.digest != nil && r.trust.Self().Paired()
 	if has != (r.state.HolesAge != 0) {
 		r.tx.Mark(txn.State)
 		if r.state.HolesAge = 0; has {
@@ -157,9 +157,9 @@ func (r *Replica) timeHoles() {
 // awaitsRecoveredDevice reports whether a removal by the paper key has lately come ahead of its history.
 // The device that was recovered with it may be unknown here, and able to fill the holes.
 func (r *Replica) awaitsRecoveredDevice() bool {
-	return slices.ContainsFunc(r.roster.Of(format.Remove), func(a *format.Revision) bool {
-		ahead := a.Author == r.roster.Paper.ID && a.Version == format.Version && !r.local.Graph.Holds(a.Ref())
-		return ahead && r.local.Since(r.acts[a.Hash].stored) < checkpointGrace
+	return slices.ContainsFunc(r.trust.Roster().Of(format.Remove), func(a *format.Revision) bool {
+		ahead := a.Author == r.trust.Roster().Paper.ID && a.Version == format.Version && !r.local.Graph.Holds(a.Ref())
+		return ahead && r.local.Since(r.trust.Get(a.Hash).Stored) < checkpointGrace
 	})
 }
 

@@ -82,7 +82,7 @@ func (r *Replica) Renew(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) er
 	if !keepOld && r.lacksOwnPast() {
 		return errNotRefilledYet
 	}
-	if keepOld || d.Identity.Name != r.Self().Name {
+	if keepOld || d.Identity.Name != r.trust.Self().Name {
 		if err := r.CanAdmit(d.Identity.Name); err != nil {
 			return err
 		}

@@ -134,13 +134,13 @@ func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
 }
 
 func (r *Replica) carriedEditOf(n *history.Node) carriedEdit {
-	s := r.signed(n)
+	s := r.trust.Signed(n)
 	o := carriedEdit{Ref: n.Ref, Time: n.Time, Body: s.Body, Chunks: n.Chunks, Store: &r.local.ID, Original: n.Original, Source: fromEdit}
 	if n.Kind != format.Edit {
 		o.Source = fromAct
 	}
 	// Whoever has had the store could have written anything to it.
-	if rev, err := format.ParseRevision(r.self.Vault, s); err == nil && rev.Whole() && r.authentic(r.roster, rev) == nil {
+	if rev, err := format.ParseRevision(r.self.Vault, s); err == nil && rev.Whole() && r.authentic(r.trust.Roster(), rev) == nil {
 		o.Signed = &format.Signed{Header: s.Header, Sig: s.Sig}
 	}
 	return o
@@ -168,26 +168,26 @@ func (r *Replica) usableBases() []*checkpoint {
 }
 
 func (r *Replica) previousStore() *previousStore {
-	self, challenge := r.Self(), format.Sum("own key")
+	self, challenge := r.trust.Self(), format.Sum("own key")
 	e := &previousStore{Names: map[format.DeviceID]string{}, Unproved: !self.Author.Signed(challenge, r.author.Sign(challenge))}
-	for m := self; !slices.Contains(e.Lineage, m.ID); m = r.roster.Get(m.Admission.Author) {
-		if e.Lineage = append(e.Lineage, m.ID); !r.renewed(m.Admission) {
+	for m := self; !slices.Contains(e.Lineage, m.ID); m = r.trust.Roster().Get(m.Admission.Author) {
+		if e.Lineage = append(e.Lineage, m.ID); !r.trust.Renewed(m.Admission) {
 			break
 		}
 	}
-	for _, a := range slices.Backward(r.roster.Chain(self)) {
+	for _, a := range slices.Backward(r.trust.Roster().Chain(self)) {
 		e.Sponsors = append(e.Sponsors, a.Author)
 	}
-	e.Earlier = r.identities()[1:]
+	e.Earlier = r.trust.Identities()[1:]
 	for _, a := range self.Removals {
 		e.RemovedBy = append(e.RemovedBy, a.Author)
 	}
-	for _, a := range r.roster.Takeovers() {
+	for _, a := range r.trust.Roster().Takeovers() {
 		if r.local.Graph.Holds(a.Ref()) {
 			e.Recoveries = append(e.Recoveries, a.Hash)
 		}
 	}
-	for _, a := range r.roster.Acts {
+	for _, a := range r.trust.Roster().Acts {
 		if a.Version < format.Version {
 			e.OldActs = append(e.OldActs, a.Hash)
 		}
@@ -195,15 +195,10 @@ func (r *Replica) previousStore() *previousStore {
 	for _, k := range r.usableBases() {
 		e.Summarizers = append(e.Summarizers, k.Author)
 	}
-	for _, m := range r.roster.Members {
+	for _, m := range r.trust.Roster().Members {
 		e.Names[m.ID] = m.Name
 	}
 	return e
-}
-
-// renewed reports whether an admission gave its signer's own store new keys. Only a pairing has a code, and so a token.
-func (r *Replica) renewed(admission *format.Revision) bool {
-	return admission.Kind == format.Admit && admission.Op.Consent.Token == format.Hash{} && admission.Author != r.roster.Paper.ID
 }
 
 var inheritedKeysContext = format.Sum("inherited keys")
@@ -215,8 +210,8 @@ func (r *Replica) sealKeys(ring crypt.Keyring) (grants []format.Grant, err error
 		key := ring[id]
 		plain = append(plain, key[:]...)
 	}
-	for _, to := range []format.DeviceID{r.local.ID, r.roster.Paper.ID} {
-		sealed, err := r.cfg.Seal(r.roster.Get(to).Identity, inheritedKeysContext, plain)
+	for _, to := range []format.DeviceID{r.local.ID, r.trust.Roster().Paper.ID} {
+		sealed, err := r.cfg.Seal(r.trust.Roster().Get(to).Identity, inheritedKeysContext, plain)
 		if err != nil {
 			return nil, err
 		}

@@ -15,7 +15,7 @@ func TestHolesUnderASnapshotWithoutItsKeyWaitForTheKey(t *testing.T) {
 	laptop.set("bank", "new")
 	k := laptop.checkpoint(laptop.signCheckpoint(unaltered).Hash)
 	laptop.eraseTo(k)
-	laptop.enact(desk.acts[tablet.Self().Admission.Hash].Revision)
+	laptop.enact(desk.trust.Get(tablet.trust.Self().Admission.Hash).Revision)
 	letter := new(format.Letter)
 	for _, a := range laptop.ActsFor(laptop.peer(tablet.local.ID)) {
 		letter.Acts = append(letter.Acts, a.Raw)

@@ -5,7 +5,6 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
@@ -43,7 +42,7 @@ func (r *Replica) Author() *crypt.Author { return r.author }
 // SetUnlockKey stores the author keys under a second secret, beside the passphrase.
 func (r *Replica) SetUnlockKey(key crypt.Secret) error {
 	if r.author == nil {
-		return findings.ErrLocked
+		return ErrLocked
 	}
 	keys.SetUnlockKey(r.tx, r.cfg.Rand, r.local.ID, r.author, key)
 	return nil
@@ -59,13 +58,13 @@ func (r *Replica) AuthorByKey(key crypt.Secret) (*crypt.Author, error) {
 
 func (r *Replica) openGrants() {
 	if r.author != nil {
-		r.keys.OpenGrants(r.roster, r.local.ID, r.author)
+		r.keys.OpenGrants(r.trust.Roster(), r.local.ID, r.author)
 	}
 }
 
 // shareKeys signs the grants that paired members lack. With forWriting it also settles on a key to write under.
 func (r *Replica) shareKeys(forWriting bool) error {
-	plan, err := r.keys.PlanGrants(keys.Facts{Roster: r.roster, History: r.local.Graph, ForWriting: forWriting, Rand: r.cfg.Rand, Seal: r.cfg.Seal})
+	plan, err := r.keys.PlanGrants(keys.Facts{Roster: r.trust.Roster(), History: r.local.Graph, ForWriting: forWriting, Rand: r.cfg.Rand, Seal: r.cfg.Seal})
 	if err != nil {
 		return err
 	}
@@ -87,7 +86,7 @@ func (r *Replica) shareKeys(forWriting bool) error {
 func (r *Replica) hasKeys(ids []format.KeyID) bool {
 	return !slices.ContainsFunc(ids, func(id format.KeyID) bool {
 		if r.author == nil {
-			return !r.grants.Opens(r.roster, r.local.ID, id[:])
+			return !r.grants.Opens(r.trust.Roster(), r.local.ID, id[:])
 		}
 		return !r.keys.Has(id)
 	})

@@ -1,10 +1,10 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // An act can be stored ahead of its place in the history, and stays after that is erased. So a peer's tips do not
@@ -20,8 +20,8 @@ type actList struct {
 // would offer the same ones for ever if any were left out.
 func (r *Replica) ListActs(letter *format.Letter) {
 	var names []format.Digest
-	for _, a := range slices.SortedFunc(maps.Values(r.acts), byArrival) {
-		if r.holdsAct(a.Hash) {
+	for _, a := range slices.SortedFunc(r.trust.All(), trust.ByArrival) {
+		if r.trust.Holds(a.Hash) {
 			names = append(names, a.Hash.Short())
 		}
 	}

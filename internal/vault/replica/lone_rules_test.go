@@ -44,7 +44,7 @@ func TestALockedDeviceWarnsOfOldValuesThatACheckpointHolds(t *testing.T) {
 func TestWhatIsSalvagedFollowsALaterEdit(t *testing.T) {
 	laptop := firstFolder(t)
 	phone, desk := laptop.pair("phone", nil), laptop.pair("desk", nil)
-	first, err := format.ParseRevision(laptop.Vault(), laptop.signed(laptop.set("bank", "first")))
+	first, err := format.ParseRevision(laptop.Vault(), laptop.trust.Signed(laptop.set("bank", "first")))
 	phone.take(laptop)
 	desk.take(laptop)
 	desk.ok(errors.Join(err, desk.Remove(phone.local.ID)))

@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // A letter has room only for the end of its sender's chain of admissions. A device that has slept through more
@@ -18,19 +19,19 @@ func (r *Replica) hasLooseChain(m *Mail) bool {
 	if m.Sender != nil {
 		return false
 	}
-	known := signers{roster: r.roster}
-	lacksRoll := r.roster.Rolls() != nil && !slices.ContainsFunc(m.acts, r.roster.IsRoll)
+	known := trust.Signers{Roster: r.trust.Roster()}
+	lacksRoll := r.trust.Roster().Rolls() != nil && !slices.ContainsFunc(m.acts, r.trust.Roster().IsRoll)
 	for _, a := range m.acts[:min(len(m.acts), maxTrial)] {
-		recovers := a.Kind == format.Admit && a.Author == r.roster.Paper.ID && a.Op.Target != nil
-		if vouches(a) && known.identity(a.Author) == nil || recovers && known.identity(*a.Op.Target) == nil {
+		recovers := a.Kind == format.Admit && a.Author == r.trust.Roster().Paper.ID && a.Op.Target != nil
+		if vouches(a) && known.Identity(a.Author) == nil || recovers && known.Identity(*a.Op.Target) == nil {
 			return true
 		}
 		// A large roll does not ride along, and the sender then rests on one that is not stored here.
-		unstored := func(h format.Hash) bool { return r.acts[h] == nil }
-		if lacksRoll && a.Kind == format.Admit && unstored(a.Hash) && (a.Author == r.roster.Paper.ID || slices.ContainsFunc(a.Op.After, unstored)) {
+		unstored := func(h format.Hash) bool { return r.trust.Get(h) == nil }
+		if lacksRoll && a.Kind == format.Admit && unstored(a.Hash) && (a.Author == r.trust.Roster().Paper.ID || slices.ContainsFunc(a.Op.After, unstored)) {
 			return true
 		}
-		known.learn(a)
+		known.Learn(a)
 	}
 	return false
 }
@@ -40,11 +41,11 @@ func vouches(a *format.Revision) bool { return a.Kind == format.Admit || a.Kind 
 // chainMarks names stored admissions from which a chain may go on: the end of the last page, and those of the paired devices.
 // It names the rolls in force too.
 func (r *Replica) chainMarks() (marks []format.Hash) {
-	marks = hashesOf(r.rollsInForce())
+	marks = trust.HashesOf(r.trust.RollsInForce())
 	if r.state.ChainEnd != nil {
 		marks = append(marks, *r.state.ChainEnd)
 	}
-	for _, m := range r.roster.Members {
+	for _, m := range r.trust.Roster().Members {
 		if m.Paired() && len(marks) < format.MaxWant {
 			marks = append(marks, m.Voucher.Hash)
 		}
@@ -66,7 +67,7 @@ func (r *Replica) NextChainPage(m *Mail) []byte {
 		return r.chainPageFor(m)
 	}
 	// The peer takes this device to be out, and may lack the roll that says otherwise.
-	if rolls := r.roster.Rolls(); len(rolls) == 1 && ActSize(rolls[0]) > chainLimit && r.Self().Paired() && !r.Confirmed(r.peer(m.Sender.ID), rolls[0]) {
+	if rolls := r.trust.Roster().Rolls(); len(rolls) == 1 && trust.ActSize(rolls[0]) > chainLimit && r.trust.Self().Paired() && !r.Confirmed(r.peer(m.Sender.ID), rolls[0]) {
 		return r.Seal(r.Enclose(new(format.Letter), rolls, nil), m.Key)
 	}
 	return nil
@@ -76,8 +77,8 @@ func (r *Replica) chainPageFor(m *Mail) []byte {
 	held := map[*format.Revision]bool{}
 	isHeld := func(a *format.Revision) bool { return held[a] }
 	for _, h := range m.Want {
-		if a := r.acts[h]; a != nil && vouches(a.Revision) {
-			for _, earlier := range r.roster.LeadingTo(isHeld, a.Revision) {
+		if a := r.trust.Get(h); a != nil && vouches(a.Revision) {
+			for _, earlier := range r.trust.Roster().LeadingTo(isHeld, a.Revision) {
 				held[earlier] = true
 			}
 		}
@@ -104,20 +105,20 @@ func (r *Replica) chainPages(held func(*format.Revision) bool, most int) []*form
 
 // chainPagesPast is chainPages for readers of letters that have so much room for the chain.
 func (r *Replica) chainPagesPast(room int, held func(*format.Revision) bool, most int) (pages []*format.Letter) {
-	if whole := r.roster.Chain(r.Self()); len(Within(whole, ActSize, room)) == len(whole) {
+	if whole := r.trust.Roster().Chain(r.trust.Self()); len(Within(whole, trust.ActSize, room)) == len(whole) {
 		return nil
 	}
-	for rest := r.roster.ChainSince(r.Self(), held); len(rest) > 0 && len(pages) < most; {
-		page := Page(rest[:min(len(rest), maxTrial/2)], ActSize, 2*chainLimit)
+	for rest := r.trust.Roster().ChainSince(r.trust.Self(), held); len(rest) > 0 && len(pages) < most; {
+		page := Page(rest[:min(len(rest), maxTrial/2)], trust.ActSize, 2*chainLimit)
 		rest = rest[len(page):]
 		var removals []*format.Revision
 		for _, a := range page {
-			if of := cmp.Or(r.roster.Predecessor(a), r.roster.Get(a.Author)).Removals; len(of) > 0 && of[0].Whole() && !slices.Contains(removals, of[0]) {
+			if of := cmp.Or(r.trust.Roster().Predecessor(a), r.trust.Roster().Get(a.Author)).Removals; len(of) > 0 && of[0].Whole() && !slices.Contains(removals, of[0]) {
 				removals = append(removals, of[0])
 			}
 		}
 		letter := &format.Letter{Serial: uint64(len(pages) + 1)}
-		pages = append(pages, r.Enclose(letter, slices.Concat(page, Within(removals, ActSize, UrgentLimit)), nil))
+		pages = append(pages, r.Enclose(letter, slices.Concat(page, Within(removals, trust.ActSize, UrgentLimit)), nil))
 	}
 	return pages
 }
@@ -131,7 +132,7 @@ func (r *Replica) IsChainPage(m *Mail) bool {
 func (r *Replica) TakeChainPage(m *Mail) (moved bool) {
 	acts, roster := r.trial(m, (*format.Revision).Whole)
 	if acts = thatCount(acts, roster); len(acts) == 0 {
-		m.Wasted = len(slices.DeleteFunc(slices.Clone(m.acts), func(a *format.Revision) bool { return r.acts[a.Hash] != nil }))
+		m.Wasted = len(slices.DeleteFunc(slices.Clone(m.acts), func(a *format.Revision) bool { return r.trust.Get(a.Hash) != nil }))
 	}
 	if r.setsAside(acts, roster) {
 		return false
@@ -140,9 +141,9 @@ func (r *Replica) TakeChainPage(m *Mail) (moved bool) {
 		m.refuse(errUnpaired)
 	}
 	r.enact(acts...)
-	m.Sender = r.roster.ByLinkKey(m.Key, m.claimed())
+	m.Sender = r.trust.Roster().ByLinkKey(m.Key, m.claimed())
 	for _, a := range slices.Backward(m.acts) {
-		if stored := r.acts[a.Hash]; stored != nil && vouches(a) {
+		if stored := r.trust.Get(a.Hash); stored != nil && vouches(a) {
 			moved = r.state.ChainEnd == nil || *r.state.ChainEnd != a.Hash
 			r.state.ChainEnd = new(stored.Hash)
 			break
@@ -154,12 +155,12 @@ func (r *Replica) TakeChainPage(m *Mail) (moved bool) {
 // takeStrangersDismissal reads a dismissal that has no room for its sender's chain. As from a page, only what counts
 // here is stored, and as from any dismissal, only if that ends this device's membership.
 func (r *Replica) takeStrangersDismissal(m *Mail) {
-	if m.Purpose != format.Dismissal || !r.Self().Paired() || r.state.Joining != nil || !r.hasLooseChain(m) {
+	if m.Purpose != format.Dismissal || !r.trust.Self().Paired() || r.state.Joining != nil || !r.hasLooseChain(m) {
 		return
 	}
 	acts, roster := r.trial(m, isIntact)
 	acts = thatCount(acts, roster)
-	if len(acts) > 0 && !r.rosterOf(slices.Concat(r.roster.Acts, acts)).Get(r.local.ID).Paired() && !r.setsAside(acts, roster) {
+	if len(acts) > 0 && !r.trust.RosterOf(slices.Concat(r.trust.Roster().Acts, acts)).Get(r.local.ID).Paired() && !r.setsAside(acts, roster) {
 		r.enact(acts...)
 	}
 }

@@ -26,7 +26,7 @@ func (r *Replica) outlook() outlook {
 // it since it last spoke. So may one that had yet to hear of a removal, from the removed device.
 func (r *Replica) allLack(h format.Hash) bool {
 	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
-		return !p.lacks.Has(h) || p.AsOf != p.Stated.Counter || p.Stated.Roster != r.roster.Digest
+		return !p.lacks.Has(h) || p.AsOf != p.Stated.Counter || p.Stated.Roster != r.trust.Roster().Digest
 	})
 }
 

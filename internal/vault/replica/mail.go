@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -80,7 +81,7 @@ func (r *Replica) Open(envelope []byte) (*Mail, error) {
 	if err != nil {
 		return nil, err
 	}
-	m.Sender = r.roster.ByLinkKey(m.Key, m.claimed())
+	m.Sender = r.trust.Roster().ByLinkKey(m.Key, m.claimed())
 	return m, nil
 }
 
@@ -122,7 +123,7 @@ func parseRevisions(vault format.Hash, signed []format.Signed) ([]*format.Revisi
 // Vet decides whether to listen to the sender of a letter. With strangers, the admissions in the
 // letter may make an unknown sender paired; checking them costs signatures.
 func (r *Replica) Vet(m *Mail, strangers bool) bool {
-	m.Sender = r.roster.ByLinkKey(m.Key, m.claimed())
+	m.Sender = r.trust.Roster().ByLinkKey(m.Key, m.claimed())
 	if m.Letter == nil || m.Sender != nil && m.Sender.ID == r.local.ID {
 		return false
 	}
@@ -135,7 +136,7 @@ func (r *Replica) Vet(m *Mail, strangers bool) bool {
 	switch {
 	case !m.Sender.Paired() || m.Sender.Paper:
 		m.refuse(errUnpaired)
-		r.contest(m, r.roster, m.Sender)
+		r.contest(m, r.trust.Roster(), m.Sender)
 	case r.peer(m.Sender.ID) == nil: // The welcome did not name it, and its removal may be yet to come.
 	case m.Stated != nil && m.Stated.Device != m.Sender.ID:
 		m.refuse(errImpostor)
@@ -171,7 +172,7 @@ func (r *Replica) Take(m *Mail) *Peer {
 	r.noteHandovers(p, m)
 	r.takeOutsiders(p, m)
 	if m.Stated != nil && m.Stated != p.Stated {
-		r.completeAfter(p.Stated, m.Stated) // A request is answered from the statement that came with it.
+		r.trust.CompleteAfter(p.Stated, m.Stated) // A request is answered from the statement that came with it.
 	}
 	r.takeGossip(m)
 	r.wantEditions()
@@ -217,18 +218,18 @@ func (r *Replica) Seal(letter *format.Letter, readers ...format.PublicKey) []byt
 // that they would lead to, without storing anything.
 func (r *Replica) trial(m *Mail, pass func(*format.Revision) bool) ([]*format.Revision, *membership.Roster) {
 	var acts []*format.Revision
-	known, seen := signers{roster: r.roster}, map[format.Hash]bool{}
+	known, seen := trust.Signers{Roster: r.trust.Roster()}, map[format.Hash]bool{}
 	for _, rev := range m.acts[:min(len(m.acts), maxTrial)] {
-		if r.acts[rev.Hash] != nil || seen[rev.Hash] || !rev.Kind.IsMembership() || !pass(rev) || r.authenticAmong(known, rev) != nil {
+		if r.trust.Get(rev.Hash) != nil || seen[rev.Hash] || !rev.Kind.IsMembership() || !pass(rev) || r.authenticAmong(known, rev) != nil {
 			continue
 		}
-		known.learn(rev)
+		known.Learn(rev)
 		acts, seen[rev.Hash] = append(acts, rev), true
 	}
 	if acts == nil {
-		return nil, r.roster
+		return nil, r.trust.Roster()
 	}
-	return acts, r.rosterOf(slices.Concat(r.roster.Acts, acts))
+	return acts, r.trust.RosterOf(slices.Concat(r.trust.Roster().Acts, acts))
 }
 
 // maxTrial bounds the work that a stranger's letter can cause.
@@ -237,17 +238,17 @@ const maxTrial = 4 * format.MaxPaired
 // introduce stores the admission chain of a sender that is not paired in our view,
 // and any removal that overrules its own or keeps that from reaching it, if those make it paired.
 func (r *Replica) introduce(m *Mail) {
-	clears := r.roster.Overruling
+	clears := r.trust.Roster().Overruling
 	pass := func(rev *format.Revision) bool { return (rev.Kind != format.Remove || clears(rev)) && rev.Whole() }
 	acts, roster := r.trial(m, pass)
 	sender := roster.ByLinkKey(m.Key, m.claimed())
 	// The cuts that ended a recovered folder's earlier keys can show that a stored removal of those does not reach it.
 	first := roster
 	endsKeys := func(rev *format.Revision) bool {
-		return rev.Kind == format.Remove && len(rev.Op.Cuts) > 0 && r.acts[rev.Hash] == nil && first.Get(rev.Author) != nil && first.Replaces(rev, rev.Op.Cuts[0])
+		return rev.Kind == format.Remove && len(rev.Op.Cuts) > 0 && r.trust.Get(rev.Hash) == nil && first.Get(rev.Author) != nil && first.Replaces(rev, rev.Op.Cuts[0])
 	}
 	if sender != nil && !sender.Paired() && slices.ContainsFunc(m.acts[:min(len(m.acts), maxTrial)], endsKeys) {
-		clears = func(rev *format.Revision) bool { return r.roster.Overruling(rev) || endsKeys(rev) }
+		clears = func(rev *format.Revision) bool { return r.trust.Roster().Overruling(rev) || endsKeys(rev) }
 		acts, roster = r.trial(m, pass)
 		sender = roster.ByLinkKey(m.Key, m.claimed())
 	}
@@ -260,7 +261,7 @@ func (r *Replica) introduce(m *Mail) {
 			r.noteOutsider(m, roster, sender)
 		}
 		// The deposits of a renewed device's earlier identities repeat stored acts, and must not use up its successor's turn.
-		stored := func(rev *format.Revision) bool { return r.acts[rev.Hash] != nil }
+		stored := func(rev *format.Revision) bool { return r.trust.Get(rev.Hash) != nil }
 		m.Wasted = len(slices.DeleteFunc(slices.Clone(m.acts[:min(len(m.acts), maxTrial)]), stored))
 		return
 	}
@@ -269,9 +270,9 @@ func (r *Replica) introduce(m *Mail) {
 		return
 	}
 	needed := func(rev *format.Revision) bool {
-		signerIsKnown := r.roster.Get(rev.Author) != nil || slices.Contains(chain, roster.Get(rev.Author).Admission)
+		signerIsKnown := r.trust.Roster().Get(rev.Author) != nil || slices.Contains(chain, roster.Get(rev.Author).Admission)
 		return slices.Contains(chain, rev) || clears(rev) && signerIsKnown
 	}
 	r.enact(slices.DeleteFunc(acts, func(rev *format.Revision) bool { return !needed(rev) })...)
-	m.Sender = r.roster.Get(sender.ID)
+	m.Sender = r.trust.Roster().Get(sender.ID)
 }

@@ -16,7 +16,7 @@ import (
 
 // credentials returns those for the holder of a link key. Nothing says who paired it, so they have the latest removals.
 func (r *Replica) credentials(key format.PublicKey) []byte {
-	letter := r.dismissalLetter(r.latestFirst(slices.DeleteFunc(r.roster.Of(format.Remove), r.isLongStored)), chainLimit)
+	letter := r.dismissalLetter(r.trust.LatestFirst(slices.DeleteFunc(r.trust.Roster().Of(format.Remove), r.trust.IsLongStored)), chainLimit)
 	letter.Serial = 1
 	return r.Seal(letter, key)
 }
@@ -25,7 +25,7 @@ func (r *Replica) credentials(key format.PublicKey) []byte {
 func (m *Mail) IsFromStranger() bool { return m.Sender == nil && m.Letter == nil }
 
 // meetsStrangers reports whether this device has a place in the vault, and knows the members well enough to tell a stranger.
-func (r *Replica) meetsStrangers() bool { return r.Self().Paired() && r.state.Joining == nil }
+func (r *Replica) meetsStrangers() bool { return r.trust.Self().Paired() && r.state.Joining == nil }
 
 // AnswerCredentials returns the answer to a dismissal of an unknown sender's that has a serial, or that asks for a chain page.
 // It returns nil if the letter is another, if its sender has not shown that it is paired or must be approved, or if it ends this device's membership.

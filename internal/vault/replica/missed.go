@@ -13,7 +13,7 @@ import (
 
 // missedByCuts estimates how many revisions of unpaired devices some peer has, this device lacks, and a cut leaves out.
 func (r *Replica) missedByCuts() (most int) {
-	if r.roster.Of(format.Remove) == nil || !r.Self().Paired() {
+	if r.trust.Roster().Of(format.Remove) == nil || !r.trust.Self().Paired() {
 		return 0
 	}
 	for _, p := range r.peers {
@@ -22,7 +22,7 @@ func (r *Replica) missedByCuts() (most int) {
 		}
 		var missed []format.Ref
 		for _, tip := range p.Frontier {
-			if author := r.roster.Get(tip.Author); author != nil && !r.local.Graph.Holds(tip) && r.isPastCut(author, tip) {
+			if author := r.trust.Roster().Get(tip.Author); author != nil && !r.local.Graph.Holds(tip) && r.isPastCut(author, tip) {
 				missed = append(missed, tip)
 			}
 		}

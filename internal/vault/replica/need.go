@@ -77,7 +77,7 @@ func (r *Replica) MissingChunks() []format.Hash { return r.missingThatFit() }
 
 // MayLackActsOf reports whether whoever made a statement may have acts or checkpoints that are not stored here.
 func (r *Replica) MayLackActsOf(s *format.SignedStatement) bool {
-	return s.Roster != r.roster.Digest || !r.local.Graph.HoldsAll(s.Frontier()) && slices.ContainsFunc(s.Bases, func(h format.Digest) bool {
+	return s.Roster != r.trust.Roster().Digest || !r.local.Graph.HoldsAll(s.Frontier()) && slices.ContainsFunc(s.Bases, func(h format.Digest) bool {
 		return !slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Hash.Short() == h })
 	})
 }

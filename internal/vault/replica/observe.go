@@ -24,7 +24,7 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 		m.refuse(errStatement)
 		return
 	}
-	incomplete := !r.completeAfter(p.Stated, s)
+	incomplete := !r.trust.CompleteAfter(p.Stated, s)
 	frontier := s.Frontier()
 	if slices.ContainsFunc(frontier, r.liesInRot) {
 		return // It cannot be compared yet. The peer's next one will be.

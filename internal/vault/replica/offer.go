@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // This file works out what a peer lacks. It says nothing of when, or by which path, that is sent.
@@ -31,12 +32,12 @@ func (r *Replica) PeerTips() (tips []format.Ref) {
 
 // actsFor returns the acts and checkpoints that a peer may lack and cannot, or
 // should not, wait to receive in the order of history.
-func (r *Replica) actsFor(p *Peer) []*act {
-	var acts []*act
-	if p.Stated.Roster != r.roster.Digest {
+func (r *Replica) actsFor(p *Peer) []*trust.Act {
+	var acts []*trust.Act
+	if p.Stated.Roster != r.trust.Roster().Digest {
 		// It may need keys and keeps to check a base that the rest of the history rests on.
 		all := len(r.basesFor(p)) > 0
-		for _, a := range r.acts {
+		for a := range r.trust.All() {
 			if p.Lists(a.Hash) {
 				continue
 			}
@@ -49,15 +50,9 @@ func (r *Replica) actsFor(p *Peer) []*act {
 		}
 	}
 	for _, k := range r.basesFor(p) {
-		acts = append(acts, k.act)
+		acts = append(acts, k.Act)
 	}
-	return inSendingOrder(acts)
-}
-
-// inSendingOrder sorts acts so that each follows the admission of its author, and drops repeats.
-func inSendingOrder(acts []*act) []*act {
-	slices.SortFunc(acts, byArrival)
-	return slices.Compact(acts)
+	return trust.InSendingOrder(acts)
 }
 
 // basesFor returns the checkpoints that a peer needs in place of history that is not stored here.
@@ -65,14 +60,6 @@ func (r *Replica) basesFor(p *Peer) []*checkpoint {
 	return r.checkpointsThat(func(k *checkpoint) bool {
 		return k.Base && !slices.Contains(p.Stated.Bases, k.Hash.Short()) && !r.local.Graph.Under(p.Frontier).Has(k.Ref())
 	})
-}
-
-func revisionsOf(acts []*act) []*format.Revision {
-	revisions := make([]*format.Revision, len(acts))
-	for i, a := range acts {
-		revisions[i] = a.Revision
-	}
-	return revisions
 }
 
 // RevisionsFor returns the revisions that a peer lacks, parents first. Where it has marked a
@@ -96,11 +83,11 @@ func (r *Replica) RevisionsForCopyOf(p *Peer) []*history.Node {
 // ActsFor returns the acts and checkpoints that some peers may lack and cannot, or should not, wait to
 // receive in the order of history. Each follows the admission of its author.
 func (r *Replica) ActsFor(peers ...*Peer) []*format.Revision {
-	var all []*act
+	var all []*trust.Act
 	for _, p := range peers {
 		all = append(all, r.actsFor(p)...)
 	}
-	return revisionsOf(inSendingOrder(all))
+	return trust.RevisionsOf(trust.InSendingOrder(all))
 }
 
 // CheckpointChunksFor returns the chunks of the checkpoints that ActsFor gives a peer: first those without
@@ -114,7 +101,7 @@ func (r *Replica) CheckpointChunksFor(p *Peer) (essential, attachments []format.
 
 // MayWant reports whether a peer's letter may ask for more than its statement shows.
 func (r *Replica) MayWant(p *Peer) bool {
-	if p.hasGap() || p.Stated.Holes != nil || p.Stated.Roster != r.roster.Digest || !slices.Equal(p.Stated.Uses, digestsOf(r.active)) {
+	if p.hasGap() || p.Stated.Holes != nil || p.Stated.Roster != r.trust.Roster().Digest || !slices.Equal(p.Stated.Uses, digestsOf(r.active)) {
 		return true
 	}
 	hasAttachments := func(k *checkpoint) bool { return k.Base && len(k.attachments()) > 0 }

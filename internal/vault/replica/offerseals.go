@@ -11,7 +11,7 @@ import (
 
 // SealedChunksFor returns the packs and snapshots that a peer has asked for, and then those of the seals that it lacks.
 func (r *Replica) SealedChunksFor(p *Peer) []format.Hash {
-	if !r.beganOld() {
+	if !r.trust.BeganOld() {
 		return nil
 	}
 	var chunks []format.Hash

@@ -38,11 +38,11 @@ func (r *Replica) lineage() *traced {
 	for _, k := range checkpoints {
 		sources = append(sources, k.Hash)
 	}
-	if t := r.old.traced; t != nil && t.roster == r.roster && slices.Equal(t.sources, sources) {
+	if t := r.traced; t != nil && t.roster == r.trust.Roster() && slices.Equal(t.sources, sources) {
 		return t
 	}
 	t := &traced{
-		sources: sources, roster: r.roster,
+		sources: sources, roster: r.trust.Roster(),
 		brought: map[format.Hash][]format.Ref{}, summaries: map[format.Hash]*legacy.Summary{},
 	}
 	seals, _ := r.unpack(nodes, r.applier())
@@ -56,7 +56,7 @@ func (r *Replica) lineage() *traced {
 		summaries = append(summaries, t.summaries[k.Hash])
 		t.ends = append(t.ends, legacy.Trace(nil, summaries[len(summaries)-1:]).Frontier()...)
 	}
-	t.Lineage, r.old.traced = legacy.Trace(seals, summaries), t
+	t.Lineage, r.traced = legacy.Trace(seals, summaries), t
 	return t
 }
 
@@ -84,10 +84,10 @@ type judge struct {
 func (r *Replica) judgeNow() judge { return judge{applies: r.applier(), oldCuts: r.oldCuts()} }
 
 func (r *Replica) oldCuts() (cuts []format.Cut) {
-	if !r.beganOld() {
+	if !r.trust.BeganOld() {
 		return nil
 	}
-	for _, m := range r.lastRoster().Members {
+	for _, m := range r.trust.LastRoster().Members {
 		if !m.Paired() && m.ID != r.local.ID && r.admittedOld(m.ID) {
 			cuts = append(cuts, format.Cut{Device: m.ID, Tips: r.oldKept(m)})
 		}
@@ -160,7 +160,7 @@ func (r *Replica) oldStillApplies(k *checkpoint) bool {
 	}
 	return !slices.ContainsFunc(r.oldCuts(), func(cut format.Cut) bool {
 		s := r.lineage().summaries[k.Hash]
-		return s != nil && len(r.oldPast(r.lastRoster().Get(cut.Device), s.Applied(cut.Device))) > 0
+		return s != nil && len(r.oldPast(r.trust.LastRoster().Get(cut.Device), s.Applied(cut.Device))) > 0
 	})
 }
 
@@ -235,7 +235,7 @@ func (r *Replica) oldMerged(edits []format.Ref) []format.Ref {
 // doubtfulMerge names the present merge of version 1, if that may hold values which no header shows. Whether it does
 // depends on all that goes into it, so only a settle that was signed over the very same merge can tell a locked device.
 func (r *Replica) doubtfulMerge() (name format.Hash, doubtful bool) {
-	if !r.beganOld() {
+	if !r.trust.BeganOld() {
 		return name, false
 	}
 	seals, cuts := r.sealsOutside(r.active), r.oldCuts()
@@ -263,7 +263,7 @@ func (r *Replica) doubtfulMerge() (name format.Hash, doubtful bool) {
 		inputs = append(inputs, k.Ref())
 	}
 	for _, cut := range cuts {
-		inputs = slices.Concat(inputs, []format.Ref{{Author: cut.Device}}, allTips(r.lastRoster().Get(cut.Device)))
+		inputs = slices.Concat(inputs, []format.Ref{{Author: cut.Device}}, allTips(r.trust.LastRoster().Get(cut.Device)))
 	}
 	slices.SortFunc(inputs, format.Ref.Compare)
 	return format.Sum("old merge", format.Encode(slices.Compact(inputs))), doubtful

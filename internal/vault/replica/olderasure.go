@@ -93,7 +93,7 @@ func (r *Replica) sealedCarriedEdits() (edits []carriedEdit, summarizers []forma
 	seals, _ := r.unpack(r.sealsOutside(r.usableBases()), r.applier())
 	for _, rev := range legacy.EditsIn(seals) {
 		o := carriedEdit{Ref: rev.Ref(), Time: rev.Time, Body: rev.Raw.Body, Chunks: rev.Chunks, Store: &r.local.ID, Source: fromEdit}
-		if rev.Whole() && r.authentic(r.roster, rev) == nil {
+		if rev.Whole() && r.authentic(r.trust.Roster(), rev) == nil {
 			o.Signed = &format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}
 		}
 		edits = append(edits, o)

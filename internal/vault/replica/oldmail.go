@@ -23,13 +23,13 @@ var (
 
 // takeOld takes a letter of version 1 from a paired sender.
 func (r *Replica) takeOld(m *Mail) {
-	if !r.beganOld() {
+	if !r.trust.BeganOld() {
 		m.refuse(errOldVersion)
 		return
 	}
 	all := slices.Concat(m.acts, m.revisions)
 	for _, rev := range all {
-		if rev.Kind.IsAct() && !r.holdsAct(rev.Hash) && (rev.Whole() || r.acts[rev.Hash] == nil) && r.genuineOld(m, rev) {
+		if rev.Kind.IsAct() && !r.trust.Holds(rev.Hash) && (rev.Whole() || r.trust.Get(rev.Hash) == nil) && r.genuineOld(m, rev) {
 			r.enactSoon(rev)
 		}
 	}
@@ -95,7 +95,7 @@ func (r *Replica) FinishOldLetters() (err error) {
 		return nil
 	case !r.chunks.HasAll(loose.Snapshots()):
 		err = errOldSnapshot
-	case !r.Self().Paired() || r.state.Joining != nil || r.checkSeal(r.local.ID) != nil:
+	case !r.trust.Self().Paired() || r.state.Joining != nil || r.trust.CheckSeal(r.local.ID) != nil:
 		err = errOldLetter
 	default:
 		r.sealLoose()
@@ -118,7 +118,7 @@ func (r *Replica) FinishOldDeposit() error {
 // OldParts lists the parts to fetch, in order, of a deposit of version 1 whose head has been taken.
 // Each is an envelope. It lists none for any other letter, or if the deposit has nothing new.
 func (r *Replica) OldParts(head *Mail) []wire.PartID {
-	if !head.vetted || head.old.Parts == nil || !r.beganOld() || r.state.Joining != nil {
+	if !head.vetted || head.old.Parts == nil || !r.trust.BeganOld() || r.state.Joining != nil {
 		return nil
 	}
 	if p := r.peer(head.Sender.ID); p == nil || !r.NotUpgraded(p) {

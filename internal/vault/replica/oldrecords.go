@@ -45,7 +45,7 @@ func readSummary(k *checkpoint, chunk func(format.Hash) []byte) *legacy.Summary 
 func (r *Replica) mergeOld(checkpoints []*checkpoint, bases []records.Base, nodes []*history.Node, by judge) (*legacy.Merged, int) {
 	seals, unreadable := r.unpack(sealsAmong(nodes), by.applies)
 	in := legacy.Sources{Seals: seals, Cuts: by.oldCuts, IsNew: r.local.Graph.Holds}
-	for _, a := range r.roster.Acts {
+	for _, a := range r.trust.Roster().Acts {
 		if a.Version == legacy.Version {
 			in.Acts = append(in.Acts, a.Ref())
 		}
@@ -80,7 +80,7 @@ func (r *Replica) openOld(opener *crypt.Opener, rev *format.Revision, chunk func
 	for sealed := range parts {
 		part, err := opener.OpenInPlace(r.local.ContentContext(label, rev.Author), bytes.Clone(sealed))
 		if err != nil {
-			return nil, errors.Is(err, crypt.ErrNoKey) && (r.roster.Get(rev.Author).Paired() || r.expectsKey(sealed))
+			return nil, errors.Is(err, crypt.ErrNoKey) && (r.trust.Roster().Get(rev.Author).Paired() || r.expectsKey(sealed))
 		}
 		plain = append(plain, part...)
 	}
@@ -96,7 +96,7 @@ func (r *Replica) doubtsOld(ref format.Ref) bool {
 
 // mayBeInSealHole reports whether a revision is of version 1, and may be in a seal that is held only as a link.
 func (r *Replica) mayBeInSealHole(ref format.Ref) bool {
-	if !r.beganOld() || r.local.Graph.Holds(ref) || r.hasOld(ref) {
+	if !r.trust.BeganOld() || r.local.Graph.Holds(ref) || r.hasOld(ref) {
 		return false
 	}
 	for _, hole := range r.holes.edits {
@@ -130,13 +130,13 @@ func (r *Replica) suspicionMayLift(old *legacy.Merged) bool {
 		return false
 	}
 	recent := slices.ContainsFunc(r.sealsOutside(r.active), func(n *history.Node) bool { return r.local.Since(n.Stored) < sealPatience })
-	for _, a := range r.roster.Of(format.Remove) {
+	for _, a := range r.trust.Roster().Of(format.Remove) {
 		if p := r.peer(a.Author); a.Version == format.Version && p != nil && !r.knownAbsent(p) && !r.local.Graph.Holds(a.Ref()) {
 			return true
 		}
-		recent = recent || r.local.Since(r.acts[a.Hash].stored) < sealPatience
+		recent = recent || r.local.Since(r.trust.Get(a.Hash).Stored) < sealPatience
 	}
-	return recent && slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.NotUpgraded(p) && p.Stated.Roster != r.roster.Digest })
+	return recent && slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.NotUpgraded(p) && p.Stated.Roster != r.trust.Roster().Digest })
 }
 
 // addSummary adds to a draft checkpoint, after its snapshot, what the records have seen of version 1.

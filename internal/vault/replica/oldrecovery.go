@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"cmp"
-	"slices"
-
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/membership"
@@ -13,7 +10,7 @@ import (
 // it may have been removed since. Until such a vault has a roll, a stranger's own word for that admission is set aside.
 
 // NeedsRoll reports whether a device waits in such a vault. A peer that has not heard of the recovery would let it in.
-func (r *Replica) NeedsRoll() bool { return r.roster.Rolls() == nil && r.unapproved() != nil }
+func (r *Replica) NeedsRoll() bool { return r.trust.Roster().Rolls() == nil && r.unapproved() != nil }
 
 // setsAside reports whether the checked acts of a stranger's must wait for the owner.
 // It notes the device on which he has to decide. Those that it has paired are asked about in their turn.
@@ -25,32 +22,15 @@ func (r *Replica) setsAside(acts []*format.Revision, roster *membership.Roster) 
 	return first != nil
 }
 
-// backupRecovery returns the device from which this one descends, if a recovery made that from a backup and kept the others.
-func (r *Replica) backupRecovery() (recovered *membership.Member) {
-	r.roster.Descends(r.Self(), func(m *membership.Member) bool {
-		a := m.Admission
-		if a.Author != r.roster.Paper.ID || a.Op.Target != nil {
-			return false
-		}
-		if !slices.ContainsFunc(r.roster.Of(format.Remove), func(o *format.Revision) bool {
-			return o.Author == a.Author && slices.Contains(o.Op.Takeover, a.Hash)
-		}) {
-			recovered = m
-		}
-		return recovered != nil
-	})
-	return recovered
-}
-
 // firstUnapproved returns the first admission or approval, of some acts and those that lead to them in roster, that is the word
 // of a past which the backup lacks. It need not count: the paper key may have given its device new keys, and those do.
 func (r *Replica) firstUnapproved(acts []*format.Revision, roster *membership.Roster) *format.Revision {
-	recovered := r.backupRecovery()
+	recovered := r.trust.BackupRecovery()
 	if recovered == nil || roster.Rolls() != nil {
 		return nil
 	}
 	for _, a := range roster.LeadingTo(func(*format.Revision) bool { return false }, acts...) {
-		if !vouches(a) || r.acts[a.Hash] != nil || roster.Get(vouchedFor(a)) == nil {
+		if !vouches(a) || r.trust.Get(a.Hash) != nil || roster.Get(vouchedFor(a)) == nil {
 			continue
 		}
 		if earlier := roster.Predecessor(a); earlier != nil && names.Same(earlier.Name, a.Op.Device.Name) {
@@ -74,29 +54,18 @@ func (r *Replica) wouldHearOfRemoval(a *format.Revision, roster *membership.Rost
 		return a.Time > recovered.Admission.Time
 	}
 	sponsor = roster.Latest(sponsor, func(o *membership.Member) bool {
-		return r.roster.Get(o.ID) != nil || roster.Predecessor(o.Admission) == nil
+		return r.trust.Roster().Get(o.ID) != nil || roster.Predecessor(o.Admission) == nil
 	})
 	switch {
 	case sponsor == nil:
 		return false
-	case r.roster.Get(sponsor.ID) == nil: // It is as good as its own sponsor, but the paper key tells of nothing.
+	case r.trust.Roster().Get(sponsor.ID) == nil: // It is as good as its own sponsor, but the paper key tells of nothing.
 		return sponsor.Admission.Author != roster.Paper.ID
-	case r.cameAfter(r.roster.Get(sponsor.ID), recovered):
+	case r.trust.CameAfter(r.trust.Roster().Get(sponsor.ID), recovered):
 		return true
 	}
 	p := r.peer(sponsor.ID)
 	return p != nil && p.hasEverEchoed()
-}
-
-// cameAfter reports whether admissions alone lead from the recovered device to m. One that it has only approved has a past of its own.
-func (r *Replica) cameAfter(m, recovered *membership.Member) bool {
-	for range r.roster.Members { // Admissions could form a ring.
-		if m == nil || m == recovered {
-			break
-		}
-		m = cmp.Or(r.roster.Predecessor(m.Admission), r.roster.Get(m.Admission.Author))
-	}
-	return m == recovered
 }
 
 func (p *peerState) hasEverEchoed() bool { return p.Echoed != 0 || p.EchoedEarlier }

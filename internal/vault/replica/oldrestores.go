@@ -22,7 +22,7 @@ type unreserved struct {
 // noteUnreserved runs once, when the store of an earlier release is opened.
 func (r *Replica) noteUnreserved() {
 	seen := map[format.DeviceID]uint64{}
-	for _, id := range r.ownIdentities() {
+	for _, id := range r.trust.OwnIdentities() {
 		seq := r.local.Graph.Top(id)
 		for _, p := range r.peers {
 			if seq = min(seq, history.TopOf(p.Frontier, id)); !r.local.Graph.HoldsAll(p.Frontier) {
@@ -57,7 +57,7 @@ func (r *Replica) reserveOldRestores() error {
 	if r.state.Unreserved = nil; len(ids) == 0 {
 		return nil
 	}
-	checkpoints := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return k.pos > u.Pos && !k.Base }))
+	checkpoints := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return k.Pos > u.Pos && !k.Base }))
 	nodes := slices.DeleteFunc(r.outside(checkpoints), func(n *history.Node) bool { return n.Pos > u.Pos })
 	then, _, err := r.replay(checkpoints, nodes, r.applier())
 	if err != nil {

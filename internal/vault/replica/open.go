@@ -70,7 +70,7 @@ func (r *Replica) loadTables(foreign bool) error {
 	if err := r.load(); err != nil {
 		return err
 	}
-	if r.Self() == nil || r.Self().Paper {
+	if r.trust.Self() == nil || r.trust.Self().Paper {
 		return kv.ErrDamaged
 	}
 	r.become(r.self)
@@ -81,14 +81,11 @@ func (r *Replica) loadTables(foreign bool) error {
 // load reads every table but Meta. Signatures were checked when the data arrived.
 func (r *Replica) load() error {
 	r.local.ID = r.self.Device
-	err := r.local.Scan(kv.Acts, func(pos uint64, e *local.Entry, rev *format.Revision) error {
-		r.acts[rev.Hash] = &act{Revision: rev, pos: pos, stored: e.Stored}
-		return nil
-	})
+	err := r.trust.Load()
 	if err != nil {
 		return err
 	}
-	if r.acts[r.self.Vault] == nil {
+	if r.trust.Get(r.self.Vault) == nil {
 		return fmt.Errorf("%w: its first revision is missing", kv.ErrDamaged)
 	}
 	bodies := map[string]int{}
@@ -99,7 +96,7 @@ func (r *Replica) load() error {
 	r.local.Graph = r.emptyGraph()
 	err = errors.Join(
 		r.local.Scan(kv.Log, func(pos uint64, e *local.Entry, rev *format.Revision) error {
-			if rev.Kind.IsAct() && r.acts[rev.Hash] == nil || r.local.Graph.Add(local.NewNode(rev, pos, e)) != nil {
+			if rev.Kind.IsAct() && r.trust.Get(rev.Hash) == nil || r.local.Graph.Add(local.NewNode(rev, pos, e)) != nil {
 				return fmt.Errorf("%w: a revision is missing", kv.ErrDamaged)
 			}
 			if size, has := bodies[string(kv.PosKey(pos))]; !rev.Kind.IsAct() && (!has || e.Signed.Size()+size != e.Size) {
@@ -118,7 +115,7 @@ func (r *Replica) load() error {
 	if r.local.Graph.Head() != r.state.Head {
 		return fmt.Errorf("%w: its history does not lead to its head", kv.ErrDamaged)
 	}
-	r.secret = addressSecret(r.acts[r.self.Vault].Revision)
+	r.secret = addressSecret(r.trust.Get(r.self.Vault).Revision)
 	r.buildRoster()
 	r.local.SpareNeeded()
 	return errors.Join(r.loadRotted(), r.loadProvisional())

@@ -45,7 +45,7 @@ func (r *Replica) noteOutsider(m *Mail, roster *membership.Roster, sender *membe
 func (r *Replica) Outsiders() *format.Outsiders {
 	var seen, told []format.Digest
 	for key, at := range r.state.Outsiders {
-		if r.local.Since(at).Abs() < outsiderLife && r.roster.ByLinkKey(key, format.DeviceID{}) == nil {
+		if r.local.Since(at).Abs() < outsiderLife && r.trust.Roster().ByLinkKey(key, format.DeviceID{}) == nil {
 			seen = append(seen, outsiderName(key))
 		}
 	}

@@ -23,8 +23,8 @@ func (r *Replica) OpenPage(from *Peer, id format.Hash, page *format.Letter) (m *
 	for _, s := range m.Revisions {
 		if hash, mentioned := s.Mentioned(); mentioned {
 			hashes = append(hashes, format.MentionID(hash))
-			if m.Skipped = m.Skipped || !r.holdsAct(hash); !m.Skipped {
-				m.revisions = append(m.revisions, r.acts[hash].Revision)
+			if m.Skipped = m.Skipped || !r.trust.Holds(hash); !m.Skipped {
+				m.revisions = append(m.revisions, r.trust.Get(hash).Revision)
 			}
 			continue
 		}

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // welcome is what a newcomer needs to find and trust the other members.
@@ -16,7 +17,7 @@ type welcome struct {
 	Acts     []format.Signed // the genesis first
 	Frontier []format.Ref
 	// Intro stands in for the changes of membership that are left out of Acts, if any are.
-	Intro *introduction
+	Intro *trust.Introduction
 	// Edition is the server list in use, packed. It is empty unless the vault follows a publisher.
 	Edition []byte
 }
@@ -25,44 +26,44 @@ func welcomeContext(device format.DeviceID) format.Hash { return format.Sum("wel
 
 // Welcome returns the message that starts an admitted device, sealed to its keys.
 func (r *Replica) Welcome(id format.DeviceID) ([]byte, error) {
-	w := welcome{Frontier: r.briefFrontier()}
-	var acts []*act
-	for _, a := range r.acts {
-		if a.Kind.IsMembership() && r.holdsAct(a.Hash) {
+	w := welcome{Frontier: r.trust.BriefFrontier()}
+	var acts []*trust.Act
+	for a := range r.trust.All() {
+		if a.Kind.IsMembership() && r.trust.Holds(a.Hash) {
 			acts = append(acts, a)
 		}
 	}
-	short := len(Within(revisionsOf(acts), ActSize, welcomeLimit)) < len(acts)
+	short := len(Within(trust.RevisionsOf(acts), trust.ActSize, welcomeLimit)) < len(acts)
 	if short {
-		acts = []*act{r.acts[r.self.Vault], r.acts[r.roster.Get(id).Admission.Hash]}
+		acts = []*trust.Act{r.trust.Get(r.self.Vault), r.trust.Get(r.trust.Roster().Get(id).Admission.Hash)}
 		// By the end of its chain others can tell it that its sponsor was out, and it can check that.
-		chain, _ := r.chainEnd(r.Self(), func(*format.Revision) bool { return false }, welcomeLimit/4)
+		chain, _ := r.trust.ChainEnd(r.trust.Self(), func(*format.Revision) bool { return false }, welcomeLimit/4)
 		for _, a := range chain {
 			if a.Kind != format.Genesis {
-				acts = append(acts, r.acts[a.Hash])
+				acts = append(acts, r.trust.Get(a.Hash))
 			}
 		}
-		for _, a := range r.roster.Rolls() {
+		for _, a := range r.trust.Roster().Rolls() {
 			if !slices.Contains(chain, a) {
-				acts = append(acts, r.acts[a.Hash])
+				acts = append(acts, r.trust.Get(a.Hash))
 			}
 		}
 		if _, removal := r.Rendezvous(); removal != nil {
-			acts = append(acts, r.acts[removal.Hash])
+			acts = append(acts, r.trust.Get(removal.Hash))
 		}
 	}
 	if named, lists := r.ServerLists(1); lists != nil {
-		acts = append(acts, r.acts[named[0].Hash])
+		acts = append(acts, r.trust.Get(named[0].Hash))
 		for _, s := range lists[0].Mailboxes {
-			if a := r.evidence(s.Key); a != nil && ActSize(a) < InlineLimit {
-				acts = append(acts, r.acts[a.Hash])
+			if a := r.trust.Evidence(s.Key); a != nil && trust.ActSize(a) < InlineLimit {
+				acts = append(acts, r.trust.Get(a.Hash))
 			}
 		}
 	}
 	if short {
-		w.Intro = r.introduction(acts)
+		w.Intro = r.trust.Introduce(acts)
 	}
-	slices.SortFunc(acts, byArrival)
+	slices.SortFunc(acts, trust.ByArrival)
 	w.Edition = r.packedEdition(editionID(r.editionSerial(), 0))
 	for _, a := range acts {
 		w.Acts = append(w.Acts, a.Raw)
@@ -71,7 +72,7 @@ func (r *Replica) Welcome(id format.DeviceID) ([]byte, error) {
 	if len(data) > wire.MaxData-PartOverhead {
 		return nil, errors.New("the server list and the last removal are too large to pair a device: set a shorter list")
 	}
-	return r.cfg.Seal(r.roster.Get(id).Identity, welcomeContext(id), data)
+	return r.cfg.Seal(r.trust.Roster().Get(id).Identity, welcomeContext(id), data)
 }
 
 var errWelcome = errors.New("the inviting device's answer does not match the code")
@@ -98,13 +99,13 @@ func (r *Replica) Join(d *crypt.Device, wrapped crypt.Wrapped, hint format.Vault
 	if err != nil {
 		return err
 	}
-	if !w.Intro.valid() {
+	if !w.Intro.Valid() {
 		return errWelcome
 	}
 	r.self.Vault, r.link, r.state.Joining = genesis.Hash, d.Link, w.Frontier
 	r.local.Vault = genesis.Hash
 	r.setIntroduction(w.Intro)
-	if err := r.audit(append([]*format.Revision{genesis}, acts...), r.intro.vouched()...); err != nil {
+	if err := r.audit(append([]*format.Revision{genesis}, acts...), r.trust.Introduction().Vouched()...); err != nil {
 		return err
 	}
 	if genesis.Hash.Hint() != hint || slices.ContainsFunc(acts, func(rev *format.Revision) bool { return !rev.Whole() }) {
@@ -115,11 +116,11 @@ func (r *Replica) Join(d *crypt.Device, wrapped crypt.Wrapped, hint format.Vault
 		r.storeAct(rev)
 	}
 	r.buildRoster()
-	if r.vouchForRecoveries(); !r.roster.Get(d.Identity.ID()).Paired() {
+	if r.vouchForRecoveries(); !r.trust.Roster().Get(d.Identity.ID()).Paired() {
 		return errWelcome
 	}
 	r.adoptIdentity(d, wrapped)
-	r.confirm(hashesOfAll(r.roster.Of(format.Remove))...)
+	r.confirm(trust.HashesOfAll(r.trust.Roster().Of(format.Remove))...)
 	if list, err := unpackList(w.Edition); err == nil {
 		_ = r.TakeEdition(list) // It may be the pinned one itself.
 	}
@@ -134,7 +135,7 @@ func (r *Replica) SponsorWaitLeft() time.Duration {
 	if r.state.Joining == nil {
 		return 0
 	}
-	sponsor := r.peer(r.Self().Admission.Author)
+	sponsor := r.peer(r.trust.Self().Admission.Author)
 	if sponsor == nil {
 		return 0
 	}
@@ -144,7 +145,7 @@ func (r *Replica) SponsorWaitLeft() time.Duration {
 // arrived reports whether a newcomer holds all that its sponsor did, or all that is left of it.
 // Any answer from the sponsor is later than the welcome, and shows less only after a restore.
 func (r *Replica) arrived() bool {
-	if r.intro != nil {
+	if r.trust.Introduction() != nil {
 		return false
 	}
 	return r.local.Graph.HoldsAll(r.state.Joining) || slices.ContainsFunc(r.sources(), r.isLevelWith)
@@ -152,7 +153,7 @@ func (r *Replica) arrived() bool {
 
 // sources returns the peers by which a newcomer judges whether it has all that it can get.
 func (r *Replica) sources() []*Peer {
-	if sponsor := r.peer(r.Self().Admission.Author); sponsor != nil && r.local.Since(sponsor.Arrived) < sponsorWait {
+	if sponsor := r.peer(r.trust.Self().Admission.Author); sponsor != nil && r.local.Since(sponsor.Arrived) < sponsorWait {
 		return []*Peer{sponsor}
 	}
 	return r.peers // Its sponsor is out or gone, and may have taken the rest with it.

@@ -1,6 +1,9 @@
 package replica
 
-import "keystead.example/keystead/internal/proto/format"
+import (
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/trust"
+)
 
 // WriteCheckpointOverParts signs a checkpoint of all that is held, hidden parts too, as the second release does.
 func (r *Replica) WriteCheckpointOverParts() error {
@@ -10,7 +13,7 @@ func (r *Replica) WriteCheckpointOverParts() error {
 // WriteCheckpointBlaming signs a checkpoint that puts all its purges down to one edit.
 func (r *Replica) WriteCheckpointBlaming(edit format.Ref) error {
 	return r.writeAltered(func(op *format.Op) {
-		told := (&checkpoint{act: &act{Revision: &format.Revision{Header: format.Header{Op: op}}}}).toldPurges()
+		told := (&checkpoint{Act: &trust.Act{Revision: &format.Revision{Header: format.Header{Op: op}}}}).toldPurges()
 		for i := range told {
 			told[i].Ref = edit
 		}

@@ -54,7 +54,7 @@ func (r *Replica) Peers() []*Peer { return r.peers }
 // listPeers brings the peers in line with the roster.
 func (r *Replica) listPeers() {
 	var peers, admitted []*Peer
-	for _, m := range r.roster.Members {
+	for _, m := range r.trust.Roster().Members {
 		if !m.Paired() || m.Paper || m.ID == r.local.ID || !r.heeds(m) {
 			continue
 		}
@@ -65,7 +65,7 @@ func (r *Replica) listPeers() {
 				admitted = append(admitted, p)
 			}
 		}
-		if p.Member = m; p.incomplete && r.Complete(p.Stated) {
+		if p.Member = m; p.incomplete && r.trust.Complete(p.Stated) {
 			p.Frontier, p.standing, p.incomplete = r.legibleTips(p.Stated), standing{}, false
 		}
 		peers = append(peers, p)
@@ -105,11 +105,11 @@ func (r *Replica) peer(id format.DeviceID) *Peer {
 
 // Two different sets of acts are reconciled by the smaller side fetching first.
 func (r *Replica) lacksActsOf(p *Peer) bool {
-	return p.Stated.Roster != r.roster.Digest && int(p.Stated.Acts) >= len(r.acts)
+	return p.Stated.Roster != r.trust.Roster().Digest && int(p.Stated.Acts) >= r.trust.Count()
 }
 
 func (r *Replica) hasActsFor(p *Peer) bool {
-	return p.Stated.Roster != r.roster.Digest && int(p.Stated.Acts) <= len(r.acts)
+	return p.Stated.Roster != r.trust.Roster().Digest && int(p.Stated.Acts) <= r.trust.Count()
 }
 
 // standing is how a peer's history compares with this device's, as of a statement and a change here.
@@ -154,11 +154,11 @@ func (r *Replica) HasAnythingFor(p *Peer) bool {
 
 // Confirmed reports whether the peer's statement shows that it holds an act.
 func (r *Replica) Confirmed(p *Peer, a *format.Revision) bool {
-	if p.Stated.Roster == r.roster.Digest {
+	if p.Stated.Roster == r.trust.Roster().Digest {
 		return true
 	}
 	if a.Version < format.Version {
-		return r.acts[a.Hash].pos <= p.OldActs
+		return r.trust.Get(a.Hash).Pos <= p.OldActs
 	}
 	return r.local.Graph.Cover(a.Author, p.Frontier, history.Likely).HasRef(a.Ref())
 }

@@ -31,7 +31,7 @@ func (r *Replica) loadProvisional() error {
 	if data == nil {
 		return err
 	}
-	unknown := func(t format.Ref) bool { return r.roster.Get(t.Author) == nil }
+	unknown := func(t format.Ref) bool { return r.trust.Roster().Get(t.Author) == nil }
 	if format.DecodeStored(data, &r.provisional) != nil || slices.ContainsFunc(r.provisional, unknown) {
 		return kv.ErrDamaged
 	}
@@ -40,35 +40,19 @@ func (r *Replica) loadProvisional() error {
 
 // beginProvisional notes the tips of the devices that have been removed since an earlier roster.
 func (r *Replica) beginProvisional(before *membership.Roster) {
-	for _, m := range r.roster.Members {
+	for _, m := range r.trust.Roster().Members {
 		if m.Removals == nil || m.ID == r.local.ID || !before.Get(m.ID).Paired() || r.state.Joining != nil {
 			continue
 		}
-		if slices.ContainsFunc(r.local.Graph.Tips(m.ID), r.awaitsCut) {
+		if slices.ContainsFunc(r.local.Graph.Tips(m.ID), r.trust.AwaitsCut) {
 			r.setProvisional(append(r.provisional, r.local.Graph.Tips(m.ID)...))
 		}
 	}
 }
 
-// awaitsCut reports whether a revision is not kept, and each bound that leaves it out has a tip
-// which may yet turn out to follow all that is held of its author.
-func (r *Replica) awaitsCut(ref format.Ref) (awaits bool) {
-	for _, b := range r.roster.Get(ref.Author).Bounds {
-		if r.local.Graph.Under(r.allowedBy(b)).Has(ref) {
-			continue
-		}
-		// Where the removal names another revision with its number, it is on a branch that the cut leaves out.
-		beside := slices.ContainsFunc(b.Below, func(t format.Ref) bool { return t.Seq == ref.Seq })
-		if awaits = !beside && history.TopOf(b.Tips, ref.Author) > r.local.Graph.Top(ref.Author); !awaits {
-			break
-		}
-	}
-	return awaits
-}
-
 // isDecided reports whether a provisional tip need wait no longer: it is kept, or the cut's tip has come or will not.
 func (r *Replica) isDecided(provisional format.Ref) bool {
-	if !r.awaitsCut(provisional) {
+	if !r.trust.AwaitsCut(provisional) {
 		return true
 	}
 	sources := r.peersThat(r.MustFetchFrom)

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
@@ -40,7 +39,7 @@ func (r *Replica) lookUnderStalled() {
 
 // isComing reports whether the rest of a checkpoint is still expected.
 func (r *Replica) isComing(k *checkpoint) bool {
-	return r.local.Since(k.stored).Abs() <= PurgePatience || r.speaks(r.peer(k.Author)) || slices.Contains(r.aside.checkpoints, k)
+	return r.local.Since(k.Stored).Abs() <= PurgePatience || r.speaks(r.peer(k.Author)) || slices.Contains(r.aside.checkpoints, k)
 }
 
 func (r *Replica) speaks(p *Peer) bool {
@@ -84,7 +83,7 @@ func (r *Replica) mustJoin() bool {
 		return false
 	}
 	first := slices.MinFunc(r.active, func(a, b *checkpoint) int { return a.Hash.Compare(b.Hash) })
-	return first.Author == r.local.ID || r.local.Since(r.active[len(r.active)-1].stored) > PurgePatience
+	return first.Author == r.local.ID || r.local.Since(r.active[len(r.active)-1].Stored) > PurgePatience
 }
 
 // purgesKey holds a PurgeNote for each purge in the attic.
@@ -124,7 +123,7 @@ type PurgeNote struct {
 // Purges lists the purges in the store and the attic that are not final, newest first.
 func (r *Replica) Purges() ([]PurgeNote, error) {
 	if r.author == nil {
-		return nil, findings.ErrLocked
+		return nil, ErrLocked
 	}
 	r.review()
 	all := append(r.erasedPurges(), r.storedPurges(r.local.Graph.Under(r.local.Graph.Frontier()), r.usable)...)
@@ -140,7 +139,7 @@ func (r *Replica) inheritPurges(old *Replica) {
 	// This store has no history yet, so only their numbers can be compared. A purge by keys that the vault
 	// has never heard of is handed over as a copy, and that is listed if it applies.
 	notes = slices.DeleteFunc(notes, func(note PurgeNote) bool {
-		n, author := old.local.Graph.Get(note.Rev), r.roster.Get(note.Author)
+		n, author := old.local.Graph.Get(note.Rev), r.trust.Roster().Get(note.Author)
 		past := func(b *membership.Bound) bool { return n.Seq > history.TopOf(b.Tips, n.Author) }
 		return n != nil && (author == nil || n.Local && !author.Paired() && slices.ContainsFunc(author.Bounds, past))
 	})
@@ -210,8 +209,8 @@ func (r *Replica) otherEditorsUnder(k *checkpoint) []format.Ref {
 }
 
 func (r *Replica) hadValuesBefore(k *checkpoint) bool {
-	return slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return earlier.pos < k.pos }) ||
-		slices.ContainsFunc(r.local.Graph.Log(), func(n *history.Node) bool { return n.Pos < k.pos && n.Kind.HasValues() })
+	return slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return earlier.Pos < k.Pos }) ||
+		slices.ContainsFunc(r.local.Graph.Log(), func(n *history.Node) bool { return n.Pos < k.Pos && n.Kind.HasValues() })
 }
 
 // notePurges remembers the purges that are about to be erased to a checkpoint.

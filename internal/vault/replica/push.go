@@ -8,9 +8,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // This file says what a push holds, and what a pushed letter may do. A push service is one more untrusted
@@ -18,7 +18,7 @@ import (
 
 // subscribeAllowance keeps an app that subscribes too often from using up what its link key may sign,
 // which keeps and evidence need.
-const subscribeAllowance = linkAllowance / 4
+const subscribeAllowance = trust.LinkAllowance / 4
 
 var (
 	errNotRefilled = errors.New("this device was restored, and must sync with another first")
@@ -27,19 +27,19 @@ var (
 
 // Subscription returns a device's latest Subscribe act, or nil if it has none in force.
 func (r *Replica) Subscription(id format.DeviceID) (latest *format.Revision) {
-	for _, a := range r.roster.Acts {
+	for _, a := range r.trust.Roster().Acts {
 		if a.Kind == format.Subscribe && a.Author == id && (latest == nil || a.Seq > latest.Seq) {
 			latest = a
 		}
 	}
-	if latest == nil || len(latest.Raw.Body) == 0 || !r.roster.Get(id).Paired() {
+	if latest == nil || len(latest.Raw.Body) == 0 || !r.trust.Roster().Get(id).Paired() {
 		return nil
 	}
 	return latest
 }
 
 // Removals counts the removals in the vault. A subscription from before one is known to a removed device.
-func (r *Replica) Removals() uint64 { return uint64(len(r.roster.Of(format.Remove))) }
+func (r *Replica) Removals() uint64 { return uint64(len(r.trust.Roster().Of(format.Remove))) }
 
 // PushSecret returns the secret behind the keys of a subscription that is made after some removals.
 func (r *Replica) PushSecret(removals uint64) crypt.Secret {
@@ -52,10 +52,10 @@ func (r *Replica) Subscribe(body []byte, removals uint64) error {
 	r.Tick()
 	last := r.Subscription(r.local.ID)
 	switch {
-	case !r.Self().Paired():
-		return findings.ErrNotPaired
+	case !r.trust.Self().Paired():
+		return ErrNotPaired
 	case r.state.Joining != nil:
-		return findings.ErrJoining
+		return ErrJoining
 	case last == nil && len(body) == 0:
 		return nil
 	case last != nil && bytes.Equal(last.Raw.Body, body) && last.Op.Generation == removals:
@@ -64,9 +64,9 @@ func (r *Replica) Subscribe(body []byte, removals uint64) error {
 		return errNotRefilled // What it signed now would fork its chain.
 	}
 	used := len(body)
-	for _, a := range r.roster.Of(format.Subscribe) {
+	for _, a := range r.trust.Roster().Of(format.Subscribe) {
 		if a.Author == r.local.ID {
-			used += ActSize(a)
+			used += trust.ActSize(a)
 		}
 	}
 	if len(body) > 0 && used > subscribeAllowance {
@@ -79,7 +79,7 @@ func (r *Replica) Subscribe(body []byte, removals uint64) error {
 // NewsFor names the latest revision written on this device that a peer has not acknowledged and is worth waking
 // it for, or returns 0. That includes what the paper key or an earlier identity has signed here.
 func (r *Replica) NewsFor(p *Peer) uint64 {
-	if !r.Self().Paired() {
+	if !r.trust.Self().Paired() {
 		return 0
 	}
 	if news := r.latestNews(p, true); news != 0 || !r.lacksOwnAttachments(p) {
@@ -90,7 +90,7 @@ func (r *Replica) NewsFor(p *Peer) uint64 {
 
 // OthersNewsFor is NewsFor for what other devices have written.
 func (r *Replica) OthersNewsFor(p *Peer) uint64 {
-	if !r.Self().Paired() {
+	if !r.trust.Self().Paired() {
 		return 0
 	}
 	return r.latestNews(p, false)

@@ -5,21 +5,21 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // PlanRecovery says what Recover would do to the other devices, if the new one had some name.
 func (r *Replica) PlanRecovery(name string, keepOthers bool, keep ...format.DeviceID) (plan RollPlan, err error) {
-	signer := r.Self()
+	signer := r.trust.Self()
 	if r.backup {
 		signer = nil // The device that wrote a backup may still be in use.
 	}
 	if keepOthers {
 		return r.planRoll(keep, signer, nil, name)
 	}
-	for _, m := range r.roster.Members {
+	for _, m := range r.trust.Roster().Members {
 		if !m.Paper && m != signer && m.Standing() != membership.Removed {
 			plan.Leave = append(plan.Leave, m)
 		}
@@ -42,7 +42,7 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 		return err
 	}
 	if r.state.Joining != nil && !r.giveUpJoining() {
-		return findings.ErrJoining
+		return ErrJoining
 	}
 	opening := r.openingKeys()
 	err = r.takeOver(w, d, wrapped, plan, keepOthers)
@@ -61,22 +61,22 @@ func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, pla
 		r.state.Purge = r.state.Pos
 	}
 	r.unlocked = unlocked{keys: keys.NewRing(r.self.Vault, nil)}
-	r.keys.OpenGrants(r.roster, w.id, w.author)
+	r.keys.OpenGrants(r.trust.Roster(), w.id, w.author)
 	old, admission, call := r.local.ID, new(format.Op), membership.Call{}
 	if !r.backup {
-		call.Own = r.ownIdentities()
+		call.Own = r.trust.OwnIdentities()
 	}
-	if keepOthers && !r.backup && r.Self().Paired() {
+	if keepOthers && !r.backup && r.trust.Self().Paired() {
 		admission.Target, call.Was = new(old), call.Own
 	}
-	paired := idsOf(slices.DeleteFunc(slices.Clone(r.roster.Members), func(m *membership.Member) bool { return !m.Paired() || m.Paper }))
+	paired := trust.IdsOf(slices.DeleteFunc(slices.Clone(r.trust.Roster().Members), func(m *membership.Member) bool { return !m.Paired() || m.Paper }))
 	if err := r.succeed(w, d, wrapped, admission); err != nil {
 		return err
 	}
 	r.sealBackup()
 	// It hands over as an unlock would have. After the removals, the folder's earlier store would pass for a thief's.
 	// An earlier roll does not have the new keys, so they then need one of their own for that.
-	if r.carriedEdits != nil && !r.Self().Paired() {
+	if r.carriedEdits != nil && !r.trust.Self().Paired() {
 		if err := r.signRoll(w, membership.Call{Members: append(paired[:min(len(paired), format.MaxPaired-1)], r.local.ID)}); err != nil {
 			return err
 		}

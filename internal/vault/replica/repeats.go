@@ -17,18 +17,18 @@ func (r *Replica) announceRepeats(before *membership.Roster) {
 		stood[a.Hash] = !before.Void(a)
 	}
 	fresh := func(a *format.Revision) bool {
-		return a.Kind == format.Remove && a.Op.Repeats != nil && !stood[a.Hash] && !r.roster.Void(a)
+		return a.Kind == format.Remove && a.Op.Repeats != nil && !stood[a.Hash] && !r.trust.Roster().Void(a)
 	}
-	if r.state.Joining != nil || !slices.ContainsFunc(r.roster.Acts, fresh) {
+	if r.state.Joining != nil || !slices.ContainsFunc(r.trust.Roster().Acts, fresh) {
 		return
 	}
-	without := r.rosterOf(slices.DeleteFunc(slices.Clone(r.roster.Acts), fresh))
-	if !slices.ContainsFunc(without.Members, func(m *membership.Member) bool { return m.Paired() && !r.roster.Get(m.ID).Paired() }) {
+	without := r.trust.RosterOf(slices.DeleteFunc(slices.Clone(r.trust.Roster().Acts), fresh))
+	if !slices.ContainsFunc(without.Members, func(m *membership.Member) bool { return m.Paired() && !r.trust.Roster().Get(m.ID).Paired() }) {
 		return
 	}
-	for _, a := range r.roster.Acts {
+	for _, a := range r.trust.Roster().Acts {
 		if fresh(a) {
-			r.announceRemoval(a)
+			r.trust.AnnounceRemoval(a)
 		}
 	}
 }

@@ -9,6 +9,7 @@
 package replica
 
 import (
+	"errors"
 	"io"
 	"time"
 
@@ -20,10 +21,20 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Errors that callers can tell apart.
+var (
+	ErrLocked    = errors.New("the vault is locked")
+	ErrNotPaired = errors.New("this device is no longer paired")
+	ErrJoining   = errors.New("this device has not received the whole vault yet")
+	ErrNotFound  = records.ErrNotFound
 )
 
 // Config is everything that a Replica takes from outside.
@@ -86,15 +97,12 @@ type Replica struct {
 	copyWatch
 
 	changes      uint64 // counts changes to what is held
-	acts         map[format.Hash]*act
+	trust        *trust.Acts
 	unenacted    []*format.Revision
 	provisional  []format.Ref // see provisional.go
 	carriedEdits []carriedEdit
-	roster       *membership.Roster
-	signers      signers // the roster's, and those that unenacted admits
 	grants       keys.Grants
 	onPaper      map[format.KeyID]bool // the answer of paperKeys
-	intro        *introduction         // nil unless the device is joining from a short welcome
 	peers        []*Peer
 	hints        []format.Ref
 	findings     *findings.List
@@ -114,7 +122,16 @@ type Replica struct {
 	oldLine        []byte // the value of oldFinalKey
 	savedAge       int64
 
-	old oldHistory
+	old    oldHistory
+	sealed struct {
+		reader  *legacy.Reader
+		seals   map[format.Hash]sealChunks
+		members map[format.DeviceID]bool
+		roster  *membership.Roster
+		urgent  map[format.Hash]bool
+	}
+	traced   *traced
+	readMore map[[2]format.Hash]bool
 
 	chunks          *chunks.Set
 	awaitedEditions []format.Hash // the missing chunks that are server lists
@@ -156,8 +173,9 @@ func New(cfg Config) *Replica {
 		cfg.SpineSpan = history.Span
 	}
 	store := local.New(cfg.Disk)
-	r := &Replica{cfg: cfg, local: store, tx: store.Tx, chunks: store.Chunks, acts: map[format.Hash]*act{}}
+	r := &Replica{cfg: cfg, local: store, tx: store.Tx, chunks: store.Chunks}
 	r.findings = findings.NewList(store)
+	r.trust = trust.NewActs(store, r.findings)
 	r.state.makeMaps()
 	r.tx.Mark(txn.Statement | txn.Upkeep)
 	r.aside.hurried = true // One that is only read, such as a backup's, has no driver.
@@ -205,11 +223,8 @@ func (r *Replica) Vault() format.Hash { return r.self.Vault }
 // ID returns this device's ID.
 func (r *Replica) ID() format.DeviceID { return r.local.ID }
 
-// Self returns this device as a member.
-func (r *Replica) Self() *membership.Member { return r.roster.Get(r.local.ID) }
-
 // Roster returns the current membership. It is never changed in place.
-func (r *Replica) Roster() *membership.Roster { return r.roster }
+func (r *Replica) Roster() *membership.Roster { return r.trust.Roster() }
 
 // Graph returns the stored history, for reading.
 func (r *Replica) Graph() *history.Graph { return r.local.Graph }

@@ -77,7 +77,7 @@ func (r *Replica) checkpointApplies(k *checkpoint, applies func(format.Ref) bool
 	if !applies(k.Ref()) || !r.oldStillApplies(k) {
 		return false
 	}
-	return !slices.ContainsFunc(r.lastRoster().Members, func(m *membership.Member) bool {
+	return !slices.ContainsFunc(r.trust.LastRoster().Members, func(m *membership.Member) bool {
 		return !m.Paired() && m.ID != r.local.ID && r.local.Graph.ContentBetween(m.ID, r.appliesUpTo(m), k.applied(m.ID))
 	})
 }
@@ -119,7 +119,7 @@ func (r *Replica) proveFromHistory(k *checkpoint) {
 // crossGap takes in a checkpoint whose set this device lacks some of, because a peer has erased that. The set
 // is proved, but the snapshot is its author's word. Nothing that is stored here is erased for it yet.
 func (r *Replica) crossGap(k *checkpoint) {
-	if slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return r.roster.Get(t.Author) == nil }) {
+	if slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return r.trust.Roster().Get(t.Author) == nil }) {
 		return // An admission has yet to arrive.
 	}
 	spine, links, err := history.ReadSpine(k.Parents, r.cfg.SpineSpan, k.spineChunks(), r.local.ReadChunk)
@@ -169,7 +169,7 @@ func (r *Replica) parentsSigned(k *checkpoint, links *history.Graph) bool {
 			continue
 		}
 		link, _ := links.Link(t)
-		if !r.roster.Get(t.Author).KeyFor(link.Imprint.Kind()).Signed(t.Hash, k.Op.Signatures[i]) {
+		if !r.trust.Roster().Get(t.Author).KeyFor(link.Imprint.Kind()).Signed(t.Hash, k.Op.Signatures[i]) {
 			return false
 		}
 	}

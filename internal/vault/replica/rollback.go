@@ -31,7 +31,7 @@ const (
 
 // metCounter notes a counter that this device's key is proved to have signed, in a statement that it did not make.
 func (r *Replica) metCounter(counter uint64) {
-	if counter <= r.renewedUpTo() {
+	if counter <= r.trust.RenewedUpTo() {
 		r.pass(counter)
 		r.cfg.Observer.RolledBack(false)
 		return
@@ -81,7 +81,7 @@ func (r *Replica) refills(p *Peer) bool { return p.refills || p.Echoed >= r.stat
 // noteNewcomer notes a device that this one has just paired, unless its folder was that of a peer which may hold the past.
 func (r *Replica) noteNewcomer(id format.DeviceID) {
 	returns := func(p *Peer) bool {
-		return slices.Contains(r.roster.Get(id).Admission.Op.Was, p.ID) && r.mayHoldPast(p)
+		return slices.Contains(r.trust.Roster().Get(id).Admission.Op.Was, p.ID) && r.mayHoldPast(p)
 	}
 	if r.IsRestored() && !slices.ContainsFunc(r.peers, returns) {
 		r.state.Newcomers = append(r.state.Newcomers, id)
@@ -92,20 +92,15 @@ func (r *Replica) noteNewcomer(id format.DeviceID) {
 // mayHoldPast reports whether a peer had another source than this restored device: it is no newcomer, and descends from none.
 func (r *Replica) mayHoldPast(p *Peer) bool {
 	m := p.Member
-	for range r.roster.Members { // The founder admits itself.
+	for range r.trust.Roster().Members { // The founder admits itself.
 		if slices.Contains(r.state.Newcomers, m.ID) {
 			return false
 		}
-		if m = r.sourceOf(m); m == nil {
+		if m = r.trust.SourceOf(m); m == nil {
 			break
 		}
 	}
 	return true
-}
-
-// sourceOf returns the device from which a member got the vault: its folder's earlier keys, or else its sponsor.
-func (r *Replica) sourceOf(m *membership.Member) *membership.Member {
-	return cmp.Or(r.roster.Predecessor(m.Admission), r.roster.Get(m.Admission.Author))
 }
 
 // CatchUp ends the state of being restored, once the device has reached the fresh frontier of a peer
@@ -128,7 +123,7 @@ func (r *Replica) CatchUp() {
 // KnowsOnlyRestoredSponsor reports whether all that this device holds may have come from a sponsor, or one of that one's,
 // which is not refilled yet. Of the other devices, only the earliest cannot have been paired since the restore.
 func (r *Replica) KnowsOnlyRestoredSponsor() bool {
-	return r.roster.Descends(r.Self(), func(m *membership.Member) bool {
+	return r.trust.Roster().Descends(r.trust.Self(), func(m *membership.Member) bool {
 		sponsor := r.peer(m.ID)
 		if sponsor == nil || !sponsor.Stated.Restored || sponsor.knownBeforeRestore() {
 			return false
@@ -145,7 +140,7 @@ func (p *Peer) knownBeforeRestore() bool { return p.TwinAt != 0 || p.Deposited }
 
 // Outrun notes a counter that this device's own key has signed, in a deposit that it did not make.
 func (r *Replica) Outrun(counter uint64) {
-	if signs := &r.state.Copy; signs.Leap != 0 && counter >= signs.Leap && counter > r.renewedUpTo() {
+	if signs := &r.state.Copy; signs.Leap != 0 && counter >= signs.Leap && counter > r.trust.RenewedUpTo() {
 		// The other copy is running. In one slot, whichever wrote last would hide the other's edits.
 		dice := crypt.NewSecret(r.cfg.Rand)
 		signs.Lane = (signs.Lane + 1 + dice[0]%(slotLanes-1)) % slotLanes
@@ -205,7 +200,7 @@ func (r *Replica) heed(head format.Hash, counter uint64) {
 // CompareTenant checks the store against the device that last used its folder. A store made in
 // that one's place, by renewing, recovering or pairing again, knows of it; an older one does not.
 func (r *Replica) CompareTenant(last format.DeviceID) {
-	if r.roster.Get(last) == nil && r.state.Joining == nil {
+	if r.trust.Roster().Get(last) == nil && r.state.Joining == nil {
 		r.swappedBack(0)
 	}
 }

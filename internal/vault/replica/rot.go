@@ -173,7 +173,7 @@ func (r *Replica) remakeBlock(b history.Block) {
 
 // readAtStart lists the chunks that a start may read. They are checked first, since rot that failed every start could never be noted.
 func (r *Replica) readAtStart() (chunks []format.Hash) {
-	tracesLineage := r.beganOld() && slices.ContainsFunc(r.roster.Members, func(m *membership.Member) bool { return !m.Paired() })
+	tracesLineage := r.trust.BeganOld() && slices.ContainsFunc(r.trust.Roster().Members, func(m *membership.Member) bool { return !m.Paired() })
 	for _, k := range r.checkpoints {
 		chunks = slices.Concat(chunks, k.indexChunks(), k.summaryChunks())
 	}

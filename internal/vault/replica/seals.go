@@ -9,7 +9,6 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
-	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -23,49 +22,22 @@ type oldHistory struct {
 	mark *kv.Mark
 	// merged is what went into the records.
 	merged *legacy.Merged
-
-	reader   *legacy.Reader
-	seals    map[format.Hash]sealChunks
-	members  map[format.DeviceID]bool // those that version 1 admitted, as of roster
-	roster   *membership.Roster
-	traced   *traced
-	urgent   map[format.Hash]bool    // the answers of urgentInSeal
-	readMore map[[2]format.Hash]bool // the answers of readSealsMissedBy
 }
 
 // sealChunks are a seal's chunks. The records wait for the essential ones: the pack and the snapshots.
 type sealChunks struct{ pack, essential, attachments []format.Hash }
 
-// beganOld reports whether version 1 made the vault.
-func (r *Replica) beganOld() bool { return r.acts[r.self.Vault].Version == legacy.Version }
-
 // admittedOld reports whether version 1 admitted a device. No other can have written anything of that version.
 func (r *Replica) admittedOld(id format.DeviceID) bool {
-	if r.old.roster != r.roster {
-		r.old.roster, r.old.members = r.roster, map[format.DeviceID]bool{}
-		for _, a := range r.roster.Acts {
+	if r.sealed.roster != r.trust.Roster() {
+		r.sealed.roster, r.sealed.members = r.trust.Roster(), map[format.DeviceID]bool{}
+		for _, a := range r.trust.Roster().Acts {
 			if a.Version == legacy.Version && (a.Kind == format.Genesis || a.Kind == format.Admit) {
-				r.old.members[a.Op.Device.ID()], r.old.members[r.roster.Paper.ID] = true, true
+				r.sealed.members[a.Op.Device.ID()], r.sealed.members[r.trust.Roster().Paper.ID] = true, true
 			}
 		}
 	}
-	return r.old.members[id]
-}
-
-var errSeal = errors.New("a seal where no more can be")
-
-// checkSeal says why a device may not sign one more seal.
-func (r *Replica) checkSeal(signer format.DeviceID) error {
-	count := 0
-	for l := range r.local.Graph.Between(signer, nil, r.local.Graph.Tips(signer)) {
-		if l.Imprint.Kind() == format.Seal {
-			count++
-		}
-	}
-	if !r.beganOld() || count >= format.MaxSeals {
-		return errSeal
-	}
-	return nil
+	return r.sealed.members[id]
 }
 
 // sealLoose signs what is loose, if anything is, and returns the last seal.
@@ -102,7 +74,7 @@ func sealsAmong(nodes []*history.Node) (seals []*history.Node) {
 }
 
 func (r *Replica) chunksOfSeal(n *history.Node) sealChunks {
-	chunks, ok := r.old.seals[n.Hash]
+	chunks, ok := r.sealed.seals[n.Hash]
 	if ok {
 		return chunks
 	}
@@ -110,12 +82,12 @@ func (r *Replica) chunksOfSeal(n *history.Node) sealChunks {
 	if r.tx.Fail(err); err != nil {
 		return chunks
 	}
-	if r.old.seals == nil {
-		r.old.seals = map[format.Hash]sealChunks{}
+	if r.sealed.seals == nil {
+		r.sealed.seals = map[format.Hash]sealChunks{}
 	}
 	essential := rev.Op.Packed + rev.Op.Snapshot
-	r.old.seals[n.Hash] = sealChunks{n.Chunks[:rev.Op.Packed], n.Chunks[:essential], n.Chunks[essential:]}
-	return r.old.seals[n.Hash]
+	r.sealed.seals[n.Hash] = sealChunks{n.Chunks[:rev.Op.Packed], n.Chunks[:essential], n.Chunks[essential:]}
+	return r.sealed.seals[n.Hash]
 }
 
 // inSeal reports whether a missing chunk is one that the records wait for.
@@ -129,7 +101,7 @@ func (r *Replica) inSeal(h format.Hash) bool {
 func (r *Replica) sealsChanged() {
 	r.dropRecords()
 	r.tx.Mark(txn.Records | txn.Upkeep)
-	r.old.urgent = nil
+	r.sealed.urgent = nil
 	r.retryChecks()
 }
 
@@ -162,15 +134,15 @@ func (r *Replica) awaitedSeals() (count int) {
 }
 
 func (r *Replica) sealReader() *legacy.Reader {
-	if r.old.reader == nil {
-		r.old.reader = &legacy.Reader{Vault: r.self.Vault, Identity: func(id format.DeviceID) *format.Identity {
+	if r.sealed.reader == nil {
+		r.sealed.reader = &legacy.Reader{Vault: r.self.Vault, Identity: func(id format.DeviceID) *format.Identity {
 			if !r.admittedOld(id) {
 				return nil
 			}
-			return r.roster.Get(id).Identity
+			return r.trust.Roster().Get(id).Identity
 		}}
 	}
-	return r.old.reader
+	return r.sealed.reader
 }
 
 // unpack returns the contents of those seals that are whole and genuine, and counts those that may yet be.
@@ -184,7 +156,7 @@ func (r *Replica) unpack(nodes []*history.Node, applies func(format.Ref) bool) (
 			continue
 		}
 		seal, err := r.sealReader().Unpack(contentsOf(chunks.pack, r.local.ReadChunk), n.Local && !r.backup)
-		otherActs := func(p *Peer) bool { return p.Statement != nil && p.Stated.Roster != r.roster.Digest }
+		otherActs := func(p *Peer) bool { return p.Statement != nil && p.Stated.Roster != r.trust.Roster().Digest }
 		switch {
 		case errors.Is(err, legacy.ErrUnknownAuthor) && slices.ContainsFunc(r.peers, otherActs):
 			awaited++

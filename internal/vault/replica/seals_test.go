@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // signOld signs a revision of version 1.
@@ -41,12 +42,12 @@ func (f *folder) sealFor(to *folder, revisions ...*format.Revision) error {
 	f.old.loose = legacy.Seal{Revisions: revisions}
 	chunks := f.old.loose.Pack()
 	seal := f.local.Graph.Get(f.sealLoose().Hash)
-	return f.tell(to, &format.Letter{Revisions: []format.Signed{f.signed(seal)}, Chunks: chunks})
+	return f.tell(to, &format.Letter{Revisions: []format.Signed{f.trust.Signed(seal)}, Chunks: chunks})
 }
 
 func (f *folder) oldEdit(path, value string, sign func(format.Hash) format.Signature) *format.Revision {
 	body := f.Replica.keys.Seal(f.cfg.Rand, *f.writeKey, f.local.ContentContext("body", f.local.ID), f.draft(path, value).Bodies[0].Data)
-	genesis := f.acts[f.Vault()].Ref()
+	genesis := f.trust.Get(f.Vault()).Ref()
 	return f.signOld(format.Header{Kind: format.Edit, Author: f.local.ID, Seq: 2, Parents: []format.Ref{genesis}}, body, sign)
 }
 
@@ -63,11 +64,11 @@ func TestALockedDeviceCanSealOnlyWhatItsAuthorSigned(t *testing.T) {
 
 func TestSealsAreBoundedForEachSigner(t *testing.T) {
 	laptop, phone := oldVault(t)
-	genesis := phone.acts[phone.Vault()].Revision
+	genesis := phone.trust.Get(phone.Vault()).Revision
 	for range format.MaxSeals {
 		phone.ok(phone.sealFor(laptop, genesis))
 	}
-	if err := phone.sealFor(laptop, genesis); !errors.Is(err, errSeal) {
+	if err := phone.sealFor(laptop, genesis); !errors.Is(err, trust.ErrSeal) {
 		t.Errorf("one more seal gives %v", err)
 	}
 }
@@ -160,7 +161,7 @@ func TestASealsJunkDoesNotTakeTheLastOfADisk(t *testing.T) {
 	if n := len(laptop.missingThatFit()); n != urgentSealChunks {
 		t.Errorf("a full disk asks for %d chunks", n)
 	}
-	if err := sign(); !errors.Is(err, errSeal) {
+	if err := sign(); !errors.Is(err, trust.ErrSeal) {
 		t.Errorf("more chunks than any store has give %v", err)
 	}
 }
@@ -329,7 +330,7 @@ func TestOnlyASecondFirstSealIsNoFork(t *testing.T) {
 	for kind, isFork := range map[format.Kind]bool{format.Seal: false, format.Edit: true} {
 		laptop, _ := oldVault(t)
 		tablet := crypt.NewDevice(laptop.cfg.Rand, "tablet")
-		genesis := []format.Ref{laptop.acts[laptop.Vault()].Ref()}
+		genesis := []format.Ref{laptop.trust.Get(laptop.Vault()).Ref()}
 		consent := tablet.Consent(laptop.Vault().Hint(), format.Hash{1})
 		admit := format.Header{Kind: format.Admit, Author: laptop.local.ID, Seq: 2, Parents: genesis, Op: &format.Op{Device: tablet.Identity, Consent: consent}}
 		laptop.enact(laptop.signOld(admit, nil, laptop.author.Sign))

@@ -10,36 +10,15 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 func addressSecret(r *format.Revision) crypt.Secret { return crypt.Extract(r.Raw.Body, r.Hash[:]) }
 
-// ServerLists is pinnedLists, with the edition in use in place of the first.
+// ServerLists is PinnedLists, with the edition in use in place of the first.
 func (r *Replica) ServerLists(limit int) (acts []*format.Revision, lists []*serverlist.List) {
-	if acts, lists = r.pinnedLists(limit); lists != nil {
+	if acts, lists = r.trust.PinnedLists(limit); lists != nil {
 		lists[0] = r.Servers()
-	}
-	return acts, lists
-}
-
-// serverActs returns the acts that set a list and count: the one in force first, and then the newest.
-func (r *Replica) serverActs() []*format.Revision {
-	heads := r.roster.Heads(format.Servers, r.roster.Counts)
-	older := slices.DeleteFunc(r.roster.Of(format.Servers), func(a *format.Revision) bool { return !r.roster.Counts(a) || slices.Contains(heads, a) })
-	slices.SortFunc(older, func(a, b *format.Revision) int { return byArrival(r.acts[b.Hash], r.acts[a.Hash]) })
-	return append(heads, older...)
-}
-
-// pinnedLists returns the acts that name a valid list, newest first, and the lists.
-func (r *Replica) pinnedLists(limit int) (acts []*format.Revision, lists []*serverlist.List) {
-	for _, a := range r.serverActs() {
-		if len(lists) == limit {
-			break
-		}
-		if list, err := serverlist.ParseWritten(a.Raw.Body); err == nil {
-			acts, lists = append(acts, a), append(lists, list)
-		}
 	}
 	return acts, lists
 }
@@ -66,34 +45,26 @@ func (r *Replica) setServers(data []byte, overrule bool) error {
 			return nil
 		}
 		// A list that a thief may have set binds nobody.
-		if err := list.MayReplace(lists[0]); err != nil && !overrule && !r.ousted(r.roster.Get(acts[0].Author)) {
+		if err := list.MayReplace(lists[0]); err != nil && !overrule && !r.trust.Ousted(r.trust.Roster().Get(acts[0].Author)) {
 			return fmt.Errorf("%w: %w", ErrListOrder, err)
 		}
 	}
-	op := &format.Op{Generation: min(list.Serial, format.MaxCount), After: hashesOf(r.roster.Heads(format.Servers, r.roster.Counts))}
+	op := &format.Op{Generation: min(list.Serial, format.MaxCount), After: trust.HashesOf(r.trust.Roster().Heads(format.Servers, r.trust.Roster().Counts))}
 	if _, err := r.write(r.asSelf(), format.Header{Kind: format.Servers, Op: op}, list.Marshal()); err != nil {
 		return fmt.Errorf("server list: %w", err)
 	}
 	return nil
 }
 
-// ousted reports whether a device was removed other than by renewing itself.
-func (r *Replica) ousted(m *membership.Member) bool {
-	return slices.ContainsFunc(m.Removals, func(a *format.Revision) bool {
-		admission := r.roster.Get(a.Author).Admission
-		return admission.Author != m.ID || !r.renewed(admission)
-	})
-}
-
 // announceServers tells the owner of a new server list, and whether it has another publisher than those that it replaces.
 func (r *Replica) announceServers(rev *format.Revision) {
 	list, err := serverlist.ParseWritten(rev.Raw.Body)
-	if err != nil || !r.roster.Counts(rev) || len(r.roster.Members) <= 2 { // the first device and the paper key
+	if err != nil || !r.trust.Roster().Counts(rev) || len(r.trust.Roster().Members) <= 2 { // the first device and the paper key
 		return
 	}
 	r.state.VisitedHome = 0 // The mailboxes that the vault leaves must say where it has gone.
 	detail := "servers"
-	for _, a := range r.roster.Of(format.Servers) {
+	for _, a := range r.trust.Roster().Of(format.Servers) {
 		if !slices.Contains(rev.Op.After, a.Hash) {
 			continue
 		}
@@ -111,7 +82,7 @@ func (r *Replica) Convict(server wire.Server, earlier, later format.Receipt) {
 		return
 	}
 	fault := &format.Fault{Server: server.Key, Addr: server.Addr, Receipts: []format.Receipt{earlier, later}}
-	if !r.Self().Paired() || r.state.Joining != nil {
+	if !r.trust.Self().Paired() || r.state.Joining != nil {
 		r.reportFault(fault)
 		return
 	}
@@ -139,24 +110,13 @@ func (r *Replica) reportFault(f *format.Fault) {
 	}
 }
 
-// evidence returns the act for which the vault has left a mailbox, or nil. Receipts are checked
-// on the way in. Evidence without any, which earlier releases wrote, is only a device's word.
-func (r *Replica) evidence(server wire.Key) *format.Revision {
-	for _, a := range r.roster.Acts {
-		if a.Kind == format.Evidence && a.Op.Fault.Server == server && len(a.Op.Fault.Receipts) > 0 {
-			return a
-		}
-	}
-	return nil
-}
-
 // Convicted reports whether the history holds proof that a mailbox has lied.
-func (r *Replica) Convicted(server wire.Key) bool { return r.evidence(server) != nil }
+func (r *Replica) Convicted(server wire.Key) bool { return r.trust.Evidence(server) != nil }
 
 // Rendezvous returns the secret from which the vault's current addresses follow, and the removal that
 // chose it. Without a removal it is HomeSecret.
 func (r *Replica) Rendezvous() (crypt.Secret, *format.Revision) {
-	if heads := r.roster.Heads(format.Remove, (*format.Revision).Whole); len(heads) > 0 {
+	if heads := r.trust.Roster().Heads(format.Remove, (*format.Revision).Whole); len(heads) > 0 {
 		return addressSecret(heads[0]), heads[0]
 	}
 	return r.secret, nil

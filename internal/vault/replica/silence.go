@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // LongSilent reports whether no word of a peer has come for a week.
@@ -14,7 +14,7 @@ func (r *Replica) LongSilent(p *Peer) bool { return r.isAbsent(p) }
 // than it promised.
 func (r *Replica) Overdue(p *Peer) bool {
 	promised := time.Duration(min(p.Stated.Beacon, 1<<20)) * time.Minute
-	return r.local.Since(r.silentSince(p)) > findings.StaleAfter || promised > 0 && r.local.Since(p.Arrived) > promised*5/2
+	return r.local.Since(r.silentSince(p)) > staleAfter || promised > 0 && r.local.Since(p.Arrived) > promised*5/2
 }
 
 // silentSince returns when a peer last answered this device. One that never has is not given three fresh days because
@@ -42,5 +42,5 @@ func (r *Replica) NeverSpoke(p *Peer) bool {
 	echoes := func(other *Peer) bool { row := other.Stated.Row(p.ID); return row != nil && row.Echo != 0 }
 	sponsor := r.peer(p.Admission.Author)
 	told := p.Admission.Author == r.local.ID && !r.IsRestored() || sponsor != nil && sponsor.Stated.Row(p.ID) != nil
-	return told && !isRenewal(p.Admission) && p.Stated.Counter == 0 && r.local.Graph.Top(p.ID) == 0 && !slices.ContainsFunc(r.peers, echoes)
+	return told && !trust.IsRenewal(p.Admission) && p.Stated.Counter == 0 && r.local.Graph.Top(p.ID) == 0 && !slices.ContainsFunc(r.peers, echoes)
 }

@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // These tests hold what a device writes to the limits of what reads it.
@@ -37,7 +38,7 @@ func TestASealOfAnyNumberOfAttachmentsIsTaken(t *testing.T) {
 	for _, letter := range seals[:last] {
 		phone.ok(phone.tell(laptop, letter))
 	}
-	if err := phone.tell(laptop, seals[last]); !errors.Is(err, errSeal) {
+	if err := phone.tell(laptop, seals[last]); !errors.Is(err, trust.ErrSeal) {
 		t.Errorf("a signer that has shown none of its chunks gets %v", err)
 	}
 	phone.ok(phone.tell(laptop, &format.Letter{Chunks: contents[:1]}))
@@ -64,7 +65,7 @@ func TestALargeServerListIsUsed(t *testing.T) {
 		if f.restart(); f.Servers() == nil || !slices.Equal(f.Servers().Relays, list.Relays) {
 			t.Fatal("the vault does not use the list")
 		}
-		if _, err := serverlist.Parse(f.roster.Of(format.Servers)[0].Raw.Body); err != nil {
+		if _, err := serverlist.Parse(f.trust.Roster().Of(format.Servers)[0].Raw.Body); err != nil {
 			t.Errorf("an earlier release passes over the act: %v", err)
 		}
 	}
@@ -147,10 +148,10 @@ func TestALetterPastItsReadersLimitsIsLogged(t *testing.T) {
 		{Statement: make([]byte, format.MaxStatement+1)}, {Chunks: [][]byte{make([]byte, wire.MaxData)}},
 	} {
 		f := firstFolder(t)
-		if f.Seal(&format.Letter{Want: make([]format.Hash, format.MaxWant)}, f.Self().LinkDH); f.tx.Peek().Faults != nil {
+		if f.Seal(&format.Letter{Want: make([]format.Hash, format.MaxWant)}, f.trust.Self().LinkDH); f.tx.Peek().Faults != nil {
 			t.Fatalf("a letter at its limit gives %v", f.tx.Peek().Faults)
 		}
-		if f.Seal(letter, f.Self().LinkDH); !errors.Is(errors.Join(f.tx.Peek().Faults...), errOwnLetter) {
+		if f.Seal(letter, f.trust.Self().LinkDH); !errors.Is(errors.Join(f.tx.Peek().Faults...), errOwnLetter) {
 			t.Errorf("got %v", f.tx.Peek().Faults)
 		}
 	}

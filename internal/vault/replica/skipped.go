@@ -123,7 +123,7 @@ func (r *Replica) mustReviveAttachment() bool {
 
 func (r *Replica) heldWhatNowApplies(k *checkpoint) bool {
 	return slices.ContainsFunc(k.Op.Applied, func(t format.Ref) bool {
-		m := r.roster.Get(t.Author)
+		m := r.trust.Roster().Get(t.Author)
 		if m == nil {
 			return false
 		}

@@ -5,9 +5,10 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // A later edit is handed over by itself, and may be held. The value that it replaced must then be the one that shows.
@@ -38,7 +39,7 @@ func TestACheckpointMayLackWhatItsInputsGaveUp(t *testing.T) {
 	}
 	lacking.DoWithout([]format.Ref{{Seq: 1}})
 	input := func(op format.Op) []*checkpoint {
-		return []*checkpoint{{act: &act{Revision: &format.Revision{Header: format.Header{Op: &op}}}}}
+		return []*checkpoint{{Act: &trust.Act{Revision: &format.Revision{Header: format.Header{Op: &op}}}}}
 	}
 	gaveUp := input(format.Op{Without: []format.Ref{{Seq: 1}}})
 	if !lackedMore(gaveUp, whole, lacking) {
@@ -53,7 +54,7 @@ func TestACheckpointMayLackWhatItsInputsGaveUp(t *testing.T) {
 func TestAnErasedEditIsStillDatedByItsArrival(t *testing.T) {
 	laptop := firstFolder(t)
 	edit := laptop.set("bank", "old")
-	origin := records.Origin{Author: edit.Author, Seq: edit.Seq, Rev: edit.Hash, Time: edit.Time + findings.Day.Milliseconds()}
+	origin := records.Origin{Author: edit.Author, Seq: edit.Seq, Rev: edit.Hash, Time: edit.Time + local.Day.Milliseconds()}
 	before := laptop.MadeAt(origin)
 	laptop.Replica.state.Purge = 1
 	laptop.WriteCheckpoint()

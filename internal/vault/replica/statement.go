@@ -49,12 +49,12 @@ func (r *Replica) Draft() format.Statement {
 	s := format.Statement{
 		Device: r.local.ID, Counter: r.counter, Time: r.local.Wall,
 		Restored: r.state.Restored != 0, Reach: r.Reach,
-		Acts: uint32(len(r.acts)), Roster: r.roster.Digest,
+		Acts: uint32(r.trust.Count()), Roster: r.trust.Roster().Digest,
 		Bases: digestsOf(r.basesByNeed()), Uses: digestsOf(r.active), Holes: r.holes.digest, Reads: format.Protocol,
 		Edition: r.editionSerial(),
 	}
 	s.Beacon = uint32(r.cfg.Beacon / time.Minute)
-	for _, m := range r.roster.Members {
+	for _, m := range r.trust.Roster().Members {
 		row := format.Row{Device: m.ID, Gap: r.gap(m.ID), Hole: r.holes.highest[m.ID]}
 		for _, t := range r.local.Graph.Tips(m.ID) {
 			row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
@@ -69,7 +69,7 @@ func (r *Replica) Draft() format.Statement {
 		}
 		s.Rows = append(s.Rows, row)
 	}
-	r.leaveOutRetired(&s)
+	r.trust.LeaveOutRetired(&s)
 	return s
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
 )
 
@@ -71,7 +70,7 @@ func (r *Replica) deviceStatus(m *membership.Member) DeviceStatus {
 	d.Behind, d.Ahead = r.local.Graph.Lead(p.Frontier), r.local.Graph.Lag(p.Frontier)
 	if d.NotUpgraded = r.NotUpgraded(p); p.Echoed != 0 {
 		d.Heard = time.UnixMilli(p.Heard)
-		d.Current = p.Heard <= r.local.Wall && r.local.Since(p.Heard) < findings.CurrentFor && !r.MustFetchFrom(p) && r.state.Restored == 0 && r.Self().Paired()
+		d.Current = p.Heard <= r.local.Wall && r.local.Since(p.Heard) < currentFor && !r.MustFetchFrom(p) && r.state.Restored == 0 && r.trust.Self().Paired()
 		d.Current = d.Current && p.Statement != nil && !p.Stated.Outdated() && !r.outdated()
 	}
 	d.Skew = p.knownSkew()

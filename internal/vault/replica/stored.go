@@ -24,8 +24,8 @@ type storedStatement struct {
 
 // MemberIDs lists every device that the vault has had, ascending.
 func (r *Replica) MemberIDs() []format.DeviceID {
-	ids := make([]format.DeviceID, len(r.roster.Members))
-	for i, m := range r.roster.Members {
+	ids := make([]format.DeviceID, len(r.trust.Roster().Members))
+	for i, m := range r.trust.Roster().Members {
 		ids[i] = m.ID
 	}
 	return ids
@@ -50,10 +50,10 @@ func (r *Replica) shorten(p *Peer) []byte {
 	s := &p.stored
 	gone := func(ref format.Ref) bool { return !r.local.Graph.Findable(ref) }
 	arrived := func(ref format.Ref) bool { return !slices.Contains(s.leftOut, ref) && r.local.Graph.Findable(ref) }
-	if s.of == p.Stated && s.members == len(r.roster.Members) && !slices.ContainsFunc(s.leftOut, gone) && !slices.ContainsFunc(p.Frontier, arrived) {
+	if s.of == p.Stated && s.members == len(r.trust.Roster().Members) && !slices.ContainsFunc(s.leftOut, gone) && !slices.ContainsFunc(p.Frontier, arrived) {
 		return s.short
 	}
-	*s = storedStatement{of: p.Stated, members: len(r.roster.Members), leftOut: slices.DeleteFunc(slices.Clone(p.Frontier), gone)}
+	*s = storedStatement{of: p.Stated, members: len(r.trust.Roster().Members), leftOut: slices.DeleteFunc(slices.Clone(p.Frontier), gone)}
 	short := p.Stated.Shorten(r.MemberIDs(), r.local.Graph.Findable)
 	// A peer may have encoded its statement in a way that this device would not.
 	if full, err := short.Expand(r.self.Vault, r.MemberIDs(), r.local.Graph.HashAt); err == nil && bytes.Equal(full.Raw, p.Stated.Raw) {

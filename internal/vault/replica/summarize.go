@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -15,7 +15,7 @@ import (
 // This file writes checkpoints.
 
 // attachmentPatience is how long one that no purge calls for waits for an attachment.
-const attachmentPatience = findings.Day
+const attachmentPatience = local.Day
 
 // checkpointDue reports whether this device should write a checkpoint, if it is unlocked.
 func (r *Replica) checkpointDue() bool {
@@ -38,7 +38,7 @@ func (r *Replica) needsRepair() bool {
 		if k.Author == r.local.ID && r.doesWithout(k) {
 			return true
 		}
-		return k.Base || k.Verdict == refuted || !r.checkpointApplies(k, applies) || !r.roster.Get(k.Author).Paired()
+		return k.Base || k.Verdict == refuted || !r.checkpointApplies(k, applies) || !r.trust.Roster().Get(k.Author).Paired()
 	})
 }
 
@@ -260,7 +260,7 @@ func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]by
 
 // appliedTips lists, for each author of whom some edits or checkpoints do not apply, an empty reference and the tips of those that apply.
 func (r *Replica) appliedTips(frontier []format.Ref) (tips []format.Ref) {
-	for _, m := range r.roster.Members {
+	for _, m := range r.trust.Roster().Members {
 		if m.Paired() || !r.local.Graph.ContentBetween(m.ID, r.kept(m), frontier) {
 			continue
 		}

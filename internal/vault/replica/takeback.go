@@ -20,7 +20,7 @@ import (
 // erased them in favour of a checkpoint that turned out to be invalidated. No snapshot has what a thief purged or replaced.
 // Their hashes are in the history, so the attic needs no trust. It returns how many edits are back.
 func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (taken int, err error) {
-	if paper.Identity.ID() != r.roster.Paper.ID {
+	if paper.Identity.ID() != r.trust.Roster().Paper.ID {
 		return 0, ErrPaperKey
 	}
 	state, err := r.Records()

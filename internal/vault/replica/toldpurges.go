@@ -86,7 +86,7 @@ func (r *Replica) toldPurgesLacked(k *checkpoint, state *records.State) (all []f
 		return nil
 	}
 	theirs, _, err := r.replay([]*checkpoint{k}, nil, applies)
-	vouchers := r.vouchersOf(&checkpoint{act: k.act})
+	vouchers := r.vouchersOf(&checkpoint{Act: k.Act})
 	if err != nil || !history.AllApply(vouchers, applies) {
 		return nil
 	}

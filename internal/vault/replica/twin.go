@@ -29,9 +29,9 @@ func (r *Replica) Twin() *Peer {
 	if err != nil || s.Device != r.local.ID {
 		return nil
 	}
-	r.Complete(s)
+	r.trust.Complete(s)
 	twin := Asker(s, t.Marks)
-	twin.Member = r.Self()
+	twin.Member = r.trust.Self()
 	return twin
 }
 
@@ -43,7 +43,7 @@ func (r *Replica) MetCopy() bool { return r.state.Copy.Leap != 0 }
 func (r *Replica) Lane() uint8 { return r.state.Copy.Lane }
 
 // MayHaveTwin reports whether this device is one that exchanges with a copy.
-func (r *Replica) MayHaveTwin() bool { return r.Self().Paired() && r.state.Joining == nil }
+func (r *Replica) MayHaveTwin() bool { return r.trust.Self().Paired() && r.state.Joining == nil }
 
 // TakeFromTwin stores what a letter under this device's own key holds. It reports false if that is none of a twin's.
 func (r *Replica) TakeFromTwin(m *Mail) bool {
@@ -55,7 +55,7 @@ func (r *Replica) TakeFromTwin(m *Mail) bool {
 	if !foreign && slices.ContainsFunc(r.state.Issued, func(own Issued) bool { return own.Counter == s.Counter && own.Time == s.Time }) {
 		return false
 	}
-	if !s.SignedBy(r.Self().Identity) {
+	if !s.SignedBy(r.trust.Self().Identity) {
 		m.refuse(errStatement)
 		return false
 	}
@@ -83,7 +83,7 @@ func (r *Replica) TakeFromTwin(m *Mail) bool {
 // highestHeld keeps, for each author among some marks, the highest that is held here, or an empty one.
 func (r *Replica) highestHeld(marks []format.Ref) (kept []format.Ref) {
 	for _, mark := range marks {
-		if r.roster.Get(mark.Author) == nil {
+		if r.trust.Roster().Get(mark.Author) == nil {
 			continue
 		}
 		i := slices.IndexFunc(kept, func(k format.Ref) bool { return k.Author == mark.Author })

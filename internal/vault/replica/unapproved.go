@@ -17,12 +17,12 @@ var unapprovedKey = []byte("unapproved")
 
 // notesUnapproved sets aside the admissions of a letter's sender, if it is not paired only because a roll has missed it.
 func (r *Replica) notesUnapproved(m *Mail) {
-	if r.roster.Rolls() == nil || !r.meetsStrangers() {
+	if r.trust.Roster().Rolls() == nil || !r.meetsStrangers() {
 		return
 	}
 	acts, roster := r.trial(m, isIntact)
 	sender := roster.ByLinkKey(m.Key, m.claimed())
-	if sender == nil || r.roster.Get(sender.ID) != nil {
+	if sender == nil || r.trust.Roster().Get(sender.ID) != nil {
 		return
 	}
 	if len(roster.Reaching(sender)) > 0 {
@@ -59,7 +59,7 @@ type candidate struct {
 func (r *Replica) candidateIn(offered []*format.Revision, id format.DeviceID) (c candidate, waits bool) {
 	acts, roster := r.trial(&Mail{acts: offered}, isIntact)
 	m := roster.Get(id)
-	if len(acts) == 0 || m == nil || r.roster.Get(id).Paired() || len(roster.Reaching(m)) > 0 || r.WasOwnKey(m.LinkDH) {
+	if len(acts) == 0 || m == nil || r.trust.Roster().Get(id).Paired() || len(roster.Reaching(m)) > 0 || r.WasOwnKey(m.LinkDH) {
 		return c, false
 	}
 	return candidate{m, acts}, roster.Rolls() == nil || slices.Contains(roster.Missed(), m)
@@ -86,7 +86,7 @@ func (r *Replica) setAside(id format.DeviceID, chain []*format.Revision) {
 	for _, c := range waiting {
 		var signed []format.Signed
 		for _, a := range c.chain {
-			if r.acts[a.Hash] == nil {
+			if r.trust.Get(a.Hash) == nil {
 				signed = append(signed, a.Raw)
 			}
 		}
@@ -99,7 +99,7 @@ func (r *Replica) setAside(id format.DeviceID, chain []*format.Revision) {
 // unapproved returns those that still wait. Their acts are checked anew, since a backup may have brought them.
 func (r *Replica) unapproved() (waiting []candidate) {
 	var chains [][]format.Signed
-	if r.roster.Rolls() == nil && r.backupRecovery() == nil {
+	if r.trust.Roster().Rolls() == nil && r.trust.BackupRecovery() == nil {
 		return nil
 	}
 	if data := r.tx.Optional(unapprovedKey); data == nil || format.Decode(data, &chains) != nil {
@@ -132,8 +132,8 @@ func vouchedFor(a *format.Revision) format.DeviceID {
 // The roster may not have them.
 func (r *Replica) Unapproved() (members []*membership.Member) {
 	// Where the paper key was used, the owner is also asked about those that a peer has passed on.
-	if slices.ContainsFunc(r.roster.Rolls(), func(a *format.Revision) bool { return r.roster.Folder(r.Self())[*a.Op.Target] }) {
-		members = slices.DeleteFunc(r.roster.Missed(), func(m *membership.Member) bool { return r.WasOwnKey(m.LinkDH) })
+	if slices.ContainsFunc(r.trust.Roster().Rolls(), func(a *format.Revision) bool { return r.trust.Roster().Folder(r.trust.Self())[*a.Op.Target] }) {
+		members = slices.DeleteFunc(r.trust.Roster().Missed(), func(m *membership.Member) bool { return r.WasOwnKey(m.LinkDH) })
 	}
 	for _, c := range r.unapproved() {
 		if !slices.ContainsFunc(members, func(m *membership.Member) bool { return m.ID == c.ID }) {
@@ -145,7 +145,7 @@ func (r *Replica) Unapproved() (members []*membership.Member) {
 
 // AwaitsApproval reports whether this device is suspended only because a roll has missed it. Its peers may never have heard of it.
 func (r *Replica) AwaitsApproval() bool {
-	return r.Self().Standing() == membership.Suspended && slices.Contains(r.roster.Missed(), r.Self())
+	return r.trust.Self().Standing() == membership.Suspended && slices.Contains(r.trust.Roster().Missed(), r.trust.Self())
 }
 
 // takeIn stores the acts of a device that waits, and reports whether id is one. Each verdict on a device begins
@@ -162,7 +162,7 @@ func (r *Replica) takeIn(id format.DeviceID) bool {
 
 // Listed returns the members, and then the Unapproved that are none, in a new slice.
 func (r *Replica) Listed() []*membership.Member {
-	return slices.Concat(r.roster.Members, slices.DeleteFunc(r.Unapproved(), func(m *membership.Member) bool { return r.roster.Get(m.ID) != nil }))
+	return slices.Concat(r.trust.Roster().Members, slices.DeleteFunc(r.Unapproved(), func(m *membership.Member) bool { return r.trust.Roster().Get(m.ID) != nil }))
 }
 
 // listed returns one of those, or nil.

@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -30,7 +31,7 @@ type past struct {
 // Vanished gathers the history in the store and in some files of the attic, from which purged records can be brought
 // back. It also names the files that are damaged, of which it takes what is sound. The replica must be unlocked.
 func (r *Replica) Vanished(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (v *records.Vanished, damaged []string, err error) {
-	if paper.Identity.ID() != r.roster.Paper.ID {
+	if paper.Identity.ID() != r.trust.Roster().Paper.ID {
 		return nil, nil, ErrPaperKey
 	}
 	present, err := r.Records()
@@ -70,7 +71,7 @@ func (r *Replica) fill(v *records.Vanished, p *past) {
 		v.AddSnapshot(base, [][]byte{base.Snapshot}, final)
 	}
 	v.AddSnapshot(records.Base{Saw: none, Lifted: lifted}, p.floor, none)
-	slices.SortStableFunc(p.checkpoints, func(a, b *checkpoint) int { return cmp.Compare(a.stored, b.stored) })
+	slices.SortStableFunc(p.checkpoints, func(a, b *checkpoint) int { return cmp.Compare(a.Stored, b.Stored) })
 	for _, k := range p.checkpoints {
 		set, old, skip := r.setOf(k), readSummary(k, r.pastChunks(p)), final
 		if p.final.below(k) {
@@ -125,7 +126,7 @@ func (r *Replica) addErased(p *past, erased []kv.Write) {
 func (r *Replica) addStored(p *past) {
 	for _, n := range r.local.Graph.Log() {
 		if n.Kind == format.Edit {
-			p.edits = append(p.edits, &format.Revision{Header: format.Header{Author: n.Author, Seq: n.Seq, Time: n.Time}, Hash: n.Hash, Raw: r.signed(n)})
+			p.edits = append(p.edits, &format.Revision{Header: format.Header{Author: n.Author, Seq: n.Seq, Time: n.Time}, Hash: n.Hash, Raw: r.trust.Signed(n)})
 		}
 	}
 	p.checkpoints = append(p.checkpoints, r.unshed()...)
@@ -135,7 +136,7 @@ func (r *Replica) addStored(p *past) {
 // A folder that was paired again can have erased what a vault that was recovered from a backup never had.
 func (r *Replica) addToPast(p *past, signed format.Signed, stored int64) {
 	rev, err := format.ParseRevision(r.self.Vault, signed)
-	if err != nil || !rev.Whole() || !r.local.Graph.Holds(rev.Ref()) && r.authentic(r.roster, rev) != nil {
+	if err != nil || !rev.Whole() || !r.local.Graph.Holds(rev.Ref()) && r.authentic(r.trust.Roster(), rev) != nil {
 		return
 	}
 	if rev.Kind == format.Edit {
@@ -146,7 +147,7 @@ func (r *Replica) addToPast(p *past, signed format.Signed, stored int64) {
 	}
 	known := func(k *checkpoint) bool { return k.Hash == rev.Hash }
 	if rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil && !slices.ContainsFunc(p.checkpoints, known) {
-		p.checkpoints = append(p.checkpoints, &checkpoint{act: &act{Revision: rev, stored: stored}})
+		p.checkpoints = append(p.checkpoints, &checkpoint{Act: &trust.Act{Revision: rev, Stored: stored}})
 	}
 }
 

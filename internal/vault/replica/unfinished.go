@@ -30,7 +30,7 @@ func (r *Replica) hides(run []*history.Node) bool {
 	mayFollow := func(t format.Ref) bool { return t.Author == tip.Author && t.Seq > tip.Seq && !r.local.Graph.Holds(t) }
 	hasMore := func(p *Peer) bool { return slices.ContainsFunc(p.Frontier, mayFollow) }
 	renewing := func(a *format.Revision) bool { return mayFollow(a.Ref()) && r.peer(a.Op.Device.ID()) != nil }
-	mayCome := r.roster.Get(tip.Author).Paired() || slices.ContainsFunc(r.peers, hasMore) || slices.ContainsFunc(r.renewalsBy(tip.Author), renewing)
+	mayCome := r.trust.Roster().Get(tip.Author).Paired() || slices.ContainsFunc(r.peers, hasMore) || slices.ContainsFunc(r.trust.RenewalsBy(tip.Author), renewing)
 	return mayCome && !r.coversAny(run, r.bases()...)
 }
 

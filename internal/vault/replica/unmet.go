@@ -6,14 +6,14 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Until a stranger has been met, its deposit may hold changes that this device lacks. That sign is unproved. At the
 // current address only a paired device can make it, but at an earlier one a removed device can, again and again.
 // So there it counts for one week in each doubtEvery, unless a stranger turns out to be paired.
-const doubtEvery = 35 * findings.Day
+const doubtEvery = 35 * local.Day
 
 // Unmet is a slot whose head a stranger had sealed to others.
 type Unmet struct {
@@ -53,13 +53,13 @@ func (r *Replica) NoteHead(box *Box, place crypt.Secret, slot *wire.Slot, m *Mai
 
 // OwnLinkKeys returns the latest link keys under which this folder may have written a slot.
 func (r *Replica) OwnLinkKeys() []format.PublicKey {
-	keys, folder := slices.Clone(r.state.FormerKeys), r.roster.Folder(r.Self())
-	for _, m := range r.roster.Members {
+	keys, folder := slices.Clone(r.state.FormerKeys), r.trust.Roster().Folder(r.trust.Self())
+	for _, m := range r.trust.Roster().Members {
 		if folder[m.ID] && m.ID != r.local.ID {
 			keys = append(keys, m.LinkDH)
 		}
 	}
-	return append(keys[max(len(keys)-wire.MaxSlots, 0):], r.Self().LinkDH)
+	return append(keys[max(len(keys)-wire.MaxSlots, 0):], r.trust.Self().LinkDH)
 }
 
 // WasOwnKey reports whether this folder had a link key before it was paired again, or in a pairing that was undone.
@@ -78,7 +78,7 @@ func (r *Replica) NoteFormerKeys(keys []format.PublicKey) {
 }
 
 func (r *Replica) linkedPeer(key format.PublicKey) *Peer {
-	if m := r.roster.ByLinkKey(key, format.DeviceID{}); m != nil {
+	if m := r.trust.Roster().ByLinkKey(key, format.DeviceID{}); m != nil {
 		return r.peer(m.ID)
 	}
 	return nil
@@ -95,7 +95,7 @@ func (r *Replica) MayBeMet(u Unmet) bool {
 	if !r.meetsStrangers() || r.local.Since(u.At) >= wire.Retention {
 		return false
 	}
-	if r.roster.ByLinkKey(u.Key, format.DeviceID{}) != nil {
+	if r.trust.Roster().ByLinkKey(u.Key, format.DeviceID{}) != nil {
 		return r.isUnheard(u.Key)
 	}
 	if r.isOutsider(u.Key) {
@@ -105,7 +105,7 @@ func (r *Replica) MayBeMet(u Unmet) bool {
 		return true
 	}
 	// A recovery that removed the others has left out every device that is still at the first address.
-	leftOut := u.Place == placeName(r.secret) && len(r.roster.Takeovers()) > 0
+	leftOut := u.Place == placeName(r.secret) && len(r.trust.Roster().Takeovers()) > 0
 	return !leftOut && r.local.Since(r.state.Doubted).Abs() < wire.Retention
 }
 

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // A locked thief can sign a seal and withhold its chunks, or make them junk. This file bounds what that costs.
@@ -26,18 +27,18 @@ const (
 
 // urgentInSeal reports whether the records wait for a chunk, and its seal's signer is within urgentSealChunks.
 func (r *Replica) urgentInSeal(h format.Hash) bool {
-	if r.old.urgent == nil {
-		r.old.urgent = map[format.Hash]bool{}
+	if r.sealed.urgent == nil {
+		r.sealed.urgent = map[format.Hash]bool{}
 		used := map[format.DeviceID]int{}
 		for _, n := range sealsAmong(r.local.Graph.Log()) {
 			for _, chunk := range r.chunksOfSeal(n).essential {
 				if used[n.Author]++; used[n.Author] <= urgentSealChunks {
-					r.old.urgent[chunk] = true
+					r.sealed.urgent[chunk] = true
 				}
 			}
 		}
 	}
-	return r.old.urgent[h]
+	return r.sealed.urgent[h]
 }
 
 // checkSealSize says why a seal that comes from its own signer names too much.
@@ -53,7 +54,7 @@ func (r *Replica) checkSealSize(seal *format.Revision) error {
 		}
 	}
 	if named > maxSealedChunks || unseen >= maxUnseenAttachments {
-		return errSeal
+		return trust.ErrSeal
 	}
 	return nil
 }
@@ -118,7 +119,7 @@ func (r *Replica) repairs(parents []format.Ref) bool {
 // missedSeals returns the seals that can be read here, and that some checkpoints have in their sets but have not
 // merged. A checkpoint does not wait for a seal that no peer is known to have, and one may have it all the same.
 func (r *Replica) missedSeals(checkpoints ...*checkpoint) (missed []*history.Node) {
-	if len(checkpoints) == 0 || !r.beganOld() {
+	if len(checkpoints) == 0 || !r.trust.BeganOld() {
 		return nil
 	}
 	for _, n := range sealsAmong(r.local.Graph.Log()) {
@@ -140,13 +141,13 @@ func (r *Replica) readSealsMissedBy(earlier, k *checkpoint) bool {
 		return false
 	}
 	pair := [2]format.Hash{earlier.Hash, k.Hash}
-	more, known := r.old.readMore[pair]
+	more, known := r.readMore[pair]
 	if !known {
-		if r.old.readMore == nil {
-			r.old.readMore = map[[2]format.Hash]bool{}
+		if r.readMore == nil {
+			r.readMore = map[[2]format.Hash]bool{}
 		}
 		more = r.summaryOf(earlier).KnowsMoreThan(r.summaryOf(k))
-		r.old.readMore[pair] = more
+		r.readMore[pair] = more
 	}
 	return more
 }

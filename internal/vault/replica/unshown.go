@@ -63,10 +63,10 @@ func (r *Replica) held() int {
 // unsettled counts the edits that do not apply and that no Settle act answers, and returns the act that would.
 func (r *Replica) unsettled() (count int, settle *format.Op) {
 	var tips []format.Ref
-	answered, roster := map[format.Hash]bool{}, r.lastRoster()
-	for _, a := range r.roster.Of(format.Settle) {
+	answered, roster := map[format.Hash]bool{}, r.trust.LastRoster()
+	for _, a := range r.trust.Roster().Of(format.Settle) {
 		// It can arrive ahead of the edits that settled the values.
-		if r.roster.Counts(a) && r.local.Graph.Holds(a.Ref()) {
+		if r.trust.Roster().Counts(a) && r.local.Graph.Holds(a.Ref()) {
 			tips = append(tips, r.stillSettled(a, roster)...)
 			for _, h := range a.Op.After {
 				answered[h] = true
@@ -74,14 +74,14 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 		}
 	}
 	settle = new(format.Op)
-	for _, a := range r.roster.Of(format.HandOver) {
+	for _, a := range r.trust.Roster().Of(format.HandOver) {
 		held := 0
 		for _, b := range a.Op.Brought {
 			held += int(b.Held)
 		}
 		// The act can arrive ahead of the copies that it counts, and must not be answered without them.
 		arrived := r.local.Graph.Holds(a.Ref())
-		if held == 0 || answered[a.Hash] || !arrived && !r.roster.Get(a.Author).Paired() {
+		if held == 0 || answered[a.Hash] || !arrived && !r.trust.Roster().Get(a.Author).Paired() {
 			continue
 		}
 		if count += held; arrived && len(settle.After) < format.MaxMembers {

@@ -101,7 +101,7 @@ func (r *Replica) loadOld(foreign bool) error {
 func (r *Replica) noteAcknowledgements(old *oldStore, statements map[format.DeviceID]*legacy.Statement) {
 	lineage := legacy.Trace([]*legacy.Seal{&old.Seal}, nil)
 	lacks := func(s *legacy.Statement) (count int) {
-		for _, m := range r.roster.Members {
+		for _, m := range r.trust.Roster().Members {
 			if !m.Paper {
 				count += s.Lacks(&old.Seal, lineage, m.ID, old.Upkeep[m.ID])
 			}
@@ -116,15 +116,15 @@ func (r *Replica) noteAcknowledgements(old *oldStore, statements map[format.Devi
 		}
 		p.OldEdits, p.OldActs = max(r.state.OldEdits-lacks(s), 0), r.state.Pos
 		var digests []byte
-		for _, m := range r.roster.Members {
+		for _, m := range r.trust.Roster().Members {
 			for _, d := range s.Acknowledged(&old.Seal, lineage, m.ID) {
 				digests = append(digests, d[:]...)
 			}
 		}
 		r.tx.Put(kv.Meta, acknowledgedKey(p.ID), digests)
-		for _, a := range r.acts {
-			if s.Roster != r.roster.Digest && !s.Reaches(a.Ref()) {
-				p.OldActs = min(p.OldActs, a.pos-1)
+		for a := range r.trust.All() {
+			if s.Roster != r.trust.Roster().Digest && !s.Reaches(a.Ref()) {
+				p.OldActs = min(p.OldActs, a.Pos-1)
 			}
 		}
 	}
@@ -133,7 +133,7 @@ func (r *Replica) noteAcknowledgements(old *oldStore, statements map[format.Devi
 // oldLocalOnly counts the edits of version 1 that no peer is known to hold. Only those of this device's own seal
 // were ever counted, so any other seal stands for one.
 func (r *Replica) oldLocalOnly() int {
-	if count := r.ownSealLacks(); count > 0 || !r.beganOld() || !slices.ContainsFunc(r.local.Graph.Authors(), r.aloneWithSealOf) {
+	if count := r.ownSealLacks(); count > 0 || !r.trust.BeganOld() || !slices.ContainsFunc(r.local.Graph.Authors(), r.aloneWithSealOf) {
 		return count
 	}
 	return 1
@@ -142,7 +142,7 @@ func (r *Replica) oldLocalOnly() int {
 // aloneWithSealOf reports whether no peer vouches for one of an author's seals, stored or erased.
 func (r *Replica) aloneWithSealOf(author format.DeviceID) bool {
 	// What peers had before the upgrade speaks for this device's seal. Until a removal, so do the edits' authors, which the last release left uncounted.
-	removedSince := slices.ContainsFunc(r.roster.Of(format.Remove), func(a *format.Revision) bool { return a.Version == format.Version })
+	removedSince := slices.ContainsFunc(r.trust.Roster().Of(format.Remove), func(a *format.Revision) bool { return a.Version == format.Version })
 	if own := r.state.OwnSeal; own != nil && own.Author == author && !removedSince {
 		return false
 	}

@@ -37,7 +37,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 		}
 	}
 	r.noteVersions()
-	r.findings.Resolve(findings.Equivocation, r.roster.Paper.ID) // Earlier releases raised it.
+	r.findings.Resolve(findings.Equivocation, r.trust.Roster().Paper.ID) // Earlier releases raised it.
 	// A restored device would sign under a number that it has used before.
 	if !r.IsRestored() {
 		r.signKeeps(nil)

@@ -107,7 +107,7 @@ func (r *Replica) agreesWithoutLacks(k *checkpoint, inputs []*checkpoint, edits 
 	lacks := theirs.Lacks()
 	rest := slices.DeleteFunc(slices.Clone(edits), func(n *history.Node) bool {
 		_, lacked := slices.BinarySearchFunc(lacks, n.Ref, format.Ref.Compare)
-		return lacked && r.crossedRemoval(n.Ref)
+		return lacked && r.trust.CrossedRemoval(n.Ref)
 	})
 	if len(rest) == len(edits) {
 		return false
@@ -124,17 +124,6 @@ func (r *Replica) agreesTrustingGuesses(k *checkpoint, inputs []*checkpoint, edi
 	}
 	ours.state.TrustGuesses()
 	return ours.state.AppliedDigest() == theirs.AppliedDigest()
-}
-
-// crossedRemoval reports whether an edit's author is suspended, or was removed by a device that had not seen the edit.
-func (r *Replica) crossedRemoval(edit format.Ref) bool {
-	m := r.roster.Get(edit.Author)
-	for i := range m.Removals {
-		if !r.local.Graph.Cover(m.ID, m.CutOf(i).Tips, history.Proved).HasRef(edit) {
-			return true
-		}
-	}
-	return m.Voucher == nil
 }
 
 // namesAttachments reports whether a checkpoint keeps alive every chunk that its snapshot needs.
@@ -218,7 +207,7 @@ func (r *Replica) compareAside(turn txn.Turn, k *checkpoint) *match {
 	var whole, plain bool
 	turn(func() {
 		if k.Verdict == unchecked && !k.tried {
-			before := r.checkpointsThat(func(other *checkpoint) bool { return other.pos < k.pos && slices.Contains(r.usable, other) })
+			before := r.checkpointsThat(func(other *checkpoint) bool { return other.Pos < k.Pos && slices.Contains(r.usable, other) })
 			m.inputs, edits, whole = r.inputsAmong(before, k)
 			plain = whole || before == nil
 		}

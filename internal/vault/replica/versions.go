@@ -89,13 +89,13 @@ func (r *Replica) noteBody(n *history.Node) {
 func (r *Replica) noteVersions() {
 	var standing []string
 	for _, p := range r.peers {
-		if r.beganOld() && p.Stated.Roster == r.roster.Digest {
+		if r.trust.BeganOld() && p.Stated.Roster == r.trust.Roster().Digest {
 			p.OldActs = r.state.Pos
 		}
 		f := findings.Finding{Kind: findings.Outdated, Devices: []format.DeviceID{p.ID}}
 		if wroteLater(p) {
 			f.Devices = []format.DeviceID{r.local.ID, p.ID}
-		} else if !r.runsEarlierRelease(p) || r.state.Joining != nil || !r.Self().Paired() {
+		} else if !r.runsEarlierRelease(p) || r.state.Joining != nil || !r.trust.Self().Paired() {
 			continue
 		}
 		if known := r.findings.Get(f.Name()); known == nil || known.Resolved {

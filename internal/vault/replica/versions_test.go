@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Two more of the Observer's methods that these tests reach.
@@ -22,7 +23,7 @@ func (hearing) Diverged()                      {}
 // tell delivers a letter, and returns what was refused.
 func (f *folder) tell(to *folder, letter *format.Letter) error {
 	f.cfg.Observer, to.cfg.Observer = hearing{}, hearing{}
-	m, err := to.Open(f.Seal(letter, to.Self().LinkDH))
+	m, err := to.Open(f.Seal(letter, to.trust.Self().LinkDH))
 	if f.ok(err); to.Vet(m, false) {
 		to.Take(m)
 	}
@@ -36,7 +37,7 @@ func (f *folder) greet(to *folder) {
 }
 
 func (f *folder) currentWith(peer *folder) bool {
-	return f.deviceStatus(f.roster.Get(peer.local.ID)).Current
+	return f.deviceStatus(f.trust.Roster().Get(peer.local.ID)).Current
 }
 
 func (f *folder) saysOutdated() bool {
@@ -126,7 +127,7 @@ func TestAVaultOfVersion2TakesNothingOfVersion1(t *testing.T) {
 	phone := laptop.pair("phone", nil)
 	seal, err := phone.write(phone.asSelf(), format.Header{Kind: format.Seal, Op: new(format.Op)}, nil)
 	phone.ok(err)
-	if err := phone.tell(laptop, &format.Letter{Revisions: []format.Signed{seal.Raw}}); !errors.Is(err, errSeal) {
+	if err := phone.tell(laptop, &format.Letter{Revisions: []format.Signed{seal.Raw}}); !errors.Is(err, trust.ErrSeal) {
 		t.Errorf("a seal gives %v", err)
 	}
 

@@ -23,7 +23,7 @@ type vouching struct {
 
 // signKeeps vouches for unpaired devices' edits that are under an agreed checkpoint, or in shown.
 func (r *Replica) signKeeps(shown func(format.Ref) bool) {
-	if !r.Self().Paired() || r.state.Joining != nil {
+	if !r.trust.Self().Paired() || r.state.Joining != nil {
 		return
 	}
 	if shown == nil {
@@ -35,7 +35,7 @@ func (r *Replica) signKeeps(shown func(format.Ref) bool) {
 	}
 	var answers []answer
 	cuts := map[answer][]format.Cut{}
-	for _, m := range r.roster.Members {
+	for _, m := range r.trust.Roster().Members {
 		for _, b := range m.Bounds {
 			v := vouching{r, m, b, shown}
 			cut := format.Cut{Device: m.ID, Tips: v.tips()}
@@ -63,12 +63,12 @@ func (v vouching) removals() []*format.Revision {
 	if v.bound.Removal != nil {
 		return []*format.Revision{v.bound.Removal}
 	}
-	return v.roster.Against(v.target)
+	return v.trust.Roster().Against(v.target)
 }
 
 // tips returns the target's edits and checkpoints that this device vouches for, and the bound has yet to cover.
 func (v vouching) tips() (tips []format.Ref) {
-	id, allowed := v.target.ID, v.allowedBy(v.bound)
+	id, allowed := v.target.ID, v.trust.AllowedBy(v.bound)
 	for _, n := range v.local.Graph.Outside(id, allowed, history.Proved) {
 		content := n.Kind.HasValues() || n.Kind == format.Checkpoint
 		if content && v.shown(n.Ref) {

@@ -22,7 +22,7 @@ func (r *Replica) vouches(p *Peer) bool {
 // mustSayJoined reports whether this device has joined, and its tips do not show that. Like its peers it goes by number,
 // since no statement may depend on reading a spine, which can have rotted.
 func (r *Replica) mustSayJoined() bool {
-	admission := r.Self().Admission
+	admission := r.trust.Self().Admission
 	return r.state.Joining == nil && admission.Version == format.Version && r.local.Graph.Top(admission.Author) < admission.Seq
 }
 
@@ -34,7 +34,7 @@ func (r *Replica) mayBeGone(p *Peer) bool {
 
 // lacksOwnAdmission reports whether this device has ended joining without the history that led to its admission.
 func (r *Replica) lacksOwnAdmission() bool {
-	admission := r.Self().Admission
+	admission := r.trust.Self().Admission
 	if r.spineHasRot() && admission.Seq <= r.local.Graph.Floor(admission.Author) {
 		return false // Each read asks, and only the spine could tell it from another branch's revision.
 	}
@@ -55,7 +55,7 @@ func (r *Replica) showJoined() {
 // gaveUpOnSponsor reports whether this device lacks edits that its sponsor had, which is silent and still paired.
 // A sponsor that has answered with less has been restored, and what it had is gone.
 func (r *Replica) gaveUpOnSponsor() bool {
-	p := r.peer(r.Self().Admission.Author)
+	p := r.peer(r.trust.Self().Admission.Author)
 	return p != nil && r.lacksOwnAdmission() && (p.Echoed == 0 || r.local.Since(p.Arrived) >= sponsorWait && !r.isLevelWith(p))
 }
 
@@ -76,7 +76,7 @@ func (r *Replica) LacksParts(id format.DeviceID) bool {
 // AwaitsSponsor reports whether a newcomer lacks chunks that it has room for, and that its sponsor is known to hold,
 // or has given up waiting for that device's history.
 func (r *Replica) AwaitsSponsor() bool {
-	p := r.peer(r.Self().Admission.Author)
+	p := r.peer(r.trust.Self().Admission.Author)
 	if p == nil || r.gaveUpOnSponsor() {
 		return p != nil
 	}

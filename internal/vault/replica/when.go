@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -14,7 +13,7 @@ import (
 
 // knownSkew returns how far a peer's clock is ahead, if that is more than a slow link could explain.
 func (p *peerState) knownSkew() time.Duration {
-	if skew := time.Duration(min(max(p.Skew, -1<<42), 1<<42)) * time.Millisecond; skew.Abs() > findings.SkewLimit {
+	if skew := time.Duration(min(max(p.Skew, -1<<42), 1<<42)) * time.Millisecond; skew.Abs() > skewLimit {
 		return skew
 	}
 	return 0
@@ -43,7 +42,7 @@ func (r *Replica) MadeBy(o records.Origin) int64 {
 		if o.Time >= s.From || s.Until <= latest {
 			continue
 		}
-		if pos, _ := r.arrivalOf(o); pos > s.Pos && r.roster.Folder(r.Self())[o.Author] {
+		if pos, _ := r.arrivalOf(o); pos > s.Pos && r.trust.Roster().Folder(r.trust.Self())[o.Author] {
 			latest = s.Until
 		}
 	}
@@ -117,7 +116,7 @@ func (r *Replica) knownSkews() map[format.DeviceID]int64 {
 
 // behind returns how far the clock is behind a time, or zero if that is too little to report.
 func (r *Replica) behind(then int64) time.Duration {
-	if lag := time.UnixMilli(then).Sub(time.UnixMilli(r.local.Wall)); lag > findings.SkewLimit {
+	if lag := time.UnixMilli(then).Sub(time.UnixMilli(r.local.Wall)); lag > skewLimit {
 		return lag
 	}
 	return 0

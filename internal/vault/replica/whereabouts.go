@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // A peer that lags is on the list and edition that it last stated, or has since taken a later one from someone
@@ -31,8 +32,8 @@ type EarlierList struct {
 // EarlierLists returns the lists on which a peer may be. They hold until the roster
 // changes, or until outdated reports that a peer has stated one that was left out.
 func (r *Replica) EarlierLists() (earlier []EarlierList, outdated func() bool) {
-	acts := r.serverActs()
-	inForce, _ := r.pinnedLists(1)
+	acts := r.trust.ServerActs()
+	inForce, _ := r.trust.PinnedLists(1)
 	if inForce == nil {
 		return nil, func() bool { return false }
 	}
@@ -68,7 +69,7 @@ func (r *Replica) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 }
 
 // HasChangedServers reports whether there is an earlier list on which a peer could be.
-func (r *Replica) HasChangedServers() bool { return len(r.roster.Of(format.Servers)) > 1 }
+func (r *Replica) HasChangedServers() bool { return len(r.trust.Roster().Of(format.Servers)) > 1 }
 
 // visitTurn returns which of the older lists are now visited, of so many earlier ones.
 func (r *Replica) visitTurn(earlier int) int {
@@ -80,15 +81,15 @@ func (r *Replica) visitTurn(earlier int) int {
 // lists, and who has signed them. A head has little room, so if they are too large it returns nil.
 func (r *Replica) ListsAfter(list *format.Revision) (acts []*format.Revision) {
 	known := func(a *format.Revision) bool {
-		return byArrival(r.acts[a.Hash], r.acts[list.Hash]) <= 0 || slices.Contains(acts, a)
+		return trust.ByArrival(r.trust.Get(a.Hash), r.trust.Get(list.Hash)) <= 0 || slices.Contains(acts, a)
 	}
-	acts = r.roster.ChainSince(r.Self(), known)
-	for _, a := range r.serverActs() {
+	acts = r.trust.Roster().ChainSince(r.trust.Self(), known)
+	for _, a := range r.trust.ServerActs() {
 		if !known(a) {
-			acts = append(append(acts, r.roster.ChainSince(r.roster.Get(a.Author), known)...), a)
+			acts = append(append(acts, r.trust.Roster().ChainSince(r.trust.Roster().Get(a.Author), known)...), a)
 		}
 	}
-	if len(Within(acts, ActSize, UrgentLimit)) < len(acts) {
+	if len(Within(acts, trust.ActSize, UrgentLimit)) < len(acts) {
 		return nil
 	}
 	return acts
@@ -102,27 +103,27 @@ func (r *Replica) HeadActs(more []*format.Revision, few bool) []*format.Revision
 		chainRoom, room = fewActs, fewActs
 	}
 	urgent := r.urgentActs(r.peers, chainRoom, room)
-	if more == nil || r.intro != nil {
+	if more == nil || r.trust.Introduction() != nil {
 		return urgent
 	}
 	all := slices.Concat(urgent, slices.DeleteFunc(slices.Clone(more), func(a *format.Revision) bool { return slices.Contains(urgent, a) }))
-	if len(Within(all, ActSize, UrgentLimit)) < len(all) {
+	if len(Within(all, trust.ActSize, UrgentLimit)) < len(all) {
 		return urgent
 	}
-	stored := make([]*act, len(all))
+	stored := make([]*trust.Act, len(all))
 	for i, a := range all {
-		stored[i] = r.acts[a.Hash]
+		stored[i] = r.trust.Get(a.Hash)
 	}
-	return revisionsOf(inSendingOrder(stored))
+	return trust.RevisionsOf(trust.InSendingOrder(stored))
 }
 
 // statedList returns the act that is in force for a peer, as far as is known, or nil.
 func (r *Replica) statedList(p *Peer) *format.Revision {
-	heads := r.roster.Heads(format.Servers, func(a *format.Revision) bool { return r.roster.Counts(a) && r.Confirmed(p, a) })
+	heads := r.trust.Roster().Heads(format.Servers, func(a *format.Revision) bool { return r.trust.Roster().Counts(a) && r.Confirmed(p, a) })
 	if len(heads) == 0 { // It has said nothing yet, and was given a list with its welcome.
-		admitted := r.acts[p.Admission.Hash]
-		heads = r.roster.Heads(format.Servers, func(a *format.Revision) bool {
-			return r.roster.Counts(a) && admitted != nil && byArrival(r.acts[a.Hash], admitted) < 0
+		admitted := r.trust.Get(p.Admission.Hash)
+		heads = r.trust.Roster().Heads(format.Servers, func(a *format.Revision) bool {
+			return r.trust.Roster().Counts(a) && admitted != nil && trust.ByArrival(r.trust.Get(a.Hash), admitted) < 0
 		})
 	}
 	if len(heads) == 0 {

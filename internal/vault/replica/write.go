@@ -7,8 +7,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -36,7 +36,7 @@ func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revisio
 		}
 	}
 	if h.Kind != format.Checkpoint {
-		h.Parents = r.withoutRetired(h.Parents)
+		h.Parents = r.trust.WithoutRetired(h.Parents)
 	}
 	sign := w.link.Sign
 	if !h.ByLinkKey() {
@@ -47,8 +47,8 @@ func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revisio
 	if _, err := format.ParseRevision(r.self.Vault, rev.Raw); err != nil {
 		return nil, err
 	}
-	if !r.maySign(rev) {
-		return nil, errAllowance
+	if !r.trust.MaySign(rev) {
+		return nil, trust.ErrAllowance
 	}
 	return rev, r.attach(rev, true)
 }
@@ -58,11 +58,11 @@ func (r *Replica) writable() error {
 	r.Tick()
 	switch {
 	case r.author == nil:
-		return findings.ErrLocked
-	case !r.Self().Paired():
-		return findings.ErrNotPaired
+		return ErrLocked
+	case !r.trust.Self().Paired():
+		return ErrNotPaired
 	case r.state.Joining != nil:
-		return findings.ErrJoining
+		return ErrJoining
 	}
 	return r.tx.Err()
 }
