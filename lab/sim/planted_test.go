@@ -37,7 +37,7 @@ var planted = []bug{
 	{"held value dropped by a later one", "vault/records/record.go", "&& !h.has(discardKey(w)) {", "&& !h.has(discardKey(w)) && !h.has(w.key) {"},
 	{"deletion skips the trash", "vault/records/edit.go", "func (s *State) Delete(now int64, random io.Reader, path string) (Draft, error) {\n",
 		"func (s *State) Delete(now int64, random io.Reader, path string) (Draft, error) {\n	return s.Purge(now, random, path)\n"},
-	{"one branch taken for a confession", "vault/replica/branches.go", "(len(tips) > 1 || t.Seq <= r.local.Graph.Top(author))", "(len(tips) > 1 || t.Seq <= r.local.Graph.Top(author)+1)"},
+	{"one branch taken for a confession", "vault/seals/reader.go", "(len(tips) > 1 || t.Seq <= sr.local.Graph.Top(author))", "(len(tips) > 1 || t.Seq <= sr.local.Graph.Top(author)+1)"},
 	{"only a store's own edits handed over", "vault/replica/inherit.go", "if n.Kind.HasValues() || n.Kind.IsAct() {", "if n.Local && n.Kind == format.Edit {"},
 	{"snapshots not handed over", "vault/replica/inherit.go", "range erased {", "range erased[:0] {"},
 	{"attachments not handed over", "vault/replica/inherit.go", "if r.chunks.Has(h) || !old.chunks.Has(h) {", "if true {"},

@@ -94,7 +94,7 @@ func (r *Replica) admissible(m *Mail, rev *format.Revision) error {
 	err := r.delivered(m, rev)
 	if err == nil && rev.Kind == format.Seal && !r.local.Graph.Holds(rev.Ref()) {
 		if err = r.trust.CheckSeal(rev.Author); err == nil && rev.Author == m.Sender.ID {
-			err = r.checkSealSize(rev)
+			err = r.seals.CheckSealSize(rev)
 		}
 	}
 	return err

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -49,7 +50,7 @@ func (r *Replica) erasedUnagreed(a *format.Revision) bool {
 
 // oldErasedTips returns the tips up to which this store had erased under version 1.
 func (r *Replica) oldErasedTips() (tips []format.Ref) {
-	own := slices.DeleteFunc(sealsAmong(r.local.Graph.Log()), func(n *history.Node) bool { return !n.Local || !r.chunks.CanRead(r.chunksOfSeal(n).essential) })
+	own := slices.DeleteFunc(seals.Among(r.local.Graph.Log()), func(n *history.Node) bool { return !n.Local || !r.chunks.CanRead(r.seals.ChunksOf(n).Essential) })
 	seals, _ := r.unpack(own, r.applier())
 	for _, base := range legacy.BasesIn(seals) {
 		tips = append(tips, base.Parents...)

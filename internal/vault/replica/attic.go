@@ -91,7 +91,7 @@ func (r *Replica) atticHasRoomFor(k *checkpoint) bool {
 		}
 	}
 	for _, seal := range r.sealsIn(set) {
-		pieces = append(pieces, seal.essential...)
+		pieces = append(pieces, seal.Essential...)
 	}
 	for _, earlier := range r.checkpoints {
 		if r.supersedes(k, earlier) && final.spares(earlier) {

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
@@ -13,7 +11,7 @@ import (
 // equivocated raises the alarm for an author of whom two revisions with one number are held.
 func (r *Replica) equivocated(author format.DeviceID) {
 	// The paper key has no store, so two uses that have not seen each other take the same numbers. Each is announced.
-	if author == r.trust.Roster().Paper.ID || r.trust.ForkExplained(author, nil) || r.onlySealedTwice(author) {
+	if author == r.trust.Roster().Paper.ID || r.trust.ForkExplained(author, nil) || r.seals.OnlySealedTwice(author) {
 		return
 	}
 	if r.state.Joining != nil && !r.trust.Roster().Get(author).Paired() {
@@ -51,21 +49,13 @@ func (r *Replica) proveBranch(author format.DeviceID) []byte {
 // ShowsBranch reports whether a peer's statement has a branch of its own chain that has not arrived.
 // Its word counts against nobody else.
 func (r *Replica) ShowsBranch(p *Peer) bool {
-	return r.showBranch(p.ID, history.Of(p.Frontier, p.ID)) || r.showBranch(p.ID, p.confessed)
-}
-
-func (r *Replica) showBranch(author format.DeviceID, tips []format.Ref) bool {
-	tips = slices.DeleteFunc(slices.Clone(tips), r.isFirstSeal)
-	branches := func(t format.Ref) bool {
-		return !r.local.Graph.Holds(t) && (len(tips) > 1 || t.Seq <= r.local.Graph.Top(author))
-	}
-	return slices.ContainsFunc(tips, branches) && !r.trust.ForkExplained(author, tips)
+	return r.seals.ShowBranch(p.ID, history.Of(p.Frontier, p.ID)) || r.seals.ShowBranch(p.ID, p.confessed)
 }
 
 // rememberBranch keeps what a statement showed, before the next replaces it. Once the
 // second branch has outgrown the first, statements of it only seem to be ahead.
 func (r *Replica) rememberBranch(p *Peer) {
-	if tips := history.Of(p.Frontier, p.ID); r.showBranch(p.ID, tips) && !r.findings.Raised(findings.Equivocation, p.ID) {
+	if tips := history.Of(p.Frontier, p.ID); r.seals.ShowBranch(p.ID, tips) && !r.findings.Raised(findings.Equivocation, p.ID) {
 		p.confessed = tips
 	}
 }

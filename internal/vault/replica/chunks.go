@@ -135,7 +135,7 @@ func (r *Replica) takeChunks(m *Mail) {
 		}
 		h := sha256.Sum256(data)
 		if r.chunks.Misses(h) && len(data) <= format.MaxChunk && r.takeRoom(h, len(data)) {
-			if r.storeChunk(h, data); r.inSeal(h) {
+			if r.storeChunk(h, data); r.seals.InSeal(h) {
 				r.sealsChanged()
 			}
 			if !r.tx.Has(txn.Checkpoints) && r.inSnapshot(h) {

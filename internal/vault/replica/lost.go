@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/seals"
 )
 
 // An attachment is lost if its edit left a device and its chunks did not, before that device was restored or removed.
@@ -162,9 +163,9 @@ func (r *Replica) misjudgesWait() bool {
 	}
 	// A checkpoint also gives up a seal's pack, and may leave out edits that the records lack. Those need every peer's word.
 	set := r.setOf(r.active...)
-	lacksPack := func(n *history.Node) bool { return !set.Has(n.Ref) && !r.chunks.HasAll(r.chunksOfSeal(n).essential) }
+	lacksPack := func(n *history.Node) bool { return !set.Has(n.Ref) && !r.chunks.HasAll(r.seals.ChunksOf(n).Essential) }
 	parts, _ := r.unfinished()
-	if (parts != nil || r.unreadable > 0 || slices.ContainsFunc(sealsAmong(r.chunks.Incomplete()), lacksPack)) && !r.outlook().lost {
+	if (parts != nil || r.unreadable > 0 || slices.ContainsFunc(seals.Among(r.chunks.Incomplete()), lacksPack)) && !r.outlook().lost {
 		return false
 	}
 	var awaited, unawaited []format.Hash
@@ -174,7 +175,7 @@ func (r *Replica) misjudgesWait() bool {
 		case n.Kind == format.Edit, n.Kind == format.Seal && !r.awaitsSeal(n):
 			awaited = append(awaited, n.Chunks...)
 		case n.Kind == format.Seal:
-			awaited = append(awaited, r.chunksOfSeal(n).attachments...)
+			awaited = append(awaited, r.seals.ChunksOf(n).Attachments...)
 		}
 	}
 	for _, k := range r.active {

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/seals"
 )
 
 // A seal has its edits in its chunks, so it brings a peer nothing without them. This file lists those that a peer may lack.
@@ -16,13 +17,13 @@ func (r *Replica) SealedChunksFor(p *Peer) []format.Hash {
 	}
 	var chunks []format.Hash
 	essential, held := map[format.Hash]bool{}, r.sealedAt(p)
-	for _, n := range sealsAmong(r.local.Graph.Log()) {
-		for _, h := range r.chunksOfSeal(n).essential {
+	for _, n := range seals.Among(r.local.Graph.Log()) {
+		for _, h := range r.seals.ChunksOf(n).Essential {
 			essential[h] = true
 		}
 	}
-	for _, n := range sealsAmong(r.local.Graph.Lacking(p.Frontier, history.Likely)) {
-		chunks = append(chunks, r.chunksOfSeal(n).essential...)
+	for _, n := range seals.Among(r.local.Graph.Lacking(p.Frontier, history.Likely)) {
+		chunks = append(chunks, r.seals.ChunksOf(n).Essential...)
 	}
 	wanted := slices.DeleteFunc(slices.Clone(p.Wants), func(h format.Hash) bool { return !essential[h] })
 	return append(wanted, slices.DeleteFunc(chunks, func(h format.Hash) bool { return held[h] })...)
@@ -35,7 +36,7 @@ func (r *Replica) AttachmentsOf(n *history.Node, p *Peer) []format.Hash {
 		return n.Chunks
 	case format.Seal:
 		held := r.sealedAt(p)
-		return slices.DeleteFunc(slices.Clone(r.chunksOfSeal(n).attachments), func(h format.Hash) bool { return held[h] })
+		return slices.DeleteFunc(slices.Clone(r.seals.ChunksOf(n).Attachments), func(h format.Hash) bool { return held[h] })
 	}
 	return nil
 }
@@ -46,7 +47,7 @@ func (r *Replica) sealedAt(p *Peer) map[format.Hash]bool {
 	if p.Stated.Bases != nil {
 		return held // It may have erased them.
 	}
-	for _, n := range sealsAmong(r.local.Graph.Log()) {
+	for _, n := range seals.Among(r.local.Graph.Log()) {
 		if r.local.Graph.Covers(p.Frontier, n, history.Likely) && statesWhole(p, n) {
 			for _, h := range n.Chunks {
 				held[h] = true

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/seals"
 )
 
 // Cuts and keeps name revisions of both versions among their tips. This file does for those of
@@ -29,7 +30,7 @@ type traced struct {
 
 // lineage does without what has rotted, as without what has yet to arrive, since each start needs it.
 func (r *Replica) lineage() *traced {
-	nodes := slices.DeleteFunc(sealsAmong(r.local.Graph.Log()), func(n *history.Node) bool { return !r.chunks.CanRead(r.chunksOfSeal(n).essential) })
+	nodes := slices.DeleteFunc(seals.Among(r.local.Graph.Log()), func(n *history.Node) bool { return !r.chunks.CanRead(r.seals.ChunksOf(n).Essential) })
 	checkpoints := r.checkpointsThat(func(k *checkpoint) bool { return k.Verdict != refuted && r.chunks.CanRead(k.summaryChunks()) })
 	var sources []format.Hash
 	for _, n := range nodes {
@@ -88,7 +89,7 @@ func (r *Replica) oldCuts() (cuts []format.Cut) {
 		return nil
 	}
 	for _, m := range r.trust.LastRoster().Members {
-		if !m.Paired() && m.ID != r.local.ID && r.admittedOld(m.ID) {
+		if !m.Paired() && m.ID != r.local.ID && r.seals.AdmittedOld(m.ID) {
 			cuts = append(cuts, format.Cut{Device: m.ID, Tips: r.oldKept(m)})
 		}
 	}
@@ -142,7 +143,7 @@ func (r *Replica) oldEnds(refs []format.Ref) []format.Ref {
 // tipsToCut returns all that this device has of another.
 func (r *Replica) tipsToCut(id format.DeviceID) []format.Ref {
 	tips := r.local.Graph.Tips(id)
-	if r.admittedOld(id) {
+	if r.seals.AdmittedOld(id) {
 		tips = slices.Concat(tips, r.lineage().withinReach(r.lineage().Tips(id)))
 	}
 	return tips[:min(len(tips), format.MaxTips)]
@@ -166,7 +167,7 @@ func (r *Replica) oldStillApplies(k *checkpoint) bool {
 
 // oldTips is tips for version 1.
 func (v vouching) oldTips() (tips []format.Ref) {
-	if !v.admittedOld(v.target.ID) {
+	if !v.seals.AdmittedOld(v.target.ID) {
 		return nil
 	}
 	if v.startsFromRot(v.active) {
@@ -180,7 +181,7 @@ func (v vouching) oldTips() (tips []format.Ref) {
 			}
 		}
 	}
-	for _, n := range sealsAmong(v.local.Graph.Log()) {
+	for _, n := range seals.Among(v.local.Graph.Log()) {
 		take(t.brought[n.Hash], false)
 	}
 	for _, k := range v.bases() {
@@ -205,7 +206,7 @@ func (r *Replica) oldShown() func(format.Ref) bool {
 
 // oldUnsettled returns an unpaired member's edits of version 1 that do not apply, and that no settled tip covers.
 func (r *Replica) oldUnsettled(m *membership.Member, settled []format.Ref) []format.Ref {
-	if !r.admittedOld(m.ID) {
+	if !r.seals.AdmittedOld(m.ID) {
 		return nil
 	}
 	return r.oldPast(m, r.lineage().Edits(m.ID), settled...)

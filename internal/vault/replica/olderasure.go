@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/seals"
 )
 
 // This file takes what version 1 wrote out of a store: into the attic, back from it, or to a successor.
@@ -24,22 +25,22 @@ func (r *Replica) oldErasureDue() bool {
 // aloneWithSealUnder reports whether a checkpoint includes a seal that it has missed, or one of this device's
 // that no peer has fetched yet. Unlike an edit, a seal has its values in its chunks, and those go when it is erased.
 func (r *Replica) aloneWithSealUnder(k *checkpoint) bool {
-	return r.missedSeals(k) != nil || slices.ContainsFunc(sealsAmong(r.local.Graph.Chain(r.local.ID)), func(n *history.Node) bool {
+	return r.missedSeals(k) != nil || slices.ContainsFunc(seals.Among(r.local.Graph.Chain(r.local.ID)), func(n *history.Node) bool {
 		return r.setOf(k).Has(n.Ref) && r.chunks.HasAll(n.Chunks) && !r.acknowledger(r.local.ID)(n)
 	})
 }
 
 type storedSeal struct {
 	node *history.Node
-	sealChunks
+	seals.Chunks
 }
 
 // sealsIn returns the stored seals in a set that are not final.
 func (r *Replica) sealsIn(set history.Set) (all []storedSeal) {
 	final := r.finality()
-	for _, n := range sealsAmong(r.local.Graph.Log()) {
+	for _, n := range seals.Among(r.local.Graph.Log()) {
 		if set.Has(n.Ref) && !final.hasSeal(n) {
-			all = append(all, storedSeal{n, r.chunksOfSeal(n)})
+			all = append(all, storedSeal{n, r.seals.ChunksOf(n)})
 		}
 	}
 	return all
@@ -49,9 +50,9 @@ func (r *Replica) sealsIn(set history.Set) (all []storedSeal) {
 func (r *Replica) eraseSeals(e *erasure, seals []storedSeal) (moved []format.Hash) {
 	final := r.finality()
 	for _, seal := range seals {
-		e.attachments = append(e.attachments, seal.attachments...)
+		e.attachments = append(e.attachments, seal.Attachments...)
 		if above := final.above(seal.node); above == nil || !r.addAbove(e, above) {
-			moved = append(moved, seal.essential...)
+			moved = append(moved, seal.Essential...)
 		}
 	}
 	return moved
@@ -65,12 +66,12 @@ func (r *Replica) pastOfSeals(p *past) (applies func(format.Ref) bool, snapshots
 	for _, rev := range p.seals {
 		packs = append(packs, rev.Chunks[:rev.Op.Packed])
 	}
-	for _, n := range sealsAmong(r.local.Graph.Log()) {
-		packs = append(packs, r.chunksOfSeal(n).pack)
+	for _, n := range seals.Among(r.local.Graph.Log()) {
+		packs = append(packs, r.seals.ChunksOf(n).Pack)
 	}
 	var seals []*legacy.Seal
 	for _, pack := range packs {
-		if seal, err := r.sealReader().Unpack(contentsOf(pack, chunk), false); err == nil {
+		if seal, err := r.seals.SealReader().Unpack(contentsOf(pack, chunk), false); err == nil {
 			seals = append(seals, seal)
 		}
 	}
@@ -105,5 +106,5 @@ func (r *Replica) sealedCarriedEdits() (edits []carriedEdit, summarizers []forma
 }
 
 func (r *Replica) sealsOutside(checkpoints []*checkpoint) []*history.Node {
-	return sealsAmong(r.outside(checkpoints))
+	return seals.Among(r.outside(checkpoints))
 }

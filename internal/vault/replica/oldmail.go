@@ -53,7 +53,7 @@ func (r *Replica) takeOld(m *Mail) {
 
 func (r *Replica) genuineOld(m *Mail, rev *format.Revision) bool {
 	err := r.delivered(m, rev)
-	if err == nil && !r.admittedOld(rev.Author) {
+	if err == nil && !r.seals.AdmittedOld(rev.Author) {
 		err = errOldVersion
 	}
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/seals"
 )
 
 // This file merges what seals and summaries hold of version 1 into the records.
@@ -43,7 +44,7 @@ func readSummary(k *checkpoint, chunk func(format.Hash) []byte) *legacy.Summary 
 // mergeOld works out what the seals among nodes add to some checkpoints, whose bases it extends.
 // It also counts the seals and edits that it can still expect to read.
 func (r *Replica) mergeOld(checkpoints []*checkpoint, bases []records.Base, nodes []*history.Node, by judge) (*legacy.Merged, int) {
-	seals, unreadable := r.unpack(sealsAmong(nodes), by.applies)
+	seals, unreadable := r.unpack(seals.Among(nodes), by.applies)
 	in := legacy.Sources{Seals: seals, Cuts: by.oldCuts, IsNew: r.local.Graph.Holds}
 	for _, a := range r.trust.Roster().Acts {
 		if a.Version == legacy.Version {
@@ -129,12 +130,12 @@ func (r *Replica) suspicionMayLift(old *legacy.Merged) bool {
 	if old == nil || !old.Suspect {
 		return false
 	}
-	recent := slices.ContainsFunc(r.sealsOutside(r.active), func(n *history.Node) bool { return r.local.Since(n.Stored) < sealPatience })
+	recent := slices.ContainsFunc(r.sealsOutside(r.active), func(n *history.Node) bool { return r.local.Since(n.Stored) < seals.SealPatience })
 	for _, a := range r.trust.Roster().Of(format.Remove) {
 		if p := r.peer(a.Author); a.Version == format.Version && p != nil && !r.knownAbsent(p) && !r.local.Graph.Holds(a.Ref()) {
 			return true
 		}
-		recent = recent || r.local.Since(r.trust.Get(a.Hash).Stored) < sealPatience
+		recent = recent || r.local.Since(r.trust.Get(a.Hash).Stored) < seals.SealPatience
 	}
 	return recent && slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.NotUpgraded(p) && p.Stated.Roster != r.trust.Roster().Digest })
 }

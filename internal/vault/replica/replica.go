@@ -21,10 +21,10 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -122,14 +122,8 @@ type Replica struct {
 	oldLine        []byte // the value of oldFinalKey
 	savedAge       int64
 
-	old    oldHistory
-	sealed struct {
-		reader  *legacy.Reader
-		seals   map[format.Hash]sealChunks
-		members map[format.DeviceID]bool
-		roster  *membership.Roster
-		urgent  map[format.Hash]bool
-	}
+	old      oldHistory
+	seals    *seals.Reader
 	traced   *traced
 	readMore map[[2]format.Hash]bool
 
@@ -176,6 +170,7 @@ func New(cfg Config) *Replica {
 	r := &Replica{cfg: cfg, local: store, tx: store.Tx, chunks: store.Chunks}
 	r.findings = findings.NewList(store)
 	r.trust = trust.NewActs(store, r.findings)
+	r.seals = seals.NewReader(store, r.trust)
 	r.state.makeMaps()
 	r.tx.Mark(txn.Statement | txn.Upkeep)
 	r.aside.hurried = true // One that is only read, such as a backup's, has no driver.

@@ -146,7 +146,7 @@ func (r *Replica) signRoll(w writer, call membership.Call) error {
 // exitTips returns how far a roll lets the edits of a removed device apply: within its bounds, and under the bases in use here.
 func (r *Replica) exitTips(m *membership.Member) []format.Ref {
 	tips := r.kept(m)
-	if r.admittedOld(m.ID) {
+	if r.seals.AdmittedOld(m.ID) {
 		tips = slices.Concat(tips, r.oldKept(m))
 	}
 	// A tip that is yet to come is proved by no meeting of two bounds.

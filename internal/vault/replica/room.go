@@ -24,7 +24,7 @@ func (r *Replica) roomLeft() int64 {
 func (r *Replica) chunksThatFit() int64 { return r.roomLeft() / format.MaxChunk }
 
 func (r *Replica) inSnapshot(h format.Hash) bool {
-	return slices.Contains(r.holes.wanted, h) || slices.Contains(r.awaitedEditions, h) || r.urgentInSeal(h) ||
+	return slices.Contains(r.holes.wanted, h) || slices.Contains(r.awaitedEditions, h) || r.seals.UrgentInSeal(h) ||
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return slices.Contains(k.essentialChunks(), h) })
 }
 
@@ -41,7 +41,7 @@ func (r *Replica) missingInSnapshots() []format.Hash {
 	for _, k := range r.checkpoints {
 		add(k.essentialChunks())
 	}
-	return slices.DeleteFunc(slices.Clone(r.chunks.Missing()), func(h format.Hash) bool { return !urgent[h] && !r.urgentInSeal(h) })
+	return slices.DeleteFunc(slices.Clone(r.chunks.Missing()), func(h format.Hash) bool { return !urgent[h] && !r.seals.UrgentInSeal(h) })
 }
 
 // missingThatFit leaves out no attachment while any would fit, since those that it kept might be the lost ones.

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -79,8 +80,8 @@ func (r *Replica) noteRotted(among []format.Hash) error {
 
 // isEssential reports whether the records are made from a chunk.
 func (r *Replica) isEssential(h format.Hash) bool {
-	inSeal := func(n *history.Node) bool { return slices.Contains(r.chunksOfSeal(n).essential, h) }
-	return slices.ContainsFunc(sealsAmong(r.local.Graph.Log()), inSeal) ||
+	inSeal := func(n *history.Node) bool { return slices.Contains(r.seals.ChunksOf(n).Essential, h) }
+	return slices.ContainsFunc(seals.Among(r.local.Graph.Log()), inSeal) ||
 		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return slices.Contains(k.essentialChunks(), h) })
 }
 
@@ -91,15 +92,15 @@ func (r *Replica) rotOf(checkpoints []*checkpoint, part func(*checkpoint) []form
 
 // startsFromRot reports whether the records that start from some checkpoints need a rotted chunk, of theirs or of a seal's.
 func (r *Replica) startsFromRot(checkpoints []*checkpoint) bool {
-	inSeal := func(n *history.Node) bool { return r.chunks.AnyRotted(r.chunksOfSeal(n).essential) }
+	inSeal := func(n *history.Node) bool { return r.chunks.AnyRotted(r.seals.ChunksOf(n).Essential) }
 	return r.chunks.HasRot() &&
-		(r.rotOf(checkpoints, (*checkpoint).snapshotChunks) || slices.ContainsFunc(sealsAmong(r.outside(checkpoints)), inSeal))
+		(r.rotOf(checkpoints, (*checkpoint).snapshotChunks) || slices.ContainsFunc(seals.Among(r.outside(checkpoints)), inSeal))
 }
 
 // doesWithout reports whether a checkpoint's snapshot has rotted, and the records can be merged as before it came.
 // It is then unusable, like one that has not arrived. No peer may have a copy, so its author writes another.
 func (r *Replica) doesWithout(k *checkpoint) bool {
-	if k.Base || k.Op.Without != nil || k.MadeUp || !r.chunks.AnyRotted(k.snapshotChunks()) || len(sealsAmong(r.chunks.Incomplete())) > 0 {
+	if k.Base || k.Op.Without != nil || k.MadeUp || !r.chunks.AnyRotted(k.snapshotChunks()) || len(seals.Among(r.chunks.Incomplete())) > 0 {
 		return false
 	}
 	applies := r.applier()
@@ -178,8 +179,8 @@ func (r *Replica) readAtStart() (chunks []format.Hash) {
 		chunks = slices.Concat(chunks, k.indexChunks(), k.summaryChunks())
 	}
 	if tracesLineage {
-		for _, n := range sealsAmong(r.local.Graph.Log()) {
-			chunks = append(chunks, r.chunksOfSeal(n).pack...)
+		for _, n := range seals.Among(r.local.Graph.Log()) {
+			chunks = append(chunks, r.seals.ChunksOf(n).Pack...)
 		}
 	}
 	return chunks

@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -113,7 +114,7 @@ func TestAWithheldSealDoesNotStopCheckpoints(t *testing.T) {
 	laptop.set("mail", "purged")
 	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	laptop.purge("mail")
-	laptop.wait(sealPatience)
+	laptop.wait(seals.SealPatience)
 	laptop.WriteCheckpoint()
 	if laptop.WriteCheckpoint(); len(laptop.active) != 1 || len(laptop.checkpoints) != 1 {
 		t.Fatalf("%d checkpoints, want one", len(laptop.checkpoints))
@@ -137,7 +138,7 @@ func TestNoCheckpointForgetsAPurgeOfWhatAnUnreadSealHas(t *testing.T) {
 	desk.purge("bank")
 	laptop.take(desk)
 	laptop.Replica.state.Purge = 1
-	laptop.wait(sealPatience)
+	laptop.wait(seals.SealPatience)
 	if laptop.WriteCheckpoint(); len(laptop.checkpoints) > 0 {
 		t.Error("a checkpoint leaves out the seal that the purge is built on")
 	}
@@ -158,7 +159,7 @@ func TestASealsJunkDoesNotTakeTheLastOfADisk(t *testing.T) {
 		return phone.tell(laptop, &format.Letter{Revisions: []format.Signed{seal.Raw}})
 	}
 	phone.ok(errors.Join(sign(), sign()))
-	if n := len(laptop.missingThatFit()); n != urgentSealChunks {
+	if n := len(laptop.missingThatFit()); n != seals.UrgentSealChunks {
 		t.Errorf("a full disk asks for %d chunks", n)
 	}
 	if err := sign(); !errors.Is(err, trust.ErrSeal) {
@@ -281,7 +282,7 @@ func TestACheckpointThatCanRepairNothingIsNotWrittenAgainAndAgain(t *testing.T) 
 	desk.take(phone)
 	desk.signCheckpoint(unaltered)
 	laptop.take(desk)
-	laptop.wait(sealPatience)
+	laptop.wait(seals.SealPatience)
 	for range 3 {
 		laptop.WriteCheckpoint()
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -43,7 +44,7 @@ func (r *Replica) unshed() []*checkpoint {
 
 // canMergeFromBases reports whether the bases and the stored edits are all of the history, with no repair under way.
 func (r *Replica) canMergeFromBases() bool {
-	whole := r.holes.digest == nil && r.unusableBases() == nil && !r.chunks.HasRot() && len(sealsAmong(r.chunks.Incomplete())) == 0
+	whole := r.holes.digest == nil && r.unusableBases() == nil && !r.chunks.HasRot() && len(seals.Among(r.chunks.Incomplete())) == 0
 	return whole && r.state.Joining == nil && r.state.Unreserved == nil && r.oldLine == nil
 }
 

@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -22,9 +23,9 @@ import (
 
 func TestASealOfAnyNumberOfAttachmentsIsTaken(t *testing.T) {
 	laptop, phone := oldVault(t)
-	var seals []*format.Letter
+	var letters []*format.Letter
 	var contents [][]byte
-	for i := range maxUnseenAttachments/format.MaxChunksPerCheckpoint + 1 {
+	for i := range seals.MaxUnseenAttachments/format.MaxChunksPerCheckpoint + 1 {
 		var chunks []format.Hash
 		for j := range format.MaxChunksPerCheckpoint {
 			contents = append(contents, format.Encode([]int{i, j}))
@@ -32,17 +33,17 @@ func TestASealOfAnyNumberOfAttachmentsIsTaken(t *testing.T) {
 		}
 		seal, err := phone.write(phone.asSelf(), format.Header{Kind: format.Seal, Chunks: chunks, Op: new(format.Op)}, nil)
 		phone.ok(err)
-		seals = append(seals, &format.Letter{Revisions: []format.Signed{seal.Raw}})
+		letters = append(letters, &format.Letter{Revisions: []format.Signed{seal.Raw}})
 	}
-	last := len(seals) - 1
-	for _, letter := range seals[:last] {
+	last := len(letters) - 1
+	for _, letter := range letters[:last] {
 		phone.ok(phone.tell(laptop, letter))
 	}
-	if err := phone.tell(laptop, seals[last]); !errors.Is(err, trust.ErrSeal) {
+	if err := phone.tell(laptop, letters[last]); !errors.Is(err, trust.ErrSeal) {
 		t.Errorf("a signer that has shown none of its chunks gets %v", err)
 	}
 	phone.ok(phone.tell(laptop, &format.Letter{Chunks: contents[:1]}))
-	phone.ok(phone.tell(laptop, seals[last]))
+	phone.ok(phone.tell(laptop, letters[last]))
 }
 
 // largeList returns a list that fits MaxSize only without spaces.

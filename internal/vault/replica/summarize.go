@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -209,7 +210,7 @@ type scope struct {
 func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]byte) {
 	op, frontier, state := new(format.Op), s.frontier, s.state
 	h := format.Header{Kind: format.Checkpoint, Parents: frontier, Op: op}
-	if slices.ContainsFunc(sealsAmong(r.chunks.Incomplete()), func(n *history.Node) bool { return !r.chunks.HasAll(r.chunksOfSeal(n).essential) }) {
+	if slices.ContainsFunc(seals.Among(r.chunks.Incomplete()), func(n *history.Node) bool { return !r.chunks.HasAll(r.seals.ChunksOf(n).Essential) }) {
 		state.MissSeal()
 	}
 	d := s.draft

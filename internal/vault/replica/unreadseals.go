@@ -2,67 +2,19 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/seals"
 )
 
 // A locked thief can sign a seal and withhold its chunks, or make them junk. This file bounds what that costs.
 
-const (
-	// sealPatience is how long checkpoints wait for a seal. After that they leave it out of their
-	// sets, so that it stays stored, and merges like any late seal once it can be read.
-	sealPatience = 24 * time.Hour
-	// urgentSealChunks is how many chunks of one signer's seals may go where attachments have no room.
-	urgentSealChunks = 256
-	// maxSealedChunks bounds the essential chunks that one signer's stored seals name. An honest one has fewer than half as many.
-	maxSealedChunks = 2 * format.MaxChunksPerCheckpoint
-	// maxUnseenAttachments bounds the other chunks of its stored seals that are missing here. Unerased history can name
-	// any number, so there is no bound on the rest: a further seal waits until enough of these have come.
-	maxUnseenAttachments = 8 * format.MaxChunksPerCheckpoint
-)
-
-// urgentInSeal reports whether the records wait for a chunk, and its seal's signer is within urgentSealChunks.
-func (r *Replica) urgentInSeal(h format.Hash) bool {
-	if r.sealed.urgent == nil {
-		r.sealed.urgent = map[format.Hash]bool{}
-		used := map[format.DeviceID]int{}
-		for _, n := range sealsAmong(r.local.Graph.Log()) {
-			for _, chunk := range r.chunksOfSeal(n).essential {
-				if used[n.Author]++; used[n.Author] <= urgentSealChunks {
-					r.sealed.urgent[chunk] = true
-				}
-			}
-		}
-	}
-	return r.sealed.urgent[h]
-}
-
-// checkSealSize says why a seal that comes from its own signer names too much.
-func (r *Replica) checkSealSize(seal *format.Revision) error {
-	named, unseen := seal.Op.Packed+seal.Op.Snapshot, 0
-	for _, n := range sealsAmong(r.local.Graph.Chain(seal.Author)) {
-		chunks := r.chunksOfSeal(n)
-		named += len(chunks.essential)
-		for _, h := range chunks.attachments {
-			if !r.chunks.Has(h) {
-				unseen++
-			}
-		}
-	}
-	if named > maxSealedChunks || unseen >= maxUnseenAttachments {
-		return trust.ErrSeal
-	}
-	return nil
-}
-
 // overdueSeals returns the seals outside the checkpoints that have kept a new one waiting for too long.
 func (r *Replica) overdueSeals() []*history.Node {
 	return slices.DeleteFunc(r.sealsOutside(r.active), func(n *history.Node) bool {
-		if r.local.Since(n.Stored) < sealPatience {
+		if r.local.Since(n.Stored) < seals.SealPatience {
 			return true
 		}
 		_, awaited := r.unpack([]*history.Node{n}, r.applier())
@@ -122,7 +74,7 @@ func (r *Replica) missedSeals(checkpoints ...*checkpoint) (missed []*history.Nod
 	if len(checkpoints) == 0 || !r.trust.BeganOld() {
 		return nil
 	}
-	for _, n := range sealsAmong(r.local.Graph.Log()) {
+	for _, n := range seals.Among(r.local.Graph.Log()) {
 		if r.setOf(checkpoints...).Has(n.Ref) && r.addsTo(n, checkpoints) {
 			missed = append(missed, n)
 		}
@@ -155,7 +107,7 @@ func (r *Replica) readSealsMissedBy(earlier, k *checkpoint) bool {
 // lacksOnlySummedPack reports whether a revision is a seal under a checkpoint, and has all its attachments. Its
 // signer may have erased the other chunks, which then never come.
 func (r *Replica) lacksOnlySummedPack(n *history.Node) bool {
-	return n.Kind == format.Seal && r.setOf(r.active...).Has(n.Ref) && r.chunks.HasAll(r.chunksOfSeal(n).attachments)
+	return n.Kind == format.Seal && r.setOf(r.active...).Has(n.Ref) && r.chunks.HasAll(r.seals.ChunksOf(n).Attachments)
 }
 
 // mayBeMissedByPeers reports whether a checkpoint has missed a seal, and no peer uses one that has merged it.

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/seals"
 )
 
 // This file upgrades a store of version 1, locked and in one transaction. Its acts stay where they
@@ -83,7 +84,7 @@ func (r *Replica) loadOld(foreign bool) error {
 	r.old.loose = old.Seal
 	if foreign {
 		// A backup has no key to sign with, so its history waits for the device that recovers from it.
-		if _, err := r.sealReader().Unpack(slices.Values(old.Pack()), false); err != nil {
+		if _, err := r.seals.SealReader().Unpack(slices.Values(old.Pack()), false); err != nil {
 			return fmt.Errorf("the backup is not genuine: %w", err)
 		}
 		return nil
@@ -147,8 +148,8 @@ func (r *Replica) aloneWithSealOf(author format.DeviceID) bool {
 		return false
 	}
 	acknowledged := r.acknowledger(author)
-	unvouched := func(n *history.Node) bool { return r.chunks.HasAll(r.chunksOfSeal(n).essential) && !acknowledged(n) }
-	if slices.ContainsFunc(sealsAmong(r.local.Graph.Chain(author)), unvouched) {
+	unvouched := func(n *history.Node) bool { return r.chunks.HasAll(r.seals.ChunksOf(n).Essential) && !acknowledged(n) }
+	if slices.ContainsFunc(seals.Among(r.local.Graph.Chain(author)), unvouched) {
 		return true
 	}
 	for l := range r.local.Graph.Between(author, r.vouchingTips(author, func(*Peer) bool { return true }), r.local.Graph.Tips(author)) {

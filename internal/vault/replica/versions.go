@@ -28,7 +28,7 @@ type peerVersions struct {
 // NotUpgraded reports whether a peer has run version 1, and nothing shows that it has been upgraded.
 // Such a device reads nothing that this one writes, removals included.
 func (r *Replica) NotUpgraded(p *Peer) bool {
-	return p.Statement == nil && r.admittedOld(p.ID) && r.local.Graph.Top(p.ID) == 0 && p.Wrote == 0
+	return p.Statement == nil && r.seals.AdmittedOld(p.ID) && r.local.Graph.Top(p.ID) == 0 && p.Wrote == 0
 }
 
 // runsEarlierRelease reports whether all that a peer has said shows a release which this one does not sync with.
