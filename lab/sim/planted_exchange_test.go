@@ -12,7 +12,7 @@ var rules = []struct{ scenario, file, old, new string }{
 	{"backlog-goes-up-once", "sync/schedule/serve.go", "case r.Range.Idle ||", "case true ||"},
 	{"attachment-moves-on-at-each-wake", "sync/schedule/attach.go", " && lacks(o) > 0\n", "\n"},
 	{"attachment-reaches-more-mailboxes", "sync/schedule/attach.go", "s.spreading = 0, true", "s.spreading = 0, false"},
-	{"acts-cross-once", "vault/replica/listed.go", "return p.HasListed() && p.listed", "return false && p.listed"},
+	{"acts-cross-once", "vault/peers/peer.go", "return p.HasListed() && p.listed", "return false && p.listed"},
 	{"acts-are-mentioned", "sync/exchange/letters.go", "	pages := actPages(acts, livePage)", "	clear(mentioned)\n	pages := actPages(acts, livePage)"},
 	{"urgent-acts-go-once", "sync/schedule/brief.go", "{ return !due[a] }", "{ return false }"},
 	{"chatter-fills-a-slow-link", "sync/schedule/focus.go", "if !slices.ContainsFunc(partners, s.mustFetchFrom) ||", "if true ||"},

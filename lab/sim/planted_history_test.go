@@ -51,13 +51,13 @@ var plantedInHistory = []bug{
 	// Erasing.
 	{"erased on a timeout", "vault/replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {", "if !r.amongOrUnder(agreedBy[p], k) && r.ageOf(k.Age) < 7*local.Day {"},
 	{"erased because one peer uses it", "vault/replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {",
-		"if !slices.ContainsFunc(r.peers, func(o *Peer) bool { return r.amongOrUnder(agreedBy[o], k) }) {"},
+		"if !r.peers.Any(func(o *Peer) bool { return r.amongOrUnder(agreedBy[o], k) }) {"},
 	{"erased because a peer has", "vault/replica/agree.go", "if !r.amongOrUnder(agreedBy[p], k) {", "if !r.amongOrUnder(agreedBy[p], k) && !r.offered(k.Hash) {"},
 	{"confirming a removal frees nothing", "vault/replica/agree.go", "	r.confirm(removal)\n", ""},
 	{"confirmation lost in a restart", "vault/replica/agree.go", "	r.confirm(removal)\n", "	r.ledger().Confirm(removal)\n"},
 	{"cut reaches under an agreed checkpoint", "vault/replica/agree.go", "return k.Agreed && k.Verdict != refuted", "return false"},
 	{"agreed checkpoint waits for its keep", "vault/replica/keeps.go", "r.withAgreed(m.ID, tips)", "tips"},
-	{"erased what no peer has", "vault/replica/erase.go", "len(r.peers) == 0 || !r.aloneUnder(k)", "true"},
+	{"erased what no peer has", "vault/replica/erase.go", "len(r.peers.All()) == 0 || !r.aloneUnder(k)", "true"},
 	{"a stop counts in full", "vault/replica/age.go", "min(r.local.Since(r.state.AgedAt), local.Day)", "r.local.Since(r.state.AgedAt)"},
 
 	// Cuts.

@@ -108,7 +108,7 @@ func (s *Scheduler) readStored(m mail, route string) *peer {
 	if p == nil || m.Stated == nil || m.Stated.Counter != p.known.Stated.Counter {
 		return p
 	}
-	if p.known.TakeList(m.Mail); !s.within(p.spokeAt, tuning.liveFor) {
+	if p.known.TakeList(m.Letter, m.Stated); !s.within(p.spokeAt, tuning.liveFor) {
 		p.known.Route = route
 	}
 	return p
@@ -299,7 +299,7 @@ func (s *Scheduler) takeRequest(p *peer, m mail) {
 	default:
 		m.Purpose = format.Ask
 	}
-	p.known.TakeList(m.Mail)
+	p.known.TakeList(m.Letter, m.Stated)
 	r := request{mail: m, peer: p, superseded: m.Stated != nil && m.Stated.Hash != p.known.Stated.Hash}
 	r.crossed = s.within(s.greeting.at, s.patience()/2)
 	s.queue(r)

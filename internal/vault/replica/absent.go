@@ -10,18 +10,11 @@ import (
 // A peer may say that it has something, and then stay away for good while it is still paired. Whatever holds up
 // checkpoints until that has come must ask here, so that the wait ends. It is still fetched if it turns up.
 
-// isAbsent reports whether no word of a peer has come for as long as a checkpoint waits for one.
-func (r *Replica) isAbsent(p *Peer) bool { return r.local.Since(p.Arrived).Abs() > checkpointGrace }
+// knownAbsent is IsAbsent for a caller that has not checked that this device is in touch. After a week off, all peers look absent.
+func (r *Replica) knownAbsent(p *Peer) bool { return r.peers.IsAbsent(p) && r.informed() }
 
-// knownAbsent is isAbsent for a caller that has not checked that this device is in touch. After a week off, all peers look absent.
-func (r *Replica) knownAbsent(p *Peer) bool { return r.isAbsent(p) && r.informed() }
-
-// expectsActsOf reports whether a peer has acts that this device lacks and should wait for. One that is absent
-// withholds no more than if it had never spoken of them.
-func (r *Replica) expectsActsOf(p *Peer) bool { return r.lacksActsOf(p) && !r.isAbsent(p) }
-
-// expectsRevisionsOf is expectsActsOf for all revisions.
-func (r *Replica) expectsRevisionsOf(p *Peer) bool { return r.MustFetchFrom(p) && !r.isAbsent(p) }
+// expectsRevisionsOf is ExpectsActsOf for all revisions.
+func (r *Replica) expectsRevisionsOf(p *Peer) bool { return r.MustFetchFrom(p) && !r.peers.IsAbsent(p) }
 
 // NewSnapshotsFor returns the chunks that a peer will ask for once it has this device's latest checkpoint. They go
 // with it unasked, since this device may be absent by then, and peers that are locked could write no other.

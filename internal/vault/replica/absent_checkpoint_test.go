@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // checkpointsAfterAWeek requires that a device puts a checkpoint off for a silent peer, and writes it on the eighth day.
@@ -16,7 +17,7 @@ func (f *folder) checkpointsAfterAWeek() {
 		f.WriteCheckpoint()
 		return len(f.checkpoints) > 0
 	}
-	if f.wait(checkpointGrace - local.Day); writes() {
+	if f.wait(peers.CheckpointGrace - local.Day); writes() {
 		f.t.Fatal("it does not wait for its peer")
 	}
 	if f.wait(2 * local.Day); !writes() {

@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // To a device that has been off for a week, every peer looks absent.
@@ -19,7 +20,7 @@ func TestADeviceThatWakesLooksBeforeItGivesUpOnARemover(t *testing.T) {
 	removal := phone.trust.Roster().Of(format.Remove)[0]
 	phone.ok(phone.tell(laptop, &format.Letter{Acts: []format.Signed{removal.Raw}}))
 	suspect := &legacy.Merged{Suspect: true}
-	if laptop.wait(checkpointGrace - local.Day); !laptop.suspicionMayLift(suspect) {
+	if laptop.wait(peers.CheckpointGrace - local.Day); !laptop.suspicionMayLift(suspect) {
 		t.Fatal("the laptop does not wait for the history under the removal")
 	}
 	if laptop.wait(2 * local.Day); !laptop.suspicionMayLift(suspect) {

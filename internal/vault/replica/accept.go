@@ -122,7 +122,7 @@ func (r *Replica) delivered(m *Mail, rev *format.Revision) error {
 		return errFarAhead
 	}
 	// Each peer may have been shown other branches, and all of them must fit.
-	tips, share := r.local.Graph.Tips(rev.Author), format.MaxTips/(2*max(len(r.peers)+1, 4))
+	tips, share := r.local.Graph.Tips(rev.Author), format.MaxTips/(2*max(len(r.peers.All())+1, 4))
 	if rev.Author == m.Sender.ID && len(tips) >= share && !slices.ContainsFunc(tips, func(t format.Ref) bool { return slices.Contains(rev.Parents, t) }) {
 		return history.ErrTooManyBranches
 	}

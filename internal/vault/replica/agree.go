@@ -109,7 +109,7 @@ func (r *Replica) ErasingWait() agreement.Wait {
 	if r.state.Purge != 0 && r.trust.Self().Paired() {
 		// No peer can have agreed to the checkpoint that is about to be written.
 		due := agreement.Checkpoint{Stored: r.local.Wall}
-		for _, p := range r.peers {
+		for _, p := range r.peers.All() {
 			due.Silent = append(due.Silent, p.ID)
 		}
 		waiting = append(waiting, due)
@@ -149,12 +149,12 @@ func (r *Replica) toErase() (waiting []agreement.Checkpoint) {
 // agreementOn says, for each of some usable checkpoints, which peers have not agreed to it.
 func (r *Replica) agreementOn(checkpoints []*checkpoint) (all []agreement.Checkpoint) {
 	agreedBy := map[*Peer][]*checkpoint{}
-	for _, p := range r.peers {
+	for _, p := range r.peers.All() {
 		agreedBy[p] = r.agreedBy(p)
 	}
 	for _, k := range checkpoints {
 		facts := agreement.Checkpoint{ID: k.Hash, Stored: k.Stored}
-		for _, p := range r.peers {
+		for _, p := range r.peers.All() {
 			if !r.amongOrUnder(agreedBy[p], k) {
 				facts.Silent = append(facts.Silent, p.ID)
 			}

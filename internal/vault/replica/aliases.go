@@ -2,6 +2,7 @@ package replica
 
 import (
 	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -36,3 +37,6 @@ const Unpaired = findings.Unpaired
 const Warning = findings.Warning
 
 var ActSize = trust.ActSize
+var Asker = peers.Asker
+
+const PurgePatience = peers.PurgePatience

@@ -23,7 +23,7 @@ var atticDatesKey = []byte("attic dates")
 func (r *Replica) timeBounds() (surely, atMost int64) {
 	witnessed := false
 	surely, atMost = r.local.Wall, r.local.Wall
-	for _, p := range r.peers {
+	for _, p := range r.peers.All() {
 		said := p.Stated.Time
 		surely, atMost = min(surely, said), max(atMost, said)
 		witnessed = witnessed || time.UnixMilli(said).Sub(time.UnixMilli(r.local.Wall)).Abs() <= witnessWindow

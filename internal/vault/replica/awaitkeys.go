@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // An edit or a snapshot can arrive without its content key, which was granted only to the devices that its author
@@ -19,7 +20,7 @@ func (r *Replica) unreadToLeaveOut() (unread []*history.Node) {
 		return nil
 	}
 	for _, n := range r.outside(r.active) {
-		expected := r.trust.Roster().Get(n.Author).Standing() != membership.Removed && r.local.Since(n.Stored) <= checkpointGrace
+		expected := r.trust.Roster().Get(n.Author).Standing() != membership.Removed && r.local.Since(n.Stored) <= peers.CheckpointGrace
 		if n.Kind != format.Edit || expected || r.local.Graph.FollowsAny(n, unread) {
 			continue
 		}
@@ -70,7 +71,7 @@ func (r *Replica) awaitsKey(id format.KeyID) bool {
 	if r.grants.To(r.trust.Roster(), r.local.ID)[id] {
 		return false
 	}
-	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.grants.To(r.trust.Roster(), p.ID)[id] }) || r.paperKeys()[id]
+	return r.peers.Any(func(p *Peer) bool { return r.grants.To(r.trust.Roster(), p.ID)[id] }) || r.paperKeys()[id]
 }
 
 // lacksExpectedKey reports whether this device awaits any content key. It spares reading bodies.
@@ -84,7 +85,7 @@ func (r *Replica) lacksExpectedKey() bool {
 		}
 		return false
 	}
-	return lacksOneOf(r.paperKeys()) || slices.ContainsFunc(r.peers, func(p *Peer) bool { return lacksOneOf(r.grants.To(r.trust.Roster(), p.ID)) })
+	return lacksOneOf(r.paperKeys()) || r.peers.Any(func(p *Peer) bool { return lacksOneOf(r.grants.To(r.trust.Roster(), p.ID)) })
 }
 
 // paperKeys returns the content keys that were granted to the paper key, but for the grants that this device's own

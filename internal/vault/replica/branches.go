@@ -49,20 +49,20 @@ func (r *Replica) proveBranch(author format.DeviceID) []byte {
 // ShowsBranch reports whether a peer's statement has a branch of its own chain that has not arrived.
 // Its word counts against nobody else.
 func (r *Replica) ShowsBranch(p *Peer) bool {
-	return r.seals.ShowBranch(p.ID, history.Of(p.Frontier, p.ID)) || r.seals.ShowBranch(p.ID, p.confessed)
+	return r.seals.ShowBranch(p.ID, history.Of(p.Frontier, p.ID)) || r.seals.ShowBranch(p.ID, p.Confessed)
 }
 
 // rememberBranch keeps what a statement showed, before the next replaces it. Once the
 // second branch has outgrown the first, statements of it only seem to be ahead.
 func (r *Replica) rememberBranch(p *Peer) {
 	if tips := history.Of(p.Frontier, p.ID); r.seals.ShowBranch(p.ID, tips) && !r.findings.Raised(findings.Equivocation, p.ID) {
-		p.confessed = tips
+		p.Confessed = tips
 	}
 }
 
 // UnreportedBranch reports whether a peer's statement shows a second branch for which no alarm stands.
 func (r *Replica) UnreportedBranch(p *Peer) bool {
-	return r.compare(p).lacks && !r.findings.Raised(findings.Equivocation, p.ID) && r.ShowsBranch(p)
+	return r.compare(p).Lacks && !r.findings.Raised(findings.Equivocation, p.ID) && r.ShowsBranch(p)
 }
 
 // ReportBranch raises the alarm if a peer's statement still shows a second branch.
@@ -73,5 +73,5 @@ func (r *Replica) ReportBranch(p *Peer) {
 			r.equivocated(p.ID) // It has the proof, which it may have passed over while joining.
 		}
 	}
-	p.confessed = nil
+	p.Confessed = nil
 }

@@ -41,7 +41,7 @@ func (r *Replica) Introduction() []byte {
 		letter.Serial = 1 // As a page it does not stop a peer that needs the pages behind it.
 	}
 	readers := slices.Clone(r.state.Strangers)
-	for _, p := range r.peers {
+	for _, p := range r.peers.All() {
 		readers = append(readers, p.LinkDH)
 	}
 	return r.Seal(r.Enclose(letter, chain, nil), readers...)

@@ -18,7 +18,7 @@ func (k *checkpoint) exempt() bool { return k.Erased && !k.Judged }
 // Nor does it against an exact cut, since not every device need have agreed to that checkpoint.
 func (v vouching) carriesOver(k *checkpoint) bool {
 	return k.exempt() && k.Verdict != refuted && !slices.ContainsFunc(v.removals(), func(a *format.Revision) bool {
-		remover := v.peer(a.Author)
+		remover := v.peers.Get(a.Author)
 		return a.Op.Exact || remover != nil && a.Version == format.Version && !v.setOf(k).Has(a.Ref()) && !v.startsFrom(remover, k)
 	})
 }

@@ -44,7 +44,7 @@ func (r *Replica) IsLocalOnly(path string) bool {
 
 // UncheckedTest returns a test of whether a record that is local-only is so only by edits that Unchecked counts.
 func (r *Replica) UncheckedTest() func(path string) bool {
-	unsynced := r.unsyncedTest(r.awaitsTipOf)
+	unsynced := r.unsyncedTest(r.peers.AwaitsTipOf)
 	return func(path string) bool { return !unsynced(path) }
 }
 

@@ -135,7 +135,7 @@ func (r *Replica) basesByNeed() []*checkpoint {
 		return bases
 	}
 	lacking := map[*checkpoint]int{}
-	for _, p := range r.peers {
+	for _, p := range r.peers.All() {
 		held := r.local.Graph.Under(p.Frontier)
 		for _, k := range bases {
 			if !held.Has(k.Ref()) {
@@ -157,7 +157,7 @@ func (r *Replica) offered(h format.Hash) bool {
 	if twin := r.Twin(); twin != nil && slices.Contains(twin.Stated.Bases, h.Short()) {
 		return true
 	}
-	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return slices.Contains(p.Stated.Bases, h.Short()) })
+	return r.peers.Any(func(p *Peer) bool { return slices.Contains(p.Stated.Bases, h.Short()) })
 }
 
 // checkpointWaits reports whether a checkpoint is stored that the device has not erased to.

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -114,10 +115,10 @@ func TestHolesAreNotGivenUpAheadOfARecoveredDevice(t *testing.T) {
 	_, err := desk.Overrule(crypt.PaperDevice(crypt.Secret{1}), phone.local.ID)
 	laptop.ok(errors.Join(err, laptop.Remove(desk.local.ID)))
 	laptop.enact(desk.trust.Roster().Of(format.Remove)...)
-	if len(laptop.peers) > 0 || laptop.holesAreForGood() {
-		t.Errorf("with %d peers, holes would be given up at once", len(laptop.peers))
+	if len(laptop.peers.All()) > 0 || laptop.holesAreForGood() {
+		t.Errorf("with %d peers, holes would be given up at once", len(laptop.peers.All()))
 	}
-	if laptop.wait(checkpointGrace); !laptop.holesAreForGood() {
+	if laptop.wait(peers.CheckpointGrace); !laptop.holesAreForGood() {
 		t.Error("holes would never be given up")
 	}
 }

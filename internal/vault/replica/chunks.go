@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -60,9 +61,6 @@ func (r *Replica) standsIn(k *checkpoint) bool {
 	return k.Base || slices.Contains(r.active, k) && r.unusableBases() != nil
 }
 
-// baseGap stands for a gap in erased history, where no sequence number is left to name.
-const baseGap = format.MaxCount
-
 func (r *Replica) lacksBaseChunks() bool {
 	incomplete := func(k *checkpoint) bool { return r.standsIn(k) && !r.chunks.HasAll(k.attachments()) }
 	return len(r.chunks.Missing()) > 0 && (r.lacksIndex() || !r.chunks.HasAll(r.revived) || slices.ContainsFunc(r.checkpoints, incomplete))
@@ -72,14 +70,14 @@ func (r *Replica) lacksBaseChunks() bool {
 func (r *Replica) gap(author format.DeviceID) uint64 {
 	seq := r.chunks.Gap(author)
 	if seq == 0 && r.lacksBaseChunks() {
-		return baseGap
+		return peers.BaseGap
 	}
 	return seq
 }
 
 // awaited reports whether an edit's missing chunks can still be expected from its author.
 func (r *Replica) awaited(n *history.Node) bool {
-	p := r.peer(n.Author)
+	p := r.peers.Get(n.Author)
 	if p == nil || r.lacksOnlySummedPack(n) {
 		return false
 	}
@@ -118,7 +116,7 @@ func (r *Replica) storeChunk(h format.Hash, data []byte) {
 		r.tx.Mark(txn.Checkpoints | txn.Upkeep)
 		r.rereadFrontiers()
 	}
-	r.noteWanted(h)
+	r.peers.NoteWanted(h)
 }
 
 // takeChunks stores those chunks of a letter that a stored revision names.

@@ -12,7 +12,7 @@ import (
 // that it, and the others that a peer lacks, leave in a letter.
 func (r *Replica) proveCuts(op *format.Op, cuts []format.Cut) {
 	var frontiers [][]format.Ref
-	for _, p := range r.peers {
+	for _, p := range r.peers.All() {
 		if !slices.ContainsFunc(cuts, func(c format.Cut) bool { return c.Device == p.ID }) {
 			frontiers = append(frontiers, p.Frontier)
 		}
@@ -20,7 +20,7 @@ func (r *Replica) proveCuts(op *format.Op, cuts []format.Cut) {
 	// The margin is for the rest of the header, and for the small removals that may follow.
 	const margin = 8 << 10
 	most, room := format.MaxCutLinks, UrgentLimit-margin-len(format.Encode(op))
-	for _, a := range r.UrgentActs(r.peers) {
+	for _, a := range r.UrgentActs(r.peers.All()) {
 		room -= trust.ActSize(a)
 	}
 	for i, c := range cuts {

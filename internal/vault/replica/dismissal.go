@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -148,7 +149,7 @@ func (r *Replica) RemovalsAgainst(m *Mail) (removals []*format.Revision) {
 	// It may rest on an approval that is not stored here.
 	if m.Sender == nil || m.Sender.Standing() == membership.Suspended {
 		for _, a := range m.acts[:min(len(m.acts), maxTrial)] {
-			if sponsor := r.trust.Roster().Get(a.Author); vouches(a) && sponsor != nil && !slices.Contains(concerned, sponsor) {
+			if sponsor := r.trust.Roster().Get(a.Author); peers.Vouches(a) && sponsor != nil && !slices.Contains(concerned, sponsor) {
 				concerned = append(concerned, sponsor)
 			}
 			if a.Author != r.trust.Roster().Paper.ID {
@@ -194,7 +195,7 @@ func (r *Replica) Dismissed() (members []*membership.Member) {
 		lately := func(a *format.Revision) bool {
 			ours := a.Author == r.local.ID || a.Author == r.trust.Roster().Paper.ID || r.trust.Roster().Get(a.Author).RemovedBy(m.ID)
 			ours = ours || folder[a.Author] && !folder[m.ID] // Its earlier keys may have been replaced before they left word.
-			return r.local.Since(r.trust.Get(a.Hash).Stored) < trust.DismissFor && (ours || r.isByOutsider(a, m))
+			return r.local.Since(r.trust.Get(a.Hash).Stored) < trust.DismissFor && (ours || r.peers.IsByOutsider(a, m))
 		}
 		if slices.ContainsFunc(m.Removals, lately) {
 			members = append(members, m)
@@ -206,13 +207,4 @@ func (r *Replica) Dismissed() (members []*membership.Member) {
 		members = members[:format.MaxPaired]
 	}
 	return members
-}
-
-// isByOutsider reports whether a device was removed by another folder, which is paired under none of its keys.
-func (r *Replica) isByOutsider(removal *format.Revision, m *membership.Member) bool {
-	remover := r.trust.Roster().Get(removal.Author)
-	if remover.Paired() || r.trust.Roster().Folder(remover)[m.ID] {
-		return false
-	}
-	return !slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.trust.Roster().Folder(p.Member)[remover.ID] })
 }

@@ -6,7 +6,6 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -44,7 +43,7 @@ func (r *Replica) openingKeys() []crypt.OpeningKey {
 
 // keepEarlierKeys stores those of some keys that are still of use, in place of all others.
 func (r *Replica) keepEarlierKeys(keys []crypt.OpeningKey) {
-	keys = slices.DeleteFunc(keys, r.isSpent)
+	keys = slices.DeleteFunc(keys, r.peers.IsSpent)
 	var data, sealed []byte
 	for _, key := range keys[max(len(keys)-maxEarlierKeys, 0):] {
 		data = append(data, key[:]...)
@@ -63,22 +62,9 @@ func (r *Replica) forgetEarlierKeys() {
 	if r.trust.Roster().Of(format.Remove) == nil {
 		return // There are none, so the disk need not be read.
 	}
-	if keys := r.earlierKeys(); slices.ContainsFunc(keys, r.isSpent) {
+	if keys := r.earlierKeys(); slices.ContainsFunc(keys, r.peers.IsSpent) {
 		r.keepEarlierKeys(keys)
 	}
-}
-
-// isSpent reports whether an earlier key is not to be kept. A peer that has more acts may have
-// paired a device which is unknown here, and has not heard.
-func (r *Replica) isSpent(key crypt.OpeningKey) bool {
-	m := r.trust.Roster().ByLinkKey(key.Public(), format.DeviceID{})
-	if m == nil || m.Standing() != membership.Removed {
-		return true
-	}
-	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
-		heard := slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return r.Confirmed(p, a) })
-		return !heard || r.lacksActsOf(p)
-	})
 }
 
 // OpenEarlier opens an envelope that is addressed to earlier keys of this device, or returns nil.

@@ -99,7 +99,7 @@ func (r *Replica) loadEditions(act format.Hash, pinned *serverlist.List) *editio
 	e := r.editionsFor(act, pinned, known)
 	for _, other := range known {
 		statedBy := func(p *Peer) bool { a := r.statedList(p); return a != nil && a.Hash == other.Act }
-		if other.Act != act && len(other.Kept) > 1 && (len(e.Former) < formerKept || slices.ContainsFunc(r.peers, statedBy)) {
+		if other.Act != act && len(other.Kept) > 1 && (len(e.Former) < formerKept || r.peers.Any(statedBy)) {
 			e.Former = append(e.Former, &editions{Act: other.Act, Kept: other.Kept})
 		}
 	}
@@ -194,7 +194,7 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 	e.Kept = append(e.Kept, edition{Packed: packList(list), list: list})
 	var kept []edition
 	for i, k := range e.Kept {
-		if e.recent(i) || slices.ContainsFunc(r.peers, func(p *Peer) bool { return e.statedBy(p) == i }) {
+		if e.recent(i) || r.peers.Any(func(p *Peer) bool { return e.statedBy(p) == i }) {
 			kept = append(kept, k)
 		}
 	}
@@ -260,7 +260,7 @@ func (r *Replica) AwaitsEditionOf(p *Peer) bool {
 }
 
 func (r *Replica) wantedEditions() (ids []format.Hash) {
-	for _, p := range r.peers {
+	for _, p := range r.peers.All() {
 		if id, ok := r.laterEditionOf(p); ok && !slices.Contains(ids, id) {
 			ids = append(ids, id)
 		}
@@ -326,7 +326,7 @@ func (r *Replica) EditionDue(cutOff bool) (EditionFetch, bool) {
 	if r.local.Wall < next && next-r.local.Wall <= every.Milliseconds() {
 		return EditionFetch{}, false
 	}
-	leftToPeer := slices.ContainsFunc(r.peers, func(p *Peer) bool {
+	leftToPeer := r.peers.Any(func(p *Peer) bool {
 		lags := p.Stated.Edition < r.editionSerial() || r.editions.index(p) >= 0 && r.editions.index(p) < len(r.editions.Kept)-1
 		return p.ID.Compare(r.local.ID) < 0 && r.local.Since(p.Arrived) < every && !lags
 	})

@@ -33,7 +33,7 @@ func (r *Replica) eraseHistory() {
 }
 
 func (r *Replica) earlierAllows(k *checkpoint) bool {
-	used := !slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.uses(p, k) })
+	used := !r.peers.Any(func(p *Peer) bool { return !r.uses(p, k) })
 	allows := r.cfg.EarlierErasing(k.Hash, r.ageOf(k.Age), used)
 	r.waiting = r.waiting || !allows
 	return allows
@@ -41,7 +41,7 @@ func (r *Replica) earlierAllows(k *checkpoint) bool {
 
 // ripe reports whether this device could erase to a checkpoint without losing anything that only it has.
 func (r *Replica) ripe(k *checkpoint) bool {
-	if r.state.Joining != nil || r.outdated() || !r.trust.Self().Paired() || len(r.provisional) > 0 {
+	if r.state.Joining != nil || r.peers.Outdated() || !r.trust.Self().Paired() || len(r.provisional) > 0 {
 		return false
 	}
 	// A locked device cannot check a snapshot, but can see that another has found it false.
@@ -63,7 +63,7 @@ func (r *Replica) ripe(k *checkpoint) bool {
 		return false
 	}
 	// If this device were removed now, its checkpoint would be void, and only the edits themselves could be held.
-	return len(r.peers) == 0 || !r.aloneUnder(k) && !r.aloneWithOthersUnder(k) && !r.aloneWithSealUnder(k) && !r.aloneWithMadeUp()
+	return len(r.peers.All()) == 0 || !r.aloneUnder(k) && !r.aloneWithOthersUnder(k) && !r.aloneWithSealUnder(k) && !r.aloneWithMadeUp()
 }
 
 func (r *Replica) supersedesABase(k *checkpoint) bool {
@@ -75,7 +75,7 @@ func (r *Replica) uses(p *Peer, k *checkpoint) bool { return r.amongOrUnder(r.ag
 
 // agreedBy is usedBy, unless the peer runs an earlier release, or knows of an act which could change that here.
 func (r *Replica) agreedBy(p *Peer) []*checkpoint {
-	if r.lacksActsOf(p) || p.Stated.Outdated() {
+	if r.peers.LacksActsOf(p) || p.Stated.Outdated() {
 		return nil
 	}
 	return r.usedBy(p)
@@ -100,7 +100,7 @@ func (r *Replica) amongOrUnder(some []*checkpoint, k *checkpoint) bool {
 
 // informed reports whether this device is in touch, or has no peer, and lacks no act that it can still expect.
 func (r *Replica) informed() bool {
-	return (len(r.peers) == 0 || r.InTouch()) && !slices.ContainsFunc(r.peers, r.expectsActsOf)
+	return (len(r.peers.All()) == 0 || r.InTouch()) && !r.peers.Any(r.peers.ExpectsActsOf)
 }
 
 // InTouch reports whether this device has just read its mailboxes or heard from a peer.
@@ -108,7 +108,7 @@ func (r *Replica) InTouch() bool {
 	if r.local.Recent(r.state.Looked) {
 		return true
 	}
-	return slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Statement != nil && r.local.Recent(p.Arrived) })
+	return r.peers.Any(func(p *Peer) bool { return p.Statement != nil && r.local.Recent(p.Arrived) })
 }
 
 // aloneUnder reports whether a checkpoint includes an edit of this device's that no peer holds. Its attachments

@@ -50,3 +50,13 @@ func (r *Replica) Self() *membership.Member { return r.trust.Self() }
 // Complete fills in the rows that a statement leaves out, and reports whether it could. It cannot
 // while this device lacks some of the removals, and then leaves the statement as it is.
 func (r *Replica) Complete(s *format.SignedStatement) bool { return r.trust.Complete(s) }
+
+// Confirmed reports whether the peer's statement shows that it holds an act.
+func (r *Replica) Confirmed(p *Peer, a *format.Revision) bool { return r.peers.Confirmed(p, a) }
+
+// MemberIDs lists every device that the vault has had, ascending.
+func (r *Replica) MemberIDs() []format.DeviceID { return r.peers.MemberIDs() }
+
+// NotUpgraded reports whether a peer has run version 1, and nothing shows that it has been upgraded.
+// Such a device reads nothing that this one writes, removals included.
+func (r *Replica) NotUpgraded(p *Peer) bool { return r.peers.NotUpgraded(p) }

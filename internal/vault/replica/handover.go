@@ -46,7 +46,7 @@ func (r *Replica) HandedOver(id format.DeviceID) (brought []format.Brought, ok b
 
 // HoldsHandOver reports whether every edit that a device's hand-overs count is stored, with the attachments that it can give.
 func (r *Replica) HoldsHandOver(id format.DeviceID) bool {
-	if p := r.peer(id); p != nil && r.HasChunksFor(p) && !r.WaitsForRoom() {
+	if p := r.peers.Get(id); p != nil && r.HasChunksFor(p) && !r.WaitsForRoom() {
 		return false
 	}
 	return !slices.ContainsFunc(r.trust.Roster().Of(format.HandOver), func(a *format.Revision) bool { return a.Author == id && !r.local.Graph.Holds(a.Ref()) })

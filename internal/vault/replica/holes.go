@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -60,7 +61,7 @@ func (r *Replica) usedByPeersAlone() (hashes []format.Hash) {
 		return nil
 	}
 	frontier, unknown := r.local.Graph.Frontier(), map[format.Digest]bool{}
-	for _, p := range r.peersThat(func(p *Peer) bool { return slices.Equal(p.Frontier, frontier) }) {
+	for _, p := range r.peers.That(func(p *Peer) bool { return slices.Equal(p.Frontier, frontier) }) {
 		for _, used := range p.Stated.Uses {
 			unknown[used] = true
 		}
@@ -124,11 +125,11 @@ func (r *Replica) holesAreForGood() bool {
 	if r.awaitsKeyOfBase() {
 		return false
 	}
-	if len(r.peers) == 0 && r.awaitsRecoveredDevice() {
+	if len(r.peers.All()) == 0 && r.awaitsRecoveredDevice() {
 		return false
 	}
 	frontier := r.local.Graph.Frontier()
-	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
+	return !r.peers.Any(func(p *Peer) bool {
 		if r.awaitedInVain(p) {
 			return false
 		}
@@ -139,7 +140,7 @@ func (r *Replica) holesAreForGood() bool {
 // awaitedInVain reports whether a peer has been silent throughout a week in which this device had holes. It may be
 // gone for good, and no purge is erased meanwhile. If it turns up with a given-up edit, it writes that again.
 func (r *Replica) awaitedInVain(p *Peer) bool {
-	return r.state.HolesAge != 0 && r.ageOf(r.state.HolesAge-1) > checkpointGrace && r.knownAbsent(p)
+	return r.state.HolesAge != 0 && r.ageOf(r.state.HolesAge-1) > peers.CheckpointGrace && r.knownAbsent(p)
 }
 
 // timeHoles keeps count of how long there have been holes. Nobody would fill those of a device that is not paired.
@@ -159,7 +160,7 @@ func (r *Replica) timeHoles() {
 func (r *Replica) awaitsRecoveredDevice() bool {
 	return slices.ContainsFunc(r.trust.Roster().Of(format.Remove), func(a *format.Revision) bool {
 		ahead := a.Author == r.trust.Roster().Paper.ID && a.Version == format.Version && !r.local.Graph.Holds(a.Ref())
-		return ahead && r.local.Since(r.trust.Get(a.Hash).Stored) < checkpointGrace
+		return ahead && r.local.Since(r.trust.Get(a.Hash).Stored) < peers.CheckpointGrace
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -16,7 +17,7 @@ func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 	r.state.Lease, r.state.Issued, r.state.Restored, r.state.Swept = 0, nil, 0, r.local.Wall
 	r.state.Undeposited = 0
 	for _, p := range r.state.Peers {
-		*p = peerState{Statement: p.Statement, Arrived: p.Arrived, Known: r.local.Wall, peerVersions: p.peerVersions, EchoedEarlier: p.hasEverEchoed(), Deposited: p.Deposited}
+		*p = peers.Kept{Statement: p.Statement, Arrived: p.Arrived, Known: r.local.Wall, Versions: p.Versions, EchoedEarlier: p.HasEverEchoed(), Deposited: p.Deposited}
 	}
 	clear(r.state.Boxes)
 	r.leapt, r.said = false, nil
@@ -62,7 +63,7 @@ func (r *Replica) become(self keys.Identity) {
 
 // Prepare derives the keys that letters to peers will need, so that the first need not.
 func (r *Replica) Prepare() {
-	for _, p := range r.peers {
+	for _, p := range r.peers.All() {
 		_, _ = r.post.Shared(p.LinkDH)
 	}
 }
@@ -71,7 +72,7 @@ var errNotRefilledYet = errors.New("this device has not been refilled since it w
 
 // lacksOwnPast reports whether removing this device now would leave out what it has forgotten, and so suspend
 // those that it has paired since.
-func (r *Replica) lacksOwnPast() bool { return r.state.Restored != 0 && len(r.peers) > 0 }
+func (r *Replica) lacksOwnPast() bool { return r.state.Restored != 0 && len(r.peers.All()) > 0 }
 
 // Renew replaces this device's keys, after a restore or a clone. Unless keepOld, the
 // old identity is removed.

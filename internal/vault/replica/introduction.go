@@ -72,7 +72,7 @@ func (r *Replica) heeds(m *membership.Member) bool {
 // endIntroduction stops going by the sponsor's word once the stored acts match a peer's, and bear it out.
 func (r *Replica) endIntroduction() {
 	matches := func(p *Peer) bool { return p.Stated.Roster == r.trust.Roster().Digest }
-	if r.trust.Introduction() == nil || !slices.ContainsFunc(r.peers, matches) {
+	if r.trust.Introduction() == nil || !r.peers.Any(matches) {
 		return
 	}
 	order, admitted := r.trust.AfterTheirSigners()

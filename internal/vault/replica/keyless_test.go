@@ -17,7 +17,7 @@ func TestHolesUnderASnapshotWithoutItsKeyWaitForTheKey(t *testing.T) {
 	laptop.eraseTo(k)
 	laptop.enact(desk.trust.Get(tablet.trust.Self().Admission.Hash).Revision)
 	letter := new(format.Letter)
-	for _, a := range laptop.ActsFor(laptop.peer(tablet.local.ID)) {
+	for _, a := range laptop.ActsFor(laptop.peers.Get(tablet.local.ID)) {
 		letter.Acts = append(letter.Acts, a.Raw)
 	}
 	laptop.greet(tablet)

@@ -46,7 +46,7 @@ func (r *Replica) withoutLatePaired(peers []*Peer) (sure []*Peer) {
 		a := r.doubtedPairing(p)
 		// An earlier peer had nothing more for this device after that pairing, or its folder is the one that was paired.
 		clears := func(q *Peer) bool {
-			return r.Confirmed(q, a.Revision) && !r.MustFetchFrom(q) || slices.Contains(a.Op.Was, q.ID)
+			return r.peers.Confirmed(q, a.Revision) && !r.MustFetchFrom(q) || slices.Contains(a.Op.Was, q.ID)
 		}
 		if a.Pos == r.doubtedPairing(peers[0]).Pos || slices.ContainsFunc(sure, clears) {
 			sure = append(sure, p)

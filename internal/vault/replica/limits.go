@@ -6,15 +6,11 @@ import (
 	"keystead.example/keystead/internal/vault/local"
 )
 
-// What a device tells its owner about its peers.
-const (
-	// currentFor is how long an echo shows that this device is up to date with a peer.
-	currentFor = 5 * time.Minute
-	// staleAfter is how long a peer may be silent without a warning.
-	staleAfter = 3 * local.Day
-	// skewLimit is the least difference between clocks that is reported.
-	skewLimit = 5 * time.Minute
-)
+// currentFor is how long an echo shows that this device is up to date with a peer.
+const currentFor = 5 * time.Minute
+
+// staleAfter is how long a peer may be silent without a warning.
+const staleAfter = 3 * local.Day
 
 // Sizes of what rides along in a letter.
 const (
@@ -41,11 +37,6 @@ const (
 	counterLease = 256
 )
 
-// Checkpoints.
-const (
-	// checkpointEvery is the least number of edits between checkpoints. A vault with
-	// more records than this waits for as many edits as it has records.
-	checkpointEvery = 1000
-	// checkpointGrace is how long a new checkpoint waits for what an absent peer has said that it holds.
-	checkpointGrace = 7 * local.Day
-)
+// checkpointEvery is the least number of edits between checkpoints. A vault with
+// more records than this waits for as many edits as it has records.
+const checkpointEvery = 1000

@@ -18,7 +18,7 @@ func TestAnActThatAPeerDoesNotListIsSentThoughItsTipsAreBeyondIt(t *testing.T) {
 	lacked := pull.Held[last]
 	pull.Held = pull.Held[:last]
 	asker := replica.Asker(&stated, nil)
-	asker.TakeList(&replica.Mail{Letter: pull, Stated: &stated})
+	asker.TakeList(pull, &stated)
 	if acts := laptop.ActsFor(asker); len(acts) != 1 || acts[0].Hash.Short() != lacked {
 		t.Errorf("%d acts are sent, want only the one that is lacked", len(acts))
 	}

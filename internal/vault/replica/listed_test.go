@@ -18,7 +18,7 @@ func TestEveryActIsListed(t *testing.T) {
 	if _, err := letter.Marshal(); err != nil {
 		t.Fatal(err)
 	}
-	p.TakeList(&replica.Mail{Letter: letter, Stated: p.Stated})
+	p.TakeList(letter, p.Stated)
 	for i, a := range d[0].Roster().Acts {
 		if !p.Lists(a.Hash) {
 			t.Fatalf("act %d is not listed", i)

@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -23,7 +24,7 @@ func (r *Replica) hasLooseChain(m *Mail) bool {
 	lacksRoll := r.trust.Roster().Rolls() != nil && !slices.ContainsFunc(m.acts, r.trust.Roster().IsRoll)
 	for _, a := range m.acts[:min(len(m.acts), maxTrial)] {
 		recovers := a.Kind == format.Admit && a.Author == r.trust.Roster().Paper.ID && a.Op.Target != nil
-		if vouches(a) && known.Identity(a.Author) == nil || recovers && known.Identity(*a.Op.Target) == nil {
+		if peers.Vouches(a) && known.Identity(a.Author) == nil || recovers && known.Identity(*a.Op.Target) == nil {
 			return true
 		}
 		// A large roll does not ride along, and the sender then rests on one that is not stored here.
@@ -35,8 +36,6 @@ func (r *Replica) hasLooseChain(m *Mail) bool {
 	}
 	return false
 }
-
-func vouches(a *format.Revision) bool { return a.Kind == format.Admit || a.Kind == format.Approve }
 
 // chainMarks names stored admissions from which a chain may go on: the end of the last page, and those of the paired devices.
 // It names the rolls in force too.
@@ -60,14 +59,14 @@ func (r *Replica) AskForChain(key format.PublicKey) []byte {
 
 // NextChainPage answers a peer's dismissal that asks for one, or sends a roll that no letter has room for. It returns nil if any letter has room for the whole chain.
 func (r *Replica) NextChainPage(m *Mail) []byte {
-	if m.Letter == nil || m.Purpose != format.Dismissal || m.Sender == nil || r.peer(m.Sender.ID) == nil {
+	if m.Letter == nil || m.Purpose != format.Dismissal || m.Sender == nil || r.peers.Get(m.Sender.ID) == nil {
 		return nil
 	}
 	if m.Want != nil {
 		return r.chainPageFor(m)
 	}
 	// The peer takes this device to be out, and may lack the roll that says otherwise.
-	if rolls := r.trust.Roster().Rolls(); len(rolls) == 1 && trust.ActSize(rolls[0]) > chainLimit && r.trust.Self().Paired() && !r.Confirmed(r.peer(m.Sender.ID), rolls[0]) {
+	if rolls := r.trust.Roster().Rolls(); len(rolls) == 1 && trust.ActSize(rolls[0]) > chainLimit && r.trust.Self().Paired() && !r.peers.Confirmed(r.peers.Get(m.Sender.ID), rolls[0]) {
 		return r.Seal(r.Enclose(new(format.Letter), rolls, nil), m.Key)
 	}
 	return nil
@@ -77,7 +76,7 @@ func (r *Replica) chainPageFor(m *Mail) []byte {
 	held := map[*format.Revision]bool{}
 	isHeld := func(a *format.Revision) bool { return held[a] }
 	for _, h := range m.Want {
-		if a := r.trust.Get(h); a != nil && vouches(a.Revision) {
+		if a := r.trust.Get(h); a != nil && peers.Vouches(a.Revision) {
 			for _, earlier := range r.trust.Roster().LeadingTo(isHeld, a.Revision) {
 				held[earlier] = true
 			}
@@ -92,7 +91,7 @@ func (r *Replica) chainPageFor(m *Mail) []byte {
 // ChainPages returns what must go ahead of letters to readers that cannot ask, if those have no room for it.
 func (r *Replica) ChainPages(readers []*Peer) []*format.Letter {
 	confirmed := func(a *format.Revision) bool {
-		return !slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || !r.Confirmed(p, a) })
+		return !slices.ContainsFunc(readers, func(p *Peer) bool { return p.Stranger || !r.peers.Confirmed(p, a) })
 	}
 	return r.chainPages(confirmed, format.MaxMembers)
 }
@@ -143,7 +142,7 @@ func (r *Replica) TakeChainPage(m *Mail) (moved bool) {
 	r.enact(acts...)
 	m.Sender = r.trust.Roster().ByLinkKey(m.Key, m.claimed())
 	for _, a := range slices.Backward(m.acts) {
-		if stored := r.trust.Get(a.Hash); stored != nil && vouches(a) {
+		if stored := r.trust.Get(a.Hash); stored != nil && peers.Vouches(a) {
 			moved = r.state.ChainEnd == nil || *r.state.ChainEnd != a.Hash
 			r.state.ChainEnd = new(stored.Hash)
 			break

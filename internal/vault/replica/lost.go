@@ -20,20 +20,12 @@ type outlook struct{ noHolder, lost bool }
 
 func (r *Replica) outlook() outlook {
 	noHolder := r.missingHaveNoHolder()
-	return outlook{noHolder, noHolder && slices.ContainsFunc(r.chunks.Missing(), r.allLack)}
-}
-
-// allLack reports whether every peer's latest letter asks for a chunk. Silence shows nothing, since a peer may have got
-// it since it last spoke. So may one that had yet to hear of a removal, from the removed device.
-func (r *Replica) allLack(h format.Hash) bool {
-	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
-		return !p.lacks.Has(h) || p.AsOf != p.Stated.Counter || p.Stated.Roster != r.trust.Roster().Digest
-	})
+	return outlook{noHolder, noHolder && slices.ContainsFunc(r.chunks.Missing(), r.peers.AllLack)}
 }
 
 // missingHaveNoHolder reports whether chunks are missing that neither their author nor any peer is known to have.
 func (r *Replica) missingHaveNoHolder() bool {
-	return r.missingHaveNoAuthor() && r.informed() && !slices.ContainsFunc(r.peers, r.HasChunksFor)
+	return r.missingHaveNoAuthor() && r.informed() && !r.peers.Any(r.HasChunksFor)
 }
 
 // missingHaveNoAuthor reports whether chunks are missing, and none can be expected from the author of its edit.
@@ -57,11 +49,11 @@ func (r *Replica) LacksOnlyLostAttachments() bool {
 // it makes no guess about a peer that has a gap and whose letter is not at hand.
 func (r *Replica) heldByPeers() map[format.Hash]bool {
 	held := map[format.Hash]bool{}
-	for _, p := range r.peers {
-		listsAll := p.lacks.Whole && p.AsOf == p.Stated.Counter
+	for _, p := range r.peers.All() {
+		listsAll := p.Lacks.Whole && p.AsOf == p.Stated.Counter
 		note := func(chunks []format.Hash, noGap bool) {
 			for _, h := range chunks {
-				if r.chunks.Misses(h) && (noGap || listsAll && !p.lacks.Has(h)) {
+				if r.chunks.Misses(h) && (noGap || listsAll && !p.Lacks.Has(h)) {
 					held[h] = true
 				}
 			}
@@ -77,7 +69,7 @@ func (r *Replica) heldByPeers() map[format.Hash]bool {
 		}
 		for _, k := range r.checkpoints {
 			if slices.Contains(p.Stated.Uses, k.Hash.Short()) {
-				note(k.attachments(), !p.hasGap())
+				note(k.attachments(), !p.HasGap())
 			}
 		}
 	}
@@ -172,7 +164,7 @@ func (r *Replica) misjudgesWait() bool {
 	for _, n := range r.chunks.Incomplete() {
 		switch {
 		case set.Has(n.Ref):
-		case n.Kind == format.Edit, n.Kind == format.Seal && !r.awaitsSeal(n):
+		case n.Kind == format.Edit, n.Kind == format.Seal && !r.peers.AwaitsSeal(n):
 			awaited = append(awaited, n.Chunks...)
 		case n.Kind == format.Seal:
 			awaited = append(awaited, r.seals.ChunksOf(n).Attachments...)

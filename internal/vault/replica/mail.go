@@ -137,7 +137,7 @@ func (r *Replica) Vet(m *Mail, strangers bool) bool {
 	case !m.Sender.Paired() || m.Sender.Paper:
 		m.refuse(errUnpaired)
 		r.contest(m, r.trust.Roster(), m.Sender)
-	case r.peer(m.Sender.ID) == nil: // The welcome did not name it, and its removal may be yet to come.
+	case r.peers.Get(m.Sender.ID) == nil: // The welcome did not name it, and its removal may be yet to come.
 	case m.Stated != nil && m.Stated.Device != m.Sender.ID:
 		m.refuse(errImpostor)
 	default:
@@ -163,7 +163,7 @@ func (r *Replica) Take(m *Mail) *Peer {
 		r.observe(m, m.Stated)
 	}
 	r.takeActs(m)
-	p := r.peer(m.Sender.ID)
+	p := r.peers.Get(m.Sender.ID)
 	if p == nil {
 		return nil
 	}
@@ -183,12 +183,12 @@ func (r *Replica) Take(m *Mail) *Peer {
 	r.endIntroduction()
 	r.tx.MarkIf(r.state.Joining != nil, txn.Upkeep)
 	r.noteVersions()
-	return r.peer(p.ID)
+	return r.peers.Get(p.ID)
 }
 
 func (r *Replica) takeGossip(m *Mail) {
 	for _, raw := range m.Gossip {
-		if slices.ContainsFunc(r.peers, func(p *Peer) bool { return bytes.Equal(p.Statement, raw) }) {
+		if r.peers.Any(func(p *Peer) bool { return bytes.Equal(p.Statement, raw) }) {
 			continue
 		}
 		if s, err := format.ParseStatement(r.self.Vault, raw); err != nil {

@@ -118,6 +118,6 @@ func (r *Replica) restoredChanged() {
 // Peers held those edits as links all along, so their tips do not tell.
 func (r *Replica) aloneWithMadeUp() bool {
 	return slices.ContainsFunc(r.usable, func(k *checkpoint) bool {
-		return k.MadeUp && !slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.vouches(p) && r.startsFrom(p, k) })
+		return k.MadeUp && !r.peers.Any(func(p *Peer) bool { return r.peers.Vouches(p) && r.startsFrom(p, k) })
 	})
 }

@@ -63,7 +63,7 @@ func TestACopyFallsWithTheEditThatItWasMadeFrom(t *testing.T) {
 	desk.ok(desk.Remove(phone.local.ID))
 	laptop.wait(time.Hour)
 	phone.giveUpOwnEdit(laptop)
-	laptop.peers = nil // as if all had agreed
+	laptop.peers.Replace(nil) // as if all had agreed
 	laptop.searchGivenUp()
 	laptop.WriteCheckpoint()
 	if _, err := laptop.state().Get("bank"); err != nil {

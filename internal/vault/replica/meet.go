@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // Two paired devices may each have been admitted without the other's knowledge. Neither then seals anything to the
@@ -41,7 +42,7 @@ func (r *Replica) AnswerCredentials(m *Mail) []byte {
 	if m.Want != nil {
 		return r.chainPageFor(m)
 	}
-	reader := Asker(new(format.SignedStatement), nil)
+	reader := peers.Asker(new(format.SignedStatement), nil)
 	reader.Stranger = true
 	return r.Seal(r.Enclose(new(format.Letter), r.UrgentActs([]*Peer{reader}), nil), m.Key)
 }

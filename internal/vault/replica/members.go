@@ -22,7 +22,7 @@ func (r *Replica) CanAdmit(name string) error {
 	if err := r.writable(); err != nil {
 		return err
 	}
-	if len(r.peers)+1 >= format.MaxPaired {
+	if len(r.peers.All())+1 >= format.MaxPaired {
 		return fmt.Errorf("a vault has at most %d paired devices", format.MaxPaired)
 	}
 	if slices.ContainsFunc(r.trust.Roster().Members, func(m *membership.Member) bool { return m.Paired() && names.Same(m.Name, name) }) {

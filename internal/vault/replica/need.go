@@ -11,19 +11,19 @@ import (
 
 // MayHaveChunks reports whether some missing chunk is not one that the peer asks for itself.
 func (r *Replica) MayHaveChunks(p *Peer) bool {
-	return slices.ContainsFunc(r.MissingChunks(), func(h format.Hash) bool { return !p.lacks.Has(h) })
+	return slices.ContainsFunc(r.MissingChunks(), func(h format.Hash) bool { return !p.Lacks.Has(h) })
 }
 
 // HasChunksFor reports whether a peer's statement shows that it holds a chunk missing here.
 func (r *Replica) HasChunksFor(p *Peer) bool {
-	offered := func(h format.Hash) bool { return r.chunks.Misses(h) && !p.lacks.Has(h) }
+	offered := func(h format.Hash) bool { return r.chunks.Misses(h) && !p.Lacks.Has(h) }
 	holds := func(n *history.Node) bool {
 		row := p.Stated.Row(n.Author)
 		if row == nil || history.TopOf(p.Frontier, n.Author) < n.Seq {
 			return false
 		}
 		// Behind a gap, only a whole list of what it lacks shows what it has.
-		return row.Gap == 0 || row.Gap > n.Seq || p.lacks.Whole && p.AsOf == p.Stated.Counter && slices.ContainsFunc(n.Chunks, offered)
+		return row.Gap == 0 || row.Gap > n.Seq || p.Lacks.Whole && p.AsOf == p.Stated.Counter && slices.ContainsFunc(n.Chunks, offered)
 	}
 	return slices.ContainsFunc(r.chunks.Incomplete(), holds) ||
 		slices.ContainsFunc(r.holes.wanted, offered) || r.AwaitsEditionOf(p) ||

@@ -7,7 +7,6 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -16,7 +15,7 @@ var errStatement = errors.New("a statement with a forged signature")
 // observe takes in a statement. Its author's envelope would be no proof of it: whoever has a copy
 // of this device's keys can seal one.
 func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
-	p := r.peer(s.Device)
+	p := r.peers.Get(s.Device)
 	if p == nil || s.Counter <= p.Stated.Counter || m.Ignore != nil && m.Ignore(p, s) {
 		return
 	}
@@ -29,21 +28,21 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 	if slices.ContainsFunc(frontier, r.liesInRot) {
 		return // It cannot be compared yet. The peer's next one will be.
 	}
-	p.incomplete = incomplete
+	p.Incomplete = incomplete
 	r.traceExchange(p, s.Counter, frontier)
 	moved := !slices.Equal(frontier, p.Frontier) || s.Roster != p.Stated.Roster || s.Restored != p.Stated.Restored ||
 		!slices.Equal(s.Bases, p.Stated.Bases) || !slices.Equal(s.Uses, p.Stated.Uses) || !slices.Equal(s.Holes, p.Stated.Holes)
 	if moved || r.local.Since(p.NewsAt) > time.Hour {
 		p.News, p.NewsAt = s.Counter, r.local.Wall
 	}
-	if r.regressed(p.Frontier, frontier) {
+	if r.peers.Regressed(p.Frontier, frontier) {
 		p.Twin, p.TwinAt = r.local.Graph.SharedTips(p.Stated.Statement.Frontier(), frontier), r.local.Wall
 	}
 	r.rememberBranch(p)
 	otherGaps := !sameGaps(p.Stated, s)
 	p.Stated, p.Frontier, p.Statement, p.Arrived = s, frontier, s.Raw, r.local.Wall
 	if otherGaps {
-		r.unsate(p)
+		r.peers.Unsate(p)
 	}
 	r.tx.Mark(txn.Status)
 	if !r.tx.Has(txn.Upkeep) && moved && r.checkpointWaits() {
@@ -60,29 +59,22 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 		p.Stranger = false
 		r.hearOfSelf(p, row)
 	}
-	known := p.apart && !moved
-	if p.apart = !r.local.Graph.HoldsAll(frontier) && r.local.Graph.Lead(r.atMost(p)) > 0; p.apart {
+	known := p.Apart && !moved
+	if p.Apart = !r.local.Graph.HoldsAll(frontier) && r.local.Graph.Lead(r.atMost(p)) > 0; p.Apart {
 		r.diverged(p, known)
-	} else if p.incomplete {
-		r.deferComparison(p)
+	} else if p.Incomplete {
+		r.peers.DeferComparison(p)
 	}
 }
 
 // diverged flags that a peer's history and this device's each had something that the other lacked.
 func (r *Replica) diverged(p *Peer, known bool) {
-	p.Diverged, p.DivergedAt, p.deferred = p.Stated.Counter, r.counter+1, nil
+	p.Diverged, p.DivergedAt, p.Deferred = p.Stated.Counter, r.counter+1, nil
 	// Two devices that cannot merge yet must not answer each other's word of it for ever.
 	if r.tx.Mark(txn.Statement); !known {
 		r.cfg.Observer.Diverged()
 	}
 	r.findings.Report(findings.Finding{Kind: findings.Diverged, Devices: []format.DeviceID{p.ID}})
-}
-
-// regressed reports whether a device's new frontier is known to lack a tip of its old one.
-func (r *Replica) regressed(old, next []format.Ref) bool {
-	return slices.ContainsFunc(old, func(t format.Ref) bool {
-		return !slices.Contains(next, t) && r.local.Graph.Holds(t) && !r.local.Graph.Cover(t.Author, next, history.Likely).HasRef(t)
-	})
 }
 
 // hearOfSelf takes in what a peer says about this device. A tip that is unknown here is only a reason to fetch.
@@ -106,8 +98,8 @@ func (r *Replica) hearOfSelf(p *Peer, row *format.Row) {
 	notOurs := func(s Issued) bool { return s.Counter == row.Echo && s.Time != row.EchoTime }
 	if row.Echo > r.counter || slices.ContainsFunc(r.state.Issued, notOurs) {
 		// A stamp is short, so a peer gets one guess. An honest one is never wrong.
-		p.falseEcho = p.falseEcho || row.EchoStamp != r.stamp(row.Echo, row.EchoTime)
-		if !p.falseEcho {
+		p.FalseEcho = p.FalseEcho || row.EchoStamp != r.stamp(row.Echo, row.EchoTime)
+		if !p.FalseEcho {
 			r.trustPairingOf(p)
 			r.metCounter(row.Echo)
 		}

@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -13,7 +14,7 @@ import (
 
 // Unsent returns this device's revisions that no peer holds, if they are few.
 func (r *Replica) Unsent() []*history.Node {
-	if len(r.peers) == 0 {
+	if len(r.peers.All()) == 0 {
 		return nil
 	}
 	if r.state.Restored != 0 {
@@ -24,7 +25,7 @@ func (r *Replica) Unsent() []*history.Node {
 }
 
 func (r *Replica) PeerTips() (tips []format.Ref) {
-	for _, p := range r.peers {
+	for _, p := range r.peers.All() {
 		tips = append(tips, p.Frontier...)
 	}
 	return tips
@@ -101,9 +102,9 @@ func (r *Replica) CheckpointChunksFor(p *Peer) (essential, attachments []format.
 
 // MayWant reports whether a peer's letter may ask for more than its statement shows.
 func (r *Replica) MayWant(p *Peer) bool {
-	if p.hasGap() || p.Stated.Holes != nil || p.Stated.Roster != r.trust.Roster().Digest || !slices.Equal(p.Stated.Uses, digestsOf(r.active)) {
+	if p.HasGap() || p.Stated.Holes != nil || p.Stated.Roster != r.trust.Roster().Digest || !slices.Equal(p.Stated.Uses, digestsOf(r.active)) {
 		return true
 	}
 	hasAttachments := func(k *checkpoint) bool { return k.Base && len(k.attachments()) > 0 }
-	return r.local.Since(p.Known) < checkpointGrace && slices.ContainsFunc(r.checkpoints, hasAttachments)
+	return r.local.Since(p.Known) < peers.CheckpointGrace && slices.ContainsFunc(r.checkpoints, hasAttachments)
 }

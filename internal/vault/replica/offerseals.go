@@ -16,7 +16,7 @@ func (r *Replica) SealedChunksFor(p *Peer) []format.Hash {
 		return nil
 	}
 	var chunks []format.Hash
-	essential, held := map[format.Hash]bool{}, r.sealedAt(p)
+	essential, held := map[format.Hash]bool{}, r.peers.SealedAt(p)
 	for _, n := range seals.Among(r.local.Graph.Log()) {
 		for _, h := range r.seals.ChunksOf(n).Essential {
 			essential[h] = true
@@ -35,30 +35,8 @@ func (r *Replica) AttachmentsOf(n *history.Node, p *Peer) []format.Hash {
 	case format.Edit:
 		return n.Chunks
 	case format.Seal:
-		held := r.sealedAt(p)
+		held := r.peers.SealedAt(p)
 		return slices.DeleteFunc(slices.Clone(r.seals.ChunksOf(n).Attachments), func(h format.Hash) bool { return held[h] })
 	}
 	return nil
-}
-
-// sealedAt returns the chunks of the seals that a peer holds whole. The seals of one vault share most of theirs.
-func (r *Replica) sealedAt(p *Peer) map[format.Hash]bool {
-	held := map[format.Hash]bool{}
-	if p.Stated.Bases != nil {
-		return held // It may have erased them.
-	}
-	for _, n := range seals.Among(r.local.Graph.Log()) {
-		if r.local.Graph.Covers(p.Frontier, n, history.Likely) && statesWhole(p, n) {
-			for _, h := range n.Chunks {
-				held[h] = true
-			}
-		}
-	}
-	return held
-}
-
-// statesWhole reports whether a peer's statement shows no chunk missing in an author's chain, up to a revision.
-func statesWhole(p *Peer, n *history.Node) bool {
-	row := p.Stated.Row(n.Author)
-	return row != nil && (row.Gap == 0 || row.Gap > n.Seq)
 }

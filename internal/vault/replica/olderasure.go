@@ -19,7 +19,7 @@ func (r *Replica) oldErasable() bool {
 // oldErasureDue reports whether a checkpoint is needed to erase what version 1 had purged. A device
 // that may be about to hear of one waits, so that they do not all write it.
 func (r *Replica) oldErasureDue() bool {
-	return r.oldErasable() && r.informed() && !slices.ContainsFunc(r.peers, r.expectsRevisionsOf)
+	return r.oldErasable() && r.informed() && !r.peers.Any(r.expectsRevisionsOf)
 }
 
 // aloneWithSealUnder reports whether a checkpoint includes a seal that it has missed, or one of this device's

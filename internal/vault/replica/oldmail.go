@@ -33,7 +33,7 @@ func (r *Replica) takeOld(m *Mail) {
 			r.enactSoon(rev)
 		}
 	}
-	if r.enact(); r.peer(m.Sender.ID) == nil || len(all)+len(m.Chunks) == 0 {
+	if r.enact(); r.peers.Get(m.Sender.ID) == nil || len(all)+len(m.Chunks) == 0 {
 		return
 	}
 	r.gatherOld(m)
@@ -121,7 +121,7 @@ func (r *Replica) OldParts(head *Mail) []wire.PartID {
 	if !head.vetted || head.old.Parts == nil || !r.trust.BeganOld() || r.state.Joining != nil {
 		return nil
 	}
-	if p := r.peer(head.Sender.ID); p == nil || !r.NotUpgraded(p) {
+	if p := r.peers.Get(head.Sender.ID); p == nil || !r.peers.NotUpgraded(p) {
 		return nil // Its seal has all that it deposited.
 	}
 	lineage := r.lineage()

@@ -132,12 +132,12 @@ func (r *Replica) suspicionMayLift(old *legacy.Merged) bool {
 	}
 	recent := slices.ContainsFunc(r.sealsOutside(r.active), func(n *history.Node) bool { return r.local.Since(n.Stored) < seals.SealPatience })
 	for _, a := range r.trust.Roster().Of(format.Remove) {
-		if p := r.peer(a.Author); a.Version == format.Version && p != nil && !r.knownAbsent(p) && !r.local.Graph.Holds(a.Ref()) {
+		if p := r.peers.Get(a.Author); a.Version == format.Version && p != nil && !r.knownAbsent(p) && !r.local.Graph.Holds(a.Ref()) {
 			return true
 		}
 		recent = recent || r.local.Since(r.trust.Get(a.Hash).Stored) < seals.SealPatience
 	}
-	return recent && slices.ContainsFunc(r.peers, func(p *Peer) bool { return !r.NotUpgraded(p) && p.Stated.Roster != r.trust.Roster().Digest })
+	return recent && r.peers.Any(func(p *Peer) bool { return !r.peers.NotUpgraded(p) && p.Stated.Roster != r.trust.Roster().Digest })
 }
 
 // addSummary adds to a draft checkpoint, after its snapshot, what the records have seen of version 1.

@@ -24,7 +24,7 @@ func (r *Replica) noteUnreserved() {
 	seen := map[format.DeviceID]uint64{}
 	for _, id := range r.trust.OwnIdentities() {
 		seq := r.local.Graph.Top(id)
-		for _, p := range r.peers {
+		for _, p := range r.peers.All() {
 			if seq = min(seq, history.TopOf(p.Frontier, id)); !r.local.Graph.HoldsAll(p.Frontier) {
 				seq = 0 // What it has yet to send may be from before it saw any.
 			}

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -19,8 +20,6 @@ import (
 
 // outsiderLife is how long a deposit lasts, and a reader then waits for its writer.
 const outsiderLife = 2 * wire.Retention
-
-func outsiderName(key format.PublicKey) format.Digest { return format.Sum("outsider", key[:]).Short() }
 
 // noteOutsider follows a letter whose sender is not paired in a roster that has the letter's admissions.
 func (r *Replica) noteOutsider(m *Mail, roster *membership.Roster, sender *membership.Member) {
@@ -46,11 +45,11 @@ func (r *Replica) Outsiders() *format.Outsiders {
 	var seen, told []format.Digest
 	for key, at := range r.state.Outsiders {
 		if r.local.Since(at).Abs() < outsiderLife && r.trust.Roster().ByLinkKey(key, format.DeviceID{}) == nil {
-			seen = append(seen, outsiderName(key))
+			seen = append(seen, peers.OutsiderName(key))
 		}
 	}
 	slices.SortFunc(seen, func(a, b format.Digest) int { return slices.Compare(a[:], b[:]) })
-	for _, p := range r.peers {
+	for _, p := range r.peers.All() {
 		for _, name := range p.Outsiders.Seen {
 			if len(told) < format.MaxOutsiders && !slices.Contains(seen, name) && !slices.Contains(told, name) {
 				told = append(told, name)
@@ -74,11 +73,4 @@ func (r *Replica) takeOutsiders(p *Peer, m *Mail) {
 		p.Outsiders = said
 		r.tx.Mark(txn.State | txn.Status)
 	}
-}
-
-func (r *Replica) isOutsider(key format.PublicKey) bool {
-	name := outsiderName(key)
-	return slices.ContainsFunc(r.peers, func(p *Peer) bool {
-		return slices.Contains(p.Outsiders.Seen, name) || slices.Contains(p.Outsiders.Told, name)
-	})
 }

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -127,19 +128,16 @@ func (r *Replica) Join(d *crypt.Device, wrapped crypt.Wrapped, hint format.Vault
 	return r.tx.Err()
 }
 
-// sponsorWait is how long a sponsor must be silent before another peer can end a newcomer's joining.
-const sponsorWait = time.Hour
-
 // SponsorWaitLeft returns how much longer a newcomer waits for its sponsor alone, or zero.
 func (r *Replica) SponsorWaitLeft() time.Duration {
 	if r.state.Joining == nil {
 		return 0
 	}
-	sponsor := r.peer(r.trust.Self().Admission.Author)
+	sponsor := r.peers.Get(r.trust.Self().Admission.Author)
 	if sponsor == nil {
 		return 0
 	}
-	return max(sponsorWait-r.local.Since(sponsor.Arrived), 0)
+	return max(peers.SponsorWait-r.local.Since(sponsor.Arrived), 0)
 }
 
 // arrived reports whether a newcomer holds all that its sponsor did, or all that is left of it.
@@ -148,15 +146,7 @@ func (r *Replica) arrived() bool {
 	if r.trust.Introduction() != nil {
 		return false
 	}
-	return r.local.Graph.HoldsAll(r.state.Joining) || slices.ContainsFunc(r.sources(), r.isLevelWith)
-}
-
-// sources returns the peers by which a newcomer judges whether it has all that it can get.
-func (r *Replica) sources() []*Peer {
-	if sponsor := r.peer(r.trust.Self().Admission.Author); sponsor != nil && r.local.Since(sponsor.Arrived) < sponsorWait {
-		return []*Peer{sponsor}
-	}
-	return r.peers // Its sponsor is out or gone, and may have taken the rest with it.
+	return r.local.Graph.HoldsAll(r.state.Joining) || slices.ContainsFunc(r.peers.Sources(), r.isLevelWith)
 }
 
 func (r *Replica) isLevelWith(p *Peer) bool {

@@ -55,11 +55,11 @@ func (r *Replica) isDecided(provisional format.Ref) bool {
 	if !r.trust.AwaitsCut(provisional) {
 		return true
 	}
-	sources := r.peersThat(r.MustFetchFrom)
+	sources := r.peers.That(r.MustFetchFrom)
 	silent := !slices.ContainsFunc(sources, func(p *Peer) bool { return r.local.Since(p.Arrived).Abs() < sourceSilence })
 	// Two devices that hold the same must show the same.
 	level := func(p *Peer) bool { return !r.MustFetchFrom(p) && !r.HasRevisionsFor(p) }
-	return len(sources) == 0 || silent && slices.ContainsFunc(r.peers, level)
+	return len(sources) == 0 || silent && r.peers.Any(level)
 }
 
 func (r *Replica) provisionalEnds() bool { return slices.ContainsFunc(r.provisional, r.isDecided) }

@@ -3,20 +3,17 @@ package replica
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // This file follows the purges that a device has heard of: that each gets its checkpoint, and who made it.
-
-// PurgePatience is how long a purge's author has to write the checkpoint that lets it be erased.
-const PurgePatience = 10 * time.Minute
 
 // adoptPurges makes a checkpoint due here for a purge whose author has written none. The records must be merged.
 func (r *Replica) adoptPurges() {
@@ -39,11 +36,7 @@ func (r *Replica) lookUnderStalled() {
 
 // isComing reports whether the rest of a checkpoint is still expected.
 func (r *Replica) isComing(k *checkpoint) bool {
-	return r.local.Since(k.Stored).Abs() <= PurgePatience || r.speaks(r.peer(k.Author)) || slices.Contains(r.aside.checkpoints, k)
-}
-
-func (r *Replica) speaks(p *Peer) bool {
-	return p != nil && r.local.Since(p.Arrived).Abs() <= PurgePatience
+	return r.local.Since(k.Stored).Abs() <= peers.PurgePatience || r.peers.Speaks(r.peers.Get(k.Author)) || slices.Contains(r.aside.checkpoints, k)
 }
 
 // AwaitsPurgeCheckpoint reports whether this device will write a checkpoint unless another does within PurgePatience.
@@ -69,11 +62,11 @@ func (r *Replica) isOrphan(purge records.Origin) bool {
 	}
 	n := r.local.Graph.Get(purge.Rev)
 	coming := func(k *checkpoint) bool { return k.mayCover(n) && r.isComing(k) }
-	author := r.peer(n.Author)
-	if slices.ContainsFunc(r.checkpoints, coming) || r.speaks(author) && r.MustFetchFrom(author) {
+	author := r.peers.Get(n.Author)
+	if slices.ContainsFunc(r.checkpoints, coming) || r.peers.Speaks(author) && r.MustFetchFrom(author) {
 		return false
 	}
-	return r.local.Since(n.Stored).Abs() > PurgePatience || author != nil && author.hasGap()
+	return r.local.Since(n.Stored).Abs() > peers.PurgePatience || author != nil && author.HasGap()
 }
 
 // mustJoin reports whether a purge may have crossed another checkpoint, whose snapshot then keeps the purged record
@@ -83,7 +76,7 @@ func (r *Replica) mustJoin() bool {
 		return false
 	}
 	first := slices.MinFunc(r.active, func(a, b *checkpoint) int { return a.Hash.Compare(b.Hash) })
-	return first.Author == r.local.ID || r.local.Since(r.active[len(r.active)-1].Stored) > PurgePatience
+	return first.Author == r.local.ID || r.local.Since(r.active[len(r.active)-1].Stored) > peers.PurgePatience
 }
 
 // purgesKey holds a PurgeNote for each purge in the attic.

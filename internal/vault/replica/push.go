@@ -103,7 +103,7 @@ func (r *Replica) OthersNewsIsLater(p *Peer) bool {
 }
 
 func (r *Replica) latestNews(p *Peer, own bool) uint64 {
-	if !r.compare(p).excess {
+	if !r.compare(p).Excess {
 		return 0
 	}
 	n := latestOf(r.local.Graph.Log(), func(n *history.Node) bool {
@@ -205,6 +205,6 @@ func (r *Replica) TakePush(envelope []byte) (sender format.DeviceID, err error) 
 
 // Awaits reports whether a device is a peer that has said that it holds revisions which this one lacks.
 func (r *Replica) Awaits(id format.DeviceID) bool {
-	p := r.peer(id)
+	p := r.peers.Get(id)
 	return p != nil && r.MustFetchFrom(p)
 }

@@ -23,6 +23,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/trust"
@@ -103,7 +104,7 @@ type Replica struct {
 	carriedEdits []carriedEdit
 	grants       keys.Grants
 	onPaper      map[format.KeyID]bool // the answer of paperKeys
-	peers        []*Peer
+	peers        *peers.List
 	hints        []format.Ref
 	findings     *findings.List
 	waiting      bool   // a checkpoint waits for its time
@@ -171,6 +172,7 @@ func New(cfg Config) *Replica {
 	r.findings = findings.NewList(store)
 	r.trust = trust.NewActs(store, r.findings)
 	r.seals = seals.NewReader(store, r.trust)
+	r.peers = peers.NewList(store, r.trust, r.seals)
 	r.state.makeMaps()
 	r.tx.Mark(txn.Statement | txn.Upkeep)
 	r.aside.hurried = true // One that is only read, such as a backup's, has no driver.

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // A removal lists the tips of the device that it removes, and descends from them. So whoever holds the
@@ -13,7 +14,7 @@ import (
 
 // atMost returns a peer's frontier, taking it to hold all of each author whose row may be left out.
 func (r *Replica) atMost(p *Peer) []format.Ref {
-	if !p.incomplete {
+	if !p.Incomplete {
 		return p.Frontier
 	}
 	given := func(t format.Ref) bool {
@@ -22,36 +23,16 @@ func (r *Replica) atMost(p *Peer) []format.Ref {
 	return append(slices.DeleteFunc(r.local.Graph.Frontier(), given), p.Stated.Statement.Frontier()...)
 }
 
-// comparison is a statement that was ahead, and this device's tips at the time of the authors that it leaves out.
-// Only the removals can show whether the statement's signer had those tips.
-type comparison struct {
-	stated *format.SignedStatement
-	tips   []format.Ref
-}
-
-// maxDeferred bounds the comparisons that wait for one peer's removals.
-const maxDeferred = 8
-
-// deferComparison keeps what is undecided about a peer's latest statement.
-func (r *Replica) deferComparison(p *Peer) {
-	tips := slices.DeleteFunc(r.local.Graph.Frontier(), func(t format.Ref) bool { return p.Stated.Statement.Row(t.Author) != nil })
-	// Of two statements, the earlier lacks more.
-	repeated := slices.ContainsFunc(p.deferred, func(c comparison) bool { return slices.Equal(c.tips, tips) })
-	if len(tips) > 0 && !repeated && len(p.deferred) < maxDeferred && !r.local.Graph.HoldsAll(p.Frontier) {
-		p.deferred = append(p.deferred, comparison{p.Stated, tips})
-	}
-}
-
 // finishComparisons flags the divergence that a peer's statements turn out to have shown.
 func (r *Replica) finishComparisons(p *Peer) {
 	apart := false
-	p.deferred = slices.DeleteFunc(p.deferred, func(c comparison) bool {
-		if !r.trust.Complete(c.stated) {
+	p.Deferred = slices.DeleteFunc(p.Deferred, func(c peers.Comparison) bool {
+		if !r.trust.Complete(c.Stated) {
 			return false
 		}
-		frontier := c.stated.Frontier()
+		frontier := c.Stated.Frontier()
 		lacked := func(t format.Ref) bool { return !r.local.Graph.Cover(t.Author, frontier, history.Likely).HasRef(t) }
-		apart = apart || slices.ContainsFunc(c.tips, lacked)
+		apart = apart || slices.ContainsFunc(c.Tips, lacked)
 		return true
 	})
 	if apart {

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -186,7 +187,7 @@ func (r *Replica) takeRolls(m *Mail) {
 	if r.state.Joining != nil || !slices.ContainsFunc(m.acts[:min(len(m.acts), maxTrial)], r.trust.Roster().IsRoll) {
 		return
 	}
-	acts, roster := r.trial(m, func(a *format.Revision) bool { return vouches(a) && a.Whole() })
+	acts, roster := r.trial(m, func(a *format.Revision) bool { return peers.Vouches(a) && a.Whole() })
 	needed := func(a *format.Revision) bool { return roster.IsRoll(a) || roster.Settles(a) }
 	kept := map[*format.Revision]bool{}
 	for _, a := range acts { // Each follows the admission of its signer.

@@ -58,8 +58,8 @@ func (r *Replica) rolledBack(counter uint64) {
 	}
 	r.pass(counter)
 	if !r.leapt || r.state.Restored != 0 {
-		for _, p := range r.peers {
-			p.refills = r.leapt && r.refills(p)
+		for _, p := range r.peers.All() {
+			p.Refills = r.leapt && r.refills(p)
 		}
 		if r.state.Restored == 0 {
 			r.state.Newcomers = nil
@@ -76,14 +76,14 @@ func (r *Replica) rolledBack(counter uint64) {
 }
 
 // refills reports whether a peer has heard from this device since it was rolled back.
-func (r *Replica) refills(p *Peer) bool { return p.refills || p.Echoed >= r.state.Restored }
+func (r *Replica) refills(p *Peer) bool { return p.Refills || p.Echoed >= r.state.Restored }
 
 // noteNewcomer notes a device that this one has just paired, unless its folder was that of a peer which may hold the past.
 func (r *Replica) noteNewcomer(id format.DeviceID) {
 	returns := func(p *Peer) bool {
 		return slices.Contains(r.trust.Roster().Get(id).Admission.Op.Was, p.ID) && r.mayHoldPast(p)
 	}
-	if r.IsRestored() && !slices.ContainsFunc(r.peers, returns) {
+	if r.IsRestored() && !r.peers.Any(returns) {
 		r.state.Newcomers = append(r.state.Newcomers, id)
 		r.tx.Mark(txn.State)
 	}
@@ -109,7 +109,7 @@ func (r *Replica) CatchUp() {
 	if !r.IsRestored() {
 		return
 	}
-	sources := r.withoutLatePaired(r.peersThat(r.mayHoldPast))
+	sources := r.withoutLatePaired(r.peers.That(r.mayHoldPast))
 	refilled := func(p *Peer) bool { return r.refills(p) && !r.MustFetchFrom(p) }
 	if len(sources) == 0 || slices.ContainsFunc(sources, refilled) {
 		r.state.Restored = 0
@@ -124,19 +124,15 @@ func (r *Replica) CatchUp() {
 // which is not refilled yet. Of the other devices, only the earliest cannot have been paired since the restore.
 func (r *Replica) KnowsOnlyRestoredSponsor() bool {
 	return r.trust.Roster().Descends(r.trust.Self(), func(m *membership.Member) bool {
-		sponsor := r.peer(m.ID)
-		if sponsor == nil || !sponsor.Stated.Restored || sponsor.knownBeforeRestore() {
+		sponsor := r.peers.Get(m.ID)
+		if sponsor == nil || !sponsor.Stated.Restored || sponsor.KnownBeforeRestore() {
 			return false
 		}
-		others := r.peersThat(func(p *Peer) bool { return p != sponsor })
+		others := r.peers.That(func(p *Peer) bool { return p != sponsor })
 		byTime := func(p, q *Peer) int { return cmp.Compare(p.Admission.Time, q.Admission.Time) }
-		return len(others) > 0 && !slices.MinFunc(others, byTime).hasEverEchoed()
+		return len(others) > 0 && !slices.MinFunc(others, byTime).HasEverEchoed()
 	})
 }
-
-// knownBeforeRestore reports whether this device knew a restored peer before that: it has seen it go back, or deposit
-// without the mark. Any other unmarked statement proves less, since a restored disk may pair a device before it notices.
-func (p *Peer) knownBeforeRestore() bool { return p.TwinAt != 0 || p.Deposited }
 
 // Outrun notes a counter that this device's own key has signed, in a deposit that it did not make.
 func (r *Replica) Outrun(counter uint64) {

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // A peer that has long been off has tips inside a spine, which only its block can tell from another branch's. While
@@ -25,7 +26,7 @@ func (r *Replica) legibleTips(s *format.SignedStatement) []format.Ref {
 
 // rereadFrontiers follows a change to what has rotted.
 func (r *Replica) rereadFrontiers() {
-	for _, p := range r.peers {
-		p.Frontier, p.standing = r.legibleTips(p.Stated), standing{}
+	for _, p := range r.peers.All() {
+		p.Frontier, p.Compared = r.legibleTips(p.Stated), peers.Compared{}
 	}
 }

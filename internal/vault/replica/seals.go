@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -57,16 +58,10 @@ func (r *Replica) sealsChanged() {
 	r.retryChecks()
 }
 
-// awaitsSeal reports whether a seal's revisions have yet to arrive, and some peer may have them.
-func (r *Replica) awaitsSeal(n *history.Node) bool {
-	mayHave := func(p *Peer) bool { return p.ID == n.Author || statesWhole(p, n) }
-	return !r.chunks.HasAll(r.seals.ChunksOf(n).Essential) && slices.ContainsFunc(r.peers, mayHave)
-}
-
 // sealsToCome returns the seals that the records lack for want of their chunks.
 func (r *Replica) sealsToCome() []*history.Node {
 	return slices.DeleteFunc(seals.Among(r.chunks.Incomplete()), func(n *history.Node) bool {
-		return !r.awaitsSeal(n) || r.setOf(r.active...).Has(n.Ref)
+		return !r.peers.AwaitsSeal(n) || r.setOf(r.active...).Has(n.Ref)
 	})
 }
 
@@ -74,11 +69,11 @@ func (r *Replica) sealsToCome() []*history.Node {
 func (r *Replica) awaitedSeals() (count int) {
 	for _, n := range r.sealsToCome() {
 		mayGive := func(p *Peer) bool {
-			offered := func(h format.Hash) bool { return r.chunks.Misses(h) && !p.lacks.Has(h) }
+			offered := func(h format.Hash) bool { return r.chunks.Misses(h) && !p.Lacks.Has(h) }
 			holds := history.TopOf(slices.Concat(r.state.Joining, p.Frontier), n.Author) >= n.Seq
-			return holds && r.local.Since(p.Arrived) < sponsorWait && slices.ContainsFunc(r.seals.ChunksOf(n).Essential, offered)
+			return holds && r.local.Since(p.Arrived) < peers.SponsorWait && slices.ContainsFunc(r.seals.ChunksOf(n).Essential, offered)
 		}
-		if slices.ContainsFunc(r.sources(), mayGive) {
+		if slices.ContainsFunc(r.peers.Sources(), mayGive) {
 			count++
 		}
 	}
@@ -90,7 +85,7 @@ func (r *Replica) unpack(nodes []*history.Node, applies func(format.Ref) bool) (
 	for _, n := range nodes {
 		chunks := r.seals.ChunksOf(n)
 		if !r.chunks.HasAll(chunks.Essential) {
-			if r.awaitsSeal(n) {
+			if r.peers.AwaitsSeal(n) {
 				awaited++
 			}
 			continue
@@ -98,7 +93,7 @@ func (r *Replica) unpack(nodes []*history.Node, applies func(format.Ref) bool) (
 		seal, err := r.seals.SealReader().Unpack(contentsOf(chunks.Pack, r.local.ReadChunk), n.Local && !r.backup)
 		otherActs := func(p *Peer) bool { return p.Statement != nil && p.Stated.Roster != r.trust.Roster().Digest }
 		switch {
-		case errors.Is(err, legacy.ErrUnknownAuthor) && slices.ContainsFunc(r.peers, otherActs):
+		case errors.Is(err, legacy.ErrUnknownAuthor) && r.peers.Any(otherActs):
 			awaited++
 		case err == nil && slices.Equal(seal.Snapshots(), chunks.Essential[len(chunks.Pack):]):
 			seal.Signer, seal.Vouched = n.Ref, applies(n.Ref)

@@ -18,7 +18,7 @@ func TestANewcomerWaitsOnlyForSealsThatItsSponsorHas(t *testing.T) {
 		tablet := laptop.pair("tablet", nil)
 		tablet.take(laptop)
 		tablet.Replica.state.Joining = laptop.local.Graph.Frontier()
-		tablet.peer(laptop.local.ID).lacks = tablet.chunks.LackingIn(&format.Letter{Want: laptop.WantedChunks()})
+		tablet.peers.Get(laptop.local.ID).Lacks = tablet.chunks.LackingIn(&format.Letter{Want: laptop.WantedChunks()})
 		if tablet.Upkeep(false); tablet.Joining() != sponsorHasIt || tablet.Unread().Absent != 1 {
 			t.Errorf("the sponsor has the pack: %t; joining: %t; %+v", sponsorHasIt, tablet.Joining(), tablet.Unread())
 		}

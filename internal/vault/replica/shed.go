@@ -54,7 +54,7 @@ func (r *Replica) onlyShortCut(k *checkpoint, final *finality) bool {
 	stated := func(p *Peer) bool {
 		return slices.Contains(p.Stated.Uses, k.Hash.Short()) || slices.Contains(p.Stated.Bases, k.Hash.Short())
 	}
-	if k.Base || k.Spine == nil || repairs || slices.ContainsFunc(r.peers, stated) || !r.supersededBy(r.active, k) {
+	if k.Base || k.Spine == nil || repairs || r.peers.Any(stated) || !r.supersededBy(r.active, k) {
 		return false
 	}
 	// The snapshot at the line is what a later purge is undone from.

@@ -4,6 +4,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -12,12 +13,12 @@ var stateKey = []byte("state")
 // state is the anti-rollback state. Its size follows the number of devices and
 // mailboxes, never the number of edits.
 type state struct {
-	Head   format.Hash                    `cbor:"1,keyasint"`
-	Pos    uint64                         `cbor:"2,keyasint"` // the last position used in the Log and Acts tables
-	Lease  uint64                         `cbor:"3,keyasint"` // no statement has a higher counter
-	Issued []Issued                       `cbor:"4,keyasint"` // this device's latest statements
-	Peers  map[format.DeviceID]*peerState `cbor:"5,keyasint"`
-	Boxes  map[wire.Name]*Box             `cbor:"6,keyasint"`
+	Head   format.Hash                     `cbor:"1,keyasint"`
+	Pos    uint64                          `cbor:"2,keyasint"` // the last position used in the Log and Acts tables
+	Lease  uint64                          `cbor:"3,keyasint"` // no statement has a higher counter
+	Issued []Issued                        `cbor:"4,keyasint"` // this device's latest statements
+	Peers  map[format.DeviceID]*peers.Kept `cbor:"5,keyasint"`
+	Boxes  map[wire.Name]*Box              `cbor:"6,keyasint"`
 	// Restored is the first counter after a rollback, until a peer has refilled the device.
 	Restored uint64 `cbor:"8,keyasint,omitempty"`
 	// Newcomers are the devices that it has paired since.
@@ -86,61 +87,13 @@ type state struct {
 const stateLayout, oldestLayout = format.Protocol, 2
 
 func (s *state) makeMaps() {
-	s.Peers, s.Boxes = map[format.DeviceID]*peerState{}, map[wire.Name]*Box{}
+	s.Peers, s.Boxes = map[format.DeviceID]*peers.Kept{}, map[wire.Name]*Box{}
 }
 
 type Issued struct {
 	_       struct{} `cbor:",toarray"`
 	Counter uint64
 	Time    int64
-}
-
-type peerState struct {
-	// Release is the program that it last said it runs.
-	Release string `cbor:"70,keyasint,omitempty"`
-	// Handovers is as in its latest letter.
-	Handovers uint8 `cbor:"77,keyasint,omitempty"`
-
-	Statement []byte `cbor:"1,keyasint,omitempty"`
-	// Arrived is when that statement came, or else when the peer became known.
-	Arrived int64 `cbor:"2,keyasint"`
-	Known   int64 `cbor:"3,keyasint"`
-	// Echoed is the latest of our counters that the peer has echoed, and Heard when we issued it.
-	Echoed uint64 `cbor:"4,keyasint,omitempty"`
-	Heard  int64  `cbor:"5,keyasint,omitempty"`
-	// EchoedEarlier says that it had echoed this folder's earlier keys.
-	EchoedEarlier bool `cbor:"212,keyasint,omitempty"`
-	// News is the counter from which its statement is worth passing on, as of NewsAt.
-	News   uint64 `cbor:"6,keyasint,omitempty"`
-	NewsAt int64  `cbor:"7,keyasint,omitempty"`
-	// Diverged is told to the peer until it echoes DivergedAt. Told is the last that it told us.
-	Diverged   uint64 `cbor:"8,keyasint,omitempty"`
-	DivergedAt uint64 `cbor:"9,keyasint,omitempty"`
-	Told       uint64 `cbor:"10,keyasint,omitempty"`
-	Route      string `cbor:"11,keyasint,omitempty"`
-	Skew       int64  `cbor:"12,keyasint,omitempty"`
-	// Measured tells a Skew of zero from none. Earlier releases did not set it.
-	Measured bool `cbor:"211,keyasint,omitempty"`
-	// Twin is what two of its statements had in common, of which the later lacked something. A clone may have no more.
-	Twin   []format.Ref `cbor:"13,keyasint,omitempty"`
-	TwinAt int64        `cbor:"14,keyasint,omitempty"`
-	// Supplied is the counter of its last letter that asked for no chunk held here.
-	Supplied uint64 `cbor:"15,keyasint,omitempty"`
-	peerVersions
-	// Spared is the position up to which authors have said that it holds their edits. That is only a
-	// reason not to send them again.
-	Spared uint64 `cbor:"30,keyasint,omitempty"`
-	// WaitsFor is the first of our counters with news that it waits to hear, or 0.
-	WaitsFor uint64 `cbor:"31,keyasint,omitempty"`
-	// Unopened is the counter of a deposit of its that was not for this device's keys, and UnopenedAt when that was met.
-	Unopened   uint64 `cbor:"80,keyasint,omitempty"`
-	UnopenedAt int64  `cbor:"81,keyasint,omitempty"`
-	// Deposited says that it has left a statement for this folder in a mailbox, and so had read one without finding itself restored.
-	Deposited bool `cbor:"300,keyasint,omitempty"`
-	// Outsiders is as in its latest letter.
-	Outsiders format.Outsiders `cbor:"370,keyasint,omitzero"`
-	// Short stands in for Statement on disk.
-	Short []byte `cbor:"32,keyasint,omitempty"`
 }
 
 func (r *Replica) saveState() {

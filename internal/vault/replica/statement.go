@@ -59,11 +59,11 @@ func (r *Replica) Draft() format.Statement {
 		for _, t := range r.local.Graph.Tips(m.ID) {
 			row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
 		}
-		if p := r.peer(m.ID); p != nil {
+		if p := r.peers.Get(m.ID); p != nil {
 			row.Echo, row.EchoTime, row.EchoStamp = p.Stated.Counter, p.Stated.Time, p.Stated.Stamp
 			row.Diverged = p.Diverged
 		} else if row.Tips == nil && (!m.Paper || row.Gap == 0) && (m.ID != r.local.ID || !r.mustSayJoined()) {
-			// The paper key writes no edits, so its row is always free to carry baseGap.
+			// The paper key writes no edits, so its row is always free to carry BaseGap.
 			// An empty row about this device says that it has joined, which it can do while locked.
 			continue
 		}

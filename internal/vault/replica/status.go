@@ -57,23 +57,23 @@ func (r *Replica) Status() Status {
 
 func (r *Replica) deviceStatus(m *membership.Member) DeviceStatus {
 	d := DeviceStatus{Member: m, Route: "none"}
-	for _, p := range r.peers {
-		if m.Removals != nil && !slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return r.Confirmed(p, a) }) {
+	for _, p := range r.peers.All() {
+		if m.Removals != nil && !slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return r.peers.Confirmed(p, a) }) {
 			d.Pending = append(d.Pending, p.ID)
 		}
 	}
-	p := r.peer(m.ID)
+	p := r.peers.Get(m.ID)
 	if p == nil {
 		return d
 	}
 	d.Release, d.Reads, d.Unopened = p.Release, p.Stated.Reads, r.leftUnopened(p)
 	d.Behind, d.Ahead = r.local.Graph.Lead(p.Frontier), r.local.Graph.Lag(p.Frontier)
-	if d.NotUpgraded = r.NotUpgraded(p); p.Echoed != 0 {
+	if d.NotUpgraded = r.peers.NotUpgraded(p); p.Echoed != 0 {
 		d.Heard = time.UnixMilli(p.Heard)
 		d.Current = p.Heard <= r.local.Wall && r.local.Since(p.Heard) < currentFor && !r.MustFetchFrom(p) && r.state.Restored == 0 && r.trust.Self().Paired()
-		d.Current = d.Current && p.Statement != nil && !p.Stated.Outdated() && !r.outdated()
+		d.Current = d.Current && p.Statement != nil && !p.Stated.Outdated() && !r.peers.Outdated()
 	}
-	d.Skew = p.knownSkew()
+	d.Skew = p.KnownSkew()
 	return d
 }
 

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/txn"
@@ -78,9 +79,9 @@ func (r *Replica) myTurn() bool {
 		return false
 	}
 	mine := own[len(own)-1]
-	return !slices.ContainsFunc(r.peers, func(p *Peer) bool {
+	return !r.peers.Any(func(p *Peer) bool {
 		theirs := r.local.Graph.Chain(p.ID)
-		if r.MustFetchFrom(p) || len(theirs) == 0 || r.isAbsent(p) {
+		if r.MustFetchFrom(p) || len(theirs) == 0 || r.peers.IsAbsent(p) {
 			return r.expectsRevisionsOf(p)
 		}
 		// Clocks order only revisions that were written apart.
@@ -94,12 +95,12 @@ func (r *Replica) myTurn() bool {
 // enough. Word from before that says nothing of others that have gone offline too, and written as much.
 func (r *Replica) heardSinceDue() bool {
 	count, enough := r.sinceCheckpoint()
-	if count <= enough || len(r.peers) == 0 {
+	if count <= enough || len(r.peers.All()) == 0 {
 		return true
 	}
 	log := r.local.Graph.Log()
 	due := min(log[len(log)-count+enough].Stored, r.local.Wall) // The clock may have been set back.
-	return r.state.Looked >= due || slices.ContainsFunc(r.peers, func(p *Peer) bool { return p.Arrived >= due })
+	return r.state.Looked >= due || r.peers.Any(func(p *Peer) bool { return p.Arrived >= due })
 }
 
 // WriteCheckpoint signs a snapshot of the records at the present frontier, if one is due and can be made.
@@ -111,7 +112,7 @@ func (r *Replica) WriteCheckpoint() {
 // mayWriteCheckpoint also settles on a key to write under, and returns the seals that the checkpoint will not wait for.
 func (r *Replica) mayWriteCheckpoint() (overdue []*history.Node, may bool) {
 	r.review()
-	if r.writable() != nil || r.outdated() || !r.checkpointDue() || r.state.Restored != 0 || r.HandingOver() {
+	if r.writable() != nil || r.peers.Outdated() || !r.checkpointDue() || r.state.Restored != 0 || r.HandingOver() {
 		return nil, false
 	}
 	overdue = r.overdueSeals()
@@ -191,7 +192,7 @@ func (r *Replica) writeCheckpoint(ahead *draft) {
 func (r *Replica) waitsForChunksOf(n *history.Node) bool {
 	patience := attachmentPatience
 	if r.state.Purge != 0 {
-		patience = PurgePatience
+		patience = peers.PurgePatience
 	}
 	return r.awaited(n) && (n.Kind == format.Seal || r.local.Since(n.Stored) < patience)
 }

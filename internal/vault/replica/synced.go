@@ -18,8 +18,8 @@ func (r *Replica) acknowledger(author format.DeviceID) func(*history.Node) bool 
 		hole  uint64
 	}
 	var acks []ack
-	for _, p := range r.peers {
-		if row := p.Stated.Row(author); row != nil && r.vouches(p) {
+	for _, p := range r.peers.All() {
+		if row := p.Stated.Row(author); row != nil && r.peers.Vouches(p) {
 			acks = append(acks, ack{p, row, r.local.Graph.Cover(author, p.Frontier, history.Proved), r.highestHole(p, row)})
 		}
 	}
@@ -70,7 +70,7 @@ func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool 
 	// An edit whose attachment is not here either is no safer on this device than on the peer. If it is this device's own,
 	// the owner is told of the loss until he ends the wait.
 	foreign := !n.Local && n.Author != r.local.ID || n.Original != nil
-	hasAsMuch := p.supplied() && (!r.awaitsAnyOf(n.Chunks) || foreign)
+	hasAsMuch := p.IsSupplied() && (!r.awaitsAnyOf(n.Chunks) || foreign)
 	return !hasAsMuch && r.behindGap(p, row, n)
 }
 
@@ -79,7 +79,7 @@ func (r *Replica) behindGap(p *Peer, row *format.Row, n *history.Node) bool {
 	if row.Gap != 0 && n.Seq >= row.Gap {
 		return true
 	}
-	if !p.lacksBaseChunks() {
+	if !p.LacksBaseChunks() {
 		return false
 	}
 	// They may be those of any edit under its bases.
@@ -90,8 +90,8 @@ func (r *Replica) behindGap(p *Peer, row *format.Row, n *history.Node) bool {
 
 // vouchingTips returns the tips of the peers whose word counts for an author's erased edits.
 func (r *Replica) vouchingTips(author format.DeviceID, pass func(*Peer) bool) (tips []format.Ref) {
-	for _, p := range r.peers {
-		if row := p.Stated.Row(author); row != nil && r.highestHole(p, row) == 0 && r.vouches(p) && pass(p) {
+	for _, p := range r.peers.All() {
+		if row := p.Stated.Row(author); row != nil && r.highestHole(p, row) == 0 && r.peers.Vouches(p) && pass(p) {
 			tips = append(tips, history.Of(p.Frontier, author)...)
 		}
 	}
@@ -131,8 +131,8 @@ func (r *Replica) hasErasedChunks(p *Peer, author format.DeviceID) bool {
 		return false
 	}
 	row := p.Stated.Row(author)
-	behindGap := p.lacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.local.Graph.Floor(author)
-	return !behindGap || p.supplied()
+	behindGap := p.LacksBaseChunks() || row != nil && row.Gap != 0 && row.Gap <= r.local.Graph.Floor(author)
+	return !behindGap || p.IsSupplied()
 }
 
 // LocalOnly counts the edits, whoever wrote them, that no paired peer is known to hold.
@@ -157,17 +157,10 @@ func (r *Replica) localOnlyBy(author format.DeviceID) int {
 	return count
 }
 
-// awaitsTipOf reports whether a peer's own chain has gone on beyond what is stored here. Its word cannot be checked until
-// the rest has come, since a copy of it may have gone another way. It has probably lost nothing, and this device is behind.
-func (r *Replica) awaitsTipOf(author format.DeviceID) bool {
-	p := r.peer(author)
-	return p != nil && r.vouches(p) && p.Twin == nil && history.TopOf(p.Frontier, author) > r.local.Graph.Top(author)
-}
-
 // Unchecked is how many of LocalOnly are by peers whose word cannot be checked yet.
 func (r *Replica) Unchecked() (count int) {
-	for _, p := range r.peers {
-		if r.awaitsTipOf(p.ID) {
+	for _, p := range r.peers.All() {
+		if r.peers.AwaitsTipOf(p.ID) {
 			count += r.localOnlyBy(p.ID)
 		}
 	}
@@ -196,7 +189,7 @@ func (r *Replica) erasedAndSynced(edit format.Hash) bool {
 	if r.spineHasRot() {
 		return false // Each read of a record asks, and must not fail the step.
 	}
-	if _, isHole := r.holes.edits[edit]; isHole && slices.ContainsFunc(r.peers, r.sharesHoles) {
+	if _, isHole := r.holes.edits[edit]; isHole && r.peers.Any(r.sharesHoles) {
 		return false
 	}
 	for _, author := range r.local.Graph.Authors() {

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // A twin is a running copy of this device. It is no peer: what it holds never counts towards synced, current
@@ -30,7 +31,7 @@ func (r *Replica) Twin() *Peer {
 		return nil
 	}
 	r.trust.Complete(s)
-	twin := Asker(s, t.Marks)
+	twin := peers.Asker(s, t.Marks)
 	twin.Member = r.trust.Self()
 	return twin
 }

@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -108,24 +109,16 @@ func (r *Replica) unapproved() (waiting []candidate) {
 	for _, signed := range chains[:min(len(chains), format.MaxPaired)] {
 		offered, _ := parseRevisions(r.self.Vault, signed) // Its device would show them again.
 		for _, a := range slices.Backward(offered) {
-			if !vouches(a) {
+			if !peers.Vouches(a) {
 				continue
 			}
-			if c, waits := r.candidateIn(offered, vouchedFor(a)); waits {
+			if c, waits := r.candidateIn(offered, peers.VouchedFor(a)); waits {
 				waiting = append(waiting, c)
 			}
 			break
 		}
 	}
 	return waiting
-}
-
-// vouchedFor returns the device that an admission or approval is for.
-func vouchedFor(a *format.Revision) format.DeviceID {
-	if a.Kind == format.Approve {
-		return *a.Op.Target
-	}
-	return a.Op.Device.ID()
 }
 
 // Unapproved returns the devices that wait for the owner to approve or remove them, as suspended members.

@@ -29,8 +29,8 @@ func (r *Replica) hides(run []*history.Node) bool {
 	// A later revision that is here already is on another branch, or the part would be no tip.
 	mayFollow := func(t format.Ref) bool { return t.Author == tip.Author && t.Seq > tip.Seq && !r.local.Graph.Holds(t) }
 	hasMore := func(p *Peer) bool { return slices.ContainsFunc(p.Frontier, mayFollow) }
-	renewing := func(a *format.Revision) bool { return mayFollow(a.Ref()) && r.peer(a.Op.Device.ID()) != nil }
-	mayCome := r.trust.Roster().Get(tip.Author).Paired() || slices.ContainsFunc(r.peers, hasMore) || slices.ContainsFunc(r.trust.RenewalsBy(tip.Author), renewing)
+	renewing := func(a *format.Revision) bool { return mayFollow(a.Ref()) && r.peers.Get(a.Op.Device.ID()) != nil }
+	mayCome := r.trust.Roster().Get(tip.Author).Paired() || r.peers.Any(hasMore) || slices.ContainsFunc(r.trust.RenewalsBy(tip.Author), renewing)
 	return mayCome && !r.coversAny(run, r.bases()...)
 }
 
@@ -49,7 +49,7 @@ func (r *Replica) unfinished() (parts []*history.Node, edits int) {
 func (r *Replica) mayEndInPart() (count int) {
 	goesOn := func(t format.Ref) bool {
 		hasMore := func(p *Peer) bool { return history.TopOf(p.Frontier, t.Author) > t.Seq }
-		return r.local.Graph.Top(t.Author) == t.Seq && slices.ContainsFunc(r.peers, hasMore)
+		return r.local.Graph.Top(t.Author) == t.Seq && r.peers.Any(hasMore)
 	}
 	for _, k := range r.checkpoints {
 		if k.Base && !k.Op.NamesAll && slices.ContainsFunc(k.Parents, goesOn) {

@@ -28,11 +28,11 @@ func placeName(place crypt.Secret) format.Hash { return format.Sum("place name",
 // NoteHead notes whether a slot in a box is a stranger's. m is nil if its head has expired, or is rubbish.
 func (r *Replica) NoteHead(box *Box, place crypt.Secret, slot *wire.Slot, m *Mail) {
 	before, noted := box.Unmet[slot.ID()]
-	if noted && r.linkedPeer(before.Key) != nil {
+	if noted && r.peers.LinkedPeer(before.Key) != nil {
 		r.state.Doubted = 0
 	}
 	switch {
-	case m == nil || m.Letter != nil || m.Sender != nil && !r.isUnheard(m.Key) || m.Sender == nil && r.WasOwnKey(m.Key):
+	case m == nil || m.Letter != nil || m.Sender != nil && !r.peers.IsUnheard(m.Key) || m.Sender == nil && r.WasOwnKey(m.Key):
 		delete(box.Unmet, slot.ID())
 	case m.Sender == nil || noted:
 		if box.Unmet == nil {
@@ -77,28 +77,15 @@ func (r *Replica) NoteFormerKeys(keys []format.PublicKey) {
 	}
 }
 
-func (r *Replica) linkedPeer(key format.PublicKey) *Peer {
-	if m := r.trust.Roster().ByLinkKey(key, format.DeviceID{}); m != nil {
-		return r.peer(m.ID)
-	}
-	return nil
-}
-
-// isUnheard reports whether a link key is that of a peer of which no statement is held.
-func (r *Replica) isUnheard(key format.PublicKey) bool {
-	p := r.linkedPeer(key)
-	return p != nil && p.Stated.Counter == 0
-}
-
 // MayBeMet reports whether the writer of such a slot may be paired, and have changes that this device lacks.
 func (r *Replica) MayBeMet(u Unmet) bool {
 	if !r.meetsStrangers() || r.local.Since(u.At) >= wire.Retention {
 		return false
 	}
 	if r.trust.Roster().ByLinkKey(u.Key, format.DeviceID{}) != nil {
-		return r.isUnheard(u.Key)
+		return r.peers.IsUnheard(u.Key)
 	}
-	if r.isOutsider(u.Key) {
+	if r.peers.IsOutsider(u.Key) {
 		return false
 	}
 	if current, _ := r.Rendezvous(); u.Place == placeName(current) {

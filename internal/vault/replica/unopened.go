@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"maps"
-	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
@@ -15,12 +14,12 @@ import (
 
 // HasUnopened reports whether a mailbox has shown such a deposit, by a peer or by a stranger that may be a peer with new keys.
 func (r *Replica) HasUnopened() bool {
-	return slices.ContainsFunc(r.peers, r.leftUnopened)
+	return r.peers.Any(r.leftUnopened)
 }
 
 // NoteUnopened notes that a mailbox has a peer's statement which this device cannot open.
 func (r *Replica) NoteUnopened(id format.DeviceID, counter uint64) {
-	if p := r.peer(id); p != nil && counter > max(p.Unopened, p.Stated.Counter) {
+	if p := r.peers.Get(id); p != nil && counter > max(p.Unopened, p.Stated.Counter) {
 		p.Unopened, p.UnopenedAt = counter, r.local.Wall
 		r.tx.Mark(txn.Status)
 		r.cfg.Observer.Unsaved(true)
@@ -29,7 +28,7 @@ func (r *Replica) NoteUnopened(id format.DeviceID, counter uint64) {
 
 // NoteUnopenedStranger is NoteUnopened for a writer that is unknown here. It may be any peer under new keys of its own.
 func (r *Replica) NoteUnopenedStranger() {
-	for _, p := range r.peers {
+	for _, p := range r.peers.All() {
 		// A newcomer has yet to learn who has been removed, and whose slots those are.
 		if p.Stated.Row(r.local.ID) == nil && (p.Stated.Counter != 0 || r.state.Joining == nil) {
 			r.NoteUnopened(p.ID, r.accountedFor(p)+1)
@@ -49,7 +48,7 @@ func (r *Replica) accountedFor(p *Peer) (counter uint64) {
 	if p.Stated.Counter != 0 {
 		return p.Stated.Counter
 	}
-	for _, other := range r.peers {
+	for _, other := range r.peers.All() {
 		if row := other.Stated.Row(p.ID); row != nil {
 			counter = max(counter, row.Echo)
 		}

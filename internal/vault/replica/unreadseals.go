@@ -118,7 +118,7 @@ func (r *Replica) mayBeMissedByPeers(seal *history.Node) (missed bool) {
 		case !r.setOf(k).Has(seal.Ref):
 		case r.addsTo(seal, []*checkpoint{k}):
 			missed = true
-		case slices.ContainsFunc(r.peers, func(p *Peer) bool { return r.uses(p, k) }):
+		case r.peers.Any(func(p *Peer) bool { return r.uses(p, k) }):
 			return false
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -22,9 +23,9 @@ type Unread struct {
 
 // Unread is exact once Records has been called, and otherwise goes by headers.
 func (r *Replica) Unread() Unread {
-	later := len(r.peersThat(sentLater)) // Each has written at least one thing.
+	later := len(r.peers.That(peers.SentLater)) // Each has written at least one thing.
 	_, unfinished := r.unfinished()
-	absent := len(r.holes.edits) + len(r.provisional) + r.unshownByPairing() + unfinished + r.mayEndInPart() + r.missedByCuts()
+	absent := len(r.holes.edits) + len(r.provisional) + r.unshownByPairing() + unfinished + r.mayEndInPart() + r.peers.MissedByCuts()
 	keyless := 0
 	if r.awaitsKeyOfBase() {
 		keyless = len(r.holes.edits) // The snapshot that has them needs only its key.

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/seals"
 )
 
@@ -74,7 +75,7 @@ func (r *Replica) loadOld(foreign bool) error {
 	statements := map[format.DeviceID]*legacy.Statement{}
 	for id, p := range r.state.Peers {
 		statements[id] = legacy.ParseStatement(p.Statement)
-		*p = peerState{Arrived: p.Arrived, Known: p.Known, Echoed: p.Echoed, Heard: p.Heard}
+		*p = peers.Kept{Arrived: p.Arrived, Known: p.Known, Echoed: p.Echoed, Heard: p.Heard}
 	}
 	restore := r.tx.HideDeleted()
 	err = r.loadTables(foreign)
@@ -110,7 +111,7 @@ func (r *Replica) noteAcknowledgements(old *oldStore, statements map[format.Devi
 		return count
 	}
 	r.state.OldEdits = lacks(new(legacy.Statement))
-	for _, p := range r.peers {
+	for _, p := range r.peers.All() {
 		s := statements[p.ID]
 		if s == nil {
 			continue
@@ -163,7 +164,7 @@ func (r *Replica) aloneWithSealOf(author format.DeviceID) bool {
 // ownSealLacks counts the edits of version 1 that no peer had before the upgrade, until one has this device's seal.
 func (r *Replica) ownSealLacks() int {
 	count := r.state.OldEdits
-	for _, p := range r.peers {
+	for _, p := range r.peers.All() {
 		if !p.Stated.Restored {
 			count = min(count, r.state.OldEdits-p.OldEdits)
 		}
@@ -191,7 +192,7 @@ func (r *Replica) oldSynced(edit format.Hash) bool {
 		return false
 	}
 	digest := edit.Short()
-	for _, p := range r.peers {
+	for _, p := range r.peers.All() {
 		for listed := range slices.Chunk(r.tx.Optional(acknowledgedKey(p.ID)), len(digest)) {
 			if bytes.Equal(listed, digest[:]) && !p.Stated.Restored {
 				return true

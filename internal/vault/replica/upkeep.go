@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"slices"
-
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -15,7 +13,7 @@ func (r *Replica) UpkeepDue() bool {
 // readyForUpkeep reports whether the device has heard enough to erase history or write a checkpoint, if either is waiting.
 func (r *Replica) readyForUpkeep() bool {
 	if r.author != nil && (r.longEnough() || r.oldErasable()) {
-		return r.informed() && r.heardSinceDue() && !slices.ContainsFunc(r.peers, r.expectsRevisionsOf)
+		return r.informed() && r.heardSinceDue() && !r.peers.Any(r.expectsRevisionsOf)
 	}
 	return r.checkpointWaits() && r.informed()
 }

@@ -57,5 +57,5 @@ func (m *Mail) HasAdmission() bool {
 // seemsToHave reports whether a peer can do without an act. A newcomer has no history yet by which to tell, so it goes by numbers.
 func (r *Replica) seemsToHave(p *Peer, a *format.Revision) bool {
 	byNumber := r.Joining() && a.Version == format.Version && history.TopOf(p.Frontier, a.Author) >= a.Seq
-	return byNumber || r.Confirmed(p, a) || p.Lists(a.Hash)
+	return byNumber || r.peers.Confirmed(p, a) || p.Lists(a.Hash)
 }

@@ -95,7 +95,7 @@ func TestAnEditInALaterFormatRaisesTheWarning(t *testing.T) {
 	_, err := phone.write(phone.asSelf(), format.Header{Kind: format.Edit, Op: &format.Op{BodyVersion: records.Version + 1}}, []byte{1})
 	phone.ok(err)
 	laptop.take(phone)
-	if laptop.restart(); !laptop.saysOutdated() || !laptop.outdated() || laptop.Unread().Newer != 1 {
+	if laptop.restart(); !laptop.saysOutdated() || !laptop.peers.Outdated() || laptop.Unread().Newer != 1 {
 		t.Errorf("the laptop takes no notice: %+v", laptop.Status())
 	}
 }
@@ -116,7 +116,7 @@ func TestAnOutdatedDeviceErasesNothing(t *testing.T) {
 	if laptop.Upkeep(false); laptop.local.Graph.Get(edit.Hash) == nil {
 		t.Error("the edit is erased")
 	}
-	laptop.peers[0].Wrote = format.Protocol // as if this device had been upgraded
+	laptop.peers.All()[0].Wrote = format.Protocol // as if this device had been upgraded
 	if laptop.Upkeep(false); laptop.local.Graph.Get(edit.Hash) != nil || laptop.saysOutdated() {
 		t.Error("the upgrade does not end the warning")
 	}

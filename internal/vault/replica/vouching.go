@@ -5,31 +5,17 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // Only a peer's latest statement shows what it holds. That it wrote an edit shows nothing: its disk may have
 // been put back, or the edit may come from a backup or a copy of its folder that it never saw.
-
-// vouches reports whether a peer's statement counts at all. One that is still joining can be neither read nor recovered.
-// It shows that it has joined by reaching its admission, or by a row about itself.
-func (r *Replica) vouches(p *Peer) bool {
-	admission := p.Admission.Ref()
-	joining := p.Admission.Version == format.Version &&
-		history.TopOf(p.Frontier, admission.Author) < admission.Seq && p.Stated.Row(p.ID) == nil
-	return !p.Stated.Restored && !p.Stated.Outdated() && !joining && !r.mayBeGone(p)
-}
 
 // mustSayJoined reports whether this device has joined, and its tips do not show that. Like its peers it goes by number,
 // since no statement may depend on reading a spine, which can have rotted.
 func (r *Replica) mustSayJoined() bool {
 	admission := r.trust.Self().Admission
 	return r.state.Joining == nil && admission.Version == format.Version && r.local.Graph.Top(admission.Author) < admission.Seq
-}
-
-// mayBeGone reports whether a peer's folder has been paired again since its latest statement. The disk that it spoke
-// of is then the newcomer's. If only a copy was paired again, the peer will hear of that, and say so.
-func (r *Replica) mayBeGone(p *Peer) bool {
-	return slices.ContainsFunc(p.PairedAgain, func(a *format.Revision) bool { return !r.Confirmed(p, a) && !p.Lists(a.Hash) })
 }
 
 // lacksOwnAdmission reports whether this device has ended joining without the history that led to its admission.
@@ -55,39 +41,39 @@ func (r *Replica) showJoined() {
 // gaveUpOnSponsor reports whether this device lacks edits that its sponsor had, which is silent and still paired.
 // A sponsor that has answered with less has been restored, and what it had is gone.
 func (r *Replica) gaveUpOnSponsor() bool {
-	p := r.peer(r.trust.Self().Admission.Author)
-	return p != nil && r.lacksOwnAdmission() && (p.Echoed == 0 || r.local.Since(p.Arrived) >= sponsorWait && !r.isLevelWith(p))
+	p := r.peers.Get(r.trust.Self().Admission.Author)
+	return p != nil && r.lacksOwnAdmission() && (p.Echoed == 0 || r.local.Since(p.Arrived) >= peers.SponsorWait && !r.isLevelWith(p))
 }
 
 // Reached reports whether a peer has said that it holds a frontier, and wants no
 // chunk that this device could give it.
 func (r *Replica) Reached(id format.DeviceID, frontier []format.Ref) bool {
-	p := r.peer(id)
+	p := r.peers.Get(id)
 	unreached := func(t format.Ref) bool { return !r.local.Graph.Cover(t.Author, p.Frontier, history.Likely).HasRef(t) }
 	return p != nil && !p.Stated.Restored && !slices.ContainsFunc(frontier, unreached) && !slices.ContainsFunc(p.Wants, r.HoldsChunk)
 }
 
 // LacksParts reports whether a peer's statement has a gap or a hole, so that it holds less than its tips say.
 func (r *Replica) LacksParts(id format.DeviceID) bool {
-	p := r.peer(id)
-	return p == nil || p.hasGap() || len(p.Stated.Holes) > 0
+	p := r.peers.Get(id)
+	return p == nil || p.HasGap() || len(p.Stated.Holes) > 0
 }
 
 // AwaitsSponsor reports whether a newcomer lacks chunks that it has room for, and that its sponsor is known to hold,
 // or has given up waiting for that device's history.
 func (r *Replica) AwaitsSponsor() bool {
-	p := r.peer(r.trust.Self().Admission.Author)
+	p := r.peers.Get(r.trust.Self().Admission.Author)
 	if p == nil || r.gaveUpOnSponsor() {
 		return p != nil
 	}
-	return r.chunksToCome() > 0 && !r.WaitsForRoom() && r.HasChunksFor(p) && (!p.hasGap() || p.lacks.Whole)
+	return r.chunksToCome() > 0 && !r.WaitsForRoom() && r.HasChunksFor(p) && (!p.HasGap() || p.Lacks.Whole)
 }
 
 // aloneWithOthersUnder reports whether a checkpoint includes a stored edit that no peer holds, and that this
 // folder wrote under an earlier identity or has handed over.
 func (r *Replica) aloneWithOthersUnder(k *checkpoint) bool {
 	var tips []format.Ref
-	for _, p := range r.peersThat(r.vouches) {
+	for _, p := range r.peers.That(r.peers.Vouches) {
 		tips = append(tips, p.Frontier...)
 	}
 	brought, _ := r.HandedOver(r.local.ID)

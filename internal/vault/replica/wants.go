@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/chunks"
-	"keystead.example/keystead/internal/vault/txn"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // WantedChunks is what a letter asks for by hash.
@@ -24,28 +24,16 @@ func (r *Replica) Lacks(turn uint64) *format.Lacks {
 func (r *Replica) TakeWants(p *Peer, m *Mail) (changed bool) {
 	wants := r.chunks.WantsOf(m.Letter)
 	changed = !slices.Equal(p.Wants, wants) || !slices.Equal(p.Hints, m.Marks)
-	if p.AsOf, p.lacks = m.Stated.Counter, r.chunks.LackingIn(m.Letter); changed {
+	if p.AsOf, p.Lacks = m.Stated.Counter, r.chunks.LackingIn(m.Letter); changed {
 		p.Wants, p.Hints = wants, m.Marks
 	}
 	// A copy of the peer may have made another statement under the same counter.
-	if bytes.Equal(m.Stated.Raw, p.Stated.Raw) && p.lacks.Whole && !slices.ContainsFunc(wants, r.HoldsChunk) && (!p.lacks.NoRoom || r.chunks.HeldOf(p.lacks) == nil) {
+	if bytes.Equal(m.Stated.Raw, p.Stated.Raw) && p.Lacks.Whole && !slices.ContainsFunc(wants, r.HoldsChunk) && (!p.Lacks.NoRoom || r.chunks.HeldOf(p.Lacks) == nil) {
 		p.Supplied = m.Stated.Counter
 	} else {
-		r.unsate(p)
+		r.peers.Unsate(p)
 	}
 	return changed
-}
-
-// supplied reports whether a peer has listed all the chunks that it lacks, none of them is held here, and nothing
-// has been heard or stored since that may change this.
-func (p *Peer) supplied() bool { return p.Supplied != 0 && p.Supplied >= p.News }
-
-// unsate takes back a peer's word that it lacks nothing held here. A restart must not bring it back.
-func (r *Replica) unsate(p *Peer) {
-	if p.supplied() && p.hasGap() {
-		r.tx.Mark(txn.State | txn.Status)
-	}
-	p.Supplied = 0
 }
 
 func sameGaps(a, b *format.SignedStatement) bool {
@@ -55,23 +43,10 @@ func sameGaps(a, b *format.SignedStatement) bool {
 	return slices.EqualFunc(gaps(a), gaps(b), func(x, y format.Row) bool { return x.Device == y.Device && x.Gap == y.Gap })
 }
 
-// noteWanted adds a chunk that has come to the wants of the peers that had named it briefly.
-func (r *Replica) noteWanted(chunk format.Hash) {
-	for _, p := range r.peers {
-		if !p.lacks.Has(chunk) && (p.lacks.Whole || !p.hasGap()) {
-			continue
-		}
-		r.unsate(p)
-		if p.lacks.Has(chunk) && !p.lacks.NoRoom && !slices.Contains(p.Wants, chunk) {
-			p.Wants = append(p.Wants, chunk)
-		}
-	}
-}
-
 // MayWantUnsaid returns what a peer's statement leaves it open that it lacks, unless its latest letter is at hand and
 // names all. Letters are not stored, so a bundle is seldom written with one.
 func (r *Replica) MayWantUnsaid(p *Peer) (chunks []format.Hash) {
-	if p.Stated.Raw == nil || p.AsOf == p.Stated.Counter && p.lacks.Whole && p.Stated.Holes == nil {
+	if p.Stated.Raw == nil || p.AsOf == p.Stated.Counter && p.Lacks.Whole && p.Stated.Holes == nil {
 		return nil
 	}
 	for _, n := range r.local.Graph.Log() {
@@ -85,10 +60,10 @@ func (r *Replica) MayWantUnsaid(p *Peer) (chunks []format.Hash) {
 		}
 	}
 	erased := func(row format.Row) bool {
-		return row.Gap == baseGap || row.Gap != 0 && row.Gap <= r.local.Graph.Floor(row.Device)
+		return row.Gap == peers.BaseGap || row.Gap != 0 && row.Gap <= r.local.Graph.Floor(row.Device)
 	}
 	// A lost attachment leaves such a gap for good.
-	if slices.ContainsFunc(p.Stated.Rows, erased) && !p.supplied() {
+	if slices.ContainsFunc(p.Stated.Rows, erased) && !p.IsSupplied() {
 		for _, k := range r.checkpoints {
 			chunks = append(chunks, k.attachments()...)
 		}

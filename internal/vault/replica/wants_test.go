@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 func numbered(from, to int) (chunks []format.Hash) {
@@ -36,7 +37,7 @@ func hear(t *testing.T, r, from *Replica, turn uint64) *Peer {
 	if err != nil {
 		t.Fatal(err)
 	}
-	p := Asker(new(format.SignedStatement), nil)
+	p := peers.Asker(new(format.SignedStatement), nil)
 	p.Stated.Counter = 1
 	r.TakeWants(p, &Mail{Letter: letter, Stated: p.Stated})
 	return p

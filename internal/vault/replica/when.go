@@ -6,38 +6,23 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
 )
 
 // The owner names times by this device's clock, and an edit is stamped by its author's.
 
-// knownSkew returns how far a peer's clock is ahead, if that is more than a slow link could explain.
-func (p *peerState) knownSkew() time.Duration {
-	if skew := time.Duration(min(max(p.Skew, -1<<42), 1<<42)) * time.Millisecond; skew.Abs() > skewLimit {
-		return skew
-	}
-	return 0
-}
-
-// stampedAt returns an edit's own time, by this device's clock.
-func (r *Replica) stampedAt(o records.Origin) int64 {
-	if p := r.peer(o.Author); p != nil {
-		return o.Time - p.knownSkew().Milliseconds()
-	}
-	return o.Time
-}
-
 // MadeAt returns when an edit was made, by this device's clock, as well as that is known.
 func (r *Replica) MadeAt(o records.Origin) int64 {
 	// The author's clock may have been wrong by another amount then, but no edit arrives before it is made.
 	_, stored := r.arrivalOf(o)
-	return min(r.stampedAt(o), stored)
+	return min(r.peers.StampedAt(o), stored)
 }
 
 // MadeBy returns how late an edit may have been made. If that is after MadeAt, one of two readings of a clock
 // was wrong, and nothing tells which.
 func (r *Replica) MadeBy(o records.Origin) int64 {
-	latest := r.stampedAt(o)
+	latest := r.peers.StampedAt(o)
 	for _, s := range r.state.Slips {
 		if o.Time >= s.From || s.Until <= latest {
 			continue
@@ -108,7 +93,7 @@ func (r *Replica) knownSkews() map[format.DeviceID]int64 {
 	skews := map[format.DeviceID]int64{}
 	for id, p := range r.state.Peers {
 		if p.Measured || p.Skew != 0 {
-			skews[id] = p.knownSkew().Milliseconds()
+			skews[id] = p.KnownSkew().Milliseconds()
 		}
 	}
 	return skews
@@ -116,7 +101,7 @@ func (r *Replica) knownSkews() map[format.DeviceID]int64 {
 
 // behind returns how far the clock is behind a time, or zero if that is too little to report.
 func (r *Replica) behind(then int64) time.Duration {
-	if lag := time.UnixMilli(then).Sub(time.UnixMilli(r.local.Wall)); lag > skewLimit {
+	if lag := time.UnixMilli(then).Sub(time.UnixMilli(r.local.Wall)); lag > peers.SkewLimit {
 		return lag
 	}
 	return 0

@@ -50,21 +50,21 @@ func (r *Replica) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 	turn := r.visitTurn(len(acts))
 	for i, act := range acts {
 		visited := i < recentLists || (i-recentLists)/olderPerVisit == turn
-		if !visited && !slices.ContainsFunc(r.peers, func(p *Peer) bool { return stated(p) == act }) {
+		if !visited && !r.peers.Any(func(p *Peer) bool { return stated(p) == act }) {
 			leftOut[act] = true
 			continue
 		}
 		if pinned, err := serverlist.ParseWritten(act.Raw.Body); err == nil {
 			e := r.editionsFor(act.Hash, pinned, current.Former)
 			add(e, len(e.Kept), act, func(p *Peer) bool {
-				return !r.Confirmed(p, inForce[0]) && (stated(p) == act || !r.Confirmed(p, act) && i < recentLists)
+				return !r.peers.Confirmed(p, inForce[0]) && (stated(p) == act || !r.peers.Confirmed(p, act) && i < recentLists)
 			})
 			last := &earlier[len(earlier)-1]
 			last.Visited, last.Stated = visited, func(p *Peer) bool { return stated(p) == act }
 		}
 	}
 	return earlier, func() bool {
-		return len(leftOut) > 0 && (r.visitTurn(len(acts)) != turn || slices.ContainsFunc(r.peers, func(p *Peer) bool { return leftOut[stated(p)] }))
+		return len(leftOut) > 0 && (r.visitTurn(len(acts)) != turn || r.peers.Any(func(p *Peer) bool { return leftOut[stated(p)] }))
 	}
 }
 
@@ -102,7 +102,7 @@ func (r *Replica) HeadActs(more []*format.Revision, few bool) []*format.Revision
 	if few {
 		chainRoom, room = fewActs, fewActs
 	}
-	urgent := r.urgentActs(r.peers, chainRoom, room)
+	urgent := r.urgentActs(r.peers.All(), chainRoom, room)
 	if more == nil || r.trust.Introduction() != nil {
 		return urgent
 	}
@@ -119,7 +119,7 @@ func (r *Replica) HeadActs(more []*format.Revision, few bool) []*format.Revision
 
 // statedList returns the act that is in force for a peer, as far as is known, or nil.
 func (r *Replica) statedList(p *Peer) *format.Revision {
-	heads := r.trust.Roster().Heads(format.Servers, func(a *format.Revision) bool { return r.trust.Roster().Counts(a) && r.Confirmed(p, a) })
+	heads := r.trust.Roster().Heads(format.Servers, func(a *format.Revision) bool { return r.trust.Roster().Counts(a) && r.peers.Confirmed(p, a) })
 	if len(heads) == 0 { // It has said nothing yet, and was given a list with its welcome.
 		admitted := r.trust.Get(p.Admission.Hash)
 		heads = r.trust.Roster().Heads(format.Servers, func(a *format.Revision) bool {
