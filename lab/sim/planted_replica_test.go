@@ -2,7 +2,7 @@ package sim
 
 // plantedInReplica breaks rules that no script can reach, so that the tests of internal/vault/replica must catch each.
 var plantedInReplica = []bug{
-	{"checkpoints that lack the same make up for each other", "vault/replica/holes.go", " && !overlap(k.Op.Lacks, other.Op.Lacks)", ""},
+	{"checkpoints that lack the same make up for each other", "vault/checkpoint/holes.go", " && !overlap(k.Op.Lacks, other.Op.Lacks)", ""},
 	{"control of the replica's tests", "vault/replica/roll.go", "package replica\n", "package replica\n"},
 
 	// The paper key's roll.
@@ -27,18 +27,18 @@ var plantedInReplica = []bug{
 	{"holes given up ahead of a recovered device", "vault/replica/holes.go", "&& r.awaitsRecoveredDevice() {", "&& false {"},
 	{"spine unreadable until it is on disk", "vault/txn/txn.go", "\ttx.batch, tx.committed = Batch{}, true\n", "\ttx.batch = Batch{}\n\tclear(tx.pending)\n"},
 	{"erased to a checkpoint that a peer has replaced", "vault/replica/erase.go", "return slices.Contains(later.Op.After, k.Hash) })", "return false })"},
-	{"erased on the word of a peer with other acts", "vault/replica/erase.go", "if r.peers.LacksActsOf(p) || p.Stated", "if p.Stated"},
-	{"erased on an earlier release's word", "vault/replica/erase.go", " || p.Stated.Outdated() {", " {"},
+	{"erased on the word of a peer with other acts", "vault/checkpoint/agreement.go", "if cs.peers.LacksActsOf(p) || p.Stated", "if p.Stated"},
+	{"erased on an earlier release's word", "vault/checkpoint/agreement.go", " || p.Stated.Outdated() {", " {"},
 	{"synced on an earlier release's word", "vault/peers/holdings.go", " && !p.Stated.Outdated()", ""},
 	{"erasing forgets when edits came", "vault/replica/erase.go", "r.arrivalsUnder(k, superseded)", "nil"},
 	{"honest lack disputed", "vault/replica/verdict.go", "return slices.ContainsFunc(inputs, gaveUp) &&", "return false && slices.ContainsFunc(inputs, gaveUp) &&"},
-	{"checkpoint may leave out attachments", "vault/replica/verdict.go", " || !namesAttachments(k, theirs.state.AppliedAttachments())", ""},
-	{"parents' signatures unchecked without a gap", "vault/replica/review.go", " || !r.parentsSigned(k, r.local.Graph)", ""},
-	{"salvaged values merged only once", "vault/replica/content.go", "case r.holes.digest != nil:", "case false:"},
+	{"checkpoint may leave out attachments", "vault/replica/verdict.go", " || !checkpoint.NamesAttachments(k, theirs.state.AppliedAttachments())", ""},
+	{"parents' signatures unchecked without a gap", "vault/replica/review.go", " || !r.checkpoints.ParentsSigned(k, r.local.Graph)", ""},
+	{"salvaged values merged only once", "vault/replica/content.go", "case r.checkpoints.Holes().Digest != nil:", "case false:"},
 
 	// Checkpoints of the last release, which left out held attachments that seemed lost.
-	{"discarded attachment stays local-only", "vault/replica/skipped.go", "return !stays && !k.names(h)", "return !stays && false"},
-	{"no checkpoint revives an attachment", "vault/replica/summarize.go", " || r.mustReviveAttachment() ||\n\t\tr.leftOutUnexplained()", ""},
+	{"discarded attachment stays local-only", "vault/replica/skipped.go", "return !stays && !k.Names(h)", "return !stays && false"},
+	{"no checkpoint revives an attachment", "vault/replica/summarize.go", " || r.mustReviveAttachment() ||\n\t\tr.checkpoints.LeftOutUnexplained()", ""},
 	{"held attachment that turns up stays lost", "vault/replica/skipped.go", "if !stillHolds && ", "if (stillHolds || true) && "},
 	{"revived attachment not fetched", "vault/replica/chunks.go", "	r.chunks.Await(r.revived)\n", ""},
 }

@@ -2,8 +2,8 @@ package sim
 
 // oldRulesOfRemoval puts back rules by which earlier releases let a removed device's edit apply. Random thieves must find each.
 var oldRulesOfRemoval = []bug{
-	{"any removal's bound lets an edit apply", "vault/replica/keeps.go", "tips = r.local.Graph.Meet(m.ID, tips, r.trust.AllowedBy(b))", "tips = slices.Concat(tips, r.trust.AllowedBy(b))"},
-	{"having erased is a reason to use a checkpoint", "vault/replica/carryover.go", "return k.Erased && !k.Judged", "return k.Erased"},
+	{"any removal's bound lets an edit apply", "vault/checkpoint/applies.go", "tips = cs.local.Graph.Meet(m.ID, tips, cs.trust.AllowedBy(b))", "tips = slices.Concat(tips, cs.trust.AllowedBy(b))"},
+	{"having erased is a reason to use a checkpoint", "vault/checkpoint/checkpoint.go", "return k.Erased && !k.Judged", "return k.Erased"},
 	{"erased past an unconfirmed removal", "vault/agreement/plan.go", " && len(unconfirmed) == 0 {", " {"},
 	{"keep by the clock", "vault/replica/vouch.go", "if content && v.shown(n.Ref) {",
 		"if a := v.bound.Removal; content && (v.shown(n.Ref) || a != nil && n.Pos <= v.acts[a.Hash].Pos && n.Stored <= a.Time) {"},

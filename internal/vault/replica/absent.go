@@ -20,16 +20,16 @@ func (r *Replica) expectsRevisionsOf(p *Peer) bool { return r.MustFetchFrom(p) &
 // with it unasked, since this device may be absent by then, and peers that are locked could write no other.
 func (r *Replica) NewSnapshotsFor(p *Peer) (chunks []format.Hash) {
 	held := map[format.Hash]bool{}
-	for _, k := range r.checkpoints {
+	for _, k := range r.checkpoints.All() {
 		if slices.Contains(p.Stated.Uses, k.Hash.Short()) {
-			for _, h := range k.snapshotChunks() {
+			for _, h := range k.SnapshotChunks() {
 				held[h] = true
 			}
 		}
 	}
-	for _, k := range r.active {
+	for _, k := range r.checkpoints.Active() {
 		if n := r.local.Graph.Get(k.Hash); n != nil && n.Local && !k.Base && history.TopOf(p.Frontier, k.Author) < k.Seq {
-			chunks = append(chunks, k.snapshotChunks()...)
+			chunks = append(chunks, k.SnapshotChunks()...)
 		}
 	}
 	return slices.DeleteFunc(chunks, func(h format.Hash) bool { return held[h] })

@@ -15,7 +15,7 @@ func (f *folder) checkpointsAfterAWeek() {
 		f.Replica.state.Looked = f.local.Wall
 		f.state()
 		f.WriteCheckpoint()
-		return len(f.checkpoints) > 0
+		return len(f.checkpoints.All()) > 0
 	}
 	if f.wait(peers.CheckpointGrace - local.Day); writes() {
 		f.t.Fatal("it does not wait for its peer")

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
@@ -133,7 +134,7 @@ func (r *Replica) delivered(m *Mail, rev *format.Revision) error {
 func (r *Replica) takeActs(m *Mail) {
 	defer r.enact()
 	for _, rev := range m.acts {
-		offered := rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil && r.offered(rev.Hash) && !r.local.Graph.Holds(rev.Ref())
+		offered := rev.Kind == format.Checkpoint && r.checkpoints.Get(rev.Hash) == nil && r.offered(rev.Hash) && !r.local.Graph.Holds(rev.Ref())
 		if !offered && (!rev.Kind.IsAct() || r.trust.Holds(rev.Hash) || r.trust.Get(rev.Hash) != nil && !rev.Whole()) {
 			continue
 		}
@@ -164,7 +165,7 @@ func (r *Replica) takeRevisions(m *Mail) {
 	format.CheckAhead(m.revisions, func(rev *format.Revision) *format.Identity { return authors[rev] })
 	for _, rev := range m.revisions {
 		held := r.local.Graph.Holds(rev.Ref())
-		if held && !r.isHole(rev) {
+		if held && !r.checkpoints.IsHole(rev) {
 			m.repeats = append(slices.DeleteFunc(m.repeats, func(o format.Ref) bool { return o.Author == rev.Author }), rev.Ref())
 			continue
 		}
@@ -197,7 +198,7 @@ func (r *Replica) attach(rev *format.Revision, own bool) error {
 		return err
 	}
 	if r.changes++; hole {
-		r.refilled(n)
+		r.checkpoints.Refilled(n)
 	}
 	r.tx.Put(kv.Log, kv.PosKey(r.nextPos()), format.Encode(&e))
 	if !rev.Kind.IsAct() {
@@ -210,7 +211,7 @@ func (r *Replica) attach(rev *format.Revision, own bool) error {
 		r.tx.Mark(txn.Records | txn.Checkpoints)
 	}
 	// It may be the last parent that a checkpoint was waiting for.
-	if !r.tx.Has(txn.Checkpoints) && slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Spine == nil }) {
+	if !r.tx.Has(txn.Checkpoints) && slices.ContainsFunc(r.checkpoints.All(), func(k *checkpoint.Checkpoint) bool { return k.Spine == nil }) {
 		r.tx.Mark(txn.Checkpoints)
 	}
 	switch {
@@ -218,9 +219,9 @@ func (r *Replica) attach(rev *format.Revision, own bool) error {
 		if r.enactSoon(rev); own {
 			r.enact()
 		}
-	case rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil:
+	case rev.Kind == format.Checkpoint && r.checkpoints.Get(rev.Hash) == nil:
 		if k := r.storeCheckpoint(rev); own {
-			k.Verdict = accepted
+			k.Verdict = checkpoint.Accepted
 		}
 	case rev.Kind == format.Seal:
 		r.sealsChanged()

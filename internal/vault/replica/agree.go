@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
@@ -29,7 +30,7 @@ func (r *Replica) ledger() *agreement.Ledger {
 	if data := r.tx.Optional(confirmedKey); data == nil {
 		oldTips := sync.OnceValue(r.oldErasedTips)
 		entries = agreement.Settled(r.trust.MembershipFacts(), func(a *format.Revision) bool {
-			return r.erasedUnagreed(a) || a.Version < format.Version && a.Seq <= history.TopOf(oldTips(), a.Author)
+			return r.checkpoints.ErasedUnagreed(a) || a.Version < format.Version && a.Seq <= history.TopOf(oldTips(), a.Author)
 		})
 	} else if format.DecodeStored(data, &entries) != nil {
 		r.tx.Fail(kv.ErrDamaged)
@@ -39,19 +40,10 @@ func (r *Replica) ledger() *agreement.Ledger {
 	return r.confirmed
 }
 
-// erasedUnagreed reports whether an earlier release has erased to a checkpoint that stands for an act.
-func (r *Replica) erasedUnagreed(a *format.Revision) bool {
-	return slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
-		// A thief can sign again under an old number, but cannot make that arrive earlier.
-		under := a.Version < format.Version || a.Seq <= history.TopOf(k.Parents, a.Author)
-		return (k.Erased || k.Judged) && !k.Agreed && under && r.trust.Get(a.Hash).Pos < k.Pos
-	})
-}
-
 // oldErasedTips returns the tips up to which this store had erased under version 1.
 func (r *Replica) oldErasedTips() (tips []format.Ref) {
 	own := slices.DeleteFunc(seals.Among(r.local.Graph.Log()), func(n *history.Node) bool { return !n.Local || !r.chunks.CanRead(r.seals.ChunksOf(n).Essential) })
-	seals, _ := r.unpack(own, r.applier())
+	seals, _ := r.unpack(own, r.checkpoints.Applier())
 	for _, base := range legacy.BasesIn(seals) {
 		tips = append(tips, base.Parents...)
 	}
@@ -105,7 +97,7 @@ func (r *Replica) AwaitsConfirming(m *membership.Member) bool {
 // ErasingWait says which devices and removals hold up erasing.
 func (r *Replica) ErasingWait() agreement.Wait {
 	r.review()
-	waiting := append(r.agreementOn(r.erasedWithoutAgreement()), r.toErase()...)
+	waiting := append(r.checkpoints.AgreementOn(r.erasedWithoutAgreement()), r.toErase()...)
 	if r.state.Purge != 0 && r.trust.Self().Paired() {
 		// No peer can have agreed to the checkpoint that is about to be written.
 		due := agreement.Checkpoint{Stored: r.local.Wall}
@@ -128,14 +120,14 @@ func (r *Replica) agreedNow() []format.Hash {
 // toErase returns the facts about the usable checkpoints that this device has not erased to. Beside an absent
 // device there may be hundreds.
 func (r *Replica) toErase() (waiting []agreement.Checkpoint) {
-	if r.state.Joining != nil || !r.trust.Self().Paired() || !r.checkpointWaits() {
+	if r.state.Joining != nil || !r.trust.Self().Paired() || !r.checkpoints.AnyUnerased() {
 		return nil
 	}
-	unerased := slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return k.Erased })
-	for i, facts := range r.agreementOn(unerased) {
+	unerased := slices.DeleteFunc(slices.Clone(r.checkpoints.Usable()), func(k *checkpoint.Checkpoint) bool { return k.Erased })
+	for i, facts := range r.checkpoints.AgreementOn(unerased) {
 		k := unerased[i]
-		lacksOld := r.mayLackOldValues(k)
-		if lacksOld && !slices.Contains(r.active, k) {
+		lacksOld := r.checkpoints.MayLackOldValues(k)
+		if lacksOld && !slices.Contains(r.checkpoints.Active(), k) {
 			continue // It goes with the one that supersedes it.
 		}
 		if r.state.Unreserved != nil || lacksOld {
@@ -146,42 +138,9 @@ func (r *Replica) toErase() (waiting []agreement.Checkpoint) {
 	return waiting
 }
 
-// agreementOn says, for each of some usable checkpoints, which peers have not agreed to it.
-func (r *Replica) agreementOn(checkpoints []*checkpoint) (all []agreement.Checkpoint) {
-	agreedBy := map[*Peer][]*checkpoint{}
-	for _, p := range r.peers.All() {
-		agreedBy[p] = r.agreedBy(p)
-	}
-	for _, k := range checkpoints {
-		facts := agreement.Checkpoint{ID: k.Hash, Stored: k.Stored}
-		for _, p := range r.peers.All() {
-			if !r.amongOrUnder(agreedBy[p], k) {
-				facts.Silent = append(facts.Silent, p.ID)
-			}
-		}
-		all = append(all, facts)
-	}
-	return all
-}
-
-// agreed reports whether this device has erased to a checkpoint by agreement. It is then never judged again: the device
-// goes on using it, and answers a removal that would cut it with a keep.
-func (k *checkpoint) agreed() bool { return k.Agreed && k.Verdict != refuted }
-
-// withAgreed adds to some tips of an unpaired device's what the agreed checkpoints have of it. The keep will say the
-// same, but a restored device cannot sign that until it has been refilled.
-func (r *Replica) withAgreed(id format.DeviceID, tips []format.Ref) []format.Ref {
-	for _, k := range r.checkpointsThat((*checkpoint).agreed) {
-		if under := k.standsFor(id); r.local.Graph.ContentBetween(id, tips, under) {
-			tips = slices.Concat(tips, under)
-		}
-	}
-	return tips
-}
-
 // oldAgreed returns what those checkpoints have of an unpaired member's edits of version 1, and its bounds do not.
 func (r *Replica) oldAgreed(m *membership.Member) (tips []format.Ref) {
-	for _, k := range r.checkpointsThat((*checkpoint).agreed) {
+	for _, k := range r.checkpoints.That((*checkpoint.Checkpoint).IsAgreed) {
 		if s := r.lineage().summaries[k.Hash]; s != nil {
 			tips = append(tips, slices.DeleteFunc(history.Of(s.Applied(m.ID), m.ID), r.oldAllowed(m.Bounds))...)
 		}

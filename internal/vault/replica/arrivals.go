@@ -6,18 +6,11 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 )
 
 // An edit was made no later than it arrived, whatever its author's clock says. That dates it for `log` and
 // `undo --since` also after it is erased, so a base remembers when its revisions came.
-
-// arrival says when a revision was stored.
-type arrival struct {
-	_      struct{} `cbor:",toarray"`
-	Ref    format.Ref
-	Pos    uint64
-	Stored int64
-}
 
 // maxArrivals bounds what a base remembers of one author, and maxAllArrivals of all. A revision's time bounds all before it.
 const (
@@ -27,9 +20,9 @@ const (
 
 // arrivalsUnder returns when the revisions came that a checkpoint stands for.
 // Those revisions, and the checkpoints that it supersedes, are about to be erased.
-func (r *Replica) arrivalsUnder(k *checkpoint, superseded []*checkpoint) (remembered []arrival) {
-	set, by := r.setOf(k), map[format.DeviceID][]arrival{}
-	note := func(all ...arrival) {
+func (r *Replica) arrivalsUnder(k *checkpoint.Checkpoint, superseded []*checkpoint.Checkpoint) (remembered []checkpoint.Arrival) {
+	set, by := r.checkpoints.SetOf(k), map[format.DeviceID][]checkpoint.Arrival{}
+	note := func(all ...checkpoint.Arrival) {
 		for _, a := range all {
 			if set.Has(a.Ref) {
 				by[a.Ref.Author] = append(by[a.Ref.Author], a)
@@ -39,37 +32,37 @@ func (r *Replica) arrivalsUnder(k *checkpoint, superseded []*checkpoint) (rememb
 	note(k.Arrivals...)
 	for _, n := range r.local.Graph.Log() {
 		if n.Kind.HasValues() || n.Kind == format.Checkpoint {
-			note(arrival{Ref: n.Ref, Pos: n.Pos, Stored: n.Stored})
+			note(checkpoint.Arrival{Ref: n.Ref, Pos: n.Pos, Stored: n.Stored})
 		}
 	}
 	for _, earlier := range superseded {
 		note(earlier.Arrivals...)
 		for _, t := range earlier.Parents {
-			note(arrival{Ref: t, Pos: earlier.Pos, Stored: earlier.Stored})
+			note(checkpoint.Arrival{Ref: t, Pos: earlier.Pos, Stored: earlier.Stored})
 		}
 	}
 	for _, author := range r.local.Graph.Authors() {
 		remembered = append(remembered, thinned(by[author])...)
 	}
 	// Those who wrote long ago make room.
-	slices.SortStableFunc(remembered, func(a, b arrival) int { return cmp.Compare(a.Pos, b.Pos) })
+	slices.SortStableFunc(remembered, func(a, b checkpoint.Arrival) int { return cmp.Compare(a.Pos, b.Pos) })
 	return remembered[max(len(remembered)-maxAllArrivals, 0):]
 }
 
 // thinned bounds one author's arrivals. It drops those that came closest before the next, since that one's time
 // says nearly the same. So a flood of later edits does not push out the earlier ones.
-func thinned(all []arrival) []arrival {
+func thinned(all []checkpoint.Arrival) []checkpoint.Arrival {
 	// Of several for one revision, the earliest counts.
-	slices.SortFunc(all, func(a, b arrival) int { return cmp.Or(a.Ref.Compare(b.Ref), cmp.Compare(a.Pos, b.Pos)) })
-	all = slices.CompactFunc(all, func(a, b arrival) bool { return a.Ref == b.Ref })
+	slices.SortFunc(all, func(a, b checkpoint.Arrival) int { return cmp.Or(a.Ref.Compare(b.Ref), cmp.Compare(a.Pos, b.Pos)) })
+	all = slices.CompactFunc(all, func(a, b checkpoint.Arrival) bool { return a.Ref == b.Ref })
 	if len(all) <= maxArrivals {
 		return all
 	}
-	slices.SortStableFunc(all, func(a, b arrival) int { return cmp.Compare(a.Pos, b.Pos) })
+	slices.SortStableFunc(all, func(a, b checkpoint.Arrival) int { return cmp.Compare(a.Pos, b.Pos) })
 	pause := map[format.Ref]int64{all[len(all)-1].Ref: math.MaxInt64}
 	for i, next := range all[1:] {
 		pause[all[i].Ref] = next.Stored - all[i].Stored
 	}
-	slices.SortStableFunc(all, func(a, b arrival) int { return cmp.Compare(pause[b.Ref], pause[a.Ref]) })
+	slices.SortStableFunc(all, func(a, b checkpoint.Arrival) int { return cmp.Compare(pause[b.Ref], pause[a.Ref]) })
 	return all[:maxArrivals]
 }

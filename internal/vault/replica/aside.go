@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -21,10 +22,10 @@ type aside struct {
 	hurried bool // nothing is put aside until the next Commit
 	failed  bool // to merge the records, so their readers must try, and get the error
 
-	checkpoints []*checkpoint // to be checked, or merged, before the records start from them
-	records     bool          // a reader waits for them
-	checkpoint  bool          // one is to be written
-	erasure     *checkpoint
+	checkpoints []*checkpoint.Checkpoint // to be checked, or merged, before the records start from them
+	records     bool                     // a reader waits for them
+	checkpoint  bool                     // one is to be written
+	erasure     *checkpoint.Checkpoint
 
 	staged []format.Hash // chunks of the checkpoint that is being written
 }
@@ -38,12 +39,12 @@ func (a *aside) holdsUpErasing() bool {
 
 // worksAside reports whether long work is left to the driver. Repairs are not: they read the store as they go.
 func (r *Replica) worksAside() bool {
-	if r.cfg.AsideFrom == 0 || r.aside.hurried || r.state.Joining != nil || r.holes.digest != nil || r.chunks.HasRot() || r.trust.BeganOld() {
+	if r.cfg.AsideFrom == 0 || r.aside.hurried || r.state.Joining != nil || r.checkpoints.Holes().Digest != nil || r.chunks.HasRot() || r.trust.BeganOld() {
 		return false
 	}
 	size := 0
-	for _, k := range r.unshed() {
-		for _, h := range k.snapshotChunks() {
+	for _, k := range r.checkpoints.Unshed() {
+		for _, h := range k.SnapshotChunks() {
 			if size += r.chunks.Size(h); size >= r.cfg.AsideFrom {
 				return true
 			}
@@ -132,7 +133,7 @@ func (r *Replica) chooseWork() func(txn.Turn) {
 }
 
 func (r *Replica) mergesAside() bool {
-	return r.author != nil && r.records == nil && !r.aside.failed && r.worksAside() && !r.showsAhead() && !r.mayRegain()
+	return r.author != nil && r.records == nil && !r.aside.failed && r.worksAside() && !r.showsAhead() && !r.checkpoints.MayRegain()
 }
 
 // AwaitsRecords reports whether the records are being made ready aside, which it asks for. Records works all the
@@ -144,8 +145,8 @@ func (r *Replica) AwaitsRecords() bool {
 }
 
 func (r *Replica) mergeAside(turn txn.Turn) {
-	var active []*checkpoint
-	if !turn(func() { active = r.active }) {
+	var active []*checkpoint.Checkpoint
+	if !turn(func() { active = r.checkpoints.Active() }) {
 		return
 	}
 	next := r.mergeAhead(turn, active)
@@ -158,18 +159,18 @@ func (r *Replica) mergeAside(turn txn.Turn) {
 // mergedAhead is the records as they were at some position in the log.
 type mergedAhead struct {
 	replaying
-	from []*checkpoint
+	from []*checkpoint.Checkpoint
 	pos  uint64
 }
 
-func (r *Replica) mergeAhead(turn txn.Turn, from []*checkpoint) *mergedAhead {
+func (r *Replica) mergeAhead(turn txn.Turn, from []*checkpoint.Checkpoint) *mergedAhead {
 	var nodes []*history.Node
 	var err error
 	next := &mergedAhead{from: from}
 	if !turn(func() { nodes, next.pos = r.outside(from), r.state.Pos }) {
 		return nil
 	}
-	if next.replaying, err = r.readAside(turn, r.applier).merged(from, nodes); err != nil {
+	if next.replaying, err = r.readAside(turn, r.checkpoints.Applier).merged(from, nodes); err != nil {
 		return nil
 	}
 	next.state.PresentAttachments() // The first call reads every record.
@@ -178,7 +179,7 @@ func (r *Replica) mergeAhead(turn txn.Turn, from []*checkpoint) *mergedAhead {
 
 // install takes records that were merged ahead, and adds the edits that have come since.
 func (r *Replica) install(next *mergedAhead) {
-	if next == nil || !r.mergesAside() || !slices.Equal(next.from, r.active) {
+	if next == nil || !r.mergesAside() || !slices.Equal(next.from, r.checkpoints.Active()) {
 		return
 	}
 	r.records, r.unreadable = next.state, next.unreadable
@@ -192,15 +193,15 @@ func (r *Replica) install(next *mergedAhead) {
 }
 
 // putsOff reports whether a checkpoint that may be used must first be checked or merged aside.
-func (r *Replica) putsOff(k *checkpoint, used bool) bool {
-	needsCheck := k.Verdict == unchecked && !k.tried
-	replacesRecords := k.Verdict != refuted && !used && r.records != nil
-	return r.author != nil && (needsCheck || replacesRecords) && !k.prepared && r.worksAside()
+func (r *Replica) putsOff(k *checkpoint.Checkpoint, used bool) bool {
+	needsCheck := k.Verdict == checkpoint.Unchecked && !k.Tried
+	replacesRecords := k.Verdict != checkpoint.Refuted && !used && r.records != nil
+	return r.author != nil && (needsCheck || replacesRecords) && !k.Prepared && r.worksAside()
 }
 
 // usesUnchecked reports whether a checkpoint is in use whose check was put off. No record may be shown from it.
 func (r *Replica) usesUnchecked() bool {
-	return slices.ContainsFunc(r.aside.checkpoints, func(k *checkpoint) bool { return slices.Contains(r.usable, k) })
+	return slices.ContainsFunc(r.aside.checkpoints, func(k *checkpoint.Checkpoint) bool { return slices.Contains(r.checkpoints.Usable(), k) })
 }
 
 // FinishChecks checks at once any checkpoint that is in use, so that nothing is shown or decided by a false one.
@@ -214,14 +215,16 @@ func (r *Replica) FinishChecks() {
 // adoptAside checks the first checkpoint that was put off, and merges the records that will start from it.
 // Until then the device goes on with those that it has.
 func (r *Replica) adoptAside(turn txn.Turn) {
-	var k *checkpoint
-	var from []*checkpoint
+	var k *checkpoint.Checkpoint
+	var from []*checkpoint.Checkpoint
 	if !turn(func() {
 		if r.aside.checkpoints == nil {
 			return
 		}
-		if k = r.aside.checkpoints[0]; r.records != nil && !slices.Contains(r.usable, k) {
-			from = r.latest(r.checkpointsThat(func(other *checkpoint) bool { return other == k || slices.Contains(r.usable, other) }))
+		if k = r.aside.checkpoints[0]; r.records != nil && !slices.Contains(r.checkpoints.Usable(), k) {
+			from = r.checkpoints.Latest(r.checkpoints.That(func(other *checkpoint.Checkpoint) bool {
+				return other == k || slices.Contains(r.checkpoints.Usable(), other)
+			}))
 		}
 	}) || k == nil {
 		return
@@ -232,10 +235,10 @@ func (r *Replica) adoptAside(turn txn.Turn) {
 		next = r.mergeAhead(turn, from)
 	}
 	turn(func() {
-		k.prepared, k.match = true, found
+		k.Prepared, k.Match = true, found
 		r.tx.Mark(txn.Checkpoints | txn.Upkeep)
 		r.review()
-		k.prepared, k.match = false, nil
+		k.Prepared, k.Match = false, nil
 		r.install(next)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -15,8 +16,8 @@ import (
 type atticAhead map[format.Hash]string
 
 // putsOffErasing reports whether erasing to a checkpoint must wait for work that is set aside.
-func (r *Replica) putsOffErasing(k *checkpoint) bool {
-	if k.readyToErase || !r.worksAside() {
+func (r *Replica) putsOffErasing(k *checkpoint.Checkpoint) bool {
+	if k.ReadyToErase || !r.worksAside() {
 		return false
 	}
 	r.aside.erasure = k
@@ -24,11 +25,11 @@ func (r *Replica) putsOffErasing(k *checkpoint) bool {
 }
 
 func (r *Replica) prepareErasure(turn txn.Turn) {
-	var k *checkpoint
+	var k *checkpoint.Checkpoint
 	var nodes [][]*history.Node
 	var pieces [][]format.Hash
 	if !turn(func() {
-		if k = r.aside.erasure; !slices.Contains(r.usable, k) || k.Erased {
+		if k = r.aside.erasure; !slices.Contains(r.checkpoints.Usable(), k) || k.Erased {
 			return
 		}
 		revisions, chunks := r.boundForAttic(k)
@@ -47,22 +48,22 @@ func (r *Replica) prepareErasure(turn txn.Turn) {
 		turn(func() { r.storeAhead(nil, some) })
 	}
 	turn(func() {
-		k.readyToErase, r.aside.erasure = true, nil
+		k.ReadyToErase, r.aside.erasure = true, nil
 		r.tx.Mark(txn.Upkeep)
 	})
 }
 
 // boundForAttic returns revisions and pieces that erasing to a checkpoint will put there.
-func (r *Replica) boundForAttic(k *checkpoint) (nodes []*history.Node, pieces []format.Hash) {
-	set, final := r.setOf(k), r.finality()
+func (r *Replica) boundForAttic(k *checkpoint.Checkpoint) (nodes []*history.Node, pieces []format.Hash) {
+	set, final := r.checkpoints.SetOf(k), r.finality()
 	for _, n := range r.local.Graph.Log() {
 		if set.Has(n.Ref) && !n.Kind.IsAct() && !final.has(n.Ref) {
 			nodes = append(nodes, n)
 		}
 	}
-	for _, earlier := range r.checkpoints {
-		if r.supersedes(k, earlier) && final.spares(earlier) && !final.mustTrim(earlier) { // Others may have values that are final.
-			pieces = append(pieces, earlier.snapshotChunks()...)
+	for _, earlier := range r.checkpoints.All() {
+		if r.checkpoints.Supersedes(k, earlier) && final.spares(earlier) && !final.mustTrim(earlier) { // Others may have values that are final.
+			pieces = append(pieces, earlier.SnapshotChunks()...)
 		}
 	}
 	return nodes, r.storedBesides(k, pieces)
@@ -106,7 +107,7 @@ func (r *Replica) claimAhead(h format.Hash) *atticEntry {
 	return &r.attic[i]
 }
 
-func (r *Replica) addUnlessAhead(e *erasure, to *checkpoint, n *history.Node) {
+func (r *Replica) addUnlessAhead(e *erasure, to *checkpoint.Checkpoint, n *history.Node) {
 	if file := r.claimAhead(n.Hash); file == nil {
 		r.addRevision(e, n)
 	} else if n.Kind == format.Edit {

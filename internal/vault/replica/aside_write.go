@@ -32,8 +32,8 @@ func (r *Replica) beginDraft(turn txn.Turn, state *records.State) (d *draft) {
 	var portions [][]format.Hash
 	turn(func() {
 		d = &draft{state, state.BeginPacking(), snapshot.NewSealer(r.self.Vault, r.keys.Keyring, *r.writeKey, r.cfg.Rand)}
-		for _, k := range r.active {
-			portions = append(portions, txn.Portions(k.snapshotChunks(), r.chunks.Size)...)
+		for _, k := range r.checkpoints.Active() {
+			portions = append(portions, txn.Portions(k.SnapshotChunks(), r.chunks.Size)...)
 		}
 	})
 	for _, ids := range portions {
@@ -95,7 +95,7 @@ func (r *Replica) stageDraft(turn txn.Turn, d *draft) bool {
 		turn(func() {
 			for _, id := range some {
 				r.chunks.Stage(id)
-				r.storeChunk(id, made[id])
+				r.checkpoints.StoreChunk(id, made[id])
 			}
 			r.aside.staged = append(r.aside.staged, some...)
 		})

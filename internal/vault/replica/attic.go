@@ -10,6 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
@@ -70,20 +71,20 @@ func (r *Replica) addRevision(e *erasure, n *history.Node) {
 }
 
 // addCheckpoint returns the chunks of the snapshot, which the caller must add.
-func (r *Replica) addCheckpoint(e *erasure, k *checkpoint) []format.Hash {
+func (r *Replica) addCheckpoint(e *erasure, k *checkpoint.Checkpoint) []format.Hash {
 	e.add(kv.Checkpoints, kv.PosKey(k.Pos), r.tx.Get(kv.Checkpoints, kv.PosKey(k.Pos)))
-	e.attachments = append(e.attachments, k.attachments()...)
-	return k.snapshotChunks()
+	e.attachments = append(e.attachments, k.Attachments()...)
+	return k.SnapshotChunks()
 }
 
 // atticHasRoomFor reports whether all that erasing to a checkpoint would put in the attic fits on the disk.
 // If not, the erasing waits, since a write that fails takes the rest of its transaction with it.
-func (r *Replica) atticHasRoomFor(k *checkpoint) bool {
+func (r *Replica) atticHasRoomFor(k *checkpoint.Checkpoint) bool {
 	if r.cfg.AtticRoom == nil {
 		return true
 	}
 	const perRevision, perRef = 512, 64
-	size, set, final := 0, r.setOf(k), r.finality()
+	size, set, final := 0, r.checkpoints.SetOf(k), r.finality()
 	var pieces []format.Hash
 	for _, n := range r.local.Graph.Log() {
 		if set.Has(n.Ref) && !n.Kind.IsAct() && !final.has(n.Ref) {
@@ -93,9 +94,9 @@ func (r *Replica) atticHasRoomFor(k *checkpoint) bool {
 	for _, seal := range r.sealsIn(set) {
 		pieces = append(pieces, seal.Essential...)
 	}
-	for _, earlier := range r.checkpoints {
-		if r.supersedes(k, earlier) && final.spares(earlier) {
-			size, pieces = size+perRevision+perRef*(len(earlier.Parents)+len(earlier.Chunks)+len(earlier.indexed)), append(pieces, earlier.snapshotChunks()...)
+	for _, earlier := range r.checkpoints.All() {
+		if r.checkpoints.Supersedes(k, earlier) && final.spares(earlier) {
+			size, pieces = size+perRevision+perRef*(len(earlier.Parents)+len(earlier.Chunks)+len(earlier.Indexed)), append(pieces, earlier.SnapshotChunks()...)
 		}
 	}
 	for _, h := range r.storedBesides(k, pieces) {
@@ -111,9 +112,9 @@ func (r *Replica) atticHasRoomFor(k *checkpoint) bool {
 }
 
 // storedBesides returns those of some pieces that are stored, and are not in a checkpoint's snapshot.
-func (r *Replica) storedBesides(k *checkpoint, pieces []format.Hash) []format.Hash {
+func (r *Replica) storedBesides(k *checkpoint.Checkpoint, pieces []format.Hash) []format.Hash {
 	own := make(map[format.Hash]bool, k.Op.Snapshot)
-	for _, h := range k.snapshotChunks() {
+	for _, h := range k.SnapshotChunks() {
 		own[h] = true
 	}
 	return r.local.StoredOf(slices.DeleteFunc(pieces, func(h format.Hash) bool { return own[h] }))

@@ -29,7 +29,7 @@ func (r *Replica) timeBounds() (surely, atMost int64) {
 		witnessed = witnessed || time.UnixMilli(said).Sub(time.UnixMilli(r.local.Wall)).Abs() <= witnessWindow
 	}
 	// While edits are missing, the attic may have their last copy, and the owner gets the longer time to take them back.
-	if !witnessed || len(r.doingWithout()) > 0 {
+	if !witnessed || len(r.checkpoints.DoingWithout()) > 0 {
 		return 0, 0
 	}
 	return surely, atMost

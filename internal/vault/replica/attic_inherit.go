@@ -38,7 +38,7 @@ func (r *Replica) unerased() *erasure {
 		}
 	}
 	pieces := r.eraseSeals(all, r.sealsIn(r.local.Graph.Under(r.local.Graph.Frontier())))
-	for _, k := range r.checkpointsThat(final.spares) {
+	for _, k := range r.checkpoints.That(final.spares) {
 		pieces = append(pieces, r.addSpared(all, k, final)...)
 	}
 	r.addPieces(all, r.local.StoredOf(pieces))

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -12,7 +13,7 @@ import (
 // has the only copy of those edits, and deleting it would finish that guess. So it waits for agreement, as erasing does.
 
 // erasedWithoutAgreement returns the checkpoints in use that an earlier release has erased to, once the attic waits for nothing else.
-func (r *Replica) erasedWithoutAgreement() []*checkpoint {
+func (r *Replica) erasedWithoutAgreement() []*checkpoint.Checkpoint {
 	if r.cfg.EarlierErasing != nil || len(r.attic) == 0 || !r.trust.Self().Paired() {
 		return nil
 	}
@@ -20,12 +21,14 @@ func (r *Replica) erasedWithoutAgreement() []*checkpoint {
 	if !slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.expired(r.state.Age, surely) }) {
 		return nil
 	}
-	return r.checkpointsThat(func(k *checkpoint) bool { return (k.Erased || k.Judged) && !k.Agreed && slices.Contains(r.usable, k) })
+	return r.checkpoints.That(func(k *checkpoint.Checkpoint) bool {
+		return (k.Erased || k.Judged) && !k.Agreed && slices.Contains(r.checkpoints.Usable(), k)
+	})
 }
 
 func (r *Replica) atticAwaitsAgreement() bool {
 	erased := r.erasedWithoutAgreement()
-	return erased != nil && len(agreement.Decide(r.agreementOn(erased), r.Unconfirmed()).Agreed) < len(erased)
+	return erased != nil && len(agreement.Decide(r.checkpoints.AgreementOn(erased), r.Unconfirmed()).Agreed) < len(erased)
 }
 
 // restartAttic gives the owner the attic's whole time to take edits back, from when he is told to.

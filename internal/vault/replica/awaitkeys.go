@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/peers"
@@ -19,7 +20,7 @@ func (r *Replica) unreadToLeaveOut() (unread []*history.Node) {
 	if r.unreadable == 0 {
 		return nil
 	}
-	for _, n := range r.outside(r.active) {
+	for _, n := range r.outside(r.checkpoints.Active()) {
 		expected := r.trust.Roster().Get(n.Author).Standing() != membership.Removed && r.local.Since(n.Stored) <= peers.CheckpointGrace
 		if n.Kind != format.Edit || expected || r.local.Graph.FollowsAny(n, unread) {
 			continue
@@ -33,7 +34,7 @@ func (r *Replica) unreadToLeaveOut() (unread []*history.Node) {
 
 // hasReadLeftOut reports whether such edits no longer wait, so that a purge of their values can now be erased.
 func (r *Replica) hasReadLeftOut() bool {
-	return r.merged() && r.unreadable == 0 && slices.ContainsFunc(r.active, func(k *checkpoint) bool { return k.LeftUnread })
+	return r.merged() && r.unreadable == 0 && slices.ContainsFunc(r.checkpoints.Active(), func(k *checkpoint.Checkpoint) bool { return k.LeftUnread })
 }
 
 // mayComeToRead reports whether an edit whose key is missing must be waited for. That no stored act names the key
@@ -52,7 +53,7 @@ func (r *Replica) aheadOfTheirKeys() (count int) {
 			}
 			if body := r.local.Body(n); len(body) >= len(format.KeyID{}) && n.Pos > r.trust.RecoveredAt() {
 				id := format.KeyID(body)
-				if !r.grants.To(r.trust.Roster(), r.local.ID)[id] && !r.grants.To(r.trust.Roster(), author)[id] && !r.awaitsKey(id) && !r.setOf(r.active...).Has(n.Ref) {
+				if !r.grants.To(r.trust.Roster(), r.local.ID)[id] && !r.grants.To(r.trust.Roster(), author)[id] && !r.awaitsKey(id) && !r.checkpoints.SetOf(r.checkpoints.Active()...).Has(n.Ref) {
 					count++
 				}
 			}
@@ -111,7 +112,7 @@ func (r *Replica) paperKeys() map[format.KeyID]bool {
 
 // awaitsKeyOfBase reports whether a snapshot that may have all that is left of some holes will become readable.
 func (r *Replica) awaitsKeyOfBase() bool {
-	return slices.ContainsFunc(r.unusableBases(), func(k *checkpoint) bool {
-		return k.Verdict != refuted && !r.supersededBy(r.active, k) && slices.ContainsFunc(k.Op.Keys, r.awaitsKey)
+	return slices.ContainsFunc(r.checkpoints.UnusableBases(), func(k *checkpoint.Checkpoint) bool {
+		return k.Verdict != checkpoint.Refuted && !r.checkpoints.SupersededBy(r.checkpoints.Active(), k) && slices.ContainsFunc(k.Op.Keys, r.awaitsKey)
 	})
 }

@@ -6,7 +6,6 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
@@ -73,7 +72,7 @@ func (r *Replica) auditDisk() error {
 		return err
 	}
 	roster := membership.Build(acts)
-	for _, k := range r.checkpoints {
+	for _, k := range r.checkpoints.All() {
 		others = append(others, k.Revision)
 	}
 	for _, rev := range others {
@@ -82,28 +81,5 @@ func (r *Replica) auditDisk() error {
 		}
 	}
 	r.tx.Put(kv.Meta, confirmedKey, nil) // It could list removals that are yet to come.
-	return r.auditCheckpoints(roster)
-}
-
-// auditCheckpoints proves the spines again, since what a backup says of them is its writer's word.
-func (r *Replica) auditCheckpoints(roster *membership.Roster) error {
-	r.trust.AssumeRoster(roster)
-	var proved []history.Spine
-	for _, k := range r.checkpoints {
-		proved = append(proved, k.Spine)
-		k.Spine, k.Age, k.Agreed, k.Shed = nil, 0, false, k.Shed && !k.Base
-	}
-	for i, k := range r.checkpoints {
-		if proved[i] == nil && !k.Base || k.Shed {
-			continue // The history will prove it.
-		}
-		spine, links, err := history.ReadSpine(k.Parents, r.cfg.SpineSpan, k.spineChunks(), r.local.ReadChunk)
-		unknown := func(t format.Ref) bool { return roster.Get(t.Author) == nil }
-		if err != nil || !slices.Equal(spine, proved[i]) || slices.ContainsFunc(k.Parents, unknown) || !r.parentsSigned(k, links) {
-			return history.ErrFalseSpine
-		}
-		k.Spine = spine
-		r.saveCheckpoint(k)
-	}
-	return nil
+	return r.checkpoints.AuditCheckpoints(roster)
 }

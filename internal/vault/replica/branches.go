@@ -34,7 +34,7 @@ func (r *Replica) proveBranch(author format.DeviceID) []byte {
 	for _, twin := range r.local.Graph.Twins(author) {
 		var branch format.Branch
 		path := r.local.Graph.PathUp(twin, func(ref format.Ref) (signed bool) {
-			branch.Sig, signed = r.signatureOf(ref)
+			branch.Sig, signed = r.checkpoints.SignatureOf(ref)
 			return signed
 		})
 		if path == nil {

@@ -4,22 +4,20 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Earlier releases let more edits apply, and erased history on the strength of that. To judge such a checkpoint
 // anew would leave every record in it held. So it is used until the device has signed a keep for what it applied.
 
-// exempt reports whether an earlier release erased a checkpoint's set, and this one has yet to sign for that.
-func (k *checkpoint) exempt() bool { return k.Erased && !k.Judged }
-
 // carriesOver reports whether this device vouches for what an exempt checkpoint took as applied. It does not if
 // the checkpoint knew nothing of the removal, and the remover has not gone along with it: that one has the history.
 // Nor does it against an exact cut, since not every device need have agreed to that checkpoint.
-func (v vouching) carriesOver(k *checkpoint) bool {
-	return k.exempt() && k.Verdict != refuted && !slices.ContainsFunc(v.removals(), func(a *format.Revision) bool {
+func (v vouching) carriesOver(k *checkpoint.Checkpoint) bool {
+	return k.Exempt() && k.Verdict != checkpoint.Refuted && !slices.ContainsFunc(v.removals(), func(a *format.Revision) bool {
 		remover := v.peers.Get(a.Author)
-		return a.Op.Exact || remover != nil && a.Version == format.Version && !v.setOf(k).Has(a.Ref()) && !v.startsFrom(remover, k)
+		return a.Op.Exact || remover != nil && a.Version == format.Version && !v.checkpoints.SetOf(k).Has(a.Ref()) && !v.checkpoints.StartsFrom(remover, k)
 	})
 }
 
@@ -42,9 +40,9 @@ func (r *Replica) endExemptions() {
 		r.state.Rejudged, r.state.Uncounted = true, true // More may be held than was counted.
 		r.tx.Mark(txn.State)
 	}
-	for _, k := range r.checkpointsThat((*checkpoint).exempt) {
+	for _, k := range r.checkpoints.That((*checkpoint.Checkpoint).Exempt) {
 		k.Judged = true
 		r.tx.Mark(txn.Checkpoints)
-		r.saveCheckpoint(k)
+		r.checkpoints.Save(k)
 	}
 }

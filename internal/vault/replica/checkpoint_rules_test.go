@@ -18,7 +18,7 @@ func (f *folder) signCheckpoint(alter func(*format.Header)) *format.Revision {
 	state := f.state()
 	h, chunks := f.draftCheckpoint(&scope{frontier: f.local.Graph.Frontier(), replaying: replaying{state: state, old: f.old.merged}})
 	for id, data := range chunks {
-		f.storeChunk(id, data)
+		f.checkpoints.StoreChunk(id, data)
 	}
 	alter(&h)
 	rev, err := f.write(f.asSelf(), h, nil)
@@ -48,7 +48,7 @@ func TestACheckpointMustKeepItsAttachmentsAndItsParentsSignatures(t *testing.T) 
 		laptop.signCheckpoint(alter)
 		phone.catchUp(laptop)
 		disputed := slices.ContainsFunc(phone.findings.Findings(), func(f findings.Finding) bool { return f.Kind == findings.Disputed })
-		if used := len(phone.active) == 1; used != (name == "true") || used == disputed {
+		if used := len(phone.checkpoints.Active()) == 1; used != (name == "true") || used == disputed {
 			t.Errorf("%s: the checkpoint is used: %t, and disputed: %t", name, used, disputed)
 		}
 	}
@@ -63,11 +63,11 @@ func TestALockedDeviceDoesNotEraseToACheckpointThatAnotherReplaces(t *testing.T)
 	phone.Lock()
 	phone.catchUp(laptop)
 	laptop.greet(phone)
-	if !phone.ripe(phone.checkpoint(replaced.Hash)) {
+	if !phone.ripe(phone.checkpoints.Get(replaced.Hash)) {
 		t.Fatal("the checkpoint was meant to be ripe so far")
 	}
 	laptop.signCheckpoint(func(h *format.Header) { h.Op.After = []format.Hash{replaced.Hash} })
-	if phone.catchUp(laptop); phone.ripe(phone.checkpoint(replaced.Hash)) {
+	if phone.catchUp(laptop); phone.ripe(phone.checkpoints.Get(replaced.Hash)) {
 		t.Error("it is still ripe")
 	}
 }

@@ -1,13 +1,13 @@
 package replica
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -16,55 +16,18 @@ import (
 //
 // The index is announced among the snapshot's keys, by an ID that no key has.
 
-const (
-	// indexLabel and then the number of chunks make up that ID.
-	indexLabel = "chunk index 1:"
-	// maxIndexChunks has room for more than each of the most devices may add.
-	maxIndexChunks = 64
-	perIndexChunk  = format.ChunkSize / len(format.Hash{})
-)
-
-// indexSize returns the number of chunks that an ID announces, or 0 if it may be a key's.
-func indexSize(id format.KeyID) int {
-	count, ok := bytes.CutPrefix(id[:], []byte(indexLabel))
-	if !ok || binary.BigEndian.Uint16(count) > maxIndexChunks {
-		return 0
-	}
-	return int(binary.BigEndian.Uint16(count))
-}
-
-func (k *checkpoint) indexChunks() []format.Hash {
-	for _, id := range k.Op.Keys {
-		if size := indexSize(id); size > 0 {
-			return k.Chunks[:min(size, k.Op.Snapshot-k.Op.Summary)]
-		}
-	}
-	return nil
-}
-
-// contentKeys returns the keys that open the snapshot.
-func (k *checkpoint) contentKeys() []format.KeyID {
-	return slices.DeleteFunc(slices.Clone(k.Op.Keys), func(id format.KeyID) bool { return indexSize(id) > 0 })
-}
-
 // readIndex must precede any use of a checkpoint, and follow the arrival of its chunks.
-func (r *Replica) readIndex(k *checkpoint) {
-	index := k.indexChunks()
-	if k.indexed != nil || !r.chunks.CanRead(index) {
+func (r *Replica) readIndex(k *checkpoint.Checkpoint) {
+	index := k.IndexChunks()
+	if k.Indexed != nil || !r.chunks.CanRead(index) {
 		return
 	}
 	for _, h := range index {
 		for data := r.local.ReadChunk(h); len(data) >= len(h); data = data[len(h):] {
-			k.indexed = append(k.indexed, format.Hash(data))
+			k.Indexed = append(k.Indexed, format.Hash(data))
 		}
 	}
-	slices.SortFunc(k.indexed, format.Hash.Compare)
-}
-
-// lacksIndex reports whether rot hides which attachments a checkpoint names.
-func (r *Replica) lacksIndex() bool {
-	unread := func(k *checkpoint) bool { return k.indexed == nil && r.chunks.AnyRotted(k.indexChunks()) }
-	return slices.ContainsFunc(r.checkpoints, unread)
+	slices.SortFunc(k.Indexed, format.Hash.Compare)
 }
 
 func fitsCheckpoint(h *format.Header) bool {
@@ -81,7 +44,7 @@ func makeFit(h *format.Header, made map[format.Hash][]byte, maxListed int) bool 
 		return true
 	}
 	var index []format.Hash
-	for some := range slices.Chunk(h.Chunks[essential:], perIndexChunk) {
+	for some := range slices.Chunk(h.Chunks[essential:], checkpoint.PerIndexChunk) {
 		var data []byte
 		for _, attachment := range some {
 			data = append(data, attachment[:]...)
@@ -90,7 +53,7 @@ func makeFit(h *format.Header, made map[format.Hash][]byte, maxListed int) bool 
 		index, made[id] = append(index, id), data
 	}
 	h.Chunks, h.Op.Snapshot = slices.Concat(index, h.Chunks[:essential]), h.Op.Snapshot+len(index)
-	h.Op.Keys = append(h.Op.Keys, format.KeyID(binary.BigEndian.AppendUint16([]byte(indexLabel), uint16(len(index)))))
+	h.Op.Keys = append(h.Op.Keys, format.KeyID(binary.BigEndian.AppendUint16([]byte(checkpoint.IndexLabel), uint16(len(index)))))
 	return fitsCheckpoint(h)
 }
 

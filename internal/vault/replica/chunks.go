@@ -9,8 +9,8 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/chunks"
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -26,44 +26,41 @@ func (r *Replica) LoadPartials() *chunks.Partials { return chunks.LoadPartials(r
 func (r *Replica) takeStock() {
 	r.chunks.ForgetMissing()
 	r.chunks.Await(slices.DeleteFunc(r.chunks.Rotted(), func(h format.Hash) bool { return !r.chunks.Has(h) }))
-	applies := r.applier()
-	for _, k := range r.checkpoints {
-		if k.Spine == nil && !k.Shed && k.Verdict != refuted {
-			r.chunks.Await(k.essentialChunks())
+	applies := r.checkpoints.Applier()
+	for _, k := range r.checkpoints.All() {
+		if k.Spine == nil && !k.Shed && k.Verdict != checkpoint.Refuted {
+			r.chunks.Await(k.EssentialChunks())
 		}
 	}
 	// The newest makes the others needless, and peers may have shed those.
-	for _, k := range slices.Backward(r.checkpoints) {
+	for _, k := range slices.Backward(r.checkpoints.All()) {
 		switch {
-		case k.Spine == nil || k.Shed || k.Verdict == refuted || r.chunks.HasAll(k.snapshotChunks()):
-		case r.checkpointApplies(k, applies) && (!r.supersededBy(r.active, k) || r.wouldMakeUp(k)):
-			r.chunks.Await(k.snapshotChunks())
+		case k.Spine == nil || k.Shed || k.Verdict == checkpoint.Refuted || r.chunks.HasAll(k.SnapshotChunks()):
+		case r.checkpointApplies(k, applies) && (!r.checkpoints.SupersededBy(r.checkpoints.Active(), k) || r.checkpoints.WouldMakeUp(k)):
+			r.chunks.Await(k.SnapshotChunks())
 		}
 	}
-	r.chunks.Await(r.holes.wanted)
+	r.chunks.Await(r.checkpoints.Holes().Wanted)
 	r.awaitedEditions = r.wantedEditions()
 	r.chunks.Await(r.awaitedEditions)
 	for _, n := range r.local.Graph.Log() {
 		r.chunks.Expect(n)
 	}
-	for _, k := range r.checkpoints {
-		if r.standsIn(k) {
-			r.chunks.Await(k.attachments())
+	for _, k := range r.checkpoints.All() {
+		if r.checkpoints.StandsIn(k) {
+			r.chunks.Await(k.Attachments())
 		}
 	}
-	r.revived = r.revivedAttachments()
+	r.revived = r.checkpoints.RevivedAttachments()
 	r.chunks.Await(r.revived)
 	r.chunks.Await(r.chunks.Rotted())
 }
 
-// standsIn reports whether a checkpoint may name attachments that no stored edit does.
-func (r *Replica) standsIn(k *checkpoint) bool {
-	return k.Base || slices.Contains(r.active, k) && r.unusableBases() != nil
-}
-
 func (r *Replica) lacksBaseChunks() bool {
-	incomplete := func(k *checkpoint) bool { return r.standsIn(k) && !r.chunks.HasAll(k.attachments()) }
-	return len(r.chunks.Missing()) > 0 && (r.lacksIndex() || !r.chunks.HasAll(r.revived) || slices.ContainsFunc(r.checkpoints, incomplete))
+	incomplete := func(k *checkpoint.Checkpoint) bool {
+		return r.checkpoints.StandsIn(k) && !r.chunks.HasAll(k.Attachments())
+	}
+	return len(r.chunks.Missing()) > 0 && (r.checkpoints.LacksIndex() || !r.chunks.HasAll(r.revived) || slices.ContainsFunc(r.checkpoints.All(), incomplete))
 }
 
 // gap returns the lowest sequence number of an author's with a chunk missing, or 0.
@@ -75,24 +72,14 @@ func (r *Replica) gap(author format.DeviceID) uint64 {
 	return seq
 }
 
-// awaited reports whether an edit's missing chunks can still be expected from its author.
-func (r *Replica) awaited(n *history.Node) bool {
-	p := r.peers.Get(n.Author)
-	if p == nil || r.lacksOnlySummedPack(n) {
-		return false
-	}
-	row := p.Stated.Row(n.Author)
-	return row == nil || row.Gap == 0 || row.Gap > n.Seq
-}
-
 // chunksToCome counts the missing chunks, but for snapshots of history that this device holds anyway,
 // attachments that it no longer needs, and holes for which it needs only a snapshot's key.
 func (r *Replica) chunksToCome() int {
-	spare := r.forgottenChunks()
-	for _, k := range r.checkpoints {
-		for _, h := range k.snapshotChunks() {
+	spare := r.checkpoints.ForgottenChunks()
+	for _, k := range r.checkpoints.All() {
+		for _, h := range k.SnapshotChunks() {
 			needed := r.chunks.IsRotted(h) && r.RestsOnRot()
-			if r.chunks.Misses(h) && k.Spine != nil && r.holes.digest == nil && !needed {
+			if r.chunks.Misses(h) && k.Spine != nil && r.checkpoints.Holes().Digest == nil && !needed {
 				spare[h] = true
 			}
 		}
@@ -101,22 +88,13 @@ func (r *Replica) chunksToCome() int {
 		spare[h] = true
 	}
 	if r.awaitsKeyOfBase() {
-		for _, h := range r.holes.wanted {
+		for _, h := range r.checkpoints.Holes().Wanted {
 			if r.chunks.Misses(h) {
 				spare[h] = true
 			}
 		}
 	}
 	return len(r.chunks.Missing()) - len(spare) - len(r.awaitedEditions)
-}
-
-func (r *Replica) storeChunk(h format.Hash, data []byte) {
-	if r.chunks.Put(h, data) {
-		// Take up what the rot had put off.
-		r.tx.Mark(txn.Checkpoints | txn.Upkeep)
-		r.rereadFrontiers()
-	}
-	r.peers.NoteWanted(h)
 }
 
 // takeChunks stores those chunks of a letter that a stored revision names.
@@ -133,7 +111,7 @@ func (r *Replica) takeChunks(m *Mail) {
 		}
 		h := sha256.Sum256(data)
 		if r.chunks.Misses(h) && len(data) <= format.MaxChunk && r.takeRoom(h, len(data)) {
-			if r.storeChunk(h, data); r.seals.InSeal(h) {
+			if r.checkpoints.StoreChunk(h, data); r.seals.InSeal(h) {
 				r.sealsChanged()
 			}
 			if !r.tx.Has(txn.Checkpoints) && r.inSnapshot(h) {
@@ -155,7 +133,7 @@ func (r *Replica) PutChunk(data []byte) format.Hash {
 	h := sha256.Sum256(data)
 	r.chunks.Stage(h)
 	if !r.chunks.Has(h) {
-		r.storeChunk(h, data)
+		r.checkpoints.StoreChunk(h, data)
 	}
 	return h
 }
@@ -209,7 +187,7 @@ func (r *Replica) unnamed(among iter.Seq[format.Hash]) []format.Hash {
 
 // unused returns those of some stored chunks that nothing but the attic may need.
 func (r *Replica) unused(among iter.Seq[format.Hash]) []format.Hash {
-	if r.lacksIndex() {
+	if r.checkpoints.LacksIndex() {
 		return nil // It may name any of them.
 	}
 	named := map[format.Hash]bool{}
@@ -218,9 +196,9 @@ func (r *Replica) unused(among iter.Seq[format.Hash]) []format.Hash {
 			named[h] = true
 		}
 	}
-	for _, k := range r.checkpoints {
-		name(k.neededChunks())
-		name(k.indexed)
+	for _, k := range r.checkpoints.All() {
+		name(k.NeededChunks())
+		name(k.Indexed)
 	}
 	for _, n := range r.local.Graph.Log() {
 		if n.Kind != format.Checkpoint {
@@ -249,7 +227,7 @@ func (r *Replica) ChunkSize(h format.Hash) int {
 
 // ChunkData returns what a peer wants, which this device must hold, or nil if that turns out to have rotted.
 func (r *Replica) ChunkData(h format.Hash) []byte {
-	switch k := r.checkpoint(h); {
+	switch k := r.checkpoints.Get(h); {
 	case r.packedEdition(h) != nil:
 		return r.packedEdition(h)
 	case !r.givesWhole(h):
@@ -262,5 +240,5 @@ func (r *Replica) ChunkData(h format.Hash) []byte {
 
 func (r *Replica) givesWhole(h format.Hash) bool {
 	n := r.local.Graph.Get(h)
-	return n != nil && !n.Kind.IsAct() || r.checkpoint(h) != nil || r.packedEdition(h) != nil
+	return n != nil && !n.Kind.IsAct() || r.checkpoints.Get(h) != nil || r.packedEdition(h) != nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/legacy"
@@ -38,7 +39,7 @@ func (r *Replica) BeginRecords() (work func(), err error) {
 	case r.state.Joining != nil:
 		err = ErrJoining
 	default:
-		if r.FinishChecks(); r.records == nil && r.startsFromRot(r.active) {
+		if r.FinishChecks(); r.records == nil && r.startsFromRot(r.checkpoints.Active()) {
 			err = chunks.ErrRotted // To read it would fail the step, and keep the device from fetching it.
 		} else if r.records == nil {
 			work, err = r.beginRecords()
@@ -49,31 +50,31 @@ func (r *Replica) BeginRecords() (work func(), err error) {
 
 // beginRecords merges the active checkpoints, and the edits outside them.
 func (r *Replica) beginRecords() (work func(), err error) {
-	begun, err := r.beginReplay(r.active, r.outside(r.active), r.judgeNow())
+	begun, err := r.beginReplay(r.checkpoints.Active(), r.outside(r.checkpoints.Active()), r.judgeNow())
 	r.records, r.unreadable, r.old.merged = begun.state, begun.unreadable, begun.old
-	if err != nil || r.holes.digest == nil && !r.showsAhead() && !r.mayRegain() {
+	if err != nil || r.checkpoints.Holes().Digest == nil && !r.showsAhead() && !r.checkpoints.MayRegain() {
 		return begun.work, err
 	}
 	r.records.Complete()
 	r.doWithoutHoles(r.records)
-	if r.showGivenUp(); r.mayRegain() {
+	if r.showGivenUp(); r.checkpoints.MayRegain() {
 		r.regainOldValues(r.records)
 	}
 	return nil, r.tx.Err()
 }
 
 // outside returns the stored revisions that some checkpoints have not merged.
-func (r *Replica) outside(checkpoints []*checkpoint) []*history.Node {
-	return append(r.local.Graph.Lacking(parentsOf(checkpoints), history.Proved), r.missedSeals(checkpoints...)...)
+func (r *Replica) outside(checkpoints []*checkpoint.Checkpoint) []*history.Node {
+	return append(r.local.Graph.Lacking(checkpoint.ParentsOf(checkpoints), history.Proved), r.missedSeals(checkpoints...)...)
 }
 
 // replay merges checkpoints, and the edits and seals among nodes. It also counts those that it can still expect to read.
-func (r *Replica) replay(checkpoints []*checkpoint, nodes []*history.Node, applies func(format.Ref) bool) (*records.State, int, error) {
+func (r *Replica) replay(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, applies func(format.Ref) bool) (*records.State, int, error) {
 	done, err := r.replayAs(checkpoints, nodes, judge{applies: applies, oldCuts: r.oldCuts()})
 	return done.state, done.unreadable, err
 }
 
-func (r *Replica) replayAs(checkpoints []*checkpoint, nodes []*history.Node, by judge) (replaying, error) {
+func (r *Replica) replayAs(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, by judge) (replaying, error) {
 	begun, err := r.beginReplay(checkpoints, nodes, by)
 	if err == nil {
 		begun.state.Complete()
@@ -89,7 +90,7 @@ type replaying struct {
 	old        *legacy.Merged // nil in a vault that version 2 made
 }
 
-func (r *Replica) beginReplay(checkpoints []*checkpoint, nodes []*history.Node, by judge) (out replaying, err error) {
+func (r *Replica) beginReplay(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, by judge) (out replaying, err error) {
 	from, err := r.readAtOnce(by.applies).inputs(checkpoints, nodes)
 	if err != nil {
 		return replaying{}, err
@@ -131,7 +132,7 @@ func (r *Replica) merge(n *history.Node, body []byte) {
 		r.dropRecords() // Only a replay asks whether a snapshot has seen the original.
 	case r.showsAhead():
 		r.dropRecords() // Only a replay takes a given-up edit off the lacks.
-	case r.holes.digest != nil:
+	case r.checkpoints.Holes().Digest != nil:
 		r.dropRecords() // What is salvaged depends on the edits that are there.
 	case r.saving != nil:
 		r.records.Apply(batch(n, false, r.saving))

@@ -16,12 +16,12 @@ func (r *Replica) reportHeldRests() {
 		if m.Paired() || m.ID == r.local.ID {
 			continue
 		}
-		for _, tip := range r.appliesUpTo(m) {
+		for _, tip := range r.checkpoints.AppliesUpTo(m) {
 			last := r.local.Graph.Get(tip.Hash)
 			if last == nil || !last.More {
 				continue
 			}
-			applies := r.applier()
+			applies := r.checkpoints.Applier()
 			goesOn := func(n *history.Node) bool { return n.Continues && r.local.Graph.Previous(n) == last && applies(n.Ref) }
 			if !r.isHidden(last) && !slices.ContainsFunc(r.local.Graph.Chain(m.ID), goesOn) {
 				r.reportCut(last.Ref)
@@ -39,12 +39,12 @@ func (r *Replica) resolveCuts() {
 
 // mayBeCutAgain reports whether an edit that was whole may have ceased to be. Its rest may merely have been erased.
 func (r *Replica) mayBeCutAgain(last format.Ref) bool {
-	return !history.AllApply(r.local.Graph.Tips(last.Author), r.applier()) && !r.restApplies(last.Author, last.Hash.String())
+	return !history.AllApply(r.local.Graph.Tips(last.Author), r.checkpoints.Applier()) && !r.restApplies(last.Author, last.Hash.String())
 }
 
 // restApplies reports whether all of an edit after one part applies. It goes by the part's hash, since that may be erased.
 func (r *Replica) restApplies(author format.DeviceID, part string) bool {
-	applies, parts := r.applier(), map[string]bool{part: true}
+	applies, parts := r.checkpoints.Applier(), map[string]bool{part: true}
 	for _, n := range r.local.Graph.Chain(author) {
 		isPart := func(p format.Ref) bool { return p.Author == author && p.Seq == n.Seq-1 && parts[p.Hash.String()] }
 		if !n.Continues || !slices.ContainsFunc(n.Parents, isPart) || !applies(n.Ref) {

@@ -38,7 +38,7 @@ func TestAnEarlierReleasesWordNeitherSyncsNorAgrees(t *testing.T) {
 	laptop.Replica.state.Purge = 1
 	laptop.WriteCheckpoint()
 	phone.take(laptop)
-	for _, h := range laptop.checkpoints[0].essentialChunks() {
+	for _, h := range laptop.checkpoints.All()[0].EssentialChunks() {
 		phone.PutChunk(laptop.local.ReadChunk(h))
 	}
 	phone.Upkeep(false)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
@@ -15,12 +16,12 @@ import (
 // eraseHistory erases to the newest checkpoints that are agreed and ripe.
 func (r *Replica) eraseHistory() {
 	agreed := r.agreedNow()
-	allowed := func(k *checkpoint) bool { return slices.Contains(agreed, k.Hash) }
+	allowed := func(k *checkpoint.Checkpoint) bool { return slices.Contains(agreed, k.Hash) }
 	if r.cfg.EarlierErasing != nil {
 		allowed = r.earlierAllows
 	}
-	for _, k := range slices.Backward(slices.Clone(r.usable)) {
-		if !k.Erased && allowed(k) && r.checkpoint(k.Hash) != nil && r.ripe(k) && r.atticHasRoomFor(k) {
+	for _, k := range slices.Backward(slices.Clone(r.checkpoints.Usable())) {
+		if !k.Erased && allowed(k) && r.checkpoints.Get(k.Hash) != nil && r.ripe(k) && r.atticHasRoomFor(k) {
 			if r.putsOffErasing(k) {
 				return
 			}
@@ -32,23 +33,23 @@ func (r *Replica) eraseHistory() {
 	}
 }
 
-func (r *Replica) earlierAllows(k *checkpoint) bool {
-	used := !r.peers.Any(func(p *Peer) bool { return !r.uses(p, k) })
+func (r *Replica) earlierAllows(k *checkpoint.Checkpoint) bool {
+	used := !r.peers.Any(func(p *Peer) bool { return !r.checkpoints.Uses(p, k) })
 	allows := r.cfg.EarlierErasing(k.Hash, r.ageOf(k.Age), used)
 	r.waiting = r.waiting || !allows
 	return allows
 }
 
 // ripe reports whether this device could erase to a checkpoint without losing anything that only it has.
-func (r *Replica) ripe(k *checkpoint) bool {
-	if r.state.Joining != nil || r.peers.Outdated() || !r.trust.Self().Paired() || len(r.provisional) > 0 {
+func (r *Replica) ripe(k *checkpoint.Checkpoint) bool {
+	if r.state.Joining != nil || r.peers.Outdated() || !r.trust.Self().Paired() || len(r.checkpoints.Provisional()) > 0 {
 		return false
 	}
 	// A locked device cannot check a snapshot, but can see that another has found it false.
-	if slices.ContainsFunc(r.usable, func(later *checkpoint) bool { return slices.Contains(later.Op.After, k.Hash) }) {
+	if slices.ContainsFunc(r.checkpoints.Usable(), func(later *checkpoint.Checkpoint) bool { return slices.Contains(later.Op.After, k.Hash) }) {
 		return false
 	}
-	if !k.Base && !r.hasRoomForBase() && !r.supersedesABase(k) {
+	if !k.Base && !r.checkpoints.HasRoomForBase() && !r.checkpoints.SupersedesABase(k) {
 		return false
 	}
 	if r.owesGivenUp || r.mayBeLastToHave(k) {
@@ -63,39 +64,7 @@ func (r *Replica) ripe(k *checkpoint) bool {
 		return false
 	}
 	// If this device were removed now, its checkpoint would be void, and only the edits themselves could be held.
-	return len(r.peers.All()) == 0 || !r.aloneUnder(k) && !r.aloneWithOthersUnder(k) && !r.aloneWithSealUnder(k) && !r.aloneWithMadeUp()
-}
-
-func (r *Replica) supersedesABase(k *checkpoint) bool {
-	return slices.ContainsFunc(r.bases(), func(base *checkpoint) bool { return r.supersedes(k, base) })
-}
-
-// uses is startsFrom, for a peer whose word counts.
-func (r *Replica) uses(p *Peer, k *checkpoint) bool { return r.amongOrUnder(r.agreedBy(p), k) }
-
-// agreedBy is usedBy, unless the peer runs an earlier release, or knows of an act which could change that here.
-func (r *Replica) agreedBy(p *Peer) []*checkpoint {
-	if r.peers.LacksActsOf(p) || p.Stated.Outdated() {
-		return nil
-	}
-	return r.usedBy(p)
-}
-
-// startsFrom reports whether a peer's records start from a checkpoint, or from a usable one that supersedes it.
-func (r *Replica) startsFrom(p *Peer, k *checkpoint) bool { return r.amongOrUnder(r.usedBy(p), k) }
-
-// usedBy returns the usable checkpoints that a peer's records start from.
-func (r *Replica) usedBy(p *Peer) (used []*checkpoint) {
-	for _, k := range r.usable {
-		if slices.Contains(p.Stated.Uses, k.Hash.Short()) {
-			used = append(used, k)
-		}
-	}
-	return used
-}
-
-func (r *Replica) amongOrUnder(some []*checkpoint, k *checkpoint) bool {
-	return slices.Contains(some, k) || r.supersededBy(some, k)
+	return len(r.peers.All()) == 0 || !r.aloneUnder(k) && !r.aloneWithOthersUnder(k) && !r.aloneWithSealUnder(k) && !r.checkpoints.AloneWithMadeUp()
 }
 
 // informed reports whether this device is in touch, or has no peer, and lacks no act that it can still expect.
@@ -113,14 +82,14 @@ func (r *Replica) InTouch() bool {
 
 // aloneUnder reports whether a checkpoint includes an edit of this device's that no peer holds. Its attachments
 // do not matter here, since the checkpoint keeps those.
-func (r *Replica) aloneUnder(k *checkpoint) bool {
+func (r *Replica) aloneUnder(k *checkpoint.Checkpoint) bool {
 	return r.local.Graph.EditBetween(r.local.ID, r.vouchingTips(r.local.ID, func(*Peer) bool { return true }), k.Parents)
 }
 
 // eraseTo moves to the attic what a checkpoint stands for, and the checkpoints that it supersedes.
-func (r *Replica) eraseTo(k *checkpoint) {
+func (r *Replica) eraseTo(k *checkpoint.Checkpoint) {
 	r.reportCutEdits()
-	set, superseded := r.setOf(k), r.checkpointsThat(func(earlier *checkpoint) bool { return r.supersedes(k, earlier) })
+	set, superseded := r.checkpoints.SetOf(k), r.checkpoints.That(func(earlier *checkpoint.Checkpoint) bool { return r.checkpoints.Supersedes(k, earlier) })
 	k.Arrivals, k.Judged = r.arrivalsUnder(k, superseded), true
 	r.notePurges(k, superseded)
 	var kept []*history.Node
@@ -146,14 +115,14 @@ func (r *Replica) eraseTo(k *checkpoint) {
 		if final.spares(earlier) {
 			pieces = append(pieces, r.addSpared(&erased, earlier, final)...)
 		}
-		r.dropCheckpoint(earlier)
+		r.checkpoints.Drop(earlier)
 	}
 	if final.below(k) {
 		r.releaseFloor()
 		r.settleLine()
 	}
 	k.Base, k.Erased = true, true
-	r.saveCheckpoint(k)
+	r.checkpoints.Save(k)
 	r.rebuildGraph(kept)
 	r.addPieces(&erased, slices.DeleteFunc(r.dueForAttic(k, pieces), func(h format.Hash) bool { return r.claimAhead(h) != nil }))
 	erased.attachments = r.storedOutside(k, erased.attachments)
@@ -167,17 +136,17 @@ func (r *Replica) eraseTo(k *checkpoint) {
 
 // dueForAttic returns those of some pieces that will not pass through the attic later, as the base's own will.
 // Another checkpoint that has one may be shed instead.
-func (r *Replica) dueForAttic(base *checkpoint, pieces []format.Hash) []format.Hash {
+func (r *Replica) dueForAttic(base *checkpoint.Checkpoint, pieces []format.Hash) []format.Hash {
 	erasing := map[format.Hash]bool{}
 	for _, h := range pieces {
 		erasing[h] = true
 	}
-	for _, h := range base.snapshotChunks() {
+	for _, h := range base.SnapshotChunks() {
 		delete(erasing, h)
 	}
 	due := r.unnamed(slices.Values(pieces))
-	for _, k := range r.unshed() {
-		for _, h := range k.pieces() {
+	for _, k := range r.checkpoints.Unshed() {
+		for _, h := range k.Pieces() {
 			if erasing[h] && !k.Base && r.chunks.Has(h) {
 				due = append(due, h)
 			}
@@ -198,6 +167,6 @@ func (r *Replica) addPieces(e *erasure, pieces []format.Hash) {
 
 // storedOutside returns those of some attachments that are stored and that a checkpoint does not name. Its
 // own go to the attic with it in turn. Whatever else names one may leave without passing through there.
-func (r *Replica) storedOutside(k *checkpoint, attachments []format.Hash) []format.Hash {
-	return slices.DeleteFunc(r.local.StoredOf(attachments), k.names)
+func (r *Replica) storedOutside(k *checkpoint.Checkpoint, attachments []format.Hash) []format.Hash {
+	return slices.DeleteFunc(r.local.StoredOf(attachments), k.Names)
 }

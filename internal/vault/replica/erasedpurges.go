@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
@@ -16,11 +17,11 @@ import (
 
 // noteSummarized notes in a previous store what the snapshots have merged. lacks is what they say that they have given up.
 func (r *Replica) noteSummarized(e *previousStore, lacks []format.Ref) {
-	bases := r.usableBases()
-	e.Summarized = parentsOf(bases)
+	bases := r.checkpoints.UsableBases()
+	e.Summarized = checkpoint.ParentsOf(bases)
 	for _, k := range bases {
 		if k.Op.Summary > 0 {
-			e.Summaries = append(e.Summaries, r.summaryOf(k).Marshal())
+			e.Summaries = append(e.Summaries, r.checkpoints.SummaryOf(k).Marshal())
 		}
 		e.Lacks, e.Spines = append(e.Lacks, k.Op.Lacks...), append(e.Spines, k.Spine)
 		// The second release numbers nothing in the header.
@@ -161,13 +162,13 @@ func (h *rejoining) summarizedIn(e *previousStore) (saw, doubts func(records.Ori
 		if h.local.IsOld(o) {
 			return slices.ContainsFunc(summaries, func(s *legacy.Summary) bool { return s.Names(o) })
 		}
-		return !e.Unnumbered && !numbers(e.Lacks, runOf(records.RefOf(o))) && under(o)
+		return !e.Unnumbered && !checkpoint.Numbers(e.Lacks, checkpoint.RunOf(records.RefOf(o))) && under(o)
 	}
 	return saw, func(o records.Origin) bool {
 		if h.local.IsOld(o) {
 			return anyMayCover(summaries, o)
 		}
-		return !numbers(e.Lacks, runOf(records.RefOf(o))) && (under(o) || !hasSpines && o.Seq <= history.TopOf(e.Summarized, o.Author))
+		return !checkpoint.Numbers(e.Lacks, checkpoint.RunOf(records.RefOf(o))) && (under(o) || !hasSpines && o.Seq <= history.TopOf(e.Summarized, o.Author))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
 )
@@ -84,7 +85,7 @@ func TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges(t *testing.T) {
 	laptop := firstFolder(t)
 	givenUp := laptop.set("bank", "given up")
 	laptop.set("mail", "purged")
-	k := laptop.checkpoint(laptop.signCheckpoint(func(h *format.Header) {
+	k := laptop.checkpoints.Get(laptop.signCheckpoint(func(h *format.Header) {
 		h.Op.Without, h.Op.Lacks = []format.Ref{givenUp.Ref}, runsOf([]format.Ref{givenUp.Ref})
 	}).Hash)
 	laptop.eraseTo(k)
@@ -117,7 +118,7 @@ func TestAnErasedPurgeIsHandedOverFromWhatTheSecondReleaseWrote(t *testing.T) {
 			if c.inSnapshot {
 				phone.state().DoWithout([]format.Ref{givenUp.Ref})
 			}
-			phone.eraseTo(phone.checkpoint(phone.signCheckpoint(func(h *format.Header) {
+			phone.eraseTo(phone.checkpoints.Get(phone.signCheckpoint(func(h *format.Header) {
 				if h.Op.Without, h.Op.Lacks = []format.Ref{givenUp.Ref}, nil; c.inHeader {
 					h.Op.Lacks = runsOf([]format.Ref{givenUp.Ref})
 				}
@@ -151,13 +152,13 @@ func TestAFolderWithHolesHandsOverItsErasedPurges(t *testing.T) {
 	laptop.ok(laptop.Remove(thief.local.ID))
 	phone.wait(time.Hour)
 	phone.purge("bank")
-	phone.eraseTo(phone.checkpoint(phone.signCheckpoint(unaltered).Hash))
+	phone.eraseTo(phone.checkpoints.Get(phone.signCheckpoint(unaltered).Hash))
 	thief.set("mail", "stolen")
 	invalidated := thief.signCheckpoint(unaltered)
 	phone.catchUp(thief)
-	phone.eraseTo(phone.checkpoint(invalidated.Hash))
+	phone.eraseTo(phone.checkpoints.Get(invalidated.Hash))
 	phone.take(laptop)
-	if phone.review(); len(phone.holes.edits) == 0 {
+	if phone.review(); len(phone.checkpoints.Holes().Edits) == 0 {
 		t.Fatal("the phone has no holes")
 	}
 	laptop.ok(laptop.Remove(phone.local.ID))
@@ -166,10 +167,10 @@ func TestAFolderWithHolesHandsOverItsErasedPurges(t *testing.T) {
 }
 
 // takeOnlyCheckpointOf has another device sign a checkpoint, and takes that without the edits that it stands for.
-func (f *folder) takeOnlyCheckpointOf(from *folder) *checkpoint {
+func (f *folder) takeOnlyCheckpointOf(from *folder) *checkpoint.Checkpoint {
 	k := f.storeCheckpoint(from.signCheckpoint(unaltered))
-	for _, h := range k.essentialChunks() {
-		f.storeChunk(h, from.local.ReadChunk(h))
+	for _, h := range k.EssentialChunks() {
+		f.checkpoints.StoreChunk(h, from.local.ReadChunk(h))
 	}
 	f.crossGap(k)
 	return k

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
@@ -64,7 +65,7 @@ func (r *Replica) finality() *finality {
 	f := &finality{finalLine: r.line(), r: r, old: new(legacy.Summary)}
 	f.Tips = r.local.Graph.HeldPart(f.Tips)
 	if r.oldLine != nil {
-		f.Tips = r.checkpointAt(r.oldLine)
+		f.Tips = r.checkpoints.CheckpointAt(r.oldLine)
 	}
 	if old, err := legacy.ParseSummary(f.Old); err == nil {
 		f.old = old
@@ -85,24 +86,24 @@ func (f *finality) hasSeal(n *history.Node) bool {
 	if f.has(n.Ref) || f.Old == nil {
 		return f.has(n.Ref)
 	}
-	seals, _ := f.r.unpack([]*history.Node{n}, f.r.applier())
+	seals, _ := f.r.unpack([]*history.Node{n}, f.r.checkpoints.Applier())
 	isNew := func(rev *format.Revision) bool { return !f.old.Knows(rev.Ref()) }
 	return seals != nil && !slices.ContainsFunc(slices.Concat(legacy.EditsIn(seals), legacy.BasesIn(seals)), isNew)
 }
 
 // below reports whether the line lies below a checkpoint, whose snapshot then has nothing that is final.
-func (f *finality) below(k *checkpoint) bool {
+func (f *finality) below(k *checkpoint.Checkpoint) bool {
 	return history.HasAll(f.r.local.Graph.Under(f.r.local.Graph.HeldPart(k.Parents)), f.Tips)
 }
 
 // spares reports whether a checkpoint must go to the attic. One that has not seen all the final purges does so only
 // if it is the last copy of something above the line.
-func (f *finality) spares(k *checkpoint) bool {
+func (f *finality) spares(k *checkpoint.Checkpoint) bool {
 	return f.below(k) || k.Base && f.straddles(k)
 }
 
 // straddles reports whether a checkpoint has something from above the line, but not all that is under it.
-func (f *finality) straddles(k *checkpoint) bool {
+func (f *finality) straddles(k *checkpoint.Checkpoint) bool {
 	return !f.below(k) && !history.HasAll(f.set, k.Parents)
 }
 
@@ -112,13 +113,13 @@ func (f *finality) straddles(k *checkpoint) bool {
 func (r *Replica) EmptyAttic(files ...string) error {
 	r.WriteCheckpoint() // The one for a purge that was just made spares a floor.
 	r.review()
-	purges, unread, err := r.readAll(r.outside(r.active))
+	purges, unread, err := r.readAll(r.outside(r.checkpoints.Active()))
 	if err != nil {
 		return err
 	}
-	line := finalLine{Tips: parentsOf(r.active)}
+	line := finalLine{Tips: checkpoint.ParentsOf(r.checkpoints.Active())}
 	var floor *erasure
-	if purges || len(r.active) > 1 || r.unusableBases() != nil {
+	if purges || len(r.checkpoints.Active()) > 1 || r.checkpoints.UnusableBases() != nil {
 		state, err := r.Records()
 		if err != nil {
 			return err
@@ -129,8 +130,8 @@ func (r *Replica) EmptyAttic(files ...string) error {
 		}
 		r.state.Purge = r.state.Pos // Only a checkpoint lets this history be erased.
 		r.tx.Mark(txn.Upkeep)
-	} else if len(r.active) == 1 {
-		line.Old = bytes.Join(slices.Collect(contentsOf(r.active[0].summaryChunks(), r.local.ReadChunk)), nil)
+	} else if len(r.checkpoints.Active()) == 1 {
+		line.Old = bytes.Join(slices.Collect(checkpoint.ContentsOf(r.checkpoints.Active()[0].SummaryChunks(), r.local.ReadChunk)), nil)
 	}
 	line.Ended = files
 	r.saveLine(line)
@@ -189,5 +190,5 @@ func (r *Replica) EditCount() (count int) {
 func (r *Replica) StoresFinalHistory() bool {
 	final := r.finality()
 	return slices.ContainsFunc(r.local.Graph.Log(), func(n *history.Node) bool { return n.Kind.HasValues() && final.has(n.Ref) }) ||
-		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return !final.below(k) })
+		slices.ContainsFunc(r.checkpoints.All(), func(k *checkpoint.Checkpoint) bool { return !final.below(k) })
 }

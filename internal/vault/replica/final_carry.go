@@ -1,12 +1,11 @@
 package replica
 
 import (
-	"bytes"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/kv"
 )
 
 // The history under the line outlasts a store: it is in a backup, and a peer sends it again to a folder that is
@@ -50,7 +49,7 @@ func (r *Replica) redrawLine() {
 	}
 	line.Tips = slices.Clone(line.Tips)
 	for _, n := range r.local.Graph.Log() {
-		if n.Kind.HasValues() && storedBy(n.Pos, upTo) {
+		if n.Kind.HasValues() && checkpoint.StoredBy(n.Pos, upTo) {
 			line.Tips = append(line.Tips, n.Ref)
 		}
 	}
@@ -61,7 +60,7 @@ func (r *Replica) redrawLine() {
 	}
 	// The records as they were at the line, since some may have been purged after it.
 	final := r.finality()
-	inputs := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return !k.Base && !history.HasAll(final.set, k.Parents) }))
+	inputs := r.checkpoints.Latest(slices.DeleteFunc(slices.Clone(r.checkpoints.Usable()), func(k *checkpoint.Checkpoint) bool { return !k.Base && !history.HasAll(final.set, k.Parents) }))
 	edits := slices.DeleteFunc(r.outside(inputs), func(n *history.Node) bool { return !final.set.Has(n.Ref) })
 	merged, err := r.replayAs(inputs, edits, r.judgeNow())
 	_, unread, locked := r.readAll(edits)
@@ -72,24 +71,4 @@ func (r *Replica) redrawLine() {
 	line.Unread = slices.Concat(line.Unread, unread)
 	r.saveLine(line)
 	r.storeInAtticFrom(r.floorOf(merged.state), notYet)
-}
-
-func storedBy(pos uint64, upTo []byte) bool { return bytes.Compare(kv.PosKey(pos), upTo) <= 0 }
-
-// checkpointAt returns the highest line that needs no floor and has no edit from after a position in the log. It
-// stands for the second release's line while the device is locked. That release wrote a purge's checkpoint after the line.
-func (r *Replica) checkpointAt(upTo []byte) (tips []format.Ref) {
-	for _, k := range r.usable {
-		set := r.setOf(k)
-		differs := func(n *history.Node) bool { return n.Kind.HasValues() && set.Has(n.Ref) != storedBy(n.Pos, upTo) }
-		switch {
-		case storedBy(k.Pos, upTo):
-			tips = k.Parents
-		case k.Base: // It has edits that the log lacks, and so have all after it.
-			return tips
-		case !slices.ContainsFunc(r.local.Graph.Log(), differs):
-			tips = k.Parents
-		}
-	}
-	return tips
 }

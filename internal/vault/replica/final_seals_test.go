@@ -71,7 +71,7 @@ func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
 				laptop.purge("mail")
 				undoable = []string{"mail"}
 			}
-			k := laptop.checkpoint(laptop.signCheckpoint(unaltered).Hash)
+			k := laptop.checkpoints.Get(laptop.signCheckpoint(unaltered).Hash)
 			if laptop.Lock(); laptop.waitsToTrim(k) != (has == "a new snapshot") {
 				t.Errorf("locked, it waits to erase: %v", laptop.waitsToTrim(k))
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
@@ -21,23 +22,25 @@ func (r *Replica) trimmedContext(k format.Hash) format.Hash {
 }
 
 // mustTrim reports whether a checkpoint goes to the attic, and may not go there whole.
-func (f *finality) mustTrim(k *checkpoint) bool { return f.spares(k) && !f.below(k) }
+func (f *finality) mustTrim(k *checkpoint.Checkpoint) bool { return f.spares(k) && !f.below(k) }
 
 // waitsToTrim reports whether erasing to a checkpoint must wait for the keys. The store says meanwhile that it has final history.
-func (r *Replica) waitsToTrim(k *checkpoint) bool {
+func (r *Replica) waitsToTrim(k *checkpoint.Checkpoint) bool {
 	final := r.finality()
-	mustTrim := func(earlier *checkpoint) bool { return r.supersedes(k, earlier) && final.mustTrim(earlier) }
-	return r.author == nil && (slices.ContainsFunc(r.checkpoints, mustTrim) || final.mustTrimSealIn(r.setOf(k)))
+	mustTrim := func(earlier *checkpoint.Checkpoint) bool {
+		return r.checkpoints.Supersedes(k, earlier) && final.mustTrim(earlier)
+	}
+	return r.author == nil && (slices.ContainsFunc(r.checkpoints.All(), mustTrim) || final.mustTrimSealIn(r.checkpoints.SetOf(k)))
 }
 
 // addSpared adds a superseded checkpoint to an erasure, and returns the chunks of its snapshot that the caller must add.
-func (r *Replica) addSpared(e *erasure, k *checkpoint, final *finality) []format.Hash {
+func (r *Replica) addSpared(e *erasure, k *checkpoint.Checkpoint, final *finality) []format.Hash {
 	whole := r.addCheckpoint(e, k)
-	if !final.mustTrim(k) || !r.chunks.HasAll(whole) || !r.hasKeys(k.contentKeys()) {
+	if !final.mustTrim(k) || !r.chunks.HasAll(whole) || !r.hasKeys(k.ContentKeys()) {
 		return whole
 	}
-	if r.chunks.AnyRotted(k.pieces()) {
-		return k.summaryChunks() // It cannot be trimmed, and its sound pieces may hold what is final.
+	if r.chunks.AnyRotted(k.Pieces()) {
+		return k.SummaryChunks() // It cannot be trimmed, and its sound pieces may hold what is final.
 	}
 	snapshot, err := r.readAtOnce(nil).snapshot(k)
 	if err != nil {
@@ -48,7 +51,7 @@ func (r *Replica) addSpared(e *erasure, k *checkpoint, final *finality) []format
 		return whole // It may be a later release's, and the last copy.
 	}
 	r.addTrimmedPieces(e, k.Hash, pieces)
-	return k.summaryChunks()
+	return k.SummaryChunks()
 }
 
 func (r *Replica) addTrimmedPieces(e *erasure, k format.Hash, pieces [][]byte) {

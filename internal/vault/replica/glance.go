@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
@@ -11,19 +12,19 @@ import (
 // Glance serves the first read after an unlock without merging the vault, since that read is often the only one. It
 // calls read, in a turn, with records that are right for one path. It reports false if the caller must use Shown.
 func (r *Replica) Glance(turn txn.Turn, path string, read func(*records.State)) (done bool) {
-	var active []*checkpoint
+	var active []*checkpoint.Checkpoint
 	var nodes []*history.Node
 	var pos uint64
 	var guarded txn.Turn
 	turn(func() {
 		if r.review(); r.mergesAside() && !r.glanced && !r.usesUnchecked() && r.Unread() == (Unread{}) {
-			r.glanced, active, nodes, pos, guarded = true, r.active, r.outside(r.active), r.state.Pos, r.untilOvertaken(turn)
+			r.glanced, active, nodes, pos, guarded = true, r.checkpoints.Active(), r.outside(r.checkpoints.Active()), r.state.Pos, r.untilOvertaken(turn)
 		}
 	})
 	if guarded == nil {
 		return false
 	}
-	from, err := r.readAside(guarded, r.applier).inputs(active, nodes)
+	from, err := r.readAside(guarded, r.checkpoints.Applier).inputs(active, nodes)
 	if err != nil || from.unreadable > 0 {
 		return false
 	}

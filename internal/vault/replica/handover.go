@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
@@ -16,7 +17,7 @@ import (
 
 // hasRevision reports whether the vault has a revision, stored or erased.
 func (r *Replica) hasRevision(ref format.Ref) bool {
-	return r.local.Graph.Holds(ref) && r.holes.edits[ref.Hash] != ref || r.hasOld(ref)
+	return r.local.Graph.Holds(ref) && r.checkpoints.Holes().Edits[ref.Hash] != ref || r.hasOld(ref)
 }
 
 // HandingOver reports whether this device has yet to hand over what its folder's earlier store held.
@@ -290,7 +291,7 @@ func (h *rejoining) nameAttachments() error {
 		_, applies := slices.BinarySearchFunc(applied, chunk, format.Hash.Compare)
 		return applies
 	})
-	chunks = slices.Concat(unnamedBy(chunks, h.active, h.outside(h.active)), unnamedBy(held, nil, h.local.Graph.Chain(h.local.ID)))
+	chunks = slices.Concat(checkpoint.UnnamedBy(chunks, h.checkpoints.Active(), h.outside(h.checkpoints.Active())), checkpoint.UnnamedBy(held, nil, h.local.Graph.Chain(h.local.ID)))
 	slices.SortFunc(chunks, format.Hash.Compare)
 	_, err = h.save(records.Naming(slices.Compact(chunks)), nil)
 	return err

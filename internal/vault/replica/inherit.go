@@ -151,20 +151,12 @@ func (r *Replica) carriedEditOf(n *history.Node) carriedEdit {
 func (r *Replica) snapshotValues() (values []records.Batch, lacks []format.Ref, readable bool) {
 	by := r.judgeNow()
 	by.snapshotsOnly = true
-	merged, err := r.replayAs(r.usableBases(), r.sealsOutside(r.usableBases()), by)
+	merged, err := r.replayAs(r.checkpoints.UsableBases(), r.sealsOutside(r.checkpoints.UsableBases()), by)
 	if err != nil {
 		return nil, nil, false // The store never showed what it cannot read.
 	}
 	r.salvage(merged.state)
 	return merged.state.BareWithPast(), merged.state.Lacks(), true
-}
-
-// usableBases returns the checkpoints that have the values of edits which are not stored.
-func (r *Replica) usableBases() []*checkpoint {
-	if r.unusableBases() != nil {
-		return r.active
-	}
-	return r.latest(r.bases())
 }
 
 func (r *Replica) previousStore() *previousStore {
@@ -192,7 +184,7 @@ func (r *Replica) previousStore() *previousStore {
 			e.OldActs = append(e.OldActs, a.Hash)
 		}
 	}
-	for _, k := range r.usableBases() {
+	for _, k := range r.checkpoints.UsableBases() {
 		e.Summarizers = append(e.Summarizers, k.Author)
 	}
 	for _, m := range r.trust.Roster().Members {

@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -18,10 +19,10 @@ import (
 
 // holdInvalidatedPurges writes such deletes, once no peer can be expected to send the edits themselves.
 func (r *Replica) holdInvalidatedPurges() {
-	bases := r.latest(slices.DeleteFunc(r.unusableBases(), func(k *checkpoint) bool {
-		return k.Verdict == refuted || !r.chunks.CanRead(k.snapshotChunks()) || !r.hasKeys(k.contentKeys())
+	bases := r.checkpoints.Latest(slices.DeleteFunc(r.checkpoints.UnusableBases(), func(k *checkpoint.Checkpoint) bool {
+		return k.Verdict == checkpoint.Refuted || !r.chunks.CanRead(k.SnapshotChunks()) || !r.hasKeys(k.ContentKeys())
 	}))
-	if len(bases) == 0 || !r.canCopy() || len(r.provisional) > 0 || r.holes.digest != nil && !r.holesAreForGood() {
+	if len(bases) == 0 || !r.canCopy() || len(r.checkpoints.Provisional()) > 0 || r.checkpoints.Holes().Digest != nil && !r.holesAreForGood() {
 		return
 	}
 	for _, k := range bases {
@@ -32,12 +33,12 @@ func (r *Replica) holdInvalidatedPurges() {
 		if !r.mayHideAPurge(k, state) {
 			continue
 		}
-		theirs, _, err := r.replay([]*checkpoint{k}, nil, r.applier())
+		theirs, _, err := r.replay([]*checkpoint.Checkpoint{k}, nil, r.checkpoints.Applier())
 		if err != nil {
 			continue
 		}
 		h := rejoining{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
-		set, summary := r.setOf(k), r.summaryOf(k)
+		set, summary := r.checkpoints.SetOf(k), r.checkpoints.SummaryOf(k)
 		h.saveAndAnnounce(h.deletesFor(state, k, theirs, func(o records.Origin) bool {
 			return r.local.IsOld(o) && summary.MayCover(o) || set.Has(records.RefOf(o)) && !theirs.DoesWithout(records.RefOf(o))
 		}))
@@ -45,27 +46,24 @@ func (r *Replica) holdInvalidatedPurges() {
 }
 
 // mayHideAPurge reports whether some records lack an edit that applies, and whose purges this device cannot repeat.
-func (r *Replica) mayHideAPurge(k *checkpoint, state *records.State) bool {
-	applies, unmerged := r.applier(), r.local.Graph.Under(k.trusted())
-	if k.Provenance.isFull() {
-		unmerged = r.setOf(k)
+func (r *Replica) mayHideAPurge(k *checkpoint.Checkpoint, state *records.State) bool {
+	applies, unmerged := r.checkpoints.Applier(), r.local.Graph.Under(k.Trusted())
+	if k.Provenance.IsFull() {
+		unmerged = r.checkpoints.SetOf(k)
 	}
 	return slices.ContainsFunc(state.Lacks(), func(ref format.Ref) bool {
 		return r.local.Graph.Get(ref.Hash) == nil && applies(ref) && unmerged.Has(ref)
 	})
 }
 
-// isFull reports whether some purges may have found no room.
-func (p *provenance) isFull() bool { return len(format.Encode(p.Purges)) > pastPurgeBytes/2 }
-
 // deletesFor drafts a held delete of each record that an unusable snapshot has seen, by its own account, and lacks.
 // It is listed under the snapshot's author, or the device whose late purge that tells of, since it may be a thief's.
-func (h *rejoining) deletesFor(state *records.State, k *checkpoint, theirs *records.State, seen func(records.Origin) bool) []copied {
+func (h *rejoining) deletesFor(state *records.State, k *checkpoint.Checkpoint, theirs *records.State, seen func(records.Origin) bool) []copied {
 	folder := &records.Folder{State: theirs, Saw: func(records.Origin) bool { return false }, Doubts: seen}
 	copies, err := h.repeatPurges(state, folder, k.Author)
 	h.tx.Fail(err)
-	applies, suspects := h.applier(), map[uint64]format.DeviceID{}
-	for _, p := range k.toldPurges() {
+	applies, suspects := h.checkpoints.Applier(), map[uint64]format.DeviceID{}
+	for _, p := range k.ToldPurges() {
 		// Only a device whose edit is late can be blamed, or a thief could put his purge down to the owner.
 		if h.local.Graph.Holds(p.Ref) && !applies(p.Ref) {
 			suspects[records.RecordOf(state.PurgeAgain(p.Change))] = p.Ref.Author

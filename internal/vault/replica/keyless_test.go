@@ -13,7 +13,7 @@ func TestHolesUnderASnapshotWithoutItsKeyWaitForTheKey(t *testing.T) {
 	tablet := desk.pair("tablet", nil)
 	laptop.ok(laptop.Remove(phone.local.ID))
 	laptop.set("bank", "new")
-	k := laptop.checkpoint(laptop.signCheckpoint(unaltered).Hash)
+	k := laptop.checkpoints.Get(laptop.signCheckpoint(unaltered).Hash)
 	laptop.eraseTo(k)
 	laptop.enact(desk.trust.Get(tablet.trust.Self().Admission.Hash).Revision)
 	letter := new(format.Letter)
@@ -24,8 +24,8 @@ func TestHolesUnderASnapshotWithoutItsKeyWaitForTheKey(t *testing.T) {
 	laptop.ok(laptop.tell(tablet, letter))
 	laptop.giveChunks(tablet)
 	tablet.review()
-	if u := tablet.Unread(); len(tablet.holes.edits) == 0 || u.Absent > 0 || u.Unreadable == 0 || tablet.chunksToCome() > 0 {
-		t.Errorf("%d holes, %d chunks to come, %+v", len(tablet.holes.edits), tablet.chunksToCome(), u)
+	if u := tablet.Unread(); len(tablet.checkpoints.Holes().Edits) == 0 || u.Absent > 0 || u.Unreadable == 0 || tablet.chunksToCome() > 0 {
+		t.Errorf("%d holes, %d chunks to come, %+v", len(tablet.checkpoints.Holes().Edits), tablet.chunksToCome(), u)
 	}
 }
 

@@ -14,7 +14,7 @@ func TestAcceptingAPurgeWhosePairingTheSecondReleaseBeganLeavesNoValue(t *testin
 		phone := laptop.pair("phone", nil)
 		laptop.ok(laptop.Remove(phone.local.ID))
 		phone.purge("bank")
-		phone.eraseTo(phone.checkpoint(phone.signCheckpoint(unaltered).Hash))
+		phone.eraseTo(phone.checkpoints.Get(phone.signCheckpoint(unaltered).Hash))
 		again := laptop.pairLocked("again", phone)
 		for _, o := range again.carriedEdits {
 			if e := o.PreviousStore; e != nil && secondRelease {

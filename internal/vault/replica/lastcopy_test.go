@@ -23,11 +23,11 @@ func TestAnEditAheadOfItsKeyIsNotSummedUpUnread(t *testing.T) {
 	laptop.purge("junk")
 	laptop.WriteCheckpoint()
 	laptop.Upkeep(false)
-	if len(laptop.bases()) == 0 {
+	if len(laptop.checkpoints.Bases()) == 0 {
 		t.Fatal("it has erased nothing, so what follows proves nothing")
 	}
 	edit := phone.local.Graph.Tips(phone.local.ID)[0]
-	if unread := laptop.Status().Unreadable; unread != 1 || laptop.setOf(laptop.checkpoints...).Has(edit) || laptop.local.Graph.Get(edit.Hash) == nil {
+	if unread := laptop.Status().Unreadable; unread != 1 || laptop.checkpoints.SetOf(laptop.checkpoints.All()...).Has(edit) || laptop.local.Graph.Get(edit.Hash) == nil {
 		t.Fatalf("it warns of %d edits, or has summed up or erased the one that it cannot read", unread)
 	}
 	laptop.Replica.keys.Keyring[key.ID()], laptop.records = key, nil
@@ -36,7 +36,7 @@ func TestAnEditAheadOfItsKeyIsNotSummedUpUnread(t *testing.T) {
 	if _, err := state.Get("bank"); err != nil {
 		t.Fatalf("with the key, the edit gives %v", err)
 	}
-	if laptop.WriteCheckpoint(); !laptop.setOf(laptop.active...).Has(edit) {
+	if laptop.WriteCheckpoint(); !laptop.checkpoints.SetOf(laptop.checkpoints.Active()...).Has(edit) {
 		t.Error("no checkpoint follows the key, so a purge of that edit's values would never be erased")
 	}
 }

@@ -19,7 +19,7 @@ func TestACheckpointDoesNotWaitForASealUnderAnEarlierOne(t *testing.T) {
 	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	first := laptop.signCheckpoint(unaltered)
 	laptop.purge("mail")
-	if laptop.WriteCheckpoint(); len(laptop.active) != 1 || laptop.active[0].Hash == first.Hash {
+	if laptop.WriteCheckpoint(); len(laptop.checkpoints.Active()) != 1 || laptop.checkpoints.Active()[0].Hash == first.Hash {
 		t.Error("the purge gets no checkpoint")
 	}
 }
@@ -53,7 +53,7 @@ func TestWhatIsSalvagedFollowsALaterEdit(t *testing.T) {
 	phone.set("bank", "last")
 	late := phone.signCheckpoint(unaltered)
 	laptop.catchUp(phone)
-	laptop.eraseTo(laptop.checkpoint(late.Hash))
+	laptop.eraseTo(laptop.checkpoints.Get(late.Hash))
 	laptop.take(desk)
 	laptop.review()
 	laptop.ok(laptop.attach(first, false))

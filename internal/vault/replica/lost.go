@@ -6,7 +6,6 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/seals"
 )
 
@@ -30,7 +29,7 @@ func (r *Replica) missingHaveNoHolder() bool {
 
 // missingHaveNoAuthor reports whether chunks are missing, and none can be expected from the author of its edit.
 func (r *Replica) missingHaveNoAuthor() bool {
-	return len(r.chunks.Missing()) > 0 && !r.IsRestored() && !slices.ContainsFunc(r.chunks.Incomplete(), r.awaited)
+	return len(r.chunks.Missing()) > 0 && !r.IsRestored() && !slices.ContainsFunc(r.chunks.Incomplete(), r.checkpoints.Awaited)
 }
 
 // editedLast reports whether the newest revision is this device's edit. A command that ends a wait may be the only time
@@ -42,38 +41,7 @@ func (r *Replica) editedLast() bool {
 
 // LacksOnlyLostAttachments reports whether every missing chunk is part of an attachment that no device is known to hold.
 func (r *Replica) LacksOnlyLostAttachments() bool {
-	return r.missingHaveNoHolder() && r.holes.wanted == nil && !slices.ContainsFunc(r.chunks.Missing(), r.inSnapshot)
-}
-
-// heldByPeers returns the missing attachments that some peer's latest word shows it to have. Unlike HasChunksFor,
-// it makes no guess about a peer that has a gap and whose letter is not at hand.
-func (r *Replica) heldByPeers() map[format.Hash]bool {
-	held := map[format.Hash]bool{}
-	for _, p := range r.peers.All() {
-		listsAll := p.Lacks.Whole && p.AsOf == p.Stated.Counter
-		note := func(chunks []format.Hash, noGap bool) {
-			for _, h := range chunks {
-				if r.chunks.Misses(h) && (noGap || listsAll && !p.Lacks.Has(h)) {
-					held[h] = true
-				}
-			}
-		}
-		for _, n := range r.chunks.Incomplete() {
-			if row := p.Stated.Row(n.Author); row == nil || history.TopOf(p.Frontier, n.Author) < n.Seq {
-				if p.ID == n.Author && r.awaited(n) {
-					note(n.Chunks, true)
-				}
-			} else if row.Hole < n.Seq {
-				note(n.Chunks, !r.behindGap(p, row, n))
-			}
-		}
-		for _, k := range r.checkpoints {
-			if slices.Contains(p.Stated.Uses, k.Hash.Short()) {
-				note(k.attachments(), !p.HasGap())
-			}
-		}
-	}
-	return held
+	return r.missingHaveNoHolder() && r.checkpoints.Holes().Wanted == nil && !slices.ContainsFunc(r.chunks.Missing(), r.inSnapshot)
 }
 
 // bitsOf encodes which of a checkpoint's attachments are marked.
@@ -87,65 +55,13 @@ func bitsOf(attachments []format.Hash, marked map[format.Hash]bool) []byte {
 	return bits.Bytes()
 }
 
-// splitAttachments returns those that a checkpoint has devices wait for, and the others.
-func (k *checkpoint) splitAttachments() (awaited, unawaited []format.Hash) {
-	if len(k.Op.Unawaited) == 0 {
-		return k.attachments(), nil
-	}
-	bits := new(big.Int).SetBytes(k.Op.Unawaited)
-	for i, h := range k.attachments() {
-		if bits.Bit(i) == 0 {
-			awaited = append(awaited, h)
-		} else {
-			unawaited = append(unawaited, h)
-		}
-	}
-	return awaited, unawaited
-}
-
-// awaitsAnyOf reports whether one of some chunks is not stored, and no active checkpoint marks it as unawaited.
-func (r *Replica) awaitsAnyOf(chunks []format.Hash) bool {
-	if r.chunks.HasAll(chunks) {
-		return false
-	}
-	marked := r.unawaited()
-	return slices.ContainsFunc(chunks, func(h format.Hash) bool { return !marked[h] && !r.chunks.Has(h) })
-}
-
-// unawaited returns the chunks that an active checkpoint marks.
-func (r *Replica) unawaited() map[format.Hash]bool {
-	marked := map[format.Hash]bool{}
-	for _, k := range r.active {
-		_, some := k.splitAttachments()
-		for _, h := range some {
-			marked[h] = true
-		}
-	}
-	return marked
-}
-
-// toLeaveUnawaited returns the chunks that a new checkpoint is to mark. A mark stays until a present value needs its
-// chunk, or two devices that lack different ones could answer each other's checkpoints for ever.
-func (r *Replica) toLeaveUnawaited(packed records.Packed) map[format.Hash]bool {
-	marked, held := r.unawaited(), r.heldByPeers()
-	for _, h := range packed.Attachments {
-		if !r.chunks.Has(h) && !held[h] {
-			marked[h] = true
-		}
-	}
-	for _, h := range packed.Present {
-		delete(marked, h)
-	}
-	return marked
-}
-
 // misjudgesWait reports whether a checkpoint would end the wait for a lost attachment, or begin it again for a held
 // one that has come to apply.
 func (r *Replica) misjudgesWait() bool {
 	if !r.missingHaveNoAuthor() {
 		return false
 	}
-	held := r.heldByPeers()
+	held := r.checkpoints.HeldByPeers()
 	if len(held) == len(r.chunks.Missing()) {
 		return false
 	}
@@ -154,7 +70,7 @@ func (r *Replica) misjudgesWait() bool {
 		return false
 	}
 	// A checkpoint also gives up a seal's pack, and may leave out edits that the records lack. Those need every peer's word.
-	set := r.setOf(r.active...)
+	set := r.checkpoints.SetOf(r.checkpoints.Active()...)
 	lacksPack := func(n *history.Node) bool { return !set.Has(n.Ref) && !r.chunks.HasAll(r.seals.ChunksOf(n).Essential) }
 	parts, _ := r.unfinished()
 	if (parts != nil || r.unreadable > 0 || slices.ContainsFunc(seals.Among(r.chunks.Incomplete()), lacksPack)) && !r.outlook().lost {
@@ -170,8 +86,8 @@ func (r *Replica) misjudgesWait() bool {
 			awaited = append(awaited, r.seals.ChunksOf(n).Attachments...)
 		}
 	}
-	for _, k := range r.active {
-		some, others := k.splitAttachments()
+	for _, k := range r.checkpoints.Active() {
+		some, others := k.SplitAttachments()
 		awaited, unawaited = append(awaited, some...), append(unawaited, others...)
 	}
 	counted := map[format.Hash]bool{}
@@ -184,45 +100,4 @@ func (r *Replica) misjudgesWait() bool {
 		return r.chunks.Misses(h) && !r.chunks.Has(h) && !held[h] && needed != counted[h]
 	}
 	return slices.ContainsFunc(awaited, misjudged) || slices.ContainsFunc(unawaited, misjudged)
-}
-
-// forgottenChunks returns the missing chunks that are asked for and not shown as to come. Either only history under
-// the active checkpoints names them, or they are unawaited and no peer is known to have them.
-func (r *Replica) forgottenChunks() map[format.Hash]bool {
-	forgotten := map[format.Hash]bool{}
-	if len(r.chunks.Missing()) == 0 || len(r.active) == 0 {
-		return forgotten
-	}
-	var needed, unawaited []format.Hash
-	sort := func(chunks []format.Hash, spare bool) {
-		for _, h := range chunks {
-			if !spare {
-				needed = append(needed, h)
-			} else if r.chunks.Misses(h) {
-				forgotten[h] = true
-			}
-		}
-	}
-	set := r.setOf(r.active...)
-	for _, n := range r.chunks.Incomplete() {
-		sort(n.Chunks, set.Has(n.Ref))
-	}
-	for _, k := range r.checkpoints {
-		if r.supersededBy(r.active, k) {
-			sort(k.attachments(), true)
-		} else {
-			some, others := k.splitAttachments()
-			needed, unawaited = append(needed, some...), append(unawaited, others...)
-		}
-	}
-	if unawaited != nil {
-		held := r.heldByPeers()
-		for i, h := range unawaited {
-			sort(unawaited[i:i+1], !held[h] && !r.chunks.Has(h))
-		}
-	}
-	for _, h := range needed {
-		delete(forgotten, h)
-	}
-	return forgotten
 }

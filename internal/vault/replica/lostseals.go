@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
@@ -17,31 +18,31 @@ import (
 // Such values are copied. They are held, since the edits that would prove them are gone.
 
 // mayHaveLostSeal reports whether an unusable base has read more of version 1 than any active checkpoint, and has yet to be searched.
-func (r *Replica) mayHaveLostSeal(base *checkpoint) bool {
-	if base.Op.Summary == 0 || base.SealsCopied || base.Verdict == refuted || !r.chunks.HasAll(base.snapshotChunks()) || !r.hasKeys(base.Op.Keys) {
+func (r *Replica) mayHaveLostSeal(base *checkpoint.Checkpoint) bool {
+	if base.Op.Summary == 0 || base.SealsCopied || base.Verdict == checkpoint.Refuted || !r.chunks.HasAll(base.SnapshotChunks()) || !r.hasKeys(base.Op.Keys) {
 		return false
 	}
-	summary := r.summaryOf(base)
-	return !slices.ContainsFunc(r.active, func(k *checkpoint) bool { return !summary.KnowsMoreThan(r.summaryOf(k)) })
+	summary := r.checkpoints.SummaryOf(base)
+	return !slices.ContainsFunc(r.checkpoints.Active(), func(k *checkpoint.Checkpoint) bool { return !summary.KnowsMoreThan(r.checkpoints.SummaryOf(k)) })
 }
 
 // wouldEraseLostSeal reports whether erasing to a checkpoint must wait for that search. A locked device waits
 // only if it has erased the seal itself: otherwise the one that gave it the snapshot has that too.
-func (r *Replica) wouldEraseLostSeal(k *checkpoint) bool {
-	return slices.ContainsFunc(r.unusableBases(), func(base *checkpoint) bool {
-		return (base.Judged || r.author != nil) && r.supersedes(k, base) && r.mayHaveLostSeal(base)
+func (r *Replica) wouldEraseLostSeal(k *checkpoint.Checkpoint) bool {
+	return slices.ContainsFunc(r.checkpoints.UnusableBases(), func(base *checkpoint.Checkpoint) bool {
+		return (base.Judged || r.author != nil) && r.checkpoints.Supersedes(k, base) && r.mayHaveLostSeal(base)
 	})
 }
 
 // copyLostSeals searches such bases, once the seals under them are no longer expected.
 func (r *Replica) copyLostSeals() {
-	bases := slices.DeleteFunc(r.unusableBases(), func(base *checkpoint) bool { return !r.mayHaveLostSeal(base) })
-	if len(bases) == 0 || !r.canCopy() || r.holes.digest != nil || len(r.provisional) > 0 {
+	bases := slices.DeleteFunc(r.checkpoints.UnusableBases(), func(base *checkpoint.Checkpoint) bool { return !r.mayHaveLostSeal(base) })
+	if len(bases) == 0 || !r.canCopy() || r.checkpoints.Holes().Digest != nil || len(r.checkpoints.Provisional()) > 0 {
 		return
 	}
 	for _, base := range bases {
-		awaited := func(n *history.Node) bool { return r.setOf(base).Has(n.Ref) }
-		if slices.ContainsFunc(r.sealsToCome(), awaited) {
+		awaited := func(n *history.Node) bool { return r.checkpoints.SetOf(base).Has(n.Ref) }
+		if slices.ContainsFunc(r.checkpoints.SealsToCome(), awaited) {
 			continue
 		}
 		state, err := r.Records()
@@ -49,7 +50,7 @@ func (r *Replica) copyLostSeals() {
 			return
 		}
 		h := rejoining{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
-		theirs, _, err := r.replay([]*checkpoint{base}, nil, r.applier())
+		theirs, _, err := r.replay([]*checkpoint.Checkpoint{base}, nil, r.checkpoints.Applier())
 		if err != nil {
 			theirs = nil
 		}
@@ -67,7 +68,7 @@ func (r *Replica) copyLostSeals() {
 		h.saveAndAnnounce(copies)
 		base.SealsCopied = true
 		r.tx.Mark(txn.Status)
-		r.saveCheckpoint(base)
+		r.checkpoints.Save(base)
 	}
 }
 
@@ -83,10 +84,10 @@ func (r *Replica) unmergedOld(theirs *records.State) []records.Batch {
 
 // lostPurges drafts a held delete of each record of version 1 that a snapshot has seen and lacks. It is no purge, since
 // the snapshot may be a thief's, who can leave out what he likes.
-func (h *rejoining) lostPurges(state *records.State, k *checkpoint, theirs *records.State) []copied {
+func (h *rejoining) lostPurges(state *records.State, k *checkpoint.Checkpoint, theirs *records.State) []copied {
 	if theirs == nil {
 		return nil
 	}
-	summary := h.summaryOf(k)
+	summary := h.checkpoints.SummaryOf(k)
 	return h.deletesFor(state, k, theirs, func(o records.Origin) bool { return h.local.IsOld(o) && summary.MayCover(o) })
 }

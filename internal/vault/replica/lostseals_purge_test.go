@@ -33,7 +33,7 @@ func TestAPurgeInALostSealIsCarriedOver(t *testing.T) {
 		nas.wait(time.Hour)
 		invalidated := phone.signCheckpoint(unaltered)
 		nas.catchUp(phone)
-		nas.eraseTo(nas.checkpoint(invalidated.Hash))
+		nas.eraseTo(nas.checkpoints.Get(invalidated.Hash))
 
 		laptop.take(phone)
 		laptop.signCheckpoint(unaltered)

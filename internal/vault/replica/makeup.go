@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -20,7 +21,7 @@ import (
 // recovered is what this device has of the edits that the records lack.
 type recovered struct {
 	// snapshots are superseded checkpoints that have some of them, and edits the others.
-	snapshots []*checkpoint
+	snapshots []*checkpoint.Checkpoint
 	edits     []*history.Node
 	// awaitsKey says that one more is stored, whose key has yet to come.
 	awaitsKey bool
@@ -31,17 +32,17 @@ func (g recovered) any() bool { return g.snapshots != nil || g.edits != nil }
 // findGivenUp must be called while unlocked.
 func (r *Replica) findGivenUp() (found recovered) {
 	state, err := r.Records()
-	if err != nil || r.stillWithout() == nil {
+	if err != nil || r.checkpoints.StillWithout() == nil {
 		return found
 	}
-	covered := r.setOf(r.active...)
+	covered := r.checkpoints.SetOf(r.checkpoints.Active()...)
 	lacked := slices.DeleteFunc(state.Lacks(), func(ref format.Ref) bool { return !covered.Has(ref) })
-	for _, k := range slices.Backward(r.usable) {
-		set := r.setOf(k)
-		if slices.Contains(r.active, k) || !slices.ContainsFunc(lacked, set.Has) {
+	for _, k := range slices.Backward(r.checkpoints.Usable()) {
+		set := r.checkpoints.SetOf(k)
+		if slices.Contains(r.checkpoints.Active(), k) || !slices.ContainsFunc(lacked, set.Has) {
 			continue
 		}
-		earlier, _, err := r.replay([]*checkpoint{k}, nil, r.applier())
+		earlier, _, err := r.replay([]*checkpoint.Checkpoint{k}, nil, r.checkpoints.Applier())
 		if err != nil {
 			continue
 		}
@@ -67,14 +68,14 @@ func (r *Replica) findGivenUp() (found recovered) {
 
 // searchGivenUp works out whether this device owes the vault such a checkpoint. If not, it may erase.
 func (r *Replica) searchGivenUp() {
-	if r.owesGivenUp = false; r.stillWithout() == nil || !r.canCopy() {
+	if r.owesGivenUp = false; r.checkpoints.StillWithout() == nil || !r.canCopy() {
 		return
 	}
 	found := r.findGivenUp()
 	if r.owesGivenUp = found.any(); r.owesGivenUp {
-		r.forgetSearches()
+		r.checkpoints.ForgetSearches()
 	} else if !found.awaitsKey {
-		r.markSearched()
+		r.checkpoints.MarkSearched()
 	}
 }
 
@@ -82,7 +83,7 @@ func (r *Replica) canCopy() bool { return r.writable() == nil && !r.IsRestored()
 
 // scopeWith returns the whole history, with some edits that had been given up.
 func (r *Replica) scopeWith(found recovered) *scope {
-	merged, err := r.replayAs(slices.Concat(r.active, found.snapshots), slices.Concat(r.outside(r.active), found.edits), r.judgeNow())
+	merged, err := r.replayAs(slices.Concat(r.checkpoints.Active(), found.snapshots), slices.Concat(r.outside(r.checkpoints.Active()), found.edits), r.judgeNow())
 	if err != nil {
 		return nil
 	}
@@ -92,7 +93,7 @@ func (r *Replica) scopeWith(found recovered) *scope {
 
 // showsAhead reports whether the records have the given-up edits that are stored, ahead of any checkpoint. A restored
 // device signs none until a peer has refilled it, and that peer may never come.
-func (r *Replica) showsAhead() bool { return r.IsRestored() && r.stillWithout() != nil }
+func (r *Replica) showsAhead() bool { return r.IsRestored() && r.checkpoints.StillWithout() != nil }
 
 // showGivenUp merges those edits into the records.
 func (r *Replica) showGivenUp() {
@@ -108,16 +109,8 @@ func (r *Replica) showGivenUp() {
 
 // restoredChanged follows the start or the end of being restored.
 func (r *Replica) restoredChanged() {
-	if r.stillWithout() != nil {
+	if r.checkpoints.StillWithout() != nil {
 		r.dropRecords()
 		r.tx.Mark(txn.Records)
 	}
-}
-
-// aloneWithMadeUp reports whether this device has merged given-up edits into a checkpoint that no peer uses yet.
-// Peers held those edits as links all along, so their tips do not tell.
-func (r *Replica) aloneWithMadeUp() bool {
-	return slices.ContainsFunc(r.usable, func(k *checkpoint) bool {
-		return k.MadeUp && !r.peers.Any(func(p *Peer) bool { return r.peers.Vouches(p) && r.startsFrom(p, k) })
-	})
 }

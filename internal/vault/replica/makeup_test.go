@@ -15,7 +15,7 @@ func (f *folder) signWithout(state *records.State, lacked format.Ref, numbered b
 	state.DoWithout([]format.Ref{lacked})
 	h, chunks := f.draftCheckpoint(&scope{frontier: f.local.Graph.Frontier(), replaying: replaying{state: state}})
 	for id, data := range chunks {
-		f.storeChunk(id, data)
+		f.checkpoints.StoreChunk(id, data)
 	}
 	h.Op.Without = append(h.Op.Without, lacked)
 	if numbered {
@@ -102,8 +102,8 @@ func TestCheckpointsThatLackOneEditDoNotMakeUpForEachOther(t *testing.T) {
 	state := phone.state()
 	state.DoWithout([]format.Ref{first.Ref})
 	phone.signWithout(state, second.Ref, true)
-	if laptop.catchUp(phone); len(laptop.active) != 2 {
-		t.Fatalf("%d checkpoints are in use", len(laptop.active))
+	if laptop.catchUp(phone); len(laptop.checkpoints.Active()) != 2 {
+		t.Fatalf("%d checkpoints are in use", len(laptop.checkpoints.Active()))
 	}
 	laptop.Upkeep(false)
 	laptop.WriteCheckpoint()

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 )
 
@@ -26,10 +27,10 @@ func (r *Replica) HasChunksFor(p *Peer) bool {
 		return row.Gap == 0 || row.Gap > n.Seq || p.Lacks.Whole && p.AsOf == p.Stated.Counter && slices.ContainsFunc(n.Chunks, offered)
 	}
 	return slices.ContainsFunc(r.chunks.Incomplete(), holds) ||
-		slices.ContainsFunc(r.holes.wanted, offered) || r.AwaitsEditionOf(p) ||
-		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool {
+		slices.ContainsFunc(r.checkpoints.Holes().Wanted, offered) || r.AwaitsEditionOf(p) ||
+		slices.ContainsFunc(r.checkpoints.All(), func(k *checkpoint.Checkpoint) bool {
 			listed := slices.Contains(p.Stated.Bases, k.Hash.Short()) || slices.Contains(p.Stated.Uses, k.Hash.Short())
-			return (k.Author == p.ID || listed) && (slices.ContainsFunc(k.Chunks, offered) || slices.ContainsFunc(k.indexed, offered))
+			return (k.Author == p.ID || listed) && (slices.ContainsFunc(k.Chunks, offered) || slices.ContainsFunc(k.Indexed, offered))
 		})
 }
 
@@ -78,6 +79,6 @@ func (r *Replica) MissingChunks() []format.Hash { return r.missingThatFit() }
 // MayLackActsOf reports whether whoever made a statement may have acts or checkpoints that are not stored here.
 func (r *Replica) MayLackActsOf(s *format.SignedStatement) bool {
 	return s.Roster != r.trust.Roster().Digest || !r.local.Graph.HoldsAll(s.Frontier()) && slices.ContainsFunc(s.Bases, func(h format.Digest) bool {
-		return !slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Hash.Short() == h })
+		return !slices.ContainsFunc(r.checkpoints.All(), func(k *checkpoint.Checkpoint) bool { return k.Hash.Short() == h })
 	})
 }

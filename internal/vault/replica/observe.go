@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -25,7 +26,7 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 	}
 	incomplete := !r.trust.CompleteAfter(p.Stated, s)
 	frontier := s.Frontier()
-	if slices.ContainsFunc(frontier, r.liesInRot) {
+	if slices.ContainsFunc(frontier, r.checkpoints.LiesInRot) {
 		return // It cannot be compared yet. The peer's next one will be.
 	}
 	p.Incomplete = incomplete
@@ -45,14 +46,14 @@ func (r *Replica) observe(m *Mail, s *format.SignedStatement) {
 		r.peers.Unsate(p)
 	}
 	r.tx.Mark(txn.Status)
-	if !r.tx.Has(txn.Upkeep) && moved && r.checkpointWaits() {
+	if !r.tx.Has(txn.Upkeep) && moved && r.checkpoints.AnyUnerased() {
 		r.tx.Mark(txn.Upkeep)
 	}
 	// A checkpoint that no peer offers any more may never come whole.
-	if !r.tx.Has(txn.Checkpoints) && moved && slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return k.Spine == nil }) {
+	if !r.tx.Has(txn.Checkpoints) && moved && slices.ContainsFunc(r.checkpoints.All(), func(k *checkpoint.Checkpoint) bool { return k.Spine == nil }) {
 		r.tx.Mark(txn.Checkpoints)
 	}
-	r.tx.MarkIf(moved && r.holes.digest != nil, txn.Checkpoints) // The peer may use one that is lacking here.
+	r.tx.MarkIf(moved && r.checkpoints.Holes().Digest != nil, txn.Checkpoints) // The peer may use one that is lacking here.
 	r.cfg.Observer.Unsaved(moved)
 	r.cfg.Observer.Heard(p, moved)
 	if row := s.Row(r.local.ID); row != nil {

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
@@ -57,8 +58,8 @@ func (r *Replica) actsFor(p *Peer) []*trust.Act {
 }
 
 // basesFor returns the checkpoints that a peer needs in place of history that is not stored here.
-func (r *Replica) basesFor(p *Peer) []*checkpoint {
-	return r.checkpointsThat(func(k *checkpoint) bool {
+func (r *Replica) basesFor(p *Peer) []*checkpoint.Checkpoint {
+	return r.checkpoints.That(func(k *checkpoint.Checkpoint) bool {
 		return k.Base && !slices.Contains(p.Stated.Bases, k.Hash.Short()) && !r.local.Graph.Under(p.Frontier).Has(k.Ref())
 	})
 }
@@ -95,16 +96,16 @@ func (r *Replica) ActsFor(peers ...*Peer) []*format.Revision {
 // which the rest of the history is of no use to it, and then the attachments.
 func (r *Replica) CheckpointChunksFor(p *Peer) (essential, attachments []format.Hash) {
 	for _, k := range r.basesFor(p) {
-		essential, attachments = append(essential, k.essentialChunks()...), append(attachments, k.attachments()...)
+		essential, attachments = append(essential, k.EssentialChunks()...), append(attachments, k.Attachments()...)
 	}
 	return essential, attachments
 }
 
 // MayWant reports whether a peer's letter may ask for more than its statement shows.
 func (r *Replica) MayWant(p *Peer) bool {
-	if p.HasGap() || p.Stated.Holes != nil || p.Stated.Roster != r.trust.Roster().Digest || !slices.Equal(p.Stated.Uses, digestsOf(r.active)) {
+	if p.HasGap() || p.Stated.Holes != nil || p.Stated.Roster != r.trust.Roster().Digest || !slices.Equal(p.Stated.Uses, digestsOf(r.checkpoints.Active())) {
 		return true
 	}
-	hasAttachments := func(k *checkpoint) bool { return k.Base && len(k.attachments()) > 0 }
-	return r.local.Since(p.Known) < peers.CheckpointGrace && slices.ContainsFunc(r.checkpoints, hasAttachments)
+	hasAttachments := func(k *checkpoint.Checkpoint) bool { return k.Base && len(k.Attachments()) > 0 }
+	return r.local.Since(p.Known) < peers.CheckpointGrace && slices.ContainsFunc(r.checkpoints.All(), hasAttachments)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/legacy"
@@ -31,7 +32,9 @@ type traced struct {
 // lineage does without what has rotted, as without what has yet to arrive, since each start needs it.
 func (r *Replica) lineage() *traced {
 	nodes := slices.DeleteFunc(seals.Among(r.local.Graph.Log()), func(n *history.Node) bool { return !r.chunks.CanRead(r.seals.ChunksOf(n).Essential) })
-	checkpoints := r.checkpointsThat(func(k *checkpoint) bool { return k.Verdict != refuted && r.chunks.CanRead(k.summaryChunks()) })
+	checkpoints := r.checkpoints.That(func(k *checkpoint.Checkpoint) bool {
+		return k.Verdict != checkpoint.Refuted && r.chunks.CanRead(k.SummaryChunks())
+	})
 	var sources []format.Hash
 	for _, n := range nodes {
 		sources = append(sources, n.Hash)
@@ -46,14 +49,14 @@ func (r *Replica) lineage() *traced {
 		sources: sources, roster: r.trust.Roster(),
 		brought: map[format.Hash][]format.Ref{}, summaries: map[format.Hash]*legacy.Summary{},
 	}
-	seals, _ := r.unpack(nodes, r.applier())
+	seals, _ := r.unpack(nodes, r.checkpoints.Applier())
 	for _, s := range seals {
 		t.brought[s.Signer.Hash] = s.Contents()
 		t.ends = append(t.ends, legacy.Trace([]*legacy.Seal{s}, nil).Frontier()...)
 	}
 	var summaries []*legacy.Summary
 	for _, k := range checkpoints {
-		t.summaries[k.Hash] = r.summaryOf(k)
+		t.summaries[k.Hash] = r.checkpoints.SummaryOf(k)
 		summaries = append(summaries, t.summaries[k.Hash])
 		t.ends = append(t.ends, legacy.Trace(nil, summaries[len(summaries)-1:]).Frontier()...)
 	}
@@ -82,7 +85,9 @@ type judge struct {
 }
 
 // judgeNow judges by the acts that the device holds.
-func (r *Replica) judgeNow() judge { return judge{applies: r.applier(), oldCuts: r.oldCuts()} }
+func (r *Replica) judgeNow() judge {
+	return judge{applies: r.checkpoints.Applier(), oldCuts: r.oldCuts()}
+}
 
 func (r *Replica) oldCuts() (cuts []format.Cut) {
 	if !r.trust.BeganOld() {
@@ -155,7 +160,7 @@ func (r *Replica) oldPast(m *membership.Member, refs []format.Ref, further ...fo
 }
 
 // oldStillApplies reports whether all of version 1 that a checkpoint took as applied does.
-func (r *Replica) oldStillApplies(k *checkpoint) bool {
+func (r *Replica) oldStillApplies(k *checkpoint.Checkpoint) bool {
 	if k.Op.Summary == 0 {
 		return true
 	}
@@ -170,7 +175,7 @@ func (v vouching) oldTips() (tips []format.Ref) {
 	if !v.seals.AdmittedOld(v.target.ID) {
 		return nil
 	}
-	if v.startsFromRot(v.active) {
+	if v.startsFromRot(v.checkpoints.Active()) {
 		v.tx.Fail(chunks.ErrRotted) // A cut is for good, so it must not be made from part of the lineage.
 	}
 	t, id := v.lineage(), v.target.ID
@@ -184,9 +189,9 @@ func (v vouching) oldTips() (tips []format.Ref) {
 	for _, n := range seals.Among(v.local.Graph.Log()) {
 		take(t.brought[n.Hash], false)
 	}
-	for _, k := range v.bases() {
+	for _, k := range v.checkpoints.Bases() {
 		if s := t.summaries[k.Hash]; s != nil {
-			take(s.Applied(id), v.carriesOver(k) || k.agreed())
+			take(s.Applied(id), v.carriesOver(k) || k.IsAgreed())
 		}
 	}
 	return t.withinReach(v.oldEnds(slices.DeleteFunc(tips, t.Cover(v.bound.Tips).Has)))
@@ -220,10 +225,10 @@ func (r *Replica) oldMerged(edits []format.Ref) []format.Ref {
 	}
 	t := r.lineage()
 	var seen []func(format.Ref) bool
-	for _, n := range r.sealsOutside(r.active) {
+	for _, n := range r.sealsOutside(r.checkpoints.Active()) {
 		seen = append(seen, t.Cover(t.brought[n.Hash]).Has)
 	}
-	for _, k := range r.active {
+	for _, k := range r.checkpoints.Active() {
 		if s := t.summaries[k.Hash]; s != nil {
 			seen = append(seen, t.SeenBy(s))
 		}
@@ -239,20 +244,22 @@ func (r *Replica) doubtfulMerge() (name format.Hash, doubtful bool) {
 	if !r.trust.BeganOld() {
 		return name, false
 	}
-	seals, cuts := r.sealsOutside(r.active), r.oldCuts()
-	differs := func(k *checkpoint) bool { return !slices.Equal(k.summaryChunks(), r.active[0].summaryChunks()) }
+	seals, cuts := r.sealsOutside(r.checkpoints.Active()), r.oldCuts()
+	differs := func(k *checkpoint.Checkpoint) bool {
+		return !slices.Equal(k.SummaryChunks(), r.checkpoints.Active()[0].SummaryChunks())
+	}
 	// A keep can make a purge in a suspect snapshot apply, after a checkpoint has gone on without it.
-	keptSince := len(cuts) > 0 && slices.ContainsFunc(r.active, func(k *checkpoint) bool {
+	keptSince := len(cuts) > 0 && slices.ContainsFunc(r.checkpoints.Active(), func(k *checkpoint.Checkpoint) bool {
 		s := r.lineage().summaries[k.Hash]
 		return s != nil && len(s.Lacked) > 0 && !bytes.Equal(format.Encode(s.Cuts), format.Encode(cuts))
 	})
-	if len(seals) == 0 && !keptSince && !slices.ContainsFunc(r.active, differs) {
+	if len(seals) == 0 && !keptSince && !slices.ContainsFunc(r.checkpoints.Active(), differs) {
 		return name, false // A checkpoint says itself whether it holds any.
 	}
 	t, applies := r.lineage(), r.oldShown()
 	doubtful = keptSince || t.AnyEdit(func(ref format.Ref) bool {
-		doubts := func(k *checkpoint) bool { return t.summaries[k.Hash].Doubts(ref) }
-		return !applies(ref) || t.TooOld(ref) || slices.ContainsFunc(r.active, doubts)
+		doubts := func(k *checkpoint.Checkpoint) bool { return t.summaries[k.Hash].Doubts(ref) }
+		return !applies(ref) || t.TooOld(ref) || slices.ContainsFunc(r.checkpoints.Active(), doubts)
 	})
 	var inputs []format.Ref
 	for _, n := range seals {
@@ -260,7 +267,7 @@ func (r *Replica) doubtfulMerge() (name format.Hash, doubtful bool) {
 			inputs = append(inputs, n.Ref)
 		}
 	}
-	for _, k := range r.active {
+	for _, k := range r.checkpoints.Active() {
 		inputs = append(inputs, k.Ref())
 	}
 	for _, cut := range cuts {

@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
@@ -16,34 +17,9 @@ import (
 
 // This file merges what seals and summaries hold of version 1 into the records.
 
-// A checkpoint's snapshot chunks are its index, if any, its encrypted pieces, and then its summary of version 1, if any.
-func (k *checkpoint) pieces() []format.Hash {
-	return k.Chunks[len(k.indexChunks()) : k.Op.Snapshot-k.Op.Summary]
-}
-
-func (k *checkpoint) summaryChunks() []format.Hash {
-	return k.snapshotChunks()[k.Op.Snapshot-k.Op.Summary:]
-}
-
-// summaryOf returns what a checkpoint has seen of version 1. One that does not say has seen nothing.
-func (r *Replica) summaryOf(k *checkpoint) *legacy.Summary {
-	if !r.chunks.HasAll(k.summaryChunks()) {
-		return new(legacy.Summary)
-	}
-	return readSummary(k, r.local.ReadChunk)
-}
-
-func readSummary(k *checkpoint, chunk func(format.Hash) []byte) *legacy.Summary {
-	s, err := legacy.ParseSummary(bytes.Join(slices.Collect(contentsOf(k.summaryChunks(), chunk)), nil))
-	if err != nil {
-		return new(legacy.Summary)
-	}
-	return s
-}
-
 // mergeOld works out what the seals among nodes add to some checkpoints, whose bases it extends.
 // It also counts the seals and edits that it can still expect to read.
-func (r *Replica) mergeOld(checkpoints []*checkpoint, bases []records.Base, nodes []*history.Node, by judge) (*legacy.Merged, int) {
+func (r *Replica) mergeOld(checkpoints []*checkpoint.Checkpoint, bases []records.Base, nodes []*history.Node, by judge) (*legacy.Merged, int) {
 	seals, unreadable := r.unpack(seals.Among(nodes), by.applies)
 	in := legacy.Sources{Seals: seals, Cuts: by.oldCuts, IsNew: r.local.Graph.Holds}
 	for _, a := range r.trust.Roster().Acts {
@@ -52,7 +28,7 @@ func (r *Replica) mergeOld(checkpoints []*checkpoint, bases []records.Base, node
 		}
 	}
 	for _, k := range checkpoints {
-		in.Summaries = append(in.Summaries, r.summaryOf(k))
+		in.Summaries = append(in.Summaries, r.checkpoints.SummaryOf(k))
 	}
 	opener := r.keys.Opener()
 	in.Open = func(rev *format.Revision) []byte {
@@ -76,7 +52,7 @@ func (r *Replica) mergeOld(checkpoints []*checkpoint, bases []records.Base, node
 func (r *Replica) openOld(opener *crypt.Opener, rev *format.Revision, chunk func(format.Hash) []byte) (plain []byte, lacksKey bool) {
 	label, parts := "body", slices.Values([][]byte{rev.Raw.Body})
 	if rev.Kind == format.Checkpoint {
-		label, parts = "snapshot", contentsOf(legacy.SnapshotOf(rev), chunk)
+		label, parts = "snapshot", checkpoint.ContentsOf(legacy.SnapshotOf(rev), chunk)
 	}
 	for sealed := range parts {
 		part, err := opener.OpenInPlace(r.local.ContentContext(label, rev.Author), bytes.Clone(sealed))
@@ -100,7 +76,7 @@ func (r *Replica) mayBeInSealHole(ref format.Ref) bool {
 	if !r.trust.BeganOld() || r.local.Graph.Holds(ref) || r.hasOld(ref) {
 		return false
 	}
-	for _, hole := range r.holes.edits {
+	for _, hole := range r.checkpoints.Holes().Edits {
 		if link, _ := r.local.Graph.Link(hole); link.Imprint.Kind() == format.Seal {
 			return true
 		}
@@ -110,16 +86,16 @@ func (r *Replica) mayBeInSealHole(ref format.Ref) bool {
 
 // differsOnlyInDoubt reports whether honest devices may have come to two merges of a checkpoint's set. What is
 // in doubt depends on which seals an earlier checkpoint had, and for a suspect snapshot on which acts had arrived.
-func (r *Replica) differsOnlyInDoubt(k *checkpoint, inputs int, ours replaying, theirs *records.State) bool {
+func (r *Replica) differsOnlyInDoubt(k *checkpoint.Checkpoint, inputs int, ours replaying, theirs *records.State) bool {
 	if ours.old == nil {
 		return false
 	}
-	set := r.setOf(k)
-	hasEarlier := slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return set.Has(earlier.Ref()) })
+	set := r.checkpoints.SetOf(k)
+	hasEarlier := slices.ContainsFunc(r.checkpoints.All(), func(earlier *checkpoint.Checkpoint) bool { return set.Has(earlier.Ref()) })
 	overSeal := len(r.sealsIn(set)) > 0 && (hasEarlier || ours.old.Suspect)
 	// Its author may have merged a seal that is erased here, in place of the checkpoint that it was erased to.
 	// Or it may have joined a checkpoint that is no input here, as one that lacks some edits is not.
-	joined := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(earlier *checkpoint) bool { return !r.supersedes(k, earlier) }))
+	joined := r.checkpoints.Latest(slices.DeleteFunc(slices.Clone(r.checkpoints.Usable()), func(earlier *checkpoint.Checkpoint) bool { return !r.checkpoints.Supersedes(k, earlier) }))
 	byAnotherWay := inputs > 1 || len(joined) > 1 || ours.state.HoldsForGood(r.local.IsOld)
 	return (overSeal || byAnotherWay) && records.AgreeBeyondDoubt(ours.state, theirs, r.local.IsOld)
 }
@@ -130,7 +106,7 @@ func (r *Replica) suspicionMayLift(old *legacy.Merged) bool {
 	if old == nil || !old.Suspect {
 		return false
 	}
-	recent := slices.ContainsFunc(r.sealsOutside(r.active), func(n *history.Node) bool { return r.local.Since(n.Stored) < seals.SealPatience })
+	recent := slices.ContainsFunc(r.sealsOutside(r.checkpoints.Active()), func(n *history.Node) bool { return r.local.Since(n.Stored) < seals.SealPatience })
 	for _, a := range r.trust.Roster().Of(format.Remove) {
 		if p := r.peers.Get(a.Author); a.Version == format.Version && p != nil && !r.knownAbsent(p) && !r.local.Graph.Holds(a.Ref()) {
 			return true

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
@@ -42,7 +43,7 @@ func (r *Replica) noteUnreserved() {
 // reserveOldRestores takes the values from the records as they were at the upgrade, since the purge may have come meanwhile.
 func (r *Replica) reserveOldRestores() error {
 	u := r.state.Unreserved
-	if u == nil || r.writable() != nil || r.IsRestored() || r.startsFromRot(r.active) {
+	if u == nil || r.writable() != nil || r.IsRestored() || r.startsFromRot(r.checkpoints.Active()) {
 		return nil
 	}
 	now, err := r.Records()
@@ -57,9 +58,9 @@ func (r *Replica) reserveOldRestores() error {
 	if r.state.Unreserved = nil; len(ids) == 0 {
 		return nil
 	}
-	checkpoints := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return k.Pos > u.Pos && !k.Base }))
+	checkpoints := r.checkpoints.Latest(slices.DeleteFunc(slices.Clone(r.checkpoints.Usable()), func(k *checkpoint.Checkpoint) bool { return k.Pos > u.Pos && !k.Base }))
 	nodes := slices.DeleteFunc(r.outside(checkpoints), func(n *history.Node) bool { return n.Pos > u.Pos })
-	then, _, err := r.replay(checkpoints, nodes, r.applier())
+	then, _, err := r.replay(checkpoints, nodes, r.checkpoints.Applier())
 	if err != nil {
 		return err
 	}

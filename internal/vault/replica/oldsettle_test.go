@@ -17,10 +17,10 @@ func TestASettleLeavesOutOldEditsThatAreKnownOnlyByName(t *testing.T) {
 	phone.ok(phone.Remove(laptop.local.ID))
 	checkpoint := func() {
 		desk.ok(desk.shareKeys(true))
-		k := desk.checkpoint(desk.signCheckpoint(unaltered).Hash)
+		k := desk.checkpoints.Get(desk.signCheckpoint(unaltered).Hash)
 		phone.take(desk)
-		for _, h := range k.essentialChunks() {
-			phone.storeChunk(h, desk.local.ReadChunk(h))
+		for _, h := range k.EssentialChunks() {
+			phone.checkpoints.StoreChunk(h, desk.local.ReadChunk(h))
 		}
 		phone.tx.Mark(txn.Checkpoints)
 		phone.review()

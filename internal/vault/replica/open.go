@@ -53,7 +53,7 @@ func (r *Replica) loadAs(foreign bool) error {
 func (r *Replica) loadTables(foreign bool) error {
 	r.savedAge = r.state.Age
 	r.growOlder()
-	if err := r.loadCheckpoints(); err != nil {
+	if err := r.checkpoints.Load(); err != nil {
 		return err
 	}
 	if r.backup = foreign; foreign {
@@ -93,7 +93,7 @@ func (r *Replica) load() error {
 	if err = errors.Join(err, r.tx.Stored().Sizes(kv.Chunks, r.chunks.Load)); err != nil {
 		return err
 	}
-	r.local.Graph = r.emptyGraph()
+	r.local.Graph = r.checkpoints.EmptyGraph()
 	err = errors.Join(
 		r.local.Scan(kv.Log, func(pos uint64, e *local.Entry, rev *format.Revision) error {
 			if rev.Kind.IsAct() && r.trust.Get(rev.Hash) == nil || r.local.Graph.Add(local.NewNode(rev, pos, e)) != nil {
@@ -118,5 +118,5 @@ func (r *Replica) load() error {
 	r.secret = addressSecret(r.trust.Get(r.self.Vault).Revision)
 	r.buildRoster()
 	r.local.SpareNeeded()
-	return errors.Join(r.loadRotted(), r.loadProvisional())
+	return errors.Join(r.checkpoints.LoadRotted(), r.checkpoints.LoadProvisional())
 }

@@ -41,10 +41,10 @@ func (r *Replica) partsUnder(parents []format.Ref) (parts []format.Ref) {
 
 // reportPartsInSnapshots raises the alarm for the parts that this device has only through a checkpoint.
 func (r *Replica) reportPartsInSnapshots() {
-	for _, k := range r.active {
+	for _, k := range r.checkpoints.Active() {
 		for _, part := range k.Op.Unfinished {
-			onlyLink := r.local.Graph.Get(part.Hash) == nil && r.setOf(k).Has(part)
-			if onlyLink && r.applier()(part) && !r.restApplies(part.Author, part.Hash.String()) {
+			onlyLink := r.local.Graph.Get(part.Hash) == nil && r.checkpoints.SetOf(k).Has(part)
+			if onlyLink && r.checkpoints.Applier()(part) && !r.restApplies(part.Author, part.Hash.String()) {
 				r.reportCut(part)
 			}
 		}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -13,7 +14,7 @@ func (r *Replica) WriteCheckpointOverParts() error {
 // WriteCheckpointBlaming signs a checkpoint that puts all its purges down to one edit.
 func (r *Replica) WriteCheckpointBlaming(edit format.Ref) error {
 	return r.writeAltered(func(op *format.Op) {
-		told := (&checkpoint{Act: &trust.Act{Revision: &format.Revision{Header: format.Header{Op: op}}}}).toldPurges()
+		told := (&checkpoint.Checkpoint{Act: &trust.Act{Revision: &format.Revision{Header: format.Header{Op: op}}}}).ToldPurges()
 		for i := range told {
 			told[i].Ref = edit
 		}
@@ -28,7 +29,7 @@ func (r *Replica) writeAltered(alter func(*format.Op)) error {
 	}
 	h, chunks := r.draftCheckpoint(&scope{frontier: r.local.Graph.Frontier(), replaying: replaying{state: state}})
 	for id, data := range chunks {
-		r.storeChunk(id, data)
+		r.checkpoints.StoreChunk(id, data)
 	}
 	alter(h.Op)
 	r.state.Purge = 0

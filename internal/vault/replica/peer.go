@@ -30,7 +30,7 @@ func (r *Replica) listPeers() {
 			}
 		}
 		if p.Member = m; p.Incomplete && r.trust.Complete(p.Stated) {
-			p.Frontier, p.Compared, p.Incomplete = r.legibleTips(p.Stated), peers.Compared{}, false
+			p.Frontier, p.Compared, p.Incomplete = r.checkpoints.LegibleTips(p.Stated), peers.Compared{}, false
 		}
 		all = append(all, p)
 	}
@@ -53,7 +53,7 @@ func (r *Replica) newPeer(id format.DeviceID) *Peer {
 	}
 	r.peers.ExpandStored(p.Kept)
 	if s, err := format.ParseStatement(r.self.Vault, p.Statement); err == nil {
-		p.Stated, p.Frontier, p.Incomplete = s, r.legibleTips(s), len(s.Retired) > 0
+		p.Stated, p.Frontier, p.Incomplete = s, r.checkpoints.LegibleTips(s), len(s.Retired) > 0
 	}
 	return p
 }

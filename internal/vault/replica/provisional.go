@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -19,25 +17,6 @@ import (
 // sourceSilence is how long a peer that has more may be silent, before agreeing with another peer matters more.
 const sourceSilence = 10 * time.Second
 
-var provisionalKey = []byte("provisional")
-
-func (r *Replica) setProvisional(tips []format.Ref) {
-	r.provisional = tips
-	r.tx.Put(kv.Meta, provisionalKey, format.Encode(tips))
-}
-
-func (r *Replica) loadProvisional() error {
-	data, err := r.tx.Stored().Get(kv.Meta, provisionalKey)
-	if data == nil {
-		return err
-	}
-	unknown := func(t format.Ref) bool { return r.trust.Roster().Get(t.Author) == nil }
-	if format.DecodeStored(data, &r.provisional) != nil || slices.ContainsFunc(r.provisional, unknown) {
-		return kv.ErrDamaged
-	}
-	return nil
-}
-
 // beginProvisional notes the tips of the devices that have been removed since an earlier roster.
 func (r *Replica) beginProvisional(before *membership.Roster) {
 	for _, m := range r.trust.Roster().Members {
@@ -45,7 +24,7 @@ func (r *Replica) beginProvisional(before *membership.Roster) {
 			continue
 		}
 		if slices.ContainsFunc(r.local.Graph.Tips(m.ID), r.trust.AwaitsCut) {
-			r.setProvisional(append(r.provisional, r.local.Graph.Tips(m.ID)...))
+			r.checkpoints.SetProvisional(append(r.checkpoints.Provisional(), r.local.Graph.Tips(m.ID)...))
 		}
 	}
 }
@@ -62,22 +41,19 @@ func (r *Replica) isDecided(provisional format.Ref) bool {
 	return len(sources) == 0 || silent && r.peers.Any(level)
 }
 
-func (r *Replica) provisionalEnds() bool { return slices.ContainsFunc(r.provisional, r.isDecided) }
+func (r *Replica) provisionalEnds() bool {
+	return slices.ContainsFunc(r.checkpoints.Provisional(), r.isDecided)
+}
 
 func (r *Replica) endProvisional() {
 	if !r.provisionalEnds() {
 		return
 	}
-	r.setProvisional(slices.DeleteFunc(r.provisional, r.isDecided))
+	r.checkpoints.SetProvisional(slices.DeleteFunc(r.checkpoints.Provisional(), r.isDecided))
 	r.dropRecords()
 	r.tx.Mark(txn.Records | txn.Checkpoints)
 	r.advanced()
 }
 
 // Provisional returns the tips up to which removed devices' edits are shown, although no cut or keep covers them yet.
-func (r *Replica) Provisional() []format.Ref { return r.provisional }
-
-// appliesUpTo returns the tips up to which an unpaired device's edits apply here.
-func (r *Replica) appliesUpTo(m *membership.Member) []format.Ref {
-	return slices.Concat(r.kept(m), history.Of(r.provisional, m.ID))
-}
+func (r *Replica) Provisional() []format.Ref { return r.checkpoints.Provisional() }

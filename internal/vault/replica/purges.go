@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
@@ -26,32 +27,28 @@ func (r *Replica) adoptPurges() {
 
 // lookUnderStalled merges the records if a checkpoint has stopped coming, since only they tell whether it was for a purge.
 func (r *Replica) lookUnderStalled() {
-	stalled := func(k *checkpoint) bool {
-		return !slices.Contains(r.usable, k) && !r.isComing(k) && !r.supersededBy(r.active, k)
+	stalled := func(k *checkpoint.Checkpoint) bool {
+		return !slices.Contains(r.checkpoints.Usable(), k) && !r.isComing(k) && !r.checkpoints.SupersededBy(r.checkpoints.Active(), k)
 	}
-	if !r.merged() && slices.ContainsFunc(r.unshed(), stalled) {
+	if !r.merged() && slices.ContainsFunc(r.checkpoints.Unshed(), stalled) {
 		_, _ = r.Records()
 	}
 }
 
 // isComing reports whether the rest of a checkpoint is still expected.
-func (r *Replica) isComing(k *checkpoint) bool {
+func (r *Replica) isComing(k *checkpoint.Checkpoint) bool {
 	return r.local.Since(k.Stored).Abs() <= peers.PurgePatience || r.peers.Speaks(r.peers.Get(k.Author)) || slices.Contains(r.aside.checkpoints, k)
 }
 
 // AwaitsPurgeCheckpoint reports whether this device will write a checkpoint unless another does within PurgePatience.
 func (r *Replica) AwaitsPurgeCheckpoint() bool {
-	return r.merged() && (len(r.active) > 1 && r.records.Crossed() || slices.ContainsFunc(r.records.Purges(), r.lacksCheckpoint))
+	return r.merged() && (len(r.checkpoints.Active()) > 1 && r.records.Crossed() || slices.ContainsFunc(r.records.Purges(), r.lacksCheckpoint))
 }
 
 // lacksCheckpoint reports whether another device's purge is under none that is usable, and could be.
 func (r *Replica) lacksCheckpoint(purge records.Origin) bool {
 	n := r.local.Graph.Get(purge.Rev)
-	return n != nil && !n.Local && !r.isHidden(n) && !slices.ContainsFunc(r.usable, func(k *checkpoint) bool { return k.mayCover(n) })
-}
-
-func (k *checkpoint) mayCover(n *history.Node) bool {
-	return history.TopOf(k.Parents, n.Author) >= n.Seq
+	return n != nil && !n.Local && !r.isHidden(n) && !slices.ContainsFunc(r.checkpoints.Usable(), func(k *checkpoint.Checkpoint) bool { return k.MayCover(n) })
 }
 
 // isOrphan reports whether a purge's checkpoint is no longer expected. A device that has one to give is waited
@@ -61,9 +58,9 @@ func (r *Replica) isOrphan(purge records.Origin) bool {
 		return false
 	}
 	n := r.local.Graph.Get(purge.Rev)
-	coming := func(k *checkpoint) bool { return k.mayCover(n) && r.isComing(k) }
+	coming := func(k *checkpoint.Checkpoint) bool { return k.MayCover(n) && r.isComing(k) }
 	author := r.peers.Get(n.Author)
-	if slices.ContainsFunc(r.checkpoints, coming) || r.peers.Speaks(author) && r.MustFetchFrom(author) {
+	if slices.ContainsFunc(r.checkpoints.All(), coming) || r.peers.Speaks(author) && r.MustFetchFrom(author) {
 		return false
 	}
 	return r.local.Since(n.Stored).Abs() > peers.PurgePatience || author != nil && author.HasGap()
@@ -72,11 +69,11 @@ func (r *Replica) isOrphan(purge records.Origin) bool {
 // mustJoin reports whether a purge may have crossed another checkpoint, whose snapshot then keeps the purged record
 // on every disk until one supersedes both. One of their authors sees to that, and others only if it fails to.
 func (r *Replica) mustJoin() bool {
-	if len(r.active) < 2 || r.merged() && !r.records.Crossed() {
+	if len(r.checkpoints.Active()) < 2 || r.merged() && !r.records.Crossed() {
 		return false
 	}
-	first := slices.MinFunc(r.active, func(a, b *checkpoint) int { return a.Hash.Compare(b.Hash) })
-	return first.Author == r.local.ID || r.local.Since(r.active[len(r.active)-1].Stored) > peers.PurgePatience
+	first := slices.MinFunc(r.checkpoints.Active(), func(a, b *checkpoint.Checkpoint) int { return a.Hash.Compare(b.Hash) })
+	return first.Author == r.local.ID || r.local.Since(r.checkpoints.Active()[len(r.checkpoints.Active())-1].Stored) > peers.PurgePatience
 }
 
 // purgesKey holds a PurgeNote for each purge in the attic.
@@ -94,9 +91,9 @@ func (r *Replica) readPurges() (read []format.Hash) {
 }
 
 // noteRead follows the writing of a checkpoint.
-func (r *Replica) noteRead(k *checkpoint) {
-	read := slices.DeleteFunc(r.readPurges(), func(h format.Hash) bool { return r.checkpoint(h) == nil })
-	for _, n := range r.storedPurges(r.setOf(k), nil) {
+func (r *Replica) noteRead(k *checkpoint.Checkpoint) {
+	read := slices.DeleteFunc(r.readPurges(), func(h format.Hash) bool { return r.checkpoints.Get(h) == nil })
+	for _, n := range r.storedPurges(r.checkpoints.SetOf(k), nil) {
 		read = append(read, n.Rev)
 	}
 	r.tx.Put(kv.Meta, readKey, format.Encode(append(read, k.Hash)))
@@ -119,7 +116,7 @@ func (r *Replica) Purges() ([]PurgeNote, error) {
 		return nil, ErrLocked
 	}
 	r.review()
-	all := append(r.erasedPurges(), r.storedPurges(r.local.Graph.Under(r.local.Graph.Frontier()), r.usable)...)
+	all := append(r.erasedPurges(), r.storedPurges(r.local.Graph.Under(r.local.Graph.Frontier()), r.checkpoints.Usable())...)
 	slices.SortFunc(all, func(a, b PurgeNote) int { return cmp.Or(cmp.Compare(b.Time, a.Time), a.Rev.Compare(b.Rev)) })
 	// One that came with the folder may be in this store's history too.
 	return slices.CompactFunc(all, func(a, b PurgeNote) bool { return a.Rev == b.Rev }), r.tx.Err()
@@ -160,8 +157,8 @@ func (r *Replica) forgetPurgesOf(age int64) {
 }
 
 // storedPurges returns the purges in a set, and those of some checkpoints that may stand for one which cannot be read.
-func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint) (notes []PurgeNote) {
-	final, applies, read := r.finality(), r.applier(), r.readPurges()
+func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint.Checkpoint) (notes []PurgeNote) {
+	final, applies, read := r.finality(), r.checkpoints.Applier(), r.readPurges()
 	isPurge := func(n *history.Node) bool {
 		if r.author == nil {
 			return slices.Contains(read, n.Hash)
@@ -180,10 +177,10 @@ func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint) (note
 	}
 	for _, k := range checkpoints {
 		// A newcomer's first checkpoint has taken nothing from it.
-		crossed := k.Base && r.hadValuesBefore(k)
+		crossed := k.Base && r.checkpoints.HadValuesBefore(k)
 		if !k.Erased && (r.author == nil && !slices.Contains(read, k.Hash) || crossed) && !history.HasAll(final.set, k.Parents) {
 			notes = append(notes, PurgeNote{Author: k.Author, Rev: k.Hash, Time: k.Time, Unsure: true, Age: r.state.Age})
-			for _, t := range r.otherEditorsUnder(k) {
+			for _, t := range r.checkpoints.OtherEditorsUnder(k) {
 				notes = append(notes, PurgeNote{Author: t.Author, Rev: t.Hash, Time: k.Time, Unsure: true, Age: r.state.Age})
 			}
 		}
@@ -191,24 +188,9 @@ func (r *Replica) storedPurges(set history.Set, checkpoints []*checkpoint) (note
 	return notes
 }
 
-// otherEditorsUnder returns a tip of each other device that has an edit which a checkpoint is the first to stand for.
-// Any of them may have purged, and have left the checkpoint to its author.
-func (r *Replica) otherEditorsUnder(k *checkpoint) []format.Ref {
-	before := parentsOf(r.checkpointsThat(func(earlier *checkpoint) bool { return earlier.Spine != nil && r.supersedes(k, earlier) }))
-	tips := slices.DeleteFunc(slices.Clone(k.Parents), func(t format.Ref) bool {
-		return t.Author == k.Author || t.Author == r.local.ID || !r.local.Graph.EditBetween(t.Author, before, k.Parents)
-	})
-	return slices.CompactFunc(tips, func(a, b format.Ref) bool { return a.Author == b.Author })
-}
-
-func (r *Replica) hadValuesBefore(k *checkpoint) bool {
-	return slices.ContainsFunc(r.checkpoints, func(earlier *checkpoint) bool { return earlier.Pos < k.Pos }) ||
-		slices.ContainsFunc(r.local.Graph.Log(), func(n *history.Node) bool { return n.Pos < k.Pos && n.Kind.HasValues() })
-}
-
 // notePurges remembers the purges that are about to be erased to a checkpoint.
-func (r *Replica) notePurges(k *checkpoint, superseded []*checkpoint) {
-	if notes := r.storedPurges(r.setOf(k), append(slices.Clip(superseded), k)); notes != nil {
+func (r *Replica) notePurges(k *checkpoint.Checkpoint, superseded []*checkpoint.Checkpoint) {
+	if notes := r.storedPurges(r.checkpoints.SetOf(k), append(slices.Clip(superseded), k)); notes != nil {
 		r.tx.Put(kv.Meta, purgesKey, format.Encode(append(r.erasedPurges(), notes...)))
 	}
 }

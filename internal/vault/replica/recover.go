@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/trust"
@@ -98,12 +99,12 @@ func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, pla
 // is taking back, whatever a thief has cut.
 func (r *Replica) nowShown() func(format.Ref) bool {
 	r.review()
-	shown, applies := map[format.Ref]bool{}, r.applier()
+	shown, applies := map[format.Ref]bool{}, r.checkpoints.Applier()
 	for _, n := range r.local.Graph.Log() {
 		shown[n.Ref] = n.Kind.HasValues() && applies(n.Ref)
 	}
-	for _, k := range r.checkpoints {
-		shown[k.Ref()] = k.Spine != nil && k.Verdict != refuted && r.checkpointApplies(k, applies)
+	for _, k := range r.checkpoints.All() {
+		shown[k.Ref()] = k.Spine != nil && k.Verdict != checkpoint.Refuted && r.checkpointApplies(k, applies)
 	}
 	oldShown := r.oldShown()
 	return func(ref format.Ref) bool { return shown[ref] || oldShown(ref) }

@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
@@ -49,14 +50,14 @@ type inputs struct {
 }
 
 // inputs reads some checkpoints, and the edits among nodes.
-func (in reading) inputs(checkpoints []*checkpoint, nodes []*history.Node) (out inputs, err error) {
+func (in reading) inputs(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node) (out inputs, err error) {
 	r := in.r
 	for _, k := range checkpoints {
 		parts, err := in.snapshot(k)
 		if err != nil {
 			return inputs{}, err
 		}
-		saw := in.asking(func() func(format.Ref) bool { return r.setOf(k).Has })
+		saw := in.asking(func() func(format.Ref) bool { return r.checkpoints.SetOf(k).Has })
 		base := records.Base{Parts: parts, Saw: saw, Lifted: in.asking(in.applier)}
 		if !in.mayFail || len(checkpoints) > 1 {
 			base.Snapshot, base.Parts = bytes.Join(parts, nil), nil
@@ -138,11 +139,11 @@ func (in reading) bodies(edits []*history.Node) (bodies []*content, err error) {
 	return bodies, cmp.Or(err, in.unseal(kv.Bodies, bodies))
 }
 
-func (in reading) snapshot(k *checkpoint) ([][]byte, error) {
+func (in reading) snapshot(k *checkpoint.Checkpoint) ([][]byte, error) {
 	var chunks []*content
 	err := in.do(func() {
 		context := snapshot.Context(in.r.self.Vault)
-		for _, h := range k.pieces() {
+		for _, h := range k.Pieces() {
 			chunks = append(chunks, &content{key: h[:], context: context, size: in.r.chunks.Size(h)})
 		}
 	})
@@ -198,7 +199,7 @@ func (in reading) unseal(t kv.Table, all []*content) error {
 }
 
 // merged is inputs, and their merge. It is only for a vault that version 2 made.
-func (in reading) merged(checkpoints []*checkpoint, nodes []*history.Node) (replaying, error) {
+func (in reading) merged(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node) (replaying, error) {
 	from, err := in.inputs(checkpoints, nodes)
 	if err != nil {
 		return replaying{}, err

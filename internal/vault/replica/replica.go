@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
@@ -100,7 +101,6 @@ type Replica struct {
 	changes      uint64 // counts changes to what is held
 	trust        *trust.Acts
 	unenacted    []*format.Revision
-	provisional  []format.Ref // see provisional.go
 	carriedEdits []carriedEdit
 	grants       keys.Grants
 	onPaper      map[format.KeyID]bool // the answer of paperKeys
@@ -111,26 +111,23 @@ type Replica struct {
 	room         *int64 // what this transaction has left for attachments; nil until measured
 	wasInformed  bool   // at the last Upkeep
 
-	checkpoints    []*checkpoint // in order of arrival
-	usable, active []*checkpoint // the records start from the active ones
-	holes          holes
-	owesGivenUp    bool              // it has edits that the active checkpoints lack, as of the last search
-	owesOldValues  bool              // it has old values that they lack, likewise
-	confirmed      *agreement.Ledger // nil until ledger has read it
-	editions       *editions
-	editionsOf     *membership.Roster // the roster that they were last checked against
-	attic          []atticEntry
-	oldLine        []byte // the value of oldFinalKey
-	savedAge       int64
+	checkpoints   *checkpoint.Set
+	owesGivenUp   bool              // it has edits that the active checkpoints lack, as of the last search
+	owesOldValues bool              // it has old values that they lack, likewise
+	confirmed     *agreement.Ledger // nil until ledger has read it
+	editions      *editions
+	editionsOf    *membership.Roster // the roster that they were last checked against
+	attic         []atticEntry
+	oldLine       []byte // the value of oldFinalKey
+	savedAge      int64
 
-	old      oldHistory
-	seals    *seals.Reader
-	traced   *traced
-	readMore map[[2]format.Hash]bool
+	old    oldHistory
+	seals  *seals.Reader
+	traced *traced
 
 	chunks          *chunks.Set
 	awaitedEditions []format.Hash // the missing chunks that are server lists
-	revived         []format.Hash // the answer of revivedAttachments
+	revived         []format.Hash // the answer of RevivedAttachments
 	lastOutlook     outlook       // at the last Upkeep
 
 	aside aside
@@ -162,7 +159,7 @@ func New(cfg Config) *Replica {
 		cfg.CheckpointEvery = checkpointEvery
 	}
 	if cfg.MaxListed == 0 {
-		cfg.MaxListed = maxIndexChunks * perIndexChunk
+		cfg.MaxListed = checkpoint.MaxIndexChunks * checkpoint.PerIndexChunk
 	}
 	if cfg.SpineSpan == 0 {
 		cfg.SpineSpan = history.Span
@@ -173,6 +170,7 @@ func New(cfg Config) *Replica {
 	r.trust = trust.NewActs(store, r.findings)
 	r.seals = seals.NewReader(store, r.trust)
 	r.peers = peers.NewList(store, r.trust, r.seals)
+	r.checkpoints = checkpoint.NewSet(store, r.findings, r.trust, r.seals, r.peers, cfg.SpineSpan)
 	r.state.makeMaps()
 	r.tx.Mark(txn.Statement | txn.Upkeep)
 	r.aside.hurried = true // One that is only read, such as a backup's, has no driver.

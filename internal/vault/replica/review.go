@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/txn"
@@ -17,16 +18,16 @@ func (r *Replica) review() {
 	if !r.tx.Has(txn.Checkpoints) {
 		return
 	}
-	active, holes := r.active, r.holes.digest
+	active, holes := r.checkpoints.Active(), r.checkpoints.Holes().Digest
 	for r.tx.Has(txn.Checkpoints) {
 		r.tx.Clear(txn.Checkpoints)
 		r.remakeSpines()
-		for _, k := range slices.Clone(r.checkpoints) {
+		for _, k := range slices.Clone(r.checkpoints.All()) {
 			r.connect(k)
 		}
 	}
 	r.chooseCheckpoints()
-	if !slices.Equal(active, r.active) || !slices.Equal(holes, r.holes.digest) {
+	if !slices.Equal(active, r.checkpoints.Active()) || !slices.Equal(holes, r.checkpoints.Holes().Digest) {
 		r.dropRecords()
 		r.tx.Mark(txn.Records | txn.Upkeep)
 		r.advanced()
@@ -35,95 +36,91 @@ func (r *Replica) review() {
 
 // chooseCheckpoints works out which checkpoints are usable, what none of them covers, and what to fetch.
 func (r *Replica) chooseCheckpoints() {
-	used := r.usable
-	r.usable, r.aside.checkpoints = nil, nil
+	used := r.checkpoints.Usable()
+	r.aside.checkpoints = nil
 	r.local.Graph.TakeNeeded()
-	applies := r.applier()
-	for _, k := range r.checkpoints {
+	applies := r.checkpoints.Applier()
+	r.checkpoints.Choose(func(k *checkpoint.Checkpoint) bool {
 		r.readIndex(k)
 		if !r.mayUse(k, applies) || r.doesWithout(k) {
-			continue
+			return false
 		}
 		if inUse := k.Base || slices.Contains(used, k); r.putsOff(k, inUse) {
 			// One in use stays so, as it would on a locked device.
 			if r.aside.checkpoints = append(r.aside.checkpoints, k); !inUse {
-				continue
+				return false
 			}
-		} else if r.author != nil && k.Verdict == unchecked && !k.tried && !r.recordsHaveRot() && !r.spineHasRot() {
+		} else if r.author != nil && k.Verdict == checkpoint.Unchecked && !k.Tried && !r.recordsHaveRot() && !r.checkpoints.SpineHasRot() {
 			r.local.SpareNeeded()
 			r.check(k)
 			r.local.Graph.TakeNeeded() // No start repeats that.
 		}
-		if k.Verdict != refuted {
-			r.usable = append(r.usable, k)
-		}
-	}
-	r.active = r.latest(r.usable)
-	r.findHoles()
+		return k.Verdict != checkpoint.Refuted
+	})
 	r.takeStock()
 	r.local.SpareNeeded()
 }
 
 // mayUse reports whether a checkpoint is usable, unless a check or rot shows otherwise.
-func (r *Replica) mayUse(k *checkpoint, applies func(format.Ref) bool) bool {
-	if k.Shed || k.Spine == nil || !r.chunks.HasAll(k.snapshotChunks()) || !r.hasKeys(k.contentKeys()) {
+func (r *Replica) mayUse(k *checkpoint.Checkpoint, applies func(format.Ref) bool) bool {
+	if k.Shed || k.Spine == nil || !r.chunks.HasAll(k.SnapshotChunks()) || !r.hasKeys(k.ContentKeys()) {
 		return false
 	}
-	return k.Verdict != refuted && (k.exempt() || r.checkpointApplies(k, applies))
+	return k.Verdict != checkpoint.Refuted && (k.Exempt() || r.checkpointApplies(k, applies))
 }
 
 // checkpointApplies reports whether a checkpoint would apply if it were an edit, and all that it took as applied does.
-func (r *Replica) checkpointApplies(k *checkpoint, applies func(format.Ref) bool) bool {
+func (r *Replica) checkpointApplies(k *checkpoint.Checkpoint, applies func(format.Ref) bool) bool {
 	if !applies(k.Ref()) || !r.oldStillApplies(k) {
 		return false
 	}
 	return !slices.ContainsFunc(r.trust.LastRoster().Members, func(m *membership.Member) bool {
-		return !m.Paired() && m.ID != r.local.ID && r.local.Graph.ContentBetween(m.ID, r.appliesUpTo(m), k.applied(m.ID))
+		return !m.Paired() && m.ID != r.local.ID && r.local.Graph.ContentBetween(m.ID, r.checkpoints.AppliesUpTo(m), k.Applied(m.ID))
 	})
 }
 
 // connect proves a checkpoint's spine and attaches it to the history, once that is possible.
-func (r *Replica) connect(k *checkpoint) {
+func (r *Replica) connect(k *checkpoint.Checkpoint) {
 	switch {
-	case k.Spine != nil, r.spineHasRot():
-	case k.Verdict != refuted && r.local.Graph.HoldsAll(k.Parents):
+	case k.Spine != nil, r.checkpoints.SpineHasRot():
+	case k.Verdict != checkpoint.Refuted && r.local.Graph.HoldsAll(k.Parents):
 		r.proveFromHistory(k)
 	case !r.local.Graph.Holds(k.Ref()) && !r.offered(k.Hash):
-		r.dropCheckpoint(k)
+		r.checkpoints.Drop(k)
 		r.dropChunks()
-	case k.Verdict != refuted && r.chunks.HasAll(k.essentialChunks()) && r.hasRoomForBase():
+	case k.Verdict != checkpoint.Refuted && r.chunks.HasAll(k.EssentialChunks()) && r.checkpoints.HasRoomForBase():
 		r.crossGap(k)
 	}
 }
 
 // proveFromHistory makes the spine of a checkpoint whose set is held, so its chunks need not be fetched.
-func (r *Replica) proveFromHistory(k *checkpoint) {
+func (r *Replica) proveFromHistory(k *checkpoint.Checkpoint) {
 	if !r.local.Graph.Holds(k.Ref()) && r.attach(k.Revision, false) != nil {
 		return
 	}
 	made := map[format.Hash][]byte{}
 	spine := r.local.Graph.Spine(k.Parents, r.cfg.SpineSpan, func(b history.Block, data []byte) { made[b.Chunk] = data })
-	if !slices.Equal(spine.Chunks(), k.spineChunks()) || len(r.local.Graph.Ends(k.Parents)) < len(k.Parents) || !r.parentsSigned(k, r.local.Graph) {
+	if !slices.Equal(spine.Chunks(), k.SpineChunks()) || len(r.local.Graph.Ends(k.Parents)) < len(k.Parents) || !r.checkpoints.ParentsSigned(k, r.local.Graph) {
 		r.refute(k, true)
 		return
 	}
-	for _, h := range k.spineChunks() {
+	for _, h := range k.SpineChunks() {
 		if !r.chunks.Has(h) && !k.Shed {
-			r.storeChunk(h, made[h])
+			r.checkpoints.StoreChunk(h, made[h])
 		}
 	}
 	k.Spine = spine
-	r.saveCheckpoint(k)
+	r.checkpoints.Save(k)
 }
 
 // crossGap takes in a checkpoint whose set this device lacks some of, because a peer has erased that. The set
 // is proved, but the snapshot is its author's word. Nothing that is stored here is erased for it yet.
-func (r *Replica) crossGap(k *checkpoint) {
+func (r *Replica) crossGap(k *checkpoint.Checkpoint) {
 	if slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return r.trust.Roster().Get(t.Author) == nil }) {
 		return // An admission has yet to arrive.
 	}
-	spine, links, err := history.ReadSpine(k.Parents, r.cfg.SpineSpan, k.spineChunks(), r.local.ReadChunk)
-	if err != nil || !r.parentsSigned(k, links) {
+	spine, links, err := history.ReadSpine(k.Parents, r.cfg.SpineSpan, k.SpineChunks(), r.local.ReadChunk)
+	if err != nil || !r.checkpoints.ParentsSigned(k, links) {
 		r.refute(k, true)
 		return
 	}
@@ -136,7 +133,7 @@ func (r *Replica) crossGap(k *checkpoint) {
 	}
 	k.Spine, k.Base = spine, true
 	r.tx.Mark(txn.Checkpoints)
-	r.saveCheckpoint(k)
+	r.checkpoints.Save(k)
 	r.rebuildGraph(r.local.Graph.Log())
 	for _, author := range r.local.Graph.Authors() {
 		if r.local.Graph.Repeats(author) > repeats[author] {
@@ -153,7 +150,7 @@ func (r *Replica) crossGap(k *checkpoint) {
 
 // tipsFit reports whether a statement would still have room for each author's tips with a checkpoint's parents among them.
 // links must hold the parents.
-func (r *Replica) tipsFit(k *checkpoint, links *history.Graph) bool {
+func (r *Replica) tipsFit(k *checkpoint.Checkpoint, links *history.Graph) bool {
 	return !slices.ContainsFunc(links.Authors(), func(author format.DeviceID) bool {
 		theirs := history.Of(k.Parents, author)
 		passed := func(t format.Ref) bool { return links.Holds(t) && !slices.Contains(theirs, t) }
@@ -162,36 +159,9 @@ func (r *Replica) tipsFit(k *checkpoint, links *history.Graph) bool {
 	})
 }
 
-// parentsSigned reports whether a checkpoint carries its parents' own signatures. links must hold the parents.
-func (r *Replica) parentsSigned(k *checkpoint, links *history.Graph) bool {
-	for i, t := range k.Parents {
-		if known, ok := r.signatureOf(t); ok && known == k.Op.Signatures[i] {
-			continue
-		}
-		link, _ := links.Link(t)
-		if !r.trust.Roster().Get(t.Author).KeyFor(link.Imprint.Kind()).Signed(t.Hash, k.Op.Signatures[i]) {
-			return false
-		}
-	}
-	return true
-}
-
-// signatureOf finds the checked signature of a revision. There is one for every tip.
-func (r *Replica) signatureOf(ref format.Ref) (format.Signature, bool) {
-	if n := r.local.Graph.Get(ref.Hash); n != nil {
-		return r.local.Header(n).Sig, true
-	}
-	for _, k := range r.checkpoints {
-		if i, ok := slices.BinarySearchFunc(k.Parents, ref, format.Ref.Compare); ok && k.Spine != nil {
-			return k.Op.Signatures[i], true
-		}
-	}
-	return format.Signature{}, false
-}
-
 // AwaitsSnapshotOf reports whether a peer's revisions are of no use until a snapshot has arrived.
 func (r *Replica) AwaitsSnapshotOf(p *Peer) bool {
-	return slices.ContainsFunc(r.basesOf(p), func(k *checkpoint) bool {
-		return k.Spine == nil && k.Verdict != refuted && !r.chunks.HasAll(k.essentialChunks())
+	return slices.ContainsFunc(r.checkpoints.BasesOf(p), func(k *checkpoint.Checkpoint) bool {
+		return k.Spine == nil && k.Verdict != checkpoint.Refuted && !r.chunks.HasAll(k.EssentialChunks())
 	})
 }

@@ -146,7 +146,7 @@ func (r *Replica) signRoll(w writer, call membership.Call) error {
 
 // exitTips returns how far a roll lets the edits of a removed device apply: within its bounds, and under the bases in use here.
 func (r *Replica) exitTips(m *membership.Member) []format.Ref {
-	tips := r.kept(m)
+	tips := r.checkpoints.Kept(m)
 	if r.seals.AdmittedOld(m.ID) {
 		tips = slices.Concat(tips, r.oldKept(m))
 	}
@@ -157,8 +157,8 @@ func (r *Replica) exitTips(m *membership.Member) []format.Ref {
 		}
 	}
 	// A device that is out has judged its bases without the removals that came since.
-	for _, k := range r.usableBases() {
-		if under := k.standsFor(m.ID); r.trust.Self().Paired() && r.local.Graph.ContentBetween(m.ID, tips, under) {
+	for _, k := range r.checkpoints.UsableBases() {
+		if under := k.StandsFor(m.ID); r.trust.Self().Paired() && r.local.Graph.ContentBetween(m.ID, tips, under) {
 			tips = slices.Concat(tips, under)
 		}
 	}
@@ -235,12 +235,4 @@ func (r *Replica) heedStoredRolls() {
 	} else if !r.findings.Any(func(f *findings.Finding) bool { return f.Kind == findings.Unpaired && !f.Resolved }) {
 		r.findings.Report(r.trust.UnpairedFinding())
 	}
-}
-
-// standsFor returns the tips of a device's that must apply for a checkpoint to.
-func (k *checkpoint) standsFor(id format.DeviceID) []format.Ref {
-	if k.Author == id {
-		return append(slices.Clip(k.applied(id)), k.Ref())
-	}
-	return k.applied(id)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 )
 
 // Attachments take only the room that the disk offers them. Snapshots need none of it, since
@@ -24,8 +25,8 @@ func (r *Replica) roomLeft() int64 {
 func (r *Replica) chunksThatFit() int64 { return r.roomLeft() / format.MaxChunk }
 
 func (r *Replica) inSnapshot(h format.Hash) bool {
-	return slices.Contains(r.holes.wanted, h) || slices.Contains(r.awaitedEditions, h) || r.seals.UrgentInSeal(h) ||
-		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return slices.Contains(k.essentialChunks(), h) })
+	return slices.Contains(r.checkpoints.Holes().Wanted, h) || slices.Contains(r.awaitedEditions, h) || r.seals.UrgentInSeal(h) ||
+		slices.ContainsFunc(r.checkpoints.All(), func(k *checkpoint.Checkpoint) bool { return slices.Contains(k.EssentialChunks(), h) })
 }
 
 // missingInSnapshots is inSnapshot for all missing chunks at once.
@@ -36,10 +37,10 @@ func (r *Replica) missingInSnapshots() []format.Hash {
 			urgent[h] = true
 		}
 	}
-	add(r.holes.wanted)
+	add(r.checkpoints.Holes().Wanted)
 	add(r.awaitedEditions)
-	for _, k := range r.checkpoints {
-		add(k.essentialChunks())
+	for _, k := range r.checkpoints.All() {
+		add(k.EssentialChunks())
 	}
 	return slices.DeleteFunc(slices.Clone(r.chunks.Missing()), func(h format.Hash) bool { return !urgent[h] && !r.seals.UrgentInSeal(h) })
 }

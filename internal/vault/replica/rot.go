@@ -6,9 +6,9 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -48,7 +48,7 @@ func (r *Replica) FindRot() error {
 // checkChunks notes which of some stored chunks have rotted, and fails if any chunk is known to have.
 func (r *Replica) checkChunks(among []format.Hash) error {
 	known := len(r.chunks.Rotted())
-	err := r.noteRotted(among)
+	err := r.checkpoints.NoteRotted(among)
 	if len(r.chunks.Rotted()) > known {
 		r.chunks.SaveRotted()
 		r.takeStock()
@@ -61,66 +61,39 @@ func (r *Replica) checkChunks(among []format.Hash) error {
 	return err
 }
 
-func (r *Replica) noteRotted(among []format.Hash) error {
-	for _, h := range among {
-		if _, err := r.chunks.Read(h); !errors.Is(err, chunks.ErrRotted) {
-			if err != nil {
-				return err
-			}
-			continue
-		}
-		if r.chunks.MarkRotted(h); r.isEssential(h) {
-			r.chunks.MarkInRecords(h)
-			r.tx.Mark(txn.Checkpoints)
-			r.rereadFrontiers()
-		}
-	}
-	return nil
-}
-
-// isEssential reports whether the records are made from a chunk.
-func (r *Replica) isEssential(h format.Hash) bool {
-	inSeal := func(n *history.Node) bool { return slices.Contains(r.seals.ChunksOf(n).Essential, h) }
-	return slices.ContainsFunc(seals.Among(r.local.Graph.Log()), inSeal) ||
-		slices.ContainsFunc(r.checkpoints, func(k *checkpoint) bool { return slices.Contains(k.essentialChunks(), h) })
-}
-
-// rotOf reports whether some part of one of some checkpoints is known to have rotted.
-func (r *Replica) rotOf(checkpoints []*checkpoint, part func(*checkpoint) []format.Hash) bool {
-	return r.chunks.HasRot() && slices.ContainsFunc(checkpoints, func(k *checkpoint) bool { return r.chunks.AnyRotted(part(k)) })
-}
-
 // startsFromRot reports whether the records that start from some checkpoints need a rotted chunk, of theirs or of a seal's.
-func (r *Replica) startsFromRot(checkpoints []*checkpoint) bool {
+func (r *Replica) startsFromRot(checkpoints []*checkpoint.Checkpoint) bool {
 	inSeal := func(n *history.Node) bool { return r.chunks.AnyRotted(r.seals.ChunksOf(n).Essential) }
 	return r.chunks.HasRot() &&
-		(r.rotOf(checkpoints, (*checkpoint).snapshotChunks) || slices.ContainsFunc(seals.Among(r.outside(checkpoints)), inSeal))
+		(r.checkpoints.RotOf(checkpoints, (*checkpoint.Checkpoint).SnapshotChunks) || slices.ContainsFunc(seals.Among(r.outside(checkpoints)), inSeal))
 }
 
 // doesWithout reports whether a checkpoint's snapshot has rotted, and the records can be merged as before it came.
 // It is then unusable, like one that has not arrived. No peer may have a copy, so its author writes another.
-func (r *Replica) doesWithout(k *checkpoint) bool {
-	if k.Base || k.Op.Without != nil || k.MadeUp || !r.chunks.AnyRotted(k.snapshotChunks()) || len(seals.Among(r.chunks.Incomplete())) > 0 {
+func (r *Replica) doesWithout(k *checkpoint.Checkpoint) bool {
+	if k.Base || k.Op.Without != nil || k.MadeUp || !r.chunks.AnyRotted(k.SnapshotChunks()) || len(seals.Among(r.chunks.Incomplete())) > 0 {
 		return false
 	}
-	applies := r.applier()
-	needsIt := func(other *checkpoint) bool {
-		replaced := slices.Contains(k.Op.After, other.Hash) && other.Verdict != refuted
+	applies := r.checkpoints.Applier()
+	needsIt := func(other *checkpoint.Checkpoint) bool {
+		replaced := slices.Contains(k.Op.After, other.Hash) && other.Verdict != checkpoint.Refuted
 		return replaced || other.Base && !r.mayUse(other, applies)
 	}
-	return !slices.ContainsFunc(r.checkpoints, needsIt)
+	return !slices.ContainsFunc(r.checkpoints.All(), needsIt)
 }
 
 // recordsHaveRot reports whether any snapshot or seal that may be read has rotted, even one that has been superseded.
 func (r *Replica) recordsHaveRot() bool {
-	mayBeRead := func(k *checkpoint) bool { return r.chunks.AnyRotted(k.snapshotChunks()) && !r.doesWithout(k) }
-	return r.startsFromRot(nil) || slices.ContainsFunc(r.checkpoints, mayBeRead)
+	mayBeRead := func(k *checkpoint.Checkpoint) bool {
+		return r.chunks.AnyRotted(k.SnapshotChunks()) && !r.doesWithout(k)
+	}
+	return r.startsFromRot(nil) || slices.ContainsFunc(r.checkpoints.All(), mayBeRead)
 }
 
-func (r *Replica) spineHasRot() bool { return r.rotOf(r.checkpoints, (*checkpoint).spineChunks) }
-
 // RestsOnRot reports whether the records or the history need a rotted chunk. Upkeep and WriteCheckpoint must then wait.
-func (r *Replica) RestsOnRot() bool { return r.spineHasRot() || r.startsFromRot(r.active) }
+func (r *Replica) RestsOnRot() bool {
+	return r.checkpoints.SpineHasRot() || r.startsFromRot(r.checkpoints.Active())
+}
 
 // RottedInAttic lists the rotted chunks that only purged records need.
 func (r *Replica) RottedInAttic() []format.Hash {
@@ -133,21 +106,21 @@ func (r *Replica) RottedInAttic() []format.Hash {
 // remakeSpines packs the rotted blocks of spines anew from the links of others, or from the history. A peer that has
 // gone on to a later checkpoint has erased the block, but has all its links in a longer one.
 func (r *Replica) remakeSpines() {
-	if !r.spineHasRot() {
+	if !r.checkpoints.SpineHasRot() {
 		return
 	}
-	for _, k := range r.checkpoints {
+	for _, k := range r.checkpoints.All() {
 		for _, b := range k.Spine {
 			if r.chunks.IsRotted(b.Chunk) {
 				r.remakeBlock(b)
 			}
 		}
 	}
-	for _, k := range r.checkpoints {
-		if k.Spine != nil && r.chunks.AnyRotted(k.spineChunks()) && !r.rotOf(r.bases(), (*checkpoint).spineChunks) {
+	for _, k := range r.checkpoints.All() {
+		if k.Spine != nil && r.chunks.AnyRotted(k.SpineChunks()) && !r.checkpoints.RotOf(r.checkpoints.Bases(), (*checkpoint.Checkpoint).SpineChunks) {
 			r.local.Graph.Spine(k.Parents, r.cfg.SpineSpan, func(b history.Block, data []byte) {
 				if r.chunks.IsRotted(b.Chunk) {
-					r.storeChunk(b.Chunk, data)
+					r.checkpoints.StoreChunk(b.Chunk, data)
 					r.advanced()
 				}
 			})
@@ -157,40 +130,17 @@ func (r *Replica) remakeSpines() {
 
 func (r *Replica) remakeBlock(b history.Block) {
 	outside := func(l format.Link) bool { return l.Author != b.Author || l.Seq < b.First || l.Seq > b.Last }
-	for _, k := range r.checkpoints {
-		for _, h := range k.spineChunks() {
+	for _, k := range r.checkpoints.All() {
+		for _, h := range k.SpineChunks() {
 			links, _ := format.UnpackLinks(r.chunkIfSound(h))
 			if links = slices.DeleteFunc(links, outside); len(links) == 0 {
 				continue
 			}
 			if data := format.PackLinks(links); sha256.Sum256(data) == b.Chunk {
-				r.storeChunk(b.Chunk, data)
+				r.checkpoints.StoreChunk(b.Chunk, data)
 				r.advanced()
 				return
 			}
 		}
 	}
-}
-
-// readAtStart lists the chunks that a start may read. They are checked first, since rot that failed every start could never be noted.
-func (r *Replica) readAtStart() (chunks []format.Hash) {
-	tracesLineage := r.trust.BeganOld() && slices.ContainsFunc(r.trust.Roster().Members, func(m *membership.Member) bool { return !m.Paired() })
-	for _, k := range r.checkpoints {
-		chunks = slices.Concat(chunks, k.indexChunks(), k.summaryChunks())
-	}
-	if tracesLineage {
-		for _, n := range seals.Among(r.local.Graph.Log()) {
-			chunks = append(chunks, r.seals.ChunksOf(n).Pack...)
-		}
-	}
-	return chunks
-}
-
-func (r *Replica) loadRotted() error {
-	listed, err := r.chunks.SavedRotted()
-	if err != nil {
-		return err
-	}
-	listed = append(listed, r.readAtStart()...)
-	return r.noteRotted(slices.DeleteFunc(listed, func(h format.Hash) bool { return !r.chunks.Has(h) }))
 }

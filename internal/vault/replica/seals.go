@@ -2,15 +2,14 @@ package replica
 
 import (
 	"errors"
-	"iter"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -58,16 +57,9 @@ func (r *Replica) sealsChanged() {
 	r.retryChecks()
 }
 
-// sealsToCome returns the seals that the records lack for want of their chunks.
-func (r *Replica) sealsToCome() []*history.Node {
-	return slices.DeleteFunc(seals.Among(r.chunks.Incomplete()), func(n *history.Node) bool {
-		return !r.peers.AwaitsSeal(n) || r.setOf(r.active...).Has(n.Ref)
-	})
-}
-
 // awaitedSeals counts those that a newcomer waits for: its sources may hold a missing chunk. Of any other, reads warn.
 func (r *Replica) awaitedSeals() (count int) {
-	for _, n := range r.sealsToCome() {
+	for _, n := range r.checkpoints.SealsToCome() {
 		mayGive := func(p *Peer) bool {
 			offered := func(h format.Hash) bool { return r.chunks.Misses(h) && !p.Lacks.Has(h) }
 			holds := history.TopOf(slices.Concat(r.state.Joining, p.Frontier), n.Author) >= n.Seq
@@ -90,7 +82,7 @@ func (r *Replica) unpack(nodes []*history.Node, applies func(format.Ref) bool) (
 			}
 			continue
 		}
-		seal, err := r.seals.SealReader().Unpack(contentsOf(chunks.Pack, r.local.ReadChunk), n.Local && !r.backup)
+		seal, err := r.seals.SealReader().Unpack(checkpoint.ContentsOf(chunks.Pack, r.local.ReadChunk), n.Local && !r.backup)
 		otherActs := func(p *Peer) bool { return p.Statement != nil && p.Stated.Roster != r.trust.Roster().Digest }
 		switch {
 		case errors.Is(err, legacy.ErrUnknownAuthor) && r.peers.Any(otherActs):
@@ -101,14 +93,4 @@ func (r *Replica) unpack(nodes []*history.Node, applies func(format.Ref) bool) (
 		}
 	}
 	return seals, awaited
-}
-
-func contentsOf(chunks []format.Hash, read func(format.Hash) []byte) iter.Seq[[]byte] {
-	return func(yield func([]byte) bool) {
-		for _, h := range chunks {
-			if !yield(read(h)) {
-				return
-			}
-		}
-	}
 }

@@ -30,8 +30,8 @@ func TestALostPackCallsForACheckpoint(t *testing.T) {
 	laptop.set("mail", "new")
 	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	laptop.ok(laptop.Remove(phone.local.ID))
-	if laptop.WriteCheckpoint(); len(laptop.checkpoints) != 1 || laptop.chunksToCome() > 0 {
-		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints), laptop.chunksToCome())
+	if laptop.WriteCheckpoint(); len(laptop.checkpoints.All()) != 1 || laptop.chunksToCome() > 0 {
+		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints.All()), laptop.chunksToCome())
 	}
 	laptop.expect([]string{"new"})
 }
@@ -48,7 +48,7 @@ func TestALockedDeviceKeepsTheOnlySnapshotOfASeal(t *testing.T) {
 	nas.wait(time.Hour)
 	invalidated := phone.signCheckpoint(unaltered)
 	nas.catchUp(phone)
-	nas.eraseTo(nas.checkpoint(invalidated.Hash))
+	nas.eraseTo(nas.checkpoints.Get(invalidated.Hash))
 	nas.Lock()
 
 	laptop.take(phone)
@@ -56,7 +56,7 @@ func TestALockedDeviceKeepsTheOnlySnapshotOfASeal(t *testing.T) {
 	nas.catchUp(laptop)
 	laptop.take(nas)
 	laptop.greet(nas)
-	if nas.Upkeep(false); nas.checkpoint(invalidated.Hash) == nil || !nas.HoldsLastCopies() {
+	if nas.Upkeep(false); nas.checkpoints.Get(invalidated.Hash) == nil || !nas.HoldsLastCopies() {
 		t.Fatal("the snapshot is erased, or nothing asks for an unlock")
 	}
 	nas.unlock()

@@ -82,11 +82,11 @@ func TestRecordsWarnAndCheckpointsWaitWhileASealIsOnItsWay(t *testing.T) {
 	phone.sealLoose()
 	laptop.take(phone)
 	laptop.Replica.state.Purge = 1
-	if laptop.WriteCheckpoint(); laptop.Unread().Unreadable != 1 || len(laptop.checkpoints) > 0 {
+	if laptop.WriteCheckpoint(); laptop.Unread().Unreadable != 1 || len(laptop.checkpoints.All()) > 0 {
 		t.Error("the laptop goes on as if it had the seal's edits")
 	}
 	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
-	if laptop.WriteCheckpoint(); laptop.Unread().Unreadable != 0 || len(laptop.checkpoints) != 1 {
+	if laptop.WriteCheckpoint(); laptop.Unread().Unreadable != 0 || len(laptop.checkpoints.All()) != 1 {
 		t.Error("the laptop still waits")
 	}
 	laptop.expect([]string{"old"})
@@ -116,10 +116,10 @@ func TestAWithheldSealDoesNotStopCheckpoints(t *testing.T) {
 	laptop.purge("mail")
 	laptop.wait(seals.SealPatience)
 	laptop.WriteCheckpoint()
-	if laptop.WriteCheckpoint(); len(laptop.active) != 1 || len(laptop.checkpoints) != 1 {
-		t.Fatalf("%d checkpoints, want one", len(laptop.checkpoints))
+	if laptop.WriteCheckpoint(); len(laptop.checkpoints.Active()) != 1 || len(laptop.checkpoints.All()) != 1 {
+		t.Fatalf("%d checkpoints, want one", len(laptop.checkpoints.All()))
 	}
-	laptop.eraseTo(laptop.active[0])
+	laptop.eraseTo(laptop.checkpoints.Active()[0])
 	laptop.restart()
 	laptop.unlock()
 	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
@@ -139,7 +139,7 @@ func TestNoCheckpointForgetsAPurgeOfWhatAnUnreadSealHas(t *testing.T) {
 	laptop.take(desk)
 	laptop.Replica.state.Purge = 1
 	laptop.wait(seals.SealPatience)
-	if laptop.WriteCheckpoint(); len(laptop.checkpoints) > 0 {
+	if laptop.WriteCheckpoint(); len(laptop.checkpoints.All()) > 0 {
 		t.Error("a checkpoint leaves out the seal that the purge is built on")
 	}
 	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
@@ -202,7 +202,7 @@ func TestAMadeUpSealHidesNoLaterEdit(t *testing.T) {
 	empty.Complete()
 	h, chunks := phone.draftCheckpoint(&scope{frontier: phone.local.Graph.Frontier(), replaying: replaying{state: empty, old: old}})
 	for id, data := range chunks {
-		phone.storeChunk(id, data)
+		phone.checkpoints.StoreChunk(id, data)
 	}
 	_, err = phone.write(phone.asSelf(), h, nil)
 	phone.ok(err)
@@ -251,8 +251,8 @@ func TestASealThatACheckpointCouldNotReadIsStillMerged(t *testing.T) {
 	desk.WriteCheckpoint()
 	laptop.catchUp(desk)
 	laptop.expect([]string{"old", "new"})
-	if len(desk.checkpoints) != 2 || laptop.raised(findings.Disputed) || desk.raised(findings.Disputed) {
-		t.Errorf("there are %d checkpoints, or one is disputed", len(desk.checkpoints))
+	if len(desk.checkpoints.All()) != 2 || laptop.raised(findings.Disputed) || desk.raised(findings.Disputed) {
+		t.Errorf("there are %d checkpoints, or one is disputed", len(desk.checkpoints.All()))
 	}
 }
 
@@ -262,15 +262,15 @@ func TestACheckpointThatMissesASealDoesNotReplaceOneThatReadIt(t *testing.T) {
 	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	desk.take(laptop)
 	phone.ok(phone.tell(desk, &format.Letter{Chunks: chunks}))
-	desk.eraseTo(desk.checkpoint(desk.signCheckpoint(unaltered).Hash))
-	read, err := format.ParseRevision(desk.Vault(), desk.active[0].Raw)
+	desk.eraseTo(desk.checkpoints.Get(desk.signCheckpoint(unaltered).Hash))
+	read, err := format.ParseRevision(desk.Vault(), desk.checkpoints.Active()[0].Raw)
 	laptop.ok(errors.Join(err, laptop.attach(read, false)))
 	laptop.signCheckpoint(unaltered)
 	desk.catchUp(laptop)
 	desk.expect([]string{"old"})
 	desk.WriteCheckpoint()
-	if desk.expect([]string{"old"}); len(desk.active) != 1 || desk.raised(findings.Disputed) {
-		t.Errorf("%d checkpoints are in use, or one is disputed", len(desk.active))
+	if desk.expect([]string{"old"}); len(desk.checkpoints.Active()) != 1 || desk.raised(findings.Disputed) {
+		t.Errorf("%d checkpoints are in use, or one is disputed", len(desk.checkpoints.Active()))
 	}
 }
 
@@ -286,8 +286,8 @@ func TestACheckpointThatCanRepairNothingIsNotWrittenAgainAndAgain(t *testing.T) 
 	for range 3 {
 		laptop.WriteCheckpoint()
 	}
-	if len(laptop.checkpoints) > 2 {
-		t.Errorf("there are %d checkpoints", len(laptop.checkpoints))
+	if len(laptop.checkpoints.All()) > 2 {
+		t.Errorf("there are %d checkpoints", len(laptop.checkpoints.All()))
 	}
 }
 
@@ -313,7 +313,7 @@ func TestASealThatPeersHoldOnlyAsALinkIsNotSynced(t *testing.T) {
 	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	phone.Replica.state.OwnSeal, phone.Replica.state.OldEdits = &phone.local.Graph.Tips(phone.local.ID)[0], 1
 	missing := laptop.signCheckpoint(unaltered)
-	laptop.eraseTo(laptop.checkpoint(missing.Hash))
+	laptop.eraseTo(laptop.checkpoints.Get(missing.Hash))
 	phone.catchUp(laptop)
 	if laptop.greet(phone); phone.LocalOnly() != 1 {
 		t.Error("the seal's edit counts as synced")
@@ -364,7 +364,7 @@ func TestAKeptTipStaysBesideOneThatLeadsToIt(t *testing.T) {
 
 func TestDoubtIsNotDisputedWhereTwoCheckpointsJoin(t *testing.T) {
 	laptop, _ := oldVault(t)
-	k := laptop.checkpoint(laptop.signCheckpoint(unaltered).Hash)
+	k := laptop.checkpoints.Get(laptop.signCheckpoint(unaltered).Hash)
 	body := laptop.draft("bank", "old").Bodies[0].Data
 	applied, err := records.Load(nil, []records.Batch{{Body: body}})
 	laptop.ok(err)
@@ -407,7 +407,7 @@ func TestALostAttachmentOfASealCallsForACheckpoint(t *testing.T) {
 	laptop.old.loose = legacy.Seal{Revisions: []*format.Revision{laptop.signOld(edit.Header, edit.Raw.Body, laptop.author.Sign)}}
 	laptop.sealLoose()
 	laptop.ok(laptop.Remove(phone.local.ID))
-	if laptop.WriteCheckpoint(); len(laptop.checkpoints) != 1 || laptop.chunksToCome() > 0 {
-		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints), laptop.chunksToCome())
+	if laptop.WriteCheckpoint(); len(laptop.checkpoints.All()) != 1 || laptop.chunksToCome() > 0 {
+		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints.All()), laptop.chunksToCome())
 	}
 }

@@ -17,7 +17,7 @@ func besideAHeldFile(t *testing.T) (laptop, nas *folder, edit *history.Node) {
 	laptop.take(phone)
 	nas.take(laptop)
 	edit = nas.local.Graph.Get(tip.Hash)
-	nas.storeChunk(edit.Chunks[0], phone.local.ReadChunk(edit.Chunks[0]))
+	nas.checkpoints.StoreChunk(edit.Chunks[0], phone.local.ReadChunk(edit.Chunks[0]))
 	nas.takeStock()
 	return laptop, nas, edit
 }
@@ -29,7 +29,7 @@ func asTheLastRelease(h *format.Header) {
 
 func TestAHeldAttachmentThatTheLastReleaseLeftOutIsBroughtBack(t *testing.T) {
 	laptop, nas, edit := besideAHeldFile(t)
-	laptop.eraseTo(laptop.checkpoint(laptop.signCheckpoint(asTheLastRelease).Hash))
+	laptop.eraseTo(laptop.checkpoints.Get(laptop.signCheckpoint(asTheLastRelease).Hash))
 	if laptop.takeStock(); laptop.Missing() != 0 {
 		t.Fatal("the laptop was meant to have stopped asking")
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
@@ -38,8 +39,8 @@ func TestACheckpointMayLackWhatItsInputsGaveUp(t *testing.T) {
 		t.Fatal(err, also)
 	}
 	lacking.DoWithout([]format.Ref{{Seq: 1}})
-	input := func(op format.Op) []*checkpoint {
-		return []*checkpoint{{Act: &trust.Act{Revision: &format.Revision{Header: format.Header{Op: &op}}}}}
+	input := func(op format.Op) []*checkpoint.Checkpoint {
+		return []*checkpoint.Checkpoint{{Act: &trust.Act{Revision: &format.Revision{Header: format.Header{Op: &op}}}}}
 	}
 	gaveUp := input(format.Op{Without: []format.Ref{{Seq: 1}}})
 	if !lackedMore(gaveUp, whole, lacking) {

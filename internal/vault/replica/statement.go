@@ -16,7 +16,7 @@ func (r *Replica) advanced() {
 	r.counter = max(r.counter, r.state.Lease)
 	r.changes++
 	r.tx.Mark(txn.Statement | txn.Status)
-	if !r.tx.Has(txn.Upkeep) && r.checkpointWaits() {
+	if !r.tx.Has(txn.Upkeep) && r.checkpoints.AnyUnerased() {
 		r.tx.Mark(txn.Upkeep)
 	}
 	r.cfg.Observer.Advanced()
@@ -50,12 +50,12 @@ func (r *Replica) Draft() format.Statement {
 		Device: r.local.ID, Counter: r.counter, Time: r.local.Wall,
 		Restored: r.state.Restored != 0, Reach: r.Reach,
 		Acts: uint32(r.trust.Count()), Roster: r.trust.Roster().Digest,
-		Bases: digestsOf(r.basesByNeed()), Uses: digestsOf(r.active), Holes: r.holes.digest, Reads: format.Protocol,
+		Bases: digestsOf(r.checkpoints.BasesByNeed()), Uses: digestsOf(r.checkpoints.Active()), Holes: r.checkpoints.Holes().Digest, Reads: format.Protocol,
 		Edition: r.editionSerial(),
 	}
 	s.Beacon = uint32(r.cfg.Beacon / time.Minute)
 	for _, m := range r.trust.Roster().Members {
-		row := format.Row{Device: m.ID, Gap: r.gap(m.ID), Hole: r.holes.highest[m.ID]}
+		row := format.Row{Device: m.ID, Gap: r.gap(m.ID), Hole: r.checkpoints.Holes().Highest[m.ID]}
 		for _, t := range r.local.Graph.Tips(m.ID) {
 			row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
 		}

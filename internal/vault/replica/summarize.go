@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/peers"
@@ -21,33 +22,33 @@ const attachmentPatience = local.Day
 
 // checkpointDue reports whether this device should write a checkpoint, if it is unlocked.
 func (r *Replica) checkpointDue() bool {
-	return r.state.Purge != 0 || r.mustJoin() || r.needsRepair() || r.mayMakeUp() || r.owesGivenUp || r.owesOldValues || r.oldErasureDue() || r.mustReviveAttachment() ||
-		r.leftOutUnexplained() || r.hasReadLeftOut() || (r.longEnough() || r.misjudgesWait()) && r.myTurn() || r.editedLast() && r.misjudgesWait()
+	return r.state.Purge != 0 || r.mustJoin() || r.needsRepair() || r.checkpoints.MayMakeUp() || r.owesGivenUp || r.owesOldValues || r.oldErasureDue() || r.mustReviveAttachment() ||
+		r.checkpoints.LeftOutUnexplained() || r.hasReadLeftOut() || (r.longEnough() || r.misjudgesWait()) && r.myTurn() || r.editedLast() && r.misjudgesWait()
 }
 
 // needsRepair reports whether a checkpoint will never be usable, and none supersedes it. It
 // may have been written for a purge, and peers that use it show other records.
 func (r *Replica) needsRepair() bool {
-	unshed := r.unshed()
-	if len(r.usable) == len(unshed) {
+	unshed := r.checkpoints.Unshed()
+	if len(r.checkpoints.Usable()) == len(unshed) {
 		return false
 	}
-	applies := r.applier()
-	return slices.ContainsFunc(unshed, func(k *checkpoint) bool {
-		if slices.Contains(r.usable, k) || !r.local.Graph.Holds(k.Ref()) || !r.local.Graph.HoldsAll(k.Parents) || r.supersededBy(r.active, k) {
+	applies := r.checkpoints.Applier()
+	return slices.ContainsFunc(unshed, func(k *checkpoint.Checkpoint) bool {
+		if slices.Contains(r.checkpoints.Usable(), k) || !r.local.Graph.Holds(k.Ref()) || !r.local.Graph.HoldsAll(k.Parents) || r.checkpoints.SupersededBy(r.checkpoints.Active(), k) {
 			return false
 		}
 		if k.Author == r.local.ID && r.doesWithout(k) {
 			return true
 		}
-		return k.Base || k.Verdict == refuted || !r.checkpointApplies(k, applies) || !r.trust.Roster().Get(k.Author).Paired()
+		return k.Base || k.Verdict == checkpoint.Refuted || !r.checkpointApplies(k, applies) || !r.trust.Roster().Get(k.Author).Paired()
 	})
 }
 
 // sinceCheckpoint returns how many revisions have come since the last usable checkpoint, and how many call for another.
 func (r *Replica) sinceCheckpoint() (count, enough int) {
 	var last history.Node
-	for _, k := range r.active {
+	for _, k := range r.checkpoints.Active() {
 		if n := r.local.Graph.Get(k.Hash); n != nil {
 			last.Pos = max(last.Pos, n.Pos)
 		}
@@ -119,10 +120,10 @@ func (r *Replica) mayWriteCheckpoint() (overdue []*history.Node, may bool) {
 	if slices.ContainsFunc(r.chunks.Incomplete(), func(n *history.Node) bool { return r.waitsForChunksOf(n) && !slices.Contains(overdue, n) }) {
 		return nil, false
 	}
-	if r.holes.digest != nil && !r.holesAreForGood() {
+	if r.checkpoints.Holes().Digest != nil && !r.holesAreForGood() {
 		return nil, false
 	}
-	if len(r.provisional) > 0 {
+	if len(r.checkpoints.Provisional()) > 0 {
 		return nil, false
 	}
 	if err := r.shareKeys(true); err != nil {
@@ -158,7 +159,7 @@ func (r *Replica) writeCheckpoint(ahead *draft) {
 	if s == nil || s.unreadable > 0 || s.state.Newer() || r.suspicionMayLift(s.old) {
 		return
 	}
-	if r.mayRegain() {
+	if r.checkpoints.MayRegain() {
 		r.regainOldValues(s.state)
 	}
 	s.draft = ahead
@@ -169,19 +170,19 @@ func (r *Replica) writeCheckpoint(ahead *draft) {
 	}
 	for _, id := range h.Chunks[:h.Op.Snapshot] {
 		if r.chunks.Size(id) == 0 { // An index or a summary may be the same as one that has rotted.
-			r.storeChunk(id, chunks[id])
+			r.checkpoints.StoreChunk(id, chunks[id])
 		}
 	}
 	r.state.Purge, r.owesGivenUp, r.owesOldValues = 0, false, false
 	r.state.TooLarge = tooLarge{}
-	hasOldValues := r.holes.digest == nil
-	made := r.madeFrom(slices.Concat(r.active, found.snapshots), s.forgotten)
+	hasOldValues := r.checkpoints.Holes().Digest == nil
+	made := r.checkpoints.MadeFrom(slices.Concat(r.checkpoints.Active(), found.snapshots), s.forgotten)
 	rev, err := r.write(r.asSelf(), h, nil)
 	if r.tx.Fail(err); err == nil {
-		k := r.checkpoint(rev.Hash)
+		k := r.checkpoints.Get(rev.Hash)
 		k.Provenance, k.MadeUp, k.LeftUnread, k.HasOldValues = made, s.makesUp, unread != nil, hasOldValues
 		r.noteRead(k)
-		r.saveCheckpoint(k)
+		r.checkpoints.Save(k)
 	}
 	r.review()
 }
@@ -194,7 +195,7 @@ func (r *Replica) waitsForChunksOf(n *history.Node) bool {
 	if r.state.Purge != 0 {
 		patience = peers.PurgePatience
 	}
-	return r.awaited(n) && (n.Kind == format.Seal || r.local.Since(n.Stored) < patience)
+	return r.checkpoints.Awaited(n) && (n.Kind == format.Seal || r.local.Since(n.Stored) < patience)
 }
 
 // scope is what a new checkpoint is to stand for, and the records that this amounts to.
@@ -227,16 +228,16 @@ func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]by
 	spine := r.local.Graph.Spine(frontier, r.cfg.SpineSpan, func(history.Block, []byte) {})
 	op.Snapshot, op.Spine, op.Keys = len(h.Chunks), len(spine), slices.Compact(op.Keys)
 	h.Chunks = slices.Concat(h.Chunks, spine.Chunks(), attachments)
-	op.NamesAll, op.Unawaited = true, bitsOf(attachments, r.toLeaveUnawaited(packed))
+	op.NamesAll, op.Unawaited = true, bitsOf(attachments, r.checkpoints.ToLeaveUnawaited(packed))
 	if op.KeepsAll = state.KeepsAll(); op.KeepsAll {
-		op.Capped = r.cappedNow()
+		op.Capped = r.checkpoints.CappedNow()
 	}
 	for _, t := range frontier {
-		sig, _ := r.signatureOf(t)
+		sig, _ := r.checkpoints.SignatureOf(t)
 		op.Signatures = append(op.Signatures, sig)
 	}
-	op.Applied, op.Without, op.Unfinished = r.appliedTips(frontier), r.doingWithout(), r.partsUnder(frontier)
-	op.Purges = r.purgesToTell(packed.Forgotten)
+	op.Applied, op.Without, op.Unfinished = r.checkpoints.AppliedTips(frontier), r.checkpoints.DoingWithout(), r.partsUnder(frontier)
+	op.Purges = r.checkpoints.PurgesToTell(packed.Forgotten)
 	if s.makesUp && state.Lacks() == nil {
 		op.Without = nil
 	}
@@ -244,31 +245,18 @@ func (r *Replica) draftCheckpoint(s *scope) (format.Header, map[format.Hash][]by
 		op.Lacks = runsOf(state.Lacks())
 	}
 	if _, _, held := state.Counts(); held > 0 {
-		op.Salvaged = r.holes.digest != nil || slices.ContainsFunc(r.active, func(k *checkpoint) bool { return k.Op.Salvaged })
+		op.Salvaged = r.checkpoints.Holes().Digest != nil || slices.ContainsFunc(r.checkpoints.Active(), func(k *checkpoint.Checkpoint) bool { return k.Op.Salvaged })
 		op.Salvaged = op.Salvaged || s.old != nil && state.HoldsForGood(r.local.IsOld)
 		// A settle may cover edits that its signer had given up.
-		lackedMore := func(k *checkpoint) bool { return !history.ContainsAll(op.Without, k.Op.Without) }
-		op.Salvaged = op.Salvaged || s.makesUp || r.mayMakeUp() || slices.ContainsFunc(r.checkpoints, lackedMore)
+		lackedMore := func(k *checkpoint.Checkpoint) bool { return !history.ContainsAll(op.Without, k.Op.Without) }
+		op.Salvaged = op.Salvaged || s.makesUp || r.checkpoints.MayMakeUp() || slices.ContainsFunc(r.checkpoints.All(), lackedMore)
 		// Nothing else shows a locked device a held copy either, if the snapshot arrives ahead of its hand-over.
 		op.Salvaged = op.Salvaged || state.HoldsForGood(func(o records.Origin) bool { return !r.local.IsOld(o) })
 	}
-	for _, k := range r.checkpoints {
-		if k.Verdict == refuted && r.local.Graph.Holds(k.Ref()) && !r.supersededBy(r.active, k) {
+	for _, k := range r.checkpoints.All() {
+		if k.Verdict == checkpoint.Refuted && r.local.Graph.Holds(k.Ref()) && !r.checkpoints.SupersededBy(r.checkpoints.Active(), k) {
 			op.After = append(op.After, k.Hash)
 		}
 	}
 	return h, made
-}
-
-// appliedTips lists, for each author of whom some edits or checkpoints do not apply, an empty reference and the tips of those that apply.
-func (r *Replica) appliedTips(frontier []format.Ref) (tips []format.Ref) {
-	for _, m := range r.trust.Roster().Members {
-		if m.Paired() || !r.local.Graph.ContentBetween(m.ID, r.kept(m), frontier) {
-			continue
-		}
-		kept := slices.DeleteFunc(slices.Clone(r.kept(m)), func(t format.Ref) bool { return !r.local.Graph.Holds(t) })
-		slices.SortFunc(kept, format.Ref.Compare)
-		tips = append(append(tips, format.Ref{Author: m.ID}), r.local.Graph.Ends(slices.Compact(kept))...)
-	}
-	return tips
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 )
 
@@ -25,15 +25,9 @@ func (r *Replica) acknowledger(author format.DeviceID) func(*history.Node) bool 
 	}
 	return func(n *history.Node) bool {
 		return slices.ContainsFunc(acks, func(a ack) bool {
-			return a.cover.Has(n) && n.Seq > a.hole && !r.givenUpOn(a.peer, n.Ref) && (len(n.Chunks) == 0 || !r.mayLackChunks(a.peer, a.row, n))
+			return a.cover.Has(n) && n.Seq > a.hole && !r.checkpoints.GivenUpOn(a.peer, n.Ref) && (len(n.Chunks) == 0 || !r.mayLackChunks(a.peer, a.row, n))
 		})
 	}
-}
-
-// sharesHoles reports whether a peer's holes are exactly this device's. Their digest tells that where a number cannot.
-// Neither then has more than the other, unless this device's attic does.
-func (r *Replica) sharesHoles(p *Peer) bool {
-	return r.holes.digest != nil && slices.Equal(p.Stated.Holes, r.holes.digest) && !r.findings.Any(findings.IsErasedEarly)
 }
 
 // highestHole returns the highest number in a row of a peer's of which it may have less than this device. Besides the holes
@@ -41,15 +35,15 @@ func (r *Replica) sharesHoles(p *Peer) bool {
 // This device's own edits are never let off, since the owner saved them here.
 func (r *Replica) highestHole(p *Peer, row *format.Row) uint64 {
 	highest := row.Hole
-	if row.Device != r.local.ID && r.sharesHoles(p) {
+	if row.Device != r.local.ID && r.checkpoints.SharesHoles(p) {
 		highest = 0
 	}
-	for _, k := range r.basesOf(p) {
+	for _, k := range r.checkpoints.BasesOf(p) {
 		// A locked peer goes on using a false checkpoint beside its replacement, but that leaves it no holes.
-		if slices.Contains(r.usable, k) || !slices.Contains(p.Stated.Uses, k.Hash.Short()) || r.startsFrom(p, k) {
+		if slices.Contains(r.checkpoints.Usable(), k) || !slices.Contains(p.Stated.Uses, k.Hash.Short()) || r.checkpoints.StartsFrom(p, k) {
 			continue
 		}
-		if k.Verdict == refuted || !r.checkpointApplies(k, r.applier()) {
+		if k.Verdict == checkpoint.Refuted || !r.checkpointApplies(k, r.checkpoints.Applier()) {
 			highest = max(highest, history.TopOf(k.Parents, row.Device))
 		}
 	}
@@ -70,22 +64,8 @@ func (r *Replica) mayLackChunks(p *Peer, row *format.Row, n *history.Node) bool 
 	// An edit whose attachment is not here either is no safer on this device than on the peer. If it is this device's own,
 	// the owner is told of the loss until he ends the wait.
 	foreign := !n.Local && n.Author != r.local.ID || n.Original != nil
-	hasAsMuch := p.IsSupplied() && (!r.awaitsAnyOf(n.Chunks) || foreign)
-	return !hasAsMuch && r.behindGap(p, row, n)
-}
-
-// behindGap reports whether a peer's statement leaves it open that it lacks a chunk of an edit.
-func (r *Replica) behindGap(p *Peer, row *format.Row, n *history.Node) bool {
-	if row.Gap != 0 && n.Seq >= row.Gap {
-		return true
-	}
-	if !p.LacksBaseChunks() {
-		return false
-	}
-	// They may be those of any edit under its bases.
-	bases := r.basesOf(p)
-	unproved := len(bases) < len(p.Stated.Bases) || slices.ContainsFunc(bases, func(k *checkpoint) bool { return k.Spine == nil })
-	return unproved || r.setOf(bases...).Has(n.Ref)
+	hasAsMuch := p.IsSupplied() && (!r.checkpoints.AwaitsAnyOf(n.Chunks) || foreign)
+	return !hasAsMuch && r.checkpoints.BehindGap(p, row, n)
 }
 
 // vouchingTips returns the tips of the peers whose word counts for an author's erased edits.
@@ -138,7 +118,7 @@ func (r *Replica) hasErasedChunks(p *Peer, author format.DeviceID) bool {
 // LocalOnly counts the edits, whoever wrote them, that no paired peer is known to hold.
 func (r *Replica) LocalOnly() int {
 	count := r.toHandOver() + r.oldLocalOnly()
-	if r.HoldsLastCopies() || r.aloneWithMadeUp() {
+	if r.HoldsLastCopies() || r.checkpoints.AloneWithMadeUp() {
 		count++
 	}
 	for _, author := range r.local.Graph.Authors() {
@@ -186,10 +166,10 @@ func (r *Replica) Synced(edit format.Hash) bool {
 
 // erasedAndSynced looks for an edit among the links that peers vouch for.
 func (r *Replica) erasedAndSynced(edit format.Hash) bool {
-	if r.spineHasRot() {
+	if r.checkpoints.SpineHasRot() {
 		return false // Each read of a record asks, and must not fail the step.
 	}
-	if _, isHole := r.holes.edits[edit]; isHole && r.peers.Any(r.sharesHoles) {
+	if _, isHole := r.checkpoints.Holes().Edits[edit]; isHole && r.peers.Any(r.checkpoints.SharesHoles) {
 		return false
 	}
 	for _, author := range r.local.Graph.Authors() {

@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
@@ -28,13 +29,13 @@ func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (
 		return 0, err
 	}
 	p := &past{final: r.finality(), pieces: map[format.Hash][]byte{}}
-	judged := map[format.Hash]checkpointState{}
+	judged := map[format.Hash]checkpoint.State{}
 	for file := range attic {
 		erased, _ := openAttic(r.self.Vault, paper.Author, file.Data) // What is sound of a damaged file will do.
 		r.addErased(p, erased)
 		r.noteJudged(judged, erased)
 	}
-	applies, lacked := r.applier(), map[format.Ref]bool{}
+	applies, lacked := r.checkpoints.Applier(), map[format.Ref]bool{}
 	for _, ref := range state.Lacks() {
 		lacked[ref] = r.local.Graph.Get(ref.Hash) == nil && !p.final.has(ref)
 	}
@@ -55,10 +56,12 @@ func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (
 		if !r.local.Graph.Holds(k.Ref()) || !r.checkpointApplies(k, applies) || p.final.has(k.Ref()) {
 			continue
 		}
-		set := r.setOf(k)
-		has := func(ref format.Ref) bool { return set.Has(ref) && !numbers(k.Op.Lacks, runOf(ref)) }
+		set := r.checkpoints.SetOf(k)
+		has := func(ref format.Ref) bool {
+			return set.Has(ref) && !checkpoint.Numbers(k.Op.Lacks, checkpoint.RunOf(ref))
+		}
 		needed := slices.DeleteFunc(slices.Collect(maps.Keys(lacked)), func(ref format.Ref) bool { return !lacked[ref] || !has(ref) })
-		if len(needed) == 0 || !r.takeBackChunks(p, k.snapshotChunks()) {
+		if len(needed) == 0 || !r.takeBackChunks(p, k.SnapshotChunks()) {
 			continue
 		}
 		for _, ref := range needed {
@@ -70,31 +73,31 @@ func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (
 	taken += r.copyFromInvalidated(p, judged)
 	r.searchGivenUp()
 	r.WriteCheckpoint()
-	if taken > 0 && r.holes.digest == nil {
+	if taken > 0 && r.checkpoints.Holes().Digest == nil {
 		r.findings.ResolveErased()
 	}
 	return taken, r.tx.Err()
 }
 
 // noteJudged notes what this device had made of the checkpoints among some erased data.
-func (r *Replica) noteJudged(judged map[format.Hash]checkpointState, erased []kv.Write) {
+func (r *Replica) noteJudged(judged map[format.Hash]checkpoint.State, erased []kv.Write) {
 	for _, w := range erased {
-		var k storedCheckpoint
+		var k checkpoint.Stored
 		if w.Table != kv.Checkpoints || format.DecodeStored(w.Value, &k) != nil {
 			continue
 		}
 		if rev, err := format.ParseRevision(r.self.Vault, k.Signed); err == nil {
-			judged[rev.Hash] = k.checkpointState
+			judged[rev.Hash] = k.State
 		}
 	}
 }
 
 // copyFromInvalidated copies the genuine values of the attic's invalidated snapshots, and counts their edits. An edit leaves
 // the attic 30 days after it was erased, which may be long before a thief purged its value.
-func (r *Replica) copyFromInvalidated(p *past, judged map[format.Hash]checkpointState) (count int) {
-	applies := r.applier()
-	read := func(k *checkpoint) (*records.State, error) {
-		set := r.setOf(k)
+func (r *Replica) copyFromInvalidated(p *past, judged map[format.Hash]checkpoint.State) (count int) {
+	applies := r.checkpoints.Applier()
+	read := func(k *checkpoint.Checkpoint) (*records.State, error) {
+		set := r.checkpoints.SetOf(k)
 		return records.Load([]records.Base{{
 			Snapshot: bytes.Join(r.pastPieces(p, k), nil),
 			Saw:      func(o records.Origin) bool { return set.Has(records.RefOf(o)) },
@@ -103,11 +106,11 @@ func (r *Replica) copyFromInvalidated(p *past, judged map[format.Hash]checkpoint
 	}
 	for _, k := range slices.Backward(p.checkpoints) {
 		was := judged[k.Hash]
-		if !was.Provenance.Merged || was.Verdict == refuted || !r.local.Graph.Holds(k.Ref()) || p.final.has(k.Ref()) || r.checkpointApplies(k, applies) {
+		if !was.Provenance.Merged || was.Verdict == checkpoint.Refuted || !r.local.Graph.Holds(k.Ref()) || p.final.has(k.Ref()) || r.checkpointApplies(k, applies) {
 			continue
 		}
 		state, err := r.Records()
-		if err != nil || !r.canCopy() || len(r.provisional) > 0 {
+		if err != nil || !r.canCopy() || len(r.checkpoints.Provisional()) > 0 {
 			break
 		}
 		// The edits that have just come back may have replaced or purged those values.
@@ -119,7 +122,7 @@ func (r *Replica) copyFromInvalidated(p *past, judged map[format.Hash]checkpoint
 			state = s.state
 		}
 		k.Provenance, k.Judged = was.Provenance, was.Judged
-		count += r.copyFinds(state, r.genuineValues(state, []*checkpoint{k}, read))
+		count += r.copyFinds(state, r.genuineValues(state, []*checkpoint.Checkpoint{k}, read))
 	}
 	return count
 }
@@ -131,7 +134,7 @@ func (r *Replica) takeBackChunks(p *past, chunks []format.Hash) bool {
 	}
 	for _, h := range chunks {
 		if !r.chunks.Has(h) {
-			r.storeChunk(h, p.pieces[h])
+			r.checkpoints.StoreChunk(h, p.pieces[h])
 		}
 	}
 	return true

@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
@@ -19,7 +20,7 @@ import (
 // past is the history in the store and the attic together, but for what is final.
 type past struct {
 	final       *finality
-	checkpoints []*checkpoint
+	checkpoints []*checkpoint.Checkpoint
 	edits       []*format.Revision
 	seals       []*format.Revision
 	pieces      map[format.Hash][]byte // those that are in the attic
@@ -47,7 +48,7 @@ func (r *Replica) Vanished(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (
 	}
 	r.addStored(p)
 	v = present.Vanished()
-	v.Partial = damaged != nil || r.holes.digest != nil
+	v.Partial = damaged != nil || r.checkpoints.Holes().Digest != nil
 	r.fill(v, p)
 	return v, damaged, r.tx.Err()
 }
@@ -71,9 +72,9 @@ func (r *Replica) fill(v *records.Vanished, p *past) {
 		v.AddSnapshot(base, [][]byte{base.Snapshot}, final)
 	}
 	v.AddSnapshot(records.Base{Saw: none, Lifted: lifted}, p.floor, none)
-	slices.SortStableFunc(p.checkpoints, func(a, b *checkpoint) int { return cmp.Compare(a.Stored, b.Stored) })
+	slices.SortStableFunc(p.checkpoints, func(a, b *checkpoint.Checkpoint) int { return cmp.Compare(a.Stored, b.Stored) })
 	for _, k := range p.checkpoints {
-		set, old, skip := r.setOf(k), readSummary(k, r.pastChunks(p)), final
+		set, old, skip := r.checkpoints.SetOf(k), checkpoint.ReadSummary(k, r.pastChunks(p)), final
 		if p.final.below(k) {
 			skip = none
 		}
@@ -106,7 +107,7 @@ func (r *Replica) addErased(p *past, erased []kv.Write) {
 			last.Signed.Body = w.Value
 			r.addToPast(p, last.Signed, last.Stored)
 		case kv.Checkpoints:
-			var k storedCheckpoint
+			var k checkpoint.Stored
 			if format.DecodeStored(w.Value, &k) == nil && !k.Shed {
 				r.addToPast(p, k.Signed, k.Stored)
 			}
@@ -129,7 +130,7 @@ func (r *Replica) addStored(p *past) {
 			p.edits = append(p.edits, &format.Revision{Header: format.Header{Author: n.Author, Seq: n.Seq, Time: n.Time}, Hash: n.Hash, Raw: r.trust.Signed(n)})
 		}
 	}
-	p.checkpoints = append(p.checkpoints, r.unshed()...)
+	p.checkpoints = append(p.checkpoints, r.checkpoints.Unshed()...)
 }
 
 // addToPast takes only what the history names or a member has signed, since anyone can seal a file to the paper key.
@@ -145,20 +146,20 @@ func (r *Replica) addToPast(p *past, signed format.Signed, stored int64) {
 	if rev.Kind == format.Seal {
 		p.seals = append(p.seals, rev)
 	}
-	known := func(k *checkpoint) bool { return k.Hash == rev.Hash }
-	if rev.Kind == format.Checkpoint && r.checkpoint(rev.Hash) == nil && !slices.ContainsFunc(p.checkpoints, known) {
-		p.checkpoints = append(p.checkpoints, &checkpoint{Act: &trust.Act{Revision: rev, Stored: stored}})
+	known := func(k *checkpoint.Checkpoint) bool { return k.Hash == rev.Hash }
+	if rev.Kind == format.Checkpoint && r.checkpoints.Get(rev.Hash) == nil && !slices.ContainsFunc(p.checkpoints, known) {
+		p.checkpoints = append(p.checkpoints, &checkpoint.Checkpoint{Act: &trust.Act{Revision: rev, Stored: stored}})
 	}
 }
 
 // pastPieces cuts a snapshot where a piece is sure to end, so that a missing chunk spoils little else.
-func (r *Replica) pastPieces(p *past, k *checkpoint) (pieces [][]byte) {
+func (r *Replica) pastPieces(p *past, k *checkpoint.Checkpoint) (pieces [][]byte) {
 	if trimmed, ok := p.trimmed[k.Hash]; ok {
 		return trimmed
 	}
 	var piece []byte
 	chunk := r.pastChunks(p)
-	for _, h := range k.pieces() {
+	for _, h := range k.Pieces() {
 		part, err := r.keys.Open(r.snapshotContext(), chunk(h))
 		if piece = append(piece, part...); err != nil || len(part) < format.ChunkSize {
 			pieces, piece = append(pieces, piece), nil

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
@@ -31,7 +32,7 @@ func (r *Replica) hides(run []*history.Node) bool {
 	hasMore := func(p *Peer) bool { return slices.ContainsFunc(p.Frontier, mayFollow) }
 	renewing := func(a *format.Revision) bool { return mayFollow(a.Ref()) && r.peers.Get(a.Op.Device.ID()) != nil }
 	mayCome := r.trust.Roster().Get(tip.Author).Paired() || r.peers.Any(hasMore) || slices.ContainsFunc(r.trust.RenewalsBy(tip.Author), renewing)
-	return mayCome && !r.coversAny(run, r.bases()...)
+	return mayCome && !r.coversAny(run, r.checkpoints.Bases()...)
 }
 
 // unfinished returns the stored revisions that are hidden until the last of their edits has come, and how many edits those are.
@@ -51,7 +52,7 @@ func (r *Replica) mayEndInPart() (count int) {
 		hasMore := func(p *Peer) bool { return history.TopOf(p.Frontier, t.Author) > t.Seq }
 		return r.local.Graph.Top(t.Author) == t.Seq && r.peers.Any(hasMore)
 	}
-	for _, k := range r.checkpoints {
+	for _, k := range r.checkpoints.All() {
 		if k.Base && !k.Op.NamesAll && slices.ContainsFunc(k.Parents, goesOn) {
 			count++
 		}
@@ -95,7 +96,7 @@ func (r *Replica) reportCutEdits() {
 	r.reportHeldRests()
 	r.reportPartsInSnapshots()
 	for run := range r.local.Graph.LooseEnds {
-		if !r.hides(run) && r.applier()(run[len(run)-1].Ref) {
+		if !r.hides(run) && r.checkpoints.Applier()(run[len(run)-1].Ref) {
 			r.reportCut(run[0].Ref)
 		}
 	}
@@ -132,8 +133,8 @@ func (r *Replica) linkCopies(before, c copied, of *carriedEdit) {
 	}
 }
 
-func (r *Replica) coversAny(nodes []*history.Node, checkpoints ...*checkpoint) bool {
-	set := r.setOf(checkpoints...)
+func (r *Replica) coversAny(nodes []*history.Node, checkpoints ...*checkpoint.Checkpoint) bool {
+	set := r.checkpoints.SetOf(checkpoints...)
 	return slices.ContainsFunc(nodes, func(n *history.Node) bool { return set.Has(n.Ref) })
 }
 
@@ -149,13 +150,13 @@ func (r *Replica) Shown() (*records.State, error) {
 		return merged, nil
 	}
 	if r.shown.from != merged || r.shown.pos != r.state.Pos || r.shown.parts != len(parts) {
-		before := r.latest(slices.DeleteFunc(slices.Clone(r.usable), func(k *checkpoint) bool { return r.coversAny(parts, k) }))
+		before := r.checkpoints.Latest(slices.DeleteFunc(slices.Clone(r.checkpoints.Usable()), func(k *checkpoint.Checkpoint) bool { return r.coversAny(parts, k) }))
 		nodes := slices.DeleteFunc(r.outside(before), func(n *history.Node) bool { return slices.Contains(parts, n) })
 		whole, err := r.replayAs(before, nodes, r.judgeNow())
 		if err != nil {
 			return nil, err
 		}
-		if r.holes.digest != nil {
+		if r.checkpoints.Holes().Digest != nil {
 			r.doWithoutHoles(whole.state)
 		}
 		r.shown = shownRecords{state: whole.state, from: merged, pos: r.state.Pos, parts: len(parts)}

@@ -5,7 +5,6 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
 )
@@ -25,20 +24,20 @@ type Unread struct {
 func (r *Replica) Unread() Unread {
 	later := len(r.peers.That(peers.SentLater)) // Each has written at least one thing.
 	_, unfinished := r.unfinished()
-	absent := len(r.holes.edits) + len(r.provisional) + r.unshownByPairing() + unfinished + r.mayEndInPart() + r.peers.MissedByCuts()
+	absent := len(r.checkpoints.Holes().Edits) + len(r.checkpoints.Provisional()) + r.unshownByPairing() + unfinished + r.mayEndInPart() + r.peers.MissedByCuts()
 	keyless := 0
 	if r.awaitsKeyOfBase() {
-		keyless = len(r.holes.edits) // The snapshot that has them needs only its key.
+		keyless = len(r.checkpoints.Holes().Edits) // The snapshot that has them needs only its key.
 	}
 	if r.gaveUpOnSponsor() {
 		absent++
 	}
 	if r.merged() {
-		return Unread{Unreadable: r.unreadable + absent, Newer: r.records.NewerCount() + later, Absent: absent - keyless + min(len(r.sealsToCome()), r.unreadable)}
+		return Unread{Unreadable: r.unreadable + absent, Newer: r.records.NewerCount() + later, Absent: absent - keyless + min(len(r.checkpoints.SealsToCome()), r.unreadable)}
 	}
-	absent += len(r.sealsToCome())
+	absent += len(r.checkpoints.SealsToCome())
 	u := Unread{Unreadable: absent + r.aheadOfTheirKeys(), Absent: absent - keyless}
-	applies, lacksKey := r.applier(), r.lacksExpectedKey()
+	applies, lacksKey := r.checkpoints.Applier(), r.lacksExpectedKey()
 	for _, n := range r.local.Graph.Log() {
 		switch {
 		case n.Kind != format.Edit:
@@ -68,7 +67,7 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 	for _, a := range r.trust.Roster().Of(format.Settle) {
 		// It can arrive ahead of the edits that settled the values.
 		if r.trust.Roster().Counts(a) && r.local.Graph.Holds(a.Ref()) {
-			tips = append(tips, r.stillSettled(a, roster)...)
+			tips = append(tips, r.checkpoints.StillSettled(a, roster)...)
 			for _, h := range a.Op.After {
 				answered[h] = true
 			}
@@ -97,21 +96,21 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 		if m.Paired() || m.ID == r.local.ID {
 			continue
 		}
-		late := r.local.Graph.EditsOutside(m.ID, slices.Concat(r.kept(m), history.Of(tips, m.ID)))
+		late := r.local.Graph.EditsOutside(m.ID, slices.Concat(r.checkpoints.Kept(m), history.Of(tips, m.ID)))
 		if count += late; late > 0 {
 			settle.Settled = append(settle.Settled, r.local.Graph.Tips(m.ID)...)
-			settle.Applied = append(settle.Applied, r.local.Graph.Meet(m.ID, r.kept(m), r.local.Graph.Tips(m.ID))...)
+			settle.Applied = append(settle.Applied, r.local.Graph.Meet(m.ID, r.checkpoints.Kept(m), r.local.Graph.Tips(m.ID))...)
 		}
 		old := r.oldUnsettled(m, tips)
 		count, settle.Settled = count+len(old), append(settle.Settled, r.oldEnds(r.oldMerged(old))...)
 	}
 	// Salvaged values stay held even if their edits have come to apply.
-	for _, k := range r.active {
+	for _, k := range r.checkpoints.Active() {
 		if k.Op.Salvaged && !answered[k.Hash] && len(settle.After) < format.MaxMembers {
 			count, settle.After = max(count, 1), append(settle.After, k.Hash)
 		}
 	}
-	if r.mayMakeUp() || r.owesGivenUp || r.showsGivenUpEdits() {
+	if r.checkpoints.MayMakeUp() || r.owesGivenUp || r.showsGivenUpEdits() {
 		count = max(count, 1) // No settle has seen what makes up for a hole.
 	}
 	if merge, doubtful := r.doubtfulMerge(); doubtful && !answered[merge] && len(settle.After) < format.MaxMembers {
@@ -122,25 +121,13 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 	return count, settle
 }
 
-// stillSettled returns the tips of a settle, but for the authors of edits that applied when it was signed and are held now.
-// A tip leads to those too, and the owner has not been asked about them.
-func (r *Replica) stillSettled(settle *format.Revision, roster *membership.Roster) []format.Ref {
-	lapsed := map[format.DeviceID]bool{}
-	for _, t := range settle.Op.Applied {
-		if m := roster.Get(t.Author); m != nil && !m.Paired() && !lapsed[m.ID] {
-			lapsed[m.ID] = r.local.Graph.EditBetween(m.ID, r.kept(m), []format.Ref{t})
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(settle.Op.Settled), func(t format.Ref) bool { return lapsed[t.Author] })
-}
-
 // signSettle tells locked devices that nothing is held any more, if they would think otherwise.
 func (r *Replica) signSettle() {
 	_, settle := r.unsettled()
 	if settle.After == nil && settle.Settled == nil || r.writable() != nil {
 		return
 	}
-	if r.mayMakeUp() || r.owesGivenUp {
+	if r.checkpoints.MayMakeUp() || r.owesGivenUp {
 		return // Peers go on holding the salvaged values until they have the checkpoint that is due.
 	}
 	state, err := r.Records()

@@ -15,7 +15,7 @@ func (r *Replica) readyForUpkeep() bool {
 	if r.author != nil && (r.longEnough() || r.oldErasable()) {
 		return r.informed() && r.heardSinceDue() && !r.peers.Any(r.expectsRevisionsOf)
 	}
-	return r.checkpointWaits() && r.informed()
+	return r.checkpoints.AnyUnerased() && r.informed()
 }
 
 // RequestUpkeep makes Upkeep due, as the passing of time does.

@@ -73,13 +73,13 @@ func TestALaterVersionStopsADeviceUntilItsWriterIsRemoved(t *testing.T) {
 			laptop.ok(err)
 			_, err = laptop.Save(draft)
 			laptop.ok(err)
-			if laptop.WriteCheckpoint(); len(laptop.checkpoints) > 0 || laptop.Unread().Newer == 0 {
+			if laptop.WriteCheckpoint(); len(laptop.checkpoints.All()) > 0 || laptop.Unread().Newer == 0 {
 				t.Error("the laptop has written a checkpoint, or does not warn")
 			}
 
 			laptop.ok(laptop.Remove(phone.local.ID))
 			laptop.Upkeep(false)
-			if laptop.WriteCheckpoint(); laptop.saysOutdated() || len(laptop.checkpoints) == 0 || laptop.Unread().Newer > 0 {
+			if laptop.WriteCheckpoint(); laptop.saysOutdated() || len(laptop.checkpoints.All()) == 0 || laptop.Unread().Newer > 0 {
 				t.Error("a removed device still holds the laptop up")
 			}
 			if phone.tell(laptop, letter) == nil || laptop.saysOutdated() {
@@ -107,7 +107,7 @@ func TestAnOutdatedDeviceErasesNothing(t *testing.T) {
 	laptop.Replica.state.Purge = 1
 	laptop.WriteCheckpoint()
 	phone.take(laptop)
-	for _, h := range laptop.checkpoints[0].essentialChunks() {
+	for _, h := range laptop.checkpoints.All()[0].EssentialChunks() {
 		phone.PutChunk(laptop.local.ReadChunk(h))
 	}
 	phone.Upkeep(false)

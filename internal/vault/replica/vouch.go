@@ -76,11 +76,11 @@ func (v vouching) tips() (tips []format.Ref) {
 		}
 	}
 	tips = append(tips, v.joinedTips()...)
-	for _, k := range v.bases() {
-		if !v.shown(k.Ref()) && !v.carriesOver(k) && !k.agreed() {
+	for _, k := range v.checkpoints.Bases() {
+		if !v.shown(k.Ref()) && !v.carriesOver(k) && !k.IsAgreed() {
 			continue
 		}
-		vouched := k.applied(id)
+		vouched := k.Applied(id)
 		if v.local.Graph.ContentBetween(id, slices.Concat(allowed, tips), vouched) {
 			tips = append(tips, vouched...)
 		}

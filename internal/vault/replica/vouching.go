@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/peers"
 )
@@ -21,7 +22,7 @@ func (r *Replica) mustSayJoined() bool {
 // lacksOwnAdmission reports whether this device has ended joining without the history that led to its admission.
 func (r *Replica) lacksOwnAdmission() bool {
 	admission := r.trust.Self().Admission
-	if r.spineHasRot() && admission.Seq <= r.local.Graph.Floor(admission.Author) {
+	if r.checkpoints.SpineHasRot() && admission.Seq <= r.local.Graph.Floor(admission.Author) {
 		return false // Each read asks, and only the spine could tell it from another branch's revision.
 	}
 	return r.state.Joining == nil && admission.Version == format.Version && !r.local.Graph.Holds(admission.Ref())
@@ -71,7 +72,7 @@ func (r *Replica) AwaitsSponsor() bool {
 
 // aloneWithOthersUnder reports whether a checkpoint includes a stored edit that no peer holds, and that this
 // folder wrote under an earlier identity or has handed over.
-func (r *Replica) aloneWithOthersUnder(k *checkpoint) bool {
+func (r *Replica) aloneWithOthersUnder(k *checkpoint.Checkpoint) bool {
 	var tips []format.Ref
 	for _, p := range r.peers.That(r.peers.Vouches) {
 		tips = append(tips, p.Frontier...)
@@ -80,7 +81,7 @@ func (r *Replica) aloneWithOthersUnder(k *checkpoint) bool {
 	ours := func(n *history.Node) bool {
 		return n.Local || slices.ContainsFunc(brought, func(b format.Brought) bool { return b.Author == n.Author })
 	}
-	set, vouched := r.setOf(k), r.local.Graph.Under(tips)
+	set, vouched := r.checkpoints.SetOf(k), r.local.Graph.Under(tips)
 	return slices.ContainsFunc(r.local.Graph.Log(), func(n *history.Node) bool {
 		return n.Author != r.local.ID && n.Kind.HasValues() && ours(n) && set.Has(n.Ref) && !vouched.Has(n.Ref)
 	})

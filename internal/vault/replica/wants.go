@@ -54,9 +54,9 @@ func (r *Replica) MayWantUnsaid(p *Peer) (chunks []format.Hash) {
 			chunks = append(chunks, n.Hash)
 		}
 	}
-	for _, k := range r.active {
-		if !r.startsFrom(p, k) {
-			chunks = append(chunks, k.essentialChunks()...)
+	for _, k := range r.checkpoints.Active() {
+		if !r.checkpoints.StartsFrom(p, k) {
+			chunks = append(chunks, k.EssentialChunks()...)
 		}
 	}
 	erased := func(row format.Row) bool {
@@ -64,8 +64,8 @@ func (r *Replica) MayWantUnsaid(p *Peer) (chunks []format.Hash) {
 	}
 	// A lost attachment leaves such a gap for good.
 	if slices.ContainsFunc(p.Stated.Rows, erased) && !p.IsSupplied() {
-		for _, k := range r.checkpoints {
-			chunks = append(chunks, k.attachments()...)
+		for _, k := range r.checkpoints.All() {
+			chunks = append(chunks, k.Attachments()...)
 		}
 	}
 	return chunks

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -15,7 +14,7 @@ import (
 // MadeAt returns when an edit was made, by this device's clock, as well as that is known.
 func (r *Replica) MadeAt(o records.Origin) int64 {
 	// The author's clock may have been wrong by another amount then, but no edit arrives before it is made.
-	_, stored := r.arrivalOf(o)
+	_, stored := r.checkpoints.ArrivalOf(o)
 	return min(r.peers.StampedAt(o), stored)
 }
 
@@ -27,27 +26,11 @@ func (r *Replica) MadeBy(o records.Origin) int64 {
 		if o.Time >= s.From || s.Until <= latest {
 			continue
 		}
-		if pos, _ := r.arrivalOf(o); pos > s.Pos && r.trust.Roster().Folder(r.trust.Self())[o.Author] {
+		if pos, _ := r.checkpoints.ArrivalOf(o); pos > s.Pos && r.trust.Roster().Folder(r.trust.Self())[o.Author] {
 			latest = s.Until
 		}
 	}
 	return latest
-}
-
-// arrivalOf returns the position and the time by which an edit had come, or the greatest values if nothing says.
-func (r *Replica) arrivalOf(o records.Origin) (pos uint64, stored int64) {
-	if n := r.local.Graph.Get(o.Rev); n != nil {
-		return n.Pos, n.Stored
-	}
-	pos, stored = math.MaxUint64, math.MaxInt64
-	for _, k := range r.checkpoints {
-		for _, a := range k.Arrivals {
-			if a.Ref.Author == o.Author && (a.Ref.Hash == o.Rev || a.Ref.Seq > o.Seq) {
-				pos, stored = min(pos, a.Pos), min(stored, a.Stored)
-			}
-		}
-	}
-	return pos, stored
 }
 
 // A slip is a step back of this device's clock. Its own edits get both their times from that clock,
