@@ -71,7 +71,7 @@ linters:
         safety:
           files:
             - "!$test"
-            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,chunks,keys,snapshot,txn,kv}/*.go"
+            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,chunks,keys,snapshot,local,findings,trust,seals,peers,checkpoint,txn,kv}/*.go"
             - "**/internal/proto/{format,crypt}/*.go"
           list-mode: lax
           allow:
@@ -92,6 +92,12 @@ linters:
             - keystead.example/keystead/internal/proto/signature
             - keystead.example/keystead/internal/vault/site
             - keystead.example/keystead/internal/vault/snapshot
+            - keystead.example/keystead/internal/vault/local
+            - keystead.example/keystead/internal/vault/findings
+            - keystead.example/keystead/internal/vault/trust
+            - keystead.example/keystead/internal/vault/seals
+            - keystead.example/keystead/internal/vault/peers
+            - keystead.example/keystead/internal/vault/checkpoint
             - keystead.example/keystead/internal/vault/txn
             - keystead.example/keystead/internal/proto/wire
           deny:

@@ -37,7 +37,7 @@ var plantedInHistory = []bug{
 	{"holes not fetched", "vault/replica/chunks.go", "\tr.chunks.Await(r.checkpoints.Holes().Wanted)\n", ""},
 	{"holes given up at once", "vault/replica/summarize.go", "r.checkpoints.Holes().Digest != nil && !r.holesAreForGood() {", "false {"},
 	{"holes acknowledged", "vault/replica/synced.go", "highest := row.Hole", "highest := uint64(0)"},
-	{"void checkpoint's holes acknowledged", "vault/replica/synced.go", "if k.Verdict == checkpoint.Refuted || !r.checkpointApplies(k, r.checkpoints.Applier()) {", "if false {"},
+	{"void checkpoint's holes acknowledged", "vault/replica/synced.go", "if k.Verdict == checkpoint.Refuted || !r.checkpointApplies(k, r.checkpoints.Applier()) {", "if false && k.Verdict == checkpoint.Refuted {"},
 	{"holes not warned of", "vault/replica/unshown.go", "absent := len(r.checkpoints.Holes().Edits) + ", "absent := "},
 	{"settled in spite of holes", "vault/replica/unshown.go", "r.Unread() != (Unread{}) {", "r.unreadable > 0 {"},
 	{"holes given up for ever", "vault/checkpoint/set.go", " || cs.makesUpFor(earlier, k) {", " {"},
@@ -49,10 +49,10 @@ var plantedInHistory = []bug{
 	{"locked device silent on salvaged values", "vault/replica/unshown.go", "if k.Op.Salvaged &&", "if false &&"},
 
 	// Erasing.
-	{"erased on a timeout", "vault/checkpoint/agreement.go", "if !cs.amongOrUnder(agreedBy[p], k) {", "if !cs.amongOrUnder(agreedBy[p], k) && r.ageOf(k.Age) < 7*local.Day {"},
+	{"erased on a timeout", "vault/checkpoint/agreement.go", "if !cs.amongOrUnder(agreedBy[p], k) {", "if !cs.amongOrUnder(agreedBy[p], k) && cs.local.Since(k.Stored) < 7*local.Day {"},
 	{"erased because one peer uses it", "vault/checkpoint/agreement.go", "if !cs.amongOrUnder(agreedBy[p], k) {",
 		"if !cs.peers.Any(func(o *peers.Peer) bool { return cs.amongOrUnder(agreedBy[o], k) }) {"},
-	{"erased because a peer has", "vault/checkpoint/agreement.go", "if !cs.amongOrUnder(agreedBy[p], k) {", "if !cs.amongOrUnder(agreedBy[p], k) && !r.offered(k.Hash) {"},
+	{"erased because a peer has", "vault/checkpoint/agreement.go", "if !cs.amongOrUnder(agreedBy[p], k) {", "if !cs.amongOrUnder(agreedBy[p], k) && !cs.peers.Any(func(o *peers.Peer) bool { return slices.Contains(o.Stated.Bases, k.Hash.Short()) }) {"},
 	{"confirming a removal frees nothing", "vault/replica/agree.go", "	r.confirm(removal)\n", ""},
 	{"confirmation lost in a restart", "vault/replica/agree.go", "	r.confirm(removal)\n", "	r.ledger().Confirm(removal)\n"},
 	{"cut reaches under an agreed checkpoint", "vault/checkpoint/agreement.go", "return k.Agreed && k.Verdict != Refuted", "return false"},

@@ -6,7 +6,7 @@ var oldRulesOfRemoval = []bug{
 	{"having erased is a reason to use a checkpoint", "vault/checkpoint/checkpoint.go", "return k.Erased && !k.Judged", "return k.Erased"},
 	{"erased past an unconfirmed removal", "vault/agreement/plan.go", " && len(unconfirmed) == 0 {", " {"},
 	{"keep by the clock", "vault/replica/vouch.go", "if content && v.shown(n.Ref) {",
-		"if a := v.bound.Removal; content && (v.shown(n.Ref) || a != nil && n.Pos <= v.acts[a.Hash].Pos && n.Stored <= a.Time) {"},
+		"if a := v.bound.Removal; content && (v.shown(n.Ref) || a != nil && n.Pos <= v.trust.Get(a.Hash).Pos && n.Stored <= a.Time) {"},
 }
 
 // plantedInTheft breaks the rules of removal in ways that those scripts have not been seen to reach.
