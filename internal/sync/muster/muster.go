@@ -27,7 +27,7 @@ const (
 // Muster is one device's wait. All times are on a clock that never goes back, and is above zero.
 type Muster struct {
 	began     time.Duration
-	relayedAt time.Duration // when this device first greeted on a relay
+	relayedAt time.Duration // when this device greeted on a relay
 	cameAt    time.Duration // when a peer last spoke for the first time
 	closingAt time.Duration // when all had spoken, or a peer closed its own muster
 	silent    []format.DeviceID
@@ -58,9 +58,9 @@ func Begin(now time.Duration, peers []format.DeviceID) *Muster {
 	return &Muster{began: now, silent: slices.Clone(peers)}
 }
 
-// Relayed notes that this device has greeted on a relay.
-func (m *Muster) Relayed(now time.Duration) {
-	if m.relayedAt == 0 {
+// Relayed notes that this device has greeted on a relay. The vault's first is where most peers will be.
+func (m *Muster) Relayed(now time.Duration, first bool) {
+	if m.relayedAt == 0 || first {
 		m.relayedAt = now
 	}
 }
@@ -87,6 +87,7 @@ type Letter struct {
 
 // Heard notes a letter.
 func (m *Muster) Heard(l Letter, now time.Duration) {
+	greeted := m.Holds(l.From) // A peer whose greeting was heard cannot have come much earlier.
 	if m.company = without(m.company, l.From); l.Stage != format.NoMuster {
 		m.company = append(m.company, l.From)
 	}
@@ -96,7 +97,7 @@ func (m *Muster) Heard(l Letter, now time.Duration) {
 		m.steady = m.steady || l.Echo
 	case l.Stage == format.MusterClosing:
 		m.closeSoon(now)
-	case !l.Request && len(m.served) == 0:
+	case !l.Request && (!greeted || len(m.served) == 0):
 		m.follower = true
 	}
 }

@@ -16,7 +16,7 @@ var b, c, d = format.DeviceID{1}, format.DeviceID{2}, format.DeviceID{3}
 
 type event func(*Muster)
 
-func relayed(m *Muster) { m.Relayed(start) }
+func relayed(m *Muster) { m.Relayed(start, true) }
 
 func hears(at time.Duration, l Letter) event {
 	return func(m *Muster) {
@@ -93,6 +93,7 @@ func TestWhoServes(t *testing.T) {
 		{"it has heard every greeting", []event{relayed, greets(0, b), greets(0, c), greets(0, d)}, 0, true},
 		{"another came first", []event{relayed, servedByB, greets(0, c)}, time.Second, false},
 		{"two have served each other", []event{relayed, greets(0, b), serves(b), servedByB, greets(0, c)}, 0, true},
+		{"it took itself for the first too soon", []event{relayed, greets(0, d), serves(d), servedByB, greets(0, c)}, 0, false},
 		{"a greeting is replayed", []event{relayed, greets(0, c), serves(c), greets(0, c)}, time.Second, false},
 	} {
 		if got := after(test.events...).Serve(c, Facts{Now: start + test.at, Patience: 100 * ms}); got != test.want {

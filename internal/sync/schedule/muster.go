@@ -60,7 +60,7 @@ func (m *mustering) heard(p *peer, letter mail) {
 func (m *mustering) speak() {
 	s := m.s
 	for _, l := range s.links {
-		if l.greet && l.greetAt <= s.now && l.box == nil { // Those who met at a mailbox would have to meet again.
+		if l.greet && l.greetAt <= s.now && l.box == nil && !l.leased { // Those who met at a mailbox would have to meet again.
 			l.greet = false
 			m.greet(l)
 		}
@@ -88,7 +88,7 @@ func (m *mustering) greet(l *link) {
 		s.greeting = greeting{s.now, s.replica.Statement().Counter, letter.Serial}
 		m.greeting = s.seal(letter, nodes, facts(s.peers...)...)
 	}
-	m.Relayed(s.now)
+	m.Relayed(s.now, l.rank == 0)
 	s.sendTo(contact{link: l}, m.greeting)
 }
 
