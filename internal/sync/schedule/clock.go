@@ -111,7 +111,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	}
 	add(s.roundDeadlines()...)
 	add(s.pathDeadlines()...)
-	add(s.spreadAt, s.traceAt)
+	add(s.spreadAt, s.traceAt, s.choresAt)
 	add(s.loadDeadlines()...)
 	if s.focusedUntil > s.now {
 		add(s.focusedUntil, s.idleAt())

@@ -26,6 +26,8 @@ type depositing struct {
 	traceAt   time.Duration
 	traceUpTo uint64
 
+	choresAt, choresBegan time.Duration // until when they wait at most, after a muster, and when they last went ahead
+
 	attaching
 
 	visitingHome bool // a visit was due at the last Flush
@@ -175,7 +177,9 @@ func (s *Scheduler) review(l *link) {
 	}
 	b.share, b.unannounced = b.share && more, false
 	s.newSlot = s.newSlot || !l.spare && (b.Written() == 0 || s.replica.Since(s.replica.Box(l.Channel).WroteAt) > tuning.slotLife)
-	s.freshen()
+	if write.Notify || s.choresBegan != s.now || len(s.peersThat(isHere)) < len(s.peers) {
+		s.freshen() // A chore does without: peers that hold a slot's statement already are not sent the slot.
+	}
 	request, size := b.CheckIn(write), 0
 	for _, part := range request.Upload {
 		size += len(part.Data)
@@ -226,7 +230,7 @@ func (s *Scheduler) mustTell(l *link) (news, routine bool) {
 	if s.anyPeer(s.absent) {
 		life = tuning.slotLife
 	}
-	old := s.within(s.roundAt, tuning.callSilent) && (wroteAt > s.wall || s.replica.Since(wroteAt) > life)
+	old := s.choresAt == 0 && s.within(s.roundAt, tuning.callSilent) && (wroteAt > s.wall || s.replica.Since(wroteAt) > life)
 	// What came by a live path has left no trace here. A peer that is then restored would take the slot for the latest.
 	traceDue := s.leaving || s.hurry && s.anyPeer(s.absent) || memory.WrotePos < s.traceUpTo && l == s.traceLink()
 	// Nor has a peer's own statement. Unless the slot echoes it, that peer may go on depositing under counters that are passed over.
@@ -347,7 +351,7 @@ func (s *Scheduler) shareReceipts() {
 // showNewSlots gives this device's receipts to the next peer by ID that is here. Devices that are all online deposit
 // nothing, so this ring is what exposes a mailbox that has given them different boxes.
 func (s *Scheduler) showNewSlots() {
-	if !s.newSlot || !s.anyPeer(isHere) {
+	if !s.newSlot || !s.anyPeer(isHere) || s.choresAt != 0 || s.rampAt != 0 && !s.hurry {
 		return
 	}
 	present := s.peersThat(isHere)

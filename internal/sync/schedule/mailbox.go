@@ -69,6 +69,7 @@ func (s *Scheduler) tendMailboxes() {
 		s.planTrace()
 	}
 	s.shareReceipts()
+	s.reviewChores()
 	s.visitHome()
 	s.spreadAttachments()
 	s.plans = nil

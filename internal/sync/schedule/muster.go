@@ -131,6 +131,7 @@ func (m *mustering) review() {
 	if m.HasCompany() && s.online {
 		m.close()
 		asked = s.now + s.patience()
+		s.putOffChores()
 	}
 	s.mustering, s.x.Muster = nil, format.NoMuster
 	for _, p := range s.peers {

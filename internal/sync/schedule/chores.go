@@ -1,0 +1,23 @@
+package schedule
+
+// A vault whose devices have all come back still has chores: to renew each old slot, and to pass on the receipts. Nobody waits
+// for those, and other vaults are still returning. So if all is slow they are done together, once the further mailboxes have been read too.
+// One statement and one write to the disk then do for all.
+
+func (s *Scheduler) putOffChores() {
+	if s.slow() {
+		s.choresAt = s.now + tuning.sweepFor
+	}
+}
+
+// reviewChores lets them go ahead when their time has come, or when a peer may depend on the mailboxes after all.
+func (s *Scheduler) reviewChores() {
+	if s.choresAt == 0 {
+		return
+	}
+	ready := s.standingBy && !s.anyLink(isUnheard)
+	if ready || s.hurry || s.passed(s.choresAt) || s.anyPeer(func(p *peer) bool { return p.presence == away }) {
+		s.choresAt, s.choresBegan = 0, s.now
+		s.reviewBoxes(0)
+	}
+}
