@@ -1,5 +1,7 @@
 package schedule
 
+import "time"
+
 // A vault whose devices have all come back still has chores: to renew each old slot, and to pass on the receipts. Nobody waits
 // for those, and other vaults are still returning. So if all is slow they are done together, once the further mailboxes have been read too.
 // One statement and one write to the disk then do for all.
@@ -20,4 +22,13 @@ func (s *Scheduler) reviewChores() {
 		s.choresAt, s.choresBegan = 0, s.now
 		s.reviewBoxes(0)
 	}
+}
+
+// saveWithin plans the writing of something that has only been heard. While devices return, or all is slow, more is
+// on its way, and it waits for that. A crash meanwhile can only make an edit look local-only again.
+func (s *Scheduler) saveWithin(d time.Duration) {
+	if s.online && !s.hurry && (s.mustering != nil || s.slow()) {
+		d = tuning.holderWait
+	}
+	s.sooner(&s.saveAt, d)
 }

@@ -237,7 +237,7 @@ func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 		if reply.Limit != 0 || len(b.pending) == 0 && b.pause.gap == 0 {
 			s.replica.NoteAnswer(l.Server, reply)
 		}
-		s.sooner(&s.saveAt, tuning.slotSave)
+		s.saveWithin(tuning.slotSave)
 		s.checkedIn(l, reply.Limit != 0 || a.Overtaken)
 	}
 	if b.Unread() {

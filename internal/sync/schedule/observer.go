@@ -103,7 +103,7 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 	}
 	s.sooner(&s.wordAt, tuning.wordWait)
 	if known.News == known.Stated.Counter {
-		s.sooner(&s.saveAt, tuning.slotSave) // With it on disk, the next wake is answered with an up-to-date reply.
+		s.saveWithin(tuning.slotSave) // With it on disk, the next wake is answered with an up-to-date reply.
 	}
 	if !moved {
 		return
@@ -126,7 +126,7 @@ func (o observer) Diverged() { o.s.diverged = true }
 func (o observer) Unsaved(soon bool) {
 	o.s.sooner(&o.s.saveAt, tuning.lazySave)
 	if soon {
-		o.s.sooner(&o.s.saveAt, tuning.ackSave)
+		o.s.saveWithin(tuning.ackSave)
 	}
 }
 
