@@ -229,7 +229,7 @@ func warmUp(p *placement) time.Duration {
 	all := time.Duration(p.Seeded) * 2 * time.Millisecond
 	if len(p.Hosts) == 1 {
 		// A few cores need as long for their devices as many cores do for theirs.
-		all = max(all, min(time.Duration(p.Seeded/runtime.NumCPU())*25*time.Millisecond, time.Minute))
+		all = max(all, min(time.Duration(p.Seeded/runtime.NumCPU())*64*time.Millisecond, time.Minute))
 	}
 	return 2*time.Second + max(min(all, time.Minute), all/time.Duration(len(p.Hosts)-p.ServerHosts))
 }
