@@ -172,15 +172,16 @@ func (d *device) lost(r *route, dropped bool) {
 }
 
 func (d *device) nextBackoff(r *route, at time.Duration, dropped bool) time.Duration {
-	f := paths.Failure{At: epoch.Add(at), Dropped: dropped, Spare: d.roleUp(r.path.Role)}
+	f := paths.Failure{At: epoch.Add(at), Dropped: dropped, Spare: d.otherUp(r.path)}
 	return r.backoff.Next(f, d.w.upTo)
 }
 
-func (d *device) roleUp(role wire.Role) bool {
+// otherUp reports whether another path of the same role is up.
+func (d *device) otherUp(than wire.Path) bool {
 	if d.carrier != nil {
-		return d.carrier.has(role, func(l *carried) bool { return l.up })
+		return d.carrier.has(than.Role, func(l *carried) bool { return l.up && l.path != than })
 	}
-	return slices.ContainsFunc(d.routes, func(r *route) bool { return r.up() && r.path.Role == role })
+	return slices.ContainsFunc(d.routes, func(r *route) bool { return r.up() && r.path.Role == than.Role })
 }
 
 // unpark goes through the last minutes of the dials that were left out, to find the next.
@@ -216,7 +217,7 @@ func (d *device) cameUp(r *route) {
 }
 
 func (d *device) mayEndOutage(first wire.Path) {
-	if d.roleUp(first.Role) || !d.hardware().budget.EndsOutage(d.w.time()) {
+	if d.otherUp(first) || !d.hardware().budget.EndsOutage(d.w.time()) {
 		return
 	}
 	for _, o := range d.routes {
