@@ -856,7 +856,48 @@ A model that wrote none of the first five read and ran them. No person has read 
 | `TestDoctorNamesTheObstacle` expects "check the proxy in HTTPS_PROXY or ALL_PROXY and its password" | As strict: it is the hint's present wording, and still asks for the setting and the password. Compared with the source, and not run |
 | The known bug of a restore across `purge --history` became plain tests (e81ad7a) | Stricter: they name what is held and listed, on both devices. The real programs did the same, also on a device paired afterwards |
 | The product's [allowance for doubt in any join](bugs/W6-a-join-with-a-lacking-checkpoint-is-disputed.md) | Needed: without it 9 seeds of 50 accuse an honest device, and none with it. Still bounded: allowing it for every checkpoint fails `TestDoubtIsNotDisputedWhereTwoCheckpointsJoin`. It excuses only writes of version 1, but all of those in a record of which one is held. By a reading, a liar could already get that by joining two whole checkpoints |
-| `TestCommandsDoWhatTheGuideSays`, after a discard | Seed 259 was the model's fault: discarding a held value also unlists [a held removal of it](bugs/S3-held-names-a-purged-file.md), which has nothing left to remove. The check now excuses just that, and compares IDs where it compared a count. **That reader made this change, and it has had no second reader** |
+| `TestCommandsDoWhatTheGuideSays`, after a discard | Seed 259 was the model's fault: discarding a held value also unlists [a held removal of it](bugs/S3-held-names-a-purged-file.md), which has nothing left to remove. The check now excuses just that, and compares IDs where it compared a count. That reader made this change; the next section checks it |
 
 **A plant that a second defence hid.** Once a purge also erased what it names, "accepted purge leaves accepted values as history" changed nothing that its test could see. That test now also looks at the purge's clock, which only makes it stricter.
-The line that the plant removes may have become needless; that was not settled. This change has had no second reader.
+The line that the plant removes may have become needless; that was not settled. The next section checks this change.
+
+## The fixes of known losses, large vaults and the new paper key
+
+A model that wrote none of these changes read them, and ran what is stated. No person has read them. It found none that excuses a real fault.
+
+### Weaker, and mended
+
+That reader made these mends. Each only adds a demand, and they have had no second reader.
+
+| Change | What was weak | Now |
+|---|---|---|
+| The plant "old value under a salvaged one comes back" got a test of stored folders as its catcher | **That test passes with the plant,** and so does the old scenario, in 20 seeds of 20. The run of the plants then credited a test that failed with no plant at all | `upgrade-old-value-under-a-purged-guess` catches it, in 8 seeds of 8. A Go test counts as a catcher only if it passes without the plant, as a script already had to |
+| `TestStoriesOfOldErasingLoseNothingByAgreement` expects `given-up` of one story | The excuse is narrow, and its bug is open. But that failure ends the run, so nothing looked at the story's old passwords under agreement | `TestOldValuesOutliveAllWhoErasedByAgreement` tells it to the end. That script fails on the code before old values were salvaged |
+| `remove_offline.txt` | It asked for a warning that something is held, and never for the password | The password must be held, and accepting it must bring it back on both devices |
+| `TestCommandsDoWhatTheGuideSays`, for seed 259 | Right, but it took the product's word: an idle removal could be listed or not | It must not be. 3,000 seeds pass |
+
+### Looser, and left so
+
+| Change | Verdict |
+|---|---|
+| `TestCosts`, "six return": five limits rose, by 5% to 19% | **Not as strict,** and a real cost. Measured again over 40 seeds, the fix for running copies takes 76 messages for 66, and 279 kB for 267; signatures, verifications and flushes rose by 2% at most. Their limits rose further only because seed 1 drew worse. The old limits failed 30 of those seeds before the fix, and the new fail 3 after it. One seed of this situation can hide a rise of about a tenth |
+| `idle` waits until 30 minutes after the owner's confirmation | Sound: erasing is news. The hour and its budget are unchanged, and other news gets a whole hour to die down. By reading |
+| An accepted purge counts as a second discard | Sound: only for a value that the owner had discarded already, at that purge's path. By reading |
+| `revived`: an edit beside a held delete | Sound: the deletion must still be listed, as one side of a conflict. By reading |
+| `late-edit`: a thief's value in a trashed record's history | Sound: the owner must have written over it, and it must be listed only as replaced, as [the manual](../docs/history.md#gaps-and-holes) has it. The check that no late revision applies is unchanged. By reading |
+| A purge over lacked edits ends the ancestors of what it saw | Follows the new rule, and cuts both ways, since those must now be gone. The model takes the product's word that edits are lacked. By reading |
+| Four known scripts became scenarios, with 20 seeds for 100 and 40, and one for 5 | Enough: on the code before the fix, 3 and 7 of those 20 fail, and the other two at seed 1 |
+| "salvaged value replaces what a thief purged" is caught only by a random seed | Still caught, but a change of the scripts' generator may lose it |
+
+### As strict, or stricter
+
+| Change | Why |
+|---|---|
+| The clock in `TestAcceptedPurgeErasesWhatWasAcceptedBeforeIt` | Only added, and it catches its plant. It reads a private field, so it shows no harm that an owner would see |
+| `crossed-recoveries-beside-a-removal` keeps the newcomer off the servers until it has joined | Only its set-up changed. By reading |
+| `TestWhatIsSalvagedFollowsALaterEdit`, `TestFoldersOfTheFifthReleaseOpenWhole` | Each expects one more old value, exactly |
+| Expected failures that became plain tests: the kept guess, a first value under an old snapshot, two purged values, two second `restored` alarms, a thief's new keys | The same demands, or more |
+| The export that import would refuse; `TestTerminal`; the fourth release's checkpoint | Moved, extended or split. The hint about `--split` is still asked of the other refusal |
+| `TestPurgingAVersionErasesNothingElse` counts the paths that are left | It had begun to fail on nil against an empty list. That reader made this change |
+
+Of the plants whose text or catcher changed, and three beside them, 18 were run. All but the one above were caught.
