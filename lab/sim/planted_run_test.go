@@ -232,7 +232,11 @@ var (
 func (m *mutant) test(args []string) (catcher attempt, failure string) {
 	out, err := m.cache.goCommand(append([]string{"test", "-vet=off", "-failfast", "-overlay", m.overlay}, args...)...).CombinedOutput()
 	if found := failedTest.FindStringSubmatch(string(out)); found != nil {
-		return attempt{"test", args[0], "-run", "^" + found[1] + "$"}, found[0]
+		catcher = attempt{"test", args[0], "-run", "^" + found[1] + "$"}
+		if out, err := m.cache.goCommand(slices.Concat(catcher, attempt{"-vet=off"})...).CombinedOutput(); err != nil {
+			m.t.Fatalf("%s fails with no bug planted, so it proves nothing: %v\n%s", found[1], err, out)
+		}
+		return catcher, found[0]
 	}
 	if err != nil {
 		m.t.Fatalf("%v\n%s", err, out)
