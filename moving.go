@@ -52,7 +52,17 @@ func (v *Vault) moveIn(s *records.State) *Move {
 }
 
 // Moved returns the edit for which saves fail with ErrMoved, or nil.
-func (v *Vault) Moved() (*Move, error) {
+func (v *Vault) Moved() (move *Move, err error) {
+	known := false
+	_ = v.view(func(c *core.Core) error {
+		if s := c.Replica.Glanced(); s != nil { // Each command asks, and one that has read one record need not merge the rest.
+			move, known = v.moveIn(s), true
+		}
+		return nil
+	})
+	if known {
+		return move, nil
+	}
 	return query(v, func(s *records.State) (*Move, error) { return v.moveIn(s), nil })
 }
 

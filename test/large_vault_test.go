@@ -120,3 +120,19 @@ func TestAWrongBodyOfTheRightSizeIsDamageWhenItIsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestOneGetOfALargeVaultMergesNothingElse(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	all[1].Lock()
+	w.fillLarge(all[0])
+	w.converge(all...)
+	w.reopen(all[1])
+	w.expect(all[1], "site3", "first")
+	move, err := all[1].Moved() // as the command does
+	all[1].Lock()
+	if move != nil || err != nil || !w.status(all[1]).Uncounted {
+		t.Fatalf("Moved gives %v, %v, or all records were merged and counted", move, err)
+	}
+}

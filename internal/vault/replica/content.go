@@ -124,6 +124,7 @@ func batch(n *history.Node, held bool, plaintext []byte) records.Batch {
 
 // merge brings the records up to date with a new edit, if they are in memory.
 func (r *Replica) merge(n *history.Node, body []byte) {
+	r.glance.state = nil // The edit may be a purge.
 	r.tx.Mark(txn.Records)
 	r.state.Uncounted = r.state.Uncounted || !r.merged()
 	switch {

@@ -147,7 +147,7 @@ type unlocked struct {
 	unreadable int            // edits of paired devices whose key has not arrived
 	// purging says of some stored edits whether they have a purge, to spare reading them again.
 	purging map[format.Hash]bool
-	glanced bool // see glance.go
+	glance  glance
 }
 
 // New returns an empty replica. Call Load, LoadBackup, Create or Join before anything else.
