@@ -36,7 +36,9 @@ With --readers, so many devices only read, by datagram or else on a new connecti
 
   lease      its memory for each that is online, if it takes datagrams
   empty      reads that find nothing new, as fast as they are answered
-  one-edit   reads that bring one head and one edit
+  one-edit   reads that bring one head and one edit, just after a restart
+  recent     the same, once the mailbox has handled each of those edits
+  deposit    one check-in by each, with an edit
 
 Any wrong answer ends the run. The filled store stays in DIR for the next run.`,
 		Example: "  keystead-lab mailload --dir /var/tmp/load -- taskset -c 0 keystead-server mailbox",

@@ -16,8 +16,9 @@ import (
 // volley sends a round's requests, which are sealed beforehand, and keeps their replies to be opened afterwards.
 // A client that did either meanwhile would be slower than the mailbox.
 type volley struct {
-	port udpport.Port
-	done chan struct{}
+	heardAt time.Time // of the last reply, so that waiting for a lost one does not count as work
+	port    udpport.Port
+	done    chan struct{}
 
 	shots          []shot
 	latest         map[netip.Addr]*shot
@@ -58,10 +59,10 @@ func (w *wakes) fire(ctx context.Context, batch []wake) error {
 	case <-v.done:
 	case <-time.After(5 * time.Second):
 	}
-	w.active += time.Since(began)
 	time.Sleep(10 * time.Millisecond) // for the last reply's later pieces
 	err = v.port.Close()
 	reading.Wait()
+	w.active += max(v.heardAt.Sub(began), 0)
 	for i, s := range v.shots {
 		for _, b := range s.replies {
 			if p, _ := s.Take(b); p.Answer != nil {
@@ -85,7 +86,8 @@ func (v *volley) Take(from udpport.Addr, b []byte) {
 	if s == nil {
 		return
 	}
-	if s.replies, s.endedAt = append(s.replies, bytes.Clone(b)), time.Now(); len(s.replies) > 1 {
+	v.heardAt = time.Now()
+	if s.replies, s.endedAt = append(s.replies, bytes.Clone(b)), v.heardAt; len(s.replies) > 1 {
 		return
 	}
 	if v.answered++; v.answered == len(v.shots) {

@@ -56,7 +56,58 @@ func (l *load) wakePhases(ctx context.Context) error {
 	if err := l.timed("empty", func() error { return w.read(ctx, false) }); err != nil {
 		return err
 	}
-	return l.timed("one-edit", func() error { return w.read(ctx, true) })
+	if err := l.timed("one-edit", func() error { return w.read(ctx, true) }); err != nil {
+		return err
+	}
+	// The store was seeded in an earlier life. One read of each box leaves in memory what a deposit in this life would have.
+	err = gauge.Each(ctx, l.readers, l.concurrency, func(i int) error {
+		_, err := w.ask(ctx, i, w.sleepers[i].readRequest(true))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if err := l.timed("recent", func() error { return w.read(ctx, true) }); err != nil {
+		return err
+	}
+	return l.timed("deposit", func() error { return w.deposit(ctx) })
+}
+
+// deposit has each reader check in once, with a new head and an edit.
+func (w *wakes) deposit(ctx context.Context) error {
+	const slot = slotsPerBox - 1
+	n := min(w.readers, w.boxes)
+	device := func(i int) int { return (i*w.readers + n - 1) / n } // each of another box
+	requests, answers := make([]*wire.CheckIn, n), make([]wire.Message, n)
+	for i := range requests {
+		b := w.sleepers[device(i)].box
+		read, edit := b.readRequest(false), wire.Part{ID: wire.PartID{2}, Data: b.head(slotsPerBox, 2)}
+		requests[i] = &wire.CheckIn{
+			Slot: wire.NewSlot(b.key(slot), b.name(), 2, b.head(slot, 2)),
+			Keep: []wire.PartID{edit.ID}, Upload: []wire.Part{edit}, Have: read.Have, Nonce: read.Nonce,
+		}
+	}
+	began := time.Now()
+	err := gauge.Each(ctx, n, w.concurrency, func(i int) error {
+		return w.sample(time.Now(), func(i int) (err error) {
+			answers[i], err = w.ask(ctx, device(i), requests[i])
+			return err
+		}, i)
+	})
+	if w.active = time.Since(began); err != nil {
+		return err
+	}
+	return gauge.Each(ctx, n, 16, func(i int) error {
+		sent := requests[i]
+		reply, ok := answers[i].(*wire.CheckedIn)
+		if !ok || len(reply.Missing) > 0 {
+			return fmt.Errorf("a check-in was answered with %+v", answers[i])
+		}
+		if r := &reply.Receipt; r.Nonce != sent.Nonce || r.Find(sent.Slot.ID()) != sent.Slot.Mark() || !r.Verify(w.mailbox.Key) {
+			return errors.New("a receipt does not verify")
+		}
+		return nil
+	})
 }
 
 func addressOf(device int) netip.Addr {
