@@ -97,7 +97,7 @@ func (r *Receipt) UnmarshalCBOR(data []byte) error {
 	}
 	*r = Receipt{Receipt: wire.Receipt{
 		Box: u.Box, Incarnation: u.Incarnation, Follows: u.Follows, Nonce: a.Nonce, Time: a.Time, Sig: u.Sig,
-		Index: a.Index, Path: a.Path,
+		Index: a.Index, Path: a.Path, //nolint:forbidigo // A path in a hash tree, and none to a server.
 	}}
 	for _, m := range u.Marks {
 		r.Marks = append(r.Marks, wire.Mark{Slot: m.Slot, Counter: m.Counter, Digest: m.Digest})

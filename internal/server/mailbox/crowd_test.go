@@ -31,7 +31,7 @@ func TestNoCrowdConvictsAnHonestMailbox(t *testing.T) {
 			for device := range 16 {
 				udp, err := udpclient.Dial(t.Context(), address, testBox)
 				must(t, err)
-				t.Cleanup(func() { udp.Close() })
+				t.Cleanup(func() { _ = udp.Close() })
 				ask := udp.Request
 				if device%4 == 0 {
 					ask = func(m wire.Message) (wire.Message, error) { return s.Serve(client{box: testBox}, m), nil }
@@ -83,7 +83,7 @@ func TestNoCrowdConvictsAnHonestMailbox(t *testing.T) {
 func listen(t *testing.T, s *Service) wire.Server {
 	srv, err := server.New(server.Config{Key: serverKey, Handler: s})
 	must(t, err)
-	t.Cleanup(func() { srv.Close() })
+	t.Cleanup(func() { _ = srv.Close() })
 	var address string
 	eventually(t, "a port is free for both", func() bool {
 		ln, err := server.Listen(t.Context(), "127.0.0.1:0")

@@ -1,6 +1,7 @@
 package mailbox
 
 import (
+	"net/netip"
 	"sync/atomic"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server"
 )
 
 func TestUploadsThatComeDuringAnFsyncShareTheNext(t *testing.T) {
@@ -21,7 +23,7 @@ func TestUploadsThatComeDuringAnFsyncShareTheNext(t *testing.T) {
 		s.boxes.store = watchedStore{s.store, func() error { commits.Add(1); <-synced; return nil }}
 		c, err := transport.Dialer{}.Connect(t.Context(), listen(t, s), testBox)
 		must(t, err)
-		t.Cleanup(func() { c.Close() })
+		t.Cleanup(func() { _ = c.Close() })
 		next := func() wire.Message {
 			m, err := wire.Read(c)
 			must(t, err)
@@ -55,5 +57,21 @@ func TestUploadsThatComeDuringAnFsyncShareTheNext(t *testing.T) {
 		if accepted(t, next()); string(next().(*wire.Range).Data) != string(data) || commits.Load() != 2 {
 			t.Errorf("%d commits, or wrong contents", commits.Load())
 		}
+	}
+}
+
+func TestRequestsOfOneCommitShareTheirAllowance(t *testing.T) {
+	const allowance = 100_000
+	s := open(t, newDisk(vfs.NewMem()), Config{BytesPerSource: allowance})
+	requests := []wire.Message{deposit(testBox, 1, 1, 100)}
+	for id := range byte(10) {
+		requests = append(requests, wire.NewUpload(deviceKey(1), testBox, wire.PartID{id}, 0, noise(1, allowance/5)))
+	}
+	taken := 0
+	for _, reply := range s.ServeAll(client{box: testBox, source: server.SourceOf(netip.MustParseAddr("192.0.2.1"))}, requests)[1:] {
+		taken += int(reply.(*wire.Uploaded).Size)
+	}
+	if taken != 3*allowance/5 { // Parts may take three quarters.
+		t.Errorf("%d bytes were taken", taken)
 	}
 }
