@@ -29,6 +29,9 @@ type server struct {
 	boxes         *mailbox.Boxes
 	receipts      map[wire.Name]wire.Receipt // the latest of each box, for thieves to copy
 
+	// Each request that writes takes fsync, one after another, and the last is done at diskFree.
+	fsync, diskFree time.Duration
+
 	down, frozen bool
 	dripping     bool
 	liar         *liar.Liar
@@ -104,6 +107,22 @@ func (s *server) receive(c *conn, m wire.Message) {
 	if s.frozen {
 		return
 	}
+	switch m.(type) {
+	case *wire.CheckIn, *wire.Upload:
+		if s.fsync != 0 {
+			s.diskFree = max(s.diskFree, s.w.now) + s.fsync
+			s.w.after(s.diskFree-s.w.now, func() {
+				if slices.Contains(s.conns, c) {
+					s.handle(c, m)
+				}
+			})
+			return
+		}
+	}
+	s.handle(c, m)
+}
+
+func (s *server) handle(c *conn, m wire.Message) {
 	honest := func(m wire.Message) wire.Message { return s.serve(c, m) }
 	if p, ok := m.(*wire.Packet); ok {
 		s.forward(c, p.Peer, &wire.Packet{Peer: c.id, Data: p.Data})

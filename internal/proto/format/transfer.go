@@ -65,7 +65,7 @@ type Range struct {
 	Counter uint64
 	// Rate is how many bytes a second the sender has had from the reader, or 0 if it has yet to measure that.
 	Rate uint32
-	// Brief says that the sender needs little, and has met no queue, so that it is not worth making it wait its turn.
+	// Brief says that the sender has met no queue, so that nothing is gained by making it wait its turn.
 	Brief bool
 	// Idle says that a refusal has just come so promptly that the reader's link can have no queue.
 	Idle bool

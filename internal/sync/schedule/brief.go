@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/gauge"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -113,7 +114,7 @@ func (s *Scheduler) introduce(p *peer) {
 	}
 	p.introducedOn[p.strangeOn[0]], p.sent[inReply] = s.now, acts
 	// Its other peers may be sending it as much.
-	takes := 2 * time.Duration(len(s.peers)) * slowestTime(&wire.Packet{Data: envelope})
+	takes := 2 * time.Duration(len(s.peers)) * gauge.SlowestTime(sizeOf(&wire.Packet{Data: envelope}))
 	p.strangeOn, p.introduceAt = p.strangeOn[1:], s.now+max(s.recallWait(), min(takes, tuning.maxStall))
 }
 

@@ -1,6 +1,10 @@
 package schedule
 
-import "time"
+import (
+	"time"
+
+	"keystead.example/keystead/internal/sync/gauge"
+)
 
 // epoch keeps the monotonic clock above zero, so that a zero time can mean none.
 const epoch = time.Hour
@@ -116,9 +120,9 @@ func (s *Scheduler) nextWake() time.Duration {
 	if s.focusedUntil > s.now {
 		add(s.focusedUntil, s.idleAt())
 	}
-	add(s.answerAt, s.announceAt, s.rival.hint.at, s.wordAt, s.pushAt, s.depositAt, s.shareAt, s.pullAt, s.uploadDeadline(), after(s.servedAt, tuning.turnFor))
+	add(s.answerAt, s.announceAt, s.rival.hint.at, s.wordAt, s.pushAt, s.depositAt, s.shareAt, s.pullAt, s.uploadDeadline(), after(s.servedAt, gauge.TurnFor))
 	for i := range s.lanes {
-		add(s.stallAt(&s.lanes[i]), s.lanes[i].trialAt, s.lanes[i].tardyAt())
+		add(s.stallAt(&s.lanes[i]), s.lanes[i].trialAt, s.tardyAt(&s.lanes[i]))
 	}
 	for _, p := range s.peers {
 		add(s.replyBy(p), p.calls.at, p.recallAt, p.introduceAt, p.unconfirmedAt, p.stalledAt, p.busyUntil)

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -9,6 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/exchange"
+	"keystead.example/keystead/internal/sync/gauge"
 	"keystead.example/keystead/internal/vault/chunks"
 )
 
@@ -29,7 +31,9 @@ type downloading struct {
 	arrived []arrival
 	keepAt  time.Duration
 	trials  retry
-	pullAt  time.Duration // before which no peer is asked for pages, since the answers to a greeting may bring them
+	// beforeTrial is the source that gave way to a trial, and goes on if that fails.
+	beforeTrial [lanes]*source
+	pullAt      time.Duration // before which no peer is asked for pages, since the answers to a greeting may bring them
 	// chunksHeldAt is when chunks first waited for pages, since this device was last level with its peers.
 	chunksHeldAt time.Duration
 	reviewDue    bool // something has come, or a fetch has held up deposits, since the mailboxes were last considered
@@ -49,7 +53,7 @@ type latePull struct {
 
 type lane struct {
 	source *source
-	flight
+	gauge.Flight
 	// pull is the serial of the request for an offer, while that is outstanding.
 	pull     uint64
 	pulledAt time.Duration
@@ -71,12 +75,13 @@ func (l *lane) release() { *l = lane{} }
 
 // tardyAt returns when a lane has waited so long for an answer that a prompt path is worth looking for.
 // Slow servers stretch every other wait, though one of them may be prompt again.
-func (l *lane) tardyAt() time.Duration {
+func (s *Scheduler) tardyAt(l *lane) time.Duration {
+	wait := max(tuning.maxStall/2, 3*s.own.PeerDistance())
 	if l.pull != 0 {
-		return l.pulledAt + tuning.maxStall/2
+		return l.pulledAt + wait
 	}
-	if len(l.spans) > 0 {
-		return l.movedAt + tuning.maxStall/2
+	if len(l.Spans) > 0 {
+		return l.MovedAt + wait
 	}
 	return 0
 }
@@ -95,20 +100,20 @@ func (s *Scheduler) stallAt(l *lane) time.Duration {
 		return 0
 	case l.pull != 0 && (!l.source.heard || l.source.outlived) && s.within(l.source.peer.spokeAt, tuning.presentGap) && !s.narrow():
 		// It has lately spoken, and never here, so this path is only a guess.
-		return l.pulledAt + min(l.source.pace.wait(s.patience()), tuning.liveFor/2)
+		return l.pulledAt + min(l.source.pace.Wait(s.patience()), tuning.liveFor/2)
 	case l.pull != 0 && l.source.link.heardAt <= l.pulledAt && l.source.peer.spokeAt > l.pulledAt:
 		// The peer is speaking elsewhere, so it is not the one that is slow.
 		// A silent mailbox stretches patience, and a late answer is still of use.
-		return l.pulledAt + l.source.pace.wait(min(s.patience(), tuning.liveFor))
+		return l.pulledAt + l.source.pace.Wait(min(s.patience(), tuning.liveFor))
 	case l.pull != 0:
 		// The answer may carry a few revisions, behind a window of chunks.
-		return l.pulledAt + l.source.pace.wait(max(s.transferPatience(), min(l.source.peer.replyTime, tuning.maxStall/2)))
+		return l.pulledAt + l.source.pace.Wait(max(s.transferPatience(), min(l.source.peer.replyTime, tuning.maxStall/2)))
 	}
 	patience := s.transferPatience()
 	if !l.source.deposit {
-		patience = max(patience, tuning.liveFor/2) // The peer's own link may have a second's worth queued.
+		patience = max(patience, tuning.liveFor/2, 2*min(s.peerTrip.Least(s.now), tuning.maxStall/4)) // The peer's own link may have a second's worth queued.
 	}
-	return l.stallAt(&l.source.pace, patience)
+	return l.StallAt(&l.source.pace, patience)
 }
 
 // download keeps each lane busy while anything is missing.
@@ -121,8 +126,7 @@ func (s *Scheduler) download() {
 	for kind := range lanes {
 		l := &s.lanes[kind]
 		if l.source != nil && s.timedOutWith(l.source.peer, s.stallAt(l)) {
-			// It may only have been slow, so it gets longer next time.
-			l.source.pace.gap, l.source.pace.window = max(2*l.source.pace.gap, s.transferPatience()), tuning.minWindow
+			l.source.pace.Stalled(s.transferPatience())
 			s.preferLiveLinks(kind)
 			if l.pull == 0 || !s.within(l.pulledAt, tuning.liveFor) {
 				s.racePaths(l.source)
@@ -133,7 +137,7 @@ func (s *Scheduler) download() {
 			s.giveUp(kind)
 		}
 		sure := func(src *source) bool { return src.link != l.source.link && s.doubt(src) == 0 }
-		if l.source != nil && (s.drips(l.source) || s.passed(l.tardyAt()) && !s.full()) {
+		if l.source != nil && (s.drips(l.source) || s.passed(s.tardyAt(l)) && !s.full()) {
 			if slices.ContainsFunc(s.candidates(kind), sure) {
 				s.failLane(kind)
 			} else {
@@ -210,7 +214,7 @@ func (s *Scheduler) giveUp(kind int) {
 	if p := l.source.peer; l.pull != 0 && !s.within(p.pulls[kind].at, 2*tuning.maxPatience) {
 		p.pulls[kind] = latePull{l.pull, l.pulledAt}
 	} else if l.pull == 0 {
-		l.source.gaveUpOn = l.spans[0].at
+		l.source.gaveUpOn = l.Spans[0].At
 	}
 	s.failLane(kind)
 }
@@ -229,10 +233,11 @@ func (s *Scheduler) fill(kind int) {
 	l := &s.lanes[kind]
 	if l.source != nil {
 		s.considerOthers(kind)
-		if l.next != nil && l.pull == 0 && (s.drips(l.source) || len(l.spans) == 0 && s.halfPage(kind) == nil) {
+		if l.next != nil && l.pull == 0 && (s.drips(l.source) || len(l.Spans) == 0 && s.halfPage(kind) == nil) {
 			// The link is the same, so the new source starts at the old one's pace.
 			next := l.next
-			next.pace.window = max(next.pace.window, l.source.pace.window)
+			s.beforeTrial[kind] = l.source
+			next.pace.Follow(&l.source.pace)
 			*l = lane{source: next, trialAt: s.now + tuning.trialFor + s.transferPatience()}
 		}
 		if s.ask(kind) {
@@ -246,8 +251,13 @@ func (s *Scheduler) fill(kind int) {
 	if kind == pageLane && s.awaitsBacklog() {
 		return
 	}
-	for _, src := range s.candidates(kind) {
-		*l = lane{source: src, trialAt: s.now + max(tuning.firstTrial, s.trials.gap)}
+	sources := s.candidates(kind)
+	if i := slices.Index(sources, s.beforeTrial[kind]); i > 0 && !s.drips(sources[i]) {
+		sources = slices.Concat(sources[i:i+1], sources[:i], sources[i+1:])
+	}
+	s.beforeTrial[kind] = nil
+	for _, src := range sources {
+		*l = lane{source: src, trialAt: s.now + max(tuning.firstTrial, s.trials.gap, 4*s.own.PeerDistance())}
 		if s.ask(kind) {
 			return
 		}
@@ -273,17 +283,17 @@ func (s *Scheduler) ask(kind int) bool {
 	}
 	for _, item := range items {
 		for {
-			next, room := l.flight.next(&src.pace, item, s.partial().Size(item.ID), s.now)
-			if next.end <= next.offset {
+			next, room := l.Next(&src.pace, item, s.partial().Size(item.ID), s.now)
+			if next.End <= next.Offset {
 				break
 			} else if !room {
 				return true
 			}
-			l.add(next)
+			l.Add(next)
 			s.askRange(src, kind, next)
 		}
 	}
-	if len(l.spans) > 0 {
+	if len(l.Spans) > 0 {
 		return true
 	}
 	if src.deposit || l.pulled || kind == chunkLane && len(s.arrived) > 0 || kind == pageLane && s.pullAt > s.now {
@@ -295,7 +305,7 @@ func (s *Scheduler) ask(kind int) bool {
 
 // drips reports whether a source is slower than any link, although this device's has room.
 func (s *Scheduler) drips(src *source) bool {
-	return src.pace.rate != 0 && src.pace.rate < tuning.dripRate/2 && !s.full()
+	return src.pace.Rate() != 0 && src.pace.Rate() < tuning.dripRate/2 && !src.pace.Rising(s.now) && !s.full()
 }
 
 // halfPage returns the page to finish before another source gets the lane. Unless that one has the same offer,
@@ -354,13 +364,15 @@ func (s *Scheduler) address(src *source, kind int) contact {
 	return src.contact
 }
 
-func (s *Scheduler) askRange(src *source, kind int, r span) {
+func (s *Scheduler) askRange(src *source, kind int, r gauge.Span) {
 	if src.deposit {
-		s.send(src.link, src.offer(kind).Fetch(r.id, r.offset, r.end-r.offset))
+		src.pace.Reached(src.link.rtt)
+		s.send(src.link, src.offer(kind).Fetch(r.ID, r.Offset, r.End-r.Offset))
 		return
 	}
-	request := format.Range{ID: r.id, Offset: uint32(r.offset), Length: uint32(r.end - r.offset), Rate: uint32(min(src.peer.rate(), math.MaxInt32))}
-	request.Brief = src.offer(kind).Size() <= tuning.briefTransfer && !src.peer.metQueue()
+	src.pace.Reached(cmp.Or(src.peer.trip.Least(s.now), s.peerTrip.Least(s.now)))
+	request := format.Range{ID: r.ID, Offset: uint32(r.Offset), Length: uint32(r.End - r.Offset), Rate: uint32(min(src.peer.rate(), math.MaxInt32))}
+	request.Brief = !src.peer.metQueue()
 	request.Idle = s.within(src.peer.idleAt, tuning.liveFor)
 	s.sendTo(s.address(src, kind), s.x.RangeRequest(src.peer.known, request))
 }
@@ -385,6 +397,8 @@ func (s *Scheduler) takeOffer(p *peer, m mail) {
 		return
 	}
 	s.timePath(m.link, s.now-l.pulledAt)
+	p.trip.Note(s.onNetwork(s.now-l.pulledAt), s.now)
+	l.source.pace.Reached(s.onNetwork(s.now - l.pulledAt))
 	s.spoke(p, m.contact)
 	s.noteFull(p, m)
 	l.pull, p.offers[kind] = 0, exchange.NewOffer(m.Mail)
@@ -413,24 +427,25 @@ func (s *Scheduler) takeLateOffer(p *peer, m mail) {
 }
 
 // takePiece takes a range of an item. A small piece overtakes larger ones on its way, so pieces wait here for
-// those that were asked for before them.
-func (s *Scheduler) takePiece(src *source, piece *format.Piece) {
+// those that were asked for before them. It reports whether the piece was of use, and so no replay.
+func (s *Scheduler) takePiece(src *source, piece *format.Piece) (used bool) {
 	for kind := range lanes {
 		item, offered := src.offer(kind).Item(piece.ID)
 		if !offered || laneOf(item) != kind {
 			continue
 		}
 		l, offset := &s.lanes[kind], int(piece.Offset)
-		asked := slices.IndexFunc(l.spans, func(r span) bool { return r.id == piece.ID && r.offset == offset })
-		if asked >= 0 && l.source == src && offset+len(piece.Data) == l.spans[asked].end {
-			l.spans[asked].data = piece.Data
+		asked := slices.IndexFunc(l.Spans, func(r gauge.Span) bool { return r.ID == piece.ID && r.Offset == offset })
+		if asked >= 0 && l.source == src && offset+len(piece.Data) == l.Spans[asked].End {
+			l.Spans[asked].Data, used = piece.Data, true
 		} else {
 			if src.gaveUpOn != 0 && len(piece.Data) > 0 {
 				src.link.failedAt[kind] = s.now // A path that is still late goes after those that failed longer ago.
 			}
 			// One that is short, or comes after its source was given up, is still of use.
-			if s.addPiece(src, kind, item, offset, piece.Data) && src.gaveUpOn != 0 {
+			if used = s.addPiece(src, kind, item, offset, piece.Data); used && src.gaveUpOn != 0 {
 				s.answeredLate(src.gaveUpOn)
+				src.pace.Late(s.now-src.gaveUpOn, s.now)
 				src.gaveUpOn, src.fails[kind] = 0, min(src.fails[kind], 1)
 			}
 			if asked >= 0 && l.source == src {
@@ -439,19 +454,19 @@ func (s *Scheduler) takePiece(src *source, piece *format.Piece) {
 		}
 		s.takeInOrder(kind)
 	}
+	return used
 }
 
 func (s *Scheduler) takeInOrder(kind int) {
-	for l := &s.lanes[kind]; len(l.spans) > 0 && l.spans[0].data != nil; {
-		src, oldest := l.source, l.spans[0]
-		src.pace.eager = s.replica.Joining()
-		l.answered(&src.pace, s.now)
+	for l := &s.lanes[kind]; len(l.Spans) > 0 && l.Spans[0].Data != nil; {
+		src, oldest := l.source, l.Spans[0]
+		l.Answered(&src.pace, s.ArrivedAt())
 		l.gave = true
 		if !src.deposit {
 			s.spoke(src.peer, src.contact)
 		}
-		if item, offered := src.offer(kind).Item(oldest.id); offered {
-			s.addPiece(src, kind, item, oldest.offset, oldest.data)
+		if item, offered := src.offer(kind).Item(oldest.ID); offered {
+			s.addPiece(src, kind, item, oldest.Offset, oldest.Data)
 		}
 	}
 }
@@ -478,17 +493,17 @@ func (s *Scheduler) takeRefusal(src *source, kind int, piece *format.Piece) {
 	case piece.Busy:
 		s.spoke(p, src.contact)
 		p.busyUntil = s.now + tuning.liveFor
-		s.timePath(src.link, s.now-l.spans[0].at)
+		s.timePath(src.link, s.now-l.Spans[0].At)
 		// If a server has been slow, the peer may have taken that for a queue of its own.
-		idle := s.within(l.spans[0].at, tuning.jamAfter/2) && slices.ContainsFunc(p.sources, s.drips)
+		idle := s.within(l.Spans[0].At, gauge.LateAfter/2) && slices.ContainsFunc(p.sources, s.drips)
 		if idle && src.offer(kind).Size() <= tuning.briefTransfer && s.throttle(&p.idleAt, 2*tuning.liveFor) {
-			p.busyUntil, src.fails[kind], l.spans = 0, 0, nil
+			p.busyUntil, src.fails[kind], l.Spans = 0, 0, nil
 			return
 		}
 		l.release()
 	case src.deposit && kind == chunkLane:
 		src.offer(kind).Pass(piece.ID)
-		l.spans = slices.DeleteFunc(l.spans, func(r span) bool { return r.id == piece.ID })
+		l.Drop(piece.ID)
 	case src.deposit:
 		s.failLane(kind)
 	case !s.copied(p): // Another copy may have it.
@@ -499,7 +514,7 @@ func (s *Scheduler) takeRefusal(src *source, kind int, piece *format.Piece) {
 
 func (s *Scheduler) takeItem(src *source, kind int, item format.Item, data []byte) {
 	if l := &s.lanes[kind]; l.source != src {
-		l.spans = slices.DeleteFunc(l.spans, func(r span) bool { return r.id == item.ID })
+		l.Drop(item.ID)
 	}
 	if kind == chunkLane {
 		s.arrived = append(s.arrived, arrival{item, data, src})
@@ -532,7 +547,7 @@ func (s *Scheduler) takeItem(src *source, kind int, item format.Item, data []byt
 		}
 	}
 	if page.Skipped && !src.deposit && s.lanes[kind].source == src {
-		src.peer.offers[kind], s.lanes[kind].spans = nil, nil // The later pages build on this one.
+		src.peer.offers[kind], s.lanes[kind].Spans = nil, nil // The later pages build on this one.
 	}
 }
 
@@ -549,7 +564,7 @@ func (s *Scheduler) keepArrivals() {
 	for _, a := range s.arrived {
 		size += len(a.data)
 	}
-	drained := len(s.arrived) > 0 && len(s.lanes[chunkLane].spans) == 0
+	drained := len(s.arrived) > 0 && len(s.lanes[chunkLane].Spans) == 0
 	if !s.passed(s.keepAt) && size < tuning.keepBytes && !drained {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
+	"keystead.example/keystead/internal/sync/gauge"
 )
 
 // What peers say to each other reaches a device once by each of its paths. That can be more than a narrow link
@@ -29,14 +30,14 @@ func (s *Scheduler) noteChatter(message wire.Message) {
 	if !ok || len(p.Data) >= exchange.Segment {
 		return
 	}
-	s.chatterUntil = min(max(s.chatterUntil, s.now)+2*slowestTime(message), s.now+2*tuning.chatterLimit)
+	s.chatterUntil = min(max(s.chatterUntil, s.now)+2*gauge.SlowestTime(sizeOf(message)), s.now+2*tuning.chatterLimit)
 	if s.chatterUntil > s.now+tuning.chatterLimit && s.catchesUp() {
 		s.focusedUntil, s.standingBy = s.now+tuning.focusFor, false
 	}
 }
 
 // idleAt returns when the link will have had nothing to carry for a while.
-func (s *Scheduler) idleAt() time.Duration { return max(s.filledUntil, s.drainedAt) + tuning.liveFor }
+func (s *Scheduler) idleAt() time.Duration { return s.own.IdleAt() + tuning.liveFor }
 
 // focusPaths returns those of the wanted paths to keep open.
 func (s *Scheduler) focusPaths(want []*link) []*link {
@@ -50,7 +51,7 @@ func (s *Scheduler) focusPaths(want []*link) []*link {
 		s.focusedUntil = 0
 		return want
 	}
-	if s.passed(max(s.chatterSince, s.advancedAt) + tuning.longestJam) {
+	if s.passed(max(s.chatterSince, s.advancedAt) + gauge.LongestJam) {
 		s.discardQueues()
 		return want
 	}

@@ -1,38 +1,28 @@
 package schedule
 
 import (
-	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/gauge"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
 // On a slow link answers are late because they are queued. Every path shares that link, so asking again by
-// another would only lengthen the queue. A device therefore reckons how long the slowest link would need for
-// what it sends and receives. While that explains the wait, its timeouts stand still.
+// another would only lengthen the queue. While the gauge shows such a queue, a device's timeouts stand still.
 
-// linkLoad is what is known of this device's own link.
+// linkLoad is what is known of this device's own link, and how it is shared.
 type linkLoad struct {
-	unconfirmed []burst
-	drainedAt   time.Duration // when the slowest link would have carried all that was sent
-	clearAt     time.Duration // all that was sent before this has left
-	filledUntil time.Duration // when it would have carried all that has come
-	// When an answer last showed a queue, and last showed none.
-	slowAt, quickAt time.Duration
-	// quickestTrip is the least that a peer has lately taken to answer, as of quickestAt.
-	quickestTrip, quickestAt time.Duration
-	mailboxAt                time.Duration // when one was last asked, or answered
-	mailboxRest              time.Duration // until when mailboxes have had their share of a narrow link
+	own         gauge.Link
+	peerTrip    gauge.Trip    // of any peer
+	mailboxAt   time.Duration // when one was last asked, or answered
+	mailboxRest time.Duration // until when mailboxes have had their share of a narrow link
 }
 
-// burst is the time on the slowest link of what one Flush has sent.
-type burst struct{ at, takes time.Duration }
-
-// slowestTime returns how long the slowest link needs for a message.
-func slowestTime(message wire.Message) time.Duration {
+// sizeOf returns about how many bytes a message puts on the link.
+func sizeOf(message wire.Message) int {
 	size := 200 // of what is around the data
 	addParts := func(parts []wire.Part) {
 		for _, part := range parts {
@@ -57,104 +47,72 @@ func slowestTime(message wire.Message) time.Duration {
 			addParts(slot.Parts)
 		}
 	}
-	return time.Duration(size) * time.Second / time.Duration(tuning.slowestRate)
-}
-
-func (s *Scheduler) noteSent(message wire.Message) {
-	if s.drainedAt <= s.now || !s.within(s.clearAt, tuning.longestJam) {
-		s.unconfirmed, s.drainedAt, s.clearAt = nil, s.now, s.now
-	}
-	takes := slowestTime(message)
-	if last := len(s.unconfirmed) - 1; last >= 0 && s.unconfirmed[last].at == s.now {
-		s.unconfirmed[last].takes += takes
-	} else {
-		s.unconfirmed = append(s.unconfirmed, burst{s.now, takes})
-	}
-	s.drainedAt += takes
+	return size
 }
 
 func (s *Scheduler) noteReceived(message wire.Message) {
-	// A long message shows only when all of it has come, so what is seen counts twice. A short one may have
-	// waited for the processor instead.
-	takes := max(2*slowestTime(message), tuning.gather)
-	s.filledUntil = min(max(s.filledUntil, s.now)+takes, s.now+tuning.filledFor)
-	// The answers that would show the link to be narrow may never come.
-	overdue := func(l *link) bool {
-		return l.box != nil && l.box.Outstanding() && !s.within(l.box.sentAt, tuning.filledFor) && l.box.sentAt > s.quickAt
+	var overdueSince time.Duration
+	for _, l := range s.links {
+		if b := l.box; b != nil && b.Outstanding() && !s.within(b.sentAt, gauge.FilledFor+s.Lag()) {
+			overdueSince = max(overdueSince, b.sentAt)
+		}
 	}
-	if s.filledUntil == s.now+tuning.filledFor && (s.narrow() || s.anyLink(overdue)) {
-		s.slowAt = s.now
-	}
+	s.own.Received(sizeOf(message), overdueSince, s.now)
 	s.noteChatter(message)
 }
 
-// answeredByMailbox is confirmed for what is answered at once. If nothing sent since has been quicker, the link is slow.
-func (s *Scheduler) answeredByMailbox(sentAt time.Duration) {
-	if !s.within(sentAt, tuning.jamAfter) && !s.within(s.quickAt, s.now-sentAt) {
-		s.slowAt = s.now
-	} else if s.within(sentAt, tuning.minPatience) {
-		s.quickAt = s.now
+// onNetwork takes out of an answer's time what it has spent waiting for this device's processor.
+func (c *clock) onNetwork(took time.Duration) time.Duration { return max(took-c.waited, 1) }
+
+// timeServer follows a round trip to a link's server.
+func (s *Scheduler) timeServer(l *link, took time.Duration) {
+	if l.leastTrip == 0 || took < l.leastTrip {
+		l.leastTrip = took
 	}
-	s.confirmed(sentAt)
+	nearest := l.leastTrip
+	for _, o := range s.links {
+		if o.open && o.leastTrip != 0 {
+			nearest = min(nearest, o.leastTrip)
+		}
+	}
+	s.own.SetDistance(nearest)
+}
+
+func (s *Scheduler) answeredByMailbox(l *link) {
+	took := s.onNetwork(s.now - l.box.sentAt)
+	s.own.ServerAnswered(l.box.stamp, took, l.leastTrip, s.now)
+	s.own.Confirmed(l.box.sentAt, s.now)
+	s.timeServer(l, took)
 }
 
 // answeredByPeer follows an answer that took so long. No server can make the link look quicker than it is.
 func (s *Scheduler) answeredByPeer(took time.Duration) {
-	if took < tuning.jamAfter/2 {
-		s.quickAt = s.now
-	}
-	if took < s.quickestTrip || !s.within(s.quickestAt, tuning.tripLife) {
-		s.quickestTrip, s.quickestAt = took, s.now
-	}
+	s.peerTrip.Note(took, s.now)
+	s.own.PeerAnswered(s.onNetwork(took), s.peerTrip.Least(s.now), s.now)
 }
 
-// answeredLate follows the answer to a request that had been given up. If much came before it, and nothing quickly,
-// it was probably queued on this device's link.
+// answeredLate follows the answer to a request that had been given up.
 func (s *Scheduler) answeredLate(sentAt time.Duration) {
 	s.noteLate(s.now - sentAt)
-	if s.quickAt < sentAt && s.filledUntil > s.now+tuning.filledFor/3 {
-		s.slowAt = s.now
-	}
+	s.own.AnsweredLate(sentAt, s.now)
 }
 
-// confirmed notes that something has arrived which was sent at a time.
-func (s *Scheduler) confirmed(sentAt time.Duration) {
-	if sentAt < s.clearAt {
-		return
-	}
-	s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(b burst) bool { return b.at <= sentAt })
-	drainedAt := s.now
-	for _, b := range s.unconfirmed {
-		drainedAt += b.takes
-	}
-	s.drainedAt, s.clearAt = min(s.drainedAt, drainedAt), min(sentAt, s.now)
-}
+func (s *Scheduler) narrow() bool { return s.own.Narrow(s.now) }
 
-// narrow reports whether the link has lately shown a queue, and nothing quick has come since.
-func (s *Scheduler) narrow() bool { return s.within(s.slowAt, tuning.paceLife) && s.slowAt > s.quickAt }
-
-// jamEnd returns when a jam will be over, unless more is sent or confirmed.
-func (s *Scheduler) jamEnd() time.Duration {
-	return min(s.drainedAt-tuning.jamQueue, s.clearAt+tuning.longestJam)
-}
-
-// jammed reports whether much of what was sent may still be queued.
-func (s *Scheduler) jammed() bool {
-	overdue := !s.within(s.clearAt, tuning.jamAfter) || s.narrow()
-	return s.jamEnd() > s.now && overdue && !s.leaving
-}
+// jammed reports whether what can wait should not be sent now. A device that is leaving cannot wait.
+func (s *Scheduler) jammed() bool { return s.own.Jammed(s.now) && !s.leaving }
 
 // full reports whether the link is so busy, in either direction, that answers must be late.
-func (s *Scheduler) full() bool { return s.jammed() || s.narrow() && s.filledUntil > s.now }
+func (s *Scheduler) full() bool { return s.jammed() || s.own.FilledUntil(s.now) > s.now }
 
 // timedOut reports whether an answer has missed its deadline, and this device's own link is not the reason.
 func (s *Scheduler) timedOut(deadline time.Duration) bool {
-	return s.passed(deadline) && (!s.full() || s.passed(deadline+tuning.longestJam))
+	return s.passed(deadline) && (!s.full() || s.passed(deadline+gauge.LongestJam))
 }
 
 // timedOutWith is timedOut for a peer's answer, which that peer's link may hold up too.
 func (s *Scheduler) timedOutWith(p *peer, deadline time.Duration) bool {
-	return s.timedOut(deadline) && (p.fullUntil <= s.now || s.passed(deadline+tuning.longestJam))
+	return s.timedOut(deadline) && (p.fullUntil <= s.now || s.passed(deadline+gauge.LongestJam))
 }
 
 // seal closes a letter for a live path, and tells its readers if they must be patient.
@@ -166,7 +124,7 @@ func (s *Scheduler) seal(letter *format.Letter, enclosed []*history.Node, reader
 // noteFull follows a letter that is no replay.
 func (s *Scheduler) noteFull(p *peer, m mail) {
 	if p.fullUntil = 0; m.Full {
-		p.fullUntil, p.saidFullAt = s.now+tuning.longestJam, s.now
+		p.fullUntil, p.saidFullAt = s.now+gauge.LongestJam, s.now
 	}
 }
 
@@ -175,10 +133,10 @@ func (s *Scheduler) loadDeadlines() (deadlines []time.Duration) {
 		deadlines = append(deadlines, p.fullUntil)
 	}
 	if s.jammed() {
-		deadlines = append(deadlines, s.jamEnd())
+		deadlines = append(deadlines, s.own.JamEnd())
 	}
 	if s.narrow() {
-		deadlines = append(deadlines, s.filledUntil, s.mailboxesWaitUntil())
+		deadlines = append(deadlines, s.own.FilledUntil(s.now), s.mailboxesWaitUntil())
 	}
 	return deadlines
 }
@@ -190,8 +148,8 @@ func (s *Scheduler) transferPatience() time.Duration {
 	if !s.strained() {
 		wait = min(wait, tuning.maxStall/2)
 	}
-	if s.within(s.quickestAt, tuning.tripLife) {
-		wait = min(wait, max(tuning.liveFor/2, time.Duration(tuning.patienceTrips)*s.quickestTrip))
+	if trip := s.peerTrip.Least(s.now); trip != 0 {
+		wait = min(wait, max(tuning.liveFor/2, time.Duration(tuning.patienceTrips)*trip))
 	}
 	return wait
 }
@@ -229,7 +187,7 @@ func (s *Scheduler) isPartner(p *peer) bool {
 
 // chargeMailboxes counts a read, a check-in or its answer against their share.
 func (s *Scheduler) chargeMailboxes(message wire.Message) {
-	rest := time.Duration(tuning.mailboxShare) * slowestTime(message)
+	rest := time.Duration(tuning.mailboxShare) * gauge.SlowestTime(sizeOf(message))
 	s.mailboxAt = s.now
 	s.mailboxRest = min(max(s.mailboxRest, s.now)+rest, s.now+tuning.longestRest)
 }

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/gauge"
 )
 
 // link is one path, whether or not it is open.
@@ -29,6 +30,7 @@ type link struct {
 	released  bool          // its turn after an outage has come
 	since     time.Duration // when it was last wanted or unwanted, or a direct link came up
 	rtt       time.Duration
+	leastTrip time.Duration        // to its server, since it opened
 	failedAt  [lanes]time.Duration // so that paths which brought nothing take turns
 	promptAt  time.Duration        // when a peer last answered promptly by it
 	heardAt   time.Duration        // when it last carried anything to this device
@@ -58,10 +60,11 @@ func (l *link) works() bool { return l.welcomed && !l.failing }
 
 // timePath follows a peer's answer by a link. A server can delay an answer, but cannot hasten one.
 func (s *Scheduler) timePath(l *link, took time.Duration) {
-	if took < tuning.jamAfter/2 {
+	far := s.own.PeerDistance()
+	if took < far+gauge.LateAfter/2 {
 		s.answeredByPeer(took)
 	}
-	if took < min(tuning.liveFor/2, 2*s.quickestTrip+tuning.minPatience) {
+	if took < min(max(tuning.liveFor/2, far*3/2), 2*s.peerTrip.Least(s.now)+tuning.minPatience) {
 		l.promptAt = s.now
 	}
 }
@@ -110,8 +113,8 @@ func (s *Scheduler) Opening(path wire.Path, roundTrip time.Duration) {
 			// The whole dial takes two round trips, and shows the wait for a busy processor too.
 			roundTrip = max(roundTrip, (s.now-l.since)/2)
 		}
-		if roundTrip > tuning.liveFor/2 && !s.anyLink(func(o *link) bool { return o.open && o.rtt <= tuning.liveFor/2 }) {
-			s.slowAt = s.now
+		if !s.anyLink(func(o *link) bool { return o.open && o.rtt <= tuning.liveFor/2 }) {
+			s.own.Connected(roundTrip, s.now)
 		}
 		s.openLink(l, roundTrip)
 	}
@@ -148,6 +151,9 @@ func (s *Scheduler) openLink(l *link, roundTrip time.Duration) {
 		s.newRound = true
 	}
 	l.open, l.rtt, l.firstDial, l.lateDial, l.shown, l.leased = true, roundTrip, false, false, false, false
+	if l.leastTrip = 0; roundTrip != 0 {
+		s.timeServer(l, roundTrip)
+	}
 	l.calledBy, l.hushed = map[format.DeviceID]time.Duration{}, map[format.DeviceID]time.Duration{}
 	if l.greetAt = 0; l.Role == wire.Mailbox && roundTrip > tuning.liveFor/2 && s.relayOpen() {
 		l.greetAt = s.now + tuning.maxStall // Peers' answers by relay are probably just as late.

@@ -7,12 +7,14 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
+	"keystead.example/keystead/internal/sync/gauge"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
 // box is an open mailbox. It has one read or check-in outstanding at a time.
 type box struct {
 	*exchange.Mailbox
+	stamp gauge.Stamp // of the latest request
 
 	// When to read it, to consider writing it, and to hold peers' receipts against it.
 	readAt, reviewAt, recheckAt time.Duration
@@ -114,7 +116,7 @@ func (s *Scheduler) awaitAnswer(l *link) {
 func (s *Scheduler) request(l *link, message wire.Message, size int) {
 	b := l.box
 	extra := time.Duration(size) * time.Second / time.Duration(tuning.dripRate)
-	b.sentAt, b.heavy = s.now, size > 0
+	b.sentAt, b.stamp, b.heavy = s.now, s.own.Stamp(s.now), size > 0
 	b.lateAt, b.deadAt = s.now+tuning.mailboxLate+extra, s.now+max(l.patience, tuning.mailboxDead)+extra
 	s.chargeMailboxes(message)
 	s.send(l, message)
@@ -196,7 +198,7 @@ func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 		return
 	}
 	s.reject(l, a.FalseNotices...)
-	s.answeredByMailbox(b.sentAt)
+	s.answeredByMailbox(l)
 	s.chargeMailboxes(reply)
 	b.lateAt, b.deadAt, b.backlogBy = 0, 0, 0
 	b.fruitless = b.fruitless && len(a.Slots) == 0

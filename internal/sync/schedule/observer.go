@@ -118,7 +118,7 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 func (o observer) Echoed(p *replica.Peer) {
 	s := o.s
 	s.peer(p.ID).echoedAt = s.now
-	s.confirmed(s.now - s.replica.Since(p.Heard) + time.Millisecond) // The time in a statement is rounded.
+	s.own.Confirmed(s.now-s.replica.Since(p.Heard)+time.Millisecond, s.now) // The time in a statement is rounded.
 }
 
 func (o observer) Diverged() { o.s.diverged = true }

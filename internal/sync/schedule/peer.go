@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
+	"keystead.example/keystead/internal/sync/gauge"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -61,15 +62,15 @@ type peer struct {
 	repeats
 	briefing
 
-	pulls  [lanes]latePull
-	offers [lanes]*exchange.Offer // from the peer itself
-	// When it was last refused a range, and last given some to measure its rate.
-	refusedAt, sampledAt time.Duration
-	idleAt               time.Duration // when its word of that last came so promptly that its link must be idle
-	racedAt              time.Duration // when it was last greeted by every path
-	fullUntil            time.Duration // it has said that its link is full
-	saidFullAt           time.Duration
-	busyUntil            time.Duration // it is giving its attachments to another peer
+	pulls      [lanes]latePull
+	offers     [lanes]*exchange.Offer // from the peer itself
+	trip       gauge.Trip             // of a pull
+	refusedAt  time.Duration          // when it was last refused a range
+	idleAt     time.Duration          // when its word of that last came so promptly that its link must be idle
+	racedAt    time.Duration          // when it was last greeted by every path
+	fullUntil  time.Duration          // it has said that its link is full
+	saidFullAt time.Duration
+	busyUntil  time.Duration // it is giving its attachments to another peer
 
 	copiedAt    time.Duration // when it last said that a copy of it is running
 	restoredAt  time.Duration // or that it was restored, as a copy does at first

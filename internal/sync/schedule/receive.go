@@ -204,7 +204,9 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	case m.Purpose >= format.Ask && m.Purpose <= format.PullRange:
 		s.takeRequest(p, m)
 	case m.Piece != nil:
-		s.takePiece(s.heardOn(p, from), m.Piece)
+		if s.takePiece(s.heardOn(p, from), m.Piece) {
+			s.noteFull(p, m)
+		}
 	case m.Purpose == format.Tell && m.Stated != nil && m.Stated.Hash != p.known.Stated.Hash:
 		s.takeOvertaken(p, m)
 	}

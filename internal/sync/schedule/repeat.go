@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/gauge"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -19,7 +20,7 @@ type repeats struct {
 	enclosedAt   time.Duration
 	enclosedWith uint64
 	held         [format.PullRange]*request
-	ranges       []span
+	ranges       []gauge.Span
 }
 
 // holdRepeats puts off the requests whose answers may still be on their way. Of a peer's, only the latest is kept.
@@ -64,7 +65,7 @@ func (s *Scheduler) holdRepeat(r request) bool {
 // mustWait reports whether the answer to an earlier request may be queued, on this device's link or on the peer's.
 func (s *Scheduler) mustWait(r request) bool {
 	last := &r.peer.answered[r.Purpose]
-	if s.jammed() && last.at >= s.clearAt {
+	if s.jammed() && !s.own.HasLeft(last.at) {
 		return true
 	}
 	return last.again.at > s.now && s.repeats(r) && s.replica.HasRevisionsFor(r.asker()) && !s.leaving && !s.mayBeCopied(r.peer)
@@ -90,14 +91,14 @@ func (s *Scheduler) repeats(r request) bool {
 
 // repeatsRange reports whether a peer has asked for a range before, and its piece may still be in the queue.
 func (s *Scheduler) repeatsRange(p *peer, r *format.Range) bool {
-	p.ranges = slices.DeleteFunc(p.ranges, func(o span) bool { return o.at < s.clearAt })
+	p.ranges = slices.DeleteFunc(p.ranges, func(o gauge.Span) bool { return s.own.HasLeft(o.At) })
 	offset := int(r.Offset)
-	if slices.ContainsFunc(p.ranges, func(o span) bool { return o.id == r.ID && o.offset <= offset && offset < o.end }) {
+	if slices.ContainsFunc(p.ranges, func(o gauge.Span) bool { return o.ID == r.ID && o.Offset <= offset && offset < o.End }) {
 		return true
 	}
-	p.ranges = append(p.ranges[max(len(p.ranges)-tuning.maxRanges, 0):], span{id: r.ID, offset: offset, end: offset + int(r.Length), at: s.now})
+	p.ranges = append(p.ranges[max(len(p.ranges)-gauge.MaxRanges, 0):], gauge.Span{ID: r.ID, Offset: offset, End: offset + int(r.Length), At: s.now})
 	if r.Rate != 0 {
-		s.confirmed(s.now - tuning.jamAfter/2) // A reader that has measured the link asks only for what keeps the queue short.
+		s.own.Confirmed(s.now-gauge.LateAfter/2, s.now) // A reader that has measured the link asks only for what keeps the queue short.
 	}
 	return false
 }

@@ -188,7 +188,7 @@ func (s *Scheduler) Settle() {
 }
 
 func (s *Scheduler) send(l *link, message wire.Message) {
-	s.noteSent(message)
+	s.own.Sent(sizeOf(message), s.now)
 	s.out.Sends = append(s.out.Sends, Send{l.Path, message})
 }
 

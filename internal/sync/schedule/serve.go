@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/exchange"
+	"keystead.example/keystead/internal/sync/gauge"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -14,11 +15,7 @@ type serving struct {
 	pulls      []request
 	servedAt   time.Duration
 	lastServed *peer
-	// An attachment or a backlog goes up once. While its author gives it to one reader, the others wait to get it from that one.
-	reader     *peer
-	readerAt   time.Duration
-	readerRate int
-	sampledAt  time.Duration // when the turn began, or another last got a window
+	turns      gauge.Turns
 }
 
 func (s *Scheduler) serve() {
@@ -36,7 +33,7 @@ func (s *Scheduler) serve() {
 		}
 	}
 	s.pulls = nil
-	if s.servedAt != 0 && !s.within(s.servedAt, tuning.turnFor) {
+	if s.servedAt != 0 && !s.within(s.servedAt, gauge.TurnFor) {
 		s.servedAt = 0
 		s.x.Rest()
 	}
@@ -86,36 +83,17 @@ func (s *Scheduler) serveRange(r request) {
 	piece := &format.Piece{ID: r.Range.ID, Offset: r.Range.Offset, Busy: true}
 	queued := s.repeatsRange(p, r.Range) && s.jammed()
 	switch {
-	case r.Range.Idle || !queued && !s.crowded(p) && (r.Range.Brief || !s.x.Authored(p.known, r.Range.ID) || s.takeTurn(p, int(r.Range.Rate))):
+	case r.Range.Idle || !queued && !s.crowded(p) && (!s.x.Authored(p.known, r.Range.ID) || s.turns.Admit(p.known.ID, r.Range, s.own.PeerDistance(), s.now)):
 		piece, s.servedAt, s.lastServed = s.x.Piece(p.known, r.Range), s.now, p
 	case s.throttle(&p.refusedAt, tuning.gather):
 		p.calls.at = s.now + tuning.presentGap // It will ask again.
 	default:
 		return // One refusal does for a window of requests.
 	}
-	s.sendTo(r.contact, s.x.SealFull(&format.Letter{Piece: piece}, p.known))
+	s.sendTo(r.contact, s.x.SealFull(&format.Letter{Piece: piece, Full: s.narrow() && s.full()}, p.known))
 }
 
 // crowded reports whether the link is narrow, and another reader has the use of it.
 func (s *Scheduler) crowded(p *peer) bool {
-	return s.lastServed != p && (s.jammed() || s.narrow()) && s.servedAt != 0 && !s.timedOut(s.servedAt+tuning.turnFor)
-}
-
-// takeTurn reports whether a peer may have part of what this device has written now. Those that wait get one
-// window each, in turn, to measure their rate. A much quicker one takes over, since the first one's link must
-// then be the slow one.
-func (s *Scheduler) takeTurn(p *peer, rate int) bool {
-	taken, sampled := s.within(s.readerAt, tuning.turnFor), s.within(p.sampledAt, tuning.paceLife)
-	switch {
-	case taken && s.reader == p:
-		s.readerAt, s.readerRate = s.now, max(rate, s.readerRate*63/64)
-	case s.within(p.sampledAt, tuning.gather/2) && taken:
-	case !taken || sampled && rate > 2*s.readerRate:
-		s.reader, s.readerAt, s.readerRate, s.sampledAt = p, s.now, rate, s.now
-	case !sampled && s.throttle(&s.sampledAt, tuning.liveFor/2):
-		p.sampledAt = s.now
-	default:
-		return s.readerRate > tuning.fastRate
-	}
-	return true
+	return s.lastServed != p && (s.jammed() || s.narrow()) && s.servedAt != 0 && !s.timedOut(s.servedAt+gauge.TurnFor)
 }

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
+	"keystead.example/keystead/internal/sync/gauge"
 )
 
 // source is a way to get what one peer holds: from the peer itself, or from its deposit.
@@ -19,7 +20,7 @@ type source struct {
 	counter  uint64        // of its latest statement at that time
 	outlived bool          // its next process has since been heard elsewhere, and may not be back here
 	gaveUpOn time.Duration // when the range was asked for that it was last given up on
-	pace     pace
+	pace     gauge.Pace
 	fails    [lanes]int
 	retry    [lanes]retry
 	// carriedAt is when this way last brought the peer's latest statement, and written is the peer's last revision in that.
@@ -43,18 +44,18 @@ func (p *peer) source(l *link, deposit bool) *source {
 
 // metQueue reports whether a transfer from the peer itself has lately had to wait, or failed.
 func (p *peer) metQueue() bool {
-	return slices.ContainsFunc(p.sources, func(src *source) bool { return !src.deposit && (src.pace.queued || src.fails != [lanes]int{}) })
+	return slices.ContainsFunc(p.sources, func(src *source) bool { return !src.deposit && (src.pace.Queued() || src.fails != [lanes]int{}) })
 }
 
 // rate returns how many bytes a second have lately come from the peer itself, or 0.
 func (p *peer) rate() int {
-	var latest pace
+	var latest gauge.Pace
 	for _, src := range p.sources {
-		if !src.deposit && src.pace.measuredAt > latest.measuredAt {
+		if !src.deposit && src.pace.MeasuredAt() > latest.MeasuredAt() {
 			latest = src.pace
 		}
 	}
-	return latest.rate
+	return latest.Rate()
 }
 
 func (src *source) offer(kind int) *exchange.Offer {
@@ -104,7 +105,7 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 			}
 		}
 		for _, src := range p.sources {
-			src.pace.expire(s.now)
+			src.pace.Expire(s.now)
 			if kind == chunkLane && unlikely[p] < 2 {
 				s.excuse(src)
 			}
@@ -196,7 +197,7 @@ func (s *Scheduler) promising(kind int) bool {
 // and each would cost another wait. So those that have carried something get the next turn.
 func (s *Scheduler) preferLiveLinks(kind int) {
 	lane := &s.lanes[kind]
-	since := max(lane.pulledAt, lane.movedAt)
+	since := max(lane.pulledAt, lane.MovedAt)
 	if lane.source.link.heardAt > since {
 		return
 	}
@@ -211,7 +212,7 @@ func (s *Scheduler) preferLiveLinks(kind int) {
 // first copy only, so the answer shows the quickest path.
 func (s *Scheduler) racePaths(src *source) {
 	p := src.peer
-	busy := s.jammed() || s.narrow() && s.filledUntil > s.now+tuning.liveFor || p.fullUntil > s.now
+	busy := s.jammed() || s.own.FilledUntil(s.now) > s.now+tuning.liveFor || p.fullUntil > s.now
 	if !s.within(p.spokeAt, tuning.paceLife) || busy || !s.throttle(&p.racedAt, tuning.maxStall) {
 		return
 	}
@@ -309,17 +310,24 @@ func (s *Scheduler) considerOthers(kind int) {
 		return
 	}
 	current := l.source
-	if current.pace.rising && s.within(current.pace.measuredAt, current.pace.target()) {
+	if current.pace.Rising(s.now) {
 		return // Another connection would have to start as slowly as this one did.
 	}
+	left := 0
+	for _, item := range s.needed(current, kind) {
+		left += int(item.Size) - s.partial().Size(item.ID)
+	}
+	if current.pace.EndsSoon(left, s.peerTrip.Least(s.now)) {
+		return
+	}
 	// That start takes several round trips, which a quick transfer over a long distance would seldom win back.
-	worth := min(time.Duration(tuning.trialTrips)*current.pace.quickest, tuning.rarestTrial)
-	if wait := worth - max(s.trials.gap, tuning.firstTrial); wait > 0 && current.pace.rate > tuning.quickRate {
+	worth := min(time.Duration(tuning.trialTrips)*current.pace.Trip(), tuning.rarestTrial)
+	if wait := worth - max(s.trials.gap, tuning.firstTrial); wait > 0 && current.pace.Rate() > tuning.quickRate {
 		s.trials.gap, l.trialAt = worth, s.now+wait
 		return
 	}
 	// A trial leaves the link idle for a moment, so they come ever more rarely unless the transfer only drips.
-	if current.pace.rate < tuning.dripRate {
+	if current.pace.Rate() < tuning.dripRate {
 		s.trials.gap = 0
 	}
 	s.trials.backOff(s.now, tuning.firstTrial, tuning.rarestTrial)
@@ -331,18 +339,18 @@ func (s *Scheduler) considerOthers(kind int) {
 	if len(others) == 0 {
 		return
 	}
-	quickest := slices.MaxFunc(others, func(a, b *source) int { return cmp.Compare(a.pace.rate, b.pace.rate) })
+	quickest := slices.MaxFunc(others, func(a, b *source) int { return cmp.Compare(a.pace.Rate(), b.pace.Rate()) })
 	// It is a server that drips, so other servers come first.
 	measured := func(l *link) bool {
 		return s.anyPeer(func(p *peer) bool {
-			return slices.ContainsFunc(p.sources, func(src *source) bool { return src.link == l && src.pace.rate != 0 })
+			return slices.ContainsFunc(p.sources, func(src *source) bool { return src.link == l && src.pace.Rate() != 0 })
 		})
 	}
 	untried := slices.IndexFunc(others, func(src *source) bool { return !measured(src.link) })
 	if untried < 0 {
-		untried = slices.IndexFunc(others, func(src *source) bool { return src.pace.rate == 0 })
+		untried = slices.IndexFunc(others, func(src *source) bool { return src.pace.Rate() == 0 })
 	}
-	if quickest.pace.rate > current.pace.rate*3/2 {
+	if quickest.pace.Rate() > current.pace.Rate()*3/2 {
 		l.next = quickest
 	} else if untried >= 0 {
 		l.next = others[untried]

@@ -1,6 +1,10 @@
 package schedule
 
-import "time"
+import (
+	"time"
+
+	"keystead.example/keystead/internal/sync/gauge"
+)
 
 // tuning holds every wait and pace. These decide when things happen, never what is accepted, and another
 // implementation may choose others as long as it keeps the promise of 30 seconds.
@@ -61,25 +65,16 @@ var tuning = struct {
 	// A peer's receipt is held against the mailbox after recheckWait. What may be a replay is looked into every recheckEvery.
 	recheckWait, recheckEvery time.Duration
 
-	// A transfer starts with firstWindow bytes in flight, and keeps as many as queue for queueTarget.
-	firstWindow, minWindow, maxWindow, maxRanges int
-	queueTarget                                  time.Duration
-	// Above risingRate, no other source is tried while the rate rises.
-	risingRate int
-	// paceLife is how long a source's measured pace holds.
-	paceLife time.Duration
-	// maxStall bounds the wait for the next piece.
-	maxStall time.Duration
+	// paceLife is how long a measure holds, and maxStall bounds the wait for the next piece.
+	paceLife, maxStall time.Duration
 	// Another source is tried after firstTrial, and then ever more rarely up to rarestTrial. A trial lasts trialFor.
 	firstTrial, rarestTrial, trialFor time.Duration
 	// A source that gives over quickRate keeps the transfer for trialTrips round trips, up to rarestTrial.
 	quickRate, trialTrips int
-	// An upload under dripRate goes to another mailbox. An author whose reader gets fastRate serves others too.
-	dripRate, fastRate int
-	// briefTransfer is the most that readers fetch side by side, until they meet a queue.
+	// An upload under dripRate goes to another mailbox.
+	dripRate int
+	// briefTransfer is the most bytes of pages that do not hold up chunks for long.
 	briefTransfer int
-	// turnFor is how long an author keeps its attachments for one reader after that one's last request.
-	turnFor time.Duration
 	// Attachments go on to another mailbox soon after a quickUpload, and otherwise rest restFactor times as long.
 	quickUpload time.Duration
 	restFactor  int
@@ -89,19 +84,12 @@ var tuning = struct {
 	// maxFails is when a source is given up, until its peer is heard there again.
 	maxFails int
 
-	// A link carries at least slowestRate. It counts as jammed when nothing sent in the last jamAfter has been
-	// confirmed, and the rest would need over jamQueue at that rate. That ends after longestJam.
-	slowestRate                    int
-	jamAfter, jamQueue, longestJam time.Duration
 	// readTurn is how long a mailbox has a narrow link to itself.
 	readTurn time.Duration
 	// While a peer that differs has spoken within partnerFor, mailboxes get one part in mailboxShare of a narrow
 	// link. They wait for longestRest at most.
 	mailboxShare            int
 	partnerFor, longestRest time.Duration
-	// filledFor bounds how long the link counts as full after something has come, and tripLife how long a peer's
-	// quick answer shows that it is not slow.
-	filledFor, tripLife time.Duration
 	// Urgent acts of more than freeActs bytes, and receipts, go to a peer that is behind again after briefFor.
 	freeActs int
 	briefFor time.Duration
@@ -151,26 +139,18 @@ var tuning = struct {
 	shareWait:       time.Second, shareEvery: 5 * time.Second,
 	recheckWait: time.Second, recheckEvery: 10 * time.Minute,
 
-	firstWindow: 16 << 10, minWindow: 8 << 10, maxWindow: 3 << 20, maxRanges: 32,
-	queueTarget: 600 * time.Millisecond,
-	risingRate:  48 << 10,
-	paceLife:    time.Minute,
-	maxStall:    5 * time.Second,
-	firstTrial:  3 * time.Second, rarestTrial: 12 * time.Second, trialFor: 1500 * time.Millisecond,
+	paceLife: gauge.Life, maxStall: gauge.MaxStall,
+	firstTrial: 3 * time.Second, rarestTrial: 12 * time.Second, trialFor: 1500 * time.Millisecond,
 	quickRate: 256 << 10, trialTrips: 40,
-	dripRate: 4 << 10, fastRate: 4 << 20,
+	dripRate:      4 << 10,
 	briefTransfer: 512 << 10,
-	turnFor:       3 * time.Second,
 	quickUpload:   2 * time.Second, restFactor: 9,
 	keepWithin: time.Second, keepBytes: 4 << 20,
 	maxFails: 4,
 
-	slowestRate: 7 << 10,
-	jamAfter:    700 * time.Millisecond, jamQueue: 500 * time.Millisecond, longestJam: 10 * time.Second,
 	readTurn: 5 * time.Second, repeatGap: time.Second,
 	mailboxShare: 5,
 	partnerFor:   15 * time.Second, longestRest: 20 * time.Second,
-	filledFor: 3 * time.Second, tripLife: 30 * time.Second,
 	freeActs: 1 << 10, briefFor: 30 * time.Second,
 	narrowInline: 3 << 10,
 	chatterLimit: 3 * time.Second, focusFor: 20 * time.Second,

@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/gauge"
 )
 
 // A running copy of this device, its twin, usually gets its edits from a peer. When no peer is here, the two
@@ -90,7 +91,7 @@ func (s *Scheduler) takeFromTwin(m mail, answer func(envelope []byte)) {
 	envelope := s.x.SealForTwin(s.x.EncloseForTwin(s.x.TwinLetter(purpose, t.marks), t.wants))
 	answer(envelope)
 	t.opened, t.changes = t.version, s.replica.Changes()
-	t.open = retry{at: s.now + tuning.liveFor + slowestTime(&wire.Packet{Data: envelope})}
+	t.open = retry{at: s.now + tuning.liveFor + gauge.SlowestTime(sizeOf(&wire.Packet{Data: envelope}))}
 }
 
 // keepMarks takes over the replica's hints, which last only while a peer is ahead. It reports whether they say more.

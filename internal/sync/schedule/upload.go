@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
+	"keystead.example/keystead/internal/sync/gauge"
 )
 
 // uploading is the one bulk transfer to a mailbox. A backlog goes to one mailbox after another, so that the
@@ -13,11 +14,11 @@ import (
 type uploading struct {
 	uploadTo    *link
 	uploadSince time.Duration
-	sent        flight
-	uploadPace  pace
+	sent        gauge.Flight
+	uploadPace  gauge.Pace
 }
 
-func (s *Scheduler) endUpload() { s.uploadTo, s.sent = nil, flight{} }
+func (s *Scheduler) endUpload() { s.uploadTo, s.sent = nil, gauge.Flight{} }
 
 // reviewUploads follows a change that may make an upload needless.
 func (s *Scheduler) reviewUploads() {
@@ -27,22 +28,22 @@ func (s *Scheduler) reviewUploads() {
 }
 
 func (s *Scheduler) uploadDeadline() time.Duration {
-	if len(s.sent.spans) == 0 {
+	if len(s.sent.Spans) == 0 {
 		return 0
 	}
-	return s.sent.movedAt + max(tuning.maxStall, 2*s.patience(), 3*s.uploadPace.gap)
+	return s.sent.MovedAt + max(tuning.maxStall, 2*s.patience(), 3*s.uploadPace.Gap())
 }
 
 // upload keeps the window full. Peers that are here come first, since they can pass on what they get.
 func (s *Scheduler) upload() {
 	if l := s.uploadTo; l != nil {
-		drips := s.uploadPace.rate < tuning.dripRate && !s.within(s.uploadSince, tuning.holderWait)
+		drips := s.uploadPace.Rate() < tuning.dripRate && !s.within(s.uploadSince, tuning.holderWait)
 		othersWait := s.anyLink(func(o *link) bool { return o != l && o.box != nil && o.works() && !o.standby && o.box.pause.gap == 0 })
 		if s.passed(s.uploadDeadline()) || drips && othersWait {
 			s.pauseBox(l)
 		}
 	}
-	if l := s.uploadTo; l != nil && len(s.sent.spans) == 0 {
+	if l := s.uploadTo; l != nil && len(s.sent.Spans) == 0 {
 		l.box.pending = slices.DeleteFunc(l.box.pending, l.box.Holds)
 		// Attachments make way for revisions that another mailbox lacks.
 		if best := s.nextUpload(); len(l.box.pending) == 0 || best != nil && l.box.onlyAttachments() && !best.box.onlyAttachments() {
@@ -54,7 +55,7 @@ func (s *Scheduler) upload() {
 		if s.uploadTo = s.nextUpload(); s.uploadTo == nil {
 			return
 		}
-		s.uploadSince, s.uploadPace = s.now, pace{}
+		s.uploadSince, s.uploadPace = s.now, gauge.Upload(s.uploadTo.leastTrip)
 	}
 	// A check-in waits for a jam to end, which a long upload would never let happen. It may bring a password.
 	waits := func(o *link) bool {
@@ -64,7 +65,7 @@ func (s *Scheduler) upload() {
 	if s.ownNews && s.jammed() && s.anyLink(waits) {
 		return
 	}
-	if !s.within(s.servedAt, tuning.turnFor) && !s.leaving && (len(s.sent.spans) > 0 || !s.jammed()) {
+	if !s.within(s.servedAt, gauge.TurnFor) && !s.leaving && (len(s.sent.Spans) > 0 || !s.jammed()) {
 		s.sendRanges(s.uploadTo)
 	}
 }
@@ -109,18 +110,18 @@ func (s *Scheduler) sendRanges(l *link) {
 			return
 		}
 		for {
-			next, room := s.sent.next(&s.uploadPace, part.Item, b.Held(part), s.now)
-			if next.end <= next.offset {
+			next, room := s.sent.Next(&s.uploadPace, part.Item, b.Held(part), s.now)
+			if next.End <= next.Offset {
 				break
 			} else if !room {
 				return
 			}
-			request := b.Upload(part, next.offset, next.end)
+			request := b.Upload(part, next.Offset, next.End)
 			if request == nil {
 				s.pauseBox(l) // History has been erased, so the plan is out of date.
 				return
 			}
-			s.sent.add(next)
+			s.sent.Add(next)
 			s.send(l, request)
 		}
 	}
@@ -129,16 +130,16 @@ func (s *Scheduler) sendRanges(l *link) {
 func (s *Scheduler) takeUploaded(l *link, reply *wire.Uploaded) {
 	b := l.box
 	b.TakeUploaded(reply)
-	if s.uploadTo != l || len(s.sent.spans) == 0 {
+	if s.uploadTo != l || len(s.sent.Spans) == 0 {
 		return
 	}
-	oldest := s.sent.spans[0]
-	i := slices.IndexFunc(b.pending, func(p *exchange.Part) bool { return p.ID == oldest.id })
-	if reply.Limit != 0 || i >= 0 && b.Held(b.pending[i]) < oldest.end {
+	oldest := s.sent.Spans[0]
+	i := slices.IndexFunc(b.pending, func(p *exchange.Part) bool { return p.ID == oldest.ID })
+	if reply.Limit != 0 || i >= 0 && b.Held(b.pending[i]) < oldest.End {
 		s.pauseBox(l)
 		return
 	}
-	s.confirmed(oldest.at)
-	s.sent.answered(&s.uploadPace, s.now)
+	s.own.Confirmed(oldest.At, s.now)
+	s.sent.Answered(&s.uploadPace, s.ArrivedAt())
 	b.unannounced = true
 }
