@@ -25,11 +25,11 @@ func TestAWakeWithTenEditsTakesOneRoundTrip(t *testing.T) {
 }
 
 func TestANewAddressThatWasNotGuessedCostsOneRoundTripAndGetsNotices(t *testing.T) {
-	for size, trips := range map[int]time.Duration{0: 1, 9000: 2} {
+	for size, limit := range map[int]time.Duration{0: trip, 9000: 2 * trip} {
 		r := newRig(t, 1, 0)
 		r.from, r.servers[0].size = netip.MustParseAddrPort("198.51.100.7:2000"), size
 		r.start(0)
-		r.current(trips * trip)
+		r.current(limit)
 		r.pass(5 * time.Second)
 		r.deposit(r.servers[0])
 		r.current(2 * trip)
@@ -175,7 +175,7 @@ func TestACopyThatUsesTheSameTicketCostsAHandshake(t *testing.T) {
 		if up {
 			copied.Stamp += 1 << 20
 			x, _ := datagram.NewExchange(&copied, &wire.Ping{})
-			s.Booth.Take(r.wall(), booth.Addr{Remote: netip.MustParseAddrPort("198.51.100.7:1")}, x.Try(r.source, r.wall(), 0)[0], new(booth.Request))
+			s.Take(r.wall(), booth.Addr{Remote: netip.MustParseAddrPort("198.51.100.7:1")}, x.Try(r.source, r.wall(), 0)[0], new(booth.Request))
 		}
 		return false
 	}

@@ -266,7 +266,7 @@ func (r *rig) drive(s *server, a Action) {
 	case Transmit:
 		r.carry(true, a.Datagram, func(b []byte) {
 			var request booth.Request
-			if !s.Booth.Take(r.wall(), booth.Addr{Remote: from}, b, &request) || request.Answered {
+			if !s.Take(r.wall(), booth.Addr{Remote: from}, b, &request) || request.Answered {
 				return
 			}
 			if r.requests++; s.busy > 0 {
