@@ -106,6 +106,9 @@ func (s *Service) openLife() error {
 	s.upkeep.Go(func() { s.watchDisk(ctx) })
 	s.upkeep.Go(func() { s.reclaim(ctx) })
 	s.upkeep.Go(func() { s.sweep(ctx) })
+	first, err := boxes.List(nil, sweepStep)
+	s.report(err)
+	s.upkeep.Go(func() { s.warm(ctx, first) })
 	return nil
 }
 

@@ -37,6 +37,8 @@ func (m *memory) shelfFor(key []byte) *shelf {
 	return &m.contents
 }
 
+func weight(value []byte) int64 { return int64(cap(value) + rememberedOverhead) }
+
 func (m *memory) size() int64 { return m.indexes.size + m.contents.size }
 
 // get returns what the store has under key, which may be nothing, if that is known.
@@ -57,7 +59,7 @@ func (m *memory) put(key, value []byte) {
 		s.values = map[string][]byte{}
 	}
 	s.values[string(key)] = value
-	s.size += int64(cap(value) + rememberedOverhead)
+	s.size += weight(value)
 	for m.size() > m.limit {
 		// Every wake needs an index, so those give way only once they have half of the room.
 		if m.indexes.size > m.limit/2 {
@@ -72,7 +74,7 @@ func (m *memory) forget(key []byte) { m.shelfFor(key).drop(string(key)) }
 
 func (s *shelf) drop(key string) {
 	if value, ok := s.values[key]; ok {
-		s.size -= int64(cap(value) + rememberedOverhead)
+		s.size -= weight(value)
 		delete(s.values, key)
 	}
 }

@@ -197,3 +197,22 @@ func TestASweepThatDiscardsABoxSaysSo(t *testing.T) {
 		t.Errorf("told of %v", told)
 	}
 }
+
+func TestAStartBringsEveryIndexIntoMemory(t *testing.T) {
+	disk, x := newDisk(vfs.NewMem()), index{slots: []entry{{counter: 7}}}
+	name := func(i int) wire.Name { return wire.Name{byte(i >> 8), byte(i)} }
+	writes := make([]Write, 2*sweepStep+1)
+	for i := range writes {
+		writes[i] = Write{Key: indexKey(name(i)), Value: x.encode()}
+	}
+	s := open(t, disk, Config{})
+	must(t, s.store.Apply(writes))
+	must(t, s.Close())
+	s = open(t, disk, Config{})
+	for i := range writes {
+		eventually(t, "a box is read at once", func() bool {
+			shown := s.ReadNow(name(i), &wire.ReadBox{Have: []wire.Position{{Counter: 7}}})
+			return shown != nil && shown.Receipt.Marks[0].Counter == 7
+		})
+	}
+}

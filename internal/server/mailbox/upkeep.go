@@ -14,6 +14,8 @@ const (
 	// clock that is wrong for a few minutes deletes nothing.
 	sweepStep = 256
 	sweepRest = 30 * time.Minute
+	// warmPause leaves a single core to requests for about half of the time that warming takes.
+	warmPause = 2 * time.Millisecond
 )
 
 func sleep(ctx context.Context, d time.Duration) bool {
@@ -75,6 +77,22 @@ func (s *Service) reclaim(ctx context.Context) {
 		if err := s.store.reclaim(ctx); ctx.Err() == nil {
 			s.report(err)
 		}
+	}
+}
+
+// warm brings the indexes into memory, from names on, since a crowd often follows a start. Without it the first wake of each box costs twice as much.
+func (s *Service) warm(ctx context.Context, names []wire.Name) {
+	for room := s.config.WakeCache / 2; len(names) > 0 && room > 0 && sleep(ctx, warmPause); {
+		for _, box := range names {
+			s.locks.with(box, func() {
+				value, err := (&draft{Boxes: s.boxes}).get(indexKey(box))
+				s.report(err)
+				room -= weight(value)
+			})
+		}
+		var err error
+		names, err = s.boxes.List(&names[len(names)-1], sweepStep)
+		s.report(err)
 	}
 }
 
