@@ -8,7 +8,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 
 ## Open
 
-- [The simulator's `silence` counts the calls that follow a late confirmation](C2-a-late-confirmation-falls-in-the-idle-hour.md)
 - [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
 - [A lying mailbox stays unconvicted for hours if an honest one brings the edit at once](H-a-quick-answer-spares-a-lying-mailbox.md)
 - [A restored device whose new edits pass the quota never agrees by mailbox](H1-a-branch-larger-than-the-quota-stalls.md)
@@ -22,14 +21,12 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
 - [A vault in which an earlier release erased too early can still lose an edit, or show an old password](L11-what-an-earlier-release-erased-too-early.md)
 - [A device gives up edits, if it was handed an agreed checkpoint and no device that agreed is left](L12-a-checkpoint-outlives-all-who-agreed.md)
-- [A guess that a checkpoint has kept can move a concurrent password into the history](L4-a-kept-guess-ends-a-concurrent-value.md)
 - [Beside a device on 49c67af: its `undo` applies a thief's password, and two waits do not end](S1-beside-a-device-on-the-last-release.md)
 - [What chains of keys and overrulings leave](S2-what-chains-of-keys-and-overrulings-leave.md)
 - [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
 - [Erasing waits for the key of a snapshot](S3-erasing-waits-for-a-peer-or-a-key.md)
 - [Renewing a disk that was put back suspends a device that no third one has heard of](W-a-renewed-disk-suspends-its-only-peer.md)
 - [A restored device waits for the old keys of a folder that was paired again](W-a-restored-device-waits-for-keys-that-are-gone.md)
-- [After a thief's `renew`, a new device's `sync` exits 7 for a week](W-a-thiefs-new-keys-fail-a-newcomers-sync.md)
 - [Renewing a disk that was put back, before it has synced, suspends the devices paired since](W-renewal-of-an-unnoticed-restore-suspends-others.md)
 - [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
 - [Two paired strangers never meet if each has a very long chain](W2-two-very-long-chains-never-meet.md)
@@ -47,6 +44,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [C1. `sync` gave up on mailboxes whose disk was busy](C1-sync-gives-up-on-a-busy-disk.md)
 - [C1. Tests that a stall of the disk failed](C1-tests-under-a-stall.md)
 - [C1. Three tests failed once each on a busy machine](C1-three-tests-fail-in-a-stall.md)
+- [The simulator's `silence` counts the calls that follow a late confirmation](C2-a-late-confirmation-falls-in-the-idle-hour.md)
 - [The lab counted a late file as lost, and passed runs in which vaults were cut off](C2-a-late-file-counts-as-lost.md)
 - [A stolen device stores its puppet's removal on a removed device's word](C2-a-stolen-device-stores-its-puppets-removal.md)
 - [Excuses in the checks hide faults](C2-excuses-hide-faults.md)
@@ -59,6 +57,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Word of removals that outgrew the quota was written for ever](H-word-of-removals-outgrows-the-quota.md)
 - [H1. A part that was larger than its peer's share never fitted beside an absent peer](H1-a-large-part-never-fits-beside-an-absent-peer.md)
 - [H1. An absent device takes all the room in each deposit](H1-absent-device-starves-the-others.md)
+- [A restored device never got two acts, and stayed `restored`](H1-an-act-under-a-base-is-never-sent.md)
 - [An attachment or a snapshot did not arrive while devices only took turns](H1-attachments-stall-in-turns.md)
 - [Edits stay local-only while locked devices take turns](H1-edits-stay-local-only-in-turns.md)
 - [After `renew`, a device showed an old password with no warning](H1-new-keys-cannot-open-a-deposit.md)
@@ -68,10 +67,12 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A locked device calls a removed device's purged attachment local-only](H3-a-locked-device-calls-a-purged-attachment-local-only.md)
 - [A lost attachment that was removed is still "to come" while a device is away, or devices take turns](H3-a-removed-attachment-waits-for-an-absent-device.md)
 - [After a forked upgrade, a device goes on showing one edit as local-only](H3-a-seal-stays-local-only-after-a-fork.md)
+- [Edits stayed local-only although a peer had as much](H3-edits-that-a-peer-has-stay-local-only.md)
 - [Edits stayed local-only beside a locked peer that used a false checkpoint](H3-local-only-beside-a-locked-peer-and-a-lie.md)
 - [H3. The wait before erasing keeps a lost attachment's edit local-only](H3-lost-attachment-stays-local-only-again.md)
 - [H3. The list of wanted chunks stops at 64](H3-wanted-chunks-stop-at-64.md)
 - [Four things still waited for a lost attachment that had been removed](H3-what-waits-for-an-unawaited-attachment.md)
+- [A pairing code names only dead servers](H4-a-code-names-only-dead-servers.md)
 - [A thief's many renewals keep a sleeper from hearing a remover that has new keys](H4-a-thiefs-renewals-hide-a-renewed-remover.md)
 - [Devices pass the idle budget in the second hour after a sponsor has gone](H4-chatter-after-a-gone-sponsor.md)
 - [H4. `join` gave up on a sponsor that was there](H4-join-gives-up-on-a-live-sponsor.md)
@@ -80,6 +81,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [H4. A restored device waits for ever between turns](H4-restored-device-is-never-released.md)
 - [H4. A newcomer waits more than an hour for a sponsor that has gone](H4-sponsors-hour-is-put-off.md)
 - [H4. Waits with no end](H4-waits-with-no-end.md)
+- [Word of a removal counts as left, though its check-in never arrived](H4-word-of-a-removal-is-lost-on-its-way.md)
+- [A running copy takes its folder's lease, and the folder never notices](H5-a-copy-takes-its-folders-lease.md)
 - [A password waited behind the upload of a large snapshot](H5-a-password-waits-for-a-snapshot.md)
 - [A device that was behind rewrote its slot without end after its clock went back](H5-a-slow-clock-rewrites-a-slot-without-end.md)
 - [After a kill, `sync` could exit 4 beside a peer that was online](H5-a-transfer-waits-for-a-killed-process.md)
@@ -87,10 +90,14 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [An edition of the server list was not passed on between devices that took turns](H5-an-edition-waits-between-turns.md)
 - [Devices stop asking a silent relay, and miss that it has resumed](H5-devices-stop-asking.md)
 - [Two devices that reach different servers of the list do not meet](H5-firewall-hides-shared-servers.md)
+- [A name in `.local` does not resolve](H5-local-name-does-not-resolve.md)
 - [H5. A device's own edit, or its proof against a mailbox, was not deposited for ten seconds](H5-own-edit-waits-for-another-author.md)
 - [On a slow link a password waits behind many small attachments](H5-password-waits-behind-small-attachments.md)
+- [A peer answers from another address than the one that was asked](H5-peer-answers-from-another-address.md)
+- [Only the first address of a name is tried](H5-peer-name-with-two-addresses.md)
 - [A direct link to a restarted peer stays "up" while a relay is](H5-restarted-peer-is-not-found.md)
 - [One slow handshake slows every later failover on that connection](H5-slow-handshake-slows-later-failover.md)
+- [`sync` gives up before the third name server is asked](H5-sync-gives-up-before-the-third-name-server.md)
 - [A full disk was not recognised on Windows, nor a full quota anywhere but in the mailbox](H6-a-full-disk-is-not-recognised.md)
 - [A rewrite of the store that lacked room filled the disk at every open](H6-a-rewrite-without-room-fills-the-disk.md)
 - [With no room for an attic file, every `sync` failed](H6-attic-without-room-fails-every-sync.md)
@@ -115,8 +122,13 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Other things that could be written and not read](L1-stored-and-sent.md)
 - [A device that is not upgraded yet still drops old values for all](L10-an-earlier-release-still-drops-old-values.md)
 - [Eleven rejected passwords and an unrelated purge erased the one in force](L10-retries-erase-the-working-password.md)
+- [A purged password came back when holes were repaired](L11-a-purged-value-returns-with-a-repair.md)
+- [After an upgrade, the attic expired with the last copy of an edit](L11-the-attic-expires-after-the-upgrade.md)
 - [Weeks beside a removed device lost an edit, called one synced, and brought back old values](L11-weeks-beside-a-removed-device.md)
+- [Old values were lost with a snapshot that had become unusable](L12-old-values-are-not-salvaged.md)
 - [A piece of an erased snapshot could leave the disk without passing through the attic](L13-a-shared-piece-skips-the-attic.md)
+- [Following again left an attachment behind](L14-a-second-follow-leaves-an-attachment-behind.md)
+- [The vault that a device had left took edits, and was then deleted](L14-the-old-store-confirms-and-is-deleted.md)
 - [L2. A checkpoint drops an edit that it never read](L2-key-ahead-of-its-history.md)
 - [L2. A locked device erases the last copy of a given-up edit](L2-timer-erases-a-last-copy.md)
 - [A folder that was paired again vouched for itself](L3-a-folder-paired-again-vouches-for-itself.md)
@@ -128,6 +140,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [An edit was called synced because its author was a peer](L3-author-taken-to-hold-its-edit.md)
 - [L3. A joining peer confirms an edit](L3-joining-peer-confirms-an-edit.md)
 - [The owner was told too soon that the old device could go](L3-old-device-can-go-too-soon.md)
+- [A guess that a checkpoint has kept can move a concurrent password into the history](L4-a-kept-guess-ends-a-concurrent-value.md)
 - [Accepting held edits replaced the wrong values, at a quadratic cost](L4-accept-replaces-too-much.md)
 - [`held discard` erased the owner's own password](L4-discard-destroys-a-twin.md)
 - [Accepting a salvaged value can move one that it never replaced into the history](L4-salvaged-value-with-a-broken-line.md)
@@ -272,16 +285,20 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [One address could fill a mailbox, or use up a device's knocks](S5-one-address-denies-service.md)
 - [Part of a large edit that came inside a checkpoint showed with no warning](W-a-checkpoint-brings-part-of-an-edit.md)
 - [A checkpoint that 49c67af writes can have part of a large edit](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md)
+- [A folder lacked its running copy's edit, with no alarm](W-a-copy-confirms-for-its-folder.md)
 - [A device that was behind called every record local-only](W-a-device-that-is-behind-calls-all-local-only.md)
 - [Part of a large edit showed with no alarm after its author's chain forked](W-a-forked-author-shows-part-of-an-edit.md)
 - [A device that was paired before a restore was noticed passed for the refill](W-a-newcomer-from-before-the-alarm-refills.md)
 - [A peer showed part of a very large edit](W-a-peer-shows-part-of-a-large-edit.md)
+- [A recovery on a disk that was put back held its own synced edits](W-a-recovery-holds-its-own-synced-edits.md)
 - [A newcomer that hears of its sponsor's removal also says that it erased too early](W-a-removed-newcomer-says-that-it-erased-too-early.md)
 - [A disk that was put back misses its own later deposit, if the counter is no higher than its own](W-a-restored-disk-takes-a-later-deposit-for-its-own.md)
+- [After a thief's `renew`, a new device's `sync` exits 7 for a week](W-a-thiefs-new-keys-fail-a-newcomers-sync.md)
 - [A device that a thief had removed was not told by mailbox](W-a-thiefs-victim-is-not-told.md)
 - [Alarms were wrong where a roll met an earlier release](W-alarms-beside-a-roll-and-an-earlier-release.md)
 - [A device raised `removed` for a suspension that the same letter ended](W-an-alarm-for-a-suspension-that-had-ended.md)
 - [A disk that was put back from before the upgrade stayed restored](W-an-old-disk-doubts-all-its-pairings.md)
+- [`status --check` passed while a removal was on one disk alone](W-an-unsent-removal-passes-the-check.md)
 - [A device that had just been upgraded passed over a deposit](W-an-upgraded-device-passes-over-a-deposit.md)
 - [`Changed` did not name a record that had moved aside](W-changed-omits-a-renamed-record.md)
 - [Two uses of the paper key that crossed held edits that both had seen](W-crossed-rolls-held-what-both-had-seen.md)
