@@ -80,7 +80,12 @@ func (r *Replica) storeAhead(nodes []*history.Node, pieces []format.Hash) {
 	if e.attachments = nil; e.parts == nil { // The store still keeps the attachments.
 		return
 	}
-	if r.storeInAttic(&e); r.ahead == nil {
+	r.storeEarly(&e, stored)
+}
+
+// storeEarly stores copies of some revisions and chunks, ahead of their erasure.
+func (r *Replica) storeEarly(e *erasure, stored []format.Hash) {
+	if r.storeInAttic(e); r.ahead == nil {
 		r.ahead = atticAhead{}
 	}
 	for _, h := range stored {
@@ -120,5 +125,5 @@ func (r *Replica) endAhead() {
 	if r.ahead != nil {
 		r.saveAttic()
 	}
-	r.ahead, r.purging = nil, nil
+	r.ahead = nil
 }

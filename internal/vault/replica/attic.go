@@ -25,8 +25,10 @@ const AtticFor = 30 * local.Day
 
 const atticTime = "20060102T150405Z"
 
+// atticKey holds the list of files.
+var atticKey = []byte("attic")
+
 var (
-	atticKey = []byte("attic")
 	// atticBeganKey holds what oldRecovery returned when the device last changed its identity.
 	atticBeganKey = []byte("attic began")
 	// atticKeys describe files that a backup does not hold, and so stay out of it.
@@ -185,6 +187,11 @@ func (r *Replica) loadAttic() error {
 		}
 		return nil
 	}
+	return r.loadFiles()
+}
+
+// loadFiles reads the notes of the files.
+func (r *Replica) loadFiles() error {
 	data, err := r.tx.Stored().Get(kv.Meta, atticKey)
 	if data != nil && format.DecodeStored(data, &r.attic) != nil {
 		return kv.ErrDamaged
@@ -289,8 +296,15 @@ func (r *Replica) expireAttic() {
 }
 
 func (r *Replica) dropFromAttic(drop func(atticEntry) bool) {
+	if r.expireFiles(drop) {
+		r.dropChunks()
+	}
+}
+
+// expireFiles has the host delete the files that drop picks, and reports whether there were any.
+func (r *Replica) expireFiles(drop func(atticEntry) bool) bool {
 	if !slices.ContainsFunc(r.attic, drop) {
-		return
+		return false
 	}
 	for _, e := range r.attic {
 		if drop(e) {
@@ -300,5 +314,8 @@ func (r *Replica) dropFromAttic(drop func(atticEntry) bool) {
 	}
 	r.attic = slices.DeleteFunc(r.attic, drop)
 	r.saveAttic()
-	r.dropChunks()
+	return true
 }
+
+// noteFile adds a file that the folder has already. The caller must Save.
+func (r *Replica) noteFile(e atticEntry) { r.attic = append(r.attic, e) }

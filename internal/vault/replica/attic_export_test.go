@@ -50,7 +50,7 @@ func (r *Replica) Plaintexts(paper *crypt.Device, attic []txn.AtticFile) (all []
 // NoteAtticFile gives the store a note of a file, as one from a backup of the second release.
 func (r *Replica) NoteAtticFile(made time.Time) string {
 	name := made.UTC().Format(atticTime) + "-0123456789abcdef"
-	r.attic = append(r.attic, atticEntry{Name: name, Age: r.state.Age})
+	r.noteFile(atticEntry{Name: name, Age: r.state.Age})
 	return name
 }
 

@@ -15,7 +15,7 @@ func (r *Replica) inheritAttic(old *Replica) (attachments []format.Hash) {
 		if e.Age != notYet {
 			e.Age += r.state.Age - old.state.Age
 		}
-		r.attic = append(r.attic, e)
+		r.noteFile(e)
 	}
 	r.keepOldRecovery(old.oldRecovery())
 	r.releaseFloor()
@@ -67,7 +67,7 @@ func (r *Replica) AdoptAttic(old *Replica, listed []string, commit func([]kv.Wri
 		if err := r.adoptChunks(old, e.Attachments, commit); err != nil {
 			return err
 		}
-		r.attic = append(r.attic, e)
+		r.noteFile(e)
 		r.saveAttic()
 	}
 	return nil

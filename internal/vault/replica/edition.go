@@ -177,6 +177,17 @@ func (r *Replica) editionSerial() uint64 {
 
 // TakeEdition moves the vault to a later edition of its list, or says why that does not follow.
 func (r *Replica) TakeEdition(list *serverlist.List) error {
+	if err := r.follow(list); err != nil {
+		return err
+	}
+	r.takeStock()
+	r.cfg.Observer.RosterChanged(nil)
+	r.advanced()
+	return nil
+}
+
+// follow makes a later edition the one in use, or says why that does not follow.
+func (r *Replica) follow(list *serverlist.List) error {
 	if r.editionSerial() == 0 {
 		return serverlist.ErrPublisher
 	}
@@ -200,9 +211,6 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 	}
 	e.Kept = kept
 	r.saveEditions()
-	r.takeStock()
-	r.cfg.Observer.RosterChanged(nil)
-	r.advanced()
 	return nil
 }
 
@@ -302,7 +310,7 @@ func (r *Replica) takePackedEdition(m *Mail, data []byte) bool {
 		if !errors.Is(err, serverlist.ErrOlder) {
 			m.refuse(err)
 		}
-		r.editions.refused = append(r.editions.refused[max(len(r.editions.refused)-2*format.MaxPaired, 0):], asked...)
+		r.refuseEditions(asked)
 		r.takeStock()
 	}
 	return true
@@ -351,4 +359,9 @@ func (r *Replica) EditionFetched(succeeded bool, validator string) {
 	}
 	r.editions.NextFetch = r.local.Wall + wait.Milliseconds()
 	r.saveEditions()
+}
+
+// refuseEditions ends the asking for some that did not follow.
+func (r *Replica) refuseEditions(asked []format.Hash) {
+	r.editions.refused = append(r.editions.refused[max(len(r.editions.refused)-2*format.MaxPaired, 0):], asked...)
 }

@@ -128,6 +128,7 @@ func (r *Replica) eraseTo(k *checkpoint.Checkpoint) {
 	erased.attachments = r.storedOutside(k, erased.attachments)
 	r.storeInAttic(&erased)
 	r.endAhead()
+	r.purging = nil
 	r.dropChunks()
 	r.tx.Mark(txn.Erased | txn.Checkpoints)
 	r.advanced()
