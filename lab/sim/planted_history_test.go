@@ -65,11 +65,11 @@ var plantedInHistory = []bug{
 	{"cut without the tips that peers have stated", "vault/replica/cutproof.go", "min(len(proof.Stated), maxStated/len(cuts))", "0"},
 
 	// The attic.
-	{"bodies not in the attic", "vault/replica/attic.go", "\te.add(kv.Bodies, kv.PosKey(n.Pos), r.local.Body(n))\n", ""},
+	{"bodies not in the attic", "vault/attic/attic.go", "\te.Add(kv.Bodies, kv.PosKey(n.Pos), at.local.Body(n))\n", ""},
 	{"snapshots not in the attic", "vault/replica/erase.go", "r.dueForAttic(k, pieces),", "r.dueForAttic(k, pieces)[:0],"},
 	{"piece of a shed snapshot not in the attic", "vault/replica/erase.go", "if erasing[h] && !k.Base", "if false && !k.Base"},
 	{"attic's attachments deleted", "vault/replica/chunks.go", "inAttic[h] = true", "inAttic[h] = false"},
-	{"attic emptied early", "vault/replica/attic.go", "const AtticFor = 30 * local.Day", "const AtticFor = 28 * local.Day"},
+	{"attic emptied early", "vault/attic/attic.go", "const KeptFor = 30 * local.Day", "const KeptFor = 28 * local.Day"},
 	{"attic never emptied", "vault/replica/upkeep.go", "	r.expireAttic()\n", ""},
 
 	{"state grows with history", "vault/replica/statement.go", "r.state.Issued[max(len(r.state.Issued)-issuedKept+1, 0):]", "r.state.Issued"},

@@ -29,3 +29,5 @@ func (r *Replica) keepAge() {
 		r.tx.Mark(txn.State)
 	}
 }
+
+func (r *Replica) age() int64 { return r.state.Age }

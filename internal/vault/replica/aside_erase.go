@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/txn"
@@ -11,9 +12,6 @@ import (
 
 // Most of the work of erasing is to fill the attic. A large vault does that ahead, a small file in each turn, while
 // the history is still in the store. If the erasure then does not follow, those files are only needless copies.
-
-// atticAhead has the names of such files, by the hashes of the revisions and chunks in them.
-type atticAhead map[format.Hash]string
 
 // putsOffErasing reports whether erasing to a checkpoint must wait for work that is set aside.
 func (r *Replica) putsOffErasing(k *checkpoint.Checkpoint) bool {
@@ -33,8 +31,8 @@ func (r *Replica) prepareErasure(turn txn.Turn) {
 			return
 		}
 		revisions, chunks := r.boundForAttic(k)
-		revisions = slices.DeleteFunc(revisions, func(n *history.Node) bool { return r.inAtticAhead(n.Hash) >= 0 })
-		chunks = slices.DeleteFunc(chunks, func(h format.Hash) bool { return r.inAtticAhead(h) >= 0 })
+		revisions = slices.DeleteFunc(revisions, func(n *history.Node) bool { return r.attic.FileAhead(n.Hash) >= 0 })
+		chunks = slices.DeleteFunc(chunks, func(h format.Hash) bool { return r.attic.FileAhead(h) >= 0 })
 		nodes, pieces = txn.Portions(revisions, sizeOfNode), txn.Portions(chunks, r.chunks.Size)
 	}) {
 		return
@@ -66,64 +64,19 @@ func (r *Replica) boundForAttic(k *checkpoint.Checkpoint) (nodes []*history.Node
 			pieces = append(pieces, earlier.SnapshotChunks()...)
 		}
 	}
-	return nodes, r.storedBesides(k, pieces)
+	return nodes, r.attic.StoredBesides(k, pieces)
 }
 
 func (r *Replica) storeAhead(nodes []*history.Node, pieces []format.Hash) {
-	var e erasure
+	var e attic.Erasure
 	r.addPieces(&e, pieces)
 	stored := slices.Clone(pieces)
 	for _, n := range nodes {
-		r.addRevision(&e, n)
+		r.attic.AddRevision(&e, n)
 		stored = append(stored, n.Hash)
 	}
-	if e.attachments = nil; e.parts == nil { // The store still keeps the attachments.
+	if e.Attachments = nil; e.Parts == nil { // The store still keeps the attachments.
 		return
 	}
-	r.storeEarly(&e, stored)
-}
-
-// storeEarly stores copies of some revisions and chunks, ahead of their erasure.
-func (r *Replica) storeEarly(e *erasure, stored []format.Hash) {
-	if r.storeInAttic(e); r.ahead == nil {
-		r.ahead = atticAhead{}
-	}
-	for _, h := range stored {
-		r.ahead[h] = r.attic[len(r.attic)-1].Name
-	}
-}
-
-// inAtticAhead returns the place in the attic of the file that has a revision or a chunk already, or -1.
-func (r *Replica) inAtticAhead(h format.Hash) int {
-	name, ok := r.ahead[h]
-	if !ok {
-		return -1
-	}
-	return slices.IndexFunc(r.attic, func(e atticEntry) bool { return e.Name == name })
-}
-
-// claimAhead returns the file that has a revision or a chunk already, or nil. Its time begins now, with the rest of the erasure.
-func (r *Replica) claimAhead(h format.Hash) *atticEntry {
-	i := r.inAtticAhead(h)
-	if i < 0 {
-		return nil
-	}
-	r.attic[i].Age, r.attic[i].Date = r.state.Age, 0
-	return &r.attic[i]
-}
-
-func (r *Replica) addUnlessAhead(e *erasure, to *checkpoint.Checkpoint, n *history.Node) {
-	if file := r.claimAhead(n.Hash); file == nil {
-		r.addRevision(e, n)
-	} else if n.Kind == format.Edit {
-		file.Attachments = append(file.Attachments, r.storedOutside(to, slices.Clone(n.Chunks))...)
-	}
-}
-
-// endAhead follows an erasure.
-func (r *Replica) endAhead() {
-	if r.ahead != nil {
-		r.saveAttic()
-	}
-	r.ahead = nil
+	r.attic.StoreAhead(&e, stored)
 }

@@ -1,83 +1,24 @@
 package replica
 
 import (
-	"cmp"
-	"fmt"
-	"math"
 	"slices"
-	"strings"
 	"time"
 
-	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Whatever is erased first goes to the attic: files that only the paper key opens, kept for AtticFor. So a
 // thief's purge can be undone. Attachments stay where they are meanwhile, since their keys go to the attic.
 
-// AtticFor is how long erased history can be brought back with the paper key.
-const AtticFor = 30 * local.Day
-
-const atticTime = "20060102T150405Z"
-
-// atticKey holds the list of files.
-var atticKey = []byte("attic")
-
 var (
 	// atticBeganKey holds what oldRecovery returned when the device last changed its identity.
 	atticBeganKey = []byte("attic began")
 	// atticKeys describe files that a backup does not hold, and so stay out of it.
-	atticKeys = [][]byte{atticKey, atticBeganKey, atticDatesKey, purgesKey, readKey}
+	atticKeys = [][]byte{attic.Key, atticBeganKey, attic.DatesKey, purgesKey, readKey}
 )
-
-// atticEntry is what the store remembers of a txn.AtticFile.
-type atticEntry struct {
-	_           struct{} `cbor:",toarray"`
-	Name        string
-	Age         int64 // the store's, when its time began
-	Attachments []format.Hash
-	// Date is that moment in Unix milliseconds, or 0 if it has yet to be noted. It is stored apart.
-	Date int64 `cbor:"-"`
-}
-
-// notYet is the Age of a floor, whose time begins when a checkpoint takes its place.
-const notYet = math.MinInt64
-
-// erasure gathers what one transaction erases.
-type erasure struct {
-	parts       [][]kv.Write
-	size        int // of the last part
-	attachments []format.Hash
-}
-
-func (e *erasure) add(t kv.Table, key, value []byte) {
-	const partSize, overhead = 1 << 20, 64
-	if e.parts == nil || e.size > partSize {
-		e.parts, e.size = append(e.parts, nil), 0
-	}
-	last := &e.parts[len(e.parts)-1]
-	*last, e.size = append(*last, kv.Write{Table: t, Key: key, Value: value}), e.size+len(value)+overhead
-}
-
-func (r *Replica) addRevision(e *erasure, n *history.Node) {
-	e.add(kv.Log, kv.PosKey(n.Pos), r.tx.Get(kv.Log, kv.PosKey(n.Pos)))
-	e.add(kv.Bodies, kv.PosKey(n.Pos), r.local.Body(n))
-	if n.Kind == format.Edit {
-		e.attachments = append(e.attachments, n.Chunks...)
-	}
-}
-
-// addCheckpoint returns the chunks of the snapshot, which the caller must add.
-func (r *Replica) addCheckpoint(e *erasure, k *checkpoint.Checkpoint) []format.Hash {
-	e.add(kv.Checkpoints, kv.PosKey(k.Pos), r.tx.Get(kv.Checkpoints, kv.PosKey(k.Pos)))
-	e.attachments = append(e.attachments, k.Attachments()...)
-	return k.SnapshotChunks()
-}
 
 // atticHasRoomFor reports whether all that erasing to a checkpoint would put in the attic fits on the disk.
 // If not, the erasing waits, since a write that fails takes the rest of its transaction with it.
@@ -101,7 +42,7 @@ func (r *Replica) atticHasRoomFor(k *checkpoint.Checkpoint) bool {
 			size, pieces = size+perRevision+perRef*(len(earlier.Parents)+len(earlier.Chunks)+len(earlier.Indexed)), append(pieces, earlier.SnapshotChunks()...)
 		}
 	}
-	for _, h := range r.storedBesides(k, pieces) {
+	for _, h := range r.attic.StoredBesides(k, pieces) {
 		size += r.chunks.Size(h)
 	}
 	room := r.cfg.AtticRoom()
@@ -113,72 +54,6 @@ func (r *Replica) atticHasRoomFor(k *checkpoint.Checkpoint) bool {
 	return fits
 }
 
-// storedBesides returns those of some pieces that are stored, and are not in a checkpoint's snapshot.
-func (r *Replica) storedBesides(k *checkpoint.Checkpoint, pieces []format.Hash) []format.Hash {
-	own := make(map[format.Hash]bool, k.Op.Snapshot)
-	for _, h := range k.SnapshotChunks() {
-		own[h] = true
-	}
-	return r.local.StoredOf(slices.DeleteFunc(pieces, func(h format.Hash) bool { return own[h] }))
-}
-
-func atticContext(vault format.Hash) format.Hash { return format.Sum("attic", vault[:]) }
-
-func (r *Replica) storeInAttic(e *erasure) { r.storeInAtticFrom(e, r.state.Age) }
-
-func (r *Replica) storeInAtticFrom(e *erasure, age int64) {
-	if e.parts == nil {
-		return
-	}
-	var sealed [][]byte
-	for _, part := range e.parts {
-		data, err := r.cfg.Seal(r.trust.Roster().Paper.Identity, atticContext(r.self.Vault), format.Encode(part))
-		r.tx.Fail(err)
-		sealed = append(sealed, data)
-	}
-	file := txn.AtticFile{Data: append([]byte{format.Version}, format.Encode(sealed)...)}
-	file.Name = fmt.Sprintf("%s-%.16s", time.UnixMilli(r.local.Wall).UTC().Format(atticTime), format.Sum("attic file", file.Data))
-	r.tx.AddToAttic(file)
-	r.attic = append(r.attic, atticEntry{Name: file.Name, Age: age, Attachments: e.attachments})
-	r.saveAttic()
-}
-
-func (r *Replica) saveAttic() {
-	r.tx.Put(kv.Meta, atticKey, format.Encode(r.attic))
-	r.saveAtticDates()
-	r.tx.Mark(txn.Status)
-}
-
-// releaseFloor starts the time of any floor.
-func (r *Replica) releaseFloor() {
-	for i, e := range r.attic {
-		if e.Age == notYet {
-			r.attic[i].Age = r.state.Age
-			r.saveAttic()
-		}
-	}
-}
-
-// openAttic returns what a txn.AtticFile holds. With an error, that is the parts that are sound.
-func openAttic(vault format.Hash, paper *crypt.Author, data []byte) (erased []kv.Write, err error) {
-	if len(data) == 0 || data[0] != format.Version {
-		return nil, format.ErrMalformed
-	}
-	var sealed [][]byte
-	if err := format.Decode(data[1:], &sealed); err != nil {
-		return nil, err
-	}
-	for _, data := range sealed {
-		var part []kv.Write
-		data, failure := paper.Open(atticContext(vault), data)
-		if failure == nil {
-			failure = format.Decode(data, &part)
-		}
-		erased, err = append(erased, part...), cmp.Or(err, failure)
-	}
-	return erased, err
-}
-
 func (r *Replica) loadAttic() error {
 	r.oldLine = r.tx.Optional(oldFinalKey)
 	if r.backup {
@@ -187,20 +62,7 @@ func (r *Replica) loadAttic() error {
 		}
 		return nil
 	}
-	return r.loadFiles()
-}
-
-// loadFiles reads the notes of the files.
-func (r *Replica) loadFiles() error {
-	data, err := r.tx.Stored().Get(kv.Meta, atticKey)
-	if data != nil && format.DecodeStored(data, &r.attic) != nil {
-		return kv.ErrDamaged
-	}
-	dates := r.atticDates()
-	for i, e := range r.attic {
-		r.attic[i].Date = dates[e.Name]
-	}
-	return err
+	return r.attic.Load()
 }
 
 // KeepsInAttic reports whether a txn.AtticFile is still to be kept. One that the store has no
@@ -209,14 +71,9 @@ func (r *Replica) KeepsInAttic(name string) bool {
 	if slices.Contains(r.line().Ended, name) {
 		return false
 	}
-	made, err := atticFileTime(name)
-	recent := err != nil || time.UnixMilli(r.local.Wall).Sub(made).Abs() < AtticFor
-	return recent || slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.Name == name })
-}
-
-func atticFileTime(name string) (time.Time, error) {
-	stamp, _, _ := strings.Cut(name, "-")
-	return time.Parse(atticTime, stamp)
+	made, err := attic.FileTime(name)
+	recent := err != nil || time.UnixMilli(r.local.Wall).Sub(made).Abs() < attic.KeptFor
+	return recent || slices.ContainsFunc(r.attic.Files(), func(e attic.File) bool { return e.Name == name })
 }
 
 // oldRecovery returns the time in Unix milliseconds of a recovery that the second release made in this folder, or 0.
@@ -245,7 +102,7 @@ func (r *Replica) atticBegan(listed []string) (began time.Time) {
 	}
 	began = time.UnixMilli(at).Truncate(time.Second)
 	for _, name := range listed {
-		if made, err := atticFileTime(name); err == nil && made.Before(began) {
+		if made, err := attic.FileTime(name); err == nil && made.Before(began) {
 			return time.Time{}
 		}
 	}
@@ -258,8 +115,8 @@ func (r *Replica) AtticToRead(listed []string) []string {
 	ended := r.line().Ended
 	names := slices.DeleteFunc(slices.Clone(listed), func(name string) bool { return slices.Contains(ended, name) })
 	began := r.atticBegan(listed)
-	for _, e := range r.attic {
-		if made, err := atticFileTime(e.Name); err != nil || made.After(began) {
+	for _, e := range r.attic.Files() {
+		if made, err := attic.FileTime(e.Name); err != nil || made.After(began) {
 			names = append(names, e.Name)
 		}
 	}
@@ -267,55 +124,25 @@ func (r *Replica) AtticToRead(listed []string) []string {
 	return slices.Compact(names)
 }
 
-// AtticLasts returns how much longer the attic will hold anything that was erased, or 0 if it holds nothing.
-func (r *Replica) AtticLasts() (left time.Duration) {
-	surely, _ := r.timeBounds()
-	for _, e := range r.attic {
-		if e.Age != notYet {
-			left = max(left, e.left(r.state.Age, surely), time.Minute)
-		}
-	}
-	return left
-}
-
 func (r *Replica) expireAttic() {
-	r.dateAttic()
+	r.attic.Date()
 	if r.atticAwaitsAgreement() {
 		r.waiting = true
 		return
 	}
-	surely, _ := r.timeBounds()
-	expired := func(e atticEntry) bool { return e.expired(r.state.Age, surely) }
-	for _, e := range r.attic {
+	surely, _ := r.attic.TimeBounds()
+	expired := func(e attic.File) bool { return e.Expired(r.state.Age, surely) }
+	for _, e := range r.attic.Files() {
 		if expired(e) {
 			r.forgetPurgesOf(e.Age)
 		}
 	}
 	r.dropFromAttic(expired)
-	r.waiting = r.waiting || r.AtticLasts() > 0
+	r.waiting = r.waiting || r.attic.Lasts() > 0
 }
 
-func (r *Replica) dropFromAttic(drop func(atticEntry) bool) {
-	if r.expireFiles(drop) {
+func (r *Replica) dropFromAttic(drop func(attic.File) bool) {
+	if r.attic.ExpireFiles(drop) {
 		r.dropChunks()
 	}
 }
-
-// expireFiles has the host delete the files that drop picks, and reports whether there were any.
-func (r *Replica) expireFiles(drop func(atticEntry) bool) bool {
-	if !slices.ContainsFunc(r.attic, drop) {
-		return false
-	}
-	for _, e := range r.attic {
-		if drop(e) {
-			r.tx.Expire(e.Name)
-			r.tx.MarkIf(e.Attachments != nil, txn.Erased)
-		}
-	}
-	r.attic = slices.DeleteFunc(r.attic, drop)
-	r.saveAttic()
-	return true
-}
-
-// noteFile adds a file that the folder has already. The caller must Save.
-func (r *Replica) noteFile(e atticEntry) { r.attic = append(r.attic, e) }

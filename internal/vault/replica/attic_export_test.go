@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -19,7 +20,7 @@ func (r *Replica) DumpSignedWithAtticNotes(visit func(kv.Write) error) error {
 }
 
 // Plaintexts returns all the records' bytes that this device's keys and the paper key open, on its disk and in its attic.
-func (r *Replica) Plaintexts(paper *crypt.Device, attic []txn.AtticFile) (all []byte) {
+func (r *Replica) Plaintexts(paper *crypt.Device, files []txn.AtticFile) (all []byte) {
 	contexts := []format.Hash{r.snapshotContext(), r.floorContext()}
 	for _, m := range r.trust.Roster().Members {
 		contexts = append(contexts, r.local.ContentContext("body", m.ID))
@@ -34,8 +35,8 @@ func (r *Replica) Plaintexts(paper *crypt.Device, attic []txn.AtticFile) (all []
 	for t := range kv.NumTables {
 		r.tx.Fail(r.tx.Stored().Scan(t, open))
 	}
-	for _, file := range attic {
-		erased, err := openAttic(r.self.Vault, paper.Author, file.Data)
+	for _, file := range files {
+		erased, err := attic.Open(r.self.Vault, paper.Author, file.Data)
 		r.tx.Fail(err)
 		for _, w := range erased {
 			if k, ok := bytes.CutPrefix(w.Key, []byte(trimmedKey)); ok {
@@ -49,8 +50,8 @@ func (r *Replica) Plaintexts(paper *crypt.Device, attic []txn.AtticFile) (all []
 
 // NoteAtticFile gives the store a note of a file, as one from a backup of the second release.
 func (r *Replica) NoteAtticFile(made time.Time) string {
-	name := made.UTC().Format(atticTime) + "-0123456789abcdef"
-	r.noteFile(atticEntry{Name: name, Age: r.state.Age})
+	name := made.UTC().Format(attic.AtticTime) + "-0123456789abcdef"
+	r.attic.NoteFile(attic.File{Name: name, Age: r.state.Age})
 	return name
 }
 

@@ -5,36 +5,37 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
 // inheritAttic takes over the attic of this folder's earlier store, and adds to it the history that
 // store had yet to erase, which the vault may have erased meanwhile. It returns the attachments to copy.
 func (r *Replica) inheritAttic(old *Replica) (attachments []format.Hash) {
-	for _, e := range old.attic {
-		if e.Age != notYet {
+	for _, e := range old.attic.Files() {
+		if e.Age != attic.NotYet {
 			e.Age += r.state.Age - old.state.Age
 		}
-		r.noteFile(e)
+		r.attic.NoteFile(e)
 	}
 	r.keepOldRecovery(old.oldRecovery())
-	r.releaseFloor()
-	r.saveAttic()
-	r.storeInAttic(old.unerased())
+	r.attic.ReleaseFloor()
+	r.attic.Save()
+	r.attic.Store(old.unerased())
 	r.inheritLine(old)
 	r.inheritPurges(old)
-	for _, e := range r.attic {
+	for _, e := range r.attic.Files() {
 		attachments = append(attachments, e.Attachments...)
 	}
 	return attachments
 }
 
 // unerased returns all that would go to the attic if the whole store were erased.
-func (r *Replica) unerased() *erasure {
-	all, final := new(erasure), r.finality()
+func (r *Replica) unerased() *attic.Erasure {
+	all, final := new(attic.Erasure), r.finality()
 	for _, n := range r.local.Graph.Log() {
 		if !n.Kind.IsAct() && !final.has(n.Ref) {
-			r.addRevision(all, n)
+			r.attic.AddRevision(all, n)
 		}
 	}
 	pieces := r.eraseSeals(all, r.sealsIn(r.local.Graph.Under(r.local.Graph.Frontier())))
@@ -42,14 +43,14 @@ func (r *Replica) unerased() *erasure {
 		pieces = append(pieces, r.addSpared(all, k, final)...)
 	}
 	r.addPieces(all, r.local.StoredOf(pieces))
-	all.attachments = r.local.StoredOf(all.attachments)
+	all.Attachments = r.local.StoredOf(all.Attachments)
 	return all
 }
 
 // UnnotedAttic returns those of the folder's attic files that are still to be kept, and of which the store has no note.
 func (r *Replica) UnnotedAttic(listed []string) []string {
 	return slices.DeleteFunc(slices.Clone(listed), func(name string) bool {
-		return !r.KeepsInAttic(name) || slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.Name == name })
+		return !r.KeepsInAttic(name) || slices.ContainsFunc(r.attic.Files(), func(e attic.File) bool { return e.Name == name })
 	})
 }
 
@@ -58,8 +59,8 @@ func (r *Replica) UnnotedAttic(listed []string) []string {
 // A file is noted only once they are all in, so that a failure is tried again. Its time still runs from that in its name.
 func (r *Replica) AdoptAttic(old *Replica, listed []string, commit func([]kv.Write) error) error {
 	unnoted := r.UnnotedAttic(listed)
-	for _, e := range old.attic {
-		made, err := atticFileTime(e.Name)
+	for _, e := range old.attic.Files() {
+		made, err := attic.FileTime(e.Name)
 		if err != nil || !slices.Contains(unnoted, e.Name) {
 			continue
 		}
@@ -67,8 +68,8 @@ func (r *Replica) AdoptAttic(old *Replica, listed []string, commit func([]kv.Wri
 		if err := r.adoptChunks(old, e.Attachments, commit); err != nil {
 			return err
 		}
-		r.noteFile(e)
-		r.saveAttic()
+		r.attic.NoteFile(e)
+		r.attic.Save()
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/kv"
 )
@@ -14,11 +15,11 @@ import (
 
 // erasedWithoutAgreement returns the checkpoints in use that an earlier release has erased to, once the attic waits for nothing else.
 func (r *Replica) erasedWithoutAgreement() []*checkpoint.Checkpoint {
-	if r.cfg.EarlierErasing != nil || len(r.attic) == 0 || !r.trust.Self().Paired() {
+	if r.cfg.EarlierErasing != nil || len(r.attic.Files()) == 0 || !r.trust.Self().Paired() {
 		return nil
 	}
-	surely, _ := r.timeBounds()
-	if !slices.ContainsFunc(r.attic, func(e atticEntry) bool { return e.expired(r.state.Age, surely) }) {
+	surely, _ := r.attic.TimeBounds()
+	if !slices.ContainsFunc(r.attic.Files(), func(e attic.File) bool { return e.Expired(r.state.Age, surely) }) {
 		return nil
 	}
 	return r.checkpoints.That(func(k *checkpoint.Checkpoint) bool {
@@ -33,15 +34,15 @@ func (r *Replica) atticAwaitsAgreement() bool {
 
 // restartAttic gives the owner the attic's whole time to take edits back, from when he is told to.
 func (r *Replica) restartAttic() {
-	if len(r.attic) == 0 || r.cfg.EarlierErasing != nil {
+	if len(r.attic.Files()) == 0 || r.cfg.EarlierErasing != nil {
 		return
 	}
 	notes := r.erasedPurges()
-	for i, e := range r.attic {
-		if e.Age == notYet {
+	for i, e := range r.attic.Files() {
+		if e.Age == attic.NotYet {
 			continue
 		}
-		r.attic[i].Age, r.attic[i].Date = r.state.Age, 0
+		r.attic.Files()[i].Age, r.attic.Files()[i].Date = r.state.Age, 0
 		for j := range notes {
 			if notes[j].Age == e.Age {
 				notes[j].Age = r.state.Age
@@ -51,5 +52,5 @@ func (r *Replica) restartAttic() {
 	if len(notes) > 0 {
 		r.tx.Put(kv.Meta, purgesKey, format.Encode(notes))
 	}
-	r.saveAttic()
+	r.attic.Save()
 }

@@ -177,7 +177,7 @@ func (r *Replica) dropUnnamed(among iter.Seq[format.Hash]) {
 // unnamed returns those of some stored chunks that nothing needs any more.
 func (r *Replica) unnamed(among iter.Seq[format.Hash]) []format.Hash {
 	inAttic := map[format.Hash]bool{}
-	for _, e := range r.attic {
+	for _, e := range r.attic.Files() {
 		for _, h := range e.Attachments {
 			inAttic[h] = true
 		}

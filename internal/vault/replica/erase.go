@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
@@ -94,7 +95,7 @@ func (r *Replica) eraseTo(k *checkpoint.Checkpoint) {
 	r.notePurges(k, superseded)
 	var kept []*history.Node
 	sealed := r.sealsIn(set)
-	var erased erasure
+	var erased attic.Erasure
 	final := r.finality()
 	for _, n := range r.local.Graph.Log() {
 		switch {
@@ -104,7 +105,7 @@ func (r *Replica) eraseTo(k *checkpoint.Checkpoint) {
 			r.tx.Put(kv.Log, kv.PosKey(n.Pos), nil) // The act itself stays.
 		default:
 			if !final.has(n.Ref) {
-				r.addUnlessAhead(&erased, k, n)
+				r.attic.AddUnlessAhead(&erased, k, n)
 			}
 			r.tx.Put(kv.Log, kv.PosKey(n.Pos), nil)
 			r.tx.Put(kv.Bodies, kv.PosKey(n.Pos), nil)
@@ -118,16 +119,16 @@ func (r *Replica) eraseTo(k *checkpoint.Checkpoint) {
 		r.checkpoints.Drop(earlier)
 	}
 	if final.below(k) {
-		r.releaseFloor()
+		r.attic.ReleaseFloor()
 		r.settleLine()
 	}
 	k.Base, k.Erased = true, true
 	r.checkpoints.Save(k)
 	r.rebuildGraph(kept)
-	r.addPieces(&erased, slices.DeleteFunc(r.dueForAttic(k, pieces), func(h format.Hash) bool { return r.claimAhead(h) != nil }))
-	erased.attachments = r.storedOutside(k, erased.attachments)
-	r.storeInAttic(&erased)
-	r.endAhead()
+	r.addPieces(&erased, slices.DeleteFunc(r.dueForAttic(k, pieces), func(h format.Hash) bool { return r.attic.ClaimAhead(h) != nil }))
+	erased.Attachments = r.attic.StoredOutside(k, erased.Attachments)
+	r.attic.Store(&erased)
+	r.attic.EndAhead()
 	r.purging = nil
 	r.dropChunks()
 	r.tx.Mark(txn.Erased | txn.Checkpoints)
@@ -158,16 +159,10 @@ func (r *Replica) dueForAttic(base *checkpoint.Checkpoint, pieces []format.Hash)
 }
 
 // addPieces adds chunks of snapshots and seals to an erasure. One that has rotted is left out, since peers erase it too.
-func (r *Replica) addPieces(e *erasure, pieces []format.Hash) {
+func (r *Replica) addPieces(e *attic.Erasure, pieces []format.Hash) {
 	for _, h := range pieces {
 		if data := r.chunkIfSound(h); data != nil {
-			e.add(kv.Chunks, h[:], data)
+			e.Add(kv.Chunks, h[:], data)
 		}
 	}
-}
-
-// storedOutside returns those of some attachments that are stored and that a checkpoint does not name. Its
-// own go to the attic with it in turn. Whatever else names one may leave without passing through there.
-func (r *Replica) storedOutside(k *checkpoint.Checkpoint, attachments []format.Hash) []format.Hash {
-	return slices.DeleteFunc(r.local.StoredOf(attachments), k.Names)
 }

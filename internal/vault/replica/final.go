@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
@@ -118,7 +119,7 @@ func (r *Replica) EmptyAttic(files ...string) error {
 		return err
 	}
 	line := finalLine{Tips: checkpoint.ParentsOf(r.checkpoints.Active())}
-	var floor *erasure
+	var floor *attic.Erasure
 	if purges || len(r.checkpoints.Active()) > 1 || r.checkpoints.UnusableBases() != nil {
 		state, err := r.Records()
 		if err != nil {
@@ -136,9 +137,9 @@ func (r *Replica) EmptyAttic(files ...string) error {
 	line.Ended = files
 	r.saveLine(line)
 	r.tx.Put(kv.Meta, purgesKey, nil)
-	r.dropFromAttic(func(atticEntry) bool { return true })
+	r.dropFromAttic(func(attic.File) bool { return true })
 	if floor != nil {
-		r.storeInAtticFrom(floor, notYet)
+		r.attic.StoreFrom(floor, attic.NotYet)
 	}
 	return r.tx.Err()
 }
@@ -164,12 +165,12 @@ func (r *Replica) readAll(nodes []*history.Node) (purges bool, unread []format.H
 }
 
 // floorOf seals a snapshot under a content key, since anyone can seal a file to the paper key.
-func (r *Replica) floorOf(state *records.State) *erasure {
+func (r *Replica) floorOf(state *records.State) *attic.Erasure {
 	pieces, attachments := state.Pieces()
-	floor := &erasure{attachments: slices.DeleteFunc(attachments, func(h format.Hash) bool { return !r.chunks.Has(h) })}
+	floor := &attic.Erasure{Attachments: slices.DeleteFunc(attachments, func(h format.Hash) bool { return !r.chunks.Has(h) })}
 	if ids := keys.SortedIDs(r.keys.Keyring); len(ids) > 0 {
 		for _, piece := range pieces {
-			floor.add(kv.Meta, floorKey, r.keys.Seal(r.cfg.Rand, ids[0], r.floorContext(), piece))
+			floor.Add(kv.Meta, floorKey, r.keys.Seal(r.cfg.Rand, ids[0], r.floorContext(), piece))
 		}
 	}
 	return floor

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 )
@@ -28,7 +29,7 @@ func (r *Replica) inheritLine(old *Replica) {
 	// Without a floor, it would hide the living records from a later undo.
 	if state, err := old.Records(); err == nil {
 		r.saveLine(line)
-		r.storeInAtticFrom(old.floorOf(state), notYet)
+		r.attic.StoreFrom(old.floorOf(state), attic.NotYet)
 	}
 }
 
@@ -70,5 +71,5 @@ func (r *Replica) redrawLine() {
 	}
 	line.Unread = slices.Concat(line.Unread, unread)
 	r.saveLine(line)
-	r.storeInAtticFrom(r.floorOf(merged.state), notYet)
+	r.attic.StoreFrom(r.floorOf(merged.state), attic.NotYet)
 }

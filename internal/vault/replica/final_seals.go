@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
@@ -49,7 +50,7 @@ func (f *finality) mustTrimSealIn(set history.Set) bool {
 }
 
 // addAbove adds those parts of a seal to an erasure. It adds nothing if a snapshot cannot be read, since that may be the last copy.
-func (r *Replica) addAbove(e *erasure, s *sealAbove) bool {
+func (r *Replica) addAbove(e *attic.Erasure, s *sealAbove) bool {
 	trimmed := make([][][]byte, len(s.bases))
 	for i, k := range s.bases {
 		snapshot, _ := r.openOld(r.keys.Opener(), k, r.local.ReadChunk)
@@ -60,13 +61,13 @@ func (r *Replica) addAbove(e *erasure, s *sealAbove) bool {
 		trimmed[i] = pieces
 	}
 	for i, k := range s.bases {
-		e.add(kv.Meta, []byte(oldBaseKey), format.Encode(&k.Raw))
+		e.Add(kv.Meta, []byte(oldBaseKey), format.Encode(&k.Raw))
 		r.addTrimmedPieces(e, k.Hash, trimmed[i])
 	}
 	for _, rev := range s.edits {
 		header := format.Signed{Header: rev.Raw.Header, Sig: rev.Raw.Sig}
-		e.add(kv.Log, rev.Hash[:], format.Encode(&local.Entry{Signed: header, Size: rev.Raw.Size(), Stored: r.local.Wall}))
-		e.add(kv.Bodies, rev.Hash[:], rev.Raw.Body)
+		e.Add(kv.Log, rev.Hash[:], format.Encode(&local.Entry{Signed: header, Size: rev.Raw.Size(), Stored: r.local.Wall}))
+		e.Add(kv.Bodies, rev.Hash[:], rev.Raw.Body)
 	}
 	return true
 }

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
 )
@@ -81,11 +82,11 @@ func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
 			if laptop.eraseTo(k); laptop.StoresFinalHistory() {
 				t.Fatal("the laptop has not erased")
 			}
-			attic := slices.Clone(laptop.tx.Peek().Attic)
+			files := slices.Clone(laptop.tx.Peek().Attic)
 			laptop.restart()
 			laptop.unlock()
-			for _, file := range attic {
-				erased, err := openAttic(laptop.Vault(), paper.Author, file.Data)
+			for _, file := range files {
+				erased, err := attic.Open(laptop.Vault(), paper.Author, file.Data)
 				laptop.ok(err)
 				for _, w := range erased {
 					if slices.ContainsFunc(final, func(sealed []byte) bool { return bytes.Contains(w.Value, sealed) }) {
@@ -93,10 +94,10 @@ func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
 					}
 				}
 			}
-			if bytes.Contains(laptop.Plaintexts(paper, attic), []byte("must be gone")) {
+			if bytes.Contains(laptop.Plaintexts(paper, files), []byte("must be gone")) {
 				t.Error("the paper key opens the purged password")
 			}
-			vanished, _, err := laptop.Vanished(paper, slices.Values(attic))
+			vanished, _, err := laptop.Vanished(paper, slices.Values(files))
 			laptop.ok(err)
 			draft, _, err := vanished.Unpurge(laptop.local.Wall, laptop.cfg.Rand, records.Unpurging{})
 			laptop.ok(err)
@@ -119,10 +120,10 @@ func TestPairingAgainTakesNothingFinalToTheAtticInAPeersSnapshot(t *testing.T) {
 	again := laptop.pairLocked("again", nil)
 	again.Unlock(again.keys.Author)
 	again.inheritAttic(phone.Replica)
-	attic := slices.Clone(again.tx.Peek().Attic)
+	files := slices.Clone(again.tx.Peek().Attic)
 	// Only the attic is searched, since the vault still has the record.
 	again.Replica.keys, again.tx = phone.Replica.keys, newFolder(t, "empty").tx
-	opened := again.Plaintexts(crypt.PaperDevice(crypt.Secret{1}), attic)
+	opened := again.Plaintexts(crypt.PaperDevice(crypt.Secret{1}), files)
 	if bytes.Contains(opened, []byte("must be gone")) || !bytes.Contains(opened, []byte("only in the snapshot")) {
 		t.Error("the attic has the purged password, or lacks the other")
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
@@ -34,8 +35,8 @@ func (r *Replica) waitsToTrim(k *checkpoint.Checkpoint) bool {
 }
 
 // addSpared adds a superseded checkpoint to an erasure, and returns the chunks of its snapshot that the caller must add.
-func (r *Replica) addSpared(e *erasure, k *checkpoint.Checkpoint, final *finality) []format.Hash {
-	whole := r.addCheckpoint(e, k)
+func (r *Replica) addSpared(e *attic.Erasure, k *checkpoint.Checkpoint, final *finality) []format.Hash {
+	whole := r.attic.AddCheckpoint(e, k)
 	if !final.mustTrim(k) || !r.chunks.HasAll(whole) || !r.hasKeys(k.ContentKeys()) {
 		return whole
 	}
@@ -54,10 +55,10 @@ func (r *Replica) addSpared(e *erasure, k *checkpoint.Checkpoint, final *finalit
 	return k.SummaryChunks()
 }
 
-func (r *Replica) addTrimmedPieces(e *erasure, k format.Hash, pieces [][]byte) {
+func (r *Replica) addTrimmedPieces(e *attic.Erasure, k format.Hash, pieces [][]byte) {
 	key := keys.SortedIDs(r.keys.Keyring)[0]
 	for _, piece := range pieces {
-		e.add(kv.Meta, append([]byte(trimmedKey), k[:]...), r.keys.Seal(r.cfg.Rand, key, r.trimmedContext(k), piece))
+		e.Add(kv.Meta, append([]byte(trimmedKey), k[:]...), r.keys.Seal(r.cfg.Rand, key, r.trimmedContext(k), piece))
 	}
 }
 

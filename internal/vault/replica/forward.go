@@ -60,3 +60,6 @@ func (r *Replica) MemberIDs() []format.DeviceID { return r.peers.MemberIDs() }
 // NotUpgraded reports whether a peer has run version 1, and nothing shows that it has been upgraded.
 // Such a device reads nothing that this one writes, removals included.
 func (r *Replica) NotUpgraded(p *Peer) bool { return r.peers.NotUpgraded(p) }
+
+// AtticLasts returns how much longer the attic will hold anything that was erased, or 0 if it holds nothing.
+func (r *Replica) AtticLasts() (left time.Duration) { return r.attic.Lasts() }

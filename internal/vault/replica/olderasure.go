@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/legacy"
@@ -48,10 +49,10 @@ func (r *Replica) sealsIn(set history.Set) (all []storedSeal) {
 }
 
 // eraseSeals adds the attachments of some seals to an erasure, and returns the chunks that must move to the attic.
-func (r *Replica) eraseSeals(e *erasure, seals []storedSeal) (moved []format.Hash) {
+func (r *Replica) eraseSeals(e *attic.Erasure, seals []storedSeal) (moved []format.Hash) {
 	final := r.finality()
 	for _, seal := range seals {
-		e.attachments = append(e.attachments, seal.Attachments...)
+		e.Attachments = append(e.Attachments, seal.Attachments...)
 		if above := final.above(seal.node); above == nil || !r.addAbove(e, above) {
 			moved = append(moved, seal.Essential...)
 		}

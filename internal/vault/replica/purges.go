@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
@@ -146,7 +147,7 @@ func (r *Replica) erasedPurges() (notes []PurgeNote) {
 	if data := r.tx.Optional(purgesKey); data != nil && format.DecodeStored(data, &notes) != nil {
 		r.tx.Fail(kv.ErrDamaged)
 	}
-	return slices.DeleteFunc(notes, func(n PurgeNote) bool { return r.ageOf(n.Age) >= AtticFor })
+	return slices.DeleteFunc(notes, func(n PurgeNote) bool { return r.ageOf(n.Age) >= attic.KeptFor })
 }
 
 // forgetPurgesOf drops the notes of what was erased when the store had some age.

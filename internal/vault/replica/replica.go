@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/findings"
@@ -117,7 +118,7 @@ type Replica struct {
 	confirmed     *agreement.Ledger // nil until ledger has read it
 	editions      *editions
 	editionsOf    *membership.Roster // the roster that they were last checked against
-	attic         []atticEntry
+	attic         *attic.Attic
 	oldLine       []byte // the value of oldFinalKey
 	savedAge      int64
 
@@ -131,7 +132,6 @@ type Replica struct {
 	lastOutlook     outlook       // at the last Upkeep
 
 	aside aside
-	ahead atticAhead
 
 	unlocked
 }
@@ -171,6 +171,7 @@ func New(cfg Config) *Replica {
 	r.seals = seals.NewReader(store, r.trust)
 	r.peers = peers.NewList(store, r.trust, r.seals)
 	r.checkpoints = checkpoint.NewSet(store, r.findings, r.trust, r.seals, r.peers, cfg.SpineSpan)
+	r.attic = attic.New(store, r.trust, r.peers, r.checkpoints, r.age, cfg.Seal)
 	r.state.makeMaps()
 	r.tx.Mark(txn.Statement | txn.Upkeep)
 	r.aside.hurried = true // One that is only read, such as a backup's, has no driver.

@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
@@ -20,7 +21,7 @@ import (
 // TakeBack stores again from the attic the edits that the records have to do without, because this device
 // erased them in favour of a checkpoint that turned out to be invalidated. No snapshot has what a thief purged or replaced.
 // Their hashes are in the history, so the attic needs no trust. It returns how many edits are back.
-func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (taken int, err error) {
+func (r *Replica) TakeBack(paper *crypt.Device, files iter.Seq[txn.AtticFile]) (taken int, err error) {
 	if paper.Identity.ID() != r.trust.Roster().Paper.ID {
 		return 0, ErrPaperKey
 	}
@@ -30,8 +31,8 @@ func (r *Replica) TakeBack(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (
 	}
 	p := &past{final: r.finality(), pieces: map[format.Hash][]byte{}}
 	judged := map[format.Hash]checkpoint.State{}
-	for file := range attic {
-		erased, _ := openAttic(r.self.Vault, paper.Author, file.Data) // What is sound of a damaged file will do.
+	for file := range files {
+		erased, _ := attic.Open(r.self.Vault, paper.Author, file.Data) // What is sound of a damaged file will do.
 		r.addErased(p, erased)
 		r.noteJudged(judged, erased)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
@@ -31,7 +32,7 @@ type past struct {
 
 // Vanished gathers the history in the store and in some files of the attic, from which purged records can be brought
 // back. It also names the files that are damaged, of which it takes what is sound. The replica must be unlocked.
-func (r *Replica) Vanished(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (v *records.Vanished, damaged []string, err error) {
+func (r *Replica) Vanished(paper *crypt.Device, files iter.Seq[txn.AtticFile]) (v *records.Vanished, damaged []string, err error) {
 	if paper.Identity.ID() != r.trust.Roster().Paper.ID {
 		return nil, nil, ErrPaperKey
 	}
@@ -40,8 +41,8 @@ func (r *Replica) Vanished(paper *crypt.Device, attic iter.Seq[txn.AtticFile]) (
 		return nil, nil, err
 	}
 	p := &past{final: r.finality(), pieces: map[format.Hash][]byte{}}
-	for file := range attic {
-		erased, err := openAttic(r.self.Vault, paper.Author, file.Data)
+	for file := range files {
+		erased, err := attic.Open(r.self.Vault, paper.Author, file.Data)
 		if r.addErased(p, erased); err != nil {
 			damaged = append(damaged, file.Name)
 		}
