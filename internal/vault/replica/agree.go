@@ -43,7 +43,7 @@ func (r *Replica) ledger() *agreement.Ledger {
 // oldErasedTips returns the tips up to which this store had erased under version 1.
 func (r *Replica) oldErasedTips() (tips []format.Ref) {
 	own := slices.DeleteFunc(seals.Among(r.local.Graph.Log()), func(n *history.Node) bool { return !n.Local || !r.chunks.CanRead(r.seals.ChunksOf(n).Essential) })
-	seals, _ := r.unpack(own, r.checkpoints.Applier())
+	seals, _ := r.lineage.Unpack(own, r.checkpoints.Applier())
 	for _, base := range legacy.BasesIn(seals) {
 		tips = append(tips, base.Parents...)
 	}
@@ -136,14 +136,4 @@ func (r *Replica) toErase() (waiting []agreement.Checkpoint) {
 		waiting = append(waiting, facts)
 	}
 	return waiting
-}
-
-// oldAgreed returns what those checkpoints have of an unpaired member's edits of version 1, and its bounds do not.
-func (r *Replica) oldAgreed(m *membership.Member) (tips []format.Ref) {
-	for _, k := range r.checkpoints.That((*checkpoint.Checkpoint).IsAgreed) {
-		if s := r.lineage().summaries[k.Hash]; s != nil {
-			tips = append(tips, slices.DeleteFunc(history.Of(s.Applied(m.ID), m.ID), r.oldAllowed(m.Bounds))...)
-		}
-	}
-	return tips
 }

@@ -167,7 +167,7 @@ func (r *Replica) mergeAhead(turn txn.Turn, from []*checkpoint.Checkpoint) *merg
 	var nodes []*history.Node
 	var err error
 	next := &mergedAhead{from: from}
-	if !turn(func() { nodes, next.pos = r.outside(from), r.state.Pos }) {
+	if !turn(func() { nodes, next.pos = r.lineage.Outside(from), r.state.Pos }) {
 		return nil
 	}
 	if next.replaying, err = r.readAside(turn, r.checkpoints.Applier).merged(from, nodes); err != nil {

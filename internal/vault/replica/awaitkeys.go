@@ -20,7 +20,7 @@ func (r *Replica) unreadToLeaveOut() (unread []*history.Node) {
 	if r.unreadable == 0 {
 		return nil
 	}
-	for _, n := range r.outside(r.checkpoints.Active()) {
+	for _, n := range r.lineage.Outside(r.checkpoints.Active()) {
 		expected := r.trust.Roster().Get(n.Author).Standing() != membership.Removed && r.local.Since(n.Stored) <= peers.CheckpointGrace
 		if n.Kind != format.Edit || expected || r.local.Graph.FollowsAny(n, unread) {
 			continue

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/lineage"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/snapshot"
@@ -39,7 +40,7 @@ func (r *Replica) BeginRecords() (work func(), err error) {
 	case r.state.Joining != nil:
 		err = ErrJoining
 	default:
-		if r.FinishChecks(); r.records == nil && r.startsFromRot(r.checkpoints.Active()) {
+		if r.FinishChecks(); r.records == nil && r.lineage.StartsFromRot(r.checkpoints.Active()) {
 			err = chunks.ErrRotted // To read it would fail the step, and keep the device from fetching it.
 		} else if r.records == nil {
 			work, err = r.beginRecords()
@@ -50,7 +51,7 @@ func (r *Replica) BeginRecords() (work func(), err error) {
 
 // beginRecords merges the active checkpoints, and the edits outside them.
 func (r *Replica) beginRecords() (work func(), err error) {
-	begun, err := r.beginReplay(r.checkpoints.Active(), r.outside(r.checkpoints.Active()), r.judgeNow())
+	begun, err := r.beginReplay(r.checkpoints.Active(), r.lineage.Outside(r.checkpoints.Active()), r.lineage.JudgeNow())
 	r.records, r.unreadable, r.old.merged = begun.state, begun.unreadable, begun.old
 	if err != nil || r.checkpoints.Holes().Digest == nil && !r.showsAhead() && !r.checkpoints.MayRegain() {
 		return begun.work, err
@@ -63,18 +64,13 @@ func (r *Replica) beginRecords() (work func(), err error) {
 	return nil, r.tx.Err()
 }
 
-// outside returns the stored revisions that some checkpoints have not merged.
-func (r *Replica) outside(checkpoints []*checkpoint.Checkpoint) []*history.Node {
-	return append(r.local.Graph.Lacking(checkpoint.ParentsOf(checkpoints), history.Proved), r.missedSeals(checkpoints...)...)
-}
-
 // replay merges checkpoints, and the edits and seals among nodes. It also counts those that it can still expect to read.
 func (r *Replica) replay(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, applies func(format.Ref) bool) (*records.State, int, error) {
-	done, err := r.replayAs(checkpoints, nodes, judge{applies: applies, oldCuts: r.oldCuts()})
+	done, err := r.replayAs(checkpoints, nodes, lineage.Judge{Applies: applies, OldCuts: r.lineage.OldCuts()})
 	return done.state, done.unreadable, err
 }
 
-func (r *Replica) replayAs(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, by judge) (replaying, error) {
+func (r *Replica) replayAs(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, by lineage.Judge) (replaying, error) {
 	begun, err := r.beginReplay(checkpoints, nodes, by)
 	if err == nil {
 		begun.state.Complete()
@@ -90,8 +86,8 @@ type replaying struct {
 	old        *legacy.Merged // nil in a vault that version 2 made
 }
 
-func (r *Replica) beginReplay(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, by judge) (out replaying, err error) {
-	from, err := r.readAtOnce(by.applies).inputs(checkpoints, nodes)
+func (r *Replica) beginReplay(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, by lineage.Judge) (out replaying, err error) {
+	from, err := r.readAtOnce(by.Applies).inputs(checkpoints, nodes)
 	if err != nil {
 		return replaying{}, err
 	}

@@ -12,7 +12,7 @@ func (r *Replica) cutOf(id format.DeviceID) format.Cut {
 	acts := slices.Concat(r.trust.RecoveriesOf(id), r.trust.JudgedActs(id))
 	acts = acts[:min(len(acts), format.MaxCutActs-trust.MaxCutKeeps)]
 	keeps := r.trust.ActsBy(id, func(a *trust.Act) bool { return a.Kind == format.Keep })
-	return format.Cut{Device: id, Tips: r.tipsToCut(id), Acts: trust.HashesOfAll(append(acts, keeps[:min(len(keeps), trust.MaxCutKeeps)]...))}
+	return format.Cut{Device: id, Tips: r.lineage.TipsToCut(id), Acts: trust.HashesOfAll(append(acts, keeps[:min(len(keeps), trust.MaxCutKeeps)]...))}
 }
 
 // remove signs the removal of some devices, in as many acts like op as it takes.

@@ -28,7 +28,7 @@ func (r *Replica) MaySucceed(old *Replica) bool {
 	if old.old.mark == nil || old.self.Vault != r.self.Vault {
 		return false
 	}
-	left, lineage := map[format.Ref]bool{}, old.lineage()
+	left, lineage := map[format.Ref]bool{}, old.lineage.Trace()
 	for _, o := range old.carriedEdits {
 		left[o.Ref] = true
 	}

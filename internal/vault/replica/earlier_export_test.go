@@ -25,7 +25,7 @@ func (r *Replica) RemoveAsEarlier(id format.DeviceID, repeats ...format.Hash) er
 
 // KeepAsEarlier answers a device's removals with a keep for all that is stored of it, as if that had come in time.
 func (r *Replica) KeepAsEarlier(id format.DeviceID) error {
-	op := &format.Op{Cuts: []format.Cut{{Device: id, Tips: slices.Clone(r.tipsToCut(id))}}, After: trust.HashesOf(r.trust.Roster().Get(id).Removals)}
+	op := &format.Op{Cuts: []format.Cut{{Device: id, Tips: slices.Clone(r.lineage.TipsToCut(id))}}, After: trust.HashesOf(r.trust.Roster().Get(id).Removals)}
 	_, err := r.write(r.asSelf(), format.Header{Kind: format.Keep, Op: op}, nil)
 	return err
 }

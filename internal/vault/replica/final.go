@@ -87,7 +87,7 @@ func (f *finality) hasSeal(n *history.Node) bool {
 	if f.has(n.Ref) || f.Old == nil {
 		return f.has(n.Ref)
 	}
-	seals, _ := f.r.unpack([]*history.Node{n}, f.r.checkpoints.Applier())
+	seals, _ := f.r.lineage.Unpack([]*history.Node{n}, f.r.checkpoints.Applier())
 	isNew := func(rev *format.Revision) bool { return !f.old.Knows(rev.Ref()) }
 	return seals != nil && !slices.ContainsFunc(slices.Concat(legacy.EditsIn(seals), legacy.BasesIn(seals)), isNew)
 }
@@ -114,7 +114,7 @@ func (f *finality) straddles(k *checkpoint.Checkpoint) bool {
 func (r *Replica) EmptyAttic(files ...string) error {
 	r.WriteCheckpoint() // The one for a purge that was just made spares a floor.
 	r.review()
-	purges, unread, err := r.readAll(r.outside(r.checkpoints.Active()))
+	purges, unread, err := r.readAll(r.lineage.Outside(r.checkpoints.Active()))
 	if err != nil {
 		return err
 	}

@@ -62,8 +62,8 @@ func (r *Replica) redrawLine() {
 	// The records as they were at the line, since some may have been purged after it.
 	final := r.finality()
 	inputs := r.checkpoints.Latest(slices.DeleteFunc(slices.Clone(r.checkpoints.Usable()), func(k *checkpoint.Checkpoint) bool { return !k.Base && !history.HasAll(final.set, k.Parents) }))
-	edits := slices.DeleteFunc(r.outside(inputs), func(n *history.Node) bool { return !final.set.Has(n.Ref) })
-	merged, err := r.replayAs(inputs, edits, r.judgeNow())
+	edits := slices.DeleteFunc(r.lineage.Outside(inputs), func(n *history.Node) bool { return !final.set.Has(n.Ref) })
+	merged, err := r.replayAs(inputs, edits, r.lineage.JudgeNow())
 	_, unread, locked := r.readAll(edits)
 	if err != nil || locked != nil || merged.unreadable > len(unread) {
 		r.saveLine(finalLine{Ended: line.Ended}) // To keep too much is better than to lose a living record.

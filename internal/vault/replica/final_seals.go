@@ -30,7 +30,7 @@ func (f *finality) above(n *history.Node) *sealAbove {
 	if f.Old == nil {
 		return nil
 	}
-	seals, _ := f.r.unpack([]*history.Node{n}, f.r.checkpoints.Applier())
+	seals, _ := f.r.lineage.Unpack([]*history.Node{n}, f.r.checkpoints.Applier())
 	s := &sealAbove{final: legacy.Trace(seals, []*legacy.Summary{f.old}).SeenBy(f.old)}
 	edits, bases := legacy.EditsIn(seals), legacy.BasesIn(seals)
 	s.edits = slices.DeleteFunc(slices.Clone(edits), func(rev *format.Revision) bool { return s.final(rev.Ref()) })

@@ -33,7 +33,7 @@ func (r *Replica) Glance(turn txn.Turn, path string, read func(*records.State)) 
 	var guarded txn.Turn
 	turn(func() {
 		if r.review(); r.mergesAside() && !r.glance.tried && !r.usesUnchecked() && r.Unread() == (Unread{}) {
-			r.glance.tried, active, nodes, pos, guarded = true, r.checkpoints.Active(), r.outside(r.checkpoints.Active()), r.state.Pos, r.untilOvertaken(turn)
+			r.glance.tried, active, nodes, pos, guarded = true, r.checkpoints.Active(), r.lineage.Outside(r.checkpoints.Active()), r.state.Pos, r.untilOvertaken(turn)
 		}
 	})
 	if guarded == nil {

@@ -241,7 +241,7 @@ func (h *rejoining) copyAll() error {
 		}
 		if h.needsNoCopy(o) {
 			if h.lackedOld[o.Ref.Hash] && h.hasOld(o.Ref) {
-				h.count(o, !h.oldShown()(o.Ref))
+				h.count(o, !h.lineage.OldShown()(o.Ref))
 			}
 			continue
 		}
@@ -291,7 +291,7 @@ func (h *rejoining) nameAttachments() error {
 		_, applies := slices.BinarySearchFunc(applied, chunk, format.Hash.Compare)
 		return applies
 	})
-	chunks = slices.Concat(checkpoint.UnnamedBy(chunks, h.checkpoints.Active(), h.outside(h.checkpoints.Active())), checkpoint.UnnamedBy(held, nil, h.local.Graph.Chain(h.local.ID)))
+	chunks = slices.Concat(checkpoint.UnnamedBy(chunks, h.checkpoints.Active(), h.lineage.Outside(h.checkpoints.Active())), checkpoint.UnnamedBy(held, nil, h.local.Graph.Chain(h.local.ID)))
 	slices.SortFunc(chunks, format.Hash.Compare)
 	_, err = h.save(records.Naming(slices.Compact(chunks)), nil)
 	return err

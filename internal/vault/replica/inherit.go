@@ -149,9 +149,9 @@ func (r *Replica) carriedEditOf(n *history.Node) carriedEdit {
 // snapshotValues returns the values that are in the snapshots, old ones too, and the edits that those have given up.
 // Later edits are left out of this, or one that will be held could hide the value that it replaced.
 func (r *Replica) snapshotValues() (values []records.Batch, lacks []format.Ref, readable bool) {
-	by := r.judgeNow()
-	by.snapshotsOnly = true
-	merged, err := r.replayAs(r.checkpoints.UsableBases(), r.sealsOutside(r.checkpoints.UsableBases()), by)
+	by := r.lineage.JudgeNow()
+	by.SnapshotsOnly = true
+	merged, err := r.replayAs(r.checkpoints.UsableBases(), r.lineage.SealsOutside(r.checkpoints.UsableBases()), by)
 	if err != nil {
 		return nil, nil, false // The store never showed what it cannot read.
 	}

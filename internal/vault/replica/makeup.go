@@ -83,7 +83,7 @@ func (r *Replica) canCopy() bool { return r.writable() == nil && !r.IsRestored()
 
 // scopeWith returns the whole history, with some edits that had been given up.
 func (r *Replica) scopeWith(found recovered) *scope {
-	merged, err := r.replayAs(slices.Concat(r.checkpoints.Active(), found.snapshots), slices.Concat(r.outside(r.checkpoints.Active()), found.edits), r.judgeNow())
+	merged, err := r.replayAs(slices.Concat(r.checkpoints.Active(), found.snapshots), slices.Concat(r.lineage.Outside(r.checkpoints.Active()), found.edits), r.lineage.JudgeNow())
 	if err != nil {
 		return nil
 	}

@@ -15,7 +15,7 @@ import (
 // This file takes what version 1 wrote out of a store: into the attic, back from it, or to a successor.
 
 func (r *Replica) oldErasable() bool {
-	return r.records != nil && r.old.merged != nil && r.old.merged.Erasable || r.missedSeals(r.checkpoints.Active()...) != nil
+	return r.records != nil && r.old.merged != nil && r.old.merged.Erasable || r.lineage.MissedSeals(r.checkpoints.Active()...) != nil
 }
 
 // oldErasureDue reports whether a checkpoint is needed to erase what version 1 had purged. A device
@@ -27,7 +27,7 @@ func (r *Replica) oldErasureDue() bool {
 // aloneWithSealUnder reports whether a checkpoint includes a seal that it has missed, or one of this device's
 // that no peer has fetched yet. Unlike an edit, a seal has its values in its chunks, and those go when it is erased.
 func (r *Replica) aloneWithSealUnder(k *checkpoint.Checkpoint) bool {
-	return r.missedSeals(k) != nil || slices.ContainsFunc(seals.Among(r.local.Graph.Chain(r.local.ID)), func(n *history.Node) bool {
+	return r.lineage.MissedSeals(k) != nil || slices.ContainsFunc(seals.Among(r.local.Graph.Chain(r.local.ID)), func(n *history.Node) bool {
 		return r.checkpoints.SetOf(k).Has(n.Ref) && r.chunks.HasAll(n.Chunks) && !r.acknowledger(r.local.ID)(n)
 	})
 }
@@ -78,7 +78,7 @@ func (r *Replica) pastOfSeals(p *past) (applies func(format.Ref) bool, snapshots
 		}
 	}
 	p.edits = append(p.edits, legacy.EditsIn(seals)...)
-	newApplies, oldApplies := r.checkpoints.Applier(), r.oldShown()
+	newApplies, oldApplies := r.checkpoints.Applier(), r.lineage.OldShown()
 	return func(ref format.Ref) bool { return oldApplies(ref) || r.local.Graph.Holds(ref) && newApplies(ref) }, r.oldSnapshots(p, seals)
 }
 
@@ -93,7 +93,7 @@ func (r *Replica) pastChunks(p *past) func(format.Hash) []byte {
 
 // sealedCarriedEdits returns what the seals outside the bases have: their edits, and the signers of their snapshots.
 func (r *Replica) sealedCarriedEdits() (edits []carriedEdit, summarizers []format.DeviceID) {
-	seals, _ := r.unpack(r.sealsOutside(r.checkpoints.UsableBases()), r.checkpoints.Applier())
+	seals, _ := r.lineage.Unpack(r.lineage.SealsOutside(r.checkpoints.UsableBases()), r.checkpoints.Applier())
 	for _, rev := range legacy.EditsIn(seals) {
 		o := carriedEdit{Ref: rev.Ref(), Time: rev.Time, Body: rev.Raw.Body, Chunks: rev.Chunks, Store: &r.local.ID, Source: fromEdit}
 		if rev.Whole() && r.authentic(r.trust.Roster(), rev) == nil {
@@ -105,8 +105,4 @@ func (r *Replica) sealedCarriedEdits() (edits []carriedEdit, summarizers []forma
 		summarizers = append(summarizers, k.Author)
 	}
 	return edits, summarizers
-}
-
-func (r *Replica) sealsOutside(checkpoints []*checkpoint.Checkpoint) []*history.Node {
-	return seals.Among(r.outside(checkpoints))
 }

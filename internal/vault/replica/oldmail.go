@@ -65,7 +65,7 @@ func (r *Replica) genuineOld(m *Mail, rev *format.Revision) bool {
 // gatherOld adds to what is loose the revisions that are new here, and whose parents are known.
 func (r *Replica) gatherOld(m *Mail) {
 	loose := &r.old.loose
-	sealed, gathered := r.lineage(), legacy.Trace([]*legacy.Seal{loose}, nil)
+	sealed, gathered := r.lineage.Trace(), legacy.Trace([]*legacy.Seal{loose}, nil)
 	unknown := func(ref format.Ref) bool { return !sealed.Knows(ref) && !gathered.Knows(ref) }
 	// A server can replay any old letter, and what a snapshot may have forgotten would come back as held.
 	news := func(rev *format.Revision) bool { return unknown(rev.Ref()) && !sealed.TooOld(rev.Ref()) }
@@ -124,7 +124,7 @@ func (r *Replica) OldParts(head *Mail) []wire.PartID {
 	if p := r.peers.Get(head.Sender.ID); p == nil || !r.peers.NotUpgraded(p) {
 		return nil // Its seal has all that it deposited.
 	}
-	lineage := r.lineage()
+	lineage := r.lineage.Trace()
 	if !slices.ContainsFunc(head.old.Frontier, func(tip format.Ref) bool { return !lineage.Knows(tip) }) {
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/lineage"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/seals"
 )
@@ -19,9 +20,9 @@ import (
 
 // mergeOld works out what the seals among nodes add to some checkpoints, whose bases it extends.
 // It also counts the seals and edits that it can still expect to read.
-func (r *Replica) mergeOld(checkpoints []*checkpoint.Checkpoint, bases []records.Base, nodes []*history.Node, by judge) (*legacy.Merged, int) {
-	seals, unreadable := r.unpack(seals.Among(nodes), by.applies)
-	in := legacy.Sources{Seals: seals, Cuts: by.oldCuts, IsNew: r.local.Graph.Holds}
+func (r *Replica) mergeOld(checkpoints []*checkpoint.Checkpoint, bases []records.Base, nodes []*history.Node, by lineage.Judge) (*legacy.Merged, int) {
+	seals, unreadable := r.lineage.Unpack(seals.Among(nodes), by.Applies)
+	in := legacy.Sources{Seals: seals, Cuts: by.OldCuts, IsNew: r.local.Graph.Holds}
 	for _, a := range r.trust.Roster().Acts {
 		if a.Version == legacy.Version {
 			in.Acts = append(in.Acts, a.Ref())
@@ -39,7 +40,7 @@ func (r *Replica) mergeOld(checkpoints []*checkpoint.Checkpoint, bases []records
 		return plain
 	}
 	merged := legacy.Merge(in)
-	if by.snapshotsOnly {
+	if by.SnapshotsOnly {
 		merged.Batches = nil
 	}
 	for i := range checkpoints {
@@ -106,7 +107,7 @@ func (r *Replica) suspicionMayLift(old *legacy.Merged) bool {
 	if old == nil || !old.Suspect {
 		return false
 	}
-	recent := slices.ContainsFunc(r.sealsOutside(r.checkpoints.Active()), func(n *history.Node) bool { return r.local.Since(n.Stored) < seals.SealPatience })
+	recent := slices.ContainsFunc(r.lineage.SealsOutside(r.checkpoints.Active()), func(n *history.Node) bool { return r.local.Since(n.Stored) < seals.SealPatience })
 	for _, a := range r.trust.Roster().Of(format.Remove) {
 		if p := r.peers.Get(a.Author); a.Version == format.Version && p != nil && !r.knownAbsent(p) && !r.local.Graph.Holds(a.Ref()) {
 			return true

@@ -43,7 +43,7 @@ func (r *Replica) noteUnreserved() {
 // reserveOldRestores takes the values from the records as they were at the upgrade, since the purge may have come meanwhile.
 func (r *Replica) reserveOldRestores() error {
 	u := r.state.Unreserved
-	if u == nil || r.writable() != nil || r.IsRestored() || r.startsFromRot(r.checkpoints.Active()) {
+	if u == nil || r.writable() != nil || r.IsRestored() || r.lineage.StartsFromRot(r.checkpoints.Active()) {
 		return nil
 	}
 	now, err := r.Records()
@@ -59,7 +59,7 @@ func (r *Replica) reserveOldRestores() error {
 		return nil
 	}
 	checkpoints := r.checkpoints.Latest(slices.DeleteFunc(slices.Clone(r.checkpoints.Usable()), func(k *checkpoint.Checkpoint) bool { return k.Pos > u.Pos && !k.Base }))
-	nodes := slices.DeleteFunc(r.outside(checkpoints), func(n *history.Node) bool { return n.Pos > u.Pos })
+	nodes := slices.DeleteFunc(r.lineage.Outside(checkpoints), func(n *history.Node) bool { return n.Pos > u.Pos })
 	then, _, err := r.replay(checkpoints, nodes, r.checkpoints.Applier())
 	if err != nil {
 		return err

@@ -26,10 +26,10 @@ func (r *Replica) regainOldValues(state *records.State) (found bool) {
 		starts = append(starts, []*checkpoint.Checkpoint{base})
 	}
 	for _, start := range starts {
-		if r.startsFromRot(start) {
+		if r.lineage.StartsFromRot(start) {
 			continue
 		}
-		if earlier, _, err := r.replay(start, r.outside(start), applies); err == nil {
+		if earlier, _, err := r.replay(start, r.lineage.Outside(start), applies); err == nil {
 			found = state.Regain(earlier, saw, stillApplies) || found
 		}
 	}
@@ -38,10 +38,10 @@ func (r *Replica) regainOldValues(state *records.State) (found bool) {
 
 // searchOldValues works out whether this device owes the vault a checkpoint with such values. If not, it may erase.
 func (r *Replica) searchOldValues() {
-	if r.owesOldValues = false; !r.checkpoints.MayRegain() || !r.canCopy() || len(r.checkpoints.Provisional()) > 0 || r.startsFromRot(r.checkpoints.Active()) {
+	if r.owesOldValues = false; !r.checkpoints.MayRegain() || !r.canCopy() || len(r.checkpoints.Provisional()) > 0 || r.lineage.StartsFromRot(r.checkpoints.Active()) {
 		return
 	}
-	state, unreadable, err := r.replay(r.checkpoints.Active(), r.outside(r.checkpoints.Active()), r.checkpoints.Applier())
+	state, unreadable, err := r.replay(r.checkpoints.Active(), r.lineage.Outside(r.checkpoints.Active()), r.checkpoints.Applier())
 	if err != nil {
 		return
 	}

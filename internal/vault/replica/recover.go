@@ -106,6 +106,6 @@ func (r *Replica) nowShown() func(format.Ref) bool {
 	for _, k := range r.checkpoints.All() {
 		shown[k.Ref()] = k.Spine != nil && k.Verdict != checkpoint.Refuted && r.checkpointApplies(k, applies)
 	}
-	oldShown := r.oldShown()
+	oldShown := r.lineage.OldShown()
 	return func(ref format.Ref) bool { return shown[ref] || oldShown(ref) }
 }

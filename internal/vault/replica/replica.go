@@ -23,6 +23,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/lineage"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/peers"
@@ -122,9 +123,9 @@ type Replica struct {
 	oldLine       []byte // the value of oldFinalKey
 	savedAge      int64
 
-	old    oldHistory
-	seals  *seals.Reader
-	traced *traced
+	old     oldHistory
+	seals   *seals.Reader
+	lineage *lineage.Cuts
 
 	chunks          *chunks.Set
 	awaitedEditions []format.Hash // the missing chunks that are server lists
@@ -172,6 +173,7 @@ func New(cfg Config) *Replica {
 	r.peers = peers.NewList(store, r.trust, r.seals)
 	r.checkpoints = checkpoint.NewSet(store, r.findings, r.trust, r.seals, r.peers, cfg.SpineSpan)
 	r.attic = attic.New(store, r.trust, r.peers, r.checkpoints, r.age, cfg.Seal)
+	r.lineage = lineage.NewCuts(store, r.trust, r.seals, r.peers, r.checkpoints, func() bool { return r.backup })
 	r.state.makeMaps()
 	r.tx.Mark(txn.Statement | txn.Upkeep)
 	r.aside.hurried = true // One that is only read, such as a backup's, has no driver.

@@ -71,7 +71,7 @@ func (r *Replica) mayUse(k *checkpoint.Checkpoint, applies func(format.Ref) bool
 
 // checkpointApplies reports whether a checkpoint would apply if it were an edit, and all that it took as applied does.
 func (r *Replica) checkpointApplies(k *checkpoint.Checkpoint, applies func(format.Ref) bool) bool {
-	if !applies(k.Ref()) || !r.oldStillApplies(k) {
+	if !applies(k.Ref()) || !r.lineage.OldStillApplies(k) {
 		return false
 	}
 	return !slices.ContainsFunc(r.trust.LastRoster().Members, func(m *membership.Member) bool {

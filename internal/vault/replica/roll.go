@@ -148,7 +148,7 @@ func (r *Replica) signRoll(w writer, call membership.Call) error {
 func (r *Replica) exitTips(m *membership.Member) []format.Ref {
 	tips := r.checkpoints.Kept(m)
 	if r.seals.AdmittedOld(m.ID) {
-		tips = slices.Concat(tips, r.oldKept(m))
+		tips = slices.Concat(tips, r.lineage.OldKept(m))
 	}
 	// A tip that is yet to come is proved by no meeting of two bounds.
 	for _, t := range m.Bounds[0].Tips {

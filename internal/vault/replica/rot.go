@@ -61,13 +61,6 @@ func (r *Replica) checkChunks(among []format.Hash) error {
 	return err
 }
 
-// startsFromRot reports whether the records that start from some checkpoints need a rotted chunk, of theirs or of a seal's.
-func (r *Replica) startsFromRot(checkpoints []*checkpoint.Checkpoint) bool {
-	inSeal := func(n *history.Node) bool { return r.chunks.AnyRotted(r.seals.ChunksOf(n).Essential) }
-	return r.chunks.HasRot() &&
-		(r.checkpoints.RotOf(checkpoints, (*checkpoint.Checkpoint).SnapshotChunks) || slices.ContainsFunc(seals.Among(r.outside(checkpoints)), inSeal))
-}
-
 // doesWithout reports whether a checkpoint's snapshot has rotted, and the records can be merged as before it came.
 // It is then unusable, like one that has not arrived. No peer may have a copy, so its author writes another.
 func (r *Replica) doesWithout(k *checkpoint.Checkpoint) bool {
@@ -87,12 +80,12 @@ func (r *Replica) recordsHaveRot() bool {
 	mayBeRead := func(k *checkpoint.Checkpoint) bool {
 		return r.chunks.AnyRotted(k.SnapshotChunks()) && !r.doesWithout(k)
 	}
-	return r.startsFromRot(nil) || slices.ContainsFunc(r.checkpoints.All(), mayBeRead)
+	return r.lineage.StartsFromRot(nil) || slices.ContainsFunc(r.checkpoints.All(), mayBeRead)
 }
 
 // RestsOnRot reports whether the records or the history need a rotted chunk. Upkeep and WriteCheckpoint must then wait.
 func (r *Replica) RestsOnRot() bool {
-	return r.checkpoints.SpineHasRot() || r.startsFromRot(r.checkpoints.Active())
+	return r.checkpoints.SpineHasRot() || r.lineage.StartsFromRot(r.checkpoints.Active())
 }
 
 // RottedInAttic lists the rotted chunks that only purged records need.

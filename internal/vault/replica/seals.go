@@ -1,11 +1,9 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
@@ -70,27 +68,4 @@ func (r *Replica) awaitedSeals() (count int) {
 		}
 	}
 	return count
-}
-
-// unpack returns the contents of those seals that are whole and genuine, and counts those that may yet be.
-func (r *Replica) unpack(nodes []*history.Node, applies func(format.Ref) bool) (seals []*legacy.Seal, awaited int) {
-	for _, n := range nodes {
-		chunks := r.seals.ChunksOf(n)
-		if !r.chunks.HasAll(chunks.Essential) {
-			if r.peers.AwaitsSeal(n) {
-				awaited++
-			}
-			continue
-		}
-		seal, err := r.seals.SealReader().Unpack(checkpoint.ContentsOf(chunks.Pack, r.local.ReadChunk), n.Local && !r.backup)
-		otherActs := func(p *Peer) bool { return p.Statement != nil && p.Stated.Roster != r.trust.Roster().Digest }
-		switch {
-		case errors.Is(err, legacy.ErrUnknownAuthor) && r.peers.Any(otherActs):
-			awaited++
-		case err == nil && slices.Equal(seal.Snapshots(), chunks.Essential[len(chunks.Pack):]):
-			seal.Signer, seal.Vouched = n.Ref, applies(n.Ref)
-			seals = append(seals, seal)
-		}
-	}
-	return seals, awaited
 }

@@ -357,7 +357,7 @@ func TestAKeptTipStaysBesideOneThatLeadsToIt(t *testing.T) {
 	later := laptop.signOld(next, earlier.Raw.Body, laptop.author.Sign)
 	phone.ok(phone.sealFor(laptop, earlier, later))
 	kept := []format.Ref{earlier.Ref(), later.Ref()}
-	if got := laptop.oldKept(&membership.Member{Bounds: []*membership.Bound{{Tips: kept}}}); !slices.Equal(got, kept) {
+	if got := laptop.lineage.OldKept(&membership.Member{Bounds: []*membership.Bound{{Tips: kept}}}); !slices.Equal(got, kept) {
 		t.Errorf("the cut has %v", got)
 	}
 }

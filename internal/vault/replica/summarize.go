@@ -116,7 +116,7 @@ func (r *Replica) mayWriteCheckpoint() (overdue []*history.Node, may bool) {
 	if r.writable() != nil || r.peers.Outdated() || !r.checkpointDue() || r.state.Restored != 0 || r.HandingOver() {
 		return nil, false
 	}
-	overdue = r.overdueSeals()
+	overdue = r.lineage.OverdueSeals()
 	if slices.ContainsFunc(r.chunks.Incomplete(), func(n *history.Node) bool { return r.waitsForChunksOf(n) && !slices.Contains(overdue, n) }) {
 		return nil, false
 	}

@@ -151,8 +151,8 @@ func (r *Replica) Shown() (*records.State, error) {
 	}
 	if r.shown.from != merged || r.shown.pos != r.state.Pos || r.shown.parts != len(parts) {
 		before := r.checkpoints.Latest(slices.DeleteFunc(slices.Clone(r.checkpoints.Usable()), func(k *checkpoint.Checkpoint) bool { return r.coversAny(parts, k) }))
-		nodes := slices.DeleteFunc(r.outside(before), func(n *history.Node) bool { return slices.Contains(parts, n) })
-		whole, err := r.replayAs(before, nodes, r.judgeNow())
+		nodes := slices.DeleteFunc(r.lineage.Outside(before), func(n *history.Node) bool { return slices.Contains(parts, n) })
+		whole, err := r.replayAs(before, nodes, r.lineage.JudgeNow())
 		if err != nil {
 			return nil, err
 		}

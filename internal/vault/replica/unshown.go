@@ -101,8 +101,8 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 			settle.Settled = append(settle.Settled, r.local.Graph.Tips(m.ID)...)
 			settle.Applied = append(settle.Applied, r.local.Graph.Meet(m.ID, r.checkpoints.Kept(m), r.local.Graph.Tips(m.ID))...)
 		}
-		old := r.oldUnsettled(m, tips)
-		count, settle.Settled = count+len(old), append(settle.Settled, r.oldEnds(r.oldMerged(old))...)
+		old := r.lineage.OldUnsettled(m, tips)
+		count, settle.Settled = count+len(old), append(settle.Settled, r.lineage.OldEnds(r.lineage.OldMerged(old))...)
 	}
 	// Salvaged values stay held even if their edits have come to apply.
 	for _, k := range r.checkpoints.Active() {
@@ -113,7 +113,7 @@ func (r *Replica) unsettled() (count int, settle *format.Op) {
 	if r.checkpoints.MayMakeUp() || r.owesGivenUp || r.showsGivenUpEdits() {
 		count = max(count, 1) // No settle has seen what makes up for a hole.
 	}
-	if merge, doubtful := r.doubtfulMerge(); doubtful && !answered[merge] && len(settle.After) < format.MaxMembers {
+	if merge, doubtful := r.lineage.DoubtfulMerge(); doubtful && !answered[merge] && len(settle.After) < format.MaxMembers {
 		count, settle.After = max(count, 1), append(settle.After, merge)
 	}
 	settle.Settled = settle.Settled[:min(len(settle.Settled), format.MaxMembers)]

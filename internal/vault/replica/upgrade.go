@@ -178,7 +178,7 @@ func (r *Replica) ownSealLacks() int {
 func (r *Replica) sealAcknowledged() bool {
 	seal := *r.state.OwnSeal
 	if n := r.local.Graph.Get(seal.Hash); n != nil {
-		return r.acknowledger(n.Author)(n) && !r.mayBeMissedByPeers(n)
+		return r.acknowledger(n.Author)(n) && !r.lineage.MayBeMissedByPeers(n)
 	}
 	return r.local.Graph.Under(r.tipsWithChunks(seal.Author)).Has(seal)
 }
@@ -199,7 +199,7 @@ func (r *Replica) oldSynced(edit format.Hash) bool {
 			}
 		}
 	}
-	return r.oldLocalOnly() == 0 && r.state.Restored == 0 && r.toHandOver() == 0 && r.lineage().Names(edit)
+	return r.oldLocalOnly() == 0 && r.state.Restored == 0 && r.toHandOver() == 0 && r.lineage.Trace().Names(edit)
 }
 
 // sealBackup has the device that recovers from a backup of version 1 sign its seal.

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/lineage"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -41,7 +42,7 @@ func (r *Replica) check(k *checkpoint.Checkpoint) {
 	if r.checkpoints.AcceptMatch(k) {
 		return
 	}
-	by := judge{applies: r.checkpoints.AppliedBy(k).Has, oldCuts: r.checkpoints.SummaryOf(k).Cuts}
+	by := lineage.Judge{Applies: r.checkpoints.AppliedBy(k).Has, OldCuts: r.checkpoints.SummaryOf(k).Cuts}
 	theirs, err := r.replayAs([]*checkpoint.Checkpoint{k}, nil, by)
 	if r.tx.Err() != nil {
 		return
@@ -53,7 +54,7 @@ func (r *Replica) check(k *checkpoint.Checkpoint) {
 	k.Provenance.Stray = r.hasStrayValues(k, theirs.state)
 	inputs, edits, whole := r.checkpoints.InputsOf(k)
 	if whole {
-		ours, err := r.replayAs(inputs, r.sealsAsReadBy(k, inputs, edits), by)
+		ours, err := r.replayAs(inputs, r.lineage.SealsAsReadBy(k, inputs, edits), by)
 		if k.Tried = err != nil || ours.unreadable > 0 || ours.state.Newer(); k.Tried {
 			return
 		}
@@ -77,7 +78,7 @@ func (r *Replica) check(k *checkpoint.Checkpoint) {
 	} else if inputs = r.checkpoints.Latest(r.checkpoints.Usable()); inputs != nil {
 		// Part of its set may be erased under a checkpoint that was written at the same time.
 		set := r.checkpoints.SetOf(k)
-		edits = slices.DeleteFunc(r.outside(inputs), func(n *history.Node) bool { return !set.Has(n.Ref) })
+		edits = slices.DeleteFunc(r.lineage.Outside(inputs), func(n *history.Node) bool { return !set.Has(n.Ref) })
 		if ours, _, err := r.replay(inputs, edits, r.checkpoints.Applier()); err == nil {
 			r.checkpoints.NoteProvenance(k, inputs, checkpoint.Confirm(theirs.state, ours))
 		}
@@ -95,7 +96,7 @@ func lackedMore(inputs []*checkpoint.Checkpoint, ours, theirs *records.State) bo
 
 // agreesWithoutLacks reports whether a checkpoint is the merge of all but the edits that it says it lacks, where those
 // crossed a removal. A device from a backup can have such an edit, which all others have given up.
-func (r *Replica) agreesWithoutLacks(k *checkpoint.Checkpoint, inputs []*checkpoint.Checkpoint, edits []*history.Node, by judge, theirs *records.State) bool {
+func (r *Replica) agreesWithoutLacks(k *checkpoint.Checkpoint, inputs []*checkpoint.Checkpoint, edits []*history.Node, by lineage.Judge, theirs *records.State) bool {
 	lacks := theirs.Lacks()
 	rest := slices.DeleteFunc(slices.Clone(edits), func(n *history.Node) bool {
 		_, lacked := slices.BinarySearchFunc(lacks, n.Ref, format.Ref.Compare)
@@ -104,13 +105,13 @@ func (r *Replica) agreesWithoutLacks(k *checkpoint.Checkpoint, inputs []*checkpo
 	if len(rest) == len(edits) {
 		return false
 	}
-	ours, err := r.replayAs(inputs, r.sealsAsReadBy(k, inputs, rest), by)
+	ours, err := r.replayAs(inputs, r.lineage.SealsAsReadBy(k, inputs, rest), by)
 	return err == nil && ours.state.AppliedDigest() == theirs.AppliedDigest()
 }
 
 // agreesTrustingGuesses reports whether a checkpoint is what an earlier release would have merged.
-func (r *Replica) agreesTrustingGuesses(k *checkpoint.Checkpoint, inputs []*checkpoint.Checkpoint, edits []*history.Node, by judge, theirs *records.State) bool {
-	ours, err := r.replayAs(inputs, r.sealsAsReadBy(k, inputs, edits), by)
+func (r *Replica) agreesTrustingGuesses(k *checkpoint.Checkpoint, inputs []*checkpoint.Checkpoint, edits []*history.Node, by lineage.Judge, theirs *records.State) bool {
+	ours, err := r.replayAs(inputs, r.lineage.SealsAsReadBy(k, inputs, edits), by)
 	if err != nil {
 		return false
 	}
