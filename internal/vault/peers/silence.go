@@ -72,3 +72,6 @@ func (pl *List) StampedAt(o records.Origin) int64 {
 	}
 	return o.Time
 }
+
+// StaleAfter is how long a peer may be silent without a warning.
+const StaleAfter = 3 * local.Day

@@ -18,11 +18,6 @@ func (r *Replica) growOlder() {
 	r.state.AgedAt = r.local.Wall
 }
 
-// ageOf returns how long ago the store had some age.
-func (r *Replica) ageOf(then int64) time.Duration {
-	return time.Duration(r.state.Age-then) * time.Millisecond
-}
-
 // keepAge saves the age often enough that a crash does not set it back.
 func (r *Replica) keepAge() {
 	if r.ageOf(r.savedAge) > local.Day/2 {
@@ -31,3 +26,8 @@ func (r *Replica) keepAge() {
 }
 
 func (r *Replica) age() int64 { return r.state.Age }
+
+// ageOf returns how long ago the store had some age.
+func (r *Replica) ageOf(then int64) time.Duration {
+	return time.Duration(r.state.Age-then) * time.Millisecond
+}

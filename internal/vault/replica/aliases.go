@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"keystead.example/keystead/internal/vault/editions"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
@@ -40,3 +41,5 @@ var ActSize = trust.ActSize
 var Asker = peers.Asker
 
 const PurgePatience = peers.PurgePatience
+
+type EditionFetch = editions.Fetch

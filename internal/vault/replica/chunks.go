@@ -41,7 +41,7 @@ func (r *Replica) takeStock() {
 		}
 	}
 	r.chunks.Await(r.checkpoints.Holes().Wanted)
-	r.awaitedEditions = r.wantedEditions()
+	r.awaitedEditions = r.editions.Wanted()
 	r.chunks.Await(r.awaitedEditions)
 	for _, n := range r.local.Graph.Log() {
 		r.chunks.Expect(n)
@@ -228,8 +228,8 @@ func (r *Replica) ChunkSize(h format.Hash) int {
 // ChunkData returns what a peer wants, which this device must hold, or nil if that turns out to have rotted.
 func (r *Replica) ChunkData(h format.Hash) []byte {
 	switch k := r.checkpoints.Get(h); {
-	case r.packedEdition(h) != nil:
-		return r.packedEdition(h)
+	case r.editions.Packed(h) != nil:
+		return r.editions.Packed(h)
 	case !r.givesWhole(h):
 		return r.chunkIfSound(h)
 	case k != nil:
@@ -240,5 +240,5 @@ func (r *Replica) ChunkData(h format.Hash) []byte {
 
 func (r *Replica) givesWhole(h format.Hash) bool {
 	n := r.local.Graph.Get(h)
-	return n != nil && !n.Kind.IsAct() || r.checkpoints.Get(h) != nil || r.packedEdition(h) != nil
+	return n != nil && !n.Kind.IsAct() || r.checkpoints.Get(h) != nil || r.editions.Packed(h) != nil
 }

@@ -5,11 +5,12 @@ import (
 	"compress/gzip"
 
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/vault/editions"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
 // UnpackList is for the tests outside the package.
-var UnpackList = unpackList
+var UnpackList = editions.UnpackList
 
 // EraseOnTimeout makes a device erase as earlier releases did: when every peer uses a checkpoint, or else after a week.
 // Their stores are still opened, and a newcomer or a restored disk is as far behind as one that they left out.

@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/editions"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
 )
@@ -63,3 +65,18 @@ func (r *Replica) NotUpgraded(p *Peer) bool { return r.peers.NotUpgraded(p) }
 
 // AtticLasts returns how much longer the attic will hold anything that was erased, or 0 if it holds nothing.
 func (r *Replica) AtticLasts() (left time.Duration) { return r.attic.Lasts() }
+
+// Servers returns the server list in use, or nil. The caller must not change it.
+func (r *Replica) Servers() *serverlist.List { return r.editions.Servers() }
+
+// Handovers counts the publisher's keys before the one that signed the edition in use.
+func (r *Replica) Handovers() uint8 { return r.editions.Handovers() }
+
+// EditionDue reports whether this device should ask the publisher now. Of the devices that have lately been
+// heard, the one with the lowest ID does. A device that is cut off, and reaches nobody, asks for itself.
+func (r *Replica) EditionDue(cutOff bool) (editions.Fetch, bool) { return r.editions.Due(cutOff) }
+
+// EditionFetched notes the end of a fetch. If it succeeded, validator is the one to present next time.
+func (r *Replica) EditionFetched(succeeded bool, validator string) {
+	r.editions.Fetched(succeeded, validator)
+}

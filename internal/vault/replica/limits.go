@@ -1,16 +1,9 @@
 package replica
 
-import (
-	"time"
-
-	"keystead.example/keystead/internal/vault/local"
-)
+import "time"
 
 // currentFor is how long an echo shows that this device is up to date with a peer.
 const currentFor = 5 * time.Minute
-
-// staleAfter is how long a peer may be silent without a warning.
-const staleAfter = 3 * local.Day
 
 // Sizes of what rides along in a letter.
 const (

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/editions"
 	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
 )
@@ -65,7 +66,7 @@ func (r *Replica) Welcome(id format.DeviceID) ([]byte, error) {
 		w.Intro = r.trust.Introduce(acts)
 	}
 	slices.SortFunc(acts, trust.ByArrival)
-	w.Edition = r.packedEdition(editionID(r.editionSerial(), 0))
+	w.Edition = r.editions.Packed(editions.EditionID(r.editions.Serial(), 0))
 	for _, a := range acts {
 		w.Acts = append(w.Acts, a.Raw)
 	}
@@ -122,7 +123,7 @@ func (r *Replica) Join(d *crypt.Device, wrapped crypt.Wrapped, hint format.Vault
 	}
 	r.adoptIdentity(d, wrapped)
 	r.confirm(trust.HashesOfAll(r.trust.Roster().Of(format.Remove))...)
-	if list, err := unpackList(w.Edition); err == nil {
+	if list, err := editions.UnpackList(w.Edition); err == nil {
 		_ = r.TakeEdition(list) // It may be the pinned one itself.
 	}
 	return r.tx.Err()

@@ -19,6 +19,7 @@ import (
 	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/chunks"
+	"keystead.example/keystead/internal/vault/editions"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
@@ -117,8 +118,7 @@ type Replica struct {
 	owesGivenUp   bool              // it has edits that the active checkpoints lack, as of the last search
 	owesOldValues bool              // it has old values that they lack, likewise
 	confirmed     *agreement.Ledger // nil until ledger has read it
-	editions      *editions
-	editionsOf    *membership.Roster // the roster that they were last checked against
+	editions      *editions.Lists
 	attic         *attic.Attic
 	oldLine       []byte // the value of oldFinalKey
 	savedAge      int64
@@ -174,6 +174,7 @@ func New(cfg Config) *Replica {
 	r.checkpoints = checkpoint.NewSet(store, r.findings, r.trust, r.seals, r.peers, cfg.SpineSpan)
 	r.attic = attic.New(store, r.trust, r.peers, r.checkpoints, r.age, cfg.Seal)
 	r.lineage = lineage.NewCuts(store, r.trust, r.seals, r.peers, r.checkpoints, func() bool { return r.backup })
+	r.editions = editions.NewLists(store, r.trust, r.peers, r.age)
 	r.state.makeMaps()
 	r.tx.Mark(txn.Statement | txn.Upkeep)
 	r.aside.hurried = true // One that is only read, such as a backup's, has no driver.

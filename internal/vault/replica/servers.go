@@ -18,7 +18,7 @@ func addressSecret(r *format.Revision) crypt.Secret { return crypt.Extract(r.Raw
 // ServerLists is PinnedLists, with the edition in use in place of the first.
 func (r *Replica) ServerLists(limit int) (acts []*format.Revision, lists []*serverlist.List) {
 	if acts, lists = r.trust.PinnedLists(limit); lists != nil {
-		lists[0] = r.Servers()
+		lists[0] = r.editions.Servers()
 	}
 	return acts, lists
 }
@@ -96,7 +96,7 @@ func (r *Replica) Convict(server wire.Server, earlier, later format.Receipt) {
 // reportFault raises the finding for evidence. The address comes from the server
 // list, since only the key is proved.
 func (r *Replica) reportFault(f *format.Fault) {
-	list := r.Servers()
+	list := r.editions.Servers()
 	if list == nil {
 		return
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -13,7 +14,7 @@ func (r *Replica) LongSilent(p *Peer) bool { return r.peers.IsAbsent(p) }
 // than it promised.
 func (r *Replica) Overdue(p *Peer) bool {
 	promised := time.Duration(min(p.Stated.Beacon, 1<<20)) * time.Minute
-	return r.local.Since(r.peers.SilentSince(p)) > staleAfter || promised > 0 && r.local.Since(p.Arrived) > promised*5/2
+	return r.local.Since(r.peers.SilentSince(p)) > peers.StaleAfter || promised > 0 && r.local.Since(p.Arrived) > promised*5/2
 }
 
 // NeverSpoke reports whether a peer's pairing was cut short before it said anything, by its sponsor's account and all

@@ -63,7 +63,7 @@ func TestALargeServerListIsUsed(t *testing.T) {
 	for _, token := range []string{"t", "&"} {
 		f, list := firstFolder(t), largeList(token)
 		f.ok(f.SetServers(withoutSpaces(list)))
-		if f.restart(); f.Servers() == nil || !slices.Equal(f.Servers().Relays, list.Relays) {
+		if f.restart(); f.editions.Servers() == nil || !slices.Equal(f.editions.Servers().Relays, list.Relays) {
 			t.Fatal("the vault does not use the list")
 		}
 		if _, err := serverlist.Parse(f.trust.Roster().Of(format.Servers)[0].Raw.Body); err != nil {
@@ -85,7 +85,7 @@ func TestALargeServerListOfTheEarlierReleaseIsUsed(t *testing.T) {
 	body := bytes.ReplaceAll(withoutSpaces(list), []byte(`{"addr"`), []byte("\n    {\"addr\""))
 	_, err := f.write(f.asSelf(), format.Header{Kind: format.Servers, Op: &format.Op{Generation: list.Serial}}, body)
 	f.ok(err)
-	if f.restart(); len(body) <= serverlist.MaxSize || f.Servers() == nil {
+	if f.restart(); len(body) <= serverlist.MaxSize || f.editions.Servers() == nil {
 		t.Errorf("the vault does not use the list of %d bytes", len(body))
 	}
 }
@@ -106,12 +106,12 @@ func rolledOver(t *testing.T) (*folder, *serverlist.List, ed25519.PrivateKey) {
 func TestAValidatorThatIsNotUTF8UndoesNoEdition(t *testing.T) {
 	const validator = "\"\xe9dition\""
 	for name, store := range map[string]func(*folder){
-		"now":            func(f *folder) { f.EditionFetched(true, validator) },
-		"an earlier one": func(f *folder) { f.editions.Validator = validator; f.saveEditions() },
+		"now":            func(f *folder) { f.editions.Fetched(true, validator) },
+		"an earlier one": func(f *folder) { f.editions.Current().Validator = validator; f.editions.Save() },
 	} {
 		f, list, _ := rolledOver(t)
 		store(f)
-		if f.restart(); f.Servers().Publisher != list.Publisher {
+		if f.restart(); f.editions.Servers().Publisher != list.Publisher {
 			t.Errorf("%s: the replaced key is back", name)
 		}
 	}
@@ -124,7 +124,7 @@ func TestNoEditionIsTakenThatARestartWouldUndo(t *testing.T) {
 	if err := f.TakeEdition(list); !errors.Is(err, serverlist.ErrPublisher) {
 		t.Errorf("an edition without the first key gives %v", err)
 	}
-	if f.restart(); f.Servers().Publisher != list.Publisher {
+	if f.restart(); f.editions.Servers().Publisher != list.Publisher {
 		t.Error("the replaced key is back")
 	}
 }

@@ -51,7 +51,7 @@ func (r *Replica) Draft() format.Statement {
 		Restored: r.state.Restored != 0, Reach: r.Reach,
 		Acts: uint32(r.trust.Count()), Roster: r.trust.Roster().Digest,
 		Bases: digestsOf(r.checkpoints.BasesByNeed()), Uses: digestsOf(r.checkpoints.Active()), Holes: r.checkpoints.Holes().Digest, Reads: format.Protocol,
-		Edition: r.editionSerial(),
+		Edition: r.editions.Serial(),
 	}
 	s.Beacon = uint32(r.cfg.Beacon / time.Minute)
 	for _, m := range r.trust.Roster().Members {

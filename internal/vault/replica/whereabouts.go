@@ -5,13 +5,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/vault/editions"
 	"keystead.example/keystead/internal/vault/trust"
 )
-
-// A peer that lags is on the list and edition that it last stated, or has since taken a later one from someone
-// else. The first stays in use however many came after it. Of the others only the latest do, since a thief or
-// a publisher can make any number.
-const recentLists = 3
 
 // Older lists take turns to be visited, so many at a time.
 const olderPerVisit = 8
@@ -37,27 +33,27 @@ func (r *Replica) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 	if inForce == nil {
 		return nil, func() bool { return false }
 	}
-	add := func(e *editions, count int, replaced *format.Revision, mayFollow func(*Peer) bool) {
+	add := func(e *editions.Series, count int, replaced *format.Revision, mayFollow func(*Peer) bool) {
 		for i, edition := range e.Kept[:count] {
-			mayUse := func(p *Peer) bool { return mayFollow(p) && r.mayBeOn(p, e, i) }
-			earlier = append(earlier, EarlierList{List: edition.list, Replaced: replaced, MayUse: mayUse})
+			mayUse := func(p *Peer) bool { return mayFollow(p) && r.editions.MayBeOn(p, e, i) }
+			earlier = append(earlier, EarlierList{List: edition.List, Replaced: replaced, MayUse: mayUse})
 		}
 	}
-	current := r.currentEditions()
+	current := r.editions.Current()
 	add(current, len(current.Kept)-1, nil, func(*Peer) bool { return true })
 	stated, leftOut := r.statedLists(), map[*format.Revision]bool{}
 	acts = acts[slices.Index(acts, inForce[0])+1:]
 	turn := r.visitTurn(len(acts))
 	for i, act := range acts {
-		visited := i < recentLists || (i-recentLists)/olderPerVisit == turn
+		visited := i < editions.RecentLists || (i-editions.RecentLists)/olderPerVisit == turn
 		if !visited && !r.peers.Any(func(p *Peer) bool { return stated(p) == act }) {
 			leftOut[act] = true
 			continue
 		}
 		if pinned, err := serverlist.ParseWritten(act.Raw.Body); err == nil {
-			e := r.editionsFor(act.Hash, pinned, current.Former)
+			e := r.editions.For(act.Hash, pinned, current.Former)
 			add(e, len(e.Kept), act, func(p *Peer) bool {
-				return !r.peers.Confirmed(p, inForce[0]) && (stated(p) == act || !r.peers.Confirmed(p, act) && i < recentLists)
+				return !r.peers.Confirmed(p, inForce[0]) && (stated(p) == act || !r.peers.Confirmed(p, act) && i < editions.RecentLists)
 			})
 			last := &earlier[len(earlier)-1]
 			last.Visited, last.Stated = visited, func(p *Peer) bool { return stated(p) == act }
@@ -73,7 +69,7 @@ func (r *Replica) HasChangedServers() bool { return len(r.trust.Roster().Of(form
 
 // visitTurn returns which of the older lists are now visited, of so many earlier ones.
 func (r *Replica) visitTurn(earlier int) int {
-	turns := max(earlier-recentLists+olderPerVisit-1, olderPerVisit) / olderPerVisit
+	turns := max(earlier-editions.RecentLists+olderPerVisit-1, olderPerVisit) / olderPerVisit
 	return int(max(r.local.Wall, 0) / homeVisitEvery.Milliseconds() % int64(turns))
 }
 
@@ -117,22 +113,7 @@ func (r *Replica) HeadActs(more []*format.Revision, few bool) []*format.Revision
 	return trust.RevisionsOf(trust.InSendingOrder(stored))
 }
 
-// statedList returns the act that is in force for a peer, as far as is known, or nil.
-func (r *Replica) statedList(p *Peer) *format.Revision {
-	heads := r.trust.Roster().Heads(format.Servers, func(a *format.Revision) bool { return r.trust.Roster().Counts(a) && r.peers.Confirmed(p, a) })
-	if len(heads) == 0 { // It has said nothing yet, and was given a list with its welcome.
-		admitted := r.trust.Get(p.Admission.Hash)
-		heads = r.trust.Roster().Heads(format.Servers, func(a *format.Revision) bool {
-			return r.trust.Roster().Counts(a) && admitted != nil && trust.ByArrival(r.trust.Get(a.Hash), admitted) < 0
-		})
-	}
-	if len(heads) == 0 {
-		return nil
-	}
-	return heads[0]
-}
-
-// statedLists is statedList with a memory, since paths are chosen at every step.
+// statedLists is StatedList with a memory, since paths are chosen at every step.
 func (r *Replica) statedLists() func(*Peer) *format.Revision {
 	type answer struct {
 		stated  *format.SignedStatement
@@ -142,38 +123,8 @@ func (r *Replica) statedLists() func(*Peer) *format.Revision {
 	answers := map[*Peer]answer{}
 	return func(p *Peer) *format.Revision {
 		if a := answers[p]; a.stated != p.Stated || a.changes != r.changes {
-			answers[p] = answer{p.Stated, r.changes, r.statedList(p)}
+			answers[p] = answer{p.Stated, r.changes, r.editions.StatedList(p)}
 		}
 		return answers[p].act
 	}
 }
-
-// mayBeOn reports whether a peer that follows some editions may be on one of them.
-func (r *Replica) mayBeOn(p *Peer, e *editions, i int) bool {
-	expired := func(i int) bool { return i < len(e.Kept)-1 && r.ageOf(e.Kept[i].Left) > earlierFor }
-	stated := e.statedBy(p)
-	for expired(stated) {
-		stated++
-	}
-	return i == stated || i > stated && e.recent(i)
-}
-
-// statedBy returns the index of the edition that a peer last stated. Serials give no order, as a new key may start
-// lower. So one that is not kept counts as the oldest, which the two are the likeliest to have had in common.
-func (e *editions) statedBy(p *Peer) int {
-	i := max(e.index(p), 0)
-	if i == len(e.Kept)-1 && handoversOf(e.Kept[i].list) != p.Handovers {
-		return 0 // It may be on an earlier key's, which this device skipped.
-	}
-	return i
-}
-
-// index finds the edition that a peer has stated. Two keys may have used one serial, and a peer that
-// does not say which is taken to lag. That costs only connections.
-func (e *editions) index(p *Peer) int {
-	return slices.IndexFunc(e.Kept, func(k edition) bool {
-		return k.list.Serial == p.Stated.Edition && handoversOf(k.list) >= p.Handovers
-	})
-}
-
-func (e *editions) recent(i int) bool { return i >= len(e.Kept)-1-recentLists }
