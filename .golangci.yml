@@ -71,7 +71,7 @@ linters:
         safety:
           files:
             - "!$test"
-            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,chunks,keys,snapshot,local,findings,trust,seals,peers,checkpoint,txn,kv}/*.go"
+            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,chunks,keys,snapshot,local,findings,trust,seals,peers,checkpoint,attic,lineage,editions,txn,kv}/*.go"
             - "**/internal/proto/{format,crypt}/*.go"
           list-mode: lax
           allow:
@@ -98,6 +98,9 @@ linters:
             - keystead.example/keystead/internal/vault/seals
             - keystead.example/keystead/internal/vault/peers
             - keystead.example/keystead/internal/vault/checkpoint
+            - keystead.example/keystead/internal/vault/attic
+            - keystead.example/keystead/internal/vault/lineage
+            - keystead.example/keystead/internal/vault/editions
             - keystead.example/keystead/internal/vault/txn
             - keystead.example/keystead/internal/proto/wire
           deny:

@@ -6,7 +6,7 @@ import (
 	"syscall"
 
 	"keystead.example/keystead/internal/host/wholefile"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // The values of Finding.Kind. A later release may add others.
@@ -101,7 +101,7 @@ const (
 	RemedySetClock Remedy = "set-clock"
 )
 
-var remedies = map[replica.Kind]Remedy{
+var remedies = map[findings.Kind]Remedy{
 	FindingEquivocation:  RemedyRenewOrRemove,
 	FindingServerFault:   RemedySendProof,
 	FindingServerReset:   RemedyAcknowledge,

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // EventKind says what an Event is about.
@@ -85,7 +85,7 @@ func (s *subscriber) add(e Event) {
 // channel. A slow reader never holds up the vault: like events merge.
 func (v *Vault) Events(ctx context.Context) <-chan Event {
 	ctx, cancel := context.WithCancel(ctx)
-	s := &subscriber{cancel: cancel, events: make(chan Event, replica.MaxFindings+2)}
+	s := &subscriber{cancel: cancel, events: make(chan Event, findings.MaxFindings+2)}
 	if v.view(func(*core.Core) error { v.subscribers = append(v.subscribers, s); return nil }) != nil {
 		cancel()
 	}
@@ -100,7 +100,7 @@ func (v *Vault) Events(ctx context.Context) <-chan Event {
 
 func (v *Vault) publish(out core.Output) {
 	for _, f := range out.Findings {
-		if f.Kind.Severity() > replica.Info && f.Count == 1 {
+		if f.Kind.Severity() > findings.Info && f.Count == 1 {
 			v.options.Logger.Warn("finding", "kind", f.Kind, "id", f.ID, "what", v.describe(f).What)
 		}
 	}

@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // Finding is something that the device noticed about the history, a peer or a server.
@@ -79,13 +79,13 @@ func VerifyProof(proof []byte) (string, error) {
 }
 
 // describe puts a finding into words. It must be called under the lock.
-func (v *Vault) describe(f replica.Finding) Finding {
+func (v *Vault) describe(f findings.Finding) Finding {
 	out := Finding{
 		ID: f.ID, Kind: string(f.Kind), Severity: [...]string{"info", "warning", "alarm"}[f.Kind.Severity()], Server: f.Server,
 		First: time.UnixMilli(f.First).UTC(), Last: time.UnixMilli(f.Last).UTC(), Count: f.Count,
 		HasProof: f.Proof != nil, Acknowledged: f.Acknowledged, Resolved: f.Resolved, Remedy: remedies[f.Kind],
 	}
-	if f.Kind == replica.Diverged {
+	if f.Kind == findings.Diverged {
 		f.Devices = []format.DeviceID{f.Devices[0], v.core.Replica.ID()}
 	}
 	var names [2]string
@@ -93,18 +93,18 @@ func (v *Vault) describe(f replica.Finding) Finding {
 		out.Devices, out.DeviceIDs = append(out.Devices, v.deviceName(id)), append(out.DeviceIDs, id.String())
 		names[i] = strconv.Quote(out.Devices[i])
 	}
-	if f.Detail == format.HandOver.String() || f.Detail == replica.MadeUp {
+	if f.Detail == format.HandOver.String() || f.Detail == findings.MadeUp {
 		names[1] = fmt.Sprint(handedOver(v.core, f.Devices[0]))
 	}
-	if f.Detail == replica.CrossedRolls && f.Devices[1] == v.core.Replica.Roster().Paper.ID {
+	if f.Detail == findings.CrossedRolls && f.Devices[1] == v.core.Replica.Roster().Paper.ID {
 		names[1] = "a device with an earlier release"
 	}
 	out.What, out.Safe, out.Next = wording(f, names[0], names[1])
-	if f.Kind == replica.Unpaired && f.Devices[0] == v.core.Replica.ID() && v.core.Replica.AwaitsApproval() {
+	if f.Kind == findings.Unpaired && f.Devices[0] == v.core.Replica.ID() && v.core.Replica.AwaitsApproval() {
 		out.What = "This device is suspended: the paper key has listed the members on a device that had not heard of its pairing, or of its new keys."
 		out.Next = "sync here, then run `keystead devices approve " + f.Devices[0].String()[:shortID] + "` on a paired device"
 	}
-	if f.Kind == replica.Membership && len(f.Devices) == 2 {
+	if f.Kind == findings.Membership && len(f.Devices) == 2 {
 		describeChange(&out, f, v.core.Replica.Roster())
 	}
 	return out
@@ -112,52 +112,52 @@ func (v *Vault) describe(f replica.Finding) Finding {
 
 // wording says what happened, what is still safe, and what to do. Commands name a
 // device by its ID, since a name is its owner's text and must not reach a shell.
-func wording(f replica.Finding, first, second string) (what, safe, next string) {
+func wording(f findings.Finding, first, second string) (what, safe, next string) {
 	remove := func(i int) string { return "keystead devices remove " + f.Devices[i].String()[:shortID] }
 	switch f.Kind {
-	case replica.Diverged:
+	case findings.Diverged:
 		return "This device and " + first + " each had changes that the other lacked, as after editing offline.",
 			"Both sides' edits are kept and merged.", ""
-	case replica.Equivocation:
+	case findings.Equivocation:
 		what = "The key of " + first + " signed two different histories. That device was restored from a backup or copied, or its key was stolen."
 		if f.Proof == nil {
 			what += " It says so itself; the proof follows once the second history has arrived."
 		}
 		return what, "Every edit that reaches this device is kept, from either history, and the vault stays writable.",
 			"if you restored it, run `keystead renew` there; if you copied it, `keystead renew --keep-old` on the copy; if neither, `" + remove(0) + "`"
-	case replica.ServerFault:
+	case findings.ServerFault:
 		return "The mailbox at " + strconv.Quote(f.Server) + " showed your devices different histories, and signed both.",
 			"It could only delay edits, never read or change them. All your devices are leaving it.",
 			"`keystead forks export " + f.ID + "` gives the proof for whoever publishes your server list"
-	case replica.ServerReset:
+	case findings.ServerReset:
 		what = "The mailbox at " + strconv.Quote(f.Server) + " restarted with less than it had signed for, as after a restore or a disk fault."
 		if f.Detail != "" {
 			return what + " It has done so more than once.",
 				"Your devices keep their own copies and refill it, and this one uses another mailbox beside it for a week.", "keystead forks ack " + f.ID
 		}
 		return what, "Your devices keep their own copies, and refill it.", "keystead forks ack " + f.ID
-	case replica.ServerRefusal:
+	case findings.ServerRefusal:
 		return "The mailbox at " + strconv.Quote(f.Server) + " refused some of this device's data: " + f.Detail + ".",
 			"This device keeps that data and tries again, and devices that are online together still sync.",
 			"if it lasts, ask the mailbox's operator for more room, or list another mailbox"
-	case replica.Stale:
+	case findings.Stale:
 		return "Nothing fresh has come from " + first + " for a long time. It may be switched off, or every server may be hiding it.",
 			"Everything on this device is intact, but " + first + " may have edits that have not arrived.",
 			"run `keystead sync` on both, then compare the fingerprints in `keystead status`"
-	case replica.Outdated:
+	case findings.Outdated:
 		return outdatedWording(f, first, second, remove)
-	case replica.Contested:
-		if f.Detail == replica.ErasedEarly {
+	case findings.Contested:
+		if f.Detail == findings.ErasedEarly {
 			return "This device had erased its history before it heard of a removal, and the summary that it kept has edits that no longer apply.",
 				"Other devices send it what they have. The rest is held, or in this device's attic for 30 days, and until then a record may show an older value.",
 				"run `keystead sync` on every device, then `keystead undo --paper` here, which takes back the erased edits; then look at `keystead held --reveal`"
 		}
-		if f.Detail == replica.CrossedRolls {
+		if f.Detail == findings.CrossedRolls {
 			return "The paper key was used on " + first + " and on " + second + ", and neither knew of the other. A device is paired only if both lists have it.",
 				"No device has been wiped. The edits of those that are out are held until they are back.",
 				"sync, and then on one device run `keystead recover --keep NAME`, with a --keep for each other device that you hold"
 		}
-		if f.Detail == replica.LateKeep {
+		if f.Detail == findings.LateKeep {
 			return first + " had erased its history before it heard that " + second + " was removed, so edits that " + second + " made after its removal may apply.",
 				"What they replaced is in each record's history, and the paper key brings back what they purged.",
 				"check `keystead log --device " + f.Devices[1].String()[:shortID] + "`, then use `keystead undo` and `keystead undo --paper`"
@@ -165,20 +165,20 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 		return first + " tried to remove " + second + " although it was being removed itself. One of them may be in a thief's hands.",
 			"No device has been wiped, and the paper key overrules both.",
 			"run `keystead devices remove NAME --paper` for whichever of the two you do not hold, with `--keep NAME` for each other device that you hold"
-	case replica.Disputed:
+	case findings.Disputed:
 		return first + " signed a summary of the vault that does not match this device's history. That device is in other hands or was misled by one that is.",
 			"This device has erased nothing that the paper key cannot bring back for 30 days. Once unlocked, it corrects the others where it can.",
 			"if it is not in your hands, `" + remove(0) + "`; then `keystead undo --paper` lists any record that it hid"
-	case replica.CutEdit:
+	case findings.CutEdit:
 		return "Only the first part of a large edit by " + first + " has arrived, and it now shows. An import may lack records, a folder may be in two places, and one very large record may show older values.",
 			"No value that this device had is lost, and the rest applies or is held if it still comes.",
 			"check `keystead log --device " + f.Devices[0].String()[:shortID] + "`, and `keystead undo` that edit or make it again; then `keystead forks ack " + f.ID + "`"
-	case replica.Restored:
+	case findings.Restored:
 		return "This device holds less than it once did. Its data was restored from a backup, or copied to a second machine.",
 			"Edits that had reached another device come back from it. Any that had not are missing here, so keep every other copy of this folder.",
 			"run `keystead sync`, then `keystead renew`; on a copy whose original is still in use, `keystead renew --keep-old`"
-	case replica.Unpaired:
-		if f.Detail == replica.Recovered {
+	case findings.Unpaired:
+		if f.Detail == findings.Recovered {
 			return "This device is no longer paired: it was removed under the keys that it had before its recovery, and had not heard of that.",
 				"Its records can still be read and exported. It gets no new ones and cannot edit.",
 				"`keystead devices` says who did it. If that was you, run `keystead recover --keep-others` once more, which keeps this device's edits; " +
@@ -188,7 +188,7 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 			"Its records can still be read and exported. It gets no new ones and cannot edit.",
 			"`keystead devices` says who did it; `keystead join` pairs it again, and `keystead recover` overrules a thief"
 	default:
-		if f.Detail == replica.Rolled {
+		if f.Detail == findings.Rolled {
 			return "The paper key has signed the list of members, on " + second + ".", "Only the paper key can do this.",
 				"`keystead devices` shows them; if it was not you, someone has the paper key: move to a new vault"
 		}
@@ -199,8 +199,8 @@ func wording(f replica.Finding, first, second string) (what, safe, next string) 
 		}
 		what = first + map[string]string{
 			"admit": " paired ", "approve": " approved ", "remove": " removed ", "hand-over": " was paired again, and brought ",
-			replica.MadeUp: " found edits that the vault had lost, and brought back ",
-			"servers":      " changed the server list", "publisher": " changed the server list to one from another publisher",
+			findings.MadeUp: " found edits that the vault had lost, and brought back ",
+			"servers":       " changed the server list", "publisher": " changed the server list to one from another publisher",
 		}[f.Detail] + second + "."
 		next = "if it was not you: `" + remove(0) + "`"
 		if f.Detail == format.Admit.String() || f.Detail == format.Approve.String() {

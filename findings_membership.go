@@ -6,14 +6,14 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
-	"keystead.example/keystead/internal/vault/replica"
 )
 
 // describeChange dates a pairing or removal, and words those of a renewal as what they are. The history has a renewal
 // as a device that pairs its own new keys and is then removed by them, which would read like a theft.
 // A thief's copy can renew too, so the advice stays.
-func describeChange(out *Finding, f replica.Finding, roster *membership.Roster) {
+func describeChange(out *Finding, f findings.Finding, roster *membership.Roster) {
 	signer, target := roster.Get(f.Devices[0]), roster.Get(f.Devices[1])
 	if signer == nil || target == nil {
 		return

@@ -1,9 +1,9 @@
 package keystead
 
-import "keystead.example/keystead/internal/vault/replica"
+import "keystead.example/keystead/internal/vault/findings"
 
 // outdatedWording is wording for a device that must be upgraded: a peer, or this one.
-func outdatedWording(f replica.Finding, first, second string, remove func(int) string) (what, safe, next string) {
+func outdatedWording(f findings.Finding, first, second string, remove func(int) string) (what, safe, next string) {
 	if len(f.Devices) > 1 {
 		return second + " has written changes that only a later release of Keystead can read, so records here may be out of date.",
 			"Nothing is lost, and this device erases nothing meanwhile.",

@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/editions"
 )
 
 const (
@@ -58,7 +58,7 @@ func (v *Vault) followPublisher() {
 	}()
 }
 
-func (v *Vault) fetchEdition(ctx context.Context, fetch replica.EditionFetch) (list *serverlist.List, validator string, err error) {
+func (v *Vault) fetchEdition(ctx context.Context, fetch editions.Fetch) (list *serverlist.List, validator string, err error) {
 	via := transport.Dialer{Dial: v.options.Network.Dial}.HTTPS()
 	defer via.CloseIdleConnections() // and any whose handshake has outlived its request
 	via.TLSClientConfig = v.hooks.PublisherTLS

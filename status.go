@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/words"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -176,9 +177,9 @@ func (v *Vault) Status() (s Status, err error) {
 		for _, f := range c.Replica.Findings() {
 			switch severity := f.Kind.Severity(); {
 			case f.Acknowledged || f.Resolved:
-			case severity == replica.Alarm:
+			case severity == findings.Alarm:
 				s.Alarms = append(s.Alarms, v.describe(f))
-			case severity == replica.Warning:
+			case severity == findings.Warning:
 				s.Warnings = append(s.Warnings, v.describe(f))
 			}
 		}

@@ -29,7 +29,7 @@ Checkpoints and content stayed as files of the replica. Their pure parts are in 
 # Splitting the replica
 
 **Decision.** State leaves `Replica` by whole packages, under one rule: a lower package owns its state, is given facts and returns a plan, and only `replica`
-signs and applies. Three packages are out. **Most of the split is still to do.**
+signs and applies. Thirteen packages are out. **The aim of 200 methods and 6,000 lines is still far off.**
 
 ## The problem
 
@@ -66,22 +66,39 @@ needs, and only look a chunk up at the end. They can leave only when checkpoints
 Left behind on purpose: the write key, which is set only once its grant is signed; `paperKeys`, which needs the positions of acts; the room for attachments and the chunk
 index, which need checkpoints; and `Uncounted`, a flag that is stored.
 
+## The second step: by what each method reaches
+
+Moving whole files had gained little. So we worked out, for each method, which fields it reaches through all that it calls. For a given piece of state, every method that reaches
+only that and lower ones can leave together. A throwaway program on `go/types` moved those, and the few writes to the state became methods by hand.
+
+| Package | It owns | Methods that left `Replica` | Its lines |
+|---|---|--:|--:|
+| `history` (more of it) | | 11 | |
+| `local` | the ID, the time and the graph | 14 | 220 |
+| `findings` | the list, and what is newly raised | 16 | 311 |
+| `trust` | the acts, the roster, the signers, the introduction | 62 | 1,102 |
+| `seals` | what has been read of each seal | 9 | 175 |
+| `peers` | the list of peers | 36 | 661 |
+| `checkpoint` | the three lists, the holes, the provisional tips | 104 | 1,742 |
+| `attic` | the notes of its files | 21 | 347 |
+| `lineage` | the traced history of version 1 | 23 | 394 |
+| `editions` | the editions | 19 | 388 |
+
+`snapshot` came with [large vaults](large-vaults.md), which with other work had brought `Replica` to 1,033 methods. It now has 746, and its package 14,300 lines. An exported method that left
+keeps one line in `forward.go`, so the layers above still cannot change what is below. The simulator's digests were the same before and after, in about 680 runs.
+
+**Where this falls short of the rule.** These packages are not given facts call by call: each holds the ones below it, and asks them. The compiler now keeps calls from running upwards, and
+the lists can be changed only by their owners. But the fields of a `Peer` and of a `Checkpoint` are exported, and the replica still sets them. Most rules are still tested through `replica`.
+The frozen repairs have no package of their own: their questions are in `checkpoint`, and what signs is in `replica`. `records`, at 10,700 lines, is not split.
+
 ## The rest, in order
 
-The counts are of the methods in the files named, so they are upper bounds. Small pieces come first, since each removes calls that would run upwards from the next.
+What is left mostly reaches `state`, the keys or `attach`, so no tool can move it as it stands.
 
-1. **`findings`** (11 or so): the list, its limit, and `Report`, `Raised`, `resolve` and `Acknowledge`. It needs only the `Tx` and the time. Nearly every later package raises
-   findings, and can then return them in its plan. The `announce` methods stay.
-2. **`places`** (70; `servers`, `edition`, `whereabouts`, `boxes`, `home`, `push`, `reliability`, `undeposited`). Begin with `editions`, which is a type already: give it the pinned list
-   and the peers' serials, and have it return the IDs to await. `servers.go` and `push.go` sign, so they become plans, as `keys.PlanGrants` did.
-3. **`checkpoints`**: the `checkpoint` type with `chunkindex.go`, the three lists, and the pure questions (`supersedes`, `setOf`, `bases`). This is the step that unlocks the others.
-   Then `takeStock`, `unused`, `room.go` and most of `rot.go` and `lost.go` (94 with `need`, `offer`, `wants` and `skipped`) can take it as a fact, and follow to `chunks`.
-4. **`heads`** (136; `peer`, `statement`, `observe`, `synced`, `stored`, `branches`, `rollback`, `copies`, `twin` and their like). Move `Peer` and `peerState` first, with their CBOR keys
-   as they are. These files call the `Observer` in mid-change, so return events, and have the replica deliver them at the same points. Only the digests will show that the order is kept.
-5. **`compact`** (178): the attic's list first, then `erase.go` as `PlanErasure`, then `verdict.go` and `summarize.go`, which alone signs. `waiting` becomes a field of the plan.
-6. **`trust`** (162): most of it is questions about a roster, and belongs in `membership`. `members.go`, `roll.go` and `allowance.go` sign.
-7. **`rejoin`** (40) and **`migrate`** (95) go above the replica, as its clients. `rejoining` embeds `Replica` today. The frozen repairs (63, in the files that begin `// Frozen:`) get
-   a package of their own after step 3. Move those without rewriting them.
+1. **Divide `state`** among the owners, with its CBOR keys as they are. `Joining`, `Restored` and the counter alone hold back `rollback`, `copies`, `vouching` and `unfinished`.
+2. **Observing a statement** (`observe`, `branches`, `twin`) goes to `peers`, which can then hide a `Peer`'s fields. It calls the `Observer` in mid-change, so return events.
+3. **What to offer and ask for** (`offer`, `wants`, `need`, `room`) only reads. Give it to `exchange`, with a view of the packages below.
+4. **`rejoin`, `migrate` and the frozen repairs** go above the replica, as its clients.
 
 For each move: build `keystead-lab` before and after on the same base, and compare the sorted output of `sim --digests`. Keep the order of reads from `Rand`, and keep a
 condition that reads chunks behind the test that skipped it. `go test ./lab/sim -run PlantedTexts` lists the planted bugs to mend. It does not compile them, so run those with `-plant`.

@@ -18,7 +18,7 @@ The guess that it skipped *missing* bodies was wrong: those were reported, thoug
 - Every value's checksum is checked then, and a **tally**: a sum over all entries, written with each transaction. It shows a stale page whose
   checksums hold. It names its generation, so it lapses if an earlier release writes in between.
 - If the tally proves the tree whole and only the free list is wrong, bbolt is told to make a new one. Refusing would have locked the owner of one device out of an intact vault.
-- Loading compares each log entry with its body's hash, for stores in which the damage has already spread.
+- Loading compares each log entry with its body's hash, for stores in which the damage has already spread. It now does so [only after an upgrade](../large-vaults.md), and otherwise compares sizes.
 - `backup` audits the file again and loads it as a recovery would. A rewrite of the store audits first too.
 
 **Wrong guess.** A page that is neither used nor free looked harmless, and was let through. Flipping every bit of each page's first 64 bytes found

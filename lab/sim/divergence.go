@@ -5,9 +5,9 @@ import (
 
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/membership"
-	"keystead.example/keystead/internal/vault/replica"
 )
 
 // This file checks the fourth promise: a statement that diverges from the device's history is flagged at once.
@@ -56,9 +56,9 @@ func (w *world) noteDivergence(d *device, x labhook.Exchange, acts set) {
 }
 
 // checkFlags requires the flags that have fallen due.
-func (w *world) checkFlags(d *device, findings []replica.Finding) {
+func (w *world) checkFlags(d *device, raised []findings.Finding) {
 	d.owedFlags = slices.DeleteFunc(d.owedFlags, func(o owedFlag) bool {
-		if slices.ContainsFunc(findings, func(f replica.Finding) bool { return f.Kind == replica.Diverged && f.Devices[0] == o.peer }) {
+		if slices.ContainsFunc(raised, func(f findings.Finding) bool { return f.Kind == findings.Diverged && f.Devices[0] == o.peer }) {
 			return true
 		}
 		if !o.removals.empty() && w.removedIn(d.disk.acts, o.peer) {

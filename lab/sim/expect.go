@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -114,12 +115,12 @@ var facts = map[string]func(*device, *line) string{
 		}
 		return yes(len(routes) > 0)
 	},
-	"finding": func(d *device, l *line) string { return yes(d.raised(replica.Kind(l.word()), l.word(), false)) },
+	"finding": func(d *device, l *line) string { return yes(d.raised(findings.Kind(l.word()), l.word(), false)) },
 	// The kinds of warning and alarm that stand.
 	"alarms": func(d *device, _ *line) string {
 		var kinds []string
 		for _, f := range d.core.Replica.Findings() {
-			if f.Kind.Severity() > replica.Info && !f.Resolved {
+			if f.Kind.Severity() > findings.Info && !f.Resolved {
 				kinds = append(kinds, string(f.Kind))
 			}
 		}
@@ -175,8 +176,8 @@ func (d *device) view(l *line) replica.DeviceStatus {
 }
 
 // raised reports whether the device has a finding about a subject, or with "" about any.
-func (d *device) raised(kind replica.Kind, subject string, resolvedToo bool) bool {
-	return slices.ContainsFunc(d.core.Replica.Findings(), func(f replica.Finding) bool {
+func (d *device) raised(kind findings.Kind, subject string, resolvedToo bool) bool {
+	return slices.ContainsFunc(d.core.Replica.Findings(), func(f findings.Finding) bool {
 		return f.Kind == kind && (resolvedToo || !f.Resolved) && (subject == "" || slices.Contains(d.w.subjects(f), subject))
 	})
 }

@@ -49,7 +49,7 @@ var plantedInHistory = []bug{
 	{"locked device silent on salvaged values", "vault/replica/unshown.go", "if k.Op.Salvaged &&", "if false &&"},
 
 	// Erasing.
-	{"erased on a timeout", "vault/checkpoint/agreement.go", "if !cs.amongOrUnder(agreedBy[p], k) {", "if !cs.amongOrUnder(agreedBy[p], k) && cs.local.Since(k.Stored) < 7*local.Day {"},
+	{"erased on a timeout", "vault/checkpoint/agreement.go", "if !cs.amongOrUnder(agreedBy[p], k) {", "if !cs.amongOrUnder(agreedBy[p], k) && cs.local.Since(k.Stored) < peers.CheckpointGrace {"},
 	{"erased because one peer uses it", "vault/checkpoint/agreement.go", "if !cs.amongOrUnder(agreedBy[p], k) {",
 		"if !cs.peers.Any(func(o *peers.Peer) bool { return cs.amongOrUnder(agreedBy[o], k) }) {"},
 	{"erased because a peer has", "vault/checkpoint/agreement.go", "if !cs.amongOrUnder(agreedBy[p], k) {", "if !cs.amongOrUnder(agreedBy[p], k) && !cs.peers.Any(func(o *peers.Peer) bool { return slices.Contains(o.Stated.Bases, k.Hash.Short()) }) {"},

@@ -6,8 +6,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -78,7 +78,7 @@ func (w *world) invalidated(k *revision, applied, acts set) bool {
 func (w *world) takeBackFromAttics() {
 	w.checkAheadOfAttics()
 	for _, d := range w.survivors() {
-		says := func(f replica.Finding) bool { return f.Detail == replica.ErasedEarly && !f.Resolved }
+		says := func(f findings.Finding) bool { return f.Detail == findings.ErasedEarly && !f.Resolved }
 		if !slices.ContainsFunc(d.core.Replica.Findings(), says) {
 			continue
 		}

@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/sync/exchange"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 func (c *conn) String() string {
@@ -20,7 +20,7 @@ func (c *conn) String() string {
 }
 
 // subjects names the devices and the server that a finding is about.
-func (w *world) subjects(f replica.Finding) (names []string) {
+func (w *world) subjects(f findings.Finding) (names []string) {
 	for _, id := range f.Devices {
 		names = append(names, w.name(id))
 	}
@@ -32,7 +32,7 @@ func (w *world) subjects(f replica.Finding) (names []string) {
 	return names
 }
 
-func (w *world) describe(f replica.Finding) string {
+func (w *world) describe(f findings.Finding) string {
 	return strings.TrimSpace(fmt.Sprint(f.Kind, " ", w.subjects(f), " ", f.Detail))
 }
 

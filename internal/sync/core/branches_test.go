@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // state delivers a device's statement without its revisions.
@@ -37,15 +37,15 @@ func TestOwnStatementOfASecondBranchRaisesTheAlarm(t *testing.T) {
 	restored.put("other")
 	d[2].take(restored.envelopes()...)
 
-	if tell(d[2], d[1]); len(d[1].found(replica.Equivocation)) != 0 {
+	if tell(d[2], d[1]); len(d[1].found(findings.Equivocation)) != 0 {
 		t.Fatal("one device's word raised an alarm about another")
 	}
 	tell(restored, d[1])
-	if found := d[1].found(replica.Equivocation); len(found) != 1 || found[0].Devices[0] != d[0].Replica.ID() || found[0].Proof != nil {
+	if found := d[1].found(findings.Equivocation); len(found) != 1 || found[0].Devices[0] != d[0].Replica.ID() || found[0].Proof != nil {
 		t.Fatalf("with the revisions withheld: %+v", found)
 	}
 	d[1].take(restored.envelopes()...)
-	if _, err := format.VerifyProof(d[1].found(replica.Equivocation)[0].Proof); err != nil {
+	if _, err := format.VerifyProof(d[1].found(findings.Equivocation)[0].Proof); err != nil {
 		t.Fatalf("once they have arrived: %v", err)
 	}
 }
@@ -57,7 +57,7 @@ func TestStatementOfASecondBranchMayComeBeforeTheFirst(t *testing.T) {
 	restored.put("other")
 	tell(restored, d[1])
 	d[1].take(d[0].envelopes()...)
-	if d[1].wait(time.Second); len(d[1].found(replica.Equivocation)) != 1 {
+	if d[1].wait(time.Second); len(d[1].found(findings.Equivocation)) != 1 {
 		t.Fatal("no alarm")
 	}
 }
@@ -70,7 +70,7 @@ func TestStatementOfASecondBranchOutlastsACrash(t *testing.T) {
 	restored.put("other")
 	state(restored, d[1])
 	restarted := d[1].copy()
-	if restarted.wait(time.Second); len(restarted.found(replica.Equivocation)) != 1 {
+	if restarted.wait(time.Second); len(restarted.found(findings.Equivocation)) != 1 {
 		t.Fatal("no alarm")
 	}
 }

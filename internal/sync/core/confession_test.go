@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // A longer branch only seems to be ahead, so the statement that showed it must not be forgotten for the next.
@@ -17,11 +17,11 @@ func TestSecondBranchRaisesTheAlarmThoughItGrowsMeanwhile(t *testing.T) {
 	state(restored, d[1])
 	restored.put("longer")
 	state(restored, d[1])
-	if d[1].wait(time.Second); len(d[1].found(replica.Equivocation)) != 1 {
+	if d[1].wait(time.Second); len(d[1].found(findings.Equivocation)) != 1 {
 		t.Fatal("no alarm")
 	}
 	tell(restored, d[1])
-	if count := d[1].found(replica.Equivocation)[0].Count; count != 1 {
+	if count := d[1].found(findings.Equivocation)[0].Count; count != 1 {
 		t.Errorf("one statement raised the alarm %d times", count)
 	}
 }

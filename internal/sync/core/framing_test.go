@@ -9,8 +9,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/replica"
 )
 
 // impose offers a victim, as the thief's base, a true snapshot whose spine has some more links than the thief holds.
@@ -70,10 +70,10 @@ func TestASpineCannotFrameAnotherDevice(t *testing.T) {
 	stolen, head := steal(d[1]), d[2].Replica.Graph().Head()
 	chain := d[0].Replica.Graph().Chain(d[0].Replica.ID())
 	stolen.impose(d[2], invented(d[0].Replica.ID(), chain[len(chain)-1].Previous))
-	if d[2].Replica.Graph().Head() != head || len(d[2].found(replica.Equivocation)) > 0 {
+	if d[2].Replica.Graph().Head() != head || len(d[2].found(findings.Equivocation)) > 0 {
 		t.Fatal("a revision that its author never signed was taken in")
 	}
-	if found := d[2].found(replica.Disputed); len(found) != 1 || found[0].Devices[0] != stolen.Replica.ID() {
+	if found := d[2].found(findings.Disputed); len(found) != 1 || found[0].Devices[0] != stolen.Replica.ID() {
 		t.Fatalf("the false spine was not reported: %v", found)
 	}
 }
@@ -86,7 +86,7 @@ func TestATrueSpineCrossesAGap(t *testing.T) {
 	stolen := steal(d[1])
 	hidden := invented(stolen.Replica.ID(), stolen.tips)
 	stolen.impose(d[2], hidden)
-	if !d[2].Replica.Graph().Holds(hidden.Ref) || !d[2].has("bank") || len(d[2].found(replica.Disputed)) > 0 {
+	if !d[2].Replica.Graph().Holds(hidden.Ref) || !d[2].has("bank") || len(d[2].found(findings.Disputed)) > 0 {
 		t.Fatal("the checkpoint was not taken")
 	}
 	if d[2].Replica.Graph().Get(d[0].Replica.Graph().Tips(d[0].Replica.ID())[0].Hash) == nil {
@@ -107,7 +107,7 @@ func TestABranchFromBeforeTheErasedHistoryIsProved(t *testing.T) {
 	}
 	clone.put("bank")
 	meet(clone, d[2])
-	found := d[2].found(replica.Equivocation)
+	found := d[2].found(findings.Equivocation)
 	if len(found) != 1 || !d[2].has("bank") {
 		t.Fatalf("found %v; the copy's edit applies: %t", found, d[2].has("bank"))
 	}

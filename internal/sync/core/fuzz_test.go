@@ -14,9 +14,9 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -236,7 +236,7 @@ func FuzzMailboxReplies(f *testing.F) {
 				}
 			}
 		}
-		if owner.step(&frontier); len(owner.found(replica.Restored)) > 0 || !owner.has("mine") {
+		if owner.step(&frontier); len(owner.found(findings.Restored)) > 0 || !owner.has("mine") {
 			t.Fatal("a mailbox harmed the device, or made it think that it was restored")
 		}
 	})

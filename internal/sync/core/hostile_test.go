@@ -11,9 +11,9 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/replica"
 )
 
 func accusation(s wire.Server) format.Header {
@@ -127,7 +127,7 @@ func TestLockedThiefCannotFrameAMailbox(t *testing.T) {
 	}
 	thief := steal(d[1])
 	thief.send(d[0], thief.sign(h, nil))
-	if slices.ContainsFunc(d[0].found(replica.ServerFault), func(f replica.Finding) bool { return f.Server == honest.Addr }) {
+	if slices.ContainsFunc(d[0].found(findings.ServerFault), func(f findings.Finding) bool { return f.Server == honest.Addr }) {
 		t.Fatal("an honest mailbox is named in an alarm with proof")
 	}
 }
@@ -157,7 +157,7 @@ func TestRemovedDeviceCannotFloodFindings(t *testing.T) {
 		cuts := []format.Cut{{Device: format.DeviceID{i}}, {Device: d[0].Replica.ID()}}
 		thief.send(d[0], thief.sign(format.Header{Kind: format.Remove, Op: &format.Op{Cuts: cuts}}, make([]byte, 32)))
 	}
-	if n := len(d[0].found(replica.Contested)); n != 1 {
+	if n := len(d[0].found(findings.Contested)); n != 1 {
 		t.Fatalf("%d contested findings, want 1", n)
 	}
 }
@@ -307,7 +307,7 @@ func TestMailboxCannotFrameADeviceAsRestored(t *testing.T) {
 		}
 	}
 	again.Scheduler.Receive(liar, &wire.Changed{Position: wire.Position{Slot: last.ID(), Counter: last.Counter}})
-	if again.flush(); len(again.found(replica.Restored)) > 0 {
+	if again.flush(); len(again.found(findings.Restored)) > 0 {
 		t.Fatal("a replayed deposit raised the restored alarm")
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // Both ends can derive an envelope's key, so a copy of a device's locked folder can seal to
@@ -38,7 +38,7 @@ func TestNoUpToDateHidesAClone(t *testing.T) {
 	n.b.hear(n.relay, greeting)
 	n.elapsed += 3 * time.Second
 	_, greeting = second.wake()
-	if second.hear(n.relay, n.b.hear(n.relay, greeting)...); len(second.found(replica.Restored)) == 0 {
+	if second.hear(n.relay, n.b.hear(n.relay, greeting)...); len(second.found(findings.Restored)) == 0 {
 		t.Fatal("the answer to a clone's greeting did not show it that it is one")
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
 	"keystead.example/keystead/internal/sync/schedule"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // A device keeps a convicted mailbox open until its peer says that it has the proof. Here every live answer is lost, as
@@ -64,7 +64,7 @@ func TestAProofThatComesInADepositIsAcknowledged(t *testing.T) {
 		author.Scheduler.Refresh(true)
 		serve(author, 500*time.Millisecond)
 		answer(peer, firstRead)
-		if serve(peer, time.Minute); len(peer.found(replica.ServerFault)) == 0 {
+		if serve(peer, time.Minute); len(peer.found(findings.ServerFault)) == 0 {
 			t.Fatal("the proof has not come")
 		}
 

@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // wantedMailboxes returns the mailboxes that a device dials when it next goes online.
@@ -45,7 +45,7 @@ func TestLockedThiefCannotMoveTheVaultOffItsMailboxes(t *testing.T) {
 	if stored := len(d[0].Replica.Roster().Of(format.Evidence)); stored == 0 {
 		t.Fatal("the accusations did not arrive")
 	}
-	if after := d[0].wantedMailboxes(); !slices.Equal(after, before) || len(d[0].found(replica.ServerReset)) > 0 {
+	if after := d[0].wantedMailboxes(); !slices.Equal(after, before) || len(d[0].found(findings.ServerReset)) > 0 {
 		t.Errorf("moved from %v to %v, with the findings %v", before, after, d[0].Replica.Findings())
 	}
 }
@@ -93,7 +93,7 @@ func TestRefusalIsAWarningUntilTheMailboxHoldsEverything(t *testing.T) {
 		{&wire.Refusal{Code: wire.RefusedFull, Limit: wire.LimitAddressBoxes}, true},
 	} {
 		d[0].Replica.NoteAnswer(r.list.Mailboxes[0], step.answer)
-		if slices.ContainsFunc(d[0].found(replica.ServerRefusal), func(f replica.Finding) bool { return !f.Resolved }) != step.open {
+		if slices.ContainsFunc(d[0].found(findings.ServerRefusal), func(f findings.Finding) bool { return !f.Resolved }) != step.open {
 			t.Fatalf("after answer %d: %v", i, d[0].Replica.Findings())
 		}
 	}

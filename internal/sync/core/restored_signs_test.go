@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // Until its refill, a restored device's next number may be one that it has used before.
@@ -26,7 +26,7 @@ func TestARestoredDeviceSignsNoKeepAndNoEvidence(t *testing.T) {
 		t.Fatal("it has signed a keep before its refill")
 	}
 	restored.Replica.Convict(r.list.Mailboxes[0], format.Receipt{}, format.Receipt{})
-	if restored.Replica.Graph().Top(restored.Replica.ID()) != top || len(restored.found(replica.ServerReset)) != 1 {
+	if restored.Replica.Graph().Top(restored.Replica.ID()) != top || len(restored.found(findings.ServerReset)) != 1 {
 		t.Fatalf("it must report the mailbox and sign nothing, and has the findings %v", restored.Replica.Findings())
 	}
 	meet(laptop, restored)

@@ -13,8 +13,8 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -183,8 +183,8 @@ func (m *member) has(path string) bool {
 	return err == nil
 }
 
-func (m *member) found(kind replica.Kind) []replica.Finding {
-	return slices.DeleteFunc(m.Replica.Findings(), func(f replica.Finding) bool { return f.Kind != kind })
+func (m *member) found(kind findings.Kind) []findings.Finding {
+	return slices.DeleteFunc(m.Replica.Findings(), func(f findings.Finding) bool { return f.Kind != kind })
 }
 
 // thief holds a device's keys and signs whatever it likes.

@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // Devices wait for a key that was granted to the paper key. A thief must not be able to make them wait for ever.
@@ -62,7 +62,7 @@ func TestAPurgeIsErasedOnceTheAuthorOfARubbishKeyIsRemoved(t *testing.T) {
 			if status := m.Status(); m.has("secret") || m.has("purged") || !m.has("kept") || status.Conflicts > 0 || status.Unreadable != unreadable {
 				t.Errorf("%s has the wrong records, or the status %+v", m.Replica.Self().Name, status)
 			}
-			if len(m.Replica.Statement().Bases) == 0 || len(m.found(replica.Disputed)) > 0 {
+			if len(m.Replica.Statement().Bases) == 0 || len(m.found(findings.Disputed)) > 0 {
 				t.Errorf("%s has erased nothing, or disputes the checkpoint", m.Replica.Self().Name)
 			}
 			// Each of the owner's edits is erased. The thief's stay until they are known to be rubbish.

@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // checkIn deposits as a device with the box's name can, and returns the receipt.
@@ -36,7 +36,7 @@ func TestAPeersReceiptConvictsAfterACrash(t *testing.T) {
 	box.owner.flush()
 	box.open()
 	box.serve()
-	if found := box.owner.found(replica.ServerFault); len(found) != 1 {
+	if found := box.owner.found(findings.ServerFault); len(found) != 1 {
 		t.Fatalf("the findings are %v", box.owner.Replica.Findings())
 	} else if _, err := format.VerifyProof(found[0].Proof); err != nil {
 		t.Fatal(err)
@@ -62,7 +62,7 @@ func TestAReceiptThatOvertakesAnAnswerConvictsNobody(t *testing.T) {
 			d[0].Scheduler.Receive(box.path, answer)
 		}
 	}
-	if overtaken < 3 || len(d[0].found(replica.ServerFault))+len(d[0].found(replica.ServerReset)) > 0 {
+	if overtaken < 3 || len(d[0].found(findings.ServerFault))+len(d[0].found(findings.ServerReset)) > 0 {
 		t.Fatalf("after %d answers: %v", overtaken, d[0].Replica.Findings())
 	}
 }

@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -30,7 +31,7 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 	}
 	readers := x.replica.Peers()
 	if all {
-		readers = []*replica.Peer{replica.Asker(new(format.SignedStatement), nil)}
+		readers = []*replica.Peer{peers.Asker(new(format.SignedStatement), nil)}
 		readers[0].Stranger = true
 	}
 	for _, page := range x.replica.ChainPages(readers) {

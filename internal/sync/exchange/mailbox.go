@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -422,7 +423,7 @@ func (b *Mailbox) Covers(p *replica.Peer) bool {
 func (b *Mailbox) cover(d *Deposit) {
 	memory := b.memory()
 	known := memory.Covered == b.x.replica.Position() && memory.CoveredAt >= d.madeAt
-	if !known && d.Complete && !b.x.replica.HasRevisionsFor(replica.Asker(d.Stated, nil)) {
+	if !known && d.Complete && !b.x.replica.HasRevisionsFor(peers.Asker(d.Stated, nil)) {
 		memory.Covered, memory.CoveredAt = b.x.replica.Position(), d.madeAt
 		b.x.replica.Touch()
 	}

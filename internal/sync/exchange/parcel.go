@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // A page is
@@ -56,7 +57,7 @@ type encodedItem struct {
 
 func sizeOf(acts []*format.Revision, nodes []*history.Node) (size int) {
 	for _, a := range acts {
-		size += replica.ActSize(a)
+		size += trust.ActSize(a)
 	}
 	for _, n := range nodes {
 		size += n.Size
@@ -84,7 +85,7 @@ func (m mentions) page(acts []*format.Revision, nodes []*history.Node) *Parcel {
 
 func actPages(acts []*format.Revision, limit int) (pages []*Parcel) {
 	for len(acts) > 0 {
-		page := replica.Page(acts, replica.ActSize, limit)
+		page := replica.Page(acts, trust.ActSize, limit)
 		pages, acts = append(pages, newPage(page, nil)), acts[len(page):]
 	}
 	return pages

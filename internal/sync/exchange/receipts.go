@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -140,7 +141,7 @@ func (b *Mailbox) keepReceipt(sent *request, r *wire.Receipt) (reset, peerLost b
 
 // ReportReset warns that the mailbox has lost data. Once this device has seen that twice, another stands in for it.
 func (b *Mailbox) ReportReset(seenHere bool) {
-	b.x.replica.Report(replica.Finding{Kind: replica.ServerReset, Server: b.path.Server.Addr})
+	b.x.replica.Report(findings.Finding{Kind: findings.ServerReset, Server: b.path.Server.Addr})
 	if seenHere && b.memory().Resets > 1 {
 		b.x.replica.Distrust(b.path.Server)
 	}

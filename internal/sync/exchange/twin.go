@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // twinRoom bounds what one letter brings a twin. It fits the largest revision, and a reply in a mailbox.
@@ -24,7 +25,7 @@ func (x *Exchange) EncloseForTwin(letter *format.Letter, wants []format.Hash) *f
 	if twin == nil {
 		return letter
 	}
-	acts := replica.Within(x.replica.ActsFor(twin), replica.ActSize, twinRoom)
+	acts := replica.Within(x.replica.ActsFor(twin), trust.ActSize, twinRoom)
 	room := twinRoom - sizeOf(acts, nil)
 	wants = slices.DeleteFunc(slices.Clone(wants), func(h format.Hash) bool { return !x.replica.HoldsChunk(h) })
 	for _, h := range replica.Within(replica.Page(wants, x.replica.ChunkSize, format.MaxChunk), x.replica.ChunkSize, room) {

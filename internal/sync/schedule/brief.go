@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/gauge"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Urgent acts say who a letter's sender is, and who has been removed. An admission holds a post-quantum key, so
@@ -38,7 +39,7 @@ type briefing struct {
 // urgentActs returns the urgent acts for a letter, and notes that its readers have been sent them.
 func (s *Scheduler) urgentActs(on occasion, readers ...*peer) []*format.Revision {
 	acts := s.replica.UrgentActs(facts(readers...))
-	if len(replica.Within(acts, replica.ActSize, tuning.freeActs)) == len(acts) {
+	if len(replica.Within(acts, trust.ActSize, tuning.freeActs)) == len(acts) {
 		return acts // A plain removal costs little, so it rides in every letter.
 	}
 	due := plainRemovals(acts)
@@ -60,8 +61,8 @@ func plainRemovals(acts []*format.Revision) map[*format.Revision]bool {
 	plain, room := map[*format.Revision]bool{}, tuning.freeActs
 	for _, a := range slices.Backward(acts) {
 		admitsSigner := func(o *format.Revision) bool { return o.Kind == format.Admit && o.Op.Device.ID() == a.Author }
-		if a.Kind == format.Remove && replica.ActSize(a) <= room && !slices.ContainsFunc(acts, admitsSigner) {
-			plain[a], room = true, room-replica.ActSize(a)
+		if a.Kind == format.Remove && trust.ActSize(a) <= room && !slices.ContainsFunc(acts, admitsSigner) {
+			plain[a], room = true, room-trust.ActSize(a)
 		}
 	}
 	return plain

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -68,7 +69,7 @@ func (s *Scheduler) shadows(p *replica.Peer, next *format.SignedStatement) bool 
 	if !s.copied(s.peer(p.ID)) || s.replica.Since(p.Arrived) >= tuning.presentGap {
 		return false
 	}
-	return s.replica.MustFetchFrom(p) && !s.replica.MustFetchFrom(replica.Asker(next, nil))
+	return s.replica.MustFetchFrom(p) && !s.replica.MustFetchFrom(peers.Asker(next, nil))
 }
 
 // speakUp starts a round if a copy has had the last word and something is outstanding.

@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // A round begins on connecting, waking or a beacon, and asks every path afresh.
@@ -236,8 +236,8 @@ func (s *Scheduler) mindSilence(hurried bool) {
 		} else if p.staleAt == 0 {
 			p.staleAt = max(s.roundAt+tuning.staleWait, s.now)
 		}
-		if overdue && (calm || s.passed(p.staleAt)) && !s.replica.Raised(replica.Stale, p.known.ID) {
-			s.replica.Report(replica.Finding{Kind: replica.Stale, Devices: []format.DeviceID{p.known.ID}})
+		if overdue && (calm || s.passed(p.staleAt)) && !s.replica.Raised(findings.Stale, p.known.ID) {
+			s.replica.Report(findings.Finding{Kind: findings.Stale, Devices: []format.DeviceID{p.known.ID}})
 			s.replica.SetSwept(0)
 		}
 		sweptLately := time.Duration(s.wall-s.replica.Swept()).Abs() <= tuning.beacon/time.Millisecond

@@ -3,9 +3,8 @@ package schedule
 import (
 	"time"
 
-	"keystead.example/keystead/internal/vault/replica"
-
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 const removed = membership.Removed
@@ -39,7 +38,7 @@ func (s *Scheduler) doUpkeep() {
 		s.sooner(&s.upkeepAt, left+time.Second)
 	}
 	if s.replica.AwaitsPurgeCheckpoint() {
-		s.sooner(&s.upkeepAt, replica.PurgePatience+time.Second)
+		s.sooner(&s.upkeepAt, peers.PurgePatience+time.Second)
 	}
 	if s.passed(s.checkpointAt) {
 		s.checkpointAt = 0

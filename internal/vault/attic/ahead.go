@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 )
 
-// ahead has the names of such files, by the hashes of the revisions and chunks in them.
+// ahead has the names of the files that were written ahead of an erasure, by the hashes of the revisions and chunks in them.
 type ahead map[format.Hash]string
 
 // StoreAhead stores copies of some revisions and chunks, ahead of their erasure.

@@ -9,6 +9,10 @@ import (
 	"keystead.example/keystead/internal/vault/local"
 )
 
+// A store's age misses the time for which a device is off, so by that alone one that is seldom used would keep its attic
+// for months. The 30 days therefore also end by the calendar, if every device's clock says so: this one's may jump, and a
+// peer's may be a thief's.
+
 // witnessWindow is how near to this device's clock some peer's latest word must be. It can lie in a mailbox for a week.
 const witnessWindow = 7 * local.Day
 

@@ -12,6 +12,12 @@ import (
 	"keystead.example/keystead/internal/vault/trust"
 )
 
+// A checkpoint stands for a set of revisions: its parents, and all that their authors wrote before them.
+// Its spine proves which those are, and its snapshot says what records they amount to.
+//
+// The replica does three separate things with one. It attaches it to the history (review.go), uses it as the
+// start of its records (review.go, content.go), and much later erases what it stands for (erase.go).
+
 // Exempt reports whether an earlier release erased a checkpoint's set, and this one has yet to sign for that.
 func (k *Checkpoint) Exempt() bool { return k.Erased && !k.Judged }
 

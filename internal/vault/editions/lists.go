@@ -20,6 +20,10 @@ import (
 	"keystead.example/keystead/internal/vault/trust"
 )
 
+// The owner's act pins a publisher and one edition of its server list. Later editions stay out of the history.
+// Each is checked against the one before, whoever brings it: one device fetches it, and its peers see the
+// new serial in that device's statement and ask for the edition as they would for a chunk.
+
 // Lists is one device's editions. It puts each change into the store's transaction.
 type Lists struct {
 	local *local.Store

@@ -8,6 +8,9 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 )
 
+// Peers' statements are stored short, without the IDs and hashes that the history beside them has. Otherwise
+// the state would hold every tip once for each peer.
+
 // storedStatement is a peer's statement as last shortened.
 type storedStatement struct {
 	of      *format.SignedStatement

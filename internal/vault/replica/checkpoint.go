@@ -8,12 +8,6 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 )
 
-// A checkpoint stands for a set of revisions: its parents, and all that their authors wrote before them.
-// Its spine proves which those are, and its snapshot says what records they amount to.
-//
-// A device does three separate things with one. It attaches it to the history (review.go), uses it as the
-// start of its records (review.go, content.go), and much later erases what it stands for (erase.go).
-
 // offered reports whether a checkpoint is a base of some peer's, or of a twin's.
 func (r *Replica) offered(h format.Hash) bool {
 	if twin := r.Twin(); twin != nil && slices.Contains(twin.Stated.Bases, h.Short()) {

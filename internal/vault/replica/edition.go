@@ -10,10 +10,6 @@ import (
 	"keystead.example/keystead/internal/vault/editions"
 )
 
-// The owner's act pins a publisher and one edition of its server list. Later editions stay out of the history.
-// Each is checked against the one before, whoever brings it: one device fetches it, and its peers see the
-// new serial in that device's statement and ask for the edition as they would for a chunk.
-
 // TakeEdition moves the vault to a later edition of its list, or says why that does not follow.
 func (r *Replica) TakeEdition(list *serverlist.List) error {
 	if err := r.editions.Follow(list); err != nil {

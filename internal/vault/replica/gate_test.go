@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -20,8 +21,8 @@ func (d *device) tellAsEarlier(to *device) {
 }
 
 func (d *device) saysToUpgrade(peer *device) bool {
-	return slices.ContainsFunc(d.Findings(), func(f replica.Finding) bool {
-		return f.Kind == replica.Outdated && !f.Resolved && f.Devices[0] == peer.ID()
+	return slices.ContainsFunc(d.Findings(), func(f findings.Finding) bool {
+		return f.Kind == findings.Outdated && !f.Resolved && f.Devices[0] == peer.ID()
 	})
 }
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/replica"
 )
 
 // withGuess names the only parent of a body's only change twice, as salvaging does with one that it guesses.
@@ -43,7 +43,7 @@ func TestACheckpointThatTrustedAGuessIsNotDisputed(t *testing.T) {
 		laptop.WriteCheckpoint()
 		laptop.commit()
 		meet(all...)
-		if phone.Raised(replica.Disputed, laptop.ID()) {
+		if phone.Raised(findings.Disputed, laptop.ID()) {
 			t.Errorf("the checkpoint is disputed; by an earlier release: %v", earlierRelease)
 		}
 		if !earlierRelease && phone.conflictError() == nil {

@@ -8,7 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 // forEachChain runs a test for ways to change keys up to three times: n is a renewal, r a recovery, and e an earlier release's.
@@ -44,7 +44,7 @@ func (d *device) overrulesKeeping(id format.DeviceID, keep ...format.DeviceID) {
 }
 
 func (d *device) contests() bool {
-	return slices.ContainsFunc(d.Findings(), func(f replica.Finding) bool { return f.Kind == replica.Contested && !f.Resolved })
+	return slices.ContainsFunc(d.Findings(), func(f findings.Finding) bool { return f.Kind == findings.Contested && !f.Resolved })
 }
 
 func TestARemovalReachesAFolderThroughAnyChainOfNewKeys(t *testing.T) {
@@ -208,7 +208,7 @@ func TestASecondRecoveryAnswersARemovalThatTheFirstHadMissed(t *testing.T) {
 	if v.ok(err); laptop.Vet(m, true) {
 		laptop.Take(m)
 	}
-	if !slices.ContainsFunc(laptop.Findings(), func(f replica.Finding) bool { return f.Kind == replica.Unpaired && f.Detail == replica.Recovered }) {
+	if !slices.ContainsFunc(laptop.Findings(), func(f findings.Finding) bool { return f.Kind == findings.Unpaired && f.Detail == findings.Recovered }) {
 		t.Error("the laptop is not told why it is out")
 	}
 	laptop.recover()

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // A restored device can take a base whose links pass an act that it never got.
@@ -17,7 +17,7 @@ func TestAnActThatAPeerDoesNotListIsSentThoughItsTipsAreBeyondIt(t *testing.T) {
 	last := len(pull.Held) - 1
 	lacked := pull.Held[last]
 	pull.Held = pull.Held[:last]
-	asker := replica.Asker(&stated, nil)
+	asker := peers.Asker(&stated, nil)
 	asker.TakeList(pull, &stated)
 	if acts := laptop.ActsFor(asker); len(acts) != 1 || acts[0].Hash.Short() != lacked {
 		t.Errorf("%d acts are sent, want only the one that is lacked", len(acts))

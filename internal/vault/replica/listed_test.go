@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // An answer offers only the first pages of what is not listed, so an act that is left out would be offered for ever.
@@ -13,7 +13,7 @@ func TestEveryActIsListed(t *testing.T) {
 	for len(d[0].Roster().Acts) <= format.MaxListed {
 		d[0].renew()
 	}
-	letter, p := new(format.Letter), replica.Asker(d[0].Statement(), nil)
+	letter, p := new(format.Letter), peers.Asker(d[0].Statement(), nil)
 	d[0].ListActs(letter)
 	if _, err := letter.Marshal(); err != nil {
 		t.Fatal(err)

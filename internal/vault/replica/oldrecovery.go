@@ -6,9 +6,6 @@ import (
 	"keystead.example/keystead/internal/vault/peers"
 )
 
-// An earlier release's recovery from a backup signed no roll, so a device that was paired after the backup counts, although
-// it may have been removed since. Until such a vault has a roll, a stranger's own word for that admission is set aside.
-
 // NeedsRoll reports whether a device waits in such a vault. A peer that has not heard of the recovery would let it in.
 func (r *Replica) NeedsRoll() bool { return r.trust.Roster().Rolls() == nil && r.unapproved() != nil }
 

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -62,7 +63,7 @@ func testOverrule(t *testing.T, onVictim, byPuppet bool) {
 	victim.put("after")
 	meet(victim, bystander, tablet)
 	for _, d := range []*device{victim, bystander, tablet} {
-		if d.expect("after"); len(d.Peers()) != 2 || d.Raised(replica.Unpaired, d.ID()) {
+		if d.expect("after"); len(d.Peers()) != 2 || d.Raised(findings.Unpaired, d.ID()) {
 			t.Errorf("%s has %d peers, or counts as removed", d.Self().Name, len(d.Peers()))
 		}
 	}

@@ -8,7 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/findings"
 )
 
 func (d *device) renewKeys(v *vault) {
@@ -70,7 +70,7 @@ func TestThePaperKeyBringsBackARecoveredDeviceWhoseEarlierKeysAThiefRemoved(t *t
 	thief.commit()
 	meet(thief, nas)
 	meet(laptop, nas)
-	if !slices.ContainsFunc(nas.Findings(), func(f replica.Finding) bool { return f.Kind == replica.Contested }) {
+	if !slices.ContainsFunc(nas.Findings(), func(f findings.Finding) bool { return f.Kind == findings.Contested }) {
 		t.Error("the crossed removals raise no alarm")
 	}
 	nas.sendDismissal(laptop)
@@ -127,8 +127,8 @@ func (d *device) forgeRemoval(op *format.Op) *format.Revision {
 }
 
 func (d *device) announcesRemovalBy(signer *device) bool {
-	return slices.ContainsFunc(d.Findings(), func(f replica.Finding) bool {
-		return f.Kind == replica.Membership && f.Detail == format.Remove.String() && f.Devices[0] == signer.ID()
+	return slices.ContainsFunc(d.Findings(), func(f findings.Finding) bool {
+		return f.Kind == findings.Membership && f.Detail == format.Remove.String() && f.Devices[0] == signer.ID()
 	})
 }
 
@@ -172,7 +172,9 @@ func TestAnHonestRepeatIsNotAnnounced(t *testing.T) {
 	v.ok(tablet.RemoveAsEarlier(nas.ID(), tablet.Roster().Get(nas.ID()).Removals[0].Hash))
 	tablet.commit()
 	meet(tablet, laptop)
-	blamesTablet := func(f replica.Finding) bool { return slices.Equal(f.Devices, []format.DeviceID{tablet.ID(), nas.ID()}) }
+	blamesTablet := func(f findings.Finding) bool {
+		return slices.Equal(f.Devices, []format.DeviceID{tablet.ID(), nas.ID()})
+	}
 	if !laptop.Roster().Get(nas.ID()).RemovedBy(tablet.ID()) || slices.ContainsFunc(laptop.Findings(), blamesTablet) {
 		t.Errorf("the laptop lacks the repeat, or announces it: %v", laptop.Findings())
 	}

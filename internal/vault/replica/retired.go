@@ -8,10 +8,6 @@ import (
 	"keystead.example/keystead/internal/vault/peers"
 )
 
-// A removal lists the tips of the device that it removes, and descends from them. So whoever holds the
-// removal holds those too, and need not say so for ever: in statements, in parents or in a welcome. The
-// tips that a statement gives lead to removals, whose cuts give more tips, which lead to earlier removals.
-
 // atMost returns a peer's frontier, taking it to hold all of each author whose row may be left out.
 func (r *Replica) atMost(p *Peer) []format.Ref {
 	if !p.Incomplete {

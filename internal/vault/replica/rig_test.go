@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
@@ -221,7 +222,7 @@ func (d *device) expect(paths ...string) {
 func (d *device) expectQuiet() {
 	d.vault.Helper()
 	for _, f := range d.Findings() {
-		if f.Kind.Severity() > replica.Info && !f.Resolved {
+		if f.Kind.Severity() > findings.Info && !f.Resolved {
 			d.vault.Errorf("%s has raised %s", d.keys.Identity.Name, f.Kind)
 		}
 	}

@@ -10,7 +10,9 @@ import (
 	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/trust"
 )
 
 // showsRolls sends a letter with this device's rolls and admissions, whatever the two think of each other.
@@ -19,7 +21,7 @@ func (d *device) showsRolls(to *device) {
 }
 
 func (d *device) alarmsOfCrossedRolls() bool {
-	return slices.ContainsFunc(d.Findings(), func(f replica.Finding) bool { return f.Detail == replica.CrossedRolls && !f.Resolved })
+	return slices.ContainsFunc(d.Findings(), func(f findings.Finding) bool { return f.Detail == findings.CrossedRolls && !f.Resolved })
 }
 
 func TestOfTwoRecoveriesFromOneBackupNeitherStandsUntilAThird(t *testing.T) {
@@ -232,7 +234,7 @@ func TestTheRollOfAVaultWithManyPastDevicesArrives(t *testing.T) {
 		laptop.recover()
 		laptop.showsChain(nas)
 		if meet(laptop, nas); nas.peer(laptop) == nil {
-			t.Fatalf("the recovered laptop is no peer; its roll has %d bytes", replica.ActSize(laptop.Roster().Rolls()[0]))
+			t.Fatalf("the recovered laptop is no peer; its roll has %d bytes", trust.ActSize(laptop.Roster().Rolls()[0]))
 		}
 	}
 	laptop.overrules(thief.ID())

@@ -111,3 +111,8 @@ func (r *Replica) saveState() {
 
 // Touch notes a change to state that a crash may lose without harm.
 func (r *Replica) Touch() { r.cfg.Observer.Unsaved(false) }
+
+func (r *Replica) nextPos() uint64 {
+	r.state.Pos++
+	return r.state.Pos
+}

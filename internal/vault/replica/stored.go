@@ -5,9 +5,6 @@ import (
 	"keystead.example/keystead/internal/vault/peers"
 )
 
-// Peers' statements are stored short, without the IDs and hashes that the history beside them has. Otherwise
-// the state would hold every tip once for each peer.
-
 // worthShortening is the size up to which a statement is stored as it is. That keeps a peer's state under 1 KiB.
 const worthShortening = 640
 

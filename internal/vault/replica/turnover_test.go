@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -18,7 +19,7 @@ var turnover = flag.Int("turnover", 240, "how many devices come and go in the te
 
 func actBytes(d *device) (size int) {
 	for _, a := range d.Roster().Acts {
-		size += replica.ActSize(a)
+		size += trust.ActSize(a)
 	}
 	return size
 }

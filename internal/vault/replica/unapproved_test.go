@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/lab/memdisk"
 )
@@ -34,7 +35,7 @@ func (d *device) backupFor(name string) *device {
 
 // showsChain sends all of a device's admissions, in pages if they are many, and its removals.
 func (d *device) showsChain(to *device) {
-	for _, page := range d.ChainPages([]*replica.Peer{replica.Asker(new(format.SignedStatement), nil)}) {
+	for _, page := range d.ChainPages([]*replica.Peer{peers.Asker(new(format.SignedStatement), nil)}) {
 		m, err := to.Open(d.Seal(page, to.keys.Identity.LinkDH))
 		d.vault.ok(err)
 		if to.IsChainPage(m) {

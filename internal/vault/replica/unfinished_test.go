@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/replica"
 )
 
 const folderSize = 3000
@@ -116,7 +116,7 @@ func TestWhatCameOfARemovedDevicesEditIsNotHidden(t *testing.T) {
 
 func (d *device) expectCut(want bool) {
 	d.vault.Helper()
-	if slices.ContainsFunc(d.Findings(), func(f replica.Finding) bool { return f.Kind == replica.CutEdit && !f.Resolved }) != want {
+	if slices.ContainsFunc(d.Findings(), func(f findings.Finding) bool { return f.Kind == findings.CutEdit && !f.Resolved }) != want {
 		d.vault.Errorf("an alarm for a cut edit is due: %v; the findings are %+v", want, d.Findings())
 	}
 }

@@ -10,6 +10,10 @@ import (
 	"keystead.example/keystead/internal/vault/local"
 )
 
+// Acts are kept for ever, and a stolen device can sign keeps and evidence while it is locked. So an act
+// that comes from its own signer must have a cause, and be of a sensible size. One that another peer
+// passes on is not judged again: two honest devices that were shown different junk must still agree.
+
 const (
 	// A link key may sign LinkAllowance bytes of acts, and removalAllowance more for each removal.
 	LinkAllowance    = 512 << 10

@@ -8,6 +8,9 @@ import (
 	"keystead.example/keystead/internal/vault/membership"
 )
 
+// An earlier release's recovery from a backup signed no roll, so a device that was paired after the backup counts, although
+// it may have been removed since. Until such a vault has a roll, a stranger's own word for that admission is set aside.
+
 // RecoveredAt returns the position of this device's admission by the paper key, or 0.
 func (ac *Acts) RecoveredAt() uint64 {
 	if a := ac.stored[ac.Self().Admission.Hash]; a != nil && a.Author == ac.roster.Paper.ID {

@@ -10,6 +10,10 @@ import (
 	"keystead.example/keystead/internal/vault/membership"
 )
 
+// A removal lists the tips of the device that it removes, and descends from them. So whoever holds the
+// removal holds those too, and need not say so for ever: in statements, in parents or in a welcome. The
+// tips that a statement gives lead to removals, whose cuts give more tips, which lead to earlier removals.
+
 // retired returns the removed devices whose tips here are those that their removal lists. It leaves out those
 // of the latest removals, so that a reader which has missed only one removal still has all that it needs.
 func (ac *Acts) retired() map[format.DeviceID]bool {
