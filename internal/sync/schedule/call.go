@@ -53,7 +53,12 @@ func (s *Scheduler) timeReply(p *peer) {
 
 // replied follows a new statement, or something new, from a peer by a live path.
 func (s *Scheduler) replied(p *peer, m mail) {
-	s.timeReply(p)
+	// A peer that was away, and greets without a call, has just come back. What it echoes has lain in a mailbox since.
+	uncalled := p.presence == away && m.Purpose == format.Ask && !s.within(p.calledAt, s.recallWait())
+	if !uncalled && !p.showsRestart(m) {
+		s.timeReply(p)
+	}
+	s.ackedAt = s.now
 	s.noteFull(p, m)
 	if p.echoedAt == s.now {
 		s.timePath(m.link, s.replica.Since(p.known.Heard))
