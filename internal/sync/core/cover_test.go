@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"testing"
+	"time"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
@@ -78,7 +79,8 @@ func TestOnlyACompleteDepositThatWasReadSparesAnother(t *testing.T) {
 			if got := s.readers.Covers(away); got != (c.complete && c.read) {
 				t.Fatalf("the deposit spares another: %v", got)
 			}
-			away.Arrived = s.readerVault.Now() + 1
+			r.elapsed += time.Millisecond
+			d[0].take(d[2].envelopes()...)
 			if s.readers.Covers(away) {
 				t.Error("it spares another although its reader has spoken since, and is still behind")
 			}
@@ -106,6 +108,30 @@ func TestADeviceKnowsItsOwnLateDeposit(t *testing.T) {
 		}
 		if s.writerVault.IsRestored() {
 			t.Errorf("newer first: %v; it takes itself to be restored", newerFirst)
+		}
+	}
+}
+
+// Whether a peer has spoken since a deposit goes by what the depositor had heard, and not by when the reader heard it.
+func TestADepositServesAStatementThatItEchoes(t *testing.T) {
+	for _, spokeSince := range []bool{false, true} {
+		r, d := newRig(t, 3)
+		s := newSharedBox(r, d[0], d[1])
+		d[1].put("bank")
+		meet(d[0], d[1])
+		word := d[2].envelopes()
+		d[1].take(word...)
+		s.writerVault.Outdate()
+		plan := s.writer.Plan(s.writerVault.Peers(), mailbox.DefaultQuota)
+		s.ask(s.writers, s.writers.CheckIn(exchange.Write{Plan: plan, Due: plan.Parts, Inline: plan.Parts}))
+
+		if r.elapsed += time.Second; spokeSince {
+			word = d[2].envelopes()
+		}
+		d[0].take(word...)
+		s.read()
+		if s.readers.Covers(s.reader.Peer(d[2].Replica.ID())) == spokeSince {
+			t.Errorf("the peer has spoken since: %v, and that is also whether the deposit counts", spokeSince)
 		}
 	}
 }

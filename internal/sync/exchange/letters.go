@@ -173,8 +173,10 @@ func NewsTo(p, reader *replica.Peer) bool {
 }
 
 // Echoes reports whether a reader has shown that it holds a peer's latest statement.
-func Echoes(reader, p *replica.Peer) bool {
-	row := reader.Stated.Row(p.ID)
+func Echoes(reader, p *replica.Peer) bool { return echoes(reader.Stated, p) }
+
+func echoes(s *format.SignedStatement, p *replica.Peer) bool {
+	row := s.Row(p.ID)
 	return row != nil && row.Echo >= p.Stated.Counter
 }
 

@@ -413,20 +413,26 @@ func (b *Mailbox) SortBacklog(slot wire.Backlog) {
 // Covers reports whether this device has read, in this mailbox, another's deposit of all that it could leave there for
 // a peer. If that peer has spoken since and still lacks it, the deposit has not served, whatever its head says.
 func (b *Mailbox) Covers(p *replica.Peer) bool {
+	foreseen := false // The peer's statement may have reached this device only after it reached the depositor.
 	for _, o := range b.offers {
-		b.cover(o.Deposit)
+		foreseen = b.cover(o.Deposit) && echoes(o.Stated, p) || foreseen
 	}
 	memory := b.memory()
-	return memory.Covered >= b.x.replica.Position() && b.x.replica.Since(memory.CoveredAt) < wire.Retention/2 && p.Arrived <= memory.CoveredAt
+	return memory.Covered >= b.x.replica.Position() && b.x.replica.Since(memory.CoveredAt) < wire.Retention/2 && (foreseen || p.Arrived <= memory.CoveredAt)
 }
 
-func (b *Mailbox) cover(d *Deposit) {
+// cover notes a deposit that holds all that this device could leave, and reports whether it is the latest such.
+func (b *Mailbox) cover(d *Deposit) bool {
 	memory := b.memory()
-	known := memory.Covered == b.x.replica.Position() && memory.CoveredAt >= d.madeAt
-	if !known && d.Complete && !b.x.replica.HasRevisionsFor(peers.Asker(d.Stated, nil)) {
+	current := memory.Covered == b.x.replica.Position()
+	if current && memory.CoveredAt > d.madeAt || !d.Complete || b.x.replica.HasRevisionsFor(peers.Asker(d.Stated, nil)) {
+		return false
+	}
+	if !current || memory.CoveredAt < d.madeAt {
 		memory.Covered, memory.CoveredAt = b.x.replica.Position(), d.madeAt
 		b.x.replica.Touch()
 	}
+	return true
 }
 
 func (b *Mailbox) dismissalID(target format.DeviceID) wire.PartID {
