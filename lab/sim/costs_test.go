@@ -28,6 +28,7 @@ type situation struct {
 	name                  string
 	before, action, after string
 	wakes                 bool    // B is awake for only ten seconds at a time
+	seeds                 int     // over which the figures are averaged, if any change of timing moves one seed's by more than a fifth
 	limits                figures // what the project aims at, unless a comment says that it misses
 	reached               spent   // about a fifth above what was measured, so that no count creeps up
 }
@@ -161,7 +162,7 @@ var situations = []situation{
 	{
 		name:   "six return, overloaded",
 		before: servers + vaultOf(6) + "offline all\nedits all 2 300\nwait 5s\nstop all\nonline all\nwait 1h\ncpu all 200ms",
-		action: "start all", after: "wait 1m",
+		action: "start all", after: "wait 1m", seeds: 6,
 		limits:  figures{"seconds": 30},
 		reached: spent{720, 250, 200, 460, 95, 26},
 	},
@@ -174,7 +175,7 @@ func TestCosts(t *testing.T) {
 	table := fmt.Sprintf("\n%-27s%s\n", "", strings.Join(columns, "  "))
 	for _, s := range situations {
 		t.Run(s.name, func(t *testing.T) {
-			got, err := s.measure(t)
+			got, err := s.average(t)
 			if err != nil {
 				t.Error(err)
 			}
@@ -200,8 +201,25 @@ func decimals(f float64) int {
 	return 1
 }
 
-func (s situation) measure(t *testing.T) (figures, error) {
-	w := newWorld(t.Context(), 1, maxEvents, nil)
+// average returns the mean of each count, and the longest time.
+func (s situation) average(t *testing.T) (figures, error) {
+	mean, longest, seeds := figures{}, 0.0, max(s.seeds, 1)
+	for seed := range uint64(seeds) {
+		got, err := s.measure(t, seed+1)
+		if err != nil {
+			return got, err
+		}
+		for name, figure := range got {
+			mean[name] += figure / float64(seeds)
+		}
+		longest = max(longest, got["seconds"])
+	}
+	mean["seconds"] = longest
+	return mean, nil
+}
+
+func (s situation) measure(t *testing.T, seed uint64) (figures, error) {
+	w := newWorld(t.Context(), seed, maxEvents, nil)
 	if r := w.run(s.before); r.Failure != nil {
 		t.Fatal(r.Failure)
 	}
