@@ -47,11 +47,20 @@ func (x *Exchange) wordAt(seq uint64) word {
 	return w
 }
 
+func (x *Exchange) hasSaid(w word) bool {
+	return w.seq == x.vouched.seq && slices.Equal(w.holders, x.vouched.holders)
+}
+
+// HasNewWord reports whether this device has yet to say who holds its latest revision.
+func (x *Exchange) HasNewWord() bool {
+	return !x.hasSaid(x.wordAt(x.replica.Graph().Top(x.replica.ID())))
+}
+
 // Vouch prepares this device's word on who holds its revisions up to a number. It returns the holders, or
 // nil if it has said all that before.
 func (x *Exchange) Vouch(seq uint64) []*replica.Peer {
 	w := x.wordAt(seq)
-	if w.seq == x.vouched.seq && slices.Equal(w.holders, x.vouched.holders) {
+	if x.hasSaid(w) {
 		return nil
 	}
 	x.vouched = w

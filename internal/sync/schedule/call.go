@@ -270,6 +270,7 @@ func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
 	}
 	last := l.calledBy[caller.known.ID]
 	if !self || !s.throttle(&last, time.Second) {
+		s.quiet = isHere(caller)
 		return
 	}
 	l.calledBy[caller.known.ID] = last

@@ -17,12 +17,19 @@ type clock struct {
 	again  bool
 	wakeAt time.Duration // as the last Flush asked
 	waited time.Duration // by the latest input, in this device's own queue
+	quiet  bool          // that input has left nothing for a Flush to do
 	// lagged is how late a timer ran, at laggedAt.
 	lagged, laggedAt time.Duration
 }
 
 // Waited says how long the next input has lain in this device's own queue.
 func (c *clock) Waited(d time.Duration) { c.waited = d }
+
+// TakeQuiet follows each input, and reports whether that needs no Flush. Much that comes is a second copy, or for others.
+func (s *Scheduler) TakeQuiet() (quiet bool) {
+	quiet, s.quiet = s.quiet && !s.again && !s.newRound && len(s.out.Rejections) == 0, false
+	return quiet
+}
 
 // ArrivedAt is when the input being handled left the network, as far as the driver can tell.
 func (c *clock) ArrivedAt() time.Duration { return c.now - c.waited }
@@ -116,11 +123,14 @@ func (s *Scheduler) nextWake() time.Duration {
 	add(s.roundDeadlines()...)
 	add(s.pathDeadlines()...)
 	add(s.spreadAt, s.traceAt, s.choresAt)
+	if s.anyPeer(func(p *peer) bool { return !isHere(p) || p.calls.at != 0 }) {
+		add(s.depositAt) // Otherwise all are here and agree.
+	}
 	add(s.loadDeadlines()...)
 	if s.focusedUntil > s.now {
 		add(s.focusedUntil, s.idleAt())
 	}
-	add(s.answerAt, s.announceAt, s.rival.hint.at, s.wordAt, s.pushAt, s.depositAt, s.shareAt, s.pullAt, s.uploadDeadline(), after(s.servedAt, gauge.TurnFor))
+	add(s.answerAt, s.announceAt, s.rival.hint.at, s.wordAt, s.pushAt, s.shareAt, s.pullAt, s.uploadDeadline(), after(s.servedAt, gauge.TurnFor))
 	for i := range s.lanes {
 		add(s.stallAt(&s.lanes[i]), s.lanes[i].trialAt, s.tardyAt(&s.lanes[i]))
 	}

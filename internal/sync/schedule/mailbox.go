@@ -176,6 +176,7 @@ func (s *Scheduler) takeNotice(l *link, at wire.Position) {
 	b := l.box
 	b.Notice(at)
 	if b.readAt != 0 || !b.Unread() {
+		s.quiet = true
 		return
 	}
 	var wait time.Duration

@@ -101,7 +101,9 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 		p.restoredAt = s.now
 		s.waitsForNews(p) // Only an echo of this statement can end that.
 	}
-	s.sooner(&s.wordAt, tuning.wordWait)
+	if s.x.HasNewWord() {
+		s.sooner(&s.wordAt, tuning.wordWait)
+	}
 	if known.News == known.Stated.Counter {
 		s.saveWithin(tuning.slotSave) // With it on disk, the next wake is answered with an up-to-date reply.
 	}

@@ -131,10 +131,15 @@ func (s *Scheduler) sight(sum [sha256.Size]byte, m mail) {
 
 // takeCopy follows an envelope that has come before, which only shows that its path works.
 func (s *Scheduler) takeCopy(from contact, first sighting) {
-	if p := s.peer(first.sender); p != nil {
-		s.noteCarried(s.heardOn(p, from))
-		p.owedAck = s.preferRelay(p, from) && first.revisions || p.owedAck
+	p := s.peer(first.sender)
+	if s.quiet = true; p == nil {
+		return
 	}
+	src := p.source(from.link, false)
+	known := src.heard && src.conn == from.conn
+	s.noteCarried(s.heardOn(p, from))
+	moved := s.preferRelay(p, from)
+	p.owedAck, s.quiet = moved && first.revisions || p.owedAck, known && !moved
 }
 
 // takeEnvelope takes in what another device has sent through a channel or a direct link.
@@ -230,6 +235,7 @@ func (s *Scheduler) answerStranger(m mail, p *peer) {
 		s.takeWho(p, m.contact)
 	case p != nil:
 		s.overhear(p)
+		s.quiet = isHere(p) && m.Letter == nil
 	case m.Sender != nil && m.Sender.ID == s.replica.ID():
 		s.rival.hinted = true
 	}
