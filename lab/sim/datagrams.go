@@ -250,6 +250,8 @@ func (c *carrier) report(k *core.Core, a courier.Action) {
 		c.d.w.logf("%s may have missed something on %s", c.d.name, l.conn)
 		c.d.w.stats["gaps in leases"]++
 		k.Scheduler.Missed(a.Path)
+	case courier.Deafened:
+		k.Scheduler.Deafened(a.Path)
 	}
 }
 

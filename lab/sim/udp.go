@@ -27,6 +27,7 @@ type udpNetwork struct {
 type udpFaults struct {
 	dropsFrom int           // the size from which all are dropped, if any are
 	forgets   time.Duration // how long its NAT keeps an unused mapping, if not for ever
+	samePort  bool          // it gives the same port again, so that the server notices nothing
 	messy     bool          // one in twenty each is lost, doubled or late
 }
 
@@ -38,7 +39,7 @@ func (u *udpNetwork) roughen() {
 	}
 }
 
-// shapeUDP reads any of "blocked", "small", "messy", "nat TIME" and "moved". Faults that are left out end.
+// shapeUDP reads any of "blocked", "small", "messy", "nat TIME", "firewall TIME" and "moved". Faults that are left out end.
 func (d *device) shapeUDP(l *line) {
 	u := &d.hardware().udp
 	for u.udpFaults = (udpFaults{}); len(l.words) > 0; {
@@ -49,8 +50,8 @@ func (d *device) shapeUDP(l *line) {
 			u.dropsFrom = 1000
 		case "messy":
 			u.messy = true
-		case "nat":
-			u.forgets = l.duration()
+		case "nat", "firewall":
+			u.forgets, u.samePort = l.duration(), word == "firewall"
 		case "moved":
 			if u.network++; d.carrier != nil {
 				d.carrier.networkChanged()
@@ -112,7 +113,7 @@ func (d *device) fly(way *pipe, s *server, b []byte, arrive func()) {
 func (c *carrier) transmit(r *route, b []byte) {
 	d, h := c.d, c.d.hardware()
 	socket, ok := c.socket(r.path)
-	if !ok {
+	if !ok && (!h.udp.samePort || !socket.addr.IsValid()) {
 		h.udp.port++
 		socket.addr = netip.AddrPortFrom(d.address(), h.udp.port)
 		r.server.callers[socket.addr] = caller{c, r.path}

@@ -149,7 +149,7 @@ func (m *Manager) deliver(l *line) {
 		m.mu.Unlock()
 		if a.Verb != courier.Opening {
 			m.handle(Event{
-				Path: a.Path, Message: a.Message, Leased: a.Leased,
+				Path: a.Path, Message: a.Message, Leased: a.Leased, Deafened: a.Verb == courier.Deafened,
 				Up: a.Verb == courier.Up, Down: a.Verb == courier.Down, Moved: a.Verb == courier.Moved, Missed: a.Verb == courier.Missed,
 			})
 		} else if m.config.Opening != nil && m.ctx.Err() == nil {

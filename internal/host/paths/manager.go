@@ -57,13 +57,13 @@ type Config struct {
 // Event is one of five things. Up carries the *wire.Welcome, or nil on a
 // direct link. Down follows every Up, also when the path is no longer wanted,
 // and every failed dial. It also comes for a dial that is late, which may yet succeed.
-// Moved and Missed are the courier's verbs. Otherwise Message has been received.
+// Moved, Missed and Deafened are the courier's verbs. Otherwise Message has been received.
 type Event struct {
 	Path     wire.Path
 	Up, Down bool
 	Message  wire.Message
 
-	Moved, Leased, Missed bool
+	Moved, Leased, Missed, Deafened bool
 }
 
 // Info is the state of one path.

@@ -122,6 +122,9 @@ func (c *Courier) Opened(path wire.Path, trip time.Duration) {
 	c.do(l, Action{Verb: Moved})
 	if request == nil {
 		c.do(l, Action{Verb: Missed})
+		if l.overdue || l.resets > 1 {
+			c.do(l, Action{Verb: Deafened})
+		}
 	}
 }
 

@@ -78,6 +78,8 @@ const (
 	Moved
 	// Missed says that a notice or a Packet may have been lost.
 	Missed
+	// Deafened follows Missed if there is a sign that Packets did not reach the lease: a gap in their count, or its failure.
+	Deafened
 )
 
 // Action is one thing for the driver to do.

@@ -17,6 +17,7 @@ type leasing struct {
 	leased   bool
 	held     bool // the driver has been told to keep a connection
 	missedAt time.Duration
+	deafAt   time.Duration // when the peers were last asked because their calls may have been lost
 }
 
 // Leased says whether an open path is without a connection. It follows Opening, and each change.
@@ -58,6 +59,21 @@ func (s *Scheduler) Missed(path wire.Path) {
 	if l.missedAt = s.now; l.box != nil {
 		l.box.noticed = false
 		s.sooner(&l.box.readAt, wait)
+	}
+}
+
+// Deafened says that a peer's calls on a path may not have come through. On a relay that is on standby nothing else would make
+// up for them: it keeps no deposit, and only silent peers are called there. So the others are asked, though that costs a dial.
+func (s *Scheduler) Deafened(path wire.Path) {
+	s.replica.Tick()
+	l := s.byPath[path]
+	if l == nil || !l.open || !l.standby || l.box != nil {
+		return
+	}
+	quiet := s.peersThat(func(p *peer) bool { return s.answered(p) && !s.within(p.spokeAt, tuning.liveFor) })
+	if len(quiet) > 0 && s.throttle(&l.deafAt, tuning.presentGap) {
+		s.replica.Outdate() // Only a new statement shows them where this device listens.
+		s.askOn(contact{link: l}, onChance, quiet...)
 	}
 }
 
