@@ -152,7 +152,7 @@ func IsErasedEarly(f *Finding) bool {
 }
 
 func (l *List) ResolveErased() {
-	l.ResolveAll(func(f *Finding) bool { return IsErasedEarly(f) })
+	l.ResolveAll(IsErasedEarly)
 }
 
 func (l *List) HasAlarm(part format.Ref) bool {

@@ -117,7 +117,8 @@ func (p *Packing) sortIn() {
 			old = old[1:]
 		}
 	}
-	p.families, p.taken = append(merged, old...), nil
+	merged = append(merged, old...)
+	p.families, p.taken = merged, nil
 }
 
 // Encode returns the snapshot as of the last Step, which must have been done. It reads nothing of the State, which may change meanwhile.
