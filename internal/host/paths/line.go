@@ -2,6 +2,7 @@ package paths
 
 import (
 	"cmp"
+	"runtime"
 	"slices"
 
 	"keystead.example/keystead/internal/host/direct"
@@ -92,6 +93,7 @@ func (m *Manager) step(own *line) {
 }
 
 func (m *Manager) wake() {
+	runtime.Gosched() // Go runs timers first. On a busy processor the answers that seem lost may be waiting to be read.
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.step(nil)
