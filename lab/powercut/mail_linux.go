@@ -70,15 +70,15 @@ func (l *mail) visit(ctx context.Context, m *machine, b *box, f func(asker) erro
 	return f(ask)
 }
 
-func (l *mail) deposit(ask asker, c *wire.CheckIn) (*wire.CheckedIn, error) {
-	answer, err := ask(c)
+func (l *mail) signed(ask asker, request wire.Message) (*wire.CheckedIn, error) {
+	answer, err := ask(request)
 	if err != nil {
 		return nil, err
 	}
 	if reply, ok := answer.(*wire.CheckedIn); ok && reply.Receipt.Verify(l.key) && len(reply.Missing) == 0 {
 		return reply, nil
 	}
-	return nil, fmt.Errorf("the mailbox answered a check-in with a bad or incomplete %T", answer)
+	return nil, fmt.Errorf("the mailbox answered with a bad or incomplete %T", answer)
 }
 
 func (l *mail) load(ctx context.Context, m *machine, random *rand.Rand) (err error) {
@@ -94,7 +94,7 @@ func (l *mail) load(ctx context.Context, m *machine, random *rand.Rand) (err err
 		err = l.visit(ctx, m, b, func(ask asker) error {
 			for n := range 1 + random.IntN(40) {
 				b.parts = append(b.parts, wire.Part{ID: wire.PartID{byte(n)}, Data: randomBytes(random, 1<<(8+random.IntN(12)))})
-				if _, err := l.deposit(ask, b.checkIn(n+1)); err != nil {
+				if _, err := l.signed(ask, b.checkIn(n+1)); err != nil {
 					return err
 				}
 				b.signed++
@@ -120,10 +120,8 @@ func (l *mail) check(ctx context.Context, m *machine, all bool) error {
 }
 
 func (l *mail) checkBox(ask asker, b *box) error {
-	// The first check-in, made again, reads the slot. It uploads nothing that could mend a loss.
-	probe := b.checkIn(1)
-	probe.Keep, probe.Upload = nil, nil
-	reply, err := l.deposit(ask, probe)
+	slot := b.checkIn(1).Slot.ID()
+	reply, err := l.signed(ask, &wire.ReadBox{})
 	if err != nil {
 		return err
 	}
@@ -134,7 +132,7 @@ func (l *mail) checkBox(ask asker, b *box) error {
 		return fmt.Errorf("the mailbox signed for counter %d of a slot, and has lost it", b.signed)
 	}
 	for _, p := range b.parts[:b.signed] {
-		answer, err := ask(&wire.FetchRange{Slot: probe.Slot.ID(), Part: p.ID, Length: wire.MaxData})
+		answer, err := ask(&wire.FetchRange{Slot: slot, Part: p.ID, Length: wire.MaxData})
 		if err != nil {
 			return err
 		}
