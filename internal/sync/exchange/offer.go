@@ -99,19 +99,22 @@ func (o *Offer) pick(needed func(format.Item) bool) (items []format.Item) {
 	return items
 }
 
-// NeededChunks returns the chunks and packs of an offer that this device waits for.
-func (x *Exchange) NeededChunks(o *Offer) []format.Item {
+// NeededChunks returns the chunks and packs of an offer that this device lacks. With urgent, it leaves out those that nobody waits for.
+func (x *Exchange) NeededChunks(o *Offer, urgent bool) []format.Item {
+	counts := func(h format.Hash) bool { return !urgent || !x.replica.Chunks().Deferred(h) }
 	missing := map[uint64]bool{}
 	if slices.ContainsFunc(o.items, func(item format.Item) bool { return item.Kind == format.PackItem }) {
 		for _, h := range x.replica.MissingChunks() {
-			missing[briefName(h)] = true
+			if counts(h) {
+				missing[briefName(h)] = true
+			}
 		}
 	}
 	return x.replica.ThatFit(o.pick(func(item format.Item) bool {
 		if item.Kind == format.PackItem {
 			return slices.ContainsFunc(item.Last, func(name uint64) bool { return missing[name] })
 		}
-		return item.Kind == format.ChunkItem && x.replica.MissesChunk(item.ID)
+		return item.Kind == format.ChunkItem && x.replica.MissesChunk(item.ID) && counts(item.ID)
 	}))
 }
 

@@ -46,8 +46,10 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 			return slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return !slices.Contains(part.For, p) })
 		}
 		snapshots := x.chunkParcels(x.snapshotChunksFor(p), maxPacked, min(packSize, limit))
-		sealed := x.chunkParcels(slices.Concat(x.replica.SealedChunksFor(p), x.replica.NewSnapshotsFor(p)), maxPacked, min(packSize, limit))
+		sealed := x.chunkParcels(x.replica.SealedChunksFor(p), maxPacked, min(packSize, limit))
 		attachments := x.chunkParcels(x.attachmentsFor(p), maxPacked, min(packSize, limit))
+		// A snapshot of history that the peer gets anyway goes behind the attachments, and like them.
+		attachments = append(attachments, x.chunkParcels(x.replica.NewSnapshotsFor(p), maxPacked, min(packSize, limit))...)
 		// What a copy of the peer may lack comes last, or it could fill the room with what the peer already has.
 		pages := lacked(revisions)
 		forCopy := slices.DeleteFunc(slices.Clone(pages), func(part *Part) bool { return slices.Contains(part.stated, p) })

@@ -8,6 +8,8 @@ import (
 const (
 	// slowestRate is the bytes a second of the slowest link that is supported.
 	slowestRate = 7 << 10
+	// wideRate is one at which a vault's letters cannot fill a link.
+	wideRate = 64 << 10
 	// An answer is late after lateTrips round trips, or LateAfter if that is more. A lost packet costs two of them.
 	lateTrips = 3
 	LateAfter = 700 * time.Millisecond
@@ -152,6 +154,17 @@ func (l *Link) Confirmed(sentAt, now time.Duration) {
 		drainedAt += b.takes
 	}
 	l.drainedAt, l.clearAt = min(l.drainedAt, drainedAt), min(sentAt, now)
+}
+
+// ReaderGets follows a request from a reader that has had so many bytes a second from this device, or 0 if it has not
+// measured that. One that has asks only for what keeps the queue short.
+func (l *Link) ReaderGets(rate uint32, now time.Duration) {
+	if rate != 0 {
+		l.Confirmed(now-LateAfter/2, now)
+	}
+	if rate > wideRate {
+		l.quickAt = now
+	}
 }
 
 // HasLeft reports whether what was sent at a time can no longer be queued here.

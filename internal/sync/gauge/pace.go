@@ -7,14 +7,15 @@ import (
 
 const (
 	firstWindow, minWindow, maxWindow = 16 << 10, 8 << 10, 3 << 20
+	piecesInFlight                    = 4
 	// queueTarget is how long a transfer lets its ranges queue, or one round trip if that is more.
 	queueTarget = 600 * time.Millisecond
 	// maxGrowth is how many bytes the window gains for each that is delivered: it must open faster than TCP's beneath it.
 	maxGrowth = 5
 	// startTrips is the queue, in round trips, that a transfer keeps while TCP gathers speed.
 	startTrips = 2
-	// longestTrip bounds the delay that is put down to distance.
-	longestTrip = 12 * time.Second
+	// longestTrip bounds the delay that is put down to distance, and crowdedTrip does so while a link is full.
+	longestTrip, crowdedTrip = 12 * time.Second, 1500 * time.Millisecond
 	// MaxStall bounds the wait for the next piece from a source that is not far away.
 	MaxStall = 5 * time.Second
 )
@@ -30,6 +31,8 @@ type Pace struct {
 	network    time.Duration // the round trip of a small message, if that is known
 	writes     bool          // each range is written to a disk before it is answered
 	gap        time.Duration // a fading memory of the longest between two answers
+	crowded    bool
+	grown      bool // a range has taken clearly longer than the least, which no fixed delay explains
 	queued     bool
 	measuredAt time.Duration
 	start      start
@@ -59,6 +62,9 @@ func Upload(roundTrip time.Duration) Pace { return Pace{network: roundTrip, writ
 func (p *Pace) Reached(roundTrip time.Duration) {
 	p.network = cmp.Or(p.network, roundTrip)
 }
+
+// SetCrowded says whether the link at either end is full. Even the quickest range may then have queued.
+func (p *Pace) SetCrowded(crowded bool) { p.crowded = crowded }
 
 // Expire forgets an old measure.
 func (p *Pace) Expire(now time.Duration) {
@@ -122,11 +128,14 @@ func (p *Pace) piece() int {
 	if p.writes {
 		return p.Window() / 2
 	}
-	return p.Window() / 4
+	return p.Window() / piecesInFlight
 }
 
 // base is how long a range takes with no queue on the link. In an upload, it also waits for the write of the one before.
 func (p *Pace) base() time.Duration {
+	if p.crowded && p.grown {
+		return min(p.least, crowdedTrip)
+	}
 	if !p.writes || p.rate == 0 {
 		return p.least
 	}
@@ -148,7 +157,9 @@ func (p *Pace) measure(s Span, gap, now time.Duration) {
 	took := max(now-s.At, time.Microsecond)
 	rate := max(scale(s.ahead, time.Second, took), 1)
 	p.noteTrip(took, s.size())
+	p.grown = p.grown || took > p.least+queueTarget/3
 	p.start.note(s.At, now, rate)
+	p.start.over = p.start.over || p.crowded && p.grown
 	p.gap, p.measuredAt = max(gap, p.gap*7/8), now
 
 	// The least trip, without the time for that range's own bytes, is distance.

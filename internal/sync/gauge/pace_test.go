@@ -72,6 +72,15 @@ func TestTheWindowFillsALinkAndKeepsItsQueueShort(t *testing.T) {
 	}
 }
 
+func TestOthersQueuesOnAFullLinkAreNotTakenForDistance(t *testing.T) {
+	var p Pace
+	p.SetCrowded(true)
+	way{trip: 5 * time.Second, rate: 8_000}.carry(&p, 100_000)
+	if p.Window() != minWindow {
+		t.Errorf("the window is %d", p.Window())
+	}
+}
+
 func TestASourceThatDripsIsNotSparedATrial(t *testing.T) {
 	var p Pace
 	took, _ := way{trip: 50 * ms, rate: 1000}.carry(&p, 32<<10)

@@ -35,10 +35,11 @@ type turn struct {
 }
 
 type reader struct {
-	at     time.Duration // when it last asked
-	beside int           // its rate when it was last served beside others
-	most   int           // what it really took, if it has claimed far more
-	served int           // bytes, since the need for turns was last judged
+	at       time.Duration // when it last asked
+	draining time.Duration // how long its window then needed to arrive
+	beside   int           // its rate when it was last served beside others
+	most     int           // what it really took, if it has claimed far more
+	served   int           // bytes, since the need for turns was last judged
 }
 
 // Admit reports whether to serve a request now. The readers are a round trip away.
@@ -48,9 +49,11 @@ func (t *Turns) Admit(id format.DeviceID, request *format.Range, trip, now time.
 		return true
 	}
 	t.period = TurnFor + 2*trip
-	taken := t.first != nil && within(now, t.first.at, t.period)
+	taken := t.first != nil && within(now, t.first.at, t.period+t.first.draining)
 	r := t.reader(id, now)
 	rate := min(int(min(request.Rate, 2*fastRate)), r.most)
+	size := int(min(request.Length, exchange.MaxPiece))
+	r.draining = min(timeFor(piecesInFlight*size, max(rate, 1)), TurnFor)
 	if r != t.first || t.sharing {
 		r.beside = rate
 	}
@@ -58,7 +61,9 @@ func (t *Turns) Admit(id format.DeviceID, request *format.Range, trip, now time.
 	case !taken || r != t.first && rate > 2*t.alone:
 		t.turn = turn{first: r, alone: rate, company: now}
 		t.restart(now)
-	case r == t.first && !t.sharing:
+	case r == t.first && t.sharing:
+		t.alone = max(rate, t.alone) // It was measured while the others' pieces still drained.
+	case r == t.first:
 		t.alone = max(rate, t.alone-t.alone/64)
 	}
 	if !within(now, t.since, t.period) {
@@ -67,7 +72,7 @@ func (t *Turns) Admit(id format.DeviceID, request *format.Range, trip, now time.
 	if r != t.first && !t.sharing && t.alone <= fastRate {
 		return false
 	}
-	r.served = min(r.served+int(min(request.Length, exchange.MaxPiece)), 1<<25)
+	r.served = min(r.served+size, 1<<25)
 	return true
 }
 

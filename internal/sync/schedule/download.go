@@ -28,9 +28,10 @@ type downloading struct {
 	lanes    [lanes]lane
 	partials *chunks.Partials // nil until needed
 	// Whole chunks gather in memory, so that an attachment costs few writes. They and partials are stored at keepAt.
-	arrived []arrival
-	keepAt  time.Duration
-	trials  retry
+	arrived      []arrival
+	keepAt       time.Duration
+	trials       retry
+	stalledSince time.Duration // when the request left that was last given up
 	// beforeTrial is the source that gave way to a trial, and goes on if that fails.
 	beforeTrial [lanes]*source
 	pullAt      time.Duration // before which no peer is asked for pages, since the answers to a greeting may bring them
@@ -116,6 +117,17 @@ func (s *Scheduler) stallAt(l *lane) time.Duration {
 	return l.StallAt(&l.source.pace, patience)
 }
 
+// stalled reports whether a lane has waited in vain. A full link at either end excuses
+// that, unless the peer has answered something that was sent well after the request.
+func (s *Scheduler) stalled(l *lane) bool {
+	if l.source == nil || !s.passed(s.stallAt(l)) {
+		return false
+	}
+	p := l.source.peer
+	overtaken := l.pull != 0 && s.now-s.replica.Since(p.known.Heard) > l.pulledAt+tuning.liveFor
+	return overtaken || s.timedOutWith(p, s.stallAt(l))
+}
+
 // download keeps each lane busy while anything is missing.
 func (s *Scheduler) download() {
 	behind := s.anyPeer(s.mustFetchFrom)
@@ -125,7 +137,10 @@ func (s *Scheduler) download() {
 	}
 	for kind := range lanes {
 		l := &s.lanes[kind]
-		if l.source != nil && s.timedOutWith(l.source.peer, s.stallAt(l)) {
+		if l.source != nil && l.source.offer(kind) == nil {
+			l.Spans = nil // Its offer has been withdrawn, so no answer would be taken.
+		}
+		if s.stalled(l) {
 			l.source.pace.Stalled(s.transferPatience())
 			s.preferLiveLinks(kind)
 			if l.pull == 0 || !s.within(l.pulledAt, tuning.liveFor) {
@@ -211,6 +226,7 @@ func (s *Scheduler) pagesMove() bool {
 // giveUp ends a lane's requests for lack of progress, and notes them in case their answers still come.
 func (s *Scheduler) giveUp(kind int) {
 	l := &s.lanes[kind]
+	s.stalledSince = max(l.pulledAt, l.MovedAt)
 	if p := l.source.peer; l.pull != 0 && !s.within(p.pulls[kind].at, 2*tuning.maxPatience) {
 		p.pulls[kind] = latePull{l.pull, l.pulledAt}
 	} else if l.pull == 0 {
@@ -273,6 +289,11 @@ func (s *Scheduler) ask(kind int) bool {
 		return true
 	}
 	items := s.needed(src, kind)
+	urgentOnly := kind == chunkLane && s.urgentChunksCanCome(src)
+	if urgentOnly {
+		items = s.neededChunks(src.offer(kind), true)
+		l.pulled = false // Having nothing urgent is no failure.
+	}
 	if l.next != nil {
 		if items = s.halfPage(kind); items == nil {
 			return true
@@ -296,11 +317,26 @@ func (s *Scheduler) ask(kind int) bool {
 	if len(l.Spans) > 0 {
 		return true
 	}
-	if src.deposit || l.pulled || kind == chunkLane && len(s.arrived) > 0 || kind == pageLane && s.pullAt > s.now {
+	if src.deposit || l.pulled || urgentOnly && !s.mayGiveUrgent(src) || kind == chunkLane && len(s.arrived) > 0 || kind == pageLane && s.pullAt > s.now {
 		return false
 	}
 	s.pull(kind)
 	return true
+}
+
+// urgentChunksCanCome reports whether chunks that nobody waits for must make way for
+// others. Those that no source has, as with a lost attachment, hold up nothing.
+func (s *Scheduler) urgentChunksCanCome(current *source) bool {
+	return slices.ContainsFunc(s.replica.MissingChunks(), s.replica.Chunks().Deferred) &&
+		(s.mayGiveUrgent(current) || slices.ContainsFunc(s.candidates(chunkLane), s.mayGiveUrgent))
+}
+
+// mayGiveUrgent reports whether a source offers chunks that the owner waits for, or has yet to be asked for some.
+func (s *Scheduler) mayGiveUrgent(src *source) bool {
+	p := src.peer
+	unasked := func(h format.Hash) bool { return !s.replica.Chunks().Deferred(h) && !p.askedFor[h] }
+	return !s.probablyGone(src) && (len(s.neededChunks(src.offer(chunkLane), true)) > 0 ||
+		!src.deposit && s.replica.HasChunksFor(p.known) && slices.ContainsFunc(s.replica.MissingChunks(), unasked))
 }
 
 // drips reports whether a source is slower than any link, although this device's has room.
@@ -330,7 +366,14 @@ func (s *Scheduler) needed(src *source, kind int) []format.Item {
 	case kind == pageLane:
 		return s.x.NeededPages(offer)
 	}
-	return slices.DeleteFunc(s.x.NeededChunks(offer), func(item format.Item) bool {
+	return s.neededChunks(offer, false)
+}
+
+func (s *Scheduler) neededChunks(offer *exchange.Offer, urgent bool) []format.Item {
+	if offer == nil {
+		return nil
+	}
+	return slices.DeleteFunc(s.x.NeededChunks(offer, urgent), func(item format.Item) bool {
 		return slices.ContainsFunc(s.arrived, func(a arrival) bool { return a.item.ID == item.ID })
 	})
 }
@@ -347,7 +390,10 @@ func (s *Scheduler) pull(kind int) {
 	l, purpose := &s.lanes[kind], format.Pull
 	if kind == chunkLane {
 		purpose = format.PullChunks
-		l.source.askedFor, l.source.lacked = slices.Clone(s.replica.MissingChunks()), nil
+		l.source.peer.askedFor, l.source.lacked = map[format.Hash]bool{}, nil
+		for _, h := range s.replica.MissingChunks() {
+			l.source.peer.askedFor[h] = true
+		}
 	}
 	p := l.source.peer
 	letter := s.replica.Enclose(s.x.Letter(purpose), s.urgentActs(inReply, p), nil)
@@ -460,6 +506,7 @@ func (s *Scheduler) takePiece(src *source, piece *format.Piece) (used bool) {
 func (s *Scheduler) takeInOrder(kind int) {
 	for l := &s.lanes[kind]; len(l.Spans) > 0 && l.Spans[0].Data != nil; {
 		src, oldest := l.source, l.Spans[0]
+		src.pace.SetCrowded(s.narrow() && s.full() || !src.deposit && src.peer.fullUntil > s.now)
 		l.Answered(&src.pace, s.ArrivedAt())
 		l.gave = true
 		if !src.deposit {

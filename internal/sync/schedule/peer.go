@@ -65,7 +65,7 @@ type peer struct {
 	pulls      [lanes]latePull
 	offers     [lanes]*exchange.Offer // from the peer itself
 	trip       gauge.Trip             // of a pull
-	refusedAt  time.Duration          // when it was last refused a range
+	askedFor   map[format.Hash]bool   // the chunks that were missing at the last pull from it
 	idleAt     time.Duration          // when its word of that last came so promptly that its link must be idle
 	racedAt    time.Duration          // when it was last greeted by every path
 	fullUntil  time.Duration          // it has said that its link is full

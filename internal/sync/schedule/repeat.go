@@ -97,8 +97,6 @@ func (s *Scheduler) repeatsRange(p *peer, r *format.Range) bool {
 		return true
 	}
 	p.ranges = append(p.ranges[max(len(p.ranges)-gauge.MaxRanges, 0):], gauge.Span{ID: r.ID, Offset: offset, End: offset + int(r.Length), At: s.now})
-	if r.Rate != 0 {
-		s.own.Confirmed(s.now-gauge.LateAfter/2, s.now) // A reader that has measured the link asks only for what keeps the queue short.
-	}
+	s.own.ReaderGets(r.Rate, s.now)
 	return false
 }

@@ -85,7 +85,7 @@ func (s *Scheduler) serveRange(r request) {
 	switch {
 	case r.Range.Idle || !queued && !s.crowded(p) && (!s.x.Authored(p.known, r.Range.ID) || s.turns.Admit(p.known.ID, r.Range, s.own.PeerDistance(), s.now)):
 		piece, s.servedAt, s.lastServed = s.x.Piece(p.known, r.Range), s.now, p
-	case s.throttle(&p.refusedAt, tuning.gather):
+	case s.throttle(&p.source(r.link, false).refusedAt, tuning.gather):
 		p.calls.at = s.now + tuning.presentGap // It will ask again.
 	default:
 		return // One refusal does for a window of requests.

@@ -14,21 +14,21 @@ import (
 // source is a way to get what one peer holds: from the peer itself, or from its deposit.
 type source struct {
 	contact
-	peer     *peer
-	deposit  bool
-	heard    bool          // the peer itself has been heard here
-	counter  uint64        // of its latest statement at that time
-	outlived bool          // its next process has since been heard elsewhere, and may not be back here
-	gaveUpOn time.Duration // when the range was asked for that it was last given up on
-	pace     gauge.Pace
-	fails    [lanes]int
-	retry    [lanes]retry
+	peer      *peer
+	deposit   bool
+	heard     bool          // the peer itself has been heard here
+	counter   uint64        // of its latest statement at that time
+	outlived  bool          // its next process has since been heard elsewhere, and may not be back here
+	refusedAt time.Duration // when the peer was last refused a range that it asked for here
+	gaveUpOn  time.Duration // when the range was asked for that it was last given up on
+	pace      gauge.Pace
+	fails     [lanes]int
+	retry     [lanes]retry
 	// carriedAt is when this way last brought the peer's latest statement, and written is the peer's last revision in that.
 	carriedAt time.Duration
 	written   uint64
-	// askedFor is the chunks that were missing at its last pull, and lacked the same once it has answered with none.
-	askedFor []format.Hash
-	lacked   map[format.Hash]bool
+	// lacked is the chunks that were missing at its last pull, once it has answered with none.
+	lacked map[format.Hash]bool
 }
 
 func (p *peer) source(l *link, deposit bool) *source {
@@ -44,7 +44,7 @@ func (p *peer) source(l *link, deposit bool) *source {
 
 // metQueue reports whether a transfer from the peer itself has lately had to wait, or failed.
 func (p *peer) metQueue() bool {
-	return slices.ContainsFunc(p.sources, func(src *source) bool { return !src.deposit && (src.pace.Queued() || src.fails != [lanes]int{}) })
+	return p.hasFailed() || slices.ContainsFunc(p.sources, func(src *source) bool { return !src.deposit && src.pace.Queued() })
 }
 
 // rate returns how many bytes a second have lately come from the peer itself, or 0.
@@ -118,7 +118,8 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 	gone := func(src *source) int { return s.doubt(src) / 2 }
 	slices.SortStableFunc(sources, func(a, b *source) int {
 		return cmp.Or(
-			gone(a)-gone(b), unlikely[a.peer]-unlikely[b.peer], s.doubt(a)-s.doubt(b), s.mayHaveLeft(a)-s.mayHaveLeft(b),
+			gone(a)-gone(b), unlikely[a.peer]-unlikely[b.peer], s.mayBeSilent(a.peer)-s.mayBeSilent(b.peer),
+			s.doubt(a)-s.doubt(b), s.mayHaveLeft(a)-s.mayHaveLeft(b),
 			cmp.Compare(a.link.failedAt[kind], b.link.failedAt[kind]),
 			a.fails[kind]-b.fails[kind], a.cost()-b.cost(),
 		)
@@ -129,16 +130,29 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 // probablyGone reports whether a source is a peer that is not expected to answer.
 func (s *Scheduler) probablyGone(src *source) bool {
 	p := src.peer
-	failed := slices.ContainsFunc(p.sources, func(o *source) bool { return !o.deposit && o.fails != [lanes]int{} })
 	switch {
 	case src.deposit:
 		return false
 	case p.presence == away:
 		return true
-	case failed && p.fullUntil <= s.now:
+	case p.hasFailed() && p.fullUntil <= s.now:
 		return !s.within(p.spokeAt, tuning.maxStall)
 	}
 	return p.presence == unsure && !s.within(p.spokeAt, tuning.partnerFor)
+}
+
+// mayBeSilent is 0 for a peer that went on speaking while another's answer failed to come, and
+// otherwise 1. Peers often lose their network together, and each would cost a timeout.
+func (s *Scheduler) mayBeSilent(p *peer) int {
+	if s.within(s.stalledSince, tuning.partnerFor) && p.spokeAt > s.stalledSince+s.own.PeerDistance() && !p.hasFailed() {
+		return 0
+	}
+	return 1
+}
+
+// hasFailed reports whether any request to the peer itself has failed, with no success by that path since.
+func (p *peer) hasFailed() bool {
+	return slices.ContainsFunc(p.sources, func(src *source) bool { return !src.deposit && src.fails != [lanes]int{} })
 }
 
 // doubt ranks sources by how likely they are to cost a timeout.
@@ -238,11 +252,8 @@ func (s *Scheduler) failPeer(kind int) {
 	failedAt := src.link.failedAt[kind]
 	s.failLane(kind)
 	src.link.failedAt[kind] = failedAt
-	if kind == chunkLane && src.askedFor != nil {
-		src.lacked = map[format.Hash]bool{}
-		for _, h := range src.askedFor {
-			src.lacked[h] = true
-		}
+	if kind == chunkLane {
+		src.lacked = src.peer.askedFor
 	}
 }
 
@@ -250,7 +261,7 @@ func (s *Scheduler) failPeer(kind int) {
 // asks while pages still come, and the early ones may name only chunks that have been erased since.
 func (s *Scheduler) excuse(src *source) {
 	if src.lacked != nil && slices.ContainsFunc(s.replica.MissingChunks(), func(h format.Hash) bool { return !src.lacked[h] }) {
-		src.fails[chunkLane], src.retry[chunkLane], src.askedFor, src.lacked = 0, retry{}, nil, nil
+		src.fails[chunkLane], src.retry[chunkLane], src.lacked = 0, retry{}, nil
 	}
 }
 
@@ -312,6 +323,9 @@ func (s *Scheduler) considerOthers(kind int) {
 	current := l.source
 	if current.pace.Rising(s.now) {
 		return // Another connection would have to start as slowly as this one did.
+	}
+	if !current.deposit && current.peer.fullUntil > s.now && current.pace.Rate() >= tuning.dripRate {
+		return // The peer's own link is the limit.
 	}
 	left := 0
 	for _, item := range s.needed(current, kind) {

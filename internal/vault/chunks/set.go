@@ -18,6 +18,7 @@ type Set struct {
 	sizes      map[format.Hash]int  // zero for one that is missing
 	staged     map[format.Hash]bool // stored for an edit that is not saved yet
 	missing    []format.Hash        // in the order to ask for them
+	deferred   map[format.Hash]bool // those of them that nobody waits for
 	incomplete []*history.Node      // edits with a chunk missing
 	rotted     map[format.Hash]rot
 	rotNews    bool // peers have yet to be asked for them
@@ -28,6 +29,7 @@ type Set struct {
 type View interface {
 	WantsOf(letter *format.Letter) []format.Hash
 	RotateWants()
+	Deferred(h format.Hash) bool
 	HasRot() bool
 	RotIn(chunks ...format.Hash) error
 	TakeRotNews() bool
@@ -36,7 +38,7 @@ type View interface {
 
 // NewSet returns an empty set. Load fills it from a store.
 func NewSet(tx *txn.Tx) *Set {
-	return &Set{tx: tx, sizes: map[format.Hash]int{}, staged: map[format.Hash]bool{}}
+	return &Set{tx: tx, sizes: map[format.Hash]int{}, staged: map[format.Hash]bool{}, deferred: map[format.Hash]bool{}}
 }
 
 // Load notes an entry of the Chunks table.
@@ -85,13 +87,33 @@ func (s *Set) Incomplete() []*history.Node { return s.incomplete }
 
 // Await makes missing those of some chunks that are not known yet.
 func (s *Set) Await(chunks []format.Hash) {
+	var fresh []format.Hash
 	for _, h := range chunks {
 		if _, listed := s.sizes[h]; !listed {
 			s.sizes[h] = 0
+			fresh = append(fresh, h)
+		}
+		delete(s.deferred, h)
+	}
+	at := len(s.missing)
+	for len(fresh) > 0 && at > 0 && s.deferred[s.missing[at-1]] {
+		at--
+	}
+	s.missing = slices.Insert(s.missing, at, fresh...)
+}
+
+// Defer is Await for chunks that nobody waits for. They are asked for after all others, even later ones.
+func (s *Set) Defer(chunks []format.Hash) {
+	for _, h := range chunks {
+		if !s.Knows(h) {
+			s.sizes[h], s.deferred[h] = 0, true
 			s.missing = append(s.missing, h)
 		}
 	}
 }
+
+// Deferred reports whether a chunk is missing, and nobody waits for it.
+func (s *Set) Deferred(h format.Hash) bool { return s.deferred[h] }
 
 // Expect notes the attachments that a new revision needs.
 func (s *Set) Expect(n *history.Node) {
@@ -112,6 +134,7 @@ func (s *Set) ForgetMissing() {
 		delete(s.sizes, h)
 	}
 	s.missing, s.incomplete = nil, nil
+	clear(s.deferred)
 }
 
 // Gap returns the lowest sequence number of an author's with a chunk missing, or 0.
@@ -151,6 +174,7 @@ func (s *Set) Delete(h format.Hash) {
 }
 
 func (s *Set) stopAwaiting(h format.Hash) {
+	delete(s.deferred, h)
 	s.missing = slices.DeleteFunc(s.missing, func(o format.Hash) bool { return o == h })
 }
 

@@ -21,8 +21,8 @@ func (r *Replica) Chunks() chunks.View { return r.chunks }
 // LoadPartials reads the items that were part-way when the device stopped. Call it once.
 func (r *Replica) LoadPartials() *chunks.Partials { return chunks.LoadPartials(r.tx) }
 
-// takeStock works out afresh which chunks are missing: snapshots first, since
-// records wait for them.
+// takeStock works out afresh which chunks are missing: first the snapshots that records wait for,
+// and last those of history that this device holds anyway.
 func (r *Replica) takeStock() {
 	r.chunks.ForgetMissing()
 	r.chunks.Await(slices.DeleteFunc(r.chunks.Rotted(), func(h format.Hash) bool { return !r.chunks.Has(h) }))
@@ -32,12 +32,17 @@ func (r *Replica) takeStock() {
 			r.chunks.Await(k.EssentialChunks())
 		}
 	}
+	var spare []format.Hash
 	// The newest makes the others needless, and peers may have shed those.
 	for _, k := range slices.Backward(r.checkpoints.All()) {
 		switch {
 		case k.Spine == nil || k.Shed || k.Verdict == checkpoint.Refuted || r.chunks.HasAll(k.SnapshotChunks()):
 		case r.checkpointApplies(k, applies) && (!r.checkpoints.SupersededBy(r.checkpoints.Active(), k) || r.checkpoints.WouldMakeUp(k)):
-			r.chunks.Await(k.SnapshotChunks())
+			if r.checkpoints.Holes().Digest == nil {
+				spare = append(spare, k.SnapshotChunks()...)
+			} else {
+				r.chunks.Await(k.SnapshotChunks())
+			}
 		}
 	}
 	r.chunks.Await(r.checkpoints.Holes().Wanted)
@@ -54,6 +59,7 @@ func (r *Replica) takeStock() {
 	r.revived = r.checkpoints.RevivedAttachments()
 	r.chunks.Await(r.revived)
 	r.chunks.Await(r.chunks.Rotted())
+	r.chunks.Defer(spare)
 }
 
 func (r *Replica) lacksBaseChunks() bool {
