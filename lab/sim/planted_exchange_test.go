@@ -6,6 +6,8 @@ var rules = []struct{ scenario, file, old, new string }{
 	{"upload-in-short-wakes", "sync/exchange/deposit.go", "b.held[p.Part] = int(p.Size)\n", "b.held[p.Part] = 0\n"},
 	{"restored-after-two-kills", "sync/schedule/deposit.go", "		s.traceUpTo = own[len(own)-1].Pos\n", ""},
 	{"calls-for-an-absent-peer-slow-down", "sync/schedule/tuning.go", "awayGap: 26 * time.Second", "awayGap: 20 * time.Second"},
+	{"slow-mailbox-disk", "sync/gauge/pace.go", "writes: true", "writes: false"},
+	{"slow-readers-fetch-side-by-side", "sync/gauge/turns.go", "const tries = 2", "const tries = 0"},
 	{"transfer-changes-path", "sync/schedule/download.go", "		s.partial().Save()\n", ""},
 	{"password-passes-attachment", "sync/gauge/pace.go", "return cmp.Or(p.window, firstWindow)", "return maxWindow"},
 	{"attachment-goes-up-once-on-a-wide-link", "sync/gauge/turns.go", "t.alone <= fastRate", "false"},
