@@ -3,6 +3,8 @@ package sim
 import (
 	"iter"
 	"time"
+
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // After "setup aside" each device treats its vault as a large one, and does its long work in turns between its steps.
@@ -59,4 +61,14 @@ func (w *world) endAside() {
 	for _, stop := range w.unfinished {
 		stop()
 	}
+}
+
+// savedAhead returns what a device's attic has already. Only work that was set aside may fill that ahead of an erasure.
+func (w *world) savedAhead(d *device) (saved []kv.Write) {
+	for _, file := range d.disk.attic {
+		if w.aside {
+			saved = append(saved, w.openAttic(d, file.data)...)
+		}
+	}
+	return saved
 }

@@ -76,6 +76,7 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 		})
 		w.stats["attic files expired"]++
 	}
+	ahead := sync.OnceValue(func() []kv.Write { return w.savedAhead(d) })
 	shed := sync.OnceValue(func() set { return w.shedBy(d, slices.Concat(out.Writes, saved)) })
 	for _, write := range out.Writes {
 		value := d.disk.Tables[write.Table][string(write.Key)]
@@ -92,7 +93,7 @@ func (w *world) checkAttic(d *device, out *core.Output) {
 		same := func(s kv.Write) bool {
 			return s.Table == write.Table && bytes.Equal(s.Key, write.Key) && (s.Table == kv.Checkpoints || bytes.Equal(s.Value, value))
 		}
-		if !slices.ContainsFunc(saved, same) {
+		if !slices.ContainsFunc(saved, same) && !slices.ContainsFunc(ahead(), same) {
 			fail("attic", "%s erased %x of table %d, and it is not in the attic", d.name, write.Key, write.Table)
 		}
 		w.stats["erased entries found in the attic"]++
