@@ -87,7 +87,24 @@ func (v *Vault) withFiles(seal func(*chunkBatch) error, draft func(*records.Stat
 
 // Attach adds a file of up to 100 MiB to a record, in place of any with that name.
 func (v *Vault) Attach(path, name string, r io.Reader) (Edit, error) {
-	if err := v.read(func(s *records.State) error { return s.CanAttach(path, name) }); err != nil {
+	return v.attach(func(*records.State) (string, error) { return path, nil }, name, r)
+}
+
+// AttachVersion is Attach for an app that asks first. See MoveVersion.
+func (v *Vault) AttachVersion(version, name string, r io.Reader) (Edit, error) {
+	return v.attach(func(s *records.State) (string, error) { return s.PathOf(version) }, name, r)
+}
+
+// attach looks for the record again once the file has been read, since edits arrive meanwhile.
+func (v *Vault) attach(find func(*records.State) (path string, err error), name string, r io.Reader) (Edit, error) {
+	err := v.read(func(s *records.State) error {
+		path, err := find(s)
+		if err != nil {
+			return err
+		}
+		return s.CanAttach(path, name)
+	})
+	if err != nil {
 		return "", publicError(err)
 	}
 	var f records.File
@@ -95,6 +112,10 @@ func (v *Vault) Attach(path, name string, r io.Reader) (Edit, error) {
 		f, err = b.seal(r)
 		return err
 	}, func(s *records.State, now int64) (records.Draft, error) {
+		path, err := find(s)
+		if err != nil {
+			return records.Draft{}, err
+		}
 		return s.Attach(now, rand.Reader, path, name, f)
 	})
 }
@@ -102,6 +123,17 @@ func (v *Vault) Attach(path, name string, r io.Reader) (Edit, error) {
 // Detach removes an attachment.
 func (v *Vault) Detach(path, name string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		return s.Detach(now, rand.Reader, path, name)
+	})
+}
+
+// DetachVersion is Detach for an app that asks first. See MoveVersion.
+func (v *Vault) DetachVersion(version, name string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		path, err := s.PathOf(version)
+		if err != nil {
+			return records.Draft{}, err
+		}
 		return s.Detach(now, rand.Reader, path, name)
 	})
 }

@@ -40,6 +40,18 @@ func (v *Vault) Move(from, to string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return s.Move(now, rand.Reader, from, to) })
 }
 
+// MoveVersion is Move for an app that asks first. It takes the Version of the record that the owner was shown,
+// and fails with ErrChanged if that has changed since. Its path would not do: another record may have that by now.
+func (v *Vault) MoveVersion(version, to string) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		from, err := s.PathOf(version)
+		if err != nil {
+			return records.Draft{}, err
+		}
+		return s.Move(now, rand.Reader, from, to)
+	})
+}
+
 // MoveFolder moves, in one edit, every record under a folder to the same place under another, or to
 // the top if that is "". The trash stays. If any new path is taken, it fails with ErrExists.
 func (v *Vault) MoveFolder(from, to string) (Edit, error) {

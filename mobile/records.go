@@ -51,6 +51,11 @@ func (v *Vault) Put(changes string) (string, error) { return v.save("put", chang
 // Move gives a record another path.
 func (v *Vault) Move(from, to string) (string, error) { return edit(v.vault.Move(from, to)) }
 
+// MoveVersion is Move for the record with this version. It saves nothing if that has changed since.
+func (v *Vault) MoveVersion(version, to string) (string, error) {
+	return edit(v.vault.MoveVersion(version, to))
+}
+
 // MoveFolder moves every record under a folder.
 func (v *Vault) MoveFolder(from, to string) (string, error) {
 	return edit(v.vault.MoveFolder(from, to))
@@ -130,6 +135,16 @@ func (v *Vault) ReadAttachment(path, name string, to Sink) error {
 
 // Detach removes an attachment.
 func (v *Vault) Detach(path, name string) (string, error) { return edit(v.vault.Detach(path, name)) }
+
+// AttachVersion is Attach for the record with this version. It saves nothing if that has changed since.
+func (v *Vault) AttachVersion(version, name string, from Source) (string, error) {
+	return edit(v.vault.AttachVersion(version, name, reader{from}))
+}
+
+// DetachVersion is Detach in the same way.
+func (v *Vault) DetachVersion(version, name string) (string, error) {
+	return edit(v.vault.DetachVersion(version, name))
+}
 
 // ImportEntries is the library's Import, a name that Java reserves. It takes a JSON array of
 // entries, and returns the counts as JSON.

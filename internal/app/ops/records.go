@@ -18,6 +18,8 @@ type (
 	}
 	// FileName names an attachment.
 	FileName struct{ Path, Name string }
+	// Versioned is a record as it was shown, and a Name: its new path, or an attachment's.
+	Versioned struct{ Version, Name string }
 	// Importing is a batch of records to add, or only to count.
 	Importing struct {
 		Entries []keystead.Entry
@@ -68,6 +70,15 @@ var (
 	})
 	ReadAttachment = Define("read-attachment", NeedsKeys, func(_ context.Context, s Session, in FileName) (None, error) {
 		return None{}, s.Vault.ReadAttachment(in.Path, in.Name, s.Stream)
+	})
+)
+
+// Operations that refuse a record which has changed since it was shown.
+var (
+	MoveVersion   = method("move-version", NeedsKeys, func(v *vault, in Versioned) (keystead.Edit, error) { return v.MoveVersion(in.Version, in.Name) })
+	DetachVersion = method("detach-version", NeedsKeys, func(v *vault, in Versioned) (keystead.Edit, error) { return v.DetachVersion(in.Version, in.Name) })
+	AttachVersion = Define("attach-version", NeedsKeys, func(_ context.Context, s Session, in Versioned) (keystead.Edit, error) {
+		return s.Vault.AttachVersion(in.Version, in.Name, s.Stream)
 	})
 )
 

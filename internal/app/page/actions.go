@@ -23,7 +23,7 @@ func (a actions) has(name string) bool {
 // plain actions need only the tab's token. Those that the page repeats by itself do not put off auto-lock.
 var plain = actions{
 	ops.Allowed{
-		ops.Move.Row, ops.Archive.Row, ops.Delete.Row, ops.Undelete.Row, ops.EmptyTrash.Row, ops.Detach.Row, ops.Generate.Row, ops.Code.Row,
+		ops.MoveVersion.Row, ops.Archive.Row, ops.Delete.Row, ops.Undelete.Row, ops.EmptyTrash.Row, ops.DetachVersion.Row, ops.Generate.Row, ops.Code.Row,
 		ops.Resolve.Row, ops.Accept.Row, ops.Discard.Row,
 		ops.Sync.Row, ops.Doctor.Row, ops.Acknowledge.Row, ops.PlanRemoval.Row, ops.PlanRenewal.Row, daemon.Lock.Row,
 	},

@@ -82,7 +82,7 @@ func TestASecretIsSentOnlyWhenItIsRevealed(t *testing.T) {
 	}
 	r.fails("invalid", "copy", secret{"bank", record.ID, "raw", ""})
 
-	r.do("move", ops.Renaming{From: "bank", To: "old"}, nil)
+	r.do("move-version", ops.Versioned{Version: r.record("bank").Version, Name: "old"}, nil)
 	r.do("save", keystead.Change{Path: "bank", Set: set{"password": "another account's"}}, nil)
 	r.fails("not-found", "copy", secret{"bank", record.ID, "password", ""})
 }
@@ -194,7 +194,7 @@ func TestAFileIsAttachedWholeOrNotAtAll(t *testing.T) {
 	r := newRig(t, bank)
 	for _, contents := range []string{"", strings.Repeat("<p>\n\xff", maxInput/4)} {
 		name := ops.FileName{Path: "bank", Name: "page.html"}
-		if l := r.next(r.post("attach", name, "", contents)); l.Result == nil {
+		if l := r.next(r.post("attach", ops.Versioned{Version: r.record("bank").Version, Name: name.Name}, "", contents)); l.Result == nil {
 			t.Fatalf("%+v", l)
 		}
 		answer := r.post("attachment", name, "", "")
@@ -204,7 +204,7 @@ func TestAFileIsAttachedWholeOrNotAtAll(t *testing.T) {
 	}
 	r.fails("not-found", "attachment", ops.FileName{Path: "bank", Name: "half"})
 	c := call{Server: r.Server, ctx: r.ctx, client: r.guest()}
-	cut := io.MultiReader(strings.NewReader(`{"input":{"path":"bank","name":"half"}}`+"\nthe first half"), iotest.ErrReader(io.ErrUnexpectedEOF))
+	cut := io.MultiReader(strings.NewReader(`{"input":{"version":"`+r.record("bank").Version+`","name":"half"}}`+"\nthe first half"), iotest.ErrReader(io.ErrUnexpectedEOF))
 	if _, err := c.run("attach", cut); !errors.Is(err, io.ErrUnexpectedEOF) || len(r.record("bank").Attachments) != 1 {
 		t.Errorf("half a file gave %v, and left %v", err, r.record("bank").Attachments)
 	}

@@ -55,8 +55,8 @@ func (c *call) backup(none ops.None) (ops.None, error) {
 	})
 }
 
-func (c *call) attach(in ops.FileName) (keystead.Edit, error) {
-	return ops.Attach.Stream(c.ctx, c.client, in, ops.Streams{In: c.file})
+func (c *call) attach(in ops.Versioned) (keystead.Edit, error) {
+	return ops.AttachVersion.Stream(c.ctx, c.client, in, ops.Streams{In: c.file})
 }
 
 func (c *call) attachment(in ops.FileName) (ops.None, error) {

@@ -317,10 +317,12 @@ func (s *story) confirmOnTheDesktop() {
 	s.Show(s.desktopTab)
 	s.click("Review")
 	s.sees("Was this your doing?")
+	s.holds(`![...document.querySelectorAll(".finding")].some(e => e.innerText.includes('removed "phone"'))`)
 	s.look("confirm")
 	s.click("Yes, it was")
 	s.givePassphrase()
 	s.seesNo("Was this your doing?")
+	s.seesNo(`removed "phone"`)
 }
 
 func (s *story) overruleAndRejoin() {

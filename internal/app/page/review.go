@@ -37,8 +37,9 @@ type heldOf struct {
 type heldValue struct {
 	value
 	// Now is what the record with this ID has in that field, or nil.
-	Record string `json:"record"`
-	Now    *text  `json:"now"`
+	Record  string `json:"record"`
+	Now     *text  `json:"now"`
+	Trashed bool   `json:"trashed"`
 }
 
 func (c *call) review(none ops.None) (out review, err error) {
@@ -77,7 +78,7 @@ func (c *call) addHeld(to *heldOf, v value) error {
 	if err != nil && !errors.Is(err, keystead.ErrNotFound) {
 		return err
 	}
-	shown := heldValue{value: v, Record: r.ID}
+	shown := heldValue{value: v, Record: r.ID, Trashed: r.Trashed}
 	if now, ok := r.Fields[v.Field]; ok {
 		shown.Now = new(hide(v.Field, now))
 	}

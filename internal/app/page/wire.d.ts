@@ -31,7 +31,7 @@ interface VaultRecord extends Marked {
 }
 
 type Conflict = { path: string; field: string; version: string; values: Value[] };
-type HeldValue = Value & { record: string; now: Shown | null };
+type HeldValue = Value & { record: string; now: Shown | null; trashed: boolean };
 type HeldOf = { device: Named; shown: HeldValue[]; edits: List<string>; purges: List<string> };
 
 interface Device extends Named {
@@ -63,7 +63,7 @@ interface Finding {
   has_proof: boolean;
   acknowledged: boolean;
 }
-type Unconfirmed = { id: string; signer: Named; signer_out: boolean; what: string };
+type Unconfirmed = { id: string; signer: Named; signer_out: boolean; removes: Named[]; what: string };
 type Approval = { ID: string; Kind: string; Name: string; Since: string };
 interface Overview {
   device: string;
@@ -80,6 +80,7 @@ interface Overview {
   missing_chunks: number;
   no_room: boolean;
   unreadable: number;
+  await_history?: number;
   newer_format: number;
   unconfirmed: List<Unconfirmed>;
   erasing: { what: string; overdue: boolean } | null;
@@ -97,6 +98,7 @@ type Roll = { members: List<Named>; removed: List<Named>; out: List<Named> };
 type Newcomer = { name: string; check: string; returning?: boolean; removed?: string[]; was?: Named[]; incomplete?: boolean };
 type NewDevice = { name: string; passphrase: string };
 type FileName = { path: string; name: string };
+type Versioned = { version: string; name: string };
 type Imported = { format: string; added: number; renamed: number; duplicates: number; warnings: List<string> };
 type RenewalPlan = { paired: List<Device>; edits: List<{ path: string; action: string; device: string }>; shortfall: string };
 
@@ -118,14 +120,14 @@ interface Actions {
   code: [{ path: string }, { code: string; seconds_left: number; doubtful: boolean }];
   generate: [{ words?: number }, string];
   save: [{ path: string; set: Record<string, string>; unset: string[]; base: string }, string];
-  move: [{ from: string; to: string }, string];
+  "move-version": [Versioned, string];
   archive: [{ path: string; archived: boolean }, string];
   delete: [string, string];
   undelete: [string, string];
   "empty-trash": [string[], string];
-  attach: [FileName, string];
+  attach: [Versioned, string];
   attachment: [FileName, Nothing];
-  detach: [FileName, string];
+  "detach-version": [Versioned, string];
 
   review: [Nothing, { conflicts: List<Conflict>; more_conflicts: number; held: List<HeldOf> }];
   resolve: [{ id: string; base: string }[], string];

@@ -53,4 +53,13 @@ func (s *State) unchanged(version string) (*record, error) {
 	}
 }
 
+// PathOf returns the path of the record that has this version. It fails with ErrChanged if none has it any more.
+func (s *State) PathOf(version string) (string, error) {
+	r, err := s.unchanged(version)
+	if err != nil {
+		return "", err
+	}
+	return s.name(r), nil
+}
+
 func changed(path string) error { return fmt.Errorf("record %q %w", path, ErrChanged) }

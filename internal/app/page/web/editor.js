@@ -6,6 +6,15 @@ import { ask, button, field, input, toast } from "./controls.js";
 import { h, row } from "./dom.js";
 import { inOrder, label, usualFields } from "./words.js";
 
+/** A single line loses the line ends that a paste or the Enter key has put around it, which nobody sees. @param {string} text */
+const bare = (text) => text.replace(/^\n*(?:([^\n]+)\n*)?$/, "$1");
+
+/** A text area turns each line end into LF. This gives them back if all were alike. @param {string} original @param {string} text */
+function withLineEndsOf(original, text) {
+  const [end, another] = new Set(original.match(/\r\n?|\n/g));
+  return end && !another ? text.replaceAll("\n", end) : text;
+}
+
 /**
  * One field. It is a text area, since an input would drop a key's line ends, and browsers offer to save a password input.
  * @param {VaultRecord | null} record @param {string} name
@@ -16,16 +25,17 @@ function fieldEditor(record, name) {
   const area = h("textarea", { rows: name === "notes" ? 3 : 1, autocomplete: "off", autocapitalize: "off", spellcheck: false });
   let unread = !!stored?.hidden;
   let removed = false;
-  area.value = unread ? "" : (stored?.text ?? "");
+  let original = unread ? "" : (stored?.text ?? "");
+  area.value = original;
   let before = area.value; // as read back, since a text area changes line ends
 
   function update() {
-    area.placeholder = removed ? "will be removed" : unread ? "unchanged" : "";
+    area.placeholder = removed ? "will be removed" : unread ? "hidden; typing replaces it" : "";
     area.rows = Math.min(12, Math.max(area.rows, area.value.split("\n").length));
   }
   area.oninput = update;
   area.onkeydown = (event) => {
-    if (!oneLine || event.key !== "Enter" || event.shiftKey || event.isComposing || area.rows > 1) return;
+    if (!oneLine || event.key !== "Enter" || event.shiftKey || event.isComposing || bare(area.value).includes("\n")) return;
     event.preventDefault();
     area.form?.requestSubmit();
   };
@@ -42,7 +52,7 @@ function fieldEditor(record, name) {
       const text = await call("reveal", { path: record.path, record: record.id, field: name });
       if (area.value !== "") return;
       area.value = text;
-      [before, unread] = [area.value, false];
+      [original, before, unread] = [text, area.value, false];
       update();
     }
     cover(!area.matches(".covered"));
@@ -63,10 +73,12 @@ function fieldEditor(record, name) {
     name,
     area,
     node: h("div", "edited", field(label(name), area), row(controls)),
-    /** The new value: "" to remove the field, or null if it is unchanged. One pasted line loses its line end. */
+    /** The new value: "" to remove the field, or null if it is unchanged. */
     change() {
       if (area.value === before && !(removed && before === "")) return null;
-      return oneLine ? area.value.replace(/^(.*)\n$/, "$1") : area.value;
+      const text = bare(area.value);
+      if (unread && !removed && text === "") return null; // A stray Enter must not remove what was never shown.
+      return withLineEndsOf(original, text);
     },
   };
 }

@@ -80,14 +80,20 @@ export function findingCard(f, devices, go) {
   );
 }
 
-/** @param {Unconfirmed} u */
-export function unconfirmedCard(u) {
+/** @param {Unconfirmed} u @param {string[]} notices the findings for which it stands */
+export function unconfirmedCard(u, notices) {
+  /** @param {{passphrase: string}} given */
+  async function run(given) {
+    await call("confirm-removal", u.id, given);
+    for (const id of notices) await call("acknowledge", id);
+    toast("Confirmed on this device.");
+  }
   const confirm = () =>
     ask("Confirm this?", {
       body: [p(u.what), p("This device may then erase old and purged values.")],
       guarded: true,
       submit: "Confirm",
-      run: (given) => call("confirm-removal", u.id, given).then(() => toast("Confirmed on this device.")),
+      run,
     });
   return h(
     "section",

@@ -8,6 +8,7 @@ import { codeBox, listedValue, valueBox } from "./secret.js";
 import { inOrder, label, size, split } from "./words.js";
 
 const maxAttachment = 100 << 20;
+const moved = "That record has been moved or erased.";
 
 /** @param {Marked} r */
 export const marks = (r) => [
@@ -45,21 +46,25 @@ const nothingOpen = (why) =>
 
 /** @param {() => void} review @param {() => void} opened */
 export function recordPane(review, opened) {
-  let asked = { path: "", history: false };
+  let asked = { path: "", history: false, id: "" };
   const node = h("section", { className: "record", ariaLabel: "The open record" });
 
   const refresh = coalesced(async () => {
     const mine = asked;
     /** @param {unknown} error */
-    const gone = (error) => (hasCode(error, "not-found") ? "That record has been moved or erased." : Promise.reject(error));
-    const found = mine.path ? await call("record", mine).catch(gone) : "Choose a record.";
+    const gone = (error) => (hasCode(error, "not-found") ? moved : Promise.reject(error));
+    let found = mine.path ? await call("record", { path: mine.path, history: mine.history }).catch(gone) : "Choose a record.";
+    if (typeof found !== "string") {
+      mine.id ||= found.id;
+      if (found.id !== mine.id) found = moved; // Another record has taken its name, and must not pass for it.
+    }
     if (mine === asked) keep(node, [found], (r) => (typeof r === "string" ? nothingOpen(r) : draw(r)));
   });
 
   /** @param {string} path */
-  async function open(path, history = false) {
+  async function open(path, history = false, id = "") {
     if (path !== asked.path) node.replaceChildren(); // or a quick key would copy from the last one
-    asked = { path, history };
+    asked = { path, history, id };
     opened();
     await refresh();
   }
@@ -127,7 +132,7 @@ const attachments = (r) =>
       ask("Remove this attachment?", {
         body: p(named(file.name), " stays in the record's history."),
         submit: "Remove",
-        run: () => call("detach", which),
+        run: () => call("detach-version", { version: r.version, name: file.name }),
       });
     const save = button("Save", () => download(file.name, "attachment", which), "quiet");
     return line(
@@ -146,13 +151,13 @@ function earlier(r, value) {
   return line([named(label(value.field)), "·", named(value.device), "·", since(value.time)], box);
 }
 
-/** @typedef {(path: string) => Promise<void>} Open */
+/** @typedef {(path: string, history?: boolean, id?: string) => Promise<void>} Open */
 
 /** @param {VaultRecord} r @param {Open} open */
 function actions(r, open) {
   function rename() {
     const to = input({ value: r.path, required: true });
-    const run = () => call("move", { from: r.path, to: to.value.trim() }).then(() => open(to.value.trim()));
+    const run = () => call("move-version", { version: r.version, name: to.value.trim() }).then(() => open(to.value.trim()));
     ask("Rename", { body: field("Name", to, "A slash makes a folder."), submit: "Rename", run });
   }
   function attach() {
@@ -160,7 +165,7 @@ function actions(r, open) {
     const run = () => {
       const file = chosen.files?.[0];
       if (!file || file.size > maxAttachment) throw new Error("choose a file of at most 100 MiB");
-      return call("attach", { path: r.path, name: file.name }, { file });
+      return call("attach", { version: r.version, name: file.name }, { file });
     };
     ask("Attach a file", { body: field("File", chosen, "It replaces any attachment of the same name."), submit: "Attach", run });
   }
@@ -170,7 +175,7 @@ function actions(r, open) {
     await open("");
   }
   return [
-    button("Edit", () => edit(r, open), "primary", "e"),
+    button("Edit", () => edit(r, (path) => open(path, false, r.id)), "primary", "e"),
     button("Attach", attach),
     button("Rename", rename),
     button(r.archived ? "Unarchive" : "Archive", () => call("archive", { path: r.path, archived: !r.archived })),
@@ -181,7 +186,10 @@ function actions(r, open) {
 /** @param {VaultRecord} r @param {Open} open */
 function trashActions(r, open) {
   const body = p(named(r.path), " and its history are erased on every device. For 30 days, only the paper key can bring them back.");
-  const erase = () =>
-    ask("Erase this record?", { body, submit: "Erase", danger: true, run: () => call("empty-trash", [r.version]).then(() => open("")) });
+  async function run() {
+    if (!(await call("empty-trash", [r.version]))) throw new Error("nothing was erased: the record has changed since it was shown");
+    await open("");
+  }
+  const erase = () => ask("Erase this record?", { body, submit: "Erase", danger: true, run });
   return [button("Put back", () => call("undelete", r.path).then(() => toast("It is back among your records.")), "primary"), button("Erase", erase)];
 }

@@ -5,7 +5,7 @@ import { ask, button, toast } from "./controls.js";
 import { badge, h, hint, keep, named, p, row, since } from "./dom.js";
 import { findingCard, requestCard, unconfirmedCard } from "./findings.js";
 import { absent, listedValue, valueBox } from "./secret.js";
-import { openFindings } from "./standing.js";
+import { noticesOf, openFindings } from "./standing.js";
 import { count, label } from "./words.js";
 
 /** @param {(to: "Devices" | "Tools") => void} go @returns {View} */
@@ -23,7 +23,11 @@ export function reviewView(go) {
         (f) => findingCard(f.finding, f.devices, go),
       );
       keep(parts.requests, o.requests, requestCard);
-      keep(parts.unconfirmed, o.unconfirmed, unconfirmedCard);
+      keep(
+        parts.unconfirmed,
+        (o.unconfirmed ?? []).map((u) => ({ u, notices: noticesOf(u, o).map((f) => f.id) })),
+        (it) => unconfirmedCard(it.u, it.notices),
+      );
       const { conflicts, more_conflicts, held } = await call("review", {});
       keep(parts.conflicts, conflicts, conflictCard);
       keep(parts.held, held, heldCard);
@@ -82,7 +86,7 @@ function heldValue(v) {
     h(
       "div",
       "sides",
-      !v.field.startsWith("@") && side("In your vault now", now),
+      !v.field.startsWith("@") && side(v.trashed ? "In the trash now" : "In your vault now", now),
       side(
         ["Held ·", since(v.time)],
         listedValue(v),

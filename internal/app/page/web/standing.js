@@ -33,8 +33,17 @@ export function summary(o) {
 /** A change that this device took part in is none. If a copy of it signed that, or it was removed, there is an alarm. @param {Finding} change @param {Overview} o */
 const isNews = (change, o) => !change.acknowledged && !o.devices.some((d) => d.self && change.device_ids?.includes(d.id));
 
+/** The notices that say no more than a removal's question does. A pairing names the same two devices, so the words count too. @param {Unconfirmed} u @param {Overview} o */
+export const noticesOf = (u, o) =>
+  (o.changes ?? []).filter(
+    ({ device_ids: ids, what }) => ids?.[0] === u.signer.id && u.removes.some((d) => d.id === ids[1]) && u.what.startsWith(what.slice(0, -1)),
+  );
+
 /** The findings that wait for the owner, the gravest first. @param {Overview} o */
-export const openFindings = (o) => [...(o.alarms ?? []), ...(o.warnings ?? []), ...(o.changes ?? []).filter((f) => isNews(f, o))];
+export function openFindings(o) {
+  const asked = (o.unconfirmed ?? []).flatMap((u) => noticesOf(u, o));
+  return [...(o.alarms ?? []), ...(o.warnings ?? []), ...(o.changes ?? []).filter((f) => isNews(f, o) && !asked.includes(f))];
+}
 
 /** How many things wait for the owner. @param {Overview} o */
 export const waiting = (o) => openFindings(o).length + (o.unconfirmed?.length ?? 0) + (o.requests?.length ?? 0) + o.conflicts + o.held;

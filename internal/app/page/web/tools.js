@@ -62,13 +62,18 @@ function exportFile() {
 }
 
 async function backup() {
-  const { devices } = await call("overview", {});
+  const { devices, restored, joining, await_history, missing_chunks } = await call("overview", {});
   await download(`keystead-${new Date().toISOString().slice(0, 10)}.backup`, "backup", {});
   const id = devices.find((d) => d.self)?.id.slice(0, 24);
+  const lacks = restored || joining || await_history ? "edits" : missing_chunks > 0 && "attachments";
   tell(
     "Your browser is saving the backup",
-    p("Note this device's ID beside your paper key. A recovery asks for it, to tell your backup from a thief's."),
-    h("code", "invitation", id),
+    lacks && note("warning", `This device lacks some ${lacks}, and so does the backup. Keep your last one, sync, and back up again.`),
+    // Until a new pairing is complete, the folder's earlier keys sign.
+    !joining && [
+      p("Note this device's ID beside your paper key. A recovery asks for it, to tell your backup from a thief's."),
+      h("code", "invitation", id),
+    ],
   );
 }
 
