@@ -37,6 +37,10 @@ type datagrams struct {
 	due   time.Time
 	work  work
 	taps  map[booth.Member]*tap
+
+	answering bool
+	run       []byte // datagrams that are about to leave
+	runTo     udpport.Addr
 }
 
 // ServeDatagrams makes the server take datagrams on port, and give out tickets for them. It returns at
@@ -70,12 +74,28 @@ func (d *datagrams) locked(f func()) {
 	f()
 }
 
-// send needs the lock.
+// send needs the lock. The full pieces of an answer wait for its next, so that they leave by one call.
 func (d *datagrams) send(to udpport.Addr, b []byte) {
-	if !d.shut {
-		d.server.spend(len(b) + datagramCost)
-		d.port.Send(to, b)
+	d.server.spend(len(b) + datagramCost)
+	if d.run, d.runTo = append(d.run, b...), to; !d.answering || len(b) < datagram.MaxSize {
+		d.sendRun()
 	}
+}
+
+func (d *datagrams) sendRun() {
+	if !d.shut {
+		d.port.SendRun(d.runTo, d.run, datagram.MaxSize)
+	}
+	d.run = d.run[:0]
+}
+
+func (d *datagrams) answer(r *booth.Request, m wire.Message) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.answering = true
+	d.booth.Answer(r, m)
+	d.answering = false
+	d.sendRun()
 }
 
 // spend counts datagrams' bytes against the rate for all.
@@ -158,7 +178,7 @@ func (d *datagrams) EndTurn() {
 	}
 	wire.SignBatch(d.server.key, receipts)
 	for i, shown := range d.shown {
-		d.locked(func() { d.booth.Answer(&d.turn[i], shown) })
+		d.answer(&d.turn[i], shown)
 	}
 	clear(d.shown)
 	d.shown = d.shown[:0]

@@ -38,7 +38,7 @@ func (v *visitor) Notify(m wire.Message) {
 
 func (v *visitor) answer(m wire.Message) {
 	if m != nil {
-		v.d.locked(func() { v.d.booth.Answer(&v.request, m) })
+		v.d.answer(&v.request, m)
 	}
 }
 

@@ -25,6 +25,8 @@ type queues struct {
 	epoll   *os.File // so that waiting parks a goroutine and not a thread
 	closing atomic.Bool
 	in, out message
+
+	cutsRuns bool // A kernel before 4.18 would send a run as one datagram.
 }
 
 // Listen opens a port with n queues. The caller must hold the TCP port of that number,
@@ -47,6 +49,8 @@ func Listen(addr netip.AddrPort, n int) (Port, error) {
 	// Without these the port is less fair, or drops more of a burst, but it works.
 	_ = spreadBySource(q.sockets[0], n)
 	_ = unix.SetsockoptInt(q.sockets[0], unix.SOL_SOCKET, unix.SO_SNDBUF, 4*queueSize)
+	_, err = unix.GetsockoptInt(q.sockets[0], unix.IPPROTO_UDP, unix.UDP_SEGMENT)
+	q.cutsRuns = err == nil
 	return q, nil
 }
 
@@ -138,7 +142,14 @@ func (q *queues) turn(epoll int, r Reader) bool {
 	return true
 }
 
-func (q *queues) Send(to Addr, b []byte) { q.out.send(q.sockets[0], to, b) }
+func (q *queues) Send(to Addr, b []byte) { q.out.send(q.sockets[0], to, b, 0) }
+
+// SendRun has the kernel cut the run up, after one pass through its routing and filters. Some routes and cards refuse that.
+func (q *queues) SendRun(to Addr, run []byte, size int) {
+	if len(run) <= size || !q.cutsRuns || !q.out.send(q.sockets[0], to, run, size) {
+		sendEach(q, to, run, size)
+	}
+}
 
 func (q *queues) Close() error {
 	if q.closing.Swap(true) {

@@ -24,10 +24,15 @@ func PollNow(epoll int, events []unix.EpollEvent) int {
 
 // message is the arguments of recvmsg or sendmsg. IPv4's forms are smaller, and lie over IPv6's.
 type message struct {
-	ipv6    bool
-	header  unix.Msghdr
-	vector  unix.Iovec
-	remote  unix.RawSockaddrInet6
+	ipv6   bool
+	header unix.Msghdr
+	vector unix.Iovec
+	remote unix.RawSockaddrInet6
+	// Two control messages. The first is only for a run.
+	segment struct {
+		unix.Cmsghdr
+		size uint16
+	}
 	control struct {
 		unix.Cmsghdr
 		local unix.Inet6Pktinfo
@@ -45,12 +50,12 @@ func (m *message) local4() *unix.Inet4Pktinfo {
 	return (*unix.Inet4Pktinfo)(unsafe.Pointer(&m.control.local))
 }
 
-func (m *message) call(number uintptr, fd int, b []byte, controlSize int) (int, bool) {
+func (m *message) call(number uintptr, fd int, b []byte, control *unix.Cmsghdr, controlSize int) (int, bool) {
 	m.vector.Base = unsafe.SliceData(b)
 	m.vector.SetLen(len(b))
 	m.header = unix.Msghdr{
 		Name: (*byte)(unsafe.Pointer(&m.remote)), Namelen: unix.SizeofSockaddrInet6,
-		Iov: &m.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&m.control)),
+		Iov: &m.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(control)),
 	}
 	m.header.SetControllen(controlSize)
 	n, _, errno := unix.RawSyscall(number, uintptr(fd), uintptr(unsafe.Pointer(&m.header)), 0)
@@ -58,7 +63,7 @@ func (m *message) call(number uintptr, fd int, b []byte, controlSize int) (int, 
 }
 
 func (m *message) receive(fd int) (from Addr, b []byte, ok bool) {
-	n, ok := m.call(unix.SYS_RECVMSG, fd, m.data[:], int(unsafe.Sizeof(m.control)))
+	n, ok := m.call(unix.SYS_RECVMSG, fd, m.data[:], &m.control.Cmsghdr, int(unsafe.Sizeof(m.control)))
 	if !ok {
 		return from, nil, false
 	}
@@ -75,7 +80,7 @@ func (m *message) receive(fd int) (from Addr, b []byte, ok bool) {
 	return from, m.data[:n], true
 }
 
-func (m *message) send(fd int, to Addr, b []byte) {
+func (m *message) send(fd int, to Addr, b []byte, segment int) bool {
 	c, size := &m.control, 0
 	if m.ipv6 {
 		m.remote = unix.RawSockaddrInet6{Family: unix.AF_INET6, Addr: to.Remote.Addr().As16()}
@@ -97,5 +102,12 @@ func (m *message) send(fd int, to Addr, b []byte) {
 		*m.local4() = unix.Inet4Pktinfo{Spec_dst: to.Local.As4()}
 	}
 	c.SetLen(size)
-	m.call(unix.SYS_SENDMSG, fd, b, size)
+	first := &c.Cmsghdr
+	if s := &m.segment; segment > 0 {
+		s.Level, s.Type, s.size = unix.IPPROTO_UDP, unix.UDP_SEGMENT, uint16(segment)
+		s.SetLen(unix.CmsgLen(2))
+		first, size = &s.Cmsghdr, size+unix.CmsgSpace(2)
+	}
+	_, ok := m.call(unix.SYS_SENDMSG, fd, b, first, size)
+	return ok
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
@@ -40,6 +41,8 @@ type Port interface {
 	Serve(Reader)
 	// Send drops what the system will not take. Its calls must not overlap each other, nor overlap or follow Close.
 	Send(to Addr, b []byte)
+	// SendRun is Send for several datagrams in a row, each of one size but the last, which may be smaller.
+	SendRun(to Addr, run []byte, size int)
 	Close() error
 }
 
@@ -97,6 +100,14 @@ func sendFrom(local netip.Addr) (control []byte) {
 
 // AnswerFrom turns a datagram's control message into one that sends from the address that was asked, or nil.
 func AnswerFrom(control []byte) []byte { return sendFrom(asked(control)) }
+
+func (p plain) SendRun(to Addr, run []byte, size int) { sendEach(p, to, run, size) }
+
+func sendEach(p Port, to Addr, run []byte, size int) {
+	for b := range slices.Chunk(run, size) {
+		p.Send(to, b)
+	}
+}
 
 func (p plain) Send(to Addr, b []byte) {
 	_, _, _ = p.WriteMsgUDPAddrPort(b, sendFrom(to.Local), netip.AddrPortFrom(to.Remote.Addr().WithZone(to.Local.Zone()), to.Remote.Port()))

@@ -39,15 +39,20 @@ func TestAnswersFromTheAddressThatWasAsked(t *testing.T) {
 	} {
 		for _, queues := range []int{0, 4} {
 			port, number := open(t, c[0], c[1], queues)
-			go port.Serve(readerFunc(func(from Addr, _ []byte) { port.Send(from, []byte(from.Remote.String())) }))
+			go port.Serve(readerFunc(func(from Addr, _ []byte) {
+				port.Send(from, []byte(from.Remote.String()))
+				port.SendRun(from, []byte("onetwo3"), 3)
+			}))
 			// A connected socket, like a NAT, takes packets only from the address that it wrote to.
 			client := must(net.DialUDP("udp", nil, &net.UDPAddr{IP: net.ParseIP(c[2]), Port: int(number)}))
 			defer client.Close()
 			must(client.Write([]byte("?")))
 			must(0, client.SetReadDeadline(time.Now().Add(20*time.Second)))
 			b := make([]byte, 100)
-			if n, err := client.Read(b); string(b[:n]) != client.LocalAddr().String() {
-				t.Errorf("%v with %d queues: got %q, %v", c, queues, b[:n], err)
+			for _, want := range []string{client.LocalAddr().String(), "one", "two", "3"} {
+				if n, err := client.Read(b); string(b[:n]) != want {
+					t.Errorf("%v with %d queues: got %q, %v", c, queues, b[:n], err)
+				}
 			}
 		}
 	}
