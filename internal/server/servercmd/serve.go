@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -102,11 +103,15 @@ func (o *serveFlags) addShared(f *pflag.FlagSet) {
 	limitFlags(f, &o.Options)
 }
 
-// begin sets the logger, and returns a context that ends when the command is to stop.
+// begin sets up the process and its logger, and returns a context that ends when the command is to stop.
 func (o *serveFlags) begin(cmd *cobra.Command) (context.Context, context.CancelFunc) {
 	o.Logger = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 	if o.logJSON {
 		o.Logger = slog.New(slog.NewJSONHandler(cmd.ErrOrStderr(), nil))
+	}
+	// Most of a mailbox's heap is leases and its cache, which the collector's default would double. See journal/datagrams.md.
+	if o.Role == wire.Mailbox && os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(50)
 	}
 	ctx, stop := untilSignal(cmd.Context())
 	if o.untilStdin {
