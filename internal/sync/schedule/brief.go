@@ -34,6 +34,7 @@ type briefing struct {
 	strangeOn    []contact
 	introduceAt  time.Duration
 	introducedOn map[contact]time.Duration
+	strangeAt    time.Duration // when it last showed, by a live path, that it does not know this device
 }
 
 // urgentActs returns the urgent acts for a letter, and notes that its readers have been sent them.
@@ -91,6 +92,7 @@ func (s *Scheduler) askWhose(l *link, heads []*replica.Mail) {
 // takeWho follows a peer's word that it does not know this device.
 func (s *Scheduler) takeWho(p *peer, from contact) {
 	s.introduceSelf(p)
+	p.strangeAt = s.now
 	if s.within(p.introducedOn[from], tuning.briefFor) {
 		return // A connection loses nothing, so the answer is on its way.
 	}
@@ -117,6 +119,23 @@ func (s *Scheduler) introduce(p *peer) {
 	// Its other peers may be sending it as much.
 	takes := 2 * time.Duration(len(s.peers)) * gauge.SlowestTime(sizeOf(&wire.Packet{Data: envelope}))
 	p.strangeOn, p.introduceAt = p.strangeOn[1:], s.now+max(s.recallWait(), min(takes, tuning.maxStall))
+}
+
+// introducedBy returns how long a device that is about to go waits for a peer that has yet to learn who it is. That takes
+// several trips, so the usual patience is too short. It is worth waiting if the peer has just shown that it is there,
+// or if no peer knows these keys and somebody is in the channel. A replay cannot lengthen the wait.
+func (s *Scheduler) introducedBy(p *peer) time.Duration {
+	if !s.hurry || s.answered(p) || !s.replica.Self().Paired() {
+		return 0
+	}
+	until := max(s.roundAt, s.greeting.at) + max(3*s.patience(), tuning.liveFor)
+	switch {
+	case p.strangeAt != 0 && p.strangeAt+tuning.liveFor > s.roundAt: // Its word may itself have begun the round.
+		return until
+	case !s.anyPeer(func(o *peer) bool { return o.known.Stated.Row(s.replica.ID()) != nil }):
+		return s.unlessDeserted(until)
+	}
+	return 0
 }
 
 // receiptsDue reports whether a peer should be sent this device's receipts now. They are long, and may be

@@ -172,6 +172,9 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 		s.answerStranger(m, p)
 		return
 	}
+	if p != nil && m.Purpose == format.Dismissal {
+		p.strangeAt = s.now
+	}
 	if p = s.read(m); p == nil {
 		return
 	}

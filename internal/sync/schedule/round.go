@@ -101,7 +101,7 @@ func (s *Scheduler) waitsUntil() (until time.Duration) {
 		until = max(until, s.firstAnswerBy(l))
 	}
 	for _, p := range s.peers {
-		until = max(until, p.busyUntil)
+		until = max(until, p.busyUntil, s.introducedBy(p))
 		if s.mustFetchFrom(p) {
 			until = max(until, s.pullAt)
 		}
