@@ -35,7 +35,8 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 	if err != nil {
 		return err
 	}
-	if keepOthers && !r.backup && r.lacksOwnPast() {
+	lacksPast := keepOthers && !r.backup && r.lacksOwnPast()
+	if lacksPast && r.trust.Self().Paired() { // No peer refills a device that is out, until it has new keys.
 		return errNotRefilledYet
 	}
 	plan, err := r.PlanRecovery(d.Identity.Name, keepOthers, keep...)
@@ -48,6 +49,9 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 	opening := r.openingKeys()
 	err = r.takeOver(w, d, wrapped, plan, keepOthers)
 	r.keepEarlierKeys(opening)
+	if lacksPast { // as after a renewal
+		r.state.Restored = 1
+	}
 	if err == nil && r.backup {
 		r.redrawLine()
 	}
