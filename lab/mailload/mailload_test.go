@@ -44,7 +44,7 @@ func TestASmallLoadOnARealProcess(t *testing.T) {
 			phases = append(phases, r.Phase)
 		}
 	}
-	if !slices.Equal(phases, []string{"saturated", "paced", "wake", "empty", "one-edit"}) {
+	if !slices.Equal(phases, []string{"saturated", "paced", "wake", "empty", "one-edit", "recent", "deposit"}) {
 		t.Fatalf("timed phases: %v", phases)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keystead.example/keystead/internal/host/udpport"
@@ -16,6 +17,7 @@ import (
 // volley sends a round's requests, which are sealed beforehand, and keeps their replies to be opened afterwards.
 // A client that did either meanwhile would be slower than the mailbox.
 type volley struct {
+	heard   atomic.Bool
 	heardAt time.Time // of the last reply, so that waiting for a lost one does not count as work
 	port    udpport.Port
 	done    chan struct{}
@@ -55,9 +57,14 @@ func (w *wakes) fire(ctx context.Context, batch []wake) error {
 	}
 	var reading sync.WaitGroup
 	reading.Go(func() { v.port.Serve(v) })
-	select {
-	case <-v.done:
-	case <-time.After(5 * time.Second):
+	// Those left unanswered when replies stop are asked again, one by one.
+	for busy := true; busy; {
+		select {
+		case <-v.done:
+			busy = false
+		case <-time.After(200 * time.Millisecond):
+			busy = v.heard.Swap(false)
+		}
 	}
 	time.Sleep(10 * time.Millisecond) // for the last reply's later pieces
 	err = v.port.Close()
@@ -86,6 +93,7 @@ func (v *volley) Take(from udpport.Addr, b []byte) {
 	if s == nil {
 		return
 	}
+	v.heard.Store(true)
 	v.heardAt = time.Now()
 	if s.replies, s.endedAt = append(s.replies, bytes.Clone(b)), v.heardAt; len(s.replies) > 1 {
 		return
