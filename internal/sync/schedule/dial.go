@@ -123,6 +123,12 @@ func (s *Scheduler) ramp(want []*link) []*link {
 	}
 	waits := func(l *link) bool { return !l.released && !l.open }
 	slices.SortStableFunc(want, func(a, b *link) int { return a.rank - b.rank })
+	// A first relay that has brought nobody may be a liar, so the second does not wait behind the mailboxes.
+	if s.mustering != nil && s.roleWorks(wire.Relay) && !s.anyPeer(isHere) {
+		for _, l := range want {
+			l.released = l.released || l.Role == wire.Relay
+		}
+	}
 	if i := slices.IndexFunc(want, waits); i < 0 {
 		s.rampAt = 0
 	} else if s.passed(s.rampAt+s.rampStep()) || !s.canWait() && !s.fetching() && !slices.ContainsFunc(want, working) {
