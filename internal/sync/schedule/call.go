@@ -216,7 +216,7 @@ func (s *Scheduler) repeatByMailbox(peers []*peer) {
 // call asks some peers, on every path, to greet this device. It skips a path where other devices call them all.
 func (s *Scheduler) call(peers []*peer) {
 	for _, l := range s.links {
-		if !l.open || l.standby {
+		if !l.open || l.standby && !s.worthCalling(l, peers) {
 			continue
 		}
 		// A packet that goes anyway names them all, so that two devices do not share the calling between them.

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
@@ -45,6 +46,13 @@ func (s *Scheduler) callStandby(l *link) {
 	if len(silent) > 0 {
 		s.standbyCalledAt = s.now
 	}
+}
+
+// worthCalling reports whether a call should also go by a link that is on standby. A peer that has not taken a recent change may
+// share only that relay with this device, and not know it. In a mailbox the deposit finds it.
+func (s *Scheduler) worthCalling(l *link, peers []*peer) bool {
+	lost := func(p *peer) bool { return p.presence == away && s.outstanding(p) }
+	return l.box == nil && s.within(s.changedAt(), tuning.callLagging) && slices.ContainsFunc(peers, lost)
 }
 
 // OnStandby reports whether a server is open only in case a peer can reach no other.
