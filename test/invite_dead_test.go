@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/pairing"
 )
 
 // Of five relays one works, so two codes in five rank only dead ones first. The vault itself uses no more than five.
@@ -33,8 +34,17 @@ func TestAPairingFindsTheServerThatWorks(t *testing.T) {
 	var err error
 	sponsor.Vault, _, err = keystead.Create(w.context(sponsor), sponsor.options, w.setup("sponsor"))
 	w.ok(err)
+	// A code names four servers, so the first of each form is drawn until the live one is its fifth.
+	ranksLast := func(words string) bool {
+		code, err := pairing.ParseCode(words)
+		w.ok(err)
+		return code.Paths(&list, 5)[4].Server.Addr == live.Addr
+	}
 	for i := range 10 {
 		invitation, err := sponsor.Invite()
+		for ; err == nil && i < 2 && !ranksLast(invitation.Words); invitation, err = sponsor.Invite() {
+			invitation.Close()
+		}
 		w.ok(err)
 		d, setup, code := w.blank(), w.setup(fmt.Sprint("d", i)), invitation.Words
 		if d.options.Network.Dial = dial; i%2 == 0 {

@@ -9,7 +9,8 @@ import (
 	"testing"
 )
 
-// timedForTCP lists the scenarios that expect something sooner than a lease can bring it. Here they get 2 s for it.
+// timedForTCP lists the scenarios that end with every relay silent. An edit then goes by deposit, notice and read, so here
+// their last line gets 1 s.
 var timedForTCP = map[string]bool{"both-relays-silent": true, "silent-relay": true}
 
 func TestScenariosWithDatagrams(t *testing.T) {
@@ -23,7 +24,7 @@ func TestScenariosWithDatagrams(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			if timedForTCP[name] {
-				script = regexp.MustCompile(`within \d+ms`).ReplaceAllString(script, "within 2s")
+				script = regexp.MustCompile(`within \d+ms( .*\n)$`).ReplaceAllString(script, "within 1s$1")
 			}
 			if r := Run(t.Context(), withDatagrams(script, false), 1, nil); r.Failure != nil {
 				t.Errorf("%v\nreplay: keystead-lab sim --datagrams --seed 1 lab/sim/%s", r.Failure, file)

@@ -3,6 +3,7 @@ package courier
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -289,10 +290,17 @@ func TestBulkHasAConnectionUntilItIsIdle(t *testing.T) {
 }
 
 func TestAnOutageIsWaitedOutCheaplyAndEndsWithoutHandshakes(t *testing.T) {
-	r := newRig(t, 9, 0)
+	for seed := range 30 {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { outage(t, seed) })
+	}
+}
+
+func outage(t *testing.T, seed int) {
+	r := newRig(t, 9, seed)
 	r.start(0)
 	r.current(trip)
-	r.lose, r.noTCP = loseAll, true
+	var lost []time.Duration
+	r.lose, r.noTCP = func(bool, []byte) bool { lost = append(lost, r.clock); return true }, true
 	r.pass(2 * time.Minute)
 	dials, sent := r.dials, r.bytes[true]
 	r.pass(10 * time.Minute)
@@ -303,8 +311,10 @@ func TestAnOutageIsWaitedOutCheaplyAndEndsWithoutHandshakes(t *testing.T) {
 		r.deposit(s)
 	}
 	r.lose, r.noTCP = nil, false
+	// Only a try that is still awaited as the outage ends may lead to a dial.
+	lost = slices.DeleteFunc(lost, func(at time.Duration) bool { return r.clock-at > dialBusyAfter })
 	r.current(promise)
-	r.expect(r.handshakes <= 1, "%d handshakes", r.handshakes) // after a try that was lost in the outage's last moment
+	r.expect(r.handshakes <= min(len(lost), 2), "%d handshakes after %d lost tries", r.handshakes, len(lost))
 }
 
 func TestCallsForAnAbsentPeerRideInTheAsks(t *testing.T) {
