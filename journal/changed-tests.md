@@ -867,7 +867,7 @@ A model that wrote none of these changes read them, and ran what is stated. No p
 
 ### Weaker, and mended
 
-That reader made these mends. Each only adds a demand, and they have had no second reader.
+That reader made these mends. Each only adds a demand. The next section checks them.
 
 | Change | What was weak | Now |
 |---|---|---|
@@ -901,3 +901,39 @@ That reader made these mends. Each only adds a demand, and they have had no seco
 | `TestPurgingAVersionErasesNothingElse` counts the paths that are left | It had begun to fail on nil against an empty list. That reader made this change |
 
 Of the plants whose text or catcher changed, and three beside them, 18 were run. All but the one above were caught.
+
+## Datagrams, batched receipts and the return after an outage
+
+A model that wrote none of these changes read them, and ran what is stated. No person has read them. It found none that excuses a real fault.
+
+### Weaker, and mended
+
+That reader made these mends, and they have had no second reader.
+
+| Change | What was weak | Now |
+|---|---|---|
+| `TestAPairingFindsTheServerThatWorks` went from 12 relays to 5 | The reason holds: the vault itself uses only five. But a code names four, so only one whole code in five could show the original bug, and a run would miss it one time in three. With the fix's three parts taken out in turn, it failed for the two that look further, and **passed** without the one that names working servers | The first code of each form is drawn until the live relay ranks last. It fails without any one of the three |
+| `TestScenariosWithDatagrams` gave every line of `silent-relay` and `both-relays-silent` 2 s, for 200 and 400 ms | The reason covers only the lines where all relays are silent. With one silent, the same 37 seeds of 40 meet 200 ms on either transport | That line keeps its 200 ms. The last lines get 1 s, which 12 seeds of 12 meet. **The cost is real:** by datagram `both-relays-silent` meets its 400 ms in none |
+| `TestAnOutageIsWaitedOutCheaplyAndEndsWithoutHandshakes` allowed one handshake, for none | The reason holds, but nothing checked it. Of 30 seeds, 20 make no handshake, 8 one and 2 two | All 30 run. Each handshake needs a try that was lost in the outage's last 1.5 s, and two are the most |
+
+### Looser, and left so
+
+| Change | Verdict |
+|---|---|
+| The courier's `TestRandomFaults` went from 3,000 seeds to 200, in a commit about something else | It hides nothing: all 3,000 pass, in 81 s on a busy machine |
+| `TestCosts`, "six return, overloaded", holds the mean of six seeds to the limits that seed 1 had | Sound: by its author's figures single seeds passed the limit before the change too, and the mean fell. The 30 s must now hold in all six. One seed's cost can rise unseen. By reading |
+| `TestModesContactNothingElse` lets `--servers-only` send UDP | It follows the design, and only to the servers' own port. `--tcp-only` has the old rule. By reading |
+| A small fleet on one machine warms up for 64 ms for each device on a core, and not 25 | No check changed. But its devices start better prepared, so such runs do not compare with earlier ones. By reading |
+| `TestScenariosWithDatagrams` leaves out the long scenarios | They still run over TCP. By reading |
+| An outside check of codes that name only dead servers can no longer set itself up | Right: it searches for such a code, and its author saw none in 299. The pairing test above stands in for it |
+
+### As strict, or stricter
+
+| Change | Why |
+|---|---|
+| Three tests of the mailbox, and the check after a power cut, no longer see a head by repeating its check-in | They ask for it by an older counter or a read. On a full disk, the other slot, both marks and the first part must still come. By reading |
+| `TestABoxThatDisagreesWithItsIndexIsDiscardedAlone` also drops the copy in memory | Otherwise nothing would read the damage. Its demands are unchanged. By reading |
+| `TestOnlyACompleteDepositThatWasReadSparesAnother` | The peer now really speaks, and a new test has both orders of arrival. By reading |
+| `serve.txtar`; the reflector's two tests; the datagrams' vectors | The same refusals and packets, with more addresses. The vectors follow a deliberate change to a format that no release has had. By reading |
+| The last section's four mends, and its count of paths | Each only adds a demand, or is as exact. Its new scenario was run, and catches the plant |
+| The plants "snapshot taken to have seen nothing" and "piece reused although it has changed", rewritten | The same faults as before. Both were run and caught, the second by seed 9 and no longer by seed 1 |
