@@ -8,13 +8,13 @@ func init() {
 		{"removed-hears-after-months", "vault/replica/dismissal.go", " && !slices.ContainsFunc(removals, r.trust.IsLongStored):", ":"},
 		{"recovery-past-lying-servers", "sync/routes/choose.go", "case m.replica.VisitsHome():", "case false:"},
 		{"recovery-is-found-on-a-visit-home", "vault/replica/home.go", "= 6 * time.Hour", "= 600 * time.Hour"},
-		{"first-address-fills-up", "sync/schedule/mailbox.go", " || !s.hasMoved(l) {", " || true {"},
-		{"sleepers-miss-a-renewal-on-relays", "sync/schedule/strangers.go", "		s.takeWho(p, from)\n", ""},
+		{"first-address-fills-up", "sync/schedule/mailbox.go", " || !dp.hasMoved(l) {", " || true {"},
+		{"sleepers-miss-a-renewal-on-relays", "sync/schedule/strangers.go", "		s.speaker.takeWho(p, from)\n", ""},
 		{"long-chain-by-relay", "sync/schedule/strangers.go", "			answer(page)\n", ""},
 		{"long-chain-by-mailbox", "sync/schedule/strangers.go", "case head.Sender == nil && head.Letter != nil:", "case false:"},
 		{"long-chain-by-bundle", "sync/exchange/bundle.go", "		seal(page)\n", "		_ = page\n"},
-		{"copies-alone", "sync/schedule/twin.go", "		s.openWithTwin(likely)\n", ""},
-		{"copies-in-turn", "sync/schedule/twin.go", "		s.leaveForTwin()\n", ""},
-		{"copies-far-apart", "sync/schedule/twin.go", "	s.followLane()\n", ""},
+		{"copies-alone", "sync/schedule/twin.go", "		rv.openWithTwin(likely)\n", ""},
+		{"copies-in-turn", "sync/schedule/twin.go", "		rv.leaveForTwin()\n", ""},
+		{"copies-far-apart", "sync/schedule/twin.go", "	rv.followLane()\n", ""},
 	}...)
 }

@@ -31,7 +31,7 @@ var planted = []bug{
 	{"restarted mailbox convicted", "proto/wire/receipt.go", "if r.Incarnation == o.Incarnation {", "if true {"},
 	{"old key kept after a removal", "vault/keys/plan.go", "return recent[id] && !exposed[id]", "return recent[id] || exposed[id]"},
 	{"no keep signed", "vault/replica/upkeep.go", "	r.signKeeps(nil)\n", ""},
-	{"no retry after silence", "sync/schedule/scheduler.go", "		s.callPeers()\n", ""},
+	{"no retry after silence", "sync/schedule/scheduler.go", "		s.calls.callPeers()\n", ""},
 	{"retries never slow down", "sync/schedule/call.go", "!s.replica.HasRevisionsFor(p.known):\n\t\treturn tuning.beacon\n", "!s.replica.HasRevisionsFor(p.known):\n"},
 	{"paper key not granted", "vault/keys/plan.go", "m.Paired() && !granted[", "m.Paired() && !m.Paper && !granted["},
 	{"held value dropped by a later one", "vault/records/record.go", "&& !h.has(discardKey(w)) {", "&& !h.has(discardKey(w)) && !h.has(w.key) {"},

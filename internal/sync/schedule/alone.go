@@ -9,27 +9,29 @@ import (
 // A server says, as a path comes up, if nobody else is in the channel. When all do, a round
 // need not wait out the peers' silence. That only ends a wait: what the round then proves rests on the mailboxes' receipts.
 
-func (s *Scheduler) noteAlone(l *link, welcome *wire.Welcome) {
+func (rd *round) noteAlone(l *link, welcome *wire.Welcome) {
 	if l.aloneAt = 0; welcome != nil && welcome.Alone {
-		l.aloneAt = s.now
+		l.aloneAt = rd.s.now
 	}
 }
 
-func (s *Scheduler) aloneOn(l *link) bool { return l.welcomed && l.aloneAt >= s.roundAt }
+func (rd *round) aloneOn(l *link) bool { return l.welcomed && l.aloneAt >= rd.roundAt }
 
 // unlessDeserted cuts short a wait for a peer's answer, if no open path has anyone who could give it.
 // A peer that is starting at the same moment, near by, still gets the least wait.
-func (s *Scheduler) unlessDeserted(until time.Duration) time.Duration {
+func (rd *round) unlessDeserted(until time.Duration) time.Duration {
+	s := rd.s
 	// While a relay is open nobody is greeted by mailbox, and a peer that reaches only those deposits there.
-	peopled := func(l *link) bool { return l.open && !s.aloneOn(l) && (l.box == nil || !s.relayOpen()) }
+	peopled := func(l *link) bool { return l.open && !rd.aloneOn(l) && (l.box == nil || !s.relayOpen()) }
 	if s.anyPeer(isHere) || s.anyLink(peopled) {
 		return until
 	}
-	return min(until, s.roundAt+tuning.minPatience)
+	return min(until, rd.roundAt+tuning.minPatience)
 }
 
 // mailboxesDeserted reports whether all the mailboxes in use say so. The round will then have to read the further ones too.
-func (s *Scheduler) mailboxesDeserted() bool {
+func (rd *round) mailboxesDeserted() bool {
+	s := rd.s
 	used := func(l *link) bool { return l.wanted && l.Role == wire.Mailbox }
-	return !s.allAnswered() && s.anyLink(used) && !s.anyLink(func(l *link) bool { return used(l) && !s.aloneOn(l) })
+	return !s.allAnswered() && s.anyLink(used) && !s.anyLink(func(l *link) bool { return used(l) && !rd.aloneOn(l) })
 }

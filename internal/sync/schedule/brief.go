@@ -38,7 +38,8 @@ type briefing struct {
 }
 
 // urgentActs returns the urgent acts for a letter, and notes that its readers have been sent them.
-func (s *Scheduler) urgentActs(on occasion, readers ...*peer) []*format.Revision {
+func (sp *speaker) urgentActs(on occasion, readers ...*peer) []*format.Revision {
+	s := sp.s
 	acts := s.replica.UrgentActs(facts(readers...))
 	if len(replica.Within(acts, trust.ActSize, tuning.freeActs)) == len(acts) {
 		return acts // A plain removal costs little, so it rides in every letter.
@@ -71,7 +72,8 @@ func plainRemovals(acts []*format.Revision) map[*format.Revision]bool {
 
 // askWho answers a device that is unknown here, with an envelope that has no reader. Strangers can make up keys,
 // so a path has one allowance, which is for several at once.
-func (s *Scheduler) askWho(from contact) {
+func (sp *speaker) askWho(from contact) {
+	s := sp.s
 	if s.catchesUp() && s.full() {
 		return // It will probably learn that from a peer.
 	}
@@ -83,14 +85,15 @@ func (s *Scheduler) askWho(from contact) {
 
 // askWhose follows the heads of a read. An unknown writer that has left out its admission takes this device to
 // know it, and so will not call. That happens when this device has been restored.
-func (s *Scheduler) askWhose(l *link, heads []*replica.Mail) {
+func (sp *speaker) askWhose(l *link, heads []*replica.Mail) {
 	if l.open && slices.ContainsFunc(heads, func(m *replica.Mail) bool { return m.Sender == nil && !m.HasAdmission() }) {
-		s.askWho(contact{link: l})
+		sp.askWho(contact{link: l})
 	}
 }
 
 // takeWho follows a peer's word that it does not know this device.
-func (s *Scheduler) takeWho(p *peer, from contact) {
+func (sp *speaker) takeWho(p *peer, from contact) {
+	s := sp.s
 	s.introduceSelf(p)
 	p.strangeAt = s.now
 	if s.within(p.introducedOn[from], tuning.briefFor) {
@@ -100,17 +103,18 @@ func (s *Scheduler) takeWho(p *peer, from contact) {
 }
 
 // introduce answers that by one path after another, until the peer knows this device.
-func (s *Scheduler) introduce(p *peer) {
+func (sp *speaker) introduce(p *peer) {
+	s := sp.s
 	p.strangeOn = slices.DeleteFunc(p.strangeOn, func(c contact) bool { return !c.link.open || !p.known.Stranger })
 	if len(p.strangeOn) == 0 || p.introduceAt > s.now {
 		return
 	}
-	s.freshen()
+	sp.freshen()
 	acts := s.replica.UrgentActs(facts(p))
 	letter, _ := s.x.Greeting(acts, false)
 	envelope := s.seal(letter, nil, p.known)
 	s.sendTo(p.strangeOn[0], envelope)
-	s.told(p, nil)
+	sp.told(p, nil)
 	maps.DeleteFunc(p.introducedOn, func(_ contact, at time.Duration) bool { return !s.within(at, tuning.briefFor) })
 	if p.introducedOn == nil {
 		p.introducedOn = map[contact]time.Duration{}
@@ -118,29 +122,31 @@ func (s *Scheduler) introduce(p *peer) {
 	p.introducedOn[p.strangeOn[0]], p.sent[inReply] = s.now, acts
 	// Its other peers may be sending it as much.
 	takes := 2 * time.Duration(len(s.peers)) * gauge.SlowestTime(sizeOf(&wire.Packet{Data: envelope}))
-	p.strangeOn, p.introduceAt = p.strangeOn[1:], s.now+max(s.recallWait(), min(takes, tuning.maxStall))
+	p.strangeOn, p.introduceAt = p.strangeOn[1:], s.now+max(s.calls.recallWait(), min(takes, tuning.maxStall))
 }
 
 // introducedBy returns how long a device that is about to go waits for a peer that has yet to learn who it is. That takes
 // several trips, so the usual patience is too short. It is worth waiting if the peer has just shown that it is there,
 // or if no peer knows these keys and somebody is in the channel. A replay cannot lengthen the wait.
-func (s *Scheduler) introducedBy(p *peer) time.Duration {
-	if !s.hurry || s.answered(p) || !s.replica.Self().Paired() {
+func (sp *speaker) introducedBy(p *peer) time.Duration {
+	s := sp.s
+	if !s.round.hurry || s.answered(p) || !s.replica.Self().Paired() {
 		return 0
 	}
-	until := max(s.roundAt, s.greeting.at) + max(3*s.patience(), tuning.liveFor)
+	until := max(s.round.roundAt, sp.greeting.at) + max(3*s.patience(), tuning.liveFor)
 	switch {
-	case p.strangeAt != 0 && p.strangeAt+tuning.liveFor > s.roundAt: // Its word may itself have begun the round.
+	case p.strangeAt != 0 && p.strangeAt+tuning.liveFor > s.round.roundAt: // Its word may itself have begun the round.
 		return until
 	case !s.anyPeer(func(o *peer) bool { return o.known.Stated.Row(s.replica.ID()) != nil }):
-		return s.unlessDeserted(until)
+		return s.round.unlessDeserted(until)
 	}
 	return 0
 }
 
 // receiptsDue reports whether a peer should be sent this device's receipts now. They are long, and may be
 // broadcast, so while any peer is catching up nobody gets a second lot for a while.
-func (s *Scheduler) receiptsDue(p *peer) bool {
+func (sp *speaker) receiptsDue(p *peer) bool {
+	s := sp.s
 	if !p.owedReceipt || p.fullUntil > s.now && s.owes(p) {
 		return false
 	}

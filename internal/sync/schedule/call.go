@@ -10,18 +10,22 @@ import (
 	"keystead.example/keystead/internal/sync/exchange"
 )
 
+// calling decides when a peer is away, and calls it.
+//
 // Each peer has one retry clock. Whatever is unsettled with it, and whichever message was lost, the retry is
 // a call of a few bytes, which asks it to greet this device. So a timeout adds next to no load.
+type calling struct{ s *Scheduler }
 
 // expect notes that a peer has been sent something that it should answer.
-func (s *Scheduler) expect(p *peer) {
+func (cl *calling) expect(p *peer) {
 	if p.askedAt == 0 && p.presence != away {
-		p.askedAt = s.now
+		p.askedAt = cl.s.now
 	}
 }
 
 // replyBy returns when a peer that has not answered counts as away.
-func (s *Scheduler) replyBy(p *peer) time.Duration {
+func (cl *calling) replyBy(p *peer) time.Duration {
+	s := cl.s
 	if p.askedAt == 0 {
 		return 0
 	}
@@ -32,15 +36,16 @@ func (s *Scheduler) replyBy(p *peer) time.Duration {
 			wait = max(wait, s.patience())
 		}
 	}
-	if p.presence == here && s.ackedAt > p.askedAt {
+	if p.presence == here && s.speaker.ackedAt > p.askedAt {
 		// The paths work, and answers may be queued behind each other.
-		return s.ackedAt + max(wait, tuning.stragglerWait)
+		return s.speaker.ackedAt + max(wait, tuning.stragglerWait)
 	}
 	return p.askedAt + wait
 }
 
 // timeReply learns from an echo how long a peer takes to answer.
-func (s *Scheduler) timeReply(p *peer) {
+func (cl *calling) timeReply(p *peer) {
+	s := cl.s
 	if took := s.replica.Since(p.known.Heard); p.echoedAt == s.now && took < 2*tuning.maxPatience && (p.askedAt != 0 || p.presence == away) {
 		if p.presence == away {
 			s.noteLate(took)
@@ -48,59 +53,62 @@ func (s *Scheduler) timeReply(p *peer) {
 		s.answeredByPeer(took)
 		p.replyTime = max(took+time.Millisecond, (3*p.replyTime+took)/4)
 	}
-	s.ackedAt = s.now
+	s.speaker.ackedAt = s.now
 }
 
 // replied follows a new statement, or something new, from a peer by a live path.
-func (s *Scheduler) replied(p *peer, m mail) {
+func (cl *calling) replied(p *peer, m mail) {
+	s := cl.s
 	// A peer that was away, and greets without a call, has just come back. What it echoes has lain in a mailbox since.
-	uncalled := p.presence == away && m.Purpose == format.Ask && !s.within(p.calledAt, s.recallWait())
+	uncalled := p.presence == away && m.Purpose == format.Ask && !s.within(p.calledAt, cl.recallWait())
 	if !uncalled && !p.showsRestart(m) {
-		s.timeReply(p)
+		cl.timeReply(p)
 	}
-	s.ackedAt = s.now
+	s.speaker.ackedAt = s.now
 	s.noteFull(p, m)
 	if p.echoedAt == s.now {
 		s.timePath(m.link, s.replica.Since(p.known.Heard))
 	}
 	expected := p.askedAt != 0
 	s.spoke(p, m.contact)
-	if expected && s.lacksOwn(p) && p.known.Echoed < s.pushedCounter {
-		s.expect(p) // It spoke before the latest push reached it.
+	if expected && s.lacksOwn(p) && p.known.Echoed < s.speaker.pushedCounter {
+		cl.expect(p) // It spoke before the latest push reached it.
 	}
 }
 
 // peerMoved notes that a peer now holds, or needs, something else.
-func (s *Scheduler) peerMoved(p *peer) {
+func (cl *calling) peerMoved(p *peer) {
 	p.stalledAt, p.calls.gap = 0, 0
 	if p.presence == here {
 		p.calls.at = 0
-		s.reviewUploads()
+		cl.s.uploads.reviewUploads()
 	} else {
-		s.reviewBoxes(0)
+		cl.s.boxes.reviewBoxes(0)
 	}
 }
 
 // unsettled reports whether a peer is worth calling. One that is merely silent is probably asleep. But it may
 // be behind a path that drops everything, and nothing but a call shows when that path delivers again.
-func (s *Scheduler) unsettled(p *peer) bool {
-	silent := !s.answered(p) && (s.replica.Self().Paired() || s.within(s.roundAt, tuning.callSilent))
+func (cl *calling) unsettled(p *peer) bool {
+	s := cl.s
+	silent := !s.answered(p) && (s.replica.Self().Paired() || s.within(s.round.roundAt, tuning.callSilent))
 	// One copy's acknowledgement says nothing of what the others have missed.
-	return silent || s.outstanding(p) || s.copied(p) && s.within(s.advancedAt, tuning.callLagging)
+	return silent || s.outstanding(p) || s.copied(p) && s.within(s.round.advancedAt, tuning.callLagging)
 }
 
 // longestGap bounds the time between attempts at something that has stood still since then.
-func (s *Scheduler) longestGap(since, usual time.Duration) time.Duration {
-	if s.now-since > tuning.callLagging {
+func (cl *calling) longestGap(since, usual time.Duration) time.Duration {
+	if cl.s.now-since > tuning.callLagging {
 		return tuning.beacon
 	}
-	return max(usual, 2*s.patience())
+	return max(usual, 2*cl.s.patience())
 }
 
 // longestCallGap bounds the time between calls for a peer. They slow down only if it answers them and has
 // the same history, since the attachment that one of the two lacks may be lost for good. A suspended device's
 // slow down too: peers that approve it do the calling.
-func (s *Scheduler) longestCallGap(p *peer, usual time.Duration) time.Duration {
+func (cl *calling) longestCallGap(p *peer, usual time.Duration) time.Duration {
+	s := cl.s
 	switch {
 	case s.within(s.changedAt(), tuning.callLagging):
 	case !s.replica.Self().Paired(), p.presence == here && s.answered(p) && !s.mustFetchFrom(p) && !s.replica.HasRevisionsFor(p.known):
@@ -113,34 +121,36 @@ func (s *Scheduler) longestCallGap(p *peer, usual time.Duration) time.Duration {
 
 // awayGap is the time between calls for a peer that is away. If nobody at all answers a fresh change, the paths
 // may be at fault, and one that heals unannounced should leave time for the exchange itself.
-func (s *Scheduler) awayGap(p *peer) time.Duration {
-	if s.within(s.advancedAt, tuning.paceLife) && !s.anyPeer(isHere) && s.outstanding(p) {
+func (cl *calling) awayGap(p *peer) time.Duration {
+	s := cl.s
+	if s.within(s.round.advancedAt, tuning.paceLife) && !s.anyPeer(isHere) && s.outstanding(p) {
 		return tuning.awayGap / 2
 	}
 	return tuning.awayGap
 }
 
 // callPeers runs each peer's retry clock.
-func (s *Scheduler) callPeers() {
+func (cl *calling) callPeers() {
+	s := cl.s
 	if s.replica.Self().Standing() == removed {
 		return
 	}
 	var due, lost []*peer
 	for _, p := range s.peers {
-		s.introduce(p)
-		s.answerCalls(p)
-		s.watchProgress(p)
-		if !s.unsettled(p) {
+		s.speaker.introduce(p)
+		cl.answerCalls(p)
+		s.boxes.watchProgress(p)
+		if !cl.unsettled(p) {
 			p.calls, p.askedAt = retry{}, 0
 			continue
 		}
-		if s.timedOutWith(p, s.replyBy(p)) {
+		if s.timedOutWith(p, cl.replyBy(p)) {
 			if p.presence == here {
 				lost = append(lost, p)
 			}
-			s.wentAway(p)
+			cl.wentAway(p)
 		}
-		s.setCallClock(p)
+		cl.setCallClock(p)
 		if s.timedOutWith(p, p.calls.at) {
 			due = append(due, p)
 		}
@@ -154,75 +164,80 @@ func (s *Scheduler) callPeers() {
 	})
 	for _, p := range due {
 		if p.presence == away {
-			p.calls.backOff(s.now, s.awayGap(p), s.longestCallGap(p, s.awayGap(p)))
+			p.calls.backOff(s.now, cl.awayGap(p), cl.longestCallGap(p, cl.awayGap(p)))
 		} else {
-			p.calls.backOff(s.now, 2*tuning.liveFor, s.longestCallGap(p, tuning.presentGap))
+			p.calls.backOff(s.now, 2*tuning.liveFor, cl.longestCallGap(p, tuning.presentGap))
 		}
 		if p.presence != away && p.askedAt == 0 {
-			p.askedAt = s.now + s.recallWait() // It may put off its answer for that long.
+			p.askedAt = s.now + cl.recallWait() // It may put off its answer for that long.
 		}
 	}
-	if len(lost) > 0 && s.pushedAt > s.ackedAt && s.relayOpen() {
-		s.pushedAt = 0
-		s.repeatByMailbox(lost)
+	if len(lost) > 0 && s.speaker.pushedAt > s.speaker.ackedAt && s.relayOpen() {
+		s.speaker.pushedAt = 0
+		cl.repeatByMailbox(lost)
 	}
-	s.call(due)
+	cl.call(due)
 }
 
-func (s *Scheduler) wentAway(p *peer) {
+func (cl *calling) wentAway(p *peer) {
+	s := cl.s
 	p.presence, p.askedAt = away, 0
 	if p.calls.gap == 0 {
 		p.calls.at = s.now
 	}
-	s.reviewBoxes(0)
-	if s.wordAt == 0 {
-		s.wordAt = s.now + tuning.wordWait // The word may have waited for it.
+	s.boxes.reviewBoxes(0)
+	if s.speaker.wordAt == 0 {
+		s.speaker.wordAt = s.now + tuning.wordWait // The word may have waited for it.
 	}
 }
 
-func (s *Scheduler) setCallClock(p *peer) {
+func (cl *calling) setCallClock(p *peer) {
+	s := cl.s
 	switch {
 	case p.presence == away && p.calls.at == 0:
-		p.calls.gap = max(p.calls.gap, s.awayGap(p))
+		p.calls.gap = max(p.calls.gap, cl.awayGap(p))
 		p.calls.at = s.now + p.calls.gap
-	case p.calls.at == 0 || s.fetchingFrom(p) || p.busyUntil > s.now || s.sharesChunks(p):
+	case p.calls.at == 0 || s.downloads.fetchingFrom(p) || p.busyUntil > s.now || cl.sharesChunks(p):
 		// An author's word, or the peer's next request, should come before then.
 		wait := tuning.liveFor + 2*s.patience()
-		p.calls.at = s.now + max(wait+time.Duration(s.turn())*tuning.callStagger, p.calls.gap)
+		p.calls.at = s.now + max(wait+time.Duration(cl.turn())*tuning.callStagger, p.calls.gap)
 	}
-	p.calls.at = min(p.calls.at, s.now+s.longestCallGap(p, tuning.awayGap)+tuning.callSlack)
+	p.calls.at = min(p.calls.at, s.now+cl.longestCallGap(p, tuning.awayGap)+tuning.callSlack)
 }
 
 // sharesChunks reports whether this device and a peer differ only in chunks, while this one is getting its own.
 // It will announce them when it has them all.
-func (s *Scheduler) sharesChunks(p *peer) bool {
-	getting := s.lanes[chunkLane].source != nil || s.awaitsTurn()
+func (cl *calling) sharesChunks(p *peer) bool {
+	s := cl.s
+	getting := s.downloads.lanes[chunkLane].source != nil || s.downloads.awaitsTurn()
 	return getting && p.presence == here && !s.mustFetchFrom(p) && !s.x.Outgrown(p.known)
 }
 
 // turn is this device's place among the paired devices.
-func (s *Scheduler) turn() int {
-	i, _ := slices.BinarySearchFunc(s.peers, s.replica.ID(), func(p *peer, id format.DeviceID) int { return p.known.ID.Compare(id) })
+func (cl *calling) turn() int {
+	i, _ := slices.BinarySearchFunc(cl.s.peers, cl.s.replica.ID(), func(p *peer, id format.DeviceID) int { return p.known.ID.Compare(id) })
 	return i
 }
 
 // repeatByMailbox sends an edit that nobody has acknowledged through the mailboxes' channels, since the
 // relays may be at fault.
-func (s *Scheduler) repeatByMailbox(peers []*peer) {
-	letter, nodes := s.x.Greeting(s.urgentActs(onChance, peers...), true)
+func (cl *calling) repeatByMailbox(peers []*peer) {
+	s := cl.s
+	letter, nodes := s.x.Greeting(s.speaker.urgentActs(onChance, peers...), true)
 	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.box == nil || l.leased }), s.seal(letter, nodes, facts(peers...)...))
 }
 
 // call asks some peers, on every path, to greet this device. It skips a path where other devices call them all.
-func (s *Scheduler) call(peers []*peer) {
+func (cl *calling) call(peers []*peer) {
+	s := cl.s
 	for _, l := range s.links {
-		if !l.open || l.standby && !s.worthCalling(l, peers) {
+		if !l.open || l.standby && !s.dials.worthCalling(l, peers) {
 			continue
 		}
 		// A packet that goes anyway names them all, so that two devices do not share the calling between them.
 		if slices.ContainsFunc(peers, func(p *peer) bool { return l.hushed[p.known.ID] <= s.now }) {
-			s.callOn(l, peers)
-			s.hushRoutine(l, peers)
+			cl.callOn(l, peers)
+			cl.hushRoutine(l, peers)
 			continue
 		}
 		for _, p := range peers {
@@ -232,7 +247,8 @@ func (s *Scheduler) call(peers []*peer) {
 }
 
 // hushRoutine follows a call. Long after the last change, taking over another path is no reason to call on this one again.
-func (s *Scheduler) hushRoutine(l *link, peers []*peer) {
+func (cl *calling) hushRoutine(l *link, peers []*peer) {
+	s := cl.s
 	for _, p := range peers {
 		if p.presence == away && !s.within(s.changedAt(), tuning.callLagging) {
 			l.hushed[p.known.ID] = s.now + tuning.awayGap
@@ -240,7 +256,8 @@ func (s *Scheduler) hushRoutine(l *link, peers []*peer) {
 	}
 }
 
-func (s *Scheduler) callOn(l *link, peers []*peer) {
+func (cl *calling) callOn(l *link, peers []*peer) {
+	s := cl.s
 	for _, p := range peers {
 		p.calledAt = s.now
 	}
@@ -250,23 +267,24 @@ func (s *Scheduler) callOn(l *link, peers []*peer) {
 }
 
 // takeCall answers a call for this device. caller is nil if it is no peer.
-func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
+func (cl *calling) takeCall(caller *peer, from contact, t exchange.Token) {
+	s := cl.s
 	others, self, unpaired := s.x.Called(t)
 	// A peer that seemed to agree, and calls a device that is not paired, has been restored. It may not know this one.
 	self = self || unpaired && caller != nil && !s.outstanding(caller)
 	l := from.link
 	if caller == nil {
 		if s.x.IsOwn(t) && len(others) == 0 && !unpaired {
-			s.takeOwnCall()
+			s.speaker.takeOwnCall()
 		}
-		if self || !s.x.IsOwn(t) && !s.asksInVain(t) { // If it calls only others, it may not know this device either.
-			s.askWho(from)
+		if self || !s.x.IsOwn(t) && !cl.asksInVain(t) { // If it calls only others, it may not know this device either.
+			s.speaker.askWho(from)
 		}
 		return
 	}
-	s.overhear(caller)
+	cl.overhear(caller)
 	for _, other := range others {
-		s.yieldTo(caller, s.peer(other.ID), l)
+		cl.yieldTo(caller, s.peer(other.ID), l)
 	}
 	last := l.calledBy[caller.known.ID]
 	if !self || !s.throttle(&last, time.Second) {
@@ -274,12 +292,13 @@ func (s *Scheduler) takeCall(caller *peer, from contact, t exchange.Token) {
 		return
 	}
 	l.calledBy[caller.known.ID] = last
-	s.greetInTurn(caller, from)
+	cl.greetInTurn(caller, from)
 }
 
 // asksInVain reports whether it is of no use to ask who it is that calls only others, long after the last change.
 // A removed device meets no stranger, and two that each count the other as out would only repeat a dismissal.
-func (s *Scheduler) asksInVain(t exchange.Token) bool {
+func (cl *calling) asksInVain(t exchange.Token) bool {
+	s := cl.s
 	if s.within(s.changedAt(), tuning.callLagging) {
 		return false
 	}
@@ -296,14 +315,16 @@ func (s *Scheduler) asksInVain(t exchange.Token) bool {
 
 // overhear follows a packet from a peer to others. If that peer seemed to be away, a path to it may have healed.
 // The packet may be a replay, so it only brings a call forward, now and then.
-func (s *Scheduler) overhear(p *peer) {
+func (cl *calling) overhear(p *peer) {
+	s := cl.s
 	if p.presence == away && p.calls.at != 0 && !s.within(p.calledAt, tuning.maxStall) && s.within(s.changedAt(), tuning.callLagging) {
 		s.sooner(&p.calls.at, s.patience())
 	}
 }
 
 // greetInTurn adds a path to those by which a peer is greeted, one after another.
-func (s *Scheduler) greetInTurn(caller *peer, from contact) {
+func (cl *calling) greetInTurn(caller *peer, from contact) {
+	s := cl.s
 	l := from.link
 	// Relays are the cheaper place to meet, so they go first.
 	caller.calledOn = append(slices.DeleteFunc(caller.calledOn, func(c contact) bool { return c.link == l }), from)
@@ -312,7 +333,7 @@ func (s *Scheduler) greetInTurn(caller *peer, from contact) {
 	case caller.recallAt != 0:
 	case s.within(caller.toldAt, min(s.patience(), tuning.liveFor)):
 		// The call may have crossed a statement.
-		caller.calledSince, caller.recallAt = caller.toldAt, caller.toldAt+s.recallWait()
+		caller.calledSince, caller.recallAt = caller.toldAt, caller.toldAt+cl.recallWait()
 	case l.box != nil && s.relayOpen():
 		caller.calledSince, caller.recallAt = s.now, s.now+s.patience()/2
 	default:
@@ -320,11 +341,12 @@ func (s *Scheduler) greetInTurn(caller *peer, from contact) {
 	}
 }
 
-func (s *Scheduler) recallWait() time.Duration { return min(2*s.patience(), tuning.maxStall) }
+func (cl *calling) recallWait() time.Duration { return min(2*cl.s.patience(), tuning.maxStall) }
 
 // yieldTo leaves the calling of a peer on a link to another device that holds all that this one does.
 // If both have just called, the first by ID goes on.
-func (s *Scheduler) yieldTo(caller, p *peer, l *link) {
+func (cl *calling) yieldTo(caller, p *peer, l *link) {
+	s := cl.s
 	crossed := s.within(p.calledAt, max(time.Second, s.patience())) && caller.known.ID.Compare(s.replica.ID()) > 0
 	if !crossed && !s.outstanding(caller) && !s.mustFetchFrom(p) && !s.copied(p) {
 		l.hushed[p.known.ID] = s.now + tuning.awayGap + tuning.callSlack
@@ -332,7 +354,8 @@ func (s *Scheduler) yieldTo(caller, p *peer, l *link) {
 }
 
 // answerCalls answers a peer's call by one path after another, until it echoes an answer.
-func (s *Scheduler) answerCalls(p *peer) {
+func (cl *calling) answerCalls(p *peer) {
+	s := cl.s
 	if !s.passed(p.recallAt) || s.jammed() {
 		return
 	}
@@ -346,11 +369,11 @@ func (s *Scheduler) answerCalls(p *peer) {
 		return
 	}
 	s.replica.Outdate() // so that an echo shows which answer came
-	s.askOn(p.calledOn[0], inReply, p)
+	s.speaker.askOn(p.calledOn[0], inReply, p)
 	// The answer may only be queued, so each path gets longer than the last.
 	if p.fullUntil > s.now {
 		p.recallGap = tuning.maxStall
 	}
-	p.recallGap = min(max(2*p.recallGap, s.recallWait(), p.replyTime*3/2), tuning.maxStall)
+	p.recallGap = min(max(2*p.recallGap, cl.recallWait(), p.replyTime*3/2), tuning.maxStall)
 	p.calledOn, p.recallAt = p.calledOn[1:], s.now+p.recallGap
 }

@@ -27,7 +27,7 @@ func (c *clock) Waited(d time.Duration) { c.waited = d }
 
 // TakeQuiet follows each input, and reports whether that needs no Flush. Much that comes is a second copy, or for others.
 func (s *Scheduler) TakeQuiet() (quiet bool) {
-	quiet, s.quiet = s.quiet && !s.again && !s.newRound && len(s.out.Rejections) == 0, false
+	quiet, s.quiet = s.quiet && !s.again && !s.round.newRound && len(s.out.Rejections) == 0, false
 	return quiet
 }
 
@@ -98,7 +98,7 @@ func (r *retry) backOff(now, least, most time.Duration) {
 
 // nextWake returns the earliest deadline that is still to come. Every deadline must be listed here.
 func (s *Scheduler) nextWake() time.Duration {
-	if s.again || !s.replica.RestsOnRot() && s.replica.UpkeepDue() || s.newRound {
+	if s.again || !s.replica.RestsOnRot() && s.replica.UpkeepDue() || s.round.newRound {
 		return s.now
 	}
 	wake := s.now + tuning.idleWake
@@ -109,7 +109,7 @@ func (s *Scheduler) nextWake() time.Duration {
 			}
 		}
 	}
-	add(s.saveAt, s.upkeepAt, s.checkpointAt, s.roomAt, s.keepAt, s.rival.speak.at)
+	add(s.saveAt, s.upkeepAt, s.checkpointAt, s.roomAt, s.downloads.keepAt, s.rival.speak.at)
 	for _, p := range s.peers {
 		add(p.confessedAt)
 		add(p.elsewhereAt)
@@ -117,25 +117,25 @@ func (s *Scheduler) nextWake() time.Duration {
 	if !s.online {
 		return wake
 	}
-	if m := s.mustering; m != nil {
+	if m := s.round.mustering; m != nil {
 		add(m.Next(m.facts()))
 	}
-	add(s.roundDeadlines()...)
-	add(s.pathDeadlines()...)
-	add(s.spreadAt, s.traceAt, s.choresAt)
+	add(s.round.roundDeadlines()...)
+	add(s.dials.pathDeadlines()...)
+	add(s.uploads.spreadAt, s.boxes.traceAt, s.boxes.choresAt)
 	if s.anyPeer(func(p *peer) bool { return !isHere(p) || p.calls.at != 0 }) {
-		add(s.depositAt) // Otherwise all are here and agree.
+		add(s.boxes.depositAt) // Otherwise all are here and agree.
 	}
 	add(s.loadDeadlines()...)
 	if s.focusedUntil > s.now {
 		add(s.focusedUntil, s.idleAt())
 	}
-	add(s.answerAt, s.announceAt, s.rival.hint.at, s.wordAt, s.pushAt, s.shareAt, s.pullAt, s.uploadDeadline(), after(s.servedAt, gauge.TurnFor))
-	for i := range s.lanes {
-		add(s.stallAt(&s.lanes[i]), s.lanes[i].trialAt, s.tardyAt(&s.lanes[i]))
+	add(s.speaker.answerAt, s.speaker.announceAt, s.rival.hint.at, s.speaker.wordAt, s.speaker.pushAt, s.boxes.shareAt, s.downloads.pullAt, s.uploads.uploadDeadline(), after(s.serving.servedAt, gauge.TurnFor))
+	for i := range s.downloads.lanes {
+		add(s.downloads.stallAt(&s.downloads.lanes[i]), s.downloads.lanes[i].trialAt, s.downloads.tardyAt(&s.downloads.lanes[i]))
 	}
 	for _, p := range s.peers {
-		add(s.replyBy(p), p.calls.at, p.recallAt, p.introduceAt, p.unconfirmedAt, p.stalledAt, p.busyUntil)
+		add(s.calls.replyBy(p), p.calls.at, p.recallAt, p.introduceAt, p.unconfirmedAt, p.stalledAt, p.busyUntil)
 		for purpose, r := range p.held {
 			if r != nil {
 				add(p.answered[purpose].again.at)

@@ -10,6 +10,8 @@ import (
 
 // rivalry paces a device that another copy keeps overtaking.
 type rivalry struct {
+	s *Scheduler
+
 	leaptAt   time.Duration // when it last had to leap again
 	hinted    bool          // a letter has come under its own key
 	hint      retry         // when it may next look into that
@@ -37,26 +39,27 @@ func (s *Scheduler) mayBeCopied(p *peer) bool { return s.copied(p) || s.lately(p
 
 // followHint greets the peers after a letter under this device's own key. It is a replay, or a copy's, and they know which.
 // While no peer is here, it turns to the copy itself.
-func (s *Scheduler) followHint() {
-	s.tendTwin()
-	r := &s.rival
+func (rv *rivalry) followHint() {
+	s := rv.s
+	rv.tendTwin()
 	// A copy's peers send it nothing, so a greeting that is lost must be repeated.
-	lost := r.askedWith != 0 && r.hint.gap < tuning.presentGap && !s.anyPeer(func(p *peer) bool { return p.known.Echoed >= r.askedWith })
-	if (r.hinted || lost) && r.hint.at <= s.now {
-		r.hinted = false
-		r.hint.backOff(s.now, tuning.liveFor, tuning.recheckEvery)
+	lost := rv.askedWith != 0 && rv.hint.gap < tuning.presentGap && !s.anyPeer(func(p *peer) bool { return p.known.Echoed >= rv.askedWith })
+	if (rv.hinted || lost) && rv.hint.at <= s.now {
+		rv.hinted = false
+		rv.hint.backOff(s.now, tuning.liveFor, tuning.recheckEvery)
 		// A call would not do: it counts as answered once the copy has echoed.
 		s.replica.Outdate()
 		for _, l := range s.carriers() {
-			s.askOn(contact{link: l}, onChance, s.peers...)
+			s.speaker.askOn(contact{link: l}, onChance, s.peers...)
 		}
-		r.askedWith = s.replica.Counter()
+		rv.askedWith = s.replica.Counter()
 	}
 }
 
 // takeOvertaken answers a statement that has come after a later one, if it lacks something. It may be a copy's,
 // which nobody else will tell.
-func (s *Scheduler) takeOvertaken(p *peer, m mail) {
+func (rv *rivalry) takeOvertaken(p *peer, m mail) {
+	s := rv.s
 	r := request{mail: m, peer: p, superseded: true}
 	if s.replica.HasRevisionsFor(r.asker()) && s.throttle(&p.indulgedAt, time.Second) {
 		r.Purpose = format.Ask
@@ -65,7 +68,8 @@ func (s *Scheduler) takeOvertaken(p *peer, m mail) {
 }
 
 // shadows reports whether a statement from a copy with nothing to give would hide that another has.
-func (s *Scheduler) shadows(p *replica.Peer, next *format.SignedStatement) bool {
+func (rv *rivalry) shadows(p *replica.Peer, next *format.SignedStatement) bool {
+	s := rv.s
 	if !s.copied(s.peer(p.ID)) || s.replica.Since(p.Arrived) >= tuning.presentGap {
 		return false
 	}
@@ -74,27 +78,27 @@ func (s *Scheduler) shadows(p *replica.Peer, next *format.SignedStatement) bool 
 
 // speakUp starts a round if a copy has had the last word and something is outstanding.
 // Rounds that bring nobody further come ever more slowly.
-func (s *Scheduler) speakUp() {
-	r := &s.rival
-	s.x.Copied = s.lately(r.leaptAt)
-	if !r.overtaken {
+func (rv *rivalry) speakUp() {
+	s := rv.s
+	s.x.Copied = s.lately(rv.leaptAt)
+	if !rv.overtaken {
 		return
 	}
-	if !r.refused && !s.anyPeer(s.outstanding) {
-		r.overtaken = false
+	if !rv.refused && !s.anyPeer(s.outstanding) {
+		rv.overtaken = false
 		return
 	}
 	lead := 0
 	for _, p := range s.peers {
 		lead += s.replica.Graph().Lead(p.known.Frontier)
 	}
-	if r.spokeAt == 0 || s.replica.Changes() != r.changesThen || lead < r.leadThen {
-		r.speak, r.stuckSince = retry{at: r.spokeAt + tuning.gather, gap: tuning.gather}, s.now
+	if rv.spokeAt == 0 || s.replica.Changes() != rv.changesThen || lead < rv.leadThen {
+		rv.speak, rv.stuckSince = retry{at: rv.spokeAt + tuning.gather, gap: tuning.gather}, s.now
 	}
-	r.changesThen, r.leadThen = s.replica.Changes(), lead
-	if s.passed(r.speak.at) {
-		r.speak.backOff(s.now, tuning.gather, s.longestGap(r.stuckSince, tuning.presentGap))
-		r.spokeAt, r.overtaken, r.refused, s.newRound = s.now, false, false, true
-		s.newsForAll()
+	rv.changesThen, rv.leadThen = s.replica.Changes(), lead
+	if s.passed(rv.speak.at) {
+		rv.speak.backOff(s.now, tuning.gather, s.calls.longestGap(rv.stuckSince, tuning.presentGap))
+		rv.spokeAt, rv.overtaken, rv.refused, s.round.newRound = s.now, false, false, true
+		s.speaker.newsForAll()
 	}
 }

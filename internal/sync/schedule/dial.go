@@ -10,8 +10,10 @@ import (
 	"keystead.example/keystead/internal/sync/routes"
 )
 
-// dialling is what decides, with the map, which servers are open.
-type dialling struct {
+// dialler decides, with the map, which servers are open.
+type dialler struct {
+	s *Scheduler
+
 	routed     []*link // for each of the map's routes
 	meet       [][32]byte
 	sweepUntil time.Duration
@@ -37,21 +39,22 @@ type outage struct {
 	standbyCalledAt time.Duration
 }
 
-func (s *Scheduler) pathDeadlines() []time.Duration {
-	return []time.Duration{s.visitEnds, s.sweepUntil, s.searchEnds, s.crowdUntil, s.trustUntil, after(s.trustUntil, tuning.roundLimit), after(s.lateAt, tuning.lateFor), after(s.rampAt, s.rampStep()), s.fourthMailboxAt(), s.standbyAt(), after(s.cutOff, tuning.callSilent)}
+func (dl *dialler) pathDeadlines() []time.Duration {
+	return []time.Duration{dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, after(dl.trustUntil, tuning.roundLimit), after(dl.s.speaker.lateAt, tuning.lateFor), after(dl.rampAt, dl.rampStep()), dl.fourthMailboxAt(), dl.standbyAt(), after(dl.cutOff, tuning.callSilent)}
 }
 
 // fourthMailboxAt is when a vault without relays adds a mailbox. Vaults are spread evenly.
-func (s *Scheduler) fourthMailboxAt() time.Duration {
-	return after(s.relaysLost, tuning.spareWait+tuning.stagger*time.Duration(s.replica.Vault()[0])/256)
+func (dl *dialler) fourthMailboxAt() time.Duration {
+	return after(dl.relaysLost, tuning.spareWait+tuning.stagger*time.Duration(dl.s.replica.Vault()[0])/256)
 }
 
 // noteReturn follows a server's welcome. If no connection could be made to servers of its role, or to any,
 // the cause was probably at this end, or common to them all, so the usual ones are trusted again.
 // Otherwise the device would open twice as many as it needs.
-func (s *Scheduler) noteReturn(l *link) {
+func (dl *dialler) noteReturn(l *link) {
+	s := dl.s
 	first := l.failing && !s.anyLink(func(o *link) bool { return o.welcomed && o.Role == l.Role })
-	if !first || !s.throttle(&s.retrusted[l.Role], 2*tuning.sweepFor) {
+	if !first || !s.throttle(&dl.retrusted[l.Role], 2*tuning.sweepFor) {
 		return
 	}
 	total := !s.anyLink(func(o *link) bool { return o.welcomed && o.Role != wire.Direct })
@@ -61,24 +64,25 @@ func (s *Scheduler) noteReturn(l *link) {
 		}
 	}
 	if total {
-		s.rampAt, s.crowdUntil = s.now, s.now+crowdFor
+		dl.rampAt, dl.crowdUntil = s.now, s.now+crowdFor
 	}
-	s.trustUntil, s.standingBy = s.now+tuning.roundLimit, false
+	dl.trustUntil, dl.standingBy = s.now+tuning.roundLimit, false
 }
 
 // endTrust bounds the calm after an outage. If by then a peer has not answered, and one of
 // the usual servers has not done its job, all of that role are tried at once.
-func (s *Scheduler) endTrust() {
+func (dl *dialler) endTrust() {
+	s := dl.s
 	extra := time.Duration(0)
 	if s.slow() && s.strained() {
 		extra = tuning.callSilent
-	} else if s.slow() || s.crowdUntil > s.now && s.roleWorks(wire.Relay) && s.roleWorks(wire.Mailbox) {
+	} else if s.slow() || dl.crowdUntil > s.now && dl.roleWorks(wire.Relay) && dl.roleWorks(wire.Mailbox) {
 		extra = tuning.roundLimit
 	}
-	if !s.passed(after(s.trustUntil, extra)) {
+	if !s.passed(after(dl.trustUntil, extra)) {
 		return
 	}
-	s.trustUntil = 0
+	dl.trustUntil = 0
 	if s.allAnswered() {
 		return
 	}
@@ -89,12 +93,12 @@ func (s *Scheduler) endTrust() {
 		return 0
 	}
 	if search := (routes.Reach{Relays: depth(wire.Relay), Mailboxes: depth(wire.Mailbox)}); search != (routes.Reach{}) {
-		s.rampAt, s.search, s.searchEnds = 0, search, s.now+tuning.sweepFor
+		dl.rampAt, dl.search, dl.searchEnds = 0, search, s.now+tuning.sweepFor
 	}
 }
 
-func (s *Scheduler) roleWorks(role wire.Role) bool {
-	return s.anyLink(func(l *link) bool { return l.Role == role && l.works() })
+func (dl *dialler) roleWorks(role wire.Role) bool {
+	return dl.s.anyLink(func(l *link) bool { return l.Role == role && l.works() })
 }
 
 // unproved reports whether this is a usual server that has yet to do its job.
@@ -103,19 +107,22 @@ func (l *link) unproved() bool {
 }
 
 // canWait reports whether all is slow, and this vault agrees. Its further dials can then make way for other vaults' first.
-func (s *Scheduler) canWait() bool { return s.slow() && s.allAnswered() && !s.anyPeer(s.outstanding) }
+func (dl *dialler) canWait() bool {
+	return dl.s.slow() && dl.s.allAnswered() && !dl.s.anyPeer(dl.s.outstanding)
+}
 
 // rampStep is the longest between two dials after an outage.
-func (s *Scheduler) rampStep() time.Duration {
-	if s.canWait() {
+func (dl *dialler) rampStep() time.Duration {
+	if dl.canWait() {
 		return tuning.slowRampStep
 	}
 	return tuning.rampStep
 }
 
 // ramp opens the wanted paths one at a time after an outage, best first, and each when the others have done their work.
-func (s *Scheduler) ramp(want []*link) []*link {
-	if s.rampAt == 0 {
+func (dl *dialler) ramp(want []*link) []*link {
+	s := dl.s
+	if dl.rampAt == 0 {
 		return want
 	}
 	working := func(l *link) bool {
@@ -124,24 +131,25 @@ func (s *Scheduler) ramp(want []*link) []*link {
 	waits := func(l *link) bool { return !l.released && !l.open }
 	slices.SortStableFunc(want, func(a, b *link) int { return a.rank - b.rank })
 	// A first relay that has brought nobody may be a liar, so the second does not wait behind the mailboxes.
-	if s.mustering != nil && s.roleWorks(wire.Relay) && !s.anyPeer(isHere) {
+	if s.round.mustering != nil && dl.roleWorks(wire.Relay) && !s.anyPeer(isHere) {
 		for _, l := range want {
 			l.released = l.released || l.Role == wire.Relay
 		}
 	}
 	if i := slices.IndexFunc(want, waits); i < 0 {
-		s.rampAt = 0
-	} else if s.passed(s.rampAt+s.rampStep()) || !s.canWait() && !s.fetching() && !slices.ContainsFunc(want, working) {
-		want[i].released, s.rampAt = true, s.now
+		dl.rampAt = 0
+	} else if s.passed(dl.rampAt+dl.rampStep()) || !dl.canWait() && !s.downloads.fetching() && !slices.ContainsFunc(want, working) {
+		want[i].released, dl.rampAt = true, s.now
 	}
 	return slices.DeleteFunc(want, waits)
 }
 
 // drawMap follows a change of members or servers.
-func (s *Scheduler) drawMap() {
-	s.atlas, s.routed = routes.New(s.replica, s.cfg.NoServers), nil
-	if !slices.Equal(s.atlas.Meet, s.meet) {
-		s.meet, s.out.Moved = s.atlas.Meet, true
+func (dl *dialler) drawMap() {
+	s := dl.s
+	s.atlas, dl.routed = routes.New(s.replica, s.cfg.NoServers), nil
+	if !slices.Equal(s.atlas.Meet, dl.meet) {
+		dl.meet, s.out.Moved = s.atlas.Meet, true
 	}
 	inUse := map[wire.Name]bool{}
 	for _, route := range s.atlas.Routes {
@@ -149,13 +157,13 @@ func (s *Scheduler) drawMap() {
 		if l == nil {
 			l = s.addLink(route.Path, route.Secret)
 		}
-		s.routed, inUse[l.Channel] = append(s.routed, l), true
+		dl.routed, inUse[l.Channel] = append(dl.routed, l), true
 	}
 	if !s.cfg.NoServers {
 		s.replica.KeepBoxes(inUse)
 	}
 	for _, l := range slices.Clone(s.links) {
-		if l.Role != wire.Direct && !slices.Contains(s.routed, l) {
+		if l.Role != wire.Direct && !slices.Contains(dl.routed, l) {
 			s.out.Moved = true
 			s.lose(l)
 			s.forget(l)
@@ -163,49 +171,51 @@ func (s *Scheduler) drawMap() {
 	}
 }
 
-func (s *Scheduler) conditions() routes.Conditions {
-	c := routes.Conditions{Health: make([]routes.Health, len(s.routed)), Sweep: s.sweepUntil != 0, Slow: s.patience() > tuning.liveFor || s.slow() && s.strained()}
-	for i, l := range s.routed {
+func (dl *dialler) conditions() routes.Conditions {
+	s := dl.s
+	c := routes.Conditions{Health: make([]routes.Health, len(dl.routed)), Sweep: dl.sweepUntil != 0, Slow: s.patience() > tuning.liveFor || s.slow() && s.strained()}
+	for i, l := range dl.routed {
 		c.Health[i] = routes.Health{Open: l.welcomed && !s.outruns(l), Failing: l.failing || l.Role == wire.Mailbox && s.replica.Unreliable(l.Server)}
 	}
-	c.Slow = c.Slow || s.crowdUntil > s.now
-	c.Follow = s.search
+	c.Slow = c.Slow || dl.crowdUntil > s.now
+	c.Follow = dl.search
 	for _, p := range s.peers {
 		c.Follow = c.Follow.Max(routes.ParseReach(p.known.Stated.Reach))
 	}
-	c.Standby, c.Listen = s.standingBy, s.standingBy && s.hurry && !s.leaving && !s.allAnswered()
+	c.Standby, c.Listen = dl.standingBy, dl.standingBy && s.round.hurry && !s.round.leaving && !s.allAnswered()
 	if s.atlas.CutOff(c.Health) {
-		s.cutOff = cmp.Or(s.cutOff, s.now)
-		c.Search = s.hurry || s.passed(s.cutOff+tuning.callSilent)
+		dl.cutOff = cmp.Or(dl.cutOff, s.now)
+		c.Search = s.round.hurry || s.passed(dl.cutOff+tuning.callSilent)
 	} else {
-		s.cutOff = 0
+		dl.cutOff = 0
 	}
 	if s.atlas.RelaysLost(c.Health) {
-		s.relaysLost = cmp.Or(s.relaysLost, s.now)
-		c.NoRelays = s.hurry || s.passed(s.fourthMailboxAt())
+		dl.relaysLost = cmp.Or(dl.relaysLost, s.now)
+		c.NoRelays = s.round.hurry || s.passed(dl.fourthMailboxAt())
 	} else {
-		s.relaysLost = 0
+		dl.relaysLost = 0
 	}
 	return c
 }
 
-func (s *Scheduler) wantedLinks() (want []*link) {
+func (dl *dialler) wantedLinks() (want []*link) {
+	s := dl.s
 	if s.atlas == nil || s.atlas.Outdated() {
-		s.drawMap()
-		s.reviewAnswers()
+		dl.drawMap()
+		s.round.reviewAnswers()
 	}
-	if s.passed(s.sweepUntil) {
-		s.sweepUntil = 0
+	if s.passed(dl.sweepUntil) {
+		dl.sweepUntil = 0
 	}
-	if s.passed(s.searchEnds) {
-		s.search, s.searchEnds = routes.Reach{}, 0
+	if s.passed(dl.searchEnds) {
+		dl.search, dl.searchEnds = routes.Reach{}, 0
 	}
-	s.endTrust()
-	choices, reach := s.atlas.Choose(s.conditions())
+	dl.endTrust()
+	choices, reach := s.atlas.Choose(dl.conditions())
 	want = make([]*link, 0, len(choices))
 	for _, choice := range choices {
-		l := s.routed[choice.Route]
-		if choice.Visit && s.OnlyVisits(l.Path) && !s.replica.OwesHomeVisit() && s.now >= s.visitEnds {
+		l := dl.routed[choice.Route]
+		if choice.Visit && s.OnlyVisits(l.Path) && !s.replica.OwesHomeVisit() && s.now >= dl.visitEnds {
 			continue
 		}
 		// Two places may share a route, and it is on standby only if neither uses it.
@@ -213,27 +223,28 @@ func (s *Scheduler) wantedLinks() (want []*link) {
 			continue
 		}
 		l.rank, l.spare = choice.Rank, choice.Spare
-		s.setStandby(l, choice.Standby)
+		dl.setStandby(l, choice.Standby)
 		want = append(want, l)
 	}
 	if said := s.replica.LastStatement(); reach.Byte() != s.replica.Reach && said != nil && reach.Byte() != said.Reach {
 		s.replica.Outdate()
 		// Peers that followed can come back.
-		s.announce = s.announce || reach.Byte() == 0
-		s.again = s.again || s.announce
+		s.speaker.announce = s.speaker.announce || reach.Byte() == 0
+		s.again = s.again || s.speaker.announce
 	}
 	if reach.Mailboxes > routes.ParseReach(s.replica.Reach).Mailboxes {
-		s.askToFollow()
+		s.round.askToFollow()
 	}
 	s.replica.Reach = reach.Byte()
-	return s.ramp(want)
+	return dl.ramp(want)
 }
 
 // choosePaths decides which server paths to keep open.
-func (s *Scheduler) choosePaths() {
+func (dl *dialler) choosePaths() {
+	s := dl.s
 	var want []*link
 	if s.online {
-		want = s.focusPaths(s.wantedLinks())
+		want = s.focusPaths(dl.wantedLinks())
 	}
 	for _, l := range s.links {
 		if wanted := slices.Contains(want, l); wanted != l.wanted {
@@ -244,7 +255,7 @@ func (s *Scheduler) choosePaths() {
 	if s.chooseHeld(); !s.out.Moved || !s.online {
 		return
 	}
-	s.out.Meet = s.meet
+	s.out.Meet = dl.meet
 	for _, l := range s.links {
 		if l.wanted {
 			s.out.Want = append(s.out.Want, l.Path)

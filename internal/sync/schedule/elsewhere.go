@@ -14,7 +14,8 @@ import (
 
 // mindCopies follows news from a peer by a live path. A copy of that peer may be left behind if the news has brought
 // revisions, or follows other signs of one.
-func (s *Scheduler) mindCopies(p *peer, m mail) {
+func (sp *speaker) mindCopies(p *peer, m mail) {
+	s := sp.s
 	if m.Progress && len(m.Acts)+len(m.Revisions) > 0 || s.mayBeCopied(p) && p.known.News == p.known.Stated.Counter {
 		p.doubtedAt = s.now
 		s.sooner(&p.elsewhereAt, tuning.liveFor) // By then a single device has usually spoken on its other paths too.
@@ -23,14 +24,17 @@ func (s *Scheduler) mindCopies(p *peer, m mail) {
 
 // tellElsewhere sends this device's statement by the paths on which such a peer has been silent since.
 // A copy there finds what it lacks, or an echo of a statement that it never made.
-func (s *Scheduler) tellElsewhere() {
-	due := s.peersThat(func(p *peer) bool { return s.passed(p.elsewhereAt) && !s.jammed() || p.elsewhereAt != 0 && s.leaving })
+func (sp *speaker) tellElsewhere() {
+	s := sp.s
+	due := s.peersThat(func(p *peer) bool {
+		return s.passed(p.elsewhereAt) && !s.jammed() || p.elsewhereAt != 0 && s.round.leaving
+	})
 	if len(due) == 0 {
 		return
 	}
 	usual := s.pushLinks()
 	for _, l := range s.links {
-		s.stateOn(l, slices.DeleteFunc(slices.Clone(due), func(p *peer) bool { return !s.mayLagOn(p, l, usual) }))
+		sp.stateOn(l, slices.DeleteFunc(slices.Clone(due), func(p *peer) bool { return !sp.mayLagOn(p, l, usual) }))
 	}
 	for _, p := range due {
 		p.elsewhereAt = 0
@@ -38,32 +42,35 @@ func (s *Scheduler) tellElsewhere() {
 }
 
 // mayLagOn reports whether a link may lead to a copy that has not had the peer's latest news.
-func (s *Scheduler) mayLagOn(p *peer, l *link, usual []*link) bool {
+func (sp *speaker) mayLagOn(p *peer, l *link, usual []*link) bool {
 	if !p.heardBy(l) {
 		// A peer answers on only one relay. But a copy on another would have answered a greeting that has just gone.
-		return l.Role == wire.Relay && slices.Contains(usual, l) && p.doubtedAt > s.greeting.at+tuning.liveFor
+		return l.Role == wire.Relay && slices.Contains(usual, l) && p.doubtedAt > sp.greeting.at+tuning.liveFor
 	}
 	src := p.source(l, false)
-	if s.mayBeCopied(p) {
+	if sp.s.mayBeCopied(p) {
 		return src.carriedAt < p.doubtedAt
 	}
 	return l.box == nil && src.written != p.written() // No edit is pushed to a mailbox while a relay works.
 }
 
-func (s *Scheduler) noteCarried(src *source) { src.carriedAt, src.written = s.now, src.peer.written() }
+func (sp *speaker) noteCarried(src *source) {
+	src.carriedAt, src.written = sp.s.now, src.peer.written()
+}
 
 // written returns the number of a peer's latest revision, by its own word.
 func (p *peer) written() uint64 { return history.TopOf(p.known.Frontier, p.known.ID) }
 
 // showSelf speaks once on each relay, even if all peers had answered before it opened, since a copy may have spoken
 // there meanwhile. For a copy that reaches no relay, it sends the first mailbox a call that names nobody.
-func (s *Scheduler) showSelf() {
+func (sp *speaker) showSelf() {
+	s := sp.s
 	for _, l := range s.links {
 		switch {
 		case !l.open || l.shown || l.greet || l.standby || l.connecting() || s.jammed():
 		case l.Role == wire.Relay:
-			s.stateOn(l, s.peers)
-		case l == s.traceLink():
+			sp.stateOn(l, s.peers)
+		case l == s.boxes.traceLink():
 			l.shown = true
 			s.sendTo(contact{link: l}, s.x.Call(l.Channel, nil))
 		}
@@ -71,13 +78,14 @@ func (s *Scheduler) showSelf() {
 }
 
 // takeOwnCall follows such a call in this device's name. The peers are asked once its sender has had time to greet them.
-func (s *Scheduler) takeOwnCall() {
-	if r := &s.rival; !r.hinted {
-		r.hinted, r.hint.at = true, max(r.hint.at, s.now+tuning.liveFor)
+func (sp *speaker) takeOwnCall() {
+	if r := &sp.s.rival; !r.hinted {
+		r.hinted, r.hint.at = true, max(r.hint.at, sp.s.now+tuning.liveFor)
 	}
 }
 
-func (s *Scheduler) stateOn(l *link, readers []*peer) {
+func (sp *speaker) stateOn(l *link, readers []*peer) {
+	s := sp.s
 	if len(readers) > 0 {
 		s.sendTo(contact{link: l}, s.seal(s.x.Letter(format.Tell), nil, facts(readers...)...))
 	}

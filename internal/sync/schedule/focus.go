@@ -32,7 +32,7 @@ func (s *Scheduler) noteChatter(message wire.Message) {
 	}
 	s.chatterUntil = min(max(s.chatterUntil, s.now)+2*gauge.SlowestTime(sizeOf(message)), s.now+2*tuning.chatterLimit)
 	if s.chatterUntil > s.now+tuning.chatterLimit && s.catchesUp() {
-		s.focusedUntil, s.standingBy = s.now+tuning.focusFor, false
+		s.focusedUntil, s.dials.standingBy = s.now+tuning.focusFor, false
 	}
 }
 
@@ -47,11 +47,11 @@ func (s *Scheduler) focusPaths(want []*link) []*link {
 	partners := s.peersThat(s.isPartner)
 	// A server that drips makes the link seem narrow, but does not keep it busy.
 	// Once it has caught up, others may need it for an attachment, on paths that it has closed.
-	if !slices.ContainsFunc(partners, s.mustFetchFrom) || s.hurry || !s.narrow() || s.passed(s.idleAt()) {
+	if !slices.ContainsFunc(partners, s.mustFetchFrom) || s.round.hurry || !s.narrow() || s.passed(s.idleAt()) {
 		s.focusedUntil = 0
 		return want
 	}
-	if s.passed(max(s.chatterSince, s.advancedAt) + gauge.LongestJam) {
+	if s.passed(max(s.chatterSince, s.round.advancedAt) + gauge.LongestJam) {
 		s.discardQueues()
 		return want
 	}

@@ -11,19 +11,20 @@ import (
 const earlierListsFor = 15 * time.Second
 
 // hasMoved reports whether a link is at the vault's first address, and that is no longer its current one.
-func (s *Scheduler) hasMoved(l *link) bool {
-	if l.place != s.replica.HomeSecret() {
+func (dp *depositor) hasMoved(l *link) bool {
+	if l.place != dp.s.replica.HomeSecret() {
 		return false
 	}
-	_, removal := s.replica.Rendezvous()
+	_, removal := dp.s.replica.Rendezvous()
 	return removal != nil
 }
 
 // visitHome ends a visit to the mailboxes at home, once each has done its job or failed.
-func (s *Scheduler) visitHome() {
+func (dp *depositor) visitHome() {
+	s := dp.s
 	// The links are chosen at the end of a Flush, so a visit that has only now fallen due has none yet.
-	chosen := s.visitingHome && s.atlas != nil && s.rampAt == 0
-	if s.visitingHome = s.replica.OwesHomeVisit(); !s.visitingHome || !chosen {
+	chosen := dp.visitingHome && s.atlas != nil && s.dials.rampAt == 0
+	if dp.visitingHome = s.replica.OwesHomeVisit(); !dp.visitingHome || !chosen {
 		return
 	}
 	atHome := func(l *link) bool {
@@ -38,13 +39,14 @@ func (s *Scheduler) visitHome() {
 	if s.anyLink(done) && !s.anyLink(awaited) {
 		s.replica.NoteHomeVisit()
 		if s.anyLink(func(l *link) bool { return l.wanted && s.OnlyVisits(l.Path) }) {
-			s.visitEnds = s.now + earlierListsFor
+			s.dials.visitEnds = s.now + earlierListsFor
 		}
 	}
 }
 
 // forwarding returns the acts to leave in a mailbox of a list that the owner has replaced, or nil.
-func (s *Scheduler) forwarding(l *link) []*format.Revision {
+func (dp *depositor) forwarding(l *link) []*format.Revision {
+	s := dp.s
 	if s.atlas == nil || len(s.peers) == 0 {
 		return nil
 	}

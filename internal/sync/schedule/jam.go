@@ -100,7 +100,7 @@ func (s *Scheduler) answeredLate(sentAt time.Duration) {
 func (s *Scheduler) narrow() bool { return s.own.Narrow(s.now) }
 
 // jammed reports whether what can wait should not be sent now. A device that is leaving cannot wait.
-func (s *Scheduler) jammed() bool { return s.own.Jammed(s.now) && !s.leaving }
+func (s *Scheduler) jammed() bool { return s.own.Jammed(s.now) && !s.round.leaving }
 
 // full reports whether the link is so busy, in either direction, that answers must be late.
 func (s *Scheduler) full() bool { return s.jammed() || s.own.FilledUntil(s.now) > s.now }
@@ -157,7 +157,7 @@ func (s *Scheduler) transferPatience() time.Duration {
 // mailboxesWaitUntil returns until when reads and check-ins wait. Each may bring every peer's deposit, so on a
 // narrow link they go one at a time. While a peer that is here has something to exchange, they get only a share of it.
 func (s *Scheduler) mailboxesWaitUntil() (until time.Duration) {
-	if !s.narrow() || s.leaving {
+	if !s.narrow() || s.round.leaving {
 		return 0
 	}
 	turn := tuning.readTurn

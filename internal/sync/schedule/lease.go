@@ -31,12 +31,12 @@ func (s *Scheduler) Leased(path wire.Path, leased bool) {
 	case leased:
 	case l.held:
 		l.greet = true
-		s.reviewBoxes(0)
+		s.boxes.reviewBoxes(0)
 	case s.within(l.missedAt, tuning.maxStall):
 		// Somebody has sent what did not fit the lease, and has been heard by nobody.
 		unheard := s.peersThat(func(p *peer) bool { return !s.answered(p) || p.presence != here || s.outstanding(p) })
 		if len(unheard) > 0 {
-			s.askOn(contact{link: l}, onChance, unheard...)
+			s.speaker.askOn(contact{link: l}, onChance, unheard...)
 		}
 	}
 }
@@ -73,7 +73,7 @@ func (s *Scheduler) Deafened(path wire.Path) {
 	quiet := s.peersThat(func(p *peer) bool { return s.answered(p) && !s.within(p.spokeAt, tuning.liveFor) })
 	if len(quiet) > 0 && s.throttle(&l.deafAt, tuning.presentGap) {
 		s.replica.Outdate() // Only a new statement shows them where this device listens.
-		s.askOn(contact{link: l}, onChance, quiet...)
+		s.speaker.askOn(contact{link: l}, onChance, quiet...)
 	}
 }
 
@@ -108,9 +108,9 @@ func (s *Scheduler) callLeased(l *link, readers []*peer) {
 		return
 	}
 	for _, p := range readers {
-		s.expect(p)
+		s.calls.expect(p)
 	}
-	s.callOn(l, readers)
+	s.calls.callOn(l, readers)
 }
 
 // connecting reports whether a link is open, and yet cannot do what it is wanted for.

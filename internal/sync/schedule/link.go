@@ -91,14 +91,14 @@ func (s *Scheduler) SetOnline(online bool) {
 	if online == s.online {
 		return
 	}
-	if !online && !s.busy() {
-		s.sweepUntil = 0 // Every rank has been asked.
+	if !online && !s.round.busy() {
+		s.dials.sweepUntil = 0 // Every rank has been asked.
 	}
-	s.outage = outage{}
+	s.dials.outage = outage{}
 	for _, p := range s.peers {
 		p.staleAt = 0
 	}
-	s.online, s.newRound, s.hurry, s.leaving, s.out.Moved = online, online, s.hurry && online, false, true
+	s.online, s.round.newRound, s.round.hurry, s.round.leaving, s.out.Moved = online, online, s.round.hurry && online, false, true
 	for _, l := range slices.Clone(s.links) {
 		s.lose(l)
 		l.failing = false
@@ -133,9 +133,9 @@ func (s *Scheduler) Up(path wire.Path, welcome *wire.Welcome) {
 	if !l.open || l.welcomed {
 		s.openLink(l, 0)
 	}
-	s.noteReturn(l)
+	s.dials.noteReturn(l)
 	l.welcomed, s.out.StatusChanged = true, true
-	s.noteAlone(l, welcome)
+	s.round.noteAlone(l, welcome)
 	if l.box == nil {
 		l.failing = false
 	} else if welcome != nil {
@@ -147,8 +147,8 @@ func (s *Scheduler) Up(path wire.Path, welcome *wire.Welcome) {
 func (s *Scheduler) openLink(l *link, roundTrip time.Duration) {
 	s.lose(l)
 	alone := !s.anyLink(func(o *link) bool { return o.open && o.Role != wire.Direct })
-	if alone && l.failing && s.throttle(&s.reopenedAt, tuning.roundLimit) {
-		s.newRound = true
+	if alone && l.failing && s.throttle(&s.round.reopenedAt, tuning.roundLimit) {
+		s.round.newRound = true
 	}
 	l.open, l.rtt, l.firstDial, l.lateDial, l.shown, l.leased = true, roundTrip, false, false, false, false
 	if l.leastTrip = 0; roundTrip != 0 {
@@ -161,7 +161,7 @@ func (s *Scheduler) openLink(l *link, roundTrip time.Duration) {
 	if l.Role == wire.Mailbox {
 		l.box = &box{Mailbox: s.x.Mailbox(l.Path, l.place)}
 	}
-	s.visit(l)
+	s.round.visit(l)
 }
 
 // Down says that a path has closed, or could not be opened.
@@ -197,17 +197,17 @@ func (s *Scheduler) lose(l *link) {
 	for _, p := range s.peers {
 		s.loseSources(p, l)
 	}
-	for i := range s.lanes {
-		if lane := &s.lanes[i]; lane.source != nil && lane.source.link == l {
+	for i := range s.downloads.lanes {
+		if lane := &s.downloads.lanes[i]; lane.source != nil && lane.source.link == l {
 			lane.release()
 		}
 	}
-	if s.uploadTo == l {
-		s.endUpload()
+	if s.uploads.uploadTo == l {
+		s.uploads.endUpload()
 	}
-	if s.attachTo == l {
-		s.attachTo = nil
-		s.reviewBoxes(0)
+	if s.uploads.attachTo == l {
+		s.uploads.attachTo = nil
+		s.boxes.reviewBoxes(0)
 	}
 	if l.Role == wire.Direct {
 		s.forget(l)
@@ -241,13 +241,13 @@ func (s *Scheduler) roundTrip() time.Duration {
 // noteLate follows an answer, or a timer, that came after so long.
 func (s *Scheduler) noteLate(took time.Duration) {
 	if !s.strained() {
-		s.late = 0
+		s.speaker.late = 0
 	}
-	s.late, s.lateAt = max(2*took, s.late*7/8), s.now
+	s.speaker.late, s.speaker.lateAt = max(2*took, s.speaker.late*7/8), s.now
 }
 
 // strained reports whether something has lately come late. What has not come yet may then be only late too.
-func (s *Scheduler) strained() bool { return s.within(s.lateAt, tuning.lateFor) }
+func (s *Scheduler) strained() bool { return s.within(s.speaker.lateAt, tuning.lateFor) }
 
 // slow reports whether answers take so long that more requests, or more servers, would only add to the load.
 func (s *Scheduler) slow() bool { return s.patience() > tuning.liveFor/2 }
@@ -257,7 +257,7 @@ func (s *Scheduler) slow() bool { return s.patience() > tuning.liveFor/2 }
 func (s *Scheduler) patience() time.Duration {
 	wait := max(tuning.minPatience, time.Duration(tuning.patienceTrips)*s.roundTrip())
 	if s.strained() {
-		wait = max(wait, s.late)
+		wait = max(wait, s.speaker.late)
 	}
 	return min(wait, tuning.maxPatience)
 }

@@ -39,7 +39,8 @@ type box struct {
 	pause       retry            // after it has refused or lost parts
 }
 
-func (s *Scheduler) boxWorking(b *box) bool {
+func (dp *depositor) boxWorking(b *box) bool {
+	s := dp.s
 	if b.AwaitsReply() && s.within(b.sentAt, tuning.liveFor+2*s.patience()) {
 		return true // Its head will not be shown again.
 	}
@@ -53,55 +54,57 @@ func (s *Scheduler) boxWorking(b *box) bool {
 }
 
 // reviewBoxes has every mailbox considered for a write within a while.
-func (s *Scheduler) reviewBoxes(within time.Duration) {
-	for _, l := range s.links {
+func (dp *depositor) reviewBoxes(within time.Duration) {
+	for _, l := range dp.s.links {
 		if l.box != nil {
-			s.sooner(&l.box.reviewAt, within)
+			dp.s.sooner(&l.box.reviewAt, within)
 		}
 	}
 }
 
 // tendMailboxes sends the reads and check-ins that are due.
-func (s *Scheduler) tendMailboxes() {
-	if s.passed(s.depositAt) {
-		s.depositAt = 0
-		s.reviewBoxes(0)
+func (dp *depositor) tendMailboxes() {
+	s := dp.s
+	if s.passed(dp.depositAt) {
+		dp.depositAt = 0
+		dp.reviewBoxes(0)
 	}
-	if s.passed(s.traceAt) {
-		s.planTrace()
+	if s.passed(dp.traceAt) {
+		dp.planTrace()
 	}
-	s.shareReceipts()
-	s.reviewChores()
-	s.visitHome()
-	s.spreadAttachments()
-	s.plans = nil
+	dp.shareReceipts()
+	dp.reviewChores()
+	dp.visitHome()
+	s.uploads.spreadAttachments()
+	dp.plans = nil
 	for _, l := range s.links {
 		b := l.box
 		if b == nil {
 			continue
 		}
-		if b.Outstanding() && !s.leaving {
-			s.awaitAnswer(l)
+		if b.Outstanding() && !s.round.leaving {
+			dp.awaitAnswer(l)
 			continue
 		}
-		s.recheck(l)
+		dp.recheck(l)
 		if b.noticed && s.passed(b.readAt) && !b.Unread() {
 			b.readAt, b.noticed = 0, false
 		}
 		switch {
-		case s.passed(b.readAt) && !s.leaving:
+		case s.passed(b.readAt) && !s.round.leaving:
 			if s.mailboxesWaitUntil() <= s.now {
-				s.readBox(l)
+				dp.readBox(l)
 			}
 		case s.passed(b.reviewAt) && !s.jammed() && s.mailboxesWaitUntil() <= s.now:
 			b.reviewAt = 0
-			s.review(l)
+			dp.review(l)
 		}
 	}
-	s.plans = nil
+	dp.plans = nil
 }
 
-func (s *Scheduler) awaitAnswer(l *link) {
+func (dp *depositor) awaitAnswer(l *link) {
+	s := dp.s
 	b := l.box
 	if s.timedOut(after(b.lateAt, s.patience())) {
 		l.failing, l.rtt, b.lateAt = true, max(l.rtt, s.now-b.sentAt), 0
@@ -113,7 +116,8 @@ func (s *Scheduler) awaitAnswer(l *link) {
 }
 
 // request sends a read or a check-in that carries so many bytes of parts.
-func (s *Scheduler) request(l *link, message wire.Message, size int) {
+func (dp *depositor) request(l *link, message wire.Message, size int) {
+	s := dp.s
 	b := l.box
 	extra := time.Duration(size) * time.Second / time.Duration(tuning.dripRate)
 	b.sentAt, b.stamp, b.heavy = s.now, s.own.Stamp(s.now), size > 0
@@ -123,9 +127,10 @@ func (s *Scheduler) request(l *link, message wire.Message, size int) {
 }
 
 // readBox reads a mailbox. One at a time is asked for small parts, since they all have the same.
-func (s *Scheduler) readBox(l *link) {
+func (dp *depositor) readBox(l *link) {
+	s := dp.s
 	b := l.box
-	backlog := !s.awaitsBacklog() && !b.wantsDeposits
+	backlog := !dp.awaitsBacklog() && !b.wantsDeposits
 	if backlog {
 		b.backlogBy = s.now + s.patience()*2/5 // little over a round trip: it may be slow, and another not
 	}
@@ -133,46 +138,48 @@ func (s *Scheduler) readBox(l *link) {
 		b.readChanges = s.replica.Changes()
 	}
 	b.fruitless = b.noticed
-	s.request(l, s.hedge(l, b.Read(backlog, b.wantsDeposits)), 0)
+	dp.request(l, s.hedge(l, b.Read(backlog, b.wantsDeposits)), 0)
 	b.readAt, b.noticed, b.wantsDeposits = 0, false, false
 }
 
-func (s *Scheduler) awaitsBacklog() bool {
-	return s.anyLink(func(l *link) bool { return l.box != nil && l.box.backlogBy > s.now })
+func (dp *depositor) awaitsBacklog() bool {
+	return dp.s.anyLink(func(l *link) bool { return l.box != nil && l.box.backlogBy > dp.s.now })
 }
 
-func (s *Scheduler) takeFromMailbox(l *link, message wire.Message) {
+func (dp *depositor) takeFromMailbox(l *link, message wire.Message) {
+	s := dp.s
 	switch m := message.(type) {
 	case *wire.Changed:
-		s.takeNotice(l, m.Position)
+		dp.takeNotice(l, m.Position)
 	case *wire.CheckedIn:
-		s.takeCheckedIn(l, m)
+		dp.takeCheckedIn(l, m)
 	case *wire.Range:
-		s.takeRange(l, m)
+		dp.takeRange(l, m)
 	case *wire.Uploaded:
 		s.replica.NoteAnswer(l.Server, m)
-		s.takeUploaded(l, m)
+		s.uploads.takeUploaded(l, m)
 	case *wire.Refusal:
 		s.replica.NoteAnswer(l.Server, m)
-		s.takeMailboxRefusal(l, m)
+		dp.takeMailboxRefusal(l, m)
 	default:
 		s.reject(l, exchange.ErrUnasked)
 	}
 }
 
 // takeMailboxRefusal goes on reading a mailbox that is only full. It counts as failing all the same, so that another stands in.
-func (s *Scheduler) takeMailboxRefusal(l *link, r *wire.Refusal) {
+func (dp *depositor) takeMailboxRefusal(l *link, r *wire.Refusal) {
 	b := l.box
 	if r.Code != wire.RefusedFull || !b.TakeFull() {
-		s.drop(l)
+		dp.s.drop(l)
 		return
 	}
 	b.lateAt, b.deadAt, b.full, l.failing = 0, 0, true, true
-	s.pauseBox(l)
+	dp.pauseBox(l)
 }
 
 // takeNotice plans a read. While a peer is here the same news is probably on its way by relay.
-func (s *Scheduler) takeNotice(l *link, at wire.Position) {
+func (dp *depositor) takeNotice(l *link, at wire.Position) {
+	s := dp.s
 	b := l.box
 	b.Notice(at)
 	if b.readAt != 0 || !b.Unread() {
@@ -189,7 +196,8 @@ func (s *Scheduler) takeNotice(l *link, at wire.Position) {
 	s.sooner(&b.readAt, wait)
 }
 
-func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
+func (dp *depositor) takeCheckedIn(l *link, reply *wire.CheckedIn) {
+	s := dp.s
 	b, asked := l.box, l.box.Outstanding()
 	a := b.TakeAnswer(reply)
 	if a.Err != nil {
@@ -203,19 +211,19 @@ func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 	s.chargeMailboxes(reply)
 	b.lateAt, b.deadAt, b.backlogBy = 0, 0, 0
 	b.fruitless = b.fruitless && len(a.Slots) == 0
-	s.takeSlots(l, a)
+	dp.takeSlots(l, a)
 	if a.Reset {
-		s.forgetAttached(l)
+		s.uploads.forgetAttached(l)
 	}
 	// A peer's old receipt can be read again and again, and must not be reported each time.
 	if a.Reset || a.PeerLost && s.throttle(&l.lossSeenAt, tuning.recheckEvery) {
 		// Every device that the vault ever had may write at home, so a full box there has to drop idle slots.
-		if len(reply.Receipt.Marks) < wire.MaxSlots || !s.hasMoved(l) {
+		if len(reply.Receipt.Marks) < wire.MaxSlots || !dp.hasMoved(l) {
 			b.ReportReset(a.Reset)
 		}
 		// If it only pretends to have restarted, a peer will get the proof from this receipt.
-		s.shareLive = true
-		s.sooner(&s.shareAt, 0)
+		dp.shareLive = true
+		s.sooner(&dp.shareAt, 0)
 	}
 	s.rival.refused = s.rival.refused || a.Overtaken && s.rival.overtaken
 	if l.box != b {
@@ -225,13 +233,13 @@ func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 		s.drop(l)
 		return
 	}
-	s.takeBacklog(l, reply.Backlog)
+	dp.takeBacklog(l, reply.Backlog)
 	if l.box != b {
 		return
 	}
-	s.noteAnswer(l)
+	s.round.noteAnswer(l)
 	b.full = b.full && reply.ReadOnly
-	l.failing, l.patience, s.glanced = a.Doubtful || b.full, 0, true
+	l.failing, l.patience, s.round.glanced = a.Doubtful || b.full, 0, true
 	if !b.heavy {
 		l.rtt = max(s.now-b.sentAt, l.rtt/2, 1)
 	}
@@ -240,8 +248,8 @@ func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 		if reply.Limit != 0 || len(b.pending) == 0 && b.pause.gap == 0 {
 			s.replica.NoteAnswer(l.Server, reply)
 		}
-		s.saveWithin(tuning.slotSave)
-		s.checkedIn(l, reply.Limit != 0 || a.Overtaken)
+		dp.saveWithin(tuning.slotSave)
+		dp.checkedIn(l, reply.Limit != 0 || a.Overtaken)
 	}
 	if b.Unread() {
 		b.noticed = b.noticed || b.readAt == 0 // A read that a round owes is not a notice's.
@@ -251,7 +259,8 @@ func (s *Scheduler) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 }
 
 // takeSlots reads the heads of an answer as one batch.
-func (s *Scheduler) takeSlots(l *link, a exchange.Answer) {
+func (dp *depositor) takeSlots(l *link, a exchange.Answer) {
+	s := dp.s
 	b := l.box
 	heads, rejected := b.OpenSlots(a)
 	s.reject(l, rejected...)
@@ -267,15 +276,16 @@ func (s *Scheduler) takeSlots(l *link, a exchange.Answer) {
 		}
 		s.send(l, b.FetchReply(a, head.Slot))
 	}
-	defer s.askWhose(l, slices.Clone(batch))
-	s.readHeads(l, b, heads, &l.strangersAfter)
-	s.readEarlier(l, b, heads)
-	s.answerHeads(l, b, a, heads)
+	defer s.speaker.askWhose(l, slices.Clone(batch))
+	dp.readHeads(l, b, heads, &l.strangersAfter)
+	dp.readEarlier(l, b, heads)
+	s.strangers.answerHeads(l, b, a, heads)
 }
 
 // readEarlier takes in the heads that are for this device's earlier keys. They come last, and one by
 // one, since a thief with those keys could make any number of peers seem to carry a removal.
-func (s *Scheduler) readEarlier(l *link, b *box, heads []exchange.Head) {
+func (dp *depositor) readEarlier(l *link, b *box, heads []exchange.Head) {
+	s := dp.s
 	for _, head := range heads {
 		if head.Earlier == nil {
 			continue
@@ -292,7 +302,8 @@ func (s *Scheduler) readEarlier(l *link, b *box, heads []exchange.Head) {
 }
 
 // readHeads takes in the heads that are for this device. A stranger's that comes before strangersAfter is put off.
-func (s *Scheduler) readHeads(l *link, b *box, heads []exchange.Head, strangersAfter *time.Duration) {
+func (dp *depositor) readHeads(l *link, b *box, heads []exchange.Head, strangersAfter *time.Duration) {
+	s := dp.s
 	var batch []*replica.Mail
 	for _, head := range heads {
 		if head.Letter != nil {
@@ -326,36 +337,38 @@ func (s *Scheduler) readHeads(l *link, b *box, heads []exchange.Head, strangersA
 
 // readPutOff returns to the heads that were put off, for a mailbox shows a slot only once. They have a wait of their
 // own, so that the link's stays free for replies.
-func (s *Scheduler) readPutOff() {
+func (dp *depositor) readPutOff() {
+	s := dp.s
 	for _, l := range slices.Clone(s.links) {
 		if b := l.box; b != nil && b.HasPutOff() && s.now >= b.strangersAfter {
-			s.readHeads(l, b, b.TakePutOff(), &b.strangersAfter)
+			dp.readHeads(l, b, b.TakePutOff(), &b.strangersAfter)
 			s.sooner(&b.reviewAt, 0)
 		}
 	}
 }
 
 // takeBacklog takes the parts that came with an answer. Replies are asked for slot by slot, so it leaves those out.
-func (s *Scheduler) takeBacklog(l *link, backlog []wire.Backlog) {
+func (dp *depositor) takeBacklog(l *link, backlog []wire.Backlog) {
 	for _, slot := range backlog {
 		if l.box != nil {
 			l.box.SortBacklog(slot)
 		}
 		for _, part := range slot.Parts {
 			if l.box != nil && !l.box.IsReply(part.ID) {
-				s.takeRange(l, &wire.Range{Slot: slot.Slot, Part: part.ID, Data: part.Data})
+				dp.takeRange(l, &wire.Range{Slot: slot.Slot, Part: part.ID, Data: part.Data})
 			}
 		}
 	}
 }
 
-func (s *Scheduler) takeRange(l *link, r *wire.Range) {
+func (dp *depositor) takeRange(l *link, r *wire.Range) {
+	s := dp.s
 	if l.box.TakeReply(r) {
-		s.takeReply(l, r)
+		s.strangers.takeReply(l, r)
 		return
 	}
 	if b, wasOld := l.box, l.box.AwaitsOld(); b.TakeEnvelope(r) {
-		if s.takeWholePart(l, r.Data); wasOld && !b.AwaitsOld() {
+		if dp.takeWholePart(l, r.Data); wasOld && !b.AwaitsOld() {
 			if err := s.replica.FinishOldDeposit(); err != nil {
 				s.reject(l, err)
 			}
@@ -370,13 +383,14 @@ func (s *Scheduler) takeRange(l *link, r *wire.Range) {
 	switch piece, err := l.box.Offer(depositor).OpenRange(r.Part, r.Offset, r.Data); {
 	case err != nil:
 		s.reject(l, err)
-		s.failSource(src)
+		s.downloads.failSource(src)
 	case piece != nil:
-		s.takePiece(src, piece)
+		s.downloads.takePiece(src, piece)
 	}
 }
 
-func (s *Scheduler) takeWholePart(l *link, envelope []byte) {
+func (dp *depositor) takeWholePart(l *link, envelope []byte) {
+	s := dp.s
 	if len(envelope) == 0 {
 		return
 	}
@@ -388,16 +402,17 @@ func (s *Scheduler) takeWholePart(l *link, envelope []byte) {
 }
 
 // receipts returns this device's latest receipt from each mailbox in use.
-func (s *Scheduler) receipts() (receipts []format.Receipt) {
-	for _, l := range s.links {
-		if r, ok := s.replica.LastReceipt(l.Channel); l.wanted && !l.standby && ok && len(r.Marks) > 0 {
+func (dp *depositor) receipts() (receipts []format.Receipt) {
+	for _, l := range dp.s.links {
+		if r, ok := dp.s.replica.LastReceipt(l.Channel); l.wanted && !l.standby && ok && len(r.Marks) > 0 {
 			receipts = append(receipts, r)
 		}
 	}
 	return receipts
 }
 
-func (s *Scheduler) takeReceipt(p *peer, via *link, r format.Receipt) {
+func (dp *depositor) takeReceipt(p *peer, via *link, r format.Receipt) {
+	s := dp.s
 	i := slices.IndexFunc(s.links, func(l *link) bool { return l.Role == wire.Mailbox && l.Channel == r.Box })
 	if i < 0 {
 		return
@@ -421,9 +436,10 @@ func (s *Scheduler) takeReceipt(p *peer, via *link, r format.Receipt) {
 
 // recheck reads a mailbox if a peer's receipt shows more than it has shown here. The answer either covers
 // that receipt, or proves the mailbox stale.
-func (s *Scheduler) recheck(l *link) {
+func (dp *depositor) recheck(l *link) {
+	s := dp.s
 	b := l.box
-	if b.recheckAt == 0 || !s.hurry && !s.passed(b.recheckAt) {
+	if b.recheckAt == 0 || !s.round.hurry && !s.passed(b.recheckAt) {
 		return
 	}
 	b.recheckAt = 0

@@ -40,7 +40,7 @@ func (m *mustering) facts() muster.Facts {
 	unusual := s.replica.Roster().Digest != m.roster || s.replica.IsRestored() || s.x.Copied
 	return muster.Facts{
 		Now: s.now, Patience: s.patience(), Behind: s.anyPeer(s.mustFetchFrom),
-		Pressed: s.hurry || !s.online || len(s.fresh) > 0 || unusual,
+		Pressed: s.round.hurry || !s.online || len(s.speaker.fresh) > 0 || unusual,
 		// The first welcome gives the relays another chance.
 		NoRelay: !s.relayOpen() && !s.relayHoped() && s.anyLink(func(l *link) bool { return l.box != nil && l.welcomed }),
 	}
@@ -67,11 +67,11 @@ func (m *mustering) speak() {
 	}
 	m.answer()
 	for _, p := range s.peers {
-		if p.owedAck && isHere(p) && p.via != nil && !m.Holds(p.known.ID) && !s.promising(pageLane) {
-			s.acknowledge(p)
+		if p.owedAck && isHere(p) && p.via != nil && !m.Holds(p.known.ID) && !s.downloads.promising(pageLane) {
+			s.speaker.acknowledge(p)
 		}
-		s.introduce(p)
-		s.answerCalls(p)
+		s.speaker.introduce(p)
+		s.calls.answerCalls(p)
 		p.askedAt = 0 // Nobody is taken to be away.
 	}
 }
@@ -79,13 +79,13 @@ func (m *mustering) speak() {
 func (m *mustering) greet(l *link) {
 	s := m.s
 	if l.Role != wire.Relay || l.standby {
-		s.greet(l)
+		s.speaker.greet(l)
 		return
 	}
 	if m.greeting == nil {
-		s.freshen()
-		letter, nodes := s.x.Greeting(s.urgentActs(onChance, s.peers...), true)
-		s.greeting = greeting{s.now, s.replica.Statement().Counter, letter.Serial}
+		s.speaker.freshen()
+		letter, nodes := s.x.Greeting(s.speaker.urgentActs(onChance, s.peers...), true)
+		s.speaker.greeting = greeting{s.now, s.replica.Statement().Counter, letter.Serial}
 		m.greeting = s.seal(letter, nodes, facts(s.peers...)...)
 	}
 	m.Relayed(s.now, l.rank == 0)
@@ -96,27 +96,27 @@ func (m *mustering) greet(l *link) {
 func (m *mustering) answer() {
 	s := m.s
 	var held []request
-	for _, r := range s.greetings {
+	for _, r := range s.speaker.greetings {
 		switch id := r.peer.known.ID; {
 		case !s.answerable(r):
 		case !m.Holds(id):
-			s.answer(r)
+			s.speaker.answer(r)
 		case r.link.Role != wire.Direct && m.Serve(id, m.facts()):
 			m.serve(r)
 		default:
 			held = append(held, r)
 		}
 	}
-	s.greetings = held
+	s.speaker.greetings = held
 }
 
 // serve gives a newcomer the revisions that it lacks, and the statements of those who came before it, so that it can echo them.
 func (m *mustering) serve(r request) {
 	s, p := m.s, r.peer
 	letter := s.x.Letter(format.Tell)
-	nodes := s.encloseBacklog(letter, p, p.known)
+	nodes := s.serving.encloseBacklog(letter, p, p.known)
 	letter.Gossip = s.x.StatementsOf(func(o *replica.Peer) bool { return o.Arrived >= m.wall && o != p.known && !exchange.Echoes(p.known, o) })
-	s.told(p, letter)
+	s.speaker.told(p, letter)
 	s.sendTo(r.contact, s.seal(letter, nodes, p.known))
 }
 
@@ -127,19 +127,19 @@ func (m *mustering) review() {
 		return
 	}
 	// Peers have had their time to answer the greeting, unless they too were waiting.
-	asked := s.greeting.at
+	asked := s.speaker.greeting.at
 	if m.HasCompany() && s.online {
 		m.close()
 		asked = s.now + s.patience()
-		s.putOffChores()
+		s.boxes.putOffChores()
 	}
-	s.mustering, s.x.Muster = nil, format.NoMuster
+	s.round.mustering, s.x.Muster = nil, format.NoMuster
 	for _, p := range s.peers {
 		if !s.answered(p) || m.Holds(p.known.ID) {
 			p.askedAt = asked
 		}
 	}
-	s.reviewBoxes(0)
+	s.boxes.reviewBoxes(0)
 }
 
 // close says once what this device holds, also to those who came before it and whom it has yet to hear itself.
@@ -150,13 +150,13 @@ func (m *mustering) close() {
 		p.askedBack = true // Each closes by itself.
 	}
 	s.replica.Outdate()
-	letter, _ := s.reply(s.greetings)
-	s.replica.Enclose(letter, s.urgentActs(inReply, s.peersThat(isHere)...), nil)
+	letter, _ := s.speaker.reply(s.speaker.greetings)
+	s.replica.Enclose(letter, s.speaker.urgentActs(inReply, s.peersThat(isHere)...), nil)
 	for _, p := range s.peers {
 		if p.askedBack = p.known.Arrived >= m.wall; p.askedBack {
-			s.told(p, nil)
+			s.speaker.told(p, nil)
 		}
 	}
-	s.x.Muster, s.announce = format.MusterClosing, false
+	s.x.Muster, s.speaker.announce = format.MusterClosing, false
 	s.broadcast(s.pushLinks(), s.seal(letter, nil, facts(s.peers...)...))
 }

@@ -15,7 +15,7 @@ type observer struct{ s *Scheduler }
 
 func (o observer) Advanced() {
 	s := o.s
-	s.advancedAt, s.newsCounter = s.now, s.replica.Counter()+1
+	s.round.advancedAt, s.boxes.newsCounter = s.now, s.replica.Counter()+1
 	for _, p := range s.peers {
 		if p.presence != away {
 			p.calls.gap = 0
@@ -23,16 +23,16 @@ func (o observer) Advanced() {
 	}
 }
 
-func (o observer) Wrote(n *history.Node) { o.s.fresh = append(o.s.fresh, n) }
+func (o observer) Wrote(n *history.Node) { o.s.speaker.fresh = append(o.s.speaker.fresh, n) }
 
 func (o observer) Rebased() {
 	s := o.s
-	s.fresh = slices.DeleteFunc(s.fresh, func(n *history.Node) bool { return s.replica.Graph().Get(n.Hash) == nil })
+	s.speaker.fresh = slices.DeleteFunc(s.speaker.fresh, func(n *history.Node) bool { return s.replica.Graph().Get(n.Hash) == nil })
 	for _, p := range s.peers {
 		s.x.Unspare(p.known)
 	}
-	s.retrySources()
-	s.reviewBoxes(0)
+	s.downloads.retrySources()
+	s.boxes.reviewBoxes(0)
 }
 
 func (o observer) RosterChanged(admitted []*replica.Peer) {
@@ -53,8 +53,8 @@ func (o observer) RosterChanged(admitted []*replica.Peer) {
 		peers = append(peers, p)
 	}
 	s.peers, s.atlas = peers, nil
-	for i := range s.lanes {
-		if l := &s.lanes[i]; l.source != nil && !slices.Contains(peers, l.source.peer) {
+	for i := range s.downloads.lanes {
+		if l := &s.downloads.lanes[i]; l.source != nil && !slices.Contains(peers, l.source.peer) {
 			l.release()
 		}
 	}
@@ -62,7 +62,7 @@ func (o observer) RosterChanged(admitted []*replica.Peer) {
 
 func (o observer) Renewed() {
 	s := o.s
-	s.rival, s.newRound = rivalry{}, true
+	s.rival, s.round.newRound = rivalry{s: s}, true
 	for _, p := range s.peers {
 		p.known.WaitsFor = 0 // Each identity counts from zero.
 	}
@@ -74,44 +74,44 @@ func (o observer) Renewed() {
 	}
 }
 
-func (o observer) Readmitted() { o.s.newRound = true }
+func (o observer) Readmitted() { o.s.round.newRound = true }
 
 func (o observer) RolledBack(again bool) {
 	s := o.s
 	if again {
 		s.rival.overtaken, s.rival.leaptAt, s.x.Copied = true, s.now, true
 	} else {
-		s.newRound, s.rolledBack = true, true
+		s.round.newRound, s.speaker.rolledBack = true, true
 	}
 }
 
 func (o observer) Signed(statement *format.SignedStatement) {
-	o.s.saidAt = o.s.now
+	o.s.speaker.saidAt = o.s.now
 	o.s.x.Signed(statement)
 }
 
 func (o observer) Heard(known *replica.Peer, moved bool) {
 	s, p := o.s, o.s.peer(known.ID)
-	if s.mustering != nil {
-		s.mustering.Stated(known.ID, s.now)
+	if s.round.mustering != nil {
+		s.round.mustering.Stated(known.ID, s.now)
 	}
 	s.x.Unspare(known)
 	s.x.SetSpellOut(known, s.copied(p))
 	if p.known.Stated.Restored {
 		p.restoredAt = s.now
-		s.waitsForNews(p) // Only an echo of this statement can end that.
+		s.boxes.waitsForNews(p) // Only an echo of this statement can end that.
 	}
 	if s.x.HasNewWord() {
-		s.sooner(&s.wordAt, tuning.wordWait)
+		s.sooner(&s.speaker.wordAt, tuning.wordWait)
 	}
 	if known.News == known.Stated.Counter {
-		s.saveWithin(tuning.slotSave) // With it on disk, the next wake is answered with an up-to-date reply.
+		s.boxes.saveWithin(tuning.slotSave) // With it on disk, the next wake is answered with an up-to-date reply.
 	}
 	if !moved {
 		return
 	}
-	s.peerMoved(p)
-	s.passOn = s.passOn || exchange.OffServers(known) && known.Route != ""
+	s.calls.peerMoved(p)
+	s.speaker.passOn = s.speaker.passOn || exchange.OffServers(known) && known.Route != ""
 	if s.replica.ShowsBranch(known) {
 		s.sooner(&p.confessedAt, tuning.proofWait)
 	}
@@ -123,12 +123,12 @@ func (o observer) Echoed(p *replica.Peer) {
 	s.own.Confirmed(s.now-s.replica.Since(p.Heard)+time.Millisecond, s.now) // The time in a statement is rounded.
 }
 
-func (o observer) Diverged() { o.s.diverged = true }
+func (o observer) Diverged() { o.s.speaker.diverged = true }
 
 func (o observer) Unsaved(soon bool) {
 	o.s.sooner(&o.s.saveAt, tuning.lazySave)
 	if soon {
-		o.s.saveWithin(tuning.ackSave)
+		o.s.boxes.saveWithin(tuning.ackSave)
 	}
 }
 

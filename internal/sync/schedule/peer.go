@@ -131,7 +131,7 @@ func (s *Scheduler) lacksOwn(p *peer) bool {
 
 // absent reports whether a peer is to be served by mailbox. A device that is about to go cannot wait to be sure.
 func (s *Scheduler) absent(p *peer) bool {
-	return p.presence == away || p.presence == unsure && s.hurry
+	return p.presence == away || p.presence == unsure && s.round.hurry
 }
 
 // outstanding reports whether this device and a peer have yet to agree.
@@ -157,7 +157,7 @@ func (s *Scheduler) spoke(p *peer, from contact) {
 	}
 	if p.presence != here {
 		p.stalledAt = 0
-		s.reviewUploads()
+		s.uploads.reviewUploads()
 	}
 	p.presence, p.spokeAt, p.askedAt = here, s.now, 0
 	p.calls.at = 0 // One that is speaking is probably just busy.

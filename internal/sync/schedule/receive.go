@@ -36,7 +36,7 @@ func (s *Scheduler) Receive(path wire.Path, message wire.Message) {
 	case isPacket:
 		s.takeEnvelope(contact{l, packet.Peer}, packet.Data)
 	case l.box != nil:
-		s.takeFromMailbox(l, message)
+		s.boxes.takeFromMailbox(l, message)
 	case !isRefusal: // A relay that refuses hangs up.
 		s.reject(l, exchange.ErrUnasked)
 	}
@@ -55,12 +55,12 @@ func (s *Scheduler) vetInTurn(m mail, strangersAfter *time.Duration) bool {
 	unknown := m.Sender == nil
 	heard := s.replica.Vet(m.Mail, s.now >= *strangersAfter)
 	if heard && unknown && m.link != nil && m.Purpose == format.Tell && m.Statement == nil && m.Short == nil {
-		s.newRound = true // It has answered this device's credentials, and waits to be greeted.
+		s.round.newRound = true // It has answered this device's credentials, and waits to be greeted.
 	}
 	if m.NewOutsider {
-		s.announce = true
+		s.speaker.announce = true
 		for _, p := range s.peers {
-			s.waitsForNews(p)
+			s.boxes.waitsForNews(p)
 		}
 	}
 	// Anyone who was ever a member can make up keys, so after a costly failure a path must wait.
@@ -80,7 +80,7 @@ func (s *Scheduler) read(m mail) *peer {
 		p.copiedAt = s.now
 		x.SetSpellOut(p.known, true)
 	}
-	m.Ignore = s.shadows
+	m.Ignore = s.rival.shadows
 	s.replica.Take(m.Mail)
 	s.reject(m.link, m.Refused...)
 	if p = s.peer(m.Sender.ID); p == nil {
@@ -91,13 +91,13 @@ func (s *Scheduler) read(m mail) *peer {
 		return nil
 	}
 	if m.Stated != nil && m.Stated.Counter == p.known.Stated.Counter && s.replica.TakeWants(p.known, m.Mail) {
-		s.peerMoved(p)
+		s.calls.peerMoved(p)
 	}
 	for _, r := range m.Receipts {
-		s.takeReceipt(p, m.link, r)
+		s.boxes.takeReceipt(p, m.link, r)
 	}
 	if m.Progress {
-		s.progressed(p)
+		s.downloads.progressed(p)
 	}
 	return p
 }
@@ -126,7 +126,7 @@ func (s *Scheduler) sight(sum [sha256.Size]byte, m mail) {
 	if m.Letter != nil && m.Sender != nil {
 		seen.sender, seen.revisions = m.Sender.ID, len(m.Revisions) > 0
 	}
-	s.seen[s.seenNext], s.seenNext = seen, (s.seenNext+1)%len(s.seen)
+	s.speaker.seen[s.speaker.seenNext], s.speaker.seenNext = seen, (s.speaker.seenNext+1)%len(s.speaker.seen)
 }
 
 // takeCopy follows an envelope that has come before, which only shows that its path works.
@@ -137,7 +137,7 @@ func (s *Scheduler) takeCopy(from contact, first sighting) {
 	}
 	src := p.source(from.link, false)
 	known := src.heard && src.conn == from.conn
-	s.noteCarried(s.heardOn(p, from))
+	s.speaker.noteCarried(s.heardOn(p, from))
 	moved := s.preferRelay(p, from)
 	p.owedAck, s.quiet = moved && first.revisions || p.owedAck, known && !moved
 }
@@ -145,8 +145,8 @@ func (s *Scheduler) takeCopy(from contact, first sighting) {
 // takeEnvelope takes in what another device has sent through a channel or a direct link.
 func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	sum := sha256.Sum256(envelope)
-	if i := slices.IndexFunc(s.seen[:], func(o sighting) bool { return o.sum == sum }); i >= 0 {
-		s.takeCopy(from, s.seen[i])
+	if i := slices.IndexFunc(s.speaker.seen[:], func(o sighting) bool { return o.sum == sum }); i >= 0 {
+		s.takeCopy(from, s.speaker.seen[i])
 		return
 	}
 	opened, unexpanded, err := s.x.OpenLive(envelope)
@@ -162,7 +162,7 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 			before = p.known.Stated.Counter
 		}
 	}
-	if s.takeAside(m, true, func(envelope []byte) { s.sendTo(from, envelope) }) {
+	if s.strangers.takeAside(m, true, func(envelope []byte) { s.sendTo(from, envelope) }) {
 		s.sight(sum, m)
 		return
 	}
@@ -183,21 +183,21 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	} else if src.heard && src.conn != from.conn && p.known.Stated.Counter > before && !s.mayBeCopied(p) {
 		p.repeats, p.briefing = repeats{}, briefing{} // It may have missed them. heardOn does the rest.
 	} else if !src.heard && m.Purpose == format.Ask {
-		s.askAgain(src)
+		s.downloads.askAgain(src)
 	}
 	s.heardOn(p, from).revive(m.Purpose)
 	if m.Stated != nil && m.Stated.Hash == p.known.Stated.Hash {
-		s.noteCarried(p.source(from.link, false))
+		s.speaker.noteCarried(p.source(from.link, false))
 	}
-	if s.mustering != nil {
-		s.mustering.heard(p, m)
+	if s.round.mustering != nil {
+		s.round.mustering.heard(p, m)
 	}
 	if m.SpellOut {
 		s.x.SetSpellOut(p.known, true)
 	}
 	if p.known.Stated.Counter > before || m.Progress {
-		s.replied(p, m)
-		s.mindCopies(p, m)
+		s.calls.replied(p, m)
+		s.speaker.mindCopies(p, m)
 	} else if m.Stated != nil && m.Stated.Counter == before {
 		s.preferRelay(p, from)
 	}
@@ -205,21 +205,21 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	if unexpanded && (m.Short.Rest.Counter > p.known.Stated.Counter || !s.full() || s.copied(p)) {
 		p.unread = m.Short.Rest.Counter
 		if s.throttle(&p.spellAskedAt, max(tuning.gather, s.patience()/2)) {
-			s.askToSpellOut(p, from)
+			s.speaker.askToSpellOut(p, from)
 		}
 	}
 	switch {
 	case m.Purpose >= format.Ask && m.Purpose <= format.PullRange:
 		s.takeRequest(p, m)
 	case m.Piece != nil:
-		if s.takePiece(s.heardOn(p, from), m.Piece) {
+		if s.downloads.takePiece(s.heardOn(p, from), m.Piece) {
 			s.noteFull(p, m)
 		}
 	case m.Purpose == format.Tell && m.Stated != nil && m.Stated.Hash != p.known.Stated.Hash:
-		s.takeOvertaken(p, m)
+		s.rival.takeOvertaken(p, m)
 	}
 	if m.Purpose == format.Answer || m.Offer != nil {
-		s.takeOffer(p, m)
+		s.downloads.takeOffer(p, m)
 	}
 }
 
@@ -227,17 +227,17 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 func (s *Scheduler) answerStranger(m mail, p *peer) {
 	switch {
 	case m.IsFromStranger() && m.Unaddressed:
-		s.showCredentials(m)
+		s.strangers.showCredentials(m)
 	case m.IsFromStranger(), m.Sender == nil && m.Acts == nil && m.Purpose != format.Dismissal:
-		s.askWho(m.contact)
+		s.speaker.askWho(m.contact)
 	case !m.Sender.Paired() && (m.Letter == nil || m.Purpose != format.Dismissal):
 		s.dismiss(m)
 	case m.Sender != nil && !m.Sender.Paired() && m.Sender.ID != s.replica.ID():
 		s.dismissedBy[m.Sender.ID] = s.now
 	case m.Unaddressed && p != nil:
-		s.takeWho(p, m.contact)
+		s.speaker.takeWho(p, m.contact)
 	case p != nil:
-		s.overhear(p)
+		s.calls.overhear(p)
 		s.quiet = isHere(p) && m.Letter == nil
 	case m.Sender != nil && m.Sender.ID == s.replica.ID():
 		s.rival.hinted = true
@@ -281,8 +281,8 @@ func (s *Scheduler) introduceSelf(p *peer) {
 	}
 	p.known.Stranger = true
 	if waits || p.known.Stated.Row(s.replica.ID()) != nil {
-		s.newRound = true
-		s.waitsForNews(p)
+		s.round.newRound = true
+		s.boxes.waitsForNews(p)
 	}
 }
 
@@ -312,15 +312,15 @@ func (s *Scheduler) takeRequest(p *peer, m mail) {
 	}
 	p.known.TakeList(m.Letter, m.Stated)
 	r := request{mail: m, peer: p, superseded: m.Stated != nil && m.Stated.Hash != p.known.Stated.Hash}
-	r.crossed = s.within(s.greeting.at, s.patience()/2)
+	r.crossed = s.within(s.speaker.greeting.at, s.patience()/2)
 	s.queue(r)
 }
 
 func (s *Scheduler) queue(r request) {
 	if r.Purpose == format.Ask {
-		s.greetings = append(slices.DeleteFunc(s.greetings, func(o request) bool { return o.peer == r.peer && o.contact == r.contact }), r)
+		s.speaker.greetings = append(slices.DeleteFunc(s.speaker.greetings, func(o request) bool { return o.peer == r.peer && o.contact == r.contact }), r)
 	} else {
-		s.pulls = append(s.pulls, r)
+		s.serving.pulls = append(s.serving.pulls, r)
 	}
 }
 
@@ -336,16 +336,16 @@ func (s *Scheduler) takeToken(from contact, data []byte) {
 	}
 	switch t.Kind {
 	case exchange.Call:
-		s.takeCall(p, from, t)
+		s.calls.takeCall(p, from, t)
 	case exchange.UpToDate:
 		if s.x.TakeUpToDate(t) {
-			s.timeReply(p)
+			s.calls.timeReply(p)
 			s.spoke(p, from)
 			s.out.StatusChanged = true
 		}
 	case exchange.Word:
 		for _, holder := range s.x.TakeWord(t) {
-			s.peerMoved(s.peer(holder.ID))
+			s.calls.peerMoved(s.peer(holder.ID))
 			s.out.StatusChanged = true
 		}
 	}
@@ -366,7 +366,7 @@ func (s *Scheduler) Bundle(all bool, emit func(envelope []byte) error) error {
 
 // BeginBundle is Bundle, but for the chunks that it returns. Input may be taken between those.
 func (s *Scheduler) BeginBundle(all bool, emit func(envelope []byte) error) (later []format.Hash, err error) {
-	return s.x.BeginBundle(all, s.receipts(), emit)
+	return s.x.BeginBundle(all, s.boxes.receipts(), emit)
 }
 
 // BundleChunk seals one of those chunks, or returns nil if it has been erased since.

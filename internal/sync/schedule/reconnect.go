@@ -31,7 +31,7 @@ func (s *Scheduler) restarted(p *peer) {
 		}
 	}
 	for kind := range lanes {
-		if l := &s.lanes[kind]; l.source != nil && l.source.peer == p && !l.source.deposit {
+		if l := &s.downloads.lanes[kind]; l.source != nil && l.source.peer == p && !l.source.deposit {
 			l.release()
 		}
 	}
@@ -41,14 +41,14 @@ func (s *Scheduler) restarted(p *peer) {
 // against that server, or a liar could keep the lane by saying so again and again.
 func (s *Scheduler) reconnected(src *source) {
 	for kind := range lanes {
-		if s.lanes[kind].source == src {
-			s.failLane(kind)
+		if s.downloads.lanes[kind].source == src {
+			s.downloads.failLane(kind)
 		}
 		src.retry[kind] = retry{}
 	}
 	for _, other := range src.peer.sources {
 		// It may have connected again there too. A transfer keeps its number, by which a change will show.
-		if !slices.ContainsFunc(s.lanes[:], func(l lane) bool { return l.source == other }) {
+		if !slices.ContainsFunc(s.downloads.lanes[:], func(l lane) bool { return l.source == other }) {
 			other.conn = 0
 		}
 	}

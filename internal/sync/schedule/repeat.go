@@ -37,7 +37,7 @@ func (s *Scheduler) holdRepeats() {
 			}
 		}
 	}
-	s.greetings, s.pulls = slices.DeleteFunc(s.greetings, s.holdRepeat), slices.DeleteFunc(s.pulls, s.holdRepeat)
+	s.speaker.greetings, s.serving.pulls = slices.DeleteFunc(s.speaker.greetings, s.holdRepeat), slices.DeleteFunc(s.serving.pulls, s.holdRepeat)
 }
 
 func (s *Scheduler) holdRepeat(r request) bool {
@@ -68,7 +68,7 @@ func (s *Scheduler) mustWait(r request) bool {
 	if s.jammed() && !s.own.HasLeft(last.at) {
 		return true
 	}
-	return last.again.at > s.now && s.repeats(r) && s.replica.HasRevisionsFor(r.asker()) && !s.leaving && !s.mayBeCopied(r.peer)
+	return last.again.at > s.now && s.repeats(r) && s.replica.HasRevisionsFor(r.asker()) && !s.round.leaving && !s.mayBeCopied(r.peer)
 }
 
 // answer is the latest of one purpose that a peer was given.

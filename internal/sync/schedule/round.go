@@ -11,6 +11,8 @@ import (
 
 // A round begins on connecting, waking or a beacon, and asks every path afresh.
 type round struct {
+	s *Scheduler
+
 	newRound, roundOver bool
 	// hurry says that the device will not stay for what is put off, and leaving that its paths are about to close.
 	hurry, leaving bool
@@ -26,23 +28,26 @@ type round struct {
 
 // Leave makes the next Flush send what was being put off, because the paths are about to close.
 func (s *Scheduler) Leave() {
-	s.hurry, s.leaving = true, true
-	s.keepAt = min(s.keepAt, s.now)
-	s.reviewBoxes(0)
+	s.round.hurry, s.round.leaving = true, true
+	s.downloads.keepAt = min(s.downloads.keepAt, s.now)
+	s.boxes.reviewBoxes(0)
 }
 
 // Refresh starts a new round. With hurry, nothing is put off until the round is over.
-func (s *Scheduler) Refresh(hurry bool) { s.newRound, s.hurry = true, s.hurry || hurry }
+func (s *Scheduler) Refresh(hurry bool) {
+	s.round.newRound, s.round.hurry = true, s.round.hurry || hurry
+}
 
-func (s *Scheduler) startRound() {
+func (rd *round) startRound() {
+	s := rd.s
 	s.replica.Outdate()
 	s.replica.RequestUpkeep()
-	if s.reopenedAt > s.roundAt && s.mustering == nil {
-		s.mustering = newMustering(s)
+	if rd.reopenedAt > rd.roundAt && rd.mustering == nil {
+		rd.mustering = newMustering(s)
 	}
-	s.newRound, s.roundOver, s.roundAt, s.roundCounter = false, false, s.now, s.replica.Counter()+1
-	s.greeting, s.attached, s.telling = greeting{}, nil, telling{}
-	s.sooner(&s.traceAt, tuning.roundLimit) // The last run may have been killed before it left one.
+	rd.newRound, rd.roundOver, rd.roundAt, rd.roundCounter = false, false, s.now, s.replica.Counter()+1
+	s.speaker.greeting, s.uploads.attached, rd.telling = greeting{}, nil, telling{}
+	s.sooner(&s.boxes.traceAt, tuning.roundLimit) // The last run may have been killed before it left one.
 	for _, p := range s.peers {
 		p.calls, p.askedAt, p.askedBack = retry{}, 0, false
 		if p.presence == away {
@@ -51,25 +56,25 @@ func (s *Scheduler) startRound() {
 	}
 	for _, l := range s.links {
 		if l.open {
-			s.visit(l)
+			rd.visit(l)
 		}
 	}
 }
 
 // visit asks an open path for news.
-func (s *Scheduler) visit(l *link) {
+func (rd *round) visit(l *link) {
 	l.greet = true
 	if l.box != nil {
 		l.box.noticed = false // or the read would be dropped with a notice that is explained
-		s.sooner(&l.box.readAt, 0)
+		rd.s.sooner(&l.box.readAt, 0)
 	}
 }
 
 // changedAt is when what this device holds last changed, or the round began if that is later.
-func (s *Scheduler) changedAt() time.Duration { return max(s.advancedAt, s.roundAt) }
+func (s *Scheduler) changedAt() time.Duration { return max(s.round.advancedAt, s.round.roundAt) }
 
 // answered reports whether a peer has echoed a statement of this round.
-func (s *Scheduler) answered(p *peer) bool { return p.known.Echoed >= s.roundCounter }
+func (s *Scheduler) answered(p *peer) bool { return p.known.Echoed >= s.round.roundCounter }
 
 func (s *Scheduler) allAnswered() bool {
 	return !s.anyPeer(func(p *peer) bool { return !s.answered(p) })
@@ -82,28 +87,30 @@ func (s *Scheduler) Answered(id format.DeviceID) bool {
 }
 
 // Idle reports whether, as of the last Flush, the round is over and nothing more is expected from any path.
-func (s *Scheduler) Idle() bool { return s.roundOver && !s.newRound && !s.busy() }
+func (s *Scheduler) Idle() bool { return s.round.roundOver && !s.round.newRound && !s.round.busy() }
 
-func (s *Scheduler) busy() bool {
-	working := func(l *link) bool { return l.box != nil && !l.failing && s.boxWorking(l.box) }
-	return s.mustering != nil || s.fetching() || s.uploadTo != nil || s.announce || len(s.greetings)+len(s.fresh)+len(s.putOff) > 0 || s.shareAt != 0 || s.anyLink(working) || s.waitsUntil() > s.now
+func (rd *round) busy() bool {
+	s := rd.s
+	working := func(l *link) bool { return l.box != nil && !l.failing && s.boxes.boxWorking(l.box) }
+	return rd.mustering != nil || s.downloads.fetching() || s.uploads.uploadTo != nil || s.speaker.announce || len(s.speaker.greetings)+len(s.speaker.fresh)+len(s.strangers.putOff) > 0 || s.boxes.shareAt != 0 || s.anyLink(working) || rd.waitsUntil() > s.now
 }
 
 // waitsUntil returns how long an answer that is expected may still take.
-func (s *Scheduler) waitsUntil() (until time.Duration) {
-	until = s.answerBy
+func (rd *round) waitsUntil() (until time.Duration) {
+	s := rd.s
+	until = s.strangers.answerBy
 	anyOpen := s.anyLink(func(l *link) bool { return l.open })
 	for _, l := range s.links {
-		until = max(until, s.waitsFor(l))
+		until = max(until, rd.waitsFor(l))
 		if l.box != nil && l.box.AwaitsOld() {
 			until = max(until, l.box.sentAt+tuning.mailboxDeadest)
 		}
-		until = max(until, s.firstAnswerBy(l))
+		until = max(until, rd.firstAnswerBy(l))
 	}
 	for _, p := range s.peers {
-		until = max(until, p.busyUntil, s.introducedBy(p))
+		until = max(until, p.busyUntil, s.speaker.introducedBy(p))
 		if s.mustFetchFrom(p) {
-			until = max(until, s.pullAt)
+			until = max(until, s.downloads.pullAt)
 		}
 		if p.presence == here && s.owes(p) {
 			until = max(until, p.spokeAt+max(tuning.liveFor, s.patience()))
@@ -111,37 +118,38 @@ func (s *Scheduler) waitsUntil() (until time.Duration) {
 				until = max(until, p.stalledAt) // By then it has them, or they are deposited.
 			}
 		}
-		if s.hurry && s.answered(p) && s.lacksOwn(p) && s.replica.LocalOnly() > 0 {
+		if rd.hurry && s.answered(p) && s.lacksOwn(p) && s.replica.LocalOnly() > 0 {
 			until = max(until, p.spokeAt+tuning.maxStall) // One late answer does not show that it has gone.
 		}
-		if s.hurry && s.answered(p) && s.mustFetchFrom(p) {
-			until = max(until, min(p.spokeAt+tuning.maxStall, s.roundAt+tuning.roundLimit)) // for the next pull
+		if rd.hurry && s.answered(p) && s.mustFetchFrom(p) {
+			until = max(until, min(p.spokeAt+tuning.maxStall, rd.roundAt+tuning.roundLimit)) // for the next pull
 		}
-		if s.hurry && s.answered(p) && s.within(p.spokeAt, tuning.maxStall) {
-			until = max(until, s.nextChunkPull(p))
+		if rd.hurry && s.answered(p) && s.within(p.spokeAt, tuning.maxStall) {
+			until = max(until, s.downloads.nextChunkPull(p))
 		}
 		if p.presence != away && !s.answered(p) {
-			until = max(until, s.unlessDeserted(s.replyBy(p)))
+			until = max(until, rd.unlessDeserted(s.calls.replyBy(p)))
 		}
 	}
 	if !s.allAnswered() {
-		until = max(until, s.unlessDeserted(after(s.standbyCalledAt, s.patience())))
+		until = max(until, rd.unlessDeserted(after(s.dials.standbyCalledAt, s.patience())))
 	}
 	switch {
 	case s.allAnswered():
 	case !anyOpen:
-		until = max(until, s.roundAt+tuning.liveFor) // for discovery on the local network
-	case s.hurry && s.needsAnswer():
-		until = max(until, max(s.roundAt, s.greeting.at)+max(3*s.patience(), tuning.liveFor)) // for a peer that is busy
+		until = max(until, rd.roundAt+tuning.liveFor) // for discovery on the local network
+	case rd.hurry && rd.needsAnswer():
+		until = max(until, max(rd.roundAt, s.speaker.greeting.at)+max(3*s.patience(), tuning.liveFor)) // for a peer that is busy
 	case s.replica.LocalOnly() > 0:
-		until = max(until, max(s.roundAt, s.greeting.at)+3*s.patience()) // for a peer that only a call will reach
+		until = max(until, max(rd.roundAt, s.speaker.greeting.at)+3*s.patience()) // for a peer that only a call will reach
 	}
 	return until
 }
 
 // firstAnswerBy returns how long a new direct link may take to bring a peer that has not answered. Its
 // other end knows the vault's secret, so a peer is probably there, even one that was given up before.
-func (s *Scheduler) firstAnswerBy(l *link) time.Duration {
+func (rd *round) firstAnswerBy(l *link) time.Duration {
+	s := rd.s
 	if l.Role != wire.Direct || s.allAnswered() || s.anyPeer(func(p *peer) bool { return s.answered(p) && p.heardBy(l) }) {
 		return 0
 	}
@@ -149,7 +157,8 @@ func (s *Scheduler) firstAnswerBy(l *link) time.Duration {
 }
 
 // needsAnswer reports whether the round will fall short unless a peer answers, and one may well be there.
-func (s *Scheduler) needsAnswer() bool {
+func (rd *round) needsAnswer() bool {
+	s := rd.s
 	read := s.anyLink(func(l *link) bool { return l.box != nil && l.box.Answered() })
 	if !s.anyPeer(s.answered) && (!read || s.replica.IsRestored()) {
 		return true
@@ -163,9 +172,9 @@ func (s *Scheduler) needsAnswer() bool {
 }
 
 // settledAt is when the usual servers were last changed, or the round began.
-func (s *Scheduler) settledAt() time.Duration {
-	at := s.roundAt
-	for _, l := range s.links {
+func (rd *round) settledAt() time.Duration {
+	at := rd.roundAt
+	for _, l := range rd.s.links {
 		if l.wanted && !l.spare {
 			at = max(at, l.since)
 		}
@@ -173,68 +182,72 @@ func (s *Scheduler) settledAt() time.Duration {
 	return at
 }
 
-func (s *Scheduler) roundDeadlines() []time.Duration {
-	deadlines := []time.Duration{s.roundAt + tuning.beacon, s.rival.twin.deadline(s.now), s.heardBy}
-	if !s.roundOver || s.hurry {
-		deadlines = append(deadlines, s.waitsUntil(), s.roundAt+tuning.roundLimit)
+func (rd *round) roundDeadlines() []time.Duration {
+	s := rd.s
+	deadlines := []time.Duration{rd.roundAt + tuning.beacon, s.rival.twin.deadline(s.now), s.strangers.heardBy}
+	if !rd.roundOver || rd.hurry {
+		deadlines = append(deadlines, rd.waitsUntil(), rd.roundAt+tuning.roundLimit)
 	}
 	for _, l := range s.links {
-		deadlines = append(deadlines, s.firstAnswerBy(l))
+		deadlines = append(deadlines, rd.firstAnswerBy(l))
 	}
 	for _, p := range s.peers {
 		deadlines = append(deadlines, p.staleAt)
 	}
 	if !s.allAnswered() {
-		deadlines = append(deadlines, s.roundAt+tuning.staleWait, s.roundAt+tuning.callSilent, s.settledAt()+tuning.roundLimit)
+		deadlines = append(deadlines, rd.roundAt+tuning.staleWait, rd.roundAt+tuning.callSilent, rd.settledAt()+tuning.roundLimit)
 	}
 	return deadlines
 }
 
 // looking reports whether one of the usual mailboxes may yet bring news. A stand-in that answers first proves little,
 // since peers had no reason to leave anything there.
-func (s *Scheduler) looking() bool {
+func (rd *round) looking() bool {
+	s := rd.s
 	usual := func(l *link) bool { return l.Role == wire.Mailbox && l.wanted && !l.spare }
 	answered := func(l *link) bool { return usual(l) && l.box != nil && l.box.Answered() }
 	awaited := func(l *link) bool { return usual(l) && !l.failing && !answered(l) }
-	return s.within(s.roundAt, tuning.sweepFor) && (s.rampAt != 0 || s.anyLink(awaited) || !s.anyLink(answered))
+	return s.within(rd.roundAt, tuning.sweepFor) && (s.dials.rampAt != 0 || s.anyLink(awaited) || !s.anyLink(answered))
 }
 
 // reviewRound ends the round, and starts the next one at the beacon.
-func (s *Scheduler) reviewRound() {
-	if s.passed(s.roundAt + tuning.beacon) {
-		s.newRound = true
+func (rd *round) reviewRound() {
+	s := rd.s
+	if s.passed(rd.roundAt + tuning.beacon) {
+		rd.newRound = true
 	}
-	if s.glanced && !s.looking() {
-		s.glanced = false
+	if rd.glanced && !rd.looking() {
+		rd.glanced = false
 		s.replica.NoteLooked()
 	}
-	s.reviewAnswers()
-	hurried := s.hurry
-	if !s.roundOver || s.hurry {
-		busy := s.busy() || !s.allAnswered() && s.startStandby()
-		s.hurry = s.hurry && busy
-		s.roundOver = s.roundOver || !busy || s.passed(s.roundAt+tuning.roundLimit)
+	rd.reviewAnswers()
+	hurried := rd.hurry
+	if !rd.roundOver || rd.hurry {
+		busy := rd.busy() || !s.allAnswered() && s.dials.startStandby()
+		rd.hurry = rd.hurry && busy
+		rd.roundOver = rd.roundOver || !busy || s.passed(rd.roundAt+tuning.roundLimit)
 	}
-	if s.passed(s.standbyAt()) || s.hurry && s.mailboxesDeserted() {
-		s.startStandby()
+	if s.passed(s.dials.standbyAt()) || rd.hurry && rd.mailboxesDeserted() {
+		s.dials.startStandby()
 	}
 	if s.replica.Self().Paired() {
-		s.mindSilence(hurried)
+		rd.mindSilence(hurried)
 	}
 }
 
 // mindSilence warns of overdue peers, and looks on every rank for those that have long been silent.
-func (s *Scheduler) mindSilence(hurried bool) {
+func (rd *round) mindSilence(hurried bool) {
+	s := rd.s
 	// Peers that woke at the same moment need time to answer, and when every server is
 	// slow, asking more of them would only add to the load.
-	quick := !s.slow() && s.rampAt == 0
-	calm := s.roundOver && (hurried || s.passed(s.roundAt+tuning.callSilent) || quick && s.passed(s.settledAt()+tuning.roundLimit))
+	quick := !s.slow() && s.dials.rampAt == 0
+	calm := rd.roundOver && (hurried || s.passed(rd.roundAt+tuning.callSilent) || quick && s.passed(rd.settledAt()+tuning.roundLimit))
 	for _, p := range s.peers {
 		overdue := s.replica.Overdue(p.known)
 		if !overdue {
 			p.staleAt = 0
 		} else if p.staleAt == 0 {
-			p.staleAt = max(s.roundAt+tuning.staleWait, s.now)
+			p.staleAt = max(rd.roundAt+tuning.staleWait, s.now)
 		}
 		if overdue && (calm || s.passed(p.staleAt)) && !s.replica.Raised(findings.Stale, p.known.ID) {
 			s.replica.Report(findings.Finding{Kind: findings.Stale, Devices: []format.DeviceID{p.known.ID}})
@@ -243,7 +256,7 @@ func (s *Scheduler) mindSilence(hurried bool) {
 		sweptLately := time.Duration(s.wall-s.replica.Swept()).Abs() <= tuning.beacon/time.Millisecond
 		silent := overdue || s.replica.Since(max(p.known.Heard, p.known.Known)) > tuning.beacon
 		if calm && silent && !sweptLately && slices.ContainsFunc(s.links, func(l *link) bool { return l.open && l.Role != wire.Direct }) {
-			s.sweepUntil = s.now + tuning.sweepFor
+			s.dials.sweepUntil = s.now + tuning.sweepFor
 			s.replica.SetSwept(s.wall)
 			s.replica.Touch()
 		}

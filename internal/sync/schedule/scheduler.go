@@ -74,18 +74,21 @@ type Scheduler struct {
 	// dismissedBy says when each member that is not paired last sent this device a dismissal, to no effect.
 	dismissedBy map[format.DeviceID]time.Duration
 
-	round
-	hearing
-	speaking
-	depositing
-	downloading
-	uploading
-	serving
+	// Each part has its own timers, and reaches the peers, the links and the other parts through the Scheduler.
+	round     round
+	speaker   speaker
+	calls     calling
+	boxes     depositor
+	dials     dialler
+	strangers doorkeeper
+	rival     rivalry
+	downloads downloader
+	uploads   uploader
+	serving   serving
+
 	linkLoad
 	focus
-	dialling
 	upkeep
-	rival rivalry
 }
 
 // New returns a scheduler for a replica that it makes from config, and that fill loads or creates.
@@ -93,6 +96,8 @@ func New(cfg Config, config replica.Config, fill func(*replica.Replica) error) (
 	s := &Scheduler{cfg: cfg, byPath: map[wire.Path]*link{}}
 	s.meetings, s.dismissedBy = map[meeting]time.Duration{}, map[format.DeviceID]time.Duration{}
 	s.dismissed, s.turnedAway = map[format.PublicKey]time.Duration{}, map[format.PublicKey]time.Duration{}
+	s.round.s, s.speaker.s, s.calls.s, s.boxes.s, s.dials.s, s.strangers.s, s.rival.s = s, s, s, s, s, s, s
+	s.downloads.s, s.uploads.s, s.serving.s = s, s, s
 	config.Wall, config.Rand, config.Observer = s.readClocks, cfg.Rand, observer{s}
 	r := replica.New(config)
 	s.replica, s.x = r, exchange.New(r, cfg.Rand)
@@ -108,7 +113,7 @@ func New(cfg Config, config replica.Config, fill func(*replica.Replica) error) (
 func (s *Scheduler) readClocks() int64 {
 	now, wall := s.cfg.Mono()+epoch, s.cfg.Wall().UnixMilli()
 	if s.now != 0 && (time.Duration(wall-s.wall)*time.Millisecond-(now-s.now)).Abs() > tuning.clockJump {
-		s.newRound = true
+		s.round.newRound = true
 	}
 	s.now, s.wall = now, wall
 	return wall
@@ -123,41 +128,41 @@ func (s *Scheduler) Flush() (Output, error) {
 	}
 	s.watchRoom()
 	s.watchRot()
-	s.readPutOff()
-	s.meetWhenHeard()
-	s.speakUp()
-	if s.newRound {
-		s.startRound()
+	s.boxes.readPutOff()
+	s.strangers.meetWhenHeard()
+	s.rival.speakUp()
+	if s.round.newRound {
+		s.round.startRound()
 	}
-	s.keepArrivals()
+	s.downloads.keepArrivals()
 	s.doUpkeep()
 	s.replica.CatchUp()
 	s.hearConfessions()
-	s.takeNews()
-	if s.mustering != nil {
-		s.mustering.review()
+	s.speaker.takeNews()
+	if s.round.mustering != nil {
+		s.round.mustering.review()
 	}
 	if s.online {
-		s.push()
-		s.download()
+		s.speaker.push()
+		s.downloads.download()
 		s.holdRepeats()
-		if s.mustering != nil {
-			s.mustering.speak()
-			s.serve()
+		if s.round.mustering != nil {
+			s.round.mustering.speak()
+			s.serving.serve()
 		} else {
-			s.speak()
-			s.serve()
-			s.callPeers()
+			s.speaker.speak()
+			s.serving.serve()
+			s.calls.callPeers()
 		}
-		s.followHint()
-		s.tendMailboxes()
-		s.upload()
-		s.reviewRound()
+		s.rival.followHint()
+		s.boxes.tendMailboxes()
+		s.uploads.upload()
+		s.round.reviewRound()
 	} else {
-		s.fresh, s.greetings, s.pulls, s.announce = nil, nil, nil, false
+		s.speaker.fresh, s.speaker.greetings, s.serving.pulls, s.speaker.announce = nil, nil, nil, false
 	}
-	s.choosePaths()
-	s.judgeRound()
+	s.dials.choosePaths()
+	s.round.judgeRound()
 	return s.commit()
 }
 
@@ -182,7 +187,7 @@ func (s *Scheduler) Settle() {
 	for _, p := range s.peers {
 		p.confessedAt = min(p.confessedAt, s.now)
 	}
-	for _, deadline := range []*time.Duration{&s.checkpointAt, &s.saveAt, &s.keepAt} {
+	for _, deadline := range []*time.Duration{&s.checkpointAt, &s.saveAt, &s.downloads.keepAt} {
 		*deadline = min(*deadline, s.now)
 	}
 }

@@ -12,34 +12,38 @@ import (
 
 // serving is what peers pull from this device.
 type serving struct {
+	s *Scheduler
+
 	pulls      []request
 	servedAt   time.Duration
 	lastServed *peer
 	turns      gauge.Turns
 }
 
-func (s *Scheduler) serve() {
-	for _, r := range s.pulls {
+func (sv *serving) serve() {
+	s := sv.s
+	for _, r := range sv.pulls {
 		switch {
 		case !s.answerable(r):
 		case !s.replica.Self().Paired():
 			if r.Stated != nil {
-				s.greetings, s.again = append(s.greetings, r), true
+				s.speaker.greetings, s.again = append(s.speaker.greetings, r), true
 			}
 		case r.Purpose == format.PullRange:
-			s.serveRange(r)
+			sv.serveRange(r)
 		default:
-			s.servePull(r)
+			sv.servePull(r)
 		}
 	}
-	s.pulls = nil
-	if s.servedAt != 0 && !s.within(s.servedAt, gauge.TurnFor) {
-		s.servedAt = 0
+	sv.pulls = nil
+	if sv.servedAt != 0 && !s.within(sv.servedAt, gauge.TurnFor) {
+		sv.servedAt = 0
 		s.x.Rest()
 	}
 }
 
-func (s *Scheduler) servePull(r request) {
+func (sv *serving) servePull(r request) {
+	s := sv.s
 	x, p := s.x, r.peer
 	letter := new(format.Letter)
 	if row := r.Stated.Row(s.replica.ID()); row == nil || row.Echo != s.replica.Statement().Counter {
@@ -48,21 +52,22 @@ func (s *Scheduler) servePull(r request) {
 	letter.Purpose, letter.Serial = format.Answer, r.Serial
 	var nodes []*history.Node
 	if r.Purpose == format.Pull {
-		nodes = s.encloseBacklog(letter, p, r.asker())
+		nodes = sv.encloseBacklog(letter, p, r.asker())
 	} else {
-		x.OfferChunks(letter, s.replica.Chunks().WantsOf(r.Letter), s.inlineLimit())
+		x.OfferChunks(letter, s.replica.Chunks().WantsOf(r.Letter), sv.inlineLimit())
 	}
 	s.sendTo(r.contact, s.seal(letter, nodes, p.known))
 }
 
 // encloseBacklog adds what an asker lacks to an answer, or an offer of it. A peer that has just been sent much may
 // only be waiting for that, so it is offered the next lot.
-func (s *Scheduler) encloseBacklog(letter *format.Letter, p *peer, asker *replica.Peer) []*history.Node {
-	room := s.inlineLimit()
+func (sv *serving) encloseBacklog(letter *format.Letter, p *peer, asker *replica.Peer) []*history.Node {
+	s := sv.s
+	room := sv.inlineLimit()
 	if s.within(p.enclosedAt, tuning.holderWait) && p.known.Echoed < p.enclosedWith {
 		room = tuning.narrowInline
 	}
-	nodes := s.x.EncloseBacklog(letter, s.urgentActs(inReply, p), p.known, asker, room)
+	nodes := s.x.EncloseBacklog(letter, s.speaker.urgentActs(inReply, p), p.known, asker, room)
 	if len(replica.Within(nodes, replica.NodeSize, 2*tuning.narrowInline)) < len(nodes) {
 		p.enclosedAt, p.enclosedWith = s.now, s.replica.Statement().Counter
 	}
@@ -70,21 +75,22 @@ func (s *Scheduler) encloseBacklog(letter *format.Letter, p *peer, asker *replic
 }
 
 // inlineLimit bounds what rides in an answer. Over a jammed link more than a little is offered, so that it goes up once.
-func (s *Scheduler) inlineLimit() int {
-	if s.narrow() && s.jammed() {
+func (sv *serving) inlineLimit() int {
+	if sv.s.narrow() && sv.s.jammed() {
 		return tuning.narrowInline
 	}
 	return exchange.InlineLimit
 }
 
-func (s *Scheduler) serveRange(r request) {
+func (sv *serving) serveRange(r request) {
+	s := sv.s
 	p := r.peer
 	p.stalledAt = 0
 	piece := &format.Piece{ID: r.Range.ID, Offset: r.Range.Offset, Busy: true}
 	queued := s.repeatsRange(p, r.Range) && s.jammed()
 	switch {
-	case r.Range.Idle || !queued && !s.crowded(p) && (!s.x.Authored(p.known, r.Range.ID) || s.turns.Admit(p.known.ID, r.Range, s.own.PeerDistance(), s.now)):
-		piece, s.servedAt, s.lastServed = s.x.Piece(p.known, r.Range), s.now, p
+	case r.Range.Idle || !queued && !sv.crowded(p) && (!s.x.Authored(p.known, r.Range.ID) || sv.turns.Admit(p.known.ID, r.Range, s.own.PeerDistance(), s.now)):
+		piece, sv.servedAt, sv.lastServed = s.x.Piece(p.known, r.Range), s.now, p
 	case s.throttle(&p.source(r.link, false).refusedAt, tuning.gather):
 		p.calls.at = s.now + tuning.presentGap // It will ask again.
 	default:
@@ -94,6 +100,7 @@ func (s *Scheduler) serveRange(r request) {
 }
 
 // crowded reports whether the link is narrow, and another reader has the use of it.
-func (s *Scheduler) crowded(p *peer) bool {
-	return s.lastServed != p && (s.jammed() || s.narrow()) && s.servedAt != 0 && !s.timedOut(s.servedAt+gauge.TurnFor)
+func (sv *serving) crowded(p *peer) bool {
+	s := sv.s
+	return sv.lastServed != p && (s.jammed() || s.narrow()) && sv.servedAt != 0 && !s.timedOut(sv.servedAt+gauge.TurnFor)
 }

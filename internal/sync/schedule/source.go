@@ -80,19 +80,20 @@ func (src *source) revive(purpose format.Purpose) {
 }
 
 // awaitsTurn reports whether an author has just told this device to wait.
-func (s *Scheduler) awaitsTurn() bool {
-	return s.anyPeer(func(p *peer) bool { return p.busyUntil > s.now })
+func (dn *downloader) awaitsTurn() bool {
+	return dn.s.anyPeer(func(p *peer) bool { return p.busyUntil > dn.s.now })
 }
 
 // candidates returns the sources that a lane may use now, best first.
-func (s *Scheduler) candidates(kind int) (sources []*source) {
+func (dn *downloader) candidates(kind int) (sources []*source) {
+	s := dn.s
 	unlikely := map[*peer]int{}
 	for _, p := range s.peers {
-		if !s.hasMore(p, kind) {
+		if !dn.hasMore(p, kind) {
 			continue
 		}
 		if kind == chunkLane && !s.replica.HasChunksFor(p.known) {
-			if s.awaitsTurn() {
+			if dn.awaitsTurn() {
 				continue
 			}
 			unlikely[p] = 2
@@ -107,7 +108,7 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 		for _, src := range p.sources {
 			src.pace.Expire(s.now)
 			if kind == chunkLane && unlikely[p] < 2 {
-				s.excuse(src)
+				dn.excuse(src)
 			}
 			reachable := src.deposit || (src.heard || p.presence == here) && p.busyUntil <= s.now
 			if reachable && src.fails[kind] < tuning.maxFails && src.retry[kind].at <= s.now {
@@ -115,11 +116,11 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 			}
 		}
 	}
-	gone := func(src *source) int { return s.doubt(src) / 2 }
+	gone := func(src *source) int { return dn.doubt(src) / 2 }
 	slices.SortStableFunc(sources, func(a, b *source) int {
 		return cmp.Or(
-			gone(a)-gone(b), unlikely[a.peer]-unlikely[b.peer], s.mayBeSilent(a.peer)-s.mayBeSilent(b.peer),
-			s.doubt(a)-s.doubt(b), s.mayHaveLeft(a)-s.mayHaveLeft(b),
+			gone(a)-gone(b), unlikely[a.peer]-unlikely[b.peer], dn.mayBeSilent(a.peer)-dn.mayBeSilent(b.peer),
+			dn.doubt(a)-dn.doubt(b), dn.mayHaveLeft(a)-dn.mayHaveLeft(b),
 			cmp.Compare(a.link.failedAt[kind], b.link.failedAt[kind]),
 			a.fails[kind]-b.fails[kind], a.cost()-b.cost(),
 		)
@@ -128,7 +129,8 @@ func (s *Scheduler) candidates(kind int) (sources []*source) {
 }
 
 // probablyGone reports whether a source is a peer that is not expected to answer.
-func (s *Scheduler) probablyGone(src *source) bool {
+func (dn *downloader) probablyGone(src *source) bool {
+	s := dn.s
 	p := src.peer
 	switch {
 	case src.deposit:
@@ -143,8 +145,8 @@ func (s *Scheduler) probablyGone(src *source) bool {
 
 // mayBeSilent is 0 for a peer that went on speaking while another's answer failed to come, and
 // otherwise 1. Peers often lose their network together, and each would cost a timeout.
-func (s *Scheduler) mayBeSilent(p *peer) int {
-	if s.within(s.stalledSince, tuning.partnerFor) && p.spokeAt > s.stalledSince+s.own.PeerDistance() && !p.hasFailed() {
+func (dn *downloader) mayBeSilent(p *peer) int {
+	if dn.s.within(dn.stalledSince, tuning.partnerFor) && p.spokeAt > dn.stalledSince+dn.s.own.PeerDistance() && !p.hasFailed() {
 		return 0
 	}
 	return 1
@@ -156,19 +158,19 @@ func (p *peer) hasFailed() bool {
 }
 
 // doubt ranks sources by how likely they are to cost a timeout.
-func (s *Scheduler) doubt(src *source) int {
+func (dn *downloader) doubt(src *source) int {
 	switch {
-	case s.probablyGone(src):
+	case dn.probablyGone(src):
 		return 2
-	case !src.deposit && src.heard && !src.outlived && src.fails == [lanes]int{} && (s.prompt(src.link) || src.link.Role == wire.Direct):
+	case !src.deposit && src.heard && !src.outlived && src.fails == [lanes]int{} && (dn.s.prompt(src.link) || src.link.Role == wire.Direct):
 		return 0
 	}
 	return 1
 }
 
 // mayHaveLeft is 1 for a path that a peer may have closed to spare its link, or not be back on yet, and otherwise 0. It keeps the one by which it last spoke.
-func (s *Scheduler) mayHaveLeft(src *source) int {
-	if p := src.peer; !src.deposit && (src.outlived || src != p.via && s.within(p.saidFullAt, tuning.focusFor)) {
+func (dn *downloader) mayHaveLeft(src *source) int {
+	if p := src.peer; !src.deposit && (src.outlived || src != p.via && dn.s.within(p.saidFullAt, tuning.focusFor)) {
 		return 1
 	}
 	return 0
@@ -192,30 +194,30 @@ func (src *source) cost() int {
 	return 6
 }
 
-func (s *Scheduler) succeed(src *source, kind int) {
+func (dn *downloader) succeed(src *source, kind int) {
 	src.fails[kind], src.retry[kind], src.link.failedAt[kind] = 0, retry{}, 0
-	if l := &s.lanes[kind]; l.source == src {
+	if l := &dn.lanes[kind]; l.source == src {
 		l.pulled, l.gave = false, true
 	}
 }
 
 // promising reports whether a lane is worth waiting for. One that only tries again a peer which has
 // failed, and fallen silent, is not: that peer may be gone for good.
-func (s *Scheduler) promising(kind int) bool {
-	l := &s.lanes[kind]
-	failed := func(src *source) bool { return src.fails[kind] > 0 && !s.within(src.peer.spokeAt, tuning.maxStall) }
+func (dn *downloader) promising(kind int) bool {
+	l := &dn.lanes[kind]
+	failed := func(src *source) bool { return src.fails[kind] > 0 && !dn.s.within(src.peer.spokeAt, tuning.maxStall) }
 	return l.source != nil && (l.gave || !slices.ContainsFunc(l.source.peer.sources, failed))
 }
 
 // preferLiveLinks follows a lane's stall. If its link has carried nothing at all meanwhile, others may be as dead,
 // and each would cost another wait. So those that have carried something get the next turn.
-func (s *Scheduler) preferLiveLinks(kind int) {
-	lane := &s.lanes[kind]
+func (dn *downloader) preferLiveLinks(kind int) {
+	lane := &dn.lanes[kind]
 	since := max(lane.pulledAt, lane.MovedAt)
 	if lane.source.link.heardAt > since {
 		return
 	}
-	for _, l := range s.links {
+	for _, l := range dn.s.links {
 		if l.heardAt > since {
 			l.failedAt[kind] = 0
 		}
@@ -224,7 +226,8 @@ func (s *Scheduler) preferLiveLinks(kind int) {
 
 // racePaths greets a source's peer by every path at once, when a transfer from it stalls or drips. It answers the
 // first copy only, so the answer shows the quickest path.
-func (s *Scheduler) racePaths(src *source) {
+func (dn *downloader) racePaths(src *source) {
+	s := dn.s
 	p := src.peer
 	busy := s.jammed() || s.own.FilledUntil(s.now) > s.now+tuning.liveFor || p.fullUntil > s.now
 	if !s.within(p.spokeAt, tuning.paceLife) || busy || !s.throttle(&p.racedAt, tuning.maxStall) {
@@ -233,24 +236,24 @@ func (s *Scheduler) racePaths(src *source) {
 	s.replica.Outdate()
 	letter, _ := s.x.Greeting(nil, false)
 	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return !l.open }), s.seal(letter, nil, p.known))
-	s.expect(p)
+	s.calls.expect(p)
 }
 
 // failLane ends a lane's requests. Its source waits its turn, and what it has given is kept.
-func (s *Scheduler) failLane(kind int) {
-	src := s.lanes[kind].source
-	s.lanes[kind].release()
-	s.penalise(src, kind)
+func (dn *downloader) failLane(kind int) {
+	src := dn.lanes[kind].source
+	dn.lanes[kind].release()
+	dn.penalise(src, kind)
 	if kind == chunkLane {
-		s.replica.Chunks().RotateWants()
+		dn.s.replica.Chunks().RotateWants()
 	}
 }
 
 // failPeer is failLane for a peer that has answered that it has nothing, which says nothing against the link.
-func (s *Scheduler) failPeer(kind int) {
-	src := s.lanes[kind].source
+func (dn *downloader) failPeer(kind int) {
+	src := dn.lanes[kind].source
 	failedAt := src.link.failedAt[kind]
-	s.failLane(kind)
+	dn.failLane(kind)
 	src.link.failedAt[kind] = failedAt
 	if kind == chunkLane {
 		src.lacked = src.peer.askedFor
@@ -259,38 +262,40 @@ func (s *Scheduler) failPeer(kind int) {
 
 // excuse ends the wait of a source that had none of the chunks it was asked for, once others are missing. A newcomer
 // asks while pages still come, and the early ones may name only chunks that have been erased since.
-func (s *Scheduler) excuse(src *source) {
-	if src.lacked != nil && slices.ContainsFunc(s.replica.MissingChunks(), func(h format.Hash) bool { return !src.lacked[h] }) {
+func (dn *downloader) excuse(src *source) {
+	if src.lacked != nil && slices.ContainsFunc(dn.s.replica.MissingChunks(), func(h format.Hash) bool { return !src.lacked[h] }) {
 		src.fails[chunkLane], src.retry[chunkLane], src.lacked = 0, retry{}, nil
 	}
 }
 
 // nextChunkPull returns when a peer that holds missing chunks is next asked for them, or 0 if it is given up.
-func (s *Scheduler) nextChunkPull(p *peer) (at time.Duration) {
+func (dn *downloader) nextChunkPull(p *peer) (at time.Duration) {
+	s := dn.s
 	for _, src := range p.sources {
 		if retry := src.retry[chunkLane].at; !src.deposit && src.fails[chunkLane] < tuning.maxFails && retry > s.now && (at == 0 || retry < at) {
 			at = retry
 		}
 	}
-	if at == 0 || len(s.replica.MissingChunks()) == 0 || !s.hasMore(p, chunkLane) || !s.replica.HasChunksFor(p.known) {
+	if at == 0 || len(s.replica.MissingChunks()) == 0 || !dn.hasMore(p, chunkLane) || !s.replica.HasChunksFor(p.known) {
 		return 0
 	}
 	return at
 }
 
 // failSource follows bad data.
-func (s *Scheduler) failSource(src *source) {
+func (dn *downloader) failSource(src *source) {
 	for kind := range lanes {
-		if s.lanes[kind].source == src {
-			s.lanes[kind].release()
+		if dn.lanes[kind].source == src {
+			dn.lanes[kind].release()
 		}
-		if src.retry[kind].at <= s.now {
-			s.penalise(src, kind)
+		if src.retry[kind].at <= dn.s.now {
+			dn.penalise(src, kind)
 		}
 	}
 }
 
-func (s *Scheduler) penalise(src *source, kind int) {
+func (dn *downloader) penalise(src *source, kind int) {
+	s := dn.s
 	src.fails[kind]++
 	src.link.failedAt[kind] = s.now
 	src.retry[kind].backOff(s.now, 2*tuning.gather, tuning.presentGap)
@@ -300,8 +305,8 @@ func (s *Scheduler) penalise(src *source, kind int) {
 }
 
 // retrySources notes that revisions which lacked their parents may have them now.
-func (s *Scheduler) retrySources() {
-	for _, p := range s.peers {
+func (dn *downloader) retrySources() {
+	for _, p := range dn.s.peers {
 		for _, src := range p.sources {
 			if offer := src.offer(pageLane); src.deposit && offer != nil {
 				offer.RetryPages()
@@ -315,8 +320,9 @@ func (s *Scheduler) retrySources() {
 
 // considerOthers now and then tries a source that has not been measured, and otherwise keeps the quickest.
 // A liar that drips thus loses the transfer.
-func (s *Scheduler) considerOthers(kind int) {
-	l := &s.lanes[kind]
+func (dn *downloader) considerOthers(kind int) {
+	s := dn.s
+	l := &dn.lanes[kind]
 	if !s.passed(l.trialAt) {
 		return
 	}
@@ -328,27 +334,27 @@ func (s *Scheduler) considerOthers(kind int) {
 		return // The peer's own link is the limit.
 	}
 	left := 0
-	for _, item := range s.needed(current, kind) {
-		left += int(item.Size) - s.partial().Size(item.ID)
+	for _, item := range dn.needed(current, kind) {
+		left += int(item.Size) - dn.partial().Size(item.ID)
 	}
 	if current.pace.EndsSoon(left, s.peerTrip.Least(s.now)) {
 		return
 	}
 	// That start takes several round trips, which a quick transfer over a long distance would seldom win back.
 	worth := min(time.Duration(tuning.trialTrips)*current.pace.Trip(), tuning.rarestTrial)
-	if wait := worth - max(s.trials.gap, tuning.firstTrial); wait > 0 && current.pace.Rate() > tuning.quickRate {
-		s.trials.gap, l.trialAt = worth, s.now+wait
+	if wait := worth - max(dn.trials.gap, tuning.firstTrial); wait > 0 && current.pace.Rate() > tuning.quickRate {
+		dn.trials.gap, l.trialAt = worth, s.now+wait
 		return
 	}
 	// A trial leaves the link idle for a moment, so they come ever more rarely unless the transfer only drips.
 	if current.pace.Rate() < tuning.dripRate {
-		s.trials.gap = 0
+		dn.trials.gap = 0
 	}
-	s.trials.backOff(s.now, tuning.firstTrial, tuning.rarestTrial)
-	l.trialAt = s.trials.at
-	others := slices.DeleteFunc(s.candidates(kind), func(src *source) bool {
+	dn.trials.backOff(s.now, tuning.firstTrial, tuning.rarestTrial)
+	l.trialAt = dn.trials.at
+	others := slices.DeleteFunc(dn.candidates(kind), func(src *source) bool {
 		unlikely := s.within(src.peer.busyUntil, tuning.holderWait) || kind == chunkLane && !s.replica.HasChunksFor(src.peer.known)
-		return src == current || unlikely || src.deposit && len(s.needed(src, kind)) == 0 || !src.deposit && src.peer.presence != here
+		return src == current || unlikely || src.deposit && len(dn.needed(src, kind)) == 0 || !src.deposit && src.peer.presence != here
 	})
 	if len(others) == 0 {
 		return

@@ -11,8 +11,10 @@ import (
 	"keystead.example/keystead/internal/vault/replica"
 )
 
-// speaking is what peers have yet to hear by live paths.
-type speaking struct {
+// speaker sends what peers have yet to hear by live paths.
+type speaker struct {
+	s *Scheduler
+
 	fresh     []*history.Node // written here and not sent yet
 	greetings []request
 	announce  bool // every peer that is here should hear this device's next statement
@@ -128,113 +130,117 @@ func (s *Scheduler) broadcast(links []*link, envelope []byte) {
 
 // takeNews works out who must hear of what has arrived. An author that is here gets an acknowledgement,
 // and tells the others. Anything else this device announces itself.
-func (s *Scheduler) takeNews() {
+func (sp *speaker) takeNews() {
+	s := sp.s
 	news := s.x.TakeNews()
 	for _, author := range news.Authors {
 		p := s.peer(author.ID)
-		s.waitsForNews(p)
+		s.boxes.waitsForNews(p)
 		// A copy of the author would get no word.
 		vouches := p.presence == here && !s.mayBeCopied(p)
-		p.owedAck, s.announce = true, s.announce || !vouches
+		p.owedAck, sp.announce = true, sp.announce || !vouches
 	}
-	if news.General || s.rolledBack {
-		s.newsForAll()
+	if news.General || sp.rolledBack {
+		sp.newsForAll()
 	}
 	for _, p := range s.peers {
-		if s.passOn && p.presence == away {
-			s.waitsForNews(p)
+		if sp.passOn && p.presence == away {
+			s.boxes.waitsForNews(p)
 		}
 		// A request for its edition changes nothing that is held here, so nothing else would have it deposited.
 		asks := p.presence != here && s.replica.AwaitsEditionOf(p.known)
 		if asks && !p.askedEdition {
-			s.waitsForNews(p)
+			s.boxes.waitsForNews(p)
 		}
 		p.askedEdition = asks
-		if s.diverged && p.known.Diverged != 0 {
-			s.announce = true
-			s.waitsForNews(p)
+		if sp.diverged && p.known.Diverged != 0 {
+			sp.announce = true
+			s.boxes.waitsForNews(p)
 		}
 	}
-	s.rolledBack, s.passOn, s.diverged = false, false, false
+	sp.rolledBack, sp.passOn, sp.diverged = false, false, false
 	if news.General || news.Authors != nil {
-		s.leaveToAuthors(news)
+		s.boxes.leaveToAuthors(news)
 	}
 }
 
-func (s *Scheduler) newsForAll() {
-	s.announce = true
-	for _, p := range s.peers {
+func (sp *speaker) newsForAll() {
+	sp.announce = true
+	for _, p := range sp.s.peers {
 		if p.presence != here {
-			s.waitsForNews(p)
+			sp.s.boxes.waitsForNews(p)
 		}
 	}
 }
 
 // push sends this device's new revisions to every peer at once.
-func (s *Scheduler) push() {
-	if len(s.fresh) == 0 {
+func (sp *speaker) push() {
+	s := sp.s
+	if len(sp.fresh) == 0 {
 		return
 	}
 	// While much is unacknowledged, peers pull at their links' pace. They need only hear now and then that there is more.
-	few := len(s.replica.Unsent()) > 0 && !s.anyPeer(s.swamped)
-	if !few && s.pushAt > s.now && !s.hurry {
+	few := len(s.replica.Unsent()) > 0 && !s.anyPeer(sp.swamped)
+	if !few && sp.pushAt > s.now && !s.round.hurry {
 		return
 	}
-	if s.pushAt = 0; !few {
-		s.pushAt, s.fresh = s.now+tuning.gather, nil
+	if sp.pushAt = 0; !few {
+		sp.pushAt, sp.fresh = s.now+tuning.gather, nil
 	}
 	if links := s.pushLinks(); len(links) > 0 && len(s.peers) > 0 {
-		s.broadcast(links, s.x.Push(s.fresh))
-		s.pushedCounter, s.pushedAt = s.replica.Statement().Counter, s.now
+		s.broadcast(links, s.x.Push(sp.fresh))
+		sp.pushedCounter, sp.pushedAt = s.replica.Statement().Counter, s.now
 	}
-	s.fresh, s.announce = nil, false
+	sp.fresh, sp.announce = nil, false
 	for _, p := range s.peers {
-		s.told(p, nil)
-		s.expect(p)
+		sp.told(p, nil)
+		s.calls.expect(p)
 	}
-	s.depositOwn()
+	s.boxes.depositOwn()
 }
 
 // swamped reports whether a peer that has lately spoken has yet to acknowledge much that was pushed. A server
 // queues each push for every peer, so the slowest sets the pace, or a password would wait behind all that.
-func (s *Scheduler) swamped(p *peer) bool {
-	return s.within(p.spokeAt, tuning.partnerFor) && s.x.Unacknowledged(p.known, s.fresh) > 2*exchange.InlineLimit
+func (sp *speaker) swamped(p *peer) bool {
+	return sp.s.within(p.spokeAt, tuning.partnerFor) && sp.s.x.Unacknowledged(p.known, sp.fresh) > 2*exchange.InlineLimit
 }
 
 // speak sends what is owed on live paths, besides new revisions.
-func (s *Scheduler) speak() {
+func (sp *speaker) speak() {
+	s := sp.s
 	for _, l := range s.links {
 		if l.greet && l.greetAt <= s.now && (!s.narrow() || !s.jammed()) {
 			l.greet = false
-			s.greet(l)
+			sp.greet(l)
 		}
 	}
-	s.greetings = slices.DeleteFunc(s.greetings, func(r request) bool { return !s.answerable(r) || s.upToDate(r) })
-	s.tell()
-	s.tellElsewhere()
-	s.showSelf()
-	if s.passed(s.wordAt) || s.wordAt != 0 && s.leaving {
-		s.giveWord()
+	sp.greetings = slices.DeleteFunc(sp.greetings, func(r request) bool { return !s.answerable(r) || sp.upToDate(r) })
+	sp.tell()
+	sp.tellElsewhere()
+	sp.showSelf()
+	if s.passed(sp.wordAt) || sp.wordAt != 0 && s.round.leaving {
+		sp.giveWord()
 	}
 }
 
 // greet asks the peers that have not answered in this round, or that differ, for their statements.
-func (s *Scheduler) greet(l *link) {
+func (sp *speaker) greet(l *link) {
+	s := sp.s
 	if l.standby {
-		s.callStandby(l)
+		s.dials.callStandby(l)
 		return
 	}
 	readers := s.peersThat(func(p *peer) bool {
 		return l.Role == wire.Direct || !s.answered(p) || p.presence != here || s.outstanding(p) && !s.within(p.spokeAt, tuning.liveFor)
 	})
-	first := s.greeting.at == 0
+	first := sp.greeting.at == 0
 	if l.box != nil && s.relayHoped() {
 		// A relay will do the job. For a peer that it has not brought, this mailbox may be the only way.
 		for _, p := range readers {
-			s.expect(p)
+			s.calls.expect(p)
 		}
 		if readers = slices.DeleteFunc(readers, func(p *peer) bool { return p.presence != away }); len(readers) > 0 {
-			s.callOn(l, readers)
+			s.calls.callOn(l, readers)
 		}
 		return
 	}
@@ -245,57 +251,60 @@ func (s *Scheduler) greet(l *link) {
 	if len(readers) == 0 && !first && l.Role != wire.Direct {
 		return
 	}
-	s.freshen()
+	sp.freshen()
 	// The same greeting on a second relay is answered once. A direct link needs an answer of its own.
-	repeat := !first && l.Role != wire.Direct && s.within(s.greeting.at, s.patience()) && s.replica.Statement().Counter == s.greeting.counter
-	letter, nodes := s.x.Greeting(s.urgentActs(onChance, readers...), !repeat)
+	repeat := !first && l.Role != wire.Direct && s.within(sp.greeting.at, s.patience()) && s.replica.Statement().Counter == sp.greeting.counter
+	letter, nodes := s.x.Greeting(sp.urgentActs(onChance, readers...), !repeat)
 	if repeat {
-		letter.Serial = s.greeting.serial
+		letter.Serial = sp.greeting.serial
 	} else {
-		s.greeting.at, s.greeting.counter, s.greeting.serial = s.now, s.replica.Statement().Counter, letter.Serial
+		sp.greeting.at, sp.greeting.counter, sp.greeting.serial = s.now, s.replica.Statement().Counter, letter.Serial
 	}
 	s.sendTo(contact{link: l}, s.seal(letter, nodes, facts(readers...)...))
 	if first && len(s.peers) > 1 {
 		// Others may be returning too. Their greetings are answered together, once they have had time to come.
-		s.answerAt, s.pullAt = s.now+s.patience()/2, s.now+s.patience()*2/3
+		sp.answerAt, s.downloads.pullAt = s.now+s.patience()/2, s.now+s.patience()*2/3
 	}
 	for _, p := range readers {
 		if first {
 			p.askedAt = 0
 		}
-		s.told(p, nil)
-		s.expect(p)
+		sp.told(p, nil)
+		s.calls.expect(p)
 	}
 }
 
 // freshen makes sure that the next statement has a recent time, since peers echo it.
-func (s *Scheduler) freshen() {
-	if !s.within(s.saidAt, tuning.liveFor) {
-		s.replica.Outdate()
+func (sp *speaker) freshen() {
+	if !sp.s.within(sp.saidAt, tuning.liveFor) {
+		sp.s.replica.Outdate()
 	}
 }
 
 // askOn sends a fresh statement and asks for the readers' own.
-func (s *Scheduler) askOn(to contact, on occasion, readers ...*peer) {
-	s.freshen()
-	letter, _ := s.x.Greeting(s.urgentActs(on, readers...), false)
+func (sp *speaker) askOn(to contact, on occasion, readers ...*peer) {
+	s := sp.s
+	sp.freshen()
+	letter, _ := s.x.Greeting(sp.urgentActs(on, readers...), false)
 	s.sendTo(to, s.seal(letter, nil, facts(readers...)...))
 	for _, p := range readers {
-		s.told(p, nil)
+		sp.told(p, nil)
 	}
 }
 
-func (s *Scheduler) askToSpellOut(p *peer, to contact) {
-	s.freshen()
-	letter, _ := s.x.Greeting(s.urgentActs(inReply, p), false)
+func (sp *speaker) askToSpellOut(p *peer, to contact) {
+	s := sp.s
+	sp.freshen()
+	letter, _ := s.x.Greeting(sp.urgentActs(inReply, p), false)
 	letter.SpellOut = true
 	s.sendTo(to, s.x.SealFull(letter, p.known))
 }
 
 // upToDate answers a greeting with one, and reports whether that was enough.
-func (s *Scheduler) upToDate(r request) bool {
+func (sp *speaker) upToDate(r request) bool {
+	s := sp.s
 	p := r.peer
-	if !s.replica.Self().Paired() || !s.answered(p) || p.owedReceipt || s.gossip(r.link, p) != nil {
+	if !s.replica.Self().Paired() || !s.answered(p) || p.owedReceipt || sp.gossip(r.link, p) != nil {
 		return false
 	}
 	upToDate := s.x.UpToDate(r.link.Channel, p.known, r.Stated)
@@ -306,7 +315,8 @@ func (s *Scheduler) upToDate(r request) bool {
 }
 
 // gossip returns the statements of peers that are not here, and hold news for a reader.
-func (s *Scheduler) gossip(l *link, readers ...*peer) [][]byte {
+func (sp *speaker) gossip(l *link, readers ...*peer) [][]byte {
+	s := sp.s
 	// Those who use the mailboxes leave their statements there themselves.
 	shared := l.Role != wire.Direct && s.anyLink(func(l *link) bool { return l.box != nil })
 	return s.x.StatementsOf(func(p *replica.Peer) bool {
@@ -319,41 +329,43 @@ func (s *Scheduler) gossip(l *link, readers ...*peer) [][]byte {
 
 // tell sends this device's statement to those who wait for it. One that waits alone hears at once. While
 // devices return together, their greetings gather and get one broadcast.
-func (s *Scheduler) tell() {
-	acks := s.peersThat(func(p *peer) bool { return (p.owedAck || s.receiptsDue(p)) && p.presence == here && p.via != nil })
+func (sp *speaker) tell() {
+	s := sp.s
+	acks := s.peersThat(func(p *peer) bool { return (p.owedAck || sp.receiptsDue(p)) && p.presence == here && p.via != nil })
 	// Part-way through catching up, one acknowledgement at the end does for all.
-	catchingUp := s.promising(pageLane) && !s.leaving
+	catchingUp := s.downloads.promising(pageLane) && !s.round.leaving
 	// A device that is leaving cannot wait to learn who is here.
-	s.announce = s.announce || s.leaving && s.anyPeer(func(p *peer) bool { return p.owedAck && p.presence != here })
-	s.announce = (s.announce || len(acks) > 2) && (s.anyPeer(isHere) || s.leaving)
-	settled := !catchingUp && (!s.promising(chunkLane) || s.leaving)
-	announce := s.announce && settled && (s.announceAt <= s.now || s.hurry)
+	sp.announce = sp.announce || s.round.leaving && s.anyPeer(func(p *peer) bool { return p.owedAck && p.presence != here })
+	sp.announce = (sp.announce || len(acks) > 2) && (s.anyPeer(isHere) || s.round.leaving)
+	settled := !catchingUp && (!s.downloads.promising(chunkLane) || s.round.leaving)
+	announce := sp.announce && settled && (sp.announceAt <= s.now || s.round.hurry)
 	switch {
-	case s.answerAt > s.now && !s.hurry && len(s.greetings) > 0:
-	case len(s.greetings) > 2:
-		s.tellAll(announce)
+	case sp.answerAt > s.now && !s.round.hurry && len(sp.greetings) > 0:
+	case len(sp.greetings) > 2:
+		sp.tellAll(announce)
 	default:
-		for _, r := range s.greetings {
-			s.answer(r)
+		for _, r := range sp.greetings {
+			sp.answer(r)
 		}
 		if announce {
-			s.tellAll(true)
+			sp.tellAll(true)
 		}
 	}
-	if s.announce && len(acks) > 2 && s.announceAt > s.now {
+	if sp.announce && len(acks) > 2 && sp.announceAt > s.now {
 		return // The announcement does for all.
 	}
 	for _, p := range acks {
 		greeted := func(r request) bool { return r.peer == p }
-		if (p.owedAck || s.receiptsDue(p)) && !catchingUp && !slices.ContainsFunc(s.greetings, greeted) {
-			s.acknowledge(p)
+		if (p.owedAck || sp.receiptsDue(p)) && !catchingUp && !slices.ContainsFunc(sp.greetings, greeted) {
+			sp.acknowledge(p)
 		}
 	}
 }
 
-func (s *Scheduler) acknowledge(p *peer) {
+func (sp *speaker) acknowledge(p *peer) {
+	s := sp.s
 	letter := s.x.Letter(format.Tell)
-	s.told(p, letter)
+	sp.told(p, letter)
 	envelope := s.seal(letter, nil, p.known)
 	if s.mayBeCopied(p) {
 		s.broadcast(s.pushLinks(), envelope)
@@ -363,15 +375,17 @@ func (s *Scheduler) acknowledge(p *peer) {
 }
 
 // told notes that this device's statement goes to a peer, and adds to the letter, if any, the receipts that it is owed.
-func (s *Scheduler) told(p *peer, letter *format.Letter) {
-	if s.receiptsDue(p) && letter != nil {
-		letter.Receipts, p.owedReceipt, p.remindedAt = s.receipts(), false, s.now
+func (sp *speaker) told(p *peer, letter *format.Letter) {
+	s := sp.s
+	if sp.receiptsDue(p) && letter != nil {
+		letter.Receipts, p.owedReceipt, p.remindedAt = s.boxes.receipts(), false, s.now
 	}
 	p.owedAck, p.toldAt = false, s.now
 }
 
 // reply starts the answer to some greetings, and returns the askers to which this device sends what they lack.
-func (s *Scheduler) reply(greetings []request) (letter *format.Letter, askers []*replica.Peer) {
+func (sp *speaker) reply(greetings []request) (letter *format.Letter, askers []*replica.Peer) {
+	s := sp.s
 	x, purpose := s.x, format.Tell
 	for _, r := range greetings {
 		p := r.peer
@@ -388,20 +402,21 @@ func (s *Scheduler) reply(greetings []request) (letter *format.Letter, askers []
 		if s.replica.Self().Paired() && s.replica.HasRevisionsFor(r.asker()) {
 			deposited := s.anyLink(func(l *link) bool { return l.box != nil && l.box.HasParts() })
 			p.owedReceipt = p.owedReceipt || deposited && !s.within(p.remindedAt, tuning.holderWait)
-			if s.answersFor(r) {
+			if sp.answersFor(r) {
 				askers = append(askers, r.asker())
 			}
 		}
 	}
-	if s.greetings = nil; len(greetings) > 0 && len(s.peers) > 1 {
-		s.answerAt = s.now + s.patience()/2
+	if sp.greetings = nil; len(greetings) > 0 && len(s.peers) > 1 {
+		sp.answerAt = s.now + s.patience()/2
 	}
 	return x.Letter(purpose), askers
 }
 
 // answersFor reports whether this device is the one, of all that hear a greeting, to send what its sender
 // lacks. That is the author of the newest revision if it is here, and otherwise the first by ID.
-func (s *Scheduler) answersFor(r request) bool {
+func (sp *speaker) answersFor(r request) bool {
+	s := sp.s
 	log := s.replica.Graph().Log()
 	if r.link.Role == wire.Direct || len(log) == 0 || log[len(log)-1].Author == s.replica.ID() {
 		return true
@@ -413,33 +428,35 @@ func (s *Scheduler) answersFor(r request) bool {
 	})
 }
 
-func (s *Scheduler) answer(r request) {
+func (sp *speaker) answer(r request) {
+	s := sp.s
 	p := r.peer
-	letter, askers := s.reply([]request{r})
+	letter, askers := sp.reply([]request{r})
 	var nodes []*history.Node
 	if askers != nil {
-		nodes = s.encloseBacklog(letter, p, askers[0])
+		nodes = s.serving.encloseBacklog(letter, p, askers[0])
 	} else {
-		s.replica.Enclose(letter, s.urgentActs(inReply, p), nil)
+		s.replica.Enclose(letter, sp.urgentActs(inReply, p), nil)
 	}
-	letter.Gossip = s.gossip(r.link, p)
-	s.told(p, letter)
+	letter.Gossip = sp.gossip(r.link, p)
+	sp.told(p, letter)
 	s.sendTo(r.contact, s.seal(letter, nodes, p.known))
 }
 
 // tellAll answers every greeting in one broadcast. With announce, it goes to every peer that is here.
-func (s *Scheduler) tellAll(announce bool) {
-	greetings := s.greetings
+func (sp *speaker) tellAll(announce bool) {
+	s := sp.s
+	greetings := sp.greetings
 	greeted := func(p *peer) bool { return slices.ContainsFunc(greetings, func(r request) bool { return r.peer == p }) }
-	readers := s.peersThat(func(p *peer) bool { return greeted(p) || announce && (p.presence == here || s.leaving) })
+	readers := s.peersThat(func(p *peer) bool { return greeted(p) || announce && (p.presence == here || s.round.leaving) })
 	links := s.linksTo(readers)
 	// The askers have probably had each other's revisions since they spoke, so those who still lack any pull them.
-	letter, _ := s.reply(greetings)
+	letter, _ := sp.reply(greetings)
 	if greetings != nil {
-		s.replica.Enclose(letter, s.urgentActs(inReply, readers...), nil)
+		s.replica.Enclose(letter, sp.urgentActs(inReply, readers...), nil)
 	}
 	for _, r := range greetings {
-		if gossip := s.gossip(r.link, readers...); len(gossip) > len(letter.Gossip) {
+		if gossip := sp.gossip(r.link, readers...); len(gossip) > len(letter.Gossip) {
 			letter.Gossip = gossip
 		}
 		if r.superseded && !slices.Contains(links, r.link) {
@@ -447,20 +464,21 @@ func (s *Scheduler) tellAll(announce bool) {
 		}
 	}
 	for _, p := range readers {
-		s.told(p, letter)
+		sp.told(p, letter)
 	}
 	if announce {
-		s.announce, s.announceAt = false, s.now+max(tuning.gather*time.Duration(1+len(s.peers)/8), s.patience()/2)
+		sp.announce, sp.announceAt = false, s.now+max(tuning.gather*time.Duration(1+len(s.peers)/8), s.patience()/2)
 	}
 	s.broadcast(links, s.seal(letter, nil, facts(readers...)...))
 }
 
 // giveWord tells the holders of this device's revisions who they are, once those that are here have answered.
-func (s *Scheduler) giveWord() {
-	s.wordAt = 0
+func (sp *speaker) giveWord() {
+	s := sp.s
+	sp.wordAt = 0
 	seq := s.replica.Graph().Top(s.replica.ID())
 	for _, p := range s.peers {
-		if p.presence == here && p.askedAt != 0 && !s.leaving {
+		if p.presence == here && p.askedAt != 0 && !s.round.leaving {
 			seq = min(seq, s.x.Acknowledged(p.known))
 		}
 	}

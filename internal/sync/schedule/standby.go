@@ -13,26 +13,28 @@ import (
 // for all else once a peer's statement says that it has to.
 
 // standbyAt is when a device that has found all its peers goes on standby.
-func (s *Scheduler) standbyAt() time.Duration { return s.roundAt + tuning.roundLimit }
+func (dl *dialler) standbyAt() time.Duration { return dl.s.round.roundAt + tuning.roundLimit }
 
 // startStandby opens the further ranks, unless that would add to a crowd and the device will stay. It reports whether it has done so just now.
-func (s *Scheduler) startStandby() bool {
+func (dl *dialler) startStandby() bool {
+	s := dl.s
 	// Answers that are slow and yet never late show only distance, and a narrow link has room while it is idle.
-	crowded := s.slow() && s.strained() || s.narrow() && s.anyPeer(s.isPartner) || s.rampAt != 0 || s.trustUntil != 0
-	if s.standingBy || len(s.peers) == 0 || crowded && !s.hurry && !s.passed(s.roundAt+tuning.callSilent) {
+	crowded := s.slow() && s.strained() || s.narrow() && s.anyPeer(s.isPartner) || dl.rampAt != 0 || dl.trustUntil != 0
+	if dl.standingBy || len(s.peers) == 0 || crowded && !s.round.hurry && !s.passed(s.round.roundAt+tuning.callSilent) {
 		return false
 	}
-	if s.hurry {
-		s.rampAt = 0 // The round has to hear every mailbox before it can end.
+	if s.round.hurry {
+		dl.rampAt = 0 // The round has to hear every mailbox before it can end.
 	}
-	s.standingBy, s.again = true, true
+	dl.standingBy, s.again = true, true
 	return true
 }
 
 // setStandby says whether a link is only on standby. One that comes into use is treated as if it had just opened.
-func (s *Scheduler) setStandby(l *link, standby bool) {
+func (dl *dialler) setStandby(l *link, standby bool) {
+	s := dl.s
 	if l.standby && !standby && l.open {
-		s.visit(l)
+		s.round.visit(l)
 		s.again = true
 	}
 	s.out.StatusChanged = s.out.StatusChanged || l.standby != standby
@@ -40,17 +42,19 @@ func (s *Scheduler) setStandby(l *link, standby bool) {
 }
 
 // callStandby stands in for the greeting on a link that is on standby.
-func (s *Scheduler) callStandby(l *link) {
+func (dl *dialler) callStandby(l *link) {
+	s := dl.s
 	silent := s.peersThat(func(p *peer) bool { return !s.answered(p) })
-	s.callOn(l, silent)
+	s.calls.callOn(l, silent)
 	if len(silent) > 0 {
-		s.standbyCalledAt = s.now
+		dl.standbyCalledAt = s.now
 	}
 }
 
 // worthCalling reports whether a call should also go by a link that is on standby. A peer that has not taken a recent change may
 // share only that relay with this device, and not know it. In a mailbox the deposit finds it.
-func (s *Scheduler) worthCalling(l *link, peers []*peer) bool {
+func (dl *dialler) worthCalling(l *link, peers []*peer) bool {
+	s := dl.s
 	lost := func(p *peer) bool { return p.presence == away && s.outstanding(p) }
 	return l.box == nil && s.within(s.changedAt(), tuning.callLagging) && slices.ContainsFunc(peers, lost)
 }

@@ -15,21 +15,22 @@ import (
 
 // takeAside takes a letter that is no part of an exchange between peers, and reports whether that is all there is to it.
 // answer sends an envelope back the way that the letter came.
-func (s *Scheduler) takeAside(m mail, live bool, answer func(envelope []byte)) (done bool) {
+func (dk *doorkeeper) takeAside(m mail, live bool, answer func(envelope []byte)) (done bool) {
+	s := dk.s
 	switch own := m.Sender != nil && m.Sender.ID == s.replica.ID(); {
 	case own && m.Letter == nil:
 		s.rival.twin.hinted = true
 	case own && live:
-		s.takeFromTwin(m, answer)
+		s.rival.takeFromTwin(m, answer)
 	case own:
-		s.takeFromTwin(m, nil)
+		s.rival.takeFromTwin(m, nil)
 	case s.replica.IsChainPage(m.Mail):
-		s.takeChainPage(m, answer)
+		dk.takeChainPage(m, answer)
 		return true
 	case s.replica.HasCredentials(m.Mail):
-		return s.takeCredentials(m, live, answer)
+		return dk.takeCredentials(m, live, answer)
 	case m.Letter == nil && m.Sender != nil && live:
-		s.greetUnaware(s.peer(m.Sender.ID), m.contact)
+		dk.greetUnaware(s.peer(m.Sender.ID), m.contact)
 	case !live || !s.jammed():
 		if page := s.replica.NextChainPage(m.Mail); page != nil {
 			answer(page)
@@ -39,7 +40,8 @@ func (s *Scheduler) takeAside(m mail, live bool, answer func(envelope []byte)) (
 }
 
 // takeChainPage stores a page of a stranger's admissions, and asks for the next if there must be one.
-func (s *Scheduler) takeChainPage(m mail, answer func(envelope []byte)) {
+func (dk *doorkeeper) takeChainPage(m mail, answer func(envelope []byte)) {
+	s := dk.s
 	if s.now < m.link.pagesAfter {
 		return
 	}
@@ -49,7 +51,7 @@ func (s *Scheduler) takeChainPage(m mail, answer func(envelope []byte)) {
 	}
 	switch {
 	case m.Sender.Paired():
-		s.newRound = true
+		s.round.newRound = true
 	case moved && (m.Progress || s.mayDismiss(m)): // Any past member can make pages of admissions that are stored.
 		m.link.strangersAfter = 0 // Its sender's usual letters may now have enough of the chain.
 		answer(s.replica.AskForChain(m.Key))
@@ -65,7 +67,8 @@ type meeting struct {
 
 // mayMeet reports whether such a step is due, and counts it as taken. Strangers can make up keys, and a
 // relay can replay them, so each path has an allowance of its own.
-func (s *Scheduler) mayMeet(step meeting) bool {
+func (dk *doorkeeper) mayMeet(step meeting) bool {
+	s := dk.s
 	const most = 4
 	maps.DeleteFunc(s.meetings, func(_ meeting, at time.Duration) bool { return !s.within(at, tuning.maxStall) })
 	taken := 0
@@ -82,38 +85,42 @@ func (s *Scheduler) mayMeet(step meeting) bool {
 }
 
 // showCredentials answers a stranger that asks who this device is.
-func (s *Scheduler) showCredentials(m mail) {
-	if s.jammed() || !s.mayMeet(meeting{link: m.link, key: m.Key}) {
+func (dk *doorkeeper) showCredentials(m mail) {
+	s := dk.s
+	if s.jammed() || !dk.mayMeet(meeting{link: m.link, key: m.Key}) {
 		return
 	}
 	if envelope := s.replica.DismissalOfDepositor(m.Mail); envelope != nil {
-		s.afterMailboxes(m.link, func() { s.sendTo(m.contact, envelope) })
+		dk.afterMailboxes(m.link, func() { s.sendTo(m.contact, envelope) })
 	}
 }
 
 // takeCredentials answers a stranger that shows that it is paired, and reports whether that is all there is to its letter.
-func (s *Scheduler) takeCredentials(m mail, live bool, answer func(envelope []byte)) (done bool) {
+func (dk *doorkeeper) takeCredentials(m mail, live bool, answer func(envelope []byte)) (done bool) {
+	s := dk.s
 	if s.now < m.link.strangersAfter {
 		return false
 	}
 	envelope := s.replica.AnswerCredentials(m.Mail)
-	if envelope != nil && (!live || !s.jammed() && (m.Want != nil || s.mayMeet(meeting{m.link, m.Key, true}))) {
-		s.afterMailboxes(m.link, func() { answer(envelope) })
+	if envelope != nil && (!live || !s.jammed() && (m.Want != nil || dk.mayMeet(meeting{m.link, m.Key, true}))) {
+		dk.afterMailboxes(m.link, func() { answer(envelope) })
 	}
 	return envelope != nil
 }
 
 // greetUnaware greets a peer that was away, is speaking to others, and has never heard of this device.
 // It would not speak to this one by itself, and the next call may be hours off.
-func (s *Scheduler) greetUnaware(p *peer, from contact) {
+func (dk *doorkeeper) greetUnaware(p *peer, from contact) {
+	s := dk.s
 	if p != nil && p.presence == away && p.known.Stated.Row(s.replica.ID()) == nil && s.throttle(&p.indulgedAt, tuning.maxStall) {
-		s.takeWho(p, from)
+		s.speaker.takeWho(p, from)
 	}
 }
 
 // answerHeads follows a read. It replies to the writers that are not paired, and asks for the replies of a
 // stranger whose admission is out of reach, and of a twin in this device's own slot.
-func (s *Scheduler) answerHeads(l *link, b *box, a exchange.Answer, heads []exchange.Head) {
+func (dk *doorkeeper) answerHeads(l *link, b *box, a exchange.Answer, heads []exchange.Head) {
+	s := dk.s
 	if l.box != b {
 		return
 	}
@@ -130,11 +137,11 @@ func (s *Scheduler) answerHeads(l *link, b *box, a exchange.Answer, heads []exch
 		case head.Sender == nil && head.Letter != nil:
 			s.send(l, b.FetchReply(a, head.Slot))
 		case head.Sender != nil && head.Sender.ID == s.replica.ID():
-			s.noteTwinSign()
+			s.rival.noteTwinSign()
 		}
 	}
 	if slot, shown := b.OwnSlot(a); shown {
-		s.noteTwinSign()
+		s.rival.noteTwinSign()
 		s.send(l, b.FetchReply(a, slot))
 	}
 	if a.Overtaken {
@@ -143,7 +150,8 @@ func (s *Scheduler) answerHeads(l *link, b *box, a exchange.Answer, heads []exch
 }
 
 // takeReply takes what a slot's writer has left for this device.
-func (s *Scheduler) takeReply(l *link, r *wire.Range) {
+func (dk *doorkeeper) takeReply(l *link, r *wire.Range) {
+	s := dk.s
 	if len(r.Data) == 0 {
 		return
 	}
@@ -154,23 +162,24 @@ func (s *Scheduler) takeReply(l *link, r *wire.Range) {
 	}
 	m := mail{opened, contact{link: l}}
 	if m.Sender != nil || m.Letter == nil || m.Purpose == format.Dismissal {
-		s.readReply(m)
+		dk.readReply(m)
 		return
 	}
-	s.afterMailboxes(l, func() {
+	dk.afterMailboxes(l, func() {
 		m.Sender = s.replica.Roster().ByLinkKey(m.Key, format.DeviceID{}) // It may have become known meanwhile.
-		s.readReply(m)
+		dk.readReply(m)
 	})
 }
 
-func (s *Scheduler) readReply(m mail) {
+func (dk *doorkeeper) readReply(m mail) {
+	s := dk.s
 	b := m.link.box
 	reply := func(envelope []byte) {
 		b.Reply(m.Key, envelope)
 		s.sooner(&b.reviewAt, 0)
 	}
 	switch {
-	case s.takeAside(m, false, reply):
+	case dk.takeAside(m, false, reply):
 	case s.vet(m):
 		s.read(m)
 	case m.Sender == nil && m.Letter != nil && m.Purpose != format.Dismissal:

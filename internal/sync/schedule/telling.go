@@ -22,30 +22,32 @@ type telling struct {
 }
 
 // TellingAnswers counts the telling rounds.
-func (s *Scheduler) TellingAnswers() uint64 { return s.tellingAnswers }
+func (s *Scheduler) TellingAnswers() uint64 { return s.round.tellingAnswers }
 
 // noteAnswer follows a mailbox's answer.
-func (s *Scheduler) noteAnswer(l *link) {
-	t := &s.telling
+func (rd *round) noteAnswer(l *link) {
+	t := &rd.telling
 	if !slices.Contains(t.read, l) {
 		t.read = append(t.read, l)
 	}
 }
 
-func (s *Scheduler) wasRead(route int) bool { return slices.Contains(s.telling.read, s.routed[route]) }
+func (rd *round) wasRead(route int) bool {
+	return slices.Contains(rd.telling.read, rd.s.dials.routed[route])
+}
 
 // Unfound returns the peers for which neither they nor a mailbox have spoken in this round, unless they are overdue or can have no news.
 func (s *Scheduler) Unfound() []*replica.Peer {
-	hasSlot := func(route int, p *replica.Peer) bool { return s.x.HasSlot(s.routed[route].Channel, p) }
+	hasSlot := func(route int, p *replica.Peer) bool { return s.x.HasSlot(s.dials.routed[route].Channel, p) }
 	return facts(s.peersThat(func(p *peer) bool {
-		found := s.atlas != nil && s.atlas.Found(p.known, routes.Shown{Answered: s.wasRead, HasSlot: hasSlot})
+		found := s.atlas != nil && s.atlas.Found(p.known, routes.Shown{Answered: s.round.wasRead, HasSlot: hasSlot})
 		return !found && !s.answered(p) && !s.replica.Overdue(p.known) && !s.replica.NeverSpoke(p.known)
 	})...)
 }
 
 // MailboxAnswered reports whether one that peers may use has answered in this round.
 func (s *Scheduler) MailboxAnswered() bool {
-	return slices.ContainsFunc(s.telling.read, func(l *link) bool { return !s.OnlyVisits(l.Path) })
+	return slices.ContainsFunc(s.round.telling.read, func(l *link) bool { return !s.OnlyVisits(l.Path) })
 }
 
 // OnEarlierList reports whether a peer has yet to hear that the owner has replaced its list of servers.
@@ -54,41 +56,44 @@ func (s *Scheduler) OnEarlierList(p *replica.Peer) bool {
 }
 
 // reviewAnswers works out which mailboxes are awaited. It waits for the map, since an answer may have moved the vault.
-func (s *Scheduler) reviewAnswers() {
+func (rd *round) reviewAnswers() {
+	s := rd.s
 	if s.atlas == nil {
 		return
 	}
-	awaited := slices.Concat(slices.DeleteFunc(s.atlas.Depots(), func(depot []int) bool { return slices.ContainsFunc(depot, s.wasRead) })...)
-	if s.hurry && !s.anyPeer(s.answered) {
+	awaited := slices.Concat(slices.DeleteFunc(s.atlas.Depots(), func(depot []int) bool { return slices.ContainsFunc(depot, rd.wasRead) })...)
+	if rd.hurry && !s.anyPeer(s.answered) {
 		for _, p := range s.Unfound() {
 			awaited = append(awaited, s.atlas.MailboxesOf(p)...)
 		}
 	}
-	s.telling.awaited = nil
+	rd.telling.awaited = nil
 	for _, route := range awaited {
-		if !s.wasRead(route) {
-			s.telling.awaited = append(s.telling.awaited, s.routed[route])
+		if !rd.wasRead(route) {
+			rd.telling.awaited = append(rd.telling.awaited, s.dials.routed[route])
 		}
 	}
 }
 
 // judgeRound counts the round if it has become telling. The paths must have been chosen.
-func (s *Scheduler) judgeRound() {
+func (rd *round) judgeRound() {
+	s := rd.s
 	unread := func(l *link) bool {
-		waits := s.waitsFor(l) > s.now || l.box != nil && l.box.readAt != 0 && !l.failing
-		return l.Role == wire.Mailbox && waits && !slices.Contains(s.telling.read, l)
+		waits := rd.waitsFor(l) > s.now || l.box != nil && l.box.readAt != 0 && !l.failing
+		return l.Role == wire.Mailbox && waits && !slices.Contains(rd.telling.read, l)
 	}
-	if s.telling.counted || !s.standingBy && len(s.peers) > 0 {
+	if rd.telling.counted || !s.dials.standingBy && len(s.peers) > 0 {
 		return
 	}
 	if s.MailboxAnswered() && !s.anyLink(unread) && len(s.Unfound()) == 0 {
-		s.telling.counted = true
-		s.tellingAnswers++
+		rd.telling.counted = true
+		rd.tellingAnswers++
 	}
 }
 
 // waitsFor returns how long the round waits for a server to open, or a mailbox to answer.
-func (s *Scheduler) waitsFor(l *link) time.Duration {
+func (rd *round) waitsFor(l *link) time.Duration {
+	s := rd.s
 	var since time.Duration
 	switch {
 	case l.wanted && !l.open && (!l.failing || l.lateDial), l.connecting():
@@ -99,10 +104,10 @@ func (s *Scheduler) waitsFor(l *link) time.Duration {
 		return 0
 	}
 	grace := max(tuning.liveFor, 2*s.patience())
-	settle := slices.Contains(s.telling.awaited, l) && !s.allAnswered()
+	settle := slices.Contains(rd.telling.awaited, l) && !s.allAnswered()
 	switch {
 	case l.failing && settle && !s.anyPeer(s.answered):
-		return min(since, s.settledAt()) + tuning.roundLimit // It may only be late. Asking again does not lengthen that.
+		return min(since, rd.settledAt()) + tuning.roundLimit // It may only be late. Asking again does not lengthen that.
 	case l.failing:
 		return 0
 	case settle || !s.anyLink(func(o *link) bool { return o.open }):
@@ -114,24 +119,25 @@ func (s *Scheduler) waitsFor(l *link) time.Duration {
 // LacksSlot reports whether a mailbox that is in use, and not failing, has no word from this device yet.
 func (s *Scheduler) LacksSlot() bool {
 	return s.anyLink(func(l *link) bool {
-		return l.Role == wire.Mailbox && s.isUsual(l) && !l.failing && (l.box == nil || l.box.Written() == 0)
+		return l.Role == wire.Mailbox && s.uploads.isUsual(l) && !l.failing && (l.box == nil || l.box.Written() == 0)
 	})
 }
 
 // askToFollow has the stand-ins show how deep this device has had to go, if peers can read that nowhere else.
 // They need it to know where to leave large deposits. Its slots there may have been written before it knew.
-func (s *Scheduler) askToFollow() {
-	if s.anyLink(func(l *link) bool { return l.box != nil && s.isUsual(l) && l.works() }) {
+func (rd *round) askToFollow() {
+	s := rd.s
+	if s.anyLink(func(l *link) bool { return l.box != nil && s.uploads.isUsual(l) && l.works() }) {
 		return
 	}
 	for _, p := range s.peers {
 		if p.presence != here {
-			s.waitsForNews(p)
+			s.boxes.waitsForNews(p)
 		}
 	}
 }
 
 // AwaitsMailbox reports whether a mailbox where peers deposit has taken a request and not answered it yet.
 func (s *Scheduler) AwaitsMailbox() bool {
-	return slices.ContainsFunc(s.telling.awaited, func(l *link) bool { return l.box != nil && l.box.Outstanding() })
+	return slices.ContainsFunc(s.round.telling.awaited, func(l *link) bool { return l.box != nil && l.box.Outstanding() })
 }

@@ -47,23 +47,24 @@ func (t *twinning) deadline(now time.Duration) (first time.Duration) {
 }
 
 // noteTwinSign acts only on the first of a run of signs, since a twin takes what this device then sends as one.
-func (s *Scheduler) noteTwinSign() {
-	t := &s.rival.twin
-	if !s.lately(t.signAt) {
+func (rv *rivalry) noteTwinSign() {
+	t := &rv.twin
+	if !rv.s.lately(t.signAt) {
 		t.version++
 	}
-	t.signAt = s.now
+	t.signAt = rv.s.now
 }
 
 // takeFromTwin takes a letter under this device's own key. answer is nil if it came by a mailbox.
-func (s *Scheduler) takeFromTwin(m mail, answer func(envelope []byte)) {
-	t := &s.rival.twin
+func (rv *rivalry) takeFromTwin(m mail, answer func(envelope []byte)) {
+	s := rv.s
+	t := &rv.twin
 	genuine := s.replica.TakeFromTwin(m.Mail)
 	if s.reject(m.link, m.Refused...); !genuine {
 		return
 	}
 	s.replica.NoteRepeats(m.Mail)
-	gained := s.keepMarks() || m.Progress
+	gained := rv.keepMarks() || m.Progress
 	if needs := format.Sum("needs", format.Encode([]any{m.Stated.Frontier(), m.Stated.Roster, m.Want, m.Marks, m.Copied})); needs != t.needs || gained {
 		t.needs, t.wants = needs, m.Want
 		t.version++
@@ -95,8 +96,9 @@ func (s *Scheduler) takeFromTwin(m mail, answer func(envelope []byte)) {
 }
 
 // keepMarks takes over the replica's hints, which last only while a peer is ahead. It reports whether they say more.
-func (s *Scheduler) keepMarks() (more bool) {
-	t := &s.rival.twin
+func (rv *rivalry) keepMarks() (more bool) {
+	s := rv.s
+	t := &rv.twin
 	if twin := s.replica.Twin(); twin == nil || !s.replica.MustFetchFrom(twin) {
 		t.marks = nil
 		return false
@@ -113,38 +115,40 @@ func (s *Scheduler) keepMarks() (more bool) {
 }
 
 // tendTwin opens an exchange with a twin, and leaves it a letter, if no peer is here to do the job.
-func (s *Scheduler) tendTwin() {
-	t := &s.rival.twin
-	s.followLane()
+func (rv *rivalry) tendTwin() {
+	s := rv.s
+	t := &rv.twin
+	rv.followLane()
 	if t.hinted && t.hint.at <= s.now {
 		t.hinted = false
 		t.hint.backOff(s.now, tuning.liveFor, tuning.recheckEvery)
-		s.noteTwinSign()
+		rv.noteTwinSign()
 	}
-	if t.changes != s.replica.Changes() || t.roundAt != s.roundAt {
-		t.changes, t.roundAt = s.replica.Changes(), s.roundAt
+	if t.changes != s.replica.Changes() || t.roundAt != s.round.roundAt {
+		t.changes, t.roundAt = s.replica.Changes(), s.round.roundAt
 		t.version++
 	}
-	if s.anyPeer(func(p *peer) bool { return !s.absent(p) }) || !s.replica.MayHaveTwin() || s.jammed() && !s.leaving {
+	if s.anyPeer(func(p *peer) bool { return !s.absent(p) }) || !s.replica.MayHaveTwin() || s.jammed() && !s.round.leaving {
 		return
 	}
 	likely := s.lately(t.signAt) || s.replica.Twin() != nil
 	// A device without peers sends nothing else by which a copy could notice it, and one that has met a copy may again.
 	if likely || len(s.peers) == 0 || s.replica.MetCopy() {
-		s.openWithTwin(likely)
+		rv.openWithTwin(likely)
 	}
-	if likely && (t.leaveAt <= s.now || s.hurry) {
-		s.leaveForTwin()
+	if likely && (t.leaveAt <= s.now || s.round.hurry) {
+		rv.leaveForTwin()
 	}
 }
 
 // followLane connects to the mailboxes anew once this device has moved to another slot. In one slot, it and
 // its twin would replace each other's deposits for as long as a peer is away.
-func (s *Scheduler) followLane() {
-	if s.rival.twin.lane == s.replica.Lane() {
+func (rv *rivalry) followLane() {
+	s := rv.s
+	if rv.twin.lane == s.replica.Lane() {
 		return
 	}
-	s.rival.twin.lane = s.replica.Lane()
+	rv.twin.lane = s.replica.Lane()
 	for _, l := range s.links {
 		if l.box != nil {
 			s.out.Drop = append(s.out.Drop, l.Path)
@@ -153,8 +157,9 @@ func (s *Scheduler) followLane() {
 	}
 }
 
-func (s *Scheduler) openWithTwin(likely bool) {
-	t := &s.rival.twin
+func (rv *rivalry) openWithTwin(likely bool) {
+	s := rv.s
+	t := &rv.twin
 	links := s.carriers()
 	switch {
 	case len(links) == 0:
@@ -172,12 +177,13 @@ func (s *Scheduler) openWithTwin(likely bool) {
 	t.reopen = false
 	s.broadcast(links, s.x.SealForTwin(s.x.TwinLetter(format.Tell, t.marks)))
 	if likely {
-		t.open.backOff(s.now, tuning.liveFor, s.longestGap(s.changedAt(), tuning.awayGap))
+		t.open.backOff(s.now, tuning.liveFor, s.calls.longestGap(s.changedAt(), tuning.awayGap))
 	}
 }
 
-func (s *Scheduler) leaveForTwin() {
-	t := &s.rival.twin
+func (rv *rivalry) leaveForTwin() {
+	s := rv.s
+	t := &rv.twin
 	for _, l := range s.links {
 		if b := l.box; b != nil && b.Answered() && !b.AwaitsReply() && b.twinVersion != t.version {
 			b.twinVersion, t.leaveAt = t.version, s.now+tuning.liveFor

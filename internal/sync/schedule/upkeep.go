@@ -26,7 +26,7 @@ func (s *Scheduler) doUpkeep() {
 	}
 	if s.replica.UpkeepDue() {
 		s.upkeepAt = 0
-		fetching := s.promising(pageLane)
+		fetching := s.downloads.promising(pageLane)
 		if waiting := s.replica.Upkeep(fetching); s.replica.Author() != nil && fetching {
 			s.upkeepAt = s.now + tuning.liveFor
 		} else if waiting {
@@ -64,8 +64,8 @@ func (s *Scheduler) hearConfessions() {
 // watchRot asks every peer for the chunks that have been found rotted, if need be by mailbox.
 func (s *Scheduler) watchRot() {
 	if s.replica.Chunks().TakeRotNews() {
-		s.newRound = true
-		s.newsForAll()
+		s.round.newRound = true
+		s.speaker.newsForAll()
 	}
 }
 
@@ -77,7 +77,7 @@ func (s *Scheduler) watchRoom() {
 	}
 	s.out.StatusChanged = s.out.StatusChanged || lacks != lacked
 	if lacked && !lacks {
-		s.newRound = true
-		s.newsForAll()
+		s.round.newRound = true
+		s.speaker.newsForAll()
 	}
 }

@@ -9,64 +9,68 @@ import (
 	"keystead.example/keystead/internal/sync/gauge"
 )
 
-// uploading is the one bulk transfer to a mailbox. A backlog goes to one mailbox after another, so that the
+// uploader has the one bulk transfer to a mailbox. A backlog goes to one mailbox after another, so that the
 // first has it all as soon as the link allows.
-type uploading struct {
+type uploader struct {
+	s *Scheduler
+	attaching
+
 	uploadTo    *link
 	uploadSince time.Duration
 	sent        gauge.Flight
 	uploadPace  gauge.Pace
 }
 
-func (s *Scheduler) endUpload() { s.uploadTo, s.sent = nil, gauge.Flight{} }
+func (up *uploader) endUpload() { up.uploadTo, up.sent = nil, gauge.Flight{} }
 
 // reviewUploads follows a change that may make an upload needless.
-func (s *Scheduler) reviewUploads() {
-	if s.anyLink(func(l *link) bool { return l.box != nil && len(l.box.pending) > 0 }) {
-		s.reviewBoxes(0)
+func (up *uploader) reviewUploads() {
+	if up.s.anyLink(func(l *link) bool { return l.box != nil && len(l.box.pending) > 0 }) {
+		up.s.boxes.reviewBoxes(0)
 	}
 }
 
-func (s *Scheduler) uploadDeadline() time.Duration {
-	if len(s.sent.Spans) == 0 {
+func (up *uploader) uploadDeadline() time.Duration {
+	if len(up.sent.Spans) == 0 {
 		return 0
 	}
-	return s.sent.MovedAt + max(tuning.maxStall, 2*s.patience(), 3*s.uploadPace.Gap())
+	return up.sent.MovedAt + max(tuning.maxStall, 2*up.s.patience(), 3*up.uploadPace.Gap())
 }
 
 // upload keeps the window full. Peers that are here come first, since they can pass on what they get.
-func (s *Scheduler) upload() {
-	if l := s.uploadTo; l != nil {
-		drips := s.uploadPace.Rate() < tuning.dripRate && !s.within(s.uploadSince, tuning.holderWait)
+func (up *uploader) upload() {
+	s := up.s
+	if l := up.uploadTo; l != nil {
+		drips := up.uploadPace.Rate() < tuning.dripRate && !s.within(up.uploadSince, tuning.holderWait)
 		othersWait := s.anyLink(func(o *link) bool { return o != l && o.box != nil && o.works() && !o.standby && o.box.pause.gap == 0 })
-		if s.passed(s.uploadDeadline()) || drips && othersWait {
-			s.pauseBox(l)
+		if s.passed(up.uploadDeadline()) || drips && othersWait {
+			s.boxes.pauseBox(l)
 		}
 	}
-	if l := s.uploadTo; l != nil && len(s.sent.Spans) == 0 {
+	if l := up.uploadTo; l != nil && len(up.sent.Spans) == 0 {
 		l.box.pending = slices.DeleteFunc(l.box.pending, l.box.Holds)
 		// Attachments make way for revisions that another mailbox lacks.
-		if best := s.nextUpload(); len(l.box.pending) == 0 || best != nil && l.box.onlyAttachments() && !best.box.onlyAttachments() {
-			s.endUpload()
+		if best := up.nextUpload(); len(l.box.pending) == 0 || best != nil && l.box.onlyAttachments() && !best.box.onlyAttachments() {
+			up.endUpload()
 			s.sooner(&l.box.reviewAt, 0)
 		}
 	}
-	if s.uploadTo == nil {
-		if s.uploadTo = s.nextUpload(); s.uploadTo == nil {
+	if up.uploadTo == nil {
+		if up.uploadTo = up.nextUpload(); up.uploadTo == nil {
 			return
 		}
-		s.uploadSince, s.uploadPace = s.now, gauge.Upload(s.uploadTo.leastTrip)
+		up.uploadSince, up.uploadPace = s.now, gauge.Upload(up.uploadTo.leastTrip)
 	}
 	// A check-in waits for a jam to end, which a long upload would never let happen. It may bring a password.
 	waits := func(o *link) bool {
 		b := o.box
-		return b != nil && b.Answered() && !b.Outstanding() && s.passed(b.reviewAt) && b.Written() < s.newsCounter
+		return b != nil && b.Answered() && !b.Outstanding() && s.passed(b.reviewAt) && b.Written() < s.boxes.newsCounter
 	}
-	if s.ownNews && s.jammed() && s.anyLink(waits) {
+	if s.boxes.ownNews && s.jammed() && s.anyLink(waits) {
 		return
 	}
-	if !s.within(s.servedAt, gauge.TurnFor) && !s.leaving && (len(s.sent.Spans) > 0 || !s.jammed()) {
-		s.sendRanges(s.uploadTo)
+	if !s.within(s.serving.servedAt, gauge.TurnFor) && !s.round.leaving && (len(up.sent.Spans) > 0 || !s.jammed()) {
+		up.sendRanges(up.uploadTo)
 	}
 }
 
@@ -75,7 +79,8 @@ func (b *box) onlyAttachments() bool {
 }
 
 // nextUpload returns the mailbox that is nearest to having what it should. One that has failed goes last.
-func (s *Scheduler) nextUpload() (best *link) {
+func (up *uploader) nextUpload() (best *link) {
+	s := up.s
 	var least []int
 	for _, l := range s.links {
 		b := l.box
@@ -103,14 +108,15 @@ func (s *Scheduler) nextUpload() (best *link) {
 	return best
 }
 
-func (s *Scheduler) sendRanges(l *link) {
+func (up *uploader) sendRanges(l *link) {
+	s := up.s
 	b := l.box
 	for _, part := range b.pending {
 		if part.Attachment && s.anyLink(func(o *link) bool { return o != l && o.box != nil && !o.box.onlyAttachments() }) {
 			return
 		}
 		for {
-			next, room := s.sent.Next(&s.uploadPace, part.Item, b.Held(part), s.now)
+			next, room := up.sent.Next(&up.uploadPace, part.Item, b.Held(part), s.now)
 			if next.End <= next.Offset {
 				break
 			} else if !room {
@@ -118,28 +124,29 @@ func (s *Scheduler) sendRanges(l *link) {
 			}
 			request := b.Upload(part, next.Offset, next.End)
 			if request == nil {
-				s.pauseBox(l) // History has been erased, so the plan is out of date.
+				s.boxes.pauseBox(l) // History has been erased, so the plan is out of date.
 				return
 			}
-			s.sent.Add(next)
+			up.sent.Add(next)
 			s.send(l, request)
 		}
 	}
 }
 
-func (s *Scheduler) takeUploaded(l *link, reply *wire.Uploaded) {
+func (up *uploader) takeUploaded(l *link, reply *wire.Uploaded) {
+	s := up.s
 	b := l.box
 	b.TakeUploaded(reply)
-	if s.uploadTo != l || len(s.sent.Spans) == 0 {
+	if up.uploadTo != l || len(up.sent.Spans) == 0 {
 		return
 	}
-	oldest := s.sent.Spans[0]
+	oldest := up.sent.Spans[0]
 	i := slices.IndexFunc(b.pending, func(p *exchange.Part) bool { return p.ID == oldest.ID })
 	if reply.Limit != 0 || i >= 0 && b.Held(b.pending[i]) < oldest.End {
-		s.pauseBox(l)
+		s.boxes.pauseBox(l)
 		return
 	}
 	s.own.Confirmed(oldest.At, s.now)
-	s.sent.Answered(&s.uploadPace, s.ArrivedAt())
+	up.sent.Answered(&up.uploadPace, s.ArrivedAt())
 	b.unannounced = true
 }
