@@ -131,10 +131,13 @@ func (p *Pace) piece() int {
 	return p.Window() / piecesInFlight
 }
 
+// leastQueued reports whether even the quickest range has probably waited in a queue.
+func (p *Pace) leastQueued() bool { return p.crowded && p.grown && p.least > crowdedTrip }
+
 // base is how long a range takes with no queue on the link. In an upload, it also waits for the write of the one before.
 func (p *Pace) base() time.Duration {
-	if p.crowded && p.grown {
-		return min(p.least, crowdedTrip)
+	if p.leastQueued() {
+		return crowdedTrip
 	}
 	if !p.writes || p.rate == 0 {
 		return p.least
@@ -159,7 +162,7 @@ func (p *Pace) measure(s Span, gap, now time.Duration) {
 	p.noteTrip(took, s.size())
 	p.grown = p.grown || took > p.least+queueTarget/3
 	p.start.note(s.At, now, rate)
-	p.start.over = p.start.over || p.crowded && p.grown
+	p.start.over = p.start.over || p.leastQueued()
 	p.gap, p.measuredAt = max(gap, p.gap*7/8), now
 
 	// The least trip, without the time for that range's own bytes, is distance.

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -66,16 +67,23 @@ func (c *clock) onNetwork(took time.Duration) time.Duration { return max(took-c.
 
 // timeServer follows a round trip to a link's server.
 func (s *Scheduler) timeServer(l *link, took time.Duration) {
-	if l.leastTrip == 0 || took < l.leastTrip {
-		l.leastTrip = took
+	if l.leastTrip == 0 || l.remembered || took < l.leastTrip {
+		l.leastTrip, l.remembered = took, false
 	}
-	nearest := l.leastTrip
-	for _, o := range s.links {
-		if o.open && o.leastTrip != 0 {
-			nearest = min(nearest, o.leastTrip)
+	s.measureDistance()
+}
+
+// measureDistance goes by the nearest server that has been timed since its path opened.
+func (s *Scheduler) measureDistance() {
+	var trips []time.Duration
+	for _, l := range s.links {
+		if l.open && l.leastTrip != 0 && !l.remembered {
+			trips = append(trips, l.leastTrip)
 		}
 	}
-	s.own.SetDistance(nearest)
+	if len(trips) > 0 {
+		s.own.SetDistance(slices.Min(trips))
+	}
 }
 
 func (s *Scheduler) answeredByMailbox(l *link) {

@@ -17,7 +17,9 @@ type leasing struct {
 	leased   bool
 	held     bool // the driver has been told to keep a connection
 	missedAt time.Duration
-	deafAt   time.Duration // when the peers were last asked because their calls may have been lost
+	// remembered says that its round trip is from an earlier run, and so perhaps from another network.
+	remembered bool
+	deafAt     time.Duration // when the peers were last asked because their calls may have been lost
 }
 
 // Leased says whether an open path is without a connection. It follows Opening, and each change.
@@ -29,6 +31,8 @@ func (s *Scheduler) Leased(path wire.Path, leased bool) {
 	}
 	switch l.leased = leased; {
 	case leased:
+		l.remembered = l.remembered || !l.welcomed
+		s.measureDistance()
 	case l.held:
 		l.greet = true
 		s.boxes.reviewBoxes(0)

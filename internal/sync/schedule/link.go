@@ -151,7 +151,7 @@ func (s *Scheduler) openLink(l *link, roundTrip time.Duration) {
 		s.round.newRound = true
 	}
 	l.open, l.rtt, l.firstDial, l.lateDial, l.shown, l.leased = true, roundTrip, false, false, false, false
-	if l.leastTrip = 0; roundTrip != 0 {
+	if l.leastTrip, l.remembered = 0, false; roundTrip != 0 {
 		s.timeServer(l, roundTrip)
 	}
 	l.calledBy, l.hushed = map[format.DeviceID]time.Duration{}, map[format.DeviceID]time.Duration{}
