@@ -49,6 +49,14 @@ A source whose own link is the narrowest sees the same rate from every reader, s
 Default seed 11001216 and `--turns` 11000846 and 11001259 are of this kind. Shrunk, each has changes of membership beside a link of 64 kbit/s, and passes without that link, or with 30 s more.
 In the first, a restored device spends its link on repeated acts before it fetches 60 kB of history; 15 of 20 seeds fail.
 
+**Since the link is [measured](../measuring-the-link.md)**, none of these is gone. Counts are failing seeds.
+
+| Script | Before | After | In the seeds traced |
+|---|---|---|---|
+| `attachment-goes-up-three-times` | 13 of 60 | 1 of 150 | the quick reader pauses to change paths, and its turn passes to the slow one |
+| `ranges-on-a-closed-path` | 8 of 300 | 2 of 300 | the reader asks by a path that the source has closed, and a full link adds 10 s to the timeout |
+| `slow-liars-keep-a-transfer` | 0 of 400; 5 of 1,500 earlier | 3 of 1,000 | the offer comes by the prompt relay, which has failed once, and the ranges go by a slow one |
+
 **Test.** `lab/sim/known/ranges-on-a-closed-path.txt` and `lab/sim/known/slow-liars-keep-a-transfer.txt`, with more seeds now that they are rarer, and `attachment-goes-up-three-times.txt` beside them. The last cause in the list has none.
 
 **Changed tests.** `TestCosts` allows a backlog 150 device flushes on its way up, not 135. It took 135 before these changes, and 139 after. The likely one is the reader that keeps to the path of a busy source; that was not isolated.
@@ -56,4 +64,4 @@ In the first, a restored device spends its link on repeated acts before it fetch
 ## Chunks that came late
 
 A model tester (the last record under load) ran seven loads at 5e32839 with round trips of up to 600 ms and up to 2% loss, on a crowded machine. Three missed the 30 s.
-In the worst, a daemon lacked four or five chunks for over 50 s, with equal heads and peers that had them, amid many purges. Sixteen directed trials without purges took 5 to 22 s. It was not traced, and has no test.
+In the worst, a daemon lacked four or five chunks for over 50 s, with equal heads and peers that had them, amid many purges. Sixteen directed trials without purges took 5 to 22 s. A later tester traced such a run to [a snapshot that went first](H5-attachment-waits-behind-a-snapshot.md) and to [turns](H5-far-readers-wait-their-turn.md), which are both fixed.
