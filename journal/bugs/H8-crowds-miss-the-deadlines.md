@@ -8,7 +8,7 @@ State: open
 so the regression is unconfirmed. Flooded devices also hung up with forgeries unread, and logged 14,376 of 19,904. Once, after all 12 devices of a vault were restored, one stored nothing for 29 s.
 The return of 600,000 devices has not been shown to work.
 
-**This round's fixes made it worse.** Three runs each, in turn, on a quiet machine of 32 cores:
+**One round's fixes made it worse.** Three runs each, in turn, on a quiet machine of 32 cores:
 
 | | `49c67af` | `3e8a436` |
 |---|---|---|
@@ -45,5 +45,8 @@ A model tester (the fixes) then restarted idle servers for 3 s and moved a phone
 A second form waited only if answers had been late since the outage, and no peer was missing. It still failed that case in 3 simulated seeds of 100, and missed the crowd in 43 of 100.
 A device has no sign that its peer has moved, so any such wait breaks the promise for some quiet vault in order to help a crowded one. It was undone, and the scenario `standby-returns-after-a-quiet-restart` keeps it out.
 
-**Test.** `lab/sim/known/standby-joins-the-crowd.txt` shows the first cause alone: a vault dials its further servers within 30 s of its return. It does not show a missed deadline.
+**Since then** devices read their input before their timers, and [muster](../crowd.md) after an outage. Two runs of `offline-week` then had 27 and 399 violations, with p99 of 21 and 27 s.
+In the first, most of the late edits ended a burst. That entry has the profile, and what to try next.
+
+**Test.** `TestAReturnStaysCheap` holds the counts of one vault's return. `lab/sim/known/standby-joins-the-crowd.txt` shows the first cause alone: a vault dials its further servers within 30 s of its return. It does not show a missed deadline.
 That takes a full machine for minutes, and depends on timing: `keystead-lab run workloads/offline-week.json`.
