@@ -209,6 +209,41 @@ func TestAMailboxOfAnEarlierListDoesNotSpeakForAListOfRelays(t *testing.T) {
 	}
 }
 
+func TestAMailboxOfAnEarlierListDoesNotEndTheWaitForABusyPeer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	var busyUntil atomic.Int64
+	laptop.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		return lateConn{conn, &busyUntil}, nil
+	}
+	w.reopen(laptop)
+	laptop.Connect()
+	w.ok(laptop.ReplaceServers(newWorld(t, 1, 0).list))
+	w.set(laptop, "bank", "old")
+	w.eventually("the phone has the list", func() bool { _, err := phone.Get("bank"); return err == nil })
+	w.ok(phone.Sync(w.context(phone)))
+	w.shiftClock(phone).Store(int64(24 * time.Hour)) // A visit to the earlier list is due.
+	busyUntil.Store(time.Now().Add(400 * time.Millisecond).UnixNano())
+	w.ok(phone.Sync(w.context(phone)))
+}
+
+// lateConn writes nothing before a time, as a busy device does not.
+type lateConn struct {
+	net.Conn
+	until *atomic.Int64
+}
+
+func (c lateConn) Write(p []byte) (int, error) {
+	time.Sleep(time.Until(time.Unix(0, c.until.Load())))
+	return c.Conn.Write(p)
+}
+
 // mailboxesOf returns the addresses of the mailboxes that a device keeps open, once there are so many paths to them.
 func (w *world) mailboxesOf(d *device, count int) (addrs []string) {
 	w.Helper()

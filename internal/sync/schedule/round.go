@@ -159,7 +159,7 @@ func (rd *round) firstAnswerBy(l *link) time.Duration {
 // needsAnswer reports whether the round will fall short unless a peer answers, and one may well be there.
 func (rd *round) needsAnswer() bool {
 	s := rd.s
-	read := s.anyLink(func(l *link) bool { return l.box != nil && l.box.Answered() })
+	read := s.anyLink(func(l *link) bool { return l.box != nil && l.box.Answered() && !s.OnlyVisits(l.Path) })
 	if !s.anyPeer(s.answered) && (!read || s.replica.IsRestored()) {
 		return true
 	}
