@@ -51,9 +51,16 @@ The machine was shared, at load averages of up to 380, and the last three rows m
 | And `GOGC=50` | 20,000 | 36,866; 37,736 | 17,937; 20,000 | 30,769; 30,151 |
 
 The last three rows ran alternately, three times. Three runs, all in the last two rows, met the script's limit of 70 s and gave no figure; the nine took ten minutes.
-So an empty wake is about 12 times cheaper, against a target of 15: **missed**. One with an edit is 10 times cheaper if the mailbox has handled that edit since it started, and 6 times if not.
 In a profile of empty wakes, system calls took 32%, and first reads of a box 29%: those go to a worker and to Pebble, and are signed alone.
 Loopback charges a sender for delivery too. No real network card was measured.
+
+A mailbox now reads all indexes as it starts, which removes those first reads from empty wakes. Alternate runs after that, with 20,000 readers, at load averages of 110 to 190:
+
+| | Empty | One edit, from the store at first | One edit that is in memory |
+|---|---|---|---|
+| `22f47cc` | 2,759; 2,857; 2,857 | 2,608; 2,825; 2,706 | 2,681; 2,882; 2,581 |
+| Now | 46,729; 47,393; 49,383 | 17,857; 18,957; 19,139 | 28,846; 30,075; 31,746 |
+| Gain, pair by pair; the targets are 15x, and 10x with an edit | 16.6 to 17.3x | 6.7 to 7.1x | 10.4 to 12.3x |
 
 | `GOGC` | Resident bytes for each of 120,000 leases, one run | Empty wakes by TLS, on 600 boxes and no core of its own |
 |---|---|---|
@@ -65,7 +72,7 @@ A lease itself has 104 bytes; the rest is its two indexes, its floor and the col
 So a wake by TLS costs a mailbox 9 to 36% more than it did, in these noisy runs.
 
 ## Wrong guesses
-- The first load opened and checked each answer as it came. It was slower than the mailbox, whose batches then stayed small: 32,432 and 16,736.
+- The first load opened and checked each answer as it came. It was slower than the mailbox, whose batches then stayed small.
 - Carrying a device's versions over to its new address looked free. It hid [a running copy](bugs/H5-a-copy-takes-its-folders-lease.md).
 - One `--rough --copies` seed in 150 seemed to show a stall. It was the simulator's: it counted a path as its own spare, and so backed off for 22 s.
 
