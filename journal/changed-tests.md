@@ -925,6 +925,7 @@ That reader made these mends, and they have had no second reader.
 | `TestModesContactNothingElse` lets `--servers-only` send UDP | It follows the design, and only to the servers' own port. `--tcp-only` has the old rule. By reading |
 | A small fleet on one machine warms up for 64 ms for each device on a core, and not 25 | No check changed. But its devices start better prepared, so such runs do not compare with earlier ones. By reading |
 | `TestScenariosWithDatagrams` leaves out the long scenarios | They still run over TCP. By reading |
+| simulator, `attic`: under `setup aside`, erased history may be in a file that was written earlier | Sound: the paper key must still open it on that disk, after that step's deletions. But the check counts the 30 days from the file's writing, so it would not see them fail to begin anew at the erasure. By reading |
 | An outside check of codes that name only dead servers can no longer set itself up | Right: it searches for such a code, and its author saw none in 299. The pairing test above stands in for it |
 
 ### As strict, or stricter
@@ -936,4 +937,7 @@ That reader made these mends, and they have had no second reader.
 | `TestOnlyACompleteDepositThatWasReadSparesAnother` | The peer now really speaks, and a new test has both orders of arrival. By reading |
 | `serve.txtar`; the reflector's two tests; the datagrams' vectors | The same refusals and packets, with more addresses. The vectors follow a deliberate change to a format that no release has had. By reading |
 | The last section's four mends, and its count of paths | Each only adds a demand, or is as exact. Its new scenario was run, and catches the plant |
+| `trap06-split-pairs`: the standby relay lies too, until nobody calls there | It still reaches what it did: in 3 seeds of 3 the pairs were apart an hour later, and met after about six. Its old set-up is a scenario of its own, with 30 s for 13 hours |
+| The page's actions take a version; the mailbox's load has two more phases; a test of findings moved | They follow deliberate changes, and are as exact. By reading |
+| The plant "erased on a timeout" goes by the checkpoint's arrival | Run, and caught by `erasure` after seven days |
 | The plants "snapshot taken to have seen nothing" and "piece reused although it has changed", rewritten | The same faults as before. Both were run and caught, the second by seed 9 and no longer by seed 1 |
