@@ -22,16 +22,16 @@ Separately, a snapshot of history that the reader holds anyway now goes after at
 
 ## Figures
 
-Real programs on emulated links, on a machine with a load of 100 to 200. The first two rows are against 22f47cc, in three runs each. The rest are one run of the commit before this work, against each run since.
+Real programs on emulated links, on a machine with a load of 100 to 200. The first two rows are against 22f47cc, in three runs each, which alternated only for the second. The rest are one run of the commit before this work, against each run since.
 
 | | Before | After |
 |---|---|---|
 | 2 MB to four readers at 600 ms, the last | 66, 35, 57 s | 11, 11, 12 s |
-| 2 MB through mailboxes with an fsync of 300 ms | 58, 45, 47 s | 7, 6, 6 s; 9 s on mailboxes that do not group their writes |
-| An edit beside three silent peers at 600 ms | 42 s | 7, 13 s |
+| 2 MB through mailboxes with an fsync of 300 ms | 58, 45, 47 s | 7, 6, 6 s; 9 s on 22f47cc's mailboxes, which do not group their writes |
+| An edit beside three silent peers at 600 ms | 42 s | 7, 13, 17 s |
 | 20 kB after a purge, at 128 kbit/s | 48 s | 8, 5 s |
-| A password behind 2 MB at 256 kbit/s; the 2 MB | 0.9 s; 72 s | 1.1, 1.0 s; 72 s |
-| 3 MB up 1 Mbit/s to four readers; bytes against plain TCP | 29 s; 1.05 | 29, 32 s; 1.08, 1.09 |
+| A password behind 2 MB at 256 kbit/s; the 2 MB | 0.9 s; 72 s | 1.1, 1.0, 0.8 s; 72 s |
+| 3 MB up 1 Mbit/s to four readers; bytes against plain TCP | 29 s; 1.05 | 29, 32, 28 s; 1.07 to 1.09 |
 
 In the simulator, the median and the worst of nine seeds, in seconds:
 
