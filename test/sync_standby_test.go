@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -230,6 +231,33 @@ func TestAMailboxOfAnEarlierListDoesNotEndTheWaitForABusyPeer(t *testing.T) {
 	w.ok(phone.Sync(w.context(phone)))
 	w.shiftClock(phone).Store(int64(24 * time.Hour)) // A visit to the earlier list is due.
 	busyUntil.Store(time.Now().Add(400 * time.Millisecond).UnixNano())
+	w.ok(phone.Sync(w.context(phone)))
+}
+
+func TestSyncWaitsForAPeerThatCameJustAfterItsGreeting(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	var moved atomic.Bool
+	phoneDials := sync.OnceFunc(func() { time.Sleep(300 * time.Millisecond) }) // By then its Sync has begun.
+	for d, late := range map[*device]time.Duration{phone: 0, laptop: 20 * time.Millisecond} {
+		d.options.Network.Dial = refusing(func(string) bool {
+			if moved.Load() {
+				phoneDials()
+				time.Sleep(late)
+			}
+			return false
+		})
+		w.reopen(d)
+		d.Connect()
+	}
+	w.set(laptop, "mail", "first")
+	w.converge(all...)
+	moved.Store(true)
+	w.ok(laptop.ReplaceServers(newWorld(t, 1, 0).list))
+	w.set(laptop, "bank", "old")
+	w.eventually("the phone has the list", func() bool { _, err := phone.Get("bank"); return err == nil })
 	w.ok(phone.Sync(w.context(phone)))
 }
 

@@ -312,7 +312,8 @@ func (s *Scheduler) takeRequest(p *peer, m mail) {
 	}
 	p.known.TakeList(m.Letter, m.Stated)
 	r := request{mail: m, peer: p, superseded: m.Stated != nil && m.Stated.Hash != p.known.Stated.Hash}
-	r.crossed = s.within(s.speaker.greeting.at, s.patience()/2)
+	// The peer may instead have come just too late for that greeting. A call mends that, but a round in a hurry ends sooner.
+	r.crossed = !s.round.hurry && s.within(s.speaker.greeting.at, s.patience()/2)
 	s.queue(r)
 }
 
