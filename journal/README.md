@@ -26,6 +26,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [the-roll](the-roll.md) | the paper key signs the list of members |
 | | [removal-bounds](removal-bounds.md) ‡ | when a removed device's edit applies |
 | | [hand-over](hand-over.md) | what a folder brings when it is paired again |
+| | [new-paper-key](new-paper-key.md) | replacing the paper key by a move to a new vault |
 | | [copies-and-locked-thieves](copies-and-locked-thieves.md), [running-copies](running-copies.md) | restored, copied and stolen devices |
 | | [beyond-peers](beyond-peers.md) | suspended devices, long sleepers, and copies with no peer |
 | | [version-gate](version-gate.md) | why releases do not sync with each other |
@@ -33,6 +34,8 @@ their figures are of the commits that they name. For the product as it is, read 
 | Exchanges | [exchange](exchange.md) | who tells whom, and when a mailbox is written |
 | | [six-mailboxes](six-mailboxes.md) | when `sync` may succeed on the word of mailboxes |
 | | [transfers](transfers.md) | backlogs and attachments on slow links |
+| | [measuring-the-link](measuring-the-link.md) | windows and turns by a link's rate and least round trip |
+| | [crowd](crowd.md) | input before timers, the muster, and what a return still costs |
 | | [taking-turns](taking-turns.md) ‡ | what devices that are never online together still wait for |
 | | [first-sync](first-sync.md) | a newcomer, and any transfer, on a fast and distant link |
 | | [floors](floors.md) | the costs that miss their targets, how low they could go, and what was tried |
@@ -45,6 +48,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [push](push.md) | waking a sleeping phone |
 | | [roundups](roundups.md), [chatter](chatter.md) | **replaced** by exchange: who told whom after an edit in version 1 |
 | Networks | [direct-links](direct-links.md) | finding a peer, and when to link |
+| | [datagrams](datagrams.md), [datagrams-on-the-device](datagrams-on-the-device.md) | sealed datagrams, tickets and leases, and the transports that lost |
 | | [liveness](liveness.md), [idle-behind-proxies](idle-behind-proxies.md) | noticing dead connections cheaply |
 | | [datagram-watching](datagram-watching.md) | watching a mailbox over TCP or by UDP |
 | | [wake-bytes](wake-bytes.md) † | the bytes of a connection |
@@ -53,13 +57,17 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [relay-event-loop](relay-event-loop.md) | goroutines or epoll |
 | | [mailbox-store](mailbox-store.md), [mailbox-tail](mailbox-tail.md), [mailbox-signatures](mailbox-signatures.md) | the mailbox's commit, compaction and signing |
 | | [damaged-mailboxes](damaged-mailboxes.md) | healing after damage |
+| | [mailbox-cost](mailbox-cost.md) | batched receipts, wakes from memory and shared commits |
+| | [bounding-the-bill](bounding-the-bill.md) | a volunteer's limits |
 | The store | [store-faults](store-faults.md), [power-cuts](power-cuts.md) | replaced files, full disks and lost power |
 | | [tail-on-slow-disks](tail-on-slow-disks.md) | whether the write-ahead tail earns its place |
+| | [large-vaults](large-vaults.md) | keeping work that grows with the vault out of an edit's way |
 | Programs | [replica](replica.md) | splitting what is accepted from when it is sent |
 | | [the-move](the-move.md) | a tree and names that show the layers |
 | | [public-api](public-api.md) †, [apps](apps.md) | the library's calls, and what a phone app needs |
 | | [daemon](daemon.md) | sharing one vault between commands |
 | | [operations](operations.md) | one table of operations for every client |
+| | [page](page.md) | the local page |
 | | [browser](browser.md), [site-matching](site-matching.md) | filling in a browser, and which site gets a login |
 | | [import-export](import-export.md) | other password managers' files |
 | Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [simulated-turns](simulated-turns.md), [long-runs](long-runs.md) | the simulator, and what it found |

@@ -1,6 +1,6 @@
 # Nine ways in which an edit is late on a real network
 
-State: open
+State: fixed
 
 **Found by** model testers, on the real programs in network namespaces. Each was run again at 2026b1b, once and on a busy machine, and the figures are of that run. None loses an edit or shows a wrong value.
 
@@ -11,8 +11,6 @@ State: open
 | At that distance, the second of two readers had 2 MB after 42 s | Readers take turns, and each window starts small |
 | Where a mailbox's fsync takes 300 ms, 2 MB took 46 s to deposit | The disk's delay is taken for a queue on the link, and requests shrink |
 
-Five more are fixed: [dead servers in a code](H4-a-code-names-only-dead-servers.md), [`.local` names](H5-local-name-does-not-resolve.md), [another source address](H5-peer-answers-from-another-address.md), [a name with two addresses](H5-peer-name-with-two-addresses.md) and [slow name servers](H5-sync-gives-up-before-the-third-name-server.md).
+The other five have files of their own: [dead servers in a code](H4-a-code-names-only-dead-servers.md), [`.local` names](H5-local-name-does-not-resolve.md), [another source address](H5-peer-answers-from-another-address.md), [a name with two addresses](H5-peer-name-with-two-addresses.md) and [slow name servers](H5-sync-gives-up-before-the-third-name-server.md).
 
-**Tried.** No fix yet.
-
-**Tests.** None in the project. Those runs need root and namespaces, and have not been ported.
+**Fix.** Those four went with [measuring the link](../measuring-the-link.md). Their files name the tests: [the snapshot](H5-attachment-waits-behind-a-snapshot.md), [silent peers](H5-far-reader-waits-for-silent-peers.md), [turns](H5-far-readers-wait-their-turn.md) and [the slow disk](H5-slow-mailbox-disk-shrinks-uploads.md).

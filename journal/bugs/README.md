@@ -17,7 +17,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [After two removals that cross, devices repeat a dismissal every 26 seconds](H4-crossed-removers-repeat-a-dismissal.md)
 - [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
-- [Nine ways in which an edit is late on a real network](H5-nine-delays-on-real-networks.md)
 - [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
 - [A vault in which an earlier release erased too early can still lose an edit, or show an old password](L11-what-an-earlier-release-erased-too-early.md)
 - [A device gives up edits, if it was handed an agreed checkpoint and no device that agreed is left](L12-a-checkpoint-outlives-all-who-agreed.md)
@@ -63,6 +62,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [After `renew`, a device showed an old password with no warning](H1-new-keys-cannot-open-a-deposit.md)
 - [A restored device that only took turns was refilled late, or not for a week](H1-restored-device-is-not-refilled-in-turns.md)
 - [H1. Small attachments take many syncs](H1-small-attachments-take-many-syncs.md)
+- [A restored disk that had been removed could not recover and keep the others](H11-a-restored-and-removed-disk-cannot-keep-the-others.md)
+- [The first sync with new keys ended while a peer was still learning them](H11-the-first-sync-with-new-keys-ends-too-soon.md)
 - [H2. A mailbox that refused or lost a deposit does not get it again](H2-a-deposit-is-believed-unserved.md)
 - [A locked device calls a removed device's purged attachment local-only](H3-a-locked-device-calls-a-purged-attachment-local-only.md)
 - [A lost attachment that was removed is still "to come" while a device is away, or devices take turns](H3-a-removed-attachment-waits-for-an-absent-device.md)
@@ -86,17 +87,23 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A password waited behind the upload of a large snapshot](H5-a-password-waits-for-a-snapshot.md)
 - [A device that was behind rewrote its slot without end after its clock went back](H5-a-slow-clock-rewrites-a-slot-without-end.md)
 - [After a kill, `sync` could exit 4 beside a peer that was online](H5-a-transfer-waits-for-a-killed-process.md)
+- [A phone's short wakes put off its peers' deposits](H5-a-wake-is-timed-as-a-late-answer.md)
 - [After a tangled history, an edit is still shown as local-only when all devices agree](H5-an-edit-stays-local-only.md)
 - [An edition of the server list was not passed on between devices that took turns](H5-an-edition-waits-between-turns.md)
+- [A small attachment waits for a snapshot that no record needs](H5-attachment-waits-behind-a-snapshot.md)
 - [Devices stop asking a silent relay, and miss that it has resumed](H5-devices-stop-asking.md)
+- [A far reader waits for each silent peer in turn](H5-far-reader-waits-for-silent-peers.md)
+- [Far readers take turns on an idle link](H5-far-readers-wait-their-turn.md)
 - [Two devices that reach different servers of the list do not meet](H5-firewall-hides-shared-servers.md)
 - [A name in `.local` does not resolve](H5-local-name-does-not-resolve.md)
+- [Nine ways in which an edit is late on a real network](H5-nine-delays-on-real-networks.md)
 - [H5. A device's own edit, or its proof against a mailbox, was not deposited for ten seconds](H5-own-edit-waits-for-another-author.md)
 - [On a slow link a password waits behind many small attachments](H5-password-waits-behind-small-attachments.md)
 - [A peer answers from another address than the one that was asked](H5-peer-answers-from-another-address.md)
 - [Only the first address of a name is tried](H5-peer-name-with-two-addresses.md)
 - [A direct link to a restarted peer stays "up" while a relay is](H5-restarted-peer-is-not-found.md)
 - [One slow handshake slows every later failover on that connection](H5-slow-handshake-slows-later-failover.md)
+- [A mailbox's slow disk shrinks uploads](H5-slow-mailbox-disk-shrinks-uploads.md)
 - [`sync` gives up before the third name server is asked](H5-sync-gives-up-before-the-third-name-server.md)
 - [A full disk was not recognised on Windows, nor a full quota anywhere but in the mailbox](H6-a-full-disk-is-not-recognised.md)
 - [A rewrite of the store that lacked room filled the disk at every open](H6-a-rewrite-without-room-fills-the-disk.md)
@@ -187,11 +194,13 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A restore made a device on 49c67af show a replaced password](L8-restore-shows-an-old-password-on-the-last-release.md)
 - [A restore stayed local-only](L8-restore-stays-local-only.md)
 - [`edit` overwrote a password that arrived while the editor was open](L8-save-overwrites-an-unseen-value.md)
+- [The page's dialogs acted on records and files that they had not shown](L8-the-page-acts-on-what-it-never-showed.md)
 - [`undo` kept a bad value from before a restore](L8-undo-after-a-restore-keeps-a-bad-value.md)
 - [Control-C saved half of a pipe, and an empty pipe emptied an attachment](L9-interrupt-saves-half.md)
 - [`mobile` altered values on their way through JSON](L9-mobile-alters-values.md)
 - [A passphrase that was confirmed did not work, and a mistyped one was never asked for again](L9-passphrase-locks-the-owner-out.md)
 - [`set < id_ed25519` dropped the last byte, and OpenSSH refused the key](L9-set-breaks-an-ssh-key.md)
+- [The page saved line ends that nobody meant](L9-the-page-changes-line-ends.md)
 - [A failed `init` left a vault whose paper key nobody had seen](L9-vault-without-paper-key.md)
 - [A fast clock on the remover applies a thief's edits](S1-a-fast-remover-applies-a-thiefs-edits.md)
 - [A replaced value returns from a drawer, after a locked device has erased](S1-a-locked-device-has-no-lines.md)
@@ -323,6 +332,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A recovery waited for the pairing that it had undone](W2-a-recovery-waits-for-the-pairing-it-undid.md)
 - [A disk that was put back can show an old password with no sign](W2-a-restored-disk-lags-with-no-sign.md)
 - [`sync` said that no mailbox had answered, and had asked none](W2-a-round-skips-a-mailbox-with-a-notice.md)
+- [`sync` reached nobody beside a peer that was online](W2-an-earlier-lists-mailbox-ends-the-wait.md)
 - [A folder of version 1 that was paired again waited for its own deposit](W2-an-upgraded-folder-waits-for-itself.md)
 - [A peer that lagged was looked for on servers that it did not use](W2-lagging-peer-is-looked-for-elsewhere.md)
 - [Large heads filled a mailbox's box for good](W2-large-heads-fill-the-box.md)
@@ -358,6 +368,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [W4. A restored device signs a grant, and forks itself](W4-restored-device-forks-itself.md)
 - [W4. A locked device does not warn of a held edit that was given up](W4-settle-covers-a-given-up-edit.md)
 - [A mailbox that shows online devices different boxes is not found out](W4-split-of-online-devices-is-unproved.md)
+- [The page asked twice about one removal](W4-the-page-asks-twice-about-a-removal.md)
 - [Two recoveries raise an alarm about the paper key that nothing ends](W4-two-recoveries-accuse-the-paper-key.md)
 - [A step back of a device's own clock was taken for its peers' error](W5-a-slip-of-the-own-clock-spoils-skews.md)
 - [A slow clock lets the earlier of two recoveries win](W5-slow-clock-voids-the-later-recovery.md)
@@ -383,6 +394,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Import skipped entries of which the vault lacked a part](W7-import-skips-what-the-vault-lacks.md)
 - [Two imports mixed unrelated records, and an imported accent made two fields](W7-imports-mix-and-double.md)
 - [A removed one-time-code key came back through KDBX](W7-removed-totp-key-returns-through-kdbx.md)
+- [The page's backup passed for whole when it lacked edits](W7-the-pages-backup-passes-for-whole.md)
 - [NordPass's folders took logins' paths, and RoboForm and Keeper were refused with wrong advice](W7-three-products-were-misread-or-refused.md)
 - [Commands that lost a change, ignored a flag or stopped halfway](W8-commands-that-did-something-else.md)
 - [`doctor` advised setting a proxy that was set](W8-doctor-asks-for-a-proxy-that-is-set.md)
@@ -399,6 +411,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A refused newcomer was told that nobody had answered](W8-refusal-never-reaches-the-newcomer.md)
 - [`set` took a one-time-code key that gives no codes](W8-set-takes-a-broken-totp-key.md)
 - [After a removal, `status` had two equal lines for each server](W8-status-lists-each-server-twice.md)
+- [A lease on a standby relay loses a peer's calls, and nobody is asked](a-lease-on-standby-loses-calls.md)
 - [A browser that was approved for one vault could read the next in that folder](browser-approval-outlives-its-vault.md)
 - [A browser's update was confirmed, and its password was then not offered, or offered to another site](browser-update-misses-its-site.md)
+- [Two devices that share only a standby relay never agree](nobody-calls-on-a-standby-relay.md)
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)

@@ -78,3 +78,15 @@ At 4281caa, 1,000 fresh seeds each of `--thieves`, `--tangles` and `--upgrades` 
 | 31000822 | A copied device goes on showing an edit as local-only | 20 seeds of 20 fail, at 22f47cc too, and none if its peer is unlocked. It [is fixed](H3-edits-that-a-peer-has-stay-local-only.md), as is `--traitor checkpoints` 11000589 |
 
 One record under load at that commit, of 2,453 edits and 43 faults on real programs, had no lost or wrong value. It ended early: a device that was paired unknown to the signer of a roll stayed suspended, as [the rule](../the-roll.md) says, and the harness never approves one.
+
+## With datagrams, the muster and the measured link
+
+These failed in sweeps of about 1,000 seeds, with and without the change that was being swept. None is traced, and none has a script of its own.
+
+| Seeds | How it shows |
+|---|---|
+| `--turns` 550, 572, 986 | In the first, a newcomer never catches up at a quota of 48 kB |
+| `--copies` 44000324; default 31200832 | Too many messages in an idle hour |
+| default 31300967, 44000752 | Devices agree late |
+| `--thieves --midway` 52000062 | `erasure`, under the simulated old erasing and before any upgrade |
+| `--thieves --midway` 31300723 | A lost or revived value after a thief's purge and 40 days of old erasing. It looks like [that limit](L11-what-an-earlier-release-erased-too-early.md) |
