@@ -33,13 +33,13 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [thousands-of-devices](thousands-of-devices.md) | keeping messages small as devices come and go |
 | Exchanges | [exchange](exchange.md) | who tells whom, and when a mailbox is written |
 | | [six-mailboxes](six-mailboxes.md) | when `sync` may succeed on the word of mailboxes |
-| | [transfers](transfers.md) | backlogs and attachments on slow links |
+| | [transfers](transfers.md) ‡ | backlogs and attachments on slow links |
 | | [measuring-the-link](measuring-the-link.md) | windows and turns by a link's rate and least round trip |
 | | [crowd](crowd.md) | input before timers, the muster, and what a return still costs |
 | | [taking-turns](taking-turns.md) ‡ | what devices that are never online together still wait for |
 | | [first-sync](first-sync.md) | a newcomer, and any transfer, on a fast and distant link |
 | | [floors](floors.md) | the costs that miss their targets, how low they could go, and what was tried |
-| | [jams](jams.md) | where a slow link's bytes went, and why an act now crosses it once |
+| | [jams](jams.md) ‡ | where a slow link's bytes went, and why an act now crosses it once |
 | | [envelopes](envelopes.md) | one message format with no handshake |
 | | [relay-copies](relay-copies.md) †, [mailbox-watching](mailbox-watching.md) † ‡ | why a device uses two relays and three mailboxes at once |
 | | [bulk-sources](bulk-sources.md) | fetching an attachment from one source or three |
@@ -50,7 +50,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | Networks | [direct-links](direct-links.md) | finding a peer, and when to link |
 | | [datagrams](datagrams.md), [datagrams-on-the-device](datagrams-on-the-device.md) | sealed datagrams, tickets and leases, and the transports that lost |
 | | [liveness](liveness.md), [idle-behind-proxies](idle-behind-proxies.md) | noticing dead connections cheaply |
-| | [datagram-watching](datagram-watching.md) | watching a mailbox over TCP or by UDP |
+| | [datagram-watching](datagram-watching.md) | **replaced** by datagrams: watching a mailbox over TCP or by UDP |
 | | [wake-bytes](wake-bytes.md) † | the bytes of a connection |
 | Servers | [server-protocol-2](server-protocol-2.md) | reads, ranges and slow links |
 | | [server-lists](server-lists.md) | lists that vaults follow |

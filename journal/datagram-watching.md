@@ -1,5 +1,7 @@
 # Watching a mailbox over TCP, or by datagrams
 
+**Replaced** by [sealed datagrams and leases](datagrams.md), where news costs no connection.
+
 **Decision.** A device keeps a TCP connection to each mailbox that it watches. Asking "anything new?" by UDP takes a twentieth of the mailbox's
 memory and no open file. But it misses the idle budget of 20 kB an hour, and with no relay it makes an edit slower and three times as large.
 Commit `8c00f62` has it, and `1f89647` removes it.

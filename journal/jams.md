@@ -1,5 +1,7 @@
 # Jams on slow links
 
+How a link is judged narrow has been [replaced by measuring it](measuring-the-link.md).
+
 **Decision.** An act crosses a link once. A pull lists the acts that its sender holds, pages only mention those, and a peer that is here
 gets large urgent acts twice at most before it must ask. A device on a narrow link also limits what it can control: mailboxes get a share of the
 link, and if peers' chatter fills it the device closes all but the paths that it needs. The code is `brief.go`, `jam.go`, `focus.go` and `repeat.go` in
