@@ -75,6 +75,8 @@ func (m machine) run(stdin, name string, args ...string) string {
 func (m machine) start(name string, args ...string) *bufio.Reader {
 	m.Helper()
 	cmd := m.command(m.Context(), name, args...)
+	// A cluster that is killed does not wait for its servers, which would still be writing while their folder is removed.
+	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, patience
 	out, err := cmd.StdoutPipe()
 	ok(m.T, err)
 	ok(m.T, cmd.Start())

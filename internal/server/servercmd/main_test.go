@@ -182,6 +182,10 @@ func TestClusterKeepsItsListAndLeavesNoProcess(t *testing.T) {
 	}
 	_, _ = cmd.Process.Kill(), cmd.Wait()
 	awaitDown(servers...)
+	// A server closes its port before its last writes, which could fail the removal of the test's folder.
+	for begin := time.Now(); os.RemoveAll(dir) != nil && time.Since(begin) < 20*time.Second; {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 // stuck is a mailbox whose writes wait for a full disk.
