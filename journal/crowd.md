@@ -51,17 +51,17 @@ Dialling the second relay as soon as the first has brought nobody is for vaults 
 | p99, s | 36, 42, 28, 31 | 25, 17, 17, 13 |
 | Violations | 150, 530, 49, 57 | 7, 0, 0, 0 |
 
-`offline-week` ran twice, on 32 cores. `22f47cc` had over 4,000 violations and a p99 of 41 s in earlier runs. The second run is the later build, and is worse.
-Its host took more of the processors away, which may be the whole reason. That was not shown.
+`offline-week` ran four times, on 32 cores. `22f47cc` had over 4,000 violations and a p99 of 41 s in earlier runs. The second run looked like a regression, so the last two ran in turn on one machine.
+They are level: the violations follow the time that the host took away. They also show that a fifth fewer steps saved no processor time.
 
-| | `ca09ba92` | `c073faad` |
-|---|---|---|
-| Processor seconds that the host took away | 17 | 263 |
-| `converged`, `fork_flagged` | 17, 10 | 343, 56 |
-| p99, s | 21.4 | 27.1 |
-| ms of the device; of servers | 51.5; 18.3 | 57.0; 19.9 |
-| Steps, commits | 106, 12.2 | 82, 12.1 |
-| Sealed, opened, checks | 26, 41, 77 | 25.5, 45.6, 85 |
+| | `ca09ba92` | `c073faad` | `ca09ba92` | `fcd911c2` |
+|---|---|---|---|---|
+| Processor seconds that the host took away | 17 | 263 | 8 | 23 |
+| `converged`, `fork_flagged` | 17, 10 | 343, 56 | 9, 57 | 10, 39 |
+| p99, s | 21.4 | 27.1 | 21.3 | 22.9 |
+| ms of the device; of servers | 51.5; 18.3 | 57.0; 19.9 | 52.7; 18.5 | 53.1; 18.4 |
+| Steps, commits | 106, 12.2 | 82, 12.1 | 105, 12.3 | 82, 11.8 |
+| Sealed, opened, checks | 26, 41, 77 | 25.5, 45.6, 85 | 26, 40, 77 | 26, 41, 76 |
 
 An edit on loopback is unchanged, where the aim was three quarters. On that machine its p99 was 6.2, 6.2 and 5.2 ms before and is 5.6, 5.2 and 5.9, and its median is 3.5 ms on both, within 0.1.
 Letting a lone input step on its own goroutine gained nothing on a busy machine, and was not kept.

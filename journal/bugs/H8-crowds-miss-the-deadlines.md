@@ -45,7 +45,7 @@ A model tester (the fixes) then restarted idle servers for 3 s and moved a phone
 A second form waited only if answers had been late since the outage, and no peer was missing. It still failed that case in 3 simulated seeds of 100, and missed the crowd in 43 of 100.
 A device has no sign that its peer has moved, so any such wait breaks the promise for some quiet vault in order to help a crowded one. It was undone, and the scenario `standby-returns-after-a-quiet-restart` keeps it out.
 
-**Since then** devices read their input before their timers, and [muster](../crowd.md) after an outage. Two runs of `offline-week` then had 27 and 399 violations, with p99 of 21 and 27 s.
+**Since then** devices read their input before their timers, and [muster](../crowd.md) after an outage. Four runs of `offline-week` then had 27 to 399 violations, with p99 of 21 to 27 s.
 In the first, most of the late edits ended a burst. That entry has the profile, and what to try next.
 
 **Test.** `TestAReturnStaysCheap` holds the counts of one vault's return. `lab/sim/known/standby-joins-the-crowd.txt` shows the first cause alone: a vault dials its further servers within 30 s of its return. It does not show a missed deadline.

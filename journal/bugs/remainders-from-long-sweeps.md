@@ -85,7 +85,7 @@ These failed in sweeps of about 1,000 seeds, with and without the change that wa
 
 | Seeds | How it shows |
 |---|---|
-| `--turns` 550, 572, 986 | In the first, a newcomer never catches up at a quota of 48 kB |
+| `--turns` 550, 572, 760, 942, 986 | In the first, a newcomer never catches up at a quota of 48 kB |
 | `--copies` 44000324; default 31200832 | Too many messages in an idle hour |
 | default 31300967, 44000752 | Devices agree late |
 | `--thieves --midway` 52000062 | `erasure`, under the simulated old erasing and before any upgrade |
