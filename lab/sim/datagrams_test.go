@@ -9,10 +9,6 @@ import (
 	"testing"
 )
 
-// timedForTCP lists the scenarios that end with every relay silent. An edit then goes by deposit, notice and read, so here
-// their last line gets 1 s.
-var timedForTCP = map[string]bool{"both-relays-silent": true, "silent-relay": true}
-
 func TestScenariosWithDatagrams(t *testing.T) {
 	aboutServers := regexp.MustCompile(`(?m)^(lie|cut|down|reboot|rollback|clone) `)
 	long := regexp.MustCompile(`wait (\d+d|\d\dh)|old-erasing|repeat \d\d+ .*(pair|renew)`)
@@ -23,9 +19,6 @@ func TestScenariosWithDatagrams(t *testing.T) {
 		}
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			if timedForTCP[name] {
-				script = regexp.MustCompile(`within \d+ms( .*\n)$`).ReplaceAllString(script, "within 1s$1")
-			}
 			if r := Run(t.Context(), withDatagrams(script, false), 1, nil); r.Failure != nil {
 				t.Errorf("%v\nreplay: keystead-lab sim --datagrams --seed 1 lab/sim/%s", r.Failure, file)
 			}

@@ -116,7 +116,7 @@ func TestAnswersOfEverySizeArriveInAnyOrder(t *testing.T) {
 }
 
 func TestUploadsAndBulkDoNotGoByDatagram(t *testing.T) {
-	for _, m := range []wire.Message{&wire.Upload{}, &wire.FetchRange{}, &wire.Hello{Version: wire.Version}, &wire.Packet{Data: make([]byte, MaxToken+1)}} {
+	for _, m := range []wire.Message{&wire.Upload{}, &wire.FetchRange{}, &wire.Hello{Version: wire.Version}, &wire.Packet{Data: make([]byte, MaxPacket+1)}} {
 		if _, _, served := ParseRequest(wire.Append([]byte{0, 0}, m)); served || newEnds().begin(m) != nil {
 			t.Errorf("a %T goes by datagram", m)
 		}

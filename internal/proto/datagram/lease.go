@@ -114,7 +114,7 @@ func parseDown(text []byte) (Down, bool) {
 	switch m, _ := wire.Decode(in.rest); m := m.(type) {
 	case *wire.Packet:
 		d.Packet = m
-		return d, d.Kind == Token && len(m.Data) <= MaxToken
+		return d, d.Kind == Token && len(m.Data) <= MaxPacket
 	case *wire.Changed:
 		d.Position = m.Position
 		return d, d.Kind == Notice
@@ -149,7 +149,7 @@ type Lease struct {
 }
 
 // Ask returns a datagram that renews the lease and draws an Answer. The token, if not nil, has at most
-// MaxToken bytes, and is forwarded. Ask returns nil once the lease is spent, and a request must replace it.
+// MaxPacket bytes, and is forwarded. Ask returns nil once the lease is spent, and a request must replace it.
 func (l *Lease) Ask(seen Version, token *wire.Packet) []byte {
 	up := Down{Challenge: l.challenge, Packet: token}
 	if seen != l.seen {

@@ -160,7 +160,7 @@ func mayRequest(m wire.Message) bool {
 	case *wire.ReadBox, *wire.CheckIn, *wire.Ping:
 		return true
 	case *wire.Packet:
-		return len(m.Data) <= MaxToken
+		return len(m.Data) <= MaxPacket
 	}
 	return false
 }

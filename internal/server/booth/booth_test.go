@@ -380,7 +380,7 @@ func TestANoticeIsRepeatedUntilItIsSeenOrOutdated(t *testing.T) {
 		t.Errorf("two notices: %s", got)
 	}
 	for range 50 {
-		d.tell(&wire.Packet{Data: make([]byte, datagram.MaxToken+1)})
+		d.tell(&wire.Packet{Data: make([]byte, datagram.MaxPacket+1)})
 	}
 	if got := heard(); got != "3:0@0 3:0@400 3:0@1200 3:0@2800 " {
 		t.Errorf("large Packets: %s", got)
@@ -392,6 +392,39 @@ func TestANoticeIsRepeatedUntilItIsSeenOrOutdated(t *testing.T) {
 	d.ask()
 	if d.ask(); heard() != "" { // The second leaves its version out.
 		t.Error("a lost box raised no version, or its notice was repeated after an ask")
+	}
+}
+
+func TestOneEditGoesByLeaseAndAStreamCallsForADial(t *testing.T) {
+	edit := &wire.Packet{Data: make([]byte, datagram.MaxPacket)}
+	for name, c := range map[string]struct {
+		edits     int
+		confirmed bool
+		want      []datagram.Kind
+	}{
+		"confirmed":    {1, true, []datagram.Kind{datagram.Token}},
+		"perhaps lost": {1, false, []datagram.Kind{datagram.Token, datagram.Dial}},
+		"a stream":     {50, true, []datagram.Kind{datagram.Token, datagram.Dial}},
+	} {
+		d := newRig().leased(home(1))
+		for range c.edits {
+			d.tell(edit)
+		}
+		var got []datagram.Kind
+		for _, down := range d.downs() {
+			got = append(got, down.Kind)
+		}
+		if c.confirmed {
+			d.seen.Packets += uint16(c.edits)
+			d.ask()
+		}
+		d.pass(repeatAfter[0])
+		for _, down := range d.downs() {
+			got = append(got, down.Kind)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: the lease got %v, want %v", name, got, c.want)
+		}
 	}
 }
 

@@ -56,7 +56,7 @@ func (b *Booth) grant(pass *datagram.Pass, from Addr, proved bool) *lease {
 	b.serial++
 	b.leases.setLocal(l, from.Local)
 	l.serial, l.counters, l.heard = b.serial, datagram.Counters{}, b.now
-	l.seen, l.dialing, l.proved, l.allowance = l.version, false, false, 0
+	l.seen, l.dialing, l.laden, l.proved, l.allowance = l.version, false, false, false, 0
 	if proved {
 		b.listens(l)
 	}
@@ -194,11 +194,7 @@ func (b *Booth) Tell(now time.Time, to Member, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Packet:
-		if l.version.Packets++; len(m.Data) <= datagram.MaxToken {
-			b.down(l, datagram.Down{Kind: datagram.Token, Packet: m})
-		} else if !l.dialing {
-			b.announce(l, repeat{kind: datagram.Dial}, 0)
-		}
+		b.forward(l, m)
 	case *wire.Changed:
 		l.version.Box++
 		b.announce(l, repeat{kind: datagram.Notice, position: m.Position, box: l.version.Box}, 0)
@@ -211,14 +207,38 @@ func (b *Booth) Tell(now time.Time, to Member, m wire.Message) {
 	}
 }
 
+// forward sends a Packet on a lease, or else has the device dial. A single edit need not wait for a handshake,
+// so the first that fits a datagram goes at once. A Dial follows if it may be lost, or if more come.
+func (b *Booth) forward(l *lease, m *wire.Packet) {
+	l.version.Packets++
+	switch {
+	case len(m.Data) <= datagram.MaxToken:
+		b.down(l, datagram.Down{Kind: datagram.Token, Packet: m})
+	case l.dialing:
+	case len(m.Data) <= datagram.MaxPacket && !l.laden && b.queue(l, repeat{kind: datagram.Dial}, 0):
+		l.laden = true
+		b.down(l, datagram.Down{Kind: datagram.Token, Packet: m})
+	default:
+		b.announce(l, repeat{kind: datagram.Dial}, 0)
+	}
+}
+
 // announce sends a Notice or a Dial that has been sent so many times before, and queues its next copy.
 func (b *Booth) announce(l *lease, r repeat, times int) {
 	b.down(l, datagram.Down{Kind: r.kind, Position: r.position})
-	if times < len(repeatAfter) && len(b.repeats[times]) < maxRepeats {
-		r.due, r.place, r.serial = b.now+repeatAfter[times], l.place, l.serial
-		b.repeats[times] = append(b.repeats[times], r)
-		l.dialing = l.dialing || r.kind == datagram.Dial
+	if b.queue(l, r, times) && r.kind == datagram.Dial {
+		l.dialing = true
 	}
+}
+
+// queue plans the copy that follows so many, and reports whether there was room.
+func (b *Booth) queue(l *lease, r repeat, times int) bool {
+	if times >= len(repeatAfter) || len(b.repeats[times]) >= maxRepeats {
+		return false
+	}
+	r.due, r.place, r.serial = b.now+repeatAfter[times], l.place, l.serial
+	b.repeats[times] = append(b.repeats[times], r)
+	return true
 }
 
 // Tick does what is due.
@@ -251,7 +271,7 @@ func (b *Booth) repeat(r repeat, times int) {
 	}
 	unseen := r.box == l.version.Box && l.seen.Box != r.box // a later notice has repeats of its own
 	if r.kind == datagram.Dial {
-		unseen, l.dialing = l.seen.Packets != l.version.Packets, false
+		unseen, l.dialing, l.laden = l.seen.Packets != l.version.Packets, false, false
 	}
 	if unseen {
 		b.announce(l, r, times)

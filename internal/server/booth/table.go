@@ -28,6 +28,7 @@ type lease struct {
 	allowance     uint16 // bytes that may be sent unasked
 	proved        bool
 	dialing       bool // a Dial is being repeated
+	laden         bool // it has just been sent a Packet that is more than a token
 }
 
 func (l *lease) member() Member { return Member{l.channel, idOf(l.device)} }

@@ -60,7 +60,7 @@ func (c *Courier) needsConnection(l *line) bool {
 		return true
 	}
 	// A server can summon a device at will, and so must not set the pace of its dials.
-	asked := l.summoned || slices.ContainsFunc(l.queue, func(m wire.Message) bool { return !isToken(m) })
+	asked := l.summoned || slices.ContainsFunc(l.queue, l.awaitsConnection)
 	return asked && c.due(l.summonAt)
 }
 
@@ -223,7 +223,7 @@ func (c *Courier) Closed(path wire.Path) {
 		l.silence = silence{timeouts: l.timeouts, redialAt: c.now + redialGap}
 		c.down(l)
 	default:
-		l.queue = slices.DeleteFunc(l.queue, func(m wire.Message) bool { return !isToken(m) })
+		l.queue = slices.DeleteFunc(l.queue, l.awaitsConnection)
 		l.summoned, l.summonAt = false, c.now+redialGap
 		l.askBy(c.now)
 	}

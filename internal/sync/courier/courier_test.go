@@ -268,7 +268,7 @@ func TestDatagramsStopPassingJustAfterAnAsk(t *testing.T) {
 }
 
 func TestBulkHasAConnectionUntilItIsIdle(t *testing.T) {
-	large := &wire.Packet{Data: make([]byte, 1000)}
+	large := &wire.Packet{Data: make([]byte, datagram.MaxPacket+1)}
 	for _, need := range []func(*rig, *server){
 		func(r *rig, s *server) { r.Send(s.path, &wire.FetchRange{}) },
 		func(r *rig, s *server) { r.Send(s.path, large) },

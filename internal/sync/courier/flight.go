@@ -35,7 +35,7 @@ func (c *Courier) launch(l *line) {
 	if l.flight != nil || message == nil && (l.lease != nil || !prompt && !c.due(l.tryAt)) {
 		return
 	}
-	if i := slices.IndexFunc(l.queue, isToken); message == nil && i >= 0 {
+	if i := slices.IndexFunc(l.queue, l.rides); message == nil && i >= 0 {
 		message = l.queue[i]
 		l.queue = slices.Delete(l.queue, i, i+1)
 	} else if message == nil {

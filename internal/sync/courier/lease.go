@@ -67,7 +67,7 @@ func (c *Courier) tendLease(l *line) {
 	}
 	l.queue = slices.DeleteFunc(l.queue, func(m wire.Message) bool {
 		token, _ := m.(*wire.Packet)
-		return isToken(m) && c.ask(l, token)
+		return l.rides(m) && c.ask(l, token)
 	})
 	if l.askAt != 0 && l.askedAt == 0 && c.due(l.askAt) {
 		c.ask(l, nil)
@@ -157,6 +157,9 @@ func (c *Courier) takeDown(l *line, d datagram.Down) {
 		}
 	case datagram.Token:
 		l.seen.Packets++ // Each comes once at most, in any order.
+		if !isToken(d.Packet) {
+			l.askBy(c.now + gather) // or the server takes it for lost, and calls for a dial
+		}
 		c.do(l, Action{Verb: Receive, Message: d.Packet})
 	case datagram.Dial:
 		l.summoned = true

@@ -229,7 +229,15 @@ func isPacket(m wire.Message) bool {
 	return ok
 }
 
-// isToken reports whether a lease can carry a message.
+// rides reports whether a message goes by the lease. Beside tokens, that is a letter for all that a mailbox is
+// given on the chance that the relays have failed. It is not worth a dial, since a deposit follows it.
+func (l *line) rides(m wire.Message) bool {
+	p, ok := m.(*wire.Packet)
+	return isToken(m) || ok && p.Peer == 0 && len(p.Data) <= datagram.MaxPacket && l.Path.Role == wire.Mailbox && l.Use == Watch
+}
+
+func (l *line) awaitsConnection(m wire.Message) bool { return !l.rides(m) }
+
 func isToken(m wire.Message) bool {
 	p, ok := m.(*wire.Packet)
 	return ok && len(p.Data) <= datagram.MaxToken

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
@@ -224,7 +225,12 @@ func (cl *calling) turn() int {
 func (cl *calling) repeatByMailbox(peers []*peer) {
 	s := cl.s
 	letter, nodes := s.x.Greeting(s.speaker.urgentActs(onChance, peers...), true)
-	s.broadcast(slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return l.box == nil || l.leased }), s.seal(letter, nodes, facts(peers...)...))
+	envelope := s.seal(letter, nodes, facts(peers...)...)
+	for _, l := range s.links {
+		if l.box != nil && (!l.leased || !l.standby && len(envelope) <= datagram.MaxPacket) {
+			s.sendTo(contact{link: l}, envelope)
+		}
+	}
 }
 
 // call asks some peers, on every path, to greet this device. It skips a path where other devices call them all.
