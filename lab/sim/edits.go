@@ -54,6 +54,7 @@ func (d *device) put(target, value string) error {
 		named := slices.DeleteFunc(held(state, path, field), func(v string) bool { return !noted.names(d.w.values[v]) })
 		noted.replaces = d.w.seen(append(shown(state, path, field), named...))
 		noted.overDelete = slices.Contains(held(state, path, records.FieldState), "deleted")
+		noted.undeletes = slices.Contains(shown(state, path, records.FieldState), "deleted")
 		noted.uproots = slices.Contains(shown(state, path, field), plantedValue)
 		return made, err
 	})

@@ -3,6 +3,7 @@ package sim
 import (
 	"errors"
 	"slices"
+	"strings"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
@@ -155,7 +156,12 @@ func (w *world) replacedByOwner(state *records.State, old *write) bool {
 	if old == nil || !slices.ContainsFunc(old.replacedBy, func(by *write) bool { return by.value != "" && !w.late.has(by.revision) }) {
 		return false
 	}
-	history, err := state.History(old.path)
-	return err == nil && slices.ContainsFunc(history, func(v records.Value) bool { return v.Value == old.value && v.Replaced }) &&
+	var history []records.Value
+	for _, r := range state.List(true) { // If another record has its path, it is under a name of its own.
+		if r.Path == old.path || strings.HasPrefix(r.Path, old.path+"~") {
+			history = append(history, must(state.History(r.Path))...)
+		}
+	}
+	return slices.ContainsFunc(history, func(v records.Value) bool { return v.Value == old.value && v.Replaced }) &&
 		!slices.ContainsFunc(history, func(v records.Value) bool { return v.Value == old.value && !v.Replaced })
 }
