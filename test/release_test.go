@@ -244,9 +244,12 @@ func TestReleaseFoldersSyncAndWrite(t *testing.T) {
 	}
 }
 
-// awaitCheckpoint returns once each device has erased all its edits to a checkpoint.
+// awaitCheckpoint confirms the removals, as an owner does after an upgrade. It returns once each device has erased all its edits.
 func (r *release) awaitCheckpoint(all ...*device) {
 	r.Helper()
+	for _, d := range all {
+		r.ok(d.ConfirmEveryRemoval())
+	}
 	r.eventually("the checkpoint is adopted", func() bool { return !slices.ContainsFunc(all, (*device).HoldsEdits) })
 	r.converge(all...)
 }

@@ -214,8 +214,6 @@ func (w *world) checkErasure(d *device, before *holdings) {
 
 func (w *world) noteErasure(d *device, k *revision) {
 	if w.oldErasing {
-		// The upgrade asks about no removal that the store has already erased past.
-		d.disk.confirmed = d.disk.confirmed.union(w.setOf(k))
 		return
 	}
 	if d.disk.agreed = d.disk.agreed.with(k); !d.stolen {

@@ -142,11 +142,11 @@ func TestWhichRemovalsAreUnconfirmed(t *testing.T) {
 	}
 }
 
-func TestAnEarlierStoreStartsWithItsWelcomeAndWhatItHasErased(t *testing.T) {
+func TestAnEarlierStoreStartsWithItsWelcomeAlone(t *testing.T) {
 	s := tell(three + "a pairs d, a pairs e, a removes c, a pairs n, a removes d, n admits n2, n2 removes n, a removes e")
 	facts, ledger := s.facts("n2"), new(agreement.Ledger)
-	ledger.Confirm(agreement.Settled(facts, func(a *format.Revision) bool { return a.Op.Cuts[0].Device == s.device("e").ID() })...)
-	if got := describe(ledger.Unconfirmed(facts)); got != "a>d" {
+	ledger.Confirm(agreement.Welcomed(facts)...)
+	if got := describe(ledger.Unconfirmed(facts)); got != "a>d, a>e" {
 		t.Errorf("got %q", got)
 	}
 }

@@ -139,12 +139,12 @@ func describe(roster *membership.Roster, a *format.Revision, out []*membership.M
 	}
 }
 
-// Settled returns the removals with which a ledger starts in a store that has none: those that came in its welcome,
-// and those under a checkpoint that an earlier release has erased to.
-func Settled(f Facts, erased func(*format.Revision) bool) (removals []format.Hash) {
+// Welcomed returns the removals with which a ledger starts in a store that has none: those that came in its welcome.
+// That an earlier release has erased past a removal vouches for nothing, since it did so for a thief's too.
+func Welcomed(f Facts) (removals []format.Hash) {
 	first, _ := f.folder()
 	for _, a := range f.Roster.Of(format.Remove) {
-		if f.Arrival(a) < f.Arrival(first) || erased(a) {
+		if f.Arrival(a) < f.Arrival(first) {
 			removals = append(removals, a.Hash)
 		}
 	}

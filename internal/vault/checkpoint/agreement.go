@@ -5,18 +5,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/peers"
 )
-
-// ErasedUnagreed reports whether an earlier release has erased to a checkpoint that stands for an act.
-func (cs *Set) ErasedUnagreed(a *format.Revision) bool {
-	return slices.ContainsFunc(cs.all, func(k *Checkpoint) bool {
-		// A thief can sign again under an old number, but cannot make that arrive earlier.
-		under := a.Version < format.Version || a.Seq <= history.TopOf(k.Parents, a.Author)
-		return (k.Erased || k.Judged) && !k.Agreed && under && cs.trust.Get(a.Hash).Pos < k.Pos
-	})
-}
 
 // AgreementOn says, for each of some usable checkpoints, which peers have not agreed to it.
 func (cs *Set) AgreementOn(checkpoints []*Checkpoint) (all []agreement.Checkpoint) {

@@ -3,16 +3,12 @@ package replica
 import (
 	"fmt"
 	"slices"
-	"sync"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/agreement"
 	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/membership"
-	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -28,26 +24,13 @@ func (r *Replica) ledger() *agreement.Ledger {
 	}
 	var entries []format.Hash
 	if data := r.tx.Optional(confirmedKey); data == nil {
-		oldTips := sync.OnceValue(r.oldErasedTips)
-		entries = agreement.Settled(r.trust.MembershipFacts(), func(a *format.Revision) bool {
-			return r.checkpoints.ErasedUnagreed(a) || a.Version < format.Version && a.Seq <= history.TopOf(oldTips(), a.Author)
-		})
+		entries = agreement.Welcomed(r.trust.MembershipFacts())
 	} else if format.DecodeStored(data, &entries) != nil {
 		r.tx.Fail(kv.ErrDamaged)
 	}
 	r.confirmed = new(agreement.Ledger)
 	r.confirmed.Confirm(entries...)
 	return r.confirmed
-}
-
-// oldErasedTips returns the tips up to which this store had erased under version 1.
-func (r *Replica) oldErasedTips() (tips []format.Ref) {
-	own := slices.DeleteFunc(seals.Among(r.local.Graph.Log()), func(n *history.Node) bool { return !n.Local || !r.chunks.CanRead(r.seals.ChunksOf(n).Essential) })
-	seals, _ := r.lineage.Unpack(own, r.checkpoints.Applier())
-	for _, base := range legacy.BasesIn(seals) {
-		tips = append(tips, base.Parents...)
-	}
-	return tips
 }
 
 // confirm enters some removals in the ledger, and stores it.

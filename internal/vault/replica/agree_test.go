@@ -162,7 +162,7 @@ func TestNoCutReachesUnderAnAgreedCheckpoint(t *testing.T) {
 	}
 }
 
-func TestWhatWasErasedOnATimeoutIsNotAgreedAndItsRemovalsAreConfirmed(t *testing.T) {
+func TestWhatWasErasedOnATimeoutIsNotAgreedAndConfirmsNoRemoval(t *testing.T) {
 	t.Parallel()
 	v, all := newVault(t, 4)
 	v.timeout = true
@@ -175,7 +175,7 @@ func TestWhatWasErasedOnATimeoutIsNotAgreedAndItsRemovalsAreConfirmed(t *testing
 	nas.ForgetLedger()
 	nas.commit()
 	nas = nas.reopened()
-	nas.expectUnconfirmed()
+	nas.expectUnconfirmed("d0 removed d3")
 	if drawer.tell(nas); nas.Statement().Holes == nil {
 		t.Error("a checkpoint that the drawer never saw is not judged again")
 	}
