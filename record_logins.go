@@ -1,6 +1,10 @@
 package keystead
 
 import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/site"
 )
@@ -29,4 +33,55 @@ func (v *Vault) Logins(address string) ([]Record, error) {
 // Show them when a save has made a record: the one that was meant goes on giving the old password.
 func (v *Vault) NearPaths(path string) ([]string, error) {
 	return query(v, func(s *records.State) ([]string, error) { return append([]string{}, s.NearPaths(path)...), nil })
+}
+
+// FieldValue is the value that one record shows in one field.
+type FieldValue struct {
+	Path  string `json:"path"`
+	Value string `json:"value"`
+	// Since is when the record first had this value.
+	Since time.Time `json:"since"`
+	// KnownTo names the removed devices that could read it: one who had not heard of their removal saved it in this record.
+	// Once the history after a removal has been erased, that is judged by the dates of the two.
+	KnownTo []string `json:"known_to,omitempty"`
+}
+
+// FieldValues lists, by path, what the records outside the trash and the archive have in one field, such as "password".
+func (v *Vault) FieldValues(field string) ([]FieldValue, error) {
+	all, err := surveyed(v, func(s *records.State) *records.Survey[records.FieldValue] { return records.SurveyField(s, field) })
+	var removed []formerReader
+	if err == nil {
+		err = v.view(func(c *core.Core) error { removed = formerReaders(c); return nil })
+	}
+	return mappedInTurns(v, all, err, func(f records.FieldValue) FieldValue {
+		out := FieldValue{Path: f.Path, Value: f.Value, Since: recordTime(f.Since)}
+		for _, device := range removed {
+			if slices.ContainsFunc(f.Origins, device.couldRead) {
+				out.KnownTo = append(out.KnownTo, device.name)
+			}
+		}
+		return out
+	})
+}
+
+type formerReader struct {
+	name      string
+	couldRead func(records.Origin) bool // needs the lock
+}
+
+func formerReaders(c *core.Core) (all []formerReader) {
+	for _, m := range c.Replica.Listed() {
+		if len(m.Removals) == 0 || onlyRenewed(c.Replica.Roster(), m) {
+			continue
+		}
+		after, exact := c.Replica.Graph().After(m.Removals)
+		var removedAt int64
+		for _, removal := range m.Removals {
+			removedAt = max(removedAt, removal.Time)
+		}
+		all = append(all, formerReader{m.Name, func(o records.Origin) bool {
+			return o.Author == m.ID || !after[o.Rev] && (exact || c.Replica.MadeAt(o) <= removedAt)
+		}})
+	}
+	return all
 }

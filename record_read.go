@@ -75,7 +75,7 @@ func publicRecord(r records.Record, localOnly bool) Record {
 	out := Record{
 		ID: r.ID, Path: r.Path, Fields: r.Fields, Created: recordTime(r.Created), Modified: recordTime(r.Modified),
 		Archived: r.Archived, Trashed: r.Trashed, Conflicts: r.Conflicts, Held: r.Held, Rivals: r.Rivals,
-		Version: r.Version, Sync: sync,
+		Version: r.Version, Sync: sync, Login: r.Login(), Site: r.Site(),
 	}
 	for _, f := range r.Files {
 		out.Attachments = append(out.Attachments, Attachment(f))

@@ -39,3 +39,6 @@ func (v *Vault) ImportFile(from Source, password, keyFile []byte, dryRun bool) (
 func (v *Vault) ExportFile(to Sink, format string, password []byte, skipMissing bool) (string, error) {
 	return asJSON(ops.ExportTo(v.vault, writer{to}, ops.FileExport{Format: format, Password: string(password), SkipMissing: skipMissing, DryRun: to == nil}))
 }
+
+// IsWeak reports whether a password or passphrase is easy to guess.
+func IsWeak(password string) bool { return kit.IsWeak(password) }

@@ -29,6 +29,12 @@ func (v *Vault) Logins(address string) (string, error) { return show(v, ops.Logi
 // NearPaths returns a JSON array of the paths for which this one may be a slip.
 func (v *Vault) NearPaths(path string) (string, error) { return show(v, ops.NearPaths, path) }
 
+// FieldValues returns a JSON array of what the records have in one field.
+func (v *Vault) FieldValues(field string) (string, error) { return show(v, ops.FieldValues, field) }
+
+// Audit returns a JSON array of the passwords that should be changed, by path and kind. It holds no secret.
+func (v *Vault) Audit() (string, error) { return show(v, ops.Audit, ops.None{}) }
+
 // History returns a JSON array of a record's values, newest first.
 func (v *Vault) History(path string) (string, error) { return show(v, ops.History, path) }
 

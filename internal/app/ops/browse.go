@@ -1,9 +1,7 @@
 package ops
 
 import (
-	"cmp"
 	"errors"
-	"fmt"
 	"strings"
 	"unicode/utf8"
 
@@ -26,15 +24,10 @@ type (
 	}
 	// Browsed is one page of a list, so that a screen costs the same in a vault of any size.
 	Browsed struct {
-		Total int      `json:"total"`
-		Page  int      `json:"page"`
-		First int      `json:"first"` // how many records come before Rows
-		Rows  []Listed `json:"rows"`
-	}
-	// Listed is a record with no fields but the user's name.
-	Listed struct {
-		keystead.Record
-		Login string `json:"login"`
+		Total int               `json:"total"`
+		Page  int               `json:"page"`
+		First int               `json:"first"` // how many records come before Rows
+		Rows  []keystead.Record `json:"rows"`
 	}
 )
 
@@ -53,9 +46,8 @@ var Browse = method("browse", NeedsKeys, func(v *vault, in Browsing) (Browsed, e
 		} else if err != nil {
 			return Browsed{}, err
 		}
-		login := Masked("username", cmp.Or(r.Fields["username"], r.Fields["email"]))
 		r.Fields, r.Attachments, r.Version = nil, nil, ""
-		out.Rows = append(out.Rows, Listed{r, fmt.Sprintf("%.200s", login)})
+		out.Rows = append(out.Rows, r)
 	}
 	return out, nil
 })

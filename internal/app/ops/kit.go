@@ -53,9 +53,13 @@ type (
 
 // Vault.Add, and package kit. The files travel whole, so that a client needs no stream.
 var (
-	Add        = method("add", NeedsKeys, func(v *vault, in Adding) (keystead.Edit, error) { return v.Add(in.Path, in.Fields) })
-	Generate   = method("generate", WorksLocked, func(_ *vault, in kit.Recipe) (string, error) { return kit.Generate(in) })
-	Code       = method("code", NeedsKeys, recordCode)
+	Add      = method("add", NeedsKeys, func(v *vault, in Adding) (keystead.Edit, error) { return v.Add(in.Path, in.Fields) })
+	Generate = method("generate", WorksLocked, func(_ *vault, in kit.Recipe) (string, error) { return kit.Generate(in) })
+	Code     = method("code", NeedsKeys, recordCode)
+	Audit    = query("audit", NeedsKeys, func(v *vault) ([]kit.Risk, error) {
+		passwords, err := v.FieldValues("password")
+		return kit.Audit(passwords, time.Now()), err
+	})
 	ImportFile = method("import-file", NeedsKeys|Hashes, func(v *vault, in FileImport) (kit.Imported, error) {
 		return ImportFrom(v, bytes.NewReader(in.Data), in)
 	})

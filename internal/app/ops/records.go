@@ -42,6 +42,7 @@ var (
 	Search      = method("search", NeedsKeys, (*vault).Search)
 	SearchPaths = method("search-paths", NeedsKeys, (*vault).SearchPaths)
 	NearPaths   = method("near-paths", NeedsKeys, (*vault).NearPaths)
+	FieldValues = shaped(method("field-values", NeedsKeys, (*vault).FieldValues), newFieldValues)
 	Log         = method("log", NeedsKeys, (*vault).Log)
 	Trash       = query("trash", NeedsKeys, func(v *vault) ([]keystead.Record, error) {
 		all, err := v.List(true)

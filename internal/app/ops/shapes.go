@@ -21,6 +21,11 @@ type (
 		Text   *string `json:"value,omitempty"`
 		Binary []byte  `json:"binary,omitempty"`
 	}
+	fieldValue struct {
+		keystead.FieldValue
+		Text   *string `json:"value,omitempty"`
+		Binary []byte  `json:"binary,omitempty"`
+	}
 	conflict struct {
 		keystead.Conflict
 		Values []value `json:"values"`
@@ -45,6 +50,13 @@ func newRecord(r keystead.Record) record {
 func newRecords(all []keystead.Record) []record { return each(all, newRecord) }
 
 func newValues(all []keystead.Value) []value { return each(all, newValue) }
+
+func newFieldValues(all []keystead.FieldValue) []fieldValue {
+	return each(all, func(f keystead.FieldValue) fieldValue {
+		v := newValue(keystead.Value{Value: f.Value})
+		return fieldValue{f, v.Text, v.Binary}
+	})
+}
 
 func newConflicts(all []keystead.Conflict) []conflict {
 	return each(all, func(c keystead.Conflict) conflict { return conflict{c, newValues(c.Values)} })

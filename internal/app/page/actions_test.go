@@ -263,7 +263,7 @@ func TestBrowsingGivesOnePageOfAShelf(t *testing.T) {
 	} {
 		var out ops.Browsed
 		r.do("browse", in, &out)
-		if got := fmt.Sprint(out.Total, len(out.Rows), " ", append(out.Rows, ops.Listed{})[0].Path); got != want {
+		if got := fmt.Sprint(out.Total, len(out.Rows), " ", append(out.Rows, keystead.Record{})[0].Path); got != want {
 			t.Errorf("%+v gave %q, want %q", in, got, want)
 		}
 	}

@@ -33,6 +33,8 @@ type Record struct {
 	Held              []string // the fields that have a held value, in this record or another that claims its path
 	Rivals            []string // the shown paths of the other records outside the trash that claim its path
 	Version           string
+	// User and Address tell logins apart in a list. They are as saved, so either may hold a password.
+	User, Address string
 }
 
 // FileInfo describes an attachment.
@@ -124,6 +126,7 @@ func (s *State) summary(r named, h heads) Record {
 	out := Record{
 		ID: hexID(r.id), Path: r.path,
 		Created: r.created, Modified: r.modified, Archived: r.archived, Trashed: r.trashed,
+		User: h.firstOf("fusername", "femail"), Address: h.firstOf("furl"),
 	}
 	for of := range h.byKey() {
 		if w := of[0]; w.key[0] == tagFile && !w.unset() {

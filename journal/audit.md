@@ -1,0 +1,34 @@
+# Which passwords to change
+
+**Decision.** `audit` works offline and in the process that has the vault open, so the command gets paths and no password. It judges strength with a small estimator of our own
+on zxcvbn's word lists, and tells from the history, not from clocks, what a removed device could read.
+
+**Problem.** In an earlier trial by a model, KeePassXC found 634 weak and 611 reused passwords in an export of 3,000 logins, and Keystead had no way to list them.
+After a theft we said "change the passwords that matter", and nothing kept track of which were done.
+
+## Strength
+
+Measured once each, with `GODEBUG=inittrace=1`. A whole command takes about 16 ms.
+
+| Option | Added to every command's start | One random password of 24 characters |
+|---|---|---|
+| `ccojocar/zxcvbn-go` | 56 ms, 19 MB | 1.5 ms |
+| `trustelem/zxcvbn` | 26 ms, 12 MB | 2.2 ms |
+| **The first one's lists, read at first use, and the cheapest split into patterns** | 0.02 ms | |
+
+Either library would also take about a minute for 30,000 records. Counting classes of characters alone was not tried: it gives `Summer2024!` 72 bits.
+The line is 45 bits, for passwords and passphrases alike. Eight random letters and digits can just pass it. We did not compare our verdicts with zxcvbn's on real passwords.
+
+## What a removed device could read
+
+| Option | Verdict |
+|---|---|
+| The value is dated before the removal | misses a password that another device saved later, under the old key, before it had heard. A thief can also date his own edits |
+| The edit does not come after the removal in the history | taken. It covers every edit that wrote that text to the record, so going back to an old password does not clear it. Nor does copying one that another record still shows |
+| The same, when history has been erased | the parents are gone, so every changed password would be listed again. There the dates decide, with the first row's gap |
+
+## CSV
+
+A spreadsheet runs a cell that begins with `=`, `+`, `-` or `@`, and some generated passwords do. The usual guard, an apostrophe, gives another password manager a wrong password.
+No one file suits both, so there are two formats. The default is guarded, names the guarded cells in a column so that our import is exact, and says when the other format is needed.
+Apple's own import has not been tried.

@@ -1,0 +1,80 @@
+package kit
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/strength"
+)
+
+// The kinds of Risk, the most urgent first.
+const (
+	// Exposed: a removed device could read the password.
+	Exposed = "exposed"
+	// Reused: another record has the same one.
+	Reused = "reused"
+	// Weak: it would take fewer than 2^45 guesses.
+	Weak = "weak"
+	// Old: it has not changed for over a year.
+	Old = "old"
+)
+
+const (
+	weakBits = 45
+	oldAge   = 365 * 24 * time.Hour
+)
+
+// Risk is one reason to change one record's password. It holds no secret.
+type Risk struct {
+	Path   string `json:"path"`
+	Kind   string `json:"kind"`
+	Detail string `json:"detail"`
+}
+
+// IsWeak reports whether a password or passphrase is easy to guess. One that passes may still be, for somebody who knows its owner.
+func IsWeak(password string) bool { return strength.Bits(password) < weakBits }
+
+// Audit judges what [keystead.Vault.FieldValues] returned for "password". It uses no network.
+// The result is ordered by kind, and a record may be in it once for each.
+func Audit(passwords []keystead.FieldValue, now time.Time) []Risk {
+	type use struct {
+		paths, knownTo []string
+		weak           bool
+	}
+	uses := map[string]*use{}
+	for _, p := range passwords {
+		u := uses[p.Value]
+		if u == nil {
+			u = &use{weak: IsWeak(p.Value)}
+			uses[p.Value] = u
+		}
+		u.paths = append(u.paths, p.Path)
+		u.knownTo = slices.Compact(slices.Sorted(slices.Values(append(u.knownTo, p.KnownTo...))))
+	}
+	var exposed, reused, weak, old []Risk
+	for _, p := range passwords {
+		u := uses[p.Value]
+		if len(u.knownTo) > 0 {
+			exposed = append(exposed, Risk{p.Path, Exposed, "known to the removed device " + oneOf(u.knownTo[0], len(u.knownTo))})
+		}
+		if other := slices.IndexFunc(u.paths, func(path string) bool { return path != p.Path }); other >= 0 {
+			reused = append(reused, Risk{p.Path, Reused, "also in " + oneOf(u.paths[other], len(u.paths)-1)})
+		}
+		if u.weak {
+			weak = append(weak, Risk{p.Path, Weak, "easy to guess"})
+		}
+		if now.Sub(p.Since) > oldAge {
+			old = append(old, Risk{p.Path, Old, "unchanged since " + p.Since.Local().Format(time.DateOnly)})
+		}
+	}
+	return append([]Risk{}, slices.Concat(exposed, reused, weak, old)...)
+}
+
+func oneOf(first string, all int) string {
+	if all == 1 {
+		return fmt.Sprintf("%q", first)
+	}
+	return fmt.Sprintf("%q and %d more", first, all-1)
+}
