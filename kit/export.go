@@ -16,6 +16,11 @@ const (
 	KDBX = "kdbx"
 	// JSON is Keystead's own. It loses nothing, and is not encrypted.
 	JSON = "json"
+	// CSV has the present values of the records outside the trash, not encrypted. A value that a spreadsheet would
+	// run as a formula gets an apostrophe before it, which only Keystead's import takes off again.
+	CSV = "csv"
+	// ExactCSV is CSV without those apostrophes, for another password manager. It is not safe in a spreadsheet.
+	ExactCSV = "csv-exact"
 )
 
 type format struct {
@@ -31,6 +36,12 @@ var formats = map[string]format{
 		},
 		func(w io.Writer, entries []keystead.Entry, _ []byte) error { return exporter.JSON(w, entries) },
 	},
+	CSV:      csvFormat(exporter.CSV{Guard: true}),
+	ExactCSV: csvFormat(exporter.CSV{}),
+}
+
+func csvFormat(c exporter.CSV) format {
+	return format{c.Losses, func(w io.Writer, entries []keystead.Entry, _ []byte) error { return c.Write(w, entries) }}
 }
 
 // ErrTooLarge refuses an export that could not be imported again as one file. Split it.
@@ -58,6 +69,8 @@ func PlanExport(all keystead.Exported, formatName string, split bool) (*Export, 
 	e := &Export{[][]keystead.Entry{all.Entries}, append([]string{}, slices.Concat(f.losses(all.Entries), all.Losses, all.Warnings)...), formatName == KDBX, f}
 	var err error
 	switch {
+	case formatName == CSV || formatName == ExactCSV:
+		e.Parts[0] = slices.DeleteFunc(slices.Clone(all.Entries), func(e keystead.Entry) bool { return e.Trashed })
 	case split:
 		e.Parts = exporter.Parts(all.Entries)
 	case !exporter.FilesFit(all.Entries):

@@ -101,14 +101,14 @@ func (a *app) root() *cobra.Command {
 	cobra.EnableCommandSorting = false
 	group("Without a terminal", a.uiCmd())
 	group("Devices", a.initCmd(), a.inviteCmd(), a.joinCmd(), a.devicesCmd(), a.passphraseCmd())
-	group("Records", a.setCmd(), a.getCmd(), a.showCmd(), a.lsCmd(), a.searchCmd(), a.editCmd(), a.generateCmd(),
-		a.totpCmd(), a.mvCmd(), a.rmCmd(), a.archiveCmd(), a.attachCmd(), a.attachmentCmd())
+	group("Records", a.addCmd(), a.setCmd(), a.getCmd(), a.showCmd(), a.lsCmd(), a.searchCmd(), a.editCmd(), a.generateCmd(),
+		a.totpCmd(), a.mvCmd(), a.rmCmd(), a.archiveCmd(), a.attachCmd(), a.attachmentCmd(), a.auditCmd())
 	group("Earlier values", a.historyCmd(), a.restoreCmd(), a.conflictsCmd(), a.resolveCmd(), a.heldCmd(),
 		a.logCmd(), a.undoCmd(), a.trashCmd(), a.purgeCmd())
 	group("Syncing", a.syncCmd(), a.statusCmd(), a.forksCmd(), a.doctorCmd(), a.bundleCmd(), a.serversCmd(),
 		a.configCmd(), a.daemonCmd(), a.unlockCmd(), a.lockCmd())
 	group("Recovery", a.paperKeyCmd(), a.backupCmd(), a.recoverCmd(), a.renewCmd())
-	group("Other programs", a.importCmd(), a.exportCmd(), a.runCmd(), a.gitCredentialCmd(), a.browserCmd())
+	group("Other programs", a.importCmd(), a.exportCmd(), a.runCmd(), a.gitCredentialCmd(), a.browserCmd(), a.sshAgentCmd())
 	root.AddCommand(a.versionCmd(), a.clearClipboardCmd())
 	return root
 }

@@ -7,10 +7,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/desktop"
 )
 
 func (a *app) daemonCmd() *cobra.Command {
-	var unlock, verbose bool
+	var unlock, verbose, notify bool
 	cmd := a.command("daemon", "Stay connected, also while locked, until stopped", 0, 0, func([]string) error {
 		if err := wipeFreedMemory(); err != nil {
 			a.warn("passwords may stay in memory after locking: %v", err)
@@ -31,8 +32,16 @@ func (a *app) daemonCmd() *cobra.Command {
 				return err
 			}
 		}
+		if notify {
+			go desktop.ShowAlarms(a.ctx, cfg)
+		}
 		return daemon.Run(a.ctx, cfg, passphrase)
 	})
+	cmd.AddCommand(a.command("install", "Start the daemon now and at each login, with its alarms on the desktop", 0, 0, a.installService),
+		a.command("uninstall", "Undo install, and stop that daemon", 0, 0, a.uninstallService))
+	// --notify gets an alarm seen before the next command is run. It is off because a server has no desktop.
+	// `daemon install` turns it on. See journal/desktop.md.
+	cmd.Flags().BoolVar(&notify, "notify", false, "show alarms on the desktop")
 	// --unlock spares commands the passphrase and its hashing until the daemon locks; the flag's own gain was
 	// not measured. It is off because syncing needs no passphrase, and an unlocked daemon has every password
 	// in memory. Turn it on where scripts read secrets from the start. See journal/daemon.md.
@@ -43,6 +52,55 @@ func (a *app) daemonCmd() *cobra.Command {
 	a.settings.register(cmd, networkSettings...)
 	a.settings.register(cmd, "always-on", "auto-lock")
 	return cmd
+}
+
+func (a *app) installService([]string) error {
+	program, err := ownProgram()
+	if err != nil {
+		return err
+	}
+	if err := a.attach(); err != nil { // With no vault the service would only fail, out of sight.
+		return err
+	}
+	running := a.client.ViaDaemon()
+	if err := a.finish(); err != nil {
+		return err
+	}
+	service, err := desktop.ServiceFor(a.folder)
+	if err != nil {
+		return err
+	}
+	if running && !service.Installed() {
+		return withHint(daemon.ErrRunning, "stop it, and run this again")
+	}
+	if err := service.Install(a.ctx, program); err != nil {
+		return err
+	}
+	a.say("started %s, locked; `keystead unlock` opens it, and `journalctl --user -u %[1]s` has its log", service.Name)
+	if err := desktop.CanNotify(); err != nil {
+		a.warn("alarms cannot be shown on the desktop: %v", err)
+	}
+	return nil
+}
+
+func (a *app) uninstallService([]string) error {
+	dir, err := a.dir()
+	if err != nil {
+		return err
+	}
+	service, err := desktop.ServiceFor(dir)
+	if err != nil {
+		return err
+	}
+	if !service.Installed() {
+		a.say("no service is installed for this folder")
+		return nil
+	}
+	if err := service.Uninstall(a.ctx); err != nil {
+		return err
+	}
+	a.say("stopped and removed %s", service.Name)
+	return nil
 }
 
 func (a *app) unlockCmd() *cobra.Command {

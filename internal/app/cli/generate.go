@@ -59,14 +59,14 @@ func (a *app) generateCmd() *cobra.Command {
 func (a *app) totpCmd() *cobra.Command {
 	var field string
 	var clip clipboard
-	cmd := a.pathCommand("totp PATH", "Print a record's current one-time code", 1, 1, func(args []string) error {
-		secret, err := a.field(args[0], field)
+	cmd := a.readCommand("totp PATH", "Print a record's current one-time code", func(path string) error {
+		secret, err := a.field(path, field)
 		if err != nil {
 			return err
 		}
 		code, err := kit.OneTimeCode(secret, time.Now())
 		if err != nil {
-			return withHint(fmt.Errorf("field %q of %q: %w", field, args[0], err), "set it to the site's otpauth:// link or Base32 secret")
+			return withHint(fmt.Errorf("field %q of %q: %w", field, path, err), "set it to the site's otpauth:// link or Base32 secret")
 		}
 		if a.json && !clip.wanted {
 			return a.printJSON(code)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -134,7 +135,7 @@ func (a *app) exportCmd() *cobra.Command {
 	var out output
 	var format string
 	var yes, split, skipMissing bool
-	cmd := a.command("export [FILE]", "Write every record for another program, as KDBX 4 or JSON", 0, 1, func(args []string) error {
+	cmd := a.command("export [FILE]", "Write every record for another program, as KDBX 4, JSON or CSV", 0, 1, func(args []string) error {
 		if err := out.choose(args); err != nil {
 			return err
 		}
@@ -143,12 +144,14 @@ func (a *app) exportCmd() *cobra.Command {
 		case a.json || ext == ".json":
 			format = "json"
 		case ext == ".csv":
-			return usagef("export writes KDBX or JSON, not CSV")
+			format = kit.CSV
+		case ext == ".xml":
+			return usagef("export writes KDBX, JSON or CSV, not XML")
 		}
-		if format != "kdbx" && format != "json" {
-			return usagef("--format is kdbx or json")
+		if !slices.Contains([]string{kit.KDBX, kit.JSON, kit.CSV, kit.ExactCSV}, format) {
+			return usagef("--format is kdbx, json, csv or csv-exact")
 		}
-		out.plainText = format == "json"
+		out.plainText = format != kit.KDBX
 		if split && out.name == "-" {
 			return usagef("--split needs a file's name")
 		}
@@ -193,8 +196,8 @@ func (a *app) exportCmd() *cobra.Command {
 		}
 		return nil
 	})
-	cmd.Long = "Write every record for another program. KDBX 4 is encrypted, under a password\nfrom a prompt or stdin. JSON is not encrypted."
-	cmd.Flags().StringVar(&format, "format", "kdbx", "kdbx, or json (implied by a file name that ends in .json)")
+	cmd.Long = "Write every record for another program. KDBX 4 is encrypted, under a password\nfrom a prompt or stdin. JSON and CSV are not encrypted."
+	cmd.Flags().StringVar(&format, "format", "kdbx", "kdbx, json or csv (implied by the file's name), or csv-exact for another password manager")
 	cmd.Flags().BoolVar(&split, "split", false, "go on in further files, each of at most 1 GiB")
 	cmd.Flags().BoolVar(&skipMissing, "skip-missing", false, "leave out, and name, the attachments that have not reached this device")
 	out.register(cmd)

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/kit"
 )
 
 // maxInput bounds a value, a passphrase, a code or a small file, above any limit of the vault's.
@@ -94,13 +95,13 @@ func (a *app) readSecret(prompt string) ([]byte, error) {
 // chooseSecret reads a new secret: twice at a prompt, or as the only line of stdin.
 func (a *app) chooseSecret(prompt string) ([]byte, error) {
 	if isTerminal(os.Stdin) {
-		return nonEmpty(a.readHiddenTwice(os.Stdin, prompt))
+		return a.chosen(a.readHiddenTwice(os.Stdin, prompt))
 	}
 	secret, err := a.readSecretFile("-")
 	if bytes.Contains(secret, []byte("\n")) {
 		return nil, errors.New("stdin holds more than one line, which no prompt could take, so nothing was done")
 	}
-	return nonEmpty(secret, err)
+	return a.chosen(secret, err)
 }
 
 // readSecretFile returns all of a file less one final line ending.
@@ -113,9 +114,13 @@ func trimLineEnding(line []byte) []byte {
 	return bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))
 }
 
-func nonEmpty(secret []byte, err error) ([]byte, error) {
+// chosen refuses a new secret that is empty, and warns of a weak one.
+func (a *app) chosen(secret []byte, err error) ([]byte, error) {
 	if err == nil && len(secret) == 0 {
 		err = errors.New("an empty passphrase protects nothing, so nothing was done")
+	}
+	if err == nil && kit.IsWeak(string(secret)) {
+		a.warn("that passphrase is weak: whoever copies what it protects could guess it; `keystead generate --words 5` makes a strong one")
 	}
 	return secret, err
 }
@@ -207,7 +212,7 @@ func (a *app) currentPassphrase() (_ []byte, err error) {
 
 // firstPassphrase returns the passphrase for a device that is being set up.
 func (a *app) firstPassphrase() ([]byte, error) {
-	passphrase, err := nonEmpty(a.findPassphrase(a.readHiddenTwice, "Choose a passphrase for this device"))
+	passphrase, err := a.chosen(a.findPassphrase(a.readHiddenTwice, "Choose a passphrase for this device"))
 	if errors.Is(err, keystead.ErrLocked) {
 		err = withHint(errors.New("there is nowhere to ask for a passphrase"), "run this in a terminal, or set KEYSTEAD_PASSPHRASE_FILE")
 	}

@@ -7,15 +7,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
-	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/site"
 )
 
 const (
@@ -39,54 +36,6 @@ func masked(field, value string) string { return records.Masked(field, value, hi
 // isSecret reports whether any of a value is hidden. JSON then leaves all of it out, so that no program takes a mask for the value.
 func isSecret(field, value string) bool {
 	return records.IsSecret(field) || masked(field, value) != value
-}
-
-// pathCommand describes a command whose first argument is a record's path.
-func (a *app) pathCommand(use, short string, least, most int, run func(args []string) error) *cobra.Command {
-	cmd := a.command(use, short, least, most, func(args []string) error {
-		err := run(args)
-		if len(args) > 0 {
-			err = a.explainMiss(err, args[0])
-		}
-		return err
-	})
-	cmd.ValidArgsFunction = a.completePath
-	return cmd
-}
-
-// explainMiss gives a hint to an error that may be due to a mistyped path.
-func (a *app) explainMiss(err error, path string) error {
-	if _, hinted := errors.AsType[failure](err); hinted || !errors.Is(err, keystead.ErrNotFound) {
-		return err
-	}
-	const general = "`keystead search TEXT` finds records, and `keystead ls --all` includes the trash"
-	return withHint(err, "%s", cmp.Or(a.suggestion(path), general))
-}
-
-// suggestion asks whether a near name was meant, if there is one and the typed path does not exist.
-func (a *app) suggestion(typed string) string {
-	if _, err := call(a, ops.Inspect, typed); !errors.Is(err, keystead.ErrNotFound) {
-		return ""
-	}
-	paths, _ := a.tree() // on failure there is nothing to suggest
-	near := names.Near(typed, paths)
-	return when(len(near) > 0, "did you mean "+quotedOr(near)+"?")
-}
-
-// completePath offers paths if a daemon is unlocked. It never asks for a passphrase.
-func (a *app) completePath(cmd *cobra.Command, args []string, typed string) ([]string, cobra.ShellCompDirective) {
-	if len(args) > 0 {
-		return nil, cobra.ShellCompDirectiveDefault
-	}
-	a.flags, a.announced = cmd.Flags(), true
-	var paths []string
-	if status, err := ask(a, ops.Status); err == nil && !status.Locked {
-		paths, _ = call(a, ops.Paths, false) // on failure there is nothing to offer
-		paths = slices.DeleteFunc(paths, func(path string) bool {
-			return !strings.HasPrefix(names.Normal(path), names.Normal(typed)) || safe(path) != path
-		})
-	}
-	return paths, cobra.ShellCompDirectiveNoFileComp
 }
 
 func fieldFlag(cmd *cobra.Command, field *string, fallback string) {
@@ -178,8 +127,8 @@ func (a *app) field(path, field string) (string, error) {
 func (a *app) getCmd() *cobra.Command {
 	var field string
 	var clip clipboard
-	cmd := a.pathCommand("get PATH", "Print a value, byte for byte", 1, 1, func(args []string) error {
-		value, err := a.field(args[0], field)
+	cmd := a.readCommand("get PATH", "Print a value, byte for byte", func(path string) error {
+		value, err := a.field(path, field)
 		if err != nil {
 			return err
 		}
@@ -192,8 +141,8 @@ func (a *app) getCmd() *cobra.Command {
 
 func (a *app) showCmd() *cobra.Command {
 	var reveal bool
-	cmd := a.pathCommand("show PATH", "Show a record, with its secrets hidden", 1, 1, func(args []string) error {
-		record, err := call(a, ops.Inspect, args[0])
+	cmd := a.readCommand("show PATH", "Show a record, with its secrets hidden", func(path string) error {
+		record, err := call(a, ops.Inspect, path)
 		if err != nil {
 			return err
 		}
@@ -252,83 +201,6 @@ func (a *app) printRecord(r keystead.Record, reveal bool) {
 func recordMarks(r keystead.Record) string {
 	return phrases(when(r.Trashed, "in the trash"), when(r.Archived, "archived"), when(len(r.Conflicts) > 0, "conflict"),
 		when(len(r.Held) > 0, "held edit"), when(r.Sync == keystead.RecordLocalOnly, cmp.Or(when(r.Unchecked, "unchecked"), "local-only")))
-}
-
-// listRecords prints bare paths unless long is set, so that scripts can read them.
-func (a *app) listRecords(records []keystead.Record, long bool, none string) error {
-	return list(a, records, none, func(r keystead.Record) []string {
-		if long {
-			return []string{r.Path, r.Modified.Local().Format(time.DateOnly), recordMarks(r)}
-		}
-		return []string{r.Path}
-	})
-}
-
-// inFolder reports whether path is folder itself or lies under it.
-func inFolder(path, folder string) bool {
-	_, inside := names.InFolder(path+"/", folder)
-	return inside
-}
-
-func (a *app) lsCmd() *cobra.Command {
-	var all, long bool
-	cmd := a.pathCommand("ls [FOLDER]", "List records", 0, 1, func(args []string) error {
-		const none = "no records"
-		outside := func(path string) bool { return len(args) > 0 && !inFolder(path, args[0]) }
-		if !long && !a.json {
-			paths, err := call(a, ops.Paths, all)
-			if err != nil {
-				return err
-			}
-			return list(a, slices.DeleteFunc(paths, outside), none, func(path string) []string { return []string{path} })
-		}
-		records, err := call(a, ops.List, all)
-		if err != nil {
-			return err
-		}
-		return a.listRecords(slices.DeleteFunc(records, func(r keystead.Record) bool { return outside(r.Path) }), long, none)
-	})
-	cmd.Aliases = []string{"list"}
-	cmd.Flags().BoolVarP(&all, "all", "a", false, "include the trash and the archive")
-	cmd.Flags().BoolVarP(&long, "long", "l", false, "add the date, and mark conflicts, trash and archive")
-	return cmd
-}
-
-func (a *app) searchCmd() *cobra.Command {
-	var address string
-	cmd := a.command("search TEXT... | --site URL", "Find records, by their words or by the site that they are for", 0, many, func(args []string) error {
-		if a.flags.Changed("site") == (len(args) > 0) {
-			return usagef("give either words or --site")
-		} else if len(args) == 0 {
-			return a.listLogins(address)
-		}
-		query := strings.Join(args, " ")
-		records, err := call(a, ops.Search, query)
-		if err != nil {
-			return err
-		}
-		none := "no record matches"
-		if len(records) == 0 && !a.json {
-			none = strings.TrimSuffix(none+"; "+a.suggestion(query), "; ")
-		}
-		return a.listRecords(records, false, none)
-	})
-	cmd.Flags().StringVar(&address, "site", "", "list the logins that may be filled in at this `URL`, the nearest first")
-	return cmd
-}
-
-func (a *app) listLogins(address string) error {
-	if _, err := site.Parse(address); err != nil {
-		return usagef("--site: %w", err)
-	}
-	logins, err := call(a, ops.Logins, address)
-	if err != nil {
-		return err
-	}
-	for i := range logins {
-		logins[i].Fields = nil
-	}
-	return a.listRecords(logins, false, "no login is for that site")
 }
 
 func (a *app) archiveCmd() *cobra.Command {

@@ -17,11 +17,8 @@ import (
 // since after a slip in the path the record that was meant goes on giving the old password.
 func (a *app) saveTyped(change keystead.Change) error {
 	what := fmt.Sprintf("save %q", change.Path)
-	if key := change.Set["totp"]; key != "" { // A site shows its key once, so a slip must show while that page is open.
-		if _, err := totp.Parse(key); err != nil {
-			return withHint(fmt.Errorf("%s: the totp key would give no codes: %w", what, err),
-				"nothing was saved; give the site's otpauth:// link or Base32 secret, or keep this text in a field of another name")
-		}
+	if err := checkCodeKey(what, change.Set["totp"]); err != nil {
+		return err
 	}
 	before, err := call(a, ops.Get, change.Path)
 	created := errors.Is(err, keystead.ErrNotFound)
@@ -41,6 +38,15 @@ func (a *app) saveTyped(change keystead.Change) error {
 	}
 	if near, _ := call(a, ops.NearPaths, change.Path); len(near) > 0 { // The record is saved even if this fails.
 		a.warn("that is a new record, and %s is as it was; if you meant that one, save there and `keystead rm` this one", quotedOr(near))
+	}
+	return nil
+}
+
+// checkCodeKey refuses a key that gives no one-time codes. A site shows its key once, so a slip must show while that page is open.
+func checkCodeKey(what, key string) error {
+	if _, err := totp.Parse(key); err != nil && key != "" {
+		return withHint(fmt.Errorf("%s: the totp key would give no codes: %w", what, err),
+			"nothing was saved; give the site's otpauth:// link or Base32 secret, or keep this text in a field of another name")
 	}
 	return nil
 }

@@ -97,7 +97,7 @@ func (h *host) listen() error {
 		return err
 	}
 	h.listener = l
-	go accept(l, h.log, h.greet)
+	go Accept(l.UnixListener, h.log, h.greet)
 	return nil
 }
 

@@ -85,8 +85,8 @@ func (s *socket) remove() {
 	_ = s.Close()
 }
 
-// accept has greet answer each connection of this user's, until l is closed.
-func accept(l *socket, log *slog.Logger, greet func(net.Conn)) {
+// Accept has greet answer each connection of this user's, until l is closed.
+func Accept(l *net.UnixListener, log *slog.Logger, greet func(net.Conn)) {
 	for {
 		switch conn, err := l.AcceptUnix(); {
 		case errors.Is(err, net.ErrClosed):
@@ -94,7 +94,7 @@ func accept(l *socket, log *slog.Logger, greet func(net.Conn)) {
 		case err != nil:
 			time.Sleep(acceptRetry)
 		case checkOwner(conn) != nil:
-			log.Warn("refused a control connection from another user")
+			log.Warn("refused a connection from another user")
 			_ = conn.Close()
 		default:
 			go greet(conn)

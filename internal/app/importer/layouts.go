@@ -34,6 +34,7 @@ var layouts = []layout{
 	{product: "RoboForm", needs: "name,url,login,pwd", ragged: true, read: (*reader).roboFormRow},
 	{product: "RoboForm", needs: "name,url,matchurl,login,password", ragged: true, read: (*reader).roboFormRow},
 	{product: "1Password", needs: "title,password,otpauth,archived", read: (*reader).plainRow},
+	{product: "Keystead", needs: "title,url,username,password,keysteadguarded", read: (*reader).guardedRow},
 	{product: "Safari", needs: "title,url,username,password", only: "notes,otpauth", read: (*reader).plainRow},
 	{product: "Chrome", needs: "name,url,username,password", only: "note", optional: 1, read: (*reader).plainRow},
 	{needs: "password,username", read: (*reader).unknownRow},

@@ -1,0 +1,48 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/kit"
+)
+
+func (a *app) auditCmd() *cobra.Command {
+	allKinds := []string{kit.Exposed, kit.Reused, kit.Weak, kit.Old}
+	var kinds []string
+	cmd := a.command("audit", "List weak, reused and old passwords, and those that a removed device knew", 0, 0, func([]string) error {
+		if slices.ContainsFunc(kinds, func(kind string) bool { return !slices.Contains(allKinds, kind) }) {
+			return usagef("--kind takes any of: %s", phrases(allKinds...))
+		}
+		risks, err := ask(a, ops.Audit)
+		if err != nil {
+			return err
+		}
+		risks = slices.DeleteFunc(risks, func(r kit.Risk) bool { return !slices.Contains(kinds, r.Kind) })
+		if status, err := ask(a, ops.Status); err != nil {
+			return err
+		} else if err := unshown(status); err != nil {
+			a.warn("%v", err)
+		}
+		counts := map[string]int{}
+		err = list(a, risks, "found nothing to change", func(r kit.Risk) []string {
+			counts[r.Kind]++
+			return []string{r.Kind, r.Path, r.Detail}
+		})
+		if err != nil || len(counts) == 0 {
+			return err
+		}
+		var totals []string
+		for _, kind := range kinds {
+			totals = append(totals, fmt.Sprintf("%d %s", counts[kind], kind))
+		}
+		err = a.finish() // The totals come last, where a long list leaves them on the screen.
+		a.say("%s; change each at its site, to what `keystead generate PATH` saves", phrases(totals...))
+		return err
+	})
+	cmd.Flags().StringSliceVar(&kinds, "kind", allKinds, "only these `kinds`")
+	return cmd
+}

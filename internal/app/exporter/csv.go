@@ -1,0 +1,119 @@
+package exporter
+
+import (
+	"encoding/csv"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"keystead.example/keystead"
+)
+
+// The columns are those of Apple's Passwords, which other managers import too.
+var (
+	csvColumns = []string{"Title", "URL", "Username", "Password", "Notes", "OTPAuth"}
+	csvFields  = []string{"url", "username", "password", "notes", "totp"}
+)
+
+// guardColumn names the cells of its row that were guarded.
+const guardColumn = "KeysteadGuarded"
+
+// CSV writes one row for each record outside the trash.
+type CSV struct {
+	// Guard puts an apostrophe before a cell that a spreadsheet would run.
+	Guard bool
+}
+
+func (c CSV) Write(w io.Writer, entries []keystead.Entry) error {
+	rows := [][]string{csvColumns}
+	if c.Guard {
+		rows[0] = append(slices.Clip(csvColumns), guardColumn)
+	}
+	for _, e := range entries {
+		if e.Trashed {
+			continue
+		}
+		cells := csvCells(e)
+		if c.Guard {
+			var guarded []string
+			for i, cell := range cells {
+				if isFormula(cell) {
+					cells[i], guarded = "'"+cell, append(guarded, csvColumns[i])
+				}
+			}
+			cells = append(cells, strings.Join(guarded, " "))
+		}
+		rows = append(rows, cells)
+	}
+	return csv.NewWriter(w).WriteAll(rows)
+}
+
+func csvCells(e keystead.Entry) []string {
+	var notes []string
+	if text := e.Fields["notes"]; text != "" {
+		notes = append(notes, text)
+	}
+	for _, name := range otherFields(e) {
+		notes = append(notes, name+": "+e.Fields[name])
+	}
+	cells := []string{e.Path, e.Fields["url"], e.Fields["username"], e.Fields["password"], strings.Join(notes, "\n"), KDBXOneTimeCode(e.Fields["totp"])}
+	for i, cell := range cells {
+		cells[i] = strings.ToValidUTF8(cell, "\ufffd") // One stray byte would have the whole file read in another encoding.
+	}
+	return cells
+}
+
+// otherFields names those that no column takes.
+func otherFields(e keystead.Entry) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(e.Fields)), func(name string) bool {
+		return e.Fields[name] == "" || slices.Contains(csvFields, name) && (name != "totp" || KDBXOneTimeCode(e.Fields[name]) != "")
+	})
+}
+
+func hasFormula(e keystead.Entry) bool {
+	return !e.Trashed && slices.ContainsFunc(csvCells(e), isFormula)
+}
+
+// isFormula looks past blanks, which some spreadsheets trim, and knows the wide signs of East Asian ones.
+func isFormula(cell string) bool {
+	first, _ := utf8.DecodeRuneInString(strings.TrimLeftFunc(cell, func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsGraphic(r) }))
+	return strings.ContainsRune("=+-@＝＋－＠", first)
+}
+
+// Losses says what the file will lack, alter or expose.
+func (c CSV) Losses(entries []keystead.Entry) []string {
+	losses := []string{"a CSV export is not encrypted: whoever can read it has every password"}
+	note := func(text string, applies func(keystead.Entry) bool) {
+		var paths []string
+		for _, e := range entries {
+			if applies(e) {
+				paths = append(paths, e.Path)
+			}
+		}
+		if len(paths) == 1 {
+			losses = append(losses, fmt.Sprintf("%q: %s", paths[0], text))
+		} else if len(paths) > 1 {
+			losses = append(losses, fmt.Sprintf("%q and %d more: %s", paths[0], len(paths)-1, text))
+		}
+	}
+	note("CSV leaves out the trash", func(e keystead.Entry) bool { return e.Trashed })
+	entries = slices.DeleteFunc(slices.Clone(entries), func(e keystead.Entry) bool { return e.Trashed })
+	note("CSV leaves out attachments", func(e keystead.Entry) bool { return len(e.Files) > 0 })
+	note("CSV leaves out earlier values", func(e keystead.Entry) bool { return len(e.History) > 0 })
+	note("CSV shows archived records among the others", func(e keystead.Entry) bool { return e.Archived })
+	note("fields that have no column go into the notes", func(e keystead.Entry) bool { return len(otherFields(e)) > 0 })
+	note("CSV alters a value that is not UTF-8", func(e keystead.Entry) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(e.Fields)), func(value string) bool { return !utf8.ValidString(value) })
+	})
+	if c.Guard {
+		note("a value that begins with =, +, - or @ gets a ' before it, so that no spreadsheet runs it. "+
+			"Another password manager would take that for part of the value: give it the format csv-exact", hasFormula)
+	} else {
+		note("a spreadsheet would run a value as a formula, so do not open this file in one", hasFormula)
+	}
+	return losses
+}

@@ -1,0 +1,16 @@
+package importer
+
+import "strings"
+
+// guardedRow reads Keystead's own CSV, whose last column names the cells that were given an apostrophe.
+func (r *reader) guardedRow(it *item, row *row) {
+	for name := range strings.FieldsSeq(row.take("keysteadguarded")) {
+		if i, ok := row.column[fold(name)]; ok && i < len(row.cells) {
+			row.cells[i] = strings.TrimPrefix(row.cells[i], "'")
+		}
+	}
+	path := row.take("title")
+	slash := strings.LastIndexByte(path, '/')
+	it.folder, it.title = splitFolder(path[:max(slash, 0)], "/"), path[slash+1:]
+	row.login(it)
+}

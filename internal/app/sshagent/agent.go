@@ -1,0 +1,114 @@
+// Package sshagent signs for SSH with the keys of marked records. It is a guest of the daemon and keeps no key
+// between two requests, so a lock, an edit or a deletion holds from the next one.
+package sshagent
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net"
+	"os"
+	"syscall"
+
+	"golang.org/x/crypto/ssh"
+	"golang.org/x/crypto/ssh/agent"
+
+	"keystead.example/keystead/internal/app/daemon"
+)
+
+// Listen opens the agent's socket. It takes the place of one that a dead process has left, and of nothing else.
+func Listen(path string) (*net.UnixListener, error) {
+	if info, err := os.Lstat(path); err == nil {
+		conn, err := net.Dial("unix", path)
+		if err == nil {
+			_ = conn.Close()
+		}
+		if info.Mode().Type() != fs.ModeSocket || !errors.Is(err, syscall.ECONNREFUSED) {
+			return nil, fmt.Errorf("%s is in use, by another agent or as a file", path)
+		}
+		if err := os.Remove(path); err != nil {
+			return nil, err
+		}
+	}
+	l, err := net.ListenUnix("unix", &net.UnixAddr{Name: path, Net: "unix"})
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Chmod(path, 0o600); err != nil {
+		return nil, errors.Join(err, l.Close())
+	}
+	return l, nil
+}
+
+// Serve answers this user's programs until ctx ends, and removes the socket.
+func Serve(ctx context.Context, l *net.UnixListener, cfg daemon.Config, log *slog.Logger) {
+	defer context.AfterFunc(ctx, func() { _ = l.Close() })()
+	daemon.Accept(l, log, func(conn net.Conn) {
+		defer conn.Close()
+		_ = agent.ServeAgent(&session{ctx, daemon.NewGuest(cfg), log}, conn) // It ends only with an error, also when the client just leaves.
+	})
+}
+
+// session serves one connection. That may last for days if it is forwarded, so it lets go of the daemon after each request.
+type session struct {
+	ctx   context.Context
+	vault *daemon.Client
+	log   *slog.Logger
+}
+
+func (s *session) keys() []Key {
+	keys, err := Served(s.ctx, s.vault, func(path string, why error) { s.log.Warn("skipped a record", "path", path, "error", why) })
+	if err != nil { // With an empty list, ssh goes on to its other ways in.
+		s.log.Warn("no key is offered without an unlocked daemon", "error", err)
+	}
+	return keys
+}
+
+func (s *session) release() { _ = s.vault.Release() }
+
+func (s *session) List() (listed []*agent.Key, _ error) {
+	defer s.release()
+	for _, key := range s.keys() {
+		listed = append(listed, &agent.Key{Format: key.Public.Type(), Blob: key.Public.Marshal(), Comment: key.Comment()})
+	}
+	return listed, nil
+}
+
+func (s *session) Sign(key ssh.PublicKey, data []byte) (*ssh.Signature, error) {
+	return s.SignWithFlags(key, data, 0)
+}
+
+var rsaAlgorithms = map[agent.SignatureFlags]string{agent.SignatureFlagRsaSha256: ssh.KeyAlgoRSASHA256, agent.SignatureFlagRsaSha512: ssh.KeyAlgoRSASHA512}
+
+func (s *session) SignWithFlags(public ssh.PublicKey, data []byte, flags agent.SignatureFlags) (*ssh.Signature, error) {
+	defer s.release()
+	for _, key := range s.keys() {
+		if !bytes.Equal(key.Public.Marshal(), public.Marshal()) {
+			continue
+		}
+		signer, err := key.Signer()
+		if err != nil {
+			return nil, fmt.Errorf("%q: %w", key.Path, err)
+		}
+		if choosy, ok := signer.(ssh.AlgorithmSigner); ok && public.Type() == ssh.KeyAlgoRSA {
+			return choosy.SignWithAlgorithm(rand.Reader, data, rsaAlgorithms[flags])
+		}
+		return signer.Sign(rand.Reader, data)
+	}
+	return nil, errors.New("no such key is served")
+}
+
+var errReadOnly = errors.New("keys are added, removed and locked with the keystead command")
+
+func (*session) Add(agent.AddedKey) error       { return errReadOnly }
+func (*session) Remove(ssh.PublicKey) error     { return errReadOnly }
+func (*session) RemoveAll() error               { return errReadOnly }
+func (*session) Lock([]byte) error              { return errReadOnly }
+func (*session) Unlock([]byte) error            { return errReadOnly }
+func (*session) Signers() ([]ssh.Signer, error) { return nil, errors.ErrUnsupported } // No request leads here.
+
+func (*session) Extension(string, []byte) ([]byte, error) { return nil, agent.ErrExtensionUnsupported }
