@@ -14,9 +14,9 @@ Measured once each, with `GODEBUG=inittrace=1`. A whole command takes about 16 m
 |---|---|---|
 | `ccojocar/zxcvbn-go` | 56 ms, 19 MB | 1.5 ms |
 | `trustelem/zxcvbn` | 26 ms, 12 MB | 2.2 ms |
-| **The first one's lists, read at first use, and the cheapest split into patterns** | 0.02 ms | |
+| **The first one's lists, read at first use, and the cheapest split into patterns** | 0.02 ms | about 0.1 ms |
 
-Either library would also take about a minute for 30,000 records. Counting classes of characters alone was not tried: it gives `Summer2024!` 72 bits.
+Either library would also take about a minute for 30,000 records; `audit` took 4.8 s in one run on a busy machine. Counting classes of characters alone was not tried: it gives `Summer2024!` 72 bits.
 The line is 45 bits, for passwords and passphrases alike. Eight random letters and digits can just pass it. We did not compare our verdicts with zxcvbn's on real passwords.
 
 ## What a removed device could read
