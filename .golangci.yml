@@ -71,37 +71,19 @@ linters:
         safety:
           files:
             - "!$test"
-            - "**/internal/vault/{replica,agreement,legacy,history,membership,records,chunks,keys,snapshot,local,findings,trust,seals,peers,checkpoint,attic,lineage,editions,txn,kv}/*.go"
+            - "**/internal/vault/**"
+            - "!**/internal/vault/site/*.go" # It parses addresses.
             - "**/internal/proto/{format,crypt}/*.go"
           list-mode: lax
           allow:
-            - keystead.example/keystead/internal/vault/agreement
-            - keystead.example/keystead/internal/vault/chunks
+            - keystead.example/keystead/internal/vault
             - keystead.example/keystead/internal/proto/crypt
             - keystead.example/keystead/internal/proto/format
-            - keystead.example/keystead/internal/vault/history
-            - keystead.example/keystead/internal/vault/keys
-            - keystead.example/keystead/internal/vault/kv
             - keystead.example/keystead/internal/labhook
-            - keystead.example/keystead/internal/vault/legacy
-            - keystead.example/keystead/internal/vault/membership
             - keystead.example/keystead/internal/names
             - keystead.example/keystead/internal/parallel
-            - keystead.example/keystead/internal/vault/records
             - keystead.example/keystead/internal/proto/serverlist
             - keystead.example/keystead/internal/proto/signature
-            - keystead.example/keystead/internal/vault/site
-            - keystead.example/keystead/internal/vault/snapshot
-            - keystead.example/keystead/internal/vault/local
-            - keystead.example/keystead/internal/vault/findings
-            - keystead.example/keystead/internal/vault/trust
-            - keystead.example/keystead/internal/vault/seals
-            - keystead.example/keystead/internal/vault/peers
-            - keystead.example/keystead/internal/vault/checkpoint
-            - keystead.example/keystead/internal/vault/attic
-            - keystead.example/keystead/internal/vault/lineage
-            - keystead.example/keystead/internal/vault/editions
-            - keystead.example/keystead/internal/vault/txn
             - keystead.example/keystead/internal/proto/wire
           deny:
             - pkg: keystead.example/keystead
@@ -169,7 +151,7 @@ linters:
         path: _test\.go$
       # Test fixtures use loose file modes and weak parameters on purpose.
       - linters: [gosec]
-        path: _test\.go$
+        path: (_test\.go$|/recordstest/)
 
 formatters:
   enable: [gofmt, goimports]

@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/moving"
 )
 
 // A vault's first revision names its paper key, so a new paper key takes a new vault. journal/new-paper-key.md has the reasons.
@@ -68,7 +69,7 @@ func (v *Vault) Moved() (move *Move, err error) {
 
 // Stay takes that edit back, on every device of this vault. If a thief wrote it, remove his device first.
 func (v *Vault) Stay() (Edit, error) {
-	return v.write(func(s *records.State, now int64) (records.Draft, error) { return s.Stay(now, rand.Reader) })
+	return v.write(func(s *records.State, now int64) (records.Draft, error) { return moving.Stay(s, now, rand.Reader) })
 }
 
 // MovePlan is what the owner should know before ReplacePaperKey. Sync first, so that it is fresh.
@@ -89,7 +90,7 @@ func (v *Vault) PlanMove() (MovePlan, error) {
 	plan := MovePlan{Others: slices.DeleteFunc(status.Devices, func(d Device) bool {
 		return d.Self || d.Renewed || d.State == Removed && status.Standing == Paired // or else a thief may have removed them all
 	})}
-	err = v.asFormer(func(_ *core.Core, from records.Former) error {
+	err = v.asFormer(func(_ *core.Core, from moving.Former) error {
 		plan.Warnings = v.lacking(from)
 		return nil
 	})
@@ -100,7 +101,7 @@ func (v *Vault) PlanMove() (MovePlan, error) {
 }
 
 // lacking says what this device knows of, and could not give to another. It needs the lock.
-func (v *Vault) lacking(from records.Former) []string {
+func (v *Vault) lacking(from moving.Former) []string {
 	warnings := v.unreceived()
 	for _, file := range from.Unmovable() {
 		warnings = append(warnings, fmt.Sprintf("%q: a version of the attachment %q has not reached this device", file.Path, strings.TrimPrefix(file.Field, FieldFile)))
@@ -109,13 +110,13 @@ func (v *Vault) lacking(from records.Former) []string {
 }
 
 // asFormer runs f under the lock, on the vault as one that is being left.
-func (v *Vault) asFormer(f func(*core.Core, records.Former) error) error {
+func (v *Vault) asFormer(f func(*core.Core, moving.Former) error) error {
 	return v.view(func(c *core.Core) error {
 		s, err := c.Replica.Shown()
 		if err != nil {
 			return err
 		}
-		return f(c, records.Former{State: s, Vault: c.Replica.Vault(), Self: c.Replica.ID(), Name: v.deviceName, Holds: c.Replica.HoldsChunk})
+		return f(c, moving.Former{State: s, Vault: c.Replica.Vault(), Self: c.Replica.ID(), Name: v.deviceName, Holds: c.Replica.HoldsChunk})
 	})
 }
 
@@ -140,7 +141,7 @@ func (v *Vault) ReplacePaperKey(ctx context.Context, passphrase []byte, show fun
 	if err != nil {
 		return err
 	}
-	if err := v.carry(ctx, next, (*records.State).MoveIn); err != nil {
+	if err := v.carry(ctx, next, moving.MoveIn); err != nil {
 		return err
 	}
 	if err := v.carry(ctx, next, bringing(new(int))); err != nil {
@@ -153,7 +154,7 @@ func (v *Vault) ReplacePaperKey(ctx context.Context, passphrase []byte, show fun
 	if err := show(paperKey); err != nil {
 		return err
 	}
-	switch _, err := v.write(func(s *records.State, now int64) (records.Draft, error) { return s.Leave(now, rand.Reader, id) }); {
+	switch _, err := v.write(func(s *records.State, now int64) (records.Draft, error) { return moving.Leave(s, now, rand.Reader, id) }); {
 	case err == nil:
 		farewell, cancel := context.WithTimeout(ctx, farewellWait)
 		_ = v.Sync(farewell) // A device that does not hear of the move can still follow.
@@ -198,14 +199,14 @@ func (v *Vault) abandonMove(next *Vault) {
 }
 
 // mover drafts, for the next vault, something of the former one.
-type mover func(next *records.State, now int64, random io.Reader, from records.Former) (records.Draft, error)
+type mover func(next *records.State, now int64, random io.Reader, from moving.Former) (records.Draft, error)
 
 func (v *Vault) carry(ctx context.Context, next *Vault, move mover) error {
-	return v.asFormer(func(c *core.Core, from records.Former) error { return next.receiveMoved(ctx, c, from, move) })
+	return v.asFormer(func(c *core.Core, from moving.Former) error { return next.receiveMoved(ctx, c, from, move) })
 }
 
 // receiveMoved saves what move drafts, with its attachments. The former vault's lock must be held.
-func (v *Vault) receiveMoved(ctx context.Context, former *core.Core, from records.Former, move mover) error {
+func (v *Vault) receiveMoved(ctx context.Context, former *core.Core, from moving.Former, move mover) error {
 	draft, err := query(v, func(s *records.State) (records.Draft, error) {
 		s.SetStore(v.core.Replica.HoldsChunk)
 		return move(s, v.options.Now().UnixMilli(), rand.Reader, from)
@@ -234,11 +235,11 @@ var errUnrelated = fmt.Errorf("%w, and the inviting device's vault was not made 
 
 // bringing is the mover of all that the next vault has not taken yet. It adds their number to count.
 func bringing(count *int) mover {
-	return func(next *records.State, now int64, random io.Reader, from records.Former) (records.Draft, error) {
-		if !next.CameFrom(from.Vault) {
+	return func(next *records.State, now int64, random io.Reader, from moving.Former) (records.Draft, error) {
+		if !moving.CameFrom(next, from.Vault) {
 			return records.Draft{}, errUnrelated
 		}
-		draft, values, err := next.Bring(now, random, from)
+		draft, values, err := moving.Bring(next, now, random, from)
 		*count += values
 		return draft, err
 	}
@@ -255,7 +256,7 @@ func (v *Vault) giveWay(ctx context.Context, next *Vault) error {
 		default:
 		}
 	}()
-	return v.asFormer(func(c *core.Core, from records.Former) error {
+	return v.asFormer(func(c *core.Core, from moving.Former) error {
 		if err := next.receiveMoved(ctx, c, from, bringing(new(int))); err != nil {
 			return err
 		}
@@ -297,7 +298,7 @@ func (v *Vault) followTo(ctx context.Context, s Setup, code string, to format.Va
 		return last, err
 	}
 	// The folder is about to give all that it has to whoever showed the code. Only a device that can read it anyway may invite that.
-	err = v.asFormer(func(c *core.Core, from records.Former) error {
+	err = v.asFormer(func(c *core.Core, from moving.Former) error {
 		id, by, moved := from.MovedTo()
 		if author := c.Replica.Roster().Get(by.Author); s.Follow || moved && id.Hint() == to && author != nil && author.Paired() {
 			followed.Warnings = v.unreceived()

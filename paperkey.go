@@ -17,7 +17,7 @@ import (
 	"keystead.example/keystead/internal/proto/words"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/membership"
-	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/moving"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -316,7 +316,7 @@ func VerifyBackup(ctx context.Context, paperKey string, backup io.Reader) (found
 	if err := r.by(paper, crypt.NewDevice(rand.Reader, "trial"), crypt.Wrapped{})(v.core); err != nil {
 		return found, err
 	}
-	err = v.asFormer(func(_ *core.Core, from records.Former) error {
+	err = v.asFormer(func(_ *core.Core, from moving.Former) error {
 		found.Vault, found.Warnings = from.Vault.String(), v.lacking(from)
 		found.Records, _, _ = from.Counts()
 		return nil

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 // Exported is all that a device can export.
@@ -35,11 +36,11 @@ func (v *Vault) Export() ([]Entry, error) {
 // and names, the attachments that have not arrived.
 func (v *Vault) ExportPartial(skipMissing bool) (Exported, error) {
 	var out Exported
-	var all *records.Survey[records.Entry]
+	var all *records.Survey[transfer.Entry]
 	var conflicts *records.Survey[records.Conflict]
-	var earlier *records.Survey[records.EarlierFile]
+	var earlier *records.Survey[transfer.EarlierFile]
 	err := v.survey(func(s *records.State) []stepper {
-		all, conflicts, earlier = s.SurveyExport(), s.SurveyConflicts(), s.SurveyEarlierFiles()
+		all, conflicts, earlier = transfer.SurveyExport(s), s.SurveyConflicts(), transfer.SurveyEarlierFiles(s)
 		return []stepper{all, conflicts, earlier}
 	}, func(s *records.State) { out.Warnings = v.unexported(s) })
 	if err != nil {
@@ -47,7 +48,7 @@ func (v *Vault) ExportPartial(skipMissing bool) (Exported, error) {
 	}
 	entries := all.Result()
 	out.Losses = exportLosses(conflicts.Result(), earlier.Result())
-	out.Entries = mapped(entries, func(e records.Entry) Entry {
+	out.Entries = mapped(entries, func(e transfer.Entry) Entry {
 		return Entry{
 			Path: e.Path, Fields: e.Fields, Archived: e.Archived, Trashed: e.Trashed,
 			Created: recordTime(e.Created), Modified: recordTime(e.Modified),
@@ -73,7 +74,7 @@ func (v *Vault) ExportPartial(skipMissing bool) (Exported, error) {
 	return out, nil
 }
 
-func exportLosses(conflicts []records.Conflict, earlier []records.EarlierFile) (losses []string) {
+func exportLosses(conflicts []records.Conflict, earlier []transfer.EarlierFile) (losses []string) {
 	for _, path := range slices.Compact(mapped(conflicts, func(c records.Conflict) string { return c.Path })) {
 		losses = append(losses, fmt.Sprintf("%q is in conflict, and the export shows one side as if it were sure; resolve it first", path))
 	}

@@ -9,6 +9,8 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // chunkBatchSize is how many bytes of chunks share one write to disk.
@@ -23,7 +25,7 @@ type chunkBatch struct {
 }
 
 func (b *chunkBatch) seal(r io.Reader) (records.File, error) {
-	return records.Seal(r, rand.Reader, b.add)
+	return codec.Seal(r, rand.Reader, b.add)
 }
 
 func (b *chunkBatch) add(chunk []byte) error {
@@ -102,7 +104,7 @@ func (v *Vault) attach(find func(*records.State) (path string, err error), name 
 		if err != nil {
 			return err
 		}
-		return s.CanAttach(path, name)
+		return edit.CanAttach(s, path, name)
 	})
 	if err != nil {
 		return "", publicError(err)
@@ -116,14 +118,14 @@ func (v *Vault) attach(find func(*records.State) (path string, err error), name 
 		if err != nil {
 			return records.Draft{}, err
 		}
-		return s.Attach(now, rand.Reader, path, name, f)
+		return edit.Attach(s, now, rand.Reader, path, name, f)
 	})
 }
 
 // Detach removes an attachment.
 func (v *Vault) Detach(path, name string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
-		return s.Detach(now, rand.Reader, path, name)
+		return edit.Detach(s, now, rand.Reader, path, name)
 	})
 }
 
@@ -134,7 +136,7 @@ func (v *Vault) DetachVersion(version, name string) (Edit, error) {
 		if err != nil {
 			return records.Draft{}, err
 		}
-		return s.Detach(now, rand.Reader, path, name)
+		return edit.Detach(s, now, rand.Reader, path, name)
 	})
 }
 

@@ -15,13 +15,15 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 func entryTime(t time.Time) int64 {
 	if t.IsZero() {
 		return 0
 	}
-	return cmp.Or(t.UnixMilli(), records.Epoch)
+	return cmp.Or(t.UnixMilli(), transfer.Epoch)
 }
 
 // FileSum describes the contents of an attachment.
@@ -31,15 +33,15 @@ type FileSum struct {
 }
 
 // unsealed converts an entry, with enough of each file to tell whether the vault has it.
-func unsealed(e Entry, sums []FileSum) records.Entry {
-	files := make([]records.NamedFile, len(e.Files))
+func unsealed(e Entry, sums []FileSum) transfer.Entry {
+	files := make([]transfer.NamedFile, len(e.Files))
 	for i, f := range e.Files {
-		files[i] = records.NamedFile{Name: f.Name, File: records.File{Digest: sums[i].SHA256, Size: sums[i].Size}}
+		files[i] = transfer.NamedFile{Name: f.Name, File: records.File{Digest: sums[i].SHA256, Size: sums[i].Size}}
 	}
-	return records.Entry{
+	return transfer.Entry{
 		Path: e.Path, Fields: e.Fields, Archived: e.Archived, Trashed: e.Trashed,
 		Created: entryTime(e.Created), Modified: entryTime(e.Modified), Files: files,
-		History: mapped(e.History, func(p Past) records.Past { return records.Past{Time: entryTime(p.Time), Fields: p.Fields} }),
+		History: mapped(e.History, func(p Past) transfer.Past { return transfer.Past{Time: entryTime(p.Time), Fields: p.Fields} }),
 	}
 }
 
@@ -48,7 +50,7 @@ func unsealed(e Entry, sums []FileSum) records.Entry {
 // characters in paths and names become spaces. A dry run only counts.
 // If the vault has an entry but not all that it holds, or another version of it, Imported.Warnings names the record.
 func (v *Vault) Import(entries []Entry, dryRun bool) (Imported, error) {
-	in := mapped(entries, func(e Entry) records.Entry {
+	in := mapped(entries, func(e Entry) transfer.Entry {
 		return unsealed(e, mapped(e.Files, func(f File) FileSum { return FileSum{sha256.Sum256(f.Data), int64(len(f.Data))} }))
 	})
 	return v.importFrom(in, dryRun, func(entry, file int) ([]byte, error) { return entries[entry].Files[file].Data, nil })
@@ -57,7 +59,7 @@ func (v *Vault) Import(entries []Entry, dryRun bool) (Imported, error) {
 // ImportStream is Import for attachments that do not fit in memory together. It ignores each File's Data.
 // Sums describes all the entries' files, in order, and contents holds them one after another. A dry run reads none.
 func (v *Vault) ImportStream(entries []Entry, sums []FileSum, contents io.Reader, dryRun bool) (Imported, error) {
-	in := make([]records.Entry, len(entries))
+	in := make([]transfer.Entry, len(entries))
 	for i, e := range entries {
 		if len(sums) < len(e.Files) {
 			return Imported{}, fmt.Errorf("%w import: a file of %q has no sum", ErrInvalid, e.Path)
@@ -77,13 +79,13 @@ func (v *Vault) ImportStream(entries []Entry, sums []FileSum, contents io.Reader
 }
 
 // importFrom calls contents once for each file, in order, unless it is a dry run.
-func (v *Vault) importFrom(in []records.Entry, dryRun bool, contents func(entry, file int) ([]byte, error)) (Imported, error) {
-	review, err := query(v, func(s *records.State) (records.Review, error) { return s.ReviewImport(in) })
+func (v *Vault) importFrom(in []transfer.Entry, dryRun bool, contents func(entry, file int) ([]byte, error)) (Imported, error) {
+	review, err := query(v, func(s *records.State) (transfer.Review, error) { return transfer.ReviewImport(s, in) })
 	if err != nil {
 		return Imported{}, err
 	}
 	outcomes, skipped := review.Outcomes, review.Skipped
-	slices.SortFunc(skipped, func(a, b records.Skipped) int { return a.Index - b.Index })
+	slices.SortFunc(skipped, func(a, b transfer.Skipped) int { return a.Index - b.Index })
 	var done Imported
 	for _, c := range review.Changed {
 		done.Warnings = append(done.Warnings, fmt.Sprintf("%q is in the vault already and stays as it is, but the file has another %s; the file's version goes to %q",
@@ -91,7 +93,7 @@ func (v *Vault) importFrom(in []records.Entry, dryRun bool, contents func(entry,
 	}
 	takeFiles := func(b *chunkBatch) error {
 		for i, e := range in {
-			var had *records.Skipped
+			var had *transfer.Skipped
 			if len(skipped) > 0 && skipped[0].Index == i {
 				had, skipped = &skipped[0], skipped[1:]
 				done.warnIf(had.LacksValues, had, "its history lacks some values that the file has"+importAgain)
@@ -101,7 +103,7 @@ func (v *Vault) importFrom(in []records.Entry, dryRun bool, contents func(entry,
 				if !dryRun {
 					data, err = contents(i, j)
 				}
-				if err == nil && !dryRun && outcomes[i] != records.Duplicate {
+				if err == nil && !dryRun && outcomes[i] != transfer.Duplicate {
 					e.Files[j].File, err = b.seal(bytes.NewReader(data))
 				}
 				if err != nil {
@@ -118,7 +120,7 @@ func (v *Vault) importFrom(in []records.Entry, dryRun bool, contents func(entry,
 		err = takeFiles(nil)
 	} else {
 		done.Edit, err = v.withFiles(takeFiles, func(s *records.State, now int64) (d records.Draft, err error) {
-			d, outcomes, err = s.Import(now, rand.Reader, in)
+			d, outcomes, err = transfer.Import(s, now, rand.Reader, in)
 			return d, err
 		})
 	}
@@ -127,12 +129,12 @@ func (v *Vault) importFrom(in []records.Entry, dryRun bool, contents func(entry,
 	}
 	for _, outcome := range outcomes {
 		switch outcome {
-		case records.Added:
+		case transfer.Added:
 			done.Added++
-		case records.Renamed:
+		case transfer.Renamed:
 			done.Added++
 			done.Renamed++
-		case records.Duplicate:
+		case transfer.Duplicate:
 			done.Duplicates++
 		}
 	}
@@ -141,14 +143,14 @@ func (v *Vault) importFrom(in []records.Entry, dryRun bool, contents func(entry,
 
 const importAgain = "; to get all of it, move the record to the trash and import again"
 
-func (done *Imported) warnIf(applies bool, s *records.Skipped, but string) {
+func (done *Imported) warnIf(applies bool, s *transfer.Skipped, but string) {
 	if applies {
 		done.Warnings = append(done.Warnings, fmt.Sprintf("%q is in the vault already, so it is skipped, but %s", s.Path, but))
 	}
 }
 
 // makeUp fills in an attachment of a skipped entry if it has not reached this device, and warns if the vault lacks it.
-func (v *Vault) makeUp(done *Imported, s *records.Skipped, f records.NamedFile, data []byte, dryRun bool) {
+func (v *Vault) makeUp(done *Imported, s *transfer.Skipped, f transfer.NamedFile, data []byte, dryRun bool) {
 	found := false
 	for _, stored := range s.Files {
 		if stored.Digest != f.Digest {
@@ -178,7 +180,7 @@ func (v *Vault) holds(f records.File) (all bool) {
 // refill seals a file's contents under its own key again, which gives the very chunks that the record names.
 // Only those are stored, so the key never comes to cover other contents.
 func (v *Vault) refill(f records.File, data []byte) bool {
-	_, err := records.Seal(bytes.NewReader(data), bytes.NewReader(f.Key[:]), func(chunk []byte) error {
+	_, err := codec.Seal(bytes.NewReader(data), bytes.NewReader(f.Key[:]), func(chunk []byte) error {
 		return v.do(func(c *core.Core) error { c.Replica.Refill(chunk); return nil })
 	})
 	return err == nil && v.holds(f)

@@ -20,7 +20,8 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/transfer"
 	"keystead.example/keystead/lab/derand"
 )
 
@@ -129,22 +130,22 @@ func sizeOf(e keystead.Entry) (size int) {
 }
 
 func fill(c *core.Core, at time.Time, random *rand.ChaCha8, entries []keystead.Entry) error {
-	in := make([]records.Entry, len(entries))
+	in := make([]transfer.Entry, len(entries))
 	for i, e := range entries {
-		in[i] = records.Entry{Path: e.Path, Fields: e.Fields}
+		in[i] = transfer.Entry{Path: e.Path, Fields: e.Fields}
 		for _, f := range e.Files {
-			file, err := records.Seal(bytes.NewReader(f.Data), random, func(chunk []byte) error { c.Replica.PutChunk(chunk); return nil })
+			file, err := codec.Seal(bytes.NewReader(f.Data), random, func(chunk []byte) error { c.Replica.PutChunk(chunk); return nil })
 			if err != nil {
 				return err
 			}
-			in[i].Files = append(in[i].Files, records.NamedFile{Name: f.Name, File: file})
+			in[i].Files = append(in[i].Files, transfer.NamedFile{Name: f.Name, File: file})
 		}
 	}
 	state, err := c.Replica.Records()
 	if err != nil {
 		return err
 	}
-	draft, _, err := state.Import(at.UnixMilli(), random, in)
+	draft, _, err := transfer.Import(state, at.UnixMilli(), random, in)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/unpurge"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -138,7 +139,7 @@ func (w *world) recoverable(r *revision, value string) bool {
 			attic = append(attic, txn.AtticFile{Name: file.name, Data: file.data})
 		}
 		vanished, _, err := d.core.Replica.Vanished(w.paper, slices.Values(attic))
-		draft, _, err := must(vanished, err).Unpurge(0, bytes.NewReader(make([]byte, 16)), records.Unpurging{Holds: func(format.Hash) bool { return true }})
+		draft, _, err := must(vanished, err).Unpurge(0, bytes.NewReader(make([]byte, 16)), unpurge.Unpurging{Holds: func(format.Hash) bool { return true }})
 		state := must(records.Load(nil, nil))
 		for _, b := range must(draft, err).Bodies {
 			state.Apply(records.Batch{Body: b.Data})

@@ -9,6 +9,8 @@ import (
 
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // edit saves a draft, and tells the model of it once it is durable. noted may be nil.
@@ -48,7 +50,7 @@ func (d *device) put(target, value string) error {
 	noted := &write{path: path, value: value}
 	able := d.running() && !d.locked && !d.core.Replica.Joining() && d.core.Replica.Self().Paired()
 	err := d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
-		made, err := state.Put(now, d.random, records.Change{Path: path, Set: map[string]string{field: value}})
+		made, err := edit.Put(state, now, d.random, edit.Change{Path: path, Set: map[string]string{field: value}})
 		// A held value is replaced only by a change to its field that names it as a parent.
 		_, noted.parents = changesOf(made, field)
 		named := slices.DeleteFunc(held(state, path, field), func(v string) bool { return !noted.names(d.w.values[v]) })
@@ -79,7 +81,7 @@ func (d *device) save(l *line) error {
 	field, noted := l.word(), &write{path: d.form.Path, value: l.word()}
 	noted.replaces = l.seen([]string{d.form.Fields[field]})
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
-		return state.Put(now, d.random, records.Change{Path: d.form.Path, Set: map[string]string{field: noted.value}, Base: d.form.Version})
+		return edit.Put(state, now, d.random, edit.Change{Path: d.form.Path, Set: map[string]string{field: noted.value}, Base: d.form.Version})
 	})
 }
 
@@ -101,14 +103,14 @@ func (d *device) attach(l *line) error {
 	noted := &write{path: l.word(), value: l.word(), file: make([]byte, l.number())}
 	must(d.random.Read(noted.file))
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
-		if err := state.CanAttach(noted.path, noted.value); err != nil {
+		if err := edit.CanAttach(state, noted.path, noted.value); err != nil {
 			return records.Draft{}, err
 		}
-		f := must(records.Seal(bytes.NewReader(noted.file), d.random, func(chunk []byte) error {
+		f := must(codec.Seal(bytes.NewReader(noted.file), d.random, func(chunk []byte) error {
 			d.core.Replica.PutChunk(chunk)
 			return nil
 		}))
-		return state.Attach(now, d.random, noted.path, noted.value, f)
+		return edit.Attach(state, now, d.random, noted.path, noted.value, f)
 	})
 }
 
@@ -116,7 +118,7 @@ func (d *device) detach(l *line) error {
 	noted, name := &write{path: l.word()}, l.word()
 	noted.replaces = l.seen([]string{name})
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
-		return state.Detach(now, d.random, noted.path, name)
+		return edit.Detach(state, now, d.random, noted.path, name)
 	})
 }
 
@@ -124,7 +126,7 @@ func (d *device) delete(l *line) error {
 	noted := &write{path: l.word(), trashes: true}
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
 		noted.replaces, noted.alongside = l.seen(shown(state, noted.path, "")), held(state, noted.path, "")
-		return state.Delete(now, d.random, noted.path)
+		return edit.Delete(state, now, d.random, noted.path)
 	})
 }
 
@@ -144,7 +146,7 @@ func (d *device) purge(l *line) error {
 		}
 		noted.buries = d.behindPlanted(state, noted)
 		noted.replaces = append(noted.replaces, noted.buries...)
-		return state.Purge(now, d.random, noted.path)
+		return edit.Purge(state, now, d.random, noted.path)
 	})
 }
 
@@ -162,7 +164,7 @@ func (w *world) withAncestors(writes []*write) []*write {
 
 func (d *device) rename(l *line) error {
 	return d.edit(nil, func(state *records.State, now int64) (records.Draft, error) {
-		return state.Move(now, d.random, l.word(), l.word())
+		return edit.Move(state, now, d.random, l.word(), l.word())
 	})
 }
 
@@ -177,7 +179,7 @@ func (d *device) choose(l *line) error {
 		for _, v := range values {
 			if v.Value == value {
 				noted.replaces = l.seen(shown(state, v.Path, v.Field))
-				return state.Choose(now, d.random, v.ID)
+				return edit.Choose(state, now, d.random, v.ID)
 			}
 		}
 		return records.Draft{}, errors.New("that value is neither held nor in conflict")

@@ -44,8 +44,8 @@ var plantedInHistory = []bug{
 	{"nothing fetched to make up for holes", "vault/checkpoint/holes.go", "if cs.StillWithout() == nil {", "if true {"},
 	{"nothing salvaged", "vault/replica/holes.go", "		r.salvage(state)\n", ""},
 	{"salvaged values applied", "vault/records/salvage.go", "src.standing = quarantined", "src.standing = applied"},
-	{"value under a salvaged one comes back", "vault/records/salvage.go", "if !slices.Contains(own, id) {", "if own == nil && false {"},
-	{"salvaged value replaces what a thief purged", "vault/records/salvage.go", " && lines[w.key].mayLeadTo(c) }", " }"},
+	{"value under a salvaged one comes back", "vault/records/codec/codec.go", "if !slices.Contains(own, id) {", "if own == nil && false {"},
+	{"salvaged value replaces what a thief purged", "vault/records/salvage.go", "&& lines[w.Key].MayLeadTo(c) ", ""},
 	{"locked device silent on salvaged values", "vault/replica/unshown.go", "if k.Op.Salvaged &&", "if false &&"},
 
 	// Erasing.

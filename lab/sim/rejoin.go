@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // homecoming is one re-pairing: what the store showed, and what its sponsor knew.
@@ -163,9 +164,9 @@ func settleHeld(accept bool) func(*device, *line) error {
 				return records.Draft{}, errors.New("nothing is held")
 			}
 			if accept {
-				return state.Accept(now, d.random, ids...)
+				return edit.Accept(state, now, d.random, ids...)
 			}
-			return state.Discard(now, d.random, ids...)
+			return edit.Discard(state, now, d.random, ids...)
 		})
 		for _, r := range l.revisions[known:] {
 			for _, write := range settled {

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // This file holds a device's records against a merge of the whole history, which knows nothing of checkpoints.
@@ -169,7 +170,7 @@ func (w *world) replay(edits, applied set) *records.State {
 		}
 		if b.Body = slices.Clone(w.plaintext(r)); b.Body != nil {
 			if r.Op != nil && slices.ContainsFunc(r.Op.Follows, func(t format.Ref) bool { return !applied.has(w.byHash[t.Hash]) }) {
-				records.Quarantine(b.Body)
+				codec.Quarantine(b.Body)
 			}
 			batches = append(batches, b)
 		}

@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // traitor signs, in a member's own name, what is not so. Unlike a forgery, a lie may be
@@ -73,11 +74,11 @@ var falseCheckpoints = map[string]func(t *traitor, h *format.Header, snapshot []
 	// Every password is another.
 	"wrong": func(t *traitor, h *format.Header, snapshot []byte) []byte {
 		state := must(records.Load([]records.Base{{Snapshot: snapshot}}, nil))
-		changes := []records.Change{{Path: "planted", Set: map[string]string{"password": plantedValue}}}
+		changes := []edit.Change{{Path: "planted", Set: map[string]string{"password": plantedValue}}}
 		for _, r := range state.List(false) {
-			changes = append(changes, records.Change{Path: r.Path, Set: changes[0].Set})
+			changes = append(changes, edit.Change{Path: r.Path, Set: changes[0].Set})
 		}
-		for _, b := range must(state.Put(t.wall().UnixMilli(), t.random, changes...)).Bodies {
+		for _, b := range must(edit.Put(state, t.wall().UnixMilli(), t.random, changes...)).Bodies {
 			state.Apply(records.Batch{Origin: records.Origin{Author: t.id, Seq: h.Seq - 1}, Body: b.Data})
 		}
 		snapshot, _ = state.Snapshot()

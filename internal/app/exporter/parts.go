@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 // What one import takes.
@@ -90,7 +91,7 @@ func pieces(e keystead.Entry, limit load, taken map[string]bool) []piece {
 	p := begin(e.Path)
 	for _, past := range slices.Backward(e.History) { // The first piece gets the record's path, so it gets the latest.
 		if !p.plus(versionLoad(p.Path, past.Fields)).within(limit) {
-			p = begin(records.NumberedPath(e.Path, func(path string) bool { return taken[names.Normal(path)] }))
+			p = begin(transfer.NumberedPath(e.Path, func(path string) bool { return taken[names.Normal(path)] }))
 			taken[names.Normal(p.Path)] = true
 		}
 		p.History, p.load = append(p.History, past), p.plus(versionLoad(p.Path, past.Fields))

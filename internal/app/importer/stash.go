@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // maxStash bounds the attachments of one file. It is above all that a vault can hold.
@@ -43,7 +44,7 @@ func (s *Stash) Close() {
 }
 
 func (s *Stash) add(contents io.Reader) ([]byte, error) {
-	f, err := records.Seal(contents, rand.Reader, func(chunk []byte) error {
+	f, err := codec.Seal(contents, rand.Reader, func(chunk []byte) error {
 		s.chunks[sha256.Sum256(chunk)] = io.NewSectionReader(s.file, s.size, int64(len(chunk)))
 		if s.size += int64(len(chunk)); s.size > maxStash {
 			return errStashFull

@@ -16,7 +16,7 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -134,7 +134,7 @@ func assail(s *script, t *thief, owner *member) {
 			s.rig.elapsed += pick(s, 300*time.Millisecond, 3*time.Second, 8*24*time.Hour)
 		case 6:
 			if state, err := owner.Replica.Records(); err == nil {
-				draft, _ := state.Put(0, rand.Reader, records.Change{Path: "new", Set: map[string]string{"n": s.hash().String()}})
+				draft, _ := edit.Put(state, 0, rand.Reader, edit.Change{Path: "new", Set: map[string]string{"n": s.hash().String()}})
 				_, _ = owner.Replica.Save(draft)
 			}
 		default:

@@ -14,6 +14,8 @@ import (
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 func accusation(s wire.Server) format.Header {
@@ -215,10 +217,10 @@ func TestSecondRecoveryShutsOutTheFirst(t *testing.T) {
 func TestErasedAttachmentIsNotSyncedUntilItIsHeld(t *testing.T) {
 	r, d := newRig(t, 2)
 	d[0].put("file")
-	file, err := records.Seal(bytes.NewReader(make([]byte, 100<<10)), rand.Reader, func(chunk []byte) error { d[0].Replica.PutChunk(chunk); return nil })
+	file, err := codec.Seal(bytes.NewReader(make([]byte, 100<<10)), rand.Reader, func(chunk []byte) error { d[0].Replica.PutChunk(chunk); return nil })
 	r.ok(err)
 	edit := d[0].edit(func(s *records.State, now int64) (records.Draft, error) {
-		return s.Attach(now, rand.Reader, "file", "scan", file)
+		return edit.Attach(s, now, rand.Reader, "file", "scan", file)
 	})
 	d[0].purge("other")
 	for range 3 {

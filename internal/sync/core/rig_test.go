@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -166,13 +167,13 @@ func (m *member) edit(f func(*records.State, int64) (records.Draft, error)) form
 func (m *member) put(path string) format.Hash {
 	m.rig.Helper()
 	return m.edit(func(s *records.State, now int64) (records.Draft, error) {
-		return s.Put(now, rand.Reader, records.Change{Path: path, Set: map[string]string{"password": path}})
+		return edit.Put(s, now, rand.Reader, edit.Change{Path: path, Set: map[string]string{"password": path}})
 	})
 }
 
 func (m *member) purge(path string) {
 	m.put(path)
-	m.edit(func(s *records.State, now int64) (records.Draft, error) { return s.Purge(now, rand.Reader, path) })
+	m.edit(func(s *records.State, now int64) (records.Draft, error) { return edit.Purge(s, now, rand.Reader, path) })
 }
 
 func (m *member) has(path string) bool {

@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/schedule"
-	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // seekers is a vault of three on one relay, which passes the packets of those in passed.
@@ -55,7 +55,7 @@ func (s *seekers) run(d time.Duration) {
 func (s *seekers) edit() {
 	state, err := s.all[0].Replica.Records()
 	s.ok(err)
-	draft, err := state.Put(s.now().UnixMilli(), rand.Reader, records.Change{Path: "news", Set: map[string]string{"password": "p"}})
+	draft, err := edit.Put(state, s.now().UnixMilli(), rand.Reader, edit.Change{Path: "news", Set: map[string]string{"password": "p"}})
 	s.ok(err)
 	_, err = s.all[0].Replica.Save(draft)
 	s.ok(err)

@@ -10,16 +10,18 @@ import (
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 const attachmentSize = 100 << 10
 
-func (m *member) attach(path, name string) (edit, chunk format.Hash) {
+func (m *member) attach(path, name string) (made, chunk format.Hash) {
 	m.rig.Helper()
-	file, err := records.Seal(bytes.NewReader(make([]byte, attachmentSize)), rand.Reader, func(chunk []byte) error { m.Replica.PutChunk(chunk); return nil })
+	file, err := codec.Seal(bytes.NewReader(make([]byte, attachmentSize)), rand.Reader, func(chunk []byte) error { m.Replica.PutChunk(chunk); return nil })
 	m.rig.ok(err)
 	return m.edit(func(s *records.State, now int64) (records.Draft, error) {
-		return s.Attach(now, rand.Reader, path, name, file)
+		return edit.Attach(s, now, rand.Reader, path, name, file)
 	}), file.Chunks[0]
 }
 
@@ -59,7 +61,7 @@ func TestCheckpointTakenWhileLockedLeavesConflictsUncounted(t *testing.T) {
 	d[2].Replica.Lock()
 	for i, m := range d[:2] {
 		m.edit(func(s *records.State, now int64) (records.Draft, error) {
-			return s.Put(now, rand.Reader, records.Change{Path: "both", Set: map[string]string{"password": "ab"[i:]}})
+			return edit.Put(s, now, rand.Reader, edit.Change{Path: "both", Set: map[string]string{"password": "ab"[i:]}})
 		})
 	}
 	meet(d[:2]...)

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/copying"
 )
 
 // Provenance is what a device has found out about the values in a snapshot.
@@ -115,7 +116,7 @@ func (cs *Set) InvalidatedBases() []*Checkpoint {
 
 // Again returns the purge, unless some records have nothing left that it named.
 func (p pastPurge) Again(state *records.State) []Find {
-	body := state.PurgeAgain(p.Change)
+	body := copying.PurgeAgain(state, p.Change)
 	if body == nil {
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 const wholeTrail = 1000
@@ -64,7 +65,7 @@ func TestAPurgeEndsEvenTheHistoryThatItsAuthorHadForgotten(t *testing.T) {
 	forgetful := a.replay(nil)
 	forgetful.KeepFormerDepth()
 	snapshot, _ := forgetful.Snapshot()
-	purge := must(must(records.Load([]records.Base{{Snapshot: snapshot}}, nil)).Purge(99, p.random, "bank"))
+	purge := must(edit.Purge(must(records.Load([]records.Base{{Snapshot: snapshot}}, nil)), 99, p.random, "bank"))
 	// A checkpoint takes in the purge, and has missed the seal.
 	u := &upgraded{past: p}
 	state, m := u.merge()

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 func must[T any](v T, err error) T {
@@ -114,13 +115,13 @@ func (d *oldDevice) save(draft records.Draft, err error) {
 func (d *oldDevice) set(path string) string {
 	value := fmt.Sprint("v", len(d.paths)+1)
 	d.paths[value] = path
-	d.save(d.replay(nil).Put(int64(len(d.paths)), d.random, records.Change{Path: path, Set: map[string]string{"password": value}}))
+	d.save(edit.Put(d.replay(nil), int64(len(d.paths)), d.random, edit.Change{Path: path, Set: map[string]string{"password": value}}))
 	return value
 }
 
 // purge also writes a checkpoint, and erases to it.
 func (d *oldDevice) purge(path string) {
-	d.save(d.replay(nil).Purge(int64(len(d.paths)), d.random, path))
+	d.save(edit.Purge(d.replay(nil), int64(len(d.paths)), d.random, path))
 	op := &format.Op{Snapshot: 1}
 	for _, author := range slices.SortedFunc(maps.Keys(d.authors), format.DeviceID.Compare) {
 		trail := format.Trail{Author: author, From: 1}

@@ -7,6 +7,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/copying"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // theft is a vault whose owner has removed the thief, and a device that has not heard.
@@ -99,7 +101,7 @@ func TestAReplacedValueOfASuspectSnapshotStaysReplaced(t *testing.T) {
 	for i := range records.FormerDepth + 2 {
 		last = fmt.Sprint("v", 100+i)
 		s.paths[last] = "own"
-		draft := must(state.Put(int64(100+i), s.random, records.Change{Path: "own", Set: map[string]string{"password": last}}))
+		draft := must(edit.Put(state, int64(100+i), s.random, edit.Change{Path: "own", Set: map[string]string{"password": last}}))
 		state.Apply(records.Batch{Body: draft.Bodies[0].Data})
 	}
 	state.KeepFormerDepth()
@@ -196,10 +198,14 @@ func TestAnOldPasswordIsNotShownWhileItsSuccessorIsUnproved(t *testing.T) {
 
 	type decision func(*records.State, string) (records.Draft, error)
 	for want, decide := range map[string]decision{
-		newer:  func(state *records.State, id string) (records.Draft, error) { return state.Accept(9, s.random, id) },
-		s.bank: func(state *records.State, id string) (records.Draft, error) { return state.Discard(9, s.random, id) },
+		newer: func(state *records.State, id string) (records.Draft, error) {
+			return edit.Accept(state, 9, s.random, id)
+		},
+		s.bank: func(state *records.State, id string) (records.Draft, error) {
+			return edit.Discard(state, 9, s.random, id)
+		},
 		"mine": func(state *records.State, _ string) (records.Draft, error) {
-			return state.Put(9, s.random, records.Change{Path: "bank", Set: map[string]string{"password": "mine"}})
+			return edit.Put(state, 9, s.random, edit.Change{Path: "bank", Set: map[string]string{"password": "mine"}})
 		},
 	} {
 		state, _ := s.together().merge()
@@ -247,7 +253,7 @@ func TestACopyDoesNotUndoAPurgeInASuspectSnapshot(t *testing.T) {
 	s.dormant.fetch(s.thief)
 	s.dormant.fetch(s.owner)
 	s.dormant.purge("shop")
-	draft, _ := must(records.Load(nil, nil)).Copy(original.Raw.Body, records.Copying{})
+	draft, _ := copying.Copy(must(records.Load(nil, nil)), original.Raw.Body, copying.How{})
 	_, m := (&upgraded{past: s.past, cuts: s.cuts, seals: []*Seal{s.dormant.seal()}}).merge()
 	state, _, err := m.Begin(nil, []records.Batch{{Original: original.Ref(), Body: draft.Bodies[0].Data}})
 	must(state, err).Complete()
@@ -261,7 +267,7 @@ func TestASecondSealWithOneSuspectSnapshotBringsNothingBack(t *testing.T) {
 	s.rotate(1)
 	u := s.together()
 	state, m := u.merge()
-	state.Apply(records.Batch{Body: must(state.Purge(9, s.random, "bank")).Bodies[0].Data})
+	state.Apply(records.Batch{Body: must(edit.Purge(state, 9, s.random, "bank")).Bodies[0].Data})
 	u.snapshot, _ = state.Snapshot()
 	u.summary, u.seals = m.MarshalSummary(), []*Seal{s.dormant.seal()}
 	expect(t, u, []string{s.mail, s.inTime}, nil)

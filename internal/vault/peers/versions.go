@@ -5,7 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/seals"
 )
 
@@ -60,7 +60,7 @@ func (pl *List) RunsEarlierRelease(p *Peer) bool {
 	return pl.NotUpgraded(p) || p.Stated.Outdated() && p.Wrote < format.Protocol
 }
 
-func WroteLater(p *Peer) bool { return SentLater(p) || p.WroteBody > records.Version }
+func WroteLater(p *Peer) bool { return SentLater(p) || p.WroteBody > codec.Version }
 
 // SentLater reports whether a peer has sent something that could not even be stored.
 func SentLater(p *Peer) bool { return p.Wrote > format.Protocol }

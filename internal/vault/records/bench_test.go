@@ -1,16 +1,21 @@
-package records
+package records_test
 
 import (
 	"fmt"
 	"runtime"
 	"testing"
+
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/recordstest"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
-func sizes(b *testing.B, run func(b *testing.B, d *device, entries []Entry)) {
+func sizes(b *testing.B, run func(b *testing.B, d *recordstest.Device, entries []transfer.Entry)) {
 	for _, n := range []int{3000, 30000} {
 		b.Run(fmt.Sprint(n), func(b *testing.B) {
-			d, entries := newDevice(b, 1), sampleEntries(n)
-			d.load(entries...)
+			d, entries := recordstest.NewDevice(b, 1), recordstest.SampleEntries(n)
+			d.Load(entries...)
 			b.ReportAllocs()
 			run(b, d, entries)
 		})
@@ -25,12 +30,12 @@ func heapInUse() float64 {
 }
 
 // benchLoad also reports the bytes that a state is loaded from, and the heap it adds.
-func benchLoad(b *testing.B, batches []Batch, bases ...Base) {
+func benchLoad(b *testing.B, batches []records.Batch, bases ...records.Base) {
 	for b.Loop() {
-		load(b, batches, bases...)
+		recordstest.Load(b, batches, bases...)
 	}
 	before := heapInUse()
-	s := load(b, batches, bases...)
+	s := recordstest.Load(b, batches, bases...)
 	heap, stored := heapInUse()-before, 0
 	for _, batch := range batches {
 		stored += len(batch.Body)
@@ -38,42 +43,44 @@ func benchLoad(b *testing.B, batches []Batch, bases ...Base) {
 	for _, base := range bases {
 		stored += len(base.Snapshot)
 	}
-	b.ReportMetric(heap/float64(len(s.records)), "heap-B/record")
-	b.ReportMetric(float64(stored)/float64(len(s.records)), "stored-B/record")
+	b.ReportMetric(heap/float64(s.RecordIDs()), "heap-B/record")
+	b.ReportMetric(float64(stored)/float64(s.RecordIDs()), "stored-B/record")
 }
 
 func BenchmarkLoadImport(b *testing.B) {
-	sizes(b, func(b *testing.B, d *device, _ []Entry) { benchLoad(b, d.batches) })
+	sizes(b, func(b *testing.B, d *recordstest.Device, _ []transfer.Entry) { benchLoad(b, d.Batches) })
 }
 
 func BenchmarkLoadSnapshot(b *testing.B) {
-	sizes(b, func(b *testing.B, d *device, _ []Entry) { benchLoad(b, nil, checkpoint(b, d.batches)) })
+	sizes(b, func(b *testing.B, d *recordstest.Device, _ []transfer.Entry) {
+		benchLoad(b, nil, recordstest.Checkpoint(b, d.Batches))
+	})
 }
 
 func BenchmarkLoadSeparateEdits(b *testing.B) {
-	sizes(b, func(b *testing.B, _ *device, entries []Entry) {
-		d := newDevice(b, 2)
+	sizes(b, func(b *testing.B, _ *recordstest.Device, entries []transfer.Entry) {
+		d := recordstest.NewDevice(b, 2)
 		for _, e := range entries {
-			d.save(d.Put(d.now, d.random, Change{Path: e.Path, Set: e.Fields}))
+			d.Save(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: e.Path, Set: e.Fields}))
 		}
-		benchLoad(b, d.batches)
+		benchLoad(b, d.Batches)
 	})
 }
 
 func BenchmarkGet(b *testing.B) {
-	sizes(b, func(b *testing.B, d *device, entries []Entry) {
+	sizes(b, func(b *testing.B, d *recordstest.Device, entries []transfer.Entry) {
 		for i := 0; b.Loop(); i++ {
-			must(d.Get(entries[i%len(entries)].Path))
+			recordstest.Must(d.Get(entries[i%len(entries)].Path))
 		}
 	})
 }
 
 // One record takes every edit, so its history grows as long as the run.
 func BenchmarkPutAndApply(b *testing.B) {
-	sizes(b, func(b *testing.B, d *device, entries []Entry) {
-		change := Change{Path: entries[0].Path, Set: map[string]string{"password": "a new one"}}
+	sizes(b, func(b *testing.B, d *recordstest.Device, entries []transfer.Entry) {
+		change := edit.Change{Path: entries[0].Path, Set: map[string]string{"password": "a new one"}}
 		for b.Loop() {
-			d.Apply(Batch{Body: must(d.Put(d.now, d.random, change)).Bodies[0].Data})
+			d.Apply(records.Batch{Body: recordstest.Must(edit.Put(d.State, d.Now, d.Random, change)).Bodies[0].Data})
 		}
 	})
 }
@@ -81,17 +88,17 @@ func BenchmarkPutAndApply(b *testing.B) {
 func BenchmarkWholeVault(b *testing.B) {
 	for _, op := range []struct {
 		name string
-		run  func(*device, []Entry)
+		run  func(*recordstest.Device, []transfer.Entry)
 	}{
-		{"Snapshot", func(d *device, _ []Entry) { d.Snapshot() }},
-		{"LiveDigest", func(d *device, _ []Entry) { d.LiveDigest() }},
-		{"List", func(d *device, _ []Entry) { d.List(true) }},
-		{"Paths", func(d *device, _ []Entry) { d.Paths(true) }},
-		{"Search", func(d *device, _ []Entry) { d.Search("site-00042") }},
-		{"Import", func(d *device, entries []Entry) { newDevice(d.t, 2).load(entries...) }},
+		{"Snapshot", func(d *recordstest.Device, _ []transfer.Entry) { d.Snapshot() }},
+		{"LiveDigest", func(d *recordstest.Device, _ []transfer.Entry) { d.LiveDigest() }},
+		{"List", func(d *recordstest.Device, _ []transfer.Entry) { d.List(true) }},
+		{"Paths", func(d *recordstest.Device, _ []transfer.Entry) { d.Paths(true) }},
+		{"Search", func(d *recordstest.Device, _ []transfer.Entry) { d.Search("site-00042") }},
+		{"Import", func(d *recordstest.Device, entries []transfer.Entry) { recordstest.NewDevice(d.T, 2).Load(entries...) }},
 	} {
 		b.Run(op.name, func(b *testing.B) {
-			sizes(b, func(b *testing.B, d *device, entries []Entry) {
+			sizes(b, func(b *testing.B, d *recordstest.Device, entries []transfer.Entry) {
 				for b.Loop() {
 					op.run(d, entries)
 				}

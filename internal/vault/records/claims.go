@@ -5,19 +5,20 @@ import (
 	"strings"
 
 	"keystead.example/keystead/internal/names"
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // A path gives one record, but others may claim it too, and any of them may have the newer password.
 // Every read of the record says so.
 
 // rivals returns the shown paths of the other records outside the trash that claim r's path.
-func (s *State) rivals(r *record) (paths []string) {
-	if !r.active() || int(s.total.records) == s.owned {
+func (s *State) rivals(r *Merged) (paths []string) {
+	if !r.Active() || int(s.total.records) == s.owned {
 		return nil
 	}
 	for _, other := range s.paths[names.Normal(r.path)] {
-		if other != r && other.active() {
-			paths = append(paths, s.name(other))
+		if other != r && other.Active() {
+			paths = append(paths, s.ShownPath(other))
 		}
 	}
 	return paths
@@ -26,34 +27,34 @@ func (s *State) rivals(r *record) (paths []string) {
 // heldClaims finds the records that have a held value for a path, so that a read need not look at any other.
 type heldClaims struct {
 	// at has, by path in its normal spelling, the records with held values that have it or would be moved there.
-	at map[string]map[*record]struct{}
+	at map[string]map[*Merged]struct{}
 	// of has the paths under which each record is entered.
-	of map[*record][]string
+	of map[*Merged][]string
 }
 
-func (c *heldClaims) add(r *record) {
-	if r.tally.held == 0 {
+func (c *heldClaims) add(r *Merged) {
+	if r.tally.Held == 0 {
 		return
 	}
 	if c.at == nil {
-		c.at, c.of = map[string]map[*record]struct{}{}, map[*record][]string{}
+		c.at, c.of = map[string]map[*Merged]struct{}{}, map[*Merged][]string{}
 	}
 	paths := []string{names.Normal(r.path)}
-	for _, w := range r.held(r.heads(nil)) {
-		if w.key == keyPath {
-			paths = append(paths, names.Normal(w.value))
+	for _, w := range r.Held(r.Heads(nil)) {
+		if w.Key == codec.KeyPath {
+			paths = append(paths, names.Normal(w.Value))
 		}
 	}
 	for _, path := range paths {
 		if c.at[path] == nil {
-			c.at[path] = map[*record]struct{}{}
+			c.at[path] = map[*Merged]struct{}{}
 		}
 		c.at[path][r] = struct{}{}
 	}
 	c.of[r] = paths
 }
 
-func (c *heldClaims) remove(r *record) {
+func (c *heldClaims) remove(r *Merged) {
 	for _, path := range c.of[r] {
 		if delete(c.at[path], r); len(c.at[path]) == 0 {
 			delete(c.at, path)
@@ -73,8 +74,8 @@ func (c *heldClaims) on(path string) (fields []string) {
 			fields = append(fields, FieldPath)
 			continue
 		}
-		for _, w := range r.held(r.heads(nil)) {
-			fields = append(fields, strings.Clone(label(w.plain().key)))
+		for _, w := range r.Held(r.Heads(nil)) {
+			fields = append(fields, strings.Clone(codec.Label(w.Plain().Key)))
 		}
 	}
 	slices.Sort(fields)

@@ -1,67 +1,72 @@
-package records
+package records_test
 
 import (
 	"fmt"
 	"testing"
+
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/copying"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/recordstest"
 )
 
 func TestAChangeAppliesOnceAnyOfItsHeldRevisionsDoes(t *testing.T) {
-	a, b := pairOf(t)
-	b.set("bank", "password", "new")
-	late := b.batches[1]
-	batches := []Batch{a.batches[0], late}
+	a, b := recordstest.PairOf(t)
+	b.Set("bank", "password", "new")
+	late := b.Batches[1]
+	batches := []records.Batch{a.Batches[0], late}
 	for i := range 4 {
-		heir := newDevice(t, byte(3+i))
-		heir.receive(a.batches...)
-		heir.handOver(Copying{}, late)
-		batches = append(batches, heir.batches[1])
+		heir := recordstest.NewDevice(t, byte(3+i))
+		heir.Receive(a.Batches...)
+		heir.HandOver(copying.How{}, late)
+		batches = append(batches, heir.Batches[1])
 	}
 	for i := range batches[1:] {
 		batches[1+i].Held = true
 	}
 	// The second checkpoint has the first three sources only from the first.
-	base := checkpoint(t, batches, checkpoint(t, batches[:4]))
-	equal(t, "held", must(load(t, nil, base).Get("bank")).Held, []string{"password"})
+	base := recordstest.Checkpoint(t, batches, recordstest.Checkpoint(t, batches[:4]))
+	recordstest.Equal(t, "held", recordstest.Must(recordstest.Load(t, nil, base).Get("bank")).Held, []string{"password"})
 	for _, lifted := range batches[1:] {
-		base.Lifted = func(o Origin) bool { return o == lifted.Origin }
-		got := must(load(t, nil, base).Get("bank"))
-		equal(t, "password", got.Fields["password"], "new")
-		equal(t, "held", len(got.Held), 0)
+		base.Lifted = func(o records.Origin) bool { return o == lifted.Origin }
+		got := recordstest.Must(recordstest.Load(t, nil, base).Get("bank"))
+		recordstest.Equal(t, "password", got.Fields["password"], "new")
+		recordstest.Equal(t, "held", len(got.Held), 0)
 	}
 }
 
 // Each held value that a read looks at allocates, so allocations count them.
 func TestAReadDoesNotLookAtTheHeldValuesOfOtherRecords(t *testing.T) {
 	allocations := func(others int) float64 {
-		laptop, phone := pair(t)
-		seq := phone.seq
+		laptop, phone := recordstest.Pair(t)
+		seq := phone.Seq
 		for i := range others {
-			phone.set(fmt.Sprint("other", i), "password", "late")
+			phone.Set(fmt.Sprint("other", i), "password", "late")
 		}
-		phone.set("site", "password", "late")
-		meet(laptop, phone)
-		laptop.hold(phone, seq)
-		equal(t, "held", must(laptop.Get("site")).Held, []string{"password"})
+		phone.Set("site", "password", "late")
+		recordstest.Meet(laptop, phone)
+		laptop.Hold(phone, seq)
+		recordstest.Equal(t, "held", recordstest.Must(laptop.Get("site")).Held, []string{"password"})
 		return testing.AllocsPerRun(10, func() {
-			must(laptop.Get("site"))
+			recordstest.Must(laptop.Get("site"))
 			laptop.HeldAt("absent")
 		})
 	}
-	equal(t, "allocations beside 500 held records", allocations(500), allocations(1))
+	recordstest.Equal(t, "allocations beside 500 held records", allocations(500), allocations(1))
 }
 
 func TestAHeldRemovalDoesNotNameWhatHasBeenPurged(t *testing.T) {
-	laptop, phone := pair(t)
-	laptop.save(laptop.Attach(laptop.now, laptop.random, "site", "diagnosis", chunkStore{}.seal(laptop, []byte("123"))))
-	meet(laptop, phone)
-	seq := phone.seq
-	phone.save(phone.Detach(phone.now, phone.random, "site", "diagnosis"))
-	before := newDevice(t, 3)
-	before.receive(laptop.batches...)
-	laptop.purge("site")
-	for d, want := range map[*device]int{before: 1, laptop: 0} {
-		d.receive(phone.batches...)
-		d.hold(phone, seq)
-		equal(t, "held", len(d.Held()), want)
+	laptop, phone := recordstest.Pair(t)
+	laptop.Save(edit.Attach(laptop.State, laptop.Now, laptop.Random, "site", "diagnosis", recordstest.ChunkStore{}.Seal(laptop, []byte("123"))))
+	recordstest.Meet(laptop, phone)
+	seq := phone.Seq
+	phone.Save(edit.Detach(phone.State, phone.Now, phone.Random, "site", "diagnosis"))
+	before := recordstest.NewDevice(t, 3)
+	before.Receive(laptop.Batches...)
+	laptop.Purge("site")
+	for d, want := range map[*recordstest.Device]int{before: 1, laptop: 0} {
+		d.Receive(phone.Batches...)
+		d.Hold(phone, seq)
+		recordstest.Equal(t, "held", len(d.Held()), want)
 	}
 }

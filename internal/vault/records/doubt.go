@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
+
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // This file merges snapshots of format version 1, which cannot always tell what they have seen,
@@ -29,8 +31,8 @@ type Hindsight struct {
 	Purged []byte
 }
 
-func findChange(list []*change, id changeID) *change {
-	i, ok := slices.BinarySearchFunc(list, id, func(c *change, id changeID) int { return bytes.Compare(c.id[:], id[:]) })
+func findChange(list []*Change, id codec.ChangeID) *Change {
+	i, ok := slices.BinarySearchFunc(list, id, func(c *Change, id codec.ChangeID) int { return bytes.Compare(c.id[:], id[:]) })
 	if !ok {
 		return nil
 	}
@@ -38,19 +40,19 @@ func findChange(list []*change, id changeID) *change {
 }
 
 // withhold lowers the standing of one change, and not of those that share its source.
-func (c *change) withhold(to standing) {
+func (c *Change) withhold(to standing) {
 	src := *c.src
 	src.standing = max(src.standing, to)
 	c.src = &src
 }
 
 // holdDoubted holds for good the changes that some base may have seen and forgotten. lists has each base's changes.
-func holdDoubted(bases []Base, lists [][]*change) {
+func holdDoubted(bases []Base, lists [][]*Change) {
 	for i, base := range bases {
 		if base.Doubts == nil {
 			continue
 		}
-		doubts := func(c *change) bool {
+		doubts := func(c *Change) bool {
 			own := findChange(lists[i], c.id)
 			if own == nil {
 				return base.Doubts(c.src.Origin)
@@ -76,7 +78,7 @@ func (b Base) mayHaveMerged(o Origin) bool {
 // doubt is what suspect snapshots add to a merge, whether directly or through a checkpoint that has merged them.
 type doubt struct {
 	// extras count only where nothing else has the change. The copy with the fewest dead writes comes first.
-	extras []*change
+	extras []*Change
 	purges []possiblePurge
 	// purged and presumed come from the Hindsight. Only Begin may ask that.
 	purged   []byte
@@ -85,7 +87,7 @@ type doubt struct {
 
 // possiblePurge is a snapshot that lacks changes, of which nobody can tell whether the owner purged them or a thief.
 type possiblePurge struct {
-	has []*change
+	has []*Change
 	// late says that only revisions which do not apply can have purged them.
 	late bool
 	ask  func(Origin) bool
@@ -93,13 +95,13 @@ type possiblePurge struct {
 }
 
 // note takes in the changes of a base, and returns those that are not unproved.
-func (d *doubt) note(base Base, list []*change) []*change {
+func (d *doubt) note(base Base, list []*Change) []*Change {
 	if base.MayHavePurged != nil {
 		d.purges = append(d.purges, possiblePurge{has: slices.Clone(list), ask: base.MayHavePurged})
 	} else if base.Suspect != nil {
 		d.purges = append(d.purges, possiblePurge{has: slices.Clone(list), ask: base.Suspect.Saw, late: true})
 	}
-	return slices.DeleteFunc(list, func(c *change) bool {
+	return slices.DeleteFunc(list, func(c *Change) bool {
 		extra := base.Suspect != nil || c.src.standing == unproved
 		if extra {
 			d.extras = append(d.extras, c)
@@ -109,26 +111,26 @@ func (d *doubt) note(base Base, list []*change) []*change {
 }
 
 // prepare reads the suspect bases, and asks the bases all that the merge will need to know.
-func (d *doubt) prepare(suspects, trusted []Base, entries []*change, batches []Batch) error {
+func (d *doubt) prepare(suspects, trusted []Base, entries []*Change, batches []Batch) error {
 	suspects = slices.Clone(suspects)
 	slices.SortStableFunc(suspects, func(a, b Base) int { return bytes.Compare(a.Snapshot, b.Snapshot) })
 	for _, suspect := range suspects {
-		list, err := suspect.changes()
+		list, err := suspect.Changes()
 		if err != nil {
 			return err
 		}
 		suspect.Suspect.undo(list)
 		d.note(suspect, list)
 	}
-	d.extras = slices.DeleteFunc(d.extras, func(c *change) bool { return slices.ContainsFunc(trusted, c.src.seenBy) })
+	d.extras = slices.DeleteFunc(d.extras, func(c *Change) bool { return slices.ContainsFunc(trusted, c.src.seenBy) })
 	for _, c := range d.extras {
 		if slices.ContainsFunc(trusted, func(b Base) bool { return b.Doubts != nil && b.Doubts(c.src.Origin) }) {
 			c.withhold(quarantined)
 		}
 	}
-	slices.SortStableFunc(d.extras, func(a, b *change) int {
+	slices.SortStableFunc(d.extras, func(a, b *Change) int {
 		return cmp.Or(
-			falseFirst(a.src.standing == unproved, b.src.standing == unproved),
+			FalseFirst(a.src.standing == unproved, b.src.standing == unproved),
 			cmp.Compare(bits.OnesCount64(a.dead), bits.OnesCount64(b.dead)),
 		)
 	})
@@ -136,21 +138,21 @@ func (d *doubt) prepare(suspects, trusted []Base, entries []*change, batches []B
 		p := &d.purges[i]
 		p.saw = map[Origin]bool{}
 		// A copy may have been purged as its original.
-		ask := func(src source) { p.saw[src.Origin] = p.ask(src.claim().Origin) }
+		ask := func(src Source) { p.saw[src.Origin] = p.ask(src.claim().Origin) }
 		for _, c := range slices.Concat(entries, d.extras) {
 			ask(*c.src)
 		}
 		for _, b := range batches {
-			ask(source{Origin: b.Origin, original: b.Original})
+			ask(Source{Origin: b.Origin, original: b.Original})
 		}
 	}
 	return nil
 }
 
 // consult notes which of the sources that are held for good are presumed to apply.
-func (d *doubt) consult(h Hindsight, entries []*change, batches []Batch) {
+func (d *doubt) consult(h Hindsight, entries []*Change, batches []Batch) {
 	d.purged, d.presumed = h.Purged, map[claim]bool{}
-	ask := func(src source) {
+	ask := func(src Source) {
 		if c := src.claim(); src.standing >= quarantined && h.Presumes(c.Origin, c.unproved) {
 			d.presumed[c] = true
 		}
@@ -160,7 +162,7 @@ func (d *doubt) consult(h Hindsight, entries []*change, batches []Batch) {
 	}
 	for _, b := range batches {
 		if b.Doubted || b.Original.Seq != 0 {
-			ask(source{Origin: b.Origin, standing: quarantined, original: b.Original})
+			ask(Source{Origin: b.Origin, standing: quarantined, original: b.Original})
 		}
 	}
 }
@@ -171,7 +173,7 @@ type claim struct {
 	unproved bool
 }
 
-func (a *source) claim() claim {
+func (a *Source) claim() claim {
 	if o := a.original; o.Seq != 0 {
 		return claim{Origin{Author: o.Author, Seq: o.Seq, Rev: o.Hash}, true}
 	}
@@ -192,7 +194,7 @@ func (d *doubt) presume(s *State) {
 
 // stillToAdd returns what an extra has and s lacks, or nil. An unproven change lacks the values that were dead where it came
 // from. They cannot join it, since they may be forged, so they are held as a change of their own.
-func (s *State) stillToAdd(extra *change) *change {
+func (s *State) stillToAdd(extra *Change) *Change {
 	known := s.changes[extra.id]
 	if known == nil {
 		return extra
@@ -200,14 +202,14 @@ func (s *State) stillToAdd(extra *change) *change {
 	if known.unknown == 0 || known.spent {
 		return nil
 	}
-	dead := extra.dead | s.tombstones.on(extra) | extra.header().all()&^known.unknown
-	for c := range s.records[known.header().record].all() {
-		if slices.Contains(slices.Collect(c.header().parentIDs()), extra.id) {
+	dead := extra.dead | s.tombstones.on(extra) | extra.Header().All()&^known.unknown
+	for c := range s.records[known.Header().Record].All() {
+		if slices.Contains(slices.Collect(c.Header().ParentIDs()), extra.id) {
 			dead |= c.replaces(extra)
 		}
 	}
-	rest := &change{id: hashChange(new([]byte), extra.id[:], nil), dead: dead, raw: extra.without(dead), src: extra.src}
-	if s.changes[rest.id] != nil || !slices.ContainsFunc(rest.appendLive(nil), write.notable) {
+	rest := &Change{id: codec.HashChange(new([]byte), extra.id[:], nil), dead: dead, raw: extra.Without(dead), src: extra.src}
+	if s.changes[rest.id] != nil || !slices.ContainsFunc(rest.AppendLive(nil), Write.Notable) {
 		return nil
 	}
 	rest.withhold(unproved)
@@ -216,7 +218,7 @@ func (s *State) stillToAdd(extra *change) *change {
 
 // holdPurged holds for good the changes that may have been purged. It comes last, so that what they replaced stays dead.
 func (d *doubt) holdPurged(s *State) {
-	for id := range changeIDs(d.purged) {
+	for id := range codec.ChangeIDs(d.purged) {
 		if c := s.changes[id]; c != nil {
 			c.withhold(quarantined)
 		}
@@ -239,23 +241,23 @@ func (d *doubt) holdPurged(s *State) {
 }
 
 // lacks reports whether the snapshot has forgotten a change, or one of its values that is alive here.
-func (p possiblePurge) lacks(c *change) bool {
+func (p possiblePurge) lacks(c *Change) bool {
 	theirs := findChange(p.has, c.id)
 	if theirs == nil {
 		return true
 	}
-	blank, _ := checkChange(theirs.raw)
-	return slices.ContainsFunc(c.appendLive(nil), func(w write) bool { return w.notable() && blank&w.bit() != 0 })
+	blank, _ := codec.CheckChange(theirs.raw)
+	return slices.ContainsFunc(c.AppendLive(nil), func(w Write) bool { return w.Notable() && blank&w.Bit() != 0 })
 }
 
 // ChangeIDSize is the length of each ID that Lacked returns.
-const ChangeIDSize = idSize
+const ChangeIDSize = codec.IDSize
 
 // Lacked adds to a run of change IDs those that a suspect snapshot has seen and lacks, and that apply all the same
 // because only a removed device can have purged them. A keep can change that after the snapshot has gone.
 func (s *State) Lacked(earlier []byte) (ids []byte) {
-	all := slices.AppendSeq(slices.Clone(s.lacked), changeIDs(earlier))
-	slices.SortFunc(all, func(a, b changeID) int { return bytes.Compare(a[:], b[:]) })
+	all := slices.AppendSeq(slices.Clone(s.lacked), codec.ChangeIDs(earlier))
+	slices.SortFunc(all, func(a, b codec.ChangeID) int { return bytes.Compare(a[:], b[:]) })
 	for _, id := range slices.Compact(all) {
 		if c := s.changes[id]; c != nil && !c.spent && !c.heldForGood() {
 			ids = append(ids, id[:]...)
@@ -266,20 +268,20 @@ func (s *State) Lacked(earlier []byte) (ids []byte) {
 
 // undo holds the changes that do not apply, and brings back what they replaced.
 // Merging kills again whatever a change that does apply has replaced.
-func (s *Suspicion) undo(list []*change) {
+func (s *Suspicion) undo(list []*Change) {
 	for i := range list {
 		c := list[i]
-		if c.applied() && !s.Unproved && !s.Held(c.src.Origin) {
+		if c.Applied() && !s.Unproved && !s.Held(c.src.Origin) {
 			continue
 		}
-		for id := range c.header().parentIDs() {
+		for id := range c.Header().ParentIDs() {
 			if parent := findChange(list, id); parent != nil {
 				parent.dead &^= c.replaces(parent)
 			}
 		}
 		// A held write that is dead would pass the tombstone on to what it replaces.
-		c.dead, _ = checkChange(c.raw)
-		if c.withhold(held); s.Unproved {
+		c.dead, _ = codec.CheckChange(c.raw)
+		if c.withhold(HeldForNow); s.Unproved {
 			c.withhold(unproved)
 		}
 	}
@@ -288,17 +290,17 @@ func (s *Suspicion) undo(list []*change) {
 // AgreeBeyondDoubt reports whether two merges of one history apply the same writes, but for the old
 // ones of records in which either holds an old write for good. Only those depend on the order of merging.
 func AgreeBeyondDoubt(a, b *State, old func(Origin) bool) bool {
-	inDoubt := map[family]bool{}
+	inDoubt := map[codec.Family]bool{}
 	for _, s := range []*State{a, b} {
 		for _, c := range s.changes {
 			if c.heldForGood() && old(c.src.Origin) {
-				inDoubt[familyOf(c.header().record)] = true
+				inDoubt[codec.FamilyOf(c.Header().Record)] = true
 			}
 		}
 	}
-	certain := func(c *change) bool {
-		excused := inDoubt[familyOf(c.header().record)] && old(c.src.Origin)
-		return !c.spent && c.applied() && !excused
+	certain := func(c *Change) bool {
+		excused := inDoubt[codec.FamilyOf(c.Header().Record)] && old(c.src.Origin)
+		return !c.spent && c.Applied() && !excused
 	}
 	return a.digest(certain) == b.digest(certain)
 }
@@ -306,11 +308,11 @@ func AgreeBeyondDoubt(a, b *State, old func(Origin) bool) bool {
 // AgreeBeyondOld reports whether two merges apply the same writes, but for the old ones and copies. No other
 // write depends on which seals of version 1 a merge has read.
 func AgreeBeyondOld(a, b *State, old func(Origin) bool) bool {
-	isNew := func(c *change) bool { return !c.spent && c.applied() && !c.copied && !old(c.src.Origin) }
+	isNew := func(c *Change) bool { return !c.spent && c.Applied() && !c.copied && !old(c.src.Origin) }
 	return a.digest(isNew) == b.digest(isNew)
 }
 
-func (c *change) heldForGood() bool { return !c.spent && c.src.standing >= quarantined }
+func (c *Change) heldForGood() bool { return !c.spent && c.src.standing >= quarantined }
 
 // HoldsForGood reports whether a change from a revision that passes is held, and no keep can lift it.
 func (s *State) HoldsForGood(pass func(Origin) bool) bool {
@@ -325,7 +327,7 @@ func (s *State) HoldsForGood(pass func(Origin) bool) bool {
 // BuildsOnUnknown reports whether a change from a revision that passes has a parent which s lacks.
 func (s *State) BuildsOnUnknown(pass func(Origin) bool) bool {
 	for _, children := range s.waiting {
-		if slices.ContainsFunc(children, func(c *change) bool { return pass(c.src.Origin) }) {
+		if slices.ContainsFunc(children, func(c *Change) bool { return pass(c.src.Origin) }) {
 			return true
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/site"
 )
 
@@ -17,23 +18,23 @@ type FieldValue struct {
 
 // SurveyField lists a field's values, outside the trash and the archive. Empty ones are left out.
 func SurveyField(s *State, name string) *Survey[FieldValue] {
-	var h heads
-	return survey(s, func(r *record, emit func(string, FieldValue)) {
+	var h Heads
+	return NewSurvey(s, func(r *Merged, emit func(string, FieldValue)) {
 		if !r.visible || r.trashed || r.archived {
 			return
 		}
-		h = r.heads(h[:0])
-		key := h.keyFor(tagField, name)
+		h = r.Heads(h[:0])
+		key := h.KeyFor(codec.TagField, name)
 		out := FieldValue{Value: h.firstOf(key)}
 		if out.Value == "" {
 			return
 		}
-		shown := h.of(key)[0].of
-		out.Path, out.Since, out.Origins = s.name(r), shown.header().time, []Origin{shown.src.Origin}
-		for c := range r.all() {
-			for w := range c.writes() {
-				if c != shown && w.key == key && w.value == out.Value {
-					out.Since, out.Origins = min(out.Since, c.header().time), append(out.Origins, c.src.Origin)
+		shown := h.Of(key)[0].Of
+		out.Path, out.Since, out.Origins = s.ShownPath(r), shown.Header().Time, []Origin{shown.src.Origin}
+		for c := range r.All() {
+			for w := range c.Writes() {
+				if c != shown && w.Key == key && w.Value == out.Value {
+					out.Since, out.Origins = min(out.Since, c.Header().Time), append(out.Origins, c.src.Origin)
 				}
 			}
 		}
@@ -42,10 +43,10 @@ func SurveyField(s *State, name string) *Survey[FieldValue] {
 }
 
 // firstOf returns the first value that is not empty.
-func (h heads) firstOf(keys ...string) string {
+func (h Heads) firstOf(keys ...string) string {
 	for _, key := range keys {
-		if of := h.of(key); len(of) > 0 && !of[0].unset() && of[0].value != "" {
-			return strings.Clone(of[0].value)
+		if of := h.Of(key); len(of) > 0 && !of[0].Unset() && of[0].Value != "" {
+			return strings.Clone(of[0].Value)
 		}
 	}
 	return ""

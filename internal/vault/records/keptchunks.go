@@ -1,6 +1,10 @@
 package records
 
-import "fmt"
+import (
+	"fmt"
+
+	"keystead.example/keystead/internal/vault/records/codec"
+)
 
 // MaxKeptChunks bounds the chunks of a vault's attachments, earlier ones included. It is half of what a checkpoint
 // can list, which leaves the rest for devices that add some while apart. Without a checkpoint nothing is erased.
@@ -13,17 +17,17 @@ type keptChunks struct {
 	atMost  int
 }
 
-func (k *keptChunks) add(c *change) {
+func (k *keptChunks) add(c *Change) {
 	if !k.counted {
 		return
 	}
-	for w := range c.writes() {
-		k.atMost += len(w.chunks) / hashSize
+	for w := range c.Writes() {
+		k.atMost += len(w.Chunks) / codec.HashSize
 	}
 }
 
-// canKeep fails if the vault's history has no room for that many more chunks.
-func (s *State) canKeep(chunks int) error {
+// CanKeep fails if the vault's history has no room for that many more chunks.
+func (s *State) CanKeep(chunks int) error {
 	if k := &s.kept; !k.counted || k.atMost+chunks > MaxKeptChunks {
 		k.counted, k.atMost = true, len(s.Attachments())
 	}

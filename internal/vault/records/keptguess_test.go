@@ -1,46 +1,43 @@
-package records
+package records_test
 
-import "testing"
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/recordstest"
+)
 
 // keptGuess returns a device whose checkpoint guesses that the salvaged password "second" has replaced "concurrent",
 // and the author of "second", who has never seen that one.
-func keptGuess(t *testing.T) (a, author *device) {
-	a, thief := pairOf(t)
-	b, c := newDevice(t, 3), newDevice(t, 4)
-	meet(a, b)
-	b.set("bank", "password", "concurrent")
-	thief.set("bank", "password", "first")
-	c.receive(thief.batches...)
-	c.set("bank", "password", "second")
-	thief.receive(b.batches...)
-	thief.purge("bank")
-	meet(thief, c)
-	c.compact()
-	a.receive(b.batches...)
-	a.Salvage(c.State, everything, func(o Origin) bool { return o.Author == thief.id || o.Author == c.id })
-	a.reload()
-	a.want("bank", "password", "concurrent")
+func keptGuess(t *testing.T) (a, author *recordstest.Device) {
+	a, thief := recordstest.PairOf(t)
+	b, c := recordstest.NewDevice(t, 3), recordstest.NewDevice(t, 4)
+	recordstest.Meet(a, b)
+	b.Set("bank", "password", "concurrent")
+	thief.Set("bank", "password", "first")
+	c.Receive(thief.Batches...)
+	c.Set("bank", "password", "second")
+	thief.Receive(b.Batches...)
+	thief.Purge("bank")
+	recordstest.Meet(thief, c)
+	c.Compact()
+	a.Receive(b.Batches...)
+	a.Salvage(c.State, recordstest.Everything, func(o records.Origin) bool { return o.Author == thief.ID || o.Author == c.ID })
+	a.Reload()
+	a.Want("bank", "password", "concurrent")
 	return a, c
 }
 
-// reload passes the records through a snapshot.
-func (d *device) reload() {
-	snapshot, _ := d.Snapshot()
-	d.State = load(d.t, nil, Base{Snapshot: snapshot})
-}
-
-func (d *device) newest() Batch { return d.batches[len(d.batches)-1] }
-
 func TestEditAfterAKeptGuessSparesAValueThatItNeverSaw(t *testing.T) {
 	a, c := keptGuess(t)
-	c.set("bank", "password", "third")
-	a.receive(c.newest())
+	c.Set("bank", "password", "third")
+	a.Receive(c.Newest())
 	for range 3 {
-		a.want("bank", "password", "third")
-		equal(t, "the other value is current", liveValues(a.State)[[3]string{"bank", "password", "concurrent"}], true)
-		equal(t, "conflicts", must(a.Get("bank")).Conflicts, []string{"password"})
-		equal(t, "held", len(a.Held()), 0)
-		a.reload()
+		a.Want("bank", "password", "third")
+		recordstest.Equal(t, "the other value is current", recordstest.LiveValues(a.State)[[3]string{"bank", "password", "concurrent"}], true)
+		recordstest.Equal(t, "conflicts", recordstest.Must(a.Get("bank")).Conflicts, []string{"password"})
+		recordstest.Equal(t, "held", len(a.Held()), 0)
+		a.Reload()
 	}
 }
 
@@ -49,37 +46,37 @@ func TestAPurgeEndsAGuessedValueWheneverItComes(t *testing.T) {
 		for _, checkpoints := range []bool{false, true} {
 			a, c := keptGuess(t)
 			for _, value := range []string{"third", "fourth"}[:edits] {
-				c.set("bank", "password", value)
-				if a.receive(c.newest()); checkpoints {
-					a.reload()
+				c.Set("bank", "password", value)
+				if a.Receive(c.Newest()); checkpoints {
+					a.Reload()
 				}
 			}
-			c.purge("bank")
-			a.receive(c.newest())
-			a.reload()
-			equal(t, "a password is remembered", remembers(a.State, "concurrent") || remembers(a.State, "second"), false)
+			c.Purge("bank")
+			a.Receive(c.Newest())
+			a.Reload()
+			recordstest.Equal(t, "a password is remembered", recordstest.Remembers(a.State, "concurrent") || recordstest.Remembers(a.State, "second"), false)
 		}
 	}
 }
 
 func TestAcceptingAnEditAfterAKeptGuessSparesAValueThatItNeverSaw(t *testing.T) {
 	a, c := keptGuess(t)
-	c.set("bank", "password", "third")
-	a.receive(hold([]Batch{c.newest()}, c.id, 0)...)
+	c.Set("bank", "password", "third")
+	a.Receive(recordstest.Hold([]records.Batch{c.Newest()}, c.ID, 0)...)
 	for _, v := range a.Held() {
 		if v.Value == "third" {
-			a.accept(v)
+			a.Accept(v)
 		}
 	}
-	a.want("bank", "password", "third")
-	equal(t, "the other value is current", liveValues(a.State)[[3]string{"bank", "password", "concurrent"}], true)
+	a.Want("bank", "password", "third")
+	recordstest.Equal(t, "the other value is current", recordstest.LiveValues(a.State)[[3]string{"bank", "password", "concurrent"}], true)
 }
 
 func TestTrustingGuessesGivesTheDigestOfAnEarlierRelease(t *testing.T) {
 	a, c := keptGuess(t)
-	c.set("bank", "password", "third")
-	a.receive(c.newest())
-	equal(t, "there are guesses", a.HasGuesses(), true)
+	c.Set("bank", "password", "third")
+	a.Receive(c.Newest())
+	recordstest.Equal(t, "there are guesses", a.HasGuesses(), true)
 	a.TrustGuesses()
-	equal(t, "digest", a.AppliedDigest().String(), "7c5ce5eba94d32cd60489d7a482657ad98396101a182286b78561169ef63f2f8")
+	recordstest.Equal(t, "digest", a.AppliedDigest().String(), "7c5ce5eba94d32cd60489d7a482657ad98396101a182286b78561169ef63f2f8")
 }

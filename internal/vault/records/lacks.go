@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // A change that a snapshot lacks, although its checkpoint covers it, was replaced or purged. The exception is
@@ -72,22 +73,13 @@ func stillLacking(bases []Base, theirs []lacks) lacks {
 func (l lacks) append(b []byte) []byte {
 	b = binary.AppendUvarint(b, uint64(len(l)))
 	for _, ref := range slices.SortedFunc(maps.Keys(l), format.Ref.Compare) {
-		b = appendRef(b, ref)
+		b = codec.AppendRef(b, ref)
 	}
 	return b
 }
 
-func (l lacks) read(r *reader) {
-	for range r.count(hashSize) {
-		l[r.ref()] = true
+func (l lacks) read(r *codec.Reader) {
+	for range r.Count(codec.HashSize) {
+		l[r.Ref()] = true
 	}
-}
-
-func appendRef(b []byte, ref format.Ref) []byte {
-	return append(binary.AppendUvarint(append(b, ref.Author[:]...), ref.Seq), ref.Hash[:]...)
-}
-
-func (r *reader) ref() format.Ref {
-	author := format.DeviceID(r.take(len(format.DeviceID{})))
-	return format.Ref{Author: author, Seq: r.uvarint(), Hash: format.Hash(r.take(hashSize))}
 }

@@ -1,26 +1,30 @@
-package records
+package records_test
 
 import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"keystead.example/keystead/internal/vault/records/recordstest"
+	"keystead.example/keystead/internal/vault/records/transfer"
+	"keystead.example/keystead/internal/vault/records/unpurge"
 )
 
 func TestTheFirstBodiesOfALargeRecordShowNoOldPassword(t *testing.T) {
 	run := func(noteSize int) error {
-		entry := Entry{Path: "bank", Fields: map[string]string{"password": "current"}}
+		entry := transfer.Entry{Path: "bank", Fields: map[string]string{"password": "current"}}
 		for i := range 10 {
 			past := map[string]string{"password": fmt.Sprint("old", i), "note": strings.Repeat(fmt.Sprint(i), noteSize)}
-			entry.History = append(entry.History, Past{Fields: past})
+			entry.History = append(entry.History, transfer.Past{Fields: past})
 		}
-		d := newDevice(t, 1)
-		draft, _, err := d.Import(d.now, d.random, []Entry{entry})
-		d.save(draft, err)
-		equal(t, "the password after the whole import", must(d.Get("bank")).Fields["password"], "current")
-		for n := range d.batches {
-			for _, e := range load(t, d.batches[:n+1]).Export() {
+		d := recordstest.NewDevice(t, 1)
+		draft, _, err := transfer.Import(d.State, d.Now, d.Random, []transfer.Entry{entry})
+		d.Save(draft, err)
+		recordstest.Equal(t, "the password after the whole import", recordstest.Must(d.Get("bank")).Fields["password"], "current")
+		for n := range d.Batches {
+			for _, e := range transfer.Export(recordstest.Load(t, d.Batches[:n+1])) {
 				if got := e.Fields["password"]; got != "current" {
-					return fmt.Errorf("after %d bodies of %d, the password is %q", n+1, len(d.batches), got)
+					return fmt.Errorf("after %d bodies of %d, the password is %q", n+1, len(d.Batches), got)
 				}
 			}
 		}
@@ -35,21 +39,21 @@ func TestTheFirstBodiesOfALargeRecordShowNoOldPassword(t *testing.T) {
 }
 
 func TestTheFirstBodiesOfALargeRecordThatComesBackShowNoOldPassword(t *testing.T) {
-	d := newDevice(t, 1)
+	d := recordstest.NewDevice(t, 1)
 	for i := range 10 {
-		d.set("bank", "password", fmt.Sprint(i, strings.Repeat("-", 100<<10)))
+		d.Set("bank", "password", fmt.Sprint(i, strings.Repeat("-", 100<<10)))
 	}
-	d.purge("bank")
-	v, n := d.Vanished(), len(d.batches)
-	for _, b := range d.batches {
+	d.Purge("bank")
+	v, n := unpurge.Search(d.State), len(d.Batches)
+	for _, b := range d.Batches {
 		v.AddEdit(b)
 	}
-	draft, _, err := v.Unpurge(d.now, d.random, Unpurging{Holds: storesAll})
-	d.save(draft, err)
-	equal(t, "it takes several bodies", len(draft.Bodies) > 1, true)
-	for ; n < len(d.batches); n++ {
-		for _, e := range load(t, d.batches[:n+1]).Export() {
-			equal(t, "the password", e.Fields["password"][:1], "9")
+	draft, _, err := v.Unpurge(d.Now, d.Random, unpurge.Unpurging{Holds: recordstest.StoresAll})
+	d.Save(draft, err)
+	recordstest.Equal(t, "it takes several bodies", len(draft.Bodies) > 1, true)
+	for ; n < len(d.Batches); n++ {
+		for _, e := range transfer.Export(recordstest.Load(t, d.Batches[:n+1])) {
+			recordstest.Equal(t, "the password", e.Fields["password"][:1], "9")
 		}
 	}
 }

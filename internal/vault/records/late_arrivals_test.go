@@ -1,83 +1,83 @@
-package records
+package records_test
 
 import (
-	"maps"
 	"slices"
 	"testing"
+
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/copying"
+	"keystead.example/keystead/internal/vault/records/recordstest"
 )
 
 // Each of these has one rule alone stand between a late arrival and a wrong result.
 
-func nothing(Origin) bool { return false }
+func nothing(records.Origin) bool { return false }
 
 func TestACopyOfAGivenUpEditIsMerged(t *testing.T) {
-	a, b := pairOf(t)
-	b.set("mail", "password", "only here")
-	original := b.batches[len(b.batches)-1]
-	without := givingUp(t, b.batches, b.id, a.State)
-	a.handOver(Copying{}, original)
-	copied := a.batches[len(a.batches)-1]
-	copied.Original = refOf(original.Origin)
-	equal(t, "values", liveValues(load(t, []Batch{copied}, without)), liveValues(b.State))
+	a, b := recordstest.PairOf(t)
+	b.Set("mail", "password", "only here")
+	original := b.Batches[len(b.Batches)-1]
+	without := givingUp(t, b.Batches, b.ID, a.State)
+	a.HandOver(copying.How{}, original)
+	copied := a.Batches[len(a.Batches)-1]
+	copied.Original = recordstest.RefOf(original.Origin)
+	recordstest.Equal(t, "values", recordstest.LiveValues(recordstest.Load(t, []records.Batch{copied}, without)), recordstest.LiveValues(b.State))
 }
 
 func TestAPurgeOfASalvagedValueEndsAnAncestorThatComesAlone(t *testing.T) {
-	a, b := pairOf(t)
+	a, b := recordstest.PairOf(t)
 	for _, value := range []string{"secret", "between", "last"} {
-		b.set("bank", "password", value)
+		b.Set("bank", "password", value)
 	}
-	first, last := b.batches[len(b.batches)-3], b.batches[len(b.batches)-1]
-	a.Salvage(b.State, everything, func(o Origin) bool { return o == last.Origin })
-	a.purge("bank")
+	first, last := b.Batches[len(b.Batches)-3], b.Batches[len(b.Batches)-1]
+	a.Salvage(b.State, recordstest.Everything, func(o records.Origin) bool { return o == last.Origin })
+	a.Purge("bank")
 	a.Apply(first)
-	equal(t, "values", len(liveValues(a.State)), 0)
+	recordstest.Equal(t, "values", len(recordstest.LiveValues(a.State)), 0)
 }
 
 // Earlier releases wrote no purge marks.
 func TestHistoryOfAHoleDoesNotOutliveAPurgeThatLeftNoMark(t *testing.T) {
-	a, b := pairOf(t)
+	a, b := recordstest.PairOf(t)
 	for _, value := range []string{"secret", "between", "last"} {
-		b.set("bank", "password", value)
+		b.Set("bank", "password", value)
 	}
-	givenUp := b.batches[len(b.batches)-3 : len(b.batches)-1]
-	a.receive(b.batches[len(b.batches)-1])
-	b.set("bank", "note", "beside")
-	whole := checkpoint(t, b.batches)
-	a.purge("bank")
-	a.receive(b.batches[len(b.batches)-1])
+	givenUp := b.Batches[len(b.Batches)-3 : len(b.Batches)-1]
+	a.Receive(b.Batches[len(b.Batches)-1])
+	b.Set("bank", "note", "beside")
+	whole := recordstest.Checkpoint(t, b.Batches)
+	a.Purge("bank")
+	a.Receive(b.Batches[len(b.Batches)-1])
 	f := forgetful{t: t}
-	f.receive(a.batches...)
+	f.receive(a.Batches...)
 	f.giveUp(givenUp)
 	unmarked := f.state()
-	maps.DeleteFunc(unmarked.tombstones, func(id changeID, _ []tombstone) bool { return isPurgeMark(id) })
-	for _, r := range unmarked.records {
-		r.erased = 0
-	}
+	unmarked.DropPurgeMarks()
 	snapshot, _ := unmarked.Snapshot()
-	merged := load(t, nil, Base{Snapshot: snapshot, Saw: everything}, whole)
-	equal(t, "it is remembered", remembers(merged, "secret"), false)
+	merged := recordstest.Load(t, nil, records.Base{Snapshot: snapshot, Saw: recordstest.Everything}, whole)
+	recordstest.Equal(t, "it is remembered", recordstest.Remembers(merged, "secret"), false)
 }
 
 func TestAnUpgradedVaultRemembersAPurgeOfWhatItHasNotRead(t *testing.T) {
-	_, b := pairOf(t)
-	b.set("mail", "password", "secret")
-	b.purge("mail")
-	sealed, purge := b.batches[len(b.batches)-2], b.batches[len(b.batches)-1]
-	s, _, err := Hindsight{Presumes: func(Origin, bool) bool { return false }}.Begin(nil, []Batch{purge})
-	must(s, err).Complete()
+	_, b := recordstest.PairOf(t)
+	b.Set("mail", "password", "secret")
+	b.Purge("mail")
+	sealed, purge := b.Batches[len(b.Batches)-2], b.Batches[len(b.Batches)-1]
+	s, _, err := records.Hindsight{Presumes: func(records.Origin, bool) bool { return false }}.Begin(nil, []records.Batch{purge})
+	recordstest.Must(s, err).Complete()
 	snapshot, _ := s.Snapshot()
-	equal(t, "records", len(load(t, []Batch{sealed}, Base{Snapshot: snapshot}).Paths(true)), 0)
+	recordstest.Equal(t, "records", len(recordstest.Load(t, []records.Batch{sealed}, records.Base{Snapshot: snapshot}).Paths(true)), 0)
 }
 
 func TestUnprovenHidesNoValueOfASuspectSnapshot(t *testing.T) {
-	a, b := pairOf(t)
-	b.set("mail", "password", "first")
-	made := b.batches[len(b.batches)-1]
-	suspect := checkpoint(t, b.batches)
-	suspect.Saw, suspect.Suspect = nil, &Suspicion{Held: nothing, Saw: nothing}
-	b.set("mail", "password", "second")
-	a.Salvage(b.State, everything, func(o Origin) bool { return o == made.Origin })
+	a, b := recordstest.PairOf(t)
+	b.Set("mail", "password", "first")
+	made := b.Batches[len(b.Batches)-1]
+	suspect := recordstest.Checkpoint(t, b.Batches)
+	suspect.Saw, suspect.Suspect = nil, &records.Suspicion{Held: nothing, Saw: nothing}
+	b.Set("mail", "password", "second")
+	a.Salvage(b.State, recordstest.Everything, func(o records.Origin) bool { return o == made.Origin })
 	snapshot, _ := a.Snapshot()
-	equal(t, "it is remembered without that", remembers(load(t, nil, Base{Snapshot: snapshot}), "first"), false)
-	equal(t, "held", slices.Contains(texts(load(t, nil, Base{Snapshot: snapshot}, suspect).Held()), "first"), true)
+	recordstest.Equal(t, "it is remembered without that", recordstest.Remembers(recordstest.Load(t, nil, records.Base{Snapshot: snapshot}), "first"), false)
+	recordstest.Equal(t, "held", slices.Contains(recordstest.Texts(recordstest.Load(t, nil, records.Base{Snapshot: snapshot}, suspect).Held()), "first"), true)
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"keystead.example/keystead/internal/parallel"
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 const (
@@ -83,19 +84,19 @@ func (s *State) Complete() {
 }
 
 // fill merges entries and batches, and then settles what is in doubt.
-func (s *State) fill(entries []*change, batches []Batch, doubt *doubt) {
+func (s *State) fill(entries []*Change, batches []Batch, doubt *doubt) {
 	decoded, n := decodeAll(batches), len(entries)
 	for _, changes := range decoded {
 		n += len(changes)
 	}
-	s.changes = make(map[changeID]*change, n)
-	s.records = make(map[uint64]*record, min(n, typicalRecords))
-	s.families = make(map[family]*record, min(n, typicalRecords))
-	all := make([]*record, 0, min(n, typicalRecords))
+	s.changes = make(map[codec.ChangeID]*Change, n)
+	s.records = make(map[uint64]*Merged, min(n, typicalRecords))
+	s.families = make(map[codec.Family]*Merged, min(n, typicalRecords))
+	all := make([]*Merged, 0, min(n, typicalRecords))
 	all = s.addInOrder(entries, batches, decoded, all)
 	for _, c := range doubt.extras {
 		if c = s.stillToAdd(c); c != nil {
-			all = touch(all, s.add(c))
+			all = touch(all, s.Add(c))
 		}
 	}
 	s.finishPurges(all...)
@@ -103,15 +104,15 @@ func (s *State) fill(entries []*change, batches []Batch, doubt *doubt) {
 	doubt.presume(s)
 
 	shares := slices.Collect(slices.Chunk(all, shareRecords))
-	parallel.Share(shares, len(shares), func(shares iter.Seq2[int, []*record]) {
-		var buf heads
+	parallel.Share(shares, len(shares), func(shares iter.Seq2[int, []*Merged]) {
+		var buf Heads
 		for _, records := range shares {
 			for _, r := range records {
 				buf = r.summarize(buf)
 			}
 		}
 	})
-	s.paths = make(map[string][]*record, len(all))
+	s.paths = make(map[string][]*Merged, len(all))
 	for _, r := range all {
 		s.enter(r)
 	}
@@ -119,18 +120,18 @@ func (s *State) fill(entries []*change, batches []Batch, doubt *doubt) {
 
 // addInOrder merges entries and batches, and appends to stale the records to refresh. The first
 // copy of a change stays, so unproven ones come last, in a set order.
-func (s *State) addInOrder(entries []*change, batches []Batch, decoded [][]change, stale []*record) []*record {
+func (s *State) addInOrder(entries []*Change, batches []Batch, decoded [][]Change, stale []*Merged) []*Merged {
 	type late struct {
-		*change     // an entry, or the first of a batch
+		*Change     // an entry, or the first of a batch
 		batch   int // -1 for an entry
 	}
 	var last []late
-	s.heardOf = map[changeID]bool{}
+	s.heardOf = map[codec.ChangeID]bool{}
 	for _, c := range entries {
 		if c.unproven {
 			last, s.heardOf[c.id] = append(last, late{c, -1}), true
 		} else {
-			stale = touch(stale, s.add(c))
+			stale = touch(stale, s.Add(c))
 		}
 	}
 	for i, b := range batches {
@@ -140,10 +141,10 @@ func (s *State) addInOrder(entries []*change, batches []Batch, decoded [][]chang
 			stale = s.addBatch(b, decoded[i], stale)
 		}
 	}
-	slices.SortStableFunc(last, func(a, b late) int { return cmp.Or(falseFirst(a.standIn, b.standIn), a.src.compare(b.src)) })
+	slices.SortStableFunc(last, func(a, b late) int { return cmp.Or(FalseFirst(a.standIn, b.standIn), a.src.Compare(b.src)) })
 	for _, l := range last {
 		if l.batch < 0 {
-			stale = touch(stale, s.add(l.change))
+			stale = touch(stale, s.Add(l.Change))
 		} else {
 			stale = s.addBatch(batches[l.batch], decoded[l.batch], stale)
 		}
@@ -152,15 +153,15 @@ func (s *State) addInOrder(entries []*change, batches []Batch, decoded [][]chang
 	return stale
 }
 
-func decodeAll(batches []Batch) [][]change {
-	decoded, size := make([][]change, len(batches)), 0
+func decodeAll(batches []Batch) [][]Change {
+	decoded, size := make([][]Change, len(batches)), 0
 	for _, b := range batches {
 		size += len(b.Body)
 	}
 	parallel.Share(batches, size/shareBytes, func(batches iter.Seq2[int, Batch]) {
 		var scratch []byte
 		for i, b := range batches {
-			decoded[i] = b.decode(&scratch)
+			decoded[i] = b.Decode(&scratch)
 		}
 	})
 	return decoded

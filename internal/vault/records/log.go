@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // LogEntry is what one edit did to one record.
@@ -18,31 +20,31 @@ type LogEntry struct {
 
 // Log lists what the applied edits did, newest first, as far back as history is kept.
 // A limit of 0 means all.
-func (s *State) Log(limit int) []LogEntry { return LogOf(s.SurveyLog().atOnce(), limit) }
+func (s *State) Log(limit int) []LogEntry { return LogOf(s.SurveyLog().AtOnce(), limit) }
 
 // Logged is one edit's changes to one record, on their way to LogOf.
 type Logged struct {
 	entry         LogEntry // with no Action if it is not to be listed
-	last          *source  // among these changes
+	last          *Source  // among these changes
 	clock, record uint64
 }
 
 // SurveyLog is the part of Log that reads the records.
 func (s *State) SurveyLog() *Survey[*Logged] {
-	var changes []*change
-	var h heads
-	return survey(s, func(r *record, emit func(string, *Logged)) {
-		changes = slices.DeleteFunc(slices.AppendSeq(changes[:0], r.all()), func(c *change) bool { return !c.applied() })
-		slices.SortFunc(changes, func(a, b *change) int { return cmp.Compare(a.src.edit, b.src.edit) })
-		for rest, path := changes, s.name(r); len(rest) > 0; {
+	var changes []*Change
+	var h Heads
+	return NewSurvey(s, func(r *Merged, emit func(string, *Logged)) {
+		changes = slices.DeleteFunc(slices.AppendSeq(changes[:0], r.All()), func(c *Change) bool { return !c.Applied() })
+		slices.SortFunc(changes, func(a, b *Change) int { return cmp.Compare(a.src.Edit, b.src.Edit) })
+		for rest, path := changes, s.ShownPath(r); len(rest) > 0; {
 			it, n := &Logged{last: rest[0].src, record: r.id}, 0
-			for ; n < len(rest) && rest[n].src.edit == it.last.edit; n++ {
-				if it.clock = max(it.clock, rest[n].header().clock); rest[n].src.compare(it.last) > 0 {
+			for ; n < len(rest) && rest[n].src.Edit == it.last.Edit; n++ {
+				if it.clock = max(it.clock, rest[n].Header().Clock); rest[n].src.Compare(it.last) > 0 {
 					it.last = rest[n].src
 				}
 			}
 			if it.entry.Path = path; r.visible {
-				h = r.written(rest[:n], h[:0])
+				h = r.Written(rest[:n], h[:0])
 				it.entry.Action, it.entry.Fields = describe(h)
 			}
 			emit("", it)
@@ -53,18 +55,18 @@ func (s *State) SurveyLog() *Survey[*Logged] {
 
 // LogOf is the rest of Log.
 func LogOf(all []*Logged, limit int) (out []LogEntry) {
-	last := map[uint64]*source{}
+	last := map[uint64]*Source{}
 	for _, it := range all {
-		if known := last[it.last.edit]; known == nil || it.last.compare(known) > 0 {
-			last[it.last.edit] = it.last
+		if known := last[it.last.Edit]; known == nil || it.last.Compare(known) > 0 {
+			last[it.last.Edit] = it.last
 		}
 	}
 	all = slices.DeleteFunc(all, func(it *Logged) bool { return it.entry.Action == "" })
 	for _, it := range all {
-		it.last = last[it.last.edit]
+		it.last = last[it.last.Edit]
 	}
 	slices.SortFunc(all, func(a, b *Logged) int {
-		return cmp.Or(cmp.Compare(b.clock, a.clock), cmp.Compare(b.last.Time, a.last.Time), cmp.Compare(a.last.edit, b.last.edit), cmp.Compare(a.record, b.record))
+		return cmp.Or(cmp.Compare(b.clock, a.clock), cmp.Compare(b.last.Time, a.last.Time), cmp.Compare(a.last.Edit, b.last.Edit), cmp.Compare(a.record, b.record))
 	})
 	if limit > 0 {
 		all = all[:min(limit, len(all))]
@@ -76,46 +78,44 @@ func LogOf(all []*Logged, limit int) (out []LogEntry) {
 	return out
 }
 
-// written returns what the record remembers of some changes, by key, newest first.
-func (r *record) written(changes []*change, h heads) heads {
+// Written returns what the record remembers of some changes, by key, newest first.
+func (r *Merged) Written(changes []*Change, h Heads) Heads {
 	for _, c := range changes {
-		for w := range c.writes() {
-			if r.remembers(w) && !w.redates() && (w.notable() || w.key == keyCreated) {
+		for w := range c.Writes() {
+			if r.Remembers(w) && !w.Redates() && (w.Notable() || w.Key == codec.KeyCreated) {
 				h = append(h, w)
 			}
 		}
 	}
-	slices.SortFunc(h, func(a, b write) int { return cmp.Or(strings.Compare(a.key, b.key), newestFirst(a.of, b.of)) })
+	slices.SortFunc(h, func(a, b Write) int { return cmp.Or(strings.Compare(a.Key, b.Key), NewestFirst(a.Of, b.Of)) })
 	return h
 }
 
-// creates reports whether the write of a date made its record. The first edit of a record that has outlived a purge
+// Creates reports whether the write of a date made its record. The first edit of a record that has outlived a purge
 // dates it too: with a flag that says so, or in an earlier release, in a change that replaces something.
-func (w write) creates() bool {
-	_, accepted := w.of.accepts()
-	return !w.redates() && (accepted || len(w.of.header().parents) == 0)
+func (w Write) Creates() bool {
+	_, accepted := w.Of.Accepts()
+	return !w.Redates() && (accepted || len(w.Of.Header().Parents) == 0)
 }
 
-func (c cell) redates() bool { return c.key == keyCreated && c.flags&writeRedate != 0 }
-
-func describe(h heads) (action string, fields []string) {
-	for of := range h.byKey() {
-		if key := of[0].key; key[0] == tagField || key[0] == tagFile {
-			action, fields = "edit", append(fields, strings.Clone(label(key)))
+func describe(h Heads) (action string, fields []string) {
+	for of := range h.ByKey() {
+		if key := of[0].Key; key[0] == codec.TagField || key[0] == codec.TagFile {
+			action, fields = "edit", append(fields, strings.Clone(codec.Label(key)))
 		}
 	}
-	switch state := h.of(keyState); {
-	case slices.ContainsFunc(h.of(keyCreated), write.creates):
+	switch state := h.Of(codec.KeyState); {
+	case slices.ContainsFunc(h.Of(codec.KeyCreated), Write.Creates):
 		action = "create"
-	case len(state) > 0 && state[0].removes():
+	case len(state) > 0 && state[0].Removes():
 		action = "delete"
 	case len(state) > 0:
 		action = "undelete"
-	case h.has(keyPath):
+	case h.Has(codec.KeyPath):
 		action = "move"
-	case h.has(keyArchived):
+	case h.Has(codec.KeyArchived):
 		action = "archive"
-	case len(h.of(keyArchived)) > 0:
+	case len(h.Of(codec.KeyArchived)) > 0:
 		action = "unarchive"
 	}
 	return action, fields

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // standing says whether a change takes effect. Of several copies the lowest counts.
@@ -14,21 +15,21 @@ type standing byte
 
 const (
 	applied     standing = iota
-	held                 // until the revision that carried it is lifted
+	HeldForNow           // until the revision that carried it is lifted
 	quarantined          // for good
 	unproved             // as quarantined, and its words may be forged, so any other copy takes its place
 )
 
-// source is the revision that carried some changes.
-type source struct {
+// Source is the revision that carried some changes.
+type Source struct {
 	Origin
-	edit     uint64 // the same for all the bodies of one Draft
+	Edit     uint64 // the same for all the bodies of one Draft
 	standing standing
 	original format.Ref // the revision that it is a copy of, or zero
 }
 
 // seenBy reports whether a base was made with knowledge of the revision, or of its original.
-func (a *source) seenBy(base Base) bool {
+func (a *Source) seenBy(base Base) bool {
 	return base.Saw != nil && base.Saw(a.Origin) || base.sawOriginal(a.original)
 }
 
@@ -36,14 +37,14 @@ func (b Base) sawOriginal(ref format.Ref) bool {
 	return b.Saw != nil && ref.Seq != 0 && b.Saw(Origin{Author: ref.Author, Seq: ref.Seq, Rev: ref.Hash})
 }
 
-func (a *source) compare(b *source) int {
+func (a *Source) Compare(b *Source) int {
 	return cmp.Or(cmp.Compare(a.standing, b.standing), a.Author.Compare(b.Author), cmp.Compare(a.Seq, b.Seq), a.Rev.Compare(b.Rev))
 }
 
-// change is up to maxWrites writes to one record. It stays encoded: decoding takes
+// Change is up to MaxWrites writes to one record. It stays encoded: decoding takes
 // nanoseconds, and a vault in memory is then little larger than on disk.
-type change struct {
-	id changeID
+type Change struct {
+	id codec.ChangeID
 	// copied says that more than one revision may carry it, so that no one revision tells
 	// whether a checkpoint has seen it.
 	copied   bool
@@ -55,98 +56,98 @@ type change struct {
 	dead     uint64 // a bit for each write
 	unknown  uint64 // those of the dead that an unproven change lacked from the start
 	raw      []byte
-	src      *source
-	alias    *changeID // the other ID of a change that has come bare
-	also     []*source // the other held revisions that carry it, in order, since any may be the one to be lifted
-	next     *change   // of the same record, in no set order
+	src      *Source
+	alias    *codec.ChangeID // the other ID of a change that has come bare
+	also     []*Source       // the other held revisions that carry it, in order, since any may be the one to be lifted
+	Next     *Change         // of the same record, in no set order
 	// guessed has the parents that it names twice; see guesses.go.
-	guessed map[changeID]bool
+	guessed map[codec.ChangeID]bool
 }
 
-// write is one write of a change.
-type write struct {
-	cell
-	of    *change
-	index int
+// Write is one write of a change.
+type Write struct {
+	codec.Cell
+	Of    *Change
+	Index int
 }
 
-func (w write) bit() uint64 { return 1 << w.index }
-func (w write) dead() bool  { return w.of.dead&w.bit() != 0 }
+func (w Write) Bit() uint64 { return 1 << w.Index }
+func (w Write) Dead() bool  { return w.Of.dead&w.Bit() != 0 }
 
-func (c *change) applied() bool { return c.src.standing == applied }
+func (c *Change) Applied() bool { return c.src.standing == applied }
 
-func (c *change) header() header {
-	r := reader{rest: c.raw}
-	return r.header()
+func (c *Change) Header() codec.Header {
+	r := codec.Reader{Rest: c.raw}
+	return r.Header()
 }
 
-// writes yields the writes in order of key, dead ones too, blank ones not.
-func (c *change) writes() iter.Seq[write] {
-	return func(yield func(write) bool) {
-		r := reader{rest: c.raw}
-		for i := range r.header().count {
-			if w := (write{r.cell(), c, i}); w.flags != writeBlank && !yield(w) {
+// Writes yields the writes in order of key, dead ones too, blank ones not.
+func (c *Change) Writes() iter.Seq[Write] {
+	return func(yield func(Write) bool) {
+		r := codec.Reader{Rest: c.raw}
+		for i := range r.Header().Count {
+			if w := (Write{r.Cell(), c, i}); w.Flags != codec.WriteBlank && !yield(w) {
 				return
 			}
 		}
 	}
 }
 
-func (c *change) find(key string) (write, bool) {
-	for w := range c.writes() {
-		if w.key == key {
+func (c *Change) Find(key string) (Write, bool) {
+	for w := range c.Writes() {
+		if w.Key == key {
 			return w, true
 		}
 	}
-	return write{}, false
+	return Write{}, false
 }
 
 // purge returns the change's purge, which is always a change's only write.
-func (c *change) purge(h header) (write, bool) {
-	if h.count > 1 {
-		return write{}, false
+func (c *Change) purge(h codec.Header) (Write, bool) {
+	if h.Count > 1 {
+		return Write{}, false
 	}
-	return c.find(keyPurge)
+	return c.Find(codec.KeyPurge)
 }
 
-func (c *change) isPurge() bool {
-	_, is := c.purge(c.header())
+func (c *Change) IsPurge() bool {
+	_, is := c.purge(c.Header())
 	return is
 }
 
-// newestFirst orders changes so that each comes before all that its author had seen.
-func newestFirst(a, b *change) int {
-	x, y := a.header(), b.header()
-	return cmp.Or(cmp.Compare(y.clock, x.clock), cmp.Compare(y.time, x.time), bytes.Compare(b.id[:], a.id[:]))
+// NewestFirst orders changes so that each comes before all that its author had seen.
+func NewestFirst(a, b *Change) int {
+	x, y := a.Header(), b.Header()
+	return cmp.Or(cmp.Compare(y.Clock, x.Clock), cmp.Compare(y.Time, x.Time), bytes.Compare(b.id[:], a.id[:]))
 }
 
 // State is a vault's merged records.
 type State struct {
-	records map[uint64]*record
+	records map[uint64]*Merged
 	// families holds one record of each family; the rest are its siblings.
-	families map[family]*record
-	changes  map[changeID]*change
+	families map[codec.Family]*Merged
+	changes  map[codec.ChangeID]*Change
 	// waiting lists, for each absent change, the changes that name it.
-	waiting map[changeID][]*change
+	waiting map[codec.ChangeID][]*Change
 	// gone holds the copied changes that a snapshot left out because they were spent.
-	gone map[changeID]struct{}
+	gone map[codec.ChangeID]struct{}
 	// goneLines has the parents of those that have come again since.
-	goneLines map[changeID][]changeID
+	goneLines map[codec.ChangeID][]codec.ChangeID
 	// tombstones is what the bases remember for changes that have yet to come whole.
 	tombstones tombstones
 	// lacks is the edits that were given up, and hasHoles says that some of them are being given up now.
 	lacks    lacks
 	hasHoles bool
 	// guessing has the families in which a change guesses a parent.
-	guessing map[family]bool
-	// endsAncestors says that some change has the flag changeEndsAncestors.
+	guessing map[codec.Family]bool
+	// endsAncestors says that some change has the flag ChangeEndsAncestors.
 	endsAncestors bool
 	// paths lists the visible records that claim each path, in its normal spelling, its owner first.
-	paths    map[string][]*record
+	paths    map[string][]*Merged
 	bySite   siteIndex
 	attached attached
 	clock    uint64
-	total    tally
+	total    Tally
 	// claims indexes the held values by path.
 	claims heldClaims
 	kept   keptChunks
@@ -156,7 +157,7 @@ type State struct {
 	// unordered says that the result of Apply has depended on the order of the batches.
 	unordered bool
 	// aliases lists the changes that answer to an ID besides their own.
-	aliases map[changeID][]*change
+	aliases map[codec.ChangeID][]*Change
 	// crossed is what Crossed returns.
 	crossed bool
 	// unnamed holds the revisions that are known through a suspect snapshot. No checkpoint can say that it has seen them.
@@ -168,23 +169,23 @@ type State struct {
 	// purges is what Purges returns.
 	purges []Origin
 	// lacked is what Lacked returns.
-	lacked []changeID
+	lacked []codec.ChangeID
 	// lines has the parents of forgotten changes, as given to Recall.
-	lines map[changeID][]changeID
+	lines map[codec.ChangeID][]codec.ChangeID
 	// heardOf holds the IDs of the bases' unproven changes, while those wait to be merged last.
-	heardOf map[changeID]bool
+	heardOf map[codec.ChangeID]bool
 	// scratch and heads save allocations in Apply.
 	scratch []byte
-	heads   heads
+	heads   Heads
 	loading *loading
 	// only is nil unless the State was made by LoadPath.
 	only *sieve
 	// toVisit has the first record of each family, and again after each change that bears on it; see walk.go.
-	toVisit []*record
+	toVisit []*Merged
 	// watched is the paths that have changed; nil until Watch.
 	watched map[string]struct{}
-	// stores is what SetStore was given.
-	stores func(format.Hash) bool
+	// Stores is what SetStore was given.
+	Stores func(format.Hash) bool
 }
 
 // Apply merges one more batch. A malformed one has no effect.
@@ -193,7 +194,7 @@ func (s *State) Apply(b Batch) {
 		s.loading.late = append(s.loading.late, b)
 		return
 	}
-	changes := b.decode(&s.scratch)
+	changes := b.Decode(&s.scratch)
 	for _, c := range changes {
 		known := s.changes[c.id]
 		s.unordered = s.unordered || known != nil && known.unproven || s.aliases[c.id] != nil
@@ -224,51 +225,51 @@ func (s *State) Unordered() bool { return s.unordered }
 // Counts returns the number of records outside the trash, of Conflicts and of Held values.
 func (s *State) Counts() (records, conflicts, held int) {
 	t := s.total
-	return int(t.records), int(t.conflicts+t.records) - s.owned, int(t.held)
+	return int(t.records), int(t.Conflicts+t.records) - s.owned, int(t.Held)
 }
 
-// decode returns a batch's changes, or none if it is malformed.
-func (b Batch) decode(scratch *[]byte) []change {
-	parsed, ok := parseBody(b.Body)
+// Decode returns a batch's changes, or none if it is malformed.
+func (b Batch) Decode(scratch *[]byte) []Change {
+	parsed, ok := codec.ParseBody(b.Body)
 	if !ok {
 		return nil
 	}
-	src := &source{Origin: b.Origin, edit: derive("keystead edit 1", parsed.salt), original: b.Original}
-	if isQuarantined(parsed.kind) || b.Doubted {
+	src := &Source{Origin: b.Origin, Edit: codec.Derive("keystead edit 1", parsed.Salt), original: b.Original}
+	if codec.IsQuarantined(parsed.Kind) || b.Doubted {
 		src.standing = quarantined
 	} else if b.Held {
-		src.standing = held
+		src.standing = HeldForNow
 	}
 	if b.only != nil {
-		parsed.changes = slices.DeleteFunc(parsed.changes, func(raw []byte) bool { return !b.only.wants(&change{raw: raw}) })
+		parsed.Changes = slices.DeleteFunc(parsed.Changes, func(raw []byte) bool { return !b.only.wants(&Change{raw: raw}) })
 	}
-	changes := make([]change, len(parsed.changes))
-	for i, raw := range parsed.changes {
-		changes[i] = parsed.change(scratch, raw)
+	changes := make([]Change, len(parsed.Changes))
+	for i, raw := range parsed.Changes {
+		changes[i] = DecodeChange(parsed, scratch, raw)
 		if changes[i].src = src; changes[i].unproven {
-			changes[i].nameBare(hashChange(scratch, parsed.salt, raw), b.Held)
+			changes[i].nameBare(codec.HashChange(scratch, parsed.Salt, raw), b.Held)
 		}
 	}
 	return changes
 }
 
 // addBatch merges a batch's decoded changes, and appends to stale the records to refresh.
-func (s *State) addBatch(b Batch, changes []change, stale []*record) []*record {
-	if !b.Held && IsNewer(b.Body) {
+func (s *State) addBatch(b Batch, changes []Change, stale []*Merged) []*Merged {
+	if !b.Held && codec.IsNewer(b.Body) {
 		s.newer++
 	}
 	for i := range changes {
 		// What a base saw and does not keep was replaced or purged, and a copy must not bring it back.
 		c := &changes[i]
 		if !b.Repeat && !b.seen || s.changes[c.statedID()] != nil || s.heardOf[c.statedID()] {
-			stale = touch(stale, s.add(c))
+			stale = touch(stale, s.Add(c))
 		}
 	}
 	return stale
 }
 
 // touch appends r to the records to refresh, unless it is nil or among them.
-func touch(stale []*record, r *record) []*record {
+func touch(stale []*Merged, r *Merged) []*Merged {
 	if r == nil || r.stale {
 		return stale
 	}
@@ -276,8 +277,8 @@ func touch(stale []*record, r *record) []*record {
 	return append(stale, r)
 }
 
-// add merges a change, or another copy of one, and returns the record to refresh.
-func (s *State) add(c *change) *record {
+// Add merges a change, or another copy of one, and returns the record to refresh.
+func (s *State) Add(c *Change) *Merged {
 	s.unmask(c)
 	if _, gone := s.gone[c.id]; gone {
 		s.noteGoneLine(c)
@@ -287,7 +288,7 @@ func (s *State) add(c *change) *record {
 	dead, forgotten := c.dead&^c.unknown, uint64(0)
 	known := s.changes[c.id]
 	if known != nil {
-		forgotten = c.blanks() &^ c.unknown
+		forgotten = c.Blanks() &^ c.unknown
 		known.copied = known.copied || c.copied || known.src.Origin != c.src.Origin
 		known.addSource(c.src)
 		for _, src := range c.also {
@@ -295,18 +296,18 @@ func (s *State) add(c *change) *record {
 		}
 		c = known
 	}
-	h := c.header()
-	r := s.records[h.record]
+	h := c.Header()
+	r := s.records[h.Record]
 	if r == nil {
-		r = s.newRecord(h.record)
+		r = s.newRecord(h.Record)
 	}
 	if known == nil {
 		s.changes[c.id] = c
 		s.kept.add(c)
 		s.noteGuesses(c, h)
-		s.endsAncestors = s.endsAncestors || h.flags&changeEndsAncestors != 0
-		c.next, r.changes, r.live = r.changes, c, append(r.live, c)
-		for p := range h.parentIDs() {
+		s.endsAncestors = s.endsAncestors || h.Flags&codec.ChangeEndsAncestors != 0
+		c.Next, r.Changes, r.live = r.Changes, c, append(r.live, c)
+		for p := range h.ParentIDs() {
 			if s.changes[p] == nil {
 				s.waiting[p] = append(s.waiting[p], c)
 			}
@@ -319,18 +320,18 @@ func (s *State) add(c *change) *record {
 			forgotten = struck // What replaced them may since have been purged, with its history.
 		}
 		if dead |= struck; s.tombstones.purges(c) {
-			r.erased = max(r.erased, h.clock)
+			r.erased = max(r.erased, h.Clock)
 		}
 		delete(s.waiting, c.id)
 	}
 	if alias != nil && (known == nil || known.alias == nil) {
 		dead |= s.addAlias(c, alias)
 	}
-	if c.applied() {
-		s.clock = max(s.clock, h.clock)
+	if c.Applied() {
+		s.clock = max(s.clock, h.Clock)
 		if w, ok := c.purge(h); ok {
 			// A purge does its work at once and need not be remembered.
-			r.erased, dead = max(r.erased, number(w.value)), dead|w.bit()
+			r.erased, dead = max(r.erased, codec.Number(w.Value)), dead|w.Bit()
 			if n := len(s.purges); n == 0 || s.purges[n-1] != c.src.Origin {
 				s.purges = append(s.purges, c.src.Origin)
 			}
@@ -339,33 +340,33 @@ func (s *State) add(c *change) *record {
 	if dead|c.dead != 0 {
 		c.kill(dead)
 	}
-	if len(h.parents) > 0 {
+	if len(h.Parents) > 0 {
 		s.spread(c)
 	}
 	if forgotten != 0 && s.tombstones[c.id] != nil {
 		s.strikeAbsentParents(c)
 	}
-	c.raw = c.without(forgotten) // A purge may be why the other copy lacks them.
+	c.raw = c.Without(forgotten) // A purge may be why the other copy lacks them.
 	return r
 }
 
 // addSource notes another revision that carries a change.
-func (c *change) addSource(src *source) {
-	if src.compare(c.src) < 0 {
+func (c *Change) addSource(src *Source) {
+	if src.Compare(c.src) < 0 {
 		c.src, src = src, c.src
 	}
-	if src.standing == held && src.Origin != c.src.Origin {
-		if i, known := slices.BinarySearchFunc(c.also, src, (*source).compare); !known {
+	if src.standing == HeldForNow && src.Origin != c.src.Origin {
+		if i, known := slices.BinarySearchFunc(c.also, src, (*Source).Compare); !known {
 			c.also = slices.Insert(slices.Clone(c.also), i, src)
 		}
 	}
-	if c.applied() {
+	if c.Applied() {
 		c.also = nil
 	}
 }
 
-func (c *change) kill(mask uint64) {
-	all := c.header().all()
+func (c *Change) kill(mask uint64) {
+	all := c.Header().All()
 	c.dead = (c.dead | mask) & all
 	c.spent = c.dead == all
 	c.unknown &^= mask
@@ -373,41 +374,99 @@ func (c *change) kill(mask uint64) {
 
 // replaces returns the writes of a parent that c kills. A held write kills nothing
 // until it is dead itself; then it passes on the tombstone.
-func (c *change) replaces(parent *change) (mask uint64) {
-	if familyOf(c.header().record) != familyOf(parent.header().record) {
+func (c *Change) replaces(parent *Change) (mask uint64) {
+	if codec.FamilyOf(c.Header().Record) != codec.FamilyOf(parent.Header().Record) {
 		return 0
 	}
 	keys := make([]string, 0, 8)
-	for w := range c.writes() {
-		if c.applied() || w.dead() {
-			if w.key == keyPurge {
-				return parent.header().all()
+	for w := range c.Writes() {
+		if c.Applied() || w.Dead() {
+			if w.Key == codec.KeyPurge {
+				return parent.Header().All()
 			}
-			keys = append(keys, w.key)
+			keys = append(keys, w.Key)
 		}
 	}
-	guessed := c.guesses(parent)
-	for w := range parent.writes() {
-		if _, ok := slices.BinarySearch(keys, w.key); ok && (!guessed || !w.content()) {
-			mask |= w.bit()
+	guessed := c.Guesses(parent)
+	for w := range parent.Writes() {
+		if _, ok := slices.BinarySearch(keys, w.Key); ok && (!guessed || !w.Content()) {
+			mask |= w.Bit()
 		}
 	}
 	return mask
 }
 
 // spread kills what c replaces, directly or through held changes.
-func (s *State) spread(c *change) {
-	for todo := []*change{c}; len(todo) > 0; {
+func (s *State) spread(c *Change) {
+	for todo := []*Change{c}; len(todo) > 0; {
 		c, todo = todo[len(todo)-1], todo[:len(todo)-1]
-		for p := range s.parentsOf(c) {
+		for p := range s.ParentsOf(c) {
 			if p.spent && p.unknown == 0 {
 				continue
 			}
 			if mask := c.replaces(p) & (^p.dead | p.unknown); mask != 0 {
-				if p.kill(mask); !p.applied() {
+				if p.kill(mask); !p.Applied() {
 					todo = append(todo, p)
 				}
 			}
 		}
 	}
+}
+
+// Slot names one write.
+type Slot struct {
+	ID  codec.ChangeID
+	Key string
+}
+
+func (w Write) Slot() Slot { return Slot{w.Of.id, w.Key} }
+
+// Accepts returns the held change of which c repeats one write, if it is an acceptance.
+func (c *Change) Accepts() (id codec.ChangeID, ok bool) {
+	h := c.Header()
+	if h.Flags&codec.ChangeAccepted == 0 || h.Count != 1 || len(h.Parents) == 0 {
+		return id, false
+	}
+	return codec.ChangeID(h.Parents[len(h.Parents)-codec.IDSize:]), true
+}
+
+// DecodeChange decodes one of the body's changes.
+func DecodeChange(b codec.Parsed, scratch *[]byte, item []byte) Change {
+	if !codec.IsBare(b.Kind) {
+		return Change{id: codec.HashChange(scratch, b.Salt, item), copied: b.Kind != codec.BodyOriginal, raw: item}
+	}
+	blank, _ := codec.CheckChange(item[codec.IDSize:])
+	return Change{id: codec.ChangeID(item), copied: true, unproven: true, dead: blank, unknown: blank, raw: item[codec.IDSize:]}
+}
+
+// ChunksOf returns the attachment chunks that a body refers to.
+func ChunksOf(data []byte) (chunks []format.Hash) {
+	for _, c := range (Batch{Body: data}).Decode(new([]byte)) {
+		for w := range c.Writes() {
+			chunks = w.AppendChunks(chunks)
+		}
+	}
+	return chunks
+}
+
+// writer returns the device to which a change is put down. Only a held copy may name another
+// than its signer, or a thief could hide edits from whoever undoes a device's work.
+func (c *Change) writer() format.DeviceID {
+	if c.Applied() || c.src.original.Seq == 0 {
+		return c.src.Author
+	}
+	return c.src.original.Author
+}
+
+// RecordOf returns the ID of the record that a body's first change is to, or 0.
+func RecordOf(data []byte) uint64 {
+	for _, c := range (Batch{Body: data}).Decode(new([]byte)) {
+		return c.Header().Record
+	}
+	return 0
+}
+
+// HasPurge reports whether a body has a purge.
+func HasPurge(body []byte) bool {
+	return slices.ContainsFunc(Batch{Body: body}.Decode(new([]byte)), func(c Change) bool { return c.IsPurge() })
 }

@@ -1,9 +1,8 @@
-package records
+package records_test
 
 import (
 	"cmp"
 	"errors"
-	"flag"
 	"fmt"
 	"iter"
 	"maps"
@@ -14,15 +13,17 @@ import (
 
 	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/recordstest"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 // The model knows nothing of parents or twins. It looks at what the commands show, before and after each,
 // and holds that against the guide. Every value that is typed is unique.
 
-var modelSeeds = flag.Int("model-seeds", 100, "how many histories TestCommandsDoWhatTheGuideSays plays")
-
 func TestCommandsDoWhatTheGuideSays(t *testing.T) {
-	seeds := make([]struct{}, *modelSeeds)
+	seeds := make([]struct{}, *recordstest.ModelSeeds)
 	parallel.Share(seeds, len(seeds), func(share iter.Seq2[int, struct{}]) {
 		for seed := range share {
 			if failure := shortestFailure(uint64(seed)); failure != "" {
@@ -72,15 +73,15 @@ func play(seed uint64, steps []uint64) (failure broken) {
 
 // owner is a device, and what the model remembers of it.
 type owner struct {
-	*device
-	heard bool   // of the phone's removal
-	form  *sight // what an open editor shows
-	bases []Base
+	*recordstest.Device
+	heard bool               // of the phone's removal
+	form  *recordstest.Sight // what an open editor shows
+	bases []records.Base
 }
 
 // act is one command, and the values that its author saw and replaced.
 type act struct {
-	by       Origin
+	by       records.Origin
 	typed    bool // it saved a new value, by which it is known
 	replaced []string
 }
@@ -99,9 +100,9 @@ type model struct {
 func newModel(seed uint64) *model {
 	m := &model{Rand: rand.New(rand.NewPCG(seed, 0)), writes: map[string]act{}}
 	for _, name := range m.Perm(20)[:3] {
-		m.owners = append(m.owners, &owner{device: newDevice(m, byte(name+1))})
+		m.owners = append(m.owners, &owner{Device: recordstest.NewDevice(m, byte(name+1))})
 	}
-	m.phone, m.cut = m.owners[0].id, m.Uint64N(4)
+	m.phone, m.cut = m.owners[0].ID, m.Uint64N(4)
 	return m
 }
 
@@ -118,80 +119,31 @@ func oneOf[T any](m *model, from ...T) (zero T) {
 	return from[m.IntN(len(from))]
 }
 
-// sight is what the owner sees of one record: each field's values, the one that is shown first.
-type sight struct {
-	Record
-	values map[string][]string
-	past   map[string][]string // all that its history lists
-}
-
-func look(s *State) map[string]sight {
-	all := map[string]sight{}
-	for _, path := range s.Paths(true) {
-		r := sight{must(s.Get(path)), map[string][]string{}, map[string][]string{}}
-		for field, value := range r.Fields {
-			r.values[field] = []string{value}
-		}
-		for _, v := range must(s.History(path)) {
-			r.past[v.Field] = append(r.past[v.Field], v.Value)
-			if !v.Replaced && !v.Unset && v.Field[0] != '@' && !slices.Contains(r.values[v.Field], v.Value) {
-				r.values[v.Field] = append(r.values[v.Field], v.Value)
-			}
-		}
-		all[path] = r
-	}
-	return all
-}
-
-func (r sight) all() (values []string) {
-	return slices.Concat(slices.Collect(maps.Values(r.values))...)
-}
-
-func (r sight) String() string {
-	values := map[string][]string{}
-	for field, of := range r.values {
-		values[field] = slices.Sorted(slices.Values(of))
-	}
-	return fmt.Sprint(values, slices.Sorted(maps.Values(r.Fields)), map[bool]string{true: " archived"}[r.Archived], map[bool]string{true: " trashed"}[r.Trashed])
-}
-
-func currentValues(s *State) map[string]bool {
-	values := map[string]bool{}
-	for _, r := range look(s) {
-		for _, v := range r.all() {
-			values[v] = true
-		}
-	}
-	return values
-}
-
 // currentOrHeld adds the values that a restore has saved from a purge, which are held whoever wrote them.
-func currentOrHeld(s *State) map[string]bool {
-	values := currentValues(s)
+func currentOrHeld(s *records.State) map[string]bool {
+	values := recordstest.CurrentValues(s)
 	maps.Copy(values, strandedValues(s))
 	return values
 }
 
-func strandedValues(s *State) map[string]bool {
+func strandedValues(s *records.State) map[string]bool {
 	values := map[string]bool{}
-	for r := range s.allShown() {
-		for _, w := range r.stranded(r.heads(nil)) {
-			values[w.value] = true
+	for r := range s.AllShown() {
+		for _, w := range r.Stranded(r.Heads(nil)) {
+			values[w.Value] = true
 		}
 	}
 	return values
 }
 
-func claimed(path string) string { before, _, _ := strings.Cut(path, "~"); return before }
-
 // do saves a draft, unless the command is refused, and notes what it replaces.
-func (m *model) do(o *owner, value string, replaced []string, draft Draft, err error) (edit string) {
-	if errors.Is(err, ErrNotFound) || errors.Is(err, ErrExists) || errors.Is(err, ErrInvalid) || err == nil && draft.Bodies == nil {
+func (m *model) do(o *owner, value string, replaced []string, draft records.Draft, err error) (edit string) {
+	if errors.Is(err, records.ErrNotFound) || errors.Is(err, records.ErrExists) || errors.Is(err, records.ErrInvalid) || err == nil && draft.Bodies == nil {
 		m.say("  refused: %v", err)
 		return ""
 	}
-	edit = o.save(draft, err)
-	m.writes[cmp.Or(value, edit)] = act{o.batches[len(o.batches)-1].Origin, value != "", replaced}
+	edit = o.Save(draft, err)
+	m.writes[cmp.Or(value, edit)] = act{by: o.Batches[len(o.Batches)-1].Origin, typed: value != "", replaced: replaced}
 	return edit
 }
 
@@ -204,21 +156,21 @@ func (m *model) reload(o *owner) {
 	if o.heard {
 		seq = m.cut
 	}
-	o.batches = hold(o.batches, m.phone, seq)
-	o.State = load(m, above(o.batches, o.bases...), o.bases...)
+	o.Batches = recordstest.Hold(o.Batches, m.phone, seq)
+	o.State = recordstest.Load(m, recordstest.Above(o.Batches, o.bases...), o.bases...)
 }
 
 func (m *model) step() {
 	i := m.IntN(len(m.owners))
 	o := m.owners[i]
-	o.now += m.Int64N(20_000) - 5000
-	m.say("device %d, showing %v, holding %v:", i, look(o.State), texts(o.Held()))
+	o.Now += m.Int64N(20_000) - 5000
+	m.say("device %d, showing %v, holding %v:", i, recordstest.Look(o.State), recordstest.Texts(o.Held()))
 	switch n := m.IntN(21); {
 	case n < 5:
 		from := m.IntN(len(m.owners))
 		o.heard = o.heard || i != 0 && m.IntN(3) == 0
 		m.say("  syncs from %d; heard: %v", from, o.heard)
-		o.receive(m.owners[from].batches...)
+		o.Receive(m.owners[from].Batches...)
 		m.reload(o)
 	case n < 12:
 		m.edit(o)
@@ -235,13 +187,13 @@ func (m *model) path() string  { return oneOf(m, "a", "a", "b", "c") }
 func (m *model) field() string { return oneOf(m, "password", "password", "url") }
 
 // edit runs one of the commands that undo reverts.
-func (m *model) edit(o *owner) (edit string) {
-	before := look(o.State)
+func (m *model) edit(o *owner) (made string) {
+	before := recordstest.Look(o.State)
 	path, field, value := m.path(), m.field(), m.value()
 	listed := oneOf(m, o.Paths(true)...)
-	do := func(replaced []string) func(Draft, error) {
-		return func(draft Draft, err error) {
-			edit = m.do(o, value, replaced, draft, err)
+	do := func(replaced []string) func(records.Draft, error) {
+		return func(draft records.Draft, err error) {
+			made = m.do(o, value, replaced, draft, err)
 			m.checkOnlyReplaces(o, before, replaced)
 		}
 	}
@@ -252,55 +204,55 @@ func (m *model) edit(o *owner) (edit string) {
 	if command != "set" {
 		value = ""
 	}
-	old := before[path].past[field]
+	old := before[path].Past[field]
 	if before[path].Trashed {
 		old = nil
 	}
 	m.say("  %s; path %s, field %s, value %s, listed %s", command, path, field, value, listed)
 	switch command {
 	case "set":
-		do(old)(o.Put(o.now, o.random, Change{Path: path, Set: map[string]string{field: value}}))
-		got := look(o.State)[path]
-		equal(m, "get after set", []any{got.Trashed, got.Fields[field]}, []any{false, value})
+		do(old)(edit.Put(o.State, o.Now, o.Random, edit.Change{Path: path, Set: map[string]string{field: value}}))
+		got := recordstest.Look(o.State)[path]
+		recordstest.Equal(m, "get after set", []any{got.Trashed, got.Fields[field]}, []any{false, value})
 	case "unset":
-		do(old)(o.Put(o.now, o.random, Change{Path: path, Unset: []string{field}}))
+		do(old)(edit.Put(o.State, o.Now, o.Random, edit.Change{Path: path, Unset: []string{field}}))
 	case "rm":
-		do(nil)(o.Delete(o.now, o.random, listed))
+		do(nil)(edit.Delete(o.State, o.Now, o.Random, listed))
 	case "restore":
-		do(nil)(o.Undelete(o.now, o.random, listed))
+		do(nil)(edit.Undelete(o.State, o.Now, o.Random, listed))
 	case "mv":
-		do(nil)(o.Move(o.now, o.random, listed, claimed(path)))
+		do(nil)(edit.Move(o.State, o.Now, o.Random, listed, recordstest.Claimed(path)))
 	case "archive":
-		do(nil)(o.Archive(o.now, o.random, listed, !before[listed].Archived))
+		do(nil)(edit.Archive(o.State, o.Now, o.Random, listed, !before[listed].Archived))
 	case "resolve":
 		c := oneOf(m, o.Conflicts()...)
 		v := oneOf(m, c.Values...)
 		m.say("  keeps %s of %s: %s", c.Field, c.Path, v.Value)
-		do(before[c.Path].past[c.Field])(o.Resolve(o.now, o.random, Choice{v.ID, c.Version}))
+		do(before[c.Path].Past[c.Field])(edit.Resolve(o.State, o.Now, o.Random, edit.Choice{ID: v.ID, Base: c.Version}))
 	case "earlier":
 		history, _ := o.History(listed)
 		v := oneOf(m, history...)
 		m.say("  takes %s: %s", v.Field, v.Value)
-		do(before[listed].past[v.Field])(o.Choose(o.now, o.random, v.ID))
+		do(before[listed].Past[v.Field])(edit.Choose(o.State, o.Now, o.Random, v.ID))
 	}
-	return edit
+	return made
 }
 
-func (m *model) checkOnlyReplaces(o *owner, before map[string]sight, replaced []string) {
-	after := currentValues(o.State)
+func (m *model) checkOnlyReplaces(o *owner, before map[string]recordstest.Sight, replaced []string) {
+	after := recordstest.CurrentValues(o.State)
 	for _, r := range before {
-		for _, v := range r.all() {
+		for _, v := range r.All() {
 			if !after[v] && !slices.Contains(replaced, v) {
-				m.Fatalf("%s of %s is gone, and the owner did not replace it: %v", v, r.Path, look(o.State))
+				m.Fatalf("%s of %s is gone, and the owner did not replace it: %v", v, r.Path, recordstest.Look(o.State))
 			}
 		}
 	}
 }
 
 func (m *model) purge(o *owner) {
-	before, path := look(o.State), oneOf(m, o.Paths(true)...)
+	before, path := recordstest.Look(o.State), oneOf(m, o.Paths(true)...)
 	m.say("  purges %s", path)
-	seen := before[path].all()
+	seen := before[path].All()
 	for _, v := range o.Held() {
 		if v.Path == path {
 			seen = append(seen, v.Value)
@@ -308,45 +260,45 @@ func (m *model) purge(o *owner) {
 	}
 	history, _ := o.History(path)
 	others := func() (all []string) {
-		for _, r := range look(o.State) {
+		for _, r := range recordstest.Look(o.State) {
 			if r.ID != before[path].ID {
-				all = append(all, fmt.Sprint(claimed(r.Path), r, texts(must(o.History(r.Path)))))
+				all = append(all, fmt.Sprint(recordstest.Claimed(r.Path), r, recordstest.Texts(recordstest.Must(o.History(r.Path)))))
 			}
 		}
 		return slices.Sorted(slices.Values(all))
 	}
 	want := others()
-	draft, err := o.PurgeVersions(o.now, o.random, before[path].Version)
-	m.do(o, "", append(seen, texts(history)...), draft, err)
-	equal(m, "other records after a purge", others(), want)
-	equal(m, "records after a purge", len(o.Paths(true)), len(want))
+	draft, err := edit.PurgeVersions(o.State, o.Now, o.Random, before[path].Version)
+	m.do(o, "", append(seen, recordstest.Texts(history)...), draft, err)
+	recordstest.Equal(m, "other records after a purge", others(), want)
+	recordstest.Equal(m, "records after a purge", len(o.Paths(true)), len(want))
 }
 
-func (m *model) someHeld(o *owner) (some []Value, all bool) {
+func (m *model) someHeld(o *owner) (some []records.Value, all bool) {
 	all = m.IntN(2) == 0
-	some = slices.DeleteFunc(o.Held(), func(Value) bool { return !all && m.IntN(2) == 0 })
+	some = slices.DeleteFunc(o.Held(), func(records.Value) bool { return !all && m.IntN(2) == 0 })
 	return some, all
 }
 
 func (m *model) discard(o *owner) {
 	some, _ := m.someHeld(o)
-	m.say("  discards %v", texts(some))
-	before, held := o.Export(), o.Held()
-	draft, err := o.Discard(o.now, o.random, idsOf(some)...)
+	m.say("  discards %v", recordstest.Texts(some))
+	before, held := transfer.Export(o.State), o.Held()
+	draft, err := edit.Discard(o.State, o.Now, o.Random, recordstest.IDsOf(some)...)
 	m.settled = m.do(o, "", nil, draft, err) != "" || m.settled
-	equal(m, "records after a discard", o.Export(), before)
-	left := slices.DeleteFunc(held, func(v Value) bool { return slices.Contains(idsOf(some), v.ID) })
+	recordstest.Equal(m, "records after a discard", transfer.Export(o.State), before)
+	left := slices.DeleteFunc(held, func(v records.Value) bool { return slices.Contains(recordstest.IDsOf(some), v.ID) })
 	// A held removal is not listed once there is nothing for it to remove.
-	idle := func(v Value) bool {
-		valued := func(o Value) bool { return o.Path == v.Path && o.Field == v.Field && !o.Unset }
-		_, shown := look(o.State)[v.Path].Fields[v.Field]
+	idle := func(v records.Value) bool {
+		valued := func(o records.Value) bool { return o.Path == v.Path && o.Field == v.Field && !o.Unset }
+		_, shown := recordstest.Look(o.State)[v.Path].Fields[v.Field]
 		return v.Unset && v.Field[0] != '@' && !shown && slices.ContainsFunc(some, valued) && !slices.ContainsFunc(left, valued)
 	}
-	equal(m, "held after a discard", slices.Sorted(slices.Values(idsOf(o.Held()))), slices.Sorted(slices.Values(idsOf(slices.DeleteFunc(slices.Clone(left), idle)))))
+	recordstest.Equal(m, "held after a discard", slices.Sorted(slices.Values(recordstest.IDsOf(o.Held()))), slices.Sorted(slices.Values(recordstest.IDsOf(slices.DeleteFunc(slices.Clone(left), idle)))))
 }
 
 // seenBy returns the values that the authors of some writes replaced, directly or not.
-func (m *model) seenBy(pass func(Origin) bool) map[string]bool {
+func (m *model) seenBy(pass func(records.Origin) bool) map[string]bool {
 	seen := map[string]bool{}
 	var todo []string
 	for _, w := range m.writes {
@@ -364,55 +316,55 @@ func (m *model) seenBy(pass func(Origin) bool) map[string]bool {
 
 func (m *model) accept(o *owner) {
 	some, all := m.someHeld(o)
-	m.say("  accepts %v", texts(some))
-	before := look(o.State)
+	m.say("  accepts %v", recordstest.Texts(some))
+	before := recordstest.Look(o.State)
 	// The phone may have replaced a value by way of an earlier edit.
 	var last uint64
 	for _, v := range some {
 		last = max(last, v.Origin.Seq)
 	}
-	seen := slices.Collect(maps.Keys(m.seenBy(func(by Origin) bool { return by.Author == m.phone && by.Seq <= last })))
-	synced := currentOrHeld(load(m, hold(o.batches, format.DeviceID{}, 0)))
+	seen := slices.Collect(maps.Keys(m.seenBy(func(by records.Origin) bool { return by.Author == m.phone && by.Seq <= last })))
+	synced := currentOrHeld(recordstest.Load(m, recordstest.Hold(o.Batches, format.DeviceID{}, 0)))
 	// A purge has erased what would show that a held edit replaced one of these, so accepting both keeps both.
 	maps.Copy(synced, strandedValues(o.State))
-	draft, err := o.Accept(o.now, o.random, idsOf(some)...)
+	draft, err := edit.Accept(o.State, o.Now, o.Random, recordstest.IDsOf(some)...)
 	if m.do(o, "", seen, draft, err) == "" {
 		return
 	}
 	m.checkOnlyReplaces(o, before, seen)
 	if all && !m.settled {
-		equal(m, "values after accepting everything, and after syncing", currentOrHeld(o.State), synced)
+		recordstest.Equal(m, "values after accepting everything, and after syncing", currentOrHeld(o.State), synced)
 	}
 	for _, v := range o.Held() {
-		equal(m, "still held", slices.Contains(idsOf(some), v.ID), false)
+		recordstest.Equal(m, "still held", slices.Contains(recordstest.IDsOf(some), v.ID), false)
 	}
 	m.settled = true
 }
 
 func (m *model) open(o *owner) {
-	if r, ok := look(o.State)[m.path()]; ok && !r.Trashed {
+	if r, ok := recordstest.Look(o.State)[m.path()]; ok && !r.Trashed {
 		m.say("  opens %s", r.Path)
 		o.form = &r
 	}
 }
 
 func (m *model) saveForm(o *owner) {
-	form := sight{Record: Record{Path: m.path(), Version: NoRecord}}
+	form := recordstest.Sight{Record: records.Record{Path: m.path(), Version: edit.NoRecord}}
 	if o.form != nil {
 		form, o.form = *o.form, nil
 	}
-	before, field, value := look(o.State), m.field(), m.value()
+	before, field, value := recordstest.Look(o.State), m.field(), m.value()
 	m.say("  saves the form of %s with %s=%s", form.Path, field, value)
-	draft, err := o.Put(o.now, o.random, Change{Path: form.Path, Set: map[string]string{field: value}, Base: form.Version})
-	m.do(o, value, form.past[field], draft, err)
-	m.checkOnlyReplaces(o, before, slices.Collect(maps.Keys(m.seenBy(func(by Origin) bool { return by == m.writes[value].by }))))
-	equal(m, "it is saved", currentValues(o.State)[value], true)
+	draft, err := edit.Put(o.State, o.Now, o.Random, edit.Change{Path: form.Path, Set: map[string]string{field: value}, Base: form.Version})
+	m.do(o, value, form.Past[field], draft, err)
+	m.checkOnlyReplaces(o, before, slices.Collect(maps.Keys(m.seenBy(func(by records.Origin) bool { return by == m.writes[value].by }))))
+	recordstest.Equal(m, "it is saved", recordstest.CurrentValues(o.State)[value], true)
 }
 
 func (m *model) importEntry(o *owner) {
-	entry := Entry{Path: m.path(), Fields: map[string]string{"password": m.value()}, Trashed: m.IntN(4) == 0}
+	entry := transfer.Entry{Path: m.path(), Fields: map[string]string{"password": m.value()}, Trashed: m.IntN(4) == 0}
 	m.say("  imports %v", entry)
-	draft, _, err := o.Import(o.now, o.random, []Entry{entry})
+	draft, _, err := transfer.Import(o.State, o.Now, o.Random, []transfer.Entry{entry})
 	m.do(o, entry.Fields["password"], nil, draft, err)
 }
 
@@ -420,32 +372,32 @@ func (m *model) importEntry(o *owner) {
 func (m *model) checkpoint(o *owner) {
 	if o.heard {
 		m.say("  writes a checkpoint")
-		before := present(m, o.State)
-		o.bases = []Base{checkpoint(m, o.batches, o.bases...)}
+		before := recordstest.Present(m, o.State)
+		o.bases = []records.Base{recordstest.Checkpoint(m, o.Batches, o.bases...)}
 		m.reload(o)
-		equal(m, "view after a checkpoint", present(m, o.State), before)
+		recordstest.Equal(m, "view after a checkpoint", recordstest.Present(m, o.State), before)
 	}
 }
 
 // checkWarnings requires that a read says so if any other value is current or held for its path and field.
 func (m *model) checkWarnings(o *owner) {
-	all := look(o.State)
+	all := recordstest.Look(o.State)
 	for path, r := range all {
 		if r.Trashed {
 			continue
 		}
-		for field, values := range r.values {
+		for field, values := range r.Values {
 			if len(values) > 1 && !slices.Contains(r.Conflicts, field) {
 				m.Fatalf("%s of %s has the values %v, and no conflict", field, path, values)
 			}
 		}
 		for other, rival := range all {
-			if other != path && !rival.Trashed && claimed(other) == claimed(path) && !slices.Contains(r.Rivals, other) {
+			if other != path && !rival.Trashed && recordstest.Claimed(other) == recordstest.Claimed(path) && !slices.Contains(r.Rivals, other) {
 				m.Fatalf("%s does not warn of %s", path, other)
 			}
 		}
 		for _, v := range o.Held() {
-			if claimed(v.Path) == claimed(path) && !slices.Contains(r.Held, v.Field) {
+			if recordstest.Claimed(v.Path) == recordstest.Claimed(path) && !slices.Contains(r.Held, v.Field) {
 				m.Fatalf("%s does not warn of the held %s", path, v.Value)
 			}
 		}
@@ -456,19 +408,19 @@ func (m *model) checkWarnings(o *owner) {
 func (m *model) finish() {
 	for _, o := range m.owners {
 		for _, from := range m.owners {
-			o.receive(from.batches...)
+			o.Receive(from.Batches...)
 		}
 		o.heard = true
 		m.reload(o)
 	}
-	applies := func(by Origin) bool { return by.Author != m.phone || by.Seq <= m.cut }
-	replaced, current := m.seenBy(applies), currentValues(m.owners[0].State)
+	applies := func(by records.Origin) bool { return by.Author != m.phone || by.Seq <= m.cut }
+	replaced, current := m.seenBy(applies), recordstest.CurrentValues(m.owners[0].State)
 	for value, w := range m.writes {
 		if w.typed && applies(w.by) && !current[value] && !replaced[value] {
-			m.Fatalf("%s is gone, and nobody who saw it replaced it: %v", value, look(m.owners[0].State))
+			m.Fatalf("%s is gone, and nobody who saw it replaced it: %v", value, recordstest.Look(m.owners[0].State))
 		}
 	}
 	for _, o := range m.owners[1:] {
-		equal(m, "view", present(m, o.State), present(m, m.owners[0].State))
+		recordstest.Equal(m, "view", recordstest.Present(m, o.State), recordstest.Present(m, m.owners[0].State))
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/parallel"
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // Families merge apart from each other. So a program that reads one record and ends need merge only those that have ever
@@ -17,18 +18,18 @@ import (
 // sieve picks the families to merge.
 type sieve struct {
 	path     string // in its normal spelling
-	families map[family]bool
+	families map[codec.Family]bool
 	chosen   bool // all of them have been found
 	// tangled says that a change goes by an ID which is only claimed, and so may bear on another family, or that a part cannot be read alone.
 	tangled bool
 	// lowest and highest bound the families that it has been shown.
-	lowest, highest family
+	lowest, highest codec.Family
 }
 
 // LoadPath is Load for a State that can answer Get, HeldAt and Origins for one path, and MovedTo, Purges and Newer. It returns nil if that takes a full merge.
 func LoadPath(bases []Base, batches []Batch, path string) *State {
 	// The names of records that have no path to themselves depend on others.
-	if len(bases) > 1 || path == namelessPath || strings.Contains(path, "~") {
+	if len(bases) > 1 || path == NamelessPath || strings.Contains(path, "~") {
 		return nil
 	}
 	bases = slices.Clone(bases)
@@ -70,7 +71,7 @@ func choose(bases []Base, batches []Batch, path string) *sieve {
 			}
 		}
 	})
-	all := &sieve{families: map[family]bool{familyOf(notesRecord): true}, chosen: true}
+	all := &sieve{families: map[codec.Family]bool{codec.FamilyOf(NotesRecord): true}, chosen: true}
 	for _, v := range each {
 		maps.Copy(all.families, v.families)
 		all.tangled = all.tangled || v.tangled
@@ -89,7 +90,7 @@ func choose(bases []Base, batches []Batch, path string) *sieve {
 }
 
 func (v *sieve) readPart(part []byte) {
-	s := &State{only: v, gone: map[changeID]struct{}{}}
+	s := &State{only: v, gone: map[codec.ChangeID]struct{}{}}
 	if _, err := s.readSnapshot(Base{Snapshot: part}); err != nil {
 		v.tangled = true
 	}
@@ -99,23 +100,23 @@ func (v *sieve) readPart(part []byte) {
 }
 
 // wants reports whether to merge a change, which may be malformed. A nil sieve wants all, and one that is still choosing none.
-func (v *sieve) wants(c *change) bool {
+func (v *sieve) wants(c *Change) bool {
 	if v == nil {
 		return true
 	}
-	r := reader{rest: c.raw}
-	h := r.header()
+	r := codec.Reader{Rest: c.raw}
+	h := r.Header()
 	if v.chosen {
-		return v.families[familyOf(h.record)]
+		return v.families[codec.FamilyOf(h.Record)]
 	}
 	v.tangled = v.tangled || c.unproven || c.alias != nil
-	v.lowest, v.highest = min(v.lowest, familyOf(h.record)), max(v.highest, familyOf(h.record))
-	for range h.count {
-		if w := r.cell(); w.key == keyPurge || w.value != "" && v.mayName(w.hint()) {
+	v.lowest, v.highest = min(v.lowest, codec.FamilyOf(h.Record)), max(v.highest, codec.FamilyOf(h.Record))
+	for range h.Count {
+		if w := r.Cell(); w.Key == codec.KeyPurge || w.Value != "" && v.mayName(w.Hint()) {
 			if v.families == nil {
-				v.families = map[family]bool{}
+				v.families = map[codec.Family]bool{}
 			}
-			v.families[familyOf(h.record)] = true
+			v.families[codec.FamilyOf(h.Record)] = true
 		}
 	}
 	return false
@@ -131,12 +132,12 @@ func (v *sieve) mayName(path string) bool {
 }
 
 func (v *sieve) mayWant(body []byte) (wanted bool) {
-	if len(body) < bodyStart || body[0] != version {
+	if len(body) < codec.BodyStart || body[0] != codec.Version {
 		return true // The merge knows what to make of it.
 	}
-	v.tangled = v.tangled || isBare(body[1])
-	for r := (reader{rest: body[bodyStart:]}); len(r.rest) > 0 && !wanted; {
-		wanted = v.wants(&change{raw: r.list(1)})
+	v.tangled = v.tangled || codec.IsBare(body[1])
+	for r := (codec.Reader{Rest: body[codec.BodyStart:]}); len(r.Rest) > 0 && !wanted; {
+		wanted = v.wants(&Change{raw: r.List(1)})
 	}
 	return wanted
 }

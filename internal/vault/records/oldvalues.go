@@ -1,6 +1,10 @@
 package records
 
-import "slices"
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/vault/records/codec"
+)
 
 // A snapshot keeps every value that has been replaced, until its record is purged. Nothing here can tell which old
 // password a site still takes, so any bound by count, age or size would sooner or later drop that one.
@@ -18,8 +22,8 @@ func (s *State) KeepsAll() bool { return !s.shallow }
 func (s *State) Changes() int { return len(s.changes) }
 
 // oldValues returns the dead writes that a snapshot keeps: all but bookkeeping, and what the owner has purged or discarded.
-func (s *State) oldValues() map[*change]uint64 {
-	kept := map[*change]uint64{}
+func (s *State) oldValues() map[*Change]uint64 {
+	kept := map[*Change]uint64{}
 	for _, first := range s.families {
 		s.addOldValues(first, kept)
 	}
@@ -27,57 +31,57 @@ func (s *State) oldValues() map[*change]uint64 {
 }
 
 // addOldValues adds those of one family.
-func (s *State) addOldValues(first *record, kept map[*change]uint64) {
-	if c := first.changes; first.sibling == nil && (c == nil || c.next == nil && c.dead == 0) {
+func (s *State) addOldValues(first *Merged, kept map[*Change]uint64) {
+	if c := first.Changes; first.sibling == nil && (c == nil || c.Next == nil && c.dead == 0) {
 		return // Most records have never changed.
 	}
 	depths := map[string]int{}
-	keep := func(newestFirst []*change, wanted func(write) bool) {
+	keep := func(newestFirst []*Change, wanted func(Write) bool) {
 		clear(depths)
 		for _, c := range newestFirst {
-			imported := c.header().flags&changeImported != 0
-			for w := range c.writes() {
-				if !w.dead() || !wanted(w) || w.isReserve() || w.key == keyState && !w.notable() && !imported {
+			imported := c.Header().Flags&codec.ChangeImported != 0
+			for w := range c.Writes() {
+				if !w.Dead() || !wanted(w) || w.IsReserve() || w.Key == codec.KeyState && !w.Notable() && !imported {
 					continue
 				}
 				if s.shallow && !imported {
-					if depths[w.key]++; depths[w.key] > FormerDepth {
+					if depths[w.Key]++; depths[w.Key] > FormerDepth {
 						continue
 					}
 				}
-				kept[c] |= w.bit()
+				kept[c] |= w.Bit()
 			}
 		}
 	}
-	for r := range s.members(first) {
-		keep(r.history(), r.remembers)
-		keep(s.heldHistory(r), func(w write) bool { return w.key != keyPurge && !s.discarded(w) })
-		for _, w := range s.salvagedPast(r) {
-			kept[w.of] |= w.bit()
+	for r := range s.Members(first) {
+		keep(r.History(), r.Remembers)
+		keep(s.heldHistory(r), func(w Write) bool { return w.Key != codec.KeyPurge && !s.discarded(w) })
+		for _, w := range s.SalvagedPast(r) {
+			kept[w.Of] |= w.Bit()
 		}
 	}
-	s.keepOpenGuesses(familyOf(first.id), kept)
+	s.keepOpenGuesses(codec.FamilyOf(first.id), kept)
 }
 
 // heldHistory returns, newest first, the held changes whose dead writes join a record's history if their revisions come
 // to apply. After a purge there are none: it does not name them, and their clocks may be above any that it knew.
-func (s *State) heldHistory(r *record) (out []*change) {
-	for c := range r.all() {
-		if c.src.standing == held && c.dead != 0 && !c.unproven {
+func (s *State) heldHistory(r *Merged) (out []*Change) {
+	for c := range r.All() {
+		if c.src.standing == HeldForNow && c.dead != 0 && !c.unproven {
 			out = append(out, c)
 		}
 	}
 	if out == nil || s.mayBePurged(r) {
 		return nil
 	}
-	slices.SortFunc(out, newestFirst)
+	slices.SortFunc(out, NewestFirst)
 	return out
 }
 
 // mayBePurged reports whether a purge in r's family may have meant r. One that leaves r in sight, and has touched none of
 // the twins that are shown with it, was of a twin that had parted.
-func (s *State) mayBePurged(r *record) bool {
-	for m := range s.members(r) {
+func (s *State) mayBePurged(r *Merged) bool {
+	for m := range s.Members(r) {
 		if m.erased != 0 && (m.shown == r.shown || !r.shown.visible) {
 			return true
 		}

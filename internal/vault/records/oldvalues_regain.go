@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // A snapshot can lack old values that a device still has elsewhere: an earlier release kept ten of a field, and one that
@@ -15,16 +16,16 @@ import (
 // whether that revision applies.
 func (s *State) Regain(other *State, saw, applies func(Origin) bool) (found bool) {
 	born := s.sharedCreations(other)
-	changes := other.sorted(func(c *change) bool {
-		h := c.header()
-		since, shared := born[h.record]
-		return shared && h.clock >= since && c.applied() && saw(c.src.Origin) && applies(c.src.Origin) && !s.unnamed[c.src.Origin]
+	changes := other.sorted(func(c *Change) bool {
+		h := c.Header()
+		since, shared := born[h.Record]
+		return shared && h.Clock >= since && c.Applied() && saw(c.src.Origin) && applies(c.src.Origin) && !s.unnamed[c.src.Origin]
 	})
-	slices.SortFunc(changes, newestFirst) // Each may be what has replaced the next.
+	slices.SortFunc(changes, NewestFirst) // Each may be what has replaced the next.
 	next := s.successors()
-	var stale []*record
+	var stale []*Merged
 	for _, c := range changes {
-		if r := s.regain(c, other.records[c.header().record], next); r != nil {
+		if r := s.regain(c, other.records[c.Header().Record], next); r != nil {
 			stale, found = touch(stale, r), true
 		}
 	}
@@ -38,12 +39,12 @@ func (s *State) Regain(other *State, saw, applies func(Origin) bool) (found bool
 
 // sharedCreations returns the clocks at which other's records were created, if those creations are still alive in s.
 func (s *State) sharedCreations(other *State) map[uint64]uint64 {
-	creates := func(c *change) bool {
-		if c == nil || !c.applied() {
+	creates := func(c *Change) bool {
+		if c == nil || !c.Applied() {
 			return false
 		}
-		w, ok := c.find(keyCreated)
-		return ok && !w.dead()
+		w, ok := c.Find(codec.KeyCreated)
+		return ok && !w.Dead()
 	}
 	born := map[uint64]uint64{}
 	for id, r := range other.records {
@@ -55,34 +56,34 @@ func (s *State) sharedCreations(other *State) map[uint64]uint64 {
 				delete(born, id)
 				break
 			}
-			born[id] = max(born[id], c.header().clock)
+			born[id] = max(born[id], c.Header().Clock)
 		}
 	}
 	return born
 }
 
 // regain adds the missing old values of a change in another state's record. It returns the record to refresh, or nil.
-func (s *State) regain(c *change, theirs *record, next successors) *record {
-	h, known := c.header(), s.changes[c.id]
-	r := s.records[h.record]
-	if r == nil || h.clock <= s.erasedIn(r) || s.tombstones.purges(c) || slices.ContainsFunc(next[c.id], (*change).isPurge) {
+func (s *State) regain(c *Change, theirs *Merged, next successors) *Merged {
+	h, known := c.Header(), s.changes[c.id]
+	r := s.records[h.Record]
+	if r == nil || h.Clock <= s.ErasedIn(r) || s.tombstones.purges(c) || slices.ContainsFunc(next[c.id], (*Change).IsPurge) {
 		return nil
 	}
 	gaveUp := s.lacks[c.src.ref()]
 	var missing uint64
-	for w := range c.writes() {
-		if w.notable() && !w.isReserve() && theirs.remembers(w) {
-			missing |= w.bit()
+	for w := range c.Writes() {
+		if w.Notable() && !w.IsReserve() && theirs.Remembers(w) {
+			missing |= w.Bit()
 		}
 	}
 	var replaced uint64
 	for _, child := range next[c.id] {
 		replaced |= child.replaces(c)
 	}
-	old := &change{id: c.id, alias: c.alias, src: c.src, raw: c.without(h.all() &^ missing), dead: h.all()}
+	old := &Change{id: c.id, alias: c.alias, src: c.src, raw: c.Without(h.All() &^ missing), dead: h.All()}
 	switch {
-	case known != nil && known.applied():
-		missing &= known.blanks() & (replaced | ^known.unknown)
+	case known != nil && known.Applied():
+		missing &= known.Blanks() & (replaced | ^known.unknown)
 		old.raw, old.dead = known.filledFrom(c, missing), known.dead
 	case known != nil && (!known.spent || known.alias != nil):
 		return nil
@@ -93,7 +94,7 @@ func (s *State) regain(c *change, theirs *record, next successors) *record {
 		}
 	}
 	// A false snapshot may have given another change this ID.
-	if _, sound := checkChange(old.raw); !sound || missing&^old.blanks() == 0 || s.endsLiveWrite(old) {
+	if _, sound := codec.CheckChange(old.raw); !sound || missing&^old.Blanks() == 0 || s.endsLiveWrite(old) {
 		return nil
 	}
 	if known == nil {
@@ -101,22 +102,22 @@ func (s *State) regain(c *change, theirs *record, next successors) *record {
 		delete(s.gone, c.id)
 		// Only unproven keeps its old values under a tombstone, or in an edit that was given up.
 		old.copied, old.unproven = c.copied || wasGone, c.unproven || gaveUp || s.tombstones[c.id] != nil
-		for id := range h.parentIDs() {
+		for id := range h.ParentIDs() {
 			next[id] = append(next[id], old)
 		}
-		return s.add(old)
+		return s.Add(old)
 	}
-	if !known.applied() { // It was salvaged, and has been replaced.
+	if !known.Applied() { // It was salvaged, and has been replaced.
 		known.src, known.also, known.unknown, known.unproven = c.src, nil, 0, true
-		old.raw = withMoreParents(old.raw, slices.Collect(known.header().parentIDs()))
+		old.raw = codec.WithMoreParents(old.raw, slices.Collect(known.Header().ParentIDs()))
 	}
 	known.raw, known.unknown, known.unproven = old.raw, known.unknown&^missing, known.unproven || s.lacks[known.src.ref()]
 	return r
 }
 
 // endsLiveWrite reports whether adding a change would kill a write. Peers check a snapshot by those that are alive.
-func (s *State) endsLiveWrite(c *change) bool {
-	for p := range s.parentsOf(c) {
+func (s *State) endsLiveWrite(c *Change) bool {
+	for p := range s.ParentsOf(c) {
 		if c.replaces(p)&^p.dead != 0 {
 			return true
 		}
@@ -125,19 +126,19 @@ func (s *State) endsLiveWrite(c *change) bool {
 }
 
 // filledFrom returns a change's bytes with some of its blank writes taken from another copy of it.
-func (c *change) filledFrom(other *change, writes uint64) []byte {
-	ours, theirs := reader{rest: c.raw}, reader{rest: other.raw}
-	h := ours.header()
-	if o := theirs.header(); o.count != h.count || o.record != h.record {
+func (c *Change) filledFrom(other *Change, writes uint64) []byte {
+	ours, theirs := codec.Reader{Rest: c.raw}, codec.Reader{Rest: other.raw}
+	h := ours.Header()
+	if o := theirs.Header(); o.Count != h.Count || o.Record != h.Record {
 		return c.raw
 	}
-	raw := h.append(nil)
-	for i := range h.count {
-		w, fill := write{ours.cell(), c, i}, theirs.cell()
-		if writes&w.bit() != 0 {
-			w.cell = fill
+	raw := h.Append(nil)
+	for i := range h.Count {
+		w, fill := Write{ours.Cell(), c, i}, theirs.Cell()
+		if writes&w.Bit() != 0 {
+			w.Cell = fill
 		}
-		raw = w.append(raw)
+		raw = w.Append(raw)
 	}
 	return raw
 }

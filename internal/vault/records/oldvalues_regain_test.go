@@ -1,4 +1,4 @@
-package records
+package records_test
 
 import (
 	"fmt"
@@ -7,51 +7,55 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/copying"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/recordstest"
 )
 
 func TestRegainingMakesACappedSnapshotWhole(t *testing.T) {
-	a, b := newDevice(t, 1), newDevice(t, 2)
-	store := chunkStore{}
-	b.set("site", "password", "a twin's")
-	for i := range 2 * FormerDepth {
-		a.set("site", "password", fmt.Sprint(i))
-		a.save(a.Attach(a.now, a.random, "site", "scan", store.seal(a, fmt.Append(nil, i))))
+	a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
+	store := recordstest.ChunkStore{}
+	b.Set("site", "password", "a twin's")
+	for i := range 2 * records.FormerDepth {
+		a.Set("site", "password", fmt.Sprint(i))
+		a.Save(edit.Attach(a.State, a.Now, a.Random, "site", "scan", store.Seal(a, fmt.Append(nil, i))))
 		if i == 3 {
-			meet(a, b)
+			recordstest.Meet(a, b)
 		}
 	}
-	base := shallowCheckpoint(t, a.batches)
-	s := load(t, nil, base)
-	equal(t, "found", s.Regain(a.State, base.Saw, everything), true)
-	equal(t, "the history", idsOf(must(s.History("site"))), idsOf(must(a.History("site"))))
+	base := recordstest.ShallowCheckpoint(t, a.Batches)
+	s := recordstest.Load(t, nil, base)
+	recordstest.Equal(t, "found", s.Regain(a.State, base.Saw, recordstest.Everything), true)
+	recordstest.Equal(t, "the history", recordstest.IDsOf(recordstest.Must(s.History("site"))), recordstest.IDsOf(recordstest.Must(a.History("site"))))
 	_, chunks := s.Snapshot()
-	equal(t, "chunks", len(chunks), 2*FormerDepth)
+	recordstest.Equal(t, "chunks", len(chunks), 2*records.FormerDepth)
 }
 
 // The source is any earlier state, which may not know of a purge. Devices write checkpoints until nothing more is found.
 func TestRegainingEndsAndAddsOnlyWhatAReplayHas(t *testing.T) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		a, b := pairOf(t)
+		a, b := recordstest.PairOf(t)
 		for range 2 + random.IntN(20) {
-			if []*device{a, b}[random.IntN(2)].scribble(random); random.IntN(4) == 0 {
-				meet(a, b)
+			if []*recordstest.Device{a, b}[random.IntN(2)].Scribble(random); random.IntN(4) == 0 {
+				recordstest.Meet(a, b)
 			}
 		}
-		meet(a, b)
+		recordstest.Meet(a, b)
 		f := forgetful{t: t}
-		f.receive(a.batches...)
+		f.receive(a.Batches...)
 		f.forget()
 		s, base := f.state(), f.bases[0]
-		live, earlier := s.LiveDigest(), load(t, a.batches[:1+random.IntN(len(a.batches))])
-		s.Regain(earlier, base.Saw, everything)
+		live, earlier := s.LiveDigest(), recordstest.Load(t, a.Batches[:1+random.IntN(len(a.Batches))])
+		s.Regain(earlier, base.Saw, recordstest.Everything)
 		base.Snapshot, _ = s.Snapshot()
-		s = load(t, nil, base)
-		equal(t, fmt.Sprint("seed ", seed, ": what is alive"), s.LiveDigest(), live)
-		equal(t, fmt.Sprint("seed ", seed, ": found again"), s.Regain(earlier, base.Saw, everything), false)
+		s = recordstest.Load(t, nil, base)
+		recordstest.Equal(t, fmt.Sprint("seed ", seed, ": what is alive"), s.LiveDigest(), live)
+		recordstest.Equal(t, fmt.Sprint("seed ", seed, ": found again"), s.Regain(earlier, base.Saw, recordstest.Everything), false)
 		for _, r := range s.List(true) {
-			replayed := idsOf(must(a.History(r.Path)))
-			for _, v := range must(s.History(r.Path)) {
+			replayed := recordstest.IDsOf(recordstest.Must(a.History(r.Path)))
+			for _, v := range recordstest.Must(s.History(r.Path)) {
 				if !slices.Contains(replayed, v.ID) {
 					t.Fatalf("seed %d: %s has %q, which a replay has not", seed, r.Path, v.Value)
 				}
@@ -63,31 +67,31 @@ func TestRegainingEndsAndAddsOnlyWhatAReplayHas(t *testing.T) {
 func TestRegainingFillsInAnEditThatWasGivenUp(t *testing.T) {
 	for name, purged := range map[string]bool{"kept": false, "purged, and kept alive by a crossing edit": true} {
 		t.Run(name, func(t *testing.T) {
-			a, b := pair(t)
-			before := slices.Clone(a.batches)
-			a.set("site", "password", "secret")
-			meet(a, b)
-			a.set("site", "password", "a's")
-			b.set("site", "password", "b's")
+			a, b := recordstest.Pair(t)
+			before := slices.Clone(a.Batches)
+			a.Set("site", "password", "secret")
+			recordstest.Meet(a, b)
+			a.Set("site", "password", "a's")
+			b.Set("site", "password", "b's")
 			fromA, fromB := a.Bare(), b.Bare()
-			meet(a, b)
+			recordstest.Meet(a, b)
 
-			third := newDevice(t, 3)
-			third.receive(before...)
-			if third.handOver(Copying{}, fromA...); purged {
-				third.purge("site")
+			third := recordstest.NewDevice(t, 3)
+			third.Receive(before...)
+			if third.HandOver(copying.How{}, fromA...); purged {
+				third.Purge("site")
 			}
-			third.handOver(Copying{}, fromB...)
+			third.HandOver(copying.How{}, fromB...)
 			f := forgetful{t: t}
-			f.receive(third.batches...)
+			f.receive(third.Batches...)
 			f.forget() // with no mark of the purge
 			s := f.state()
-			for _, lost := range a.batches[len(before):] {
-				s.DoWithout([]format.Ref{lost.ref()})
+			for _, lost := range a.Batches[len(before):] {
+				s.DoWithout([]format.Ref{records.RefOf(lost.Origin)})
 			}
-			s.Regain(a.State, everything, everything)
+			s.Regain(a.State, recordstest.Everything, recordstest.Everything)
 			snapshot, _ := s.Snapshot()
-			equal(t, "the old password is there", remembers(load(t, nil, Base{Snapshot: snapshot}), "secret"), !purged)
+			recordstest.Equal(t, "the old password is there", recordstest.Remembers(recordstest.Load(t, nil, records.Base{Snapshot: snapshot}), "secret"), !purged)
 		})
 	}
 }

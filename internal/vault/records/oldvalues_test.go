@@ -1,4 +1,4 @@
-package records
+package records_test
 
 import (
 	"errors"
@@ -6,98 +6,105 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/recordstest"
+	"keystead.example/keystead/internal/vault/records/transfer"
+	"keystead.example/keystead/internal/vault/records/unpurge"
 )
 
 func TestASnapshotKeepsEveryOldValue(t *testing.T) {
-	for name, fill := range map[string]func(*device){
-		"many of one field": func(a *device) {
+	for name, fill := range map[string]func(*recordstest.Device){
+		"many of one field": func(a *recordstest.Device) {
 			for i := range 500 {
-				a.set("site", "password", fmt.Sprint(i))
+				a.Set("site", "password", fmt.Sprint(i))
 			}
 		},
-		"large ones": func(a *device) {
+		"large ones": func(a *recordstest.Device) {
 			for i := range 40 {
-				a.set("site", fmt.Sprint("notes", i%8), strings.Repeat(fmt.Sprint(i%10), MaxValue))
+				a.Set("site", fmt.Sprint("notes", i%8), strings.Repeat(fmt.Sprint(i%10), records.MaxValue))
 			}
 		},
-		"of a field that was removed": func(a *device) {
+		"of a field that was removed": func(a *recordstest.Device) {
 			for i := range 30 {
-				a.set("site", "pin", fmt.Sprint(i))
-				a.save(a.Put(a.now, a.random, Change{Path: "site", Unset: []string{"pin"}}))
+				a.Set("site", "pin", fmt.Sprint(i))
+				a.Save(edit.Put(a.State, a.Now, a.Random, edit.Change{Path: "site", Unset: []string{"pin"}}))
 			}
 		},
-		"paths and deletes": func(a *device) {
+		"paths and deletes": func(a *recordstest.Device) {
 			for range 20 {
-				a.save(a.Move(a.now, a.random, "site", "moved"))
-				a.save(a.Move(a.now, a.random, "moved", "site"))
-				a.remove("site")
-				a.restore("site")
+				a.Save(edit.Move(a.State, a.Now, a.Random, "site", "moved"))
+				a.Save(edit.Move(a.State, a.Now, a.Random, "moved", "site"))
+				a.Remove("site")
+				a.Restore("site")
 			}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			a, _ := pair(t)
+			a, _ := recordstest.Pair(t)
 			fill(a)
-			before := idsOf(must(a.History("site")))
-			a.compact()
-			equal(t, "the history", idsOf(must(a.History("site"))), before)
+			before := recordstest.IDsOf(recordstest.Must(a.History("site")))
+			a.Compact()
+			recordstest.Equal(t, "the history", recordstest.IDsOf(recordstest.Must(a.History("site"))), before)
 		})
 	}
 }
 
 func TestASnapshotKeepsEveryOldAttachment(t *testing.T) {
-	a, _ := pair(t)
-	store, imported := chunkStore{}, Entry{Path: "imported"}
+	a, _ := recordstest.Pair(t)
+	store, imported := recordstest.ChunkStore{}, transfer.Entry{Path: "imported"}
 	for i := range 700 {
-		a.save(a.Attach(a.now, a.random, "site", fmt.Sprint("scan", i%100), store.seal(a, fmt.Append(nil, i))))
+		a.Save(edit.Attach(a.State, a.Now, a.Random, "site", fmt.Sprint("scan", i%100), store.Seal(a, fmt.Append(nil, i))))
 	}
-	for i := range 3 * FormerDepth {
-		imported.History = append(imported.History, Past{int64(i + 1), map[string]string{"password": fmt.Sprint(i)}})
+	for i := range 3 * records.FormerDepth {
+		imported.History = append(imported.History, transfer.Past{Time: int64(i + 1), Fields: map[string]string{"password": fmt.Sprint(i)}})
 	}
-	a.load(imported)
-	a.compact()
+	a.Load(imported)
+	a.Compact()
 	_, chunks := a.Snapshot()
-	equal(t, "chunks", len(chunks), 700)
-	equal(t, "imported history", a.Export()[0].History, imported.History)
+	recordstest.Equal(t, "chunks", len(chunks), 700)
+	recordstest.Equal(t, "imported history", transfer.Export(a.State)[0].History, imported.History)
 }
 
 func TestASnapshotKeepsEveryValueThatWasReplacedWhileHeld(t *testing.T) {
-	laptop, phone := pair(t)
-	seq := phone.seq
-	for i := range 3 * FormerDepth {
-		phone.set("site", "password", fmt.Sprint("held ", i))
+	laptop, phone := recordstest.Pair(t)
+	seq := phone.Seq
+	for i := range 3 * records.FormerDepth {
+		phone.Set("site", "password", fmt.Sprint("held ", i))
 	}
-	meet(laptop, phone)
-	laptop.set("site", "password", "latest")
-	before := idsOf(must(laptop.History("site")))
-	laptop.hold(phone, seq)
-	base := checkpoint(t, laptop.batches)
-	base.Lifted = everything
-	equal(t, "the history once they apply", idsOf(must(load(t, nil, base).History("site"))), before)
+	recordstest.Meet(laptop, phone)
+	laptop.Set("site", "password", "latest")
+	before := recordstest.IDsOf(recordstest.Must(laptop.History("site")))
+	laptop.Hold(phone, seq)
+	base := recordstest.Checkpoint(t, laptop.Batches)
+	base.Lifted = recordstest.Everything
+	recordstest.Equal(t, "the history once they apply", recordstest.IDsOf(recordstest.Must(recordstest.Load(t, nil, base).History("site"))), before)
 }
 
 func TestPurgedRecordsDoNotGrowASnapshot(t *testing.T) {
-	a, _ := pair(t)
+	a, _ := recordstest.Pair(t)
 	var sizes []int
 	for range 2 {
 		for range 200 {
-			a.set("scratch", "notes", "x")
-			a.set("scratch", "notes", "y")
-			a.purge("scratch")
+			a.Set("scratch", "notes", "x")
+			a.Set("scratch", "notes", "y")
+			a.Purge("scratch")
 		}
 		snapshot, _ := a.Snapshot()
 		sizes = append(sizes, len(snapshot))
 	}
-	equal(t, "size", sizes[1], sizes[0])
+	recordstest.Equal(t, "size", sizes[1], sizes[0])
 }
 
 func TestALongHistoryIsNotSentAgainAndGoesWithOnePurge(t *testing.T) {
-	a, _ := pair(t)
-	for i := range maxParents + 500 {
-		a.set("site", "password", fmt.Sprint("old ", i))
+	a, _ := recordstest.Pair(t)
+	for i := range codec.MaxParents + 500 {
+		a.Set("site", "password", fmt.Sprint("old ", i))
 	}
 	before, _ := a.Pieces()
-	a.set("site", "password", "one more")
+	a.Set("site", "password", "one more")
 	after, _ := a.Pieces()
 	fresh := 0
 	for _, piece := range after {
@@ -105,12 +112,12 @@ func TestALongHistoryIsNotSentAgainAndGoesWithOnePurge(t *testing.T) {
 			fresh += len(piece)
 		}
 	}
-	if fresh > 2*PieceSize {
+	if fresh > 2*records.PieceSize {
 		t.Errorf("one edit changed %d bytes of pieces", fresh)
 	}
-	a.compact()
-	a.purge("site")
-	equal(t, "keeps an old value", a.keeps("old "), false)
+	a.Compact()
+	a.Purge("site")
+	recordstest.Equal(t, "keeps an old value", a.Keeps("old "), false)
 }
 
 // BenchmarkOldValues reports what a history costs: a snapshot's size, and the bytes that its last thousand edits changed.
@@ -118,9 +125,9 @@ func TestALongHistoryIsNotSentAgainAndGoesWithOnePurge(t *testing.T) {
 func BenchmarkOldValues(b *testing.B) {
 	for _, edits := range []int{1000, 10_000, 100_000} {
 		b.Run(fmt.Sprint(edits), func(b *testing.B) {
-			a := newDevice(b, 1)
+			a := recordstest.NewDevice(b, 1)
 			for i := range 300 {
-				a.save(a.Put(a.now, a.random, Change{Path: fmt.Sprint("site", i), Set: map[string]string{"username": "me@example.com", "password": "first"}}))
+				a.Save(edit.Put(a.State, a.Now, a.Random, edit.Change{Path: fmt.Sprint("site", i), Set: map[string]string{"username": "me@example.com", "password": "first"}}))
 			}
 			sent := map[string]bool{}
 			for i := range edits {
@@ -130,12 +137,12 @@ func BenchmarkOldValues(b *testing.B) {
 						sent[string(piece)] = true
 					}
 				}
-				a.set(fmt.Sprint("site", i%2*(i/2%300)), "password", fmt.Sprintf("%020d", i))
+				a.Set(fmt.Sprint("site", i%2*(i/2%300)), "password", fmt.Sprintf("%020d", i))
 			}
 			pieces, _ := a.Pieces()
 			snapshot := slices.Concat(pieces...)
 			for b.Loop() {
-				load(b, nil, Base{Snapshot: snapshot})
+				recordstest.Load(b, nil, records.Base{Snapshot: snapshot})
 			}
 			b.ReportMetric(float64(len(snapshot))/1000, "kB")
 			b.ReportMetric(float64(len(slices.Concat(slices.DeleteFunc(pieces, func(p []byte) bool { return sent[string(p)] })...)))/1000, "new-kB")
@@ -144,47 +151,78 @@ func BenchmarkOldValues(b *testing.B) {
 }
 
 func TestPurgingAHistoryLeavesTheRecordAsItIs(t *testing.T) {
-	a, _ := pair(t)
-	store := chunkStore{}
+	a, _ := recordstest.Pair(t)
+	store := recordstest.ChunkStore{}
 	for _, text := range []string{"an old scan", "the present scan"} {
-		a.save(a.Attach(a.now, a.random, "site", "scan", store.seal(a, []byte(text))))
+		a.Save(edit.Attach(a.State, a.Now, a.Random, "site", "scan", store.Seal(a, []byte(text))))
 	}
-	a.set("site", "pin", "1234")
-	a.save(a.Put(a.now, a.random, Change{Path: "site", Set: map[string]string{"password": "second"}, Unset: []string{"pin"}}))
-	a.save(a.Archive(a.now, a.random, "site", true))
-	before := must(a.Get("site"))
-	a.save(a.PurgeHistory(a.now, a.random, before.Version, before.Version))
+	a.Set("site", "pin", "1234")
+	a.Save(edit.Put(a.State, a.Now, a.Random, edit.Change{Path: "site", Set: map[string]string{"password": "second"}, Unset: []string{"pin"}}))
+	a.Save(edit.Archive(a.State, a.Now, a.Random, "site", true))
+	before := recordstest.Must(a.Get("site"))
+	a.Save(edit.PurgeHistory(a.State, a.Now, a.Random, before.Version, before.Version))
 	for range 2 {
-		after := must(a.Get("site"))
+		after := recordstest.Must(a.Get("site"))
 		after.Version = before.Version
-		equal(t, "the record", after, before)
-		equal(t, "keeps an old value", a.keeps("first") || a.keeps("pin"), false)
-		equal(t, "chunks", a.Attachments(), must(a.File("site", "scan")).Chunks)
-		a.compact()
+		recordstest.Equal(t, "the record", after, before)
+		recordstest.Equal(t, "keeps an old value", a.Keeps("first") || a.Keeps("pin"), false)
+		recordstest.Equal(t, "chunks", a.Attachments(), recordstest.Must(a.File("site", "scan")).Chunks)
+		a.Compact()
 	}
-	a.set("site", "password", "third")
-	a.compact()
-	equal(t, "keeps what is replaced later", a.keeps("second"), true)
+	a.Set("site", "password", "third")
+	a.Compact()
+	recordstest.Equal(t, "keeps what is replaced later", a.Keeps("second"), true)
 }
 
 func TestAnEditThatCrossesThePurgeOfAHistoryIsInConflict(t *testing.T) {
-	a, b := pair(t)
-	a.save(a.PurgeHistory(a.now, a.random, must(a.Get("site")).Version))
-	b.set("site", "password", "meanwhile")
-	meet(a, b)
-	a.wantCounts(1, 1, 0)
-	equal(t, "values", slices.Sorted(slices.Values(texts(a.Conflicts()[0].Values))), []string{"first", "meanwhile"})
-	equal(t, "refused beside a conflict", errors.Is(second(a.PurgeHistory(a.now, a.random, must(a.Get("site")).Version)), ErrInvalid), true)
+	a, b := recordstest.Pair(t)
+	a.Save(edit.PurgeHistory(a.State, a.Now, a.Random, recordstest.Must(a.Get("site")).Version))
+	b.Set("site", "password", "meanwhile")
+	recordstest.Meet(a, b)
+	a.WantCounts(1, 1, 0)
+	recordstest.Equal(t, "values", slices.Sorted(slices.Values(recordstest.Texts(a.Conflicts()[0].Values))), []string{"first", "meanwhile"})
+	recordstest.Equal(t, "refused beside a conflict", errors.Is(recordstest.Second(edit.PurgeHistory(a.State, a.Now, a.Random, recordstest.Must(a.Get("site")).Version)), records.ErrInvalid), true)
 }
 
 func TestThePurgeOfAHistoryDoesNotOutrankANewerPassword(t *testing.T) {
-	a, b := pair(t)
+	a, b := recordstest.Pair(t)
 	for range 5 {
-		a.set("elsewhere", "password", "runs the clock up")
-		a.set("elsewhere", "password", "and on")
+		a.Set("elsewhere", "password", "runs the clock up")
+		a.Set("elsewhere", "password", "and on")
 	}
-	b.set("site", "password", "meanwhile")
-	a.save(a.PurgeHistory(a.now, a.random, must(a.Get("site")).Version))
-	meet(a, b)
-	equal(t, "values, the shown one first", texts(a.Conflicts()[0].Values), []string{"meanwhile", "first"})
+	b.Set("site", "password", "meanwhile")
+	a.Save(edit.PurgeHistory(a.State, a.Now, a.Random, recordstest.Must(a.Get("site")).Version))
+	recordstest.Meet(a, b)
+	recordstest.Equal(t, "values, the shown one first", recordstest.Texts(a.Conflicts()[0].Values), []string{"meanwhile", "first"})
+}
+
+func TestOldValuesThatASnapshotLeftOutComeBackOnce(t *testing.T) {
+	a, _ := recordstest.Pair(t)
+	a.Set("site", "password", "in force")
+	a.Set("site", "password", "rejected")
+	bringBack := func(snapshot []byte, later []records.Batch) (*records.State, records.Draft, []unpurge.Unpurged) {
+		s := recordstest.Load(t, later, records.Base{Snapshot: snapshot})
+		v := unpurge.Search(s)
+		for _, b := range slices.Concat(a.Batches, later) {
+			v.AddEdit(b)
+		}
+		draft, done, err := v.Unpurge(a.Now, a.Random, unpurge.Unpurging{Holds: recordstest.StoresAll})
+		recordstest.Equal(t, "error", err, nil)
+		return s, draft, done
+	}
+	whole, _ := a.Snapshot()
+	_, _, done := bringBack(whole, nil)
+	recordstest.Equal(t, "records beside a whole snapshot", len(done), 0)
+
+	pieces, _ := a.PiecesWithoutOldValues()
+	s, draft, done := bringBack(slices.Concat(pieces...), nil)
+	recordstest.Equal(t, "records", done, []unpurge.Unpurged{{Path: "site", To: "site (last seen)", Unsure: true}})
+	n := len(a.Batches)
+	a.State = s
+	a.Save(draft, nil)
+	a.Want("site", "username", "me", "password", "rejected")
+	recordstest.Equal(t, "history", recordstest.Texts(recordstest.Must(a.History("site (last seen)"))), []string{"site (last seen)", "in force", "first", "me", "site"})
+	a.Set("site", "username", "another")
+	_, _, done = bringBack(slices.Concat(pieces...), a.Batches[n:])
+	recordstest.Equal(t, "records the second time", len(done), 0)
 }

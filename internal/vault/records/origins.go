@@ -12,11 +12,11 @@ import (
 // Confirms reports whether s has each live value that applies in other, just so and from the same revision.
 func (s *State) Confirms(other *State) bool {
 	for id, theirs := range other.changes {
-		if theirs.spent || !theirs.applied() {
+		if theirs.spent || !theirs.Applied() {
 			continue
 		}
 		ours := s.changes[id]
-		if ours == nil || !ours.applied() || ours.dead&^theirs.dead != 0 {
+		if ours == nil || !ours.Applied() || ours.dead&^theirs.dead != 0 {
 			return false
 		}
 		if ours.src.Origin != theirs.src.Origin || !bytes.Equal(ours.only(theirs.dead), theirs.only(theirs.dead)) {
@@ -27,11 +27,11 @@ func (s *State) Confirms(other *State) bool {
 }
 
 // only encodes a change with some of its writes left out.
-func (c *change) only(leftOut uint64) []byte {
-	b := c.header().append(nil)
-	for w := range c.writes() {
-		if leftOut&w.bit() == 0 {
-			b = w.append(b)
+func (c *Change) only(leftOut uint64) []byte {
+	b := c.Header().Append(nil)
+	for w := range c.Writes() {
+		if leftOut&w.Bit() == 0 {
+			b = w.Append(b)
 		}
 	}
 	return b

@@ -7,17 +7,18 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // Packing makes a snapshot of a State that goes on changing. After a change, only the work for its record is done again.
 type Packing struct {
 	walk
-	oldValues func(first *record, kept map[*change]uint64)
+	oldValues func(first *Merged, kept map[*Change]uint64)
 
 	// What Step has taken from the State. Nothing in it changes with that.
 	taken   []*packedFamily
 	clock   uint64
-	gone    []changeID
+	gone    []codec.ChangeID
 	awaited []byte
 
 	families []*packedFamily   // in order
@@ -26,11 +27,11 @@ type Packing struct {
 
 // packedFamily is one family's share of a Packed.
 type packedFamily struct {
-	family               family
+	family               codec.Family
 	entries              []*entry // in order of record
-	gone                 []changeID
+	gone                 []codec.ChangeID
 	attachments, present []format.Hash
-	forgotten, purges    []*change
+	forgotten, purges    []*Change
 }
 
 // Packed is a snapshot, and what its checkpoint says of it.
@@ -81,11 +82,11 @@ func (p *Packing) catchUp() {
 	}
 }
 
-func (p *Packing) take(f family, first *record) {
-	s, part, kept := p.s, &packedFamily{family: f}, map[*change]uint64{}
+func (p *Packing) take(f codec.Family, first *Merged) {
+	s, part, kept := p.s, &packedFamily{family: f}, map[*Change]uint64{}
 	p.oldValues(first, kept)
-	for m := range s.members(first) {
-		for c := range m.all() {
+	for m := range s.Members(first) {
+		for c := range m.All() {
 			if !c.spent || kept[c] != 0 || c.unknown != 0 {
 				part.entries = append(part.entries, newEntry(c, m.id, kept[c]))
 			} else if c.copied || c.unproven {
@@ -93,10 +94,10 @@ func (p *Packing) take(f family, first *record) {
 			}
 			part.attachments = c.appendAttachments(part.attachments, kept[c], s.keepsAttachment)
 			part.present = c.appendAttachments(part.present, 0, isApplied)
-			switch purge := c.isPurge(); {
-			case purge && c.applied():
+			switch purge := c.IsPurge(); {
+			case purge && c.Applied():
 				part.purges = append(part.purges, new(*c))
-			case !purge && c.spent && kept[c] == 0 && len(c.header().parents) > 0:
+			case !purge && c.spent && kept[c] == 0 && len(c.Header().Parents) > 0:
 				part.forgotten = append(part.forgotten, new(*c))
 			}
 		}
@@ -129,7 +130,7 @@ func (p *Packing) Encode() (out Packed) {
 		gone, entries = append(gone, part.gone...), append(entries, part.entries...)
 		out.Attachments, out.Present = append(out.Attachments, part.attachments...), append(out.Present, part.present...)
 	}
-	slices.SortFunc(gone, func(a, b changeID) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(gone, func(a, b codec.ChangeID) int { return bytes.Compare(a[:], b[:]) })
 	out.Attachments, out.Present, out.Forgotten = onceEach(out.Attachments), onceEach(out.Present), p.forgotten()
 	if groups := divide(entries); groups == nil {
 		out.Pieces = []*Piece{encodePiece(p.clock, gone, entries)}
@@ -157,7 +158,7 @@ func (p *Packing) appendGroups(pieces []*Piece, groups [][]*entry) []*Piece {
 }
 
 func (p *Packing) forgotten() Forgotten {
-	var forgotten, purges []*change
+	var forgotten, purges []*Change
 	for _, part := range p.families {
 		forgotten, purges = append(forgotten, part.forgotten...), append(purges, part.purges...)
 	}

@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // PieceSize is the size past which a snapshot's piece is split in two, by the next bit of its records'
@@ -31,14 +32,14 @@ type Piece struct {
 
 // entry is a change as a snapshot keeps it. It is never changed.
 type entry struct {
-	change // a copy
+	Change // a copy
 	record uint64
 	marks  []byte
 	kept   []byte // raw, with the forgotten writes blank
 }
 
-func newEntry(c *change, record, oldValues uint64) *entry {
-	return &entry{*c, record, c.appendMarks(nil), c.without(c.dead &^ oldValues)}
+func newEntry(c *Change, record, oldValues uint64) *entry {
+	return &entry{*c, record, c.appendMarks(nil), c.Without(c.dead &^ oldValues)}
 }
 
 // Pieces is Snapshot in parts, each for a range of record IDs. A part stays the same,
@@ -77,17 +78,17 @@ func (s *State) AppliedAttachments() []format.Hash {
 	return s.attachmentsOf(isApplied)
 }
 
-func isApplied(w write) bool { return w.of.applied() }
+func isApplied(w Write) bool { return w.Of.Applied() }
 
-func (s *State) keepsAttachment(w write) bool { return w.of.applied() || !s.discarded(w) }
+func (s *State) keepsAttachment(w Write) bool { return w.Of.Applied() || !s.discarded(w) }
 
 // attachmentsOf returns the chunks of those writes in a snapshot that pass.
-func (s *State) attachmentsOf(pass func(write) bool) (chunks []format.Hash) {
-	kept := map[*change]uint64{}
+func (s *State) attachmentsOf(pass func(Write) bool) (chunks []format.Hash) {
+	kept := map[*Change]uint64{}
 	for f := range s.withAttachments() {
 		s.addOldValues(s.families[f], kept)
-		for m := range s.members(s.families[f]) {
-			for c := range m.all() {
+		for m := range s.Members(s.families[f]) {
+			for c := range m.All() {
 				chunks = c.appendAttachments(chunks, kept[c], pass)
 			}
 		}
@@ -95,11 +96,11 @@ func (s *State) attachmentsOf(pass func(write) bool) (chunks []format.Hash) {
 	return onceEach(chunks)
 }
 
-func (c *change) appendAttachments(chunks []format.Hash, oldValues uint64, pass func(write) bool) []format.Hash {
-	for w := range c.writes() {
-		remains := !w.dead() || oldValues&w.bit() != 0
-		if remains && len(w.chunks) > 0 && pass(w) {
-			chunks = w.appendChunks(chunks)
+func (c *Change) appendAttachments(chunks []format.Hash, oldValues uint64, pass func(Write) bool) []format.Hash {
+	for w := range c.Writes() {
+		remains := !w.Dead() || oldValues&w.Bit() != 0
+		if remains && len(w.Chunks) > 0 && pass(w) {
+			chunks = w.AppendChunks(chunks)
 		}
 	}
 	return chunks
@@ -110,24 +111,24 @@ func onceEach(chunks []format.Hash) []format.Hash {
 	return slices.Compact(chunks)
 }
 
-func (s *State) discarded(w write) bool {
-	return s.records[w.of.header().record].heads(nil).has(discardKey(w))
+func (s *State) discarded(w Write) bool {
+	return s.records[w.Of.Header().Record].Heads(nil).Has(DiscardKey(w))
 }
 
-// without returns a change's bytes with some of its writes blank.
-func (c *change) without(writes uint64) []byte {
+// Without returns a change's bytes with some of its writes blank.
+func (c *Change) Without(writes uint64) []byte {
 	if writes == 0 {
 		return c.raw
 	}
-	r := reader{rest: c.raw}
-	h := r.header()
-	raw := h.append(nil)
-	for i := range h.count {
-		w := write{r.cell(), c, i}
-		if writes&w.bit() != 0 {
-			w.cell = cell{flags: writeBlank}
+	r := codec.Reader{Rest: c.raw}
+	h := r.Header()
+	raw := h.Append(nil)
+	for i := range h.Count {
+		w := Write{r.Cell(), c, i}
+		if writes&w.Bit() != 0 {
+			w.Cell = codec.Cell{Flags: codec.WriteBlank}
 		}
-		raw = w.append(raw)
+		raw = w.Append(raw)
 	}
 	return raw
 }
@@ -170,7 +171,7 @@ func appendRuns(runs [][]*entry, spent []*entry, limit int) [][]*entry {
 	if sizeOf(spent) < limit {
 		return runs
 	}
-	slices.SortFunc(spent, func(a, b *entry) int { return newestFirst(&b.change, &a.change) })
+	slices.SortFunc(spent, func(a, b *entry) int { return NewestFirst(&b.Change, &a.Change) })
 	var run []*entry
 	size := 0
 	for _, e := range spent {
@@ -193,11 +194,11 @@ func split(entries []*entry, before []int, limit, bit int) [][]*entry {
 	return append(split(entries[:half], before, limit, bit-1), split(entries[half:], before[half:], limit, bit-1)...)
 }
 
-func encodePiece(clock uint64, gone []changeID, entries []*entry) *Piece {
+func encodePiece(clock uint64, gone []codec.ChangeID, entries []*entry) *Piece {
 	var sources []byte
 	body := make([]byte, 0, sizeOf(entries))
-	index := map[source]int{}
-	for _, e := range slices.SortedFunc(slices.Values(entries), func(a, b *entry) int { return byID(&a.change, &b.change) }) {
+	index := map[Source]int{}
+	for _, e := range slices.SortedFunc(slices.Values(entries), func(a, b *entry) int { return byID(&a.Change, &b.Change) }) {
 		i, ok := index[*e.src]
 		if !ok {
 			i = len(index)
@@ -205,21 +206,14 @@ func encodePiece(clock uint64, gone []changeID, entries []*entry) *Piece {
 		}
 		body = binary.AppendUvarint(append(body, e.id[:]...), uint64(i))
 		body = binary.AppendUvarint(append(body, e.marks...), e.dead)
-		body = appendList(body, e.kept, 1)
+		body = codec.AppendList(body, e.kept, 1)
 	}
-	data := make([]byte, 0, 64+len(gone)*idSize+len(sources)+len(body))
-	data = binary.AppendUvarint(append(data, version), clock)
+	data := make([]byte, 0, 64+len(gone)*codec.IDSize+len(sources)+len(body))
+	data = binary.AppendUvarint(append(data, codec.Version), clock)
 	data = binary.AppendUvarint(data, uint64(len(gone)))
 	for _, id := range gone {
 		data = append(data, id[:]...)
 	}
 	data = append(binary.AppendUvarint(data, uint64(len(index))), sources...)
 	return &Piece{append(binary.AppendUvarint(data, uint64(len(entries))), body...), entries}
-}
-
-func boolByte(b bool) byte {
-	if b {
-		return 1
-	}
-	return 0
 }

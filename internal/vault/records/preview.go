@@ -1,28 +1,32 @@
 package records
 
-import "slices"
+import (
+	"slices"
 
-// preview returns a copy of some records' families, as they would be shown once some bodies of a draft had been applied.
-func (s *State) preview(some []*record, bodies []Body) *State {
+	"keystead.example/keystead/internal/vault/records/codec"
+)
+
+// Preview returns a copy of some records' families, as they would be shown once some bodies of a draft had been applied.
+func (s *State) Preview(some []*Merged, bodies []Body) *State {
 	p := &State{
-		records: map[uint64]*record{}, changes: map[changeID]*change{}, waiting: map[changeID][]*change{},
-		aliases: map[changeID][]*change{}, paths: map[string][]*record{},
+		records: map[uint64]*Merged{}, changes: map[codec.ChangeID]*Change{}, waiting: map[codec.ChangeID][]*Change{},
+		aliases: map[codec.ChangeID][]*Change{}, paths: map[string][]*Merged{},
 	}
 	for _, r := range some {
 		if p.records[r.id] != nil {
 			continue
 		}
-		for m := range s.members(r) {
+		for m := range s.Members(r) {
 			twin := p.newRecord(m.id)
 			twin.erased = m.erased
-			for c := range m.all() {
+			for c := range m.All() {
 				same := *c
-				same.next, twin.changes, p.changes[c.id] = twin.changes, &same, &same
+				same.Next, twin.Changes, p.changes[c.id] = twin.Changes, &same, &same
 				if c.alias != nil {
 					p.aliases[*c.alias] = append(p.aliases[*c.alias], &same)
 				}
 			}
-			twin.live = slices.Collect(twin.all())
+			twin.live = slices.Collect(twin.All())
 		}
 		p.refresh(p.records[r.id])
 	}

@@ -6,6 +6,8 @@ package records
 import (
 	"encoding/binary"
 	"slices"
+
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // A purge erases a record's history up to a clock, and is then forgotten. An edit that was given up can come later,
@@ -13,14 +15,14 @@ import (
 // mark goes among the tombstones, under an ID that no change has, and earlier releases carry it on like those.
 
 // markPrefix is how many zeros begin a mark's ID. A hash of the record's follows.
-const markPrefix = idSize - 8
+const markPrefix = codec.IDSize - 8
 
-func purgeMark(record uint64) (id changeID) {
-	binary.BigEndian.PutUint64(id[markPrefix:], derive("keystead purged 1", binary.BigEndian.AppendUint64(nil, record)))
+func purgeMark(record uint64) (id codec.ChangeID) {
+	binary.BigEndian.PutUint64(id[markPrefix:], codec.Derive("keystead purged 1", binary.BigEndian.AppendUint64(nil, record)))
 	return id
 }
 
-func isPurgeMark(id changeID) bool { return [markPrefix]byte(id[:]) == [markPrefix]byte{} }
+func isPurgeMark(id codec.ChangeID) bool { return [markPrefix]byte(id[:]) == [markPrefix]byte{} }
 
 // purgedUpTo returns the clock up to which the bases say that a record's history has been erased.
 func (s *State) purgedUpTo(record uint64) uint64 {

@@ -1,7 +1,7 @@
 // Package records merges a vault's edits, field by field, into the records that
 // its owner sees. It does no I/O and has no clock or randomness of its own. A State
 // depends only on the set of batches it was given, never on their order.
-// docs/records.md specifies the rules and the bytes.
+// It drafts no edit: the packages in this folder do, from what it shows them. docs/records.md specifies the rules.
 //
 // A State is not safe for concurrent use. Work on all records can go in steps, between which edits are applied: see Survey and Packing.
 package records
@@ -9,23 +9,9 @@ package records
 import (
 	"errors"
 	"fmt"
-	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"keystead.example/keystead/internal/proto/format"
-)
-
-// Limits on what a record holds, in bytes.
-const (
-	// MaxPath bounds a record's path.
-	MaxPath = 1024
-	// MaxName bounds the name of a field or of an attachment.
-	MaxName = 1024
-	// MaxValue bounds a field's value, so that any one write fits a body.
-	MaxValue = 256 << 10
-	// MaxFile bounds an attachment.
-	MaxFile = 100 << 20
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // MaxChunks bounds the chunks of a vault's attachments. The rest of what a checkpoint
@@ -36,7 +22,7 @@ const MaxChunks = format.MaxChunksPerCheckpoint * 3 / 4
 var (
 	ErrNotFound = errors.New("not found")
 	ErrExists   = errors.New("already exists")
-	ErrInvalid  = errors.New("invalid")
+	ErrInvalid  = codec.ErrInvalid
 	ErrChanged  = errors.New("has changed since it was shown")
 )
 
@@ -64,9 +50,6 @@ type Batch struct {
 	only *sieve
 }
 
-// Version is the latest format of bodies that this release reads.
-const Version = version
-
 // Base is a checkpoint to start from. A State keeps slices of Snapshot.
 type Base struct {
 	// Author is who wrote it. Only Vanished asks.
@@ -88,45 +71,29 @@ type Base struct {
 	Parts [][]byte
 }
 
-// Body is the plaintext for one new revision and the chunks that it refers to.
-type Body struct {
-	Data   []byte
-	Chunks []format.Hash
-}
+func ExistsError(path string) error { return fmt.Errorf("record %q %w", path, ErrExists) }
 
-// Draft is one edit. Its bodies must be saved together, in order, or not at all.
-// A Draft with no bodies means that there is nothing to change.
-type Draft struct {
-	Bodies []Body
-	// Purges says that older bodies now hold values that should be erased.
-	Purges bool
-}
-
-// unprintable reports the characters that could break a line or drive a terminal.
-func unprintable(r rune) bool { return unicode.IsControl(r) || r == '\u2028' || r == '\u2029' }
-
-func validName(s string, limit int) bool {
-	if s == "" || len(s) > limit {
-		return false
-	}
-	for i := range len(s) {
-		if s[i] < ' ' || s[i] > '~' {
-			return utf8.ValidString(s) && !strings.ContainsFunc(s, unprintable)
-		}
-	}
-	return true
-}
-
-func checkName(what, s string, limit int) error {
-	if validName(s, limit) {
-		return nil
-	}
-	return fmt.Errorf("%w %s %.60q: it must be 1 to %d bytes of UTF-8 with no control characters", ErrInvalid, what, s, limit)
-}
-
-func exists(path string) error { return fmt.Errorf("record %q %w", path, ErrExists) }
-
-func notFound(path string) error { return fmt.Errorf("record %q %w", path, ErrNotFound) }
+func NotFoundError(path string) error { return fmt.Errorf("record %q %w", path, ErrNotFound) }
 
 // RefOf names the revision that carried a write.
 func RefOf(o Origin) format.Ref { return format.Ref{Author: o.Author, Seq: o.Seq, Hash: o.Rev} }
+
+// What callers need of the encoding.
+type (
+	Draft = codec.Draft
+	Body  = codec.Body
+	File  = codec.File
+)
+
+// The limits on what a record holds, and the names under which values other than fields are listed.
+const (
+	MaxPath       = codec.MaxPath
+	MaxName       = codec.MaxName
+	MaxValue      = codec.MaxValue
+	MaxFile       = codec.MaxFile
+	FieldPath     = codec.FieldPath
+	FieldState    = codec.FieldState
+	FieldArchived = codec.FieldArchived
+	FieldPurge    = codec.FieldPurge
+	FieldFile     = codec.FieldFile
+)

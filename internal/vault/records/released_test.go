@@ -1,8 +1,11 @@
-package records
+package records_test
 
 import (
 	"encoding/hex"
 	"testing"
+
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/recordstest"
 )
 
 // The bytes that version 1 wrote for one record, whose whole ID came from its path.
@@ -13,8 +16,8 @@ const (
 )
 
 func TestReleasedBytesStillMeanTheSame(t *testing.T) {
-	s := load(t, []Batch{{Body: must(hex.DecodeString(releasedBody))}})
+	s := recordstest.Load(t, []records.Batch{{Body: recordstest.Must(hex.DecodeString(releasedBody))}})
 	snapshot, _ := s.Snapshot()
-	equal(t, "snapshot", hex.EncodeToString(snapshot), releasedSnapshot)
-	equal(t, "digest", s.LiveDigest().String(), releasedDigest)
+	recordstest.Equal(t, "snapshot", hex.EncodeToString(snapshot), releasedSnapshot)
+	recordstest.Equal(t, "digest", s.LiveDigest().String(), releasedDigest)
 }

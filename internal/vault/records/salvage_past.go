@@ -11,30 +11,30 @@ import (
 
 // pastToSalvage returns the old values of other that s lacks, and from which an unbroken line leads to a live write.
 // s must know each step of that line or be about to salvage it, or a purge that it has forgotten would not reach them.
-func (s *State) pastToSalvage(other *State, pass func(Origin) bool) map[*change]uint64 {
-	salvages := func(c *change) bool {
+func (s *State) pastToSalvage(other *State, pass func(Origin) bool) map[*Change]uint64 {
+	salvages := func(c *Change) bool {
 		_, gone := s.gone[c.id]
 		return !gone && s.changes[c.id] == nil && pass(c.src.Origin)
 	}
-	past := other.pastThrough(func(w write) bool {
-		if known := s.changes[w.of.id]; known != nil {
-			_, has := known.find(w.key)
+	past := other.pastThrough(func(w Write) bool {
+		if known := s.changes[w.Of.id]; known != nil {
+			_, has := known.Find(w.Key)
 			return has
 		}
-		return salvages(w.of)
+		return salvages(w.Of)
 	})
-	maps.DeleteFunc(past, func(c *change, _ uint64) bool { return !salvages(c) })
+	maps.DeleteFunc(past, func(c *Change, _ uint64) bool { return !salvages(c) })
 	return past
 }
 
-// salvagedPast returns, newest first, the salvaged values that have been replaced and that the history does not have otherwise.
-func (s *State) salvagedPast(r *record) (past []write) {
-	for c := range r.all() {
+// SalvagedPast returns, newest first, the salvaged values that have been replaced and that the history does not have otherwise.
+func (s *State) SalvagedPast(r *Merged) (past []Write) {
+	for c := range r.All() {
 		if c.dead == 0 || !c.unproven || c.alias != nil || c.src.standing != quarantined {
 			continue
 		}
-		for w := range c.writes() {
-			if w.dead() && w.content() && !w.unset() && !s.discarded(w) {
+		for w := range c.Writes() {
+			if w.Dead() && w.Content() && !w.Unset() && !s.discarded(w) {
 				past = append(past, w)
 			}
 		}
@@ -42,14 +42,14 @@ func (s *State) salvagedPast(r *record) (past []write) {
 	if past == nil || s.mayBePurged(r) {
 		return nil
 	}
-	listed := map[fieldValue]bool{}
-	for c := range r.all() {
-		for w := range c.writes() {
-			if w.content() && r.remembers(w) {
-				listed[w.fieldValue()] = true
+	listed := map[KeyedValue]bool{}
+	for c := range r.All() {
+		for w := range c.Writes() {
+			if w.Content() && r.Remembers(w) {
+				listed[w.FieldValue()] = true
 			}
 		}
 	}
-	slices.SortStableFunc(past, func(a, b write) int { return newestFirst(a.of, b.of) })
-	return slices.DeleteFunc(past, func(w write) bool { return listed[w.fieldValue()] })
+	slices.SortStableFunc(past, func(a, b Write) int { return NewestFirst(a.Of, b.Of) })
+	return slices.DeleteFunc(past, func(w Write) bool { return listed[w.FieldValue()] })
 }

@@ -1,24 +1,30 @@
-package records
+package records_test
 
-import "testing"
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/recordstest"
+)
 
 // salvagedLine returns a device that has salvaged three passwords of one record, and the one that wrote them.
-func salvagedLine(t *testing.T) (a, b *device) {
-	a, b = newDevice(t, 1), newDevice(t, 2)
+func salvagedLine(t *testing.T) (a, b *recordstest.Device) {
+	a, b = recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
 	for _, password := range []string{"first", "second", "third"} {
-		b.set("bank", "password", password)
+		b.Set("bank", "password", password)
 	}
-	a.Salvage(throughSnapshot(b), everything, everything)
+	a.Salvage(throughSnapshot(b), recordstest.Everything, recordstest.Everything)
 	return a, b
 }
 
-func throughSnapshot(d *device) *State {
+func throughSnapshot(d *recordstest.Device) *records.State {
 	snapshot, _ := d.Snapshot()
-	return load(d.t, nil, Base{Snapshot: snapshot})
+	return recordstest.Load(d.T, nil, records.Base{Snapshot: snapshot})
 }
 
-func passwordsInHistory(d *device) (passwords []string) {
-	for _, v := range must(d.History("bank")) {
+func passwordsInHistory(d *recordstest.Device) (passwords []string) {
+	for _, v := range recordstest.Must(d.History("bank")) {
 		if v.Field == "password" {
 			passwords = append(passwords, v.Value)
 		}
@@ -29,33 +35,33 @@ func passwordsInHistory(d *device) (passwords []string) {
 func TestAcceptingSalvagedValuesBringsTheirHistory(t *testing.T) {
 	a, _ := salvagedLine(t)
 	a.State = throughSnapshot(a)
-	a.accept(a.Held()...)
+	a.Accept(a.Held()...)
 	a.State = throughSnapshot(a)
-	a.want("bank", "password", "third")
-	equal(t, "conflicts", len(a.Conflicts()), 0)
-	equal(t, "history", passwordsInHistory(a), []string{"third", "second", "first"})
+	a.Want("bank", "password", "third")
+	recordstest.Equal(t, "conflicts", len(a.Conflicts()), 0)
+	recordstest.Equal(t, "history", passwordsInHistory(a), []string{"third", "second", "first"})
 }
 
 func TestReplacedSalvagedValuesStayInTheHistoryUntilPurged(t *testing.T) {
 	for _, whole := range []bool{false, true} {
 		a, b := salvagedLine(t)
-		a.accept(a.Held()[0])
+		a.Accept(a.Held()[0])
 		a.State = throughSnapshot(a)
-		equal(t, "history", passwordsInHistory(a), []string{"third", "second", "first"})
+		recordstest.Equal(t, "history", passwordsInHistory(a), []string{"third", "second", "first"})
 
-		history := must(a.History("bank"))
-		a.save(a.Choose(a.now, a.random, history[len(history)-1].ID))
-		a.want("bank", "password", "first")
+		history := recordstest.Must(a.History("bank"))
+		a.Save(edit.Choose(a.State, a.Now, a.Random, history[len(history)-1].ID))
+		a.Want("bank", "password", "first")
 
 		if whole {
-			a.purge("bank")
+			a.Purge("bank")
 		} else {
-			a.save(a.PurgeHistory(a.now, a.random, must(a.Get("bank")).Version))
+			a.Save(edit.PurgeHistory(a.State, a.Now, a.Random, recordstest.Must(a.Get("bank")).Version))
 		}
 		for range 2 {
-			equal(t, "it is remembered", remembers(a.State, "second"), false)
+			recordstest.Equal(t, "it is remembered", recordstest.Remembers(a.State, "second"), false)
 			a.State = throughSnapshot(a)
-			a.Salvage(throughSnapshot(b), everything, everything)
+			a.Salvage(throughSnapshot(b), recordstest.Everything, recordstest.Everything)
 		}
 	}
 }

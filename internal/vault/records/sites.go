@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/site"
 )
 
@@ -12,29 +13,29 @@ import (
 type siteIndex struct {
 	walk
 	built  bool
-	byHost map[string][]*record
-	sites  map[*record][]site.Site // nil until it is begun
+	byHost map[string][]*Merged
+	sites  map[*Merged][]site.Site // nil until it is begun
 }
 
-func (x *siteIndex) add(r *record) {
+func (x *siteIndex) add(r *Merged) {
 	if x.sites == nil || !r.visible || r.trashed || r.archived {
 		return
 	}
-	for of := range r.heads(make(heads, 0, 16)).byKey() {
+	for of := range r.Heads(make(Heads, 0, 16)).ByKey() {
 		w := of[0]
-		if w.key[0] != tagField || w.unset() || !site.IsField(w.key[1:]) {
+		if w.Key[0] != codec.TagField || w.Unset() || !site.IsField(w.Key[1:]) {
 			continue
 		}
-		if saved, err := site.Parse(strings.Clone(w.value)); err == nil {
+		if saved, err := site.Parse(strings.Clone(w.Value)); err == nil {
 			x.sites[r], x.byHost[saved.Host()] = append(x.sites[r], saved), append(x.byHost[saved.Host()], r)
 		}
 	}
 }
 
-func (x *siteIndex) remove(r *record) {
+func (x *siteIndex) remove(r *Merged) {
 	for _, saved := range x.sites[r] {
 		host := saved.Host()
-		if x.byHost[host] = slices.DeleteFunc(x.byHost[host], func(other *record) bool { return other == r }); len(x.byHost[host]) == 0 {
+		if x.byHost[host] = slices.DeleteFunc(x.byHost[host], func(other *Merged) bool { return other == r }); len(x.byHost[host]) == 0 {
 			delete(x.byHost, host)
 		}
 	}
@@ -48,7 +49,7 @@ func (s *State) Logins(page site.Site) (out []Record) {
 	for !x.built {
 		s.IndexSites()
 	}
-	found := map[*record]bool{}
+	found := map[*Merged]bool{}
 	for _, host := range page.Hosts() {
 		nearer := len(out)
 		for _, r := range x.byHost[host] {
@@ -65,10 +66,10 @@ func (s *State) Logins(page site.Site) (out []Record) {
 func (s *State) IndexSites() (done bool) {
 	x := &s.bySite
 	if x.sites == nil {
-		x.s, x.byHost, x.sites = s, make(map[string][]*record, len(s.paths)), make(map[*record][]site.Site, len(s.paths))
+		x.s, x.byHost, x.sites = s, make(map[string][]*Merged, len(s.paths)), make(map[*Merged][]site.Site, len(s.paths))
 	}
-	x.built = x.built || x.step(func(_ family, first *record) {
-		for m := range s.members(first) {
+	x.built = x.built || x.step(func(_ codec.Family, first *Merged) {
+		for m := range s.Members(first) {
 			if x.sites[m.shown] == nil {
 				x.add(m.shown)
 			}

@@ -1,4 +1,4 @@
-package records
+package records_test
 
 import (
 	"slices"
@@ -6,6 +6,9 @@ import (
 
 	"pgregory.net/rapid"
 
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/site"
 )
 
@@ -13,45 +16,45 @@ import (
 func TestLoginsFollowEveryChange(t *testing.T) {
 	addresses := []string{"https://a.test", "http://a.test", "www.a.test", "https://b.test", "no site", ""}
 	rapid.Check(t, func(t *rapid.T) {
-		devices := []*device{newDevice(t, 1), newDevice(t, 2)}
+		devices := []*recordstest.Device{recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)}
 		path := func() string { return rapid.SampledFrom([]string{"x", "y", "z"}).Draw(t, "path") }
 		field := func() string { return rapid.SampledFrom([]string{"url", "url2", "notes"}).Draw(t, "field") }
 		address := func() string { return rapid.SampledFrom(addresses).Draw(t, "address") }
 		for range 30 {
 			d := rapid.SampledFrom(devices).Draw(t, "device")
-			try := func(draft Draft, err error) {
+			try := func(draft records.Draft, err error) {
 				if err == nil {
-					d.save(draft, nil)
+					d.Save(draft, nil)
 				}
 			}
 			switch rapid.IntRange(0, 11).Draw(t, "step") {
 			case 0, 1, 2:
-				try(d.Put(d.now, d.random, Change{Path: path(), Set: map[string]string{field(): address()}}))
+				try(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: path(), Set: map[string]string{field(): address()}}))
 			case 3:
-				try(d.Put(d.now, d.random, Change{Path: path(), Unset: []string{field()}}))
+				try(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: path(), Unset: []string{field()}}))
 			case 4:
-				try(d.Move(d.now, d.random, path(), path()))
+				try(edit.Move(d.State, d.Now, d.Random, path(), path()))
 			case 5:
-				try(d.Delete(d.now, d.random, path()))
+				try(edit.Delete(d.State, d.Now, d.Random, path()))
 			case 6:
-				try(d.Undelete(d.now, d.random, path()))
+				try(edit.Undelete(d.State, d.Now, d.Random, path()))
 			case 7:
-				try(d.Purge(d.now, d.random, path()))
+				try(edit.Purge(d.State, d.Now, d.Random, path()))
 			case 8:
-				try(d.Archive(d.now, d.random, path(), rapid.Bool().Draw(t, "archived")))
+				try(edit.Archive(d.State, d.Now, d.Random, path(), rapid.Bool().Draw(t, "archived")))
 			case 9:
-				meet(devices...)
+				recordstest.Meet(devices...)
 			default:
-				page := must(site.Parse(rapid.SampledFrom(addresses[:4]).Draw(t, "page")))
-				equal(t, "logins", slices.Sorted(slices.Values(paths(d.Logins(page)))), loginsByScan(d.State, page))
+				page := recordstest.Must(site.Parse(rapid.SampledFrom(addresses[:4]).Draw(t, "page")))
+				recordstest.Equal(t, "logins", slices.Sorted(slices.Values(recordstest.Paths(d.Logins(page)))), loginsByScan(d.State, page))
 			}
 		}
 	})
 }
 
-func loginsByScan(s *State, page site.Site) (found []string) {
+func loginsByScan(s *records.State, page site.Site) (found []string) {
 	for _, path := range s.Paths(false) {
-		fields := must(s.Get(path)).Fields
+		fields := recordstest.Must(s.Get(path)).Fields
 		if slices.ContainsFunc([]string{fields["url"], fields["url2"]}, func(address string) bool {
 			saved, err := site.Parse(address)
 			return err == nil && page.Gets(saved)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 var errSnapshot = errors.New("malformed snapshot")
@@ -23,19 +24,19 @@ func (b Base) Check() error {
 
 // Origins lists the revisions of which a base claims to have a change.
 func (b Base) Origins() (origins []Origin, err error) {
-	changes, err := b.changes()
+	changes, err := b.Changes()
 	for _, c := range changes {
 		origins = append(origins, c.src.Origin)
 	}
 	return origins, err
 }
 
-func (b Base) changes() ([]*change, error) {
-	return (&State{gone: map[changeID]struct{}{}}).readSnapshot(b)
+func (b Base) Changes() ([]*Change, error) {
+	return (&State{gone: map[codec.ChangeID]struct{}{}}).readSnapshot(b)
 }
 
 // sorted returns the changes that keep accepts, in order of ID.
-func (s *State) sorted(keep func(*change) bool) (out []*change) {
+func (s *State) sorted(keep func(*Change) bool) (out []*Change) {
 	for _, c := range s.changes {
 		if keep(c) {
 			out = append(out, c)
@@ -45,42 +46,42 @@ func (s *State) sorted(keep func(*change) bool) (out []*change) {
 	return out
 }
 
-func (src *source) append(b []byte) []byte {
+func (src *Source) append(b []byte) []byte {
 	b = binary.AppendUvarint(append(b, src.Author[:]...), src.Seq)
 	b = binary.AppendVarint(append(b, src.Rev[:]...), src.Time)
-	return src.appendStanding(binary.BigEndian.AppendUint64(b, src.edit))
+	return src.appendStanding(binary.BigEndian.AppendUint64(b, src.Edit))
 }
 
-func (r *reader) source() source {
-	author := format.DeviceID(r.take(len(format.DeviceID{})))
-	return r.standing(source{Origin: Origin{author, r.uvarint(), format.Hash(r.take(hashSize)), r.varint()}, edit: r.uint64()})
+func readSource(r *codec.Reader) Source {
+	author := format.DeviceID(r.Take(len(format.DeviceID{})))
+	return readStanding(r, Source{Origin: Origin{author, r.Uvarint(), format.Hash(r.Take(codec.HashSize)), r.Varint()}, Edit: r.Uint64()})
 }
 
 // LiveDigest hashes all that is not dead, held writes too, and none of the history.
 func (s *State) LiveDigest() format.Hash {
-	return s.digest(func(c *change) bool { return !c.spent })
+	return s.digest(func(c *Change) bool { return !c.spent })
 }
 
 // AppliedDigest is LiveDigest without the held writes, which not every device may have received.
 func (s *State) AppliedDigest() format.Hash {
-	return s.digest(func(c *change) bool { return !c.spent && c.applied() })
+	return s.digest(func(c *Change) bool { return !c.spent && c.Applied() })
 }
 
-func (s *State) digest(include func(*change) bool) format.Hash {
+func (s *State) digest(include func(*Change) bool) format.Hash {
 	sum := sha256.New()
 	b := []byte("keystead live 1")
 	sum.Write(b)
 	for _, c := range s.sorted(include) {
 		// Which copy of a change a device knows depends on its checkpoints, and a bare one names more parents.
-		src, h := *c.src, c.header()
+		src, h := *c.src, c.Header()
 		if c.copied {
-			src, h.parents = source{standing: src.standing}, nil
+			src, h.Parents = Source{standing: src.standing}, nil
 		}
 		b = binary.AppendUvarint(src.append(append(b[:0], c.id[:]...)), c.dead)
-		b = h.append(b)
-		for w := range c.writes() {
-			if !w.dead() {
-				b = w.append(b)
+		b = h.Append(b)
+		for w := range c.Writes() {
+			if !w.Dead() {
+				b = w.Append(b)
 			}
 		}
 		sum.Write(b)
@@ -90,12 +91,12 @@ func (s *State) digest(include func(*change) bool) format.Hash {
 
 // readSnapshot returns a base's changes in order of ID, and notes its clock and the
 // changes that are gone.
-func (s *State) readSnapshot(base Base) ([]*change, error) {
-	r, parts := reader{rest: base.Snapshot}, base.Parts
-	var changes []*change
-	for more := true; more; more = len(r.rest)+len(parts) > 0 {
-		if len(r.rest) == 0 && len(parts) > 0 {
-			r.rest, parts = parts[0], parts[1:]
+func (s *State) readSnapshot(base Base) ([]*Change, error) {
+	r, parts := codec.Reader{Rest: base.Snapshot}, base.Parts
+	var changes []*Change
+	for more := true; more; more = len(r.Rest)+len(parts) > 0 {
+		if len(r.Rest) == 0 && len(parts) > 0 {
+			r.Rest, parts = parts[0], parts[1:]
 		}
 		piece, err := s.readPiece(&r, base)
 		if err != nil {
@@ -124,53 +125,53 @@ func (s *State) readSnapshot(base Base) ([]*change, error) {
 	return changes, nil
 }
 
-func byID(a, b *change) int { return bytes.Compare(a.id[:], b.id[:]) }
+func byID(a, b *Change) int { return bytes.Compare(a.id[:], b.id[:]) }
 
-func (s *State) readPiece(r *reader, base Base) ([]change, error) {
-	v := r.byte()
+func (s *State) readPiece(r *codec.Reader, base Base) ([]Change, error) {
+	v := r.Byte()
 	if v == awaitedPiece {
 		return nil, s.readAwaited(r)
 	}
-	clock := r.uvarint()
-	if v > version && !r.bad {
+	clock := r.Uvarint()
+	if v > codec.Version && !r.Bad {
 		return nil, ErrNewer
 	}
-	if v != version || clock > maxClock {
+	if v != codec.Version || clock > codec.MaxClock {
 		return nil, errSnapshot
 	}
 	s.clock = max(s.clock, clock)
-	for id := range changeIDs(r.list(idSize)) {
+	for id := range codec.ChangeIDs(r.List(codec.IDSize)) {
 		s.gone[id] = struct{}{}
 	}
-	sources := make([]source, r.count(hashSize))
+	sources := make([]Source, r.Count(codec.HashSize))
 	for i := range sources {
-		src := r.source()
-		if r.bad || src.standing > unproved {
+		src := readSource(r)
+		if r.Bad || src.standing > unproved {
 			return nil, errSnapshot
 		}
-		if src.standing == held && base.Lifted != nil && base.Lifted(src.Origin) {
+		if src.standing == HeldForNow && base.Lifted != nil && base.Lifted(src.Origin) {
 			src.standing = applied
 		}
 		sources[i] = src
 	}
-	count := r.count(idSize)
-	var changes []change
+	count := r.Count(codec.IDSize)
+	var changes []Change
 	if s.only == nil {
-		changes = make([]change, 0, count)
+		changes = make([]Change, 0, count)
 	}
 	for range count {
 		i := len(changes)
-		changes = append(changes, change{})
+		changes = append(changes, Change{})
 		c := &changes[i]
-		c.id = changeID(r.take(idSize))
-		src := r.uvarint()
-		r.marks(c)
-		c.dead, c.raw = r.uvarint(), r.list(1)
+		c.id = codec.ChangeID(r.Take(codec.IDSize))
+		src := r.Uvarint()
+		readMarks(r, c)
+		c.dead, c.raw = r.Uvarint(), r.List(1)
 		if !s.only.wants(c) {
 			changes = changes[:i]
 			continue
 		}
-		blank, ok := checkChange(c.raw)
+		blank, ok := codec.CheckChange(c.raw)
 		if !ok || blank&^c.dead != 0 || c.unknown&^blank != 0 || src >= uint64(len(sources)) || i > 0 && byID(&changes[i-1], c) >= 0 {
 			return nil, errSnapshot
 		}
@@ -182,7 +183,7 @@ func (s *State) readPiece(r *reader, base Base) ([]change, error) {
 			}
 		}
 	}
-	if r.bad {
+	if r.Bad {
 		return nil, errSnapshot
 	}
 	return changes, nil
@@ -190,12 +191,12 @@ func (s *State) readPiece(r *reader, base Base) ([]change, error) {
 
 // join returns an empty state and the changes of the bases to add to it: all but
 // those that some base has seen and no longer keeps.
-func join(bases []Base, doubt *doubt, only *sieve) ([]*change, *State, error) {
-	s := &State{only: only, waiting: map[changeID][]*change{}, gone: map[changeID]struct{}{}}
+func join(bases []Base, doubt *doubt, only *sieve) ([]*Change, *State, error) {
+	s := &State{only: only, waiting: map[codec.ChangeID][]*Change{}, gone: map[codec.ChangeID]struct{}{}}
 	// Of equally good copies of a change the first stays, so the order of the bases must not be the caller's.
 	bases = slices.Clone(bases)
 	slices.SortStableFunc(bases, func(a, b Base) int { return bytes.Compare(a.Snapshot, b.Snapshot) })
-	lists, theirLacks := make([][]*change, len(bases)), make([]lacks, len(bases))
+	lists, theirLacks := make([][]*Change, len(bases)), make([]lacks, len(bases))
 	for i, base := range bases {
 		var err error
 		if lists[i], err = s.readSnapshot(base); err != nil {
@@ -206,7 +207,7 @@ func join(bases []Base, doubt *doubt, only *sieve) ([]*change, *State, error) {
 	}
 	s.lacks = stillLacking(bases, theirLacks)
 	holdDoubted(bases, lists)
-	dropped := func(c *change, own int) bool {
+	dropped := func(c *Change, own int) bool {
 		for i, base := range bases {
 			if i == own || !c.src.seenBy(base) {
 				continue
@@ -217,14 +218,14 @@ func join(bases []Base, doubt *doubt, only *sieve) ([]*change, *State, error) {
 		}
 		return false
 	}
-	var out []*change
+	var out []*Change
 	for i, list := range lists {
 		out = slices.Grow(out, len(list))
 		for _, c := range list {
 			if !dropped(c, i) {
 				c.forgetHistoryIfIn(theirLacks)
 				out = append(out, c)
-			} else if c.dead != c.header().all() {
+			} else if c.dead != c.Header().All() {
 				s.crossed = true
 			}
 		}
@@ -237,9 +238,28 @@ func (s *State) Crossed() bool { return s.crossed }
 
 // forgetHistoryIfIn blanks the dead writes of a change that some base did without. That base may have seen a purge of
 // its record, which could not erase them.
-func (c *change) forgetHistoryIfIn(all []lacks) {
+func (c *Change) forgetHistoryIfIn(all []lacks) {
 	ref := format.Ref{Author: c.src.Author, Seq: c.src.Seq, Hash: c.src.Rev}
 	if !c.unproven && slices.ContainsFunc(all, func(l lacks) bool { return l[ref] }) {
-		c.raw = c.without(c.dead)
+		c.raw = c.Without(c.dead)
 	}
+}
+
+// sourceIsCopy, in a snapshot's byte for a standing, says that the original's name follows.
+const sourceIsCopy = 0x80
+
+func (a *Source) appendStanding(b []byte) []byte {
+	if a.original.Seq == 0 {
+		return append(b, byte(a.standing))
+	}
+	return codec.AppendRef(append(b, byte(a.standing)|sourceIsCopy), a.original)
+}
+
+// readStanding reads what appendStanding wrote into src.
+func readStanding(r *codec.Reader, src Source) Source {
+	b := r.Byte()
+	if src.standing = standing(b &^ sourceIsCopy); b&sourceIsCopy != 0 {
+		src.original = r.Ref()
+	}
+	return src
 }

@@ -1,25 +1,29 @@
 package records
 
-import "iter"
+import (
+	"iter"
+
+	"keystead.example/keystead/internal/vault/records/codec"
+)
 
 // Nothing proves the ID that a bare body states, and a removed device must not be able to give its words the ID of
 // another's change. So while its revision does not apply, a bare change is a stand-in, with a hash for its ID.
 // A revision can come to apply or stop, and later edits name whichever ID their authors saw. It answers to both.
 
 // nameBare gives a bare change its second ID, which is its first while its revision is held.
-func (c *change) nameBare(hash changeID, held bool) {
+func (c *Change) nameBare(hash codec.ChangeID, held bool) {
 	if c.alias = &hash; held {
 		c.swapNames()
 	}
 }
 
-func (c *change) swapNames() {
+func (c *Change) swapNames() {
 	id := c.id
 	c.id, c.alias, c.standIn = *c.alias, &id, !c.standIn
 }
 
 // statedID is the ID that a change has in its body.
-func (c *change) statedID() changeID {
+func (c *Change) statedID() codec.ChangeID {
 	if c.standIn {
 		return *c.alias
 	}
@@ -28,7 +32,7 @@ func (c *change) statedID() changeID {
 
 // unmask makes a stand-in one more copy of the change that it claims to be, if s has or has had that.
 // Its words then count for nothing, and nor does what it says is dead.
-func (s *State) unmask(c *change) {
+func (s *State) unmask(c *Change) {
 	if !c.standIn {
 		return
 	}
@@ -39,9 +43,9 @@ func (s *State) unmask(c *change) {
 }
 
 // addAlias lets a change answer to a second ID, and returns its writes that have been replaced under that one.
-func (s *State) addAlias(c *change, alias *changeID) (dead uint64) {
+func (s *State) addAlias(c *Change, alias *codec.ChangeID) (dead uint64) {
 	if s.aliases == nil {
-		s.aliases = map[changeID][]*change{}
+		s.aliases = map[codec.ChangeID][]*Change{}
 	}
 	c.alias, s.aliases[*alias] = alias, append(s.aliases[*alias], c)
 	for _, child := range s.waiting[*alias] {
@@ -50,10 +54,10 @@ func (s *State) addAlias(c *change, alias *changeID) (dead uint64) {
 	return dead
 }
 
-// parentsOf yields the changes that answer to the IDs which c names.
-func (s *State) parentsOf(c *change) iter.Seq[*change] {
-	return func(yield func(*change) bool) {
-		for id := range c.header().parentIDs() {
+// ParentsOf yields the changes that answer to the IDs which c names.
+func (s *State) ParentsOf(c *Change) iter.Seq[*Change] {
+	return func(yield func(*Change) bool) {
+		for id := range c.Header().ParentIDs() {
 			if p := s.changes[id]; p != nil && !yield(p) {
 				return
 			}

@@ -3,41 +3,43 @@ package records
 import (
 	"slices"
 	"strings"
+
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // Survey gathers something from every record, a few records at a time. The State may change between its steps.
 type Survey[T any] struct {
 	walk
 	// of gives what is wanted of one record as the owner sees it, with the keys by which to sort that.
-	of    func(r *record, emit func(key string, value T))
+	of    func(r *Merged, emit func(key string, value T))
 	found [][]surveyed[T] // by step
 	// again has the latest visit of each family that has changed since the walk was begun, at the place began.
-	again map[family]int
+	again map[codec.Family]int
 	began int
 }
 
 type surveyed[T any] struct {
 	key    string
 	value  T
-	family family
+	family codec.Family
 	visit  int
 }
 
-func survey[T any](s *State, of func(*record, func(string, T))) *Survey[T] {
-	return &Survey[T]{walk: walk{s: s}, of: of, again: map[family]int{}, began: len(s.toVisit)}
+func NewSurvey[T any](s *State, of func(*Merged, func(string, T))) *Survey[T] {
+	return &Survey[T]{walk: walk{s: s}, of: of, again: map[codec.Family]int{}, began: len(s.toVisit)}
 }
 
 // Step reads a few records, and reports whether the Survey has all of them as they now are.
 func (v *Survey[T]) Step() (done bool) {
 	var found []surveyed[T]
-	var visiting family
+	var visiting codec.Family
 	emit := func(key string, value T) {
 		if found == nil {
 			found = make([]surveyed[T], 0, min(stride, len(v.s.toVisit)-v.at))
 		}
 		found = append(found, surveyed[T]{key, value, visiting, v.at})
 	}
-	done = v.step(func(f family, first *record) {
+	done = v.step(func(f codec.Family, first *Merged) {
 		if visiting = f; v.at >= v.began {
 			v.again[f] = v.at
 		}
@@ -79,7 +81,7 @@ func (v *Survey[T]) Result() (out []T) {
 	return out
 }
 
-func (v *Survey[T]) atOnce() []T {
+func (v *Survey[T]) AtOnce() []T {
 	for done := false; !done; {
 		done = v.Step()
 	}

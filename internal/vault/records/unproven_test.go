@@ -1,4 +1,4 @@
-package records
+package records_test
 
 import (
 	"fmt"
@@ -7,25 +7,28 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/copying"
+	"keystead.example/keystead/internal/vault/records/recordstest"
 )
 
 // forgetful is a device that writes a checkpoint now and then, and keeps nothing else.
 type forgetful struct {
-	t       tester
-	bases   []Base
-	batches []Batch
-	seen    []Batch
+	t       recordstest.Tester
+	bases   []records.Base
+	batches []records.Batch
+	seen    []records.Batch
 }
 
-func (f *forgetful) receive(batches ...Batch) {
+func (f *forgetful) receive(batches ...records.Batch) {
 	for _, b := range batches {
-		if !slices.ContainsFunc(f.seen, func(o Batch) bool { return o.Rev == b.Rev }) {
+		if !slices.ContainsFunc(f.seen, func(o records.Batch) bool { return o.Rev == b.Rev }) {
 			f.seen, f.batches = append(f.seen, b), append(f.batches, b)
 		}
 	}
 }
 
-func (f *forgetful) state() *State { return load(f.t, f.batches, f.bases...) }
+func (f *forgetful) state() *records.State { return recordstest.Load(f.t, f.batches, f.bases...) }
 
 // forget keeps no history at all, as an earlier release's snapshot did once its room was used up.
 func (f *forgetful) forget() {
@@ -33,68 +36,50 @@ func (f *forgetful) forget() {
 	for _, b := range f.seen {
 		saw[b.Rev] = true
 	}
-	pieces, _ := f.state().piecesWithoutOldValues()
-	f.bases, f.batches = []Base{{Snapshot: slices.Concat(pieces...), Saw: func(o Origin) bool { return saw[o.Rev] }}}, nil
+	pieces, _ := f.state().PiecesWithoutOldValues()
+	f.bases, f.batches = []records.Base{{Snapshot: slices.Concat(pieces...), Saw: func(o records.Origin) bool { return saw[o.Rev] }}}, nil
 }
 
 // The store's first password is dead there, so its copy lacks it. Its replacement is held.
 func TestOriginalFillsInWhatItsCopyLacked(t *testing.T) {
-	a, b := newDevice(t, 1), newDevice(t, 2)
-	b.set("mail", "password", "first")
-	b.set("mail", "password", "late")
-	a.handOver(Copying{}, b.Bare()[0])
-	a.handOver(Copying{Hold: true}, b.Bare()[1])
+	a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
+	b.Set("mail", "password", "first")
+	b.Set("mail", "password", "late")
+	a.HandOver(copying.How{}, b.Bare()[0])
+	a.HandOver(copying.How{Hold: true}, b.Bare()[1])
 	f := forgetful{t: t}
-	f.receive(a.batches...)
+	f.receive(a.Batches...)
 	f.forget()
-	f.receive(b.batches[0])
-	equal(t, "password", must(f.state().Get("mail")).Fields["password"], "first")
+	f.receive(b.Batches[0])
+	recordstest.Equal(t, "password", recordstest.Must(f.state().Get("mail")).Fields["password"], "first")
 }
 
 func TestOriginalDoesNotReviveWhatWasReplacedInItsCopy(t *testing.T) {
-	a, b := newDevice(t, 1), newDevice(t, 2)
-	b.set("mail", "password", "first")
-	b.set("mail", "password", "second")
-	a.handOver(Copying{}, b.Bare()...)
-	a.set("mail", "password", "third")
+	a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
+	b.Set("mail", "password", "first")
+	b.Set("mail", "password", "second")
+	a.HandOver(copying.How{}, b.Bare()...)
+	a.Set("mail", "password", "third")
 	f := forgetful{t: t}
-	f.receive(a.batches...)
+	f.receive(a.Batches...)
 	f.forget()
-	f.receive(b.batches...)
-	equal(t, "values", liveValues(f.state()), liveValues(a.State))
+	f.receive(b.Batches...)
+	recordstest.Equal(t, "values", recordstest.LiveValues(f.state()), recordstest.LiveValues(a.State))
 }
 
 func TestPurgedCopyLeavesNothingOfItsLateAncestors(t *testing.T) {
-	a, b := newDevice(t, 1), newDevice(t, 2)
+	a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
 	for _, value := range []string{"secret1", "secret2", "secret3"} {
-		b.set("mail", "password", value)
+		b.Set("mail", "password", value)
 	}
-	a.handOver(Copying{}, b.Bare()...)
-	a.purge("mail")
+	a.HandOver(copying.How{}, b.Bare()...)
+	a.Purge("mail")
 	f := forgetful{t: t}
-	f.receive(a.batches...)
+	f.receive(a.Batches...)
 	f.forget()
-	for _, original := range b.batches {
+	for _, original := range b.Batches {
 		f.receive(original)
-		equal(t, "a secret is remembered", remembers(f.state(), "secret"), false)
-	}
-}
-
-// scribble makes one edit of any kind to one of two records.
-func (d *device) scribble(random *rand.Rand) {
-	path := []string{"bank", "bank", "mail"}[random.IntN(3)]
-	r, err := d.Get(path)
-	switch kind := random.IntN(8); {
-	case kind == 0 && err == nil:
-		d.purge(path)
-	case kind == 1 && err == nil && !r.Trashed:
-		d.remove(path)
-	default:
-		set := map[string]string{}
-		for _, field := range [][]string{{"password"}, {"note"}, {"password", "note"}}[random.IntN(3)] {
-			set[field] = fmt.Sprint(field, d.id[0], "-", d.seq)
-		}
-		d.save(d.Put(d.now, d.random, Change{Path: path, Set: set}))
+		recordstest.Equal(t, "a secret is remembered", recordstest.Remembers(f.state(), "secret"), false)
 	}
 }
 
@@ -102,110 +87,110 @@ func (d *device) scribble(random *rand.Rand) {
 func TestCheckpointsDoNotChangeWhatCopiesAmountTo(t *testing.T) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		a, b := pairOf(t)
+		a, b := recordstest.PairOf(t)
 		for range 1 + random.IntN(6) {
-			b.scribble(random)
+			b.Scribble(random)
 		}
-		b.compact()
+		b.Compact()
 		for _, bare := range b.Bare() {
-			a.handOver(Copying{Hold: random.IntN(2) == 0}, bare)
+			a.HandOver(copying.How{Hold: random.IntN(2) == 0}, bare)
 		}
-		f, originals := forgetful{t: t}, b.batches
-		var apart []Base // checkpoints that another device wrote meanwhile
+		f, originals := forgetful{t: t}, b.Batches
+		var apart []records.Base // checkpoints that another device wrote meanwhile
 		for step := range 12 {
 			switch kind := random.IntN(7); {
 			case kind < 2:
-				a.scribble(random)
+				a.Scribble(random)
 			case kind < 4 && len(originals) > 0:
-				a.receive(originals[0])
-				a.State, originals = load(t, a.batches), originals[1:]
+				a.Receive(originals[0])
+				a.State, originals = recordstest.Load(t, a.Batches), originals[1:]
 			case kind == 4:
 				other := forgetful{t: t}
-				other.receive(b.batches[:len(b.batches)-len(originals)]...)
+				other.receive(b.Batches[:len(b.Batches)-len(originals)]...)
 				other.forget()
 				apart = other.bases
 			default:
 				f.forget()
 			}
-			f.receive(a.batches...)
+			f.receive(a.Batches...)
 			what := fmt.Sprint("seed ", seed, ", step ", step)
-			for _, s := range []*State{f.state(), load(t, above(f.batches, apart...), slices.Concat(f.bases, apart)...)} {
-				equal(t, what, liveValues(s), liveValues(a.State))
-				equal(t, what, s.LiveDigest(), a.LiveDigest())
+			for _, s := range []*records.State{f.state(), recordstest.Load(t, recordstest.Above(f.batches, apart...), slices.Concat(f.bases, apart)...)} {
+				recordstest.Equal(t, what, recordstest.LiveValues(s), recordstest.LiveValues(a.State))
+				recordstest.Equal(t, what, s.LiveDigest(), a.LiveDigest())
 			}
 		}
 	}
 }
 
 func TestPurgeLeavesNoUnprovenBehind(t *testing.T) {
-	a, b := newDevice(t, 1), newDevice(t, 2)
-	b.set("mail", "password", "first")
-	b.set("mail", "password", "second")
-	a.handOver(Copying{}, b.Bare()...)
-	a.purge("mail")
+	a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
+	b.Set("mail", "password", "first")
+	b.Set("mail", "password", "second")
+	a.HandOver(copying.How{}, b.Bare()...)
+	a.Purge("mail")
 	snapshot, _ := a.Snapshot()
-	equal(t, "changes", len(load(t, nil, Base{Snapshot: snapshot}).changes), 0)
+	recordstest.Equal(t, "changes", recordstest.Load(t, nil, records.Base{Snapshot: snapshot}).Changes(), 0)
 }
 
 // Revisions stop applying and come to apply again, with edits and checkpoints between.
 func TestCheckpointsDoNotChangeWhatLiftedCopiesAmountTo(t *testing.T) {
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		a, b := pairOf(t)
-		heir := newDevice(t, 3)
-		heir.receive(a.batches...)
+		a, b := recordstest.PairOf(t)
+		heir := recordstest.NewDevice(t, 3)
+		heir.Receive(a.Batches...)
 		for range 1 + random.IntN(4) {
-			b.scribble(random)
+			b.Scribble(random)
 		}
-		brought := b.batches[1:]
+		brought := b.Batches[1:]
 		if random.IntN(2) == 0 {
-			b.compact()
-			brought = [][]Batch{b.Bare(), b.BareWithPast()}[seed%2]
+			b.Compact()
+			brought = [][]records.Batch{b.Bare(), b.BareWithPast()}[seed%2]
 		}
-		heir.handOver(Copying{Hold: random.IntN(4) == 0}, brought...)
-		a.receive(heir.batches...)
+		heir.HandOver(copying.How{Hold: random.IntN(4) == 0}, brought...)
+		a.Receive(heir.Batches...)
 		originalsComeLast := random.IntN(2) == 0
 		if !originalsComeLast {
-			a.receive(b.batches...)
+			a.Receive(b.Batches...)
 		}
-		a.hold(b, 0)
+		a.Hold(b, 0)
 		edit := func() {
 			for range random.IntN(3) {
 				if held := a.Held(); len(held) > 0 && random.IntN(3) == 0 {
-					a.discard(held...)
+					a.Discard(held...)
 				} else {
-					a.scribble(random)
+					a.Scribble(random)
 				}
 			}
 		}
 		edit()
-		a.batches = holdBoth(a.batches, b.id, heir.id)
-		a.State = load(t, a.batches)
+		a.Batches = holdBoth(a.Batches, b.ID, heir.ID)
+		a.State = recordstest.Load(t, a.Batches)
 		edit()
 		f := forgetful{t: t}
-		f.receive(a.batches...)
+		f.receive(a.Batches...)
 		f.forget()
 
 		if originalsComeLast && random.IntN(2) == 0 {
-			a.receive(b.batches...)
-			a.batches = holdBoth(a.batches, b.id, heir.id)
-			f.receive(a.batches...)
+			a.Receive(b.Batches...)
+			a.Batches = holdBoth(a.Batches, b.ID, heir.ID)
+			f.receive(a.Batches...)
 			f.forget()
 		}
 
-		lifted := []format.DeviceID{b.id, heir.id}[random.IntN(2)]
-		f.bases[0].Lifted = func(o Origin) bool { return o.Author == lifted }
-		for i := range a.batches {
-			a.batches[i].Held = a.batches[i].Held && a.batches[i].Author != lifted
+		lifted := []format.DeviceID{b.ID, heir.ID}[random.IntN(2)]
+		f.bases[0].Lifted = func(o records.Origin) bool { return o.Author == lifted }
+		for i := range a.Batches {
+			a.Batches[i].Held = a.Batches[i].Held && a.Batches[i].Author != lifted
 		}
-		a.State = load(t, a.batches)
+		a.State = recordstest.Load(t, a.Batches)
 		s, what := f.state(), fmt.Sprint("seed ", seed)
-		equal(t, what, liveValues(s), liveValues(a.State))
-		equal(t, what, s.LiveDigest(), a.LiveDigest())
+		recordstest.Equal(t, what, recordstest.LiveValues(s), recordstest.LiveValues(a.State))
+		recordstest.Equal(t, what, s.LiveDigest(), a.LiveDigest())
 	}
 }
 
-func holdBoth(batches []Batch, x, y format.DeviceID) []Batch {
+func holdBoth(batches []records.Batch, x, y format.DeviceID) []records.Batch {
 	out := slices.Clone(batches)
 	for i, b := range out {
 		out[i].Held = b.Author == x || b.Author == y

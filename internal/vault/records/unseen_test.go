@@ -1,136 +1,128 @@
-package records
+package records_test
 
-import "testing"
+import (
+	"testing"
 
-func (d *device) restore(path string) string { return d.save(d.Undelete(d.now, d.random, path)) }
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/recordstest"
+)
 
 func TestSavingAnOldVersionOfTwinsOverwritesNothing(t *testing.T) {
 	a, b := twinned(t)
-	meet(a, b)
-	a.set("new", "password", "agreed")
-	meet(a, b)
-	opened := must(a.Get("new"))
-	b.set("new", "password", "meanwhile")
-	meet(a, b)
-	a.save(a.Put(a.now, a.random, Change{Path: "new", Set: map[string]string{"password": "typed"}, Base: opened.Version}))
-	a.wantCounts(1, 1, 0)
-	equal(t, "values", texts(a.Conflicts()[0].Values), []string{"typed", "meanwhile"})
+	recordstest.Meet(a, b)
+	a.Set("new", "password", "agreed")
+	recordstest.Meet(a, b)
+	opened := recordstest.Must(a.Get("new"))
+	b.Set("new", "password", "meanwhile")
+	recordstest.Meet(a, b)
+	a.Save(edit.Put(a.State, a.Now, a.Random, edit.Change{Path: "new", Set: map[string]string{"password": "typed"}, Base: opened.Version}))
+	a.WantCounts(1, 1, 0)
+	recordstest.Equal(t, "values", recordstest.Texts(a.Conflicts()[0].Values), []string{"typed", "meanwhile"})
 }
 
 func TestRestoringNeitherConflictsNorRepeatsHistory(t *testing.T) {
-	a, b := pair(t)
-	a.set("site", "password", "second")
-	meet(a, b)
-	for range 2 * FormerDepth {
-		a.remove("site")
-		a.restore("site")
+	a, b := recordstest.Pair(t)
+	a.Set("site", "password", "second")
+	recordstest.Meet(a, b)
+	for range 2 * records.FormerDepth {
+		a.Remove("site")
+		a.Restore("site")
 	}
-	b.set("site", "password", "meanwhile")
-	b.save(b.Put(b.now, b.random, Change{Path: "site", Unset: []string{"username"}}))
-	meet(a, b)
-	a.want("site", "password", "meanwhile")
-	a.wantCounts(1, 0, 0)
-	a.set("site", "password", "last")
-	a.compact()
+	b.Set("site", "password", "meanwhile")
+	b.Save(edit.Put(b.State, b.Now, b.Random, edit.Change{Path: "site", Unset: []string{"username"}}))
+	recordstest.Meet(a, b)
+	a.Want("site", "password", "meanwhile")
+	a.WantCounts(1, 0, 0)
+	a.Set("site", "password", "last")
+	a.Compact()
 	var passwords []string
-	for _, v := range must(a.History("site")) {
+	for _, v := range recordstest.Must(a.History("site")) {
 		if v.Field == "password" {
 			passwords = append(passwords, v.Value)
 		}
 	}
-	equal(t, "history", passwords, []string{"last", "meanwhile", "second", "first"})
-	a.purge("site")
-	equal(t, "it is remembered", remembers(a.State, "second"), false)
+	recordstest.Equal(t, "history", passwords, []string{"last", "meanwhile", "second", "first"})
+	a.Purge("site")
+	recordstest.Equal(t, "it is remembered", recordstest.Remembers(a.State, "second"), false)
 }
 
 func TestRestoringDoesNotVouchForAHeldValue(t *testing.T) {
-	a, thief := pairOf(t)
-	thief.set("bank", "url", "thief.example")
-	thief.set("bank", "password", "thief's")
-	thief.remove("bank")
-	meet(a, thief)
-	a.restore("bank")
-	a.hold(thief, 0)
-	a.want("bank", "password", "old")
-	a.discard(a.Held()...)
-	a.want("bank", "password", "old")
-}
-
-// survivor leaves a password that has outlived the purge of "bank", and has a new record claim its path.
-func survivor(t *testing.T) *device {
-	a, b := newDevice(t, 1), newDevice(t, 2)
-	a.load(Entry{Path: "bank", Fields: map[string]string{"password": "imported"}})
-	meet(a, b)
-	b.set("bank", "password", "survivor")
-	a.purge("bank")
-	a.set("bank", "password", "new record")
-	meet(a, b)
-	return a
+	a, thief := recordstest.PairOf(t)
+	thief.Set("bank", "url", "thief.example")
+	thief.Set("bank", "password", "thief's")
+	thief.Remove("bank")
+	recordstest.Meet(a, thief)
+	a.Restore("bank")
+	a.Hold(thief, 0)
+	a.Want("bank", "password", "old")
+	a.Discard(a.Held()...)
+	a.Want("bank", "password", "old")
 }
 
 func TestGetGivesWhatSetSavedWhereTwoRecordsClaimAPath(t *testing.T) {
 	for i := range 2 {
-		d := survivor(t)
+		d := recordstest.Survivor(t)
 		if i == 1 { // The survivor is the younger.
-			a, b := pairOf(t)
-			a.purge("bank")
-			a.set("bank", "password", "new record")
-			b.now += 60_000
-			b.set("bank", "password", "survivor")
-			meet(a, b)
+			a, b := recordstest.PairOf(t)
+			a.Purge("bank")
+			a.Set("bank", "password", "new record")
+			b.Now += 60_000
+			b.Set("bank", "password", "survivor")
+			recordstest.Meet(a, b)
 			d = a
 		}
 		for _, path := range d.Paths(false) {
-			d.set(path, "password", "saved")
-			d.want(path, "password", "saved")
+			d.Set(path, "password", "saved")
+			d.Want(path, "password", "saved")
 		}
 	}
 }
 
 func TestHeldTwinIsNamedInTheRecordThatIsShown(t *testing.T) {
-	eachOrder(t, func(owner, phone *device) {
-		owner.set("bank", "password", "old")
-		phone.set("bank", "password", "new")
-		owner.receive(hold(phone.batches, phone.id, 0)...)
-		equal(t, "held", must(owner.Get("bank")).Held, []string{FieldPath, "password"})
-		equal(t, "held, as listed", owner.List(false)[0].Held, []string{FieldPath, "password"})
+	recordstest.EachOrder(t, func(owner, phone *recordstest.Device) {
+		owner.Set("bank", "password", "old")
+		phone.Set("bank", "password", "new")
+		owner.Receive(recordstest.Hold(phone.Batches, phone.ID, 0)...)
+		recordstest.Equal(t, "held", recordstest.Must(owner.Get("bank")).Held, []string{records.FieldPath, "password"})
+		recordstest.Equal(t, "held, as listed", owner.List(false)[0].Held, []string{records.FieldPath, "password"})
 	})
 }
 
 func TestSettlingAPathLeavesAFieldsConflict(t *testing.T) {
-	a, b := pairOf(t)
-	c := newDevice(t, 3)
-	meet(a, c)
-	a.purge("bank")
-	a.set("bank", "password", "new record")
-	b.now, c.now = b.now+60_000, c.now+60_000
-	b.set("bank", "password", "from b")
-	c.set("bank", "password", "from c")
-	meet(a, b, c)
+	a, b := recordstest.PairOf(t)
+	c := recordstest.NewDevice(t, 3)
+	recordstest.Meet(a, c)
+	a.Purge("bank")
+	a.Set("bank", "password", "new record")
+	b.Now, c.Now = b.Now+60_000, c.Now+60_000
+	b.Set("bank", "password", "from b")
+	c.Set("bank", "password", "from c")
+	recordstest.Meet(a, b, c)
 	conflicts := a.Conflicts()
-	a.choose(conflicts[len(conflicts)-1].Values[0])
-	equal(t, "conflicts", must(a.Get("bank (2)")).Conflicts, []string{"password"})
+	a.Choose(conflicts[len(conflicts)-1].Values[0])
+	recordstest.Equal(t, "conflicts", recordstest.Must(a.Get("bank (2)")).Conflicts, []string{"password"})
 }
 
 func TestSaveThatNeverSawAPurgesSurvivorConflictsWithIt(t *testing.T) {
-	a, b := pairOf(t)
-	a.remove("bank")
-	meet(a, b)
-	a.restore("bank")
-	a.set("bank", "password", "survivor")
-	b.purge("bank")
-	meet(a, b)
-	a.save(a.Put(a.now, a.random, Change{Path: "bank", Set: map[string]string{"password": "typed"}, Base: NoRecord}))
-	equal(t, "conflicts", must(a.Get("bank")).Conflicts, []string{"password"})
+	a, b := recordstest.PairOf(t)
+	a.Remove("bank")
+	recordstest.Meet(a, b)
+	a.Restore("bank")
+	a.Set("bank", "password", "survivor")
+	b.Purge("bank")
+	recordstest.Meet(a, b)
+	a.Save(edit.Put(a.State, a.Now, a.Random, edit.Change{Path: "bank", Set: map[string]string{"password": "typed"}, Base: edit.NoRecord}))
+	recordstest.Equal(t, "conflicts", recordstest.Must(a.Get("bank")).Conflicts, []string{"password"})
 }
 
 func TestPlainEditOfARecordThatWasAlsoDeletedOutlivesAPurgeAlone(t *testing.T) {
-	a, b := pair(t)
-	a.remove("site")
-	b.set("site", "notes", "beats the delete")
-	meet(a, b)
-	a.purge("site")
-	b.set("site", "url", "example.org")
-	meet(a, b)
-	a.want("site", "url", "example.org")
+	a, b := recordstest.Pair(t)
+	a.Remove("site")
+	b.Set("site", "notes", "beats the delete")
+	recordstest.Meet(a, b)
+	a.Purge("site")
+	b.Set("site", "url", "example.org")
+	recordstest.Meet(a, b)
+	a.Want("site", "url", "example.org")
 }

@@ -11,15 +11,7 @@ import (
 
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/format"
-)
-
-// The names under which values other than fields are listed.
-const (
-	FieldPath     = "@path"
-	FieldState    = "@state"    // "kept" or "deleted"
-	FieldArchived = "@archived" // "yes" or unset
-	FieldPurge    = "@purge"    // only among held values
-	FieldFile     = "@file/"    // followed by the attachment's name
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // Record is what the owner sees of a record. Times are in Unix milliseconds.
@@ -63,146 +55,127 @@ type Conflict struct {
 	Version     string // of the record
 }
 
-// label returns the name under which a key is listed, or "" if it never is.
-func label(key string) string {
-	switch {
-	case key[0] == tagField:
-		return key[1:]
-	case key[0] == tagFile:
-		return FieldFile + key[1:]
-	case key == keyPath:
-		return FieldPath
-	case key == keyState:
-		return FieldState
-	case key == keyArchived:
-		return FieldArchived
-	case key == keyPurge:
-		return FieldPurge
-	}
-	return ""
+// Handle is a write's ID for people. The writes of one change differ from the first digit.
+func (w Write) Handle() string {
+	return HexID(binary.BigEndian.Uint64(w.Of.id[:]) + uint64(w.Index)*0x9e3779b97f4a7c15)
 }
 
-// handle is a write's ID for people. The writes of one change differ from the first digit.
-func (w write) handle() string {
-	return hexID(binary.BigEndian.Uint64(w.of.id[:]) + uint64(w.index)*0x9e3779b97f4a7c15)
-}
+func HexID(n uint64) string { return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, n)) }
 
-func hexID(n uint64) string { return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, n)) }
-
-func (w write) show(path string, current bool) Value {
+func (w Write) Show(path string, current bool) Value {
 	v := Value{
-		ID: w.handle(), Path: path, Field: strings.Clone(label(w.key)), Unset: w.unset(), Current: current, Replaced: w.dead(),
-		Time: w.of.header().time, Origin: w.of.src.Origin, Writer: w.of.writer(),
+		ID: w.Handle(), Path: path, Field: strings.Clone(codec.Label(w.Key)), Unset: w.Unset(), Current: current, Replaced: w.Dead(),
+		Time: w.Of.Header().Time, Origin: w.Of.src.Origin, Writer: w.Of.writer(),
 	}
 	switch {
-	case w.unset():
-	case w.key == keyState && w.removes():
+	case w.Unset():
+	case w.Key == codec.KeyState && w.Removes():
 		v.Value = "deleted"
-	case w.key == keyState:
+	case w.Key == codec.KeyState:
 		v.Value = "kept"
-	case w.key == keyArchived || w.key == keyPurge:
+	case w.Key == codec.KeyArchived || w.Key == codec.KeyPurge:
 		v.Value = "yes"
-	case w.key[0] == tagFile:
-		f := fileOf(w.cell)
+	case w.Key[0] == codec.TagFile:
+		f := codec.FileOf(w.Cell)
 		v.Value = fmt.Sprintf("%d bytes, SHA-256 %s", f.Size, f.Digest)
 	default:
-		v.Value = strings.Clone(w.value)
+		v.Value = strings.Clone(w.Value)
 	}
 	return v
 }
 
-func (h heads) fields() map[string]string {
+func (h Heads) Fields() map[string]string {
 	fields := map[string]string{}
-	for of := range h.byKey() {
-		if w := of[0]; w.key[0] == tagField && !w.unset() {
-			fields[strings.Clone(w.key[1:])] = strings.Clone(w.value)
+	for of := range h.ByKey() {
+		if w := of[0]; w.Key[0] == codec.TagField && !w.Unset() {
+			fields[strings.Clone(w.Key[1:])] = strings.Clone(w.Value)
 		}
 	}
 	return fields
 }
 
 // summary is a record without its fields and version.
-func (s *State) summary(r named, h heads) Record {
+func (s *State) summary(r Named, h Heads) Record {
 	out := Record{
-		ID: hexID(r.id), Path: r.path,
+		ID: HexID(r.id), Path: r.Name,
 		Created: r.created, Modified: r.modified, Archived: r.archived, Trashed: r.trashed,
 		User: h.firstOf("fusername", "femail"), Address: h.firstOf("furl"),
 	}
-	for of := range h.byKey() {
-		if w := of[0]; w.key[0] == tagFile && !w.unset() {
-			out.Files = append(out.Files, FileInfo{strings.Clone(w.key[1:]), fileOf(w.cell).Size})
+	for of := range h.ByKey() {
+		if w := of[0]; w.Key[0] == codec.TagFile && !w.Unset() {
+			out.Files = append(out.Files, FileInfo{strings.Clone(w.Key[1:]), codec.FileOf(w.Cell).Size})
 		}
 	}
-	for _, c := range s.conflicts(r.record, h) {
+	for _, c := range s.conflicts(r.Merged, h) {
 		out.Conflicts = append(out.Conflicts, c.Field)
 	}
-	out.Held, out.Rivals = s.claims.on(r.record.path), s.rivals(r.record)
+	out.Held, out.Rivals = s.claims.on(r.path), s.rivals(r.Merged)
 	return out
 }
 
 // Get returns the record with this path, which may be in the trash.
 func (s *State) Get(path string) (Record, error) {
-	r := s.lookup(path)
+	r := s.Lookup(path)
 	if r == nil {
-		return Record{}, notFound(path)
+		return Record{}, NotFoundError(path)
 	}
 	return s.whole(r), nil
 }
 
-func (s *State) whole(r *record) Record {
-	h := r.heads(make(heads, 0, 16))
-	out := s.summary(named{s.name(r), r}, h)
-	out.Fields, out.Version = h.fields(), r.version(h)
+func (s *State) whole(r *Merged) Record {
+	h := r.Heads(make(Heads, 0, 16))
+	out := s.summary(Named{s.ShownPath(r), r}, h)
+	out.Fields, out.Version = h.Fields(), r.version(h)
 	return out
 }
 
 // File returns an attachment of the record with this path.
 func (s *State) File(path, name string) (File, error) {
-	r := s.lookup(path)
+	r := s.Lookup(path)
 	if r == nil {
-		return File{}, notFound(path)
+		return File{}, NotFoundError(path)
 	}
-	h := r.heads(nil)
-	of := h.of(h.keyFor(tagFile, name))
-	if len(of) == 0 || of[0].unset() {
+	h := r.Heads(nil)
+	of := h.Of(h.KeyFor(codec.TagFile, name))
+	if len(of) == 0 || of[0].Unset() {
 		return File{}, fmt.Errorf("attachment %q of %q %w", name, path, ErrNotFound)
 	}
-	return of.file(of[0]), nil
+	return of.File(of[0]), nil
 }
 
-// named is a record and the path that is shown for it.
-type named struct {
-	path string
-	*record
+// Named is a record and the path that is shown for it.
+type Named struct {
+	Name string
+	*Merged
 }
 
-// inOrder returns the visible records that keep accepts, in order of path.
-func (s *State) inOrder(keep func(*record) bool) []named {
-	out := make([]named, 0, len(s.paths))
+// InOrder returns the visible records that keep accepts, in order of path.
+func (s *State) InOrder(keep func(*Merged) bool) []Named {
+	out := make([]Named, 0, len(s.paths))
 	for _, claims := range s.paths {
 		for i, r := range claims {
 			switch {
 			case !keep(r):
 			case i == 0: // This spares the look-up in name, and puts the paths side by side for sorting.
-				out = append(out, named{strings.Clone(r.path), r})
+				out = append(out, Named{strings.Clone(r.path), r})
 			default:
-				out = append(out, named{s.name(r), r})
+				out = append(out, Named{s.ShownPath(r), r})
 			}
 		}
 	}
-	slices.SortFunc(out, func(a, b named) int { return strings.Compare(a.path, b.path) })
+	slices.SortFunc(out, func(a, b Named) int { return strings.Compare(a.Name, b.Name) })
 	return out
 }
 
 // listing surveys the visible records that keep accepts. convert is called within a step.
-func listing[T any](s *State, keep func(*record) bool, convert func(Record) T) *Survey[T] {
-	var h heads
-	return survey(s, func(r *record, emit func(string, T)) {
+func listing[T any](s *State, keep func(*Merged) bool, convert func(Record) T) *Survey[T] {
+	var h Heads
+	return NewSurvey(s, func(r *Merged, emit func(string, T)) {
 		if !r.visible || !keep(r) {
 			return
 		}
-		h = r.heads(h[:0])
-		out := s.summary(named{s.name(r), r}, h)
+		h = r.Heads(h[:0])
+		out := s.summary(Named{s.ShownPath(r), r}, h)
 		if r.trashed {
 			out.Version = r.version(h)
 		}
@@ -212,13 +185,13 @@ func listing[T any](s *State, keep func(*record) bool, convert func(Record) T) *
 
 func asIs(r Record) Record { return r }
 
-func listed(all bool) func(*record) bool {
-	return func(r *record) bool { return all || !r.trashed && !r.archived }
+func listed(all bool) func(*Merged) bool {
+	return func(r *Merged) bool { return all || !r.trashed && !r.archived }
 }
 
 // List returns records in order of path, without fields, and with versions only in the trash. That and
 // the archive are left out unless all is set.
-func (s *State) List(all bool) []Record { return SurveyList(s, all, asIs).atOnce() }
+func (s *State) List(all bool) []Record { return SurveyList(s, all, asIs).AtOnce() }
 
 // SurveyList is List in steps, within which it calls convert.
 func SurveyList[T any](s *State, all bool, convert func(Record) T) *Survey[T] {
@@ -226,15 +199,15 @@ func SurveyList[T any](s *State, all bool, convert func(Record) T) *Survey[T] {
 }
 
 // Paths returns the paths of the records that List would.
-func (s *State) Paths(all bool) []string { return s.SurveyPaths(all).atOnce() }
+func (s *State) Paths(all bool) []string { return s.SurveyPaths(all).AtOnce() }
 
 // SurveyPaths is Paths in steps.
 func (s *State) SurveyPaths(all bool) *Survey[string] { return s.pathsOf(listed(all)) }
 
-func (s *State) pathsOf(keep func(*record) bool) *Survey[string] {
-	return survey(s, func(r *record, emit func(string, string)) {
+func (s *State) pathsOf(keep func(*Merged) bool) *Survey[string] {
+	return NewSurvey(s, func(r *Merged, emit func(string, string)) {
 		if r.visible && keep(r) {
-			path := s.name(r)
+			path := s.ShownPath(r)
 			emit(path, path)
 		}
 	})
@@ -243,7 +216,7 @@ func (s *State) pathsOf(keep func(*record) bool) *Survey[string] {
 // Search lists the records outside the trash that hold every word of the query, whatever
 // its case and accents, in their path, an attachment's name or a field. It skips the fields
 // "password" and "totp".
-func (s *State) Search(query string) []Record { return SurveySearch(s, query, asIs).atOnce() }
+func (s *State) Search(query string) []Record { return SurveySearch(s, query, asIs).AtOnce() }
 
 // SurveySearch is Search in steps, within which it calls convert.
 func SurveySearch[T any](s *State, query string, convert func(Record) T) *Survey[T] {
@@ -253,21 +226,21 @@ func SurveySearch[T any](s *State, query string, convert func(Record) T) *Survey
 // SurveySearchPaths is SurveySearch for the paths alone.
 func (s *State) SurveySearchPaths(query string) *Survey[string] { return s.pathsOf(matching(query)) }
 
-func matching(query string) func(*record) bool {
+func matching(query string) func(*Merged) bool {
 	words := bytes.Fields(appendFolded(nil, query))
 	var (
-		h    heads
+		h    Heads
 		text []byte
 	)
-	return func(r *record) bool {
-		h, text = r.heads(h[:0]), appendFolded(text[:0], r.path)
-		for of := range h.byKey() {
+	return func(r *Merged) bool {
+		h, text = r.Heads(h[:0]), appendFolded(text[:0], r.path)
+		for of := range h.ByKey() {
 			switch w := of[0]; {
-			case w.unset() || w.key == "fpassword" || w.key == "ftotp":
-			case w.key[0] == tagField:
-				text = appendFolded(append(text, '\n'), w.value)
-			case w.key[0] == tagFile:
-				text = appendFolded(append(text, '\n'), w.key[1:])
+			case w.Unset() || w.Key == "fpassword" || w.Key == "ftotp":
+			case w.Key[0] == codec.TagField:
+				text = appendFolded(append(text, '\n'), w.Value)
+			case w.Key[0] == codec.TagFile:
+				text = appendFolded(append(text, '\n'), w.Key[1:])
 			}
 		}
 		return !r.trashed && !slices.ContainsFunc(words, func(word []byte) bool { return !bytes.Contains(text, word) })
@@ -290,82 +263,82 @@ func appendFolded(b []byte, s string) []byte {
 	return b
 }
 
-// history returns the record's applied changes, newest first.
-func (r *record) history() (out []*change) {
-	for c := range r.all() {
-		if c.applied() {
+// History returns the record's applied changes, newest first.
+func (r *Merged) History() (out []*Change) {
+	for c := range r.All() {
+		if c.Applied() {
 			out = append(out, c)
 		}
 	}
-	slices.SortFunc(out, newestFirst)
+	slices.SortFunc(out, NewestFirst)
 	return out
 }
 
 // History lists the values of a record's fields and attachments, and the times that it
 // was moved, archived, deleted or restored, newest first.
 func (s *State) History(path string) ([]Value, error) {
-	r := s.lookup(path)
+	r := s.Lookup(path)
 	if r == nil {
-		return nil, notFound(path)
+		return nil, NotFoundError(path)
 	}
-	h := r.heads(nil)
+	h := r.Heads(nil)
 	var out []Value
-	for _, c := range r.history() {
-		for w := range c.writes() {
+	for _, c := range r.History() {
+		for w := range c.Writes() {
 			// The path that a record has had from the start is not news.
-			if r.remembers(w) && w.notable() && (w.key != keyPath || w.dead() || w.prior != 0) {
-				out = append(out, s.credited(w, path, !w.dead() && h.of(w.key)[0].of == c))
+			if r.Remembers(w) && w.Notable() && (w.Key != codec.KeyPath || w.Dead() || w.Prior != 0) {
+				out = append(out, s.Credited(w, path, !w.Dead() && h.Of(w.Key)[0].Of == c))
 			}
 		}
 	}
-	for _, w := range s.salvagedPast(r) {
-		out = append(out, w.show(path, false))
+	for _, w := range s.SalvagedPast(r) {
+		out = append(out, w.Show(path, false))
 	}
 	return append(out, r.showRecalled(h, path)...), nil
 }
 
-// clashes reports whether an older record outside the trash has r's path.
-func (s *State) clashes(r *record) bool { return r.active() && s.owner(r.path) != r }
+// Clashes reports whether an older record outside the trash has r's path.
+func (s *State) Clashes(r *Merged) bool { return r.Active() && s.Owner(r.path) != r }
 
-func (s *State) inConflict(r *record) bool { return r.tally.conflicts > 0 || s.clashes(r) }
+func (s *State) InConflict(r *Merged) bool { return r.tally.Conflicts > 0 || s.Clashes(r) }
 
-func (s *State) conflicts(r *record, h heads) (out []Conflict) {
-	if !s.inConflict(r) {
+func (s *State) conflicts(r *Merged, h Heads) (out []Conflict) {
+	if !s.InConflict(r) {
 		return nil
 	}
-	path := s.name(r)
-	for of := range h.byKey() {
-		if !of.conflicting() {
+	path := s.ShownPath(r)
+	for of := range h.ByKey() {
+		if !of.Conflicting() {
 			continue
 		}
-		c := Conflict{Path: path, Field: strings.Clone(label(of[0].key))}
-		for i, w := range of.distinct() {
-			c.Values = append(c.Values, s.credited(w, path, i == 0))
+		c := Conflict{Path: path, Field: strings.Clone(codec.Label(of[0].Key))}
+		for i, w := range of.Distinct() {
+			c.Values = append(c.Values, s.Credited(w, path, i == 0))
 		}
 		out = append(out, c)
 	}
 	// These two have one value. Choosing it keeps the record, under a path of its own.
 	alone := func(key string) {
 		// Without a path it lists the state, since choosing a field's value would settle that field's conflict too.
-		v := slices.Concat(h.of(key), h.of(keyState), h[:1])[0].show(path, true)
+		v := slices.Concat(h.Of(key), h.Of(codec.KeyState), h[:1])[0].Show(path, true)
 		v.Field, v.Value = FieldPath, strings.Clone(r.path)
 		out = append(out, Conflict{Path: path, Field: FieldPath, Values: []Value{v}})
 	}
-	if h.nameless() {
-		alone(keyState)
+	if h.Nameless() {
+		alone(codec.KeyState)
 	}
-	if s.clashes(r) {
-		alone(keyPath)
+	if s.Clashes(r) {
+		alone(codec.KeyPath)
 	}
 	return out
 }
 
 // Conflicts lists what the owner has to choose between, in order of path.
-func (s *State) Conflicts() []Conflict { return s.SurveyConflicts().atOnce() }
+func (s *State) Conflicts() []Conflict { return s.SurveyConflicts().AtOnce() }
 
 // SurveyConflicts is Conflicts in steps.
 func (s *State) SurveyConflicts() *Survey[Conflict] {
-	return survey(s, func(r *record, emit func(string, Conflict)) {
+	return NewSurvey(s, func(r *Merged, emit func(string, Conflict)) {
 		for _, c := range s.versionedConflicts(r) {
 			emit(c.Path, c)
 		}
@@ -374,17 +347,17 @@ func (s *State) SurveyConflicts() *Survey[Conflict] {
 
 // ConflictsAt is Conflicts for the record with this path, if there is one.
 func (s *State) ConflictsAt(path string) []Conflict {
-	if r := s.lookup(path); r != nil {
+	if r := s.Lookup(path); r != nil {
 		return s.versionedConflicts(r)
 	}
 	return nil
 }
 
-func (s *State) versionedConflicts(r *record) []Conflict {
-	if !s.inConflict(r) {
+func (s *State) versionedConflicts(r *Merged) []Conflict {
+	if !s.InConflict(r) {
 		return nil
 	}
-	h := r.heads(nil)
+	h := r.Heads(nil)
 	all, version := s.conflicts(r, h), r.version(h)
 	for i := range all {
 		all[i].Version = version
@@ -394,18 +367,33 @@ func (s *State) versionedConflicts(r *record) []Conflict {
 
 // Held lists the writes that take effect only if the owner chooses them, in order of
 // path and newest first.
-func (s *State) Held() []Value { return s.SurveyHeld().atOnce() }
+func (s *State) Held() []Value { return s.SurveyHeld().AtOnce() }
 
 // SurveyHeld is Held in steps.
 func (s *State) SurveyHeld() *Survey[Value] {
-	return survey(s, func(r *record, emit func(string, Value)) {
-		if r.tally.held == 0 {
+	return NewSurvey(s, func(r *Merged, emit func(string, Value)) {
+		if r.tally.Held == 0 {
 			return
 		}
-		writes, key := r.held(r.heads(nil)), r.path+"\x00"+hexID(r.id)
-		slices.SortStableFunc(writes, func(a, b write) int { return newestFirst(a.of, b.of) })
+		writes, key := r.Held(r.Heads(nil)), r.path+"\x00"+HexID(r.id)
+		slices.SortStableFunc(writes, func(a, b Write) int { return NewestFirst(a.Of, b.Of) })
 		for _, w := range writes {
-			emit(key, s.credited(w.plain(), s.name(r), false))
+			emit(key, s.Credited(w.Plain(), s.ShownPath(r), false))
 		}
 	})
+}
+
+// InTrash is the error for a path whose record has been deleted.
+func InTrash(path string) error { return fmt.Errorf("%w: it is in the trash", NotFoundError(path)) }
+
+// File returns one of an attachment's concurrent values. Those that are equal to it are no conflict, and nobody
+// chooses between them, so any of them may supply a chunk that has been lost.
+func (h Heads) File(w Write) File {
+	f := codec.WholeFile(w.Cell)
+	for _, other := range h {
+		if other.Value != w.Value && other.Same(w.Cell) && codec.FileOf(other.Cell).Size == f.Size {
+			f.Copies = append(f.Copies, codec.WholeFile(other.Cell))
+		}
+	}
+	return f
 }

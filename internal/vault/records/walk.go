@@ -1,6 +1,9 @@
 package records
 
-import "keystead.example/keystead/internal/names"
+import (
+	"keystead.example/keystead/internal/names"
+	"keystead.example/keystead/internal/vault/records/codec"
+)
 
 // A pass over all records takes too long to hold up edits for. So it goes a few families at a time, and Apply may run
 // in between. A family that changes is visited again, and when none is left to visit, each has been seen as it now is.
@@ -15,24 +18,24 @@ type walk struct {
 }
 
 // step visits the next few families, and reports whether none is left.
-func (w *walk) step(visit func(family, *record)) (done bool) {
+func (w *walk) step(visit func(codec.Family, *Merged)) (done bool) {
 	end := min(w.at+stride, len(w.s.toVisit))
 	for ; w.at < end; w.at++ {
 		if first := w.s.toVisit[w.at]; first.visit == w.at {
-			visit(familyOf(first.id), first)
+			visit(codec.FamilyOf(first.id), first)
 		}
 	}
 	return end == len(w.s.toVisit)
 }
 
-func (w *walk) finish(visit func(family, *record)) {
+func (w *walk) finish(visit func(codec.Family, *Merged)) {
 	for done := false; !done; {
 		done = w.step(visit)
 	}
 }
 
-func (s *State) revisit(r *record) {
-	first := s.families[familyOf(r.id)]
+func (s *State) revisit(r *Merged) {
+	first := s.families[codec.FamilyOf(r.id)]
 	for m := first; m != nil; m = m.sibling {
 		m.visit = len(s.toVisit)
 	}
@@ -40,7 +43,7 @@ func (s *State) revisit(r *record) {
 }
 
 // revisitNeighbours has walks return to the other records whose names, rivals or held values depend on r.
-func (s *State) revisitNeighbours(r *record) {
+func (s *State) revisitNeighbours(r *Merged) {
 	if r == nil {
 		return
 	}
@@ -52,7 +55,7 @@ func (s *State) revisitNeighbours(r *record) {
 	}
 }
 
-func (s *State) revisitClaims(path string, except *record) {
+func (s *State) revisitClaims(path string, except *Merged) {
 	for _, claim := range s.paths[path] {
 		if claim != except {
 			s.revisit(claim)

@@ -26,19 +26,19 @@ func (s *State) noteClaims(path string) {
 		return
 	}
 	for _, claim := range s.paths[path] {
-		s.watched[s.name(claim)] = struct{}{}
+		s.watched[s.ShownPath(claim)] = struct{}{}
 	}
 	// A record that is shown with its ID moves aside for one that claims that name, and back when it is free.
 	if r := s.bySuffix(path); r != nil {
-		s.watched[s.name(r)] = struct{}{}
+		s.watched[s.ShownPath(r)] = struct{}{}
 	}
 }
 
 // Origins lists the revisions that hold the current values of the record with this path.
 func (s *State) Origins(path string) (all []Origin) {
-	if r := s.lookup(path); r != nil {
-		for _, w := range r.heads(nil) {
-			all = append(all, w.of.src.Origin)
+	if r := s.Lookup(path); r != nil {
+		for _, w := range r.Heads(nil) {
+			all = append(all, w.Of.src.Origin)
 		}
 	}
 	return slices.Compact(all)

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // Once the edit is erased, nothing stored says who wrote it. One file has been removed, so a checkpoint could end the wait for it.
@@ -21,7 +22,7 @@ func TestASecondCheckpointKeepsTheAttachmentsOfAnAbsentDevice(t *testing.T) {
 	scan := phone.importFiles(10)
 	phone.tellWithoutChunks(laptop)
 	laptop.edit(func(s *records.State) (records.Draft, error) {
-		return s.Detach(v.wall, rand.Reader, phone.Self().Name+"/0", "0")
+		return edit.Detach(s, v.wall, rand.Reader, phone.Self().Name+"/0", "0")
 	})
 	for _, secret := range []string{"first", "second"} {
 		laptop.put(secret)
@@ -66,7 +67,7 @@ func TestARemovedDevicesAttachmentIsKeptWhateverPeersHaveSaid(t *testing.T) {
 			meet(all...)
 			scan := phone.importFiles(10)
 			phone.edit(func(s *records.State) (records.Draft, error) {
-				return s.Detach(v.wall, rand.Reader, phone.Self().Name+"/0", "0")
+				return edit.Detach(s, v.wall, rand.Reader, phone.Self().Name+"/0", "0")
 			})
 			for _, d := range all[:3] {
 				phone.tellWithoutChunks(d)

@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 func TestAnAbsentDevicesUnsentAttachmentPutsOffNoCheckpointAndIsNotLost(t *testing.T) {
@@ -32,7 +33,7 @@ func leaveAttachmentUnsent(t *testing.T, timeout bool) {
 	sendEditsOnly(laptop)
 	meet(present...)
 	laptop.edit(func(s *records.State) (records.Draft, error) {
-		return s.Purge(v.wall, rand.Reader, "secret", "after the scan")
+		return edit.Purge(s, v.wall, rand.Reader, "secret", "after the scan")
 	})
 	for range 8 {
 		v.wall += time.Hour.Milliseconds()

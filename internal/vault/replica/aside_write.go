@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/snapshot"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -133,4 +134,4 @@ func (r *Replica) findPurgesAside(turn txn.Turn) {
 	}
 }
 
-func purgesForItself(body []byte) bool { return records.HasPurge(body) && !records.IsHeldCopy(body) }
+func purgesForItself(body []byte) bool { return records.HasPurge(body) && !codec.IsHeldCopy(body) }

@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -24,7 +25,7 @@ func (d *device) eraseChunks(count int) {
 	}
 	draft := records.Draft{Purges: true}
 	for some := range slices.Chunk(chunks, format.MaxChunksPerEdit) {
-		draft.Bodies = append(draft.Bodies, records.Body{Data: []byte{records.Version}, Chunks: some})
+		draft.Bodies = append(draft.Bodies, records.Body{Data: []byte{codec.Version}, Chunks: some})
 	}
 	_, err := d.Save(draft)
 	d.vault.ok(err)

@@ -10,7 +10,8 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // signCheckpoint signs a true checkpoint, after alter has had its way with the header.
@@ -88,9 +89,9 @@ func TestNothingIsErasedOnTheWordOfAPeerThatHasMoreActs(t *testing.T) {
 
 func (f *folder) attachFile(path string) {
 	f.set(path, "kept")
-	file, err := records.Seal(strings.NewReader("contents"), f.cfg.Rand, func(chunk []byte) error { f.PutChunk(chunk); return nil })
+	file, err := codec.Seal(strings.NewReader("contents"), f.cfg.Rand, func(chunk []byte) error { f.PutChunk(chunk); return nil })
 	f.ok(err)
-	draft, err := f.state().Attach(f.local.Wall, f.cfg.Rand, path, "scan", file)
+	draft, err := edit.Attach(f.state(), f.local.Wall, f.cfg.Rand, path, "scan", file)
 	f.ok(err)
 	_, err = f.Save(draft)
 	f.ok(err)

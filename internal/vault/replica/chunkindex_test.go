@@ -10,18 +10,20 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 // importFiles gives the device records of ten small attachments each, and returns their chunks.
 func (d *device) importFiles(count int) (chunks []format.Hash) {
-	entries := make([]records.Entry, count/10)
+	entries := make([]transfer.Entry, count/10)
 	for i := range entries {
 		entries[i].Path = fmt.Sprint(d.Self().Name, "/", i)
 		for j := range 10 {
 			data := []byte(fmt.Sprint(entries[i].Path, "/", j))
 			file := records.File{Digest: sha256.Sum256(data), Size: 1, Chunks: []format.Hash{d.PutChunk(data)}}
 			chunks = append(chunks, file.Chunks...)
-			entries[i].Files = append(entries[i].Files, records.NamedFile{Name: fmt.Sprint(j), File: file})
+			entries[i].Files = append(entries[i].Files, transfer.NamedFile{Name: fmt.Sprint(j), File: file})
 		}
 	}
 	d.importAll(entries)
@@ -51,7 +53,7 @@ func TestAVaultWithMoreChunksThanAHeaderNamesErasesAPurgeAndNoAttachment(t *test
 	all[0].fetchAll(all[1])
 	all[1].fetchAll(all[0])
 	for _, path := range []string{"secret", all[1].Self().Name + "/0"} {
-		all[0].edit(func(s *records.State) (records.Draft, error) { return s.Purge(v.wall, rand.Reader, path) })
+		all[0].edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.wall, rand.Reader, path) })
 		all[0].WriteCheckpoint()
 		all[0].commit()
 		meet(all...)

@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -19,7 +20,7 @@ func (d *device) tellRemovals(to *device) {
 func (d *device) putMany(prefix string, count int) {
 	for i := range count {
 		d.edit(func(s *records.State) (records.Draft, error) {
-			return s.Put(d.vault.wall, rand.Reader, records.Change{Path: prefix, Set: map[string]string{"password": fmt.Sprint(i)}})
+			return edit.Put(s, d.vault.wall, rand.Reader, edit.Change{Path: prefix, Set: map[string]string{"password": fmt.Sprint(i)}})
 		})
 	}
 }

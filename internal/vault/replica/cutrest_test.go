@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 func largeFolderOnThree(t *testing.T) (laptop, phone, desk *device) {
@@ -168,10 +169,10 @@ func TestAPurgeInsideAPartCallsForNoCheckpointUntilTheRestComes(t *testing.T) {
 	laptop, phone := largeFolder(t)
 	purge, err := laptop.Shown()
 	laptop.vault.ok(err)
-	draft, err := purge.Purge(laptop.vault.wall, rand.Reader, purge.Paths(false)[0])
+	draft, err := edit.Purge(purge, laptop.vault.wall, rand.Reader, purge.Paths(false)[0])
 	laptop.vault.ok(err)
 	laptop.edit(func(s *records.State) (records.Draft, error) {
-		move, err := s.MoveFolder(laptop.vault.wall, rand.Reader, "old", "new")
+		move, err := edit.MoveFolder(s, laptop.vault.wall, rand.Reader, "old", "new")
 		return records.Draft{Bodies: append(draft.Bodies, move.Bodies...)}, err
 	})
 	first := true

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/copying"
 )
 
 // A purge that an earlier store had erased is in none of its carried edits. It shows only in that the store's snapshots
@@ -93,11 +94,11 @@ func (h *rejoining) handOverPurges() error {
 }
 
 // repeatPurges drafts as held edits the purges that a folder shows, and counts them as a device's.
-func (h *rejoining) repeatPurges(state *records.State, folder *records.Folder, whose format.DeviceID) (copies []copied, err error) {
-	purges, err := state.RepeatPurges(h.local.Wall, h.cfg.Rand, *folder)
+func (h *rejoining) repeatPurges(state *records.State, folder *copying.Folder, whose format.DeviceID) (copies []copied, err error) {
+	purges, err := copying.RepeatPurges(state, h.local.Wall, h.cfg.Rand, *folder)
 	for _, purge := range purges {
 		for _, body := range purge.Bodies {
-			draft, _ := state.Copy(body.Data, records.Copying{Hold: true})
+			draft, _ := copying.Copy(state, body.Data, copying.How{Hold: true})
 			copies = append(copies, copied{draft: draft})
 		}
 		h.count(&carriedEdit{Ref: format.Ref{Author: whose}, Store: &whose}, true)
@@ -106,11 +107,11 @@ func (h *rejoining) repeatPurges(state *records.State, folder *records.Folder, w
 }
 
 // folderOf returns all that an earlier store's snapshots had, held values too, or nil if that is not known.
-func (h *rejoining) folderOf(store format.DeviceID) *records.Folder {
+func (h *rejoining) folderOf(store format.DeviceID) *copying.Folder {
 	folder, known := h.folders[store]
 	if !known {
 		if h.folders == nil {
-			h.folders = map[format.DeviceID]*records.Folder{}
+			h.folders = map[format.DeviceID]*copying.Folder{}
 		}
 		folder = h.readFolder(store)
 		h.folders[store] = folder
@@ -118,7 +119,7 @@ func (h *rejoining) folderOf(store format.DeviceID) *records.Folder {
 	return folder
 }
 
-func (h *rejoining) readFolder(store format.DeviceID) *records.Folder {
+func (h *rejoining) readFolder(store format.DeviceID) *copying.Folder {
 	e := h.previousStores[store]
 	if e == nil || e.Unread || e.Summarized == nil && e.Summarizers == nil {
 		return nil
@@ -139,10 +140,10 @@ func (h *rejoining) readFolder(store format.DeviceID) *records.Folder {
 		return nil
 	}
 	if e.Summarized == nil {
-		return &records.Folder{State: state, Saw: func(records.Origin) bool { return false }, Doubts: h.mayHaveErased(store)}
+		return &copying.Folder{State: state, Saw: func(records.Origin) bool { return false }, Doubts: h.mayHaveErased(store)}
 	}
 	saw, doubts := h.summarizedIn(e)
-	return &records.Folder{State: state, Saw: saw, Doubts: doubts}
+	return &copying.Folder{State: state, Saw: saw, Doubts: doubts}
 }
 
 // summarizedIn returns the tests of whether a previous store's snapshots have merged a revision, and whether they may have.

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 const (
@@ -54,7 +55,7 @@ func (f *folder) acceptAll() {
 	for _, v := range f.state().Held() {
 		ids = append(ids, v.ID)
 	}
-	draft, err := f.state().Accept(f.local.Wall, f.cfg.Rand, ids...)
+	draft, err := edit.Accept(f.state(), f.local.Wall, f.cfg.Rand, ids...)
 	f.ok(err)
 	_, err = f.Save(draft)
 	f.ok(err)

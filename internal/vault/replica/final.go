@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -155,7 +156,7 @@ func (r *Replica) readAll(nodes []*history.Node) (purges bool, unread []format.H
 			purges = true
 		default:
 			b, err := r.openEdit(n, r.local.Body(n), false)
-			if errors.Is(err, crypt.ErrNoKey) || records.IsNewer(b.Body) {
+			if errors.Is(err, crypt.ErrNoKey) || codec.IsNewer(b.Body) {
 				unread = append(unread, n.Hash)
 			}
 			purges = purges || records.HasPurge(b.Body)

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/vault/attic"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/unpurge"
 )
 
 // oldSequel signs a draft as the edit of version 1 that follows another.
@@ -99,7 +100,7 @@ func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
 			}
 			vanished, _, err := laptop.Vanished(paper, slices.Values(files))
 			laptop.ok(err)
-			draft, _, err := vanished.Unpurge(laptop.local.Wall, laptop.cfg.Rand, records.Unpurging{})
+			draft, _, err := vanished.Unpurge(laptop.local.Wall, laptop.cfg.Rand, unpurge.Unpurging{})
 			laptop.ok(err)
 			_, err = laptop.Save(draft)
 			laptop.ok(err)

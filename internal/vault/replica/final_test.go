@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/unpurge"
 )
 
 func (d *device) expectUndoable(want ...string) {
@@ -15,9 +15,9 @@ func (d *device) expectUndoable(want ...string) {
 	v.Helper()
 	vanished, _, err := d.Vanished(v.paper, slices.Values(d.attic))
 	v.ok(err)
-	_, found, err := vanished.Unpurge(v.wall, rand.Reader, records.Unpurging{Holds: d.HoldsChunk})
+	_, found, err := vanished.Unpurge(v.wall, rand.Reader, unpurge.Unpurging{Holds: d.HoldsChunk})
 	v.ok(err)
-	if !slices.EqualFunc(found, want, func(r records.Unpurged, path string) bool { return r.To == path }) {
+	if !slices.EqualFunc(found, want, func(r unpurge.Unpurged, path string) bool { return r.To == path }) {
 		v.Errorf("%+v would come back, want %q", found, want)
 	}
 }

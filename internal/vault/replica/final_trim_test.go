@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 func TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal(t *testing.T) {
@@ -16,7 +17,7 @@ func TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal(t *testing.T) {
 		v.timeout = true
 		laptop := all[0]
 		purge := func(d *device, path string) {
-			d.edit(func(s *records.State) (records.Draft, error) { return s.Purge(v.wall, rand.Reader, path) })
+			d.edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.wall, rand.Reader, path) })
 		}
 		meetDaily := func(days int, some ...*device) {
 			for range days {
@@ -30,7 +31,7 @@ func TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal(t *testing.T) {
 			}
 		}
 		laptop.edit(func(s *records.State) (records.Draft, error) {
-			return s.Put(v.wall, rand.Reader, records.Change{Path: "secret", Set: map[string]string{"password": "must be gone"}})
+			return edit.Put(s, v.wall, rand.Reader, edit.Change{Path: "secret", Set: map[string]string{"password": "must be gone"}})
 		})
 		meet(all...)
 		purge(laptop, "secret")
@@ -66,7 +67,7 @@ func TestAPurgeIsUndoneFromATrimmedSnapshot(t *testing.T) {
 	v.timeout = true
 	laptop := all[0]
 	purge := func(d *device, path string) {
-		d.edit(func(s *records.State) (records.Draft, error) { return s.Purge(v.wall, rand.Reader, path) })
+		d.edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.wall, rand.Reader, path) })
 		d.WriteCheckpoint()
 		d.commit()
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // changeOften replaces a password more often than an earlier release's snapshot remembers, and leaves such a checkpoint to erase to.
@@ -20,7 +21,7 @@ func (d *device) changeOften(path string) {
 func (d *device) replaceOften(path string) {
 	for i := range records.FormerDepth + 2 {
 		d.edit(func(s *records.State) (records.Draft, error) {
-			return s.Put(d.vault.wall, rand.Reader, records.Change{Path: path, Set: map[string]string{"password": fmt.Sprint("new", i)}})
+			return edit.Put(s, d.vault.wall, rand.Reader, edit.Change{Path: path, Set: map[string]string{"password": fmt.Sprint("new", i)}})
 		})
 	}
 	d.purge("leaked")
@@ -76,7 +77,7 @@ func TestALaterValueThatAnEarlierReleasesSnapshotForgotIsInConflictBehindTheNewe
 	t.Parallel()
 	change := func(_, tablet *device) {
 		tablet.edit(func(s *records.State) (records.Draft, error) {
-			return s.Put(tablet.vault.wall, rand.Reader, records.Change{Path: "bank", Set: map[string]string{"password": "later"}})
+			return edit.Put(s, tablet.vault.wall, rand.Reader, edit.Change{Path: "bank", Set: map[string]string{"password": "later"}})
 		})
 	}
 	tablet, _ := removeFromADrawerAfter(t, func(laptop, tablet *device) { tablet.put("bank"); change(laptop, tablet) },
@@ -93,7 +94,7 @@ func TestAValueThatWasNeverSeenStaysInConflictWithManyChanges(t *testing.T) {
 	t.Parallel()
 	tablet, _ := removeFromADrawerAfter(t, nil, func(_, tablet *device) {
 		tablet.edit(func(s *records.State) (records.Draft, error) {
-			return s.Put(tablet.vault.wall, rand.Reader, records.Change{Path: "mail", Set: map[string]string{"password": "apart"}})
+			return edit.Put(s, tablet.vault.wall, rand.Reader, edit.Change{Path: "mail", Set: map[string]string{"password": "apart"}})
 		})
 	},
 		func(laptop, _ *device) { laptop.changeOften("mail") })

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/copying"
 )
 
 // One late edit makes a whole checkpoint unusable, and the owner's edits under it may be erased everywhere. A value
@@ -40,7 +41,7 @@ func (r *Replica) readInvalidated(k *checkpoint.Checkpoint) (*records.State, err
 func (r *Replica) copyFinds(state *records.State, batches []checkpoint.Find) int {
 	purged := map[uint64]bool{}
 	for _, b := range batches {
-		state.NotePurged(b.Body, purged)
+		copying.NotePurged(state, b.Body, purged)
 	}
 	h := rejoining{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
 	// All are drafted before any is saved, since saving one may call for merging the records anew.
@@ -50,11 +51,11 @@ func (r *Replica) copyFinds(state *records.State, batches []checkpoint.Find) int
 		if b.Original.Seq != 0 {
 			o.Original = &b.Original
 		}
-		how := records.Copying{Links: true, Purged: purged, Snapshot: b.Snapshot}
+		how := copying.How{Links: true, Purged: purged, Snapshot: b.Snapshot}
 		if o.Original == nil { // Who signs a copy has not chosen what it replaces.
 			how.AuthorSaw = func(earlier records.Origin) bool { return r.hadSeen(o.Ref, records.RefOf(earlier)) }
 		}
-		if draft, held := state.Copy(b.Body, how); len(draft.Bodies) > 0 {
+		if draft, held := copying.Copy(state, b.Body, how); len(draft.Bodies) > 0 {
 			h.count(&o, held)
 			copies = append(copies, copied{draft, &format.Op{Original: new(o.original()), Follows: b.Follows}})
 		}

@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // withGuess names the only parent of a body's only change twice, as salvaging does with one that it guesses.
@@ -31,7 +32,7 @@ func TestACheckpointThatTrustedAGuessIsNotDisputed(t *testing.T) {
 		laptop.put("bank")
 		laptop.put("leaked")
 		laptop.edit(func(s *records.State) (records.Draft, error) {
-			draft, err := s.Put(v.wall, rand.Reader, records.Change{Path: "bank", Set: map[string]string{"password": "new"}})
+			draft, err := edit.Put(s, v.wall, rand.Reader, edit.Change{Path: "bank", Set: map[string]string{"password": "new"}})
 			draft.Bodies[0].Data = withGuess(draft.Bodies[0].Data)
 			return draft, err
 		})

@@ -12,6 +12,8 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -91,7 +93,7 @@ type rejoining struct {
 	brought        map[format.DeviceID]*format.Brought
 	// lackedOld are the edits that only a seal can bring as they are, and that the vault lacked before any was attached.
 	lackedOld map[format.Hash]bool
-	folders   map[format.DeviceID]*records.Folder // the answers of folderOf
+	folders   map[format.DeviceID]*copying.Folder // the answers of folderOf
 }
 
 func (h *rejoining) lackedOldEdits() map[format.Hash]bool {
@@ -293,7 +295,7 @@ func (h *rejoining) nameAttachments() error {
 	})
 	chunks = slices.Concat(checkpoint.UnnamedBy(chunks, h.checkpoints.Active(), h.lineage.Outside(h.checkpoints.Active())), checkpoint.UnnamedBy(held, nil, h.local.Graph.Chain(h.local.ID)))
 	slices.SortFunc(chunks, format.Hash.Compare)
-	_, err = h.save(records.Naming(slices.Compact(chunks)), nil)
+	_, err = h.save(codec.Naming(slices.Compact(chunks)), nil)
 	return err
 }
 
@@ -324,7 +326,7 @@ type copied struct {
 }
 
 func (h *rejoining) copy(state *records.State, o *carriedEdit, data []byte) (c copied) {
-	how := records.Copying{Hold: !h.applies(o) || o.Source != fromVersion1 && h.doubtsOld(o.original())}
+	how := copying.How{Hold: !h.applies(o) || o.Source != fromVersion1 && h.doubtsOld(o.original())}
 	if o.Source != fromVersion1 { // of which the vault may only seem to have the original
 		c.op = &format.Op{Original: new(o.original())}
 		how.Had = h.hasRevision(o.Ref) || h.hasRevision(o.original())
@@ -333,7 +335,7 @@ func (h *rejoining) copy(state *records.State, o *carriedEdit, data []byte) (c c
 		how.Folder = h.folderOf(*o.Store)
 	}
 	var held bool
-	if c.draft, held = state.Copy(data, how); len(c.draft.Bodies) > 0 {
+	if c.draft, held = copying.Copy(state, data, how); len(c.draft.Bodies) > 0 {
 		h.count(o, held)
 	}
 	return c

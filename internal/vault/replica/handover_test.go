@@ -12,6 +12,8 @@ import (
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -118,7 +120,7 @@ func (f *folder) state() *records.State {
 }
 
 func (f *folder) draft(path, value string) records.Draft {
-	draft, err := f.state().Put(f.local.Wall, f.cfg.Rand, records.Change{Path: path, Set: map[string]string{"password": value}})
+	draft, err := edit.Put(f.state(), f.local.Wall, f.cfg.Rand, edit.Change{Path: path, Set: map[string]string{"password": value}})
 	f.ok(err)
 	return draft
 }
@@ -216,11 +218,11 @@ func TestCarriedEditsOfVersion1AreHandedOver(t *testing.T) {
 }
 
 func TestEditInALaterFormatIsReported(t *testing.T) {
-	for _, inHeader := range []uint8{0, records.Version + 1} {
+	for _, inHeader := range []uint8{0, codec.Version + 1} {
 		laptop := firstFolder(t)
 		nas := laptop.pair("nas", nil)
 		draft := laptop.draft("bank", "new")
-		draft.Bodies[0].Data[0] = records.Version + 1
+		draft.Bodies[0].Data[0] = codec.Version + 1
 		_, err := laptop.save(draft, &format.Op{BodyVersion: inHeader})
 		laptop.ok(err)
 		nas.restart()

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/copying"
 )
 
 // A purge may be among the edits that are given up with an unusable checkpoint. Its record then comes back from a device
@@ -59,14 +60,14 @@ func (r *Replica) mayHideAPurge(k *checkpoint.Checkpoint, state *records.State) 
 // deletesFor drafts a held delete of each record that an unusable snapshot has seen, by its own account, and lacks.
 // It is listed under the snapshot's author, or the device whose late purge that tells of, since it may be a thief's.
 func (h *rejoining) deletesFor(state *records.State, k *checkpoint.Checkpoint, theirs *records.State, seen func(records.Origin) bool) []copied {
-	folder := &records.Folder{State: theirs, Saw: func(records.Origin) bool { return false }, Doubts: seen}
+	folder := &copying.Folder{State: theirs, Saw: func(records.Origin) bool { return false }, Doubts: seen}
 	copies, err := h.repeatPurges(state, folder, k.Author)
 	h.tx.Fail(err)
 	applies, suspects := h.checkpoints.Applier(), map[uint64]format.DeviceID{}
 	for _, p := range k.ToldPurges() {
 		// Only a device whose edit is late can be blamed, or a thief could put his purge down to the owner.
 		if h.local.Graph.Holds(p.Ref) && !applies(p.Ref) {
-			suspects[records.RecordOf(state.PurgeAgain(p.Change))] = p.Ref.Author
+			suspects[records.RecordOf(copying.PurgeAgain(state, p.Change))] = p.Ref.Author
 		}
 	}
 	for i, c := range copies {

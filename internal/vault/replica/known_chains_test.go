@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 const (
@@ -55,7 +56,7 @@ func TestARecoveredDevicesEarlierEditsAreHeldWithItsSponsorsUntilAccepted(t *tes
 		for _, held := range s.Held() {
 			ids = append(ids, held.ID)
 		}
-		return s.Accept(v.wall, rand.Reader, ids...)
+		return edit.Accept(s, v.wall, rand.Reader, ids...)
 	})
 	meet(desktop, nas, phone)
 	phone.expect("bank")

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 func TestAFileThatAPeerGotAfterSayingThatItLackedItIsKept(t *testing.T) {
@@ -16,7 +17,7 @@ func TestAFileThatAPeerGotAfterSayingThatItLackedItIsKept(t *testing.T) {
 	meet(all...)
 	scan := phone.importFiles(10)
 	phone.edit(func(s *records.State) (records.Draft, error) {
-		return s.Detach(v.wall, rand.Reader, phone.Self().Name+"/0", "0")
+		return edit.Detach(s, v.wall, rand.Reader, phone.Self().Name+"/0", "0")
 	})
 	phone.tellWithoutChunks(laptop)
 	phone.tellWithoutChunks(nas)

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -60,7 +61,7 @@ func (r *Replica) copyLostSeals() {
 			if b.Original.Seq != 0 {
 				o.Original = &b.Original
 			}
-			if draft, _ := state.Copy(b.Body, records.Copying{Hold: true}); len(draft.Bodies) > 0 {
+			if draft, _ := copying.Copy(state, b.Body, copying.How{Hold: true}); len(draft.Bodies) > 0 {
 				h.count(&o, true)
 				copies = append(copies, copied{draft, &format.Op{Original: new(o.original())}})
 			}

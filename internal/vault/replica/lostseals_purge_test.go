@@ -7,19 +7,20 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 func TestAPurgeInALostSealIsCarriedOver(t *testing.T) {
 	for _, lost := range []bool{false, true} {
 		laptop, phone := oldVault(t)
 		nas := laptop.pair("nas", nil)
-		edit := laptop.oldEdit("bank", "old", laptop.author.Sign)
-		other := laptop.oldSequel(edit, laptop.draft("mail", "kept"))
-		laptop.old.loose = legacy.Seal{Revisions: []*format.Revision{edit, other}}
+		made := laptop.oldEdit("bank", "old", laptop.author.Sign)
+		other := laptop.oldSequel(made, laptop.draft("mail", "kept"))
+		laptop.old.loose = legacy.Seal{Revisions: []*format.Revision{made, other}}
 		laptop.sealLoose()
 		phone.catchUp(laptop)
 		nas.catchUp(laptop)
-		purge, err := laptop.state().Purge(laptop.local.Wall, laptop.cfg.Rand, "bank")
+		purge, err := edit.Purge(laptop.state(), laptop.local.Wall, laptop.cfg.Rand, "bank")
 		laptop.ok(err)
 		chunks := phone.withholdSeal(laptop, laptop.oldSequel(other, purge))
 		nas.take(phone)

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -50,7 +51,7 @@ func (r *Replica) reserveOldRestores() error {
 	if err != nil {
 		return err
 	}
-	ids := now.Unreserved(func(o records.Origin) bool {
+	ids := edit.Unreserved(now, func(o records.Origin) bool {
 		seen, own := u.Seen[o.Author]
 		return own && o.Seq > seen
 	})
@@ -65,7 +66,7 @@ func (r *Replica) reserveOldRestores() error {
 		return err
 	}
 	then.SetStore(r.HoldsChunk)
-	draft, err := then.Reserve(r.local.Wall, r.cfg.Rand, ids)
+	draft, err := edit.Reserve(then, r.local.Wall, r.cfg.Rand, ids)
 	if err == nil {
 		_, err = r.Save(draft)
 	}

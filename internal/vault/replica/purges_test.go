@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
 func (d *device) purge(path string) {
 	d.vault.Helper()
-	d.edit(func(s *records.State) (records.Draft, error) { return s.Purge(d.vault.wall, rand.Reader, path) })
+	d.edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, d.vault.wall, rand.Reader, path) })
 }
 
 func TestAnotherDeviceWritesTheCheckpointOfAPurgeWhoseAuthorDoesNot(t *testing.T) {

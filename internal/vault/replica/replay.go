@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/snapshot"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -84,7 +85,7 @@ func (r *Replica) addBatches(to *inputs, edits []*history.Node, bodies []*conten
 	for i, n := range edits {
 		if body := bodies[i]; body.err == nil {
 			if !history.AllApply(r.local.Followed(n), applies) {
-				records.Quarantine(body.data)
+				codec.Quarantine(body.data)
 			}
 			to.batches = append(to.batches, batch(n, !applies(n.Ref), body.data))
 		} else if errors.Is(body.err, crypt.ErrNoKey) && r.mayComeToRead(n, body.data) {

@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/txn"
 	"keystead.example/keystead/lab/memdisk"
@@ -204,7 +205,7 @@ func (d *device) edit(change func(*records.State) (records.Draft, error)) {
 func (d *device) put(path string) {
 	d.vault.Helper()
 	d.edit(func(s *records.State) (records.Draft, error) {
-		return s.Put(d.vault.wall, rand.Reader, records.Change{Path: path, Set: map[string]string{"password": path}})
+		return edit.Put(s, d.vault.wall, rand.Reader, edit.Change{Path: path, Set: map[string]string{"password": path}})
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // rot flips a bit of a chunk on the device's disk.
@@ -31,7 +32,7 @@ func TestARottedIndexIsFetchedAgainAndCostsNoAttachment(t *testing.T) {
 	meet(all...)
 	all[0].fetchAll(all[1])
 	all[1].fetchAll(all[0])
-	all[0].edit(func(s *records.State) (records.Draft, error) { return s.Purge(v.wall, rand.Reader, "secret") })
+	all[0].edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.wall, rand.Reader, "secret") })
 	all[0].WriteCheckpoint()
 	all[0].commit()
 	meet(all...)

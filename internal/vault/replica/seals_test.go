@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/trust"
 )
@@ -103,7 +104,7 @@ func (f *folder) withholdSeal(to *folder, edit *format.Revision) (chunks [][]byt
 }
 
 func (f *folder) purge(path string) {
-	draft, err := f.state().Purge(f.local.Wall, f.cfg.Rand, path)
+	draft, err := edit.Purge(f.state(), f.local.Wall, f.cfg.Rand, path)
 	f.ok(err)
 	_, err = f.Save(draft)
 	f.ok(err)
@@ -177,7 +178,7 @@ func TestAFalseCheckpointOverASealAndACheckpointIsDisputed(t *testing.T) {
 	phone.ok(phone.sealFor(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign)))
 
 	state := phone.state()
-	draft, err := state.Purge(phone.local.Wall, phone.cfg.Rand, "bank")
+	draft, err := edit.Purge(state, phone.local.Wall, phone.cfg.Rand, "bank")
 	phone.ok(err)
 	state.Apply(records.Batch{Body: draft.Bodies[0].Data})
 	phone.Replica.state.Purge = 1

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // besideAHeldFile returns a laptop that has a removed phone's edit, and a NAS that has its attachment too.
@@ -51,12 +52,12 @@ func TestAHeldAttachmentThatTheLastReleaseLeftOutIsBroughtBack(t *testing.T) {
 
 func TestADiscardedAttachmentIsNotNeeded(t *testing.T) {
 	for _, lastRelease := range []bool{false, true} {
-		laptop, nas, edit := besideAHeldFile(t)
+		laptop, nas, made := besideAHeldFile(t)
 		var ids []string
 		for _, v := range laptop.state().Held() {
 			ids = append(ids, v.ID)
 		}
-		draft, err := laptop.state().Discard(laptop.local.Wall, laptop.cfg.Rand, ids...)
+		draft, err := edit.Discard(laptop.state(), laptop.local.Wall, laptop.cfg.Rand, ids...)
 		laptop.ok(err)
 		_, err = laptop.Save(draft)
 		laptop.ok(err)
@@ -66,7 +67,7 @@ func TestADiscardedAttachmentIsNotNeeded(t *testing.T) {
 		if nas.state(); !lastRelease {
 			nas.Lock()
 		}
-		if len(nas.stillNeeded(edit)) != 0 {
+		if len(nas.stillNeeded(made)) != 0 {
 			t.Errorf("it is still needed, with a checkpoint of the last release's: %t", lastRelease)
 		}
 	}

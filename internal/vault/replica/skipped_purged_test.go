@@ -1,27 +1,31 @@
 package replica
 
-import "testing"
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/vault/records/edit"
+)
 
 func TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked(t *testing.T) {
-	laptop, nas, edit := besideAHeldFile(t)
+	laptop, nas, made := besideAHeldFile(t)
 	var ids []string
 	for _, v := range laptop.state().Held() {
 		ids = append(ids, v.ID)
 	}
-	draft, err := laptop.state().Discard(laptop.local.Wall, laptop.cfg.Rand, ids...) // This purges a record that has nothing else.
+	draft, err := edit.Discard(laptop.state(), laptop.local.Wall, laptop.cfg.Rand, ids...) // This purges a record that has nothing else.
 	laptop.ok(err)
 	_, err = laptop.Save(draft)
 	laptop.ok(err)
 	laptop.signCheckpoint(asTheLastRelease)
 	nas.catchUp(laptop)
-	if nas.state(); len(nas.stillNeeded(edit)) != 0 {
+	if nas.state(); len(nas.stillNeeded(made)) != 0 {
 		t.Fatal("it is still needed with the records merged")
 	}
 	if !nas.checkpointDue() {
 		t.Fatal("the device would not replace that checkpoint by itself")
 	}
 	nas.WriteCheckpoint()
-	if nas.Lock(); len(nas.stillNeeded(edit)) != 0 {
+	if nas.Lock(); len(nas.stillNeeded(made)) != 0 {
 		t.Error("a locked device counts the purged file as needed")
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/copying"
 )
 
 // A device that is locked, or that crosses a gap, never reads the purges under a checkpoint. So the checkpoint tells
@@ -28,7 +29,7 @@ func (r *Replica) repeatToldPurges() {
 		h := rejoining{Replica: r, brought: map[format.DeviceID]*format.Brought{}}
 		var copies []copied
 		for _, f := range r.toldPurgesLacked(k, state) {
-			if draft, held := state.Copy(f.Body, records.Copying{Links: true}); len(draft.Bodies) > 0 {
+			if draft, held := copying.Copy(state, f.Body, copying.How{Links: true}); len(draft.Bodies) > 0 {
 				h.count(&carriedEdit{Ref: records.RefOf(f.Origin)}, held)
 				copies = append(copies, copied{draft, &format.Op{Original: new(records.RefOf(f.Origin)), Follows: f.Follows}})
 			}
@@ -54,7 +55,7 @@ func (r *Replica) toldPurgesLacked(k *checkpoint.Checkpoint, state *records.Stat
 		return nil
 	}
 	// No device checks what a header tells, so it may only explain what the snapshot lacks.
-	all = slices.DeleteFunc(all, func(f checkpoint.Find) bool { return !theirs.ShowsPurge(f.Body) })
+	all = slices.DeleteFunc(all, func(f checkpoint.Find) bool { return !copying.ShowsPurge(theirs, f.Body) })
 	for i := range all {
 		all[i].Follows = append(all[i].Follows, vouchers...)
 	}

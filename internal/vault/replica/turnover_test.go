@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/lab/memdisk"
@@ -27,7 +28,7 @@ func actBytes(d *device) (size int) {
 // checkOldVault pairs a device into a vault with a long past, and requires that nothing but the acts has grown with it.
 func checkOldVault(t *testing.T, v *vault, sponsor, other *device, paths ...string) {
 	sponsor.put("purged")
-	sponsor.edit(func(s *records.State) (records.Draft, error) { return s.Purge(v.wall, rand.Reader, "purged") })
+	sponsor.edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.wall, rand.Reader, "purged") })
 	sponsor.WriteCheckpoint()
 	sponsor.commit()
 	meet(sponsor, other)

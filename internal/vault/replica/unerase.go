@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/unpurge"
 	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -32,7 +33,7 @@ type past struct {
 
 // Vanished gathers the history in the store and in some files of the attic, from which purged records can be brought
 // back. It also names the files that are damaged, of which it takes what is sound. The replica must be unlocked.
-func (r *Replica) Vanished(paper *crypt.Device, files iter.Seq[txn.AtticFile]) (v *records.Vanished, damaged []string, err error) {
+func (r *Replica) Vanished(paper *crypt.Device, files iter.Seq[txn.AtticFile]) (v *unpurge.Vanished, damaged []string, err error) {
 	if paper.Identity.ID() != r.trust.Roster().Paper.ID {
 		return nil, nil, ErrPaperKey
 	}
@@ -48,13 +49,13 @@ func (r *Replica) Vanished(paper *crypt.Device, files iter.Seq[txn.AtticFile]) (
 		}
 	}
 	r.addStored(p)
-	v = present.Vanished()
+	v = unpurge.Search(present)
 	v.Partial = damaged != nil || r.checkpoints.Holes().Digest != nil
 	r.fill(v, p)
 	return v, damaged, r.tx.Err()
 }
 
-func (r *Replica) fill(v *records.Vanished, p *past) {
+func (r *Replica) fill(v *unpurge.Vanished, p *past) {
 	applies, oldSnapshots := r.pastOfSeals(p)
 	read := map[format.Hash]bool{}
 	v.Unseen = sync.OnceValue(func() []records.Origin { return r.editsBut(read, p.final) })

@@ -10,14 +10,16 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 const folderSize = 3000
 
-func (d *device) importAll(entries []records.Entry) {
+func (d *device) importAll(entries []transfer.Entry) {
 	d.vault.Helper()
 	d.edit(func(s *records.State) (records.Draft, error) {
-		draft, _, err := s.Import(d.vault.wall, rand.Reader, entries)
+		draft, _, err := transfer.Import(s, d.vault.wall, rand.Reader, entries)
 		return draft, err
 	})
 }
@@ -31,9 +33,9 @@ func moveLargeFolder(t *testing.T) (laptop, phone *device, pages []*format.Lette
 func largeFolder(t *testing.T) (laptop, phone *device) {
 	_, d := newVault(t, 2)
 	laptop, phone = d[0], d[1]
-	entries := make([]records.Entry, folderSize)
+	entries := make([]transfer.Entry, folderSize)
 	for i := range entries {
-		entries[i] = records.Entry{Path: fmt.Sprint("old/", strings.Repeat("n", 200), i), Fields: map[string]string{"password": "p"}}
+		entries[i] = transfer.Entry{Path: fmt.Sprint("old/", strings.Repeat("n", 200), i), Fields: map[string]string{"password": "p"}}
 	}
 	laptop.importAll(entries)
 	meet(d...)
@@ -42,7 +44,7 @@ func largeFolder(t *testing.T) (laptop, phone *device) {
 
 func (d *device) moveFolderFor(peer *device) (pages []*format.Letter) {
 	d.edit(func(s *records.State) (records.Draft, error) {
-		return s.MoveFolder(d.vault.wall, rand.Reader, "old", "new")
+		return edit.MoveFolder(s, d.vault.wall, rand.Reader, "old", "new")
 	})
 	d.Paginate(nil, d.RevisionsFor(d.peer(peer)), -1, func(page *format.Letter, _ bool) { pages = append(pages, page) })
 	if len(pages) < 2 {

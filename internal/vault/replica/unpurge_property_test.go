@@ -14,6 +14,10 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/transfer"
+	"keystead.example/keystead/internal/vault/records/unpurge"
 )
 
 // The model is as plain as the guide. A purge notes the record as its device showed it. A device that has heard of
@@ -118,7 +122,7 @@ func (m *purgeModel) try(d *device, draft records.Draft, refused error) {
 func (m *purgeModel) set(d *device, path, field string) {
 	value := m.value()
 	m.note(d, "set", path, field, value)
-	draft, err := m.state(d).Put(m.wall, m.bytes, records.Change{Path: path, Set: map[string]string{field: value}})
+	draft, err := edit.Put(m.state(d), m.wall, m.bytes, edit.Change{Path: path, Set: map[string]string{field: value}})
 	m.try(d, draft, err)
 }
 
@@ -132,23 +136,23 @@ func (m *purgeModel) edit(d *device) {
 		m.set(d, path, oneOf(m.random, "password", "password", "note"))
 		return
 	case "unset":
-		draft, err = s.Put(m.wall, m.bytes, records.Change{Path: path, Unset: []string{"note"}})
+		draft, err = edit.Put(s, m.wall, m.bytes, edit.Change{Path: path, Unset: []string{"note"}})
 	case "move":
 		to := oneOf(m.random, modelPaths...)
-		draft, err = s.Move(m.wall, m.bytes, path, to)
+		draft, err = edit.Move(s, m.wall, m.bytes, path, to)
 		path += " to " + to
 	case "delete":
-		draft, err = s.Delete(m.wall, m.bytes, path)
+		draft, err = edit.Delete(s, m.wall, m.bytes, path)
 	case "archive":
-		draft, err = s.Archive(m.wall, m.bytes, path, true)
+		draft, err = edit.Archive(s, m.wall, m.bytes, path, true)
 	case "attach":
 		// Its size tells it from the others.
 		m.values++
-		file, failure := records.Seal(bytes.NewReader(make([]byte, m.values)), m.bytes, func(chunk []byte) error { d.PutChunk(chunk); return nil })
+		file, failure := codec.Seal(bytes.NewReader(make([]byte, m.values)), m.bytes, func(chunk []byte) error { d.PutChunk(chunk); return nil })
 		m.ok(failure)
-		draft, err = s.Attach(m.wall, m.bytes, path, "scan", file)
+		draft, err = edit.Attach(s, m.wall, m.bytes, path, "scan", file)
 	case "import": // which takes the ID of a purged record with that path
-		draft, _, err = s.Import(m.wall, m.bytes, []records.Entry{{Path: path, Fields: map[string]string{"password": m.value()}}})
+		draft, _, err = transfer.Import(s, m.wall, m.bytes, []transfer.Entry{{Path: path, Fields: map[string]string{"password": m.value()}}})
 	}
 	m.note(d, action, path)
 	m.try(d, draft, err)
@@ -163,7 +167,7 @@ func (m *purgeModel) purge(d *device, path string) *purge {
 		}
 	}
 	m.purges = append(m.purges, p)
-	draft, err := m.state(d).Purge(m.wall, m.bytes, path)
+	draft, err := edit.Purge(m.state(d), m.wall, m.bytes, path)
 	m.ok(err)
 	m.try(d, draft, nil)
 	if m.random.IntN(4) > 0 { // Otherwise the device is kept from writing one for now.
@@ -200,7 +204,7 @@ func (m *purgeModel) makeFinal(d *device) {
 }
 
 // undo returns the records that came back.
-func (m *purgeModel) undo(d *device, u records.Unpurging) (back []picture) {
+func (m *purgeModel) undo(d *device, u unpurge.Unpurging) (back []picture) {
 	m.note(d, "undo --paper, with --since:", u.Leaves != nil)
 	before := m.state(d).List(true)
 	vanished, damaged, err := d.Vanished(m.paper, slices.Values(d.attic))
@@ -225,7 +229,7 @@ func (m *purgeModel) undoAll(d *device) {
 	for _, r := range m.state(d).List(true) {
 		taken[r.Path] = !r.Trashed
 	}
-	back := m.undo(d, records.Unpurging{})
+	back := m.undo(d, unpurge.Unpurging{})
 	var due []*purge
 	for _, p := range slices.Backward(m.purges) {
 		if p.heard[d] && !p.back[d] && !p.final[d] {
@@ -308,7 +312,7 @@ func (m *purgeModel) theft(thief, owner *device, path string) {
 	m.checkpoint(thief)
 	p := m.purge(thief, path)
 	m.meet(thief, owner)
-	back := m.undo(owner, records.Unpurging{Leaves: func(o records.Origin) bool { return o.Time > since }})
+	back := m.undo(owner, unpurge.Unpurging{Leaves: func(o records.Origin) bool { return o.Time > since }})
 	for _, other := range m.purges[:len(m.purges)-1] {
 		want.all = slices.DeleteFunc(want.all, func(s string) bool { return slices.Contains(other.all, s) }) // It is that purge's to give back.
 	}
@@ -405,7 +409,7 @@ func TestEachPurgeGivesBackItsRecordOnce(t *testing.T) {
 			}
 			for _, d := range m.devices {
 				m.undoAll(d)
-				if again := m.undo(d, records.Unpurging{}); again != nil {
+				if again := m.undo(d, unpurge.Unpurging{}); again != nil {
 					m.failf("%+v came back twice", again)
 				}
 			}

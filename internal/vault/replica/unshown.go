@@ -6,7 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // A device may store a newer value than it shows: one that is held, or that it cannot read. The
@@ -41,7 +41,7 @@ func (r *Replica) Unread() Unread {
 	for _, n := range r.local.Graph.Log() {
 		switch {
 		case n.Kind != format.Edit:
-		case n.BodyVersion > records.Version && applies(n.Ref):
+		case n.BodyVersion > codec.Version && applies(n.Ref):
 			u.Newer++
 		case lacksKey && r.expectsKey(r.local.Body(n)):
 			u.Unreadable++

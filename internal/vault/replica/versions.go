@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -48,7 +48,7 @@ func (r *Replica) noteLater(p *Peer, version uint8) {
 
 // noteBody notes the version that the header of a stored edit gives for its plaintext.
 func (r *Replica) noteBody(n *history.Node) {
-	if p := r.peers.Get(n.Author); p != nil && n.BodyVersion > max(p.WroteBody, records.Version) {
+	if p := r.peers.Get(n.Author); p != nil && n.BodyVersion > max(p.WroteBody, codec.Version) {
 		p.WroteBody = n.BodyVersion
 		r.noteVersions()
 	}

@@ -8,7 +8,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -69,7 +70,7 @@ func TestALaterVersionStopsADeviceUntilItsWriterIsRemoved(t *testing.T) {
 				t.Errorf("a locked laptop takes no notice: %+v", laptop.Status())
 			}
 			laptop.unlock()
-			draft, err := laptop.state().Purge(laptop.local.Wall, laptop.cfg.Rand, "bank")
+			draft, err := edit.Purge(laptop.state(), laptop.local.Wall, laptop.cfg.Rand, "bank")
 			laptop.ok(err)
 			_, err = laptop.Save(draft)
 			laptop.ok(err)
@@ -92,7 +93,7 @@ func TestALaterVersionStopsADeviceUntilItsWriterIsRemoved(t *testing.T) {
 func TestAnEditInALaterFormatRaisesTheWarning(t *testing.T) {
 	laptop := firstFolder(t)
 	phone := laptop.pair("phone", nil)
-	_, err := phone.write(phone.asSelf(), format.Header{Kind: format.Edit, Op: &format.Op{BodyVersion: records.Version + 1}}, []byte{1})
+	_, err := phone.write(phone.asSelf(), format.Header{Kind: format.Edit, Op: &format.Op{BodyVersion: codec.Version + 1}}, []byte{1})
 	phone.ok(err)
 	laptop.take(phone)
 	if laptop.restart(); !laptop.saysOutdated() || !laptop.peers.Outdated() || laptop.Unread().Newer != 1 {

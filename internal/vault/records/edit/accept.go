@@ -1,0 +1,239 @@
+package edit
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+)
+
+// Accept drafts applying the held values with these IDs, or unique prefixes. Each replaces only what
+// its author had seen, so a value that was written meanwhile stays, and conflicts with it.
+func Accept(s *records.State, now int64, random io.Reader, ids ...string) (records.Draft, error) {
+	return Draft(s, now, random, func(e *Editor) error {
+		values, err := heldValues(s, ids)
+		if err != nil {
+			return err
+		}
+		// A held edit may have replaced values of any twin, whether or not they are shown as one record here.
+		families := map[codec.Family][]records.Write{}
+		for _, id := range slices.Sorted(maps.Keys(values)) {
+			families[codec.FamilyOf(id)] = append(families[codec.FamilyOf(id)], values[id]...)
+		}
+		for _, f := range slices.Sorted(maps.Keys(families)) {
+			newAccepting(e, s.Family(f)).run(families[f])
+		}
+		return nil
+	})
+}
+
+// heldValues is values, for IDs that must all be of held ones.
+func heldValues(s *records.State, ids []string) (map[uint64][]records.Write, error) {
+	values, err := values(s, ids)
+	for _, id := range slices.Sorted(maps.Keys(values)) {
+		if i := slices.IndexFunc(values[id], func(w records.Write) bool { return w.Of.Applied() && !w.IsReserve() }); i >= 0 {
+			return nil, fmt.Errorf("%w ID: value %s is not held", records.ErrInvalid, values[id][i].Handle())
+		}
+	}
+	return values, err
+}
+
+// accepting is the work of Accept on one family.
+type accepting struct {
+	*Editor
+	// heads is the current values of all the family, and held its changes that do not apply, oldest first.
+	heads records.Heads
+	held  []*records.Change
+	// earlier lists the current values that are acceptances, by the held change of which each repeats a write.
+	earlier map[codec.ChangeID][]records.Write
+	chosen  map[records.Slot]bool
+	// tips remembers the answers of inPlaceOf, so that each held write is visited once.
+	tips map[records.Slot][]codec.ChangeID
+	step int
+}
+
+func newAccepting(e *Editor, r *records.Merged) *accepting {
+	a := &accepting{Editor: e, earlier: map[codec.ChangeID][]records.Write{}, chosen: map[records.Slot]bool{}, tips: map[records.Slot][]codec.ChangeID{}}
+	whole := e.State.WholeFamily(r)
+	a.heads = whole.Heads(nil)
+	a.held = slices.DeleteFunc(whole.Live(), (*records.Change).Applied)
+	slices.SortFunc(a.held, func(x, y *records.Change) int { return records.NewestFirst(y, x) })
+	for _, w := range a.heads {
+		if id, ok := w.Of.Accepts(); ok {
+			a.earlier[id] = append(a.earlier[id], w)
+		}
+	}
+	return a
+}
+
+func (a *accepting) run(chosen []records.Write) {
+	// Purges go first. What they erase is then visited before it is chosen, and so is not written again.
+	purging := false
+	for _, w := range chosen {
+		if w.Key == codec.KeyPurge {
+			purging = true
+			a.acceptPurge(w)
+		}
+	}
+	a.markDiscarded(slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !w.IsPastReserve() })) // See heldPast.
+	reserves := slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !w.IsReserve() || w.IsPastReserve() })
+	a.acceptReserves(reserves)
+	writes := a.withMarks(slices.DeleteFunc(chosen, func(w records.Write) bool { return w.Key == codec.KeyPurge || w.IsReserve() }))
+	for _, w := range writes {
+		a.chosen[w.Slot()] = true
+	}
+	for _, w := range writes {
+		a.inPlaceOf(w)
+	}
+	if !purging {
+		a.name(append(writes, reserves...))
+	}
+}
+
+// withMarks adds to some held values the bookkeeping of their edits, such as ties and the mark that beats a
+// concurrent delete. The result is oldest first.
+func (a *accepting) withMarks(values []records.Write) (all []records.Write) {
+	type part struct{ edit, Merged uint64 }
+	parts, picked := map[part]bool{}, map[records.Slot]bool{}
+	for _, w := range values {
+		parts[part{w.Of.Source().Edit, w.Of.Header().Record}], picked[w.Slot()] = true, true
+	}
+	for _, c := range a.held {
+		for _, w := range c.AppendLive(nil) {
+			if picked[w.Slot()] || !w.Notable() && w.Key[0] != codec.TagDiscard && (!w.IsReserve() || a.State.HasChunks(w)) && parts[part{c.Source().Edit, c.Header().Record}] {
+				all = append(all, w)
+			}
+		}
+	}
+	return all
+}
+
+// inPlaceOf returns the applied changes that a held write's successor has to replace: the write's
+// acceptance, or else whatever the write itself would replace.
+func (a *accepting) inPlaceOf(w records.Write) []codec.ChangeID {
+	ids, visited := a.tips[w.Slot()]
+	if visited {
+		return ids
+	}
+	a.tips[w.Slot()] = nil // A forged snapshot could have a loop.
+	ids = a.acceptedParents(w)
+	for p := range a.State.ParentsOf(w.Of) {
+		switch old, ok := p.Find(w.Key); {
+		case !ok || codec.FamilyOf(p.Header().Record) != codec.FamilyOf(w.Of.Header().Record):
+		case w.Content() && w.Of.Guesses(p):
+		case !p.Applied():
+			ids = append(ids, a.inPlaceOf(old)...)
+		case !old.Dead():
+			ids = append(ids, p.ID())
+		}
+	}
+	if ids = DistinctIDs(ids); a.chosen[w.Slot()] {
+		ids = []codec.ChangeID{a.accept(w, ids)}
+	}
+	a.tips[w.Slot()] = ids
+	return ids
+}
+
+// acceptedParents returns the earlier acceptances of what a held write replaces directly.
+func (a *accepting) acceptedParents(w records.Write) (ids []codec.ChangeID) {
+	// A checkpoint forgets a held write once it is accepted, so a parent may be known by its ID alone.
+	parents := slices.Collect(w.Of.Header().ParentIDs())
+	for p := range a.State.ParentsOf(w.Of) {
+		parents = append(parents, p.ID()) // A stand-in has another.
+	}
+	for _, id := range parents {
+		for _, acceptance := range a.earlier[id] {
+			if w.Key == acceptance.Key || w.Key == codec.KeyPurge {
+				ids = append(ids, acceptance.Of.ID())
+			}
+		}
+	}
+	return ids
+}
+
+func DistinctIDs(ids []codec.ChangeID) []codec.ChangeID {
+	seen := map[codec.ChangeID]bool{}
+	return slices.DeleteFunc(ids, func(id codec.ChangeID) bool {
+		again := seen[id]
+		seen[id] = true
+		return again
+	})
+}
+
+// accept writes a held value again, as a change of its own whose last parent is the held one. Once dead,
+// a held write passes the tombstone on to what it had replaced.
+func (a *accepting) accept(w records.Write, replaces []codec.ChangeID) codec.ChangeID {
+	rivals := a.heads.Of(w.Key)
+	if len(rivals) > 0 {
+		// Undo should bring back the value that is shown now.
+		slices.SortStableFunc(replaces, func(x, y codec.ChangeID) int {
+			return records.FalseFirst(x != rivals[0].Of.ID(), y != rivals[0].Of.ID())
+		})
+	}
+	a.step++
+	h, written := a.Header(w.Of.Header().Record, a.step), w.Of.Header().Time
+	h.Flags = codec.ChangeAccepted
+	// It must not be shown in place of a later value that it conflicts with.
+	for _, rival := range rivals {
+		if theirs := rival.Of.Header(); theirs.Time > written && !slices.Contains(replaces, rival.Of.ID()) {
+			h.Clock, h.Time = min(h.Clock, theirs.Clock), written
+		}
+	}
+	made := map[string]codec.ChangeID{}
+	a.Emit(h, []Staged{{Cell: w.Cell, Replaces: append(replaces, w.Of.ID()), Fresh: len(replaces) == 0}}, made)
+	return made[w.Key]
+}
+
+// acceptPurge carries out a held purge, on what its author had seen and on the acceptances of that.
+func (a *accepting) acceptPurge(purge records.Write) {
+	ids := a.acceptedParents(purge)
+	for p := range a.State.ParentsOf(purge.Of) {
+		if !p.Applied() {
+			for w := range p.Writes() {
+				ids = append(ids, a.inPlaceOf(w)...)
+			}
+		}
+	}
+	through := min(codec.Number(purge.Value), a.State.Clock())
+	// A purge kills all the writes of a parent, so it names only acceptances, which have one.
+	ids = slices.DeleteFunc(DistinctIDs(ids), func(id codec.ChangeID) bool {
+		_, is := a.State.Change(id).Accepts()
+		return !is
+	})
+	for _, id := range ids {
+		// They are newer than all that the held purge saw, and must not stay as history.
+		through = max(through, a.State.Change(id).Header().Clock)
+	}
+	a.EmitPurge(purge.Of.Header().Record, through, append(ids, purge.Of.ID()))
+}
+
+// name gives a path to each record that the accepted writes would leave without one, because it was
+// purged or is held as a whole.
+func (a *accepting) name(accepted []records.Write) {
+	named, tied := map[*records.Merged]bool{}, map[*records.Merged][]*records.Merged{}
+	recordOf := func(w records.Write) *records.Merged { return a.State.Shown(w.Of.Header().Record) }
+	for _, w := range slices.Concat(a.heads, accepted) {
+		named[recordOf(w)] = named[recordOf(w)] || w.Key == codec.KeyPath
+		if id, ok := w.Tie(); ok && a.State.Shown(id) != nil {
+			r, twin := recordOf(w), a.State.Shown(id)
+			tied[r], tied[twin] = append(tied[r], twin), append(tied[twin], r)
+		}
+	}
+	for _, w := range accepted {
+		r := recordOf(w)
+		if !named[r] && !slices.ContainsFunc(tied[r], func(twin *records.Merged) bool { return named[twin] }) {
+			path := a.adopt(r, Staged{Cell: codec.Cell{Key: codec.KeyPath, Value: r.Path()}, Fresh: true})
+			// A twin joins the record that has its path, as it would have if it had never been held.
+			owner := cmp.Or(a.State.Owner(r.Path()), r)
+			if len(path.Replaces) == 0 || codec.FamilyOf(owner.ID()) != codec.FamilyOf(r.ID()) || !owner.NeverMoved() {
+				path.Value = a.FreePath(r.Path(), r)
+			}
+			a.Emit(a.Header(r.ID(), a.step+1), []Staged{path}, nil)
+		}
+		named[r] = true
+	}
+}

@@ -1,0 +1,263 @@
+// Package moving drafts the edits by which records go from one vault to a new one. The first device's values apply.
+// Whatever another device brings later is held, and nothing is brought twice.
+package moving
+
+import (
+	"cmp"
+	"encoding/binary"
+	"io"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
+)
+
+// A new vault cannot check the old one's revisions, so a move writes every value again, in ordinary changes with their old
+// record IDs and times. MoveIn writes what applies, and Bring the rest, as held.
+
+// Former is the vault that a device is leaving.
+type Former struct {
+	*records.State
+	Vault format.Hash
+	// Self is this device there, and Name names the others.
+	Self format.DeviceID
+	Name func(format.DeviceID) string
+	// Holds reports whether the device has a chunk. An attachment that lacks one is left for another device to bring.
+	Holds func(format.Hash) bool
+}
+
+func (f Former) lacksChunks(w records.Write) bool {
+	return slices.ContainsFunc(w.AppendChunks(nil), func(h format.Hash) bool { return !f.Holds(h) })
+}
+
+// records lists all that the owner can see something of.
+func (f Former) records() []*records.Merged {
+	all := slices.SortedFunc(f.AllShown(), func(a, b *records.Merged) int { return cmp.Compare(a.ID(), b.ID()) })
+	return slices.DeleteFunc(all, func(r *records.Merged) bool { return !r.Visible() && r.Tally().Held == 0 })
+}
+
+// Unmovable lists the attachments, earlier and held ones too, that have not wholly reached the device.
+func (f Former) Unmovable() (out []records.Value) {
+	for _, r := range f.records() {
+		for _, w := range f.worthMoving(r) {
+			if f.lacksChunks(w) {
+				out = append(out, w.Plain().Show(f.ShownPath(r), false))
+			}
+		}
+	}
+	return out
+}
+
+// otherPast returns the writes that the history lists although they were never a value of the record here, such as past reserves.
+// It asks History, so that a move keeps whatever that shows.
+func (f Former) otherPast(r *records.Merged) map[records.Slot]bool {
+	past, others := map[records.Slot]bool{}, map[string]records.Slot{}
+	for c := range r.All() {
+		for w := range c.Writes() {
+			if !c.Applied() || w.IsReserve() {
+				others[w.Handle()] = w.Slot()
+			}
+		}
+	}
+	if len(others) == 0 {
+		return past
+	}
+	history, _ := f.History(f.ShownPath(r)) // A record that is not listed has none.
+	for _, v := range history {
+		if at, is := others[v.ID]; is {
+			past[at] = true
+		}
+	}
+	return past
+}
+
+// worthMoving returns, oldest first, the writes that are current, history or held, with the bookkeeping of their changes.
+func (f Former) worthMoving(r *records.Merged) (out []records.Write) {
+	h, listed := r.Heads(nil), f.otherPast(r)
+	for _, w := range r.Held(h) {
+		listed[w.Slot()] = true
+	}
+	for _, c := range slices.Backward(slices.SortedFunc(r.All(), records.NewestFirst)) {
+		for w := range c.Writes() {
+			heldMark := !c.Applied() && !w.Dead() && !w.Notable()
+			if listed[w.Slot()] || (r.Remembers(w) || heldMark) && !w.IsReserve() && w.Key[0] != codec.TagDiscard {
+				out = append(out, w)
+			}
+		}
+	}
+	return out
+}
+
+// mover builds one draft out of several edits, each with values that one device wrote.
+type mover struct {
+	to      *records.State
+	from    Former
+	now     int64
+	random  io.Reader
+	err     error
+	editors []*edit.Editor
+	byPart  map[movedPart]*edit.Editor
+	taken   map[ticket]bool
+}
+
+// movedPart says which writes share an edit.
+type movedPart struct {
+	kind   byte
+	edit   uint64
+	credit string // the value of its KeyCredit, or empty for this device's own
+}
+
+func newMover(s *records.State, now int64, random io.Reader, from Former) *mover {
+	return &mover{to: s, from: from, now: now, random: random, byPart: map[movedPart]*edit.Editor{}, taken: map[ticket]bool{}}
+}
+
+func (m *mover) newEditor(kind byte) *edit.Editor {
+	var salt [codec.SaltSize]byte
+	_, err := io.ReadFull(m.random, salt[:])
+	e := edit.New(m.to, m.now)
+	e.Begin(kind, salt[:])
+	m.editors, m.err = append(m.editors, e), cmp.Or(m.err, err)
+	return e
+}
+
+func (m *mover) editorFor(w records.Write, kind byte) *edit.Editor {
+	part := movedPart{kind: kind}
+	if kind == codec.BodyQuarantined {
+		part.edit = w.Of.Source().Edit // Accepting a value also applies the bookkeeping of its edit.
+	}
+	if v := m.from.Credited(w, "", false); v.Earlier != "" || v.Writer != m.from.Self {
+		part.credit = string(v.Writer[:]) + cmp.Or(v.Earlier, m.from.Name(v.Writer))
+	}
+	if m.byPart[part] == nil {
+		m.byPart[part] = m.newEditor(kind)
+	}
+	return m.byPart[part]
+}
+
+// finish adds the notes. The credits go first and the tickets last, for a device that gets only part of the draft.
+func (m *mover) finish(notes ...codec.Cell) (d records.Draft, err error) {
+	values := slices.Clone(m.editors)
+	first, last := m.newEditor(codec.BodyOriginal), m.newEditor(codec.BodyOriginal)
+	credits := map[uint64][]edit.Staged{}
+	for part, e := range m.byPart {
+		if part.credit != "" {
+			credits[codec.Derive("keystead edit 1", e.Salt())] = []edit.Staged{{Cell: codec.Cell{Key: records.KeyCredit, Value: part.credit}, Fresh: true}}
+		}
+	}
+	first.EmitEach(credits)
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(m.taken)), records.TicketsPerNote) {
+		var list []byte
+		for _, t := range some {
+			list = binary.BigEndian.AppendUint64(list, uint64(t))
+		}
+		notes = append(notes, codec.Cell{Key: takenPrefix(m.from.Vault) + string(list[:8]), Value: string(list)})
+	}
+	for _, c := range notes {
+		last.Emit(last.Header(records.NotesRecord, 1), []edit.Staged{{Cell: c, Fresh: true}}, nil)
+	}
+	for _, e := range slices.Concat([]*edit.Editor{first}, values, []*edit.Editor{last}) {
+		d.Bodies, m.err = append(d.Bodies, e.Bodies...), cmp.Or(m.err, e.Err)
+	}
+	return d, m.err
+}
+
+// MoveIn drafts, for an empty vault, all that applies in another: values, conflicts, history and the trash.
+func MoveIn(s *records.State, now int64, random io.Reader, from Former) (records.Draft, error) {
+	m := newMover(s, now, random, from)
+	for _, r := range from.records() {
+		m.moveRecord(r)
+	}
+	notes := []codec.Cell{{Key: takenPrefix(from.Vault)}} // CameFrom needs one, even if nothing was taken.
+	for _, w := range from.Notes() {
+		if w.Key[0] == records.TagTaken { // for a device that is two moves behind
+			notes = append(notes, w.Cell)
+		}
+	}
+	return m.finish(notes...)
+}
+
+// sortOut returns a record's old values and its current ones, each oldest first.
+func (m *mover) sortOut(r *records.Merged) (old, current []records.Write) {
+	h, shown, otherPast := r.Heads(nil), map[records.Slot]records.Write{}, m.from.otherPast(r)
+	for _, w := range h {
+		shown[w.Slot()] = w
+	}
+	for _, w := range m.from.worthMoving(r) {
+		recalled := otherPast[w.Slot()]
+		if (!w.Of.Applied() || w.IsReserve()) && !recalled || m.from.lacksChunks(w) {
+			continue
+		}
+		m.taken[ticketOf(w)] = true
+		as, live := shown[w.Slot()]
+		if live && w.Key == codec.KeyState && h.Nameless() { // It may have its path from a held write that is not moved.
+			as.Value = as.Value[:1] + r.Path()
+		}
+		if live && !recalled {
+			current = append(current, as)
+		}
+		shadowed := live && !as.Same(w.Cell)
+		if recalled || shadowed || !live && (w.Notable() || w.Of.Header().Flags&codec.ChangeImported != 0) {
+			old = append(old, w.Plain())
+		}
+	}
+	if r.Visible() && !h.Has(codec.KeyPath) && !h.Has(codec.KeyState) {
+		current = append(current, records.Write{Cell: codec.Cell{Key: codec.KeyPath, Value: r.Path(), Prior: 1}, Of: h[0].Of})
+	}
+	if r.Hollow() { // Only its reserves had it listed, and those become held values and history.
+		current = append(current, records.Write{Cell: codec.CreatedCell(m.from.ShownAge(r)), Of: h[0].Of})
+	}
+	return old, current
+}
+
+// moveRecord gives each key one line of old values, which all its current ones replace. No change has both kinds, and only
+// old ones are parents, so no write can replace a current value by way of a parent that another write needs.
+func (m *mover) moveRecord(r *records.Merged) {
+	old, current := m.sortOut(r)
+	clocks, last := ranksOf(r), map[string]codec.ChangeID{}
+	emit := func(writes []records.Write, made map[string]codec.ChangeID) {
+		var some []edit.Staged
+		for i, w := range writes {
+			s := edit.Staged{Cell: w.Cell, Fresh: true}
+			if id, ok := last[w.Key]; ok {
+				s.Replaces, s.Fresh = []codec.ChangeID{id}, w.Prior == 0
+			} else if w.Key == codec.KeyPath && w.Prior != 0 { // A record that seemed never to have moved would join a twin.
+				s.Replaces, s.Fresh = []codec.ChangeID{w.Of.ID()}, false
+			}
+			if some = append(some, s); i+1 == len(writes) || writes[i+1].Of != w.Of {
+				h := w.Of.Header()
+				m.editorFor(w, codec.BodyOriginal).Emit(codec.Header{Record: h.Record, Flags: h.Flags & codec.ChangeImported, Clock: clocks[w.Of], Time: h.Time}, some, made)
+				some = nil
+			}
+		}
+	}
+	// An old value needs something that replaces it. That may have been purged, or be an attachment that is not here.
+	ended := map[string]bool{}
+	for _, w := range current {
+		ended[w.Key] = true
+	}
+	for _, w := range slices.Backward(old) {
+		if !ended[w.Key] && (w.Content() || w.Key == codec.KeyArchived) {
+			w.Cell = codec.UnsetCell(w.Key)
+			current, ended[w.Key] = append(current, w), true
+		}
+	}
+	emit(slices.DeleteFunc(old, func(w records.Write) bool { return !ended[w.Key] }), last)
+	emit(current, nil)
+}
+
+// ranksOf returns new clocks for a record's changes. They alone must keep the order, since the IDs that broke ties will change.
+func ranksOf(r *records.Merged) map[*records.Change]uint64 {
+	ranks := map[*records.Change]uint64{}
+	var before *records.Change
+	for _, c := range slices.Backward(slices.SortedFunc(r.All(), records.NewestFirst)) {
+		ranks[c] = ranks[before]
+		if before == nil || r.Tally().Conflicts > 0 || before.Source().Edit != c.Source().Edit || before.Header().Clock != c.Header().Clock {
+			ranks[c]++
+		}
+		before = c
+	}
+	return ranks
+}

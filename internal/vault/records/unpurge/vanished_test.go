@@ -1,0 +1,36 @@
+package unpurge_test
+
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/recordstest"
+	"keystead.example/keystead/internal/vault/records/unpurge"
+)
+
+// The phone has missed one edit, and then gets a snapshot without the record.
+func TestAnUnreadEditPassesForThePurgeOnlyIfTheSnapshotIsItsAuthors(t *testing.T) {
+	for _, hidden := range []bool{false, true} {
+		laptop, phone := recordstest.Pair(t)
+		author := laptop.ID
+		if hidden {
+			laptop.Set("site", "password", "second")
+			author = format.DeviceID{9}
+		} else {
+			laptop.Purge("site")
+		}
+		base := recordstest.Checkpoint(t, laptop.Batches)
+		base.Snapshot, _ = recordstest.Load(t, nil).Snapshot()
+		v := unpurge.Search(recordstest.Load(t, nil, base))
+		v.Unseen = func() []records.Origin { return []records.Origin{laptop.Batches[len(laptop.Batches)-1].Origin} }
+		for _, b := range phone.Batches {
+			v.AddEdit(b)
+		}
+		v.AddSnapshot(records.Base{Saw: base.Saw, Author: author}, [][]byte{base.Snapshot}, func(records.Origin) bool { return false })
+		_, done, err := v.Unpurge(phone.Now, phone.Random, unpurge.Unpurging{Holds: recordstest.StoresAll})
+		recordstest.Equal(t, "error", err, nil)
+		recordstest.Equal(t, "records", len(done), 1)
+		recordstest.Equal(t, "the first password is a guess", done[0].Unsure, hidden)
+	}
+}
