@@ -19,6 +19,7 @@ import (
 	"keystead.example/keystead/lab/mailload"
 	"keystead.example/keystead/lab/promises"
 	"keystead.example/keystead/lab/relayload"
+	"keystead.example/keystead/lab/shareload"
 	"keystead.example/keystead/lab/sim"
 )
 
@@ -49,6 +50,6 @@ func command() *cobra.Command {
 		Use: "demo", Short: "Show five devices keeping one vault identical through faults", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cmd.OutOrStdout()) },
 	}, runCommand(), randomCommand(), shareCommand(), mergeCommand(), traceCommand(),
-		sim.Command(), bench.Command(), relayload.Command(), mailload.Command(), promises.Command())
+		sim.Command(), bench.Command(), relayload.Command(), mailload.Command(), shareload.Command(), promises.Command())
 	return root
 }
