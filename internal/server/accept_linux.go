@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"fmt"
+	"math"
 	"net"
 	"net/netip"
 	"runtime"
@@ -16,8 +17,14 @@ import (
 const (
 	// maxLoops is more than any one server's share of the load needs.
 	maxLoops = 8
-	// acceptsPerTurn keeps a flood of connections from delaying packets.
-	acceptsPerTurn = 32
+	// acceptsPerTurn keeps a flood of connections from delaying packets, and from spending on
+	// those that will never get a handshake the time that handshakes need. It is for each loop.
+	acceptsPerTurn = 4 * handshakesPerTurn
+	// crowdDiscount is how many connections of a site with many waiting count as one of those. The
+	// kernel's backlog is first come, first served, so one site must not be able to keep it full.
+	crowdDiscount = 8
+	// standingWait is about how long a connection waits in a backlog that never empties.
+	standingWait = 200 * time.Millisecond
 )
 
 // acceptor takes connections on the first loop, and deals them out to all.
@@ -26,6 +33,10 @@ type acceptor struct {
 	listener syscall.RawConn
 	loops    []*loop
 	dealt    int
+
+	taken int           // since the backlog was last empty, or cut
+	since time.Duration // when the first of those was
+	cut   bool
 }
 
 // serveTCP runs an event loop for each core. An idle connection then costs no
@@ -85,11 +96,11 @@ func (a *acceptor) watch(fd int) error {
 }
 
 func (a *acceptor) accept(listener int) error {
-	for range acceptsPerTurn {
+	for budget := acceptsPerTurn * crowdDiscount * len(a.loops); budget > 0; budget-- {
 		// unix.Accept4 would spend a system call on asking for the socket's protocol.
 		fd, from, err := syscall.Accept4(listener, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
 		if errors.Is(err, unix.EAGAIN) {
-			break
+			return a.fitBacklog(listener, true)
 		} else if errors.Is(err, unix.ECONNABORTED) {
 			continue
 		} else if err != nil {
@@ -103,6 +114,12 @@ func (a *acceptor) accept(listener int) error {
 			s = &socket{conn: c, loop: a.loops[a.dealt], fd: fd}
 			return s
 		})
+		if a.taken++; a.taken == 1 {
+			a.since = a.server.now()
+		}
+		if s != nil && s.conn.account.unfinished() <= household {
+			budget -= crowdDiscount - 1
+		}
 		if s == nil {
 			_ = unix.Close(fd) // a reset, since its ClientHello is unread
 		} else if s.loop == a.loops[0] {
@@ -111,7 +128,23 @@ func (a *acceptor) accept(listener int) error {
 			s.loop.post(s)
 		}
 	}
-	return nil
+	return a.fitBacklog(listener, false)
+}
+
+// fitBacklog cuts a backlog that does not empty down to what is taken from it in standingWait. If it
+// stayed long and full, every client would have given up before its turn. An empty one gets its length back.
+func (a *acceptor) fitBacklog(listener int, empty bool) error {
+	length, stood := math.MaxInt32, a.server.now()-a.since // The system lowers that to its own limit.
+	if !empty && stood < standingWait {
+		return nil
+	} else if !empty {
+		length = max(int(time.Duration(a.taken)*standingWait/stood), acceptsPerTurn)
+	}
+	wasCut := a.cut
+	if a.taken, a.cut = 0, !empty; empty && !wasCut {
+		return nil
+	}
+	return unix.Listen(listener, length)
 }
 
 func addrPort(sa syscall.Sockaddr) netip.AddrPort {

@@ -30,6 +30,7 @@ type conn struct {
 	tls     *tls.Conn // for a ticket's secret; nil behind a proxy, which datagrams do not pass
 	addr    netip.AddrPort
 	account *account // nil on loopback
+	leaving bool     // it has made way for another; guarded by gate.mu
 	memory  atomic.Int64
 
 	// Set by Hello, before other goroutines can reach the connection.
@@ -94,7 +95,7 @@ func (s *Server) notify(from booth.Member, conns []*conn, m wire.Message) (cost 
 			to.link.flush()
 		}
 	}
-	return cost + s.datagrams.Load().tell(from, 0, m)*datagramCost
+	return cost + s.datagrams.Load().tell(from, 0, m)*booth.HeaderSize
 }
 
 func (c *conn) outbound(m wire.Message) wire.Message {
@@ -250,6 +251,7 @@ func (c *conn) ended() {
 	}
 	c.mu.Unlock()
 	c.keep(nil)
+	c.server.traffic.Cancel(c.payer(), reading{c})
 	c.memory.Add(-int64(c.tlsBuffer))
 	c.server.memory.Add(-int64(c.tlsBuffer))
 	if c.tap != nil {

@@ -48,12 +48,13 @@ type datagrams struct {
 func (s *Server) ServeDatagrams(port udpport.Port, dir string) {
 	d := &datagrams{
 		server: s, port: port, files: ticketFiles{dir: dir, log: s.log}, closed: make(chan struct{}), sooner: make(chan struct{}, 1),
-		work: work{channels: map[wire.Name]int{}}, taps: map[booth.Member]*tap{},
+		work: work{channels: map[wire.Name]int{}, sites: map[Source]int{}}, taps: map[booth.Member]*tap{},
 	}
 	config := booth.Config{
 		Random: bufio.NewReader(rand.Reader), Send: d.send, Admits: d.admits, Quota: s.welcome().Quota,
 		Connected: func(channel wire.Name) bool { return len(s.hub.list(channel)) > 0 },
 		Leases:    s.limits.Leases, AddrDatagramRate: s.limits.AddrDatagramRate, AddrByteRate: s.limits.AddrByteRate,
+		Traffic: s.traffic, Started: s.started,
 	}
 	if s.handler == nil {
 		d.reflector = reflector.New()
@@ -76,7 +77,6 @@ func (d *datagrams) locked(f func()) {
 
 // send needs the lock. The full pieces of an answer wait for its next, so that they leave by one call.
 func (d *datagrams) send(to udpport.Addr, b []byte) {
-	d.server.spend(len(b) + datagramCost)
 	if d.run, d.runTo = append(d.run, b...), to; !d.answering || len(b) < datagram.MaxSize {
 		d.sendRun()
 	}
@@ -96,18 +96,6 @@ func (d *datagrams) answer(r *booth.Request, m wire.Message) {
 	d.booth.Answer(r, m)
 	d.answering = false
 	d.sendRun()
-}
-
-// spend counts datagrams' bytes against the rate for all.
-func (s *Server) spend(bytes int) {
-	if s.limits.ByteRate > 0 {
-		s.bytes.spend(s.now(), int64(bytes), s.limits.ByteRate)
-	}
-}
-
-// overRate allows datagrams more debt than connections, which would otherwise shut them out by using the whole rate.
-func (s *Server) overRate() bool {
-	return s.limits.ByteRate > 0 && s.bytes.ahead(s.now()) > 2*byteBurst
 }
 
 func (d *datagrams) admits(p *datagram.Pass) bool {
@@ -140,12 +128,9 @@ func (d *datagrams) Take(from udpport.Addr, b []byte) {
 	if s.rules.Load().denies(from.Remote.Addr()) {
 		s.metrics.dropped.denied.Inc()
 		return
-	} else if s.overRate() {
-		s.metrics.dropped.rate.Inc()
-		return
 	}
 	if d.reflector != nil && d.reflector.Answer(b, from.Remote) {
-		d.locked(func() { d.send(from, b) })
+		d.locked(func() { d.booth.Reflect(time.Now(), from, b) })
 		return
 	}
 	d.mu.Lock()
@@ -155,7 +140,6 @@ func (d *datagrams) Take(from udpport.Addr, b []byte) {
 		return
 	}
 	d.leased.Store(true)
-	s.spend(len(b) + datagramCost)
 	if read, ok := r.Message.(*wire.ReadBox); ok && d.reader != nil {
 		if shown := d.reader.ReadNow(r.Channel, read); shown != nil {
 			if d.shown = append(d.shown, shown); len(d.shown) == len(d.turn) {

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"keystead.example/keystead/internal/server/share"
 )
 
 // gate decides, before any work is done for a connection, whether to take it.
@@ -14,32 +16,36 @@ type gate struct {
 	mu       sync.Mutex
 	conns    map[*conn]struct{}
 	accounts map[Source]*account
+	leaving  int // those of conns that have made way for others
 	shut     bool
 	empty    chan struct{} // closed once the gate is shut and the last connection is gone
 }
 
-// account is what one address is using.
+// account is what one address is using, or one IPv6 site.
 type account struct {
-	conns, handshakes int // guarded by gate.mu
-	connects, bytes   pace
-	memory            atomic.Int64
+	wider *account // an IPv6 address's site
+
+	conns        int           // guarded by gate.mu
+	connectsPaid time.Duration // likewise: when AddrConnRate has made up for its connections so far
+
+	handshakes, memory atomic.Int64
 }
 
-// pace is a rate limit, kept as the time at which all spending so far is paid off.
-type pace struct{ paidAt atomic.Int64 }
-
-// spend counts n units against a rate, and returns how far ahead of it the spender is.
-func (p *pace) spend(now time.Duration, n, perSecond int64) time.Duration {
-	for {
-		old := p.paidAt.Load()
-		paidAt := max(old, int64(now)) + n*int64(time.Second)/perSecond
-		if p.paidAt.CompareAndSwap(old, paidAt) {
-			return time.Duration(paidAt) - now
-		}
+// site returns the account of the customer that a belongs to.
+func (a *account) site() *account {
+	if a.wider != nil {
+		return a.wider
 	}
+	return a
 }
 
-func (p *pace) ahead(now time.Duration) time.Duration { return time.Duration(p.paidAt.Load()) - now }
+// unfinished returns how many connections of a's site have not said Hello. Loopback's do not count.
+func (a *account) unfinished() int64 {
+	if a == nil {
+		return 0
+	}
+	return a.site().handshakes.Load()
+}
 
 // admit returns a connection for a client at addr, or nil if there is no room.
 // The caller must call its ended method in the end.
@@ -47,68 +53,88 @@ func (s *Server) admit(addr netip.AddrPort, newLink func(*conn) link) *conn {
 	g, source := &s.gate, SourceOf(addr.Addr())
 	g.mu.Lock()
 	a := g.accounts[source]
-	if why := s.objection(addr.Addr(), a); why != nil {
+	why := s.objection(addr.Addr(), a)
+	if why == nil && len(g.conns)-g.leaving >= s.limits.Conns {
+		if weakest := g.weakest(a, g.accounts[source.site()]); weakest != nil {
+			weakest.leaving, g.leaving = true, g.leaving+1
+			defer weakest.abort(s.metrics.closed.madeWay)
+		} else {
+			why = s.metrics.refused.conns
+		}
+	}
+	if why != nil {
 		g.mu.Unlock()
 		why.note(addr)
 		return nil
 	}
 	defer g.mu.Unlock()
-	if !source.Exempt() {
-		if a == nil {
-			a = new(account)
-			g.accounts[source] = a
-		}
+	c := &conn{server: s, addr: netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port()), account: g.open(source)}
+	for a := c.account; a != nil; a = a.wider {
 		a.conns++
-		a.handshakes++
-		a.connects.spend(s.now(), 1, int64(s.limits.AddrConnRate))
+		a.handshakes.Add(1)
 	}
-	c := &conn{server: s, addr: netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port()), account: a}
+	if a, rate := c.account, time.Duration(s.limits.AddrConnRate); a != nil && rate > 0 {
+		a.connectsPaid = max(a.connectsPaid, s.now()) + time.Second/rate
+		a.site().connectsPaid = max(a.site().connectsPaid, a.connectsPaid) // so that it is not forgotten first
+	}
+	s.traffic.Spend(s.now(), share.Payer{Addr: addr.Addr(), Way: share.Handshake}, handshakeCost)
 	c.link = newLink(c)
 	g.conns[c] = struct{}{}
 	return c
 }
 
+// open returns the account for source, or nil for loopback.
+func (g *gate) open(source Source) *account {
+	a := g.accounts[source]
+	if a == nil && !source.Exempt() {
+		a = new(account)
+		if g.accounts[source] = a; source != source.site() {
+			a.wider = g.open(source.site())
+		}
+	}
+	return a
+}
+
 func (s *Server) objection(addr netip.Addr, a *account) *cause {
-	refused := &s.metrics.refused
+	refused, limits := &s.metrics.refused, &s.limits
 	switch {
 	case s.gate.shut:
 		return refused.draining
 	case s.rules.Load().denies(addr):
 		return refused.denied
-	case len(s.gate.conns) >= s.limits.Conns:
-		return refused.conns
-	case s.memory.Load() >= s.limits.Memory:
+	case s.memory.Load() >= limits.Memory:
 		return refused.memory
+	case s.traffic.Refuses(s.now(), share.Payer{Addr: addr, Way: share.Handshake}):
+		return refused.addrRate
 	case a == nil:
 		return nil
-	case a.conns >= s.limits.AddrConns:
+	case limits.AddrConns > 0 && a.conns >= limits.AddrConns:
 		return refused.addrConns
-	case a.handshakes >= s.limits.AddrHandshakes:
+	case limits.AddrHandshakes > 0 && a.handshakes.Load() >= int64(limits.AddrHandshakes):
 		return refused.addrHandshakes
-	case a.connects.ahead(s.now()) >= connBurst:
+	case a.connectsPaid-s.now() >= connBurst:
 		return refused.addrRate
 	}
 	return nil
 }
 
 func (g *gate) joined(c *conn) {
-	if c.account != nil {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		c.account.handshakes--
+	for a := c.account; a != nil; a = a.wider {
+		a.handshakes.Add(-1)
 	}
 }
 
 func (g *gate) leave(c *conn) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if a := c.account; a != nil {
-		a.conns--
-		if c.channel == nil {
-			a.handshakes--
+	for a := c.account; a != nil; a = a.wider {
+		if a.conns--; c.channel == nil {
+			a.handshakes.Add(-1)
 		}
 	}
-	delete(g.conns, c)
+	if delete(g.conns, c); c.leaving {
+		g.leaving--
+	}
 	if g.shut && len(g.conns) == 0 {
 		close(g.empty)
 	}
@@ -142,6 +168,6 @@ func (g *gate) forget(now time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	maps.DeleteFunc(g.accounts, func(_ Source, a *account) bool {
-		return a.conns == 0 && a.connects.ahead(now) <= 0 && a.bytes.ahead(now) <= 0
+		return a.conns == 0 && a.connectsPaid <= now
 	})
 }

@@ -251,7 +251,7 @@ func TestForwardedAddressNeedsATrustedProxy(t *testing.T) {
 }
 
 func TestAccountsAreForgottenOncePaidOff(t *testing.T) {
-	s := must(New(Config{Key: testKey}))
+	s := must(New(Config{Key: testKey, Limits: Limits{AddrConnRate: 200}}))
 	defer s.Close()
 	c := s.admit(netip.MustParseAddrPort("192.0.2.1:1"), func(*conn) link { return idleLink{} })
 	c.ended()
@@ -315,11 +315,16 @@ func TestABusyAddressLeavesOthersTheirShareOfTheRate(t *testing.T) {
 				senders.Go(func() {
 					defer c.ended()
 					for s.now() < period {
-						wait := c.spend(cost)
+						began := s.now()
+						if paid := make(signal); c.spend(cost) {
+							c.awaitRates(paid)
+							<-paid
+						}
+						wait := s.now() - began
 						if sent.Add(int64(cost)); host == 0 {
 							longest.Store(max(longest.Load(), int64(wait)))
 						}
-						time.Sleep(max(wait, pause))
+						time.Sleep(pause - wait)
 					}
 				})
 			}
@@ -328,10 +333,10 @@ func TestABusyAddressLeavesOthersTheirShareOfTheRate(t *testing.T) {
 			}
 			send(0, requestCost, time.Second)
 			senders.Wait()
-			if share := float64(sent.Load()) / rate / period.Seconds(); share < 0.7 || share > 1.05 {
+			if share := float64(sent.Load()) / rate / period.Seconds(); share < 0.95 || share > 1.05 {
 				t.Errorf("%d busy addresses sent %.2f of the rate", busy, share)
 			}
-			if wait := time.Duration(longest.Load()); busy == 1 && wait > 0 {
+			if wait := time.Duration(longest.Load()); wait > 0 {
 				t.Errorf("a check-in from another address waited %v", wait)
 			}
 		})

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"container/list"
 	"errors"
 	"os"
 	"runtime"
@@ -28,6 +27,8 @@ const (
 	heldSize = 1500
 	// handshakesPerTurn keeps a herd from delaying packets by more than half a millisecond.
 	handshakesPerTurn = 4
+	// longWait is the wait for a handshake after which it pays to ask whether the client is still there.
+	longWait = 100 * time.Millisecond
 	// workPerYield is how many events a busy loop handles before other goroutines run.
 	workPerYield = 64
 )
@@ -48,7 +49,7 @@ type loop struct {
 	inbox []*socket
 
 	sockets []*socket // by descriptor
-	waiting list.List // of *socket, for a handshake
+	waiting lobby
 	retry   *time.Timer
 	workers []*worker // idle ones
 	stopped bool
@@ -206,17 +207,24 @@ func (l *loop) handle(e unix.EpollEvent) {
 	}
 }
 
-// startHandshakes serves the newest connections first: under a load that it
-// cannot meet, the oldest are those whose clients are about to give up.
+// startHandshakes returns how many sockets it has dealt with.
 func (l *loop) startHandshakes() (started int) {
-	for ; started < handshakesPerTurn && l.waiting.Len() > 0; started++ {
-		s := l.waiting.Back().Value.(*socket)
-		place := s.conn.startHandshake()
-		if place == nil {
-			l.retry.Reset(handshakeRetry)
+	for placeless := 0; started < handshakesPerTurn && placeless < len(l.waiting.lines); {
+		s := l.waiting.call()
+		if s == nil {
 			break
 		}
-		s.start(place)
+		if s.conn.server.now()-s.came > longWait && clientHasGone(s.fd) {
+			s.conn.abort(s.conn.server.metrics.closed.handshakeTimeout)
+			s.close()
+		} else if place := s.conn.startHandshake(s.grace()); place != nil {
+			s.start(place)
+		} else {
+			l.retry.Reset(handshakeRetry)
+			placeless++
+			continue
+		}
+		started++
 	}
 	return started
 }

@@ -10,19 +10,31 @@ func (c *conn) charge(n int) {
 	c.memory.Add(int64(n))
 	c.server.memory.Add(int64(n))
 	if c.account != nil {
-		c.account.memory.Add(int64(n))
+		c.account.site().memory.Add(int64(n))
 	}
 }
 
 // hasRoom reports whether c may hold n more bytes. Bulk stops short of the
 // limits, so that attachments never crowd out a password.
+//
+// A site may always have an eighth. Past that, each of its connections may hold an eighth of what is still spare,
+// so the largest stop first and leave room for their neighbours. What is spare ends just past the point where shed begins.
 func (c *conn) hasRoom(n int, bulk bool) bool {
-	limit := c.server.limits.Memory
+	limit, used := c.server.limits.Memory, c.server.memory.Load()+int64(n)
+	spare := limit/16*13 - used
 	if bulk {
 		limit -= limit / 8
+	} else {
+		spare += limit / 16
 	}
-	return c.server.memory.Load()+int64(n) <= limit &&
-		(c.account == nil || c.account.memory.Load()+int64(n) <= limit/8)
+	return used <= limit && (c.siteMemory()+int64(n) <= limit/8 || c.account == nil || c.memory.Load()+int64(n) <= spare/8)
+}
+
+func (c *conn) siteMemory() int64 {
+	if c.account == nil {
+		return 0
+	}
+	return c.account.site().memory.Load()
 }
 
 // chargeTLS follows the input buffer of crypto/tls, which grows to the largest
@@ -40,23 +52,28 @@ func (c *conn) chargeTLS(read int) {
 }
 
 // shed closes the connections that hold the most once three quarters of the
-// memory is taken, until half of it is free.
+// memory is taken, until half of it is free. The busy ones of sites with more than an eighth go first.
 func (s *Server) shed(conns []*conn) {
 	used := s.memory.Load()
 	if used <= s.limits.Memory/4*3 {
 		return
 	}
 	type holder struct {
-		conn  *conn
-		bytes int64
+		conn        *conn
+		bytes, rank int64
 	}
-	holders := make([]holder, len(conns))
-	for i, c := range conns {
-		holders[i] = holder{c, c.memory.Load()}
+	var holders []holder
+	for _, c := range conns {
+		if bytes := c.memory.Load(); bytes > 0 {
+			holders = append(holders, holder{c, bytes, bytes})
+			if bytes > 2*chunkSize && c.siteMemory() > s.limits.Memory/8 {
+				holders[len(holders)-1].rank += s.limits.Memory
+			}
+		}
 	}
-	slices.SortFunc(holders, func(a, b holder) int { return cmp.Compare(b.bytes, a.bytes) })
+	slices.SortFunc(holders, func(a, b holder) int { return cmp.Compare(b.rank, a.rank) })
 	for _, h := range holders {
-		if used <= s.limits.Memory/2 || h.bytes == 0 {
+		if used <= s.limits.Memory/2 {
 			return
 		}
 		used -= h.bytes

@@ -28,7 +28,7 @@ func (c *cause) note(addr netip.AddrPort) {
 type metrics struct {
 	accepted, packets, bytes, throttled prometheus.Counter
 
-	dropped struct{ noPeer, queue, memory, denied, rate, busy prometheus.Counter }
+	dropped struct{ noPeer, queue, memory, denied, busy prometheus.Counter }
 	refused struct {
 		accept, conns, memory, draining, version, token *cause
 		oldClient, denied                               *cause
@@ -37,7 +37,7 @@ type metrics struct {
 	closed struct {
 		handshake, handshakeTimeout, idle, stalled        *cause
 		malformed, memory, backlog, channelFull, draining *cause
-		wrongKey, notMailbox, storeReset                  *cause
+		wrongKey, notMailbox, storeReset, madeWay         *cause
 	}
 }
 
@@ -88,13 +88,13 @@ func (m *metrics) register(s *Server, registry prometheus.Registerer, logger *sl
 	m.dropped.queue = dropped.WithLabelValues("queue_full")
 	m.dropped.memory = dropped.WithLabelValues("memory")
 	m.dropped.denied = dropped.WithLabelValues("denied")
-	m.dropped.rate = dropped.WithLabelValues("max_rate")
 	m.dropped.busy = dropped.WithLabelValues("busy")
 
 	counts := new(booth.Counts) // guarded by the booth's lock
 	for outcome, count := range map[string]*uint64{
 		"request": &counts.Requests, "ask": &counts.Asks, "sent": &counts.Sent, "junk": &counts.Junk, "bad_ticket": &counts.Refused,
 		"stale": &counts.Stale, "repeated": &counts.Repeated, "no_lease": &counts.Reset, "address_rate": &counts.Limited, "no_room": &counts.Full,
+		"byte_rate": &counts.Indebted,
 	} {
 		opts := prometheus.CounterOpts{Name: prefix + "datagrams_total", Help: "Datagrams, by what became of them.", ConstLabels: prometheus.Labels{"outcome": outcome}}
 		auto.NewCounterFunc(opts, func() (n float64) {
@@ -116,6 +116,6 @@ func (m *metrics) register(s *Server, registry prometheus.Registerer, logger *sl
 		"handshake_failed": &c.handshake, "handshake_timeout": &c.handshakeTimeout, "idle": &c.idle,
 		"stalled": &c.stalled, "malformed": &c.malformed, "memory": &c.memory, "backlog": &c.backlog,
 		"channel_full": &c.channelFull, "draining": &c.draining, "store_reset": &c.storeReset,
-		"listed_with_wrong_key": &c.wrongKey, "relay_listed_as_mailbox": &c.notMailbox,
+		"listed_with_wrong_key": &c.wrongKey, "relay_listed_as_mailbox": &c.notMailbox, "made_way": &c.madeWay,
 	})
 }

@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/booth"
@@ -62,15 +61,13 @@ func (c *conn) receive(data []byte, b *batch) (more bool) {
 }
 
 // throttle spends b's cost, and reports whether reading must stop. If so, the
-// link is resumed when the rates allow, and then goes on even if others have
+// link is resumed when the rates allow, and then goes on even if its vault has
 // run up the debt again.
 func (c *conn) throttle(b *batch) bool {
-	wait := c.spend(b.cost)
-	stop := wait > 0 && !c.waited
+	stop := c.spend(b.cost) && !c.waited
 	if b.cost = 0; stop {
 		c.waited = true
-		c.server.metrics.throttled.Inc()
-		time.AfterFunc(wait, c.link.resume)
+		c.awaitRates(reading{c})
 	}
 	return stop
 }
@@ -141,25 +138,6 @@ func (c *conn) giveUp(next wire.Header, whole bool) {
 		c.refuse(wire.RefusedBusy, c.server.metrics.closed.memory)
 	}
 	c.keep(nil)
-}
-
-// spend counts cost against the byte rates, and returns how long to stop reading.
-func (c *conn) spend(cost int) time.Duration {
-	s, wait := c.server, -byteBurst
-	if c.account != nil {
-		wait += c.account.bytes.spend(s.now(), int64(cost), s.limits.AddrByteRate)
-	}
-	if s.limits.ByteRate == 0 {
-		return wait
-	}
-	// What an address has overspent counts for all only as it pays that off. Its
-	// many connections could otherwise run up a debt that stops everybody.
-	if wait > 0 {
-		time.AfterFunc(wait, func() { s.bytes.spend(s.now(), int64(cost), s.limits.ByteRate) })
-	} else {
-		s.bytes.spend(s.now(), int64(cost), s.limits.ByteRate)
-	}
-	return max(wait, s.bytes.ahead(s.now())-byteBurst)
 }
 
 func (c *conn) handle(h wire.Header, frame []byte, b *batch) error {

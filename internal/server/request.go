@@ -37,7 +37,7 @@ func (c *conn) mustWait(h wire.Header) bool {
 // hasAmpleRoom reports whether c may hold what could as well wait in the network. When memory is short, connections are closed.
 func (c *conn) hasAmpleRoom() bool {
 	limit := c.server.limits.Memory / 4
-	return c.server.memory.Load() <= limit && (c.account == nil || c.account.memory.Load() <= limit/8)
+	return c.server.memory.Load() <= limit && c.siteMemory() <= limit/8
 }
 
 // startRequest has the handler answer m, of size bytes, once it gets a turn.
@@ -54,7 +54,7 @@ func (c *conn) startRequest(m wire.Message, size int, t *turns) {
 	c.gatherBehind(m)
 	c.server.workers.Go(func() {
 		for next != nil {
-			t.with(c.channel.name, gone, func() { c.serve(next.requests) })
+			t.with(c, gone, func() { c.serve(next.requests) })
 			c.charge(-next.bytes)
 			next = c.nextRequests()
 		}

@@ -9,6 +9,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/share"
 )
 
 // acceptPause is the wait after a failure to accept, as for lack of descriptors.
@@ -52,7 +54,9 @@ type Server struct {
 	hub     hub
 	metrics metrics
 	memory  atomic.Int64
-	bytes   pace
+
+	traffic  *share.Ledger
+	indebted chan struct{} // a connection waits for traffic to be paid for
 
 	handshakes        handshakes
 	checkIns, fetches *turns
@@ -74,6 +78,8 @@ func New(config Config) (*Server, error) {
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		gate:     gate{conns: map[*conn]struct{}{}, accounts: map[Source]*account{}, empty: make(chan struct{})},
 		hub:      hub{channels: map[wire.Name]*channel{}},
+		traffic:  share.New(share.Config{Rate: limits.ByteRate, AddressRate: limits.AddrByteRate, Burst: byteBurst, Seed: rand.Uint64()}),
+		indebted: make(chan struct{}, 1),
 		checkIns: newTurns(maxCheckIns),
 		fetches:  newTurns(maxFetches),
 	}
@@ -81,6 +87,7 @@ func New(config Config) (*Server, error) {
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.metrics.register(s, config.Metrics, s.log)
 	s.workers.Go(s.sweep)
+	s.workers.Go(s.payDebts)
 	return s, nil
 }
 

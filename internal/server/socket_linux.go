@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,6 +29,8 @@ type socket struct {
 
 	// The loop's own.
 	queued *list.Element // in loop.waiting
+	line   int           // likewise
+	came   time.Duration // likewise
 	worker *worker       // during the handshake
 	ended  bool          // TLS has no more input, and the socket closes once it is resumed
 	intake
@@ -62,7 +65,7 @@ func (s *socket) attend() {
 	case s.aborted.Load():
 		s.close()
 	case s.tls == nil && s.queued == nil:
-		s.queued = s.loop.waiting.PushBack(s)
+		s.loop.waiting.enter(s)
 	case s.resumed.Swap(false) && s.conn.receive(nil, &s.loop.batch):
 		if s.ended {
 			s.close()
@@ -74,8 +77,8 @@ func (s *socket) attend() {
 
 func (s *socket) start(place *list.Element) {
 	l := s.loop
-	l.waiting.Remove(s.queued)
-	s.queued, s.tls, s.worker = nil, tls.Server(s, s.conn.server.tls), l.takeWorker(s, place)
+	l.waiting.leave(s)
+	s.tls, s.worker = tls.Server(s, s.conn.server.tls), l.takeWorker(s, place)
 	s.conn.tls = s.tls
 	l.sockets = append(l.sockets, make([]*socket, max(0, s.fd+1-len(l.sockets)))...)
 	l.sockets[s.fd] = s
@@ -167,9 +170,7 @@ func (s *socket) close() {
 		s.shake() // fails, and calls close again
 		return
 	}
-	if s.queued != nil {
-		s.loop.waiting.Remove(s.queued)
-	}
+	s.loop.waiting.leave(s)
 	if s.tls != nil {
 		// Closing alone would leave it watched while a child process holds a copy.
 		_ = s.loop.watch(unix.EPOLL_CTL_DEL, s.fd, 0, 0)

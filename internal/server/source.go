@@ -1,6 +1,10 @@
 package server
 
-import "net/netip"
+import (
+	"net/netip"
+
+	"keystead.example/keystead/internal/server/share"
+)
 
 // Source is what counts as one address for limits: an IPv4 address, or an IPv6
 // /64. Loopback is the zero Source, which no per-address limit applies to.
@@ -13,6 +17,11 @@ func SourceOf(addr netip.Addr) Source {
 		return Source{}
 	}
 	return Source{netip.PrefixFrom(addr, min(addr.BitLen(), 64)).Masked()}
+}
+
+// site returns the customer that s belongs to: itself, or an IPv6 /48.
+func (s Source) site() Source {
+	return Source{netip.PrefixFrom(s.Addr(), min(s.Bits(), share.SiteBits)).Masked()}
 }
 
 func (s Source) String() string {

@@ -81,8 +81,8 @@ func (st *stream) end() {
 }
 
 func (st *stream) handshake() bool {
-	place := st.conn.startHandshake()
-	for ; place == nil; place = st.conn.startHandshake() {
+	place := st.conn.startHandshake(handshakeGrace)
+	for ; place == nil; place = st.conn.startHandshake(handshakeGrace) {
 		select {
 		case <-time.After(handshakeRetry + rand.N(handshakeGrace/4)):
 		case <-st.ctx.Done():

@@ -6,31 +6,32 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 )
 
-// turns bounds the requests of one kind that are in the Handler: in all, and for
+// turns bounds the requests of one kind that are in the Handler: in all, for each site, and for
 // each channel. One box's writes go one by one, or wait for a full disk, so
-// without the second bound its retries would come to hold every turn.
+// without the last bound its retries would come to hold every turn.
 type turns struct {
-	all chan struct{}
-
-	mu     sync.Mutex
-	shares map[wire.Name]*share
-}
-
-// share is the turns of a channel. It outlives the connections that asked for them.
-type share struct {
-	taken chan struct{}
-	users int // guarded by turns.mu
+	all      chan struct{}
+	sites    semaphores[Source]
+	channels semaphores[wire.Name]
 }
 
 func newTurns(n int) *turns {
-	return &turns{all: make(chan struct{}, n), shares: map[wire.Name]*share{}}
+	return &turns{
+		all:      make(chan struct{}, n),
+		sites:    semaphores[Source]{size: n - n/4, inUse: map[Source]*semaphore{}},
+		channels: semaphores[wire.Name]{size: turnsPerChannel, inUse: map[wire.Name]*semaphore{}},
+	}
 }
 
-// with runs f in a turn of the channel's, unless gone is closed before there is one.
-func (t *turns) with(channel wire.Name, gone <-chan struct{}, f func()) {
-	s := t.join(channel)
-	defer t.leave(channel, s)
-	holding(s.taken, gone, func() { holding(t.all, gone, f) })
+// with runs f in a turn of c's, unless gone is closed before there is one.
+func (t *turns) with(c Client, gone <-chan struct{}, f func()) {
+	t.channels.with(c.Channel(), gone, func() {
+		if source := c.Source(); source.Exempt() {
+			holding(t.all, gone, f)
+		} else {
+			t.sites.with(source.site(), gone, func() { holding(t.all, gone, f) })
+		}
+	})
 }
 
 func holding(semaphore chan struct{}, gone <-chan struct{}, f func()) {
@@ -42,22 +43,42 @@ func holding(semaphore chan struct{}, gone <-chan struct{}, f func()) {
 	}
 }
 
-func (t *turns) join(channel wire.Name) *share {
+// semaphores has one of a size for each key in use.
+type semaphores[K comparable] struct {
+	size int
+
+	mu    sync.Mutex
+	inUse map[K]*semaphore
+}
+
+// semaphore outlives the connections that asked for it.
+type semaphore struct {
+	taken chan struct{}
+	users int // guarded by semaphores.mu
+}
+
+func (t *semaphores[K]) with(key K, gone <-chan struct{}, f func()) {
+	s := t.join(key)
+	defer t.leave(key, s)
+	holding(s.taken, gone, f)
+}
+
+func (t *semaphores[K]) join(key K) *semaphore {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	s := t.shares[channel]
+	s := t.inUse[key]
 	if s == nil {
-		s = &share{taken: make(chan struct{}, turnsPerChannel)}
-		t.shares[channel] = s
+		s = &semaphore{taken: make(chan struct{}, t.size)}
+		t.inUse[key] = s
 	}
 	s.users++
 	return s
 }
 
-func (t *turns) leave(channel wire.Name, s *share) {
+func (t *semaphores[K]) leave(key K, s *semaphore) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if s.users--; s.users == 0 {
-		delete(t.shares, channel)
+		delete(t.inUse, key)
 	}
 }

@@ -19,7 +19,6 @@ func (v *visitor) Source() Source     { return SourceOf(v.request.Payer) }
 func (v *visitor) Close()             { v.d.deliver(v.request.Member, &wire.Refusal{Code: wire.RefusedBusy}) }
 
 func (v *visitor) Spend(bytes int) {
-	v.d.server.spend(bytes)
 	v.d.locked(func() { v.d.booth.Spend(&v.request, bytes) })
 }
 
@@ -69,8 +68,8 @@ func (d *datagrams) visit(r booth.Request) {
 		}
 		v.Spend(requestCost)
 		s.workers.Go(func() {
-			s.checkIns.with(r.Channel, d.closed, func() { v.answer(tap.reply(v, s.handler.Serve(v, m))) })
-			d.locked(func() { d.work.end(r.Channel, writes, s.now()-began) })
+			s.checkIns.with(v, d.closed, func() { v.answer(tap.reply(v, s.handler.Serve(v, m))) })
+			d.locked(func() { d.work.end(v.Source().site(), r.Channel, writes, s.now()-began) })
 		})
 	}
 }
@@ -80,7 +79,7 @@ func (d *datagrams) visit(r booth.Request) {
 func (d *datagrams) beginWork(v *visitor, writes bool, now time.Duration) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	wait := d.work.begin(v.request.Channel, writes, now)
+	wait := d.work.begin(v.Source().site(), v.request.Channel, writes, now)
 	if wait == 0 {
 		return true
 	}
@@ -95,16 +94,24 @@ func (d *datagrams) beginWork(v *visitor, writes bool, now time.Duration) bool {
 type work struct {
 	reads, writes int
 	channels      map[wire.Name]int
+	sites         map[Source]int
 	writeTakes    time.Duration // lately
 	booked        time.Duration // until when those who were refused will keep the disk busy
 }
 
 // begin counts a request and returns 0, or else returns how long its sender should wait.
-func (w *work) begin(channel wire.Name, writes bool, now time.Duration) time.Duration {
+func (w *work) begin(site Source, channel wire.Name, writes bool, now time.Duration) time.Duration {
 	turn := min(max(w.writeTakes, minBusy), maxBusy)
+	// A site leaves room for others, and its vaults that are being served leave room for their neighbours.
+	siteLimit := maxCheckIns - maxCheckIns/4
+	if w.channels[channel] > 0 {
+		siteLimit = maxCheckIns / 2
+	}
 	switch {
 	case w.channels[channel] >= workPerChannel, !writes && w.reads >= maxCheckIns:
 		return turn
+	case !site.Exempt() && w.sites[site] >= siteLimit:
+		return turn // and books none, or it would put off everybody else
 	case !writes:
 		w.reads++
 	case w.writes >= maxCheckIns:
@@ -115,12 +122,16 @@ func (w *work) begin(channel wire.Name, writes bool, now time.Duration) time.Dur
 		w.writes++
 	}
 	w.channels[channel]++
+	w.sites[site]++
 	return 0
 }
 
-func (w *work) end(channel wire.Name, writes bool, took time.Duration) {
+func (w *work) end(site Source, channel wire.Name, writes bool, took time.Duration) {
 	if w.channels[channel]--; w.channels[channel] == 0 {
 		delete(w.channels, channel)
+	}
+	if w.sites[site]--; w.sites[site] == 0 {
+		delete(w.sites, site)
 	}
 	if writes {
 		w.writes, w.writeTakes = w.writes-1, w.writeTakes+(took-w.writeTakes)/64

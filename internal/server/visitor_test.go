@@ -10,22 +10,22 @@ import (
 )
 
 func TestRefusedCheckInsAreBookedAtThePaceOfTheDisk(t *testing.T) {
-	w := work{channels: map[wire.Name]int{}, writeTakes: time.Second}
+	w := work{channels: map[wire.Name]int{}, sites: map[Source]int{}, writeTakes: time.Second}
 	for i := range 3 * maxCheckIns {
 		want := time.Duration(i+1) * time.Second / maxCheckIns
 		if i < maxCheckIns {
 			want = 0
 		}
-		if got := w.begin(wire.Name{1, byte(i)}, true, 0); got != want {
+		if got := w.begin(Source{}, wire.Name{1, byte(i)}, true, 0); got != want {
 			t.Fatalf("check-in %d waits %v, not %v", i, got, want)
 		}
 	}
 	for i := range workPerChannel + 1 {
-		if got := w.begin(wire.Name{2}, false, 0); (got == 0) != (i < workPerChannel) {
+		if got := w.begin(Source{}, wire.Name{2}, false, 0); (got == 0) != (i < workPerChannel) {
 			t.Fatalf("one channel's read %d waits %v", i, got)
 		}
 	}
-	if w.end(wire.Name{1}, true, time.Second); w.begin(wire.Name{3}, true, 0) != 0 {
+	if w.end(Source{}, wire.Name{1}, true, time.Second); w.begin(Source{}, wire.Name{3}, true, 0) != 0 {
 		t.Error("a free turn is not given out")
 	}
 }

@@ -67,11 +67,13 @@ func (m *meter) pay(read int) {
 		return
 	}
 	m.framing.Add(-excess)
-	if wait := m.stream.conn.spend(int(excess) * framingCost); wait > 0 {
-		m.stream.conn.server.metrics.throttled.Inc()
+	if c := m.stream.conn; c.spend(int(excess) * framingCost) {
+		paid := make(signal)
+		c.awaitRates(paid)
 		select {
-		case <-time.After(wait):
+		case <-paid:
 		case <-m.stream.ctx.Done():
+			c.server.traffic.Cancel(c.payer(), paid)
 		}
 	}
 }

@@ -19,9 +19,9 @@ import (
 
 const (
 	// patience is how long an honest device keeps trying.
-	patience = 45 * time.Second
-	// passwordSize is about that of a sealed edit, and of a head.
-	passwordSize = 400
+	patience = 90 * time.Second
+	// passwordSize is about that of a sealed edit, and of a head. A check-in with both takes two datagrams.
+	passwordSize = 700
 )
 
 var errWrong = errors.New("a wrong answer")

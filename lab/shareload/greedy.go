@@ -117,7 +117,9 @@ func (g *greedy) datagrams(ctx context.Context, d *device) error {
 	for next := time.Now(); err == nil; next = next.Add(time.Duration(g.senders) * time.Second / 20_000) {
 		time.Sleep(time.Until(next))
 		x, _ := datagram.NewExchange(&d.ticket, d.write())
-		_, err = c.Write(x.Try(rand.Reader, time.Now(), 0)[0])
+		for _, b := range x.Try(rand.Reader, time.Now(), 0) {
+			_, err = c.Write(b)
+		}
 	}
 	return err
 }

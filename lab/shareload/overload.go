@@ -110,12 +110,14 @@ func (o *overload) handshakes(ctx context.Context, devices []*device) (func(int)
 	go func() { _ = tls.Client(near, wire.ClientTLS(devices[0].target.Key)).HandshakeContext(ctx) }()
 	hello := make([]byte, 8<<10)
 	size, err := far.Read(hello)
-	begin := func(ctx context.Context, d *device) error {
-		c, err := d.dial(ctx)
+	server := netip.MustParseAddrPort(devices[0].target.Addr)
+	begin := func(d *device, sent time.Time) error {
+		c, err := knock(d.from, server, hello[:size])
 		if err != nil {
 			return err
 		}
-		if _, err = c.Write(hello[:size]); err == nil {
+		defer c.Close()
+		if err = c.SetDeadline(sent.Add(o.useful)); err == nil {
 			_, err = c.Read(make([]byte, 1))
 		}
 		return err
@@ -128,7 +130,7 @@ func (o *overload) handshakes(ctx context.Context, devices []*device) (func(int)
 			if n%inFullEvery == 0 {
 				o.note(sent, d.fetchTicket(ctx))
 			} else {
-				o.note(sent, begin(ctx, &d))
+				o.note(sent, begin(&d, sent))
 			}
 		}()
 	}, err
@@ -155,13 +157,13 @@ func (o *overload) datagrams(ctx context.Context, devices []*device) (func(int),
 		s := &shot{device: d, request: request(d), inFull: n%inFullEvery == 0, sent: time.Now()}
 		ticket := d.ticket // a copy, since the answer changes it on another goroutine
 		s.Exchange, _ = datagram.NewExchange(&ticket, s.request)
-		try := s.Try(rand.Reader, s.sent, 0)[0]
+		try := s.Try(rand.Reader, s.sent, 0)
 		d.ticket.Stamp = ticket.Stamp
 		p.awaited.Store(d.from, s)
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		if ctx.Err() == nil {
-			p.Send(udpport.Addr{Remote: server, Local: d.from}, try)
+		for i := 0; i < len(try) && ctx.Err() == nil; i++ {
+			p.Send(udpport.Addr{Remote: server, Local: d.from}, try[i])
 		}
 	}, err
 }

@@ -21,10 +21,13 @@ const perTurn = 128
 // queues is a Port of many sockets, which the kernel fills by source address and Serve reads
 // in turn. So one address can fill only one of them, and delays the others by one datagram.
 type queues struct {
-	sockets []int
-	epoll   *os.File // so that waiting parks a goroutine and not a thread
-	closing atomic.Bool
-	in, out message
+	sockets   []int
+	backlogs  [MaxQueues]backlog // of each socket
+	polls     int                // since trimmedAt
+	trimmedAt time.Time
+	epoll     *os.File // so that waiting parks a goroutine and not a thread
+	closing   atomic.Bool
+	in, out   message
 
 	cutsRuns bool // A kernel before 4.18 would send a run as one datagram.
 }
@@ -69,13 +72,14 @@ func (q *queues) add(epoll int, addr netip.AddrPort) error {
 	set := func(level, option, value int) { err = errors.Join(err, unix.SetsockoptInt(fd, level, option, value)) }
 	set(unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)
 	set(unix.SOL_SOCKET, unix.SO_RCVBUF, queueSize)
+	q.backlogs[len(q.sockets)-1].size = queueSize
 	if family == unix.AF_INET6 {
 		set(level, unix.IPV6_V6ONLY, 0)
 	}
 	if addr.Addr().IsUnspecified() {
 		set(level, tellAddress, 1)
 	}
-	return errors.Join(err, unix.Bind(fd, at), unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(fd)}))
+	return errors.Join(err, unix.Bind(fd, at), unix.EpollCtl(epoll, unix.EPOLL_CTL_ADD, fd, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(len(q.sockets) - 1)}))
 }
 
 // spreadBySource has the kernel pick a socket by a keyed hash of the source's IPv4 address or IPv6 /64.
@@ -126,20 +130,36 @@ func (q *queues) Serve(r Reader) {
 // turn reports whether more may be waiting.
 func (q *queues) turn(epoll int, r Reader) bool {
 	defer r.EndTurn()
+	q.trim()
 	var events [MaxQueues]unix.EpollEvent
 	for taken := 0; taken < perTurn; {
 		ready := events[:PollNow(epoll, events[:])]
-		if len(ready) == 0 {
+		if q.polls++; len(ready) == 0 {
 			return false
 		}
 		for _, e := range ready {
-			if from, b, ok := q.in.receive(int(e.Fd)); ok {
+			if from, b, ok := q.in.receive(q.sockets[e.Fd]); ok {
+				q.backlogs[e.Fd].taken++
 				r.Take(from, b)
 			}
 		}
 		taken += len(ready)
 	}
 	return true
+}
+
+// trim gives each socket the buffer that suits how fast it is being read.
+func (q *queues) trim() {
+	elapsed := time.Since(q.trimmedAt)
+	if elapsed < standingWait {
+		return
+	}
+	for i, fd := range q.sockets {
+		if b := &q.backlogs[i]; b.resize(q.polls, elapsed) {
+			_ = unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_RCVBUF, b.size) // The old size works too.
+		}
+	}
+	q.polls, q.trimmedAt = 0, time.Now()
 }
 
 func (q *queues) Send(to Addr, b []byte) { q.out.send(q.sockets[0], to, b, 0) }

@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/host/udpport"
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/share"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 // Addr is both ends of a datagram.
 type Addr = udpport.Addr
 
-// Config sets up a Booth. All but Quota and Connected is required.
+// Config sets up a Booth. All but Quota, Connected and Traffic is required.
 type Config struct {
 	Random io.Reader
 	Send   func(to Addr, b []byte)   // must not keep b, or call the Booth
@@ -36,24 +37,28 @@ type Config struct {
 	Leases           int   // the most at once
 	AddrDatagramRate int   // datagrams a second, from and to one address
 	AddrByteRate     int64 // likewise in bytes
+	// Traffic is the byte rates that datagrams share with connections. Its clock counts from Started.
+	Traffic *share.Ledger
+	Started time.Time
 }
 
 // Counts says what has become of datagrams.
 type Counts struct {
-	Requests, Asks, Sent                                 uint64
-	Junk, Refused, Stale, Repeated, Reset, Limited, Full uint64
+	Requests, Asks, Sent                                           uint64
+	Junk, Refused, Stale, Repeated, Reset, Limited, Indebted, Full uint64
 }
 
 // Booth is not safe for concurrent use.
 type Booth struct {
 	Counts Counts
 
-	config    Config
-	responder *datagram.Responder
-	leaseKeys datagram.Key // with a lease's serial, gives its key
-	serial    uint64
-	started   time.Time
-	now       time.Duration // since then
+	config      Config
+	responder   *datagram.Responder
+	leaseKeys   datagram.Key // with a lease's serial, gives its key
+	serial      uint64
+	started     time.Time
+	now         time.Duration // since then
+	trafficLead time.Duration // how far the clock of Config.Traffic is ahead of that
 
 	leases  leases
 	floors  floors
@@ -69,12 +74,12 @@ type Booth struct {
 // New returns a Booth, which needs SetKeys before any other call.
 func New(config Config, now time.Time) *Booth {
 	b := &Booth{
-		config: config, responder: datagram.NewResponder(config.Random), started: now,
+		config: config, responder: datagram.NewResponder(config.Random), started: now, trafficLead: now.Sub(config.Started),
 		leases: newLeases(), floors: floors{limit: config.Leases, life: datagram.TicketLife + 48*time.Hour},
 		tries: tries{limit: maxTries, life: tryLife},
 	}
 	datagram.Fill(config.Random, b.leaseKeys[:])
-	b.rates.seed = b.random() | 1
+	b.rates = newRates(b.random())
 	return b
 }
 
@@ -142,7 +147,8 @@ func (b *Booth) request(now time.Time, from Addr, data []byte, r *Request) bool 
 		return b.turnAway(from, b.responder.Refuse(data), &b.Counts.Refused)
 	}
 	proved := pass.Proves(network, now)
-	if b.overRate(from, proved) {
+	source := party{from, pass.Channel, proved}
+	if b.overRate(source) {
 		return false
 	}
 	piece, ok := b.responder.Open(data, pass)
@@ -163,7 +169,7 @@ func (b *Booth) request(now time.Time, from Addr, data []byte, r *Request) bool 
 		return false
 	}
 	// Only now is it sure to come from the ticket's holder, and not from someone who has seen the ticket.
-	if b.charge(from.Remote.Addr(), proved, len(data)); whole == nil {
+	if b.charge(source, len(data)); whole == nil {
 		return false
 	}
 	m, wanted, ok := datagram.ParseRequest(whole)
@@ -200,16 +206,16 @@ func (b *Booth) OnlyLease(m Member) bool {
 
 // turnAway answers a datagram that anyone could have sent, with a smaller one. It returns false.
 func (b *Booth) turnAway(to Addr, answer []byte, count *uint64) bool {
-	if *count++; !b.overRate(to, false) {
-		b.send(to, false, answer)
+	if *count++; !b.overRate(party{Addr: to}) {
+		b.send(party{Addr: to}, answer)
 	}
 	return false
 }
 
-func (b *Booth) send(to Addr, proved bool, data []byte) {
+func (b *Booth) send(to party, data []byte) {
 	b.Counts.Sent++
-	b.charge(to.Remote.Addr(), proved, len(data))
-	b.config.Send(to, data)
+	b.charge(to, len(data))
+	b.config.Send(to.Addr, data)
 }
 
 // Answer sends the reply to a request, once.
@@ -218,9 +224,8 @@ func (b *Booth) Answer(r *Request, m wire.Message) {
 		return
 	}
 	r.Answered = true
-	proved := !r.reply.Unproved
-	spent := b.responder.Answer(&r.reply, m, func(data []byte) { b.send(r.from, proved, data) })
-	if proved {
+	spent := b.responder.Answer(&r.reply, m, func(data []byte) { b.send(r.party(), data) })
+	if !r.reply.Unproved {
 		return
 	}
 	if l := b.leases.at(r.from.Remote); l != nil && l.serial == r.serial {
@@ -231,5 +236,5 @@ func (b *Booth) Answer(r *Request, m wire.Message) {
 // Busy answers a request by asking for another try after a wait.
 func (b *Booth) Busy(r *Request, wait time.Duration) {
 	r.Answered = true
-	b.send(r.from, !r.reply.Unproved, b.responder.Busy(&r.reply.Pass, r.reply.Try, wait))
+	b.send(r.party(), b.responder.Busy(&r.reply.Pass, r.reply.Try, wait))
 }

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/share"
 )
 
 const (
@@ -81,9 +82,31 @@ func (b *Booth) makeRoom(pass *datagram.Pass) (datagram.Version, bool) {
 	}
 	if members >= wire.MaxSlots {
 		b.end(quietest)
+	} else if b.leases.count >= b.config.Leases {
+		b.takeFromLargest()
 	}
 	random := b.random()
 	return datagram.Version{Box: uint16(random), Packets: uint16(random >> 16)}, b.leases.count < b.config.Leases
+}
+
+// takeFromLargest ends a lease of the site that holds the most, if that is a quarter of a sample. A device without a lease
+// dials, so among equals it is better to refuse the newcomer. Leases that are not proved count as one site's.
+func (b *Booth) takeFromLargest() {
+	const sample = 32
+	t, held := &b.leases, map[datagram.Network]int{}
+	start, step := place(b.random()%uint64(t.used)), max(t.used/sample, 1)
+	for i := range min(sample, t.used) {
+		l := t.get((start+i*step)%t.used + 1)
+		addr := t.addr(l).Remote.Addr()
+		if l.serial == 0 || addr.IsLoopback() {
+			continue
+		}
+		site := share.SiteOf(party{Addr: t.addr(l), proved: l.proved}.payer().Addr)
+		if held[site]++; held[site] == sample/4 {
+			b.end(l)
+			return
+		}
+	}
 }
 
 // listens notes that the device has just shown that it receives at its lease's address.
@@ -109,11 +132,11 @@ func (b *Booth) up(from Addr, data []byte, r *Request) bool {
 	case up.Kind == datagram.Ended:
 		b.leases.remove(l)
 		return false
-	case b.overRate(from, true):
+	case b.overRate(party{from, l.channel, true}):
 		return false
 	}
 	b.Counts.Asks++
-	b.charge(from.Remote.Addr(), true, len(data))
+	b.charge(party{from, l.channel, true}, len(data))
 	if up.Version != (datagram.Version{}) { // or else it is as in the last
 		l.seen = up.Version
 	}
@@ -130,17 +153,17 @@ func (b *Booth) up(from Addr, data []byte, r *Request) bool {
 
 // down sends on a lease, if the limits allow. An Answer always goes: it is hardly larger than its ask.
 func (b *Booth) down(l *lease, d datagram.Down) {
-	to, counters := b.leases.addr(l), l.counters
+	to, counters := party{b.leases.addr(l), l.channel, l.proved}, l.counters
 	d.Version, d.Challenge = l.version, l.challenge
 	data := counters.Seal(b.buf[:0], b.keyOf(l), datagram.TypeDown, &d)
 	if d.Kind != datagram.Answer {
-		if !b.live(l) || len(data) > int(l.allowance) || !l.proved && b.now-l.heard > creditLife || b.overRate(to, l.proved) {
+		if !b.live(l) || len(data) > int(l.allowance) || !l.proved && b.now-l.heard > creditLife || b.overRate(to) {
 			return
 		}
 		l.allowance -= uint16(len(data))
 	}
 	l.counters = counters
-	b.send(to, l.proved, data)
+	b.send(to, data)
 }
 
 func (b *Booth) end(l *lease) {

@@ -5,54 +5,109 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/share"
 )
 
-// burst is how far ahead of its rate an address may run, so that a carrier's devices can all return at once.
-const burst = 5 * time.Second
+const (
+	// HeaderSize is about that of a datagram's headers, which count as traffic.
+	HeaderSize = 48
+	// burst is how far ahead of its rate an address may run, so that a carrier's devices can all return at once.
+	burst = 5 * time.Second
+	// unit is what the ledger counts an address's time in. At the default rate a datagram is a thousand, like its bytes.
+	unit = 250 * time.Nanosecond
 
-// rates holds, by a keyed hash of an address, when its traffic so far is paid off. Forged sources cannot make it grow.
-// What is not proved counts apart, so that they cannot use up the share of an address's true holder either.
+	unprovedBits = 14
+)
+
+// party is whom a datagram is counted for.
+type party struct {
+	Addr
+	channel wire.Name
+	proved  bool
+}
+
+func (r *Request) party() party { return party{r.from, r.Channel, !r.reply.Unproved} }
+
+// payer has no address unless that is proved, so all forgers together get one address's share.
+func (p party) payer() share.Payer {
+	payer := share.Payer{Vault: p.channel, Way: share.Datagram}
+	if p.proved {
+		payer.Addr = p.Remote.Addr()
+	}
+	return payer
+}
+
+// rates holds each address to its datagrams a second, which its vaults share. What is not proved counts
+// apart, so that forged sources cannot use up the rate of an address's true holder.
 type rates struct {
-	seed   uint64
-	paidAt *accounts // nil until it is needed
+	proved *share.Ledger
+	// unproved holds, by a keyed hash of an address, when its traffic so far is paid off. Forged sources cannot make it grow.
+	unproved *[1 << unprovedBits]time.Duration // nil until it is needed
+	seed     uint64
 }
 
-const accountBits = 14
-
-type accounts [1 << accountBits]struct{ proved, unproved time.Duration }
-
-// of returns nil for loopback, which has no limits.
-func (r *rates) of(addr netip.Addr, proved bool) *time.Duration {
-	if addr.IsLoopback() {
-		return nil
-	}
-	if r.paidAt == nil {
-		r.paidAt = new(accounts)
-	}
-	account := &r.paidAt[uint64(datagram.NetworkOf(addr))*r.seed>>(64-accountBits)]
-	if proved {
-		return &account.proved
-	}
-	return &account.unproved
+func newRates(seed uint64) rates {
+	return rates{proved: share.New(share.Config{AddressRate: int64(time.Second / unit), Burst: burst, Seed: seed}), seed: seed | 1}
 }
 
-func (b *Booth) overRate(a Addr, proved bool) bool {
-	paidAt := b.rates.of(a.Remote.Addr(), proved)
-	if paidAt == nil || *paidAt-b.now < burst {
-		return false
+func (r *rates) paidAt(unproved netip.Addr) *time.Duration {
+	if r.unproved == nil {
+		r.unproved = new([1 << unprovedBits]time.Duration)
 	}
-	b.Counts.Limited++
-	return true
+	return &r.unproved[uint64(datagram.NetworkOf(unproved))*r.seed>>(64-unprovedBits)]
 }
 
-func (b *Booth) charge(addr netip.Addr, proved bool, size int) {
-	if paidAt := b.rates.of(addr, proved); paidAt != nil {
-		asBytes := time.Duration(size) * time.Second / time.Duration(b.config.AddrByteRate)
-		*paidAt = max(*paidAt, b.now) + max(asBytes, time.Second/time.Duration(b.config.AddrDatagramRate))
+func (b *Booth) overRate(p party) (over bool) {
+	if addr := p.Remote.Addr(); p.proved {
+		over = b.rates.proved.Refuses(b.now, p.payer())
+	} else if !addr.IsLoopback() {
+		over = *b.rates.paidAt(addr)-b.now >= burst
+	}
+	if over {
+		b.Counts.Limited++
+	}
+	return over || b.inDebt(p)
+}
+
+func (b *Booth) inDebt(p party) bool {
+	owes := b.config.Traffic.Refuses(b.trafficClock(), p.payer())
+	if owes {
+		b.Counts.Indebted++
+	}
+	return owes
+}
+
+func (b *Booth) trafficClock() time.Duration { return b.now + b.trafficLead }
+
+// charge counts a datagram.
+func (b *Booth) charge(p party, size int) {
+	b.spend(p, size+HeaderSize, max(b.timeFor(size), time.Second/time.Duration(b.config.AddrDatagramRate)))
+}
+
+func (b *Booth) timeFor(bytes int) time.Duration {
+	return time.Duration(bytes) * time.Second / time.Duration(b.config.AddrByteRate)
+}
+
+// spend counts bytes of traffic, and so much of the address's time.
+func (b *Booth) spend(p party, bytes int, taken time.Duration) {
+	b.config.Traffic.Spend(b.trafficClock(), p.payer(), bytes)
+	if addr := p.Remote.Addr(); p.proved {
+		b.rates.proved.Spend(b.now, p.payer(), int(taken/unit))
+	} else if !addr.IsLoopback() {
+		paidAt := b.rates.paidAt(addr)
+		*paidAt = max(*paidAt, b.now) + taken
 	}
 }
 
-// Spend counts the work of a request against its source's rate, as if that many more bytes had come.
-func (b *Booth) Spend(r *Request, bytes int) {
-	b.charge(r.from.Remote.Addr(), !r.reply.Unproved, bytes)
+// Spend counts the work of a request against its source's rates, as if that many more bytes had come.
+func (b *Booth) Spend(r *Request, bytes int) { b.spend(r.party(), bytes, b.timeFor(bytes)) }
+
+// Reflect sends the reflector's answer, if the byte rates allow.
+func (b *Booth) Reflect(now time.Time, to Addr, answer []byte) {
+	b.setClock(now)
+	if anyone := (party{}); !b.inDebt(anyone) {
+		b.config.Traffic.Spend(b.trafficClock(), anyone.payer(), len(answer)+HeaderSize)
+		b.config.Send(to, answer)
+	}
 }

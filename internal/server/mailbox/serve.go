@@ -116,10 +116,8 @@ func (s *Service) ServeAll(c server.Client, requests []wire.Message) (replies []
 func (s *Service) work(box wire.Name, jobs []*job) {
 	d, now := &draft{Boxes: s.boxes}, s.config.Now()
 	for _, j := range jobs {
-		source, room := j.client.Source(), s.room()
-		if !source.Exempt() {
-			room = s.sources.limit(time.Since(s.started), source, room)
-		}
+		source := j.client.Source()
+		room := s.roomFor(d, box, source, j.request)
 		if j.Result = d.add(now, box, j.request, room); j.Wrote && !source.Exempt() {
 			s.sources.charge(time.Since(s.started), source, &j.Result)
 		}

@@ -27,7 +27,7 @@ const (
 	DefaultMaxDisk        = 20 << 30
 	DefaultCache          = 128 << 20
 	DefaultWakeCache      = 256 << 20
-	DefaultBoxesPerSource = 5000
+	DefaultBoxesPerSource = 20_000
 )
 
 // StoreDir is the store's folder within Config.Dir.

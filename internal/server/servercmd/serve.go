@@ -135,9 +135,9 @@ func limitFlags(f *pflag.FlagSet, o *Options) {
 	f.Var(size(&l.Memory), "max-memory", "buffers and queues in all")
 	// --max-rate is off by default: server.Limits.ByteRate says why, and when to set it. See journal/servers-third-reading.md.
 	f.Var(byteRate(&l.ByteRate), "max-rate", "traffic in all, such as 500kB (a second), 8Mbit or 200GB/month (default: no limit)")
-	f.Var(count(&l.AddrConns), "address-connections", "connections from one address")
-	f.Var(count(&l.AddrHandshakes), "address-handshakes", "unfinished handshakes from one address")
-	f.Var(count(&l.AddrConnRate), "address-connect-rate", "new connections a second from one address")
+	f.Var(count(&l.AddrConns), "address-connections", "connections from one address (default: its share)")
+	f.Var(count(&l.AddrHandshakes), "address-handshakes", "unfinished handshakes from one address (default: its share)")
+	f.Var(count(&l.AddrConnRate), "address-connect-rate", "new connections a second from one address (default: its share)")
 	f.Var(count(&l.AddrDatagramRate), "address-datagram-rate", "datagrams a second from and to one address")
 	f.Var(byteRate(&l.AddrByteRate), "address-rate", "traffic a second from one address")
 	if o.Role != wire.Mailbox {

@@ -1,0 +1,32 @@
+package udpport
+
+import "time"
+
+const (
+	// standingWait is about how long a datagram waits in a queue that never empties.
+	standingWait = 100 * time.Millisecond
+	// perDatagram is about the buffer to ask for, for one request. Linux doubles it, and counts its own overhead.
+	perDatagram = 768
+	// minQueueSize holds all the datagrams of one request.
+	minQueueSize = 8 << 10
+)
+
+// backlog is the size of one queue. A long one takes in a burst. But under more load than the reader can meet it would
+// stay full, and every answer would come after its sender had given up. So one that does not empty is cut down to
+// what is read in standingWait, and the kernel drops the rest, which costs the reader nothing.
+type backlog struct {
+	size  int
+	taken int // datagrams since the last resize
+}
+
+// resize is told how often the queue has been looked at, and reports whether its size has changed.
+func (b *backlog) resize(polls int, elapsed time.Duration) bool {
+	old := b.size
+	if neverEmpty := b.taken == polls && polls > 0; neverEmpty {
+		b.size = max(int(time.Duration(b.taken*perDatagram)*standingWait/elapsed), minQueueSize)
+	} else {
+		b.size <<= min(elapsed/standingWait, 8)
+	}
+	b.size, b.taken = min(b.size, queueSize), 0
+	return b.size != old
+}

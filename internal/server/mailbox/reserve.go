@@ -1,0 +1,62 @@
+package mailbox
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server"
+)
+
+// What is stored cannot be taken back from whoever has the most, so the last of an address's
+// allowance is kept for its vaults that hold little.
+const (
+	// modestShare is the part of a day's allowance that a box may fill from the reserve: 2.5 MiB by default.
+	modestShare = 512
+	// editShare is likewise for small parts alone, which is what passwords are: 80 KiB by default.
+	editShare = 16384
+)
+
+// roomFor returns what a request from source may add to a box, whose lock the caller holds.
+func (s *Service) roomFor(d *draft, box wire.Name, source server.Source, request wire.Message) Room {
+	disk, now := s.room(), time.Since(s.started)
+	if source.Exempt() {
+		return disk
+	}
+	room := s.sources.limit(now, source, disk)
+	if !room.AddressBytes || room.Parts >= wire.MaxData {
+		return room
+	}
+	// A box that cannot be loaded fails the request itself.
+	if x, err := d.load(box); err == nil {
+		room.Parts = max(room.Parts, min(disk.Parts, s.sources.reserve(now, source, x, bringsOnlyEdits(request))))
+	}
+	return room
+}
+
+func bringsOnlyEdits(request wire.Message) bool {
+	c, ok := request.(*wire.CheckIn)
+	return ok && !slices.ContainsFunc(c.Upload, func(p wire.Part) bool { return len(p.Data) > wire.MaxBacklogPart })
+}
+
+// reserve returns the bytes of parts that addr may add to a box although its allowance for parts is used up.
+// A modest box may go on to seven eighths of the allowance. Edits may overdraw it by a day, which takes thousands of vaults.
+func (a *allowances) reserve(now time.Duration, addr server.Source, x *index, onlyEdits bool) int {
+	a.mu.Lock()
+	_, spent := a.settle(now, addr)
+	a.mu.Unlock()
+	var all, edits float64
+	for i := range x.slots {
+		for _, p := range x.slots[i].parts {
+			size := float64(p.size + partOverhead)
+			if all += size; p.size <= wire.MaxBacklogPart {
+				edits += size
+			}
+		}
+	}
+	room := min(a.bytes*7/8-spent.bytes, a.bytes/modestShare-all)
+	if onlyEdits {
+		room = max(room, min(2*a.bytes-spent.bytes, a.bytes/editShare-edits))
+	}
+	return clampRoom(int64(room))
+}

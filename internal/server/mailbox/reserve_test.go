@@ -1,0 +1,42 @@
+package mailbox
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server"
+)
+
+func TestGreedyVaultsLeaveTheirNeighboursSomeOfTheAllowance(t *testing.T) {
+	const allowance = 32 << 20 // a fortieth of the default
+	s := open(t, newDisk(vfs.NewMem()), Config{BytesPerSource: allowance})
+	takes := func(vault byte, device int, size int) bool {
+		c := client{box: wire.Name{vault}, source: server.SourceOf(netip.MustParseAddr("192.0.2.1"))}
+		reply, ok := s.Serve(c, deposit(c.box, device, 1, 800, newPart(1, size))).(*wire.CheckedIn)
+		return ok && len(reply.Missing) == 0
+	}
+	const large, small = 200, 201
+	if !takes(large, 1, wire.MaxData) {
+		t.Fatal("no room at the start")
+	}
+	taken := 0
+	for device := range 40 {
+		for vault := range byte(8) {
+			if size := wire.MaxData >> (device / 4); takes(vault, device, size) {
+				taken += size
+			}
+		}
+	}
+	if taken < allowance*2/3 || taken > allowance*3/4 {
+		t.Errorf("they took %d bytes", taken)
+	}
+	if takes(large, 2, 1e6/40) || !takes(small, 1, 1e6/40) {
+		t.Error("the reserve is not for the vault that holds little")
+	}
+	if !takes(large, 3, 700) {
+		t.Error("a password was refused")
+	}
+}
