@@ -30,7 +30,7 @@ type signal chan struct{}
 
 func (s signal) Resume() { close(s) }
 
-// awaitRates resumes w once the debt of c's vault is paid.
+// awaitRates resumes w once enough of the debt of c's vault is paid.
 func (c *conn) awaitRates(w share.Waiter) {
 	s := c.server
 	s.metrics.throttled.Inc()

@@ -66,7 +66,7 @@ func Command() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			defer os.RemoveAll(dir)
+			defer func() { _ = os.RemoveAll(dir) }()
 			ctx, stop := context.WithCancel(cmd.Context())
 			defer stop()
 			if t.Server, err = gauge.StartServer(ctx, args, dir, cmd.ErrOrStderr()); err != nil {

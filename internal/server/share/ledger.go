@@ -89,7 +89,7 @@ func (l *Ledger) Spend(now time.Duration, p Payer, n int) (wait bool) {
 
 func (l *Ledger) owes(p *Payer) bool {
 	a := l.accounts[p.key(vaultLevel)]
-	return a != nil && (a.debt > Grace || len(a.waiters) > 0)
+	return a != nil && a.debt > Grace
 }
 
 // Refuses reports whether to turn away something new from p: since p must wait, or since its site is overdrawn.
@@ -111,7 +111,7 @@ func (l *Ledger) Refuses(now time.Duration, p Payer) bool {
 
 func (a *account) weight() int64 { return a.debt + a.debtors*debtorWeight }
 
-// Await resumes w once p has no debt, which may be at once. Somebody must call Settle meanwhile.
+// Await resumes w once p need not wait, which may be at once. Somebody must call Settle meanwhile.
 func (l *Ledger) Await(p Payer, w Waiter) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -233,7 +233,13 @@ func (l *Ledger) pay(a *account, offer int64) (paid int64) {
 			a.members, a.given = append(a.members[1:], member), 0
 		}
 	}
-	a.debt -= paid
+	// Resuming before the debt is gone lets a sender keep its place in the turns.
+	if a.debt -= paid; a.debt <= Grace {
+		for w := range a.waiters {
+			w.Resume()
+		}
+		l.waiters, a.waiters = l.waiters-len(a.waiters), nil
+	}
 	return paid
 }
 
@@ -241,9 +247,5 @@ func (l *Ledger) close(a *account) {
 	delete(l.accounts, a.key)
 	for above := a.parent; a.level == vaultLevel && above != nil; above = above.parent {
 		above.debtors--
-	}
-	l.waiters -= len(a.waiters)
-	for w := range a.waiters {
-		w.Resume()
 	}
 }
