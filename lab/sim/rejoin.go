@@ -155,6 +155,9 @@ func settleHeld(accept bool) func(*device, *line) error {
 				ids = append(ids, v.ID)
 				if v.Field == records.FieldPurge {
 					purged = append(purged, v.Path)
+					if i := slices.IndexFunc(l.writes, func(o *write) bool { return o.revision.Hash == v.Origin.Rev }); i >= 0 && accept {
+						settled = append(settled, l.writes[i]) // It is now the owner's own, even if a thief wrote it.
+					}
 				}
 				if write := cmp.Or(l.values[strings.TrimPrefix(v.Field, records.FieldFile)], l.values[v.Value]); write != nil {
 					settled = append(settled, write)
