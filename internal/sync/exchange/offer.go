@@ -138,8 +138,9 @@ func (x *Exchange) NeededPages(o *Offer) []format.Item {
 	branched := slices.ContainsFunc(frontier, func(t format.Ref) bool {
 		return !g.Holds(t) && (t.Seq <= g.Top(t.Author) || len(g.Tips(t.Author)) > 1)
 	})
-	if len(newer) == 0 && (branched || o.stuck) {
-		// Sequence numbers say nothing about the other branch of a chain.
+	lacksRetired := len(o.Stated.Retired) > 0 && (len(o.Stated.Implied) == 0 || !g.HoldsAll(format.TipsOf(o.Stated.Implied)))
+	if len(newer) == 0 && (branched || lacksRetired || o.stuck) {
+		// The numbers in an offer say nothing about the other branch of a chain, or about an author that has no row.
 		newer = o.pick(isRevisions)
 	}
 	return append(items, newer...)
