@@ -196,6 +196,9 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	if last := x.replica.LastStatement(); last != nil && last.Counter <= max(b.spent(), b.Written()) {
 		x.replica.Outdate()
 	}
+	if w.Plan.Cut {
+		x.replica.MarkPeersBranches()
+	}
 	s := x.replica.Statement()
 	letter := x.replica.Enclose(x.Letter(format.Tell), x.replica.HeadActs(w.Acts, false), nil)
 	letter.Gossip, letter.Complete = w.Gossip, complete

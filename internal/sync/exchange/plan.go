@@ -20,6 +20,8 @@ type Part struct {
 	Attachment bool
 	// stated lists those of For whose latest statement lacks it. The others may have a copy that does.
 	stated []*replica.Peer
+	// beyond has a number past the tip of each reader that lacks it on another branch, and would otherwise pass it over.
+	beyond []format.Ref
 }
 
 // Plan lists the parts that this device's slot should hold, in the order to send them.
@@ -145,6 +147,9 @@ func (x *Exchange) revisionParts(peers []*replica.Peer, limit int) (parts []*Par
 		if part.add(n.peer); n.stated && !slices.Contains(part.stated, n.peer) {
 			part.stated = append(part.stated, n.peer)
 		}
+		if top := history.TopOf(n.peer.Frontier, n.node.Author); n.stated && n.node.Seq <= top && x.replica.Graph().HoldsAll(n.peer.Frontier) {
+			part.beyond = append(part.beyond, format.Ref{Author: n.node.Author, Seq: top + 1})
+		}
 	}
 	for _, p := range parts {
 		p.Parcel = newPage(nil, p.nodes)
@@ -210,7 +215,7 @@ func (p *Part) entry(s *format.SignedStatement) format.Item {
 			}
 		}
 		if last > 0 {
-			item.Last = append(item.Last, uint64(i), last)
+			item.Last = append(item.Last, uint64(i), max(last, history.TopOf(p.beyond, row.Device)))
 		}
 	}
 	return item

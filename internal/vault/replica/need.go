@@ -67,6 +67,14 @@ func (r *Replica) markBranches(parents []format.Ref) (marked bool) {
 	return marked
 }
 
+// MarkPeersBranches asks for each branch that a peer's tips show. Until it has come, this device can only offer that
+// chain from its start, and may never get as far as what the peer lacks.
+func (r *Replica) MarkPeersBranches() {
+	for _, p := range r.peers.All() {
+		r.markBranches(p.Frontier)
+	}
+}
+
 // Hints names, for each chain whose tips mislead a sender, a revision that is held here or none.
 func (r *Replica) Hints() []format.Ref { return r.hints }
 
