@@ -48,11 +48,14 @@ func wentAside(shared, own kv.Mark) bool {
 	return shared.Device == own.Device && shared.Counter > own.Counter && shared.Pos <= own.Pos && shared.Head != own.Head
 }
 
+// wasOnceAt reports whether a mark shows only a store's own past. An earlier release leaves such a one when it reads a copy.
+func wasOnceAt(c *core.Core, m kv.Mark) bool { return c.Replica.Graph().HeadAt(m.Pos) == m.Head }
+
 // checkMarks compares a store that has just been opened with all that is kept outside its folder.
 func (v *Vault) checkMarks(c *core.Core) {
 	id := c.Replica.ID()
 	c.CheckMark(machine{v})
-	if own, shared := v.readMark(id), v.marks.Read(id); further(id, shared, own) || wentAside(shared, own) {
+	if own, shared := v.readMark(id), v.marks.Read(id); further(id, shared, own) || wentAside(shared, own) && !wasOnceAt(c, shared) {
 		c.Replica.CompareOnce(shared)
 	}
 	v.checkTenant(c)

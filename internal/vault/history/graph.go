@@ -109,7 +109,22 @@ func (g *Graph) Frontier() []format.Ref {
 }
 
 // Head returns the hash of the frontier.
-func (g *Graph) Head() format.Hash { return format.Sum("head", format.Encode(g.Frontier())) }
+func (g *Graph) Head() format.Hash { return headOf(g.Frontier()) }
+
+func headOf(frontier []format.Ref) format.Hash { return format.Sum("head", format.Encode(frontier)) }
+
+// HeadAt returns the head without the nodes past a place in the log. It is what Head gave then, unless later ones are erased.
+func (g *Graph) HeadAt(pos uint64) format.Hash {
+	refs := g.Frontier()
+	for _, n := range g.log {
+		if n.Pos > pos {
+			refs = append(refs, n.Previous...)
+		}
+	}
+	refs = slices.DeleteFunc(refs, func(r format.Ref) bool { n := g.nodes[r.Hash]; return n != nil && n.Pos > pos })
+	slices.SortFunc(refs, format.Ref.Compare)
+	return headOf(g.Ends(slices.Compact(refs)))
+}
 
 // Holds reports whether a revision is in the graph, as a node or as a link.
 func (g *Graph) Holds(r format.Ref) bool { return g.peek(r.Author).locate(r) != nil }
