@@ -20,7 +20,7 @@ var (
 	atticKeys = [][]byte{attic.Key, atticBeganKey, attic.DatesKey, purgesKey, readKey}
 )
 
-// atticHasRoomFor reports whether all that erasing to a checkpoint would put in the attic fits on the disk.
+// atticHasRoomFor reports whether all that erasing to a checkpoint has yet to put in the attic fits on the disk.
 // If not, the erasing waits, since a write that fails takes the rest of its transaction with it.
 func (r *Replica) atticHasRoomFor(k *checkpoint.Checkpoint) bool {
 	if r.cfg.AtticRoom == nil {
@@ -30,7 +30,7 @@ func (r *Replica) atticHasRoomFor(k *checkpoint.Checkpoint) bool {
 	size, set, final := 0, r.checkpoints.SetOf(k), r.finality()
 	var pieces []format.Hash
 	for _, n := range r.local.Graph.Log() {
-		if set.Has(n.Ref) && !n.Kind.IsAct() && !final.has(n.Ref) {
+		if set.Has(n.Ref) && !n.Kind.IsAct() && !final.has(n.Ref) && r.attic.FileAhead(n.Hash) < 0 {
 			size += perRevision + n.Size + perRef*(len(n.Parents)+len(n.Chunks))
 		}
 	}
@@ -43,7 +43,9 @@ func (r *Replica) atticHasRoomFor(k *checkpoint.Checkpoint) bool {
 		}
 	}
 	for _, h := range r.attic.StoredBesides(k, pieces) {
-		size += r.chunks.Size(h)
+		if r.attic.FileAhead(h) < 0 {
+			size += r.chunks.Size(h)
+		}
 	}
 	room := r.cfg.AtticRoom()
 	for _, file := range r.tx.Peek().Attic {
