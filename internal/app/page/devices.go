@@ -1,6 +1,7 @@
 package page
 
 import (
+	"errors"
 	"slices"
 
 	qrcode "github.com/skip2/go-qrcode"
@@ -75,13 +76,20 @@ func (c *call) invite(none ops.None) (keystead.Newcomer, error) {
 }
 
 // remove signs all the removals at once, since each device that is still paired may pass on a thief's edits.
+// So one that fails does not spare the rest, and one that is removed already, as at a second try, is no failure.
 func (c *call) remove(ids []string) (ops.None, error) {
+	var failures error
 	for _, id := range ids {
-		if _, err := ops.RemoveDevice.Call(c.ctx, c.client, id); err != nil {
-			return ops.None{}, err
+		if _, err := ops.RemoveDevice.Call(c.ctx, c.client, id); err != nil && !c.isRemoved(id) {
+			failures = errors.Join(failures, err)
 		}
 	}
-	return ops.None{}, nil
+	return ops.None{}, failures
+}
+
+func (c *call) isRemoved(id string) bool {
+	status, err := ops.Status.Call(c.ctx, c.client, ops.None{})
+	return err == nil && slices.ContainsFunc(status.Devices, func(d keystead.Device) bool { return d.ID == id && d.State == keystead.Removed })
 }
 
 func (c *call) renew(in struct {
