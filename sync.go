@@ -45,11 +45,16 @@ type round struct {
 //   - ErrBehind: the device knows of changes or attachments that it lacks or cannot read yet.
 //
 // A failed write ends the round with its error.
-func (v *Vault) Sync(ctx context.Context) error {
+func (v *Vault) Sync(ctx context.Context) error { return v.sync(ctx, false) }
+
+// ConnectAndSync is Connect and Sync in one round. Called apart, each would ask every server.
+func (v *Vault) ConnectAndSync(ctx context.Context) error { return v.sync(ctx, true) }
+
+func (v *Vault) sync(ctx context.Context, stay bool) error {
 	defer v.release(ctx)
 	var r round
 	err := v.use(func() {
-		v.users++
+		v.users, v.connected = v.users+1, v.connected || stay
 		r, v.pausedUntil = round{v.core, v.core.Scheduler.TellingAnswers(), v.core.Replica.Servers(), nil}, time.Time{}
 		if v.manager != nil {
 			r.open = v.manager.Connections()

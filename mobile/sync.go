@@ -14,6 +14,11 @@ func (v *Vault) NetworkChanged() { v.vault.NetworkChanged() }
 // Sync does one round by every path, as suits a scheduled job. It works while locked.
 func (v *Vault) Sync(task *Task) error { return coded(v.vault.Sync(task.context())) }
 
+// ConnectAndSync is Connect and Sync in one round.
+func (v *Vault) ConnectAndSync(task *Task) error {
+	return coded(v.vault.ConnectAndSync(task.context()))
+}
+
 // Synced reports whether another device has verified and stored an edit.
 func (v *Vault) Synced(edit string) bool { return v.vault.Synced(keystead.Edit(edit)) }
 

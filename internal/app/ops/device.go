@@ -66,8 +66,7 @@ var (
 	Doctor      = round("doctor", WorksLocked, func(v *vault, ctx context.Context) ([]keystead.Check, error) { return v.Doctor(ctx), nil })
 	// Sync leaves the vault connected, so that Status can tell which paths worked.
 	Sync = round("sync", WorksLocked, func(v *vault, ctx context.Context) (None, error) {
-		v.Connect()
-		return None{}, v.Sync(ctx)
+		return None{}, v.ConnectAndSync(ctx)
 	})
 	WriteBundle = Define("write-bundle", WorksLocked, func(_ context.Context, s Session, all bool) (None, error) {
 		return None{}, s.Vault.WriteBundle(s.Stream, all)

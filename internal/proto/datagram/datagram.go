@@ -27,9 +27,9 @@ const (
 	// MaxAnswerPieces bounds the datagrams of one reply, and MaxAnswer its frame.
 	MaxAnswerPieces = 12
 	MaxAnswer       = firstCut + (MaxAnswerPieces-1)*laterCut
-	// MaxPacket bounds the data of a Packet, which is never cut in pieces. Those over MaxToken
+	// MaxPacket bounds the data of a Packet, to fit one datagram of a lease. Those over MaxToken
 	// go only one at a time: a stream of them needs congestion control, and so TLS.
-	MaxToken, MaxPacket = 256, 1000
+	MaxToken, MaxPacket = 256, 1180
 
 	// TicketLife is how long after its handshake a ticket and its successors are good.
 	TicketLife = ticketDays * 24 * time.Hour

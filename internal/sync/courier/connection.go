@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,6 +15,8 @@ const (
 	testTries = 2
 	// retestAfter is how soon a device that starts on the same network does that again.
 	retestAfter = 10 * time.Minute
+	// witnesses is how many silent servers it takes to blame the network. One may only have its port closed.
+	witnesses = 2
 )
 
 // stage is how far a line's connection has come.
@@ -85,9 +88,29 @@ func (c *Courier) givenUp(l *line) bool {
 	if l.timeouts < 2 { // Those have allowed for the queue already.
 		from = c.afterQueue(from)
 	}
+	// While a path opens, the handshakes of others tell a network that is slow from one that drops datagrams.
+	switch trip, pending := c.handshakes(); {
+	case l.up:
+	case trip == 0 && pending:
+		least = dialBusyAfter
+	case trip > l.patience():
+		wait = max(wait, 2*min(trip, longestTrip))
+	case trip != 0 && l.timeouts > 0 && c.heardAt == 0:
+		wait = 0
+	}
 	// Once begun, a dial is not ended by another server's answer.
 	l.overdue = l.overdue || c.due(max(l.since+least, from+wait))
 	return l.overdue
+}
+
+// handshakes returns the least round trip of those that have made the present connections, or 0, and whether a path that is held awaits its own.
+func (c *Courier) handshakes() (trip time.Duration, pending bool) {
+	for _, l := range c.lines {
+		if pending = pending || l.conn == dialling && l.Use != Watch; l.conn >= opening {
+			trip = min(l.trip, cmp.Or(trip, l.trip))
+		}
+	}
+	return trip, pending
 }
 
 // Opened says that a server has proved its key. What is written now leaves with Hello.
@@ -134,11 +157,13 @@ func (c *Courier) Welcomed(path wire.Path, welcome *wire.Welcome, ticket *datagr
 	if l == nil || l.conn != opening || !l.open {
 		return
 	}
+	// If the handshake too was far slower than this server used to be from here, its datagrams were only late.
+	crowded := l.pass != nil && l.pass.Network == c.network && l.trip > 2*l.patience()
 	if ticket != nil && c.passes != nil && l.Use != Plain {
 		c.takeTicket(l, ticket)
 	}
 	if p := l.pass; p != nil {
-		if l.overdue || l.refused && ticket == nil || l.unreachable {
+		if l.overdue && !crowded || l.refused && ticket == nil || l.unreachable {
 			c.doubt(l, l.since)
 		}
 		c.passes.Changed = c.passes.Changed || p.Addr != addr
@@ -237,6 +262,20 @@ func (c *Courier) doubt(l *line, since time.Duration) {
 	l.pass.Network, c.passes.Changed = c.network, true
 }
 
+// seemsBlocked reports whether no datagram has ever been answered, not even by several servers whose connections work.
+func (c *Courier) seemsBlocked() bool {
+	return c.heardAt == 0 && c.countLines(func(l *line) bool { return l.conn == welcomed && l.pass != nil && l.pass.Doubt == NonePass }) >= witnesses
+}
+
+// worthTesting reports whether a doubted line tries a datagram as it begins. Until one is answered, a few do so for all.
+func (c *Courier) worthTesting(l *line) bool {
+	testing := c.countLines(func(o *line) bool { return o.flight != nil && o.flight.test })
+	if c.seemsBlocked() || c.heardAt == 0 && testing >= witnesses {
+		return false
+	}
+	return l.pass.Network != c.network || !c.within(l.pass.TestedAt, retestAfter)
+}
+
 // testIfIdle tries for a lease, to take the place of a connection.
 func (c *Courier) testIfIdle(l *line) {
 	if l.flight == nil && c.isIdle(l) {
@@ -263,6 +302,11 @@ func (c *Courier) failTest(l *line) {
 
 func (c *Courier) passTest(l *line) {
 	l.pass.Doubt, l.flight.test = 0, false
+	for _, o := range c.lines {
+		if o.flight == nil && c.valid(o.pass) && o.pass.Doubt != 0 && o.Use == Watch && c.worthTesting(o) {
+			c.test(o)
+		}
+	}
 	if !c.isIdle(l) {
 		l.flight = nil
 		c.endLease(l)

@@ -131,6 +131,15 @@ func (c *Courier) line(path wire.Path) *line {
 	return nil
 }
 
+func (c *Courier) countLines(pass func(*line) bool) (n int) {
+	for _, l := range c.lines {
+		if pass(l) {
+			n++
+		}
+	}
+	return n
+}
+
 // Want sets the paths to keep open.
 func (c *Courier) Want(wants []Want) {
 	c.tick()

@@ -249,6 +249,55 @@ func TestWhereDatagramsDoNotPassOnlyTheFirstWakeWaits(t *testing.T) {
 	}
 }
 
+func TestFirstTriesThatQueueBehindABacklogAreNotRepeated(t *testing.T) {
+	r := newRig(t, 3, 0)
+	r.rate, r.backlog = 8000, 0
+	for _, s := range r.servers {
+		s.size = 1200
+	}
+	r.start(0)
+	r.current(time.Second)
+	r.pass(2 * time.Second)
+	r.expect(r.requests == 3, "%d requests", r.requests)
+}
+
+func TestAFewServersShowForAllThatDatagramsDoNotPass(t *testing.T) {
+	r := newRig(t, 9, 0)
+	sent := 0
+	r.lose = func(bool, []byte) bool { sent++; return true }
+	for _, most := range []int{3 * 3, witnesses * testTries} {
+		all := r.servers
+		r.servers, sent = all[:3], 0
+		r.start(0)
+		r.current(2 * time.Second)
+		r.servers = all
+		r.wantAll()
+		r.current(3*trip + gather)
+		r.expect(sent <= most, "%d datagrams were sent", sent)
+		r.stop()
+		r.pass(retestAfter)
+	}
+	r.lose = nil
+	for range 3 {
+		r.start(0)
+		r.pass(time.Second)
+		r.stop()
+	}
+	r.expectDials(0)
+}
+
+func TestAServerThatIsLateByBothWaysIsNotDoubted(t *testing.T) {
+	r := newRig(t, 1, 0)
+	r.kept.All[0].Trip, r.lose = time.Millisecond, loseAll
+	r.start(0)
+	r.current(time.Second)
+	r.stop()
+	r.lose = nil
+	r.start(0)
+	r.current(trip)
+	r.expectDials(0)
+}
+
 func TestAClosedPortIsNotWaitedFor(t *testing.T) {
 	r := newRig(t, 1, 0)
 	r.lose = loseAll

@@ -108,7 +108,7 @@ func (c *Courier) try(l *line) {
 	}
 	f.sentAt = append(f.sentAt, c.now)
 	f.from, f.wait, f.lost, f.leased = c.now, c.timeout(l), true, false
-	if l.awaitsBacklog() {
+	if l.awaitsBacklog() || !l.up && !f.test {
 		f.wait += pieceWait
 	}
 	l.askAt, l.askedAt, c.passes.Changed = 0, 0, true

@@ -49,11 +49,14 @@ func (c *Courier) begin(l *line) {
 	// Of the paths that will have a connection anyway, one mailbox is worth the bytes of a head start.
 	ahead := slices.ContainsFunc(c.lines, func(o *line) bool { return o.Use == Hold && o.open && o.Path.Role == wire.Mailbox })
 	usable := c.valid(l.pass) && (l.Use == Watch || l.Path.Role == wire.Mailbox && !ahead)
+	if usable && l.pass.Doubt == 0 && c.seemsBlocked() {
+		c.doubt(l, c.now)
+	}
 	if l.byConn = !usable || l.pass.Doubt != 0; !l.byConn {
 		// If no server has answered as fast as this one used to, the device's own link has changed.
 		l.tryAt, l.pass.Trip = c.now+gather, max(l.pass.Trip, min(c.quickest, longestTrip/3))
 		c.open(l, l.pass.Trip)
-	} else if usable && (l.pass.Network != c.network || !c.within(l.pass.TestedAt, retestAfter)) {
+	} else if usable && c.worthTesting(l) {
 		c.test(l)
 	}
 }

@@ -38,6 +38,8 @@ type rig struct {
 	freeAt map[bool]time.Duration
 	noTCP  bool
 
+	backlog uint32 // that each read asks for
+
 	dials, handshakes, requests int
 	bytes                       map[bool]int
 }
@@ -71,7 +73,7 @@ type server struct {
 // newRig returns a device that has tickets from an earlier run, and is about to start.
 func newRig(t *testing.T, servers int, seed int) *rig {
 	r := &rig{t: t, source: rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}), from: netip.MustParseAddrPort("192.0.2.1:1000"), freeAt: map[bool]time.Duration{}}
-	r.random = rand.New(r.source)
+	r.random, r.backlog = rand.New(r.source), 20<<10
 	for i := range servers {
 		s := &server{quota: 1 << 20, counter: 1, path: wire.Path{Role: wire.Mailbox, Server: wire.Server{Addr: fmt.Sprint(i)}, Channel: wire.Name{byte(i)}}}
 		r.servers = append(r.servers, s)
@@ -103,6 +105,10 @@ func (r *rig) boot(s *server) {
 func (r *rig) start(network Network) {
 	r.dials, r.handshakes, r.requests, r.bytes = 0, 0, 0, map[bool]int{}
 	r.Courier = New(&World{Wall: r.wall, Mono: func() time.Duration { return r.clock }, Rand: r.source}, &r.kept, network)
+	r.wantAll()
+}
+
+func (r *rig) wantAll() {
 	var wants []Want
 	for _, s := range r.servers {
 		wants, s.answers, s.writes, s.downs = append(wants, Want{s.path, Watch}), nil, nil, 0
@@ -253,7 +259,7 @@ func (r *rig) step() {
 		}
 		for _, s := range r.servers {
 			if s.open && s.stale && s.asked == nil {
-				s.asked, s.stale = &wire.ReadBox{Backlog: 20 << 10}, false
+				s.asked, s.stale = &wire.ReadBox{Backlog: r.backlog}, false
 				datagram.Fill(r.source, s.asked.Nonce[:])
 				r.Send(s.path, s.asked)
 			}

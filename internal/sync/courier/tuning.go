@@ -15,7 +15,7 @@ const (
 	// diskWait is added for a check-in, which is answered only once it is durable.
 	diskWait = 250 * time.Millisecond
 	// pieceWait is added for a read that may draw many datagrams: the first takes that long on the slowest
-	// link, and a needless repeat would bring them all again.
+	// link, and a needless repeat would bring them all again. A path's first try has it too, since it may queue behind such a read.
 	pieceWait = 180 * time.Millisecond
 	// longestTrip bounds what one slow answer can do to later waits.
 	longestTrip = 2 * time.Second

@@ -141,7 +141,7 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 			continue // An earlier connection may have ended before the replies had crossed.
 		case p == nil || b.unreadable[mark.Slot] == mark.Counter:
 			position.Counter = mark.Counter
-		case !deposits && b.hasNothing(p):
+		case b.hasNothing(p) && (!deposits || x.replica.HasRevisionsFor(p)): // One that is behind cannot have deposited all.
 			position.Counter = max(p.Stated.Counter+b.offset(p.ID), mark.Counter)
 		case b.offers[p.ID] != nil:
 			position.Counter = b.offers[p.ID].Stated.Counter + b.offset(p.ID)

@@ -17,6 +17,10 @@ func (rd *round) noteAlone(l *link, welcome *wire.Welcome) {
 
 func (rd *round) aloneOn(l *link) bool { return l.welcomed && l.aloneAt >= rd.roundAt }
 
+// unheardOn reports whether a short visit can leave out what it would send on a link only in case a peer listens.
+// One that has come since speaks first.
+func (rd *round) unheardOn(l *link) bool { return rd.hurry && rd.aloneOn(l) }
+
 // unlessDeserted cuts short a wait for a peer's answer, if no open path has anyone who could give it.
 // A peer that is starting at the same moment, near by, still gets the least wait.
 func (rd *round) unlessDeserted(until time.Duration) time.Duration {

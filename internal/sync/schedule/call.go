@@ -237,7 +237,7 @@ func (cl *calling) repeatByMailbox(peers []*peer) {
 func (cl *calling) call(peers []*peer) {
 	s := cl.s
 	for _, l := range s.links {
-		if !l.open || l.standby && !s.dials.worthCalling(l, peers) {
+		if !l.open || l.standby && !s.dials.worthCalling(l, peers) || s.round.unheardOn(l) {
 			continue
 		}
 		// A packet that goes anyway names them all, so that two devices do not share the calling between them.

@@ -92,7 +92,7 @@ func (s *Scheduler) Holds(path wire.Path) bool {
 func (s *Scheduler) chooseHeld() {
 	relayed := s.anyLink(func(l *link) bool { return l.Role == wire.Relay })
 	for _, l := range s.links {
-		held := l.wanted && (!l.standby && (l.Role == wire.Relay || !relayed) || s.anyPeer(l.reaches))
+		held := l.wanted && (!l.standby && (l.Role == wire.Relay || !relayed && s.worthHolding(l)) || s.anyPeer(l.reaches))
 		if held != l.held {
 			// The round or a check-in may have been waiting for its connection.
 			l.held, s.out.Moved, s.again = held, true, s.again || l.leased && l.open
@@ -101,6 +101,12 @@ func (s *Scheduler) chooseHeld() {
 			}
 		}
 	}
+}
+
+// worthHolding reports whether a mailbox that stands in for relays gets a connection. For a
+// short visit the first is enough: peers are called on the others, by datagram.
+func (s *Scheduler) worthHolding(l *link) bool {
+	return l.held || l.rank == 0 || !s.round.hurry && !s.round.aloneOn(l)
 }
 
 // reaches reports whether a peer is here, and last spoke by this link.
@@ -118,8 +124,10 @@ func (s *Scheduler) callLeased(l *link, readers []*peer) {
 }
 
 // connecting reports whether a link is open, and yet cannot do what it is wanted for.
+// A mailbox with nobody else in its channel has nothing to stream.
 func (l *link) connecting() bool {
-	return l.open && l.leased && (l.held || !l.welcomed && l.box == nil)
+	deserted := l.box != nil && l.welcomed && l.aloneAt != 0
+	return l.open && l.leased && (l.held && !deserted || !l.welcomed && l.box == nil)
 }
 
 // outruns reports whether a link on standby is up before a usual one only because it needs no handshake. That is no reason to use it.
@@ -134,7 +142,7 @@ func (s *Scheduler) hedge(l *link, read *wire.ReadBox) *wire.ReadBox {
 	if l.leased && read.Backlog == 0 && !l.box.Answered() && !s.anyLink(hedged) {
 		read.Backlog, l.box.hedged = spareBacklog, true
 	}
-	if l.leased && l.standby {
+	if l.standby {
 		read.Backlog = min(read.Backlog, spareBacklog)
 	}
 	return read

@@ -30,6 +30,9 @@ func (s *Scheduler) Receive(path wire.Path, message wire.Message) {
 	s.noteReceived(message)
 	packet, isPacket := message.(*wire.Packet)
 	_, isRefusal := message.(*wire.Refusal)
+	if isPacket {
+		l.aloneAt = 0
+	}
 	switch {
 	case isPacket && exchange.IsToken(packet.Data):
 		s.takeToken(contact{l, packet.Peer}, packet.Data)

@@ -449,7 +449,7 @@ func (sp *speaker) tellAll(announce bool) {
 	greetings := sp.greetings
 	greeted := func(p *peer) bool { return slices.ContainsFunc(greetings, func(r request) bool { return r.peer == p }) }
 	readers := s.peersThat(func(p *peer) bool { return greeted(p) || announce && (p.presence == here || s.round.leaving) })
-	links := s.linksTo(readers)
+	links := slices.DeleteFunc(s.linksTo(readers), s.round.unheardOn)
 	// The askers have probably had each other's revisions since they spoke, so those who still lack any pull them.
 	letter, _ := sp.reply(greetings)
 	if greetings != nil {
