@@ -272,7 +272,7 @@ func TestAFewServersShowForAllThatDatagramsDoNotPass(t *testing.T) {
 		r.current(2 * time.Second)
 		r.servers = all
 		r.wantAll()
-		r.current(3*trip + gather)
+		r.current(3 * trip)
 		r.expect(sent <= most, "%d datagrams were sent", sent)
 		r.stop()
 		r.pass(retestAfter)

@@ -105,13 +105,16 @@ func (r *rig) boot(s *server) {
 func (r *rig) start(network Network) {
 	r.dials, r.handshakes, r.requests, r.bytes = 0, 0, 0, map[bool]int{}
 	r.Courier = New(&World{Wall: r.wall, Mono: func() time.Duration { return r.clock }, Rand: r.source}, &r.kept, network)
+	for _, s := range r.servers {
+		s.answers, s.writes, s.downs = nil, nil, 0
+	}
 	r.wantAll()
 }
 
 func (r *rig) wantAll() {
 	var wants []Want
 	for _, s := range r.servers {
-		wants, s.answers, s.writes, s.downs = append(wants, Want{s.path, Watch}), nil, nil, 0
+		wants = append(wants, Want{s.path, Watch})
 	}
 	r.Want(wants)
 	r.step()
