@@ -34,6 +34,7 @@ type server struct {
 
 	down, frozen bool
 	dripping     bool
+	full         bool // it takes heads, and no more parts
 	liar         *liar.Liar
 	twin         *mailbox.Boxes // a second life, shown to the victims at the same time
 	victims      []*device
@@ -133,6 +134,14 @@ func (s *server) handle(c *conn, m wire.Message) {
 	}
 }
 
+func (s *server) room() mailbox.Room {
+	room := mailbox.Ample()
+	if s.full {
+		room.Parts = 0
+	}
+	return room
+}
+
 // serve answers a request as an honest mailbox does.
 func (s *server) serve(c *conn, request wire.Message) (reply wire.Message) {
 	boxes, now, box := s.boxes, s.w.time(), c.path.Channel
@@ -154,9 +163,9 @@ func (s *server) serve(c *conn, request wire.Message) (reply wire.Message) {
 	case *wire.ReadBox:
 		reply = must(boxes.Read(now, box, m))
 	case *wire.CheckIn:
-		reply = written(boxes.CheckIn(now, box, m, mailbox.Ample()))
+		reply = written(boxes.CheckIn(now, box, m, s.room()))
 	case *wire.Upload:
-		reply = written(boxes.Upload(now, box, m, mailbox.Ample()))
+		reply = written(boxes.Upload(now, box, m, s.room()))
 	default:
 		fail("error", "%s sent %s a %T", c.device.name, s.name, m)
 	}

@@ -31,7 +31,7 @@ type Conditions struct {
 	Health []Health // of each of Map.Routes
 	// Follow is how deep peers have had to go.
 	Follow Reach
-	// Sweep asks for every rank, in case liars are keeping peers apart.
+	// Sweep asks for every rank but the outer ones, in case liars are keeping peers apart.
 	Sweep bool
 	// Standby asks for the ranks that are not needed too, in case a peer can reach no others.
 	Standby bool
@@ -54,6 +54,9 @@ type Choice struct {
 	Standby     bool // it is listened to, and gets only small deposits
 	Visit       bool // it is on an earlier list, and is left again once the visit is over
 }
+
+// Outer reports whether the route is to an outer mailbox.
+func (c Choice) Outer() bool { return c.Rank >= mailboxDepth }
 
 // Choose returns the routes to keep open: in each place, ranks in order until enough of them are not failing.
 func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
@@ -91,7 +94,7 @@ func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
 		case p.visited && (c.Search || m.replica.VisitsHome()):
 			mailboxes := p.usual()
 			if c.Search {
-				mailboxes = p.mailboxes
+				mailboxes = p.inner()
 			}
 			for rank, route := range mailboxes {
 				if !slices.ContainsFunc(want, func(c Choice) bool { return c.Route == route }) {
@@ -122,6 +125,19 @@ func (m *Map) CutOff(health []Health) bool {
 	}
 	servers := slices.Concat(m.places[0].relays, m.places[0].mailboxes)
 	return !slices.ContainsFunc(servers, func(route int) bool { return !health[route].Failing })
+}
+
+// Working returns how many mailboxes of the current place are not failing, without the outer ones.
+func (m *Map) Working(failing func(route int) bool) (n int) {
+	if len(m.places) == 0 {
+		return 0
+	}
+	for _, route := range m.places[0].inner() {
+		if !failing(route) {
+			n++
+		}
+	}
+	return n
 }
 
 // OnlyVisited reports whether a mailbox is on a list that every peer is known to have left.
@@ -162,7 +178,7 @@ func (c *Conditions) choose(want []Choice, ranked []int, usual int, depth uint8,
 		if standsIn {
 			reach = uint8(rank + 1)
 		}
-		if needed > 0 || rank < int(depth) || c.Sweep || standsIn {
+		if needed > 0 || rank < int(depth) || c.Sweep && rank < mailboxDepth || standsIn {
 			want = append(want, Choice{Route: route, Rank: rank, Spare: spare})
 		} else if standby {
 			want = append(want, Choice{Route: route, Rank: rank, Spare: true, Standby: true})

@@ -16,6 +16,8 @@ import (
 const (
 	relayCount, relayDepth     = 2, 5
 	mailboxCount, mailboxDepth = 3, 6
+	// The outer mailboxes come after those, and are only on a wide map.
+	outerDepth = 12
 )
 
 // Route is a server path, and the secret of the place that it belongs to.
@@ -53,25 +55,35 @@ type place struct {
 // usual returns the mailboxes that devices use there while none fails.
 func (p *place) usual() []int { return p.mailboxes[:min(len(p.mailboxes), mailboxCount)] }
 
+// inner returns the mailboxes that are not outer ones.
+func (p *place) inner() []int { return p.mailboxes[:min(len(p.mailboxes), mailboxDepth)] }
+
 // Map is every way to a vault's other devices that follows from its acts.
 type Map struct {
 	Routes []Route
 	// Meet holds the secrets by which devices recognise each other for direct links.
 	Meet [][32]byte
+	// Wide says that the outer mailboxes are among the routes. Boxes names the vault's box in every mailbox, those too.
+	Wide  bool
+	Boxes map[wire.Name]bool
 
 	replica  *replica.Replica
 	places   []*place // the current one first
 	outdated func() bool
+	hasOuter bool
 }
+
+// HasOuter reports whether a wide map has more mailboxes than another.
+func (m *Map) HasOuter() bool { return m.hasOuter }
 
 // Outdated reports whether a peer has turned out to be on a list that the map leaves out.
 func (m *Map) Outdated() bool { return m.outdated != nil && m.outdated() }
 
 // New works out a replica's map. It holds until the replica's roster changes, or it is Outdated.
-func New(r *replica.Replica, noServers bool) *Map {
+func New(r *replica.Replica, noServers, wide bool) *Map {
 	secret, removal := r.Rendezvous()
 	m := &Map{replica: r, Meet: slices.Compact([][32]byte{secret.Derive("direct"), r.HomeSecret().Derive("direct")})}
-	if noServers {
+	if m.Wide, m.Boxes = wide, map[wire.Name]bool{}; noServers {
 		return m
 	}
 	list := r.Servers()
@@ -124,7 +136,13 @@ func (m *Map) hasMailbox(p *place, path wire.Path) bool {
 func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {
 	list = list.InService()
 	rank := func(role wire.Role, servers []wire.Server, depth int) (ranked []int) {
-		for _, path := range Paths(secret, role, servers, depth) {
+		for i, path := range Paths(secret, role, servers, depth) {
+			if role == wire.Mailbox {
+				m.Boxes[path.Channel] = true
+			}
+			if m.hasOuter = m.hasOuter || i >= mailboxDepth; i >= mailboxDepth && !m.Wide {
+				continue
+			}
 			route := Route{path, secret}
 			if !slices.Contains(m.Routes, route) {
 				m.Routes = append(m.Routes, route)
@@ -143,7 +161,7 @@ func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {
 	if len(honest) == 0 {
 		honest = list.Mailboxes // A convicted server is still better than none: it can delay, but not deceive.
 	}
-	p.mailboxes = rank(wire.Mailbox, honest, mailboxDepth)
+	p.mailboxes = rank(wire.Mailbox, honest, outerDepth)
 	m.places = append(m.places, p)
 	return p
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -24,6 +25,8 @@ type depositor struct {
 	shareAt, sharedAt time.Duration // when to pass on receipts, and when that was last done
 	shareLive         bool          // they go to the peers that are here too
 	newSlot           bool          // one that was empty or old has been written, and no peer has had a receipt for it
+
+	witnessAt, witnessedAt time.Duration // when they go by every path, and when that was last planned
 
 	// At traceAt one slot is brought up to date, and traceUpTo is the position that it must then show.
 	traceAt   time.Duration
@@ -89,7 +92,9 @@ func (dp *depositor) waitsForNews(p *peer) {
 	s.replica.Touch()
 	if p.presence != here {
 		dp.reviewBoxes(tuning.gather)
-	} else if p.unconfirmedAt == 0 {
+	}
+	// One that has only lost its path is never found to be away, if nothing else is unsettled.
+	if p.presence != away && p.unconfirmedAt == 0 {
 		p.unconfirmedAt = s.now + tuning.holderWait
 	}
 }
@@ -150,7 +155,7 @@ func (dp *depositor) writes(l *link) bool {
 func (dp *depositor) review(l *link) {
 	s := dp.s
 	b := l.box
-	if !b.Answered() || !l.welcomed || !dp.writes(l) || s.round.mustering != nil || l.connecting() && !s.round.leaving {
+	if !b.Answered() || !l.welcomed || !dp.writes(l) || s.dials.onlyReads(l) || s.round.mustering != nil || l.connecting() && !s.round.leaving {
 		return
 	}
 	served, waiting := dp.served(b)
@@ -158,7 +163,7 @@ func (dp *depositor) review(l *link) {
 		return
 	}
 	news, routine := dp.mustTell(l)
-	news = news || len(served) > 0 && b.Written() < dp.newsCounter && b.pause.at <= s.now
+	news = news || b.witness || len(served) > 0 && b.Written() < dp.newsCounter && b.pause.at <= s.now
 	tell := news || routine
 	if !tell && len(waiting) == 0 && !b.share && !b.unannounced {
 		b.pending = nil
@@ -174,7 +179,7 @@ func (dp *depositor) review(l *link) {
 	}
 	write.Notify, write.Gossip = news || more || finished, b.Gossip()
 	// Receipts from before a deposit prove nothing about it.
-	if !more && !l.standby && (b.share || b.HasParts()) {
+	if b.witness || !more && !l.standby && (b.share || b.HasParts()) {
 		write.Receipts = dp.receipts()
 	}
 	if more && !l.standby {
@@ -183,7 +188,7 @@ func (dp *depositor) review(l *link) {
 	if write.Acts = dp.forwarding(l); write.Acts != nil {
 		b.forwarded = s.replica.Roster().Digest
 	}
-	b.share, b.unannounced = b.share && more, false
+	b.share, b.unannounced, b.witness = b.share && more, false, false
 	dp.newSlot = dp.newSlot || !l.spare && (b.Written() == 0 || s.replica.Since(s.replica.Box(l.Channel).WroteAt) > tuning.slotLife)
 	if write.Notify || dp.choresBegan != s.now || len(s.peersThat(isHere)) < len(s.peers) {
 		s.speaker.freshen() // A chore does without: peers that hold a slot's statement already are not sent the slot.
@@ -304,12 +309,33 @@ func (dp *depositor) deposited(peers []*peer) {
 
 // checkedIn follows the answer to a check-in.
 func (dp *depositor) checkedIn(l *link, refused bool) {
-	b := l.box
+	s, b := dp.s, l.box
 	if refused || b.heavy && b.Dropped() {
 		dp.pauseBox(l)
-	} else if len(b.pending) == 0 && b.pause.at <= dp.s.now {
-		b.pause = retry{}
+	} else if len(b.pending) == 0 && b.pause.at <= s.now {
+		b.pause, b.full = retry{}, false
 	}
+	relaysLost := !s.relayOpen() && s.anyLink(func(o *link) bool { return o.Role == wire.Relay && o.failing })
+	if dp.ownNews && relaysLost && s.within(s.round.advancedAt, tuning.holderWait) && s.throttle(&dp.witnessedAt, tuning.recheckEvery) {
+		dp.witnessAt = s.now + tuning.traceWait + tuning.shareWait
+	}
+}
+
+// callWitnesses leaves receipts in every mailbox, now and then, while the relays are lost. A peer that got an edit at
+// once by one mailbox is sent them only live, perhaps by way of another that had hidden that edit.
+func (dp *depositor) callWitnesses() {
+	s := dp.s
+	if !s.passed(dp.witnessAt) {
+		return
+	}
+	dp.witnessAt = 0
+	s.replica.Outdate() // A slot is not shown to a peer that holds its statement.
+	for _, l := range s.links {
+		if l.box != nil {
+			l.box.witness = true
+		}
+	}
+	dp.reviewBoxes(0)
 }
 
 // pauseBox leaves a mailbox alone for a while, since it takes nothing.
@@ -342,6 +368,7 @@ func (dp *depositor) shareReceipts() {
 	answered := !s.anyLink(func(l *link) bool { return l.box != nil && l.box.Outstanding() && !l.failing })
 	if answered {
 		dp.showNewSlots()
+		dp.callWitnesses()
 	}
 	if due := s.passed(dp.shareAt) || s.round.hurry && answered || s.round.leaving; dp.shareAt == 0 || !due {
 		return

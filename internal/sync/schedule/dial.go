@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/reach"
 	"keystead.example/keystead/internal/sync/routes"
 )
 
@@ -37,10 +38,12 @@ type outage struct {
 	cutOff          time.Duration // since when every server has been failing
 	standingBy      bool          // the ranks that it does not use are open too
 	standbyCalledAt time.Duration
+	outer           reach.Visitor
+	outerAt         time.Duration // when that was last asked in passing
 }
 
 func (dl *dialler) pathDeadlines() []time.Duration {
-	return []time.Duration{dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, after(dl.trustUntil, tuning.roundLimit), after(dl.s.speaker.lateAt, tuning.lateFor), after(dl.rampAt, dl.rampStep()), dl.fourthMailboxAt(), dl.standbyAt(), after(dl.cutOff, tuning.callSilent)}
+	return []time.Duration{dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, after(dl.trustUntil, tuning.roundLimit), after(dl.s.speaker.lateAt, tuning.lateFor), after(dl.rampAt, dl.rampStep()), dl.fourthMailboxAt(), dl.standbyAt(), dl.hedgeAt(), dl.outer.Deadline(), after(dl.cutOff, tuning.callSilent)}
 }
 
 // fourthMailboxAt is when a vault without relays adds a mailbox. Vaults are spread evenly.
@@ -147,20 +150,19 @@ func (dl *dialler) ramp(want []*link) []*link {
 // drawMap follows a change of members or servers.
 func (dl *dialler) drawMap() {
 	s := dl.s
-	s.atlas, dl.routed = routes.New(s.replica, s.cfg.NoServers), nil
+	s.atlas, dl.routed = routes.New(s.replica, s.cfg.NoServers, dl.outer.Need() != reach.None), nil
 	if !slices.Equal(s.atlas.Meet, dl.meet) {
 		dl.meet, s.out.Moved = s.atlas.Meet, true
 	}
-	inUse := map[wire.Name]bool{}
 	for _, route := range s.atlas.Routes {
 		l := s.byPath[route.Path]
 		if l == nil {
 			l = s.addLink(route.Path, route.Secret)
 		}
-		dl.routed, inUse[l.Channel] = append(dl.routed, l), true
+		dl.routed = append(dl.routed, l)
 	}
 	if !s.cfg.NoServers {
-		s.replica.KeepBoxes(inUse)
+		s.replica.KeepBoxes(s.atlas.Boxes)
 	}
 	for _, l := range slices.Clone(s.links) {
 		if l.Role != wire.Direct && !slices.Contains(dl.routed, l) {
@@ -171,11 +173,16 @@ func (dl *dialler) drawMap() {
 	}
 }
 
+func (dl *dialler) health(l *link) routes.Health {
+	s := dl.s
+	return routes.Health{Open: l.welcomed && !s.outruns(l), Failing: l.failing || l.Role == wire.Mailbox && s.replica.Unreliable(l.Server)}
+}
+
 func (dl *dialler) conditions() routes.Conditions {
 	s := dl.s
 	c := routes.Conditions{Health: make([]routes.Health, len(dl.routed)), Sweep: dl.sweepUntil != 0, Slow: s.patience() > tuning.liveFor || s.slow() && s.strained()}
 	for i, l := range dl.routed {
-		c.Health[i] = routes.Health{Open: l.welcomed && !s.outruns(l), Failing: l.failing || l.Role == wire.Mailbox && s.replica.Unreliable(l.Server)}
+		c.Health[i] = dl.health(l)
 	}
 	c.Slow = c.Slow || dl.crowdUntil > s.now
 	c.Follow = dl.search
@@ -183,6 +190,9 @@ func (dl *dialler) conditions() routes.Conditions {
 		c.Follow = c.Follow.Max(routes.ParseReach(p.known.Stated.Reach))
 	}
 	c.Standby, c.Listen = dl.standingBy, dl.standingBy && s.round.hurry && !s.round.leaving && !s.allAnswered()
+	if c.Listen = c.Listen || dl.outer.Need() >= reach.Write; dl.outer.Need() == reach.WriteAll {
+		c.Follow.Mailboxes = math.MaxUint8
+	}
 	if s.atlas.CutOff(c.Health) {
 		dl.cutOff = cmp.Or(dl.cutOff, s.now)
 		c.Search = s.round.hurry || s.passed(dl.cutOff+tuning.callSilent)
@@ -200,7 +210,7 @@ func (dl *dialler) conditions() routes.Conditions {
 
 func (dl *dialler) wantedLinks() (want []*link) {
 	s := dl.s
-	if s.atlas == nil || s.atlas.Outdated() {
+	if s.atlas == nil || s.atlas.Outdated() || s.atlas.Wide != (dl.outer.Need() != reach.None) {
 		dl.drawMap()
 		s.round.reviewAnswers()
 	}
@@ -211,7 +221,7 @@ func (dl *dialler) wantedLinks() (want []*link) {
 		dl.search, dl.searchEnds = routes.Reach{}, 0
 	}
 	dl.endTrust()
-	choices, reach := s.atlas.Choose(dl.conditions())
+	choices, depth := s.atlas.Choose(dl.conditions())
 	want = make([]*link, 0, len(choices))
 	for _, choice := range choices {
 		l := dl.routed[choice.Route]
@@ -222,20 +232,20 @@ func (dl *dialler) wantedLinks() (want []*link) {
 		if choice.Standby && slices.ContainsFunc(choices, func(c routes.Choice) bool { return c.Route == choice.Route && !c.Standby }) {
 			continue
 		}
-		l.rank, l.spare = choice.Rank, choice.Spare
+		l.rank, l.spare, l.outer = choice.Rank, choice.Spare, choice.Outer()
 		dl.setStandby(l, choice.Standby)
 		want = append(want, l)
 	}
-	if said := s.replica.LastStatement(); reach.Byte() != s.replica.Reach && said != nil && reach.Byte() != said.Reach {
+	if said := s.replica.LastStatement(); depth.Byte() != s.replica.Reach && said != nil && depth.Byte() != said.Reach {
 		s.replica.Outdate()
 		// Peers that followed can come back.
-		s.speaker.announce = s.speaker.announce || reach.Byte() == 0
+		s.speaker.announce = s.speaker.announce || depth.Byte() == 0
 		s.again = s.again || s.speaker.announce
 	}
-	if reach.Mailboxes > routes.ParseReach(s.replica.Reach).Mailboxes {
+	if depth.Mailboxes > routes.ParseReach(s.replica.Reach).Mailboxes {
 		s.round.askToFollow()
 	}
-	s.replica.Reach = reach.Byte()
+	s.replica.Reach = depth.Byte()
 	return dl.ramp(want)
 }
 

@@ -26,6 +26,7 @@ type link struct {
 	lateDial  bool // that dial was reported as down for taking long, and may yet succeed
 	rank      int
 	spare     bool          // it is not one of the usual servers
+	outer     bool          // it is open only for a visit
 	standby   bool          // it is open only in case a peer can reach no other
 	released  bool          // its turn after an outage has come
 	since     time.Duration // when it was last wanted or unwanted, or a direct link came up

@@ -22,6 +22,7 @@ type box struct {
 	wantsDeposits               bool   // the next read asks for every head
 	readChanges                 uint64 // what this device held at the last such read
 	share                       bool   // the next check-in passes on receipts
+	witness                     bool   // it does so on standby too, and has peers told
 	fruitless                   bool   // the last read for a notice showed nothing
 
 	sentAt, lateAt, deadAt time.Duration
@@ -35,9 +36,12 @@ type box struct {
 	unannounced bool             // parts have been finished since the last check-in
 	twinVersion uint64           // of the letter left here for a twin
 	forwarded   format.Digest    // the acts that this device held when it last left the later lists here
-	full        bool             // it refused the last check-in
+	full        bool             // it has refused a check-in or a part, and has not taken all since
 	pause       retry            // after it has refused or lost parts
 }
+
+// noteLimit follows an answer. A quota is no sign of a full mailbox: every one has that, and plans keep to it.
+func (b *box) noteLimit(limit wire.Limit) { b.full = b.full || limit != 0 && limit != wire.LimitQuota }
 
 func (dp *depositor) boxWorking(b *box) bool {
 	s := dp.s
@@ -238,8 +242,7 @@ func (dp *depositor) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 		return
 	}
 	s.round.noteAnswer(l)
-	b.full = b.full && reply.ReadOnly
-	l.failing, l.patience, s.round.glanced = a.Doubtful || b.full, 0, true
+	l.patience, s.round.glanced = 0, true
 	if !b.heavy {
 		l.rtt = max(s.now-b.sentAt, l.rtt/2, 1)
 	}
@@ -251,6 +254,8 @@ func (dp *depositor) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 		dp.saveWithin(tuning.slotSave)
 		dp.checkedIn(l, reply.Limit != 0 || a.Overtaken)
 	}
+	b.noteLimit(reply.Limit)
+	l.failing = a.Doubtful || b.full
 	if b.Unread() {
 		b.noticed = b.noticed || b.readAt == 0 // A read that a round owes is not a notice's.
 		s.sooner(&b.readAt, 0)

@@ -224,24 +224,34 @@ func (rd *round) reviewRound() {
 	hurried := rd.hurry
 	if !rd.roundOver || rd.hurry {
 		busy := rd.busy() || !s.allAnswered() && s.dials.startStandby()
+		if hurried && !rd.leaving {
+			busy = s.dials.visitOuter(!busy) || busy
+		}
 		rd.hurry = rd.hurry && busy
 		rd.roundOver = rd.roundOver || !busy || s.passed(rd.roundAt+tuning.roundLimit)
 	}
-	if s.passed(s.dials.standbyAt()) || rd.hurry && rd.mailboxesDeserted() {
+	if s.passed(s.dials.standbyAt()) || s.passed(s.dials.hedgeAt()) || rd.hurry && rd.mailboxesDeserted() {
 		s.dials.startStandby()
 	}
+	if !hurried {
+		s.dials.visitOuter(rd.calm(false))
+	}
 	if s.replica.Self().Paired() {
-		rd.mindSilence(hurried)
+		rd.mindSilence(rd.calm(hurried))
 	}
 }
 
-// mindSilence warns of overdue peers, and looks on every rank for those that have long been silent.
-func (rd *round) mindSilence(hurried bool) {
+// calm reports whether silence now means something. Peers that woke at the same moment need time to answer,
+// and when every server is slow, asking more of them would only add to the load.
+func (rd *round) calm(hurried bool) bool {
 	s := rd.s
-	// Peers that woke at the same moment need time to answer, and when every server is
-	// slow, asking more of them would only add to the load.
 	quick := !s.slow() && s.dials.rampAt == 0
-	calm := rd.roundOver && (hurried || s.passed(rd.roundAt+tuning.callSilent) || quick && s.passed(rd.settledAt()+tuning.roundLimit))
+	return rd.roundOver && (hurried || s.passed(rd.roundAt+tuning.callSilent) || quick && s.passed(rd.settledAt()+tuning.roundLimit))
+}
+
+// mindSilence warns of overdue peers, and looks on every rank for those that have long been silent.
+func (rd *round) mindSilence(calm bool) {
+	s := rd.s
 	for _, p := range s.peers {
 		overdue := s.replica.Overdue(p.known)
 		if !overdue {

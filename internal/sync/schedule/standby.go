@@ -15,6 +15,16 @@ import (
 // standbyAt is when a device that has found all its peers goes on standby.
 func (dl *dialler) standbyAt() time.Duration { return dl.s.round.roundAt + tuning.roundLimit }
 
+// hedgeAt is when a round that lacks a peer stops waiting for the usual servers alone. One that never answers
+// would otherwise keep it from the further mailboxes for seconds.
+func (dl *dialler) hedgeAt() time.Duration {
+	s := dl.s
+	if dl.standingBy || s.allAnswered() || s.narrow() || s.strained() || !s.anyLink(isUnheard) {
+		return 0
+	}
+	return s.round.roundAt + max(tuning.hedgeAfter, time.Duration(tuning.hedgeTrips)*s.own.PeerDistance()/2)
+}
+
 // startStandby opens the further ranks, unless that would add to a crowd and the device will stay. It reports whether it has done so just now.
 func (dl *dialler) startStandby() bool {
 	s := dl.s

@@ -103,6 +103,9 @@ var tuning = struct {
 	// After an outage the usual servers have spareWait before others are asked, and each may hold up the
 	// dialling of the next for rampStep, or slowRampStep once the vault agrees. Vaults spread their turn to a fourth mailbox over stagger.
 	spareWait, rampStep, slowRampStep, stagger time.Duration
+	// The usual mailboxes have hedgeAfter, or hedgeTrips round trips, before the further ones are read too.
+	hedgeAfter time.Duration
+	hedgeTrips int
 	// sweepFor is how long every rank stays in use.
 	sweepFor time.Duration
 	// A direct link to a peer is sought once the servers have had seekAfter.
@@ -156,6 +159,7 @@ var tuning = struct {
 	chatterLimit: 3 * time.Second, focusFor: 20 * time.Second,
 
 	spareWait: 3 * time.Second, rampStep: 3 * time.Second, slowRampStep: 5 * time.Second, stagger: 8 * time.Second,
+	hedgeAfter: time.Second, hedgeTrips: 5,
 	sweepFor:  30 * time.Second,
 	seekAfter: 2 * time.Second,
 }

@@ -137,6 +137,8 @@ func (up *uploader) takeUploaded(l *link, reply *wire.Uploaded) {
 	s := up.s
 	b := l.box
 	b.TakeUploaded(reply)
+	b.noteLimit(reply.Limit)
+	l.failing = l.failing || b.full
 	if up.uploadTo != l || len(up.sent.Spans) == 0 {
 		return
 	}

@@ -81,3 +81,19 @@ func (r *Replica) Swept() int64 { return r.state.Swept }
 
 // SetSwept changes what Swept returns.
 func (r *Replica) SetSwept(wall int64) { r.state.Swept = wall }
+
+// OuterVisits is when this device last read and wrote the mailboxes after the first six, and the position of its log when it wrote.
+type OuterVisits struct {
+	ReadAt   int64  `cbor:"1,keyasint,omitempty"`
+	WroteAt  int64  `cbor:"2,keyasint,omitempty"`
+	WrotePos uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// OuterVisits returns what SetOuterVisits was last given.
+func (r *Replica) OuterVisits() OuterVisits { return r.state.Outer }
+
+// SetOuterVisits notes a visit. If a crash loses that, the visit is made again.
+func (r *Replica) SetOuterVisits(visits OuterVisits) {
+	r.state.Outer = visits
+	r.Touch()
+}

@@ -78,6 +78,8 @@ type state struct {
 	Outsiders map[format.PublicKey]int64 `cbor:"370,keyasint,omitempty"`
 	// Heeded is the head in the last mark that this store was found to be behind.
 	Heeded format.Hash `cbor:"371,keyasint,omitzero"`
+	// Outer is when the outer mailboxes were last visited.
+	Outer OuterVisits `cbor:"450,keyasint,omitzero"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16, 19 to 22, 80, 85, 87 and 187.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }

@@ -1,0 +1,187 @@
+// Package reach decides when a device visits the outer mailboxes: those that its vault ranks after the first six.
+//
+// Mailboxes that withhold in silence look just like a peer that is switched off, so no device can tell that it needs the
+// outer ones. It goes there on suspicion, and seldom enough that a peer in a drawer costs little. See journal/reach.md.
+//
+// The package has no clock and does no I/O. A Visitor is given Facts, and says what the outer mailboxes are needed for.
+package reach
+
+import "time"
+
+const (
+	// hour is a little short, so that a sync which runs every hour is never just too early.
+	hour = 55 * time.Minute
+	// A peer that has been silent for drawerAfter is worth a visit only every drawerGap.
+	drawerAfter, drawerGap = 7 * 24 * time.Hour, 6 * time.Hour
+	// renewEvery keeps deposits from expiring, and lets devices that have no edits hear each other before either is stale.
+	renewEvery = 24 * time.Hour
+	// stay is how long the paths stay open after their work, for the next edit or a peer's answer.
+	stay = 30 * time.Second
+
+	// Enough is how many of the first six must work, for an edit to be left to them.
+	Enough = 3
+)
+
+// Need is what a visit is for. Each includes those before it.
+type Need uint8
+
+// The needs.
+const (
+	None Need = iota
+	// Read writes only to answer a peer that has written there.
+	Read
+	// Write leaves the statement and small deposits.
+	Write
+	// WriteAll leaves deposits of any size, at every rank.
+	WriteAll
+)
+
+// Memory is the last visits, and outlasts the process. Times of day are Unix milliseconds.
+type Memory struct {
+	ReadAt, WroteAt int64
+	// WrotePos is the position of the device's log at WroteAt.
+	WrotePos uint64
+}
+
+// Peer is what is known of another device, in times of day.
+type Peer struct {
+	// SpokeAt is the date of its latest word.
+	SpokeAt int64
+	// LacksSince is the date of the oldest of this device's revisions that it lacks, or zero.
+	// UnsentSince is the same for those after Memory.WrotePos.
+	LacksSince, UnsentSince int64
+	// Away says that it is served by mailbox, and Ahead that it holds something which this device lacks.
+	Away, Ahead bool
+}
+
+// Facts is how things stand.
+type Facts struct {
+	// Now and RoundAt, when the round began, are on a clock that never goes back. Wall is the time of day.
+	Now, RoundAt time.Duration
+	Wall         int64
+	// Pos is the position of the device's log.
+	Pos   uint64
+	Peers []Peer
+
+	// NoOuter says that the list has no more than six mailboxes. Working is how many of the first six are not failing.
+	NoOuter bool
+	Working int
+	// Online says that some server works.
+	Online bool
+	// Calm says that peers and the first six have had their time to answer, and that servers are not crowded.
+	Calm bool
+	// Busy says that an answer is expected, or a transfer under way.
+	Busy bool
+	// Hurry says that the owner waits for this round, and a peer has not answered. Unfound says that no mailbox has shown its slot.
+	Hurry, Unfound bool
+}
+
+// since counts a date in the future as past, so that a clock which is put back holds up no visit for long.
+func (f *Facts) since(wall int64) time.Duration {
+	return time.UnixMilli(f.Wall).Sub(time.UnixMilli(wall)).Abs()
+}
+
+func (f *Facts) hourOld(wall int64) bool { return wall != 0 && f.since(wall) >= hour }
+
+// Visitor is one device's visits. Its zero value is ready, and it starts afresh after an outage.
+type Visitor struct {
+	need    Need
+	working bool   // the visit has yet to do its job
+	began   Memory // what to remember once it has
+	doneAt  time.Duration
+	// tried stands in for the memory, for an hour after a visit on which no server worked.
+	tried    *Memory
+	stranded bool // none of the first six worked at the last step
+}
+
+// Need returns what the outer mailboxes are open for.
+func (v *Visitor) Need() Need { return v.need }
+
+// Deadline returns when the visit may end, or zero.
+func (v *Visitor) Deadline() time.Duration {
+	if v.need == None || v.working {
+		return 0
+	}
+	return v.doneAt + stay
+}
+
+// Recall returns the memory that Facts and Step go by, given the one that is stored.
+func (v *Visitor) Recall(stored Memory, now time.Duration) Memory {
+	if v.tried != nil && now-v.doneAt < hour {
+		return *v.tried
+	}
+	return stored
+}
+
+// Step begins, widens or ends a visit. It returns the memory to store, and reports whether there is new work.
+func (v *Visitor) Step(f Facts, stored Memory) (_ Memory, begun bool) {
+	memory := v.Recall(stored, f.Now)
+	due := v.due(&f, memory)
+	v.stranded = f.Working == 0 && !f.NoOuter
+	switch {
+	case due > v.need || due != None && !v.working:
+		v.need, v.working, v.began = due, true, Memory{f.Wall, f.Wall, f.Pos}
+		if v.stranded {
+			v.need = max(due, Write)
+		}
+		return stored, true
+	case v.working && !f.Busy:
+		if v.need == Read {
+			v.began.WroteAt, v.began.WrotePos = memory.WroteAt, memory.WrotePos
+		}
+		if v.working, v.doneAt, v.tried = false, f.Now, nil; f.Online {
+			return v.began, false
+		}
+		v.tried = new(v.began)
+	case v.working || f.Hurry || f.Now < v.doneAt+stay:
+	case v.stranded && f.Online:
+		v.need = Write // The outer mailboxes are all that it has.
+	default:
+		v.need = None
+	}
+	return stored, false
+}
+
+func (v *Visitor) due(f *Facts, m Memory) (need Need) {
+	unvisited := f.Hurry && v.doneAt <= f.RoundAt
+	for _, p := range f.Peers {
+		// Mailboxes that are full show a statement without its edits. The wait doubles with each try.
+		if p.Away && p.Ahead && f.Calm && !f.Busy && (unvisited || f.since(m.ReadAt) >= max(time.Minute, f.since(p.SpokeAt)/2)) {
+			need = max(need, Read)
+		}
+		if f.Calm || v.working {
+			need = max(need, routine(f, m, p))
+		}
+		if f.Working < Enough && p.Away && p.UnsentSince != 0 {
+			need = max(need, Write)
+		}
+	}
+	switch {
+	case f.Working == 0 && !v.stranded, unvisited && f.Calm && f.Unfound:
+		need = max(need, Write)
+	case unvisited && f.Working < Enough:
+		need = max(need, Read) // A peer that found the same has written there.
+	}
+	if f.NoOuter && need != WriteAll {
+		return None
+	}
+	return need
+}
+
+// routine returns what one peer's silence or lag calls for, at the pace that it is worth.
+func routine(f *Facts, m Memory, p Peer) Need {
+	silence, gap := f.since(p.SpokeAt), hour
+	if silence >= drawerAfter {
+		gap = drawerGap
+	}
+	mayWrite := f.since(m.WroteAt) >= gap
+	switch {
+	case mayWrite && f.hourOld(p.LacksSince) && p.SpokeAt > max(p.LacksSince, m.WroteAt):
+		return WriteAll // It has come and gone without the edit, which may be too large for a mailbox on standby.
+	case mayWrite && f.hourOld(p.UnsentSince), min(silence, f.since(m.WroteAt)) >= renewEvery:
+		return Write
+	case silence >= hour && f.since(m.ReadAt) >= gap:
+		return Read
+	}
+	return None
+}

@@ -1,0 +1,68 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/reach"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// visitOuter gives package reach its facts, and reports whether the outer mailboxes have new work.
+func (dl *dialler) visitOuter(calm bool) bool {
+	s := dl.s
+	if !dl.standingBy || !s.replica.Self().Paired() {
+		dl.outer, dl.outerAt = reach.Visitor{}, 0
+		return false
+	}
+	if s.atlas == nil {
+		return false
+	}
+	f := reach.Facts{Calm: calm, NoOuter: !s.atlas.HasOuter(), Working: s.atlas.Working(func(route int) bool { return dl.health(dl.routed[route]).Failing })}
+	pressing := dl.outer.Need() != reach.None || f.Working < reach.Enough && !f.NoOuter
+	if !pressing && (!calm || !s.round.hurry && !s.throttle(&dl.outerAt, time.Minute)) {
+		return false
+	}
+	f.Now, f.RoundAt, f.Wall, f.Pos = s.now, s.round.roundAt, s.wall, s.replica.Position()
+	f.Online = s.anyLink(func(l *link) bool { return l.Role != wire.Direct && l.works() })
+	f.Busy, f.Hurry = s.round.busy(), s.round.hurry && !s.allAnswered()
+	f.Unfound = f.Hurry && !s.anyPeer(s.answered) && len(s.Unfound()) > 0
+	stored := reach.Memory(s.replica.OuterVisits())
+	for _, p := range s.peers {
+		f.Peers = append(f.Peers, dl.outerFacts(p, dl.outer.Recall(stored, s.now).WrotePos))
+	}
+	memory, begun := dl.outer.Step(f, stored)
+	if memory != stored {
+		s.replica.SetOuterVisits(replica.OuterVisits(memory))
+		s.boxes.saveWithin(tuning.ackSave)
+	}
+	if begun {
+		s.again = true
+		s.boxes.reviewBoxes(0)
+	}
+	return begun
+}
+
+func (dl *dialler) outerFacts(p *peer, sent uint64) reach.Peer {
+	s, known := dl.s, p.known
+	// A statement that has only now arrived may be old: a mailbox could deal them out, one an hour.
+	facts := reach.Peer{Away: s.absent(p), Ahead: s.mustFetchFrom(p), SpokeAt: max(known.Known, known.Heard, min(known.Arrived, known.Stated.Time))}
+	lacked := s.replica.Graph().Outside(s.replica.ID(), known.Frontier, history.Likely)
+	if len(lacked) == 0 || !s.owes(p) {
+		return facts
+	}
+	facts.LacksSince = lacked[0].Stored
+	if i := slices.IndexFunc(lacked, func(n *history.Node) bool { return n.Pos > sent }); i >= 0 {
+		facts.UnsentSince = lacked[i].Stored
+	}
+	return facts
+}
+
+// onlyReads reports whether a mailbox is an outer one in which this device has no reason to take up room.
+func (dl *dialler) onlyReads(l *link) bool {
+	s := dl.s
+	answers := func(p *peer) bool { return p.known.WaitsFor > l.box.Written() && s.x.HasSlot(l.Channel, p.known) }
+	return l.outer && l.standby && dl.outer.Need() < reach.Write && !s.anyPeer(answers) && !l.box.HasReplies()
+}
