@@ -1,0 +1,129 @@
+package reach
+
+import (
+	"testing"
+	"time"
+)
+
+const day = 24 * time.Hour
+
+var today = time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli()
+
+func ago(d time.Duration) int64 { return today - d.Milliseconds() }
+
+func calm(peers ...Peer) Facts {
+	return Facts{Now: time.Hour, RoundAt: time.Minute, Wall: today, Pos: 9, Peers: peers, Working: 6, Online: true, Calm: true}
+}
+
+func (f *Facts) pass(d time.Duration) { f.Now, f.Wall = f.Now+d, f.Wall+d.Milliseconds() }
+
+func TestWhatAVisitIsFor(t *testing.T) {
+	const m, h = time.Minute, time.Hour
+	lacking := func(spoke, edited time.Duration) Peer {
+		return Peer{SpokeAt: ago(spoke), LacksSince: ago(edited), UnsentSince: ago(edited), Away: true}
+	}
+	silent := func(d time.Duration) Peer { return Peer{SpokeAt: ago(d), Away: true} }
+	ahead := func(d time.Duration) Peer { return Peer{SpokeAt: ago(d), Away: true, Ahead: true} }
+	for _, c := range []struct {
+		name        string
+		peer        Peer
+		read, wrote time.Duration
+		change      func(*Facts)
+		want        Need
+	}{
+		{"a peer spoke lately", silent(50 * m), day, day, nil, None},
+		{"silent for an hour", silent(h), h, h, nil, Read},
+		{"an hourly sync that is a little early", silent(2 * h), 59 * m, h, nil, Read},
+		{"read lately", silent(2 * h), 50 * m, h, nil, None},
+		{"others have yet to answer", lacking(day, day), day, day, func(f *Facts) { f.Calm = false }, None},
+		{"a short list", lacking(day, h), day, day, func(f *Facts) { f.NoOuter = true }, None},
+		{"the clock was put back", silent(-day), -day, h, nil, Read},
+		{"in a drawer", silent(8 * day), 5 * h, 5 * h, nil, None},
+		{"in a drawer, with an edit for it", lacking(8*day, 2*h), 5 * h, 5 * h, nil, None},
+		{"in a drawer, six hours on", silent(8 * day), 6 * h, 6 * h, nil, Read},
+		{"a day without a write", silent(day), m, day, nil, Write},
+		{"a new edit", lacking(55*m, 50*m), m, 2 * h, nil, None},
+		{"an edit lacked for an hour, just after a read", lacking(2*h, h), m, 2 * h, nil, Write},
+		{"an edit that has been left there", Peer{SpokeAt: ago(4 * h), LacksSince: ago(3 * h)}, m, 2 * h, nil, None},
+		{"a peer came and did not get it", Peer{SpokeAt: ago(h), LacksSince: ago(3 * h)}, m, 2 * h, nil, WriteAll},
+		{"the same on a short list", Peer{SpokeAt: ago(h), LacksSince: ago(3 * h)}, m, 2 * h, func(f *Facts) { f.NoOuter = true }, WriteAll},
+		{"three took a new edit", lacking(m, 0), m, m, func(f *Facts) { f.Working = 3 }, None},
+		{"only two did", lacking(m, 0), m, m, func(f *Facts) { f.Working, f.Calm = 2, false }, Write},
+		{"two work, and nothing waits", silent(m), m, m, func(f *Facts) { f.Working = 2 }, None},
+		{"two work in a sync", silent(m), m, m, func(f *Facts) { f.Working, f.Hurry = 2, true }, Read},
+		{"none works", silent(m), m, m, func(f *Facts) { f.Working = 0 }, Write},
+		{"a sync has found no slot", silent(m), m, m, func(f *Facts) { f.Hurry, f.Unfound = true, true }, Write},
+		{"behind, in a sync", ahead(h), 0, m, func(f *Facts) { f.Hurry = true }, Read},
+		{"behind, and looked lately", ahead(30 * m), 10 * m, m, nil, None},
+		{"behind for twice as long", ahead(30 * m), 15 * m, m, nil, Read},
+		{"behind, and fetching", ahead(30 * m), 15 * m, m, func(f *Facts) { f.Busy = true }, None},
+	} {
+		f := calm(c.peer)
+		if c.change != nil {
+			c.change(&f)
+		}
+		var v Visitor
+		if _, begun := v.Step(f, Memory{ago(c.read), ago(c.wrote), 1}); v.Need() != c.want || begun != (c.want != None) {
+			t.Errorf("%s: need %d, begun %v, want %d", c.name, v.Need(), begun, c.want)
+		}
+	}
+}
+
+// visits counts those that begin in a while, with a step every ten seconds.
+func visits(v *Visitor, f *Facts, m *Memory, while time.Duration) (n int) {
+	for end := f.Now + while; f.Now < end; f.pass(10 * time.Second) {
+		var begun bool
+		if *m, begun = v.Step(*f, *m); begun {
+			n++
+		}
+	}
+	return n
+}
+
+func TestADrawerDeviceCostsFewVisits(t *testing.T) {
+	v, f, m := new(Visitor), calm(Peer{SpokeAt: today, Away: true}), new(Memory)
+	if n := visits(v, &f, m, day); n != 26 {
+		t.Errorf("%d visits on the first day", n)
+	}
+	visits(v, &f, m, 7*day)
+	if n := visits(v, &f, m, 10*day); n != 40 {
+		t.Errorf("%d visits in ten later days", n)
+	}
+}
+
+func TestAVisitIsRememberedOnlyOnceItHasDoneItsJob(t *testing.T) {
+	v, f, m := new(Visitor), calm(Peer{SpokeAt: ago(2 * day), Away: true}), new(Memory)
+	f.Busy = true
+	if n := visits(v, &f, m, 5*time.Minute); n != 1 || *m != (Memory{}) || v.Need() != Write {
+		t.Fatalf("while busy: %d visits, %+v", n, m)
+	}
+	f.Busy, f.Pos = false, 12
+	if visits(v, &f, m, time.Minute); *m != (Memory{today, today, 9}) || v.Need() != None {
+		t.Errorf("afterwards: need %d, %+v", v.Need(), m)
+	}
+}
+
+func TestWithoutTheFirstSix(t *testing.T) {
+	for online, want := range map[bool]Need{true: Write, false: None} {
+		v, f, m := new(Visitor), calm(Peer{SpokeAt: ago(2 * time.Hour), Away: true}), new(Memory)
+		f.Working, f.Online = 0, online
+		if n := visits(v, &f, m, 50*time.Minute); n != 1 || v.Need() != want || (m.WroteAt != 0) != online {
+			t.Errorf("online %v: %d visits, need %d, %+v", online, n, v.Need(), m)
+		}
+		f.Working = 1
+		if visits(v, &f, m, time.Minute); v.Need() != None {
+			t.Errorf("online %v: it stays beside a mailbox that works", online)
+		}
+	}
+}
+
+func TestASyncMakesOneVisit(t *testing.T) {
+	v, f, m := new(Visitor), calm(Peer{SpokeAt: today, Away: true}), new(Memory)
+	f.Hurry, f.Unfound = true, true
+	for range 2 {
+		f.RoundAt = f.Now - time.Second
+		if n := visits(v, &f, m, 5*time.Minute); n != 1 || v.Need() == None {
+			t.Errorf("%d visits, need %d", n, v.Need())
+		}
+	}
+}
