@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
@@ -78,5 +77,7 @@ func TestAProofThatComesInADepositIsAcknowledged(t *testing.T) {
 	if err := run(false); err != nil {
 		t.Fatalf("with no echo in the deposit: %v", err)
 	}
-	knownbug.Shows(t, "remainders-from-long-sweeps", run(true))
+	if err := run(true); err != nil {
+		t.Errorf("with an echo in the deposit: %v", err)
+	}
 }

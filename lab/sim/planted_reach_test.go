@@ -1,0 +1,16 @@
+package sim
+
+// The rules by which a vault gets past mailboxes that are dead, full or withholding.
+func init() {
+	rules = append(rules, []struct{ scenario, file, old, new string }{
+		{"outer-mailbox-in-turns", "sync/reach/reach.go", "case mayWrite && f.hourOld(p.UnsentSince), ", "case "},
+		{"outer-mailbox-in-turns", "sync/reach/reach.go", "case silence >= hour && ", "case false && "},
+		{"outer-mailbox-when-few-work", "sync/reach/reach.go", "if f.Working < Enough && p.Away", "if false && p.Away"},
+		{"outer-mailboxes-stand-in-for-six", "sync/reach/reach.go", "case v.stranded && f.Online:", "case false:"},
+		{"large-deposit-passes-hidden-mailboxes", "sync/reach/reach.go", "return WriteAll //", "return Write //"},
+		{"drawer-device-makes-few-visits", "sync/reach/reach.go", "gap = drawerGap", "gap = hour"},
+		{"full-mailboxes-get-stand-ins", "sync/schedule/mailbox.go", "limit != 0 && limit != wire.LimitQuota", "false"},
+		{"first-wake-passes-black-holes", "sync/schedule/tuning.go", "hedgeAfter: time.Second", "hedgeAfter: time.Minute"},
+		{"quick-answer-spares-no-liar", "sync/schedule/deposit.go", "l.box.witness = true", "l.box.witness = false"},
+	}...)
+}
