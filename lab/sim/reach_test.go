@@ -1,0 +1,39 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestIdleCostsOfTheOuterMailboxes(t *testing.T) {
+	const hours, limit = 6, 12
+	hourly := func(t *testing.T, script string) float64 {
+		t.Helper()
+		w := newWorld(t.Context(), 1, maxEvents, nil)
+		if failure := w.run(script).Failure; failure != nil {
+			t.Fatal(failure)
+		}
+		began := w.counts()["B's kB"]
+		// Longer waits would be skipped through on connections.
+		if failure := w.run(fmt.Sprintf("repeat %d wait 10m", 6*hours)).Failure; failure != nil {
+			t.Fatal(failure)
+		}
+		return (w.counts()["B's kB"] - began) / hours
+	}
+	for name, before := range map[string]string{
+		"five online":        "vault A B C D E\nwait 1h",
+		"a peer is away":     "vault A B\nwait 1m\nstop A\nset B bank\nwait 2h",
+		"one is in a drawer": "vault A B C\nwait 1m\nstop A\nset B bank\nwait 8d",
+	} {
+		for _, transport := range []string{"", " datagrams"} {
+			t.Run(name+transport, func(t *testing.T) {
+				t.Parallel()
+				without := hourly(t, "setup relays=5 mailboxes=6"+transport+"\n"+before)
+				with := hourly(t, "setup relays=5 mailboxes=14"+transport+"\n"+before)
+				if t.Logf("%.0f kB an hour, and %.0f without", with, without); with > without+limit {
+					t.Errorf("they add over %d", limit)
+				}
+			})
+		}
+	}
+}
