@@ -1,6 +1,6 @@
 # A lying mailbox stays unconvicted for hours if an honest one brings the edit at once
 
-State: open
+State: fixed
 
 **Found by** the simulator. The scenario `lying-mailboxes-without-relays` failed 65 seeds of 200, and 61 at 22f47cc. Its last expectation is now this bug's test. It was not run on the real programs.
 
@@ -15,6 +15,15 @@ But B has no `server-fault` for the first liar after 3 hours in those 65, and so
 | 17 | They were sent before the liar had answered the deposit, so they showed nothing of it |
 | 1 | B had the edit live before A deposited anything. Only A's later statement was hidden |
 
-**Not tried.** Leave the receipts in the mailboxes after every deposit, also when all peers are here. That costs a check-in at each.
+**Fix.** While the relays are lost, an author leaves its receipts in every mailbox, those on standby too, three seconds after a check-in with an edit. They go under a new statement and with a notice, so that peers read them.
+That costs six check-ins, so it is done at most every ten minutes.
 
-**Test.** `lab/sim/known/quick-answer-spares-a-liar.txt`, expected to fail.
+| Tried | Seeds that failed: on TCP; by datagram |
+|---|---|
+| Receipts by every live path. Those may all be liars | 13 of 200; 4 |
+| In every mailbox, under the statement of the moment. A peer that holds that one is not shown the slot | 5 of 300; 0 |
+| Under a new one | 0 of 300; 0 |
+
+**Left.** A list with no relays does without, so a quick answer can still spare a liar there, until it hides a deposit from a peer that is away.
+
+**Test.** `lab/sim/scenarios/quick-answer-spares-no-liar.txt`.

@@ -16,7 +16,7 @@ The first version [let `sync` exit 0 while behind](W2-a-further-mailbox-vouches-
 
 **Not taken.** Searching further when an edit goes unconfirmed. That passes the tester's case, in which both devices edit. But if only the laptop does, the phone has no sign at all.
 
-**Left.** A device that can reach none of the first five relays and six mailboxes has no server.
+**Left.** A device that can reach none of the first five relays and [twelve mailboxes](../reach.md) has no server.
 
 **Tests.** The scenarios `firewall`, `firewall-with-no-sign` and `firewall-and-turns`. Each failed before.
 

@@ -8,12 +8,12 @@ Default seed 930395 converges in 33 s and not 30, on four slow links. Shrunk, it
 Default seed 941471 (`converge`) is not diagnosed. It and 930395 have since stopped failing, probably only because timings shifted.
 `--thieves` 42507, `--tangles` 31437 and default seed 940143 were [the model's faults](C2-the-model-misjudges-two-tangles.md).
 
-The proof that was late in `stale-mailbox-one-honest-path` [is fixed](H5-own-edit-waits-for-another-author.md). In seed 14 of 400 that scenario still fails at a later line: a peer takes a second proof from a deposit and does not say so within 30 s, so its author keeps the convicted mailboxes open for that peer. No edit waits.
+The proof that was late in `stale-mailbox-one-honest-path` [is fixed](H5-own-edit-waits-for-another-author.md). In seed 14 of 400 that scenario then failed at a later line: a peer takes a second proof from a deposit and does not say so within 30 s, so its author keeps the convicted mailboxes open for that peer. No edit waits.
 
 **Cause.** The peer greets the author, whose live answer goes by a liar and is lost. The author's next deposit has the proof and echoes the greeting. The peer then has its answer and lacks nothing, so it calls no more, and never takes the author to be away.
-`mustTell` writes a slot only for a device that is away, or that is here and has not confirmed.
+`mustTell` wrote a slot only for a device that is away, or that is here and has not confirmed.
 
-**Tried, and not kept.** Writing the slot also for a device that has answered and is not known to be here. That ends the failure in the test below and in seeds 14 and 1747. It changes when slots are written, and was not swept.
+**Fixed.** An acknowledgement that is not confirmed within 10 s now goes to the mailboxes also for a device that is not known to be here. The same gap left an edit local-only for hours in `outer-mailbox-always-on`.
 
 `--traitor statements,checkpoints --seed 76` failed a narrower form of `revived`. That was [the check's fault](../changed-tests.md), and it now passes the narrow form.
 

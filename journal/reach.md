@@ -1,0 +1,51 @@
+# Reaching past the first six mailboxes
+
+**Decision.** A device visits the mailboxes of ranks 7 to 12, the outer ones, on suspicion and for half a minute at a time. `internal/sync/reach` has the rules, and
+[the protocol](../docs/protocol.md#places) lists them. A wake also reads ranks 4 to 6 after one second, if a usual mailbox has not answered by then.
+
+## The problem
+An earlier trial by a model worked out that with 40% of the mailboxes bad, all of the first six are for one vault in 480, and all of twelve for one in 3 million. I did not check that.
+At 10 million devices the first is thousands of vaults, cut off for good. A mailbox that withholds in silence looks like a peer that is off, so no failure sends a device further.
+
+I drew 700 simulator scripts in which each server is, with a chance of 40%, silent or stale. Two devices take turns. Each ran once on TCP and once by datagram, with the same counts.
+
+| | Before | After |
+|---|---|---|
+| An honest mailbox among the first six: not delivered within 2 s of the first wake | 23 of 500 | 0 |
+| The first six are bad, and one of the next six honest: not delivered after two more turns an hour apart | 200 of 200 | 0 |
+
+## Options
+| Question | Taken | Not taken |
+|---|---|---|
+| How to keep them | A visit. They are on the map only meanwhile, so no loop over the links gets longer | Standby, like ranks 4 to 6: six more leases are about 90 kB an hour, by arithmetic |
+| While fewer than three of six work | Visit with each edit and each `sync`. Stay only if none works | Stay always. When 40% die that is one vault in six, and all their devices would shake hands with the survivors at once |
+| When an author goes | A peer has lacked an edit for an hour, whatever it has said since | Only if the peer has been silent since, as first designed. Mailboxes that hide in one direction would then hold an edit for ever |
+| Deposits over 32 KiB | To all twelve, once the peer has spoken and still lacks them. A device in a drawer never does that | To all twelve after the hour: each import would be uploaded nine more times for the drawer |
+| A reader's slot | Written only to answer, and once a day | With each read: six fsyncs an hour for every device that is online |
+| The pace | 55 minutes, and six hours for a peer that has been silent for a week | Doubling from the first hour: an edit after a quiet weekend would miss the two turns. A full hour: an hourly `sync` would skip every other visit |
+| The age of a peer's word | Its own date, but not after its arrival, nor before the statement that it echoes | Its arrival: a liar could deal out old statements, one an hour |
+
+Only the first column was built.
+
+## What it costs
+An idle device's kB an hour in the simulator, with five relays, over six hours with one beacon. One seed.
+
+| | By datagram: 6 mailboxes | 14 | On TCP: 6 | 14 |
+|---|---|---|---|---|
+| Five devices online | 135 | 141 | 5 | 16 |
+| A peer is away, and lacks an edit | 184 | 191 | 108 | 119 |
+| Two online, and one in a drawer for eight days | 193 | 203 | 109 | 125 |
+
+So the visits cost 6 to 11 kB, and **the budget of 180 is missed while a peer is away, with or without them.** The real programs' 177 was taken over 209 s, with no beacon.
+The rest is nine leases and the calls on two relays, each every 26 s, and the fifth promise needs those. Devices that are all online visit too: they speak only every six hours, and cannot know that their paths still work.
+
+## What I got wrong
+- **I took the first six to be done.** The further three were opened only once the usual ones had been waited for, so one black hole cost a wake over 2 s.
+- **Full mailboxes passed their case by luck.** A password fits the 32 KiB that go to standby. Nothing stood in, so a file never arrived. See [the bug](bugs/H2-full-mailboxes-get-no-stand-in.md).
+  Nor does a reader see that a mailbox is full. It sees a statement without its edits, so that is now a reason to visit.
+- **An edit arrived and was never acknowledged.** Its reader had lost its live path to the author and lacked nothing, so it never found the author to be away. That was [a known bug](bugs/remainders-from-long-sweeps.md), thought rare; the new scenarios hit it in about a third of their seeds.
+
+## Limits
+- The simulator has no dials that hang. Its black holes take a connection and never answer.
+- After a week of silence a first edit can take six hours, if only outer mailboxes are honest and the daily writes did not get through either.
+- A device of an earlier release reads none of them.
