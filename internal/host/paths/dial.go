@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/sync/courier"
 )
 
@@ -46,6 +47,7 @@ func (r *route) open(ctx context.Context, dialer transport.Dialer) (conn *transp
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
+		parallel.GrowStack()
 		conn, err = dialer.Open(ctx, r.path.Server)
 	}()
 	// A moment more lets a connection that times out at LateDial say so itself.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/host/direct"
+	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/courier"
 )
@@ -81,6 +82,7 @@ func (m *Manager) step(own *line) {
 		if l.events = append(l.events, a); l != own && !l.delivering {
 			l.delivering = true
 			m.wg.Go(func() {
+				parallel.GrowStack()
 				m.mu.Lock()
 				defer m.mu.Unlock()
 				m.deliver(l)

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"time"
 
+	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
 )
@@ -15,6 +17,8 @@ const (
 	maxUnhandled = 64
 	// maxEarly bounds the datagrams that wait for a socket to open.
 	maxEarly = 8
+	// A socket that cannot send is replaced, unless it is younger than newFor. Then the network is down, and another would fail too.
+	newFor = 20 * time.Second
 )
 
 var errNoAddress = errors.New("the server's address is not known")
@@ -22,9 +26,10 @@ var errNoAddress = errors.New("the server's address is not known")
 // udpSocket is one path's UDP socket, and is guarded by Manager.mu. It is connected, so the system drops
 // what comes from elsewhere, and reports a closed port or a missing route at once.
 type udpSocket struct {
-	conn  net.Conn // nil until it is open
-	early [][]byte
-	close context.CancelFunc
+	conn   net.Conn // nil until it is open
+	opened time.Time
+	early  [][]byte
+	close  context.CancelFunc
 }
 
 // takesDatagrams reports whether the settings allow them for a server. They would go round a proxy.
@@ -53,30 +58,34 @@ func (m *Manager) transmit(l *line, b []byte) {
 		s, server := &udpSocket{close: cancel}, l.Path.Server
 		l.socket = s
 		m.wg.Go(func() {
+			parallel.GrowStack()
 			if conn, err := m.dialUDP(ctx, server, addr); err == nil {
 				context.AfterFunc(ctx, func() { _ = conn.Close() })
 				m.read(l, s, conn)
 			}
-			m.socketFailed(l, s)
+			m.socketFailed(l, s, true)
 		})
 	}
-	l.socket.write(b)
+	m.write(l, l.socket, b)
 }
 
-func (s *udpSocket) write(b []byte) {
+// write needs m.mu.
+func (m *Manager) write(l *line, s *udpSocket, b []byte) {
 	if s.conn == nil {
 		s.early = append(s.early[max(len(s.early)-maxEarly, 0):], b)
-	} else if _, err := s.conn.Write(b); err != nil {
+	} else if _, err := s.conn.Write(b); err != nil && time.Since(s.opened) > newFor {
 		s.close()
+	} else if err != nil {
+		m.wg.Go(func() { m.socketFailed(l, s, false) })
 	}
 }
 
 // read gives the courier a socket's datagrams, until it fails or is closed.
 func (m *Manager) read(l *line, s *udpSocket, conn net.Conn) {
 	m.mu.Lock()
-	s.conn = conn
+	s.conn, s.opened = conn, time.Now()
 	for _, b := range s.early {
-		s.write(b)
+		m.write(l, s, b)
 	}
 	s.early = nil
 	m.mu.Unlock()
@@ -95,12 +104,14 @@ func (m *Manager) read(l *line, s *udpSocket, conn net.Conn) {
 	}
 }
 
-// socketFailed leaves it to the next datagram to open another, as after the system has taken back a suspended app's.
-func (m *Manager) socketFailed(l *line, s *udpSocket) {
+// socketFailed tells the courier. If the socket has ended, as after the system has taken back a suspended app's, the next datagram opens another.
+func (m *Manager) socketFailed(l *line, s *udpSocket, ended bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if l.socket == s {
-		l.closeSocket()
+		if ended {
+			l.closeSocket()
+		}
 		m.courier.Unreachable(l.Path)
 		m.step(nil)
 	}

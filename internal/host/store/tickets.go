@@ -2,10 +2,11 @@ package store
 
 import (
 	"crypto/rand"
+	"encoding/binary"
+	"errors"
 	"os"
 	"path/filepath"
 
-	"keystead.example/keystead/internal/host/wholefile"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 )
@@ -22,17 +23,29 @@ func (m Marks) Tickets(name format.DeviceID, key crypt.Secret) Tickets {
 	return Tickets{filepath.Join(string(m), name.String()+".tickets"), key}
 }
 
+// sizeBytes is the room for the size with which the file begins. What lies past that size is left from an earlier save.
+const sizeBytes = 4
+
 // Load returns what was last saved, or nil.
 func (t Tickets) Load() []byte {
-	sealed, _ := os.ReadFile(t.path)
-	data, _ := t.key.Open(sealed, []byte(filepath.Base(t.path)))
+	file, _ := os.ReadFile(t.path)
+	if len(file) < sizeBytes || int64(binary.BigEndian.Uint32(file)) > int64(len(file)-sizeBytes) {
+		return nil
+	}
+	data, _ := t.key.Open(file[sizeBytes:][:binary.BigEndian.Uint32(file)], []byte(filepath.Base(t.path)))
 	return data
 }
 
-// Save replaces the file. The folder's lock keeps other processes from doing so too.
+// Save writes over the file, since making a new one costs the file system ten times as much. One that a power
+// cut has torn does not open. The folder's lock keeps other processes from writing too.
 func (t Tickets) Save(data []byte) {
-	next := t.path + ".new"
-	if os.WriteFile(next, t.key.Seal(rand.Reader, nil, data, []byte(filepath.Base(t.path))), 0o600) != nil || wholefile.Rename(next, t.path) != nil {
-		_, _ = os.Remove(next), os.Remove(t.path)
+	sealed := t.key.Seal(rand.Reader, nil, data, []byte(filepath.Base(t.path)))
+	file, err := openOften(t.path, os.O_WRONLY|os.O_CREATE)
+	if err == nil {
+		_, err = file.Write(append(binary.BigEndian.AppendUint32(nil, uint32(len(sealed))), sealed...))
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		_ = os.Remove(t.path)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"sync"
 
+	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -104,6 +105,7 @@ func (o *Outbox) abandon(err error) {
 }
 
 func (o *Outbox) write() {
+	parallel.GrowStack()
 	for batch := o.next(); batch != nil; batch = o.next() {
 		if _, err := o.w.Write(batch); err != nil {
 			o.abandon(err)

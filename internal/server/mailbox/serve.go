@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"time"
 
+	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
 )
@@ -46,7 +47,7 @@ func (s *Service) unable() wire.Message {
 
 // Serve implements server.Handler.
 func (s *Service) Serve(c server.Client, request wire.Message) wire.Message {
-	growStack(0)
+	parallel.GrowStack() // By degrees that took 6% of a check-in.
 	switch m := request.(type) {
 	case *wire.ReadBox:
 		if shown := s.ReadNow(c.Channel(), m); shown != nil {
@@ -59,15 +60,6 @@ func (s *Service) Serve(c server.Client, request wire.Message) wire.Message {
 		}
 	}
 	return s.ServeAll(c, []wire.Message{request})[0]
-}
-
-// growStack gives a new goroutine the stack that a request needs in one step,
-// while there is little to copy. Growing it by degrees took 6% of a check-in.
-//
-//go:noinline
-func growStack(i int) byte {
-	var frame [10 << 10]byte
-	return frame[i]
 }
 
 // fetchNow answers without waiting for a write, or returns nil. It signs nothing, so it may.

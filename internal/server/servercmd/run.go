@@ -69,6 +69,7 @@ type Options struct {
 
 // Run serves until ctx ends, and then drains.
 func Run(ctx context.Context, o Options) (err error) {
+	loosenTimers()
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	o.files = cmp.Or(o.files, openFileLimit())
 	o.Limits.Conns, o.waiting = o.connLimits(o.files)
