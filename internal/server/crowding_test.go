@@ -127,7 +127,7 @@ func TestGreedyNeighboursLeaveMemoryForATransfer(t *testing.T) {
 			}
 		}
 	}
-	if !s.enter("192.0.2.1", 1000).hasRoom(4*piece, true) || !s.enter("192.0.2.2", 1001).hasRoom(maxQueue, true) {
+	if !s.enter("192.0.2.1", 1000).hasRoom(piece, true) || !s.enter("192.0.2.2", 1001).hasRoom(maxQueue, true) {
 		t.Errorf("no room, with %d MiB taken", s.memory.Load()>>20)
 	}
 }

@@ -18,10 +18,11 @@ func (c *conn) charge(n int) {
 // limits, so that attachments never crowd out a password.
 //
 // A site may always have an eighth. Past that, each of its connections may hold an eighth of what is still spare,
-// so the largest stop first and leave room for their neighbours. What is spare ends just past the point where shed begins.
+// so the largest stop first and leave room for their neighbours. Only three eighths count as spare, since the
+// collector can double what is held.
 func (c *conn) hasRoom(n int, bulk bool) bool {
 	limit, used := c.server.limits.Memory, c.server.memory.Load()+int64(n)
-	spare := limit/16*13 - used
+	spare := limit/8*3 - used
 	if bulk {
 		limit -= limit / 8
 	} else {
