@@ -36,7 +36,7 @@ An idle device's kB an hour in the simulator, with five relays, over six hours w
 | A peer is away, and lacks an edit | 184 | 191 | 108 | 119 |
 | Two online, and one in a drawer for eight days | 193 | 203 | 109 | 125 |
 
-So the visits cost 6 to 11 kB, and **the budget of 180 is missed while a peer is away, with or without them.** The real programs' 177 was taken over 209 s, with no beacon.
+So the visits cost 6 to 10 kB by datagram and 11 to 16 on TCP, and **the budget of 180 is missed while a peer is away, with or without them.** The real programs' 177 was taken over 209 s, with no beacon.
 The rest is nine leases and the calls on two relays, each every 26 s, and the fifth promise needs those. Devices that are all online visit too: they speak only every six hours, and cannot know that their paths still work.
 
 ## What I got wrong

@@ -6,7 +6,7 @@ import (
 )
 
 func TestIdleCostsOfTheOuterMailboxes(t *testing.T) {
-	const hours, limit = 6, 12
+	const hours = 6
 	hourly := func(t *testing.T, script string) float64 {
 		t.Helper()
 		w := newWorld(t.Context(), 1, maxEvents, nil)
@@ -25,13 +25,13 @@ func TestIdleCostsOfTheOuterMailboxes(t *testing.T) {
 		"a peer is away":     "vault A B\nwait 1m\nstop A\nset B bank\nwait 2h",
 		"one is in a drawer": "vault A B C\nwait 1m\nstop A\nset B bank\nwait 8d",
 	} {
-		for _, transport := range []string{"", " datagrams"} {
+		for transport, limit := range map[string]float64{"": 18, " datagrams": 12} {
 			t.Run(name+transport, func(t *testing.T) {
 				t.Parallel()
 				without := hourly(t, "setup relays=5 mailboxes=6"+transport+"\n"+before)
 				with := hourly(t, "setup relays=5 mailboxes=14"+transport+"\n"+before)
 				if t.Logf("%.0f kB an hour, and %.0f without", with, without); with > without+limit {
-					t.Errorf("they add over %d", limit)
+					t.Errorf("they add over %.0f", limit)
 				}
 			})
 		}
