@@ -83,6 +83,8 @@ func (v *vault) judge() {
 	v.checkContents()
 	v.measureEdits()
 	v.measureWakes()
+	v.measureNetworkBack()
+	v.measureRemovals()
 	v.measureReconnections()
 }
 

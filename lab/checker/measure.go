@@ -122,6 +122,33 @@ func (v *vault) measureCatchUp(m *member, w *wake, session span) {
 	part.waitOn(v.possibleFor(m, v.members...), w.at-w.overdue, done, session.to, v.end)
 }
 
+// measureNetworkBack times each device that lacked something when its own network came back, before the run settled.
+func (v *vault) measureNetworkBack() {
+	for _, m := range v.members {
+		for _, f := range m.faults {
+			session, online := m.active.around(f.to)
+			if f.kind != record.Offline || !online || f.to >= v.Duration-v.Spread {
+				continue
+			}
+			if done := v.currentAt(m, f.to); done > f.to {
+				v.networkBack.waitOn(v.possibleFor(m, v.members...), f.to, done, session.to, v.end)
+			}
+		}
+	}
+}
+
+// measureRemovals takes a sample for each removal and each device that stays paired and was online with its signer.
+func (v *vault) measureRemovals() {
+	for _, r := range v.removals {
+		origin, online := r.by.active.around(r.at)
+		for _, m := range v.members {
+			if receiver, ok := m.active.around(r.at); ok && online && r.rev != nil && m != r.by && m.key != r.key {
+				v.removalToPeer.waitOn(v.possibleFor(r.by, m), r.at, v.got(m, r.rev), min(origin.to, receiver.to), v.end)
+			}
+		}
+	}
+}
+
 // currentAt is when, from t on, the device first held what each peer held when
 // last online by t. A peer's last second may not have been sent, so it counts only if it came before that peer was back.
 // What never came because the peer had lost its disk by t is left out. The peer's removal ends the wait for the rest.

@@ -48,6 +48,9 @@ type Report struct {
 	BurstToPeer       Latency `json:"burst_to_peer_ms"`
 	AttachmentToPeer  Latency `json:"attachment_to_peer_ms"`
 	Pairing           Latency `json:"pairing_ms"`
+	// ReturnToCurrent counts from when a device's own network is back.
+	ReturnToCurrent Latency `json:"return_to_current_ms"`
+	RemovalToPeer   Latency `json:"removal_to_peer_ms"`
 	// WakeToCurrent in two parts: all sleeping devices wake together when the run settles.
 	WakeInRunToCurrent      Latency `json:"wake_in_run_to_current_ms"`
 	WakeAtSettlingToCurrent Latency `json:"wake_at_settling_to_current_ms"`

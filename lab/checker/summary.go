@@ -28,6 +28,7 @@ func (w *world) report(t *tally) *Report {
 		PathSurelyBackToCurrent: t.pathSurelyBack.latency(), Pairing: t.pairing.latency(), DueToSaved: t.dueToSaved.latency(),
 
 		RelayBackToConnected: t.relayBack.latency(), MailboxBackToConnected: t.mailboxBack.latency(),
+		ReturnToCurrent: t.networkBack.latency(), RemovalToPeer: t.removalToPeer.latency(),
 		Phases: w.phases(t), VaultsInFull: len(w.vaults) - w.briefVaults,
 
 		UnreachableShare:       ratio(t.together-t.connected, t.together),

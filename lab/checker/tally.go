@@ -30,6 +30,7 @@ type tally struct {
 	toSynced, pathBack, pairing, dueToSaved   samples
 	wakeInRun, wakeAtSettling, pathSurelyBack samples
 	relayBack, mailboxBack                    samples
+	networkBack, removalToPeer                samples
 	returns                                   []comeback
 
 	editsDue, editsMetered, failedEdits, undelivered, rejections            int
@@ -105,6 +106,8 @@ func (t *tally) add(o *tally) {
 	t.pathBack.add(o.pathBack)
 	t.pathSurelyBack.add(o.pathSurelyBack)
 	t.relayBack.add(o.relayBack)
+	t.networkBack.add(o.networkBack)
+	t.removalToPeer.add(o.removalToPeer)
 	t.mailboxBack.add(o.mailboxBack)
 	t.returns = append(t.returns, o.returns...)
 	t.pairing.add(o.pairing)

@@ -43,7 +43,7 @@ func (n *network) dialUDP(ctx context.Context, protocol, addr string) (net.Conn,
 
 func (s *socket) passes() bool {
 	_, offline := s.network.outage(s.server.Index())
-	return !offline && !s.network.offline.Load()
+	return !offline && !s.network.offline.Load() && !s.network.Devices[s.network.index].NoUDP
 }
 
 func (s *socket) Read(b []byte) (int, error) {

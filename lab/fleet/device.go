@@ -44,6 +44,8 @@ type device struct {
 	paired    bool // it has, or had, a store
 	failed    bool // its store would not open
 
+	networkBack bool // and the device is still to be told
+
 	mu       sync.Mutex
 	session  *session
 	changed  chan struct{}          // closed when session is set
@@ -232,6 +234,7 @@ func (d *device) perform(steps []step) error {
 			}
 		case heal:
 			d.faultLog.healed(s.fault)
+			d.networkBack = s.fault.Told
 		case look:
 		}
 		if err != nil {
@@ -283,8 +286,10 @@ func (d *device) reconcile(ctx context.Context, t time.Duration) {
 	}
 	if awake && !s.connected {
 		s.Connect()
+	} else if d.networkBack {
+		s.NetworkChanged()
 	}
-	s.connected = awake
+	s.connected, d.networkBack = awake, false
 }
 
 // stop ends the device's program, if it runs.

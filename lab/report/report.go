@@ -102,6 +102,7 @@ func (r *Report) measures() (list []measure) {
 		{"Wake to current, during the run", r.WakeInRunToCurrent}, {"Wake to current, at settling", r.WakeAtSettlingToCurrent},
 		{back, r.PathBackToCurrent}, {"Path certainly back to current", surely}, {"Burst to peer", r.BurstToPeer},
 		{"Attachment to peer", r.AttachmentToPeer}, {"Pairing", r.Pairing}, {"Due to saved", r.DueToSaved},
+		{"Return to current", r.ReturnToCurrent}, {"Removal to peer", r.RemovalToPeer},
 		{"Relays back to connected", r.RelayBackToConnected}, {"Mailboxes back to connected", r.MailboxBackToConnected},
 	} {
 		if m.N > 0 {

@@ -41,8 +41,7 @@ func (d *Device) able(t time.Duration) bool {
 func (p *Plan) planEdits() {
 	load, r := p.Workload.Edits, p.random("edits", 0)
 	vaults, records := zipf{s: load.VaultZipf}, zipf{s: load.RecordZipf}
-	for i := range int(load.PerSecond*p.Duration.D().Seconds() + 1e-6) {
-		due := time.Duration((float64(i) + 0.5) / load.PerSecond * float64(time.Second))
+	for due := range evenly(load.PerSecond, p.Duration) {
 		if device := p.editor(due, &vaults, r); device >= 0 {
 			p.Edits = append(p.Edits, Edit{Due: due, Device: device})
 		}

@@ -30,7 +30,7 @@ func (p *Plan) planEvents() error {
 		if len(p.Edits)+len(chosen)*e.Count > maxSteps || len(p.Devices) > maxDevices {
 			return fmt.Errorf("events[%d]: a run has at most %d edits and %d devices", i, maxSteps, maxDevices)
 		}
-		p.Hits[i] = p.apply(e, chosen, r)
+		p.Hits[i] = p.spread(e, chosen, r)
 	}
 	p.replaceLostSponsors()
 	for i := range p.Devices {
@@ -66,6 +66,18 @@ func (p *Plan) node(target Target, i int) *Node {
 	return &p.Servers[i].Node
 }
 
+// spread applies an event to all the chosen nodes at once, or to each at its own time.
+func (p *Plan) spread(e Event, chosen []int, r *rand.Rand) (hits int) {
+	if e.Over == 0 {
+		return p.apply(e, chosen, r)
+	}
+	for i := range chosen {
+		hits += p.apply(e, chosen[i:i+1], r)
+		e.At += e.Over / Duration(len(chosen))
+	}
+	return hits
+}
+
 // apply schedules an event on the chosen nodes and counts those it could apply to.
 func (p *Plan) apply(e Event, chosen []int, r *rand.Rand) (hits int) {
 	at := e.At.D()
@@ -92,7 +104,10 @@ func (p *Plan) apply(e Event, chosen []int, r *rand.Rand) (hits int) {
 		case SkewClock:
 			n.Jumps = append(n.Jumps, Jump{at, e.By.D(), false})
 		default:
-			n.Faults = append(n.Faults, Fault{span, e.Do, max(0, at-e.By.D())})
+			n.Faults = append(n.Faults, Fault{Span: span, Do: e.Do, Snapshot: max(0, at-e.By.D())})
+			if e.Silent {
+				n.Faults = append(n.Faults, Fault{Span: span, Do: Offline})
+			}
 		}
 		hits++
 	}

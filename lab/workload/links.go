@@ -35,8 +35,11 @@ func (w *Workload) validateLinks(p *problems) {
 	p.need(total <= 1+rounding, "links: the fractions add up to more than 1")
 }
 
-// planLinks gives each class its exact share of the devices, in random order.
+// planLinks gives each class its exact share of the devices, in random order. So it does for networks without UDP.
 func (p *Plan) planLinks() {
+	for _, i := range p.random("no udp", 0).Perm(len(p.Devices))[:int(math.Round(p.NoUDP*float64(len(p.Devices))))] {
+		p.Devices[i].NoUDP = true
+	}
 	order := p.random("links", 0).Perm(len(p.Devices))
 	dealt, sum := 0, 0.0
 	for i := range p.Links {

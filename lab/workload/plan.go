@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 )
@@ -45,6 +46,7 @@ type Device struct {
 	Node
 	Vault    int
 	AlwaysOn bool
+	NoUDP    bool
 	Asleep   []Span     // when it does not want to be online
 	Direct   []int      // the devices it may talk to directly
 	Link     *LinkClass // nil for one next to the servers
@@ -76,6 +78,7 @@ type Fault struct {
 	Span
 	Do       Action
 	Snapshot time.Duration // for RestoreOldDisk, the moment whose disk comes back
+	Told     bool          // for Offline, the system tells the device when its network is back
 }
 
 // Jump moves a wall clock.
@@ -140,7 +143,7 @@ func (w *Workload) Plan() (*Plan, error) {
 		}
 	}
 	p.planVaults()
-	for _, step := range []func() error{p.planLies, p.planEvents, p.planPresence} {
+	for _, step := range []func() error{p.planLies, p.planStorm, p.planEvents, p.planPresence} {
 		if err := step(); err != nil {
 			return nil, err
 		}
@@ -200,25 +203,30 @@ func (p *Plan) planPresence() error {
 		if d.AlwaysOn = rank < alwaysOn || pr.OfflineMean == 0; d.AlwaysOn {
 			continue
 		}
-		if pr.OnlineMean == 0 {
-			d.Asleep = []Span{{0, end}}
-			continue
-		}
-		// Exponential periods have no memory, so this starts in the steady state.
-		var t time.Duration
-		if r.Float64() < float64(pr.OnlineMean)/float64(pr.OnlineMean+pr.OfflineMean) {
-			t = exponential(r, pr.OnlineMean)
-		}
-		for t < end {
-			wake := min(end, t+1+exponential(r, pr.OfflineMean))
-			d.Asleep = append(d.Asleep, Span{t, wake})
-			t = wake + 1 + exponential(r, pr.OnlineMean)
-			if steps++; steps > maxSteps {
-				return fmt.Errorf("presence: the periods are so short that devices would wake over %d times", maxSteps)
-			}
+		d.Asleep = pr.draw(r, end, maxSteps)
+		if steps += len(d.Asleep); steps > maxSteps {
+			return fmt.Errorf("presence: the periods are so short that devices would wake over %d times", maxSteps)
 		}
 	}
 	return nil
+}
+
+// draw returns when a device that is not always on sleeps. It stops once there are more periods than limit.
+func (pr Presence) draw(r *rand.Rand, end time.Duration, limit int) (asleep []Span) {
+	if pr.OnlineMean == 0 {
+		return []Span{{0, end}}
+	}
+	// Exponential periods have no memory, so this starts in the steady state.
+	var t time.Duration
+	if r.Float64() < float64(pr.OnlineMean)/float64(pr.OnlineMean+pr.OfflineMean) {
+		t = exponential(r, pr.OnlineMean)
+	}
+	for t < end && len(asleep) <= limit {
+		wake := min(end, t+1+exponential(r, pr.OfflineMean))
+		asleep = append(asleep, Span{t, wake})
+		t = wake + 1 + exponential(r, pr.OnlineMean)
+	}
+	return asleep
 }
 
 func (p *Plan) planDirect() {

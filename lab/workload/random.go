@@ -3,6 +3,7 @@ package workload
 import (
 	"crypto/sha256"
 	"fmt"
+	"iter"
 	"math"
 	"math/rand/v2"
 	"sort"
@@ -37,6 +38,20 @@ func (s Size) Mean() float64 { return float64(s.Median) * math.Exp(s.sigma()*s.s
 
 func exponential(r *rand.Rand, mean Duration) time.Duration {
 	return time.Duration(r.ExpFloat64() * float64(mean))
+}
+
+// within draws a time below d evenly.
+func within(r *rand.Rand, d Duration) time.Duration { return time.Duration(r.Float64() * float64(d)) }
+
+// evenly lists the moments of a steady load.
+func evenly(perSecond float64, d Duration) iter.Seq[time.Duration] {
+	return func(yield func(time.Duration) bool) {
+		for i := range int(perSecond*d.D().Seconds() + 1e-6) {
+			if !yield(time.Duration((float64(i) + 0.5) / perSecond * float64(time.Second))) {
+				return
+			}
+		}
+	}
 }
 
 // share is the size of a fraction of n things: at least one, if there are any.

@@ -47,6 +47,8 @@ func (w *Workload) validate() error {
 	w.validateFleet(&p)
 	w.validateLoad(&p)
 	w.validateLinks(&p)
+	w.validateStorm(&p)
+	w.validateLight(&p)
 	for i, m := range w.Malicious {
 		name := fmt.Sprintf("malicious[%d]", i)
 		p.need(m.Role == Relays || m.Role == Mailboxes, "%s: role must be relay or mailbox", name)
@@ -106,5 +108,7 @@ func (w *Workload) validateEvent(p *problems, name string, e *Event) {
 	p.need(e.By >= 0 || e.Do == SkewClock, "%s: by may be negative only for skew_clock", name)
 	p.need(e.By.D().Abs() <= maxClockJump, "%s: by must be at most 100 years", name)
 	p.need(e.Count >= 0 && e.Count <= maxSteps && (e.Count > 0 || e.Do != BurstEdits), "%s: count must be between 1 and %d", name, maxSteps)
+	p.need(e.Over >= 0 && e.Over <= max(w.Duration-e.At, 0), "%s: over must end within the duration", name)
+	p.need(!e.Silent || e.Do == Kill && e.Target != Devices, "%s: only the kill of a server can be silent", name)
 	p.fraction(name+": fraction", e.Fraction)
 }

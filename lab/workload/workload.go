@@ -36,6 +36,12 @@ type Workload struct {
 	Mailboxes       int             `json:"mailboxes"`
 	Malicious       []Malicious     `json:"malicious,omitempty"`
 	Events          []Event         `json:"events,omitempty"`
+	Storm           *Storm          `json:"storm,omitempty"`
+	Light           Light           `json:"light,omitzero"`
+	// NoUDP is the share of devices, of either kind, whose network drops datagrams to servers.
+	NoUDP float64 `json:"no_udp,omitempty"`
+	// Share says what part of a larger event this is, with the same load for each server. It is only reported.
+	Share float64 `json:"share,omitempty"`
 	// RecordedInFull is the share of vaults whose every step is recorded. Zero means all.
 	// The rest leave about 100 bytes a device, but escape two of the checker's rules, so by default there are none.
 	// Set it for a fleet too large to record: 600,000 devices ran with 0.02. See journal/fleet-runs.md.
@@ -100,6 +106,10 @@ type Event struct {
 	For      Duration `json:"for,omitempty"`
 	By       Duration `json:"by,omitempty"`
 	Count    int      `json:"count,omitempty"`
+	// Over spreads the event: it strikes the chosen nodes one by one, evenly over this time.
+	Over Duration `json:"over,omitempty"`
+	// Silent has a killed server refuse nothing while it is down, as when its machine has lost power.
+	Silent bool `json:"silent,omitempty"`
 }
 
 // Target is a kind of node.

@@ -1,0 +1,144 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net"
+	"net/netip"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keystead.example/keystead/lab/child"
+	"keystead.example/keystead/lab/light"
+)
+
+var lightRole = child.Role{Name: "light", Run: runLight}
+
+// What light devices need, as measured on the shipped workloads and rounded up.
+const (
+	filesPerLight  = 4.5 // two relays, all servers for one in 20, and room for dials that get no answer
+	memoryPerLight = 128 << 10
+	diskPerLight   = 8 << 10 // its slots
+	// arrivalCost is the processor time of one that comes online, its servers' included, and as much to spare.
+	arrivalCost = 5 * time.Millisecond
+	// assumedCores stands for a machine's where all must agree on it.
+	assumedCores = 4
+)
+
+func (p *placement) lightFleet() *light.Fleet { return &light.Fleet{Plan: p.Plan, List: p.entries()} }
+
+func (p *placement) lightDevices() float64 { return float64(p.Light.Vaults) * p.MeanVault() }
+
+func (p *placement) deviceHosts() int { return len(p.Hosts) - p.ServerHosts }
+
+// lightOnline is the most light devices that are online at once, on each machine for devices.
+func (p *placement) lightOnline() float64 {
+	devices := p.lightDevices()
+	if p.Storm != nil {
+		devices -= float64(p.Light.Vaults)
+	}
+	if pr := p.Presence; pr.OfflineMean > 0 {
+		devices *= pr.AlwaysOn + (1-pr.AlwaysOn)*float64(pr.OnlineMean)/float64(pr.OnlineMean+pr.OfflineMean)
+	}
+	return devices / float64(p.deviceHosts())
+}
+
+// lightWarmUp is how long the light devices need to come online before the start.
+func (p *placement) lightWarmUp() time.Duration {
+	cores := assumedCores
+	if p.Storm != nil {
+		return 0
+	} else if p.alone() {
+		cores = runtime.NumCPU()
+	}
+	return time.Duration(p.lightOnline()) * arrivalCost / time.Duration(cores)
+}
+
+// lightCount keeps each process of light devices within the open-file limit.
+func (s *supervisor) lightCount() int {
+	if s.Light.Vaults == 0 || s.share.Index < s.ServerHosts || s.share.Resume {
+		return 0 // They have no disk to resume from.
+	}
+	return max(1, int(math.Ceil(s.lightOnline()*filesPerLight/min(fileLimit(), 20_000))))
+}
+
+// seedServers gives this machine's servers the light devices' past.
+func (s *supervisor) seedServers(ctx context.Context) error {
+	if s.Light.Vaults == 0 || s.share.Resume {
+		return nil
+	}
+	defer debug.FreeOSMemory()
+	defer debug.SetGCPercent(debug.SetGCPercent(400))
+	servers, ctx := errgroup.WithContext(ctx)
+	servers.SetLimit(max(1, runtime.GOMAXPROCS(0)/4)) // Each uses several cores, and a mailbox's memory.
+	fleet := s.lightFleet()
+	for i, at := range s.servers {
+		if at.machine == s.share.Index {
+			servers.Go(func() error { return fleet.Seed(ctx, i, string(s.share.serverDisk(i)), s.serverKey(i)) })
+		}
+	}
+	return servers.Wait()
+}
+
+func (p *placement) lightNetwork(machine int) (n light.Network, err error) {
+	for _, at := range p.servers {
+		addr, err := p.resolve(at)
+		if err != nil {
+			return n, err
+		}
+		n.Servers = append(n.Servers, addr)
+	}
+	self, err := p.resolve(place{machine, p.Port})
+	n.Source, n.Loopback = self.Addr(), self.Addr().IsLoopback() && p.alone() && manyLoopbacks
+	n.Dial = func(ctx context.Context, from netip.Addr, to netip.AddrPort) (net.Conn, error) {
+		return dialerFrom(from).DialContext(ctx, "tcp4", to.String())
+	}
+	n.Listen = func() (*net.UDPConn, error) {
+		if n.Loopback {
+			return listenOnLoopback()
+		}
+		return net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(n.Source, 0)))
+	}
+	return n, err
+}
+
+// runLight is a process of light devices. It takes the same two messages as a worker.
+func runLight(parent *child.Pipe) error {
+	var job assignment
+	if err := parent.Receive(&job); err != nil {
+		return err
+	}
+	p, err := newPlacement(job.Share.Workload, job.Share.Layout)
+	if err != nil {
+		return err
+	}
+	network, err := p.lightNetwork(job.Share.Index)
+	if err != nil {
+		return err
+	}
+	// Vaults are dealt to the machines, and then to each one's processes, of which machines may have different numbers.
+	hosts := p.deviceHosts()
+	crowd, err := light.NewCrowd(p.lightFleet(), network, job.Share.Index-p.ServerHosts+hosts*job.Index, hosts*job.Of)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(parent.Send(bulletin{Ready: true}), parent.Receive(&job.Share.Start)); err != nil {
+		return err
+	}
+	clock := newClock(job.Share.Start)
+	ctx, stop := context.WithDeadline(context.Background(), clock.start.Add(p.End()))
+	defer stop()
+	tell := func() error { return parent.Send(bulletin{Light: crowd.Tally()}) }
+	var all errgroup.Group
+	all.Go(func() error { return crowd.Run(ctx, clock.start, warmUp(p)) })
+	if job.Share.Profile && job.Index == 0 {
+		all.Go(func() error { return p.profile(ctx, clock, job.Share.Out, "light") })
+	}
+	for clock.wait(ctx, clock.now()+progressEvery) && tell() == nil {
+	}
+	return errors.Join(all.Wait(), tell())
+}

@@ -1,0 +1,219 @@
+package light
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/host/paths"
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/courier"
+	"keystead.example/keystead/lab/workload"
+)
+
+// home is the one network that a light device knows.
+const home courier.Network = 1
+
+// device drives one courier through the device's times online.
+type device struct {
+	crowd  *Crowd
+	vault  *vault
+	index  uint8
+	plan   workload.LightDevice // Away has only what is still to come
+	addr   netip.Addr           // zero unless on loopback
+	paths  []path
+	passes courier.Passes
+
+	held     holdings
+	counters []uint32 // of its own latest statement, and of the latest that it has dealt with of each peer
+	unsent   int      // bytes of its own edits that have yet to be pushed
+	arrived  bool     // at least once
+
+	*visit                   // nil while it is away
+	turnAt     time.Duration // when it next comes or goes
+	wakeAt     time.Duration
+	timerIndex int
+}
+
+// visit is one time online.
+type visit struct {
+	courier *courier.Courier
+	budget  paths.Budget
+	since   time.Duration // when it was due
+	missed  holdings      // what had been sent by then, until it has that
+	talk
+}
+
+// path is one device's use of a place.
+type path struct {
+	*place
+	device *device
+	socket int
+	standing
+}
+
+// standing is what a path forgets at the end of a visit.
+type standing struct {
+	route            *route // while the courier wants a connection
+	open, up, leased bool
+	failing          bool
+	box
+}
+
+func newDevice(c *Crowd, v *vault, plans []workload.LightDevice, index int) *device {
+	first := firstStatement(plans, index)
+	d := &device{
+		crowd: c, vault: v, index: uint8(index), plan: plans[index],
+		held: first.held, counters: slices.Repeat([]uint32{seededCounter}, len(plans)), paths: make([]path, len(v.places)),
+	}
+	d.counters[index] = first.counter
+	for i := range d.paths {
+		d.paths[i] = path{place: &v.places[i], device: d}
+	}
+	return d
+}
+
+// mintTickets gives a device those that its last handshakes, an hour ago, would have brought.
+func (d *device) mintTickets() {
+	const trip, renewIn = 50 * time.Millisecond, 20 * 24 * time.Hour
+	c, then := d.crowd, time.Now().Add(-time.Hour)
+	for _, p := range d.vault.places {
+		sealed := datagram.Pass{Device: c.random.Uint64(), Channel: p.Channel, Born: datagram.DayOf(then)}
+		datagram.Fill(c.world.Rand, sealed.Secret[:])
+		pass := &courier.Pass{Trip: trip, RenewAt: then.Add(renewIn).Unix(), Network: home, UsedAt: then.Unix(), TestedAt: then.Unix()}
+		if d.plan.NoUDP {
+			pass.Doubt = courier.NonePass
+		}
+		if sealed.Origin = datagram.NetworkOf(c.network.Source); d.addr.IsValid() {
+			sealed.Origin = datagram.NetworkOf(d.addr)
+		}
+		sealed.SentTo(sealed.Origin, then)
+		pass.Ticket = datagram.Ticket{Sealed: [datagram.TicketSize]byte(c.minters[p.server].Seal(&sealed)), Secret: sealed.Secret}
+		d.passes.Put(p.Path, pass)
+	}
+}
+
+func (d *device) planFirstArrival(at time.Duration) {
+	if away := d.plan.Away; len(away) > 0 && away[0].From == 0 {
+		at, d.plan.Away = away[0].Until, away[1:]
+	}
+	d.planArrival(at)
+	d.wakeAt = d.turnAt
+}
+
+// planArrival leaves a sleeper asleep when the run settles, since all would wake in one instant.
+func (d *device) planArrival(at time.Duration) {
+	if d.turnAt = at; at >= d.crowd.Duration.D() {
+		d.turnAt = workload.Never
+	}
+}
+
+func (d *device) arrive(now time.Duration) {
+	c := d.crowd
+	if c.count(Arrivals); !d.arrived {
+		if c.count(Devices); d.plan.NoUDP {
+			c.count(WithoutUDP)
+		}
+		if d.arrived = true; d.plan.Brings > 0 {
+			d.edit(d.plan.Brings)
+		}
+	}
+	d.visit = &visit{courier: courier.New(&c.world, &d.passes, home), since: d.turnAt}
+	if d.held.lacks(d.vault.sent) > 0 {
+		d.missed = slices.Clone(d.vault.sent)
+	}
+	if d.turnAt = workload.Never; len(d.plan.Away) > 0 {
+		d.turnAt = d.plan.Away[0].From
+	}
+	d.beginTalk(now)
+}
+
+func (d *device) leave(now time.Duration) {
+	d.courier.Leave()
+	d.flush(now)
+	d.endVisit()
+	d.planArrival(d.plan.Away[0].Until)
+	d.plan.Away = d.plan.Away[1:]
+}
+
+// endVisit counts a wait that has not ended as lasting until now.
+func (d *device) endVisit() {
+	if d.missed != nil {
+		d.crowd.tally.ToCurrent.Add(d.crowd.now() - d.since)
+	}
+	for i := range d.paths {
+		d.paths[i].hangUp()
+		d.paths[i].standing = standing{}
+	}
+	d.visit = nil
+}
+
+// take follows the arrival of edits.
+func (d *device) take(edits holdings) {
+	if d.held.take(edits); d.missed != nil && d.held.lacks(d.missed) == 0 {
+		d.missed = nil
+		d.crowd.tally.ToCurrent.Add(d.crowd.now() - d.since)
+	}
+}
+
+// step does all that is due. It follows every event.
+func (d *device) step() {
+	now := d.crowd.now()
+	if d.turnAt <= now && d.visit == nil {
+		d.arrive(now)
+	} else if d.turnAt <= now {
+		d.leave(now)
+	}
+	wakeAt := d.turnAt
+	for again := d.visit != nil; again; {
+		talkAt := d.speak(now)
+		var wake time.Duration
+		wake, again = d.flush(now)
+		wakeAt = min(d.turnAt, talkAt, now+wake)
+	}
+	d.crowd.wake(d, wakeAt)
+}
+
+// flush does what the courier asks, and reports whether it had news.
+func (d *device) flush(now time.Duration) (wake time.Duration, news bool) {
+	actions, wake := d.courier.Flush()
+	for i := range actions {
+		a := &actions[i]
+		p := d.pathOf(&a.Path)
+		switch news = news || a.Verb >= courier.Opening; a.Verb {
+		case courier.Transmit:
+			d.crowd.count(Datagrams)
+			d.crowd.ports.send(p, a.Datagram)
+		case courier.Connect:
+			p.connect()
+		case courier.Hangup:
+			p.hangUp()
+		case courier.Write:
+			p.route.write(a.Message)
+		case courier.Break:
+			p.route.drop()
+		default:
+			d.hear(now, p, a)
+		}
+	}
+	return wake, news
+}
+
+func (d *device) pathOf(wanted *wire.Path) *path {
+	for i := range d.paths {
+		if d.paths[i].Channel == wanted.Channel {
+			return &d.paths[i]
+		}
+	}
+	panic("the courier names a path that it was not given")
+}
+
+func (d *device) anyPath(role wire.Role, pass func(*path) bool) bool {
+	for i := range d.paths {
+		if p := &d.paths[i]; p.Role == role && pass(p) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,78 @@
+// Package light loads servers with hundreds of thousands of devices that have no store, no keys of a vault and no scheduler.
+//
+// A light device speaks the real protocol to real servers. Whether a message goes by datagram or by connection, and when it is
+// tried or dialled again, is decided by the product's own courier, Backoff and Budget. What it says, and when, is a short script
+// (talk.go) that follows a trace of real devices. It checks every answer against what its vault's devices really wrote (check.go).
+// It has a socket and a goroutine only for each connection. See docs/lab.md and journal/light-devices.md.
+package light
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/lab/workload"
+)
+
+// How many servers a vault uses, and how many it watches, as in package routes.
+const (
+	usualRelays, relayDepth      = 2, 5
+	usualMailboxes, mailboxDepth = 3, 6
+)
+
+// Fleet is what all processes of a run know of its light devices. The rest follows from the workload's seed.
+type Fleet struct {
+	*workload.Plan
+	// List has the entry of each of Plan.Servers.
+	List []wire.Server
+}
+
+// Network is how one process reaches the servers.
+type Network struct {
+	Servers []netip.AddrPort
+	// Loopback gives each device an address of its own, in 127.128.0.0/9. Otherwise all have the machine's, and differ by port.
+	Loopback bool
+	// Dial connects from an address, or from any if that is zero.
+	Dial func(ctx context.Context, from netip.Addr, to netip.AddrPort) (net.Conn, error)
+	// Listen opens a UDP socket that receives for all of those addresses.
+	Listen func() (*net.UDPConn, error)
+}
+
+// rank draws a vault's servers, best first: its mailboxes and then its relays. They are spread as evenly
+// as by the product's ranking, which takes a hundred times as long for a list of 300.
+func (f *Fleet) rank(secret [32]byte) (servers []int) {
+	r := rand.New(rand.NewChaCha8(secret))
+	draw := func(first, count, depth int) {
+		for want := len(servers) + min(depth, count); len(servers) < want; {
+			if s := first + r.IntN(count); !slices.Contains(servers, s) {
+				servers = append(servers, s)
+			}
+		}
+	}
+	draw(f.Relays, f.Mailboxes, mailboxDepth)
+	draw(0, f.Relays, relayDepth)
+	return servers
+}
+
+func (f *Fleet) secret(vault int) [32]byte { return f.Secret("light secret", vault) }
+
+func (f *Fleet) channel(secret [32]byte, server int) wire.Name {
+	return sha256.Sum256(append(secret[:], f.List[server].Key[:]...))
+}
+
+// slotKeys returns the key of each device of a vault. All vaults share them, which saves a mailbox nothing.
+func (f *Fleet) slotKeys() (keys []ed25519.PrivateKey) {
+	for i := range format.MaxPaired {
+		seed := f.Secret("light slot", i)
+		keys = append(keys, ed25519.NewKeyFromSeed(seed[:]))
+	}
+	return keys
+}
+
+func slotID(key ed25519.PrivateKey) wire.SlotID { return wire.SlotID(key[ed25519.SeedSize:]) }

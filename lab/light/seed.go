@@ -1,0 +1,78 @@
+package light
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server"
+	"keystead.example/keystead/internal/server/mailbox"
+	"keystead.example/keystead/lab/gauge"
+	"keystead.example/keystead/lab/workload"
+)
+
+// ticketKeys are a server's keys around today, so that machines which seed on either side of midnight agree.
+func (f *Fleet) ticketKeys(index int) map[datagram.Day]datagram.Key {
+	today, key := datagram.DayOf(time.Now()), f.Secret("ticket key", index)
+	return map[datagram.Day]datagram.Key{today - 1: key, today: key, today + 1: key}
+}
+
+// Seed makes dir the folder of a server that the light devices have used before.
+// It takes their tickets, and a mailbox has a slot of each, with any edit that they have left.
+func (f *Fleet) Seed(ctx context.Context, index int, dir string, key ed25519.PrivateKey) error {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	if err := server.WriteTicketKeys(dir, f.ticketKeys(index)); err != nil || f.Servers[index].Role != workload.Mailboxes {
+		return err
+	}
+	service, err := mailbox.Open(mailbox.Config{Dir: dir, Key: key})
+	if err != nil {
+		return err
+	}
+	const sharingCommits = 64
+	keys := f.slotKeys()
+	err = gauge.Each(ctx, f.Light.Vaults, sharingCommits, func(vault int) error {
+		secret := f.secret(vault)
+		if !slices.Contains(f.rank(secret), index) {
+			return nil
+		}
+		box, plans := f.channel(secret, index), f.LightVault(vault)
+		var requests []wire.Message
+		for i, plan := range plans {
+			first := firstStatement(plans, i)
+			request := &wire.CheckIn{Slot: wire.NewSlot(keys[i], box, uint64(first.counter), first.seal(&secret, headSize))}
+			if plan.Left > 0 {
+				request.Slot = wire.NewSlot(keys[i], box, uint64(first.counter), first.seal(&secret, headWithReceipts))
+				request.Keep, request.Upload = []wire.PartID{partID(1)}, []wire.Part{first.part(&secret, plan.Left)}
+			}
+			requests = append(requests, request)
+		}
+		for _, reply := range service.ServeAll(gauge.Seeder{Box: box}, requests) {
+			if r, refused := reply.(*wire.Refusal); refused {
+				return fmt.Errorf("seeding was refused with code %d; is the disk full?", r.Code)
+			}
+		}
+		return nil
+	})
+	return errors.Join(err, service.Close())
+}
+
+// seededCounter is that of the statement which each device knows of each other when a run begins.
+const seededCounter = 1
+
+// firstStatement is the one in a device's slots when a run begins.
+func firstStatement(plans []workload.LightDevice, device int) note {
+	n := note{statement, uint8(device), seededCounter, make(holdings, len(plans))}
+	if plans[device].Left > 0 {
+		n.counter++
+		n.held[device]++
+	}
+	return n
+}

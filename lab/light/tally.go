@@ -1,0 +1,60 @@
+package light
+
+import "keystead.example/keystead/lab/gauge"
+
+// Count names one of the things that light devices count.
+type Count string
+
+// What the devices are and do.
+const (
+	Devices    Count = "devices" // that have been online
+	WithoutUDP Count = "without_udp"
+	Arrivals   Count = "arrivals"
+	Edits      Count = "edits"
+	Reads      Count = "reads"
+	CheckIns   Count = "check_ins"
+	Packets    Count = "packets"
+	Datagrams  Count = "datagrams"
+	Dials      Count = "dials"
+	Receipts   Count = "receipts_checked"
+)
+
+// What goes wrong.
+const (
+	FailedDials Count = "failed_dials"
+	Unanswered  Count = "unanswered" // requests that were given up, or whose path closed
+	Refusals    Count = "refusals"
+	// Lies are wrong answers that the workload has a server give. Wrong are any others, and fail the run.
+	Lies  Count = "wrong_answers_of_liars"
+	Wrong Count = "wrong_answers"
+	// Behind counts the devices that were online at the end, and still lacked what they had missed when they came.
+	Behind Count = "behind_at_end"
+	// Exhausted counts the dials that failed for the lab's own want of descriptors or ports.
+	Exhausted Count = "out_of_sockets"
+)
+
+// maxExamples bounds Tally.Examples.
+const maxExamples = 3
+
+// Tally is what some light devices have done and met with.
+type Tally struct {
+	Counts map[Count]int `json:"counts"`
+	// Late is how late the devices' timers ran. ToCurrent is from when an arrival was due until the device had what it had missed.
+	Late      gauge.Histogram `json:"late"`
+	ToCurrent gauge.Histogram `json:"to_current"`
+	// Examples describes the first of the wrong answers.
+	Examples []string `json:"examples,omitempty"`
+}
+
+// Add takes in another tally.
+func (t *Tally) Add(other *Tally) {
+	if t.Counts == nil {
+		t.Counts = map[Count]int{}
+	}
+	for count, n := range other.Counts {
+		t.Counts[count] += n
+	}
+	t.Late.Merge(other.Late)
+	t.ToCurrent.Merge(other.ToCurrent)
+	t.Examples = append(t.Examples, other.Examples[:min(len(other.Examples), maxExamples-len(t.Examples))]...)
+}

@@ -1,0 +1,101 @@
+package workload
+
+import (
+	"iter"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+// maxLight is the most light devices that 127.128.0.0/9 has addresses for.
+const maxLight = 8_000_000
+
+// Light adds vaults of devices that only load the servers: see package light. They are drawn as the real ones are,
+// and follow the presence, the storm and the servers' faults. Events that target devices strike the real ones alone.
+type Light struct {
+	Vaults         int     `json:"vaults"`
+	EditsPerSecond float64 `json:"edits_per_second,omitempty"`
+}
+
+// LightDevice is the plan for one.
+type LightDevice struct {
+	Away  []Span // in order
+	NoUDP bool
+	// Brings is the bytes of the edit with which it returns from the storm, and Left those of the edit
+	// that it deposited before the others return. Zero means none.
+	Brings, Left int
+}
+
+// LightEdit is made by whichever device of the vault is online.
+type LightEdit struct {
+	Due          time.Duration
+	Vault, Bytes int
+}
+
+func (w *Workload) validateLight(p *problems) {
+	l := w.Light
+	p.need(l.Vaults >= 0 && float64(l.Vaults)*w.MeanVault() <= maxLight, "light.vaults must be at least 0, with at most %d devices in all", maxLight)
+	p.need(l.EditsPerSecond >= 0 && l.EditsPerSecond*w.Duration.D().Seconds() <= maxSteps,
+		"light.edits_per_second must be at least 0, with at most %d edits in all", maxSteps)
+	p.fraction("no_udp", w.NoUDP)
+	p.fraction("share", w.Share)
+}
+
+// MeanVault is the mean number of devices in a vault.
+func (w *Workload) MeanVault() float64 {
+	var devices, vaults float64
+	for n, weight := range w.DevicesPerVault {
+		devices, vaults = devices+float64(n)*weight, vaults+weight
+	}
+	if vaults <= 0 {
+		return 0
+	}
+	return devices / vaults
+}
+
+// LightVault derives one vault's devices, so that no process need hold the plan for all.
+// In a storm they begin cut off, since an outage of minutes would have left the servers no trace of them.
+func (w *Workload) LightVault(vault int) []LightDevice {
+	r := w.random("light vault", vault)
+	devices := make([]LightDevice, w.drawVaultSize(r))
+	for i := range devices {
+		d := &devices[i]
+		if d.NoUDP = r.Float64() < w.NoUDP; r.Float64() >= w.Presence.AlwaysOn && w.Presence.OfflineMean != 0 {
+			d.Away = w.Presence.draw(r, w.Duration.D(), maxSteps)
+		}
+		if w.Storm == nil {
+			continue
+		}
+		back, edits := w.Storm.draw(r)
+		if bytes := max(1, w.RecordBytes.draw(r)); i == 0 {
+			back, d.Left = Never, bytes
+		} else if edits {
+			d.Brings = bytes
+		}
+		d.Away = append([]Span{{0, back}}, slices.DeleteFunc(d.Away, func(s Span) bool { return s.From <= back })...)
+	}
+	return devices
+}
+
+func (w *Workload) drawVaultSize(r *rand.Rand) (size int) {
+	var sum float64
+	for _, n := range slices.Sorted(maps.Keys(w.DevicesPerVault)) {
+		if sum += w.DevicesPerVault[n]; r.Float64()*sum < w.DevicesPerVault[n] {
+			size = n
+		}
+	}
+	return size
+}
+
+// LightEdits lists the steady edits of all light vaults, by due time.
+func (w *Workload) LightEdits() iter.Seq[LightEdit] {
+	return func(yield func(LightEdit) bool) {
+		r, vaults := w.random("light edits", 0), zipf{s: w.Edits.VaultZipf}
+		for due := range evenly(w.Light.EditsPerSecond, w.Duration) {
+			if w.Light.Vaults == 0 || !yield(LightEdit{due, vaults.draw(r, w.Light.Vaults), max(1, w.RecordBytes.draw(r))}) {
+				return
+			}
+		}
+	}
+}
