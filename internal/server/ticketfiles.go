@@ -55,17 +55,22 @@ func (f *ticketFiles) renew(now time.Time) bool {
 	datagram.Fill(rand.Reader, key[:])
 	f.keys[f.today] = key
 	maps.DeleteFunc(f.keys, func(day datagram.Day, _ datagram.Key) bool { return !day.Current(now) })
+	f.warn(WriteTicketKeys(f.dir, f.keys))
+	return true
+}
+
+// WriteTicketKeys replaces those in a server's folder. The lab makes tickets with them, for devices too many to shake hands.
+func WriteTicketKeys(dir string, keys map[datagram.Day]datagram.Key) error {
 	var b []byte
-	for day, key := range f.keys {
+	for day, key := range keys {
 		b = append(binary.BigEndian.AppendUint16(b, uint16(day)), key[:]...)
 	}
-	f.write(ticketKeysFile, b)
-	return true
+	return writeTicketFile(dir, ticketKeysFile, b)
 }
 
 func (f *ticketFiles) saveFloors(floors []byte) {
 	if len(floors) > 0 {
-		f.write(floorsFile, floors)
+		f.warn(writeTicketFile(f.dir, floorsFile, floors))
 	}
 }
 
@@ -77,12 +82,16 @@ func (f *ticketFiles) read(name string) []byte {
 	return b
 }
 
-func (f *ticketFiles) write(name string, b []byte) {
-	err := wholefile.Write(filepath.Join(f.dir, name), wholefile.Rename, func(file *os.File) error {
+func writeTicketFile(dir, name string, b []byte) error {
+	err := wholefile.Write(filepath.Join(dir, name), wholefile.Rename, func(file *os.File) error {
 		_, err := file.Write(b)
 		return err
 	})
-	if err = errors.Join(err, wholefile.SyncDir(f.dir)); err != nil {
+	return errors.Join(err, wholefile.SyncDir(dir))
+}
+
+func (f *ticketFiles) warn(err error) {
+	if err != nil {
 		f.log.Warn("cannot keep tickets for a restart", "error", err)
 	}
 }

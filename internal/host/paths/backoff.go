@@ -85,8 +85,8 @@ func upTo(d time.Duration) time.Duration { return rand.N(d + 1) }
 // lastingRefusals are those that only a person can put right.
 var lastingRefusals = []wire.RefusalCode{wire.RefusedVersion, wire.RefusedOutdated, wire.RefusedToken}
 
-// retryAfter returns the least wait that err calls for.
-func retryAfter(err error) time.Duration {
+// RetryAfter returns the least wait that err calls for.
+func RetryAfter(err error) time.Duration {
 	refused, ok := errors.AsType[*transport.RefusedError](err)
 	switch {
 	case !ok:

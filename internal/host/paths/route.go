@@ -78,7 +78,7 @@ func (r *route) run(ctx context.Context) {
 		delay := r.failed(err)
 		r.report(func(c *courier.Courier, _ *line) { c.Closed(r.path) })
 		// A dial that timed out has done its waiting, so the delay counts from its start.
-		asked := retryAfter(err)
+		asked := RetryAfter(err)
 		if cutShort := r.wait(ctx, asked, since.Add(delay)); !cutShort {
 			r.wait(ctx, 0, r.turn(since.Add(asked)))
 		}
