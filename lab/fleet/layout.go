@@ -131,9 +131,14 @@ func (p *placement) serverList() []byte {
 	if len(p.Servers) == 0 {
 		return nil
 	}
+	all := p.entries()
+	return (&serverlist.List{Relays: all[:p.Relays], Mailboxes: all[p.Relays:]}).Marshal()
+}
+
+func (p *placement) entries() []wire.Server {
 	all := make([]wire.Server, len(p.Servers))
 	for i := range all {
 		all[i] = wire.Server{Addr: p.addr(p.servers[i]), Key: wire.Key(p.serverKey(i)[ed25519.SeedSize:])}
 	}
-	return (&serverlist.List{Relays: all[:p.Relays], Mailboxes: all[p.Relays:]}).Marshal()
+	return all
 }

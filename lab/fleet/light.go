@@ -14,6 +14,8 @@ import (
 
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/light"
+	"keystead.example/keystead/lab/report"
+	"keystead.example/keystead/lab/workload"
 )
 
 var lightRole = child.Role{Name: "light", Run: runLight}
@@ -58,12 +60,63 @@ func (p *placement) lightWarmUp() time.Duration {
 	return time.Duration(p.lightOnline()) * arrivalCost / time.Duration(cores)
 }
 
-// lightCount keeps each process of light devices within the open-file limit.
+// lightCount keeps each process of light devices within the open-file limit. Each uses one core.
 func (s *supervisor) lightCount() int {
 	if s.Light.Vaults == 0 || s.share.Index < s.ServerHosts || s.share.Resume {
 		return 0 // They have no disk to resume from.
 	}
-	return max(1, int(math.Ceil(s.lightOnline()*filesPerLight/min(fileLimit(), 20_000))))
+	const worthAProcess, mostInOne = 500, 5000
+	most := min(mostInOne, fileLimit()/filesPerLight)
+	return max(1, int(math.Ceil(s.lightOnline()/most)), min(runtime.GOMAXPROCS(0), int(s.lightOnline())/worthAProcess))
+}
+
+func (s *supervisor) lightMemory() float64 {
+	if s.lightCount() == 0 {
+		return 0
+	}
+	return s.lightOnline() * memoryPerLight
+}
+
+// lightOn returns the connections and the bytes of disk that light devices take on one server.
+func (p *placement) lightOn(role workload.Target) (connections, disk float64) {
+	online := p.lightOnline() * float64(p.deviceHosts())
+	if role == workload.Relays {
+		return online * (relaysPerVault + 3*p.NoUDP) / float64(p.Relays), 0
+	}
+	return online * p.NoUDP * min(1, 6/float64(p.Mailboxes)), p.lightDevices() * diskPerLight / float64(p.Mailboxes)
+}
+
+// lightLoad is what a share's light devices did, and what they took of its machine.
+type lightLoad struct {
+	light.Tally
+	CPU time.Duration `json:"cpu"`
+	RSS int           `json:"rss"`
+
+	lastCPU time.Duration
+}
+
+func (l *lightLoad) observe(cpu time.Duration, rss int) {
+	if l.lastCPU > 0 {
+		l.CPU += max(0, cpu-l.lastCPU)
+	}
+	l.lastCPU, l.RSS = cpu, max(l.RSS, rss)
+}
+
+// judgeLight returns nil for a run without light devices.
+func judgeLight(shares []manifest) *report.Light {
+	var sum lightLoad
+	for _, m := range shares {
+		sum.Add(&m.Load.Light.Tally)
+		sum.CPU, sum.RSS = sum.CPU+m.Load.Light.CPU, sum.RSS+m.Load.Light.RSS
+	}
+	if len(sum.Counts) == 0 {
+		return nil
+	}
+	return &report.Light{
+		Counts: sum.Counts, WrongAnswers: sum.Examples, CPUSeconds: sum.CPU.Seconds(), RSSBytes: sum.RSS,
+		ToCurrentMS: [3]float64{sum.ToCurrent.Bound(0.5), sum.ToCurrent.Bound(0.99), sum.ToCurrent.Bound(1)},
+		LateMS:      [2]float64{sum.Late.Bound(0.99), sum.Late.Bound(1)},
+	}
 }
 
 // seedServers gives this machine's servers the light devices' past.

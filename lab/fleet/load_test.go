@@ -30,8 +30,8 @@ func TestEditsStopBeforeTheRunEndsAndAreCounted(t *testing.T) {
 func TestOnlyTheLabsOwnTroubleIsABottleneck(t *testing.T) {
 	var calm, late, busy load
 	for range 100 {
-		calm.Late.add(time.Millisecond)
-		late.Late.add(40 * time.Millisecond)
+		calm.Late.Add(time.Millisecond)
+		late.Late.Add(40 * time.Millisecond)
 	}
 	calm.observe(0.8, 0, 0)
 	busy.observe(0.95, 0, 0)

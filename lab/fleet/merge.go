@@ -89,6 +89,7 @@ func Merge(dir string, faults []Outside, tolerance time.Duration) (*report.Repor
 	r := &report.Report{
 		Report: verdict, Liars: report.Explain(verdict.Liars, run.files),
 		Generator: judgeLoad(run.shares), Work: run.work(verdict.Devices), Workload: run.shares[0].Workload,
+		Light: judgeLight(run.shares), EachServer: run.serverUses(run.plan.Servers),
 	}
 	if run.shares[0].Machines > 1 {
 		r.Clocks = &report.Clocks{SpreadMS: run.clocks.Spread().Seconds() * 1000, ToleranceMS: run.tolerance.Seconds() * 1000}
@@ -103,6 +104,7 @@ func Merge(dir string, faults []Outside, tolerance time.Duration) (*report.Repor
 
 // recorded is all that a run left, on one clock.
 type recorded struct {
+	plan      *placement
 	shares    []manifest
 	files     []*record.File
 	clocks    record.Clocks
@@ -111,6 +113,9 @@ type recorded struct {
 
 func readRun(dir string, faults []Outside, tolerance time.Duration) (run recorded, err error) {
 	if run.shares, err = readManifests(dir); err != nil {
+		return run, err
+	}
+	if run.plan, err = newPlacement(run.shares[0].Workload, run.shares[0].layout()); err != nil {
 		return run, err
 	}
 	if run.files, err = record.ReadDir(dir); err != nil {
@@ -127,11 +132,7 @@ func readRun(dir string, faults []Outside, tolerance time.Duration) (run recorde
 
 // describe makes the part of the record that follows from the plan, and so needs no machine to survive.
 func (r recorded) describe(faults []Outside) (*record.File, error) {
-	p, err := newPlacement(r.shares[0].Workload, r.shares[0].layout())
-	if err != nil {
-		return nil, err
-	}
-	file := &record.File{Machine: -1}
+	p, file := r.plan, &record.File{Machine: -1}
 	add := func(at time.Duration, n record.Node, body record.Body) {
 		file.Events = append(file.Events, record.Event{At: at, Node: n, Body: body})
 	}

@@ -79,13 +79,15 @@ func (s *supervisor) needs() resources {
 		seeding[d.Vault] = seedingCopies*fields + min(seedingCopies*(seeded-fields), seedingBuffers)
 	}
 	need.memory = max(need.memory, s.seedingMemory(seeding)) + (servers+float64(s.workerCount()))*memoryPerProcess
+	need.memory += s.lightMemory()
 	for i, server := range s.Servers {
 		each, all := relaysPerVault, s.Relays
 		if server.Role == workload.Mailboxes {
 			each, all = mailboxesPerVault, s.Mailboxes
 		}
 		if s.servers[i].machine == s.share.Index {
-			need.files = max(need.files, float64(len(s.Devices)*min(each, all)/all))
+			connections, disk := s.lightOn(server.Role)
+			need.files, need.disk = max(need.files, connections+float64(len(s.Devices)*min(each, all)/all)), need.disk+disk
 		}
 	}
 	return need
@@ -117,6 +119,9 @@ func (s *supervisor) preflight() error {
 	need, have := s.needs(), measureMachine(s.share.data())
 	s.sayf("%s: %d devices and %d servers here; about %s of disk and %s of memory",
 		s.Name, s.count(s.devices), s.count(s.servers), size(need.disk), size(need.memory))
+	if n := s.lightCount(); n > 0 {
+		s.sayf("and about %.0f light devices online, in %d processes", s.lightOnline(), n)
+	}
 	if !s.share.Fsync {
 		s.sayf("so many devices share one disk that they will not fsync; mailboxes will (--fsync overrides)")
 	}

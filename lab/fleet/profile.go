@@ -19,16 +19,16 @@ func (r *serverRun) profileName() string {
 }
 
 // profile writes this process's CPU profile, for as long as work is counted, and its heap profile at the end.
-func (w *worker) profile(ctx context.Context, n int) error {
+func (p *placement) profile(ctx context.Context, c clock, out, name string) error {
 	var cpu, heap bytes.Buffer
-	w.log.wait(ctx, workFrom(w.Workload))
+	c.wait(ctx, workFrom(p.Workload))
 	if err := pprof.StartCPUProfile(&cpu); err != nil {
 		return err
 	}
-	w.log.wait(ctx, w.End())
+	c.wait(ctx, p.End())
 	pprof.StopCPUProfile()
-	dir := filepath.Join(w.share.Out, "profiles")
+	dir := filepath.Join(out, "profiles")
 	return errors.Join(pprof.WriteHeapProfile(&heap), os.MkdirAll(dir, 0o750),
-		os.WriteFile(filepath.Join(dir, fmt.Sprint("cpu-", n)), cpu.Bytes(), 0o600),
-		os.WriteFile(filepath.Join(dir, fmt.Sprint("heap-", n)), heap.Bytes(), 0o600))
+		os.WriteFile(filepath.Join(dir, "cpu-"+name), cpu.Bytes(), 0o600),
+		os.WriteFile(filepath.Join(dir, "heap-"+name), heap.Bytes(), 0o600))
 }

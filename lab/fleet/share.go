@@ -30,7 +30,7 @@ import (
 )
 
 // Roles must be passed to child.Main by any program that runs a share.
-func Roles() []child.Role { return []child.Role{host.Role, workerRole} }
+func Roles() []child.Role { return []child.Role{host.Role, workerRole, lightRole} }
 
 // Share is one machine's part of a run.
 type Share struct {
@@ -100,8 +100,8 @@ type supervisor struct {
 
 	mu          sync.Mutex
 	load        load
-	workers     []*workerProcess
-	connections map[int]int // by server
+	workers     []*workerProcess // of real devices and of light ones
+	connections map[int]int      // by server
 }
 
 // Run carries out the share, and returns once all that it started has ended.
@@ -177,7 +177,7 @@ func (s *Share) prepare(progress io.Writer) (*supervisor, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.Fsync = s.Fsync || !s.alone() || len(p.Devices) <= devicesPerDisk
+	s.Fsync = s.Fsync || !s.alone() || len(p.Devices) <= devicesPerDisk || p.Light.Vaults > 0
 	sup := &supervisor{placement: p, share: s, progress: progress, connections: map[int]int{}}
 	if s.Resume {
 		if err := sup.checkResumable(); err != nil {
@@ -231,7 +231,7 @@ func warmUp(p *placement) time.Duration {
 		// A few cores need as long for their devices as many cores do for theirs.
 		all = max(all, min(time.Duration(p.Seeded/runtime.NumCPU())*64*time.Millisecond, time.Minute))
 	}
-	return 2*time.Second + max(min(all, time.Minute), all/time.Duration(len(p.Hosts)-p.ServerHosts))
+	return 2*time.Second + p.lightWarmUp() + max(min(all, time.Minute), all/time.Duration(len(p.Hosts)-p.ServerHosts))
 }
 
 func (s *supervisor) run(ctx context.Context) error {

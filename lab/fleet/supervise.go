@@ -2,17 +2,20 @@ package fleet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
 
 	"keystead.example/keystead/lab/child"
+	"keystead.example/keystead/lab/light"
 	"keystead.example/keystead/lab/record"
 )
 
 // workerProcess is the supervisor's handle on a worker.
 type workerProcess struct {
 	*child.Process
+	light  bool
 	latest bulletin      // guarded by the supervisor's lock
 	ready  chan struct{} // closed once it has seeded
 	gone   chan struct{} // closed once it has exited
@@ -33,21 +36,20 @@ func (s *supervisor) sayf(format string, args ...any) { fmt.Fprintf(s.progress, 
 // seed starts the workers and waits until their vaults are on disk.
 func (s *supervisor) seed(ctx context.Context) error {
 	began, n := time.Now(), s.workerCount()
+	if err := s.seedServers(ctx); err != nil {
+		return err
+	}
 	// Thousands of devices share each collector, so it gets what memory the machine can spare.
-	limit := max(s.needs().memory, measureMachine(s.share.data()).memory/2) / float64(max(n, 1))
-	for i := range n {
-		p, err := workerRole.Start(assignment{*s.share, i, n}, processors(threads(n)), "GOGC=300", fmt.Sprintf("GOMEMLIMIT=%.0f", limit),
-			"QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING=true")
-		if err != nil {
-			return err
-		}
-		w := &workerProcess{Process: p, ready: make(chan struct{}), gone: make(chan struct{})}
-		s.workers = append(s.workers, w)
-		go s.listen(w)
+	forLight := s.lightMemory()
+	limit := max(s.needs().memory-forLight, (measureMachine(s.share.data()).memory-forLight)/2) / float64(max(n, 1))
+	err := errors.Join(s.startWorkers(lightRole, s.lightCount(), processors(1)),
+		s.startWorkers(workerRole, n, processors(threads(n)), "GOGC=300", fmt.Sprintf("GOMEMLIMIT=%.0f", limit), "QUIC_GO_DISABLE_RECEIVE_BUFFER_WARNING=true"))
+	if err != nil {
+		return err
 	}
 	tick := time.NewTicker(progressEvery)
 	defer tick.Stop()
-	for i := 0; i < n; {
+	for i := 0; i < len(s.workers); {
 		select {
 		case <-s.workers[i].ready:
 			i++
@@ -62,6 +64,19 @@ func (s *supervisor) seed(ctx context.Context) error {
 	if !s.share.Resume {
 		s.load.SeedingS = time.Since(began).Seconds()
 		s.sayf("seeded %d devices in %.1f s", s.totals().Seeded, s.load.SeedingS)
+	}
+	return nil
+}
+
+func (s *supervisor) startWorkers(role child.Role, n int, env ...string) error {
+	for i := range n {
+		p, err := role.Start(assignment{*s.share, i, n}, env...)
+		if err != nil {
+			return err
+		}
+		w := &workerProcess{Process: p, light: role.Name == lightRole.Name, ready: make(chan struct{}), gone: make(chan struct{})}
+		s.workers = append(s.workers, w)
+		go s.listen(w)
 	}
 	return nil
 }
@@ -85,13 +100,16 @@ func (s *supervisor) listen(w *workerProcess) {
 func (s *supervisor) totals() (sum bulletin) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	sum.Work = new(work)
+	sum.Work, sum.Light = new(work), new(light.Tally)
 	for _, w := range s.workers {
 		sum.Seeded += w.latest.Seeded
 		sum.Edits += w.latest.Edits
 		sum.Unmade += w.latest.Unmade
 		sum.Inspected += w.latest.Inspected
-		sum.Late.merge(w.latest.Late)
+		sum.Late.Merge(w.latest.Late)
+		if w.latest.Light != nil {
+			sum.Light.Add(w.latest.Light)
+		}
 		if w.latest.Work != nil {
 			sum.Work.add(*w.latest.Work, 1)
 		}
@@ -123,7 +141,10 @@ func (s *supervisor) runWorkers(ctx context.Context) {
 	totals := s.totals()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.load.Late.merge(totals.Late)
+	if s.load.Light.Tally = *totals.Light; totals.Light.Counts[light.Exhausted] > 0 {
+		s.log.add(record.Nobody, &record.Exit{Reason: "light devices ran out of descriptors or ports"})
+	}
+	s.load.Late.Merge(totals.Late)
 	s.load.Unmade += totals.Unmade
 	s.load.Work.add(*totals.Work, 1)
 }
@@ -157,11 +178,13 @@ func (s *supervisor) watch(ctx context.Context) {
 			busy = 1 - (idle-lastIdle)/(total-lastTotal)
 		}
 		lastIdle, lastTotal = idle, total
-		var cpu time.Duration
-		var rss, connections int
+		var cpu, lightCPU time.Duration
+		var rss, lightRSS, connections int
 		for _, w := range s.workers {
 			usage := s.measure(w.Process)
-			if cpu, rss = cpu+usage.CPU, rss+usage.RSS; n%10 == 0 {
+			if w.light {
+				lightCPU, lightRSS = lightCPU+usage.CPU, lightRSS+usage.RSS
+			} else if cpu, rss = cpu+usage.CPU, rss+usage.RSS; n%10 == 0 {
 				s.log.add(record.Nobody, usage)
 			}
 		}
@@ -169,6 +192,7 @@ func (s *supervisor) watch(ctx context.Context) {
 		s.mu.Lock()
 		if now >= 0 && now < s.End() {
 			s.load.observe(busy, cpu, rss)
+			s.load.Light.observe(lightCPU, lightRSS)
 		}
 		for _, c := range s.connections {
 			connections += c
@@ -176,7 +200,7 @@ func (s *supervisor) watch(ctx context.Context) {
 		s.mu.Unlock()
 		if time.Duration(n)*time.Second%progressEvery == 0 {
 			s.sayf("%5.0f s  %-22s %7d edits %7d connections  %3.0f%% CPU  devices use %s",
-				now.Seconds(), s.phase(now), s.totals().Edits, connections, 100*busy, size(float64(rss)))
+				now.Seconds(), s.phase(now), s.totals().Edits, connections, 100*busy, size(float64(rss+lightRSS)))
 		}
 	}
 }

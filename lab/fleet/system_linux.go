@@ -1,9 +1,12 @@
 package fleet
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"strings"
 	"syscall"
@@ -21,12 +24,36 @@ func loopback() string {
 	return fmt.Sprintf("127.%d.%d.%d", 2+rand.IntN(250), rand.IntN(256), 1+rand.IntN(250))
 }
 
-// dialer spreads loopback connections over source addresses, since the search
-// for a free port slows down long before one address runs out of them.
+// manyLoopbacks says that all of 127.0.0.0/8 is this machine's.
+const manyLoopbacks = true
+
+// listenOnLoopback opens one socket for all those addresses, and for no other.
+func listenOnLoopback() (*net.UDPConn, error) {
+	config := net.ListenConfig{Control: func(_, _ string, c syscall.RawConn) (err error) {
+		failed := c.Control(func(fd uintptr) { err = unix.BindToDevice(int(fd), "lo") })
+		return errors.Join(failed, err)
+	}}
+	socket, err := config.ListenPacket(context.Background(), "udp4", ":0")
+	if err != nil {
+		return nil, err
+	}
+	return socket.(*net.UDPConn), nil
+}
+
+// dialer gives each device a loopback address of its own, as servers would see it. The search
+// for a free port also slows down long before one address runs out of them.
 func dialer(addr string, device int) *net.Dialer {
+	if !strings.HasPrefix(addr, "127.") {
+		return transport.NetDialer()
+	}
+	return dialerFrom(netip.AddrFrom4([4]byte{127, 1, byte(device / 250), byte(1 + device%250)}))
+}
+
+// dialerFrom leaves the choice to the system if source is zero.
+func dialerFrom(source netip.Addr) *net.Dialer {
 	d := transport.NetDialer()
-	if strings.HasPrefix(addr, "127.") {
-		d.LocalAddr = &net.TCPAddr{IP: net.IPv4(127, 1, 0, byte(1+device%250))}
+	if source.IsValid() {
+		d.LocalAddr = &net.TCPAddr{IP: source.AsSlice()}
 		usual := d.Control
 		d.Control = func(network, addr string, c syscall.RawConn) error {
 			if err := usual(network, addr, c); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/signature"
+	"keystead.example/keystead/lab/light"
 	"keystead.example/keystead/lab/record"
 	"keystead.example/keystead/lab/report"
 	"keystead.example/keystead/lab/workload"
@@ -80,6 +81,9 @@ func (m *meter) read() (w work) {
 
 // workFrom returns when the counting of work, and the devices' profile, begin.
 func workFrom(w *workload.Workload) (from time.Duration) {
+	if w.Storm != nil {
+		from = w.Storm.Begins()
+	}
 	for _, e := range w.Events {
 		if back := e.At.D() + e.For.D(); e.Do == workload.Offline && e.Target == workload.Devices && e.Fraction == 1 && back < w.Duration.D() {
 			from = max(from, back)
@@ -114,6 +118,30 @@ func serverTime(files []*record.File, from time.Duration) (sum time.Duration) {
 	return sum
 }
 
+// serverUses gives each server's use of its machine.
+func (r recorded) serverUses(servers []workload.Server) []report.ServerUse {
+	uses, last := make([]report.ServerUse, len(servers)), make([]record.Event, len(servers))
+	for i, s := range servers {
+		uses[i] = report.ServerUse{Role: s.Role, Liar: len(s.Lies) > 0}
+	}
+	for _, file := range r.files {
+		for _, e := range file.Events {
+			usage, ok := e.Body.(*record.Usage)
+			if !ok || !e.Node.IsServer() || e.Node.Index() >= len(servers) {
+				continue
+			}
+			use, before := &uses[e.Node.Index()], &last[e.Node.Index()]
+			use.PeakRSSBytes, use.PeakConnections = max(use.PeakRSSBytes, usage.RSS), max(use.PeakConnections, usage.Connections)
+			if earlier, ok := before.Body.(*record.Usage); ok && e.At > 0 {
+				spent := max(usage.CPU-earlier.CPU, 0).Seconds()
+				use.CPUSeconds, use.PeakCores = use.CPUSeconds+spent, max(use.PeakCores, spent/max(e.At-before.At, time.Second).Seconds())
+			}
+			*before = e
+		}
+	}
+	return uses
+}
+
 func (r recorded) work(devices int) report.Work {
 	var sum work
 	for _, m := range r.shares {
@@ -122,9 +150,13 @@ func (r recorded) work(devices int) report.Work {
 	from := workFrom(r.shares[0].Workload)
 	share := func(n int64) float64 { return float64(n) / float64(max(devices, 1)) }
 	ms := func(ns int64) float64 { return share(ns) / float64(time.Millisecond) }
+	servers := ms(int64(serverTime(r.files, from)))
+	if l := judgeLight(r.shares); l != nil {
+		servers *= float64(devices) / float64(devices+l.Counts[light.Devices])
+	}
 	return report.Work{
 		FromS:    from.Seconds(),
-		DeviceMS: ms(sum[processTime] - sum[labTime]), ServerMS: ms(int64(serverTime(r.files, from))), LabMS: ms(sum[labTime]),
+		DeviceMS: ms(sum[processTime] - sum[labTime]), ServerMS: servers, LabMS: ms(sum[labTime]),
 		Steps: share(sum[stepsTaken]), EmptySteps: share(sum[emptySteps]), Commits: share(sum[commitsMade]), Sent: share(sum[messagesSent]),
 		Sealed: share(sum[envelopesSealed]), Opened: share(sum[envelopesOpened]),
 		Signed: share(sum[signaturesMade]), Checked: share(sum[signaturesChecked]),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"maps"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -19,6 +20,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/gauge"
+	"keystead.example/keystead/lab/light"
 	"keystead.example/keystead/lab/record"
 	"keystead.example/keystead/lab/seed"
 )
@@ -35,8 +37,9 @@ type assignment struct {
 type bulletin struct {
 	Ready                            bool // it has seeded, and waits for the start time; said once
 	Seeded, Edits, Unmade, Inspected int
-	Late                             lateness
-	Work                             *work // nil until the run has settled
+	Late                             gauge.Histogram
+	Work                             *work        // nil until the run has settled
+	Light                            *light.Tally // all that a process of light devices tells
 }
 
 // worker is a process that holds many devices.
@@ -56,7 +59,7 @@ type worker struct {
 	sizes                                 atomic.Pointer[record.Sizes] // the largest so far
 
 	tally sync.Mutex
-	late  lateness
+	late  gauge.Histogram
 	full  bool // it has run out of descriptors or ports
 	// rejected counts, by server, what the devices that are recorded in brief have logged since the last sweep.
 	rejected map[record.Node]int
@@ -114,7 +117,7 @@ func (p *placement) workerOf(device, workers int) int {
 
 func (w *worker) tell(parent *child.Pipe, ready bool) error {
 	w.tally.Lock()
-	b := bulletin{ready, int(w.seededCount.Load()), int(w.edits.Load()), int(w.unmade.Load()), int(w.inspected.Load()), w.late, w.meter.total.Load()}
+	b := bulletin{ready, int(w.seededCount.Load()), int(w.edits.Load()), int(w.unmade.Load()), int(w.inspected.Load()), maps.Clone(w.late), w.meter.total.Load(), nil}
 	w.tally.Unlock()
 	return parent.Send(b)
 }
@@ -196,7 +199,7 @@ func (w *worker) live(ctx context.Context, devices []*device) {
 	all.Go(func() { w.watch(active, devices) })
 	all.Go(func() { w.countWork(active) })
 	if w.share.Profile {
-		all.Go(func() { w.fail(w.profile(active, w.number)) })
+		all.Go(func() { w.fail(w.profile(active, w.log.clock, w.share.Out, fmt.Sprint(w.number))) })
 	}
 	// Devices connect over the first two thirds of the warm-up, or at once after a power loss.
 	first := max(w.log.now(), -warmUp(w.placement))
@@ -269,7 +272,7 @@ func (w *worker) noteRejections() {
 func (w *worker) noteLate(by time.Duration) {
 	w.tally.Lock()
 	defer w.tally.Unlock()
-	w.late.add(by)
+	w.late.Add(by)
 }
 
 func (w *worker) noteSizes(node record.Node, statement, state int) {
@@ -293,8 +296,8 @@ func (w *worker) noteExhaustion(node record.Node, err error) {
 	}
 }
 
-func (w *worker) resolve(at place) (netip.AddrPort, error) {
-	addr, err := net.ResolveUDPAddr("udp4", w.addr(at))
+func (l Layout) resolve(at place) (netip.AddrPort, error) {
+	addr, err := net.ResolveUDPAddr("udp4", l.addr(at))
 	if err != nil {
 		return netip.AddrPort{}, fmt.Errorf("host %d: %w", at.machine, err)
 	}

@@ -104,6 +104,7 @@ type Liar struct {
 	random   *rand.Rand
 	channels map[wire.Name]*channel
 	conns    []*conn
+	opened   int // how many ever were
 	deeds    []Deed
 	deedAt   map[deedKey]int
 	lastTick time.Time
@@ -118,6 +119,7 @@ type deedKey struct {
 
 type conn struct {
 	Conn
+	serial int // rises along Liar.conns
 	opened time.Time
 	side   int
 	number uint32       // alternates between odd and even within a channel
@@ -157,7 +159,8 @@ func (l *Liar) Open(now time.Time, c Conn, side int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.close(c)
-	opened := &conn{Conn: c, opened: now, side: side, number: c.ID}
+	l.opened++
+	opened := &conn{Conn: c, serial: l.opened, opened: now, side: side, number: c.ID}
 	if ch := l.channel(c.Channel); c.ID >= booth.FirstID { // whose IDs are random
 		ch.leases++
 		opened.number = ch.leases
@@ -175,7 +178,8 @@ func (l *Liar) Close(c Conn) {
 
 func (l *Liar) close(c Conn) {
 	ch := l.channel(c.Channel)
-	if i := slices.Index(l.conns, ch.conns[c.ID]); i >= 0 {
+	if closed := ch.conns[c.ID]; closed != nil {
+		i, _ := slices.BinarySearchFunc(l.conns, closed.serial, func(c *conn, serial int) int { return c.serial - serial })
 		l.conns = slices.Delete(l.conns, i, i+1)
 	}
 	delete(ch.conns, c.ID)

@@ -1,6 +1,7 @@
 package light
 
 import (
+	"errors"
 	"time"
 
 	"keystead.example/keystead/internal/proto/datagram"
@@ -98,7 +99,7 @@ func (d *device) read(backlog uint32) *wire.ReadBox {
 }
 
 func (d *device) checkIn(p *path) *wire.CheckIn {
-	size, read := headSize, d.read(0)
+	size := headSize
 	if p.owesNote && d.noteIn > 1 {
 		size = headWithReceipts
 	}
@@ -106,6 +107,7 @@ func (d *device) checkIn(p *path) *wire.CheckIn {
 		d.counters[d.index]++
 	}
 	p.wrote = d.counters[d.index]
+	read := d.read(0)
 	request := &wire.CheckIn{
 		Slot: wire.NewSlot(d.crowd.keys[d.index], p.Channel, uint64(p.wrote), d.note(statement, size)),
 		Have: read.Have, Nonce: read.Nonce, Notify: p.owesDeposit || p.owesWord,
@@ -124,7 +126,7 @@ func (d *device) checkIn(p *path) *wire.CheckIn {
 func (d *device) takeNotice(now time.Duration, p *path, at wire.Position) {
 	peer := d.slotOwner(at.Slot)
 	if peer < 0 || p.Role != wire.Mailbox || at.Counter > uint64(d.vault.devices[peer].counters[peer]) {
-		d.blame(p, errNotice)
+		d.crowd.blame(p.server, errNotice)
 		return
 	}
 	d.awaitStatement(now, p, uint8(peer), uint32(at.Counter))
@@ -143,12 +145,14 @@ func (d *device) takeAnswer(now time.Duration, p *path, reply *wire.CheckedIn) {
 	}
 	heads, parts, err := d.check(now, p, reply)
 	if err != nil {
-		d.blame(p, err)
+		d.crowd.blame(p.server, err)
+	}
+	if err != nil && !errors.Is(err, errExpired) { // A wrong clock could explain that.
 		d.drop(p)
 		return
 	}
 	read, _ := p.request.(*wire.ReadBox)
-	p.request, p.answered, p.failing = nil, true, false
+	p.request, p.answered, p.failing = nil, true, err != nil
 	for _, part := range parts {
 		if d.held.lacks(part.held) == 0 {
 			continue

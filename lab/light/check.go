@@ -60,7 +60,7 @@ func (d *device) check(now time.Duration, p *path, reply *wire.CheckedIn) (heads
 	switch r := &reply.Receipt; {
 	case read == nil:
 		return nil, nil, errUnasked
-	case r.Box != p.Channel || r.Nonce != read.Nonce || reply.ReadOnly == writes || !r.Verify(p.Server.Key):
+	case r.Box != p.Channel || r.Nonce != read.Nonce || reply.ReadOnly == writes || !d.crowd.mayBeSigned(p.server, r):
 		return nil, nil, errReceipt
 	case writes && r.Find(read.Own) != checkIn.Slot.Mark():
 		return nil, nil, errNotTaken
@@ -114,6 +114,26 @@ func (d *device) checkSlots(p *path, read *wire.ReadBox, reply *wire.CheckedIn) 
 	return heads, nil
 }
 
+// mayBeSigned checks a liar's signature at once, since what the device does next depends on it, and any other when the run is over.
+func (c *Crowd) mayBeSigned(server int, r *wire.Receipt) bool {
+	if len(c.Servers[server].Lies) == 0 {
+		c.unchecked[server].keep(r)
+		return true
+	}
+	c.count(Receipts)
+	return r.Verify(c.List[server].Key)
+}
+
+func (c *Crowd) checkSignatures() {
+	for server := range c.unchecked {
+		all, unsigned := c.unchecked[server].verify(c.List[server].Key)
+		c.tally.Counts[Receipts] += all
+		for range unsigned {
+			c.blame(server, errReceipt)
+		}
+	}
+}
+
 // mayForget reports whether the workload takes a mailbox's disk, or moves its clock so far that deposits expire.
 func (d *device) mayForget(p *path) bool {
 	server := &d.crowd.Servers[p.server]
@@ -122,13 +142,12 @@ func (d *device) mayForget(p *path) bool {
 }
 
 // blame counts a wrong answer.
-func (d *device) blame(p *path, err error) {
-	c := d.crowd
-	if lies := c.Servers[p.server].Lies; len(lies) > 0 && c.now() >= lies[0].From-time.Second { // Machines' clocks differ.
+func (c *Crowd) blame(server int, err error) {
+	if lies := c.Servers[server].Lies; len(lies) > 0 && c.now() >= lies[0].From-time.Second { // Machines' clocks differ.
 		c.count(Lies)
 		return
 	}
 	if c.count(Wrong); len(c.tally.Examples) < maxExamples {
-		c.tally.Examples = append(c.tally.Examples, fmt.Sprintf("at %.3f s, %s %d gave %v", c.now().Seconds(), p.Role, p.server, err))
+		c.tally.Examples = append(c.tally.Examples, fmt.Sprintf("by %.3f s, %s %d gave %v", c.now().Seconds(), c.Servers[server].Role, server, err))
 	}
 }

@@ -35,6 +35,8 @@ type Crowd struct {
 	edits   []workload.LightEdit
 	ports   ports
 	tally   Tally
+
+	unchecked []receipts // by server
 }
 
 // vault is what the devices of one share.
@@ -61,6 +63,7 @@ func NewCrowd(f *Fleet, network Network, index, of int) (*Crowd, error) {
 	c := &Crowd{
 		Fleet: f, network: network, keys: f.slotKeys(), sooner: make(chan struct{}, 1), random: rand.New(source),
 		vaults: map[int]*vault{}, ports: newPorts(network, index, of), tally: Tally{Counts: map[Count]int{}},
+		unchecked: make([]receipts, len(f.Servers)),
 	}
 	c.world = courier.World{Wall: time.Now, Mono: c.now, Rand: source}
 	for i := range f.Servers {
@@ -83,8 +86,8 @@ func NewCrowd(f *Fleet, network Network, index, of int) (*Crowd, error) {
 func (c *Crowd) addVault(n int) error {
 	plans := c.LightVault(n)
 	v := &vault{secret: c.secret(n), sent: make(holdings, len(plans))}
-	for _, server := range c.rank(v.secret) {
-		p := place{Path: wire.Path{Role: wire.Relay, Server: c.List[server], Channel: c.channel(v.secret, server)}, server: server}
+	for rank, server := range c.rank(v.secret) {
+		p := place{Path: wire.Path{Role: wire.Relay, Server: c.List[server], Channel: channel(v.secret, rank)}, server: server}
 		for i := 0; server >= c.Relays && i < len(plans); i++ {
 			p.Role, p.slots = wire.Mailbox, append(p.slots, slotTruth{counter: firstStatement(plans, i).counter, since: -workload.Never})
 		}
@@ -107,12 +110,15 @@ func (c *Crowd) now() time.Duration { return time.Since(c.start) }
 
 func (c *Crowd) count(what Count) { c.tally.Counts[what]++ }
 
-func (c *Crowd) upTo(d time.Duration) time.Duration { return time.Duration(c.random.Int64N(int64(d) + 1)) }
+func (c *Crowd) upTo(d time.Duration) time.Duration {
+	return time.Duration(c.random.Int64N(int64(d) + 1))
+}
 
 // Tally returns what has happened so far.
-func (c *Crowd) Tally() (t Tally) {
+func (c *Crowd) Tally() *Tally {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	t := new(Tally)
 	t.Add(&c.tally)
 	return t
 }
@@ -199,6 +205,7 @@ func (c *Crowd) finish() {
 		}
 		d.endVisit()
 	}
+	c.checkSignatures()
 }
 
 // wake has a device step at a time, in place of any other.

@@ -50,6 +50,7 @@ type path struct {
 	*place
 	device *device
 	socket int
+	wrote  uint32 // the counter of its latest check-in here
 	standing
 }
 

@@ -36,8 +36,9 @@ type Fleet struct {
 // Network is how one process reaches the servers.
 type Network struct {
 	Servers []netip.AddrPort
-	// Loopback gives each device an address of its own, in 127.128.0.0/9. Otherwise all have the machine's, and differ by port.
+	// Loopback gives each device an address of its own, in 127.128.0.0/9. Otherwise all have Source, and differ by port.
 	Loopback bool
+	Source   netip.Addr
 	// Dial connects from an address, or from any if that is zero.
 	Dial func(ctx context.Context, from netip.Addr, to netip.AddrPort) (net.Conn, error)
 	// Listen opens a UDP socket that receives for all of those addresses.
@@ -45,13 +46,17 @@ type Network struct {
 }
 
 // rank draws a vault's servers, best first: its mailboxes and then its relays. They are spread as evenly
-// as by the product's ranking, which takes a hundred times as long for a list of 300.
+// as by the product's ranking, which takes a hundred times as long for a list of 300. A share of a larger event may have fewer
+// servers than a vault has ranks. They are then drawn again, under other channels, so that each gets the load that it would in the whole.
 func (f *Fleet) rank(secret [32]byte) (servers []int) {
 	r := rand.New(rand.NewChaCha8(secret))
 	draw := func(first, count, depth int) {
-		for want := len(servers) + min(depth, count); len(servers) < want; {
-			if s := first + r.IntN(count); !slices.Contains(servers, s) {
-				servers = append(servers, s)
+		if f.Share == 0 || count == 0 {
+			depth = min(depth, count)
+		}
+		for drawn := 0; drawn < depth; {
+			if s := first + r.IntN(count); !slices.Contains(servers[len(servers)-drawn%count:], s) {
+				servers, drawn = append(servers, s), drawn+1
 			}
 		}
 	}
@@ -62,8 +67,8 @@ func (f *Fleet) rank(secret [32]byte) (servers []int) {
 
 func (f *Fleet) secret(vault int) [32]byte { return f.Secret("light secret", vault) }
 
-func (f *Fleet) channel(secret [32]byte, server int) wire.Name {
-	return sha256.Sum256(append(secret[:], f.List[server].Key[:]...))
+func channel(secret [32]byte, rank int) wire.Name {
+	return sha256.Sum256(append(secret[:], byte(rank)))
 }
 
 // slotKeys returns the key of each device of a vault. All vaults share them, which saves a mailbox nothing.

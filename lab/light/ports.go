@@ -9,7 +9,7 @@ import (
 )
 
 // ports carries all of a crowd's datagrams. A server tells leases apart by source address and port. So on loopback,
-// where each device has an address, one socket does for all. Elsewhere each socket carries one path to each server.
+// where each device has an address, all share the same few sockets. Elsewhere each socket carries one path to each server.
 type ports struct {
 	network Network
 	sockets []udpport.Port
@@ -34,13 +34,12 @@ func (ps *ports) assign(d *device) error {
 	if ps.network.Loopback {
 		d.addr = netip.AddrFrom4([4]byte{127, 128 | byte(ps.next>>16), byte(ps.next >> 8), byte(ps.next)})
 		ps.next += ps.stride
+		clear(ps.used)
 	}
 	for i := range d.paths {
 		p := &d.paths[i]
-		if !ps.network.Loopback {
-			p.socket = ps.used[p.server]
-			ps.used[p.server]++
-		}
+		p.socket = ps.used[p.server]
+		ps.used[p.server]++
 		if p.socket == len(ps.sockets) {
 			socket, err := ps.network.Listen()
 			if err != nil {

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/proto/datagram"
@@ -39,29 +38,33 @@ func (f *Fleet) Seed(ctx context.Context, index int, dir string, key ed25519.Pri
 	const sharingCommits = 64
 	keys := f.slotKeys()
 	err = gauge.Each(ctx, f.Light.Vaults, sharingCommits, func(vault int) error {
-		secret := f.secret(vault)
-		if !slices.Contains(f.rank(secret), index) {
-			return nil
-		}
-		box, plans := f.channel(secret, index), f.LightVault(vault)
-		var requests []wire.Message
-		for i, plan := range plans {
-			first := firstStatement(plans, i)
-			request := &wire.CheckIn{Slot: wire.NewSlot(keys[i], box, uint64(first.counter), first.seal(&secret, headSize))}
-			if plan.Left > 0 {
-				request.Slot = wire.NewSlot(keys[i], box, uint64(first.counter), first.seal(&secret, headWithReceipts))
-				request.Keep, request.Upload = []wire.PartID{partID(1)}, []wire.Part{first.part(&secret, plan.Left)}
+		for rank, server := range f.rank(f.secret(vault)) {
+			if server != index {
+				continue
 			}
-			requests = append(requests, request)
-		}
-		for _, reply := range service.ServeAll(gauge.Seeder{Box: box}, requests) {
-			if r, refused := reply.(*wire.Refusal); refused {
-				return fmt.Errorf("seeding was refused with code %d; is the disk full?", r.Code)
+			box := channel(f.secret(vault), rank)
+			for _, reply := range service.ServeAll(gauge.Seeder{Box: box}, f.firstCheckIns(vault, box, keys)) {
+				if r, refused := reply.(*wire.Refusal); refused {
+					return fmt.Errorf("seeding was refused with code %d; is the disk full?", r.Code)
+				}
 			}
 		}
 		return nil
 	})
 	return errors.Join(err, service.Close())
+}
+
+func (f *Fleet) firstCheckIns(vault int, box wire.Name, keys []ed25519.PrivateKey) (requests []wire.Message) {
+	secret, plans := f.secret(vault), f.LightVault(vault)
+	for i, plan := range plans {
+		first, request, size := firstStatement(plans, i), new(wire.CheckIn), headSize
+		if plan.Left > 0 {
+			request.Keep, request.Upload, size = []wire.PartID{partID(1)}, []wire.Part{first.part(&secret, plan.Left)}, headWithReceipts
+		}
+		request.Slot = wire.NewSlot(keys[i], box, uint64(first.counter), first.seal(&secret, size))
+		requests = append(requests, request)
+	}
+	return requests
 }
 
 // seededCounter is that of the statement which each device knows of each other when a run begins.

@@ -252,7 +252,7 @@ func (d *device) takePacket(p *path, m *wire.Packet) {
 	}
 	n, ok := open(&d.vault.secret, len(d.held), m.Data)
 	if !ok {
-		d.blame(p, errPacket)
+		d.crowd.blame(p.server, errPacket)
 		return
 	}
 	first, news := d.heard&(1<<n.from) == 0, d.held.lacks(n.held) > 0

@@ -14,16 +14,6 @@ import (
 	"keystead.example/keystead/lab/gauge"
 )
 
-// seeder stands in for a connection from loopback.
-type seeder struct {
-	server.Client
-	box wire.Name
-}
-
-func (s seeder) Channel() wire.Name  { return s.box }
-func (seeder) Spend(int)             {}
-func (seeder) Source() server.Source { return server.Source{} }
-
 // seed returns a mailbox's folder in which each slot has counter 1. It checks
 // in through the real mailbox, without sockets.
 func seed(ctx context.Context, parent string, boxes []box) (string, error) {
@@ -49,7 +39,7 @@ func seed(ctx context.Context, parent string, boxes []box) (string, error) {
 		if slot == 0 {
 			request.Keep, request.Upload = []wire.PartID{b.edit().ID}, []wire.Part{b.edit()}
 		}
-		if r, refused := service.Serve(seeder{box: b.name()}, request).(*wire.Refusal); refused {
+		if r, refused := service.Serve(gauge.Seeder{Box: b.name()}, request).(*wire.Refusal); refused {
 			return fmt.Errorf("seeding was refused with code %d; is the disk full?", r.Code)
 		}
 		return nil

@@ -15,6 +15,7 @@ import (
 	"text/tabwriter"
 
 	"keystead.example/keystead/lab/checker"
+	"keystead.example/keystead/lab/light"
 	"keystead.example/keystead/lab/workload"
 )
 
@@ -27,11 +28,13 @@ const jsonFile = "report.json"
 type Report struct {
 	*checker.Report
 	// Liars stands in for the checker's shorter account of them.
-	Liars     []Liar             `json:"liars"`
-	Generator Generator          `json:"generator"`
-	Work      Work               `json:"work"`
-	Clocks    *Clocks            `json:"clocks,omitempty"` // nil on one machine
-	Workload  *workload.Workload `json:"workload"`
+	Liars      []Liar             `json:"liars"`
+	Generator  Generator          `json:"generator"`
+	Light      *Light             `json:"light,omitempty"`
+	EachServer []ServerUse        `json:"each_server"`
+	Work       Work               `json:"work"`
+	Clocks     *Clocks            `json:"clocks,omitempty"` // nil on one machine
+	Workload   *workload.Workload `json:"workload"`
 }
 
 // Clocks says how far the machines' clocks were apart.
@@ -54,7 +57,7 @@ type Generator struct {
 	SeedingS    float64 `json:"seeding_s"`
 	// EditsNotMade were given up because earlier ones took too long. They are not among the run's edits.
 	EditsNotMade int `json:"edits_not_made"`
-	// How late timers fired in the processes that hold devices, rounded up to a power of two.
+	// How late timers fired in the processes that hold devices.
 	LateP99MS  float64 `json:"late_p99_ms"`
 	LateMaxMS  float64 `json:"late_max_ms"`
 	BusyShare  float64 `json:"busy_share"`
@@ -134,8 +137,14 @@ func (r *Report) phaseMeasures() (list []measure) {
 	return list
 }
 
-// ViolationCount adds up the violations of all keys.
+// Passed reports whether the run had no violation.
+func (r *Report) Passed() bool { return r.Report.Passed() && r.ViolationCount() == 0 }
+
+// ViolationCount adds up the violations of all keys, and the wrong answers that honest servers gave to light devices.
 func (r *Report) ViolationCount() (n int) {
+	if r.Light != nil {
+		n = r.Light.Counts[light.Wrong]
+	}
 	for _, count := range r.Violations {
 		n += count
 	}
@@ -158,6 +167,9 @@ func (r *Report) CutOffInBrief() string {
 // Summarize writes the main figures and the first violations.
 func (r *Report) Summarize(w io.Writer) error {
 	fmt.Fprintf(w, "%q: %d devices, %d servers, %d edits, %d undelivered\n", r.Name, r.Devices, r.Servers, r.Edits, r.Undelivered)
+	if r.Workload != nil && r.Workload.Share > 0 {
+		fmt.Fprintf(w, "it is %g%% of a larger event\n", 100*r.Workload.Share)
+	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\tsamples\tp50\tp99\tmax")
 	for _, m := range append(r.measures(), r.phaseMeasures()...) {
@@ -168,6 +180,9 @@ func (r *Report) Summarize(w io.Writer) error {
 	}
 	if r.Work.Steps > 0 {
 		fmt.Fprintln(w, r.Work)
+	}
+	if r.Light != nil {
+		fmt.Fprintf(w, "beside those %s real devices, %v\n%s\n", count(r.Devices), r.Light, strings.Join(r.ServersInBrief(), "\n"))
 	}
 	if len(r.Liars) > 0 {
 		fmt.Fprintln(w, "lies:", r.LiesInBrief())

@@ -40,7 +40,7 @@ type Workload struct {
 	Light           Light           `json:"light,omitzero"`
 	// NoUDP is the share of devices, of either kind, whose network drops datagrams to servers.
 	NoUDP float64 `json:"no_udp,omitempty"`
-	// Share says what part of a larger event this is, with the same load for each server. It is only reported.
+	// Share says what part of a larger event this is, with the same load for each server. Light devices then have all their paths, however few the servers.
 	Share float64 `json:"share,omitempty"`
 	// RecordedInFull is the share of vaults whose every step is recorded. Zero means all.
 	// The rest leave about 100 bytes a device, but escape two of the checker's rules, so by default there are none.
