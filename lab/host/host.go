@@ -18,6 +18,7 @@ import (
 	"keystead.example/keystead/internal/server/servercmd"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/liar"
+	"keystead.example/keystead/lab/light"
 	"keystead.example/keystead/lab/workload"
 )
 
@@ -135,10 +136,13 @@ func (spec *Spec) corrupt(ctx context.Context, o *servercmd.Options) (deeds func
 	return func() []liar.Deed { return total(l.Deeds()) }, nil
 }
 
-// total adds up deeds over channels.
+// total adds up deeds over channels. It leaves out those against light devices, which keep no log for the checker to read.
 func total(deeds []liar.Deed) (sums []liar.Deed) {
 	at := map[liar.Behaviour]int{}
 	for _, d := range deeds {
+		if light.Uses(d.Channel) {
+			continue
+		}
 		i, ok := at[d.Behaviour]
 		if !ok {
 			i, at[d.Behaviour] = len(sums), len(sums)

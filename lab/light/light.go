@@ -67,9 +67,17 @@ func (f *Fleet) rank(secret [32]byte) (servers []int) {
 
 func (f *Fleet) secret(vault int) [32]byte { return f.Secret("light secret", vault) }
 
+// channelMark is in the middle of each light vault's channels.
+const channelMark = "is light"
+
 func channel(secret [32]byte, rank int) wire.Name {
-	return sha256.Sum256(append(secret[:], byte(rank)))
+	name := sha256.Sum256(append(secret[:], byte(rank)))
+	copy(name[16:], channelMark)
+	return name
 }
+
+// Uses reports whether a channel is a light vault's.
+func Uses(channel wire.Name) bool { return string(channel[16:][:len(channelMark)]) == channelMark }
 
 // slotKeys returns the key of each device of a vault. All vaults share them, which saves a mailbox nothing.
 func (f *Fleet) slotKeys() (keys []ed25519.PrivateKey) {
