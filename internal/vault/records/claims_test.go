@@ -70,3 +70,26 @@ func TestAHeldRemovalDoesNotNameWhatHasBeenPurged(t *testing.T) {
 		recordstest.Equal(t, "held", len(d.Held()), want)
 	}
 }
+
+func TestAHeldRemovalOfAPurgedValueDoesNotTurnAgainstTheNextOne(t *testing.T) {
+	laptop, phone := recordstest.Pair(t)
+	put := func(d *recordstest.Device, c edit.Change) {
+		c.Path = "site"
+		d.Save(edit.Put(d.State, d.Now, d.Random, c))
+	}
+	put(laptop, edit.Change{Set: map[string]string{"password": "old"}})
+	desk := recordstest.NewDevice(t, 3)
+	recordstest.Meet(laptop, phone)
+	desk.Receive(laptop.Batches...)
+	seq := phone.Seq
+	put(phone, edit.Change{Unset: []string{"password"}})
+	put(desk, edit.Change{Set: map[string]string{"note": "outlives the purge"}})
+	laptop.Purge("site")
+	laptop.Receive(desk.Batches...)
+	laptop.Receive(phone.Batches...)
+	laptop.Hold(phone, seq)
+	for _, value := range []string{"new", "newer"} {
+		put(laptop, edit.Change{Set: map[string]string{"password": value}})
+		recordstest.Equal(t, "held", len(laptop.Held()), 0)
+	}
+}

@@ -176,7 +176,22 @@ func DiscardKey(w Write) string {
 }
 
 // Held returns the held writes and the reserves that the owner has yet to choose or discard.
-func (r *Merged) Held(h Heads) (out []Write) {
+func (r *Merged) Held(h Heads) []Write { return withoutIdleRemovals(r.undecided(h), h) }
+
+// IdleRemovals returns the held removals that Held leaves out.
+func (r *Merged) IdleRemovals(h Heads) []Write {
+	all := r.undecided(h)
+	if !slices.ContainsFunc(all, Write.Unset) {
+		return nil
+	}
+	listed := map[string]bool{}
+	for _, w := range r.Held(h) {
+		listed[w.Key] = true
+	}
+	return slices.DeleteFunc(all, func(w Write) bool { return listed[w.Key] })
+}
+
+func (r *Merged) undecided(h Heads) (out []Write) {
 	out = append(r.Stranded(h), r.heldPast(h)...)
 	for _, c := range r.live {
 		if c.Applied() {
@@ -188,7 +203,7 @@ func (r *Merged) Held(h Heads) (out []Write) {
 			}
 		}
 	}
-	return withoutIdleRemovals(out, h)
+	return out
 }
 
 // withoutIdleRemovals leaves out of some held writes each removal of a field or attachment that the record has no trace of,

@@ -234,7 +234,18 @@ func (e *Editor) Change(r *records.Merged, writes []Staged, base []codec.ChangeI
 	if e.State.ErasedIn(r) > 0 || h.Nameless() {
 		header.Flags = codec.ChangeAfterPurge
 	}
-	e.Emit(header, writes, nil)
+	e.Emit(header, discardIdleRemovals(r, h, writes), nil)
+}
+
+// discardIdleRemovals adds a mark for each unlisted held removal of a key that some writes give a value. It was of a value
+// that is gone, and would now be listed against the new one.
+func discardIdleRemovals(r *records.Merged, h records.Heads, writes []Staged) []Staged {
+	for _, idle := range r.IdleRemovals(h) {
+		if slices.ContainsFunc(writes, func(w Staged) bool { return w.Key == idle.Key && !w.Unset() }) {
+			writes = append(writes, Staged{Cell: codec.Cell{Key: records.DiscardKey(idle)}, Fresh: true})
+		}
+	}
+	return writes
 }
 
 // adopt lets a write that names a record settle the held write that did so.
