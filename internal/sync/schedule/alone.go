@@ -33,6 +33,11 @@ func (rd *round) unlessDeserted(until time.Duration) time.Duration {
 	return min(until, rd.roundAt+tuning.minPatience)
 }
 
+// deserted reports whether not even a call could reach a peer.
+func (rd *round) deserted() bool {
+	return !rd.s.anyPeer(isHere) && !rd.s.anyLink(func(l *link) bool { return l.open && !rd.aloneOn(l) })
+}
+
 // mailboxesDeserted reports whether all the mailboxes in use say so. The round will then have to read the further ones too.
 func (rd *round) mailboxesDeserted() bool {
 	s := rd.s

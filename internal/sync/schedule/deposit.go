@@ -223,10 +223,13 @@ func (dp *depositor) mustLookFirst(b *box) bool {
 	if dp.ownNews || s.round.leaving || b.readChanges == s.replica.Changes() || s.downloads.fetching() {
 		return s.downloads.lanes[pageLane].source != nil && !dp.ownNews && !s.round.leaving
 	}
+	var wait time.Duration
 	for _, l := range s.links {
-		if l.box != nil && l.box.readChanges != s.replica.Changes() {
+		if l.box != nil && l.box.readChanges != s.replica.Changes() && (!l.box.wantsDeposits || l.box.readAt == 0) {
 			l.box.wantsDeposits, l.box.noticed = true, false
-			s.sooner(&l.box.readAt, 0)
+			if s.sooner(&l.box.readAt, wait); !s.round.hurry {
+				wait = min(s.patience(), tuning.liveFor) / 2 // The first one's answer spares the others the heads that are no deposits.
+			}
 		}
 	}
 	return true

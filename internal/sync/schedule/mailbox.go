@@ -99,7 +99,7 @@ func (dp *depositor) tendMailboxes() {
 			if s.mailboxesWaitUntil() <= s.now {
 				dp.readBox(l)
 			}
-		case s.passed(b.reviewAt) && !s.jammed() && s.mailboxesWaitUntil() <= s.now:
+		case s.passed(b.reviewAt) && !s.jammed() && s.mailboxesWaitUntil() <= s.now && !dp.expectsEdits():
 			b.reviewAt = 0
 			dp.review(l)
 		}
@@ -148,6 +148,22 @@ func (dp *depositor) readBox(l *link) {
 
 func (dp *depositor) awaitsBacklog() bool {
 	return dp.s.anyLink(func(l *link) bool { return l.box != nil && l.box.backlogBy > dp.s.now })
+}
+
+// allowForBacklog follows an answer. If that was late, another's small parts may be just behind it on a
+// narrow link. They are worth a wait where fetching them from this mailbox would take a dial.
+func (dp *depositor) allowForBacklog(answered *link) {
+	took := dp.s.now - answered.box.sentAt
+	for _, l := range dp.s.links {
+		if b := l.box; answered.leased && b != nil && b.backlogBy != 0 {
+			b.backlogBy = max(b.backlogBy, b.sentAt+min(3*took, tuning.liveFor))
+		}
+	}
+}
+
+// expectsEdits reports whether what this device lacks is probably on its way. A statement written now would have to be written again.
+func (dp *depositor) expectsEdits() bool {
+	return !dp.s.round.leaving && dp.awaitsBacklog() && dp.s.anyPeer(dp.s.mustFetchFrom)
 }
 
 func (dp *depositor) takeFromMailbox(l *link, message wire.Message) {
@@ -214,6 +230,7 @@ func (dp *depositor) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 	s.answeredByMailbox(l)
 	s.chargeMailboxes(reply)
 	b.lateAt, b.deadAt, b.backlogBy = 0, 0, 0
+	dp.allowForBacklog(l)
 	b.fruitless = b.fruitless && len(a.Slots) == 0
 	dp.takeSlots(l, a)
 	if a.Reset {

@@ -138,6 +138,10 @@ func (rd *round) waitsUntil() (until time.Duration) {
 	case s.allAnswered():
 	case !anyOpen:
 		until = max(until, rd.roundAt+tuning.liveFor) // for discovery on the local network
+	case rd.deserted():
+		if rd.hurry && rd.needsAnswer() {
+			until = max(until, rd.roundAt+tuning.liveFor) // for a peer that is just starting
+		}
 	case rd.hurry && rd.needsAnswer():
 		until = max(until, max(rd.roundAt, s.speaker.greeting.at)+max(3*s.patience(), tuning.liveFor)) // for a peer that is busy
 	case s.replica.LocalOnly() > 0:
