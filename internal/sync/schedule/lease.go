@@ -104,9 +104,12 @@ func (s *Scheduler) chooseHeld() {
 }
 
 // worthHolding reports whether a mailbox that stands in for relays gets a connection. For a
-// short visit the first is enough: peers are called on the others, by datagram.
+// short visit the first is enough: peers are called on the others, by datagram. Even that dial ends if nobody is there.
 func (s *Scheduler) worthHolding(l *link) bool {
-	return l.held || l.rank == 0 || !s.round.hurry && !s.round.aloneOn(l)
+	if l.leased && s.round.aloneOn(l) {
+		return l.held && !s.round.hurry
+	}
+	return l.held || l.rank == 0 || !s.round.hurry
 }
 
 // reaches reports whether a peer is here, and last spoke by this link.
