@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/removal"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -46,7 +47,7 @@ var (
 
 	// These end a pairing. All but ErrNoAnswer reach both sides.
 	ErrNoAnswer  = errors.New("no answer from the inviting device")
-	ErrNameTaken = replica.ErrNameTaken
+	ErrNameTaken = removal.ErrNameTaken
 	ErrDeclined  = errors.New("the pairing was declined")
 	ErrExpired   = errors.New("the code has expired")
 	// ErrDropsRemoval refuses to pair a folder again while a device that it had removed is paired.

@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/sync/pairing"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/removal"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -215,7 +216,7 @@ func canAdmit(c *core.Core, name string) error {
 	for _, m := range c.Replica.Roster().Members {
 		if m.Paired() && !m.Paper && names.Same(m.Name, name) {
 			return fmt.Errorf("%w: join with another --name, or, if that device is gone or wiped, "+
-				"first run `keystead devices remove %.*s` on a paired one", replica.ErrNameTaken, shortID, m.ID.String())
+				"first run `keystead devices remove %.*s` on a paired one", removal.ErrNameTaken, shortID, m.ID.String())
 		}
 	}
 	return c.Replica.CanAdmit(name)

@@ -17,8 +17,9 @@ import (
 	"keystead.example/keystead/internal/proto/words"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/past"
 	"keystead.example/keystead/internal/vault/records/moving"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/removal"
 )
 
 // Roll is the list of members that the paper key is about to sign. Show it to the owner first: only he knows which
@@ -35,7 +36,7 @@ type Roll struct {
 	Out []DeviceName `json:"out"`
 }
 
-func describeRoll(c *core.Core, self *format.Identity, plan replica.RollPlan) Roll {
+func describeRoll(c *core.Core, self *format.Identity, plan removal.RollPlan) Roll {
 	named := func(members []*membership.Member) []DeviceName {
 		return append([]DeviceName{}, mapped(members, func(m *membership.Member) DeviceName { return DeviceName{m.ID.String(), m.Name} })...)
 	}
@@ -129,7 +130,7 @@ func (v *Vault) OverruleDevice(nameOrID, paperKey string, keep ...string) (back 
 		back = mapped(members, func(m *membership.Member) string { return m.Name })
 		return err
 	})
-	if errors.Is(err, replica.ErrPaperKey) {
+	if errors.Is(err, past.ErrPaperKey) {
 		err = kindError{err, ErrPassphrase}
 	}
 	return back, err
@@ -143,7 +144,7 @@ func (v *Vault) CheckPaperKey(paperKey string) error {
 	}
 	return v.view(func(c *core.Core) error {
 		if paper.Identity.ID() != c.Replica.Roster().Paper.ID {
-			return kindError{replica.ErrPaperKey, ErrPassphrase}
+			return kindError{past.ErrPaperKey, ErrPassphrase}
 		}
 		return nil
 	})
@@ -192,7 +193,7 @@ func (r Recovery) by(paper, d *crypt.Device, wrapped crypt.Wrapped) func(*core.C
 	check, keepOthers := r.CheckRoll, r.KeepOthers || len(r.Keep) > 0
 	return func(c *core.Core) error {
 		if paper.Identity.ID() != c.Replica.Roster().Paper.ID {
-			return replica.ErrPaperKey
+			return past.ErrPaperKey
 		}
 		keep, err := findAll(c, r.Keep)
 		if err != nil {
@@ -244,7 +245,7 @@ func Recover(ctx context.Context, o Options, r Recovery, backup io.Reader) (*Vau
 			if err == nil {
 				err = v.do(recovery)
 			}
-			if errors.Is(err, replica.ErrPaperKey) {
+			if errors.Is(err, past.ErrPaperKey) {
 				return kindError{err, ErrPassphrase}
 			}
 			return err

@@ -10,7 +10,7 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // Status is what a device knows about itself and its peers.
@@ -188,7 +188,7 @@ func (v *Vault) Status() (s Status, err error) {
 	return s, err
 }
 
-func (v *Vault) device(s replica.DeviceStatus) Device {
+func (v *Vault) device(s status.DeviceStatus) Device {
 	d := Device{
 		ID: s.ID.String(), Name: s.Name, Self: s.ID == v.core.Replica.ID(), State: v.deviceState(s.Member), AddedBy: v.deviceName(s.Admission.Author),
 		Behind: s.Behind, Ahead: s.Ahead, Current: s.Current, NotUpgraded: s.NotUpgraded, Route: s.Route, ClockSkew: s.Skew,

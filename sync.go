@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 const (
@@ -92,17 +93,17 @@ func (v *Vault) sync(ctx context.Context, stay bool) error {
 
 // verdict says in which ways a round fell short. It needs the lock.
 func (v *Vault) verdict(r round) error {
-	status := v.core.Status()
-	peers := slices.DeleteFunc(status.Devices, func(d replica.DeviceStatus) bool { return d.ID == v.core.Replica.ID() || !d.Paired() })
+	known := v.core.Status()
+	peers := slices.DeleteFunc(known.Devices, func(d status.DeviceStatus) bool { return d.ID == v.core.Replica.ID() || !d.Paired() })
 	hasServers := v.core.Replica.Servers() != nil && !v.options.Network.NoServers
 	var shortfalls []error
-	if status.LocalOnly > v.core.Replica.Unchecked() { // For those it is only behind.
+	if known.LocalOnly > v.core.Replica.Unchecked() { // For those it is only behind.
 		shortfalls = append(shortfalls, ErrLocalOnly)
 	}
 	if !v.reached(r) && (len(peers) > 0 || hasServers) {
 		shortfalls = append(shortfalls, v.unreached())
 	}
-	if lacks := r.lacks(status, peers); len(lacks) > 0 {
+	if lacks := r.lacks(known, peers); len(lacks) > 0 {
 		shortfalls = append(shortfalls, fmt.Errorf("%w: it lacks %s", ErrBehind, strings.Join(lacks, ", and ")))
 	}
 	if len(shortfalls) == 0 {
@@ -186,10 +187,10 @@ func (s sentence) Error() string   { return strings.Join(mapped(s, error.Error),
 func (s sentence) Unwrap() []error { return s }
 
 // heard reports whether a peer has provably spoken during the round.
-func (r round) heard(peer replica.DeviceStatus) bool { return r.core.Scheduler.Answered(peer.ID) }
+func (r round) heard(peer status.DeviceStatus) bool { return r.core.Scheduler.Answered(peer.ID) }
 
 // lacks names what the device knows that it has yet to receive.
-func (r round) lacks(status replica.Status, peers []replica.DeviceStatus) (what []string) {
+func (r round) lacks(status status.Status, peers []status.DeviceStatus) (what []string) {
 	if status.Restored {
 		what = append(what, "what it held before it was restored")
 	} else if r.core.Replica.KnowsOnlyRestoredSponsor() {

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // expect checks one fact on each of some devices.
@@ -164,7 +165,7 @@ func baseName(name string) string {
 }
 
 // view returns what the device knows of the one that the line names next.
-func (d *device) view(l *line) replica.DeviceStatus {
+func (d *device) view(l *line) status.DeviceStatus {
 	other := l.device(l.word())
 	for _, s := range d.core.Status().Devices {
 		if other != nil && s.ID == other.id {
@@ -172,7 +173,7 @@ func (d *device) view(l *line) replica.DeviceStatus {
 		}
 	}
 	fail("script", "%s does not know that device", d.name)
-	return replica.DeviceStatus{}
+	return status.DeviceStatus{}
 }
 
 // raised reports whether the device has a finding about a subject, or with "" about any.

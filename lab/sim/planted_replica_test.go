@@ -6,7 +6,7 @@ var plantedInReplica = []bug{
 	{"control of the replica's tests", "vault/replica/roll.go", "package replica\n", "package replica\n"},
 
 	// The paper key's roll.
-	{"paper key brings nobody back", "vault/replica/roll.go", "case slices.Contains(named, m.ID), len", "case m.Paired() && slices.Contains(named, m.ID), len"},
+	{"paper key brings nobody back", "vault/removal/roll.go", "case slices.Contains(named, m.ID), len", "case m.Paired() && slices.Contains(named, m.ID), len"},
 	{"a roll keeps the thief's later cuts", "vault/membership/draft.go", "return d.late[removal] && m != nil", "return false && m != nil"},
 	{"any paper key signs a roll", "vault/replica/roll.go", "if paper.Identity.ID() != r.trust.Roster().Paper.ID {", "if false {"},
 	{"any device signs a roll", "vault/membership/roll.go", " && a.Author == r.Paper.ID\n}\n\n// Rolls", "\n}\n\n// Rolls"},
@@ -15,30 +15,30 @@ var plantedInReplica = []bug{
 	{"removal ahead of its admission implies no row", "vault/trust/retired.go", "return len(all) > len(ofMembers) &&", "return false &&"},
 	{"crossed removals keep a known address", "vault/replica/upkeep.go", "\t\tr.moveOn()\n", ""},
 	{"locked signer's acts unbounded", "vault/trust/allowance.go", "used+ActSize(rev) > allowed {", "used > allowed && false {"},
-	{"backup's signature unchecked", "vault/replica/backup_signature.go", "if !r.trust.Self().LinkSign.Signed(sum, signature.Sig) {", "if sum == (format.Hash{}) {"},
-	{"backup's signature leaves out the values", "vault/replica/backup_signature.go", "\t\tentries.Write(w.Value)\n", ""},
-	{"backup's signature leaves out its time", "vault/replica/backup_signature.go", "entries.Sum(nil), format.Encode(time))", "entries.Sum(nil))"},
+	{"backup's signature unchecked", "vault/backup/signature.go", "!au.trust.Self().LinkSign.Signed(sum, signature.Sig)", "sum == (format.Hash{})"},
+	{"backup's signature leaves out the values", "vault/backup/signature.go", "\t\tentries.Write(w.Value)\n", ""},
+	{"backup's signature leaves out its time", "vault/backup/signature.go", "entries.Sum(nil), format.Encode(time))", "entries.Sum(nil))"},
 
 	// Keeps. Only an earlier release signs one that these rules would stop.
 	{"a keep answers every removal", "vault/membership/bounds.go", "case b.Removal != nil && answers(b.Removal):", "case b.Removal != nil:"},
 	{"any keep applies to a suspended device", "vault/membership/bounds.go", "m.Voucher == nil && r.outright(k) &&", "m.Voucher == nil &&"},
 
 	// Checkpoints.
-	{"holes given up ahead of a recovered device", "vault/replica/holes.go", "&& r.awaitsRecoveredDevice() {", "&& false {"},
+	{"holes given up ahead of a recovered device", "vault/repair/holes.go", "rp.awaitsRecoveredDevice()", "false"},
 	{"spine unreadable until it is on disk", "vault/txn/txn.go", "\ttx.batch, tx.committed = Batch{}, true\n", "\ttx.batch = Batch{}\n\tclear(tx.pending)\n"},
-	{"erased to a checkpoint that a peer has replaced", "vault/replica/erase.go", "return slices.Contains(later.Op.After, k.Hash) })", "return false })"},
+	{"erased to a checkpoint that a peer has replaced", "vault/erase/erase.go", "return slices.Contains(later.Op.After, k.Hash) })", "return false })"},
 	{"erased on the word of a peer with other acts", "vault/checkpoint/agreement.go", "if cs.peers.LacksActsOf(p) || p.Stated", "if p.Stated"},
 	{"erased on an earlier release's word", "vault/checkpoint/agreement.go", " || p.Stated.Outdated() {", " {"},
 	{"synced on an earlier release's word", "vault/peers/holdings.go", " && !p.Stated.Outdated()", ""},
-	{"erasing forgets when edits came", "vault/replica/erase.go", "r.arrivalsUnder(k, superseded)", "nil"},
-	{"honest lack disputed", "vault/replica/verdict.go", "return slices.ContainsFunc(inputs, gaveUp) &&", "return false && slices.ContainsFunc(inputs, gaveUp) &&"},
-	{"checkpoint may leave out attachments", "vault/replica/verdict.go", " || !checkpoint.NamesAttachments(k, theirs.state.AppliedAttachments())", ""},
+	{"erasing forgets when edits came", "vault/erase/erase.go", "er.arrivalsUnder(k, superseded),", "nil,"},
+	{"honest lack disputed", "vault/verdict/verdict.go", "return slices.ContainsFunc(inputs, gaveUp) &&", "return false && slices.ContainsFunc(inputs, gaveUp) &&"},
+	{"checkpoint may leave out attachments", "vault/verdict/verdict.go", "|| !checkpoint.NamesAttachments(k, theirs.State.AppliedAttachments()) ", ""},
 	{"parents' signatures unchecked without a gap", "vault/replica/review.go", " || !r.checkpoints.ParentsSigned(k, r.local.Graph)", ""},
 	{"salvaged values merged only once", "vault/replica/content.go", "case r.checkpoints.Holes().Digest != nil:", "case false:"},
 
 	// Checkpoints of the last release, which left out held attachments that seemed lost.
-	{"discarded attachment stays local-only", "vault/replica/skipped.go", "return !stays && !k.Names(h)", "return !stays && false"},
-	{"no checkpoint revives an attachment", "vault/replica/summarize.go", " || r.mustReviveAttachment() ||\n\t\tr.checkpoints.LeftOutUnexplained()", ""},
-	{"held attachment that turns up stays lost", "vault/replica/skipped.go", "if !stillHolds && ", "if (stillHolds || true) && "},
-	{"revived attachment not fetched", "vault/replica/chunks.go", "	r.chunks.Await(r.revived)\n", ""},
+	{"discarded attachment stays local-only", "vault/acks/skipped.go", "return !stays && !k.Names(h)", "return !stays && false"},
+	{"no checkpoint revives an attachment", "vault/summary/due.go", "sw.MustReviveAttachment() ||\n\t\tsw.checkpoints.LeftOutUnexplained() || ", ""},
+	{"held attachment that turns up stays lost", "vault/summary/due.go", "if !stillHolds && ", "if (stillHolds || true) && "},
+	{"revived attachment not fetched", "vault/stock/stock.go", "st.chunks.Await(st.revived)\n\t", ""},
 }

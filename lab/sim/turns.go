@@ -10,7 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/offers"
 )
 
 // settle has all devices online together, which phones seldom are. Here they only take turns, through the mailboxes
@@ -131,7 +131,7 @@ func (d *device) outgrowsQuota() bool {
 		room /= 2
 	}
 	items := slices.AppendSeq(slices.Collect(maps.Values(d.disk.Tables[kv.Chunks])), maps.Values(d.disk.Tables[kv.Bodies]))
-	return room != 0 && slices.ContainsFunc(items, func(item []byte) bool { return len(item)+replica.PartOverhead > room })
+	return room != 0 && slices.ContainsFunc(items, func(item []byte) bool { return len(item)+offers.PartOverhead > room })
 }
 
 func (r *rota) turn(d *device) {

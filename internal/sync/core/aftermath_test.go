@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // Every roster is built from all acts, so one that is costly to judge must not be stored.
@@ -50,7 +50,7 @@ func TestEchoedTimeStaysPrintable(t *testing.T) {
 	s := format.Statement{Device: d[1].Replica.ID(), Counter: 1 << 20, Rows: []format.Row{{Device: d[0].Replica.ID(), Echo: d[0].Replica.Mark().Counter, EchoTime: 1 << 60}}}
 	d[0].put("ends the lease")
 	d[0].take(steal(d[1]).seal(d[0], &format.Letter{Statement: format.NewStatement(d[1].Replica.Vault(), s, d[1].keys.Link.Sign).Raw}))
-	if slices.ContainsFunc(d[0].Status().Devices, func(s replica.DeviceStatus) bool { _, err := s.Heard.MarshalJSON(); return err != nil }) {
+	if slices.ContainsFunc(d[0].Status().Devices, func(s status.DeviceStatus) bool { _, err := s.Heard.MarshalJSON(); return err != nil }) {
 		t.Fatal("a peer has made the status impossible to encode")
 	}
 }

@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // The bytes of calls and up-to-date replies, as docs/protocol.md gives them.
@@ -85,9 +85,9 @@ func (m *member) wake() (wire.Path, []byte) {
 	return relay, m.hear(relay)[0]
 }
 
-func (m *member) about(o *member) replica.DeviceStatus {
+func (m *member) about(o *member) status.DeviceStatus {
 	all := m.Status().Devices
-	return all[slices.IndexFunc(all, func(d replica.DeviceStatus) bool { return d.ID == o.Replica.ID() })]
+	return all[slices.IndexFunc(all, func(d status.DeviceStatus) bool { return d.ID == o.Replica.ID() })]
 }
 
 // replying is a vault in which a has been away for ten minutes, and b has nodded to its greeting.

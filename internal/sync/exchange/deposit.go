@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/offers"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -153,7 +154,7 @@ func (b *Mailbox) lacksDismissalOf(m *membership.Member) bool {
 
 // Room returns the quota for a plan.
 func (b *Mailbox) Room() int {
-	return b.Quota - min(len(b.dismissed())*replica.UrgentLimit+b.replyBytes(), b.Quota/2)
+	return b.Quota - min(len(b.dismissed())*offers.UrgentLimit+b.replyBytes(), b.Quota/2)
 }
 
 // Small returns the parts that the mailbox lacks, if they are few enough to go with a check-in. Pages do not wait for

@@ -6,13 +6,14 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/offers"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
 // Push returns the envelope that carries new revisions to every peer, with their attachments if those are
 // small. If the revisions are many it carries only the statement, and each peer pulls them.
 func (x *Exchange) Push(fresh []*history.Node) []byte {
-	fresh = replica.Whole(fresh, InlineLimit)
+	fresh = offers.Whole(fresh, InlineLimit)
 	letter := x.replica.Enclose(x.Letter(format.Tell), nil, fresh)
 	x.encloseSmallChunks(letter, fresh, InlineLimit)
 	return x.SealLive(letter, fresh, x.replica.Peers()...)
@@ -48,7 +49,7 @@ func (x *Exchange) encloseSmallChunks(letter *format.Letter, nodes []*history.No
 func (x *Exchange) Greeting(acts []*format.Revision, unsent bool) (*format.Letter, []*history.Node) {
 	var nodes []*history.Node
 	if unsent {
-		nodes = replica.Whole(x.replica.Unsent(), greetingLimit)
+		nodes = offers.Whole(x.replica.Unsent(), greetingLimit)
 	}
 	return x.replica.Enclose(x.Letter(format.Ask), acts, nodes), nodes
 }
@@ -86,7 +87,7 @@ func (x *Exchange) EncloseBacklog(letter *format.Letter, urgent []*format.Revisi
 	}
 	pages := actPages(acts, livePage)
 	for len(nodes) > 0 && len(pages) < maxLivePages {
-		page := replica.Page(nodes, mentioned.size, livePage)
+		page := offers.Page(nodes, mentioned.size, livePage)
 		pages, nodes = append(pages, mentioned.page(nil, page)), nodes[len(page):]
 	}
 	for _, page := range pages[:min(len(pages), wire.MaxParts)] {
@@ -163,7 +164,7 @@ func (x *Exchange) StatementsOf(pass func(*replica.Peer) bool) (statements [][]b
 			statements = append(statements, p.Stated.Raw)
 		}
 	}
-	return replica.Within(statements, func(s []byte) int { return len(s) }, replica.UrgentLimit)
+	return offers.Within(statements, func(s []byte) int { return len(s) }, offers.UrgentLimit)
 }
 
 // NewsTo reports whether a peer's latest statement says something that a reader has not heard.

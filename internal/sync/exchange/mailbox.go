@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/boxes"
 	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -70,7 +71,7 @@ func (x *Exchange) Mailbox(path wire.Path, place crypt.Secret) *Mailbox {
 	}
 }
 
-func (b *Mailbox) memory() *replica.Box { return b.x.replica.Box(b.path.Channel) }
+func (b *Mailbox) memory() *boxes.Box { return b.x.replica.Box(b.path.Channel) }
 
 // offset is added to a device's counters in one box, so that they differ from server to server.
 func (b *Mailbox) offset(id format.DeviceID) uint64 {
@@ -323,7 +324,7 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 		heads = append(heads, head)
 		b.noteUnreadable(s, head)
 	}
-	maps.DeleteFunc(memory.Unmet, func(slot wire.SlotID, _ replica.Unmet) bool { return memory.Receipt.Find(slot).Counter == 0 })
+	maps.DeleteFunc(memory.Unmet, func(slot wire.SlotID, _ boxes.Unmet) bool { return memory.Receipt.Find(slot).Counter == 0 })
 	return heads, rejected
 }
 

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/offers"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/trust"
 )
@@ -85,7 +86,7 @@ func (m mentions) page(acts []*format.Revision, nodes []*history.Node) *Parcel {
 
 func actPages(acts []*format.Revision, limit int) (pages []*Parcel) {
 	for len(acts) > 0 {
-		page := replica.Page(acts, trust.ActSize, limit)
+		page := offers.Page(acts, trust.ActSize, limit)
 		pages, acts = append(pages, newPage(page, nil)), acts[len(page):]
 	}
 	return pages

@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/boxes"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -25,7 +26,7 @@ var errForeignReceipt = errors.New("a peer's receipt with a forged signature")
 func (x *Exchange) TakeReceipt(from *replica.Peer, server wire.Server, open *Mailbox, r format.Receipt) (kept bool, err error) {
 	memory := x.replica.Box(r.Box)
 	ours := &memory.Receipt
-	known := slices.ContainsFunc(memory.Foreign, func(f replica.ForeignReceipt) bool { return f.Receipt.Leaf() == r.Leaf() })
+	known := slices.ContainsFunc(memory.Foreign, func(f boxes.ForeignReceipt) bool { return f.Receipt.Leaf() == r.Leaf() })
 	contradicts := ours.Contradicts(&r.Receipt)
 	if known || len(r.Marks) == 0 || !contradicts && includes(&ours.Receipt, &r.Receipt) || x.replica.Convicted(server.Key) {
 		return false, nil
@@ -43,16 +44,16 @@ func (x *Exchange) TakeReceipt(from *replica.Peer, server wire.Server, open *Mai
 	if open != nil && open.sent != nil {
 		awaited = min(open.sent.foreign, len(memory.Foreign))
 	}
-	rest := withReceipt(memory.Foreign[awaited:], replica.ForeignReceipt{Receipt: r, From: from.ID, At: x.replica.Now()}, ours.Incarnation)
+	rest := withReceipt(memory.Foreign[awaited:], boxes.ForeignReceipt{Receipt: r, From: from.ID, At: x.replica.Now()}, ours.Incarnation)
 	memory.Foreign = append(memory.Foreign[:awaited], rest...)
 	return true, nil
 }
 
 // withReceipt adds a receipt to a list, in place of those that it includes. A peer has at most two there: one of
 // our incarnation, and one of another.
-func withReceipt(list []replica.ForeignReceipt, f replica.ForeignReceipt, ours wire.Incarnation) []replica.ForeignReceipt {
-	list = slices.DeleteFunc(list, func(o replica.ForeignReceipt) bool { return includes(&f.Receipt.Receipt, &o.Receipt.Receipt) })
-	sameKind := func(o replica.ForeignReceipt) bool {
+func withReceipt(list []boxes.ForeignReceipt, f boxes.ForeignReceipt, ours wire.Incarnation) []boxes.ForeignReceipt {
+	list = slices.DeleteFunc(list, func(o boxes.ForeignReceipt) bool { return includes(&f.Receipt.Receipt, &o.Receipt.Receipt) })
+	sameKind := func(o boxes.ForeignReceipt) bool {
 		return o.From == f.From && (o.Receipt.Incarnation == ours) == (f.Receipt.Incarnation == ours)
 	}
 	if slices.ContainsFunc(list, sameKind) {
@@ -65,7 +66,7 @@ func withReceipt(list []replica.ForeignReceipt, f replica.ForeignReceipt, ours w
 // Otherwise a mailbox that never answers would make the list grow with each request.
 func (b *Mailbox) releaseAwaited() {
 	memory := b.memory()
-	var kept []replica.ForeignReceipt
+	var kept []boxes.ForeignReceipt
 	for _, f := range memory.Foreign {
 		kept = withReceipt(kept, f, memory.Receipt.Incarnation)
 	}
@@ -105,7 +106,7 @@ func (b *Mailbox) follows() wire.Incarnation {
 // examine holds a new receipt against all earlier ones, and convicts the mailbox if it can.
 func (b *Mailbox) examine(sent *request, r *wire.Receipt) {
 	memory := b.memory()
-	for _, f := range append([]replica.ForeignReceipt{{Receipt: memory.Receipt}}, memory.Foreign...) {
+	for _, f := range append([]boxes.ForeignReceipt{{Receipt: memory.Receipt}}, memory.Foreign...) {
 		answer := format.Receipt{Receipt: *r}
 		if sent.probe.ShowsStale(&f.Receipt.Receipt, r) {
 			answer.Probe = sent.probe
@@ -121,18 +122,18 @@ func (b *Mailbox) examine(sent *request, r *wire.Receipt) {
 // or else a peer, had seen.
 func (b *Mailbox) keepReceipt(sent *request, r *wire.Receipt) (reset, peerLost bool) {
 	x, memory := b.x, b.memory()
-	lost := func(o replica.ForeignReceipt) bool {
+	lost := func(o boxes.ForeignReceipt) bool {
 		return o.Receipt.Incarnation != r.Incarnation && !r.Covers(&o.Receipt.Receipt) && x.replica.Since(o.At) < boxMemory
 	}
 	earlier := memory.Foreign[:min(sent.foreign, len(memory.Foreign))]
-	reset, peerLost = lost(replica.ForeignReceipt{Receipt: memory.Receipt, At: memory.At}), slices.ContainsFunc(earlier, lost)
+	reset, peerLost = lost(boxes.ForeignReceipt{Receipt: memory.Receipt, At: memory.At}), slices.ContainsFunc(earlier, lost)
 	if reset {
 		memory.Resets++
 		memory.Covered, memory.WroteAt = 0, 0
 		clear(b.offers)
 	}
 	later := slices.Clone(memory.Foreign[len(earlier):])
-	memory.Foreign = slices.DeleteFunc(later, func(o replica.ForeignReceipt) bool { return includes(r, &o.Receipt.Receipt) })
+	memory.Foreign = slices.DeleteFunc(later, func(o boxes.ForeignReceipt) bool { return includes(r, &o.Receipt.Receipt) })
 	memory.Receipt, memory.At = format.Receipt{Receipt: *r}, x.replica.Now()
 	maps.DeleteFunc(memory.Owners, func(slot wire.SlotID, _ format.DeviceID) bool { return r.Find(slot).Counter == 0 })
 	x.replica.Touch()

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/rollback"
 )
 
 // A token says one small thing in a few dozen bytes, where a letter takes several hundred. It is
@@ -170,7 +171,7 @@ func (x *Exchange) Signed(s *format.SignedStatement) {
 	}
 }
 
-func (x *Exchange) upToDateProof(p *replica.Peer, digest format.Hash, echo replica.Issued) []byte {
+func (x *Exchange) upToDateProof(p *replica.Peer, digest format.Hash, echo rollback.Issued) []byte {
 	counter := binary.BigEndian.AppendUint64(nil, echo.Counter)
 	return x.proof(p, "nod", digest[:], binary.BigEndian.AppendUint64(counter, uint64(echo.Time)))
 }
@@ -186,7 +187,7 @@ func (x *Exchange) UpToDate(channel wire.Name, p *replica.Peer, greeting *format
 	case p.Diverged != 0 || row.Diverged != 0:
 	case x.replica.HasAnythingFor(p) || x.replica.MustFetchFrom(p) || len(x.replica.MissingChunks()) > 0:
 	case digestOf(x.replica.Draft()) == x.digest && x.replica.Handovers() == x.digestHandovers:
-		return x.token(UpToDate, channel, x.upToDateProof(p, x.digest, replica.Issued{Counter: greeting.Counter, Time: greeting.Time}))
+		return x.token(UpToDate, channel, x.upToDateProof(p, x.digest, rollback.Issued{Counter: greeting.Counter, Time: greeting.Time}))
 	}
 	return nil
 }

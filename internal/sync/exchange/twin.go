@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/offers"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -25,14 +25,14 @@ func (x *Exchange) EncloseForTwin(letter *format.Letter, wants []format.Hash) *f
 	if twin == nil {
 		return letter
 	}
-	acts := replica.Within(x.replica.ActsFor(twin), trust.ActSize, twinRoom)
+	acts := offers.Within(x.replica.ActsFor(twin), trust.ActSize, twinRoom)
 	room := twinRoom - sizeOf(acts, nil)
 	wants = slices.DeleteFunc(slices.Clone(wants), func(h format.Hash) bool { return !x.replica.HoldsChunk(h) })
-	for _, h := range replica.Within(replica.Page(wants, x.replica.ChunkSize, format.MaxChunk), x.replica.ChunkSize, room) {
+	for _, h := range offers.Within(offers.Page(wants, x.replica.ChunkSize, format.MaxChunk), x.replica.ChunkSize, room) {
 		x.replica.EncloseChunk(letter, h)
 		room -= x.replica.ChunkSize(h)
 	}
-	nodes := replica.Within(replica.Page(x.replica.RevisionsFor(twin), replica.NodeSize, livePage), replica.NodeSize, room)
+	nodes := offers.Within(offers.Page(x.replica.RevisionsFor(twin), offers.NodeSize, livePage), offers.NodeSize, room)
 	x.encloseSmallChunks(letter, nodes, InlineLimit)
 	return x.replica.Enclose(letter, acts, nodes)
 }

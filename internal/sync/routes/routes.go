@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/places"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -96,7 +97,7 @@ func New(r *replica.Replica, noServers, wide bool) *Map {
 		home := m.addPlace(r.HomeSecret(), list)
 		home.mayBeHere, home.lasting = unmoved, true
 	}
-	var lists []replica.EarlierList
+	var lists []places.EarlierList
 	lists, m.outdated = r.EarlierLists()
 	for i, earlier := range lists {
 		retired := earlier.Replaced == nil || i+1 < len(lists) && lists[i+1].Replaced == earlier.Replaced

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/gauge"
+	"keystead.example/keystead/internal/vault/offers"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/trust"
 )
@@ -41,7 +42,7 @@ type briefing struct {
 func (sp *speaker) urgentActs(on occasion, readers ...*peer) []*format.Revision {
 	s := sp.s
 	acts := s.replica.UrgentActs(facts(readers...))
-	if len(replica.Within(acts, trust.ActSize, tuning.freeActs)) == len(acts) {
+	if len(offers.Within(acts, trust.ActSize, tuning.freeActs)) == len(acts) {
 		return acts // A plain removal costs little, so it rides in every letter.
 	}
 	due := plainRemovals(acts)

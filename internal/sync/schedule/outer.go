@@ -6,8 +6,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/reach"
+	"keystead.example/keystead/internal/vault/boxes"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/replica"
 )
 
 // visitOuter gives package reach its facts, and reports whether the outer mailboxes have new work.
@@ -35,7 +35,7 @@ func (dl *dialler) visitOuter(calm bool) bool {
 	}
 	memory, begun := dl.outer.Step(f, stored)
 	if memory != stored {
-		s.replica.SetOuterVisits(replica.OuterVisits(memory))
+		s.replica.SetOuterVisits(boxes.OuterVisits(memory))
 		s.boxes.saveWithin(tuning.ackSave)
 	}
 	if begun {

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/sync/exchange"
 	"keystead.example/keystead/internal/sync/gauge"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/offers"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -68,7 +69,7 @@ func (sv *serving) encloseBacklog(letter *format.Letter, p *peer, asker *replica
 		room = tuning.narrowInline
 	}
 	nodes := s.x.EncloseBacklog(letter, s.speaker.urgentActs(inReply, p), p.known, asker, room)
-	if len(replica.Within(nodes, replica.NodeSize, 2*tuning.narrowInline)) < len(nodes) {
+	if len(offers.Within(nodes, offers.NodeSize, 2*tuning.narrowInline)) < len(nodes) {
 		p.enclosedAt, p.enclosedWith = s.now, s.replica.Statement().Counter
 	}
 	return nodes

@@ -26,12 +26,19 @@ type Store struct {
 	Chunks *chunks.Set
 	// Graph is replaced when history is erased.
 	Graph *history.Graph
+	// Changes rises whenever what the device holds changes.
+	Changes uint64
+
+	// Locked says that the device lacks its author keys. Backup says that ID is the device that wrote a backup, not this one.
+	Locked, Backup bool
+	*Standing
+	Limits
 }
 
 // New returns a Store that has read nothing from its disk yet.
 func New(disk kv.Disk) *Store {
 	tx := txn.New(disk)
-	return &Store{Tx: tx, Chunks: chunks.NewSet(tx), Graph: history.New(nil)}
+	return &Store{Tx: tx, Chunks: chunks.NewSet(tx), Graph: history.New(nil), Locked: true, Standing: new(Standing)}
 }
 
 func (st *Store) Recent(wall int64) bool { return wall <= st.Wall && st.Since(wall) < 10*time.Minute }

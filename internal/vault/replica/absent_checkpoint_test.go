@@ -14,7 +14,7 @@ func (f *folder) checkpointsAfterAWeek() {
 	writes := func() bool {
 		f.Replica.state.Looked = f.local.Wall
 		f.state()
-		f.WriteCheckpoint()
+		f.aside.WriteCheckpoint()
 		return len(f.checkpoints.All()) > 0
 	}
 	if f.wait(peers.CheckpointGrace - local.Day); writes() {
@@ -40,7 +40,7 @@ func TestACheckpointBySizeWaitsAWeekForAnAbsentPeer(t *testing.T) {
 			phone.set("mail", "last")
 			leave(laptop, phone)
 			phone.greet(laptop)
-			laptop.cfg.CheckpointEvery = len(laptop.local.Graph.Log()) - 1
+			laptop.local.CheckpointEvery = len(laptop.local.Graph.Log()) - 1
 			laptop.checkpointsAfterAWeek()
 		})
 	}

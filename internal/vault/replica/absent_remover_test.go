@@ -20,13 +20,13 @@ func TestADeviceThatWakesLooksBeforeItGivesUpOnARemover(t *testing.T) {
 	removal := phone.trust.Roster().Of(format.Remove)[0]
 	phone.ok(phone.tell(laptop, &format.Letter{Acts: []format.Signed{removal.Raw}}))
 	suspect := &legacy.Merged{Suspect: true}
-	if laptop.wait(peers.CheckpointGrace - local.Day); !laptop.suspicionMayLift(suspect) {
+	if laptop.wait(peers.CheckpointGrace - local.Day); !laptop.summaries.SuspicionMayLift(suspect) {
 		t.Fatal("the laptop does not wait for the history under the removal")
 	}
-	if laptop.wait(2 * local.Day); !laptop.suspicionMayLift(suspect) {
+	if laptop.wait(2 * local.Day); !laptop.summaries.SuspicionMayLift(suspect) {
 		t.Error("the laptop gives up without having read its mailboxes")
 	}
-	if laptop.Replica.state.Looked = laptop.local.Wall; laptop.suspicionMayLift(suspect) {
+	if laptop.Replica.state.Looked = laptop.local.Wall; laptop.summaries.SuspicionMayLift(suspect) {
 		t.Error("the laptop waits for an absent remover")
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -39,27 +38,27 @@ func (r *Replica) enact(acts ...*format.Revision) {
 	}
 	before := r.trust.Roster()
 	r.buildRoster()
-	r.beginProvisional(before)
+	r.removals.BeginProvisional(before)
 	r.rosterChanged()
 	faulted := map[wire.Key]bool{}
 	for _, rev := range acts {
 		if trust.IsRenewal(rev) {
-			r.noteRenewal(rev)
+			r.rollback.NoteRenewal(rev)
 		}
 		if rev.Kind == format.Keep {
-			r.state.Held = 0 // It may have made them apply, and then no settle will say so.
+			r.current.ForgetHeld() // It may have made them apply, and then no settle will say so.
 		}
 		if rev.Kind == format.Settle && rev.Author != r.local.ID && r.trust.Roster().Counts(rev) {
-			r.state.Held = 0 // The last count is out of date, and unsettled knows better.
+			r.current.ForgetHeld() // The last count is out of date, and unsettled knows better.
 		} else if rev.Kind != format.Evidence {
-			r.announceAct(rev)
+			r.alarms.AnnounceAct(rev)
 		} else if f := rev.Op.Fault; !faulted[f.Server] && len(faulted) < findings.MaxFindings && r.state.Joining == nil {
 			faulted[f.Server] = true
-			r.reportFault(f)
+			r.places.ReportFault(f)
 		}
 	}
-	r.state.Uncounted = r.state.Uncounted || slices.ContainsFunc(acts, func(rev *format.Revision) bool { return rev.Kind != format.Evidence && rev.Kind != format.Servers })
-	r.standingChanged(before)
+	r.current.DoubtCounts(slices.ContainsFunc(acts, func(rev *format.Revision) bool { return rev.Kind != format.Evidence && rev.Kind != format.Servers }))
+	r.alarms.StandingChanged(before)
 	r.advanced()
 }
 
@@ -70,10 +69,12 @@ func (r *Replica) buildRoster() {
 
 // rosterChanged drops all that was derived from the earlier roster.
 func (r *Replica) rosterChanged() {
-	r.records, r.writeKey, r.grants, r.onPaper = nil, nil, keys.Grants{}, nil
+	r.writeKey = nil
+	r.current.Replace(nil)
+	r.access.ForgetGrants()
 	r.retryChecks()
 	r.tx.Mark(txn.Records | txn.Upkeep)
 	r.openGrants()
 	r.listPeers()
-	r.startWatching()
+	r.rollback.StartWatching()
 }

@@ -7,6 +7,8 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/attic"
+	"keystead.example/keystead/internal/vault/erase"
+	"keystead.example/keystead/internal/vault/final"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -21,7 +23,7 @@ func (r *Replica) DumpSignedWithAtticNotes(visit func(kv.Write) error) error {
 
 // Plaintexts returns all the records' bytes that this device's keys and the paper key open, on its disk and in its attic.
 func (r *Replica) Plaintexts(paper *crypt.Device, files []txn.AtticFile) (all []byte) {
-	contexts := []format.Hash{r.snapshotContext(), r.floorContext()}
+	contexts := []format.Hash{r.reader.SnapshotContext(), r.final.FloorContext()}
 	for _, m := range r.trust.Roster().Members {
 		contexts = append(contexts, r.local.ContentContext("body", m.ID))
 	}
@@ -39,8 +41,8 @@ func (r *Replica) Plaintexts(paper *crypt.Device, files []txn.AtticFile) (all []
 		erased, err := attic.Open(r.self.Vault, paper.Author, file.Data)
 		r.tx.Fail(err)
 		for _, w := range erased {
-			if k, ok := bytes.CutPrefix(w.Key, []byte(trimmedKey)); ok {
-				contexts = append(contexts, r.trimmedContext(format.Hash(k)))
+			if k, ok := bytes.CutPrefix(w.Key, []byte(final.TrimmedKey)); ok {
+				contexts = append(contexts, r.final.TrimmedContext(format.Hash(k)))
 			}
 			_ = open(w.Key, w.Value)
 		}
@@ -56,4 +58,4 @@ func (r *Replica) NoteAtticFile(made time.Time) string {
 }
 
 // ForgetWhenAtticBegan leaves the store as a recovery by the second release did.
-func (r *Replica) ForgetWhenAtticBegan() { r.tx.Put(kv.Meta, atticBeganKey, nil) }
+func (r *Replica) ForgetWhenAtticBegan() { r.tx.Put(kv.Meta, erase.AtticBeganKey, nil) }

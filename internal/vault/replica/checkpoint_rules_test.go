@@ -12,12 +12,14 @@ import (
 	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/replay"
+	"keystead.example/keystead/internal/vault/summary"
 )
 
 // signCheckpoint signs a true checkpoint, after alter has had its way with the header.
 func (f *folder) signCheckpoint(alter func(*format.Header)) *format.Revision {
 	state := f.state()
-	h, chunks := f.draftCheckpoint(&scope{frontier: f.local.Graph.Frontier(), replaying: replaying{state: state, old: f.old.merged}})
+	h, chunks := f.summaries.DraftCheckpoint(&summary.Scope{Frontier: f.local.Graph.Frontier(), Result: replay.Result{State: state, Old: f.current.OldMerged()}})
 	for id, data := range chunks {
 		f.checkpoints.StoreChunk(id, data)
 	}
@@ -64,11 +66,11 @@ func TestALockedDeviceDoesNotEraseToACheckpointThatAnotherReplaces(t *testing.T)
 	phone.Lock()
 	phone.catchUp(laptop)
 	laptop.greet(phone)
-	if !phone.ripe(phone.checkpoints.Get(replaced.Hash)) {
+	if !phone.eraser.Ripe(phone.checkpoints.Get(replaced.Hash)) {
 		t.Fatal("the checkpoint was meant to be ripe so far")
 	}
 	laptop.signCheckpoint(func(h *format.Header) { h.Op.After = []format.Hash{replaced.Hash} })
-	if phone.catchUp(laptop); phone.ripe(phone.checkpoints.Get(replaced.Hash)) {
+	if phone.catchUp(laptop); phone.eraser.Ripe(phone.checkpoints.Get(replaced.Hash)) {
 		t.Error("it is still ripe")
 	}
 }
@@ -89,7 +91,7 @@ func TestNothingIsErasedOnTheWordOfAPeerThatHasMoreActs(t *testing.T) {
 
 func (f *folder) attachFile(path string) {
 	f.set(path, "kept")
-	file, err := codec.Seal(strings.NewReader("contents"), f.cfg.Rand, func(chunk []byte) error { f.PutChunk(chunk); return nil })
+	file, err := codec.Seal(strings.NewReader("contents"), f.cfg.Rand, func(chunk []byte) error { f.stock.PutChunk(chunk); return nil })
 	f.ok(err)
 	draft, err := edit.Attach(f.state(), f.local.Wall, f.cfg.Rand, path, "scan", file)
 	f.ok(err)
@@ -100,7 +102,7 @@ func (f *folder) attachFile(path string) {
 // The step that crosses a gap goes on to read the spine, while its transaction is on its way to the disk.
 func TestWhatIsCommittedCanBeReadBeforeItIsWritten(t *testing.T) {
 	laptop := firstFolder(t)
-	h := laptop.PutChunk([]byte("spine"))
+	h := laptop.stock.PutChunk([]byte("spine"))
 	_, err := laptop.Commit(true)
 	laptop.ok(err)
 	if data, err := laptop.Chunk(h); string(data) != "spine" {
@@ -116,10 +118,10 @@ func TestHolesAreNotGivenUpAheadOfARecoveredDevice(t *testing.T) {
 	_, err := desk.Overrule(crypt.PaperDevice(crypt.Secret{1}), phone.local.ID)
 	laptop.ok(errors.Join(err, laptop.Remove(desk.local.ID)))
 	laptop.enact(desk.trust.Roster().Of(format.Remove)...)
-	if len(laptop.peers.All()) > 0 || laptop.holesAreForGood() {
+	if len(laptop.peers.All()) > 0 || laptop.repairer.HolesAreForGood() {
 		t.Errorf("with %d peers, holes would be given up at once", len(laptop.peers.All()))
 	}
-	if laptop.wait(peers.CheckpointGrace); !laptop.holesAreForGood() {
+	if laptop.wait(peers.CheckpointGrace); !laptop.repairer.HolesAreForGood() {
 		t.Error("holes would never be given up")
 	}
 }

@@ -15,7 +15,7 @@ import (
 // RemoveAsEarlier signs a removal that is not marked as exact, and repeats some others.
 func (r *Replica) RemoveAsEarlier(id format.DeviceID, repeats ...format.Hash) error {
 	r.Tick()
-	op := &format.Op{Cuts: []format.Cut{r.cutOf(id)}, Repeats: repeats, After: trust.HashesOf(r.trust.Roster().Heads(format.Remove, (*format.Revision).Whole))}
+	op := &format.Op{Cuts: []format.Cut{r.removals.CutOf(id)}, Repeats: repeats, After: trust.HashesOf(r.trust.Roster().Heads(format.Remove, (*format.Revision).Whole))}
 	secret := crypt.NewSecret(r.cfg.Rand)
 	if _, err := r.write(r.asSelf(), format.Header{Kind: format.Remove, Op: op}, secret[:]); err != nil {
 		return err
@@ -37,12 +37,12 @@ func (r *Replica) RecoverAsEarlier(paper, d *crypt.Device) error {
 		return err
 	}
 	old, admission := r.local.ID, new(format.Op)
-	if !r.backup && r.trust.Self().Paired() {
+	if !r.local.Backup && r.trust.Self().Paired() {
 		admission.Target = new(old)
 	}
-	r.unlocked = unlocked{keys: keys.NewRing(r.self.Vault, nil)}
+	r.setUnlocked(unlocked{keys: keys.NewRing(r.self.Vault, nil)})
 	r.keys.OpenGrants(r.trust.Roster(), w.id, w.author)
-	if err = r.succeed(w, d, crypt.Wrapped{}, admission); err == nil && !r.backup {
+	if err = r.succeed(w, d, crypt.Wrapped{}, admission); err == nil && !r.local.Backup {
 		err = r.remove(w, format.Op{}, old)
 	}
 	return errors.Join(err, r.shareKeys(true))
@@ -63,7 +63,7 @@ func (r *Replica) TakeOverAsEarlier(paper, d *crypt.Device) error {
 	if err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(trust.IdsOf(r.Listed()), func(id format.DeviceID) bool { return id == w.id })
+	others := slices.DeleteFunc(trust.IdsOf(r.strangers.Listed()), func(id format.DeviceID) bool { return id == w.id })
 	if err = r.succeed(w, d, crypt.Wrapped{}, new(format.Op)); err != nil {
 		return err
 	}

@@ -75,9 +75,9 @@ func (r *Replica) forgetEarlierKeys() {
 // stated is that statement, if any, and is not yet checked.
 func (r *Replica) OpenEarlier(envelope []byte) (m *Mail, stated *format.SignedStatement) {
 	for _, key := range slices.Backward(r.earlierKeys()) {
-		o, err := key.Open(r.secret, envelope)
+		o, err := key.Open(r.places.HomeSecret(), envelope)
 		whole := new(Mail)
-		if err != nil || o.Version != format.Version || whole.parse(r.self.Vault, o.Version, o.Letter) != nil || whole.Purpose != format.Tell {
+		if err != nil || o.Version != format.Version || whole.Parse(r.self.Vault, o.Version, o.Letter) != nil || whole.Purpose != format.Tell {
 			continue
 		}
 		letter := &format.Letter{
@@ -87,7 +87,7 @@ func (r *Replica) OpenEarlier(envelope []byte) (m *Mail, stated *format.SignedSt
 		if whole.Stated != nil {
 			letter.Gossip = append(letter.Gossip, whole.Statement)
 		}
-		m = &Mail{Letter: letter, Key: o.Sender, Sender: r.trust.Roster().ByLinkKey(o.Sender, whole.claimed()), acts: whole.acts, revisions: whole.revisions}
+		m = &Mail{Letter: letter, Key: o.Sender, Sender: r.trust.Roster().ByLinkKey(o.Sender, whole.Claimed()), ParsedActs: whole.ParsedActs, ParsedRevisions: whole.ParsedRevisions}
 		if m.Sender == nil || m.Sender.Paired() {
 			return m, whole.Stated
 		}

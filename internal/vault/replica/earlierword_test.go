@@ -9,7 +9,6 @@ import (
 
 // greetAsEarlier is greet by a release of protocol 2.
 func (f *folder) greetAsEarlier(to *folder) {
-	f.cfg.Observer = hearing{}
 	f.Restate()
 	raw := f.Statement().Raw
 	text := slices.Concat([]byte{2}, raw[1:len(raw)-len(format.Signature{})])
@@ -23,10 +22,10 @@ func TestAnEarlierReleasesWordNeitherSyncsNorAgrees(t *testing.T) {
 	phone := laptop.pair("phone", nil)
 	edit := laptop.set("bank", "old")
 	phone.take(laptop)
-	if phone.greetAsEarlier(laptop); laptop.Synced(edit.Hash) {
+	if phone.greetAsEarlier(laptop); laptop.acks.Synced(edit.Hash) {
 		t.Error("the edit is synced")
 	}
-	if phone.greet(laptop); !laptop.Synced(edit.Hash) {
+	if phone.greet(laptop); !laptop.acks.Synced(edit.Hash) {
 		t.Error("the edit is not synced after the upgrade")
 	}
 
@@ -36,15 +35,15 @@ func TestAnEarlierReleasesWordNeitherSyncsNorAgrees(t *testing.T) {
 	edit = phone.set("mail", "old")
 	laptop.take(phone)
 	laptop.Replica.state.Purge = 1
-	laptop.WriteCheckpoint()
+	laptop.aside.WriteCheckpoint()
 	phone.take(laptop)
 	for _, h := range laptop.checkpoints.All()[0].EssentialChunks() {
-		phone.PutChunk(laptop.local.ReadChunk(h))
+		phone.stock.PutChunk(laptop.local.ReadChunk(h))
 	}
 	phone.Upkeep(false)
 	phone.greetAsEarlier(laptop)
-	if laptop.Upkeep(false); laptop.local.Graph.Get(edit.Hash) == nil || len(laptop.ErasingWait().Devices) != 1 {
-		t.Errorf("erasing does not wait for the phone: %+v", laptop.ErasingWait())
+	if laptop.Upkeep(false); laptop.local.Graph.Get(edit.Hash) == nil || len(laptop.eraser.ErasingWait().Devices) != 1 {
+		t.Errorf("erasing does not wait for the phone: %+v", laptop.eraser.ErasingWait())
 	}
 	phone.greet(laptop)
 	if laptop.Upkeep(false); laptop.local.Graph.Get(edit.Hash) != nil {

@@ -15,40 +15,19 @@ func (r *Replica) TakeEdition(list *serverlist.List) error {
 	if err := r.editions.Follow(list); err != nil {
 		return err
 	}
-	r.takeStock()
+	r.stock.TakeStock()
 	r.cfg.Observer.RosterChanged(nil)
 	r.advanced()
 	return nil
 }
 
-// noteHandovers keeps what a letter with a peer's latest statement says of its edition's key.
-func (r *Replica) noteHandovers(p *Peer, m *Mail) {
-	if m.Stated != nil && m.Stated.Counter == p.Stated.Counter && m.Handovers != p.Handovers {
-		p.Handovers = m.Handovers
-		r.cfg.Observer.Unsaved(true)
-	}
-}
-
-// AwaitsEditionOf reports whether this device asks for the edition that a peer is on.
-func (r *Replica) AwaitsEditionOf(p *Peer) bool {
-	return slices.Contains(r.awaitedEditions, editions.EditionID(p.Stated.Edition, 0)) ||
-		slices.Contains(r.awaitedEditions, editions.EditionID(p.Stated.Edition, p.Handovers))
-}
-
-// wantEditions follows a letter, whose statements may show other editions than before.
-func (r *Replica) wantEditions() {
-	if !slices.Equal(r.editions.Wanted(), r.awaitedEditions) {
-		r.takeStock()
-	}
-}
-
 // takePackedEdition takes an edition that has come in place of a chunk, and reports whether it was one that is wanted.
 func (r *Replica) takePackedEdition(m *Mail, data []byte) bool {
-	wanted := r.awaitedEditions
-	if wanted == nil || m.hadEdition || !bytes.HasPrefix(data, editions.GzipMagic) {
+	wanted := r.stock.AwaitedEditions()
+	if wanted == nil || m.HadEdition || !bytes.HasPrefix(data, editions.GzipMagic) {
 		return false
 	}
-	m.hadEdition = true // A peer has only one to give, and each can unpack to a thousand times its size.
+	m.HadEdition = true // A peer has only one to give, and each can unpack to a thousand times its size.
 	list, err := editions.UnpackList(data)
 	if err != nil {
 		return false
@@ -59,10 +38,10 @@ func (r *Replica) takePackedEdition(m *Mail, data []byte) bool {
 	}
 	if err := r.TakeEdition(list); err != nil {
 		if !errors.Is(err, serverlist.ErrOlder) {
-			m.refuse(err)
+			m.Refuse(err)
 		}
 		r.editions.Refuse(asked)
-		r.takeStock()
+		r.stock.TakeStock()
 	}
 	return true
 }

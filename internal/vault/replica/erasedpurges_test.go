@@ -6,10 +6,13 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/basis"
+	"keystead.example/keystead/internal/vault/carried"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/rejoin"
 )
 
 const (
@@ -18,14 +21,14 @@ const (
 )
 
 // purgesInferred counts the held purges and deletes for an earlier store whose snapshots were empty.
-func (f *folder) purgesInferred(e *previousStore) int {
+func (f *folder) purgesInferred(e *carried.Store) int {
 	store := format.DeviceID{1}
-	h := rejoining{Replica: f.Replica, previousStores: map[format.DeviceID]*previousStore{store: e}, brought: map[format.DeviceID]*format.Brought{}}
-	copies, err := h.repeatPurges(f.state(), h.folderOf(store), store)
+	h := rejoin.HandOver{Rejoiner: f.rejoiner, PreviousStores: map[format.DeviceID]*carried.Store{store: e}, Brought: map[format.DeviceID]*format.Brought{}}
+	copies, err := h.RepeatPurges(f.state(), h.FolderOf(store), store)
 	f.ok(err)
 	f.ok(f.shareKeys(true))
 	for _, c := range copies {
-		_, err := f.Save(c.draft)
+		_, err := f.Save(c.Draft)
 		f.ok(err)
 	}
 	return len(copies)
@@ -68,7 +71,7 @@ func TestAnErasedPurgeOfAnEditTooOldToBeNamedIsHeldAsADelete(t *testing.T) {
 	phone.ok(phone.sealFor(laptop, edit))
 	inferred := func(tip uint64) int {
 		k := &format.Revision{Header: format.Header{Parents: []format.Ref{{Author: laptop.local.ID, Seq: tip}}, Op: new(format.Op)}}
-		e := &previousStore{Summarized: phone.local.Graph.Frontier(), Summaries: [][]byte{legacy.Summarize(k).Marshal()}}
+		e := &carried.Store{Summarized: phone.local.Graph.Frontier(), Summaries: [][]byte{legacy.Summarize(k).Marshal()}}
 		return laptop.purgesInferred(e)
 	}
 	if got := inferred(edit.Seq - 1); got != 0 {
@@ -87,11 +90,11 @@ func TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges(t *testing.T) {
 	givenUp := laptop.set("bank", "given up")
 	laptop.set("mail", "purged")
 	k := laptop.checkpoints.Get(laptop.signCheckpoint(func(h *format.Header) {
-		h.Op.Without, h.Op.Lacks = []format.Ref{givenUp.Ref}, runsOf([]format.Ref{givenUp.Ref})
+		h.Op.Without, h.Op.Lacks = []format.Ref{givenUp.Ref}, basis.RunsOf([]format.Ref{givenUp.Ref})
 	}).Hash)
-	laptop.eraseTo(k)
-	e := new(previousStore)
-	laptop.noteSummarized(e, nil)
+	laptop.eraser.EraseTo(k)
+	e := new(carried.Store)
+	laptop.rejoiner.NoteSummarized(e, nil)
 	laptop.purgesInferred(e)
 	laptop.expectHeld("mail " + records.FieldPurge)
 }
@@ -119,15 +122,15 @@ func TestAnErasedPurgeIsHandedOverFromWhatTheSecondReleaseWrote(t *testing.T) {
 			if c.inSnapshot {
 				phone.state().DoWithout([]format.Ref{givenUp.Ref})
 			}
-			phone.eraseTo(phone.checkpoints.Get(phone.signCheckpoint(func(h *format.Header) {
+			phone.eraser.EraseTo(phone.checkpoints.Get(phone.signCheckpoint(func(h *format.Header) {
 				if h.Op.Without, h.Op.Lacks = []format.Ref{givenUp.Ref}, nil; c.inHeader {
-					h.Op.Lacks = runsOf([]format.Ref{givenUp.Ref})
+					h.Op.Lacks = basis.RunsOf([]format.Ref{givenUp.Ref})
 				}
 			}).Hash))
 			phone.restart()
 			phone.unlock()
 			again := laptop.pairLocked("again", phone)
-			for _, o := range again.carriedEdits {
+			for _, o := range again.carried.Entries() {
 				if e := o.PreviousStore; e != nil && !c.noted {
 					e.Summarized, e.Lacks, e.Spines = nil, nil, nil
 				}
@@ -153,11 +156,11 @@ func TestAFolderWithHolesHandsOverItsErasedPurges(t *testing.T) {
 	laptop.ok(laptop.Remove(thief.local.ID))
 	phone.wait(time.Hour)
 	phone.purge("bank")
-	phone.eraseTo(phone.checkpoints.Get(phone.signCheckpoint(unaltered).Hash))
+	phone.eraser.EraseTo(phone.checkpoints.Get(phone.signCheckpoint(unaltered).Hash))
 	thief.set("mail", "stolen")
 	invalidated := thief.signCheckpoint(unaltered)
 	phone.catchUp(thief)
-	phone.eraseTo(phone.checkpoints.Get(invalidated.Hash))
+	phone.eraser.EraseTo(phone.checkpoints.Get(invalidated.Hash))
 	phone.take(laptop)
 	if phone.review(); len(phone.checkpoints.Holes().Edits) == 0 {
 		t.Fatal("the phone has no holes")

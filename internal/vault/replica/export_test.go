@@ -5,6 +5,7 @@ import (
 	"compress/gzip"
 
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/vault/agreement"
 	"keystead.example/keystead/internal/vault/editions"
 	"keystead.example/keystead/internal/vault/kv"
 )
@@ -15,7 +16,7 @@ var UnpackList = editions.UnpackList
 // EraseOnTimeout makes a device erase as earlier releases did: when every peer uses a checkpoint, or else after a week.
 // Their stores are still opened, and a newcomer or a restored disk is as far behind as one that they left out.
 func (r *Replica) EraseOnTimeout() {
-	r.cfg.EarlierErasing = labhook.AfterAWeek
+	r.local.EarlierErasing = labhook.AfterAWeek
 }
 
 // Gzipped packs any bytes as an edition is packed.
@@ -28,7 +29,7 @@ func Gzipped(data []byte) []byte {
 }
 
 // ForgetLedger leaves the store with no list of confirmed removals, as earlier releases did.
-func (r *Replica) ForgetLedger() { r.tx.Put(kv.Meta, confirmedKey, nil) }
+func (r *Replica) ForgetLedger() { r.tx.Put(kv.Meta, agreement.LedgerKey, nil) }
 
 // MarkRestored stands for a device that has noticed a rollback.
-func (r *Replica) MarkRestored() { r.rolledBack(r.counter + 1) }
+func (r *Replica) MarkRestored() { r.rollback.RolledBack(r.rollback.Counter() + 1) }

@@ -25,7 +25,7 @@ func (f *folder) oldCheckpoint(edits []*format.Revision) (*format.Revision, []by
 	var batches []records.Batch
 	trail := format.Trail{Author: f.local.ID, From: edits[0].Seq}
 	for _, rev := range edits {
-		body, _ := f.openOld(f.Replica.keys.Opener(), rev, nil)
+		body, _ := f.reader.OpenOld(f.Replica.keys.Opener(), rev, nil)
 		batches = append(batches, records.Batch{Origin: records.Origin{Author: f.local.ID, Seq: rev.Seq, Rev: rev.Hash}, Body: body})
 		trail.Steps = append(trail.Steps, format.Step{Seq: rev.Seq, Digest: rev.Hash.Short(), Prev: rev.Parents[0].Hash.Short()})
 	}
@@ -36,7 +36,7 @@ func (f *folder) oldCheckpoint(edits []*format.Revision) (*format.Revision, []by
 	last := edits[len(edits)-1]
 	return f.signOld(format.Header{
 		Kind: format.Checkpoint, Author: f.local.ID, Seq: last.Seq + 1, Parents: []format.Ref{last.Ref()},
-		Chunks: []format.Hash{f.PutChunk(chunk)}, Op: &format.Op{Snapshot: 1, Trails: format.Trails{trail}},
+		Chunks: []format.Hash{f.stock.PutChunk(chunk)}, Op: &format.Op{Snapshot: 1, Trails: format.Trails{trail}},
 	}, nil, f.author.Sign), chunk
 }
 
@@ -47,12 +47,12 @@ func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
 			laptop, phone := oldVault(t)
 			laptop.ok(laptop.shareKeys(true))
 			edits := []*format.Revision{laptop.oldEdit("secret", "must be gone", laptop.author.Sign)}
-			laptop.old.loose = legacy.Seal{Revisions: edits}
-			laptop.sealLoose()
+			*laptop.migrator.Unsealed() = legacy.Seal{Revisions: edits}
+			laptop.migrator.SealLoose()
 			laptop.expect([]string{"must be gone"})
 			sequel := laptop.oldSequel(edits[0], laptop.draft("mail", "new"))
 			laptop.purge("secret")
-			laptop.ok(laptop.EmptyAttic())
+			laptop.ok(laptop.eraser.EmptyAttic())
 			final := [][]byte{edits[0].Raw.Body}
 			switch has {
 			case "nothing new":
@@ -63,8 +63,8 @@ func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
 				k, chunk := laptop.oldCheckpoint(append(edits, sequel))
 				final = append(final, chunk)
 				for range 2 { // Devices that are upgraded late seal the same snapshot.
-					laptop.old.loose = legacy.Seal{Bases: []*format.Revision{k}}
-					laptop.sealLoose()
+					*laptop.migrator.Unsealed() = legacy.Seal{Bases: []*format.Revision{k}}
+					laptop.migrator.SealLoose()
 				}
 			}
 			var undoable []string
@@ -74,13 +74,13 @@ func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
 				undoable = []string{"mail"}
 			}
 			k := laptop.checkpoints.Get(laptop.signCheckpoint(unaltered).Hash)
-			if laptop.Lock(); laptop.waitsToTrim(k) != (has == "a new snapshot") {
-				t.Errorf("locked, it waits to erase: %v", laptop.waitsToTrim(k))
+			if laptop.Lock(); laptop.final.WaitsToTrim(k) != (has == "a new snapshot") {
+				t.Errorf("locked, it waits to erase: %v", laptop.final.WaitsToTrim(k))
 			}
 			if has == "a new snapshot" {
 				laptop.Unlock(laptop.keys.Author)
 			}
-			if laptop.eraseTo(k); laptop.StoresFinalHistory() {
+			if laptop.eraser.EraseTo(k); laptop.final.StoresFinalHistory() {
 				t.Fatal("the laptop has not erased")
 			}
 			files := slices.Clone(laptop.tx.Peek().Attic)
@@ -98,7 +98,7 @@ func TestALaterSealTakesNothingFinalToTheAttic(t *testing.T) {
 			if bytes.Contains(laptop.Plaintexts(paper, files), []byte("must be gone")) {
 				t.Error("the paper key opens the purged password")
 			}
-			vanished, _, err := laptop.Vanished(paper, slices.Values(files))
+			vanished, _, err := laptop.past.Vanished(paper, slices.Values(files))
 			laptop.ok(err)
 			draft, _, err := vanished.Unpurge(laptop.local.Wall, laptop.cfg.Rand, unpurge.Unpurging{})
 			laptop.ok(err)
@@ -114,13 +114,13 @@ func TestPairingAgainTakesNothingFinalToTheAtticInAPeersSnapshot(t *testing.T) {
 	laptop.set("secret", "must be gone")
 	phone := laptop.pair("phone", nil)
 	phone.purge("secret")
-	phone.ok(phone.EmptyAttic())
+	phone.ok(phone.eraser.EmptyAttic())
 	laptop.set("mail", "only in the snapshot")
 	phone.takeOnlyCheckpointOf(laptop)
 	phone.expect([]string{"only in the snapshot"})
 	again := laptop.pairLocked("again", nil)
 	again.Unlock(again.keys.Author)
-	again.inheritAttic(phone.Replica)
+	again.rejoiner.InheritAttic(phone.rejoiner)
 	files := slices.Clone(again.tx.Peek().Attic)
 	// Only the attic is searched, since the vault still has the record.
 	again.Replica.keys, again.tx = phone.Replica.keys, newFolder(t, "empty").tx

@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/status"
 )
 
 // tellAsEarlier gives a peer this device's statement as a release of protocol 2 signed it.
@@ -27,7 +27,7 @@ func (d *device) saysToUpgrade(peer *device) bool {
 }
 
 func (d *device) isCurrentWith(peer *device) bool {
-	return slices.ContainsFunc(d.Status().Devices, func(s replica.DeviceStatus) bool { return s.ID == peer.ID() && s.Current })
+	return slices.ContainsFunc(d.Status().Devices, func(s status.DeviceStatus) bool { return s.ID == peer.ID() && s.Current })
 }
 
 func TestAStatementOfAnEarlierReleaseCountsForNothing(t *testing.T) {

@@ -17,7 +17,7 @@ func TestPairingAgainHandsOverOldValuesThatSurviveOnlyInASnapshot(t *testing.T) 
 	}
 	phone.set("scrap", "x")
 	phone.purge("scrap")
-	phone.eraseTo(phone.checkpoints.Get(phone.signCheckpoint(unaltered).Hash))
+	phone.eraser.EraseTo(phone.checkpoints.Get(phone.signCheckpoint(unaltered).Hash))
 	again := laptop.pair("again", phone)
 	again.acceptAll()
 	for path, want := range map[string][]string{"bank": {"rejected", "in force", "first", "the vault's"}, "mail": {"rejected", "in force", "first"}} {

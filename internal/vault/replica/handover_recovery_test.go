@@ -17,7 +17,7 @@ func TestARecoveryShowsWhatTheFolderHadYetToHandOver(t *testing.T) {
 				laptop.ok(laptop.Remove(phone.ID()))
 			}
 			again := laptop.pairLocked("phone2", phone)
-			if again.restart(); !again.HandingOver() {
+			if again.restart(); !again.carried.HandingOver() {
 				t.Fatal("nothing waits to be handed over")
 			}
 			again.ok(again.Recover(crypt.PaperDevice(crypt.Secret{1}), crypt.NewDevice(again.cfg.Rand, "fresh"), crypt.Wrapped{}, false))

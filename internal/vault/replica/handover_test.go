@@ -8,9 +8,11 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/carried"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
@@ -22,13 +24,19 @@ import (
 // deaf is an Observer that plans nothing.
 type deaf struct{ Observer }
 
-func (deaf) Advanced()             {}
-func (deaf) Wrote(*history.Node)   {}
-func (deaf) Rebased()              {}
-func (deaf) RosterChanged([]*Peer) {}
-func (deaf) Renewed()              {}
-func (deaf) Unsaved(bool)          {}
-func (deaf) CheckpointDue()        {}
+func (deaf) Advanced() {}
+
+func (deaf) Wrote(*history.Node) {}
+
+func (deaf) Rebased() {}
+
+func (deaf) RosterChanged([]*peers.Peer) {}
+
+func (deaf) Renewed() {}
+
+func (deaf) Unsaved(bool) {}
+
+func (deaf) CheckpointDue() {}
 
 // folder is a replica and its disk.
 type folder struct {
@@ -92,10 +100,10 @@ func (f *folder) pair(name string, old *folder) *folder {
 func (f *folder) pairLocked(name string, old *folder) *folder {
 	n := newFolder(f.t, name)
 	f.ok(f.Admit(n.keys.Identity, n.keys.Consent(f.Vault().Hint(), format.Hash{1})))
-	welcome, err := f.Welcome(n.keys.Identity.ID())
+	welcome, err := f.letters.Welcome(n.keys.Identity.ID())
 	f.ok(errors.Join(err, n.Join(n.keys, crypt.Wrapped{}, f.Vault().Hint(), welcome)))
 	if old != nil {
-		f.ok(n.Inherit(old.Replica, n.store))
+		f.ok(n.rejoiner.Inherit(old.rejoiner, n.store))
 	}
 	n.restart()
 	n.take(f)
@@ -176,8 +184,8 @@ func TestReturnedStoreBringsAKeyThatTheVaultLacks(t *testing.T) {
 	nas.take(laptop)
 	tablet := nas.pair("tablet", nil)
 	tablet.take(phone)
-	if tablet.Lock(); tablet.Status().Unreadable != 1 {
-		t.Fatalf("locked, the tablet reports %+v", tablet.Status().Unread)
+	if tablet.Lock(); tablet.status.Status().Unreadable != 1 {
+		t.Fatalf("locked, the tablet reports %+v", tablet.status.Status().Unread)
 	}
 	tablet.unlock()
 	tablet.take(tablet.pair("again", phone))
@@ -191,7 +199,7 @@ func TestCarriedEditsOfVersion1AreHandedOver(t *testing.T) {
 		laptop.ok(laptop.Remove(gone.local.ID))
 		phone := laptop.pair("phone", nil)
 		derived := phone.author.Seed.Derive("inherited edits")
-		for value, o := range map[string]carriedEdit{
+		for value, o := range map[string]carried.Entry{
 			"a-branch":    {Ref: format.Ref{Author: phone.local.ID}},
 			"b-doubtful":  {Ref: format.Ref{Author: phone.local.ID}, Doubtful: true},
 			"c-inherited": {Ref: format.Ref{Author: format.DeviceID{7}}, Inherited: true},
@@ -211,8 +219,8 @@ func TestCarriedEditsOfVersion1AreHandedOver(t *testing.T) {
 		}
 		phone.unlock()
 		phone.expect([]string{"a-branch", "c-inherited"}, "b-doubtful", "d-removed")
-		if phone.restart(); len(phone.carriedEdits) > 0 {
-			t.Errorf("%d leftovers are left", len(phone.carriedEdits))
+		if phone.restart(); len(phone.carried.Entries()) > 0 {
+			t.Errorf("%d leftovers are left", len(phone.carried.Entries()))
 		}
 	}
 }
@@ -223,19 +231,19 @@ func TestEditInALaterFormatIsReported(t *testing.T) {
 		nas := laptop.pair("nas", nil)
 		draft := laptop.draft("bank", "new")
 		draft.Bodies[0].Data[0] = codec.Version + 1
-		_, err := laptop.save(draft, &format.Op{BodyVersion: inHeader})
+		_, err := laptop.saveAs(draft, &format.Op{BodyVersion: inHeader})
 		laptop.ok(err)
 		nas.restart()
-		if nas.take(laptop); inHeader != 0 && nas.Status().Newer != 1 {
+		if nas.take(laptop); inHeader != 0 && nas.status.Status().Newer != 1 {
 			t.Error("a locked device does not see the version in the header")
 		}
-		if nas.unlock(); nas.Status().Newer != 1 {
+		if nas.unlock(); nas.status.Status().Newer != 1 {
 			t.Error("an unlocked device does not report it")
 		}
-		if nas.CanBequeath() == nil {
+		if nas.rejoiner.CanBequeath() == nil {
 			t.Error("pairing again would drop it")
 		}
-		if nas.restart(); nas.Status().Newer != 1 {
+		if nas.restart(); nas.status.Status().Newer != 1 {
 			t.Error("locked again, it does not remember")
 		}
 	}

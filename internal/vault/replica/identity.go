@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"crypto/ed25519"
 	"errors"
+	"slices"
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
@@ -14,13 +17,13 @@ import (
 
 // adoptIdentity stores new keys and starts a new run of statements under them.
 func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
-	r.state.Lease, r.state.Issued, r.state.Restored, r.state.Swept = 0, nil, 0, r.local.Wall
-	r.state.Undeposited = 0
+	r.rollback.StartOver()
+	r.boxes.ForgetBoxes()
+	r.places.SetSwept(r.local.Wall)
 	for _, p := range r.state.Peers {
 		*p = peers.Kept{Statement: p.Statement, Arrived: p.Arrived, Known: r.local.Wall, Versions: p.Versions, EchoedEarlier: p.HasEverEchoed(), Deposited: p.Deposited}
 	}
-	clear(r.state.Boxes)
-	r.leapt, r.said = false, nil
+	r.said = nil
 	r.become(keys.Identity{Vault: r.self.Vault, Device: d.Identity.ID(), Link: d.Link.Seed, Wrapped: wrapped})
 	r.tx.Put(kv.Meta, keys.IdentityKey, format.Encode(&r.self))
 	r.RemoveUnlockKey()
@@ -30,9 +33,10 @@ func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 
 // begin gives an empty core its genesis.
 func (r *Replica) begin(genesis *format.Revision) {
-	r.self.Vault, r.secret, r.state.Layout = genesis.Hash, addressSecret(genesis), stateLayout
+	r.self.Vault, r.state.Layout = genesis.Hash, stateLayout
+	r.places.SetHome(genesis)
 	r.local.Vault = genesis.Hash
-	r.state.Rejudged = true
+	r.removals.ExemptNothing()
 	r.storeAct(genesis)
 	r.buildRoster()
 	r.tx.Fail(r.attach(genesis, false))
@@ -55,9 +59,8 @@ func (r *Replica) Create(d *crypt.Device, wrapped crypt.Wrapped, paper *format.I
 // become makes the core speak as the given identity.
 func (r *Replica) become(self keys.Identity) {
 	r.self, r.local.ID, r.link = self, self.Device, crypt.NewLink(self.Link)
-	r.post = crypt.NewPost(r.link, r.secret)
-	r.counter = r.state.Lease
-	r.resumeDeposits()
+	r.post = crypt.NewPost(r.link, r.places.HomeSecret())
+	r.rollback.Resume()
 	r.rosterChanged()
 }
 
@@ -89,7 +92,7 @@ func (r *Replica) Renew(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) er
 		}
 	}
 	// What waits to be handed over is sealed to the keys that are about to go.
-	if r.handOver(r.asSelf()); r.HandingOver() {
+	if r.rejoiner.HandOver(r.secrets()); r.carried.HandingOver() {
 		return errors.New("this device has not finished pairing: sync with another device first")
 	}
 	old, lacksPast, opening := r.local.ID, r.lacksOwnPast(), r.openingKeys()
@@ -117,10 +120,49 @@ func (r *Replica) succeed(w writer, d *crypt.Device, wrapped crypt.Wrapped, op *
 	r.findings.ResolveAll(func(f *findings.Finding) bool {
 		return f.Kind == findings.Restored || f.Kind == findings.Unpaired || f.Kind == findings.Contested && w.id != r.local.ID && !findings.IsErasedEarly(f)
 	})
-	r.keepOldRecovery(r.oldRecovery())
+	r.eraser.KeepOldRecovery(r.eraser.OldRecovery())
 	held := r.keys.Keyring
 	r.adoptIdentity(d, wrapped)
 	r.keys.Keyring = held
 	r.tx.Mark(txn.Scrub)
 	return nil
+}
+
+// CatchUp ends the state of being restored, once the device has reached the fresh frontier of a peer
+// that may hold its past, or has no such peer.
+func (r *Replica) CatchUp() {
+	if !r.local.IsRestored() {
+		return
+	}
+	sources := r.rollback.WithoutLatePaired(r.peers.That(r.rollback.MayHoldPast))
+	refilled := func(p *peers.Peer) bool { return r.rollback.Refills(p) && !r.contact.MustFetchFrom(p) }
+	if len(sources) == 0 || slices.ContainsFunc(sources, refilled) {
+		r.state.Restored = 0
+		r.tx.Mark(txn.Upkeep | txn.State)
+		r.current.RestoredChanged()
+		r.advanced()
+		r.rejoiner.HandOver(r.secrets())
+	}
+}
+
+// SlotKey returns the key that signs this device's deposits in one box. Outrun may change it.
+func (r *Replica) SlotKey(box wire.Name) ed25519.PrivateKey {
+	if lane := r.rollback.Lane(); lane != 0 {
+		return r.link.Seed.SigningKey("slot", box[:], []byte{lane})
+	}
+	return r.link.Seed.SigningKey("slot", box[:])
+}
+
+// IsRestored reports whether the device was rolled back, and no peer has refilled it yet.
+func (r *Replica) IsRestored() bool { return r.local.IsRestored() }
+
+// TicketKey seals the device's tickets for servers. It changes whenever another may have come by them:
+// with a removal, with new keys, and when the folder turns out to be restored or copied.
+func (r *Replica) TicketKey() crypt.Secret {
+	place, _ := r.places.Rendezvous()
+	standing := []byte{r.rollback.Lane(), 0}
+	if r.local.IsRestored() {
+		standing[1] = 1
+	}
+	return r.link.Seed.Derive("tickets", place[:], standing)
 }

@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -48,30 +48,9 @@ func (r *Replica) loadIntroduction() {
 	r.trust.SetIntroduction(intro)
 }
 
-// heeds reports whether a device that the stored acts leave paired may be a peer. Admissions arrive ahead of
-// removals, so a newcomer heeds only those that its welcome named, and those that they have admitted since.
-func (r *Replica) heeds(m *membership.Member) bool {
-	if r.trust.Introduction() == nil {
-		return true
-	}
-	for range maxTrial {
-		if slices.Contains(r.trust.Introduction().Paired, m.ID) {
-			return true
-		}
-		a := m.Voucher
-		if a == nil || a.Kind == format.Genesis || a.Seq <= history.TopOf(r.state.Joining, a.Author) {
-			return false
-		}
-		if m = r.trust.Roster().Get(a.Author); m.Paper {
-			return true
-		}
-	}
-	return false
-}
-
 // endIntroduction stops going by the sponsor's word once the stored acts match a peer's, and bear it out.
 func (r *Replica) endIntroduction() {
-	matches := func(p *Peer) bool { return p.Stated.Roster == r.trust.Roster().Digest }
+	matches := func(p *peers.Peer) bool { return p.Stated.Roster == r.trust.Roster().Digest }
 	if r.trust.Introduction() == nil || !r.peers.Any(matches) {
 		return
 	}
@@ -90,11 +69,11 @@ func (r *Replica) endIntroduction() {
 		last = a.Pos
 	}
 	before := r.trust.Roster()
-	heeded := slices.DeleteFunc(slices.Clone(before.Members), func(m *membership.Member) bool { return !r.heeds(m) })
+	heeded := slices.DeleteFunc(slices.Clone(before.Members), func(m *membership.Member) bool { return !r.contact.Heeds(m) })
 	r.setIntroduction(nil)
 	r.buildRoster()
-	r.confirmIntroduced(heeded)
+	r.eraser.ConfirmIntroduced(heeded)
 	r.rosterChanged()
-	r.standingChanged(before)
+	r.alarms.StandingChanged(before)
 	r.advanced()
 }

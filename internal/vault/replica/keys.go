@@ -1,12 +1,11 @@
 package replica
 
 import (
-	"slices"
-
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -22,7 +21,7 @@ func (r *Replica) Rewrap(wrapped crypt.Wrapped) {
 
 // Unlock hands the core this device's author keys.
 func (r *Replica) Unlock(author *crypt.Author) {
-	r.unlocked = unlocked{author: author, keys: keys.NewRing(r.self.Vault, nil)}
+	r.setUnlocked(unlocked{author: author, keys: keys.NewRing(r.self.Vault, nil)})
 	r.openGrants()
 	r.retryChecks()
 	r.tx.Mark(txn.Upkeep | txn.Status)
@@ -31,7 +30,7 @@ func (r *Replica) Unlock(author *crypt.Author) {
 // Lock forgets the author keys and all that they opened.
 func (r *Replica) Lock() {
 	r.countRecords()
-	r.unlocked = unlocked{}
+	r.setUnlocked(unlocked{})
 	r.tx.Mark(txn.Status)
 	r.retryChecks()
 }
@@ -41,8 +40,8 @@ func (r *Replica) Author() *crypt.Author { return r.author }
 
 // SetUnlockKey stores the author keys under a second secret, beside the passphrase.
 func (r *Replica) SetUnlockKey(key crypt.Secret) error {
-	if r.author == nil {
-		return ErrLocked
+	if r.local.Locked {
+		return local.ErrLocked
 	}
 	keys.SetUnlockKey(r.tx, r.cfg.Rand, r.local.ID, r.author, key)
 	return nil
@@ -57,7 +56,7 @@ func (r *Replica) AuthorByKey(key crypt.Secret) (*crypt.Author, error) {
 }
 
 func (r *Replica) openGrants() {
-	if r.author != nil {
+	if !r.local.Locked {
 		r.keys.OpenGrants(r.trust.Roster(), r.local.ID, r.author)
 	}
 }
@@ -70,11 +69,11 @@ func (r *Replica) shareKeys(forWriting bool) error {
 	}
 	if plan.Op != nil {
 		// This device's own grants change no record.
-		merged := r.records
+		merged := r.current.State()
 		if _, err := r.write(r.asSelf(), format.Header{Kind: format.Keys, Op: plan.Op}, nil); err != nil {
 			return err
 		}
-		r.records = merged
+		r.current.Replace(merged)
 	}
 	if plan.WriteKey != nil {
 		r.writeKey = plan.WriteKey
@@ -82,12 +81,9 @@ func (r *Replica) shareKeys(forWriting bool) error {
 	return nil
 }
 
-// hasKeys reports whether this device has some content keys, or while locked, whether it was granted them.
-func (r *Replica) hasKeys(ids []format.KeyID) bool {
-	return !slices.ContainsFunc(ids, func(id format.KeyID) bool {
-		if r.author == nil {
-			return !r.grants.Opens(r.trust.Roster(), r.local.ID, id[:])
-		}
-		return !r.keys.Has(id)
-	})
+// setUnlocked replaces the keys at hand, and drops all that the earlier ones had opened.
+func (r *Replica) setUnlocked(u unlocked) {
+	r.unlocked, r.local.Locked = u, u.author == nil
+	r.current.Forget()
+	r.final.ForgetPurging()
 }

@@ -8,7 +8,7 @@ import (
 // RemoveListingTheOldestActs signs a removal as the second release does.
 func (r *Replica) RemoveListingTheOldestActs(id format.DeviceID) error {
 	acts := r.trust.ActsBy(id, func(a *trust.Act) bool { return a.Kind.IsMembership() || a.Kind == format.Servers })
-	cut := r.cutOf(id)
+	cut := r.removals.CutOf(id)
 	cut.Acts = trust.HashesOfAll(acts[:min(len(acts), 448)])
 	return r.signRemoval(r.asSelf(), &format.Op{Cuts: []format.Cut{cut}})
 }

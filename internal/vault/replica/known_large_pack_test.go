@@ -19,12 +19,12 @@ func TestAPackOfMoreChunksThanOneSealNamesIsSealed(t *testing.T) {
 			binary.BigEndian.PutUint32(other.Author[:], uint32(i))
 			binary.BigEndian.PutUint32(other.Hash[:], uint32(i))
 			other.Raw.Body = other.Hash[:]
-			laptop.old.loose.Revisions = append(laptop.old.loose.Revisions, &other)
+			laptop.migrator.Unsealed().Revisions = append(laptop.migrator.Unsealed().Revisions, &other)
 		}
-		if got := len(laptop.old.loose.Pack()); got != chunks {
+		if got := len(laptop.migrator.Unsealed().Pack()); got != chunks {
 			t.Fatalf("the pack has %d chunks, want %d", got, chunks)
 		}
-		laptop.sealLoose()
+		laptop.migrator.SealLoose()
 		return laptop.Err()
 	}
 	if err := run(format.MaxChunksPerCheckpoint); err != nil {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/final"
 )
 
 func TestALockedDeviceListsAPurgeUnderAThiefWhoWroteNoCheckpoint(t *testing.T) {
@@ -32,7 +32,7 @@ func TestALockedDeviceListsAPurgeUnderAThiefWhoWroteNoCheckpoint(t *testing.T) {
 			t.Fatal("nothing was erased")
 		}
 		notes, err := locked.reopened().Purges()
-		if v.ok(err); !slices.ContainsFunc(notes, func(n replica.PurgeNote) bool { return n.Author == thief.ID() }) {
+		if v.ok(err); !slices.ContainsFunc(notes, func(n final.PurgeNote) bool { return n.Author == thief.ID() }) {
 			return errors.New("no purge is listed under the thief")
 		}
 		return nil

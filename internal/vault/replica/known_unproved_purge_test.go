@@ -14,9 +14,9 @@ func TestAcceptingAPurgeWhosePairingTheSecondReleaseBeganLeavesNoValue(t *testin
 		phone := laptop.pair("phone", nil)
 		laptop.ok(laptop.Remove(phone.local.ID))
 		phone.purge("bank")
-		phone.eraseTo(phone.checkpoints.Get(phone.signCheckpoint(unaltered).Hash))
+		phone.eraser.EraseTo(phone.checkpoints.Get(phone.signCheckpoint(unaltered).Hash))
 		again := laptop.pairLocked("again", phone)
-		for _, o := range again.carriedEdits {
+		for _, o := range again.carried.Entries() {
 			if e := o.PreviousStore; e != nil && secondRelease {
 				e.Summarized, e.Lacks, e.Spines = nil, nil, nil // That release does not write these.
 			}

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -21,39 +20,24 @@ func TestAnEditAheadOfItsKeyIsNotSummedUpUnread(t *testing.T) {
 	laptop.take(phone)
 	laptop.ok(laptop.Remove(phone.local.ID))
 	laptop.purge("junk")
-	laptop.WriteCheckpoint()
+	laptop.aside.WriteCheckpoint()
 	laptop.Upkeep(false)
 	if len(laptop.checkpoints.Bases()) == 0 {
 		t.Fatal("it has erased nothing, so what follows proves nothing")
 	}
 	edit := phone.local.Graph.Tips(phone.local.ID)[0]
-	if unread := laptop.Status().Unreadable; unread != 1 || laptop.checkpoints.SetOf(laptop.checkpoints.All()...).Has(edit) || laptop.local.Graph.Get(edit.Hash) == nil {
+	if unread := laptop.status.Status().Unreadable; unread != 1 || laptop.checkpoints.SetOf(laptop.checkpoints.All()...).Has(edit) || laptop.local.Graph.Get(edit.Hash) == nil {
 		t.Fatalf("it warns of %d edits, or has summed up or erased the one that it cannot read", unread)
 	}
-	laptop.Replica.keys.Keyring[key.ID()], laptop.records = key, nil
+	laptop.Replica.keys.Keyring[key.ID()] = key
+	laptop.current.Replace(nil)
 	state, err := laptop.Records()
 	laptop.ok(err)
 	if _, err := state.Get("bank"); err != nil {
 		t.Fatalf("with the key, the edit gives %v", err)
 	}
-	if laptop.WriteCheckpoint(); !laptop.checkpoints.SetOf(laptop.checkpoints.Active()...).Has(edit) {
+	if laptop.aside.WriteCheckpoint(); !laptop.checkpoints.SetOf(laptop.checkpoints.Active()...).Has(edit) {
 		t.Error("no checkpoint follows the key, so a purge of that edit's values would never be erased")
-	}
-}
-
-func TestRunsNumberExactlyTheirRevisions(t *testing.T) {
-	a, b := format.DeviceID{1}, format.DeviceID{2}
-	refs := []format.Ref{{Author: a, Seq: 3}, {Author: a, Seq: 4}, {Author: a, Seq: 4, Hash: format.Hash{1}}, {Author: a, Seq: 6}, {Author: b, Seq: 1}}
-	want := []format.Run{{Author: a, First: 3, Last: 4}, {Author: a, First: 6, Last: 6}, {Author: b, First: 1, Last: 1}}
-	if got := runsOf(refs); !slices.Equal(got, want) {
-		t.Errorf("got %v", got)
-	}
-	refs = nil
-	for i := range uint64(maxRuns + 1) {
-		refs = append(refs, format.Ref{Author: a, Seq: 2 * (i + 1)})
-	}
-	if got := runsOf(refs); got != nil {
-		t.Errorf("%d runs stand for %d scattered revisions", len(got), len(refs))
 	}
 }
 
@@ -74,10 +58,10 @@ func TestALockedDeviceKeepsWhatAnOlderCheckpointMayLack(t *testing.T) {
 			nas.Replica.state.Looked = nas.local.Wall
 			nas.Upkeep(false)
 		}
-		if kept := nas.local.Graph.Get(edit.Hash) != nil; kept == numbered || nas.HoldsLastCopies() == numbered {
+		if kept := nas.local.Graph.Get(edit.Hash) != nil; kept == numbered || nas.basis.HoldsLastCopies() == numbered {
 			t.Fatalf("numbered: %v; the edit is kept: %v", numbered, kept)
 		}
-		if nas.unlock(); nas.local.Graph.Get(edit.Hash) != nil || nas.HoldsLastCopies() {
+		if nas.unlock(); nas.local.Graph.Get(edit.Hash) != nil || nas.basis.HoldsLastCopies() {
 			t.Errorf("numbered: %v; it does not erase after an unlock", numbered)
 		}
 	}

@@ -19,7 +19,7 @@ func TestACheckpointDoesNotWaitForASealUnderAnEarlierOne(t *testing.T) {
 	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	first := laptop.signCheckpoint(unaltered)
 	laptop.purge("mail")
-	if laptop.WriteCheckpoint(); len(laptop.checkpoints.Active()) != 1 || laptop.checkpoints.Active()[0].Hash == first.Hash {
+	if laptop.aside.WriteCheckpoint(); len(laptop.checkpoints.Active()) != 1 || laptop.checkpoints.Active()[0].Hash == first.Hash {
 		t.Error("the purge gets no checkpoint")
 	}
 }
@@ -35,7 +35,7 @@ func TestALockedDeviceWarnsOfOldValuesThatACheckpointHolds(t *testing.T) {
 	})
 	laptop.signCheckpoint(unaltered)
 	phone.Lock()
-	if phone.catchUp(laptop); phone.held() == 0 {
+	if phone.catchUp(laptop); phone.status.HeldCount() == 0 {
 		t.Error("the phone does not warn")
 	}
 }
@@ -53,7 +53,7 @@ func TestWhatIsSalvagedFollowsALaterEdit(t *testing.T) {
 	phone.set("bank", "last")
 	late := phone.signCheckpoint(unaltered)
 	laptop.catchUp(phone)
-	laptop.eraseTo(laptop.checkpoints.Get(late.Hash))
+	laptop.eraser.EraseTo(laptop.checkpoints.Get(late.Hash))
 	laptop.take(desk)
 	laptop.review()
 	laptop.ok(laptop.attach(first, false))

@@ -16,8 +16,8 @@ func TestAPurgeInALostSealIsCarriedOver(t *testing.T) {
 		nas := laptop.pair("nas", nil)
 		made := laptop.oldEdit("bank", "old", laptop.author.Sign)
 		other := laptop.oldSequel(made, laptop.draft("mail", "kept"))
-		laptop.old.loose = legacy.Seal{Revisions: []*format.Revision{made, other}}
-		laptop.sealLoose()
+		*laptop.migrator.Unsealed() = legacy.Seal{Revisions: []*format.Revision{made, other}}
+		laptop.migrator.SealLoose()
 		phone.catchUp(laptop)
 		nas.catchUp(laptop)
 		purge, err := edit.Purge(laptop.state(), laptop.local.Wall, laptop.cfg.Rand, "bank")
@@ -34,7 +34,7 @@ func TestAPurgeInALostSealIsCarriedOver(t *testing.T) {
 		nas.wait(time.Hour)
 		invalidated := phone.signCheckpoint(unaltered)
 		nas.catchUp(phone)
-		nas.eraseTo(nas.checkpoints.Get(invalidated.Hash))
+		nas.eraser.EraseTo(nas.checkpoints.Get(invalidated.Hash))
 
 		laptop.take(phone)
 		laptop.signCheckpoint(unaltered)

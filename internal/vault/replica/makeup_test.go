@@ -5,21 +5,24 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/basis"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/replay"
+	"keystead.example/keystead/internal/vault/summary"
 )
 
 // signWithout signs a checkpoint of some records, which says that it has done without a revision.
 func (f *folder) signWithout(state *records.State, lacked format.Ref, numbered bool) {
 	f.ok(f.shareKeys(true))
 	state.DoWithout([]format.Ref{lacked})
-	h, chunks := f.draftCheckpoint(&scope{frontier: f.local.Graph.Frontier(), replaying: replaying{state: state}})
+	h, chunks := f.summaries.DraftCheckpoint(&summary.Scope{Frontier: f.local.Graph.Frontier(), Result: replay.Result{State: state}})
 	for id, data := range chunks {
 		f.checkpoints.StoreChunk(id, data)
 	}
 	h.Op.Without = append(h.Op.Without, lacked)
 	if numbered {
-		h.Op.Lacks = runsOf(state.Lacks())
+		h.Op.Lacks = basis.RunsOf(state.Lacks())
 	}
 	_, err := f.write(f.asSelf(), h, nil)
 	f.ok(err)
@@ -64,8 +67,8 @@ func TestACopyFallsWithTheEditThatItWasMadeFrom(t *testing.T) {
 	laptop.wait(time.Hour)
 	phone.giveUpOwnEdit(laptop)
 	laptop.peers.Replace(nil) // as if all had agreed
-	laptop.searchGivenUp()
-	laptop.WriteCheckpoint()
+	laptop.repairer.SearchGivenUp()
+	laptop.aside.WriteCheckpoint()
 	if _, err := laptop.state().Get("bank"); err != nil {
 		t.Fatal("the copy was meant to apply until the removal came")
 	}
@@ -106,8 +109,8 @@ func TestCheckpointsThatLackOneEditDoNotMakeUpForEachOther(t *testing.T) {
 		t.Fatalf("%d checkpoints are in use", len(laptop.checkpoints.Active()))
 	}
 	laptop.Upkeep(false)
-	laptop.WriteCheckpoint()
-	if lacks := laptop.state().Lacks(); lacks != nil || laptop.checkpointDue() {
-		t.Errorf("%d edits are still given up; another checkpoint is due: %v", len(lacks), laptop.checkpointDue())
+	laptop.aside.WriteCheckpoint()
+	if lacks := laptop.state().Lacks(); lacks != nil || laptop.summaries.CheckpointDue() {
+		t.Errorf("%d edits are still given up; another checkpoint is due: %v", len(lacks), laptop.summaries.CheckpointDue())
 	}
 }

@@ -9,13 +9,10 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/removal"
 	"keystead.example/keystead/internal/vault/trust"
 )
-
-// ErrNameTaken refuses a device whose name a paired one has.
-var ErrNameTaken = errors.New("a paired device has that name already")
-
-var errRemovesItself = errors.New("a device cannot remove itself: do it from another one")
 
 // CanAdmit says why a device with this name could not be admitted now.
 func (r *Replica) CanAdmit(name string) error {
@@ -26,7 +23,7 @@ func (r *Replica) CanAdmit(name string) error {
 		return fmt.Errorf("a vault has at most %d paired devices", format.MaxPaired)
 	}
 	if slices.ContainsFunc(r.trust.Roster().Members, func(m *membership.Member) bool { return m.Paired() && names.Same(m.Name, name) }) {
-		return fmt.Errorf("%q: %w", name, ErrNameTaken)
+		return fmt.Errorf("%q: %w", name, removal.ErrNameTaken)
 	}
 	return nil
 }
@@ -48,20 +45,20 @@ func (r *Replica) Admit(device *format.Identity, consent *format.Consent, was ..
 	if err := r.signAdmission(r.asSelf(), &format.Op{Device: device, Consent: consent, Was: was[:min(len(was), maxWas)]}); err != nil {
 		return err
 	}
-	r.noteNewcomer(device.ID())
+	r.rollback.NoteNewcomer(device.ID())
 	return r.shareKeys(false)
 }
 
 // admit has w admit the device that this replica is about to become.
 func (r *Replica) admit(w writer, op *format.Op) error {
 	if w.id == r.local.ID {
-		op.Renewal = max(r.counter, r.state.Lease, 1)
+		op.Renewal = max(r.rollback.Counter(), r.rollback.Lease(), 1)
 	}
 	return r.signAdmission(w, op)
 }
 
 func (r *Replica) signAdmission(w writer, op *format.Op) error {
-	if err := errors.Join(op.Device.Validate(), r.welcomes(r.trust.Signers(), w.id, op)); err != nil {
+	if err := errors.Join(op.Device.Validate(), r.gate.Welcomes(r.trust.Signers(), w.id, op)); err != nil {
 		return err
 	}
 	op.After = trust.HashesOf(r.trust.RollsInForce())
@@ -109,10 +106,10 @@ func (r *Replica) Remove(id format.DeviceID) error {
 func (r *Replica) Removable(m *membership.Member) error {
 	switch {
 	case m == nil || m.Paper:
-		return fmt.Errorf("device: %w", ErrNotFound)
+		return fmt.Errorf("device: %w", records.ErrNotFound)
 	case m.ID == r.local.ID:
-		return errRemovesItself
-	case m.Standing() == membership.Removed && !r.AwaitsConfirming(m):
+		return removal.ErrRemovesItself
+	case m.Standing() == membership.Removed && !r.eraser.AwaitsConfirming(m):
 		return errors.New("that device has been removed already")
 	}
 	return nil
@@ -123,10 +120,61 @@ func (r *Replica) signRemoval(w writer, op *format.Op) error {
 	op.After = trust.HashesOf(r.trust.Roster().Heads(format.Remove, (*format.Revision).Whole))
 	op.Exact = true
 	if w.id != r.trust.Roster().Paper.ID { // The roll that follows proves its own.
-		r.proveCuts(op, op.Cuts)
+		r.removals.ProveCuts(op, op.Cuts)
 	}
-	r.state.VisitedHome = 0
+	r.places.OweHomeVisit()
 	secret := crypt.NewSecret(r.cfg.Rand)
 	_, err := r.write(w, format.Header{Kind: format.Remove, Op: op}, secret[:])
 	return err
+}
+
+// remove signs the removal of some devices, in as many acts like op as it takes.
+func (r *Replica) remove(w writer, op format.Op, ids ...format.DeviceID) error {
+	return r.removeWithCuts(w, op, r.removals.CutOf, ids)
+}
+
+func (r *Replica) removeWithCuts(w writer, op format.Op, cutOf func(format.DeviceID) format.Cut, ids []format.DeviceID) error {
+	for len(ids) > 0 {
+		next, listed := op, 0
+		for ; len(ids) > 0 && len(next.Cuts) < format.MaxCuts && listed < format.MaxMembers; ids = ids[1:] {
+			cut := cutOf(ids[0])
+			next.Cuts, listed = append(next.Cuts, cut), listed+len(cut.Acts)
+		}
+		if err := r.signRemoval(w, &next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moveOn gives the vault a new address if a removed device may know the present one. That is so after two
+// removals have crossed: each was sent to the other's target. Devices that do this at once all follow both.
+func (r *Replica) moveOn() {
+	heads := r.trust.Roster().Heads(format.Remove, (*format.Revision).Whole)
+	if len(heads) < 2 {
+		return
+	}
+	followed := map[format.Hash]bool{}
+	for todo := []format.Hash{heads[0].Hash}; len(todo) > 0; todo = todo[1:] {
+		if a := r.trust.Get(todo[0]); a != nil && !followed[a.Hash] {
+			followed[a.Hash], todo = true, append(todo, a.Op.After...)
+		}
+	}
+	crossed := func(a *format.Revision) bool { return !followed[a.Hash] && len(a.Op.Cuts) > 0 && a.Whole() }
+	// A thief can sign more heads than one act can follow. Trying again and again would not help.
+	if slices.ContainsFunc(r.trust.Roster().Of(format.Remove), crossed) && len(heads) <= format.MaxMembers {
+		r.tx.Fail(r.signRemoval(r.asSelf(), new(format.Op)))
+	}
+}
+
+// takeIn stores the acts of a device that waits, and reports whether id is one. Each verdict on a device begins
+// with it, since an act can name only a member.
+func (r *Replica) takeIn(id format.DeviceID) bool {
+	for _, c := range r.strangers.Candidates() {
+		if c.ID == id {
+			r.enact(c.Chain...)
+			return true
+		}
+	}
+	return false
 }

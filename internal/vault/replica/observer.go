@@ -3,6 +3,7 @@ package replica
 import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/peers"
 )
 
 // Observer is told of each change as it happens, so that it can plan what to send and when.
@@ -15,7 +16,7 @@ type Observer interface {
 	// Rebased says that revisions have been erased, or that some which lacked their parents may have them now.
 	Rebased()
 	// RosterChanged follows each new act. admitted lists the peers that were not known before.
-	RosterChanged(admitted []*Peer)
+	RosterChanged(admitted []*peers.Peer)
 	// Renewed says that the device has new keys, and Readmitted that its suspension has ended.
 	Renewed()
 	Readmitted()
@@ -26,9 +27,9 @@ type Observer interface {
 	// Signed says that the device has signed a new statement.
 	Signed(*format.SignedStatement)
 	// Heard says that a peer's newer statement has been taken in, and moved that the peer holds something else.
-	Heard(p *Peer, moved bool)
+	Heard(p *peers.Peer, moved bool)
 	// Echoed says that a peer has heard a later statement of this device's.
-	Echoed(*Peer)
+	Echoed(*peers.Peer)
 	// Diverged says that the next statement has a fork to report to a peer.
 	Diverged()
 

@@ -30,7 +30,7 @@ func TestASettleLeavesOutOldEditsThatAreKnownOnlyByName(t *testing.T) {
 	phone.expect(nil)
 	desk.take(phone)
 	phone.Lock()
-	if checkpoint(); phone.Status().Held == 0 {
+	if checkpoint(); phone.status.Status().Held == 0 {
 		t.Error("the locked phone does not say that a value is held")
 	}
 	phone.Unlock(phone.keys.Author)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
@@ -21,7 +22,7 @@ func (r *Replica) loadAs(foreign bool) error {
 	if data == nil {
 		return kv.ErrNoVault
 	}
-	if format.DecodeStored(data, &r.self) != nil || format.DecodeStored(r.tx.Get(kv.Meta, stateKey), &r.state) != nil {
+	if format.DecodeStored(data, &r.self) != nil || format.DecodeStored(r.tx.Get(kv.Meta, local.StateKey), &r.state) != nil {
 		return kv.ErrDamaged
 	}
 	r.local.Vault = r.self.Vault
@@ -29,7 +30,8 @@ func (r *Replica) loadAs(foreign bool) error {
 	case r.state.Layout > stateLayout:
 		return format.VersionError{Got: int(r.state.Layout)}
 	case r.state.Layout < oldestLayout:
-		return r.loadOld(foreign)
+		r.state.Layout = stateLayout
+		return r.migrator.LoadOld(foreign)
 	}
 	upgraded := r.state.Layout < stateLayout
 	r.state.Layout = stateLayout
@@ -43,30 +45,29 @@ func (r *Replica) loadAs(foreign bool) error {
 		if err := r.tx.Err(); err != nil {
 			return err
 		}
-		r.noteUnreserved()
-		r.forgetUnreadSlots()
-		r.heedStoredRolls()
+		r.repairer.NoteUnreserved()
+		r.boxes.ForgetUnreadSlots()
+		r.alarms.HeedStoredRolls()
 	}
 	return err
 }
 
 func (r *Replica) loadTables(foreign bool) error {
-	r.savedAge = r.state.Age
-	r.growOlder()
+	r.timeline.NoteAgeSaved()
+	r.timeline.GrowOlder()
 	if err := r.checkpoints.Load(); err != nil {
 		return err
 	}
-	if r.backup = foreign; foreign {
-		r.state = state{Layout: r.state.Layout, Rejudged: r.state.Rejudged, Head: r.state.Head, Pos: r.state.Pos, Joining: r.state.Joining}
+	if r.local.Backup = foreign; foreign {
+		was := r.state
+		r.state = state{Layout: was.Layout, StoredJudgement: was.StoredJudgement, Standing: local.Standing{Head: was.Head, Pos: was.Pos, Joining: was.Joining}}
 		r.state.makeMaps()
-		if err := r.auditDisk(); err != nil {
+		r.link = crypt.NewLink(r.self.Link)
+		if err := r.auditor.AuditDisk(); err != nil {
 			return fmt.Errorf("the backup is not genuine: %w", err)
 		}
 	}
-	if r.state.Trusted == 0 {
-		// It is opened for the first time, or an earlier release wrote it, so nothing casts doubt on its pairings.
-		r.state.Trusted = r.state.Pos
-	}
+	r.rollback.TrustFirstPairings()
 	if err := r.load(); err != nil {
 		return err
 	}
@@ -105,8 +106,8 @@ func (r *Replica) load() error {
 			return nil
 		}),
 		r.findings.Load(),
-		local.ScanInto(r.tx.Stored(), kv.CarriedEdits, &r.carriedEdits),
-		r.loadAttic(),
+		r.carried.Load(),
+		r.eraser.LoadAttic(),
 		r.tx.Err(),
 	)
 	if err != nil {
@@ -115,7 +116,7 @@ func (r *Replica) load() error {
 	if r.local.Graph.Head() != r.state.Head {
 		return fmt.Errorf("%w: its history does not lead to its head", kv.ErrDamaged)
 	}
-	r.secret = addressSecret(r.trust.Get(r.self.Vault).Revision)
+	r.places.SetHome(r.trust.Get(r.self.Vault).Revision)
 	r.buildRoster()
 	r.local.SpareNeeded()
 	return errors.Join(r.checkpoints.LoadRotted(), r.checkpoints.LoadProvisional())

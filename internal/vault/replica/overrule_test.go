@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/past"
 )
 
 // The thief's device is removed, but reaches a tablet that has not heard. Through it, it has its remover removed.
@@ -45,7 +45,7 @@ func testOverrule(t *testing.T, onVictim, byPuppet bool) {
 	if onVictim {
 		owner = victim
 	}
-	if _, err := owner.Overrule(crypt.PaperDevice(crypt.NewSecret(rand.Reader)), thief.ID()); !errors.Is(err, replica.ErrPaperKey) {
+	if _, err := owner.Overrule(crypt.PaperDevice(crypt.NewSecret(rand.Reader)), thief.ID()); !errors.Is(err, past.ErrPaperKey) {
 		t.Fatalf("with another paper key: %v", err)
 	}
 	if !onVictim {

@@ -3,6 +3,8 @@ package replica
 import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/replay"
+	"keystead.example/keystead/internal/vault/summary"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -27,7 +29,7 @@ func (r *Replica) writeAltered(alter func(*format.Op)) error {
 	if err != nil {
 		return err
 	}
-	h, chunks := r.draftCheckpoint(&scope{frontier: r.local.Graph.Frontier(), replaying: replaying{state: state}})
+	h, chunks := r.summaries.DraftCheckpoint(&summary.Scope{Frontier: r.local.Graph.Frontier(), Result: replay.Result{State: state}})
 	for id, data := range chunks {
 		r.checkpoints.StoreChunk(id, data)
 	}

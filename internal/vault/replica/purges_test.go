@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/vault/final"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/replica"
 )
 
 func (d *device) purge(path string) {
@@ -61,7 +61,7 @@ func TestAPurgeIsListedUnderItsAuthorAlsoOnceErased(t *testing.T) {
 	notes, err := locked.reopened().Purges()
 	v.ok(err)
 	for _, author := range []*device{thief, unlocked} {
-		if len(notes) != 2 || !slices.ContainsFunc(notes, func(n replica.PurgeNote) bool { return n.Author == author.ID() && n.Unsure }) {
+		if len(notes) != 2 || !slices.ContainsFunc(notes, func(n final.PurgeNote) bool { return n.Author == author.ID() && n.Unsure }) {
 			t.Errorf("the locked device lists %+v", notes)
 		}
 	}

@@ -7,26 +7,11 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/keys"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/removal"
 	"keystead.example/keystead/internal/vault/trust"
 )
-
-// PlanRecovery says what Recover would do to the other devices, if the new one had some name.
-func (r *Replica) PlanRecovery(name string, keepOthers bool, keep ...format.DeviceID) (plan RollPlan, err error) {
-	signer := r.trust.Self()
-	if r.backup {
-		signer = nil // The device that wrote a backup may still be in use.
-	}
-	if keepOthers {
-		return r.planRoll(keep, signer, nil, name)
-	}
-	for _, m := range r.trust.Roster().Members {
-		if !m.Paper && m != signer && m.Standing() != membership.Removed {
-			plan.Leave = append(plan.Leave, m)
-		}
-	}
-	return plan, nil
-}
 
 // Recover has the paper key admit d, which this core becomes, remove the device that it was, if it was one, and list
 // the members. That is d alone, unless keepOthers. Then it is also those in keep, or if that is empty, those that are paired here.
@@ -35,16 +20,16 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 	if err != nil {
 		return err
 	}
-	lacksPast := keepOthers && !r.backup && r.lacksOwnPast()
+	lacksPast := keepOthers && !r.local.Backup && r.lacksOwnPast()
 	if lacksPast && r.trust.Self().Paired() { // No peer refills a device that is out, until it has new keys.
 		return errNotRefilledYet
 	}
-	plan, err := r.PlanRecovery(d.Identity.Name, keepOthers, keep...)
+	plan, err := r.removals.PlanRecovery(d.Identity.Name, keepOthers, keep...)
 	if err != nil {
 		return err
 	}
 	if r.state.Joining != nil && !r.giveUpJoining() {
-		return ErrJoining
+		return local.ErrJoining
 	}
 	opening := r.openingKeys()
 	err = r.takeOver(w, d, wrapped, plan, keepOthers)
@@ -52,42 +37,42 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 	if lacksPast { // as after a renewal
 		r.state.Restored = 1
 	}
-	if err == nil && r.backup {
-		r.redrawLine()
+	if err == nil && r.local.Backup {
+		r.eraser.RedrawLine()
 	}
 	r.tx.Fail(err) // Half a recovery must not be written.
 	return err
 }
 
-func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, plan RollPlan, keepOthers bool) error {
+func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, plan removal.RollPlan, keepOthers bool) error {
 	shown := r.nowShown()
-	if r.Unread().Unreadable > 0 {
+	if r.status.Unread().Unreadable > 0 {
 		// If not even the paper key opens it, only a checkpoint tells other devices to stop waiting.
 		r.state.Purge = r.state.Pos
 	}
-	r.unlocked = unlocked{keys: keys.NewRing(r.self.Vault, nil)}
+	r.setUnlocked(unlocked{keys: keys.NewRing(r.self.Vault, nil)})
 	r.keys.OpenGrants(r.trust.Roster(), w.id, w.author)
 	old, admission, call := r.local.ID, new(format.Op), membership.Call{}
-	if !r.backup {
+	if !r.local.Backup {
 		call.Own = r.trust.OwnIdentities()
 	}
-	if keepOthers && !r.backup && r.trust.Self().Paired() {
+	if keepOthers && !r.local.Backup && r.trust.Self().Paired() {
 		admission.Target, call.Was = new(old), call.Own
 	}
 	paired := trust.IdsOf(slices.DeleteFunc(slices.Clone(r.trust.Roster().Members), func(m *membership.Member) bool { return !m.Paired() || m.Paper }))
 	if err := r.succeed(w, d, wrapped, admission); err != nil {
 		return err
 	}
-	r.sealBackup()
+	r.migrator.SealBackup()
 	// It hands over as an unlock would have. After the removals, the folder's earlier store would pass for a thief's.
 	// An earlier roll does not have the new keys, so they then need one of their own for that.
-	if r.carriedEdits != nil && !r.trust.Self().Paired() {
+	if r.carried.Entries() != nil && !r.trust.Self().Paired() {
 		if err := r.signRoll(w, membership.Call{Members: append(paired[:min(len(paired), format.MaxPaired-1)], r.local.ID)}); err != nil {
 			return err
 		}
 	}
-	r.handOver(w)
-	if !r.backup {
+	r.rejoiner.HandOver(w.secrets())
+	if !r.local.Backup {
 		if err := r.remove(w, format.Op{}, old); err != nil {
 			return err
 		}
@@ -108,7 +93,7 @@ func (r *Replica) nowShown() func(format.Ref) bool {
 		shown[n.Ref] = n.Kind.HasValues() && applies(n.Ref)
 	}
 	for _, k := range r.checkpoints.All() {
-		shown[k.Ref()] = k.Spine != nil && k.Verdict != checkpoint.Refuted && r.checkpointApplies(k, applies)
+		shown[k.Ref()] = k.Spine != nil && k.Verdict != checkpoint.Refuted && r.basis.Applies(k, applies)
 	}
 	oldShown := r.lineage.OldShown()
 	return func(ref format.Ref) bool { return shown[ref] || oldShown(ref) }

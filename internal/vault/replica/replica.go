@@ -9,36 +9,65 @@
 package replica
 
 import (
-	"errors"
 	"io"
 	"time"
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/agreement"
+	"keystead.example/keystead/internal/vault/access"
+	"keystead.example/keystead/internal/vault/acks"
+	"keystead.example/keystead/internal/vault/alarms"
+	"keystead.example/keystead/internal/vault/aside"
 	"keystead.example/keystead/internal/vault/attic"
+	"keystead.example/keystead/internal/vault/backup"
+	"keystead.example/keystead/internal/vault/basis"
+	"keystead.example/keystead/internal/vault/boxes"
+	"keystead.example/keystead/internal/vault/carried"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/chunks"
+	"keystead.example/keystead/internal/vault/contact"
+	"keystead.example/keystead/internal/vault/current"
 	"keystead.example/keystead/internal/vault/editions"
+	"keystead.example/keystead/internal/vault/erase"
+	"keystead.example/keystead/internal/vault/final"
 	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/hearing"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/letters"
 	"keystead.example/keystead/internal/vault/lineage"
 	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/mail"
 	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/migrate"
+	"keystead.example/keystead/internal/vault/offers"
+	"keystead.example/keystead/internal/vault/past"
 	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/places"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/rejoin"
+	"keystead.example/keystead/internal/vault/removal"
+	"keystead.example/keystead/internal/vault/repair"
+	"keystead.example/keystead/internal/vault/replay"
+	"keystead.example/keystead/internal/vault/rollback"
 	"keystead.example/keystead/internal/vault/seals"
+	"keystead.example/keystead/internal/vault/status"
+	"keystead.example/keystead/internal/vault/stock"
+	"keystead.example/keystead/internal/vault/strangers"
+	"keystead.example/keystead/internal/vault/summary"
+	"keystead.example/keystead/internal/vault/timeline"
 	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
+	"keystead.example/keystead/internal/vault/unfinished"
+	"keystead.example/keystead/internal/vault/verdict"
 )
 
 // Errors that callers can tell apart.
 var (
-	ErrLocked    = errors.New("the vault is locked")
-	ErrNotPaired = errors.New("this device is no longer paired")
-	ErrJoining   = errors.New("this device has not received the whole vault yet")
+	ErrLocked    = local.ErrLocked
+	ErrNotPaired = local.ErrNotPaired
+	ErrJoining   = local.ErrJoining
 	ErrNotFound  = records.ErrNotFound
 )
 
@@ -84,71 +113,73 @@ type Replica struct {
 	// Release goes into letters: the name and version of the program.
 	Release string
 
-	cfg   Config
-	tx    *txn.Tx
-	local *local.Store
+	cfg Config
 
-	self   keys.Identity
-	backup bool // self is the device that wrote a backup, not this one
-	link   *crypt.Link
-	post   *crypt.Post
-	secret crypt.Secret
-	state  state
+	self  keys.Identity
+	link  *crypt.Link
+	post  *crypt.Post
+	state state
 
-	counter uint64 // no statement has had a higher one
-	resumed uint64 // see Resumed
-	said    *format.SignedStatement
-	leapt   bool // its counter has had to leap since the device started
-	copyWatch
+	said *format.SignedStatement
 
-	changes      uint64 // counts changes to what is held
-	trust        *trust.Acts
-	unenacted    []*format.Revision
-	carriedEdits []carriedEdit
-	grants       keys.Grants
-	onPaper      map[format.KeyID]bool // the answer of paperKeys
-	peers        *peers.List
-	hints        []format.Ref
-	findings     *findings.List
-	waiting      bool   // a checkpoint waits for its time
-	room         *int64 // what this transaction has left for attachments; nil until measured
-	wasInformed  bool   // at the last Upkeep
+	unenacted   []*format.Revision
+	wasInformed bool // at the last Upkeep
 
-	checkpoints   *checkpoint.Set
-	owesGivenUp   bool              // it has edits that the active checkpoints lack, as of the last search
-	owesOldValues bool              // it has old values that they lack, likewise
-	confirmed     *agreement.Ledger // nil until ledger has read it
-	editions      *editions.Lists
-	attic         *attic.Attic
-	oldLine       []byte // the value of oldFinalKey
-	savedAge      int64
-
-	old     oldHistory
-	seals   *seals.Reader
-	lineage *lineage.Cuts
-
-	chunks          *chunks.Set
-	awaitedEditions []format.Hash // the missing chunks that are server lists
-	revived         []format.Hash // the answer of RevivedAttachments
-	lastOutlook     outlook       // at the last Upkeep
-
-	aside aside
+	lastOutlook contact.Outlook // at the last Upkeep
 
 	unlocked
+
+	// The parts, each of which may use only those before it. See parts.go.
+	tx          *txn.Tx
+	local       *local.Store
+	chunks      *chunks.Set
+	findings    *findings.List
+	trust       *trust.Acts
+	seals       *seals.Reader
+	peers       *peers.List
+	checkpoints *checkpoint.Set
+	attic       *attic.Attic
+	lineage     *lineage.Cuts
+	editions    *editions.Lists
+	timeline    *timeline.Timeline
+	access      *access.Keys
+	carried     *carried.List
+	gate        *mail.Gate
+	places      *places.Places
+	boxes       *boxes.Boxes
+	strangers   *strangers.List
+	basis       *basis.Judge
+	unfinished  *unfinished.Edits
+	current     *current.Records
+	stock       *stock.Stock
+	contact     *contact.Contact
+	alarms      *alarms.Raiser
+	rollback    *rollback.Watch
+	reader      *replay.Reader
+	final       *final.Line
+	checker     *verdict.Checker
+	acks        *acks.Acks
+	offers      *offers.Offers
+	removals    *removal.Drafter
+	listener    *hearing.Listener
+	letters     *letters.Writer
+	status      *status.Reporter
+	auditor     *backup.Auditor
+	eraser      *erase.Eraser
+	past        *past.Reader
+	rejoiner    *rejoin.Rejoiner
+	repairer    *repair.Repairer
+	summaries   *summary.Writer
+	aside       *aside.Work
+	migrator    *migrate.Migrator
 }
 
 // unlocked is what only the passphrase releases.
 type unlocked struct {
-	author     *crypt.Author
-	keys       keys.Ring
-	writeKey   *format.KeyID
-	records    *records.State // nil until needed
-	shown      shownRecords   // see unfinished.go
-	saving     []byte         // the plaintext of the edit being saved
-	unreadable int            // edits of paired devices whose key has not arrived
-	// purging says of some stored edits whether they have a purge, to spare reading them again.
-	purging map[format.Hash]bool
-	glance  glance
+	author   *crypt.Author
+	keys     keys.Ring
+	writeKey *format.KeyID
+	saving   []byte // the plaintext of the edit being saved
 }
 
 // New returns an empty replica. Call Load, LoadBackup, Create or Join before anything else.
@@ -157,7 +188,7 @@ func New(cfg Config) *Replica {
 		cfg.Seal = crypt.SealTo
 	}
 	if cfg.CheckpointEvery == 0 {
-		cfg.CheckpointEvery = checkpointEvery
+		cfg.CheckpointEvery = summary.DefaultEvery
 	}
 	if cfg.MaxListed == 0 {
 		cfg.MaxListed = checkpoint.MaxIndexChunks * checkpoint.PerIndexChunk
@@ -167,17 +198,15 @@ func New(cfg Config) *Replica {
 	}
 	store := local.New(cfg.Disk)
 	r := &Replica{cfg: cfg, local: store, tx: store.Tx, chunks: store.Chunks}
-	r.findings = findings.NewList(store)
-	r.trust = trust.NewActs(store, r.findings)
-	r.seals = seals.NewReader(store, r.trust)
-	r.peers = peers.NewList(store, r.trust, r.seals)
-	r.checkpoints = checkpoint.NewSet(store, r.findings, r.trust, r.seals, r.peers, cfg.SpineSpan)
-	r.attic = attic.New(store, r.trust, r.peers, r.checkpoints, r.age, cfg.Seal)
-	r.lineage = lineage.NewCuts(store, r.trust, r.seals, r.peers, r.checkpoints, func() bool { return r.backup })
-	r.editions = editions.NewLists(store, r.trust, r.peers, r.age)
+	store.Standing = &r.state.Standing
+	store.Limits = local.Limits{
+		Room: cfg.Room, AtticRoom: cfg.AtticRoom, EarlierErasing: cfg.EarlierErasing, CheckpointEvery: cfg.CheckpointEvery,
+		SpineSpan: cfg.SpineSpan, MaxListed: cfg.MaxListed,
+	}
+	r.connectParts()
 	r.state.makeMaps()
 	r.tx.Mark(txn.Statement | txn.Upkeep)
-	r.aside.hurried = true // One that is only read, such as a backup's, has no driver.
+	r.aside.Hurry() // One that is only read, such as a backup's, has no driver.
 	r.Tick()
 	return r
 }
@@ -185,7 +214,7 @@ func New(cfg Config) *Replica {
 // Tick reads the time of day. The owner's commands do so by themselves.
 func (r *Replica) Tick() {
 	r.local.Wall = r.cfg.Wall()
-	r.growOlder()
+	r.timeline.GrowOlder()
 }
 
 // MustWrite reports whether Commit has something to write, whatever it is told.
@@ -195,7 +224,7 @@ func (r *Replica) MustWrite() bool { return r.tx.MustWrite() || r.chunks.MustSav
 func (r *Replica) Commit(all bool) (Transaction, error) {
 	r.tx.Written()
 	if r.review(); r.tx.Has(txn.Status) {
-		r.reportCutEdits()
+		r.unfinished.ReportCutEdits()
 	}
 	r.local.Graph.Release()
 	if r.MustWrite() {
@@ -206,7 +235,8 @@ func (r *Replica) Commit(all bool) (Transaction, error) {
 	}
 	batch, err := r.tx.Commit()
 	out := Transaction{Batch: batch, Findings: r.findings.TakeRaised()}
-	r.room, r.aside.hurried = nil, false
+	r.stock.ForgetRoom()
+	r.aside.EndHurry()
 	return out, err
 }
 
@@ -229,13 +259,20 @@ func (r *Replica) Roster() *membership.Roster { return r.trust.Roster() }
 func (r *Replica) Graph() *history.Graph { return r.local.Graph }
 
 // Changes returns a number that rises whenever what the device holds changes.
-func (r *Replica) Changes() uint64 { return r.changes }
+func (r *Replica) Changes() uint64 { return r.local.Changes }
 
 // Position returns the last position used in the log.
 func (r *Replica) Position() uint64 { return r.state.Pos }
 
-// HomeSecret returns the secret that every member, past or present, knows.
-func (r *Replica) HomeSecret() crypt.Secret { return r.secret }
-
 // PairSecret returns the secret that only this device and a peer share.
-func (r *Replica) PairSecret(p *Peer) (crypt.Secret, error) { return r.post.Shared(p.LinkDH) }
+func (r *Replica) PairSecret(p *peers.Peer) (crypt.Secret, error) { return r.post.Shared(p.LinkDH) }
+
+// NoteLooked says that this device has just read the mailboxes in which its peers would have left news.
+func (r *Replica) NoteLooked() {
+	r.state.Looked = r.local.Wall
+	r.rollback.TrustPairings()
+	r.cfg.Observer.Unsaved(false)
+}
+
+// Joining reports whether the device has yet to reach its sponsor's frontier.
+func (r *Replica) Joining() bool { return r.state.Joining != nil }

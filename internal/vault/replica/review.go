@@ -6,7 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -28,7 +28,7 @@ func (r *Replica) review() {
 	}
 	r.chooseCheckpoints()
 	if !slices.Equal(active, r.checkpoints.Active()) || !slices.Equal(holes, r.checkpoints.Holes().Digest) {
-		r.dropRecords()
+		r.current.Drop()
 		r.tx.Mark(txn.Records | txn.Upkeep)
 		r.advanced()
 	}
@@ -37,46 +37,28 @@ func (r *Replica) review() {
 // chooseCheckpoints works out which checkpoints are usable, what none of them covers, and what to fetch.
 func (r *Replica) chooseCheckpoints() {
 	used := r.checkpoints.Usable()
-	r.aside.checkpoints = nil
+	r.aside.ForgetPutOff()
 	r.local.Graph.TakeNeeded()
 	applies := r.checkpoints.Applier()
 	r.checkpoints.Choose(func(k *checkpoint.Checkpoint) bool {
-		r.readIndex(k)
-		if !r.mayUse(k, applies) || r.doesWithout(k) {
+		r.basis.ReadIndex(k)
+		if !r.basis.MayUse(k, applies) || r.basis.DoesWithout(k) {
 			return false
 		}
-		if inUse := k.Base || slices.Contains(used, k); r.putsOff(k, inUse) {
+		if inUse := k.Base || slices.Contains(used, k); r.aside.PutsOff(k, inUse) {
 			// One in use stays so, as it would on a locked device.
-			if r.aside.checkpoints = append(r.aside.checkpoints, k); !inUse {
+			if r.aside.PutOff(k); !inUse {
 				return false
 			}
-		} else if r.author != nil && k.Verdict == checkpoint.Unchecked && !k.Tried && !r.recordsHaveRot() && !r.checkpoints.SpineHasRot() {
+		} else if !r.local.Locked && k.Verdict == checkpoint.Unchecked && !k.Tried && !r.basis.RecordsHaveRot() && !r.checkpoints.SpineHasRot() {
 			r.local.SpareNeeded()
-			r.check(k)
+			r.checker.Check(k)
 			r.local.Graph.TakeNeeded() // No start repeats that.
 		}
 		return k.Verdict != checkpoint.Refuted
 	})
-	r.takeStock()
+	r.stock.TakeStock()
 	r.local.SpareNeeded()
-}
-
-// mayUse reports whether a checkpoint is usable, unless a check or rot shows otherwise.
-func (r *Replica) mayUse(k *checkpoint.Checkpoint, applies func(format.Ref) bool) bool {
-	if k.Shed || k.Spine == nil || !r.chunks.HasAll(k.SnapshotChunks()) || !r.hasKeys(k.ContentKeys()) {
-		return false
-	}
-	return k.Verdict != checkpoint.Refuted && (k.Exempt() || r.checkpointApplies(k, applies))
-}
-
-// checkpointApplies reports whether a checkpoint would apply if it were an edit, and all that it took as applied does.
-func (r *Replica) checkpointApplies(k *checkpoint.Checkpoint, applies func(format.Ref) bool) bool {
-	if !applies(k.Ref()) || !r.lineage.OldStillApplies(k) {
-		return false
-	}
-	return !slices.ContainsFunc(r.trust.LastRoster().Members, func(m *membership.Member) bool {
-		return !m.Paired() && m.ID != r.local.ID && r.local.Graph.ContentBetween(m.ID, r.checkpoints.AppliesUpTo(m), k.Applied(m.ID))
-	})
 }
 
 // connect proves a checkpoint's spine and attaches it to the history, once that is possible.
@@ -87,7 +69,7 @@ func (r *Replica) connect(k *checkpoint.Checkpoint) {
 		r.proveFromHistory(k)
 	case !r.local.Graph.Holds(k.Ref()) && !r.offered(k.Hash):
 		r.checkpoints.Drop(k)
-		r.dropChunks()
+		r.stock.DropChunks()
 	case k.Verdict != checkpoint.Refuted && r.chunks.HasAll(k.EssentialChunks()) && r.checkpoints.HasRoomForBase():
 		r.crossGap(k)
 	}
@@ -99,9 +81,9 @@ func (r *Replica) proveFromHistory(k *checkpoint.Checkpoint) {
 		return
 	}
 	made := map[format.Hash][]byte{}
-	spine := r.local.Graph.Spine(k.Parents, r.cfg.SpineSpan, func(b history.Block, data []byte) { made[b.Chunk] = data })
+	spine := r.local.Graph.Spine(k.Parents, r.local.SpineSpan, func(b history.Block, data []byte) { made[b.Chunk] = data })
 	if !slices.Equal(spine.Chunks(), k.SpineChunks()) || len(r.local.Graph.Ends(k.Parents)) < len(k.Parents) || !r.checkpoints.ParentsSigned(k, r.local.Graph) {
-		r.refute(k, true)
+		r.checker.Refute(k, true)
 		return
 	}
 	for _, h := range k.SpineChunks() {
@@ -119,12 +101,12 @@ func (r *Replica) crossGap(k *checkpoint.Checkpoint) {
 	if slices.ContainsFunc(k.Parents, func(t format.Ref) bool { return r.trust.Roster().Get(t.Author) == nil }) {
 		return // An admission has yet to arrive.
 	}
-	spine, links, err := history.ReadSpine(k.Parents, r.cfg.SpineSpan, k.SpineChunks(), r.local.ReadChunk)
+	spine, links, err := history.ReadSpine(k.Parents, r.local.SpineSpan, k.SpineChunks(), r.local.ReadChunk)
 	if err != nil || !r.checkpoints.ParentsSigned(k, links) {
-		r.refute(k, true)
+		r.checker.Refute(k, true)
 		return
 	}
-	if !r.tipsFit(k, links) {
+	if !r.basis.TipsFit(k, links) {
 		return
 	}
 	repeats := map[format.DeviceID]uint64{}
@@ -137,7 +119,7 @@ func (r *Replica) crossGap(k *checkpoint.Checkpoint) {
 	r.rebuildGraph(r.local.Graph.Log())
 	for _, author := range r.local.Graph.Authors() {
 		if r.local.Graph.Repeats(author) > repeats[author] {
-			r.equivocated(author)
+			r.alarms.Equivocated(author)
 		}
 	}
 	if !r.local.Graph.Holds(k.Ref()) {
@@ -148,20 +130,43 @@ func (r *Replica) crossGap(k *checkpoint.Checkpoint) {
 	r.advanced()
 }
 
-// tipsFit reports whether a statement would still have room for each author's tips with a checkpoint's parents among them.
-// links must hold the parents.
-func (r *Replica) tipsFit(k *checkpoint.Checkpoint, links *history.Graph) bool {
-	return !slices.ContainsFunc(links.Authors(), func(author format.DeviceID) bool {
-		theirs := history.Of(k.Parents, author)
-		passed := func(t format.Ref) bool { return links.Holds(t) && !slices.Contains(theirs, t) }
-		ours := slices.DeleteFunc(slices.Clone(r.local.Graph.Tips(author)), passed)
-		return len(ours)+len(slices.DeleteFunc(theirs, r.local.Graph.Holds)) > format.MaxTips
-	})
+// offered reports whether a checkpoint is a base of some peer's, or of a twin's.
+func (r *Replica) offered(h format.Hash) bool {
+	if twin := r.rollback.Twin(); twin != nil && slices.Contains(twin.Stated.Bases, h.Short()) {
+		return true
+	}
+	return r.peers.Any(func(p *peers.Peer) bool { return slices.Contains(p.Stated.Bases, h.Short()) })
 }
 
-// AwaitsSnapshotOf reports whether a peer's revisions are of no use until a snapshot has arrived.
-func (r *Replica) AwaitsSnapshotOf(p *Peer) bool {
-	return slices.ContainsFunc(r.checkpoints.BasesOf(p), func(k *checkpoint.Checkpoint) bool {
-		return k.Spine == nil && k.Verdict != checkpoint.Refuted && !r.chunks.HasAll(k.EssentialChunks())
-	})
+func (r *Replica) storeCheckpoint(rev *format.Revision) *checkpoint.Checkpoint {
+	return r.checkpoints.Add(rev, r.nextPos(), r.timeline.Age())
+}
+
+// rebuildGraph follows a change of bases, and keeps the given nodes.
+func (r *Replica) rebuildGraph(nodes []*history.Node) {
+	r.local.Graph = r.checkpoints.EmptyGraph()
+	for _, n := range nodes {
+		r.tx.Fail(r.local.Graph.Add(n))
+	}
+	r.local.SpareNeeded()
+	r.local.Changes++
+	r.aside.Outdate()
+	r.cfg.Observer.Rebased()
+}
+
+// sealsChanged follows the arrival of a seal, or of one of its chunks.
+func (r *Replica) sealsChanged() {
+	r.current.Drop()
+	r.tx.Mark(txn.Records | txn.Upkeep)
+	r.seals.Changed()
+	r.retryChecks()
+}
+
+// retryChecks follows a change to the keys at hand, or to which edits apply.
+func (r *Replica) retryChecks() {
+	r.aside.Outdate()
+	for _, k := range r.checkpoints.All() {
+		k.Tried = false
+		r.tx.Mark(txn.Checkpoints)
+	}
 }

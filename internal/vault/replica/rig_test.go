@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/offers"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/replica"
@@ -167,7 +168,7 @@ func (d *device) tell(to *device) {
 	d.Paginate(d.ActsFor(p), nil, -1, page)
 	chunks, _ := d.CheckpointChunksFor(p)
 	for chunks = slices.Concat(chunks, to.WantedChunks()); len(chunks) > 0; {
-		some := replica.Page(chunks[:min(len(chunks), 64)], d.ChunkSize, format.MaxRevision)
+		some := offers.Page(chunks[:min(len(chunks), 64)], d.ChunkSize, format.MaxRevision)
 		chunks = chunks[len(some):]
 		letter := new(format.Letter)
 		for _, h := range some {

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/removal"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/trust"
 )
@@ -185,7 +186,7 @@ func TestAListIsRefusedBeforeAnythingIsSigned(t *testing.T) {
 	}{
 		{[]format.DeviceID{{1}}, replica.ErrNotFound},
 		{[]format.DeviceID{laptop.Roster().Paper.ID}, replica.ErrNotFound},
-		{[]format.DeviceID{phone.ID(), namesake.ID()}, replica.ErrNameTaken},
+		{[]format.DeviceID{phone.ID(), namesake.ID()}, removal.ErrNameTaken},
 	} {
 		if _, err := laptop.Overrule(v.paper, nas.ID(), c.keep...); !errors.Is(err, c.want) {
 			t.Errorf("got %v, want %v", err, c.want)

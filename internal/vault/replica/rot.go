@@ -9,7 +9,6 @@ import (
 	"keystead.example/keystead/internal/vault/checkpoint"
 	"keystead.example/keystead/internal/vault/chunks"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/seals"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -51,7 +50,7 @@ func (r *Replica) checkChunks(among []format.Hash) error {
 	err := r.checkpoints.NoteRotted(among)
 	if len(r.chunks.Rotted()) > known {
 		r.chunks.SaveRotted()
-		r.takeStock()
+		r.stock.TakeStock()
 		r.tx.Mark(txn.Upkeep | txn.Records)
 		r.advanced()
 	}
@@ -59,41 +58,6 @@ func (r *Replica) checkChunks(among []format.Hash) error {
 		return chunks.ErrRotted
 	}
 	return err
-}
-
-// doesWithout reports whether a checkpoint's snapshot has rotted, and the records can be merged as before it came.
-// It is then unusable, like one that has not arrived. No peer may have a copy, so its author writes another.
-func (r *Replica) doesWithout(k *checkpoint.Checkpoint) bool {
-	if k.Base || k.Op.Without != nil || k.MadeUp || !r.chunks.AnyRotted(k.SnapshotChunks()) || len(seals.Among(r.chunks.Incomplete())) > 0 {
-		return false
-	}
-	applies := r.checkpoints.Applier()
-	needsIt := func(other *checkpoint.Checkpoint) bool {
-		replaced := slices.Contains(k.Op.After, other.Hash) && other.Verdict != checkpoint.Refuted
-		return replaced || other.Base && !r.mayUse(other, applies)
-	}
-	return !slices.ContainsFunc(r.checkpoints.All(), needsIt)
-}
-
-// recordsHaveRot reports whether any snapshot or seal that may be read has rotted, even one that has been superseded.
-func (r *Replica) recordsHaveRot() bool {
-	mayBeRead := func(k *checkpoint.Checkpoint) bool {
-		return r.chunks.AnyRotted(k.SnapshotChunks()) && !r.doesWithout(k)
-	}
-	return r.lineage.StartsFromRot(nil) || slices.ContainsFunc(r.checkpoints.All(), mayBeRead)
-}
-
-// RestsOnRot reports whether the records or the history need a rotted chunk. Upkeep and WriteCheckpoint must then wait.
-func (r *Replica) RestsOnRot() bool {
-	return r.checkpoints.SpineHasRot() || r.lineage.StartsFromRot(r.checkpoints.Active())
-}
-
-// RottedInAttic lists the rotted chunks that only purged records need.
-func (r *Replica) RottedInAttic() []format.Hash {
-	if !r.chunks.HasRot() {
-		return nil
-	}
-	return r.unused(slices.Values(r.chunks.Rotted()))
 }
 
 // remakeSpines packs the rotted blocks of spines anew from the links of others, or from the history. A peer that has
@@ -111,7 +75,7 @@ func (r *Replica) remakeSpines() {
 	}
 	for _, k := range r.checkpoints.All() {
 		if k.Spine != nil && r.chunks.AnyRotted(k.SpineChunks()) && !r.checkpoints.RotOf(r.checkpoints.Bases(), (*checkpoint.Checkpoint).SpineChunks) {
-			r.local.Graph.Spine(k.Parents, r.cfg.SpineSpan, func(b history.Block, data []byte) {
+			r.local.Graph.Spine(k.Parents, r.local.SpineSpan, func(b history.Block, data []byte) {
 				if r.chunks.IsRotted(b.Chunk) {
 					r.checkpoints.StoreChunk(b.Chunk, data)
 					r.advanced()

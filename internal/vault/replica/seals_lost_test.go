@@ -18,9 +18,9 @@ func TestANewcomerWaitsOnlyForSealsThatItsSponsorHas(t *testing.T) {
 		tablet := laptop.pair("tablet", nil)
 		tablet.take(laptop)
 		tablet.Replica.state.Joining = laptop.local.Graph.Frontier()
-		tablet.peers.Get(laptop.local.ID).Lacks = tablet.chunks.LackingIn(&format.Letter{Want: laptop.WantedChunks()})
-		if tablet.Upkeep(false); tablet.Joining() != sponsorHasIt || tablet.Unread().Absent != 1 {
-			t.Errorf("the sponsor has the pack: %t; joining: %t; %+v", sponsorHasIt, tablet.Joining(), tablet.Unread())
+		tablet.peers.Get(laptop.local.ID).Lacks = tablet.chunks.LackingIn(&format.Letter{Want: laptop.offers.WantedChunks()})
+		if tablet.Upkeep(false); tablet.Joining() != sponsorHasIt || tablet.status.Unread().Absent != 1 {
+			t.Errorf("the sponsor has the pack: %t; joining: %t; %+v", sponsorHasIt, tablet.Joining(), tablet.status.Unread())
 		}
 	}
 }
@@ -30,8 +30,8 @@ func TestALostPackCallsForACheckpoint(t *testing.T) {
 	laptop.set("mail", "new")
 	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	laptop.ok(laptop.Remove(phone.local.ID))
-	if laptop.WriteCheckpoint(); len(laptop.checkpoints.All()) != 1 || laptop.chunksToCome() > 0 {
-		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints.All()), laptop.chunksToCome())
+	if laptop.aside.WriteCheckpoint(); len(laptop.checkpoints.All()) != 1 || laptop.stock.ChunksToCome() > 0 {
+		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints.All()), laptop.stock.ChunksToCome())
 	}
 	laptop.expect([]string{"new"})
 }
@@ -48,20 +48,20 @@ func TestALockedDeviceKeepsTheOnlySnapshotOfASeal(t *testing.T) {
 	nas.wait(time.Hour)
 	invalidated := phone.signCheckpoint(unaltered)
 	nas.catchUp(phone)
-	nas.eraseTo(nas.checkpoints.Get(invalidated.Hash))
+	nas.eraser.EraseTo(nas.checkpoints.Get(invalidated.Hash))
 	nas.Lock()
 
 	laptop.take(phone)
-	laptop.WriteCheckpoint()
+	laptop.aside.WriteCheckpoint()
 	nas.catchUp(laptop)
 	laptop.take(nas)
 	laptop.greet(nas)
-	if nas.Upkeep(false); nas.checkpoints.Get(invalidated.Hash) == nil || !nas.HoldsLastCopies() {
+	if nas.Upkeep(false); nas.checkpoints.Get(invalidated.Hash) == nil || !nas.basis.HoldsLastCopies() {
 		t.Fatal("the snapshot is erased, or nothing asks for an unlock")
 	}
 	nas.unlock()
 	nas.Upkeep(false)
-	if nas.expect(nil, "old"); nas.HoldsLastCopies() {
+	if nas.expect(nil, "old"); nas.basis.HoldsLastCopies() {
 		t.Error("it still waits")
 	}
 }
@@ -75,7 +75,7 @@ func TestASealsAttachmentCallsForNoCheckpointWhileASilentPeerMayHaveItsPack(t *t
 	phone.withholdSeal(laptop, laptop.signOld(edit.Header, edit.Raw.Body, laptop.author.Sign))
 	laptop.ok(laptop.Remove(phone.local.ID))
 	laptop.Replica.state.Looked = laptop.local.Wall
-	if laptop.misjudgesWait() {
+	if laptop.summaries.MisjudgesWait() {
 		t.Error("a checkpoint is called for")
 	}
 }

@@ -15,7 +15,9 @@ import (
 	"keystead.example/keystead/internal/vault/membership"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/replay"
 	"keystead.example/keystead/internal/vault/seals"
+	"keystead.example/keystead/internal/vault/summary"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
@@ -41,9 +43,9 @@ func oldVault(t *testing.T) (laptop, phone *folder) {
 
 // sealFor has a device seal some revisions, and delivers that to another.
 func (f *folder) sealFor(to *folder, revisions ...*format.Revision) error {
-	f.old.loose = legacy.Seal{Revisions: revisions}
-	chunks := f.old.loose.Pack()
-	seal := f.local.Graph.Get(f.sealLoose().Hash)
+	*f.migrator.Unsealed() = legacy.Seal{Revisions: revisions}
+	chunks := f.migrator.Unsealed().Pack()
+	seal := f.local.Graph.Get(f.migrator.SealLoose().Hash)
 	return f.tell(to, &format.Letter{Revisions: []format.Signed{f.trust.Signed(seal)}, Chunks: chunks})
 }
 
@@ -78,16 +80,16 @@ func TestSealsAreBoundedForEachSigner(t *testing.T) {
 func TestRecordsWarnAndCheckpointsWaitWhileASealIsOnItsWay(t *testing.T) {
 	laptop, phone := oldVault(t)
 	laptop.ok(laptop.shareKeys(true))
-	phone.old.loose = legacy.Seal{Revisions: []*format.Revision{laptop.oldEdit("bank", "old", laptop.author.Sign)}}
-	chunks := phone.old.loose.Pack()
-	phone.sealLoose()
+	*phone.migrator.Unsealed() = legacy.Seal{Revisions: []*format.Revision{laptop.oldEdit("bank", "old", laptop.author.Sign)}}
+	chunks := phone.migrator.Unsealed().Pack()
+	phone.migrator.SealLoose()
 	laptop.take(phone)
 	laptop.Replica.state.Purge = 1
-	if laptop.WriteCheckpoint(); laptop.Unread().Unreadable != 1 || len(laptop.checkpoints.All()) > 0 {
+	if laptop.aside.WriteCheckpoint(); laptop.status.Unread().Unreadable != 1 || len(laptop.checkpoints.All()) > 0 {
 		t.Error("the laptop goes on as if it had the seal's edits")
 	}
 	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
-	if laptop.WriteCheckpoint(); laptop.Unread().Unreadable != 0 || len(laptop.checkpoints.All()) != 1 {
+	if laptop.aside.WriteCheckpoint(); laptop.status.Unread().Unreadable != 0 || len(laptop.checkpoints.All()) != 1 {
 		t.Error("the laptop still waits")
 	}
 	laptop.expect([]string{"old"})
@@ -96,9 +98,9 @@ func TestRecordsWarnAndCheckpointsWaitWhileASealIsOnItsWay(t *testing.T) {
 // withholdSeal has a locked device sign a seal, and gives another all but its chunks.
 func (f *folder) withholdSeal(to *folder, edit *format.Revision) (chunks [][]byte) {
 	f.Lock()
-	f.old.loose = legacy.Seal{Revisions: []*format.Revision{edit}}
-	chunks = f.old.loose.Pack()
-	f.sealLoose()
+	*f.migrator.Unsealed() = legacy.Seal{Revisions: []*format.Revision{edit}}
+	chunks = f.migrator.Unsealed().Pack()
+	f.migrator.SealLoose()
 	to.take(f)
 	return chunks
 }
@@ -116,11 +118,11 @@ func TestAWithheldSealDoesNotStopCheckpoints(t *testing.T) {
 	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	laptop.purge("mail")
 	laptop.wait(seals.SealPatience)
-	laptop.WriteCheckpoint()
-	if laptop.WriteCheckpoint(); len(laptop.checkpoints.Active()) != 1 || len(laptop.checkpoints.All()) != 1 {
+	laptop.aside.WriteCheckpoint()
+	if laptop.aside.WriteCheckpoint(); len(laptop.checkpoints.Active()) != 1 || len(laptop.checkpoints.All()) != 1 {
 		t.Fatalf("%d checkpoints, want one", len(laptop.checkpoints.All()))
 	}
-	laptop.eraseTo(laptop.checkpoints.Active()[0])
+	laptop.eraser.EraseTo(laptop.checkpoints.Active()[0])
 	laptop.restart()
 	laptop.unlock()
 	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
@@ -140,7 +142,7 @@ func TestNoCheckpointForgetsAPurgeOfWhatAnUnreadSealHas(t *testing.T) {
 	laptop.take(desk)
 	laptop.Replica.state.Purge = 1
 	laptop.wait(seals.SealPatience)
-	if laptop.WriteCheckpoint(); len(laptop.checkpoints.All()) > 0 {
+	if laptop.aside.WriteCheckpoint(); len(laptop.checkpoints.All()) > 0 {
 		t.Error("a checkpoint leaves out the seal that the purge is built on")
 	}
 	phone.ok(phone.tell(laptop, &format.Letter{Chunks: chunks}))
@@ -149,7 +151,7 @@ func TestNoCheckpointForgetsAPurgeOfWhatAnUnreadSealHas(t *testing.T) {
 
 func TestASealsJunkDoesNotTakeTheLastOfADisk(t *testing.T) {
 	laptop, phone := oldVault(t)
-	laptop.cfg.Room = func() int64 { return 0 }
+	laptop.local.Room = func() int64 { return 0 }
 	var junk []format.Hash
 	for i := range format.MaxChunksPerCheckpoint {
 		junk = append(junk, format.Sum("junk", format.Encode(i)))
@@ -160,7 +162,7 @@ func TestASealsJunkDoesNotTakeTheLastOfADisk(t *testing.T) {
 		return phone.tell(laptop, &format.Letter{Revisions: []format.Signed{seal.Raw}})
 	}
 	phone.ok(errors.Join(sign(), sign()))
-	if n := len(laptop.missingThatFit()); n != seals.UrgentSealChunks {
+	if n := len(laptop.stock.MissingThatFit()); n != seals.UrgentSealChunks {
 		t.Errorf("a full disk asks for %d chunks", n)
 	}
 	if err := sign(); !errors.Is(err, trust.ErrSeal) {
@@ -172,7 +174,7 @@ func TestAFalseCheckpointOverASealAndACheckpointIsDisputed(t *testing.T) {
 	laptop, phone := oldVault(t)
 	laptop.set("mail", "true")
 	laptop.Replica.state.Purge = 1
-	laptop.WriteCheckpoint()
+	laptop.aside.WriteCheckpoint()
 	phone.take(laptop)
 	laptop.giveChunks(phone)
 	phone.ok(phone.sealFor(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign)))
@@ -182,7 +184,7 @@ func TestAFalseCheckpointOverASealAndACheckpointIsDisputed(t *testing.T) {
 	phone.ok(err)
 	state.Apply(records.Batch{Body: draft.Bodies[0].Data})
 	phone.Replica.state.Purge = 1
-	phone.WriteCheckpoint()
+	phone.aside.WriteCheckpoint()
 	laptop.take(phone)
 	phone.giveChunks(laptop)
 	laptop.expect([]string{"old", "true"})
@@ -201,7 +203,7 @@ func TestAMadeUpSealHidesNoLaterEdit(t *testing.T) {
 	empty, _, err := old.Begin(nil, nil)
 	phone.ok(err)
 	empty.Complete()
-	h, chunks := phone.draftCheckpoint(&scope{frontier: phone.local.Graph.Frontier(), replaying: replaying{state: empty, old: old}})
+	h, chunks := phone.summaries.DraftCheckpoint(&summary.Scope{Frontier: phone.local.Graph.Frontier(), Result: replay.Result{State: empty, Old: old}})
 	for id, data := range chunks {
 		phone.checkpoints.StoreChunk(id, data)
 	}
@@ -216,7 +218,7 @@ func TestAMadeUpSealHidesNoLaterEdit(t *testing.T) {
 func (f *folder) giveChunks(to *folder) {
 	to.review()
 	letter := new(format.Letter)
-	for _, h := range to.MissingChunks() {
+	for _, h := range to.stock.MissingChunks() {
 		if f.chunks.Has(h) {
 			letter.Chunks = append(letter.Chunks, f.local.ReadChunk(h))
 		}
@@ -243,13 +245,13 @@ func TestASealThatACheckpointCouldNotReadIsStillMerged(t *testing.T) {
 	phone.ok(phone.tell(desk, &format.Letter{Chunks: chunks}))
 	laptop.ok(laptop.Remove(phone.local.ID))
 	laptop.Replica.state.Purge = 1
-	laptop.WriteCheckpoint()
+	laptop.aside.WriteCheckpoint()
 	desk.catchUp(laptop)
 	laptop.greet(desk)
 	desk.Upkeep(false)
 	desk.expect([]string{"old", "new"})
 
-	desk.WriteCheckpoint()
+	desk.aside.WriteCheckpoint()
 	laptop.catchUp(desk)
 	laptop.expect([]string{"old", "new"})
 	if len(desk.checkpoints.All()) != 2 || laptop.raised(findings.Disputed) || desk.raised(findings.Disputed) {
@@ -263,13 +265,13 @@ func TestACheckpointThatMissesASealDoesNotReplaceOneThatReadIt(t *testing.T) {
 	chunks := phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	desk.take(laptop)
 	phone.ok(phone.tell(desk, &format.Letter{Chunks: chunks}))
-	desk.eraseTo(desk.checkpoints.Get(desk.signCheckpoint(unaltered).Hash))
+	desk.eraser.EraseTo(desk.checkpoints.Get(desk.signCheckpoint(unaltered).Hash))
 	read, err := format.ParseRevision(desk.Vault(), desk.checkpoints.Active()[0].Raw)
 	laptop.ok(errors.Join(err, laptop.attach(read, false)))
 	laptop.signCheckpoint(unaltered)
 	desk.catchUp(laptop)
 	desk.expect([]string{"old"})
-	desk.WriteCheckpoint()
+	desk.aside.WriteCheckpoint()
 	if desk.expect([]string{"old"}); len(desk.checkpoints.Active()) != 1 || desk.raised(findings.Disputed) {
 		t.Errorf("%d checkpoints are in use, or one is disputed", len(desk.checkpoints.Active()))
 	}
@@ -285,7 +287,7 @@ func TestACheckpointThatCanRepairNothingIsNotWrittenAgainAndAgain(t *testing.T) 
 	laptop.take(desk)
 	laptop.wait(seals.SealPatience)
 	for range 3 {
-		laptop.WriteCheckpoint()
+		laptop.aside.WriteCheckpoint()
 	}
 	if len(laptop.checkpoints.All()) > 2 {
 		t.Errorf("there are %d checkpoints", len(laptop.checkpoints.All()))
@@ -296,9 +298,9 @@ func TestACheckpointThatMissesASealRemembersWhatWasPurgedOfIt(t *testing.T) {
 	laptop, phone := oldVault(t)
 	laptop.ok(laptop.shareKeys(true))
 	phone.take(laptop)
-	phone.old.loose = legacy.Seal{Revisions: []*format.Revision{laptop.oldEdit("bank", "old", laptop.author.Sign)}}
-	chunks := phone.old.loose.Pack()
-	phone.sealLoose()
+	*phone.migrator.Unsealed() = legacy.Seal{Revisions: []*format.Revision{laptop.oldEdit("bank", "old", laptop.author.Sign)}}
+	chunks := phone.migrator.Unsealed().Pack()
+	phone.migrator.SealLoose()
 	phone.purge("bank")
 	laptop.take(phone)
 	laptop.signCheckpoint(unaltered)
@@ -314,16 +316,16 @@ func TestASealThatPeersHoldOnlyAsALinkIsNotSynced(t *testing.T) {
 	phone.withholdSeal(laptop, laptop.oldEdit("bank", "old", laptop.author.Sign))
 	phone.Replica.state.OwnSeal, phone.Replica.state.OldEdits = &phone.local.Graph.Tips(phone.local.ID)[0], 1
 	missing := laptop.signCheckpoint(unaltered)
-	laptop.eraseTo(laptop.checkpoints.Get(missing.Hash))
+	laptop.eraser.EraseTo(laptop.checkpoints.Get(missing.Hash))
 	phone.catchUp(laptop)
-	if laptop.greet(phone); phone.LocalOnly() != 1 {
+	if laptop.greet(phone); phone.acks.LocalOnly() != 1 {
 		t.Error("the seal's edit counts as synced")
 	}
 	phone.unlock()
-	phone.WriteCheckpoint()
+	phone.aside.WriteCheckpoint()
 	laptop.catchUp(phone)
 	laptop.expect([]string{"old"})
-	if laptop.greet(phone); phone.LocalOnly() != 0 {
+	if laptop.greet(phone); phone.acks.LocalOnly() != 0 {
 		t.Error("the seal's edit is still local-only")
 	}
 }
@@ -372,7 +374,7 @@ func TestDoubtIsNotDisputedWhereTwoCheckpointsJoin(t *testing.T) {
 	doubted, err := records.Load(nil, []records.Batch{{Body: body, Doubted: true}})
 	laptop.ok(err)
 	differs := func(inputs int, ours, theirs *records.State) bool {
-		return !laptop.differsOnlyInDoubt(k, inputs, replaying{state: ours, old: laptop.old.merged}, theirs)
+		return !laptop.checker.DiffersOnlyInDoubt(k, inputs, replay.Result{State: ours, Old: laptop.current.OldMerged()}, theirs)
 	}
 	if differs(2, applied, doubted) || differs(1, doubted, applied) {
 		t.Error("an honest merge is disputed")
@@ -394,7 +396,7 @@ func TestALockedDeviceWarnsOfASealWithSettledEdits(t *testing.T) {
 	desk.take(phone)
 	phone.Lock()
 	desk.ok(desk.sealFor(phone, late))
-	if phone.held() == 0 {
+	if phone.status.HeldCount() == 0 {
 		t.Error("the phone does not warn")
 	}
 }
@@ -405,10 +407,10 @@ func TestALostAttachmentOfASealCallsForACheckpoint(t *testing.T) {
 	// The edit names a chunk that no record has any more, and that no device holds.
 	edit := laptop.oldEdit("bank", "old", laptop.author.Sign)
 	edit.Chunks = []format.Hash{{1}}
-	laptop.old.loose = legacy.Seal{Revisions: []*format.Revision{laptop.signOld(edit.Header, edit.Raw.Body, laptop.author.Sign)}}
-	laptop.sealLoose()
+	*laptop.migrator.Unsealed() = legacy.Seal{Revisions: []*format.Revision{laptop.signOld(edit.Header, edit.Raw.Body, laptop.author.Sign)}}
+	laptop.migrator.SealLoose()
 	laptop.ok(laptop.Remove(phone.local.ID))
-	if laptop.WriteCheckpoint(); len(laptop.checkpoints.All()) != 1 || laptop.chunksToCome() > 0 {
-		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints.All()), laptop.chunksToCome())
+	if laptop.aside.WriteCheckpoint(); len(laptop.checkpoints.All()) != 1 || laptop.stock.ChunksToCome() > 0 {
+		t.Errorf("there are %d checkpoints, and %d chunks to come", len(laptop.checkpoints.All()), laptop.stock.ChunksToCome())
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/carried"
 	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/seals"
@@ -130,15 +131,15 @@ func TestNoEditionIsTakenThatARestartWouldUndo(t *testing.T) {
 }
 
 func TestWhateverIsStoredIsReadAgain(t *testing.T) {
-	f, e := firstFolder(t), &previousStore{Names: map[format.DeviceID]string{}}
+	f, e := firstFolder(t), &carried.Store{Names: map[format.DeviceID]string{}}
 	for i := range 10 * format.MaxMembers {
 		id := format.Sum("device", format.Encode(i))
 		e.Names[format.DeviceID(id[:])] = "phone"
 	}
-	o := carriedEdit{Place: 1, PreviousStore: e, Source: fromStore, Chunks: make([]format.Hash, 2*format.MaxChunksPerCheckpoint+1)}
-	f.tx.Put(kv.CarriedEdits, o.key(), format.Encode(&o))
+	o := carried.Entry{Place: 1, PreviousStore: e, Source: carried.FromStore, Chunks: make([]format.Hash, 2*format.MaxChunksPerCheckpoint+1)}
+	f.tx.Put(kv.CarriedEdits, o.Key(), format.Encode(&o))
 	f.findings.Report(findings.Finding{Kind: findings.ServerFault, Server: "caf\xe9"})
-	if f.restart(); len(f.carriedEdits) != 1 || len(f.carriedEdits[0].PreviousStore.Names) != len(e.Names) || len(f.findings.Findings()) != 1 {
+	if f.restart(); len(f.carried.Entries()) != 1 || len(f.carried.Entries()[0].PreviousStore.Names) != len(e.Names) || len(f.findings.Findings()) != 1 {
 		t.Error("something is gone")
 	}
 }

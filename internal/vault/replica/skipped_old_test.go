@@ -19,7 +19,7 @@ func besideAHeldFile(t *testing.T) (laptop, nas *folder, edit *history.Node) {
 	nas.take(laptop)
 	edit = nas.local.Graph.Get(tip.Hash)
 	nas.checkpoints.StoreChunk(edit.Chunks[0], phone.local.ReadChunk(edit.Chunks[0]))
-	nas.takeStock()
+	nas.stock.TakeStock()
 	return laptop, nas, edit
 }
 
@@ -30,20 +30,20 @@ func asTheLastRelease(h *format.Header) {
 
 func TestAHeldAttachmentThatTheLastReleaseLeftOutIsBroughtBack(t *testing.T) {
 	laptop, nas, edit := besideAHeldFile(t)
-	laptop.eraseTo(laptop.checkpoints.Get(laptop.signCheckpoint(asTheLastRelease).Hash))
-	if laptop.takeStock(); laptop.Missing() != 0 {
+	laptop.eraser.EraseTo(laptop.checkpoints.Get(laptop.signCheckpoint(asTheLastRelease).Hash))
+	if laptop.stock.TakeStock(); laptop.contact.Missing() != 0 {
 		t.Fatal("the laptop was meant to have stopped asking")
 	}
 	nas.catchUp(laptop)
 	nas.state()
 	nas.countRecords()
-	if len(nas.stillNeeded(edit)) != 1 {
+	if len(nas.acks.StillNeeded(edit)) != 1 {
 		t.Error("the only copy of a held attachment does not count")
 	}
-	if !nas.mustReviveAttachment() {
+	if !nas.summaries.MustReviveAttachment() {
 		t.Error("the attachment calls for no checkpoint")
 	}
-	nas.WriteCheckpoint()
+	nas.aside.WriteCheckpoint()
 	laptop.catchUp(nas)
 	if laptop.catchUp(nas); !laptop.chunks.Has(edit.Chunks[0]) {
 		t.Error("the laptop has not fetched the attachment")
@@ -67,7 +67,7 @@ func TestADiscardedAttachmentIsNotNeeded(t *testing.T) {
 		if nas.state(); !lastRelease {
 			nas.Lock()
 		}
-		if len(nas.stillNeeded(made)) != 0 {
+		if len(nas.acks.StillNeeded(made)) != 0 {
 			t.Errorf("it is still needed, with a checkpoint of the last release's: %t", lastRelease)
 		}
 	}

@@ -18,14 +18,14 @@ func TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked(t *testin
 	laptop.ok(err)
 	laptop.signCheckpoint(asTheLastRelease)
 	nas.catchUp(laptop)
-	if nas.state(); len(nas.stillNeeded(made)) != 0 {
+	if nas.state(); len(nas.acks.StillNeeded(made)) != 0 {
 		t.Fatal("it is still needed with the records merged")
 	}
-	if !nas.checkpointDue() {
+	if !nas.summaries.CheckpointDue() {
 		t.Fatal("the device would not replace that checkpoint by itself")
 	}
-	nas.WriteCheckpoint()
-	if nas.Lock(); len(nas.stillNeeded(made)) != 0 {
+	nas.aside.WriteCheckpoint()
+	if nas.Lock(); len(nas.acks.StillNeeded(made)) != 0 {
 		t.Error("a locked device counts the purged file as needed")
 	}
 }

@@ -5,16 +5,17 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/basis"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // advanced notes that what this device holds has changed. That ends the lease, so
 // that a store rolled back past the change meets counters which it never had.
 func (r *Replica) advanced() {
-	r.watchOwnChain()
-	r.closeBranches()
-	r.counter = max(r.counter, r.state.Lease)
-	r.changes++
+	r.rollback.WatchOwnChain()
+	r.rollback.CloseBranches()
+	r.rollback.EndLease()
+	r.local.Changes++
 	r.tx.Mark(txn.Statement | txn.Status)
 	if !r.tx.Has(txn.Upkeep) && r.checkpoints.AnyUnerased() {
 		r.tx.Mark(txn.Upkeep)
@@ -30,15 +31,12 @@ func (r *Replica) Statement() *format.SignedStatement {
 	if !r.tx.Has(txn.Statement) && r.said != nil {
 		return r.said
 	}
-	if r.counter++; r.counter > r.state.Lease {
-		r.state.Lease = r.counter + counterLease - 1
-		r.tx.Mark(txn.State)
-	}
+	r.rollback.NextCounter()
 	s := r.Draft()
 	s.Stamp = r.stamp(s.Counter, s.Time)
 	r.said = format.NewStatement(r.self.Vault, s, r.link.Sign)
 	r.tx.Clear(txn.Statement)
-	r.state.Issued = append(r.state.Issued[max(len(r.state.Issued)-issuedKept+1, 0):], Issued{Counter: s.Counter, Time: s.Time})
+	r.rollback.NoteIssued(&s)
 	r.cfg.Observer.Signed(r.said)
 	r.tx.Trace().StatementBytes = len(r.said.Raw)
 	return r.said
@@ -47,22 +45,22 @@ func (r *Replica) Statement() *format.SignedStatement {
 // Draft returns what a statement would say now, apart from its stamp.
 func (r *Replica) Draft() format.Statement {
 	s := format.Statement{
-		Device: r.local.ID, Counter: r.counter, Time: r.local.Wall,
+		Device: r.local.ID, Counter: r.rollback.Counter(), Time: r.local.Wall,
 		Restored: r.state.Restored != 0, Reach: r.Reach,
 		Acts: uint32(r.trust.Count()), Roster: r.trust.Roster().Digest,
-		Bases: digestsOf(r.checkpoints.BasesByNeed()), Uses: digestsOf(r.checkpoints.Active()), Holes: r.checkpoints.Holes().Digest, Reads: format.Protocol,
+		Bases: basis.DigestsOf(r.checkpoints.BasesByNeed()), Uses: basis.DigestsOf(r.checkpoints.Active()), Holes: r.checkpoints.Holes().Digest, Reads: format.Protocol,
 		Edition: r.editions.Serial(),
 	}
 	s.Beacon = uint32(r.cfg.Beacon / time.Minute)
 	for _, m := range r.trust.Roster().Members {
-		row := format.Row{Device: m.ID, Gap: r.gap(m.ID), Hole: r.checkpoints.Holes().Highest[m.ID]}
+		row := format.Row{Device: m.ID, Gap: r.stock.Gap(m.ID), Hole: r.checkpoints.Holes().Highest[m.ID]}
 		for _, t := range r.local.Graph.Tips(m.ID) {
 			row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
 		}
 		if p := r.peers.Get(m.ID); p != nil {
 			row.Echo, row.EchoTime, row.EchoStamp = p.Stated.Counter, p.Stated.Time, p.Stated.Stamp
 			row.Diverged = p.Diverged
-		} else if row.Tips == nil && (!m.Paper || row.Gap == 0) && (m.ID != r.local.ID || !r.mustSayJoined()) {
+		} else if row.Tips == nil && (!m.Paper || row.Gap == 0) && (m.ID != r.local.ID || !r.contact.MustSayJoined()) {
 			// The paper key writes no edits, so its row is always free to carry BaseGap.
 			// An empty row about this device says that it has joined, which it can do while locked.
 			continue
@@ -85,12 +83,6 @@ func (r *Replica) Outdate() { r.tx.Mark(txn.Statement) }
 
 // LastStatement returns the latest statement signed since the device started, or nil.
 func (r *Replica) LastStatement() *format.SignedStatement { return r.said }
-
-// Counter returns a number that no statement of this device's has passed.
-func (r *Replica) Counter() uint64 { return r.counter }
-
-// Recent lists this device's latest statements, oldest first.
-func (r *Replica) Recent() []Issued { return r.state.Issued }
 
 // Restate signs a new statement, which the next Flush makes durable.
 func (r *Replica) Restate() {

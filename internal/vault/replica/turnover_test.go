@@ -8,10 +8,10 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/backup"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/lab/memdisk"
 )
@@ -57,7 +57,7 @@ func checkOldVault(t *testing.T, v *vault, sponsor, other *device, paths ...stri
 	}
 
 	disk := new(memdisk.Tables)
-	v.ok(replica.Dump(newcomer.disk, func(w kv.Write) error { disk.Apply(w); return nil }))
+	v.ok(backup.Dump(newcomer.disk, func(w kv.Write) error { disk.Apply(w); return nil }))
 	rescued := v.device(crypt.NewDevice(rand.Reader, "rescued"), disk)
 	v.ok(rescued.LoadBackup())
 	v.ok(rescued.Recover(v.paper, rescued.keys, crypt.Wrapped{}, false))

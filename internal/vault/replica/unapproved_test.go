@@ -9,7 +9,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/backup"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/past"
 	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/lab/memdisk"
@@ -27,7 +29,7 @@ func (d *device) recoveredAs(name string, keepOthers bool) *device {
 
 func (d *device) backupFor(name string) *device {
 	v, disk := d.vault, new(memdisk.Tables)
-	v.ok(replica.Dump(d.disk, func(w kv.Write) error { disk.Apply(w); return nil }))
+	v.ok(backup.Dump(d.disk, func(w kv.Write) error { disk.Apply(w); return nil }))
 	n := v.device(crypt.NewDevice(rand.Reader, name), disk)
 	v.ok(n.LoadBackup())
 	return n
@@ -261,7 +263,7 @@ func TestThePaperKeyRemovesADeviceThatWaits(t *testing.T) {
 	tablet, _ := d[0].welcome("tablet")
 	meet(d[0], tablet)
 	tablet.showsChain(recovered)
-	if _, err := recovered.Overrule(crypt.NewDevice(rand.Reader, "wrong"), tablet.ID()); !errors.Is(err, replica.ErrPaperKey) {
+	if _, err := recovered.Overrule(crypt.NewDevice(rand.Reader, "wrong"), tablet.ID()); !errors.Is(err, past.ErrPaperKey) {
 		t.Fatalf("with another key: %v", err)
 	}
 	recovered.commit()

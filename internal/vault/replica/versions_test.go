@@ -8,22 +8,24 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/mail"
+	"keystead.example/keystead/internal/vault/peers"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/trust"
 )
 
-// Two more of the Observer's methods that these tests reach.
-type hearing struct{ deaf }
+// More of the Observer's methods that these tests reach.
+func (deaf) Signed(*format.SignedStatement) {}
 
-func (hearing) Signed(*format.SignedStatement) {}
-func (hearing) Heard(*Peer, bool)              {}
-func (hearing) Echoed(*Peer)                   {}
-func (hearing) Diverged()                      {}
+func (deaf) Heard(*peers.Peer, bool) {}
+
+func (deaf) Echoed(*peers.Peer) {}
+
+func (deaf) Diverged() {}
 
 // tell delivers a letter, and returns what was refused.
 func (f *folder) tell(to *folder, letter *format.Letter) error {
-	f.cfg.Observer, to.cfg.Observer = hearing{}, hearing{}
 	m, err := to.Open(f.Seal(letter, to.trust.Self().LinkDH))
 	if f.ok(err); to.Vet(m, false) {
 		to.Take(m)
@@ -32,13 +34,12 @@ func (f *folder) tell(to *folder, letter *format.Letter) error {
 }
 
 func (f *folder) greet(to *folder) {
-	f.cfg.Observer = hearing{}
 	f.Restate()
 	f.ok(f.tell(to, &format.Letter{Statement: f.Statement().Raw}))
 }
 
 func (f *folder) currentWith(peer *folder) bool {
-	return f.deviceStatus(f.trust.Roster().Get(peer.local.ID)).Current
+	return f.status.DeviceStatus(f.trust.Roster().Get(peer.local.ID)).Current
 }
 
 func (f *folder) saysOutdated() bool {
@@ -66,21 +67,21 @@ func TestALaterVersionStopsADeviceUntilItsWriterIsRemoved(t *testing.T) {
 
 			laptop.ok(phone.tell(laptop, letter))
 			laptop.restart()
-			if !laptop.saysOutdated() || laptop.currentWith(desk) || laptop.Unread().Newer == 0 {
-				t.Errorf("a locked laptop takes no notice: %+v", laptop.Status())
+			if !laptop.saysOutdated() || laptop.currentWith(desk) || laptop.status.Unread().Newer == 0 {
+				t.Errorf("a locked laptop takes no notice: %+v", laptop.status.Status())
 			}
 			laptop.unlock()
 			draft, err := edit.Purge(laptop.state(), laptop.local.Wall, laptop.cfg.Rand, "bank")
 			laptop.ok(err)
 			_, err = laptop.Save(draft)
 			laptop.ok(err)
-			if laptop.WriteCheckpoint(); len(laptop.checkpoints.All()) > 0 || laptop.Unread().Newer == 0 {
+			if laptop.aside.WriteCheckpoint(); len(laptop.checkpoints.All()) > 0 || laptop.status.Unread().Newer == 0 {
 				t.Error("the laptop has written a checkpoint, or does not warn")
 			}
 
 			laptop.ok(laptop.Remove(phone.local.ID))
 			laptop.Upkeep(false)
-			if laptop.WriteCheckpoint(); laptop.saysOutdated() || len(laptop.checkpoints.All()) == 0 || laptop.Unread().Newer > 0 {
+			if laptop.aside.WriteCheckpoint(); laptop.saysOutdated() || len(laptop.checkpoints.All()) == 0 || laptop.status.Unread().Newer > 0 {
 				t.Error("a removed device still holds the laptop up")
 			}
 			if phone.tell(laptop, letter) == nil || laptop.saysOutdated() {
@@ -96,8 +97,8 @@ func TestAnEditInALaterFormatRaisesTheWarning(t *testing.T) {
 	_, err := phone.write(phone.asSelf(), format.Header{Kind: format.Edit, Op: &format.Op{BodyVersion: codec.Version + 1}}, []byte{1})
 	phone.ok(err)
 	laptop.take(phone)
-	if laptop.restart(); !laptop.saysOutdated() || !laptop.peers.Outdated() || laptop.Unread().Newer != 1 {
-		t.Errorf("the laptop takes no notice: %+v", laptop.Status())
+	if laptop.restart(); !laptop.saysOutdated() || !laptop.peers.Outdated() || laptop.status.Unread().Newer != 1 {
+		t.Errorf("the laptop takes no notice: %+v", laptop.status.Status())
 	}
 }
 
@@ -106,10 +107,10 @@ func TestAnOutdatedDeviceErasesNothing(t *testing.T) {
 	phone := laptop.pair("phone", nil)
 	edit := laptop.set("bank", "old")
 	laptop.Replica.state.Purge = 1
-	laptop.WriteCheckpoint()
+	laptop.aside.WriteCheckpoint()
 	phone.take(laptop)
 	for _, h := range laptop.checkpoints.All()[0].EssentialChunks() {
-		phone.PutChunk(laptop.local.ReadChunk(h))
+		phone.stock.PutChunk(laptop.local.ReadChunk(h))
 	}
 	phone.Upkeep(false)
 	phone.greet(laptop)
@@ -136,7 +137,7 @@ func TestAVaultOfVersion2TakesNothingOfVersion1(t *testing.T) {
 	act, err := format.ParseRevision(phone.Vault(), format.Signed{Header: append([]byte{1}, format.Encode(&header)...)})
 	phone.ok(err)
 	act.Raw.Sig = phone.author.Sign(act.Hash)
-	if err := phone.tell(laptop, &format.Letter{Acts: []format.Signed{act.Raw}}); !errors.Is(err, errOldVersion) {
+	if err := phone.tell(laptop, &format.Letter{Acts: []format.Signed{act.Raw}}); !errors.Is(err, mail.ErrOldVersion) {
 		t.Errorf("an act gives %v", err)
 	}
 }

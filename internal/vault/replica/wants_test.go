@@ -18,7 +18,8 @@ func numbered(from, to int) (chunks []format.Hash) {
 // stocked returns a replica that holds some chunks and lacks others.
 func stocked(t *testing.T, room int64, held, missing []format.Hash) *Replica {
 	r := firstFolder(t).Replica
-	r.cfg.Room, r.room = func() int64 { return room }, nil
+	r.local.Room = func() int64 { return room }
+	r.stock.ForgetRoom()
 	for _, h := range held {
 		r.chunks.NoteStored(h, 1)
 	}
@@ -27,9 +28,9 @@ func stocked(t *testing.T, room int64, held, missing []format.Hash) *Replica {
 }
 
 // hear has a replica take in the wants of another's letter.
-func hear(t *testing.T, r, from *Replica, turn uint64) *Peer {
+func hear(t *testing.T, r, from *Replica, turn uint64) *peers.Peer {
 	t.Helper()
-	data, err := (&format.Letter{Want: from.WantedChunks(), Lacks: from.Lacks(turn)}).Marshal()
+	data, err := (&format.Letter{Want: from.offers.WantedChunks(), Lacks: from.offers.Lacks(turn)}).Marshal()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -39,7 +40,7 @@ func hear(t *testing.T, r, from *Replica, turn uint64) *Peer {
 	}
 	p := peers.Asker(new(format.SignedStatement), nil)
 	p.Stated.Counter = 1
-	r.TakeWants(p, &Mail{Letter: letter, Stated: p.Stated})
+	r.offers.TakeWants(p, &Mail{Letter: letter, Stated: p.Stated})
 	return p
 }
 
@@ -59,7 +60,7 @@ func TestLostChunksHideNoOthers(t *testing.T) {
 			if !asked {
 				t.Errorf("beside %d lost chunks, with room for %d bytes, the good one is never asked for", count, room)
 			}
-			if p := hear(t, holder, stocked(t, room, good, lost), 0); p.Supplied == 0 || holder.MayHaveChunks(p) {
+			if p := hear(t, holder, stocked(t, room, good, lost), 0); p.Supplied == 0 || holder.stock.MayHaveChunks(p) {
 				t.Errorf("a peer that lacks the same %d chunks is not known to", count)
 			}
 		}
@@ -82,7 +83,7 @@ func TestRoomIsCountedByOfferedSizes(t *testing.T) {
 	for _, h := range chunks {
 		items = append(items, format.Item{ID: h, Kind: format.ChunkItem, Size: 10})
 	}
-	if asked, fit := len(r.MissingChunks()), len(r.ThatFit(items)); asked != 100 || fit != 6 {
+	if asked, fit := len(r.stock.MissingChunks()), len(r.stock.ThatFit(items)); asked != 100 || fit != 6 {
 		t.Fatalf("%d chunks are asked for, and %d fetched", asked, fit)
 	}
 }

@@ -7,7 +7,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/rejoin"
 	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -57,12 +59,12 @@ func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revisio
 func (r *Replica) writable() error {
 	r.Tick()
 	switch {
-	case r.author == nil:
-		return ErrLocked
+	case r.local.Locked:
+		return local.ErrLocked
 	case !r.trust.Self().Paired():
-		return ErrNotPaired
+		return local.ErrNotPaired
 	case r.state.Joining != nil:
-		return ErrJoining
+		return local.ErrJoining
 	}
 	return r.tx.Err()
 }
@@ -74,10 +76,10 @@ func (r *Replica) Save(draft records.Draft) (format.Hash, error) {
 			return format.Hash{}, errors.New("the attachment's contents are no longer on this device")
 		}
 	}
-	return r.save(draft, nil)
+	return r.saveAs(draft, nil)
 }
 
-func (r *Replica) save(draft records.Draft, op *format.Op) (last format.Hash, err error) {
+func (r *Replica) saveAs(draft records.Draft, op *format.Op) (last format.Hash, err error) {
 	if err := r.writable(); err != nil || len(draft.Bodies) == 0 {
 		return last, err
 	}
@@ -86,8 +88,8 @@ func (r *Replica) save(draft records.Draft, op *format.Op) (last format.Hash, er
 			return last, err
 		}
 	}
-	if r.merged() {
-		_, _, held := r.records.Counts()
+	if r.current.Merged() {
+		_, _, held := r.current.State().Counts()
 		r.tx.MarkIf(held > 0, txn.Upkeep) // This may settle the last of them.
 	}
 	for i, b := range draft.Bodies {
@@ -112,8 +114,36 @@ func (r *Replica) save(draft records.Draft, op *format.Op) (last format.Hash, er
 	if draft.Purges {
 		r.state.Purge = r.state.Pos
 	}
-	if r.checkpointDue() {
+	if r.summaries.CheckpointDue() {
 		r.cfg.Observer.CheckpointDue()
 	}
 	return last, r.tx.Err()
+}
+
+// writeIfAllowed signs a keep or evidence, and reports whether the allowance had room for it.
+func (r *Replica) writeIfAllowed(kind format.Kind, op *format.Op) bool {
+	_, err := r.write(r.asSelf(), format.Header{Kind: kind, Op: op}, nil)
+	if !errors.Is(err, trust.ErrAllowance) {
+		r.tx.Fail(err)
+	}
+	return err == nil
+}
+
+// sign is write for a revision of this device's that has no body.
+func (r *Replica) sign(h format.Header) (*format.Revision, error) { return r.write(r.asSelf(), h, nil) }
+
+func (r *Replica) writingKey() format.KeyID { return *r.writeKey }
+
+func (r *Replica) secrets() rejoin.Secrets { return r.asSelf().secrets() }
+
+func (w writer) secrets() rejoin.Secrets {
+	return rejoin.Secrets{
+		ID:     w.id,
+		Open:   w.author.Open,
+		Derive: func(label string) crypt.Secret { return w.author.Seed.Derive(label) },
+		BelongTo: func(d *format.Identity) bool {
+			challenge := format.Sum("own key")
+			return d.Author.Signed(challenge, w.author.Sign(challenge))
+		},
+	}
 }

@@ -1,0 +1,71 @@
+package current
+
+import (
+	"cmp"
+
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// TakeChangedPaths returns the paths of the records that have changed since WatchRecords or the last
+// call. They are not known while locked, nor once the records have had to be merged anew.
+func (cr *Records) TakeChangedPaths() (paths []string, known bool) {
+	if !cr.Merged() {
+		return nil, false
+	}
+	paths, known = cr.records.TakeChanged()
+	if cr.takeServed() {
+		return nil, false
+	}
+	return paths, known
+}
+
+// shownRecords is the records without the unfinished edits.
+type shownRecords struct {
+	state *records.State // nil if there are none
+	// from, pos and parts say what it was made beside: the merged records, the log's position, and how many were left out.
+	from  *records.State
+	pos   uint64
+	parts int
+	// served says that it has been read, so that nobody knows which records will seem to change at the end.
+	served bool
+}
+
+// takeServed reports whether records were shown without an unfinished edit since the last call that found none left.
+func (cr *Records) takeServed() bool {
+	served := cr.shown.served
+	if served {
+		_, edits := cr.unfinished.Hidden()
+		cr.shown.served = edits > 0
+	}
+	return served
+}
+
+// LastShown returns the records that the owner was last given.
+func (cr *Records) LastShown() *records.State { return cmp.Or(cr.shown.state, cr.records) }
+
+// ShowOnce calls read with other records, which stand for the shown ones meanwhile.
+func (cr *Records) ShowOnce(state *records.State, read func(*records.State)) {
+	shown := cr.shown
+	cr.shown.state = state
+	read(state)
+	cr.shown = shown
+}
+
+// ShowWithout returns the merged records less some parts of unfinished edits. It calls merge unless it still has the result.
+func (cr *Records) ShowWithout(parts []*history.Node, merge func() (*records.State, error)) (*records.State, error) {
+	merged := cr.records
+	if parts == nil {
+		cr.shown.state, cr.shown.from = nil, nil
+		return merged, nil
+	}
+	if cr.shown.from != merged || cr.shown.pos != cr.local.Pos || cr.shown.parts != len(parts) {
+		state, err := merge()
+		if err != nil {
+			return nil, err
+		}
+		cr.shown = shownRecords{state: state, from: merged, pos: cr.local.Pos, parts: len(parts)}
+	}
+	cr.shown.served = true
+	return cr.shown.state, cr.tx.Err()
+}

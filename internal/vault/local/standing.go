@@ -1,0 +1,37 @@
+package local
+
+import (
+	"errors"
+
+	"keystead.example/keystead/internal/proto/format"
+)
+
+// Standing is the stored facts about the device that most packages ask for. Package rollback sets Restored, and hearing Acked.
+// Whatever calls for a checkpoint sets Purge.
+type Standing struct {
+	Head format.Hash `cbor:"1,keyasint"`
+	Pos  uint64      `cbor:"2,keyasint"` // the last position used in the Log and Acts tables
+	// Restored is the first counter after a rollback, until a peer has refilled the device.
+	Restored uint64 `cbor:"8,keyasint,omitempty"`
+	// Joining is the sponsor's frontier, until the device has reached it.
+	Joining []format.Ref `cbor:"9,keyasint,omitempty"`
+	// Acked is the position of the newest local edit that a peer is known to have stored.
+	Acked uint64 `cbor:"10,keyasint,omitempty"`
+	// Purge is the position of a purge, or of something else, that calls for a checkpoint.
+	Purge uint64 `cbor:"11,keyasint,omitempty"`
+	// Looked is when the device last read its mailboxes.
+	Looked int64 `cbor:"33,keyasint,omitempty"`
+}
+
+// IsRestored reports whether the device was rolled back, and no peer has refilled it yet.
+func (s *Standing) IsRestored() bool { return s.Restored != 0 }
+
+// StateKey is where the Meta table holds the Standing, with the other packages' shares of the state.
+var StateKey = []byte("state")
+
+// Why a device cannot do what it is asked.
+var (
+	ErrLocked    = errors.New("the vault is locked")
+	ErrNotPaired = errors.New("this device is no longer paired")
+	ErrJoining   = errors.New("this device has not received the whole vault yet")
+)

@@ -1,0 +1,53 @@
+package rollback
+
+import (
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+const (
+	// issuedKept is how many of its own statements a device can recognise in an echo.
+	issuedKept = 16
+)
+
+// counterLease is how many statements one write to the disk allows.
+const counterLease = 256
+
+type Issued struct {
+	_       struct{} `cbor:",toarray"`
+	Counter uint64
+	Time    int64
+}
+
+// Counter returns a number that no statement of this device's has passed.
+func (rb *Watch) Counter() uint64 { return rb.counter }
+
+// Recent lists this device's latest statements, oldest first.
+func (rb *Watch) Recent() []Issued { return rb.state.Issued }
+
+// NextCounter takes the counter for a new statement, and leases more from the disk if need be.
+func (rb *Watch) NextCounter() {
+	if rb.counter++; rb.counter > rb.state.Lease {
+		rb.state.Lease = rb.counter + counterLease - 1
+		rb.tx.Mark(txn.State)
+	}
+}
+
+// NoteIssued remembers a new statement, so that the device knows its echo.
+func (rb *Watch) NoteIssued(s *format.Statement) {
+	rb.state.Issued = append(rb.state.Issued[max(len(rb.state.Issued)-issuedKept+1, 0):], Issued{Counter: s.Counter, Time: s.Time})
+}
+
+// Resume follows a start, when any counter of the last lease may have been used.
+func (rb *Watch) Resume() {
+	rb.counter = rb.state.Lease
+	rb.boxes.ResumeDeposits(rb.state.Lease)
+}
+
+// EndLease makes the next statement take a new lease.
+func (rb *Watch) EndLease() { rb.counter = max(rb.counter, rb.state.Lease) }
+
+// StartOver begins a run of statements under new keys.
+func (rb *Watch) StartOver() {
+	rb.state.Lease, rb.state.Issued, rb.local.Restored, rb.leapt = 0, nil, 0, false
+}

@@ -1,0 +1,82 @@
+// Package timeline keeps a store's own measure of time, and dates edits by it. A clock may be wrong or jump,
+// so no step of one counts for more than a day, and no edit is dated later than it arrived.
+package timeline
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/vault/checkpoint"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Timeline is one store's.
+type Timeline struct {
+	local       *local.Store
+	trust       *trust.Acts
+	peers       *peers.List
+	checkpoints *checkpoint.Set
+	kept        *peers.StoredPeers
+	tx          *txn.Tx
+
+	state    *StoredAge
+	savedAge int64
+	waiting  bool // a checkpoint waits for its time
+}
+
+// StoredAge is this package's share of the stored state.
+type StoredAge struct {
+	// Age is the store's as of the time of day AgedAt.
+	Age    int64 `cbor:"23,keyasint,omitempty"`
+	AgedAt int64 `cbor:"24,keyasint,omitempty"`
+	// Slips are the latest times that the clock has stepped back.
+	Slips []slip `cbor:"125,keyasint,omitempty"`
+}
+
+// New is given all that the package may use.
+func New(
+	state *StoredAge, local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set,
+	kept *peers.StoredPeers,
+) *Timeline {
+	return &Timeline{state: state, local: local, trust: trust, peers: peers, checkpoints: checkpoints, kept: kept, tx: local.Tx}
+}
+
+// Age returns the time that the store has lived through, in milliseconds.
+func (tl *Timeline) Age() int64 { return tl.state.Age }
+
+// Waiting reports whether something waits only for time to pass.
+func (tl *Timeline) Waiting() bool { return tl.waiting }
+
+// A store's age is the time that it has lived through, in milliseconds. A restart, a sleep or a step of the
+// clock counts for a day at most, so that a wrong date cannot make it empty the attic early.
+
+func (tl *Timeline) GrowOlder() {
+	if tl.state.AgedAt != 0 {
+		tl.noteSlips(tl.state.AgedAt)
+		tl.state.Age += min(tl.local.Since(tl.state.AgedAt), local.Day).Milliseconds()
+	}
+	tl.state.AgedAt = tl.local.Wall
+}
+
+// KeepAge saves the age often enough that a crash does not set it back.
+func (tl *Timeline) KeepAge() {
+	if tl.AgeOf(tl.savedAge) > local.Day/2 {
+		tl.tx.Mark(txn.State)
+	}
+}
+
+// AgeOf returns how long ago the store had some age.
+func (tl *Timeline) AgeOf(then int64) time.Duration {
+	return time.Duration(tl.state.Age-then) * time.Millisecond
+}
+
+// WaitIf notes whether something waits only for time to pass.
+func (tl *Timeline) WaitIf(waits bool) { tl.waiting = tl.waiting || waits }
+
+// EndWaiting comes before all that may wait is looked at again.
+func (tl *Timeline) EndWaiting() { tl.waiting = false }
+
+// NoteAgeSaved says that the disk has the present age.
+func (tl *Timeline) NoteAgeSaved() { tl.savedAge = tl.state.Age }

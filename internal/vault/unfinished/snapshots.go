@@ -1,0 +1,37 @@
+package unfinished
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+)
+
+// PartsUnder lists the cuts that a checkpoint with some parents must tell of: those that the owner has not acknowledged.
+func (un *Edits) PartsUnder(parents []format.Ref) (parts []format.Ref) {
+	un.ReportCutEdits()
+	set := un.local.Graph.Under(parents)
+	// An alarm can outlast its cause if the rest came in a snapshot, and must then not spread.
+	for _, n := range un.local.Graph.Log() {
+		if n.More && set.Has(n.Ref) && !slices.Contains(parents, n.Ref) && un.findings.HasAlarm(n.Ref) {
+			parts = append(parts, n.Ref)
+		}
+	}
+	for _, t := range parents {
+		if n := un.local.Graph.Get(t.Hash); un.findings.HasAlarm(t) || n != nil && un.IsHidden(n) {
+			parts = append(parts, t)
+		}
+	}
+	return parts[:min(len(parts), format.MaxMembers)]
+}
+
+// reportPartsInSnapshots raises the alarm for the parts that this device has only through a checkpoint.
+func (un *Edits) reportPartsInSnapshots() {
+	for _, k := range un.checkpoints.Active() {
+		for _, part := range k.Op.Unfinished {
+			onlyLink := un.local.Graph.Get(part.Hash) == nil && un.checkpoints.SetOf(k).Has(part)
+			if onlyLink && un.checkpoints.Applier()(part) && !un.restApplies(part.Author, part.Hash.String()) {
+				un.reportCut(part)
+			}
+		}
+	}
+}
