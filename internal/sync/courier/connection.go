@@ -40,6 +40,8 @@ type connection struct {
 	// When it last carried what a datagram could not, and when the last was given up.
 	usedAt, hungUpAt time.Duration
 	summonAt         time.Duration // before which a dial is made only if the line depends on it
+	// overtaken is the flight whose place it has taken, until its Welcome.
+	overtaken *flight
 }
 
 // tendConnection dials or hangs up.
@@ -134,7 +136,7 @@ func (c *Courier) Opened(path wire.Path, trip time.Duration) {
 	}
 	// The same frame goes again, and no answer to its datagrams counts from now on.
 	request, queue := l.request, l.queue
-	l.request, l.queue, l.flight = nil, nil, nil
+	l.request, l.queue, l.flight, l.overtaken = nil, nil, nil, l.flight
 	c.endLease(l)
 	if request != nil {
 		c.write(l, request)
@@ -149,6 +151,19 @@ func (c *Courier) Opened(path wire.Path, trip time.Duration) {
 			c.do(l, Action{Verb: Deafened})
 		}
 	}
+}
+
+// takeOvertaken ends the lease that a reply brings too late. It would make the channel seem peopled for 90 seconds.
+func (c *Courier) takeOvertaken(l *line, b []byte) bool {
+	if l == nil || l.overtaken == nil || l.conn != opening {
+		return false
+	}
+	progress, ok := l.overtaken.Take(b)
+	if ok {
+		l.lease = progress.Lease
+		c.endLease(l)
+	}
+	return ok
 }
 
 // Welcomed follows Opened. It is given the address that answered, and a ticket if one came.
@@ -169,7 +184,7 @@ func (c *Courier) Welcomed(path wire.Path, welcome *wire.Welcome, ticket *datagr
 		c.passes.Changed = c.passes.Changed || p.Addr != addr
 		p.Addr, p.Trip = addr, min(max(l.trip, 1), longestTrip)
 	}
-	l.conn, l.silence = welcomed, silence{}
+	l.conn, l.silence, l.overtaken = welcomed, silence{}, nil
 	if !l.up {
 		c.welcome(l, welcome)
 	} else if l.quota != welcome.Quota {

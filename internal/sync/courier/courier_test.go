@@ -298,6 +298,17 @@ func TestAServerThatIsLateByBothWaysIsNotDoubted(t *testing.T) {
 	r.expectDials(0)
 }
 
+func TestARequestThatAConnectionOvertakesLeavesNoLease(t *testing.T) {
+	r, s := awake(t)
+	r.Want([]Want{{s.path, Hold}})
+	r.step()
+	r.pass(3 * trip / 2)
+	s.stale = true
+	r.step()
+	r.pass(time.Second)
+	r.expect(s.joined && s.Leases() == 0, "%d leases are left", s.Leases())
+}
+
 func TestAClosedPortIsNotWaitedFor(t *testing.T) {
 	r := newRig(t, 1, 0)
 	r.lose = loseAll

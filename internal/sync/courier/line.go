@@ -142,7 +142,7 @@ func (c *Courier) Take(path wire.Path, b []byte) bool {
 			return true
 		}
 	}
-	return false
+	return c.takeOvertaken(l, b)
 }
 
 // Unreachable says that a datagram could not be sent, or that the server's port is closed.
