@@ -36,6 +36,9 @@ That one device wrote both values settles none of the three. Those other histori
 Seeds 31100040 and 31100137 of `--thieves --midway` shrink to the first row: the thief purges, and 48 days pass. In the first the lost edit is a delete, so the record is back. They fail in 10 and 5 of 10 seeds,
 and in none if the devices are upgraded, or meet, before the attic's 30 days are up.
 
+Seed 31300723 is the first row too. Its whole script passes 10 seeds of 10, with the password back, if the device is upgraded after 33 days, and fails 10 of 10 after 38. By then the earlier release has deleted the attic.
+An upgrade in mid-theft showed [a fault of this release](L11-an-upgrade-confirms-a-thiefs-removal.md), which is fixed.
+
 **Not taken.** In the second row the device was unlocked, and could have noted that the snapshot matched the edits which it did have. The script would probably pass, since the simulator runs today's code before the upgrade too. No real store of an earlier release has such a note.
 
 **What to do.** After upgrading a vault from which a device was removed, sync all its devices. On `contested`, run `undo --paper`, and look at `held`.

@@ -13,3 +13,7 @@ State: fixed
 **What is left.** The name stays in the encrypted snapshot, as that of an applied removal which crosses a purge does. Dropping it would let the value return if its edit arrives late.
 
 **Tests.** The scenario `held-removal-names-a-purged-file` was expected to fail. `TestAHeldRemovalDoesNotNameWhatHasBeenPurged` is the short way.
+
+**That fix had a fault.** When the owner set the field again, the removal was listed once more, against a value that its author never saw. A settle had covered it, so a locked device did not warn of it.
+The simulator found that with `--tangles --midway` and the upgrade moved earlier. An edit that sets such a field now also discards the removal. It does not replace it, which would also end a value that may yet turn up.
+`TestAHeldRemovalOfAPurgedValueDoesNotTurnAgainstTheNextOne` failed before. By a reading, a locked device still does not count such a removal if the field is set by a device that lacks it.

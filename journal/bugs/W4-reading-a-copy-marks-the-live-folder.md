@@ -35,3 +35,7 @@ One try at the move after a copy was read raised no alarm, probably since the li
 raised it at two starts, and again when it was moved. The store now remembers the head by which it was last alarmed (`CompareOnce`), and that file is gone.
 The folder's own mark is still compared every time, or a copy that has had its alarm could replace the live store in silence. The tests are in `oldcopy_once_test.go`; the first two were expected to fail.
 A folder that 22f47cc found restored, and that has stored nothing since, raises the alarm once more after the upgrade. That is from a reading.
+
+**The false alarm after 49c67af has opened a copy is gone too.** That release writes the copy's head as the device's mark, with a higher counter, which looked like a copy that had gone on.
+A folder now works out the head that it had at the mark's position. If they are equal, the copy has nothing that the folder lacks. If it has erased past that position, it cannot tell, and the alarm stays.
+`TestACopyThatAnEarlierReleaseOpensAlarmsTheLiveFolderOnlyIfItWrites` failed before. With the real 49c67af, one run raised the alarm before the fix, and one after it did not.

@@ -20,6 +20,9 @@ The same goes for a stranger's frame in the bank's page. Without the bank's form
 - Putting the notice first in every list costs a click, and still offers the login in the stranger's form.
 - The old version could be told by its habits, such as sending no `test-associate` before a lookup, and refused. That is a guess from behaviour, and it is the only version that Debian 12 has to test with.
 
+A second reading of 1.8.4's source found no cautious answer either. It serves a frame from the tab's list whenever that is not empty, and builds the list anew from the host's entries, so no reply is used once and not kept.
+A lookup has only the frame's address and the form's, so the bank's page alone and the bank's page in a stranger's frame ask in the same words. The host can refuse both, or serve both.
+
 The manual tells owners to take the extension from their browser's store.
 
 **Test.** The last step of `TestTheRealExtensionInFirefox`, with version 1.8.4.

@@ -81,12 +81,27 @@ One record under load at that commit, of 2,453 edits and 43 faults on real progr
 
 ## With datagrams, the muster and the measured link
 
-These failed in sweeps of about 1,000 seeds, with and without the change that was being swept. None is traced, and none has a script of its own.
+These failed in sweeps of some hundreds of seeds each, and were then shrunk and traced.
 
-| Seeds | How it shows |
+| Seeds | Verdict |
 |---|---|
-| `--turns` 550, 572, 760, 942, 986 | In the first, a newcomer never catches up at a quota of 48 kB |
-| `--copies` 44000324; default 31200832 | Too many messages in an idle hour |
-| default 31300967, 44000752 | Devices agree late |
-| `--thieves --midway` 52000062 | `erasure`, under the simulated old erasing and before any upgrade |
-| `--thieves --midway` 31300723 | A lost or revived value after a thief's purge and 40 days of old erasing. It looks like [that limit](L11-what-an-earlier-release-erased-too-early.md) |
+| `--thieves --midway` 31300723 | [The limit](L11-what-an-earlier-release-erased-too-early.md): the earlier release had deleted the attic |
+| `--thieves --midway` 52000062 | [Fixed](L11-an-upgrade-confirms-a-thiefs-removal.md). Its cause could lose a password |
+| `--turns` 550, 760 | [Fixed](H10-turns-stall-at-a-small-quota.md) |
+| default 44000752 | [Fixed](H1-an-act-under-a-base-is-never-sent.md) |
+| `--turns` 572 | [No bundle tells a removed sponsor](H4-no-bundle-tells-a-removed-sponsor.md) |
+| `--turns` 942 | [A snapshot of several quotas](H10-a-vault-of-many-quotas-takes-many-turns.md) |
+| `--copies` 44000324 | [Running copies chatter](H4-running-copies-chatter.md) |
+| `--upgrades` 61000248 | [A restored disk removes its only peer](H4-a-restored-disk-removes-its-only-peer.md) |
+| `--upgrades` 61000287 | It shrinks to the steps of [the wait for keys that are gone](W-a-restored-device-waits-for-keys-that-are-gone.md) |
+| default 31300967 | [Slow paths](H5-late-on-slow-paths.md). The seed now passes. Its script is late in 4 others of 60, each of which passes without the two links of 64 kbit/s |
+| default 31200832 | One device called twice as often as its peers, on eight paths. Why was not traced. The seed now passes, as does its script under 200 others, so it has no test |
+| `--turns` 986 | The simulator's fault: it required joining and erasing of a sponsor that had since learned of its removal (`sponsor-hears-of-a-second-roll-in-turns`) |
+| `--tangles --midway` 31300744 (`revived`) | The model's fault: an edit had settled the conflict with a delete (`edit-settles-a-delete-that-was-held`) |
+| `--thieves --midway` 31300555 (`late-edit`) | The model's fault: the value was a replaced one, in the trash under another name (`replaced-late-value-in-a-renamed-trash`) |
+| `--thieves` 61000140 (`lost-edit`) | The model's fault: the owner had accepted the thief's purge (`accepted-late-purge`) |
+
+With `--aside`, one of 596 scenarios fails at seed 1. `late-falsehood-built-on` expects a device to be fooled within 10 ms. Given a second for that, it passes 10 seeds of 10.
+
+`TestAnInvitationStaysForTheAttachmentsThatAreHandedOver` once failed under the race detector on a busy machine. It passed 92 more such runs. With eight at once on one core it takes 20 to 23 s,
+and a sponsor waits 30 s for a hand-over, so that wait may have run out. That is a guess.

@@ -32,7 +32,7 @@ Rows 5, 11, 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-
 | 15: a killed export leaves plain text | [Fixed](W8-no-file-is-written-without-hard-links.md) where a file can be written with no name, as on Linux. Elsewhere it is a stated limit, which `TestPlainTextHasNoNameWhileItIsWritten` shows |
 | 16: part of a large edit shows | [Fixed](W-a-peer-shows-part-of-a-large-edit.md), but for [a stated limit](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md), which `TestSuchAPartIsWarnedOfThoughNoPeerThatWasHeardHasTheRest` shows |
 | 17: a purge waits for an absent device's part | The price of [erasing by agreement](../erasing-by-agreement.md#the-price) |
-| 19: false `restored` alarms | [Fixed](W4-reading-a-copy-marks-the-live-folder.md) after a move and at a second start. One remains after 49c67af has opened a copy: that program writes the mark of a copy that has gone on |
+| 19: false `restored` alarms | [Fixed](W4-reading-a-copy-marks-the-live-folder.md) after a move, at a second start, and after 49c67af has opened a copy, unless the live folder has erased history that the copy lacks |
 
 **Rows 9 to 20** were found by a reading. Where a row lists several ways, its test shows the one that it names, and the others have none.
 

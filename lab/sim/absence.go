@@ -98,6 +98,10 @@ func (w *world) checkGoesOn(r *rota) {
 	newcomer.stop()
 	r.takers, r.newcomer = append(r.takers, newcomer), newcomer
 	w.agreeInTurns(r)
+	if !w.rosterOf(owner.disk.acts).Get(owner.id).Paired() {
+		w.stats["sponsors that turn out to be removed"]++ // Such a device erases nothing, and deposits for nobody.
+		return
+	}
 	if newcomer.joining {
 		fail("turns", "%s agrees with its sponsor, and is still joining", name)
 	}

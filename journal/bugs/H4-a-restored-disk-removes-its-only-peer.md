@@ -1,0 +1,16 @@
+# A disk that is put back and removes its only peer may not get word to it
+
+State: open
+
+**Found by** the simulator, `--upgrades` seed 61000248. It needs no upgrade, and was not tried on the real programs.
+
+**How it shows.** A whole disk is put back, unnoticed, and at once removes the only other device. That one is online and idle, and has not heard of it 30 s later.
+
+**Cause.** The word lies in the remover's slot, and in the trace the removed device ignores the mailbox's notice of it. By a reading, that is because it holds a statement with a higher counter, from before the restore.
+The remover has no peer left whose echo would make it raise its counter.
+
+**Not tried.** Reading a slot at every notice, which would undo what spares devices that are online together those reads. Raising the counter at each removal, which could hide a restore from the remover's other peers.
+
+**What to do.** After you put a disk back, sync it before you remove a device.
+
+**Test.** `lab/sim/known/restored-disk-removes-its-only-peer.txt` fails 6 seeds of 60.
