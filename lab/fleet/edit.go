@@ -57,8 +57,8 @@ func (d *device) makeEdits(ctx context.Context) {
 			defer d.meter.forLab()()
 			release()
 			unlocked = s
-			release, _ = s.unlock()     // the edit will fail, and say why
-			_, _ = s.Get(recordPath(0)) // the first read decrypts the vault
+			release, _ = s.unlock()         // the edit will fail, and say why
+			_, _ = s.History(recordPath(0)) // This merges the vault. A first Get would leave that to the edit.
 		}
 	}
 	resumed := d.log.now()

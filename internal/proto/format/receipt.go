@@ -57,23 +57,32 @@ type probeArray struct {
 	Held [][64]byte
 }
 
-// MarshalCBOR implements cbor.Marshaler.
+// MarshalCBOR implements cbor.Marshaler. It writes what Encode makes of the arrays above. That copies
+// each byte by reflection, and every commit holds a receipt from each mailbox.
 func (r Receipt) MarshalCBOR() ([]byte, error) {
-	u := undatedArray{Box: r.Box, Incarnation: r.Incarnation, Follows: r.Follows, Sig: r.Sig}
+	w, batched := make(items, 0, 256+32*(len(r.Marks)+len(r.Path))), len(r.Path) > 0
+	if batched {
+		w = w.array(6)
+	} else if r.Dated() {
+		w = w.array(4)
+	}
+	w = w.array(5).bytes(r.Box[:]).bytes(r.Incarnation[:]).bytes(r.Follows[:]).list(len(r.Marks), len(r.Marks) == 0)
 	for _, m := range r.Marks {
-		u.Marks = append(u.Marks, markArray{Slot: m.Slot, Counter: m.Counter, Digest: m.Digest})
+		w = w.array(3).bytes(m.Slot[:]).number(m.Counter).bytes(m.Digest[:])
 	}
-	a := receiptArray{Undated: u, Nonce: r.Nonce, Time: r.Time}
-	if r.Probe != nil {
-		a.Probe = &probeArray{Salt: r.Probe.Salt, Held: r.Probe.Held}
+	if w = w.bytes(r.Sig[:]); !batched && !r.Dated() {
+		return w, nil
 	}
-	switch {
-	case len(r.Path) > 0:
-		return Encode(&batchedArray{receiptArray: a, Index: r.Index, Path: r.Path}), nil
-	case r.Dated():
-		return Encode(&a), nil
+	if w = w.bytes(r.Nonce[:]).number(r.Time).list(2, r.Probe == nil); r.Probe != nil {
+		w = append(w.bytes(r.Probe.Salt[:]), Encode(r.Probe.Held)...)
 	}
-	return Encode(&u), nil
+	if batched {
+		w = w.number(uint64(r.Index)).array(len(r.Path))
+		for _, sibling := range r.Path {
+			w = w.bytes(sibling[:])
+		}
+	}
+	return w, nil
 }
 
 // UnmarshalCBOR implements cbor.Unmarshaler.

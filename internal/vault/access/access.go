@@ -49,8 +49,7 @@ func (ak *Keys) AheadOfTheirKeys() (count int) {
 			if n.Kind != format.Edit {
 				continue
 			}
-			if body := ak.local.Body(n); len(body) >= len(format.KeyID{}) && n.Pos > ak.trust.RecoveredAt() {
-				id := format.KeyID(body)
+			if id, ok := ak.local.KeyOf(n); ok && n.Pos > ak.trust.RecoveredAt() {
 				if !ak.grants.To(ak.trust.Roster(), ak.local.ID)[id] && !ak.grants.To(ak.trust.Roster(), author)[id] && !ak.awaitsKey(id) && !ak.checkpoints.SetOf(ak.checkpoints.Active()...).Has(n.Ref) {
 					count++
 				}

@@ -41,6 +41,24 @@ func (st *Store) Header(n *history.Node) format.Signed {
 
 func (st *Store) Body(n *history.Node) []byte { return st.Tx.Get(kv.Bodies, kv.PosKey(n.Pos)) }
 
+type editKey struct {
+	edit format.Hash
+	key  format.KeyID
+}
+
+// KeyOf returns the content key that an edit's body names, if it has one. Every status asks
+// that of each author's latest edit, which may be a large import, so it is read once.
+func (st *Store) KeyOf(n *history.Node) (format.KeyID, bool) {
+	if st.keys[n.Author].edit != n.Hash {
+		body := st.Body(n)
+		if len(body) < len(format.KeyID{}) {
+			return format.KeyID{}, false
+		}
+		st.keys[n.Author] = editKey{n.Hash, format.KeyID(body)}
+	}
+	return st.keys[n.Author].key, true
+}
+
 // ReadBlock is ReadChunk for the history.
 func (st *Store) ReadBlock(h format.Hash) []byte {
 	data, err := st.Chunks.Read(h)

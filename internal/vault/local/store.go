@@ -33,12 +33,14 @@ type Store struct {
 	Locked, Backup bool
 	*Standing
 	Limits
+
+	keys map[format.DeviceID]editKey // per author, the last answer of KeyOf
 }
 
 // New returns a Store that has read nothing from its disk yet.
 func New(disk kv.Disk) *Store {
 	tx := txn.New(disk)
-	return &Store{Tx: tx, Chunks: chunks.NewSet(tx), Graph: history.New(nil), Locked: true, Standing: new(Standing)}
+	return &Store{Tx: tx, Chunks: chunks.NewSet(tx), Graph: history.New(nil), keys: map[format.DeviceID]editKey{}, Locked: true, Standing: new(Standing)}
 }
 
 func (st *Store) Recent(wall int64) bool { return wall <= st.Wall && st.Since(wall) < 10*time.Minute }
