@@ -125,6 +125,14 @@ func TestDevicesWithTicketsTakeTurnsWithNoConnection(t *testing.T) {
 	w.ok(laptop.Sync(w.context(laptop)))
 }
 
+func TestWithoutRelaysASyncNeedsNoConnection(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 3)
+	laptop, phone := w.takingTurns()
+	withoutTCP(phone)
+	w.leaveEdit(laptop, phone, "by datagram")
+}
+
 func TestAnOnlineDeviceHoldsTwoConnections(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 5, 6)

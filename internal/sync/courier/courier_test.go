@@ -302,9 +302,8 @@ func TestARequestThatAConnectionOvertakesLeavesNoLease(t *testing.T) {
 	r, s := awake(t)
 	r.Want([]Want{{s.path, Hold}})
 	r.step()
-	r.pass(3 * trip / 2)
-	s.stale = true
-	r.step()
+	r.pass(trip)
+	r.deposit(s)
 	r.pass(time.Second)
 	r.expect(s.joined && s.Leases() == 0, "%d leases are left", s.Leases())
 }

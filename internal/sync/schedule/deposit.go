@@ -368,7 +368,7 @@ func (dp *depositor) shareReceipts() {
 			s.sooner(&b.reviewAt, 0)
 		}
 	}
-	answered := !s.anyLink(func(l *link) bool { return l.box != nil && l.box.Outstanding() && !l.failing })
+	answered := !s.anyLink(func(l *link) bool { return l.box != nil && l.box.Outstanding() && !l.failing && !l.standby })
 	if answered {
 		dp.showNewSlots()
 		dp.callWitnesses()

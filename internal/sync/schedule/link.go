@@ -142,6 +142,9 @@ func (s *Scheduler) Up(path wire.Path, welcome *wire.Welcome) {
 	} else if welcome != nil {
 		l.box.Quota = int(min(welcome.Quota, 1<<30))
 		s.sooner(&l.box.reviewAt, 0)
+		if s.isAnswering(l) && l.box.backlogBy != 0 {
+			l.box.backlogBy = l.box.sentAt + tuning.liveFor
+		}
 	}
 }
 

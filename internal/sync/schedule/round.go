@@ -234,7 +234,7 @@ func (rd *round) reviewRound() {
 		rd.hurry = rd.hurry && busy
 		rd.roundOver = rd.roundOver || !busy || s.passed(rd.roundAt+tuning.roundLimit)
 	}
-	if s.passed(s.dials.standbyAt()) || s.passed(s.dials.hedgeAt()) || rd.hurry && rd.mailboxesDeserted() {
+	if s.passed(s.dials.standbyAt()) || (s.passed(s.dials.hedgeAt()) || rd.hurry && rd.mailboxesDeserted()) && !s.anyLink(s.isAnswering) {
 		s.dials.startStandby()
 	}
 	if !hurried {

@@ -59,10 +59,20 @@ func thinned(all []checkpoint.Arrival) []checkpoint.Arrival {
 		return all
 	}
 	slices.SortStableFunc(all, func(a, b checkpoint.Arrival) int { return cmp.Compare(a.Pos, b.Pos) })
-	pause := map[format.Ref]int64{all[len(all)-1].Ref: math.MaxInt64}
-	for i, next := range all[1:] {
-		pause[all[i].Ref] = next.Stored - all[i].Stored
+	pause := func(i int) int64 {
+		if i == len(all)-1 {
+			return math.MaxInt64
+		}
+		return all[i+1].Stored - all[i].Stored
 	}
-	slices.SortStableFunc(all, func(a, b checkpoint.Arrival) int { return cmp.Compare(pause[b.Ref], pause[a.Ref]) })
-	return all[:maxArrivals]
+	order := make([]int, len(all))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Or(cmp.Compare(pause(b), pause(a)), a-b) })
+	kept := make([]checkpoint.Arrival, maxArrivals)
+	for i := range kept {
+		kept[i] = all[order[i]]
+	}
+	return kept
 }
