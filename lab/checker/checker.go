@@ -85,6 +85,7 @@ func (v *vault) judge() {
 	v.measureWakes()
 	v.measureNetworkBack()
 	v.measureRemovals()
+	v.findStranded()
 	v.measureReconnections()
 }
 

@@ -40,6 +40,8 @@ type Report struct {
 	Gaps []string `json:"gaps"`
 	// CutOff lists the vaults to which the promise of 30 s did not apply for a time, the longest first.
 	CutOff []CutOff `json:"cut_off"`
+	// Stranded is the like for devices that are not online together, the worst first.
+	Stranded []Stranded `json:"stranded"`
 
 	EditToPeer        Latency `json:"edit_to_peer_ms"`
 	EditToSynced      Latency `json:"edit_to_synced_ms"`

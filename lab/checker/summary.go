@@ -57,6 +57,8 @@ func (w *world) report(t *tally) *Report {
 	slices.SortFunc(r.CutOff, func(a, b CutOff) int {
 		return cmp.Or(cmp.Compare(b.LongestS, a.LongestS), cmp.Compare(a.Vault, b.Vault))
 	})
+	r.Stranded = append([]Stranded{}, t.stranded...)
+	slices.SortFunc(r.Stranded, func(a, b Stranded) int { return cmp.Or(b.Wakes-a.Wakes, b.Honest-a.Honest, a.Vault-b.Vault) })
 	slices.Sort(t.gaps)
 	r.Gaps = append([]string{}, slices.Compact(t.gaps)...)
 	for _, f := range w.files {

@@ -20,6 +20,7 @@ type tally struct {
 	judged     map[string]int
 	gaps       []string
 	cutOff     []CutOff
+	stranded   []Stranded
 	forks      map[string]int
 	named      map[record.Node][]naming
 	audiences  map[batch]audience
@@ -82,6 +83,7 @@ func (t *tally) add(o *tally) {
 	t.violations = append(t.violations, o.violations...)
 	t.gaps = append(t.gaps, o.gaps...)
 	t.cutOff = append(t.cutOff, o.cutOff...)
+	t.stranded = append(t.stranded, o.stranded...)
 	for k, n := range o.judged {
 		t.judged[k] += n
 	}

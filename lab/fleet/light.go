@@ -43,10 +43,7 @@ func (p *placement) lightOnline() float64 {
 	if p.Storm != nil {
 		devices -= float64(p.Light.Vaults)
 	}
-	if pr := p.Presence; pr.OfflineMean > 0 {
-		devices *= pr.AlwaysOn + (1-pr.AlwaysOn)*float64(pr.OnlineMean)/float64(pr.OnlineMean+pr.OfflineMean)
-	}
-	return devices / float64(p.deviceHosts())
+	return devices * p.Online() / float64(p.deviceHosts())
 }
 
 // lightWarmUp is how long the light devices need to come online before the start.

@@ -3,6 +3,7 @@ package light
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"syscall"
 	"time"
@@ -15,8 +16,8 @@ import (
 const (
 	// synGap is how often a system repeats a SYN, and so how soon a dial finds that a silent server is back.
 	synGap = time.Second
-	// noticeSilence is about how long a real device takes to give up a connection whose server has gone silent.
-	noticeSilence = 5 * time.Second
+	// A real device tests a connection at each heartbeat, and gives it up after noticeSilence.
+	heartbeat, noticeSilence = 25 * time.Second, 5 * time.Second
 	// writeWithin keeps a server that has stopped reading from holding up all other devices for long.
 	writeWithin = time.Second
 )
@@ -30,7 +31,8 @@ type route struct {
 	retry   paths.Backoff
 	dialled time.Time
 	cancel  context.CancelFunc // ends the dial that is under way
-	timer   *time.Timer        // for the next
+	waiting bool               // for the next
+	timer   *time.Timer
 }
 
 func (p *path) connect() {
@@ -40,7 +42,9 @@ func (p *path) connect() {
 
 func (p *path) hangUp() {
 	if r := p.route; r != nil {
-		r.cancel()
+		if r.cancel != nil {
+			r.cancel()
+		}
 		r.drop()
 		p.route = nil
 	}
@@ -86,11 +90,22 @@ func (r *route) tell(event func()) bool {
 }
 
 func (r *route) dial() {
-	c := r.device.crowd
-	c.count(Dials)
-	ctx, cancel := context.WithTimeout(context.Background(), paths.LongestDial)
-	r.dialled, r.cancel, r.dropped, r.timer = time.Now(), cancel, false, nil
-	connectBy := r.dialled.Add(r.device.budget.ConnectWithin(r.dialled, &r.retry))
+	r.device.crowd.count(Dials)
+	r.dialled, r.dropped, r.waiting = time.Now(), false, false
+	r.knock(r.dialled.Add(r.device.budget.ConnectWithin(r.dialled, &r.retry)))
+}
+
+// knock stands in for the SYNs that a silent server leaves unanswered, and then really dials.
+func (r *route) knock(connectBy time.Time) {
+	if left := time.Until(connectBy); left <= 0 {
+		r.failed(context.DeadlineExceeded, r.dialled)
+		return
+	} else if r.silent() {
+		r.after(min(left, synGap), func() { r.knock(connectBy) })
+		return
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), r.dialled.Add(paths.LongestDial))
+	r.cancel = cancel
 	dialer := transport.Dialer{
 		AsksTicket: r.device.courier.WantsTicket(r.Path),
 		Dial:       func(ctx context.Context, _, _ string) (net.Conn, error) { return r.reach(ctx, connectBy) },
@@ -106,19 +121,12 @@ func (r *route) dial() {
 }
 
 func (r *route) reach(ctx context.Context, deadline time.Time) (net.Conn, error) {
-	c, began := r.device.crowd, time.Now()
+	c := r.device.crowd
 	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	for r.silent() {
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(synGap):
-		}
-	}
 	conn, err := c.network.Dial(ctx, r.device.addr, c.network.Servers[r.server])
-	if took := time.Since(began); ctx.Err() == nil {
-		r.tell(func() { r.device.budget.Answered(deadline, took) })
+	if ctx.Err() == nil {
+		r.tell(func() { r.device.budget.Answered(deadline, time.Since(r.dialled)) })
 	}
 	return conn, err
 }
@@ -151,7 +159,7 @@ func (r *route) read(conn *transport.Conn) {
 	for {
 		m, err := wire.Read(conn)
 		if r.silent() {
-			time.Sleep(noticeSilence)
+			time.Sleep(rand.N(heartbeat) + noticeSilence)
 			err = errors.Join(err, context.DeadlineExceeded)
 		}
 		if err != nil {
@@ -181,7 +189,7 @@ func (r *route) failed(err error, since time.Time) {
 	spare := d.anyPath(r.Role, func(p *path) bool { return p.up && p != r.path })
 	delay := r.retry.Next(paths.Failure{At: time.Now(), Spare: spare, Dropped: r.dropped}, c.upTo)
 	r.drop()
-	r.conn = nil
+	r.conn, r.waiting = nil, true
 	d.courier.Closed(r.Path)
 	asked := paths.RetryAfter(err)
 	r.after(max(time.Until(since.Add(delay)), 0)+asked, func() {
@@ -208,7 +216,7 @@ func (d *device) endOutage() {
 		return
 	}
 	for i := range d.paths {
-		if r := d.paths[i].route; r != nil && r.timer != nil {
+		if r := d.paths[i].route; r != nil && r.waiting {
 			r.retry = paths.Backoff{}
 			r.after(d.crowd.upTo(paths.AfterOutage), r.dial)
 		}

@@ -153,15 +153,26 @@ func (r *Report) ViolationCount() (n int) {
 
 // CutOffInBrief names the vaults that were cut off the longest.
 func (r *Report) CutOffInBrief() string {
+	named := nameFirst(r.CutOff, func(c checker.CutOff) string { return fmt.Sprintf("vault %d for %.0f s", c.Vault, c.LongestS) })
+	return fmt.Sprintf("%d of %d vaults had devices online together with no path for over 30 s: %s", len(r.CutOff), r.Vaults, named)
+}
+
+// StrandedInBrief names the vaults whose wakes were most often in vain.
+func (r *Report) StrandedInBrief() string {
+	named := nameFirst(r.Stranded, func(s checker.Stranded) string { return fmt.Sprintf("vault %d (%d, %d)", s.Vault, s.Wakes, s.Honest) })
+	return fmt.Sprintf("%d of %d vaults had wakes in vain (how many, honest mailboxes of the first six): %s", len(r.Stranded), r.Vaults, named)
+}
+
+func nameFirst[T any](all []T, name func(T) string) string {
 	const most = 10
 	var named []string
-	for _, c := range r.CutOff[:min(len(r.CutOff), most)] {
-		named = append(named, fmt.Sprintf("vault %d for %.0f s", c.Vault, c.LongestS))
+	for _, one := range all[:min(len(all), most)] {
+		named = append(named, name(one))
 	}
-	if len(r.CutOff) > most {
+	if len(all) > most {
 		named = append(named, "and the rest in report.json")
 	}
-	return fmt.Sprintf("%d of %d vaults had devices online together with no path for over 30 s: %s", len(r.CutOff), r.Vaults, strings.Join(named, ", "))
+	return strings.Join(named, ", ")
 }
 
 // Summarize writes the main figures and the first violations.
@@ -211,6 +222,9 @@ func (r *Report) Summarize(w io.Writer) error {
 	}
 	if len(r.CutOff) > 0 {
 		fmt.Fprintln(w, "cut off:", r.CutOffInBrief())
+	}
+	if len(r.Stranded) > 0 {
+		fmt.Fprintln(w, "cut off:", r.StrandedInBrief())
 	}
 	if r.Passed() {
 		fmt.Fprintln(w, "no violation")

@@ -56,7 +56,7 @@ func (d dice) fill(w *Workload) {
 		PerSecond: oneOf(d, 0, 0.5, 2, 5, 10, 20), VaultZipf: 2 * d.fraction(), RecordZipf: 2 * d.fraction(),
 		Mix: Mix{float64(d.IntN(8)), float64(d.IntN(4)), float64(d.IntN(3))},
 	}
-	w.Presence = Presence{d.fraction(), d.upTo(10 * second), d.upTo(10 * second)}
+	w.Presence = Presence{AlwaysOn: d.fraction(), OnlineMean: d.upTo(10 * second), OfflineMean: d.upTo(10 * second)}
 	w.DirectFraction, w.RecordedInFull = d.fraction(), oneOf(d, 0, 0, 0, 0.5)
 	w.Relays, w.Mailboxes = oneOf(d, 0, 1, 2, 3, 5), oneOf(d, 0, 1, 3, 4, 6)
 	for range oneOf(d, 0, 0, 1, 2) {

@@ -61,8 +61,8 @@ func (w *Workload) LightVault(vault int) []LightDevice {
 	devices := make([]LightDevice, w.drawVaultSize(r))
 	for i := range devices {
 		d := &devices[i]
-		if d.NoUDP = r.Float64() < w.NoUDP; r.Float64() >= w.Presence.AlwaysOn && w.Presence.OfflineMean != 0 {
-			d.Away = w.Presence.draw(r, w.Duration.D(), maxSteps)
+		if d.NoUDP = r.Float64() < w.NoUDP; r.Float64() >= w.Presence.AlwaysOn && w.Presence.sleeps() {
+			d.Away = w.Presence.draw(r, w.Duration.D(), i, len(devices))
 		}
 		if w.Storm == nil {
 			continue

@@ -200,10 +200,10 @@ func (p *Plan) planPresence() error {
 	alwaysOn := int(math.Round(pr.AlwaysOn * float64(len(p.Devices))))
 	for rank, i := range r.Perm(len(p.Devices)) {
 		d := &p.Devices[i]
-		if d.AlwaysOn = rank < alwaysOn || pr.OfflineMean == 0; d.AlwaysOn {
+		if d.AlwaysOn = rank < alwaysOn || !pr.sleeps(); d.AlwaysOn {
 			continue
 		}
-		d.Asleep = pr.draw(r, end, maxSteps)
+		d.Asleep = pr.draw(r, end, slices.Index(p.Vaults[d.Vault].Devices, i), len(p.Vaults[d.Vault].Devices))
 		if steps += len(d.Asleep); steps > maxSteps {
 			return fmt.Errorf("presence: the periods are so short that devices would wake over %d times", maxSteps)
 		}
@@ -211,8 +211,34 @@ func (p *Plan) planPresence() error {
 	return nil
 }
 
-// draw returns when a device that is not always on sleeps. It stops once there are more periods than limit.
-func (pr Presence) draw(r *rand.Rand, end time.Duration, limit int) (asleep []Span) {
+func (pr Presence) sleeps() bool { return pr.OfflineMean > 0 || pr.Turn > 0 }
+
+// Online is the share of devices that are online at once, at most or on average.
+func (w *Workload) Online() float64 {
+	pr, ofSleepers := w.Presence, 1.0
+	if pr.Turn > 0 {
+		ofSleepers = 1 / w.MeanVault()
+	} else if pr.sleeps() {
+		ofSleepers = float64(pr.OnlineMean) / float64(pr.OnlineMean+pr.OfflineMean)
+	}
+	return pr.AlwaysOn + (1-pr.AlwaysOn)*ofSleepers
+}
+
+// drawTurns wakes a device somewhere in the first two fifths of each of its turns, for a little over half a turn.
+func (pr Presence) drawTurns(r *rand.Rand, end time.Duration, device, of int) (asleep []Span) {
+	var from time.Duration
+	for turn := time.Duration(device) * pr.Turn.D(); turn+pr.Turn.D() <= end; turn += time.Duration(of) * pr.Turn.D() {
+		wake := turn + 1 + within(r, pr.Turn*2/5)
+		asleep, from = append(asleep, Span{from, wake}), wake+pr.Turn.D()*11/20
+	}
+	return append(asleep, Span{from, end})
+}
+
+// draw returns when one of a vault's devices sleeps, if it is not always on. It gives up past maxSteps periods.
+func (pr Presence) draw(r *rand.Rand, end time.Duration, device, of int) (asleep []Span) {
+	if pr.Turn > 0 {
+		return pr.drawTurns(r, end, device, of)
+	}
 	if pr.OnlineMean == 0 {
 		return []Span{{0, end}}
 	}
@@ -221,7 +247,7 @@ func (pr Presence) draw(r *rand.Rand, end time.Duration, limit int) (asleep []Sp
 	if r.Float64() < float64(pr.OnlineMean)/float64(pr.OnlineMean+pr.OfflineMean) {
 		t = exponential(r, pr.OnlineMean)
 	}
-	for t < end && len(asleep) <= limit {
+	for t < end && len(asleep) <= maxSteps {
 		wake := min(end, t+1+exponential(r, pr.OfflineMean))
 		asleep = append(asleep, Span{t, wake})
 		t = wake + 1 + exponential(r, pr.OnlineMean)

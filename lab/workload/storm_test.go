@@ -53,3 +53,24 @@ func TestAnEventIsSpreadEvenly(t *testing.T) {
 		t.Errorf("%d edits", len(p.Edits))
 	}
 }
+
+func TestDevicesThatTakeTurnsNeverMeet(t *testing.T) {
+	p := plan(t, `, "presence": {"turn": "5s"}`)
+	for _, v := range p.Vaults {
+		woke := map[int]bool{}
+		for at := time.Duration(0); at < p.Duration.D(); at += 100 * time.Millisecond {
+			awake := 0
+			for _, i := range v.Devices {
+				if p.Devices[i].Awake(at) {
+					woke[i], awake = true, awake+1
+				}
+			}
+			if awake > 1 {
+				t.Fatalf("%d devices of a vault are awake at %v", awake, at)
+			}
+		}
+		if len(woke) != len(v.Devices) {
+			t.Fatalf("%d of %d devices had a turn", len(woke), len(v.Devices))
+		}
+	}
+}

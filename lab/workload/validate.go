@@ -87,6 +87,7 @@ func (w *Workload) validateLoad(p *problems) {
 	p.need(e.VaultZipf >= 0 && e.RecordZipf >= 0, "edits: a Zipf exponent must be at least 0")
 	p.need(min(e.Mix.Update, e.Mix.Create, e.Mix.Delete) >= 0, "edits.mix: a weight must be at least 0")
 	p.fraction("presence.always_on", pr.AlwaysOn)
+	p.need(pr.Turn == 0 || pr.Turn.D() >= time.Second && pr.Turn <= w.Duration, "presence.turn must be between 1s and the duration")
 	p.need(min(pr.OnlineMean, pr.OfflineMean) >= 0 && max(pr.OnlineMean, pr.OfflineMean).D() <= maxDuration,
 		"presence: a mean must be between 0 and %v", maxDuration)
 }

@@ -84,6 +84,8 @@ type Presence struct {
 	AlwaysOn    float64  `json:"always_on"`
 	OnlineMean  Duration `json:"online_mean"`
 	OfflineMean Duration `json:"offline_mean"`
+	// Turn, in place of those means, has a vault's devices take turns of this length, so that they are never online together.
+	Turn Duration `json:"turn,omitempty"`
 }
 
 // Malicious makes a share of one role's servers lie for a time. An Until of zero means to the end.
