@@ -134,7 +134,7 @@ func randomWorkload(t *rapid.T) *Workload {
 		Seed: rapid.Int64().Draw(t, "seed"), Duration: Duration(20 * time.Second), Vaults: rapid.IntRange(1, 4).Draw(t, "vaults"),
 		DevicesPerVault: map[int]float64{1: 1, rapid.IntRange(1, 20).Draw(t, "size"): 2}, Relays: rapid.IntRange(0, 3).Draw(t, "relays"), Mailboxes: 2,
 		RecordsPerVault: Size{Median: rapid.IntRange(0, 5).Draw(t, "records")}, Edits: Edits{PerSecond: 5, Mix: Mix{1, 1, 1}},
-		Presence: Presence{fraction.Draw(t, "on"), seconds.Draw(t, "online"), seconds.Draw(t, "offline")}, DirectFraction: 0.5,
+		Presence: Presence{fraction.Draw(t, "on"), seconds.Draw(t, "online"), seconds.Draw(t, "offline"), 0}, DirectFraction: 0.5,
 		Events: rapid.SliceOfN(rapid.Custom(func(t *rapid.T) Event {
 			e := Event{At: seconds.Draw(t, "at"), For: seconds.Draw(t, "for"), By: seconds.Draw(t, "by"), Fraction: fraction.Draw(t, "fraction"), Count: 2, Target: Devices}
 			e.Do = rapid.SampledFrom([]Action{BurstEdits, PairDevice, RemoveDevice, Kill, Pause, Wipe, RestoreOldDisk, Offline, SkewClock, AdvanceClock}).Draw(t, "do")
