@@ -88,11 +88,12 @@ func (s *Scheduler) Holds(path wire.Path) bool {
 }
 
 // chooseHeld keeps connections where edits stream: to the relays in use, to the mailboxes
-// of a list that has no relays, and to any other server by which a peer is speaking.
+// of a list that has no relays, and to any other server by which a peer is speaking. A letter that came by lease
+// is no reason to depend on one, since this network may pass only datagrams.
 func (s *Scheduler) chooseHeld() {
 	relayed := s.anyLink(func(l *link) bool { return l.Role == wire.Relay })
 	for _, l := range s.links {
-		held := l.wanted && (!l.standby && (l.Role == wire.Relay || !relayed && s.worthHolding(l)) || s.anyPeer(l.reaches))
+		held := l.wanted && (!l.standby && (l.Role == wire.Relay || !relayed && s.worthHolding(l)) || !l.leased && s.anyPeer(l.reaches))
 		if held != l.held {
 			// The round or a check-in may have been waiting for its connection.
 			l.held, s.out.Moved, s.again = held, true, s.again || l.leased && l.open
