@@ -35,7 +35,7 @@ func (v *Vault) turnsOf(began *core.Core) txn.Turn {
 			if ran = c == began; !ran {
 				return nil
 			}
-			c.Replica.WatchRecords()
+			c.Replica.Current.WatchRecords()
 			if f(); c.Replica.MustWrite() || c.Replica.Err() != nil {
 				return v.flush()
 			}
@@ -50,7 +50,7 @@ func (v *Vault) workAside() {
 	if v.aside.ended != nil || v.core == nil {
 		return
 	}
-	work := v.core.Replica.NextWork()
+	work := v.core.Replica.Aside.NextWork()
 	if work == nil && v.aside.scrub {
 		work = v.scrubber()
 	}
@@ -124,7 +124,7 @@ func (v *Vault) finishScrub() {
 // awaitRecords has a large vault's records merged, without holding the lock meanwhile.
 func (v *Vault) awaitRecords() {
 	_ = v.await(context.Background(), func(c *core.Core) bool {
-		if !c.Replica.AwaitsRecords() || v.currentFault() != nil {
+		if !c.Replica.Aside.AwaitsRecords() || v.currentFault() != nil {
 			return true
 		}
 		v.workAside()
@@ -136,7 +136,7 @@ func (v *Vault) awaitRecords() {
 func (v *Vault) glance(path string, read func(*records.State)) bool {
 	var began *core.Core
 	_ = v.view(func(c *core.Core) error { began = c; return nil })
-	return began != nil && began.Replica.Glance(v.turnsOf(began), path, read)
+	return began != nil && began.Replica.Aside.Glance(v.turnsOf(began), path, read)
 }
 
 // stepper is a survey of the records.

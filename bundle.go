@@ -78,5 +78,5 @@ func (v *Vault) ReadBundle(r io.Reader) error {
 		return err
 	})
 	// A bundle of version 1 may end without an attachment that its edits were waiting for.
-	return cmp.Or(err, v.do(func(c *core.Core) error { return c.Replica.FinishOldLetters() }))
+	return cmp.Or(err, v.do(func(c *core.Core) error { return c.Replica.Migrator.FinishOldLetters() }))
 }

@@ -6,7 +6,7 @@ import (
 	"syscall"
 
 	"keystead.example/keystead/internal/host/wholefile"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // The values of Finding.Kind. A later release may add others.

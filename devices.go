@@ -10,7 +10,7 @@ import (
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/members/membership"
 )
 
 // shortID is the fewest digits of a device's ID that name it.
@@ -25,14 +25,14 @@ func findDevice(c *core.Core, nameOrID string) (format.DeviceID, error) {
 func findRemovable(c *core.Core, nameOrID string) (format.DeviceID, error) {
 	id, err := findDevice(c, nameOrID)
 	if errors.Is(err, ErrNotFound) {
-		return findDeviceAmong(c, nameOrID, c.Replica.AwaitsConfirming)
+		return findDeviceAmong(c, nameOrID, c.Replica.Eraser.AwaitsConfirming)
 	}
 	return id, err
 }
 
 func findDeviceAmong(c *core.Core, nameOrID string, byName func(*membership.Member) bool) (format.DeviceID, error) {
 	matching := func(match func(*membership.Member) bool) []*membership.Member {
-		return slices.DeleteFunc(c.Replica.Listed(), func(m *membership.Member) bool { return m.Paper || !match(m) })
+		return slices.DeleteFunc(c.Replica.Strangers.Listed(), func(m *membership.Member) bool { return m.Paper || !match(m) })
 	}
 	found := matching(func(m *membership.Member) bool {
 		return len(nameOrID) >= shortID && strings.HasPrefix(m.ID.String(), nameOrID)
@@ -82,7 +82,7 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (pla
 		if err != nil {
 			return err
 		}
-		listed := c.Replica.Listed()
+		listed := c.Replica.Strangers.Listed()
 		target := listed[slices.IndexFunc(listed, func(m *membership.Member) bool { return m.ID == id })]
 		plan = Removal{ID: id.String(), Name: target.Name, Stays: []DeviceName{}}
 		for _, m := range c.Replica.Roster().PairedThrough(target) {
@@ -159,7 +159,7 @@ func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
 			return v.fault
 		}
 		old := c.Replica.ID()
-		c.Replica.WatchRecords()
+		c.Replica.Current.WatchRecords()
 		err := c.Replica.Renew(d, wrapped, keepOld)
 		flushErr := v.flush()
 		if flushErr != nil && !v.closed && v.core.Replica.ID() == old { // The old keys went with the core that was dropped.

@@ -28,7 +28,9 @@ func (v *Vault) awaitLaggards(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_ = v.await(ctx, func(c *core.Core) bool { // Those that stay silent show in the status.
-		return !slices.ContainsFunc(c.Replica.Peers(), func(p *replica.Peer) bool { return c.Replica.HasRevisionsFor(p) || c.Replica.MustFetchFrom(p) })
+		return !slices.ContainsFunc(c.Replica.Peers(), func(p *replica.Peer) bool {
+			return c.Replica.Offers.HasRevisionsFor(p) || c.Replica.Contact.MustFetchFrom(p)
+		})
 	})
 }
 
@@ -57,7 +59,7 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 	var manager *paths.Manager
 	hasServers := false
 	_ = v.view(func(c *core.Core) error {
-		manager, hasServers = v.manager, c.Replica.Servers() != nil
+		manager, hasServers = v.manager, c.Replica.Editions.Servers() != nil
 		if v.publisherFault != nil {
 			checks = append(checks, Check{
 				Name: "server list", Detail: "its latest edition could not be fetched: " + v.publisherFault.Error(),

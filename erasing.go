@@ -13,8 +13,8 @@ import (
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/agreement"
-	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/compaction/agreement"
+	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -64,7 +64,7 @@ func (v *Vault) ConfirmRemoval(id string) error {
 		if err != nil || len(act) != len(format.Hash{}) {
 			return fmt.Errorf("removal %q: %w", id, ErrNotFound)
 		}
-		return c.Replica.ConfirmRemoval(format.Hash(act))
+		return c.Replica.Eraser.ConfirmRemoval(format.Hash(act))
 	})
 }
 
@@ -131,8 +131,8 @@ func describeRemoval(r agreement.Removal) UnconfirmedRemoval {
 
 // erasingWait returns nil if nothing holds up erasing. The status must have all else.
 func (v *Vault) erasingWait(s Status) *ErasingWait {
-	wait := v.core.Replica.ErasingWait()
-	tooLarge := v.core.Replica.TooLargeSince()
+	wait := v.core.Replica.Eraser.ErasingWait()
+	tooLarge := v.core.Replica.Summaries.TooLargeSince()
 	if tooLarge != 0 && (wait.Since == 0 || tooLarge < wait.Since) {
 		wait.Since = tooLarge
 	}
@@ -144,7 +144,7 @@ func (v *Vault) erasingWait(s Status) *ErasingWait {
 	slices.SortStableFunc(peers, func(a, b *replica.Peer) int { return cmp.Compare(a.Arrived, b.Arrived) })
 	toDo := map[DeviceName]string{}
 	for _, p := range peers {
-		if p.Stated.Outdated() || v.core.Replica.NotUpgraded(p) {
+		if p.Stated.Outdated() || v.core.Replica.PeerList.NotUpgraded(p) {
 			toDo[nameOf(p.Member)] = "upgrade and sync"
 		}
 		if slices.Contains(wait.Devices, p.ID) {

@@ -4,10 +4,10 @@ import (
 	"errors"
 
 	"keystead.example/keystead/internal/host/store"
-	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/members/keys"
+	"keystead.example/keystead/internal/vault/members/removal"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/removal"
 	"keystead.example/keystead/internal/vault/replica"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // EventKind says what an Event is about.
@@ -106,7 +106,7 @@ func (v *Vault) publish(out core.Output) {
 	}
 	var changed ChangedRecords
 	if out.Changed {
-		paths, known := v.core.Replica.TakeChangedPaths()
+		paths, known := v.core.Replica.Current.TakeChangedPaths()
 		changed = ChangedRecords{Paths: paths, All: !known}
 	}
 	for _, s := range v.subscribers {

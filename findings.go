@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // Finding is something that the device noticed about the history, a peer or a server.
@@ -42,19 +42,19 @@ type Finding struct {
 // Findings lists what the device has noticed, newest first. There is one finding for
 // each kind and subject, and at most 128 in all.
 func (v *Vault) Findings() (all []Finding) {
-	_ = v.view(func(c *core.Core) error { all = mapped(c.Replica.Findings(), v.describe); return nil })
+	_ = v.view(func(c *core.Core) error { all = mapped(c.Replica.Findings.Newest(), v.describe); return nil })
 	return all
 }
 
 // Acknowledge silences a finding until it happens again.
 func (v *Vault) Acknowledge(id string) error {
-	return v.do(func(c *core.Core) error { return c.Replica.Acknowledge(id) })
+	return v.do(func(c *core.Core) error { return c.Replica.Findings.Acknowledge(id) })
 }
 
 // Proof exports a finding's proof as text, for VerifyProof. It holds no secret and no record.
 func (v *Vault) Proof(id string) (proof []byte, err error) {
 	err = v.view(func(c *core.Core) error {
-		for _, f := range c.Replica.Findings() {
+		for _, f := range c.Replica.Findings.Newest() {
 			if f.ID == id && f.Proof != nil {
 				proof = format.ProofText(f.Proof)
 				return nil
@@ -100,7 +100,7 @@ func (v *Vault) describe(f findings.Finding) Finding {
 		names[1] = "a device with an earlier release"
 	}
 	out.What, out.Safe, out.Next = wording(f, names[0], names[1])
-	if f.Kind == findings.Unpaired && f.Devices[0] == v.core.Replica.ID() && v.core.Replica.AwaitsApproval() {
+	if f.Kind == findings.Unpaired && f.Devices[0] == v.core.Replica.ID() && v.core.Replica.Strangers.AwaitsApproval() {
 		out.What = "This device is suspended: the paper key has listed the members on a device that had not heard of its pairing, or of its new keys."
 		out.Next = "sync here, then run `keystead devices approve " + f.Devices[0].String()[:shortID] + "` on a paired device"
 	}

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // describeChange dates a pairing or removal, and words those of a renewal as what they are. The history has a renewal

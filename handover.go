@@ -56,12 +56,12 @@ func counted(n int, noun string) string {
 
 // handedOver returns what a device brought when it was paired, or nil if that is not known yet.
 func handedOver(c *core.Core, id format.DeviceID) *HandOver {
-	all, done := c.Replica.HandedOver(id)
+	all, done := c.Replica.Carried.HandedOver(id)
 	if !done {
 		return nil
 	}
 	return &HandOver{mapped(all, func(b format.Brought) Brought {
-		return Brought{Device: c.Replica.NameOf(b.Author), DeviceID: b.Author.String(), Edits: int(b.Edits), Held: int(b.Held)}
+		return Brought{Device: c.Replica.Carried.NameOf(b.Author), DeviceID: b.Author.String(), Edits: int(b.Edits), Held: int(b.Held)}
 	})}
 }
 

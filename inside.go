@@ -32,7 +32,7 @@ func (v *Vault) inviteWith(text string) (*Invitation, error) {
 	}
 	return i, v.view(func(c *core.Core) error {
 		seen.Seed = i.code.Seed
-		i.code, i.paths = seen, seen.Paths(c.Replica.Servers(), pairingDepth)
+		i.code, i.paths = seen, seen.Paths(c.Replica.Editions.Servers(), pairingDepth)
 		v.steer()
 		return nil
 	})

@@ -15,8 +15,8 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/sync/pairing"
-	"keystead.example/keystead/internal/vault/membership"
-	"keystead.example/keystead/internal/vault/removal"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/members/removal"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -251,7 +251,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 				n.Was = append(n.Was, DeviceName{id.String(), m.Name})
 			}
 		}
-		members, blamed := c.Replica.Dropped(i.request.Verdicts)
+		members, blamed := c.Replica.Removals.Dropped(i.request.Verdicts)
 		n.Removed = mapped(members, func(m *membership.Member) string { return m.Name })
 		if members != nil && !blamed && !i.request.DropRemovals {
 			return dropsRemoval(members[0])
@@ -271,7 +271,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	if viewErr := v.view(func(c *core.Core) error {
 		var welcome []byte
 		if frontier = c.Replica.Graph().Frontier(); err == nil {
-			welcome, err = c.Replica.Welcome(device.ID())
+			welcome, err = c.Replica.Letters.Welcome(device.ID())
 		}
 		i.answer(welcome, err)
 		return err
@@ -287,7 +287,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 		return n, err
 	}
 	if n.Returning {
-		n.Brought = v.awaitHandOver(ctx, device.ID(), func(c *core.Core) bool { return c.Replica.HoldsHandOver(device.ID()) })
+		n.Brought = v.awaitHandOver(ctx, device.ID(), func(c *core.Core) bool { return c.Replica.Contact.HoldsHandOver(device.ID()) })
 	}
 	v.tellOthers(ctx, frontier)
 	v.awaitSlots(ctx)
@@ -298,8 +298,8 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 func (v *Vault) awaitNewcomer(ctx context.Context, n *Newcomer, id format.DeviceID, frontier []format.Ref) error {
 	out := false
 	err := v.await(ctx, func(c *core.Core) bool {
-		out, n.Incomplete = !c.Replica.Roster().Get(id).Paired(), c.Replica.LacksParts(id)
-		return out || c.Replica.Reached(id, frontier)
+		out, n.Incomplete = !c.Replica.Roster().Get(id).Paired(), c.Replica.Contact.LacksParts(id)
+		return out || c.Replica.Contact.Reached(id, frontier)
 	})
 	switch {
 	case err != nil:
@@ -315,7 +315,7 @@ func (v *Vault) tellOthers(ctx context.Context, frontier []format.Ref) {
 	ctx, cancel := context.WithTimeout(ctx, tellWait)
 	defer cancel()
 	told := func(c *core.Core) bool {
-		return !slices.ContainsFunc(c.Replica.Peers(), func(p *replica.Peer) bool { return !c.Replica.Reached(p.ID, frontier) })
+		return !slices.ContainsFunc(c.Replica.Peers(), func(p *replica.Peer) bool { return !c.Replica.Contact.Reached(p.ID, frontier) })
 	}
 	// The pairing stands either way.
 	_ = v.do(func(c *core.Core) error {

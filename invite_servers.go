@@ -35,7 +35,7 @@ func (i *Invitation) nameServers() error {
 func (i *Invitation) openServers(depth int) (found bool) {
 	v, more := i.vault, false
 	_ = v.view(func(c *core.Core) error {
-		all := i.code.Paths(c.Replica.Servers(), depth)
+		all := i.code.Paths(c.Replica.Editions.Servers(), depth)
 		more, i.paths = len(all) > len(i.paths), all
 		v.steer()
 		return nil

@@ -121,7 +121,7 @@ func (j *joining) run(ctx context.Context, s Setup) error {
 	if j.earlier != nil {
 		// The sponsor waits for the edits, and this process may end as soon as Join returns.
 		state.Brought = v.awaitHandOver(ctx, d.Identity.ID(), func(c *core.Core) bool {
-			return c.Replica.Reached(c.Replica.Self().Admission.Author, c.Replica.Graph().Tips(c.Replica.ID()))
+			return c.Replica.Contact.Reached(c.Replica.Self().Admission.Author, c.Replica.Graph().Tips(c.Replica.ID()))
 		})
 		j.progress(state)
 	}
@@ -155,12 +155,12 @@ func (j *joining) awaitPause(ctx context.Context, state *JoinProgress) error {
 			done, fault = c.Joined(), j.vault.fault
 			if !c.Replica.Roster().Get(c.Replica.ID()).Paired() {
 				fault = ErrNotPaired
-			} else if done && fault == nil && c.Replica.AwaitsSponsor() {
+			} else if done && fault == nil && c.Replica.Contact.AwaitsSponsor() {
 				if fault = errSponsorLeft; c.Scheduler.Answered(c.Replica.Self().Admission.Author) {
 					fault = errSponsorWithholds
 				}
 			}
-			missing := c.Replica.Missing()
+			missing := c.Replica.Contact.Missing()
 			if done && missing > 0 {
 				missing = c.Status().MissingChunks // It asks for some that nothing waits for.
 			}
@@ -195,9 +195,9 @@ func (j *joining) openEarlier(passphrase []byte) (err error) {
 		return err
 	}
 	if j.earlier.Replica.Unlock(author); j.list == nil && !v.options.Network.NoServers {
-		j.list = j.earlier.Replica.Servers()
+		j.list = j.earlier.Replica.Editions.Servers()
 	}
-	return j.earlier.Replica.CanBequeath()
+	return j.earlier.Replica.Rejoiner.CanBequeath()
 }
 
 func (j *joining) setEarlierAside() error {
@@ -213,7 +213,7 @@ func (j *joining) setEarlierAside() error {
 func (j *joining) request(d *crypt.Device, s Setup) *pairing.Message {
 	m := &pairing.Message{Device: d.Identity, Consent: d.Consent(j.code.Vault, j.code.Token())}
 	if j.earlier != nil {
-		m.Returning, m.Verdicts, m.DropRemovals = true, j.earlier.Replica.Verdicts(), s.DropRemovals
+		m.Returning, m.Verdicts, m.DropRemovals = true, j.earlier.Replica.Removals.Verdicts(), s.DropRemovals
 	}
 	return m
 }

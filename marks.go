@@ -56,7 +56,7 @@ func (v *Vault) checkMarks(c *core.Core) {
 	id := c.Replica.ID()
 	c.CheckMark(machine{v})
 	if own, shared := v.readMark(id), v.marks.Read(id); further(id, shared, own) || wentAside(shared, own) && !wasOnceAt(c, shared) {
-		c.Replica.CompareOnce(shared)
+		c.Replica.Rollback.CompareOnce(shared)
 	}
 	v.checkTenant(c)
 }

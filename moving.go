@@ -49,14 +49,14 @@ func (v *Vault) moveIn(s *records.State) *Move {
 	if !moved {
 		return nil
 	}
-	return &Move{v.deviceName(by.Author), by.Author.String(), recordTime(v.core.Replica.MadeAt(by)), by.Author == v.core.Replica.ID()}
+	return &Move{v.deviceName(by.Author), by.Author.String(), recordTime(v.core.Replica.Timeline.MadeAt(by)), by.Author == v.core.Replica.ID()}
 }
 
 // Moved returns the edit for which saves fail with ErrMoved, or nil.
 func (v *Vault) Moved() (move *Move, err error) {
 	known := false
 	_ = v.view(func(c *core.Core) error {
-		if s := c.Replica.Glanced(); s != nil { // Each command asks, and one that has read one record need not merge the rest.
+		if s := c.Replica.Aside.Glanced(); s != nil { // Each command asks, and one that has read one record need not merge the rest.
 			move, known = v.moveIn(s), true
 		}
 		return nil
@@ -116,7 +116,7 @@ func (v *Vault) asFormer(f func(*core.Core, moving.Former) error) error {
 		if err != nil {
 			return err
 		}
-		return f(c, moving.Former{State: s, Vault: c.Replica.Vault(), Self: c.Replica.ID(), Name: v.deviceName, Holds: c.Replica.HoldsChunk})
+		return f(c, moving.Former{State: s, Vault: c.Replica.Vault(), Self: c.Replica.ID(), Name: v.deviceName, Holds: c.Replica.Stock.HoldsChunk})
 	})
 }
 
@@ -179,13 +179,13 @@ func (v *Vault) prepareMove(s Setup) (Options, Setup, error) {
 		if s.Name == "" {
 			s.Name = c.Replica.Self().Name
 		}
-		if list := c.Replica.Servers(); s.Servers == nil && list != nil {
+		if list := c.Replica.Editions.Servers(); s.Servers == nil && list != nil {
 			s.Servers = list.Marshal()
 		}
 		if o.Dir, err = v.folder.NextDir(); err != nil {
 			return err
 		}
-		return c.Replica.CanBequeath()
+		return c.Replica.Rejoiner.CanBequeath()
 	})
 	return o, s, err
 }
@@ -208,7 +208,7 @@ func (v *Vault) carry(ctx context.Context, next *Vault, move mover) error {
 // receiveMoved saves what move drafts, with its attachments. The former vault's lock must be held.
 func (v *Vault) receiveMoved(ctx context.Context, former *core.Core, from moving.Former, move mover) error {
 	draft, err := query(v, func(s *records.State) (records.Draft, error) {
-		s.SetStore(v.core.Replica.HoldsChunk)
+		s.SetStore(v.core.Replica.Stock.HoldsChunk)
 		return move(s, v.options.Now().UnixMilli(), rand.Reader, from)
 	})
 	if err != nil {
@@ -327,7 +327,7 @@ func (v *Vault) followTo(ctx context.Context, s Setup, code string, to format.Va
 	last.Followed = followed
 	if err = v.carry(ctx, next, bringing(&last.Followed.Held)); err == nil {
 		wait, cancel := context.WithTimeout(ctx, broughtWait)
-		_ = next.await(wait, func(c *core.Core) bool { return c.Replica.LocalOnly() == 0 }) // or else the next sync sends them
+		_ = next.await(wait, func(c *core.Core) bool { return c.Replica.Acks.LocalOnly() == 0 }) // or else the next sync sends them
 		cancel()
 		err = v.giveWay(context.WithoutCancel(ctx), next)
 	}
@@ -348,7 +348,7 @@ type Followed struct {
 // tendOldStore follows each step, and deletes the store of the vault that was left once no edit is on this device alone. It needs the lock.
 func (v *Vault) tendOldStore() {
 	r := v.core.Replica
-	if !v.hasOldStore || v.store.ReadOnly() || r.Joining() || r.IsRestored() || len(r.Peers()) == 0 || r.Missing() > 0 || r.LocalOnly() > 0 {
+	if !v.hasOldStore || v.store.ReadOnly() || r.Joining() || r.IsRestored() || len(r.Peers()) == 0 || r.Contact.Missing() > 0 || r.Acks.LocalOnly() > 0 {
 		return
 	}
 	v.hasOldStore = false

@@ -1,6 +1,6 @@
 package keystead
 
-import "keystead.example/keystead/internal/vault/findings"
+import "keystead.example/keystead/internal/vault/reports/findings"
 
 // outdatedWording is wording for a device that must be upgraded: a peer, or this one.
 func outdatedWording(f findings.Finding, first, second string, remove func(int) string) (what, safe, next string) {

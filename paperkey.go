@@ -16,10 +16,10 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/words"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/membership"
-	"keystead.example/keystead/internal/vault/past"
+	"keystead.example/keystead/internal/vault/compaction/past"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/members/removal"
 	"keystead.example/keystead/internal/vault/records/moving"
-	"keystead.example/keystead/internal/vault/removal"
 )
 
 // Roll is the list of members that the paper key is about to sign. Show it to the owner first: only he knows which
@@ -50,7 +50,7 @@ func describeRoll(c *core.Core, self *format.Identity, plan removal.RollPlan) Ro
 			own[id] = true
 		}
 	}
-	out := slices.DeleteFunc(c.Replica.Listed(), func(m *membership.Member) bool {
+	out := slices.DeleteFunc(c.Replica.Strangers.Listed(), func(m *membership.Member) bool {
 		// What the paper key has removed, it has decided on, unless it then said two things.
 		decided := func(a *format.Revision) bool {
 			return own[a.Author] || a.Author == roster.Paper.ID && !roster.RollsDisagree()
@@ -82,7 +82,7 @@ func findAny(c *core.Core, nameOrID string) (format.DeviceID, error) {
 	if !errors.Is(err, ErrNotFound) {
 		return id, err
 	}
-	if !slices.ContainsFunc(c.Replica.Listed(), func(m *membership.Member) bool { return !m.Paper && names.Same(m.Name, nameOrID) }) {
+	if !slices.ContainsFunc(c.Replica.Strangers.Listed(), func(m *membership.Member) bool { return !m.Paper && names.Same(m.Name, nameOrID) }) {
 		return id, err
 	}
 	return id, fmt.Errorf("%q has new keys, under another name: give that name, which `keystead devices` shows, or the ID of the old keys", nameOrID)
@@ -105,7 +105,7 @@ func planOverruling(c *core.Core, id format.DeviceID, keep []string) (*Roll, err
 	if err != nil {
 		return nil, err
 	}
-	plan, err := c.Replica.PlanOverruling(id, ids...)
+	plan, err := c.Replica.Removals.PlanOverruling(id, ids...)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +199,7 @@ func (r Recovery) by(paper, d *crypt.Device, wrapped crypt.Wrapped) func(*core.C
 		if err != nil {
 			return err
 		}
-		plan, err := c.Replica.PlanRecovery(d.Identity.Name, keepOthers, keep...)
+		plan, err := c.Replica.Removals.PlanRecovery(d.Identity.Name, keepOthers, keep...)
 		if err == nil && check != nil {
 			err, check = check(describeRoll(c, d.Identity, plan)), nil
 		}

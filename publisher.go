@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/editions"
+	"keystead.example/keystead/internal/vault/servers/editions"
 )
 
 const (
@@ -29,10 +29,10 @@ type following struct {
 
 // followPublisher starts a fetch, if the device is online and one is due. It needs the lock.
 func (v *Vault) followPublisher() {
-	if v.manager == nil || v.stopFetch != nil || v.options.Network.NoServers || !v.core.Replica.Servers().Followed() {
+	if v.manager == nil || v.stopFetch != nil || v.options.Network.NoServers || !v.core.Replica.Editions.Servers().Followed() {
 		return
 	}
-	fetch, due := v.core.Replica.EditionDue(v.core.Scheduler.Idle() && !v.core.Replica.InTouch())
+	fetch, due := v.core.Replica.Editions.Due(v.core.Scheduler.Idle() && !v.core.Replica.Contact.InTouch())
 	if !due {
 		return
 	}
@@ -52,7 +52,7 @@ func (v *Vault) followPublisher() {
 			if v.stopFetch, v.publisherFault = nil, err; err != nil {
 				v.options.Logger.Warn("cannot get the latest server list", "error", err)
 			}
-			c.Replica.EditionFetched(err == nil, validator)
+			c.Replica.Editions.Fetched(err == nil, validator)
 			return nil
 		})
 	}()
@@ -78,7 +78,7 @@ func (v *Vault) awaitEdition(ctx context.Context, r round) (moved bool) {
 	reached := false
 	_ = v.view(func(c *core.Core) error {
 		v.followPublisher()
-		reached = c.Replica.InTouch()
+		reached = c.Replica.Contact.InTouch()
 		return nil
 	})
 	if reached {
@@ -87,7 +87,7 @@ func (v *Vault) awaitEdition(ctx context.Context, r round) (moved bool) {
 		defer cancel()
 	}
 	_ = v.await(ctx, func(c *core.Core) bool {
-		moved = c == r.core && c.Replica.Servers().Followed() && c.Replica.Servers() != r.servers
+		moved = c == r.core && c.Replica.Editions.Servers().Followed() && c.Replica.Editions.Servers() != r.servers
 		return v.stopFetch == nil
 	})
 	return moved

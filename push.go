@@ -56,7 +56,7 @@ func pushKeys(secret crypt.Secret) webpush.Receiver {
 
 // pushSigner returns the keys with which peers sign their requests for this device's next subscription.
 func pushSigner(c *core.Core) webpush.Receiver {
-	return pushKeys(c.Replica.PushSecret(c.Replica.Removals()).Derive("signer"))
+	return pushKeys(c.Replica.PushSecret(c.Replica.Offers.Removals()).Derive("signer"))
 }
 
 // PushServerKey returns the VAPID public key (RFC 8292) to register with a push service that asks for one.
@@ -87,7 +87,7 @@ func (v *Vault) Subscribe(s PushSubscription) error {
 // firstTold returns how many removals there had been when the vault first learned an endpoint, and the signer that
 // went with it. Telling it again changes neither who knows it nor which key its service takes.
 func firstTold(c *core.Core, endpoint string) (removals uint64, signer []byte) {
-	removals, signer = c.Replica.Removals(), pushSigner(c).Key.Bytes()
+	removals, signer = c.Replica.Offers.Removals(), pushSigner(c).Key.Bytes()
 	for _, act := range c.Replica.Roster().Of(format.Subscribe) {
 		// Another author is an earlier identity of this device. A removed device's word could only do harm.
 		if act.Op.Generation >= removals || !c.Replica.Roster().Counts(act) {
@@ -102,7 +102,7 @@ func firstTold(c *core.Core, endpoint string) (removals uint64, signer []byte) {
 
 // Unsubscribe ends this device's subscription.
 func (v *Vault) Unsubscribe() error {
-	return v.do(func(c *core.Core) error { return c.Replica.Subscribe(nil, c.Replica.Removals()) })
+	return v.do(func(c *core.Core) error { return c.Replica.Subscribe(nil, c.Replica.Offers.Removals()) })
 }
 
 // subscriptionIn returns the subscription in an act, or nil if there is no act or it holds none.
@@ -115,10 +115,10 @@ func subscriptionIn(act *format.Revision) *webpush.Subscription {
 }
 
 func pushState(c *core.Core, id format.DeviceID) PushState {
-	switch act := c.Replica.Subscription(id); {
+	switch act := c.Replica.Offers.Subscription(id); {
 	case subscriptionIn(act) == nil:
 		return PushNone
-	case act.Op.Generation < c.Replica.Removals():
+	case act.Op.Generation < c.Replica.Offers.Removals():
 		return PushStale
 	}
 	return PushActive
@@ -201,7 +201,7 @@ func (v *Vault) awaitHinted(ctx context.Context, peer format.DeviceID) (waited b
 	ctx, cancel := context.WithTimeout(ctx, hintWait)
 	defer cancel()
 	err := v.await(ctx, func(c *core.Core) bool {
-		lacks := c.Replica.Awaits(peer)
+		lacks := c.Replica.Contact.Awaits(peer)
 		waited = waited || lacks
 		return !lacks
 	})

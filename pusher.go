@@ -14,7 +14,7 @@ import (
 	"keystead.example/keystead/internal/host/webpush"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -99,7 +99,7 @@ func (v *Vault) pushTargets() map[format.DeviceID]*pushTarget {
 	}
 	targets := map[format.DeviceID]*pushTarget{}
 	for _, peer := range c.Replica.Peers() {
-		act := c.Replica.Subscription(peer.ID)
+		act := c.Replica.Offers.Subscription(peer.ID)
 		s := subscriptionIn(act)
 		if s == nil {
 			continue
@@ -137,11 +137,11 @@ func (v *Vault) plannedPushes(hurry bool) (plan []duePush) {
 		if t == nil || v.options.Network.NoPush && !v.pusher.client.Allows(t.Subscription) {
 			continue
 		}
-		own := v.core.Replica.NewsFor(peer)
+		own := v.core.Replica.Offers.NewsFor(peer)
 		news, wait := own, time.Duration(0)
 		// What has been pushed already must not hide another's later edit.
-		if own == 0 || own == t.ration.Own && v.core.Replica.OthersNewsIsLater(peer) {
-			news, wait = cmp.Or(v.core.Replica.OthersNewsFor(peer), own), v.holderWait()
+		if own == 0 || own == t.ration.Own && v.core.Replica.Offers.OthersNewsIsLater(peer) {
+			news, wait = cmp.Or(v.core.Replica.Offers.OthersNewsFor(peer), own), v.holderWait()
 		} else if !hurry && v.core.Replica.Since(peer.Arrived) < lately {
 			wait = answerWait
 		}
@@ -155,7 +155,7 @@ func (v *Vault) plannedPushes(hurry bool) (plan []duePush) {
 			t.since = now
 		}
 		due := t.ration.Due
-		if slices.ContainsFunc(peer.Wants, v.core.Replica.HoldsChunk) {
+		if slices.ContainsFunc(peer.Wants, v.core.Replica.Stock.HoldsChunk) {
 			due = t.ration.DueWhileFetching
 		}
 		at, ever := due(now, news, hurry)
@@ -193,7 +193,7 @@ func (v *Vault) push(hurry bool) {
 			v.armPusher()
 			return nil
 		}
-		envelopes := mapped(due, func(d duePush) []byte { return c.Replica.Push(d.peer, d.ration.MaxMessage()) })
+		envelopes := mapped(due, func(d duePush) []byte { return c.Replica.Letters.Push(d.peer, d.ration.MaxMessage()) })
 		if err := v.flush(); err != nil { // The statement in them must be on disk first.
 			return err
 		}
@@ -264,9 +264,9 @@ func (v *Vault) wakePeers(ctx context.Context) {
 	_ = v.await(ctx, func(c *core.Core) bool {
 		waking := func(p *replica.Peer) bool {
 			t := v.pusher.targets[p.ID]
-			return t != nil && t.ration.Trouble == "" && v.options.Now().Sub(t.ration.Last) < wakeWait && c.Replica.NewsFor(p) != 0
+			return t != nil && t.ration.Trouble == "" && v.options.Now().Sub(t.ration.Last) < wakeWait && c.Replica.Offers.NewsFor(p) != 0
 		}
-		return !slices.ContainsFunc(c.Replica.Peers(), waking) || c.Replica.LocalOnly() == 0
+		return !slices.ContainsFunc(c.Replica.Peers(), waking) || c.Replica.Acks.LocalOnly() == 0
 	})
 }
 
@@ -275,7 +275,7 @@ func (v *Vault) describePush(d *Device, id format.DeviceID) {
 	if d.Push = pushState(v.core, id); d.Push == PushNone {
 		return
 	}
-	d.PushService = subscriptionIn(v.core.Replica.Subscription(id)).Service()
+	d.PushService = subscriptionIn(v.core.Replica.Offers.Subscription(id)).Service()
 	if t := v.pushTargets()[id]; t != nil {
 		d.PushError = t.ration.Trouble
 	}

@@ -10,7 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/keys"
+	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -75,7 +75,7 @@ func freeze(ctx context.Context, o Options) (*frozen, error) {
 	known := v.core.Replica.IsRestored()
 	v.checkMarks(v.core)
 	if snapshot.Behind() {
-		v.core.Replica.FoundBehind()
+		v.core.Replica.Rollback.FoundBehind()
 	}
 	return &frozen{v, snapshot, v.core.Replica.IsRestored() && !known}, nil
 }

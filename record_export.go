@@ -99,7 +99,7 @@ func (v *Vault) unexported(s *records.State) []string {
 // unreceived says what this device knows that it has not received, or cannot read. It must be called under the lock.
 func (v *Vault) unreceived() []string {
 	const so = ", so records may be missing or out of date"
-	warnings, unread := []string{}, v.core.Replica.Unread()
+	warnings, unread := []string{}, v.core.Replica.Reporter.Unread()
 	warn := func(applies bool, text string) {
 		if applies {
 			warnings = append(warnings, text)
@@ -109,6 +109,6 @@ func (v *Vault) unreceived() []string {
 	warn(v.core.Replica.IsRestored(), "this device was restored from an older copy, and no other has refilled it yet"+so)
 	warn(unread.Unreadable > 0, "this device cannot read "+counted(unread.Unreadable, "edit")+" until a key or more history arrives"+so)
 	warn(unread.Newer > 0, "this device cannot read "+counted(unread.Newer, "edit")+" until Keystead is upgraded"+so)
-	warn(v.core.Replica.HasUnopened(), "this device cannot open what another has left until that has synced again"+so)
+	warn(v.core.Replica.Boxes.HasUnopened(), "this device cannot open what another has left until that has synced again"+so)
 	return warnings
 }

@@ -46,7 +46,7 @@ func (b *chunkBatch) flush() error {
 			return err
 		}
 		for _, chunk := range chunks {
-			b.stored = append(b.stored, c.Replica.PutChunk(chunk))
+			b.stored = append(b.stored, c.Replica.Stock.PutChunk(chunk))
 		}
 		return nil
 	})
@@ -63,7 +63,7 @@ func (v *Vault) abandon(stored []format.Hash) {
 	few := min(len(stored), 2)
 	for _, chunks := range [][]format.Hash{stored[:few], stored[few:]} {
 		err = errors.Join(err,
-			v.do(func(c *core.Core) error { c.Replica.Abandon(chunks); return nil }),
+			v.do(func(c *core.Core) error { c.Replica.Stock.Abandon(chunks); return nil }),
 			v.view(func(*core.Core) error { return v.store.Tidy() }),
 			v.view(shrink))
 	}

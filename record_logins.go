@@ -70,7 +70,7 @@ type formerReader struct {
 }
 
 func formerReaders(c *core.Core) (all []formerReader) {
-	for _, m := range c.Replica.Listed() {
+	for _, m := range c.Replica.Strangers.Listed() {
 		if len(m.Removals) == 0 || onlyRenewed(c.Replica.Roster(), m) {
 			continue
 		}
@@ -80,7 +80,7 @@ func formerReaders(c *core.Core) (all []formerReader) {
 			removedAt = max(removedAt, removal.Time)
 		}
 		all = append(all, formerReader{m.Name, func(o records.Origin) bool {
-			return o.Author == m.ID || !after[o.Rev] && (exact || c.Replica.MadeAt(o) <= removedAt)
+			return o.Author == m.ID || !after[o.Rev] && (exact || c.Replica.Timeline.MadeAt(o) <= removedAt)
 		}})
 	}
 	return all

@@ -58,7 +58,7 @@ func (v *Vault) listed(begin func(*records.State, func(records.Record) Record) *
 		return out
 	}
 	step := stepFunc(func() bool {
-		localOnly, unchecked = v.core.Replica.LocalOnlyTest(), v.core.Replica.UncheckedTest()
+		localOnly, unchecked = v.core.Replica.Acks.LocalOnlyTest(), v.core.Replica.Acks.UncheckedTest()
 		return survey.Step()
 	})
 	if err := v.survey(func(s *records.State) []stepper { survey = begin(s, convert); return []stepper{step} }, nil); err != nil {
@@ -126,10 +126,10 @@ func (v *Vault) inspect(s *records.State, path string) (Record, error) {
 
 // wholeRecord adds to a record all that bears on whether it is up to date. It must be called under the lock.
 func (v *Vault) wholeRecord(s *records.State, found records.Record) Record {
-	r, unread := publicRecord(found, v.core.Replica.IsLocalOnly(found.Path)), v.core.Replica.Unread()
-	r.Unchecked = r.Sync == RecordLocalOnly && v.core.Replica.UncheckedTest()(found.Path)
+	r, unread := publicRecord(found, v.core.Replica.Acks.IsLocalOnly(found.Path)), v.core.Replica.Reporter.Unread()
+	r.Unchecked = r.Sync == RecordLocalOnly && v.core.Replica.Acks.UncheckedTest()(found.Path)
 	r.Unreadable, r.AwaitHistory, r.NewerFormat = unread.Unreadable, unread.Absent, unread.Newer
-	r.Unopened = v.core.Replica.HasUnopened()
+	r.Unopened = v.core.Replica.Boxes.HasUnopened()
 	_, _, r.Moved = s.MovedTo()
 	return r
 }
@@ -218,10 +218,10 @@ func (v *Vault) Log(limit int) ([]LogEntry, error) {
 // logEntry must be called under the lock.
 func (v *Vault) logEntry(o records.Origin, action string) LogEntry {
 	e := LogEntry{
-		Edit: Edit(o.Rev.String()), Time: recordTime(v.core.Replica.MadeAt(o)),
+		Edit: Edit(o.Rev.String()), Time: recordTime(v.core.Replica.Timeline.MadeAt(o)),
 		Device: v.deviceName(o.Author), DeviceID: o.Author.String(), Action: action,
 	}
-	if stamped := recordTime(v.core.Replica.MadeBy(o)); stamped.After(e.Time) {
+	if stamped := recordTime(v.core.Replica.Timeline.MadeBy(o)); stamped.After(e.Time) {
 		e.Stamped = stamped
 	}
 	return e

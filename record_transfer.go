@@ -171,7 +171,7 @@ func (v *Vault) makeUp(done *Imported, s *transfer.Skipped, f transfer.NamedFile
 // holds reports whether all of a file has reached this device.
 func (v *Vault) holds(f records.File) (all bool) {
 	err := v.view(func(c *core.Core) error {
-		all = !slices.ContainsFunc(f.Chunks, func(h format.Hash) bool { return !c.Replica.HoldsChunk(h) })
+		all = !slices.ContainsFunc(f.Chunks, func(h format.Hash) bool { return !c.Replica.Stock.HoldsChunk(h) })
 		return nil
 	})
 	return all && err == nil

@@ -8,9 +8,9 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/words"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/membership"
-	"keystead.example/keystead/internal/vault/status"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 // Status is what a device knows about itself and its peers.
@@ -158,7 +158,7 @@ func (v *Vault) Status() (s Status, err error) {
 		s = Status{
 			Vault: c.Replica.Vault().String(), Device: self.Name, Standing: v.deviceState(self),
 			Head: state.Head.String(), Fingerprint: words.Show(state.Head[:], fingerprintWords),
-			Locked: state.Locked, Restored: state.Restored, Joining: state.Joining, NeedsRoll: c.Replica.NeedsRoll(),
+			Locked: state.Locked, Restored: state.Restored, Joining: state.Joining, NeedsRoll: c.Replica.Strangers.NeedsRoll(),
 			LocalOnly: state.LocalOnly, Conflicts: state.Conflicts, Held: state.Held, Uncounted: state.Uncounted, MissingChunks: state.MissingChunks,
 			Unreadable: state.Unreadable, AwaitHistory: state.Absent, NewerFormat: state.Newer,
 			Alarms: []Finding{}, Warnings: []Finding{}, Devices: mapped(state.Devices, v.device), Paths: v.pathInfo(),
@@ -170,11 +170,11 @@ func (v *Vault) Status() (s Status, err error) {
 		if v.hasOldStore {
 			s.OldStore = v.folder.OldDir()
 		}
-		s.NoRoom = c.Replica.WaitsForRoom()
-		s.Unconfirmed = describeRemovals(c.Replica.Unconfirmed())
+		s.NoRoom = c.Replica.Stock.WaitsForRoom()
+		s.Unconfirmed = describeRemovals(c.Replica.Eraser.Unconfirmed())
 		s.Erasing = v.erasingWait(s)
-		s.AwaitsUnlock = s.Locked && !s.Joining && (c.Replica.HandingOver() || c.Replica.HoldsLastCopies())
-		for _, f := range c.Replica.Findings() {
+		s.AwaitsUnlock = s.Locked && !s.Joining && (c.Replica.Carried.HandingOver() || c.Replica.Basis.HoldsLastCopies())
+		for _, f := range c.Replica.Findings.Newest() {
 			switch severity := f.Kind.Severity(); {
 			case f.Acknowledged || f.Resolved:
 			case severity == findings.Alarm:

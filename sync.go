@@ -13,7 +13,7 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/status"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 const (
@@ -56,7 +56,7 @@ func (v *Vault) sync(ctx context.Context, stay bool) error {
 	var r round
 	err := v.use(func() {
 		v.users, v.connected = v.users+1, v.connected || stay
-		r, v.pausedUntil = round{v.core, v.core.Scheduler.TellingAnswers(), v.core.Replica.Servers(), nil}, time.Time{}
+		r, v.pausedUntil = round{v.core, v.core.Scheduler.TellingAnswers(), v.core.Replica.Editions.Servers(), nil}, time.Time{}
 		if v.manager != nil {
 			r.open = v.manager.Connections()
 		}
@@ -95,9 +95,9 @@ func (v *Vault) sync(ctx context.Context, stay bool) error {
 func (v *Vault) verdict(r round) error {
 	known := v.core.Status()
 	peers := slices.DeleteFunc(known.Devices, func(d status.DeviceStatus) bool { return d.ID == v.core.Replica.ID() || !d.Paired() })
-	hasServers := v.core.Replica.Servers() != nil && !v.options.Network.NoServers
+	hasServers := v.core.Replica.Editions.Servers() != nil && !v.options.Network.NoServers
 	var shortfalls []error
-	if known.LocalOnly > v.core.Replica.Unchecked() { // For those it is only behind.
+	if known.LocalOnly > v.core.Replica.Acks.Unchecked() { // For those it is only behind.
 		shortfalls = append(shortfalls, ErrLocalOnly)
 	}
 	if !v.reached(r) && (len(peers) > 0 || hasServers) {
@@ -193,7 +193,7 @@ func (r round) heard(peer status.DeviceStatus) bool { return r.core.Scheduler.An
 func (r round) lacks(status status.Status, peers []status.DeviceStatus) (what []string) {
 	if status.Restored {
 		what = append(what, "what it held before it was restored")
-	} else if r.core.Replica.KnowsOnlyRestoredSponsor() {
+	} else if r.core.Replica.Rollback.KnowsOnlyRestoredSponsor() {
 		what = append(what, "what the device that paired it held before that was restored")
 	}
 	for _, peer := range peers {
@@ -204,13 +204,13 @@ func (r round) lacks(status status.Status, peers []status.DeviceStatus) (what []
 			what = append(what, fmt.Sprintf("any changes that %q made before it heard of this device's new keys", peer.Name))
 		}
 	}
-	for _, m := range r.core.Replica.Unapproved() {
+	for _, m := range r.core.Replica.Strangers.Unapproved() {
 		what = append(what, fmt.Sprintf("any changes made by %q, which was paired unknown to the paper key and may have been removed since (approve it if it is still yours, or else remove it)", m.Name))
 	}
-	if r.core.Replica.HasUnmet() {
+	if r.core.Replica.Boxes.HasUnmet() {
 		what = append(what, "any changes made by a device that it has yet to meet, which must sync again first")
 	}
-	if r.core.Replica.RestsOnRot() {
+	if r.core.Replica.Basis.RestsOnRot() {
 		what = append(what, "a sound copy of data that has rotted on its disk")
 	} else if status.MissingChunks > 0 {
 		what = append(what, "parts of attachments")

@@ -37,7 +37,7 @@ func (v *Vault) Synced(e Edit) (synced bool) {
 	if err != nil {
 		return e == ""
 	}
-	_ = v.view(func(c *core.Core) error { synced = c.Replica.Synced(hash); return nil })
+	_ = v.view(func(c *core.Core) error { synced = c.Replica.Acks.Synced(hash); return nil })
 	return synced
 }
 
@@ -58,7 +58,7 @@ func (v *Vault) WaitSynced(ctx context.Context, e Edit) error {
 	var hopeless error
 	err = v.await(ctx, func(c *core.Core) bool {
 		switch {
-		case c.Replica.Synced(hash):
+		case c.Replica.Acks.Synced(hash):
 			return true
 		case !c.Replica.Self().Paired():
 			hopeless = ErrNotPaired

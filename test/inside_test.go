@@ -51,7 +51,7 @@ func (d *device) PushEverything(peer string) (envelope []byte, err error) {
 		for _, p := range c.Replica.Peers() {
 			if p.Name == peer {
 				letter := &format.Letter{Statement: c.Replica.Statement().Raw}
-				envelope = c.Replica.Seal(c.Replica.Enclose(letter, c.Replica.ActsFor(p), c.Replica.RevisionsFor(p)), p.LinkDH)
+				envelope = c.Replica.Seal(c.Replica.Enclose(letter, c.Replica.Offers.ActsFor(p), c.Replica.Offers.RevisionsFor(p)), p.LinkDH)
 			}
 		}
 		return nil
@@ -76,8 +76,8 @@ func (d *device) HoldsEdits() (holds bool) {
 // ConfirmEveryRemoval says yes to all that holds up erasing.
 func (d *device) ConfirmEveryRemoval() error {
 	return d.do(func(c *core.Core) (err error) {
-		for _, removal := range c.Replica.Unconfirmed() {
-			err = errors.Join(err, c.Replica.ConfirmRemoval(removal.Act.Hash))
+		for _, removal := range c.Replica.Eraser.Unconfirmed() {
+			err = errors.Join(err, c.Replica.Eraser.ConfirmRemoval(removal.Act.Hash))
 		}
 		return err
 	})

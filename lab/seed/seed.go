@@ -78,7 +78,7 @@ func Vault(secret [32]byte, at time.Time, dirs, names []string, passphrase, serv
 			d.Core, d.err = core.Create(config, keys, wrapped, crypt.PaperDevice(crypt.NewSecret(random)).Identity, servers)
 		} else if d.err = founder.Replica.Admit(keys.Identity, keys.Consent(founder.Replica.Vault().Hint(), format.Hash{})); d.err == nil {
 			var welcome []byte
-			if welcome, d.err = founder.Replica.Welcome(keys.Identity.ID()); d.err == nil {
+			if welcome, d.err = founder.Replica.Letters.Welcome(keys.Identity.ID()); d.err == nil {
 				d.Core, d.err = core.Join(config, keys, wrapped, founder.Replica.Vault().Hint(), welcome)
 			}
 		}
@@ -106,8 +106,8 @@ func Vault(secret [32]byte, at time.Time, dirs, names []string, passphrase, serv
 		founder.tell(others...)
 	}
 	for i, d := range devices {
-		for _, f := range d.Replica.Findings() {
-			d.flush(d.Replica.Acknowledge(f.ID))
+		for _, f := range d.Replica.Findings.Newest() {
+			d.flush(d.Replica.Findings.Acknowledge(f.ID))
 		}
 		if d.err == nil && dirs[i] != "" {
 			d.err = d.write(dirs[i])
@@ -134,7 +134,7 @@ func fill(c *core.Core, at time.Time, random *rand.ChaCha8, entries []keystead.E
 	for i, e := range entries {
 		in[i] = transfer.Entry{Path: e.Path, Fields: e.Fields}
 		for _, f := range e.Files {
-			file, err := codec.Seal(bytes.NewReader(f.Data), random, func(chunk []byte) error { c.Replica.PutChunk(chunk); return nil })
+			file, err := codec.Seal(bytes.NewReader(f.Data), random, func(chunk []byte) error { c.Replica.Stock.PutChunk(chunk); return nil })
 			if err != nil {
 				return err
 			}

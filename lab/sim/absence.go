@@ -126,7 +126,7 @@ func (w *world) checkGoesOn(r *rota) {
 	// An edit whose key no taker has stops checkpoints, and the device says so. See the known script erasing-waits-for-a-key.
 	owner.start()
 	defer owner.stop()
-	if owner.core.Replica.Unread().Unreadable > 0 && w.needsKeyOfNoTaker(owner, r) {
+	if owner.core.Replica.Reporter.Unread().Unreadable > 0 && w.needsKeyOfNoTaker(owner, r) {
 		w.stats["purges that wait for an absent key"]++
 		return
 	}

@@ -58,7 +58,7 @@ func (d *device) earlierErasing() func(format.Hash, time.Duration, bool) bool {
 		return nil
 	}
 	return func(_ format.Hash, age time.Duration, used bool) bool {
-		return used && len(d.questions()) == 0 || age > erasesAfter && (d.core.Replica.InTouch() || len(d.core.Replica.Peers()) == 0)
+		return used && len(d.questions()) == 0 || age > erasesAfter && (d.core.Replica.Contact.InTouch() || len(d.core.Replica.Peers()) == 0)
 	}
 }
 
@@ -91,7 +91,7 @@ func (d *device) confirmThose(pass func(*revision) bool) error {
 		d.w.checkQuestion(d, r)
 		d.w.logf("%s is told that %s is meant", d.name, d.w.label(r))
 		d.disk.confirmed = was.with(r)
-		err := d.command(func(c *core.Core) error { return c.Replica.ConfirmRemoval(r.Hash) })
+		err := d.command(func(c *core.Core) error { return c.Replica.Eraser.ConfirmRemoval(r.Hash) })
 		if errors.Is(err, errCrashed) {
 			d.disk.confirmed = was
 		}
@@ -107,7 +107,7 @@ func (d *device) confirmThose(pass func(*revision) bool) error {
 
 // questions returns the removals that a device asks its owner about.
 func (d *device) questions() (removals []*revision) {
-	for _, u := range d.core.Replica.Unconfirmed() {
+	for _, u := range d.core.Replica.Eraser.Unconfirmed() {
 		removals = append(removals, d.w.byHash[u.Act.Hash])
 	}
 	return removals

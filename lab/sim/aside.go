@@ -27,7 +27,7 @@ func (w *world) asideFrom() int {
 // workAside starts the core's next long work, if it has any.
 func (d *device) workAside() {
 	began := d.core
-	work := began.Replica.NextWork()
+	work := began.Replica.Aside.NextWork()
 	if work == nil {
 		return
 	}

@@ -138,7 +138,7 @@ func (w *world) recoverable(r *revision, value string) bool {
 		for _, file := range d.disk.attic {
 			attic = append(attic, txn.AtticFile{Name: file.name, Data: file.data})
 		}
-		vanished, _, err := d.core.Replica.Vanished(w.paper, slices.Values(attic))
+		vanished, _, err := d.core.Replica.Past.Vanished(w.paper, slices.Values(attic))
 		draft, _, err := must(vanished, err).Unpurge(0, bytes.NewReader(make([]byte, 16)), unpurge.Unpurging{Holds: func(format.Hash) bool { return true }})
 		state := must(records.Load(nil, nil))
 		for _, b := range must(draft, err).Bodies {

@@ -5,9 +5,9 @@ import (
 
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // This file checks the fourth promise: a statement that diverges from the device's history is flagged at once.

@@ -107,7 +107,7 @@ func (d *device) attach(l *line) error {
 			return records.Draft{}, err
 		}
 		f := must(codec.Seal(bytes.NewReader(noted.file), d.random, func(chunk []byte) error {
-			d.core.Replica.PutChunk(chunk)
+			d.core.Replica.Stock.PutChunk(chunk)
 			return nil
 		}))
 		return edit.Attach(state, now, d.random, noted.path, noted.value, f)

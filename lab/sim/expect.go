@@ -7,10 +7,10 @@ import (
 	"strings"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/status"
+	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 // expect checks one fact on each of some devices.
@@ -71,8 +71,8 @@ var facts = map[string]func(*device, *line) string{
 	},
 	"conflicts":  func(d *device, _ *line) string { return fmt.Sprint(d.core.Status().Conflicts) },
 	"warns":      func(d *device, _ *line) string { return yes(warns(d.core)) },
-	"local-only": func(d *device, _ *line) string { return fmt.Sprint(d.core.Replica.LocalOnly()) },
-	"missing":    func(d *device, _ *line) string { return fmt.Sprint(d.core.Replica.Missing()) },
+	"local-only": func(d *device, _ *line) string { return fmt.Sprint(d.core.Replica.Acks.LocalOnly()) },
+	"missing":    func(d *device, _ *line) string { return fmt.Sprint(d.core.Replica.Contact.Missing()) },
 	"to-come":    func(d *device, _ *line) string { return fmt.Sprint(d.core.Status().MissingChunks) },
 	"joined":     func(d *device, _ *line) string { return yes(d.core.Joined()) },
 	"restored":   func(d *device, _ *line) string { return yes(d.core.Status().Restored) },
@@ -95,7 +95,7 @@ var facts = map[string]func(*device, *line) string{
 	// What another device handed over, as AUTHOR:EDITS:HELD.
 	"brought": func(d *device, l *line) string {
 		var counts []string
-		brought, _ := d.core.Replica.HandedOver(d.view(l).ID)
+		brought, _ := d.core.Replica.Carried.HandedOver(d.view(l).ID)
 		for _, b := range brought {
 			counts = append(counts, fmt.Sprintf("%s:%d:%d", baseName(b.Name), b.Edits, b.Held))
 		}
@@ -120,7 +120,7 @@ var facts = map[string]func(*device, *line) string{
 	// The kinds of warning and alarm that stand.
 	"alarms": func(d *device, _ *line) string {
 		var kinds []string
-		for _, f := range d.core.Replica.Findings() {
+		for _, f := range d.core.Replica.Findings.Newest() {
 			if f.Kind.Severity() > findings.Info && !f.Resolved {
 				kinds = append(kinds, string(f.Kind))
 			}
@@ -178,7 +178,7 @@ func (d *device) view(l *line) status.DeviceStatus {
 
 // raised reports whether the device has a finding about a subject, or with "" about any.
 func (d *device) raised(kind findings.Kind, subject string, resolvedToo bool) bool {
-	return slices.ContainsFunc(d.core.Replica.Findings(), func(f findings.Finding) bool {
+	return slices.ContainsFunc(d.core.Replica.Findings.Newest(), func(f findings.Finding) bool {
 		return f.Kind == kind && (resolvedToo || !f.Resolved) && (subject == "" || slices.Contains(d.w.subjects(f), subject))
 	})
 }

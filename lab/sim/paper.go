@@ -39,7 +39,7 @@ func (w *world) usePaperKey() {
 		if d.core.Replica.Joining() || !w.needsPaperKey(d) {
 			continue
 		}
-		if d.core.Replica.Unread().Unreadable == 0 {
+		if d.core.Replica.Reporter.Unread().Unreadable == 0 {
 			fail("warning", "%s does not say that it stores edits which only the paper key opens", d.name)
 		}
 		w.logf("%s is recovered, for the paper key's content keys", d.name)

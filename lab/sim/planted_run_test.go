@@ -63,7 +63,7 @@ func tables() []table {
 	// The simulator has no forged snapshots of version 1, short trails or withheld seals.
 	upgrades := []attempt{
 		{"test", "../../internal/vault/replica"},
-		{"test", "../../internal/vault/legacy"},
+		{"test", "../../internal/vault/old/legacy"},
 		append(attempt{"sim", "--seeds", "3"}, only(func(file string) bool { return strings.Contains(file, "/upgrade-") })...),
 		{"sim", "--seeds", "200", "--upgrades"},
 	}
@@ -88,7 +88,7 @@ func tables() []table {
 		{atRandom, []attempt{{"sim", "--seeds", "1000", "--thieves"}, {"sim", "--seeds", "1000", "--thieves", "--midway"}}, nil},
 		{plantedInRecords, append([]attempt{{"test", "../../internal/vault/records"}}, simulator...), sweeps},
 		{plantedInUpgrade, upgrades, moreUpgrades},
-		{plantedInReplica, []attempt{{"test", "../../internal/vault/replica"}}, []attempt{{"test", "../../internal/vault/membership"}}},
+		{plantedInReplica, []attempt{{"test", "../../internal/vault/replica"}}, []attempt{{"test", "../../internal/vault/members/membership"}}},
 		// In scripts a restored device first finds its own deposit, and calls for that reason.
 		{
 			[]bug{{"unknown depositor not asked", "sync/schedule/brief.go", "if l.open && slices", "if false && slices"}},
@@ -123,7 +123,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 	var mu sync.Mutex
 	before, after := readCatchers(), map[string]attempt{}
 	t.Cleanup(func() { writeCatchers(t, after) })
-	cache := warmCache(t, "../../internal/vault/replica", "../../internal/vault/records", "../../internal/vault/legacy", "../../test")
+	cache := warmCache(t, "../../internal/vault/replica", "../../internal/vault/records", "../../internal/vault/old/legacy", "../../test")
 	for _, table := range tables() {
 		for _, b := range table.bugs {
 			after[b.name] = before[b.name]

@@ -32,7 +32,7 @@ func (d *device) rejoin(l *line) error {
 	}
 	keys, cfg := n.nextKeys(), n.config()
 	cfg.Rand = l.stream("inspector")
-	welcome, err := d.admit(keys, must(core.Open(cfg)).Replica.Verdicts().Own...) // As in the library, the folder says who it has been.
+	welcome, err := d.admit(keys, must(core.Open(cfg)).Replica.Removals.Verdicts().Own...) // As in the library, the folder says who it has been.
 	if err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (w *world) identitiesOf(store *core.Core) []format.DeviceID {
 		own = append(own, a.Author)
 	}
 	for _, h := range w.homecomings {
-		if h.heir == store.Replica.ID() && store.Replica.HandingOver() {
+		if h.heir == store.Replica.ID() && store.Replica.Carried.HandingOver() {
 			own = append(own, h.own...)
 		}
 	}
@@ -149,7 +149,7 @@ func settleHeld(accept bool) func(*device, *line) error {
 		err := d.edit(nil, func(state *records.State, now int64) (records.Draft, error) {
 			var ids []string
 			for _, v := range state.Held() {
-				if author != "" && baseName(d.core.Replica.NameOf(v.Writer)) != author {
+				if author != "" && baseName(d.core.Replica.Carried.NameOf(v.Writer)) != author {
 					continue
 				}
 				ids = append(ids, v.ID)

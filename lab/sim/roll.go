@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/members/membership"
 )
 
 // This file plays the owner who names the members for the paper key, and checks his rolls. The checks go by what was really

@@ -314,7 +314,7 @@ func (w *world) checkOldSynced(d *device) {
 		}
 	}
 	for r := range w.in(here.minus(elsewhere)) {
-		if r.Kind == format.Edit && r.Author == d.id && (d.core.Replica.Synced(r.Hash) || d.core.Replica.LocalOnly() == 0) {
+		if r.Kind == format.Edit && r.Author == d.id && (d.core.Replica.Acks.Synced(r.Hash) || d.core.Replica.Acks.LocalOnly() == 0) {
 			fail("synced", "%s does not show %s as local-only, but no paired device has stored it", d.name, w.label(r))
 		}
 	}

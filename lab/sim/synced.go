@@ -47,11 +47,11 @@ func (w *world) checkSynced(d *device) {
 		if !here || r.Chunks == nil && w.falsehoods.empty() && elsewhere.has(r) || w.shared(d, write, claims) {
 			continue
 		}
-		if alone, example = alone+1, r; d.core.Replica.Synced(r.Hash) {
+		if alone, example = alone+1, r; d.core.Replica.Acks.Synced(r.Hash) {
 			fail("synced", "%s calls %s synced, but no paired device holds it", d.name, w.label(r))
 		}
 	}
-	if alone > 0 && d.core.Replica.LocalOnly() == 0 {
+	if alone > 0 && d.core.Replica.Acks.LocalOnly() == 0 {
 		fail("synced", "%s shows nothing as local-only, but is alone with %d edits, such as %s", d.name, alone, w.label(example))
 	}
 }

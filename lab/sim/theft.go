@@ -7,8 +7,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -80,7 +80,7 @@ func (w *world) takeBackFromAttics() {
 	w.checkAheadOfAttics()
 	for _, d := range w.survivors() {
 		says := func(f findings.Finding) bool { return f.Detail == findings.ErasedEarly && !f.Resolved }
-		if !slices.ContainsFunc(d.core.Replica.Findings(), says) {
+		if !slices.ContainsFunc(d.core.Replica.Findings.Newest(), says) {
 			continue
 		}
 		w.checkRecords(d, d.core)
@@ -92,7 +92,7 @@ func (w *world) takeBackFromAttics() {
 		w.stats["refills from the attic"]++
 		d.takingBack = true
 		must(0, d.command(func(c *core.Core) error {
-			must(c.Replica.TakeBack(w.paper, slices.Values(attic)))
+			must(c.Replica.Repairer.TakeBack(w.paper, slices.Values(attic)))
 			_, err := c.Replica.Records() // As in the library, whose search for purged records reads them before the commit.
 			return err
 		}))

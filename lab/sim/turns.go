@@ -10,7 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/offers"
+	"keystead.example/keystead/internal/vault/peering/offers"
 )
 
 // settle has all devices online together, which phones seldom are. Here they only take turns, through the mailboxes
@@ -137,7 +137,7 @@ func (d *device) outgrowsQuota() bool {
 func (r *rota) turn(d *device) {
 	d.offline = r.byBundle
 	// What only this device has, it can pass on only while unlocked. It says so, and the owner obliges.
-	if d.start(); d.locked && (d.core.Replica.HandingOver() || d.core.Replica.HoldsLastCopies() || r.keysWanted) {
+	if d.start(); d.locked && (d.core.Replica.Carried.HandingOver() || d.core.Replica.Basis.HoldsLastCopies() || r.keysWanted) {
 		must(0, d.unlock())
 		d.w.stats["unlocked for a turn"]++
 		defer func() { d.locked = true }()
@@ -186,7 +186,7 @@ func (w *world) agreeApart(r *rota) error {
 	for _, d := range r.takers {
 		d.start()
 		defer d.stop()
-		r.keysWanted = r.keysWanted || !d.locked && d.core.Replica.Unread().Unreadable > 0
+		r.keysWanted = r.keysWanted || !d.locked && d.core.Replica.Reporter.Unread().Unreadable > 0
 	}
 	applies := func(a, b *device) bool { return recognises(a, b) && (!r.byBundle || !strangerOfTheRemoved(a, b)) }
 	// A lock excuses nothing here, since turn unlocks each device that says it needs that.

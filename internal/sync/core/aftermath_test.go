@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/status"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 // Every roster is built from all acts, so one that is costly to judge must not be stored.
@@ -47,7 +47,7 @@ func TestEchoedTimeStaysPrintable(t *testing.T) {
 	_, d := newRig(t, 2)
 	d[0].Replica.Restate()
 	d[0].flush()
-	s := format.Statement{Device: d[1].Replica.ID(), Counter: 1 << 20, Rows: []format.Row{{Device: d[0].Replica.ID(), Echo: d[0].Replica.Mark().Counter, EchoTime: 1 << 60}}}
+	s := format.Statement{Device: d[1].Replica.ID(), Counter: 1 << 20, Rows: []format.Row{{Device: d[0].Replica.ID(), Echo: d[0].Replica.Rollback.Mark().Counter, EchoTime: 1 << 60}}}
 	d[0].put("ends the lease")
 	d[0].take(steal(d[1]).seal(d[0], &format.Letter{Statement: format.NewStatement(d[1].Replica.Vault(), s, d[1].keys.Link.Sign).Raw}))
 	if slices.ContainsFunc(d[0].Status().Devices, func(s status.DeviceStatus) bool { _, err := s.Heard.MarshalJSON(); return err != nil }) {
@@ -57,7 +57,7 @@ func TestEchoedTimeStaysPrintable(t *testing.T) {
 
 func TestReplayedRequestCostsLittle(t *testing.T) {
 	r, d := newRig(t, 2)
-	chunk := d[0].Replica.PutChunk(make([]byte, format.ChunkSize))
+	chunk := d[0].Replica.Stock.PutChunk(make([]byte, format.ChunkSize))
 	d[0].Scheduler.SetOnline(true)
 	want := d[0].flush().Want
 	relay := want[slices.IndexFunc(want, func(p wire.Path) bool { return p.Role == wire.Relay })]

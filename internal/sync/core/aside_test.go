@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 func TestAPageOfAdmissionsStoresOnlyWhatCounts(t *testing.T) {
@@ -53,7 +53,7 @@ func TestATwinGetsNothingUntilItHasShownItself(t *testing.T) {
 		}
 		return revisions
 	}
-	if n := given(d[0].Replica.Counter()); n != 0 || len(d[0].found(findings.Restored)) != 0 {
+	if n := given(d[0].Replica.Rollback.Counter()); n != 0 || len(d[0].found(findings.Restored)) != 0 {
 		t.Errorf("what may be a replay got %d revisions, or raised an alarm", n)
 	}
 	if n := given(1 << 20); n == 0 || len(d[0].found(findings.Restored)) == 0 {

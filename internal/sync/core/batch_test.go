@@ -18,11 +18,11 @@ func TestAReceiptConvictsAlthoughAKnownOneHasItsSignature(t *testing.T) {
 	}
 	ours, ahead, split := receipt(2, 1), receipt(3, 1), receipt(1, 2)
 	wire.SignBatch(r.servers[path.Server.Key], []*wire.Receipt{ours, ahead, split})
-	d[0].Replica.Box(path.Channel).Receipt = format.Receipt{Receipt: *ours}
+	d[0].Replica.Boxes.Box(path.Channel).Receipt = format.Receipt{Receipt: *ours}
 	for i, theirs := range []*wire.Receipt{ahead, split} {
 		_, err := x.TakeReceipt(d[0].Replica.Peers()[i], path.Server, nil, format.Receipt{Receipt: *theirs})
 		r.ok(err)
-		if d[0].flush(); d[0].Replica.Convicted(path.Server.Key) != (theirs == split) {
+		if d[0].flush(); d[0].Replica.Places.Convicted(path.Server.Key) != (theirs == split) {
 			t.Fatalf("the verdict after receipt %d is wrong", i)
 		}
 	}

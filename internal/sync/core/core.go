@@ -14,7 +14,7 @@ import (
 	"keystead.example/keystead/internal/sync/schedule"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/status"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 // Config is everything that a Core takes from outside.
@@ -101,7 +101,7 @@ func (c *Core) Remove(id format.DeviceID) error {
 
 // Status describes the device. While unlocked it reads the records, to count conflicts.
 func (c *Core) Status() status.Status {
-	s := c.Replica.Status()
+	s := c.Replica.Reporter.Status()
 	for i, d := range s.Devices {
 		s.Devices[i].Route = c.Scheduler.Route(d.ID)
 		if c.Scheduler.Spared(d.ID) {

@@ -29,7 +29,7 @@ func newSharedBox(r *rig, reader, writer *member) *sharedBox {
 }
 
 func (s *sharedBox) connect(x *exchange.Exchange) *exchange.Mailbox {
-	return x.Mailbox(s.box.path, s.readerVault.HomeSecret())
+	return x.Mailbox(s.box.path, s.readerVault.Places.HomeSecret())
 }
 
 func (s *sharedBox) ask(b *exchange.Mailbox, request wire.Message) exchange.Answer {

@@ -73,7 +73,7 @@ func TestAThiefWithTheEarlierKeyCannotSpeakForAPeer(t *testing.T) {
 	stored := len(laptop.Replica.Graph().Log())
 	laptop.take(steal(phone).seal(thief.member, letter))
 	for _, p := range laptop.Replica.Peers() {
-		if p.ID == phone.Replica.ID() && (!laptop.Replica.MustFetchFrom(p) || p.Release == "made up" || p.AsOf == p.Stated.Counter) {
+		if p.ID == phone.Replica.ID() && (!laptop.Replica.Contact.MustFetchFrom(p) || p.Release == "made up" || p.AsOf == p.Stated.Counter) {
 			t.Errorf("more or less than the signed statement was taken: %+v", p)
 		}
 	}

@@ -46,14 +46,14 @@ func takeWord(x *exchange.Exchange, word []byte) {
 func TestWordIsOnlyAReasonNotToSend(t *testing.T) {
 	d, word := vouched(t)
 	x := d[1].exchange()
-	third, before := x.Peer(d[2].Replica.ID()), d[1].Replica.Status()
+	third, before := x.Peer(d[2].Replica.ID()), d[1].Replica.Reporter.Status()
 	if !x.Owes(third) {
 		t.Fatal("the third device was known to hold the edit")
 	}
 	if takeWord(x, word); x.Owes(third) {
 		t.Fatal("the word spared nothing")
 	}
-	if !d[1].Replica.HasRevisionsFor(third) || !reflect.DeepEqual(before.Devices, d[1].Replica.Status().Devices) {
+	if !d[1].Replica.Offers.HasRevisionsFor(third) || !reflect.DeepEqual(before.Devices, d[1].Replica.Reporter.Status().Devices) {
 		t.Error("hearsay changed what the replica knows of a peer")
 	}
 	x.Unspare(third)

@@ -14,9 +14,9 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -248,7 +248,7 @@ func FuzzWelcome(f *testing.F) {
 	id, hint := st.puppet.Identity.ID(), st.owner.Replica.Vault().Hint()
 	st.rig.ok(st.owner.Replica.Admit(st.puppet.Identity, st.puppet.Consent(hint, format.Hash{})))
 	st.owner.flush()
-	sealed, err := st.owner.Replica.Welcome(id)
+	sealed, err := st.owner.Replica.Letters.Welcome(id)
 	st.rig.ok(err)
 	context := format.Sum("welcome", id[:])
 	welcome, err := st.puppet.Author.Open(context, sealed)

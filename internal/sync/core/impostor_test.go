@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // Both ends can derive an envelope's key, so a copy of a device's locked folder can seal to
@@ -19,13 +19,13 @@ func TestCopyOfADeviceCannotAcknowledgeForItsPeer(t *testing.T) {
 	s := peer.statementIn(owner.envelopes()[0])
 	s.Device, s.Counter = peer.Replica.ID(), 1<<40
 	owner.take(peer.seal(owner, &format.Letter{Statement: format.NewStatement(owner.Replica.Vault(), s, owner.keys.Link.Sign).Raw}))
-	if owner.Replica.Synced(edit) {
+	if owner.Replica.Acks.Synced(edit) {
 		t.Error("an edit is synced on a statement that the peer never signed")
 	}
 	owner.keys = crypt.NewDevice(rand.Reader, "d0")
 	r.ok(owner.Replica.Renew(owner.keys, crypt.Wrapped{}, false))
 	edit = owner.put("mail")
-	if meet(d...); !owner.Replica.Synced(edit) {
+	if meet(d...); !owner.Replica.Acks.Synced(edit) {
 		t.Error("the peer's true statements are ignored, even after a renewal")
 	}
 }

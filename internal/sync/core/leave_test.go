@@ -19,7 +19,7 @@ func TestLeavingInMidFetchTellsWhatHasArrived(t *testing.T) {
 	d[1].take(d[2].envelopes()...)
 	d[2].wake()
 	d[1].Scheduler.Leave()
-	if d[2].hear(relay, d[1].hear(relay)...); !d[2].Replica.Synced(edit) {
+	if d[2].hear(relay, d[1].hear(relay)...); !d[2].Replica.Acks.Synced(edit) {
 		t.Fatal("the device left without acknowledging the edit")
 	}
 }

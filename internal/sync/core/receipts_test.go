@@ -10,7 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // postbox is an honest mailbox, and the only path that a device has open.
@@ -82,7 +82,7 @@ func TestOldReceiptSetsOffNoEndlessCheckIns(t *testing.T) {
 	}
 	// The first read and check-in, and the read that finds the reset.
 	if checkIns > 3 || len(d[0].found(findings.ServerReset)) != 1 {
-		t.Fatalf("%d check-ins in a minute, and the findings %v", checkIns, d[0].Replica.Findings())
+		t.Fatalf("%d check-ins in a minute, and the findings %v", checkIns, d[0].Replica.Findings.Newest())
 	}
 }
 
@@ -114,7 +114,7 @@ func TestStoredReceiptExpires(t *testing.T) {
 		d[0].take(steal(d[1]).seal(d[0], &format.Letter{Receipts: []format.Receipt{{Receipt: old}}}))
 		r.elapsed += time.Duration(days) * 24 * time.Hour
 		if box.open(); box.serve() == nil || len(d[0].found(findings.ServerReset)) != resets {
-			t.Errorf("after %d days: %v", days, d[0].Replica.Findings())
+			t.Errorf("after %d days: %v", days, d[0].Replica.Findings.Newest())
 		}
 	}
 }
@@ -132,7 +132,7 @@ func TestDepositThatExpiresEarlyIsLoggedAndBlamesNobody(t *testing.T) {
 			t.Fatal("no check-in")
 		}
 		if out := d[0].flush(); len(out.Rejections) != logged || len(d[0].found(findings.ServerFault)) > 0 {
-			t.Errorf("%d days after the last check-in: %v and %v", days, out.Rejections, d[0].Replica.Findings())
+			t.Errorf("%d days after the last check-in: %v and %v", days, out.Rejections, d[0].Replica.Findings.Newest())
 		}
 	}
 }

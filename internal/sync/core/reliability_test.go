@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // wantedMailboxes returns the mailboxes that a device dials when it next goes online.
@@ -46,7 +46,7 @@ func TestLockedThiefCannotMoveTheVaultOffItsMailboxes(t *testing.T) {
 		t.Fatal("the accusations did not arrive")
 	}
 	if after := d[0].wantedMailboxes(); !slices.Equal(after, before) || len(d[0].found(findings.ServerReset)) > 0 {
-		t.Errorf("moved from %v to %v, with the findings %v", before, after, d[0].Replica.Findings())
+		t.Errorf("moved from %v to %v, with the findings %v", before, after, d[0].Replica.Findings.Newest())
 	}
 }
 
@@ -62,19 +62,19 @@ func TestMailboxThatKeepsLosingDataIsUnreliableForAWeekAndNoLiar(t *testing.T) {
 		if box.open(); box.serve() == nil {
 			t.Fatal("no check-in")
 		}
-		if d[0].Replica.Unreliable(server) != (losses == 2) {
-			t.Fatalf("after %d losses: %v", losses, d[0].Replica.Findings())
+		if d[0].Replica.Findings.Unreliable(server) != (losses == 2) {
+			t.Fatalf("after %d losses: %v", losses, d[0].Replica.Findings.Newest())
 		}
 	}
 	meet(d...)
-	if d[0].Replica.Convicted(server.Key) || len(d[0].Replica.Roster().Of(format.Evidence)) > 0 || d[1].Replica.Unreliable(server) {
+	if d[0].Replica.Places.Convicted(server.Key) || len(d[0].Replica.Roster().Of(format.Evidence)) > 0 || d[1].Replica.Findings.Unreliable(server) {
 		t.Error("a loss without proof went into the history")
 	}
 	if !slices.Contains(d[0].wantedMailboxes(), server) {
 		t.Error("the mailbox, where peers still look, was left")
 	}
 	r.elapsed += wire.Retention + time.Hour
-	if now := d[0].wantedMailboxes(); d[0].Replica.Unreliable(server) || len(now) < len(usual) || !slices.Equal(now[:len(usual)], usual) {
+	if now := d[0].wantedMailboxes(); d[0].Replica.Findings.Unreliable(server) || len(now) < len(usual) || !slices.Equal(now[:len(usual)], usual) {
 		t.Errorf("a week later it uses %v, not %v", now, usual)
 	}
 }
@@ -92,9 +92,9 @@ func TestRefusalIsAWarningUntilTheMailboxHoldsEverything(t *testing.T) {
 		{&wire.CheckedIn{}, false},
 		{&wire.Refusal{Code: wire.RefusedFull, Limit: wire.LimitAddressBoxes}, true},
 	} {
-		d[0].Replica.NoteAnswer(r.list.Mailboxes[0], step.answer)
+		d[0].Replica.Findings.NoteAnswer(r.list.Mailboxes[0], step.answer)
 		if slices.ContainsFunc(d[0].found(findings.ServerRefusal), func(f findings.Finding) bool { return !f.Resolved }) != step.open {
-			t.Fatalf("after answer %d: %v", i, d[0].Replica.Findings())
+			t.Fatalf("after answer %d: %v", i, d[0].Replica.Findings.Newest())
 		}
 	}
 }

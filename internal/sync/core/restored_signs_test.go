@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // Until its refill, a restored device's next number may be one that it has used before.
@@ -16,7 +16,7 @@ func TestARestoredDeviceSignsNoKeepAndNoEvidence(t *testing.T) {
 	meet(d...)
 	restored := phone.copy()
 	phone.put("mine")
-	restored.Replica.Compare(phone.Replica.Mark())
+	restored.Replica.Rollback.Compare(phone.Replica.Rollback.Mark())
 	top := restored.Replica.Graph().Top(restored.Replica.ID())
 	// This removal reaches under the checkpoint that all have agreed to, as one from a disk that has forgotten would.
 	forgetful := steal(laptop)
@@ -27,7 +27,7 @@ func TestARestoredDeviceSignsNoKeepAndNoEvidence(t *testing.T) {
 	}
 	restored.Replica.Convict(r.list.Mailboxes[0], format.Receipt{}, format.Receipt{})
 	if restored.Replica.Graph().Top(restored.Replica.ID()) != top || len(restored.found(findings.ServerReset)) != 1 {
-		t.Fatalf("it must report the mailbox and sign nothing, and has the findings %v", restored.Replica.Findings())
+		t.Fatalf("it must report the mailbox and sign nothing, and has the findings %v", restored.Replica.Findings.Newest())
 	}
 	meet(laptop, restored)
 	if len(restored.Replica.Roster().Of(format.Keep)) == 0 || !laptop.has("late") {

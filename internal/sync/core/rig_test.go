@@ -13,9 +13,9 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -102,7 +102,7 @@ func (m *member) pair(name string) *member {
 	n := &member{rig: r, keys: crypt.NewDevice(rand.Reader, name), disk: new(memdisk.Tables)}
 	r.ok(m.Replica.Admit(n.keys.Identity, n.keys.Consent(m.Replica.Vault().Hint(), format.Hash{})))
 	m.flush()
-	welcome, err := m.Replica.Welcome(n.keys.Identity.ID())
+	welcome, err := m.Replica.Letters.Welcome(n.keys.Identity.ID())
 	r.ok(err)
 	n.Core, err = core.Join(r.config(n.disk), n.keys, crypt.Wrapped{}, m.Replica.Vault().Hint(), welcome)
 	r.ok(err)
@@ -185,7 +185,7 @@ func (m *member) has(path string) bool {
 }
 
 func (m *member) found(kind findings.Kind) []findings.Finding {
-	return slices.DeleteFunc(m.Replica.Findings(), func(f findings.Finding) bool { return f.Kind != kind })
+	return slices.DeleteFunc(m.Replica.Findings.Newest(), func(f findings.Finding) bool { return f.Kind != kind })
 }
 
 // thief holds a device's keys and signs whatever it likes.

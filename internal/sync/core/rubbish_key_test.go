@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // Devices wait for a key that was granted to the paper key. A thief must not be able to make them wait for ever.
@@ -53,7 +53,7 @@ func TestAPurgeIsErasedOnceTheAuthorOfARubbishKeyIsRemoved(t *testing.T) {
 	owner.purge("purged")
 	owner.purge("secret")
 	meet(owner, other)
-	r.ok(other.Replica.ConfirmRemoval(other.Replica.Unconfirmed()[0].Act.Hash))
+	r.ok(other.Replica.Eraser.ConfirmRemoval(other.Replica.Eraser.Unconfirmed()[0].Act.Hash))
 	other.flush()
 	check := func(unreadable int, all ...*member) {
 		t.Helper()

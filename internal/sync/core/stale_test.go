@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // checkIn deposits as a device with the box's name can, and returns the receipt.
@@ -37,7 +37,7 @@ func TestAPeersReceiptConvictsAfterACrash(t *testing.T) {
 	box.open()
 	box.serve()
 	if found := box.owner.found(findings.ServerFault); len(found) != 1 {
-		t.Fatalf("the findings are %v", box.owner.Replica.Findings())
+		t.Fatalf("the findings are %v", box.owner.Replica.Findings.Newest())
 	} else if _, err := format.VerifyProof(found[0].Proof); err != nil {
 		t.Fatal(err)
 	}
@@ -63,6 +63,6 @@ func TestAReceiptThatOvertakesAnAnswerConvictsNobody(t *testing.T) {
 		}
 	}
 	if overtaken < 3 || len(d[0].found(findings.ServerFault))+len(d[0].found(findings.ServerReset)) > 0 {
-		t.Fatalf("after %d answers: %v", overtaken, d[0].Replica.Findings())
+		t.Fatalf("after %d answers: %v", overtaken, d[0].Replica.Findings.Newest())
 	}
 }

@@ -18,7 +18,7 @@ const attachmentSize = 100 << 10
 
 func (m *member) attach(path, name string) (made, chunk format.Hash) {
 	m.rig.Helper()
-	file, err := codec.Seal(bytes.NewReader(make([]byte, attachmentSize)), rand.Reader, func(chunk []byte) error { m.Replica.PutChunk(chunk); return nil })
+	file, err := codec.Seal(bytes.NewReader(make([]byte, attachmentSize)), rand.Reader, func(chunk []byte) error { m.Replica.Stock.PutChunk(chunk); return nil })
 	m.rig.ok(err)
 	return m.edit(func(s *records.State, now int64) (records.Draft, error) {
 		return edit.Attach(s, now, rand.Reader, path, name, file)
@@ -36,10 +36,10 @@ func TestLaterGapDoesNotHideAnErasedAttachment(t *testing.T) {
 	if _, err := d[1].Replica.Chunk(chunk); err == nil {
 		t.Fatal("the attachment was meant to be withheld")
 	}
-	if d[0].Replica.Synced(first) {
+	if d[0].Replica.Acks.Synced(first) {
 		t.Fatal("an attachment that is on one device alone is shown as synced")
 	}
-	if meet(d...); !d[0].Replica.Synced(first) {
+	if meet(d...); !d[0].Replica.Acks.Synced(first) {
 		t.Fatal("the attachment is not shown as synced once it has arrived")
 	}
 }
@@ -105,10 +105,10 @@ func TestGapUnderTheFloorIsNotSynced(t *testing.T) {
 	if d[0].Replica.Graph().Get(edit) != nil || d[2].Replica.Graph().Get(edit) == nil {
 		t.Fatal("the edit was meant to be erased by its author alone")
 	}
-	if d[0].Replica.Synced(edit) || d[0].Replica.LocalOnly() == 0 {
+	if d[0].Replica.Acks.Synced(edit) || d[0].Replica.Acks.LocalOnly() == 0 {
 		t.Fatal("an attachment that is on one device alone is shown as synced")
 	}
-	if meet(d...); !d[0].Replica.Synced(edit) || d[0].Replica.LocalOnly() != 0 {
+	if meet(d...); !d[0].Replica.Acks.Synced(edit) || d[0].Replica.Acks.LocalOnly() != 0 {
 		t.Fatal("the attachment is not shown as synced once it has arrived")
 	}
 }
@@ -125,12 +125,12 @@ func TestLostAttachmentDoesNotExcuseAnother(t *testing.T) {
 	if d[0].Replica.Graph().Get(edit) != nil {
 		t.Fatal("the edit was meant to be erased")
 	}
-	if d[0].Replica.Synced(edit) || d[0].Replica.LocalOnly() == 0 {
+	if d[0].Replica.Acks.Synced(edit) || d[0].Replica.Acks.LocalOnly() == 0 {
 		t.Fatal("an attachment that is on one device alone is shown as synced")
 	}
 	meet(d[:2]...)
 	d[0].Scheduler.Settle()
-	if d[0].flush(); !d[0].Replica.Synced(edit) || d[0].copy().Replica.LocalOnly() != 0 {
+	if d[0].flush(); !d[0].Replica.Acks.Synced(edit) || d[0].copy().Replica.Acks.LocalOnly() != 0 {
 		t.Fatal("the attachment is not shown as synced once it has arrived")
 	}
 }
@@ -142,10 +142,10 @@ func TestEditLostInARestoreIsNotSynced(t *testing.T) {
 	restored := d[0].copy()
 	lost := d[0].put("lost")
 	restored.purge("other")
-	if meet(restored, d[1]); restored.Replica.Graph().Get(kept) != nil || !restored.Replica.Synced(kept) {
+	if meet(restored, d[1]); restored.Replica.Graph().Get(kept) != nil || !restored.Replica.Acks.Synced(kept) {
 		t.Fatal("the earlier edit was meant to be erased, and synced")
 	}
-	if restored.Replica.Synced(lost) {
+	if restored.Replica.Acks.Synced(lost) {
 		t.Fatal("an edit that no device holds is shown as synced")
 	}
 }
@@ -154,7 +154,7 @@ func TestLoneDeviceCountsOnlyItsEditsAsLocal(t *testing.T) {
 	_, d := newRig(t, 1)
 	for i, path := range []string{"one", "two"} {
 		d[0].purge(path)
-		if got := d[0].copy().Replica.LocalOnly(); got != 2*(i+1) || d[0].Replica.Graph().Floor(d[0].Replica.ID()) == 0 {
+		if got := d[0].copy().Replica.Acks.LocalOnly(); got != 2*(i+1) || d[0].Replica.Graph().Floor(d[0].Replica.ID()) == 0 {
 			t.Fatalf("%d edits are local-only after %d were made and erased", got, 2*(i+1))
 		}
 	}

@@ -46,11 +46,11 @@ func (c *Core) Step(d Driver) error {
 // CheckMark compares a core that has just been opened with the second copy of its head.
 func (c *Core) CheckMark(d Driver) {
 	c.mark = d.ReadMark(c.Replica.ID())
-	c.Replica.Compare(c.mark)
+	c.Replica.Rollback.Compare(c.mark)
 }
 
 func (c *Core) writeMark(d Driver) {
-	mark := c.Replica.Mark()
+	mark := c.Replica.Rollback.Mark()
 	if mark == c.mark {
 		return
 	}

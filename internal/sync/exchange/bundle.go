@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -24,7 +24,7 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 			err = emit(x.SealFull(letter, x.replica.Peers()...))
 		}
 	}
-	if envelope := x.replica.Introduction(); envelope != nil {
+	if envelope := x.replica.Letters.Introduction(); envelope != nil {
 		if err := emit(envelope); err != nil {
 			return nil, err
 		}
@@ -34,19 +34,19 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 		readers = []*replica.Peer{peers.Asker(new(format.SignedStatement), nil)}
 		readers[0].Stranger = true
 	}
-	for _, page := range x.replica.ChainPages(readers) {
+	for _, page := range x.replica.Letters.ChainPages(readers) {
 		seal(page)
 	}
 	var nodes []*history.Node
 	var essential, chunks []format.Hash
-	first := x.replica.Enclose(x.Letter(format.Tell), x.replica.UrgentActs(readers), nil)
+	first := x.replica.Enclose(x.Letter(format.Tell), x.replica.Offers.UrgentActs(readers), nil)
 	first.Receipts = receipts
 	first.Gossip = x.StatementsOf(func(*replica.Peer) bool { return true })
 	seal(first)
 	for _, p := range readers {
-		first, attachments := x.replica.CheckpointChunksFor(p)
-		nodes, essential = append(nodes, x.replica.RevisionsFor(p)...), append(essential, first...)
-		chunks = slices.Concat(chunks, p.Wants, attachments, x.replica.MayWantUnsaid(p))
+		first, attachments := x.replica.Offers.CheckpointChunksFor(p)
+		nodes, essential = append(nodes, x.replica.Offers.RevisionsFor(p)...), append(essential, first...)
+		chunks = slices.Concat(chunks, p.Wants, attachments, x.replica.Offers.MayWantUnsaid(p))
 		for _, n := range x.replica.Graph().Log() {
 			if row := p.Stated.Row(n.Author); row != nil && row.Gap != 0 && n.Seq >= row.Gap {
 				chunks = append(chunks, n.Chunks...)
@@ -63,23 +63,23 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 		return slices.DeleteFunc(chunks, func(h format.Hash) bool {
 			repeat := taken[h]
 			taken[h] = true
-			return repeat || !x.replica.HoldsChunk(h)
+			return repeat || !x.replica.Stock.HoldsChunk(h)
 		})
 	}
 	// Revisions are of use only after the snapshots under them, and chunks after the revisions.
 	sealPage := func(letter *format.Letter, _ bool) { seal(letter) }
-	x.replica.Paginate(x.replica.ActsFor(readers...), nil, -1, sealPage)
+	x.replica.Letters.Paginate(x.replica.Offers.ActsFor(readers...), nil, -1, sealPage)
 	essential = held(essential)
 	for _, h := range essential {
 		seal(x.replica.EncloseChunk(new(format.Letter), h))
 	}
-	x.replica.Paginate(nil, nodes, -1, sealPage)
+	x.replica.Letters.Paginate(nil, nodes, -1, sealPage)
 	return held(chunks), errors.Join(err, x.replica.Err(), x.replica.Chunks().RotIn(essential...))
 }
 
 // BundleChunk seals a chunk that BeginBundle has left, or returns nil if that has been erased since.
 func (x *Exchange) BundleChunk(h format.Hash) (envelope []byte, err error) {
-	if x.replica.HoldsChunk(h) {
+	if x.replica.Stock.HoldsChunk(h) {
 		envelope = x.SealFull(x.replica.EncloseChunk(new(format.Letter), h), x.replica.Peers()...)
 	}
 	return envelope, errors.Join(x.replica.Err(), x.replica.Chunks().RotIn(h))

@@ -8,8 +8,8 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/membership"
-	"keystead.example/keystead/internal/vault/offers"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/peering/offers"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -58,7 +58,7 @@ func (b *Mailbox) sealingKey() crypt.Secret {
 		return b.partKey
 	}
 	b.roster = b.x.replica.Roster()
-	if rendezvous, _ := b.x.replica.Rendezvous(); rendezvous != b.rendezvous {
+	if rendezvous, _ := b.x.replica.Places.Rendezvous(); rendezvous != b.rendezvous {
 		b.rendezvous, b.ids = rendezvous, map[format.Hash]wire.PartID{}
 		b.partKey = crypt.Secret(b.key[:ed25519.SeedSize]).Derive("parts", rendezvous[:])
 	}
@@ -102,10 +102,10 @@ func (b *Mailbox) HasParts() bool { return len(b.held) > 0 }
 // dismissed returns the devices for which word of their removal belongs here. That is at home, the one
 // place where they still look.
 func (b *Mailbox) dismissed() []*membership.Member {
-	if b.place != b.x.replica.HomeSecret() {
+	if b.place != b.x.replica.Places.HomeSecret() {
 		return nil
 	}
-	members := b.x.replica.Dismissed()
+	members := b.x.replica.Letters.Dismissed()
 	return members[:min(len(members), maxDismissals)]
 }
 
@@ -126,7 +126,7 @@ func (b *Mailbox) addDismissals(request *wire.CheckIn) {
 		part := wire.Part{ID: b.replyID(m.LinkDH)}
 		size := b.held[part.ID]
 		if b.lacksDismissalOf(m) {
-			part.Data = b.x.replica.Dismissal(m.LinkDH, m.Removals)
+			part.Data = b.x.replica.Letters.Dismissal(m.LinkDH, m.Removals)
 			size = len(part.Data)
 		}
 		if size > spare {
@@ -198,20 +198,20 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 		x.replica.Outdate()
 	}
 	if w.Plan.Cut {
-		x.replica.MarkPeersBranches()
+		x.replica.Contact.MarkPeersBranches()
 	}
 	s := x.replica.Statement()
-	letter := x.replica.Enclose(x.Letter(format.Tell), x.replica.HeadActs(w.Acts, false), nil)
+	letter := x.replica.Enclose(x.Letter(format.Tell), x.replica.Offers.HeadActs(w.Acts, false), nil)
 	letter.Gossip, letter.Complete = w.Gossip, complete
 	// If a peer's acts are more than its slot holds, it must be told which to leave out next time.
 	cut := func(p *replica.Peer) bool { return x.otherActs(p) && b.offers[p.ID] != nil && !b.offers[p.ID].Complete }
 	if slices.ContainsFunc(x.replica.Peers(), cut) {
-		x.replica.ListActs(letter)
+		x.replica.Offers.ListActs(letter)
 	}
 	letter.Receipts = slices.DeleteFunc(slices.Clone(w.Receipts), func(r format.Receipt) bool { return r.Box == b.path.Channel })
 
 	read := b.Read(false, false)
-	read.Have[0].Counter = x.replica.Counter() + b.offset(x.replica.ID()) // The slot that is written here need not be shown.
+	read.Have[0].Counter = x.replica.Rollback.Counter() + b.offset(x.replica.ID()) // The slot that is written here need not be shown.
 	request := &wire.CheckIn{Have: read.Have, Follows: read.Follows, Nonce: read.Nonce, Notify: w.Notify}
 	b.addDismissals(request)
 	b.addReplies(request, w.Plan)
@@ -234,11 +234,11 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 		letter.PartKey = new([32]byte(b.partKey))
 	}
 	request.Slot = wire.NewSlot(b.key, b.path.Channel, s.Counter+b.offset(x.replica.ID()), b.sealHead(letter, w.Acts, s.Counter))
-	x.replica.AllowDeposits(b.path.Channel)
+	x.replica.Boxes.AllowDeposits(b.path.Channel)
 	// The others that have been read will probably be written too, and one write to the disk does for all.
 	for name, read := range x.read {
 		if read && x.replica.MustWrite() {
-			x.replica.AllowDeposits(name)
+			x.replica.Boxes.AllowDeposits(name)
 		}
 	}
 	clear(x.read)

@@ -56,6 +56,6 @@ func ForEveryMailbox(due []*Part, readers []*replica.Peer) []*Part {
 
 // HasSlot reports whether a mailbox's latest receipt lists a slot of a peer's.
 func (x *Exchange) HasSlot(box wire.Name, p *replica.Peer) bool {
-	memory := x.replica.Box(box)
+	memory := x.replica.Boxes.Box(box)
 	return slices.ContainsFunc(memory.Receipt.Marks, func(mark wire.Mark) bool { return memory.Owners[mark.Slot] == p.ID })
 }

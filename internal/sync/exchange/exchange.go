@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/offers"
+	"keystead.example/keystead/internal/vault/peering/offers"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -94,16 +94,16 @@ func (x *Exchange) Peer(id format.DeviceID) *replica.Peer {
 
 // Letter starts a letter with this device's statement and needs. A request gets a new serial.
 func (x *Exchange) Letter(purpose format.Purpose) *format.Letter {
-	letter := &format.Letter{Purpose: purpose, Statement: x.replica.Statement().Raw, Want: x.replica.WantedChunks(), Marks: x.replica.Hints(), Copied: x.Copied}
+	letter := &format.Letter{Purpose: purpose, Statement: x.replica.Statement().Raw, Want: x.replica.Offers.WantedChunks(), Marks: x.replica.Contact.Hints(), Copied: x.Copied}
 	if purpose != format.Tell {
 		x.serial++
 		letter.Serial = x.serial
 	}
 	if purpose == format.Pull && slices.ContainsFunc(x.replica.Peers(), x.otherActs) || purpose == format.Ask && x.replica.Joining() {
-		x.replica.ListActs(letter)
+		x.replica.Offers.ListActs(letter)
 	}
-	letter.Lacks, letter.Handovers = x.replica.Lacks(x.serial), x.replica.Handovers()
-	letter.Outsiders = x.replica.Outsiders()
+	letter.Lacks, letter.Handovers = x.replica.Offers.Lacks(x.serial), x.replica.Editions.Handovers()
+	letter.Outsiders = x.replica.Strangers.Outsiders()
 	return letter
 }
 
@@ -130,7 +130,7 @@ func (x *Exchange) SealLive(letter *format.Letter, enclosed []*history.Node, rea
 	}
 	var members []format.DeviceID
 	if !slices.ContainsFunc(readers, x.otherActs) {
-		members = x.replica.MemberIDs()
+		members = x.replica.PeerList.MemberIDs()
 	}
 	known := func(tip format.Ref) bool {
 		n := x.replica.Graph().Get(tip.Hash)
@@ -166,7 +166,7 @@ func (x *Exchange) expand(m *replica.Mail) (err error) {
 	if p := x.Peer(m.Short.Rest.Device); p != nil {
 		stated = p.Frontier
 	}
-	m.Stated, err = m.Short.Expand(x.replica.Vault(), x.replica.MemberIDs(), func(author format.DeviceID, seq uint64) format.Hash {
+	m.Stated, err = m.Short.Expand(x.replica.Vault(), x.replica.PeerList.MemberIDs(), func(author format.DeviceID, seq uint64) format.Hash {
 		for _, r := range m.Enclosed() {
 			if r.Author == author && r.Seq == seq {
 				return r.Hash
@@ -175,7 +175,7 @@ func (x *Exchange) expand(m *replica.Mail) (err error) {
 		if i := slices.IndexFunc(stated, func(r format.Ref) bool { return r.Author == author && r.Seq == seq }); i >= 0 {
 			return stated[i].Hash
 		}
-		return x.replica.HashAt(author, seq)
+		return x.replica.Graph().HashAt(author, seq)
 	})
 	if err == nil {
 		x.replica.Complete(m.Stated)

@@ -27,7 +27,7 @@ func (b *Mailbox) sealHead(letter *format.Letter, more []*format.Revision, count
 		seal: func() []byte { return x.SealFull(letter, x.replica.Peers()...) },
 		fewerActs: func() {
 			letter.Acts, letter.Pin = nil, nil
-			x.replica.Enclose(letter, x.replica.HeadActs(more, true), nil)
+			x.replica.Enclose(letter, x.replica.Offers.HeadActs(more, true), nil)
 		},
 	}
 	if b.refused {

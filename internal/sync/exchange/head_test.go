@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/offers"
+	"keystead.example/keystead/internal/vault/peering/offers"
 )
 
 // fitHead fits a head that has a slot's whole room.

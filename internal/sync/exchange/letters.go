@@ -6,7 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/offers"
+	"keystead.example/keystead/internal/vault/peering/offers"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -49,7 +49,7 @@ func (x *Exchange) encloseSmallChunks(letter *format.Letter, nodes []*history.No
 func (x *Exchange) Greeting(acts []*format.Revision, unsent bool) (*format.Letter, []*history.Node) {
 	var nodes []*history.Node
 	if unsent {
-		nodes = offers.Whole(x.replica.Unsent(), greetingLimit)
+		nodes = offers.Whole(x.replica.Offers.Unsent(), greetingLimit)
 	}
 	return x.replica.Enclose(x.Letter(format.Ask), acts, nodes), nodes
 }
@@ -61,7 +61,7 @@ func (x *Exchange) EncloseBacklog(letter *format.Letter, urgent []*format.Revisi
 		x.replica.Enclose(letter, urgent, nil)
 		return nil
 	}
-	acts, nodes := x.replica.ActsFor(asker), x.replica.RevisionsFor(asker)
+	acts, nodes := x.replica.Offers.ActsFor(asker), x.replica.Offers.RevisionsFor(asker)
 	if sizeOf(acts, nodes) <= room {
 		x.replica.Enclose(letter, union(urgent, acts), nodes)
 		x.encloseSmallChunks(letter, nodes, room)
@@ -130,7 +130,7 @@ func (x *Exchange) RangeRequest(p *replica.Peer, r format.Range) []byte {
 // Piece answers a peer's request for part of a chunk, or of a page that it was offered.
 func (x *Exchange) Piece(p *replica.Peer, r *format.Range) *format.Piece {
 	parcel := x.note(p).offered[r.ID]
-	if x.replica.HoldsChunk(r.ID) {
+	if x.replica.Stock.HoldsChunk(r.ID) {
 		parcel = x.newChunk(r.ID)
 	}
 	piece := &format.Piece{ID: r.ID, Offset: r.Offset}
@@ -191,5 +191,5 @@ func OffServers(p *replica.Peer) bool {
 // of that peer's. A newcomer cannot open what was left in the mailboxes before it came.
 func (x *Exchange) MayMisplace(p, reader *replica.Peer) bool {
 	row := reader.Stated.Row(p.ID)
-	return p != reader && (row == nil || row.Echo == 0) && x.replica.HasChangedServers()
+	return p != reader && (row == nil || row.Echo == 0) && x.replica.Places.HasChangedServers()
 }

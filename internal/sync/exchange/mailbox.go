@@ -10,9 +10,9 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/boxes"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/servers/boxes"
 )
 
 // Why a mailbox's message is rejected.
@@ -71,7 +71,7 @@ func (x *Exchange) Mailbox(path wire.Path, place crypt.Secret) *Mailbox {
 	}
 }
 
-func (b *Mailbox) memory() *boxes.Box { return b.x.replica.Box(b.path.Channel) }
+func (b *Mailbox) memory() *boxes.Box { return b.x.replica.Boxes.Box(b.path.Channel) }
 
 // offset is added to a device's counters in one box, so that they differ from server to server.
 func (b *Mailbox) offset(id format.DeviceID) uint64 {
@@ -122,9 +122,9 @@ func (b *Mailbox) Read(backlog, deposits bool) *wire.ReadBox {
 // has signed since it started does not count, for a disk that was put back signs the same counters again.
 func (b *Mailbox) accountedFor() uint64 {
 	if len(b.x.deposited[b.path.Channel]) == 0 {
-		return b.x.replica.Resumed(b.path.Channel)
+		return b.x.replica.Boxes.Resumed(b.path.Channel)
 	}
-	return b.x.replica.Counter()
+	return b.x.replica.Rollback.Counter()
 }
 
 // positions lists the deposits that hold nothing new for this device.
@@ -138,11 +138,11 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 		switch p := x.Peer(owner); {
 		case !known || mark.Slot == b.own:
 			continue
-		case strange && b.unreadable[mark.Slot] != mark.Counter && x.replica.MayBeMet(unmet):
+		case strange && b.unreadable[mark.Slot] != mark.Counter && x.replica.Boxes.MayBeMet(unmet):
 			continue // An earlier connection may have ended before the replies had crossed.
 		case p == nil || b.unreadable[mark.Slot] == mark.Counter:
 			position.Counter = mark.Counter
-		case b.hasNothing(p) && (!deposits || x.replica.HasRevisionsFor(p)): // One that is behind cannot have deposited all.
+		case b.hasNothing(p) && (!deposits || x.replica.Offers.HasRevisionsFor(p)): // One that is behind cannot have deposited all.
 			position.Counter = max(p.Stated.Counter+b.offset(p.ID), mark.Counter)
 		case b.offers[p.ID] != nil:
 			position.Counter = b.offers[p.ID].Stated.Counter + b.offset(p.ID)
@@ -158,8 +158,8 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 func (b *Mailbox) hasNothing(p *replica.Peer) bool {
 	x := b.x
 	// A chunk that has rotted may lie in a deposit that was passed over, and its author then has no cause to write again.
-	hasChunks := x.replica.Chunks().HasRot() || len(x.replica.MissingChunks()) > 0 && x.replica.HasChunksFor(p)
-	return !x.replica.MustFetchFrom(p) && !hasChunks && (p.AsOf == p.Stated.Counter || !x.replica.MayWant(p))
+	hasChunks := x.replica.Chunks().HasRot() || len(x.replica.Stock.MissingChunks()) > 0 && x.replica.Stock.HasChunksFor(p)
+	return !x.replica.Contact.MustFetchFrom(p) && !hasChunks && (p.AsOf == p.Stated.Counter || !x.replica.Offers.MayWant(p))
 }
 
 // Notice notes the mailbox's unsigned word that a slot has changed.
@@ -303,17 +303,17 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 	for _, s := range a.Slots {
 		if b.isOwn(s) {
 			if counter := s.Counter - b.offset(x.replica.ID()); a.Overtaken || counter > b.accountedFor() {
-				x.replica.Outrun(counter)
+				x.replica.Rollback.Outrun(counter)
 			}
 			continue
 		}
 		b.noteShown(s.ID())
 		if len(s.Head) == 0 {
-			x.replica.NoteHead(memory, b.place, s, nil)
+			x.replica.Boxes.NoteHead(memory, b.place, s, nil)
 			continue
 		}
 		m, err := x.replica.Open(s.Head)
-		if x.replica.NoteHead(memory, b.place, s, m); err != nil {
+		if x.replica.Boxes.NoteHead(memory, b.place, s, m); err != nil {
 			rejected = append(rejected, err)
 			continue
 		}
@@ -362,8 +362,8 @@ func (b *Mailbox) noteShown(slot wire.SlotID) {
 // noteUnreadable notes whose a slot seems to be, if its head is not for this device. That is unproved, and serves
 // only to make sense of the slot's notices.
 func (b *Mailbox) noteUnreadable(s *wire.Slot, m Head) {
-	if m.IsFromStranger() && m.Earlier == nil && !b.x.replica.WasOwnKey(m.Key) {
-		b.x.replica.NoteUnopenedStranger()
+	if m.IsFromStranger() && m.Earlier == nil && !b.x.replica.Boxes.WasOwnKey(m.Key) {
+		b.x.replica.Boxes.NoteUnopenedStranger()
 	}
 	if _, strange := b.memory().Unmet[s.ID()]; strange {
 		b.unreadable[s.ID()] = s.Counter
@@ -371,7 +371,7 @@ func (b *Mailbox) noteUnreadable(s *wire.Slot, m Head) {
 	if _, listed := b.memory().Owners[s.ID()]; listed && m.Letter == nil && m.Sender.Paired() {
 		b.memory().Owners[s.ID()], b.unreadable[s.ID()] = m.Sender.ID, s.Counter
 		if offset := b.offset(m.Sender.ID); s.Counter > offset {
-			b.x.replica.NoteUnopened(m.Sender.ID, s.Counter-offset)
+			b.x.replica.Boxes.NoteUnopened(m.Sender.ID, s.Counter-offset)
 		}
 	}
 }
@@ -426,7 +426,7 @@ func (b *Mailbox) Covers(p *replica.Peer) bool {
 func (b *Mailbox) cover(d *Deposit) bool {
 	memory := b.memory()
 	current := memory.Covered == b.x.replica.Position()
-	if current && memory.CoveredAt > d.madeAt || !d.Complete || b.x.replica.HasRevisionsFor(peers.Asker(d.Stated, nil)) {
+	if current && memory.CoveredAt > d.madeAt || !d.Complete || b.x.replica.Offers.HasRevisionsFor(peers.Asker(d.Stated, nil)) {
 		return false
 	}
 	if !current || memory.CoveredAt < d.madeAt {
@@ -437,7 +437,7 @@ func (b *Mailbox) cover(d *Deposit) bool {
 }
 
 func (b *Mailbox) dismissalID(target format.DeviceID) wire.PartID {
-	id := b.x.replica.HomeSecret().Derive("dismissal", b.path.Channel[:], target[:])
+	id := b.x.replica.Places.HomeSecret().Derive("dismissal", b.path.Channel[:], target[:])
 	return wire.PartID(id[:8])
 }
 
@@ -448,7 +448,7 @@ func (b *Mailbox) FetchDismissal(slot wire.SlotID) *wire.FetchRange {
 
 // FetchOld asks for the parts of a deposit of version 1, once the replica has taken its head.
 func (b *Mailbox) FetchOld(head Head) (requests []*wire.FetchRange) {
-	for _, id := range b.x.replica.OldParts(head.Mail) {
+	for _, id := range b.x.replica.Migrator.OldParts(head.Mail) {
 		if !slices.Contains(b.oldParts, id) {
 			b.oldParts, requests = append(b.oldParts, id), append(requests, &wire.FetchRange{Slot: head.Slot, Part: id, Length: format.MaxItem})
 		}

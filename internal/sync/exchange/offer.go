@@ -104,17 +104,17 @@ func (x *Exchange) NeededChunks(o *Offer, urgent bool) []format.Item {
 	counts := func(h format.Hash) bool { return !urgent || !x.replica.Chunks().Deferred(h) }
 	missing := map[uint64]bool{}
 	if slices.ContainsFunc(o.items, func(item format.Item) bool { return item.Kind == format.PackItem }) {
-		for _, h := range x.replica.MissingChunks() {
+		for _, h := range x.replica.Stock.MissingChunks() {
 			if counts(h) {
 				missing[briefName(h)] = true
 			}
 		}
 	}
-	return x.replica.ThatFit(o.pick(func(item format.Item) bool {
+	return x.replica.Stock.ThatFit(o.pick(func(item format.Item) bool {
 		if item.Kind == format.PackItem {
 			return slices.ContainsFunc(item.Last, func(name uint64) bool { return missing[name] })
 		}
-		return item.Kind == format.ChunkItem && x.replica.MissesChunk(item.ID) && counts(item.ID)
+		return item.Kind == format.ChunkItem && x.replica.Stock.MissesChunk(item.ID) && counts(item.ID)
 	}))
 }
 
@@ -125,7 +125,7 @@ func (x *Exchange) NeededPages(o *Offer) []format.Item {
 		return o.pick(func(item format.Item) bool { return !item.HoldsChunks() })
 	}
 	var items []format.Item
-	if x.replica.MayLackActsOf(o.Stated) {
+	if x.replica.Contact.MayLackActsOf(o.Stated) {
 		items = o.pick(func(item format.Item) bool { return item.Kind == format.ActsItem })
 	}
 	g, frontier := x.replica.Graph(), o.Stated.Frontier()

@@ -38,7 +38,7 @@ func (x *Exchange) chunkParcels(chunks []format.Hash, most, limit int) (parcels 
 	var pack []format.Hash
 	seen, size := map[format.Hash]bool{}, 0
 	for _, h := range chunks {
-		if seen[h] || !x.replica.HoldsChunk(h) {
+		if seen[h] || !x.replica.Stock.HoldsChunk(h) {
 			continue
 		}
 		seen[h] = true
@@ -63,7 +63,7 @@ func (x *Exchange) chunkParcels(chunks []format.Hash, most, limit int) (parcels 
 // encodePack returns nil if one of the chunks has been erased, or has rotted.
 func (x *Exchange) encodePack(chunks []format.Hash) (data []byte) {
 	for _, h := range chunks {
-		if !x.replica.HoldsChunk(h) {
+		if !x.replica.Stock.HoldsChunk(h) {
 			return nil
 		}
 		chunk := x.replica.ChunkData(h)
@@ -95,7 +95,7 @@ func unpack(item format.Item, data []byte) (chunks [][]byte) {
 func (x *Exchange) TakeItem(item format.Item, data []byte) (taken, bad bool) {
 	if item.Kind != format.PackItem {
 		taken = x.replica.TakeChunk(item.ID, data)
-		return taken, !taken && x.replica.MissesChunk(item.ID) && !x.replica.WaitsForRoom()
+		return taken, !taken && x.replica.Stock.MissesChunk(item.ID) && !x.replica.Stock.WaitsForRoom()
 	}
 	chunks := unpack(item, data)
 	return x.replica.TakeChunks(chunks), chunks == nil

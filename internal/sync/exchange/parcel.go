@@ -9,9 +9,9 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/offers"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/offers"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/trust"
 )
 
 // A page is
@@ -106,7 +106,7 @@ func (x *Exchange) encode(p *Parcel) []byte {
 	case p.Kind == format.PackItem:
 		data = x.encodePack(p.chunks)
 	case p.Kind == format.ChunkItem:
-		if x.replica.HoldsChunk(p.ID) {
+		if x.replica.Stock.HoldsChunk(p.ID) {
 			data = x.replica.ChunkData(p.ID)
 		}
 	case !slices.ContainsFunc(p.nodes, erased):
@@ -151,7 +151,7 @@ func (x *Exchange) ReadPage(from *replica.Peer, id format.Hash, page []byte) (*r
 	if pin := format.Signature(page[len(page)-pinSize:]); pin != (format.Signature{}) {
 		letter.Pin = &pin
 	}
-	return x.replica.OpenPage(from, id, letter)
+	return x.replica.Gate.OpenPage(from, id, letter)
 }
 
 // In a mailbox an item is a part: a run of segments that are sealed apart. Any prefix of it can be checked and

@@ -48,10 +48,10 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 			return slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return !slices.Contains(part.For, p) })
 		}
 		snapshots := x.chunkParcels(x.snapshotChunksFor(p), maxPacked, min(packSize, limit))
-		sealed := x.chunkParcels(x.replica.SealedChunksFor(p), maxPacked, min(packSize, limit))
+		sealed := x.chunkParcels(x.replica.Offers.SealedChunksFor(p), maxPacked, min(packSize, limit))
 		attachments := x.chunkParcels(x.attachmentsFor(p), maxPacked, min(packSize, limit))
 		// A snapshot of history that the peer gets anyway goes behind the attachments, and like them.
-		attachments = append(attachments, x.chunkParcels(x.replica.NewSnapshotsFor(p), maxPacked, min(packSize, limit))...)
+		attachments = append(attachments, x.chunkParcels(x.replica.Offers.NewSnapshotsFor(p), maxPacked, min(packSize, limit))...)
 		// What a copy of the peer may lack comes last, or it could fill the room with what the peer already has.
 		pages := lacked(revisions)
 		forCopy := slices.DeleteFunc(slices.Clone(pages), func(part *Part) bool { return slices.Contains(part.stated, p) })
@@ -87,15 +87,15 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 // actParts gives all peers the same pages, if those fit in some room. Otherwise each has its own, or the first pages
 // would for ever be those that only an absent peer lacks.
 func (x *Exchange) actParts(peers []*replica.Peer, limit, room int) (parts []*Part) {
-	lacking := slices.DeleteFunc(slices.Clone(peers), func(p *replica.Peer) bool { return len(x.replica.ActsFor(p)) == 0 })
-	if acts := x.replica.ActsFor(lacking...); sizeOf(acts, nil) <= room {
+	lacking := slices.DeleteFunc(slices.Clone(peers), func(p *replica.Peer) bool { return len(x.replica.Offers.ActsFor(p)) == 0 })
+	if acts := x.replica.Offers.ActsFor(lacking...); sizeOf(acts, nil) <= room {
 		for _, page := range actPages(acts, limit) {
 			parts = append(parts, &Part{Parcel: page, For: lacking})
 		}
 		return parts
 	}
 	for _, p := range lacking {
-		for _, page := range actPages(x.replica.ActsFor(p), limit) {
+		for _, page := range actPages(x.replica.Offers.ActsFor(p), limit) {
 			i := slices.IndexFunc(parts, func(part *Part) bool { return part.ID == page.ID })
 			if i < 0 {
 				i, parts = len(parts), append(parts, &Part{Parcel: page})
@@ -116,10 +116,10 @@ func (x *Exchange) revisionParts(peers []*replica.Peer, limit int) (parts []*Par
 	}
 	var needs []need
 	for _, p := range peers {
-		for _, n := range x.replica.RevisionsFor(p) {
+		for _, n := range x.replica.Offers.RevisionsFor(p) {
 			needs = append(needs, need{n, p, true})
 		}
-		for _, n := range x.replica.RevisionsForCopyOf(p) {
+		for _, n := range x.replica.Offers.RevisionsForCopyOf(p) {
 			needs = append(needs, need{n, p, false})
 		}
 	}
@@ -183,7 +183,7 @@ func (all chunkParts) list(p *replica.Peer, parcels []*Parcel, attachment bool) 
 // snapshotChunksFor lists the chunks without which a peer can use no revision. It has those ahead of the first that it
 // wants, unless its letter is older than the checkpoint, so they come last.
 func (x *Exchange) snapshotChunksFor(p *replica.Peer) []format.Hash {
-	essential, _ := x.replica.CheckpointChunksFor(p)
+	essential, _ := x.replica.Offers.CheckpointChunksFor(p)
 	first := max(slices.IndexFunc(essential, func(h format.Hash) bool { return slices.Contains(p.Wants, h) }), 0)
 	return slices.Concat(essential[first:], essential[:first])
 }
@@ -194,11 +194,11 @@ func (x *Exchange) attachmentsFor(p *replica.Peer) []format.Hash {
 	chunks := slices.Clone(p.Wants)
 	for _, n := range x.replica.Graph().Lacking(p.Frontier, history.Likely) {
 		if n.Local || x.Peer(n.Author) == nil || p.Stated.Restored {
-			chunks = append(chunks, x.replica.AttachmentsOf(n, p)...)
+			chunks = append(chunks, x.replica.Offers.AttachmentsOf(n, p)...)
 		}
 	}
 	if p.Stated.Restored {
-		_, erased := x.replica.CheckpointChunksFor(p)
+		_, erased := x.replica.Offers.CheckpointChunksFor(p)
 		chunks = append(chunks, erased...)
 	}
 	return chunks

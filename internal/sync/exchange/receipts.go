@@ -8,9 +8,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/boxes"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/servers/boxes"
 )
 
 // Devices pass their receipts on, and hold a mailbox's next answer against all that they have for its box.
@@ -24,11 +24,11 @@ var errForeignReceipt = errors.New("a peer's receipt with a forged signature")
 // TakeReceipt compares a peer's receipt with ours from the same mailbox, and reports whether it was kept to
 // be held against the next answer. open is that mailbox's connection, or nil.
 func (x *Exchange) TakeReceipt(from *replica.Peer, server wire.Server, open *Mailbox, r format.Receipt) (kept bool, err error) {
-	memory := x.replica.Box(r.Box)
+	memory := x.replica.Boxes.Box(r.Box)
 	ours := &memory.Receipt
 	known := slices.ContainsFunc(memory.Foreign, func(f boxes.ForeignReceipt) bool { return f.Receipt.Leaf() == r.Leaf() })
 	contradicts := ours.Contradicts(&r.Receipt)
-	if known || len(r.Marks) == 0 || !contradicts && includes(&ours.Receipt, &r.Receipt) || x.replica.Convicted(server.Key) {
+	if known || len(r.Marks) == 0 || !contradicts && includes(&ours.Receipt, &r.Receipt) || x.replica.Places.Convicted(server.Key) {
 		return false, nil
 	}
 	if !r.Verify(server.Key) {
@@ -142,8 +142,8 @@ func (b *Mailbox) keepReceipt(sent *request, r *wire.Receipt) (reset, peerLost b
 
 // ReportReset warns that the mailbox has lost data. Once this device has seen that twice, another stands in for it.
 func (b *Mailbox) ReportReset(seenHere bool) {
-	b.x.replica.Report(findings.Finding{Kind: findings.ServerReset, Server: b.path.Server.Addr})
+	b.x.replica.Findings.Report(findings.Finding{Kind: findings.ServerReset, Server: b.path.Server.Addr})
 	if seenHere && b.memory().Resets > 1 {
-		b.x.replica.Distrust(b.path.Server)
+		b.x.replica.Findings.Distrust(b.path.Server)
 	}
 }

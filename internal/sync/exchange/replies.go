@@ -25,7 +25,7 @@ type reply struct {
 }
 
 func (b *Mailbox) replyID(to format.PublicKey) wire.PartID {
-	id := b.x.replica.HomeSecret().Derive("reply", b.path.Channel[:], to[:])
+	id := b.x.replica.Places.HomeSecret().Derive("reply", b.path.Channel[:], to[:])
 	return wire.PartID(id[:8])
 }
 
@@ -45,7 +45,7 @@ func (b *Mailbox) TurnAway(head Head) {
 	if slices.Contains(b.turnedAway, head.Key) || len(b.turnedAway) >= wire.MaxSlots {
 		return
 	}
-	if envelope := b.x.replica.DismissalOfDepositor(head.Mail); envelope != nil {
+	if envelope := b.x.replica.Letters.DismissalOfDepositor(head.Mail); envelope != nil {
 		b.turnedAway = append(b.turnedAway, head.Key)
 		b.Reply(head.Key, envelope)
 	}

@@ -10,8 +10,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/recovery/rollback"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/rollback"
 )
 
 // A token says one small thing in a few dozen bytes, where a letter takes several hundred. It is
@@ -72,7 +72,7 @@ func (x *Exchange) name(channel wire.Name, id format.DeviceID) []byte {
 		if len(x.names) >= most {
 			clear(x.names)
 		}
-		name := x.replica.HomeSecret().Derive("poke name", channel[:], id[:])
+		name := x.replica.Places.HomeSecret().Derive("poke name", channel[:], id[:])
 		x.names[key] = name[:nameSize]
 	}
 	return x.names[key]
@@ -88,7 +88,7 @@ func (x *Exchange) peerNamed(channel wire.Name, name []byte) *replica.Peer {
 }
 
 func (x *Exchange) mac(channel wire.Name, text []byte) []byte {
-	mac := x.replica.HomeSecret().Derive("poke", channel[:], text)
+	mac := x.replica.Places.HomeSecret().Derive("poke", channel[:], text)
 	return mac[:macSize]
 }
 
@@ -166,8 +166,8 @@ func digestOf(s format.Statement) format.Hash {
 // Signed notes a new statement of this device's.
 func (x *Exchange) Signed(s *format.SignedStatement) {
 	// A new key's edition may change nothing in the statement, and an up-to-date reply would not tell of it.
-	if digest := digestOf(s.Statement); digest != x.digest || x.replica.Handovers() != x.digestHandovers {
-		x.digest, x.digestFrom, x.digestHandovers = digest, s.Counter, x.replica.Handovers()
+	if digest := digestOf(s.Statement); digest != x.digest || x.replica.Editions.Handovers() != x.digestHandovers {
+		x.digest, x.digestFrom, x.digestHandovers = digest, s.Counter, x.replica.Editions.Handovers()
 	}
 }
 
@@ -181,12 +181,12 @@ func (x *Exchange) upToDateProof(p *replica.Peer, digest format.Hash, echo rollb
 func (x *Exchange) UpToDate(channel wire.Name, p *replica.Peer, greeting *format.SignedStatement) []byte {
 	row := greeting.Row(x.replica.ID())
 	switch {
-	case row == nil || row.Echo < x.digestFrom || row.Echo > x.replica.Counter():
+	case row == nil || row.Echo < x.digestFrom || row.Echo > x.replica.Rollback.Counter():
 	case row.EchoTime > x.replica.Now() || x.replica.Since(row.EchoTime) > upToDateFor:
 	case greeting.Hash != p.Stated.Hash || p.Stated.Restored || x.Copied || p.Stranger:
 	case p.Diverged != 0 || row.Diverged != 0:
-	case x.replica.HasAnythingFor(p) || x.replica.MustFetchFrom(p) || len(x.replica.MissingChunks()) > 0:
-	case digestOf(x.replica.Draft()) == x.digest && x.replica.Handovers() == x.digestHandovers:
+	case x.replica.Offers.HasAnythingFor(p) || x.replica.Contact.MustFetchFrom(p) || len(x.replica.Stock.MissingChunks()) > 0:
+	case digestOf(x.replica.Draft()) == x.digest && x.replica.Editions.Handovers() == x.digestHandovers:
 		return x.token(UpToDate, channel, x.upToDateProof(p, x.digest, rollback.Issued{Counter: greeting.Counter, Time: greeting.Time}))
 	}
 	return nil
@@ -199,9 +199,9 @@ func (x *Exchange) TakeUpToDate(t Token) bool {
 		return false
 	}
 	digest := digestOf(p.Stated.Statement)
-	for _, s := range slices.Backward(x.replica.Recent()) {
+	for _, s := range slices.Backward(x.replica.Rollback.Recent()) {
 		if s.Counter > p.Echoed && hmac.Equal(t.body, x.upToDateProof(p, digest, s)) {
-			x.replica.Unchanged(p, s)
+			x.replica.Listener.Unchanged(p, s)
 			return true
 		}
 	}

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/offers"
-	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/offers"
 )
 
 // twinRoom bounds what one letter brings a twin. It fits the largest revision, and a reply in a mailbox.
@@ -15,24 +15,24 @@ const twinRoom = format.MaxRevision + 16<<10
 func (x *Exchange) TwinLetter(purpose format.Purpose, marks []format.Ref) *format.Letter {
 	x.replica.Outdate() // so that the twin can tell it from a replay
 	letter := x.Letter(purpose)
-	letter.Marks, letter.Copied = slices.Concat(marks, x.replica.OwnMarks()), x.replica.MetCopy()
+	letter.Marks, letter.Copied = slices.Concat(marks, x.replica.Rollback.OwnMarks()), x.replica.Rollback.MetCopy()
 	return letter
 }
 
 // EncloseForTwin adds to such a letter the next of what the twin lacks: acts, then the chunks that it wants, then revisions.
 func (x *Exchange) EncloseForTwin(letter *format.Letter, wants []format.Hash) *format.Letter {
-	twin := x.replica.Twin()
+	twin := x.replica.Rollback.Twin()
 	if twin == nil {
 		return letter
 	}
-	acts := offers.Within(x.replica.ActsFor(twin), trust.ActSize, twinRoom)
+	acts := offers.Within(x.replica.Offers.ActsFor(twin), trust.ActSize, twinRoom)
 	room := twinRoom - sizeOf(acts, nil)
-	wants = slices.DeleteFunc(slices.Clone(wants), func(h format.Hash) bool { return !x.replica.HoldsChunk(h) })
+	wants = slices.DeleteFunc(slices.Clone(wants), func(h format.Hash) bool { return !x.replica.Stock.HoldsChunk(h) })
 	for _, h := range offers.Within(offers.Page(wants, x.replica.ChunkSize, format.MaxChunk), x.replica.ChunkSize, room) {
 		x.replica.EncloseChunk(letter, h)
 		room -= x.replica.ChunkSize(h)
 	}
-	nodes := offers.Within(offers.Page(x.replica.RevisionsFor(twin), offers.NodeSize, livePage), offers.NodeSize, room)
+	nodes := offers.Within(offers.Page(x.replica.Offers.RevisionsFor(twin), offers.NodeSize, livePage), offers.NodeSize, room)
 	x.encloseSmallChunks(letter, nodes, InlineLimit)
 	return x.replica.Enclose(letter, acts, nodes)
 }
@@ -44,8 +44,8 @@ func (x *Exchange) SealForTwin(letter *format.Letter) []byte {
 
 // DiffersFromTwin reports whether a twin has spoken, and either of the two lacks what the other has.
 func (x *Exchange) DiffersFromTwin() bool {
-	twin := x.replica.Twin()
-	return twin != nil && (x.replica.MustFetchFrom(twin) || x.replica.HasRevisionsFor(twin) || len(x.replica.MissingChunks()) > 0 && x.replica.HasChunksFor(twin))
+	twin := x.replica.Rollback.Twin()
+	return twin != nil && (x.replica.Contact.MustFetchFrom(twin) || x.replica.Offers.HasRevisionsFor(twin) || len(x.replica.Stock.MissingChunks()) > 0 && x.replica.Stock.HasChunksFor(twin))
 }
 
 // LeaveForTwin has the next check-in leave a letter for a twin.

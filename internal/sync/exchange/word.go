@@ -31,7 +31,7 @@ func (x *Exchange) Acknowledged(p *replica.Peer) uint64 {
 	if row == nil || len(row.Tips) != 1 || row.Gap != 0 || row.Hole != 0 || p.Stated.Restored {
 		return 0
 	}
-	if tip := row.Tips[0]; x.replica.HashAt(x.replica.ID(), tip.Seq) == tip.Hash {
+	if tip := row.Tips[0]; x.replica.Graph().HashAt(x.replica.ID(), tip.Seq) == tip.Hash {
 		return tip.Seq
 	}
 	return 0
@@ -68,7 +68,7 @@ func (x *Exchange) Vouch(seq uint64) []*replica.Peer {
 }
 
 func (x *Exchange) wordProof(other *replica.Peer, author format.DeviceID, seq uint64, names []byte) []byte {
-	revision := x.replica.HashAt(author, seq)
+	revision := x.replica.Graph().HashAt(author, seq)
 	return x.proof(other, "word", author[:], revision[:], names)[:macSize]
 }
 
@@ -129,7 +129,7 @@ func (x *Exchange) waitsForMore(author *replica.Peer) bool {
 
 // spare moves a peer's Spared past the edits that their authors have vouched for.
 func (x *Exchange) spare(p *replica.Peer) {
-	for _, n := range x.replica.RevisionsFor(p) {
+	for _, n := range x.replica.Offers.RevisionsFor(p) {
 		if n.Pos > p.Spared && (n.Kind != format.Edit || n.Seq > x.note(p).vouched[n.Author]) {
 			return
 		}
@@ -146,13 +146,15 @@ func (x *Exchange) Unspare(p *replica.Peer) {
 // Outgrown reports whether a peer lacks revisions other than edits whose attachments are still on their way
 // here. Their authors answer for those.
 func (x *Exchange) Outgrown(p *replica.Peer) bool {
-	return slices.ContainsFunc(x.replica.RevisionsFor(p), func(n *history.Node) bool {
-		return n.Pos > p.Spared && !slices.ContainsFunc(n.Chunks, x.replica.MissesChunk)
+	return slices.ContainsFunc(x.replica.Offers.RevisionsFor(p), func(n *history.Node) bool {
+		return n.Pos > p.Spared && !slices.ContainsFunc(n.Chunks, x.replica.Stock.MissesChunk)
 	})
 }
 
 // Owes reports whether a peer lacks something that this device may have, by its own statement and authors' words.
-func (x *Exchange) Owes(p *replica.Peer) bool { return x.replica.HasAnythingFor(p) && !x.spared(p) }
+func (x *Exchange) Owes(p *replica.Peer) bool {
+	return x.replica.Offers.HasAnythingFor(p) && !x.spared(p)
+}
 
 func (x *Exchange) spared(p *replica.Peer) bool {
 	hasGap := slices.ContainsFunc(p.Stated.Rows, func(r format.Row) bool { return r.Gap != 0 })

@@ -84,14 +84,14 @@ func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
 			firstFails := len(p.mailboxes) > 0 && c.Health[p.mailboxes[0]].Failing
 			standby = c.Listen || c.Standby && firstFails
 			switch {
-			case m.replica.VisitsHome():
+			case m.replica.Places.VisitsHome():
 				choose(p.mailboxes, mailboxCount, 0)
 			case firstFails:
 				choose(p.mailboxes, 1, mailboxCount)
 			default:
 				choose(p.mailboxes, 1, 0)
 			}
-		case p.visited && (c.Search || m.replica.VisitsHome()):
+		case p.visited && (c.Search || m.replica.Places.VisitsHome()):
 			mailboxes := p.usual()
 			if c.Search {
 				mailboxes = p.inner()

@@ -73,11 +73,11 @@ func (m *Map) Depots() (depots [][]int) {
 // isExpected reports whether a peer's news may be only in an earlier place. One that has long been silent is
 // expected only on the list that it last stated, since it would have left word there on taking another.
 func (m *Map) isExpected(p *place, peer *replica.Peer) bool {
-	return p.mayBeHere(peer) && (!m.replica.LongSilent(peer) || p.stated != nil && p.stated(peer))
+	return p.mayBeHere(peer) && (!m.replica.Contact.LongSilent(peer) || p.stated != nil && p.stated(peer))
 }
 
 // mayBeBetween reports whether a peer that lags may be at the place of an earlier removal, which the map leaves out.
 // One that has long been silent is not counted: it begins with a visit, which leaves word in all the usual mailboxes at home.
 func (m *Map) mayBeBetween(peer *replica.Peer) bool {
-	return len(m.replica.Roster().Of(format.Remove)) > 1 && !m.replica.LongSilent(peer)
+	return len(m.replica.Roster().Of(format.Remove)) > 1 && !m.replica.Contact.LongSilent(peer)
 }

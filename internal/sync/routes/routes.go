@@ -9,8 +9,8 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/places"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/servers/places"
 )
 
 // How many servers a vault uses, and how far down its ranking it goes to find them.
@@ -82,26 +82,26 @@ func (m *Map) Outdated() bool { return m.outdated != nil && m.outdated() }
 
 // New works out a replica's map. It holds until the replica's roster changes, or it is Outdated.
 func New(r *replica.Replica, noServers, wide bool) *Map {
-	secret, removal := r.Rendezvous()
-	m := &Map{replica: r, Meet: slices.Compact([][32]byte{secret.Derive("direct"), r.HomeSecret().Derive("direct")})}
+	secret, removal := r.Places.Rendezvous()
+	m := &Map{replica: r, Meet: slices.Compact([][32]byte{secret.Derive("direct"), r.Places.HomeSecret().Derive("direct")})}
 	if m.Wide, m.Boxes = wide, map[wire.Name]bool{}; noServers {
 		return m
 	}
-	list := r.Servers()
+	list := r.Editions.Servers()
 	if list == nil {
 		return m
 	}
-	unmoved := func(p *replica.Peer) bool { return removal != nil && !r.Confirmed(p, removal) }
+	unmoved := func(p *replica.Peer) bool { return removal != nil && !r.PeerList.Confirmed(p, removal) }
 	m.addPlace(secret, list)
 	if removal != nil {
-		home := m.addPlace(r.HomeSecret(), list)
+		home := m.addPlace(r.Places.HomeSecret(), list)
 		home.mayBeHere, home.lasting = unmoved, true
 	}
 	var lists []places.EarlierList
-	lists, m.outdated = r.EarlierLists()
+	lists, m.outdated = r.Places.EarlierLists()
 	for i, earlier := range lists {
 		retired := earlier.Replaced == nil || i+1 < len(lists) && lists[i+1].Replaced == earlier.Replaced
-		home := m.addPlace(r.HomeSecret(), earlier.List)
+		home := m.addPlace(r.Places.HomeSecret(), earlier.List)
 		home.mayBeHere, home.visited, home.act, home.retired = earlier.MayUse, earlier.Visited, earlier.Replaced, retired
 		home.stated = earlier.Stated
 		if removal == nil {
@@ -152,7 +152,7 @@ func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {
 		}
 		return ranked
 	}
-	convicted := func(s wire.Server) bool { return m.replica.Convicted(s.Key) }
+	convicted := func(s wire.Server) bool { return m.replica.Places.Convicted(s.Key) }
 	honest := slices.DeleteFunc(slices.Clone(list.Mailboxes), convicted)
 	p := &place{relays: rank(wire.Relay, list.Relays, relayDepth), few: len(honest) < mailboxCount}
 	if len(honest) < len(list.Mailboxes) {

@@ -41,7 +41,7 @@ func (up *uploader) forgetAttached(l *link) {
 
 // isUsual reports whether every peer that has caught up will read a mailbox. It may never look at a stand-in, or stay at an earlier place.
 func (up *uploader) isUsual(l *link) bool {
-	place, _ := up.s.replica.Rendezvous()
+	place, _ := up.s.replica.Places.Rendezvous()
 	return l.wanted && !l.spare && l.place == place
 }
 

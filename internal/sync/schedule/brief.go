@@ -8,9 +8,9 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/gauge"
-	"keystead.example/keystead/internal/vault/offers"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/offers"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/trust"
 )
 
 // Urgent acts say who a letter's sender is, and who has been removed. An admission holds a post-quantum key, so
@@ -41,7 +41,7 @@ type briefing struct {
 // urgentActs returns the urgent acts for a letter, and notes that its readers have been sent them.
 func (sp *speaker) urgentActs(on occasion, readers ...*peer) []*format.Revision {
 	s := sp.s
-	acts := s.replica.UrgentActs(facts(readers...))
+	acts := s.replica.Offers.UrgentActs(facts(readers...))
 	if len(offers.Within(acts, trust.ActSize, tuning.freeActs)) == len(acts) {
 		return acts // A plain removal costs little, so it rides in every letter.
 	}
@@ -50,7 +50,7 @@ func (sp *speaker) urgentActs(on occasion, readers ...*peer) []*format.Revision 
 		if on == onChance && !s.within(p.spokeAt, tuning.briefFor) && s.throttle(&p.briefedAt, tuning.briefFor) {
 			p.sent[on] = nil // It was probably not there.
 		}
-		needed := s.replica.UrgentActs(facts(p))
+		needed := s.replica.Offers.UrgentActs(facts(p))
 		for _, a := range needed {
 			due[a] = due[a] || !slices.Contains(p.sent[on], a)
 		}
@@ -111,7 +111,7 @@ func (sp *speaker) introduce(p *peer) {
 		return
 	}
 	sp.freshen()
-	acts := s.replica.UrgentActs(facts(p))
+	acts := s.replica.Offers.UrgentActs(facts(p))
 	letter, _ := s.x.Greeting(acts, false)
 	envelope := s.seal(letter, nil, p.known)
 	s.sendTo(p.strangeOn[0], envelope)

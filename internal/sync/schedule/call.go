@@ -112,7 +112,7 @@ func (cl *calling) longestCallGap(p *peer, usual time.Duration) time.Duration {
 	s := cl.s
 	switch {
 	case s.within(s.changedAt(), tuning.callLagging):
-	case !s.replica.Self().Paired(), p.presence == here && s.answered(p) && !s.mustFetchFrom(p) && !s.replica.HasRevisionsFor(p.known):
+	case !s.replica.Self().Paired(), p.presence == here && s.answered(p) && !s.mustFetchFrom(p) && !s.replica.Offers.HasRevisionsFor(p.known):
 		return tuning.beacon
 	default:
 		usual = tuning.awayGap

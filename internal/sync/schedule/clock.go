@@ -98,7 +98,7 @@ func (r *retry) backOff(now, least, most time.Duration) {
 
 // nextWake returns the earliest deadline that is still to come. Every deadline must be listed here.
 func (s *Scheduler) nextWake() time.Duration {
-	if s.again || !s.replica.RestsOnRot() && s.replica.UpkeepDue() || s.round.newRound {
+	if s.again || !s.replica.Basis.RestsOnRot() && s.replica.UpkeepDue() || s.round.newRound {
 		return s.now
 	}
 	wake := s.now + tuning.idleWake

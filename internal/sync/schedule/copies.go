@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -52,7 +52,7 @@ func (rv *rivalry) followHint() {
 		for _, l := range s.carriers() {
 			s.speaker.askOn(contact{link: l}, onChance, s.peers...)
 		}
-		rv.askedWith = s.replica.Counter()
+		rv.askedWith = s.replica.Rollback.Counter()
 	}
 }
 
@@ -61,7 +61,7 @@ func (rv *rivalry) followHint() {
 func (rv *rivalry) takeOvertaken(p *peer, m mail) {
 	s := rv.s
 	r := request{mail: m, peer: p, superseded: true}
-	if s.replica.HasRevisionsFor(r.asker()) && s.throttle(&p.indulgedAt, time.Second) {
+	if s.replica.Offers.HasRevisionsFor(r.asker()) && s.throttle(&p.indulgedAt, time.Second) {
 		r.Purpose = format.Ask
 		s.queue(r)
 	}
@@ -73,7 +73,7 @@ func (rv *rivalry) shadows(p *replica.Peer, next *format.SignedStatement) bool {
 	if !s.copied(s.peer(p.ID)) || s.replica.Since(p.Arrived) >= tuning.presentGap {
 		return false
 	}
-	return s.replica.MustFetchFrom(p) && !s.replica.MustFetchFrom(peers.Asker(next, nil))
+	return s.replica.Contact.MustFetchFrom(p) && !s.replica.Contact.MustFetchFrom(peers.Asker(next, nil))
 }
 
 // speakUp starts a round if a copy has had the last word and something is outstanding.

@@ -88,7 +88,7 @@ func (dp *depositor) leaveToAuthors(news exchange.News) {
 func (dp *depositor) waitsForNews(p *peer) {
 	s := dp.s
 	s.replica.Outdate()
-	p.known.WaitsFor = s.replica.Counter() + 1
+	p.known.WaitsFor = s.replica.Rollback.Counter() + 1
 	s.replica.Touch()
 	if p.presence != here {
 		dp.reviewBoxes(tuning.gather)
@@ -120,13 +120,13 @@ func (dp *depositor) watchProgress(p *peer) {
 func (dp *depositor) lacking() []*peer {
 	s := dp.s
 	return s.peersThat(func(p *peer) bool {
-		return s.owes(p) || p.known.Stated.Roster != s.replica.Roster().Digest || s.replica.RevisionsForCopyOf(p.known) != nil
+		return s.owes(p) || p.known.Stated.Roster != s.replica.Roster().Digest || s.replica.Offers.RevisionsForCopyOf(p.known) != nil
 	})
 }
 
 // unforeseen reports whether a peer may lack more than another device's deposit allowed for.
 func (dp *depositor) unforeseen(p *peer) bool {
-	return p.known.Stated.Restored || len(p.known.Hints) > 0 || slices.ContainsFunc(p.known.Wants, dp.s.replica.HoldsChunk) || dp.s.replica.RevisionsForCopyOf(p.known) != nil
+	return p.known.Stated.Restored || len(p.known.Hints) > 0 || slices.ContainsFunc(p.known.Wants, dp.s.replica.Stock.HoldsChunk) || dp.s.replica.Offers.RevisionsForCopyOf(p.known) != nil
 }
 
 func (dp *depositor) plan(b *box) *exchange.Plan {
@@ -189,7 +189,7 @@ func (dp *depositor) review(l *link) {
 		b.forwarded = s.replica.Roster().Digest
 	}
 	b.share, b.unannounced, b.witness = b.share && more, false, false
-	dp.newSlot = dp.newSlot || !l.spare && (b.Written() == 0 || s.replica.Since(s.replica.Box(l.Channel).WroteAt) > tuning.slotLife)
+	dp.newSlot = dp.newSlot || !l.spare && (b.Written() == 0 || s.replica.Since(s.replica.Boxes.Box(l.Channel).WroteAt) > tuning.slotLife)
 	if write.Notify || dp.choresBegan != s.now || len(s.peersThat(isHere)) < len(s.peers) {
 		s.speaker.freshen() // A chore does without: peers that hold a slot's statement already are not sent the slot.
 	}
@@ -243,7 +243,7 @@ func (dp *depositor) mustTell(l *link) (news, routine bool) {
 	if b.pause.at > s.now || s.downloads.fetching() && !s.round.leaving {
 		return false, false
 	}
-	memory := s.replica.Box(l.Channel)
+	memory := s.replica.Boxes.Box(l.Channel)
 	wroteAt := memory.WroteAt
 	life := tuning.longestSlotLife
 	if s.anyPeer(s.absent) {
@@ -263,7 +263,7 @@ func (dp *depositor) mustTell(l *link) (news, routine bool) {
 	}
 	// Other holders take a deposit to have served, until this device says that it is still behind.
 	letDown := func(p *peer) bool {
-		return s.absent(p) && b.Offer(p.known) != nil && s.replica.MustFetchFrom(p.known) && wroteAt < p.known.Arrived && p.known.Arrived <= s.wall
+		return s.absent(p) && b.Offer(p.known) != nil && s.replica.Contact.MustFetchFrom(p.known) && wroteAt < p.known.Arrived && p.known.Arrived <= s.wall
 	}
 	return b.Written() == 0 || s.anyPeer(waits) || s.anyPeer(letDown) || b.LacksDismissal() || b.HasReplies(), old
 }
@@ -346,7 +346,7 @@ func (dp *depositor) pauseBox(l *link) {
 	s := dp.s
 	b := l.box
 	since := s.changedAt()
-	if s.replica.LocalOnly() > 0 {
+	if s.replica.Acks.LocalOnly() > 0 {
 		since = s.now // It may be the only way for an edit that no peer holds.
 	}
 	b.pause.backOff(s.now, tuning.liveFor, s.calls.longestGap(since, tuning.awayGap))

@@ -162,7 +162,7 @@ func (dl *dialler) drawMap() {
 		dl.routed = append(dl.routed, l)
 	}
 	if !s.cfg.NoServers {
-		s.replica.KeepBoxes(s.atlas.Boxes)
+		s.replica.Boxes.KeepBoxes(s.atlas.Boxes)
 	}
 	for _, l := range slices.Clone(s.links) {
 		if l.Role != wire.Direct && !slices.Contains(dl.routed, l) {
@@ -175,7 +175,7 @@ func (dl *dialler) drawMap() {
 
 func (dl *dialler) health(l *link) routes.Health {
 	s := dl.s
-	return routes.Health{Open: l.welcomed && !s.outruns(l), Failing: l.failing || l.Role == wire.Mailbox && s.replica.Unreliable(l.Server)}
+	return routes.Health{Open: l.welcomed && !s.outruns(l), Failing: l.failing || l.Role == wire.Mailbox && s.replica.Findings.Unreliable(l.Server)}
 }
 
 func (dl *dialler) conditions() routes.Conditions {
@@ -225,7 +225,7 @@ func (dl *dialler) wantedLinks() (want []*link) {
 	want = make([]*link, 0, len(choices))
 	for _, choice := range choices {
 		l := dl.routed[choice.Route]
-		if choice.Visit && s.OnlyVisits(l.Path) && !s.replica.OwesHomeVisit() && s.now >= dl.visitEnds {
+		if choice.Visit && s.OnlyVisits(l.Path) && !s.replica.Places.OwesHomeVisit() && s.now >= dl.visitEnds {
 			continue
 		}
 		// Two places may share a route, and it is on standby only if neither uses it.

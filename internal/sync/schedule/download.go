@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/exchange"
 	"keystead.example/keystead/internal/sync/gauge"
-	"keystead.example/keystead/internal/vault/chunks"
+	"keystead.example/keystead/internal/vault/content/chunks"
 )
 
 // A device fetches from one source at a time, so that it pays for each missing byte once. Pages and chunks
@@ -138,7 +138,7 @@ func (dn *downloader) download() {
 	s := dn.s
 	behind := s.anyPeer(s.mustFetchFrom)
 	if !behind {
-		s.replica.DropHints()
+		s.replica.Contact.DropHints()
 		dn.chunksHeldAt = 0
 	}
 	for kind := range lanes {
@@ -168,7 +168,7 @@ func (dn *downloader) download() {
 		if l.source != nil && (s.replica.Self().Standing() == removed || !dn.hasMore(l.source.peer, kind)) {
 			l.release()
 		}
-		if s.replica.Self().Standing() != removed && (kind == pageLane && behind || kind == chunkLane && len(s.replica.MissingChunks()) > 0) {
+		if s.replica.Self().Standing() != removed && (kind == pageLane && behind || kind == chunkLane && len(s.replica.Stock.MissingChunks()) > 0) {
 			dn.fill(kind)
 		}
 	}
@@ -179,7 +179,7 @@ func (dn *downloader) download() {
 	dn.trials = retry{}
 	if len(dn.arrived) > 0 {
 		s.sooner(&dn.keepAt, 0)
-	} else if dn.partials != nil && !behind && len(s.replica.MissingChunks()) == 0 {
+	} else if dn.partials != nil && !behind && len(s.replica.Stock.MissingChunks()) == 0 {
 		dn.partials.Clear()
 	}
 	if dn.reviewDue {
@@ -245,9 +245,9 @@ func (dn *downloader) giveUp(kind int) {
 func (dn *downloader) hasMore(p *peer, kind int) bool {
 	s := dn.s
 	if kind == chunkLane {
-		return s.replica.MayHaveChunks(p.known)
+		return s.replica.Stock.MayHaveChunks(p.known)
 	}
-	awaitsSnapshot := (dn.lanes[chunkLane].source != nil || len(dn.arrived) > 0) && s.replica.AwaitsSnapshotOf(p.known)
+	awaitsSnapshot := (dn.lanes[chunkLane].source != nil || len(dn.arrived) > 0) && s.replica.Basis.AwaitsSnapshotOf(p.known)
 	return s.mustFetchFrom(p) && !awaitsSnapshot
 }
 
@@ -335,7 +335,7 @@ func (dn *downloader) ask(kind int) bool {
 // urgentChunksCanCome reports whether chunks that nobody waits for must make way for
 // others. Those that no source has, as with a lost attachment, hold up nothing.
 func (dn *downloader) urgentChunksCanCome(current *source) bool {
-	return slices.ContainsFunc(dn.s.replica.MissingChunks(), dn.s.replica.Chunks().Deferred) &&
+	return slices.ContainsFunc(dn.s.replica.Stock.MissingChunks(), dn.s.replica.Chunks().Deferred) &&
 		(dn.mayGiveUrgent(current) || slices.ContainsFunc(dn.candidates(chunkLane), dn.mayGiveUrgent))
 }
 
@@ -345,7 +345,7 @@ func (dn *downloader) mayGiveUrgent(src *source) bool {
 	p := src.peer
 	unasked := func(h format.Hash) bool { return !s.replica.Chunks().Deferred(h) && !p.askedFor[h] }
 	return !dn.probablyGone(src) && (len(dn.neededChunks(src.offer(chunkLane), true)) > 0 ||
-		!src.deposit && s.replica.HasChunksFor(p.known) && slices.ContainsFunc(s.replica.MissingChunks(), unasked))
+		!src.deposit && s.replica.Stock.HasChunksFor(p.known) && slices.ContainsFunc(s.replica.Stock.MissingChunks(), unasked))
 }
 
 // drips reports whether a source is slower than any link, although this device's has room.
@@ -401,7 +401,7 @@ func (dn *downloader) pull(kind int) {
 	if kind == chunkLane {
 		purpose = format.PullChunks
 		l.source.peer.askedFor, l.source.lacked = map[format.Hash]bool{}, nil
-		for _, h := range s.replica.MissingChunks() {
+		for _, h := range s.replica.Stock.MissingChunks() {
 			l.source.peer.askedFor[h] = true
 		}
 	}
@@ -449,7 +449,7 @@ func (dn *downloader) takeOffer(p *peer, m mail) {
 		return
 	}
 	l := &dn.lanes[kind]
-	progress := s.replica.NoteRepeats(m.Mail) || m.Progress
+	progress := s.replica.Contact.NoteRepeats(m.Mail) || m.Progress
 	// Every copy of a device answers, and only one may have anything.
 	if !progress && m.Offer == nil && s.copied(p) {
 		return
@@ -474,7 +474,7 @@ func (dn *downloader) takeLateOffer(p *peer, m mail) {
 		}
 		s.answeredLate(pull.at)
 		s.noteFull(p, m)
-		s.replica.NoteRepeats(m.Mail)
+		s.replica.Contact.NoteRepeats(m.Mail)
 		if p.pulls[kind].at = 0; m.Offer != nil && p.offers[kind] == nil {
 			p.offers[kind] = exchange.NewOffer(m.Mail)
 			s.heardOn(p, m.contact).retry[kind].at = 0
@@ -600,7 +600,7 @@ func (dn *downloader) takeItem(src *source, kind int, item format.Item, data []b
 		return
 	}
 	offer.Read(item.ID, page)
-	if s.replica.NoteRepeats(page) || page.Progress {
+	if s.replica.Contact.NoteRepeats(page) || page.Progress {
 		dn.succeed(src, kind)
 	}
 	if page.Progress {

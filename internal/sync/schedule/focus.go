@@ -64,7 +64,7 @@ func (s *Scheduler) focusPaths(want []*link) []*link {
 		}
 	}
 	// Peers leave an earlier place once this device knows of the current one.
-	place, _ := s.replica.Rendezvous()
+	place, _ := s.replica.Places.Rendezvous()
 	current := func(l *link) bool { return l.place == place && !l.failing }
 	if i := slices.IndexFunc(want, current); i >= 0 && !slices.ContainsFunc(kept, current) {
 		kept = append(kept, want[i])

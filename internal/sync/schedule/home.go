@@ -12,10 +12,10 @@ const earlierListsFor = 15 * time.Second
 
 // hasMoved reports whether a link is at the vault's first address, and that is no longer its current one.
 func (dp *depositor) hasMoved(l *link) bool {
-	if l.place != dp.s.replica.HomeSecret() {
+	if l.place != dp.s.replica.Places.HomeSecret() {
 		return false
 	}
-	_, removal := dp.s.replica.Rendezvous()
+	_, removal := dp.s.replica.Places.Rendezvous()
 	return removal != nil
 }
 
@@ -24,11 +24,11 @@ func (dp *depositor) visitHome() {
 	s := dp.s
 	// The links are chosen at the end of a Flush, so a visit that has only now fallen due has none yet.
 	chosen := dp.visitingHome && s.atlas != nil && s.dials.rampAt == 0
-	if dp.visitingHome = s.replica.OwesHomeVisit(); !dp.visitingHome || !chosen {
+	if dp.visitingHome = s.replica.Places.OwesHomeVisit(); !dp.visitingHome || !chosen {
 		return
 	}
 	atHome := func(l *link) bool {
-		return l.Role == wire.Mailbox && l.wanted && !l.standby && l.place == s.replica.HomeSecret()
+		return l.Role == wire.Mailbox && l.wanted && !l.standby && l.place == s.replica.Places.HomeSecret()
 	}
 	done := func(l *link) bool {
 		b := l.box
@@ -37,7 +37,7 @@ func (dp *depositor) visitHome() {
 	// An earlier list's servers may be gone for good, so the visit does not wait for them.
 	awaited := func(l *link) bool { return atHome(l) && !l.failing && !done(l) && !s.OnlyVisits(l.Path) }
 	if s.anyLink(done) && !s.anyLink(awaited) {
-		s.replica.NoteHomeVisit()
+		s.replica.Places.NoteHomeVisit()
 		if s.anyLink(func(l *link) bool { return l.wanted && s.OnlyVisits(l.Path) }) {
 			s.dials.visitEnds = s.now + earlierListsFor
 		}
@@ -51,7 +51,7 @@ func (dp *depositor) forwarding(l *link) []*format.Revision {
 		return nil
 	}
 	if act := s.atlas.FormerList(l.Path); act != nil {
-		return s.replica.ListsAfter(act)
+		return s.replica.Offers.ListsAfter(act)
 	}
 	return nil
 }

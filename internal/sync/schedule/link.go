@@ -126,7 +126,7 @@ func (s *Scheduler) Up(path wire.Path, welcome *wire.Welcome) {
 	s.replica.Tick()
 	l := s.byPath[path]
 	if path.Role == wire.Direct && l == nil && s.online {
-		l = s.addLink(path, s.replica.HomeSecret())
+		l = s.addLink(path, s.replica.Places.HomeSecret())
 		l.since = s.now
 	} else if l == nil || !l.wanted {
 		return

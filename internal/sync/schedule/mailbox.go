@@ -176,10 +176,10 @@ func (dp *depositor) takeFromMailbox(l *link, message wire.Message) {
 	case *wire.Range:
 		dp.takeRange(l, m)
 	case *wire.Uploaded:
-		s.replica.NoteAnswer(l.Server, m)
+		s.replica.Findings.NoteAnswer(l.Server, m)
 		s.uploads.takeUploaded(l, m)
 	case *wire.Refusal:
-		s.replica.NoteAnswer(l.Server, m)
+		s.replica.Findings.NoteAnswer(l.Server, m)
 		dp.takeMailboxRefusal(l, m)
 	default:
 		s.reject(l, exchange.ErrUnasked)
@@ -266,7 +266,7 @@ func (dp *depositor) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 	if !reply.ReadOnly {
 		// A mailbox that takes the statement may still be refusing parts.
 		if reply.Limit != 0 || len(b.pending) == 0 && b.pause.gap == 0 {
-			s.replica.NoteAnswer(l.Server, reply)
+			s.replica.Findings.NoteAnswer(l.Server, reply)
 		}
 		dp.saveWithin(tuning.slotSave)
 		dp.checkedIn(l, reply.Limit != 0 || a.Overtaken)
@@ -317,8 +317,8 @@ func (dp *depositor) readEarlier(l *link, b *box, heads []exchange.Head) {
 			if p := s.read(m); p != nil && l.box == b && b.TakeEarlierOffer(p.known, head) {
 				p.source(l, true).revive(format.Tell)
 			}
-		} else if m.Sender == nil && !s.replica.WasOwnKey(m.Key) {
-			s.replica.NoteUnopenedStranger()
+		} else if m.Sender == nil && !s.replica.Boxes.WasOwnKey(m.Key) {
+			s.replica.Boxes.NoteUnopenedStranger()
 		}
 	}
 }
@@ -344,7 +344,7 @@ func (dp *depositor) readHeads(l *link, b *box, heads []exchange.Head, strangers
 		}
 		return !heard
 	}
-	for _, group := range s.replica.RemovalsFirst(batch) {
+	for _, group := range s.replica.Gate.RemovalsFirst(batch) {
 		for _, m := range slices.DeleteFunc(group, turnedAway) {
 			p, head := s.readStored(mail{m, contact{link: l}}, wire.Mailbox.String()), headOf(m)
 			if p != nil && m.Stated != nil && l.box == b && b.TakeOffer(p.known, head) {
@@ -391,7 +391,7 @@ func (dp *depositor) takeRange(l *link, r *wire.Range) {
 	}
 	if b, wasOld := l.box, l.box.AwaitsOld(); b.TakeEnvelope(r) {
 		if dp.takeWholePart(l, r.Data); wasOld && !b.AwaitsOld() {
-			if err := s.replica.FinishOldDeposit(); err != nil {
+			if err := s.replica.Migrator.FinishOldDeposit(); err != nil {
 				s.reject(l, err)
 			}
 		}
@@ -426,7 +426,7 @@ func (dp *depositor) takeWholePart(l *link, envelope []byte) {
 // receipts returns this device's latest receipt from each mailbox in use.
 func (dp *depositor) receipts() (receipts []format.Receipt) {
 	for _, l := range dp.s.links {
-		if r, ok := dp.s.replica.LastReceipt(l.Channel); l.wanted && !l.standby && ok && len(r.Marks) > 0 {
+		if r, ok := dp.s.replica.Boxes.LastReceipt(l.Channel); l.wanted && !l.standby && ok && len(r.Marks) > 0 {
 			receipts = append(receipts, r)
 		}
 	}

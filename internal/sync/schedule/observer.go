@@ -15,7 +15,7 @@ type observer struct{ s *Scheduler }
 
 func (o observer) Advanced() {
 	s := o.s
-	s.round.advancedAt, s.boxes.newsCounter = s.now, s.replica.Counter()+1
+	s.round.advancedAt, s.boxes.newsCounter = s.now, s.replica.Rollback.Counter()+1
 	for _, p := range s.peers {
 		if p.presence != away {
 			p.calls.gap = 0
@@ -112,7 +112,7 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 	}
 	s.calls.peerMoved(p)
 	s.speaker.passOn = s.speaker.passOn || exchange.OffServers(known) && known.Route != ""
-	if s.replica.ShowsBranch(known) {
+	if s.replica.Alarms.ShowsBranch(known) {
 		s.sooner(&p.confessedAt, tuning.proofWait)
 	}
 }

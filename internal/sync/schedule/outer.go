@@ -6,8 +6,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/reach"
-	"keystead.example/keystead/internal/vault/boxes"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/servers/boxes"
 )
 
 // visitOuter gives package reach its facts, and reports whether the outer mailboxes have new work.
@@ -29,13 +29,13 @@ func (dl *dialler) visitOuter(calm bool) bool {
 	f.Online = s.anyLink(func(l *link) bool { return l.Role != wire.Direct && l.works() })
 	f.Busy, f.Hurry = s.round.busy(), s.round.hurry && !s.allAnswered()
 	f.Unfound = f.Hurry && !s.anyPeer(s.answered) && len(s.Unfound()) > 0
-	stored := reach.Memory(s.replica.OuterVisits())
+	stored := reach.Memory(s.replica.Boxes.OuterVisits())
 	for _, p := range s.peers {
 		f.Peers = append(f.Peers, dl.outerFacts(p, dl.outer.Recall(stored, s.now).WrotePos))
 	}
 	memory, begun := dl.outer.Step(f, stored)
 	if memory != stored {
-		s.replica.SetOuterVisits(boxes.OuterVisits(memory))
+		s.replica.Boxes.SetOuterVisits(boxes.OuterVisits(memory))
 		s.boxes.saveWithin(tuning.ackSave)
 	}
 	if begun {

@@ -120,7 +120,7 @@ func facts(peers ...*peer) []*replica.Peer {
 
 func isHere(p *peer) bool { return p.presence == here }
 
-func (s *Scheduler) mustFetchFrom(p *peer) bool { return s.replica.MustFetchFrom(p.known) }
+func (s *Scheduler) mustFetchFrom(p *peer) bool { return s.replica.Contact.MustFetchFrom(p.known) }
 
 func (s *Scheduler) owes(p *peer) bool { return s.x.Owes(p.known) }
 
@@ -139,7 +139,7 @@ func (s *Scheduler) outstanding(p *peer) bool {
 	if s.replica.IsRestored() || p.known.Stated.Restored || p.unread > p.known.Stated.Counter {
 		return true
 	}
-	return s.owes(p) || s.mustFetchFrom(p) || len(s.replica.MissingChunks()) > 0 && s.replica.HasChunksFor(p.known)
+	return s.owes(p) || s.mustFetchFrom(p) || len(s.replica.Stock.MissingChunks()) > 0 && s.replica.Stock.HasChunksFor(p.known)
 }
 
 // spoke notes that something which cannot be a replay has come from a peer by a live path.

@@ -93,7 +93,7 @@ func (s *Scheduler) read(m mail) *peer {
 		s.introduceSelf(p) // If this device is still paired, it has only been mistaken for a stranger.
 		return nil
 	}
-	if m.Stated != nil && m.Stated.Counter == p.known.Stated.Counter && s.replica.TakeWants(p.known, m.Mail) {
+	if m.Stated != nil && m.Stated.Counter == p.known.Stated.Counter && s.replica.Offers.TakeWants(p.known, m.Mail) {
 		s.calls.peerMoved(p)
 	}
 	for _, r := range m.Receipts {
@@ -250,7 +250,7 @@ func (s *Scheduler) answerStranger(m mail, p *peer) {
 // dismiss answers a letter from a device that is not paired, now and then.
 func (s *Scheduler) dismiss(m mail) {
 	if s.mayDismiss(m) {
-		s.sendTo(m.contact, s.replica.DismissalOf(m.Mail))
+		s.sendTo(m.contact, s.replica.Letters.DismissalOf(m.Mail))
 	}
 }
 
@@ -273,12 +273,12 @@ func (s *Scheduler) mayDismiss(m mail) bool {
 // Dismiss tells a device that this one has just removed it.
 func (s *Scheduler) Dismiss(id format.DeviceID) {
 	m := s.replica.Roster().Get(id)
-	s.broadcast(s.carriers(), s.replica.Dismissal(m.LinkDH, m.Removals))
+	s.broadcast(s.carriers(), s.replica.Letters.Dismissal(m.LinkDH, m.Removals))
 }
 
 // introduceSelf sends this device's admission to a peer that has turned out not to know it.
 func (s *Scheduler) introduceSelf(p *peer) {
-	waits := s.replica.AwaitsApproval()
+	waits := s.replica.Strangers.AwaitsApproval()
 	if p.known.Stranger || !s.replica.Self().Paired() && !waits {
 		return
 	}
@@ -391,11 +391,11 @@ func (s *Scheduler) Unbundle(envelope []byte) error {
 		s.reject(nil, err)
 	case m.Sender != nil && m.Sender.ID == s.replica.ID():
 		return errors.New("this device wrote the bundle itself")
-	case m.Letter == nil && s.replica.NoteStranger(opened):
+	case m.Letter == nil && s.replica.Letters.NoteStranger(opened):
 		return errors.New("the bundle's writer and this device do not know each other: if both have new keys, carry bundles both ways until they do")
 	case m.Letter == nil:
 		return errors.New("the bundle's writer did not count this device as paired")
-	case s.replica.IsChainPage(opened):
+	case s.replica.Gate.IsChainPage(opened):
 		s.replica.TakeChainPage(opened)
 	case s.vet(m):
 		s.readStored(m, "bundle")

@@ -68,7 +68,7 @@ func (s *Scheduler) mustWait(r request) bool {
 	if s.jammed() && !s.own.HasLeft(last.at) {
 		return true
 	}
-	return last.again.at > s.now && s.repeats(r) && s.replica.HasRevisionsFor(r.asker()) && !s.round.leaving && !s.mayBeCopied(r.peer)
+	return last.again.at > s.now && s.repeats(r) && s.replica.Offers.HasRevisionsFor(r.asker()) && !s.round.leaving && !s.mayBeCopied(r.peer)
 }
 
 // answer is the latest of one purpose that a peer was given.

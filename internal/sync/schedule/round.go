@@ -6,7 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // A round begins on connecting, waking or a beacon, and asks every path afresh.
@@ -45,7 +45,7 @@ func (rd *round) startRound() {
 	if rd.reopenedAt > rd.roundAt && rd.mustering == nil {
 		rd.mustering = newMustering(s)
 	}
-	rd.newRound, rd.roundOver, rd.roundAt, rd.roundCounter = false, false, s.now, s.replica.Counter()+1
+	rd.newRound, rd.roundOver, rd.roundAt, rd.roundCounter = false, false, s.now, s.replica.Rollback.Counter()+1
 	s.speaker.greeting, s.uploads.attached, rd.telling = greeting{}, nil, telling{}
 	s.sooner(&s.boxes.traceAt, tuning.roundLimit) // The last run may have been killed before it left one.
 	for _, p := range s.peers {
@@ -118,7 +118,7 @@ func (rd *round) waitsUntil() (until time.Duration) {
 				until = max(until, p.stalledAt) // By then it has them, or they are deposited.
 			}
 		}
-		if rd.hurry && s.answered(p) && s.lacksOwn(p) && s.replica.LocalOnly() > 0 {
+		if rd.hurry && s.answered(p) && s.lacksOwn(p) && s.replica.Acks.LocalOnly() > 0 {
 			until = max(until, p.spokeAt+tuning.maxStall) // One late answer does not show that it has gone.
 		}
 		if rd.hurry && s.answered(p) && s.mustFetchFrom(p) {
@@ -144,7 +144,7 @@ func (rd *round) waitsUntil() (until time.Duration) {
 		}
 	case rd.hurry && rd.needsAnswer():
 		until = max(until, max(rd.roundAt, s.speaker.greeting.at)+max(3*s.patience(), tuning.liveFor)) // for a peer that is busy
-	case s.replica.LocalOnly() > 0:
+	case s.replica.Acks.LocalOnly() > 0:
 		until = max(until, max(rd.roundAt, s.speaker.greeting.at)+3*s.patience()) // for a peer that only a call will reach
 	}
 	return until
@@ -171,7 +171,7 @@ func (rd *round) needsAnswer() bool {
 		return p.known.Route == wire.Relay.String() && s.replica.Since(p.known.Arrived) < tuning.beacon
 	}
 	return s.anyPeer(func(p *peer) bool {
-		return !s.answered(p) && (s.mustFetchFrom(p) || lastLive(p) && s.replica.LocalOnly() > 0)
+		return !s.answered(p) && (s.mustFetchFrom(p) || lastLive(p) && s.replica.Acks.LocalOnly() > 0)
 	})
 }
 
@@ -257,21 +257,21 @@ func (rd *round) calm(hurried bool) bool {
 func (rd *round) mindSilence(calm bool) {
 	s := rd.s
 	for _, p := range s.peers {
-		overdue := s.replica.Overdue(p.known)
+		overdue := s.replica.Contact.Overdue(p.known)
 		if !overdue {
 			p.staleAt = 0
 		} else if p.staleAt == 0 {
 			p.staleAt = max(rd.roundAt+tuning.staleWait, s.now)
 		}
-		if overdue && (calm || s.passed(p.staleAt)) && !s.replica.Raised(findings.Stale, p.known.ID) {
-			s.replica.Report(findings.Finding{Kind: findings.Stale, Devices: []format.DeviceID{p.known.ID}})
-			s.replica.SetSwept(0)
+		if overdue && (calm || s.passed(p.staleAt)) && !s.replica.Findings.Raised(findings.Stale, p.known.ID) {
+			s.replica.Findings.Report(findings.Finding{Kind: findings.Stale, Devices: []format.DeviceID{p.known.ID}})
+			s.replica.Places.SetSwept(0)
 		}
-		sweptLately := time.Duration(s.wall-s.replica.Swept()).Abs() <= tuning.beacon/time.Millisecond
+		sweptLately := time.Duration(s.wall-s.replica.Places.Swept()).Abs() <= tuning.beacon/time.Millisecond
 		silent := overdue || s.replica.Since(max(p.known.Heard, p.known.Known)) > tuning.beacon
 		if calm && silent && !sweptLately && slices.ContainsFunc(s.links, func(l *link) bool { return l.open && l.Role != wire.Direct }) {
 			s.dials.sweepUntil = s.now + tuning.sweepFor
-			s.replica.SetSwept(s.wall)
+			s.replica.Places.SetSwept(s.wall)
 			s.replica.Touch()
 		}
 	}

@@ -183,7 +183,7 @@ func (s *Scheduler) commit() (Output, error) {
 
 // Settle makes the next Flush write all that is only in memory.
 func (s *Scheduler) Settle() {
-	s.replica.Hurry()
+	s.replica.Aside.Hurry()
 	for _, p := range s.peers {
 		p.confessedAt = min(p.confessedAt, s.now)
 	}

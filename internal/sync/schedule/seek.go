@@ -41,7 +41,7 @@ func (k *Seeker) Look(s *Scheduler, now bool) (search Search) {
 		switch {
 		case relayed && settled:
 			due = 0
-		case now || len(s.replica.MissingChunks()) > 1 && s.replica.HasChunksFor(p.known):
+		case now || len(s.replica.Stock.MissingChunks()) > 1 && s.replica.Stock.HasChunksFor(p.known):
 			due = s.now
 		case due == 0:
 			due = s.now + tuning.seekAfter + min(tuning.gather+s.patience()/2, tuning.seekAfter)

@@ -7,7 +7,7 @@ import (
 	"keystead.example/keystead/internal/sync/exchange"
 	"keystead.example/keystead/internal/sync/gauge"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/offers"
+	"keystead.example/keystead/internal/vault/peering/offers"
 	"keystead.example/keystead/internal/vault/replica"
 )
 

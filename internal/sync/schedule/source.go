@@ -92,7 +92,7 @@ func (dn *downloader) candidates(kind int) (sources []*source) {
 		if !dn.hasMore(p, kind) {
 			continue
 		}
-		if kind == chunkLane && !s.replica.HasChunksFor(p.known) {
+		if kind == chunkLane && !s.replica.Stock.HasChunksFor(p.known) {
 			if dn.awaitsTurn() {
 				continue
 			}
@@ -263,7 +263,7 @@ func (dn *downloader) failPeer(kind int) {
 // excuse ends the wait of a source that had none of the chunks it was asked for, once others are missing. A newcomer
 // asks while pages still come, and the early ones may name only chunks that have been erased since.
 func (dn *downloader) excuse(src *source) {
-	if src.lacked != nil && slices.ContainsFunc(dn.s.replica.MissingChunks(), func(h format.Hash) bool { return !src.lacked[h] }) {
+	if src.lacked != nil && slices.ContainsFunc(dn.s.replica.Stock.MissingChunks(), func(h format.Hash) bool { return !src.lacked[h] }) {
 		src.fails[chunkLane], src.retry[chunkLane], src.lacked = 0, retry{}, nil
 	}
 }
@@ -276,7 +276,7 @@ func (dn *downloader) nextChunkPull(p *peer) (at time.Duration) {
 			at = retry
 		}
 	}
-	if at == 0 || len(s.replica.MissingChunks()) == 0 || !dn.hasMore(p, chunkLane) || !s.replica.HasChunksFor(p.known) {
+	if at == 0 || len(s.replica.Stock.MissingChunks()) == 0 || !dn.hasMore(p, chunkLane) || !s.replica.Stock.HasChunksFor(p.known) {
 		return 0
 	}
 	return at
@@ -353,7 +353,7 @@ func (dn *downloader) considerOthers(kind int) {
 	dn.trials.backOff(s.now, tuning.firstTrial, tuning.rarestTrial)
 	l.trialAt = dn.trials.at
 	others := slices.DeleteFunc(dn.candidates(kind), func(src *source) bool {
-		unlikely := s.within(src.peer.busyUntil, tuning.holderWait) || kind == chunkLane && !s.replica.HasChunksFor(src.peer.known)
+		unlikely := s.within(src.peer.busyUntil, tuning.holderWait) || kind == chunkLane && !s.replica.Stock.HasChunksFor(src.peer.known)
 		return src == current || unlikely || src.deposit && len(dn.needed(src, kind)) == 0 || !src.deposit && src.peer.presence != here
 	})
 	if len(others) == 0 {

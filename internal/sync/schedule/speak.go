@@ -84,7 +84,7 @@ func (s *Scheduler) pushLinks() (links []*link) {
 	if !s.anyPeer(isHere) || s.anyPeer(s.copied) {
 		return s.carriers()
 	}
-	place, _ := s.replica.Rendezvous()
+	place, _ := s.replica.Places.Rendezvous()
 	servers := 0
 	for _, l := range s.carriers() {
 		switch {
@@ -148,7 +148,7 @@ func (sp *speaker) takeNews() {
 			s.boxes.waitsForNews(p)
 		}
 		// A request for its edition changes nothing that is held here, so nothing else would have it deposited.
-		asks := p.presence != here && s.replica.AwaitsEditionOf(p.known)
+		asks := p.presence != here && s.replica.Stock.AwaitsEditionOf(p.known)
 		if asks && !p.askedEdition {
 			s.boxes.waitsForNews(p)
 		}
@@ -180,7 +180,7 @@ func (sp *speaker) push() {
 		return
 	}
 	// While much is unacknowledged, peers pull at their links' pace. They need only hear now and then that there is more.
-	few := len(s.replica.Unsent()) > 0 && !s.anyPeer(sp.swamped)
+	few := len(s.replica.Offers.Unsent()) > 0 && !s.anyPeer(sp.swamped)
 	if !few && sp.pushAt > s.now && !s.round.hurry {
 		return
 	}
@@ -399,7 +399,7 @@ func (sp *speaker) reply(greetings []request) (letter *format.Letter, askers []*
 		if !slices.Equal(r.asker().Frontier, p.known.Frontier) {
 			x.SetSpellOut(p.known, true)
 		}
-		if s.replica.Self().Paired() && s.replica.HasRevisionsFor(r.asker()) {
+		if s.replica.Self().Paired() && s.replica.Offers.HasRevisionsFor(r.asker()) {
 			deposited := s.anyLink(func(l *link) bool { return l.box != nil && l.box.HasParts() })
 			p.owedReceipt = p.owedReceipt || deposited && !s.within(p.remindedAt, tuning.holderWait)
 			if sp.answersFor(r) {

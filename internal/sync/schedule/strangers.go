@@ -24,15 +24,15 @@ func (dk *doorkeeper) takeAside(m mail, live bool, answer func(envelope []byte))
 		s.rival.takeFromTwin(m, answer)
 	case own:
 		s.rival.takeFromTwin(m, nil)
-	case s.replica.IsChainPage(m.Mail):
+	case s.replica.Gate.IsChainPage(m.Mail):
 		dk.takeChainPage(m, answer)
 		return true
-	case s.replica.HasCredentials(m.Mail):
+	case s.replica.Gate.HasCredentials(m.Mail):
 		return dk.takeCredentials(m, live, answer)
 	case m.Letter == nil && m.Sender != nil && live:
 		dk.greetUnaware(s.peer(m.Sender.ID), m.contact)
 	case !live || !s.jammed():
-		if page := s.replica.NextChainPage(m.Mail); page != nil {
+		if page := s.replica.Letters.NextChainPage(m.Mail); page != nil {
 			answer(page)
 		}
 	}
@@ -54,7 +54,7 @@ func (dk *doorkeeper) takeChainPage(m mail, answer func(envelope []byte)) {
 		s.round.newRound = true
 	case moved && (m.Progress || s.mayDismiss(m)): // Any past member can make pages of admissions that are stored.
 		m.link.strangersAfter = 0 // Its sender's usual letters may now have enough of the chain.
-		answer(s.replica.AskForChain(m.Key))
+		answer(s.replica.Letters.AskForChain(m.Key))
 	}
 }
 
@@ -90,7 +90,7 @@ func (dk *doorkeeper) showCredentials(m mail) {
 	if s.jammed() || !dk.mayMeet(meeting{link: m.link, key: m.Key}) {
 		return
 	}
-	if envelope := s.replica.DismissalOfDepositor(m.Mail); envelope != nil {
+	if envelope := s.replica.Letters.DismissalOfDepositor(m.Mail); envelope != nil {
 		dk.afterMailboxes(m.link, func() { s.sendTo(m.contact, envelope) })
 	}
 }
@@ -101,7 +101,7 @@ func (dk *doorkeeper) takeCredentials(m mail, live bool, answer func(envelope []
 	if s.now < m.link.strangersAfter {
 		return false
 	}
-	envelope := s.replica.AnswerCredentials(m.Mail)
+	envelope := s.replica.Letters.AnswerCredentials(m.Mail)
 	if envelope != nil && (!live || !s.jammed() && (m.Want != nil || dk.mayMeet(meeting{m.link, m.Key, true}))) {
 		dk.afterMailboxes(m.link, func() { answer(envelope) })
 	}
@@ -184,7 +184,7 @@ func (dk *doorkeeper) readReply(m mail) {
 		s.read(m)
 	case m.Sender == nil && m.Letter != nil && m.Purpose != format.Dismissal:
 		// Only this answer to credentials says who paired its writer.
-		if envelope := s.replica.DismissalOfDepositor(m.Mail); envelope != nil {
+		if envelope := s.replica.Letters.DismissalOfDepositor(m.Mail); envelope != nil {
 			reply(envelope)
 		}
 	}

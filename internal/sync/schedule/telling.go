@@ -41,7 +41,7 @@ func (s *Scheduler) Unfound() []*replica.Peer {
 	hasSlot := func(route int, p *replica.Peer) bool { return s.x.HasSlot(s.dials.routed[route].Channel, p) }
 	return facts(s.peersThat(func(p *peer) bool {
 		found := s.atlas != nil && s.atlas.Found(p.known, routes.Shown{Answered: s.round.wasRead, HasSlot: hasSlot})
-		return !found && !s.answered(p) && !s.replica.Overdue(p.known) && !s.replica.NeverSpoke(p.known)
+		return !found && !s.answered(p) && !s.replica.Contact.Overdue(p.known) && !s.replica.Contact.NeverSpoke(p.known)
 	})...)
 }
 

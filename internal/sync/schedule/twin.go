@@ -63,7 +63,7 @@ func (rv *rivalry) takeFromTwin(m mail, answer func(envelope []byte)) {
 	if s.reject(m.link, m.Refused...); !genuine {
 		return
 	}
-	s.replica.NoteRepeats(m.Mail)
+	s.replica.Contact.NoteRepeats(m.Mail)
 	gained := rv.keepMarks() || m.Progress
 	if needs := format.Sum("needs", format.Encode([]any{m.Stated.Frontier(), m.Stated.Roster, m.Want, m.Marks, m.Copied})); needs != t.needs || gained {
 		t.needs, t.wants = needs, m.Want
@@ -99,11 +99,11 @@ func (rv *rivalry) takeFromTwin(m mail, answer func(envelope []byte)) {
 func (rv *rivalry) keepMarks() (more bool) {
 	s := rv.s
 	t := &rv.twin
-	if twin := s.replica.Twin(); twin == nil || !s.replica.MustFetchFrom(twin) {
+	if twin := s.replica.Rollback.Twin(); twin == nil || !s.replica.Contact.MustFetchFrom(twin) {
 		t.marks = nil
 		return false
 	}
-	for _, hint := range s.replica.Hints() {
+	for _, hint := range s.replica.Contact.Hints() {
 		switch i := slices.IndexFunc(t.marks, func(m format.Ref) bool { return m.Author == hint.Author }); {
 		case i < 0:
 			t.marks, more = append(t.marks, hint), true
@@ -128,12 +128,12 @@ func (rv *rivalry) tendTwin() {
 		t.changes, t.roundAt = s.replica.Changes(), s.round.roundAt
 		t.version++
 	}
-	if s.anyPeer(func(p *peer) bool { return !s.absent(p) }) || !s.replica.MayHaveTwin() || s.jammed() && !s.round.leaving {
+	if s.anyPeer(func(p *peer) bool { return !s.absent(p) }) || !s.replica.Rollback.MayHaveTwin() || s.jammed() && !s.round.leaving {
 		return
 	}
-	likely := s.lately(t.signAt) || s.replica.Twin() != nil
+	likely := s.lately(t.signAt) || s.replica.Rollback.Twin() != nil
 	// A device without peers sends nothing else by which a copy could notice it, and one that has met a copy may again.
-	if likely || len(s.peers) == 0 || s.replica.MetCopy() {
+	if likely || len(s.peers) == 0 || s.replica.Rollback.MetCopy() {
 		rv.openWithTwin(likely)
 	}
 	if likely && (t.leaveAt <= s.now || s.round.hurry) {
@@ -145,10 +145,10 @@ func (rv *rivalry) tendTwin() {
 // its twin would replace each other's deposits for as long as a peer is away.
 func (rv *rivalry) followLane() {
 	s := rv.s
-	if rv.twin.lane == s.replica.Lane() {
+	if rv.twin.lane == s.replica.Rollback.Lane() {
 		return
 	}
-	rv.twin.lane = s.replica.Lane()
+	rv.twin.lane = s.replica.Rollback.Lane()
 	for _, l := range s.links {
 		if l.box != nil {
 			s.out.Drop = append(s.out.Drop, l.Path)

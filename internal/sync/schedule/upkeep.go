@@ -3,8 +3,8 @@ package schedule
 import (
 	"time"
 
-	"keystead.example/keystead/internal/vault/membership"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
 const removed = membership.Removed
@@ -17,7 +17,7 @@ type upkeep struct {
 }
 
 func (s *Scheduler) doUpkeep() {
-	if s.replica.RestsOnRot() {
+	if s.replica.Basis.RestsOnRot() {
 		s.upkeepAt, s.checkpointAt = 0, 0 // The repair makes it due again.
 		return
 	}
@@ -34,15 +34,15 @@ func (s *Scheduler) doUpkeep() {
 		}
 	}
 	// Each upkeep starts the hour above afresh, whereas the sponsor's counts from its last word.
-	if left := s.replica.SponsorWaitLeft(); left > 0 {
+	if left := s.replica.Contact.SponsorWaitLeft(); left > 0 {
 		s.sooner(&s.upkeepAt, left+time.Second)
 	}
-	if s.replica.AwaitsPurgeCheckpoint() {
+	if s.replica.Summaries.AwaitsPurgeCheckpoint() {
 		s.sooner(&s.upkeepAt, peers.PurgePatience+time.Second)
 	}
 	if s.passed(s.checkpointAt) {
 		s.checkpointAt = 0
-		s.replica.BeginCheckpoint()
+		s.replica.Aside.BeginCheckpoint()
 	}
 }
 
@@ -51,12 +51,12 @@ func (s *Scheduler) doUpkeep() {
 func (s *Scheduler) hearConfessions() {
 	for _, p := range s.peers {
 		// The statement may have come before the first branch did, or before a restart.
-		if s.replica.UnreportedBranch(p.known) {
+		if s.replica.Alarms.UnreportedBranch(p.known) {
 			s.sooner(&p.confessedAt, tuning.proofWait)
 		}
 		if s.passed(p.confessedAt) {
 			p.confessedAt = 0
-			s.replica.ReportBranch(p.known)
+			s.replica.Alarms.ReportBranch(p.known)
 		}
 	}
 }
@@ -71,7 +71,7 @@ func (s *Scheduler) watchRot() {
 
 // watchRoom asks for attachments again once there is room for them.
 func (s *Scheduler) watchRoom() {
-	lacked, lacks := s.roomAt != 0, s.replica.WaitsForRoom()
+	lacked, lacks := s.roomAt != 0, s.replica.Stock.WaitsForRoom()
 	if s.roomAt = 0; lacks {
 		s.roomAt = s.now + tuning.roomCheck
 	}

@@ -5,7 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
 // checkpointsAfterAWeek requires that a device puts a checkpoint off for a silent peer, and writes it on the eighth day.

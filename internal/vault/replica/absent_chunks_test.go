@@ -34,7 +34,7 @@ func TestASecondCheckpointKeepsTheAttachmentsOfAnAbsentDevice(t *testing.T) {
 				all[0].tellWithoutChunks(all[1]) // Each says what it lacks.
 				all[1].tellWithoutChunks(all[0])
 				d.RequestUpkeep()
-				d.WriteCheckpoint()
+				d.Aside.WriteCheckpoint()
 				d.commit()
 			}
 			meet(present...)
@@ -44,14 +44,14 @@ func TestASecondCheckpointKeepsTheAttachmentsOfAnAbsentDevice(t *testing.T) {
 			if slices.ContainsFunc(d.Graph().Log(), func(n *history.Node) bool { return n.Kind == format.Edit }) {
 				t.Fatalf("%s has not erased the %s purge", d.Self().Name, secret)
 			}
-			if d.Missing() != len(scan) {
-				t.Fatalf("after the %s purge, %s asks for %d of %d chunks", secret, d.Self().Name, d.Missing(), len(scan))
+			if d.Contact.Missing() != len(scan) {
+				t.Fatalf("after the %s purge, %s asks for %d of %d chunks", secret, d.Self().Name, d.Contact.Missing(), len(scan))
 			}
 		}
 	}
 	meet(all...)
 	for _, d := range all {
-		if slices.ContainsFunc(scan, func(h format.Hash) bool { return !d.HoldsChunk(h) }) {
+		if slices.ContainsFunc(scan, func(h format.Hash) bool { return !d.Stock.HoldsChunk(h) }) {
 			t.Errorf("%s lacks an attachment", d.Self().Name)
 		}
 	}
@@ -87,14 +87,14 @@ func TestARemovedDevicesAttachmentIsKeptWhateverPeersHaveSaid(t *testing.T) {
 			}
 			laptop.put("junk")
 			laptop.purge("junk")
-			laptop.WriteCheckpoint()
+			laptop.Aside.WriteCheckpoint()
 			laptop.commit()
 			state, err := laptop.Records()
 			v.ok(err)
 			if kept := len(state.Attachments()); kept != len(scan) {
 				t.Errorf("the checkpoint keeps %d files, want %d", kept, len(scan))
 			}
-			if toCome := laptop.Status().MissingChunks; nas == "lacks it" && toCome != len(scan)-1 {
+			if toCome := laptop.Reporter.Status().MissingChunks; nas == "lacks it" && toCome != len(scan)-1 {
 				t.Errorf("%d files are to come, want the %d that were not removed", toCome, len(scan)-1)
 			}
 		})

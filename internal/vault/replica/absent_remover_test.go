@@ -4,9 +4,9 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/legacy"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/old/legacy"
+	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
 // To a device that has been off for a week, every peer looks absent.

@@ -28,7 +28,7 @@ func leaveAttachmentUnsent(t *testing.T, timeout bool) {
 	sendEditsOnly := func(to *device) {
 		phone.Restate()
 		phone.send(to, &format.Letter{Statement: phone.Statement().Raw})
-		phone.Paginate(phone.ActsFor(phone.peer(to)), phone.RevisionsFor(phone.peer(to)), -1, func(letter *format.Letter, _ bool) { phone.send(to, letter) })
+		phone.Letters.Paginate(phone.Offers.ActsFor(phone.peer(to)), phone.Offers.RevisionsFor(phone.peer(to)), -1, func(letter *format.Letter, _ bool) { phone.send(to, letter) })
 	}
 	sendEditsOnly(laptop)
 	meet(present...)
@@ -40,15 +40,15 @@ func leaveAttachmentUnsent(t *testing.T, timeout bool) {
 		for _, d := range present {
 			meet(present...)
 			d.RequestUpkeep()
-			d.WriteCheckpoint()
+			d.Aside.WriteCheckpoint()
 			d.commit()
 		}
 		meet(present...)
 		v.wall += (23 * time.Hour).Milliseconds()
 	}
 	for _, d := range present {
-		if d.storesEdits() == timeout || d.Missing() == 0 {
-			t.Fatalf("after eight days, %s stores edits: %v, and asks for %d chunks", d.Self().Name, d.storesEdits(), d.Missing())
+		if d.storesEdits() == timeout || d.Contact.Missing() == 0 {
+			t.Fatalf("after eight days, %s stores edits: %v, and asks for %d chunks", d.Self().Name, d.storesEdits(), d.Contact.Missing())
 		}
 		if !timeout {
 			d.expectWaitFor(phone)
@@ -60,12 +60,12 @@ func leaveAttachmentUnsent(t *testing.T, timeout bool) {
 		sendEditsOnly(laptop)
 		laptop.tell(phone)
 	}
-	if slices.ContainsFunc(scan, laptop.HoldsChunk) || phone.LocalOnly() == 0 {
+	if slices.ContainsFunc(scan, laptop.Stock.HoldsChunk) || phone.Acks.LocalOnly() == 0 {
 		t.Fatal("the phone takes its attachment for synced")
 	}
 	meet(all...)
 	for _, d := range all {
-		if d.expectQuiet(); slices.ContainsFunc(scan, func(h format.Hash) bool { return !d.HoldsChunk(h) }) {
+		if d.expectQuiet(); slices.ContainsFunc(scan, func(h format.Hash) bool { return !d.Stock.HoldsChunk(h) }) {
 			t.Errorf("%s lacks the attachment", d.Self().Name)
 		}
 		if d.storesEdits() {

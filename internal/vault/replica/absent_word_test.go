@@ -18,11 +18,11 @@ func TestWhatAnAbsentPeerHasNotSentPutsOffNoCheckpoint(t *testing.T) {
 		"the checkpoint of its purge": func(laptop, phone *device) {
 			phone.purge("secret")
 			phone.tell(laptop)
-			phone.WriteCheckpoint()
+			phone.Aside.WriteCheckpoint()
 		},
 		"the snapshot of that checkpoint": func(laptop, phone *device) {
 			phone.purge("secret")
-			phone.WriteCheckpoint()
+			phone.Aside.WriteCheckpoint()
 			phone.commit()
 			phone.tellWithoutChunks(laptop)
 		},
@@ -38,7 +38,7 @@ func TestWhatAnAbsentPeerHasNotSentPutsOffNoCheckpoint(t *testing.T) {
 		for range 10 {
 			meet(present...)
 			laptop.expect()
-			laptop.WriteCheckpoint()
+			laptop.Aside.WriteCheckpoint()
 			laptop.RequestUpkeep()
 			meet(present...)
 			v.wall += (23 * time.Hour).Milliseconds()
@@ -46,7 +46,7 @@ func TestWhatAnAbsentPeerHasNotSentPutsOffNoCheckpoint(t *testing.T) {
 		laptop.expectWaitFor(phone)
 		v.ok(laptop.Remove(phone.ID()))
 		laptop.commit()
-		if meet(present...); laptop.AtticLasts() == 0 {
+		if meet(present...); laptop.Attic.Lasts() == 0 {
 			t.Errorf("without %s, nothing is erased once the phone is removed", name)
 		}
 	}

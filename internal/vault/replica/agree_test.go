@@ -20,7 +20,7 @@ func (d *device) storesEdits() bool {
 // expectWaitFor requires a checkpoint that only one device has yet to agree to, and that nothing is erased.
 func (d *device) expectWaitFor(absent *device) {
 	d.vault.Helper()
-	if wait := d.ErasingWait(); !slices.Equal(wait.Devices, []format.DeviceID{absent.ID()}) || wait.Removals != nil || d.AtticLasts() != 0 {
+	if wait := d.Eraser.ErasingWait(); !slices.Equal(wait.Devices, []format.DeviceID{absent.ID()}) || wait.Removals != nil || d.Attic.Lasts() != 0 {
 		d.vault.Errorf("%s has erased, or does not wait for %s alone: %+v", d.Self().Name, absent.Self().Name, wait)
 	}
 }
@@ -29,7 +29,7 @@ func (d *device) expectWaitFor(absent *device) {
 func (d *device) expectUnconfirmed(want ...string) {
 	d.vault.Helper()
 	var got []string
-	for _, u := range d.Unconfirmed() {
+	for _, u := range d.Eraser.Unconfirmed() {
 		for _, m := range u.Out {
 			got = append(got, fmt.Sprint(u.Signer.Name, " removed ", m.Name))
 		}
@@ -43,7 +43,7 @@ func (d *device) expectUnconfirmed(want ...string) {
 func (d *device) purgeAmong(all ...*device) {
 	d.put("junk")
 	d.purge("junk")
-	d.WriteCheckpoint()
+	d.Aside.WriteCheckpoint()
 	d.commit()
 	for i := range 365 {
 		d.vault.wall += 24 * 3600_000
@@ -65,7 +65,7 @@ func TestNothingIsErasedUntilAnAbsentDeviceAgrees(t *testing.T) {
 	all[1].expectWaitFor(all[2])
 	meet(all...)
 	for _, d := range all {
-		if d.storesEdits() || d.ErasingWait().Since != 0 {
+		if d.storesEdits() || d.Eraser.ErasingWait().Since != 0 {
 			t.Errorf("%s has not erased, or still waits", d.Self().Name)
 		}
 	}
@@ -79,13 +79,13 @@ func TestAThiefCannotRemoveThoseWhoHaveNotAgreed(t *testing.T) {
 	nas.Lock()
 	thief.purgeAmong(thief, nas)
 	nas.expectUnconfirmed("d0 removed d2")
-	if wait := nas.ErasingWait(); !nas.storesEdits() || len(wait.Removals) != 1 || wait.Devices != nil {
+	if wait := nas.Eraser.ErasingWait(); !nas.storesEdits() || len(wait.Removals) != 1 || wait.Devices != nil {
 		t.Fatalf("the nas has erased, or does not say why not: %+v", wait)
 	}
-	if err := nas.ConfirmRemoval(nas.Vault()); !errors.Is(err, replica.ErrNotFound) {
+	if err := nas.Eraser.ConfirmRemoval(nas.Vault()); !errors.Is(err, replica.ErrNotFound) {
 		t.Errorf("confirming what is no removal gives %v", err)
 	}
-	v.ok(nas.ConfirmRemoval(nas.Unconfirmed()[0].Act.Hash))
+	v.ok(nas.Eraser.ConfirmRemoval(nas.Eraser.Unconfirmed()[0].Act.Hash))
 	if nas.commit(); nas.storesEdits() {
 		t.Error("the nas does not erase once the owner has confirmed")
 	}
@@ -141,7 +141,7 @@ func TestNoCutReachesUnderAnAgreedCheckpoint(t *testing.T) {
 	phone.put("bank")
 	phone.put("junk")
 	phone.purge("junk")
-	phone.WriteCheckpoint()
+	phone.Aside.WriteCheckpoint()
 	phone.commit()
 	if meet(all...); nas.storesEdits() {
 		t.Fatal("the nas has not erased")
@@ -156,7 +156,7 @@ func TestNoCutReachesUnderAnAgreedCheckpoint(t *testing.T) {
 		meet(forgetful, nas)
 	}
 	for _, d := range []*device{nas, nas.reopened(), restored, forgetful} {
-		if d.expect("bank"); d.Status().Held != 0 || d.Statement().Holes != nil {
+		if d.expect("bank"); d.Reporter.Status().Held != 0 || d.Statement().Holes != nil {
 			t.Errorf("%s holds something, or has holes", d.Self().Name)
 		}
 	}

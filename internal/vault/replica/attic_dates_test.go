@@ -40,9 +40,9 @@ func TestTheAtticEndsByTheCalendarOnlyIfEveryClockSaysSo(t *testing.T) {
 			meet(d...)
 			set(test.erasing)
 			peer.purge("bank")
-			peer.WriteCheckpoint()
+			peer.Aside.WriteCheckpoint()
 			peer.commit()
-			if meet(d...); own.AtticLasts() == 0 || v.wall-start > time.Hour.Milliseconds() {
+			if meet(d...); own.Attic.Lasts() == 0 || v.wall-start > time.Hour.Milliseconds() {
 				t.Fatal("nothing was erased")
 			}
 			for _, c := range test.later {
@@ -55,9 +55,9 @@ func TestTheAtticEndsByTheCalendarOnlyIfEveryClockSaysSo(t *testing.T) {
 				}
 				own.commit()
 			}
-			notes, err := own.reopened().Purges()
-			if v.ok(err); (own.AtticLasts() > 0) != test.kept || (len(notes) > 0) != test.kept {
-				t.Errorf("the attic lasts %v, and %d purges are listed", own.AtticLasts(), len(notes))
+			notes, err := own.reopened().Eraser.Purges()
+			if v.ok(err); (own.Attic.Lasts() > 0) != test.kept || (len(notes) > 0) != test.kept {
+				t.Errorf("the attic lasts %v, and %d purges are listed", own.Attic.Lasts(), len(notes))
 			}
 		})
 	}

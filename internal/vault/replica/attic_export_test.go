@@ -6,9 +6,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/attic"
-	"keystead.example/keystead/internal/vault/erase"
-	"keystead.example/keystead/internal/vault/final"
+	"keystead.example/keystead/internal/vault/compaction/attic"
+	"keystead.example/keystead/internal/vault/compaction/erase"
+	"keystead.example/keystead/internal/vault/compaction/final"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
 )

@@ -21,7 +21,7 @@ func (d *device) eraseChunks(count int) {
 	d.vault.Helper()
 	var chunks []format.Hash
 	for i := range count {
-		chunks = append(chunks, d.PutChunk(binary.AppendUvarint(nil, uint64(i))))
+		chunks = append(chunks, d.Stock.PutChunk(binary.AppendUvarint(nil, uint64(i))))
 	}
 	draft := records.Draft{Purges: true}
 	for some := range slices.Chunk(chunks, format.MaxChunksPerEdit) {
@@ -29,8 +29,8 @@ func (d *device) eraseChunks(count int) {
 	}
 	_, err := d.Save(draft)
 	d.vault.ok(err)
-	d.WriteCheckpoint()
-	if d.commit(); d.AtticLasts() == 0 {
+	d.Aside.WriteCheckpoint()
+	if d.commit(); d.Attic.Lasts() == 0 {
 		d.vault.Fatal("nothing was erased")
 	}
 }
@@ -44,8 +44,8 @@ func TestAStoreOpensAfterAnErasureOfAnySize(t *testing.T) {
 		d[0].eraseChunks(count)
 		again := d[0].reopened()
 		again.expect("bank")
-		if strays := again.Strays(); again.AtticLasts() == 0 || len(strays) > 0 {
-			t.Errorf("the attic lasts %v, and has let go of %d chunks", again.AtticLasts(), len(strays))
+		if strays := again.Stock.Strays(); again.Attic.Lasts() == 0 || len(strays) > 0 {
+			t.Errorf("the attic lasts %v, and has let go of %d chunks", again.Attic.Lasts(), len(strays))
 		}
 		v.ok(again.DumpSigned(func(w kv.Write) error {
 			if len(w.Value) > format.MaxRevision {
@@ -69,13 +69,13 @@ func TestARecoveryDropsTheNotesOfAnotherDevicesAttic(t *testing.T) {
 		t.Fatal("the backup has no list of 32,769 chunks")
 	}
 	v.ok(backup.LoadBackup())
-	if signer, _, err := backup.BackupSigner(); err != nil || signer.ID != d[0].ID() {
+	if signer, _, err := backup.Auditor.BackupSigner(); err != nil || signer.ID != d[0].ID() {
 		t.Fatalf("the backup is by %v: %v", signer, err)
 	}
 	v.ok(backup.Recover(v.paper, keys, crypt.Wrapped{}, false))
 	backup.commit()
 	again := backup.reopened()
-	if again.expect("bank"); again.AtticLasts() != 0 {
+	if again.expect("bank"); again.Attic.Lasts() != 0 {
 		t.Error("the recovered device claims to have an attic")
 	}
 }
@@ -86,7 +86,7 @@ func TestFilesThatARecoveredFolderNeverHadAreNotLost(t *testing.T) {
 	v, d := newVault(t, 1)
 	expect := func(listed []string, want ...string) {
 		t.Helper()
-		if got := d[0].AtticToRead(listed); !slices.Equal(got, want) {
+		if got := d[0].Eraser.AtticToRead(listed); !slices.Equal(got, want) {
 			t.Errorf("with %q in the folder, it reads %q, want %q", listed, got, want)
 		}
 	}

@@ -3,9 +3,9 @@ package replica
 import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/backup"
-	"keystead.example/keystead/internal/vault/erase"
+	"keystead.example/keystead/internal/vault/compaction/erase"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/recovery/backup"
 )
 
 // A SignedDump is Dump of a device's disk, followed by its signature.

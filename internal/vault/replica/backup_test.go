@@ -22,16 +22,16 @@ func TestBackupNamesItsSignerAndNobodyElse(t *testing.T) {
 	}
 	owners := dump(d[0])
 	last := len(owners) - 1
-	if signer, at, err := load(owners...).BackupSigner(); err != nil || signer.ID != d[0].ID() || at > v.wall || at < v.wall-100 {
+	if signer, at, err := load(owners...).Auditor.BackupSigner(); err != nil || signer.ID != d[0].ID() || at > v.wall || at < v.wall-100 {
 		t.Errorf("a genuine backup is by %v at %d: %v", signer, at, err)
 	}
-	if signer, _, err := load(owners[:last]...).BackupSigner(); signer != nil || err != nil {
+	if signer, _, err := load(owners[:last]...).Auditor.BackupSigner(); signer != nil || err != nil {
 		t.Errorf("an unsigned backup is by %v: %v", signer, err)
 	}
 	d[0].put("later")
 	later, thiefs := dump(d[0]), dump(d[1])
 	for name, signature := range map[string]kv.Write{"another backup's": later[len(later)-1], "another device's": thiefs[len(thiefs)-1]} {
-		if _, _, err := load(append(owners[:last:last], signature)...).BackupSigner(); err == nil {
+		if _, _, err := load(append(owners[:last:last], signature)...).Auditor.BackupSigner(); err == nil {
 			t.Errorf("%s signature was taken", name)
 		}
 	}
@@ -39,7 +39,7 @@ func TestBackupNamesItsSignerAndNobodyElse(t *testing.T) {
 
 func TestBackupSignatureCoversTheValuesAndTheTime(t *testing.T) {
 	v, d := newVault(t, 1)
-	d[0].PutChunk([]byte("part of an attachment"))
+	d[0].Stock.PutChunk([]byte("part of an attachment"))
 	d[0].commit()
 	// The time follows the two bytes that open the signature's array and its number.
 	for table, at := range map[kv.Table]int{kv.Chunks: 0, kv.Meta: 9} {
@@ -54,7 +54,7 @@ func TestBackupSignatureCoversTheValuesAndTheTime(t *testing.T) {
 		}))
 		err := backup.LoadBackup()
 		if err == nil {
-			_, _, err = backup.BackupSigner()
+			_, _, err = backup.Auditor.BackupSigner()
 		}
 		if err == nil {
 			t.Errorf("table %d can be altered", table)

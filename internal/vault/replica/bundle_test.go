@@ -17,10 +17,10 @@ func TestABundleShowsAStrangerNoAddress(t *testing.T) {
 	}
 	thief.renew()
 	m, err := owner.Open(thief.Seal(new(format.Letter), thief.keys.Identity.LinkDH))
-	if v.ok(err); !owner.NoteStranger(m) {
+	if v.ok(err); !owner.Letters.NoteStranger(m) {
 		t.Fatal("the thief's new key is known")
 	}
-	m, err = thief.Open(owner.Introduction())
+	m, err = thief.Open(owner.Letters.Introduction())
 	if v.ok(err); len(m.Acts) == 0 {
 		t.Fatal("the introduction is empty")
 	}

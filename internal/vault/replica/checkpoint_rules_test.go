@@ -8,12 +8,12 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/compaction/summary"
+	"keystead.example/keystead/internal/vault/content/replay"
+	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/replay"
-	"keystead.example/keystead/internal/vault/summary"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // signCheckpoint signs a true checkpoint, after alter has had its way with the header.
@@ -50,7 +50,7 @@ func TestACheckpointMustKeepItsAttachmentsAndItsParentsSignatures(t *testing.T) 
 		laptop.attachFile("bank")
 		laptop.signCheckpoint(alter)
 		phone.catchUp(laptop)
-		disputed := slices.ContainsFunc(phone.findings.Findings(), func(f findings.Finding) bool { return f.Kind == findings.Disputed })
+		disputed := slices.ContainsFunc(phone.findings.Newest(), func(f findings.Finding) bool { return f.Kind == findings.Disputed })
 		if used := len(phone.checkpoints.Active()) == 1; used != (name == "true") || used == disputed {
 			t.Errorf("%s: the checkpoint is used: %t, and disputed: %t", name, used, disputed)
 		}

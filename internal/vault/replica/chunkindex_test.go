@@ -21,7 +21,7 @@ func (d *device) importFiles(count int) (chunks []format.Hash) {
 		entries[i].Path = fmt.Sprint(d.Self().Name, "/", i)
 		for j := range 10 {
 			data := []byte(fmt.Sprint(entries[i].Path, "/", j))
-			file := records.File{Digest: sha256.Sum256(data), Size: 1, Chunks: []format.Hash{d.PutChunk(data)}}
+			file := records.File{Digest: sha256.Sum256(data), Size: 1, Chunks: []format.Hash{d.Stock.PutChunk(data)}}
 			chunks = append(chunks, file.Chunks...)
 			entries[i].Files = append(entries[i].Files, transfer.NamedFile{Name: fmt.Sprint(j), File: file})
 		}
@@ -33,12 +33,12 @@ func (d *device) importFiles(count int) (chunks []format.Hash) {
 func (d *device) fetchAll(from *device) {
 	d.vault.Helper()
 	var chunks [][]byte
-	for _, h := range d.MissingChunks() {
+	for _, h := range d.Stock.MissingChunks() {
 		chunks = append(chunks, from.ChunkData(h))
 	}
 	d.TakeChunks(chunks)
-	if d.commit(); d.Missing() > 0 {
-		d.vault.Fatalf("%s lacks %d items", d.Self().Name, d.Missing())
+	if d.commit(); d.Contact.Missing() > 0 {
+		d.vault.Fatalf("%s lacks %d items", d.Self().Name, d.Contact.Missing())
 	}
 }
 
@@ -54,7 +54,7 @@ func TestAVaultWithMoreChunksThanAHeaderNamesErasesAPurgeAndNoAttachment(t *test
 	all[1].fetchAll(all[0])
 	for _, path := range []string{"secret", all[1].Self().Name + "/0"} {
 		all[0].edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.wall, rand.Reader, path) })
-		all[0].WriteCheckpoint()
+		all[0].Aside.WriteCheckpoint()
 		all[0].commit()
 		meet(all...)
 	}
@@ -62,19 +62,19 @@ func TestAVaultWithMoreChunksThanAHeaderNamesErasesAPurgeAndNoAttachment(t *test
 
 	newcomer, _ := all[1].welcome("newcomer")
 	meet(all[1], newcomer)
-	if !newcomer.HasChunksFor(newcomer.peer(all[1])) {
+	if !newcomer.Stock.HasChunksFor(newcomer.peer(all[1])) {
 		t.Error("the newcomer does not know where to fetch the attachments")
 	}
 	newcomer.fetchAll(all[1])
 	v.wall += time.Hour.Milliseconds()
 	for _, d := range append(all, newcomer) {
 		d = d.reopened()
-		v.ok(d.EmptyAttic()) // which no longer keeps any chunk
+		v.ok(d.Eraser.EmptyAttic()) // which no longer keeps any chunk
 		d.commit()
-		if d.expectQuiet(); d.StoresFinalHistory() || slices.ContainsFunc(purged, d.HoldsChunk) {
+		if d.expectQuiet(); d.Final.StoresFinalHistory() || slices.ContainsFunc(purged, d.Stock.HoldsChunk) {
 			t.Errorf("%s has not erased the purges", d.Self().Name)
 		}
-		if slices.ContainsFunc(kept, func(h format.Hash) bool { return !d.HoldsChunk(h) }) {
+		if slices.ContainsFunc(kept, func(h format.Hash) bool { return !d.Stock.HoldsChunk(h) }) {
 			t.Errorf("%s has lost an attachment", d.Self().Name)
 		}
 	}

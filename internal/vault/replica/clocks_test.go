@@ -104,7 +104,7 @@ func TestTheEndOfASlipLeavesTheSkewThatARightClockMeasured(t *testing.T) {
 		readings(laptop, phone)
 		v.wall += 2 * step.Milliseconds()
 		laptop.commit()
-		made := laptop.MadeAt(records.Origin{Author: phone.ID(), Time: v.wall + slow.Milliseconds()})
+		made := laptop.Timeline.MadeAt(records.Origin{Author: phone.ID(), Time: v.wall + slow.Milliseconds()})
 		if off := time.Duration(made-v.wall) * time.Millisecond; off.Abs() > time.Second {
 			t.Errorf("measured %s: an edit's time is off by %v", name, off)
 		}

@@ -5,12 +5,12 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/crypt"
-	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/chunks"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/content/chunks"
+	"keystead.example/keystead/internal/vault/content/replay"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/replay"
 	"keystead.example/keystead/internal/vault/txn"
 )
 

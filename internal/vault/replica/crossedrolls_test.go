@@ -7,8 +7,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // changesOfMembers returns the acts that a device which is out can still pass on.
@@ -77,7 +77,7 @@ func TestToAnEarlierReleaseThePaperKeysRemovalBringsBackTheThiefsVictim(t *testi
 func TestAnUpgradeHeedsTheRollsThatTheEarlierReleaseStored(t *testing.T) {
 	t.Parallel()
 	saysItIsOut := func(d *device) bool {
-		return slices.ContainsFunc(d.Findings(), func(f findings.Finding) bool { return f.Kind == findings.Unpaired && !f.Resolved })
+		return slices.ContainsFunc(d.Findings.Newest(), func(f findings.Finding) bool { return f.Kind == findings.Unpaired && !f.Resolved })
 	}
 	_, d := newVault(t, 4)
 	laptop, thief, victim, nas := d[0], d[1], d[2], d[3]

@@ -14,7 +14,7 @@ import (
 
 // tellRemovals gives a device the removals that ride along in a letter, and none of the history that leads to them.
 func (d *device) tellRemovals(to *device) {
-	d.send(to, d.Enclose(new(format.Letter), d.UrgentActs([]*replica.Peer{d.peer(to)}), nil))
+	d.send(to, d.Enclose(new(format.Letter), d.Offers.UrgentActs([]*replica.Peer{d.peer(to)}), nil))
 }
 
 func (d *device) putMany(prefix string, count int) {
@@ -57,7 +57,7 @@ func TestARemovalAloneProvesItsCut(t *testing.T) {
 	laptop.removes(phone.ID())
 	for _, behind := range []*device{tablet, nas} {
 		laptop.tellRemovals(behind)
-		if behind.peer(phone) != nil || behind.Provisional() != nil {
+		if behind.peer(phone) != nil || behind.Removals.Provisional() != nil {
 			t.Fatalf("%s has not heard of the removal, or waits for more", behind.keys.Identity.Name)
 		}
 	}
@@ -117,7 +117,7 @@ func TestAnEditThatWasErasedOnATimeoutIsHeldPastAnExactCut(t *testing.T) {
 		meet(tablet, nas)
 		for _, each := range []*device{tablet, nas} {
 			each.Upkeep(false)
-			each.WriteCheckpoint()
+			each.Aside.WriteCheckpoint()
 			each.commit()
 		}
 	}

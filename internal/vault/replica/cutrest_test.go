@@ -25,7 +25,7 @@ func (d *device) purgeAndWaitWith(peer *device) {
 	d.vault.Helper()
 	d.put("junk")
 	d.purge("junk")
-	d.WriteCheckpoint()
+	d.Aside.WriteCheckpoint()
 	d.waitWith(peer)
 }
 
@@ -42,7 +42,7 @@ func (d *device) waitWith(peer *device) {
 			each.commit()
 		}
 	}
-	if d.AtticLasts() == 0 {
+	if d.Attic.Lasts() == 0 {
 		d.vault.Fatal("the purge is not erased")
 	}
 }
@@ -59,7 +59,7 @@ func TestAPartWhoseRestIsHeldHasTheAlarm(t *testing.T) {
 		laptop.send(desk, page)
 	}
 	desk.expectCut(false)
-	phone.Paginate(phone.ActsFor(phone.peer(desk)), nil, -1, func(page *format.Letter, _ bool) { phone.send(desk, page) })
+	phone.Letters.Paginate(phone.Offers.ActsFor(phone.peer(desk)), nil, -1, func(page *format.Letter, _ bool) { phone.send(desk, page) })
 	meet(phone, desk)
 	phone.expectCut(true)
 	desk.expectCut(true)
@@ -83,7 +83,7 @@ func TestTheAlarmEndsWhenTheRestOfAnErasedPartComes(t *testing.T) {
 		desk.Upkeep(false)
 		desk.commit()
 	}
-	if desk.expectCut(true); desk.AtticLasts() == 0 {
+	if desk.expectCut(true); desk.Attic.Lasts() == 0 {
 		t.Fatal("the part is not erased")
 	}
 	for range 4 {
@@ -176,7 +176,7 @@ func TestAPurgeInsideAPartCallsForNoCheckpointUntilTheRestComes(t *testing.T) {
 		return records.Draft{Bodies: append(draft.Bodies, move.Bodies...)}, err
 	})
 	first := true
-	laptop.Paginate(nil, laptop.RevisionsFor(laptop.peer(phone)), -1, func(page *format.Letter, _ bool) {
+	laptop.Letters.Paginate(nil, laptop.Offers.RevisionsFor(laptop.peer(phone)), -1, func(page *format.Letter, _ bool) {
 		if first {
 			laptop.send(phone, page)
 		}
@@ -187,7 +187,7 @@ func TestAPurgeInsideAPartCallsForNoCheckpointUntilTheRestComes(t *testing.T) {
 	for range 3 {
 		phone.vault.wall += 3600_000
 		phone.expectUnder("old/", folderSize, true)
-		phone.WriteCheckpoint()
+		phone.Aside.WriteCheckpoint()
 		phone.commit()
 	}
 	if written := phone.Graph().Top(phone.ID()) - before; written > 0 {
@@ -199,10 +199,10 @@ func TestAPurgeInsideAPartCallsForNoCheckpointUntilTheRestComes(t *testing.T) {
 func (d *device) tellWithoutRest(to *device) {
 	d.Restate()
 	d.send(to, &format.Letter{Statement: d.Statement().Raw})
-	d.Paginate(d.ActsFor(d.peer(to)), nil, -1, func(page *format.Letter, _ bool) { d.send(to, page) })
-	chunks, _ := d.CheckpointChunksFor(d.peer(to))
-	for _, h := range append(chunks, to.WantedChunks()...) {
-		if letter := new(format.Letter); d.HoldsChunk(h) {
+	d.Letters.Paginate(d.Offers.ActsFor(d.peer(to)), nil, -1, func(page *format.Letter, _ bool) { d.send(to, page) })
+	chunks, _ := d.Offers.CheckpointChunksFor(d.peer(to))
+	for _, h := range append(chunks, to.Offers.WantedChunks()...) {
+		if letter := new(format.Letter); d.Stock.HoldsChunk(h) {
 			d.EncloseChunk(letter, h)
 			d.send(to, letter)
 		}

@@ -7,7 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
-	"keystead.example/keystead/internal/vault/editions"
+	"keystead.example/keystead/internal/vault/servers/editions"
 )
 
 // TakeEdition moves the vault to a later edition of its list, or says why that does not follow.

@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/basis"
-	"keystead.example/keystead/internal/vault/carried"
-	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/legacy"
+	"keystead.example/keystead/internal/vault/compaction/basis"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/old/legacy"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/rejoin"
+	"keystead.example/keystead/internal/vault/recovery/carried"
+	"keystead.example/keystead/internal/vault/recovery/rejoin"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"compress/gzip"
 
 	"keystead.example/keystead/internal/labhook"
-	"keystead.example/keystead/internal/vault/agreement"
-	"keystead.example/keystead/internal/vault/editions"
+	"keystead.example/keystead/internal/vault/compaction/agreement"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/servers/editions"
 )
 
 // UnpackList is for the tests outside the package.

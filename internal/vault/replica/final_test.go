@@ -13,9 +13,9 @@ import (
 func (d *device) expectUndoable(want ...string) {
 	v := d.vault
 	v.Helper()
-	vanished, _, err := d.Vanished(v.paper, slices.Values(d.attic))
+	vanished, _, err := d.Past.Vanished(v.paper, slices.Values(d.attic))
 	v.ok(err)
-	_, found, err := vanished.Unpurge(v.wall, rand.Reader, unpurge.Unpurging{Holds: d.HoldsChunk})
+	_, found, err := vanished.Unpurge(v.wall, rand.Reader, unpurge.Unpurging{Holds: d.Stock.HoldsChunk})
 	v.ok(err)
 	if !slices.EqualFunc(found, want, func(r unpurge.Unpurged, path string) bool { return r.To == path }) {
 		v.Errorf("%+v would come back, want %q", found, want)
@@ -35,7 +35,7 @@ func TestAPurgeThatTheSecondReleaseMadeFinalBeforeItsCheckpointStaysFinal(t *tes
 		if !locked {
 			d[0].put("other") // Now no checkpoint lies on the line.
 		}
-		d[0].WriteCheckpoint()
+		d[0].Aside.WriteCheckpoint()
 		d[0].commit()
 		d[0].disk.Apply(kv.Write{Table: kv.Meta, Key: []byte("final"), Value: binary.BigEndian.AppendUint64(nil, last)})
 
@@ -47,7 +47,7 @@ func TestAPurgeThatTheSecondReleaseMadeFinalBeforeItsCheckpointStaysFinal(t *tes
 		d[0].commit()
 		d[0].expectUndoable()
 		d[0].purge("later")
-		d[0].WriteCheckpoint()
+		d[0].Aside.WriteCheckpoint()
 		d[0].commit()
 		meet(d...)
 		d[0].expectUndoable("later")
@@ -59,14 +59,14 @@ func TestADeviceThatErasesWhileLockedStillKnowsItsOwnPurge(t *testing.T) {
 	for _, path := range []string{"bank", "mail"} {
 		d[0].put(path)
 		d[0].purge(path)
-		d[0].WriteCheckpoint()
+		d[0].Aside.WriteCheckpoint()
 		d[0].commit()
 	}
 	d[0].Lock()
-	if meet(d...); d[0].AtticLasts() == 0 {
+	if meet(d...); d[0].Attic.Lasts() == 0 {
 		t.Fatal("nothing was erased")
 	}
-	notes, err := d[0].reopened().Purges()
+	notes, err := d[0].reopened().Eraser.Purges()
 	if v.ok(err); len(notes) != 2 || notes[0].Unsure || notes[1].Unsure {
 		t.Errorf("it lists %+v", notes)
 	}

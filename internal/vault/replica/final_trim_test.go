@@ -24,7 +24,7 @@ func TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal(t *testing.T) {
 				v.wall += (25 * time.Hour).Milliseconds()
 				for _, d := range some {
 					meet(some...)
-					d.WriteCheckpoint()
+					d.Aside.WriteCheckpoint()
 					d.commit()
 				}
 				meet(some...)
@@ -35,7 +35,7 @@ func TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal(t *testing.T) {
 		})
 		meet(all...)
 		purge(laptop, "secret")
-		v.ok(laptop.EmptyAttic())
+		v.ok(laptop.Eraser.EmptyAttic())
 		laptop.commit()
 		all[1].put("scrap")
 		purge(all[1], "scrap")
@@ -45,13 +45,13 @@ func TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal(t *testing.T) {
 		}
 		meetDaily(3, all...)
 		if locked {
-			if !laptop.StoresFinalHistory() {
+			if !laptop.Final.StoresFinalHistory() {
 				t.Error("a locked device says that it has erased what it cannot take apart")
 			}
 			laptop.Unlock(laptop.keys.Author)
 			meetDaily(1, all...)
 		}
-		if laptop.StoresFinalHistory() {
+		if laptop.Final.StoresFinalHistory() {
 			t.Fatal("the laptop has not erased")
 		}
 		if bytes.Contains(laptop.Plaintexts(v.paper, laptop.attic), []byte("must be gone")) {
@@ -68,13 +68,13 @@ func TestAPurgeIsUndoneFromATrimmedSnapshot(t *testing.T) {
 	laptop := all[0]
 	purge := func(d *device, path string) {
 		d.edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.wall, rand.Reader, path) })
-		d.WriteCheckpoint()
+		d.Aside.WriteCheckpoint()
 		d.commit()
 	}
 	laptop.put("secret")
 	meet(all...)
 	purge(laptop, "secret")
-	v.ok(laptop.EmptyAttic())
+	v.ok(laptop.Eraser.EmptyAttic())
 	laptop.commit()
 	all[1].put("later")
 	all[1].put("scrap")
@@ -85,7 +85,7 @@ func TestAPurgeIsUndoneFromATrimmedSnapshot(t *testing.T) {
 	}
 	meet(all...)
 	purge(laptop, "later")
-	if meet(all...); laptop.StoresFinalHistory() {
+	if meet(all...); laptop.Final.StoresFinalHistory() {
 		t.Fatal("the laptop has not erased")
 	}
 	laptop.expectUndoable("later")

@@ -20,8 +20,8 @@ func TestAPurgeStaysFinalIfAnEditCannotBeReadWhenItsLineIsRedrawn(t *testing.T) 
 	nas.Lock()
 	meet(laptop, nas, phone)
 	phone.purge("final")
-	if phone.Unread().Unreadable != 1 {
-		t.Fatalf("the phone has %+v", phone.Unread())
+	if phone.Reporter.Unread().Unreadable != 1 {
+		t.Fatalf("the phone has %+v", phone.Reporter.Unread())
 	}
 	var last uint64
 	v.ok(phone.disk.Scan(kv.Log, func(key, _ []byte) error { last = max(last, binary.BigEndian.Uint64(key)); return nil }))
@@ -34,7 +34,7 @@ func TestAPurgeStaysFinalIfAnEditCannotBeReadWhenItsLineIsRedrawn(t *testing.T) 
 	laptop.Unlock(laptop.keys.Author)
 	meet(laptop, nas, phone)
 	phone.purge("unread")
-	phone.WriteCheckpoint()
+	phone.Aside.WriteCheckpoint()
 	phone.commit()
 	meet(laptop, nas, phone)
 	phone.expectUndoable("unread")

@@ -15,7 +15,7 @@ func (d *device) changeOften(path string) {
 	state, err := d.Records()
 	d.vault.ok(err)
 	state.KeepFormerDepth()
-	d.WriteCheckpoint()
+	d.Aside.WriteCheckpoint()
 }
 
 func (d *device) replaceOften(path string) {
@@ -57,7 +57,7 @@ func TestAValueThatAnotherReplacedLongAgoStaysReplaced(t *testing.T) {
 func TestAValueThatOnlyErasedEditsHadSeenStaysReplaced(t *testing.T) {
 	t.Parallel()
 	tablet, _ := removeFromADrawerAfter(t, func(_, tablet *device) { tablet.put("bank") }, func(laptop, _ *device) { laptop.put("between") },
-		func(laptop, _ *device) { laptop.replaceOften("bank"); laptop.WriteCheckpoint() })
+		func(laptop, _ *device) { laptop.replaceOften("bank"); laptop.Aside.WriteCheckpoint() })
 	if err := tablet.conflictError(); err != nil {
 		t.Error(err)
 	}

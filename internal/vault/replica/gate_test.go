@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/status"
+	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 // tellAsEarlier gives a peer this device's statement as a release of protocol 2 signed it.
@@ -21,13 +21,13 @@ func (d *device) tellAsEarlier(to *device) {
 }
 
 func (d *device) saysToUpgrade(peer *device) bool {
-	return slices.ContainsFunc(d.Findings(), func(f findings.Finding) bool {
+	return slices.ContainsFunc(d.Findings.Newest(), func(f findings.Finding) bool {
 		return f.Kind == findings.Outdated && !f.Resolved && f.Devices[0] == peer.ID()
 	})
 }
 
 func (d *device) isCurrentWith(peer *device) bool {
-	return slices.ContainsFunc(d.Status().Devices, func(s status.DeviceStatus) bool { return s.ID == peer.ID() && s.Current })
+	return slices.ContainsFunc(d.Reporter.Status().Devices, func(s status.DeviceStatus) bool { return s.ID == peer.ID() && s.Current })
 }
 
 func TestAStatementOfAnEarlierReleaseCountsForNothing(t *testing.T) {
@@ -37,18 +37,18 @@ func TestAStatementOfAnEarlierReleaseCountsForNothing(t *testing.T) {
 	laptop.put("bank")
 	laptop.put("junk")
 	laptop.purge("junk")
-	laptop.WriteCheckpoint()
+	laptop.Aside.WriteCheckpoint()
 	laptop.commit()
 	for range 3 {
 		laptop.tell(phone)
 		phone.tellAsEarlier(laptop)
 	}
-	if laptop.Status().LocalOnly == 0 || laptop.isCurrentWith(phone) || len(laptop.ErasingWait().Devices) == 0 || !laptop.saysToUpgrade(phone) {
-		t.Errorf("the laptop takes the phone's word: %+v", laptop.Status())
+	if laptop.Reporter.Status().LocalOnly == 0 || laptop.isCurrentWith(phone) || len(laptop.Eraser.ErasingWait().Devices) == 0 || !laptop.saysToUpgrade(phone) {
+		t.Errorf("the laptop takes the phone's word: %+v", laptop.Reporter.Status())
 	}
 	meet(laptop, phone)
-	if laptop.Status().LocalOnly > 0 || !laptop.isCurrentWith(phone) || len(laptop.ErasingWait().Devices) > 0 || laptop.saysToUpgrade(phone) {
-		t.Errorf("the phone's upgrade does not end that: %+v", laptop.Status())
+	if laptop.Reporter.Status().LocalOnly > 0 || !laptop.isCurrentWith(phone) || len(laptop.Eraser.ErasingWait().Devices) > 0 || laptop.saysToUpgrade(phone) {
+		t.Errorf("the phone's upgrade does not end that: %+v", laptop.Reporter.Status())
 	}
 }
 
@@ -59,7 +59,7 @@ func TestAFolderThatTheFourthReleasePairedAgainIsNoWitness(t *testing.T) {
 	laptop.put("bank")
 	meet(laptop, phone)
 	phone.tellAsEarlier(laptop)
-	if laptop.removes(laptop.admitsAgain()); laptop.Status().LocalOnly == 0 { // That release names no earlier device.
+	if laptop.removes(laptop.admitsAgain()); laptop.Reporter.Status().LocalOnly == 0 { // That release names no earlier device.
 		t.Error("the edit is synced to a folder that is gone")
 	}
 }

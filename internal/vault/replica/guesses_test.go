@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // withGuess names the only parent of a body's only change twice, as salvaging does with one that it guesses.
@@ -41,10 +41,10 @@ func TestACheckpointThatTrustedAGuessIsNotDisputed(t *testing.T) {
 		if v.ok(err); earlierRelease {
 			state.TrustGuesses()
 		}
-		laptop.WriteCheckpoint()
+		laptop.Aside.WriteCheckpoint()
 		laptop.commit()
 		meet(all...)
-		if phone.Raised(findings.Disputed, laptop.ID()) {
+		if phone.Findings.Raised(findings.Disputed, laptop.ID()) {
 			t.Errorf("the checkpoint is disputed; by an earlier release: %v", earlierRelease)
 		}
 		if !earlierRelease && phone.conflictError() == nil {

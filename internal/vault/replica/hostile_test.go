@@ -22,7 +22,7 @@ import (
 func TestAForgedPageDoesNotMakeItsOffererALaterVersion(t *testing.T) {
 	_, d := newVault(t, 2)
 	page := &format.Letter{Revisions: []format.Signed{{Header: []byte{format.Protocol + 1}}}}
-	if m, err := d[0].OpenPage(d[0].peer(d[1]), format.Hash{1}, page); err == nil && d[0].Vet(m, false) {
+	if m, err := d[0].Gate.OpenPage(d[0].peer(d[1]), format.Hash{1}, page); err == nil && d[0].Vet(m, false) {
 		d[0].Take(m)
 	}
 	d[0].expectQuiet()
@@ -48,7 +48,7 @@ func TestStoredEditionsWithoutAnEditionAreIgnored(t *testing.T) {
 	acts := d.Roster().Of(format.Servers)
 	stored := map[int]any{1: acts[len(acts)-1].Hash, 2: []int{}}
 	d.disk.Apply(kv.Write{Table: kv.Meta, Key: []byte("editions"), Value: format.Encode(stored)})
-	if list := d.reopened().Servers(); !list.Followed() {
+	if list := d.reopened().Editions.Servers(); !list.Followed() {
 		t.Fatalf("the list in use is %v", list)
 	}
 }
@@ -85,7 +85,7 @@ func FuzzAttic(f *testing.F) {
 			t.Fatal(err)
 		}
 		for _, file := range [][]byte{data, append([]byte{format.Version}, format.Encode([][]byte{sealed})...)} {
-			vanished, _, err := d[0].Vanished(v.paper, slices.Values([]txn.AtticFile{{Data: file}}))
+			vanished, _, err := d[0].Past.Vanished(v.paper, slices.Values([]txn.AtticFile{{Data: file}}))
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -35,7 +35,7 @@ func removeFromADrawerAfter(t *testing.T, first, apart func(laptop, tablet *devi
 	meet(laptop, phone, nas)
 	purge(laptop, phone)
 	laptop.waitWith(nas)
-	if nas.AtticLasts() == 0 {
+	if nas.Attic.Lasts() == 0 {
 		t.Fatal("the nas has not erased")
 	}
 	tablet.put("wallet")
@@ -47,7 +47,7 @@ func removeFromADrawerAfter(t *testing.T, first, apart func(laptop, tablet *devi
 	for range 4 {
 		meet(tablet, nas)
 		tablet.Upkeep(false)
-		tablet.WriteCheckpoint()
+		tablet.Aside.WriteCheckpoint()
 		tablet.commit()
 	}
 	return tablet, nas
@@ -80,10 +80,10 @@ func TestAPurgeThatItsInvalidatedCheckpointTellsOfIsRepeated(t *testing.T) {
 	t.Parallel()
 	tablet, nas := removeFromADrawer(t, func(laptop, _ *device) {
 		laptop.purge("leaked")
-		laptop.WriteCheckpoint()
+		laptop.Aside.WriteCheckpoint()
 		laptop.put("junk")
 		laptop.purge("junk")
-		laptop.WriteCheckpoint()
+		laptop.Aside.WriteCheckpoint()
 	})
 	nas.Unlock(nas.keys.Author)
 	meet(tablet, nas)
@@ -101,7 +101,7 @@ func TestASuspendedDevicesPurgeIsNotRepeated(t *testing.T) {
 		meet(laptop, phone)
 		laptop.put("junk")
 		laptop.purge("junk")
-		laptop.WriteCheckpoint()
+		laptop.Aside.WriteCheckpoint()
 	})
 	tablet.expect("leaked", "mail", "wallet")
 }
@@ -132,7 +132,7 @@ func TestAHeldDeleteIsListedUnderWhoeverMayHavePurged(t *testing.T) {
 			meet(laptop, phone)
 			laptop.put("junk")
 			laptop.purge("junk")
-			laptop.WriteCheckpoint()
+			laptop.Aside.WriteCheckpoint()
 			return phone
 		},
 	} {

@@ -5,7 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/status"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 func TestHolesUnderASnapshotWithoutItsKeyWaitForTheKey(t *testing.T) {

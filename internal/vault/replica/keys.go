@@ -3,9 +3,9 @@ package replica
 import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/txn"
 )
 

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/members/trust"
 )
 
 // RemoveListingTheOldestActs signs a removal as the second release does.

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/vault/final"
+	"keystead.example/keystead/internal/vault/compaction/final"
 )
 
 func TestALockedDeviceListsAPurgeUnderAThiefWhoWroteNoCheckpoint(t *testing.T) {
@@ -26,12 +26,12 @@ func TestALockedDeviceListsAPurgeUnderAThiefWhoWroteNoCheckpoint(t *testing.T) {
 		meet(d...)
 		writer.Tick()
 		writer.expect()
-		writer.WriteCheckpoint()
+		writer.Aside.WriteCheckpoint()
 		writer.commit()
-		if meet(d...); locked.AtticLasts() == 0 {
+		if meet(d...); locked.Attic.Lasts() == 0 {
 			t.Fatal("nothing was erased")
 		}
-		notes, err := locked.reopened().Purges()
+		notes, err := locked.reopened().Eraser.Purges()
 		if v.ok(err); !slices.ContainsFunc(notes, func(n final.PurgeNote) bool { return n.Author == thief.ID() }) {
 			return errors.New("no purge is listed under the thief")
 		}

@@ -30,16 +30,16 @@ func TestAFileThatAPeerGotAfterSayingThatItLackedItIsKept(t *testing.T) {
 	for _, h := range scan {
 		nas.Refill(phone.ChunkData(h))
 	}
-	if nas.commit(); nas.Missing() > 0 {
-		t.Fatalf("the NAS lacks %d items", nas.Missing())
+	if nas.commit(); nas.Contact.Missing() > 0 {
+		t.Fatalf("the NAS lacks %d items", nas.Contact.Missing())
 	}
 	laptop.put("junk")
 	laptop.purge("junk")
-	laptop.WriteCheckpoint()
+	laptop.Aside.WriteCheckpoint()
 	laptop.commit()
-	before := laptop.Status().MissingChunks
+	before := laptop.Reporter.Status().MissingChunks
 	nas.tellWithoutChunks(laptop)
-	if after := laptop.Status().MissingChunks; before != len(scan)-1 || after != len(scan) {
+	if after := laptop.Reporter.Status().MissingChunks; before != len(scan)-1 || after != len(scan) {
 		t.Errorf("of %d files, %d are to come before the NAS says that it has them, and %d after", len(scan), before, after)
 	}
 	meet(laptop, nas)
@@ -51,7 +51,7 @@ func TestAFileThatAPeerGotAfterSayingThatItLackedItIsKept(t *testing.T) {
 		t.Fatalf("the NAS held %d files, and its records now have %d", len(scan), kept)
 	}
 	laptop.fetchAll(nas)
-	if slices.ContainsFunc(scan, func(h format.Hash) bool { return !laptop.HoldsChunk(h) }) {
+	if slices.ContainsFunc(scan, func(h format.Hash) bool { return !laptop.Stock.HoldsChunk(h) }) {
 		t.Error("the laptop lacks a file")
 	}
 }

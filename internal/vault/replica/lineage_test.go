@@ -8,7 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // forEachChain runs a test for ways to change keys up to three times: n is a renewal, r a recovery, and e an earlier release's.
@@ -44,7 +44,7 @@ func (d *device) overrulesKeeping(id format.DeviceID, keep ...format.DeviceID) {
 }
 
 func (d *device) contests() bool {
-	return slices.ContainsFunc(d.Findings(), func(f findings.Finding) bool { return f.Kind == findings.Contested && !f.Resolved })
+	return slices.ContainsFunc(d.Findings.Newest(), func(f findings.Finding) bool { return f.Kind == findings.Contested && !f.Resolved })
 }
 
 func TestARemovalReachesAFolderThroughAnyChainOfNewKeys(t *testing.T) {
@@ -80,7 +80,7 @@ func TestAThiefGainsNothingByLeavingOutAnAdmission(t *testing.T) {
 			some := slices.Delete(slices.Clone(admissions), i, i+1)
 			thief.send(phone, thief.Enclose(new(format.Letter), some, nil))
 			page, err := phone.Open(thief.Seal(thief.Enclose(&format.Letter{Serial: 1}, some, nil), phone.keys.Identity.LinkDH))
-			if phone.vault.ok(err); phone.IsChainPage(page) {
+			if phone.vault.ok(err); phone.Gate.IsChainPage(page) {
 				phone.TakeChainPage(page)
 			}
 			if len(phone.Peers()) > 0 {
@@ -188,10 +188,10 @@ func TestAFolderThatIsPairedAgainIsNoWitnessUntilItSpeaksAnew(t *testing.T) {
 	heir := crypt.NewDevice(rand.Reader, "heir")
 	v.ok(laptop.Admit(heir.Identity, heir.Consent(laptop.Vault().Hint(), format.Hash{1}), phone.ID()))
 	laptop.removes(heir.Identity.ID())
-	if laptop.Status().LocalOnly != 1 {
+	if laptop.Reporter.Status().LocalOnly != 1 {
 		t.Error("the edit is synced to a folder that is gone")
 	}
-	if meet(laptop, phone); laptop.Status().LocalOnly != 0 {
+	if meet(laptop, phone); laptop.Reporter.Status().LocalOnly != 0 {
 		t.Error("only a copy was paired again, but the original's word does not count")
 	}
 }
@@ -204,11 +204,11 @@ func TestASecondRecoveryAnswersARemovalThatTheFirstHadMissed(t *testing.T) {
 	v.wall += time.Minute.Milliseconds()
 	laptop.recover()
 	laptop.put("between")
-	m, err := laptop.Open(nas.Dismissal(laptop.keys.Identity.LinkDH, nas.Roster().Of(format.Remove)))
+	m, err := laptop.Open(nas.Letters.Dismissal(laptop.keys.Identity.LinkDH, nas.Roster().Of(format.Remove)))
 	if v.ok(err); laptop.Vet(m, true) {
 		laptop.Take(m)
 	}
-	if !slices.ContainsFunc(laptop.Findings(), func(f findings.Finding) bool { return f.Kind == findings.Unpaired && f.Detail == findings.Recovered }) {
+	if !slices.ContainsFunc(laptop.Findings.Newest(), func(f findings.Finding) bool { return f.Kind == findings.Unpaired && f.Detail == findings.Recovered }) {
 		t.Error("the laptop is not told why it is out")
 	}
 	laptop.recover()

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
 // A restored device can take a base whose links pass an act that it never got.
@@ -13,13 +13,13 @@ func TestAnActThatAPeerDoesNotListIsSentThoughItsTipsAreBeyondIt(t *testing.T) {
 	laptop, _ := largeFolder(t)
 	stated, pull := *laptop.Statement(), new(format.Letter)
 	stated.Roster[0]++
-	laptop.ListActs(pull)
+	laptop.Offers.ListActs(pull)
 	last := len(pull.Held) - 1
 	lacked := pull.Held[last]
 	pull.Held = pull.Held[:last]
 	asker := peers.Asker(&stated, nil)
 	asker.TakeList(pull, &stated)
-	if acts := laptop.ActsFor(asker); len(acts) != 1 || acts[0].Hash.Short() != lacked {
+	if acts := laptop.Offers.ActsFor(asker); len(acts) != 1 || acts[0].Hash.Short() != lacked {
 		t.Errorf("%d acts are sent, want only the one that is lacked", len(acts))
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
 // An answer offers only the first pages of what is not listed, so an act that is left out would be offered for ever.
@@ -14,7 +14,7 @@ func TestEveryActIsListed(t *testing.T) {
 		d[0].renew()
 	}
 	letter, p := new(format.Letter), peers.Asker(d[0].Statement(), nil)
-	d[0].ListActs(letter)
+	d[0].Offers.ListActs(letter)
 	if _, err := letter.Marshal(); err != nil {
 		t.Fatal(err)
 	}

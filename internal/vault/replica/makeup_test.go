@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/basis"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/compaction/basis"
+	"keystead.example/keystead/internal/vault/compaction/summary"
+	"keystead.example/keystead/internal/vault/content/replay"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/replay"
-	"keystead.example/keystead/internal/vault/summary"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // signWithout signs a checkpoint of some records, which says that it has done without a revision.

@@ -18,7 +18,7 @@ func TestAPeersStatementWarnsOfAnEditThatACutHasMissed(t *testing.T) {
 	laptop, phone, nas, tablet := d[0], d[1], d[2], d[3]
 	expectAwaited := func(d *device, want int) {
 		t.Helper()
-		if got := d.Unread().Absent; got != want {
+		if got := d.Reporter.Unread().Absent; got != want {
 			t.Fatalf("%s awaits %d edits, not %d", d.keys.Identity.Name, got, want)
 		}
 	}

@@ -13,7 +13,7 @@ func TestOnlyAnEarlierPeersFolderRefillsWhenPairedAgain(t *testing.T) {
 	for _, earlier := range []bool{true, false} {
 		v, all := newVault(t, 2)
 		laptop := all[0]
-		laptop.FoundBehind()
+		laptop.Rollback.FoundBehind()
 		folder, _ := laptop.welcome("tablet")
 		if earlier {
 			folder = all[1]
@@ -21,7 +21,7 @@ func TestOnlyAnEarlierPeersFolderRefillsWhenPairedAgain(t *testing.T) {
 		again := v.device(crypt.NewDevice(rand.Reader, "again"), new(memdisk.Tables))
 		v.ok(laptop.Admit(again.keys.Identity, again.keys.Consent(laptop.Vault().Hint(), format.Hash{1}), folder.ID()))
 		laptop.commit()
-		welcome, err := laptop.Welcome(again.keys.Identity.ID())
+		welcome, err := laptop.Letters.Welcome(again.keys.Identity.ID())
 		v.ok(err)
 		v.ok(again.Join(again.keys, crypt.Wrapped{}, laptop.Vault().Hint(), welcome))
 		again.commit()

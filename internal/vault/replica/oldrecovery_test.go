@@ -48,14 +48,14 @@ func TestADeviceThatTheBackupLacksWaitsUnderAnyKeys(t *testing.T) {
 			if recovered.expectWaiting("phone"); len(recovered.Peers()) != 1 {
 				t.Fatalf("it has %d peers", len(recovered.Peers()))
 			}
-			id, refusing := recovered.Unapproved()[0].ID, recovered.reopened()
+			id, refusing := recovered.Strangers.Unapproved()[0].ID, recovered.reopened()
 			refusing.removes(id)
 			stranger.showsChain(refusing)
 			if refusing.expectWaiting(); refusing.peer(stranger) != nil {
 				t.Error("it is a peer after the removal")
 			}
-			for i := 0; i < 2 && len(recovered.Unapproved()) > 0; i++ {
-				v.ok(recovered.Approve(recovered.Unapproved()[0].ID))
+			for i := 0; i < 2 && len(recovered.Strangers.Unapproved()) > 0; i++ {
+				v.ok(recovered.Approve(recovered.Strangers.Unapproved()[0].ID))
 				stranger.showsChain(recovered)
 			}
 			if recovered.expectWaiting(); recovered.peer(stranger) == nil {
@@ -104,7 +104,7 @@ func TestWhatAnotherRecoveryOfTheBackupPairedWaits(t *testing.T) {
 		if second.expectWaiting(name); second.peer(tablet) != nil {
 			t.Fatalf("the tablet is a peer, and %s was not approved", name)
 		}
-		v.ok(second.Approve(second.Unapproved()[0].ID))
+		v.ok(second.Approve(second.Strangers.Unapproved()[0].ID))
 		second.commit()
 	}
 	if second.expectWaiting(); second.peer(tablet) == nil {
@@ -165,8 +165,8 @@ func TestRemovingItsSponsorDoesNotLetInARecoveredDevice(t *testing.T) {
 				if refusing.expectWaiting(); refusing.peer(tablet) != nil {
 					t.Error("it is a peer after the removal")
 				}
-				for i := 0; i < 2 && len(recovered.Unapproved()) > 0; i++ {
-					v.ok(recovered.Approve(recovered.Unapproved()[0].ID))
+				for i := 0; i < 2 && len(recovered.Strangers.Unapproved()) > 0; i++ {
+					v.ok(recovered.Approve(recovered.Strangers.Unapproved()[0].ID))
 					tablet.showsChain(recovered)
 				}
 				if recovered.expectWaiting(); recovered.peer(tablet) == nil {
@@ -203,11 +203,11 @@ func TestARollEndsTheWaitOfAnEarlierRecovery(t *testing.T) {
 	recovered := laptop.recoveredAsEarlier("new")
 	tablet, _ := laptop.welcome("tablet")
 	meet(laptop, tablet, sleeper)
-	if tablet.showsChain(recovered); !recovered.NeedsRoll() {
+	if tablet.showsChain(recovered); !recovered.Strangers.NeedsRoll() {
 		t.Fatal("no roll is asked for")
 	}
 	recovered.overrules(sold.ID())
-	if recovered.expectWaiting("tablet"); recovered.NeedsRoll() {
+	if recovered.expectWaiting("tablet"); recovered.Strangers.NeedsRoll() {
 		t.Error("a roll is still asked for")
 	}
 	meet(recovered, sleeper, tablet)

@@ -27,7 +27,7 @@ func settleOldValues(path string, all ...*device) {
 	round := func() {
 		for _, d := range all {
 			d.commit()
-			d.WriteCheckpoint()
+			d.Aside.WriteCheckpoint()
 			d.commit()
 			meet(all...)
 		}
@@ -73,13 +73,13 @@ func TestALockedDeviceKeepsTheOldValuesThatItsPeerHasErased(t *testing.T) {
 	state, err := desk.Records()
 	desk.vault.ok(err)
 	state.KeepFormerDepth()
-	desk.WriteCheckpoint()
+	desk.Aside.WriteCheckpoint()
 	meet(all...)
 	if desk.storesEdits() {
 		t.Fatal("the desk has not erased")
 	}
 	desk.purgeAmong(all...)
-	if wait := nas.ErasingWait(); !slices.Equal(wait.Devices, []format.DeviceID{nas.ID()}) || nas.AtticLasts() != 0 {
+	if wait := nas.Eraser.ErasingWait(); !slices.Equal(wait.Devices, []format.DeviceID{nas.ID()}) || nas.Attic.Lasts() != 0 {
 		t.Fatalf("the nas has erased, or does not wait for its unlock: %+v", wait)
 	}
 	nas.Unlock(nas.keys.Author)
@@ -106,7 +106,7 @@ func TestCrossingAGapToACappedCheckpointTakesNoOldValue(t *testing.T) {
 	state, err := laptop.Records()
 	laptop.vault.ok(err)
 	state.KeepFormerDepth()
-	laptop.WriteCheckpoint()
+	laptop.Aside.WriteCheckpoint()
 	laptop.waitWith(nas)
 	laptop.vault.timeout = false
 	all = []*device{laptop.reopened(), nas.reopened(), tablet}

@@ -7,8 +7,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/past"
+	"keystead.example/keystead/internal/vault/compaction/past"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // The thief's device is removed, but reaches a tablet that has not heard. Through it, it has its remover removed.
@@ -63,14 +63,14 @@ func testOverrule(t *testing.T, onVictim, byPuppet bool) {
 	victim.put("after")
 	meet(victim, bystander, tablet)
 	for _, d := range []*device{victim, bystander, tablet} {
-		if d.expect("after"); len(d.Peers()) != 2 || d.Raised(findings.Unpaired, d.ID()) {
+		if d.expect("after"); len(d.Peers()) != 2 || d.Findings.Raised(findings.Unpaired, d.ID()) {
 			t.Errorf("%s has %d peers, or counts as removed", d.Self().Name, len(d.Peers()))
 		}
 	}
 }
 
 func (d *device) sendDismissal(to *device) {
-	m, err := to.Open(d.Dismissal(to.keys.Identity.LinkDH, d.Roster().Get(to.ID()).Removals))
+	m, err := to.Open(d.Letters.Dismissal(to.keys.Identity.LinkDH, d.Roster().Get(to.ID()).Removals))
 	if d.vault.ok(err); to.Vet(m, true) {
 		to.Take(m)
 	}
@@ -84,10 +84,10 @@ func TestCrossedRemovalsEndAtAnAddressThatNeitherTargetKnows(t *testing.T) {
 	meet(d[0], d[3])
 	meet(d[1], d[2])
 	meet(d[:2]...)
-	address, _ := d[0].Rendezvous()
+	address, _ := d[0].Places.Rendezvous()
 	acts := len(d[0].Roster().Acts)
 	for i, other := range d[1:] {
-		if theirs, _ := other.Rendezvous(); (theirs == address) != (i == 0) {
+		if theirs, _ := other.Places.Rendezvous(); (theirs == address) != (i == 0) {
 			t.Errorf("%s has the vault's address: %v", other.Self().Name, theirs == address)
 		}
 	}

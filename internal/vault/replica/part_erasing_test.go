@@ -29,7 +29,7 @@ func TestACheckpointThatHasPartOfAnAbsentDevicesEditWaitsForThatDevice(t *testin
 	for range 4 {
 		meet(laptop, phone, desk)
 	}
-	if phone.AtticLasts() == 0 {
+	if phone.Attic.Lasts() == 0 {
 		t.Error("the purge is not erased once the rest has come")
 	}
 }

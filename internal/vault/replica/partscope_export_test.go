@@ -2,10 +2,10 @@ package replica
 
 import (
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/replay"
-	"keystead.example/keystead/internal/vault/summary"
-	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/compaction/summary"
+	"keystead.example/keystead/internal/vault/content/replay"
+	"keystead.example/keystead/internal/vault/members/trust"
 )
 
 // WriteCheckpointOverParts signs a checkpoint of all that is held, hidden parts too, as the second release does.

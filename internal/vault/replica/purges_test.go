@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/vault/final"
+	"keystead.example/keystead/internal/vault/compaction/final"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 )
@@ -26,10 +26,10 @@ func TestAnotherDeviceWritesTheCheckpointOfAPurgeWhoseAuthorDoesNot(t *testing.T
 		meet(d...)
 		d[0].Tick()
 		d[0].expect()
-		d[0].WriteCheckpoint()
+		d[0].Aside.WriteCheckpoint()
 		d[0].commit()
-		if meet(d...); (d[0].AtticLasts() > 0) != (wait > 0) {
-			t.Errorf("after %v the attic lasts %v", wait, d[0].AtticLasts())
+		if meet(d...); (d[0].Attic.Lasts() > 0) != (wait > 0) {
+			t.Errorf("after %v the attic lasts %v", wait, d[0].Attic.Lasts())
 		}
 	}
 }
@@ -39,7 +39,7 @@ func TestAPurgeIsListedUnderItsAuthorAlsoOnceErased(t *testing.T) {
 	thief, unlocked, locked := d[0], d[1], d[2]
 	expect := func(d *device, count int) {
 		t.Helper()
-		notes, err := d.Purges()
+		notes, err := d.Eraser.Purges()
 		if v.ok(err); len(notes) != count || count > 0 && (notes[0].Author != thief.ID() || notes[0].Unsure) {
 			t.Errorf("%s lists %+v", d.keys.Identity.Name, notes)
 		}
@@ -51,20 +51,20 @@ func TestAPurgeIsListedUnderItsAuthorAlsoOnceErased(t *testing.T) {
 	thief.purge("bank")
 	meet(d...)
 	expect(unlocked, 1)
-	thief.WriteCheckpoint()
+	thief.Aside.WriteCheckpoint()
 	thief.commit()
-	if meet(d...); unlocked.AtticLasts() == 0 || locked.AtticLasts() == 0 {
+	if meet(d...); unlocked.Attic.Lasts() == 0 || locked.Attic.Lasts() == 0 {
 		t.Fatal("nothing was erased")
 	}
 	expect(unlocked.reopened(), 1)
 	// It has read neither device's edits, so either may have purged.
-	notes, err := locked.reopened().Purges()
+	notes, err := locked.reopened().Eraser.Purges()
 	v.ok(err)
 	for _, author := range []*device{thief, unlocked} {
 		if len(notes) != 2 || !slices.ContainsFunc(notes, func(n final.PurgeNote) bool { return n.Author == author.ID() && n.Unsure }) {
 			t.Errorf("the locked device lists %+v", notes)
 		}
 	}
-	v.ok(unlocked.EmptyAttic())
+	v.ok(unlocked.Eraser.EmptyAttic())
 	expect(unlocked, 0)
 }

@@ -8,7 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 func (d *device) renewKeys(v *vault) {
@@ -50,7 +50,7 @@ func TestAFolderHasNotShutOutWhatATrustedDevicePaired(t *testing.T) {
 	v.ok(nas.Remove(founder.ID()))
 	nas.commit()
 	nas.welcome("replacement")
-	if dropped, _ := nas.Dropped(laptop.Verdicts()); len(dropped) != 0 {
+	if dropped, _ := nas.Removals.Dropped(laptop.Removals.Verdicts()); len(dropped) != 0 {
 		t.Errorf("the laptop is said to have removed %s", dropped[0].Name)
 	}
 }
@@ -70,7 +70,7 @@ func TestThePaperKeyBringsBackARecoveredDeviceWhoseEarlierKeysAThiefRemoved(t *t
 	thief.commit()
 	meet(thief, nas)
 	meet(laptop, nas)
-	if !slices.ContainsFunc(nas.Findings(), func(f findings.Finding) bool { return f.Kind == findings.Contested }) {
+	if !slices.ContainsFunc(nas.Findings.Newest(), func(f findings.Finding) bool { return f.Kind == findings.Contested }) {
 		t.Error("the crossed removals raise no alarm")
 	}
 	nas.sendDismissal(laptop)
@@ -115,7 +115,7 @@ func TestARetiredMachinesRemovalDoesNotBlameTheFolderThatWasCopiedFromIt(t *test
 	v.ok(thief.Remove(laptop.ID()))
 	thief.commit()
 	meet(thief, nas)
-	if dropped, blamed := nas.Dropped(laptop.Verdicts()); len(dropped) != 1 || blamed {
+	if dropped, blamed := nas.Removals.Dropped(laptop.Removals.Verdicts()); len(dropped) != 1 || blamed {
 		t.Errorf("pairing the laptop again would let in %d devices; blamed: %v", len(dropped), blamed)
 	}
 }
@@ -127,7 +127,7 @@ func (d *device) forgeRemoval(op *format.Op) *format.Revision {
 }
 
 func (d *device) announcesRemovalBy(signer *device) bool {
-	return slices.ContainsFunc(d.Findings(), func(f findings.Finding) bool {
+	return slices.ContainsFunc(d.Findings.Newest(), func(f findings.Finding) bool {
 		return f.Kind == findings.Membership && f.Detail == format.Remove.String() && f.Devices[0] == signer.ID()
 	})
 }
@@ -175,7 +175,7 @@ func TestAnHonestRepeatIsNotAnnounced(t *testing.T) {
 	blamesTablet := func(f findings.Finding) bool {
 		return slices.Equal(f.Devices, []format.DeviceID{tablet.ID(), nas.ID()})
 	}
-	if !laptop.Roster().Get(nas.ID()).RemovedBy(tablet.ID()) || slices.ContainsFunc(laptop.Findings(), blamesTablet) {
-		t.Errorf("the laptop lacks the repeat, or announces it: %v", laptop.Findings())
+	if !laptop.Roster().Get(nas.ID()).RemovedBy(tablet.ID()) || slices.ContainsFunc(laptop.Findings.Newest(), blamesTablet) {
+		t.Errorf("the laptop lacks the repeat, or announces it: %v", laptop.Findings.Newest())
 	}
 }

@@ -19,7 +19,7 @@ const manyActs = 460
 func (d *device) relist(times int) (serial uint64) {
 	d.vault.Helper()
 	for range times {
-		serial = d.Servers().Serial + 1
+		serial = d.Editions.Servers().Serial + 1
 		list := serverlist.List{Serial: serial, Mailboxes: []wire.Server{{Addr: fmt.Sprint("mailbox.invalid:", serial), Key: wire.Key{1}}}}
 		d.vault.ok(d.SetServers(list.Marshal()))
 	}
@@ -32,8 +32,8 @@ func TestARenewalKeepsTheLatestOfManyServerLists(t *testing.T) {
 	t.Parallel()
 	_, d := newVault(t, 2)
 	latest := d[1].relist(manyActs)
-	if d[1].renew(); d[1].Servers().Serial != latest {
-		t.Errorf("the vault is back on list %d of %d", d[1].Servers().Serial, latest)
+	if d[1].renew(); d[1].Editions.Servers().Serial != latest {
+		t.Errorf("the vault is back on list %d of %d", d[1].Editions.Servers().Serial, latest)
 	}
 }
 
@@ -46,7 +46,7 @@ func TestRemovingADeviceWithThePaperKeyKeepsItsEarlierRemovals(t *testing.T) {
 		meet(d...)
 		v.ok(laptop.Remove(phone.ID()))
 		laptop.relist(manyActs - before)
-		if meet(laptop, nas); nas.Status().Head != laptop.Status().Head || nas.peer(phone) != nil {
+		if meet(laptop, nas); nas.Reporter.Status().Head != laptop.Reporter.Status().Head || nas.peer(phone) != nil {
 			t.Fatal("the NAS has not heard of the removal")
 		}
 		_, err := nas.Overrule(v.paper, laptop.ID())
@@ -210,7 +210,7 @@ func TestARepeatedRemovalOfAFolderDoesNotBlameIt(t *testing.T) {
 	thief.commit()
 	meet(thief, nas)
 	v.ok(nas.Remove(thief.ID()))
-	if dropped, blamed := nas.Dropped(laptop.Verdicts()); len(dropped) != 1 || blamed {
+	if dropped, blamed := nas.Removals.Dropped(laptop.Removals.Verdicts()); len(dropped) != 1 || blamed {
 		t.Errorf("pairing the laptop again would let in %d devices; blamed: %v", len(dropped), blamed)
 	}
 }
@@ -227,7 +227,7 @@ func TestAFolderKeepsItsVerdictOnTheMachineThatItWasCopiedFrom(t *testing.T) {
 	v.ok(old.Remove(moved.ID()))
 	old.commit()
 	meet(old, nas)
-	if dropped, blamed := nas.Dropped(moved.Verdicts()); len(dropped) != 1 || blamed {
+	if dropped, blamed := nas.Removals.Dropped(moved.Removals.Verdicts()); len(dropped) != 1 || blamed {
 		t.Errorf("pairing the folder again would let in %d devices; blamed: %v", len(dropped), blamed)
 	}
 }

@@ -14,53 +14,53 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/access"
-	"keystead.example/keystead/internal/vault/acks"
-	"keystead.example/keystead/internal/vault/alarms"
-	"keystead.example/keystead/internal/vault/aside"
-	"keystead.example/keystead/internal/vault/attic"
-	"keystead.example/keystead/internal/vault/backup"
-	"keystead.example/keystead/internal/vault/basis"
-	"keystead.example/keystead/internal/vault/boxes"
-	"keystead.example/keystead/internal/vault/carried"
-	"keystead.example/keystead/internal/vault/checkpoint"
-	"keystead.example/keystead/internal/vault/chunks"
-	"keystead.example/keystead/internal/vault/contact"
-	"keystead.example/keystead/internal/vault/current"
-	"keystead.example/keystead/internal/vault/editions"
-	"keystead.example/keystead/internal/vault/erase"
-	"keystead.example/keystead/internal/vault/final"
-	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/hearing"
+	"keystead.example/keystead/internal/vault/compaction/attic"
+	"keystead.example/keystead/internal/vault/compaction/basis"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/compaction/erase"
+	"keystead.example/keystead/internal/vault/compaction/final"
+	"keystead.example/keystead/internal/vault/compaction/past"
+	"keystead.example/keystead/internal/vault/compaction/summary"
+	"keystead.example/keystead/internal/vault/compaction/verdict"
+	"keystead.example/keystead/internal/vault/content/aside"
+	"keystead.example/keystead/internal/vault/content/chunks"
+	"keystead.example/keystead/internal/vault/content/current"
+	"keystead.example/keystead/internal/vault/content/replay"
+	"keystead.example/keystead/internal/vault/content/stock"
+	"keystead.example/keystead/internal/vault/content/unfinished"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/keys"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/letters"
-	"keystead.example/keystead/internal/vault/lineage"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/mail"
-	"keystead.example/keystead/internal/vault/membership"
-	"keystead.example/keystead/internal/vault/migrate"
-	"keystead.example/keystead/internal/vault/offers"
-	"keystead.example/keystead/internal/vault/past"
-	"keystead.example/keystead/internal/vault/peers"
-	"keystead.example/keystead/internal/vault/places"
+	"keystead.example/keystead/internal/vault/members/access"
+	"keystead.example/keystead/internal/vault/members/keys"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/members/removal"
+	"keystead.example/keystead/internal/vault/members/strangers"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/old/lineage"
+	"keystead.example/keystead/internal/vault/old/migrate"
+	"keystead.example/keystead/internal/vault/old/repair"
+	"keystead.example/keystead/internal/vault/old/seals"
+	"keystead.example/keystead/internal/vault/peering/acks"
+	"keystead.example/keystead/internal/vault/peering/contact"
+	"keystead.example/keystead/internal/vault/peering/hearing"
+	"keystead.example/keystead/internal/vault/peering/letters"
+	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/rejoin"
-	"keystead.example/keystead/internal/vault/removal"
-	"keystead.example/keystead/internal/vault/repair"
-	"keystead.example/keystead/internal/vault/replay"
-	"keystead.example/keystead/internal/vault/rollback"
-	"keystead.example/keystead/internal/vault/seals"
-	"keystead.example/keystead/internal/vault/status"
-	"keystead.example/keystead/internal/vault/stock"
-	"keystead.example/keystead/internal/vault/strangers"
-	"keystead.example/keystead/internal/vault/summary"
+	"keystead.example/keystead/internal/vault/recovery/backup"
+	"keystead.example/keystead/internal/vault/recovery/carried"
+	"keystead.example/keystead/internal/vault/recovery/rejoin"
+	"keystead.example/keystead/internal/vault/recovery/rollback"
+	"keystead.example/keystead/internal/vault/reports/alarms"
+	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/servers/boxes"
+	"keystead.example/keystead/internal/vault/servers/editions"
+	"keystead.example/keystead/internal/vault/servers/places"
 	"keystead.example/keystead/internal/vault/timeline"
-	"keystead.example/keystead/internal/vault/trust"
 	"keystead.example/keystead/internal/vault/txn"
-	"keystead.example/keystead/internal/vault/unfinished"
-	"keystead.example/keystead/internal/vault/verdict"
 )
 
 // Errors that callers can tell apart.
@@ -112,6 +112,7 @@ type Replica struct {
 	Reach uint8
 	// Release goes into letters: the name and version of the program.
 	Release string
+	views
 
 	cfg Config
 
@@ -204,6 +205,7 @@ func New(cfg Config) *Replica {
 		SpineSpan: cfg.SpineSpan, MaxListed: cfg.MaxListed,
 	}
 	r.connectParts()
+	r.views = viewsOf(r)
 	r.state.makeMaps()
 	r.tx.Mark(txn.Statement | txn.Upkeep)
 	r.aside.Hurry() // One that is only read, such as a backup's, has no driver.
@@ -276,3 +278,13 @@ func (r *Replica) NoteLooked() {
 
 // Joining reports whether the device has yet to reach its sponsor's frontier.
 func (r *Replica) Joining() bool { return r.state.Joining != nil }
+
+// Since returns how long ago a time of day was, and is never negative.
+func (r *Replica) Since(wall int64) time.Duration { return r.local.Since(wall) }
+
+// Self returns this device as a member.
+func (r *Replica) Self() *membership.Member { return r.trust.Self() }
+
+// Complete fills in the rows that a statement leaves out, and reports whether it could. It cannot
+// while this device lacks some of the removals, and then leaves the statement as it is.
+func (r *Replica) Complete(s *format.SignedStatement) bool { return r.trust.Complete(s) }

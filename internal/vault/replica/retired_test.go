@@ -27,8 +27,8 @@ func TestRemovalsAheadOfTheirAdmissionsFillInAStatement(t *testing.T) {
 		t.Fatal("the statement leaves nothing out")
 	}
 
-	removals := slices.DeleteFunc(laptop.ActsFor(laptop.peer(sleeper)), func(a *format.Revision) bool { return a.Kind != format.Remove })
-	laptop.Paginate(removals, nil, -1, func(letter *format.Letter, _ bool) { laptop.send(sleeper, letter) })
+	removals := slices.DeleteFunc(laptop.Offers.ActsFor(laptop.peer(sleeper)), func(a *format.Revision) bool { return a.Kind != format.Remove })
+	laptop.Letters.Paginate(removals, nil, -1, func(letter *format.Letter, _ bool) { laptop.send(sleeper, letter) })
 	if sleeper.Roster().Get(retired[0]) != nil {
 		t.Fatal("the admission has come too")
 	}

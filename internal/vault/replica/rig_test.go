@@ -11,12 +11,12 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/history"
-	"keystead.example/keystead/internal/vault/offers"
+	"keystead.example/keystead/internal/vault/peering/offers"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/internal/vault/txn"
 	"keystead.example/keystead/lab/memdisk"
 )
@@ -119,7 +119,7 @@ func (d *device) welcome(name string) (*device, int) {
 	n := v.device(crypt.NewDevice(rand.Reader, name), new(memdisk.Tables))
 	v.ok(d.Admit(n.keys.Identity, n.keys.Consent(d.Vault().Hint(), format.Hash{1})))
 	d.commit()
-	welcome, err := d.Welcome(n.keys.Identity.ID())
+	welcome, err := d.Letters.Welcome(n.keys.Identity.ID())
 	v.ok(err)
 	v.ok(n.Join(n.keys, crypt.Wrapped{}, d.Vault().Hint(), welcome))
 	n.commit()
@@ -160,25 +160,25 @@ func (d *device) tell(to *device) {
 		return
 	}
 	d.Restate()
-	d.send(to, d.Enclose(&format.Letter{Statement: d.Statement().Raw}, d.UrgentActs([]*replica.Peer{p}), nil))
+	d.send(to, d.Enclose(&format.Letter{Statement: d.Statement().Raw}, d.Offers.UrgentActs([]*replica.Peer{p}), nil))
 	if p.Statement == nil {
 		return
 	}
 	page := func(letter *format.Letter, _ bool) { d.send(to, letter) }
-	d.Paginate(d.ActsFor(p), nil, -1, page)
-	chunks, _ := d.CheckpointChunksFor(p)
-	for chunks = slices.Concat(chunks, to.WantedChunks()); len(chunks) > 0; {
+	d.Letters.Paginate(d.Offers.ActsFor(p), nil, -1, page)
+	chunks, _ := d.Offers.CheckpointChunksFor(p)
+	for chunks = slices.Concat(chunks, to.Offers.WantedChunks()); len(chunks) > 0; {
 		some := offers.Page(chunks[:min(len(chunks), 64)], d.ChunkSize, format.MaxRevision)
 		chunks = chunks[len(some):]
 		letter := new(format.Letter)
 		for _, h := range some {
-			if d.HoldsChunk(h) {
+			if d.Stock.HoldsChunk(h) {
 				d.EncloseChunk(letter, h)
 			}
 		}
 		d.send(to, letter)
 	}
-	d.Paginate(nil, d.RevisionsFor(p), -1, page)
+	d.Letters.Paginate(nil, d.Offers.RevisionsFor(p), -1, page)
 }
 
 func meet(all ...*device) {
@@ -223,7 +223,7 @@ func (d *device) expect(paths ...string) {
 
 func (d *device) expectQuiet() {
 	d.vault.Helper()
-	for _, f := range d.Findings() {
+	for _, f := range d.Findings.Newest() {
 		if f.Kind.Severity() > findings.Info && !f.Resolved {
 			d.vault.Errorf("%s has raised %s", d.keys.Identity.Name, f.Kind)
 		}

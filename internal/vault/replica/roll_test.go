@@ -10,10 +10,10 @@ import (
 	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/removal"
+	"keystead.example/keystead/internal/vault/members/removal"
+	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // showsRolls sends a letter with this device's rolls and admissions, whatever the two think of each other.
@@ -22,7 +22,7 @@ func (d *device) showsRolls(to *device) {
 }
 
 func (d *device) alarmsOfCrossedRolls() bool {
-	return slices.ContainsFunc(d.Findings(), func(f findings.Finding) bool { return f.Detail == findings.CrossedRolls && !f.Resolved })
+	return slices.ContainsFunc(d.Findings.Newest(), func(f findings.Finding) bool { return f.Detail == findings.CrossedRolls && !f.Resolved })
 }
 
 func TestOfTwoRecoveriesFromOneBackupNeitherStandsUntilAThird(t *testing.T) {
@@ -97,15 +97,15 @@ func TestARollConfirmsARemovalOnlyIfItLeavesTheTargetOut(t *testing.T) {
 	_, d := newVault(t, 5)
 	laptop, nas, phone, tablet, sold := d[0], d[1], d[2], d[3], d[4]
 	laptop.removes(phone.ID())
-	if meet(laptop, nas, tablet); len(nas.Unconfirmed()) != 1 {
+	if meet(laptop, nas, tablet); len(nas.Eraser.Unconfirmed()) != 1 {
 		t.Fatal("the removal needs no confirming")
 	}
 	tablet.overrules(sold.ID())
-	if meet(laptop, nas, tablet); len(nas.Unconfirmed()) != 0 {
+	if meet(laptop, nas, tablet); len(nas.Eraser.Unconfirmed()) != 0 {
 		t.Error("the roll does not confirm the removal")
 	}
 	laptop.removes(tablet.ID())
-	if meet(laptop, nas); len(nas.Unconfirmed()) != 1 {
+	if meet(laptop, nas); len(nas.Eraser.Unconfirmed()) != 1 {
 		t.Error("the roll confirms the removal of a device on its list")
 	}
 }
@@ -239,7 +239,7 @@ func TestTheRollOfAVaultWithManyPastDevicesArrives(t *testing.T) {
 		}
 	}
 	laptop.overrules(thief.ID())
-	inHead := slices.ContainsFunc(laptop.HeadActs(nil, false), laptop.Roster().IsRoll)
+	inHead := slices.ContainsFunc(laptop.Offers.HeadActs(nil, false), laptop.Roster().IsRoll)
 	if meet(laptop, nas); nas.Roster().RollsDigest() != laptop.Roster().RollsDigest() {
 		t.Error("the NAS lacks the last roll")
 	}

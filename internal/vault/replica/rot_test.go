@@ -33,7 +33,7 @@ func TestARottedIndexIsFetchedAgainAndCostsNoAttachment(t *testing.T) {
 	all[0].fetchAll(all[1])
 	all[1].fetchAll(all[0])
 	all[0].edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.wall, rand.Reader, "secret") })
-	all[0].WriteCheckpoint()
+	all[0].Aside.WriteCheckpoint()
 	all[0].commit()
 	meet(all...)
 
@@ -45,11 +45,11 @@ func TestARottedIndexIsFetchedAgainAndCostsNoAttachment(t *testing.T) {
 		return nil
 	}))
 	d := all[1].reopened()
-	if missing, strays := d.MissingChunks(), d.Strays(); len(missing) != 1 || len(strays) > 0 {
+	if missing, strays := d.Stock.MissingChunks(), d.Stock.Strays(); len(missing) != 1 || len(strays) > 0 {
 		t.Fatalf("it asks for %d chunks, and would drop %d", len(missing), len(strays))
 	}
 	d.fetchAll(all[0])
-	if _, err := d.Records(); err != nil || len(d.Strays()) > 0 || d.FindRot() != nil {
+	if _, err := d.Records(); err != nil || len(d.Stock.Strays()) > 0 || d.FindRot() != nil {
 		t.Errorf("it is not repaired (%v)", err)
 	}
 }
@@ -96,7 +96,7 @@ func TestAnUnsharedCheckpointWithARottedIndexIsReplacedOnce(t *testing.T) {
 	all[0].fetchAll(all[1])
 	all[0].put("secret")
 	all[0].purge("secret")
-	all[0].WriteCheckpoint()
+	all[0].Aside.WriteCheckpoint()
 	all[0].commit()
 	least := slices.MinFunc(chunks, format.Hash.Compare)
 	for _, h := range all[0].storedChunks() {
@@ -107,11 +107,11 @@ func TestAnUnsharedCheckpointWithARottedIndexIsReplacedOnce(t *testing.T) {
 	d := all[0].reopened()
 	before := d.Graph().Top(d.ID())
 	for range 3 {
-		d.WriteCheckpoint()
+		d.Aside.WriteCheckpoint()
 		d.commit()
 	}
 	_, err := d.Records()
-	if v.ok(errors.Join(err, d.FindRot())); d.Graph().Top(d.ID()) != before+1 || len(d.Strays()) > 0 {
-		t.Errorf("it has written %d checkpoints, and would drop %d chunks", d.Graph().Top(d.ID())-before, len(d.Strays()))
+	if v.ok(errors.Join(err, d.FindRot())); d.Graph().Top(d.ID()) != before+1 || len(d.Stock.Strays()) > 0 {
+		t.Errorf("it has written %d checkpoints, and would drop %d chunks", d.Graph().Top(d.ID())-before, len(d.Stock.Strays()))
 	}
 }

@@ -10,15 +10,15 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/legacy"
-	"keystead.example/keystead/internal/vault/membership"
+	"keystead.example/keystead/internal/vault/compaction/summary"
+	"keystead.example/keystead/internal/vault/content/replay"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/old/legacy"
+	"keystead.example/keystead/internal/vault/old/seals"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/replay"
-	"keystead.example/keystead/internal/vault/seals"
-	"keystead.example/keystead/internal/vault/summary"
-	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // signOld signs a revision of version 1.
@@ -188,7 +188,7 @@ func TestAFalseCheckpointOverASealAndACheckpointIsDisputed(t *testing.T) {
 	laptop.take(phone)
 	phone.giveChunks(laptop)
 	laptop.expect([]string{"old", "true"})
-	if !slices.ContainsFunc(laptop.findings.Findings(), func(f findings.Finding) bool { return f.Kind == findings.Disputed }) {
+	if !slices.ContainsFunc(laptop.findings.Newest(), func(f findings.Finding) bool { return f.Kind == findings.Disputed }) {
 		t.Error("nothing is disputed")
 	}
 }
@@ -233,7 +233,7 @@ func (f *folder) wait(d time.Duration) {
 }
 
 func (f *folder) raised(kind findings.Kind) bool {
-	return slices.ContainsFunc(f.findings.Findings(), func(found findings.Finding) bool { return found.Kind == kind })
+	return slices.ContainsFunc(f.findings.Newest(), func(found findings.Finding) bool { return found.Kind == kind })
 }
 
 func TestASealThatACheckpointCouldNotReadIsStillMerged(t *testing.T) {

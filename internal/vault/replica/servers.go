@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/members/trust"
 )
 
 // ErrListOrder refuses a server list that does not follow from the vault's.

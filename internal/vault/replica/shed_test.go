@@ -22,7 +22,7 @@ func (d *device) purgeSeparately(name string, count int) (paths []string) {
 		paths = append(paths, fmt.Sprintf("%s%03d", name, i))
 		d.put(paths[i])
 		d.purge(paths[i])
-		d.WriteCheckpoint()
+		d.Aside.WriteCheckpoint()
 		d.commit()
 	}
 	return paths
@@ -78,7 +78,7 @@ func TestTheEditsStandInForShedSnapshots(t *testing.T) {
 	laptop = laptop.reopened()
 	laptop.expect("bank")
 	laptop.expectUndoable(purged...)
-	laptop.WriteCheckpoint()
+	laptop.Aside.WriteCheckpoint()
 	meet(laptop, d[2], d[3])
 	for _, each := range []*device{laptop, d[2], d[3]} {
 		each.expect("bank")
@@ -94,7 +94,7 @@ func TestTheSnapshotAtTheLineIsNotShed(t *testing.T) {
 	v, d := newVault(t, 2)
 	d[0].put("bank")
 	d[0].purgeSeparately("final", 1)
-	v.ok(d[0].EmptyAttic())
+	v.ok(d[0].Eraser.EmptyAttic())
 	d[0].purge("bank")
 	purged := append([]string{"bank"}, d[0].purgeSeparately("junk", 8)...)
 	d[0].expectUndoable(purged...)

@@ -13,11 +13,11 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/carried"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/seals"
-	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/old/seals"
+	"keystead.example/keystead/internal/vault/recovery/carried"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // These tests hold what a device writes to the limits of what reads it.
@@ -139,7 +139,7 @@ func TestWhateverIsStoredIsReadAgain(t *testing.T) {
 	o := carried.Entry{Place: 1, PreviousStore: e, Source: carried.FromStore, Chunks: make([]format.Hash, 2*format.MaxChunksPerCheckpoint+1)}
 	f.tx.Put(kv.CarriedEdits, o.Key(), format.Encode(&o))
 	f.findings.Report(findings.Finding{Kind: findings.ServerFault, Server: "caf\xe9"})
-	if f.restart(); len(f.carried.Entries()) != 1 || len(f.carried.Entries()[0].PreviousStore.Names) != len(e.Names) || len(f.findings.Findings()) != 1 {
+	if f.restart(); len(f.carried.Entries()) != 1 || len(f.carried.Entries()[0].PreviousStore.Names) != len(e.Names) || len(f.findings.Newest()) != 1 {
 		t.Error("something is gone")
 	}
 }

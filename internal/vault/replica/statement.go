@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/basis"
+	"keystead.example/keystead/internal/vault/compaction/basis"
 	"keystead.example/keystead/internal/vault/txn"
 )
 

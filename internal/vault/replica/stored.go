@@ -2,7 +2,7 @@ package replica
 
 import (
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
 // worthShortening is the size up to which a statement is stored as it is. That keeps a peer's state under 1 KiB.

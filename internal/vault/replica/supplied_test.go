@@ -9,13 +9,13 @@ import (
 // tellWithoutChunks is tell with the sender's wants, and no attachment.
 func (d *device) tellWithoutChunks(to *device) {
 	d.vault.Helper()
-	d.Paginate(d.ActsFor(d.peer(to)), d.RevisionsFor(d.peer(to)), -1, func(letter *format.Letter, _ bool) { d.send(to, letter) })
+	d.Letters.Paginate(d.Offers.ActsFor(d.peer(to)), d.Offers.RevisionsFor(d.peer(to)), -1, func(letter *format.Letter, _ bool) { d.send(to, letter) })
 	d.Restate()
-	m, err := to.Open(d.Seal(&format.Letter{Statement: d.Statement().Raw, Want: d.WantedChunks()}, to.keys.Identity.LinkDH))
+	m, err := to.Open(d.Seal(&format.Letter{Statement: d.Statement().Raw, Want: d.Offers.WantedChunks()}, to.keys.Identity.LinkDH))
 	d.vault.ok(err)
 	if to.Vet(m, true) {
 		to.Take(m)
-		to.TakeWants(to.peer(d), m)
+		to.Offers.TakeWants(to.peer(d), m)
 	}
 	to.commit()
 }
@@ -34,10 +34,10 @@ func besideALostAttachment(t *testing.T) (laptop, desktop *device) {
 	v.ok(laptop.Remove(phone.ID()))
 	laptop.commit()
 	laptop.purge("junk")
-	laptop.WriteCheckpoint()
+	laptop.Aside.WriteCheckpoint()
 	laptop.commit()
 	meet(laptop, desktop)
-	if laptop.AtticLasts() == 0 || desktop.AtticLasts() != 0 || laptop.Missing() == 0 {
+	if laptop.Attic.Lasts() == 0 || desktop.Attic.Lasts() != 0 || laptop.Contact.Missing() == 0 {
 		t.Fatal("the laptop alone should have erased, and lack the attachment")
 	}
 	return laptop, desktop
@@ -46,8 +46,8 @@ func besideALostAttachment(t *testing.T) (laptop, desktop *device) {
 func TestALostAttachmentIsNotLocalOnlyBesideAPeerThatHasErasedItsEdit(t *testing.T) {
 	t.Parallel()
 	laptop, desktop := besideALostAttachment(t)
-	if laptop.tellWithoutChunks(desktop); desktop.LocalOnly() != 0 {
-		t.Errorf("%d edits are local-only", desktop.LocalOnly())
+	if laptop.tellWithoutChunks(desktop); desktop.Acks.LocalOnly() != 0 {
+		t.Errorf("%d edits are local-only", desktop.Acks.LocalOnly())
 	}
 }
 
@@ -59,11 +59,11 @@ func TestAPeerThatHasLostAnAttachmentNoLongerVouchesForIt(t *testing.T) {
 		laptop.tellWithoutChunks(desktop)
 		earlier := desktop.reopened()
 		meet(laptop, desktop)
-		if desktop.tellWithoutChunks(laptop); laptop.LocalOnly() != 0 {
-			t.Fatalf("%d edits are local-only while both have the attachment", laptop.LocalOnly())
+		if desktop.tellWithoutChunks(laptop); laptop.Acks.LocalOnly() != 0 {
+			t.Fatalf("%d edits are local-only while both have the attachment", laptop.Acks.LocalOnly())
 		}
 		// The earlier disk has the same tips, and a gap.
-		for earlier.Counter() <= desktop.Counter() {
+		for earlier.Rollback.Counter() <= desktop.Rollback.Counter() {
 			earlier.Restate()
 		}
 		if ownLetter {
@@ -71,7 +71,7 @@ func TestAPeerThatHasLostAnAttachmentNoLongerVouchesForIt(t *testing.T) {
 		} else {
 			earlier.send(laptop, &format.Letter{Statement: earlier.Statement().Raw})
 		}
-		if laptop.LocalOnly() == 0 || laptop.reopened().LocalOnly() == 0 {
+		if laptop.Acks.LocalOnly() == 0 || laptop.reopened().Acks.LocalOnly() == 0 {
 			t.Errorf("with its wants known (%v), the attachment still counts as synced", ownLetter)
 		}
 	}
@@ -85,13 +85,13 @@ func TestACopysLetterSaysNothingOfAnotherStatementWithItsCounter(t *testing.T) {
 	laptop.importFiles(10)
 	laptop.tellWithoutChunks(desktop)
 	desktop.tellWithoutChunks(laptop)
-	for clone.Counter()+1 < desktop.Counter() {
+	for clone.Rollback.Counter()+1 < desktop.Rollback.Counter() {
 		clone.Restate()
 	}
-	if clone.tellWithoutChunks(laptop); clone.Counter() != desktop.Counter() {
+	if clone.tellWithoutChunks(laptop); clone.Rollback.Counter() != desktop.Rollback.Counter() {
 		t.Fatal("the counters differ")
 	}
-	if laptop.LocalOnly() == 0 {
+	if laptop.Acks.LocalOnly() == 0 {
 		t.Error("an attachment that neither copy has counts as synced")
 	}
 }
@@ -102,7 +102,7 @@ func TestAPeerThatLacksOnlyALostAttachmentIsNotSentTheOthers(t *testing.T) {
 	laptop, desktop := besideALostAttachment(t)
 	mayWant := func() int {
 		again := desktop.reopened()
-		return len(again.MayWantUnsaid(again.peer(laptop)))
+		return len(again.Offers.MayWantUnsaid(again.peer(laptop)))
 	}
 	laptop.Restate()
 	if laptop.send(desktop, &format.Letter{Statement: laptop.Statement().Raw}); mayWant() == 0 {

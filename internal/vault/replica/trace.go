@@ -5,8 +5,8 @@ import (
 
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/hearing"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/peering/hearing"
 )
 
 func traceNode(n *history.Node) labhook.Stored {

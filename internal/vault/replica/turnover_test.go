@@ -8,11 +8,11 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/backup"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/recovery/backup"
 	"keystead.example/keystead/lab/memdisk"
 )
 
@@ -29,7 +29,7 @@ func actBytes(d *device) (size int) {
 func checkOldVault(t *testing.T, v *vault, sponsor, other *device, paths ...string) {
 	sponsor.put("purged")
 	sponsor.edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.wall, rand.Reader, "purged") })
-	sponsor.WriteCheckpoint()
+	sponsor.Aside.WriteCheckpoint()
 	sponsor.commit()
 	meet(sponsor, other)
 	if len(sponsor.Statement().Bases) != 1 {
@@ -44,8 +44,8 @@ func checkOldVault(t *testing.T, v *vault, sponsor, other *device, paths ...stri
 	for _, d := range []*device{sponsor, other, newcomer, newcomer.reopened()} {
 		d.expect(append(paths, "new")...)
 		d.expectQuiet()
-		if d.LocalOnly() != 0 || d.Graph().Head() != sponsor.Graph().Head() || len(d.Peers()) != 2 {
-			t.Errorf("%s has %d edits local-only and %d peers, or another head", d.Self().Name, d.LocalOnly(), len(d.Peers()))
+		if d.Acks.LocalOnly() != 0 || d.Graph().Head() != sponsor.Graph().Head() || len(d.Peers()) != 2 {
+			t.Errorf("%s has %d edits local-only and %d peers, or another head", d.Self().Name, d.Acks.LocalOnly(), len(d.Peers()))
 		}
 	}
 	statement, perDevice := len(newcomer.Statement().Raw), actBytes(newcomer) / *turnover

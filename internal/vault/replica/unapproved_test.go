@@ -9,10 +9,10 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/backup"
+	"keystead.example/keystead/internal/vault/compaction/past"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/past"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/recovery/backup"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/lab/memdisk"
 )
@@ -37,10 +37,10 @@ func (d *device) backupFor(name string) *device {
 
 // showsChain sends all of a device's admissions, in pages if they are many, and its removals.
 func (d *device) showsChain(to *device) {
-	for _, page := range d.ChainPages([]*replica.Peer{peers.Asker(new(format.SignedStatement), nil)}) {
+	for _, page := range d.Letters.ChainPages([]*replica.Peer{peers.Asker(new(format.SignedStatement), nil)}) {
 		m, err := to.Open(d.Seal(page, to.keys.Identity.LinkDH))
 		d.vault.ok(err)
-		if to.IsChainPage(m) {
+		if to.Gate.IsChainPage(m) {
 			to.TakeChainPage(m)
 		}
 	}
@@ -50,7 +50,7 @@ func (d *device) showsChain(to *device) {
 func (d *device) expectWaiting(want ...string) {
 	d.vault.Helper()
 	var got []string
-	for _, m := range d.reopened().Unapproved() {
+	for _, m := range d.reopened().Strangers.Unapproved() {
 		if got = append(got, m.Name); d.Roster().Get(m.ID).Paired() {
 			d.vault.Errorf("%s waits, and is paired", m.Name)
 		}

@@ -26,7 +26,7 @@ func (d *device) passOnPart(reader *device) (silent bool) {
 		d.vault.ok(err)
 		moved := strings.Count(strings.Join(state.Paths(false), " "), "new/")
 		if moved > 0 && moved < folderSize {
-			showedPart, silent = true, silent || reader.Unread().Absent == 0 && len(reader.Findings()) == 0
+			showedPart, silent = true, silent || reader.Reporter.Unread().Absent == 0 && len(reader.Findings.Newest()) == 0
 		}
 	}
 	if !showedPart {
@@ -41,7 +41,7 @@ func TestACheckpointOfTheFourthReleaseBringsNoPartInSilence(t *testing.T) {
 	if phone.erasePartWith(laptop); phone.passOnPart(desk) {
 		t.Fatal("part of the folder has moved, with no warning")
 	}
-	if meet(laptop, phone, desk); desk.Unread().Absent != 0 {
+	if meet(laptop, phone, desk); desk.Reporter.Unread().Absent != 0 {
 		t.Error("the warning outlasts the rest's arrival")
 	}
 }
@@ -55,7 +55,7 @@ func TestSuchAPartIsWarnedOfThoughNoPeerThatWasHeardHasTheRest(t *testing.T) {
 	phone.erasePartWith(laptop)
 	phone.passOnPart(desk)
 	knownbug.Shows(t, "remainders-of-fixed-bugs", wrongIf(desk.passOnPart(nas), "part of the folder has moved, with no warning"))
-	if laptop.tellWithoutRest(nas); nas.Unread().Absent == 0 {
+	if laptop.tellWithoutRest(nas); nas.Reporter.Unread().Absent == 0 {
 		t.Error("the author's word of the rest brings no warning")
 	}
 }

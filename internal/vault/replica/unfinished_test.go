@@ -8,10 +8,10 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/transfer"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 const folderSize = 3000
@@ -46,7 +46,7 @@ func (d *device) moveFolderFor(peer *device) (pages []*format.Letter) {
 	d.edit(func(s *records.State) (records.Draft, error) {
 		return edit.MoveFolder(s, d.vault.wall, rand.Reader, "old", "new")
 	})
-	d.Paginate(nil, d.RevisionsFor(d.peer(peer)), -1, func(page *format.Letter, _ bool) { pages = append(pages, page) })
+	d.Letters.Paginate(nil, d.Offers.RevisionsFor(d.peer(peer)), -1, func(page *format.Letter, _ bool) { pages = append(pages, page) })
 	if len(pages) < 2 {
 		d.vault.Fatal("the edit fits one page")
 	}
@@ -58,8 +58,8 @@ func (d *device) expectUnder(folder string, want int, warns bool) {
 	d.vault.Helper()
 	state, err := d.Shown()
 	d.vault.ok(err)
-	if got := strings.Count(strings.Join(state.Paths(false), " "), folder); got != want || (d.Unread().Absent > 0) != warns {
-		d.vault.Errorf("%d records are under %s, want %d; %+v", got, folder, want, d.Unread())
+	if got := strings.Count(strings.Join(state.Paths(false), " "), folder); got != want || (d.Reporter.Unread().Absent > 0) != warns {
+		d.vault.Errorf("%d records are under %s, want %d; %+v", got, folder, want, d.Reporter.Unread())
 	}
 }
 
@@ -71,9 +71,9 @@ func TestAFolderMoveIsShownWholeOrNotAtAll(t *testing.T) {
 		phone.expectUnder("new/", 0, true)
 		phone.reopened().expectUnder("old/", folderSize, true)
 	}
-	phone.WatchRecords()
+	phone.Current.WatchRecords()
 	laptop.send(phone, pages[len(pages)-1])
-	if paths, known := phone.TakeChangedPaths(); known {
+	if paths, known := phone.Current.TakeChangedPaths(); known {
 		t.Errorf("an app is told of only %d changed paths", len(paths))
 	}
 	phone.expectUnder("new/", folderSize, false)
@@ -88,7 +88,7 @@ func TestEditsAndCheckpointsGoOnBesideAnUnfinishedEdit(t *testing.T) {
 	phone.put("own/purged")
 	phone.expectUnder("own/", 2, true)
 	phone.purge("own/purged")
-	phone.WriteCheckpoint()
+	phone.Aside.WriteCheckpoint()
 	phone.commit()
 	phone.expectUnder("own/", 1, true)
 	phone.expectUnder("new/", 0, true)
@@ -96,7 +96,7 @@ func TestEditsAndCheckpointsGoOnBesideAnUnfinishedEdit(t *testing.T) {
 	meet(laptop, phone) // The snapshot takes more rounds than one meeting has.
 	for _, d := range []*device{laptop, phone} {
 		d.expectUnder("new/", folderSize, false)
-		if d.expectQuiet(); d.AtticLasts() == 0 {
+		if d.expectQuiet(); d.Attic.Lasts() == 0 {
 			t.Error("the purge is not erased")
 		}
 	}
@@ -110,16 +110,16 @@ func TestWhatCameOfARemovedDevicesEditIsNotHidden(t *testing.T) {
 	phone.commit()
 	merged, err := phone.Records()
 	phone.vault.ok(err)
-	if shown, _ := phone.Shown(); shown != merged || phone.Unread().Absent > 0 {
-		t.Errorf("the phone still waits: %+v", phone.Unread())
+	if shown, _ := phone.Shown(); shown != merged || phone.Reporter.Unread().Absent > 0 {
+		t.Errorf("the phone still waits: %+v", phone.Reporter.Unread())
 	}
 	phone.expectCut(true)
 }
 
 func (d *device) expectCut(want bool) {
 	d.vault.Helper()
-	if slices.ContainsFunc(d.Findings(), func(f findings.Finding) bool { return f.Kind == findings.CutEdit && !f.Resolved }) != want {
-		d.vault.Errorf("an alarm for a cut edit is due: %v; the findings are %+v", want, d.Findings())
+	if slices.ContainsFunc(d.Findings.Newest(), func(f findings.Finding) bool { return f.Kind == findings.CutEdit && !f.Resolved }) != want {
+		d.vault.Errorf("an alarm for a cut edit is due: %v; the findings are %+v", want, d.Findings.Newest())
 	}
 }
 
@@ -143,7 +143,7 @@ func TestARenewalThatOvertakesALargeEditShowsNoPartOfIt(t *testing.T) {
 	laptop, phone, pages := moveLargeFolder(t)
 	laptop.send(phone, pages[0])
 	laptop.renew()
-	laptop.Paginate(laptop.ActsFor(laptop.peer(phone)), nil, -1, func(page *format.Letter, _ bool) { laptop.send(phone, page) })
+	laptop.Letters.Paginate(laptop.Offers.ActsFor(laptop.peer(phone)), nil, -1, func(page *format.Letter, _ bool) { laptop.send(phone, page) })
 	if phone.peer(laptop) == nil {
 		t.Fatal("the renewal has not arrived")
 	}
@@ -162,7 +162,7 @@ func TestAnUnfinishedEditStaysHiddenWhileItsAuthorIsAway(t *testing.T) {
 	meet(phone, desk)
 	phone.put("junk")
 	phone.purge("junk")
-	phone.WriteCheckpoint()
+	phone.Aside.WriteCheckpoint()
 	for range 10 {
 		phone.vault.wall += 24 * 3600_000
 		meet(phone, desk)
@@ -178,7 +178,7 @@ func TestAnUnfinishedEditStaysHiddenWhileItsAuthorIsAway(t *testing.T) {
 		phone.Upkeep(false)
 		phone.commit()
 	}
-	if phone.expectCut(true); phone.AtticLasts() == 0 {
+	if phone.expectCut(true); phone.Attic.Lasts() == 0 {
 		t.Error("the purge is not erased")
 	}
 }
@@ -188,7 +188,7 @@ func TestRecordsBesideAnUnfinishedEditFollowNewsAfterErasing(t *testing.T) {
 	laptop, phone := largeFolder(t)
 	phone.put("junk")
 	phone.purge("junk")
-	phone.WriteCheckpoint()
+	phone.Aside.WriteCheckpoint()
 	phone.commit()
 	for round := 0; round < 10 && len(laptop.Statement().Uses) == 0; round++ {
 		laptop.tell(phone)
@@ -216,7 +216,7 @@ func TestADeviceThatIsOnlyBehindCallsItsRecordsUnchecked(t *testing.T) {
 		if erased {
 			laptop.put("junk")
 			laptop.purge("junk")
-			laptop.WriteCheckpoint()
+			laptop.Aside.WriteCheckpoint()
 			laptop.commit()
 			for range 3 {
 				meet(laptop, phone)
@@ -229,13 +229,13 @@ func TestADeviceThatIsOnlyBehindCallsItsRecordsUnchecked(t *testing.T) {
 			laptop.send(phone, letter)
 			state, err := phone.Shown()
 			phone.vault.ok(err)
-			if n := phone.Unchecked(); n == 0 || n != phone.LocalOnly() || !phone.UncheckedTest()(state.Paths(false)[0]) || erased != (phone.AtticLasts() > 0) {
-				t.Errorf("after letter %d, with history erased %v, %d of %d edits are unchecked", i, phone.AtticLasts() > 0, n, phone.LocalOnly())
+			if n := phone.Acks.Unchecked(); n == 0 || n != phone.Acks.LocalOnly() || !phone.Acks.UncheckedTest()(state.Paths(false)[0]) || erased != (phone.Attic.Lasts() > 0) {
+				t.Errorf("after letter %d, with history erased %v, %d of %d edits are unchecked", i, phone.Attic.Lasts() > 0, n, phone.Acks.LocalOnly())
 			}
 		}
 		phone.put("own")
 		phone.expectUnder("own", 1, true)
-		if phone.LocalOnly() != phone.Unchecked()+1 || phone.UncheckedTest()("own") {
+		if phone.Acks.LocalOnly() != phone.Acks.Unchecked()+1 || phone.Acks.UncheckedTest()("own") {
 			t.Error("the phone's own edit is not plainly local-only")
 		}
 	}

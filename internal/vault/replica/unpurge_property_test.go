@@ -92,7 +92,7 @@ func (m *purgeModel) picture(d *device, path string) picture {
 	p := picture{path: own, fields: r.Fields, archived: r.Archived, trashed: r.Trashed, conflicts: len(r.Conflicts) > 0}
 	for _, f := range r.Files {
 		file, err := s.File(path, f.Name)
-		if m.ok(err); slices.ContainsFunc(file.Chunks, func(h format.Hash) bool { return !d.HoldsChunk(h) }) {
+		if m.ok(err); slices.ContainsFunc(file.Chunks, func(h format.Hash) bool { return !d.Stock.HoldsChunk(h) }) {
 			m.failf("%s lacks part of %s", path, f.Name)
 		}
 	}
@@ -148,7 +148,7 @@ func (m *purgeModel) edit(d *device) {
 	case "attach":
 		// Its size tells it from the others.
 		m.values++
-		file, failure := codec.Seal(bytes.NewReader(make([]byte, m.values)), m.bytes, func(chunk []byte) error { d.PutChunk(chunk); return nil })
+		file, failure := codec.Seal(bytes.NewReader(make([]byte, m.values)), m.bytes, func(chunk []byte) error { d.Stock.PutChunk(chunk); return nil })
 		m.ok(failure)
 		draft, err = edit.Attach(s, m.wall, m.bytes, path, "scan", file)
 	case "import": // which takes the ID of a purged record with that path
@@ -178,7 +178,7 @@ func (m *purgeModel) purge(d *device, path string) *purge {
 
 func (m *purgeModel) checkpoint(d *device) {
 	m.note(d, "writes any checkpoint that is due")
-	d.WriteCheckpoint()
+	d.Aside.WriteCheckpoint()
 	d.commit()
 }
 
@@ -195,7 +195,7 @@ func (m *purgeModel) meet(a, b *device) {
 
 func (m *purgeModel) makeFinal(d *device) {
 	m.note(d, "purge --now")
-	m.ok(d.EmptyAttic())
+	m.ok(d.Eraser.EmptyAttic())
 	m.drewLine[d] = true
 	d.commit()
 	for _, p := range m.purges {
@@ -207,9 +207,9 @@ func (m *purgeModel) makeFinal(d *device) {
 func (m *purgeModel) undo(d *device, u unpurge.Unpurging) (back []picture) {
 	m.note(d, "undo --paper, with --since:", u.Leaves != nil)
 	before := m.state(d).List(true)
-	vanished, damaged, err := d.Vanished(m.paper, slices.Values(d.attic))
+	vanished, damaged, err := d.Past.Vanished(m.paper, slices.Values(d.attic))
 	m.ok(err)
-	u.Secret, u.Holds = []byte("secret"), d.HoldsChunk
+	u.Secret, u.Holds = []byte("secret"), d.Stock.HoldsChunk
 	draft, found, err := vanished.Unpurge(m.wall, m.bytes, u)
 	m.ok(err)
 	m.try(d, draft, nil)
@@ -382,7 +382,7 @@ func (m *purgeModel) checkBytes(d *device) {
 			}
 		}
 	}
-	if d.StoresFinalHistory() {
+	if d.Final.StoresFinalHistory() {
 		m.failf("%s says that it has final history still", d.keys.Identity.Name)
 	}
 }

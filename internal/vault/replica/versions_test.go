@@ -7,12 +7,12 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/findings"
-	"keystead.example/keystead/internal/vault/mail"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // More of the Observer's methods that these tests reach.
@@ -43,7 +43,7 @@ func (f *folder) currentWith(peer *folder) bool {
 }
 
 func (f *folder) saysOutdated() bool {
-	return slices.ContainsFunc(f.findings.Findings(), func(found findings.Finding) bool {
+	return slices.ContainsFunc(f.findings.Newest(), func(found findings.Finding) bool {
 		return found.Kind == findings.Outdated && !found.Resolved && found.Devices[0] == f.local.ID
 	})
 }

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/peers"
+	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
 func numbered(from, to int) (chunks []format.Hash) {

@@ -8,9 +8,9 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/rejoin"
-	"keystead.example/keystead/internal/vault/trust"
+	"keystead.example/keystead/internal/vault/recovery/rejoin"
 	"keystead.example/keystead/internal/vault/txn"
 )
 

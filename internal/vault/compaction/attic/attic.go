@@ -1,0 +1,216 @@
+// Package attic keeps account of erased history. Whatever is erased first goes into files that only the paper key opens,
+// so that a thief's purge can be undone. The package seals and opens those files, and says when each one's time is up.
+// The replica decides what is erased, and the host writes and deletes the files.
+package attic
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Attic is the files that a store has note of. It puts each change into the store's transaction.
+type Attic struct {
+	local       *local.Store
+	peers       *peers.List
+	checkpoints *checkpoint.Set
+	trust       *trust.Acts
+	age         func() int64
+	seal        crypt.SealFunc
+
+	files []File
+	ahead ahead
+}
+
+// New returns an empty attic. age returns the time that the store has lived through, in milliseconds.
+func New(store *local.Store, acts *trust.Acts, others *peers.List, checkpoints *checkpoint.Set, age func() int64, seal crypt.SealFunc) *Attic {
+	return &Attic{local: store, trust: acts, peers: others, checkpoints: checkpoints, age: age, seal: seal}
+}
+
+// Files returns the notes, oldest first. The caller must not change them.
+func (at *Attic) Files() []File { return at.files }
+
+// KeptFor is how long erased history can be brought back with the paper key.
+const KeptFor = 30 * local.Day
+
+const AtticTime = "20060102T150405Z"
+
+// Key holds the list of files.
+var Key = []byte("attic")
+
+// File is what the store remembers of a txn.AtticFile.
+type File struct {
+	_           struct{} `cbor:",toarray"`
+	Name        string
+	Age         int64 // the store's, when its time began
+	Attachments []format.Hash
+	// Date is that moment in Unix milliseconds, or 0 if it has yet to be noted. It is stored apart.
+	Date int64 `cbor:"-"`
+}
+
+// NotYet is the Age of a floor, whose time begins when a checkpoint takes its place.
+const NotYet = math.MinInt64
+
+// Erasure gathers what one transaction erases.
+type Erasure struct {
+	Parts       [][]kv.Write
+	size        int // of the last part
+	Attachments []format.Hash
+}
+
+func (e *Erasure) Add(t kv.Table, key, value []byte) {
+	const partSize, overhead = 1 << 20, 64
+	if e.Parts == nil || e.size > partSize {
+		e.Parts, e.size = append(e.Parts, nil), 0
+	}
+	last := &e.Parts[len(e.Parts)-1]
+	*last, e.size = append(*last, kv.Write{Table: t, Key: key, Value: value}), e.size+len(value)+overhead
+}
+
+func (at *Attic) AddRevision(e *Erasure, n *history.Node) {
+	e.Add(kv.Log, kv.PosKey(n.Pos), at.local.Tx.Get(kv.Log, kv.PosKey(n.Pos)))
+	e.Add(kv.Bodies, kv.PosKey(n.Pos), at.local.Body(n))
+	if n.Kind == format.Edit {
+		e.Attachments = append(e.Attachments, n.Chunks...)
+	}
+}
+
+// AddCheckpoint returns the chunks of the snapshot, which the caller must add.
+func (at *Attic) AddCheckpoint(e *Erasure, k *checkpoint.Checkpoint) []format.Hash {
+	e.Add(kv.Checkpoints, kv.PosKey(k.Pos), at.local.Tx.Get(kv.Checkpoints, kv.PosKey(k.Pos)))
+	e.Attachments = append(e.Attachments, k.Attachments()...)
+	return k.SnapshotChunks()
+}
+
+// StoredBesides returns those of some pieces that are stored, and are not in a checkpoint's snapshot.
+func (at *Attic) StoredBesides(k *checkpoint.Checkpoint, pieces []format.Hash) []format.Hash {
+	own := make(map[format.Hash]bool, k.Op.Snapshot)
+	for _, h := range k.SnapshotChunks() {
+		own[h] = true
+	}
+	return at.local.StoredOf(slices.DeleteFunc(pieces, func(h format.Hash) bool { return own[h] }))
+}
+
+func Context(vault format.Hash) format.Hash { return format.Sum("attic", vault[:]) }
+
+func (at *Attic) Store(e *Erasure) { at.StoreFrom(e, at.age()) }
+
+func (at *Attic) StoreFrom(e *Erasure, age int64) {
+	if e.Parts == nil {
+		return
+	}
+	var sealed [][]byte
+	for _, part := range e.Parts {
+		data, err := at.seal(at.trust.Roster().Paper.Identity, Context(at.local.Vault), format.Encode(part))
+		at.local.Tx.Fail(err)
+		sealed = append(sealed, data)
+	}
+	file := txn.AtticFile{Data: append([]byte{format.Version}, format.Encode(sealed)...)}
+	file.Name = fmt.Sprintf("%s-%.16s", time.UnixMilli(at.local.Wall).UTC().Format(AtticTime), format.Sum("attic file", file.Data))
+	at.local.Tx.AddToAttic(file)
+	at.files = append(at.files, File{Name: file.Name, Age: age, Attachments: e.Attachments})
+	at.Save()
+}
+
+func (at *Attic) Save() {
+	at.local.Tx.Put(kv.Meta, Key, format.Encode(at.files))
+	at.saveAtticDates()
+	at.local.Tx.Mark(txn.Status)
+}
+
+// ReleaseFloor starts the time of any floor.
+func (at *Attic) ReleaseFloor() {
+	for i, e := range at.files {
+		if e.Age == NotYet {
+			at.files[i].Age = at.age()
+			at.Save()
+		}
+	}
+}
+
+// Open returns what a txn.AtticFile holds. With an error, that is the parts that are sound.
+func Open(vault format.Hash, paper *crypt.Author, data []byte) (erased []kv.Write, err error) {
+	if len(data) == 0 || data[0] != format.Version {
+		return nil, format.ErrMalformed
+	}
+	var sealed [][]byte
+	if err := format.Decode(data[1:], &sealed); err != nil {
+		return nil, err
+	}
+	for _, data := range sealed {
+		var part []kv.Write
+		data, failure := paper.Open(Context(vault), data)
+		if failure == nil {
+			failure = format.Decode(data, &part)
+		}
+		erased, err = append(erased, part...), cmp.Or(err, failure)
+	}
+	return erased, err
+}
+
+// Load reads the notes of the files.
+func (at *Attic) Load() error {
+	data, err := at.local.Tx.Stored().Get(kv.Meta, Key)
+	if data != nil && format.DecodeStored(data, &at.files) != nil {
+		return kv.ErrDamaged
+	}
+	dates := at.atticDates()
+	for i, e := range at.files {
+		at.files[i].Date = dates[e.Name]
+	}
+	return err
+}
+
+func FileTime(name string) (time.Time, error) {
+	stamp, _, _ := strings.Cut(name, "-")
+	return time.Parse(AtticTime, stamp)
+}
+
+// Lasts returns how much longer the attic will hold anything that was erased, or 0 if it holds nothing.
+func (at *Attic) Lasts() (left time.Duration) {
+	surely, _ := at.TimeBounds()
+	for _, e := range at.files {
+		if e.Age != NotYet {
+			left = max(left, e.left(at.age(), surely), time.Minute)
+		}
+	}
+	return left
+}
+
+// ExpireFiles has the host delete the files that drop picks, and reports whether there were any.
+func (at *Attic) ExpireFiles(drop func(File) bool) bool {
+	if !slices.ContainsFunc(at.files, drop) {
+		return false
+	}
+	for _, e := range at.files {
+		if drop(e) {
+			at.local.Tx.Expire(e.Name)
+			at.local.Tx.MarkIf(e.Attachments != nil, txn.Erased)
+		}
+	}
+	at.files = slices.DeleteFunc(at.files, drop)
+	at.Save()
+	return true
+}
+
+// NoteFile adds a file that the folder has already. The caller must Save.
+func (at *Attic) NoteFile(e File) { at.files = append(at.files, e) }
+
+// StoredOutside returns those of some attachments that are stored and that a checkpoint does not name. Its
+// own go to the attic with it in turn. Whatever else names one may leave without passing through there.
+func (at *Attic) StoredOutside(k *checkpoint.Checkpoint, attachments []format.Hash) []format.Hash {
+	return slices.DeleteFunc(at.local.StoredOf(attachments), k.Names)
+}

@@ -1,0 +1,35 @@
+package basis
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/old/seals"
+)
+
+// DoesWithout reports whether a checkpoint's snapshot has rotted, and the records can be merged as before it came.
+// It is then unusable, like one that has not arrived. No peer may have a copy, so its author writes another.
+func (bs *Judge) DoesWithout(k *checkpoint.Checkpoint) bool {
+	if k.Base || k.Op.Without != nil || k.MadeUp || !bs.chunks.AnyRotted(k.SnapshotChunks()) || len(seals.Among(bs.chunks.Incomplete())) > 0 {
+		return false
+	}
+	applies := bs.checkpoints.Applier()
+	needsIt := func(other *checkpoint.Checkpoint) bool {
+		replaced := slices.Contains(k.Op.After, other.Hash) && other.Verdict != checkpoint.Refuted
+		return replaced || other.Base && !bs.MayUse(other, applies)
+	}
+	return !slices.ContainsFunc(bs.checkpoints.All(), needsIt)
+}
+
+// RecordsHaveRot reports whether any snapshot or seal that may be read has rotted, even one that has been superseded.
+func (bs *Judge) RecordsHaveRot() bool {
+	mayBeRead := func(k *checkpoint.Checkpoint) bool {
+		return bs.chunks.AnyRotted(k.SnapshotChunks()) && !bs.DoesWithout(k)
+	}
+	return bs.lineage.StartsFromRot(nil) || slices.ContainsFunc(bs.checkpoints.All(), mayBeRead)
+}
+
+// RestsOnRot reports whether the records or the history need a rotted chunk. Upkeep and WriteCheckpoint must then wait.
+func (bs *Judge) RestsOnRot() bool {
+	return bs.checkpoints.SpineHasRot() || bs.lineage.StartsFromRot(bs.checkpoints.Active())
+}

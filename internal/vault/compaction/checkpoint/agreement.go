@@ -1,0 +1,74 @@
+package checkpoint
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/agreement"
+	"keystead.example/keystead/internal/vault/peering/peers"
+)
+
+// AgreementOn says, for each of some usable checkpoints, which peers have not agreed to it.
+func (cs *Set) AgreementOn(checkpoints []*Checkpoint) (all []agreement.Checkpoint) {
+	agreedBy := map[*peers.Peer][]*Checkpoint{}
+	for _, p := range cs.peers.All() {
+		agreedBy[p] = cs.agreedBy(p)
+	}
+	for _, k := range checkpoints {
+		facts := agreement.Checkpoint{ID: k.Hash, Stored: k.Stored}
+		for _, p := range cs.peers.All() {
+			if !cs.amongOrUnder(agreedBy[p], k) {
+				facts.Silent = append(facts.Silent, p.ID)
+			}
+		}
+		all = append(all, facts)
+	}
+	return all
+}
+
+// IsAgreed reports whether this device has erased to a checkpoint by agreement. It is then never judged again: the device
+// goes on using it, and answers a removal that would cut it with a keep.
+func (k *Checkpoint) IsAgreed() bool { return k.Agreed && k.Verdict != Refuted }
+
+// withAgreed adds to some tips of an unpaired device's what the agreed checkpoints have of it. The keep will say the
+// same, but a restored device cannot sign that until it has been refilled.
+func (cs *Set) withAgreed(id format.DeviceID, tips []format.Ref) []format.Ref {
+	for _, k := range cs.That((*Checkpoint).IsAgreed) {
+		if under := k.StandsFor(id); cs.local.Graph.ContentBetween(id, tips, under) {
+			tips = slices.Concat(tips, under)
+		}
+	}
+	return tips
+}
+
+func (cs *Set) SupersedesABase(k *Checkpoint) bool {
+	return slices.ContainsFunc(cs.Bases(), func(base *Checkpoint) bool { return cs.Supersedes(k, base) })
+}
+
+// Uses is StartsFrom, for a peer whose word counts.
+func (cs *Set) Uses(p *peers.Peer, k *Checkpoint) bool { return cs.amongOrUnder(cs.agreedBy(p), k) }
+
+// agreedBy is usedBy, unless the peer runs an earlier release, or knows of an act which could change that here.
+func (cs *Set) agreedBy(p *peers.Peer) []*Checkpoint {
+	if cs.peers.LacksActsOf(p) || p.Stated.Outdated() {
+		return nil
+	}
+	return cs.usedBy(p)
+}
+
+// StartsFrom reports whether a peer's records start from a checkpoint, or from a usable one that supersedes it.
+func (cs *Set) StartsFrom(p *peers.Peer, k *Checkpoint) bool { return cs.amongOrUnder(cs.usedBy(p), k) }
+
+// usedBy returns the usable checkpoints that a peer's records start from.
+func (cs *Set) usedBy(p *peers.Peer) (used []*Checkpoint) {
+	for _, k := range cs.usable {
+		if slices.Contains(p.Stated.Uses, k.Hash.Short()) {
+			used = append(used, k)
+		}
+	}
+	return used
+}
+
+func (cs *Set) amongOrUnder(some []*Checkpoint, k *Checkpoint) bool {
+	return slices.Contains(some, k) || cs.SupersededBy(some, k)
+}

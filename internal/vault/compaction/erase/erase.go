@@ -1,0 +1,213 @@
+// Package erase moves history to the attic, and empties that in time. Erasing is the one step that a later removal cannot undo,
+// so it waits until package agreement allows it, and until nothing would be lost that only this device has.
+package erase
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/agreement"
+	"keystead.example/keystead/internal/vault/compaction/attic"
+	"keystead.example/keystead/internal/vault/compaction/basis"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/compaction/final"
+	"keystead.example/keystead/internal/vault/content/chunks"
+	"keystead.example/keystead/internal/vault/content/current"
+	"keystead.example/keystead/internal/vault/content/replay"
+	"keystead.example/keystead/internal/vault/content/stock"
+	"keystead.example/keystead/internal/vault/content/unfinished"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/old/lineage"
+	"keystead.example/keystead/internal/vault/peering/acks"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/timeline"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Eraser is one device's.
+type Eraser struct {
+	local       *local.Store
+	trust       *trust.Acts
+	peers       *peers.List
+	checkpoints *checkpoint.Set
+	lineage     *lineage.Cuts
+	attic       *attic.Attic
+	timeline    *timeline.Timeline
+	basis       *basis.Judge
+	unfinished  *unfinished.Edits
+	current     *current.Records
+	stock       *stock.Stock
+	reader      *replay.Reader
+	final       *final.Line
+	acks        *acks.Acks
+	replica     Replica
+	tx          *txn.Tx
+	chunks      *chunks.Set
+
+	confirmed *agreement.Ledger // nil until ledger has read it
+}
+
+// Replica is all that this package may ask of the replica.
+type Replica interface {
+	Records() (*records.State, error)
+	WriteCheckpoint()
+	Advanced()
+	ChunkIfSound(h format.Hash) []byte
+	PutsOffErasing(k *checkpoint.Checkpoint) bool
+	RebuildGraph(nodes []*history.Node)
+	Review()
+}
+
+// New is given all that the package may use.
+func New(
+	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic,
+	timeline *timeline.Timeline, basis *basis.Judge, unfinished *unfinished.Edits, current *current.Records, stock *stock.Stock, reader *replay.Reader, final *final.Line,
+	acks *acks.Acks, replica Replica,
+) *Eraser {
+	return &Eraser{
+		local: local, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, attic: attic, timeline: timeline, basis: basis,
+		unfinished: unfinished, current: current, stock: stock, reader: reader, final: final, acks: acks, replica: replica, tx: local.Tx,
+		chunks: local.Chunks,
+	}
+}
+
+// Erasing is the one step that a later removal cannot undo. So a device erases only to a checkpoint that is
+// agreed (agree.go), never because time has passed or because a peer has.
+
+// EraseHistory erases to the newest checkpoints that are agreed and ripe.
+func (er *Eraser) EraseHistory() {
+	agreed := er.agreedNow()
+	allowed := func(k *checkpoint.Checkpoint) bool { return slices.Contains(agreed, k.Hash) }
+	if er.local.EarlierErasing != nil {
+		allowed = er.earlierAllows
+	}
+	for _, k := range slices.Backward(slices.Clone(er.checkpoints.Usable())) {
+		if !k.Erased && allowed(k) && er.checkpoints.Get(k.Hash) != nil && er.Ripe(k) && er.atticHasRoomFor(k) {
+			if er.replica.PutsOffErasing(k) {
+				return
+			}
+			if k.Agreed = er.local.EarlierErasing == nil; k.Agreed {
+				er.Confirm() // What the ledger began with may rest on a checkpoint that is about to go.
+			}
+			er.EraseTo(k)
+		}
+	}
+}
+
+func (er *Eraser) earlierAllows(k *checkpoint.Checkpoint) bool {
+	used := !er.peers.Any(func(p *peers.Peer) bool { return !er.checkpoints.Uses(p, k) })
+	allows := er.local.EarlierErasing(k.Hash, er.timeline.AgeOf(k.Age), used)
+	er.timeline.WaitIf(!allows)
+	return allows
+}
+
+// Ripe reports whether this device could erase to a checkpoint without losing anything that only it has.
+func (er *Eraser) Ripe(k *checkpoint.Checkpoint) bool {
+	if er.local.Joining != nil || er.peers.Outdated() || !er.trust.Self().Paired() || len(er.checkpoints.Provisional()) > 0 {
+		return false
+	}
+	// A locked device cannot check a snapshot, but can see that another has found it false.
+	if slices.ContainsFunc(er.checkpoints.Usable(), func(later *checkpoint.Checkpoint) bool { return slices.Contains(later.Op.After, k.Hash) }) {
+		return false
+	}
+	if !k.Base && !er.checkpoints.HasRoomForBase() && !er.checkpoints.SupersedesABase(k) {
+		return false
+	}
+	if er.basis.OwesGivenUp() || er.basis.MayBeLastToHave(k) {
+		return false
+	}
+	// It would become the last copy of its edits, and so take final values to the attic. Wait for one that merges it.
+	if er.final.Finality().Straddles(k) || er.final.WaitsToTrim(k) {
+		return false
+	}
+	// Only the edits themselves let the records be shown without an unfinished one.
+	if parts, _ := er.unfinished.Hidden(); er.basis.CoversAny(parts, k) {
+		return false
+	}
+	// If this device were removed now, its checkpoint would be void, and only the edits themselves could be held.
+	return len(er.peers.All()) == 0 || !er.acks.AloneUnder(k) && !er.acks.AloneWithOthersUnder(k) && !er.acks.AloneWithSealUnder(k) && !er.checkpoints.AloneWithMadeUp()
+}
+
+// EraseTo moves to the attic what a checkpoint stands for, and the checkpoints that it supersedes.
+func (er *Eraser) EraseTo(k *checkpoint.Checkpoint) {
+	er.unfinished.ReportCutEdits()
+	set, superseded := er.checkpoints.SetOf(k), er.checkpoints.That(func(earlier *checkpoint.Checkpoint) bool { return er.checkpoints.Supersedes(k, earlier) })
+	k.Arrivals, k.Judged = er.arrivalsUnder(k, superseded), true
+	er.final.NotePurges(k, superseded)
+	var kept []*history.Node
+	sealed := er.final.SealsIn(set)
+	var erased attic.Erasure
+	final := er.final.Finality()
+	for _, n := range er.local.Graph.Log() {
+		switch {
+		case !set.Has(n.Ref):
+			kept = append(kept, n)
+		case n.Kind.IsAct():
+			er.tx.Put(kv.Log, kv.PosKey(n.Pos), nil) // The act itself stays.
+		default:
+			if !final.Has(n.Ref) {
+				er.attic.AddUnlessAhead(&erased, k, n)
+			}
+			er.tx.Put(kv.Log, kv.PosKey(n.Pos), nil)
+			er.tx.Put(kv.Bodies, kv.PosKey(n.Pos), nil)
+		}
+	}
+	pieces := er.final.EraseSeals(&erased, sealed)
+	for _, earlier := range superseded {
+		if final.Spares(earlier) {
+			pieces = append(pieces, er.final.AddSpared(&erased, earlier, final)...)
+		}
+		er.checkpoints.Drop(earlier)
+	}
+	if final.Below(k) {
+		er.attic.ReleaseFloor()
+		er.final.SettleLine()
+	}
+	k.Base, k.Erased = true, true
+	er.checkpoints.Save(k)
+	er.replica.RebuildGraph(kept)
+	er.AddPieces(&erased, slices.DeleteFunc(er.dueForAttic(k, pieces), func(h format.Hash) bool { return er.attic.ClaimAhead(h) != nil }))
+	erased.Attachments = er.attic.StoredOutside(k, erased.Attachments)
+	er.attic.Store(&erased)
+	er.attic.EndAhead()
+	er.final.ForgetPurging()
+	er.stock.DropChunks()
+	er.tx.Mark(txn.Erased | txn.Checkpoints)
+	er.replica.Advanced()
+	er.replica.Review()
+}
+
+// dueForAttic returns those of some pieces that will not pass through the attic later, as the base's own will.
+// Another checkpoint that has one may be shed instead.
+func (er *Eraser) dueForAttic(base *checkpoint.Checkpoint, pieces []format.Hash) []format.Hash {
+	erasing := map[format.Hash]bool{}
+	for _, h := range pieces {
+		erasing[h] = true
+	}
+	for _, h := range base.SnapshotChunks() {
+		delete(erasing, h)
+	}
+	due := er.stock.Unnamed(slices.Values(pieces))
+	for _, k := range er.checkpoints.Unshed() {
+		for _, h := range k.Pieces() {
+			if erasing[h] && !k.Base && er.chunks.Has(h) {
+				due = append(due, h)
+			}
+		}
+	}
+	slices.SortFunc(due, format.Hash.Compare)
+	return slices.Compact(due)
+}
+
+// AddPieces adds chunks of snapshots and seals to an erasure. One that has rotted is left out, since peers erase it too.
+func (er *Eraser) AddPieces(e *attic.Erasure, pieces []format.Hash) {
+	for _, h := range pieces {
+		if data := er.replica.ChunkIfSound(h); data != nil {
+			e.Add(kv.Chunks, h[:], data)
+		}
+	}
+}

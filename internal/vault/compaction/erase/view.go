@@ -1,0 +1,20 @@
+package erase
+
+import (
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/agreement"
+	"keystead.example/keystead/internal/vault/compaction/final"
+	"keystead.example/keystead/internal/vault/members/membership"
+)
+
+// View is all that the layers above the replica may call of the Eraser.
+type View interface {
+	Unconfirmed() []agreement.Removal
+	ConfirmRemoval(removal format.Hash) error
+	AwaitsConfirming(m *membership.Member) bool
+	ErasingWait() agreement.Wait
+	KeepsInAttic(name string) bool
+	AtticToRead(listed []string) []string
+	EmptyAttic(files ...string) error
+	Purges() ([]final.PurgeNote, error)
+}

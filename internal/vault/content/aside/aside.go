@@ -1,0 +1,329 @@
+// Package aside runs the work that grows with a vault beside the device's steps, in short turns: merging, checking and writing
+// checkpoints, and filling the attic. It decides nothing, and only prepares what the usual code then finds ready.
+package aside
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/attic"
+	"keystead.example/keystead/internal/vault/compaction/basis"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/compaction/erase"
+	"keystead.example/keystead/internal/vault/compaction/final"
+	"keystead.example/keystead/internal/vault/compaction/summary"
+	"keystead.example/keystead/internal/vault/compaction/verdict"
+	"keystead.example/keystead/internal/vault/content/chunks"
+	"keystead.example/keystead/internal/vault/content/current"
+	"keystead.example/keystead/internal/vault/content/replay"
+	"keystead.example/keystead/internal/vault/content/stock"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/old/lineage"
+	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Work is what waits for one device's driver.
+type Work struct {
+	local       *local.Store
+	trust       *trust.Acts
+	checkpoints *checkpoint.Set
+	lineage     *lineage.Cuts
+	attic       *attic.Attic
+	basis       *basis.Judge
+	current     *current.Records
+	stock       *stock.Stock
+	reader      *replay.Reader
+	final       *final.Line
+	checker     *verdict.Checker
+	status      *status.Reporter
+	eraser      *erase.Eraser
+	summaries   *summary.Writer
+	from        int
+	observer    Observer
+	replica     Replica
+	tx          *txn.Tx
+	chunks      *chunks.Set
+
+	work   pending
+	glance glance
+}
+
+// Observer is the part of replica.Observer that this package calls.
+type Observer interface {
+	CheckpointDue()
+}
+
+// Replica is all that this package may ask of the replica.
+type Replica interface {
+	Tick()
+	Merge(n *history.Node, body []byte)
+	Review()
+}
+
+// New is given all that the package may use.
+func New(
+	local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic, basis *basis.Judge,
+	current *current.Records, stock *stock.Stock, reader *replay.Reader, final *final.Line, checker *verdict.Checker, status *status.Reporter, eraser *erase.Eraser,
+	summaries *summary.Writer, from int, observer Observer, replica Replica,
+) *Work {
+	return &Work{
+		local: local, trust: trust, checkpoints: checkpoints, lineage: lineage, attic: attic, basis: basis, current: current, stock: stock,
+		reader: reader, final: final, checker: checker, status: status, eraser: eraser, summaries: summaries, from: from, observer: observer,
+		replica: replica, tx: local.Tx, chunks: local.Chunks,
+	}
+}
+
+// Merging, checking a checkpoint, writing one and erasing all take time in proportion to the vault. In a large one a
+// step only notes that they are wanted, and the driver runs them aside, in short turns (NextWork). That work decides
+// nothing: it prepares what the usual code then finds ready. Whatever cannot wait for it does it again at once.
+// See journal/large-vaults.md.
+
+// pending is the work that waits for the driver.
+type pending struct {
+	// epoch rises with each change that makes the work in progress useless. New edits of paired devices do not.
+	epoch   uint64
+	running bool
+	hurried bool // nothing is put aside until the next Commit
+	failed  bool // to merge the records, so their readers must try, and get the error
+
+	checkpoints []*checkpoint.Checkpoint // to be checked, or merged, before the records start from them
+	records     bool                     // a reader waits for them
+	checkpoint  bool                     // one is to be written
+	erasure     *checkpoint.Checkpoint
+
+	staged []format.Hash // chunks of the checkpoint that is being written
+}
+
+// HoldsUpErasing reports whether a check may yet fail, staged chunks may have what is to be erased, or an erasure is being prepared.
+func (aw *Work) HoldsUpErasing() bool {
+	a := &aw.work
+	return a.checkpoints != nil || a.staged != nil || a.erasure != nil
+}
+
+// worksAside reports whether long work is left to the driver. Repairs are not: they read the store as they go.
+func (aw *Work) worksAside() bool {
+	if aw.from == 0 || aw.work.hurried || aw.local.Joining != nil || aw.checkpoints.Holes().Digest != nil || aw.chunks.HasRot() || aw.trust.BeganOld() {
+		return false
+	}
+	size := 0
+	for _, k := range aw.checkpoints.Unshed() {
+		for _, h := range k.SnapshotChunks() {
+			if size += aw.chunks.Size(h); size >= aw.from {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(aw.local.Graph.Log(), func(n *history.Node) bool { size += n.Size; return size >= aw.from })
+}
+
+// Busy reports whether work that was set aside is yet to be done.
+func (aw *Work) Busy() bool {
+	a := &aw.work
+	return a.running || a.checkpoints != nil || a.records || a.checkpoint || a.erasure != nil
+}
+
+// Hurry has the next step do all that was set aside, as before a device closes.
+func (aw *Work) Hurry() {
+	if aw.work.hurried = true; !aw.Busy() {
+		return
+	}
+	aw.overtake()
+	aw.tx.Mark(txn.Checkpoints | txn.Upkeep)
+	if aw.work.checkpoint {
+		aw.observer.CheckpointDue()
+	}
+	aw.work.records, aw.work.checkpoint, aw.work.erasure = false, false, nil
+}
+
+// overtake ends the work in progress.
+func (aw *Work) overtake() {
+	if aw.work.epoch++; aw.work.staged != nil {
+		aw.stock.Abandon(aw.work.staged)
+		aw.work.staged = nil
+		aw.tx.Mark(txn.Upkeep)
+	}
+}
+
+// NextWork returns work that was set aside, or nil. The driver must run it to its end, beside the device's steps.
+func (aw *Work) NextWork() func(txn.Turn) {
+	a := &aw.work
+	if a.running || !aw.Busy() {
+		return nil
+	}
+	a.running = true
+	return func(turn txn.Turn) {
+		var work func(txn.Turn)
+		var guarded txn.Turn
+		if turn(func() { work = aw.chooseWork(); guarded = aw.untilOvertaken(turn) }) && work != nil {
+			work(guarded)
+		}
+		turn(func() { a.running = false; aw.overtake() })
+	}
+}
+
+// untilOvertaken returns a Turn that is refused once the epoch has risen.
+func (aw *Work) untilOvertaken(turn txn.Turn) txn.Turn {
+	epoch := aw.work.epoch
+	return func(f func()) (ran bool) {
+		return turn(func() {
+			aw.replica.Tick()
+			if aw.replica.Review(); aw.work.epoch == epoch {
+				f()
+				ran = true
+			}
+		}) && ran
+	}
+}
+
+func (aw *Work) chooseWork() func(txn.Turn) {
+	a := &aw.work
+	if aw.replica.Review(); !aw.worksAside() {
+		aw.Hurry()
+		return nil
+	}
+	a.records = (a.records || a.checkpoint) && aw.mergesAside()
+	switch {
+	case a.checkpoints != nil:
+		return aw.adoptAside
+	case a.records:
+		return aw.mergeAside
+	case a.checkpoint:
+		return aw.writeCheckpointAside
+	case a.erasure != nil:
+		return aw.prepareErasure
+	}
+	return nil
+}
+
+func (aw *Work) mergesAside() bool {
+	return !aw.local.Locked && aw.current.State() == nil && !aw.work.failed && aw.worksAside() && !aw.basis.ShowsAhead() && !aw.checkpoints.MayRegain()
+}
+
+// AwaitsRecords reports whether the records are being made ready aside, which it asks for. Records works all the
+// same, but holds up the device meanwhile.
+func (aw *Work) AwaitsRecords() bool {
+	aw.replica.Review()
+	aw.work.records = aw.mergesAside()
+	return aw.work.records || aw.usesUnchecked()
+}
+
+func (aw *Work) mergeAside(turn txn.Turn) {
+	var active []*checkpoint.Checkpoint
+	if !turn(func() { active = aw.checkpoints.Active() }) {
+		return
+	}
+	next := aw.mergeAhead(turn, active)
+	turn(func() {
+		aw.work.records, aw.work.failed = false, next == nil
+		aw.install(next)
+	})
+}
+
+// mergedAhead is the records as they were at some position in the log.
+type mergedAhead struct {
+	replay.Result
+	from []*checkpoint.Checkpoint
+	pos  uint64
+}
+
+func (aw *Work) mergeAhead(turn txn.Turn, from []*checkpoint.Checkpoint) *mergedAhead {
+	var nodes []*history.Node
+	var err error
+	next := &mergedAhead{from: from}
+	if !turn(func() { nodes, next.pos = aw.lineage.Outside(from), aw.local.Pos }) {
+		return nil
+	}
+	if next.Result, err = aw.reader.ReadAside(turn, aw.checkpoints.Applier).Merged(from, nodes); err != nil {
+		return nil
+	}
+	next.State.PresentAttachments() // The first call reads every record.
+	return next
+}
+
+// install takes records that were merged ahead, and adds the edits that have come since.
+func (aw *Work) install(next *mergedAhead) {
+	if next == nil || !aw.mergesAside() || !slices.Equal(next.from, aw.checkpoints.Active()) {
+		return
+	}
+	aw.current.Use(next.State, next.Unreadable)
+	log := aw.local.Graph.Log()
+	late, _ := slices.BinarySearchFunc(log, &history.Node{Pos: next.pos + 1}, history.ByPos)
+	for _, n := range log[late:] {
+		if n.Kind == format.Edit {
+			aw.replica.Merge(n, aw.local.Body(n))
+		}
+	}
+}
+
+// PutsOff reports whether a checkpoint that may be used must first be checked or merged aside.
+func (aw *Work) PutsOff(k *checkpoint.Checkpoint, used bool) bool {
+	needsCheck := k.Verdict == checkpoint.Unchecked && !k.Tried
+	replacesRecords := k.Verdict != checkpoint.Refuted && !used && aw.current.State() != nil
+	return !aw.local.Locked && (needsCheck || replacesRecords) && !k.Prepared && aw.worksAside()
+}
+
+// usesUnchecked reports whether a checkpoint is in use whose check was put off. No record may be shown from it.
+func (aw *Work) usesUnchecked() bool {
+	return slices.ContainsFunc(aw.work.checkpoints, func(k *checkpoint.Checkpoint) bool { return slices.Contains(aw.checkpoints.Usable(), k) })
+}
+
+// FinishChecks checks at once any checkpoint that is in use, so that nothing is shown or decided by a false one.
+func (aw *Work) FinishChecks() {
+	if aw.replica.Review(); aw.usesUnchecked() {
+		aw.Hurry()
+		aw.replica.Review()
+	}
+}
+
+// adoptAside checks the first checkpoint that was put off, and merges the records that will start from it.
+// Until then the device goes on with those that it has.
+func (aw *Work) adoptAside(turn txn.Turn) {
+	var k *checkpoint.Checkpoint
+	var from []*checkpoint.Checkpoint
+	if !turn(func() {
+		if aw.work.checkpoints == nil {
+			return
+		}
+		if k = aw.work.checkpoints[0]; aw.current.State() != nil && !slices.Contains(aw.checkpoints.Usable(), k) {
+			from = aw.checkpoints.Latest(aw.checkpoints.That(func(other *checkpoint.Checkpoint) bool {
+				return other == k || slices.Contains(aw.checkpoints.Usable(), other)
+			}))
+		}
+	}) || k == nil {
+		return
+	}
+	found := aw.checker.CompareAside(turn, k)
+	var next *mergedAhead
+	if from != nil {
+		next = aw.mergeAhead(turn, from)
+	}
+	turn(func() {
+		k.Prepared, k.Match = true, found
+		aw.tx.Mark(txn.Checkpoints | txn.Upkeep)
+		aw.replica.Review()
+		k.Prepared, k.Match = false, nil
+		aw.install(next)
+	})
+}
+
+// Outdate follows a change that makes the work in progress useless.
+func (aw *Work) Outdate() { aw.work.epoch, aw.work.failed = aw.work.epoch+1, false }
+
+// PutOff notes a checkpoint for which PutsOff holds.
+func (aw *Work) PutOff(k *checkpoint.Checkpoint) {
+	aw.work.checkpoints = append(aw.work.checkpoints, k)
+}
+
+// IsPutOff reports whether a checkpoint waits to be checked or merged.
+func (aw *Work) IsPutOff(k *checkpoint.Checkpoint) bool {
+	return slices.Contains(aw.work.checkpoints, k)
+}
+
+// ForgetPutOff comes before the checkpoints are chosen anew.
+func (aw *Work) ForgetPutOff() { aw.work.checkpoints = nil }
+
+// EndHurry follows each commit.
+func (aw *Work) EndHurry() { aw.work.hurried = false }

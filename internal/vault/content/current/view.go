@@ -1,0 +1,7 @@
+package current
+
+// View is all that the layers above the replica may call of the Records.
+type View interface {
+	WatchRecords()
+	TakeChangedPaths() (paths []string, known bool)
+}

@@ -1,0 +1,134 @@
+// Package unfinished follows large edits, which arrive as several revisions. The owner sees all of an edit or none of it.
+// Where that cannot be, as when a removal falls between two parts, the part is shown and an alarm is raised.
+package unfinished
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/basis"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/reports/findings"
+)
+
+// Edits answers for one device.
+type Edits struct {
+	local       *local.Store
+	findings    *findings.List
+	trust       *trust.Acts
+	peers       *peers.List
+	checkpoints *checkpoint.Set
+	basis       *basis.Judge
+}
+
+// New is given all that the package may use.
+func New(
+	local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, basis *basis.Judge,
+) *Edits {
+	return &Edits{local: local, findings: findings, trust: trust, peers: peers, checkpoints: checkpoints, basis: basis}
+}
+
+// A large edit is several revisions, which arrive one by one. The merged records have each as it comes, since
+// checkpoints are checked by what is held. The owner is shown records without them until the last has come.
+
+// hides reports whether the rest of an edit may still come, and the records can be merged without the part that has.
+func (un *Edits) hides(run []*history.Node) bool {
+	tip := run[0]
+	// A later revision that is here already is on another branch, or the part would be no tip.
+	mayFollow := func(t format.Ref) bool { return t.Author == tip.Author && t.Seq > tip.Seq && !un.local.Graph.Holds(t) }
+	hasMore := func(p *peers.Peer) bool { return slices.ContainsFunc(p.Frontier, mayFollow) }
+	renewing := func(a *format.Revision) bool { return mayFollow(a.Ref()) && un.peers.Get(a.Op.Device.ID()) != nil }
+	mayCome := un.trust.Roster().Get(tip.Author).Paired() || un.peers.Any(hasMore) || slices.ContainsFunc(un.trust.RenewalsBy(tip.Author), renewing)
+	return mayCome && !un.basis.CoversAny(run, un.checkpoints.Bases()...)
+}
+
+// Hidden returns the stored revisions that are hidden until the last of their edits has come, and how many edits those are.
+func (un *Edits) Hidden() (parts []*history.Node, edits int) {
+	for run := range un.local.Graph.LooseEnds {
+		if un.hides(run) {
+			parts, edits = append(parts, run...), edits+1
+		}
+	}
+	return parts, edits
+}
+
+// MayEndInPart counts the bases of the fourth release that stop short of what a peer has of some chain. That release
+// neither left out a part nor named it, and a link does not say that more follows.
+func (un *Edits) MayEndInPart() (count int) {
+	goesOn := func(t format.Ref) bool {
+		hasMore := func(p *peers.Peer) bool { return history.TopOf(p.Frontier, t.Author) > t.Seq }
+		return un.local.Graph.Top(t.Author) == t.Seq && un.peers.Any(hasMore)
+	}
+	for _, k := range un.checkpoints.All() {
+		if k.Base && !k.Op.NamesAll && slices.ContainsFunc(k.Parents, goesOn) {
+			count++
+		}
+	}
+	return count
+}
+
+func (un *Edits) IsHidden(n *history.Node) bool {
+	if !n.More {
+		return false
+	}
+	parts, _ := un.Hidden()
+	return slices.Contains(parts, n)
+}
+
+// A part that cannot be hidden is shown, since it may be the last copy of its values. That raises an alarm.
+
+func cutAt(last format.Ref) findings.Finding {
+	f := findings.Finding{Kind: findings.CutEdit, Devices: []format.DeviceID{last.Author}, Detail: last.Hash.String()}
+	f.ID = f.Name()
+	return f
+}
+
+// reportCut raises one alarm at a time for each author, or a thief could crowd out all others.
+// One that has ended comes again if the rest stops applying.
+func (un *Edits) reportCut(last format.Ref) {
+	cut := cutAt(last)
+	told := func(f *findings.Finding) bool {
+		if f.ID == cut.ID {
+			return !f.Resolved || !un.mayBeCutAgain(last)
+		}
+		return f.Kind == findings.CutEdit && f.Devices[0] == last.Author && !f.Acknowledged && !f.Resolved
+	}
+	if un.local.Joining == nil && !un.findings.Any(told) {
+		un.findings.Report(cut)
+	}
+}
+
+func (un *Edits) ReportCutEdits() {
+	un.resolveCuts()
+	un.reportHeldRests()
+	un.reportPartsInSnapshots()
+	for run := range un.local.Graph.LooseEnds {
+		if !un.hides(run) && un.checkpoints.Applier()(run[len(run)-1].Ref) {
+			un.reportCut(run[0].Ref)
+		}
+	}
+}
+
+// NoteSequel takes in a revision that may follow part of an edit. An author that was restored goes on without the rest.
+func (un *Edits) NoteSequel(n *history.Node, rev *format.Revision) {
+	// A forked author names the tips of all its branches, and the part may be on a shorter one.
+	for _, parent := range n.Parents {
+		if parent.Author != n.Author {
+			continue
+		}
+		part := un.local.Graph.Get(parent.Hash)
+		if part == nil || !part.More {
+			continue
+		}
+		continued := func(m *history.Node) bool { return m != n && m.Seq == part.Seq+1 && un.local.Graph.Previous(m) == part }
+		if rev.Kind != format.Edit || rev.Op == nil || !rev.Op.Continues || un.local.Graph.Previous(n) != part {
+			if !slices.ContainsFunc(un.local.Graph.Chain(n.Author), continued) {
+				un.reportCut(part.Ref)
+			}
+		}
+	}
+}

@@ -1,0 +1,13 @@
+package migrate
+
+import (
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/peering/mail"
+)
+
+// View is all that the layers above the replica may call of the Migrator.
+type View interface {
+	FinishOldLetters() (err error)
+	FinishOldDeposit() error
+	OldParts(head *mail.Mail) []wire.PartID
+}

@@ -1,0 +1,88 @@
+// Frozen: this file repairs what an earlier release erased on a timeout, or what a newcomer or a restored disk took
+// from a checkpoint that was later invalidated. Build nothing on it. See journal/erasing-by-agreement.md.
+
+package repair
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/copying"
+	"keystead.example/keystead/internal/vault/recovery/rejoin"
+)
+
+// A purge may be among the edits that are given up with an unusable checkpoint. Its record then comes back from a device
+// that had not heard of it, and the purge shows only in that the snapshot has seen the record and lacks it. A late edit or
+// a false snapshot would look the same. So it is held, and as a delete, which destroys nothing if the owner accepts it.
+
+// HoldInvalidatedPurges writes such deletes, once no peer can be expected to send the edits themselves.
+func (rp *Repairer) HoldInvalidatedPurges() {
+	bases := rp.checkpoints.Latest(slices.DeleteFunc(rp.checkpoints.UnusableBases(), func(k *checkpoint.Checkpoint) bool {
+		return k.Verdict == checkpoint.Refuted || !rp.chunks.CanRead(k.SnapshotChunks()) || !rp.access.HasKeys(k.ContentKeys())
+	}))
+	if len(bases) == 0 || !rp.canCopy() || len(rp.checkpoints.Provisional()) > 0 || rp.checkpoints.Holes().Digest != nil && !rp.HolesAreForGood() {
+		return
+	}
+	for _, k := range bases {
+		state, err := rp.replica.Records()
+		if err != nil {
+			return
+		}
+		if !rp.mayHideAPurge(k, state) {
+			continue
+		}
+		theirs, _, err := rp.reader.Replay([]*checkpoint.Checkpoint{k}, nil, rp.checkpoints.Applier())
+		if err != nil {
+			continue
+		}
+		h := rp.rejoiner.BeginCopies()
+		set, summary := rp.checkpoints.SetOf(k), rp.checkpoints.SummaryOf(k)
+		h.SaveAndAnnounce(rp.deletesFor(h, state, k, theirs, func(o records.Origin) bool {
+			return rp.local.IsOld(o) && summary.MayCover(o) || set.Has(records.RefOf(o)) && !theirs.DoesWithout(records.RefOf(o))
+		}))
+	}
+}
+
+// mayHideAPurge reports whether some records lack an edit that applies, and whose purges this device cannot repeat.
+func (rp *Repairer) mayHideAPurge(k *checkpoint.Checkpoint, state *records.State) bool {
+	applies, unmerged := rp.checkpoints.Applier(), rp.local.Graph.Under(k.Trusted())
+	if k.Provenance.IsFull() {
+		unmerged = rp.checkpoints.SetOf(k)
+	}
+	return slices.ContainsFunc(state.Lacks(), func(ref format.Ref) bool {
+		return rp.local.Graph.Get(ref.Hash) == nil && applies(ref) && unmerged.Has(ref)
+	})
+}
+
+// deletesFor drafts a held delete of each record that an unusable snapshot has seen, by its own account, and lacks.
+// It is listed under the snapshot's author, or the device whose late purge that tells of, since it may be a thief's.
+func (rp *Repairer) deletesFor(h *rejoin.HandOver, state *records.State, k *checkpoint.Checkpoint, theirs *records.State, seen func(records.Origin) bool) []rejoin.Copied {
+	folder := &copying.Folder{State: theirs, Saw: func(records.Origin) bool { return false }, Doubts: seen}
+	copies, err := h.RepeatPurges(state, folder, k.Author)
+	rp.tx.Fail(err)
+	applies, suspects := rp.checkpoints.Applier(), map[uint64]format.DeviceID{}
+	for _, p := range k.ToldPurges() {
+		// Only a device whose edit is late can be blamed, or a thief could put his purge down to the owner.
+		if rp.local.Graph.Holds(p.Ref) && !applies(p.Ref) {
+			suspects[records.RecordOf(copying.PurgeAgain(state, p.Change))] = p.Ref.Author
+		}
+	}
+	for i, c := range copies {
+		whose := k.Author
+		for _, body := range c.Draft.Bodies {
+			whose = cmp.Or(suspects[records.RecordOf(body.Data)], whose)
+		}
+		copies[i].Op = &format.Op{Original: new(unknownEditOf(whose))}
+	}
+	return copies
+}
+
+// unknownEditOf is the original of a held edit that is listed under a device, but copies none of its revisions. No chain
+// reaches that number. A real one will not do, since a copy is left out once a checkpoint has seen its original.
+func unknownEditOf(author format.DeviceID) format.Ref {
+	return format.Ref{Author: author, Seq: math.MaxInt64}
+}

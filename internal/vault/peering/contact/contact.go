@@ -1,0 +1,69 @@
+// Package contact says how a device stands to its peers: who has something that it lacks, who is silent, and whether a newcomer
+// has arrived. A peer may stay away for good, so every wait for one has an end.
+package contact
+
+import (
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/content/chunks"
+	"keystead.example/keystead/internal/vault/content/stock"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/old/seals"
+	"keystead.example/keystead/internal/vault/peering/peers"
+)
+
+// Contact answers for one device.
+type Contact struct {
+	local       *local.Store
+	trust       *trust.Acts
+	seals       *seals.Reader
+	peers       *peers.List
+	checkpoints *checkpoint.Set
+	stock       *stock.Stock
+	chunks      *chunks.Set
+
+	hints []format.Ref
+}
+
+// New is given all that the package may use.
+func New(
+	local *local.Store, trust *trust.Acts, seals *seals.Reader, peers *peers.List, checkpoints *checkpoint.Set, stock *stock.Stock,
+) *Contact {
+	return &Contact{
+		local: local, trust: trust, seals: seals, peers: peers, checkpoints: checkpoints, stock: stock, chunks: local.Chunks,
+	}
+}
+
+// Informed reports whether this device is in touch, or has no peer, and lacks no act that it can still expect.
+func (ct *Contact) Informed() bool {
+	return (len(ct.peers.All()) == 0 || ct.InTouch()) && !ct.peers.Any(ct.peers.ExpectsActsOf)
+}
+
+// InTouch reports whether this device has just read its mailboxes or heard from a peer.
+func (ct *Contact) InTouch() bool {
+	if ct.local.Recent(ct.local.Looked) {
+		return true
+	}
+	return ct.peers.Any(func(p *peers.Peer) bool { return p.Statement != nil && ct.local.Recent(p.Arrived) })
+}
+
+// Compare is asked for many times in each Flush, so it remembers its answer.
+func (ct *Contact) Compare(p *peers.Peer) *peers.Compared {
+	s := &p.Compared
+	if s.Stated != p.Stated || s.Changes != ct.local.Changes {
+		*s = peers.Compared{Stated: p.Stated, Changes: ct.local.Changes, Lacks: !ct.local.Graph.HoldsAll(p.Frontier), Excess: ct.local.Graph.Lead(p.Frontier) > 0}
+	}
+	return s
+}
+
+// MustFetchFrom reports whether the peer holds revisions that this device lacks.
+func (ct *Contact) MustFetchFrom(p *peers.Peer) bool {
+	return ct.Compare(p).Lacks || ct.peers.LacksActsOf(p)
+}
+
+// Awaits reports whether a device is a peer that has said that it holds revisions which this one lacks.
+func (ct *Contact) Awaits(id format.DeviceID) bool {
+	p := ct.peers.Get(id)
+	return p != nil && ct.MustFetchFrom(p)
+}

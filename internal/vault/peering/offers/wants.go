@@ -1,0 +1,66 @@
+package offers
+
+import (
+	"bytes"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/content/chunks"
+	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/peering/peers"
+)
+
+// WantedChunks is what a letter asks for by hash.
+func (of *Offers) WantedChunks() []format.Hash { return of.chunks.Wanted(of.stock.MissingChunks()) }
+
+// Lacks returns what a letter says beside WantedChunks, or nil if that is all. It may differ from turn to turn.
+func (of *Offers) Lacks(turn uint64) *format.Lacks {
+	if chunks.ListsAll(of.WantedChunks()) {
+		return nil
+	}
+	return of.chunks.Lacks(of.rollback.Counter(), turn, of.stock.ChunksThatFit() == 0)
+}
+
+// TakeWants notes what a peer's latest letter asks for, and reports whether that has changed.
+func (of *Offers) TakeWants(p *peers.Peer, m *mail.Mail) (changed bool) {
+	wants := of.chunks.WantsOf(m.Letter)
+	changed = !slices.Equal(p.Wants, wants) || !slices.Equal(p.Hints, m.Marks)
+	if p.AsOf, p.Lacks = m.Stated.Counter, of.chunks.LackingIn(m.Letter); changed {
+		p.Wants, p.Hints = wants, m.Marks
+	}
+	// A copy of the peer may have made another statement under the same counter.
+	if bytes.Equal(m.Stated.Raw, p.Stated.Raw) && p.Lacks.Whole && !slices.ContainsFunc(wants, of.stock.HoldsChunk) && (!p.Lacks.NoRoom || of.chunks.HeldOf(p.Lacks) == nil) {
+		p.Supplied = m.Stated.Counter
+	} else {
+		of.peers.Unsate(p)
+	}
+	return changed
+}
+
+// MayWantUnsaid returns what a peer's statement leaves it open that it lacks, unless its latest letter is at hand and
+// names all. Letters are not stored, so a bundle is seldom written with one.
+func (of *Offers) MayWantUnsaid(p *peers.Peer) (chunks []format.Hash) {
+	if p.Stated.Raw == nil || p.AsOf == p.Stated.Counter && p.Lacks.Whole && p.Stated.Holes == nil {
+		return nil
+	}
+	for _, n := range of.local.Graph.Log() {
+		if row := p.Stated.Row(n.Author); row != nil && n.Seq <= row.Hole && n.Kind.HasValues() {
+			chunks = append(chunks, n.Hash)
+		}
+	}
+	for _, k := range of.checkpoints.Active() {
+		if !of.checkpoints.StartsFrom(p, k) {
+			chunks = append(chunks, k.EssentialChunks()...)
+		}
+	}
+	erased := func(row format.Row) bool {
+		return row.Gap == peers.BaseGap || row.Gap != 0 && row.Gap <= of.local.Graph.Floor(row.Device)
+	}
+	// A lost attachment leaves such a gap for good.
+	if slices.ContainsFunc(p.Stated.Rows, erased) && !p.IsSupplied() {
+		for _, k := range of.checkpoints.All() {
+			chunks = append(chunks, k.Attachments()...)
+		}
+	}
+	return chunks
+}

@@ -1,0 +1,100 @@
+// Package backup says what a backup holds, and checks one that is read back. Any past member could have made the file,
+// so every signature in it is checked anew.
+package backup
+
+import (
+	"errors"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/agreement"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/keys"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Auditor checks a backup that is being loaded.
+type Auditor struct {
+	local       *local.Store
+	trust       *trust.Acts
+	checkpoints *checkpoint.Set
+	gate        *mail.Gate
+	tx          *txn.Tx
+}
+
+// New is given all that the package may use.
+func New(local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, gate *mail.Gate) *Auditor {
+	return &Auditor{local: local, trust: trust, checkpoints: checkpoints, gate: gate, tx: local.Tx}
+}
+
+var backupTables = []kv.Table{kv.Meta, kv.Log, kv.Bodies, kv.Acts, kv.Chunks, kv.CarriedEdits, kv.Checkpoints}
+
+// Scanner is the part of kv.Disk that Dump needs.
+type Scanner interface {
+	Scan(t kv.Table, visit func(key, value []byte) error) error
+}
+
+// Dump visits what a backup holds: the store, without this device's keys and findings.
+func Dump(d Scanner, visit func(kv.Write) error) error {
+	for _, t := range backupTables {
+		err := d.Scan(t, func(key, value []byte) error {
+			w, keep, err := keys.ForBackup(kv.Write{Table: t, Key: key, Value: value})
+			if !keep {
+				return err
+			}
+			return visit(w)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// InBackup reports whether a write is one that Dump could have made.
+func InBackup(w kv.Write) bool { return slices.Contains(backupTables, w.Table) && w.Value != nil }
+
+func (au *Auditor) AuditDisk() error {
+	var acts, others []*format.Revision
+	err := errors.Join(
+		au.local.Scan(kv.Acts, func(_ uint64, _ *local.Entry, rev *format.Revision) error {
+			if acts = append(acts, rev); !rev.Whole() && rev.Kind != format.Remove {
+				return mail.ErrBody
+			}
+			return nil
+		}),
+		au.local.Scan(kv.Log, func(pos uint64, _ *local.Entry, rev *format.Revision) error {
+			if rev.Kind.IsAct() {
+				return nil // load finds it among the acts
+			}
+			rev.Raw.Body = au.tx.Get(kv.Bodies, kv.PosKey(pos))
+			if !rev.Whole() || pos > au.local.Pos || rev.Version < format.Version {
+				return mail.ErrBody
+			}
+			rev.Raw.Body, others = nil, append(others, rev)
+			return nil
+		}),
+	)
+	if err == nil {
+		err = au.gate.Audit(acts)
+	}
+	if err != nil {
+		return err
+	}
+	roster := membership.Build(acts)
+	for _, k := range au.checkpoints.All() {
+		others = append(others, k.Revision)
+	}
+	for _, rev := range others {
+		if err := au.gate.Authentic(roster, rev); err != nil {
+			return err
+		}
+	}
+	au.tx.Put(kv.Meta, agreement.LedgerKey, nil) // It could list removals that are yet to come.
+	return au.checkpoints.AuditCheckpoints(roster)
+}

@@ -1,0 +1,8 @@
+package backup
+
+import "keystead.example/keystead/internal/vault/members/membership"
+
+// View is all that the layers above the replica may call of the Auditor.
+type View interface {
+	BackupSigner() (signer *membership.Member, time int64, err error)
+}

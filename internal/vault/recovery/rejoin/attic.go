@@ -1,0 +1,152 @@
+package rejoin
+
+import (
+	"errors"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/attic"
+	"keystead.example/keystead/internal/vault/compaction/final"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/members/membership"
+)
+
+// InheritAttic takes over the attic of this folder's earlier store, and adds to it the history that
+// store had yet to erase, which the vault may have erased meanwhile. It returns the attachments to copy.
+func (rj *Rejoiner) InheritAttic(old *Rejoiner) (attachments []format.Hash) {
+	for _, e := range old.attic.Files() {
+		if e.Age != attic.NotYet {
+			e.Age += rj.timeline.Age() - old.timeline.Age()
+		}
+		rj.attic.NoteFile(e)
+	}
+	rj.eraser.KeepOldRecovery(old.eraser.OldRecovery())
+	rj.attic.ReleaseFloor()
+	rj.attic.Save()
+	rj.attic.Store(old.unerased())
+	rj.inheritLine(old)
+	rj.inheritPurges(old)
+	for _, e := range rj.attic.Files() {
+		attachments = append(attachments, e.Attachments...)
+	}
+	return attachments
+}
+
+// unerased returns all that would go to the attic if the whole store were erased.
+func (rj *Rejoiner) unerased() *attic.Erasure {
+	all, final := new(attic.Erasure), rj.final.Finality()
+	for _, n := range rj.local.Graph.Log() {
+		if !n.Kind.IsAct() && !final.Has(n.Ref) {
+			rj.attic.AddRevision(all, n)
+		}
+	}
+	pieces := rj.final.EraseSeals(all, rj.final.SealsIn(rj.local.Graph.Under(rj.local.Graph.Frontier())))
+	for _, k := range rj.checkpoints.That(final.Spares) {
+		pieces = append(pieces, rj.final.AddSpared(all, k, final)...)
+	}
+	rj.eraser.AddPieces(all, rj.local.StoredOf(pieces))
+	all.Attachments = rj.local.StoredOf(all.Attachments)
+	return all
+}
+
+// UnnotedAttic returns those of the folder's attic files that are still to be kept, and of which the store has no note.
+func (rj *Rejoiner) UnnotedAttic(listed []string) []string {
+	return slices.DeleteFunc(slices.Clone(listed), func(name string) bool {
+		return !rj.eraser.KeepsInAttic(name) || slices.ContainsFunc(rj.attic.Files(), func(e attic.File) bool { return e.Name == name })
+	})
+}
+
+// AdoptAttic takes from an earlier store its notes of some UnnotedAttic files, and their attachments, which the second
+// release left there when it paired the folder again. Those go straight to commit, since they may not fit in memory.
+// A file is noted only once they are all in, so that a failure is tried again. Its time still runs from that in its name.
+func (rj *Rejoiner) AdoptAttic(old *Rejoiner, listed []string, commit func([]kv.Write) error) error {
+	unnoted := rj.UnnotedAttic(listed)
+	for _, e := range old.attic.Files() {
+		made, err := attic.FileTime(e.Name)
+		if err != nil || !slices.Contains(unnoted, e.Name) {
+			continue
+		}
+		e.Age = rj.timeline.Age() - rj.local.Since(made.UnixMilli()).Milliseconds()
+		if err := rj.adoptChunks(old, e.Attachments, commit); err != nil {
+			return err
+		}
+		rj.attic.NoteFile(e)
+		rj.attic.Save()
+	}
+	return nil
+}
+
+var errNoRoomToAdopt = errors.New("the disk has no room")
+
+// adoptChunks is inheritChunks for a store that is in use, and must stay so if the disk is full.
+func (rj *Rejoiner) adoptChunks(old *Rejoiner, chunks []format.Hash, commit func([]kv.Write) error) error {
+	const batchChunks = 32
+	var total int64
+	for _, h := range old.local.StoredOf(slices.Clone(chunks)) {
+		if !rj.chunks.Knows(h) {
+			total += int64(old.chunks.Size(h))
+		}
+	}
+	if rj.local.AtticRoom != nil && total > rj.local.AtticRoom() {
+		return errNoRoomToAdopt // A part would only fill the disk.
+	}
+	for some := range slices.Chunk(chunks, batchChunks) {
+		var batch []kv.Write
+		size := 0
+		for _, h := range some {
+			if rj.chunks.Knows(h) || rj.chunks.IsRotted(h) || !old.chunks.Has(h) {
+				continue
+			}
+			if data, err := old.chunks.Read(h); err == nil {
+				batch, size = append(batch, kv.Write{Table: kv.Chunks, Key: h[:], Value: data}), size+len(data)
+			}
+		}
+		if batch == nil {
+			continue
+		}
+		if rj.local.AtticRoom != nil && int64(size) > rj.local.AtticRoom() {
+			return errNoRoomToAdopt
+		}
+		if err := commit(batch); err != nil {
+			return err
+		}
+		for _, w := range batch {
+			rj.chunks.NoteStored(format.Hash(w.Key), len(w.Value))
+		}
+	}
+	return nil
+}
+
+// inheritLine takes over the line of this folder's earlier store, which must be unlocked.
+func (rj *Rejoiner) inheritLine(old *Rejoiner) {
+	line := old.final.Finality().Stored
+	if line.Tips == nil && line.Ended == nil {
+		return
+	}
+	// Without a floor, it would hide the living records from a later undo.
+	if state, err := old.replica.Records(); err == nil {
+		rj.final.SaveLine(line)
+		rj.attic.StoreFrom(old.final.FloorOf(state), attic.NotYet)
+	}
+}
+
+// inheritPurges takes over the notes of the folder's earlier store, whose attic and history are in this one's attic.
+func (rj *Rejoiner) inheritPurges(old *Rejoiner) {
+	notes, err := old.eraser.Purges()
+	// A folder that had not heard of its removal took its own later purges for done.
+	// This store has no history yet, so only their numbers can be compared. A purge by keys that the vault
+	// has never heard of is handed over as a copy, and that is listed if it applies.
+	notes = slices.DeleteFunc(notes, func(note final.PurgeNote) bool {
+		n, author := old.local.Graph.Get(note.Rev), rj.trust.Roster().Get(note.Author)
+		past := func(b *membership.Bound) bool { return n.Seq > history.TopOf(b.Tips, n.Author) }
+		return n != nil && (author == nil || n.Local && !author.Paired() && slices.ContainsFunc(author.Bounds, past))
+	})
+	if rj.tx.Fail(err); len(notes) == 0 {
+		return
+	}
+	for i := range notes {
+		notes[i].Age += rj.timeline.Age() - old.timeline.Age()
+	}
+	rj.tx.Put(kv.Meta, final.PurgesKey, format.Encode(notes))
+}

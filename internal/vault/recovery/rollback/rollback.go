@@ -1,0 +1,255 @@
+// Package rollback keeps a device's statement counter, and notices when its disk has been put back or copied. No counter leaves
+// the device before its lease is on disk, so a higher one under its key is proof. It is then restored until a peer has refilled it.
+package rollback
+
+import (
+	"cmp"
+	"io"
+	"math"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/content/current"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/contact"
+	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/reports/alarms"
+	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/servers/boxes"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Watch is one device's.
+type Watch struct {
+	local    *local.Store
+	findings *findings.List
+	trust    *trust.Acts
+	peers    *peers.List
+	boxes    *boxes.Boxes
+	current  *current.Records
+	contact  *contact.Contact
+	alarms   *alarms.Raiser
+	rand     io.Reader
+	observer Observer
+	tx       *txn.Tx
+
+	state   *StoredCounters
+	counter uint64 // no statement has had a higher one
+	leapt   bool   // its counter has had to leap since the device started
+	copyWatch
+	// oldMark is the store's before its upgrade from version 1, if that has just been made.
+	oldMark *kv.Mark
+}
+
+// Observer is the part of replica.Observer that this package calls.
+type Observer interface {
+	RolledBack(again bool)
+}
+
+// StoredCounters is this package's share of the stored state.
+type StoredCounters struct {
+	Lease  uint64   `cbor:"3,keyasint"` // no statement has a higher counter
+	Issued []Issued `cbor:"4,keyasint"` // this device's latest statements
+	// Newcomers are the devices that it has paired since.
+	Newcomers []format.DeviceID `cbor:"163,keyasint,omitempty"`
+	// Trusted is the position up to which its pairings did not follow a rollback that it had yet to notice.
+	Trusted uint64 `cbor:"164,keyasint,omitempty"`
+	// Copy is what the device has met of another copy of itself.
+	Copy copySigns `cbor:"50,keyasint,omitzero"`
+	Twin twinState `cbor:"72,keyasint,omitzero"`
+	// Heeded is the head in the last mark that this store was found to be behind.
+	Heeded format.Hash `cbor:"371,keyasint,omitzero"`
+}
+
+// New is given all that the package may use.
+func New(
+	state *StoredCounters, local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, boxes *boxes.Boxes,
+	current *current.Records, contact *contact.Contact, alarms *alarms.Raiser, rand io.Reader, observer Observer,
+) *Watch {
+	return &Watch{
+		state: state, local: local, findings: findings, trust: trust, peers: peers, boxes: boxes, current: current, contact: contact,
+		alarms: alarms, rand: rand, observer: observer, tx: local.Tx,
+	}
+}
+
+// OldMark returns the mark of the store before its upgrade from format version 1, if that has just been made.
+func (rb *Watch) OldMark() *kv.Mark { return rb.oldMark }
+
+// Lease returns a counter that no statement has passed, and that is on disk before any statement leaves.
+func (rb *Watch) Lease() uint64 { return rb.state.Lease }
+
+// Peers and mailboxes heed only the highest counter under a device's key. A device that meets
+// a higher one than its own was restored or copied, and leaps past it. If the other copy is
+// still running, the two go on overtaking each other. Neither has lost anything then, so each
+// leaps in silence, and speaks again only while it has something to settle.
+
+const (
+	// firstLeap clears the counters of lost statements that no one has shown yet.
+	firstLeap = 1000 * counterLease
+	// laterLeap is short, or a busy pair of copies would leave a third more than MaxJump behind.
+	laterLeap = 4 * counterLease
+	// slotLanes is how many slots of one mailbox the copies of a device can spread over.
+	slotLanes = 4
+)
+
+// MetCounter notes a counter that this device's key is proved to have signed, in a statement that it did not make.
+func (rb *Watch) MetCounter(counter uint64) {
+	if counter <= rb.trust.RenewedUpTo() {
+		rb.pass(counter)
+		rb.observer.RolledBack(false)
+		return
+	}
+	rb.suspect(counter)
+	rb.RolledBack(counter)
+}
+
+// pass makes the next statement's counter higher than another copy's.
+func (rb *Watch) pass(counter uint64) {
+	// Whoever has a copy of the key can sign any number, and must not use them all up.
+	if counter >= format.MaxCount/2 {
+		counter = min(counter, rb.counter+mail.MaxJump)
+	}
+	rb.counter, rb.state.Issued = max(rb.counter, counter)+laterLeap, nil
+	rb.tx.Mark(txn.Statement)
+	rb.boxes.AccountForAllDeposits(rb.counter)
+}
+
+// RolledBack notes that this device's key has said, or written, more than the device knows of.
+func (rb *Watch) RolledBack(counter uint64) {
+	if f := rb.findings.About(findings.Restored, rb.local.ID); !rb.leapt && rb.local.Restored == 0 || f == nil || f.Acknowledged || f.Resolved {
+		rb.findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{rb.local.ID}})
+	}
+	rb.pass(counter)
+	if !rb.leapt || rb.local.Restored != 0 {
+		for _, p := range rb.peers.All() {
+			p.Refills = rb.leapt && rb.Refills(p)
+		}
+		if rb.local.Restored == 0 {
+			rb.state.Newcomers = nil
+		}
+		rb.counter += firstLeap - laterLeap
+		rb.boxes.AccountForAllDeposits(rb.counter)
+		rb.state.Lease, rb.local.Restored = rb.counter, rb.counter+1
+		rb.tx.Mark(txn.State | txn.Status)
+		rb.current.RestoredChanged()
+	}
+	rb.state.Copy.Leap = rb.counter
+	rb.observer.RolledBack(rb.leapt)
+	rb.leapt = true
+}
+
+// Refills reports whether a peer has heard from this device since it was rolled back.
+func (rb *Watch) Refills(p *peers.Peer) bool { return p.Refills || p.Echoed >= rb.local.Restored }
+
+// NoteNewcomer notes a device that this one has just paired, unless its folder was that of a peer which may hold the past.
+func (rb *Watch) NoteNewcomer(id format.DeviceID) {
+	returns := func(p *peers.Peer) bool {
+		return slices.Contains(rb.trust.Roster().Get(id).Admission.Op.Was, p.ID) && rb.MayHoldPast(p)
+	}
+	if rb.local.IsRestored() && !rb.peers.Any(returns) {
+		rb.state.Newcomers = append(rb.state.Newcomers, id)
+		rb.tx.Mark(txn.State)
+	}
+}
+
+// MayHoldPast reports whether a peer had another source than this restored device: it is no newcomer, and descends from none.
+func (rb *Watch) MayHoldPast(p *peers.Peer) bool {
+	m := p.Member
+	for range rb.trust.Roster().Members { // The founder admits itself.
+		if slices.Contains(rb.state.Newcomers, m.ID) {
+			return false
+		}
+		if m = rb.trust.SourceOf(m); m == nil {
+			break
+		}
+	}
+	return true
+}
+
+// KnowsOnlyRestoredSponsor reports whether all that this device holds may have come from a sponsor, or one of that one's,
+// which is not refilled yet. Of the other devices, only the earliest cannot have been paired since the restore.
+func (rb *Watch) KnowsOnlyRestoredSponsor() bool {
+	return rb.trust.Roster().Descends(rb.trust.Self(), func(m *membership.Member) bool {
+		sponsor := rb.peers.Get(m.ID)
+		if sponsor == nil || !sponsor.Stated.Restored || sponsor.KnownBeforeRestore() {
+			return false
+		}
+		others := rb.peers.That(func(p *peers.Peer) bool { return p != sponsor })
+		byTime := func(p, q *peers.Peer) int { return cmp.Compare(p.Admission.Time, q.Admission.Time) }
+		return len(others) > 0 && !slices.MinFunc(others, byTime).HasEverEchoed()
+	})
+}
+
+// Outrun notes a counter that this device's own key has signed, in a deposit that it did not make.
+func (rb *Watch) Outrun(counter uint64) {
+	if signs := &rb.state.Copy; signs.Leap != 0 && counter >= signs.Leap && counter > rb.trust.RenewedUpTo() {
+		// The other copy is running. In one slot, whichever wrote last would hide the other's edits.
+		dice := crypt.NewSecret(rb.rand)
+		signs.Lane = (signs.Lane + 1 + dice[0]%(slotLanes-1)) % slotLanes
+		rb.tx.Mark(txn.State)
+	}
+	rb.MetCounter(counter)
+}
+
+// Mark returns the mark of the state as of the last Flush.
+func (rb *Watch) Mark() kv.Mark {
+	return kv.Mark{Version: kv.MarkVersion, Device: rb.local.ID, Counter: rb.state.Lease, Pos: rb.local.Pos, Head: rb.local.Head}
+}
+
+// Compare checks the store against a mark taken earlier, which it must not be behind.
+func (rb *Watch) Compare(m kv.Mark) {
+	own := rb.Mark()
+	if rb.oldMark != nil {
+		own = *rb.oldMark
+	}
+	switch {
+	case m == kv.Mark{}:
+	case m.Device != rb.local.ID:
+		rb.heed(m.Head, 0) // It has been succeeded, and each identity counts from zero.
+	case m.Counter > own.Counter || m.Pos > own.Pos || m.Pos == own.Pos && m.Head != own.Head:
+		rb.heed(m.Head, m.Counter)
+	}
+}
+
+// CompareOnce is Compare for a mark that may stay ahead for good, on history that a restore has lost.
+// The store itself remembers the alarm, so that moving its folder raises no other.
+func (rb *Watch) CompareOnce(m kv.Mark) {
+	if m.Head != rb.state.Heeded {
+		rb.Compare(m)
+	}
+}
+
+// heed raises the alarm for a mark. A second leap in one start would pass for a sign of a running copy.
+func (rb *Watch) heed(head format.Hash, counter uint64) {
+	if !rb.leapt || counter > rb.counter {
+		rb.swappedBack(counter)
+	}
+	rb.state.Heeded = head
+	rb.tx.Mark(txn.State)
+}
+
+// CompareTenant checks the store against the device that last used its folder. A store made in
+// that one's place, by renewing, recovering or pairing again, knows of it; an older one does not.
+func (rb *Watch) CompareTenant(last format.DeviceID) {
+	if rb.trust.Roster().Get(last) == nil && rb.local.Joining == nil {
+		rb.swappedBack(0)
+	}
+}
+
+// FoundBehind says that the store itself shows that it is older than something which this device has written.
+func (rb *Watch) FoundBehind() { rb.swappedBack(0) }
+
+// swappedBack raises an alarm that no other copy's renewal can explain.
+func (rb *Watch) swappedBack(counter uint64) {
+	rb.TrustPairings() // This is noticed before the device can sign anything.
+	rb.suspect(math.MaxUint64)
+	rb.RolledBack(counter)
+}
+
+// KeepOldMark comes before an upgrade from format version 1, since earlier marks are of the store as it was.
+func (rb *Watch) KeepOldMark() { rb.oldMark = new(rb.Mark()) }

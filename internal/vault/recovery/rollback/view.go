@@ -1,0 +1,25 @@
+package rollback
+
+import (
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/peering/peers"
+)
+
+// View is all that the layers above the replica may call of the Watch.
+type View interface {
+	Counter() uint64
+	Recent() []Issued
+	KnowsOnlyRestoredSponsor() bool
+	Outrun(counter uint64)
+	Mark() kv.Mark
+	Compare(m kv.Mark)
+	CompareOnce(m kv.Mark)
+	CompareTenant(last format.DeviceID)
+	FoundBehind()
+	Twin() *peers.Peer
+	MetCopy() bool
+	Lane() uint8
+	MayHaveTwin() bool
+	OwnMarks() []format.Ref
+}

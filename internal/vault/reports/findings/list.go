@@ -1,0 +1,169 @@
+// Package findings keeps what a device has noticed and tells its owner: one entry for each kind and subject,
+// of which there is a bounded number. Whoever notices something reports it here. The package judges nothing but a mailbox's answers.
+package findings
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// List is a device's findings. It puts each change into the store's transaction.
+type List struct {
+	local  *local.Store
+	all    []*Finding
+	raised []Finding // since the last TakeRaised
+}
+
+// NewList returns an empty list.
+func NewList(store *local.Store) *List { return &List{local: store} }
+
+// Load reads the stored findings.
+func (l *List) Load() error { return local.ScanInto(l.local.Tx.Stored(), kv.Findings, &l.all) }
+
+// TakeRaised returns those that have been reported since its last call.
+func (l *List) TakeRaised() (raised []Finding) {
+	raised, l.raised = l.raised, nil
+	return raised
+}
+
+// Any reports whether some finding passes a test, which must not change it.
+func (l *List) Any(pass func(*Finding) bool) bool { return slices.ContainsFunc(l.all, pass) }
+
+// ResolveAll resolves those that pass a test.
+func (l *List) ResolveAll(pass func(*Finding) bool) {
+	for _, f := range l.all {
+		if pass(f) {
+			f.Resolved = true
+			l.save(f)
+		}
+	}
+}
+
+// Withdraw resolves a finding. One that was raised since the last Commit is not announced at all.
+func (l *List) Withdraw(kind Kind, device format.DeviceID) {
+	l.Resolve(kind, device)
+	l.raised = slices.DeleteFunc(l.raised, func(f Finding) bool { return f.Kind == kind && f.Devices[0] == device })
+}
+
+func (l *List) Get(id string) *Finding {
+	for _, f := range l.all {
+		if f.ID == id {
+			return f
+		}
+	}
+	return nil
+}
+
+func (l *List) About(kind Kind, device format.DeviceID) *Finding {
+	for _, f := range l.all {
+		if f.Kind == kind && len(f.Devices) == 1 && f.Devices[0] == device && f.Server == "" && f.Detail == "" {
+			return f
+		}
+	}
+	return nil
+}
+
+func (l *List) Raised(kind Kind, device format.DeviceID) bool {
+	f := l.About(kind, device)
+	return f != nil && !f.Resolved
+}
+
+func (l *List) save(f *Finding) {
+	l.local.Tx.Put(kv.Findings, []byte(f.ID), format.Encode(f))
+	l.local.Tx.Mark(txn.Status)
+}
+
+func (l *List) Report(found Finding) {
+	found.ID = found.Name()
+	f := l.Get(found.ID)
+	if f == nil {
+		l.makeRoom()
+		found.First, f = l.local.Wall, &found
+		l.all = append(l.all, f)
+	} else if f.Kind == ServerFault {
+		return // More evidence against a server that the vault has left is no news.
+	}
+	// Devices that are merging diverge again with each statement, which is not worth a write.
+	repeat := f.Kind == Diverged && f.Count > 0 && !f.Acknowledged && f.Last/60_000 == l.local.Wall/60_000
+	f.Count++
+	if f.Last, f.Acknowledged, f.Resolved = l.local.Wall, false, false; !repeat {
+		l.save(f)
+	}
+	l.raised = append(l.raised, *f)
+}
+
+// makeRoom forgets the least important finding when there are too many.
+func (l *List) makeRoom() {
+	if len(l.all) < MaxFindings {
+		return
+	}
+	weight := func(f *Finding) int {
+		if f.Acknowledged || f.Resolved {
+			return 2 * int(f.Kind.Severity())
+		}
+		return 2*int(f.Kind.Severity()) + 3
+	}
+	least := slices.MinFunc(l.all, func(a, b *Finding) int { return cmp.Or(weight(a)-weight(b), cmp.Compare(a.Last, b.Last)) })
+	l.all = slices.DeleteFunc(l.all, func(f *Finding) bool { return f == least })
+	l.local.Tx.Put(kv.Findings, []byte(least.ID), nil)
+}
+
+func (l *List) Resolve(kind Kind, device format.DeviceID) {
+	if f := l.About(kind, device); f != nil && !f.Resolved {
+		f.Resolved = true
+		l.save(f)
+	}
+}
+
+// Newest returns every finding, newest first.
+func (l *List) Newest() []Finding {
+	all := make([]Finding, len(l.all))
+	for i, f := range l.all {
+		all[i] = *f
+	}
+	slices.SortFunc(all, func(a, b Finding) int { return cmp.Or(cmp.Compare(b.Last, a.Last), cmp.Compare(a.ID, b.ID)) })
+	return all
+}
+
+// Acknowledge silences a finding until it recurs.
+func (l *List) Acknowledge(id string) error {
+	f := l.Get(id)
+	if f == nil {
+		return fmt.Errorf("finding %q: %w", id, records.ErrNotFound)
+	}
+	f.Acknowledged = true
+	l.save(f)
+	return nil
+}
+
+// MaxFindings is how many findings a device keeps.
+const MaxFindings = 128
+
+// IsErasedEarly reports whether a finding is that alarm, and stands. It may name keys that this folder had earlier.
+func IsErasedEarly(f *Finding) bool {
+	return f.Kind == Contested && f.Detail == ErasedEarly && !f.Resolved
+}
+
+func (l *List) ResolveErased() {
+	l.ResolveAll(IsErasedEarly)
+}
+
+func (l *List) HasAlarm(part format.Ref) bool {
+	return slices.ContainsFunc(l.all, func(f *Finding) bool {
+		return f.Kind == CutEdit && !f.Acknowledged && !f.Resolved && f.Devices[0] == part.Author && f.Detail == part.Hash.String()
+	})
+}
+
+// EndUnpaired ends that alarm.
+func (l *List) EndUnpaired() {
+	l.ResolveAll(func(f *Finding) bool { return f.Kind == Unpaired && !f.Resolved })
+	// One letter may bring a suspension and then the approval that ends it.
+	l.raised = slices.DeleteFunc(l.raised, func(f Finding) bool { return f.Kind == Unpaired })
+}

@@ -1,0 +1,17 @@
+package findings
+
+import (
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// View is all that the layers above the replica may call of the List.
+type View interface {
+	Raised(kind Kind, device format.DeviceID) bool
+	Report(found Finding)
+	Newest() []Finding
+	Acknowledge(id string) error
+	Distrust(mailbox wire.Server)
+	Unreliable(mailbox wire.Server) bool
+	NoteAnswer(mailbox wire.Server, message wire.Message)
+}

@@ -1,0 +1,166 @@
+// Package boxes remembers what a device has seen and left in each mailbox. A deposit that it could not open means that it
+// may be behind. Nothing proves such a sign, so each has an end.
+package boxes
+
+import (
+	"maps"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/servers/places"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Boxes is what one device remembers of all its mailboxes.
+type Boxes struct {
+	local    *local.Store
+	trust    *trust.Acts
+	peers    *peers.List
+	gate     *mail.Gate
+	places   *places.Places
+	observer Observer
+	tx       *txn.Tx
+
+	state   *StoredBoxes
+	resumed uint64 // see Resumed
+}
+
+// Observer is the part of replica.Observer that this package calls.
+type Observer interface {
+	Unsaved(soon bool)
+}
+
+// StoredBoxes is this package's share of the stored state.
+type StoredBoxes struct {
+	Boxes map[wire.Name]*Box `cbor:"6,keyasint"`
+	// Doubted is when the latest week began in which strangers' deposits at an earlier address count.
+	Doubted int64 `cbor:"140,keyasint,omitempty"`
+	// FormerKeys are the link keys that the folder had before it was last paired again. The roster may not have them.
+	FormerKeys []format.PublicKey `cbor:"197,keyasint,omitempty"`
+	// FormerLeases are the counters up to which the folder holds all that its identities had before it was paired again.
+	FormerLeases map[format.DeviceID]uint64 `cbor:"231,keyasint,omitempty"`
+	// Undeposited is a counter from which no statement has gone into a mailbox that has no such bound of its own. Zero stands for the one after Lease.
+	Undeposited uint64 `cbor:"241,keyasint,omitempty"`
+	// Outer is when the outer mailboxes were last visited.
+	Outer OuterVisits `cbor:"450,keyasint,omitzero"`
+}
+
+// New is given all that the package may use.
+func New(
+	state *StoredBoxes, local *local.Store, trust *trust.Acts, peers *peers.List, gate *mail.Gate, places *places.Places,
+	observer Observer,
+) *Boxes {
+	return &Boxes{
+		state: state, local: local, trust: trust, peers: peers, gate: gate, places: places, observer: observer, tx: local.Tx,
+	}
+}
+
+// FormerLeases returns the counters up to which the folder holds all that its earlier identities had.
+func (bx *Boxes) FormerLeases() map[format.DeviceID]uint64 { return bx.state.FormerLeases }
+
+// Box is what a device remembers of one mailbox.
+type Box struct {
+	Receipt format.Receipt `cbor:"1,keyasint"`
+	At      int64          `cbor:"2,keyasint"`
+	// Owners says whose each slot is; the zero ID marks one that held nothing for us.
+	Owners map[wire.SlotID]format.DeviceID `cbor:"3,keyasint,omitempty"`
+	Resets int                             `cbor:"4,keyasint,omitempty"`
+	// Foreign has at most two receipts from each peer, of our incarnation and of another, and as many again during a check-in.
+	Foreign []ForeignReceipt `cbor:"5,keyasint,omitempty"`
+	// WroteAt is when this device last wrote its slot.
+	WroteAt int64 `cbor:"6,keyasint,omitempty"`
+	// WrotePos is the position of its log then.
+	WrotePos uint64 `cbor:"20,keyasint,omitempty"`
+	// Covered is the position up to which, as of CoveredAt, a peer's deposit here held all that others lack.
+	Covered   uint64 `cbor:"7,keyasint,omitempty"`
+	CoveredAt int64  `cbor:"8,keyasint,omitempty"`
+	// RepliedTo lists the link keys for which this device's slot holds a reply.
+	RepliedTo []format.PublicKey `cbor:"9,keyasint,omitempty"`
+	// WordRolls stands for the rolls that were in force when it last left word of removals there.
+	WordRolls format.Digest `cbor:"280,keyasint,omitzero"`
+	// Unmet has the slots of strangers.
+	Unmet map[wire.SlotID]Unmet `cbor:"40,keyasint,omitempty"`
+	// Undeposited is a counter from which no statement has gone into this box. Zero stands for the state's.
+	Undeposited uint64 `cbor:"300,keyasint,omitempty"`
+	// Earlier releases also used the key 30.
+}
+
+// ForeignReceipt is a peer's receipt that shows more than ours. Our next one must cover it.
+type ForeignReceipt struct {
+	Receipt format.Receipt  `cbor:"1,keyasint"`
+	From    format.DeviceID `cbor:"2,keyasint"`
+	At      int64           `cbor:"3,keyasint"`
+}
+
+// Box returns what is remembered of a mailbox. The caller may change it, and then calls Touch.
+func (bx *Boxes) Box(name wire.Name) *Box {
+	if bx.state.Boxes[name] == nil {
+		bx.state.Boxes[name] = new(Box)
+	}
+	s := bx.state.Boxes[name]
+	if s.Owners == nil {
+		s.Owners = map[wire.SlotID]format.DeviceID{}
+	}
+	return s
+}
+
+// LastReceipt returns this device's latest receipt from a mailbox, if it has one.
+func (bx *Boxes) LastReceipt(name wire.Name) (format.Receipt, bool) {
+	if s := bx.state.Boxes[name]; s != nil && s.At != 0 {
+		return s.Receipt, true
+	}
+	return format.Receipt{}, false
+}
+
+// KeepBoxes forgets the mailboxes that are not in use.
+func (bx *Boxes) KeepBoxes(inUse map[wire.Name]bool) {
+	for name, b := range bx.state.Boxes {
+		if !inUse[name] {
+			bx.forgetDeposits(b)
+			delete(bx.state.Boxes, name)
+		}
+	}
+}
+
+// OuterVisits is when this device last read and wrote the mailboxes after the first six, and the position of its log when it wrote.
+type OuterVisits struct {
+	ReadAt   int64  `cbor:"1,keyasint,omitempty"`
+	WroteAt  int64  `cbor:"2,keyasint,omitempty"`
+	WrotePos uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+// OuterVisits returns what SetOuterVisits was last given.
+func (bx *Boxes) OuterVisits() OuterVisits { return bx.state.Outer }
+
+// SetOuterVisits notes a visit. If a crash loses that, the visit is made again.
+func (bx *Boxes) SetOuterVisits(visits OuterVisits) {
+	bx.state.Outer = visits
+	bx.observer.Unsaved(false)
+}
+
+// ForgetUnreadSlots has the mailboxes show again what the earlier release saw of upgraded peers, and could not read.
+func (bx *Boxes) ForgetUnreadSlots() {
+	for _, b := range bx.state.Boxes {
+		maps.DeleteFunc(b.Owners, func(_ wire.SlotID, owner format.DeviceID) bool {
+			p := bx.peers.Get(owner)
+			return p != nil && p.Wrote != 0
+		})
+	}
+}
+
+// ForgetUnownedSlots has the mailboxes show again the slots that may be a new peer's.
+func (bx *Boxes) ForgetUnownedSlots() {
+	for _, b := range bx.state.Boxes {
+		maps.DeleteFunc(b.Owners, func(_ wire.SlotID, owner format.DeviceID) bool { return owner == format.DeviceID{} })
+	}
+}
+
+// ForgetBoxes follows new keys, which have written no slot.
+func (bx *Boxes) ForgetBoxes() {
+	clear(bx.state.Boxes)
+	bx.state.Undeposited = 0
+}

@@ -1,0 +1,11 @@
+package editions
+
+import "keystead.example/keystead/internal/proto/serverlist"
+
+// View is all that the layers above the replica may call of the Lists.
+type View interface {
+	Servers() *serverlist.List
+	Handovers() uint8
+	Due(cutOff bool) (Fetch, bool)
+	Fetched(succeeded bool, validator string)
+}

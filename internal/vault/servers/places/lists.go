@@ -1,0 +1,90 @@
+package places
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/servers/editions"
+)
+
+// Older lists take turns to be visited, so many at a time.
+const olderPerVisit = 8
+
+// EarlierList is a list, or an edition of one, that the vault has moved on from.
+type EarlierList struct {
+	*serverlist.List
+	// Replaced is the act that set it, if the owner has since set another. Otherwise it is an edition of the list in force.
+	Replaced *format.Revision
+	// Visited says that it is worth a look now and then, for a device that was restored to its time.
+	Visited bool
+	// MayUse reports whether a peer may still be on it.
+	MayUse func(*peers.Peer) bool
+	// Stated reports whether Replaced is the act that a peer has last confirmed. Only a replaced list's last edition has it.
+	Stated func(*peers.Peer) bool
+}
+
+// EarlierLists returns the lists on which a peer may be. They hold until the roster
+// changes, or until outdated reports that a peer has stated one that was left out.
+func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
+	acts := pl.trust.ServerActs()
+	inForce, _ := pl.trust.PinnedLists(1)
+	if inForce == nil {
+		return nil, func() bool { return false }
+	}
+	add := func(e *editions.Series, count int, replaced *format.Revision, mayFollow func(*peers.Peer) bool) {
+		for i, edition := range e.Kept[:count] {
+			mayUse := func(p *peers.Peer) bool { return mayFollow(p) && pl.editions.MayBeOn(p, e, i) }
+			earlier = append(earlier, EarlierList{List: edition.List, Replaced: replaced, MayUse: mayUse})
+		}
+	}
+	current := pl.editions.Current()
+	add(current, len(current.Kept)-1, nil, func(*peers.Peer) bool { return true })
+	stated, leftOut := pl.statedLists(), map[*format.Revision]bool{}
+	acts = acts[slices.Index(acts, inForce[0])+1:]
+	turn := pl.visitTurn(len(acts))
+	for i, act := range acts {
+		visited := i < editions.RecentLists || (i-editions.RecentLists)/olderPerVisit == turn
+		if !visited && !pl.peers.Any(func(p *peers.Peer) bool { return stated(p) == act }) {
+			leftOut[act] = true
+			continue
+		}
+		if pinned, err := serverlist.ParseWritten(act.Raw.Body); err == nil {
+			e := pl.editions.For(act.Hash, pinned, current.Former)
+			add(e, len(e.Kept), act, func(p *peers.Peer) bool {
+				return !pl.peers.Confirmed(p, inForce[0]) && (stated(p) == act || !pl.peers.Confirmed(p, act) && i < editions.RecentLists)
+			})
+			last := &earlier[len(earlier)-1]
+			last.Visited, last.Stated = visited, func(p *peers.Peer) bool { return stated(p) == act }
+		}
+	}
+	return earlier, func() bool {
+		return len(leftOut) > 0 && (pl.visitTurn(len(acts)) != turn || pl.peers.Any(func(p *peers.Peer) bool { return leftOut[stated(p)] }))
+	}
+}
+
+// HasChangedServers reports whether there is an earlier list on which a peer could be.
+func (pl *Places) HasChangedServers() bool { return len(pl.trust.Roster().Of(format.Servers)) > 1 }
+
+// visitTurn returns which of the older lists are now visited, of so many earlier ones.
+func (pl *Places) visitTurn(earlier int) int {
+	turns := max(earlier-editions.RecentLists+olderPerVisit-1, olderPerVisit) / olderPerVisit
+	return int(max(pl.local.Wall, 0) / homeVisitEvery.Milliseconds() % int64(turns))
+}
+
+// statedLists is StatedList with a memory, since paths are chosen at every step.
+func (pl *Places) statedLists() func(*peers.Peer) *format.Revision {
+	type answer struct {
+		stated  *format.SignedStatement
+		changes uint64
+		act     *format.Revision
+	}
+	answers := map[*peers.Peer]answer{}
+	return func(p *peers.Peer) *format.Revision {
+		if a := answers[p]; a.stated != p.Stated || a.changes != pl.local.Changes {
+			answers[p] = answer{p.Stated, pl.local.Changes, pl.editions.StatedList(p)}
+		}
+		return answers[p].act
+	}
+}

@@ -1,0 +1,119 @@
+// Package places says where a vault can be found: its present secret and server list, and the earlier ones at which a
+// peer may still be looking. Each removal moves the vault, but home is visited for ever, since an old backup knows no other place.
+package places
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/servers/editions"
+)
+
+// Places answers for one device.
+type Places struct {
+	local    *local.Store
+	findings *findings.List
+	trust    *trust.Acts
+	peers    *peers.List
+	editions *editions.Lists
+	observer Observer
+
+	state  *StoredVisits
+	secret crypt.Secret
+}
+
+// Observer is the part of replica.Observer that this package calls.
+type Observer interface {
+	Unsaved(soon bool)
+}
+
+// StoredVisits is this package's share of the stored state.
+type StoredVisits struct {
+	// VisitedHome is when it last read all the usual mailboxes at home.
+	VisitedHome int64 `cbor:"70,keyasint,omitempty"`
+	Swept       int64 `cbor:"13,keyasint,omitempty"`
+}
+
+// New is given all that the package may use.
+func New(
+	state *StoredVisits, local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, editions *editions.Lists,
+	observer Observer,
+) *Places {
+	return &Places{
+		state: state, local: local, findings: findings, trust: trust, peers: peers, editions: editions, observer: observer,
+	}
+}
+
+// Swept returns when this device last tried every rank of server, or 0.
+func (pl *Places) Swept() int64 { return pl.state.Swept }
+
+// SetSwept changes what Swept returns.
+func (pl *Places) SetSwept(wall int64) { pl.state.Swept = wall }
+
+// HomeSecret returns the secret that every member, past or present, knows.
+func (pl *Places) HomeSecret() crypt.Secret { return pl.secret }
+
+func addressSecret(r *format.Revision) crypt.Secret { return crypt.Extract(r.Raw.Body, r.Hash[:]) }
+
+// ServerLists is PinnedLists, with the edition in use in place of the first.
+func (pl *Places) ServerLists(limit int) (acts []*format.Revision, lists []*serverlist.List) {
+	if acts, lists = pl.trust.PinnedLists(limit); lists != nil {
+		lists[0] = pl.editions.Servers()
+	}
+	return acts, lists
+}
+
+// AnnounceServers tells the owner of a new server list, and whether it has another publisher than those that it replaces.
+func (pl *Places) AnnounceServers(rev *format.Revision) {
+	list, err := serverlist.ParseWritten(rev.Raw.Body)
+	if err != nil || !pl.trust.Roster().Counts(rev) || len(pl.trust.Roster().Members) <= 2 { // the first device and the paper key
+		return
+	}
+	pl.state.VisitedHome = 0 // The mailboxes that the vault leaves must say where it has gone.
+	detail := "servers"
+	for _, a := range pl.trust.Roster().Of(format.Servers) {
+		if !slices.Contains(rev.Op.After, a.Hash) {
+			continue
+		}
+		if old, err := serverlist.ParseWritten(a.Raw.Body); err == nil && !list.SamePublisher(old) {
+			detail = "publisher"
+		}
+	}
+	pl.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{rev.Author}, Detail: detail})
+}
+
+// ReportFault raises the finding for evidence. The address comes from the server
+// list, since only the key is proved.
+func (pl *Places) ReportFault(f *format.Fault) {
+	list := pl.editions.Servers()
+	if list == nil {
+		return
+	}
+	i := slices.IndexFunc(list.Mailboxes, func(s wire.Server) bool { return s.Key == f.Server })
+	if i < 0 {
+		return
+	}
+	fault := format.Fault{Server: f.Server, Addr: list.Mailboxes[i].Addr, Receipts: f.Receipts}
+	if fault.Proved() {
+		pl.findings.Report(findings.Finding{Kind: findings.ServerFault, Server: fault.Addr, Proof: (&format.Proof{Fault: &fault}).Marshal()})
+	}
+}
+
+// Convicted reports whether the history holds proof that a mailbox has lied.
+func (pl *Places) Convicted(server wire.Key) bool { return pl.trust.Evidence(server) != nil }
+
+// Rendezvous returns the secret from which the vault's current addresses follow, and the removal that
+// chose it. Without a removal it is HomeSecret.
+func (pl *Places) Rendezvous() (crypt.Secret, *format.Revision) {
+	if heads := pl.trust.Roster().Heads(format.Remove, (*format.Revision).Whole); len(heads) > 0 {
+		return addressSecret(heads[0]), heads[0]
+	}
+	return pl.secret, nil
+}

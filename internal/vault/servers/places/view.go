@@ -1,0 +1,21 @@
+package places
+
+import (
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// View is all that the layers above the replica may call of the Places.
+type View interface {
+	OwesHomeVisit() bool
+	VisitsHome() bool
+	NoteHomeVisit()
+	EarlierLists() (earlier []EarlierList, outdated func() bool)
+	HasChangedServers() bool
+	Swept() int64
+	SetSwept(wall int64)
+	HomeSecret() crypt.Secret
+	Convicted(server wire.Key) bool
+	Rendezvous() (crypt.Secret, *format.Revision)
+}

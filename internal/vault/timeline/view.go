@@ -1,0 +1,9 @@
+package timeline
+
+import "keystead.example/keystead/internal/vault/records"
+
+// View is all that the layers above the replica may call of the Timeline.
+type View interface {
+	MadeAt(o records.Origin) int64
+	MadeBy(o records.Origin) int64
+}
