@@ -17,18 +17,21 @@ func (c *conn) charge(n int) {
 // hasRoom reports whether c may hold n more bytes. Bulk stops short of the
 // limits, so that attachments never crowd out a password.
 //
-// A site may always have an eighth. Past that, each of its connections may hold an eighth of what is still spare,
-// so the largest stop first and leave room for their neighbours. Only three eighths count as spare, since the
-// collector can double what is held.
+// A connection may hold an eighth of what the others leave, so the largest stop first and leave room for the rest.
+// A site that has more than an eighth of all must leave half of all to other sites.
 func (c *conn) hasRoom(n int, bulk bool) bool {
-	limit, used := c.server.limits.Memory, c.server.memory.Load()+int64(n)
-	spare := limit/8*3 - used
+	limit := c.server.limits.Memory
+	spare := limit - c.server.memory.Load() - int64(n)
 	if bulk {
-		limit -= limit / 8
-	} else {
-		spare += limit / 16
+		spare -= limit / 8
 	}
-	return used <= limit && (c.siteMemory()+int64(n) <= limit/8 || c.account == nil || c.memory.Load()+int64(n) <= spare/8)
+	if c.account == nil {
+		return spare >= 0
+	} else if c.siteMemory() > limit/8 {
+		spare -= limit / 2
+	}
+	own := c.memory.Load() + int64(n)
+	return own <= (spare+own)/8
 }
 
 func (c *conn) siteMemory() int64 {
