@@ -55,7 +55,7 @@ func (s *Server) admit(addr netip.AddrPort, newLink func(*conn) link) *conn {
 	a := g.accounts[source]
 	why := s.objection(addr.Addr(), a)
 	if why == nil && len(g.conns)-g.leaving >= s.limits.Conns {
-		if weakest := g.weakest(a, g.accounts[source.site()]); weakest != nil {
+		if weakest := g.weakest(a, g.accounts[source.Site()]); weakest != nil {
 			weakest.leaving, g.leaving = true, g.leaving+1
 			defer weakest.abort(s.metrics.closed.madeWay)
 		} else {
@@ -88,8 +88,8 @@ func (g *gate) open(source Source) *account {
 	a := g.accounts[source]
 	if a == nil && !source.Exempt() {
 		a = new(account)
-		if g.accounts[source] = a; source != source.site() {
-			a.wider = g.open(source.site())
+		if g.accounts[source] = a; source != source.Site() {
+			a.wider = g.open(source.Site())
 		}
 	}
 	return a

@@ -19,8 +19,8 @@ func SourceOf(addr netip.Addr) Source {
 	return Source{netip.PrefixFrom(addr, min(addr.BitLen(), 64)).Masked()}
 }
 
-// site returns the customer that s belongs to: itself, or an IPv6 /48.
-func (s Source) site() Source {
+// Site returns the customer that s belongs to: itself, or an IPv6 /48.
+func (s Source) Site() Source {
 	return Source{netip.PrefixFrom(s.Addr(), min(s.Bits(), share.SiteBits)).Masked()}
 }
 

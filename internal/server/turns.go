@@ -29,7 +29,7 @@ func (t *turns) with(c Client, gone <-chan struct{}, f func()) {
 		if source := c.Source(); source.Exempt() {
 			holding(t.all, gone, f)
 		} else {
-			t.sites.with(source.site(), gone, func() { holding(t.all, gone, f) })
+			t.sites.with(source.Site(), gone, func() { holding(t.all, gone, f) })
 		}
 	})
 }

@@ -69,7 +69,7 @@ func (d *datagrams) visit(r booth.Request) {
 		v.Spend(requestCost)
 		s.workers.Go(func() {
 			s.checkIns.with(v, d.closed, func() { v.answer(tap.reply(v, s.handler.Serve(v, m))) })
-			d.locked(func() { d.work.end(v.Source().site(), r.Channel, writes, s.now()-began) })
+			d.locked(func() { d.work.end(v.Source().Site(), r.Channel, writes, s.now()-began) })
 		})
 	}
 }
@@ -79,7 +79,7 @@ func (d *datagrams) visit(r booth.Request) {
 func (d *datagrams) beginWork(v *visitor, writes bool, now time.Duration) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	wait := d.work.begin(v.Source().site(), v.request.Channel, writes, now)
+	wait := d.work.begin(v.Source().Site(), v.request.Channel, writes, now)
 	if wait == 0 {
 		return true
 	}

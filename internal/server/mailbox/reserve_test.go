@@ -40,3 +40,13 @@ func TestGreedyVaultsLeaveTheirNeighboursSomeOfTheAllowance(t *testing.T) {
 		t.Error("a password was refused")
 	}
 }
+
+func TestTheAddressesOfAnIPv6SiteShareOneAllowance(t *testing.T) {
+	s := open(t, newDisk(vfs.NewMem()), Config{BoxesPerSource: 1})
+	from := func(addr string, vault byte) wire.Message {
+		return s.Serve(client{box: wire.Name{vault}, source: server.SourceOf(netip.MustParseAddr(addr))}, deposit(wire.Name{vault}, 1, 1, 800))
+	}
+	accepted(t, from("2001:db8:1:1::1", 1))
+	refused(t, from("2001:db8:1:2::1", 2), wire.RefusedFull)
+	accepted(t, from("2001:db8:2:1::1", 3))
+}

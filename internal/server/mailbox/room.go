@@ -50,7 +50,8 @@ func (e *entry) worth(now int64) int {
 // dropped is paid back, so that the many devices behind one carrier NAT, which do that all
 // day, use little of it. An address can come to hold nine days' worth at most.
 //
-// Addresses share a fixed number of accounts by a secret hash, which bounds the
+// The addresses of an IPv6 site count as one, or its owner could fill the store at once.
+// Sites share a fixed number of accounts by a secret hash, which bounds the
 // memory without evicting anyone's debt.
 type allowances struct {
 	boxes, bytes float64 // a day's worth, which may be spent at once
@@ -68,7 +69,7 @@ type account struct {
 
 // settle returns addr's account as of now. The caller holds mu.
 func (a *allowances) settle(now time.Duration, addr server.Source) (uint16, account) {
-	id := uint16(maphash.Comparable(a.seed, addr))
+	id := uint16(maphash.Comparable(a.seed, addr.Site()))
 	c := a.accounts[id]
 	days := (now - c.at).Hours() / 24
 	return id, account{max(0, c.boxes-days*a.boxes), max(0, c.bytes-days*a.bytes), now}

@@ -19,6 +19,8 @@ const (
 	debtorWeight = 16 << 10
 	// turn is what one debtor is paid before the next.
 	turn = 2 << 10
+	// siteRates is how many addresses' rates an IPv6 site may use at once.
+	siteRates = 4
 	// addressBits sizes the table of addresses' rates. Those with the same keyed hash share one.
 	addressBits = 14
 )
@@ -175,15 +177,31 @@ func (l *Ledger) debit(b *bucket, rate, n int64) {
 func (l *Ledger) take(address datagram.Network, n int64) int64 {
 	n = min(n, l.credit(l.all, l.config.Rate))
 	if address != 0 {
-		if l.addresses == nil {
-			l.addresses = new([1 << addressBits]bucket)
-		}
-		own := &l.addresses[uint64(address)*(l.config.Seed|1)>>(64-addressBits)]
+		own := l.bucketOf(uint64(address))
 		n = min(n, l.credit(*own, l.config.AddressRate))
+		if site, rate := l.siteRate(address); site != nil {
+			n = min(n, l.credit(*site, rate))
+			l.debit(site, rate, n)
+		}
 		l.debit(own, l.config.AddressRate, n)
 	}
 	l.debit(&l.all, l.config.Rate, n)
 	return n
+}
+
+func (l *Ledger) bucketOf(name uint64) *bucket {
+	if l.addresses == nil {
+		l.addresses = new([1 << addressBits]bucket)
+	}
+	return &l.addresses[name*(l.config.Seed|1)>>(64-addressBits)]
+}
+
+// siteRate returns the bucket and rate of an address's IPv6 site, or nil if it has none.
+func (l *Ledger) siteRate(address datagram.Network) (*bucket, int64) {
+	if address == 0 || address.Addr().Is4() {
+		return nil, 0
+	}
+	return l.bucketOf(^uint64(SiteOf(address.Addr()))), siteRates * l.config.AddressRate // ^ tells it from its first address
 }
 
 func (l *Ledger) borrow(p *Payer, n int64) {
@@ -211,6 +229,9 @@ func (l *Ledger) open(p *Payer, level uint8) *account {
 
 // pay pays up to offer of a's debt, and returns how much that was.
 func (l *Ledger) pay(a *account, offer int64) (paid int64) {
+	if site, rate := l.siteRate(a.network); site != nil && a.level == siteLevel {
+		offer = min(offer, l.credit(*site, rate)) // which spares asking each of its addresses in vain
+	}
 	if a.level == addressLevel {
 		offer = l.take(a.network, min(offer, a.debt))
 	}

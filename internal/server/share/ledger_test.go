@@ -49,14 +49,15 @@ func TestATransferGetsItsShareAndAPasswordNeverWaits(t *testing.T) {
 		greedy func(i int) Payer
 		share  float64
 	}{
-		"one vault at the same address":    {Config{AddressRate: rate}, func(int) Payer { return payer(home, 9) }, 1. / 2},
-		"many vaults at the same address":  {Config{AddressRate: rate}, func(i int) Payer { return payer(home, 9+i) }, 1. / 101},
-		"another address, and no total":    {Config{AddressRate: rate}, func(i int) Payer { return payer("192.0.2.1", i) }, 1},
-		"another address":                  {Config{Rate: rate}, func(i int) Payer { return payer("192.0.2.1", i) }, 1. / 2},
-		"four other addresses":             {Config{Rate: rate}, func(i int) Payer { return payer(fmt.Sprint("192.0.2.", i%4), i) }, 1. / 5},
-		"a hundred addresses of one site":  {Config{Rate: rate}, func(i int) Payer { return payer(fmt.Sprintf("2001:db8:2:%x::1", i), i) }, 1. / 2},
-		"another address of the same site": {Config{Rate: rate}, func(i int) Payer { return payer("2001:db8:1:2::1", i) }, 1. / 2},
-		"the address's own rate is lower":  {Config{Rate: rate, AddressRate: rate / 4}, func(i int) Payer { return payer("127.0.0.1", i) }, 1. / 4},
+		"one vault at the same address":        {Config{AddressRate: rate}, func(int) Payer { return payer(home, 9) }, 1. / 2},
+		"many vaults at the same address":      {Config{AddressRate: rate}, func(i int) Payer { return payer(home, 9+i) }, 1. / 101},
+		"another address, and no total":        {Config{AddressRate: rate}, func(i int) Payer { return payer("192.0.2.1", i) }, 1},
+		"another address":                      {Config{Rate: rate}, func(i int) Payer { return payer("192.0.2.1", i) }, 1. / 2},
+		"four other addresses":                 {Config{Rate: rate}, func(i int) Payer { return payer(fmt.Sprint("192.0.2.", i%4), i) }, 1. / 5},
+		"a hundred addresses of one site":      {Config{Rate: rate}, func(i int) Payer { return payer(fmt.Sprintf("2001:db8:2:%x::1", i), i) }, 1. / 2},
+		"another address of the same site":     {Config{Rate: rate}, func(i int) Payer { return payer("2001:db8:1:2::1", i) }, 1. / 2},
+		"a hundred addresses of the same site": {Config{AddressRate: rate}, func(i int) Payer { return payer(fmt.Sprintf("2001:db8:1:%x::1", 2+i), i) }, siteRates / 101.},
+		"the address's own rate is lower":      {Config{Rate: rate, AddressRate: rate / 4}, func(i int) Payer { return payer("127.0.0.1", i) }, 1. / 4},
 	} {
 		c.config.Burst, c.config.Seed = time.Second, 0x9e3779b97f4a7c15
 		l, honest := New(c.config), &sender{Payer: payer(home, 1), size: 64 << 10}
