@@ -101,7 +101,7 @@ func (c *Courier) givenUp(l *line) bool {
 		wait = 0
 	}
 	// Once begun, a dial is not ended by another server's answer.
-	l.overdue = l.overdue || c.due(max(l.since+least, from+wait))
+	l.overdue = l.overdue || c.due(max(l.since+least+4*c.lag, from+wait))
 	return l.overdue
 }
 

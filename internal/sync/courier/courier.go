@@ -104,6 +104,8 @@ type Courier struct {
 	quickest    time.Duration // of the round trips that have been timed on this network
 	heardAt     time.Duration // when any server last answered a datagram
 	movedAt     time.Duration // when a piece of any answer last came
+	// lag is how late a Flush ran, at laggedAt. Answers wait as long for the same processor.
+	lag, laggedAt time.Duration
 	// When all leases were last asked, and when a token last brought that about.
 	beatAt, calledAt time.Duration
 	window
@@ -152,6 +154,10 @@ func (c *Courier) Want(wants []Want) {
 	})
 	for _, w := range wants {
 		if l := c.line(w.Path); l != nil {
+			// A line that has only waited for its connection can wait by datagram.
+			if l.Use == Hold && w.Use == Watch && l.conn < opening && c.valid(l.pass) && l.pass.Doubt == 0 {
+				l.byConn = false
+			}
 			l.Use = w.Use
 		} else {
 			l = &line{Want: w}
@@ -191,6 +197,7 @@ func (c *Courier) Suspect() {
 // Flush returns what is to be done, in order, and how soon it must be called again. It is due after any other call.
 func (c *Courier) Flush() (actions []Action, wake time.Duration) {
 	c.tick()
+	c.noteLag()
 	c.wakeAt = c.now + longestWake
 	c.beat()
 	// First tries have the window before repeats.
@@ -203,6 +210,14 @@ func (c *Courier) Flush() (actions []Action, wake time.Duration) {
 	}
 	actions, c.out = c.out, nil
 	return actions, c.wakeAt - c.now
+}
+
+func (c *Courier) noteLag() {
+	if late := min(c.now-c.wakeAt, longestTrip); c.wakeAt != 0 && late > c.lag {
+		c.lag, c.laggedAt = late, c.now
+	} else if c.now-c.laggedAt > lagFor {
+		c.lag = 0
+	}
 }
 
 // Delivering reports whether closing now could lose a deposit, since nothing repeats a datagram afterwards.

@@ -213,7 +213,7 @@ func (c *Courier) slowestPace(l *line) (pace time.Duration) {
 
 // afterQueue returns from when a datagram that was sent at some time can be blamed for having no answer.
 func (c *Courier) afterQueue(sent time.Duration) time.Duration {
-	return min(max(sent, c.movedAt), sent+longestQueue)
+	return min(max(sent, c.movedAt), sent+longestQueue) + 2*c.lag
 }
 
 // timeTrip follows an answer that waited for no disk. The estimate rises at once, and falls by halves.

@@ -21,6 +21,8 @@ const (
 	longestTrip = 2 * time.Second
 	// While pieces of other answers arrive, a try may only be queued behind them. That excuses it for longestQueue.
 	longestQueue = 2 * time.Second
+	// lagFor is how long a timer that ran late lengthens the waits for answers.
+	lagFor = 10 * time.Second
 	// longestBusy bounds the wait that a server can ask for.
 	longestBusy = 4 * time.Second
 	// maxTries bounds the tries of one request.

@@ -54,6 +54,15 @@ func (x *Exchange) Greeting(acts []*format.Revision, unsent bool) (*format.Lette
 	return x.replica.Enclose(x.Letter(format.Ask), acts, nodes), nodes
 }
 
+// PageLimit takes the place of InlineLimit where round trips cost more than bytes.
+const PageLimit = livePage
+
+// LongGreeting is a Greeting with up to PageLimit of this device's revisions that no peer holds.
+func (x *Exchange) LongGreeting(acts []*format.Revision) (*format.Letter, []*history.Node) {
+	nodes := offers.Whole(x.replica.Graph().Outside(x.replica.ID(), x.replica.Offers.PeerTips(), history.Likely), PageLimit)
+	return x.replica.Enclose(x.Letter(format.Ask), acts, nodes), nodes
+}
+
 // EncloseBacklog adds some urgent acts and what an asker lacks to a letter for p, of which the asker may be a copy. A backlog
 // that is too long for that is offered, and an earlier release gets none. It returns the revisions that it enclosed.
 func (x *Exchange) EncloseBacklog(letter *format.Letter, urgent []*format.Revision, p, asker *replica.Peer, room int) []*history.Node {

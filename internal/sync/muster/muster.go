@@ -44,6 +44,10 @@ type Facts struct {
 	Patience time.Duration
 	// Pressed says that the owner waits, or that the device has news that must not.
 	Pressed bool
+	// Saved says that the owner has just made an edit.
+	Saved bool
+	// Crowded says that answers are slow, and not for distance alone.
+	Crowded bool
 	// Behind says that a peer has shown revisions that this device lacks.
 	Behind bool
 	// NoRelay says that every relay has failed again.
@@ -130,7 +134,9 @@ func (m *Muster) firstBy(f Facts) time.Duration { return m.relayedAt + f.Patienc
 // Over reports whether the muster has ended.
 func (m *Muster) Over(f Facts) bool {
 	alone := m.steady && !m.HasCompany() // The outage was this device's own.
-	return f.Pressed || f.NoRelay || alone || len(m.silent) == 0 && !f.Behind || f.Now >= m.end(f)
+	// In a crowd an edit is pushed to the company, and ending the muster for its deposit would cost every peer a second round.
+	deposits := f.Saved && (!f.Crowded || !m.HasCompany())
+	return f.Pressed || deposits || f.NoRelay || alone || len(m.silent) == 0 && !f.Behind || f.Now >= m.end(f)
 }
 
 func (m *Muster) end(f Facts) time.Duration {

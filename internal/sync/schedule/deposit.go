@@ -396,7 +396,7 @@ func (dp *depositor) shareReceipts() {
 // nothing, so this ring is what exposes a mailbox that has given them different boxes.
 func (dp *depositor) showNewSlots() {
 	s := dp.s
-	if !dp.newSlot || !s.anyPeer(isHere) || dp.choresAt != 0 || s.dials.rampAt != 0 && !s.round.hurry {
+	if !dp.newSlot || !s.anyPeer(isHere) || dp.choresAt != 0 || !s.dials.ramp.Over() && !s.round.hurry {
 		return
 	}
 	present := s.peersThat(isHere)

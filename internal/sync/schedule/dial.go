@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/ramp"
 	"keystead.example/keystead/internal/sync/reach"
 	"keystead.example/keystead/internal/sync/routes"
 )
@@ -28,7 +29,7 @@ const crowdFor = 25 * time.Second
 // outage is what a device knows of outages since it last went online. When one ends every device returns
 // at once, so each opens as few paths as it can, one at a time.
 type outage struct {
-	rampAt          time.Duration              // when it last opened a path since a total one, until all are open
+	ramp            ramp.Ramp                  // since a total one, until all paths are open
 	trustUntil      time.Duration              // how long the usual servers then have
 	crowdUntil      time.Duration              // until then a server that fails is taken to be crowded, and gets no stand-in while another works
 	retrusted       [wire.Direct]time.Duration // when one last ended, by role
@@ -43,7 +44,7 @@ type outage struct {
 }
 
 func (dl *dialler) pathDeadlines() []time.Duration {
-	return []time.Duration{dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, after(dl.trustUntil, tuning.roundLimit), after(dl.s.speaker.lateAt, tuning.lateFor), after(dl.rampAt, dl.rampStep()), dl.fourthMailboxAt(), dl.standbyAt(), dl.hedgeAt(), dl.outer.Deadline(), after(dl.cutOff, tuning.callSilent)}
+	return []time.Duration{dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, after(dl.trustUntil, tuning.roundLimit), after(dl.s.speaker.lateAt, tuning.lateFor), dl.fourthMailboxAt(), dl.standbyAt(), dl.hedgeAt(), dl.outer.Deadline(), after(dl.cutOff, tuning.callSilent)}
 }
 
 // fourthMailboxAt is when a vault without relays adds a mailbox. Vaults are spread evenly.
@@ -67,7 +68,7 @@ func (dl *dialler) noteReturn(l *link) {
 		}
 	}
 	if total {
-		dl.rampAt, dl.crowdUntil = s.now, s.now+crowdFor
+		dl.ramp, dl.crowdUntil = ramp.Begin(s.now, s.replica.Vault()[1]), s.now+crowdFor
 	}
 	dl.trustUntil, dl.standingBy = s.now+tuning.roundLimit, false
 }
@@ -77,7 +78,7 @@ func (dl *dialler) noteReturn(l *link) {
 func (dl *dialler) endTrust() {
 	s := dl.s
 	extra := time.Duration(0)
-	if s.slow() && s.strained() {
+	if s.crowded() {
 		extra = tuning.callSilent
 	} else if s.slow() || dl.crowdUntil > s.now && dl.roleWorks(wire.Relay) && dl.roleWorks(wire.Mailbox) {
 		extra = tuning.roundLimit
@@ -96,7 +97,7 @@ func (dl *dialler) endTrust() {
 		return 0
 	}
 	if search := (routes.Reach{Relays: depth(wire.Relay), Mailboxes: depth(wire.Mailbox)}); search != (routes.Reach{}) {
-		dl.rampAt, dl.search, dl.searchEnds = 0, search, s.now+tuning.sweepFor
+		dl.ramp, dl.search, dl.searchEnds = ramp.Ramp{}, search, s.now+tuning.sweepFor
 	}
 }
 
@@ -107,44 +108,6 @@ func (dl *dialler) roleWorks(role wire.Role) bool {
 // unproved reports whether this is a usual server that has yet to do its job.
 func (l *link) unproved() bool {
 	return (l.wanted || l.failing) && !l.spare && (!l.works() || l.box != nil && !l.box.Answered())
-}
-
-// canWait reports whether all is slow, and this vault agrees. Its further dials can then make way for other vaults' first.
-func (dl *dialler) canWait() bool {
-	return dl.s.slow() && dl.s.allAnswered() && !dl.s.anyPeer(dl.s.outstanding)
-}
-
-// rampStep is the longest between two dials after an outage.
-func (dl *dialler) rampStep() time.Duration {
-	if dl.canWait() {
-		return tuning.slowRampStep
-	}
-	return tuning.rampStep
-}
-
-// ramp opens the wanted paths one at a time after an outage, best first, and each when the others have done their work.
-func (dl *dialler) ramp(want []*link) []*link {
-	s := dl.s
-	if dl.rampAt == 0 {
-		return want
-	}
-	working := func(l *link) bool {
-		return l.released && !l.failing && (!l.welcomed || l.box != nil && !l.box.Answered())
-	}
-	waits := func(l *link) bool { return !l.released && !l.open }
-	slices.SortStableFunc(want, func(a, b *link) int { return a.rank - b.rank })
-	// A first relay that has brought nobody may be a liar, so the second does not wait behind the mailboxes.
-	if s.round.mustering != nil && dl.roleWorks(wire.Relay) && !s.anyPeer(isHere) {
-		for _, l := range want {
-			l.released = l.released || l.Role == wire.Relay
-		}
-	}
-	if i := slices.IndexFunc(want, waits); i < 0 {
-		dl.rampAt = 0
-	} else if s.passed(dl.rampAt+dl.rampStep()) || !dl.canWait() && !s.downloads.fetching() && !slices.ContainsFunc(want, working) {
-		want[i].released, dl.rampAt = true, s.now
-	}
-	return slices.DeleteFunc(want, waits)
 }
 
 // drawMap follows a change of members or servers.
@@ -236,6 +199,9 @@ func (dl *dialler) wantedLinks() (want []*link) {
 		dl.setStandby(l, choice.Standby)
 		want = append(want, l)
 	}
+	if s.round.mustering != nil && !dl.ramp.Over() {
+		return dl.inTurn(want) // A spare server that only happens to be back first is no reason for peers to follow.
+	}
 	if said := s.replica.LastStatement(); depth.Byte() != s.replica.Reach && said != nil && depth.Byte() != said.Reach {
 		s.replica.Outdate()
 		// Peers that followed can come back.
@@ -246,7 +212,7 @@ func (dl *dialler) wantedLinks() (want []*link) {
 		s.round.askToFollow()
 	}
 	s.replica.Reach = depth.Byte()
-	return dl.ramp(want)
+	return dl.inTurn(want)
 }
 
 // choosePaths decides which server paths to keep open.

@@ -18,7 +18,7 @@ func (sp *speaker) mindCopies(p *peer, m mail) {
 	s := sp.s
 	if m.Progress && len(m.Acts)+len(m.Revisions) > 0 || s.mayBeCopied(p) && p.known.News == p.known.Stated.Counter {
 		p.doubtedAt = s.now
-		s.sooner(&p.elsewhereAt, tuning.liveFor) // By then a single device has usually spoken on its other paths too.
+		s.sooner(&p.elsewhereAt, s.inCrowd(tuning.liveFor, tuning.holderWait)) // By then a single device has usually spoken on its other paths too.
 	}
 }
 

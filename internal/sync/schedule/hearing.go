@@ -52,7 +52,7 @@ func (dk *doorkeeper) shortestHearing() time.Duration { return tuning.liveFor + 
 
 // awaitsMailboxes reports whether a mailbox may yet bring word. After an outage, some wait their turn to be dialled.
 func (dk *doorkeeper) awaitsMailboxes() bool {
-	return dk.s.dials.rampAt != 0 || dk.s.anyLink(isUnheard)
+	return !dk.s.dials.ramp.Over() || dk.s.anyLink(isUnheard)
 }
 
 // isUnheard reports whether a link is to a mailbox that has yet to show its slots, or their replies. One that counts as

@@ -23,7 +23,7 @@ func (dp *depositor) hasMoved(l *link) bool {
 func (dp *depositor) visitHome() {
 	s := dp.s
 	// The links are chosen at the end of a Flush, so a visit that has only now fallen due has none yet.
-	chosen := dp.visitingHome && s.atlas != nil && s.dials.rampAt == 0
+	chosen := dp.visitingHome && s.atlas != nil && s.dials.ramp.Over()
 	if dp.visitingHome = s.replica.Places.OwesHomeVisit(); !dp.visitingHome || !chosen {
 		return
 	}

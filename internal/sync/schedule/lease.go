@@ -93,7 +93,7 @@ func (s *Scheduler) Holds(path wire.Path) bool {
 func (s *Scheduler) chooseHeld() {
 	relayed := s.anyLink(func(l *link) bool { return l.Role == wire.Relay })
 	for _, l := range s.links {
-		held := l.wanted && (!l.standby && (l.Role == wire.Relay || !relayed && s.worthHolding(l)) || !l.leased && s.anyPeer(l.reaches))
+		held := l.wanted && (!l.standby && (l.Role == wire.Relay && !s.onlyProbes(l) || !relayed && s.worthHolding(l)) || !l.leased && s.anyPeer(l.reaches))
 		if held != l.held {
 			// The round or a check-in may have been waiting for its connection.
 			l.held, s.out.Moved, s.again = held, true, s.again || l.leased && l.open
@@ -102,6 +102,12 @@ func (s *Scheduler) chooseHeld() {
 			}
 		}
 	}
+}
+
+// onlyProbes reports whether a spare relay is wanted only to show when an outage ends. A datagram does that, and
+// the usual relays then get the handshakes.
+func (s *Scheduler) onlyProbes(l *link) bool {
+	return l.spare && (l.failing || !l.held && s.round.mustering != nil)
 }
 
 // worthHolding reports whether a mailbox that stands in for relays gets a connection. For a

@@ -114,7 +114,8 @@ func (s *Scheduler) Opening(path wire.Path, roundTrip time.Duration) {
 			// The whole dial takes two round trips, and shows the wait for a busy processor too.
 			roundTrip = max(roundTrip, (s.now-l.since)/2)
 		}
-		if !s.anyLink(func(o *link) bool { return o.open && o.rtt <= tuning.liveFor/2 }) {
+		// A handshake that has waited for this device's own processor says nothing of its link.
+		if s.Lag() < tuning.minPatience && !s.anyLink(func(o *link) bool { return o.open && o.rtt <= tuning.liveFor/2 }) {
 			s.own.Connected(roundTrip, s.now)
 		}
 		s.openLink(l, roundTrip)

@@ -5,6 +5,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
 	"keystead.example/keystead/internal/sync/muster"
+	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -40,7 +41,7 @@ func (m *mustering) facts() muster.Facts {
 	unusual := s.replica.Roster().Digest != m.roster || s.replica.IsRestored() || s.x.Copied
 	return muster.Facts{
 		Now: s.now, Patience: s.patience(), Behind: s.anyPeer(s.mustFetchFrom),
-		Pressed: s.round.hurry || !s.online || len(s.speaker.fresh) > 0 || unusual,
+		Pressed: s.round.hurry || !s.online || unusual, Saved: len(s.speaker.fresh) > 0, Crowded: s.crowded(),
 		// The first welcome gives the relays another chance.
 		NoRelay: !s.relayOpen() && !s.relayHoped() && s.anyLink(func(l *link) bool { return l.box != nil && l.welcomed }),
 	}
@@ -84,12 +85,23 @@ func (m *mustering) greet(l *link) {
 	}
 	if m.greeting == nil {
 		s.speaker.freshen()
-		letter, nodes := s.x.Greeting(s.speaker.urgentActs(onChance, s.peers...), true)
+		letter, nodes := m.compose()
 		s.speaker.greeting = greeting{s.now, s.replica.Statement().Counter, letter.Serial}
 		m.greeting = s.seal(letter, nodes, facts(s.peers...)...)
 	}
 	m.Relayed(s.now, l.rank == 0)
+	s.downloads.pullAt = s.now + s.inCrowd(0, tuning.liveFor) // Whoever came first sends what is missing, unasked.
 	s.sendTo(contact{link: l}, m.greeting)
+}
+
+// compose puts this device's edits in its greeting: many, unless its link may be too poor for that.
+func (m *mustering) compose() (*format.Letter, []*history.Node) {
+	s := m.s
+	acts := s.speaker.urgentActs(onChance, s.peers...)
+	if s.tripsAreDear() {
+		return s.x.LongGreeting(acts)
+	}
+	return s.x.Greeting(acts, true)
 }
 
 // answer deals with the greetings that do not wait for the closing statement.
@@ -158,5 +170,9 @@ func (m *mustering) close() {
 		}
 	}
 	s.x.Muster, s.speaker.announce = format.MusterClosing, false
-	s.broadcast(s.pushLinks(), s.seal(letter, nil, facts(s.peers...)...))
+	links := s.pushLinks()
+	for _, l := range links {
+		l.greet = l.greet && l.Role == wire.Direct // Peers that muster answer with their own closing statements.
+	}
+	s.broadcast(links, s.seal(letter, nil, facts(s.peers...)...))
 }

@@ -23,6 +23,7 @@ type round struct {
 	tellingAnswers uint64
 	reopenedAt     time.Duration // when an outage last ended
 	mustering      *mustering    // nil unless the device is waiting for its peers since
+	mustered       bool          // in this round
 	advancedAt     time.Duration // when what this device holds last changed
 }
 
@@ -45,6 +46,7 @@ func (rd *round) startRound() {
 	if rd.reopenedAt > rd.roundAt && rd.mustering == nil {
 		rd.mustering = newMustering(s)
 	}
+	rd.mustered = rd.mustering != nil
 	rd.newRound, rd.roundOver, rd.roundAt, rd.roundCounter = false, false, s.now, s.replica.Rollback.Counter()+1
 	s.speaker.greeting, s.uploads.attached, rd.telling = greeting{}, nil, telling{}
 	s.sooner(&s.boxes.traceAt, tuning.roundLimit) // The last run may have been killed before it left one.
@@ -211,7 +213,7 @@ func (rd *round) looking() bool {
 	usual := func(l *link) bool { return l.Role == wire.Mailbox && l.wanted && !l.spare }
 	answered := func(l *link) bool { return usual(l) && l.box != nil && l.box.Answered() }
 	awaited := func(l *link) bool { return usual(l) && !l.failing && !answered(l) }
-	return s.within(rd.roundAt, tuning.sweepFor) && (s.dials.rampAt != 0 || s.anyLink(awaited) || !s.anyLink(answered))
+	return s.within(rd.roundAt, tuning.sweepFor) && (!s.dials.ramp.Over() || s.anyLink(awaited) || !s.anyLink(answered))
 }
 
 // reviewRound ends the round, and starts the next one at the beacon.
@@ -249,7 +251,7 @@ func (rd *round) reviewRound() {
 // and when every server is slow, asking more of them would only add to the load.
 func (rd *round) calm(hurried bool) bool {
 	s := rd.s
-	quick := !s.slow() && s.dials.rampAt == 0
+	quick := !s.slow() && s.dials.ramp.Over()
 	return rd.roundOver && (hurried || s.passed(rd.roundAt+tuning.callSilent) || quick && s.passed(rd.settledAt()+tuning.roundLimit))
 }
 

@@ -139,6 +139,7 @@ func (s *Scheduler) Flush() (Output, error) {
 	s.replica.CatchUp()
 	s.hearConfessions()
 	s.speaker.takeNews()
+	s.round.joinCrowd()
 	if s.round.mustering != nil {
 		s.round.mustering.review()
 	}

@@ -80,6 +80,9 @@ func (sv *serving) inlineLimit() int {
 	if sv.s.narrow() && sv.s.jammed() {
 		return tuning.narrowInline
 	}
+	if sv.s.tripsAreDear() {
+		return exchange.PageLimit
+	}
 	return exchange.InlineLimit
 }
 

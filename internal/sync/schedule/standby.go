@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/ramp"
 )
 
 // A peer behind a firewall may reach none of the servers that this device uses, and cannot say so there. Nor does
@@ -28,13 +29,13 @@ func (dl *dialler) hedgeAt() time.Duration {
 // startStandby opens the further ranks, unless that would add to a crowd and the device will stay. It reports whether it has done so just now.
 func (dl *dialler) startStandby() bool {
 	s := dl.s
-	// Answers that are slow and yet never late show only distance, and a narrow link has room while it is idle.
-	crowded := s.slow() && s.strained() || s.narrow() && s.anyPeer(s.isPartner) || dl.rampAt != 0 || dl.trustUntil != 0
+	// A narrow link has room while it is idle.
+	crowded := s.crowded() || s.narrow() && s.anyPeer(s.isPartner) || !dl.ramp.Over() || dl.trustUntil != 0
 	if dl.standingBy || len(s.peers) == 0 || crowded && !s.round.hurry && !s.passed(s.round.roundAt+tuning.callSilent) {
 		return false
 	}
 	if s.round.hurry {
-		dl.rampAt = 0 // The round has to hear every mailbox before it can end.
+		dl.ramp = ramp.Ramp{} // The round has to hear every mailbox before it can end.
 	}
 	dl.standingBy, s.again = true, true
 	return true

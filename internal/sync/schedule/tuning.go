@@ -100,9 +100,8 @@ var tuning = struct {
 	// repeatGap is the least between two answers to a peer that has made no progress. It doubles up to maxStall.
 	repeatGap time.Duration
 
-	// After an outage the usual servers have spareWait before others are asked, and each may hold up the
-	// dialling of the next for rampStep, or slowRampStep once the vault agrees. Vaults spread their turn to a fourth mailbox over stagger.
-	spareWait, rampStep, slowRampStep, stagger time.Duration
+	// A vault without relays adds a fourth mailbox after spareWait. Vaults spread their turns over stagger.
+	spareWait, stagger time.Duration
 	// The usual mailboxes have hedgeAfter, or hedgeTrips round trips, before the further ones are read too.
 	hedgeAfter time.Duration
 	hedgeTrips int
@@ -158,7 +157,7 @@ var tuning = struct {
 	narrowInline: 3 << 10,
 	chatterLimit: 3 * time.Second, focusFor: 20 * time.Second,
 
-	spareWait: 3 * time.Second, rampStep: 3 * time.Second, slowRampStep: 5 * time.Second, stagger: 8 * time.Second,
+	spareWait: 3 * time.Second, stagger: 8 * time.Second,
 	hedgeAfter: time.Second, hedgeTrips: 5,
 	sweepFor:  30 * time.Second,
 	seekAfter: 2 * time.Second,

@@ -1,0 +1,111 @@
+// Package ramp decides when a device that returns from an outage opens each of its paths.
+//
+// When an outage ends every device returns at once, and whatever one does that nobody waits for delays another's edits.
+// So paths open one at a time, best first, each when the others have done their work. And in a crowd, a device that has
+// met its peers on a relay needs no mailbox: it rests, and opens the remaining paths together when others have had their turn.
+//
+// A ramp has no clock, and dials nothing itself.
+package ramp
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// step is the longest that one path holds up the next.
+	step = 3 * time.Second
+	// In a crowd, the first relay has firstAlone to bring any peer, and firstForAll to settle things with them all.
+	firstAlone, firstForAll = 3 * time.Second, 5 * time.Second
+	// A rest ends between shortestRest and longestRest after the outage, depending on the vault. The relays may begin to
+	// lie at any moment, so it must leave the mailboxes time to keep the promise of 30 seconds.
+	shortestRest, longestRest = 12 * time.Second, 22 * time.Second
+)
+
+// Ramp is one device's return. All times are on a clock that never goes back, and is above zero. The zero Ramp is over.
+type Ramp struct {
+	began     time.Duration
+	openedAt  time.Duration // when a path last had its turn
+	restUntil time.Duration
+	rested    bool
+}
+
+// Path is one that the device wants.
+type Path struct {
+	Relay bool
+	// Waits says that it is closed, and that its turn has not come.
+	Waits bool
+	// Working says that it has had its turn, and has neither answered nor failed.
+	Working bool
+}
+
+// Facts is what the device knows when it asks.
+type Facts struct {
+	Now time.Duration
+	// Slow says that answers take long, and Crowded that this is not for distance alone.
+	Slow, Crowded bool
+	// Pressed says that the owner waits, or that a peer is to be served by mailbox.
+	Pressed bool
+	// Fetching says that a transfer is under way.
+	Fetching  bool
+	Mustering bool
+	// Relayed says that a relay works, and Met that a peer is here.
+	Relayed, Met bool
+	// Missing says that a peer has not spoken since the outage.
+	Missing bool
+	// Unheard says that one has yet to show that it has heard this device.
+	Unheard bool
+	// Behind says that a peer has shown something that this device lacks.
+	Behind bool
+}
+
+// Begin starts a ramp. Vaults' turns should be spread evenly.
+func Begin(now time.Duration, turn uint8) Ramp {
+	return Ramp{began: now, openedAt: now, restUntil: now + shortestRest + (longestRest-shortestRest)*time.Duration(turn)/256}
+}
+
+// Over reports whether every path may be open.
+func (r *Ramp) Over() bool { return r.began == 0 }
+
+// Open clears Waits for the paths whose turn has come. They are in order, best first.
+func (r *Ramp) Open(paths []Path, f Facts) {
+	rests := r.rests(f)
+	r.rested = r.rested || rests
+	all := r.rested && !rests
+	relays := r.doubtsFirstRelay(f)
+	for i, p := range paths {
+		if p.Waits && (all || relays && p.Relay) {
+			paths[i].Waits, paths[i].Working = false, true
+		}
+	}
+	next := slices.IndexFunc(paths, func(p Path) bool { return p.Waits })
+	first := !slices.ContainsFunc(paths[:max(next, 0)], func(p Path) bool { return p.Relay })
+	idle := (first || !f.Mustering || !f.Crowded) && !f.Fetching && !slices.ContainsFunc(paths, func(p Path) bool { return p.Working })
+	switch {
+	case next < 0:
+		*r = Ramp{}
+	case !rests && (idle || f.Now >= r.openedAt+step):
+		paths[next].Waits, r.openedAt = false, f.Now
+	}
+}
+
+// doubtsFirstRelay reports whether that may be a liar, so that the second should not wait behind the mailboxes.
+func (r *Ramp) doubtsFirstRelay(f Facts) bool {
+	if !f.Crowded && !r.rested {
+		return f.Mustering && f.Relayed && !f.Met
+	}
+	return !f.Met && f.Now >= r.began+firstAlone || (f.Unheard || f.Behind) && f.Now >= r.began+firstForAll
+}
+
+func (r *Ramp) rests(f Facts) bool {
+	needless := f.Relayed && f.Met && (f.Mustering && (f.Crowded || r.rested) || !f.Missing && (f.Slow || r.rested))
+	return needless && !f.Pressed && f.Now < r.restUntil && (!f.Behind || f.Now < r.began+shortestRest)
+}
+
+// Deadlines returns the times at which to ask again. Some may have passed.
+func (r *Ramp) Deadlines() []time.Duration {
+	if r.Over() {
+		return nil
+	}
+	return []time.Duration{r.openedAt + step, r.began + firstAlone, r.began + firstForAll, r.began + shortestRest, r.restUntil}
+}
