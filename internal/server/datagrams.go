@@ -54,7 +54,7 @@ func (s *Server) ServeDatagrams(port udpport.Port, dir string) {
 		Random: bufio.NewReader(rand.Reader), Send: d.send, Admits: d.admits, Quota: s.welcome().Quota,
 		Connected: func(channel wire.Name) bool { return len(s.hub.list(channel)) > 0 },
 		Leases:    s.limits.Leases, AddrDatagramRate: s.limits.AddrDatagramRate, AddrByteRate: s.limits.AddrByteRate,
-		Traffic: s.traffic, Started: s.started,
+		Traffic: s.traffic, Started: s.started, NearCap: s.nearCap,
 	}
 	if s.handler == nil {
 		d.reflector = reflector.New()
@@ -77,6 +77,9 @@ func (d *datagrams) locked(f func()) {
 
 // send needs the lock. The full pieces of an answer wait for its next, so that they leave by one call.
 func (d *datagrams) send(to udpport.Addr, b []byte) {
+	if !d.server.countDatagram(len(b)) {
+		return
+	}
 	if d.run, d.runTo = append(d.run, b...), to; !d.answering || len(b) < datagram.MaxSize {
 		d.sendRun()
 	}
@@ -100,7 +103,7 @@ func (d *datagrams) answer(r *booth.Request, m wire.Message) {
 
 func (d *datagrams) admits(p *datagram.Pass) bool {
 	r := d.server.rules.Load()
-	return r.admits(p.Token) && !r.denies(p.Origin.Addr()) && d.server.draining.Err() == nil
+	return r.admits(p.Token) && !r.denies(p.Origin.Addr()) && d.server.draining.Err() == nil && !d.server.spent()
 }
 
 // ticket returns the one for c's Welcome, or nothing.
@@ -113,9 +116,13 @@ func (c *conn) ticket() (ticket string) {
 	return ticket
 }
 
+func (c *conn) knowsFlags() bool {
+	return c.tls != nil && datagram.KnowsFlags(new(c.tls.ConnectionState()))
+}
+
 // alone reports whether c's Welcome is to say that nobody else is in its channel.
 func (c *conn) alone() bool {
-	alone := len(c.channel.list()) == 1 && c.tls != nil && datagram.KnowsAlone(new(c.tls.ConnectionState()))
+	alone := len(c.channel.list()) == 1 && c.knowsFlags()
 	if d := c.server.datagrams.Load(); alone && d != nil && d.leased.Load() {
 		d.locked(func() { alone = d.booth.OnlyLease(c.member()) })
 	}
@@ -125,7 +132,7 @@ func (c *conn) alone() bool {
 // Take implements udpport.Reader.
 func (d *datagrams) Take(from udpport.Addr, b []byte) {
 	s, r := d.server, &d.turn[len(d.shown)]
-	if s.rules.Load().denies(from.Remote.Addr()) {
+	if !s.countDatagram(len(b)) || s.rules.Load().denies(from.Remote.Addr()) {
 		s.metrics.dropped.denied.Inc()
 		return
 	}

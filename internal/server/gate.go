@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keystead.example/keystead/internal/server/monthly"
 	"keystead.example/keystead/internal/server/share"
 )
 
@@ -50,6 +51,7 @@ func (a *account) unfinished() int64 {
 // admit returns a connection for a client at addr, or nil if there is no room.
 // The caller must call its ended method in the end.
 func (s *Server) admit(addr netip.AddrPort, newLink func(*conn) link) *conn {
+	s.month.Connection()
 	g, source := &s.gate, SourceOf(addr.Addr())
 	g.mu.Lock()
 	a := g.accounts[source]
@@ -102,6 +104,8 @@ func (s *Server) objection(addr netip.Addr, a *account) *cause {
 		return refused.draining
 	case s.rules.Load().denies(addr):
 		return refused.denied
+	case s.month.Stage() == monthly.Shut:
+		return refused.month
 	case s.memory.Load() >= limits.Memory:
 		return refused.memory
 	case s.traffic.Refuses(s.now(), share.Payer{Addr: addr, Way: share.Handshake}):

@@ -31,7 +31,7 @@ type metrics struct {
 	dropped struct{ noPeer, queue, memory, denied, busy prometheus.Counter }
 	refused struct {
 		accept, conns, memory, draining, version, token *cause
-		oldClient, denied                               *cause
+		oldClient, denied, month                        *cause
 		addrConns, addrHandshakes, addrRate             *cause
 	}
 	closed struct {
@@ -76,6 +76,9 @@ func (m *metrics) register(s *Server, registry prometheus.Registerer, logger *sl
 		}
 		return s.limits.Leases
 	})
+	if s.month != nil {
+		auto.NewGaugeFunc(prometheus.GaugeOpts{Name: prefix + "month_bytes", Help: "Traffic that counts against the monthly cap."}, func() float64 { return float64(s.month.Used()) })
+	}
 	gauge("channels", "Channels with a connection.", s.hub.count)
 	gauge("buffered_bytes", "Memory in buffers and queues.", func() int { return int(s.memory.Load()) })
 	m.accepted = counter("joined_total", "Connections that joined a channel.")
@@ -110,7 +113,7 @@ func (m *metrics) register(s *Server, registry prometheus.Registerer, logger *sl
 		"accept_failed": &r.accept, "connections": &r.conns, "memory": &r.memory, "draining": &r.draining,
 		"version": &r.version, "token": &r.token, "address_connections": &r.addrConns,
 		"address_handshakes": &r.addrHandshakes, "address_rate": &r.addrRate, "device_needs_upgrade": &r.oldClient,
-		"denied": &r.denied,
+		"denied": &r.denied, "monthly_cap": &r.month,
 	})
 	causes(byCause("closed_total", "Connections that the server ended."), "closed a connection", map[string]**cause{
 		"handshake_failed": &c.handshake, "handshake_timeout": &c.handshakeTimeout, "idle": &c.idle,

@@ -46,7 +46,7 @@ func (s *socket) sendHeld() {
 
 // send needs s.mu.
 func (s *socket) send(p []byte) (int, error) {
-	switch {
+	switch s.conn.server.month.Stream(len(p)); {
 	case s.fd < 0:
 		return 0, net.ErrClosed
 	case len(s.unsent) > 0:

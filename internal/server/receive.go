@@ -188,13 +188,16 @@ func (c *conn) hello(m *wire.Hello, b *batch) {
 		c.refuse(wire.RefusedToken, s.metrics.refused.token)
 		return
 	}
+	if c.refuseIfSpent() {
+		return
+	}
 	if evicted := s.hub.join(c, m.Channel); evicted != nil {
 		evicted.refuse(wire.RefusedBusy, s.metrics.closed.channelFull)
 	}
 	s.gate.joined(c)
 	s.metrics.accepted.Inc()
 	welcome := s.welcome()
-	welcome.Observed, welcome.Ticket, welcome.Alone = c.addr, c.ticket(), c.alone()
+	welcome.Observed, welcome.Ticket, welcome.Alone, welcome.NearCap = c.addr, c.ticket(), c.alone(), s.nearCap() && c.knowsFlags()
 	if s.intercept != nil {
 		c.tap = s.intercept(c)
 	}

@@ -19,6 +19,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/monthly"
 	"keystead.example/keystead/internal/server/share"
 )
 
@@ -31,6 +32,7 @@ type Config struct {
 	Handler Handler // nil for a relay
 	Access  Access
 	Limits  Limits
+	Month   *monthly.Meter // nil for no cap
 	Logger  *slog.Logger
 	Metrics prometheus.Registerer
 	// Intercept is called for each connection as it joins, and may return nil.
@@ -44,6 +46,7 @@ type Server struct {
 	handler   Handler
 	rules     atomic.Pointer[rules]
 	limits    Limits
+	month     *monthly.Meter
 	intercept func(Client) Interceptor
 	started   time.Time
 	log       *slog.Logger
@@ -79,6 +82,7 @@ func New(config Config) (*Server, error) {
 		gate:     gate{conns: map[*conn]struct{}{}, accounts: map[Source]*account{}, empty: make(chan struct{})},
 		hub:      hub{channels: map[wire.Name]*channel{}},
 		traffic:  share.New(share.Config{Rate: limits.ByteRate, AddressRate: limits.AddrByteRate, Burst: byteBurst, Seed: rand.Uint64()}),
+		month:    config.Month,
 		indebted: make(chan struct{}, 1),
 		checkIns: newTurns(maxCheckIns),
 		fetches:  newTurns(maxFetches),
@@ -88,6 +92,7 @@ func New(config Config) (*Server, error) {
 	s.metrics.register(s, config.Metrics, s.log)
 	s.workers.Go(s.sweep)
 	s.workers.Go(s.payDebts)
+	s.workers.Go(func() { s.followMonth(s.announce) })
 	return s, nil
 }
 
@@ -96,6 +101,7 @@ func (s *Server) Serve(ln net.Listener) error {
 	defer ln.Close()
 	defer context.AfterFunc(s.draining, func() { _ = ln.Close() })()
 	if tcp, ok := ln.(*net.TCPListener); ok {
+		go s.followMonth(func(stage monthly.Stage) { s.deafen(tcp, stage == monthly.Shut) })
 		return s.serveTCP(tcp)
 	}
 	return s.serveStreams(ln)

@@ -115,6 +115,7 @@ func (s *socket) read(hungUp bool) {
 		s.close()
 		return
 	}
+	s.conn.server.month.Stream(n)
 	if hungUp || n == readSize {
 		s.setPaused(false) // watching anew brings an event for what is left
 	}

@@ -43,7 +43,7 @@ func TestHeldOutputKeepsItsOrder(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0))
 		defer func() { _, _ = unix.Close(ends[0]), unix.Close(ends[1]) }()
-		s := &socket{fd: ends[0]}
+		s := &socket{conn: &conn{server: new(Server)}, fd: ends[0]}
 		var want, got bytes.Buffer
 		receive := func() {
 			for b := make([]byte, 64); ; {

@@ -61,7 +61,7 @@ func (s *Server) admitStream(addr netip.AddrPort) (st *stream) {
 }
 
 func (st *stream) start(nc net.Conn, proxied bool) {
-	st.Conn = nc
+	st.Conn = st.conn.server.billed(nc)
 	if st.tls = tls.Server(st, st.conn.server.tls); !proxied {
 		st.conn.tls = st.tls
 	}

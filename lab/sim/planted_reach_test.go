@@ -12,5 +12,6 @@ func init() {
 		{"full-mailboxes-get-stand-ins", "sync/schedule/mailbox.go", "limit != 0 && limit != wire.LimitQuota", "false"},
 		{"first-wake-passes-black-holes", "sync/schedule/tuning.go", "hedgeAfter: time.Second", "hedgeAfter: time.Minute"},
 		{"quick-answer-spares-no-liar", "sync/schedule/deposit.go", "l.box.witness = true", "l.box.witness = false"},
+		{"vault-moves-before-the-cap", "sync/schedule/dial.go", " || l.nearCap", ""},
 	}...)
 }

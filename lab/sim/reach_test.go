@@ -25,11 +25,11 @@ func TestIdleCostsOfTheOuterMailboxes(t *testing.T) {
 		"a peer is away":     "vault A B\nwait 1m\nstop A\nset B bank\nwait 2h",
 		"one is in a drawer": "vault A B C\nwait 1m\nstop A\nset B bank\nwait 8d",
 	} {
-		for transport, limit := range map[string]float64{"": 18, " datagrams": 12} {
-			t.Run(name+transport, func(t *testing.T) {
+		for transport, limit := range map[string]float64{"": 18, "datagrams": 12} {
+			t.Run(name+" "+transport, func(t *testing.T) {
 				t.Parallel()
-				without := hourly(t, "setup relays=5 mailboxes=6"+transport+"\n"+before)
-				with := hourly(t, "setup relays=5 mailboxes=14"+transport+"\n"+before)
+				without := hourly(t, "setup relays=5 mailboxes=6 "+transport+"\n"+before)
+				with := hourly(t, "setup relays=5 mailboxes=14 "+transport+"\n"+before)
 				if t.Logf("%.0f kB an hour, and %.0f without", with, without); with > without+limit {
 					t.Errorf("they add over %.0f", limit)
 				}

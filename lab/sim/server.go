@@ -33,6 +33,7 @@ type server struct {
 	fsync, diskFree time.Duration
 
 	down, frozen bool
+	nearCap      bool // by its own word
 	dripping     bool
 	full         bool // it takes heads, and no more parts
 	liar         *liar.Liar
@@ -92,9 +93,9 @@ func (s *server) accept(c *conn) *wire.Welcome {
 
 func (s *server) welcome() *wire.Welcome {
 	if s.role == wire.Relay {
-		return &wire.Welcome{Version: wire.Version}
+		return &wire.Welcome{Version: wire.Version, NearCap: s.nearCap}
 	}
-	return &wire.Welcome{Version: wire.Version, Quota: s.boxes.Quota()}
+	return &wire.Welcome{Version: wire.Version, Quota: s.boxes.Quota(), NearCap: s.nearCap}
 }
 
 func (s *server) release(c *conn) {

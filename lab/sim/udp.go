@@ -147,6 +147,7 @@ func (s *server) openBooth() {
 	}
 	s.booth = booth.New(booth.Config{
 		Random: s.source, Send: s.transmit, Admits: func(*datagram.Pass) bool { return true }, Quota: s.welcome().Quota,
+		NearCap:   func() bool { return s.nearCap },
 		Connected: func(channel wire.Name) bool { return s.connections(channel) > 0 },
 		Leases:    1000, AddrDatagramRate: 4000, AddrByteRate: 16 << 20,
 	}, s.w.time())

@@ -184,7 +184,11 @@ func limitHint(limit wire.Limit) string {
 }
 
 func hint(err error) string {
-	if refused, ok := errors.AsType[*transport.RefusedError](err); ok {
+	refused, ok := errors.AsType[*transport.RefusedError](err)
+	if ok && refused.Limit == wire.LimitMonth || errors.Is(err, errNearCap) {
+		return "other servers of the list stand in for it; if there are none, list another, or ask its operator to raise --monthly-cap"
+	}
+	if ok {
 		switch refused.Code {
 		case wire.RefusedVersion:
 			return "the server is older than this device: ask its operator to upgrade it, or list another"

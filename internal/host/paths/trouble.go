@@ -11,6 +11,9 @@ import (
 
 var errNotMailbox = errors.New("this server is a relay, but the server list has it as a mailbox")
 
+// errNearCap says that a server still serves, but not for long.
+var errNearCap = errors.New("the server is close to its operator's monthly cap on traffic, and will then stop until its month ends")
+
 // bulkRefused says that a mailbox took a deposit without some of its parts.
 type bulkRefused struct{ limit wire.Limit }
 
@@ -33,6 +36,8 @@ func (t *trouble) hear(role wire.Role, message wire.Message) {
 	case *wire.Welcome:
 		if wrongRole(role, m) {
 			t.set(errNotMailbox)
+		} else if m.NearCap {
+			t.set(errNearCap)
 		} else if role != wire.Mailbox || !t.awaitsDeposit() {
 			t.set(nil)
 		}
@@ -54,7 +59,7 @@ func (t *trouble) deposited(limit wire.Limit, whole bool) {
 	_, bulk := errors.AsType[*bulkRefused](t.err)
 	if limit != 0 {
 		t.set(&bulkRefused{limit})
-	} else if !bulk || whole {
+	} else if (!bulk || whole) && !errors.Is(t.err, errNearCap) {
 		t.set(nil)
 	}
 }

@@ -58,6 +58,9 @@ type RefusedError struct{ wire.Refusal }
 func (e *RefusedError) Error() string {
 	switch e.Code {
 	case wire.RefusedBusy:
+		if e.Limit == wire.LimitMonth {
+			return "the server has stopped until its month ends: " + e.Limit.String()
+		}
 		return "the server is busy"
 	case wire.RefusedVersion:
 		return fmt.Sprintf("the server is too old for protocol version %d: upgrade keystead-server there", wire.Version)

@@ -56,6 +56,7 @@ type Progress struct {
 	Unproved bool   // with Lease: little news comes until it has sent an ask
 	Quota    uint32 // with Lease: as in Welcome
 	Alone    bool   // likewise
+	NearCap  bool   // likewise
 	// Version is, with Answer, the one that the answer covers. With only a Lease it is where that lease starts.
 	Version Version
 	// Answer is given once. The caller verifies its receipt.
@@ -190,7 +191,7 @@ func (x *Exchange) takeFirst(t *try, in *reader, p *Progress) bool {
 	if t.stamp > x.ticket.leased {
 		x.ticket.leased = t.stamp
 		p.Lease, p.Version, p.Quota, p.Unproved = &Lease{key: leaseKey}, version, quota, flags&flagUnproved != 0
-		p.Alone = flags&flagAlone != 0
+		p.Alone, p.NearCap = flags&flagAlone != 0, flags&flagNearCap != 0
 	}
 	return true
 }

@@ -26,6 +26,7 @@ const (
 	flagUnproved = 1
 	flagSigned   = 2 // time[8] signature[64] index depth path
 	flagAlone    = 4
+	flagNearCap  = 8
 
 	requestHead = 1 + TicketSize + nonceSize
 	requestCut  = MaxSize - requestHead - tagSize - 7
@@ -174,6 +175,7 @@ type Reply struct {
 	Version  Version
 	Quota    uint32
 	Alone    bool // as in Welcome
+	NearCap  bool // likewise
 	Unproved bool
 	Credit   int // the most bytes to send, if Unproved. The first datagram is sent regardless, if need be with no data
 }
@@ -222,6 +224,9 @@ func (r *Responder) beginFirst(reply *Reply) []byte {
 	text, next := append(r.text[:0], kindFirst, 0), reply.Pass
 	if reply.Unproved {
 		text[1] = flagUnproved
+	}
+	if reply.NearCap {
+		text[1] |= flagNearCap
 	}
 	if reply.Alone {
 		text[1] |= flagAlone

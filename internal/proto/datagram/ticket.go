@@ -9,7 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 )
 
-// These name the server protocol too. They are wire's in all but the Welcome, which may say Alone, and with ALPN carry a ticket.
+// These name the server protocol too. They are wire's in all but the Welcome, which may say Alone and NearCap, and with ALPN carry a ticket.
 const ALPN, ticketlessALPN = "keystead-t", "keystead-a"
 
 // Offer lets a client or a server agree on tickets, if the other end knows them too.
@@ -24,8 +24,8 @@ func Decline(config *tls.Config) *tls.Config {
 	return config
 }
 
-// KnowsAlone reports whether a client can read a Welcome that says so.
-func KnowsAlone(state *tls.ConnectionState) bool {
+// KnowsFlags reports whether a client can read a Welcome that says Alone or NearCap.
+func KnowsFlags(state *tls.ConnectionState) bool {
 	return state.NegotiatedProtocol == ALPN || state.NegotiatedProtocol == ticketlessALPN
 }
 

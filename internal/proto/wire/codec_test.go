@@ -26,17 +26,19 @@ func examples() map[string]Message {
 	have, follows := []Position{{slotID, 7}}, Incarnation(run(0xf1, 16))
 	nonce, sig := Nonce(run(0x91, 32)), [64]byte(run(0x52, 64))
 	return map[string]Message{
-		"hello":        &Hello{Version, Name(run(0xc1, 32)), "tok"},
-		"welcome-ipv4": &Welcome{Version, netip.MustParseAddrPort("192.0.2.1:443"), 1 << 24, "", false},
-		"welcome-ipv6": &Welcome{Version, netip.MustParseAddrPort("[2001:db8::1]:1"), 0, "", false},
-		"welcome-none": &Welcome{Version: Version},
-		"refusal":      &Refusal{RefusedDraining, time.Second, 0},
-		"refusal-full": &Refusal{RefusedFull, time.Second, LimitAddressBytes},
-		"packet":       &Packet{129, []byte("hi")},
-		"packet-empty": &Packet{},
-		"ping":         &Ping{},
-		"pong":         &Pong{},
-		"check-in":     &CheckIn{slot, []PartID{part}, []Part{{part, []byte("data")}}, have, follows, nonce, 300, true},
+		"hello":            &Hello{Version, Name(run(0xc1, 32)), "tok"},
+		"welcome-ipv4":     &Welcome{Version, netip.MustParseAddrPort("192.0.2.1:443"), 1 << 24, "", false, false},
+		"welcome-ipv6":     &Welcome{Version, netip.MustParseAddrPort("[2001:db8::1]:1"), 0, "", false, false},
+		"welcome-none":     &Welcome{Version: Version},
+		"welcome-alone":    &Welcome{Version: Version, Alone: true},
+		"welcome-near-cap": &Welcome{Version: Version, NearCap: true},
+		"refusal":          &Refusal{RefusedDraining, time.Second, 0},
+		"refusal-full":     &Refusal{RefusedFull, time.Second, LimitAddressBytes},
+		"packet":           &Packet{129, []byte("hi")},
+		"packet-empty":     &Packet{},
+		"ping":             &Ping{},
+		"pong":             &Pong{},
+		"check-in":         &CheckIn{slot, []PartID{part}, []Part{{part, []byte("data")}}, have, follows, nonce, 300, true},
 		"checked-in": &CheckedIn{
 			Receipt{Name(run(0xc1, 32)), Incarnation(run(0xe1, 16)), follows, nonce, 1000, []Mark{slot.Mark()}, sig, 0, nil},
 			[]Slot{slot}, []Backlog{{slotID, []Part{{part, []byte("data")}}}}, []Extent{{part, 4}}, []PartID{part}, false, 0,
@@ -110,7 +112,7 @@ func TestLargestMessagesFitAndLargerDoNot(t *testing.T) {
 	}
 	for _, m := range []Message{
 		&Hello{Version: Version, Token: string(run('t', MaxToken))},
-		&Welcome{Version, netip.MustParseAddrPort("[::1]:65535"), ^uint32(0), "", true},
+		&Welcome{Version, netip.MustParseAddrPort("[::1]:65535"), ^uint32(0), "", true, true},
 		&Refusal{RefusedBusy, time.Duration(^uint32(0)) * time.Millisecond, LimitBox},
 		&Packet{^uint32(0), run(1, MaxData)},
 		&CheckIn{Slot: slot, Keep: ids, Upload: parts, Have: have},

@@ -55,7 +55,7 @@ func (d *decoder) message(t Type) Message {
 	case TypeHello:
 		return d.hello()
 	case TypeWelcome:
-		return &Welcome{Version: d.byte(), Observed: d.addrPort(), Quota: uint32(d.uint(math.MaxUint32)), Ticket: d.ticket(), Alone: d.alone()}
+		return d.welcome()
 	case TypeRefusal:
 		return &Refusal{RefusalCode(d.byte()), time.Duration(d.uint(math.MaxUint32)) * time.Millisecond, d.limit()}
 	case TypePacket:
@@ -155,8 +155,14 @@ func (d *decoder) ticket() string {
 	return string(d.bytes(maxTicket))
 }
 
-// alone reads the zero with which a Welcome may end.
-func (d *decoder) alone() bool { return len(d.rest) > 0 && d.uint(0) == 0 }
+func (d *decoder) welcome() *Welcome {
+	m := &Welcome{Version: d.byte(), Observed: d.addrPort(), Quota: uint32(d.uint(math.MaxUint32)), Ticket: d.ticket()}
+	// A zero at the end says Alone. If a flag follows, the zero says NearCap, and the flag Alone.
+	if m.Alone = len(d.rest) > 0 && d.uint(0) == 0; len(d.rest) > 0 {
+		m.NearCap, m.Alone = true, d.flag()
+	}
+	return m
+}
 
 func (d *decoder) positions() []Position { return list(d, MaxSlots, d.position) }
 func (d *decoder) position() Position    { return Position{d.id(), d.uint(math.MaxUint64)} }

@@ -63,8 +63,11 @@ func (e *encoder) body(m Message) Type {
 		if m.Ticket != "" {
 			e.bytes([]byte(m.Ticket))
 		}
-		if m.Alone {
+		if m.Alone || m.NearCap {
 			e.byte(0) // No ticket has this length.
+		}
+		if m.NearCap {
+			e.flag(m.Alone)
 		}
 		return TypeWelcome
 	case *Refusal:

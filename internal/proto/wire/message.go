@@ -68,6 +68,9 @@ type Welcome struct {
 	Ticket   string         // for datagrams, and only if the handshake agreed on those
 	// Alone says that nobody else is in the channel, likewise only by agreement. It gives a liar nothing, since he could as well drop Packets.
 	Alone bool
+	// NearCap says that the server is about to reach its monthly cap, likewise only by agreement. Devices treat it as one that
+	// is failing, and go on using it. So a liar gains less than by a Refusal.
+	NearCap bool
 }
 
 // Packet carries an envelope through a channel, on relays and mailboxes alike.

@@ -6,7 +6,7 @@ import "time"
 type Refusal struct {
 	Code       RefusalCode
 	RetryAfter time.Duration
-	Limit      Limit // with RefusedFull, the limit that was met
+	Limit      Limit // the limit that was met: LimitMonth with RefusedBusy, and any other with RefusedFull
 }
 
 // RefusalCode says why a server refused.
@@ -34,6 +34,7 @@ const (
 	LimitAddressBoxes                  // the boxes that one network address may make in a day
 	LimitQuota                         // the parts of one slot
 	LimitBox                           // the slots or heads of one box
+	LimitMonth                         // the traffic of a month, at a relay too
 )
 
 // String says what is wrong with a mailbox that has met the limit.
@@ -49,6 +50,8 @@ func (l Limit) String() string {
 		return "this device has used up its quota"
 	case LimitBox:
 		return "this vault's box is full"
+	case LimitMonth:
+		return "it has reached its operator's monthly cap on traffic"
 	}
 	return "it is full"
 }

@@ -25,12 +25,13 @@ const (
 // Addr is both ends of a datagram.
 type Addr = udpport.Addr
 
-// Config sets up a Booth. All but Quota, Connected and Traffic is required.
+// Config sets up a Booth. All but Quota, NearCap, Connected and Traffic is required.
 type Config struct {
-	Random io.Reader
-	Send   func(to Addr, b []byte)   // must not keep b, or call the Booth
-	Admits func(*datagram.Pass) bool // asked at every request, since tokens can be withdrawn
-	Quota  uint32
+	Random  io.Reader
+	Send    func(to Addr, b []byte)   // must not keep b, or call the Booth
+	Admits  func(*datagram.Pass) bool // asked at every request, since tokens can be withdrawn
+	Quota   uint32
+	NearCap func() bool
 	// Connected reports whether a channel has a connection. Without it nobody is told that he is alone.
 	Connected func(wire.Name) bool
 
@@ -185,6 +186,7 @@ func (b *Booth) request(now time.Time, from Addr, data []byte, r *Request) bool 
 	pass.SentTo(network, now)
 	*r = Request{Member: l.member(), Message: m, Payer: from.Remote.Addr(), from: from, serial: l.serial, reply: datagram.Reply{
 		Try: piece.Try, Pass: *pass, Wanted: wanted, LeaseKey: b.keyOf(l), Quota: b.config.Quota, Unproved: !proved, Credit: gain * received,
+		NearCap: b.config.NearCap != nil && b.config.NearCap(),
 		Alone:   b.config.Connected != nil && b.OnlyLease(l.member()) && !b.config.Connected(pass.Channel),
 		Version: l.version, // from before the box is read, so that no deposit falls between the two
 	}}

@@ -14,18 +14,23 @@ import (
 const mebibyte = 1 << 20
 
 // countFlag is a whole number above zero.
-type countFlag struct{ value *int }
+type countFlag struct {
+	value *int
+	most  int
+}
 
-func count(v *int) pflag.Value { return countFlag{v} }
+func count(v *int) pflag.Value { return countFlag{v, 1 << 30} }
+
+// dayOfMonth takes those that every month has.
+func dayOfMonth(v *int) pflag.Value { return countFlag{v, 28} }
 
 func (c countFlag) String() string { return strconv.Itoa(*c.value) }
 func (c countFlag) Type() string   { return "N" }
 
 func (c countFlag) Set(text string) error {
-	const limit = 1 << 30
 	n, err := strconv.Atoi(text)
-	if err != nil || n < 1 || n > limit {
-		return fmt.Errorf("want a whole number from 1 to %d", limit)
+	if err != nil || n < 1 || n > c.most {
+		return fmt.Errorf("want a whole number from 1 to %d", c.most)
 	}
 	*c.value = n
 	return nil

@@ -3,8 +3,10 @@ package servercmd
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -21,7 +23,7 @@ func bothCommand() *cobra.Command {
 		Short: "Run a relay and a mailbox together, and write their list",
 		Long: "Run a relay and a mailbox in one process. Once both listen, it writes DIR/servers.json, with the\n" +
 			"first token if there are any, and prints that path. Give the file to `keystead init --servers`.\n" +
-			"Each of the two gets half of --max-rate and --max-memory, and the whole of the other limits.",
+			"They share --monthly-cap. Each gets half of --max-rate and --max-memory, and the whole of the other limits.",
 		Args: cobra.NoArgs,
 	}
 	var relayListen string
@@ -48,6 +50,13 @@ func runBoth(ctx context.Context, o Options, relayListen string, ready func(list
 	if o.access, err = watchAccess(o.Access, o.Logger); err != nil {
 		return err
 	}
+	if err := os.MkdirAll(o.Dir, 0o700); err != nil {
+		return err
+	}
+	if o.month, err = o.openMonth(); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, o.month.Close()) }()
 	o.Limits.ByteRate, o.Limits.Memory, o.files = o.Limits.ByteRate/2, o.Limits.Memory/2, openFileLimit()/2
 	group, ctx := errgroup.WithContext(ctx)
 	start := func(role wire.Role, listen string) []wire.Server {

@@ -27,10 +27,14 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/server/mailbox"
+	"keystead.example/keystead/internal/server/monthly"
 )
 
 // MetricsFile, in a server's folder, holds the address of its metrics port.
 const MetricsFile = "metrics.addr"
+
+// trafficFile holds the count for the monthly cap.
+const trafficFile = "traffic.json"
 
 const defaultDrain = 5 * time.Second
 
@@ -41,7 +45,14 @@ type Options struct {
 	Listen    string
 	Advertise string // the address for the server list, if not Listen
 	Operator  string
-	TCPOnly   bool // open no UDP port
+	// TCPOnly opens no UDP port, and so gives out no tickets. That spares each device its tries, and their 0.3 s
+	// or more, where a firewall drops UDP. It is off because each device then needs a connection, at some forty
+	// times the memory of a lease. Turn it on behind such a firewall. See journal/datagrams.md.
+	TCPOnly bool
+	// MonthlyCap bounds a month's traffic, and unlike a rate leaves transfers at full speed. It is off (0) because one
+	// greedy client can then use up everybody's month. Set it where traffic is billed. See journal/monthly-cap.md.
+	MonthlyCap  int64
+	MonthStarts int // the day of the month, if not the first
 
 	WSListen       string
 	TrustedProxies []netip.Prefix
@@ -61,10 +72,11 @@ type Options struct {
 	WrapHandler func(server.Handler, ed25519.PrivateKey) server.Handler
 	Intercept   func(server.Client) server.Interceptor
 
-	access  *accessWatch // Access, if it has been read already
-	host    string       // for the server list, with the port of Listen
-	files   int          // its share of the open files, if not all
-	waiting int          // how many connections may wait to become WebSockets
+	access  *accessWatch   // Access, if it has been read already
+	month   *monthly.Meter // for MonthlyCap, if it is open already
+	host    string         // for the server list, with the port of Listen
+	files   int            // its share of the open files, if not all
+	waiting int            // how many connections may wait to become WebSockets
 }
 
 // Run serves until ctx ends, and then drains.
@@ -87,9 +99,15 @@ func Run(ctx context.Context, o Options) (err error) {
 	if err != nil {
 		return err
 	}
+	if o.month == nil {
+		if o.month, err = o.openMonth(); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, o.month.Close()) }()
+	}
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	config := server.Config{Key: key, Access: o.access.inForce, Limits: o.Limits, Logger: o.Logger, Metrics: registry, Intercept: o.Intercept}
+	config := server.Config{Key: key, Access: o.access.inForce, Limits: o.Limits, Month: o.month, Logger: o.Logger, Metrics: registry, Intercept: o.Intercept}
 	var serving atomic.Pointer[server.Server]
 	health := func() error { return nil }
 	if o.Role == wire.Mailbox {
@@ -129,6 +147,18 @@ func Run(ctx context.Context, o Options) (err error) {
 		o.Serving(srv)
 	}
 	return o.serve(ctx, srv, wire.Key(key[ed25519.SeedSize:]), registry, health)
+}
+
+// openMonth returns nil if there is no cap.
+func (o *Options) openMonth() (month *monthly.Meter, err error) {
+	config := monthly.Config{Cap: o.MonthlyCap, FirstDay: max(o.MonthStarts, 1), File: filepath.Join(o.Dir, trafficFile), Now: time.Now, Logger: o.Logger}
+	if o.Now != nil {
+		config.Now = o.Now
+	}
+	if config.Cap != 0 {
+		month, err = monthly.Open(config)
+	}
+	return month, err
 }
 
 func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, registry prometheus.Gatherer, health func() error) error {

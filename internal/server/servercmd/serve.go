@@ -135,6 +135,10 @@ func limitFlags(f *pflag.FlagSet, o *Options) {
 	f.Var(size(&l.Memory), "max-memory", "buffers and queues in all")
 	// --max-rate is off by default: server.Limits.ByteRate says why, and when to set it. See journal/servers-third-reading.md.
 	f.Var(byteRate(&l.ByteRate), "max-rate", "traffic in all, such as 500kB (a second), 8Mbit or 200GB/month (default: no limit)")
+	// --monthly-cap is off by default: Options.MonthlyCap says why, and when to set it.
+	f.Var(size(&o.MonthlyCap), "monthly-cap", "traffic in a month, in and out together, such as 200GB (default: no limit)")
+	o.MonthStarts = 1
+	f.Var(dayOfMonth(&o.MonthStarts), "month-starts", "the `day` on which the cap is renewed, at midnight UTC")
 	f.Var(count(&l.AddrConns), "address-connections", "connections from one address (default: its share)")
 	f.Var(count(&l.AddrHandshakes), "address-handshakes", "unfinished handshakes from one address (default: its share)")
 	f.Var(count(&l.AddrConnRate), "address-connect-rate", "new connections a second from one address (default: its share)")

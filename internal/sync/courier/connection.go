@@ -187,7 +187,7 @@ func (c *Courier) Welcomed(path wire.Path, welcome *wire.Welcome, ticket *datagr
 	l.conn, l.silence, l.overtaken = welcomed, silence{}, nil
 	if !l.up {
 		c.welcome(l, welcome)
-	} else if l.quota != welcome.Quota {
+	} else if l.quota != welcome.Quota || l.nearCap != welcome.NearCap {
 		c.Drop(path)
 	}
 }

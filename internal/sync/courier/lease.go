@@ -117,14 +117,14 @@ func (c *Courier) takeLease(l *line, p datagram.Progress) {
 	switch {
 	case l.flight.test:
 		return
-	case l.up && l.quota != p.Quota:
-		c.down(l) // The scheduler learns a quota only as a path comes up.
+	case l.up && (l.quota != p.Quota || l.nearCap != p.NearCap):
+		c.down(l) // The scheduler learns those only as a path comes up.
 		return
 	case !l.open:
 		c.open(l, l.pass.Trip)
 	}
 	if !l.up {
-		c.welcome(l, &wire.Welcome{Version: wire.Version, Quota: p.Quota, Alone: p.Alone})
+		c.welcome(l, &wire.Welcome{Version: wire.Version, Quota: p.Quota, Alone: p.Alone, NearCap: p.NearCap})
 	}
 	if !l.versioned {
 		l.seen, l.versioned = l.known, true // The scheduler reads and greets on a path that has just opened.

@@ -19,6 +19,7 @@ type line struct {
 
 	open, up bool   // as the scheduler has been told
 	quota    uint32 // likewise
+	nearCap  bool   // likewise
 	upAt     time.Duration
 	failures uint8 // how often in a row it has gone down soon after opening
 
@@ -79,7 +80,7 @@ func (c *Courier) open(l *line, trip time.Duration) {
 }
 
 func (c *Courier) welcome(l *line, welcome *wire.Welcome) {
-	l.up, l.upAt, l.quota = true, c.now, welcome.Quota
+	l.up, l.upAt, l.quota, l.nearCap = true, c.now, welcome.Quota, welcome.NearCap
 	c.do(l, Action{Verb: Up, Message: welcome})
 }
 

@@ -138,7 +138,7 @@ func (dl *dialler) drawMap() {
 
 func (dl *dialler) health(l *link) routes.Health {
 	s := dl.s
-	return routes.Health{Open: l.welcomed && !s.outruns(l), Failing: l.failing || l.Role == wire.Mailbox && s.replica.Findings.Unreliable(l.Server)}
+	return routes.Health{Open: l.welcomed && !s.outruns(l), Failing: l.failing || l.nearCap || l.Role == wire.Mailbox && s.replica.Findings.Unreliable(l.Server)}
 }
 
 func (dl *dialler) conditions() routes.Conditions {

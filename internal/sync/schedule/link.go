@@ -22,6 +22,7 @@ type link struct {
 	open      bool // messages can be sent
 	welcomed  bool // and the server has agreed to serve them
 	failing   bool // it could not be reached, or stopped doing its job
+	nearCap   bool // its server will soon stop for the rest of the month
 	firstDial bool // since it was wanted
 	lateDial  bool // that dial was reported as down for taking long, and may yet succeed
 	rank      int
@@ -137,6 +138,7 @@ func (s *Scheduler) Up(path wire.Path, welcome *wire.Welcome) {
 	}
 	s.dials.noteReturn(l)
 	l.welcomed, s.out.StatusChanged = true, true
+	l.nearCap = welcome != nil && welcome.NearCap
 	s.round.noteAlone(l, welcome)
 	if l.box == nil {
 		l.failing = false
