@@ -12,7 +12,7 @@ banned, and withdrawing a token took a restart. A household needed two servers a
 |---|---|---|
 | A number without a unit | MiB, so that existing command lines mean the same | Bytes, as most tools have it |
 | `8Mb` | Refused | Either guess is eight times off for somebody |
-| A month's traffic | `200GB/month` is a steady 74,671 B a second. A large attachment is then slow even on an idle server | A cap that can be spent at full speed, announced so that vaults move in time. It needs a count on disk and a new message, and is still to do |
+| A month's traffic | `200GB/month` is a steady 74,671 B a second. A large attachment is then slow even on an idle server | A cap that can be spent at full speed, announced so that vaults move in time. It needs a count on disk and a new message, and [came later](monthly-cap.md) |
 | When to reload | When a file has changed, and is the same at two looks in a row, so that half a token file shuts nobody out | SIGHUP: Windows has none, and a ban that nobody signalled silently does nothing |
 | An invalid or empty file | Keep what is in force, and log it | Exiting cuts everybody off, and no tokens would open a private server to all |
 | Both roles | One process, two keys and ports, so that either can move later with its folder | Two child processes, as `cluster` has: twice the runtime on a small host |

@@ -14,6 +14,15 @@ I drew 700 simulator scripts in which each server is, with a chance of 40%, sile
 | An honest mailbox among the first six: not delivered within 2 s of the first wake | 23 of 500 | 0 |
 | The first six are bad, and one of the next six honest: not delivered after two more turns an hour apart | 200 of 200 | 0 |
 
+On the real programs, with a packet filter for black holes, two relays and 14 mailboxes (one run each, on a busy machine):
+
+| | By datagram | On TCP alone |
+|---|---|---|
+| Five of the first six: from a daemon's start until it has the edit | 1.11 s | 1.04 s |
+| All six: the reader's `sync`, which gets the edit and exits 0 | 8.4 s | 10.0 s |
+
+Most of such a `sync` is the wait for the usual mailboxes, which its exit code needs.
+
 ## Options
 | Question | Taken | Not taken |
 |---|---|---|

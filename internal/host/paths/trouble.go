@@ -76,10 +76,11 @@ func (t *trouble) awaitsDeposit() bool {
 // explain returns what is wrong with a path, given why it is down, or nil if it is up.
 func (t *trouble) explain(down error) error {
 	_, dialling := errors.AsType[*transport.Error](down)
+	_, refused := errors.AsType[*transport.RefusedError](down)
 	switch {
 	case t.err == nil:
 		return down
-	case dialling:
+	case dialling && !refused:
 		return fmt.Errorf("%w (it last said, at %s: %s)", down, t.at.Format(time.DateTime), t.err.Error())
 	}
 	return t.err
