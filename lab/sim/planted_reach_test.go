@@ -13,5 +13,6 @@ func init() {
 		{"first-wake-passes-black-holes", "sync/schedule/tuning.go", "hedgeAfter: time.Second", "hedgeAfter: time.Minute"},
 		{"quick-answer-spares-no-liar", "sync/schedule/deposit.go", "l.box.witness = true", "l.box.witness = false"},
 		{"vault-moves-before-the-cap", "sync/schedule/dial.go", " || l.nearCap", ""},
+		{"outage-brings-no-outer-visits", "sync/reach/reach.go", "f.Hurry || f.Online && !f.Crowded", "true"},
 	}...)
 }

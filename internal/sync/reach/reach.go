@@ -6,7 +6,10 @@
 // The package has no clock and does no I/O. A Visitor is given Facts, and says what the outer mailboxes are needed for.
 package reach
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// hour is a little short, so that a sync which runs every hour is never just too early.
@@ -17,6 +20,8 @@ const (
 	renewEvery = 24 * time.Hour
 	// stay is how long the paths stay open after their work, for the next edit or a peer's answer.
 	stay = 30 * time.Second
+	// probeAfter is how long a device that reaches no server at all takes the fault to be its own network's.
+	probeAfter = 2 * time.Minute
 
 	// Enough is how many of the first six must work, for an edit to be left to them.
 	Enough = 3
@@ -66,9 +71,9 @@ type Facts struct {
 	// NoOuter says that the list has no more than six mailboxes. Working is how many of the first six are not failing.
 	NoOuter bool
 	Working int
-	// Online says that some server works.
-	Online bool
-	// Calm says that peers and the first six have had their time to answer, and that servers are not crowded.
+	// Online says that some server works, and Crowded that those which fail are probably only overloaded.
+	Online, Crowded bool
+	// Calm says that peers and the first six have had their time to answer.
 	Calm bool
 	// Busy says that an answer is expected, or a transfer under way.
 	Busy bool
@@ -85,61 +90,67 @@ func (f *Facts) hourOld(wall int64) bool { return wall != 0 && f.since(wall) >= 
 
 // Visitor is one device's visits. Its zero value is ready, and it starts afresh after an outage.
 type Visitor struct {
-	need    Need
-	working bool   // the visit has yet to do its job
-	began   Memory // what to remember once it has
-	doneAt  time.Duration
-	// tried stands in for the memory, for an hour after a visit on which no server worked.
-	tried    *Memory
-	stranded bool // none of the first six worked at the last step
+	need     Need
+	working  bool   // the visit has yet to do its job
+	began    Memory // what to remember once it has
+	doneAt   time.Duration
+	stranded bool          // none of the first six worked when a visit was last considered
+	cutOffAt time.Duration // since when no server has worked, or zero
 }
 
 // Need returns what the outer mailboxes are open for.
 func (v *Visitor) Need() Need { return v.need }
 
-// Deadline returns when the visit may end, or zero.
+// Deadline returns when a visit may begin or end although nothing happens, or zero.
 func (v *Visitor) Deadline() time.Duration {
-	if v.need == None || v.working {
+	switch {
+	case v.need == None && v.cutOffAt != 0:
+		return v.cutOffAt + probeAfter
+	case v.need == None || v.working:
 		return 0
 	}
 	return v.doneAt + stay
 }
 
-// Recall returns the memory that Facts and Step go by, given the one that is stored.
-func (v *Visitor) Recall(stored Memory, now time.Duration) Memory {
-	if v.tried != nil && now-v.doneAt < hour {
-		return *v.tried
-	}
-	return stored
-}
-
 // Step begins, widens or ends a visit. It returns the memory to store, and reports whether there is new work.
-func (v *Visitor) Step(f Facts, stored Memory) (_ Memory, begun bool) {
-	memory := v.Recall(stored, f.Now)
-	due := v.due(&f, memory)
-	v.stranded = f.Working == 0 && !f.NoOuter
+func (v *Visitor) Step(f Facts, memory Memory) (_ Memory, begun bool) {
+	if v.cutOffAt = cmp.Or(v.cutOffAt, f.Now); f.Online {
+		v.cutOffAt = 0
+	}
+	due := None
+	switch {
+	case f.Hurry || f.Online && !f.Crowded:
+		due, v.stranded = v.due(&f, memory), f.Working == 0 && !f.NoOuter
+	case v.probes(&f):
+		due, v.stranded = Write, true
+	}
 	switch {
 	case due > v.need || due != None && !v.working:
 		v.need, v.working, v.began = due, true, Memory{f.Wall, f.Wall, f.Pos}
 		if v.stranded {
 			v.need = max(due, Write)
 		}
-		return stored, true
+		return memory, true
 	case v.working && !f.Busy:
 		if v.need == Read {
 			v.began.WroteAt, v.began.WrotePos = memory.WroteAt, memory.WrotePos
 		}
-		if v.working, v.doneAt, v.tried = false, f.Now, nil; f.Online {
+		if v.working, v.doneAt = false, f.Now; f.Online {
 			return v.began, false
 		}
-		v.tried = new(v.began)
 	case v.working || f.Hurry || f.Now < v.doneAt+stay:
 	case v.stranded && f.Online:
 		v.need = Write // The outer mailboxes are all that it has.
 	default:
 		v.need = None
 	}
-	return stored, false
+	return memory, false
+}
+
+// probes reports whether a device that is cut off should try the outer mailboxes. It seldom does: dials that are
+// under way when an outage ends would all reach their servers at once.
+func (v *Visitor) probes(f *Facts) bool {
+	return !f.Online && !f.NoOuter && f.Now >= v.cutOffAt+probeAfter && (v.doneAt < v.cutOffAt+probeAfter || f.Now >= v.doneAt+hour)
 }
 
 func (v *Visitor) due(f *Facts, m Memory) (need Need) {
@@ -174,7 +185,7 @@ func routine(f *Facts, m Memory, p Peer) Need {
 	if silence >= drawerAfter {
 		gap = drawerGap
 	}
-	mayWrite := f.since(m.WroteAt) >= gap
+	mayWrite := p.Away && f.since(m.WroteAt) >= gap
 	switch {
 	case mayWrite && f.hourOld(p.LacksSince) && p.SpokeAt > max(p.LacksSince, m.WroteAt):
 		return WriteAll // It has come and gone without the edit, which may be too large for a mailbox on standby.

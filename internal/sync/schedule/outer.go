@@ -20,7 +20,9 @@ func (dl *dialler) visitOuter(calm bool) bool {
 	if s.atlas == nil {
 		return false
 	}
-	f := reach.Facts{Calm: calm, NoOuter: !s.atlas.HasOuter(), Working: s.atlas.Working(func(route int) bool { return dl.health(dl.routed[route]).Failing })}
+	// After an outage everybody returns at once, and peers may take long to show.
+	crowded := s.crowded() || s.within(s.round.reopenedAt, tuning.callSilent)
+	f := reach.Facts{Calm: calm, Crowded: crowded, NoOuter: !s.atlas.HasOuter(), Working: s.atlas.Working(func(route int) bool { return dl.health(dl.routed[route]).Failing })}
 	pressing := dl.outer.Need() != reach.None || f.Working < reach.Enough && !f.NoOuter
 	if !pressing && (!calm || !s.round.hurry && !s.throttle(&dl.outerAt, time.Minute)) {
 		return false
@@ -31,7 +33,7 @@ func (dl *dialler) visitOuter(calm bool) bool {
 	f.Unfound = f.Hurry && !s.anyPeer(s.answered) && len(s.Unfound()) > 0
 	stored := reach.Memory(s.replica.Boxes.OuterVisits())
 	for _, p := range s.peers {
-		f.Peers = append(f.Peers, dl.outerFacts(p, dl.outer.Recall(stored, s.now).WrotePos))
+		f.Peers = append(f.Peers, dl.outerFacts(p, stored.WrotePos))
 	}
 	memory, begun := dl.outer.Step(f, stored)
 	if memory != stored {
