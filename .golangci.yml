@@ -31,7 +31,7 @@ linters:
     depguard:
       rules:
         product:
-          files: ["!$test", "!**/lab/**", "!**/test/**", "!**/cmd/keystead-lab/**"]
+          files: ["!$test", "!**/lab/**", "!**/test/**", "!**/cmd/keystead-lab/**", "!**/replicatest/*.go"]
           deny:
             - pkg: keystead.example/keystead/lab
               desc: lying servers and the simulator must not ship in the product
@@ -72,6 +72,7 @@ linters:
           files:
             - "!$test"
             - "**/internal/vault/**"
+            - "!**/replicatest/*.go"
             - "!**/internal/vault/site/*.go" # It parses addresses.
             - "**/internal/proto/{format,crypt}/*.go"
           list-mode: lax
@@ -151,7 +152,7 @@ linters:
         path: _test\.go$
       # Test fixtures use loose file modes and weak parameters on purpose.
       - linters: [gosec]
-        path: (_test\.go$|/recordstest/)
+        path: (_test\.go$|/(records|replica)test/)
 
 formatters:
   enable: [gofmt, goimports]

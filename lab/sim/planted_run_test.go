@@ -69,7 +69,7 @@ func tables() []table {
 	}
 	// The library's tests run in real time, so a busy machine could fail a control by them.
 	moreUpgrades := []attempt{
-		{"test", "../../internal/vault/records"},
+		{"test", "../../internal/vault/..."},
 		{"test", "../../test", "-run", "Release|Old|Upgrade"},
 		{"sim", "--seeds", "1000", "--upgrades"},
 	}
@@ -86,9 +86,9 @@ func tables() []table {
 	all := []table{
 		{slices.Concat(planted, plantedInHistory, plantedInLosses, plantedInTheft, oldRulesOfRemoval), simulator, sweeps},
 		{atRandom, []attempt{{"sim", "--seeds", "1000", "--thieves"}, {"sim", "--seeds", "1000", "--thieves", "--midway"}}, nil},
-		{plantedInRecords, append([]attempt{{"test", "../../internal/vault/records"}}, simulator...), sweeps},
+		{plantedInRecords, append([]attempt{{"test", "../../internal/vault/records/..."}}, simulator...), sweeps},
 		{plantedInUpgrade, upgrades, moreUpgrades},
-		{plantedInReplica, []attempt{{"test", "../../internal/vault/replica"}}, []attempt{{"test", "../../internal/vault/members/membership"}}},
+		{plantedInReplica, []attempt{{"test", "../../internal/vault/replica"}}, []attempt{{"test", "../../internal/vault/..."}}},
 		// In scripts a restored device first finds its own deposit, and calls for that reason.
 		{
 			[]bug{{"unknown depositor not asked", "sync/schedule/brief.go", "if l.open && slices", "if false && slices"}},

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
 func TestAnAbsentDevicesUnsentAttachmentPutsOffNoCheckpointAndIsNotLost(t *testing.T) {
@@ -18,57 +19,57 @@ func TestAnAbsentDevicesUnsentAttachmentPutsOffNoCheckpointAndIsNotLost(t *testi
 }
 
 func leaveAttachmentUnsent(t *testing.T, timeout bool) {
-	v, all := newVault(t, 3)
-	v.timeout = timeout
+	v, all := replicatest.NewVault(t, 3)
+	v.Timeout = timeout
 	laptop, phone, present := all[0], all[2], all[:2]
-	laptop.put("secret")
-	meet(all...)
-	scan := phone.importFiles(10)
-	phone.put("after the scan")
-	sendEditsOnly := func(to *device) {
+	laptop.Put("secret")
+	replicatest.Meet(all...)
+	scan := phone.ImportFiles(10)
+	phone.Put("after the scan")
+	sendEditsOnly := func(to *replicatest.Device) {
 		phone.Restate()
-		phone.send(to, &format.Letter{Statement: phone.Statement().Raw})
-		phone.Letters.Paginate(phone.Offers.ActsFor(phone.peer(to)), phone.Offers.RevisionsFor(phone.peer(to)), -1, func(letter *format.Letter, _ bool) { phone.send(to, letter) })
+		phone.Send(to, &format.Letter{Statement: phone.Statement().Raw})
+		phone.Letters.Paginate(phone.Offers.ActsFor(phone.Peer(to)), phone.Offers.RevisionsFor(phone.Peer(to)), -1, func(letter *format.Letter, _ bool) { phone.Send(to, letter) })
 	}
 	sendEditsOnly(laptop)
-	meet(present...)
-	laptop.edit(func(s *records.State) (records.Draft, error) {
-		return edit.Purge(s, v.wall, rand.Reader, "secret", "after the scan")
+	replicatest.Meet(present...)
+	laptop.Edit(func(s *records.State) (records.Draft, error) {
+		return edit.Purge(s, v.Wall, rand.Reader, "secret", "after the scan")
 	})
 	for range 8 {
-		v.wall += time.Hour.Milliseconds()
+		v.Wall += time.Hour.Milliseconds()
 		for _, d := range present {
-			meet(present...)
+			replicatest.Meet(present...)
 			d.RequestUpkeep()
 			d.Aside.WriteCheckpoint()
-			d.commit()
+			d.Step()
 		}
-		meet(present...)
-		v.wall += (23 * time.Hour).Milliseconds()
+		replicatest.Meet(present...)
+		v.Wall += (23 * time.Hour).Milliseconds()
 	}
 	for _, d := range present {
-		if d.storesEdits() == timeout || d.Contact.Missing() == 0 {
-			t.Fatalf("after eight days, %s stores edits: %v, and asks for %d chunks", d.Self().Name, d.storesEdits(), d.Contact.Missing())
+		if d.StoresEdits() == timeout || d.Contact.Missing() == 0 {
+			t.Fatalf("after eight days, %s stores edits: %v, and asks for %d chunks", d.Self().Name, d.StoresEdits(), d.Contact.Missing())
 		}
 		if !timeout {
-			d.expectWaitFor(phone)
+			d.ExpectWaitFor(phone)
 		}
 	}
 
 	// Hearing of the checkpoint must not pass for an acknowledgement of the attachment.
 	for range 2 {
 		sendEditsOnly(laptop)
-		laptop.tell(phone)
+		laptop.Tell(phone)
 	}
 	if slices.ContainsFunc(scan, laptop.Stock.HoldsChunk) || phone.Acks.LocalOnly() == 0 {
 		t.Fatal("the phone takes its attachment for synced")
 	}
-	meet(all...)
+	replicatest.Meet(all...)
 	for _, d := range all {
-		if d.expectQuiet(); slices.ContainsFunc(scan, func(h format.Hash) bool { return !d.Stock.HoldsChunk(h) }) {
+		if d.ExpectQuiet(); slices.ContainsFunc(scan, func(h format.Hash) bool { return !d.Stock.HoldsChunk(h) }) {
 			t.Errorf("%s lacks the attachment", d.Self().Name)
 		}
-		if d.storesEdits() {
+		if d.StoresEdits() {
 			t.Errorf("%s has not erased", d.Self().Name)
 		}
 	}

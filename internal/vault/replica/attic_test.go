@@ -13,12 +13,13 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/replica/replicatest"
 	"keystead.example/keystead/lab/memdisk"
 )
 
 // eraseChunks has a lone device erase, in one step, edits that name some number of chunks.
-func (d *device) eraseChunks(count int) {
-	d.vault.Helper()
+func eraseChunks(d *replicatest.Device, count int) {
+	d.World.Helper()
 	var chunks []format.Hash
 	for i := range count {
 		chunks = append(chunks, d.Stock.PutChunk(binary.AppendUvarint(nil, uint64(i))))
@@ -28,10 +29,10 @@ func (d *device) eraseChunks(count int) {
 		draft.Bodies = append(draft.Bodies, records.Body{Data: []byte{codec.Version}, Chunks: some})
 	}
 	_, err := d.Save(draft)
-	d.vault.ok(err)
+	d.World.OK(err)
 	d.Aside.WriteCheckpoint()
-	if d.commit(); d.Attic.Lasts() == 0 {
-		d.vault.Fatal("nothing was erased")
+	if d.Step(); d.Attic.Lasts() == 0 {
+		d.World.Fatal("nothing was erased")
 	}
 }
 
@@ -39,15 +40,15 @@ func TestAStoreOpensAfterAnErasureOfAnySize(t *testing.T) {
 	t.Parallel()
 	// The first is just past what format.Decode takes, and the second past a backup's frame too.
 	for _, count := range []int{2*format.MaxChunksPerCheckpoint + 1, 130_000} {
-		v, d := newVault(t, 1)
-		d[0].put("bank")
-		d[0].eraseChunks(count)
-		again := d[0].reopened()
-		again.expect("bank")
+		v, d := replicatest.NewVault(t, 1)
+		d[0].Put("bank")
+		eraseChunks(d[0], count)
+		again := d[0].Reopened()
+		again.Expect("bank")
 		if strays := again.Stock.Strays(); again.Attic.Lasts() == 0 || len(strays) > 0 {
 			t.Errorf("the attic lasts %v, and has let go of %d chunks", again.Attic.Lasts(), len(strays))
 		}
-		v.ok(again.DumpSigned(func(w kv.Write) error {
+		v.OK(again.DumpSigned(func(w kv.Write) error {
 			if len(w.Value) > format.MaxRevision {
 				t.Errorf("a backup has %d bytes under %q", len(w.Value), w.Key)
 			}
@@ -59,23 +60,23 @@ func TestAStoreOpensAfterAnErasureOfAnySize(t *testing.T) {
 // Backups of the second release hold their writer's notes of its attic, but not the files.
 func TestARecoveryDropsTheNotesOfAnotherDevicesAttic(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 1)
-	d[0].put("bank")
-	d[0].eraseChunks(2*format.MaxChunksPerCheckpoint + 1)
+	v, d := replicatest.NewVault(t, 1)
+	d[0].Put("bank")
+	eraseChunks(d[0], 2*format.MaxChunksPerCheckpoint+1)
 	keys := crypt.NewDevice(rand.Reader, "new")
-	backup := v.device(keys, new(memdisk.Tables))
-	v.ok(d[0].DumpSignedWithAtticNotes(func(w kv.Write) error { backup.disk.Apply(w); return nil }))
-	if notes, _ := backup.disk.Get(kv.Meta, []byte("attic")); !bytes.Contains(notes, []byte{0x99, 0x80, 0x01}) {
+	backup := v.Device(keys, new(memdisk.Tables))
+	v.OK(d[0].DumpSignedWithAtticNotes(func(w kv.Write) error { backup.Disk.Apply(w); return nil }))
+	if notes, _ := backup.Disk.Get(kv.Meta, []byte("attic")); !bytes.Contains(notes, []byte{0x99, 0x80, 0x01}) {
 		t.Fatal("the backup has no list of 32,769 chunks")
 	}
-	v.ok(backup.LoadBackup())
+	v.OK(backup.LoadBackup())
 	if signer, _, err := backup.Auditor.BackupSigner(); err != nil || signer.ID != d[0].ID() {
 		t.Fatalf("the backup is by %v: %v", signer, err)
 	}
-	v.ok(backup.Recover(v.paper, keys, crypt.Wrapped{}, false))
-	backup.commit()
-	again := backup.reopened()
-	if again.expect("bank"); again.Attic.Lasts() != 0 {
+	v.OK(backup.Recover(v.Paper, keys, crypt.Wrapped{}, false))
+	backup.Step()
+	again := backup.Reopened()
+	if again.Expect("bank"); again.Attic.Lasts() != 0 {
 		t.Error("the recovered device claims to have an attic")
 	}
 }
@@ -83,7 +84,7 @@ func TestARecoveryDropsTheNotesOfAnotherDevicesAttic(t *testing.T) {
 // The second release kept those notes when it recovered.
 func TestFilesThatARecoveredFolderNeverHadAreNotLost(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 1)
+	v, d := replicatest.NewVault(t, 1)
 	expect := func(listed []string, want ...string) {
 		t.Helper()
 		if got := d[0].Eraser.AtticToRead(listed); !slices.Equal(got, want) {
@@ -93,13 +94,13 @@ func TestFilesThatARecoveredFolderNeverHadAreNotLost(t *testing.T) {
 	at := time.UnixMilli(d[0].Self().Admission.Time)
 	first, second := d[0].NoteAtticFile(at.Add(-2*time.Hour)), d[0].NoteAtticFile(at.Add(-time.Hour))
 	expect(nil, first, second)
-	v.ok(d[0].Recover(v.paper, crypt.NewDevice(rand.Reader, "new"), crypt.Wrapped{}, false))
+	v.OK(d[0].Recover(v.Paper, crypt.NewDevice(rand.Reader, "new"), crypt.Wrapped{}, false))
 	expect(nil, first, second)
 	d[0].ForgetWhenAtticBegan() // as the second release would have left it
 	expect(nil)
 	later := d[0].NoteAtticFile(time.UnixMilli(d[0].Self().Admission.Time).Add(time.Hour))
 	expect(nil, later)
 	expect([]string{first}, first, second, later) // It was recovered in place, and has had them all.
-	v.ok(d[0].Recover(v.paper, crypt.NewDevice(rand.Reader, "newer"), crypt.Wrapped{}, false))
+	v.OK(d[0].Recover(v.Paper, crypt.NewDevice(rand.Reader, "newer"), crypt.Wrapped{}, false))
 	expect(nil, later)
 }

@@ -8,43 +8,44 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/replica/replicatest"
 	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // changesOfMembers returns the acts that a device which is out can still pass on.
-func (d *device) changesOfMembers() []*format.Revision {
+func changesOfMembers(d *replicatest.Device) []*format.Revision {
 	return slices.Concat(d.Roster().Of(format.Admit), d.Roster().Of(format.Approve), d.Roster().Of(format.Remove))
 }
 
 func TestACrossedRollHoldsNothingThatBothSignersHad(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 3)
+	v, d := replicatest.NewVault(t, 3)
 	laptop, phone, nas := d[0], d[1], d[2]
-	laptop.put("laptop's")
-	phone.put("phone's")
-	meet(d...)
-	laptop.put("unheard")
-	phone.put("unheard too")
-	meet(laptop, phone)
-	v.ok(laptop.Recover(v.paper, crypt.NewDevice(rand.Reader, "new"), crypt.Wrapped{}, true, nas.ID()))
-	nas.overrules(phone.ID())
+	laptop.Put("laptop's")
+	phone.Put("phone's")
+	replicatest.Meet(d...)
+	laptop.Put("unheard")
+	phone.Put("unheard too")
+	replicatest.Meet(laptop, phone)
+	v.OK(laptop.Recover(v.Paper, crypt.NewDevice(rand.Reader, "new"), crypt.Wrapped{}, true, nas.ID()))
+	nas.Overrules(phone.ID())
 	// The laptop is out from now on, so the tips of its cuts never come.
-	nas.Enact(laptop.changesOfMembers()...)
-	nas.expect("laptop's", "phone's")
-	nas.overrules(phone.ID())
-	nas.expect("laptop's", "phone's")
+	nas.Enact(changesOfMembers(laptop)...)
+	nas.Expect("laptop's", "phone's")
+	nas.Overrules(phone.ID())
+	nas.Expect("laptop's", "phone's")
 }
 
 func TestAnEarlierReleasesTakeoverThatCrossesARollRaisesTheAlarm(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 3)
+	v, d := replicatest.NewVault(t, 3)
 	laptop, phone, nas := d[0], d[1], d[2]
-	v.ok(phone.TakeOverAsEarlier(v.paper, crypt.NewDevice(rand.Reader, "new")))
-	laptop.overrules(nas.ID())
-	if laptop.Enact(phone.changesOfMembers()...); laptop.Self().Paired() || !laptop.alarmsOfCrossedRolls() {
-		t.Fatalf("paired: %v, alarm: %v", laptop.Self().Paired(), laptop.alarmsOfCrossedRolls())
+	v.OK(phone.TakeOverAsEarlier(v.Paper, crypt.NewDevice(rand.Reader, "new")))
+	laptop.Overrules(nas.ID())
+	if laptop.Enact(changesOfMembers(phone)...); laptop.Self().Paired() || !laptop.AlarmsOfCrossedRolls() {
+		t.Fatalf("paired: %v, alarm: %v", laptop.Self().Paired(), laptop.AlarmsOfCrossedRolls())
 	}
-	if laptop.recover(); !laptop.Self().Paired() || laptop.alarmsOfCrossedRolls() {
+	if laptop.Recovers(); !laptop.Self().Paired() || laptop.AlarmsOfCrossedRolls() {
 		t.Error("one more recovery has not ended it")
 	}
 }
@@ -52,13 +53,13 @@ func TestAnEarlierReleasesTakeoverThatCrossesARollRaisesTheAlarm(t *testing.T) {
 func TestToAnEarlierReleaseThePaperKeysRemovalBringsBackTheThiefsVictim(t *testing.T) {
 	t.Parallel()
 	for _, heard := range []bool{false, true} {
-		_, d := newVault(t, 3)
+		_, d := replicatest.NewVault(t, 3)
 		laptop, thief := d[0], d[1]
-		thief.removes(laptop.ID())
+		thief.Removes(laptop.ID())
 		if heard {
-			thief.sendDismissal(laptop)
+			thief.SendDismissal(laptop)
 		}
-		laptop.overrules(thief.ID())
+		laptop.Overrules(thief.ID())
 		// An earlier release reads neither the roll nor the mark of its removal, and listens to the laptop only if the rest pairs it.
 		acts := slices.Clone(thief.Roster().Acts)
 		for _, a := range laptop.Roster().Of(format.Remove) {
@@ -76,21 +77,21 @@ func TestToAnEarlierReleaseThePaperKeysRemovalBringsBackTheThiefsVictim(t *testi
 
 func TestAnUpgradeHeedsTheRollsThatTheEarlierReleaseStored(t *testing.T) {
 	t.Parallel()
-	saysItIsOut := func(d *device) bool {
+	saysItIsOut := func(d *replicatest.Device) bool {
 		return slices.ContainsFunc(d.Findings.Newest(), func(f findings.Finding) bool { return f.Kind == findings.Unpaired && !f.Resolved })
 	}
-	_, d := newVault(t, 4)
+	_, d := replicatest.NewVault(t, 4)
 	laptop, thief, victim, nas := d[0], d[1], d[2], d[3]
-	thief.removes(victim.ID())
-	thief.sendDismissal(victim)
-	thief.tell(laptop)
-	missed, _ := nas.welcome("tablet")
-	meet(nas, missed)
-	laptop.overrulesKeeping(thief.ID(), victim.ID(), nas.ID())
-	for on, out := range map[*device]bool{victim: false, missed: true} {
+	thief.Removes(victim.ID())
+	thief.SendDismissal(victim)
+	thief.Tell(laptop)
+	missed, _ := nas.Invite("tablet")
+	replicatest.Meet(nas, missed)
+	laptop.OverrulesKeeping(thief.ID(), victim.ID(), nas.ID())
+	for on, out := range map[*replicatest.Device]bool{victim: false, missed: true} {
 		on.StoreAsEarlier(laptop.Roster().Rolls()...)
-		on.commit()
-		if on = on.reopened(); on.Self().Paired() == out || saysItIsOut(on) != out {
+		on.Step()
+		if on = on.Reopened(); on.Self().Paired() == out || saysItIsOut(on) != out {
 			t.Errorf("%s: paired %v, alarm %v", on.Self().Name, on.Self().Paired(), saysItIsOut(on))
 		}
 	}
@@ -98,15 +99,15 @@ func TestAnUpgradeHeedsTheRollsThatTheEarlierReleaseStored(t *testing.T) {
 
 func TestAnEarlierRecoveryOfADeviceThatIsOutDoesNotHoldItsEdits(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 2)
+	v, d := replicatest.NewVault(t, 2)
 	laptop, phone := d[0], d[1]
-	phone.put("synced")
-	meet(d...)
-	phone.put("unheard")
-	phone.recoverAsEarlier()
-	laptop.keys = crypt.NewDevice(rand.Reader, "new")
-	v.ok(laptop.Recover(v.paper, laptop.keys, crypt.Wrapped{}, false))
-	laptop.commit()
-	phone.showsChain(laptop)
-	laptop.expect("synced")
+	phone.Put("synced")
+	replicatest.Meet(d...)
+	phone.Put("unheard")
+	recoverAsEarlier(phone)
+	laptop.Keys = crypt.NewDevice(rand.Reader, "new")
+	v.OK(laptop.Recover(v.Paper, laptop.Keys, crypt.Wrapped{}, false))
+	laptop.Step()
+	phone.ShowsChain(laptop)
+	laptop.Expect("synced")
 }

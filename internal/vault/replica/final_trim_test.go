@@ -8,36 +8,37 @@ import (
 
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
 func TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal(t *testing.T) {
 	t.Parallel()
 	for _, locked := range []bool{false, true} {
-		v, all := newVault(t, 3)
-		v.timeout = true
+		v, all := replicatest.NewVault(t, 3)
+		v.Timeout = true
 		laptop := all[0]
-		purge := func(d *device, path string) {
-			d.edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.wall, rand.Reader, path) })
+		purge := func(d *replicatest.Device, path string) {
+			d.Edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.Wall, rand.Reader, path) })
 		}
-		meetDaily := func(days int, some ...*device) {
+		meetDaily := func(days int, some ...*replicatest.Device) {
 			for range days {
-				v.wall += (25 * time.Hour).Milliseconds()
+				v.Wall += (25 * time.Hour).Milliseconds()
 				for _, d := range some {
-					meet(some...)
+					replicatest.Meet(some...)
 					d.Aside.WriteCheckpoint()
-					d.commit()
+					d.Step()
 				}
-				meet(some...)
+				replicatest.Meet(some...)
 			}
 		}
-		laptop.edit(func(s *records.State) (records.Draft, error) {
-			return edit.Put(s, v.wall, rand.Reader, edit.Change{Path: "secret", Set: map[string]string{"password": "must be gone"}})
+		laptop.Edit(func(s *records.State) (records.Draft, error) {
+			return edit.Put(s, v.Wall, rand.Reader, edit.Change{Path: "secret", Set: map[string]string{"password": "must be gone"}})
 		})
-		meet(all...)
+		replicatest.Meet(all...)
 		purge(laptop, "secret")
-		v.ok(laptop.Eraser.EmptyAttic())
-		laptop.commit()
-		all[1].put("scrap")
+		v.OK(laptop.Eraser.EmptyAttic())
+		laptop.Step()
+		all[1].Put("scrap")
 		purge(all[1], "scrap")
 		meetDaily(9, all[1:]...)
 		if locked {
@@ -48,13 +49,13 @@ func TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal(t *testing.T) {
 			if !laptop.Final.StoresFinalHistory() {
 				t.Error("a locked device says that it has erased what it cannot take apart")
 			}
-			laptop.Unlock(laptop.keys.Author)
+			laptop.Unlock(laptop.Keys.Author)
 			meetDaily(1, all...)
 		}
 		if laptop.Final.StoresFinalHistory() {
 			t.Fatal("the laptop has not erased")
 		}
-		if bytes.Contains(laptop.Plaintexts(v.paper, laptop.attic), []byte("must be gone")) {
+		if bytes.Contains(laptop.Plaintexts(v.Paper, laptop.AtticFiles), []byte("must be gone")) {
 			t.Error("the paper key opens the purged password on the laptop")
 		}
 	}
@@ -63,30 +64,30 @@ func TestAPeersSnapshotGoesToTheAtticWithoutWhatIsFinal(t *testing.T) {
 // Only the peer's snapshot has the record, since the checkpoint that supersedes it follows the purge.
 func TestAPurgeIsUndoneFromATrimmedSnapshot(t *testing.T) {
 	t.Parallel()
-	v, all := newVault(t, 3)
-	v.timeout = true
+	v, all := replicatest.NewVault(t, 3)
+	v.Timeout = true
 	laptop := all[0]
-	purge := func(d *device, path string) {
-		d.edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.wall, rand.Reader, path) })
+	purge := func(d *replicatest.Device, path string) {
+		d.Edit(func(s *records.State) (records.Draft, error) { return edit.Purge(s, v.Wall, rand.Reader, path) })
 		d.Aside.WriteCheckpoint()
-		d.commit()
+		d.Step()
 	}
-	laptop.put("secret")
-	meet(all...)
+	laptop.Put("secret")
+	replicatest.Meet(all...)
 	purge(laptop, "secret")
-	v.ok(laptop.Eraser.EmptyAttic())
-	laptop.commit()
-	all[1].put("later")
-	all[1].put("scrap")
+	v.OK(laptop.Eraser.EmptyAttic())
+	laptop.Step()
+	all[1].Put("later")
+	all[1].Put("scrap")
 	purge(all[1], "scrap")
 	for range 9 {
-		v.wall += (25 * time.Hour).Milliseconds()
-		meet(all[1:]...)
+		v.Wall += (25 * time.Hour).Milliseconds()
+		replicatest.Meet(all[1:]...)
 	}
-	meet(all...)
+	replicatest.Meet(all...)
 	purge(laptop, "later")
-	if meet(all...); laptop.Final.StoresFinalHistory() {
+	if replicatest.Meet(all...); laptop.Final.StoresFinalHistory() {
 		t.Fatal("the laptop has not erased")
 	}
-	laptop.expectUndoable("later")
+	laptop.ExpectUndoable("later")
 }

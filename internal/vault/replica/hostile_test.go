@@ -15,30 +15,31 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records/unpurge"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/replica/replicatest"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // A page's bytes may come from any peer that had the item, or from a mailbox that knows a deposit's key.
 func TestAForgedPageDoesNotMakeItsOffererALaterVersion(t *testing.T) {
-	_, d := newVault(t, 2)
+	_, d := replicatest.NewVault(t, 2)
 	page := &format.Letter{Revisions: []format.Signed{{Header: []byte{format.Protocol + 1}}}}
-	if m, err := d[0].Gate.OpenPage(d[0].peer(d[1]), format.Hash{1}, page); err == nil && d[0].Vet(m, false) {
+	if m, err := d[0].Gate.OpenPage(d[0].Peer(d[1]), format.Hash{1}, page); err == nil && d[0].Vet(m, false) {
 		d[0].Take(m)
 	}
-	d[0].expectQuiet()
+	d[0].ExpectQuiet()
 }
 
 // following returns two devices whose vault follows a publisher.
-func following(t *testing.T) []*device {
+func following(t *testing.T) []*replicatest.Device {
 	t.Helper()
-	v, d := newVault(t, 2)
+	v, d := replicatest.NewVault(t, 2)
 	_, key, err := ed25519.GenerateKey(rand.Reader)
-	v.ok(err)
+	v.OK(err)
 	list := &serverlist.List{URL: "https://publisher.invalid/list", Mailboxes: []wire.Server{{Addr: "mailbox.invalid:1", Key: wire.Key{1}}}}
-	list.Sign(key, time.UnixMilli(v.wall))
-	v.ok(d[0].SetServers(list.Marshal()))
-	d[0].commit()
-	meet(d...)
+	list.Sign(key, time.UnixMilli(v.Wall))
+	v.OK(d[0].SetServers(list.Marshal()))
+	d[0].Step()
+	replicatest.Meet(d...)
 	return d
 }
 
@@ -47,8 +48,8 @@ func TestStoredEditionsWithoutAnEditionAreIgnored(t *testing.T) {
 	d := following(t)[0]
 	acts := d.Roster().Of(format.Servers)
 	stored := map[int]any{1: acts[len(acts)-1].Hash, 2: []int{}}
-	d.disk.Apply(kv.Write{Table: kv.Meta, Key: []byte("editions"), Value: format.Encode(stored)})
-	if list := d.reopened().Editions.Servers(); !list.Followed() {
+	d.Disk.Apply(kv.Write{Table: kv.Meta, Key: []byte("editions"), Value: format.Encode(stored)})
+	if list := d.Reopened().Editions.Servers(); !list.Followed() {
 		t.Fatalf("the list in use is %v", list)
 	}
 }
@@ -58,12 +59,12 @@ func TestALetterHasOneEditionUnpackedAtMost(t *testing.T) {
 	claim := d[1].Statement().Statement
 	claim.Counter, claim.Edition = claim.Counter+1, claim.Edition+1
 	letter := &format.Letter{
-		Statement: format.NewStatement(d[1].Vault(), claim, d[1].keys.Link.Sign).Raw,
+		Statement: format.NewStatement(d[1].Vault(), claim, d[1].Keys.Link.Sign).Raw,
 		Chunks:    slices.Repeat([][]byte{replica.Gzipped(make([]byte, serverlist.MaxSize))}, 200),
 	}
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
-	d[1].send(d[0], letter)
+	d[1].Send(d[0], letter)
 	runtime.ReadMemStats(&after)
 	if used := after.TotalAlloc - before.TotalAlloc; used < serverlist.MaxSize || used > 20*serverlist.MaxSize {
 		t.Fatalf("the letter took %d bytes", used)
@@ -72,20 +73,20 @@ func TestALetterHasOneEditionUnpackedAtMost(t *testing.T) {
 
 // Anyone can seal a file to the paper key, so the plaintext is fuzzed too.
 func FuzzAttic(f *testing.F) {
-	v, d := newVault(f, 1)
-	d[0].put("bank")
-	edit := d[0].forge(format.Header{Kind: format.Edit})
+	v, d := replicatest.NewVault(f, 1)
+	d[0].Put("bank")
+	edit := d[0].Forge(format.Header{Kind: format.Edit})
 	f.Add(format.Encode([]kv.Write{
 		{Table: kv.Checkpoints, Value: format.Encode(map[int]any{1: edit.Raw})}, {Table: kv.Bodies, Value: []byte("body")}, {Table: kv.Chunks}, {Table: kv.Meta},
 	}))
 	vault := d[0].Vault()
 	f.Fuzz(func(t *testing.T, data []byte) {
-		sealed, err := crypt.SealTo(v.paper.Identity, format.Sum("attic", vault[:]), data)
+		sealed, err := crypt.SealTo(v.Paper.Identity, format.Sum("attic", vault[:]), data)
 		if err != nil {
 			t.Fatal(err)
 		}
 		for _, file := range [][]byte{data, append([]byte{format.Version}, format.Encode([][]byte{sealed})...)} {
-			vanished, _, err := d[0].Past.Vanished(v.paper, slices.Values([]txn.AtticFile{{Data: file}}))
+			vanished, _, err := d[0].Past.Vanished(v.Paper, slices.Values([]txn.AtticFile{{Data: file}}))
 			if err != nil {
 				t.Fatal(err)
 			}

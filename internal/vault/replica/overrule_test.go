@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/compaction/past"
+	"keystead.example/keystead/internal/vault/replica/replicatest"
 	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
@@ -21,23 +22,23 @@ func TestPaperKeyVoidsARemovedDevicesLaterRemovals(t *testing.T) {
 }
 
 func testOverrule(t *testing.T, onVictim, byPuppet bool) {
-	v, d := newVault(t, 5)
+	v, d := replicatest.NewVault(t, 5)
 	victim, thief, bystander, tablet, sold := d[0], d[1], d[2], d[3], d[4]
-	v.ok(thief.Remove(sold.ID()))
-	meet(d[:4]...)
-	v.ok(victim.Remove(thief.ID()))
-	meet(victim, bystander)
+	v.OK(thief.Remove(sold.ID()))
+	replicatest.Meet(d[:4]...)
+	v.OK(victim.Remove(thief.ID()))
+	replicatest.Meet(victim, bystander)
 	striker := thief
 	if byPuppet {
-		striker, _ = thief.welcome("puppet")
-		meet(thief, striker, tablet)
+		striker, _ = thief.Invite("puppet")
+		replicatest.Meet(thief, striker, tablet)
 	}
-	thief.put("late")
-	v.ok(striker.Remove(victim.ID()))
-	meet(thief, striker, tablet)
-	meet(tablet, bystander)
-	bystander.sendDismissal(victim)
-	if victim.Self().Paired() || bystander.peer(victim) != nil {
+	thief.Put("late")
+	v.OK(striker.Remove(victim.ID()))
+	replicatest.Meet(thief, striker, tablet)
+	replicatest.Meet(tablet, bystander)
+	bystander.SendDismissal(victim)
+	if victim.Self().Paired() || bystander.Peer(victim) != nil {
 		t.Fatal("the capture was meant to spread")
 	}
 
@@ -49,41 +50,33 @@ func testOverrule(t *testing.T, onVictim, byPuppet bool) {
 		t.Fatalf("with another paper key: %v", err)
 	}
 	if !onVictim {
-		unnamed := owner.reopened()
-		if unnamed.overrules(thief.ID()); unnamed.peer(victim) != nil {
+		unnamed := owner.Reopened()
+		if unnamed.Overrules(thief.ID()); unnamed.Peer(victim) != nil {
 			t.Error("the victim is back, and the owner did not name it")
 		}
 	}
-	back, err := owner.Overrule(v.paper, thief.ID(), victim.ID(), bystander.ID(), tablet.ID())
-	if v.ok(err); len(back) != 1 || back[0].ID != victim.ID() {
+	back, err := owner.Overrule(v.Paper, thief.ID(), victim.ID(), bystander.ID(), tablet.ID())
+	if v.OK(err); len(back) != 1 || back[0].ID != victim.ID() {
 		t.Fatalf("paired again: %v", back)
 	}
-	owner.commit()
-	meet(victim, bystander, tablet)
-	victim.put("after")
-	meet(victim, bystander, tablet)
-	for _, d := range []*device{victim, bystander, tablet} {
-		if d.expect("after"); len(d.Peers()) != 2 || d.Findings.Raised(findings.Unpaired, d.ID()) {
+	owner.Step()
+	replicatest.Meet(victim, bystander, tablet)
+	victim.Put("after")
+	replicatest.Meet(victim, bystander, tablet)
+	for _, d := range []*replicatest.Device{victim, bystander, tablet} {
+		if d.Expect("after"); len(d.Peers()) != 2 || d.Findings.Raised(findings.Unpaired, d.ID()) {
 			t.Errorf("%s has %d peers, or counts as removed", d.Self().Name, len(d.Peers()))
 		}
 	}
 }
 
-func (d *device) sendDismissal(to *device) {
-	m, err := to.Open(d.Letters.Dismissal(to.keys.Identity.LinkDH, d.Roster().Get(to.ID()).Removals))
-	if d.vault.ok(err); to.Vet(m, true) {
-		to.Take(m)
-	}
-	to.commit()
-}
-
 func TestCrossedRemovalsEndAtAnAddressThatNeitherTargetKnows(t *testing.T) {
-	v, d := newVault(t, 4)
-	v.ok(d[0].Remove(d[2].ID()))
-	v.ok(d[1].Remove(d[3].ID()))
-	meet(d[0], d[3])
-	meet(d[1], d[2])
-	meet(d[:2]...)
+	v, d := replicatest.NewVault(t, 4)
+	v.OK(d[0].Remove(d[2].ID()))
+	v.OK(d[1].Remove(d[3].ID()))
+	replicatest.Meet(d[0], d[3])
+	replicatest.Meet(d[1], d[2])
+	replicatest.Meet(d[:2]...)
 	address, _ := d[0].Places.Rendezvous()
 	acts := len(d[0].Roster().Acts)
 	for i, other := range d[1:] {
@@ -91,31 +84,31 @@ func TestCrossedRemovalsEndAtAnAddressThatNeitherTargetKnows(t *testing.T) {
 			t.Errorf("%s has the vault's address: %v", other.Self().Name, theirs == address)
 		}
 	}
-	if meet(d[:2]...); len(d[0].Roster().Acts) != acts {
+	if replicatest.Meet(d[:2]...); len(d[0].Roster().Acts) != acts {
 		t.Error("the vault goes on moving")
 	}
 }
 
 // twoThieves has the laptop remove two stolen devices. The first then removes a victim, and the second the laptop.
 // The phone hears both of them before the laptop.
-func twoThieves(t *testing.T, victimIsPhone bool) (phone, laptop, victim *device, stolen []*device) {
-	v, d := newVault(t, 5)
+func twoThieves(t *testing.T, victimIsPhone bool) (phone, laptop, victim *replicatest.Device, stolen []*replicatest.Device) {
+	v, d := replicatest.NewVault(t, 5)
 	phone, laptop, first, second, victim := d[0], d[1], d[2], d[3], d[4]
 	if victimIsPhone {
 		victim = phone
 	}
-	v.ok(laptop.Remove(first.ID()))
-	v.ok(laptop.Remove(second.ID()))
-	v.ok(second.Remove(laptop.ID()))
-	v.ok(first.Remove(victim.ID()))
-	for _, from := range []*device{second, laptop, first} {
-		from.commit()
-		from.send(phone, from.Enclose(new(format.Letter), from.Roster().Of(format.Remove), nil))
+	v.OK(laptop.Remove(first.ID()))
+	v.OK(laptop.Remove(second.ID()))
+	v.OK(second.Remove(laptop.ID()))
+	v.OK(first.Remove(victim.ID()))
+	for _, from := range []*replicatest.Device{second, laptop, first} {
+		from.Step()
+		from.Send(phone, from.Enclose(new(format.Letter), from.Roster().Of(format.Remove), nil))
 	}
 	if phone.Roster().Get(victim.ID()).Paired() || phone.Roster().Get(laptop.ID()).Paired() {
 		t.Fatal("the thief was meant to win on the phone")
 	}
-	return phone, laptop, victim, []*device{first, second}
+	return phone, laptop, victim, []*replicatest.Device{first, second}
 }
 
 func TestOneRollUndoesWhatTwoThievesHaveDone(t *testing.T) {
@@ -123,8 +116,8 @@ func TestOneRollUndoesWhatTwoThievesHaveDone(t *testing.T) {
 	for named := range 2 {
 		for _, victimIsPhone := range []bool{true, false} {
 			phone, laptop, victim, stolen := twoThieves(t, victimIsPhone)
-			phone.overrulesKeeping(stolen[named].ID(), laptop.ID(), victim.ID())
-			if !phone.Roster().Get(victim.ID()).Paired() || phone.peer(laptop) == nil || phone.peer(stolen[0]) != nil || phone.peer(stolen[1]) != nil {
+			phone.OverrulesKeeping(stolen[named].ID(), laptop.ID(), victim.ID())
+			if !phone.Roster().Get(victim.ID()).Paired() || phone.Peer(laptop) == nil || phone.Peer(stolen[0]) != nil || phone.Peer(stolen[1]) != nil {
 				t.Errorf("naming thief %d, the phone has %d peers", named, len(phone.Peers()))
 			}
 		}
@@ -133,65 +126,65 @@ func TestOneRollUndoesWhatTwoThievesHaveDone(t *testing.T) {
 
 func TestTheOwnerNamesAVictimWhoseFirstRemoverTheStolenDevicePaired(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 4)
+	v, d := replicatest.NewVault(t, 4)
 	thief, phone, nas, tablet := d[0], d[1], d[2], d[3]
-	v.ok(phone.Remove(thief.ID()))
-	phone.commit()
-	v.ok(thief.Remove(nas.ID()))
-	thief.commit()
-	meet(thief, tablet)
-	v.ok(tablet.Remove(thief.ID()))
-	tablet.commit()
-	meet(tablet, phone)
-	if tablet.overrulesKeeping(thief.ID(), phone.ID(), nas.ID()); tablet.peer(nas) == nil {
+	v.OK(phone.Remove(thief.ID()))
+	phone.Step()
+	v.OK(thief.Remove(nas.ID()))
+	thief.Step()
+	replicatest.Meet(thief, tablet)
+	v.OK(tablet.Remove(thief.ID()))
+	tablet.Step()
+	replicatest.Meet(tablet, phone)
+	if tablet.OverrulesKeeping(thief.ID(), phone.ID(), nas.ID()); tablet.Peer(nas) == nil {
 		t.Error("the thief's victim stays removed")
 	}
 }
 
 func TestOverrulingNewKeysUndoesWhatTheEarlierOnesSigned(t *testing.T) {
 	t.Parallel()
-	_, d := newVault(t, 3)
+	_, d := replicatest.NewVault(t, 3)
 	phone, nas, thief := d[0], d[1], d[2]
-	phone.removes(thief.ID())
-	thief.removes(phone.ID())
-	thief.renew()
-	meet(thief, nas)
-	nas.overrulesKeeping(thief.ID(), phone.ID())
-	if meet(nas, phone); nas.peer(phone) == nil || len(phone.Peers()) != 1 {
+	phone.Removes(thief.ID())
+	thief.Removes(phone.ID())
+	thief.TakeNewKeys()
+	replicatest.Meet(thief, nas)
+	nas.OverrulesKeeping(thief.ID(), phone.ID())
+	if replicatest.Meet(nas, phone); nas.Peer(phone) == nil || len(phone.Peers()) != 1 {
 		t.Error("the thief's victim stays removed")
 	}
 }
 
 func TestOverrulingADeviceThatTheSecondReleaseCutKeepsItsEarlierRemovals(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 3)
+	v, d := replicatest.NewVault(t, 3)
 	laptop, nas, phone := d[0], d[1], d[2]
-	laptop.relist(manyActs)
-	meet(d...)
-	laptop.removes(phone.ID())
-	if meet(laptop, nas); nas.peer(phone) != nil {
+	laptop.Relist(replicatest.ManyActs)
+	replicatest.Meet(d...)
+	laptop.Removes(phone.ID())
+	if replicatest.Meet(laptop, nas); nas.Peer(phone) != nil {
 		t.Fatal("the NAS has not heard of the removal")
 	}
-	v.ok(nas.RemoveListingTheOldestActs(laptop.ID()))
-	if nas.overrules(laptop.ID()); nas.peer(phone) != nil {
+	v.OK(nas.RemoveListingTheOldestActs(laptop.ID()))
+	if nas.Overrules(laptop.ID()); nas.Peer(phone) != nil {
 		t.Error("the stolen phone is paired again")
 	}
 }
 
 func TestAnEarlierReleasesOverrulingStandsUntilARollAndAfterIt(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 4)
+	v, d := replicatest.NewVault(t, 4)
 	laptop, thief, nas, tablet := d[0], d[1], d[2], d[3]
-	laptop.removes(thief.ID())
-	thief.put("evil")
-	thief.removes(nas.ID())
-	meet(thief, tablet)
-	v.ok(laptop.OverruleAsEarlier(v.paper, thief.ID()))
+	laptop.Removes(thief.ID())
+	thief.Put("evil")
+	thief.Removes(nas.ID())
+	replicatest.Meet(thief, tablet)
+	v.OK(laptop.OverruleAsEarlier(v.Paper, thief.ID()))
 	for range 2 {
-		meet(laptop, tablet, nas)
-		if tablet.expectNo("evil"); len(tablet.Peers()) != 2 || tablet.peer(nas) == nil {
+		replicatest.Meet(laptop, tablet, nas)
+		if tablet.ExpectNo("evil"); len(tablet.Peers()) != 2 || tablet.Peer(nas) == nil {
 			t.Errorf("the tablet has %d peers", len(tablet.Peers()))
 		}
-		laptop.recover()
+		laptop.Recovers()
 	}
 }

@@ -54,7 +54,7 @@ func (r *Replica) connectParts() {
 	r.peers = peers.NewList(r.local, r.trust, r.seals)
 	r.checkpoints = checkpoint.NewSet(r.local, r.findings, r.trust, r.seals, r.peers, r.cfg.SpineSpan)
 	r.attic = attic.New(r.local, r.trust, r.peers, r.checkpoints, age, r.cfg.Seal)
-	r.lineage = lineage.NewCuts(r.local, r.trust, r.seals, r.peers, r.checkpoints, func() bool { return r.local.Backup })
+	r.lineage = lineage.NewCuts(r.local, r.trust, r.seals, r.peers, r.checkpoints)
 	r.editions = editions.NewLists(r.local, r.trust, r.peers, age)
 
 	r.timeline = timeline.New(&r.state.StoredAge, r.local, r.trust, r.peers, r.checkpoints, &r.state.StoredPeers)

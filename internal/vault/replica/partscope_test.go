@@ -1,25 +1,29 @@
 package replica_test
 
-import "testing"
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/vault/replica/replicatest"
+)
 
 func TestAPurgeIsErasedBesidePartOfAnAbsentDevicesEdit(t *testing.T) {
 	t.Parallel()
-	laptop, phone, pages := moveLargeFolder(t)
-	desk, _ := phone.welcome("desk")
-	laptop.send(phone, pages[0])
-	meet(phone, desk)
-	meet(phone, desk)
-	phone.purgeAndWaitWith(desk)
-	for _, d := range []*device{phone, desk, phone.reopened()} {
-		d.expectUnder("new/", 0, true)
-		d.expectCut(false)
+	laptop, phone, pages := replicatest.MoveLargeFolder(t)
+	desk, _ := phone.Invite("desk")
+	laptop.Send(phone, pages[0])
+	replicatest.Meet(phone, desk)
+	replicatest.Meet(phone, desk)
+	purgeAndWaitWith(phone, desk)
+	for _, d := range []*replicatest.Device{phone, desk, phone.Reopened()} {
+		d.ExpectUnder("new/", 0, true)
+		d.ExpectCut(false)
 	}
 	for range 4 {
-		meet(laptop, phone, desk)
+		replicatest.Meet(laptop, phone, desk)
 	}
-	for _, d := range []*device{laptop, phone, desk} {
-		d.expectUnder("new/", folderSize, false)
-		d.expectUnder("junk", 0, false)
-		d.expectCut(false)
+	for _, d := range []*replicatest.Device{laptop, phone, desk} {
+		d.ExpectUnder("new/", replicatest.FolderSize, false)
+		d.ExpectUnder("junk", 0, false)
+		d.ExpectCut(false)
 	}
 }

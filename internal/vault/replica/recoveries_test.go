@@ -8,34 +8,35 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/replica/replicatest"
 	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
-func (d *device) renewKeys(v *vault) {
-	d.keys = crypt.NewDevice(rand.Reader, "renewed")
-	v.ok(d.Renew(d.keys, crypt.Wrapped{}, false))
-	d.commit()
+func renewKeys(d *replicatest.Device, v *replicatest.Vault) {
+	d.Keys = crypt.NewDevice(rand.Reader, "renewed")
+	v.OK(d.Renew(d.Keys, crypt.Wrapped{}, false))
+	d.Step()
 }
 
 func TestOverrulingEarlierKeysSparesARecoveryAfterARenewal(t *testing.T) {
 	t.Parallel()
 	for _, copyRenews := range []bool{false, true} {
-		v, d := newVault(t, 2)
+		v, d := replicatest.NewVault(t, 2)
 		laptop, nas := d[0], d[1]
 		old := laptop.ID()
 		if copyRenews {
-			copied := laptop.reopened()
-			copied.renewKeys(v)
-			meet(copied, nas)
+			copied := laptop.Reopened()
+			renewKeys(copied, v)
+			replicatest.Meet(copied, nas)
 		}
-		v.wall += time.Minute.Milliseconds()
+		v.Wall += time.Minute.Milliseconds()
 		laptop.Tick()
-		laptop.renewKeys(v)
-		laptop.recover()
-		meet(laptop, nas)
-		v.wall += time.Minute.Milliseconds()
-		_, err := laptop.Overrule(v.paper, old)
-		if v.ok(err); !laptop.Self().Paired() {
+		renewKeys(laptop, v)
+		laptop.Recovers()
+		replicatest.Meet(laptop, nas)
+		v.Wall += time.Minute.Milliseconds()
+		_, err := laptop.Overrule(v.Paper, old)
+		if v.OK(err); !laptop.Self().Paired() {
 			t.Errorf("the laptop has removed itself (a copy renewed: %v)", copyRenews)
 		}
 	}
@@ -43,13 +44,13 @@ func TestOverrulingEarlierKeysSparesARecoveryAfterARenewal(t *testing.T) {
 
 func TestAFolderHasNotShutOutWhatATrustedDevicePaired(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 3)
+	v, d := replicatest.NewVault(t, 3)
 	founder, laptop, nas := d[0], d[1], d[2]
-	v.ok(laptop.Remove(founder.ID()))
-	laptop.commit()
-	v.ok(nas.Remove(founder.ID()))
-	nas.commit()
-	nas.welcome("replacement")
+	v.OK(laptop.Remove(founder.ID()))
+	laptop.Step()
+	v.OK(nas.Remove(founder.ID()))
+	nas.Step()
+	nas.Invite("replacement")
 	if dropped, _ := nas.Removals.Dropped(laptop.Removals.Verdicts()); len(dropped) != 0 {
 		t.Errorf("the laptop is said to have removed %s", dropped[0].Name)
 	}
@@ -57,76 +58,70 @@ func TestAFolderHasNotShutOutWhatATrustedDevicePaired(t *testing.T) {
 
 func TestThePaperKeyBringsBackARecoveredDeviceWhoseEarlierKeysAThiefRemoved(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 3)
+	v, d := replicatest.NewVault(t, 3)
 	laptop, thief, nas := d[0], d[1], d[2]
 	old := laptop.ID()
-	laptop.recover()
-	v.ok(laptop.Remove(thief.ID()))
-	laptop.commit()
-	v.wall += time.Minute.Milliseconds()
+	laptop.Recovers()
+	v.OK(laptop.Remove(thief.ID()))
+	laptop.Step()
+	v.Wall += time.Minute.Milliseconds()
 	thief.Tick()
-	thief.put("evil")
-	v.ok(thief.Remove(old))
-	thief.commit()
-	meet(thief, nas)
-	meet(laptop, nas)
+	thief.Put("evil")
+	v.OK(thief.Remove(old))
+	thief.Step()
+	replicatest.Meet(thief, nas)
+	replicatest.Meet(laptop, nas)
 	if !slices.ContainsFunc(nas.Findings.Newest(), func(f findings.Finding) bool { return f.Kind == findings.Contested }) {
 		t.Error("the crossed removals raise no alarm")
 	}
-	nas.sendDismissal(laptop)
-	if nas.overrulesKeeping(thief.ID(), laptop.ID()); nas.peer(laptop) == nil {
+	nas.SendDismissal(laptop)
+	if nas.OverrulesKeeping(thief.ID(), laptop.ID()); nas.Peer(laptop) == nil {
 		t.Error("the laptop stays removed")
 	}
-	meet(nas, laptop)
-	nas.expectNo("evil")
-	laptop.expectQuiet()
+	replicatest.Meet(nas, laptop)
+	nas.ExpectNo("evil")
+	laptop.ExpectQuiet()
 }
 
 // The thief's postdated renewal removes the old keys, and an earlier release repeated that when the owner removed him.
 func TestARepeatedRemovalDoesNotReachARecovery(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 2)
-	laptop, nas, thief := d[0], d[1], d[0].reopened()
-	laptop.recover()
-	v.wall += time.Minute.Milliseconds()
-	v.at(time.Hour, func() { thief.renewKeys(v) })
-	meet(thief, nas)
+	v, d := replicatest.NewVault(t, 2)
+	laptop, nas, thief := d[0], d[1], d[0].Reopened()
+	laptop.Recovers()
+	v.Wall += time.Minute.Milliseconds()
+	v.At(time.Hour, func() { renewKeys(thief, v) })
+	replicatest.Meet(thief, nas)
 	postdated := nas.Roster().Of(format.Remove)[0]
-	v.ok(nas.RemoveAsEarlier(thief.ID()))
-	v.ok(nas.RemoveAsEarlier(postdated.Op.Cuts[0].Device, postdated.Hash))
-	nas.commit()
-	if meet(laptop, nas); !laptop.Self().Paired() || nas.peer(laptop) == nil {
+	v.OK(nas.RemoveAsEarlier(thief.ID()))
+	v.OK(nas.RemoveAsEarlier(postdated.Op.Cuts[0].Device, postdated.Hash))
+	nas.Step()
+	if replicatest.Meet(laptop, nas); !laptop.Self().Paired() || nas.Peer(laptop) == nil {
 		t.Error("the recovered laptop is not paired")
 	}
 }
 
 func TestARetiredMachinesRemovalDoesNotBlameTheFolderThatWasCopiedFromIt(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 3)
-	old, nas, thief, laptop := d[0], d[1], d[2], d[0].reopened()
-	laptop.keys = crypt.NewDevice(rand.Reader, "moved")
-	v.ok(laptop.Renew(laptop.keys, crypt.Wrapped{}, true))
-	laptop.commit()
-	meet(laptop, old, nas, thief)
-	v.ok(nas.Remove(old.ID()))
-	nas.commit()
-	meet(nas, laptop, thief)
-	v.ok(laptop.Remove(thief.ID()))
-	v.ok(thief.Remove(laptop.ID()))
-	thief.commit()
-	meet(thief, nas)
+	v, d := replicatest.NewVault(t, 3)
+	old, nas, thief, laptop := d[0], d[1], d[2], d[0].Reopened()
+	laptop.Keys = crypt.NewDevice(rand.Reader, "moved")
+	v.OK(laptop.Renew(laptop.Keys, crypt.Wrapped{}, true))
+	laptop.Step()
+	replicatest.Meet(laptop, old, nas, thief)
+	v.OK(nas.Remove(old.ID()))
+	nas.Step()
+	replicatest.Meet(nas, laptop, thief)
+	v.OK(laptop.Remove(thief.ID()))
+	v.OK(thief.Remove(laptop.ID()))
+	thief.Step()
+	replicatest.Meet(thief, nas)
 	if dropped, blamed := nas.Removals.Dropped(laptop.Removals.Verdicts()); len(dropped) != 1 || blamed {
 		t.Errorf("pairing the laptop again would let in %d devices; blamed: %v", len(dropped), blamed)
 	}
 }
 
-// forgeRemoval signs a removal as a thief's own program would.
-func (d *device) forgeRemoval(op *format.Op) *format.Revision {
-	secret, header := crypt.NewSecret(rand.Reader), d.forge(format.Header{Kind: format.Remove, Parents: d.Graph().Frontier(), Op: op}).Header
-	return format.NewRevision(d.Vault(), header, secret[:], d.keys.Author.Sign)
-}
-
-func (d *device) announcesRemovalBy(signer *device) bool {
+func announcesRemovalBy(d *replicatest.Device, signer *replicatest.Device) bool {
 	return slices.ContainsFunc(d.Findings.Newest(), func(f findings.Finding) bool {
 		return f.Kind == findings.Membership && f.Detail == format.Remove.String() && f.Devices[0] == signer.ID()
 	})
@@ -136,26 +131,26 @@ func (d *device) announcesRemovalBy(signer *device) bool {
 func TestARemovalThatPassesForARepeatIsAnnounced(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ repeatFirst, throughSponsor bool }{{false, false}, {true, false}, {false, true}} {
-		v, d := newVault(t, 3)
+		v, d := replicatest.NewVault(t, 3)
 		laptop, thief, retired := d[0], d[1], d[2]
-		nas, _ := retired.welcome("nas")
-		meet(laptop, thief, retired, nas)
-		v.ok(laptop.Remove(retired.ID()))
-		laptop.commit()
-		meet(laptop, thief, nas)
+		nas, _ := retired.Invite("nas")
+		replicatest.Meet(laptop, thief, retired, nas)
+		v.OK(laptop.Remove(retired.ID()))
+		laptop.Step()
+		replicatest.Meet(laptop, thief, nas)
 		target := nas.ID()
 		if c.throughSponsor {
 			target = retired.ID()
 		}
-		harmless := thief.forgeRemoval(new(format.Op))
-		acts := []*format.Revision{harmless, thief.forgeRemoval(&format.Op{Cuts: []format.Cut{{Device: target}}, Repeats: []format.Hash{harmless.Hash}})}
+		harmless := thief.ForgeRemoval(new(format.Op))
+		acts := []*format.Revision{harmless, thief.ForgeRemoval(&format.Op{Cuts: []format.Cut{{Device: target}}, Repeats: []format.Hash{harmless.Hash}})}
 		if c.repeatFirst {
 			slices.Reverse(acts)
 		}
 		for _, a := range acts {
-			thief.send(laptop, thief.Enclose(new(format.Letter), []*format.Revision{a}, nil))
+			thief.Send(laptop, thief.Enclose(new(format.Letter), []*format.Revision{a}, nil))
 		}
-		if laptop.peer(nas) == nil && !laptop.announcesRemovalBy(thief) {
+		if laptop.Peer(nas) == nil && !announcesRemovalBy(laptop, thief) {
 			t.Errorf("%+v: the NAS is out, and the laptop says nothing of it", c)
 		}
 	}
@@ -163,15 +158,15 @@ func TestARemovalThatPassesForARepeatIsAnnounced(t *testing.T) {
 
 func TestAnHonestRepeatIsNotAnnounced(t *testing.T) {
 	t.Parallel()
-	v, d := newVault(t, 4)
+	v, d := replicatest.NewVault(t, 4)
 	laptop, thief, nas, tablet := d[0], d[1], d[2], d[3]
-	v.at(time.Hour, func() { v.ok(thief.Remove(nas.ID())) })
-	thief.commit()
-	meet(thief, tablet)
-	v.ok(tablet.RemoveAsEarlier(thief.ID()))
-	v.ok(tablet.RemoveAsEarlier(nas.ID(), tablet.Roster().Get(nas.ID()).Removals[0].Hash))
-	tablet.commit()
-	meet(tablet, laptop)
+	v.At(time.Hour, func() { v.OK(thief.Remove(nas.ID())) })
+	thief.Step()
+	replicatest.Meet(thief, tablet)
+	v.OK(tablet.RemoveAsEarlier(thief.ID()))
+	v.OK(tablet.RemoveAsEarlier(nas.ID(), tablet.Roster().Get(nas.ID()).Removals[0].Hash))
+	tablet.Step()
+	replicatest.Meet(tablet, laptop)
 	blamesTablet := func(f findings.Finding) bool {
 		return slices.Equal(f.Devices, []format.DeviceID{tablet.ID(), nas.ID()})
 	}

@@ -18,6 +18,7 @@ import (
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/transfer"
 	"keystead.example/keystead/internal/vault/records/unpurge"
+	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
 // The model is as plain as the guide. A purge notes the record as its device showed it. A device that has heard of
@@ -40,7 +41,7 @@ func (p picture) sameAs(o picture) bool {
 type purge struct {
 	picture
 	// heard, back and final list the devices that know of it, know that it came back, and have made it final.
-	heard, back, final map[*device]bool
+	heard, back, final map[*replicatest.Device]bool
 	// rivals are the purges that its device had not heard of.
 	rivals []*purge
 	// doubled says that it shares values with another purge, and so may come back again from a device that has more of it.
@@ -48,8 +49,8 @@ type purge struct {
 }
 
 type purgeModel struct {
-	*vault
-	devices []*device
+	*replicatest.Vault
+	devices []*replicatest.Device
 	random  *rand.Rand
 	bytes   *rand.ChaCha8
 	purges  []*purge
@@ -57,7 +58,7 @@ type purgeModel struct {
 	steps   []string
 	undone  int
 	// drewLine lists the devices that have made purges final.
-	drewLine map[*device]bool
+	drewLine map[*replicatest.Device]bool
 }
 
 var modelPaths = []string{"bank", "mail", "bank (2)"}
@@ -67,13 +68,13 @@ func (m *purgeModel) failf(format string, args ...any) {
 	m.Fatalf("%s\nafter:\n%s", fmt.Sprintf(format, args...), strings.Join(m.steps, "\n"))
 }
 
-func (m *purgeModel) note(d *device, what ...any) {
-	m.steps = append(m.steps, strings.TrimSpace(fmt.Sprintln(append([]any{d.keys.Identity.Name}, what...)...)))
+func (m *purgeModel) note(d *replicatest.Device, what ...any) {
+	m.steps = append(m.steps, strings.TrimSpace(fmt.Sprintln(append([]any{d.Keys.Identity.Name}, what...)...)))
 }
 
-func (m *purgeModel) state(d *device) *records.State {
+func (m *purgeModel) state(d *replicatest.Device) *records.State {
 	s, err := d.Records()
-	m.ok(err)
+	m.OK(err)
 	return s
 }
 
@@ -84,20 +85,20 @@ func (m *purgeModel) value() string {
 
 func oneOf[T any](random *rand.Rand, all ...T) T { return all[random.IntN(len(all))] }
 
-func (m *purgeModel) picture(d *device, path string) picture {
+func (m *purgeModel) picture(d *replicatest.Device, path string) picture {
 	s := m.state(d)
 	r, err := s.Get(path)
-	m.ok(err)
+	m.OK(err)
 	own, _, _ := strings.Cut(path, "~")
 	p := picture{path: own, fields: r.Fields, archived: r.Archived, trashed: r.Trashed, conflicts: len(r.Conflicts) > 0}
 	for _, f := range r.Files {
 		file, err := s.File(path, f.Name)
-		if m.ok(err); slices.ContainsFunc(file.Chunks, func(h format.Hash) bool { return !d.Stock.HoldsChunk(h) }) {
+		if m.OK(err); slices.ContainsFunc(file.Chunks, func(h format.Hash) bool { return !d.Stock.HoldsChunk(h) }) {
 			m.failf("%s lacks part of %s", path, f.Name)
 		}
 	}
 	history, err := s.History(path)
-	m.ok(err)
+	m.OK(err)
 	for _, v := range history {
 		if text := v.Field + "=" + v.Value; v.Field != records.FieldPath && v.Field != records.FieldState && !v.Unset {
 			if p.all = append(p.all, text); !v.Replaced {
@@ -111,22 +112,22 @@ func (m *purgeModel) picture(d *device, path string) picture {
 }
 
 // try saves an edit, unless the records refuse it.
-func (m *purgeModel) try(d *device, draft records.Draft, refused error) {
+func (m *purgeModel) try(d *replicatest.Device, draft records.Draft, refused error) {
 	if refused == nil {
 		_, err := d.Save(draft)
-		m.ok(err)
+		m.OK(err)
 	}
-	d.commit()
+	d.Step()
 }
 
-func (m *purgeModel) set(d *device, path, field string) {
+func (m *purgeModel) set(d *replicatest.Device, path, field string) {
 	value := m.value()
 	m.note(d, "set", path, field, value)
-	draft, err := edit.Put(m.state(d), m.wall, m.bytes, edit.Change{Path: path, Set: map[string]string{field: value}})
+	draft, err := edit.Put(m.state(d), m.Wall, m.bytes, edit.Change{Path: path, Set: map[string]string{field: value}})
 	m.try(d, draft, err)
 }
 
-func (m *purgeModel) edit(d *device) {
+func (m *purgeModel) edit(d *replicatest.Device) {
 	s, path := m.state(d), oneOf(m.random, modelPaths...)
 	var draft records.Draft
 	var err error
@@ -136,39 +137,39 @@ func (m *purgeModel) edit(d *device) {
 		m.set(d, path, oneOf(m.random, "password", "password", "note"))
 		return
 	case "unset":
-		draft, err = edit.Put(s, m.wall, m.bytes, edit.Change{Path: path, Unset: []string{"note"}})
+		draft, err = edit.Put(s, m.Wall, m.bytes, edit.Change{Path: path, Unset: []string{"note"}})
 	case "move":
 		to := oneOf(m.random, modelPaths...)
-		draft, err = edit.Move(s, m.wall, m.bytes, path, to)
+		draft, err = edit.Move(s, m.Wall, m.bytes, path, to)
 		path += " to " + to
 	case "delete":
-		draft, err = edit.Delete(s, m.wall, m.bytes, path)
+		draft, err = edit.Delete(s, m.Wall, m.bytes, path)
 	case "archive":
-		draft, err = edit.Archive(s, m.wall, m.bytes, path, true)
+		draft, err = edit.Archive(s, m.Wall, m.bytes, path, true)
 	case "attach":
 		// Its size tells it from the others.
 		m.values++
 		file, failure := codec.Seal(bytes.NewReader(make([]byte, m.values)), m.bytes, func(chunk []byte) error { d.Stock.PutChunk(chunk); return nil })
-		m.ok(failure)
-		draft, err = edit.Attach(s, m.wall, m.bytes, path, "scan", file)
+		m.OK(failure)
+		draft, err = edit.Attach(s, m.Wall, m.bytes, path, "scan", file)
 	case "import": // which takes the ID of a purged record with that path
-		draft, _, err = transfer.Import(s, m.wall, m.bytes, []transfer.Entry{{Path: path, Fields: map[string]string{"password": m.value()}}})
+		draft, _, err = transfer.Import(s, m.Wall, m.bytes, []transfer.Entry{{Path: path, Fields: map[string]string{"password": m.value()}}})
 	}
 	m.note(d, action, path)
 	m.try(d, draft, err)
 }
 
-func (m *purgeModel) purge(d *device, path string) *purge {
+func (m *purgeModel) purge(d *replicatest.Device, path string) *purge {
 	m.note(d, "purge", path)
-	p := &purge{picture: m.picture(d, path), heard: map[*device]bool{d: true}, back: map[*device]bool{}, final: map[*device]bool{}}
+	p := &purge{picture: m.picture(d, path), heard: map[*replicatest.Device]bool{d: true}, back: map[*replicatest.Device]bool{}, final: map[*replicatest.Device]bool{}}
 	for _, other := range m.purges {
 		if !other.heard[d] {
 			p.rivals, other.rivals = append(p.rivals, other), append(other.rivals, p)
 		}
 	}
 	m.purges = append(m.purges, p)
-	draft, err := edit.Purge(m.state(d), m.wall, m.bytes, path)
-	m.ok(err)
+	draft, err := edit.Purge(m.state(d), m.Wall, m.bytes, path)
+	m.OK(err)
 	m.try(d, draft, nil)
 	if m.random.IntN(4) > 0 { // Otherwise the device is kept from writing one for now.
 		m.checkpoint(d)
@@ -176,42 +177,42 @@ func (m *purgeModel) purge(d *device, path string) *purge {
 	return p
 }
 
-func (m *purgeModel) checkpoint(d *device) {
+func (m *purgeModel) checkpoint(d *replicatest.Device) {
 	m.note(d, "writes any checkpoint that is due")
 	d.Aside.WriteCheckpoint()
-	d.commit()
+	d.Step()
 }
 
-func (m *purgeModel) meet(a, b *device) {
-	m.note(a, "meets", b.keys.Identity.Name)
-	meet(a, b)
+func (m *purgeModel) meet(a, b *replicatest.Device) {
+	m.note(a, "meets", b.Keys.Identity.Name)
+	replicatest.Meet(a, b)
 	for _, p := range m.purges {
-		for _, known := range []map[*device]bool{p.heard, p.back} {
+		for _, known := range []map[*replicatest.Device]bool{p.heard, p.back} {
 			both := known[a] || known[b]
 			known[a], known[b] = both, both
 		}
 	}
 }
 
-func (m *purgeModel) makeFinal(d *device) {
+func (m *purgeModel) makeFinal(d *replicatest.Device) {
 	m.note(d, "purge --now")
-	m.ok(d.Eraser.EmptyAttic())
+	m.OK(d.Eraser.EmptyAttic())
 	m.drewLine[d] = true
-	d.commit()
+	d.Step()
 	for _, p := range m.purges {
 		p.final[d] = p.heard[d]
 	}
 }
 
 // undo returns the records that came back.
-func (m *purgeModel) undo(d *device, u unpurge.Unpurging) (back []picture) {
+func (m *purgeModel) undo(d *replicatest.Device, u unpurge.Unpurging) (back []picture) {
 	m.note(d, "undo --paper, with --since:", u.Leaves != nil)
 	before := m.state(d).List(true)
-	vanished, damaged, err := d.Past.Vanished(m.paper, slices.Values(d.attic))
-	m.ok(err)
+	vanished, damaged, err := d.Past.Vanished(m.Paper, slices.Values(d.AtticFiles))
+	m.OK(err)
 	u.Secret, u.Holds = []byte("secret"), d.Stock.HoldsChunk
-	draft, found, err := vanished.Unpurge(m.wall, m.bytes, u)
-	m.ok(err)
+	draft, found, err := vanished.Unpurge(m.Wall, m.bytes, u)
+	m.OK(err)
 	m.try(d, draft, nil)
 	for _, r := range m.state(d).List(true) {
 		if !slices.ContainsFunc(before, func(old records.Record) bool { return old.ID == r.ID }) {
@@ -224,7 +225,7 @@ func (m *purgeModel) undo(d *device, u unpurge.Unpurging) (back []picture) {
 	return back
 }
 
-func (m *purgeModel) undoAll(d *device) {
+func (m *purgeModel) undoAll(d *replicatest.Device) {
 	taken := map[string]bool{}
 	for _, r := range m.state(d).List(true) {
 		taken[r.Path] = !r.Trashed
@@ -290,19 +291,20 @@ func (p *purge) overlaps(o *purge) bool {
 }
 
 func (p *purge) doubles(o *purge) bool { return p.overlaps(o) && maps.Equal(p.fields, o.fields) }
-func (p *purge) hasDouble() bool       { return slices.ContainsFunc(p.rivals, p.doubles) }
+
+func (p *purge) hasDouble() bool { return slices.ContainsFunc(p.rivals, p.doubles) }
 
 func containsAll(all, some []string) bool {
 	return !slices.ContainsFunc(some, func(s string) bool { return !slices.Contains(all, s) })
 }
 
 // theft overwrites a record, at times more often than a snapshot keeps, and purges it. The owner undoes all that.
-func (m *purgeModel) theft(thief, owner *device, path string) {
+func (m *purgeModel) theft(thief, owner *replicatest.Device, path string) {
 	m.meet(thief, owner)
 	m.undoAll(owner)
 	m.meet(thief, owner)
-	want, since := m.picture(thief, path), m.wall
-	m.wall++
+	want, since := m.picture(thief, path), m.Wall
+	m.Wall++
 	for range oneOf(m.random, 1, 12) {
 		m.set(thief, path, "password")
 	}
@@ -363,7 +365,7 @@ func (m *purgeModel) settle() {
 }
 
 // checkBytes requires that no key opens a final value on a device, unless a record that is not final has it too.
-func (m *purgeModel) checkBytes(d *device) {
+func (m *purgeModel) checkBytes(d *replicatest.Device) {
 	var spared []string
 	for _, path := range m.state(d).Paths(true) {
 		spared = append(spared, m.picture(d, path).all...)
@@ -373,17 +375,17 @@ func (m *purgeModel) checkBytes(d *device) {
 			spared = append(spared, p.all...)
 		}
 	}
-	plain := d.Plaintexts(m.paper, d.attic)
+	plain := d.Plaintexts(m.Paper, d.AtticFiles)
 	for _, p := range m.purges {
 		for _, text := range p.all {
 			_, value, _ := strings.Cut(text, "=")
 			if strings.HasPrefix(value, "<") && bytes.Contains(plain, []byte(value)) && !slices.Contains(spared, text) {
-				m.failf("%s still has the bytes of %s", d.keys.Identity.Name, text)
+				m.failf("%s still has the bytes of %s", d.Keys.Identity.Name, text)
 			}
 		}
 	}
 	if d.Final.StoresFinalHistory() {
-		m.failf("%s says that it has final history still", d.keys.Identity.Name)
+		m.failf("%s says that it has final history still", d.Keys.Identity.Name)
 	}
 }
 
@@ -398,8 +400,8 @@ func TestEachPurgeGivesBackItsRecordOnce(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			cryptotest.SetGlobalRandom(t, seed)
 			m := &purgeModel{random: rand.New(rand.NewPCG(seed, 0)), bytes: rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)})}
-			m.vault, m.devices = newVault(t, 3)
-			m.drewLine = map[*device]bool{}
+			m.Vault, m.devices = replicatest.NewVault(t, 3)
+			m.drewLine = map[*replicatest.Device]bool{}
 			for range 60 {
 				m.step()
 			}

@@ -24,14 +24,13 @@ type Cuts struct {
 	seals       *seals.Reader
 	peers       *peers.List
 	checkpoints *checkpoint.Set
-	foreign     func() bool
 
 	traced *Traced
 }
 
-// NewCuts returns a Cuts. foreign reports whether the store is a backup, whose own seals must be checked like any other.
-func NewCuts(store *local.Store, acts *trust.Acts, sealed *seals.Reader, others *peers.List, checkpoints *checkpoint.Set, foreign func() bool) *Cuts {
-	return &Cuts{local: store, trust: acts, seals: sealed, peers: others, checkpoints: checkpoints, foreign: foreign}
+// NewCuts returns a Cuts. In a backup it checks the store's own seals like any other.
+func NewCuts(store *local.Store, acts *trust.Acts, sealed *seals.Reader, others *peers.List, checkpoints *checkpoint.Set) *Cuts {
+	return &Cuts{local: store, trust: acts, seals: sealed, peers: others, checkpoints: checkpoints}
 }
 
 // oldAgreed returns what those checkpoints have of an unpaired member's edits of version 1, and its bounds do not.

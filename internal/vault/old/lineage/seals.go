@@ -31,7 +31,7 @@ func (oc *Cuts) Unpack(nodes []*history.Node, applies func(format.Ref) bool) (se
 			}
 			continue
 		}
-		seal, err := oc.seals.SealReader().Unpack(checkpoint.ContentsOf(chunks.Pack, oc.local.ReadChunk), n.Local && !oc.foreign())
+		seal, err := oc.seals.SealReader().Unpack(checkpoint.ContentsOf(chunks.Pack, oc.local.ReadChunk), n.Local && !oc.local.Backup)
 		otherActs := func(p *peers.Peer) bool { return p.Statement != nil && p.Stated.Roster != oc.trust.Roster().Digest }
 		switch {
 		case errors.Is(err, legacy.ErrUnknownAuthor) && oc.peers.Any(otherActs):
