@@ -85,7 +85,7 @@ These failed in sweeps of some hundreds of seeds each, and were then shrunk and 
 
 | Seeds | Verdict |
 |---|---|
-| `--thieves --midway` 31300723 | [The limit](L11-what-an-earlier-release-erased-too-early.md): the earlier release had deleted the attic |
+| `--thieves --midway` 31300723, 65000357 | [The limit](L11-what-an-earlier-release-erased-too-early.md): the earlier release had deleted the attic |
 | `--thieves --midway` 52000062 | [Fixed](L11-an-upgrade-confirms-a-thiefs-removal.md). Its cause could lose a password |
 | `--turns` 550, 760 | [Fixed](H10-turns-stall-at-a-small-quota.md) |
 | default 44000752 | [Fixed](H1-an-act-under-a-base-is-never-sent.md) |
@@ -94,6 +94,8 @@ These failed in sweeps of some hundreds of seeds each, and were then shrunk and 
 | `--copies` 44000324 | [Running copies chatter](H4-running-copies-chatter.md) |
 | `--upgrades` 61000248 | [A restored disk removes its only peer](H4-a-restored-disk-removes-its-only-peer.md) |
 | `--upgrades` 61000287 | It shrinks to the steps of [the wait for keys that are gone](W-a-restored-device-waits-for-keys-that-are-gone.md) |
+| `--checkpoint 2 --rough` 64000380 | Both earlier peers are destroyed and not removed: the cost of [waiting for an earlier peer](W-a-newcomer-from-before-the-alarm-refills.md) |
+| `--checkpoint 2 --rough` 64000378 | A renewal crosses a roll. The suspended device and those that call its old keys [repeat a dismissal](H4-crossed-removers-repeat-a-dismissal.md), in 5 or 6 seeds of 30 |
 | default 31300967 | [Slow paths](H5-late-on-slow-paths.md). The seed now passes. Its script is late in 4 others of 60, each of which passes without the two links of 64 kbit/s |
 | default 31200832 | One device called twice as often as its peers, on eight paths. Why was not traced. The seed now passes, as does its script under 200 others, so it has no test |
 | `--turns` 986 | The simulator's fault: it required joining and erasing of a sponsor that had since learned of its removal (`sponsor-hears-of-a-second-roll-in-turns`) |

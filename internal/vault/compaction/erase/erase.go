@@ -90,9 +90,7 @@ func (er *Eraser) EraseHistory() {
 			if er.replica.PutsOffErasing(k) {
 				return
 			}
-			if k.Agreed = er.local.EarlierErasing == nil; k.Agreed {
-				er.Confirm() // What the ledger began with may rest on a checkpoint that is about to go.
-			}
+			k.Agreed = er.local.EarlierErasing == nil
 			er.EraseTo(k)
 		}
 	}
