@@ -28,8 +28,8 @@ Checkpoints and content stayed as files of the replica. Their pure parts are in 
 
 # Splitting the replica
 
-**Decision.** State leaves `Replica` by whole packages, under one rule: a lower package owns its state, is given facts and returns a plan, and only `replica`
-signs and applies. Thirteen packages are out. **The aim of 200 methods and 6,000 lines is still far off.**
+**Decision.** Each rule is a package that owns its state and is given only the parts below it. Only `replica` has keys that sign. `Replica` has 181 methods, from 1,033,
+and its package about 3,500 lines. Drafting edits has left `records`, which has 5,750 lines, and 173 methods on `State`. It took three steps.
 
 ## The problem
 
@@ -87,18 +87,47 @@ only that and lower ones can leave together. A throwaway program on `go/types` m
 `snapshot` came with [large vaults](large-vaults.md), which with other work had brought `Replica` to 1,033 methods. It now has 746, and its package 14,300 lines. An exported method that left
 keeps one line in `forward.go`, so the layers above still cannot change what is below. The simulator's digests were the same before and after, in about 680 runs.
 
-**Where this falls short of the rule.** These packages are not given facts call by call: each holds the ones below it, and asks them. The compiler now keeps calls from running upwards, and
-the lists can be changed only by their owners. But the fields of a `Peer` and of a `Checkpoint` are exported, and the replica still sets them. Most rules are still tested through `replica`.
-The frozen repairs have no package of their own: their questions are in `checkpoint`, and what signs is in `replica`. `records`, at 10,700 lines, is not split.
+## The third step: by subject
 
-## The rest, in order
+After the second step we wrote here that no tool could move the rest, since nearly all of it reached `state`, the keys or `attach`. That was wrong. We had asked which methods
+reach *only* lower state, so one stray call held back all its callers. This time we gave each of the 746 methods and each field a subject by hand, put the 31 subjects in
+order, and had a program list the methods that then reached upwards. There were 29, given a few facts in `local` (locked, joining, restored, the position) and a short list of calls for each
+part that must sign or store. About 80 assignments to another part's fields became methods of the owner.
 
-What is left mostly reaches `state`, the keys or `attach`, so no tool can move it as it stands.
+| | Methods of the largest type | Lines of the package | New packages |
+|---|--:|--:|---|
+| `replica` | 746 → 181 | 14,241 → 3,500 | 31, of 129 to 1,105 lines |
+| `records` | 219 → 173 | 10,681 → 5,750 | `codec` below it; `edit`, `transfer`, `undo`, `unpurge`, `moving` and `copying` above |
 
-1. **Divide `state`** among the owners, with its CBOR keys as they are. `Joining`, `Restored` and the counter alone hold back `rollback`, `copies`, `vouching` and `unfinished`.
-2. **Observing a statement** (`observe`, `branches`, `twin`) goes to `peers`, which can then hide a `Peer`'s fields. It calls the `Observer` in mid-change, so return events.
-3. **What to offer and ask for** (`offer`, `wants`, `need`, `room`) only reads. Give it to `exchange`, with a view of the packages below.
-4. **`rejoin`, `migrate` and the frozen repairs** go above the replica, as its clients.
+`internal/vault` as a whole grew from 36,000 to 39,300 lines. Most of that is imports, constructors and views.
 
-For each move: build `keystead-lab` before and after on the same base, and compare the sorted output of `sim --digests`. Keep the order of reads from `Rand`, and keep a
+| | Taken | Not taken |
+|---|---|---|
+| The stored state | each part declares a struct, and `state` embeds them all. The bytes are the same | an entry for each part: a new layout, and more writes in each commit |
+| Hand-over, repairs, erasing, writing checkpoints | parts that name what they need of the replica in an interface of at most ten methods | packages above the replica, as we had planned. `Upkeep` runs them between its own steps, so the driver would have had to keep that order |
+| The layers above | a view of each part, in a field | forwarding methods: the move made about 190 |
+| Fifty packages | eight folders by subject | folders by layer. A newcomer knows the subject of a change, and not its height |
+| `records` | functions of a `*State`, which read it through accessors | exported fields: any drafter could then change a merge |
+
+Each move was a script that ran in under a minute on the latest commit, so others went on working in the same files. The simulator's digests were the same before and after each,
+in 716, 725 and 736 runs. They were compared a few commits before each landing, and not again on it.
+
+Planted bugs are patches on text, and most of that text changed. So the script first added each patched function to the source under another name. The move then rewrote and
+type-checked both, and their difference became the new patch.
+
+Two hazards are worth knowing. Exporting a field can hide one of an embedded type with no error, as `Mail.acts` would have hidden `Letter.Acts`. And the encoder drops two
+embedded fields that have one key, so a test checks the state's keys.
+
+## Where this falls short
+
+- **Few parts are given facts and return a plan.** `agreement`, `keys`, `removal` and the drafters of edits come nearest. The others hold the parts below them and ask those, and
+  most put their own writes into the transaction. `rejoin`, `repair` and `summary` each take about twenty arguments, which shows how much their rules depend on.
+- **Nine parts call back into the replica,** mostly for `Records` and `review`, which may store revisions. The cycle is now listed in `parts.go`, but it is still there.
+  Ending it would change the order of events, so it is no move.
+- **Some state has several writers:** `local.Standing`, and the fields of a `Peer`, a `Checkpoint` and a `Mail`. `Mail.Vetted` could now be set from above.
+- **`Replica` has 90 exported methods,** where the review asked for 60, and five of the view interfaces have more than its ten.
+- **Tests that play an earlier release stay in `replica`,** since they need its keys. So `replay`, `access`, `carried` and `migrate` have none beside them, and
+  about thirty names are exported only for tests.
+
+For a further move: build `keystead-lab` before and after on the same base, and compare the sorted output of `sim --digests`. Keep the order of reads from `Rand`, and keep a
 condition that reads chunks behind the test that skipped it. `go test ./lab/sim -run PlantedTexts` lists the planted bugs to mend. It does not compile them, so run those with `-plant`.

@@ -91,6 +91,7 @@ func (s *State) reclaim(r *Merged, edit func(claims []*Merged, i int) []*Merged)
 	}
 }
 
+// Owner returns the record that has a path, of all that claim it, or nil.
 func (s *State) Owner(path string) *Merged {
 	if claims := s.paths[names.Normal(path)]; len(claims) > 0 {
 		return claims[0]

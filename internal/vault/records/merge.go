@@ -71,9 +71,11 @@ type Write struct {
 	Index int
 }
 
+// Bit is the write's in a mask of its change's writes.
 func (w Write) Bit() uint64 { return 1 << w.Index }
 func (w Write) Dead() bool  { return w.Of.dead&w.Bit() != 0 }
 
+// Applied reports whether a change takes effect, and is not held.
 func (c *Change) Applied() bool { return c.src.standing == applied }
 
 func (c *Change) Header() codec.Header {
@@ -93,6 +95,7 @@ func (c *Change) Writes() iter.Seq[Write] {
 	}
 }
 
+// Find returns the change's write to a key, dead or not.
 func (c *Change) Find(key string) (Write, bool) {
 	for w := range c.Writes() {
 		if w.Key == key {

@@ -22,6 +22,7 @@ const (
 	TicketsPerNote = 2048
 )
 
+// Notes returns the current notes of moves between vaults.
 func (s *State) Notes() Heads {
 	if r := s.records[NotesRecord]; r != nil {
 		return r.Heads(nil)

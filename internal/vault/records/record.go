@@ -45,6 +45,7 @@ type Merged struct {
 	created, modified int64
 }
 
+// All yields the record's changes, in no set order.
 func (r *Merged) All() iter.Seq[*Change] {
 	return func(yield func(*Change) bool) {
 		for _, twin := range r.twins {
@@ -171,6 +172,7 @@ func (h Heads) Distinct() (out Heads) {
 	return out
 }
 
+// DiscardKey is the key of the mark that takes a held write off the list.
 func DiscardKey(w Write) string {
 	return string(append(append([]byte{codec.TagDiscard}, w.Of.id[:]...), byte(w.Index)))
 }

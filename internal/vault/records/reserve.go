@@ -74,6 +74,7 @@ func (r *Merged) OnlyReserves() bool {
 	return r.hollow && !slices.ContainsFunc(r.live, func(c *Change) bool { return !c.Applied() })
 }
 
+// HasChunks reports whether the device stores all of a write's attachment.
 func (s *State) HasChunks(w Write) bool {
 	return !slices.ContainsFunc(w.AppendChunks(nil), func(h format.Hash) bool { return s.Stores == nil || !s.Stores(h) })
 }

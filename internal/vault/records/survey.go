@@ -25,6 +25,7 @@ type surveyed[T any] struct {
 	visit  int
 }
 
+// NewSurvey returns a Survey that calls of for each record as the owner sees it.
 func NewSurvey[T any](s *State, of func(*Merged, func(string, T))) *Survey[T] {
 	return &Survey[T]{walk: walk{s: s}, of: of, again: map[codec.Family]int{}, began: len(s.toVisit)}
 }
@@ -81,6 +82,7 @@ func (v *Survey[T]) Result() (out []T) {
 	return out
 }
 
+// AtOnce does all the steps, and returns the result.
 func (v *Survey[T]) AtOnce() []T {
 	for done := false; !done; {
 		done = v.Step()

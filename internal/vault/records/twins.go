@@ -34,6 +34,7 @@ func (s *State) Members(r *Merged) iter.Seq[*Merged] {
 	}
 }
 
+// Alone reports whether a record has no twin.
 func (s *State) Alone(r *Merged) bool {
 	return r.sibling == nil && s.families[codec.FamilyOf(r.id)] == r
 }

@@ -62,6 +62,7 @@ func (w Write) Handle() string {
 
 func HexID(n uint64) string { return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, n)) }
 
+// Show returns a write as the owner sees it.
 func (w Write) Show(path string, current bool) Value {
 	v := Value{
 		ID: w.Handle(), Path: path, Field: strings.Clone(codec.Label(w.Key)), Unset: w.Unset(), Current: current, Replaced: w.Dead(),
@@ -300,6 +301,7 @@ func (s *State) History(path string) ([]Value, error) {
 // Clashes reports whether an older record outside the trash has r's path.
 func (s *State) Clashes(r *Merged) bool { return r.Active() && s.Owner(r.path) != r }
 
+// InConflict reports whether the owner has a choice to make in a record, or over its path.
 func (s *State) InConflict(r *Merged) bool { return r.tally.Conflicts > 0 || s.Clashes(r) }
 
 func (s *State) conflicts(r *Merged, h Heads) (out []Conflict) {

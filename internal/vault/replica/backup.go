@@ -1,5 +1,33 @@
 package replica
 
+import (
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/erase"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/recovery/backup"
+)
+
+// A SignedDump is Dump of a device's disk, followed by its signature.
+type SignedDump func(visit func(kv.Write) error) error
+
+// DumpOf works while locked. d must show this device's disk. The result touches nothing of the replica's,
+// which may take input meanwhile.
+func (r *Replica) DumpOf(d backup.Scanner) SignedDump { return r.dumpWithout(d, erase.AtticKeys) }
+
+func (r *Replica) dumpWithout(d backup.Scanner, omit [][]byte) SignedDump {
+	r.Tick()
+	self, link, now := r.self, r.link, r.local.Wall
+	return func(visit func(kv.Write) error) error {
+		sum, err := backup.HashDump(d, self.Vault, now, omit, visit)
+		if err != nil || self.Link == (crypt.Secret{}) {
+			return err // A store whose keystore has lost its link key cannot sign.
+		}
+		signature := backup.BackupSignature{Time: now, Sig: link.Sign(sum)}
+		return visit(kv.Write{Table: kv.Meta, Key: backup.SignatureKey, Value: format.Encode(&signature)})
+	}
+}
+
 // LoadBackup reads a dump that has been written to an empty disk, as a copy that only
 // Recover can put to use. Any past member could have made it, so all is checked anew.
 func (r *Replica) LoadBackup() error { return r.loadAs(true) }

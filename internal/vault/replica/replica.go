@@ -2,6 +2,9 @@
 // shown as synced, so Keystead's promises of safety rest on this package and those below it. It has no
 // timer and knows no path: it is given letters and commands, and reports what changed.
 //
+// Each rule is in a part of its own (parts.go). What is left here is the device's keys, and the order in which the parts
+// hear of a letter, a revision or an act. A new rule belongs in a part.
+//
 // Changes gather in memory until Commit. The caller must make those writes durable before it sends
 // anything that the replica has signed, or tells the app.
 //
@@ -121,16 +124,14 @@ type Replica struct {
 	post  *crypt.Post
 	state state
 
-	said *format.SignedStatement
-
+	said        *format.SignedStatement
 	unenacted   []*format.Revision
-	wasInformed bool // at the last Upkeep
-
+	wasInformed bool            // at the last Upkeep
 	lastOutlook contact.Outlook // at the last Upkeep
 
 	unlocked
 
-	// The parts, each of which may use only those before it. See parts.go.
+	// The parts, the lowest first. See connectParts.
 	tx          *txn.Tx
 	local       *local.Store
 	chunks      *chunks.Set

@@ -24,7 +24,7 @@ import (
 
 // state is the anti-rollback state. Its size follows the number of devices and
 // mailboxes, never the number of edits.
-// Each package that has a share declares it, and alone changes it. No two may use one key.
+// Each package declares its own share. The shares are stored as one map, so no two may use one key.
 type state struct {
 	local.Standing
 	peers.StoredPeers
@@ -74,4 +74,22 @@ func (r *Replica) Touch() { r.cfg.Observer.Unsaved(false) }
 func (r *Replica) nextPos() uint64 {
 	r.state.Pos++
 	return r.state.Pos
+}
+
+// worthShortening is the size up to which a statement is stored as it is. That keeps a peer's state under 1 KiB.
+const worthShortening = 640
+
+// storedState returns the state as it goes to disk.
+func (r *Replica) storedState() *state {
+	stored := r.state
+	stored.Peers = make(map[format.DeviceID]*peers.Kept, len(r.state.Peers))
+	for id, kept := range r.state.Peers {
+		stored.Peers[id] = kept
+		if p := r.peers.Get(id); p != nil && len(p.Stated.Raw) > worthShortening && r.peers.Shorten(p) != nil {
+			short := *kept
+			short.Statement, short.Short = nil, p.Shortened.Short
+			stored.Peers[id] = &short
+		}
+	}
+	return &stored
 }

@@ -84,7 +84,7 @@ func (r *Replica) Outdate() { r.tx.Mark(txn.Statement) }
 // LastStatement returns the latest statement signed since the device started, or nil.
 func (r *Replica) LastStatement() *format.SignedStatement { return r.said }
 
-// Restate signs a new statement, which the next Flush makes durable.
+// Restate signs a new statement, which the next Commit makes durable.
 func (r *Replica) Restate() {
 	r.Tick()
 	r.tx.Mark(txn.Statement)

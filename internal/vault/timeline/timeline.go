@@ -12,7 +12,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Timeline is one store's.
+// Timeline is a store's age, and the steps back that its clock has taken.
 type Timeline struct {
 	local       *local.Store
 	trust       *trust.Acts
@@ -35,7 +35,7 @@ type StoredAge struct {
 	Slips []slip `cbor:"125,keyasint,omitempty"`
 }
 
-// New is given all that the package may use.
+// New returns a replica's Timeline.
 func New(
 	state *StoredAge, local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set,
 	kept *peers.StoredPeers,
@@ -52,6 +52,7 @@ func (tl *Timeline) Waiting() bool { return tl.waiting }
 // A store's age is the time that it has lived through, in milliseconds. A restart, a sleep or a step of the
 // clock counts for a day at most, so that a wrong date cannot make it empty the attic early.
 
+// GrowOlder follows each reading of the clock.
 func (tl *Timeline) GrowOlder() {
 	if tl.state.AgedAt != 0 {
 		tl.noteSlips(tl.state.AgedAt)

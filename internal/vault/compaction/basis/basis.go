@@ -17,7 +17,7 @@ import (
 	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
-// Judge answers for one device.
+// Judge judges one device's checkpoints.
 type Judge struct {
 	local       *local.Store
 	trust       *trust.Acts
@@ -37,7 +37,7 @@ type StoredDebts struct {
 	Unreserved *Unreserved `cbor:"250,keyasint,omitempty"`
 }
 
-// New is given all that the package may use.
+// New returns a replica's Judge.
 func New(
 	state *StoredDebts, local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *lineage.Cuts, access *access.Keys,
 ) *Judge {

@@ -10,7 +10,7 @@ import (
 	"keystead.example/keystead/internal/vault/compaction/checkpoint"
 )
 
-// Only an unlocked device can merge an edit that a checkpoint has given up (makeup.go). Until it has, it may hold the last
+// Only an unlocked device can merge an edit that a checkpoint has given up (package repair). Until it has, it may hold the last
 // copy, and no timer lets it erase. It tells by headers alone, so that a locked device which has none erases as usual.
 
 // maxRuns keeps the list of given-up edits to a small part of a checkpoint's header.

@@ -15,8 +15,8 @@ import (
 // A checkpoint stands for a set of revisions: its parents, and all that their authors wrote before them.
 // Its spine proves which those are, and its snapshot says what records they amount to.
 //
-// The replica does three separate things with one. It attaches it to the history (review.go), uses it as the
-// start of its records (review.go, content.go), and much later erases what it stands for (erase.go).
+// Three separate things happen to one. The replica attaches it to the history. The records start from it, if
+// package basis allows that. Much later, package erase erases what it stands for.
 
 // Exempt reports whether an earlier release erased a checkpoint's set, and this one has yet to sign for that.
 func (k *Checkpoint) Exempt() bool { return k.Erased && !k.Judged }
@@ -52,7 +52,7 @@ type State struct {
 	Judged bool `cbor:"40,keyasint,omitempty"`
 	// Agreed says that it erased by agreement. Earlier releases may have done so on a timeout, and did not set it.
 	Agreed bool `cbor:"260,keyasint,omitempty"`
-	// Shed says that this device has dropped its snapshot and its spine's chunks (shed.go). It is never usable again.
+	// Shed says that this device has dropped its snapshot and its spine's chunks. It is never usable again.
 	Shed bool `cbor:"269,keyasint,omitempty"`
 	// HasOldValues says that this device has no old value which the snapshot has left out (oldvalues.go).
 	HasOldValues bool `cbor:"310,keyasint,omitempty"`

@@ -28,7 +28,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Eraser is one device's.
+// Eraser erases one device's history, and keeps its ledger of confirmed removals.
 type Eraser struct {
 	local       *local.Store
 	trust       *trust.Acts
@@ -62,7 +62,7 @@ type Replica interface {
 	Review()
 }
 
-// New is given all that the package may use.
+// New returns a replica's Eraser.
 func New(
 	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic,
 	timeline *timeline.Timeline, basis *basis.Judge, unfinished *unfinished.Edits, current *current.Records, stock *stock.Stock, reader *replay.Reader, final *final.Line,

@@ -24,7 +24,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Line is one device's.
+// Line is one device's line, and its notes of the purges above that.
 type Line struct {
 	local       *local.Store
 	seals       *seals.Reader
@@ -44,7 +44,7 @@ type Line struct {
 	purging map[format.Hash]bool
 }
 
-// New is given all that the package may use.
+// New returns a replica's Line.
 func New(
 	local *local.Store, seals *seals.Reader, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic, timeline *timeline.Timeline,
 	access *access.Keys, reader *replay.Reader, keys *keys.Ring, rand io.Reader,

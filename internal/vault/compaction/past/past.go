@@ -45,7 +45,7 @@ type Reader struct {
 	chunks      *chunks.Set
 }
 
-// New is given all that the package may use.
+// New returns a replica's Reader.
 func New(
 	local *local.Store, trust *trust.Acts, seals *seals.Reader, checkpoints *checkpoint.Set, lineage *lineage.Cuts, gate *mail.Gate,
 	reader *replay.Reader, final *final.Line, keys *keys.Ring, present func() (*records.State, error),

@@ -126,6 +126,7 @@ func (sw *Writer) sinceCheckpoint() (count, enough int) {
 	return len(sw.local.Graph.Log()) - i, enough
 }
 
+// LongEnough reports whether the history since the last checkpoint calls for another.
 func (sw *Writer) LongEnough() bool {
 	count, enough := sw.sinceCheckpoint()
 	return count > enough

@@ -33,7 +33,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Writer is one device's.
+// Writer writes one device's checkpoints.
 type Writer struct {
 	local       *local.Store
 	trust       *trust.Acts
@@ -82,7 +82,7 @@ type StoredFailure struct {
 	TooLarge tooLarge `cbor:"320,keyasint,omitzero"`
 }
 
-// New is given all that the package may use.
+// New returns a replica's Writer.
 func New(
 	state *StoredFailure, local *local.Store, trust *trust.Acts, seals *seals.Reader, peers *peers.List,
 	checkpoints *checkpoint.Set, lineage *lineage.Cuts, carried *carried.List, basis *basis.Judge, unfinished *unfinished.Edits, current *current.Records,

@@ -20,7 +20,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Checker checks for one device.
+// Checker gives one device's verdicts.
 type Checker struct {
 	local       *local.Store
 	findings    *findings.List
@@ -33,7 +33,7 @@ type Checker struct {
 	tx          *txn.Tx
 }
 
-// New is given all that the package may use.
+// New returns a replica's Checker.
 func New(
 	local *local.Store, findings *findings.List, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *lineage.Cuts, basis *basis.Judge,
 	reader *replay.Reader, final *final.Line,
@@ -49,6 +49,7 @@ func New(
 
 var errCheckpoint = errors.New("a checkpoint that does not match the history")
 
+// Refute makes a checkpoint unusable for good. With accuse it raises the alarm for its author.
 func (ch *Checker) Refute(k *checkpoint.Checkpoint, accuse bool) {
 	k.Verdict = checkpoint.Refuted
 	ch.tx.Mark(txn.Upkeep)

@@ -63,7 +63,7 @@ type Replica interface {
 	Review()
 }
 
-// New is given all that the package may use.
+// New returns a replica's Work.
 func New(
 	local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic, basis *basis.Judge,
 	current *current.Records, stock *stock.Stock, reader *replay.Reader, final *final.Line, checker *verdict.Checker, status *status.Reporter, eraser *erase.Eraser,

@@ -21,7 +21,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Records is one device's.
+// Records is one device's merged records, and what it remembers of them.
 type Records struct {
 	local       *local.Store
 	trust       *trust.Acts
@@ -39,7 +39,7 @@ type Records struct {
 	unreadable int            // edits of paired devices whose key has not arrived
 	// oldMerged is what went into the records of version 1.
 	oldMerged *legacy.Merged
-	shown     shownRecords // see unfinished.go
+	shown     shownRecords
 }
 
 // Observer is the part of replica.Observer that this package calls.
@@ -56,7 +56,7 @@ type StoredCounts struct {
 	Newer     int  `cbor:"30,keyasint,omitempty"` // edits in a later format
 }
 
-// New is given all that the package may use.
+// New returns a replica's Records.
 func New(
 	state *StoredCounts, local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *lineage.Cuts, access *access.Keys,
 	unfinished *unfinished.Edits, keys *keys.Ring, observer Observer, outdateWork func(),

@@ -24,6 +24,7 @@ func (rd *Reader) Replay(checkpoints []*checkpoint.Checkpoint, nodes []*history.
 	return done.State, done.Unreadable, err
 }
 
+// ReplayAs is Replay by another judgement of which edits apply.
 func (rd *Reader) ReplayAs(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, by lineage.Judge) (Result, error) {
 	begun, err := rd.BeginReplay(checkpoints, nodes, by)
 	if err == nil {
@@ -40,6 +41,7 @@ type Result struct {
 	Old        *legacy.Merged // nil in a vault that version 2 made
 }
 
+// BeginReplay is ReplayAs, but leaves most of the merging to the result's Work.
 func (rd *Reader) BeginReplay(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, by lineage.Judge) (out Result, err error) {
 	from, err := rd.ReadAtOnce(by.Applies).Inputs(checkpoints, nodes)
 	if err != nil {

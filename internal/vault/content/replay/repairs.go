@@ -1,3 +1,6 @@
+// Frozen: this file repairs what an earlier release erased on a timeout, or what a newcomer or a restored disk took
+// from a checkpoint that was later invalidated. Build nothing on it. See journal/erasing-by-agreement.md.
+
 package replay
 
 import (

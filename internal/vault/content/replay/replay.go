@@ -43,7 +43,7 @@ type Reader struct {
 	chunks      *chunks.Set
 }
 
-// New is given all that the package may use.
+// New returns a replica's Reader.
 func New(
 	local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *lineage.Cuts, access *access.Keys, current *current.Records,
 	keys *keys.Ring,
@@ -66,6 +66,7 @@ type reading struct {
 	mayFail bool
 }
 
+// ReadAside reads in the turns of work that was set aside.
 func (rd *Reader) ReadAside(turn txn.Turn, applier func() func(format.Ref) bool) reading {
 	return reading{rd, turn, applier, true}
 }

@@ -24,6 +24,7 @@ func (st *Stock) roomLeft() int64 {
 // ChunksThatFit assumes the worst, since a chunk's size is not known before it comes.
 func (st *Stock) ChunksThatFit() int64 { return st.roomLeft() / format.MaxChunk }
 
+// InSnapshot reports whether a chunk needs no room, since it is no attachment's.
 func (st *Stock) InSnapshot(h format.Hash) bool {
 	return slices.Contains(st.checkpoints.Holes().Wanted, h) || slices.Contains(st.awaitedEditions, h) || st.seals.UrgentInSeal(h) ||
 		slices.ContainsFunc(st.checkpoints.All(), func(k *checkpoint.Checkpoint) bool { return slices.Contains(k.EssentialChunks(), h) })

@@ -20,7 +20,7 @@ import (
 	"keystead.example/keystead/internal/vault/servers/editions"
 )
 
-// Stock is one device's.
+// Stock is what one device wants of chunks, and the room that it has for them.
 type Stock struct {
 	local       *local.Store
 	seals       *seals.Reader
@@ -37,7 +37,7 @@ type Stock struct {
 	awaitedEditions []format.Hash // the missing chunks that are server lists
 }
 
-// New is given all that the package may use.
+// New returns a replica's Stock.
 func New(
 	local *local.Store, seals *seals.Reader, checkpoints *checkpoint.Set, attic *attic.Attic, editions *editions.Lists, access *access.Keys,
 	carried *carried.List, basis *basis.Judge,
@@ -216,6 +216,7 @@ func (st *Stock) unused(among iter.Seq[format.Hash]) []format.Hash {
 // HoldsChunk reports whether this device can give a peer something that it wants.
 func (st *Stock) HoldsChunk(h format.Hash) bool { return st.chunks.Size(h) > 0 || st.GivesWhole(h) }
 
+// GivesWhole reports whether a hash that a peer asks for is of a revision or an edition, and not of a chunk.
 func (st *Stock) GivesWhole(h format.Hash) bool {
 	n := st.local.Graph.Get(h)
 	return n != nil && !n.Kind.IsAct() || st.checkpoints.Get(h) != nil || st.editions.Packed(h) != nil

@@ -15,7 +15,7 @@ import (
 	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
-// Edits answers for one device.
+// Edits finds the large edits of which one device has only a part.
 type Edits struct {
 	local       *local.Store
 	findings    *findings.List
@@ -25,7 +25,7 @@ type Edits struct {
 	basis       *basis.Judge
 }
 
-// New is given all that the package may use.
+// New returns a replica's Edits.
 func New(
 	local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, basis *basis.Judge,
 ) *Edits {
@@ -71,6 +71,7 @@ func (un *Edits) MayEndInPart() (count int) {
 	return count
 }
 
+// IsHidden reports whether a revision is part of an edit whose rest may still come.
 func (un *Edits) IsHidden(n *history.Node) bool {
 	if !n.More {
 		return false
@@ -102,6 +103,7 @@ func (un *Edits) reportCut(last format.Ref) {
 	}
 }
 
+// ReportCutEdits brings the alarms for parts of edits up to date.
 func (un *Edits) ReportCutEdits() {
 	un.resolveCuts()
 	un.reportHeldRests()

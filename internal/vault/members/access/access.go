@@ -14,7 +14,7 @@ import (
 	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
-// Keys answers for one device.
+// Keys reads the grants for one device.
 type Keys struct {
 	local       *local.Store
 	trust       *trust.Acts
@@ -26,7 +26,7 @@ type Keys struct {
 	onPaper map[format.KeyID]bool // the answer of paperKeys
 }
 
-// New is given all that the package may use.
+// New returns a replica's Keys.
 func New(local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, keys *keys.Ring) *Keys {
 	return &Keys{local: local, trust: trust, peers: peers, checkpoints: checkpoints, keys: keys}
 }

@@ -35,6 +35,7 @@ func (v vouching) joinedTips() (tips []format.Ref) {
 	return tips
 }
 
+// EndExemptions follows the keeps for all that an earlier release had applied.
 func (dr *Drafter) EndExemptions() {
 	if !dr.state.Rejudged {
 		dr.state.Rejudged = true

@@ -16,7 +16,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Drafter drafts for one device.
+// Drafter drafts from what one device holds.
 type Drafter struct {
 	local       *local.Store
 	trust       *trust.Acts
@@ -39,7 +39,7 @@ type StoredJudgement struct {
 	Rejudged bool `cbor:"86,keyasint,omitempty"`
 }
 
-// New is given all that the package may use.
+// New returns a replica's Drafter.
 func New(
 	state *StoredJudgement, local *local.Store, trust *trust.Acts, seals *seals.Reader, peers *peers.List,
 	checkpoints *checkpoint.Set, lineage *lineage.Cuts, strangers *strangers.List, current *current.Records, contact *contact.Contact, offers *offers.Offers,

@@ -36,7 +36,7 @@ type StoredOutsiders struct {
 	Outsiders map[format.PublicKey]int64 `cbor:"370,keyasint,omitempty"`
 }
 
-// New is given all that the package may use.
+// New returns a replica's List.
 func New(
 	state *StoredOutsiders, local *local.Store, trust *trust.Acts, peers *peers.List, gate *mail.Gate, boxes *boxes.Boxes,
 	observer Observer,

@@ -25,7 +25,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Migrator works for one device.
+// Migrator holds what one device has read of version 1, until that is sealed.
 type Migrator struct {
 	local    *local.Store
 	trust    *trust.Acts
@@ -56,7 +56,7 @@ type Replica interface {
 	TakeChunks(m *mail.Mail)
 }
 
-// New is given all that the package may use.
+// New returns a replica's Migrator.
 func New(
 	local *local.Store, trust *trust.Acts, seals *seals.Reader, peers *peers.List, lineage *lineage.Cuts, gate *mail.Gate, current *current.Records,
 	stock *stock.Stock, alarms *alarms.Raiser, rollback *rollback.Watch, acks *acks.Acks, kept *peers.StoredPeers, replica Replica,

@@ -30,7 +30,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Repairer works for one device.
+// Repairer runs one device's repairs.
 type Repairer struct {
 	local       *local.Store
 	findings    *findings.List
@@ -73,7 +73,7 @@ type StoredHoles struct {
 	HolesAge int64 `cbor:"90,keyasint,omitempty"`
 }
 
-// New is given all that the package may use.
+// New returns a replica's Repairer.
 func New(
 	state *StoredHoles, local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List,
 	checkpoints *checkpoint.Set, lineage *lineage.Cuts, timeline *timeline.Timeline, access *access.Keys, basis *basis.Judge, current *current.Records,

@@ -21,7 +21,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Acks answers for one device.
+// Acks reads the acknowledgements in peers' statements.
 type Acks struct {
 	local       *local.Store
 	trust       *trust.Acts
@@ -46,7 +46,7 @@ type StoredSeal struct {
 	OldEdits int         `cbor:"61,keyasint,omitempty"`
 }
 
-// New is given all that the package may use.
+// New returns a replica's Acks.
 func New(
 	state *StoredSeal, local *local.Store, trust *trust.Acts, seals *seals.Reader, peers *peers.List, checkpoints *checkpoint.Set,
 	lineage *lineage.Cuts, carried *carried.List, basis *basis.Judge, current *current.Records, stock *stock.Stock,
@@ -100,7 +100,7 @@ func (ak *Acks) highestHole(p *peers.Peer, row *format.Row) uint64 {
 }
 
 // One rule says whether a peer has the attachments of the edits that it holds. Ahead of the gaps in its statement it
-// has them. Behind a gap, which may never close, it has those that are held here if it is supplied (wants.go).
+// has them. Behind a gap, which may never close, it has those that are held here if it is supplied (offers.TakeWants).
 
 // MayLackChunks reports whether a peer that holds an edit may lack its attachments.
 func (ak *Acks) MayLackChunks(p *peers.Peer, row *format.Row, n *history.Node) bool {

@@ -13,7 +13,7 @@ import (
 	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
-// Contact answers for one device.
+// Contact compares one device with its peers' latest statements.
 type Contact struct {
 	local       *local.Store
 	trust       *trust.Acts
@@ -26,7 +26,7 @@ type Contact struct {
 	hints []format.Ref
 }
 
-// New is given all that the package may use.
+// New returns a replica's Contact.
 func New(
 	local *local.Store, trust *trust.Acts, seals *seals.Reader, peers *peers.List, checkpoints *checkpoint.Set, stock *stock.Stock,
 ) *Contact {
@@ -48,7 +48,7 @@ func (ct *Contact) InTouch() bool {
 	return ct.peers.Any(func(p *peers.Peer) bool { return p.Statement != nil && ct.local.Recent(p.Arrived) })
 }
 
-// Compare is asked for many times in each Flush, so it remembers its answer.
+// Compare is asked for many times in each step, so it remembers its answer.
 func (ct *Contact) Compare(p *peers.Peer) *peers.Compared {
 	s := &p.Compared
 	if s.Stated != p.Stated || s.Changes != ct.local.Changes {

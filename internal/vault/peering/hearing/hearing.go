@@ -19,7 +19,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Listener listens for one device.
+// Listener takes statements in for one device.
 type Listener struct {
 	local       *local.Store
 	findings    *findings.List
@@ -42,7 +42,7 @@ type Observer interface {
 	Unsaved(soon bool)
 }
 
-// New is given all that the package may use.
+// New returns a replica's Listener.
 func New(
 	local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, contact *contact.Contact,
 	alarms *alarms.Raiser, rollback *rollback.Watch, observer Observer, stamp func(counter uint64, signed int64) uint32,

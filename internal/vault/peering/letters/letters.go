@@ -17,7 +17,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Writer writes for one device.
+// Writer composes one device's letters.
 type Writer struct {
 	local     *local.Store
 	trust     *trust.Acts
@@ -50,7 +50,7 @@ type StoredStrangers struct {
 	ChainEnd *format.Hash `cbor:"71,keyasint,omitempty"`
 }
 
-// New is given all that the package may use.
+// New returns a replica's Writer.
 func New(
 	state *StoredStrangers, local *local.Store, trust *trust.Acts, peers *peers.List, editions *editions.Lists, gate *mail.Gate,
 	places *places.Places, strangers *strangers.List, offers *offers.Offers, seal crypt.SealFunc, replica Replica,

@@ -27,7 +27,7 @@ type Gate struct {
 	tx        *txn.Tx
 }
 
-// NewGate is given all that the package may use.
+// NewGate returns a replica's Gate.
 func NewGate(
 	local *local.Store, trust *trust.Acts, seals *seals.Reader, peers *peers.List, checkKeys func(d *format.Identity) error,
 ) *Gate {

@@ -43,8 +43,10 @@ type Mail struct {
 	Repeats                     []format.Ref  // per author, the last revision that was held already
 }
 
+// Refuse notes that part of the letter was rejected.
 func (m *Mail) Refuse(err error) { m.Refused = append(m.Refused, err) }
 
+// Claimed returns the device that the letter's statement names, which is not yet checked.
 func (m *Mail) Claimed() (id format.DeviceID) {
 	if m.Stated != nil {
 		id = m.Stated.Device

@@ -80,6 +80,7 @@ func (gt *Gate) HasCredentials(m *Mail) bool {
 	return m.Sender == nil && m.Letter != nil && m.Purpose == format.Dismissal && (m.Serial != 0 || m.Want != nil) && gt.MeetsStrangers()
 }
 
+// StaysPairedBy reports whether this device would still be paired if it stored all of a letter's acts.
 func (gt *Gate) StaysPairedBy(m *Mail) bool {
 	_, roster := gt.Trial(m, func(*format.Revision) bool { return true })
 	return roster.Get(gt.local.ID).Standing() == membership.Paired

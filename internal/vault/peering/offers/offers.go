@@ -21,7 +21,7 @@ import (
 	"keystead.example/keystead/internal/vault/recovery/rollback"
 )
 
-// Offers answers for one device.
+// Offers chooses from what one device holds.
 type Offers struct {
 	local       *local.Store
 	trust       *trust.Acts
@@ -35,7 +35,7 @@ type Offers struct {
 	chunks      *chunks.Set
 }
 
-// New is given all that the package may use.
+// New returns a replica's Offers.
 func New(
 	local *local.Store, trust *trust.Acts, seals *seals.Reader, peers *peers.List, checkpoints *checkpoint.Set, stock *stock.Stock,
 	contact *contact.Contact, rollback *rollback.Watch, acks *acks.Acks,

@@ -14,8 +14,10 @@ type Parsed struct {
 	Changes [][]byte // in a bare body, each starts with its ID
 }
 
+// IsBare reports whether a body of this kind copies changes out of a snapshot.
 func IsBare(kind byte) bool { return kind >= BodyBare }
 
+// IsQuarantined reports whether a body of this kind is held for good.
 func IsQuarantined(kind byte) bool { return kind == BodyQuarantined || kind == bodyBareQuarantined }
 
 // valid checks one of the body's changes. Only a bare one may have blank writes.
@@ -61,6 +63,7 @@ type run struct {
 	data, chunks int // where they begin
 }
 
+// Begin sets the kind and the salt of the bodies that follow.
 func (p *Packer) Begin(kind byte, salt []byte) {
 	p.Start[0], p.Start[1] = Version, kind
 	copy(p.Start[2:], salt)
@@ -110,6 +113,7 @@ func (p *Packer) open(data []byte, chunks []format.Hash) {
 	p.run.data, p.run.chunks = BodyStart, 0
 }
 
+// CopyKind returns the kind of a body that copies another.
 func CopyKind(bare, hold bool) byte {
 	switch {
 	case bare && hold:

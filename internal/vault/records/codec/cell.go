@@ -85,11 +85,13 @@ func StateCell(state byte) Cell { return Cell{Key: KeyState, Value: string(state
 
 func CreatedCell(t int64) Cell { return Cell{Key: KeyCreated, Value: NumberValue(uint64(t))} }
 
+// Redates reports whether a write dates a record that has outlived a purge.
 func (c Cell) Redates() bool { return c.Key == KeyCreated && c.Flags&WriteRedate != 0 }
 
 // Content reports whether a write is to a field or an attachment.
 func (c Cell) Content() bool { return c.Key[0] == TagField || c.Key[0] == TagFile }
 
+// Removes reports whether a write unsets its key, or deletes its record.
 func (c Cell) Removes() bool { return c.Unset() || c.Key == KeyState && c.Value[0] == StateTrashed }
 
 // Same reports whether two writes to one key mean the same to the owner.
@@ -120,6 +122,7 @@ func (c Cell) Hint() string {
 	return ""
 }
 
+// IsReserve reports whether a write is a copy that a restore keeps, in case a purge crosses it.
 func (c Cell) IsReserve() bool {
 	return c.Key[0] == TagFieldReserve || c.Key[0] == TagFileReserve || c.Key[0] == TagPastReserve
 }
@@ -132,6 +135,7 @@ func ReserveKey(key string) string {
 	return string(TagFieldReserve) + key[1:]
 }
 
+// TieCell ties a record to its twin.
 func TieCell(id uint64) Cell { return Cell{Key: string(TagTie) + NumberValue(id)} }
 
 func (c Cell) DeletesOrRestores() bool { return c.Key == KeyState && c.Notable() }
@@ -139,4 +143,5 @@ func (c Cell) DeletesOrRestores() bool { return c.Key == KeyState && c.Notable()
 // Places reports whether a write names, deletes or restores its record.
 func (c Cell) Places() bool { return c.Key == KeyPath || c.DeletesOrRestores() }
 
+// IsValue reports whether a write sets a field or an attachment.
 func (c Cell) IsValue() bool { return (c.Key[0] == TagField || c.Key[0] == TagFile) && !c.Unset() }

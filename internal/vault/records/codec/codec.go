@@ -42,9 +42,9 @@ const (
 const (
 	ChangeImported   = 1 // it came from an imported file
 	ChangeAccepted   = 2 // its one write repeats that of its last parent, which was held
-	ChangeAfterPurge = 4 // what it replaces had outlived a purge; see survivors.go
+	ChangeAfterPurge = 4 // what it replaces had outlived a purge; see records/survivors.go
 
-	ChangeEndsAncestors = 8 // it is a purge whose author lacked edits; see purge_ancestors.go
+	ChangeEndsAncestors = 8 // it is a purge whose author lacked edits; see records/purge_ancestors.go
 )
 
 // A write's flags. Unknown ones are kept and ignored.
@@ -68,7 +68,7 @@ const (
 	KeyImported = "i" // the fingerprint of the entry that the record was made from
 	KeyPurge    = "x"
 
-	// These are followed by the name of a field or of an attachment; see reserve.go. They sort before all others.
+	// These are followed by the name of a field or of an attachment; see records/reserve.go. They sort before all others.
 	TagFileReserve  = 'A'
 	TagFieldReserve = 'F'
 	TagPastReserve  = 'H'
@@ -164,6 +164,7 @@ func (r *Reader) text() string {
 	return unsafe.String(unsafe.SliceData(b), len(b)) //nolint:gosec // bodies and snapshots are never written to
 }
 
+// AppendList appends a count, and that many items of one size.
 func AppendList[T string | []byte](b []byte, items T, size int) []byte {
 	return append(binary.AppendUvarint(b, uint64(len(items)/size)), items...)
 }
@@ -224,6 +225,7 @@ func CheckChange(raw []byte) (blank uint64, ok bool) {
 
 func ClampTime(t int64) int64 { return min(max(t, minTime), MaxTime) }
 
+// Number decodes a value of eight bytes.
 func Number(value string) uint64  { return binary.BigEndian.Uint64([]byte(value)) }
 func NumberValue(n uint64) string { return string(binary.BigEndian.AppendUint64(nil, n)) }
 
@@ -269,6 +271,7 @@ func WithMoreParents(raw []byte, ids []ChangeID) []byte {
 // Family is the half of a record ID that follows from the record's first path.
 type Family uint32
 
+// FamilyOf returns the family of a record's ID.
 func FamilyOf(id uint64) Family { return Family(id >> 32) }
 
 // WithoutParents returns a change's bytes with no parents. Its writes' priors then mean nothing.

@@ -47,12 +47,14 @@ func FileOf(c Cell) (f File) {
 	return f
 }
 
+// WholeFile is FileOf with the chunks.
 func WholeFile(c Cell) File {
 	f := FileOf(c)
 	f.Chunks = c.AppendChunks(nil)
 	return f
 }
 
+// ValidFile reports whether a write is an attachment whose chunks match its size.
 func ValidFile(c Cell) bool {
 	if len(c.Value) < fileValueSize {
 		return false

@@ -15,6 +15,7 @@ func CheckField(name, value string) error {
 	return CheckName("field name", name, MaxName)
 }
 
+// Numbered returns "name (n)", cut to at most limit bytes.
 func Numbered(name string, n, limit int) string {
 	suffix := fmt.Sprintf(" (%d)", n)
 	return Truncate(name, limit-len(suffix)) + suffix

@@ -49,6 +49,7 @@ type Editor struct {
 	Returning           map[*records.Merged]bool // that an undo gives their paths back, whoever else claims them
 }
 
+// New returns an Editor that has no salt yet. Draft is the usual way to get one.
 func New(s *records.State, now int64) *Editor {
 	return &Editor{State: s, Now: codec.ClampTime(now), families: map[codec.Family]bool{}, Paths: map[string]int{}}
 }
@@ -279,6 +280,7 @@ func (e *Editor) FreePath(path string, r *records.Merged) string {
 	return free
 }
 
+// Probe returns the nth try at an ID that follows from some data.
 func Probe(label string, data []byte, n int) uint64 {
 	return codec.Derive(label, append(binary.AppendUvarint(nil, uint64(n)), data...))
 }

@@ -63,6 +63,7 @@ type spill struct {
 	known map[records.Slot]bool
 }
 
+// SpillFrom returns the test for a record's held writes.
 func SpillFrom(s *records.State, r *records.Merged) spill {
 	return spill{s, r, map[records.Slot]bool{}}
 }

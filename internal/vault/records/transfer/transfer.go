@@ -304,6 +304,7 @@ func difference(before, after map[string]string) (cells []codec.Cell) {
 	return cells
 }
 
+// FilesOf returns the attachments that are shown.
 func FilesOf(h records.Heads) (files []NamedFile) {
 	for of := range h.ByKey() {
 		if w := of[0]; w.Key[0] == codec.TagFile && !w.Unset() {
@@ -348,6 +349,7 @@ func SurveyExport(s *records.State) *records.Survey[Entry] {
 	})
 }
 
+// EntryOf returns a record as it is exported.
 func EntryOf(r records.Named, h records.Heads) Entry {
 	e := Entry{r.Name, h.Fields(), allFilesOf(h), r.Created(), r.Modified(), r.Archived(), r.Trashed(), nil}
 	if r.Trashed() { // It shares its path with others, and needs an ID after it only to be named in a command.

@@ -27,7 +27,7 @@ type Auditor struct {
 	tx          *txn.Tx
 }
 
-// New is given all that the package may use.
+// New returns a replica's Auditor.
 func New(local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, gate *mail.Gate) *Auditor {
 	return &Auditor{local: local, trust: trust, checkpoints: checkpoints, gate: gate, tx: local.Tx}
 }
@@ -59,6 +59,7 @@ func Dump(d Scanner, visit func(kv.Write) error) error {
 // InBackup reports whether a write is one that Dump could have made.
 func InBackup(w kv.Write) bool { return slices.Contains(backupTables, w.Table) && w.Value != nil }
 
+// AuditDisk checks every revision and checkpoint of a backup that has been written to the disk.
 func (au *Auditor) AuditDisk() error {
 	var acts, others []*format.Revision
 	err := errors.Join(

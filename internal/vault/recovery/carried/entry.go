@@ -18,7 +18,7 @@ type List struct {
 	carriedEdits []Entry
 }
 
-// New is given all that the package may use.
+// New returns a replica's List.
 func New(local *local.Store, trust *trust.Acts) *List {
 	return &List{trust: trust, tx: local.Tx}
 }

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/vault/recovery/carried"
 )
 
+// SaveAndAnnounce saves some copies, and signs the act that counts them.
 func (h *HandOver) SaveAndAnnounce(copies []Copied) {
 	for _, c := range copies {
 		if _, err := h.replica.SaveAs(c.Draft, c.Op); err != nil {
@@ -39,6 +40,7 @@ type Copied struct {
 	Op    *format.Op
 }
 
+// Count adds an edit to those that the hand-over announces.
 func (h *HandOver) Count(o *carried.Entry, held bool) {
 	author := o.First().Author
 	b := h.Brought[author]

@@ -34,7 +34,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Rejoiner works for one store.
+// Rejoiner takes over an earlier store, or lets its own be taken over.
 type Rejoiner struct {
 	local       *local.Store
 	trust       *trust.Acts
@@ -74,7 +74,7 @@ type Replica interface {
 	Writable() error
 }
 
-// New is given all that the package may use.
+// New returns a replica's Rejoiner.
 func New(
 	local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic, timeline *timeline.Timeline,
 	carried *carried.List, gate *mail.Gate, boxes *boxes.Boxes, current *current.Records, stock *stock.Stock, contact *contact.Contact, rollback *rollback.Watch,

@@ -13,6 +13,7 @@ const (
 // counterLease is how many statements one write to the disk allows.
 const counterLease = 256
 
+// Issued is one of this device's statements.
 type Issued struct {
 	_       struct{} `cbor:",toarray"`
 	Counter uint64

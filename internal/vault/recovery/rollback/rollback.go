@@ -24,7 +24,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Watch is one device's.
+// Watch is one device's counter, and the signs that it has met of another copy of itself.
 type Watch struct {
 	local    *local.Store
 	findings *findings.List
@@ -66,7 +66,7 @@ type StoredCounters struct {
 	Heeded format.Hash `cbor:"371,keyasint,omitzero"`
 }
 
-// New is given all that the package may use.
+// New returns a replica's Watch.
 func New(
 	state *StoredCounters, local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, boxes *boxes.Boxes,
 	current *current.Records, contact *contact.Contact, alarms *alarms.Raiser, rand io.Reader, observer Observer,
@@ -196,7 +196,7 @@ func (rb *Watch) Outrun(counter uint64) {
 	rb.MetCounter(counter)
 }
 
-// Mark returns the mark of the state as of the last Flush.
+// Mark returns the mark of the state as of the last Commit.
 func (rb *Watch) Mark() kv.Mark {
 	return kv.Mark{Version: kv.MarkVersion, Device: rb.local.ID, Counter: rb.state.Lease, Pos: rb.local.Pos, Head: rb.local.Head}
 }

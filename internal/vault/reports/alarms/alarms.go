@@ -14,7 +14,7 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Raiser raises them for one device.
+// Raiser raises and ends one device's alarms.
 type Raiser struct {
 	local       *local.Store
 	findings    *findings.List
@@ -33,7 +33,7 @@ type Observer interface {
 	Readmitted()
 }
 
-// New is given all that the package may use.
+// New returns a replica's Raiser.
 func New(
 	local *local.Store, findings *findings.List, trust *trust.Acts, seals *seals.Reader, peers *peers.List, checkpoints *checkpoint.Set,
 	places *places.Places, contact *contact.Contact, observer Observer,

@@ -53,7 +53,7 @@ type Replica interface {
 	CountRecords()
 }
 
-// New is given all that the package may use.
+// New returns a replica's Reporter.
 func New(
 	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *lineage.Cuts, access *access.Keys,
 	carried *carried.List, boxes *boxes.Boxes, strangers *strangers.List, basis *basis.Judge, unfinished *unfinished.Edits, current *current.Records, stock *stock.Stock,

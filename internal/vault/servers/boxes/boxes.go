@@ -49,7 +49,7 @@ type StoredBoxes struct {
 	Outer OuterVisits `cbor:"450,keyasint,omitzero"`
 }
 
-// New is given all that the package may use.
+// New returns a replica's Boxes.
 func New(
 	state *StoredBoxes, local *local.Store, trust *trust.Acts, peers *peers.List, gate *mail.Gate, places *places.Places,
 	observer Observer,

@@ -16,7 +16,7 @@ import (
 	"keystead.example/keystead/internal/vault/servers/editions"
 )
 
-// Places answers for one device.
+// Places is one device's view of where its vault is, and has been.
 type Places struct {
 	local    *local.Store
 	findings *findings.List
@@ -41,7 +41,7 @@ type StoredVisits struct {
 	Swept       int64 `cbor:"13,keyasint,omitempty"`
 }
 
-// New is given all that the package may use.
+// New returns a replica's Places.
 func New(
 	state *StoredVisits, local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, editions *editions.Lists,
 	observer Observer,
