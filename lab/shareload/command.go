@@ -98,7 +98,7 @@ func Command() *cobra.Command {
 
 	var o overload
 	f = add("overload", "Useful answers a second at each of several rates of requests", o.measure)
-	f.StringVar(&o.kind, "kind", "wakes", "the requests: wakes, check-ins or handshakes")
+	f.StringVar(&o.kind, "kind", "wakes", "the requests: wakes, check-ins, handshakes, or a storm of all three")
 	f.IntSliceVar(&o.rates, "rates", []int{1000}, "requests a second, in one phase after another")
 	f.IntVar(&o.devices, "devices", 20_000, "how many send them, each from its own address")
 	f.DurationVar(&o.period, "period", 5*time.Second, "length of each phase")

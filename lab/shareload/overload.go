@@ -35,6 +35,8 @@ type overload struct {
 	devices        int
 	period, useful time.Duration
 
+	unheard atomic.Int64 // requests by datagram in this phase, less the answers and refusals
+
 	mu    sync.Mutex
 	waits []time.Duration // of the answers that have come in this phase
 	wrong error
@@ -52,10 +54,10 @@ func (o *overload) note(sent time.Time, err error) {
 
 func (o *overload) measure(ctx context.Context, t *target) error {
 	load := map[string]func(context.Context, []*device) (func(n int), error){
-		"wakes": o.datagrams, "check-ins": o.datagrams, "handshakes": o.handshakes,
+		"wakes": o.wakes, "check-ins": o.checkIns, "handshakes": o.handshakes, "storm": o.storm,
 	}[o.kind]
-	if load == nil || o.devices < guns || len(o.rates) == 0 || slices.Min(o.rates) < 1 {
-		return errors.New("--kind must be one of those in --help, --devices at least 8, and --rates positive")
+	if load == nil || o.devices < 2*guns || len(o.rates) == 0 || slices.Min(o.rates) < 1 {
+		return errors.New("--kind must be one of those in --help, --devices at least 16, and --rates positive")
 	}
 	var fire [guns]func(int)
 	err := gauge.Each(ctx, guns, guns, func(gun int) (err error) {
@@ -96,6 +98,7 @@ func (o *overload) endPhase(t *target, seconds float64, f figures) error {
 	slices.Sort(waits)
 	useful, _ := slices.BinarySearch(waits, o.useful)
 	f["useful_per_s"], f["late_per_s"] = float64(useful)/seconds, float64(len(waits)-useful)/seconds
+	f["unheard_per_s"] = float64(max(o.unheard.Swap(0), 0)) / seconds
 	if len(waits) > 0 {
 		f["p50_ms"] = waits[len(waits)/2].Seconds() * 1000
 	}
@@ -124,7 +127,8 @@ func (o *overload) handshakes(ctx context.Context, devices []*device) (func(int)
 	}
 	return func(n int) {
 		go func() {
-			d, sent := *devices[n%len(devices)], time.Now()
+			of, sent := devices[n%len(devices)], time.Now()
+			d := device{target: of.target, from: of.from, vault: of.vault}
 			ctx, hangUp := context.WithTimeout(ctx, o.useful)
 			defer hangUp()
 			if n%inFullEvery == 0 {
@@ -136,8 +140,31 @@ func (o *overload) handshakes(ctx context.Context, devices []*device) (func(int)
 	}, err
 }
 
+func (o *overload) wakes(ctx context.Context, devices []*device) (func(int), error) {
+	return o.datagrams(ctx, devices, (*device).wake)
+}
+
+func (o *overload) checkIns(ctx context.Context, devices []*device) (func(int), error) {
+	return o.datagrams(ctx, devices, (*device).write)
+}
+
+// storm has a check-in and a handshake for every three wakes, as when devices that hear nothing begin to dial.
+func (o *overload) storm(ctx context.Context, devices []*device) (func(int), error) {
+	wake, wakeErr := o.wakes(ctx, devices[:len(devices)/2])
+	checkIn, checkInErr := o.checkIns(ctx, devices[len(devices)/2:])
+	dial, dialErr := o.handshakes(ctx, devices)
+	mix := []func(int){wake, wake, wake, checkIn, dial}
+	return func(n int) {
+		if round, i := n/len(mix), n%len(mix); i < 3 {
+			mix[i](3*round + i)
+		} else {
+			mix[i](round)
+		}
+	}, errors.Join(wakeErr, checkInErr, dialErr)
+}
+
 // datagrams gives each device a ticket and a box, and returns a function that sends one request.
-func (o *overload) datagrams(ctx context.Context, devices []*device) (func(int), error) {
+func (o *overload) datagrams(ctx context.Context, devices []*device, request func(*device) wire.Message) (func(int), error) {
 	err := gauge.Each(ctx, len(devices), 16, func(i int) error {
 		if err := devices[i].fetchTicket(ctx); err != nil {
 			return err
@@ -148,10 +175,7 @@ func (o *overload) datagrams(ctx context.Context, devices []*device) (func(int),
 	for i := 0; i < len(ports) && err == nil; i++ {
 		ports[i], err = o.openPort(ctx)
 	}
-	server, request := netip.MustParseAddrPort(devices[0].target.Addr), (*device).wake
-	if o.kind == "check-ins" {
-		request = (*device).write
-	}
+	server := netip.MustParseAddrPort(devices[0].target.Addr)
 	return func(n int) {
 		d, p := devices[n%len(devices)], ports[n/len(devices)%len(ports)]
 		s := &shot{device: d, request: request(d), inFull: n%inFullEvery == 0, sent: time.Now()}
@@ -159,6 +183,7 @@ func (o *overload) datagrams(ctx context.Context, devices []*device) (func(int),
 		s.Exchange, _ = datagram.NewExchange(&ticket, s.request)
 		try := s.Try(rand.Reader, s.sent, 0)
 		d.ticket.Stamp = ticket.Stamp
+		o.unheard.Add(1)
 		p.awaited.Store(d.from, s)
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -214,7 +239,10 @@ func (p *port) Take(from udpport.Addr, b []byte) {
 	if found, ok := p.awaited.Load(from.Local); ok {
 		s := found.(*shot)
 		if progress, _ := s.Take(b); progress.Answer != nil {
+			p.load.unheard.Add(-1)
 			p.load.note(s.sent, s.device.check(s.request, progress.Answer, s.inFull))
+		} else if progress.Busy > 0 {
+			p.load.unheard.Add(-1)
 		}
 	}
 }
