@@ -48,7 +48,7 @@ func (s *Server) serveTCP(ln *net.TCPListener) error {
 	}
 	a := &acceptor{server: s, listener: raw}
 	for range min(runtime.GOMAXPROCS(0), maxLoops) {
-		l, err := newLoop()
+		l, err := newLoop(s)
 		if err != nil {
 			return fmt.Errorf("making an event loop: %w", err)
 		}

@@ -8,12 +8,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+const lobbyLines, oldestEvery = 6, 4
+
 // lobby holds the sockets that wait for a handshake. They stand in lines by how many others of their
 // site were waiting when they came, and the lines take turns, so a site with thousands holds up only its like.
 // In each line the newest goes first: under a load that the server cannot meet, the oldest are about to give up.
+// But one that has waited for handshakeGrace gets one turn in oldestEvery,
+// or a steady load that the server just meets would leave it to time out.
 type lobby struct {
-	lines [6]list.List // of *socket
-	next  int
+	lines  [lobbyLines]list.List // of *socket
+	served [lobbyLines]int       // from each
+	next   int
 }
 
 func (l *lobby) enter(s *socket) {
@@ -28,13 +33,24 @@ func (l *lobby) leave(s *socket) {
 	}
 }
 
+// serve is leave for one that gets its handshake.
+func (l *lobby) serve(s *socket) {
+	l.leave(s)
+	l.served[s.line]++
+}
+
 // call returns the socket whose turn it is, or nil if none waits.
-func (l *lobby) call() *socket {
+func (l *lobby) call(now time.Duration) *socket {
 	for range l.lines {
 		l.next = (l.next + 1) % len(l.lines)
-		if last := l.lines[l.next].Back(); last != nil {
-			return last.Value.(*socket)
+		line := &l.lines[l.next]
+		if line.Len() == 0 {
+			continue
 		}
+		if oldest := line.Front().Value.(*socket); l.served[l.next]%oldestEvery == 0 && now-oldest.came >= handshakeGrace {
+			return oldest
+		}
+		return line.Back().Value.(*socket)
 	}
 	return nil
 }

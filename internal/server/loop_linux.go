@@ -40,6 +40,7 @@ const (
 // forwarding, then all its writes, those of handshakes too. That costs less than
 // going back and forth between the kernel's code and ours for each message.
 type loop struct {
+	server   *Server
 	epoll    int
 	file     *os.File // epoll again, so that waiting parks a goroutine and not a thread
 	acceptor *acceptor
@@ -64,7 +65,7 @@ type loop struct {
 	held   [eventsPerTurn][heldSize]byte
 }
 
-func newLoop() (*loop, error) {
+func newLoop(s *Server) (*loop, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, err
@@ -73,7 +74,7 @@ func newLoop() (*loop, error) {
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(epoll))
 	}
-	l := &loop{epoll: epoll, wake: wake}
+	l := &loop{server: s, epoll: epoll, wake: wake}
 	err = errors.Join(unix.SetNonblock(epoll, true), l.watch(unix.EPOLL_CTL_ADD, wake, wakeTag, unix.EPOLLIN))
 	l.file = os.NewFile(uintptr(epoll), "epoll")
 	l.retry = time.AfterFunc(handshakeRetry, l.signal)
@@ -207,24 +208,28 @@ func (l *loop) handle(e unix.EpollEvent) {
 	}
 }
 
-// startHandshakes returns how many sockets it has dealt with.
+// startHandshakes returns how many it has started. It closes those on its way whose client has gone.
 func (l *loop) startHandshakes() (started int) {
-	for placeless := 0; started < handshakesPerTurn && placeless < len(l.waiting.lines); {
-		s := l.waiting.call()
+	for placeless, gone := 0, 0; started < handshakesPerTurn && placeless < len(l.waiting.lines); {
+		now := l.server.now()
+		s := l.waiting.call(now)
 		if s == nil {
 			break
 		}
-		if s.conn.server.now()-s.came > longWait && clientHasGone(s.fd) {
-			s.conn.abort(s.conn.server.metrics.closed.handshakeTimeout)
-			s.close()
+		if now-s.came > longWait && clientHasGone(s.fd) {
+			s.conn.abort(l.server.metrics.closed.handshakeTimeout)
+			if s.close(); gone == workPerYield {
+				l.signal() // to go on in the next turn
+				break
+			}
+			gone++
 		} else if place := s.conn.startHandshake(s.grace()); place != nil {
 			s.start(place)
+			started++
 		} else {
 			l.retry.Reset(handshakeRetry)
 			placeless++
-			continue
 		}
-		started++
 	}
 	return started
 }

@@ -77,7 +77,7 @@ func (s *socket) attend() {
 
 func (s *socket) start(place *list.Element) {
 	l := s.loop
-	l.waiting.leave(s)
+	l.waiting.serve(s)
 	s.tls, s.worker = tls.Server(s, s.conn.server.tls), l.takeWorker(s, place)
 	s.conn.tls = s.tls
 	l.sockets = append(l.sockets, make([]*socket, max(0, s.fd+1-len(l.sockets)))...)

@@ -4,11 +4,13 @@ import "time"
 
 const (
 	// standingWait is about how long a datagram waits in a queue that never empties.
-	standingWait = 100 * time.Millisecond
+	standingWait = 200 * time.Millisecond
+	// Queues are judged after trimEvery, and leastPolls. A reader that has merely been kept from its core has fewer.
+	trimEvery, leastPolls = 100 * time.Millisecond, 16
 	// perDatagram is about the buffer to ask for, for one request. Linux doubles it, and counts its own overhead.
 	perDatagram = 768
-	// minQueueSize holds all the datagrams of one request.
-	minQueueSize = 8 << 10
+	// minQueueSize holds all the datagrams of a few requests.
+	minQueueSize = 16 << 10
 )
 
 // backlog is the size of one queue. A long one takes in a burst. But under more load than the reader can meet it would
@@ -25,7 +27,7 @@ func (b *backlog) resize(polls int, elapsed time.Duration) bool {
 	if neverEmpty := b.taken == polls && polls > 0; neverEmpty {
 		b.size = max(int(time.Duration(b.taken*perDatagram)*standingWait/elapsed), minQueueSize)
 	} else {
-		b.size <<= min(elapsed/standingWait, 8)
+		b.size <<= min(elapsed/trimEvery, 8)
 	}
 	b.size, b.taken = min(b.size, queueSize), 0
 	return b.size != old

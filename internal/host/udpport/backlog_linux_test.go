@@ -16,7 +16,7 @@ func TestOnlyAQueueThatNeverEmptiesIsCutAndItGrowsBack(t *testing.T) {
 		{5000, 5000, standingWait, queueSize},
 		{100, 100, standingWait, 100 * perDatagram},
 		{100, 100, 2 * standingWait, 50 * perDatagram},
-		{99, 100, standingWait, 100 * perDatagram},
+		{99, 100, trimEvery, 100 * perDatagram},
 		{1, 1, standingWait, minQueueSize},
 		{0, 0, time.Hour, queueSize},
 	} {

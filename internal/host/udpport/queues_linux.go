@@ -151,7 +151,7 @@ func (q *queues) turn(epoll int, r Reader) bool {
 // trim gives each socket the buffer that suits how fast it is being read.
 func (q *queues) trim() {
 	elapsed := time.Since(q.trimmedAt)
-	if elapsed < standingWait {
+	if elapsed < trimEvery || q.polls < leastPolls {
 		return
 	}
 	for i, fd := range q.sockets {
