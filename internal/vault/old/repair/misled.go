@@ -24,6 +24,14 @@ func (rp *Repairer) ReportErased() {
 	})
 	set := rp.checkpoints.SetOf(misleading...)
 	lacks := slices.ContainsFunc(slices.Collect(maps.Values(rp.checkpoints.Holes().Edits)), set.Has)
+	// The removal may come with a checkpoint that has given those edits up, so that they are never holes. Some may
+	// be gone for good, and must not raise the alarm again once the owner has taken back the rest.
+	raisedBefore := rp.findings.Any(func(f *findings.Finding) bool {
+		return f.Kind == findings.Contested && f.Detail == findings.ErasedEarly
+	})
+	lacks = lacks || !raisedBefore && slices.ContainsFunc(rp.checkpoints.StillWithout(), func(lacked format.Ref) bool {
+		return set.Has(lacked) || slices.Contains(misleading, rp.checkpoints.Get(lacked.Hash))
+	})
 	switch standing := rp.findings.Any(findings.IsErasedEarly); {
 	case lacks && !standing:
 		rp.findings.Report(findings.Finding{Kind: findings.Contested, Devices: []format.DeviceID{rp.local.ID}, Detail: findings.ErasedEarly})
