@@ -5,6 +5,8 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"keystead.example/keystead/internal/parallel"
@@ -28,6 +30,7 @@ var errNoAddress = errors.New("the server's address is not known")
 type udpSocket struct {
 	conn   net.Conn // nil until it is open
 	opened time.Time
+	sent   atomic.Bool // something, since the last refusal
 	early  [][]byte
 	close  context.CancelFunc
 }
@@ -71,7 +74,7 @@ func (m *Manager) transmit(l *line, b []byte) {
 
 // write needs m.mu.
 func (m *Manager) write(l *line, s *udpSocket, b []byte) {
-	if s.conn == nil {
+	if s.sent.Store(true); s.conn == nil {
 		s.early = append(s.early[max(len(s.early)-maxEarly, 0):], b)
 	} else if _, err := s.conn.Write(b); err != nil && time.Since(s.opened) > newFor {
 		s.close()
@@ -92,7 +95,10 @@ func (m *Manager) read(l *line, s *udpSocket, conn net.Conn) {
 	b := make([]byte, datagram.MaxSize+1)
 	for {
 		n, err := conn.Read(b)
-		if err != nil {
+		if errors.Is(err, syscall.ECONNREFUSED) && s.sent.Swap(false) { // The server's port is closed, and this socket is sound.
+			m.socketFailed(l, s, false)
+			continue
+		} else if err != nil {
 			return
 		}
 		m.carried.Add(int64(n))

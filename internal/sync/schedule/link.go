@@ -175,6 +175,7 @@ func (s *Scheduler) openLink(l *link, roundTrip time.Duration) {
 func (s *Scheduler) Down(path wire.Path) {
 	s.replica.Tick()
 	if l := s.byPath[path]; l != nil {
+		s.quiet = l.failing && l.wanted && !l.open && !l.firstDial && !l.lateDial // Only one more redial has failed.
 		l.lateDial = l.firstDial && !s.within(l.since, tuning.mailboxLate)
 		l.failing, l.firstDial = l.wanted, false
 		s.lose(l)

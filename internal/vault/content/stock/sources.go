@@ -12,6 +12,9 @@ import (
 
 // AwaitsEditionOf reports whether this device asks for the edition that a peer is on.
 func (st *Stock) AwaitsEditionOf(p *peers.Peer) bool {
+	if len(st.awaitedEditions) == 0 { // Every step asks, and an ID costs a hash.
+		return false
+	}
 	return slices.Contains(st.awaitedEditions, editions.EditionID(p.Stated.Edition, 0)) ||
 		slices.Contains(st.awaitedEditions, editions.EditionID(p.Stated.Edition, p.Handovers))
 }
