@@ -19,6 +19,7 @@ const (
 	asideFrom = 256 << 10
 	// scrubAsideFactor times that is the size of a file that takes as long to rewrite.
 	scrubAsideFactor = 16
+	briefWork        = 2 * time.Millisecond
 	longestPause     = 3 * time.Millisecond
 )
 
@@ -67,13 +68,15 @@ func (v *Vault) workAside() {
 }
 
 // givingWay pauses after each turn. An edit needs the lock several times on its way, and would otherwise wait a turn or two for each.
+// Brief work makes none, since on a busy processor each sends it to the back of the queue.
 func givingWay(turn txn.Turn) txn.Turn {
+	var held time.Duration
 	return func(f func()) bool {
 		began := time.Now()
 		ran := turn(f)
 		if took := time.Since(began); took > time.Millisecond {
 			time.Sleep(min(took, longestPause))
-		} else {
+		} else if held += took; held > briefWork {
 			runtime.Gosched()
 		}
 		return ran
@@ -172,7 +175,9 @@ func (v *Vault) survey(begin func(*records.State) []stepper, end func(*records.S
 		if err != nil {
 			return publicError(err)
 		}
-		runtime.Gosched() // Otherwise it would take the lock again ahead of those that wait.
+		if !done {
+			runtime.Gosched() // Otherwise it would take the lock again ahead of those that wait.
+		}
 	}
 	return nil
 }

@@ -9,10 +9,11 @@ import (
 )
 
 // Share hands out items to at most the given number of goroutines, of which the caller is one.
+// It does not wait for one that has yet to begin, which on a busy processor can take seconds.
 func Share[T any](items []T, workers int, work func(iter.Seq2[int, T])) {
 	var (
-		taken  atomic.Int64
-		others sync.WaitGroup
+		taken   atomic.Int64
+		working sync.RWMutex
 	)
 	next := func(yield func(int, T) bool) {
 		for {
@@ -22,8 +23,13 @@ func Share[T any](items []T, workers int, work func(iter.Seq2[int, T])) {
 		}
 	}
 	for range min(workers, len(items), runtime.GOMAXPROCS(0)) - 1 {
-		others.Go(func() { work(next) })
+		go func() {
+			if working.TryRLock() {
+				defer working.RUnlock()
+				work(next)
+			}
+		}()
 	}
 	work(next)
-	others.Wait()
+	working.Lock() // for good
 }

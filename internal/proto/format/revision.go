@@ -3,10 +3,10 @@ package format
 import (
 	"cmp"
 	"crypto/sha256"
-	"runtime"
+	"iter"
 	"slices"
-	"sync"
 
+	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -281,17 +281,13 @@ func CheckAhead(revisions []*Revision, author func(*Revision) *Identity) {
 	if len(revisions) <= leastShare {
 		return
 	}
-	var checks sync.WaitGroup
-	for share := range slices.Chunk(revisions, max(leastShare, len(revisions)/runtime.GOMAXPROCS(0)+1)) {
-		checks.Go(func() {
-			for _, r := range share {
-				if who := author(r); who != nil && r.SignedBy(who) {
-					r.signer = who
-				}
+	parallel.Share(revisions, len(revisions)/leastShare+1, func(share iter.Seq2[int, *Revision]) {
+		for _, r := range share {
+			if who := author(r); who != nil && r.SignedBy(who) {
+				r.signer = who
 			}
-		})
-	}
-	checks.Wait()
+		}
+	})
 }
 
 // ByLinkKey reports whether a locked device may sign this revision.

@@ -1,0 +1,31 @@
+package parallel
+
+import (
+	"iter"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"testing"
+)
+
+func TestShareDoesEachItemOnceAndNothingAfterItReturns(t *testing.T) {
+	var late atomic.Int64
+	for round := range 5000 {
+		var returned atomic.Bool
+		done := make([]int, round%20)
+		Share(make([]struct{}, len(done)), 8, func(share iter.Seq2[int, struct{}]) {
+			for i := range share {
+				if round%3 == 0 {
+					runtime.Gosched()
+				}
+				done[i]++
+			}
+			if returned.Load() {
+				late.Add(1)
+			}
+		})
+		if returned.Store(true); late.Load() > 0 || slices.ContainsFunc(done, func(n int) bool { return n != 1 }) {
+			t.Fatalf("items were done %v times, and %d goroutines worked too late", done, late.Load())
+		}
+	}
+}
