@@ -29,6 +29,7 @@ type Acts struct {
 	roster  *membership.Roster
 	signers Signers       // the roster's, and those admitted since it was built
 	intro   *Introduction // nil unless the device is joining from a short welcome
+	pinned  parsedList
 }
 
 // NewActs returns an Acts that has none.

@@ -17,13 +17,30 @@ func (ac *Acts) ServerActs() []*format.Revision {
 	return append(heads, older...)
 }
 
-// PinnedLists returns the acts that name a valid list, newest first, and the lists.
+// parsedList is the last list that was parsed. Each new map of a device's servers asks for the same one.
+type parsedList struct {
+	act  format.Hash
+	list *serverlist.List
+}
+
+func (p *parsedList) of(act *format.Revision) (*serverlist.List, error) {
+	if p.act != act.Hash {
+		list, err := serverlist.ParseWritten(act.Raw.Body)
+		if err != nil {
+			return nil, err
+		}
+		*p = parsedList{act.Hash, list}
+	}
+	return p.list, nil
+}
+
+// PinnedLists returns the acts that name a valid list, newest first, and the lists, which must not be changed.
 func (ac *Acts) PinnedLists(limit int) (acts []*format.Revision, lists []*serverlist.List) {
 	for _, a := range ac.ServerActs() {
 		if len(lists) == limit {
 			break
 		}
-		if list, err := serverlist.ParseWritten(a.Raw.Body); err == nil {
+		if list, err := ac.pinned.of(a); err == nil {
 			acts, lists = append(acts, a), append(lists, list)
 		}
 	}
