@@ -85,8 +85,10 @@ These failed in sweeps of some hundreds of seeds each, and were then shrunk and 
 
 | Seeds | Verdict |
 |---|---|
-| `--thieves --midway` 31300723, 65000357 | [The limit](L11-what-an-earlier-release-erased-too-early.md): the earlier release had deleted the attic |
+| `--thieves --midway` 31300723, 65000357, 66001201 | [The limit](L11-what-an-earlier-release-erased-too-early.md): the earlier release had deleted the attic |
 | `--thieves --midway` 52000062 | [Fixed](L11-an-upgrade-confirms-a-thiefs-removal.md). Its cause could lose a password |
+| `--tangles --midway` 65000522 | [Fixed](L11-no-alarm-for-edits-that-peers-gave-up.md). It showed an old password |
+| `--tangles --midway` 66001072 | The last row of [that limit](L11-what-an-earlier-release-erased-too-early.md): a removed device's purge broke the line, and the older password is in conflict with the newest |
 | `--turns` 550, 760 | [Fixed](H10-turns-stall-at-a-small-quota.md) |
 | default 44000752 | [Fixed](H1-an-act-under-a-base-is-never-sent.md) |
 | `--turns` 572 | [No bundle tells a removed sponsor](H4-no-bundle-tells-a-removed-sponsor.md) |
