@@ -9,6 +9,7 @@ func TestWhatShortVisitsCost(t *testing.T) {
 		return vaultOf(2) + "link B " + link + "\nsync B\nwait 10s\nstop B\nedits A 10\nwait 1m\nstop A\nwait 2m\n"
 	}
 	visit := func(limit string) string { return "start B\nsync B\nwithin " + limit + " expect B done yes\n" }
+	saves := visit("10s") + "offline B\nset B bank one\nstop B\nonline B\nwait 2m\n"
 	for _, s := range []situation{
 		{
 			name:   "standby mailboxes do not repeat the backlog on TCP",
@@ -22,8 +23,13 @@ func TestWhatShortVisitsCost(t *testing.T) {
 		},
 		{
 			name:   "a new edit waits for nobody",
-			before: eleven + datagrams + apart("300ms") + visit("5s") + "offline B\nset B bank one\nstop B\nonline B\nwait 2m",
+			before: eleven + datagrams + apart("300ms") + saves,
 			action: visit("1400ms") + "start A",
+		},
+		{
+			name:   "the wait for lost datagrams is no round trip",
+			before: eleven + datagrams + apart("600ms 64") + saves + "udp B blocked",
+			action: visit("10500ms") + "start A",
 		},
 		{
 			name:   "a holder does not read the heads of the absent",

@@ -29,6 +29,9 @@ func (s *Scheduler) Leased(path wire.Path, leased bool) {
 	if l == nil || !l.open || l.leased == leased {
 		return
 	}
+	if b := l.box; !leased && b != nil && b.Outstanding() {
+		b.sentAt, b.stamp = s.now, s.own.Stamp(s.now) // It goes again, and the wait for its datagrams was no round trip.
+	}
 	switch l.leased = leased; {
 	case leased:
 		l.remembered = l.remembered || !l.welcomed
@@ -93,7 +96,7 @@ func (s *Scheduler) Holds(path wire.Path) bool {
 func (s *Scheduler) chooseHeld() {
 	relayed := s.anyLink(func(l *link) bool { return l.Role == wire.Relay })
 	for _, l := range s.links {
-		held := l.wanted && (!l.standby && (l.Role == wire.Relay && !s.onlyProbes(l) || !relayed && s.worthHolding(l)) || !l.leased && s.anyPeer(l.reaches))
+		held := l.wanted && (!l.standby && (l.Role == wire.Relay && !s.onlyProbes(l) || !relayed && s.worthHolding(l)) || !l.leased && s.anyPeer(l.reaches) || s.downloads.triesNext(l))
 		if held != l.held {
 			// The round or a check-in may have been waiting for its connection.
 			l.held, s.out.Moved, s.again = held, true, s.again || l.leased && l.open

@@ -318,6 +318,11 @@ func (dn *downloader) retrySources() {
 	}
 }
 
+// triesNext reports whether a lane is about to turn to a deposit by a link. A dial made meanwhile leaves no gap in the transfer.
+func (dn *downloader) triesNext(by *link) bool {
+	return slices.ContainsFunc(dn.lanes[:], func(l lane) bool { return l.next != nil && l.next.deposit && l.next.link == by })
+}
+
 // considerOthers now and then tries a source that has not been measured, and otherwise keeps the quickest.
 // A liar that drips thus loses the transfer.
 func (dn *downloader) considerOthers(kind int) {
@@ -339,6 +344,9 @@ func (dn *downloader) considerOthers(kind int) {
 	}
 	if current.pace.EndsSoon(left, s.peerTrip.Least(s.now)) {
 		return
+	}
+	if s.narrow() && !dn.drips(current) && gauge.SlowestTime(left) < tuning.maxStall {
+		return // On a narrow link a trial takes about as long as the rest.
 	}
 	// That start takes several round trips, which a quick transfer over a long distance would seldom win back.
 	worth := min(time.Duration(tuning.trialTrips)*current.pace.Trip(), tuning.rarestTrial)
