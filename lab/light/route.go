@@ -122,11 +122,19 @@ func (r *route) knock(connectBy time.Time) {
 
 func (r *route) reach(ctx context.Context, deadline time.Time) (net.Conn, error) {
 	c := r.device.crowd
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	limited, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	conn, err := c.network.Dial(ctx, r.device.addr, c.network.Servers[r.server])
-	if ctx.Err() == nil {
-		r.tell(func() { r.device.budget.Answered(deadline, time.Since(r.dialled)) })
+	conn, err := c.network.Dial(limited, r.device.addr, c.network.Servers[r.server])
+	var wait time.Duration
+	if limited.Err() == nil {
+		r.tell(func() {
+			if r.device.budget.Answered(deadline, time.Since(r.dialled)); err == nil {
+				wait = r.device.courier.Reached(r.Path, time.Since(r.dialled))
+			}
+		})
+	}
+	if time.Sleep(wait); err == nil && ctx.Err() != nil {
+		return nil, errors.Join(ctx.Err(), conn.Close())
 	}
 	return conn, err
 }

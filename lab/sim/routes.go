@@ -105,7 +105,19 @@ func (d *device) dial(r *route) {
 			return
 		}
 		budget.Answered(epoch.Add(r.dialled+limit), trip)
-		d.handshake(r)
+		var wait time.Duration
+		if d.carrier != nil && !r.unwanted && d.reaches(r.server) {
+			wait = d.carrier.Reached(r.path, trip)
+		}
+		if wait == 0 {
+			d.handshake(r)
+			return
+		}
+		d.carrier.tell(func() {})
+		d.plan(r, wait, func() {
+			r.due = 0
+			d.handshake(r)
+		})
 	})
 }
 

@@ -3,6 +3,7 @@ package paths
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"time"
@@ -83,15 +84,39 @@ func (r *route) connect(ctx context.Context, network, addr string) (net.Conn, er
 	m.mu.Lock()
 	deadline := began.Add(m.budget.ConnectWithin(began, &r.retry))
 	m.mu.Unlock()
-	ctx, cancel := context.WithDeadline(ctx, deadline)
+	limited, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	conn, err := dial(ctx, network, addr)
+	conn, err := dial(limited, network, addr)
 	if now := time.Now(); now.Before(deadline) && ctx.Err() == nil {
 		m.mu.Lock()
 		m.budget.Answered(deadline, now.Sub(began))
 		m.mu.Unlock()
 	}
+	if err == nil && !r.stillNeeded(ctx, time.Since(began)) {
+		return nil, errors.Join(ctx.Err(), conn.Close())
+	}
 	return conn, err
+}
+
+// stillNeeded holds a handshake back for as long as the courier hopes to do without it.
+func (r *route) stillNeeded(ctx context.Context, took time.Duration) bool {
+	var wait time.Duration
+	m := r.m
+	m.mu.Lock()
+	if m.routes[r.path] == r {
+		wait = m.courier.Reached(r.path, took)
+	}
+	m.mu.Unlock()
+	if wait == 0 {
+		return true
+	}
+	m.wake()
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(wait):
+		return true
+	}
 }
 
 func (r *route) lookUp(ctx context.Context, addr string) ([]netip.AddrPort, error) {

@@ -115,6 +115,22 @@ func (c *Courier) handshakes() (trip time.Duration, pending bool) {
 	return trip, pending
 }
 
+// Reached says that a server's machine has taken a connection, and how long that took. It returns how long the handshake is to wait.
+// A dial that stands in for datagrams is the first to find a dead server back, since the system repeats its SYN every second.
+// The server could not shake hands with all who are dialling it, so a datagram gets one more chance to end the dial.
+func (c *Courier) Reached(path wire.Path, took time.Duration) (wait time.Duration) {
+	l := c.line(path)
+	if l == nil || l.conn != dialling || !l.overdue || l.refused || l.dependsOnDial() || !l.dead && took < firstSYN {
+		return 0
+	}
+	if wait = l.patience(); wait > longestChance {
+		return 0
+	}
+	c.loseLease(l)
+	l.flight, l.tryAt = nil, c.now
+	return wait
+}
+
 // Opened says that a server has proved its key. What is written now leaves with Hello.
 func (c *Courier) Opened(path wire.Path, trip time.Duration) {
 	l := c.line(path)
@@ -260,7 +276,7 @@ func (c *Courier) Closed(path wire.Path) {
 		c.down(l)
 	case c.givenUp(l):
 		// Neither way works, so the server or the whole network is down. Datagrams are the cheaper way to wait for it.
-		l.silence = silence{timeouts: l.timeouts, redialAt: c.now + redialGap}
+		l.silence = silence{timeouts: l.timeouts, redialAt: c.now + redialGap, dead: true}
 		c.down(l)
 	default:
 		l.queue = slices.DeleteFunc(l.queue, l.awaitsConnection)

@@ -38,6 +38,7 @@ type silence struct {
 	redialAt time.Duration // before which none is, because the last failed
 	timeouts uint8
 	overdue  bool // it is time for that dial
+	dead     bool // one has failed already
 	// There is a sign, which anyone could forge, that waiting is of no use. With unreachable it came from the network.
 	refused, unreachable bool
 }

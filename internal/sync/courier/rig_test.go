@@ -214,15 +214,28 @@ func (r *rig) onConn(s *server, d time.Duration, do func()) {
 
 func (r *rig) dial(s *server) {
 	r.dials++
-	if r.noTCP {
-		r.onConn(s, 8*time.Second, func() { r.closeConn(s) })
-		return
+	r.knock(s, 0, r.WantsTicket(s.path))
+}
+
+// knock sends a SYN, and another every second while there is no answer.
+func (r *rig) knock(s *server, waited time.Duration, wantsTicket bool) {
+	switch {
+	case waited == 8*time.Second:
+		r.closeConn(s)
+	case r.noTCP:
+		r.onConn(s, time.Second, func() { r.knock(s, waited+time.Second, wantsTicket) })
+	default:
+		r.onConn(s, trip, func() {
+			r.onConn(s, r.Reached(s.path, waited+trip), func() { r.shakeHands(s, wantsTicket) })
+		})
 	}
-	wantsTicket := r.WantsTicket(s.path)
-	r.onConn(s, trip, func() { r.handshakes++ })
-	r.onConn(s, 2*trip, func() { r.Opened(s.path, trip) })
-	r.onConn(s, 5*trip/2, func() { s.joined = true })
-	r.onConn(s, 3*trip, func() {
+}
+
+func (r *rig) shakeHands(s *server, wantsTicket bool) {
+	r.handshakes++
+	r.onConn(s, trip, func() { r.Opened(s.path, trip) })
+	r.onConn(s, 3*trip/2, func() { s.joined = true })
+	r.onConn(s, 2*trip, func() {
 		var ticket *datagram.Ticket
 		if wantsTicket {
 			ticket = new(datagram.Ticket)

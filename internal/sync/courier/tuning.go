@@ -44,6 +44,8 @@ const (
 	dialIdleBy = 1800 * time.Millisecond
 	// If that dial fails too, the next follows the first unanswered try after redialGap.
 	redialGap = 10 * time.Second
+	// A connection that took over firstSYN, or follows a failed one, waits for one more datagram, but not for longer than longestChance.
+	firstSYN, longestChance = time.Second, 750 * time.Millisecond
 	// A path that is down is tried after firstBackoff, and then ever more rarely, until the device sends one try in each turnGap.
 	firstBackoff, turnGap = 250 * time.Millisecond, 2 * time.Second
 	// longestBackoff keeps the promise of 30 seconds. It is also the pace after spareAfter tries, while another server does the job.
