@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/booth"
 )
 
 const (
@@ -43,7 +45,7 @@ func (l *Liar) Outbound(now time.Time, c Conn, m wire.Message) []Delivery {
 	}
 	send, delay := l.rewrite(lie, ch, c, m)
 	if delay > 0 || len(send) != 1 || send[0] != m {
-		l.did(now, lie, c.Channel, lie.Behaviour == Tamper || lie.Behaviour == Forge)
+		l.did(now, lie, c.Channel, (lie.Behaviour == Tamper || lie.Behaviour == Forge) && c.carries(send[0]))
 	}
 	var out []Delivery
 	for _, m := range send {
@@ -106,11 +108,16 @@ func (l *Liar) Tick(now time.Time) (out []Delivery) {
 			m = l.forge(ch, m)
 		}
 		if m != nil && now.Sub(c.opened) >= greeting {
-			l.did(now, lie, c.Channel, forged)
+			l.did(now, lie, c.Channel, forged && c.carries(m))
 			out = append(out, Delivery{c.Conn, now, m})
 		}
 	}
 	return out
+}
+
+// carries reports whether a message will reach the device. In place of a large Packet, a lease is only told to dial.
+func (c Conn) carries(m wire.Message) bool {
+	return c.ID < booth.FirstID || len(envelope(m)) <= datagram.MaxToken
 }
 
 func some(ms ...wire.Message) []wire.Message {
