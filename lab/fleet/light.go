@@ -134,7 +134,7 @@ func (s *supervisor) seedServers(ctx context.Context) error {
 	return servers.Wait()
 }
 
-func (p *placement) lightNetwork(machine int) (n light.Network, err error) {
+func (p *placement) lightNetwork() (n light.Network, err error) {
 	for _, at := range p.servers {
 		addr, err := p.resolve(at)
 		if err != nil {
@@ -142,8 +142,12 @@ func (p *placement) lightNetwork(machine int) (n light.Network, err error) {
 		}
 		n.Servers = append(n.Servers, addr)
 	}
-	self, err := p.resolve(place{machine, p.Port})
-	n.Source, n.Loopback = self.Addr(), self.Addr().IsLoopback() && p.alone() && manyLoopbacks
+	route, err := net.Dial("udp4", p.addr(p.timekeeper)) // It sends nothing, and shows which address the system would use.
+	if err != nil {
+		return n, err
+	}
+	n.Source = route.LocalAddr().(*net.UDPAddr).AddrPort().Addr().Unmap()
+	n.Loopback = n.Source.IsLoopback() && p.alone() && manyLoopbacks
 	n.Dial = func(ctx context.Context, from netip.Addr, to netip.AddrPort) (net.Conn, error) {
 		return dialerFrom(from).DialContext(ctx, "tcp4", to.String())
 	}
@@ -153,7 +157,7 @@ func (p *placement) lightNetwork(machine int) (n light.Network, err error) {
 		}
 		return net.ListenUDP("udp4", net.UDPAddrFromAddrPort(netip.AddrPortFrom(n.Source, 0)))
 	}
-	return n, err
+	return n, route.Close()
 }
 
 // runLight is a process of light devices. It takes the same two messages as a worker.
@@ -166,7 +170,7 @@ func runLight(parent *child.Pipe) error {
 	if err != nil {
 		return err
 	}
-	network, err := p.lightNetwork(job.Share.Index)
+	network, err := p.lightNetwork()
 	if err != nil {
 		return err
 	}
