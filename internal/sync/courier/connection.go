@@ -100,9 +100,18 @@ func (c *Courier) givenUp(l *line) bool {
 	case trip != 0 && l.timeouts > 0 && c.heardAt == 0:
 		wait = 0
 	}
+	if l.up && l.canWait() {
+		least = max(least, min(dialCrowdedAfter, l.heardAt+askEvery-l.since))
+	}
 	// Once begun, a dial is not ended by another server's answer.
 	l.overdue = l.overdue || c.due(max(l.since+least+4*c.lag, from+wait))
 	return l.overdue
+}
+
+// canWait reports whether what is unanswered neither brings nor fetches an edit, and is too small for its size to be the cause.
+func (l *line) canWait() bool {
+	checkIn, writes := l.request.(*wire.CheckIn)
+	return l.request == nil || writes && len(checkIn.Upload) == 0 && l.flight != nil && l.flight.size < datagram.MaxSize
 }
 
 // handshakes returns the least round trip of those that have made the present connections, or 0, and whether a path that is held awaits its own.

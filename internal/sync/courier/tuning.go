@@ -40,6 +40,9 @@ const (
 	// A server is dialled once two tries have had their time, but not before dialAfter. If datagrams are known to
 	// pass it is more likely busy, and a handshake would add to that, so it has dialBusyAfter.
 	dialAfter, dialBusyAfter = 300 * time.Millisecond, 1500 * time.Millisecond
+	// One that has only just answered is almost surely overloaded, and the dials of a crowd would keep it so. For what can wait it has
+	// dialCrowdedAfter, as far as that keeps the promise.
+	dialCrowdedAfter = 8 * time.Second
 	// An ask may come askEvery after the news, which leaves little of the 30 seconds, however slow the last answer was.
 	dialIdleBy = 1800 * time.Millisecond
 	// If that dial fails too, the next follows the first unanswered try after redialGap.
