@@ -59,7 +59,7 @@ func (d *device) tendBox(now time.Duration, p *path) (next time.Duration) {
 	case passed(&p.readAt, now) && (p.mustRead || p.noticedCounter > d.counters[p.noticedPeer]):
 		d.crowd.count(Reads)
 		d.ask(now, p, d.read(d.backlog(p)))
-	case p.answered && (p.owesDeposit || p.owesNote || p.owesWord && d.musterEnds == never && (d.standbyAt == never || d.rank(p) < usualMailboxes)):
+	case p.answered && (p.owesDeposit || p.owesNote || p.owesWord && d.hushEnds == never && (d.standbyAt == never || d.rank(p) < usualMailboxes)):
 		d.crowd.count(CheckIns)
 		d.ask(now, p, d.checkIn(p))
 	default:

@@ -18,6 +18,8 @@ const (
 
 	// After musterFor, peers that have not spoken are taken to be away.
 	musterFor = 2500 * time.Millisecond
+	// Word for those then waits for up to longestHush.
+	longestHush = 20 * time.Second
 	// The further ranks are put on standby after standbyAfter, and absent peers are called every callEvery.
 	standbyAfter, callEvery = 25 * time.Second, 26 * time.Second
 	// A deposit's receipts are passed on after shareAfter. An edit that needs no deposit shows in one slot after traceAfter.
@@ -28,15 +30,19 @@ const (
 
 // talk is what a device keeps for that during one visit.
 type talk struct {
-	heard                                 uint32 // a bit for each peer that has spoken by relay
-	musterEnds, standbyAt, callAt, noteAt time.Duration
-	noteIn                                int        // how many mailboxes are written at noteAt
-	deposit                               *wire.Part // its latest edit
-	choose                                bool       // the paths are to be chosen anew
+	heard                                           uint32 // a bit for each peer that has spoken by relay
+	musterEnds, hushEnds, standbyAt, callAt, noteAt time.Duration
+	noteIn                                          int        // how many mailboxes are written at noteAt
+	deposit                                         *wire.Part // its latest edit
+	choose                                          bool       // the paths are to be chosen anew
 }
 
 func (d *device) beginTalk(now time.Duration) {
 	d.talk = talk{musterEnds: now + musterFor, standbyAt: now + standbyAfter, callAt: now + musterFor, noteAt: never, choose: true}
+	d.hushEnds = d.musterEnds
+	if d.crowd.Storm != nil {
+		d.hushEnds += d.crowd.upTo(longestHush)
+	}
 	if d.unsent > 0 {
 		d.vault.sent.take(d.held)
 	}
@@ -76,11 +82,12 @@ func (d *device) speak(now time.Duration) (next time.Duration) {
 			}
 		}
 	}
+	passed(&d.hushEnds, now)
 	notes := passed(&d.noteAt, now)
 	if notes {
 		d.counters[d.index]++
 	}
-	next = min(d.musterEnds, d.standbyAt, d.callAt, d.noteAt)
+	next = min(d.musterEnds, d.hushEnds, d.standbyAt, d.callAt, d.noteAt)
 	for i := range d.paths {
 		if p := &d.paths[i]; p.Role == wire.Mailbox {
 			p.owesNote = p.owesNote || notes && d.rank(p) < d.noteIn

@@ -15,6 +15,10 @@ func (dp *depositor) putOffChores() {
 // reviewChores lets them go ahead when their time has come, or when a peer may depend on the mailboxes after all.
 func (dp *depositor) reviewChores() {
 	s := dp.s
+	if s.passed(dp.hushUntil) {
+		dp.hushUntil = 0
+		dp.reviewBoxes(0)
+	}
 	if dp.choresAt == 0 {
 		return
 	}
@@ -23,6 +27,20 @@ func (dp *depositor) reviewChores() {
 		dp.choresAt, dp.choresBegan = 0, s.now
 		dp.reviewBoxes(0)
 	}
+}
+
+// beginHush follows a muster that nobody has cut short. A peer that has not come is asleep, and can wait to hear that its edit has arrived.
+// Those check-ins, and the reads that they draw, would be two thirds of a mailbox's work while other vaults still wait for their edits.
+// So each device puts them off for a time of its own.
+func (dp *depositor) beginHush() {
+	dp.hushUntil = dp.s.now + tuning.longestHush*time.Duration(dp.s.replica.ID()[0])/256
+}
+
+// hushed reports whether a check-in that brings no peer an edit, and asks for none, is to wait.
+func (dp *depositor) hushed() bool {
+	s := dp.s
+	return dp.hushUntil > s.now && !s.round.hurry && !s.round.leaving && s.anyPeer(s.absent) &&
+		!s.anyPeer(func(p *peer) bool { return s.absent(p) && (s.mustFetchFrom(p) || p.known.Stated.Restored) })
 }
 
 // saveWithin plans the writing of something that has only been heard. While devices return, or all is slow, more is

@@ -123,7 +123,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	add(s.dials.ramp.Deadlines()...)
 	add(s.round.roundDeadlines()...)
 	add(s.dials.pathDeadlines()...)
-	add(s.uploads.spreadAt, s.boxes.traceAt, s.boxes.witnessAt, s.boxes.choresAt)
+	add(s.uploads.spreadAt, s.boxes.traceAt, s.boxes.witnessAt, s.boxes.choresAt, s.boxes.hushUntil)
 	if s.anyPeer(func(p *peer) bool { return !isHere(p) || p.calls.at != 0 }) {
 		add(s.boxes.depositAt) // Otherwise all are here and agree.
 	}

@@ -33,6 +33,7 @@ type depositor struct {
 	traceUpTo uint64
 
 	choresAt, choresBegan time.Duration // until when they wait at most, after a muster, and when they last went ahead
+	hushUntil             time.Duration
 
 	visitingHome bool // a visit was due at the last Flush
 
@@ -249,7 +250,7 @@ func (dp *depositor) mustTell(l *link) (news, routine bool) {
 	if s.anyPeer(s.absent) {
 		life = tuning.slotLife
 	}
-	old := dp.choresAt == 0 && s.within(s.round.roundAt, tuning.callSilent) && (wroteAt > s.wall || s.replica.Since(wroteAt) > life)
+	old := dp.choresAt == 0 && !dp.hushed() && s.within(s.round.roundAt, tuning.callSilent) && (wroteAt > s.wall || s.replica.Since(wroteAt) > life)
 	// What came by a live path has left no trace here. A peer that is then restored would take the slot for the latest.
 	traceDue := s.round.leaving || s.round.hurry && s.anyPeer(s.absent) || memory.WrotePos < dp.traceUpTo && l == dp.traceLink()
 	// Nor has a peer's own statement. Unless the slot echoes it, that peer may go on depositing under counters that are passed over.
@@ -259,6 +260,9 @@ func (dp *depositor) mustTell(l *link) (news, routine bool) {
 	old = old || memory.WrotePos < s.replica.Position() && len(s.peers) > 0 && traceDue || s.round.hurry && s.anyPeer(unechoed)
 	old = old || b.forwarded != s.replica.Roster().Digest && dp.forwarding(l) != nil
 	waits := func(p *peer) bool {
+		if s.absent(p) && dp.hushed() {
+			return false
+		}
 		return p.known.WaitsFor > b.Written() && (s.absent(p) || s.passed(p.unconfirmedAt))
 	}
 	// Other holders take a deposit to have served, until this device says that it is still behind.

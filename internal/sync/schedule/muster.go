@@ -145,6 +145,9 @@ func (m *mustering) review() {
 		asked = s.now + s.patience()
 		s.boxes.putOffChores()
 	}
+	if f := m.facts(); !f.Pressed && !f.Saved && !f.NoRelay {
+		s.boxes.beginHush()
+	}
 	s.round.mustering, s.x.Muster = nil, format.NoMuster
 	for _, p := range s.peers {
 		if !s.answered(p) || m.Holds(p.known.ID) {

@@ -105,6 +105,8 @@ var tuning = struct {
 	// The usual mailboxes have hedgeAfter, or hedgeTrips round trips, before the further ones are read too.
 	hedgeAfter time.Duration
 	hedgeTrips int
+	// After a muster, word for the peers that have not come waits for up to longestHush.
+	longestHush time.Duration
 	// sweepFor is how long every rank stays in use.
 	sweepFor time.Duration
 	// A direct link to a peer is sought once the servers have had seekAfter.
@@ -159,8 +161,9 @@ var tuning = struct {
 
 	spareWait: 3 * time.Second, stagger: 8 * time.Second,
 	hedgeAfter: time.Second, hedgeTrips: 5,
-	sweepFor:  30 * time.Second,
-	seekAfter: 2 * time.Second,
+	longestHush: 20 * time.Second,
+	sweepFor:    30 * time.Second,
+	seekAfter:   2 * time.Second,
 }
 
 // Beacon is how often a device that is always on promises its peers a statement.

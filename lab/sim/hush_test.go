@@ -1,0 +1,28 @@
+package sim
+
+import "testing"
+
+// Four devices return and find the edit of a fifth, which sleeps. Word of its arrival is spread over time, and none of it is left out.
+func TestWordForASleeperIsSpreadAfterAnOutage(t *testing.T) {
+	t.Parallel()
+	var early, all int
+	for seed := range uint64(20) {
+		w := newWorld(t.Context(), seed+1, maxEvents, nil)
+		var commits []int
+		for _, script := range []string{
+			servers + vaultOf(5) + "offline B C D E\nwait 1m\nedits A 1 300\nwait 1m\noffline A\nwait 10m\n",
+			"online B C D E\nwait 7s\n",
+			"wait 23s\n",
+			"offline B C D E\nonline A\nwait 10s\nexpect A local-only 0\n",
+		} {
+			if r := w.run(script); r.Failure != nil {
+				t.Fatalf("seed %d: %v", seed+1, r.Failure)
+			}
+			commits = append(commits, w.stats["mailbox commits"])
+		}
+		early, all = early+commits[1]-commits[0], all+commits[2]-commits[0]
+	}
+	if t.Logf("%d of %d check-ins came within 7 s", early, all); all == 0 || 2*early > all {
+		t.Fail()
+	}
+}
