@@ -13,6 +13,7 @@ import (
 
 // hardware is a device's link and processor. They outlast its program.
 type hardware struct {
+	lag      time.Duration // of each timer
 	up, down pipe
 	budget   paths.Budget
 	udp      udpNetwork

@@ -5,19 +5,34 @@ import (
 	"testing"
 )
 
-// Six devices come back from an outage, each at its next dial, with edits that the others lack. The
-// counts are each device's, over the next minute, and averaged over seeds since the order of arrival moves them.
+const returning = 6
+
+type limit struct {
+	stat string
+	most float64
+}
+
+// Six devices come back from an outage, each at its next dial, with edits that the others lack.
 func TestAReturnStaysCheap(t *testing.T) {
 	t.Parallel()
-	const devices, seeds = 6, 10
-	limits := []struct {
-		stat string
-		most float64
-	}{{"steps", 60}, {"envelopes sealed", 10}, {"envelopes opened", 20}, {"device commits", 6}, {"messages", 20}, {"bytes", 70_000}}
+	countReturn(t, "", "wait 4s\nexpect all agree\nwait 56s",
+		limit{"steps", 60}, limit{"envelopes sealed", 10}, limit{"envelopes opened", 20}, limit{"device commits", 6}, limit{"messages", 20}, limit{"bytes", 70_000})
+}
+
+// In a crowd they do little else until they agree, even if one has many edits and another saves meanwhile.
+func TestInACrowdEditsGoFirst(t *testing.T) {
+	t.Parallel()
+	countReturn(t, "edits A 30 600\nlink all 400ms\nlag all 600ms\nwait 1m\n", "wait 5s\nset B bank one\nwait 6s\nexpect all agree",
+		limit{"handshakes", 2}, limit{"envelopes sealed", 7}, limit{"messages", 8})
+}
+
+// countReturn holds what each device does after an outage to some limits. It averages over seeds, since the order of arrival moves the counts.
+func countReturn(t *testing.T, before, after string, limits ...limit) {
+	const seeds = 10
 	spent := make([]int, len(limits))
 	for seed := range uint64(seeds) {
 		w := newWorld(t.Context(), seed+1, maxEvents, nil)
-		for part, script := range []string{servers + vaultOf(devices) + "offline all\nwait 1m\nedits all 2 300\nwait 6h\n", "online all\nwait 4s\nexpect all agree\nwait 56s"} {
+		for part, script := range []string{servers + vaultOf(returning) + "offline all\nwait 1m\nedits all 2 300\nwait 6h\n" + before, "online all\n" + after} {
 			if r := w.run(script); r.Failure != nil {
 				t.Fatalf("seed %d: %v", seed+1, r.Failure)
 			}
@@ -28,7 +43,7 @@ func TestAReturnStaysCheap(t *testing.T) {
 	}
 	var all string
 	for i, limit := range limits {
-		each := float64(spent[i]) / (devices * seeds)
+		each := float64(spent[i]) / (returning * seeds)
 		if all += fmt.Sprintf("%s %.1f; ", limit.stat, each); each == 0 || each > limit.most {
 			t.Errorf("%s: %.1f, and the limit is %v", limit.stat, each, limit.most)
 		}

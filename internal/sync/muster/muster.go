@@ -21,7 +21,7 @@ const (
 	// relayWait is the least time that a relay has to open. Without one, there is nowhere to muster.
 	relayWait = time.Second
 	// longest bounds a muster however slow the servers are, since it comes out of the promise of 30 seconds.
-	longest = 8 * time.Second
+	longest, longestInCrowd = 8 * time.Second, 12 * time.Second
 )
 
 // Muster is one device's wait. All times are on a clock that never goes back, and is above zero.
@@ -142,7 +142,12 @@ func (m *Muster) Over(f Facts) bool {
 func (m *Muster) end(f Facts) time.Duration {
 	// A peer may need two dials to reach the relay.
 	end := min(max(m.began+gap, m.cameAt)+2*f.Patience, m.began+longest)
-	if m.relayedAt == 0 {
+	switch {
+	case f.Crowded && m.HasCompany():
+		end = m.began + longestInCrowd
+	case f.Crowded:
+		end = m.began + longest // It may have to find the second relay first.
+	case m.relayedAt == 0:
 		end = min(end, m.began+relayWait+2*f.Patience)
 	}
 	if m.closingAt != 0 {

@@ -15,8 +15,10 @@ import (
 const (
 	// step is the longest that one path holds up the next.
 	step = 3 * time.Second
-	// In a crowd, the first relay has firstAlone to bring any peer, and firstForAll to settle things with them all.
-	firstAlone, firstForAll = 3 * time.Second, 5 * time.Second
+	// In a crowd the first relay is judged from when it opens, but not before peers can have redialled, nor much later.
+	earliestJudged, latestJudged = time.Second, 4 * time.Second
+	// A letter then takes half a wait for an answer to cross it, within these bounds.
+	shortestHop, longestHop = 1500 * time.Millisecond, 2500 * time.Millisecond
 	// A rest ends between shortestRest and longestRest after the outage, depending on the vault. The relays may begin to
 	// lie at any moment, so it must leave the mailboxes time to keep the promise of 30 seconds.
 	shortestRest, longestRest = 12 * time.Second, 22 * time.Second
@@ -24,10 +26,11 @@ const (
 
 // Ramp is one device's return. All times are on a clock that never goes back, and is above zero. The zero Ramp is over.
 type Ramp struct {
-	began     time.Duration
-	openedAt  time.Duration // when a path last had its turn
-	restUntil time.Duration
-	rested    bool
+	began      time.Duration
+	openedAt   time.Duration // when a path last had its turn
+	judgedFrom time.Duration
+	restUntil  time.Duration
+	rested     bool
 }
 
 // Path is one that the device wants.
@@ -42,6 +45,8 @@ type Path struct {
 // Facts is what the device knows when it asks.
 type Facts struct {
 	Now time.Duration
+	// Patience is how long a peer's answer may take.
+	Patience time.Duration
 	// Slow says that answers take long, and Crowded that this is not for distance alone.
 	Slow, Crowded bool
 	// Pressed says that the owner waits, or that a peer is to be served by mailbox.
@@ -49,7 +54,7 @@ type Facts struct {
 	// Fetching says that a transfer is under way.
 	Fetching  bool
 	Mustering bool
-	// Relayed says that a relay works, and Met that a peer is here.
+	// Relayed says that a relay has a connection, and Met that a peer is here.
 	Relayed, Met bool
 	// Missing says that a peer has not spoken since the outage.
 	Missing bool
@@ -61,7 +66,7 @@ type Facts struct {
 
 // Begin starts a ramp. Vaults' turns should be spread evenly.
 func Begin(now time.Duration, turn uint8) Ramp {
-	return Ramp{began: now, openedAt: now, restUntil: now + shortestRest + (longestRest-shortestRest)*time.Duration(turn)/256}
+	return Ramp{began: now, openedAt: now, judgedFrom: now + latestJudged, restUntil: now + shortestRest + (longestRest-shortestRest)*time.Duration(turn)/256}
 }
 
 // Over reports whether every path may be open.
@@ -69,6 +74,9 @@ func (r *Ramp) Over() bool { return r.began == 0 }
 
 // Open clears Waits for the paths whose turn has come. They are in order, best first.
 func (r *Ramp) Open(paths []Path, f Facts) {
+	if f.Relayed {
+		r.judgedFrom = min(r.judgedFrom, max(f.Now, r.began+earliestJudged))
+	}
 	rests := r.rests(f)
 	r.rested = r.rested || rests
 	all := r.rested && !rests
@@ -80,13 +88,26 @@ func (r *Ramp) Open(paths []Path, f Facts) {
 	}
 	next := slices.IndexFunc(paths, func(p Path) bool { return p.Waits })
 	first := !slices.ContainsFunc(paths[:max(next, 0)], func(p Path) bool { return p.Relay })
-	idle := (first || !f.Mustering || !f.Crowded) && !f.Fetching && !slices.ContainsFunc(paths, func(p Path) bool { return p.Working })
+	idle := (first || !f.Relayed || !f.Mustering || !f.Crowded) && !f.Fetching && !slices.ContainsFunc(paths, func(p Path) bool { return p.Working })
 	switch {
 	case next < 0:
 		*r = Ramp{}
-	case !rests && (idle || f.Now >= r.openedAt+step):
+	case !rests && (idle || f.Now >= r.stepAt(f)):
 		paths[next].Waits, r.openedAt = false, f.Now
 	}
+}
+
+// afterHops returns when so many letters could have crossed the first relay, one after another.
+func (r *Ramp) afterHops(n time.Duration, f Facts) time.Duration {
+	return r.judgedFrom + n*min(max(f.Patience/2, shortestHop), longestHop)
+}
+
+// stepAt is when the next path opens, whatever the others have done. In a crowd the relays go first.
+func (r *Ramp) stepAt(f Facts) time.Duration {
+	if f.Mustering && f.Crowded {
+		return max(r.openedAt+step, r.afterHops(2, f))
+	}
+	return r.openedAt + step
 }
 
 // doubtsFirstRelay reports whether that may be a liar, so that the second should not wait behind the mailboxes.
@@ -94,7 +115,7 @@ func (r *Ramp) doubtsFirstRelay(f Facts) bool {
 	if !f.Crowded && !r.rested {
 		return f.Mustering && f.Relayed && !f.Met
 	}
-	return !f.Met && f.Now >= r.began+firstAlone || (f.Unheard || f.Behind) && f.Now >= r.began+firstForAll
+	return !f.Met && f.Now >= r.afterHops(1, f) || (f.Missing || f.Behind) && f.Now >= r.afterHops(2, f) || f.Unheard && f.Now >= r.afterHops(3, f)
 }
 
 func (r *Ramp) rests(f Facts) bool {
@@ -103,9 +124,10 @@ func (r *Ramp) rests(f Facts) bool {
 }
 
 // Deadlines returns the times at which to ask again. Some may have passed.
-func (r *Ramp) Deadlines() []time.Duration {
+func (r *Ramp) Deadlines(patience time.Duration) []time.Duration {
 	if r.Over() {
 		return nil
 	}
-	return []time.Duration{r.openedAt + step, r.began + firstAlone, r.began + firstForAll, r.began + shortestRest, r.restUntil}
+	f := Facts{Patience: patience}
+	return []time.Duration{r.openedAt + step, r.afterHops(1, f), r.afterHops(2, f), r.afterHops(3, f), r.began + shortestRest, r.restUntil}
 }

@@ -10,6 +10,8 @@ import (
 const (
 	start = time.Hour
 	sec   = time.Second
+	// With quick answers, a relay that opens at once has these times to bring any peer, and all.
+	firstAlone, firstForAll = earliestJudged + shortestHop, earliestJudged + 2*shortestHop
 )
 
 // open asks a ramp about some paths: r or m for one that waits, R or M for one that is done, and R* or M* for one that is working.
@@ -51,14 +53,18 @@ func TestWhoseTurnItIs(t *testing.T) {
 		{"with no crowd a muster holds up no mailbox", "R m r m", meeting, "R M* r m"},
 		{"a relay brings nobody", "R m r m", lonely, "R m R* m"},
 		{"in a crowd its peers may be late", "R m r m", crowd(lonely, firstAlone-1), "R m r m"},
-		{"but it may be a liar", "R m r m", crowd(lonely, firstAlone), "R M* R* m"},
+		{"but it may be a liar", "R m r m", crowd(lonely, firstAlone), "R m R* m"},
+		{"so may the second", "R m R m", crowd(lonely, firstForAll), "R M* R m"},
 		{"it has brought some", "R m r m", crowd(meeting, firstForAll-1), "R m r m"},
 		{"and may hide the others", "R m r m", crowd(meeting, firstForAll), "R m R* m"},
+		{"they have spoken, and may only be late to answer", "R m r m", crowd(Facts{Relayed: true, Met: true, Unheard: true}, firstForAll), "R m r m"},
+		{"or may not have heard this device", "R m r m", crowd(Facts{Relayed: true, Met: true, Unheard: true}, firstForAll+shortestHop), "R m R* m"},
 		{"all have met in a crowd", "R m r m", crowd(settled, shortestRest), "R m r m"},
 		{"a peer has not come", "R m r m", crowd(Facts{Relayed: true, Met: true, Missing: true}, 0), "R M* r m"},
 		{"they have met with no relay", "R m r m", crowd(Facts{Met: true}, 0), "R M* r m"},
 	} {
 		r := Begin(start, 128)
+		open(&r, "R* m", Facts{Relayed: test.facts.Relayed})
 		if got := open(&r, test.paths, test.facts); got != test.want {
 			t.Errorf("%s: got %s, want %s", test.name, got, test.want)
 		}
@@ -81,7 +87,7 @@ func TestWhenARestEnds(t *testing.T) {
 		r := Begin(start, test.turn)
 		open(&r, "R m R m", Facts{Slow: true, Relayed: true, Met: true})
 		if test.facts.Now = test.want - 1; test.want > sec {
-			if open(&r, "R m R m", test.facts) != "R m R m" || !slices.Contains(r.Deadlines(), start+test.want) {
+			if open(&r, "R m R m", test.facts) != "R m R m" || !slices.Contains(r.Deadlines(0), start+test.want) {
 				t.Errorf("%s: it does not rest for %v", test.name, test.want)
 			}
 		}

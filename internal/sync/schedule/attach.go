@@ -32,6 +32,14 @@ func (up *uploader) spares(l *link, p *exchange.Part) bool {
 	return slices.ContainsFunc(had, serves) && !up.spreading || slices.Contains(had, l)
 }
 
+// passTurn lets another mailbox have the attachments, if they were going to one that can no longer take them.
+func (up *uploader) passTurn(l *link) {
+	if up.attachTo == l {
+		up.attachTo = nil
+		up.s.boxes.reviewBoxes(0)
+	}
+}
+
 // forgetAttached follows a mailbox's loss of what it held.
 func (up *uploader) forgetAttached(l *link) {
 	for id, had := range up.attached {

@@ -152,7 +152,8 @@ func (cl *calling) callPeers() {
 			cl.wentAway(p)
 		}
 		cl.setCallClock(p)
-		if s.timedOutWith(p, p.calls.at) {
+		// In a crowd, the clock may have been set before answers grew so slow.
+		if awaited := s.crowded() && cl.replyBy(p) > s.now; !awaited && s.timedOutWith(p, p.calls.at) {
 			due = append(due, p)
 		}
 	}

@@ -7,8 +7,8 @@ import "time"
 // One statement and one write to the disk then do for all.
 
 func (dp *depositor) putOffChores() {
-	if dp.s.slow() {
-		dp.choresAt = dp.s.now + tuning.sweepFor
+	if s := dp.s; s.slow() && s.within(s.round.reopenedAt, tuning.sweepFor) { // A device that has only woken may not stay.
+		dp.choresAt = s.now + tuning.sweepFor
 	}
 }
 
@@ -41,6 +41,14 @@ func (dp *depositor) hushed() bool {
 	s := dp.s
 	return dp.hushUntil > s.now && !s.round.hurry && !s.round.leaving && s.anyPeer(s.absent) &&
 		!s.anyPeer(func(p *peer) bool { return s.absent(p) && (s.mustFetchFrom(p) || p.known.Stated.Restored) })
+}
+
+// wordWait is how long an author gathers acknowledgements. All have heard the statements that closed a muster, so its word of those is a chore.
+func (s *Scheduler) wordWait() time.Duration {
+	if (s.round.mustering != nil && s.slow() || s.boxes.choresAt != 0) && s.speaker.pushedCounter < s.round.roundCounter {
+		return tuning.holderWait / 2
+	}
+	return tuning.wordWait
 }
 
 // saveWithin plans the writing of something that has only been heard. While devices return, or all is slow, more is

@@ -120,7 +120,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	if m := s.round.mustering; m != nil {
 		add(m.Next(m.facts()))
 	}
-	add(s.dials.ramp.Deadlines()...)
+	add(s.dials.ramp.Deadlines(s.patience())...)
 	add(s.round.roundDeadlines()...)
 	add(s.dials.pathDeadlines()...)
 	add(s.uploads.spreadAt, s.boxes.traceAt, s.boxes.witnessAt, s.boxes.choresAt, s.boxes.hushUntil)

@@ -9,7 +9,7 @@ import (
 )
 
 // crowded reports whether answers are slow because machines are busy. Answers that are slow and yet never late show only distance.
-func (s *Scheduler) crowded() bool { return s.slow() && s.strained() }
+func (s *Scheduler) crowded() bool { return s.strained() && s.patience() > tuning.liveFor/4 }
 
 // tripsAreDear reports whether round trips take long although the link has room, so that it pays to send more in each.
 func (s *Scheduler) tripsAreDear() bool { return s.crowded() && !s.narrow() }
@@ -55,8 +55,9 @@ func (dl *dialler) rampFacts() ramp.Facts {
 	s := dl.s
 	lacksChunks := len(s.replica.Stock.MissingChunks()) > 0
 	return ramp.Facts{
-		Now: s.now, Slow: s.slow(), Crowded: s.crowded(), Fetching: s.downloads.fetching(), Mustering: s.round.mustering != nil,
-		Relayed: dl.roleWorks(wire.Relay), Met: s.anyPeer(isHere), Unheard: !s.allAnswered(),
+		Now: s.now, Patience: s.patience(), Slow: s.slow(), Crowded: s.crowded(), Fetching: s.downloads.fetching(), Mustering: s.round.mustering != nil,
+		Relayed: s.anyLink(func(l *link) bool { return l.Role == wire.Relay && l.works() && !l.leased }),
+		Met:     s.anyPeer(isHere), Unheard: !s.allAnswered(),
 		Pressed: s.round.hurry || s.anyPeer(func(p *peer) bool { return p.presence == away || s.passed(p.stalledAt) }),
 		Missing: s.anyPeer(func(p *peer) bool { return !isHere(p) && s.replica.Since(p.known.Arrived) > s.now-s.round.roundAt }),
 		Behind:  s.anyPeer(func(p *peer) bool { return s.mustFetchFrom(p) || lacksChunks && s.replica.Stock.HasChunksFor(p.known) }),

@@ -252,7 +252,7 @@ func (dp *depositor) mustTell(l *link) (news, routine bool) {
 	}
 	old := dp.choresAt == 0 && !dp.hushed() && s.within(s.round.roundAt, tuning.callSilent) && (wroteAt > s.wall || s.replica.Since(wroteAt) > life)
 	// What came by a live path has left no trace here. A peer that is then restored would take the slot for the latest.
-	traceDue := s.round.leaving || s.round.hurry && s.anyPeer(s.absent) || memory.WrotePos < dp.traceUpTo && l == dp.traceLink()
+	traceDue := s.round.leaving || s.round.hurry && s.anyPeer(s.absent) || dp.choresAt == 0 && memory.WrotePos < dp.traceUpTo && l == dp.traceLink()
 	// Nor has a peer's own statement. Unless the slot echoes it, that peer may go on depositing under counters that are passed over.
 	unechoed := func(p *peer) bool {
 		return s.absent(p) && wroteAt < p.known.NewsAt && p.known.NewsAt <= s.wall && b.LacksNewsOf(p.known)
@@ -260,7 +260,7 @@ func (dp *depositor) mustTell(l *link) (news, routine bool) {
 	old = old || memory.WrotePos < s.replica.Position() && len(s.peers) > 0 && traceDue || s.round.hurry && s.anyPeer(unechoed)
 	old = old || b.forwarded != s.replica.Roster().Digest && dp.forwarding(l) != nil
 	waits := func(p *peer) bool {
-		if s.absent(p) && dp.hushed() {
+		if dp.choresAt != 0 || s.absent(p) && dp.hushed() {
 			return false
 		}
 		return p.known.WaitsFor > b.Written() && (s.absent(p) || s.passed(p.unconfirmedAt))
@@ -358,10 +358,7 @@ func (dp *depositor) pauseBox(l *link) {
 	if s.uploads.uploadTo == l {
 		s.uploads.endUpload()
 	}
-	if s.uploads.attachTo == l {
-		s.uploads.attachTo = nil
-		dp.reviewBoxes(0)
-	}
+	s.uploads.passTurn(l)
 }
 
 func (dp *depositor) shareReceipts() {

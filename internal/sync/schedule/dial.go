@@ -44,7 +44,7 @@ type outage struct {
 }
 
 func (dl *dialler) pathDeadlines() []time.Duration {
-	return []time.Duration{dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, after(dl.trustUntil, tuning.roundLimit), after(dl.s.speaker.lateAt, tuning.lateFor), dl.fourthMailboxAt(), dl.standbyAt(), dl.hedgeAt(), dl.outer.Deadline(), after(dl.cutOff, tuning.callSilent)}
+	return []time.Duration{dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, after(dl.trustUntil, tuning.roundLimit), after(dl.s.speaker.lateAt, tuning.lateFor), dl.calmAt(), dl.fourthMailboxAt(), dl.standbyAt(), dl.hedgeAt(), dl.outer.Deadline(), after(dl.cutOff, tuning.callSilent)}
 }
 
 // fourthMailboxAt is when a vault without relays adds a mailbox. Vaults are spread evenly.

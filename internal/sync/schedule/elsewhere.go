@@ -70,7 +70,7 @@ func (sp *speaker) showSelf() {
 		case !l.open || l.shown || l.greet || l.standby || l.connecting() || s.jammed():
 		case l.Role == wire.Relay:
 			sp.stateOn(l, s.peers)
-		case l == s.boxes.traceLink():
+		case l == s.boxes.traceLink() && s.boxes.choresAt == 0:
 			l.shown = true
 			s.sendTo(contact{link: l}, s.x.Call(l.Channel, nil))
 		}

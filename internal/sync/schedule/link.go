@@ -213,10 +213,7 @@ func (s *Scheduler) lose(l *link) {
 	if s.uploads.uploadTo == l {
 		s.uploads.endUpload()
 	}
-	if s.uploads.attachTo == l {
-		s.uploads.attachTo = nil
-		s.boxes.reviewBoxes(0)
-	}
+	s.uploads.passTurn(l)
 	if l.Role == wire.Direct {
 		s.forget(l)
 	}

@@ -142,7 +142,7 @@ func (m *mustering) review() {
 	asked := s.speaker.greeting.at
 	if m.HasCompany() && s.online {
 		m.close()
-		asked = s.now + s.patience()
+		asked = min(s.now+s.patience(), s.round.roundAt+2*tuning.maxPatience)
 		s.boxes.putOffChores()
 	}
 	if f := m.facts(); !f.Pressed && !f.Saved && !f.NoRelay {

@@ -102,7 +102,7 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 		s.boxes.waitsForNews(p) // Only an echo of this statement can end that.
 	}
 	if s.x.HasNewWord() {
-		s.sooner(&s.speaker.wordAt, tuning.wordWait)
+		s.sooner(&s.speaker.wordAt, s.wordWait())
 	}
 	if known.News == known.Stated.Counter {
 		s.boxes.saveWithin(tuning.slotSave) // With it on disk, the next wake is answered with an up-to-date reply.

@@ -191,7 +191,7 @@ func (rd *round) settledAt() time.Duration {
 func (rd *round) roundDeadlines() []time.Duration {
 	s := rd.s
 	deadlines := []time.Duration{rd.roundAt + tuning.beacon, s.rival.twin.deadline(s.now), s.strangers.heardBy}
-	if !rd.roundOver || rd.hurry {
+	if (!rd.roundOver || rd.hurry) && rd.mustering == nil {
 		deadlines = append(deadlines, rd.waitsUntil(), rd.roundAt+tuning.roundLimit)
 	}
 	for _, l := range s.links {

@@ -16,6 +16,14 @@ import (
 // standbyAt is when a device that has found all its peers goes on standby.
 func (dl *dialler) standbyAt() time.Duration { return dl.s.round.roundAt + tuning.roundLimit }
 
+// calmAt is when a device that has put off standby for a crowd looks again. If that timer is late too, the crowd is still there.
+func (dl *dialler) calmAt() time.Duration {
+	if dl.standingBy || !dl.ramp.Over() || !dl.s.passed(dl.standbyAt()) {
+		return 0
+	}
+	return after(dl.s.speaker.lateAt, tuning.calmAfter)
+}
+
 // hedgeAt is when a round that lacks a peer stops waiting for the usual servers alone. One that never answers
 // would otherwise keep it from the further mailboxes for seconds.
 func (dl *dialler) hedgeAt() time.Duration {
@@ -30,7 +38,7 @@ func (dl *dialler) hedgeAt() time.Duration {
 func (dl *dialler) startStandby() bool {
 	s := dl.s
 	// A narrow link has room while it is idle.
-	crowded := s.crowded() || s.narrow() && s.anyPeer(s.isPartner) || !dl.ramp.Over() || dl.trustUntil != 0
+	crowded := s.crowded() && s.within(s.speaker.lateAt, tuning.calmAfter) || s.narrow() && s.anyPeer(s.isPartner) || !dl.ramp.Over() || dl.trustUntil != 0
 	if dl.standingBy || len(s.peers) == 0 || crowded && !s.round.hurry && !s.passed(s.round.roundAt+tuning.callSilent) {
 		return false
 	}
@@ -47,6 +55,9 @@ func (dl *dialler) setStandby(l *link, standby bool) {
 	if l.standby && !standby && l.open {
 		s.round.visit(l)
 		s.again = true
+	}
+	if standby {
+		s.uploads.passTurn(l) // It is no longer asked whether it has them all.
 	}
 	s.out.StatusChanged = s.out.StatusChanged || l.standby != standby
 	l.standby = standby

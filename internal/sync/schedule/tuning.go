@@ -25,8 +25,8 @@ var tuning = struct {
 	// An answer is waited for during patienceTrips round trips, within these bounds.
 	patienceTrips            int
 	minPatience, maxPatience time.Duration
-	// lateFor is how long a late answer lengthens that.
-	lateFor time.Duration
+	// lateFor is how long a late answer lengthens that, and calmAfter how long it puts off standby.
+	lateFor, calmAfter time.Duration
 	// stragglerWait is the least wait for a peer's acknowledgement, once another's has shown that the paths work.
 	stragglerWait time.Duration
 	// liveFor is how long a statement counts as new, and a peer that spoke is expected to go on.
@@ -122,6 +122,7 @@ var tuning = struct {
 	patienceTrips: 3,
 	minPatience:   100 * time.Millisecond, maxPatience: 8 * time.Second,
 	lateFor:       10 * time.Second,
+	calmAfter:     3 * time.Second,
 	stragglerWait: 500 * time.Millisecond,
 	liveFor:       2 * time.Second,
 	gather:        250 * time.Millisecond, wordWait: 100 * time.Millisecond,
