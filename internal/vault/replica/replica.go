@@ -234,6 +234,7 @@ func (r *Replica) Commit(all bool) (Transaction, error) {
 		r.chunks.SaveSpares()
 	}
 	if all || r.MustWrite() {
+		r.findings.SaveResolved()
 		r.saveState()
 	}
 	batch, err := r.tx.Commit()

@@ -162,8 +162,8 @@ func (ls *Listener) echoed(p *peers.Peer, counter uint64, signed int64) bool {
 	if p.Echoed >= p.DivergedAt {
 		p.Diverged = 0
 	}
-	if !ls.contact.Overdue(p) {
-		ls.findings.Resolve(findings.Stale, p.ID)
+	if !ls.contact.Overdue(p) && ls.findings.ResolveLazily(findings.Stale, p.ID) {
+		ls.observer.Unsaved(true)
 	}
 	return true
 }

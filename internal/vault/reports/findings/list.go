@@ -16,9 +16,10 @@ import (
 
 // List is a device's findings. It puts each change into the store's transaction.
 type List struct {
-	local  *local.Store
-	all    []*Finding
-	raised []Finding // since the last TakeRaised
+	local   *local.Store
+	all     []*Finding
+	raised  []Finding // since the last TakeRaised
+	unsaved []string  // the IDs of those that were resolved lazily
 }
 
 // NewList returns an empty list.
@@ -166,4 +167,25 @@ func (l *List) EndUnpaired() {
 	l.ResolveAll(func(f *Finding) bool { return f.Kind == Unpaired && !f.Resolved })
 	// One letter may bring a suspension and then the approval that ends it.
 	l.raised = slices.DeleteFunc(l.raised, func(f Finding) bool { return f.Kind == Unpaired })
+}
+
+// ResolveLazily resolves a finding that rests on what peers have said, and so need not be written any sooner than that is.
+func (l *List) ResolveLazily(kind Kind, device format.DeviceID) (resolved bool) {
+	f := l.About(kind, device)
+	if f == nil || f.Resolved {
+		return false
+	}
+	f.Resolved, l.unsaved = true, append(l.unsaved, f.ID)
+	l.local.Tx.Mark(txn.Status)
+	return true
+}
+
+// SaveResolved writes those.
+func (l *List) SaveResolved() {
+	for _, id := range l.unsaved {
+		if f := l.Get(id); f != nil {
+			l.save(f)
+		}
+	}
+	l.unsaved = nil
 }
