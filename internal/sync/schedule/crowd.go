@@ -11,6 +11,15 @@ import (
 // crowded reports whether answers are slow because machines are busy. Answers that are slow and yet never late show only distance.
 func (s *Scheduler) crowded() bool { return s.strained() && s.patience() > tuning.liveFor/4 }
 
+// allowForLag begins a Flush. If that is behind its timer, answers wait for the same processor.
+// Long waits that repeat are no hiccup, and an answer will meet one at every hop.
+func (s *Scheduler) allowForLag() {
+	before := s.Lag()
+	if late := s.noteLag(); s.online && late > tuning.minPatience/2 {
+		s.noteLate(late + max(2*min(late, 2*before)-tuning.liveFor/2, 0))
+	}
+}
+
 // tripsAreDear reports whether round trips take long although the link has room, so that it pays to send more in each.
 func (s *Scheduler) tripsAreDear() bool { return s.crowded() && !s.narrow() }
 

@@ -123,10 +123,7 @@ func (s *Scheduler) readClocks() int64 {
 func (s *Scheduler) Flush() (Output, error) {
 	s.replica.Tick()
 	s.again = false
-	if late := s.noteLag(); s.online && late > tuning.minPatience/2 {
-		// Answers wait for the same processor. A long wait is no mere hiccup, and they will meet it at every hop.
-		s.noteLate(late + max(2*late-tuning.liveFor/2, 0))
-	}
+	s.allowForLag()
 	s.watchRoom()
 	s.watchRot()
 	s.boxes.readPutOff()

@@ -18,7 +18,7 @@ func (dl *dialler) standbyAt() time.Duration { return dl.s.round.roundAt + tunin
 
 // calmAt is when a device that has put off standby for a crowd looks again. If that timer is late too, the crowd is still there.
 func (dl *dialler) calmAt() time.Duration {
-	if dl.standingBy || !dl.ramp.Over() || !dl.s.passed(dl.standbyAt()) {
+	if dl.standingBy || !dl.ramp.Over() || dl.trustUntil != 0 || !dl.s.passed(dl.standbyAt()) {
 		return 0
 	}
 	return after(dl.s.speaker.lateAt, tuning.calmAfter)
