@@ -115,7 +115,7 @@ func (l *Liar) Tick(now time.Time) (out []Delivery) {
 	return out
 }
 
-// carries reports whether a message will reach the device. In place of a large Packet, a lease is only told to dial.
+// carries reports whether a message is sure to be sent to the device. In place of a large Packet, a lease may only be told to dial.
 func (c Conn) carries(m wire.Message) bool {
 	return c.ID < booth.FirstID || len(envelope(m)) <= datagram.MaxToken
 }
