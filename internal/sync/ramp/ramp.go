@@ -98,8 +98,8 @@ func (r *Ramp) Open(paths []Path, f Facts) {
 }
 
 // afterHops returns when so many letters could have crossed the first relay, one after another.
-func (r *Ramp) afterHops(n time.Duration, f Facts) time.Duration {
-	return r.judgedFrom + n*min(max(f.Patience/2, shortestHop), longestHop)
+func (r *Ramp) afterHops(n int, f Facts) time.Duration {
+	return r.judgedFrom + time.Duration(n)*min(max(f.Patience/2, shortestHop), longestHop)
 }
 
 // stepAt is when the next path opens, whatever the others have done. In a crowd the relays go first.

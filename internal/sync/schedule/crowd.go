@@ -12,11 +12,10 @@ import (
 func (s *Scheduler) crowded() bool { return s.strained() && s.patience() > tuning.liveFor/4 }
 
 // allowForLag begins a Flush. If that is behind its timer, answers wait for the same processor.
-// Long waits that repeat are no hiccup, and an answer will meet one at every hop.
+// A wait of over a second is no hiccup, and an answer will meet one at every hop.
 func (s *Scheduler) allowForLag() {
-	before := s.Lag()
 	if late := s.noteLag(); s.online && late > tuning.minPatience/2 {
-		s.noteLate(late + max(2*min(late, 2*before)-tuning.liveFor/2, 0))
+		s.noteLate(late + 2*max(late-tuning.liveFor/2, 0))
 	}
 }
 
