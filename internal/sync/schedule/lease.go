@@ -143,10 +143,16 @@ func (l *link) connecting() bool {
 	return l.open && l.leased && (l.held && !deserted || !l.welcomed && l.box == nil)
 }
 
-// isAnswering reports whether part of a mailbox's first answer has come by datagram. On a narrow
-// link, further mailboxes that were asked now would only send the same behind it.
+// isAnswering reports whether part of a mailbox's first answer has come by datagram, or its handshake has just ended.
+// Further mailboxes that were asked now would only send the same behind it.
 func (s *Scheduler) isAnswering(l *link) bool {
-	return l.leased && l.welcomed && l.box != nil && !l.box.Answered() && s.within(l.box.sentAt, tuning.liveFor)
+	switch {
+	case l.box == nil || l.box.Answered():
+		return false
+	case l.leased:
+		return l.welcomed && s.within(l.box.sentAt, tuning.liveFor)
+	}
+	return !l.welcomed && s.within(l.box.sentAt, min(s.patience(), tuning.liveFor))
 }
 
 // outruns reports whether a link on standby is up before a usual one only because it needs no handshake. That is no reason to use it.
