@@ -59,6 +59,20 @@ An ordinary edit is no faster: `bench edit --pause 5ms` gave a p99 of 14.8, 18.4
 
 **Costs.** An export takes 125 to 140 ms where it took 57 to 94, since it no longer uses both cores, and beside edits a list takes 90 to 150 where it took 70 to 100. Erasing ends a second or two later.
 
+### Measured again
+
+Three runs on a machine with a load of about 90. Beside nothing at all the slowest edit took 22 to 32 ms, so 20 ms could not be shown for anything. A build that timed the lock gave the processor time of each long hold too.
+
+| Beside | Slowest edit, ms | Most processor time in a hold of over 8 ms |
+|---|---|---|
+| list, search, log, export, backup | 20 to 35 | 1 to 3 ms |
+| a purge, and the erasing after it | 41 to 72 | 12 to 25 ms |
+
+So the first row is the machine's, and **the purge still misses.** Its long holds are the two named above. The erasure is one atomic commit, and we did not split it. Thinning its arrivals took 2.1 ms for each author of 1,750 edits, and now takes 0.45.
+
+On one quiet core the program's `get` took 26 ms more with 30,000 records than with three, and 31 ms more after a purge (medians of 15). A command that hashes no passphrase took 14 ms, so that makes 40 to 45.
+`bench large`, whose vault also has thousands of edits by then, gave 39 and 46 ms on the shared cores, and 58 and 83 with all its processes on one.
+
 ## Options
 
 | Not taken, by reasoning | Why |

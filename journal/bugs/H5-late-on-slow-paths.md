@@ -57,6 +57,16 @@ In the first, a restored device spends its link on repeated acts before it fetch
 | `ranges-on-a-closed-path` | 8 of 300 | 2 of 300 | the reader asks by a path that the source has closed, and a full link adds 10 s to the timeout |
 | `slow-liars-keep-a-transfer` | 0 of 400; 5 of 1,500 earlier | 3 of 1,000 | the offer comes by the prompt relay, which has failed once, and the ranges go by a slow one |
 
+Four more tries, in failing seeds of 800. Only the first was kept; the others are in `lab/trials/patient-readers.patch`. The slow liars were not worked on, and failed 1 of 600.
+
+| Try | Ranges | Attachment |
+|---|---|---|
+| None | 16; 14 on a later commit | 7 |
+| On a narrow link, no other source is tried for the last 35 kB | 9 on that later commit | |
+| A reader with a low rate waits for the other readers' first windows | 13 | 9 |
+| Ranges go by the path of a late offer | 13 | 5 |
+| A turn lasts as long as all readers' windows need | | 4 |
+
 **Test.** `lab/sim/known/ranges-on-a-closed-path.txt` and `lab/sim/known/slow-liars-keep-a-transfer.txt`, with more seeds now that they are rarer, and `attachment-goes-up-three-times.txt` beside them. The last cause in the list has none.
 
 **Changed tests.** `TestCosts` allows a backlog 150 device flushes on its way up, not 135. It took 135 before these changes, and 139 after. The likely one is the reader that keeps to the path of a busy source; that was not isolated.
