@@ -19,10 +19,10 @@ const (
 	maxLoops = 8
 	// acceptsPerTurn keeps a flood of connections from delaying packets, and from spending on
 	// those that will never get a handshake the time that handshakes need. It is for each loop.
-	acceptsPerTurn = 4 * handshakesPerTurn
+	acceptsPerTurn = 2 * handshakesPerTurn
 	// crowdDiscount is how many connections of a site with many waiting count as one of those. The
 	// kernel's backlog is first come, first served, so one site must not be able to keep it full.
-	crowdDiscount = 8
+	crowdDiscount = 16
 	// standingWait is about how long a connection waits in a backlog that never empties.
 	standingWait = 200 * time.Millisecond
 )

@@ -166,10 +166,16 @@ func (o *overload) storm(ctx context.Context, devices []*device) (func(int), err
 // datagrams gives each device a ticket and a box, and returns a function that sends one request.
 func (o *overload) datagrams(ctx context.Context, devices []*device, request func(*device) wire.Message) (func(int), error) {
 	err := gauge.Each(ctx, len(devices), 16, func(i int) error {
-		if err := devices[i].fetchTicket(ctx); err != nil {
-			return err
+		took, err := persist(ctx, func(ctx context.Context) error {
+			if err := devices[i].fetchTicket(ctx); err != nil {
+				return err
+			}
+			return devices[i].writeByDatagram(ctx)
+		})
+		if err == nil && took == patience.Seconds() {
+			return errors.New("a device could not get its ticket and box")
 		}
-		return devices[i].writeByDatagram(ctx)
+		return err
 	})
 	var ports [portsPerGun]*port
 	for i := 0; i < len(ports) && err == nil; i++ {
