@@ -14,7 +14,7 @@ Test: `TestAnAddressThatRenewsItsDepositsCannotFillTheStore`, which failed befor
 Test: `TestOneAddressCannotUseUpTheKnocks`, which drives the new limiter alone.
 
 **Cost.** A device's daily writes use up to one head, at least 4 KiB, of its address's allowance, which is 1.25 GiB by default. After an address has overdrawn by renewing,
-its neighbours behind the same NAT can add nothing for up to seven days, though they still check in. Nothing stored or sent changes.
+its neighbours behind the same NAT can add no attachments for up to seven days, though they still check in, and [have room for edits](../fair-shares.md). Nothing stored or sent changes.
 
 ## What is left, and why
 
