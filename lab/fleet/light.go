@@ -22,11 +22,16 @@ var lightRole = child.Role{Name: "light", Run: runLight}
 
 // What light devices need, as measured on the shipped workloads and rounded up.
 const (
-	filesPerLight  = 4.5 // two relays, all servers for one in 20, and room for dials that get no answer
-	memoryPerLight = 128 << 10
-	diskPerLight   = 8 << 10 // its slots
+	filesPerLight   = 6 // two relays, and room for dials that stand in for datagrams
+	filesWithoutUDP = 6 // more
+	memoryPerLight  = 128 << 10
+	diskPerLight    = 8 << 10 // its slots
 	// arrivalCost is the processor time of one that comes online, its servers' included, and as much to spare.
-	arrivalCost = 5 * time.Millisecond
+	arrivalCost = 12 * time.Millisecond
+	// arrivalGap paces those that come to one mailbox, which has yet to read their boxes from its disk.
+	arrivalGap = 250 * time.Microsecond
+	// offRelaysCost is the part of all this that is left without relays.
+	offRelaysCost = 0.25
 	// assumedCores stands for a machine's where all must agree on it.
 	assumedCores = 4
 )
@@ -54,7 +59,21 @@ func (p *placement) lightWarmUp() time.Duration {
 	} else if p.alone() {
 		cores = runtime.NumCPU()
 	}
-	return time.Duration(p.lightOnline()) * arrivalCost / time.Duration(cores)
+	eachMailbox := p.lightOnline() * float64(p.deviceHosts()) * p.lightBoxes()
+	return max(time.Duration(p.lightWeight())*arrivalCost/time.Duration(cores), time.Duration(eachMailbox)*arrivalGap)
+}
+
+// lightWeight is lightOnline, with those that have no relays counted by what they cost.
+func (p *placement) lightWeight() float64 {
+	return p.lightOnline() * (1 - p.Light.OffRelays*(1-max(offRelaysCost, p.NoUDP)))
+}
+
+// lightBoxes is how many boxes a light vault has on each mailbox, on average.
+func (p *placement) lightBoxes() float64 {
+	if p.Share == 0 || p.Mailboxes == 0 {
+		return float64(min(light.MailboxDepth, p.Mailboxes)) / float64(max(1, p.Mailboxes))
+	}
+	return light.MailboxDepth / float64(p.Mailboxes)
 }
 
 // lightCount keeps each process of light devices within the open-file limit. Each uses one core.
@@ -63,24 +82,24 @@ func (s *supervisor) lightCount() int {
 		return 0 // They have no disk to resume from.
 	}
 	const worthAProcess, mostInOne = 500, 5000
-	most := min(mostInOne, fileLimit()/filesPerLight)
-	return max(1, int(math.Ceil(s.lightOnline()/most)), min(runtime.GOMAXPROCS(0), int(s.lightOnline())/worthAProcess))
+	most := min(mostInOne, fileLimit()/(filesPerLight+filesWithoutUDP*s.NoUDP))
+	return max(1, int(math.Ceil(s.lightWeight()/most)), min(runtime.GOMAXPROCS(0), int(s.lightOnline())/worthAProcess))
 }
 
 func (s *supervisor) lightMemory() float64 {
 	if s.lightCount() == 0 {
 		return 0
 	}
-	return s.lightOnline() * memoryPerLight
+	return s.lightWeight() * memoryPerLight
 }
 
 // lightOn returns the connections and the bytes of disk that light devices take on one server.
 func (p *placement) lightOn(role workload.Target) (connections, disk float64) {
 	online := p.lightOnline() * float64(p.deviceHosts())
 	if role == workload.Relays {
-		return online * (relaysPerVault + 3*p.NoUDP) / float64(p.Relays), 0
+		return online * (1 - p.Light.OffRelays) * (relaysPerVault + 3*p.NoUDP) / float64(p.Relays), 0
 	}
-	return online * p.NoUDP * min(1, 6/float64(p.Mailboxes)), p.lightDevices() * diskPerLight / float64(p.Mailboxes)
+	return online * p.NoUDP * p.lightBoxes(), p.lightDevices() * diskPerLight / float64(p.Mailboxes)
 }
 
 // lightLoad is what a share's light devices did, and what they took of its machine.
@@ -188,7 +207,14 @@ func runLight(parent *child.Pipe) error {
 	defer stop()
 	tell := func() error { return parent.Send(bulletin{Light: crowd.Tally()}) }
 	var all errgroup.Group
-	all.Go(func() error { return crowd.Run(ctx, clock.start, warmUp(p)) })
+	all.Go(func() error {
+		// They sit out the settling, in which every dead server and every sleeper returns in one instant.
+		playing, pause := context.WithDeadline(ctx, clock.start.Add(p.Duration.D()))
+		defer pause()
+		crowd.Run(playing, clock.start, warmUp(p))
+		<-ctx.Done()
+		return crowd.Close()
+	})
 	if job.Share.Profile && job.Index == 0 {
 		all.Go(func() error { return p.profile(ctx, clock, job.Share.Out, "light") })
 	}

@@ -10,7 +10,7 @@ import (
 
 func TestAStormWithLightDevices(t *testing.T) {
 	wholeRun(t)
-	s := Share{Out: t.TempDir(), Workload: parse(t, `{"duration": "12s", "vaults": 3, "devices_per_vault": {"3": 1}, "relays": 3, "mailboxes": 3,
+	s := Share{Out: t.TempDir(), Workload: parse(t, `{"duration": "18s", "vaults": 3, "devices_per_vault": {"3": 1}, "relays": 3, "mailboxes": 3,
 		"light": {"vaults": 20, "edits_per_second": 1}, "no_udp": 0.2, "storm": {"at": "1s", "for": "6s", "over": "1s", "with_edit": 0.3},
 		"malicious": [{"role": "mailbox", "fraction": 0.3, "behaviour": "tamper"}],
 		"events": [{"at": "7.5s", "do": "kill", "target": "mailbox", "fraction": 0.3, "for": "2s", "silent": true}]}`)}

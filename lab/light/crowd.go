@@ -123,13 +123,15 @@ func (c *Crowd) Tally() *Tally {
 	return t
 }
 
-// Run plays the devices until ctx ends. Those that are online at the start come one by one, from warmUp before it.
-func (c *Crowd) Run(ctx context.Context, start time.Time, warmUp time.Duration) error {
+// Run plays the devices until ctx ends. Those that are online at the start come vault by vault, from warmUp before it.
+// Afterwards they stand still until Close.
+func (c *Crowd) Run(ctx context.Context, start time.Time, warmUp time.Duration) {
 	c.mu.Lock()
 	c.ctx, c.start = ctx, start
 	for _, v := range c.vaults {
+		at := c.upTo(warmUp*9/10) - warmUp
 		for _, d := range v.devices {
-			d.planFirstArrival(c.upTo(warmUp*2/3) - warmUp)
+			d.planFirstArrival(at)
 			heap.Push(&c.timers, d)
 		}
 	}
@@ -149,8 +151,7 @@ func (c *Crowd) Run(ctx context.Context, start time.Time, warmUp time.Duration) 
 			}
 		}
 	}
-	c.finish()
-	return c.ports.close()
+	c.noteUnfinished()
 }
 
 // runNext does the first thing that is due, or else returns how long that will be.
@@ -193,19 +194,28 @@ func (c *Crowd) edit(e workload.LightEdit) {
 	d.step()
 }
 
-func (c *Crowd) finish() {
+func (c *Crowd) noteUnfinished() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, d := range c.timers {
-		if d.visit == nil {
-			continue
-		}
-		if d.missed != nil {
+		if d.visit != nil && d.missed != nil {
 			c.count(Behind)
+			d.endWait()
 		}
-		d.endVisit()
+	}
+}
+
+// Close ends the connections, and completes the Tally.
+func (c *Crowd) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, d := range c.timers {
+		if d.visit != nil {
+			d.endVisit()
+		}
 	}
 	c.checkSignatures()
+	return c.ports.close()
 }
 
 // wake has a device step at a time, in place of any other.

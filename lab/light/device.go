@@ -141,7 +141,7 @@ func (d *device) leave(now time.Duration) {
 // endVisit counts a wait that has not ended as lasting until now.
 func (d *device) endVisit() {
 	if d.missed != nil {
-		d.crowd.tally.ToCurrent.Add(d.crowd.now() - d.since)
+		d.endWait()
 	}
 	for i := range d.paths {
 		d.paths[i].hangUp()
@@ -153,9 +153,13 @@ func (d *device) endVisit() {
 // take follows the arrival of edits.
 func (d *device) take(edits holdings) {
 	if d.held.take(edits); d.missed != nil && d.held.lacks(d.missed) == 0 {
-		d.missed = nil
-		d.crowd.tally.ToCurrent.Add(d.crowd.now() - d.since)
+		d.endWait()
 	}
+}
+
+func (d *device) endWait() {
+	d.missed = nil
+	d.crowd.tally.ToCurrent.Add(d.crowd.now() - d.since)
 }
 
 // step does all that is due. It follows every event.

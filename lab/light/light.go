@@ -23,7 +23,7 @@ import (
 // How many servers a vault uses, and how many it watches, as in package routes.
 const (
 	usualRelays, relayDepth      = 2, 5
-	usualMailboxes, mailboxDepth = 3, 6
+	usualMailboxes, MailboxDepth = 3, 6
 )
 
 // Fleet is what all processes of a run know of its light devices. The rest follows from the workload's seed.
@@ -60,8 +60,10 @@ func (f *Fleet) rank(secret [32]byte) (servers []int) {
 			}
 		}
 	}
-	draw(f.Relays, f.Mailboxes, mailboxDepth)
-	draw(0, f.Relays, relayDepth)
+	draw(f.Relays, f.Mailboxes, MailboxDepth)
+	if r.Float64() >= f.Light.OffRelays {
+		draw(0, f.Relays, relayDepth)
+	}
 	return servers
 }
 

@@ -94,7 +94,8 @@ func storm(t *testing.T, change func(*wire.CheckedIn, ed25519.PrivateKey), done 
 		}
 		stop()
 	})
-	if err := crowd.Run(ctx, time.Now(), 0); err != nil {
+	crowd.Run(ctx, time.Now(), 0)
+	if err := crowd.Close(); err != nil {
 		t.Fatal(err)
 	}
 	return crowd.Tally()

@@ -3,6 +3,7 @@ package light
 import (
 	"errors"
 	"net/netip"
+	"time"
 
 	"keystead.example/keystead/internal/host/udpport"
 	"keystead.example/keystead/lab/workload"
@@ -62,13 +63,17 @@ func (ps *ports) send(p *path, datagram []byte) {
 	}
 }
 
-func (p *path) passesDatagrams() bool { return !p.device.plan.NoUDP && !p.silent() }
+func (p *path) passesDatagrams() bool { return !p.device.plan.NoUDP && p.silentFor() == 0 }
 
-// silent reports whether the workload has the path's server offline, which is left to the devices to carry out.
-func (p *path) silent() bool {
+// silentFor is how much longer the workload has the path's server offline, which is left to the devices to carry out.
+func (p *path) silentFor() time.Duration {
 	c := p.device.crowd
-	server := &c.Servers[p.server]
-	return len(server.Faults) > 0 && server.Under(c.now(), workload.Offline)
+	for _, f := range c.Servers[p.server].Faults {
+		if now := c.now(); f.Do == workload.Offline && f.Holds(now) {
+			return f.Until - now
+		}
+	}
+	return 0
 }
 
 func (ps *ports) serve(c *Crowd) {
@@ -96,7 +101,7 @@ func (r reader) Take(from udpport.Addr, datagram []byte) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if p := r.ports.paths[end{r.socket, from}]; p != nil && p.device.visit != nil && p.passesDatagrams() && p.device.courier.Take(p.Path, datagram) {
+	if p := r.ports.paths[end{r.socket, from}]; p != nil && r.ctx.Err() == nil && p.device.visit != nil && p.passesDatagrams() && p.device.courier.Take(p.Path, datagram) {
 		p.device.step()
 	}
 }

@@ -100,8 +100,8 @@ func (r *route) knock(connectBy time.Time) {
 	if left := time.Until(connectBy); left <= 0 {
 		r.failed(context.DeadlineExceeded, r.dialled)
 		return
-	} else if r.silent() {
-		r.after(min(left, synGap), func() { r.knock(connectBy) })
+	} else if silence := r.silentFor(); silence > 0 {
+		r.after(min(left, silence.Truncate(synGap)+synGap), func() { r.knock(connectBy) })
 		return
 	}
 	ctx, cancel := context.WithDeadline(context.Background(), r.dialled.Add(paths.LongestDial))
@@ -166,7 +166,7 @@ func (r *route) join(ctx context.Context, dialer transport.Dialer) (*transport.C
 func (r *route) read(conn *transport.Conn) {
 	for {
 		m, err := wire.Read(conn)
-		if r.silent() {
+		if r.silentFor() > 0 {
 			time.Sleep(rand.N(heartbeat) + noticeSilence)
 			err = errors.Join(err, context.DeadlineExceeded)
 		}

@@ -117,7 +117,7 @@ func (d *device) rank(of *path) (rank int) {
 func (d *device) holds(p *path) bool { return p.Role == wire.Relay && d.rank(p) < usualRelays }
 
 func (d *device) choosePaths() {
-	wants := make([]courier.Want, 0, relayDepth+mailboxDepth)
+	wants := make([]courier.Want, 0, relayDepth+MailboxDepth)
 	for i := range d.paths {
 		if p := &d.paths[i]; d.holds(p) {
 			wants = append(wants, courier.Want{Path: p.Path, Use: courier.Hold})
@@ -146,10 +146,11 @@ func (d *device) broadcast(data []byte) {
 	}
 }
 
-// peerIsAway reports whether one has not spoken, or has said goodbye since.
+// peerIsAway reports whether one has not spoken, or has said goodbye since. Where the run leaves a vault's relays out, they are taken to work.
 func (d *device) peerIsAway() bool {
+	relayed := d.crowd.Relays == 0 || d.anyPath(wire.Relay, func(*path) bool { return true })
 	for i, peer := range d.vault.devices {
-		if peer != d && (d.heard&(1<<i) == 0 || peer.visit == nil) {
+		if peer != d && (relayed && d.heard&(1<<i) == 0 || peer.visit == nil) {
 			return true
 		}
 	}

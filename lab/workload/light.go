@@ -16,6 +16,8 @@ const maxLight = 8_000_000
 type Light struct {
 	Vaults         int     `json:"vaults"`
 	EditsPerSecond float64 `json:"edits_per_second,omitempty"`
+	// OffRelays is the share of vaults whose relays are left out of the run. They load only the mailboxes, at a fraction of the cost.
+	OffRelays float64 `json:"off_relays,omitempty"`
 }
 
 // LightDevice is the plan for one.
@@ -38,6 +40,7 @@ func (w *Workload) validateLight(p *problems) {
 	p.need(l.Vaults >= 0 && float64(l.Vaults)*w.MeanVault() <= maxLight, "light.vaults must be at least 0, with at most %d devices in all", maxLight)
 	p.need(l.EditsPerSecond >= 0 && l.EditsPerSecond*w.Duration.D().Seconds() <= maxSteps,
 		"light.edits_per_second must be at least 0, with at most %d edits in all", maxSteps)
+	p.fraction("light.off_relays", l.OffRelays)
 	p.fraction("no_udp", w.NoUDP)
 	p.fraction("share", w.Share)
 }
