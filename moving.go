@@ -116,7 +116,10 @@ func (v *Vault) asFormer(f func(*core.Core, moving.Former) error) error {
 		if err != nil {
 			return err
 		}
-		return f(c, moving.Former{State: s, Vault: c.Replica.Vault(), Self: c.Replica.ID(), Name: v.deviceName, Holds: c.Replica.Stock.HoldsChunk})
+		return f(c, moving.Former{
+			State: s, Vault: c.Replica.Vault(), Self: c.Replica.ID(), Name: v.deviceName, Holds: c.Replica.Stock.HoldsChunk,
+			Removed: c.Replica.Timeline.Readers(),
+		})
 	})
 }
 

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/exposure"
 	"keystead.example/keystead/internal/vault/site"
 )
 
@@ -41,47 +41,41 @@ type FieldValue struct {
 	Value string `json:"value"`
 	// Since is when the record first had this value.
 	Since time.Time `json:"since"`
-	// KnownTo names the removed devices that could read it: one who had not heard of their removal saved it in this record.
-	// Once the history after a removal has been erased, that is judged by the dates of the two.
+	// KnownTo names the removed devices that could read this text, in any record or its history: it was saved
+	// by one who had not heard of their removal, or was imported or brought back with a date before that.
 	KnownTo []string `json:"known_to,omitempty"`
 }
 
 // FieldValues lists, by path, what the records outside the trash and the archive have in one field, such as "password".
 func (v *Vault) FieldValues(field string) ([]FieldValue, error) {
 	all, err := surveyed(v, func(s *records.State) *records.Survey[records.FieldValue] { return records.SurveyField(s, field) })
-	var removed []formerReader
+	var knownTo map[string][]string
 	if err == nil {
-		err = v.view(func(c *core.Core) error { removed = formerReaders(c); return nil })
+		knownTo, err = v.knownTo(all)
 	}
-	return mappedInTurns(v, all, err, func(f records.FieldValue) FieldValue {
-		out := FieldValue{Path: f.Path, Value: f.Value, Since: recordTime(f.Since)}
-		for _, device := range removed {
-			if slices.ContainsFunc(f.Origins, device.couldRead) {
-				out.KnownTo = append(out.KnownTo, device.name)
-			}
-		}
-		return out
+	if err != nil {
+		return nil, err
+	}
+	return orEmpty(mapped(all, func(f records.FieldValue) FieldValue {
+		return FieldValue{Path: f.Path, Value: f.Value, Since: recordTime(f.Since), KnownTo: slices.Clone(knownTo[f.Value])}
+	})), nil
+}
+
+// knownTo names, for each of some values, the removed devices that could read it.
+func (v *Vault) knownTo(values []records.FieldValue) (map[string][]string, error) {
+	readers, err := query(v, func(s *records.State) ([]exposure.Reader, error) {
+		return append(exposure.Noted(s), v.core.Replica.Timeline.Readers()...), nil
 	})
-}
-
-type formerReader struct {
-	name      string
-	couldRead func(records.Origin) bool // needs the lock
-}
-
-func formerReaders(c *core.Core) (all []formerReader) {
-	for _, m := range c.Replica.Strangers.Listed() {
-		if len(m.Removals) == 0 || onlyRenewed(c.Replica.Roster(), m) {
-			continue
-		}
-		after, exact := c.Replica.Graph().After(m.Removals)
-		var removedAt int64
-		for _, removal := range m.Removals {
-			removedAt = max(removedAt, removal.Time)
-		}
-		all = append(all, formerReader{m.Name, func(o records.Origin) bool {
-			return o.Author == m.ID || !after[o.Rev] && (exact || c.Replica.Timeline.MadeAt(o) <= removedAt)
-		}})
+	if len(readers) == 0 {
+		return nil, err
 	}
-	return all
+	texts, devices := map[string]bool{}, map[string][]string{}
+	for _, f := range values {
+		texts[f.Value] = true
+	}
+	known, err := surveyed(v, func(s *records.State) *records.Survey[exposure.Known] { return exposure.Survey(s, readers, texts) })
+	for _, k := range known {
+		devices[k.Text] = slices.Compact(append(devices[k.Text], k.Device))
+	}
+	return devices, err
 }

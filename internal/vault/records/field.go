@@ -11,9 +11,8 @@ import (
 // FieldValue is the value that one record shows in one field.
 type FieldValue struct {
 	Path, Value string
-	// Since is when the record first had that value, and Origins are the edits that wrote it there, held ones too.
-	Since   int64
-	Origins []Origin
+	// Since is when the record first had that value, even as a held one.
+	Since int64
 }
 
 // SurveyField lists a field's values, outside the trash and the archive. Empty ones are left out.
@@ -29,17 +28,22 @@ func SurveyField(s *State, name string) *Survey[FieldValue] {
 		if out.Value == "" {
 			return
 		}
-		shown := h.Of(key)[0].Of
-		out.Path, out.Since, out.Origins = s.ShownPath(r), shown.Header().Time, []Origin{shown.src.Origin}
-		for c := range r.All() {
-			for w := range c.Writes() {
-				if c != shown && w.Key == key && w.Value == out.Value {
-					out.Since, out.Origins = min(out.Since, c.Header().Time), append(out.Origins, c.src.Origin)
-				}
-			}
-		}
+		out.Path, out.Since = s.ShownPath(r), r.Since(h.Of(key)[0])
 		emit(out.Path, out)
 	})
+}
+
+// Since returns when the record first had a write's value under its key.
+func (r *Merged) Since(shown Write) int64 {
+	since := shown.Of.Header().Time
+	for c := range r.All() {
+		for w := range c.Writes() {
+			if w.Key == shown.Key && w.Value == shown.Value {
+				since = min(since, c.Header().Time)
+			}
+		}
+	}
+	return since
 }
 
 // firstOf returns the first value that is not empty.

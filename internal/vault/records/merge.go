@@ -37,6 +37,9 @@ func (b Base) sawOriginal(ref format.Ref) bool {
 	return b.Saw != nil && ref.Seq != 0 && b.Saw(Origin{Author: ref.Author, Seq: ref.Seq, Rev: ref.Hash})
 }
 
+// Original returns the revision that it is a copy of, or zero.
+func (a *Source) Original() format.Ref { return a.original }
+
 func (a *Source) Compare(b *Source) int {
 	return cmp.Or(cmp.Compare(a.standing, b.standing), a.Author.Compare(b.Author), cmp.Compare(a.Seq, b.Seq), a.Rev.Compare(b.Rev))
 }

@@ -10,12 +10,14 @@ import (
 // A move to a new vault leaves notes in both vaults. They are ordinary writes, to records that have no date and no
 // field, and so are never shown. Any member can write them: they decide what the owner is told, never whom a device trusts.
 const (
-	// NotesRecord has the first two kinds.
+	// NotesRecord has the first three kinds.
 	NotesRecord uint64 = 0x6d6f76696e670000
 	// KeyMovedTo, in the old vault, has the ID of the new one.
 	KeyMovedTo = "m"
 	// TagTaken, in the new vault, is followed by the old one's ID and a unique number. It lists tickets.
 	TagTaken = 't'
+	// TagReader, in the new vault, is followed by the ID of a device that an old one had removed, a unique number and its name. It lists dates.
+	TagReader = 'e'
 	// KeyCredit, in the record whose ID is that of an edit, has the ID and name of the device that wrote its values in an old vault.
 	KeyCredit = "w"
 

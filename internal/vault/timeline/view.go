@@ -1,9 +1,13 @@
 package timeline
 
-import "keystead.example/keystead/internal/vault/records"
+import (
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/exposure"
+)
 
 // View is all that the layers above the replica may call of the Timeline.
 type View interface {
 	MadeAt(o records.Origin) int64
 	MadeBy(o records.Origin) int64
+	Readers() []exposure.Reader
 }

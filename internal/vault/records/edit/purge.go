@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -64,16 +65,24 @@ func PurgeHistory(s *records.State, now int64, random io.Reader, versions ...str
 
 // rewrite writes a record's present values again, in changes that replace nothing. last is its newest applied change's clock.
 func (e *Editor) rewrite(r *records.Merged, last uint64) {
-	var writes []Staged
+	byDate := map[int64][]Staged{}
 	for _, w := range r.Heads(nil) {
 		if w.Unset() || w.IsReserve() || w.Key[0] == codec.TagTie || w.Key[0] == codec.TagDiscard || w.Key == codec.KeyState || w.Key == codec.KeyCreated {
 			continue
 		}
-		writes = append(writes, Staged{Cell: w.Cell, Fresh: true})
+		date := r.Modified()
+		if w.Key[0] == codec.TagField { // An audit goes by a password's own date.
+			date = min(date, r.Since(w))
+		}
+		byDate[date] = append(byDate[date], Staged{Cell: w.Cell, Fresh: true})
 	}
+	byDate[r.Modified()] = append(byDate[r.Modified()],
+		Staged{Cell: codec.StateCell(codec.StateEdited), Fresh: true}, Staged{Cell: codec.CreatedCell(r.Created()), Fresh: true})
 	// It takes the lowest clock that the purge spares, so that it does not outrank an edit which crosses it.
-	h := codec.Header{Record: r.ID(), Flags: codec.ChangeAfterPurge, Clock: min(last+1, codec.MaxClock), Time: r.Modified()}
-	e.Emit(h, append(writes, Staged{Cell: codec.StateCell(codec.StateEdited), Fresh: true}, Staged{Cell: codec.CreatedCell(r.Created()), Fresh: true}), nil)
+	h := codec.Header{Record: r.ID(), Flags: codec.ChangeAfterPurge, Clock: min(last+1, codec.MaxClock)}
+	for _, h.Time = range slices.Backward(slices.Sorted(maps.Keys(byDate))) {
+		e.Emit(h, byDate[h.Time], nil)
+	}
 }
 
 // EmptyTrash drafts erasing those of some records that are in the trash. Each is given by its ID, or by its

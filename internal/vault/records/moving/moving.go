@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/exposure"
 )
 
 // A new vault cannot check the old one's revisions, so a move writes every value again, in ordinary changes with their old
@@ -27,6 +28,8 @@ type Former struct {
 	Name func(format.DeviceID) string
 	// Holds reports whether the device has a chunk. An attachment that lacks one is left for another device to bring.
 	Holds func(format.Hash) bool
+	// Removed are the devices that it has removed.
+	Removed []exposure.Reader
 }
 
 func (f Former) lacksChunks(w records.Write) bool {
@@ -148,6 +151,7 @@ func (m *mover) finish(notes ...codec.Cell) (d records.Draft, err error) {
 		}
 	}
 	first.EmitEach(credits)
+	notes = append(notes, m.readerNotes()...)
 	for some := range slices.Chunk(slices.Sorted(maps.Keys(m.taken)), records.TicketsPerNote) {
 		var list []byte
 		for _, t := range some {

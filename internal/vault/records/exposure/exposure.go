@@ -1,0 +1,67 @@
+// Package exposure tells which values a removed device could read. journal/audit.md has the reasons.
+//
+// The edit that first saved a value decides. But a move, a purge of history and the undoing of a purge write a value again
+// and drop that edit. They all keep the value's date, so a value that is older than its edit is judged by that too.
+package exposure
+
+import (
+	"iter"
+	"strings"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+)
+
+// Reader is a device that has been removed, from this vault or from one that the owner has left.
+type Reader struct {
+	ID   format.DeviceID
+	Name string
+	// Until is when it was removed.
+	Until int64
+	// Read reports whether it could open an edit.
+	Read func(records.Origin) bool
+	// Late reports whether a value with a date after Until may have been saved by a device that had not heard.
+	Late func(date int64) bool
+}
+
+// Knew reports whether the device could read a value, where it is or where it was taken from.
+func (r Reader) Knew(w records.Write) bool {
+	source, date := w.Of.Source(), w.Of.Header().Time
+	if ref := source.Original(); ref.Seq != 0 && r.Read(records.Origin{Author: ref.Author, Seq: ref.Seq, Rev: ref.Hash, Time: date}) {
+		return true
+	}
+	return r.Read(source.Origin) || date <= r.Until && source.Time > r.Until || r.Late(date) && !r.Late(source.Time)
+}
+
+// Values yields all that a record's fields have or have had, held values too.
+func Values(r *records.Merged) iter.Seq[records.Write] {
+	return func(yield func(records.Write) bool) {
+		for c := range r.All() {
+			for w := range c.Writes() {
+				if w.Value != "" && w.Plain().Key[0] == codec.TagField && !yield(w) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// Known is a text that a removed device could read.
+type Known struct{ Text, Device string }
+
+// Survey finds which of some texts those devices could read, in any field of any record.
+func Survey(s *records.State, readers []Reader, texts map[string]bool) *records.Survey[Known] {
+	return records.NewSurvey(s, func(r *records.Merged, emit func(string, Known)) {
+		for w := range Values(r) {
+			if !texts[w.Value] {
+				continue
+			}
+			for _, reader := range readers {
+				if reader.Knew(w) {
+					emit(reader.Name, Known{strings.Clone(w.Value), reader.Name})
+				}
+			}
+		}
+	})
+}

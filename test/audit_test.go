@@ -1,0 +1,176 @@
+package keystead_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/kit"
+)
+
+// theft is a vault whose laptop has removed the phone, and then changed one of two passwords. The NAS has not heard of that.
+type theft struct {
+	*world
+	laptop, nas, phone *device
+}
+
+func beforeTheft(t *testing.T) theft {
+	w := newWorld(t, 1, 0)
+	all := w.fleet(3)
+	w.set(all[0], "changed", "first")
+	w.set(all[0], "kept", "known")
+	w.converge(all...)
+	all[0].Disconnect()
+	return theft{w, all[0], all[1], all[2]}
+}
+
+func (w theft) remove() theft {
+	w.nas.Disconnect()
+	w.ok(w.phone.Close())
+	w.ok(w.laptop.RemoveDevice("d2"))
+	w.setLater(w.laptop, "changed", "second")
+	w.laptop.Connect()
+	return w
+}
+
+// setLater gives a value a date of its own. Dates are in milliseconds.
+func (w theft) setLater(d *device, path, password string) {
+	time.Sleep(2 * time.Millisecond)
+	w.set(d, path, password)
+	time.Sleep(2 * time.Millisecond)
+}
+
+func (w theft) did(_ any, err error) { w.Helper(); w.ok(err) }
+
+func (w theft) tellNAS() {
+	w.nas.Connect()
+	w.converge(w.laptop, w.nas)
+}
+
+func (w theft) erase(paths ...string) {
+	w.tellNAS()
+	w.ok(w.nas.ConfirmEveryRemoval())
+	w.set(w.laptop, "junk", "junk")
+	w.purgeAndErase([]*device{w.laptop, w.nas}, append(paths, "junk")...)
+}
+
+func (w theft) exposed(d *device, want ...string) error {
+	passwords, err := d.FieldValues("password")
+	w.ok(err)
+	var got []string
+	for _, risk := range kit.Audit(passwords, time.Now()) {
+		if risk.Kind == kit.Exposed {
+			got = append(got, risk.Path)
+		}
+	}
+	if !slices.Equal(got, want) {
+		return fmt.Errorf("exposed are %q, want %q", got, want)
+	}
+	return nil
+}
+
+func TestAPasswordIsExposedUntilItIsChanged(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct {
+		name string
+		then func(w theft)
+		also []string
+	}{
+		{"nothing more", func(theft) {}, nil},
+		{"erasing", func(w theft) { w.erase() }, nil},
+		{"an old password is used elsewhere", func(w theft) { w.set(w.laptop, "other", "first") }, []string{"other"}},
+		{"its history is purged", func(w theft) {
+			w.did(w.laptop.Put(keystead.Change{Path: "kept", Set: map[string]string{"username": "ann"}}))
+			for _, path := range []string{"changed", "kept"} {
+				r, err := w.laptop.Get(path)
+				w.ok(err)
+				w.did(w.laptop.PurgeHistory(r.Version))
+			}
+			w.erase()
+			w.reopen(w.laptop)
+		}, nil},
+		{"a purge is undone", func(w theft) {
+			w.erase("changed", "kept")
+			w.unpurge(w.laptop, "changed", "junk", "kept")
+		}, nil},
+		{"the paper key repeats the removal", func(w theft) {
+			w.erase()
+			w.did(w.laptop.OverruleDevice("d2", w.paper))
+		}, nil},
+		{"a device saves before it hears, and all erase", func(w theft) {
+			w.setLater(w.nas, "unaware", "late")
+			w.erase()
+			w.reopen(w.laptop)
+		}, []string{"unaware"}},
+		{"two moves", func(w theft) {
+			w.setLater(w.nas, "unaware", "late")
+			w.tellNAS()
+			w.replace(w.laptop)
+			w.replace(w.laptop)
+		}, []string{"unaware"}},
+		{"a device follows a move before it hears", func(w theft) {
+			w.setLater(w.nas, "unaware", "late")
+			w.pair(w.laptop, w.blank(), "tablet") // The move would wait for somebody to tell.
+			w.replace(w.laptop)
+			w.laptop.Connect()
+			w.ok(w.tryToFollow(w.laptop, w.nas, "nas", true))
+			w.converge(w.laptop, w.nas)
+			w.acceptAll(w.laptop)
+		}, []string{"unaware"}},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			w := beforeTheft(t).remove()
+			c.then(w)
+			want := append([]string{"kept"}, c.also...)
+			w.ok(w.exposed(w.laptop, want...))
+			for _, path := range want {
+				w.setLater(w.laptop, path, "new for "+path)
+			}
+			w.ok(w.exposed(w.laptop))
+		})
+	}
+}
+
+func TestRemovingAThiefsSuspendedDeviceExposesNothingAnew(t *testing.T) {
+	t.Parallel()
+	w := beforeTheft(t)
+	accomplice := w.pair(w.phone, w.blank(), "accomplice")
+	w.converge(w.phone, w.nas, accomplice)
+	w.remove().tellNAS()
+	w.ok(w.laptop.RemoveDevice("accomplice"))
+	w.ok(w.exposed(w.laptop, "kept"))
+}
+
+func TestAForgottenPassphraseExposesNothing(t *testing.T) {
+	t.Parallel()
+	w := beforeTheft(t)
+	w.ok(w.laptop.Close())
+	w.recoverBesideOthers(w.laptop)
+	w.ok(w.exposed(w.laptop))
+}
+
+func TestWhatARemovedFolderHandsOverIsExposed(t *testing.T) {
+	t.Parallel()
+	w := beforeTheft(t)
+	w.phone.Disconnect()
+	w.nas.Disconnect()
+	w.ok(w.laptop.RemoveDevice("d2"))
+	w.setLater(w.phone, "late", "the phone's")
+	w.ok(w.phone.Close())
+	w.laptop.Connect()
+	w.did(w.pairAgain(w.laptop, w.phone))
+	w.acceptAll(w.laptop)
+	w.ok(w.exposed(w.laptop, "changed", "kept", "late"))
+}
+
+func TestANewcomerKnowsWhatWasSavedUnawareOfARemoval(t *testing.T) {
+	t.Parallel()
+	w := beforeTheft(t).remove()
+	w.setLater(w.nas, "unaware", "late")
+	w.erase()
+	knownbug.Shows(t, "audit-on-a-newcomer-goes-by-dates", w.exposed(w.pair(w.laptop, w.blank(), "tablet"), "kept", "unaware"))
+}
