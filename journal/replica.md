@@ -110,10 +110,10 @@ part that must sign or store. About 80 assignments to another part's fields beca
 | `records` | functions of a `*State`, which read it through accessors | exported fields: any drafter could then change a merge |
 
 Each move was a script that ran in under a minute on the latest commit, so others went on working in the same files. The simulator's digests were the same before and after each,
-in 716, 725 and 736 runs. They were compared a few commits before each landing, and not again on it.
+in 721, 735 and 736 runs.
 
 Planted bugs are patches on text, and most of that text changed. So the script first added each patched function to the source under another name. The move then rewrote and
-type-checked both, and their difference became the new patch.
+type-checked both, and their difference became the new patch. Two still failed to compile, since each took away the last use of an import.
 
 Two hazards are worth knowing. Exporting a field can hide one of an embedded type with no error, as `Mail.acts` would have hidden `Letter.Acts`. And the encoder drops two
 embedded fields that have one key, so a test checks the state's keys.

@@ -39,7 +39,7 @@ var plantedInHistory = []bug{
 	{"holes acknowledged", "vault/peering/acks/acks.go", "highest := row.Hole", "highest := uint64(0)"},
 	{"void checkpoint's holes acknowledged", "vault/peering/acks/acks.go", "k.Verdict == checkpoint.Refuted || !ak.basis.Applies(k, ak.checkpoints.Applier())", "false && k.Verdict == checkpoint.Refuted"},
 	{"holes not warned of", "vault/reports/status/unshown.go", "len(rp.checkpoints.Holes().Edits) + ", ""},
-	{"settled in spite of holes", "vault/replica/upkeep.go", "r.status.Unread() != (status.Unread{})", "r.current.Unreadable() > 0"},
+	{"settled in spite of holes", "vault/replica/upkeep.go", "r.status.Unread() != (status.Unread{})", "(status.Unread{Unreadable: r.current.Unreadable()}) != (status.Unread{})"},
 	{"holes given up for ever", "vault/compaction/checkpoint/set.go", " || cs.makesUpFor(earlier, k) {", " {"},
 	{"nothing fetched to make up for holes", "vault/compaction/checkpoint/holes.go", "if cs.StillWithout() == nil {", "if true {"},
 	{"nothing salvaged", "vault/content/replay/repairs.go", "state.DoWithout(slices.Collect(maps.Values(rd.checkpoints.Holes().Edits)))\n\t\trd.Salvage(state)", "state.DoWithout(slices.Collect(maps.Values(rd.checkpoints.Holes().Edits)))"},

@@ -15,7 +15,7 @@ var planted = []bug{
 	{"forgery not logged", "sync/schedule/receive.go", "		s.reject(from.link, err)\n		return\n	}\n	m :=", "		return\n	}\n	m :="},
 	{"acknowledged before fsync", "sync/core/step.go", "	if err := d.Commit(&out); err != nil {",
 		"	for _, s := range out.Sends {\n		d.Send(s.Path, s.Message)\n	}\n	if err := d.Commit(&out); err != nil {"},
-	{"counter lease not saved", "vault/recovery/rollback/counter.go", "rb.state.Lease = rb.counter + counterLease - 1\n\t\trb.tx.Mark(txn.State)", "_ = counterLease"},
+	{"counter lease not saved", "vault/recovery/rollback/counter.go", "rb.state.Lease = rb.counter + counterLease - 1\n\t\trb.tx.Mark(txn.State)", "_, _ = counterLease, txn.State"},
 	{"numbers compared without hashes", "vault/history/cover.go", "case s == nil && trust == Likely && t.Seq > c.top():", "case s == nil && t.Seq >= c.top():"},
 	{"attachments left out of synced", "vault/peering/acks/acks.go", "&& (len(n.Chunks) == 0 ", "&& (true "},
 	{"divergence not flagged", "vault/peering/hearing/hearing.go", "ls.local.Graph.Lead(ls.atMost(p)) > 0; p.Apart ", "ls.local.Graph.Lead(ls.atMost(p)) > 1; p.Apart "},
