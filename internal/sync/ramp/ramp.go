@@ -54,7 +54,7 @@ type Facts struct {
 	// Fetching says that a transfer is under way.
 	Fetching  bool
 	Mustering bool
-	// Relayed says that a relay has a connection, and Met that a peer is here.
+	// Relayed says that a relay has a connection, and Met that a peer has spoken by a live path, though that may have closed since.
 	Relayed, Met bool
 	// Missing says that a peer has not spoken since the outage.
 	Missing bool

@@ -65,7 +65,7 @@ func (dl *dialler) rampFacts() ramp.Facts {
 	return ramp.Facts{
 		Now: s.now, Patience: s.patience(), Slow: s.slow(), Crowded: s.crowded(), Fetching: s.downloads.fetching(), Mustering: s.round.mustering != nil,
 		Relayed: s.anyLink(func(l *link) bool { return l.Role == wire.Relay && l.works() && !l.leased }),
-		Met:     s.anyPeer(isHere), Unheard: !s.allAnswered(),
+		Met:     s.anyPeer(func(p *peer) bool { return p.spokeAt >= s.round.roundAt }), Unheard: !s.allAnswered(),
 		Pressed: s.round.hurry || s.anyPeer(func(p *peer) bool { return p.presence == away || s.passed(p.stalledAt) }),
 		Missing: s.anyPeer(func(p *peer) bool { return !isHere(p) && s.replica.Since(p.known.Arrived) > s.now-s.round.roundAt }),
 		Behind:  s.anyPeer(func(p *peer) bool { return s.mustFetchFrom(p) || lacksChunks && s.replica.Stock.HasChunksFor(p.known) }),
