@@ -44,6 +44,7 @@ linters:
             - pkg: keystead.example/keystead/internal/vault
             - pkg: keystead.example/keystead/internal/sync
             - pkg: keystead.example/keystead/internal/host
+            - pkg: keystead.example/keystead/internal/device
             - pkg: keystead.example/keystead/internal/server
             - pkg: keystead.example/keystead/internal/app
         vault-folder:
@@ -51,22 +52,31 @@ linters:
           deny:
             - pkg: keystead.example/keystead/internal/sync
             - pkg: keystead.example/keystead/internal/host
+            - pkg: keystead.example/keystead/internal/device
             - pkg: keystead.example/keystead/internal/server
             - pkg: keystead.example/keystead/internal/app
         sync-folder:
           files: ["!$test", "**/internal/sync/**"]
           deny:
             - pkg: keystead.example/keystead/internal/host
+            - pkg: keystead.example/keystead/internal/device
             - pkg: keystead.example/keystead/internal/server
             - pkg: keystead.example/keystead/internal/app
         host-folder:
           files: ["!$test", "**/internal/host/**"]
+          deny:
+            - pkg: keystead.example/keystead/internal/device
+            - pkg: keystead.example/keystead/internal/server
+            - pkg: keystead.example/keystead/internal/app
+        device-folder:
+          files: ["!$test", "**/internal/device/**"]
           deny:
             - pkg: keystead.example/keystead/internal/server
             - pkg: keystead.example/keystead/internal/app
         server-folder:
           files: ["!$test", "**/internal/server/**"]
           deny:
+            - pkg: keystead.example/keystead/internal/device
             - pkg: keystead.example/keystead/internal/app
         safety:
           files:

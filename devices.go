@@ -1,55 +1,36 @@
 package keystead
 
 import (
-	"cmp"
+	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
-	"keystead.example/keystead/internal/names"
+	"keystead.example/keystead/internal/device/errs"
+	"keystead.example/keystead/internal/device/naming"
+	"keystead.example/keystead/internal/device/rounds"
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/compaction/past"
 	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/members/removal"
 )
 
-// shortID is the fewest digits of a device's ID that name it.
-const shortID = 12
-
-// findDevice resolves the start of an ID, or else a name. A name passes over removed devices.
-func findDevice(c *core.Core, nameOrID string) (format.DeviceID, error) {
-	return findDeviceAmong(c, nameOrID, func(m *membership.Member) bool { return m.Standing() != membership.Removed })
+// DeviceName names a device.
+type DeviceName struct {
+	ID   string `json:"id"`
+	Name string `json:"name"`
 }
 
-// findRemovable is findDevice, but a name may also be that of a device whose removal is unconfirmed.
-func findRemovable(c *core.Core, nameOrID string) (format.DeviceID, error) {
-	id, err := findDevice(c, nameOrID)
-	if errors.Is(err, ErrNotFound) {
-		return findDeviceAmong(c, nameOrID, c.Replica.Eraser.AwaitsConfirming)
-	}
-	return id, err
+func deviceNames(all []naming.Device) []DeviceName {
+	return lists.Map(all, func(d naming.Device) DeviceName { return DeviceName(d) })
 }
 
-func findDeviceAmong(c *core.Core, nameOrID string, byName func(*membership.Member) bool) (format.DeviceID, error) {
-	matching := func(match func(*membership.Member) bool) []*membership.Member {
-		return slices.DeleteFunc(c.Replica.Strangers.Listed(), func(m *membership.Member) bool { return m.Paper || !match(m) })
-	}
-	found := matching(func(m *membership.Member) bool {
-		return len(nameOrID) >= shortID && strings.HasPrefix(m.ID.String(), nameOrID)
-	})
-	if len(found) == 0 {
-		found = matching(func(m *membership.Member) bool {
-			return names.Same(m.Name, nameOrID) && byName(m)
-		})
-	}
-	switch len(found) {
-	case 0:
-		return format.DeviceID{}, fmt.Errorf("device %q: %w", nameOrID, ErrNotFound)
-	case 1:
-		return found[0].ID, nil
-	}
-	ids := mapped(found, func(m *membership.Member) string { return m.ID.String() })
-	return format.DeviceID{}, fmt.Errorf("%q names several devices; use an ID: %s", nameOrID, strings.Join(ids, ", "))
+// deviceName must be called under the lock.
+func (v *Vault) deviceName(id format.DeviceID) string {
+	return naming.NameOrID(v.driver.Core(), id)
 }
 
 // Removal says what removing a device would do.
@@ -65,19 +46,13 @@ type Removal struct {
 	Refusal string `json:"refusal,omitempty"`
 }
 
-// DeviceName names a device.
-type DeviceName struct {
-	ID   string `json:"id"`
-	Name string `json:"name"`
-}
-
 // PlanRemoval finds the device that RemoveDevice would remove, or with overrule, OverruleDevice with keep. It changes nothing.
 // By its ID, it also tells what stays paired after a device's removal.
 func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (plan Removal, err error) {
-	err = v.view(func(c *core.Core) error {
-		id, err := findRemovable(c, nameOrID)
+	err = v.driver.View(func(c *core.Core) error {
+		id, err := naming.FindRemovable(c, nameOrID)
 		if overrule {
-			id, err = findAny(c, nameOrID)
+			id, err = naming.FindAny(c, nameOrID)
 		}
 		if err != nil {
 			return err
@@ -110,8 +85,8 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (pla
 // Of its edits, only those apply that are stored here now. Do not sync first, which would let in what a thief has
 // left waiting. Sync afterwards, and show the owner what is Held and who is Suspended.
 func (v *Vault) RemoveDevice(nameOrID string) error {
-	return v.do(func(c *core.Core) error {
-		id, err := findRemovable(c, nameOrID)
+	return v.driver.Do(func(c *core.Core) error {
+		id, err := naming.FindRemovable(c, nameOrID)
 		if err != nil {
 			return err
 		}
@@ -122,11 +97,11 @@ func (v *Vault) RemoveDevice(nameOrID string) error {
 // ApproveDevice lifts the suspension of a device whose sponsor was removed, or that was paired without
 // the knowledge of a device on which the paper key was used.
 func (v *Vault) ApproveDevice(nameOrID string) error {
-	return v.do(func(c *core.Core) error {
+	return v.driver.Do(func(c *core.Core) error {
 		// New keys that wait have the name of their earlier ones, which are paired until the approval.
-		id, err := findDeviceAmong(c, nameOrID, func(m *membership.Member) bool { return m.Standing() == membership.Suspended })
+		id, err := naming.FindAmong(c, nameOrID, func(m *membership.Member) bool { return m.Standing() == membership.Suspended })
 		if errors.Is(err, ErrNotFound) {
-			id, err = findDevice(c, nameOrID)
+			id, err = naming.Find(c, nameOrID)
 		}
 		if err != nil {
 			return err
@@ -135,36 +110,144 @@ func (v *Vault) ApproveDevice(nameOrID string) error {
 	})
 }
 
+// ConfirmRemoval takes the owner's word that one of Status.Unconfirmed was his doing. Ask him first, and default to no.
+// It holds for this device only, and works while locked. RemoveDevice on the removed device does as much.
+func (v *Vault) ConfirmRemoval(id string) error {
+	return v.driver.Do(func(c *core.Core) error {
+		act, err := hex.DecodeString(id)
+		if err != nil || len(act) != len(format.Hash{}) {
+			return fmt.Errorf("removal %q: %w", id, ErrNotFound)
+		}
+		return c.Replica.Eraser.ConfirmRemoval(format.Hash(act))
+	})
+}
+
+// Roll is the list of members that the paper key is about to sign. Show it to the owner first: only he knows which
+// devices are in his hands.
+type Roll struct {
+	// Self is the device that signs, which is always a member.
+	Self DeviceName `json:"self"`
+	// Members are the others that will be paired. Returning are those of them that are out now.
+	Members   []DeviceName `json:"members"`
+	Returning []DeviceName `json:"returning"`
+	// Removed will be removed for good.
+	Removed []DeviceName `json:"removed"`
+	// Out stay out unless he names them: the suspended devices, and those whose remover will not be paired.
+	Out []DeviceName `json:"out"`
+}
+
+func describeRoll(c *core.Core, self *format.Identity, plan removal.RollPlan) Roll {
+	named := func(members []*membership.Member) []DeviceName {
+		return append([]DeviceName{}, lists.Map(members, func(m *membership.Member) DeviceName { return DeviceName{m.ID.String(), m.Name} })...)
+	}
+	returning := slices.DeleteFunc(slices.Clone(plan.Stay), (*membership.Member).Paired)
+	return Roll{
+		Self:    DeviceName{self.ID().String(), self.Name},
+		Members: named(plan.Stay), Returning: named(returning), Removed: named(plan.Leave), Out: named(naming.StayOut(c, plan)),
+	}
+}
+
+// planOverruling returns what OverruleDevice would sign.
+func planOverruling(c *core.Core, id format.DeviceID, keep []string) (*Roll, error) {
+	ids, err := naming.FindAll(c, keep)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := c.Replica.Removals.PlanOverruling(id, ids...)
+	if err != nil {
+		return nil, err
+	}
+	return new(describeRoll(c, c.Replica.Self().Identity, plan)), nil
+}
+
+// OverruleDevice has the paper key remove a device, which may be removed already, and sign the list of members. That is
+// this device and those in keep, by name or ID, and all others are removed. With no keep, it is this device and those that are
+// paired here. No device that is off the list can then undo that. PlanRemoval shows the list first.
+// It returns the names of the devices that are paired again, and works on such a device too.
+func (v *Vault) OverruleDevice(nameOrID, paperKey string, keep ...string) (back []string, err error) {
+	paper, err := paperDevice(paperKey)
+	if err != nil {
+		return nil, err
+	}
+	err = v.driver.Do(func(c *core.Core) error {
+		ids, err := naming.FindAll(c, append([]string{nameOrID}, keep...))
+		if err != nil {
+			return err
+		}
+		members, err := c.Replica.Overrule(paper, ids[0], ids[1:]...)
+		back = lists.Map(members, func(m *membership.Member) string { return m.Name })
+		return err
+	})
+	if errors.Is(err, past.ErrPaperKey) {
+		err = errs.Also(err, ErrPassphrase)
+	}
+	return back, err
+}
+
+// RenewalPlan says what a round has shown of the identity that Renew is about to remove.
+type RenewalPlan struct {
+	// Paired lists the devices of which the round brought word. Edits lists the changes and purges that it brought,
+	// by those devices or under this device's keys, newest first. After a restore they are the owner's own. If a copy
+	// of the folder is in other hands they may be a thief's, and a renewal leaves them in force.
+	Paired []Device   `json:"paired"`
+	Edits  []LogEntry `json:"edits"`
+	// Shortfall is empty, or says why the device may lack some of its own past. What it lacks would be held, and a device
+	// that it has paired and forgotten would be suspended. Ask the owner before renewing.
+	Shortfall string `json:"shortfall"`
+}
+
+// PlanRenewal syncs, so that a Renew which removes the old identity covers what that did after this disk was copied
+// or backed up. It needs the vault unlocked. A clone whose original stays in use should not call it: nothing
+// is removed then, and a sync under the shared keys would only raise alarms.
+func (v *Vault) PlanRenewal(ctx context.Context) (RenewalPlan, error) {
+	devices, log, err := v.devicesAndLog()
+	if err != nil {
+		return RenewalPlan{}, err
+	}
+	var plan RenewalPlan
+	if plan.Shortfall, err = rounds.FetchOwnPast(ctx, v.driver); err != nil {
+		return RenewalPlan{}, err
+	}
+	known, seen := map[string]bool{}, map[Edit]bool{}
+	for _, d := range devices {
+		known[d.ID] = !d.Self
+	}
+	for _, e := range log {
+		seen[e.Edit] = true
+	}
+	now, log, err := v.devicesAndLog()
+	if err != nil {
+		return RenewalPlan{}, err
+	}
+	plan.Paired = pairedSince(devices, now)
+	plan.Edits = slices.DeleteFunc(log, func(e LogEntry) bool { return seen[e.Edit] || known[e.DeviceID] })
+	slices.SortStableFunc(plan.Edits, func(a, b LogEntry) int { return b.Time.Compare(a.Time) })
+	return plan, nil
+}
+
+func (v *Vault) devicesAndLog() ([]Device, []LogEntry, error) {
+	log, err := v.Log(0)
+	if err != nil {
+		return nil, nil, err
+	}
+	purges, purgesErr := v.Purges()
+	status, err := v.Status()
+	return status.Devices, append(append([]LogEntry{}, log...), purges...), errors.Join(purgesErr, err)
+}
+
+// pairedSince returns those of some devices that are paired, and are not in an earlier list.
+func pairedSince(before, now []Device) []Device {
+	known := map[string]bool{}
+	for _, d := range before {
+		known[d.ID] = true
+	}
+	return slices.DeleteFunc(now, func(d Device) bool { return known[d.ID] || d.State != Paired })
+}
+
 // Renew gives a restored or cloned device new keys under the same passphrase, and
 // leaves it unlocked. An empty name keeps the old one. The old identity is removed
 // unless keepOld, which is for a clone whose original is still in use. Otherwise call PlanRenewal
 // first: any edit of the old identity's that is not stored here will be held.
 func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
-	author, still, err := v.unwrap(passphrase)
-	if err != nil {
-		return err
-	}
-	if name == "" {
-		_ = v.view(func(c *core.Core) error { name = v.deviceName(c.Replica.ID()); return nil })
-	}
-	d, wrapped, err := v.newDevice(name, passphrase)
-	if err != nil {
-		return err
-	}
-	return v.view(func(c *core.Core) error {
-		if err := still(c); err != nil {
-			return err
-		}
-		if v.unlockAs(author); v.core != c {
-			return v.fault
-		}
-		old := c.Replica.ID()
-		c.Replica.Current.WatchRecords()
-		err := c.Replica.Renew(d, wrapped, keepOld)
-		flushErr := v.flush()
-		if flushErr != nil && !v.closed && v.core.Replica.ID() == old { // The old keys went with the core that was dropped.
-			v.unlockAs(author)
-		}
-		return cmp.Or(flushErr, err)
-	})
+	return v.driver.Renew(name, passphrase, keepOld)
 }

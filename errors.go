@@ -1,9 +1,14 @@
 package keystead
 
 import (
+	"context"
 	"errors"
+	"iter"
+	"syscall"
 
+	"keystead.example/keystead/internal/device/errs"
 	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/wholefile"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/members/removal"
@@ -14,24 +19,24 @@ import (
 // Errors that callers can tell apart with errors.Is.
 var (
 	ErrNoVault    = kv.ErrNoVault
-	ErrExists     = errors.New("already exists")
+	ErrExists     = errs.ErrExists
 	ErrInUse      = store.ErrInUse
 	ErrDamaged    = kv.ErrDamaged
-	ErrPassphrase = errors.New("wrong passphrase")
+	ErrPassphrase = errs.ErrPassphrase
 	ErrLocked     = replica.ErrLocked
 	ErrNotFound   = replica.ErrNotFound
 	ErrNotPaired  = replica.ErrNotPaired
 	// ErrJoining says that a Join was cut short. Connect or Sync completes it.
 	ErrJoining   = replica.ErrJoining
-	ErrLocalOnly = errors.New("some edits are still local-only, on this device alone")
-	ErrUnreached = errors.New("no mailbox and no other device answered")
-	ErrBehind    = errors.New("this device is behind")
-	ErrClosed    = errors.New("the vault is closed")
+	ErrLocalOnly = errs.ErrLocalOnly
+	ErrUnreached = errs.ErrUnreached
+	ErrBehind    = errs.ErrBehind
+	ErrClosed    = errs.ErrClosed
 
 	// ErrInvalid refuses an argument, such as a path, a name or a pairing code.
 	ErrInvalid = records.ErrInvalid
 	// ErrIncomplete says that an attachment has not wholly arrived yet. Such an error is an ErrNotFound too.
-	ErrIncomplete = errors.New("an attachment has not arrived yet")
+	ErrIncomplete = errs.ErrIncomplete
 	// ErrPartial says that an export might lack records or have old values: this device has edits that are
 	// held or that it cannot read, or is joining, or was restored. ExportPartial gives what there is.
 	ErrPartial = errors.New("the export would not be the whole vault")
@@ -46,12 +51,12 @@ var (
 	ErrChanged = store.ErrChanged
 
 	// These end a pairing. All but ErrNoAnswer reach both sides.
-	ErrNoAnswer  = errors.New("no answer from the inviting device")
+	ErrNoAnswer  = errs.ErrNoAnswer
 	ErrNameTaken = removal.ErrNameTaken
-	ErrDeclined  = errors.New("the pairing was declined")
-	ErrExpired   = errors.New("the code has expired")
+	ErrDeclined  = errs.ErrDeclined
+	ErrExpired   = errs.ErrExpired
 	// ErrDropsRemoval refuses to pair a folder again while a device that it had removed is paired.
-	ErrDropsRemoval = errors.New("pairing the folder again would drop a removal")
+	ErrDropsRemoval = errs.ErrDropsRemoval
 
 	// ErrClock is never returned.
 	//
@@ -76,8 +81,45 @@ var (
 	ErrNoLocks = store.ErrNoLocks
 )
 
-// unsavedError is the failure of a write that has left no trace.
-type unsavedError struct{ cause error }
+// errorCodes is the one table of errors: it also says which cross a daemon's socket.
+// It has the error that matters most first, since one error may match several.
+var errorCodes = []struct {
+	err  error
+	code string
+}{
+	{ErrMaybeSaved, "maybe-saved"}, {ErrReplaced, "replaced"}, {ErrDamaged, "damaged"}, {ErrKeystore, "keystore"},
+	{ErrReadOnly, "read-only"}, {syscall.ENOSPC, "no-space"}, {ErrNoLocks, "no-locks"}, {ErrClosed, "closed"},
+	{ErrNoVault, "no-vault"}, {ErrInUse, "in-use"}, {ErrChanged, "changed"},
+	{ErrPassphrase, "passphrase"}, {ErrLocked, "locked"}, {ErrNotPaired, "not-paired"}, {ErrJoining, "joining"}, {ErrMoved, "moved"},
+	{ErrNameTaken, "name-taken"}, {ErrDeclined, "declined"}, {ErrExpired, "expired"}, {ErrNoAnswer, "no-answer"},
+	{ErrDropsRemoval, "drops-removal"}, {ErrListOrder, "list-order"}, {ErrPartial, "partial"}, {ErrSigner, "signer"},
+	{ErrIncomplete, "incomplete"}, {ErrNotFound, "not-found"}, {ErrExists, "exists"}, {ErrInvalid, "invalid"},
+	{ErrUnreached, "unreached"}, {ErrBehind, "behind"}, {ErrLocalOnly, "local-only"},
+	{context.DeadlineExceeded, "timeout"}, {context.Canceled, "canceled"},
+}
 
-func (e unsavedError) Error() string { return "nothing was saved: " + e.cause.Error() }
-func (e unsavedError) Unwrap() error { return e.cause }
+// ErrorCodes yields each code that ErrorCode can give but "other", with its error.
+func ErrorCodes() iter.Seq2[string, error] {
+	return func(yield func(string, error) bool) {
+		for _, known := range errorCodes {
+			if !yield(known.code, known.err) {
+				return
+			}
+		}
+	}
+}
+
+// ErrorCode names the error of this package that err matches, for programs that cannot use errors.Is:
+// "not-found" for ErrNotFound, and so on. It is "no-space" for a full disk, "timeout" or "canceled"
+// for a context that has ended, "other" for any other error, and empty for nil.
+func ErrorCode(err error) string {
+	if err == nil {
+		return ""
+	}
+	for _, known := range errorCodes {
+		if wholefile.Is(err, known.err) {
+			return known.code
+		}
+	}
+	return "other"
+}

@@ -1,10 +1,14 @@
 package keystead
 
 import (
+	"context"
 	"fmt"
-	"strconv"
 	"time"
 
+	"keystead.example/keystead/internal/device/doctor"
+	"keystead.example/keystead/internal/device/wording"
+	"keystead.example/keystead/internal/host/paths"
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/reports/findings"
@@ -39,21 +43,107 @@ type Finding struct {
 	Resolved     bool      `json:"resolved"`
 }
 
+// The values of Finding.Kind. A later release may add others.
+const (
+	FindingDiverged      = "diverged"
+	FindingEquivocation  = "equivocation"
+	FindingServerFault   = "server-fault"
+	FindingServerReset   = "server-reset"
+	FindingServerRefusal = "server-refusal"
+	FindingStale         = "stale"
+	FindingContested     = "contested"
+	FindingDisputed      = "disputed"
+	FindingCutEdit       = "cut-edit"
+	FindingRestored      = "restored"
+	FindingRemoved       = "removed"
+	FindingOutdated      = "outdated"
+	FindingMembership    = "membership"
+)
+
+// The values of Finding.Severity.
+const (
+	SeverityInfo    = "info"
+	SeverityWarning = "warning"
+	SeverityAlarm   = "alarm"
+)
+
+// Remedy is the next step after a Finding or a failed Check, for an app to offer in its own words.
+// Finding.Next and Check.Hint give the same step as a command line. A later release may add others.
+type Remedy string
+
+// The remedies. "That device" is the first of Finding.DeviceIDs.
+const (
+	RemedyNone Remedy = ""
+	// RemedyAcknowledge: tell the owner, then Acknowledge.
+	RemedyAcknowledge Remedy = "acknowledge"
+	// RemedySync: bring the other device online, and Sync both.
+	RemedySync Remedy = "sync"
+	// RemedyRenew: Sync, then Renew this device.
+	RemedyRenew Remedy = "renew"
+	// RemedyRenewOrRemove: if the owner restored or copied that device, Renew there; if not, RemoveDevice.
+	RemedyRenewOrRemove Remedy = "renew-or-remove"
+	// RemedyConfirmOrRemove: ask whether the owner did this; if not, RemoveDevice on that device, and on one that it has paired.
+	RemedyConfirmOrRemove Remedy = "confirm-or-remove"
+	// RemedyConfirmRemoval: ask the owner about each of Status.Unconfirmed, and ConfirmRemoval if it was his doing.
+	RemedyConfirmRemoval Remedy = "confirm-removal"
+	// RemedySyncOrRemove: bring each of ErasingWait.Devices online, or RemoveDevice on one that is gone for good.
+	RemedySyncOrRemove Remedy = "sync-or-remove"
+	// RemedyPurgeHistory: offer PurgeHistory on the records with the most earlier attachments or values.
+	RemedyPurgeHistory Remedy = "purge-history"
+	// RemedyUnlock: call Unlock.
+	RemedyUnlock Remedy = "unlock"
+	// RemedyReviewHeld: show Held, and offer RemoveDevice on that device.
+	RemedyReviewHeld Remedy = "review-held"
+	// RemedyRecover: show the devices; if one is not the owner's, Recover.
+	RemedyRecover Remedy = "recover"
+	// RemedyJoin: pair this device again.
+	RemedyJoin Remedy = "join"
+	// RemedyInvite: pair a second device.
+	RemedyInvite Remedy = "invite"
+	// RemedySendProof: give the Proof to whoever publishes the server list.
+	RemedySendProof Remedy = "send-proof"
+	// RemedyChangeServers: if it lasts, SetServers with another list.
+	RemedyChangeServers Remedy = "change-servers"
+	// RemedyCheckNetwork: this network or that server is in the way.
+	RemedyCheckNetwork Remedy = "check-network"
+	// RemedyCheckDisk: free some space, or make the folder writable.
+	RemedyCheckDisk Remedy = "check-disk"
+	// RemedyUpgrade: that device needs a newer release. It may be this one.
+	RemedyUpgrade Remedy = "upgrade"
+	// RemedySetClock: one of the two devices has the wrong time.
+	RemedySetClock Remedy = "set-clock"
+)
+
+var remedies = map[findings.Kind]Remedy{
+	FindingEquivocation:  RemedyRenewOrRemove,
+	FindingServerFault:   RemedySendProof,
+	FindingServerReset:   RemedyAcknowledge,
+	FindingServerRefusal: RemedyChangeServers,
+	FindingStale:         RemedySync,
+	FindingContested:     RemedyRecover,
+	FindingDisputed:      RemedyReviewHeld,
+	FindingCutEdit:       RemedyAcknowledge,
+	FindingRestored:      RemedyRenew,
+	FindingRemoved:       RemedyJoin,
+	FindingOutdated:      RemedyUpgrade,
+	FindingMembership:    RemedyConfirmOrRemove,
+}
+
 // Findings lists what the device has noticed, newest first. There is one finding for
 // each kind and subject, and at most 128 in all.
 func (v *Vault) Findings() (all []Finding) {
-	_ = v.view(func(c *core.Core) error { all = mapped(c.Replica.Findings.Newest(), v.describe); return nil })
+	_ = v.driver.View(func(c *core.Core) error { all = lists.Map(c.Replica.Findings.Newest(), v.describe); return nil })
 	return all
 }
 
 // Acknowledge silences a finding until it happens again.
 func (v *Vault) Acknowledge(id string) error {
-	return v.do(func(c *core.Core) error { return c.Replica.Findings.Acknowledge(id) })
+	return v.driver.Do(func(c *core.Core) error { return c.Replica.Findings.Acknowledge(id) })
 }
 
 // Proof exports a finding's proof as text, for VerifyProof. It holds no secret and no record.
 func (v *Vault) Proof(id string) (proof []byte, err error) {
-	err = v.view(func(c *core.Core) error {
+	err = v.driver.View(func(c *core.Core) error {
 		for _, f := range c.Replica.Findings.Newest() {
 			if f.ID == id && f.Proof != nil {
 				proof = format.ProofText(f.Proof)
@@ -80,135 +170,117 @@ func VerifyProof(proof []byte) (string, error) {
 
 // describe puts a finding into words. It must be called under the lock.
 func (v *Vault) describe(f findings.Finding) Finding {
-	out := Finding{
+	text := wording.Describe(v.driver.Core(), f)
+	return Finding{
 		ID: f.ID, Kind: string(f.Kind), Severity: [...]string{"info", "warning", "alarm"}[f.Kind.Severity()], Server: f.Server,
 		First: time.UnixMilli(f.First).UTC(), Last: time.UnixMilli(f.Last).UTC(), Count: f.Count,
 		HasProof: f.Proof != nil, Acknowledged: f.Acknowledged, Resolved: f.Resolved, Remedy: remedies[f.Kind],
+		Devices: text.Devices, DeviceIDs: text.DeviceIDs, What: text.What, Safe: text.Safe, Next: text.Next, Dated: text.Dated,
 	}
-	if f.Kind == findings.Diverged {
-		f.Devices = []format.DeviceID{f.Devices[0], v.core.Replica.ID()}
-	}
-	var names [2]string
-	for i, id := range f.Devices {
-		out.Devices, out.DeviceIDs = append(out.Devices, v.deviceName(id)), append(out.DeviceIDs, id.String())
-		names[i] = strconv.Quote(out.Devices[i])
-	}
-	if f.Detail == format.HandOver.String() || f.Detail == findings.MadeUp {
-		names[1] = fmt.Sprint(handedOver(v.core, f.Devices[0]))
-	}
-	if f.Detail == findings.CrossedRolls && f.Devices[1] == v.core.Replica.Roster().Paper.ID {
-		names[1] = "a device with an earlier release"
-	}
-	out.What, out.Safe, out.Next = wording(f, names[0], names[1])
-	if f.Kind == findings.Unpaired && f.Devices[0] == v.core.Replica.ID() && v.core.Replica.Strangers.AwaitsApproval() {
-		out.What = "This device is suspended: the paper key has listed the members on a device that had not heard of its pairing, or of its new keys."
-		out.Next = "sync here, then run `keystead devices approve " + f.Devices[0].String()[:shortID] + "` on a paired device"
-	}
-	if f.Kind == findings.Membership && len(f.Devices) == 2 {
-		describeChange(&out, f, v.core.Replica.Roster())
-	}
-	return out
 }
 
-// wording says what happened, what is still safe, and what to do. Commands name a
-// device by its ID, since a name is its owner's text and must not reach a shell.
-func wording(f findings.Finding, first, second string) (what, safe, next string) {
-	remove := func(i int) string { return "keystead devices remove " + f.Devices[i].String()[:shortID] }
-	switch f.Kind {
-	case findings.Diverged:
-		return "This device and " + first + " each had changes that the other lacked, as after editing offline.",
-			"Both sides' edits are kept and merged.", ""
-	case findings.Equivocation:
-		what = "The key of " + first + " signed two different histories. That device was restored from a backup or copied, or its key was stolen."
-		if f.Proof == nil {
-			what += " It says so itself; the proof follows once the second history has arrived."
-		}
-		return what, "Every edit that reaches this device is kept, from either history, and the vault stays writable.",
-			"if you restored it, run `keystead renew` there; if you copied it, `keystead renew --keep-old` on the copy; if neither, `" + remove(0) + "`"
-	case findings.ServerFault:
-		return "The mailbox at " + strconv.Quote(f.Server) + " showed your devices different histories, and signed both.",
-			"It could only delay edits, never read or change them. All your devices are leaving it.",
-			"`keystead forks export " + f.ID + "` gives the proof for whoever publishes your server list"
-	case findings.ServerReset:
-		what = "The mailbox at " + strconv.Quote(f.Server) + " restarted with less than it had signed for, as after a restore or a disk fault."
-		if f.Detail != "" {
-			return what + " It has done so more than once.",
-				"Your devices keep their own copies and refill it, and this one uses another mailbox beside it for a week.", "keystead forks ack " + f.ID
-		}
-		return what, "Your devices keep their own copies, and refill it.", "keystead forks ack " + f.ID
-	case findings.ServerRefusal:
-		return "The mailbox at " + strconv.Quote(f.Server) + " refused some of this device's data: " + f.Detail + ".",
-			"This device keeps that data and tries again, and devices that are online together still sync.",
-			"if it lasts, ask the mailbox's operator for more room, or list another mailbox"
-	case findings.Stale:
-		return "Nothing fresh has come from " + first + " for a long time. It may be switched off, or every server may be hiding it.",
-			"Everything on this device is intact, but " + first + " may have edits that have not arrived.",
-			"run `keystead sync` on both, then compare the fingerprints in `keystead status`"
-	case findings.Outdated:
-		return outdatedWording(f, first, second, remove)
-	case findings.Contested:
-		if f.Detail == findings.ErasedEarly {
-			return "This device had erased its history before it heard of a removal, and the summary that it kept has edits that no longer apply.",
-				"Other devices send it what they have. The rest is held, or in this device's attic for 30 days, and until then a record may show an older value.",
-				"run `keystead sync` on every device, then `keystead undo --paper` here, which takes back the erased edits; then look at `keystead held --reveal`"
-		}
-		if f.Detail == findings.CrossedRolls {
-			return "The paper key was used on " + first + " and on " + second + ", and neither knew of the other. A device is paired only if both lists have it.",
-				"No device has been wiped. The edits of those that are out are held until they are back.",
-				"sync, and then on one device run `keystead recover --keep NAME`, with a --keep for each other device that you hold"
-		}
-		if f.Detail == findings.LateKeep {
-			return first + " had erased its history before it heard that " + second + " was removed, so edits that " + second + " made after its removal may apply.",
-				"What they replaced is in each record's history, and the paper key brings back what they purged.",
-				"check `keystead log --device " + f.Devices[1].String()[:shortID] + "`, then use `keystead undo` and `keystead undo --paper`"
-		}
-		return first + " tried to remove " + second + " although it was being removed itself. One of them may be in a thief's hands.",
-			"No device has been wiped, and the paper key overrules both.",
-			"run `keystead devices remove NAME --paper` for whichever of the two you do not hold, with `--keep NAME` for each other device that you hold"
-	case findings.Disputed:
-		return first + " signed a summary of the vault that does not match this device's history. That device is in other hands or was misled by one that is.",
-			"This device has erased nothing that the paper key cannot bring back for 30 days. Once unlocked, it corrects the others where it can.",
-			"if it is not in your hands, `" + remove(0) + "`; then `keystead undo --paper` lists any record that it hid"
-	case findings.CutEdit:
-		return "Only the first part of a large edit by " + first + " has arrived, and it now shows. An import may lack records, a folder may be in two places, and one very large record may show older values.",
-			"No value that this device had is lost, and the rest applies or is held if it still comes.",
-			"check `keystead log --device " + f.Devices[0].String()[:shortID] + "`, and `keystead undo` that edit or make it again; then `keystead forks ack " + f.ID + "`"
-	case findings.Restored:
-		return "This device holds less than it once did. Its data was restored from a backup, or copied to a second machine.",
-			"Edits that had reached another device come back from it. Any that had not are missing here, so keep every other copy of this folder.",
-			"run `keystead sync`, then `keystead renew`; on a copy whose original is still in use, `keystead renew --keep-old`"
-	case findings.Unpaired:
-		if f.Detail == findings.Recovered {
-			return "This device is no longer paired: it was removed under the keys that it had before its recovery, and had not heard of that.",
-				"Its records can still be read and exported. It gets no new ones and cannot edit.",
-				"`keystead devices` says who did it. If that was you, run `keystead recover --keep-others` once more, which keeps this device's edits; " +
-					"if a thief, `keystead devices remove NAME --paper` for his device"
-		}
-		return "This device is no longer paired: it was removed, or the device that paired it was.",
-			"Its records can still be read and exported. It gets no new ones and cannot edit.",
-			"`keystead devices` says who did it; `keystead join` pairs it again, and `keystead recover` overrules a thief"
-	default:
-		if f.Detail == findings.Rolled {
-			return "The paper key has signed the list of members, on " + second + ".", "Only the paper key can do this.",
-				"`keystead devices` shows them; if it was not you, someone has the paper key: move to a new vault"
-		}
-		if f.Detail == format.Keep.String() {
-			return first + " says that it had some edits of " + second + " before that was removed, so they apply.",
-				"Only a paired device can say this, and what they replaced is in each record's history.",
-				"if " + first + " is not in your hands: `" + remove(0) + "`, then check `keystead log --device " + f.Devices[1].String()[:shortID] + "`"
-		}
-		what = first + map[string]string{
-			"admit": " paired ", "approve": " approved ", "remove": " removed ", "hand-over": " was paired again, and brought ",
-			findings.MadeUp: " found edits that the vault had lost, and brought back ",
-			"servers":       " changed the server list", "publisher": " changed the server list to one from another publisher",
-		}[f.Detail] + second + "."
-		next = "if it was not you: `" + remove(0) + "`"
-		if f.Detail == format.Admit.String() || f.Detail == format.Approve.String() {
-			next += " and `" + remove(1) + "`" // A removal leaves in force the pairings that it knows of.
-		}
-		if f.Detail == "servers" || f.Detail == "publisher" {
-			next += ", then `keystead servers set FILE`"
-		}
-		return what, "Only a paired device or the paper key can do this.", next
+// Check is one line of a diagnosis.
+type Check struct {
+	Name   string `json:"name"`
+	OK     bool   `json:"ok"`
+	Detail string `json:"detail"`
+	Hint   string `json:"hint"`
+	// Remedy is Hint for a program. It is set if OK is not.
+	Remedy Remedy `json:"remedy"`
+}
+
+// Doctor tries a round of sync and every path, and says what stands in the way.
+func (v *Vault) Doctor(ctx context.Context) []Check {
+	_ = v.driver.Acquire()
+	defer v.driver.Release(ctx)
+	doctor.TryRound(ctx, v.driver)
+	damage := v.Verify()
+	s, err := v.Status()
+	if err != nil {
+		return []Check{{Name: "store", Detail: err.Error(), Remedy: RemedyCheckDisk}}
 	}
+	if damage != nil {
+		s.Fault = damage.Error()
+	}
+	checks := []Check{
+		verdict("store", s.Fault == "", "readable and writable", s.Fault,
+			"free some disk space; if the store is damaged, pair again in a new folder", RemedyCheckDisk),
+		verdict("membership", s.Standing == Paired, "this device is paired", "this device is "+string(s.Standing),
+			"see `keystead devices`", RemedyJoin),
+	}
+	checks = append(checks, lists.Map(doctor.CheckNetwork(ctx, v.driver), pathCheck)...)
+	peers := 0
+	for _, d := range s.Devices {
+		if !d.Self && d.State == Paired {
+			peers++
+			checks = append(checks, peerChecks(d)...)
+		}
+	}
+	if peers == 0 {
+		checks = append(checks, Check{
+			Name: "peers", Detail: "no other device is paired, so every edit is local-only", Hint: "keystead invite", Remedy: RemedyInvite,
+		})
+	}
+	checks = append(checks, erasingChecks(s)...)
+	for _, f := range append(s.Alarms, s.Warnings...) {
+		checks = append(checks, Check{Name: f.Kind, Detail: f.What, Hint: f.Next, Remedy: f.Remedy})
+	}
+	return checks
+}
+
+// Verify reads the whole store, attachments too, and fails with ErrDamaged if any of it has rotted. Otherwise a chunk
+// is checked only when it is used. A rotted chunk is fetched again at the next sync.
+// It works while locked, and the vault waits meanwhile.
+func (v *Vault) Verify() error { return v.driver.Verify() }
+
+func pathCheck(c paths.Check) Check {
+	check := Check{Name: c.Name, OK: c.OK, Detail: c.Detail, Hint: c.Hint}
+	if !c.OK {
+		check.Remedy = RemedyCheckNetwork
+	}
+	return check
+}
+
+func verdict(name string, ok bool, good, bad, hint string, remedy Remedy) Check {
+	if ok {
+		return Check{Name: name, OK: true, Detail: good}
+	}
+	return Check{Name: name, Detail: bad, Hint: hint, Remedy: remedy}
+}
+
+func peerChecks(d Device) []Check {
+	heard := "has never answered"
+	if d.LastHeard != nil {
+		heard = "last answered at " + d.LastHeard.Local().Format(time.DateTime)
+	}
+	detail := fmt.Sprintf("%s (route: %s); it lacks %d revisions, and has %d that this device lacks", heard, d.Route, d.Behind, d.Ahead)
+	checks := []Check{verdict("peer "+d.Name, d.Behind == 0 && d.Ahead == 0 && d.LastHeard != nil, detail, detail,
+		"run `keystead sync` or the daemon there", RemedySync)}
+	if d.PushError != "" {
+		checks = append(checks, Check{
+			Name: "push to " + d.Name, Detail: d.PushService + ": " + d.PushError, Remedy: RemedyCheckNetwork,
+			Hint: "it gets edits when it next syncs; if that is your own server, allow it with `keystead config set push-server URL`",
+		})
+	}
+	if d.ClockSkew != 0 {
+		checks = append(checks, Check{
+			Name: "clock of " + d.Name, Detail: fmt.Sprintf("differs from this device's by %s", d.ClockSkew.Round(time.Minute)),
+			Hint: "sync works anyway, but dates in the history will be wrong", Remedy: RemedySetClock,
+		})
+	}
+	return checks
+}
+
+// erasingChecks fails only once the wait is overdue: nothing is lost by it, and it often ends by itself.
+func erasingChecks(s Status) (checks []Check) {
+	switch w := s.Erasing; {
+	case w != nil && w.Overdue:
+		return []Check{{Name: "erasing", Detail: w.What, Hint: w.Next, Remedy: w.Remedy}}
+	case w != nil:
+		return []Check{{Name: "erasing", OK: true, Detail: w.What, Hint: w.Next}}
+	}
+	for _, u := range s.Unconfirmed {
+		checks = append(checks, Check{Name: "to confirm", OK: true, Detail: u.What + " Until you confirm that here, nothing is erased", Hint: "if that was your doing, " + u.Next})
+	}
+	return checks
 }

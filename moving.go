@@ -11,6 +11,9 @@ import (
 	"strings"
 	"time"
 
+	"keystead.example/keystead/internal/device/attachments"
+	"keystead.example/keystead/internal/device/driver"
+	"keystead.example/keystead/internal/device/errs"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/records"
@@ -49,13 +52,13 @@ func (v *Vault) moveIn(s *records.State) *Move {
 	if !moved {
 		return nil
 	}
-	return &Move{v.deviceName(by.Author), by.Author.String(), recordTime(v.core.Replica.Timeline.MadeAt(by)), by.Author == v.core.Replica.ID()}
+	return &Move{v.deviceName(by.Author), by.Author.String(), recordTime(v.driver.Replica().Timeline.MadeAt(by)), by.Author == v.driver.Replica().ID()}
 }
 
 // Moved returns the edit for which saves fail with ErrMoved, or nil.
 func (v *Vault) Moved() (move *Move, err error) {
 	known := false
-	_ = v.view(func(c *core.Core) error {
+	_ = v.driver.View(func(c *core.Core) error {
 		if s := c.Replica.Aside.Glanced(); s != nil { // Each command asks, and one that has read one record need not merge the rest.
 			move, known = v.moveIn(s), true
 		}
@@ -64,12 +67,12 @@ func (v *Vault) Moved() (move *Move, err error) {
 	if known {
 		return move, nil
 	}
-	return query(v, func(s *records.State) (*Move, error) { return v.moveIn(s), nil })
+	return driver.Query(v.driver, func(s *records.State) (*Move, error) { return v.moveIn(s), nil })
 }
 
 // Stay takes that edit back, on every device of this vault. If a thief wrote it, remove his device first.
 func (v *Vault) Stay() (Edit, error) {
-	return v.write(func(s *records.State, now int64) (records.Draft, error) { return moving.Stay(s, now, rand.Reader) })
+	return v.save(func(s *records.State, now int64) (records.Draft, error) { return moving.Stay(s, now, rand.Reader) })
 }
 
 // MovePlan is what the owner should know before ReplacePaperKey. Sync first, so that it is fresh.
@@ -111,7 +114,7 @@ func (v *Vault) lacking(from moving.Former) []string {
 
 // asFormer runs f under the lock, on the vault as one that is being left.
 func (v *Vault) asFormer(f func(*core.Core, moving.Former) error) error {
-	return v.view(func(c *core.Core) error {
+	return v.driver.View(func(c *core.Core) error {
 		s, err := c.Replica.Shown()
 		if err != nil {
 			return err
@@ -151,13 +154,13 @@ func (v *Vault) ReplacePaperKey(ctx context.Context, passphrase []byte, show fun
 		return err
 	}
 	var id format.Hash
-	if err := next.view(func(c *core.Core) error { id = c.Replica.Vault(); return ctx.Err() }); err != nil {
+	if err := next.driver.View(func(c *core.Core) error { id = c.Replica.Vault(); return ctx.Err() }); err != nil {
 		return err
 	}
 	if err := show(paperKey); err != nil {
 		return err
 	}
-	switch _, err := v.write(func(s *records.State, now int64) (records.Draft, error) { return moving.Leave(s, now, rand.Reader, id) }); {
+	switch _, err := v.save(func(s *records.State, now int64) (records.Draft, error) { return moving.Leave(s, now, rand.Reader, id) }); {
 	case err == nil:
 		farewell, cancel := context.WithTimeout(ctx, farewellWait)
 		_ = v.Sync(farewell) // A device that does not hear of the move can still follow.
@@ -173,8 +176,8 @@ func (v *Vault) ReplacePaperKey(ctx context.Context, passphrase []byte, show fun
 // prepareMove returns how to set up the vault that will take this one's place: by default, as this one is.
 func (v *Vault) prepareMove(s Setup) (Options, Setup, error) {
 	o := v.options
-	err := v.do(func(c *core.Core) (err error) {
-		if v.store.ReadOnly() {
+	err := v.driver.Do(func(c *core.Core) (err error) {
+		if v.driver.Store().ReadOnly() {
 			return ErrReadOnly
 		} else if c.Replica.Joining() {
 			return ErrJoining
@@ -185,7 +188,7 @@ func (v *Vault) prepareMove(s Setup) (Options, Setup, error) {
 		if list := c.Replica.Editions.Servers(); s.Servers == nil && list != nil {
 			s.Servers = list.Marshal()
 		}
-		if o.Dir, err = v.folder.NextDir(); err != nil {
+		if o.Dir, err = v.driver.Folder().NextDir(); err != nil {
 			return err
 		}
 		return c.Replica.Rejoiner.CanBequeath()
@@ -198,7 +201,7 @@ func (v *Vault) abandonMove(next *Vault) {
 	if next != nil {
 		_ = next.Close()
 	}
-	_ = v.view(func(*core.Core) error { return v.folder.SettleMove() }) // or else the next Open does
+	_ = v.driver.View(func(*core.Core) error { return v.driver.Folder().SettleMove() }) // or else the next Open does
 }
 
 // mover drafts, for the next vault, something of the former one.
@@ -210,19 +213,19 @@ func (v *Vault) carry(ctx context.Context, next *Vault, move mover) error {
 
 // receiveMoved saves what move drafts, with its attachments. The former vault's lock must be held.
 func (v *Vault) receiveMoved(ctx context.Context, former *core.Core, from moving.Former, move mover) error {
-	draft, err := query(v, func(s *records.State) (records.Draft, error) {
-		s.SetStore(v.core.Replica.Stock.HoldsChunk)
+	draft, err := driver.Query(v.driver, func(s *records.State) (records.Draft, error) {
+		s.SetStore(v.driver.Replica().Stock.HoldsChunk)
 		return move(s, v.options.Now().UnixMilli(), rand.Reader, from)
 	})
 	if err != nil {
 		return err
 	}
-	_, err = v.withFiles(func(batch *chunkBatch) error {
+	_, err = v.withFiles(func(batch *attachments.Batch) error {
 		for _, body := range draft.Bodies {
 			for _, id := range body.Chunks {
 				chunk, err := former.Replica.Chunk(id)
 				if err == nil {
-					err = batch.add(chunk)
+					err = batch.Add(chunk)
 				}
 				if err = cmp.Or(err, ctx.Err()); err != nil {
 					return err
@@ -234,7 +237,7 @@ func (v *Vault) receiveMoved(ctx context.Context, former *core.Core, from moving
 	return err
 }
 
-var errUnrelated = fmt.Errorf("%w, and the inviting device's vault was not made from it", errVaultExists)
+var errUnrelated = fmt.Errorf("%w, and the inviting device's vault was not made from it", errs.ErrVaultExists)
 
 // bringing is the mover of all that the next vault has not taken yet. It adds their number to count.
 func bringing(count *int) mover {
@@ -251,7 +254,7 @@ func bringing(count *int) mover {
 // giveWay closes both vaults, and puts the next one in this one's place. It first brings what has arrived
 // in the meantime, under the same hold of the lock, so that no edit is acknowledged here and left behind.
 func (v *Vault) giveWay(ctx context.Context, next *Vault) error {
-	v.finishPushes(ctx)
+	v.driver.Pusher().Finish(ctx)
 	defer func() {
 		select {
 		case <-v.Done():
@@ -263,11 +266,7 @@ func (v *Vault) giveWay(ctx context.Context, next *Vault) error {
 		if err := next.receiveMoved(ctx, c, from, bringing(new(int))); err != nil {
 			return err
 		}
-		return next.view(func(*core.Core) error {
-			err := v.store.Supplant(next.store)
-			_, _, _ = next.closeFiles(), v.folder.SettleMove(), v.closeFiles() // Supplant has made durable all that matters.
-			return err
-		})
+		return v.driver.GiveWayTo(next.driver)
 	})
 }
 
@@ -296,7 +295,7 @@ func followMove(ctx context.Context, o Options, s Setup, code string, to format.
 func (v *Vault) followTo(ctx context.Context, s Setup, code string, to format.VaultHint, progress func(JoinProgress)) (last JoinProgress, err error) {
 	followed := new(Followed)
 	if err := v.Unlock(s.Passphrase); errors.Is(err, ErrPassphrase) && !s.Follow {
-		return last, fmt.Errorf("%w, under another passphrase", errVaultExists)
+		return last, fmt.Errorf("%w, under another passphrase", errs.ErrVaultExists)
 	} else if err != nil {
 		return last, err
 	}
@@ -307,10 +306,10 @@ func (v *Vault) followTo(ctx context.Context, s Setup, code string, to format.Va
 			followed.Warnings = v.unreceived()
 			return nil
 		}
-		return errVaultExists
+		return errs.ErrVaultExists
 	})
 	if errors.Is(err, ErrJoining) && !s.Follow {
-		err = errVaultExists
+		err = errs.ErrVaultExists
 	}
 	if err != nil {
 		return last, err
@@ -330,7 +329,7 @@ func (v *Vault) followTo(ctx context.Context, s Setup, code string, to format.Va
 	last.Followed = followed
 	if err = v.carry(ctx, next, bringing(&last.Followed.Held)); err == nil {
 		wait, cancel := context.WithTimeout(ctx, broughtWait)
-		_ = next.await(wait, func(c *core.Core) bool { return c.Replica.Acks.LocalOnly() == 0 }) // or else the next sync sends them
+		_ = next.driver.Await(wait, func(c *core.Core) bool { return c.Replica.Acks.LocalOnly() == 0 }) // or else the next sync sends them
 		cancel()
 		err = v.giveWay(context.WithoutCancel(ctx), next)
 	}
@@ -346,16 +345,4 @@ type Followed struct {
 	Held int `json:"held"`
 	// Warnings say what it had not received there, or could not read. The device that wrote that can still bring it.
 	Warnings []string `json:"warnings"`
-}
-
-// tendOldStore follows each step, and deletes the store of the vault that was left once no edit is on this device alone. It needs the lock.
-func (v *Vault) tendOldStore() {
-	r := v.core.Replica
-	if !v.hasOldStore || v.store.ReadOnly() || r.Joining() || r.IsRestored() || len(r.Peers()) == 0 || r.Contact.Missing() > 0 || r.Acks.LocalOnly() > 0 {
-		return
-	}
-	v.hasOldStore = false
-	if err := v.folder.DropOld(); err != nil {
-		v.options.Logger.Warn("cannot delete the store of the vault that this device has left", "error", err)
-	}
 }

@@ -2,9 +2,15 @@ package keystead
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"time"
 
+	"keystead.example/keystead/internal/device/feed"
+	"keystead.example/keystead/internal/device/naming"
+	"keystead.example/keystead/internal/device/push"
+	"keystead.example/keystead/internal/device/wording"
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/words"
 	"keystead.example/keystead/internal/sync/core"
@@ -120,6 +126,16 @@ type Device struct {
 	ClockSkew time.Duration `json:"clock_skew_ns"`
 }
 
+// The values of Device.Route.
+const (
+	RouteDirect  = "direct"
+	RouteRelay   = "relay"
+	RouteMailbox = "mailbox"
+	RouteBundle  = "bundle"
+	RoutePush    = "push"
+	RouteNone    = "none"
+)
+
 // PathInfo is the state of one connection that the device wants. After a removal, which moves the vault to a new place on each server, it wants several to one.
 type PathInfo struct {
 	Role string `json:"role"` // "relay", "mailbox" or "direct"
@@ -130,18 +146,43 @@ type PathInfo struct {
 	Error   string `json:"error,omitempty"` // why it is down, or what the server refuses although it is up
 }
 
-// Edit identifies a saved change, to ask later whether it is synced. It is the
-// hash of the change's last revision, or empty if nothing needed saving.
-type Edit string
+// UnconfirmedRemoval is a removal that another device has signed, and that the owner has not confirmed on this one.
+// It is in force. But a thief could have signed it, so this device erases nothing meanwhile.
+type UnconfirmedRemoval struct {
+	// ID is for ConfirmRemoval.
+	ID     string     `json:"id"`
+	Signer DeviceName `json:"signer"`
+	// SignerOut says that the signer has itself been removed or suspended, as a thief's device would be.
+	SignerOut bool `json:"signer_out"`
+	// Removes and Suspends list the devices that it keeps out.
+	Removes  []DeviceName `json:"removes"`
+	Suspends []DeviceName `json:"suspends"`
+	// NewKeys says that it only ends the earlier keys of a folder that was renewed or paired again.
+	NewKeys bool `json:"new_keys"`
+	// What says all that in a sentence, and Next is the command that confirms it.
+	What string `json:"what"`
+	Next string `json:"next"`
+}
 
-const (
-	paired = membership.Paired
-	// fingerprintWords gives a fingerprint 103 bits.
-	fingerprintWords = 8
-)
+// ErasingWait says why old and purged values are still on this device's disk, hidden and encrypted.
+type ErasingWait struct {
+	Since time.Time `json:"since"`
+	// Overdue says that this has lasted for 30 days. An app should then urge the owner to end it.
+	Overdue bool `json:"overdue"`
+	// Devices must each sync or be removed. The one that has been silent longest is first.
+	// Each of Status.Unconfirmed must be confirmed too.
+	Devices []DeviceName `json:"devices"`
+	// What says that in a sentence. Next is the next step for a person, and Remedy for a program.
+	What   string `json:"what"`
+	Next   string `json:"next"`
+	Remedy Remedy `json:"remedy"`
+}
+
+// fingerprintWords gives a fingerprint 103 bits.
+const fingerprintWords = 8
 
 func (v *Vault) deviceState(m *membership.Member) DeviceState {
-	if v.core.Replica.Roster().RenewsRemoved(m) {
+	if v.driver.Replica().Roster().RenewsRemoved(m) {
 		return Removed // It cannot be approved.
 	}
 	return [...]DeviceState{Paired, Suspended, Removed}[m.Standing()]
@@ -149,10 +190,10 @@ func (v *Vault) deviceState(m *membership.Member) DeviceState {
 
 // Status describes the device and its peers.
 func (v *Vault) Status() (s Status, err error) {
-	v.awaitRecords()
-	err = v.view(func(c *core.Core) error {
-		if err := v.store.Check(); err != nil {
-			return v.recoverFrom(err)
+	v.driver.AwaitRecords()
+	err = v.driver.View(func(c *core.Core) error {
+		if err := v.driver.CheckStore(); err != nil {
+			return err
 		}
 		self, state := c.Replica.Roster().Get(c.Replica.ID()), c.Status()
 		s = Status{
@@ -161,18 +202,15 @@ func (v *Vault) Status() (s Status, err error) {
 			Locked: state.Locked, Restored: state.Restored, Joining: state.Joining, NeedsRoll: c.Replica.Strangers.NeedsRoll(),
 			LocalOnly: state.LocalOnly, Conflicts: state.Conflicts, Held: state.Held, Uncounted: state.Uncounted, MissingChunks: state.MissingChunks,
 			Unreadable: state.Unreadable, AwaitHistory: state.Absent, NewerFormat: state.Newer,
-			Alarms: []Finding{}, Warnings: []Finding{}, Devices: mapped(state.Devices, v.device), Paths: v.pathInfo(),
+			Alarms: []Finding{}, Warnings: []Finding{}, Devices: lists.Map(state.Devices, v.device), Paths: v.pathInfo(),
 		}
 		slices.SortStableFunc(s.Devices, func(a, b Device) int { return cmp.Compare(a.Name, b.Name) })
-		if fault := v.currentFault(); fault != nil {
+		if fault := v.driver.CurrentFault(); fault != nil {
 			s.Fault = fault.Error()
 		}
-		if v.hasOldStore {
-			s.OldStore = v.folder.OldDir()
-		}
+		s.OldStore = v.driver.OldStore()
 		s.NoRoom = c.Replica.Stock.WaitsForRoom()
-		s.Unconfirmed = describeRemovals(c.Replica.Eraser.Unconfirmed())
-		s.Erasing = v.erasingWait(s)
+		s.Unconfirmed, s.Erasing = describeErasing(c)
 		s.AwaitsUnlock = s.Locked && !s.Joining && (c.Replica.Carried.HandingOver() || c.Replica.Basis.HoldsLastCopies())
 		for _, f := range c.Replica.Findings.Newest() {
 			switch severity := f.Kind.Severity(); {
@@ -190,19 +228,24 @@ func (v *Vault) Status() (s Status, err error) {
 
 func (v *Vault) device(s status.DeviceStatus) Device {
 	d := Device{
-		ID: s.ID.String(), Name: s.Name, Self: s.ID == v.core.Replica.ID(), State: v.deviceState(s.Member), AddedBy: v.deviceName(s.Admission.Author),
+		ID: s.ID.String(), Name: s.Name, Self: s.ID == v.driver.Replica().ID(), State: v.deviceState(s.Member), AddedBy: v.deviceName(s.Admission.Author),
 		Behind: s.Behind, Ahead: s.Ahead, Current: s.Current, NotUpgraded: s.NotUpgraded, Route: s.Route, ClockSkew: s.Skew,
 	}
 	if d.Version, d.Format = s.Release, int(s.Reads); d.Self {
 		d.Version, d.Format = v.options.Version, format.Version
 	}
-	v.describePush(&d, s.ID)
+	if subscription, stale := push.SubscriptionOf(v.driver.Core(), s.ID); subscription != nil {
+		d.Push, d.PushService, d.PushError = PushActive, subscription.Service(), v.driver.Pusher().Trouble(s.ID)
+		if stale {
+			d.Push = PushStale
+		}
+	}
 	if s.Removals != nil {
 		d.RemovedBy = v.deviceName(s.Removals[0].Author)
-		d.Renewed = onlyRenewed(v.core.Replica.Roster(), s.Member)
+		d.Renewed = naming.OnlyRenewed(v.driver.Replica().Roster(), s.Member)
 	}
 	if s.Pending != nil {
-		d.Pending = mapped(s.Pending, v.deviceName)
+		d.Pending = lists.Map(s.Pending, v.deviceName)
 	}
 	if !s.Heard.IsZero() {
 		d.LastHeard = new(s.Heard.UTC())
@@ -212,15 +255,127 @@ func (v *Vault) device(s status.DeviceStatus) Device {
 
 func (v *Vault) pathInfo() []PathInfo {
 	all := []PathInfo{}
-	if v.manager == nil {
+	if v.driver.Paths() == nil {
 		return all
 	}
-	for _, p := range v.manager.Info() {
-		info := PathInfo{Role: p.Path.Role.String(), Addr: p.Addr, Up: p.Up, Standby: v.core.Scheduler.OnStandby(p.Path)}
+	for _, p := range v.driver.Paths().Info() {
+		info := PathInfo{Role: p.Path.Role.String(), Addr: p.Addr, Up: p.Up, Standby: v.driver.Core().Scheduler.OnStandby(p.Path)}
 		if p.Err != nil {
 			info.Error = p.Err.Error()
 		}
 		all = append(all, info)
 	}
 	return all
+}
+
+var erasingRemedies = map[wording.Obstacle]Remedy{
+	wording.UnsyncedDevice: RemedySyncOrRemove,
+	wording.Unconfirmed:    RemedyConfirmRemoval,
+	wording.LargeHistory:   RemedyPurgeHistory,
+	wording.NotUnlocked:    RemedyUnlock,
+}
+
+func describeErasing(c *core.Core) (unconfirmed []UnconfirmedRemoval, wait *ErasingWait) {
+	removals := wording.Removals(c.Replica.Eraser.Unconfirmed())
+	if w := wording.Erasing(c, removals); w != nil {
+		wait = &ErasingWait{Since: w.Since, Overdue: w.Overdue, Devices: deviceNames(w.Devices), What: w.What, Next: w.Next, Remedy: erasingRemedies[w.First]}
+	}
+	return lists.Map(removals, func(r wording.Removal) UnconfirmedRemoval {
+		return UnconfirmedRemoval{
+			ID: r.ID, Signer: DeviceName(r.Signer), SignerOut: r.SignerOut, NewKeys: r.NewKeys,
+			Removes: deviceNames(r.Removes), Suspends: deviceNames(r.Suspends), What: r.What, Next: r.Next,
+		}
+	}), wait
+}
+
+// EventKind says what an Event is about.
+type EventKind string
+
+// The kinds of event.
+const (
+	// Changed: records may have changed, here or on another device.
+	Changed EventKind = "changed"
+	// StatusChanged: Status would now answer differently.
+	StatusChanged EventKind = "status"
+	// Found: a finding was made or repeated.
+	Found EventKind = "finding"
+)
+
+// Event tells an app to look again.
+type Event struct {
+	Kind    EventKind `json:"kind"`
+	Finding *Finding  `json:"finding,omitempty"`
+	// Records is set for Changed.
+	Records *ChangedRecords `json:"records,omitempty"`
+}
+
+// ChangedRecords says where to look after a Changed event.
+type ChangedRecords struct {
+	// Paths lists, in order, where a record has come, gone or changed. A move names both paths.
+	Paths []string `json:"paths,omitempty"`
+	// All says that any record may have changed, and Paths is then empty. It is set while the vault is
+	// locked, after a change of membership or a checkpoint, and in place of over a thousand paths.
+	All bool `json:"all,omitempty"`
+}
+
+const maxChangedPaths = 1000
+
+// mergeChanges returns a new value, since a reader may hold either.
+func mergeChanges(a, b ChangedRecords) *ChangedRecords {
+	paths := slices.Concat(a.Paths, b.Paths)
+	slices.Sort(paths)
+	if paths = slices.Compact(paths); a.All || b.All || len(paths) > maxChangedPaths {
+		return &ChangedRecords{All: true}
+	}
+	return &ChangedRecords{Paths: paths}
+}
+
+// Events delivers events until ctx ends or the vault closes, and then closes the
+// channel. A slow reader never holds up the vault: like events merge.
+func (v *Vault) Events(ctx context.Context) <-chan Event {
+	_ = v.driver.View(func(*core.Core) error { return nil }) // takes any step that is due, whose events are from before the call
+	return v.events.Subscribe(ctx)
+}
+
+func (v *Vault) publish(out core.Output) {
+	for _, f := range out.Findings {
+		if f.Kind.Severity() > findings.Info && f.Count == 1 {
+			v.options.Logger.Warn("finding", "kind", f.Kind, "id", f.ID, "what", v.describe(f).What)
+		}
+	}
+	var changed ChangedRecords
+	if out.Changed {
+		paths, known := v.driver.Replica().Current.TakeChangedPaths()
+		changed = ChangedRecords{Paths: paths, All: !known}
+	}
+	v.events.Publish(func(add func(Event)) {
+		if out.Changed {
+			add(Event{Kind: Changed, Records: mergeChanges(changed, ChangedRecords{})})
+		}
+		for _, f := range out.Findings {
+			add(Event{Kind: Found, Finding: new(v.describe(f))})
+		}
+		if out.StatusChanged {
+			add(Event{Kind: StatusChanged})
+		}
+	})
+}
+
+// newFeed returns a feed in which like events merge, so that it has room for all that can differ.
+func newFeed() *feed.Feed[Event] {
+	return feed.New(feed.Rules[Event]{
+		Room: findings.MaxFindings + 2,
+		Topic: func(e Event) feed.Topic {
+			if e.Finding == nil {
+				return feed.Topic{Kind: string(e.Kind)}
+			}
+			return feed.Topic{Kind: string(e.Kind), ID: e.Finding.ID}
+		},
+		Merge: func(unread, e Event) Event {
+			if e.Records != nil {
+				e.Records = mergeChanges(*unread.Records, *e.Records)
+			}
+			return e
+		},
+	})
 }

@@ -3,39 +3,24 @@ package keystead
 import (
 	"context"
 	"errors"
-	"fmt"
-	"slices"
-	"strconv"
-	"strings"
-	"time"
+	"io"
+	"sync/atomic"
 
-	"keystead.example/keystead/internal/host/paths"
-	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/device/bundle"
+	"keystead.example/keystead/internal/device/push"
+	"keystead.example/keystead/internal/device/rounds"
 	"keystead.example/keystead/internal/sync/core"
-	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/reports/status"
 )
 
-const (
-	// localSearch is how long Sync waits for a link to a peer on the local network.
-	localSearch = 200 * time.Millisecond
-	// It waits for knockWait at a configured address, and for linkWait if a device answers there.
-	knockWait, linkWait = 2 * time.Second, 10 * time.Second
-	// It waits for redialWait after connections from before it have turned out to be dead.
-	redialWait = 5 * time.Second
-	// It waits for lateWait on a mailbox that is connected and has not answered, if nobody else has.
-	lateWait = 18 * time.Second
-	// A pairing waits for slotWait on the mailboxes.
-	slotWait = 2 * time.Second
-)
+// Connect keeps the device in sync in the background, until Disconnect or Close.
+func (v *Vault) Connect() { v.driver.Connect() }
 
-// round is how things stood when a Sync began.
-type round struct {
-	core    *core.Core
-	answers uint64
-	servers *serverlist.List
-	open    paths.Connections
-}
+// Disconnect undoes Connect. Edits are still saved, and stay local-only.
+func (v *Vault) Disconnect() { v.driver.Disconnect() }
+
+// NetworkChanged tells a connected device that its network has changed, so that it
+// checks every path at once instead of when it next notices.
+func (v *Vault) NetworkChanged() { v.driver.NetworkChanged() }
 
 // Sync does one round by every path, connecting for as long as that takes or ctx allows.
 // Its error then matches each of these that holds:
@@ -46,216 +31,126 @@ type round struct {
 //   - ErrBehind: the device knows of changes or attachments that it lacks or cannot read yet.
 //
 // A failed write ends the round with its error.
-func (v *Vault) Sync(ctx context.Context) error { return v.sync(ctx, false) }
+func (v *Vault) Sync(ctx context.Context) error { return rounds.Sync(ctx, v.driver, false) }
 
 // ConnectAndSync is Connect and Sync in one round. Called apart, each would ask every server.
-func (v *Vault) ConnectAndSync(ctx context.Context) error { return v.sync(ctx, true) }
+func (v *Vault) ConnectAndSync(ctx context.Context) error { return rounds.Sync(ctx, v.driver, true) }
 
-func (v *Vault) sync(ctx context.Context, stay bool) error {
-	defer v.release(ctx)
-	var r round
-	err := v.use(func() {
-		v.users, v.connected = v.users+1, v.connected || stay
-		r, v.pausedUntil = round{v.core, v.core.Scheduler.TellingAnswers(), v.core.Replica.Editions.Servers(), nil}, time.Time{}
-		if v.manager != nil {
-			r.open = v.manager.Connections()
-		}
-		r.core.Scheduler.Refresh(true)
-	})
-	if err == nil {
-		err = v.finishRound(ctx, r.core)
+// Synced reports whether another paired device has verified an edit that is stored on
+// this one, and stored it with its attachments. A server's word never counts. It turns
+// false again if that device is removed or rolled back.
+func (v *Vault) Synced(e Edit) (synced bool) {
+	hash, err := e.hash()
+	if err != nil {
+		return e == ""
 	}
-	if err == nil && v.awaitSomebody(ctx, r) {
-		err = v.repeatRound(ctx, r)
+	_ = v.driver.View(func(c *core.Core) error { synced = c.Replica.Acks.Synced(hash); return nil })
+	return synced
+}
+
+// WaitSynced returns nil once Synced is true, and keeps the device online until then. If ctx ends first,
+// the error matches both ErrLocalOnly and the context's. With no other device paired it is ErrLocalOnly at once.
+func (v *Vault) WaitSynced(ctx context.Context, e Edit) error {
+	if e == "" {
+		return nil
 	}
-	if err == nil && r.servers.Followed() && v.awaitEdition(ctx, r) {
-		err = v.repeatRound(ctx, r)
-	}
-	if err == nil {
-		v.wakePeers(ctx)
-	}
-	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
+	hash, err := e.hash()
+	if err != nil {
 		return err
 	}
-	v.awaitRecords()
-	return v.view(func(c *core.Core) error {
-		switch {
-		case c != r.core:
-			return fmt.Errorf("the round was cut short: %w", v.fault)
-		case c.Replica.Joining():
-			return ErrJoining
-		case c.Replica.Roster().Get(c.Replica.ID()).Standing() != paired:
-			return ErrNotPaired
+	return rounds.WaitSynced(ctx, v.driver, hash)
+}
+
+// Servers returns the server list in use, or nil if the vault has none.
+func (v *Vault) Servers() (list []byte, err error) {
+	err = v.driver.View(func(c *core.Core) error {
+		if l := c.Replica.Editions.Servers(); l != nil {
+			list = l.Marshal()
 		}
-		return v.verdict(r)
+		return nil
+	})
+	return list, err
+}
+
+// SetServers makes a server list file the one that all the vault's devices use. An
+// older list cannot replace a newer one, nor another publisher's a signed one.
+func (v *Vault) SetServers(list []byte) error {
+	return v.driver.Do(func(c *core.Core) error { return c.Replica.SetServers(list) })
+}
+
+// ReplaceServers is SetServers for a list that SetServers refuses with ErrListOrder. It is how the
+// owner leaves a publisher, or a list that a thief has set. Every device announces the change.
+func (v *Vault) ReplaceServers(list []byte) error {
+	return v.driver.Do(func(c *core.Core) error { return c.Replica.ReplaceServers(list) })
+}
+
+// WriteBundle writes a file that carries a sync to the other devices with no network:
+// all that some peer is not known to hold, or with all everything. Only they can
+// open it. It works while locked. The vault does not wait for w.
+func (v *Vault) WriteBundle(w io.Writer, all bool) error { return bundle.Write(v.driver, w, all) }
+
+// ReadBundle takes in another device's bundle, checked like anything from a server.
+// It works while locked.
+func (v *Vault) ReadBundle(r io.Reader) error { return bundle.Read(v.driver, r) }
+
+// PushSubscription is a Web Push subscription (RFC 8030), such as UnifiedPush gives an app.
+type PushSubscription struct {
+	// Endpoint is the URL to which other devices post. Whoever knows it can wake this one.
+	Endpoint string
+	// PublicKey (65 bytes) and Auth (16) are for a platform that decrypts pushes itself, and ReceivePush
+	// then takes what it has decrypted. If they are nil the vault has its own keys, and takes the body as it came.
+	PublicKey, Auth []byte
+}
+
+// PushState says whether a device can be woken.
+type PushState string
+
+// The push states.
+const (
+	PushNone   PushState = ""
+	PushActive PushState = "active"
+	// PushStale: the subscription works, but a device that has since been removed knows it.
+	// The app should get a new endpoint, and Subscribe again.
+	PushStale PushState = "stale"
+)
+
+// PushServerKey returns the VAPID public key (RFC 8292) to register with a push service that asks for one.
+// It changes when a device is removed, so ask for it before each registration.
+func (v *Vault) PushServerKey() (key []byte, err error) {
+	err = v.driver.View(func(c *core.Core) error { key = push.ServerKey(c); return nil })
+	return key, err
+}
+
+// Subscribe has the other devices push to this one whenever it does not acknowledge their edits. They
+// learn of it when it next syncs. It works while locked, and costs nothing if the subscription is the same.
+// An endpoint that is PushStale stays so.
+func (v *Vault) Subscribe(s PushSubscription) error {
+	return v.driver.Do(func(c *core.Core) error { return push.Subscribe(c, s.Endpoint, s.PublicKey, s.Auth) })
+}
+
+// Unsubscribe ends this device's subscription.
+func (v *Vault) Unsubscribe() error {
+	return v.driver.Do(func(c *core.Core) error { return c.Replica.Subscribe(nil, c.Replica.Offers.Removals()) })
+}
+
+// ReceivePush takes a pushed message: it stores the edits in it, acknowledges them, and fetches whatever
+// else is waiting. It works while locked, goes online for as long as that takes, and returns by ctx's deadline.
+//
+// changed says that something new is on disk, and may be true beside an error. A message that is forged
+// or altered is an ErrInvalid, and uses no network. Other errors are those of Sync, less ErrLocalOnly.
+func (v *Vault) ReceivePush(ctx context.Context, message []byte) (changed bool, err error) {
+	return rounds.Wake(ctx, message, func(ctx context.Context, message []byte, changed *atomic.Bool) error {
+		return rounds.ReceivePush(ctx, v.driver, message, changed)
 	})
 }
 
-// verdict says in which ways a round fell short. It needs the lock.
-func (v *Vault) verdict(r round) error {
-	known := v.core.Status()
-	peers := slices.DeleteFunc(known.Devices, func(d status.DeviceStatus) bool { return d.ID == v.core.Replica.ID() || !d.Paired() })
-	hasServers := v.core.Replica.Editions.Servers() != nil && !v.options.Network.NoServers
-	var shortfalls []error
-	if known.LocalOnly > v.core.Replica.Acks.Unchecked() { // For those it is only behind.
-		shortfalls = append(shortfalls, ErrLocalOnly)
-	}
-	if !v.reached(r) && (len(peers) > 0 || hasServers) {
-		shortfalls = append(shortfalls, v.unreached())
-	}
-	if lacks := r.lacks(known, peers); len(lacks) > 0 {
-		shortfalls = append(shortfalls, fmt.Errorf("%w: it lacks %s", ErrBehind, strings.Join(lacks, ", and ")))
-	}
-	if len(shortfalls) == 0 {
-		return nil
-	}
-	return sentence(shortfalls)
-}
-
-// unreached says why the mailboxes that answered, if any, were not enough. It needs the lock.
-func (v *Vault) unreached() error {
-	quoted := func(peers []*replica.Peer) string {
-		return strings.Join(mapped(peers, func(p *replica.Peer) string { return strconv.Quote(p.Name) }), ", ")
-	}
-	unfound := v.core.Scheduler.Unfound()
-	stranded := slices.DeleteFunc(slices.Clone(unfound), func(p *replica.Peer) bool { return !v.core.Scheduler.OnEarlierList(p) })
-	switch {
-	case len(stranded) > 0:
-		return fmt.Errorf("%w on the earlier list of servers that is still used by %s (if those servers are gone, sync with each such device nearby or by bundle, or remove it)",
-			ErrUnreached, quoted(stranded))
-	case !v.core.Scheduler.MailboxAnswered():
-		return ErrUnreached
-	case len(unfound) > 0:
-		return unreachedError("no other device answered, and no mailbox that did has word from " + quoted(unfound) + " (sync there, or remove a device that you no longer use)")
-	}
-	return unreachedError("no other device answered, and the time was up before every mailbox had been heard")
-}
-
-// unreachedError is ErrUnreached in other words.
-type unreachedError string
-
-func (e unreachedError) Error() string { return string(e) }
-func (unreachedError) Unwrap() error   { return ErrUnreached }
-
-// reached reports whether a peer has answered in a round, or the mailboxes have spoken for them. It needs the lock.
-// An open connection is not enough: a relay holds nothing, and a dead network may look open.
-func (v *Vault) reached(r round) bool {
-	return r.core.Scheduler.TellingAnswers() > r.answers || slices.ContainsFunc(r.core.Replica.Peers(), func(p *replica.Peer) bool { return r.core.Scheduler.Answered(p.ID) })
-}
-
-// awaitSomebody gives a round that has reached nobody a while longer, and reports whether there was a reason to.
-// A round ends sooner than a silent connection is given up, and sooner than a mailbox with a busy disk or a third name server may answer.
-func (v *Vault) awaitSomebody(ctx context.Context, r round) bool {
-	over := func(c *core.Core) bool { return c != r.core || v.reached(r) }
-	done, late := true, false
-	_ = v.view(func(c *core.Core) error {
-		done, late = over(c), c.Scheduler.AwaitsMailbox() || v.manager != nil && v.manager.AwaitsNames()
-		return nil
+// ReceivePush is Open, Vault.ReceivePush and Close, all by ctx's deadline, for a process that a push has started.
+func ReceivePush(ctx context.Context, o Options, message []byte) (changed bool, err error) {
+	return rounds.Wake(ctx, message, func(ctx context.Context, message []byte, changed *atomic.Bool) error {
+		v, err := Open(ctx, o)
+		if err != nil {
+			return err
+		}
+		return errors.Join(rounds.ReceivePush(ctx, v.driver, message, changed), v.Close())
 	})
-	if done {
-		return false
-	}
-	wait := lateWait
-	if r.open.Verify(ctx) {
-		wait = redialWait
-	} else if !late {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
-	_ = v.await(ctx, over)
-	return true
-}
-
-// awaitSlots gives a device that has just been paired, or has paired another, time to leave word in its mailboxes.
-// The process may end next, and without that word its peers' Sync would fail for as long as it stays off.
-func (v *Vault) awaitSlots(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, slotWait)
-	defer cancel()
-	_ = v.await(ctx, func(c *core.Core) bool { return !c.Scheduler.LacksSlot() })
-}
-
-func (v *Vault) repeatRound(ctx context.Context, r round) error {
-	_ = v.do(func(c *core.Core) error { c.Scheduler.Refresh(true); return nil })
-	return v.finishRound(ctx, r.core)
-}
-
-// sentence is several errors on one line.
-type sentence []error
-
-func (s sentence) Error() string   { return strings.Join(mapped(s, error.Error), "; ") }
-func (s sentence) Unwrap() []error { return s }
-
-// heard reports whether a peer has provably spoken during the round.
-func (r round) heard(peer status.DeviceStatus) bool { return r.core.Scheduler.Answered(peer.ID) }
-
-// lacks names what the device knows that it has yet to receive.
-func (r round) lacks(status status.Status, peers []status.DeviceStatus) (what []string) {
-	if status.Restored {
-		what = append(what, "what it held before it was restored")
-	} else if r.core.Replica.Rollback.KnowsOnlyRestoredSponsor() {
-		what = append(what, "what the device that paired it held before that was restored")
-	}
-	for _, peer := range peers {
-		// Ahead does not count a change of membership, but Current does.
-		if peer.Ahead > 0 || r.heard(peer) && !peer.Current && !status.Restored {
-			what = append(what, fmt.Sprintf("changes that %q has", peer.Name))
-		} else if peer.Unopened {
-			what = append(what, fmt.Sprintf("any changes that %q made before it heard of this device's new keys", peer.Name))
-		}
-	}
-	for _, m := range r.core.Replica.Strangers.Unapproved() {
-		what = append(what, fmt.Sprintf("any changes made by %q, which was paired unknown to the paper key and may have been removed since (approve it if it is still yours, or else remove it)", m.Name))
-	}
-	if r.core.Replica.Boxes.HasUnmet() {
-		what = append(what, "any changes made by a device that it has yet to meet, which must sync again first")
-	}
-	if r.core.Replica.Basis.RestsOnRot() {
-		what = append(what, "a sound copy of data that has rotted on its disk")
-	} else if status.MissingChunks > 0 {
-		what = append(what, "parts of attachments")
-	}
-	if status.Absent > 0 {
-		what = append(what, "part of the vault's history")
-	}
-	if status.Unreadable > status.Absent {
-		what = append(what, "the key to some edits")
-	}
-	return what
-}
-
-// finishRound waits for the servers, and then looks on the local network and at the configured
-// addresses for the peers that they have not brought.
-func (v *Vault) finishRound(ctx context.Context, began *core.Core) error {
-	over := func(c *core.Core) bool { return c != began || c.Scheduler.Idle() && !v.busyAside() }
-	start := time.Now()
-	err := v.await(ctx, over)
-	for first := true; err == nil; first = false {
-		var searching, linking, idle bool
-		err = v.view(func(c *core.Core) error {
-			searching = first && c == began && !v.options.Network.NoDiscovery && v.seek(true)
-			// The core waits for the first answer on a link, which may have come up since it was last idle.
-			linking, idle = c == began && v.isLinking(time.Since(start)), over(c)
-			return nil
-		})
-		if err != nil || !searching && !linking && idle {
-			break
-		}
-		select {
-		case <-time.After(localSearch):
-			err = v.await(ctx, over)
-		case <-ctx.Done():
-			err = ctx.Err()
-		}
-	}
-	return err
-}
-
-// isLinking reports whether a configured address may yet bring a peer that has not answered. It needs the lock.
-func (v *Vault) isLinking(waited time.Duration) bool {
-	if v.manager == nil || !slices.ContainsFunc(v.core.Replica.Peers(), func(p *replica.Peer) bool { return !v.core.Scheduler.Answered(p.ID) }) {
-		return false
-	}
-	some, answered := v.manager.Unlinked()
-	return some && (waited < knockWait || answered && waited < linkWait)
 }

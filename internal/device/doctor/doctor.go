@@ -1,0 +1,58 @@
+// Package doctor has the part of a diagnosis that uses the network. The library adds what the status shows.
+package doctor
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/device/driver"
+	"keystead.example/keystead/internal/device/rounds"
+	"keystead.example/keystead/internal/host/paths"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// TryRound syncs for a few seconds, so that the status is fresh.
+func TryRound(ctx context.Context, d *driver.Driver) {
+	round, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	_ = rounds.Sync(round, d, false) // What went wrong shows in the status.
+	awaitLaggards(round, d)
+}
+
+// awaitLaggards gives the peers that seem to differ more time than a round does. One on a busy machine
+// would otherwise be reported by a statement that it is about to replace.
+func awaitLaggards(ctx context.Context, d *driver.Driver) {
+	const patience = 3 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_ = d.Await(ctx, func(c *core.Core) bool { // Those that stay silent show in the status.
+		return !slices.ContainsFunc(c.Replica.Peers(), func(p *replica.Peer) bool {
+			return c.Replica.Offers.HasRevisionsFor(p) || c.Replica.Contact.MustFetchFrom(p)
+		})
+	})
+}
+
+// CheckNetwork says what stands between the device and its servers, and their list.
+func CheckNetwork(ctx context.Context, d *driver.Driver) (checks []paths.Check) {
+	var manager *paths.Manager
+	hasServers := false
+	_ = d.View(func(c *core.Core) error {
+		manager, hasServers = d.Paths(), c.Replica.Editions.Servers() != nil
+		if fault := d.Follower().Fault(); fault != nil {
+			checks = append(checks, paths.Check{
+				Name: "server list", Detail: "its latest edition could not be fetched: " + fault.Error(),
+				Hint: "the servers in use go on working; if this lasts, ask the list's publisher",
+			})
+		}
+		return nil
+	})
+	if !hasServers || d.Options().Network.NoServers {
+		checks = append(checks, paths.Check{Name: "servers", OK: true, Detail: "none in use: devices sync only when they can reach each other directly"})
+	}
+	if manager != nil {
+		checks = append(checks, manager.Diagnose(ctx)...)
+	}
+	return checks
+}

@@ -1,0 +1,84 @@
+package driver
+
+import (
+	"errors"
+	"fmt"
+	"io"
+
+	"keystead.example/keystead/internal/device/backupfile"
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/kv"
+)
+
+// Backup writes the vault as it stands at the call, and holds the lock only in turns.
+func (d *Driver) Backup(w io.Writer) error {
+	var write func(io.Writer) error
+	err := d.View(func(c *core.Core) (err error) {
+		if c.Replica.Joining() {
+			write, err = d.beginEarlierBackup()
+		} else {
+			write, err = d.beginBackup()
+		}
+		return err
+	})
+	if err == nil {
+		err = write(w)
+	}
+	if errors.Is(err, kv.ErrDamaged) {
+		_ = d.Verify() // so that a rotted chunk is fetched again
+	}
+	return err
+}
+
+// beginBackup needs the lock. What it returns must be called, and without the lock.
+func (d *Driver) beginBackup() (write func(io.Writer) error, err error) {
+	frozen, err := d.store.Freeze(&d.mu)
+	if err != nil {
+		return nil, err
+	}
+	for _, h := range d.core.Replica.Stock.RottedInAttic() {
+		frozen.OmitChunk(h[:]) // No recovery needs it.
+	}
+	for _, key := range d.core.Replica.Chunks().SpareKeys() {
+		frozen.OmitChunk(key)
+	}
+	paper, dump := d.core.Replica.Roster().Paper.Identity, d.core.Replica.DumpOf(frozen)
+	disk, config := d.store, d.configFor(frozen)
+	config.Disk = frozen // It needs no key from the keystore.
+	return func(w io.Writer) error {
+		defer frozen.Close()
+		if err := d.checkRecoverable(disk, config); err != nil {
+			return err
+		}
+		return backupfile.Write(w, paper, dump)
+	}, nil
+}
+
+// checkRecoverable puts the store through all that a recovery will ask of its backup, which only the paper key could open.
+// The copy that it loads is never flushed.
+func (d *Driver) checkRecoverable(disk *store.Store, config core.Config) error {
+	err := disk.AuditInTurns(func(f func()) bool {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		f()
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := core.OpenBackup(config); err != nil {
+		return fmt.Errorf("a recovery would refuse this backup: %w", err)
+	}
+	return nil
+}
+
+// Verify reads the whole store, and notes what has rotted.
+func (d *Driver) Verify() error {
+	return d.View(func(c *core.Core) error {
+		if err := d.store.Audit(); err != nil {
+			return err
+		}
+		return c.Replica.FindRot()
+	})
+}

@@ -1,0 +1,190 @@
+package driver
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+
+	"keystead.example/keystead/internal/device/errs"
+	"keystead.example/keystead/internal/device/naming"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+func (d *Driver) wrap(author *crypt.Author, passphrase []byte) (wrapping func() crypt.Wrapped, err error) {
+	cost := crypt.DefaultCost
+	if d.hooks.CheapKDF {
+		cost = crypt.CheapCost
+	}
+	if len(passphrase) == 0 {
+		return nil, errs.Also(errors.New("the passphrase is empty"), records.ErrInvalid)
+	}
+	return sync.OnceValue(func() crypt.Wrapped { return author.Wrap(rand.Reader, passphrase, cost) }), nil
+}
+
+// NewDevice makes a device's keys, and wraps them under a passphrase.
+func (d *Driver) NewDevice(name string, passphrase []byte) (*crypt.Device, crypt.Wrapped, error) {
+	fresh, wrapping, err := d.StartDevice(name, passphrase)
+	if err != nil {
+		return nil, crypt.Wrapped{}, err
+	}
+	return fresh, wrapping(), nil
+}
+
+// StartDevice leaves the slow hashing of the passphrase to the first call of wrapping.
+func (d *Driver) StartDevice(name string, passphrase []byte) (fresh *crypt.Device, wrapping func() crypt.Wrapped, err error) {
+	if err := format.CheckName(name); err != nil {
+		return nil, nil, errs.Also(err, records.ErrInvalid)
+	}
+	fresh = crypt.NewDevice(rand.Reader, name)
+	wrapping, err = d.wrap(fresh.Author, passphrase)
+	return fresh, wrapping, err
+}
+
+// unwrap checks a passphrase. The hashing runs outside the lock, so sync goes on.
+// Whatever rests on the check must first call still, under the lock.
+func (d *Driver) unwrap(passphrase []byte) (author *crypt.Author, still func(*core.Core) error, err error) {
+	var wrapped crypt.Wrapped
+	if err := d.View(func(c *core.Core) error { wrapped = c.Replica.Wrapped(); return nil }); err != nil {
+		return nil, nil, err
+	}
+	author, err = Unwrap(wrapped, passphrase)
+	return author, func(c *core.Core) error {
+		if c.Replica.Wrapped().Salt != wrapped.Salt { // Each wrapping has its own.
+			return errRewrapped
+		}
+		return nil
+	}, err
+}
+
+// Unwrap opens wrapped keys, or fails with ErrPassphrase.
+func Unwrap(wrapped crypt.Wrapped, passphrase []byte) (*crypt.Author, error) {
+	author, err := wrapped.Unwrap(passphrase)
+	if errors.Is(err, crypt.ErrOpen) {
+		return nil, errs.ErrPassphrase
+	}
+	return author, err
+}
+
+var errRewrapped = errors.New("the device's passphrase or keys were replaced meanwhile, so nothing was done: try again")
+
+// Unlock takes the keys out of their wrapping.
+func (d *Driver) Unlock(passphrase []byte) error {
+	author, still, err := d.unwrap(passphrase)
+	if err != nil {
+		return err
+	}
+	return d.View(func(c *core.Core) error {
+		if err := still(c); err != nil {
+			return err
+		}
+		d.unlockAs(author)
+		return nil
+	})
+}
+
+// Lock forgets the keys and records, and waits for any work that has plaintext.
+func (d *Driver) Lock() {
+	var working chan struct{}
+	defer func() {
+		if working != nil {
+			<-working // It may have plaintext, and stops at its next turn.
+		}
+	}()
+	_ = d.Do(func(c *core.Core) error {
+		c.Scheduler.Settle()
+		if _ = d.Flush(); d.closed {
+			return errs.ErrClosed
+		}
+		d.merging.Wait()
+		working = d.aside.ended
+		d.core.Replica.Lock()
+		return d.store.Trim()
+	})
+}
+
+// ChangePassphrase wraps the keys anew, and leaves nothing in the folder that the old passphrase opens.
+func (d *Driver) ChangePassphrase(old, next []byte) error {
+	author, still, err := d.unwrap(old)
+	if err != nil {
+		return err
+	}
+	wrapping, err := d.wrap(author, next)
+	if err != nil {
+		return err
+	}
+	wrapped := wrapping()
+	return d.Do(func(c *core.Core) error {
+		if err := still(c); err != nil {
+			return err
+		}
+		if err := d.endEarlierPassphrase(); err != nil {
+			return err
+		}
+		if err := d.folder.DropOld(); err != nil { // This store has all that that one had.
+			return fmt.Errorf("the old passphrase would still open the vault that this device has left: %w", err)
+		}
+		c.Replica.Rewrap(wrapped)
+		return nil
+	})
+}
+
+var errUnlockKey = errs.Also(errors.New("that key does not unlock this device: use the passphrase"), errs.ErrPassphrase)
+
+// UnlockWithKey is Unlock with the unlock key.
+func (d *Driver) UnlockWithKey(key []byte) error {
+	if len(key) != len(crypt.Secret{}) {
+		return errUnlockKey
+	}
+	return d.View(func(c *core.Core) error {
+		author, err := c.Replica.AuthorByKey(crypt.Secret(key))
+		if author == nil {
+			return cmp.Or(err, errUnlockKey)
+		}
+		d.unlockAs(author)
+		return nil
+	})
+}
+
+// unlockAs needs the lock.
+func (d *Driver) unlockAs(author *crypt.Author) {
+	if d.core.Replica.Author() == nil {
+		d.core.Replica.Unlock(author)
+		_ = d.Flush()
+	}
+}
+
+// Renew gives the device new keys under the same passphrase.
+func (d *Driver) Renew(name string, passphrase []byte, keepOld bool) error {
+	author, still, err := d.unwrap(passphrase)
+	if err != nil {
+		return err
+	}
+	if name == "" {
+		_ = d.View(func(c *core.Core) error { name = naming.NameOrID(c, c.Replica.ID()); return nil })
+	}
+	fresh, wrapped, err := d.NewDevice(name, passphrase)
+	if err != nil {
+		return err
+	}
+	return d.View(func(c *core.Core) error {
+		if err := still(c); err != nil {
+			return err
+		}
+		if d.unlockAs(author); d.core != c {
+			return d.fault
+		}
+		old := c.Replica.ID()
+		c.Replica.Current.WatchRecords()
+		err := c.Replica.Renew(fresh, wrapped, keepOld)
+		flushErr := d.Flush()
+		if flushErr != nil && !d.closed && d.core.Replica.ID() == old { // The old keys went with the core that was dropped.
+			d.unlockAs(author)
+		}
+		return cmp.Or(flushErr, err)
+	})
+}

@@ -1,0 +1,81 @@
+package driver
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/members/keys"
+)
+
+// Options are the library's, with their defaults filled in, and its two callbacks.
+type Options struct {
+	Dir, StateDir string
+	Network       Network
+	Keystore      keys.Keystore
+	Version       string
+	AlwaysOn      bool
+	Logger        *slog.Logger
+	Now           func() time.Time
+
+	// Publish follows each step, and Closed the last. Both run under the lock.
+	Publish func(core.Output)
+	Closed  func()
+}
+
+// Network is converted from the library's type of that name, which explains each switch.
+type Network struct {
+	NoServers    bool
+	NoPush       bool
+	PushServers  []string
+	NoDiscovery  bool
+	NoPunching   bool
+	TCPOnly      bool
+	Listen       string
+	Peers        []string
+	Dial         func(ctx context.Context, network, addr string) (net.Conn, error)
+	DialUDP      func(ctx context.Context, network, addr string) (net.Conn, error)
+	ListenPacket func(network, addr string) (net.PacketConn, error)
+}
+
+// DefaultStateDir returns the platform's place for what must not be backed up.
+func DefaultStateDir() (string, error) {
+	dir, err := os.Getenv("XDG_STATE_HOME"), error(nil)
+	switch {
+	case filepath.IsAbs(dir):
+	case runtime.GOOS == "windows" || runtime.GOOS == "darwin" || runtime.GOOS == "ios":
+		dir, err = os.UserCacheDir() // which their backups leave out
+	case runtime.GOOS == "android" && os.Getenv("HOME") == "":
+		// Go would answer /sdcard, which an app may not write to and other apps may read.
+		err = errors.New("an Android app must set Options.StateDir, to a folder under getNoBackupFilesDir")
+	default:
+		dir, err = os.UserHomeDir()
+		dir = filepath.Join(dir, ".local", "state")
+	}
+	return filepath.Join(dir, "keystead"), err
+}
+
+// Config returns the settings for a core on one of this folder's stores.
+func (d *Driver) Config(disk *store.Store) core.Config {
+	config := d.configFor(disk)
+	config.Room, config.AtticRoom = disk.Room, d.folder.AtticRoom
+	config.EarlierErasing, config.MaxListed = d.hooks.EarlierErasing, d.hooks.MaxListed
+	config.AsideFrom = d.asideFrom()
+	return config
+}
+
+func (d *Driver) configFor(disk kv.Disk) core.Config {
+	return core.Config{
+		Disk: d.guard.Disk(disk), Wall: d.options.Now, Mono: func() time.Duration { return time.Since(d.started) }, Rand: rand.Reader,
+		AlwaysOn: d.options.AlwaysOn, NoServers: d.options.Network.NoServers,
+	}
+}

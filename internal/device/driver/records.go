@@ -1,0 +1,160 @@
+package driver
+
+import (
+	"context"
+	"errors"
+	"runtime"
+
+	"keystead.example/keystead/internal/device/errs"
+	"keystead.example/keystead/internal/lists"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Read runs f on the records. If they must be merged first, syncing goes on meanwhile.
+func (d *Driver) Read(f func(*records.State) error) error {
+	run := func(c *core.Core) error {
+		s, err := c.Replica.Shown()
+		if err != nil {
+			return err
+		}
+		return f(s)
+	}
+	d.AwaitRecords()
+	var merge func()
+	err := d.View(func(c *core.Core) (err error) {
+		if merge, err = c.Replica.BeginRecords(); errors.Is(err, replica.ErrJoining) {
+			return d.readEarlier(f)
+		} else if err != nil {
+			return err
+		} else if merge == nil {
+			return run(c)
+		}
+		d.merging.Add(1)
+		return nil
+	})
+	if merge == nil {
+		return err
+	}
+	merge()
+	d.merging.Done()
+	return d.View(run)
+}
+
+// Query returns what f reads from the vault's records.
+func Query[T any](d *Driver, f func(*records.State) (T, error)) (out T, err error) {
+	err = d.Read(func(s *records.State) (err error) {
+		out, err = f(s)
+		return err
+	})
+	return out, errs.Public(err)
+}
+
+// Write saves what f drafts, and returns the hash of its last revision, or "" if there was nothing to save.
+func (d *Driver) Write(f func(s *records.State, now int64) (records.Draft, error)) (string, error) {
+	d.AwaitRecords()
+	var last format.Hash
+	err := d.Do(func(c *core.Core) error {
+		s, err := c.Replica.Shown()
+		if err != nil {
+			return err
+		}
+		c.Replica.Current.WatchRecords()
+		s.SetStore(c.Replica.Stock.HoldsChunk)
+		draft, err := f(s, d.options.Now().UnixMilli())
+		if err == nil {
+			last, err = c.Replica.Save(draft)
+		}
+		return err
+	})
+	if err != nil || last == (format.Hash{}) {
+		return "", err
+	}
+	return last.String(), nil
+}
+
+// AwaitRecords has a large vault's records merged, without holding the lock meanwhile.
+func (d *Driver) AwaitRecords() {
+	_ = d.Await(context.Background(), func(c *core.Core) bool {
+		if !c.Replica.Aside.AwaitsRecords() || d.CurrentFault() != nil {
+			return true
+		}
+		d.workAside()
+		return false
+	})
+}
+
+// Glance is as in package replica.
+func (d *Driver) Glance(path string, read func(*records.State)) bool {
+	var began *core.Core
+	_ = d.View(func(c *core.Core) error { began = c; return nil })
+	return began != nil && began.Replica.Aside.Glance(d.turnsOf(began), path, read)
+}
+
+// Stepper is a survey of the records.
+type Stepper interface{ Step() (done bool) }
+
+// StepFunc makes a Stepper of a function.
+type StepFunc func() bool
+
+// Step calls it.
+func (f StepFunc) Step() bool { return f() }
+
+// Survey runs the surveys that begin returns, in short turns, and calls end in the turn in which all are up to date.
+// If the records are merged anew meanwhile, it begins again.
+func (d *Driver) Survey(begin func(*records.State) []Stepper, end func(*records.State)) error {
+	const patience = 3 // After so many beginnings it keeps the lock, so that it ends.
+	var of *records.State
+	var surveys []Stepper
+	for begun, done := 0, false; !done; {
+		err := d.Read(func(s *records.State) error {
+			if s != of {
+				of, surveys, begun = s, begin(s), begun+1
+			}
+			// A joining device reads its earlier store anew each time.
+			for more := true; more; more = !done && (begun >= patience || d.core.Replica.Joining()) {
+				done = true
+				for _, survey := range surveys {
+					done = survey.Step() && done
+				}
+			}
+			if done && end != nil {
+				end(s)
+			}
+			return nil
+		})
+		if err != nil {
+			return errs.Public(err)
+		}
+		if !done {
+			runtime.Gosched() // Otherwise it would take the lock again ahead of those that wait.
+		}
+	}
+	return nil
+}
+
+// Surveyed returns the result of one survey.
+func Surveyed[T any](d *Driver, begin func(*records.State) *records.Survey[T]) ([]T, error) {
+	var survey *records.Survey[T]
+	if err := d.Survey(func(s *records.State) []Stepper { survey = begin(s); return []Stepper{survey} }, nil); err != nil {
+		return nil, err
+	}
+	return lists.OrEmpty(survey.Result()), nil
+}
+
+// MapInTurns is lists.Map for a conversion that needs the lock.
+func MapInTurns[A, B any](d *Driver, in []A, err error, f func(A) B) ([]B, error) {
+	out := make([]B, 0, len(in))
+	for _, some := range txn.Portions(in, func(A) int { return 0 }) {
+		if err == nil {
+			err = d.View(func(*core.Core) error { out = append(out, lists.Map(some, f)...); return nil })
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}

@@ -1,0 +1,32 @@
+package driver
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/device/marks"
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/members/keys"
+)
+
+// OpenSnapshot returns a driver that only reads. It has no store, and so is never flushed. Forget closes it.
+// seemsRolledBack says that the marks are ahead of the snapshot, and that the device did not know.
+func OpenSnapshot(o Options, snapshot *store.Snapshot) (d *Driver, seemsRolledBack bool, err error) {
+	d = &Driver{options: o, marks: marks.New(o.StateDir, o.Dir, o.Logger), started: time.Now(), guard: keys.LinkGuard{Optional: true}}
+	if d.core, err = core.Open(d.configFor(snapshot)); err != nil {
+		return nil, false, err
+	}
+	known := d.core.Replica.IsRestored()
+	d.marks.Check(d.core, machine{d})
+	if snapshot.Behind() {
+		d.core.Replica.Rollback.FoundBehind()
+	}
+	return d, d.core.Replica.IsRestored() && !known, nil
+}
+
+// Forget drops the keys and records of a driver on a snapshot.
+func (d *Driver) Forget() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.closed, d.core = true, nil
+}

@@ -1,0 +1,105 @@
+// Package naming finds the device that the owner means, and tells old keys from removed devices.
+package naming
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"keystead.example/keystead/internal/lists"
+	"keystead.example/keystead/internal/names"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// ShortID is the fewest digits of a device's ID that name it.
+const ShortID = 12
+
+// Device is converted to the library's DeviceName.
+type Device struct{ ID, Name string }
+
+// Of returns the ID and name of a member.
+func Of(m *membership.Member) Device { return Device{m.ID.String(), m.Name} }
+
+// NameOrID returns a device's name, or its ID if that is not known.
+func NameOrID(c *core.Core, id format.DeviceID) string {
+	return cmp.Or(c.Replica.Carried.NameOf(id), id.String())
+}
+
+// plainName matches a name that a shell leaves alone, and that is too short to pass for an ID.
+var plainName = regexp.MustCompile(`^[a-zA-Z0-9][a-zA-Z0-9._-]{0,10}$`)
+
+// Argument returns what names a device in a command that the owner will paste.
+func (d Device) Argument() string {
+	if plainName.MatchString(d.Name) {
+		return d.Name
+	}
+	return d.ID[:ShortID]
+}
+
+// Find resolves the start of an ID, or else a name. A name passes over removed devices.
+func Find(c *core.Core, nameOrID string) (format.DeviceID, error) {
+	return FindAmong(c, nameOrID, func(m *membership.Member) bool { return m.Standing() != membership.Removed })
+}
+
+// FindRemovable is Find, but a name may also be that of a device whose removal is unconfirmed.
+func FindRemovable(c *core.Core, nameOrID string) (format.DeviceID, error) {
+	id, err := Find(c, nameOrID)
+	if errors.Is(err, replica.ErrNotFound) {
+		return FindAmong(c, nameOrID, c.Replica.Eraser.AwaitsConfirming)
+	}
+	return id, err
+}
+
+// FindAmong is Find, but a name stands only for the devices that byName picks.
+func FindAmong(c *core.Core, nameOrID string, byName func(*membership.Member) bool) (format.DeviceID, error) {
+	matching := func(match func(*membership.Member) bool) []*membership.Member {
+		return slices.DeleteFunc(c.Replica.Strangers.Listed(), func(m *membership.Member) bool { return m.Paper || !match(m) })
+	}
+	found := matching(func(m *membership.Member) bool {
+		return len(nameOrID) >= ShortID && strings.HasPrefix(m.ID.String(), nameOrID)
+	})
+	if len(found) == 0 {
+		found = matching(func(m *membership.Member) bool {
+			return names.Same(m.Name, nameOrID) && byName(m)
+		})
+	}
+	switch len(found) {
+	case 0:
+		return format.DeviceID{}, fmt.Errorf("device %q: %w", nameOrID, replica.ErrNotFound)
+	case 1:
+		return found[0].ID, nil
+	}
+	ids := lists.Map(found, func(m *membership.Member) string { return m.ID.String() })
+	return format.DeviceID{}, fmt.Errorf("%q names several devices; use an ID: %s", nameOrID, strings.Join(ids, ", "))
+}
+
+// FindAny is Find for devices of any standing. A name never stands for keys that have been replaced: to keep those
+// would let in a stolen copy of them, and to remove them would leave the device itself in.
+func FindAny(c *core.Core, nameOrID string) (format.DeviceID, error) {
+	id, err := FindAmong(c, nameOrID, func(m *membership.Member) bool { return !hasNewKeys(c.Replica.Roster(), m) })
+	if !errors.Is(err, replica.ErrNotFound) {
+		return id, err
+	}
+	if !slices.ContainsFunc(c.Replica.Strangers.Listed(), func(m *membership.Member) bool { return !m.Paper && names.Same(m.Name, nameOrID) }) {
+		return id, err
+	}
+	return id, fmt.Errorf("%q has new keys, under another name: give that name, which `keystead devices` shows, or the ID of the old keys", nameOrID)
+}
+
+// FindAll is FindAny for several.
+func FindAll(c *core.Core, namesOrIDs []string) (ids []format.DeviceID, err error) {
+	for _, name := range namesOrIDs {
+		id, err := FindAny(c, name)
+		if err != nil {
+			return nil, err
+		}
+		ids = append(ids, id)
+	}
+	return ids, nil
+}

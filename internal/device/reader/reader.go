@@ -1,0 +1,100 @@
+// Package reader reads a vault that another process may be writing to, and starts again if that gets in the way.
+package reader
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"keystead.example/keystead/internal/device/driver"
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// Reader has the latest snapshot that it could read whole. It is safe for concurrent use.
+type Reader struct {
+	options driver.Options
+	mu      sync.Mutex // orders unlocking and closing
+	current atomic.Pointer[frozen]
+}
+
+// Open reads the vault in o.Dir, locked.
+func Open(ctx context.Context, o driver.Options) (*Reader, error) {
+	r := &Reader{options: o}
+	if err := r.load(ctx); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+// Device returns the driver on that snapshot.
+func (r *Reader) Device() *driver.Driver { return r.current.Load().device }
+
+// Outdated reports whether the app has stored anything that the Reader does not show.
+func (r *Reader) Outdated() bool { return r.current.Load().snapshot.Outdated() }
+
+// Close forgets the keys and records.
+func (r *Reader) Close() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Device().Forget()
+}
+
+// frozen is a device on a snapshot.
+type frozen struct {
+	device          *driver.Driver
+	snapshot        *store.Snapshot
+	seemsRolledBack bool
+}
+
+// readerTries bounds how often a Reader starts again because the app has written meanwhile.
+const readerTries = 20
+
+func (r *Reader) load(ctx context.Context) error {
+	for range readerTries {
+		f, err := freeze(ctx, r.options)
+		// The second copy of the head is ahead of a snapshot also if the app has written since.
+		if errors.Is(err, store.ErrChanged) || err == nil && f.seemsRolledBack && f.snapshot.Outdated() {
+			continue
+		}
+		if err == nil {
+			r.current.Store(f)
+		}
+		return err
+	}
+	return store.ErrChanged
+}
+
+func freeze(ctx context.Context, o driver.Options) (*frozen, error) {
+	snapshot, err := store.TakeSnapshot(ctx, o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	device, seemsRolledBack, err := driver.OpenSnapshot(o, snapshot)
+	return &frozen{device, snapshot, seemsRolledBack}, err
+}
+
+// Unlock merges the records at once, since the app may erase the checkpoint that they start from.
+func (r *Reader) Unlock(open func(*driver.Driver) error) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for range readerTries {
+		d := r.Device()
+		err := open(d)
+		if err == nil {
+			err = d.View(func(c *core.Core) error { c.Replica.ShowHandOver(); return c.Replica.Err() })
+		}
+		if err == nil {
+			err = d.Read(func(*records.State) error { return nil })
+		}
+		if !errors.Is(err, store.ErrChanged) {
+			return err
+		}
+		if err := r.load(context.Background()); err != nil {
+			return err
+		}
+	}
+	return store.ErrChanged
+}

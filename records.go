@@ -1,0 +1,480 @@
+package keystead
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/device/attachments"
+	"keystead.example/keystead/internal/device/driver"
+	"keystead.example/keystead/internal/device/errs"
+	"keystead.example/keystead/internal/device/reader"
+	"keystead.example/keystead/internal/device/wording"
+	"keystead.example/keystead/internal/lists"
+	"keystead.example/keystead/internal/names"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/exposure"
+	"keystead.example/keystead/internal/vault/site"
+)
+
+// Record is one item of the vault.
+type Record struct {
+	ID string `json:"id"`
+	// Path is unique in the vault. If two records are given one path on different
+	// devices, or the path of one in the trash is used again, one has a suffix.
+	Path string `json:"path"`
+	// Login is its user name or else its e-mail address, and Site the host in its "url". They are for a list to show,
+	// so they are cut short and hold no password. Fill in from Fields.
+	Login string `json:"login,omitempty"`
+	Site  string `json:"site,omitempty"`
+	// Fields holds "password", "username", "url", "notes", "totp" and any others.
+	// List leaves it nil.
+	Fields      map[string]string `json:"fields,omitempty"`
+	Attachments []Attachment      `json:"attachments,omitempty"`
+	Created     time.Time         `json:"created"`
+	Modified    time.Time         `json:"modified"`
+	Archived    bool              `json:"archived,omitempty"`
+	Trashed     bool              `json:"trashed,omitempty"`
+	// Conflicts names the fields that have concurrent values.
+	Conflicts []string `json:"conflicts,omitempty"`
+	// Held names the fields that have a held value, which may be newer than the one in Fields.
+	// It may belong to another record that was given this path.
+	Held []string `json:"held,omitempty"`
+	// Rivals lists the other records outside the trash that were given this path, as they are shown.
+	// Any of them may have the newer values.
+	Rivals []string `json:"rivals,omitempty"`
+	// Unchecked says that Sync is RecordLocalOnly only because this device is behind: the peers that wrote
+	// the record have newer edits, and their word cannot be checked until those have come.
+	Unchecked bool `json:"unchecked,omitempty"`
+	// Unreadable, AwaitHistory and NewerFormat are as in Status: edits that this device stores and cannot read.
+	// Any of them may have changed this record. List leaves them zero.
+	Unreadable   int `json:"unreadable,omitempty"`
+	AwaitHistory int `json:"await_history,omitempty"`
+	NewerFormat  int `json:"newer_format,omitempty"`
+	// Unopened says that another device has left changes which this one cannot open, because that device has not
+	// heard of this one's keys. They come once it has synced again. List leaves it false.
+	Unopened bool `json:"unopened,omitempty"`
+	// Moved says that the owner has moved to a new vault, where the record may have changed. See Vault.Moved. List leaves it false.
+	Moved bool `json:"moved,omitempty"`
+	// Sync says whether another device holds the record as it is shown.
+	Sync SyncState `json:"sync"`
+	// Version is an opaque token for Change.Base, Choice.Base, PurgeVersions and EmptyTrash.
+	// List gives it only for records in the trash.
+	Version string `json:"version,omitempty"`
+}
+
+// MayBeOutdated reports whether this device knows of an edit that may have a newer value than the
+// record shows. An app should say so wherever it shows or fills in the record.
+func (r Record) MayBeOutdated() bool {
+	return len(r.Held)+len(r.Rivals)+r.Unreadable+r.NewerFormat > 0 || r.Unopened || r.Moved
+}
+
+// FieldName returns the key under which Fields holds a field that someone typed. The two differ if
+// they spell an accented letter in different ways, which look alike.
+func (r Record) FieldName(typed string) (name string, ok bool) {
+	return names.Find(typed, maps.Keys(r.Fields))
+}
+
+// Attachment describes a file of a record.
+type Attachment struct {
+	Name string `json:"name"`
+	Size int64  `json:"size"`
+}
+
+// SyncState says whether a record would survive the loss of this device.
+type SyncState string
+
+// The sync states.
+const (
+	// RecordSynced: another paired device is known to hold each of the record's current values.
+	RecordSynced SyncState = "synced"
+	// RecordLocalOnly: some value may be on this device alone.
+	RecordLocalOnly SyncState = "local-only"
+)
+
+// The names under which values other than fields are listed.
+const (
+	FieldPath     = records.FieldPath
+	FieldState    = records.FieldState    // "kept" or "deleted"
+	FieldArchived = records.FieldArchived // "yes" or unset
+	FieldPurge    = records.FieldPurge    // only among held values
+	FieldFile     = records.FieldFile     // followed by the attachment's name
+)
+
+// Value is one write to one field.
+type Value struct {
+	ID       string    `json:"id"`
+	Path     string    `json:"path"`
+	Field    string    `json:"field"`
+	Value    string    `json:"value"`
+	Unset    bool      `json:"unset"`
+	Device   string    `json:"device"`
+	DeviceID string    `json:"device_id"`
+	Time     time.Time `json:"time"`
+	Edit     Edit      `json:"edit"`
+	Current  bool      `json:"current"` // the value that is shown
+}
+
+// Conflict lists the concurrent values of one field, the shown one first.
+// A FieldPath conflict with one value is a record whose path another has too, or
+// one that was edited while another device purged it; choosing the value keeps it.
+type Conflict struct {
+	Path   string  `json:"path"`
+	Field  string  `json:"field"`
+	Values []Value `json:"values"`
+	// Version is that of the record, for Choice.Base.
+	Version string `json:"version"`
+}
+
+// LogEntry is one change to one record.
+type LogEntry struct {
+	Edit     Edit      `json:"edit"`
+	Time     time.Time `json:"time"`
+	Device   string    `json:"device"`
+	DeviceID string    `json:"device_id"`
+	Path     string    `json:"path"`
+	Action   string    `json:"action"` // create, edit, move, delete, undelete, archive or unarchive
+	Fields   []string  `json:"fields"`
+	// Stamped is set if a clock was wrong, and the edit may have been made as late as this. It is the edit's own time if that is
+	// after its arrival; or, if this device made it after its clock had stepped back, the time when that had caught up.
+	Stamped time.Time `json:"stamped,omitzero"`
+}
+
+// The values of LogEntry.Action.
+const (
+	ActionCreate    = "create"
+	ActionEdit      = "edit"
+	ActionMove      = "move"
+	ActionDelete    = "delete"
+	ActionUndelete  = "undelete"
+	ActionArchive   = "archive"
+	ActionUnarchive = "unarchive"
+)
+
+// FieldValue is the value that one record shows in one field.
+type FieldValue struct {
+	Path  string `json:"path"`
+	Value string `json:"value"`
+	// Since is when the record first had this value.
+	Since time.Time `json:"since"`
+	// KnownTo names the removed devices that could read this text, in any record or its history: it was saved
+	// by one who had not heard of their removal, or was imported or brought back with a date before that.
+	KnownTo []string `json:"known_to,omitempty"`
+}
+
+// Get returns the record with this path. It fails with ErrNotFound if there is none or it
+// is in the trash, and like every method on records with ErrLocked until Unlock.
+func (v *Vault) Get(path string) (Record, error) {
+	r, err := v.Inspect(path)
+	if r.Trashed {
+		return Record{}, unlessShown(errs.Public(records.InTrash(path)), r)
+	}
+	return r, err
+}
+
+// Inspect is Get for any path that List gives, the trash included.
+func (v *Vault) Inspect(path string) (r Record, err error) {
+	if v.driver.Glance(path, func(s *records.State) { r, err = v.inspect(s, path) }) {
+		return r, errs.Public(err)
+	}
+	return driver.Query(v.driver, func(s *records.State) (Record, error) { return v.inspect(s, path) })
+}
+
+func (v *Vault) inspect(s *records.State, path string) (Record, error) {
+	found, err := s.Get(path)
+	r := v.wholeRecord(s, found)
+	if err == nil {
+		return r, nil
+	}
+	if s.HeldAt(path) {
+		r.Held = []string{FieldPath}
+	}
+	return Record{}, unlessShown(err, r)
+}
+
+// unlessShown adds to the error for a missing record that an edit which is not shown may have it.
+func unlessShown(err error, r Record) error {
+	switch {
+	case len(r.Held) > 0:
+		return fmt.Errorf("%w, but a held edit has values for it", err)
+	case r.Unopened:
+		return fmt.Errorf("%w, but this device cannot open what another has left until that has synced again", err)
+	case r.Moved:
+		return fmt.Errorf("%w, but this device has not followed the move to a new vault", err)
+	case r.MayBeOutdated():
+		return fmt.Errorf("%w, but this device cannot read %s yet", err, wording.Counted(r.Unreadable+r.NewerFormat, "edit"))
+	}
+	return err
+}
+
+// List returns records by path, without fields; all includes trash and archive.
+func (v *Vault) List(all bool) ([]Record, error) {
+	return v.listed(func(s *records.State, convert func(records.Record) Record) *records.Survey[Record] {
+		return records.SurveyList(s, all, convert)
+	})
+}
+
+// Paths returns the paths of the records that List would, several times sooner.
+func (v *Vault) Paths(all bool) ([]string, error) {
+	return driver.Surveyed(v.driver, func(s *records.State) *records.Survey[string] { return s.SurveyPaths(all) })
+}
+
+// Search lists the records outside the trash that hold all the words, whatever their case and
+// accents, in their path, an attachment's name or a field other than "password" and "totp".
+func (v *Vault) Search(words string) ([]Record, error) {
+	return v.listed(func(s *records.State, convert func(records.Record) Record) *records.Survey[Record] {
+		return records.SurveySearch(s, words, convert)
+	})
+}
+
+// SearchPaths returns the paths of the records that Search would, sooner if they are many.
+func (v *Vault) SearchPaths(words string) ([]string, error) {
+	return driver.Surveyed(v.driver, func(s *records.State) *records.Survey[string] { return s.SurveySearchPaths(words) })
+}
+
+// listed runs a survey that lists records.
+func (v *Vault) listed(begin func(*records.State, func(records.Record) Record) *records.Survey[Record]) ([]Record, error) {
+	var survey *records.Survey[Record]
+	var localOnly, unchecked func(path string) bool // Each holds for one turn.
+	convert := func(r records.Record) Record {
+		out := publicRecord(r, localOnly(r.Path))
+		out.Unchecked = out.Sync == RecordLocalOnly && unchecked(r.Path)
+		return out
+	}
+	step := driver.StepFunc(func() bool {
+		localOnly, unchecked = v.driver.Replica().Acks.LocalOnlyTest(), v.driver.Replica().Acks.UncheckedTest()
+		return survey.Step()
+	})
+	if err := v.driver.Survey(func(s *records.State) []driver.Stepper { survey = begin(s, convert); return []driver.Stepper{step} }, nil); err != nil {
+		return nil, err
+	}
+	return lists.OrEmpty(survey.Result()), nil
+}
+
+// Logins returns, each as Get would, the records that may be filled in at an address, those for the nearest host first.
+// Use it, and never Search, to decide which site gets a password.
+//
+// A record fits if "url", "url2" or a later such field has the same port, and the same host or one of which the address is a
+// subdomain, short of a public suffix such as co.uk or github.io. An address with no scheme means https. A login for https is
+// never given to http; one for http is given to https. Other schemes, such as androidapp, need the same scheme, user and host.
+// The trash and the archive are left out. Text that is no address is an ErrInvalid.
+func (v *Vault) Logins(address string) ([]Record, error) {
+	page, err := site.Parse(address)
+	if err != nil {
+		return nil, errs.Also(err, ErrInvalid)
+	}
+	if err := v.driver.Survey(func(s *records.State) []driver.Stepper { return []driver.Stepper{driver.StepFunc(s.IndexSites)} }, nil); err != nil {
+		return nil, err
+	}
+	return driver.Query(v.driver, func(s *records.State) ([]Record, error) {
+		return lists.Map(s.Logins(page), func(r records.Record) Record { return v.wholeRecord(s, r) }), nil
+	})
+}
+
+// NearPaths returns up to three paths for which this one may be a slip of case or of the fingers, the likeliest first.
+// Show them when a save has made a record: the one that was meant goes on giving the old password.
+func (v *Vault) NearPaths(path string) ([]string, error) {
+	return driver.Query(v.driver, func(s *records.State) ([]string, error) { return append([]string{}, s.NearPaths(path)...), nil })
+}
+
+// FieldValues lists, by path, what the records outside the trash and the archive have in one field, such as "password".
+func (v *Vault) FieldValues(field string) ([]FieldValue, error) {
+	all, err := driver.Surveyed(v.driver, func(s *records.State) *records.Survey[records.FieldValue] { return records.SurveyField(s, field) })
+	var knownTo map[string][]string
+	if err == nil {
+		knownTo, err = v.knownTo(all)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return lists.OrEmpty(lists.Map(all, func(f records.FieldValue) FieldValue {
+		return FieldValue{Path: f.Path, Value: f.Value, Since: recordTime(f.Since), KnownTo: slices.Clone(knownTo[f.Value])}
+	})), nil
+}
+
+// knownTo names, for each of some values, the removed devices that could read it.
+func (v *Vault) knownTo(values []records.FieldValue) (map[string][]string, error) {
+	readers, err := driver.Query(v.driver, func(s *records.State) ([]exposure.Reader, error) {
+		return append(exposure.Noted(s), v.driver.Replica().Timeline.Readers()...), nil
+	})
+	if len(readers) == 0 {
+		return nil, err
+	}
+	texts, devices := map[string]bool{}, map[string][]string{}
+	for _, f := range values {
+		texts[f.Value] = true
+	}
+	known, err := driver.Surveyed(v.driver, func(s *records.State) *records.Survey[exposure.Known] { return exposure.Survey(s, readers, texts) })
+	for _, k := range known {
+		devices[k.Text] = slices.Compact(append(devices[k.Text], k.Device))
+	}
+	return devices, err
+}
+
+// ReadAttachment writes an attachment's contents to w. If they have not all arrived
+// from another device yet, it stops part-way with ErrIncomplete.
+func (v *Vault) ReadAttachment(path, name string, w io.Writer) error {
+	f, err := driver.Query(v.driver, func(s *records.State) (records.File, error) { return s.File(path, name) })
+	if err != nil {
+		return err
+	}
+	return attachments.Read(v.driver, path, name, f, w)
+}
+
+// History lists a record's values, newest first. All are kept until the record is purged.
+func (v *Vault) History(path string) ([]Value, error) {
+	return driver.Query(v.driver, func(s *records.State) ([]Value, error) {
+		values, err := s.History(path)
+		return lists.Map(values, v.publicValue), err
+	})
+}
+
+// Conflicts lists the fields that have concurrent values, by path.
+func (v *Vault) Conflicts() ([]Conflict, error) {
+	all, err := driver.Surveyed(v.driver, (*records.State).SurveyConflicts)
+	return driver.MapInTurns(v.driver, all, err, v.publicConflict)
+}
+
+// ConflictsAt is Conflicts for the record with this path, if there is one, and does not go through the others.
+func (v *Vault) ConflictsAt(path string) ([]Conflict, error) {
+	return driver.Query(v.driver, func(s *records.State) ([]Conflict, error) {
+		return lists.Map(s.ConflictsAt(path), v.publicConflict), nil
+	})
+}
+
+// Held lists the values that are stored but take effect only if they are chosen, such
+// as those that a device wrote after it was removed.
+func (v *Vault) Held() ([]Value, error) {
+	all, err := driver.Surveyed(v.driver, (*records.State).SurveyHeld)
+	return driver.MapInTurns(v.driver, all, err, v.publicValue)
+}
+
+// Log lists changes, newest first. A limit of 0 means all that are kept. Times are by this device's clock: another
+// device's are corrected by its ClockSkew, and are never later than the edit's arrival.
+func (v *Vault) Log(limit int) ([]LogEntry, error) {
+	all, err := driver.Surveyed(v.driver, (*records.State).SurveyLog)
+	return driver.MapInTurns(v.driver, records.LogOf(all, limit), err, func(e records.LogEntry) LogEntry {
+		entry := v.logEntry(e.Origin, e.Action)
+		entry.Path, entry.Fields = e.Path, e.Fields
+		return entry
+	})
+}
+
+// Reader reads a vault as it stood at one moment, no earlier than the call of OpenReader. It is for a second
+// process, such as an autofill extension: the app may have the vault open and be writing to it, or may not be running.
+//
+// A Reader writes nothing, uses no network, holds no file open and needs no Keystore. Its methods are
+// those of Vault with the same names, and are safe for concurrent use.
+type Reader struct {
+	inner *reader.Reader
+}
+
+// OpenReader reads the vault in o.Dir, locked. To see later changes, open another Reader.
+func OpenReader(ctx context.Context, o Options) (*Reader, error) {
+	o, err := o.withDefaults()
+	if err != nil {
+		return nil, err
+	}
+	inner, err := reader.Open(ctx, o.inner())
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{inner}, nil
+}
+
+// vault returns a Vault that can only be read.
+func (r *Reader) vault() *Vault { return &Vault{driver: r.inner.Device()} }
+
+// Outdated reports whether the app has stored anything that the Reader does not show.
+func (r *Reader) Outdated() bool { return r.inner.Outdated() }
+
+// Unlock takes the passphrase. Hashing it needs 64 MiB, which is more than some extensions are allowed.
+func (r *Reader) Unlock(passphrase []byte) error {
+	return r.inner.Unlock(func(d *driver.Driver) error { return d.Unlock(passphrase) })
+}
+
+// UnlockWithKey takes a key from Vault.NewUnlockKey.
+func (r *Reader) UnlockWithKey(key []byte) error {
+	return r.inner.Unlock(func(d *driver.Driver) error { return d.UnlockWithKey(key) })
+}
+
+// Get returns the record with this path.
+func (r *Reader) Get(path string) (Record, error) { return r.vault().Get(path) }
+
+// List returns records by path, without fields; all includes trash and archive.
+func (r *Reader) List(all bool) ([]Record, error) { return r.vault().List(all) }
+
+// Search lists the records that hold all the words.
+func (r *Reader) Search(words string) ([]Record, error) { return r.vault().Search(words) }
+
+// Logins returns the records that may be filled in at an address.
+func (r *Reader) Logins(address string) ([]Record, error) { return r.vault().Logins(address) }
+
+// ReadAttachment writes an attachment's contents to w.
+func (r *Reader) ReadAttachment(path, name string, w io.Writer) error {
+	return r.vault().ReadAttachment(path, name, w)
+}
+
+// Findings lists what the device has noticed. After an alarm, what the Reader shows may be out of date.
+func (r *Reader) Findings() []Finding { return r.vault().Findings() }
+
+// Close forgets the keys and records.
+func (r *Reader) Close() { r.inner.Close() }
+
+func recordTime(ms int64) time.Time { return time.UnixMilli(ms).UTC() }
+
+func publicRecord(r records.Record, localOnly bool) Record {
+	sync := RecordSynced
+	if localOnly {
+		sync = RecordLocalOnly
+	}
+	out := Record{
+		ID: r.ID, Path: r.Path, Fields: r.Fields, Created: recordTime(r.Created), Modified: recordTime(r.Modified),
+		Archived: r.Archived, Trashed: r.Trashed, Conflicts: r.Conflicts, Held: r.Held, Rivals: r.Rivals,
+		Version: r.Version, Sync: sync, Login: r.Login(), Site: r.Site(),
+	}
+	for _, f := range r.Files {
+		out.Attachments = append(out.Attachments, Attachment(f))
+	}
+	return out
+}
+
+func (v *Vault) publicValue(x records.Value) Value {
+	device := v.deviceName(x.Writer)
+	if x.Earlier != "" {
+		device = fmt.Sprintf("%s (via %s)", x.Earlier, v.deviceName(x.Origin.Author))
+	}
+	return Value{
+		ID: x.ID, Path: x.Path, Field: x.Field, Value: x.Value, Unset: x.Unset, Current: x.Current,
+		Device: device, DeviceID: x.Writer.String(), Time: recordTime(x.Time), Edit: Edit(x.Origin.Rev.String()),
+	}
+}
+
+// wholeRecord adds to a record all that bears on whether it is up to date. It must be called under the lock.
+func (v *Vault) wholeRecord(s *records.State, found records.Record) Record {
+	r, unread := publicRecord(found, v.driver.Replica().Acks.IsLocalOnly(found.Path)), v.driver.Replica().Reporter.Unread()
+	r.Unchecked = r.Sync == RecordLocalOnly && v.driver.Replica().Acks.UncheckedTest()(found.Path)
+	r.Unreadable, r.AwaitHistory, r.NewerFormat = unread.Unreadable, unread.Absent, unread.Newer
+	r.Unopened = v.driver.Replica().Boxes.HasUnopened()
+	_, _, r.Moved = s.MovedTo()
+	return r
+}
+
+func (v *Vault) publicConflict(c records.Conflict) Conflict {
+	return Conflict{Path: c.Path, Field: c.Field, Values: lists.Map(c.Values, v.publicValue), Version: c.Version}
+}
+
+// logEntry must be called under the lock.
+func (v *Vault) logEntry(o records.Origin, action string) LogEntry {
+	e := LogEntry{
+		Edit: Edit(o.Rev.String()), Time: recordTime(v.driver.Replica().Timeline.MadeAt(o)),
+		Device: v.deviceName(o.Author), DeviceID: o.Author.String(), Action: action,
+	}
+	if stamped := recordTime(v.driver.Replica().Timeline.MadeBy(o)); stamped.After(e.Time) {
+		e.Stamped = stamped
+	}
+	return e
+}
