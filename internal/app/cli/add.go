@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -87,6 +88,7 @@ func (a *app) readLogin(what string, login *newLogin) (_ map[string]string, err 
 		if key, err = a.readSecret("Key for one-time codes"); err != nil {
 			return nil, err
 		}
+		key = bytes.TrimPrefix(key, []byte("\ufeff"))
 		if err := checkCodeKey(what, string(key)); err != nil {
 			return nil, err
 		}

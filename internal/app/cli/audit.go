@@ -41,6 +41,9 @@ func (a *app) auditCmd() *cobra.Command {
 		}
 		err = a.finish() // The totals come last, where a long list leaves them on the screen.
 		a.say("%s; change each at its site, to what `keystead generate PATH` saves", phrases(totals...))
+		if counts[kit.Exposed] > 0 {
+			a.say("A removed device also knew what this does not list: the archive, the trash, attachments, and fields such as `totp`.")
+		}
 		return err
 	})
 	cmd.Flags().StringSliceVar(&kinds, "kind", allKinds, "only these `kinds`")

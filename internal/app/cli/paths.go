@@ -91,9 +91,12 @@ func (a *app) chooseInstead(typed string, missing error) (string, error) {
 	}
 	paths, _ := a.tree() // On failure there is nothing to offer.
 	found, _ := call(a, ops.SearchPaths, typed)
+	// Many records may mention a word, as in an address for mail.
+	word := names.Fold(typed)
+	named := slices.DeleteFunc(slices.Clone(found), func(path string) bool { return !strings.Contains(names.Fold(path), word) })
 	var offered []string
 	var rows [][]string
-	for _, path := range slices.Concat(names.Near(typed, paths), found) {
+	for _, path := range slices.Concat(names.Near(typed, paths), named, found) {
 		if len(offered) == mostChoices {
 			break
 		}

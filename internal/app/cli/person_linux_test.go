@@ -32,3 +32,13 @@ func TestAPersonAddsALoginAndFindsItByANearName(t *testing.T) {
 	term.exits(6)
 	startTerminal(t, home, unlocked+`captured=$(keystead get github)`).exits(6)
 }
+
+func TestANearMissOffersPathsBeforeMentions(t *testing.T) {
+	t.Parallel()
+	term := startTerminal(t, t.TempDir(), withVault+`{ echo name,url,username,password; seq -f 'a%g,,ann@gmail.example,x' 9; echo gmail.example,,ann,sesame; } >in.csv
+keystead import in.csv; keystead get gmail`)
+	term.expect("1  gmail.example")
+	term.reply("Which number", "1")
+	term.expect("sesame")
+	term.exits(0)
+}

@@ -74,6 +74,9 @@ func (a *app) recoverCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if _, err := os.Stat(cfg.Options.Dir); backup == "" && errors.Is(err, os.ErrNotExist) { // before 21 words are typed in vain
+			return hintBackup(reword(keystead.ErrNoVault, "no vault in %s", cfg.Options.Dir))
+		}
 		keepOthers = keepOthers || len(keep) > 0
 		yes = yes || !isTerminal(os.Stdin)
 		if err := a.confirm(yes || keepOthers, "This removes every other device (--keep-others would not). Go on?"); err != nil {
@@ -110,7 +113,7 @@ func (a *app) recoverCmd() *cobra.Command {
 			err = withHint(err, "give this device another with --name, or leave the other off the list with a --keep for each device that stays")
 		}
 		if err != nil {
-			return fmt.Errorf("recover: %w", hintPaperKey(err))
+			return fmt.Errorf("recover: %w", hintBackup(hintPaperKey(err)))
 		}
 		a.say("recovered the vault as %q", r.Name)
 		if keepOthers {
@@ -139,6 +142,13 @@ and a new passphrase.`
 	_ = cmd.Flags().MarkHidden("trust-clock")
 	yesFlag(cmd, &yes)
 	return cmd
+}
+
+func hintBackup(err error) error {
+	if errors.Is(err, keystead.ErrNoVault) {
+		return withHint(err, "the paper key holds no data: give --backup FILE, or a device's folder with --dir; if a device still works, `keystead join` is enough")
+	}
+	return err
 }
 
 func hintPaperKey(err error) error {

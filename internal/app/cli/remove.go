@@ -56,7 +56,7 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		if !paper {
 			a.say("Other devices erase no old or purged value until you run `keystead devices confirm` on each.")
 		}
-		a.say("The removed device keeps what it already held. If it was stolen, change those passwords.")
+		a.say("The removed device keeps what it already held. If it was stolen, change those passwords: `keystead audit --kind exposed` lists what is left to do.")
 		a.say("Edits that it had not synced stay behind. If you still have it, look at its `keystead status` before you wipe it: pairing its folder again brings them.")
 		a.warnUnprotected()
 		purges, _ := ask(a, ops.Purges) // The removal is saved even if this fails.

@@ -7,7 +7,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 	"time"
 	"unicode/utf16"
 	"unicode/utf8"
@@ -88,15 +87,29 @@ func (a *app) printJSON(v any) error {
 
 // writeTable writes one aligned row for each item.
 func writeTable[T any](w io.Writer, items []T, row func(T) []string) {
-	tw := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	for _, item := range items {
+	var widths []int // text/tabwriter would begin its columns anew after each short row.
+	rows := make([][]string, len(items))
+	for n, item := range items {
 		cells := row(item)
-		for i := range cells {
-			cells[i] = safe(cells[i])
+		for len(cells) > 0 && cells[len(cells)-1] == "" {
+			cells = cells[:len(cells)-1]
 		}
-		fmt.Fprintln(tw, strings.TrimRight(strings.Join(cells, "\t"), "\t"))
+		for i := range cells {
+			if cells[i] = safe(cells[i]); i == len(widths) {
+				widths = append(widths, 0)
+			}
+			if i < len(cells)-1 {
+				widths[i] = max(widths[i], utf8.RuneCountInString(cells[i]))
+			}
+		}
+		rows[n] = cells
 	}
-	_ = tw.Flush() // into memory or onto the terminal
+	for _, cells := range rows {
+		for i := range len(cells) - 1 {
+			cells[i] = fmt.Sprintf("%-*s", widths[i], cells[i])
+		}
+		fmt.Fprintln(w, strings.Join(cells, "  "))
+	}
 }
 
 // list outputs items as JSON or as a table. If there are none, it says so.

@@ -59,3 +59,11 @@ func TestAChangeThatIsHeardLateShowsItsSignersDateToo(t *testing.T) {
 		}
 	}
 }
+
+func TestAShortRowLeavesATableAligned(t *testing.T) {
+	var got strings.Builder
+	writeTable(&got, [][]string{{"long path", "ann"}, {"note", ""}, {"a", "bob"}}, func(row []string) []string { return row })
+	if want := "long path  ann\nnote\na          bob\n"; got.String() != want {
+		t.Errorf("got\n%swant\n%s", &got, want)
+	}
+}

@@ -62,9 +62,14 @@ func csvCells(e keystead.Entry) []string {
 	}
 	cells := []string{e.Path, e.Fields["url"], e.Fields["username"], e.Fields["password"], strings.Join(notes, "\n"), KDBXOneTimeCode(e.Fields["totp"])}
 	for i, cell := range cells {
-		cells[i] = strings.ToValidUTF8(cell, "\ufffd") // One stray byte would have the whole file read in another encoding.
+		cells[i] = asText(cell)
 	}
 	return cells
+}
+
+// asText replaces bytes that are no text. One of those would have the whole file refused, or read in another encoding.
+func asText(value string) string {
+	return strings.ReplaceAll(strings.ToValidUTF8(value, "\ufffd"), "\x00", "\ufffd")
 }
 
 // otherFields names those that no column takes.
@@ -106,8 +111,8 @@ func (c CSV) Losses(entries []keystead.Entry) []string {
 	note("CSV leaves out earlier values", func(e keystead.Entry) bool { return len(e.History) > 0 })
 	note("CSV shows archived records among the others", func(e keystead.Entry) bool { return e.Archived })
 	note("fields that have no column go into the notes", func(e keystead.Entry) bool { return len(otherFields(e)) > 0 })
-	note("CSV alters a value that is not UTF-8", func(e keystead.Entry) bool {
-		return slices.ContainsFunc(slices.Collect(maps.Values(e.Fields)), func(value string) bool { return !utf8.ValidString(value) })
+	note("CSV alters a value that is not UTF-8, or has a zero byte", func(e keystead.Entry) bool {
+		return slices.ContainsFunc(slices.Collect(maps.Values(e.Fields)), func(value string) bool { return asText(value) != value })
 	})
 	if c.Guard {
 		note("a value that begins with =, +, - or @ gets a ' before it, so that no spreadsheet runs it. "+

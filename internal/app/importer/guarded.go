@@ -1,6 +1,10 @@
 package importer
 
-import "strings"
+import (
+	"strings"
+
+	"keystead.example/keystead/internal/vault/records"
+)
 
 // guardedRow reads Keystead's own CSV, whose last column names the cells that were given an apostrophe.
 func (r *reader) guardedRow(it *item, row *row) {
@@ -10,6 +14,9 @@ func (r *reader) guardedRow(it *item, row *row) {
 		}
 	}
 	path := row.take("title")
+	if len(path) <= records.MaxPath && !strings.ContainsFunc(path, unprintable) { // or else it has been edited
+		it.Path = path
+	}
 	slash := strings.LastIndexByte(path, '/')
 	it.folder, it.title = splitFolder(path[:max(slash, 0)], "/"), path[slash+1:]
 	row.login(it)

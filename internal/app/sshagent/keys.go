@@ -82,7 +82,7 @@ func KeysOf(ctx context.Context, vault ops.Caller, path string) (keys []Key, _ e
 		if !bytes.Contains(text, []byte("PRIVATE KEY-----")) {
 			continue
 		}
-		key := Key{Path: record.Path, pem: text, passphrase: []byte(record.Fields["password"])}
+		key := Key{Path: record.Path, pem: bytes.TrimPrefix(text, []byte("\ufeff")), passphrase: []byte(record.Fields["password"])}
 		if key.Public, err = key.public(); err != nil {
 			why = err
 		} else {
