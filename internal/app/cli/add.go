@@ -10,6 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/clipboard"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/vault/site"
 	"keystead.example/keystead/kit"
@@ -23,16 +27,16 @@ type newLogin struct {
 
 func (a *app) addCmd() *cobra.Command {
 	var login newLogin
-	var clip clipboard
+	var clip clipFlags
 	cmd := a.command("add PATH", "Save a new login, with its user name, address and password", 1, 1, func(args []string) error {
 		if clip.wanted {
-			if _, err := findClipboardTool(); err != nil {
+			if _, err := clipboard.Find(); err != nil {
 				return err
 			}
 		}
 		password, err := a.addLogin(args[0], &login)
 		if errors.Is(err, keystead.ErrExists) {
-			return withHint(err, "nothing was saved; give another path, or change that record with `keystead edit` or `keystead set`")
+			return exit.WithHint(err, "nothing was saved; give another path, or change that record with `keystead edit` or `keystead set`")
 		}
 		if err != nil || !login.generate && !clip.wanted {
 			return err
@@ -63,29 +67,29 @@ func (a *app) addLogin(path string, login *newLogin) (password string, _ error) 
 		return "", err
 	}
 	if _, err := site.Parse(login.url); err != nil && login.url != "" {
-		a.warn("no browser will fill this login in: its url is %v", err)
+		console.Warn("no browser will fill this login in: its url is %v", err)
 	}
 	if near, _ := call(a, ops.NearPaths, path); len(near) > 0 { // The record is saved even if this fails.
-		a.warn("there is also %s, which is as it was", quotedOr(near))
+		console.Warn("there is also %s, which is as it was", quotedOr(near))
 	}
 	return fields["password"], nil
 }
 
 func (a *app) readLogin(what string, login *newLogin) (_ map[string]string, err error) {
-	attended := isTerminal(os.Stdin)
+	attended := system.IsTerminal(os.Stdin)
 	for _, question := range []struct {
 		flag, text string
 		answer     *string
 	}{{"username", "User name:", &login.username}, {"url", "Address of the site:", &login.url}} {
 		if attended && !a.flags.Changed(question.flag) {
-			if *question.answer, err = a.readAnswer(question.text); err != nil {
+			if *question.answer, err = a.console.ReadAnswer(question.text); err != nil {
 				return nil, err
 			}
 		}
 	}
 	var key, password []byte
 	if login.code {
-		if key, err = a.readSecret("Key for one-time codes"); err != nil {
+		if key, err = a.console.ReadSecret("Key for one-time codes"); err != nil {
 			return nil, err
 		}
 		key = bytes.TrimPrefix(key, []byte("\ufeff"))
@@ -94,11 +98,11 @@ func (a *app) readLogin(what string, login *newLogin) (_ map[string]string, err 
 		}
 	}
 	if !login.generate {
-		if password, err = a.readValue("Password, or Enter for a random one"); err != nil {
+		if password, err = a.console.ReadValue("Password, or Enter for a random one"); err != nil {
 			return nil, err
 		}
 		if login.generate = len(password) == 0; login.generate && !attended {
-			return nil, withHint(fmt.Errorf("%s: the password is empty, so nothing was saved", what), "give it on stdin, or pass --generate")
+			return nil, exit.WithHint(fmt.Errorf("%s: the password is empty, so nothing was saved", what), "give it on stdin, or pass --generate")
 		}
 	}
 	fields := map[string]string{"username": login.username, "url": login.url, "totp": string(key), "password": string(password)}

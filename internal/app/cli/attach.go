@@ -12,6 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/outfile"
+	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
@@ -23,11 +27,11 @@ func (a *app) attachCmd() *cobra.Command {
 	var allowEmpty bool
 	cmd := a.pathCommand("attach PATH FILE", "Attach a file to a record", 2, 2, func(args []string) error {
 		if args[1] == "-" && name == "" {
-			return usagef("a file from stdin needs --name")
+			return exit.Usagef("a file from stdin needs --name")
 		}
 		file := ops.FileName{Path: args[0], Name: cmp.Or(name, filepath.Base(args[1]))}
 		var edit keystead.Edit
-		err := a.streamFile(args[1], "attaching", func(r io.Reader) (err error) {
+		err := a.console.StreamFile(args[1], "attaching", func(r io.Reader) (err error) {
 			if sizeOf(args[1]) == 0 && !a.daemonIsUnlocked() {
 				// With a daemon that is unlocked, the call begins at once instead, and so outlasts auto-lock.
 				if r, err = readAhead(r); err != nil {
@@ -90,17 +94,17 @@ func (a *app) refuseToEmpty(file ops.FileName) error {
 		return err
 	}
 	if slices.ContainsFunc(record.Attachments, func(old keystead.Attachment) bool { return old.Size > 0 && names.Same(old.Name, file.Name) }) {
-		return withHint(errors.New("the input is empty, so the attachment was left as it is"),
+		return exit.WithHint(errors.New("the input is empty, so the attachment was left as it is"),
 			"pass --allow-empty to empty it, or remove it with `keystead attachment rm PATH NAME`")
 	}
-	a.warn("the file is empty")
+	console.Warn("the file is empty")
 	return nil
 }
 
 func (a *app) attachmentCmd() *cobra.Command {
-	var out output
+	var out outfile.File
 	get := a.pathCommand("get PATH NAME [FILE]", "Write an attachment to a file or stdout", 2, 3, func(args []string) error {
-		if err := out.choose(args[2:]); err != nil {
+		if err := out.Choose(args[2:]); err != nil {
 			return err
 		}
 		record, err := call(a, ops.Inspect, args[0])
@@ -109,10 +113,10 @@ func (a *app) attachmentCmd() *cobra.Command {
 		}
 		a.warnOfNewer(record)
 		a.warnOfConflicts(record, keystead.FieldFile+args[1])
-		out.plainText = true
+		out.PlainText = true
 		return download(a, out, ops.ReadAttachment, ops.FileName{Path: args[0], Name: args[1]})
 	})
-	out.register(get)
+	out.Register(get)
 	ls := a.pathCommand("ls PATH", "List a record's attachments", 1, 1, func(args []string) error {
 		record, err := call(a, ops.Get, args[0])
 		if err != nil {
@@ -120,7 +124,7 @@ func (a *app) attachmentCmd() *cobra.Command {
 		}
 		a.warnOfNewer(record)
 		return list(a, record.Attachments, "no attachments", func(file keystead.Attachment) []string {
-			return []string{file.Name, count(int(file.Size), "byte")}
+			return []string{file.Name, prose.Count(int(file.Size), "byte")}
 		})
 	})
 	rm := a.pathCommand("rm PATH NAME", "Remove an attachment", 2, 2, func(args []string) error {

@@ -6,6 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/kit"
 )
@@ -15,7 +18,7 @@ func (a *app) auditCmd() *cobra.Command {
 	var kinds []string
 	cmd := a.command("audit", "List weak, reused and old passwords, and those that a removed device knew", 0, 0, func([]string) error {
 		if slices.ContainsFunc(kinds, func(kind string) bool { return !slices.Contains(allKinds, kind) }) {
-			return usagef("--kind takes any of: %s", phrases(allKinds...))
+			return exit.Usagef("--kind takes any of: %s", prose.Phrases(allKinds...))
 		}
 		risks, err := ask(a, ops.Audit)
 		if err != nil {
@@ -25,7 +28,7 @@ func (a *app) auditCmd() *cobra.Command {
 		if status, err := ask(a, ops.Status); err != nil {
 			return err
 		} else if err := unshown(status); err != nil {
-			a.warn("%v", err)
+			console.Warn("%v", err)
 		}
 		counts := map[string]int{}
 		err = list(a, risks, "found nothing to change", func(r kit.Risk) []string {
@@ -40,9 +43,9 @@ func (a *app) auditCmd() *cobra.Command {
 			totals = append(totals, fmt.Sprintf("%d %s", counts[kind], kind))
 		}
 		err = a.finish() // The totals come last, where a long list leaves them on the screen.
-		a.say("%s; change each at its site, to what `keystead generate PATH` saves", phrases(totals...))
+		console.Say("%s; change each at its site, to what `keystead generate PATH` saves", prose.Phrases(totals...))
 		if counts[kit.Exposed] > 0 {
-			a.say("A removed device also knew what this does not list: the archive, the trash, attachments, and fields such as `totp`.")
+			console.Say("A removed device also knew what this does not list: the archive, the trash, attachments, and fields such as `totp`.")
 		}
 		return err
 	})

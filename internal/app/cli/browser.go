@@ -12,6 +12,10 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/browser"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 )
@@ -30,11 +34,11 @@ func (a *app) browserCmd() *cobra.Command {
 
 // hostBrowser is given the browser's arguments, of which Chromium's first is the extension's origin.
 func (a *app) hostBrowser(args []string) error {
-	if isTerminal(os.Stdin) {
-		return usagef("the browser runs this command; to set that up, run `keystead browser install`")
+	if system.IsTerminal(os.Stdin) {
+		return exit.Usagef("the browser runs this command; to set that up, run `keystead browser install`")
 	}
-	if err := wipeFreedMemory(); err != nil {
-		a.warn("passwords may stay in memory after locking: %v", err)
+	if err := system.WipeFreedMemory(); err != nil {
+		console.Warn("passwords may stay in memory after locking: %v", err)
 	}
 	cfg, err := a.config()
 	if err != nil {
@@ -69,10 +73,10 @@ func (a *app) approveBrowser(names []string) error {
 	case err != nil:
 		return err
 	case len(waiting) == 0:
-		return withHint(reword(keystead.ErrNotFound, "no browser%s is waiting", when(len(names) > 0, " of that name")),
+		return exit.WithHint(exit.Reword(keystead.ErrNotFound, "no browser%s is waiting", prose.When(len(names) > 0, " of that name")),
 			"while the daemon is unlocked, click Connect in the extension's popup")
 	case len(waiting) > 1:
-		return withHint(fmt.Errorf("%d browsers are waiting", len(waiting)), "`keystead browser list` shows when each asked; approve yours by its name")
+		return exit.WithHint(fmt.Errorf("%d browsers are waiting", len(waiting)), "`keystead browser list` shows when each asked; approve yours by its name")
 	}
 	w := waiting[0]
 	if _, err := call(a, daemon.Decide, daemon.Decision{ID: w.ID, Allow: true}); err != nil {
@@ -84,11 +88,11 @@ func (a *app) approveBrowser(names []string) error {
 			return err
 		}
 		if slices.ContainsFunc(approved, func(b browser.Approval) bool { return b.Name == w.Name }) {
-			a.say("approved %s, which asked at %s", w.Name, stamp(w.Since))
+			console.Say("approved %s, which asked at %s", w.Name, prose.Stamp(w.Since))
 			return nil
 		}
 	}
-	return withHint(errors.New("the browser has not taken up its approval"), "it may have closed, or the disk be full; click Connect again")
+	return exit.WithHint(errors.New("the browser has not taken up its approval"), "it may have closed, or the disk be full; click Connect again")
 }
 
 func (a *app) listBrowsers([]string) error {
@@ -112,7 +116,7 @@ func (a *app) listBrowsers([]string) error {
 	for _, w := range waiting {
 		rows = append(rows, row{w.Name, "waiting", w.Since.UTC()})
 	}
-	return list(a, rows, "no browser is approved or waiting", func(r row) []string { return []string{r.Name, r.State, stamp(r.Since)} })
+	return list(a, rows, "no browser is approved or waiting", func(r row) []string { return []string{r.Name, r.State, prose.Stamp(r.Since)} })
 }
 
 // revokeBrowser needs no daemon for a browser that is approved, so that nothing stands in the way of shutting one out.
@@ -125,12 +129,12 @@ func (a *app) revokeBrowser(args []string) error {
 	if errors.Is(err, keystead.ErrNotFound) {
 		waiting, _ := a.waitingBrowsers(args[0])
 		if len(waiting) == 0 {
-			return withHint(err, "`keystead browser list` shows their names")
+			return exit.WithHint(err, "`keystead browser list` shows their names")
 		}
 		_, err = call(a, daemon.Decide, daemon.Decision{ID: waiting[0].ID})
 	}
 	if err == nil {
-		a.say("%s gets no logins until it is approved anew", args[0])
+		console.Say("%s gets no logins until it is approved anew", args[0])
 	}
 	return err
 }

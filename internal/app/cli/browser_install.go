@@ -14,6 +14,9 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/browser"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
 )
 
 var extensionID = regexp.MustCompile(`^[a-p]{32}$`)
@@ -23,7 +26,7 @@ func (a *app) browserInstallCmd() *cobra.Command {
 	var ids []string
 	cmd := a.command("install [BROWSER...]", "Tell browsers to start Keystead for the extension; by default, all that are here", 0, many, func(names []string) error {
 		if slices.ContainsFunc(ids, func(id string) bool { return !extensionID.MatchString(id) }) {
-			return usagef("--extension-id takes the 32 letters that chrome://extensions shows")
+			return exit.Usagef("--extension-id takes the 32 letters that chrome://extensions shows")
 		}
 		browsers, err := chooseBrowsers(names)
 		if err != nil {
@@ -42,7 +45,7 @@ func (a *app) browserInstallCmd() *cobra.Command {
 		}
 		for _, b := range browsers {
 			if other := b.Displaces(a.folder); other != "" {
-				if err := a.confirm(yes, "%s can have one host for this extension. Replace %s?", b.Name, other); err != nil {
+				if err := a.console.Confirm(yes, "%s can have one host for this extension. Replace %s?", b.Name, other); err != nil {
 					return err
 				}
 			}
@@ -51,10 +54,10 @@ func (a *app) browserInstallCmd() *cobra.Command {
 			if err := b.Install(browser.Target{Program: program, Dir: a.folder}, ids...); err != nil {
 				return fmt.Errorf("install in %s: %w", b.Name, err)
 			}
-			a.say("%s: wrote %s", b.Name, b.Manifest())
+			console.Say("%s: wrote %s", b.Name, b.Manifest())
 		}
-		a.say("next: %sadd the KeePassXC-Browser extension, click Connect in its popup, and run `keystead browser approve`",
-			when(needsDaemon, "start `keystead daemon --unlock`, "))
+		console.Say("next: %sadd the KeePassXC-Browser extension, click Connect in its popup, and run `keystead browser approve`",
+			prose.When(needsDaemon, "start `keystead daemon --unlock`, "))
 		return nil
 	})
 	yesFlag(cmd, &yes)
@@ -66,13 +69,13 @@ func (a *app) browserUninstallCmd() *cobra.Command {
 	return a.command("uninstall", "Undo install, in every browser", 0, 0, func([]string) error {
 		browsers := a.servedBrowsers()
 		if len(browsers) == 0 {
-			a.say("no browser starts Keystead for this folder")
+			console.Say("no browser starts Keystead for this folder")
 		}
 		for _, b := range browsers {
 			if err := b.Uninstall(); err != nil {
 				return fmt.Errorf("uninstall from %s: %w", b.Name, err)
 			}
-			a.say("%s: uninstalled", b.Name)
+			console.Say("%s: uninstalled", b.Name)
 		}
 		return nil
 	})
@@ -93,11 +96,11 @@ func chooseBrowsers(names []string) ([]browser.Browser, error) {
 	}
 	for _, name := range names {
 		if !slices.Contains(known, name) {
-			return nil, withHint(usagef("unknown browser %q", name), "name any of: %s", strings.Join(known, ", "))
+			return nil, exit.WithHint(exit.Usagef("unknown browser %q", name), "name any of: %s", strings.Join(known, ", "))
 		}
 	}
 	if len(chosen) == 0 {
-		return nil, withHint(errors.New("no browser was found"), "name any of: %s", strings.Join(known, ", "))
+		return nil, exit.WithHint(errors.New("no browser was found"), "name any of: %s", strings.Join(known, ", "))
 	}
 	return chosen, nil
 }

@@ -6,7 +6,6 @@
 package cli
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"context"
@@ -15,12 +14,15 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/settings"
+	"keystead.example/keystead/internal/app/cli/startup"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 )
@@ -29,13 +31,13 @@ import (
 type app struct {
 	ctx     context.Context // ends at an interrupt
 	version string
-	stdin   *bufio.Reader
+	console *console.Console
 	// out is printed once the vault has been let go of, so that a pager holds nobody up.
 	out bytes.Buffer
 
 	dirFlag  string
 	json     bool
-	settings settings
+	settings settings.Settings
 	flags    *pflag.FlagSet // of the command that is running
 
 	client     *daemon.Client // nil until the first call
@@ -48,30 +50,24 @@ type app struct {
 	askedOfRemovals bool
 	// alarmsShown is set by commands whose own output has the alarms.
 	alarmsShown bool
-	// editing is set while an editor has the terminal, and with it Control-C.
-	editing atomic.Bool
-	signals chan os.Signal
-	marked  chan struct{} // gets a value when markerSignal has come through signals
 }
 
 // Main runs the command in os.Args and returns its exit code.
 func Main(ctx context.Context, version string) int {
-	headStart(os.Args[1:])
-	a := &app{version: version}
-	a.stdin = bufio.NewReader(&input{a: a, file: os.Stdin})
+	startup.HeadStart(os.Args[1:])
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	a := &app{ctx: ctx, version: version, console: console.New(ctx)}
 	root := make(chan *cobra.Command, 1)
 	go func() { root <- a.root() }() // while signals are set up, which waits for other threads
 
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	a.ctx = ctx
-	a.stopOnSignal(stop)
+	a.console.StopOnSignal(stop)
 	if err := daemon.ProtectMemory(); err != nil {
-		a.warn("cannot turn off core dumps: %v", err)
+		console.Warn("cannot turn off core dumps: %v", err)
 	}
 	cmd, err := (<-root).ExecuteContextC(ctx)
 	if err != nil && a.flags == nil { // the command line was refused before anything ran
-		err = usagef("%w", err)
+		err = exit.Usagef("%w", err)
 	}
 	if err == nil && a.mayAskOfRemovals() {
 		err = a.finish() // The command's own output comes first.
@@ -140,7 +136,7 @@ const many = 1 << 30
 
 // parent describes a command that only holds others.
 func (a *app) parent(use, short string, children ...*cobra.Command) *cobra.Command {
-	cmd := a.command(use, short, 0, 0, func([]string) error { return usagef("%s needs a subcommand", use) })
+	cmd := a.command(use, short, 0, 0, func([]string) error { return exit.Usagef("%s needs a subcommand", use) })
 	cmd.AddCommand(children...)
 	return cmd
 }
@@ -178,7 +174,7 @@ func (a *app) attach() error {
 	}
 	err := a.client.Attach(a.ctx)
 	if errors.Is(err, keystead.ErrNoVault) {
-		return reword(err, "no vault in %s", a.folder)
+		return exit.Reword(err, "no vault in %s", a.folder)
 	}
 	return err
 }
@@ -213,4 +209,19 @@ func (a *app) versionCmd() *cobra.Command {
 		a.line("keystead %s (%s, %s/%s)", a.versionText(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		return nil
 	})
+}
+
+// currentPassphrase returns this device's passphrase, asking again only after it has proved wrong.
+func (a *app) currentPassphrase() (_ []byte, err error) {
+	if a.passphrase == nil {
+		a.passphrase, err = a.console.FindPassphrase(a.console.ReadHidden, "Passphrase")
+	}
+	if err != nil && os.Getenv(console.EnvPassphraseFile) != "" {
+		err = exit.Failure{Err: err, Code: exit.Passphrase}
+	}
+	return a.passphrase, err
+}
+
+func yesFlag(cmd *cobra.Command, yes *bool) {
+	cmd.Flags().BoolVarP(yes, "yes", "y", false, "do not ask")
 }

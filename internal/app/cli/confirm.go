@@ -11,6 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 )
@@ -22,7 +26,7 @@ func (a *app) confirmRemovalCmd() *cobra.Command {
 	cmd := a.command("confirm [NAME]", "Say that a removal which another device signed was yours, so that this one may erase", 0, 1, func(args []string) error {
 		a.askedOfRemovals = true
 		if len(args) == 0 && yes {
-			return usagef("--yes needs the name of the removed device")
+			return exit.Usagef("--yes needs the name of the removed device")
 		}
 		name := strings.Join(args, "")
 		met, err := a.confirmRemovals(name, yes)
@@ -43,7 +47,7 @@ With no name, it asks about each.`
 
 func isNamed(name string) func(keystead.DeviceName) bool {
 	return func(d keystead.DeviceName) bool {
-		return names.Same(d.Name, name) || len(name) >= shortIDLength && strings.HasPrefix(d.ID, name)
+		return names.Same(d.Name, name) || len(name) >= prose.ShortIDLength && strings.HasPrefix(d.ID, name)
 	}
 }
 
@@ -64,7 +68,7 @@ func (a *app) confirmRemovals(name string, yes bool) (met int, err error) {
 		case len(left) == 0:
 			return met, nil
 		case yes && ambiguous(left, name):
-			return met, withHint(fmt.Errorf("%q names several devices that are out, so --yes confirms none", name), "`keystead status` gives the command for each")
+			return met, exit.WithHint(fmt.Errorf("%q names several devices that are out, so --yes confirms none", name), "`keystead status` gives the command for each")
 		case i < 0:
 			return met, refused[left[0].ID]
 		}
@@ -78,7 +82,7 @@ func (a *app) confirmRemovals(name string, yes bool) (met int, err error) {
 		if _, err := call(a, ops.ConfirmRemoval, u.ID); err != nil {
 			return met, fmt.Errorf("confirm: %w", err)
 		}
-		a.say("confirmed on this device: %s", u.What)
+		console.Say("confirmed on this device: %s", u.What)
 	}
 }
 
@@ -98,14 +102,14 @@ func ambiguous(removals []keystead.UnconfirmedRemoval, name string) bool {
 
 // vouchFor fails unless the owner stands behind a removal. A script cannot do that for one which looks like a thief's.
 func (a *app) vouchFor(u keystead.UnconfirmedRemoval, name string, yes bool) error {
-	ifStolen := fmt.Sprintf("if it was not your doing, run `keystead devices remove %s --paper`", shortID(u.Signer.ID))
+	ifStolen := fmt.Sprintf("if it was not your doing, run `keystead devices remove %s --paper`", prose.ShortID(u.Signer.ID))
 	other := func(d keystead.DeviceName) bool { return !isNamed(name)(d) }
 	if yes && (u.SignerOut || slices.ContainsFunc(u.Removes, other)) {
-		return withHint(fmt.Errorf("%s --yes does not confirm that", u.What), "run the command without --yes; %s", ifStolen)
+		return exit.WithHint(fmt.Errorf("%s --yes does not confirm that", u.What), "run the command without --yes; %s", ifStolen)
 	}
-	err := a.confirm(yes, "%s Was that your doing?", u.What)
-	if errors.Is(err, errDeclined) {
-		return withHint(errDeclined, "%s", ifStolen)
+	err := a.console.Confirm(yes, "%s Was that your doing?", u.What)
+	if errors.Is(err, console.ErrDeclined) {
+		return exit.WithHint(console.ErrDeclined, "%s", ifStolen)
 	}
 	return err
 }
@@ -120,17 +124,17 @@ func (a *app) nothingToConfirm(name string) error {
 	case err != nil:
 		return err
 	case name != "" && !slices.ContainsFunc(status.Devices, isOut):
-		return withHint(reword(keystead.ErrNotFound, "this device knows of no removal of %q", name), "run `keystead sync` first, or see `keystead devices`")
+		return exit.WithHint(exit.Reword(keystead.ErrNotFound, "this device knows of no removal of %q", name), "run `keystead sync` first, or see `keystead devices`")
 	}
-	a.say("nothing to confirm")
+	console.Say("nothing to confirm")
 	return nil
 }
 
 // mayAskOfRemovals reports whether the owner has typed the passphrase at a terminal, and has a removal to confirm.
 // No script and no pipe is asked.
 func (a *app) mayAskOfRemovals() bool {
-	typed := a.passphrase != nil && os.Getenv(envPassphraseFile) == ""
-	atTerminal := isTerminal(os.Stdin) && isTerminal(os.Stdout) && isTerminal(os.Stderr)
+	typed := a.passphrase != nil && os.Getenv(console.EnvPassphraseFile) == ""
+	atTerminal := system.IsTerminal(os.Stdin) && system.IsTerminal(os.Stdout) && system.IsTerminal(os.Stderr)
 	if !typed || !atTerminal || a.askedOfRemovals || a.client == nil || !a.client.Attached() {
 		return false
 	}
@@ -141,10 +145,10 @@ func (a *app) mayAskOfRemovals() bool {
 // askOfRemovals follows a command that has succeeded, whatever the answer.
 func (a *app) askOfRemovals() {
 	_, err := a.confirmRemovals("", false)
-	if f, ok := errors.AsType[failure](err); ok && errors.Is(err, errDeclined) {
-		a.say("not confirmed, so this device erases nothing; %s", f.hint)
+	if f, ok := errors.AsType[exit.Failure](err); ok && errors.Is(err, console.ErrDeclined) {
+		console.Say("not confirmed, so this device erases nothing; %s", f.Hint)
 	} else if err != nil && a.ctx.Err() == nil {
-		a.warn("%v", err)
+		console.Warn("%v", err)
 	}
 }
 
@@ -155,13 +159,13 @@ func (a *app) printErasing(s keystead.Status) {
 	}
 	if w := s.Erasing; w != nil {
 		a.line("erasing:    %s", w.What)
-		a.line("            %s%s", when(w.Overdue, "this has lasted for "+span(time.Since(w.Since))+", so do it now: "), w.Next)
+		a.line("            %s%s", prose.When(w.Overdue, "this has lasted for "+prose.Span(time.Since(w.Since))+", so do it now: "), w.Next)
 	}
 }
 
 // tellOfErasing follows a purge, which is saved even if this fails.
 func (a *app) tellOfErasing() {
 	if status, _ := ask(a, ops.Status); status.Erasing != nil {
-		a.say("%s; %s", status.Erasing.What, status.Erasing.Next)
+		console.Say("%s; %s", status.Erasing.What, status.Erasing.Next)
 	}
 }

@@ -11,6 +11,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/progress"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 )
@@ -27,7 +32,7 @@ type roundFlags struct {
 
 func (a *app) registerRound(cmd *cobra.Command, f *roundFlags, skipping string) {
 	f.register(cmd, skipping)
-	a.settings.register(cmd, networkSettings...)
+	a.settings.Register(cmd, networkSettings...)
 }
 
 func (f *roundFlags) register(cmd *cobra.Command, skipping string) {
@@ -37,7 +42,7 @@ func (f *roundFlags) register(cmd *cobra.Command, skipping string) {
 
 func (f *roundFlags) check() error {
 	if f.timeout <= 0 {
-		return usagef("--timeout must be more than zero")
+		return exit.Usagef("--timeout must be more than zero")
 	}
 	return nil
 }
@@ -52,10 +57,10 @@ func (a *app) prepareRound(f roundFlags) error {
 
 // sendRemoval syncs after a removal has been saved. The removal stands even if this fails.
 func (a *app) sendRemoval(f roundFlags) {
-	p := startProgress("syncing")
+	p := progress.Start("syncing")
 	_, err := call(a, ops.Sync, time.Now().Add(f.timeout))
-	if p.stop(); err != nil && (!fellShort(err) || errors.Is(err, keystead.ErrUnreached)) {
-		a.warn("the removal is saved, but may not have left this device (%v); run `keystead sync` when you can", err)
+	if p.Stop(); err != nil && (!fellShort(err) || errors.Is(err, keystead.ErrUnreached)) {
+		console.Warn("the removal is saved, but may not have left this device (%v); run `keystead sync` when you can", err)
 	}
 }
 
@@ -64,8 +69,8 @@ func (a *app) sayPending(plans []keystead.Removal) {
 	status, _ := ask(a, ops.Status)
 	for _, d := range status.Devices {
 		if removes(plans, d.ID) && len(d.Pending) > 0 {
-			a.say("The removal is pending until %s %s it. Any edit of %q that only reaches this device later is held: `keystead held` lists those.",
-				quotedNames(d.Pending), when(len(d.Pending) == 1, "has")+when(len(d.Pending) > 1, "have"), d.Name)
+			console.Say("The removal is pending until %s %s it. Any edit of %q that only reaches this device later is held: `keystead held` lists those.",
+				quotedNames(d.Pending), prose.When(len(d.Pending) == 1, "has")+prose.When(len(d.Pending) > 1, "have"), d.Name)
 		}
 	}
 }
@@ -75,13 +80,13 @@ func quotedNames(names []string) string {
 	for _, name := range names {
 		quoted = append(quoted, strconv.Quote(name))
 	}
-	return phrases(quoted...)
+	return prose.Phrases(quoted...)
 }
 
 // offerCutOff lists the devices that a removal has left suspended, and the edits that it has left held. If asks,
 // it offers to take each back in. before lists the devices as they were just before the removal.
 func (a *app) offerCutOff(plans []keystead.Removal, before []keystead.Device, asks bool) error {
-	asks = asks && isTerminal(os.Stdin)
+	asks = asks && system.IsTerminal(os.Stdin)
 	status, err := ask(a, ops.Status)
 	if err != nil || status.Standing != keystead.Paired {
 		return err
@@ -101,12 +106,12 @@ func (a *app) offerCutOff(plans []keystead.Removal, before []keystead.Device, as
 		if d.State != keystead.Suspended {
 			continue
 		}
-		a.say("%q is suspended: %q had paired it unknown to this device. If it is yours, run `keystead devices approve %s`.", d.Name, d.AddedBy, shortID(d.ID))
-		if !asks || a.confirm(false, "Approve %q now? Say no unless you paired it yourself.", d.Name) != nil {
+		console.Say("%q is suspended: %q had paired it unknown to this device. If it is yours, run `keystead devices approve %s`.", d.Name, d.AddedBy, prose.ShortID(d.ID))
+		if !asks || a.console.Confirm(false, "Approve %q now? Say no unless you paired it yourself.", d.Name) != nil {
 			continue
 		}
 		if _, err := call(a, ops.ApproveDevice, d.ID); err != nil {
-			a.warn("approve %q: %v", d.Name, err)
+			console.Warn("approve %q: %v", d.Name, err)
 		} else {
 			a.saved("approved %q", d.Name)
 		}
@@ -119,14 +124,14 @@ func (a *app) offerCutOff(plans []keystead.Removal, before []keystead.Device, as
 		if values == nil {
 			continue
 		}
-		a.say("%s by %q, which this device had not received before the removal. If they are yours, run `keystead held accept --device %s`.",
-			count(len(values), "held value"), d.Name, shortID(d.ID))
+		console.Say("%s by %q, which this device had not received before the removal. If they are yours, run `keystead held accept --device %s`.",
+			prose.Count(len(values), "held value"), d.Name, prose.ShortID(d.ID))
 		if err := a.offerValues(values, d.Name, asks); err != nil {
 			return err
 		}
 	}
 	for _, name := range ahead {
-		a.warn("%q has changes that have not reached this device, so more may be held or suspended. Let it sync, sync here, and look at `keystead held` and `keystead devices`", name)
+		console.Warn("%q has changes that have not reached this device, so more may be held or suspended. Let it sync, sync here, and look at `keystead held` and `keystead devices`", name)
 	}
 	return nil
 }
@@ -141,9 +146,9 @@ func (a *app) syncForRenewal(f roundFlags, yes bool) error {
 		if _, err := ask(a, ops.Held); err != nil { // so that no prompt for the passphrase uses up the time
 			return err
 		}
-		p := startProgress("syncing")
+		p := progress.Start("syncing")
 		plan, err := call(a, ops.PlanRenewal, time.Now().Add(f.timeout))
-		if p.stop(); err != nil {
+		if p.Stop(); err != nil {
 			return fmt.Errorf("renew: %w", err)
 		}
 		a.sayRenewalBrought(plan)
@@ -161,19 +166,19 @@ func (a *app) syncForRenewal(f roundFlags, yes bool) error {
 		return errors.New("renew: this device has not been refilled since it was restored: sync with another device first")
 	}
 	a.warnOfOwnPast(shortfall)
-	return a.confirm(yes, "Renew all the same?")
+	return a.console.Confirm(yes, "Renew all the same?")
 }
 
 func (a *app) warnOfOwnPast(shortfall string) {
-	a.warn("this device may lack some of its own past: %s", shortfall)
-	a.say("If its folder was restored or copied, edits made since then under its old keys will be held until `keystead held accept`, " +
+	console.Warn("this device may lack some of its own past: %s", shortfall)
+	console.Say("If its folder was restored or copied, edits made since then under its old keys will be held until `keystead held accept`, " +
 		"and devices paired since will be suspended until `keystead devices approve`. The edits that it has here stay in force.")
 }
 
 func (a *app) sayRecoveryBrought(round keystead.RecoverySync) {
 	a.sayRenewalBrought(keystead.RenewalPlan{Paired: round.Paired})
 	if round.Forgotten {
-		a.say("The sync brought changes under this device's keys that this folder lacked. They stay in force: look at `keystead log`, and `keystead undo` any that is not yours.")
+		console.Say("The sync brought changes under this device's keys that this folder lacked. They stay in force: look at `keystead log`, and `keystead undo` any that is not yours.")
 	}
 	if round.Shortfall != "" {
 		a.warnOfOwnPast(round.Shortfall)
@@ -182,15 +187,15 @@ func (a *app) sayRecoveryBrought(round keystead.RecoverySync) {
 
 func (a *app) sayRenewalBrought(plan keystead.RenewalPlan) {
 	for _, d := range plan.Paired {
-		a.say("The sync brought the pairing of %q by %q. If it is not yours, run `keystead devices remove %s`.", d.Name, d.AddedBy, shortID(d.ID))
+		console.Say("The sync brought the pairing of %q by %q. If it is not yours, run `keystead devices remove %s`.", d.Name, d.AddedBy, prose.ShortID(d.ID))
 	}
 	if len(plan.Edits) == 0 {
 		return
 	}
-	a.say("The sync brought %s that this folder lacked. They stay in force; if one is not yours, run `keystead undo EDIT`, or `keystead undo --paper` for a purge.",
-		count(len(plan.Edits), "change"))
-	writeTable(os.Stderr, newest(plan.Edits, renewalEdits), logRow)
+	console.Say("The sync brought %s that this folder lacked. They stay in force; if one is not yours, run `keystead undo EDIT`, or `keystead undo --paper` for a purge.",
+		prose.Count(len(plan.Edits), "change"))
+	prose.WriteTable(os.Stderr, newest(plan.Edits, renewalEdits), logRow)
 	if more := len(plan.Edits) - renewalEdits; more > 0 {
-		a.say("and %d more, which `keystead log` lists", more)
+		console.Say("and %d more, which `keystead log` lists", more)
 	}
 }

@@ -6,6 +6,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/desktop"
 )
@@ -13,8 +17,8 @@ import (
 func (a *app) daemonCmd() *cobra.Command {
 	var unlock, verbose, notify bool
 	cmd := a.command("daemon", "Stay connected, also while locked, until stopped", 0, 0, func([]string) error {
-		if err := wipeFreedMemory(); err != nil {
-			a.warn("passwords may stay in memory after locking: %v", err)
+		if err := system.WipeFreedMemory(); err != nil {
+			console.Warn("passwords may stay in memory after locking: %v", err)
 		}
 		cfg, err := a.config()
 		if err != nil {
@@ -25,7 +29,7 @@ func (a *app) daemonCmd() *cobra.Command {
 			level = slog.LevelDebug
 		}
 		cfg.Options.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
-		cfg.Options.AlwaysOn = a.settings.alwaysOn
+		cfg.Options.AlwaysOn = a.settings.AlwaysOn
 		var passphrase []byte
 		if unlock {
 			if passphrase, err = a.currentPassphrase(); err != nil {
@@ -49,8 +53,8 @@ func (a *app) daemonCmd() *cobra.Command {
 	// --verbose also logs paths that come up and direct links that fail or end. It is off because that is routine.
 	// Turn it on to see why a peer is not reached. Its cost was not measured, and no journal entry covers it.
 	cmd.Flags().BoolVarP(&verbose, "verbose", "v", false, "log more")
-	a.settings.register(cmd, networkSettings...)
-	a.settings.register(cmd, "always-on", "auto-lock")
+	a.settings.Register(cmd, networkSettings...)
+	a.settings.Register(cmd, "always-on", "auto-lock")
 	return cmd
 }
 
@@ -71,14 +75,14 @@ func (a *app) installService([]string) error {
 		return err
 	}
 	if running && !service.Installed() {
-		return withHint(daemon.ErrRunning, "stop it, and run this again")
+		return exit.WithHint(daemon.ErrRunning, "stop it, and run this again")
 	}
 	if err := service.Install(a.ctx, program); err != nil {
 		return err
 	}
-	a.say("started %s, locked; `keystead unlock` opens it, and `journalctl --user -u %[1]s` has its log", service.Name)
+	console.Say("started %s, locked; `keystead unlock` opens it, and `journalctl --user -u %[1]s` has its log", service.Name)
 	if err := desktop.CanNotify(); err != nil {
-		a.warn("alarms cannot be shown on the desktop: %v", err)
+		console.Warn("alarms cannot be shown on the desktop: %v", err)
 	}
 	return nil
 }
@@ -93,13 +97,13 @@ func (a *app) uninstallService([]string) error {
 		return err
 	}
 	if !service.Installed() {
-		a.say("no service is installed for this folder")
+		console.Say("no service is installed for this folder")
 		return nil
 	}
 	if err := service.Uninstall(a.ctx); err != nil {
 		return err
 	}
-	a.say("stopped and removed %s", service.Name)
+	console.Say("stopped and removed %s", service.Name)
 	return nil
 }
 
@@ -117,16 +121,16 @@ func (a *app) unlockCmd() *cobra.Command {
 		}
 		in := daemon.Unlocking{Passphrase: passphrase}
 		if _, given := a.givenSettings()["auto-lock"]; given {
-			in.AutoLock = &a.settings.autoLock
+			in.AutoLock = &a.settings.AutoLock
 		}
 		autoLock, err := call(a, daemon.Unlock, in)
 		if err != nil {
 			return err
 		}
-		a.say("unlocked until `keystead lock`%s", when(autoLock > 0, ", or until unused for "+span(autoLock)))
+		console.Say("unlocked until `keystead lock`%s", prose.When(autoLock > 0, ", or until unused for "+prose.Span(autoLock)))
 		return nil
 	})
-	a.settings.register(cmd, "auto-lock")
+	a.settings.Register(cmd, "auto-lock")
 	return cmd
 }
 
@@ -135,7 +139,7 @@ func (a *app) lockCmd() *cobra.Command {
 		if _, err := ask(a, daemon.Lock); err != nil {
 			return err
 		}
-		a.say("locked%s", when(!a.client.ViaDaemon(), " already: no daemon is running"))
+		console.Say("locked%s", prose.When(!a.client.ViaDaemon(), " already: no daemon is running"))
 		return nil
 	})
 }

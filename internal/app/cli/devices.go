@@ -8,6 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 )
@@ -19,7 +22,7 @@ func (a *app) devicesCmd() *cobra.Command {
 			return err
 		}
 		return list(a, status.Devices, "", func(d keystead.Device) []string {
-			return []string{d.Name, shortID(d.ID), when(d.AddedBy != "", "added by "+d.AddedBy), describeDevice(d), d.Version}
+			return []string{d.Name, prose.ShortID(d.ID), prose.When(d.AddedBy != "", "added by "+d.AddedBy), describeDevice(d), d.Version}
 		})
 	})
 	cmd.AddCommand(a.removeDeviceCmd(), a.confirmRemovalCmd(),
@@ -37,7 +40,7 @@ func (a *app) devicesCmd() *cobra.Command {
 func passphraseFailure(cause error) error {
 	err := fmt.Errorf("change the passphrase: %w", cause)
 	if errors.Is(err, keystead.ErrMaybeSaved) || errors.Is(err, daemon.ErrInterrupted) {
-		return withHint(err, "keep both passphrases: either may be the one that works, also after a restart, until a change succeeds")
+		return exit.WithHint(err, "keep both passphrases: either may be the one that works, also after a restart, until a change succeeds")
 	}
 	return err
 }
@@ -51,14 +54,14 @@ func (a *app) passphraseCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		next, err := a.chooseSecret("New passphrase")
+		next, err := a.console.ChooseSecret("New passphrase")
 		if err != nil {
 			return err
 		}
 		if _, err := call(a, ops.ChangePassphrase, ops.Rekeying{Old: old, New: next}); err != nil {
 			return passphraseFailure(err)
 		}
-		a.say("changed, on this device only; earlier copies of its folder still open with the old passphrase")
+		console.Say("changed, on this device only; earlier copies of its folder still open with the old passphrase")
 		return nil
 	})
 	return a.parent("passphrase", "Change this device's passphrase", change)
@@ -73,7 +76,7 @@ func (a *app) serversCmd() *cobra.Command {
 		case len(servers) == 0 && a.json:
 			return a.printJSON(struct{}{})
 		case len(servers) == 0:
-			a.say("no server list: this vault syncs on the local network only")
+			console.Say("no server list: this vault syncs on the local network only")
 		}
 		for row := range bytes.Lines(servers) {
 			a.line("%s", bytes.ReplaceAll(bytes.TrimRight(row, "\r\n"), []byte("\t"), []byte("  ")))
@@ -93,7 +96,7 @@ func (a *app) setServersCmd() *cobra.Command {
 			return err
 		}
 		_, err = call(a, ops.SetServers, servers)
-		if errors.Is(err, keystead.ErrListOrder) && a.confirm(yes, "%s: %v. Adopt it all the same?", args[0], err) == nil {
+		if errors.Is(err, keystead.ErrListOrder) && a.console.Confirm(yes, "%s: %v. Adopt it all the same?", args[0], err) == nil {
 			_, err = call(a, ops.ReplaceServers, servers)
 		}
 		if err != nil {

@@ -11,10 +11,12 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/editform"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
 )
 
@@ -29,35 +31,35 @@ func (a *app) editCmd() *cobra.Command {
 			return err
 		}
 		a.warnOfNewer(record)
-		a.warnOfConflicts(record, fieldNames(record.Fields)...)
+		a.warnOfConflicts(record, prose.FieldNames(record.Fields)...)
 		if err := a.finish(); err != nil { // others may use the vault while the editor is open
 			return err
 		}
 
-		defer outliveSignals()()
-		dir, err := os.MkdirTemp(privateTempRoot(), "keystead-edit-")
+		defer console.OutliveSignals()()
+		dir, err := os.MkdirTemp(system.PrivateTempRoot(), "keystead-edit-")
 		if err != nil {
 			return err
 		}
 		file := filepath.Join(dir, "record.txt")
 		defer os.RemoveAll(dir) //nolint:errcheck // nothing more can be done
-		if err := os.WriteFile(file, []byte("# "+safe(path)+"\n"+formHelp+formatForm(shown)), 0o600); err != nil {
+		if err := os.WriteFile(file, []byte("# "+prose.Safe(path)+"\n"+editform.FormHelp+editform.Format(shown)), 0o600); err != nil {
 			return err
 		}
 		for {
-			if err := a.runEditor(file); err != nil {
+			if err := a.console.RunEditor(file); err != nil {
 				return fmt.Errorf("nothing was saved: %w", err)
 			}
 			err := a.saveForm(file, path, record, shown)
 			if err == nil || a.ctx.Err() != nil {
 				return err
 			}
-			if !isTerminal(os.Stdin) {
+			if !system.IsTerminal(os.Stdin) {
 				return err
 			}
-			a.say("error: %v", err)
-			if answer, _ := a.readAnswer("Edit it again? Otherwise your changes are dropped. [Y/n]"); answer != "" && !agrees(answer) || a.ctx.Err() != nil {
-				return errDeclined
+			console.Say("error: %v", err)
+			if answer, _ := a.console.ReadAnswer("Edit it again? Otherwise your changes are dropped. [Y/n]"); answer != "" && !console.Agrees(answer) || a.ctx.Err() != nil {
+				return console.ErrDeclined
 			}
 		}
 	})
@@ -65,16 +67,16 @@ func (a *app) editCmd() *cobra.Command {
 
 // saveForm saves the fields that differ from those shown, and no others.
 func (a *app) saveForm(file, path string, base keystead.Record, shown map[string]string) error {
-	form, err := a.readFile(file, maxInput)
+	form, err := a.console.ReadFile(file, console.MaxInput)
 	if err != nil {
 		return err
 	}
-	edited, err := parseForm(string(asUTF8(form)))
+	edited, err := editform.Parse(string(prose.AsUTF8(form)))
 	if err != nil {
 		return fmt.Errorf("nothing was saved: %w", err)
 	}
 	if len(edited) == 0 {
-		a.say("the form is empty, so nothing was saved")
+		console.Say("the form is empty, so nothing was saved")
 		return nil
 	}
 	change := keystead.Change{Path: path, Base: cmp.Or(base.Version, keystead.NoRecord), Set: maps.Clone(edited)}
@@ -85,13 +87,13 @@ func (a *app) saveForm(file, path string, base keystead.Record, shown map[string
 	for name, value := range change.Set {
 		change.Set[name] = withKeysLineEnd(value)
 	}
-	for _, name := range fieldNames(base.Fields) {
+	for _, name := range prose.FieldNames(base.Fields) {
 		if _, kept := edited[name]; !kept {
 			change.Unset = append(change.Unset, name)
 		}
 	}
 	if len(change.Set)+len(change.Unset) == 0 {
-		a.say("nothing changed")
+		console.Say("nothing changed")
 		return nil
 	}
 	if err := a.saveTyped(change); err != nil {
@@ -117,43 +119,13 @@ func (a *app) warnOfOvertaking(saved keystead.Change, base keystead.Record) {
 	}
 	for _, name := range now.Conflicts {
 		if !slices.Contains(base.Conflicts, name) {
-			a.warn("%s was also changed while you were editing; both values are kept (see `keystead conflicts`)", name)
+			console.Warn("%s was also changed while you were editing; both values are kept (see `keystead conflicts`)", name)
 		}
 	}
 	for typed, value := range saved.Set {
 		if name, ok := now.FieldName(typed); !ok || now.Fields[name] != value {
-			a.warn("%q was moved or replaced while you were editing; `keystead log` shows where your changes went", saved.Path)
+			console.Warn("%q was moved or replaced while you were editing; `keystead log` shows where your changes went", saved.Path)
 			return
 		}
 	}
-}
-
-// privateTempRoot prefers a folder that is in memory, so that no secret reaches a disk.
-func privateTempRoot() string {
-	dirs := []string{os.Getenv("XDG_RUNTIME_DIR"), "/dev/shm"}
-	if i := slices.IndexFunc(dirs, isInMemory); i >= 0 {
-		return dirs[i]
-	}
-	if info, err := os.Stat(dirs[0]); err == nil && info.IsDir() {
-		return dirs[0]
-	}
-	return os.TempDir()
-}
-
-// asUTF8 undoes a byte order mark, or UTF-16 that starts with one, as Windows editors may save a file.
-func asUTF8(saved []byte) []byte {
-	text, _, _ := transform.Bytes(unicode.BOMOverride(transform.Nop), saved) // it replaces what it cannot decode
-	return text
-}
-
-func (a *app) runEditor(file string) error {
-	a.editing.Store(true)
-	defer a.editing.Store(false)
-	editor := cmp.Or(os.Getenv("VISUAL"), os.Getenv("EDITOR"), defaultEditor)
-	cmd := editorCommand(editor, file)
-	cmd.Stdin, cmd.Stdout, cmd.Stderr = os.Stdin, os.Stdout, os.Stderr
-	if _, err := interruptible(a, func() (any, error) { return nil, cmd.Run() }); err != nil {
-		return withHint(fmt.Errorf("%s: %w", editor, err), "set EDITOR to an editor that waits until the file is closed")
-	}
-	return nil
 }

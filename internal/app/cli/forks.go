@@ -9,10 +9,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/outfile"
+	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
 )
 
-func isOpen(f keystead.Finding) bool      { return !f.Acknowledged && !f.Resolved }
+func isOpen(f keystead.Finding) bool { return !f.Acknowledged && !f.Resolved }
+
 func isOpenAlarm(f keystead.Finding) bool { return f.Severity == "alarm" && isOpen(f) }
 
 // isAnnouncement tells a plain change of membership from a finding that something is amiss.
@@ -33,23 +38,23 @@ func (a *app) announce() {
 				writeFinding(os.Stderr, f)
 			}
 		case isAnnouncement(f) && !f.Acknowledged:
-			a.say("notice: %s", f.What)
+			console.Say("notice: %s", f.What)
 			_, _ = call(a, ops.Acknowledge, f.ID) // or it is shown again
 		}
 	}
 }
 
 func writeFinding(w io.Writer, f keystead.Finding) {
-	writeLine(w, "%s (%s): %s", f.Severity, f.Kind, f.What)
+	prose.WriteLine(w, "%s (%s): %s", f.Severity, f.Kind, f.What)
 	if f.Safe != "" {
-		writeLine(w, "  safe: %s", f.Safe)
+		prose.WriteLine(w, "  safe: %s", f.Safe)
 	}
 	if f.Next != "" && isOpen(f) {
-		writeLine(w, "  next: %s", f.Next)
+		prose.WriteLine(w, "  next: %s", f.Next)
 	}
-	writeLine(w, "  id %s", phrases(f.ID, "seen "+stamp(f.Last), when(f.Count > 1, count(f.Count, "time")),
-		when(f.HasProof, "with proof"), when(f.Resolved, "resolved"), when(f.Acknowledged, "acknowledged"),
-		when(isOpenAlarm(f), "shown until `keystead forks ack "+f.ID+"`")))
+	prose.WriteLine(w, "  id %s", prose.Phrases(f.ID, "seen "+prose.Stamp(f.Last), prose.When(f.Count > 1, prose.Count(f.Count, "time")),
+		prose.When(f.HasProof, "with proof"), prose.When(f.Resolved, "resolved"), prose.When(f.Acknowledged, "acknowledged"),
+		prose.When(isOpenAlarm(f), "shown until `keystead forks ack "+f.ID+"`")))
 }
 
 func (a *app) forksCmd() *cobra.Command {
@@ -71,7 +76,7 @@ func (a *app) forksCmd() *cobra.Command {
 			}
 		}
 		if err == nil && slices.ContainsFunc(findings, isOpenAlarm) {
-			err = exitStatus(exitAlarm)
+			err = exit.Status(exit.Alarm)
 		}
 		return err
 	})
@@ -81,9 +86,9 @@ func (a *app) forksCmd() *cobra.Command {
 }
 
 func (a *app) exportProofCmd() *cobra.Command {
-	var out output
+	var out outfile.File
 	cmd := a.command("export [ID]", "Write a finding's proof (default: the newest), which holds no secret", 0, 1, func(args []string) error {
-		if err := out.choose(nil); err != nil {
+		if err := out.Choose(nil); err != nil {
 			return err
 		}
 		if len(args) == 0 {
@@ -93,27 +98,27 @@ func (a *app) exportProofCmd() *cobra.Command {
 			}
 			i := slices.IndexFunc(findings, func(f keystead.Finding) bool { return f.HasProof })
 			if i < 0 {
-				return reword(keystead.ErrNotFound, "no finding has a proof")
+				return exit.Reword(keystead.ErrNotFound, "no finding has a proof")
 			}
 			args = []string{findings[i].ID}
 		}
 		proof, err := call(a, ops.Proof, args[0])
 		if err != nil {
-			return withHint(fmt.Errorf("export a proof: %w", err), "`keystead forks` marks the findings that have one")
+			return exit.WithHint(fmt.Errorf("export a proof: %w", err), "`keystead forks` marks the findings that have one")
 		}
 		a.alarmsShown = true
-		return out.write("writing", func(w io.Writer) error {
+		return out.Write("writing", func(w io.Writer) error {
 			_, err := w.Write(proof)
 			return err
 		})
 	})
-	out.register(cmd)
+	out.Register(cmd)
 	return cmd
 }
 
 func (a *app) verifyProofCmd() *cobra.Command {
 	return a.command("verify FILE", "Check a proof, with no vault and no secret", 1, 1, func(args []string) error {
-		proof, err := a.readFile(args[0], maxInput)
+		proof, err := a.console.ReadFile(args[0], console.MaxInput)
 		if err != nil {
 			return err
 		}
@@ -133,7 +138,7 @@ func (a *app) ackCmd() *cobra.Command {
 	var all bool
 	cmd := a.command("ack [ID...]", "Stop showing findings that you have dealt with", 0, many, func(ids []string) error {
 		if all == (len(ids) > 0) {
-			return usagef("give either IDs or --all")
+			return exit.Usagef("give either IDs or --all")
 		}
 		if all {
 			findings, err := ask(a, ops.Findings)
@@ -151,7 +156,7 @@ func (a *app) ackCmd() *cobra.Command {
 				return fmt.Errorf("acknowledge %s: %w", id, err)
 			}
 		}
-		a.say("acknowledged %s", count(len(ids), "finding"))
+		console.Say("acknowledged %s", prose.Count(len(ids), "finding"))
 		return nil
 	})
 	cmd.Flags().BoolVar(&all, "all", false, "every open finding")

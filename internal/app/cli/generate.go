@@ -9,6 +9,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/clipboard"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/passgen"
 	"keystead.example/keystead/kit"
 )
@@ -17,7 +22,7 @@ func (a *app) generateCmd() *cobra.Command {
 	var (
 		options kit.Recipe
 		field   string
-		clip    clipboard
+		clip    clipFlags
 	)
 	cmd := a.pathCommand("generate [PATH]", "Make a random password; with a path, save it first", 0, 1, func(args []string) error {
 		if a.flags.Changed("words") {
@@ -25,10 +30,10 @@ func (a *app) generateCmd() *cobra.Command {
 		}
 		password, err := kit.Generate(options)
 		if err != nil {
-			return usagef("%w", err)
+			return exit.Usagef("%w", err)
 		}
 		if clip.wanted { // or the old password would be replaced by one that nobody has seen
-			if _, err := findClipboardTool(); err != nil {
+			if _, err := clipboard.Find(); err != nil {
 				return err
 			}
 		}
@@ -58,7 +63,7 @@ func (a *app) generateCmd() *cobra.Command {
 
 func (a *app) totpCmd() *cobra.Command {
 	var field string
-	var clip clipboard
+	var clip clipFlags
 	cmd := a.readCommand("totp PATH", "Print a record's current one-time code", func(path string) error {
 		secret, err := a.field(path, field)
 		if err != nil {
@@ -66,13 +71,13 @@ func (a *app) totpCmd() *cobra.Command {
 		}
 		code, err := kit.OneTimeCode(secret, time.Now())
 		if err != nil {
-			return withHint(fmt.Errorf("field %q of %q: %w", field, path, err), "set it to the site's otpauth:// link or Base32 secret")
+			return exit.WithHint(fmt.Errorf("field %q of %q: %w", field, path, err), "set it to the site's otpauth:// link or Base32 secret")
 		}
 		if a.json && !clip.wanted {
 			return a.printJSON(code)
 		}
-		if isTerminal(os.Stderr) {
-			a.say("valid for %s", span(time.Duration(code.SecondsLeft)*time.Second))
+		if system.IsTerminal(os.Stderr) {
+			console.Say("valid for %s", prose.Span(time.Duration(code.SecondsLeft)*time.Second))
 		}
 		return a.deliver(clip, code.Code)
 	})

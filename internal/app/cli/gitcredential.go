@@ -1,42 +1,28 @@
 package cli
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
-	"net/url"
 	"slices"
-	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/gitlogin"
 	"keystead.example/keystead/internal/app/ops"
 )
 
-const (
-	// gitFolder is where git stores logins. It may change no other record, there or elsewhere.
-	gitFolder = "git"
-	// gitRefusals is the record that lists the logins that a host has refused and git may not remove. Each of its fields
-	// is named by a record's ID, perhaps with a digest of the repository, and holds the version that was tried.
-	gitRefusals = gitFolder + "/refused logins"
-
-	// These attributes of a token are kept in fields of the same names.
-	gitExpiry       = "password_expiry_utc"
-	gitRefreshToken = "oauth_refresh_token"
-)
-
-// credential is git's description of a login: see git-credential(1).
-type credential struct{ protocol, host, path, username, password, expiry, refreshToken string }
-
-func (a *app) readCredential() (credential, error) {
+func (a *app) readCredential() (gitlogin.Credential, error) {
 	attrs := map[string]string{}
 	for {
-		line, err := a.readLine()
+		line, err := a.console.ReadLine()
 		if line == "" {
-			return credential{
-				attrs["protocol"], attrs["host"], attrs["path"],
-				attrs["username"], attrs["password"], attrs[gitExpiry], attrs[gitRefreshToken],
+			return gitlogin.Credential{
+				Protocol: attrs["protocol"], Host: attrs["host"], Path: attrs["path"],
+				Username: attrs["username"], Password: attrs["password"], Expiry: attrs[gitlogin.FieldExpiry], RefreshToken: attrs[gitlogin.FieldRefreshToken],
 			}, err
 		}
 		name, value, _ := strings.Cut(line, "=")
@@ -46,9 +32,9 @@ func (a *app) readCredential() (credential, error) {
 
 func (a *app) gitCredentialCmd() *cobra.Command {
 	cmd := a.command("git-credential get|store|erase", "Act as git's credential helper", 1, 1, func(args []string) error {
-		act := map[string]func(credential, []login) error{"get": a.gitGet, "store": a.gitStore, "erase": a.gitErase}[args[0]]
+		act := map[string]func(gitlogin.Credential, []gitlogin.Login) error{"get": a.gitGet, "store": a.gitStore, "erase": a.gitErase}[args[0]]
 		c, err := a.readCredential()
-		if err != nil || act == nil || c.host == "" { // git asks helpers to ignore what they do not know
+		if err != nil || act == nil || c.Host == "" { // git asks helpers to ignore what they do not know
 			return err
 		}
 		logins, err := a.logins(c)
@@ -61,24 +47,19 @@ func (a *app) gitCredentialCmd() *cobra.Command {
 	return cmd
 }
 
-func hasExpired(r keystead.Record) bool {
-	expiry, err := strconv.ParseInt(r.Fields[gitExpiry], 10, 64)
-	return err == nil && expiry > 0 && expiry < time.Now().Unix()
-}
-
-func (a *app) gitGet(c credential, logins []login) error {
-	l, ok := c.offer(logins)
+func (a *app) gitGet(c gitlogin.Credential, logins []gitlogin.Login) error {
+	l, ok := c.Offer(logins)
 	if !ok {
 		// The login may be in an edit that is not shown.
 		if status, err := ask(a, ops.Status); err == nil && unshown(status) != nil {
-			a.warn("%v", unshown(status))
+			console.Warn("%v", unshown(status))
 		}
 		return nil
 	}
 	a.warnOfNewer(l.Record)
-	r, attrs := l.Record, []string{"username", "password", gitExpiry, gitRefreshToken}
-	if hasExpired(r) { // Git before 2.40 would send it. A later helper may use the refresh token.
-		attrs = []string{"username", gitRefreshToken}
+	r, attrs := l.Record, []string{"username", "password", gitlogin.FieldExpiry, gitlogin.FieldRefreshToken}
+	if gitlogin.HasExpired(r) { // Git before 2.40 would send it. A later helper may use the refresh token.
+		attrs = []string{"username", gitlogin.FieldRefreshToken}
 	}
 	a.warnOfConflicts(r, attrs...)
 	var answer strings.Builder
@@ -95,24 +76,8 @@ func (a *app) gitGet(c credential, logins []login) error {
 	return nil
 }
 
-// isIn reports whether a record holds all that git says of a login. Git stores it after every use.
-func (c credential) isIn(r keystead.Record) bool {
-	holds := func(field, value string) bool { return value == "" || value == r.Fields[field] }
-	return !hasExpired(r) && holds("password", c.password) && holds(gitExpiry, c.expiry) && holds(gitRefreshToken, c.refreshToken)
-}
-
-func (c credential) url() string {
-	return (&url.URL{Scheme: c.protocol, Host: c.host, Path: c.path}).String()
-}
-
-// recordPath is where git stores a login, if that is free.
-func (c credential) recordPath() string {
-	parts := []string{gitFolder, when(c.protocol != "https", c.protocol), c.host, c.path, c.username}
-	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/")
-}
-
-func (a *app) gitStore(c credential, logins []login) error {
-	if l, ok := c.offer(logins); c.password == "" || ok && c.isIn(l.Record) {
+func (a *app) gitStore(c gitlogin.Credential, logins []gitlogin.Login) error {
+	if l, ok := c.Offer(logins); c.Password == "" || ok && c.IsIn(l.Record) {
 		return nil
 	}
 	r, err := a.recordFor(c, logins)
@@ -120,9 +85,9 @@ func (a *app) gitStore(c credential, logins []login) error {
 		return err
 	}
 	change := keystead.Change{Path: r.Path, Base: r.Version, Set: map[string]string{
-		"url": c.url(), "username": c.username, "password": c.password, gitMark: gitMarkValue,
+		"url": c.Url(), "username": c.Username, "password": c.Password, gitMark: gitMarkValue,
 	}}
-	for field, value := range map[string]string{gitExpiry: c.expiry, gitRefreshToken: c.refreshToken} {
+	for field, value := range map[string]string{gitlogin.FieldExpiry: c.Expiry, gitlogin.FieldRefreshToken: c.RefreshToken} {
 		if value != "" {
 			change.Set[field] = value
 		} else if _, has := r.Fields[field]; has { // It belongs to the last password.
@@ -136,22 +101,64 @@ func (a *app) gitStore(c credential, logins []login) error {
 }
 
 // gitErase trashes a login only where it was stored, and only if no other value would go with it. Any other is noted as refused.
-func (a *app) gitErase(c credential, logins []login) error {
+func (a *app) gitErase(c gitlogin.Credential, logins []gitlogin.Login) error {
 	for _, l := range logins {
 		var err error
 		switch disputed := len(l.Conflicts)+len(l.Held) > 0; {
-		case !c.cameFrom(l):
-		case l.exact && !disputed:
+		case !c.CameFrom(l):
+		case l.Exact && !disputed:
 			err = a.trashRecord(l.Record)
 		default:
-			a.say("keystead: %s refused the password in %q. That record is unchanged, and is not offered again until it changes.", c.host, l.Path)
+			console.Say("keystead: %s refused the password in %q. That record is unchanged, and is not offered again until it changes.", c.Host, l.Path)
 			a.warnOfNewer(l.Record)
 			a.warnOfConflicts(l.Record, "password")
-			_, err = call(a, ops.Put, []keystead.Change{{Path: gitRefusals, Set: map[string]string{l.refusal: l.Version}}})
+			_, err = call(a, ops.Put, []keystead.Change{{Path: gitlogin.Refusals, Set: map[string]string{l.Refusal: l.Version}}})
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// logins returns the logins for c's address, of any user: the closest to it first, and among equals git's own.
+func (a *app) logins(c gitlogin.Credential) ([]gitlogin.Login, error) {
+	found, err := call(a, ops.Search, c.Host)
+	if err != nil {
+		return nil, err
+	}
+	refusals, err := call(a, ops.Get, gitlogin.Refusals)
+	if err != nil && !errors.Is(err, keystead.ErrNotFound) {
+		return nil, err
+	}
+	var all []gitlogin.Login
+	for _, r := range found {
+		if r, err = call(a, ops.Get, r.Path); err != nil {
+			return nil, err
+		}
+		if l, ok := c.Match(r); ok {
+			if l.Stored, err = a.storedByGit(r); err != nil {
+				return nil, err
+			}
+			l.Exact = l.Stored && l.Scope == strings.Trim(c.Path, "/")
+			l.Refused = refusals.Fields[l.Refusal] == r.Version
+			all = append(all, l)
+		}
+	}
+	rank := func(l gitlogin.Login) (n int) {
+		if c.Path != "" {
+			n = -3 * len(l.Scope)
+		} else if l.Scope != "" { // Git has not said which repository it wants, so it may be another.
+			n = 3
+		}
+		if !l.Own {
+			n++
+		}
+		if !l.Stored {
+			n++
+		}
+		return n
+	}
+	slices.SortStableFunc(all, func(x, y gitlogin.Login) int { return cmp.Compare(rank(x), rank(y)) })
+	return all, nil
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/gitlogin"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 )
@@ -14,11 +15,11 @@ import (
 // Git writes gitMark with every login, and the record is git's while it has no value that another edit wrote.
 const gitMark, gitMarkValue = "stored_by", "git-credential"
 
-var gitFields = []string{"url", "username", "password", gitExpiry, gitRefreshToken, gitMark}
+var gitFields = []string{"url", "username", "password", gitlogin.FieldExpiry, gitlogin.FieldRefreshToken, gitMark}
 
 // storedByGit reports whether git may replace or trash a record.
 func (a *app) storedByGit(r keystead.Record) (bool, error) {
-	if _, own := names.InFolder(r.Path, gitFolder); !own || r.Fields[gitMark] != gitMarkValue {
+	if _, own := names.InFolder(r.Path, gitlogin.Folder); !own || r.Fields[gitMark] != gitMarkValue {
 		return false, nil
 	}
 	history, err := call(a, ops.History, r.Path)
@@ -48,11 +49,11 @@ func (a *app) storedByGit(r keystead.Record) (bool, error) {
 }
 
 // recordFor returns the record in which to store a login: git's own for that address and user, or else a free path and no version.
-func (a *app) recordFor(c credential, logins []login) (keystead.Record, error) {
-	if i := slices.IndexFunc(logins, func(l login) bool { return l.exact && l.Fields["username"] == c.username }); i >= 0 {
+func (a *app) recordFor(c gitlogin.Credential, logins []gitlogin.Login) (keystead.Record, error) {
+	if i := slices.IndexFunc(logins, func(l gitlogin.Login) bool { return l.Exact && l.Fields["username"] == c.Username }); i >= 0 {
 		return logins[i].Record, nil
 	}
-	for n, path := 2, c.recordPath(); ; n, path = n+1, fmt.Sprintf("%s (%d)", c.recordPath(), n) {
+	for n, path := 2, c.RecordPath(); ; n, path = n+1, fmt.Sprintf("%s (%d)", c.RecordPath(), n) {
 		r, err := call(a, ops.Get, path)
 		if errors.Is(err, keystead.ErrNotFound) {
 			return keystead.Record{Path: path, Version: keystead.NoRecord}, nil
@@ -60,7 +61,7 @@ func (a *app) recordFor(c credential, logins []login) (keystead.Record, error) {
 		if err != nil {
 			return r, err
 		}
-		if r.Archived && r.Fields["url"] == c.url() && r.Fields["username"] == c.username {
+		if r.Archived && r.Fields["url"] == c.Url() && r.Fields["username"] == c.Username {
 			if stored, err := a.storedByGit(r); err != nil || stored {
 				return r, err
 			}

@@ -10,6 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 )
@@ -22,14 +26,14 @@ func (a *app) heldCmd() *cobra.Command {
 			return err
 		}
 		if len(values) > 0 && !a.json {
-			a.say("These have no effect unless you run `keystead held accept ID`; `keystead held discard ID` drops them.")
-			a.say("With --device NAME in place of IDs, either takes all of one device's.")
+			console.Say("These have no effect unless you run `keystead held accept ID`; `keystead held discard ID` drops them.")
+			console.Say("With --device NAME in place of IDs, either takes all of one device's.")
 		}
 		return list(a, showValues(values, reveal), "no held edits", shownValue.rowWithPath)
 	})
 	revealFlag(cmd, &reveal)
 	cmd.AddCommand(a.acceptHeldCmd(), a.settleHeldCmd("discard", "Drop held edits", func(values []keystead.Value) error {
-		return save(a, ops.Discard, valueIDs(values), "discard", "discarded "+count(len(values), "held value"))
+		return save(a, ops.Discard, valueIDs(values), "discard", "discarded "+prose.Count(len(values), "held value"))
 	}))
 	return cmd
 }
@@ -51,14 +55,14 @@ func (a *app) acceptHeldCmd() *cobra.Command {
 }
 
 func (a *app) accept(values []keystead.Value) error {
-	return save(a, ops.Accept, valueIDs(values), "accept", "accepted "+count(len(values), "held value"))
+	return save(a, ops.Accept, valueIDs(values), "accept", "accepted "+prose.Count(len(values), "held value"))
 }
 
 // acceptPurgesApart accepts values, but the purges among them only if the owner agrees to those as well.
 func (a *app) acceptPurgesApart(values []keystead.Value) error {
 	purges, others := splitPurges(values)
 	if purges != nil && a.confirmPurge(false, quotedPaths(purges)) != nil {
-		a.say("left %s held, of %s; `keystead held accept ID --yes` carries one out", count(len(purges), "purge"), quotedPaths(purges))
+		console.Say("left %s held, of %s; `keystead held accept ID --yes` carries one out", prose.Count(len(purges), "purge"), quotedPaths(purges))
 		values = others
 	}
 	return a.accept(values)
@@ -80,7 +84,7 @@ func quotedPaths(values []keystead.Value) string {
 	for _, v := range values {
 		paths = append(paths, strconv.Quote(v.Path))
 	}
-	return phrases(slices.Compact(paths)...)
+	return prose.Phrases(slices.Compact(paths)...)
 }
 
 func valueIDs(values []keystead.Value) (ids []string) {
@@ -96,7 +100,7 @@ func (a *app) settleHeldCmd(verb, short string, settle func([]keystead.Value) er
 	var device string
 	cmd := a.command(verb+" [ID...]", short, 0, many, func(ids []string) error {
 		if given := []bool{all, device != "", len(ids) > 0}; len(slices.DeleteFunc(given, func(b bool) bool { return !b })) != 1 {
-			return usagef("give either IDs, --device or --all")
+			return exit.Usagef("give either IDs, --device or --all")
 		}
 		values, err := ask(a, ops.Held)
 		switch {
@@ -108,7 +112,7 @@ func (a *app) settleHeldCmd(verb, short string, settle func([]keystead.Value) er
 			values, err = withIDs(values, ids)
 		}
 		if err != nil {
-			return withHint(fmt.Errorf("held %w", err), "`keystead held` lists the IDs")
+			return exit.WithHint(fmt.Errorf("held %w", err), "`keystead held` lists the IDs")
 		}
 		return settle(values)
 	})
@@ -140,7 +144,7 @@ func writtenBy(values []keystead.Value, device string) ([]keystead.Value, error)
 	case 1:
 		return found, nil
 	}
-	return nil, fmt.Errorf("edits come from several devices named %q; use an ID: %s", device, phrases(ids...))
+	return nil, fmt.Errorf("edits come from several devices named %q; use an ID: %s", device, prose.Phrases(ids...))
 }
 
 // sayBrought says what a folder that was paired again had, and the vault lacked.
@@ -148,9 +152,9 @@ func (a *app) sayBrought(who string, h *keystead.HandOver) {
 	if h == nil {
 		return
 	}
-	a.say("%s brought %s", who, h)
+	console.Say("%s brought %s", who, h)
 	if slices.ContainsFunc(h.Authors, func(b keystead.Brought) bool { return b.Held > 0 }) {
-		a.say("Held edits may be a thief's, since their device was removed. `keystead held` lists them, " +
+		console.Say("Held edits may be a thief's, since their device was removed. `keystead held` lists them, " +
 			"and `keystead held accept --device NAME` applies one device's.")
 	}
 }
@@ -158,7 +162,7 @@ func (a *app) sayBrought(who string, h *keystead.HandOver) {
 // offerHeld asks, at a terminal, whether to accept each device's edits that a newcomer has brought.
 func (a *app) offerHeld(h *keystead.HandOver) error {
 	for _, b := range h.Authors {
-		if b.Held == 0 || !isTerminal(os.Stdin) {
+		if b.Held == 0 || !system.IsTerminal(os.Stdin) {
 			continue
 		}
 		values, err := a.heldOf(b.DeviceID)
@@ -181,8 +185,8 @@ func (a *app) heldOf(id string) ([]keystead.Value, error) {
 
 // offerValues lists one device's held values, and if asks, accepts them on the owner's word.
 func (a *app) offerValues(values []keystead.Value, device string, asks bool) error {
-	writeTable(os.Stderr, showValues(values, false), shownValue.rowWithPath)
-	if !asks || a.confirm(false, "Accept these from %q? Say no if it has been in other hands.", device) != nil {
+	prose.WriteTable(os.Stderr, showValues(values, false), shownValue.rowWithPath)
+	if !asks || a.console.Confirm(false, "Accept these from %q? Say no if it has been in other hands.", device) != nil {
 		return nil
 	}
 	return a.acceptPurgesApart(values)

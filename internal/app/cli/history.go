@@ -11,7 +11,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/names"
 )
 
@@ -40,7 +45,7 @@ func (v shownValue) row() []string {
 	} else if v.Text != nil {
 		text = *v.Text
 	}
-	return []string{shortID(v.ID), stamp(v.Time), v.Device, v.Field, text, when(v.Current, "(current)")}
+	return []string{prose.ShortID(v.ID), prose.Stamp(v.Time), v.Device, v.Field, text, prose.When(v.Current, "(current)")}
 }
 
 func (v shownValue) rowWithPath() []string { return slices.Insert(v.row(), 3, v.Path) }
@@ -80,9 +85,9 @@ func (a *app) restoreCmd() *cobra.Command {
 			return err
 		}
 		if _, err := withIDs(values, ids); err != nil {
-			return withHint(fmt.Errorf("%s: %w", what, err), "`keystead history` lists the IDs")
+			return exit.WithHint(fmt.Errorf("%s: %w", what, err), "`keystead history` lists the IDs")
 		}
-		return save(a, ops.Choose, ids, what, fmt.Sprintf("restored %s of %q", count(len(ids), "value"), path))
+		return save(a, ops.Choose, ids, what, fmt.Sprintf("restored %s of %q", prose.Count(len(ids), "value"), path))
 	})
 }
 
@@ -104,10 +109,10 @@ func (a *app) conflictsCmd() *cobra.Command {
 			shown, rows = append(shown, shownConflict{c, values}), append(rows, values...)
 		}
 		if a.json {
-			return a.printJSON(orEmpty(shown))
+			return a.printJSON(lists.OrEmpty(shown))
 		}
 		if len(rows) > 0 {
-			a.say("`keystead resolve ID` keeps that value on every device; the others stay in the history.")
+			console.Say("`keystead resolve ID` keeps that value on every device; the others stay in the history.")
 		}
 		return list(a, rows, "no conflicts", shownValue.rowWithPath)
 	})
@@ -139,10 +144,10 @@ func (a *app) resolveCmd() *cobra.Command {
 				}
 			}
 			if len(choices) == before {
-				return withHint(reword(keystead.ErrNotFound, "%q names no conflict", arg), "`keystead conflicts` lists them")
+				return exit.WithHint(exit.Reword(keystead.ErrNotFound, "%q names no conflict", arg), "`keystead conflicts` lists them")
 			}
 		}
-		return hintChanged(save(a, ops.Resolve, choices, "resolve", "resolved "+count(len(choices), "conflict")))
+		return hintChanged(save(a, ops.Resolve, choices, "resolve", "resolved "+prose.Count(len(choices), "conflict")))
 	})
 	fieldFlag(cmd, &field, "")
 	revealFlag(cmd, &reveal)
@@ -159,27 +164,27 @@ func hasID(v keystead.Value, prefix string) bool {
 
 // pickValue returns the ID of the value that keep names, or that the owner picks.
 func (a *app) pickValue(c keystead.Conflict, keep string, reveal bool) (string, error) {
-	if keep == "" && !isTerminal(os.Stdin) {
-		return "", withHint(usagef("say which %s of %q to keep", c.Field, c.Path),
+	if keep == "" && !system.IsTerminal(os.Stdin) {
+		return "", exit.WithHint(exit.Usagef("say which %s of %q to keep", c.Field, c.Path),
 			"pass --keep DEVICE or --keep current, or give an ID from `keystead conflicts`")
 	}
 	if keep == "" {
 		n := 0
-		writeTable(os.Stderr, showValues(c.Values, reveal), func(v shownValue) []string {
+		prose.WriteTable(os.Stderr, showValues(c.Values, reveal), func(v shownValue) []string {
 			n++
 			return append([]string{strconv.Itoa(n) + ")"}, v.row()[1:]...)
 		})
-		answer, err := a.readAnswer(fmt.Sprintf("Keep which %s of %q? [1-%d]", c.Field, c.Path, n))
+		answer, err := a.console.ReadAnswer(fmt.Sprintf("Keep which %s of %q? [1-%d]", c.Field, c.Path, n))
 		if i, _ := strconv.Atoi(answer); i >= 1 && i <= n {
 			return c.Values[i-1].ID, nil
 		}
-		return "", cmp.Or(err, errDeclined)
+		return "", cmp.Or(err, console.ErrDeclined)
 	}
 	matches := slices.DeleteFunc(slices.Clone(c.Values), func(v keystead.Value) bool {
 		return !names.Same(v.Device, keep) && !hasID(v, keep) && (keep != "current" || !v.Current)
 	})
 	if len(matches) != 1 {
-		return "", withHint(fmt.Errorf("--keep fits %s of %q", count(len(matches), "value"), c.Path),
+		return "", exit.WithHint(fmt.Errorf("--keep fits %s of %q", prose.Count(len(matches), "value"), c.Path),
 			"give an ID from `keystead conflicts`")
 	}
 	return matches[0].ID, nil

@@ -9,6 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/vault/site"
@@ -16,7 +18,7 @@ import (
 
 // listRecords prints bare paths into a pipe, unless long is set, so that scripts can read them.
 func (a *app) listRecords(records []keystead.Record, long bool, none string) error {
-	onScreen := isTerminal(os.Stdout)
+	onScreen := system.IsTerminal(os.Stdout)
 	return list(a, records, none, func(r keystead.Record) []string {
 		switch {
 		case long:
@@ -28,18 +30,12 @@ func (a *app) listRecords(records []keystead.Record, long bool, none string) err
 	})
 }
 
-// inFolder reports whether path is folder itself or lies under it.
-func inFolder(path, folder string) bool {
-	_, inside := names.InFolder(path+"/", folder)
-	return inside
-}
-
 func (a *app) lsCmd() *cobra.Command {
 	var all, long bool
 	cmd := a.pathCommand("ls [FOLDER]", "List records", 0, 1, func(args []string) error {
 		const none = "no records"
-		outside := func(path string) bool { return len(args) > 0 && !inFolder(path, args[0]) }
-		if !long && !a.json && !isTerminal(os.Stdout) {
+		outside := func(path string) bool { return len(args) > 0 && !names.AtOrUnder(path, args[0]) }
+		if !long && !a.json && !system.IsTerminal(os.Stdout) {
 			paths, err := call(a, ops.Paths, all)
 			if err != nil {
 				return err
@@ -67,7 +63,7 @@ func (a *app) searchCmd() *cobra.Command {
 	var long bool
 	cmd := a.command("search TEXT... | --site URL", "Find records, by their words or by the site that they are for", 0, many, func(args []string) error {
 		if a.flags.Changed("site") == (len(args) > 0) {
-			return usagef("give either words or --site")
+			return exit.Usagef("give either words or --site")
 		} else if len(args) == 0 {
 			return a.listLogins(address, long)
 		}
@@ -90,7 +86,7 @@ func (a *app) searchCmd() *cobra.Command {
 
 func (a *app) listLogins(address string, long bool) error {
 	if _, err := site.Parse(address); err != nil {
-		return usagef("--site: %w", err)
+		return exit.Usagef("--site: %w", err)
 	}
 	logins, err := call(a, ops.Logins, address)
 	if err != nil {

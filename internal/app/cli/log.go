@@ -12,6 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 )
@@ -28,7 +31,7 @@ func (f logFilter) empty() bool { return f == logFilter{} }
 
 // names reports whether --device is this device's name or ID.
 func (f logFilter) names(name, id string) bool {
-	return names.Same(f.device, name) || len(f.device) >= shortIDLength && strings.HasPrefix(id, f.device)
+	return names.Same(f.device, name) || len(f.device) >= prose.ShortIDLength && strings.HasPrefix(id, f.device)
 }
 
 func parseSince(text string) (time.Time, error) {
@@ -46,7 +49,7 @@ func parseSince(text string) (time.Time, error) {
 			return t, nil
 		}
 	}
-	return time.Time{}, usagef("--since %q is neither a duration nor a date", text)
+	return time.Time{}, exit.Usagef("--since %q is neither a duration nor a date", text)
 }
 
 // devicesOf returns the IDs of the devices that --device names, or none if it is not given.
@@ -64,7 +67,7 @@ func (a *app) devicesOf(f logFilter) (ids []string, err error) {
 		}
 	}
 	if ids == nil {
-		return nil, withHint(fmt.Errorf("device %q: %w", f.device, keystead.ErrNotFound), "`keystead devices` lists them")
+		return nil, exit.WithHint(fmt.Errorf("device %q: %w", f.device, keystead.ErrNotFound), "`keystead devices` lists them")
 	}
 	return ids, nil
 }
@@ -78,7 +81,7 @@ func (a *app) warnOfClocks(f logFilter) error {
 	status, err := ask(a, ops.Status)
 	for _, d := range status.Devices {
 		if d.ClockSkew != 0 && (f.device == "" || f.names(d.Name, d.ID)) {
-			a.warn("the clock of %q is off by %s, so the times of its edits are estimates", d.Name, span(d.ClockSkew.Abs()))
+			console.Warn("the clock of %q is off by %s, so the times of its edits are estimates", d.Name, prose.Span(d.ClockSkew.Abs()))
 		}
 	}
 	return err
@@ -123,8 +126,8 @@ func (a *app) warnOfDoubt(entries []keystead.LogEntry) {
 	for _, e := range entries {
 		if !named[e.Edit] {
 			named[e.Edit] = true
-			a.warn("edit %s by %q%s counts as from before --since, but a clock was wrong: it was made at %s, or as late as %s",
-				shortID(e.Edit), e.Device, when(e.Path != "", fmt.Sprintf(", to %q,", e.Path)), stamp(e.Time), stamp(e.Stamped))
+			console.Warn("edit %s by %q%s counts as from before --since, but a clock was wrong: it was made at %s, or as late as %s",
+				prose.ShortID(e.Edit), e.Device, prose.When(e.Path != "", fmt.Sprintf(", to %q,", e.Path)), prose.Stamp(e.Time), prose.Stamp(e.Stamped))
 		}
 	}
 }
@@ -164,11 +167,11 @@ func (a *app) tellOfPurges(purges []keystead.LogEntry) {
 		return
 	}
 	sure := slices.ContainsFunc(purges, func(e keystead.LogEntry) bool { return e.Action == keystead.ActionPurge })
-	a.say("%q %s purged records; `keystead undo --paper` lists them, and brings them back within 30 days.", purges[0].Device, cmp.Or(when(sure, "has"), "may have"))
+	console.Say("%q %s purged records; `keystead undo --paper` lists them, and brings them back within 30 days.", purges[0].Device, cmp.Or(prose.When(sure, "has"), "may have"))
 }
 
 func logRow(e keystead.LogEntry) []string {
-	return []string{shortID(e.Edit), stamp(e.Time), e.Device, e.Action, e.Path, phrases(e.Fields...)}
+	return []string{prose.ShortID(e.Edit), prose.Stamp(e.Time), e.Device, e.Action, e.Path, prose.Phrases(e.Fields...)}
 }
 
 func (a *app) logCmd() *cobra.Command {
@@ -200,7 +203,7 @@ func (a *app) undoCmd() *cobra.Command {
 			return a.unpurge(args, filter, yes)
 		}
 		if filter.empty() == (len(args) == 0) {
-			return usagef("give either IDs from `keystead log`, or --device or --since")
+			return exit.Usagef("give either IDs from `keystead log`, or --device or --since")
 		}
 		var edits []keystead.Edit
 		for _, arg := range args {
@@ -212,10 +215,10 @@ func (a *app) undoCmd() *cobra.Command {
 				return err
 			}
 			if len(entries) == 0 {
-				return reword(keystead.ErrNotFound, "no change matches")
+				return exit.Reword(keystead.ErrNotFound, "no change matches")
 			}
-			writeTable(os.Stderr, entries, logRow)
-			if err := a.confirm(yes, "Undo %s?", count(len(entries), "change")); err != nil {
+			prose.WriteTable(os.Stderr, entries, logRow)
+			if err := a.console.Confirm(yes, "Undo %s?", prose.Count(len(entries), "change")); err != nil {
 				return err
 			}
 			for _, e := range entries {
@@ -224,7 +227,7 @@ func (a *app) undoCmd() *cobra.Command {
 			slices.Sort(edits)
 			edits = slices.Compact(edits)
 		}
-		return save(a, ops.Undo, edits, "undo", "undid "+count(len(edits), "edit"))
+		return save(a, ops.Undo, edits, "undo", "undid "+prose.Count(len(edits), "edit"))
 	})
 	cmd.Long = `Revert changes from the log, by ID or by device and time.
 
@@ -255,7 +258,7 @@ func (a *app) trashCmd() *cobra.Command {
 		for _, r := range records {
 			versions = append(versions, r.Version)
 		}
-		if err := a.confirmPurge(yes || len(records) == 0, count(len(records), "record")); err != nil {
+		if err := a.confirmPurge(yes || len(records) == 0, prose.Count(len(records), "record")); err != nil {
 			return err
 		}
 		if err := save(a, ops.EmptyTrash, versions, "empty the trash", "emptied the trash"); err != nil {
@@ -263,7 +266,7 @@ func (a *app) trashCmd() *cobra.Command {
 		}
 		a.tellOfErasing()
 		if left, err := ask(a, ops.Trash); err == nil && len(left) > 0 {
-			a.warn("the trash still has %s, deleted or changed meanwhile", count(len(left), "record"))
+			console.Warn("the trash still has %s, deleted or changed meanwhile", prose.Count(len(left), "record"))
 		}
 		return nil
 	})

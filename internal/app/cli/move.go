@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 )
@@ -56,7 +57,7 @@ func (a *app) mvCmd() *cobra.Command {
 			return err
 		}
 		if to == "" {
-			return usagef("TO is empty; the top folder is /")
+			return exit.Usagef("TO is empty; the top folder is /")
 		}
 		if !exact {
 			to = paths.destination(from, to)
@@ -107,7 +108,7 @@ func (a *app) remove(typed []string, recursive bool) error {
 				records = append(records, r)
 			}
 		case !recursive && !strings.HasSuffix(name, "/"):
-			return withHint(reword(keystead.ErrNotFound, "%q is a folder, not a record", name),
+			return exit.WithHint(exit.Reword(keystead.ErrNotFound, "%q is a folder, not a record", name),
 				"pass -r to move all that is in it to the trash")
 		default:
 			folders = append(folders, name)

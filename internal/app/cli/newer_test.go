@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/exit"
 )
 
 func TestUnshownSaysWhatIsAwaited(t *testing.T) {
@@ -18,7 +19,7 @@ func TestUnshownSaysWhatIsAwaited(t *testing.T) {
 		{keystead.Status{Unreadable: 3, AwaitHistory: 2}, "1 edit cannot be read until another device is unlocked", "3"},
 		{keystead.Status{Unreadable: 1}, "passes on the key", "history"},
 	} {
-		if err := unshown(c.status); !errors.Is(err, errUnshown) || !strings.Contains(err.Error(), c.says) || strings.Contains(err.Error(), c.never) {
+		if err := unshown(c.status); !errors.Is(err, exit.ErrUnshown) || !strings.Contains(err.Error(), c.says) || strings.Contains(err.Error(), c.never) {
 			t.Errorf("for %+v: %v", c.status, err)
 		}
 	}

@@ -13,6 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/progress"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/sync/pairing"
@@ -29,7 +34,7 @@ func (d *newDevice) register(a *app, cmd *cobra.Command, withServers bool) {
 		// Nearest entry: journal/server-lists.md.
 		cmd.Flags().StringVar(&d.servers, "servers", "", "server list: a `file` or an https address (default: the local network only)")
 	}
-	a.settings.register(cmd, networkSettings...)
+	a.settings.Register(cmd, networkSettings...)
 }
 
 // prepare reads what can be read without asking anything.
@@ -51,34 +56,34 @@ func (a *app) initCmd() *cobra.Command {
 		}
 		switch err := a.attach(); {
 		case err == nil:
-			return withHint(fmt.Errorf("there is already a vault in %s", cfg.Options.Dir), "--dir picks another folder")
+			return exit.WithHint(fmt.Errorf("there is already a vault in %s", cfg.Options.Dir), "--dir picks another folder")
 		case !errors.Is(err, keystead.ErrNoVault):
 			return err
 		}
-		if setup.Passphrase, err = a.firstPassphrase(); err != nil {
+		if setup.Passphrase, err = a.console.FirstPassphrase(); err != nil {
 			return err
 		}
 		shown := false
 		setup.ShowPaperKey = func(key string) error {
-			a.say("This is the new vault's paper key, shown only this once:")
+			console.Say("This is the new vault's paper key, shown only this once:")
 			shown = true
 			return printDurably(key)
 		}
 		vault, key, err := keystead.Create(a.ctx, cfg.Options, setup)
 		if err != nil {
-			return fmt.Errorf("make a vault: %w%s", err, when(shown, "; that paper key is void"))
+			return fmt.Errorf("make a vault: %w%s", err, prose.When(shown, "; that paper key is void"))
 		}
-		a.say("Write it down and keep it away from your devices: whoever has it can take over the vault.")
-		a.say("To recover you also need the data: any surviving device's folder, or a file from `keystead backup`.")
-		a.say("Made a vault in %s.", cfg.Options.Dir)
-		a.say("Next, pair a second device with `keystead invite`; until then every edit is local-only.")
+		console.Say("Write it down and keep it away from your devices: whoever has it can take over the vault.")
+		console.Say("To recover you also need the data: any surviving device's folder, or a file from `keystead backup`.")
+		console.Say("Made a vault in %s.", cfg.Options.Dir)
+		console.Say("Next, pair a second device with `keystead invite`; until then every edit is local-only.")
 		if setup.Servers == nil {
-			a.say("With no server list, devices sync on the local network; `keystead servers set FILE` adds one.")
+			console.Say("With no server list, devices sync on the local network; `keystead servers set FILE` adds one.")
 		}
 		if err := cmp.Or(vault.Close(), a.keepSettings(cfg.Options.Dir)); err != nil {
 			return err
 		}
-		if os.Getenv(envPassphraseFile) == "" { // A script that was started from a terminal must not begin to wait.
+		if os.Getenv(console.EnvPassphraseFile) == "" { // A script that was started from a terminal must not begin to wait.
 			a.askWordsBack(key)
 		}
 		return nil
@@ -112,17 +117,17 @@ func (a *app) inviteCmd() *cobra.Command {
 		newcomer, err := stream(a, daemon.Invite, ops.None{}, ops.Streams{
 			Out: writerFunc(func(code []byte) (int, error) { return len(code), a.showCode(string(code)) }),
 			Confirm: func(n keystead.Newcomer) bool {
-				a.say("%q asks to join, with check code %s", n.Name, n.Check)
+				console.Say("%q asks to join, with check code %s", n.Name, n.Check)
 				if n.Returning {
-					a.say("Its folder has been in this vault before, and brings any edits that the vault lacks.")
+					console.Say("Its folder has been in this vault before, and brings any edits that the vault lacks.")
 				}
 				for _, d := range n.Was {
-					a.say("Its folder was %q, which stays paired. Unless another machine still uses that, run `keystead devices remove %s` afterwards.", d.Name, shortID(d.ID))
+					console.Say("Its folder was %q, which stays paired. Unless another machine still uses that, run `keystead devices remove %s` afterwards.", d.Name, prose.ShortID(d.ID))
 				}
 				for _, name := range n.Removed {
-					a.say("Its folder had removed %q. That is dropped: %[1]q stays paired, and can read what the folder brings.", name)
+					console.Say("Its folder had removed %q. That is dropped: %[1]q stays paired, and can read what the folder brings.", name)
 				}
-				refusal = a.confirm(yes, "Does that device show the same check code?")
+				refusal = a.console.Confirm(yes, "Does that device show the same check code?")
 				return refusal == nil
 			},
 		})
@@ -130,9 +135,9 @@ func (a *app) inviteCmd() *cobra.Command {
 			return fmt.Errorf("invite: %w", cmp.Or(refusal, err))
 		}
 		if newcomer.Incomplete {
-			a.say("paired %q, which still lacks part of the vault: keep this device until `keystead sync` exits 0 there", newcomer.Name)
+			console.Say("paired %q, which still lacks part of the vault: keep this device until `keystead sync` exits 0 there", newcomer.Name)
 		} else {
-			a.say("paired %q, which now holds the whole vault", newcomer.Name)
+			console.Say("paired %q, which now holds the whole vault", newcomer.Name)
 		}
 		if a.sayBrought("it", newcomer.Brought); yes || newcomer.Brought == nil {
 			return nil
@@ -140,7 +145,7 @@ func (a *app) inviteCmd() *cobra.Command {
 		return a.offerHeld(newcomer.Brought)
 	})
 	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "admit whichever device has the code, without comparing check codes")
-	a.settings.register(cmd, networkSettings...)
+	a.settings.Register(cmd, networkSettings...)
 	return cmd
 }
 
@@ -152,19 +157,19 @@ func (a *app) showCode(text string) error {
 	if _, err := fmt.Println(text); err != nil {
 		return err
 	}
-	if isTerminal(os.Stdout) {
+	if system.IsTerminal(os.Stdout) {
 		if err := writeQR(os.Stdout, text); err != nil {
 			return err
 		}
-		a.say("%s", text) // again, since the picture fills a small window
+		console.Say("%s", text) // again, since the picture fills a small window
 	}
 	if code.NamesServers() {
-		a.say("On the new device, scan this code, or run `keystead join` and paste it.")
-		a.say("On the same network it is enough to type the words before the @.")
+		console.Say("On the new device, scan this code, or run `keystead join` and paste it.")
+		console.Say("On the same network it is enough to type the words before the @.")
 	} else {
-		a.say("On the new device, on the same network, run `keystead join` and enter this code.")
+		console.Say("On the new device, on the same network, run `keystead join` and enter this code.")
 	}
-	a.say("It works once, for ten minutes. Waiting...")
+	console.Say("It works once, for ten minutes. Waiting...")
 	return nil
 }
 
@@ -190,29 +195,29 @@ func (a *app) joinCmd() *cobra.Command {
 		}
 		setup.DropRemovals, setup.Follow = dropRemovals, follow
 		var code string
-		if isTerminal(os.Stdin) {
-			code, err = a.readAnswer("Code from `keystead invite`:")
+		if system.IsTerminal(os.Stdin) {
+			code, err = a.console.ReadAnswer("Code from `keystead invite`:")
 		} else {
-			code, err = a.readLine()
+			code, err = a.console.ReadLine()
 		}
 		if err != nil {
 			return err
 		}
 		if code = strings.TrimSpace(code); code == "" {
-			return withHint(errors.New("no code was given"), "run `keystead invite` on a paired device, and enter its code here")
+			return exit.WithHint(errors.New("no code was given"), "run `keystead invite` on a paired device, and enter its code here")
 		}
 		parsed, err := pairing.ParseCode(code) // before a passphrase is chosen, or a daemon locked, in vain
 		if err != nil {
 			return err
 		}
-		if setup.Passphrase, err = a.firstPassphrase(); err != nil {
+		if setup.Passphrase, err = a.console.FirstPassphrase(); err != nil {
 			return err
 		}
 		if setup.Servers == nil && !parsed.NamesServers() {
-			a.say("With no --servers and none in the code, the inviting device must be reachable directly, as on the local network.")
+			console.Say("With no --servers and none in the code, the inviting device must be reachable directly, as on the local network.")
 		}
-		p := startProgress("joining")
-		defer p.stop()
+		p := progress.Start("joining")
+		defer p.Stop()
 		var showCheck sync.Once
 		var last keystead.JoinProgress
 		err = a.replaceDevice(cfg, func(waiting func()) (*keystead.Vault, error) {
@@ -220,25 +225,25 @@ func (a *app) joinCmd() *cobra.Command {
 				waiting()
 				last = step
 				if step.Check != "" {
-					showCheck.Do(func() { a.say("check code %s: the inviting device must show the same", step.Check) })
-					p.set(cmp.Or(when(step.Missing > 0, count(step.Missing, "piece")+" to come"), "waiting for the inviting device"))
+					showCheck.Do(func() { console.Say("check code %s: the inviting device must show the same", step.Check) })
+					p.Set(cmp.Or(prose.When(step.Missing > 0, prose.Count(step.Missing, "piece")+" to come"), "waiting for the inviting device"))
 				}
 			})
 		})
-		p.stop()
+		p.Stop()
 		if errors.Is(err, keystead.ErrJoining) { // the device exists, and its next sync must keep to its settings
 			err = errors.Join(err, a.keepSettings(cfg.Options.Dir))
 		}
 		if errors.Is(err, keystead.ErrExists) && !follow {
-			err = withHint(err, "--dir picks another folder; if you have replaced the paper key, and that code is from your own device, pass --follow")
+			err = exit.WithHint(err, "--dir picks another folder; if you have replaced the paper key, and that code is from your own device, pass --follow")
 		}
 		if err != nil {
 			return fmt.Errorf("join: %w", err)
 		}
 		if last.Missing > 0 {
-			a.say("paired as %q, but this device still lacks %s of the vault: keep the others until `keystead sync` exits 0 here", setup.Name, count(last.Missing, "piece"))
+			console.Say("paired as %q, but this device still lacks %s of the vault: keep the others until `keystead sync` exits 0 here", setup.Name, prose.Count(last.Missing, "piece"))
 		} else {
-			a.say("paired as %q; this device holds the whole vault", setup.Name)
+			console.Say("paired as %q; this device holds the whole vault", setup.Name)
 		}
 		a.sayBrought("this folder", last.Brought)
 		a.sayFollowed(last.Followed)

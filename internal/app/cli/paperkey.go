@@ -14,6 +14,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/progress"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 )
@@ -25,9 +30,9 @@ func (a *app) paperKeyCmd() *cobra.Command {
 			return err
 		}
 		if _, err = call(a, ops.CheckPaperKey, words); errors.Is(err, keystead.ErrPassphrase) {
-			return withHint(err, "if you have no other copy, `keystead paper-key replace` makes a new key")
+			return exit.WithHint(err, "if you have no other copy, `keystead paper-key replace` makes a new key")
 		} else if err == nil {
-			a.say("that is this vault's paper key")
+			console.Say("that is this vault's paper key")
 		}
 		return err
 	})
@@ -36,25 +41,25 @@ func (a *app) paperKeyCmd() *cobra.Command {
 
 // askWordsBack has the owner read some words from his paper, if he has been shown them at a terminal.
 func (a *app) askWordsBack(key string) {
-	if !isTerminal(os.Stdin) || !isTerminal(os.Stdout) {
+	if !system.IsTerminal(os.Stdin) || !system.IsTerminal(os.Stdout) {
 		return
 	}
 	words := strings.Split(key, "-")
-	a.say("Once you have written it down, type three of its %d words from the paper, not from the screen. Enter alone skips this.", len(words))
+	console.Say("Once you have written it down, type three of its %d words from the paper, not from the screen. Enter alone skips this.", len(words))
 	for _, i := range slices.Sorted(slices.Values(rand.Perm(len(words))[:3])) {
 		for {
-			answer, err := a.readAnswer(fmt.Sprintf("Word %d:", i+1))
+			answer, err := a.console.ReadAnswer(fmt.Sprintf("Word %d:", i+1))
 			if err != nil || answer == "" {
-				a.warn("your copy of the paper key is unchecked; `keystead paper-key check` checks it at any time")
+				console.Warn("your copy of the paper key is unchecked; `keystead paper-key check` checks it at any time")
 				return
 			}
 			if strings.EqualFold(answer, words[i]) {
 				break
 			}
-			a.say("That is not word %d. Compare your paper with the key above.", i+1)
+			console.Say("That is not word %d. Compare your paper with the key above.", i+1)
 		}
 	}
-	a.say("Those are right. Clear this terminal; `keystead paper-key check` checks all the words at any time.")
+	console.Say("Those are right. Clear this terminal; `keystead paper-key check` checks all the words at any time.")
 }
 
 func (a *app) replaceCmd() *cobra.Command {
@@ -65,24 +70,24 @@ func (a *app) replaceCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := a.confirm(yes, "Move to a new vault?"); err != nil {
+		if err := a.console.Confirm(yes, "Move to a new vault?"); err != nil {
 			return err
 		}
 		key, err := a.replacePaperKey()
 		if err != nil {
 			return err
 		}
-		a.say("This device has moved. Write the new key down and keep it away from your devices.")
+		console.Say("This device has moved. Write the new key down and keep it away from your devices.")
 		if !yes {
 			a.askWordsBack(key)
 		}
 		if len(plan.Others) == 0 {
-			a.say("Next, pair a second device with `keystead invite`; until then every edit is local-only.")
+			console.Say("Next, pair a second device with `keystead invite`; until then every edit is local-only.")
 		}
 		for _, d := range plan.Others {
-			a.say("Next, for %q: run `keystead invite` here, and `keystead join --follow` there.", d.Name)
+			console.Say("Next, for %q: run `keystead invite` here, and `keystead join --follow` there.", d.Name)
 		}
-		a.say("Then make a new backup: the old key alone opens the earlier ones. If someone may have that key, change the passwords that matter, on a device that has moved.")
+		console.Say("Then make a new backup: the old key alone opens the earlier ones. If someone may have that key, change the passwords that matter, on a device that has moved.")
 		return nil
 	})
 	cmd.Long = `Move everything to a new vault, and print its paper key. The old key is not needed.
@@ -103,9 +108,9 @@ func (a *app) planMove(round roundFlags) (plan keystead.MovePlan, err error) {
 	plan, err = ask(a, ops.PlanMove) // first, so that no prompt for the passphrase uses up the time
 	began := time.Now().Truncate(time.Millisecond)
 	if err == nil && !round.skip && len(plan.Others) > 0 {
-		p := startProgress("syncing")
+		p := progress.Start("syncing")
 		_, _ = call(a, ops.Sync, began.Add(round.timeout)) // The plan says how far it got.
-		p.stop()
+		p.Stop()
 		plan, err = ask(a, ops.PlanMove)
 	}
 	if err != nil {
@@ -113,15 +118,15 @@ func (a *app) planMove(round roundFlags) (plan keystead.MovePlan, err error) {
 	}
 	for _, d := range plan.Others {
 		if d.Current && !d.LastHeard.Before(began) {
-			a.say("%q has just answered, and has no edit that this device lacks.", d.Name)
+			console.Say("%q has just answered, and has no edit that this device lacks.", d.Name)
 		} else {
-			a.warn("%q may have edits that this device lacks (%s); they come as held when it follows", d.Name, describeDevice(d))
+			console.Warn("%q may have edits that this device lacks (%s); they come as held when it follows", d.Name, describeDevice(d))
 		}
 	}
 	for _, warning := range plan.Warnings {
-		a.warn("%s", warning)
+		console.Warn("%s", warning)
 	}
-	a.say("Afterwards `undo` cannot revert single edits from before the move, or bring back what was purged. If a thief has been at work, do that first.")
+	console.Say("Afterwards `undo` cannot revert single edits from before the move, or bring back what was purged. If a thief has been at work, do that first.")
 	return plan, a.finish()
 }
 
@@ -134,8 +139,8 @@ func (a *app) replacePaperKey() (key string, err error) {
 	if err != nil {
 		return "", err
 	}
-	p := startProgress("moving")
-	defer p.stop()
+	p := progress.Start("moving")
+	defer p.Stop()
 	err = daemon.Alone(a.ctx, cfg, func(func()) error {
 		vault, err := keystead.Open(a.ctx, cfg.Options)
 		if err != nil {
@@ -143,8 +148,8 @@ func (a *app) replacePaperKey() (key string, err error) {
 		}
 		defer vault.Close()
 		return vault.ReplacePaperKey(a.ctx, passphrase, func(words string) error {
-			p.stop()
-			a.say("This is the new paper key, shown only this once. Keep the old one too until this command has ended:")
+			p.Stop()
+			console.Say("This is the new paper key, shown only this once. Keep the old one too until this command has ended:")
 			key = words
 			return printDurably(key)
 		})
@@ -154,7 +159,7 @@ func (a *app) replacePaperKey() (key string, err error) {
 		return key, nil
 	case key == "":
 	case errors.Is(err, keystead.ErrMaybeSaved):
-		err = withHint(err, "nothing is lost; once the disk works, `keystead paper-key check` says whether that key is this folder's, and if not, run this again")
+		err = exit.WithHint(err, "nothing is lost; once the disk works, `keystead paper-key check` says whether that key is this folder's, and if not, run this again")
 	default:
 		err = fmt.Errorf("%w; this device has not moved, and that paper key is void", err)
 	}
@@ -168,11 +173,11 @@ func (a *app) stayCmd() *cobra.Command {
 		if err != nil {
 			return err
 		} else if move == nil {
-			a.say("no device has said that you have moved")
+			console.Say("no device has said that you have moved")
 			return nil
 		}
-		a.say("%s. If that was not you, remove that device first, or it can say so again and read what you save.", move)
-		if err := a.confirm(yes, "Whoever has this vault's paper key can read what you save here. Stay?"); err != nil {
+		console.Say("%s. If that was not you, remove that device first, or it can say so again and read what you save.", move)
+		if err := a.console.Confirm(yes, "Whoever has this vault's paper key can read what you save here. Stay?"); err != nil {
 			return err
 		}
 		return save(a, ops.Stay, ops.None{}, "stay", "this vault takes saves again")
@@ -187,8 +192,8 @@ const afterAMove = "to follow, run `keystead invite` on a device that has moved 
 // warnIfMoved follows every command that has had the records open.
 func (a *app) warnIfMoved() {
 	if move, _ := ask(a, ops.KnownMove); move != nil {
-		a.warn("%s, so records here may be out of date, and saves are refused", move)
-		a.say("  next: %s", afterAMove)
+		console.Warn("%s, so records here may be out of date, and saves are refused", move)
+		console.Say("  next: %s", afterAMove)
 	}
 }
 
@@ -197,24 +202,24 @@ func (a *app) sayFollowed(f *keystead.Followed) {
 		return
 	}
 	for _, warning := range f.Warnings {
-		a.warn("in the old vault, %s; let the other devices follow too", warning)
+		console.Warn("in the old vault, %s; let the other devices follow too", warning)
 	}
-	a.say("this folder has followed to the new vault, and brought %s", cmp.Or(when(f.Held == 0, "no value that it lacked"),
-		count(f.Held, "value")+" as held: see `keystead held --reveal`, accept those that are yours, and run `keystead sync`"))
+	console.Say("this folder has followed to the new vault, and brought %s", cmp.Or(prose.When(f.Held == 0, "no value that it lacked"),
+		prose.Count(f.Held, "value")+" as held: see `keystead held --reveal`, accept those that are yours, and run `keystead sync`"))
 }
 
 func (a *app) verifyBackupCmd() *cobra.Command {
 	var signer string
 	cmd := a.command("verify FILE", "Try a recovery from a backup, with the paper key from a prompt or stdin, and keep nothing", 1, 1, func(args []string) error {
 		if args[0] == "-" {
-			return usagef("the backup must be a file, since stdin carries the paper key")
+			return exit.Usagef("the backup must be a file, since stdin carries the paper key")
 		}
 		words, err := a.readPaperKey()
 		if err != nil {
 			return err
 		}
 		var found keystead.BackupContents
-		err = a.streamFile(args[0], "reading "+args[0], func(file io.Reader) (err error) {
+		err = a.console.StreamFile(args[0], "reading "+args[0], func(file io.Reader) (err error) {
 			found, err = keystead.VerifyBackup(a.ctx, words, file)
 			return err
 		})
@@ -228,15 +233,15 @@ func (a *app) verifyBackupCmd() *cobra.Command {
 			return err
 		}
 		for _, warning := range found.Warnings {
-			a.warn("on the device that wrote it: %s", warning)
+			console.Warn("on the device that wrote it: %s", warning)
 		}
 		if a.json {
 			err = a.printJSON(map[string]any{"vault": found.Vault, "records": found.Records, "signer": found.Origin.DeviceID, "time": found.Origin.Time, "warnings": found.Warnings})
 		} else {
-			a.line("that paper key recovers %s from this backup", count(found.Records, "record"))
+			a.line("that paper key recovers %s from this backup", prose.Count(found.Records, "record"))
 		}
 		if err == nil && len(found.Warnings) > 0 {
-			err = exitStatus(exitNotCurrent)
+			err = exit.Status(exit.NotCurrent)
 		}
 		return err
 	})

@@ -12,6 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
 )
@@ -31,11 +35,11 @@ func (a *app) pathCommand(use, short string, least, most int, run func(args []st
 
 // explainMiss gives a hint to an error that may be due to a mistyped path.
 func (a *app) explainMiss(err error, path string) error {
-	if _, hinted := errors.AsType[failure](err); hinted || !errors.Is(err, keystead.ErrNotFound) {
+	if _, hinted := errors.AsType[exit.Failure](err); hinted || !errors.Is(err, keystead.ErrNotFound) {
 		return err
 	}
 	const general = "`keystead search TEXT` finds records, and `keystead ls --all` includes the trash"
-	return withHint(err, "%s", cmp.Or(a.suggestion(path), general))
+	return exit.WithHint(err, "%s", cmp.Or(a.suggestion(path), general))
 }
 
 // suggestion asks whether a near name was meant, if there is one and the typed path does not exist.
@@ -45,7 +49,7 @@ func (a *app) suggestion(typed string) string {
 	}
 	paths, _ := a.tree() // on failure there is nothing to suggest
 	near := names.Near(typed, paths)
-	return when(len(near) > 0, "did you mean "+quotedOr(near)+"?")
+	return prose.When(len(near) > 0, "did you mean "+quotedOr(near)+"?")
 }
 
 // completePath offers paths if a daemon is unlocked. It never asks for a passphrase.
@@ -58,7 +62,7 @@ func (a *app) completePath(cmd *cobra.Command, args []string, typed string) ([]s
 	if status, err := ask(a, ops.Status); err == nil && !status.Locked {
 		paths, _ = call(a, ops.Paths, false) // on failure there is nothing to offer
 		paths = slices.DeleteFunc(paths, func(path string) bool {
-			return !strings.HasPrefix(names.Normal(path), names.Normal(typed)) || safe(path) != path
+			return !strings.HasPrefix(names.Normal(path), names.Normal(typed)) || prose.Safe(path) != path
 		})
 	}
 	return paths, cobra.ShellCompDirectiveNoFileComp
@@ -70,7 +74,7 @@ func (a *app) readCommand(use, short string, run func(path string) error) *cobra
 		err := run(args[0])
 		clip, _ := a.flags.GetBool("clip")
 		// Output that is captured belongs to a script, even one that was started at a terminal.
-		attended := isTerminal(os.Stdin) && isTerminal(os.Stderr) && (clip || isTerminal(os.Stdout)) && !a.json && os.Getenv(envNoPrompt) == ""
+		attended := system.IsTerminal(os.Stdin) && system.IsTerminal(os.Stderr) && (clip || system.IsTerminal(os.Stdout)) && !a.json && os.Getenv(console.EnvNoPrompt) == ""
 		if !attended || !errors.Is(err, keystead.ErrNotFound) {
 			return err
 		}
@@ -102,7 +106,7 @@ func (a *app) chooseInstead(typed string, missing error) (string, error) {
 		}
 		if r, err := call(a, ops.Get, path); err == nil && !slices.Contains(offered, path) {
 			offered = append(offered, path)
-			rows = append(rows, []string{fmt.Sprintf("  %d", len(offered)), r.Path, r.Login, r.Site, when(r.Archived, "archived")})
+			rows = append(rows, []string{fmt.Sprintf("  %d", len(offered)), r.Path, r.Login, r.Site, prose.When(r.Archived, "archived")})
 		}
 	}
 	if len(offered) == 0 {
@@ -111,9 +115,9 @@ func (a *app) chooseInstead(typed string, missing error) (string, error) {
 	if err := a.finish(); err != nil {
 		return "", err
 	}
-	a.say("%v; these are near it:", missing)
-	writeTable(os.Stderr, rows, func(row []string) []string { return row })
-	answer, err := a.readAnswer("Which number, or Enter for none?")
+	console.Say("%v; these are near it:", missing)
+	prose.WriteTable(os.Stderr, rows, func(row []string) []string { return row })
+	answer, err := a.console.ReadAnswer("Which number, or Enter for none?")
 	if n, _ := strconv.Atoi(answer); err == nil && n >= 1 && n <= len(offered) {
 		return offered[n-1], nil
 	}

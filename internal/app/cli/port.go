@@ -12,6 +12,12 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/outfile"
+	"keystead.example/keystead/internal/app/cli/progress"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/kdbx"
 	"keystead.example/keystead/internal/app/ops"
@@ -22,35 +28,35 @@ func (a *app) importCmd() *cobra.Command {
 	var dryRun bool
 	var keyFile string
 	cmd := a.command("import FILE", "Add the records from another password manager's export", 1, 1, func(args []string) error {
-		p := startProgress("importing")
-		defer p.stop()
+		p := progress.Start("importing")
+		defer p.Stop()
 		file, err := a.readExport(args[0], keyFile)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
 		for _, warning := range file.Warnings {
-			a.warn("%s", warning)
+			console.Warn("%s", warning)
 		}
-		p.set(count(file.Records, "record"))
+		p.Set(prose.Count(file.Records, "record"))
 		result, err := file.Into(importTarget{a}, dryRun)
-		p.stop()
+		p.Stop()
 		if err != nil {
 			return fmt.Errorf("import %s: %w", args[0], err)
 		}
 		for _, warning := range result.Imported.Warnings {
-			a.warn("%s", warning)
+			console.Warn("%s", warning)
 		}
 		if result.Edit != "" && !dryRun {
-			a.saved("saved as edit %s", shortID(result.Edit))
+			a.saved("saved as edit %s", prose.ShortID(result.Edit))
 		}
 		if a.json {
 			return a.printJSON(result)
 		}
-		a.line("%s: %s", file.Format, phrases(when(dryRun, "would add ")+when(!dryRun, "added ")+count(result.Added, "record"),
-			when(result.Renamed > 0, fmt.Sprintf("%d of them renamed because the path was taken", result.Renamed)),
-			when(result.Duplicates > 0, fmt.Sprintf("%d already in the vault", result.Duplicates)),
-			when(result.Completed > 0, count(result.Completed, "missing attachment")+" filled in")))
+		a.line("%s: %s", file.Format, prose.Phrases(prose.When(dryRun, "would add ")+prose.When(!dryRun, "added ")+prose.Count(result.Added, "record"),
+			prose.When(result.Renamed > 0, fmt.Sprintf("%d of them renamed because the path was taken", result.Renamed)),
+			prose.When(result.Duplicates > 0, fmt.Sprintf("%d already in the vault", result.Duplicates)),
+			prose.When(result.Completed > 0, prose.Count(result.Completed, "missing attachment")+" filled in")))
 		return nil
 	})
 	cmd.Long = "Add the records from another password manager's export, whose format is told\nfrom its content. An encrypted file's password is read from a prompt or stdin."
@@ -71,21 +77,21 @@ func (t importTarget) ImportStream(entries []keystead.Entry, sums []keystead.Fil
 }
 
 func (a *app) readExport(name, keyFile string) (*kit.Import, error) {
-	options := kit.Secrets{Password: func() ([]byte, error) { return a.readSecret("Password of " + name) }}
+	options := kit.Secrets{Password: func() ([]byte, error) { return a.console.ReadSecret("Password of " + name) }}
 	if keyFile != "" {
 		var err error
 		if options.KeyFile, err = a.loadFile(keyFile, kdbx.ReadKeyFile); err != nil {
 			return nil, err
 		}
 	}
-	f, err := interruptible(a, func() (io.ReadCloser, error) { return a.open(name) })
+	f, err := console.Interruptible(a.console, func() (io.ReadCloser, error) { return a.console.Open(name) })
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
 	result, err := kit.ReadImport(interruptibleReader{a, f}, sizeOf(name), options)
 	if name == "-" && errors.Is(err, kit.ErrFilePassword) {
-		err = withHint(err, "name the file, so that stdin or a prompt can give its password")
+		err = exit.WithHint(err, "name the file, so that stdin or a prompt can give its password")
 	}
 	if _, named := errors.AsType[*os.PathError](err); err != nil && !named {
 		err = fmt.Errorf("%s: %w", name, err)
@@ -100,13 +106,13 @@ type interruptibleReader struct {
 }
 
 func (r interruptibleReader) Read(p []byte) (int, error) {
-	return interruptible(r.a, func() (int, error) { return r.r.Read(p) })
+	return console.Interruptible(r.a.console, func() (int, error) { return r.r.Read(p) })
 }
 
-// loadFile is readFile for a reader that sets its own limit.
+// loadFile is ReadFile for a reader that sets its own limit.
 func (a *app) loadFile(name string, load func(io.Reader) ([]byte, error)) ([]byte, error) {
-	return interruptible(a, func() ([]byte, error) {
-		f, err := a.open(name)
+	return console.Interruptible(a.console, func() ([]byte, error) {
+		f, err := a.console.Open(name)
 		if err != nil {
 			return nil, err
 		}
@@ -132,33 +138,33 @@ func sizeOf(name string) int64 {
 }
 
 func (a *app) exportCmd() *cobra.Command {
-	var out output
+	var out outfile.File
 	var format string
 	var yes, split, skipMissing bool
 	cmd := a.command("export [FILE]", "Write every record for another program, as KDBX 4, JSON or CSV", 0, 1, func(args []string) error {
-		if err := out.choose(args); err != nil {
+		if err := out.Choose(args); err != nil {
 			return err
 		}
-		switch ext := strings.ToLower(filepath.Ext(out.name)); {
+		switch ext := strings.ToLower(filepath.Ext(out.Name)); {
 		case a.flags.Changed("format"):
 		case a.json || ext == ".json":
 			format = "json"
 		case ext == ".csv":
 			format = kit.CSV
 		case ext == ".xml":
-			return usagef("export writes KDBX, JSON or CSV, not XML")
+			return exit.Usagef("export writes KDBX, JSON or CSV, not XML")
 		}
 		if !slices.Contains([]string{kit.KDBX, kit.JSON, kit.CSV, kit.ExactCSV}, format) {
-			return usagef("--format is kdbx, json, csv or csv-exact")
+			return exit.Usagef("--format is kdbx, json, csv or csv-exact")
 		}
-		out.plainText = format != kit.KDBX
-		if split && out.name == "-" {
-			return usagef("--split needs a file's name")
+		out.PlainText = format != kit.KDBX
+		if split && out.Name == "-" {
+			return exit.Usagef("--split needs a file's name")
 		}
 		var entries daemon.Entries
 		said, err := stream(a, daemon.Export, skipMissing, ops.Streams{Out: &entries})
 		if errors.Is(err, keystead.ErrIncomplete) {
-			err = withHint(err, "run `keystead sync`, or pass --skip-missing to export all the rest")
+			err = exit.WithHint(err, "run `keystead sync`, or pass --skip-missing to export all the rest")
 		}
 		if err != nil {
 			return fmt.Errorf("export: %w", err)
@@ -167,32 +173,32 @@ func (a *app) exportCmd() *cobra.Command {
 			return err
 		}
 		said.Entries = entries
-		export, err := interruptible(a, func() (*kit.Export, error) { return planExport(said, format, split) })
+		export, err := console.Interruptible(a.console, func() (*kit.Export, error) { return planExport(said, format, split) })
 		if err != nil {
 			return err
 		}
 		parts, warnings := export.Parts, export.Warnings
-		outs, err := out.numbered(len(parts))
+		outs, err := out.Numbered(len(parts))
 		if err != nil {
 			return err
 		}
 		for _, warning := range warnings {
-			a.warn("%s", warning)
+			console.Warn("%s", warning)
 		}
-		if err := a.confirm(yes || len(warnings) == 0 || !isTerminal(os.Stdin), "Export anyway?"); err != nil {
+		if err := a.console.Confirm(yes || len(warnings) == 0 || !system.IsTerminal(os.Stdin), "Export anyway?"); err != nil {
 			return err
 		}
 		var password []byte
 		if export.Encrypted {
-			if password, err = a.chooseSecret("Choose a password for the export"); err != nil {
+			if password, err = a.console.ChooseSecret("Choose a password for the export"); err != nil {
 				return err
 			}
 		}
 		for i, part := range parts {
-			if err := outs[i].write("exporting", func(w io.Writer) error { return export.Write(w, i, password) }); err != nil {
+			if err := outs[i].Write("exporting", func(w io.Writer) error { return export.Write(w, i, password) }); err != nil {
 				return fmt.Errorf("export: %w", err)
 			}
-			a.say("exported %s%s", count(len(part), "record"), when(len(parts) > 1, " to "+outs[i].name)+when(len(said.Warnings) > 0, "; this may not be the whole vault"))
+			console.Say("exported %s%s", prose.Count(len(part), "record"), prose.When(len(parts) > 1, " to "+outs[i].Name)+prose.When(len(said.Warnings) > 0, "; this may not be the whole vault"))
 		}
 		return nil
 	})
@@ -200,7 +206,7 @@ func (a *app) exportCmd() *cobra.Command {
 	cmd.Flags().StringVar(&format, "format", "kdbx", "kdbx, json or csv (implied by the file's name), or csv-exact for another password manager")
 	cmd.Flags().BoolVar(&split, "split", false, "go on in further files, each of at most 1 GiB")
 	cmd.Flags().BoolVar(&skipMissing, "skip-missing", false, "leave out, and name, the attachments that have not reached this device")
-	out.register(cmd)
+	out.Register(cmd)
 	yesFlag(cmd, &yes)
 	return cmd
 }
@@ -208,7 +214,7 @@ func (a *app) exportCmd() *cobra.Command {
 func planExport(all keystead.Exported, format string, split bool) (*kit.Export, error) {
 	export, err := kit.PlanExport(all, format, split)
 	if errors.Is(err, kit.ErrTooLarge) {
-		err = withHint(fmt.Errorf("nothing was exported, since `keystead import` would fail: %w", err), "--split writes it as files that each fit")
+		err = exit.WithHint(fmt.Errorf("nothing was exported, since `keystead import` would fail: %w", err), "--split writes it as files that each fit")
 	}
 	return export, err
 }

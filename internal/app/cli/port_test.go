@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -19,8 +20,8 @@ func TestAnExportWithMoreAttachmentsThanAVaultTakesIsRefusedOrSplit(t *testing.T
 		t.Errorf("a full vault is not one part: %v", err)
 	}
 	_, err := planExport(keystead.Exported{Entries: entries}, "json", false)
-	if f, _ := errors.AsType[failure](err); !strings.Contains(f.hint, "--split") {
-		t.Errorf("the refusal is %v, with the hint %q", err, f.hint)
+	if f, _ := errors.AsType[exit.Failure](err); !strings.Contains(f.Hint, "--split") {
+		t.Errorf("the refusal is %v, with the hint %q", err, f.Hint)
 	}
 	if e, err := planExport(keystead.Exported{Entries: entries}, "json", true); err != nil || len(e.Parts) != 2 || len(e.Parts[0]) != records.MaxChunks {
 		t.Errorf("split, it is not a full part and another: %v", err)

@@ -8,6 +8,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
 )
 
@@ -15,7 +18,7 @@ func (a *app) purgeCmd() *cobra.Command {
 	var yes, now, history bool
 	cmd := a.pathCommand("purge [PATH...]", "Erase records and their history, on every device", 0, many, func(paths []string) error {
 		if len(paths) == 0 && (!now || history) {
-			return usagef("give the paths to purge, or --now")
+			return exit.Usagef("give the paths to purge, or --now")
 		}
 		if len(paths) > 0 {
 			if err := a.purge(paths, history, yes); err != nil {
@@ -24,7 +27,7 @@ func (a *app) purgeCmd() *cobra.Command {
 		}
 		if !now {
 			a.tellOfErasing()
-			a.say("for 30 days, `keystead undo --paper` can undo this with the paper key; `keystead purge --now` ends that on one device")
+			console.Say("for 30 days, `keystead undo --paper` can undo this with the paper key; `keystead purge --now` ends that on one device")
 			return nil
 		}
 		return a.makePurgesFinal(yes)
@@ -43,7 +46,7 @@ paper key opens.`
 
 // purge erases the records that have these paths now, and not whatever has them once the owner has answered.
 func (a *app) purge(paths []string, history, yes bool) error {
-	records := count(len(paths), "record")
+	records := prose.Count(len(paths), "record")
 	if yes && !history {
 		return save(a, ops.Purge, paths, "purge", "purged "+records)
 	}
@@ -56,7 +59,7 @@ func (a *app) purge(paths []string, history, yes bool) error {
 		versions = append(versions, r.Version)
 	}
 	if history {
-		if err := a.confirm(yes, "Erase the earlier values and attachments of %s, on every device?", records); err != nil {
+		if err := a.console.Confirm(yes, "Erase the earlier values and attachments of %s, on every device?", records); err != nil {
 			return err
 		}
 		return hintChanged(save(a, ops.PurgeHistory, versions, "purge", "purged the history of "+records))
@@ -72,9 +75,9 @@ func (a *app) makePurgesFinal(yes bool) error {
 	if err := a.forgetPurged(yes); err != nil {
 		return fmt.Errorf("purge: %w", err)
 	}
-	a.say("purges so far are final here; other devices keep a sealed copy for 30 days, unless you run `keystead purge --now` there too")
+	console.Say("purges so far are final here; other devices keep a sealed copy for 30 days, unless you run `keystead purge --now` there too")
 	if stores, _ := ask(a, ops.StoresPurged); stores { // The vault has just answered.
-		a.say("their bytes have yet to leave this device's store")
+		console.Say("their bytes have yet to leave this device's store")
 		a.tellOfErasing()
 	}
 	return nil
@@ -89,24 +92,24 @@ func (a *app) forgetPurged(yes bool) error {
 	if err != nil {
 		return err
 	}
-	if err := a.confirm(false, "Make every purge so far final on this device? Not even the paper key can undo one here then."); err != nil {
+	if err := a.console.Confirm(false, "Make every purge so far final on this device? Not even the paper key can undo one here then."); err != nil {
 		return err
 	}
 	if _, err = call(a, ops.ForgetPurgedAt, edits); errors.Is(err, keystead.ErrChanged) {
-		return withHint(err, "nothing was made final; see what `keystead undo --paper` lists, and run the command again")
+		return exit.WithHint(err, "nothing was made final; see what `keystead undo --paper` lists, and run the command again")
 	}
 	return err
 }
 
 func (a *app) confirmPurge(yes bool, what string) error {
-	return a.confirm(yes, "Erase %s, history too, on every device? Only the paper key can undo this, for 30 days.", what)
+	return a.console.Confirm(yes, "Erase %s, history too, on every device? Only the paper key can undo this, for 30 days.", what)
 }
 
 // unpurge is `undo --paper`.
 func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
 	u := keystead.Unpurging{Paths: paths, DryRun: true}
 	if filter.device != "" && filter.since == "" {
-		return usagef("with --paper, --device needs --since")
+		return exit.Usagef("with --paper, --device needs --since")
 	}
 	if u.Since, err = parseSince(filter.since); err != nil {
 		return err
@@ -128,23 +131,23 @@ func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
 		}
 	}
 	if len(found.Paths) == 0 {
-		return withHint(reword(keystead.ErrNotFound, "this device has no purged record to bring back"), "another of your devices may have it")
+		return exit.WithHint(exit.Reword(keystead.ErrNotFound, "this device has no purged record to bring back"), "another of your devices may have it")
 	}
-	writeTable(os.Stderr, found.Paths, func(path string) []string { return []string{path} })
+	prose.WriteTable(os.Stderr, found.Paths, func(path string) []string { return []string{path} })
 	for _, name := range found.Damaged {
-		a.warn("%s is damaged or missing, so records may be missing here or lack values; another of your devices may have them whole", name)
+		console.Warn("%s is damaged or missing, so records may be missing here or lack values; another of your devices may have them whole", name)
 	}
 	a.warnOfDoubt(found.InDoubt)
 	for _, path := range found.Unsure {
-		a.warn("this device may lack the last edits of a record, so it comes back as %q; `keystead undo --paper` on another of your devices may have a newer password", path)
+		console.Warn("this device may lack the last edits of a record, so it comes back as %q; `keystead undo --paper` on another of your devices may have a newer password", path)
 	}
-	if err := a.confirm(yes, "Bring back %s?", count(len(found.Paths), "record")); err != nil {
+	if err := a.console.Confirm(yes, "Bring back %s?", prose.Count(len(found.Paths), "record")); err != nil {
 		return err
 	}
 	for _, path := range found.Incomplete {
-		a.warn("an attachment of %q never reached this device, and stays lost", path)
+		console.Warn("an attachment of %q never reached this device, and stays lost", path)
 	}
 	u.Paths, u.DryRun = found.Paths, false
 	done, err := call(a, ops.Unpurge, u)
-	return a.reportEdit(done.Edit, err, "undo", "brought back "+count(len(done.Paths), "record"))
+	return a.reportEdit(done.Edit, err, "undo", "brought back "+prose.Count(len(done.Paths), "record"))
 }

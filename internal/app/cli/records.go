@@ -4,14 +4,17 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -19,16 +22,6 @@ const (
 	defaultField = "password"
 	hiddenValue  = "********"
 )
-
-// usualFields come first, in this order, wherever a record is laid out.
-var usualFields = []string{"username", "password", "url", "totp", "notes"}
-
-func fieldNames(fields map[string]string) []string {
-	rank := func(name string) uint { return uint(slices.Index(usualFields, name)) } // others wrap round to last
-	return slices.SortedFunc(maps.Keys(fields), func(x, y string) int {
-		return cmp.Or(cmp.Compare(rank(x), rank(y)), cmp.Compare(x, y))
-	})
-}
 
 // masked returns a value as it is shown without --reveal.
 func masked(field, value string) string { return records.Masked(field, value, hiddenValue) }
@@ -40,7 +33,7 @@ func isSecret(field, value string) bool {
 
 func fieldFlag(cmd *cobra.Command, field *string, fallback string) {
 	cmd.Flags().StringVarP(field, "field", "f", fallback, "the field's `name`")
-	_ = cmd.RegisterFlagCompletionFunc("field", cobra.FixedCompletions(usualFields, cobra.ShellCompDirectiveNoFileComp))
+	_ = cmd.RegisterFlagCompletionFunc("field", cobra.FixedCompletions(prose.UsualFields, cobra.ShellCompDirectiveNoFileComp))
 }
 
 // save runs an operation that edits the vault, and reports it. What says what
@@ -55,7 +48,7 @@ func (a *app) reportEdit(edit keystead.Edit, err error, what, done string) error
 	case err != nil:
 		return fmt.Errorf("%s: %w", what, err)
 	case edit == "":
-		a.say("nothing changed")
+		console.Say("nothing changed")
 	default:
 		a.saved("%s", done)
 	}
@@ -65,7 +58,7 @@ func (a *app) reportEdit(edit keystead.Edit, err error, what, done string) error
 // hintChanged explains a refusal to act on a record that is no longer as the owner saw it.
 func hintChanged(err error) error {
 	if errors.Is(err, keystead.ErrChanged) {
-		return withHint(err, "nothing was changed; look at it with `keystead history`, and run the command again")
+		return exit.WithHint(err, "nothing was changed; look at it with `keystead history`, and run the command again")
 	}
 	return err
 }
@@ -78,7 +71,7 @@ func (a *app) setCmd() *cobra.Command {
 	var field string
 	var allowEmpty bool
 	cmd := a.pathCommand("set PATH", "Save a value, read from a prompt or stdin", 1, 1, func(args []string) error {
-		value, err := a.readValue(fmt.Sprintf("New %s for %s", field, args[0]))
+		value, err := a.console.ReadValue(fmt.Sprintf("New %s for %s", field, args[0]))
 		if err != nil {
 			return err
 		}
@@ -86,7 +79,7 @@ func (a *app) setCmd() *cobra.Command {
 			if err := a.refuseToBlank(args[0], field); err != nil {
 				return err
 			}
-			a.warn("the value is empty")
+			console.Warn("the value is empty")
 		}
 		return a.saveTyped(keystead.Change{Path: args[0], Set: map[string]string{field: string(value)}})
 	})
@@ -99,7 +92,7 @@ func (a *app) setCmd() *cobra.Command {
 func (a *app) refuseToBlank(path, field string) error {
 	record, err := call(a, ops.Get, path)
 	if name, ok := record.FieldName(field); ok && record.Fields[name] != "" {
-		return withHint(fmt.Errorf("the value is empty, so the %s of %q was left as it is", field, path),
+		return exit.WithHint(fmt.Errorf("the value is empty, so the %s of %q was left as it is", field, path),
 			"pass --allow-empty to blank it, or remove it with `keystead rm PATH --field NAME`")
 	}
 	if errors.Is(err, keystead.ErrNotFound) {
@@ -117,8 +110,8 @@ func (a *app) field(path, field string) (string, error) {
 	a.warnOfNewer(record)
 	name, ok := record.FieldName(field)
 	if !ok {
-		return "", withHint(fmt.Errorf("field %q of %q: %w", field, path, keystead.ErrNotFound),
-			"its fields are: %s", cmp.Or(phrases(fieldNames(record.Fields)...), "none"))
+		return "", exit.WithHint(fmt.Errorf("field %q of %q: %w", field, path, keystead.ErrNotFound),
+			"its fields are: %s", cmp.Or(prose.Phrases(prose.FieldNames(record.Fields)...), "none"))
 	}
 	a.warnOfConflicts(record, name)
 	return record.Fields[name], nil
@@ -126,7 +119,7 @@ func (a *app) field(path, field string) (string, error) {
 
 func (a *app) getCmd() *cobra.Command {
 	var field string
-	var clip clipboard
+	var clip clipFlags
 	cmd := a.readCommand("get PATH", "Print a value, byte for byte", func(path string) error {
 		value, err := a.field(path, field)
 		if err != nil {
@@ -152,7 +145,7 @@ func (a *app) showCmd() *cobra.Command {
 			return nil
 		}
 		hidden := []string{}
-		for _, name := range fieldNames(record.Fields) {
+		for _, name := range prose.FieldNames(record.Fields) {
 			if !reveal && isSecret(name, record.Fields[name]) {
 				hidden = append(hidden, name)
 				delete(record.Fields, name)
@@ -164,7 +157,7 @@ func (a *app) showCmd() *cobra.Command {
 			Hidden      []string              `json:"hidden"`
 			Attachments []keystead.Attachment `json:"attachments"`
 			Conflicts   []string              `json:"conflicts"`
-		}{record, mapOrEmpty(record.Fields), hidden, orEmpty(record.Attachments), orEmpty(record.Conflicts)})
+		}{record, mapOrEmpty(record.Fields), hidden, lists.OrEmpty(record.Attachments), lists.OrEmpty(record.Conflicts)})
 	})
 	revealFlag(cmd, &reveal)
 	return cmd
@@ -180,12 +173,12 @@ func mapOrEmpty(m map[string]string) map[string]string {
 func (a *app) printRecord(r keystead.Record, reveal bool) {
 	a.line("%s", r.Path)
 	var rows [][]string
-	for _, name := range fieldNames(r.Fields) {
+	for _, name := range prose.FieldNames(r.Fields) {
 		value := r.Fields[name]
 		if !reveal {
 			value = masked(name, value)
 		}
-		label := name + when(slices.Contains(r.Conflicts, name), " (conflict)") + ":"
+		label := name + prose.When(slices.Contains(r.Conflicts, name), " (conflict)") + ":"
 		for line := range strings.SplitSeq(value, "\n") {
 			rows = append(rows, []string{"  " + label, line})
 			label = ""
@@ -194,20 +187,20 @@ func (a *app) printRecord(r keystead.Record, reveal bool) {
 	for _, file := range r.Attachments {
 		rows = append(rows, []string{"  attachment:", fmt.Sprintf("%s (%d bytes)", file.Name, file.Size)})
 	}
-	writeTable(&a.out, rows, func(row []string) []string { return row })
-	a.line("%s", phrases("created "+stamp(r.Created), "modified "+stamp(r.Modified), recordMarks(r)))
+	prose.WriteTable(&a.out, rows, func(row []string) []string { return row })
+	a.line("%s", prose.Phrases("created "+prose.Stamp(r.Created), "modified "+prose.Stamp(r.Modified), recordMarks(r)))
 }
 
 func recordMarks(r keystead.Record) string {
-	return phrases(when(r.Trashed, "in the trash"), when(r.Archived, "archived"), when(len(r.Conflicts) > 0, "conflict"),
-		when(len(r.Held) > 0, "held edit"), when(r.Sync == keystead.RecordLocalOnly, cmp.Or(when(r.Unchecked, "unchecked"), "local-only")))
+	return prose.Phrases(prose.When(r.Trashed, "in the trash"), prose.When(r.Archived, "archived"), prose.When(len(r.Conflicts) > 0, "conflict"),
+		prose.When(len(r.Held) > 0, "held edit"), prose.When(r.Sync == keystead.RecordLocalOnly, cmp.Or(prose.When(r.Unchecked, "unchecked"), "local-only")))
 }
 
 func (a *app) archiveCmd() *cobra.Command {
 	var undo bool
 	cmd := a.pathCommand("archive PATH", "Keep a record out of listings", 1, 1, func(args []string) error {
 		return save(a, ops.Archive, ops.Archiving{Path: args[0], Archived: !undo},
-			fmt.Sprintf("archive %q", args[0]), fmt.Sprintf("%sarchived %q", when(undo, "un"), args[0]))
+			fmt.Sprintf("archive %q", args[0]), fmt.Sprintf("%sarchived %q", prose.When(undo, "un"), args[0]))
 	})
 	cmd.Flags().BoolVar(&undo, "undo", false, "bring it back from the archive")
 	return cmd

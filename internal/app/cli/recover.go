@@ -12,6 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/outfile"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
 )
 
@@ -19,9 +24,9 @@ import (
 const signerDigits = 24
 
 func (a *app) backupCmd() *cobra.Command {
-	var out output
+	var out outfile.File
 	cmd := a.command("backup [FILE]", "Write the whole vault to a file that only the paper key opens", 0, 1, func(args []string) error {
-		if err := out.choose(args); err != nil {
+		if err := out.Choose(args); err != nil {
 			return err
 		}
 		status, err := ask(a, ops.Status)
@@ -29,20 +34,20 @@ func (a *app) backupCmd() *cobra.Command {
 			return err
 		}
 		if lacksEdits := status.Restored || status.AwaitHistory > 0; lacksEdits || status.MissingChunks > 0 {
-			a.warn("this device lacks some %s, and so will the backup; sync, then back up again", cmp.Or(when(lacksEdits, "edits"), "attachments"))
+			console.Warn("this device lacks some %s, and so will the backup; sync, then back up again", cmp.Or(prose.When(lacksEdits, "edits"), "attachments"))
 		}
 		if err := downloadSealed(a, out, ops.Backup, ops.None{}); err != nil {
 			return fmt.Errorf("back up: %w", err)
 		}
-		a.say("backed up; with the paper key, `keystead recover --backup FILE` restores the vault from it")
+		console.Say("backed up; with the paper key, `keystead recover --backup FILE` restores the vault from it")
 		for _, d := range status.Devices {
 			if d.Self && !status.Joining { // Until a new pairing is complete, the folder's earlier keys sign.
-				a.say("Write this beside the paper key, unless it is there already, so that `recover` can refuse a thief's backup: --signer %.*s", signerDigits, d.ID)
+				console.Say("Write this beside the paper key, unless it is there already, so that `recover` can refuse a thief's backup: --signer %.*s", signerDigits, d.ID)
 			}
 		}
 		return nil
 	})
-	out.register(cmd)
+	out.Register(cmd)
 	cmd.AddCommand(a.verifyBackupCmd())
 	return cmd
 }
@@ -57,14 +62,14 @@ func (a *app) recoverCmd() *cobra.Command {
 	)
 	cmd := a.command("recover", "Take the vault back with the paper key", 0, 0, func([]string) error {
 		if backup == "-" {
-			return usagef("--backup needs a file, since stdin carries the paper key")
+			return exit.Usagef("--backup needs a file, since stdin carries the paper key")
 		}
 		if a.flags.Changed("signer") {
 			if backup == "" {
-				return usagef("--signer needs --backup")
+				return exit.Usagef("--signer needs --backup")
 			}
 			if err := (keystead.BackupOrigin{}).CheckSigner(signer); errors.Is(err, keystead.ErrInvalid) {
-				return usagef("--signer: %w", err)
+				return exit.Usagef("--signer: %w", err)
 			}
 		}
 		if err := round.check(); err != nil {
@@ -75,11 +80,11 @@ func (a *app) recoverCmd() *cobra.Command {
 			return err
 		}
 		if _, err := os.Stat(cfg.Options.Dir); backup == "" && errors.Is(err, os.ErrNotExist) { // before 21 words are typed in vain
-			return hintBackup(reword(keystead.ErrNoVault, "no vault in %s", cfg.Options.Dir))
+			return hintBackup(exit.Reword(keystead.ErrNoVault, "no vault in %s", cfg.Options.Dir))
 		}
 		keepOthers = keepOthers || len(keep) > 0
-		yes = yes || !isTerminal(os.Stdin)
-		if err := a.confirm(yes || keepOthers, "This removes every other device (--keep-others would not). Go on?"); err != nil {
+		yes = yes || !system.IsTerminal(os.Stdin)
+		if err := a.console.Confirm(yes || keepOthers, "This removes every other device (--keep-others would not). Go on?"); err != nil {
 			return err
 		}
 		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers, Keep: keep, Signer: signer}
@@ -88,7 +93,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		}
 		r.CheckRoll = func(roll keystead.Roll) error {
 			a.sayRoll(roll)
-			return a.confirm(yes || !keepOthers, "Sign that list with the paper key?")
+			return a.console.Confirm(yes || !keepOthers, "Sign that list with the paper key?")
 		}
 		r.CheckBackup = func(origin keystead.BackupOrigin) error {
 			return a.checkOrigin(origin, signer == "" && !yes)
@@ -96,33 +101,33 @@ func (a *app) recoverCmd() *cobra.Command {
 		if r.PaperKey, err = a.readPaperKey(); err != nil {
 			return err
 		}
-		if r.Passphrase, err = a.firstPassphrase(); err != nil {
+		if r.Passphrase, err = a.console.FirstPassphrase(); err != nil {
 			return err
 		}
 		err = a.replaceDevice(cfg, func(func()) (vault *keystead.Vault, err error) {
 			if backup == "" {
 				return keystead.Recover(a.ctx, cfg.Options, r, nil)
 			}
-			err = a.streamFile(backup, "reading "+backup, func(file io.Reader) error {
+			err = a.console.StreamFile(backup, "reading "+backup, func(file io.Reader) error {
 				vault, err = keystead.Recover(a.ctx, cfg.Options, r, file)
 				return err
 			})
 			return vault, err
 		})
 		if errors.Is(err, keystead.ErrNameTaken) {
-			err = withHint(err, "give this device another with --name, or leave the other off the list with a --keep for each device that stays")
+			err = exit.WithHint(err, "give this device another with --name, or leave the other off the list with a --keep for each device that stays")
 		}
 		if err != nil {
 			return fmt.Errorf("recover: %w", hintBackup(hintPaperKey(err)))
 		}
-		a.say("recovered the vault as %q", r.Name)
+		console.Say("recovered the vault as %q", r.Name)
 		if keepOthers {
-			a.say("The devices on the list are paired; run `keystead sync` to tell them.")
+			console.Say("The devices on the list are paired; run `keystead sync` to tell them.")
 			if backup != "" {
-				a.say("The backup knows of no later removal: check `keystead devices`, and remove again what you had removed. If `keystead sync` names a device that was paired after the backup, approve it only if it is still yours.")
+				console.Say("The backup knows of no later removal: check `keystead devices`, and remove again what you had removed. If `keystead sync` names a device that was paired after the backup, approve it only if it is still yours.")
 			}
 		} else {
-			a.say("Every other device is removed. Run `keystead sync`, then pair those you still have with `keystead invite`.")
+			console.Say("Every other device is removed. Run `keystead sync`, then pair those you still have with `keystead invite`.")
 		}
 		return a.keepSettings(cfg.Options.Dir)
 	})
@@ -146,14 +151,14 @@ and a new passphrase.`
 
 func hintBackup(err error) error {
 	if errors.Is(err, keystead.ErrNoVault) {
-		return withHint(err, "the paper key holds no data: give --backup FILE, or a device's folder with --dir; if a device still works, `keystead join` is enough")
+		return exit.WithHint(err, "the paper key holds no data: give --backup FILE, or a device's folder with --dir; if a device still works, `keystead join` is enough")
 	}
 	return err
 }
 
 func hintPaperKey(err error) error {
 	if errors.Is(err, keystead.ErrPassphrase) {
-		return withHint(err, "the paper key is the words that `keystead init` printed for this vault")
+		return exit.WithHint(err, "the paper key is the words that `keystead init` printed for this vault")
 	}
 	return err
 }
@@ -163,27 +168,27 @@ func hintPaperKey(err error) error {
 func (a *app) checkOrigin(o keystead.BackupOrigin, asks bool) error {
 	const question = "Is that the backup that you expect?"
 	if !o.Signed {
-		a.warn("this backup is not signed: it is from an earlier release, or a device that you removed has replaced it")
-		return a.confirm(!asks, question)
+		console.Warn("this backup is not signed: it is from an earlier release, or a device that you removed has replaced it")
+		return a.console.Confirm(!asks, question)
 	}
-	id := when(!asks, o.DeviceID[:signerDigits])
-	a.say("This backup was signed by %q (%s) on %s.", o.Device, phrases(id, fmt.Sprintf("added by %q", o.AddedBy)), o.Time.Local().Format("2006-01-02 15:04"))
-	a.say("That device descends, by pairings and new keys, from these, the earliest first: %q. Stop if one was stolen before it paired the next.", o.Line)
+	id := prose.When(!asks, o.DeviceID[:signerDigits])
+	console.Say("This backup was signed by %q (%s) on %s.", o.Device, prose.Phrases(id, fmt.Sprintf("added by %q", o.AddedBy)), o.Time.Local().Format("2006-01-02 15:04"))
+	console.Say("That device descends, by pairings and new keys, from these, the earliest first: %q. Stop if one was stolen before it paired the next.", o.Line)
 	if len(o.Removed) == 0 {
-		a.say("This backup shows no device as removed. Stop if you had removed a stolen one before that date.")
+		console.Say("This backup shows no device as removed. Stop if you had removed a stolen one before that date.")
 	} else {
-		a.say("Devices that this backup shows as removed: %q. Stop if you did not remove one, or a stolen one is missing.", o.Removed)
+		console.Say("Devices that this backup shows as removed: %q. Stop if you did not remove one, or a stolen one is missing.", o.Removed)
 	}
 	if !asks {
 		return nil
 	}
-	a.say("A thief can imitate all of that, but not the signer's ID, which you may have written beside the paper key.")
-	answer, err := a.readAnswer("Type that ID. If you have none: " + question + " [y/N]")
+	console.Say("A thief can imitate all of that, but not the signer's ID, which you may have written beside the paper key.")
+	answer, err := a.console.ReadAnswer("Type that ID. If you have none: " + question + " [y/N]")
 	switch {
-	case err != nil || agrees(answer):
+	case err != nil || console.Agrees(answer):
 		return err
 	case len(answer) <= len("no"):
-		return withHint(errDeclined, "type the signer's ID, or y to go on without it")
+		return exit.WithHint(console.ErrDeclined, "type the signer's ID, or y to go on without it")
 	}
 	return o.CheckSigner(answer)
 }
@@ -192,10 +197,10 @@ func (a *app) checkOrigin(o keystead.BackupOrigin, asks bool) error {
 func (a *app) readPaperKey() (string, error) {
 	var words []byte
 	var err error
-	if isTerminal(os.Stdin) {
-		words, err = a.readSecret("Paper key")
+	if system.IsTerminal(os.Stdin) {
+		words, err = a.console.ReadSecret("Paper key")
 	} else {
-		words, err = a.readFile("-", maxInput)
+		words, err = a.console.ReadFile("-", console.MaxInput)
 	}
 	return string(bytes.Join(bytes.Fields(words), []byte(" "))), err
 }
@@ -215,13 +220,13 @@ func (a *app) renewCmd() *cobra.Command {
 			return err
 		}
 		if !yes && !a.flags.Changed("keep-old") {
-			a.say("This device gets new keys and keeps every record. Its old identity, %q, is removed unless another machine still uses it.", status.Device)
-			answer, err := a.readAnswer("Was this folder copied from a machine that is still in use? [y/n]")
+			console.Say("This device gets new keys and keeps every record. Its old identity, %q, is removed unless another machine still uses it.", status.Device)
+			answer, err := a.console.ReadAnswer("Was this folder copied from a machine that is still in use? [y/n]")
 			if err != nil {
 				return err
 			}
-			if keepOld = agrees(answer); !keepOld && !strings.EqualFold(answer, "n") && !strings.EqualFold(answer, "no") {
-				return withHint(errDeclined, "pass --keep-old for a clone, or --yes after a restore")
+			if keepOld = console.Agrees(answer); !keepOld && !strings.EqualFold(answer, "n") && !strings.EqualFold(answer, "no") {
+				return exit.WithHint(console.ErrDeclined, "pass --keep-old for a clone, or --yes after a restore")
 			}
 		}
 		if !keepOld { // A clone removes nobody, and a sync under the keys that it shares would only raise alarms.
@@ -229,7 +234,7 @@ func (a *app) renewCmd() *cobra.Command {
 				return err
 			}
 		}
-		name = cmp.Or(name, status.Device+when(keepOld, "-2"))
+		name = cmp.Or(name, status.Device+prose.When(keepOld, "-2"))
 		passphrase, err := a.currentPassphrase()
 		if err != nil {
 			return err

@@ -11,6 +11,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
 )
 
@@ -24,9 +28,9 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 	cmd := a.command("remove NAME...", "Remove devices for good, by name or ID, and then sync", 1, many, func(args []string) error {
 		switch {
 		case len(keep) > 0 && !paper:
-			return usagef("--keep needs --paper")
+			return exit.Usagef("--keep needs --paper")
 		case len(args) > 1 && paper:
-			return usagef("--paper takes one name; it also removes every device that --keep leaves out")
+			return exit.Usagef("--paper takes one name; it also removes every device that --keep leaves out")
 		}
 		if err := a.prepareRound(round); err != nil {
 			return err
@@ -49,15 +53,15 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 			if round.skip {
 				a.saved("removed %q", plan.Name)
 			} else {
-				a.say("removed %q", plan.Name)
+				console.Say("removed %q", plan.Name)
 			}
 		}
 		a.followRemovals(plans, round, !yes)
 		if !paper {
-			a.say("Other devices erase no old or purged value until you run `keystead devices confirm` on each.")
+			console.Say("Other devices erase no old or purged value until you run `keystead devices confirm` on each.")
 		}
-		a.say("The removed device keeps what it already held. If it was stolen, change those passwords: `keystead audit --kind exposed` lists what is left to do.")
-		a.say("Edits that it had not synced stay behind. If you still have it, look at its `keystead status` before you wipe it: pairing its folder again brings them.")
+		console.Say("The removed device keeps what it already held. If it was stolen, change those passwords: `keystead audit --kind exposed` lists what is left to do.")
+		console.Say("Edits that it had not synced stay behind. If you still have it, look at its `keystead status` before you wipe it: pairing its folder again brings them.")
 		a.warnUnprotected()
 		purges, _ := ask(a, ops.Purges) // The removal is saved even if this fails.
 		for _, name := range slices.Compact(args) {
@@ -101,10 +105,10 @@ func (a *app) askToRemove(plans []keystead.Removal, yes bool) error {
 	if roll := plans[0].Roll; roll != nil {
 		a.sayRoll(*roll)
 	} else if !yes {
-		a.say("If any other device is in the wrong hands, say no, and name them all in one command.")
+		console.Say("If any other device is in the wrong hands, say no, and name them all in one command.")
 	}
-	return a.confirm(yes, "Remove %s for good? %s would have to be paired again, and edits that are local-only there stay behind.",
-		quotedNames(names), when(len(plans) == 1, "It")+when(len(plans) > 1, "Each"))
+	return a.console.Confirm(yes, "Remove %s for good? %s would have to be paired again, and edits that are local-only there stay behind.",
+		quotedNames(names), prose.When(len(plans) == 1, "It")+prose.When(len(plans) > 1, "Each"))
 }
 
 func (a *app) removeDevice(plan keystead.Removal) error {
@@ -123,8 +127,8 @@ func (a *app) followRemovals(plans []keystead.Removal, round roundFlags, asks bo
 	inDoubt := len(named) > 0 && plans[0].Roll == nil && !a.client.ViaDaemon()
 	switch {
 	case round.skip:
-	case inDoubt && (!asks || !isTerminal(os.Stdin) || a.confirm(false, "Sync now? Say no unless all of those are yours.") != nil):
-		a.warn("this device has not synced, since that would let in whatever those have left waiting. Remove any that is not yours; " +
+	case inDoubt && (!asks || !system.IsTerminal(os.Stdin) || a.console.Confirm(false, "Sync now? Say no unless all of those are yours.") != nil):
+		console.Warn("this device has not synced, since that would let in whatever those have left waiting. Remove any that is not yours; " +
 			"then run `keystead sync`, and look at `keystead held`")
 	default:
 		a.sendRemoval(round)
@@ -146,8 +150,8 @@ func (a *app) warnOfStaying(plans []keystead.Removal, named map[string]bool) {
 				continue
 			}
 			named[d.ID] = true
-			a.warn("%q was paired through %q, and stays paired; if it is not yours, run `keystead devices remove %s%s` before you change passwords",
-				d.Name, plan.Name, shortID(d.ID), when(paper, " --paper"))
+			console.Warn("%q was paired through %q, and stays paired; if it is not yours, run `keystead devices remove %s%s` before you change passwords",
+				d.Name, plan.Name, prose.ShortID(d.ID), prose.When(paper, " --paper"))
 		}
 	}
 }
@@ -162,6 +166,6 @@ func (a *app) warnUnprotected() {
 		}
 	}
 	if names != nil {
-		a.say("Unprotected until upgraded: %s. The removed device can still read and change what they hold.", strings.Join(names, ", "))
+		console.Say("Unprotected until upgraded: %s. The removed device can still read and change what they hold.", strings.Join(names, ", "))
 	}
 }

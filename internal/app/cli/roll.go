@@ -7,6 +7,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
 )
 
@@ -18,19 +20,19 @@ func keepFlag(cmd *cobra.Command, keep *[]string) {
 func (a *app) sayRoll(roll keystead.Roll) {
 	named := func(devices []keystead.DeviceName, first ...string) string {
 		for _, d := range devices {
-			first = append(first, fmt.Sprintf("%q (%s)", d.Name, shortID(d.ID)))
+			first = append(first, fmt.Sprintf("%q (%s)", d.Name, prose.ShortID(d.ID)))
 		}
 		return strings.Join(first, ", ")
 	}
-	a.say("The paper key will list these as the only members: %s.", named(roll.Members, fmt.Sprintf("%q (this device)", roll.Self.Name)))
+	console.Say("The paper key will list these as the only members: %s.", named(roll.Members, fmt.Sprintf("%q (this device)", roll.Self.Name)))
 	if len(roll.Returning) > 0 {
-		a.say("Out now, and paired again by that: %s.", named(roll.Returning))
+		console.Say("Out now, and paired again by that: %s.", named(roll.Returning))
 	}
 	if len(roll.Removed) > 0 {
-		a.say("Removed by that: %s.", named(roll.Removed))
+		console.Say("Removed by that: %s.", named(roll.Removed))
 	}
 	if len(roll.Out) > 0 {
-		a.say("Still out: %s. If you hold one of those, give --keep for it and for each other member.", named(roll.Out))
+		console.Say("Still out: %s. If you hold one of those, give --keep for it and for each other member.", named(roll.Out))
 	}
 }
 
@@ -46,7 +48,7 @@ func (a *app) overrule(plan keystead.Removal) error {
 	}
 	back, err := call(a, ops.OverruleDevice, ops.Overruling{Device: plan.ID, PaperKey: key, Keep: keep})
 	for _, name := range back {
-		a.say("%q is paired again.", name)
+		console.Say("%q is paired again.", name)
 	}
 	return hintPaperKey(err)
 }

@@ -6,10 +6,13 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/system"
 )
 
 func (a *app) runCmd() *cobra.Command {
@@ -20,12 +23,12 @@ func (a *app) runCmd() *cobra.Command {
 			return err
 		}
 		// The program gets the secrets that are named, and not the way to all the others.
-		env := without(os.Environ(), envPassphraseFile)
+		env := system.Without(os.Environ(), console.EnvPassphraseFile)
 		for _, binding := range bindings {
 			target, path, ok := strings.Cut(binding, "=")
 			name, field, _ := strings.Cut(target, ":")
 			if !ok || name == "" {
-				return usagef("--env takes NAME=PATH or NAME:FIELD=PATH")
+				return exit.Usagef("--env takes NAME=PATH or NAME:FIELD=PATH")
 			}
 			value, err := a.field(path, cmp.Or(field, defaultField))
 			if err != nil {
@@ -34,22 +37,18 @@ func (a *app) runCmd() *cobra.Command {
 			if strings.ContainsRune(value, 0) {
 				return fmt.Errorf("the value for %s holds a zero byte, which an environment cannot", name)
 			}
-			env = append(without(env, name), name+"="+value)
+			env = append(system.Without(env, name), name+"="+value)
 		}
 		if err := a.finish(); err != nil {
 			return err
 		}
-		if interruptWasIgnored {
+		if console.InterruptWasIgnored {
 			signal.Ignore(os.Interrupt)
 		}
-		return handOver(program, args, env)
+		return system.HandOver(program, args, env)
 	})
 	cmd.Example = "  keystead run --env PGUSER:username=db/prod --env PGPASSWORD=db/prod -- psql"
 	cmd.Flags().StringArrayVarP(&bindings, "env", "e", nil, "`NAME[:FIELD]=PATH`: set NAME to that record's password, or FIELD; may be repeated")
 	cmd.Flags().SetInterspersed(false)
 	return cmd
-}
-
-func without(env []string, name string) []string {
-	return slices.DeleteFunc(env, func(entry string) bool { return strings.HasPrefix(entry, name+"=") })
 }

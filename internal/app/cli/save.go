@@ -8,6 +8,9 @@ import (
 	"strings"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/totp"
 	"keystead.example/keystead/internal/names"
@@ -37,7 +40,7 @@ func (a *app) saveTyped(change keystead.Change) error {
 		return nil
 	}
 	if near, _ := call(a, ops.NearPaths, change.Path); len(near) > 0 { // The record is saved even if this fails.
-		a.warn("that is a new record, and %s is as it was; if you meant that one, save there and `keystead rm` this one", quotedOr(near))
+		console.Warn("that is a new record, and %s is as it was; if you meant that one, save there and `keystead rm` this one", quotedOr(near))
 	}
 	return nil
 }
@@ -45,7 +48,7 @@ func (a *app) saveTyped(change keystead.Change) error {
 // checkCodeKey refuses a key that gives no one-time codes. A site shows its key once, so a slip must show while that page is open.
 func checkCodeKey(what, key string) error {
 	if _, err := totp.Parse(key); err != nil && key != "" {
-		return withHint(fmt.Errorf("%s: the totp key would give no codes: %w", what, err),
+		return exit.WithHint(fmt.Errorf("%s: the totp key would give no codes: %w", what, err),
 			"nothing was saved; give the site's otpauth:// link or Base32 secret, or keep this text in a field of another name")
 	}
 	return nil
@@ -53,16 +56,16 @@ func checkCodeKey(what, key string) error {
 
 // warnOfNearFields names what a new field may be a slip for: one that the record had, or one that other commands look for.
 func (a *app) warnOfNearFields(change keystead.Change, before keystead.Record) {
-	others := slices.DeleteFunc(slices.Concat(usualFields, fieldNames(before.Fields)), func(name string) bool {
+	others := slices.DeleteFunc(slices.Concat(prose.UsualFields, prose.FieldNames(before.Fields)), func(name string) bool {
 		_, set := change.Set[name]
 		return set || slices.Contains(change.Unset, name)
 	})
-	for _, name := range fieldNames(change.Set) {
+	for _, name := range prose.FieldNames(change.Set) {
 		if _, had := before.FieldName(name); had {
 			continue
 		}
 		if near := slices.Compact(names.Twins(name, slices.Values(others))); len(near) > 0 {
-			a.warn("%q is a new field, and is not %s; if you meant that one, save there and remove this one with `keystead rm PATH --field NAME`", name, quotedOr(near))
+			console.Warn("%q is a new field, and is not %s; if you meant that one, save there and remove this one with `keystead rm PATH --field NAME`", name, quotedOr(near))
 		}
 	}
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/host/publisher"
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/serverlist"
@@ -20,7 +22,7 @@ func (a *app) readServers(name string) ([]byte, error) {
 	if strings.Contains(name, "://") {
 		return a.fetchServers(name)
 	}
-	data, err := a.readFile(name, maxInput)
+	data, err := a.console.ReadFile(name, console.MaxInput)
 	if err != nil {
 		return nil, err
 	}
@@ -35,12 +37,12 @@ func (a *app) readServers(name string) ([]byte, error) {
 func (a *app) fetchServers(address string) ([]byte, error) {
 	u, err := url.Parse(address)
 	if err != nil || u.Scheme != "https" || u.Hostname() == "" || u.User != nil {
-		return nil, withHint(usagef("a server list's address must be https://, with no password"), "download the list yourself, and give the file")
+		return nil, exit.WithHint(exit.Usagef("a server list's address must be https://, with no password"), "download the list yourself, and give the file")
 	}
 	var pinned serverlist.List
 	if strings.Contains(address, "#") {
 		if pinned.Publisher, err = serverlist.ParseKey(u.Fragment); err != nil {
-			return nil, usagef("the publisher's key after # %w", err)
+			return nil, exit.Usagef("the publisher's key after # %w", err)
 		}
 	}
 	ctx, cancel := context.WithTimeout(a.ctx, listTimeout)
@@ -53,9 +55,9 @@ func (a *app) fetchServers(address string) ([]byte, error) {
 	case pinned.Signed() && !list.SamePublisher(&pinned):
 		err = errors.New("it is not signed by the key after #")
 	case !list.Signed():
-		a.say("The list from %s is not signed, so the vault keeps this copy and will not follow changes.", u.Host)
+		console.Say("The list from %s is not signed, so the vault keeps this copy and will not follow changes.", u.Host)
 	case !pinned.Signed():
-		a.say("The list from %s is signed by the publisher %x.", u.Host, list.Publisher[:])
+		console.Say("The list from %s is signed by the publisher %x.", u.Host, list.Publisher[:])
 	}
 	if err != nil {
 		return nil, fmt.Errorf("get the server list from %s: %w", u.Host, err)

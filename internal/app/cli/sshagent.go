@@ -12,6 +12,10 @@ import (
 	"golang.org/x/crypto/ssh"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/sshagent"
 )
@@ -19,8 +23,8 @@ import (
 func (a *app) sshAgentCmd() *cobra.Command {
 	var socket string
 	cmd := a.command("ssh-agent", "Serve the SSH keys that are marked for it, until stopped", 0, 0, func([]string) error {
-		if err := wipeFreedMemory(); err != nil {
-			a.warn("keys may stay in memory after locking: %v", err)
+		if err := system.WipeFreedMemory(); err != nil {
+			console.Warn("keys may stay in memory after locking: %v", err)
 		}
 		cfg, err := a.config()
 		if err != nil {
@@ -30,7 +34,7 @@ func (a *app) sshAgentCmd() *cobra.Command {
 			return err
 		}
 		if !a.client.ViaDaemon() {
-			a.warn("no key is served until `keystead daemon` runs, and is unlocked")
+			console.Warn("no key is served until `keystead daemon` runs, and is unlocked")
 		}
 		if err := a.finish(); err != nil {
 			return err
@@ -40,9 +44,9 @@ func (a *app) sshAgentCmd() *cobra.Command {
 		}
 		listener, err := sshagent.Listen(socket)
 		if err != nil {
-			return withHint(err, "name another place with --socket, of under 100 bytes")
+			return exit.WithHint(err, "name another place with --socket, of under 100 bytes")
 		}
-		a.say("listening; set SSH_AUTH_SOCK, or IdentityAgent in ~/.ssh/config, to %s", socket)
+		console.Say("listening; set SSH_AUTH_SOCK, or IdentityAgent in ~/.ssh/config, to %s", socket)
 		sshagent.Serve(a.ctx, listener, cfg, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 		return nil
 	})
@@ -60,7 +64,7 @@ func (a *app) markForAgent(args []string) error {
 		return err
 	}
 	if record.Archived {
-		return withHint(fmt.Errorf("%q is archived, so its keys would not be served", record.Path), "run `keystead archive --undo` first")
+		return exit.WithHint(fmt.Errorf("%q is archived, so its keys would not be served", record.Path), "run `keystead archive --undo` first")
 	}
 	keys, err := sshagent.KeysOf(a.ctx, a.client, record.Path)
 	for _, key := range keys {
@@ -69,11 +73,11 @@ func (a *app) markForAgent(args []string) error {
 		}
 	}
 	if err != nil {
-		return withHint(fmt.Errorf("%q was not marked: %w", record.Path, err),
+		return exit.WithHint(fmt.Errorf("%q was not marked: %w", record.Path, err),
 			"save the key with `keystead set PATH --field key < FILE`, and its passphrase, if it has one, with `keystead set PATH`")
 	}
 	change := keystead.Change{Path: record.Path, Base: record.Version, Set: map[string]string{sshagent.Mark: sshagent.Marked}}
-	return save(a, ops.Put, []keystead.Change{change}, fmt.Sprintf("mark %q", record.Path), fmt.Sprintf("marked %q, which has %s", record.Path, count(len(keys), "key")))
+	return save(a, ops.Put, []keystead.Change{change}, fmt.Sprintf("mark %q", record.Path), fmt.Sprintf("marked %q, which has %s", record.Path, prose.Count(len(keys), "key")))
 }
 
 func (a *app) unmarkForAgent(args []string) error {
@@ -89,7 +93,7 @@ func (a *app) listAgentKeys([]string) error {
 	if err := a.attach(); err != nil {
 		return err
 	}
-	keys, err := sshagent.Served(a.ctx, a.client, func(path string, why error) { a.warn("%q is marked, but: %v", path, why) })
+	keys, err := sshagent.Served(a.ctx, a.client, func(path string, why error) { console.Warn("%q is marked, but: %v", path, why) })
 	if err != nil {
 		return err
 	}

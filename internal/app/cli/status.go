@@ -13,6 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
 )
 
@@ -34,7 +37,7 @@ func (a *app) statusCmd() *cobra.Command {
 		case err != nil:
 			return err
 		case len(status.Alarms) > 0:
-			return exitStatus(exitAlarm)
+			return exit.Status(exit.Alarm)
 		case check:
 			_, err := ask(a, ops.Verify)
 			return cmp.Or(err, localOnly(status), unshown(status), unsentRemovals(status))
@@ -62,13 +65,13 @@ func unsentRemovals(s keystead.Status) error {
 	if names == nil || s.Standing != keystead.Paired {
 		return nil
 	}
-	return reword(keystead.ErrLocalOnly, "the removal of %s is still local-only: no other device has confirmed storing it", quotedNames(names))
+	return exit.Reword(keystead.ErrLocalOnly, "the removal of %s is still local-only: no other device has confirmed storing it", quotedNames(names))
 }
 
 // status has the conflicts counted first, if that needs no prompt.
 func (a *app) status() (keystead.Status, error) {
 	status, err := ask(a, ops.Status)
-	if err != nil || !status.Uncounted || os.Getenv(envPassphraseFile) == "" {
+	if err != nil || !status.Uncounted || os.Getenv(console.EnvPassphraseFile) == "" {
 		return status, err
 	}
 	_, _ = ask(a, ops.Conflicts) // If it fails, the status still says that they are uncounted.
@@ -92,23 +95,23 @@ func (a *app) erasedDays() int {
 func (a *app) printStatus(s keystead.Status) {
 	running := "not running"
 	if a.client.ViaDaemon() {
-		running = "running, " + when(!s.Locked, "un") + "locked"
+		running = "running, " + prose.When(!s.Locked, "un") + "locked"
 	}
 	a.line("device:     %s (%s)", s.Device, s.Standing)
 	a.line("daemon:     %s", running)
-	a.line("head:       %s (%s)", s.Fingerprint, shortID(s.Head))
-	a.line("local-only: %s", count(s.LocalOnly, "edit"))
+	a.line("head:       %s (%s)", s.Fingerprint, prose.ShortID(s.Head))
+	a.line("local-only: %s", prose.Count(s.LocalOnly, "edit"))
 	a.printWaiting(s)
 	a.printErasing(s)
 	if days := a.erasedDays(); days > 0 {
-		a.line("erased:     old and purged values stay here for %s more (days switched off count once every device has synced), sealed to the paper key (`keystead undo --paper`, `keystead purge --now`)", count(days, "day"))
+		a.line("erased:     old and purged values stay here for %s more (days switched off count once every device has synced), sealed to the paper key (`keystead undo --paper`, `keystead purge --now`)", prose.Count(days, "day"))
 	}
 	a.line("")
 	a.printDevices(s)
 	if len(s.Paths) > 0 {
 		a.line("")
-		writeTable(&a.out, byAddress(s.Paths), func(p keystead.PathInfo) []string {
-			return []string{p.Role, p.Addr, phrases(cmp.Or(when(p.Up && p.Standby, "standby"), when(p.Up, "up"), "down"), p.Error)}
+		prose.WriteTable(&a.out, byAddress(s.Paths), func(p keystead.PathInfo) []string {
+			return []string{p.Role, p.Addr, prose.Phrases(cmp.Or(prose.When(p.Up && p.Standby, "standby"), prose.When(p.Up, "up"), "down"), p.Error)}
 		})
 	}
 	for _, f := range slices.Concat(s.Alarms, s.Warnings) {
@@ -142,14 +145,14 @@ func (a *app) printMembership() error {
 	if len(findings) > 0 {
 		a.line("")
 	}
-	writeTable(&a.out, findings, membershipRow)
+	prose.WriteTable(&a.out, findings, membershipRow)
 	return err
 }
 
 // membershipRow begins with the time by this device's own clock, since a thief can give his act any date.
 func membershipRow(f keystead.Finding) []string {
 	late := !f.Dated.IsZero() && f.Last.Sub(f.Dated).Abs() >= 10*time.Second
-	return []string{stamp(f.Last), "heard: " + f.What + when(late, " Its signer dated it "+stamp(f.Dated)+".")}
+	return []string{prose.Stamp(f.Last), "heard: " + f.What + prose.When(late, " Its signer dated it "+prose.Stamp(f.Dated)+".")}
 }
 
 // printWaiting lists what is waiting for the owner or for a peer.
@@ -176,27 +179,27 @@ func (a *app) printWaiting(s keystead.Status) {
 		a.line("uncounted:  edits arrived while locked; `keystead conflicts` shows whether any conflict")
 	}
 	if s.Conflicts > 0 {
-		a.line("conflicts:  %s (see `keystead conflicts`)", count(s.Conflicts, "record"))
+		a.line("conflicts:  %s (see `keystead conflicts`)", prose.Count(s.Conflicts, "record"))
 	}
 	if s.Held > 0 {
-		a.line("held:       %s (see `keystead held`)", count(s.Held, "edit"))
+		a.line("held:       %s (see `keystead held`)", prose.Count(s.Held, "edit"))
 	}
 	if s.AwaitHistory > 0 && !s.Joining {
-		a.line("incomplete: %s cannot be read %s", count(s.AwaitHistory, "edit"), untilHistory)
+		a.line("incomplete: %s cannot be read %s", prose.Count(s.AwaitHistory, "edit"), untilHistory)
 	}
 	if keyless := s.Unreadable - s.AwaitHistory; keyless > 0 && !s.Joining {
-		a.line("unreadable: %s, until another device is unlocked and passes on the key", count(keyless, "edit"))
+		a.line("unreadable: %s, until another device is unlocked and passes on the key", prose.Count(keyless, "edit"))
 		a.line("            (if no device has that key any more, `keystead recover --keep-others` gets it from the paper key)")
 	}
 	if s.NewerFormat > 0 {
-		a.line("too new:    %s, until Keystead is upgraded on this device", count(s.NewerFormat, "edit"))
+		a.line("too new:    %s, until Keystead is upgraded on this device", prose.Count(s.NewerFormat, "edit"))
 	}
 	if s.MissingChunks > 0 {
-		a.line("to come:    %s of attachments", count(s.MissingChunks, "piece"))
+		a.line("to come:    %s of attachments", prose.Count(s.MissingChunks, "piece"))
 	}
 	if s.NoRoom {
 		a.line("no room:    attachments wait until there is more free disk space%s; passwords go on syncing",
-			when(bits.UintSize == 32, " (a 32-bit program holds at most 896 MiB)"))
+			prose.When(bits.UintSize == 32, " (a 32-bit program holds at most 896 MiB)"))
 	}
 }
 
@@ -208,19 +211,19 @@ func (a *app) printDevices(s keystead.Status) {
 	if len(peers) == 0 {
 		a.line("no other device is paired (see `keystead invite`)")
 	}
-	writeTable(&a.out, peers, func(d keystead.Device) []string { return []string{d.Name, describeDevice(d)} })
+	prose.WriteTable(&a.out, peers, func(d keystead.Device) []string { return []string{d.Name, describeDevice(d)} })
 }
 
 // describeDevice says how a device stands with this one. It claims agreement
 // only as of the moment that the device provably spoke.
 func describeDevice(d keystead.Device) string {
-	self := when(d.Self, "this device")
+	self := prose.When(d.Self, "this device")
 	switch {
 	case d.State == keystead.Removed:
-		return phrases(self, cmp.Or(when(d.Renewed, "old keys, now replaced"), "removed by "+d.RemovedBy),
-			when(len(d.Pending) > 0, "pending: not yet known to "+strings.Join(d.Pending, ", ")))
+		return prose.Phrases(self, cmp.Or(prose.When(d.Renewed, "old keys, now replaced"), "removed by "+d.RemovedBy),
+			prose.When(len(d.Pending) > 0, "pending: not yet known to "+strings.Join(d.Pending, ", ")))
 	case d.State == keystead.Suspended:
-		return phrases(self, "suspended until another device runs `keystead devices approve`")
+		return prose.Phrases(self, "suspended until another device runs `keystead devices approve`")
 	case d.Self:
 		return self
 	}
@@ -230,13 +233,13 @@ func describeDevice(d keystead.Device) string {
 		if d.Current && d.Behind == 0 && d.Ahead == 0 {
 			heard = "in step as of"
 		}
-		heard += fmt.Sprintf(" %s (%s ago)", stamp(*d.LastHeard), span(time.Since(*d.LastHeard)))
+		heard += fmt.Sprintf(" %s (%s ago)", prose.Stamp(*d.LastHeard), prose.Span(time.Since(*d.LastHeard)))
 	}
-	return phrases(heard,
-		when(d.Behind > 0, "lacks "+count(d.Behind, "change")),
-		when(d.Ahead > 0, "has "+count(d.Ahead, "change")+" not yet here"),
+	return prose.Phrases(heard,
+		prose.When(d.Behind > 0, "lacks "+prose.Count(d.Behind, "change")),
+		prose.When(d.Ahead > 0, "has "+prose.Count(d.Ahead, "change")+" not yet here"),
 		"route: "+d.Route,
-		when(d.PushError != "", "cannot be woken through "+d.PushService+": "+d.PushError),
-		when(d.ClockSkew > 0, "its clock is "+span(d.ClockSkew)+" ahead"),
-		when(d.ClockSkew < 0, "its clock is "+span(d.ClockSkew)+" behind"))
+		prose.When(d.PushError != "", "cannot be woken through "+d.PushService+": "+d.PushError),
+		prose.When(d.ClockSkew > 0, "its clock is "+prose.Span(d.ClockSkew)+" ahead"),
+		prose.When(d.ClockSkew < 0, "its clock is "+prose.Span(d.ClockSkew)+" behind"))
 }

@@ -10,6 +10,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/outfile"
+	"keystead.example/keystead/internal/app/cli/progress"
+	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/proto/words"
@@ -19,18 +24,18 @@ func (a *app) syncCmd() *cobra.Command {
 	var timeout time.Duration
 	cmd := a.command("sync", "Do one round by every path; exit 0 when this device is in step", 0, 0, func([]string) error {
 		if timeout <= 0 {
-			return usagef("--timeout must be more than zero")
+			return exit.Usagef("--timeout must be more than zero")
 		}
 		if err := a.goOnline(daemon.Syncing); err != nil {
 			return err
 		}
 		go words.List() // for the head's fingerprint
-		p := startProgress("syncing")
+		p := progress.Start("syncing")
 		deadline := time.Now().Add(timeout)
 		_, verdict := call(a, ops.Sync, deadline)
-		p.stop()
+		p.Stop()
 		if time.Now().After(deadline) {
-			a.warn("the round was not over after %v", timeout)
+			console.Warn("the round was not over after %v", timeout)
 		}
 		if verdict != nil && !fellShort(verdict) {
 			return fmt.Errorf("sync: %w", verdict)
@@ -49,7 +54,7 @@ func (a *app) syncCmd() *cobra.Command {
 		return errors.Join(err, shortfall(verdict, status))
 	})
 	cmd.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "give up after this long")
-	a.settings.register(cmd, networkSettings...)
+	a.settings.Register(cmd, networkSettings...)
 	return cmd
 }
 
@@ -83,8 +88,8 @@ func (a *app) warnIfUnreached(paths []keystead.PathInfo) {
 		}
 	}
 	if servers > 0 {
-		a.warn("no server was reached (%d tried), so edits made on %s may be missing here; `keystead doctor` says why",
-			servers, cmp.Or(when(direct, "devices with no direct link"), "other devices"))
+		console.Warn("no server was reached (%d tried), so edits made on %s may be missing here; `keystead doctor` says why",
+			servers, cmp.Or(prose.When(direct, "devices with no direct link"), "other devices"))
 	}
 }
 
@@ -93,11 +98,11 @@ func localOnly(status keystead.Status) error {
 	if n == 0 {
 		return nil
 	}
-	err := reword(keystead.ErrLocalOnly, "%s still local-only: no other device has confirmed storing %s",
-		count(n, "edit"), when(n == 1, "it")+when(n > 1, "them"))
+	err := exit.Reword(keystead.ErrLocalOnly, "%s still local-only: no other device has confirmed storing %s",
+		prose.Count(n, "edit"), prose.When(n == 1, "it")+prose.When(n > 1, "them"))
 	for _, f := range status.Warnings {
 		if f.Kind == keystead.FindingOutdated {
-			return withHint(err, "nothing is lost; %s", f.Next)
+			return exit.WithHint(err, "nothing is lost; %s", f.Next)
 		}
 	}
 	return err
@@ -109,7 +114,7 @@ func (a *app) saved(format string, args ...any) {
 	if a.client.ViaDaemon() {
 		next = "the daemon is sending it"
 	}
-	a.say("%s; local-only until another device has it (%s)", fmt.Sprintf(format, args...), next)
+	console.Say("%s; local-only until another device has it (%s)", fmt.Sprintf(format, args...), next)
 }
 
 func (a *app) doctorCmd() *cobra.Command {
@@ -118,9 +123,9 @@ func (a *app) doctorCmd() *cobra.Command {
 		if err := a.goOnline(daemon.Syncing); err != nil {
 			return err
 		}
-		p := startProgress("checking")
+		p := progress.Start("checking")
 		checks, err := call(a, ops.Doctor, time.Now().Add(timeout))
-		p.stop()
+		p.Stop()
 		if err != nil {
 			return err
 		}
@@ -136,41 +141,41 @@ func (a *app) doctorCmd() *cobra.Command {
 			}
 		}
 		err = list(a, checks, "", func(c keystead.Check) []string {
-			return []string{when(c.OK, "ok") + when(!c.OK, "FAILED"), c.Name, c.Detail + when(c.Hint != "", "; hint: "+c.Hint)}
+			return []string{prose.When(c.OK, "ok") + prose.When(!c.OK, "FAILED"), c.Name, c.Detail + prose.When(c.Hint != "", "; hint: "+c.Hint)}
 		})
 		switch {
 		case err != nil:
 			return err
 		case len(status.Alarms) > 0:
-			return exitStatus(exitAlarm)
+			return exit.Status(exit.Alarm)
 		case failed > 0:
-			return exitStatus(exitError)
+			return exit.Status(exit.Error)
 		}
 		return nil
 	})
 	cmd.Flags().DurationVar(&timeout, "timeout", 15*time.Second, "give up after this long")
-	a.settings.register(cmd, networkSettings...)
+	a.settings.Register(cmd, networkSettings...)
 	return cmd
 }
 
 func (a *app) bundleCmd() *cobra.Command {
-	var out output
+	var out outfile.File
 	var all bool
 	write := a.command("write [FILE]", "Write what the other devices lack to an encrypted file", 0, 1, func(args []string) error {
-		if err := out.choose(args); err != nil {
+		if err := out.Choose(args); err != nil {
 			return err
 		}
 		if err := downloadSealed(a, out, ops.WriteBundle, all); err != nil {
 			return fmt.Errorf("write a bundle: %w", err)
 		}
-		a.say("written; run `keystead bundle read FILE` on another device, and bring a bundle back to confirm it")
+		console.Say("written; run `keystead bundle read FILE` on another device, and bring a bundle back to confirm it")
 		return nil
 	})
 	write.Flags().BoolVar(&all, "all", false, "include what the other devices are known to have")
-	out.register(write)
+	out.Register(write)
 
 	read := a.command("read FILE", "Verify and take in another device's bundle", 1, 1, func(args []string) error {
-		err := a.streamFile(args[0], "reading "+args[0], func(r io.Reader) error {
+		err := a.console.StreamFile(args[0], "reading "+args[0], func(r io.Reader) error {
 			_, err := stream(a, ops.ReadBundle, ops.None{}, ops.Streams{In: r})
 			return err
 		})

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/prose"
 )
 
 func FuzzTextIsInert(f *testing.F) {
@@ -17,7 +18,7 @@ func FuzzTextIsInert(f *testing.F) {
 	}
 	drives := func(r rune) bool { return unicode.In(r, unicode.Cc, unicode.Bidi_Control, unicode.Zl, unicode.Zp) }
 	f.Fuzz(func(t *testing.T, text string) {
-		if got := safe(text); strings.ContainsFunc(got, drives) || !utf8.ValidString(got) {
+		if got := prose.Safe(text); strings.ContainsFunc(got, drives) || !utf8.ValidString(got) {
 			t.Fatalf("safe(%q) = %q", text, got)
 		}
 		var a app
@@ -36,7 +37,7 @@ func FuzzTextIsInert(f *testing.F) {
 
 func TestDescribeDevice(t *testing.T) {
 	heard := time.Now().Add(-3 * time.Hour)
-	at := stamp(heard) + " (3 hours ago)"
+	at := prose.Stamp(heard) + " (3 hours ago)"
 	for want, d := range map[string]keystead.Device{
 		"never heard from, route: none":                              {Route: "none"},
 		"in step as of " + at + ", route: relay":                     {Route: "relay", LastHeard: &heard, Current: true},
@@ -54,7 +55,7 @@ func TestAChangeThatIsHeardLateShowsItsSignersDateToo(t *testing.T) {
 	heard := time.Date(2026, 3, 2, 12, 0, 0, 0, time.UTC)
 	for ago, want := range map[time.Duration]bool{time.Second: false, time.Hour: true, -time.Hour: true} {
 		row := membershipRow(keystead.Finding{Last: heard, Dated: heard.Add(-ago)})
-		if row[0] != stamp(heard) || strings.Contains(row[1], stamp(heard.Add(-ago))) != want {
+		if row[0] != prose.Stamp(heard) || strings.Contains(row[1], prose.Stamp(heard.Add(-ago))) != want {
 			t.Errorf("signed %v earlier: %q", ago, row)
 		}
 	}
@@ -62,7 +63,7 @@ func TestAChangeThatIsHeardLateShowsItsSignersDateToo(t *testing.T) {
 
 func TestAShortRowLeavesATableAligned(t *testing.T) {
 	var got strings.Builder
-	writeTable(&got, [][]string{{"long path", "ann"}, {"note", ""}, {"a", "bob"}}, func(row []string) []string { return row })
+	prose.WriteTable(&got, [][]string{{"long path", "ann"}, {"note", ""}, {"a", "bob"}}, func(row []string) []string { return row })
 	if want := "long path  ann\nnote\na          bob\n"; got.String() != want {
 		t.Errorf("got\n%swant\n%s", &got, want)
 	}

@@ -10,14 +10,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keystead.example/keystead/internal/app/cli/clipboard"
+	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/page"
 )
 
 func (a *app) uiCmd() *cobra.Command {
 	var noOpen bool
 	cmd := a.command("ui", "Use the vault on a page in your browser, until stopped", 0, 0, func([]string) error {
-		if err := wipeFreedMemory(); err != nil {
-			a.warn("passwords may stay in memory after locking: %v", err)
+		if err := system.WipeFreedMemory(); err != nil {
+			console.Warn("passwords may stay in memory after locking: %v", err)
 		}
 		cfg, err := a.config()
 		if err != nil {
@@ -32,11 +35,11 @@ func (a *app) uiCmd() *cobra.Command {
 		if _, err := fmt.Println(server.Address()); err != nil {
 			return err
 		}
-		a.say("That address opens the page once, within ten minutes. The page works until this command is stopped.")
+		console.Say("That address opens the page once, within ten minutes. The page works until this command is stopped.")
 		if !noOpen {
 			remove, err := openInBrowser(server.Address())
 			if err != nil {
-				a.warn("cannot start a browser, so paste the address into one: %v", err)
+				console.Warn("cannot start a browser, so paste the address into one: %v", err)
 			}
 			defer remove()
 		}
@@ -44,14 +47,14 @@ func (a *app) uiCmd() *cobra.Command {
 	})
 	cmd.Long = "Use the vault on a page in your browser, until stopped. Only this machine can\nreach the page. If no daemon runs, this command is one meanwhile."
 	cmd.Flags().BoolVar(&noOpen, "no-open", false, "only print the page's address")
-	a.settings.register(cmd, networkSettings...)
-	a.settings.register(cmd, "auto-lock")
+	a.settings.Register(cmd, networkSettings...)
+	a.settings.Register(cmd, "auto-lock")
 	return cmd
 }
 
 // openInBrowser hands the browser a private file that leads to the address, since every user can read a command line.
 func openInBrowser(address string) (remove func(), err error) {
-	dir, err := os.MkdirTemp(privateTempRoot(), "keystead-ui-")
+	dir, err := os.MkdirTemp(system.PrivateTempRoot(), "keystead-ui-")
 	if err != nil {
 		return func() {}, err
 	}
@@ -69,7 +72,7 @@ func openInBrowser(address string) (remove func(), err error) {
 		opener = exec.Command("rundll32", "url.dll,FileProtocolHandler", file)
 	}
 	// It may become the browser, which must outlive this command and not be told where the passphrase is.
-	opener.SysProcAttr, opener.Env = detached(), without(without(os.Environ(), envPassphraseFile), "GODEBUG")
+	opener.SysProcAttr, opener.Env = system.Detached(), system.Without(system.Without(os.Environ(), console.EnvPassphraseFile), "GODEBUG")
 	if err := opener.Start(); err != nil {
 		return remove, err
 	}
@@ -79,7 +82,7 @@ func openInBrowser(address string) (remove func(), err error) {
 
 // clearLater has the clipboard cleared of a secret that the page copies, and says when: never, if zero.
 func clearLater(secret string) time.Duration {
-	if _, err := findClipboardTool(); err != nil || startClearer(secret, clipboardKeeps) != nil {
+	if _, err := clipboard.Find(); err != nil || clipboard.StartClearer(secret, clipboardKeeps) != nil {
 		return 0
 	}
 	return clipboardKeeps

@@ -1,4 +1,5 @@
-package cli
+// Package editform is the text in which an editor is given a record.
+package editform
 
 import (
 	"errors"
@@ -7,9 +8,11 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+
+	"keystead.example/keystead/internal/app/cli/prose"
 )
 
-const formHelp = `# One field to a line, as name: value. Delete a line to remove its field.
+const FormHelp = `# One field to a line, as name: value. Delete a line to remove its field.
 # A longer value goes below its name, with | before each line.
 # A name or value in double quotes may use escapes such as \t and \x00.
 `
@@ -17,7 +20,7 @@ const formHelp = `# One field to a line, as name: value. Delete a line to remove
 // survivesEditing reports whether text can stand unquoted at the end of a line,
 // given that editors trim spaces and mangle control characters.
 func survivesEditing(text string) bool {
-	return safe(text) == text && strings.TrimRightFunc(text, unicode.IsSpace) == text
+	return prose.Safe(text) == text && strings.TrimRightFunc(text, unicode.IsSpace) == text
 }
 
 func quoteUnlessPlain(text, special string) string {
@@ -27,10 +30,10 @@ func quoteUnlessPlain(text, special string) string {
 	return text
 }
 
-// formatForm lays out fields so that parseForm returns them exactly.
-func formatForm(fields map[string]string) string {
+// Format lays out fields so that Parse returns them exactly.
+func Format(fields map[string]string) string {
 	var form strings.Builder
-	for _, name := range fieldNames(fields) {
+	for _, name := range prose.FieldNames(fields) {
 		label := quoteUnlessPlain(name, `"#|`)
 		if name == "" || strings.Contains(name, ":") {
 			label = strconv.Quote(name)
@@ -45,8 +48,8 @@ func formatForm(fields map[string]string) string {
 	return form.String()
 }
 
-// parseForm reads an edited form. Its errors cite lines by number, since any may hold a secret.
-func parseForm(form string) (map[string]string, error) {
+// Parse reads an edited form. Its errors cite lines by number, since any may hold a secret.
+func Parse(form string) (map[string]string, error) {
 	fields, blocks := map[string]string{}, map[string][]string{}
 	var last string   // the latest name
 	var awaiting bool // which had no value on its own line

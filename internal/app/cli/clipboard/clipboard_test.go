@@ -1,4 +1,4 @@
-package cli
+package clipboard
 
 import (
 	"testing"
@@ -10,7 +10,7 @@ func TestTheClipboardsDelayCountsSleep(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for _, c := range []struct{ jump, want time.Duration }{{0, 45 * time.Second}, {time.Hour, time.Second}, {-time.Hour, 45 * time.Second}} {
 			start := time.Now()
-			waitOut(t.Context(), 45*time.Second, func() time.Time {
+			WaitOut(t.Context(), 45*time.Second, func() time.Time {
 				if time.Since(start) == 0 {
 					return start
 				}

@@ -1,4 +1,5 @@
-package cli
+// Package progress reports on long work, on a line that it shares with questions and messages.
+package progress
 
 import (
 	"fmt"
@@ -6,6 +7,9 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 )
 
 // The pause before, and between, two reports on long work. A log gets a line
@@ -30,9 +34,9 @@ func eraseProgress() {
 	}
 }
 
-// holdScreen clears any progress line, and keeps it away until release is called.
+// HoldScreen clears any progress line, and keeps it away until release is called.
 // Whatever writes to standard error while work may be running goes through it.
-func holdScreen() (release func()) {
+func HoldScreen() (release func()) {
 	screen.Lock()
 	defer screen.Unlock()
 	eraseProgress()
@@ -44,17 +48,17 @@ func holdScreen() (release func()) {
 	}
 }
 
-// progress reports on work that turns out to be long. Quick work prints nothing. screen guards it.
-type progress struct {
+// Line reports on work that turns out to be long. Quick work prints nothing. screen guards it.
+type Line struct {
 	timer   *time.Timer
 	stopped bool
 	detail  string
 	bytes   int64
 }
 
-func startProgress(label string) *progress {
-	p := new(progress)
-	terminal, pause, start := isTerminal(os.Stderr), progressInLog, time.Now()
+func Start(label string) *Line {
+	p := new(Line)
+	terminal, pause, start := system.IsTerminal(os.Stderr), progressInLog, time.Now()
 	if terminal {
 		pause = progressOnTerminal
 	}
@@ -67,7 +71,7 @@ func startProgress(label string) *progress {
 			return
 		}
 		p.timer.Reset(pause)
-		switch text := safe(label + ": " + phrases(p.detail, span(time.Since(start)))); {
+		switch text := prose.Safe(label + ": " + prose.Phrases(p.detail, prose.Span(time.Since(start)))); {
 		case screen.holders > 0:
 			start = time.Now()
 		case terminal:
@@ -80,7 +84,7 @@ func startProgress(label string) *progress {
 	return p
 }
 
-func (p *progress) stop() {
+func (p *Line) Stop() {
 	screen.Lock()
 	defer screen.Unlock()
 	p.stopped = true
@@ -88,14 +92,14 @@ func (p *progress) stop() {
 	eraseProgress()
 }
 
-func (p *progress) set(detail string) {
+func (p *Line) Set(detail string) {
 	screen.Lock()
 	defer screen.Unlock()
 	p.detail = detail
 }
 
 // Write counts the bytes of a stream.
-func (p *progress) Write(b []byte) (int, error) {
+func (p *Line) Write(b []byte) (int, error) {
 	screen.Lock()
 	defer screen.Unlock()
 	p.bytes += int64(len(b))

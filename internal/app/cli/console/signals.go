@@ -1,4 +1,4 @@
-package cli
+package console
 
 import (
 	"io"
@@ -20,52 +20,52 @@ func endSignals() []os.Signal {
 	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
 }
 
-// interruptWasIgnored is noted before the command listens for SIGINT. A shell ignores it for a background job.
-var interruptWasIgnored = signal.Ignored(os.Interrupt)
+// InterruptWasIgnored is noted before the command listens for SIGINT. A shell ignores it for a background job.
+var InterruptWasIgnored = signal.Ignored(os.Interrupt)
 
-// stopOnSignal calls stop at the first signal. A second one kills.
-func (a *app) stopOnSignal(stop func()) {
-	a.signals, a.marked = make(chan os.Signal, 8), make(chan struct{}, 1)
-	signal.Notify(a.signals, endSignals()...)
+// StopOnSignal calls stop at the first signal. A second one kills.
+func (c *Console) StopOnSignal(stop func()) {
+	c.signals, c.marked = make(chan os.Signal, 8), make(chan struct{}, 1)
+	signal.Notify(c.signals, endSignals()...)
 	go func() {
-		for s := range a.signals {
+		for s := range c.signals {
 			if s == markerSignal {
 				select {
-				case a.marked <- struct{}{}:
+				case c.marked <- struct{}{}:
 				default:
 				}
-			} else if s != os.Interrupt || !a.editing.Load() {
+			} else if s != os.Interrupt || !c.editing.Load() {
 				break
 			}
 		}
-		signal.Stop(a.signals)
+		signal.Stop(c.signals)
 		stop()
 	}()
 }
 
-// interrupted is a.ctx.Err once the signals sent so far have been acted on, however busy the machine is.
+// interrupted is the context's error once the signals sent so far have been acted on, however busy the machine is.
 // It sends a marker after them, and waits for that.
-func (a *app) interrupted() error {
+func (c *Console) interrupted() error {
 	time.Sleep(signalLag)
 	select {
-	case <-a.marked: // an earlier one
+	case <-c.marked: // an earlier one
 	default:
 	}
-	if sendMarker(a.signals) {
+	if sendMarker(c.signals) {
 		select {
-		case <-a.marked:
-		case <-a.ctx.Done():
+		case <-c.marked:
+		case <-c.ctx.Done():
 		}
 	}
-	return a.ctx.Err()
+	return c.ctx.Err()
 }
 
 // input is a file whose end is an error if an interrupt comes with it. Control-C also ends
 // the program before a pipe, and what that had written by then is not the whole.
 type input struct {
-	a     *app
-	file  *os.File
-	ended bool
+	console *Console
+	file    *os.File
+	ended   bool
 }
 
 func (in *input) Read(p []byte) (int, error) {
@@ -74,7 +74,7 @@ func (in *input) Read(p []byte) (int, error) {
 		return n, err
 	}
 	if info, err := in.file.Stat(); err != nil || !info.Mode().IsRegular() {
-		if err := in.a.interrupted(); err != nil {
+		if err := in.console.interrupted(); err != nil {
 			return n, err
 		}
 	}
@@ -84,8 +84,8 @@ func (in *input) Read(p []byte) (int, error) {
 
 func (in *input) Close() error { return in.file.Close() }
 
-// outliveSignals keeps signals from killing the command, which has something to clean up, until release.
-func outliveSignals() (release func()) {
+// OutliveSignals keeps signals from killing the command, which has something to clean up, until release.
+func OutliveSignals() (release func()) {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, append(endSignals(), syscall.SIGQUIT)...)
 	return func() { signal.Stop(signals) }

@@ -1,8 +1,10 @@
-package cli
+package settings
 
 import (
 	"regexp"
 	"testing"
+
+	"keystead.example/keystead/internal/app/cli/prose"
 )
 
 var goTerms = regexp.MustCompile(`Go |unmarshal|strconv|time: |cli\.|map\[`)
@@ -29,7 +31,7 @@ func TestSettingsErrorsGiveTheLine(t *testing.T) {
 func FuzzSettingsFile(f *testing.F) {
 	f.Add([]byte("\ufeff" + `{"version": 1, "settings": {"peer": "a:1,b:2", "auto-lock": "1h"}}`))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if saved, err := parseSettingsFile(asUTF8(data)); err == nil && new(settings).fill(saved) != nil {
+		if saved, err := parseSettingsFile(prose.AsUTF8(data)); err == nil && new(Settings).Fill(saved) != nil {
 			t.Fatalf("%q is read, but cannot be used", data)
 		}
 	})

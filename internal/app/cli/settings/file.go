@@ -1,4 +1,4 @@
-package cli
+package settings
 
 import (
 	"bytes"
@@ -14,6 +14,9 @@ import (
 	"slices"
 	"strconv"
 
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/outfile"
+	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/host/wholefile"
 )
@@ -28,9 +31,9 @@ type settingsFile struct {
 	Settings map[string]string `json:"settings"`
 }
 
-// readSettings fails on a file that it cannot follow, since the defaults would
+// Read fails on a file that it cannot follow, since the defaults would
 // contact more than the owner allowed.
-func readSettings(dir string) (map[string]string, error) {
+func Read(dir string) (map[string]string, error) {
 	name := filepath.Join(dir, settingsName)
 	data, err := os.ReadFile(name)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -38,9 +41,9 @@ func readSettings(dir string) (map[string]string, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	saved, err := parseSettingsFile(asUTF8(data))
+	saved, err := parseSettingsFile(prose.AsUTF8(data))
 	if err != nil {
-		return nil, withHint(fmt.Errorf("%s: %w", name, err), "correct the file, or delete it and use `keystead config set`")
+		return nil, exit.WithHint(fmt.Errorf("%s: %w", name, err), "correct the file, or delete it and use `keystead config set`")
 	}
 	return saved, nil
 }
@@ -68,14 +71,14 @@ func parseSettingsFile(data []byte) (map[string]string, error) {
 		return nil, at(placeOf("version"), errShape)
 	}
 	for _, name := range slices.Sorted(maps.Keys(file.Settings)) {
-		if err := new(settings).fill(map[string]string{name: file.Settings[name]}); err != nil {
+		if err := new(Settings).Fill(map[string]string{name: file.Settings[name]}); err != nil {
 			return nil, at(placeOf(name), err)
 		}
 	}
 	return file.Settings, nil
 }
 
-func updateSettings(dir string, change func(saved map[string]string)) error {
+func Update(dir string, change func(saved map[string]string)) error {
 	if err := store.CheckWritable(dir); err != nil {
 		return err
 	}
@@ -83,17 +86,17 @@ func updateSettings(dir string, change func(saved map[string]string)) error {
 }
 
 func rewriteSettings(dir string, change func(saved map[string]string)) error {
-	saved, err := readSettings(dir)
+	saved, err := Read(dir)
 	if err != nil {
 		return err
 	}
 	change(saved)
-	var trial settings
-	if err := cmp.Or(trial.fill(saved), trial.check()); err != nil {
-		return usagef("%w", err)
+	var trial Settings
+	if err := cmp.Or(trial.Fill(saved), trial.Check()); err != nil {
+		return exit.Usagef("%w", err)
 	}
-	file := output{name: filepath.Join(dir, settingsName), force: true}
-	return file.writePrivate(func(w io.Writer) error {
+	file := outfile.File{Name: filepath.Join(dir, settingsName), Force: true}
+	return file.WritePrivate(func(w io.Writer) error {
 		enc := json.NewEncoder(w)
 		enc.SetIndent("", "  ")
 		return enc.Encode(settingsFile{settingsVersion, saved})

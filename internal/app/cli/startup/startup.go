@@ -1,4 +1,5 @@
-package cli
+// Package startup tunes Go's memory for a command that lasts milliseconds.
+package startup
 
 import (
 	"runtime"
@@ -12,8 +13,8 @@ import (
 // most commands never reach.
 const firstCollection = 400
 
-// headStart takes work out of the way of a command that lasts only milliseconds.
-func headStart(args []string) {
+// HeadStart takes work out of the way of a command that lasts only milliseconds.
+func HeadStart(args []string) {
 	runtime.AddCleanup(new(*int), func(usual int) { debug.SetGCPercent(usual) }, debug.SetGCPercent(firstCollection))
 	crypt.BeforeHashing = makeRoom
 	// This is a guess, made before the arguments are parsed. A wrong one costs 2 ms of another core.

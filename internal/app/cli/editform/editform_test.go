@@ -1,4 +1,4 @@
-package cli
+package editform
 
 import (
 	"maps"
@@ -13,7 +13,7 @@ func TestFormRoundTrip(t *testing.T) {
 		rapid.Map(rapid.SliceOf(rapid.Byte()), func(b []byte) string { return string(b) }))
 	rapid.Check(t, func(t *rapid.T) {
 		fields := rapid.MapOf(text, text).Draw(t, "fields")
-		form := formHelp + formatForm(fields)
+		form := FormHelp + Format(fields)
 
 		// What editors do to lines that nobody touched must change no value.
 		var trimmed strings.Builder
@@ -21,7 +21,7 @@ func TestFormRoundTrip(t *testing.T) {
 			trimmed.WriteString(strings.TrimRight(line, " \n") + "\r\n")
 		}
 		for _, form := range []string{form, trimmed.String()} {
-			if got, err := parseForm(form); err != nil || !maps.Equal(got, fields) {
+			if got, err := Parse(form); err != nil || !maps.Equal(got, fields) {
 				t.Fatalf("%q parsed as %q, %v", form, got, err)
 			}
 		}
@@ -32,11 +32,11 @@ func FuzzParseForm(f *testing.F) {
 	f.Add("a: b\nnotes:\n| one\n|\n\"x:y\": \"\\t\"\n# c\n")
 	f.Add("\"open: x\n| stray")
 	f.Fuzz(func(t *testing.T, form string) {
-		fields, err := parseForm(form)
+		fields, err := Parse(form)
 		if err != nil {
 			return
 		}
-		if again, err := parseForm(formatForm(fields)); err != nil || !maps.Equal(again, fields) {
+		if again, err := Parse(Format(fields)); err != nil || !maps.Equal(again, fields) {
 			t.Fatalf("%q came back as %q, %v", fields, again, err)
 		}
 	})

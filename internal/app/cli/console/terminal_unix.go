@@ -1,6 +1,6 @@
 //go:build unix
 
-package cli
+package console
 
 import (
 	"os"
@@ -16,14 +16,14 @@ const turnPoll = 20 * time.Millisecond
 
 // takeTurn waits until no other command of this job is prompting, since each would get some of what is typed.
 // Only one job reads a terminal at a time, and a stopped one must hold nobody up, so each has its own byte to lock.
-func (a *app) takeTurn() (done func()) {
+func (c *Console) takeTurn() (done func()) {
 	tty, err := os.OpenFile(terminalDevice, os.O_RDWR, 0)
 	if err != nil {
 		return func() {}
 	}
 	job := syscall.Getpgrp()
 	ours := unix.Flock_t{Type: unix.F_WRLCK, Start: int64(job), Len: 1}
-	for a.ctx.Err() == nil && unix.FcntlFlock(tty.Fd(), unix.F_SETLK, new(ours)) != nil {
+	for c.ctx.Err() == nil && unix.FcntlFlock(tty.Fd(), unix.F_SETLK, new(ours)) != nil {
 		holder := ours
 		if unix.FcntlFlock(tty.Fd(), unix.F_GETLK, &holder) != nil {
 			break

@@ -1,0 +1,236 @@
+package console
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/term"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/progress"
+	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
+	"keystead.example/keystead/kit"
+)
+
+// MaxInput bounds a value, a passphrase, a code or a small file, above any limit of the vault's.
+const MaxInput = 16 << 20
+
+// terminalLine is the most that Linux passes on of a typed line. It drops the rest unseen.
+const terminalLine = 4095
+
+// ReadHidden prompts on a terminal with echo off.
+func (c *Console) ReadHidden(tty *os.File, prompt string) ([]byte, error) {
+	defer progress.HoldScreen()()
+	defer c.takeTurn()()
+	return c.promptHidden(tty, prompt)
+}
+
+// promptHidden is ReadHidden for a caller whose turn it is.
+func (c *Console) promptHidden(tty *os.File, prompt string) ([]byte, error) {
+	if c.ctx.Err() != nil {
+		return nil, c.ctx.Err()
+	}
+	fd := int(tty.Fd())
+	state, err := term.GetState(fd)
+	if err != nil {
+		return nil, err
+	}
+	defer fmt.Fprintln(os.Stderr)
+	defer term.Restore(fd, state) //nolint:errcheck // nothing more can be done
+	defer hideTyping(tty, func() { fmt.Fprint(os.Stderr, prose.Safe(prompt)+": ") })()
+	return Interruptible(c, func() ([]byte, error) { return term.ReadPassword(fd) })
+}
+
+// readHiddenTwice is ReadHidden for a secret that is being chosen.
+func (c *Console) readHiddenTwice(tty *os.File, prompt string) ([]byte, error) {
+	defer progress.HoldScreen()()
+	defer c.takeTurn()()
+	first, err := c.promptHidden(tty, prompt)
+	if err != nil {
+		return nil, err
+	}
+	second, err := c.promptHidden(tty, "Once more")
+	if err == nil && len(first) == terminalLine {
+		return nil, exit.WithHint(errors.New("the terminal may have cut that short, so nothing was done"), "give a long value on stdin, or use `keystead edit`")
+	}
+	if err == nil && !bytes.Equal(first, second) {
+		err = errors.New("the two entries differ, so nothing was done")
+	}
+	return first, err
+}
+
+// ReadSecret reads a secret that exists already: at a prompt, or as one line of stdin.
+func (c *Console) ReadSecret(prompt string) ([]byte, error) {
+	if system.IsTerminal(os.Stdin) {
+		return c.ReadHidden(os.Stdin, prompt)
+	}
+	line, err := c.ReadLine()
+	return []byte(line), err
+}
+
+// ChooseSecret reads a new secret: twice at a prompt, or as the only line of stdin.
+func (c *Console) ChooseSecret(prompt string) ([]byte, error) {
+	if system.IsTerminal(os.Stdin) {
+		return c.chosen(c.readHiddenTwice(os.Stdin, prompt))
+	}
+	secret, err := c.readSecretFile("-")
+	if bytes.Contains(secret, []byte("\n")) {
+		return nil, errors.New("stdin holds more than one line, which no prompt could take, so nothing was done")
+	}
+	return c.chosen(secret, err)
+}
+
+// readSecretFile returns all of a file less one final line ending.
+func (c *Console) readSecretFile(name string) ([]byte, error) {
+	data, err := c.ReadFile(name, MaxInput)
+	return trimLineEnding(data), err
+}
+
+func trimLineEnding(line []byte) []byte {
+	return bytes.TrimSuffix(bytes.TrimSuffix(line, []byte("\n")), []byte("\r"))
+}
+
+// chosen refuses a new secret that is empty, and warns of a weak one.
+func (c *Console) chosen(secret []byte, err error) ([]byte, error) {
+	if err == nil && len(secret) == 0 {
+		err = errors.New("an empty passphrase protects nothing, so nothing was done")
+	}
+	if err == nil && kit.IsWeak(string(secret)) {
+		Warn("that passphrase is weak: whoever copies what it protects could guess it; `keystead generate --words 5` makes a strong one")
+	}
+	return secret, err
+}
+
+// ReadValue reads a field's value: twice at a prompt, or all of stdin. A single line of text loses its line end,
+// which `echo` adds. Anything else is a file, and programs such as OpenSSH need that whole.
+func (c *Console) ReadValue(prompt string) ([]byte, error) {
+	if system.IsTerminal(os.Stdin) {
+		return c.readHiddenTwice(os.Stdin, prompt)
+	}
+	value, err := c.ReadFile("-", MaxInput)
+	switch line := trimLineEnding(value); {
+	case len(line) == len(value) || isBinary(line):
+	case !bytes.HasSuffix(value, []byte("\n")):
+		Warn("the value ends in a carriage return, which is kept")
+	case !bytes.Contains(line, []byte("\n")):
+		if value = line; !utf8.Valid(line) {
+			Warn("the value is not UTF-8, and was taken for a line of text, less its line end; `keystead attach` keeps every byte of a file")
+		}
+	case !bytes.Contains(bytes.TrimSpace(line), []byte("\n")):
+		Warn("the input has blank lines, so it is kept whole, with its line ends")
+	}
+	if utf8.Valid(value) { // Windows programs may put a byte order mark before text
+		value = bytes.TrimPrefix(value, []byte("\ufeff"))
+	} else if bytes.HasPrefix(value, []byte("\xff\xfe")) {
+		Warn("the value looks like UTF-16 text, and is kept byte for byte; to store the text, give it as UTF-8")
+	}
+	return value, err
+}
+
+// isBinary tells the bytes of a key from text, in UTF-8 or an older encoding.
+func isBinary(data []byte) bool {
+	return bytes.IndexByte(data, 0) >= 0 || !utf8.Valid(data) && slices.ContainsFunc(data, func(b byte) bool { return b < ' ' && b != '\t' })
+}
+
+// ReadLine returns the next line of stdin, which is empty at its end.
+func (c *Console) ReadLine() (string, error) {
+	return Interruptible(c, func() (string, error) {
+		var line []byte
+		for more := true; more; {
+			part, err := c.stdin.ReadSlice('\n') // ReadLine would hide an error that cuts a line short
+			if more = errors.Is(err, bufio.ErrBufferFull); err != nil && !more && !errors.Is(err, io.EOF) {
+				return "", err
+			}
+			if line = append(line, part...); len(line) > MaxInput {
+				return "", errors.New("a line of the input is too long")
+			}
+		}
+		return string(trimLineEnding(line)), nil
+	})
+}
+
+// ReadAnswer prompts for a line that is no secret.
+func (c *Console) ReadAnswer(prompt string) (string, error) {
+	defer progress.HoldScreen()()
+	if system.IsTerminal(os.Stdin) {
+		defer c.takeTurn()()
+	}
+	fmt.Fprint(os.Stderr, prose.Safe(prompt)+" ")
+	answer, err := c.ReadLine()
+	if !system.IsTerminal(os.Stdin) {
+		fmt.Fprintln(os.Stderr)
+	}
+	return strings.TrimSpace(answer), err
+}
+
+// Confirm fails unless yes is set or the next line of stdin agrees.
+func (c *Console) Confirm(yes bool, format string, args ...any) error {
+	if yes {
+		return nil
+	}
+	answer, err := c.ReadAnswer(fmt.Sprintf(format, args...) + " [y/N]")
+	if err == nil && !Agrees(answer) {
+		err = exit.WithHint(ErrDeclined, "answer y, or pass --yes")
+	}
+	return err
+}
+
+// FirstPassphrase returns the passphrase for a device that is being set up.
+func (c *Console) FirstPassphrase() ([]byte, error) {
+	passphrase, err := c.chosen(c.FindPassphrase(c.readHiddenTwice, "Choose a passphrase for this device"))
+	if errors.Is(err, keystead.ErrLocked) {
+		err = exit.WithHint(errors.New("there is nowhere to ask for a passphrase"), "run this in a terminal, or set KEYSTEAD_PASSPHRASE_FILE")
+	}
+	return passphrase, err
+}
+
+// FindPassphrase reads the passphrase file, or else prompts on the controlling
+// terminal, since stdin may be carrying a value.
+func (c *Console) FindPassphrase(read func(*os.File, string) ([]byte, error), prompt string) ([]byte, error) {
+	if name := os.Getenv(EnvPassphraseFile); name != "" {
+		passphrase, err := c.readSecretFile(name)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", EnvPassphraseFile, err)
+		}
+		return passphrase, nil
+	}
+	if os.Getenv(EnvNoPrompt) != "" {
+		return nil, keystead.ErrLocked
+	}
+	if system.IsTerminal(os.Stdin) {
+		return read(os.Stdin, prompt)
+	}
+	tty, err := os.OpenFile(terminalDevice, os.O_RDWR, 0)
+	if err != nil {
+		return nil, keystead.ErrLocked
+	}
+	defer tty.Close()
+	return read(tty, prompt)
+}
+
+func Agrees(answer string) bool {
+	return strings.EqualFold(answer, "y") || strings.EqualFold(answer, "yes")
+}
+
+// ErrDeclined is the answer no.
+var ErrDeclined = errors.New("not confirmed, so nothing was done")
+
+// The environment that bears on asking for the passphrase.
+const (
+	// EnvPassphraseFile lets commands run with nobody at the terminal. It is unset because whoever can
+	// read the file can unlock the vault. Set it for scripts. Nothing was measured.
+	// Nearest entry: journal/daemon.md.
+	EnvPassphraseFile = "KEYSTEAD_PASSPHRASE_FILE"
+	// EnvNoPrompt makes a command fail where it would ask for the passphrase. It is unset because a person
+	// wants to be asked. Set it for scripts that must not wait. Nothing was measured, and no journal entry covers it.
+	EnvNoPrompt = "KEYSTEAD_NO_PROMPT"
+)
