@@ -9,6 +9,8 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/lab/sim/env"
+	"keystead.example/keystead/lab/sim/model"
 )
 
 // A device that stays away may have said more than it has sent. This file requires that the others do without it.
@@ -29,14 +31,14 @@ func settleNow(c *core.Core) error {
 
 // leave lets each device that will stay away do a last thing, and have one turn, which may be cut short.
 func (w *world) leave(r *rota) {
-	dice := rand.New(w.stream("leaving"))
+	dice := rand.New(w.env.Stream("leaving"))
 	for _, d := range r.away {
-		if d.destroyed {
+		if d.Destroyed {
 			continue
 		}
 		d.offline = r.byBundle
 		d.start()
-		path := "left-by-" + d.name
+		path := "left-by-" + d.Name
 		_ = d.put(path, d.unique()) // A device that is out refuses all of these.
 		switch dice.IntN(4) {
 		case 0:
@@ -53,7 +55,7 @@ func (w *world) leave(r *rota) {
 			w.pass(time.Duration(dice.IntN(3000)) * time.Millisecond)
 			d.stop()
 		}
-		w.stats["devices that stay away"]++
+		w.env.Stats["devices that stay away"]++
 	}
 }
 
@@ -67,17 +69,17 @@ func (w *world) circle(r *rota) (owner *device, others []*device) {
 	survivors := w.survivors()
 	i := slices.IndexFunc(survivors, func(d *device) bool {
 		out := slices.ContainsFunc(survivors, func(o *device) bool { return strangerOfTheRemoved(d, o) })
-		return !d.locked && !out && !d.core.Replica.Joining() && !d.core.Replica.IsRestored()
+		return !d.Locked && !out && !d.Core.Replica.Joining() && !d.Core.Replica.IsRestored()
 	})
 	if i < 0 {
 		return nil, nil
 	}
 	owner = survivors[i]
-	return owner, slices.DeleteFunc(survivors, func(d *device) bool { return d == owner || !owner.core.Replica.Roster().Get(d.id).Paired() })
+	return owner, slices.DeleteFunc(survivors, func(d *device) bool { return d == owner || !owner.Core.Replica.Roster().Get(d.ID).Paired() })
 }
 
 // checkGoesOn has a taker purge a record and pair a device. With a turn each a day, that must join, and all
-// must erase once the owner has done what they wait for. checkErasure sees that none does so sooner.
+// must erase once the owner has done what they wait for. CheckErasure sees that none does so sooner.
 func (w *world) checkGoesOn(r *rota) {
 	owner, others := w.circle(r)
 	if owner == nil {
@@ -89,48 +91,48 @@ func (w *world) checkGoesOn(r *rota) {
 		owner.stop()
 		return
 	}
-	secret := w.writes[len(w.writes)-1].revision
-	must(0, owner.purge(w.words(path)))
-	must(0, owner.command(settleNow))
-	must(0, owner.pair(w.words(name)))
+	secret := w.model.Writes[len(w.model.Writes)-1].Revision
+	env.Must(0, owner.purge(w.words(path)))
+	env.Must(0, owner.command(settleNow))
+	env.Must(0, owner.pair(w.words(name)))
 	newcomer := w.device(name)
 	owner.stop()
 	newcomer.stop()
 	r.takers, r.newcomer = append(r.takers, newcomer), newcomer
 	w.agreeInTurns(r)
-	if !w.rosterOf(owner.disk.acts).Get(owner.id).Paired() {
-		w.stats["sponsors that turn out to be removed"]++ // Such a device erases nothing, and deposits for nobody.
+	if !w.model.RosterOf(owner.Disk.Acts).Get(owner.ID).Paired() {
+		w.env.Stats["sponsors that turn out to be removed"]++ // Such a device erases nothing, and deposits for nobody.
 		return
 	}
-	if newcomer.joining {
-		fail("turns", "%s agrees with its sponsor, and is still joining", name)
+	if newcomer.Joining {
+		env.Fail("turns", "%s agrees with its sponsor, and is still joining", name)
 	}
 	if !w.clearTheWay(owner, r) {
-		w.stats["purges that wait for an absent device"]++
+		w.env.Stats["purges that wait for an absent device"]++
 		return
 	}
 	days := daysToErase
-	if w.everOldErasing || w.upgrades != nil || len(w.traitors) > 0 {
-		days += int(holesWait / day)
+	if w.model.EverOldErasing || w.model.Upgrades != nil || len(w.model.Traitors) > 0 {
+		days += int(holesWait / env.Day)
 	}
 	var waiting []*device
 	for range days + 1 {
-		waiting = slices.DeleteFunc(slices.Concat(others, []*device{owner, newcomer}), func(d *device) bool { return !d.disk.whole.has(secret) })
+		waiting = slices.DeleteFunc(slices.Concat(others, []*device{owner, newcomer}), func(d *device) bool { return !d.Disk.Whole.Has(secret) })
 		if len(waiting) == 0 {
-			w.stats["purges erased in turns"]++
+			w.env.Stats["purges erased in turns"]++
 			return
 		}
-		w.pass(day)
+		w.pass(env.Day)
 		r.round()
 	}
 	// An edit whose key no taker has stops checkpoints, and the device says so. See the known script erasing-waits-for-a-key.
 	owner.start()
 	defer owner.stop()
-	if owner.core.Replica.Reporter.Unread().Unreadable > 0 && w.needsKeyOfNoTaker(owner, r) {
-		w.stats["purges that wait for an absent key"]++
+	if owner.Core.Replica.Reporter.Unread().Unreadable > 0 && w.needsKeyOfNoTaker(owner, r) {
+		w.env.Stats["purges that wait for an absent key"]++
 		return
 	}
-	fail("turns", "%s has not erased %s after %d days", waiting[0].name, w.label(secret), days)
+	env.Fail("turns", "%s has not erased %s after %d days", waiting[0].Name, w.model.Label(secret), days)
 }
 
 // clearTheWay lets erasing wait for some days, if anything holds it up. The owner then removes the devices that are gone, and confirms
@@ -150,25 +152,25 @@ func (w *world) clearTheWay(owner *device, r *rota) bool {
 		return true
 	}
 	for range daysHeldUp {
-		w.pass(day)
+		w.pass(env.Day)
 		r.round()
 	}
-	awaited := func(d *device) bool { return !d.destroyed && slices.Contains(absent, d.id) }
+	awaited := func(d *device) bool { return !d.Destroyed && slices.Contains(absent, d.ID) }
 	if !r.removesAway && slices.ContainsFunc(r.away, awaited) {
 		return false
 	}
 	owner.start()
 	for _, id := range absent {
-		if owner.core.Replica.Roster().Get(id).Paired() {
-			must(0, owner.command(func(c *core.Core) error { return c.Remove(id) }))
-			w.stats["absent devices removed"]++
+		if owner.Core.Replica.Roster().Get(id).Paired() {
+			env.Must(0, owner.command(func(c *core.Core) error { return c.Remove(id) }))
+			w.env.Stats["absent devices removed"]++
 		}
 	}
 	owner.stop()
 	w.agreeInTurns(r)
 	for _, d := range r.takers {
 		d.start()
-		must(0, d.confirmThose(func(*revision) bool { return true }))
+		env.Must(0, d.confirmThose(func(*model.Revision) bool { return true }))
 		d.stop()
 	}
 	return true
@@ -176,8 +178,8 @@ func (w *world) clearTheWay(owner *device, r *rota) bool {
 
 // absentFor returns the devices that one counts as paired, and that take no turns.
 func (r *rota) absentFor(d *device) (absent []format.DeviceID) {
-	for _, m := range d.w.rosterOf(d.disk.acts).Members {
-		if m.Paired() && !m.Paper && !slices.ContainsFunc(r.takers, func(o *device) bool { return o.id == m.ID }) {
+	for _, m := range d.w.model.RosterOf(d.Disk.Acts).Members {
+		if m.Paired() && !m.Paper && !slices.ContainsFunc(r.takers, func(o *device) bool { return o.ID == m.ID }) {
 			absent = append(absent, m.ID)
 		}
 	}
@@ -195,9 +197,9 @@ func (w *world) needsKeyOfNoTaker(d *device, r *rota) bool {
 
 // newcomersStock counts what the device that checkGoesOn has paired has received while joining.
 func (r *rota) newcomersStock() int {
-	if r.newcomer == nil || !r.newcomer.joining {
+	if r.newcomer == nil || !r.newcomer.Joining {
 		return 0
 	}
-	disk := r.newcomer.disk
-	return disk.holds.count() + disk.acts.count() + len(disk.Tables[kv.Chunks])
+	disk := r.newcomer.Disk
+	return disk.Holds.Count() + disk.Acts.Count() + len(disk.Tables[kv.Chunks])
 }

@@ -26,15 +26,15 @@ func (w *world) asideFrom() int {
 
 // workAside starts the core's next long work, if it has any.
 func (d *device) workAside() {
-	began := d.core
+	began := d.Core
 	work := began.Replica.Aside.NextWork()
 	if work == nil {
 		return
 	}
-	d.w.stats["works set aside"]++
+	d.w.env.Stats["works set aside"]++
 	next, stop := iter.Pull(func(pause func(struct{}) bool) {
 		work(func(f func()) bool {
-			if d.w.ended || !pause(struct{}{}) || d.core != began {
+			if d.w.ended || !pause(struct{}{}) || d.Core != began {
 				return false
 			}
 			f()
@@ -44,15 +44,15 @@ func (d *device) workAside() {
 	d.w.unfinished = append(d.w.unfinished, stop)
 	var resume func()
 	resume = func() {
-		if d.core == began && d.asleep {
-			d.w.after(time.Second, resume)
+		if d.Core == began && d.asleep {
+			d.w.env.After(time.Second, resume)
 		} else if _, more := next(); more {
-			d.w.after(d.w.upTo(longestPause), resume)
-		} else if d.core == began {
+			d.w.env.After(d.w.env.UpTo(longestPause), resume)
+		} else if d.Core == began {
 			d.flush()
 		}
 	}
-	d.w.after(0, resume)
+	d.w.env.After(0, resume)
 }
 
 // endAside frees the work that a run leaves unfinished.
@@ -65,9 +65,9 @@ func (w *world) endAside() {
 
 // savedAhead returns what a device's attic has already. Only work that was set aside may fill that ahead of an erasure.
 func (w *world) savedAhead(d *device) (saved []kv.Write) {
-	for _, file := range d.disk.attic {
+	for _, file := range d.Disk.Attic {
 		if w.aside {
-			saved = append(saved, w.openAttic(d, file.data)...)
+			saved = append(saved, w.model.OpenAttic(d.Device, file.Data)...)
 		}
 	}
 	return saved

@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"keystead.example/keystead/lab/sim/scripts"
 )
 
 func TestWorkAsideKeepsThePromises(t *testing.T) {
@@ -10,7 +12,7 @@ func TestWorkAsideKeepsThePromises(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			works := 0
-			for _, script := range []string{Script(seed), TanglesScript(seed), TraitorScript(seed, []string{"wrong", "empty"})} {
+			for _, script := range []string{scripts.Random(seed), scripts.Tangles(seed), scripts.Traitor(seed, []string{"wrong", "empty"})} {
 				r := Run(t.Context(), "setup aside\n"+script, seed, nil)
 				if works += r.Stats["works set aside"]; r.Failure != nil {
 					t.Errorf("%v in:\n%s", r.Failure, script)

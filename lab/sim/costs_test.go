@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/signature"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/lab/sim/model"
 )
 
 // figures are what one situation cost. Bytes are those of IP, as package sim estimates them.
@@ -226,18 +227,18 @@ func (s situation) measure(t *testing.T, seed uint64) (figures, error) {
 	// The trace shows where a cost comes from, and is off because it is long. Set it when a figure moves.
 	// Its cost was not measured, and no journal entry covers it.
 	if os.Getenv("COSTS_TRACE") != "" {
-		w.trace = t.Output()
+		w.env.Trace = t.Output()
 	}
-	start, before := w.now, w.counts()
+	start, before := w.env.Now, w.counts()
 	failure := w.run(s.action).Failure
 	wakes := 0
 	for ; s.wakes && wakes < 20 && (wakes == 0 || !w.level(w.device("B"))); wakes++ {
 		failure = w.run("wait 1m\nstart B\nwait 10s\nstop B").Failure
 	}
-	for w.now-start < 10*time.Minute && failure == nil && !s.wakes && !w.level(w.survivors()...) {
-		failure = w.run(fmt.Sprint("wait ", max((w.now-start)/200, time.Millisecond))).Failure
+	for w.env.Now-start < 10*time.Minute && failure == nil && !s.wakes && !w.level(w.survivors()...) {
+		failure = w.run(fmt.Sprint("wait ", max((w.env.Now-start)/200, time.Millisecond))).Failure
 	}
-	took, level := w.now-start, w.level(append(w.survivors(), w.device("B"))...)
+	took, level := w.env.Now-start, w.level(append(w.survivors(), w.device("B"))...)
 	if failure == nil {
 		failure = w.run(s.after).Failure
 	}
@@ -249,10 +250,10 @@ func (s situation) measure(t *testing.T, seed uint64) (figures, error) {
 	if got["wakes"] = float64(wakes); !s.wakes {
 		got["seconds"] = took.Seconds()
 	}
-	if delay := w.device("B").hardware().up.delay; delay != 0 {
+	if delay := w.device("B").hardware().up.Delay; delay != 0 {
 		got["round trips"] = got["seconds"] / (2*delay + 3*time.Millisecond).Seconds()
 	}
-	got["state kB"] = float64(len(w.device("B").disk.Tables[kv.Meta]["state"])) / 1000
+	got["state kB"] = float64(len(w.device("B").Disk.Tables[kv.Meta]["state"])) / 1000
 	switch {
 	case failure != nil:
 		return got, failure
@@ -265,9 +266,9 @@ func (s situation) measure(t *testing.T, seed uint64) (figures, error) {
 // level reports whether the devices have every revision and chunk on disk.
 func (w *world) level(devices ...*device) bool {
 	return !slices.ContainsFunc(devices, func(d *device) bool {
-		lacks := func(r *revision) bool { return !d.disk.holds.has(r) && !d.disk.acts.has(r) }
-		return slices.ContainsFunc(w.revisions, func(r *revision) bool {
-			return lacks(r) || slices.ContainsFunc(r.Chunks, func(h format.Hash) bool { return !d.disk.hasChunk(h) })
+		lacks := func(r *model.Revision) bool { return !d.Disk.Holds.Has(r) && !d.Disk.Acts.Has(r) }
+		return slices.ContainsFunc(w.model.Revisions, func(r *model.Revision) bool {
+			return lacks(r) || slices.ContainsFunc(r.Chunks, func(h format.Hash) bool { return !d.Disk.HasChunk(h) })
 		})
 	})
 }
@@ -276,14 +277,14 @@ func (w *world) counts() figures {
 	signed, verified := signature.Counts()
 	h := w.device("B").hardware()
 	counts := figures{
-		"all kB": float64(w.stats["bytes"]) / 1000, "B's kB": float64(h.up.bytes+h.down.bytes) / 1000,
+		"all kB": float64(w.env.Stats["bytes"]) / 1000, "B's kB": float64(h.up.Bytes+h.down.Bytes) / 1000,
 		"signed": float64(signed), "verified": float64(verified),
 	}
 	for name, stat := range map[string]string{
 		"sent": "messages", "received": "messages received", "handshakes": "handshakes",
 		"device fsyncs": "device commits", "mailbox fsyncs": "mailbox commits",
 	} {
-		counts[name] = float64(w.stats[stat])
+		counts[name] = float64(w.env.Stats[stat])
 	}
 	return counts
 }

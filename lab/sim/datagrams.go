@@ -19,13 +19,6 @@ type datagramSettings struct {
 	dozing    bool // in the middle of a long wait
 }
 
-func withDatagrams(script string, rough bool) string {
-	if rough {
-		return "setup rough\n" + script
-	}
-	return "setup datagrams\n" + script
-}
-
 // dozeAfter is how much of each end of a long wait has leases. Between them all paths keep a connection,
 // since days of asks would be most of a run's events.
 const dozeAfter = 3 * time.Minute
@@ -33,11 +26,11 @@ const dozeAfter = 3 * time.Minute
 // pass lets time go by.
 func (w *world) pass(d time.Duration) {
 	if !w.datagrams || d < 4*dozeAfter {
-		w.elapse(d)
+		w.env.Elapse(d)
 		return
 	}
 	for _, span := range []time.Duration{dozeAfter, d - 2*dozeAfter} {
-		w.elapse(span)
+		w.env.Elapse(span)
 		w.dozing = !w.dozing
 		for _, d := range w.devices {
 			if d.carrier != nil {
@@ -45,7 +38,7 @@ func (w *world) pass(d time.Duration) {
 			}
 		}
 	}
-	w.elapse(dozeAfter)
+	w.env.Elapse(dozeAfter)
 }
 
 // tickets is a folder's file of them.
@@ -82,16 +75,16 @@ type carried struct {
 func (d *device) newCarrier() *carrier {
 	h := d.hardware()
 	if h.udp.random == nil {
-		h.udp.source = d.w.stream("datagrams of " + d.name)
+		h.udp.source = d.w.env.Stream("datagrams of " + d.Name)
 		if h.udp.random = rand.New(h.udp.source); d.w.rough {
 			h.udp.roughen()
 		}
 	}
-	world := &courier.World{Wall: d.wall, Rand: h.udp.source, Mono: func() time.Duration {
+	world := &courier.World{Wall: d.Wall, Rand: h.udp.source, Mono: func() time.Duration {
 		if d.asleep {
 			return d.sleptAt - d.slept
 		}
-		return d.w.now - d.slept
+		return d.w.env.Now - d.slept
 	}}
 	return &carrier{Courier: courier.New(world, &d.tickets.Passes, courier.Network(h.udp.network)), d: d, sockets: map[wire.Path]udpSocket{}}
 }
@@ -115,7 +108,7 @@ func (c *carrier) line(path wire.Path) *carried {
 }
 
 func (c *carrier) follow(out *core.Output) {
-	if key := c.d.core.Replica.TicketKey(); key != c.d.tickets.key {
+	if key := c.d.Core.Replica.TicketKey(); key != c.d.tickets.key {
 		c.d.tickets.key = key
 		c.tell(c.Forget)
 	}
@@ -133,7 +126,7 @@ func (c *carrier) steer() {
 	var wants []courier.Want
 	for _, l := range c.lines {
 		want := courier.Want{Path: l.path}
-		if c.d.w.dozing || c.d.core.Scheduler.Holds(l.path) {
+		if c.d.w.dozing || c.d.Core.Scheduler.Holds(l.path) {
 			want.Use = courier.Hold
 		}
 		wants = append(wants, want)
@@ -153,7 +146,7 @@ func (c *carrier) tell(event func()) {
 func (c *carrier) stepIn(delay time.Duration) {
 	c.timer++
 	timer := c.timer
-	c.d.w.after(delay, func() {
+	c.d.w.env.After(delay, func() {
 		if c.timer != timer || c.d.carrier != c {
 			return
 		}
@@ -179,7 +172,7 @@ func (c *carrier) finish() {
 	c.leaving, c.d.flushing = true, true
 	c.d.timer++
 	c.d.w.pass(0)
-	for end := c.d.w.now + 2*time.Second; c.Delivering() && c.d.w.now < end; {
+	for end := c.d.w.env.Now + 2*time.Second; c.Delivering() && c.d.w.env.Now < end; {
 		c.d.w.pass(10 * time.Millisecond)
 	}
 }
@@ -239,7 +232,7 @@ func (c *carrier) report(k *core.Core, a courier.Action) {
 		l.up, l.failed = true, false
 		welcomed(k, a.Path, a.Message.(*wire.Welcome))
 	case courier.Down:
-		c.d.w.logf("%s takes %s to be down", c.d.name, l.conn)
+		c.d.w.env.Logf("%s takes %s to be down", c.d.Name, l.conn)
 		l.open, l.up, l.failed = false, false, true
 		k.Scheduler.Down(a.Path)
 	case courier.Receive:
@@ -247,8 +240,8 @@ func (c *carrier) report(k *core.Core, a courier.Action) {
 	case courier.Moved:
 		k.Scheduler.Leased(a.Path, a.Leased)
 	case courier.Missed:
-		c.d.w.logf("%s may have missed something on %s", c.d.name, l.conn)
-		c.d.w.stats["gaps in leases"]++
+		c.d.w.env.Logf("%s may have missed something on %s", c.d.Name, l.conn)
+		c.d.w.env.Stats["gaps in leases"]++
 		k.Scheduler.Missed(a.Path)
 	case courier.Deafened:
 		k.Scheduler.Deafened(a.Path)

@@ -11,23 +11,25 @@ import (
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/lab/sim/env"
+	"keystead.example/keystead/lab/sim/model"
 )
 
 // edit saves a draft, and tells the model of it once it is durable. noted may be nil.
-func (d *device) edit(noted *write, draft func(state *records.State, now int64) (records.Draft, error)) error {
+func (d *device) edit(noted *model.Write, draft func(state *records.State, now int64) (records.Draft, error)) error {
 	return d.command(func(c *core.Core) error {
 		state, err := c.Replica.Records()
 		if err != nil {
 			return err
 		}
-		made, err := draft(state, d.wall().UnixMilli())
+		made, err := draft(state, d.Wall().UnixMilli())
 		if err != nil {
 			return err
 		}
 		hash, err := c.Replica.Save(made)
 		if err == nil && noted != nil && len(made.Bodies) > 0 {
-			noted.device, noted.hash, d.saving = d, hash, append(d.saving, noted)
-			noted.changes, noted.parents = changesOf(made, "")
+			noted.Device, noted.Hash, d.saving = d.Device, hash, append(d.saving, noted)
+			noted.Changes, noted.Parents = model.ChangesOf(made, "")
 		}
 		return err
 	})
@@ -43,26 +45,26 @@ func splitField(text string) (path, field string) {
 }
 
 func (d *device) put(target, value string) error {
-	if d.w.values[value] != nil {
-		fail("script", "the value %q has been used before", value)
+	if d.w.model.Values[value] != nil {
+		env.Fail("script", "the value %q has been used before", value)
 	}
 	path, field := splitField(target)
-	noted := &write{path: path, value: value}
-	able := d.running() && !d.locked && !d.core.Replica.Joining() && d.core.Replica.Self().Paired()
+	noted := &model.Write{Path: path, Value: value}
+	able := d.running() && !d.Locked && !d.Core.Replica.Joining() && d.Core.Replica.Self().Paired()
 	err := d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
 		made, err := edit.Put(state, now, d.random, edit.Change{Path: path, Set: map[string]string{field: value}})
 		// A held value is replaced only by a change to its field that names it as a parent.
-		_, noted.parents = changesOf(made, field)
-		named := slices.DeleteFunc(held(state, path, field), func(v string) bool { return !noted.names(d.w.values[v]) })
-		noted.replaces = d.w.seen(append(shown(state, path, field), named...))
-		noted.overDelete = slices.Contains(held(state, path, records.FieldState), "deleted")
-		noted.undeletes = slices.Contains(shown(state, path, records.FieldState), "deleted")
-		noted.uproots = slices.Contains(shown(state, path, field), plantedValue)
+		_, noted.Parents = model.ChangesOf(made, field)
+		named := slices.DeleteFunc(model.Held(state, path, field), func(v string) bool { return !noted.Names(d.w.model.Values[v]) })
+		noted.Replaces = d.w.model.Seen(append(model.Shown(state, path, field), named...))
+		noted.OverDelete = slices.Contains(model.Held(state, path, records.FieldState), "deleted")
+		noted.Undeletes = slices.Contains(model.Shown(state, path, records.FieldState), "deleted")
+		noted.Uproots = slices.Contains(model.Shown(state, path, field), model.PlantedValue)
 		return made, err
 	})
 	// Random scripts only try their commands, so a device that refused every save would pass them.
-	if able && err != nil && !errors.Is(err, errCrashed) && d.w.honest(d) {
-		fail("refused", "%s is paired and unlocked, and cannot save: %v", d.name, err)
+	if able && err != nil && !errors.Is(err, errCrashed) && d.w.model.Honest(d.Device) {
+		env.Fail("refused", "%s is paired and unlocked, and cannot save: %v", d.Name, err)
 	}
 	return err
 }
@@ -78,14 +80,14 @@ func (d *device) open(l *line) error {
 
 // save sets a field in the version that open noted.
 func (d *device) save(l *line) error {
-	field, noted := l.word(), &write{path: d.form.Path, value: l.word()}
-	noted.replaces = l.seen([]string{d.form.Fields[field]})
+	field, noted := l.word(), &model.Write{Path: d.form.Path, Value: l.word()}
+	noted.Replaces = l.model.Seen([]string{d.form.Fields[field]})
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
-		return edit.Put(state, now, d.random, edit.Change{Path: d.form.Path, Set: map[string]string{field: noted.value}, Base: d.form.Version})
+		return edit.Put(state, now, d.random, edit.Change{Path: d.form.Path, Set: map[string]string{field: noted.Value}, Base: d.form.Version})
 	})
 }
 
-func (d *device) unique() string { return fmt.Sprintf("%s%x", d.name, d.random.Uint64()>>24) }
+func (d *device) unique() string { return fmt.Sprintf("%s%x", d.Name, d.random.Uint64()>>24) }
 
 func (d *device) set(l *line) error { return d.put(l.word(), l.optional(d.unique())) }
 
@@ -100,66 +102,54 @@ func (d *device) edits(l *line) (err error) {
 }
 
 func (d *device) attach(l *line) error {
-	noted := &write{path: l.word(), value: l.word(), file: make([]byte, l.number())}
-	must(d.random.Read(noted.file))
+	noted := &model.Write{Path: l.word(), Value: l.word(), File: make([]byte, l.number())}
+	env.Must(d.random.Read(noted.File))
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
-		if err := edit.CanAttach(state, noted.path, noted.value); err != nil {
+		if err := edit.CanAttach(state, noted.Path, noted.Value); err != nil {
 			return records.Draft{}, err
 		}
-		f := must(codec.Seal(bytes.NewReader(noted.file), d.random, func(chunk []byte) error {
-			d.core.Replica.Stock.PutChunk(chunk)
+		f := env.Must(codec.Seal(bytes.NewReader(noted.File), d.random, func(chunk []byte) error {
+			d.Core.Replica.Stock.PutChunk(chunk)
 			return nil
 		}))
-		return edit.Attach(state, now, d.random, noted.path, noted.value, f)
+		return edit.Attach(state, now, d.random, noted.Path, noted.Value, f)
 	})
 }
 
 func (d *device) detach(l *line) error {
-	noted, name := &write{path: l.word()}, l.word()
-	noted.replaces = l.seen([]string{name})
+	noted, name := &model.Write{Path: l.word()}, l.word()
+	noted.Replaces = l.model.Seen([]string{name})
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
-		return edit.Detach(state, now, d.random, noted.path, name)
+		return edit.Detach(state, now, d.random, noted.Path, name)
 	})
 }
 
 func (d *device) delete(l *line) error {
-	noted := &write{path: l.word(), trashes: true}
+	noted := &model.Write{Path: l.word(), Trashes: true}
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
-		noted.replaces, noted.alongside = l.seen(shown(state, noted.path, "")), held(state, noted.path, "")
-		return edit.Delete(state, now, d.random, noted.path)
+		noted.Replaces, noted.Alongside = l.model.Seen(model.Shown(state, noted.Path, "")), model.Held(state, noted.Path, "")
+		return edit.Delete(state, now, d.random, noted.Path)
 	})
 }
 
 func (d *device) purge(l *line) error {
-	noted := &write{path: l.word()}
+	noted := &model.Write{Path: l.word()}
 	return d.edit(noted, func(state *records.State, now int64) (records.Draft, error) {
-		noted.replaces = l.seen(slices.Concat(shown(state, noted.path, ""), trashed(state, noted.path), held(state, noted.path, "")))
+		noted.Replaces = l.model.Seen(slices.Concat(model.Shown(state, noted.Path, ""), model.Trashed(state, noted.Path), model.Held(state, noted.Path, "")))
 		if state.Lacks() != nil {
-			noted.replaces = d.w.withAncestors(noted.replaces)
+			noted.Replaces = d.w.model.WithAncestors(noted.Replaces)
 		}
 		// A held value at this path may have been written over one that is shown as another record's.
 		for _, r := range state.List(false) {
-			if r.Path != noted.path {
-				elsewhere := shown(state, r.Path, "")
-				noted.replaces = slices.DeleteFunc(noted.replaces, func(old *write) bool { return slices.Contains(elsewhere, old.value) })
+			if r.Path != noted.Path {
+				elsewhere := model.Shown(state, r.Path, "")
+				noted.Replaces = slices.DeleteFunc(noted.Replaces, func(old *model.Write) bool { return slices.Contains(elsewhere, old.Value) })
 			}
 		}
-		noted.buries = d.behindPlanted(state, noted)
-		noted.replaces = append(noted.replaces, noted.buries...)
-		return edit.Purge(state, now, d.random, noted.path)
+		noted.Buries = d.behindPlanted(state, noted)
+		noted.Replaces = append(noted.Replaces, noted.Buries...)
+		return edit.Purge(state, now, d.random, noted.Path)
 	})
-}
-
-// withAncestors adds to some writes all that they descend from.
-func (w *world) withAncestors(writes []*write) []*write {
-	for i := 0; i < len(writes); i++ {
-		for _, old := range w.writes {
-			if writes[i].names(old) && !slices.Contains(writes, old) {
-				writes = append(writes, old)
-			}
-		}
-	}
-	return slices.DeleteFunc(writes, func(old *write) bool { return old.value == "" })
 }
 
 func (d *device) rename(l *line) error {
@@ -170,7 +160,7 @@ func (d *device) rename(l *line) error {
 
 // choose makes a value current that is held or in conflict.
 func (d *device) choose(l *line) error {
-	value, noted := l.word(), new(write)
+	value, noted := l.word(), new(model.Write)
 	err := d.edit(nil, func(state *records.State, now int64) (records.Draft, error) {
 		values := state.Held()
 		for _, c := range state.Conflicts() {
@@ -178,14 +168,14 @@ func (d *device) choose(l *line) error {
 		}
 		for _, v := range values {
 			if v.Value == value {
-				noted.replaces = l.seen(shown(state, v.Path, v.Field))
+				noted.Replaces = l.model.Seen(model.Shown(state, v.Path, v.Field))
 				return edit.Choose(state, now, d.random, v.ID)
 			}
 		}
 		return records.Draft{}, errors.New("that value is neither held nor in conflict")
 	})
-	for _, old := range noted.replaces {
-		old.rejected = old.rejected || err == nil && old.value != value
+	for _, old := range noted.Replaces {
+		old.Rejected = old.Rejected || err == nil && old.Value != value
 	}
 	return err
 }

@@ -11,6 +11,8 @@ import (
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/lab/sim/env"
+	"keystead.example/keystead/lab/sim/model"
 )
 
 // expect checks one fact on each of some devices.
@@ -18,18 +20,18 @@ func (l *line) expect() error {
 	devices, name := l.someDevices(), l.word()
 	fact := facts[name]
 	if devices == nil || fact == nil && name != "agree" {
-		fail("script", "unknown device or fact")
+		env.Fail("script", "unknown device or fact")
 	}
 	return each(l, devices, func(d *device, l *line) error {
 		if !d.running() {
-			fail("script", "%s is not running", d.name)
+			env.Fail("script", "%s is not running", d.Name)
 		}
 		if name == "agree" {
 			return l.agree(d, devices[0])
 		}
 		got := fact(d, l)
 		if want := strings.Join(l.words, " "); got != want {
-			return fmt.Errorf("%s has %s", d.name, got)
+			return fmt.Errorf("%s has %s", d.Name, got)
 		}
 		return nil
 	})
@@ -44,49 +46,49 @@ var facts = map[string]func(*device, *line) string{
 	"record": func(d *device, l *line) string { return d.values(l.word(), "") },
 	"history": func(d *device, l *line) string {
 		var values []string
-		history, _ := must(d.core.Replica.Records()).History(l.word())
+		history, _ := env.Must(d.Core.Replica.Records()).History(l.word())
 		for _, v := range history {
-			if d.w.values[v.Value] != nil {
+			if d.w.model.Values[v.Value] != nil {
 				values = append(values, v.Value)
 			}
 		}
-		return list(values)
+		return model.List(values)
 	},
 	"held": func(d *device, _ *line) string {
 		var values []string
-		for _, v := range must(d.core.Replica.Records()).Held() {
-			if d.w.values[v.Value] != nil {
+		for _, v := range env.Must(d.Core.Replica.Records()).Held() {
+			if d.w.model.Values[v.Value] != nil {
 				values = append(values, v.Value)
 			}
 		}
-		return list(values)
+		return model.List(values)
 	},
 	"records": func(d *device, _ *line) string {
-		state, err := d.core.Replica.Records()
+		state, err := d.Core.Replica.Records()
 		if err != nil {
 			return "none"
 		}
 		count, _, _ := state.Counts()
 		return fmt.Sprint(count)
 	},
-	"conflicts":  func(d *device, _ *line) string { return fmt.Sprint(d.core.Status().Conflicts) },
-	"warns":      func(d *device, _ *line) string { return yes(warns(d.core)) },
-	"local-only": func(d *device, _ *line) string { return fmt.Sprint(d.core.Replica.Acks.LocalOnly()) },
-	"missing":    func(d *device, _ *line) string { return fmt.Sprint(d.core.Replica.Contact.Missing()) },
-	"to-come":    func(d *device, _ *line) string { return fmt.Sprint(d.core.Status().MissingChunks) },
-	"joined":     func(d *device, _ *line) string { return yes(d.core.Joined()) },
-	"restored":   func(d *device, _ *line) string { return yes(d.core.Status().Restored) },
-	"erased":     func(d *device, _ *line) string { return yes(!d.disk.erased.empty()) },
-	"holes":      func(d *device, _ *line) string { return fmt.Sprint(d.disk.holes.count()) },
-	"attic":      func(d *device, _ *line) string { return yes(len(d.disk.attic) > 0) },
-	"snapshots":  func(d *device, _ *line) string { return fmt.Sprint(d.disk.checkpoints.count()) },
+	"conflicts":  func(d *device, _ *line) string { return fmt.Sprint(d.Core.Status().Conflicts) },
+	"warns":      func(d *device, _ *line) string { return yes(model.Warns(d.Core)) },
+	"local-only": func(d *device, _ *line) string { return fmt.Sprint(d.Core.Replica.Acks.LocalOnly()) },
+	"missing":    func(d *device, _ *line) string { return fmt.Sprint(d.Core.Replica.Contact.Missing()) },
+	"to-come":    func(d *device, _ *line) string { return fmt.Sprint(d.Core.Status().MissingChunks) },
+	"joined":     func(d *device, _ *line) string { return yes(d.Core.Joined()) },
+	"restored":   func(d *device, _ *line) string { return yes(d.Core.Status().Restored) },
+	"erased":     func(d *device, _ *line) string { return yes(!d.Disk.Erased.Empty()) },
+	"holes":      func(d *device, _ *line) string { return fmt.Sprint(d.Disk.Holes.Count()) },
+	"attic":      func(d *device, _ *line) string { return yes(len(d.Disk.Attic) > 0) },
+	"snapshots":  func(d *device, _ *line) string { return fmt.Sprint(d.Disk.Checkpoints.Count()) },
 	// How many it holds, whole or as links.
 	"checkpoints": func(d *device, _ *line) string {
-		held := slices.Collect(d.w.in(d.disk.holds))
-		return fmt.Sprint(len(slices.DeleteFunc(held, func(r *revision) bool { return r.Kind != format.Checkpoint })))
+		held := slices.Collect(d.w.model.In(d.Disk.Holds))
+		return fmt.Sprint(len(slices.DeleteFunc(held, func(r *model.Revision) bool { return r.Kind != format.Checkpoint })))
 	},
-	"fooled":    func(d *device, _ *line) string { return yes(d.fooled) },
-	"done":      func(d *device, _ *line) string { return yes(d.core.Scheduler.Idle()) },
+	"fooled":    func(d *device, _ *line) string { return yes(d.Fooled) },
+	"done":      func(d *device, _ *line) string { return yes(d.Core.Scheduler.Idle()) },
 	"paired":    func(d *device, _ *line) string { return d.members(membership.Paired) },
 	"suspended": func(d *device, _ *line) string { return d.members(membership.Suspended) },
 	"route":     func(d *device, l *line) string { return d.view(l).Route },
@@ -95,23 +97,23 @@ var facts = map[string]func(*device, *line) string{
 	// What another device handed over, as AUTHOR:EDITS:HELD.
 	"brought": func(d *device, l *line) string {
 		var counts []string
-		brought, _ := d.core.Replica.Carried.HandedOver(d.view(l).ID)
+		brought, _ := d.Core.Replica.Carried.HandedOver(d.view(l).ID)
 		for _, b := range brought {
 			counts = append(counts, fmt.Sprintf("%s:%d:%d", baseName(b.Name), b.Edits, b.Held))
 		}
-		return list(counts)
+		return model.List(counts)
 	},
 	"pending": func(d *device, l *line) string {
 		var names []string
 		for _, id := range d.view(l).Pending {
-			names = append(names, l.name(id))
+			names = append(names, l.model.Name(id))
 		}
-		return list(names)
+		return model.List(names)
 	},
 	"uses": func(d *device, l *line) string {
 		servers := l.someServers()
 		routes := slices.DeleteFunc(d.wanted(), func(r *route) bool { return !slices.Contains(servers, r.server) })
-		if len(routes) > 0 && !slices.ContainsFunc(routes, func(r *route) bool { return !d.core.Scheduler.OnStandby(r.path) }) {
+		if len(routes) > 0 && !slices.ContainsFunc(routes, func(r *route) bool { return !d.Core.Scheduler.OnStandby(r.path) }) {
 			return "standby"
 		}
 		return yes(len(routes) > 0)
@@ -120,42 +122,34 @@ var facts = map[string]func(*device, *line) string{
 	// The kinds of warning and alarm that stand.
 	"alarms": func(d *device, _ *line) string {
 		var kinds []string
-		for _, f := range d.core.Replica.Findings.Newest() {
+		for _, f := range d.Core.Replica.Findings.Newest() {
 			if f.Kind.Severity() > findings.Info && !f.Resolved {
 				kinds = append(kinds, string(f.Kind))
 			}
 		}
-		return list(kinds)
+		return model.List(kinds)
 	},
 }
 
 func yes(b bool) string { return map[bool]string{true: "yes", false: "no"}[b] }
 
-func list(words []string) string {
-	if len(words) == 0 {
-		return "none"
-	}
-	slices.Sort(words)
-	return strings.Join(slices.Compact(words), " ")
-}
-
 // values lists what the owner wrote that a record shows.
 func (d *device) values(path, field string) string {
-	state, err := d.core.Replica.Records()
+	state, err := d.Core.Replica.Records()
 	if errors.Is(err, replica.ErrJoining) {
 		return "none"
 	}
-	return list(slices.DeleteFunc(shown(must(state, err), path, field), func(v string) bool { return v == "" || d.w.values[v] == nil }))
+	return model.List(slices.DeleteFunc(model.Shown(env.Must(state, err), path, field), func(v string) bool { return v == "" || d.w.model.Values[v] == nil }))
 }
 
 func (d *device) members(standing membership.Standing) string {
 	var names []string
-	for _, m := range d.core.Replica.Roster().Members {
+	for _, m := range d.Core.Replica.Roster().Members {
 		if m.Standing() == standing && !m.Paper {
 			names = append(names, baseName(m.Name))
 		}
 	}
-	return list(names)
+	return model.List(names)
 }
 
 // baseName returns a member's name without the number of a renewal.
@@ -167,18 +161,18 @@ func baseName(name string) string {
 // view returns what the device knows of the one that the line names next.
 func (d *device) view(l *line) status.DeviceStatus {
 	other := l.device(l.word())
-	for _, s := range d.core.Status().Devices {
-		if other != nil && s.ID == other.id {
+	for _, s := range d.Core.Status().Devices {
+		if other != nil && s.ID == other.ID {
 			return s
 		}
 	}
-	fail("script", "%s does not know that device", d.name)
+	env.Fail("script", "%s does not know that device", d.Name)
 	return status.DeviceStatus{}
 }
 
 // raised reports whether the device has a finding about a subject, or with "" about any.
 func (d *device) raised(kind findings.Kind, subject string, resolvedToo bool) bool {
-	return slices.ContainsFunc(d.core.Replica.Findings.Newest(), func(f findings.Finding) bool {
+	return slices.ContainsFunc(d.Core.Replica.Findings.Newest(), func(f findings.Finding) bool {
 		return f.Kind == kind && (resolvedToo || !f.Resolved) && (subject == "" || slices.Contains(d.w.subjects(f), subject))
 	})
 }

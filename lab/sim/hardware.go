@@ -9,12 +9,15 @@ import (
 	"keystead.example/keystead/internal/host/paths"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/lab/sim/env"
+	"keystead.example/keystead/lab/sim/links"
+	"keystead.example/keystead/lab/sim/model"
 )
 
 // hardware is a device's link and processor. They outlast its program.
 type hardware struct {
 	lag      time.Duration // of each timer
-	up, down pipe
+	up, down links.Pipe
 	budget   paths.Budget
 	udp      udpNetwork
 
@@ -44,16 +47,16 @@ func (d *device) hardware() *hardware {
 func (d *device) shape(l *line) {
 	const bytesPerKbit = 125
 	h := d.hardware()
-	delay := must(time.ParseDuration(l.optional("0s"))) / 2
+	delay := env.Must(time.ParseDuration(l.optional("0s"))) / 2
 	down, up, differ := strings.Cut(l.optional("0"), "/")
 	if !differ {
 		up = down
 	}
-	loss := must(strconv.ParseFloat(strings.TrimSuffix(l.optional("0"), "%"), 64)) / 100
-	h.up.rate, h.up.delay, h.up.loss = parseSize(up)*bytesPerKbit, delay, loss
-	h.down.rate, h.down.delay, h.down.loss = parseSize(down)*bytesPerKbit, delay, loss
-	if valid := delay >= 0 && h.up.rate >= 0 && h.down.rate >= 0 && loss >= 0 && loss <= 0.05; !valid {
-		fail("script", "a link has no negative delay or rate, and loses at most 5%% of its packets")
+	loss := env.Must(strconv.ParseFloat(strings.TrimSuffix(l.optional("0"), "%"), 64)) / 100
+	h.up.Rate, h.up.Delay, h.up.Loss = parseSize(up)*bytesPerKbit, delay, loss
+	h.down.Rate, h.down.Delay, h.down.Loss = parseSize(down)*bytesPerKbit, delay, loss
+	if valid := delay >= 0 && h.up.Rate >= 0 && h.down.Rate >= 0 && loss >= 0 && loss <= 0.05; !valid {
+		env.Fail("script", "a link has no negative delay or rate, and loses at most 5%% of its packets")
 	}
 }
 
@@ -73,7 +76,7 @@ func (d *device) process(messages int, do func()) {
 
 // work begins the first job. Each takes what it costs by then, so a backlog ends with the overload.
 func (h *hardware) work(w *world) {
-	w.after(time.Duration(h.jobs[0].messages)*h.cost, func() {
+	w.env.After(time.Duration(h.jobs[0].messages)*h.cost, func() {
 		h.jobs[0].done()
 		if h.jobs = h.jobs[1:]; len(h.jobs) > 0 {
 			h.work(w)
@@ -98,7 +101,7 @@ func (w *world) transferTime(skip map[string]bool) time.Duration {
 	size := w.unevenBytes(skip) * 3 / 2
 	for _, d := range w.survivors() {
 		h := d.hardware()
-		up, down = max(up, h.up.timeFor(size)), max(down, h.down.timeFor(size))
+		up, down = max(up, h.up.TimeFor(size)), max(down, h.down.TimeFor(size))
 	}
 	return up + down
 }
@@ -107,21 +110,21 @@ func (w *world) transferTime(skip map[string]bool) time.Duration {
 // or have yet to hand over.
 func (w *world) unevenBytes(skip map[string]bool) (size int) {
 	survivors := w.survivors()
-	uneven := func(holds func(*disk) bool) bool {
+	uneven := func(holds func(*model.Disk) bool) bool {
 		count := 0
 		for _, d := range survivors {
-			if holds(d.disk) {
+			if holds(d.Disk) {
 				count++
 			}
 		}
 		return count > 0 && count < len(survivors)
 	}
-	for _, r := range w.revisions {
-		if uneven(func(d *disk) bool { return d.holds.has(r) || d.acts.has(r) }) {
+	for _, r := range w.model.Revisions {
+		if uneven(func(d *model.Disk) bool { return d.Holds.Has(r) || d.Acts.Has(r) }) {
 			// The model keeps no bodies.
 			whole := r.Raw.Size()
 			for _, d := range survivors {
-				if n := d.core.Replica.Graph().Get(r.Hash); n != nil {
+				if n := d.Core.Replica.Graph().Get(r.Hash); n != nil {
 					whole = n.Size
 				}
 			}
@@ -130,14 +133,14 @@ func (w *world) unevenBytes(skip map[string]bool) (size int) {
 	}
 	seen := map[string]bool{}
 	for _, d := range survivors {
-		for key, chunk := range d.disk.Tables[kv.Chunks] {
+		for key, chunk := range d.Disk.Tables[kv.Chunks] {
 			sent := len(key) == sha256.Size // A spare copy is not.
-			if sent && !seen[key] && !skip[key] && uneven(func(d *disk) bool { return d.Tables[kv.Chunks][key] != nil }) {
+			if sent && !seen[key] && !skip[key] && uneven(func(d *model.Disk) bool { return d.Tables[kv.Chunks][key] != nil }) {
 				size += len(chunk)
 			}
 			seen[key] = true
 		}
-		for _, carriedEdit := range d.disk.Tables[kv.CarriedEdits] {
+		for _, carriedEdit := range d.Disk.Tables[kv.CarriedEdits] {
 			size += len(carriedEdit)
 		}
 	}

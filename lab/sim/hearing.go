@@ -6,35 +6,31 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/lab/sim/env"
+	"keystead.example/keystead/lab/sim/model"
 )
 
 // A device with holes waits a week for a silent peer. The checks go by what the network has carried, and not
 // by the device's own account of it.
 
-const holesWait = 7 * day
+const holesWait = 7 * env.Day
 
 var packetSeed = maphash.MakeSeed()
-
-// utterance is who sent something, and when.
-type utterance struct {
-	by format.DeviceID
-	at time.Duration
-}
 
 // hearing is when the latest thing that has reached a device from a peer was sent, and when it first came.
 type hearing struct{ sent, came time.Duration }
 
 func (d *device) utter(data []byte) {
 	key := maphash.Bytes(packetSeed, data)
-	if _, repeated := d.w.genuine[key]; !repeated {
-		d.w.genuine[key] = utterance{d.id, d.w.now}
+	if _, repeated := d.w.model.Genuine[key]; !repeated {
+		d.w.model.Genuine[key] = model.Utterance{By: d.ID, At: d.w.env.Now}
 	}
 }
 
 // overhear notes whose words a message brings, and reports false for a packet that no device sent.
 func (d *device) overhear(m wire.Message) bool {
 	recognise := func(data []byte) bool {
-		u, sent := d.w.genuine[maphash.Bytes(packetSeed, data)]
+		u, sent := d.w.model.Genuine[maphash.Bytes(packetSeed, data)]
 		if sent {
 			d.hear(u)
 		}
@@ -53,19 +49,19 @@ func (d *device) overhear(m wire.Message) bool {
 	return true
 }
 
-func (d *device) hear(u utterance) {
-	if u.at > d.heard[u.by].sent {
-		d.heard[u.by] = hearing{u.at, d.w.now}
+func (d *device) hear(u model.Utterance) {
+	if u.At > d.heard[u.By].sent {
+		d.heard[u.By] = hearing{u.At, d.w.env.Now}
 	}
 }
 
 // hasAwaited reports whether a device has had holes for a week, and nothing that a peer sent meanwhile.
 func (d *device) hasAwaited(peer *device) bool {
-	lived := d.disk.age-d.disk.wholeAge > holesWait-ageSlack // Time in which it was off does not count.
-	return lived && d.w.now-max(d.wholeAt, d.heard[peer.id].sent) > holesWait
+	lived := d.Disk.Age-d.Disk.WholeAge > holesWait-model.AgeSlack // Time in which it was off does not count.
+	return lived && d.w.env.Now-max(d.WholeAt, d.heard[peer.ID].sent) > holesWait
 }
 
 // mayAwait reports whether a device has yet to live through a week of holes, or to go a week without word of a peer.
 func (d *device) mayAwait(peer format.DeviceID) bool {
-	return d.disk.age-d.disk.wholeAge <= holesWait+ageSlack || d.w.now-d.heard[peer].came <= holesWait
+	return d.Disk.Age-d.Disk.WholeAge <= holesWait+model.AgeSlack || d.w.env.Now-d.heard[peer].came <= holesWait
 }

@@ -18,7 +18,7 @@ func TestWordForASleeperIsSpreadAfterAnOutage(t *testing.T) {
 			if r := w.run(script); r.Failure != nil {
 				t.Fatalf("seed %d: %v", seed+1, r.Failure)
 			}
-			commits = append(commits, w.stats["mailbox commits"])
+			commits = append(commits, w.env.Stats["mailbox commits"])
 		}
 		early, all = early+commits[1]-commits[0], all+commits[2]-commits[0]
 	}

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/lab/sim/env"
 )
 
 const (
@@ -34,20 +35,20 @@ func (i *idleness) count(c *conn, m wire.Message) {
 
 // idle lets retries die down, and then requires near silence for an hour.
 func (w *world) idle(budget int) {
-	w.elapse(time.Hour)
+	w.env.Elapse(time.Hour)
 	// A newcomer waits that long for a sponsor that has gone. What it then hands over is news, and no retry.
-	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.running() && d.core.Replica.Joining() }) {
-		w.elapse(time.Hour)
+	if slices.ContainsFunc(w.devices, func(d *device) bool { return d.running() && d.Core.Replica.Joining() }) {
+		w.env.Elapse(time.Hour)
 	}
 	// So is an answer that the owner is about to give, and the erasing that follows it.
-	for w.ownerAnswers(w.now-time.Hour/2, w.now+time.Hour) {
-		w.elapse(time.Hour / 2)
+	for w.ownerAnswers(w.env.Now-time.Hour/2, w.env.Now+time.Hour) {
+		w.env.Elapse(time.Hour / 2)
 	}
 	missed := map[*device]bool{}
 	for _, d := range w.devices {
 		d.idleness, missed[d] = idleness{calls: map[wire.Path]int{}}, w.missesPeer(d)
 	}
-	w.elapse(time.Hour)
+	w.env.Elapse(time.Hour)
 	for _, d := range w.devices {
 		sent, most := d.idleness.messages, 0
 		for _, calls := range d.idleness.calls {
@@ -56,10 +57,10 @@ func (w *world) idle(budget int) {
 			}
 		}
 		if sent > budget {
-			fail("silence", "%s sent %d messages in an idle hour", d.name, sent)
+			env.Fail("silence", "%s sent %d messages in an idle hour", d.Name, sent)
 		}
 		if most > callBudget {
-			fail("silence", "%s sent %d calls on one path in an idle hour", d.name, most)
+			env.Fail("silence", "%s sent %d calls on one path in an idle hour", d.Name, most)
 		}
 	}
 }
@@ -78,9 +79,9 @@ func (w *world) ownerAnswers(after, by time.Duration) bool {
 
 // missesPeer reports whether a paired device counts one as paired with which it cannot talk.
 func (w *world) missesPeer(d *device) bool {
-	return d.running() && d.core.Replica.Self().Paired() && slices.ContainsFunc(d.core.Replica.Peers(), func(p *replica.Peer) bool {
+	return d.running() && d.Core.Replica.Self().Paired() && slices.ContainsFunc(d.Core.Replica.Peers(), func(p *replica.Peer) bool {
 		return !slices.ContainsFunc(w.devices, func(o *device) bool {
-			return o.id == p.ID && o.running() && recognises(d, o) && sharePath(d, o)
+			return o.ID == p.ID && o.running() && recognises(d, o) && sharePath(d, o)
 		})
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/lab/sim/env"
 )
 
 // A script in known/ asks for the right behaviour, and fails today at its last line. Its header names
@@ -28,12 +29,12 @@ func TestKnownBugs(t *testing.T) {
 	for _, file := range files {
 		t.Run(strings.TrimSuffix(filepath.Base(file), ".txt"), func(t *testing.T) {
 			t.Parallel()
-			script := string(must(os.ReadFile(file)))
+			script := string(env.Must(os.ReadFile(file)))
 			header := knownHeader.FindStringSubmatch(script)
 			if header == nil {
 				t.Fatal(`the script lacks its lines "bug", "seeds" and "fails"`)
 			}
-			seeds := must(strconv.ParseUint(header[2], 10, 64))
+			seeds := env.Must(strconv.ParseUint(header[2], 10, 64))
 			knownbug.Shows(t, header[1], firstShowing(t, script, seeds, regexp.MustCompile(header[3])))
 		})
 	}

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/lab/sim/links"
+	"keystead.example/keystead/lab/sim/scripts"
 )
 
 // onLink returns two connections of a device with this link, to servers that are next to it.
@@ -18,9 +20,9 @@ func onLink(t *testing.T, shape string) (w *world, a, b *conn) {
 }
 
 // arrival sends so many bytes, and returns where the time of their arrival will be.
-func (f *flow) arrival(size int) *time.Duration {
+func arrival(f *links.Flow, size int) *time.Duration {
 	at := new(time.Duration)
-	f.send(&wire.Packet{Data: make([]byte, size)}, func() { *at = f.w.now })
+	f.Send(&wire.Packet{Data: make([]byte, size)}, func() { *at = f.Env.Now })
 	return at
 }
 
@@ -33,9 +35,9 @@ func between(t *testing.T, what string, got, least, most time.Duration) {
 
 func TestConnectionsShareTheLinkAndItsQueue(t *testing.T) {
 	w, a, b := onLink(t, "150ms 256/64")
-	bulk, up := a.down.arrival(640_000), a.up.arrival(8000)
+	bulk, up := arrival(&a.down, 640_000), arrival(&a.up, 8000)
 	w.pass(10 * time.Second)
-	small := b.down.arrival(100)
+	small := arrival(&b.down, 100)
 	w.pass(time.Minute)
 	between(t, "20 seconds' worth, with headers,", *bulk, 20700*time.Millisecond, 21200*time.Millisecond)
 	between(t, "a second's worth in the other direction", *up, time.Second, 1300*time.Millisecond)
@@ -45,7 +47,7 @@ func TestConnectionsShareTheLinkAndItsQueue(t *testing.T) {
 func TestANewConnectionStartsSlowly(t *testing.T) {
 	for size, seconds := range map[int]float64{14_000: 0.5, 15_000: 1.5, 43_000: 1.5, 100_000: 2.5} {
 		w, a, _ := onLink(t, "1s")
-		at := a.down.arrival(size)
+		at := arrival(&a.down, size)
 		if w.pass(time.Minute); at.Seconds() != seconds {
 			t.Errorf("%d bytes took %v", size, *at)
 		}
@@ -56,13 +58,13 @@ func TestLossDelaysAStreamButKeepsItWholeAndSmallPacketsGoFirst(t *testing.T) {
 	w, a, _ := onLink(t, "150ms 1000 5%")
 	var bulk []*time.Duration
 	for range 50 {
-		bulk = append(bulk, a.up.arrival(10_000))
+		bulk = append(bulk, arrival(&a.up, 10_000))
 	}
-	small := a.up.arrival(100)
+	small := arrival(&a.up, 100)
 	w.pass(time.Minute)
 	ordered := slices.IsSortedFunc(bulk, func(x, y *time.Duration) int { return int(*x - *y) })
-	if !ordered || *bulk[0] == 0 || *small < *bulk[0] || *small > *bulk[5] || w.stats["packets lost"] == 0 {
-		t.Errorf("in order: %v; the small one came at %v; %d were lost", ordered, *small, w.stats["packets lost"])
+	if !ordered || *bulk[0] == 0 || *small < *bulk[0] || *small > *bulk[5] || w.env.Stats["packets lost"] == 0 {
+		t.Errorf("in order: %v; the small one came at %v; %d were lost", ordered, *small, w.env.Stats["packets lost"])
 	}
 	between(t, "four seconds' worth", *bulk[49], 6*time.Second, 30*time.Second)
 }
@@ -72,7 +74,7 @@ func TestInputsWaitForTheProcessor(t *testing.T) {
 	a.device.hardware().cost = time.Second
 	var times []time.Duration
 	for _, messages := range []int{1, 4, 0} {
-		a.device.process(messages, func() { times = append(times, w.now) })
+		a.device.process(messages, func() { times = append(times, w.env.Now) })
 	}
 	if w.pass(time.Minute); !slices.Equal(times, []time.Duration{time.Second, 5 * time.Second, 5 * time.Second}) {
 		t.Error(times)
@@ -82,7 +84,7 @@ func TestInputsWaitForTheProcessor(t *testing.T) {
 func TestSlowLinksShortWakesAndOverloadConverge(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10) {
-		if r := Run(t.Context(), PhonesScript(seed), seed, nil); r.Failure != nil {
+		if r := Run(t.Context(), scripts.Phones(seed), seed, nil); r.Failure != nil {
 			t.Errorf("%v\nreplay: keystead-lab sim --phones --seed %d", r.Failure, seed)
 		}
 	}

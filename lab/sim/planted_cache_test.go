@@ -6,6 +6,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"keystead.example/keystead/lab/sim/env"
 )
 
 // buildCache is a folder for the go command's cache. Each planted bug adds about 60 MB, which
@@ -26,7 +28,7 @@ func warmCache(t *testing.T, tested ...string) buildCache {
 // linkedCopy returns a cache that starts with the same files, and is deleted when the test ends.
 func (c buildCache) linkedCopy(t *testing.T) buildCache {
 	dir := t.TempDir()
-	must(0, fs.WalkDir(os.DirFS(string(c)), ".", func(name string, entry fs.DirEntry, err error) error {
+	env.Must(0, fs.WalkDir(os.DirFS(string(c)), ".", func(name string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 			return err

@@ -16,6 +16,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"keystead.example/keystead/lab/sim/env"
 )
 
 // plant shows that the checks can fail. It is off because a whole run takes about an hour of processor time, with some 300
@@ -43,11 +45,11 @@ func seedsOf(scenario string, n int) attempt {
 }
 
 func isRace(scenario string) bool {
-	return strings.Contains(string(must(os.ReadFile(scenario))), "\n# a race\n")
+	return strings.Contains(string(env.Must(os.ReadFile(scenario))), "\n# a race\n")
 }
 
 func tables() []table {
-	scenarios := must(filepath.Glob("scenarios/*.txt"))
+	scenarios := env.Must(filepath.Glob("scenarios/*.txt"))
 	only := func(pass func(file string) bool) []string {
 		return slices.DeleteFunc(slices.Clone(scenarios), func(file string) bool { return !pass(file) })
 	}
@@ -149,7 +151,7 @@ func TestPlantedBugsAreCaught(t *testing.T) {
 
 func readCatchers() map[string]attempt {
 	catchers := map[string]attempt{}
-	for line := range strings.Lines(string(must(os.ReadFile(catchersFile)))) {
+	for line := range strings.Lines(string(env.Must(os.ReadFile(catchersFile)))) {
 		name, words, _ := strings.Cut(line, "\t")
 		catchers[name] = strings.Fields(words)
 	}
@@ -170,7 +172,7 @@ func writeCatchers(t *testing.T, catchers map[string]attempt) {
 
 // source returns the file that a bug changes, and its text.
 func (b bug) source(t *testing.T) (file, text string) {
-	file = must(filepath.Abs("../../internal/" + b.file))
+	file = env.Must(filepath.Abs("../../internal/" + b.file))
 	data, err := os.ReadFile(file)
 	if n := strings.Count(string(data), b.old); n != 1 {
 		t.Errorf("%q: %s has its text %d times (%v): bring the table up to date", b.name, b.file, n, err)
@@ -185,8 +187,8 @@ func (b bug) overlay(t *testing.T) string {
 		t.FailNow()
 	}
 	changed, overlay := filepath.Join(t.TempDir(), "changed.go"), filepath.Join(t.TempDir(), "overlay.json")
-	must(0, os.WriteFile(changed, []byte(strings.Replace(text, b.old, b.new, 1)), 0o600))
-	must(0, os.WriteFile(overlay, must(json.Marshal(map[string]map[string]string{"Replace": {file: changed}})), 0o600))
+	env.Must(0, os.WriteFile(changed, []byte(strings.Replace(text, b.old, b.new, 1)), 0o600))
+	env.Must(0, os.WriteFile(overlay, env.Must(json.Marshal(map[string]map[string]string{"Replace": {file: changed}})), 0o600))
 	return overlay
 }
 

@@ -37,7 +37,7 @@ func countReturn(t *testing.T, before, after string, limits ...limit) {
 				t.Fatalf("seed %d: %v", seed+1, r.Failure)
 			}
 			for i, limit := range limits {
-				spent[i] += []int{-1, 1}[part] * w.stats[limit.stat]
+				spent[i] += []int{-1, 1}[part] * w.env.Stats[limit.stat]
 			}
 		}
 	}

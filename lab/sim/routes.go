@@ -7,6 +7,8 @@ import (
 	"keystead.example/keystead/internal/host/paths"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/lab/sim/env"
+	"keystead.example/keystead/lab/sim/links"
 )
 
 // After parkAfter of failed dials, no more are simulated until one would succeed.
@@ -68,9 +70,9 @@ func (d *device) want(wanted []wire.Path) {
 // plan replaces whatever the route was waiting for.
 func (d *device) plan(r *route, delay time.Duration, then func()) {
 	r.attempt++
-	r.due, r.parked = d.w.now+delay, false
+	r.due, r.parked = d.w.env.Now+delay, false
 	attempt := r.attempt
-	d.w.after(delay, func() {
+	d.w.env.After(delay, func() {
 		if r.attempt == attempt && !r.unwanted {
 			then()
 		}
@@ -83,28 +85,28 @@ func (d *device) dialIn(r *route, delay time.Duration) { d.plan(r, delay, func()
 // redialIn plans a dial that must also wait for its turn. since is when the last began, or the connection ended.
 func (d *device) redialIn(r *route, delay, since time.Duration) {
 	d.plan(r, delay, func() {
-		now := epoch.Add(d.w.now)
-		d.dialIn(r, d.hardware().budget.Turn(now, epoch.Add(since), d.w.upTo).Sub(now))
+		now := env.Epoch.Add(d.w.env.Now)
+		d.dialIn(r, d.hardware().budget.Turn(now, env.Epoch.Add(since), d.w.env.UpTo).Sub(now))
 	})
 }
 
 // roundTrip is to a server and back, behind whatever is now queued on the link.
 func (d *device) roundTrip(s *server) time.Duration {
 	h := d.hardware()
-	return 3*s.latency + h.up.trip(d.w.now) + h.down.trip(d.w.now)
+	return 3*s.latency + h.up.Trip(d.w.env.Now) + h.down.Trip(d.w.env.Now)
 }
 
 // dial takes a round trip for TCP, and goes on to the handshake.
 func (d *device) dial(r *route) {
 	w, budget := d.w, &d.hardware().budget
-	r.due, r.dialled = 0, w.now
-	trip, limit := d.roundTrip(r.server), budget.ConnectWithin(epoch.Add(w.now), &r.backoff)
-	w.after(min(trip, limit), func() {
+	r.due, r.dialled = 0, w.env.Now
+	trip, limit := d.roundTrip(r.server), budget.ConnectWithin(env.Epoch.Add(w.env.Now), &r.backoff)
+	w.env.After(min(trip, limit), func() {
 		if trip >= limit {
 			d.dialFailed(r)
 			return
 		}
-		budget.Answered(epoch.Add(r.dialled+limit), trip)
+		budget.Answered(env.Epoch.Add(r.dialled+limit), trip)
 		var wait time.Duration
 		if d.carrier != nil && !r.unwanted && d.reaches(r.server) {
 			wait = d.carrier.Reached(r.path, trip)
@@ -124,21 +126,21 @@ func (d *device) dial(r *route) {
 // handshake takes another round trip, for TLS, and the processor's time.
 func (d *device) handshake(r *route) {
 	w, h := d.w, d.hardware()
-	trip, spent := d.roundTrip(r.server), w.now-r.dialled
+	trip, spent := d.roundTrip(r.server), w.env.Now-r.dialled
 	if spent+trip > paths.LateDial {
-		w.after(max(paths.LateDial-spent, 0), func() { d.reportDown(r, (*carrier).Late) })
+		w.env.After(max(paths.LateDial-spent, 0), func() { d.reportDown(r, (*carrier).Late) })
 	}
-	w.after(min(trip, paths.LongestDial-spent), func() {
+	w.env.After(min(trip, paths.LongestDial-spent), func() {
 		if !d.reaches(r.server) {
 			d.dialFailed(r)
 			return
 		}
-		h.up.bytes += connectionBytes / 2
-		h.down.bytes += connectionBytes / 2
-		w.stats["bytes"] += connectionBytes
-		w.stats["handshakes"]++
+		h.up.Bytes += links.ConnectionBytes / 2
+		h.down.Bytes += links.ConnectionBytes / 2
+		w.env.Stats["bytes"] += links.ConnectionBytes
+		w.env.Stats["handshakes"]++
 		d.process(handshakeCost, func() {
-			if w.now-r.dialled >= paths.LongestDial || !d.reaches(r.server) {
+			if w.env.Now-r.dialled >= paths.LongestDial || !d.reaches(r.server) {
 				d.dialFailed(r)
 			} else if !r.unwanted {
 				d.connect(r, min(trip, paths.LateDial))
@@ -155,7 +157,7 @@ func (d *device) reportDown(r *route, how func(*carrier, wire.Path)) {
 		d.input(func(c *core.Core) { c.Scheduler.Down(r.path) })
 	}
 	if !r.failing {
-		r.failing, r.failed = true, d.w.now
+		r.failing, r.failed = true, d.w.env.Now
 	}
 }
 
@@ -166,8 +168,8 @@ func (d *device) dialFailed(r *route) {
 	d.reportDown(r, (*carrier).Closed)
 	// A dial that timed out has done its waiting, so the delay counts from its start.
 	r.due = r.dialled + d.nextBackoff(r, r.dialled, false)
-	if r.parked = !d.reaches(r.server) && d.w.now-r.failed > parkAfter; !r.parked {
-		d.redialIn(r, max(r.due-d.w.now, 0), r.dialled)
+	if r.parked = !d.reaches(r.server) && d.w.env.Now-r.failed > parkAfter; !r.parked {
+		d.redialIn(r, max(r.due-d.w.env.Now, 0), r.dialled)
 	}
 }
 
@@ -176,16 +178,16 @@ func (d *device) lost(r *route, dropped bool) {
 	if r.conn = nil; r.unwanted {
 		return
 	}
-	if r.backoff.Lasted(d.w.now-r.dialled) && !dropped {
+	if r.backoff.Lasted(d.w.env.Now-r.dialled) && !dropped {
 		d.tell(r, (*carrier).Suspect)
 	}
-	r.failing, r.failed = true, d.w.now
-	d.redialIn(r, d.nextBackoff(r, d.w.now, dropped), d.w.now)
+	r.failing, r.failed = true, d.w.env.Now
+	d.redialIn(r, d.nextBackoff(r, d.w.env.Now, dropped), d.w.env.Now)
 }
 
 func (d *device) nextBackoff(r *route, at time.Duration, dropped bool) time.Duration {
-	f := paths.Failure{At: epoch.Add(at), Dropped: dropped, Spare: d.otherUp(r.path)}
-	return r.backoff.Next(f, d.w.upTo)
+	f := paths.Failure{At: env.Epoch.Add(at), Dropped: dropped, Spare: d.otherUp(r.path)}
+	return r.backoff.Next(f, d.w.env.UpTo)
 }
 
 // otherUp reports whether another path of the same role is up.
@@ -199,22 +201,22 @@ func (d *device) otherUp(than wire.Path) bool {
 // unpark goes through the last minutes of the dials that were left out, to find the next.
 // It comes no sooner than the route's place in the round of turns of all that are down.
 func (d *device) unpark(r *route) {
-	due := max(r.due, d.w.now-2*time.Minute)
-	for due < d.w.now {
+	due := max(r.due, d.w.env.Now-2*time.Minute)
+	for due < d.w.env.Now {
 		due += d.nextBackoff(r, due, false)
 	}
 	down := slices.DeleteFunc(slices.Clone(d.routes), (*route).up)
 	gap := min(paths.TurnGap, paths.MaxBackoff/time.Duration(len(down)))
 	round := gap * time.Duration(len(down))
-	turn := round - (d.w.now-r.dialled%gap+gap*time.Duration(len(down)-slices.Index(down, r)))%round
-	r.failed = d.w.now
-	d.dialIn(r, max(due-d.w.now, turn))
+	turn := round - (d.w.env.Now-r.dialled%gap+gap*time.Duration(len(down)-slices.Index(down, r)))%round
+	r.failed = d.w.env.Now
+	d.dialIn(r, max(due-d.w.env.Now, turn))
 }
 
 // hurry starts the route's back-off afresh, and brings its next dial forward.
 func (d *device) hurry(r *route, within time.Duration) {
-	r.backoff, r.failed = paths.Backoff{}, d.w.now
-	if delay := d.w.upTo(within); r.parked || r.due > d.w.now+delay {
+	r.backoff, r.failed = paths.Backoff{}, d.w.env.Now
+	if delay := d.w.env.UpTo(within); r.parked || r.due > d.w.env.Now+delay {
 		d.dialIn(r, delay)
 	}
 }
@@ -229,7 +231,7 @@ func (d *device) cameUp(r *route) {
 }
 
 func (d *device) mayEndOutage(first wire.Path) {
-	if d.otherUp(first) || !d.hardware().budget.EndsOutage(d.w.time()) {
+	if d.otherUp(first) || !d.hardware().budget.EndsOutage(d.w.env.Time()) {
 		return
 	}
 	for _, o := range d.routes {

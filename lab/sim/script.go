@@ -12,13 +12,14 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/lab/sim/env"
 )
 
 // Result is how a run went.
 type Result struct {
-	Failure *Failure // nil if every check passed
-	Digest  [32]byte // of every byte stored or sent
-	Stats   Stats
+	Failure *env.Failure // nil if every check passed
+	Digest  [32]byte     // of every byte stored or sent
+	Stats   env.Stats
 	// Refused is the last line whose "try" was refused, or zero.
 	Refused int
 	events  uint64
@@ -34,24 +35,24 @@ func (w *world) run(script string) (result Result) {
 	defer w.endAside()
 	defer func() {
 		if cause := recover(); cause != nil {
-			failure, ok := cause.(*Failure)
+			failure, ok := cause.(*env.Failure)
 			if !ok {
-				failure = &Failure{Check: "panic", Detail: fmt.Sprintf("%v\n%s", cause, debug.Stack())}
+				failure = &env.Failure{Check: "panic", Detail: fmt.Sprintf("%v\n%s", cause, debug.Stack())}
 			}
 			failure.Line, result.Failure = number, failure
 		}
-		result.Digest, result.Stats, result.events = [32]byte(w.digest.Sum(nil)), w.stats, w.events
+		result.Digest, result.Stats, result.events = [32]byte(w.env.Digest.Sum(nil)), w.env.Stats, w.env.Events
 	}()
 	for text := range strings.Lines(script) {
 		number++
 		text, _, _ = strings.Cut(text, "#")
 		if words := strings.Fields(text); len(words) > 0 {
-			w.logf("== %s", strings.Join(words, " "))
-			refused := w.stats[refusals]
+			w.env.Logf("== %s", strings.Join(words, " "))
+			refused := w.env.Stats[refusals]
 			if err := w.execute(words); err != nil {
-				fail("expectation", "%s: %v", strings.Join(words, " "), err)
+				env.Fail("expectation", "%s: %v", strings.Join(words, " "), err)
 			}
-			if w.inspect(); w.stats[refusals] > refused {
+			if w.inspect(); w.env.Stats[refusals] > refused {
 				result.Refused = number
 			}
 		}
@@ -72,14 +73,14 @@ var errNoDevice = errors.New("no such device")
 func (w *world) execute(words []string) error {
 	l := &line{w, words}
 	verb := l.word()
-	if early := verb == "setup" || verb == "vault"; early != (w.paper == nil) {
-		fail("script", `a script has "setup" if it likes, then one "vault", then the rest`)
+	if early := verb == "setup" || verb == "vault"; early != (w.model.Paper == nil) {
+		env.Fail("script", `a script has "setup" if it likes, then one "vault", then the rest`)
 	}
 	switch verb {
 	case "try":
 		if err := w.execute(l.words); err != nil {
-			w.logf("refused: %v", err)
-			w.stats[refusals]++
+			w.env.Logf("refused: %v", err)
+			w.env.Stats[refusals]++
 		}
 		return nil
 	case "not":
@@ -118,7 +119,7 @@ func (w *world) execute(words []string) error {
 	if do := deviceCommands[verb]; do != nil {
 		return l.eachDevice(do)
 	}
-	fail("script", "unknown command %q", verb)
+	env.Fail("script", "unknown command %q", verb)
 	return nil
 }
 
@@ -140,7 +141,7 @@ func (l *line) eachDevice(do func(*device, *line) error) error {
 
 func (l *line) word() string {
 	if len(l.words) == 0 {
-		fail("script", "a word is missing")
+		env.Fail("script", "a word is missing")
 	}
 	return l.optional("")
 }
@@ -157,7 +158,7 @@ func parseSize(text string) int {
 	if digits, ok := strings.CutSuffix(text, "k"); ok {
 		return parseSize(digits) << 10
 	}
-	return must(strconv.Atoi(text))
+	return env.Must(strconv.Atoi(text))
 }
 
 func (l *line) number() int { return parseSize(l.word()) }
@@ -166,14 +167,14 @@ func (l *line) number() int { return parseSize(l.word()) }
 func (l *line) duration() time.Duration {
 	text := l.word()
 	if digits, ok := strings.CutSuffix(text, "d"); ok {
-		return time.Duration(parseSize(digits)) * day
+		return time.Duration(parseSize(digits)) * env.Day
 	}
-	return must(time.ParseDuration(text))
+	return env.Must(time.ParseDuration(text))
 }
 
 func (w *world) device(name string) *device {
 	for _, d := range w.devices {
-		if d.name == name {
+		if d.Name == name {
 			return d
 		}
 	}
@@ -184,7 +185,7 @@ func (w *world) device(name string) *device {
 func (l *line) someDevices() (devices []*device) {
 	text := l.word()
 	if text == "all" {
-		return slices.DeleteFunc(slices.Clone(l.devices), func(d *device) bool { return d.destroyed })
+		return slices.DeleteFunc(slices.Clone(l.devices), func(d *device) bool { return d.Destroyed })
 	}
 	for name := range strings.SplitSeq(text, ",") {
 		if devices = append(devices, l.device(name)); l.device(name) == nil {
@@ -202,7 +203,7 @@ func (l *line) someServers() []*server {
 		return !slices.ContainsFunc(names, func(name string) bool { return name == s.name || name == group || name == "servers" })
 	})
 	if len(servers) == 0 && !slices.Contains(names, "servers") {
-		fail("script", "no such server: %s", names)
+		env.Fail("script", "no such server: %s", names)
 	}
 	return servers
 }

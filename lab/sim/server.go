@@ -10,6 +10,8 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
 	"keystead.example/keystead/lab/liar"
+	"keystead.example/keystead/lab/sim/env"
+	"keystead.example/keystead/lab/sim/scripts"
 )
 
 // server is a relay or a mailbox. Mailboxes run the real box logic.
@@ -45,16 +47,16 @@ type server struct {
 }
 
 func (w *world) newServer(role wire.Role, host string) *server {
-	s := &server{w: w, role: role, random: w.stream(host), store: new(mailbox.MemStore), receipts: map[wire.Name]wire.Receipt{}}
+	s := &server{w: w, role: role, random: w.env.Stream(host), store: new(mailbox.MemStore), receipts: map[wire.Name]wire.Receipt{}}
 	s.key = crypt.NewSecret(s.random).SigningKey("server")
 	s.entry = wire.Server{Addr: host + ":443", Key: wire.Key(s.key[ed25519.SeedSize:])}
-	s.latency = time.Millisecond + w.upTo(time.Duration(w.latency)*time.Millisecond)
+	s.latency = time.Millisecond + w.env.UpTo(time.Duration(w.latency)*time.Millisecond)
 	s.restart()
 	return s
 }
 
 func (s *server) newBoxes(store *mailbox.MemStore) *mailbox.Boxes {
-	return must(mailbox.NewBoxes(store, s.key, s.random, s.w.quota))
+	return env.Must(mailbox.NewBoxes(store, s.key, s.random, s.w.quota))
 }
 
 func (s *server) restart() {
@@ -86,7 +88,7 @@ func (s *server) accept(c *conn) *wire.Welcome {
 	s.lastID++
 	c.id, s.conns = s.lastID, append(s.conns, c)
 	if s.liar != nil {
-		s.liar.Open(s.w.time(), c.forLiar(), s.side(c))
+		s.liar.Open(s.w.env.Time(), c.forLiar(), s.side(c))
 	}
 	return s.welcome()
 }
@@ -112,8 +114,8 @@ func (s *server) receive(c *conn, m wire.Message) {
 	switch m.(type) {
 	case *wire.CheckIn, *wire.Upload:
 		if s.fsync != 0 {
-			s.diskFree = max(s.diskFree, s.w.now) + s.fsync
-			s.w.after(s.diskFree-s.w.now, func() {
+			s.diskFree = max(s.diskFree, s.w.env.Now) + s.fsync
+			s.w.env.After(s.diskFree-s.w.env.Now, func() {
 				if slices.Contains(s.conns, c) {
 					s.handle(c, m)
 				}
@@ -129,7 +131,7 @@ func (s *server) handle(c *conn, m wire.Message) {
 	if p, ok := m.(*wire.Packet); ok {
 		s.forward(c, p.Peer, &wire.Packet{Peer: c.id, Data: p.Data})
 	} else if s.liar != nil {
-		s.emit(c, s.liar.Serve(s.w.time(), c.forLiar(), m, honest))
+		s.emit(c, s.liar.Serve(s.w.env.Time(), c.forLiar(), m, honest))
 	} else {
 		s.emit(c, honest(m))
 	}
@@ -145,30 +147,30 @@ func (s *server) room() mailbox.Room {
 
 // serve answers a request as an honest mailbox does.
 func (s *server) serve(c *conn, request wire.Message) (reply wire.Message) {
-	boxes, now, box := s.boxes, s.w.time(), c.path.Channel
+	boxes, now, box := s.boxes, s.w.env.Time(), c.path.Channel
 	if s.twin != nil && s.side(c) == 1 {
 		boxes = s.twin
 	}
 	written := func(r mailbox.Result) wire.Message {
 		if r.Wrote {
-			s.w.stats["mailbox commits"]++
+			s.w.env.Stats["mailbox commits"]++
 		}
 		if r.Notice != nil {
 			s.forward(c, 0, r.Notice)
 		}
-		return must(r.Reply, r.Err)
+		return env.Must(r.Reply, r.Err)
 	}
 	switch m := request.(type) {
 	case *wire.FetchRange:
-		reply = must(boxes.FetchRange(now, box, m))
+		reply = env.Must(boxes.FetchRange(now, box, m))
 	case *wire.ReadBox:
-		reply = must(boxes.Read(now, box, m))
+		reply = env.Must(boxes.Read(now, box, m))
 	case *wire.CheckIn:
 		reply = written(boxes.CheckIn(now, box, m, s.room()))
 	case *wire.Upload:
 		reply = written(boxes.Upload(now, box, m, s.room()))
 	default:
-		fail("error", "%s sent %s a %T", c.device.name, s.name, m)
+		env.Fail("error", "%s sent %s a %T", c.device.Name, s.name, m)
 	}
 	if shown, ok := reply.(*wire.CheckedIn); ok {
 		s.receipts[box] = shown.Receipt
@@ -190,7 +192,7 @@ func (s *server) emit(c *conn, m wire.Message) {
 	} else if s.liar == nil {
 		c.later(m)()
 	} else {
-		s.carry(s.liar.Outbound(s.w.time(), c.forLiar(), m))
+		s.carry(s.liar.Outbound(s.w.env.Time(), c.forLiar(), m))
 	}
 }
 
@@ -198,38 +200,31 @@ func (s *server) carry(deliveries []liar.Delivery) {
 	for _, d := range deliveries {
 		if i := slices.IndexFunc(s.conns, func(c *conn) bool { return c.id == d.To.ID }); i >= 0 {
 			c := s.conns[i]
-			s.w.after(d.At.Sub(s.w.time()), c.later(d.Message))
+			s.w.env.After(d.At.Sub(s.w.env.Time()), c.later(d.Message))
 		}
 	}
 }
 
-// The lies that the simulator adds to those of package liar.
-const (
-	silent = "silent" // accepts connections and never answers
-	drip   = "drip"   // sends everything, at a kilobyte a second
-	twins  = "twins"  // runs two incarnations of each box at once
-)
-
 func (s *server) lie(behaviour string, victims []*device) (err error) {
 	s.truth()
-	s.victims, s.faultAt, s.lied = victims, s.w.now, s.lied || behaviour != silent && behaviour != drip
+	s.victims, s.faultAt, s.lied = victims, s.w.env.Now, s.lied || behaviour != scripts.Silent && behaviour != scripts.Drip
 	switch behaviour {
-	case silent:
+	case scripts.Silent:
 		s.frozen = true
 		return nil
-	case drip:
+	case scripts.Drip:
 		s.dripping = true
 		return nil
-	case twins:
+	case scripts.Twins:
 		s.twin = s.newBoxes(s.store.Clone())
 		return nil
 	}
-	lie := liar.Lie{Behaviour: liar.Behaviour(behaviour), From: s.w.time(), Until: s.w.time().Add(10000 * day), Rate: 8}
+	lie := liar.Lie{Behaviour: liar.Behaviour(behaviour), From: s.w.env.Time(), Until: s.w.env.Time().Add(10000 * env.Day), Rate: 8}
 	if s.liar, err = liar.New(liar.Config{Role: s.role, Seed: s.random.Uint64(), Key: s.key, Lies: []liar.Lie{lie}}); err != nil {
 		return err
 	}
 	for _, c := range s.conns {
-		s.liar.Open(s.w.time(), c.forLiar(), s.side(c))
+		s.liar.Open(s.w.env.Time(), c.forLiar(), s.side(c))
 	}
 	s.inject(s.liar)
 	return nil
@@ -238,8 +233,8 @@ func (s *server) lie(behaviour string, victims []*device) (err error) {
 // inject sends what a liar makes up unprompted: each second at first, then ever more rarely.
 func (s *server) inject(l *liar.Liar) {
 	if s.liar == l {
-		s.carry(l.Tick(s.w.time()))
-		s.w.after(max(time.Second, (s.w.now-s.faultAt)/10), func() { s.inject(l) })
+		s.carry(l.Tick(s.w.env.Time()))
+		s.w.env.After(max(time.Second, (s.w.env.Now-s.faultAt)/10), func() { s.inject(l) })
 	}
 }
 
@@ -265,7 +260,7 @@ func (c *conn) drip(m wire.Message) {
 
 func (c *conn) dripNext() {
 	next := c.dripped[0]
-	c.device.w.after(time.Duration(len(wire.Append(nil, next.message)))*time.Millisecond, func() {
+	c.device.w.env.After(time.Duration(len(wire.Append(nil, next.message)))*time.Millisecond, func() {
 		if c.closed || len(c.dripped) == 0 || c.dripped[0].message != next.message {
 			return
 		}

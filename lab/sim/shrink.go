@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"keystead.example/keystead/lab/sim/env"
 )
 
 // spareEvents is room for a short script to grow: without a line, more may happen.
@@ -20,7 +22,7 @@ func Shrink(ctx context.Context, script string, seed uint64, limit time.Duration
 	if best.Failure == nil {
 		return script, nil
 	}
-	if best.Failure.Check == stopped {
+	if best.Failure.Check == env.Stopped {
 		return script, fmt.Errorf("the script is not shrunk: %w", context.Cause(ctx))
 	}
 	// Dropping a line can let a storm tombstone for a simulated year, so no attempt gets much more work than the first.

@@ -6,13 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/lab/sim/env"
+	"keystead.example/keystead/lab/sim/scripts"
 )
 
 // raceSeeds is how many seeds a scenario gets if only some latencies spring its trap.
@@ -51,8 +55,8 @@ func TestScenarios(t *testing.T) {
 // A scenario with the old erasing brings about holes, or the like. Told again under agreement, it must bring about none
 // that is given up. Its expectations are then only tried.
 func TestStoriesOfOldErasingLoseNothingByAgreement(t *testing.T) {
-	for _, file := range must(filepath.Glob("scenarios/*.txt")) {
-		script := string(must(os.ReadFile(file)))
+	for _, file := range env.Must(filepath.Glob("scenarios/*.txt")) {
+		script := string(env.Must(os.ReadFile(file)))
 		if !strings.Contains(script, " old-erasing") {
 			continue
 		}
@@ -86,7 +90,7 @@ func TestStoriesOfOldErasingLoseNothingByAgreement(t *testing.T) {
 func TestOldValuesOutliveAllWhoErasedByAgreement(t *testing.T) {
 	t.Parallel()
 	const start = "\nvault A B C\n"
-	setup, story, _ := strings.Cut(string(must(os.ReadFile("scenarios/old-values-outlive-all-who-agreed.txt"))), start)
+	setup, story, _ := strings.Cut(string(env.Must(os.ReadFile("scenarios/old-values-outlive-all-who-agreed.txt"))), start)
 	if story == "" {
 		t.Fatal("the story has another start")
 	}
@@ -99,7 +103,7 @@ func TestUpgradesInMidRepairLoseNothing(t *testing.T) {
 	t.Parallel()
 	givenUp := 0
 	for seed := range uint64(12) {
-		r := Run(t.Context(), withUpgradeMidway(TanglesScript(seed)), seed, nil)
+		r := Run(t.Context(), scripts.WithUpgradeMidway(scripts.Tangles(seed)), seed, nil)
 		if givenUp += r.Stats["holes given up"]; r.Failure != nil {
 			t.Errorf("%v\nreplay: keystead-lab sim --tangles --midway --seed %d", r.Failure, seed)
 		}
@@ -113,7 +117,7 @@ func TestSeedsPassAndReplay(t *testing.T) {
 	t.Parallel()
 	digests := map[[32]byte]bool{}
 	for seed := range uint64(12) {
-		first, again := Run(t.Context(), Script(seed), seed, nil), Run(t.Context(), Script(seed), seed, nil)
+		first, again := Run(t.Context(), scripts.Random(seed), seed, nil), Run(t.Context(), scripts.Random(seed), seed, nil)
 		if first.Failure != nil {
 			t.Errorf("%v\nreplay: keystead-lab sim --seed %d", first.Failure, seed)
 		}
@@ -135,7 +139,7 @@ func TestDigestsComeInAFixedOrder(t *testing.T) {
 		t.Fatal(err)
 	}
 	for seed := uint64(1); seed <= 4; seed++ {
-		digest := Run(t.Context(), string(must(os.ReadFile(file))), seed, nil).Digest
+		digest := Run(t.Context(), string(env.Must(os.ReadFile(file))), seed, nil).Digest
 		fmt.Fprintf(&want, "%s, seed %d %x\n", file, seed, digest[:16])
 	}
 	if got.String() != want.String() {
@@ -146,7 +150,7 @@ func TestDigestsComeInAFixedOrder(t *testing.T) {
 func TestRunningCopiesConverge(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(6) {
-		if r := Run(t.Context(), CopiesScript(seed), seed, nil); r.Failure != nil {
+		if r := Run(t.Context(), scripts.Copies(seed), seed, nil); r.Failure != nil {
 			t.Errorf("%v\nreplay: keystead-lab sim --copies --seed %d", r.Failure, seed)
 		}
 	}
@@ -155,7 +159,7 @@ func TestRunningCopiesConverge(t *testing.T) {
 func TestThievesGainNothingAfterTheirRemoval(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(20) {
-		if r := Run(t.Context(), ThievesScript(seed), seed, nil); r.Failure != nil {
+		if r := Run(t.Context(), scripts.Thieves(seed), seed, nil); r.Failure != nil {
 			t.Errorf("%v\nreplay: keystead-lab sim --thieves --seed %d", r.Failure, seed)
 		}
 	}
@@ -183,7 +187,7 @@ func TestFalseStatementsCostNoEdit(t *testing.T) {
 	}
 	lied := 0
 	for seed := range uint64(20) {
-		r := Run(t.Context(), TraitorScript(seed, lies), seed, nil)
+		r := Run(t.Context(), scripts.Traitor(seed, lies), seed, nil)
 		lied += r.Stats["lies by members: echo"] + r.Stats["lies by members: future"]
 		if r.Failure != nil {
 			t.Errorf("%v\nreplay: keystead-lab sim --traitor statements --seed %d", r.Failure, seed)
@@ -214,7 +218,7 @@ func TestShrinkKeepsOnlyWhatFails(t *testing.T) {
 
 func TestRunsEndWithTheirContextOrBudget(t *testing.T) {
 	const endless = "vault A B\nwait 100000d\n"
-	if r := newWorld(t.Context(), 1, 1000, nil).run(endless); r.Failure == nil || r.Failure.Check != tooLong {
+	if r := newWorld(t.Context(), 1, 1000, nil).run(endless); r.Failure == nil || r.Failure.Check != env.TooLong {
 		t.Errorf("past its budget: %v", r.Failure)
 	}
 	if got, err := Shrink(t.Context(), endless, 1, time.Millisecond); err == nil || got != endless {
@@ -239,5 +243,11 @@ func TestBadScriptsAreRefused(t *testing.T) {
 		if r := Run(t.Context(), script, 1, nil); r.Failure == nil || r.Failure.Check == "panic" {
 			t.Errorf("%q: %v", script, r.Failure)
 		}
+	}
+}
+
+func TestRandomScriptsTryEveryForgery(t *testing.T) {
+	if all := slices.Sorted(maps.Keys(forgeries)); !slices.Equal(all, scripts.Forgeries) {
+		t.Errorf("scripts have %q of %q", scripts.Forgeries, all)
 	}
 }

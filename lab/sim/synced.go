@@ -3,25 +3,20 @@ package sim
 import (
 	"slices"
 
-	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/lab/sim/env"
+	"keystead.example/keystead/lab/sim/model"
 )
-
-// claim is what a paired peer's latest statement says that it holds, as far as it really has had that on a disk.
-type claim struct {
-	peer  format.DeviceID
-	holds set
-}
 
 // claimsTo returns the claims that count for a device. An earlier statement does not, nor that of a peer which says that it was restored,
 // or is joining and has yet to reach its admission.
-func (w *world) claimsTo(d *device) (claims []claim) {
-	for _, p := range d.core.Replica.Peers() {
+func (w *world) claimsTo(d *device) (claims []model.Claim) {
+	for _, p := range d.Core.Replica.Peers() {
 		// Copies of a device may differ in this, and joining ends only once, unless a backup is put back.
-		joining := func(o *device) bool { return o.id == p.ID && o.joining && o.backup == nil && !w.copied[o.id] }
+		joining := func(o *device) bool { return o.ID == p.ID && o.Joining && o.backup == nil && !w.model.Copied[o.ID] }
 		lacksAdmission := history.TopOf(p.Frontier, p.Admission.Author) < p.Admission.Seq
-		if !p.Stated.Restored && !w.removedIn(d.disk.acts, p.ID) && (!lacksAdmission || !slices.ContainsFunc(w.devices, joining)) {
-			claims = append(claims, claim{p.ID, w.closure(p.Frontier).intersect(w.ever[p.ID])})
+		if !p.Stated.Restored && !w.model.RemovedIn(d.Disk.Acts, p.ID) && (!lacksAdmission || !slices.ContainsFunc(w.devices, joining)) {
+			claims = append(claims, model.Claim{Peer: p.ID, Holds: w.model.Closure(p.Frontier).Intersect(w.model.Ever[p.ID])})
 		}
 	}
 	return claims
@@ -30,49 +25,28 @@ func (w *world) claimsTo(d *device) (claims []claim) {
 // checkSynced is the first promise: an edit is synced, whoever wrote it, only if another paired device has
 // had it on disk, and says in its latest statement that it still has.
 func (w *world) checkSynced(d *device) {
-	if w.misled(d.disk.acts) {
+	if w.model.Misled(d.Disk.Acts) {
 		return
 	}
-	w.checkOldSynced(d)
+	w.model.CheckOldSynced(d.Device)
 	alone, claims := 0, w.claimsTo(d)
-	var elsewhere set
+	var elsewhere model.Set
 	for _, c := range claims {
-		elsewhere = elsewhere.union(c.holds)
+		elsewhere = elsewhere.Union(c.Holds)
 	}
-	var example *revision
-	for _, write := range w.writes {
-		r := write.revision
+	var example *model.Revision
+	for _, write := range w.model.Writes {
+		r := write.Revision
 		// Another's edit that is a hole here is not on this device at all.
-		here := d.disk.holds.has(r) && (r.Author == d.id || !d.disk.holes.has(r))
-		if !here || r.Chunks == nil && w.falsehoods.empty() && elsewhere.has(r) || w.shared(d, write, claims) {
+		here := d.Disk.Holds.Has(r) && (r.Author == d.ID || !d.Disk.Holes.Has(r))
+		if !here || r.Chunks == nil && w.model.Falsehoods.Empty() && elsewhere.Has(r) || w.model.Shared(d.Device, write, claims) {
 			continue
 		}
-		if alone, example = alone+1, r; d.core.Replica.Acks.Synced(r.Hash) {
-			fail("synced", "%s calls %s synced, but no paired device holds it", d.name, w.label(r))
+		if alone, example = alone+1, r; d.Core.Replica.Acks.Synced(r.Hash) {
+			env.Fail("synced", "%s calls %s synced, but no paired device holds it", d.Name, w.model.Label(r))
 		}
 	}
-	if alone > 0 && d.core.Replica.Acks.LocalOnly() == 0 {
-		fail("synced", "%s shows nothing as local-only, but is alone with %d edits, such as %s", d.name, alone, w.label(example))
+	if alone > 0 && d.Core.Replica.Acks.LocalOnly() == 0 {
+		env.Fail("synced", "%s shows nothing as local-only, but is alone with %d edits, such as %s", d.Name, alone, w.model.Label(example))
 	}
-}
-
-func (w *world) shared(d *device, edit *write, claims []claim) bool {
-	r := edit.revision
-	// An attachment that has been purged stays on disk only for the attic's sake.
-	needed := func(h format.Hash) bool {
-		names := func(k *revision) bool { return slices.Contains(k.Chunks, h) }
-		// So does one that the checkpoints in use have ended, until the device erases to them. A peer may do that first.
-		// They may leave out another device's held one only as lost, so that must have been purged, replaced or discarded too.
-		ends := func(k *revision) bool {
-			return !names(k) && (w.takenAsApplied(k).minus(k.omits).has(r) || r.Author != d.id && k.past.has(r) && edit.replacedIn(d.disk.holds))
-		}
-		if slices.ContainsFunc(slices.Collect(w.in(d.disk.used)), ends) {
-			return false
-		}
-		return d.disk.hasChunk(h) && (d.disk.whole.has(r) || slices.ContainsFunc(slices.Collect(w.in(d.disk.checkpoints)), names))
-	}
-	return slices.ContainsFunc(claims, func(c claim) bool {
-		lacks := func(h format.Hash) bool { return !w.everChunks[heldChunk{c.peer, h}] && needed(h) }
-		return c.holds.has(r) && !slices.ContainsFunc(r.Chunks, lacks) && !w.hollow(d, c.peer, r)
-	})
 }

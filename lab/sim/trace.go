@@ -10,11 +10,12 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/sync/exchange"
 	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/lab/sim/env"
 )
 
 func (c *conn) String() string {
 	if c.other != nil {
-		return "lan:" + c.other.device.name
+		return "lan:" + c.other.device.Name
 	}
 	return fmt.Sprintf("%s/%x", c.route.server.name, c.path.Channel[:1])
 }
@@ -22,7 +23,7 @@ func (c *conn) String() string {
 // subjects names the devices and the server that a finding is about.
 func (w *world) subjects(f findings.Finding) (names []string) {
 	for _, id := range f.Devices {
-		names = append(names, w.name(id))
+		names = append(names, w.model.Name(id))
 	}
 	for _, s := range w.servers {
 		if s.entry.Addr == f.Server {
@@ -37,19 +38,19 @@ func (w *world) describe(f findings.Finding) string {
 }
 
 func (w *world) traceStep(d *device, out *core.Output) {
-	if w.trace == nil {
+	if w.env.Trace == nil {
 		return
 	}
 	for _, f := range out.Findings {
-		w.logf("%s finds %s", d.name, w.describe(f))
+		w.env.Logf("%s finds %s", d.Name, w.describe(f))
 	}
 	for _, r := range out.Rejections {
-		w.logf("%s rejects: %v", d.name, r.Err)
+		w.env.Logf("%s rejects: %v", d.Name, r.Err)
 	}
 }
 
 func (w *world) traceMessage(c *conn, arrow string, m wire.Message) {
-	if w.trace == nil {
+	if w.env.Trace == nil {
 		return
 	}
 	text := fmt.Sprintf("%T", m)
@@ -79,7 +80,7 @@ func (w *world) traceMessage(c *conn, arrow string, m wire.Message) {
 	case *wire.Range:
 		text = fmt.Sprintf("range %.2x %d+%d of %d", m.Part, m.Offset, len(m.Data), m.Size)
 	}
-	w.logf("%s %s %s %s", c.device.name, arrow, c, text)
+	w.env.Logf("%s %s %s %s", c.device.Name, arrow, c, text)
 }
 
 func (w *world) peekParts(parts []wire.Part) (text string) {
@@ -87,12 +88,6 @@ func (w *world) peekParts(parts []wire.Part) (text string) {
 		text += " | " + w.peek(p.Data)
 	}
 	return text
-}
-
-// secret is the vault's secret, which every member knows.
-func (w *world) secret() crypt.Secret {
-	genesis := w.revisions[0]
-	return crypt.Extract(genesis.Raw.Body, genesis.Hash[:])
 }
 
 // peek describes an envelope, using every device's keys.
@@ -103,12 +98,12 @@ func (w *world) peek(envelope []byte) string {
 	var text string
 	var readers []string
 	for _, d := range w.devices {
-		keys := w.keys[d.id]
+		keys := w.model.Keys[d.ID]
 		if keys == nil {
 			continue
 		}
-		if o, err := crypt.NewPost(keys.Link, w.secret()).Open(envelope); err == nil {
-			text, readers = w.summary(must(format.ParseLetter(o.Letter))), append(readers, d.name)
+		if o, err := crypt.NewPost(keys.Link, w.model.Secret()).Open(envelope); err == nil {
+			text, readers = w.summary(env.Must(format.ParseLetter(o.Letter))), append(readers, d.Name)
 		}
 	}
 	if readers == nil {
@@ -119,8 +114,8 @@ func (w *world) peek(envelope []byte) string {
 
 func (w *world) summary(l *format.Letter) string {
 	text := [...]string{"tell", "ask", "pull", "pull-chunks", "pull-range", "answer", "dismissal"}[l.Purpose]
-	if s, err := format.ParseStatement(w.revisions[0].Hash, l.Statement); err == nil {
-		text += fmt.Sprintf(" %s@%d acts=%d%s", w.name(s.Device), s.Counter, s.Acts, w.frontier(s.Frontier()))
+	if s, err := format.ParseStatement(w.model.Revisions[0].Hash, l.Statement); err == nil {
+		text += fmt.Sprintf(" %s@%d acts=%d%s", w.model.Name(s.Device), s.Counter, s.Acts, w.frontier(s.Frontier()))
 		if s.Restored {
 			text += " restored"
 		}
@@ -130,7 +125,7 @@ func (w *world) summary(l *format.Letter) string {
 	}
 	switch {
 	case l.Short != nil:
-		text += fmt.Sprintf(" %s@%d acts=%d short", w.name(l.Short.Rest.Device), l.Short.Rest.Counter, l.Short.Rest.Acts)
+		text += fmt.Sprintf(" %s@%d acts=%d short", w.model.Name(l.Short.Rest.Device), l.Short.Rest.Counter, l.Short.Rest.Acts)
 	case l.Range != nil:
 		text += fmt.Sprintf(" %.2x %d+%d", l.Range.ID, l.Range.Offset, l.Range.Length)
 	case l.Piece != nil:
@@ -147,7 +142,7 @@ func (w *world) summary(l *format.Letter) string {
 
 func (w *world) frontier(tips []format.Ref) (text string) {
 	for _, t := range tips {
-		text += fmt.Sprintf(" %s#%d", w.name(t.Author), t.Seq)
+		text += fmt.Sprintf(" %s#%d", w.model.Name(t.Author), t.Seq)
 	}
 	return text
 }

@@ -14,6 +14,8 @@ import (
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/lab/sim/env"
+	"keystead.example/keystead/lab/sim/model"
 )
 
 // traitor signs, in a member's own name, what is not so. Unlike a forgery, a lie may be
@@ -38,7 +40,7 @@ var falseStatements = map[string]func(*traitor){
 	"bases": func(t *traitor) {
 		t.claimEverything()
 		t.statement.Bases = nil
-		for _, r := range slices.Backward(t.w.revisions) {
+		for _, r := range slices.Backward(t.w.model.Revisions) {
 			if r.Kind == format.Checkpoint && len(t.statement.Bases) < format.MaxBases {
 				t.statement.Bases = append(t.statement.Bases, r.Hash.Short())
 			}
@@ -50,22 +52,20 @@ var falseStatements = map[string]func(*traitor){
 	// It has heard statements that the others have not yet made.
 	"echo": func(t *traitor) {
 		for _, o := range t.w.devices {
-			if row := t.statement.Row(o.id); row != nil && o.id != t.id {
-				row.Echo, row.EchoTime = o.mark.Counter+1<<t.w.random.IntN(40), o.wall().UnixMilli()
+			if row := t.statement.Row(o.ID); row != nil && o.ID != t.ID {
+				row.Echo, row.EchoTime = o.mark.Counter+1<<t.w.env.Random.IntN(40), o.Wall().UnixMilli()
 			}
 		}
 	},
 	// It has heard their latest statements, with other times.
 	"echo-time": func(t *traitor) {
 		for _, o := range t.w.devices {
-			if row := t.statement.Row(o.id); row != nil && o.id != t.id {
-				row.Echo, row.EchoTime = o.stated, t.w.random.Int64()
+			if row := t.statement.Row(o.ID); row != nil && o.ID != t.ID {
+				row.Echo, row.EchoTime = o.Stated, t.w.env.Random.Int64()
 			}
 		}
 	},
 }
-
-const plantedValue = "planted"
 
 // falseCheckpoints change a true checkpoint and its snapshot. The traitor then says that it rests on it.
 var falseCheckpoints = map[string]func(t *traitor, h *format.Header, snapshot []byte) []byte{
@@ -73,37 +73,37 @@ var falseCheckpoints = map[string]func(t *traitor, h *format.Header, snapshot []
 	"junk":  func(*traitor, *format.Header, []byte) []byte { return []byte("not a snapshot") },
 	// Every password is another.
 	"wrong": func(t *traitor, h *format.Header, snapshot []byte) []byte {
-		state := must(records.Load([]records.Base{{Snapshot: snapshot}}, nil))
-		changes := []edit.Change{{Path: "planted", Set: map[string]string{"password": plantedValue}}}
+		state := env.Must(records.Load([]records.Base{{Snapshot: snapshot}}, nil))
+		changes := []edit.Change{{Path: "planted", Set: map[string]string{"password": model.PlantedValue}}}
 		for _, r := range state.List(false) {
 			changes = append(changes, edit.Change{Path: r.Path, Set: changes[0].Set})
 		}
-		for _, b := range must(edit.Put(state, t.wall().UnixMilli(), t.random, changes...)).Bodies {
-			state.Apply(records.Batch{Origin: records.Origin{Author: t.id, Seq: h.Seq - 1}, Body: b.Data})
+		for _, b := range env.Must(edit.Put(state, t.Wall().UnixMilli(), t.random, changes...)).Bodies {
+			state.Apply(records.Batch{Origin: records.Origin{Author: t.ID, Seq: h.Seq - 1}, Body: b.Data})
 		}
 		snapshot, _ = state.Snapshot()
 		return snapshot
 	},
 	// The snapshot is true, but the spine puts another's history on another branch.
 	"spine": func(t *traitor, _ *format.Header, snapshot []byte) []byte {
-		i := t.w.random.IntN(len(t.spine))
-		links := must(format.UnpackLinks(t.spine[i]))
+		i := t.w.env.Random.IntN(len(t.spine))
+		links := env.Must(format.UnpackLinks(t.spine[i]))
 		t.spine[i] = format.PackLinks([]format.Link{t.inventLink(links[0].Author, links[0].Previous)})
 		return snapshot
 	},
 	// It is empty, and stands for history that nobody wrote, with a spine to match.
 	"ahead": func(t *traitor, h *format.Header, _ []byte) []byte {
-		t.extend(h, func(author format.DeviceID) bool { return author != t.id })
+		t.extend(h, func(author format.DeviceID) bool { return author != t.ID })
 		return emptySnapshot()
 	},
 	// It is empty, and stands for an edit of its own that it shows to nobody, so nobody can check it.
 	"gap": func(t *traitor, h *format.Header, _ []byte) []byte {
-		t.extend(h, func(author format.DeviceID) bool { return author == t.id })
+		t.extend(h, func(author format.DeviceID) bool { return author == t.ID })
 		return emptySnapshot()
 	},
 	// The same, in a version that no release has.
 	"newer": func(t *traitor, h *format.Header, _ []byte) []byte {
-		t.extend(h, func(author format.DeviceID) bool { return author == t.id })
+		t.extend(h, func(author format.DeviceID) bool { return author == t.ID })
 		return []byte{2, 0}
 	},
 	// It stands for hundreds of branches, in the name of another stolen device if there is one.
@@ -122,7 +122,7 @@ func init() {
 	for _, kind := range []string{"wrong", "spine", "absent"} {
 		falseCheckpoints[kind+asCorrection] = func(t *traitor, h *format.Header, snapshot []byte) []byte {
 			h.Op.After = []format.Hash{t.inventHash()}
-			for _, r := range t.w.revisions {
+			for _, r := range t.w.model.Revisions {
 				if r.Kind == format.Checkpoint {
 					h.Op.After = append(h.Op.After, r.Hash)
 				}
@@ -150,14 +150,14 @@ func parseLies(names []string) (lies []string, err error) {
 }
 
 func emptySnapshot() []byte {
-	snapshot, _ := must(records.Load(nil, nil)).Snapshot()
+	snapshot, _ := env.Must(records.Load(nil, nil)).Snapshot()
 	return snapshot
 }
 
 func (t *traitor) claimEverything() {
 	t.tips = nil
-	for _, r := range slices.Backward(t.w.revisions) {
-		if !slices.ContainsFunc(t.tips, func(o format.Ref) bool { return o.Author == r.Author && t.w.byHash[o.Hash].past.has(r) }) {
+	for _, r := range slices.Backward(t.w.model.Revisions) {
+		if !slices.ContainsFunc(t.tips, func(o format.Ref) bool { return o.Author == r.Author && t.w.model.ByHash[o.Hash].Past.Has(r) }) {
 			t.tips = append(t.tips, r.Ref())
 		}
 	}
@@ -165,7 +165,7 @@ func (t *traitor) claimEverything() {
 
 func (t *traitor) inventHash() format.Hash {
 	h := format.Hash(crypt.NewSecret(t.random))
-	t.w.invented[h] = true
+	t.w.model.Invented[h] = true
 	return h
 }
 
@@ -173,7 +173,7 @@ func (t *traitor) inventHash() format.Hash {
 func (t *traitor) inventTips() []format.Ref {
 	tips := slices.Clone(t.tips)
 	for i, tip := range tips {
-		if tip.Author != t.id {
+		if tip.Author != t.ID {
 			tips[i].Seq, tips[i].Hash = tip.Seq+3, t.inventHash()
 		}
 	}
@@ -189,9 +189,9 @@ func (t *traitor) inventLink(author format.DeviceID, previous []format.Ref) form
 
 // linksUnder returns the true links under its frontier.
 func (t *traitor) linksUnder() (links []format.Link) {
-	under := t.w.closure(t.tips)
-	for _, r := range t.w.revisions {
-		if under.has(r) && r.Version > 1 {
+	under := t.w.model.Closure(t.tips)
+	for _, r := range t.w.model.Revisions {
+		if under.Has(r) && r.Version > 1 {
 			links = append(links, r.Link())
 		}
 	}
@@ -202,12 +202,12 @@ func (t *traitor) linksUnder() (links []format.Link) {
 func (t *traitor) cover(h *format.Header, links []format.Link) {
 	g := history.New(nil)
 	for _, l := range links {
-		must(0, g.Add(&history.Node{Link: l}))
+		env.Must(0, g.Add(&history.Node{Link: l}))
 	}
-	h.Parents, h.Seq, h.Op.Signatures, t.spine = g.Frontier(), g.Top(t.id)+1, nil, nil
+	h.Parents, h.Seq, h.Op.Signatures, t.spine = g.Frontier(), g.Top(t.ID)+1, nil, nil
 	for _, tip := range h.Parents {
 		sig := t.keys.Author.Sign(tip.Hash)
-		if r := t.w.byHash[tip.Hash]; r != nil {
+		if r := t.w.model.ByHash[tip.Hash]; r != nil {
 			sig = r.Raw.Sig
 		}
 		h.Op.Signatures = append(h.Op.Signatures, sig)
@@ -218,11 +218,11 @@ func (t *traitor) cover(h *format.Header, links []format.Link) {
 // extend makes a checkpoint stand for one more edit by each author that passes. Only its own can it sign.
 func (t *traitor) extend(h *format.Header, pass func(format.DeviceID) bool) {
 	links := t.linksUnder()
-	for _, m := range t.core.Replica.Roster().Members {
+	for _, m := range t.Core.Replica.Roster().Members {
 		switch own := history.Of(t.tips, m.ID); {
 		case !pass(m.ID) || m.Paper:
-		case m.ID == t.id:
-			hidden := format.Header{Kind: format.Edit, Author: t.id, Seq: history.TopOf(own, t.id) + 1, Parents: t.tips, Time: h.Time}
+		case m.ID == t.ID:
+			hidden := format.Header{Kind: format.Edit, Author: t.ID, Seq: history.TopOf(own, t.ID) + 1, Parents: t.tips, Time: h.Time}
 			links = append(links, t.sign(hidden, fmt.Append(nil, t.statement.Counter)).Link())
 		default:
 			links = append(links, t.inventLink(m.ID, own))
@@ -233,38 +233,38 @@ func (t *traitor) extend(h *format.Header, pass func(format.DeviceID) bool) {
 
 // fanOut makes a checkpoint stand for more than half of the branches that one author may have.
 func (t *traitor) fanOut(h *format.Header) {
-	i := slices.IndexFunc(t.w.devices, func(o *device) bool { return o.stolen && o.id != t.id })
+	i := slices.IndexFunc(t.w.devices, func(o *device) bool { return o.Stolen && o.ID != t.ID })
 	if i < 0 {
 		return
 	}
-	puppet := &traitor{device: t.w.devices[i], keys: t.w.keys[t.w.devices[i].id]}
-	t.w.copied[puppet.id] = true
-	links, seq := t.linksUnder(), history.TopOf(t.tips, puppet.id)+1
+	puppet := &traitor{device: t.w.devices[i], keys: t.w.model.Keys[t.w.devices[i].ID]}
+	t.w.model.Copied[puppet.ID] = true
+	links, seq := t.linksUnder(), history.TopOf(t.tips, puppet.ID)+1
 	for n := range format.MaxTips/2 + 1 {
-		hidden := format.Header{Kind: format.Edit, Author: puppet.id, Seq: seq, Parents: t.tips, Time: h.Time}
+		hidden := format.Header{Kind: format.Edit, Author: puppet.ID, Seq: seq, Parents: t.tips, Time: h.Time}
 		links = append(links, puppet.sign(hidden, fmt.Append(nil, t.statement.Counter, n)).Link())
 	}
 	t.cover(h, links)
 }
 
 // sign signs a revision that the device's own core knows nothing of.
-func (t *traitor) sign(h format.Header, body []byte) *revision {
-	signed := format.NewRevision(t.core.Replica.Vault(), h, body, t.keys.Author.Sign).Raw
-	r := t.w.identify(t.device, &storedEntry{Signed: signed, Local: true})
-	t.w.ever[t.id] = t.w.ever[t.id].with(r)
+func (t *traitor) sign(h format.Header, body []byte) *model.Revision {
+	signed := format.NewRevision(t.Core.Replica.Vault(), h, body, t.keys.Author.Sign).Raw
+	r := t.w.model.Identify(t.Device, &model.StoredEntry{Signed: signed, Local: true})
+	t.w.model.Ever[t.ID] = t.w.model.Ever[t.ID].With(r)
 	return r
 }
 
 // contentKey returns the last key that it was granted.
 func (t *traitor) contentKey() (key crypt.Secret) {
-	vault := t.core.Replica.Vault()
-	for _, r := range t.w.revisions {
-		if r.Kind != format.Keys || !t.disk.acts.has(r) {
+	vault := t.Core.Replica.Vault()
+	for _, r := range t.w.model.Revisions {
+		if r.Kind != format.Keys || !t.Disk.Acts.Has(r) {
 			continue
 		}
 		for _, g := range r.Op.Grants {
-			if g.To == t.id {
-				key = crypt.Secret(must(t.keys.Author.Open(format.Sum("grant", vault[:], t.id[:]), g.Sealed)))
+			if g.To == t.ID {
+				key = crypt.Secret(env.Must(t.keys.Author.Open(format.Sum("grant", vault[:], t.ID[:]), g.Sealed)))
 			}
 		}
 	}
@@ -272,13 +272,13 @@ func (t *traitor) contentKey() (key crypt.Secret) {
 }
 
 func (t *traitor) checkpoint(falsify func(*traitor, *format.Header, []byte) []byte) error {
-	state, err := t.core.Replica.Records()
+	state, err := t.Core.Replica.Records()
 	if err != nil {
 		return err
 	}
-	vault, key := t.core.Replica.Vault(), t.contentKey()
+	vault, key := t.Core.Replica.Vault(), t.contentKey()
 	truth, attachments := state.Snapshot()
-	h := format.Header{Kind: format.Checkpoint, Author: t.id, Time: t.statement.Time, Op: &format.Op{Snapshot: 1, KeepsAll: true, Keys: []format.KeyID{key.ID()}}}
+	h := format.Header{Kind: format.Checkpoint, Author: t.ID, Time: t.statement.Time, Op: &format.Op{Snapshot: 1, KeepsAll: true, Keys: []format.KeyID{key.ID()}}}
 	t.cover(&h, t.linksUnder())
 	snapshot := falsify(t, &h, truth)
 	chunks := append([][]byte{crypt.Keyring{key.ID(): key}.Seal(t.random, key.ID(), format.Sum("piece", vault[:]), snapshot)}, t.spine...)
@@ -286,11 +286,11 @@ func (t *traitor) checkpoint(falsify func(*traitor, *format.Header, []byte) []by
 		h.Chunks = append(h.Chunks, sha256.Sum256(chunk))
 	}
 	h.Op.Spine, h.Chunks = len(t.spine), append(h.Chunks, attachments...)
-	t.w.planting[h.Chunks[0]] = bytes.Contains(snapshot, []byte(plantedValue))
+	t.w.model.Planting[h.Chunks[0]] = bytes.Contains(snapshot, []byte(model.PlantedValue))
 	k := t.sign(h, nil)
-	t.w.falsehoods, k.rests, k.contradicts = t.w.falsehoods.with(k), t.w.falsehoodsIn(t.disk.used).with(k), !bytes.Equal(snapshot, truth) && len(state.Paths(true)) > 0
+	t.w.model.Falsehoods, k.Rests, k.Contradicts = t.w.model.Falsehoods.With(k), t.w.model.FalsehoodsIn(t.Disk.Used).With(k), !bytes.Equal(snapshot, truth) && len(state.Paths(true)) > 0
 
-	t.tips = append(slices.DeleteFunc(slices.Clone(h.Parents), func(p format.Ref) bool { return p.Author == t.id }), k.Ref())
+	t.tips = append(slices.DeleteFunc(slices.Clone(h.Parents), func(p format.Ref) bool { return p.Author == t.ID }), k.Ref())
 	t.statement.Bases = []format.Digest{k.Hash.Short()}
 	t.statement.Uses = t.statement.Bases
 	t.letter = format.Letter{Acts: []format.Signed{k.Raw}, Revisions: []format.Signed{k.Raw}}
@@ -309,20 +309,20 @@ func (d *device) betray(l *line) error {
 		falsify = swapLastValue
 	}
 	if falsify == nil && falseStatements[kind] == nil {
-		fail("script", "unknown lie %q", kind)
+		env.Fail("script", "unknown lie %q", kind)
 	}
 	if err := d.command(func(*core.Core) error { return nil }); err != nil || !d.running() {
 		return errStopped
 	}
-	d.stolen, l.copied[d.id], l.traitors[d.id] = true, true, max(l.traitors[d.id], d.mark.Counter)+1
-	roster := d.core.Replica.Roster()
-	t := &traitor{device: d, keys: l.keys[d.id], tips: d.core.Replica.Graph().Frontier(), statement: format.Statement{
-		Device: d.id, Counter: l.traitors[d.id], Time: d.wall().UnixMilli(), Acts: uint32(len(roster.Acts)), Roster: roster.Digest,
+	d.Stolen, l.model.Copied[d.ID], l.model.Traitors[d.ID] = true, true, max(l.model.Traitors[d.ID], d.mark.Counter)+1
+	roster := d.Core.Replica.Roster()
+	t := &traitor{device: d, keys: l.model.Keys[d.ID], tips: d.Core.Replica.Graph().Frontier(), statement: format.Statement{
+		Device: d.ID, Counter: l.model.Traitors[d.ID], Time: d.Wall().UnixMilli(), Acts: uint32(len(roster.Acts)), Roster: roster.Digest,
 	}}
 	for _, m := range roster.Members {
 		t.statement.Rows = append(t.statement.Rows, format.Row{Device: m.ID})
 	}
-	t.statement.Bases, t.statement.Uses, t.statement.Reads = d.core.Replica.Draft().Bases, d.core.Replica.Draft().Uses, format.Version
+	t.statement.Bases, t.statement.Uses, t.statement.Reads = d.Core.Replica.Draft().Bases, d.Core.Replica.Draft().Uses, format.Version
 	if falsify == nil {
 		falseStatements[kind](t)
 	} else if err := t.checkpoint(falsify); err != nil {
@@ -334,16 +334,16 @@ func (d *device) betray(l *line) error {
 			row.Tips = append(row.Tips, format.Tip{Seq: tip.Seq, Hash: tip.Hash})
 		}
 	}
-	t.letter.Statement = format.NewStatement(d.core.Replica.Vault(), t.statement, t.keys.Link.Sign).Raw
-	must(format.ParseStatement(d.core.Replica.Vault(), t.letter.Statement)) // A malformed lie would test nothing.
+	t.letter.Statement = format.NewStatement(d.Core.Replica.Vault(), t.statement, t.keys.Link.Sign).Raw
+	env.Must(format.ParseStatement(d.Core.Replica.Vault(), t.letter.Statement)) // A malformed lie would test nothing.
 	d.broadcast(&t.letter)
-	l.stats["lies by members: "+kind]++
+	l.env.Stats["lies by members: "+kind]++
 	return nil
 }
 
 // swapLastValue puts the script's latest value in capitals, and leaves it under its author's name. It is in no group,
 // since the model does not follow such a value.
 func swapLastValue(t *traitor, _ *format.Header, snapshot []byte) []byte {
-	value := []byte(t.w.writes[len(t.w.writes)-1].value)
+	value := []byte(t.w.model.Writes[len(t.w.model.Writes)-1].Value)
 	return bytes.ReplaceAll(snapshot, value, bytes.ToUpper(value))
 }

@@ -5,12 +5,12 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/lab/sim/env"
 )
 
 // settle has all devices online together, which phones seldom are. Here they only take turns, through the mailboxes
@@ -57,7 +57,7 @@ func (l *line) rota() *rota {
 		case "any":
 			l.drawRota(r)
 		default:
-			fail("script", "turns cannot be %q", word)
+			env.Fail("script", "turns cannot be %q", word)
 		}
 	}
 	return r
@@ -65,7 +65,7 @@ func (l *line) rota() *rota {
 
 // drawRota has the seed choose. Each device is away or locked in one run of four.
 func (w *world) drawRota(r *rota) {
-	dice := rand.New(w.stream("rota"))
+	dice := rand.New(w.env.Stream("rota"))
 	r.byBundle = dice.IntN(4) == 0
 	for _, d := range w.devices {
 		switch dice.IntN(4) {
@@ -80,19 +80,19 @@ func (w *world) drawRota(r *rota) {
 
 // takeTurns heals the world, and requires that the devices come to agree with no two of them running at once.
 func (w *world) takeTurns(r *rota) {
-	if w.misled(w.allRevisions()) {
-		fail("script", "nothing is promised until each device that has lied is removed")
+	if w.model.Misled(w.model.AllRevisions()) {
+		env.Fail("script", "nothing is promised until each device that has lied is removed")
 	}
 	w.heal(w.servers, false)
 	r.limit = turnLimit + w.transferTime(nil)
 	for _, d := range w.devices {
 		d.stop()
-		d.locked = slices.Contains(r.locked, d)
-		if !d.destroyed && !slices.Contains(r.away, d) {
+		d.Locked = slices.Contains(r.locked, d)
+		if !d.Destroyed && !slices.Contains(r.away, d) {
 			r.takers = append(r.takers, d)
 		}
 	}
-	w.logf("turns: %d away, %d locked, by bundle %v", len(r.away), len(r.locked), r.byBundle)
+	w.env.Logf("turns: %d away, %d locked, by bundle %v", len(r.away), len(r.locked), r.byBundle)
 	w.leave(r)
 	w.agreeInTurns(r)
 	if r.goOn {
@@ -106,14 +106,14 @@ func (w *world) agreeInTurns(r *rota) {
 		had := r.newcomersStock()
 		r.round()
 		if err = w.agreeApart(r); err == nil {
-			w.stats["most rounds of turns"] = max(w.stats["most rounds of turns"], round+1)
+			w.env.Stats["most rounds of turns"] = max(w.env.Stats["most rounds of turns"], round+1)
 			return
 		}
 		if r.newcomersStock() > had {
 			round-- // A whole vault may be many times the quota.
 		}
 	}
-	fail("turns", "after %d rounds: %v", maxRounds, err)
+	env.Fail("turns", "after %d rounds: %v", maxRounds, err)
 }
 
 func (r *rota) round() {
@@ -127,20 +127,20 @@ func (r *rota) round() {
 // may take half of a slot.
 func (d *device) outgrowsQuota() bool {
 	room := d.w.quota
-	if len(d.w.removals) > 0 {
+	if len(d.w.model.Removals) > 0 {
 		room /= 2
 	}
-	items := slices.AppendSeq(slices.Collect(maps.Values(d.disk.Tables[kv.Chunks])), maps.Values(d.disk.Tables[kv.Bodies]))
+	items := slices.AppendSeq(slices.Collect(maps.Values(d.Disk.Tables[kv.Chunks])), maps.Values(d.Disk.Tables[kv.Bodies]))
 	return room != 0 && slices.ContainsFunc(items, func(item []byte) bool { return len(item)+offers.PartOverhead > room })
 }
 
 func (r *rota) turn(d *device) {
 	d.offline = r.byBundle
 	// What only this device has, it can pass on only while unlocked. It says so, and the owner obliges.
-	if d.start(); d.locked && (d.core.Replica.Carried.HandingOver() || d.core.Replica.Basis.HoldsLastCopies() || r.keysWanted) {
-		must(0, d.unlock())
-		d.w.stats["unlocked for a turn"]++
-		defer func() { d.locked = true }()
+	if d.start(); d.Locked && (d.Core.Replica.Carried.HandingOver() || d.Core.Replica.Basis.HoldsLastCopies() || r.keysWanted) {
+		env.Must(0, d.unlock())
+		d.w.env.Stats["unlocked for a turn"]++
+		defer func() { d.Locked = true }()
 	}
 	if !r.byBundle {
 		d.takeTurn(r.limit)
@@ -152,10 +152,10 @@ func (r *rota) turn(d *device) {
 		}
 	}
 	d.w.pass(time.Second)
-	must(0, d.command(settleNow))
+	env.Must(0, d.command(settleNow))
 	if file, err := d.writeBundle(false); err == nil {
 		r.bundles[d] = file
-		d.w.stats["bundles carried in turns"]++
+		d.w.env.Stats["bundles carried in turns"]++
 	}
 	d.stop()
 	d.w.pass(time.Minute)
@@ -165,15 +165,15 @@ func (r *rota) turn(d *device) {
 func (d *device) takeTurn(limit time.Duration) {
 	d.input(func(c *core.Core) { c.Scheduler.Refresh(true) })
 	err := d.w.await(limit, func() error {
-		if d.flushing || !d.core.Scheduler.Idle() {
+		if d.flushing || !d.Core.Scheduler.Idle() {
 			return errBusy
 		}
 		return nil
 	})
 	if err != nil {
-		fail("turns", "%s after %v: %v", d.name, limit, err)
+		env.Fail("turns", "%s after %v: %v", d.Name, limit, err)
 	}
-	must(0, d.command(func(c *core.Core) error { c.Scheduler.Settle(); c.Scheduler.Leave(); return nil }))
+	env.Must(0, d.command(func(c *core.Core) error { c.Scheduler.Settle(); c.Scheduler.Leave(); return nil }))
 	d.carrier.finish()
 	d.asleep = true // It does no more, but closing a connection first sends what is queued.
 	d.w.pass(time.Second)
@@ -186,7 +186,7 @@ func (w *world) agreeApart(r *rota) error {
 	for _, d := range r.takers {
 		d.start()
 		defer d.stop()
-		r.keysWanted = r.keysWanted || !d.locked && d.core.Replica.Reporter.Unread().Unreadable > 0
+		r.keysWanted = r.keysWanted || !d.Locked && d.Core.Replica.Reporter.Unread().Unreadable > 0
 	}
 	applies := func(a, b *device) bool { return recognises(a, b) && (!r.byBundle || !strangerOfTheRemoved(a, b)) }
 	// A lock excuses nothing here, since turn unlocks each device that says it needs that.
@@ -195,19 +195,9 @@ func (w *world) agreeApart(r *rota) error {
 
 // strangerOfTheRemoved reports whether b knows a only as descending from a device that is out. No bundle would tell a so.
 func strangerOfTheRemoved(a, b *device) bool {
-	m := a.core.Replica.Self()
-	for b.core.Replica.Roster().Get(m.ID) == nil {
-		m = a.core.Replica.Roster().Get(m.Admission.Author)
+	m := a.Core.Replica.Self()
+	for b.Core.Replica.Roster().Get(m.ID) == nil {
+		m = a.Core.Replica.Roster().Get(m.Admission.Author)
 	}
-	return !b.core.Replica.Roster().Get(m.ID).Paired()
-}
-
-// withTurns has a script end with turns, in place of the first of its closing settles.
-func withTurns(script, turns string) string {
-	lines := strings.Split(strings.TrimSpace(script), "\n")
-	closing := func(line string) bool { return strings.HasPrefix(line, "settle") || line == "idle" }
-	for closing(lines[len(lines)-1]) {
-		lines = lines[:len(lines)-1]
-	}
-	return strings.Join(append(lines, turns, "settle", ""), "\n")
+	return !b.Core.Replica.Roster().Get(m.ID).Paired()
 }

@@ -1,12 +1,16 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"keystead.example/keystead/lab/sim/scripts"
+)
 
 // In seed 40 a device learns of its removal in mid-transfer. In seed 43 two mailboxes have different room for attachments.
 func TestTurns(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{1, 2, 3, 4, 40, 43} {
-		if r := Run(t.Context(), withTurns(Script(seed), "turns"), seed, nil); r.Failure != nil {
+		if r := Run(t.Context(), scripts.WithTurns(scripts.Random(seed), "turns"), seed, nil); r.Failure != nil {
 			t.Errorf("seed %d: %v", seed, r.Failure)
 		}
 	}
@@ -16,7 +20,7 @@ func TestTurns(t *testing.T) {
 func TestTurnsWithDevicesAwayOrLocked(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{1, 2, 13, 69, 81} {
-		if r := Run(t.Context(), withTurns(Script(seed), "turns any"), seed, nil); r.Failure != nil {
+		if r := Run(t.Context(), scripts.WithTurns(scripts.Random(seed), "turns any"), seed, nil); r.Failure != nil {
 			t.Errorf("%v\nreplay: keystead-lab sim --turns --seed %d", r.Failure, seed)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/booth"
 	"keystead.example/keystead/lab/liar"
+	"keystead.example/keystead/lab/sim/env"
+	"keystead.example/keystead/lab/sim/links"
 )
 
 const udpHeader = 28
@@ -57,7 +59,7 @@ func (d *device) shapeUDP(l *line) {
 				d.carrier.networkChanged()
 			}
 		default:
-			fail("script", "unknown fault %q", word)
+			env.Fail("script", "unknown fault %q", word)
 		}
 	}
 }
@@ -75,34 +77,34 @@ type udpSocket struct {
 func (c *carrier) socket(path wire.Path) (s udpSocket, ok bool) {
 	s, ok = c.sockets[path]
 	forgets := c.d.hardware().udp.forgets
-	return s, ok && (forgets == 0 || c.d.w.now-s.usedAt < forgets)
+	return s, ok && (forgets == 0 || c.d.w.env.Now-s.usedAt < forgets)
 }
 
 // fly carries a datagram one way between a device and a server.
-func (d *device) fly(way *pipe, s *server, b []byte, arrive func()) {
+func (d *device) fly(way *links.Pipe, s *server, b []byte, arrive func()) {
 	w, u, size := d.w, &d.hardware().udp, len(b)+udpHeader
 	if !d.reaches(s) {
 		return
 	}
-	w.stats["datagrams"]++
-	w.stats["bytes"] += size
-	way.bytes += size
-	w.digest.Write(b)
+	w.env.Stats["datagrams"]++
+	w.env.Stats["bytes"] += size
+	way.Bytes += size
+	w.env.Digest.Write(b)
 	sometimes := func() bool { return u.messy && u.random.IntN(20) == 0 }
-	if u.dropsFrom > 0 && len(b) >= u.dropsFrom || way.free-w.now > max(queueTime, way.timeFor(minQueue))+way.timeFor(way.burst()) ||
-		u.random.Float64() < way.loss || sometimes() {
-		w.logf("%s loses a datagram of type %x with %s", d.name, b[0], s.name)
-		w.stats["datagrams lost"]++
+	if u.dropsFrom > 0 && len(b) >= u.dropsFrom || way.Free-w.env.Now > max(links.QueueTime, way.TimeFor(links.MinQueue))+way.TimeFor(way.Burst()) ||
+		u.random.Float64() < way.Loss || sometimes() {
+		w.env.Logf("%s loses a datagram of type %x with %s", d.Name, b[0], s.name)
+		w.env.Stats["datagrams lost"]++
 		return
 	}
-	way.free = max(way.free, w.now) + way.timeFor(size)
+	way.Free = max(way.Free, w.env.Now) + way.TimeFor(size)
 	for again := true; again; again = sometimes() {
 		// Those that leave together keep their order, unless one is late.
-		takes := way.trip(w.now) + s.latency*3/2
+		takes := way.Trip(w.env.Now) + s.latency*3/2
 		if sometimes() {
 			takes += time.Duration(u.random.Int64N(int64(2 * time.Second)))
 		}
-		w.after(takes, func() {
+		w.env.After(takes, func() {
 			if d.reaches(s) || way == &d.hardware().up && !s.down {
 				arrive()
 			}
@@ -118,7 +120,7 @@ func (c *carrier) transmit(r *route, b []byte) {
 		socket.addr = netip.AddrPortFrom(d.address(), h.udp.port)
 		r.server.callers[socket.addr] = caller{c, r.path}
 	}
-	socket.usedAt = d.w.now
+	socket.usedAt = d.w.env.Now
 	c.sockets[r.path] = socket
 	d.fly(&h.up, r.server, b, func() { r.server.take(socket.addr, b) })
 }
@@ -143,14 +145,14 @@ func (s *server) openBooth() {
 		return
 	}
 	if s.callers == nil {
-		s.callers, s.source = map[netip.AddrPort]caller{}, s.w.stream("booth of "+s.entry.Addr)
+		s.callers, s.source = map[netip.AddrPort]caller{}, s.w.env.Stream("booth of "+s.entry.Addr)
 	}
 	s.booth = booth.New(booth.Config{
 		Random: s.source, Send: s.transmit, Admits: func(*datagram.Pass) bool { return true }, Quota: s.welcome().Quota,
 		NearCap:   func() bool { return s.nearCap },
 		Connected: func(channel wire.Name) bool { return s.connections(channel) > 0 },
 		Leases:    1000, AddrDatagramRate: 4000, AddrByteRate: 16 << 20,
-	}, s.w.time())
+	}, s.w.env.Time())
 	s.booth.SetKeys(map[datagram.Day]datagram.Key{0: datagram.Key(s.key)}, 0)
 }
 
@@ -168,14 +170,14 @@ func (s *server) alone(c *conn) bool {
 	if s.booth == nil {
 		return false
 	}
-	s.booth.Tick(s.w.time())
+	s.booth.Tick(s.w.env.Time())
 	return s.connections(c.path.Channel) == 1 && s.booth.OnlyLease(booth.Member{Channel: c.path.Channel})
 }
 
 func (s *server) issue(c *conn) *datagram.Ticket {
 	t := new(datagram.Ticket)
 	datagram.Fill(s.source, t.Secret[:])
-	copy(t.Sealed[:], s.booth.Issue(s.w.time(), t.Secret, c.path.Channel, [8]byte{}, c.device.address()))
+	copy(t.Sealed[:], s.booth.Issue(s.w.env.Time(), t.Secret, c.path.Channel, [8]byte{}, c.device.address()))
 	return t
 }
 
@@ -194,7 +196,7 @@ func (s *server) transmit(to booth.Addr, b []byte) {
 
 func (s *server) take(from netip.AddrPort, b []byte) {
 	r := new(booth.Request)
-	if !s.booth.Take(s.w.time(), booth.Addr{Remote: from}, b, r) {
+	if !s.booth.Take(s.w.env.Time(), booth.Addr{Remote: from}, b, r) {
 		return
 	}
 	c := s.member(s.callers[from], r.Member)
@@ -205,7 +207,7 @@ func (s *server) take(from netip.AddrPort, b []byte) {
 	case *wire.Packet:
 		s.booth.Answer(r, &wire.Pong{})
 	default:
-		s.w.stats["requests by datagram"]++
+		s.w.env.Stats["requests by datagram"]++
 	}
 	c.lease.serving = r
 	s.receive(c, r.Message)
@@ -245,7 +247,7 @@ func (c *conn) later(m wire.Message) func() {
 		case request != nil && !request.Answered:
 			s.booth.Answer(request, liar.InBatch(s.key, m))
 		default:
-			s.booth.Tell(s.w.time(), c.lease.Member, m)
+			s.booth.Tell(s.w.env.Time(), c.lease.Member, m)
 			s.tickSoon()
 		}
 	}
@@ -253,10 +255,10 @@ func (c *conn) later(m wire.Message) func() {
 
 // tickSoon wakes the booth for its repeats, but not for sweeps alone.
 func (s *server) tickSoon() {
-	s.booth.Tick(s.w.time())
+	s.booth.Tick(s.w.env.Time())
 	due := s.booth.Due()
-	if wait := due.Sub(s.w.time()); wait < 2*time.Second && !due.Equal(s.tickAt) {
+	if wait := due.Sub(s.w.env.Time()); wait < 2*time.Second && !due.Equal(s.tickAt) {
 		s.tickAt = due
-		s.w.after(wait, s.tickSoon)
+		s.w.env.After(wait, s.tickSoon)
 	}
 }

@@ -1,4 +1,4 @@
-package sim
+package scripts
 
 import (
 	"fmt"
@@ -11,9 +11,9 @@ var tangles = []func(*author){
 	(*author).races, (*author).returns, (*author).clones, (*author).islands, (*author).weeks, (*author).relics,
 }
 
-// TanglesScript returns the script of a seed in which removals, approvals and checkpoints cross
+// Tangles returns the script of a seed in which removals, approvals and checkpoints cross
 // over one or two records. It is short, and reaches in hundreds of seeds what Script does in many thousands.
-func TanglesScript(seed uint64) string {
+func Tangles(seed uint64) string {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, 5))}
 	a.devices, a.relays, a.mailboxes = []string{"A", "B", "C", "D"}[:pick(a, 3, 3, 4)], pick(a, 0, 1, 1), 1
 	a.paths = []string{"bank", "mail"}[:pick(a, 1, 1, 2)]

@@ -1,8 +1,8 @@
-package sim
+// Package scripts writes the simulator's random scripts. A script follows from its seed alone.
+package scripts
 
 import (
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -30,8 +30,11 @@ var themes = []func(*author){
 	(*author).slowLinks, (*author).shortWakes, (*author).overload,
 }
 
-// Script returns the script of a seed.
-func Script(seed uint64) string {
+// Forgeries are the kinds that the forge command takes.
+var Forgeries = []string{"body", "consent", "evidence", "keep", "receipt", "removal", "signature", "statement"}
+
+// Random returns the script of a seed.
+func Random(seed uint64) string {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, 0))}
 	a.devices = []string{"A", "B", "C", "D", "E"}[:pick(a, 2, 3, 3, 3, 4, 4, 5)]
 	a.relays, a.mailboxes = pick(a, 0, 1, 2, 2, 3), pick(a, 1, 1, 2, 3, 4)
@@ -62,9 +65,9 @@ func Script(seed uint64) string {
 // gentle are the themes that leave the members and their identities as they are.
 var gentle = []func(*author){(*author).crashes, (*author).partitions, (*author).files, (*author).deletions, (*author).locks, (*author).bundles}
 
-// TraitorScript returns the script of a seed in which the device B lies until it is removed, and after.
+// Traitor returns the script of a seed in which the device B lies until it is removed, and after.
 // lies are the kinds to choose from.
-func TraitorScript(seed uint64, lies []string) string {
+func Traitor(seed uint64, lies []string) string {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, 1)), steady: true}
 	a.devices, a.relays, a.mailboxes = []string{"A", "B", "C", "D"}[:pick(a, 2, 3, 3, 4)], pick(a, 0, 1, 2), pick(a, 1, 2)
 	fmt.Fprintf(a, "setup relays=%d mailboxes=%d checkpoint=%d\n", a.relays, a.mailboxes, pick(a, 0, 0, 4, 9))
@@ -104,8 +107,8 @@ func TraitorScript(seed uint64, lies []string) string {
 	return a.String()
 }
 
-// CopiesScript returns the script of a seed in which copies of a device keep running beside it.
-func CopiesScript(seed uint64) string {
+// Copies returns the script of a seed in which copies of a device keep running beside it.
+func Copies(seed uint64) string {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, 2)), steady: true}
 	a.devices, a.relays, a.mailboxes = []string{"A", "B", "C", "D"}[:pick(a, 2, 2, 3, 4)], pick(a, 0, 1, 2), pick(a, 1, 2, 3)
 	fmt.Fprintf(a, "setup relays=%d mailboxes=%d quota=%s checkpoint=%d\n", a.relays, a.mailboxes, pick(a, "0", "0", "48k"), pick(a, 0, 4, 9))
@@ -137,7 +140,8 @@ func pick[T any](a *author, options ...T) T { return options[a.IntN(len(options)
 func (a *author) vault() { fmt.Fprintf(a, "vault %s\nconfirms any\n", strings.Join(a.devices, " ")) }
 
 func (a *author) try(words ...any) { a.WriteString("try " + fmt.Sprintln(words...)) }
-func (a *author) device() string   { return pick(a, a.devices...) }
+
+func (a *author) device() string { return pick(a, a.devices...) }
 
 func (a *author) path() string {
 	if a.paths != nil {
@@ -189,7 +193,7 @@ func (a *author) partitions() {
 }
 
 func (a *author) liars() {
-	behaviour := pick(a, append(liar.Behaviours(), silent, drip, twins, liar.Stale, liar.SplitView)...)
+	behaviour := pick(a, append(liar.Behaviours(), Silent, Drip, Twins, liar.Stale, liar.SplitView)...)
 	switch a.IntN(5) {
 	case 0:
 		a.try("truth", a.servers())
@@ -217,10 +221,13 @@ func (a *author) files() {
 }
 
 func (a *author) deletions() { a.try(pick(a, "delete", "delete", "purge"), a.device(), a.path()) }
-func (a *author) locks()     { a.try(pick(a, "lock", "lock", "unlock", "nas"), a.device()) }
+
+func (a *author) locks() { a.try(pick(a, "lock", "lock", "unlock", "nas"), a.device()) }
+
 func (a *author) clocks() {
 	a.try("clock", a.device(), pick(a, "-10000d", "-1h", "0s", "3m", "9d", "4000d"))
 }
+
 func (a *author) bundles() { a.try("bundle", a.device(), a.device(), pick(a, "all", "new")) }
 
 func (a *author) restores() {
@@ -347,7 +354,7 @@ func (a *author) thieves() {
 			a.try("pair", thief, a.newDevice())
 		}
 	default:
-		a.try("forge", thief, pick(a, slices.Sorted(maps.Keys(forgeries))...), a.device())
+		a.try("forge", thief, pick(a, Forgeries...), a.device())
 	}
 }
 
@@ -361,3 +368,10 @@ func (a *author) days() {
 		}
 	}
 }
+
+// The lies that the simulator adds to those of package liar.
+const (
+	Silent = "silent" // accepts connections and never answers
+	Drip   = "drip"   // sends everything, at a kilobyte a second
+	Twins  = "twins"  // runs two incarnations of each box at once
+)

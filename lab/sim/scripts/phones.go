@@ -1,4 +1,4 @@
-package sim
+package scripts
 
 import (
 	"fmt"
@@ -6,9 +6,9 @@ import (
 	"strings"
 )
 
-// PhonesScript returns the script of a seed in which devices have slow links, wake for
+// Phones returns the script of a seed in which devices have slow links, wake for
 // seconds and wait for their processors, amid other trouble.
-func PhonesScript(seed uint64) string {
+func Phones(seed uint64) string {
 	a := &author{Rand: rand.New(rand.NewPCG(seed, 3))}
 	a.devices = []string{"A", "B", "C", "D", "E"}[:pick(a, 2, 3, 3, 4, 5)]
 	a.relays, a.mailboxes = pick(a, 0, 1, 2, 2), pick(a, 1, 2, 3)

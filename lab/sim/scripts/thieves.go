@@ -1,4 +1,4 @@
-package sim
+package scripts
 
 import (
 	"fmt"
@@ -14,9 +14,9 @@ type heist struct {
 	banished        bool
 }
 
-// ThievesScript returns the script of a seed in which a thief uses ordinary commands before and after
+// Thieves returns the script of a seed in which a thief uses ordinary commands before and after
 // his removal, and the owner does what the guide says.
-func ThievesScript(seed uint64) string {
+func Thieves(seed uint64) string {
 	h := &heist{author: &author{Rand: rand.New(rand.NewPCG(seed, 6))}, thiefs: []string{"B"}}
 	h.devices, h.paths = []string{"A", "B", "C", "D"}[:pick(h.author, 3, 3, 4)], []string{"bank", "mail", "shop"}
 	h.dormant = slices.Clone(h.devices[2:])

@@ -1,4 +1,4 @@
-package sim
+package model
 
 import (
 	"bytes"
@@ -11,27 +11,28 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/lab/memdisk"
+	"keystead.example/keystead/lab/sim/env"
 )
 
-// disk holds what has been synced. A crash drops all else.
-type disk struct {
+// Disk holds what has been synced. A crash drops all else.
+type Disk struct {
 	memdisk.Tables
-	holdings
+	Holdings
 }
 
-func newDisk() *disk { return &disk{holdings: holdings{log: map[string]*revision{}}} }
+func NewDisk() *Disk { return &Disk{Holdings: Holdings{Log: map[string]*Revision{}}} }
 
-func (d *disk) clone() *disk {
+func (d *Disk) Copy() *Disk {
 	c := *d
-	c.Tables, c.log = *d.Clone(), maps.Clone(d.log)
+	c.Tables, c.Log = *d.Clone(), maps.Clone(d.Log)
 	return &c
 }
 
-func (d *disk) hasChunk(h format.Hash) bool { return d.Tables[kv.Chunks][string(h[:])] != nil }
+func (d *Disk) HasChunk(h format.Hash) bool { return d.Tables[kv.Chunks][string(h[:])] != nil }
 
 // The model reads the stored bytes itself, so what follows repeats the core's layout.
 
-type storedEntry struct {
+type StoredEntry struct {
 	_      struct{} `cbor:",toarray"`
 	Signed format.Signed
 	Size   int
@@ -50,34 +51,34 @@ type storedCheckpoint struct {
 
 const accepted = 1
 
-func (w *world) checkpointIn(value []byte) *revision {
+func (mo *Model) checkpointIn(value []byte) *Revision {
 	var k storedCheckpoint
-	return w.byHeader[string(must(&k, format.Decode(value, &k)).Signed.Header)]
+	return mo.byHeader[string(env.Must(&k, format.Decode(value, &k)).Signed.Header)]
 }
 
-func (w *world) readCheckpoints(d *disk) {
-	d.checkpoints, d.bases, d.erased, d.accepted = set{}, set{}, set{}, set{}
+func (mo *Model) readCheckpoints(d *Disk) {
+	d.Checkpoints, d.Bases, d.Erased, d.Accepted = Set{}, Set{}, Set{}, Set{}
 	for _, value := range d.Tables[kv.Checkpoints] {
 		var stored storedCheckpoint
-		k := w.byHeader[string(must(&stored, format.Decode(value, &stored)).Signed.Header)]
-		d.checkpoints = d.checkpoints.with(k)
+		k := mo.byHeader[string(env.Must(&stored, format.Decode(value, &stored)).Signed.Header)]
+		d.Checkpoints = d.Checkpoints.With(k)
 		if stored.Base {
-			d.bases = d.bases.with(k)
+			d.Bases = d.Bases.With(k)
 		}
 		if stored.Erased {
-			d.erased = d.erased.with(k)
+			d.Erased = d.Erased.With(k)
 		}
 		if stored.Verdict == accepted {
-			d.accepted = d.accepted.with(k)
+			d.Accepted = d.Accepted.With(k)
 		}
 	}
 }
 
 type changeID [20]byte
 
-// changesOf returns the IDs of a draft's changes and of their parents, as docs/records.md lays them out.
+// ChangesOf returns the IDs of a draft's changes and of their parents, as docs/records.md lays them out.
 // It lists the parents only of the changes that mention a field, which may be empty for all.
-func changesOf(draft records.Draft, field string) (ids, parents []changeID) {
+func ChangesOf(draft records.Draft, field string) (ids, parents []changeID) {
 	number := func(data *[]byte) int {
 		n, size := binary.Uvarint(*data)
 		*data = (*data)[size:]
