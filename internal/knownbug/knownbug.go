@@ -7,27 +7,16 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-)
 
-// root is the module's folder. It is found before any test can change the working folder,
-// and not from this file's path, which a build with -trimpath does not have.
-var root = func() string {
-	dir, _ := os.Getwd()
-	for dir != filepath.Dir(dir) {
-		if _, err := os.Stat(filepath.Join(dir, "go.mod")); err == nil {
-			break
-		}
-		dir = filepath.Dir(dir)
-	}
-	return dir
-}()
+	"keystead.example/keystead/internal/testrun"
+)
 
 // Shows takes the name of a file in journal/bugs, without ".md", and what the test's
 // check of the right behaviour has found wrong. A failure of the test's set-up must be
 // reported in the usual way, so that it cannot pass for the bug.
 func Shows(t testing.TB, bug string, wrong error) {
 	t.Helper()
-	entry, err := os.ReadFile(filepath.Join(root, "journal", "bugs", bug+".md"))
+	entry, err := os.ReadFile(filepath.Join(testrun.Root, "journal", "bugs", bug+".md"))
 	switch {
 	case err != nil:
 		t.Errorf("known bug %s has no entry in the journal: %v", bug, err)

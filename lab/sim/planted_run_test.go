@@ -37,6 +37,9 @@ type table struct {
 	usual, further []attempt
 }
 
+// raceSeeds is as in package suite.
+const raceSeeds = 20
+
 // manySeeds is how many a scenario gets once it has missed its bug with those of a race.
 const manySeeds = 300
 

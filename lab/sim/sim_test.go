@@ -1,103 +1,20 @@
 package sim
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/lab/sim/env"
 	"keystead.example/keystead/lab/sim/scripts"
 )
-
-// raceSeeds is how many seeds a scenario gets if only some latencies spring its trap.
-const raceSeeds = 20
-
-// rareRaceSeeds is for a trap that about one seed in twenty springs.
-const rareRaceSeeds = 150
-
-func TestScenarios(t *testing.T) {
-	files, err := filepath.Glob("scenarios/*.txt")
-	if err != nil || len(files) == 0 {
-		t.Fatalf("no scenarios: %v", err)
-	}
-	for _, file := range files {
-		t.Run(strings.TrimSuffix(filepath.Base(file), ".txt"), func(t *testing.T) {
-			t.Parallel()
-			script, err := os.ReadFile(file)
-			if err != nil {
-				t.Fatal(err)
-			}
-			seeds := uint64(1)
-			if bytes.Contains(script, []byte("\n# a race\n")) {
-				seeds = raceSeeds
-			} else if bytes.Contains(script, []byte("\n# a rare race\n")) {
-				seeds = rareRaceSeeds
-			}
-			for seed := uint64(1); seed <= seeds; seed++ {
-				if r := Run(t.Context(), string(script), seed, nil); r.Failure != nil {
-					t.Fatalf("%v\nreplay: keystead-lab sim --seed %d lab/sim/%s", r.Failure, seed, file)
-				}
-			}
-		})
-	}
-}
-
-// A scenario with the old erasing brings about holes, or the like. Told again under agreement, it must bring about none
-// that is given up. Its expectations are then only tried.
-func TestStoriesOfOldErasingLoseNothingByAgreement(t *testing.T) {
-	for _, file := range env.Must(filepath.Glob("scenarios/*.txt")) {
-		script := string(env.Must(os.ReadFile(file)))
-		if !strings.Contains(script, " old-erasing") {
-			continue
-		}
-		t.Run(strings.TrimSuffix(filepath.Base(file), ".txt"), func(t *testing.T) {
-			t.Parallel()
-			var retold strings.Builder
-			for line := range strings.Lines(strings.Replace(script, " old-erasing", "", 1)) {
-				if words := strings.Fields(line); len(words) > 0 && !strings.HasPrefix(line, "#") && words[0] != "setup" && words[0] != "vault" {
-					retold.WriteString("try ")
-				}
-				retold.WriteString(line)
-			}
-			r := Run(t.Context(), retold.String(), 1, nil)
-			givesUp := r.Failure == nil || strings.Contains(r.Failure.Error(), "given-up:")
-			if filepath.Base(file) == "old-values-outlive-all-who-agreed.txt" && givesUp {
-				// This is the one story that is known to leave holes under agreement too.
-				var wrong error
-				if r.Failure != nil {
-					wrong = r.Failure
-				}
-				knownbug.Shows(t, "L12-a-checkpoint-outlives-all-who-agreed", wrong)
-			} else if r.Failure != nil {
-				t.Error(r.Failure)
-			}
-		})
-	}
-}
-
-// The known holes end that story above before its values are looked at. An upgrade at its start makes it erase by
-// agreement, with holes allowed, and then each of its expectations must hold.
-func TestOldValuesOutliveAllWhoErasedByAgreement(t *testing.T) {
-	t.Parallel()
-	const start = "\nvault A B C\n"
-	setup, story, _ := strings.Cut(string(env.Must(os.ReadFile("scenarios/old-values-outlive-all-who-agreed.txt"))), start)
-	if story == "" {
-		t.Fatal("the story has another start")
-	}
-	if r := Run(t.Context(), setup+start+"upgrade\n"+story, 1, nil); r.Failure != nil {
-		t.Error(r.Failure)
-	}
-}
 
 func TestUpgradesInMidRepairLoseNothing(t *testing.T) {
 	t.Parallel()

@@ -1,19 +1,20 @@
-package sim
+package known_test
 
 import (
 	"fmt"
-	"os"
-	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
 	"testing"
 
 	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/testrun"
+	"keystead.example/keystead/lab/sim"
 	"keystead.example/keystead/lab/sim/env"
+	"keystead.example/keystead/lab/sim/suite"
 )
 
-// A script in known/ asks for the right behaviour, and fails today at its last line. Its header names
+// A script in lab/sim/known asks for the right behaviour, and fails today at its last line. Its header names
 // the bug's file in the journal, how many seeds to try, and a pattern for the failure. There are several
 // times the seeds that it needs, since any change to the product may shift what a seed does.
 var knownHeader = regexp.MustCompile(`(?m)^# bug: (.+)\n# seeds: (\d+)\n# fails: (.+)\n`)
@@ -22,22 +23,15 @@ var knownHeader = regexp.MustCompile(`(?m)^# bug: (.+)\n# seeds: (\d+)\n# fails:
 var triggers = regexp.MustCompile(`(?m)^.+ # trigger$`)
 
 func TestKnownBugs(t *testing.T) {
-	files, err := filepath.Glob("known/*.txt")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, file := range files {
-		t.Run(strings.TrimSuffix(filepath.Base(file), ".txt"), func(t *testing.T) {
-			t.Parallel()
-			script := string(env.Must(os.ReadFile(file)))
-			header := knownHeader.FindStringSubmatch(script)
-			if header == nil {
-				t.Fatal(`the script lacks its lines "bug", "seeds" and "fails"`)
-			}
-			seeds := env.Must(strconv.ParseUint(header[2], 10, 64))
-			knownbug.Shows(t, header[1], firstShowing(t, script, seeds, regexp.MustCompile(header[3])))
-		})
-	}
+	testrun.Long(t)
+	suite.Each(t, "known", nil, func(t *testing.T, s suite.Script) {
+		header := knownHeader.FindStringSubmatch(s.Text)
+		if header == nil {
+			t.Fatal(`the script lacks its lines "bug", "seeds" and "fails"`)
+		}
+		seeds := env.Must(strconv.ParseUint(header[2], 10, 64))
+		knownbug.Shows(t, header[1], firstShowing(t, s.Text, seeds, regexp.MustCompile(header[3])))
+	})
 }
 
 // firstShowing returns the failure of the first seed that shows the bug, and passes without the trigger.
@@ -45,7 +39,7 @@ func TestKnownBugs(t *testing.T) {
 func firstShowing(t *testing.T, script string, seeds uint64, bug *regexp.Regexp) error {
 	var other error
 	for seed := uint64(1); seed <= seeds; seed++ {
-		failure := Run(t.Context(), script, seed, nil).Failure
+		failure := sim.Run(t.Context(), script, seed, nil).Failure
 		if failure == nil {
 			continue
 		}
@@ -54,7 +48,7 @@ func firstShowing(t *testing.T, script string, seeds uint64, bug *regexp.Regexp)
 			continue
 		}
 		if triggers.MatchString(script) {
-			if without := Run(t.Context(), triggers.ReplaceAllString(script, ""), seed, nil).Failure; without != nil {
+			if without := sim.Run(t.Context(), triggers.ReplaceAllString(script, ""), seed, nil).Failure; without != nil {
 				other = fmt.Errorf("seed %d fails without the trigger too: %w", seed, without)
 				continue
 			}

@@ -1,0 +1,12 @@
+package scenarios_test
+
+import (
+	"testing"
+
+	"keystead.example/keystead/lab/sim/suite"
+)
+
+func TestScenarios(t *testing.T) {
+	picks := func(s suite.Script) bool { return !testing.Short() || s.InSample() }
+	suite.Each(t, "scenarios", picks, func(t *testing.T, s suite.Script) { s.MustPass(t, 1) })
+}
