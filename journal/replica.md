@@ -131,3 +131,19 @@ embedded fields that have one key, so a test checks the state's keys.
 
 For a further move: build `keystead-lab` before and after on the same base, and compare the sorted output of `sim --digests`. Keep the order of reads from `Rand`, and keep a
 condition that reads chunks behind the test that skipped it. `go test ./lab/sim -run PlantedTexts` lists the planted bugs to mend. It does not compile them, so run those with `-plant`.
+
+## A first reading of the architecture page
+
+A model that had not seen the code was given docs/architecture.md and the names of the Go files, and wrote down where five changes would go. It then checked each by searching
+and reading, and made none of them. That is one reader, who also marked its own answers.
+
+| Change | Its answer | Found | What misled |
+|---|---|---|---|
+| An alarm when a peer's clock is a year off | `findings/finding.go`, raised in `hearing/hearing.go`, worded in `device/wording` | **Right**: `hearing.go` measures the clock. It missed `KnownSkew` in `peers/silence.go`, and that `doctor` has such a check already | The page did not mention peers' clocks, or say how a finding is added |
+| Deposits go to eight mailboxes, not six | `routes/choose.go`, and `reach` | **Right package, wrong file**: `mailboxCount` and `mailboxDepth` are in `routes/routes.go` | The page named the home of the waits, and not of the counts |
+| Erasing waits seven days after the last agreement | `agreement/plan.go` | **Right, but half**: `Decide` is given neither the time nor when a device agreed. `erase/agree.go` would have to give both | "When history may be erased" sounded as if it had a clock |
+| A limit on new boxes an hour for each token | `mailbox/boxes.go` and `options.go` | **Right package, wrong file**: `allowances` in `mailbox/room.go` counts new boxes, by address. The mailbox knows no tokens, which are in `server/access.go` | One word, "limits", stood for two packages and sixty files |
+| A count of a peer's unacknowledged attachments in `status --json` | `reports/status/status.go`, the root's `status.go`, `ops/shapes.go` | **Partly right**: `shapes.go` needs nothing. It missed the count itself, which belongs beside `MayLackChunks` in `acks/acks.go` | "JSON goes through `ops`, which has its shapes", and `acks` spoke only of edits |
+
+So a right package was named five times of five, and a right file three times. No answer was whole. The page now has each missing fact, and names `ramp`, `sshagent`, `desktop` and `strength`.
+The mended page has had no second reader.
