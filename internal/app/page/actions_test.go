@@ -69,7 +69,7 @@ func TestASecretIsSentOnlyWhenItIsRevealed(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, bank)
 	shown := r.do("browse", object{}, nil) + r.do("browse", object{"words": "note"}, nil) + r.do("overview", object{}, nil) +
-		r.do("record", object{"path": "bank", "history": true}, nil)
+		r.do("record", object{"path": "bank", "history": true}, nil) + r.do("audit", object{}, nil)
 	if strings.Contains(shown, "SECRET") || !strings.Contains(shown, "@bank.example") {
 		t.Errorf("unasked, the page was sent %s", shown)
 	}
@@ -276,7 +276,7 @@ func BenchmarkSearch(b *testing.B) {
 	for _, c := range []struct {
 		words string
 		found int
-	}{{"", records}, {"e", records}, {"bucher", records / 3}, {"site12345", 1}, {"nothing", 0}} {
+	}{{"", records}, {"e", records}, {"example", records}, {"bucher", records / 3}, {"site12345", 1}, {"nothing", 0}} {
 		b.Run("words="+c.words, func(b *testing.B) {
 			var worst time.Duration
 			for b.Loop() {

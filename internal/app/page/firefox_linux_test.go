@@ -61,8 +61,8 @@ func TestThePageInFirefox(t *testing.T) {
 
 	for _, step := range []func(){
 		s.openThroughAPrivateFile, s.makeAVault, s.addRecordsByKeyboard, s.pairThePhoneByItsQRCode, s.importAttachAndExport, s.settleAConflict,
-		s.restoreAnOldValue, s.joinOnTheDesktop, s.removeThePhoneAfterAnAlarm, s.acceptItsHeldEdit, s.confirmOnTheDesktop, s.overruleAndRejoin,
-		s.renewACopy, s.allowABrowser, s.keepStrangersOut, s.lockAndStop,
+		s.restoreAnOldValue, s.joinOnTheDesktop, s.removeThePhoneAfterAnAlarm, s.acceptItsHeldEdit, s.changeWhatItKnew, s.confirmOnTheDesktop,
+		s.overruleAndRejoin, s.renewACopy, s.allowABrowser, s.keepStrangersOut, s.lockAndStop,
 	} {
 		step()
 	}
@@ -85,7 +85,11 @@ func (s *story) openThroughAPrivateFile() {
 func (s *story) makeAVault() {
 	s.click("Make a new vault")
 	s.choose("Server list", s.servers)
+	s.enter("Passphrase", "Summer2024!")
+	s.sees("That is weak")
+	s.look("weak")
 	s.enter("Name of this device", "laptop"+firefox.Tab+passphrase+firefox.Tab+passphrase)
+	s.seesNo("That is weak")
 	s.look("create")
 	s.click("Continue")
 	s.paperKey = s.read(".paper-key")
@@ -186,6 +190,7 @@ func (s *story) importAttachAndExport() {
 
 	s.click("Tools", "Export")
 	s.enter("Password for the file", "outer"+firefox.Tab+"outer")
+	s.sees("That is weak")
 	s.givePassphrase()
 	s.click("Save the file")
 	s.downloaded("keystead-export.kdbx", "\x03\xd9\xa2\x9a")
@@ -311,6 +316,22 @@ func (s *story) acceptItsHeldEdit() {
 	s.look("held")
 	s.click("Accept")
 	s.laptop.gets(bank, "late")
+}
+
+func (s *story) changeWhatItKnew() {
+	shelve := func(name string) {
+		s.holds(fmt.Sprintf(`Object.assign(document.querySelector(".head select"), {value: %q}).dispatchEvent(new Event("change"))`, name))
+	}
+	s.click("Records")
+	s.holds(`Object.assign(document.getElementById("search"), {value: ""}).dispatchEvent(new Event("input"))`)
+	shelve("audit")
+	s.sees(`known to the removed device "phone"`)
+	s.clickIn(".rows button", "Library")
+	s.sees("library.example")
+	s.look("audit")
+	s.laptop.set("Library", "plinth gravel otter mauve tundra")
+	s.holds(`/exposed/.test(document.querySelector(".rows").textContent) && !/Library/.test(document.querySelector(".rows").textContent)`)
+	shelve("")
 }
 
 func (s *story) confirmOnTheDesktop() {

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/totp"
+	"keystead.example/keystead/kit"
 )
 
 // The tab is sent a stored secret only by reveal and copy, one at a time. All else that has values goes through hide.
@@ -145,3 +146,5 @@ func (c *call) save(in keystead.Change) (keystead.Edit, error) {
 func (c *call) browse(in ops.Browsing) (ops.Browsed, error) {
 	return ops.Browse.Peek(c.ctx, c.client, in)
 }
+
+func (c *call) audit(in ops.None) ([]kit.Risk, error) { return ops.Audit.Peek(c.ctx, c.client, in) }

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/sync/pairing"
+	"keystead.example/keystead/kit"
 )
 
 const (
@@ -41,6 +42,9 @@ func (c *call) setup(in newDevice) (keystead.Setup, error) {
 	list, err := c.serverList()
 	return keystead.Setup{Name: in.Name, Passphrase: []byte(in.Passphrase), Servers: list}, err
 }
+
+// isWeak needs no vault.
+func (*call) isWeak(passphrase string) (bool, error) { return kit.IsWeak(passphrase), nil }
 
 // create makes a vault only once the owner says that its paper key is written down. A tab that closes before then leaves none.
 func (c *call) create(in newDevice) (ops.None, error) {

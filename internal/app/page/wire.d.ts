@@ -97,6 +97,7 @@ interface Overview {
 type Roll = { members: List<Named>; removed: List<Named>; out: List<Named> };
 type Newcomer = { name: string; check: string; returning?: boolean; removed?: string[]; was?: Named[]; incomplete?: boolean };
 type NewDevice = { name: string; passphrase: string };
+type Risk = { path: string; kind: "exposed" | "reused" | "weak" | "old"; detail: string };
 type FileName = { path: string; name: string };
 type Versioned = { version: string; name: string };
 type Imported = { format: string; added: number; renamed: number; duplicates: number; warnings: List<string> };
@@ -109,11 +110,13 @@ interface Actions {
   start: [Nothing, Nothing];
   create: [NewDevice, Nothing, { question: string; paper_key: string }];
   join: [NewDevice & { code: string }, Nothing, { check: string; missing: number }];
+  "is-weak": [string, boolean];
   unlock: [string, Nothing];
   lock: [Nothing, Nothing];
   touch: [Nothing, Nothing];
 
   browse: [{ words: string; shelf: string; page: number }, { total: number; page: number; first: number; rows: List<Listed> }];
+  audit: [Nothing, Risk[]];
   record: [{ path: string; history: boolean }, VaultRecord];
   reveal: [Secret, string];
   copy: [Secret, { text: string; seconds: number }];

@@ -1,15 +1,12 @@
 package records
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
-	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records/codec"
 )
@@ -226,43 +223,6 @@ func SurveySearch[T any](s *State, query string, convert func(Record) T) *Survey
 
 // SurveySearchPaths is SurveySearch for the paths alone.
 func (s *State) SurveySearchPaths(query string) *Survey[string] { return s.pathsOf(matching(query)) }
-
-func matching(query string) func(*Merged) bool {
-	words := bytes.Fields(appendFolded(nil, query))
-	var (
-		h    Heads
-		text []byte
-	)
-	return func(r *Merged) bool {
-		h, text = r.Heads(h[:0]), appendFolded(text[:0], r.path)
-		for of := range h.ByKey() {
-			switch w := of[0]; {
-			case w.Unset() || w.Key == "fpassword" || w.Key == "ftotp":
-			case w.Key[0] == codec.TagField:
-				text = appendFolded(append(text, '\n'), w.Value)
-			case w.Key[0] == codec.TagFile:
-				text = appendFolded(append(text, '\n'), w.Key[1:])
-			}
-		}
-		return !r.trashed && !slices.ContainsFunc(words, func(word []byte) bool { return !bytes.Contains(text, word) })
-	}
-}
-
-// appendFolded appends what names.Fold returns. Most text is ASCII, and takes one pass and no allocation.
-func appendFolded(b []byte, s string) []byte {
-	start := len(b)
-	b = append(b, s...)
-	var all byte
-	for i, c := range b[start:] {
-		if all |= c; c-'A' < 26 {
-			b[start+i] = c + 'a' - 'A'
-		}
-	}
-	if all >= utf8.RuneSelf {
-		return append(b[:start], names.Fold(s)...)
-	}
-	return b
-}
 
 // History returns the record's applied changes, newest first.
 func (r *Merged) History() (out []*Change) {

@@ -1,8 +1,9 @@
 // The records: a list that is searched, beside the one that is open.
 
 import { call } from "./api.js";
+import { auditShelf, reasons } from "./audit.js";
 import { button, coalesced, input } from "./controls.js";
-import { h, hint, keep, named, row } from "./dom.js";
+import { fill, h, hint, keep, named, row } from "./dom.js";
 import { edit } from "./editor.js";
 import { marks, recordPane } from "./record.js";
 import { importFile } from "./tools.js";
@@ -12,13 +13,14 @@ import { count, split } from "./words.js";
 export function recordsView(go) {
   let page = 0;
   const search = input({ type: "search", id: "search", placeholder: "Search", ariaLabel: "Search" });
-  const shelves = Object.entries({ "": "All records", archive: "Archive", trash: "Trash" });
+  const shelves = Object.entries({ "": "All records", archive: "Archive", trash: "Trash", audit: "Passwords to change" });
+  const audit = auditShelf();
   const shelf = h(
     "select",
     { ariaLabel: "Which records" },
     shelves.map(([value, text]) => h("option", { value }, text)),
   );
-  const [rows, foot] = [h("div", "rows"), h("div", "foot")];
+  const [about, rows, foot] = [h("div"), h("div", "rows"), h("div", "foot")];
   const pane = recordPane(() => go("Review"), markOpen);
 
   function markOpen() {
@@ -26,17 +28,19 @@ export function recordsView(go) {
     for (const b of rows.querySelectorAll("button")) b.ariaCurrent = b.value === pane.path() ? "true" : null;
   }
 
-  /** @param {Listed} r */
+  /** @param {Listed | import("./audit.js").AtRisk} r */
   function drawRow(r) {
+    /** @param {Child} content @param {string} name */
+    const item = (content, name) =>
+      Object.assign(
+        button(content, () => pane.open(r.path), "item"),
+        { name, value: r.path },
+      );
+    if ("risks" in r) return item(reasons(r), r.path);
     const [folder, name] = split(r.path);
     const below = [folder.slice(0, -1), r.login].filter(Boolean).map((text, i) => [i > 0 && " · ", named(text)]);
     const initial = h("span", { className: "initial", ariaHidden: "true" }, [...name][0]?.toUpperCase());
-    const control = button(
-      [initial, h("span", "lines", named(name), h("small", {}, below)), h("span", "marks", marks(r))],
-      () => pane.open(r.path),
-      "item",
-    );
-    return Object.assign(control, { name: r.id, value: r.path });
+    return item([initial, h("span", "lines", named(name), h("small", {}, below)), h("span", "marks", marks(r))], r.id);
   }
 
   /** @param {number} to */
@@ -65,15 +69,23 @@ export function recordsView(go) {
 
   const list = coalesced(async () => {
     const asked = { words: search.value, shelf: shelf.value, page };
-    const { rows: found, ...at } = await call("browse", asked);
+    const { rows: found, ...at } = await (asked.shelf === "audit" ? audit.browse(asked) : call("browse", asked));
     keep(rows, found, drawRow);
     keep(foot, [{ ...at, last: at.first + (found?.length ?? 0), filtered: asked.words + asked.shelf !== "" }], drawFoot);
     markOpen();
   });
-  search.oninput = shelf.onchange = () => turn(0);
+  search.oninput = () => turn(0);
+  shelf.onchange = () => {
+    const scope =
+      "Change each at its site, and then here. The archive, the trash and other fields, such as keys for one-time codes, are not checked.";
+    keep(about, shelf.value === "audit" ? [scope] : [], (text) => h("div", "foot", hint(text)));
+    fill(rows);
+    fill(foot, hint("Looking…"));
+    turn(0);
+  };
 
   const add = button("New", () => edit(null, pane.open), "primary", "n");
-  const side = h("section", { className: "list", ariaLabel: "Records" }, h("div", "head", search, add, shelf), rows, foot);
+  const side = h("section", { className: "list", ariaLabel: "Records" }, h("div", "head", search, add, shelf), about, rows, foot);
   side.onkeydown = async (event) => {
     if (event.key === "Enter" && event.target === search) {
       await list();
@@ -95,5 +107,9 @@ export function recordsView(go) {
   });
 
   const node = h("div", "records", side, pane.node);
-  return { node, refresh: () => Promise.all([list(), pane.refresh()]).then(() => {}) };
+  async function refresh() {
+    audit.forget();
+    await Promise.all([list(), pane.refresh()]);
+  }
+  return { node, refresh };
 }

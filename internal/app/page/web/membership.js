@@ -18,7 +18,7 @@ const tellOfRemoval = () =>
   tell(
     "Removed",
     bullets([
-      "It keeps what it already held. If it was stolen, change those passwords.",
+      "It keeps what it already held. If it was stolen, change those passwords: Records lists them under “Passwords to change”.",
       "Edits of its that arrive from now on are held, and show under Review.",
       "Devices shows which of the others have yet to hear of this, and any that it had paired.",
     ]),

@@ -4,6 +4,7 @@ import { call, cancelCalls } from "./api.js";
 import { button, field, form, input, passwordInput } from "./controls.js";
 import { fill, h, hint, note, p, row } from "./dom.js";
 import { panel } from "./screens.js";
+import { weakWarning } from "./strength.js";
 import { count } from "./words.js";
 
 /** @typedef {(screen: HTMLElement) => void} Go */
@@ -39,7 +40,7 @@ function deviceFields(again) {
     nodes: [
       field("Name of this device", name),
       field("Passphrase", passphrase, help),
-      !again && field("Passphrase again", repeated),
+      !again && [weakWarning(passphrase), field("Passphrase again", repeated)],
       field("Server list (optional)", servers, "Servers carry encrypted edits between networks. A vault with none syncs on the local network."),
     ],
     read() {

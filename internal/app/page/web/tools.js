@@ -3,6 +3,7 @@
 import { call, download, hasCode } from "./api.js";
 import { ask, button, field, input, passwordInput, tell, toast } from "./controls.js";
 import { bullets, h, hint, note, p } from "./dom.js";
+import { weakWarning } from "./strength.js";
 import { count, sentence } from "./words.js";
 
 const maxImport = 256 << 20;
@@ -46,7 +47,7 @@ function exportFile() {
     formats.map(([value, text]) => h("option", { value }, text)),
   );
   const [password, repeated] = [passwordInput(), passwordInput()];
-  const passwords = h("fieldset", "stack", field("Password for the file", password), field("That password again", repeated));
+  const passwords = h("fieldset", "stack", field("Password for the file", password), weakWarning(password), field("That password again", repeated));
   format.onchange = () => {
     passwords.hidden = passwords.disabled = format.value !== "kdbx";
   };
