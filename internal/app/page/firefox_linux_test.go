@@ -331,6 +331,8 @@ func (s *story) changeWhatItKnew() {
 	s.look("audit")
 	s.laptop.set("Library", "plinth gravel otter mauve tundra")
 	s.holds(`/exposed/.test(document.querySelector(".rows").textContent) && !/Library/.test(document.querySelector(".rows").textContent)`)
+	s.laptop.set("Library", "quiet please")
+	s.holds(`/Libraryexposed/.test(document.querySelector(".rows").textContent)`)
 	shelve("")
 }
 
