@@ -12,6 +12,15 @@ import (
 // isAt reports whether a peer may be at a place, by its latest statement.
 func (p *place) isAt(peer *replica.Peer) bool { return p.mayBeHere == nil || p.mayBeHere(peer) }
 
+// keptUpBy returns the mailboxes in which a peer keeps its slot up to date. One in an outer mailbox
+// may be left from a visit of days ago, unless the peer's latest statement says that it has to go that far.
+func (p *place) keptUpBy(peer *replica.Peer) []int {
+	if ParseReach(peer.Stated.Reach).Mailboxes > mailboxDepth {
+		return p.mailboxes
+	}
+	return p.inner()
+}
+
 // Shown is what the mailboxes have shown in a round.
 type Shown struct {
 	Answered func(route int) bool
@@ -26,11 +35,11 @@ type Shown struct {
 func (m *Map) Found(peer *replica.Peer, shown Shown) bool {
 	hasSlot := func(route int) bool { return shown.Answered(route) && shown.HasSlot(route, peer) }
 	return slices.ContainsFunc(m.places, func(p *place) bool {
-		counts := p.isAt(peer) || p.lasting && slices.ContainsFunc(m.places[0].mailboxes, shown.Answered)
+		counts := p.isAt(peer) || p.lasting && slices.ContainsFunc(m.places[0].keptUpBy(peer), shown.Answered)
 		if p.lasting && p.isAt(peer) && m.mayBeBetween(peer) && len(p.mailboxes) > 0 {
 			counts = shown.Answered(p.mailboxes[0])
 		}
-		return counts && slices.ContainsFunc(p.mailboxes, hasSlot)
+		return counts && slices.ContainsFunc(p.keptUpBy(peer), hasSlot)
 	})
 }
 

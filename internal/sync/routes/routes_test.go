@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -89,11 +90,17 @@ func TestWhatFailuresAddUpTo(t *testing.T) {
 	}
 }
 
-func TestAPeerIsFoundAtAnyRankThatHasAnswered(t *testing.T) {
+func TestAPeerIsFoundAtAnyRankThatItUses(t *testing.T) {
 	m, _ := drawn(" ............")
-	for _, c := range []struct{ answered, slot int }{{1, 1}, {12, 12}, {1, 12}} {
+	for _, c := range []struct {
+		answered, slot int
+		depth          uint8
+		found          bool
+	}{{1, 1, 0, true}, {6, 6, 0, true}, {12, 12, 7, true}, {1, 12, 7, false}, {7, 7, 0, false}, {7, 7, 6, false}} {
+		peer := &replica.Peer{Stated: new(format.SignedStatement)}
+		peer.Stated.Reach = Reach{Mailboxes: c.depth}.Byte()
 		shown := Shown{func(route int) bool { return route == c.answered }, func(route int, _ *replica.Peer) bool { return route == c.slot }}
-		if m.Found(new(replica.Peer), shown) != (c.answered == c.slot) {
+		if m.Found(peer, shown) != c.found {
 			t.Errorf("%+v", c)
 		}
 	}

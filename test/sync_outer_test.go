@@ -1,0 +1,53 @@
+package keystead_test
+
+import (
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+// onALongList returns two devices of a vault that has outer mailboxes, and the addresses of its first six.
+func onALongList(t *testing.T) (w *world, laptop, phone *device, six []string) {
+	t.Parallel()
+	w = newWorld(t, 1, 8)
+	all := w.fleet(2)
+	laptop, phone = all[0], all[1]
+	usual := w.mailboxesOf(laptop, 3)
+	w.refuse(laptop, usual...)
+	laptop.Connect()
+	six = append(usual, w.mailboxesOf(laptop, 3)...)
+	w.refuse(laptop)
+	w.reopen(phone)
+	return w, laptop, phone, six
+}
+
+// takeTurns has each device sync while the others are offline, and returns what the last one's Sync did.
+func (w *world) takeTurns(devices ...*device) (err error) {
+	for _, d := range devices {
+		err = d.Sync(w.context(d))
+		w.reopen(d)
+	}
+	return err
+}
+
+func TestAnOuterMailboxSpeaksOnlyForAPeerThatUsesIt(t *testing.T) {
+	w, laptop, phone, six := onALongList(t)
+	w.refuse(laptop, six...)
+	w.refuse(phone, six...)
+	w.set(laptop, "bank", "old")
+	w.ok(w.takeTurns(laptop, phone))
+	w.expect(phone, "bank", "old")
+
+	// Both are back at the first six, and then the phone alone loses them again.
+	w.refuse(laptop)
+	w.refuse(phone)
+	w.set(laptop, "mail", "other")
+	w.ok(w.takeTurns(laptop, phone))
+	w.refuse(phone, six...)
+	w.set(laptop, "bank", "new")
+	if err := w.takeTurns(laptop, phone); err == nil {
+		w.expect(phone, "bank", "new")
+	} else {
+		w.is(err, keystead.ErrUnreached)
+	}
+}
