@@ -74,9 +74,23 @@ A mailbox with the new settings and 150,000 leases allowed, held to 400 MB by `p
 `both` in an emulated machine of 512 MB took 12,000 vaults, 90 s of 10,000 check-ins a second, and then 6,000 senders of mebibytes.
 It peaked at 262 MiB, with 115 MiB still available. Each is one run.
 
+## A slow link, measured again
+
+One run each gave 9.6 s for the slowest of eight passwords, against 4.5 before, and that was taken for a regression. A model tester repeated it with 30 runs of each server, side by side,
+and timed every password. The 100 senders were at four other addresses, on a link of 10 Mbit/s with a queue of 50 ms.
+
+| | Passwords | p50 | p90 | p99 | Slowest of eight: median | Range |
+|---|---|---|---|---|---|---|
+| Before | 529 | 2.15 s | 4.2 | 9.7 | 4.7 | 2.7 to 10.2 |
+| After | 520 | 2.17 s | 4.5 | 8.3 | 4.5 | 2.7 to 12.6 |
+
+So it was chance. A first batch of 12 runs each had misled too, with medians of 3.7 s before and 4.7 after.
+The link drops three packets in ten with either server, so a password's time is probably that of its handshakes' retries, which double. The server's shares do not come into it, since no rate of its own is reached.
+A fair queue on the link should help, but the test machine's kernel has none.
+
 ## Still not shared
 
-- **The link.** With 100 senders on 10 Mbit/s, a password took 9.6 s (4.5 before) and a megabyte over 90, one run each. With `--max-rate 6Mbit` they took 0.9 and 13 s, but only after about a minute,
+- **The link.** With 100 senders on 10 Mbit/s, a password takes [seconds](#a-slow-link-measured-again) and a megabyte over 90. With `--max-rate 6Mbit` they took 0.9 and 13 s, but only after about a minute,
   in which the senders probably filled the kernel's receive buffers. 8 Mbit had not helped after two. Finding the link's speed from round trips was not tried.
 - **The processor, within the rates.** Connections take equal turns. On an emulated machine, 1,000 senders on each of its servers made a password take 11 to 13 s.
 - **Neighbours who make up vaults without end** look like a crowd. They can use up their address's new boxes and heads, overdraw its rate, or fill its one queue of datagrams. Other addresses lose nothing by that.

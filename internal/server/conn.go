@@ -27,9 +27,10 @@ type link interface {
 type conn struct {
 	server  *Server
 	link    link
-	tls     *tls.Conn // for a ticket's secret; nil behind a proxy, which datagrams do not pass
+	tls     *tls.Conn // for what the handshake has agreed
 	addr    netip.AddrPort
 	account *account // nil on loopback
+	proxied bool     // it gets no ticket, since datagrams do not pass a proxy
 	leaving bool     // it has made way for another; guarded by gate.mu
 	memory  atomic.Int64
 

@@ -108,7 +108,7 @@ func (d *datagrams) admits(p *datagram.Pass) bool {
 
 // ticket returns the one for c's Welcome, or nothing.
 func (c *conn) ticket() (ticket string) {
-	if d := c.server.datagrams.Load(); d != nil && c.tls != nil {
+	if d := c.server.datagrams.Load(); d != nil && !c.proxied {
 		if secret, ok := datagram.Export(new(c.tls.ConnectionState()), c.channel.name); ok {
 			d.locked(func() { ticket = d.booth.Issue(time.Now(), secret, c.channel.name, c.token, c.addr.Addr()) })
 		}

@@ -62,9 +62,8 @@ func (s *Server) admitStream(addr netip.AddrPort) (st *stream) {
 
 func (st *stream) start(nc net.Conn, proxied bool) {
 	st.Conn = st.conn.server.billed(nc)
-	if st.tls = tls.Server(st, st.conn.server.tls); !proxied {
-		st.conn.tls = st.tls
-	}
+	st.tls = tls.Server(st, st.conn.server.tls)
+	st.conn.tls, st.conn.proxied = st.tls, proxied
 	context.AfterFunc(st.ctx, func() { _ = nc.Close() })
 	go func() {
 		if st.handshake() {

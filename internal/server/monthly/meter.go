@@ -142,9 +142,9 @@ func (m *Meter) month() time.Time {
 func (m *Meter) look() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	// A clock that goes back gives no new allowance. One that was once far ahead must not stop the months from turning.
+	// A clock that goes back, and is put right, gives no new allowance. One that was once far ahead must not stop the months from turning.
 	month := m.month()
-	if month.After(m.kept.Since) || month.Equal(m.seen.AddDate(0, 1, 0)) {
+	if month.After(m.kept.Since) || month.Equal(m.seen.AddDate(0, 1, 0)) && month.Before(m.kept.Since) {
 		m.kept = record{Since: month}
 		m.used.Store(0)
 	}

@@ -102,6 +102,26 @@ func TestARestart(t *testing.T) {
 	}
 }
 
+func TestAClockThatIsPutRightBeginsNoMonth(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, synchronised := config(t), time.Now().Add(30*time.Second)
+		m := open(t, c)
+		m.add(960_000)
+		shut(t, m)
+		c.Now = func() time.Time {
+			if time.Now().Before(synchronised) {
+				return time.Now().Add(-10 * day)
+			}
+			return time.Now()
+		}
+		m = open(t, c)
+		defer shut(t, m)
+		if time.Sleep(time.Hour); m.Used() != 960_000 {
+			t.Errorf("the count is %d", m.Used())
+		}
+	})
+}
+
 func TestMonthsTurnAfterAClockThatWasFarAhead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := config(t)

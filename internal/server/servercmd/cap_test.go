@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -81,15 +82,33 @@ func TestAServerAnnouncesItsCapAndThenKeepsIt(t *testing.T) {
 	}
 }
 
+func TestTheCapIsAnnouncedBehindAProxy(t *testing.T) {
+	t.Parallel()
+	s := launchHavingUsed(t, 860_000)
+	proxy := httptest.NewServer(s.WebSocket(nil))
+	defer proxy.Close()
+	s.entry.Addr = "ws://" + proxy.Listener.Addr().String()
+	c := must(transport.Dialer{AsksTicket: true}.Connect(t.Context(), s.entry, wire.Name{1}))
+	defer c.Close()
+	if !c.Welcome.NearCap || c.Welcome.Ticket != "" {
+		t.Errorf("its Welcome is %+v", c.Welcome)
+	}
+}
+
+// launchHavingUsed starts a relay that has counted so many bytes of a million.
+func launchHavingUsed(t *testing.T, bytes int) stoppable {
+	o := Options{Role: wire.Relay, Dir: t.TempDir(), MonthlyCap: 1_000_000}
+	count := fmt.Sprintf(`{"since":%q,"bytes":%d}`, time.Now().Add(time.Hour).Format(time.RFC3339), bytes)
+	must(0, os.WriteFile(filepath.Join(o.Dir, trafficFile), []byte(count), 0o600))
+	return launch(t, o)
+}
+
 func TestASilentServerDoesNotEvenAnswerADial(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux can filter a listener")
 	}
 	t.Parallel()
-	o := Options{Role: wire.Relay, Dir: t.TempDir(), MonthlyCap: 1_000_000}
-	count := fmt.Sprintf(`{"since":%q,"bytes":999000}`, time.Now().Add(time.Hour).Format(time.RFC3339))
-	must(0, os.WriteFile(filepath.Join(o.Dir, trafficFile), []byte(count), 0o600))
-	s := launch(t, o)
+	s := launchHavingUsed(t, 999_000)
 	for begin := time.Now(); time.Since(begin) < 30*time.Second; time.Sleep(10 * time.Millisecond) {
 		c, err := net.DialTimeout("tcp", s.entry.Addr, 300*time.Millisecond)
 		if os.IsTimeout(err) {
