@@ -1,6 +1,7 @@
 package keystead_test
 
 import (
+	"slices"
 	"testing"
 
 	"keystead.example/keystead"
@@ -15,7 +16,7 @@ func onALongList(t *testing.T) (w *world, laptop, phone *device, six []string) {
 	usual := w.mailboxesOf(laptop, 3)
 	w.refuse(laptop, usual...)
 	laptop.Connect()
-	six = append(usual, w.mailboxesOf(laptop, 3)...)
+	six = slices.Concat(usual, w.mailboxesOf(laptop, 3))
 	w.refuse(laptop)
 	w.reopen(phone)
 	return w, laptop, phone, six
