@@ -21,7 +21,7 @@ func TestASecondProcessFillsFromAnOpenVaultWithinItsMemory(t *testing.T) {
 	if _, err := os.Stat("/usr/bin/time"); err != nil {
 		t.Skip("needs GNU time") // A child of ours would be charged for this process's memory too.
 	}
-	m, dir := machine{t, build(t, ".")}, t.TempDir()
+	m, dir := machine{t, build(t, "examples/phone")}, t.TempDir()
 	keys := keystore(filepath.Join(dir, "keystore"))
 	options := mobile.NewOptions(filepath.Join(dir, "vault"), filepath.Join(dir, "no-backup"))
 	options.Keystore = keys

@@ -1,15 +1,14 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
+
+	"keystead.example/keystead/lab/rig"
 )
 
 const (
@@ -36,9 +35,7 @@ func eventually(t *testing.T, what string, holds func() bool) {
 // build returns a folder with the programs of some packages.
 func build(t *testing.T, packages ...string) string {
 	dir := t.TempDir()
-	if out, err := exec.CommandContext(t.Context(), "go", append([]string{"build", "-o", dir}, packages...)...).CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
-	}
+	ok(t, rig.Build(t.Context(), "", dir, packages...))
 	return dir
 }
 
@@ -52,8 +49,8 @@ func (m machine) command(ctx context.Context, name string, args ...string) *exec
 	if _, err := os.Stat(filepath.Join(m.programs, name)); err == nil {
 		name = filepath.Join(m.programs, name)
 	}
-	cmd := exec.CommandContext(ctx, name, args...)
-	cmd.Stderr, cmd.SysProcAttr = m.Output(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd := rig.Command(ctx, name, args...)
+	cmd.Stderr = m.Output()
 	return cmd
 }
 
@@ -62,24 +59,13 @@ func (m machine) run(stdin, name string, args ...string) string {
 	m.Helper()
 	ctx, cancel := context.WithTimeout(m.Context(), patience)
 	defer cancel()
-	cmd := m.command(ctx, name, args...)
-	cmd.Stdin = strings.NewReader(stdin)
-	out, err := cmd.Output()
-	if err != nil {
-		m.Fatalf("%s %s: %v", name, strings.Join(args, " "), err)
-	}
-	return string(out)
+	out, err := rig.Output(m.command(ctx, name, args...), stdin)
+	ok(m.T, err)
+	return out
 }
 
-// start returns what a program prints until the test ends.
-func (m machine) start(name string, args ...string) *bufio.Reader {
+// start runs a program until the test ends.
+func (m machine) start(name string, args ...string) *rig.Process {
 	m.Helper()
-	cmd := m.command(m.Context(), name, args...)
-	// A cluster that is killed does not wait for its servers, which would still be writing while their folder is removed.
-	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, patience
-	out, err := cmd.StdoutPipe()
-	ok(m.T, err)
-	ok(m.T, cmd.Start())
-	m.Cleanup(func() { _ = cmd.Wait() })
-	return bufio.NewReader(out)
+	return rig.Background(m, m.command(context.Background(), name, args...))
 }

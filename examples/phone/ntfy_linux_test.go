@@ -40,7 +40,7 @@ func isolate(t *testing.T) bool {
 	}
 	again := exec.CommandContext(t.Context(), "unshare", "--net", "sh", "-c", `ip link set lo up && exec "$@"`, "sh",
 		os.Args[0], "-test.v", "-test.timeout=3m", "-test.run=^"+t.Name()+"$")
-	again.Env = append(os.Environ(), envPrograms+"="+build(t, ".", "../../cmd/keystead", "../../cmd/keystead-server"))
+	again.Env = append(os.Environ(), envPrograms+"="+build(t, "examples/phone", "cmd/keystead", "cmd/keystead-server"))
 	if out, err := again.CombinedOutput(); err != nil || !strings.Contains(string(out), "--- PASS: "+t.Name()) {
 		t.Fatalf("%v\n%s", err, out)
 	}
@@ -91,7 +91,7 @@ func TestALaptopsEditWakesThePhoneThroughNtfy(t *testing.T) {
 
 	m.run("", "keystead", "init", "--name", "laptop", "--servers", "cluster/servers.json")
 	m.run("https://bank.example", "keystead", "set", "bank", "--field", "url")
-	code, err := m.start("keystead", "invite", "--yes").ReadString('\n')
+	code, err := m.start("keystead", "invite", "--yes").Line()
 	ok(t, err)
 	m.run(code+"the phone's own passphrase\n", "phone", "phone", "join", "phone", topic+"?up=1")
 	m.run("", "keystead", "sync")

@@ -10,16 +10,16 @@ import (
 	"maps"
 	"net"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
+
+	"keystead.example/keystead/lab/rig"
 )
 
 // patience bounds each wait. Nothing waits that long unless the test is failing.
@@ -55,16 +55,6 @@ func Until(t *testing.T, try func() error) {
 	}
 }
 
-// Background starts a program, which is killed with its children when the test ends.
-func Background(t *testing.T, cmd *exec.Cmd) {
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
-	must(t, cmd.Start())
-	t.Cleanup(func() {
-		_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
-		_ = cmd.Wait()
-	})
-}
-
 // Start sends all of the browser's requests, its own too, to a proxy on loopback. Only those for loopback itself go straight there.
 func Start(t *testing.T, env []string, proxy *net.TCPAddr, preferences Object) *Browser {
 	all := Object{
@@ -85,11 +75,13 @@ func Start(t *testing.T, env []string, proxy *net.TCPAddr, preferences Object) *
 	}
 	must(t, os.WriteFile(filepath.Join(profile, "user.js"), []byte(prefs.String()), 0o600))
 
-	cmd := exec.Command("firefox-esr", "--headless", "--profile", profile, "--remote-debugging-port", "0", "--remote-allow-system-access")
+	cmd := rig.Command(context.Background(), "firefox-esr", "--headless", "--profile", profile, "--remote-debugging-port", "0", "--remote-allow-system-access")
 	cmd.Env = env
 	stderr, err := cmd.StderrPipe()
 	must(t, err)
-	Background(t, cmd)
+	process, err := rig.Start(cmd)
+	must(t, err)
+	t.Cleanup(process.KillAll)
 	var address string
 	for lines, found := bufio.NewScanner(stderr), false; !found; _, address, found = strings.Cut(lines.Text(), "WebDriver BiDi listening on ") {
 		if !lines.Scan() {

@@ -1,7 +1,6 @@
 package gauge
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
@@ -14,6 +13,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/lab/rig"
 )
 
 // Server is a keystead-server process on loopback. Its readings need Linux's /proc.
@@ -22,26 +22,30 @@ type Server struct {
 	// Err is the first failure to take a reading, which was then 0.
 	Err error
 
-	cmd  *exec.Cmd
-	proc procfs.Proc
+	process *rig.Process
+	proc    procfs.Proc
 }
 
 // StartServer runs a relay or mailbox command on the folder dir, and returns once it listens.
 func StartServer(ctx context.Context, command []string, dir string, stderr io.Writer) (*Server, error) {
 	args := slices.Concat(command[1:], []string{"--listen", "127.0.0.1:0", "--dir", dir, "--until-stdin-closes"})
-	s := &Server{cmd: exec.CommandContext(ctx, command[0], args...)}
-	s.cmd.Stderr = stderr
-	_, inErr := s.cmd.StdinPipe()
-	stdout, outErr := s.cmd.StdoutPipe()
-	if err := errors.Join(inErr, outErr, s.cmd.Start()); err != nil {
+	// Not rig.Command: Linux may give a session of its own another share of the processors than the load has.
+	cmd := exec.CommandContext(ctx, command[0], args...)
+	cmd.Stderr = stderr
+	if _, err := cmd.StdinPipe(); err != nil {
 		return nil, err
 	}
-	line, err := bufio.NewReader(stdout).ReadString('\n')
+	process, err := rig.StartReading(cmd)
+	if err != nil {
+		return nil, err
+	}
+	s := &Server{process: process}
+	line, err := process.Line()
 	if err == nil {
 		s.Server, err = serverlist.ParseEntry(line)
 	}
 	if err == nil {
-		s.proc, err = procfs.NewProc(s.cmd.Process.Pid)
+		s.proc, err = procfs.NewProc(s.process.Pid())
 	}
 	if err != nil {
 		s.Kill()
@@ -51,10 +55,7 @@ func StartServer(ctx context.Context, command []string, dir string, stderr io.Wr
 }
 
 // Kill ends the process, and with it every connection.
-func (s *Server) Kill() {
-	_ = s.cmd.Process.Kill() // it may have ended already
-	_ = s.cmd.Wait()         // reports the kill
-}
+func (s *Server) Kill() { s.process.Kill() }
 
 // CPU returns the user plus system time so far, in seconds.
 func (s *Server) CPU() float64 {

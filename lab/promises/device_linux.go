@@ -83,7 +83,7 @@ func (d *device) pipe(c call, file []byte, watch io.Writer, args ...string) *cal
 	d.track(func() { d.commands[p] = true })
 	d.gate.Unlock()
 	hung := time.AfterFunc(commandLimit, p.kill)
-	<-p.done
+	<-p.Done()
 	hung.Stop()
 	d.track(func() { delete(d.commands, p) })
 

@@ -1,7 +1,6 @@
 package promises
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"os"
@@ -10,13 +9,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
-	"time"
+
+	"keystead.example/keystead/lab/rig"
 )
 
 // process is a running program.
 type process struct {
-	cmd    *exec.Cmd
-	done   chan struct{}
+	*rig.Process
 	killed atomic.Bool
 }
 
@@ -24,12 +23,14 @@ type process struct {
 func gatherPrograms(ctx context.Context, bin, dir string) error {
 	for _, source := range []string{"cmd/keystead", "cmd/keystead-server", "examples/phone"} {
 		given := filepath.Join(bin, filepath.Base(source))
-		cmd := exec.CommandContext(ctx, "go", "build", "-o", dir, "keystead.example/keystead/"+source)
-		if _, err := os.Stat(given); bin != "" && (err == nil || source != "examples/phone") {
-			cmd = exec.CommandContext(ctx, "cp", given, dir)
+		var err error
+		if _, missing := os.Stat(given); bin != "" && (missing == nil || source != "examples/phone") {
+			_, err = rig.Output(rig.Command(ctx, "cp", given, dir), "")
+		} else {
+			err = rig.Build(ctx, "", dir, source)
 		}
-		if out, err := cmd.CombinedOutput(); err != nil {
-			return fmt.Errorf("getting %s (run this in a clone, or give --bin): %w: %s", source, err, out)
+		if err != nil {
+			return fmt.Errorf("getting %s (run this in a clone, or give --bin): %w", source, err)
 		}
 	}
 	return nil
@@ -37,9 +38,8 @@ func gatherPrograms(ctx context.Context, bin, dir string) error {
 
 // command prepares one of the product's programs, with none of the caller's environment.
 func (w *world) command(program string, env []string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(w.ctx, filepath.Join(w.dir, program), args...)
+	cmd := rig.Command(w.ctx, filepath.Join(w.dir, program), args...)
 	cmd.Env = slices.Concat(env, []string{"HOME=" + w.dir, "GOMAXPROCS=4"})
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	return cmd
 }
 
@@ -53,16 +53,10 @@ func isolate(cmd *exec.Cmd) {
 }
 
 func (w *world) start(cmd *exec.Cmd) *process {
-	p := &process{cmd: cmd, done: make(chan struct{})}
-	if !w.ok(cmd.Start()) {
-		close(p.done)
-		return p
-	}
-	w.running.Go(func() {
-		_ = cmd.Wait() // the exit code is read from ProcessState
-		close(p.done)
-	})
-	return p
+	started, err := rig.Start(cmd)
+	w.ok(err)
+	w.running.Go(func() { _ = started.Wait() }) // the exit code is read from ProcessState
+	return &process{Process: started}
 }
 
 // serve starts a program that should run until it is killed, and keeps its log.
@@ -70,7 +64,7 @@ func (w *world) serve(name string, cmd *exec.Cmd) *process {
 	cmd.Stderr = logWriter{w, name}
 	p := w.start(cmd)
 	w.running.Go(func() {
-		if <-p.done; !p.killed.Load() && w.ctx.Err() == nil {
+		if <-p.Done(); !p.killed.Load() && w.ctx.Err() == nil {
 			w.record(func(h *history) {
 				h.Exits = append(h.Exits, fmt.Sprintf("%s ended by itself at %v: %v", name, w.now(), cmd.ProcessState))
 			})
@@ -90,28 +84,19 @@ func (l logWriter) Write(p []byte) (int, error) {
 }
 
 func (p *process) signal(s syscall.Signal) bool {
-	return p != nil && p.cmd.Process != nil && p.cmd.Process.Signal(s) == nil
+	return p != nil && p.Signal(s) == nil
 }
 
 func (p *process) kill() {
 	if p != nil {
 		p.killed.Store(true)
-		p.signal(syscall.SIGKILL)
-		<-p.done
+		p.Kill()
 	}
 }
 
-// stop returns once every thread has stopped, so that none is still writing.
 func (p *process) stop() {
-	for p.signal(syscall.SIGSTOP) {
-		threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/stat", p.cmd.Process.Pid))
-		if !slices.ContainsFunc(threads, func(name string) bool {
-			stat, err := os.ReadFile(name)
-			return err == nil && !bytes.Contains(stat, []byte(") T "))
-		}) {
-			return
-		}
-		time.Sleep(time.Millisecond)
+	if p != nil {
+		p.Pause()
 	}
 }
 

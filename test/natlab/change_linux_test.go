@@ -81,11 +81,11 @@ func TestNATForgets(t *testing.T) {
 func TestSleep(t *testing.T) {
 	begin(t, "conntrack")
 	_, router, a, b := punchedPair(t)
-	a.check(a.daemon.Process.Signal(syscall.SIGSTOP))
+	a.check(a.daemon.Signal(syscall.SIGSTOP))
 	router.sh("conntrack --flush")
 	b.run("while asleep", "keystead", "set", "later")
 	time.Sleep(9 * time.Second)
-	a.check(a.daemon.Process.Signal(syscall.SIGCONT))
+	a.check(a.daemon.Signal(syscall.SIGCONT))
 	t.Logf("converged in %v", converge(a, b))
 	goDirect(a, b)
 }
@@ -122,7 +122,7 @@ func TestIdleTraffic(t *testing.T) {
 			t.Logf("an edit after the NAT forgot: %v", eventually(t, promise, "noticing", func() bool { return a.status().Head == head }))
 			time.Sleep(promise / 3)
 
-			a.daemon.kill()
+			a.daemon.Kill()
 			time.Sleep(time.Second)
 			n = total()
 			a.run("", "keystead", "sync")

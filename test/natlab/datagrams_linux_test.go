@@ -12,7 +12,7 @@ func TestAnEditComesByDatagramsAlone(t *testing.T) {
 			a, b := world.newHome(k).newDevice("a"), router.newDevice("b")
 			a.flags, b.flags = []string{"--servers-only"}, []string{"--servers-only"}
 			pair(world.list, a, b)
-			b.daemon.kill()
+			b.daemon.Kill()
 			router.silence("meta l4proto tcp")
 			b.startDaemon()
 			t.Logf("converged in %v", converge(a, b, a, b))

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/lab/rig"
 )
 
 // device is a host on which a person runs the keystead command.
@@ -16,7 +17,7 @@ type device struct {
 	*host
 	name   string
 	flags  []string // given to init or join, which save them
-	daemon *process
+	daemon *rig.Process
 }
 
 func newDevice(t *testing.T, name string) *device { return newHost(t).install(name) }
@@ -44,8 +45,10 @@ func pair(servers string, first *device, others ...*device) {
 	first.run("", first.setUp("init", servers)...)
 	for _, d := range others {
 		invite := first.start("keystead", "invite", "--yes")
-		d.run(invite.line(), d.setUp("join", servers)...)
-		first.check(invite.wait())
+		code, err := invite.Line()
+		first.check(err)
+		d.run(code, d.setUp("join", servers)...)
+		first.check(invite.Wait())
 	}
 	for _, d := range append(others, first) {
 		d.startDaemon()

@@ -1,7 +1,6 @@
 package natlab
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"fmt"
@@ -13,6 +12,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"keystead.example/keystead/lab/rig"
 )
 
 // promise is how soon devices that can reach each other must agree.
@@ -37,8 +38,8 @@ var canIsolate = sync.OnceValue(func() error {
 	return nil
 })
 
-var build = sync.OnceValues(func() ([]byte, error) {
-	return exec.CommandContext(context.Background(), "go", "build", "-o", bin, "../../cmd/keystead", "../../cmd/keystead-server").CombinedOutput()
+var build = sync.OnceValue(func() error {
+	return rig.Build(context.Background(), "", bin, "cmd/keystead", "cmd/keystead-server")
 })
 
 // begin skips the test unless it can make namespaces and has these tools.
@@ -61,8 +62,8 @@ func begin(t *testing.T, tools ...string) {
 		skip("needs the privilege to make network namespaces (run as root): %v", err)
 	}
 	t.Parallel()
-	if out, err := build(); err != nil {
-		t.Fatalf("%v: %s", err, out)
+	if err := build(); err != nil {
+		t.Fatal(err)
 	}
 }
 
@@ -77,11 +78,9 @@ type host struct {
 
 func newHost(t *testing.T) *host {
 	h := &host{t: t, dir: t.TempDir(), env: []string{"PATH=" + bin + ":" + os.Getenv("PATH")}}
-	holder := exec.CommandContext(t.Context(), "sleep", "infinity")
-	holder.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL}
-	h.check(holder.Start())
-	t.Cleanup(func() { _ = holder.Wait() })
-	h.pid = holder.Process.Pid
+	holder := rig.Command(t.Context(), "sleep", "infinity")
+	holder.SysProcAttr.Cloneflags = syscall.CLONE_NEWNET
+	h.pid = rig.Background(t, holder).Pid()
 	h.sh("ip link set lo up")
 	h.set("ipv6/conf/default/accept_dad", 0)
 	return h
@@ -95,8 +94,8 @@ func (h *host) check(err error) {
 }
 
 func (h *host) command(ctx context.Context, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, "nsenter", append([]string{"--net", "--target", fmt.Sprint(h.pid)}, args...)...)
-	cmd.Dir, cmd.Env, cmd.SysProcAttr = h.dir, h.env, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd := rig.Command(ctx, "nsenter", append([]string{"--net", "--target", fmt.Sprint(h.pid)}, args...)...)
+	cmd.Dir, cmd.Env = h.dir, h.env
 	return cmd
 }
 
@@ -104,14 +103,8 @@ func (h *host) command(ctx context.Context, args ...string) *exec.Cmd {
 func (h *host) try(stdin string, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(h.t.Context(), 2*promise)
 	defer cancel()
-	var stderr bytes.Buffer
-	cmd := h.command(ctx, args...)
-	cmd.Stdin, cmd.Stderr = strings.NewReader(stdin), &stderr
-	out, err := cmd.Output()
-	if err != nil {
-		err = fmt.Errorf("%v: %w: %s", args, err, &stderr)
-	}
-	return strings.TrimSpace(string(out)), err
+	out, err := rig.Output(h.command(ctx, args...), stdin)
+	return strings.TrimSpace(out), err
 }
 
 func (h *host) run(stdin string, args ...string) string {
@@ -151,38 +144,19 @@ func (h *host) plug(name string, other *host, otherName string) {
 	other.sh("ip link set dev %s up", otherName)
 }
 
-type process struct {
-	*exec.Cmd
-	stdout *bufio.Scanner
-	wait   func() error
-}
-
 // start runs a program until the test ends, and shows its log if the test fails.
-func (h *host) start(args ...string) *process {
+func (h *host) start(args ...string) *rig.Process {
 	h.t.Helper()
 	var stderr bytes.Buffer
 	cmd := h.command(h.t.Context(), args...)
 	cmd.Stderr = &stderr
-	stdout, err := cmd.StdoutPipe()
-	h.check(err)
-	h.check(cmd.Start())
-	p := &process{cmd, bufio.NewScanner(stdout), sync.OnceValue(cmd.Wait)}
+	p := rig.Background(h.t, cmd)
 	h.t.Cleanup(func() {
-		if _ = p.wait(); h.t.Failed() {
+		if _ = p.Wait(); h.t.Failed() {
 			h.t.Logf("%v:\n%s", args, &stderr)
 		}
 	})
 	return p
-}
-
-func (p *process) line() string {
-	p.stdout.Scan()
-	return p.stdout.Text()
-}
-
-func (p *process) kill() {
-	_ = p.Process.Kill()
-	_ = p.wait()
 }
 
 // eventually waits for done, and returns how long that took.

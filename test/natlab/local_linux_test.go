@@ -45,7 +45,7 @@ func TestLocalNetworkAlone(t *testing.T) {
 			converge(a, b, a, b)
 			routed(a, b, "direct")
 
-			b.daemon.kill()
+			b.daemon.Kill()
 			a.run("while away", "keystead", "set", "later")
 			start := time.Now()
 			b.run("", "keystead", "sync")

@@ -77,7 +77,7 @@ func TestConfiguredAddress(t *testing.T) {
 	laptop.flags = []string{"--no-discovery", "--no-punching", "--peer", "198.19.1.11:7445"}
 	pair("", nas, laptop)
 	converge(nas, laptop, nas, laptop)
-	nas.daemon.kill()
+	nas.daemon.Kill()
 	nas.startDaemon()
 	t.Logf("after the NAS crashed, converged in %v", converge(nas, laptop, nas))
 }
@@ -103,7 +103,7 @@ func TestNewServerList(t *testing.T) {
 	a.run("", "keystead", "servers", "set", world.list)
 	converge(a, b)
 	for _, p := range retiring {
-		p.kill()
+		p.Kill()
 	}
 	converge(a, b, a, b)
 	if _, err := b.try("", "keystead", "servers", "set", older); err == nil || !strings.Contains(err.Error(), "not newer") {
@@ -146,7 +146,7 @@ func TestBehindNginx(t *testing.T) {
 
 	a.run("", "keystead", "attach", "a", a.write("scan.pdf", strings.Repeat("page", 1<<20)))
 	converge(a, b)
-	world.servers[0].kill()
+	world.servers[0].Kill()
 	converge(a, b, a, b)
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"keystead.example/keystead/lab/rig"
 )
 
 const proxyAddr = "198.51.100.4"
@@ -29,7 +31,7 @@ var (
 type internet struct {
 	*host
 	homes   int
-	servers []*process
+	servers []*rig.Process
 	list    string // the path of servers.json
 }
 
@@ -49,7 +51,9 @@ func (h *host) route() {
 func (net *internet) serve(role string, flags ...string) string {
 	p := net.start(append([]string{"keystead-server", role, "--dir", fmt.Sprint("server", len(net.servers))}, flags...)...)
 	net.servers = append(net.servers, p)
-	return p.line()
+	entry, err := p.Line()
+	net.check(err)
+	return entry
 }
 
 func (net *internet) publish(relays, mailboxes string) {
@@ -67,7 +71,7 @@ func servedInternet(t *testing.T) *internet { return newInternet(t).serveAll("19
 
 func (net *internet) stopServers() {
 	for _, p := range net.servers {
-		p.kill()
+		p.Kill()
 	}
 }
 

@@ -22,8 +22,8 @@ func apart(a, b *device) {
 }
 
 func (d *device) stopDaemon() {
-	d.check(d.daemon.Process.Signal(syscall.SIGTERM))
-	_ = d.daemon.wait()
+	d.check(d.daemon.Signal(syscall.SIGTERM))
+	_ = d.daemon.Wait()
 }
 
 // twin copies a server, key and data, and moves a home's first device to the copy when it

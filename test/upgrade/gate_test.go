@@ -125,8 +125,7 @@ func TestNoDeviceIsPairedAcrossTheGate(t *testing.T) {
 		v, all := newVault(t, release, "laptop")
 		sponsor := all[0]
 		for _, newcomer := range []*device{v.device("new", today), v.device("old", release)} {
-			invite := sponsor.command("invite", "--yes", "--servers-only")
-			code := v.firstLine(invite)
+			invite, code := sponsor.invite()
 			_, said, err := newcomer.run(code, "join", "--name", newcomer.name, "--servers", v.path("servers/servers.json"), "--servers-only")
 			if err == nil || !strings.Contains(said, "runs an earlier release") || invite.Wait() == nil || len(sponsor.status().Devices) != 1 {
 				t.Errorf("%s: %v: %s", newcomer.name, err, said)

@@ -3,7 +3,6 @@
 package upgrade
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -15,11 +14,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/lab/rig"
 )
 
 // releases are the commits that stored format version 1.
@@ -48,7 +47,7 @@ func TestMain(m *testing.M) {
 }
 
 func build(release, dir string) (string, error) {
-	source := "../.."
+	source := ""
 	if release != today {
 		source = dir + "-source"
 		archive, err := exec.Command("git", "-C", "../..", "archive", release).Output()
@@ -61,11 +60,7 @@ func build(release, dir string) (string, error) {
 			return "", err
 		}
 	}
-	compile := exec.Command("go", "build", "-C", source, "-trimpath", "-o", dir+"/", "./cmd/keystead", "./cmd/keystead-server")
-	if out, err := compile.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building %s: %w\n%s", release, err, out)
-	}
-	return dir, nil
+	return dir, rig.Build(context.Background(), source, dir, "cmd/keystead", "cmd/keystead-server")
 }
 
 // vault is some devices and their servers, which all start on one earlier release.
@@ -111,21 +106,7 @@ func newVault(t *testing.T, release string, names ...string) (*vault, []*device)
 // serve replaces the servers with those of a release, on the same ports and stores.
 func (v *vault) serve(release string) {
 	v.stopServers()
-	cmd := exec.Command(v.program(release, "keystead-server"), "cluster", "--relays", "1", "--mailboxes", "1", "--dir", v.path("servers"))
-	v.firstLine(cmd)
-	v.stopServers = sync.OnceFunc(func() { _, _ = cmd.Process.Signal(syscall.SIGTERM), cmd.Wait() })
-	v.Cleanup(v.stopServers)
-}
-
-// firstLine starts a command, and waits for it to print a line.
-func (v *vault) firstLine(cmd *exec.Cmd) string {
-	v.Helper()
-	out, err := cmd.StdoutPipe()
-	v.ok(err)
-	v.ok(cmd.Start())
-	line, err := bufio.NewReader(out).ReadString('\n')
-	v.ok(err)
-	return line
+	v.stopServers = rig.Servers(v, v.program(release, "keystead-server"), v.path("servers")).Stop
 }
 
 type device struct {
@@ -144,7 +125,7 @@ func (d *device) command(args ...string) *exec.Cmd {
 	program := d.program(d.release, "keystead")
 	ctx, cancel := context.WithTimeout(d.Context(), 2*time.Minute)
 	d.Cleanup(cancel)
-	cmd := exec.CommandContext(ctx, program, args...)
+	cmd := rig.Command(ctx, program, args...)
 	home := d.path(d.name)
 	cmd.Env = []string{"HOME=" + home, "KEYSTEAD_DIR=" + home + "/vault", "XDG_STATE_HOME=" + home + "/state", "KEYSTEAD_NO_PROMPT=1"}
 	if !d.locked {
@@ -180,10 +161,19 @@ func (d *device) ask(into any, args ...string) {
 
 func (d *device) pair(newcomer *device) *device {
 	d.Helper()
-	invite := d.command("invite", "--yes", "--servers-only")
-	newcomer.must(d.firstLine(invite), "join", "--name", newcomer.name, "--servers", d.path("servers/servers.json"), "--servers-only")
+	invite, code := d.invite()
+	newcomer.must(code, "join", "--name", newcomer.name, "--servers", d.path("servers/servers.json"), "--servers-only")
 	d.ok(invite.Wait())
 	return newcomer
+}
+
+// invite returns once the command has shown its code.
+func (d *device) invite() (_ *rig.Process, code string) {
+	d.Helper()
+	p := rig.Background(d, d.command("invite", "--yes", "--servers-only"))
+	code, err := p.Line()
+	d.ok(err)
+	return p, code
 }
 
 func (d *device) set(path, value string) { d.Helper(); d.must(value, "set", path) }
@@ -274,10 +264,7 @@ func (d *device) held() (passwords []string) {
 // daemon starts the device's, and returns once that answers.
 func (d *device) daemon() (stop func()) {
 	d.Helper()
-	cmd := d.command("daemon", "--servers-only")
-	d.ok(cmd.Start())
-	stop = sync.OnceFunc(func() { _, _ = cmd.Process.Signal(syscall.SIGTERM), cmd.Wait() })
-	d.Cleanup(stop)
+	stop = rig.Background(d, d.command("daemon", "--servers-only")).Stop
 	d.eventually("the daemon answers", func() bool { _, _, err := d.run("", "unlock"); return err == nil })
 	return stop
 }

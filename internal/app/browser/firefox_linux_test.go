@@ -21,6 +21,7 @@ import (
 	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/lab/firefox"
+	"keystead.example/keystead/lab/rig"
 )
 
 func TestMain(m *testing.M) {
@@ -135,7 +136,7 @@ func TestTheRealExtensionInFirefox(t *testing.T) {
 	for field, value := range map[string]string{"url": "http://bank.test", "username": "ada", "password": password, "totp": totpKey} {
 		o.set("bank", field, value)
 	}
-	firefox.Background(t, o.command("daemon"))
+	rig.Background(t, o.command("daemon"))
 	firefox.Until(t, func() error { _, err := o.try("", "unlock"); return err })
 	o.run("browser", "install", "firefox")
 

@@ -3,22 +3,17 @@
 package cli_test
 
 import (
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"testing"
 
-	"golang.org/x/sys/unix"
+	"keystead.example/keystead/lab/rig"
 )
 
 // homeWithServers returns a folder in which a relay and a mailbox will list themselves, in servers/servers.json.
 func homeWithServers(t *testing.T) string {
 	home := t.TempDir()
-	servers := exec.Command("keystead-server", "cluster", "--relays", "1", "--mailboxes", "1", "--dir", filepath.Join(home, "servers"))
-	if err := servers.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _, _ = servers.Process.Signal(unix.SIGTERM), servers.Wait() })
+	rig.Servers(t, "keystead-server", filepath.Join(home, "servers"))
 	return home
 }
 

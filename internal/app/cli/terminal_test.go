@@ -16,6 +16,8 @@ import (
 
 	"github.com/creack/pty"
 	"golang.org/x/sys/unix"
+
+	"keystead.example/keystead/lab/rig"
 )
 
 // terminal is a command with a person in front of it.
@@ -111,11 +113,7 @@ func (term *terminal) readPaperBack() {
 func TestTerminal(t *testing.T) {
 	t.Parallel()
 	home := t.TempDir()
-	servers := exec.Command("keystead-server", "cluster", "--relays", "1", "--mailboxes", "1", "--dir", filepath.Join(home, "servers"))
-	if err := servers.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { _, _ = servers.Process.Signal(unix.SIGTERM), servers.Wait() })
+	rig.Servers(t, "keystead-server", filepath.Join(home, "servers"))
 
 	term := startTerminal(t, home, "until test -e servers/servers.json; do sleep 0.02; done; exec keystead init --name a --servers servers/servers.json")
 	term.secret("Choose a passphrase", "horse\n")

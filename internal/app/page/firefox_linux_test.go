@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/lab/firefox"
+	"keystead.example/keystead/lab/rig"
 )
 
 const (
@@ -40,7 +41,7 @@ func TestThePageInFirefox(t *testing.T) {
 	}
 	s := &story{laptop: newMachine(t), desktop: newMachine(t), phone: newMachine(t)}
 	host := newMachine(t)
-	firefox.Background(t, exec.Command("keystead-server", "cluster", "--relays", "1", "--mailboxes", "1", "--dir", host.path("servers")))
+	rig.Servers(t, "keystead-server", host.path("servers"))
 	s.servers = host.path("servers/servers.json")
 	s.address, s.stopLaptop = s.laptop.ui()
 

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/lab/firefox"
+	"keystead.example/keystead/lab/rig"
 )
 
 // newHousehold is a story that begins with a paired laptop and phone, and a browser.
@@ -20,7 +21,7 @@ func newHousehold(t *testing.T) *story {
 		t.Skip(err)
 	}
 	s, host := &story{laptop: newMachine(t)}, newMachine(t)
-	firefox.Background(t, exec.Command("keystead-server", "cluster", "--relays", "1", "--mailboxes", "1", "--dir", host.path("servers")))
+	rig.Servers(t, "keystead-server", host.path("servers"))
 	s.servers = host.path("servers/servers.json")
 	proxy := httptest.NewServer(http.NotFoundHandler())
 	t.Cleanup(proxy.Close)

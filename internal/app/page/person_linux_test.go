@@ -1,10 +1,8 @@
 package page_test
 
 import (
-	"bufio"
 	"context"
 	"fmt"
-	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/server/servercmd"
 	"keystead.example/keystead/lab/firefox"
+	"keystead.example/keystead/lab/rig"
 )
 
 const passphrase = "plum orbit canvas ladder tulip"
@@ -111,16 +110,10 @@ func (m machine) sync() { _, _ = m.try("", "sync", "--timeout", "5s") }
 
 // ui runs `keystead ui` until it is interrupted by stop, or the test ends.
 func (m machine) ui(args ...string) (address string, stop func()) {
-	cmd := m.command(append([]string{"ui"}, args...)...)
-	stdout, err := cmd.StdoutPipe()
-	must(m.T, err)
-	firefox.Background(m.T, cmd)
-	stop = func() {
-		_ = cmd.Process.Signal(os.Interrupt)
-		_, _ = io.Copy(io.Discard, stdout)
-	}
+	p := rig.Background(m.T, m.command(append([]string{"ui"}, args...)...))
+	stop = func() { _, _ = p.Signal(os.Interrupt), p.Wait() }
 	m.Cleanup(stop)
-	address, err = bufio.NewReader(stdout).ReadString('\n')
+	address, err := p.Line()
 	must(m.T, err)
 	return strings.TrimSpace(address), stop
 }
