@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestEachRecordSaysWhetherItIsSynced(t *testing.T) {
@@ -107,6 +108,7 @@ func (w *world) tryPair(sponsor *device, name string, confirm bool) (joinErr, wa
 }
 
 func TestOneCodePairsADeviceAndBothSidesCanTellWhyNot(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, servers := range [][2]int{{4, 4}, {0, 1}} {
 		w := newWorld(t, servers[0], servers[1])

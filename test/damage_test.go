@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -37,6 +38,7 @@ func (w *world) fileOf(d *device, name string) []byte {
 
 // Only what is inside a chunk, an attachment's or a snapshot's, is checked later than at opening: when it is read.
 func TestAFlippedBitLeavesTheWholeVaultOrIsReported(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)

@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/servercmd"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // sockets counts a device's, and drops its datagrams that are over a size.
@@ -126,6 +127,7 @@ func TestDevicesWithTicketsTakeTurnsWithNoConnection(t *testing.T) {
 }
 
 func TestWithoutRelaysASyncNeedsNoConnection(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 0, 3)
 	laptop, phone := w.takingTurns()
@@ -151,6 +153,7 @@ func TestAnOnlineDeviceHoldsTwoConnections(t *testing.T) {
 }
 
 func TestADeviceFallsBackWhereDatagramsAreLost(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for largest, detail := range map[int32]string{0: "blocks it for 5", 1000: "the way to 5 loses"} {
 		t.Run(detail, func(t *testing.T) {
@@ -165,6 +168,7 @@ func TestADeviceFallsBackWhereDatagramsAreLost(t *testing.T) {
 }
 
 func TestTCPOnlyAtEitherEndOpensNoUDPSocket(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for detail, atServer := range map[string]bool{"turned off": false, "the servers take none": true} {
 		w := newWorld(t, 0, 0)
@@ -203,6 +207,7 @@ func TestTicketsAreOnlyACache(t *testing.T) {
 }
 
 func TestNoTicketOutlivesNewKeysOrARemoval(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for name, change := range map[string]func(*device) error{
 		"renewal": func(d *device) error { return d.Renew("", passphrase, false) },

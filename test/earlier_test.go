@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func (w *world) keptFiles(d *device, suffix string) []string {
@@ -214,6 +215,7 @@ func (w *world) expectWhole(d *device, folder string) {
 }
 
 func TestFoldersThatTheLastReleasePairedAgainAreWhole(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, name := range []string{"before", "after", "twice", "complete"} {
 		t.Run(name, func(t *testing.T) {

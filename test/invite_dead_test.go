@@ -11,10 +11,12 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/pairing"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // Of five relays one works, so two codes in five rank only dead ones first. The vault itself uses no more than five.
 func TestAPairingFindsTheServerThatWorks(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 0, 0)
 	live := w.serve(wire.Relay)

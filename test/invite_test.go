@@ -7,10 +7,12 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // During sleep the time of day moves on, and timers do not.
 func TestACodeExpiresDuringSleep(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for name, atPrompt := range map[string]bool{"before the newcomer asks": false, "before the owner answers": true} {
 		t.Run(name, func(t *testing.T) {

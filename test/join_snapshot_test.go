@@ -4,10 +4,12 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // An absent device keeps the sponsor from erasing, so a newcomer gets the history before the snapshot of it.
 func TestASponsorDoesNotWaitForANewcomerThatLeftWithoutASnapshot(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestAJoinThatFailsNamesTheServersThatItCouldNotReach(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 0)
 	invitation, err := w.create("laptop").Invite()

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // strangers returns a phone, and a device that was recovered from a backup made before that was paired.
@@ -43,6 +44,7 @@ func (c *community) turn(d *device) (behind bool) {
 }
 
 func TestARecoveredDeviceMeetsAPhoneThatWasPairedAfterItsBackup(t *testing.T) {
+	testrun.Long(t)
 	c, phone, recovered := strangers(t, keystead.Recovery{KeepOthers: true})
 	c.set(recovered, "bank", "new")
 	c.turn(recovered)
@@ -116,6 +118,7 @@ func TestARecoveredDeviceDoesNotAskAboutAPhoneThatHasHeardOfItsRemoval(t *testin
 
 // With no mailbox, nothing that either device can reach has the removal.
 func TestARemovalThatDiedWithItsSignersKeepsAPhoneOut(t *testing.T) {
+	testrun.Long(t)
 	c, phone, recovered := removedStranger(t, 0)
 	recovered.Connect()
 	phone.Connect()

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func (w *world) snapshot(d *device) string {
@@ -215,6 +216,7 @@ func TestRecoveryFromABackupCanLeaveItsWriterPaired(t *testing.T) {
 }
 
 func TestClonesConvergeThroughAMailboxAlone(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 0, 1)
 	all := w.fleet(2)

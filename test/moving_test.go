@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // replace moves a device to a new vault, and opens that.
@@ -252,6 +253,7 @@ func TestFoldersOfEarlierReleasesMoveWhole(t *testing.T) {
 }
 
 func TestFollowingAgainBringsAnAttachmentThatTheFirstTryOnlyNamed(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, acceptedBetween := range []bool{false, true} {
 		w := newWorld(t, 1, 0)

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // moveOn publishes an edition with other servers, has some devices fetch it, and stops the old servers.
@@ -45,6 +46,7 @@ func (c *community) expectMoved(ahead, behind *device) {
 }
 
 func TestANewKeysEditionWithALowerSerialReachesAPeer(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)
@@ -62,6 +64,7 @@ func TestANewKeysEditionWithALowerSerialReachesAPeer(t *testing.T) {
 }
 
 func TestANewKeysEditionWithTheOldSerialReachesAPeer(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	t.Run("both had the old key's", func(t *testing.T) { reuseSerial(t, false) })
 	t.Run("one skipped the old key's", func(t *testing.T) { reuseSerial(t, true) })
@@ -113,6 +116,7 @@ func TestAPeerIsLookedForOnTheLastEditionOfAListThatWasReplaced(t *testing.T) {
 }
 
 func TestAPeerIsLookedForOnAnEditionThatItTookWithoutSayingSo(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)

@@ -21,6 +21,7 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/servercmd"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // community is a publisher, the servers that it lists, and a clock that all their devices share.
@@ -196,6 +197,7 @@ func TestOneDeviceFetchesAnEditionForItsLockedPeers(t *testing.T) {
 }
 
 func TestADeviceThatSleptThroughAChangeOfAllServersAndKeysFindsItsVault(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)
@@ -225,6 +227,7 @@ func TestADeviceThatSleptThroughAChangeOfAllServersAndKeysFindsItsVault(t *testi
 }
 
 func TestAPeerThatCannotReachThePublisherIsNotLeftBehind(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)

@@ -3,10 +3,13 @@ package keystead_test
 import (
 	"testing"
 	"time"
+
+	"keystead.example/keystead/internal/testrun"
 )
 
 // No slot is old enough here to be rewritten for that alone.
 func TestAnEditionIsPassedOnBetweenProcessesThatTakeTurns(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestWaitSyncedPushesBeforeItGoesOffline(t *testing.T) {
@@ -28,6 +29,7 @@ func TestWaitSyncedPushesBeforeItGoesOffline(t *testing.T) {
 }
 
 func TestWhatAnEarlierIdentityWroteIsPushed(t *testing.T) {
+	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.laptop.Disconnect()
 	w.set(w.laptop, "bank", "one")
@@ -42,6 +44,7 @@ func TestWhatAnEarlierIdentityWroteIsPushed(t *testing.T) {
 }
 
 func TestAHolderWakesAPhoneThatTheAuthorCannot(t *testing.T) {
+	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	author := w.blank()
 	author.options.Network.NoPush = true
@@ -67,6 +70,7 @@ func TestAHolderWakesAPhoneThatTheAuthorCannot(t *testing.T) {
 }
 
 func TestAPhoneThatLacksAnAttachmentIsPushedToAgain(t *testing.T) {
+	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.set(w.laptop, "passport", "one")
 	w.wake(w.next())
@@ -128,6 +132,7 @@ func (c forgettable) Write(p []byte) (int, error) {
 }
 
 func TestSyncOutlastsConnectionsThatHaveDied(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)

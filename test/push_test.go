@@ -18,6 +18,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/host/webpush"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // pushWorld is a laptop, a phone whose process has ended, and a push service that keeps what it is sent.
@@ -94,6 +95,7 @@ func (w *pushWorld) phoneHas(path, password string) {
 }
 
 func TestAPushCarriesAnEditAndTheWokenPhoneAcknowledgesIt(t *testing.T) {
+	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	edit := w.set(w.laptop, "bank", "one")
 	body := w.next()
@@ -132,6 +134,7 @@ func TestWhatDoesNotFitIsHintedAt(t *testing.T) {
 }
 
 func TestAServiceThatMisbehavesChangesNoAnswer(t *testing.T) {
+	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	var bodies [][]byte
 	for _, password := range []string{"one", "two", "three"} {
@@ -174,6 +177,7 @@ func TestABurstOfEditsCostsAFewPushes(t *testing.T) {
 }
 
 func TestTheServicesStatusIsHonouredAndShown(t *testing.T) {
+	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.answer.Store(http.StatusRequestEntityTooLarge)
 	w.set(w.laptop, "bank", "one")
@@ -197,6 +201,7 @@ func TestTheServicesStatusIsHonouredAndShown(t *testing.T) {
 }
 
 func TestAPrivateServiceNeedsTheSendersOwnSetting(t *testing.T) {
+	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.laptop.options.Network.PushServers = nil
 	w.reopen(w.laptop)
@@ -224,6 +229,7 @@ func TestAPlatformMayHoldTheKeys(t *testing.T) {
 }
 
 func TestARemovalIsOnlyHintedAtAndOutdatesSubscriptions(t *testing.T) {
+	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	thief := w.blank()
 	thief.options.Network.PushServers = w.laptop.options.Network.PushServers

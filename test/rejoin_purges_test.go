@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func (w *world) backupOf(d *device) []byte {
@@ -153,6 +154,7 @@ func TestAFolderThatIsPairedAgainListsNoPurgeThatIsHeld(t *testing.T) {
 }
 
 func TestARemovedFolderThatIsPairedAgainListsItsPurgeThatApplies(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // ending is what the devices of a story in testdata/release-5 must show once they have met.
@@ -221,6 +222,7 @@ func TestBundlesOfTheFifthReleaseAreReadWhole(t *testing.T) {
 }
 
 func TestVaultsOfTheFifthReleaseSyncAndErase(t *testing.T) {
+	testrun.Long(t)
 	forEachStory(t, func(f *fifth) {
 		var all []*device
 		for _, name := range f.devices {

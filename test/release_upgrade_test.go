@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // These tests start from the first release's folders, and upgrade them at different times.
@@ -77,6 +78,7 @@ func TestOldEditsStayLocalOnlyUntilAPeerHasThem(t *testing.T) {
 }
 
 func TestAPurgeOutlivesALateUpgradeAndCanBeUndone(t *testing.T) {
+	testrun.Long(t)
 	r := servedRelease(t)
 	laptop, nas := r.upgrade("laptop"), r.open("nas")
 	r.converge(connect(laptop, nas)...)
@@ -178,6 +180,7 @@ func (r *release) carry(from, to *device) {
 
 // The stored folders upgrade in a random order, among edits, purges, locks, days that pass and one removal.
 func TestRandomUpgradesOfTheStoredFolders(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for seed := range uint64(upgradeSeeds) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {

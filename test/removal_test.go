@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // pairAgain has a sponsor pair a folder again, and returns what each side was told.
@@ -25,6 +26,7 @@ func (w *world) pairAgain(sponsor, d *device) (keystead.Newcomer, error) {
 }
 
 func TestAFolderIsNotPairedAgainBesideTheMachineOfAThiefThatItRemoved(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // restoredSponsor returns a laptop that lacks a password which only the offline phone has, and a tablet that it has paired since.
@@ -87,6 +88,7 @@ func TestTwoNewcomersOfARestoredSponsorDoNotVouchForEachOther(t *testing.T) {
 }
 
 func TestANewcomersOwnEditDoesNotMakeUpForItsRestoredSponsor(t *testing.T) {
+	testrun.Long(t)
 	w, laptop, _, tablet := restoredSponsor(t)
 	w.ok(laptop.Close())
 	w.set(tablet, "mail", "unrelated")
@@ -122,6 +124,7 @@ func TestANewcomersRecoveryDoesNotRefillItsRestoredSponsor(t *testing.T) {
 }
 
 func TestADevicePairedBeforeItsSponsorsRestoreIsNotBehind(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)

@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -89,6 +90,7 @@ func (w *world) rotEach(d, peer *device, least int) {
 }
 
 func TestEachKindOfChunkIsFetchedAgainByMailbox(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	t.Run("an attachment, a held one, one in the attic, a snapshot and a spine", func(t *testing.T) {
 		t.Parallel()
@@ -179,6 +181,7 @@ func (w *world) eraseWithout(all []*device, path string) {
 }
 
 func TestRotThatPeersHaveErasedIsMadeUpForByTheirLaterCheckpoint(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, kind := range []string{"snapshot", "spine"} {
 		t.Run(kind, func(t *testing.T) {
@@ -202,6 +205,7 @@ func TestRotThatPeersHaveErasedIsMadeUpForByTheirLaterCheckpoint(t *testing.T) {
 }
 
 func TestASpineThatRotsWhileAPeerIsBehindItIsFetchedAgain(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w, all, _, _ := withSnapshotAndSpine(t, 3)
 	d := all[1]

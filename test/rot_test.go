@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -107,6 +108,7 @@ func TestARottedChunkIsFetchedAgainHoweverItIsFound(t *testing.T) {
 
 // A failed step takes a device offline for a while, so one for each read would keep it from ever fetching the chunk.
 func TestReadsOfARottedSnapshotDoNotKeepTheDeviceOffline(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)

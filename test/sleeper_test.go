@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // waitingBesideASleeper returns a recovered device on which a removed tablet waits, and a phone that has slept since the backup.
@@ -42,6 +43,7 @@ func (c *community) turns(devices ...*device) {
 }
 
 func TestASleeperDoesNotLetInADeviceThatWaits(t *testing.T) {
+	testrun.Long(t)
 	c, recovered, phone, tablet := waitingBesideASleeper(t)
 	c.turns(phone, recovered)
 	c.set(recovered, "bank", "new")
@@ -53,6 +55,7 @@ func TestASleeperDoesNotLetInADeviceThatWaits(t *testing.T) {
 }
 
 func TestRemovingADeviceThatWaitsKeepsItFromASleeper(t *testing.T) {
+	testrun.Long(t)
 	c, recovered, phone, tablet := waitingBesideASleeper(t)
 	c.ok(recovered.RemoveDevice("tablet"))
 	c.set(recovered, "bank", "new")

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // acrossASecondRemoval returns two offline devices that can meet only at home, since one has signed a removal
@@ -30,6 +31,7 @@ func acrossASecondRemoval(t *testing.T) (w *world, remover, peer *device, furthe
 }
 
 func TestTheRemoverReadsItsPeerInAFurtherMailboxAtHome(t *testing.T) {
+	testrun.Long(t)
 	w, remover, peer, further := acrossASecondRemoval(t)
 	w.leaveNews(peer)
 	w.refuseIf(remover, func(addr string) bool { return addr != further })

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // apart returns two devices that are offline, and have only a mailbox between them.
@@ -51,6 +52,7 @@ func TestNewKeysOpenWhatWasLeftForTheEarlierOnes(t *testing.T) {
 
 // The phone's new content key is granted to the laptop's earlier author key, which is not kept.
 func TestTwoRenewedDevicesMeetInOneTurnAndWaitForTheKey(t *testing.T) {
+	testrun.Long(t)
 	w, laptop, phone := apart(t)
 	w.ok(laptop.Renew("", passphrase, false))
 	w.ok(phone.Renew("", passphrase, false))

@@ -9,9 +9,11 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestAnOldFolderThatIsPairedAgainDoesNotWaitForItsOwnDeposit(t *testing.T) {
+	testrun.Long(t)
 	r := servedRelease(t)
 	r.run(wire.Mailbox)
 	nas := r.upgrade("nas")
@@ -25,6 +27,7 @@ func TestAnOldFolderThatIsPairedAgainDoesNotWaitForItsOwnDeposit(t *testing.T) {
 }
 
 func TestACopyThatIsPairedAgainIsBehindItsOriginalsLaterDeposit(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/server/servercmd"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // busyDisk holds back a mailbox's answers until a moment, while its connection stays alive.
@@ -30,6 +31,7 @@ func (b busyDisk) Outbound(m wire.Message) wire.Message {
 }
 
 func TestSyncWaitsForMailboxesWhoseDiskIsBusy(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	var until atomic.Pointer[time.Time]
 	until.Store(new(time.Time))

@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestANewcomerIsBehindADepositThatItsSponsorHasNotSeen(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)

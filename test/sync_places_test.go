@@ -13,6 +13,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // refuse reopens a device behind a firewall that refuses these addresses, and no others.
@@ -92,6 +93,7 @@ func (w *world) firstAtHome(d *device) (first string, others []string) {
 
 // Ranks are random, so without the rule this passes when both places have the same mailboxes.
 func TestAnEmptyNewPlaceDoesNotSpeakForAPeerThatHasNotMoved(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 16)
 	all := w.fleet(3)
@@ -126,6 +128,7 @@ func (w *world) allMailboxesOf(d *device) (addrs []string) {
 }
 
 func TestAPeerThatCannotReachTheFirstMailboxAtHomeWritesToBothOthers(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 3)
 	remover, peer, _ := afterARemoval(w)
@@ -164,6 +167,7 @@ func TestSyncAfterARemovalDoesWithoutAnyOneMailbox(t *testing.T) {
 }
 
 func TestAPeerOnAListOutOfReachFailsSyncUntilItIsStale(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(3)
@@ -233,6 +237,7 @@ func TestANewcomerDoesNotWaitForAListThatAllHaveLeft(t *testing.T) {
 }
 
 func TestARecoveredDeviceLearnsInTurnsWhichListItsPeersAreOn(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)

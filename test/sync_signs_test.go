@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // distant delays the QUIC packets that a socket sends, for longer than Sync pauses between two looks at its links.
@@ -25,6 +26,7 @@ func (d distant) WriteTo(p []byte, to net.Addr) (int, error) {
 }
 
 func TestSyncWaitsForAConfiguredPeerThatIsSlowerThanTheMailbox(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	// The device with the lower ID dials, and the other's first letter follows its handshake more closely.
 	t.Run("the NAS dials", func(t *testing.T) { syncWithDistantNAS(t, true) })

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // hindered returns two devices that are offline, in a vault with further mailboxes. The laptop has deposited a new
@@ -48,12 +49,14 @@ func hinderedAmong(t *testing.T, devices int, hinder func(context.Context) error
 }
 
 func TestSyncWaitsForTheUsualMailboxes(t *testing.T) {
+	testrun.Long(t)
 	w, _, phone := hindered(t, func(context.Context) error { time.Sleep(3 * time.Second); return nil })
 	w.ok(phone.Sync(w.context(phone)))
 	w.expect(phone, "bank", "new")
 }
 
 func TestSyncBehindAFirewallGetsEachPasswordFromTheFurtherMailboxes(t *testing.T) {
+	testrun.Long(t)
 	for name, firewall := range map[string]func(context.Context) error{
 		"refuses": func(context.Context) error { return errors.New("prohibited") },
 		"drops":   func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
@@ -73,6 +76,7 @@ func TestSyncBehindAFirewallGetsEachPasswordFromTheFurtherMailboxes(t *testing.T
 }
 
 func TestSyncAfterAChangeOfServersWaitsForTheMailboxesThatPeersKnow(t *testing.T) {
+	testrun.Long(t)
 	w, _, phone := hindered(t, func(context.Context) error { time.Sleep(3 * time.Second); return nil })
 	w.ok(phone.ReplaceServers(newWorld(t, 1, 1).list))
 	w.ok(phone.Sync(w.context(phone)))
@@ -80,6 +84,7 @@ func TestSyncAfterAChangeOfServersWaitsForTheMailboxesThatPeersKnow(t *testing.T
 }
 
 func TestSyncAfterARemovalWaitsForTheMailboxesThatPeersKnow(t *testing.T) {
+	testrun.Long(t)
 	w, _, phone := hinderedAmong(t, 3, func(context.Context) error { time.Sleep(5 * time.Second); return nil })
 	w.ok(phone.RemoveDevice("d2"))
 	w.ok(phone.Sync(w.context(phone)))
@@ -87,6 +92,7 @@ func TestSyncAfterARemovalWaitsForTheMailboxesThatPeersKnow(t *testing.T) {
 }
 
 func TestALargeDepositFollowsAPeerThatIsBehindAFirewall(t *testing.T) {
+	testrun.Long(t)
 	w, laptop, phone := hindered(t, func(context.Context) error { return errors.New("prohibited") })
 	file := noise(100 << 10)
 	_, err := laptop.Attach("bank", "file", bytes.NewReader(file))
@@ -102,6 +108,7 @@ func TestALargeDepositFollowsAPeerThatIsBehindAFirewall(t *testing.T) {
 
 // The phone was last behind the firewall when the laptop had no reason to go further.
 func TestTheFurtherMailboxesStayCurrentWhileNobodyNeedsThem(t *testing.T) {
+	testrun.Long(t)
 	var atHome atomic.Bool
 	w, laptop, phone := hindered(t, func(context.Context) error {
 		if atHome.Load() {
@@ -123,6 +130,7 @@ func TestTheFurtherMailboxesStayCurrentWhileNobodyNeedsThem(t *testing.T) {
 }
 
 func TestAMailboxWithoutAPeersSlotDoesNotSpeakForIt(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 2)
 	laptop := w.create("laptop")
@@ -169,6 +177,7 @@ func TestANewcomerLeavesWordBeforeItsPairingEnds(t *testing.T) {
 }
 
 func TestAHungMailboxCostsASyncItsWaitAndNoMore(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 3)
 	all := w.fleet(2)
@@ -195,6 +204,7 @@ func TestAHungMailboxCostsASyncItsWaitAndNoMore(t *testing.T) {
 }
 
 func TestAMailboxOfAnEarlierListDoesNotSpeakForAListOfRelays(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
@@ -289,6 +299,7 @@ func (w *world) mailboxesOf(d *device, count int) (addrs []string) {
 
 // The two are at different places, of which neither is the first. Only the mailboxes at home join them.
 func TestSyncAcrossASecondRemovalWaitsForTheMailboxAtHome(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, reader := range []string{"the remover", "its peer"} {
 		t.Run(reader, func(t *testing.T) {

@@ -9,9 +9,11 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestOneSyncMeetsAStrangerBesideSilentMailboxes(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for name, c := range map[string]struct {
 		silent  int

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func noise(n int) []byte {
@@ -49,6 +50,7 @@ func TestEditReachesEveryDevice(t *testing.T) {
 }
 
 func TestEditIsLocalOnlyUntilAPeerHasIt(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
@@ -73,6 +75,7 @@ func TestEditIsLocalOnlyUntilAPeerHasIt(t *testing.T) {
 }
 
 func TestSyncThatReachesNobodyIsNoSuccess(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
@@ -89,6 +92,7 @@ func TestSyncThatReachesNobodyIsNoSuccess(t *testing.T) {
 }
 
 func TestBacklogLargerThanTheQuotaCrossesAMailbox(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 0, 1)
 	all := w.fleet(2)
@@ -136,6 +140,7 @@ func TestOfflineEditsDivergeWithoutAlarm(t *testing.T) {
 }
 
 func TestCheckpointsBoundHistoryAndStrandNobody(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
@@ -190,6 +195,7 @@ func TestBundleSyncsWithNoNetwork(t *testing.T) {
 }
 
 func TestNewServerListReachesEveryDevice(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(3)

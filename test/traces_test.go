@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 const doomed = "this password must be gone"
@@ -106,6 +107,7 @@ func (w *world) awaitDoomedOnlyIn(all []*device, prefixes ...string) {
 }
 
 func TestAPurgedPasswordLeavesNoBytesOnAnyDisk(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	endings := map[string]func(w *world, all []*device){
 		"made final": func(w *world, all []*device) {

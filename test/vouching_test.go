@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func (w *world) expectLocalOnly(d *device, path string) {
@@ -66,6 +67,7 @@ func (w *world) withAttachment(size int) *device {
 }
 
 func TestJoinFailsIfTheSponsorLeavesBeforeItHasSentTheAttachments(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.withAttachment(40<<20), w.blank()

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/mobile"
 )
 
@@ -18,6 +19,7 @@ import (
 const extensionMemory = 50_000_000
 
 func TestASecondProcessFillsFromAnOpenVaultWithinItsMemory(t *testing.T) {
+	testrun.Long(t)
 	if _, err := os.Stat("/usr/bin/time"); err != nil {
 		t.Skip("needs GNU time") // A child of ours would be charged for this process's memory too.
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 )
 
 var bulk = &wire.Packet{Data: make([]byte, wire.MaxData)}
@@ -170,6 +171,7 @@ func TestByteRateSlowsASenderAndLosesNothing(t *testing.T) {
 }
 
 func TestRepliesCountAgainstTheByteRate(t *testing.T) {
+	testrun.Long(t)
 	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
 		const rate, fetches = 2 << 20, 7
 		p := start(Config{Limits: Limits{ByteRate: rate}, Handler: handlerFunc(func(Client, wire.Message) wire.Message {
@@ -187,6 +189,7 @@ func TestRepliesCountAgainstTheByteRate(t *testing.T) {
 }
 
 func TestDawdlingHandshakesLoseTheirPlace(t *testing.T) {
+	testrun.Long(t)
 	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
 		r := start(Config{Limits: Limits{Handshakes: 2, HandshakeTimeout: time.Hour}})
 		for range 2 {
@@ -300,6 +303,7 @@ func TestWebSocketFramesWithNoDataCountAgainstTheByteRate(t *testing.T) {
 }
 
 func TestABusyAddressLeavesOthersTheirShareOfTheRate(t *testing.T) {
+	testrun.Long(t)
 	const rate, conns, period = 10 << 20, 1000, 30 * time.Minute
 	for _, busy := range []int{1, 3} {
 		synctest.Test(t, func(t *testing.T) {

@@ -7,9 +7,11 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestQueueKeepsOrderBoundsAndCount(t *testing.T) {
+	testrun.Long(t)
 	for seed := range uint64(100) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var (

@@ -8,12 +8,14 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 )
 
 var halfFrame = wire.Append(nil, packet(0, "cut short"))[:5]
 
 // These run on the real clock. Each has one client, which must be closed, so none needs to be punctual.
 func TestTimeoutsEndConnections(t *testing.T) {
+	testrun.Long(t)
 	const short = 300 * time.Millisecond
 	onEveryLink(t, func(t *testing.T, start func(Config) *rig) {
 		expectEnd := func(what string, in io.Reader, why *cause) {

@@ -2,6 +2,7 @@
 package testrun
 
 import (
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"testing"
@@ -19,6 +20,9 @@ var Root = func() string {
 	}
 	return dir
 }()
+
+// Includes reports whether one of many like cases is run. Under -short a fixed quarter are.
+func Includes(name string) bool { return !testing.Short() || crc32.ChecksumIEEE([]byte(name))%4 == 0 }
 
 // Long skips a test under -short, which is to take under two minutes for the whole module on five cores.
 // Call it in any test that needs more than about two seconds, of waiting or of processor time.

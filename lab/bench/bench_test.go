@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/child"
 )
 
@@ -14,6 +15,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestEveryBenchmarkRuns(t *testing.T) {
+	testrun.Long(t)
 	for args, want := range map[string]string{
 		"edit --count 5 --no-relays":      "n 5, p50",
 		"edit --count 5 --fault tamper":   "n 5, p50",

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/child"
 )
 
@@ -15,6 +16,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestDemo(t *testing.T) {
+	testrun.Long(t)
 	scratch := t.TempDir()
 	t.Setenv("TMPDIR", scratch)
 	var out strings.Builder

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/checker"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/report"
@@ -35,9 +36,7 @@ func parse(t *testing.T, text string) *workload.Workload {
 
 func wholeRun(t *testing.T) {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("a run takes 30 s to settle")
-	}
+	testrun.Long(t) // A run takes 30 s to settle.
 	t.Parallel()
 }
 

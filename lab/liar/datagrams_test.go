@@ -8,10 +8,12 @@ import (
 
 	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/udpclient"
 )
 
 func TestEveryLieIsToldByDatagramToo(t *testing.T) {
+	testrun.Long(t)
 	for _, role := range []wire.Role{wire.Relay, wire.Mailbox} {
 		for _, b := range Behaviours() {
 			t.Run(fmt.Sprint(role, "/", b), func(t *testing.T) {

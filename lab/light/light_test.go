@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/server/servercmd"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/workload"
 )
 
@@ -109,6 +110,7 @@ func current(t *Tally) (n int) {
 }
 
 func TestAllCatchUpOnHonestServers(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	got := storm(t, nil, func(t *Tally) bool { return current(t) == returning && t.Counts[CheckIns] >= returning/2 })
 	n := got.Counts

@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/mailbox"
 	"keystead.example/keystead/internal/server/servercmd"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestMain(m *testing.M) {
@@ -24,6 +25,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestASmallLoadOnARealProcess(t *testing.T) {
+	testrun.Long(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("needs /proc")
 	}

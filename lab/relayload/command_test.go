@@ -11,6 +11,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"keystead.example/keystead/internal/server/servercmd"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestMain(m *testing.M) {
@@ -25,6 +26,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestEachMeasurementRunsAgainstARealRelay(t *testing.T) {
+	testrun.Long(t)
 	if _, err := exec.LookPath("taskset"); err != nil || runtime.GOOS != "linux" {
 		t.Skip("needs Linux and taskset")
 	}

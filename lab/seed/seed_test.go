@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/seed"
 )
 
@@ -50,6 +51,7 @@ func TestSharesSeededApartAgree(t *testing.T) {
 
 // Three devices hold 160 MiB each. The heap is measured as the entries are drawn, and the last one read back.
 func TestLargeVaultIsNotHeldInMemory(t *testing.T) {
+	testrun.Long(t)
 	const files, fileSize, allowed = 40, 4 << 20, 80 << 20
 	data, peak := make([]byte, fileSize), uint64(0)
 	entries := func(yield func(keystead.Entry) bool) {

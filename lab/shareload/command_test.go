@@ -12,6 +12,7 @@ import (
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"keystead.example/keystead/internal/server/servercmd"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestMain(m *testing.M) {
@@ -19,6 +20,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestEachSceneRunsAgainstARealServer(t *testing.T) {
+	testrun.Long(t)
 	if runtime.GOOS != "linux" {
 		t.Skip("needs Linux")
 	}

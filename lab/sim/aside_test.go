@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"testing"
 
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/sim/scripts"
 )
 
 func TestWorkAsideKeepsThePromises(t *testing.T) {
+	testrun.Long(t)
 	for seed := uint64(1); seed <= 10; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/signature"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/lab/sim/model"
 )
@@ -173,6 +174,7 @@ var situations = []situation{
 // in parallel with other tests, since signatures are counted for the whole process.
 // COSTS_TRACE=1 prints every message that is counted.
 func TestCosts(t *testing.T) {
+	testrun.Long(t)
 	table := fmt.Sprintf("\n%-27s%s\n", "", strings.Join(columns, "  "))
 	for _, s := range situations {
 		t.Run(s.name, func(t *testing.T) {

@@ -1,9 +1,14 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/testrun"
+)
 
 // Four devices return and find the edit of a fifth, which sleeps. Word of its arrival is spread over time, and none of it is left out.
 func TestWordForASleeperIsSpreadAfterAnOutage(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	var early, all int
 	for seed := range uint64(20) {

@@ -3,9 +3,12 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestIdleCostsOfTheOuterMailboxes(t *testing.T) {
+	testrun.Long(t)
 	const hours = 6
 	hourly := func(t *testing.T, script string) float64 {
 		t.Helper()

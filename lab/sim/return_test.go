@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"testing"
+
+	"keystead.example/keystead/internal/testrun"
 )
 
 const returning = 6
@@ -14,6 +16,7 @@ type limit struct {
 
 // Six devices come back from an outage, each at its next dial, with edits that the others lack.
 func TestAReturnStaysCheap(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	countReturn(t, "", "wait 4s\nexpect all agree\nwait 56s",
 		limit{"steps", 60}, limit{"envelopes sealed", 10}, limit{"envelopes opened", 20}, limit{"device commits", 6}, limit{"messages", 20}, limit{"bytes", 70_000})
@@ -21,6 +24,7 @@ func TestAReturnStaysCheap(t *testing.T) {
 
 // In a crowd they do little else until they agree, even if one has many edits and another saves meanwhile.
 func TestInACrowdEditsGoFirst(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	countReturn(t, "edits A 30 600\nlink all 400ms\nlag all 600ms\nwait 1m\n", "wait 5s\nset B bank one\nwait 6s\nexpect all agree",
 		limit{"handshakes", 2}, limit{"envelopes sealed", 7}, limit{"messages", 8})

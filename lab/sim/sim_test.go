@@ -12,11 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/sim/env"
 	"keystead.example/keystead/lab/sim/scripts"
 )
 
 func TestUpgradesInMidRepairLoseNothing(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	givenUp := 0
 	for seed := range uint64(12) {
@@ -31,6 +33,7 @@ func TestUpgradesInMidRepairLoseNothing(t *testing.T) {
 }
 
 func TestSeedsPassAndReplay(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	digests := map[[32]byte]bool{}
 	for seed := range uint64(12) {
@@ -65,6 +68,7 @@ func TestDigestsComeInAFixedOrder(t *testing.T) {
 }
 
 func TestRunningCopiesConverge(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for seed := range uint64(6) {
 		if r := Run(t.Context(), scripts.Copies(seed), seed, nil); r.Failure != nil {
@@ -74,6 +78,7 @@ func TestRunningCopiesConverge(t *testing.T) {
 }
 
 func TestThievesGainNothingAfterTheirRemoval(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for seed := range uint64(20) {
 		if r := Run(t.Context(), scripts.Thieves(seed), seed, nil); r.Failure != nil {
@@ -83,6 +88,7 @@ func TestThievesGainNothingAfterTheirRemoval(t *testing.T) {
 }
 
 func TestUpgradesLoseNothing(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	upgrades := 0
 	for seed := range uint64(12) {
@@ -97,6 +103,7 @@ func TestUpgradesLoseNothing(t *testing.T) {
 }
 
 func TestFalseStatementsCostNoEdit(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	lies, err := parseLies([]string{"statements"})
 	if err != nil {

@@ -3,6 +3,7 @@ package sim
 import (
 	"testing"
 
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/sim/scripts"
 )
 
@@ -18,6 +19,7 @@ func TestTurns(t *testing.T) {
 
 // In seeds 13 and 69 a device leaves with part of an attachment sent. Seed 81 goes by bundle.
 func TestTurnsWithDevicesAwayOrLocked(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, seed := range []uint64{1, 2, 13, 69, 81} {
 		if r := Run(t.Context(), scripts.WithTurns(scripts.Random(seed), "turns any"), seed, nil); r.Failure != nil {

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/rig"
 )
 
@@ -90,6 +91,7 @@ func (v *vault) program(release, name string) string {
 
 // newVault has the first device make a vault and pair the others.
 func newVault(t *testing.T, release string, names ...string) (*vault, []*device) {
+	testrun.Long(t)
 	t.Parallel()
 	v := &vault{T: t, dir: t.TempDir(), release: release, stopServers: func() {}}
 	v.ok(os.WriteFile(v.path("passphrase"), []byte("correct horse"), 0o600))

@@ -20,6 +20,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
 	"keystead.example/keystead/internal/server/servercmd"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/liar"
 )
 
@@ -131,6 +132,7 @@ func (b *batchLiar) judge(l *lab, args []string) {
 }
 
 func TestBatchedReceiptsConvictInEachWay(t *testing.T) {
+	testrun.Long(t)
 	for _, kind := range []string{"split view", "out of order", "stale answer", "two lives"} {
 		t.Run(kind, func(t *testing.T) {
 			t.Parallel()

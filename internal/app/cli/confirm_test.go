@@ -6,9 +6,12 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestStatusUrgesTheOwnerAfterThirtyDays(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for days, urges := range map[int]bool{29: false, 31: true} {
 		h := newHouseholdAt(t, time.Duration(-days*24)*time.Hour)

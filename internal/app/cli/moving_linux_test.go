@@ -12,6 +12,8 @@ import (
 	"sync"
 	"syscall"
 	"testing"
+
+	"keystead.example/keystead/internal/testrun"
 )
 
 // movers is a relay, and devices that each have a folder under one root.
@@ -147,6 +149,7 @@ func (m *movers) opensWith(key string) bool {
 }
 
 func TestAMoveThatIsCutShortLosesNothing(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	withEachFault(t, func(m *movers, trouble fault) {
 		oldKey := m.sh("b", "keystead init --name b; "+fill+save)
@@ -178,6 +181,7 @@ func TestAMoveThatIsCutShortLosesNothing(t *testing.T) {
 }
 
 func TestFollowingThatIsCutShortLosesNothing(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	withEachFault(t, func(m *movers, trouble fault) {
 		defer m.background("", "exec keystead-server cluster --relays 1 --mailboxes 0 --dir servers")()

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -23,6 +24,7 @@ import (
 	"keystead.example/keystead/internal/app/cli"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/server/servercmd"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // patience bounds every wait. It is the time within which devices promise to converge.
@@ -53,8 +55,12 @@ func TestMain(m *testing.M) {
 //	address VAR                          pick a free UDP address on loopback
 //	tmpfs DIR SIZE                       mount a small disk, where the condition [mount] holds
 func TestScripts(t *testing.T) {
+	files, err := filepath.Glob("testdata/*.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
 	testscript.Run(t, testscript.Params{
-		Dir:                 "testdata",
+		Files:               slices.DeleteFunc(files, func(file string) bool { return !testrun.Includes(file) }),
 		RequireExplicitExec: true,
 		Condition: func(name string) (bool, error) {
 			if name != "mount" {

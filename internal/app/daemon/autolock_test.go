@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // lapse makes it as if the vault had gone unused for long, and the timer had fired.
@@ -61,6 +62,7 @@ func TestALongCallKeepsTheKeysForItselfAlone(t *testing.T) {
 }
 
 func TestLockWaitsForARunningCallButNotForEver(t *testing.T) {
+	testrun.Long(t)
 	h := newHost(t, newVault(t))
 	check(t, h.keys.share(t.Context(), []byte("horse"), time.Hour), nil)
 	done, _ := h.keys.use(false, false)

@@ -9,9 +9,11 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/exporter"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestKeePassIsNotLeftAnOldOneTimeCodeKey(t *testing.T) {
+	testrun.Long(t)
 	const hex = "48656c6c6f21deadbeef" // JBSWY3DPEHPK3PXP
 	at := time.Unix(1e9, 0).UTC()
 	for key, wantKept := range map[string]bool{

@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/exporter"
 	"keystead.example/keystead/internal/app/totp"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // exported writes entries as KDBX, and returns the file and a way to run keepassxc-cli on it.
@@ -57,6 +58,7 @@ func sameCodes(t *testing.T, cli func(string, ...string) string, entries []keyst
 }
 
 func TestKeePassXCGivesTheSameCodes(t *testing.T) {
+	testrun.Long(t)
 	const key = "JBSWY3DPEHPK3PXP"
 	at := time.Unix(1e9, 0).UTC()
 	var entries []keystead.Entry

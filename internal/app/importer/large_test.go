@@ -14,6 +14,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/exporter"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // largeExports returns one vault in each format. Its text has all that could pass for an attachment.
@@ -54,6 +55,7 @@ func readAsLarge(t *testing.T, data []byte, o Options) (Result, error) {
 }
 
 func TestAnExportOverTheLimitIsReadAsAStream(t *testing.T) {
+	testrun.Long(t)
 	for name, data := range largeExports(t) {
 		got, err := readAsLarge(t, data, password("pw"))
 		if err != nil || !reflect.DeepEqual(got, mustRead(t, data, password("pw"))) {

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
+
+	"keystead.example/keystead/internal/testrun"
 )
 
 var testLimits = Limits{Size: 1 << 20, Entries: 100, Files: 10, Depth: 8}
@@ -75,6 +77,7 @@ func bothOpen(t *testing.T, name string, r recipe, password string, keyFile []by
 func version3(r *recipe) { r.major, r.minor, r.stream = 3, 1, streamSalsa20 }
 
 func TestVersionsCiphersAndKDFs(t *testing.T) {
+	testrun.Long(t)
 	for cipher := range ivSizes {
 		r := usual()
 		r.cipher = cipher

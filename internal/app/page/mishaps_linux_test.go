@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/firefox"
 	"keystead.example/keystead/lab/rig"
 )
@@ -61,6 +62,7 @@ func (s *story) insert(label, text string) {
 }
 
 func TestTheEditorSavesNoLineEndThatWasNotMeant(t *testing.T) {
+	testrun.Long(t)
 	s := newHousehold(t)
 	for field, value := range map[string]string{"notes": "one\r\ntwo\r\n", "untouched": " a\rb\xff\n"} {
 		_, err := s.laptop.try(value, "set", "bank", "--field", field)
@@ -109,6 +111,7 @@ func (s *story) shelf(name string) {
 }
 
 func TestADialogActsOnlyOnWhatItShowed(t *testing.T) {
+	testrun.Long(t)
 	s := newHousehold(t)
 	arrives := func(path, password string) {
 		s.phone.sync()
@@ -186,6 +189,7 @@ func TestADialogActsOnlyOnWhatItShowed(t *testing.T) {
 }
 
 func TestARestoredFolderWarnsOfItsBackupAndGetsNewKeys(t *testing.T) {
+	testrun.Long(t)
 	s := newHousehold(t)
 	s.laptop.set("bank", "first")
 	s.laptop.sync()

@@ -19,6 +19,7 @@ import (
 
 	"keystead.example/keystead/internal/host/direct/reflector"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // These tests stay on loopback. Multicast and real NATs are in test/natlab.
@@ -135,6 +136,7 @@ func pair(tb testing.TB) (a, b *node, ab, ba uint64) {
 }
 
 func TestOneLinkThenSilence(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	a, b, ab, ba := pair(t)
 	a.Send(ab, &wire.Packet{Peer: 7, Data: []byte("there")})
@@ -226,6 +228,7 @@ func TestSilentDeathAndReturn(t *testing.T) {
 }
 
 func TestSlowReaderKeepsLinkAndSmallOvertakes(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	a, b, ab, _ := pair(t)
 	const chunks = 7
@@ -265,6 +268,7 @@ func TestForgottenSecretEndsLink(t *testing.T) {
 }
 
 func TestDropBacksOff(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	a, b, ab, ba := pair(t)
 	a.Drop(ab)
@@ -305,6 +309,7 @@ func joinChannel(t *testing.T, proxied bool, nodes ...*node) *atomic.Int64 {
 }
 
 func TestPunchingUsesTheFirstSecretOnly(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	a, b, removed := start(t, loopback(t)), start(t, loopback(t)), start(t, loopback(t))
 	a.Meet(secretB, secretA)
@@ -323,6 +328,7 @@ func TestPunchingUsesTheFirstSecretOnly(t *testing.T) {
 }
 
 func TestNoPunchingAroundAProxy(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	a := start(t, loopback(t))
 	a.Meet(secretA)

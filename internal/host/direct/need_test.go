@@ -3,6 +3,8 @@ package direct
 import (
 	"testing"
 	"time"
+
+	"keystead.example/keystead/internal/testrun"
 )
 
 // trio returns three devices on one relay, each of which spares the others.
@@ -17,6 +19,7 @@ func trio(t *testing.T) (nodes []*node, signals func() int64) {
 }
 
 func TestOnlyTheSoughtDeviceIsLinked(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	nodes, signals := trio(t)
 	a, b, c := nodes[0], nodes[1], nodes[2]
@@ -32,6 +35,7 @@ func TestOnlyTheSoughtDeviceIsLinked(t *testing.T) {
 }
 
 func TestUnknownDeviceIsNotSpared(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	nodes, _ := trio(t)
 	a, c := nodes[0], nodes[2]
@@ -42,6 +46,7 @@ func TestUnknownDeviceIsNotSpared(t *testing.T) {
 }
 
 func TestCardsLinkNobodyUntilTheRelaysAreGone(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	nodes, signals := trio(t)
 	a, b := nodes[0], nodes[1]
@@ -60,6 +65,7 @@ func TestCardsLinkNobodyUntilTheRelaysAreGone(t *testing.T) {
 
 // A relay may pass signals and withhold all else, which makes a device seem asleep.
 func TestSilentDeviceIsFoundByTheCard(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	nodes, signals := trio(t)
 	a := nodes[0]
@@ -86,6 +92,7 @@ func (n *node) hearOf(other *node, spared ...Tag) {
 }
 
 func TestAnnouncementIsAnsweredUnlessSpared(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	nodes, _ := trio(t)
 	a, b := nodes[0], nodes[1]

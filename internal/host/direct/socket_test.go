@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // reclaimed is a socket whose reads fail, once it is closed, as those of a suspended app do.
@@ -25,6 +26,7 @@ func (r *reclaimed) ReadFrom(p []byte) (int, net.Addr, error) {
 }
 
 func TestFailedSocketIsReopened(t *testing.T) {
+	testrun.Long(t)
 	fixed := loopback(t)
 	peer := start(t, fixed)
 	opened := make(chan net.PacketConn, 8)

@@ -12,6 +12,7 @@ import (
 	bolt "go.etcd.io/bbolt"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -48,6 +49,7 @@ func asAnEarlierRelease(t *testing.T, s *Store, change func(*bolt.Tx) error) {
 
 // Every header's bytes are tried, since a random bit of a store is nearly always in a value or in free space.
 func TestAFlippedBitIsReportedOrHarmless(t *testing.T) {
+	testrun.Long(t)
 	for _, tallied := range []bool{true, false} {
 		s, want := grown(t)
 		if !tallied {

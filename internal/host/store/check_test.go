@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+
+	"keystead.example/keystead/internal/testrun"
 )
 
 // snapshot is the files of a folder, by name.
@@ -89,6 +91,7 @@ var meddlings = map[string]func(path string, data []byte) error{
 }
 
 func TestACommitAfterMeddlingIsRefusedOrLasts(t *testing.T) {
+	testrun.Long(t)
 	skipOnWindows(t)
 	random, refused := rand.New(rand.NewPCG(7, 8)), 0
 	either := func() string { return []string{"small", large}[random.IntN(2)] }

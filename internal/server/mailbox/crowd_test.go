@@ -11,11 +11,13 @@ import (
 	"keystead.example/keystead/internal/host/udpport"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/udpclient"
 )
 
 // Writers, repeats and readers race on one box by both ways in. Each request commits to the latest receipts.
 func TestNoCrowdConvictsAnHonestMailbox(t *testing.T) {
+	testrun.Long(t)
 	for name, memory := range map[string]int64{"all in memory": 0, "little memory": 3000} {
 		t.Run(name, func(t *testing.T) {
 			disk := newDisk(vfs.NewMem())

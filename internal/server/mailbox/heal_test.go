@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 )
 
 const storeDir = "/mailbox/" + StoreDir
@@ -169,6 +170,7 @@ func recovers(t *testing.T, s *Service, vaults []*vault) {
 }
 
 func TestDamageToAnyFileIsHealedAndGivesNoWrongAnswer(t *testing.T) {
+	testrun.Long(t)
 	for name, c := range map[string]struct{ boxes, size, rounds int }{
 		"log only": {2, 100, 1}, "small": {2, 100, 2}, "large": {12, 3 * blockSize, 4},
 	} {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func must(t testing.TB, err error) {
@@ -111,6 +112,7 @@ func TestAFlushThatFindsTheDiskFullLosesNothing(t *testing.T) {
 }
 
 func TestHeadsCountAfterARestartAndExpiryFreesThem(t *testing.T) {
+	testrun.Long(t)
 	const boxes, size = 60, wire.MaxHead
 	disk, config := newDisk(vfs.NewMem()), Config{MaxDisk: 9 << 20, Now: func() time.Time { return epoch }}
 	s := open(t, disk, config)

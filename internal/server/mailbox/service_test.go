@@ -18,6 +18,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // testDisk is a disk in memory that can lose power, fill up, and sync slowly.
@@ -177,6 +178,7 @@ func fetchesPart(s *Service, c *wire.CheckIn) bool {
 }
 
 func TestAFillingDiskDegradesInSteps(t *testing.T) {
+	testrun.Long(t)
 	disk, metrics := newDisk(vfs.NewMem()), prometheus.NewRegistry()
 	s, c := open(t, disk, Config{Metrics: metrics}), client{box: testBox}
 	leave := func(free int64) {
@@ -245,6 +247,7 @@ func TestADiskFilledWithoutWarningIsWaitedOut(t *testing.T) {
 }
 
 func TestTheStoreLimitHoldsAndExpiryFreesIt(t *testing.T) {
+	testrun.Long(t)
 	var ahead atomic.Int64
 	now := func() time.Time { return epoch.Add(time.Duration(ahead.Load())) }
 	s := open(t, newDisk(vfs.NewMem()), Config{MaxDisk: 8 << 20, Now: now})

@@ -13,6 +13,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestAccessFilesAreTakenOnlyWholeAndValid(t *testing.T) {
@@ -42,6 +43,7 @@ func TestAccessFilesAreTakenOnlyWholeAndValid(t *testing.T) {
 }
 
 func TestBothListsItsServersAndFollowsItsTokens(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	dir, tokens := t.TempDir(), filepath.Join(t.TempDir(), "tokens")
 	must(0, os.WriteFile(tokens, []byte("sesame\n"), 0o600))

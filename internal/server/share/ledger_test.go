@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func payer(addr string, vault int) Payer {
@@ -43,6 +44,7 @@ func run(l *Ledger, period time.Duration, senders []*sender, everySecond func(ti
 }
 
 func TestATransferGetsItsShareAndAPasswordNeverWaits(t *testing.T) {
+	testrun.Long(t)
 	const rate, period, home = 4 << 20, 5 * time.Minute, "2001:db8:1:1::1"
 	for name, c := range map[string]struct {
 		config Config

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/reports/status"
 )
 
@@ -29,6 +30,7 @@ func TestCostlyActsAreRefused(t *testing.T) {
 }
 
 func TestThiefsRemovalsDoNotPinTheAddress(t *testing.T) {
+	testrun.Long(t)
 	r, d := newRig(t, 2)
 	thief := steal(d[1])
 	var flood []format.Signed

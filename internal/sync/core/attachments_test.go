@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // Bundles that lose their attachments cross checkpoints, locks, restarts and a removal at random.
 func TestAttachmentIsSyncedOnlyWhenAPeerHoldsIt(t *testing.T) {
+	testrun.Long(t)
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { t.Parallel(); withholdAttachments(t, rand.New(rand.NewPCG(seed, 0))) })
 	}

@@ -13,6 +13,7 @@ import (
 	"testing/cryptotest"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
@@ -390,6 +391,7 @@ func (m *purgeModel) checkBytes(d *replicatest.Device) {
 }
 
 func TestEachPurgeGivesBackItsRecordOnce(t *testing.T) {
+	testrun.Long(t)
 	seeds, undone := 40, 0
 	// More seeds try more orders of purges; the gain was not measured. It is unset to keep the test quick. Set it after
 	// a change to purging or undoing. See journal/bugs/L5-undo-gives-back-the-wrong-record.md.

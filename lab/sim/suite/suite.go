@@ -4,7 +4,6 @@ package suite
 
 import (
 	"cmp"
-	"hash/crc32"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -69,10 +68,8 @@ func Each(t *testing.T, folder string, picks func(Script) bool, test func(*testi
 
 var long = regexp.MustCompile(`(?m)^repeat \d\d|wait \d+d`)
 
-// InSample reports whether a script is run with -short, as a fixed quarter of those without long waits or loops are.
-func (s Script) InSample() bool {
-	return !long.MatchString(s.Text) && crc32.ChecksumIEEE([]byte(s.Name))%4 == 0
-}
+// Long reports whether a script has long waits or loops.
+func (s Script) Long() bool { return long.MatchString(s.Text) }
 
 // MustPass ends the test if the script fails with a seed.
 func (s Script) MustPass(t *testing.T, seed uint64) {

@@ -7,12 +7,14 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
 func TestAVaultWithMoreChunksThanAHeaderNamesErasesAPurgeAndNoAttachment(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	v, all := replicatest.NewVault(t, 2)
 	const each = format.MaxChunksPerCheckpoint/2 + 20

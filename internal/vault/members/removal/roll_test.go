@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/members/removal"
 	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/replica"
@@ -205,6 +206,7 @@ func TestANewcomerJoinsAVaultWithRollsByAShortWelcome(t *testing.T) {
 
 // The roll has a cut for each device that the vault has had, and is then too large to ride along in a letter.
 func TestTheRollOfAVaultWithManyPastDevicesArrives(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	_, d := replicatest.NewVault(t, 3)
 	laptop, nas, thief := d[0], d[1], d[2]

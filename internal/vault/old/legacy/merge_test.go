@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 )
@@ -180,6 +181,7 @@ func seeds() (all []byte) {
 }
 
 func TestSealsInAnyOrderEqualAReplay(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, seed := range seeds() {
 		devices, everything, _ := randomPast(seed, wholeTrail)
@@ -191,6 +193,7 @@ func TestSealsInAnyOrderEqualAReplay(t *testing.T) {
 }
 
 func TestShortTrailsLoseNothingAndBringNothingBack(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, seed := range seeds() {
 		devices, everything, _ := randomPast(seed, 2)
@@ -207,6 +210,7 @@ func TestShortTrailsLoseNothingAndBringNothingBack(t *testing.T) {
 }
 
 func TestNothingPastACutApplies(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, seed := range seeds() {
 		devices, everything, cut := randomPast(seed, wholeTrail)

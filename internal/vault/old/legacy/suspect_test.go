@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/records/edit"
@@ -154,6 +155,7 @@ func TestARemovedDevicesOwnSealHoldsNothingBack(t *testing.T) {
 }
 
 func TestNoValueThatAPairedDevicePurgedIsShown(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, seed := range seeds() {
 		devices, everything, cut := randomPast(seed, wholeTrail)
@@ -169,6 +171,7 @@ func TestNoValueThatAPairedDevicePurgedIsShown(t *testing.T) {
 }
 
 func TestHonestMergesDifferOnlyInWhatIsDoubted(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	old := func(records.Origin) bool { return true }
 	for _, seed := range seeds() {

@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
@@ -58,6 +59,7 @@ func checkOldVault(t *testing.T, v *replicatest.Vault, sponsor, other *replicate
 }
 
 func TestPairingOutlastsRenewals(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	v, d := replicatest.NewVault(t, 2)
 	d[0].Put("first")
@@ -72,6 +74,7 @@ func TestPairingOutlastsRenewals(t *testing.T) {
 
 // The sponsor's own removal must then list every admission that an edit depends on.
 func TestPairingOutlastsVisitors(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	v, d := replicatest.NewVault(t, 2)
 	for range *turnover {
