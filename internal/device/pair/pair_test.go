@@ -1,0 +1,39 @@
+package pair
+
+import (
+	"errors"
+	"testing"
+
+	"keystead.example/keystead/internal/device/driver/drivertest"
+	"keystead.example/keystead/internal/device/errs"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/sync/pairing"
+	"keystead.example/keystead/internal/vault/members/removal"
+)
+
+func TestAWithdrawnInvitationExpiresAndLetsTheDeviceGoOffline(t *testing.T) {
+	d, _ := drivertest.New(t)
+	i, err := Invite(d, error.Error)
+	if err != nil {
+		t.Fatal(err)
+	}
+	i.Close()
+	if _, err := i.Wait(t.Context(), nil); !errors.Is(err, errs.ErrExpired) {
+		t.Errorf("got %v", err)
+	}
+	_ = d.View(func(*core.Core) error {
+		if d.Online() {
+			t.Error("the device is still online")
+		}
+		return nil
+	})
+}
+
+func TestASponsorCanPassOnOnlyTheErrorsOfAPairing(t *testing.T) {
+	j := &joining{Request: Request{Reason: error.Error}}
+	for kind, passes := range map[error]bool{errs.ErrDeclined: true, removal.ErrNameTaken: true, errs.ErrPassphrase: false, errs.ErrClosed: false} {
+		if err := j.refusal(&pairing.Message{Refusal: "no", Reason: kind.Error()}); errors.Is(err, kind) != passes {
+			t.Errorf("%v: got %v", kind, err)
+		}
+	}
+}
