@@ -9,7 +9,6 @@ import (
 	"keystead.example/keystead/internal/app/cli/console"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
-	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/desktop"
 )
@@ -17,10 +16,7 @@ import (
 func (a *app) daemonCmd() *cobra.Command {
 	var unlock, verbose, notify bool
 	cmd := a.command("daemon", "Stay connected, also while locked, until stopped", 0, 0, func([]string) error {
-		if err := system.WipeFreedMemory(); err != nil {
-			console.Warn("passwords may stay in memory after locking: %v", err)
-		}
-		cfg, err := a.config()
+		cfg, err := a.configToStay("passwords")
 		if err != nil {
 			return err
 		}

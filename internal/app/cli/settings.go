@@ -17,6 +17,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/cli/settings"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/host/transport"
@@ -107,6 +108,15 @@ func (a *app) config() (daemon.Config, error) {
 		Passphrase: a.currentPassphrase,
 		Waiting:    func() { console.Say("waiting for another process that has the vault open") },
 	}, nil
+}
+
+// configToStay is config for a command that runs until it is stopped, and whose secrets must not outlast a lock.
+// It may start the program again, so call it first.
+func (a *app) configToStay(secrets string) (daemon.Config, error) {
+	if err := system.WipeFreedMemory(); err != nil {
+		console.Warn("%s may stay in memory after locking: %v", secrets, err)
+	}
+	return a.config()
 }
 
 // goOnline attaches for a command that uses the network.

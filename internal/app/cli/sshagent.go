@@ -15,7 +15,6 @@ import (
 	"keystead.example/keystead/internal/app/cli/console"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
-	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/sshagent"
 )
@@ -23,10 +22,7 @@ import (
 func (a *app) sshAgentCmd() *cobra.Command {
 	var socket string
 	cmd := a.command("ssh-agent", "Serve the SSH keys that are marked for it, until stopped", 0, 0, func([]string) error {
-		if err := system.WipeFreedMemory(); err != nil {
-			console.Warn("keys may stay in memory after locking: %v", err)
-		}
-		cfg, err := a.config()
+		cfg, err := a.configToStay("keys")
 		if err != nil {
 			return err
 		}

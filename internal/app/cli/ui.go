@@ -19,10 +19,7 @@ import (
 func (a *app) uiCmd() *cobra.Command {
 	var noOpen bool
 	cmd := a.command("ui", "Use the vault on a page in your browser, until stopped", 0, 0, func([]string) error {
-		if err := system.WipeFreedMemory(); err != nil {
-			console.Warn("passwords may stay in memory after locking: %v", err)
-		}
-		cfg, err := a.config()
+		cfg, err := a.configToStay("passwords")
 		if err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/host/sleep"
 )
 
 const (
@@ -143,7 +144,7 @@ func (c *Client) AwaitDaemon(ctx context.Context) error {
 		if err := c.Attach(ctx); err != nil || c.ViaDaemon() {
 			return err
 		}
-		if err := errors.Join(c.Release(), sleep(ctx, handOver)); err != nil {
+		if err := errors.Join(c.Release(), sleep.For(ctx, handOver)); err != nil {
 			return err
 		}
 	}
@@ -173,7 +174,7 @@ func queue(ctx context.Context, cfg Config, try func(net.Conn, welcome) error) e
 			told = true
 			cfg.Waiting()
 		}
-		if err := sleep(ctx, rand.N(2*queuePoll)); err != nil {
+		if err := sleep.For(ctx, rand.N(2*queuePoll)); err != nil {
 			return err
 		}
 	}
@@ -206,15 +207,6 @@ func knock(ctx context.Context, cfg Config) (net.Conn, welcome, error) {
 	return nil, welcome{}, err
 }
 
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(d):
-		return nil
-	}
-}
-
 // Call runs a request to its end, giving the passphrase and changing host as needed.
 func (c *Client) Call(ctx context.Context, r ops.Request) error {
 	req, err := newRequest(r)
@@ -234,7 +226,7 @@ func (c *Client) Call(ctx context.Context, r ops.Request) error {
 		if !errors.Is(err, errAgain) {
 			return err
 		}
-		if err := errors.Join(c.Release(), sleep(ctx, handOver)); err != nil {
+		if err := errors.Join(c.Release(), sleep.For(ctx, handOver)); err != nil {
 			return err
 		}
 	}

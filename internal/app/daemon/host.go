@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/host/sleep"
 )
 
 // A Role says what a process wants the vault for. A host hands the vault over
@@ -104,7 +105,7 @@ func (h *host) listen() error {
 // keepSocket makes the socket anew whenever another program has removed it, until the host closes.
 // Without one, every command would find the vault in use.
 func (h *host) keepSocket() {
-	for sleep(h.closing, socketCheck) == nil {
+	for sleep.For(h.closing, socketCheck) == nil {
 		h.mendSocket()
 	}
 }

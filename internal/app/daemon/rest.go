@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
+
+	"keystead.example/keystead/internal/host/sleep"
 )
 
 // A locked daemon that has grown, as by taking in an import, gives memory back in the next pause.
@@ -36,7 +38,7 @@ func (u usage) restDue(last, rested usage) bool {
 // rest runs until ctx ends.
 func (k *keyring) rest(ctx context.Context) {
 	var last, rested usage
-	for sleep(ctx, restCheck) == nil {
+	for sleep.For(ctx, restCheck) == nil {
 		now := currentUsage()
 		// A command may have been busy as the last rest ended.
 		rested.resident = min(rested.resident, now.resident)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/net/ipv4"
 	"golang.org/x/net/ipv6"
 
+	"keystead.example/keystead/internal/host/sleep"
 	"keystead.example/keystead/internal/host/transport"
 )
 
@@ -141,7 +142,7 @@ func (d *discovery) read(c *channel) {
 		d.drop(c)
 	}
 	d.mu.Unlock()
-	if failed && sleep(d.ctx, rejoinGap) {
+	if failed && sleep.For(d.ctx, rejoinGap) == nil {
 		d.join()
 	}
 }

@@ -333,13 +333,3 @@ func (e *Endpoint) Abort() {
 
 // Wait returns, after Abort, once Handle will not be called again.
 func (e *Endpoint) Wait() { e.wg.Wait() }
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

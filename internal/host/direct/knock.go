@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/host/direct/reflector"
+	"keystead.example/keystead/internal/host/sleep"
 	"keystead.example/keystead/internal/host/transport"
 )
 
@@ -162,7 +163,7 @@ func (e *Endpoint) call(node nodeID, key *key, addrs []netip.AddrPort) bool {
 			if wanted {
 				e.knockAt(node, key, c.addrs)
 			}
-			more = sleep(ctx, gap)
+			more = sleep.For(ctx, gap) == nil
 		}
 		e.mu.Lock()
 		defer e.mu.Unlock()

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
+
+	"keystead.example/keystead/internal/host/sleep"
 )
 
 const (
@@ -96,7 +98,7 @@ func (e *Endpoint) heardName(name, spared []byte, addr netip.AddrPort) {
 }
 
 func (e *Endpoint) announceBack(node nodeID) {
-	sleep(e.ctx, firstGap)
+	_ = sleep.For(e.ctx, firstGap)
 	e.mu.Lock()
 	linked := e.linked(node)
 	e.answering = false

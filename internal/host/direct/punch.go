@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"keystead.example/keystead/internal/host/sleep"
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
@@ -234,7 +235,7 @@ func Symmetric(addrs []netip.AddrPort) bool {
 }
 
 func (e *Endpoint) retryUnlessLinked(node nodeID) {
-	if !sleep(e.ctx, retryTime) {
+	if sleep.For(e.ctx, retryTime) != nil {
 		return
 	}
 	e.mu.Lock()

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/quic-go/quic-go"
+
+	"keystead.example/keystead/internal/host/sleep"
 )
 
 // reopenGap is the first pause before a socket that failed is opened again.
@@ -48,7 +50,7 @@ func (e *Endpoint) keepSocket() {
 			e.config.Logger.Warn("no direct links for now", "error", err)
 		}
 		e.mu.Unlock()
-		if !sleep(e.ctx, reopenGap) {
+		if sleep.For(e.ctx, reopenGap) != nil {
 			return
 		}
 		select {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"keystead.example/keystead/internal/host/sleep"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -17,15 +18,6 @@ const (
 	// warmPause leaves a single core to requests for about half of the time that warming takes.
 	warmPause = 2 * time.Millisecond
 )
-
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}
 
 func (s *Service) measure() error {
 	u, err := s.store.usage()
@@ -46,7 +38,7 @@ func (s *Service) watchDisk(ctx context.Context) {
 		case wasTight && !tight:
 			s.log.Info("the mailbox has room again", sizes...)
 		}
-		if wasTight = tight; !sleep(ctx, measureEvery) {
+		if wasTight = tight; sleep.For(ctx, measureEvery) != nil {
 			return
 		}
 		s.tidyAside()
@@ -69,7 +61,7 @@ func (s *Service) tight() bool { return s.room().Parts < wire.MaxData }
 
 // reclaim compacts the store whenever it is nearly full and a twentieth of it is garbage.
 func (s *Service) reclaim(ctx context.Context) {
-	for sleep(ctx, measureEvery) {
+	for sleep.For(ctx, measureEvery) == nil {
 		if !s.tight() || s.store.garbage.Load() <= s.usage.Load().used/20 {
 			continue
 		}
@@ -82,7 +74,7 @@ func (s *Service) reclaim(ctx context.Context) {
 
 // warm brings the indexes into memory, from names on, since a crowd often follows a start. Without it the first wake of each box costs twice as much.
 func (s *Service) warm(ctx context.Context, names []wire.Name) {
-	for room := s.config.WakeCache / 2; len(names) > 0 && room > 0 && sleep(ctx, warmPause); {
+	for room := s.config.WakeCache / 2; len(names) > 0 && room > 0 && sleep.For(ctx, warmPause) == nil; {
 		for _, box := range names {
 			s.locks.with(box, func() {
 				value, err := (&draft{Boxes: s.boxes}).get(indexKey(box))
@@ -101,7 +93,7 @@ func (s *Service) sweep(ctx context.Context) {
 	for pause := sweepRest; ; {
 		// Round(0) drops the monotonic reading, which would hide a jump.
 		expected := s.config.Now().Round(0).Add(pause)
-		if !sleep(ctx, pause) {
+		if sleep.For(ctx, pause) != nil {
 			return
 		}
 		now := s.config.Now().Round(0)

@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"keystead.example/keystead/internal/device/wording"
 )
 
 // AsUTF8 undoes a byte order mark, or UTF-16 that starts with one, as Windows editors may save a file.
@@ -86,12 +88,8 @@ func WriteTable[T any](w io.Writer, items []T, row func(T) []string) {
 	}
 }
 
-func Count(n int, noun string) string {
-	if n == 1 {
-		return "1 " + noun
-	}
-	return fmt.Sprintf("%d %ss", n, noun)
-}
+// Count gives a number with its noun, as the library does.
+func Count(n int, noun string) string { return wording.Counted(n, noun) }
 
 // ShortIDLength is enough of an ID to name it in another command.
 const ShortIDLength = 12
