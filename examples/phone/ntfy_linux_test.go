@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 const (
@@ -71,6 +72,7 @@ func listen(t *testing.T) <-chan string {
 }
 
 func TestALaptopsEditWakesThePhoneThroughNtfy(t *testing.T) {
+	testrun.Long(t)
 	if !isolate(t) {
 		return
 	}
@@ -93,7 +95,7 @@ func TestALaptopsEditWakesThePhoneThroughNtfy(t *testing.T) {
 	m.run("https://bank.example", "keystead", "set", "bank", "--field", "url")
 	code, err := m.start("keystead", "invite", "--yes").Line()
 	ok(t, err)
-	m.run(code+"the phone's own passphrase\n", "phone", "phone", "join", "phone", topic+"?up=1")
+	m.run(code+"\nthe phone's own passphrase\n", "phone", "phone", "join", "phone", topic+"?up=1")
 	m.run("", "keystead", "sync")
 
 	show := func() (record keystead.Record) {
