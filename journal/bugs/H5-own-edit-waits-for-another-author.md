@@ -13,3 +13,7 @@ State: fixed
 **Test.** `own-edit-is-not-left-to-others`. The first scenario now fails 1 of 400 seeds, [at a later line](remainders-from-long-sweeps.md).
 
 **Cost.** In that case another author's revisions may be deposited twice. Not measured.
+
+**Again, with edits made offline.** That fix followed a push, and a device pushes nothing that it wrote offline or before a restart. `stale-mailbox` showed it as wakes in vain in its busiest vaults:
+an author was online for 9 s and left only statements, and its backlog was too large for the last check-in. Nothing was lost, and the readers said that they were behind.
+Local-only edits now count from the start of each round. `offline-edits-wait-for-no-other-author` failed in 20 seeds of 20 before.

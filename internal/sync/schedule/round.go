@@ -49,7 +49,8 @@ func (rd *round) startRound() {
 	rd.mustered = rd.mustering != nil
 	rd.newRound, rd.roundOver, rd.roundAt, rd.roundCounter = false, false, s.now, s.replica.Rollback.Counter()+1
 	s.speaker.greeting, s.uploads.attached, rd.telling = greeting{}, nil, telling{}
-	s.sooner(&s.boxes.traceAt, tuning.roundLimit) // The last run may have been killed before it left one.
+	s.boxes.ownWaits = s.boxes.ownWaits || s.replica.Acks.LocalOnly() > 0 // Edits that were made offline have had no push.
+	s.sooner(&s.boxes.traceAt, tuning.roundLimit)                         // The last run may have been killed before it left one.
 	for _, p := range s.peers {
 		p.calls, p.askedAt, p.askedBack = retry{}, 0, false
 		if p.presence == away {
