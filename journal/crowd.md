@@ -1,7 +1,7 @@
 # The device in a crowd
 
 **Decision.** A device reads what has arrived before it runs its timers, and takes one step for all of it. After an outage it holds a [muster](../docs/protocol.md#exchanges).
-While answers are slow, it leaves its chores for last.
+In a crowd, it dials one relay, meets its peers there, and [leaves all else for later](#edits-first).
 
 **Problem.** When the 20,004 devices of `offline-week` return, thousands [missed the deadlines](bugs/H8-crowds-miss-the-deadlines.md). The profile was flat, and we had [called that a floor](floors.md).
 An earlier trial by a model counted instead. A returning device took 188 steps, of which 141 neither wrote nor sent. It gave up on 4.8 of its five peers even without a crowd, since they come back up to 2 s apart
@@ -39,9 +39,9 @@ took the dials to servers that need only datagrams from 2.2 for each device to 0
 
 Dialling the second relay as soon as the first has brought nobody is for vaults whose first relay lies: a tenth of the devices had waited over 13 s for the second. It moved no figure beyond the noise.
 
-## Where it stands
+## Where that left it
 
-**The aims are missed.** They were a third of the processor time, and `offline-week` with no violation and a p99 of 12 s.
+**The aims were missed.** They were a third of the processor time, and `offline-week` with no violation and a p99 of 12 s.
 
 `return-16`, side by side with `22f47cc`, which had this lab's meter and warm-up. The last pair has the early second relay. Two more runs with that took 56 and 58 ms, with p99 of 17 and 18 s and no violation.
 
@@ -77,12 +77,71 @@ One profile of `return-16` with datagrams, in ms for each device. Rows overlap a
 | Go's allocator; its scheduler; growing stacks | 2.4; 2.0; 1.1 |
 | **Mailboxes; relays** | **8.0; 3.7** |
 
-**What to try next.**
+## Edits first
 
-1. Most late edits end a burst of 20, or are attachments. They do not fit a greeting, so they need an offer and ranges: several round trips of seconds each. Let them ride in the muster where the link is known to be wide.
-2. The slots are most of the mailboxes' time: 6.5 check-ins for each device, though all its peers are here. Spread those over minutes. That moves the work out of the crowd, and saves none.
-3. At full size, devices held 4.2 connections each before the outage where two would do, and used a third of the processors while offline. Neither has been traced.
-4. Encode only the part of the state that has changed, and save tickets less often.
+**Problem.** With the muster, `offline-week` still had 27 to 871 violations and a p99 of 21 to 30 s. We logged each message with the function that sent it, and read the slowest vaults line by line.
+A crowd ends when its work is done, and 12 s on 32 cores are 19 ms for each device. So what counts is all the work that comes before the last edit.
+
+| In the first 12 s of `return-16`, for each device | Before | After | Cause |
+|---|---|---|---|
+| TLS dials | 3.2 | 1.7 | the spare server that happened to answer first; the second relay; datagrams that were only late |
+| Mailbox reads | 3.1 | 1.7 | each mailbox opened as soon as the last had answered |
+| Check-ins | 1.0 | 0.3 | the trace of the offline edits, and acknowledgements that crossing statements had left unconfirmed |
+| Calls received by mailbox | 3.8 | 0.6 | each device's call for a copy of itself reaches five peers |
+
+- **`converged`** was mostly a burst of 20, which took a pull, an offer and ranges. A crowd also looked like a narrow link, so devices closed their mailboxes and dialled them again.
+- **`fork_flagged`** was late, not missing, in the one case that we traced. The same step made two findings. The lab's reader got the first after 1.9 s and the second after 5.5, of the 5 allowed. It waits in the same run queue as everything else.
+- **Evidence after settling.** Proofs come from the receipts in the heads that a wake reads, so they end when the crowd does. We did not trace the one late case of the full run.
+- A spare server that answered first went into the statement's `reach`. Peers followed it there, and were told to come back.
+
+**Decision.** Package `ramp` opens the paths, and the [protocol](../docs/protocol.md#exchanges) has the rules. This departs from the earlier rule that a muster never holds back a read.
+In a crowd, a mailbox that is not open yet can wait 12 s for a device with company, and 22 s if every peer is there. The `crowd-*` scenarios keep the promise of 30 s under that.
+
+**Each change by itself.** `TestInACrowdEditsGoFirst` with eleven servers, over TCP, for each device in the first 11 s. Each row leaves one change out. Means of ten seeds, which move by about a tenth.
+
+| Left out | Handshakes | Sealed | Opened | Messages | Steps |
+|---|---|---|---|---|---|
+| Nothing | 3.7 | 6.8 | 13.4 | 10.1 | 28 |
+| The rest | 6.1 | 7.4 | 15.7 | 13.9 | 36 |
+| The second relay waits for a reason | 4.2 | 6.3 | 12.9 | 11.8 | 32 |
+| Up to 64 KiB in a greeting or an answer | 3.9 | 18.1 | 27.7 | 21.9 | 38 |
+| A save does not end the muster | 4.1 | 7.9 | 15.4 | 12.3 | 31 |
+| No `reach` from a muster | 4.0 | 7.7 | 14.6 | 12.3 | 31 |
+| Words wait 5 s | 3.6 | 6.5 | 13.4 | 10.9 | 32 |
+
+These show only on the real programs. They were not run alone, but each moves a count of its own, given for each device.
+
+| | Before | After |
+|---|---|---|
+| Spare relays are probed by datagram, and the second relay waits: relays dialled in the first 6 s | 1.9 | 1.5 |
+| A muster at a crowded wake: calls sent by relay, and answers to them, in `stale-16` | 1.5; 0.9 | 1.0; 0.3 |
+| That, and a courier that allows for its late timers: mailboxes that fell back to TLS | 1.7 | 0.5 |
+| The end of a `stale` warning is written lazily: commits for findings alone | 2.0 | 1.0 |
+
+**Result.** `return-16`, in turn with `aced9cc9` on two cores of a busy machine. The later build also has cheaper tickets, stacks and servers. Milliseconds are of devices and servers.
+
+FINAL
+
+| One run each on 32 cores | Before | After |
+|---|---|---|
+| `offline-week`: violations; p99 | 871; 30.4 s | none; 11.7 s, at `26e76d5d` |
+| `stale-mailbox`: violations; a wake's p99 at settling | 18; 19.8 s, on a starved host | none; 12.8 s, at `c1d00909` |
+
+**Missed.** The processor time is nowhere near a third: most of the work has moved behind the edits, and is still done. Six check-ins for each device, and the reads that they draw, are the largest part.
+The margin is under two. On one core, four runs of `return-16` had 0, 104, 552 and 830 violations, against 2,711 in one run of an earlier build. The message of the commit that lengthened the muster gives only the first.
+
+| Also tried or weighed | Verdict |
+|---|---|
+| Let letters that need no answer gather for a second (`lab/trials/gather-input-in-a-crowd.patch`) | no gain: 51 steps for 57, and as many commits |
+| Dial both relays at once in a crowd | p99 stayed at 14 to 17 s. It costs every vault a handshake, to help the one in fourteen whose first relay lies |
+| Dial the second relay at a fixed time | on a slower machine most vaults reached that time, and made it slower still. It now goes by the pace |
+| Have every word wait 2 s in a crowd | `chatter-fills-a-slow-link` failed in 2 seeds of 12 |
+| Lengthen the waits from timers 0.5 s late, not 1 s | no gain on one core: 830 violations beside 552 |
+| Put off the chores after a crowded wake too | no gain in `stale-16`, and a phone may not stay |
+| Spread the slots over minutes | not built. It saves no work, and would put off the proof against a mailbox that splits a vault |
+
+**Wrong guess.** We took `return-16` for a fair sample. Its outage is 12 s. With the full 70 s, a share of `offline-week` showed that nearly half of the devices held no muster,
+because an outer mailbox that was being visited answered first. Those visits now wait two minutes into an outage. One that is under way when a longer outage ends may still do that.
 
 ## Options
 

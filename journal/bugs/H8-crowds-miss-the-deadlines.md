@@ -1,6 +1,6 @@
 # When thousands of devices return at once, some miss the deadlines
 
-State: open
+State: fixed
 
 **Found by** the lab, in [fleet runs](../fleet-runs.md).
 
@@ -46,7 +46,9 @@ A second form waited only if answers had been late since the outage, and no peer
 A device has no sign that its peer has moved, so any such wait breaks the promise for some quiet vault in order to help a crowded one. It was undone, and the scenario `standby-returns-after-a-quiet-restart` keeps it out.
 
 **Since then** devices read their input before their timers, and [muster](../crowd.md) after an outage. Four runs of `offline-week` then had 27 to 399 violations, with p99 of 21 to 27 s.
-In the first, most of the late edits ended a burst. That entry has the profile, and what to try next.
 
-**Test.** `TestAReturnStaysCheap` holds the counts of one vault's return. `lab/sim/known/standby-joins-the-crowd.txt` shows the first cause alone: a vault dials its further servers within 30 s of its return. It does not show a missed deadline.
-That takes a full machine for minutes, and depends on timing: `keystead-lab run workloads/offline-week.json`.
+**Fix.** In a crowd, [edits go before all else](../crowd.md#edits-first). `offline-week` and `stale-mailbox` then had no violation. With half the processors, `return-16` still misses deadlines.
+
+**Tests.** `TestInACrowdEditsGoFirst`, which fails if no device takes itself to be in a crowd, and the `crowd-*` scenarios. A missed deadline itself takes a full machine: `keystead-lab run lab/workloads/offline-week.json`.
+
+**Changed test.** The expected failure `standby-joins-the-crowd` is gone. It asked a vault with no sign of a crowd to put standby off, which the promise forbids.
