@@ -89,6 +89,8 @@ A crowd ends when its work is done, and 12 s on 32 cores are 19 ms for each devi
 | Check-ins | 1.0 | 0.3 | the trace of the offline edits, and acknowledgements that crossing statements had left unconfirmed |
 | Calls received by mailbox | 3.8 | 0.6 | each device's call for a copy of itself reaches five peers |
 
+Those are single runs. The first had half the warm-up, so some of its dials were only for tickets.
+
 - **`converged`** was mostly a burst of 20, which took a pull, an offer and ranges. A crowd also looked like a narrow link, so devices closed their mailboxes and dialled them again.
 - **`fork_flagged`** was late, not missing, in the one case that we traced. The same step made two findings. The lab's reader got the first after 1.9 s and the second after 5.5, of the 5 allowed. It waits in the same run queue as everything else.
 - **Evidence after settling.** Proofs come from the receipts in the heads that a wake reads, so they end when the crowd does. We did not trace the one late case of the full run.
@@ -115,12 +117,20 @@ These show only on the real programs. They were not run alone, but each moves a 
 |---|---|---|
 | Spare relays are probed by datagram, and the second relay waits: relays dialled in the first 6 s | 1.9 | 1.5 |
 | A muster at a crowded wake: calls sent by relay, and answers to them, in `stale-16` | 1.5; 0.9 | 1.0; 0.3 |
-| That, and a courier that allows for its late timers: mailboxes that fell back to TLS | 1.7 | 0.5 |
+| That, and a courier that allows for its late timers and for slow handshakes: mailboxes that fell back to TLS | 1.7 | 0.5 |
 | The end of a `stale` warning is written lazily: commits for findings alone | 2.0 | 1.0 |
 
 **Result.** `return-16`, in turn with `aced9cc9` on two cores of a busy machine. The later build also has cheaper tickets, stacks and servers. Milliseconds are of devices and servers.
 
-FINAL
+| Three runs each, with no violation | `aced9cc9` | `a086e0bd` |
+|---|---|---|
+| p99 of the return, s | 18.9, 16.9, 19.3 | 7.6, 8.8, 9.1 |
+| p99 of an ordinary edit, s | 14.6, 13.1, 17.3 | 5.1, 6.0, 5.1 |
+| ms for each device | 56, 59, 62 | 45, 43, 47 |
+| Steps; commits | 68; 10.8 | 77; 9.9 |
+| Sealed; opened; checks | 22; 33; 66 | 18; 27; 59 |
+
+Steps rose: with a shorter queue fewer inputs share one, and the ramp has timers.
 
 | One run each on 32 cores | Before | After |
 |---|---|---|
