@@ -33,6 +33,8 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [thousands-of-devices](thousands-of-devices.md) | keeping messages small as devices come and go |
 | Exchanges | [exchange](exchange.md) | who tells whom, and when a mailbox is written |
 | | [six-mailboxes](six-mailboxes.md) | when `sync` may succeed on the word of mailboxes |
+| | [reach](reach.md) | a vault whose first six mailboxes all fail |
+| | [short-visits](short-visits.md), [unit-costs](unit-costs.md) | the round trips and bytes of a `sync`, and the processor time of each operation |
 | | [transfers](transfers.md) ‡ | backlogs and attachments on slow links |
 | | [measuring-the-link](measuring-the-link.md) | windows and turns by a link's rate and least round trip |
 | | [crowd](crowd.md) | input before timers, the muster, and what a return still costs |
@@ -58,7 +60,8 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [mailbox-store](mailbox-store.md), [mailbox-tail](mailbox-tail.md), [mailbox-signatures](mailbox-signatures.md) | the mailbox's commit, compaction and signing |
 | | [damaged-mailboxes](damaged-mailboxes.md) | healing after damage |
 | | [mailbox-cost](mailbox-cost.md) | batched receipts, wakes from memory and shared commits |
-| | [bounding-the-bill](bounding-the-bill.md) | a volunteer's limits |
+| | [bounding-the-bill](bounding-the-bill.md), [monthly-cap](monthly-cap.md) | a volunteer's limits |
+| | [fair-shares](fair-shares.md) | greedy tenants, crowded addresses and overload |
 | The store | [store-faults](store-faults.md), [power-cuts](power-cuts.md) | replaced files, full disks and lost power |
 | | [tail-on-slow-disks](tail-on-slow-disks.md) | whether the write-ahead tail earns its place |
 | | [large-vaults](large-vaults.md) | keeping work that grows with the vault out of an edit's way |
@@ -69,6 +72,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [operations](operations.md) | one table of operations for every client |
 | | [page](page.md) | the local page |
 | | [browser](browser.md), [site-matching](site-matching.md) | filling in a browser, and which site gets a login |
+| | [audit](audit.md), [desktop](desktop.md) | which passwords to change, and CSV; the user service, notifications and the SSH agent |
 | | [import-export](import-export.md) | other password managers' files |
 | Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [simulated-turns](simulated-turns.md), [long-runs](long-runs.md) | the simulator, and what it found |
 | | [simulating-agreement](simulating-agreement.md) | holding erasing and cuts to their rules |

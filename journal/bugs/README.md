@@ -9,13 +9,14 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 ## Open
 
 - [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
-- [A lying mailbox stays unconvicted for hours if an honest one brings the edit at once](H-a-quick-answer-spares-a-lying-mailbox.md)
-- [A restored device whose new edits pass the quota never agrees by mailbox](H1-a-branch-larger-than-the-quota-stalls.md)
-- [Devices that take turns at a small quota do not agree, after many pairings](H10-turns-stall-at-a-small-quota.md)
+- [A vault of several times the quota takes as many turns to erase](H10-a-vault-of-many-quotas-takes-many-turns.md)
 - [A chain that was cut short of a recovery's past proved nothing](H4-a-chain-is-cut-short-at-a-recovery.md)
 - [In a vault that has had some 400 devices, a removed one cannot come back by mailbox alone](H4-a-large-roll-does-not-bring-its-signer-back-by-mailbox.md)
+- [A disk that is put back and removes its only peer may not get word to it](H4-a-restored-disk-removes-its-only-peer.md)
 - [After two removals that cross, devices repeat a dismissal every 26 seconds](H4-crossed-removers-repeat-a-dismissal.md)
 - [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
+- [By bundles alone, a sponsor never hears that the folder which it paired again had removed it](H4-no-bundle-tells-a-removed-sponsor.md)
+- [Two or more devices with running copies are not quiet in an idle hour](H4-running-copies-chatter.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
 - [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
 - [A vault in which an earlier release erased too early can still lose an edit, or show an old password](L11-what-an-earlier-release-erased-too-early.md)
@@ -32,6 +33,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [An honest server can be blamed](W4-honest-server-is-blamed.md)
 - [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
+- [`audit` on a new device misses a password that was saved unaware of a removal](audit-on-a-newcomer-goes-by-dates.md)
 - [Debian 12's extension fills one site's login into another site's form](browser-old-extension-fills-across-frames.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
@@ -51,10 +53,13 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [The simulator failed right behaviour in two kinds of tangle](C2-the-model-misjudges-two-tangles.md)
 - [The simulator failed right behaviour after a purge, a recovery and a pairing](C2-the-simulator-misjudges-a-purge-a-stranger-and-a-pairing.md)
 - [C3. The manual contradicts itself](C3-the-manual-contradicts-itself.md)
+- [A lying mailbox stays unconvicted for hours if an honest one brings the edit at once](H-a-quick-answer-spares-a-lying-mailbox.md)
 - [Every read scanned the vault once anything was held](H-a-read-scans-the-vault-beside-held-edits.md)
 - [The wait for an attachment that was lost before the upgrade never ended](H-lost-attachment-of-a-seal.md)
 - [Word of removals that outgrew the quota was written for ever](H-word-of-removals-outgrows-the-quota.md)
+- [A restored device whose new edits pass the quota never agrees by mailbox](H1-a-branch-larger-than-the-quota-stalls.md)
 - [H1. A part that was larger than its peer's share never fitted beside an absent peer](H1-a-large-part-never-fits-beside-an-absent-peer.md)
+- [Attachments are never deposited once their mailbox has gone on standby](H1-a-stand-in-keeps-the-attachments-turn.md)
 - [H1. An absent device takes all the room in each deposit](H1-absent-device-starves-the-others.md)
 - [A restored device never got two acts, and stayed `restored`](H1-an-act-under-a-base-is-never-sent.md)
 - [An attachment or a snapshot did not arrive while devices only took turns](H1-attachments-stall-in-turns.md)
@@ -62,9 +67,11 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [After `renew`, a device showed an old password with no warning](H1-new-keys-cannot-open-a-deposit.md)
 - [A restored device that only took turns was refilled late, or not for a week](H1-restored-device-is-not-refilled-in-turns.md)
 - [H1. Small attachments take many syncs](H1-small-attachments-take-many-syncs.md)
+- [Devices that take turns at a small quota do not agree, after many pairings](H10-turns-stall-at-a-small-quota.md)
 - [A restored disk that had been removed could not recover and keep the others](H11-a-restored-and-removed-disk-cannot-keep-the-others.md)
 - [The first sync with new keys ended while a peer was still learning them](H11-the-first-sync-with-new-keys-ends-too-soon.md)
 - [H2. A mailbox that refused or lost a deposit does not get it again](H2-a-deposit-is-believed-unserved.md)
+- [Full mailboxes get no stand-in](H2-full-mailboxes-get-no-stand-in.md)
 - [A locked device calls a removed device's purged attachment local-only](H3-a-locked-device-calls-a-purged-attachment-local-only.md)
 - [A lost attachment that was removed is still "to come" while a device is away, or devices take turns](H3-a-removed-attachment-waits-for-an-absent-device.md)
 - [After a forked upgrade, a device goes on showing one edit as local-only](H3-a-seal-stays-local-only-after-a-fork.md)
@@ -95,6 +102,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A far reader waits for each silent peer in turn](H5-far-reader-waits-for-silent-peers.md)
 - [Far readers take turns on an idle link](H5-far-readers-wait-their-turn.md)
 - [Two devices that reach different servers of the list do not meet](H5-firewall-hides-shared-servers.md)
+- [Greedy tenants starve their neighbours, and overload makes every answer late](H5-greedy-tenants-starve-their-neighbours.md)
 - [A name in `.local` does not resolve](H5-local-name-does-not-resolve.md)
 - [Nine ways in which an edit is late on a real network](H5-nine-delays-on-real-networks.md)
 - [H5. A device's own edit, or its proof against a mailbox, was not deposited for ten seconds](H5-own-edit-waits-for-another-author.md)
@@ -130,6 +138,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A device that is not upgraded yet still drops old values for all](L10-an-earlier-release-still-drops-old-values.md)
 - [Eleven rejected passwords and an unrelated purge erased the one in force](L10-retries-erase-the-working-password.md)
 - [A purged password came back when holes were repaired](L11-a-purged-value-returns-with-a-repair.md)
+- [An upgrade took a thief's removal as confirmed, and his purges then stood](L11-an-upgrade-confirms-a-thiefs-removal.md)
+- [A device that had erased too early raised no alarm, if its peers had already given the edits up](L11-no-alarm-for-edits-that-peers-gave-up.md)
 - [After an upgrade, the attic expired with the last copy of an edit](L11-the-attic-expires-after-the-upgrade.md)
 - [Weeks beside a removed device lost an edit, called one synced, and brought back old values](L11-weeks-beside-a-removed-device.md)
 - [Old values were lost with a snapshot that had become unusable](L12-old-values-are-not-salvaged.md)
@@ -261,6 +271,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A purged record returned after a removal from a device that was far behind](S3-a-removal-from-a-drawer-brings-back-a-purged-record.md)
 - [A thief's rubbish key stops all erasing, even after his removal](S3-a-rubbish-key-stops-erasing.md)
 - [A device that is seldom used kept purged passwords for months](S3-a-seldom-used-device-keeps-purges-for-months.md)
+- [A large vault never erased, on a disk with room for its history only once](S3-a-tight-disk-never-erases-a-large-vault.md)
 - [An absent device's half-sent attachment stopped all erasing](S3-an-unsent-attachment-stops-erasing.md)
 - [S3. Two purges that cross are never erased](S3-crossed-purges-are-never-erased.md)
 - [Erasing waited without limit for what an absent peer had not sent](S3-erasing-waits-for-an-absent-peer.md)
@@ -411,8 +422,15 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A refused newcomer was told that nobody had answered](W8-refusal-never-reaches-the-newcomer.md)
 - [`set` took a one-time-code key that gives no codes](W8-set-takes-a-broken-totp-key.md)
 - [After a removal, `status` had two equal lines for each server](W8-status-lists-each-server-twice.md)
+- [A clock that was put right gave a server a new month's allowance](a-corrected-clock-renews-the-cap.md)
 - [A lease on a standby relay loses a peer's calls, and nobody is asked](a-lease-on-standby-loses-calls.md)
+- [An old slot in an outer mailbox let `sync` exit 0 with an old password](an-old-slot-in-an-outer-mailbox-speaks-for-a-peer.md)
+- [`audit` forgot what a removed device knew, and listed changed passwords again](audit-forgets-what-a-removed-device-knew.md)
 - [A browser that was approved for one vault could read the next in that folder](browser-approval-outlives-its-vault.md)
 - [A browser's update was confirmed, and its password was then not offered, or offered to another site](browser-update-misses-its-site.md)
+- [A CSV export did not come back as it left](csv-export-does-not-come-back.md)
 - [Two devices that share only a standby relay never agree](nobody-calls-on-a-standby-relay.md)
+- [The page's removal of several devices stopped at the first failure](page-removal-of-several-devices-stops-half-way.md)
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)
+- [A server behind a reverse proxy never announced its monthly cap](the-cap-is-not-announced-behind-a-proxy.md)
+- [Five small things that tripped a newcomer](what-tripped-a-newcomer.md)
