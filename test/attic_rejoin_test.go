@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestAFolderThatTheLastReleasePairedAgainGivesBackPurgedAttachments(t *testing.T) {
@@ -30,6 +31,7 @@ func TestAFolderThatTheLastReleasePairedAgainGivesBackPurgedAttachments(t *testi
 }
 
 func TestPurgesThatAreFinalStaySoInAFolderThatTheLastReleasePairedAgain(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w, folder := storedFolders(t, "paired-again-attic", 1)
 	phone := folder("phone")
@@ -43,6 +45,7 @@ func TestPurgesThatAreFinalStaySoInAFolderThatTheLastReleasePairedAgain(t *testi
 }
 
 func TestAFullDiskPutsOffTheSealingOfAnEarlierStore(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for name, restarts := range map[string]bool{"restarted": true, "left running": false} {
 		t.Run(name, func(t *testing.T) {
@@ -70,6 +73,7 @@ func TestAFullDiskPutsOffTheSealingOfAnEarlierStore(t *testing.T) {
 }
 
 func TestAnEarlierStoreThatCannotBeBackedUpLastsAsLongAsItsBackupWould(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for days, stays := range map[int]bool{29: true, 31: false} {
 		w, folder := storedFolders(t, "paired-again-attic", days)

@@ -1,9 +1,14 @@
 package keystead_test
 
-import "testing"
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/testrun"
+)
 
 // Each device that is upgraded seals all its history, and so brings the purged record again.
 func TestAFinalPurgeStaysFinalWhenLaterSealsCome(t *testing.T) {
+	testrun.Long(t)
 	r := servedRelease(t)
 	laptop := r.upgrade("laptop")
 	r.purge(laptop, "bank")

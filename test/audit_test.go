@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/kit"
 )
 
@@ -73,6 +74,7 @@ func (w theft) exposed(d *device, want ...string) error {
 }
 
 func TestAPasswordIsExposedUntilItIsChanged(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, c := range []struct {
 		name string

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func (w *world) recoverBesideOthers(d *device) {
@@ -17,6 +18,7 @@ func (w *world) recoverBesideOthers(d *device) {
 }
 
 func TestAFolderThatVersion1BeganToPairAgainIsBackedUpAndRecovered(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, name := range []string{"after", "twice", "later", "reader"} {
 		t.Run(name, func(t *testing.T) {

@@ -237,6 +237,7 @@ func TestFoldersThatTheLastReleasePairedAgainAreWhole(t *testing.T) {
 }
 
 func TestAPairingThatTheLastReleaseBeganIsCompleted(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, name := range []string{"after", "twice", "complete"} {
 		t.Run(name, func(t *testing.T) {

@@ -9,9 +9,11 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestTheOldPassphraseOpensNothingOnATightDisk(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w, folder := storedFolders(t, "paired-again-attic", 1)
 	phone := folder("phone")

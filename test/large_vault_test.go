@@ -13,6 +13,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -47,6 +48,7 @@ func (w *world) hasAny(d *device, samples [][]byte) (has bool) {
 }
 
 func TestALargeVaultPurgesBesideEditsListsAndBackups(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
@@ -85,6 +87,7 @@ func TestALargeVaultPurgesBesideEditsListsAndBackups(t *testing.T) {
 }
 
 func TestALargeVaultFinishesAPurgeWhenItCloses(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, edits := range []int{0, 20, 60, 120} { // Closing meets the work at different stages.
 		w := newWorld(t, 0, 0)

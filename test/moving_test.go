@@ -67,6 +67,7 @@ func (w *world) heldTexts(d *device) (texts []string) {
 }
 
 func TestANewPaperKeyTakesEverythingAlong(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(3)
@@ -229,6 +230,7 @@ func TestAnEditThatArrivesDuringAMoveIsHeld(t *testing.T) {
 }
 
 func TestFoldersOfEarlierReleasesMoveWhole(t *testing.T) {
+	testrun.Long(t)
 	moves := func(w *world, d *device) {
 		before := w.shown(d)
 		ctx, cancel := context.WithCancel(w.context(d)) // No peer would answer the last sync.

@@ -7,10 +7,12 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // Each call checks the passphrase, hashes outside the lock, and only then stores what it made.
 func TestAPassphraseThatWasReportedAsSetWorks(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for name, rival := range map[string]func(*device) error{
 		"change": func(d *device) error { return d.ChangePassphrase(passphrase, []byte("rival")) },

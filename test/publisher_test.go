@@ -287,6 +287,7 @@ func TestAFalsePublisherMovesNobody(t *testing.T) {
 
 // Edits go on while every server restarts in turn, and then while the list is replaced bit by bit.
 func TestServersThatComeAndGoCostNoEditAndNoAlarm(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	c := newCommunity(t, 4, 4)
 	all := c.devices(3)

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func (w *world) reader(d *device, key []byte) *keystead.Reader {
@@ -56,6 +57,7 @@ func TestAReaderSeesWhatTheOpenVaultHasSaved(t *testing.T) {
 
 // The writer uses the tail, folds it, grows the file, writes checkpoints, and replaces and reopens the file.
 func TestAReaderNeverSeesHalfAnEditOrAnOlderOne(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 0, 0)
 	d := w.create("phone")

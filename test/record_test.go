@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func recordVault(t *testing.T) *keystead.Vault {
@@ -60,6 +61,7 @@ func TestRecordLifeCycle(t *testing.T) {
 }
 
 func TestRecordsMoveBetweenVaults(t *testing.T) {
+	testrun.Long(t)
 	day := func(n int) time.Time { return time.Date(2020, 1, n, 0, 0, 0, 0, time.UTC) }
 	large := bytes.Repeat([]byte("several batches of chunks"), 400_000)
 	entries := []keystead.Entry{{

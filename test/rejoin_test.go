@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestInterruptedRejoinKeepsLocalEdits(t *testing.T) {
@@ -96,6 +97,7 @@ func TestAPurgeThatAFolderHadErasedIsHeldWhenItIsPairedAgain(t *testing.T) {
 }
 
 func TestAnInvitationStaysForTheAttachmentsThatAreHandedOver(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all, file := w.fleet(2), noise(8<<20)

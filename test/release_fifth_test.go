@@ -171,6 +171,7 @@ func (f *fifth) expectEnding(all []*device) {
 }
 
 func TestFoldersOfTheFifthReleaseOpenWhole(t *testing.T) {
+	testrun.Long(t)
 	forEachStory(t, func(f *fifth) {
 		for _, name := range f.devices {
 			d, before := f.open(name), f.showed(name)
@@ -192,6 +193,7 @@ func TestFoldersOfTheFifthReleaseOpenWhole(t *testing.T) {
 }
 
 func TestBackupsOfTheFifthReleaseAreRecoveredWhole(t *testing.T) {
+	testrun.Long(t)
 	forEachStory(t, func(f *fifth) {
 		f.passwords = nil
 		d, before := f.folder("recovered"), f.showed(f.devices[1])

@@ -22,6 +22,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/servercmd"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // The data in testdata/release-1 was stored by the first release, with its clock at
@@ -190,6 +191,7 @@ func (r *release) sameStanding(d *device, name string) {
 }
 
 func TestReleaseFoldersOpenWhole(t *testing.T) {
+	testrun.Long(t)
 	for _, name := range append([]string{"lost"}, releasePaired...) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -205,6 +207,7 @@ func TestReleaseFoldersOpenWhole(t *testing.T) {
 }
 
 func TestReleaseFoldersSyncAndWrite(t *testing.T) {
+	testrun.Long(t)
 	for name, later := range map[string]time.Duration{"an hour later": time.Hour, "two years later": 2 * 365 * 24 * time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

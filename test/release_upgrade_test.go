@@ -117,6 +117,7 @@ func TestAPurgeOutlivesALateUpgradeAndCanBeUndone(t *testing.T) {
 }
 
 func TestARemovalCutsOldEditsThatACheckpointHasApplied(t *testing.T) {
+	testrun.Long(t)
 	r := servedRelease(t)
 	laptop := r.upgrade("laptop")
 	r.ok(laptop.RemoveDevice("desk"))

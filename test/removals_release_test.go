@@ -6,10 +6,12 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // What the second release applied and erased goes on applying. A thief's later edit that it still had whole is held.
 func TestRemovalsOfTheSecondReleaseAreJudgedAnew(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w, folder := storedFolders(t, "release-2-removals", 1)
 	laptop, nas := folder("laptop"), folder("nas")

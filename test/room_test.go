@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // reserve is what attachments leave free of a small disk.
@@ -31,6 +32,7 @@ func storeSize(d *device) int64 {
 }
 
 func TestAnAttachmentWaitsForRoomWhilePasswordsSync(t *testing.T) {
+	testrun.Long(t)
 	for path, servers := range map[string][2]int{"relay": {1, 0}, "mailbox": {0, 1}} {
 		t.Run(path, func(t *testing.T) {
 			t.Parallel()

@@ -60,6 +60,7 @@ func (w *world) rot(d *device, pick func(chunk []byte) bool, rewritten bool) {
 }
 
 func TestARottedChunkIsFetchedAgainHoweverItIsFound(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	file := noise(20_000)
 	isAttachment := func(chunk []byte) bool { return len(chunk) >= len(file) }

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestPassphraseGuardsAndChanges(t *testing.T) {
@@ -42,6 +43,7 @@ func TestPassphraseGuardsAndChanges(t *testing.T) {
 
 // Damage gives an error, or leaves the answers right, or at worst shows as a rollback.
 func TestDamagedStoreNeverGivesAWrongAnswer(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 0, 0)
 	d := w.create("only")

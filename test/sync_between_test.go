@@ -40,6 +40,7 @@ func TestTheRemoverReadsItsPeerInAFurtherMailboxAtHome(t *testing.T) {
 }
 
 func TestAPeerReadsTheRemoverInAFurtherMailboxAtHome(t *testing.T) {
+	testrun.Long(t)
 	w, remover, peer, further := acrossASecondRemoval(t)
 	w.refuseIf(remover, func(addr string) bool { return addr != further })
 	w.leaveNews(remover)
@@ -49,6 +50,7 @@ func TestAPeerReadsTheRemoverInAFurtherMailboxAtHome(t *testing.T) {
 
 // A peer that stays connected keeps only its first slot at home up to date.
 func TestAnOldSlotAtHomeDoesNotSpeakForAPeerBetweenTwoRemovals(t *testing.T) {
+	testrun.Long(t)
 	w, remover, peer, further := acrossASecondRemoval(t)
 	w.ok(peer.Close())
 	w.refuseIf(remover, func(addr string) bool { return addr != further })

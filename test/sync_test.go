@@ -26,6 +26,7 @@ func (w *world) expectFile(d *device, path string, want []byte) {
 }
 
 func TestEditReachesEveryDevice(t *testing.T) {
+	testrun.Long(t)
 	for _, servers := range [][2]int{{2, 3}, {1, 0}, {0, 1}} {
 		t.Run(fmt.Sprint(servers), func(t *testing.T) {
 			t.Parallel()

@@ -25,7 +25,7 @@ var Root = func() string {
 func Includes(name string) bool { return !testing.Short() || crc32.ChecksumIEEE([]byte(name))%4 == 0 }
 
 // Long skips a test under -short, which is to take under two minutes for the whole module on five cores.
-// Call it in any test that needs more than about two seconds, of waiting or of processor time.
+// Call it in any test that needs more than about two seconds of waiting, or one of processor time.
 func Long(t testing.TB) {
 	t.Helper()
 	if testing.Short() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/sim/links"
 	"keystead.example/keystead/lab/sim/scripts"
 )
@@ -82,6 +83,7 @@ func TestInputsWaitForTheProcessor(t *testing.T) {
 }
 
 func TestSlowLinksShortWakesAndOverloadConverge(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for seed := range uint64(10) {
 		if r := Run(t.Context(), scripts.Phones(seed), seed, nil); r.Failure != nil {

@@ -123,6 +123,7 @@ func TestFalseStatementsCostNoEdit(t *testing.T) {
 }
 
 func TestEveryShortOrderOfMembershipChanges(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	var report strings.Builder
 	b := newBatch(t.Context(), &report)

@@ -9,6 +9,7 @@ import (
 
 // In seed 40 a device learns of its removal in mid-transfer. In seed 43 two mailboxes have different room for attachments.
 func TestTurns(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, seed := range []uint64{1, 2, 3, 4, 40, 43} {
 		if r := Run(t.Context(), scripts.WithTurns(scripts.Random(seed), "turns"), seed, nil); r.Failure != nil {

@@ -5,10 +5,13 @@ package cli_test
 import (
 	"strings"
 	"testing"
+
+	"keystead.example/keystead/internal/testrun"
 )
 
 // The exporter reckons 128 bytes for a brace, so 9 MB of them seem to pass the limit of an import.
 func TestAnExportThatOnlySeemsTooLargeIsWritten(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	sh := unlockedVault(t)
 	output(t, sh(`{

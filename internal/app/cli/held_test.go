@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"testing"
 
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/rig"
 )
 
@@ -18,6 +19,7 @@ func homeWithServers(t *testing.T) string {
 }
 
 func TestSponsorIsAskedAboutHeldEdits(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	home := homeWithServers(t)
 	const prelude = `set -e; export KEYSTEAD_PASSPHRASE_FILE=p

@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // unlockedVault makes a vault with a running daemon, and returns a way to prepare shell scripts that use it.
@@ -48,6 +49,7 @@ func output(t *testing.T, cmd *exec.Cmd) string {
 
 // Control-C reaches the program before the pipe too, so the input ends just as the signal arrives.
 func TestAnInterruptThatEndsTheInputSavesNothing(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	sh := unlockedVault(t)
 	output(t, sh("echo whole | keystead set doc && printf whole | keystead attach doc - --name file"))

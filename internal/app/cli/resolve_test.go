@@ -2,9 +2,14 @@
 
 package cli_test
 
-import "testing"
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/testrun"
+)
 
 func TestResolveRefusesIfAPasswordArrivesWhileItAsks(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	home := homeWithServers(t)
 	const prelude = `set -e; export KEYSTEAD_PASSPHRASE_FILE=p

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"golang.org/x/crypto/ssh"
+
+	"keystead.example/keystead/internal/testrun"
 )
 
 // serveSSH lets in the keys of a file, and answers any command with success.
@@ -63,6 +65,7 @@ func answerSSH(conn net.Conn, config *ssh.ServerConfig) {
 }
 
 func TestOpenSSHLogsInThroughTheAgentUntilTheLock(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	if _, err := exec.LookPath("ssh"); err != nil {
 		t.Skip("OpenSSH is not installed")

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"keystead.example/keystead/internal/testrun"
 )
 
 // unfinished returns the size of a file that a process is writing in dir. It has no name until it is whole.
@@ -27,6 +29,7 @@ func unfinished(pid int, dir string) int64 {
 
 // The owner presses Control-Z during a backup, and then wants a password.
 func TestASuspendedBackupHoldsUpNoOtherCommand(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	if os.Geteuid() != 0 {
 		t.Skip("only root may see the command's open files")

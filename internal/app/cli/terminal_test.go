@@ -17,6 +17,7 @@ import (
 	"github.com/creack/pty"
 	"golang.org/x/sys/unix"
 
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/rig"
 )
 
@@ -171,6 +172,7 @@ func TestTerminalRefusesAValueThatItCut(t *testing.T) {
 
 // The owner reads three lines before he answers, while the backup still counts as being read.
 func TestTerminalKeepsAQuestionOnTheScreenAndChecksTheSigner(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	home := t.TempDir()
 	const prepare = "export KEYSTEAD_PASSPHRASE_FILE=p; "

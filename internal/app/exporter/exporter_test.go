@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/exporter"
 	"keystead.example/keystead/internal/app/importer"
+	"keystead.example/keystead/internal/testrun"
 )
 
 const secret = "Δ open sesame"
@@ -79,6 +80,7 @@ func same(t *testing.T, got, want []keystead.Entry) {
 }
 
 func TestRoundTrip(t *testing.T) {
+	testrun.Long(t)
 	for _, count := range []int{0, 1000} {
 		var entries []keystead.Entry
 		for seed := range count { // in one file, since each costs a key derivation

@@ -83,6 +83,7 @@ func TestKeePassXCGivesTheSameCodes(t *testing.T) {
 }
 
 func TestKeePassXCOpensEverything(t *testing.T) {
+	testrun.Long(t)
 	at := time.Date(2020, 1, 2, 3, 4, 5, 0, time.UTC)
 	shop := keystead.Entry{
 		Path: "Work/Old/shop 秘", Created: at, Modified: at.Add(time.Hour), Archived: true,

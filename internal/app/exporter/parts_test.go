@@ -11,10 +11,12 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/records"
 )
 
 func TestPartsStayWithinTheLimitAndLoseNothing(t *testing.T) {
+	testrun.Long(t)
 	limit := load{bytes: 2 << 20, files: 50, chunks: 50}
 	var entries []keystead.Entry
 	for i, text := range []string{"a", "\x00", "\xff", "&", "\n", "\\", "{", "\u2028"} {

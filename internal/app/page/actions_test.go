@@ -18,6 +18,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // bank has the word SECRET in all that must stay hidden.
@@ -120,6 +121,7 @@ func TestALockedVaultShowsNoRecord(t *testing.T) {
 }
 
 func TestOnlyTheOwnerPutsOffTheLock(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	r := newRig(t, bank)
 	const idle = 3 * time.Second

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -146,6 +147,7 @@ func TestPreparingLosesNothing(t *testing.T) {
 
 // A power cut leaves any sectors of the last write, over whatever was there before.
 func TestATornCommitIsAllOrNothing(t *testing.T) {
+	testrun.Long(t)
 	s, want, random := fresh(t), model{}, rand.New(rand.NewPCG(3, 4))
 	path, lost := s.folder.path(tailName), 0
 	for range 300 {

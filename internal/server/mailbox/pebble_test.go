@@ -71,6 +71,7 @@ func (c *churn) check(t *testing.T, s Store) {
 
 // Power is cut while flushes and compactions are under way.
 func TestValuesSurviveCompactionAndPowerCuts(t *testing.T) {
+	testrun.Long(t)
 	for seed := range uint64(3) {
 		c, disk, report := newChurn(seed), vfs.NewCrashableMem(), func(err error) { t.Error(err) }
 		s := openStore(t, newDisk(disk), report)

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"testing"
 
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
 func TestStatementAndStateDoNotGrowWithHistory(t *testing.T) {
+	testrun.Long(t)
 	_, d := newRig(t, 3)
 	sizes := func(edits int) (statement, state int) {
 		for i := range edits {

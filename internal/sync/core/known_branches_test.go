@@ -6,10 +6,12 @@ import (
 
 	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // A device takes few branches from their author, so a second stolen device passes them on.
 func TestTwoStolenDevicesCannotSplitTheOthersByBranching(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	run := func(branches int) error {
 		r, d := newRig(t, 4)

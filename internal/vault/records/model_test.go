@@ -13,6 +13,7 @@ import (
 
 	"keystead.example/keystead/internal/parallel"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
@@ -23,6 +24,7 @@ import (
 // and holds that against the guide. Every value that is typed is unique.
 
 func TestCommandsDoWhatTheGuideSays(t *testing.T) {
+	testrun.Long(t)
 	seeds := make([]struct{}, *recordstest.ModelSeeds)
 	parallel.Share(seeds, len(seeds), func(share iter.Seq2[int, struct{}]) {
 		for seed := range share {

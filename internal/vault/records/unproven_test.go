@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/records/recordstest"
@@ -85,6 +86,7 @@ func TestPurgedCopyLeavesNothingOfItsLateAncestors(t *testing.T) {
 
 // Copies, their originals and later edits come in any order, with checkpoints anywhere between them.
 func TestCheckpointsDoNotChangeWhatCopiesAmountTo(t *testing.T) {
+	testrun.Long(t)
 	for seed := range uint64(500) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		a, b := recordstest.PairOf(t)

@@ -10,6 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
@@ -37,6 +38,7 @@ func eraseChunks(d *replicatest.Device, count int) {
 }
 
 func TestAStoreOpensAfterAnErasureOfAnySize(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	// The first is just past what format.Decode takes, and the second past a backup's frame too.
 	for _, count := range []int{2*format.MaxChunksPerCheckpoint + 1, 130_000} {

@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
@@ -95,6 +96,7 @@ func TestTheAlarmEndsWhenTheRestOfAnErasedPartComes(t *testing.T) {
 }
 
 func TestAnotherBranchOfARemovedAuthorIsNotTheRestOfItsEdit(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, renews := range []bool{false, true} {
 		laptop, phone, desk := largeFolderOnThree(t)

@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 	"keystead.example/keystead/internal/vault/reports/findings"
 )
@@ -76,6 +77,7 @@ func TestAThiefGainsNothingByLeavingOutAnAdmission(t *testing.T) {
 }
 
 func TestThePaperKeyBringsBackARemoverWithNewKeys(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	forEachChain(t, func(t *testing.T, rekey func(*replicatest.Device)) {
 		_, d := replicatest.NewVault(t, 3)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 	"keystead.example/keystead/lab/memdisk"
@@ -30,6 +31,7 @@ func purgeSeparately(d *replicatest.Device, name string, count int) (paths []str
 }
 
 func TestBesideAnAbsentDeviceEachPurgeCostsTheSame(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	const purges, each = 150, 12 << 10 // Most of that is the header, which tells of the latest purges and is stored twice.
 	_, d := replicatest.NewVault(t, 3)

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
@@ -21,6 +22,7 @@ func putMany(d *replicatest.Device, prefix string, count int) {
 
 // The tablet is 5,000 edits behind, and the nas a few more than it has said. Neither ever gets the tip.
 func TestARemovalAloneProvesItsCut(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	_, d := replicatest.NewVault(t, 4)
 	laptop, phone, tablet, nas := d[0], d[1], d[2], d[3]
@@ -48,6 +50,7 @@ func TestARemovalAloneProvesItsCut(t *testing.T) {
 }
 
 func TestLinksDoNotCrowdRemovalsOutOfALetter(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	_, d := replicatest.NewVault(t, 5)
 	laptop, sleeper, stolen := d[0], d[1], d[2:]

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
@@ -21,6 +22,7 @@ func TestARenewalKeepsTheLatestOfManyServerLists(t *testing.T) {
 }
 
 func TestRemovingADeviceWithThePaperKeyKeepsItsEarlierRemovals(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	for _, before := range []int{0, replicatest.ManyActs} {
 		v, d := replicatest.NewVault(t, 3)
