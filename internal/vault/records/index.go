@@ -78,15 +78,17 @@ func (s *State) reclaim(r *Merged, edit func(claims []*Merged, i int) []*Merged)
 	s.noteClaims(path)
 	defer s.noteClaims(path)
 	claims := s.paths[path]
-	if len(claims) > 0 && !claims[0].trashed {
-		s.owned--
+	if len(claims) > 0 {
+		if claims[0].owns = false; !claims[0].trashed {
+			s.owned--
+		}
 	}
 	i, _ := slices.BinarySearchFunc(claims, r, ownerFirst)
 	if claims = edit(claims, i); len(claims) == 0 {
 		delete(s.paths, path)
 		return
 	}
-	if s.paths[path] = claims; !claims[0].trashed {
+	if s.paths[path], claims[0].owns = claims, true; !claims[0].trashed {
 		s.owned++
 	}
 }
@@ -101,7 +103,7 @@ func (s *State) Owner(path string) *Merged {
 
 // ShownPath returns the path that is shown for a record, which no other record has.
 func (s *State) ShownPath(r *Merged) string {
-	if owner := s.Owner(r.path); owner == r || owner == nil {
+	if r.owns || s.Owner(r.path) == nil {
 		return strings.Clone(r.path)
 	}
 	name := r.path + "~" + HexID(r.id)

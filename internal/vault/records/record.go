@@ -38,6 +38,7 @@ type Merged struct {
 	twins   []*Merged // those that it stands for; it then has no changes of its own
 
 	visible, trashed, archived bool
+	owns                       bool // it is the Owner of its path, which spares a listing that look-up
 	hollow                     bool // it is visible only so that the owner sees its reserves, and can purge them
 
 	tally             Tally
