@@ -15,4 +15,4 @@
 | Auto-lock | no request puts it off | signing does: a `git fetch` on a timer would keep the vault open for good |
 
 **Tested.** OpenSSH's `ssh`, `ssh-add` and `ssh-keygen -Y` run against the agent in the tests. `systemctl` and `notify-send` are stand-ins there.
-No real desktop has shown the notification, and the macOS branch has never run. There is no launchd service, since we could not run one.
+[A later trial](first-hour.md) used a real `sshd` and `notify-send`. No systemd has run the service, no real desktop has shown the notification, and the macOS branch has never run. There is no launchd service, since we could not run one.

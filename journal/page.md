@@ -40,8 +40,18 @@ at a load of 20 to 120, so the rows do not compare closely. A quiet machine was 
 | The same, 50 rows (three runs) | 21 to 27 | 44 | 40 to 44 | 45 to 54 | 54 to 70 |
 
 The worst request of the last row took 100 ms. In Firefox, from the input until the list is laid out, narrow searches took 36 to 43 ms and broad ones 52 to 71;
-with 100 rows, 30 to 38 and 55 to 75. So halving the rows gained nothing that showed, and **the target is missed for broad searches.**
-The library still folds every field for each search. Keeping the folded text is the next step.
+with 100 rows, 30 to 38 and 55 to 75. So halving the rows gained nothing that showed, and broad searches missed the target.
+
+The work was then cut. Each row has three runs of 30 requests, in turn with the first row's code, on 24 cores at a load of 120 to 280:
+
+| | No words | No hit | One hit | A third match | All, by path | All, by a field |
+|---|---|---|---|---|---|---|
+| Before | 25 to 36 | 49 to 55 | 51 to 63 | 60 to 68 | 68 to 80 | 69 to 92 |
+| Stop at a record's first match; fold each accented letter once | 29 to 30 | 38 to 40 | 37 to 41 | 38 to 41 | 32 to 35 | 57 to 62 |
+| **Also no look-up of each path's owner** | 20 | 34 to 36 | 31 to 37 | 31 to 34 | 21 to 23 | 42 to 47 |
+
+Every mean is now under 50 ms. Single requests still took up to 87, and Firefox's share was not measured again.
+Keeping the folded text was not tried: it is a second copy of every note in memory.
 
 ## Wrong guesses
 
