@@ -6,9 +6,11 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 func TestAnExportThatImportWouldRefuseIsRefused(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	// An import counts the memory that objects take, so this is the least text that passes its limit.
 	e := Export{Parts: make([][]keystead.Entry, 1), format: format{write: func(w io.Writer, _ []keystead.Entry, _ []byte) error {

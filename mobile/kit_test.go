@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // expect returns a check that a call's result, or else its error, has some text.
@@ -44,6 +45,7 @@ type kept struct{ file }
 func (k *kept) Write(data []byte) error { _, err := k.Buffer.Write(data); return err }
 
 func TestFilesGoInAndOut(t *testing.T) {
+	testrun.Long(t)
 	a, b := newVault(t), newVault(t)
 	text := func(s string) Source { return &file{Buffer: *bytes.NewBufferString(s)} }
 	expect(t, `"added":1`)(a.ImportFile(text("name,url,username,password,note\nbank,https://bank.example,ann,s3cret,\n"), nil, nil, false))

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/testrun"
 )
 
 // onALongList returns two devices of a vault that has outer mailboxes, and the addresses of its first six.
@@ -32,6 +33,7 @@ func (w *world) takeTurns(devices ...*device) (err error) {
 }
 
 func TestAnOuterMailboxSpeaksOnlyForAPeerThatUsesIt(t *testing.T) {
+	testrun.Long(t)
 	w, laptop, phone, six := onALongList(t)
 	w.refuse(laptop, six...)
 	w.refuse(phone, six...)

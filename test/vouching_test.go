@@ -127,6 +127,7 @@ func TestEditsOfTheFirstReleaseAreLocalOnlyWhereNoPeerHoldsThem(t *testing.T) {
 }
 
 func TestAFolderThatBringsAnEditWithoutItsAttachmentIsPairedAgain(t *testing.T) {
+	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.create("laptop"), w.blank()
