@@ -50,7 +50,7 @@ func (v vault) offers(address string) ([]offer, error) {
 		return nil, err
 	}
 	var offers []offer
-	for _, r := range records {
+	for _, r := range slices.DeleteFunc(records, isOnlyPasskey) {
 		var conflicts []keystead.Conflict
 		if len(r.Conflicts) > 0 {
 			if conflicts, err = ops.ConflictsAt.Peek(v.ctx, v.client, r.Path); err != nil {

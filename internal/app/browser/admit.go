@@ -16,12 +16,12 @@ const ApprovalKind = "browser"
 // maxPending bounds the clicks on Connect that wait for one answer.
 const maxPending = 16
 
-// admit fails unless the browser is approved for the vault now. A lookup brings its keys. Other requests bring none, and rest
+// admit fails unless the browser is approved for the vault now. A lookup or a ceremony brings its keys. Other requests bring none, and rest
 // on the key that was last given in the session.
 func (h *host) admit(c call, vault string) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if c.Action != "get-logins" {
+	if c.Action != "get-logins" && c.Action != actionRegister && c.Action != actionSignIn {
 		return h.stillApproved(c.session, vault)
 	}
 	var keys [][]byte
@@ -73,8 +73,11 @@ func (h *host) askApproval(ctx context.Context, c call) {
 	}
 }
 
+// requestName lets the owner tell a request from others of its kind.
+func requestName(kind string) string { return kind + "-" + strings.ToLower(rand.Text()[:4]) }
+
 func (h *host) awaitOwner(ctx context.Context, s *session, vault string) {
-	name := h.family + "-" + strings.ToLower(rand.Text()[:4])
+	name := requestName(h.family)
 	client := daemon.NewGuest(h.daemon)
 	defer client.Release() //nolint:errcheck // only closing a vault can fail
 	_, err := daemon.AwaitApproval.Peek(ctx, client, daemon.Approval{Kind: ApprovalKind, Name: name})

@@ -1,4 +1,4 @@
-// Package browser fills in logins: it is a native messaging host for the KeePassXC-Browser extension, and a guest
+// Package browser fills in logins and serves passkeys: it is a native messaging host for the KeePassXC-Browser extension, and a guest
 // of the daemon. It logs nothing, since a browser keeps what its hosts write. docs/browser.md has the rules.
 package browser
 
@@ -31,6 +31,8 @@ type host struct {
 	state   state
 	locks   int  // counts the times that the vault has closed
 	exposed bool // tabs may hold logins
+
+	ceremonies []*ceremony
 }
 
 // session lasts from one swap of keys to the next.
@@ -94,6 +96,8 @@ func (h *host) read(ctx context.Context, in io.Reader, known <-chan struct{}, qu
 			h.reply(c, reply, err)
 		case action == "associate":
 			h.askApproval(ctx, c)
+		case action == actionRegister, action == actionSignIn:
+			h.beginCeremony(ctx, c)
 		default:
 			select {
 			case queue <- c:
@@ -127,6 +131,7 @@ func (h *host) begin(c call) {
 		h.answer(c, nil, err)
 		return
 	}
+	h.endCeremonies(errCanceled)
 	h.session = &session{sealer: sealer, given: map[string]given{}}
 	h.send(reply)
 }
@@ -154,14 +159,20 @@ func (h *host) run(ctx context.Context, c call) (fields, error) {
 	}
 	client := daemon.NewGuest(h.daemon) // A connection costs little, and one that is kept may be to a daemon that has gone.
 	defer client.Release()              //nolint:errcheck // only closing a vault can fail
+	v, err := h.enter(ctx, client, c)
+	if err != nil {
+		return nil, err
+	}
+	return action(v, c)
+}
+
+// enter fails unless the browser is approved for the daemon's vault.
+func (h *host) enter(ctx context.Context, client *daemon.Client, c call) (vault, error) {
 	status, err := ops.Status.Peek(ctx, client, ops.None{})
 	if err == nil {
 		err = h.admit(c, status.Vault)
 	}
-	if err != nil {
-		return nil, err
-	}
-	return action(vault{ctx, client, status}, c)
+	return vault{ctx, client, status}, err
 }
 
 // deliver answers a call that began after that many locks. It keeps back what was read just before another.

@@ -203,7 +203,7 @@ func TestTheHostOutlastsWhatItCannotRead(t *testing.T) {
 			t.Errorf("the extension cannot tell that %+v answers %s", m, body)
 		}
 	}
-	x.want(x.ask("passkeys-get", fields{}), 12)
+	x.want(x.ask("request-autotype", fields{}), 12)
 	x.want(x.ask("associate", fields{}), 9)
 	x.want(x.ask("generate-password", fields{}), 0)
 }

@@ -111,6 +111,9 @@ type request struct {
 	Password  string `json:"password"`
 	GroupUUID string `json:"groupUuid"`
 	GroupName string `json:"groupName"`
+	// Origin is the page that asks for a passkey, by the browser's word. Options are that page's own.
+	Origin  string          `json:"origin"`
+	Options json.RawMessage `json:"publicKey"`
 }
 
 // fields are the contents of a reply.

@@ -64,10 +64,10 @@ func deviceDoubt(s keystead.Status) string {
 	return ""
 }
 
-// recordDoubt says why a record may not be the one to fill in, or returns "".
-func recordDoubt(r keystead.Record) string {
+// recordDoubt says why a record may not be the right one, or the fields that are used be wrong, or returns "".
+func recordDoubt(r keystead.Record, used func(field string) bool) string {
 	bears := func(field string) bool {
-		return isFilled(field) || site.IsField(field) || slices.Contains([]string{keystead.FieldState, keystead.FieldArchived, keystead.FieldPath}, field)
+		return used(field) || site.IsField(field) || slices.Contains([]string{keystead.FieldState, keystead.FieldArchived, keystead.FieldPath}, field)
 	}
 	switch {
 	case slices.ContainsFunc(r.Conflicts, bears):
@@ -91,7 +91,7 @@ func offersOf(r keystead.Record, conflicts []keystead.Conflict, ofDevice string)
 		}
 		// The UUID names the version, so an update says which one its page was given, whatever has been looked up since.
 		uuid := sha256.Sum256(fmt.Append(nil, r.Version, " ", len(offers)))
-		offers = append(offers, offer{r, fields, side, hex.EncodeToString(uuid[:16]), cmp.Or(recordDoubt(r), ofDevice)})
+		offers = append(offers, offer{r, fields, side, hex.EncodeToString(uuid[:16]), cmp.Or(recordDoubt(r, isFilled), ofDevice)})
 	}
 	for _, c := range conflicts {
 		for _, v := range c.Values {

@@ -177,6 +177,7 @@ type message struct {
 	Nonce, Message, PublicKey                  []byte
 	Entries                                    []entry
 	Groups                                     struct{ Groups []group }
+	Response                                   passkeyAnswer
 }
 
 // extension speaks to a host of its own.

@@ -126,6 +126,7 @@ func (h *host) adopt(s state) (closed bool) {
 	switch {
 	case wasOpen && !open:
 		h.locks++
+		h.endCeremonies(s.closed)
 		h.notify("database-locked")
 	case open && !wasOpen:
 		h.notify("database-unlocked")

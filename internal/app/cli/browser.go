@@ -24,11 +24,14 @@ import (
 const approvalPatience = 10 * time.Second
 
 func (a *app) browserCmd() *cobra.Command {
+	var passkey string
+	approve := a.command("approve [NAME]", "Allow the browser or the use of a passkey that is waiting", 0, 1, func(names []string) error { return a.approveBrowser(names, passkey) })
+	approve.Flags().StringVar(&passkey, "passkey", "", "sign in with the passkey at this `path`, if several fit or it is in doubt")
 	return a.parent("browser", "Fill in logins with the KeePassXC-Browser extension",
 		a.browserInstallCmd(), a.browserUninstallCmd(),
-		a.command("approve [NAME]", "Let in the browser that is waiting", 0, 1, a.approveBrowser),
+		approve,
 		a.command("list", "List the approved browsers, and those that are waiting", 0, 0, a.listBrowsers),
-		a.command("revoke NAME", "Shut a browser out, or refuse one that is waiting", 1, 1, a.revokeBrowser),
+		a.command("revoke NAME", "Shut a browser out, or refuse a request that is waiting", 1, 1, a.revokeBrowser),
 		a.command("host", "Serve the extension on stdin and stdout; the browser runs this", 0, many, a.hostBrowser))
 }
 
@@ -55,7 +58,7 @@ func (a *app) hostBrowser(args []string) error {
 func (a *app) waitingBrowsers(names ...string) ([]daemon.Approval, error) {
 	all, err := ask(a, daemon.Approvals)
 	return slices.DeleteFunc(all, func(w daemon.Approval) bool {
-		return w.Kind != browser.ApprovalKind || len(names) > 0 && !slices.Contains(names, w.Name)
+		return w.Kind != browser.ApprovalKind && w.Kind != browser.PasskeyKind || len(names) > 0 && !slices.Contains(names, w.Name)
 	}), err
 }
 
@@ -67,7 +70,7 @@ func (a *app) approvedBrowsers() ([]browser.Approval, error) {
 	return browser.Approved{Dir: a.folder}.List(status.Vault)
 }
 
-func (a *app) approveBrowser(names []string) error {
+func (a *app) approveBrowser(names []string, passkey string) error {
 	waiting, err := a.waitingBrowsers(names...)
 	switch {
 	case err != nil:
@@ -76,9 +79,14 @@ func (a *app) approveBrowser(names []string) error {
 		return exit.WithHint(exit.Reword(keystead.ErrNotFound, "no browser%s is waiting", prose.When(len(names) > 0, " of that name")),
 			"while the daemon is unlocked, click Connect in the extension's popup")
 	case len(waiting) > 1:
-		return exit.WithHint(fmt.Errorf("%d browsers are waiting", len(waiting)), "`keystead browser list` shows when each asked; approve yours by its name")
+		return exit.WithHint(fmt.Errorf("%d requests are waiting", len(waiting)), "`keystead browser list` shows when each asked; approve yours by its name")
 	}
 	w := waiting[0]
+	if w.Kind == browser.PasskeyKind {
+		return a.approvePasskey(w, passkey)
+	} else if passkey != "" {
+		return exit.Reword(keystead.ErrNotFound, "%s asks to connect, and not for a passkey", w.Name)
+	}
 	if _, err := call(a, daemon.Decide, daemon.Decision{ID: w.ID, Allow: true}); err != nil {
 		return err
 	}
@@ -100,6 +108,7 @@ func (a *app) listBrowsers([]string) error {
 		Name  string    `json:"name"`
 		State string    `json:"state"`
 		Since time.Time `json:"since"`
+		Asks  string    `json:"asks,omitempty"`
 	}
 	waiting, err := a.waitingBrowsers()
 	if err != nil {
@@ -111,12 +120,12 @@ func (a *app) listBrowsers([]string) error {
 	}
 	var rows []row
 	for _, b := range approved {
-		rows = append(rows, row{b.Name, "approved", b.Since})
+		rows = append(rows, row{b.Name, "approved", b.Since, ""})
 	}
 	for _, w := range waiting {
-		rows = append(rows, row{w.Name, "waiting", w.Since.UTC()})
+		rows = append(rows, row{w.Name, "waiting", w.Since.UTC(), w.What})
 	}
-	return list(a, rows, "no browser is approved or waiting", func(r row) []string { return []string{r.Name, r.State, prose.Stamp(r.Since)} })
+	return list(a, rows, "no browser is approved or waiting", func(r row) []string { return []string{r.Name, r.State, prose.Stamp(r.Since), r.Asks} })
 }
 
 // revokeBrowser needs no daemon for a browser that is approved, so that nothing stands in the way of shutting one out.
@@ -131,7 +140,10 @@ func (a *app) revokeBrowser(args []string) error {
 		if len(waiting) == 0 {
 			return exit.WithHint(err, "`keystead browser list` shows their names")
 		}
-		_, err = call(a, daemon.Decide, daemon.Decision{ID: waiting[0].ID})
+		if _, err = call(a, daemon.Decide, daemon.Decision{ID: waiting[0].ID}); err == nil && waiting[0].Kind == browser.PasskeyKind {
+			console.Say("refused to %s", waiting[0].What)
+			return nil
+		}
 	}
 	if err == nil {
 		console.Say("%s gets no logins until it is approved anew", args[0])

@@ -125,7 +125,7 @@ func TestARequestWaitsForTheOwnersAnswer(t *testing.T) {
 		if check(t, err, nil); len(waiting) != 1 || waiting[0].Name != "firefox" {
 			t.Fatalf("waiting: %+v", waiting)
 		}
-		decision := Decision{waiting[0].ID, want == nil}
+		decision := Decision{ID: waiting[0].ID, Allow: want == nil}
 		_, err = Decide.Call(t.Context(), newGuest(t, cfg), decision)
 		check(t, err, keystead.ErrLocked)
 		if want == context.Canceled { //nolint:errorlint // it is the table's own value
@@ -146,9 +146,11 @@ func TestTheQueueOfApprovalsIsBoundedInSizeAndTime(t *testing.T) {
 	var q approvals
 	expired, cancel := context.WithTimeoutCause(t.Context(), 0, keystead.ErrExpired)
 	defer cancel()
-	check(t, q.await(expired, Approval{}), keystead.ErrExpired)
+	_, err := q.await(expired, Approval{})
+	check(t, err, keystead.ErrExpired)
 	for range maxApprovals {
 		check(t, q.add(waitingApproval{}), nil)
 	}
-	check(t, q.await(t.Context(), Approval{}), errTooManyApprovals)
+	_, err = q.await(t.Context(), Approval{})
+	check(t, err, errTooManyApprovals)
 }

@@ -43,9 +43,11 @@ var (
 		return autoLock, s.keys.share(ctx, in.Passphrase, autoLock)
 	})
 	// CheckPassphrase fails unless the daemon is unlocked and this is its passphrase. It is for a client
-	// that wants to know that the owner is still the one at the screen.
+	// that wants to know that the owner is still the one at the screen. It vouches for the session's next Decide.
 	CheckPassphrase = define("check-passphrase", ops.NeedsKeys|ops.Hashes, func(ctx context.Context, s *session, passphrase []byte) (ops.None, error) {
-		return ops.None{}, s.keys.unlock(ctx, passphrase, func() {})
+		err := s.keys.unlock(ctx, passphrase, func() {})
+		s.verified = err == nil
+		return ops.None{}, err
 	})
 	// Lock undoes Unlock.
 	Lock = define("lock", ops.WorksLocked, func(_ context.Context, s *session, _ ops.None) (ops.None, error) {

@@ -20,6 +20,8 @@ type session struct {
 	frames <-chan frame // closed when the client has gone
 
 	leased bool
+	// verified says that the passphrase has been checked since the last Decide.
+	verified bool
 	// doneWithKeys tells the keyring that the running call needs the keys no more.
 	doneWithKeys func()
 

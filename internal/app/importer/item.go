@@ -13,6 +13,7 @@ import (
 	"unicode"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/passkey"
 	"keystead.example/keystead/internal/app/totp"
 	"keystead.example/keystead/internal/vault/records"
 )
@@ -277,8 +278,11 @@ func (it *item) name() string {
 }
 
 // checkPasskey goes by the names of the fields, so that it also notices a passkey that came
-// as custom fields, as KeePassXC's do, or under a key that a product adds later.
+// as custom fields, or under a key that a product adds later. Only a whole one of KeePassXC's can be used.
 func (it *item) checkPasskey() {
+	if _, err := passkey.Read(it.Fields); err == nil {
+		return
+	}
 	var names []string
 	for name, value := range it.Fields {
 		if value != "" && strings.Contains(strings.ToLower(name), "passkey") {

@@ -51,9 +51,15 @@ func (c *call) overview(none ops.None) (o overview, err error) {
 	return o, err
 }
 
-func decide(allow bool) func(*call, string) (ops.None, error) {
-	return func(c *call, id string) (ops.None, error) {
-		return daemon.Decide.Call(c.ctx, c.client, daemon.Decision{ID: id, Allow: allow})
+// decision names a request, and the record that is to serve it if it has options.
+type decision struct {
+	ID   string `json:"id"`
+	Path string `json:"path"`
+}
+
+func decide(allow bool) func(*call, decision) (ops.None, error) {
+	return func(c *call, in decision) (ops.None, error) {
+		return daemon.Decide.Call(c.ctx, c.client, daemon.Decision{ID: in.ID, Allow: allow, Path: in.Path})
 	}
 }
 

@@ -63,7 +63,7 @@ func TestThePageInFirefox(t *testing.T) {
 	for _, step := range []func(){
 		s.openThroughAPrivateFile, s.makeAVault, s.addRecordsByKeyboard, s.pairThePhoneByItsQRCode, s.importAttachAndExport, s.settleAConflict,
 		s.restoreAnOldValue, s.joinOnTheDesktop, s.removeThePhoneAfterAnAlarm, s.acceptItsHeldEdit, s.changeWhatItKnew, s.confirmOnTheDesktop,
-		s.overruleAndRejoin, s.renewACopy, s.allowABrowser, s.keepStrangersOut, s.lockAndStop,
+		s.overruleAndRejoin, s.renewACopy, s.allowABrowser, s.chooseAPasskey, s.keepStrangersOut, s.lockAndStop,
 	} {
 		step()
 	}

@@ -64,7 +64,8 @@ interface Finding {
   acknowledged: boolean;
 }
 type Unconfirmed = { id: string; signer: Named; signer_out: boolean; removes: Named[]; what: string };
-type Approval = { ID: string; Kind: string; Name: string; Since: string };
+type ApprovalOption = { Path: string; User: string; Doubt: string };
+type Approval = { ID: string; Kind: string; Name: string; Since: string; What: string; Options: List<ApprovalOption>; Saves: string };
 interface Overview {
   device: string;
   fingerprint: string;
@@ -150,8 +151,8 @@ interface Actions {
   "confirm-removal": [string, Nothing];
   "plan-renewal": [string, RenewalPlan];
   renew: [NewDevice & { keepOld: boolean }, Nothing];
-  allow: [string, Nothing];
-  refuse: [string, Nothing];
+  allow: [{ id: string; path: string }, Nothing];
+  refuse: [{ id: string }, Nothing];
   "revoke-browser": [string, Nothing];
 
   import: [{ password: string; key_file: string | null; dry_run: boolean }, Imported];

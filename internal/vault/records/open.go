@@ -7,6 +7,9 @@ import (
 	"keystead.example/keystead/internal/vault/site"
 )
 
+// FieldPasskey holds a passkey's private key, under KeePassXC's name for that.
+const FieldPasskey = "KPEX_PASSKEY_PRIVATE_KEY_PEM"
+
 // openFields are shown without being asked for, also with a number after them.
 var openFields = []string{
 	"username", "email", "url", "title", "tags", "category", "favorite", "folder", "expires",

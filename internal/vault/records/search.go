@@ -33,7 +33,7 @@ func matching(query string) func(*Merged) bool {
 		h = r.Heads(h[:0])
 		for of := range h.ByKey() {
 			switch w := &of[0]; {
-			case w.Unset() || w.Key == "fpassword" || w.Key == "ftotp":
+			case w.Unset() || w.Key == "fpassword" || w.Key == "ftotp" || w.Key == "f"+FieldPasskey:
 			case w.Key[0] == codec.TagField && completes(w.Value), w.Key[0] == codec.TagFile && completes(w.Key[1:]):
 				return true
 			}

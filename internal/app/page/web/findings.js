@@ -111,17 +111,31 @@ export function unconfirmedCard(u, notices) {
 
 /** @param {Approval} request */
 export function requestCard(request) {
-  const warning = "Allow it only if you have just clicked Connect in the extension. It can then read your logins while the vault is unlocked.";
-  const allow = () =>
-    ask(["Allow ", named(request.Name), "?"], { body: p(warning), guarded: true, submit: "Allow", run: (given) => call("allow", request.ID, given) });
+  const id = request.ID;
+  const warning = request.What
+    ? "Allow it only if you have just asked that site for this."
+    : "Allow it only if you have just clicked Connect in the extension. It can then read your logins while the vault is unlocked.";
+  const who = () => (request.What ? "A browser" : named(request.Name));
+  const title = () => (request.What ? ["Let it ", request.What, "?"] : ["Allow ", who(), "?"]);
+  const allow = (path = "") => ask(title(), { body: p(warning), guarded: true, submit: "Allow", run: (given) => call("allow", { id, path }, given) });
+  const options = (request.Options ?? []).map((o) =>
+    row(
+      button(o.Doubt ? "Use anyway" : "Use", () => allow(o.Path)),
+      named(o.Path),
+      hint(named(o.User)),
+      o.Doubt && badge("warning", o.Doubt),
+    ),
+  );
   return h(
     "section",
     "card stack",
-    row(badge("info", request.Kind), h("h2", {}, named(request.Name), " asks to connect"), hint(since(request.Since))),
+    row(badge("info", request.Kind), h("h2", {}, who(), " asks to ", request.What || "connect"), hint(since(request.Since))),
     hint(warning),
+    request.Saves && p("It becomes ", named(request.Saves), ". While that is local-only, keep another way to sign in."),
+    options,
     row(
-      button("Allow", allow),
-      button("Refuse", () => call("refuse", request.ID)),
+      options.length === 0 && button("Allow", () => allow()),
+      button("Refuse", () => call("refuse", { id })),
     ),
   );
 }

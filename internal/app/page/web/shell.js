@@ -28,7 +28,7 @@ function banners(o, section) {
     { tone: "alarm", text: o.fault && `This device cannot save: ${o.fault}` },
     { tone: "warning", text: doubt(o) },
     { tone: "warning", text: o.no_room ? "Attachments wait until there is more room on the disk. Passwords go on syncing." : "" },
-    { tone: "info", text: o.requests?.length ? "A browser asks to fill in your logins." : "", leads: true },
+    { tone: "info", text: o.requests?.length ? `A browser asks to ${o.requests[0]?.What || "fill in your logins"}.` : "", leads: true },
   ];
   return all.filter(({ text, leads }) => text && !(leads && section === "Review"));
 }

@@ -1,0 +1,28 @@
+package page_test
+
+import (
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/daemon"
+)
+
+func (s *story) chooseAPasskey() {
+	var consent daemon.Consent
+	allowed := make(chan error, 1)
+	go func() {
+		client := daemon.NewGuest(daemon.Config{Options: keystead.Options{Dir: s.laptop.path("vault"), Version: "keystead test"}})
+		defer func() { _ = client.Release() }()
+		var err error
+		consent, err = daemon.AwaitApproval.Call(s.Context(), client, daemon.Approval{
+			Kind: "passkey", Name: "passkey-1", What: "sign in to https://bank.example", NeedsPassphrase: true,
+			Options: []daemon.Option{{Path: "bank/ada", User: "ada"}, {Path: "bank/bob", User: hostile, Doubt: "held edit"}},
+		})
+		allowed <- err
+	}()
+	s.sees("A browser asks to sign in to https://bank.example")
+	s.sees(hostile)
+	s.click("Use anyway")
+	s.givePassphrase()
+	if must(s.T, <-allowed); consent != (daemon.Consent{Option: 1, Verified: true}) {
+		s.Fatalf("the consent is %+v", consent)
+	}
+}

@@ -1,0 +1,105 @@
+package passkey
+
+import (
+	"cmp"
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/ed25519"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/rsa"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"strings"
+
+	"keystead.example/keystead/internal/vault/records"
+)
+
+// The fields are KeePassXC's, so that a KDBX file carries a passkey either way.
+const (
+	fieldPrefix = "KPEX_PASSKEY_"
+	// FieldParty holds the relying party's ID.
+	FieldParty    = fieldPrefix + "RELYING_PARTY"
+	fieldID       = fieldPrefix + "CREDENTIAL_ID"
+	fieldOldID    = fieldPrefix + "GENERATED_USER_ID" // an earlier name of fieldID
+	fieldHandle   = fieldPrefix + "USER_HANDLE"
+	fieldUser     = fieldPrefix + "USERNAME"
+	fieldEligible = fieldPrefix + "FLAG_BE"
+	fieldBackedUp = fieldPrefix + "FLAG_BS"
+)
+
+// COSE's numbers for the algorithms.
+const (
+	es256 = -7
+	edDSA = -8
+	rs256 = -257
+)
+
+const (
+	idSize  = 32
+	rsaBits = 2048
+	// maxPEM has room for an RSA key of 8,192 bits. A larger one is slow even to check.
+	maxPEM = 8 << 10
+)
+
+// ErrKey says that a record's fields are no passkey that can be used.
+var ErrKey = errors.New("the record has no whole passkey for ES256, EdDSA or RS256")
+
+// Key is one passkey.
+type Key struct {
+	party      string
+	id, handle Bytes
+	private    crypto.Signer
+}
+
+// IsField reports whether a field is part of a passkey.
+func IsField(name string) bool { return strings.HasPrefix(name, fieldPrefix) }
+
+// User returns the name of the account that a record's passkey is for.
+func User(fields map[string]string) string { return cmp.Or(fields[fieldUser], fields["username"]) }
+
+// Read returns the passkey in a record's fields.
+func Read(fields map[string]string) (Key, error) {
+	k, text := Key{party: fields[FieldParty]}, fields[records.FieldPasskey]
+	err := errors.Join(k.id.UnmarshalText([]byte(cmp.Or(fields[fieldID], fields[fieldOldID]))), k.handle.UnmarshalText([]byte(fields[fieldHandle])))
+	if err != nil || k.party == "" || len(k.id) == 0 || len(text) > maxPEM {
+		return Key{}, ErrKey
+	}
+	block, _ := pem.Decode([]byte(text))
+	if block == nil {
+		return Key{}, ErrKey
+	}
+	private, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	k.private, _ = private.(crypto.Signer)
+	if ec, is := private.(*ecdsa.PrivateKey); err != nil || k.private == nil || is && ec.Curve != elliptic.P256() {
+		return Key{}, ErrKey
+	}
+	return k, nil
+}
+
+// NewKey makes a passkey, as the fields of a record.
+func (r Registration) NewKey() (fields map[string]string, err error) {
+	var private any
+	switch r.algorithm {
+	case edDSA:
+		_, private, err = ed25519.GenerateKey(rand.Reader)
+	case rs256:
+		private, err = rsa.GenerateKey(rand.Reader, rsaBits)
+	default:
+		private, err = ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	}
+	if err != nil {
+		return nil, err
+	}
+	der, err := x509.MarshalPKCS8PrivateKey(private)
+	id := make(Bytes, idSize)
+	_, _ = rand.Read(id) // It cannot fail.
+	return map[string]string{
+		"url": r.origin, "username": r.User,
+		FieldParty: r.party, fieldID: id.String(), fieldHandle: r.handle.String(), fieldUser: r.User,
+		records.FieldPasskey: string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})),
+		// These two are for a program that is given an export, which is a second copy. Keystead goes by Facts.
+		fieldEligible: "1", fieldBackedUp: "1",
+	}, err
+}

@@ -1,0 +1,43 @@
+# Passkeys in the browser's host
+
+An import kept KeePassXC's passkeys, and nothing could sign in with them. An earlier trial by a model had shown that the extension needs only two more actions.
+The extension passes on a page's options and its origin, and little else. So the host has to be both WebAuthn's client, which decides who may speak for a domain, and its authenticator.
+`internal/app/passkey` is those two with no I/O. In `browser`, `ceremony.go` has the wait for the owner and `passkeys.go` the records. The extension's source was read for its messages, and none was copied.
+
+## Choices
+
+These were decided by reasoning. Only the chosen side of each was built.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Presence | the daemon's queue of approvals, for each use | A click in the page: any script can call `credentials.get`, and the extension asks nobody |
+| Verification | the daemon notes a right passphrase on a connection, and spends it on that connection's next answer | "The vault is unlocked": that may be hours old. A flag in the answer: each client would have to get it right |
+| A site that only prefers verification | ask where there is a terminal, and else say truly that there was none | Never asking: it is the default, and a site may check the flag all the same |
+| Finding the keys | by the relying party's field, going through all records | The index of addresses: an edit of `url` would hide a key. The wait for a person follows anyway. It was not timed |
+| Several accounts | one request with options | A request each: they would fill the queue of 16 |
+| A record in doubt | listed with its mark, and used only if named | Refusing: a device that is behind would lock its owner out, and a wrong signature costs only a failed sign-in |
+| A second passkey for one account | a new record | Replacing, as WebAuthn has an authenticator do: the host never hears whether the site took the new one |
+| Its path | a random suffix | Counting up, as logins do: two devices that are apart would take one path, and both keys would be in doubt |
+| "Backed up" | whether a peer holds the record, after waiting up to a second | Always yes: a site may then offer to drop the password while the key is on one disk |
+| The count of uses | 0 | Counting: each sign-in would be an edit, and two devices would conflict |
+| Refusals | sealed, like answers | Open, as for logins: the extension gives those to the oldest request of that action, which may be another tab's |
+
+A record with a passkey has an address and a name, so it would have been offered as a login with no password, and ended one-click filling for its site. Such records are left out of lookups.
+Search matched the private key at first, which would have given it away a few letters at a time, but for case. The test for that failed until the field was skipped.
+
+## What was run
+
+Extension 1.10.5.1, from its source, ran in Firefox ESR against two paired daemons. `@simplewebauthn/server` 14.0.3 accepted a registration and a sign-in for each of ES256, EdDSA and RS256 with verification
+required, and a pair for ES256 without it. With the peer online, the three were reported as backed up at registration. Another site was refused without asking the owner.
+That run is not in CI, whose extension has no passkeys. CI checks the bytes against the standards, and drives the host, the command and the page.
+
+A private key came back byte for byte from an export that `keepassxc-cli` had edited and saved. The decoders of requests and of stored keys were fuzzed for 40 s each, 1.1 million inputs together, with no find.
+
+Not run: Chromium, any public site, and a passkey that KeePassXC made or used. Debian 12's KeePassXC is 2.7.4, which has none. The fields' names were checked against other programs that read them.
+
+## Where this falls short
+
+- Nothing tells the owner that a request waits, unless the page is open.
+- The extension does not say when a page gives up. Approving after that saves a passkey that no site knows.
+- A site learns without the owner's consent that the vault has no passkey for it, or an excluded one, if the extension's fallback to the browser is on. Otherwise the extension holds the refusal until the site's time is up.
+- `audit` does not list passkeys that a removed device could read.
