@@ -3,9 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"os"
-	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/console"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 )
 
 var extensionID = regexp.MustCompile(`^[a-p]{32}$`)
@@ -32,7 +30,7 @@ func (a *app) browserInstallCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		program, err := ownProgram()
+		program, err := system.OwnProgram()
 		if err != nil {
 			return err
 		}
@@ -105,14 +103,6 @@ func chooseBrowsers(names []string) ([]browser.Browser, error) {
 	return chosen, nil
 }
 
-// ownProgram returns this program by the path that it was started with. That may be a link, which outlasts an upgrade where its target does not.
-func ownProgram() (string, error) {
-	if path, err := exec.LookPath(os.Args[0]); err == nil {
-		return filepath.Abs(path)
-	}
-	return os.Executable()
-}
-
 // servedBrowsers returns those in which the host was installed for this device. Where none can be, there are none.
 func (a *app) servedBrowsers() []browser.Browser {
 	all, _ := browser.Browsers()
@@ -124,7 +114,7 @@ func (a *app) servedBrowsers() []browser.Browser {
 func (a *app) browserChecks() (checks []keystead.Check) {
 	for _, b := range a.servedBrowsers() {
 		check := keystead.Check{Name: "browser " + b.Name, OK: true, Detail: "its manifest starts this program"}
-		program, err := ownProgram()
+		program, err := system.OwnProgram()
 		if err == nil {
 			err = b.Check(program)
 		}

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/console"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/desktop"
 )
@@ -55,7 +56,7 @@ func (a *app) daemonCmd() *cobra.Command {
 }
 
 func (a *app) installService([]string) error {
-	program, err := ownProgram()
+	program, err := system.OwnProgram()
 	if err != nil {
 		return err
 	}

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"strings"
 	"sync"
 
-	qrcode "github.com/skip2/go-qrcode"
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
@@ -67,7 +65,7 @@ func (a *app) initCmd() *cobra.Command {
 		setup.ShowPaperKey = func(key string) error {
 			console.Say("This is the new vault's paper key, shown only this once:")
 			shown = true
-			return printDurably(key)
+			return console.PrintDurably(key)
 		}
 		vault, key, err := keystead.Create(a.ctx, cfg.Options, setup)
 		if err != nil {
@@ -90,17 +88,6 @@ func (a *app) initCmd() *cobra.Command {
 	})
 	device.register(a, cmd, true)
 	return cmd
-}
-
-// printDurably prints a line at once. If stdout is a file, the line outlasts a power cut.
-func printDurably(line string) error {
-	if _, err := fmt.Println(line); err != nil {
-		return err
-	}
-	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
-		return os.Stdout.Sync()
-	}
-	return nil
 }
 
 type writerFunc func([]byte) (int, error)
@@ -158,7 +145,7 @@ func (a *app) showCode(text string) error {
 		return err
 	}
 	if system.IsTerminal(os.Stdout) {
-		if err := writeQR(os.Stdout, text); err != nil {
+		if err := console.WriteQR(os.Stdout, text); err != nil {
 			return err
 		}
 		console.Say("%s", text) // again, since the picture fills a small window
@@ -170,18 +157,6 @@ func (a *app) showCode(text string) error {
 		console.Say("On the new device, on the same network, run `keystead join` and enter this code.")
 	}
 	console.Say("It works once, for ten minutes. Waiting...")
-	return nil
-}
-
-// writeQR draws in white on black whatever the terminal's colours are.
-func writeQR(w io.Writer, text string) error {
-	qr, err := qrcode.New(text, qrcode.Low)
-	if err != nil {
-		return err
-	}
-	for row := range strings.Lines(qr.ToSmallString(false)) {
-		fmt.Fprintf(w, "\x1b[97;40m%s\x1b[0m\n", strings.TrimSuffix(row, "\n"))
-	}
 	return nil
 }
 

@@ -151,7 +151,7 @@ func (a *app) replacePaperKey() (key string, err error) {
 			p.Stop()
 			console.Say("This is the new paper key, shown only this once. Keep the old one too until this command has ended:")
 			key = words
-			return printDurably(key)
+			return console.PrintDurably(key)
 		})
 	})
 	switch {

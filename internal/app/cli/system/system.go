@@ -3,6 +3,8 @@ package system
 
 import (
 	"os"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -26,3 +28,11 @@ func Without(env []string, name string) []string {
 }
 
 func IsTerminal(f *os.File) bool { return term.IsTerminal(int(f.Fd())) }
+
+// OwnProgram returns this program by the path that it was started with. That may be a link, which outlasts an upgrade where its target does not.
+func OwnProgram() (string, error) {
+	if path, err := exec.LookPath(os.Args[0]); err == nil {
+		return filepath.Abs(path)
+	}
+	return os.Executable()
+}
