@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
@@ -27,7 +28,7 @@ func (a *app) auditCmd() *cobra.Command {
 		risks = slices.DeleteFunc(risks, func(r kit.Risk) bool { return !slices.Contains(kinds, r.Kind) })
 		if status, err := ask(a, ops.Status); err != nil {
 			return err
-		} else if err := unshown(status); err != nil {
+		} else if err := describe.Unshown(status); err != nil {
 			console.Warn("%v", err)
 		}
 		counts := map[string]int{}

@@ -5,13 +5,13 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/progress"
 	"keystead.example/keystead/internal/app/cli/prose"
@@ -70,17 +70,9 @@ func (a *app) sayPending(plans []keystead.Removal) {
 	for _, d := range status.Devices {
 		if removes(plans, d.ID) && len(d.Pending) > 0 {
 			console.Say("The removal is pending until %s %s it. Any edit of %q that only reaches this device later is held: `keystead held` lists those.",
-				quotedNames(d.Pending), prose.When(len(d.Pending) == 1, "has")+prose.When(len(d.Pending) > 1, "have"), d.Name)
+				describe.QuotedNames(d.Pending), prose.When(len(d.Pending) == 1, "has")+prose.When(len(d.Pending) > 1, "have"), d.Name)
 		}
 	}
-}
-
-func quotedNames(names []string) string {
-	var quoted []string
-	for _, name := range names {
-		quoted = append(quoted, strconv.Quote(name))
-	}
-	return prose.Phrases(quoted...)
 }
 
 // offerCutOff lists the devices that a removal has left suspended, and the edits that it has left held. If asks,
@@ -194,7 +186,7 @@ func (a *app) sayRenewalBrought(plan keystead.RenewalPlan) {
 	}
 	console.Say("The sync brought %s that this folder lacked. They stay in force; if one is not yours, run `keystead undo EDIT`, or `keystead undo --paper` for a purge.",
 		prose.Count(len(plan.Edits), "change"))
-	prose.WriteTable(os.Stderr, newest(plan.Edits, renewalEdits), logRow)
+	prose.WriteTable(os.Stderr, newest(plan.Edits, renewalEdits), describe.LogRow)
 	if more := len(plan.Edits) - renewalEdits; more > 0 {
 		console.Say("and %d more, which `keystead log` lists", more)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/daemon"
@@ -22,7 +23,7 @@ func (a *app) devicesCmd() *cobra.Command {
 			return err
 		}
 		return list(a, status.Devices, "", func(d keystead.Device) []string {
-			return []string{d.Name, prose.ShortID(d.ID), prose.When(d.AddedBy != "", "added by "+d.AddedBy), describeDevice(d), d.Version}
+			return []string{d.Name, prose.ShortID(d.ID), prose.When(d.AddedBy != "", "added by "+d.AddedBy), describe.Device(d), d.Version}
 		})
 	})
 	cmd.AddCommand(a.removeDeviceCmd(), a.confirmRemovalCmd(),

@@ -10,15 +10,12 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/outfile"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
 )
-
-func isOpen(f keystead.Finding) bool { return !f.Acknowledged && !f.Resolved }
-
-func isOpenAlarm(f keystead.Finding) bool { return f.Severity == "alarm" && isOpen(f) }
 
 // isAnnouncement tells a plain change of membership from a finding that something is amiss.
 func isAnnouncement(f keystead.Finding) bool { return f.Kind == "membership" }
@@ -33,28 +30,15 @@ func (a *app) announce() {
 	}
 	for _, f := range slices.Backward(findings) {
 		switch {
-		case isOpenAlarm(f):
+		case describe.IsOpenAlarm(f):
 			if !a.alarmsShown {
-				writeFinding(os.Stderr, f)
+				describe.WriteFinding(os.Stderr, f)
 			}
 		case isAnnouncement(f) && !f.Acknowledged:
 			console.Say("notice: %s", f.What)
 			_, _ = call(a, ops.Acknowledge, f.ID) // or it is shown again
 		}
 	}
-}
-
-func writeFinding(w io.Writer, f keystead.Finding) {
-	prose.WriteLine(w, "%s (%s): %s", f.Severity, f.Kind, f.What)
-	if f.Safe != "" {
-		prose.WriteLine(w, "  safe: %s", f.Safe)
-	}
-	if f.Next != "" && isOpen(f) {
-		prose.WriteLine(w, "  next: %s", f.Next)
-	}
-	prose.WriteLine(w, "  id %s", prose.Phrases(f.ID, "seen "+prose.Stamp(f.Last), prose.When(f.Count > 1, prose.Count(f.Count, "time")),
-		prose.When(f.HasProof, "with proof"), prose.When(f.Resolved, "resolved"), prose.When(f.Acknowledged, "acknowledged"),
-		prose.When(isOpenAlarm(f), "shown until `keystead forks ack "+f.ID+"`")))
 }
 
 func (a *app) forksCmd() *cobra.Command {
@@ -72,10 +56,10 @@ func (a *app) forksCmd() *cobra.Command {
 			err = list(a, findings, "no forks have been seen", nil)
 		} else {
 			for _, f := range findings {
-				writeFinding(&a.out, f)
+				describe.WriteFinding(&a.out, f)
 			}
 		}
-		if err == nil && slices.ContainsFunc(findings, isOpenAlarm) {
+		if err == nil && slices.ContainsFunc(findings, describe.IsOpenAlarm) {
 			err = exit.Status(exit.Alarm)
 		}
 		return err
@@ -146,7 +130,7 @@ func (a *app) ackCmd() *cobra.Command {
 				return err
 			}
 			for _, f := range findings {
-				if isOpen(f) && !isAnnouncement(f) {
+				if describe.IsOpen(f) && !isAnnouncement(f) {
 					ids = append(ids, f.ID)
 				}
 			}

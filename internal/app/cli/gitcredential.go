@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/gitlogin"
 	"keystead.example/keystead/internal/app/ops"
 )
@@ -51,8 +52,8 @@ func (a *app) gitGet(c gitlogin.Credential, logins []gitlogin.Login) error {
 	l, ok := c.Offer(logins)
 	if !ok {
 		// The login may be in an edit that is not shown.
-		if status, err := ask(a, ops.Status); err == nil && unshown(status) != nil {
-			console.Warn("%v", unshown(status))
+		if status, err := ask(a, ops.Status); err == nil && describe.Unshown(status) != nil {
+			console.Warn("%v", describe.Unshown(status))
 		}
 		return nil
 	}

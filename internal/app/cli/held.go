@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/cli/system"
@@ -29,7 +29,7 @@ func (a *app) heldCmd() *cobra.Command {
 			console.Say("These have no effect unless you run `keystead held accept ID`; `keystead held discard ID` drops them.")
 			console.Say("With --device NAME in place of IDs, either takes all of one device's.")
 		}
-		return list(a, showValues(values, reveal), "no held edits", shownValue.rowWithPath)
+		return list(a, showValues(values, reveal), "no held edits", Value.rowWithPath)
 	})
 	revealFlag(cmd, &reveal)
 	cmd.AddCommand(a.acceptHeldCmd(), a.settleHeldCmd("discard", "Drop held edits", func(values []keystead.Value) error {
@@ -45,7 +45,7 @@ func (a *app) acceptHeldCmd() *cobra.Command {
 			return a.acceptPurgesApart(values)
 		}
 		purges, _ := splitPurges(values)
-		if err := a.confirmPurge(yes || purges == nil, quotedPaths(purges)); err != nil {
+		if err := a.confirmPurge(yes || purges == nil, describe.QuotedPaths(purges)); err != nil {
 			return err
 		}
 		return a.accept(values)
@@ -61,8 +61,8 @@ func (a *app) accept(values []keystead.Value) error {
 // acceptPurgesApart accepts values, but the purges among them only if the owner agrees to those as well.
 func (a *app) acceptPurgesApart(values []keystead.Value) error {
 	purges, others := splitPurges(values)
-	if purges != nil && a.confirmPurge(false, quotedPaths(purges)) != nil {
-		console.Say("left %s held, of %s; `keystead held accept ID --yes` carries one out", prose.Count(len(purges), "purge"), quotedPaths(purges))
+	if purges != nil && a.confirmPurge(false, describe.QuotedPaths(purges)) != nil {
+		console.Say("left %s held, of %s; `keystead held accept ID --yes` carries one out", prose.Count(len(purges), "purge"), describe.QuotedPaths(purges))
 		values = others
 	}
 	return a.accept(values)
@@ -77,14 +77,6 @@ func splitPurges(values []keystead.Value) (purges, others []keystead.Value) {
 		}
 	}
 	return purges, others
-}
-
-func quotedPaths(values []keystead.Value) string {
-	var paths []string
-	for _, v := range values {
-		paths = append(paths, strconv.Quote(v.Path))
-	}
-	return prose.Phrases(slices.Compact(paths)...)
 }
 
 func valueIDs(values []keystead.Value) (ids []string) {
@@ -185,7 +177,7 @@ func (a *app) heldOf(id string) ([]keystead.Value, error) {
 
 // offerValues lists one device's held values, and if asks, accepts them on the owner's word.
 func (a *app) offerValues(values []keystead.Value, device string, asks bool) error {
-	prose.WriteTable(os.Stderr, showValues(values, false), shownValue.rowWithPath)
+	prose.WriteTable(os.Stderr, showValues(values, false), Value.rowWithPath)
 	if !asks || a.console.Confirm(false, "Accept these from %q? Say no if it has been in other hands.", device) != nil {
 		return nil
 	}

@@ -20,16 +20,16 @@ import (
 	"keystead.example/keystead/internal/names"
 )
 
-// shownValue is a keystead.Value as listed: its text is absent unless revealed.
-type shownValue struct {
+// Value is a keystead.Value as listed: its text is absent unless revealed.
+type Value struct {
 	keystead.Value
 	Text *string `json:"value,omitempty"`
 	// masked stands in a table for a text that is absent.
 	masked string
 }
 
-func showValues(values []keystead.Value, reveal bool) []shownValue {
-	shown := make([]shownValue, len(values))
+func showValues(values []keystead.Value, reveal bool) []Value {
+	shown := make([]Value, len(values))
 	for i, v := range values {
 		if shown[i].Value, shown[i].masked = v, masked(v.Field, v.Value); reveal || !isSecret(v.Field, v.Value) {
 			shown[i].Text = &v.Value
@@ -38,7 +38,7 @@ func showValues(values []keystead.Value, reveal bool) []shownValue {
 	return shown
 }
 
-func (v shownValue) row() []string {
+func (v Value) row() []string {
 	text := v.masked
 	if v.Unset {
 		text = "(removed)"
@@ -48,7 +48,7 @@ func (v shownValue) row() []string {
 	return []string{prose.ShortID(v.ID), prose.Stamp(v.Time), v.Device, v.Field, text, prose.When(v.Current, "(current)")}
 }
 
-func (v shownValue) rowWithPath() []string { return slices.Insert(v.row(), 3, v.Path) }
+func (v Value) rowWithPath() []string { return slices.Insert(v.row(), 3, v.Path) }
 
 func revealFlag(cmd *cobra.Command, reveal *bool) {
 	cmd.Flags().BoolVar(reveal, "reveal", false, "show secrets too")
@@ -63,7 +63,7 @@ func (a *app) historyCmd() *cobra.Command {
 			return err
 		}
 		values = slices.DeleteFunc(values, func(v keystead.Value) bool { return field != "" && !names.Same(v.Field, field) })
-		return list(a, showValues(values, reveal), "no values", shownValue.row)
+		return list(a, showValues(values, reveal), "no values", Value.row)
 	})
 	cmd.Long = `List a record's present and earlier values, newest first.
 
@@ -100,10 +100,10 @@ func (a *app) conflictsCmd() *cobra.Command {
 		}
 		type shownConflict struct {
 			keystead.Conflict
-			Values []shownValue `json:"values"`
+			Values []Value `json:"values"`
 		}
 		var shown []shownConflict
-		var rows []shownValue
+		var rows []Value
 		for _, c := range conflicts {
 			values := showValues(c.Values, reveal)
 			shown, rows = append(shown, shownConflict{c, values}), append(rows, values...)
@@ -114,7 +114,7 @@ func (a *app) conflictsCmd() *cobra.Command {
 		if len(rows) > 0 {
 			console.Say("`keystead resolve ID` keeps that value on every device; the others stay in the history.")
 		}
-		return list(a, rows, "no conflicts", shownValue.rowWithPath)
+		return list(a, rows, "no conflicts", Value.rowWithPath)
 	})
 	revealFlag(cmd, &reveal)
 	return cmd
@@ -170,7 +170,7 @@ func (a *app) pickValue(c keystead.Conflict, keep string, reveal bool) (string, 
 	}
 	if keep == "" {
 		n := 0
-		prose.WriteTable(os.Stderr, showValues(c.Values, reveal), func(v shownValue) []string {
+		prose.WriteTable(os.Stderr, showValues(c.Values, reveal), func(v Value) []string {
 			n++
 			return append([]string{strconv.Itoa(n) + ")"}, v.row()[1:]...)
 		})

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
@@ -22,7 +23,7 @@ func (a *app) listRecords(records []keystead.Record, long bool, none string) err
 	return list(a, records, none, func(r keystead.Record) []string {
 		switch {
 		case long:
-			return []string{r.Path, r.Login, r.Site, r.Modified.Local().Format(time.DateOnly), recordMarks(r)}
+			return []string{r.Path, r.Login, r.Site, r.Modified.Local().Format(time.DateOnly), describe.RecordMarks(r)}
 		case onScreen:
 			return []string{r.Path, r.Login, r.Site}
 		}

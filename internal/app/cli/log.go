@@ -13,6 +13,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
@@ -170,10 +171,6 @@ func (a *app) tellOfPurges(purges []keystead.LogEntry) {
 	console.Say("%q %s purged records; `keystead undo --paper` lists them, and brings them back within 30 days.", purges[0].Device, cmp.Or(prose.When(sure, "has"), "may have"))
 }
 
-func logRow(e keystead.LogEntry) []string {
-	return []string{prose.ShortID(e.Edit), prose.Stamp(e.Time), e.Device, e.Action, e.Path, prose.Phrases(e.Fields...)}
-}
-
 func (a *app) logCmd() *cobra.Command {
 	var filter logFilter
 	var limit uint
@@ -185,7 +182,7 @@ func (a *app) logCmd() *cobra.Command {
 		if entries, err = a.withPurges(entries, filter, int(limit)); err != nil {
 			return err
 		}
-		return list(a, entries, "no changes", logRow)
+		return list(a, entries, "no changes", describe.LogRow)
 	})
 	filter.register(cmd)
 	cmd.Flags().UintVarP(&limit, "limit", "n", 50, "at most this many; 0 lists all")
@@ -217,7 +214,7 @@ func (a *app) undoCmd() *cobra.Command {
 			if len(entries) == 0 {
 				return exit.Reword(keystead.ErrNotFound, "no change matches")
 			}
-			prose.WriteTable(os.Stderr, entries, logRow)
+			prose.WriteTable(os.Stderr, entries, describe.LogRow)
 			if err := a.console.Confirm(yes, "Undo %s?", prose.Count(len(entries), "change")); err != nil {
 				return err
 			}

@@ -15,6 +15,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/progress"
 	"keystead.example/keystead/internal/app/cli/prose"
@@ -120,7 +121,7 @@ func (a *app) planMove(round roundFlags) (plan keystead.MovePlan, err error) {
 		if d.Current && !d.LastHeard.Before(began) {
 			console.Say("%q has just answered, and has no edit that this device lacks.", d.Name)
 		} else {
-			console.Warn("%q may have edits that this device lacks (%s); they come as held when it follows", d.Name, describeDevice(d))
+			console.Warn("%q may have edits that this device lacks (%s); they come as held when it follows", d.Name, describe.Device(d))
 		}
 	}
 	for _, warning := range plan.Warnings {

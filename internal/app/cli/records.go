@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
@@ -188,12 +189,7 @@ func (a *app) printRecord(r keystead.Record, reveal bool) {
 		rows = append(rows, []string{"  attachment:", fmt.Sprintf("%s (%d bytes)", file.Name, file.Size)})
 	}
 	prose.WriteTable(&a.out, rows, func(row []string) []string { return row })
-	a.line("%s", prose.Phrases("created "+prose.Stamp(r.Created), "modified "+prose.Stamp(r.Modified), recordMarks(r)))
-}
-
-func recordMarks(r keystead.Record) string {
-	return prose.Phrases(prose.When(r.Trashed, "in the trash"), prose.When(r.Archived, "archived"), prose.When(len(r.Conflicts) > 0, "conflict"),
-		prose.When(len(r.Held) > 0, "held edit"), prose.When(r.Sync == keystead.RecordLocalOnly, cmp.Or(prose.When(r.Unchecked, "unchecked"), "local-only")))
+	a.line("%s", prose.Phrases("created "+prose.Stamp(r.Created), "modified "+prose.Stamp(r.Modified), describe.RecordMarks(r)))
 }
 
 func (a *app) archiveCmd() *cobra.Command {

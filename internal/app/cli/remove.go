@@ -12,6 +12,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/cli/system"
@@ -108,7 +109,7 @@ func (a *app) askToRemove(plans []keystead.Removal, yes bool) error {
 		console.Say("If any other device is in the wrong hands, say no, and name them all in one command.")
 	}
 	return a.console.Confirm(yes, "Remove %s for good? %s would have to be paired again, and edits that are local-only there stay behind.",
-		quotedNames(names), prose.When(len(plans) == 1, "It")+prose.When(len(plans) > 1, "Each"))
+		describe.QuotedNames(names), prose.When(len(plans) == 1, "It")+prose.When(len(plans) > 1, "Each"))
 }
 
 func (a *app) removeDevice(plan keystead.Removal) error {

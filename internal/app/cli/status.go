@@ -2,18 +2,17 @@ package cli
 
 import (
 	"cmp"
-	"fmt"
 	"math"
 	"math/bits"
 	"os"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
@@ -40,32 +39,12 @@ func (a *app) statusCmd() *cobra.Command {
 			return exit.Status(exit.Alarm)
 		case check:
 			_, err := ask(a, ops.Verify)
-			return cmp.Or(err, localOnly(status), unshown(status), unsentRemovals(status))
+			return cmp.Or(err, localOnly(status), describe.Unshown(status), describe.UnsentRemovals(status))
 		}
 		return nil
 	})
 	cmd.Flags().BoolVar(&check, "check", false, "also read the whole store; exit 1 if it is damaged, 4 if an edit or a removal is local-only, or 7 if one is held or cannot be read, or while joining")
 	return cmd
-}
-
-// unsentRemovals fails if no other device is known to have some removal. They all still trust its target meanwhile.
-func unsentRemovals(s keystead.Status) error {
-	peers := 0
-	for _, d := range s.Devices {
-		if !d.Self && d.State == keystead.Paired {
-			peers++
-		}
-	}
-	var names []string
-	for _, d := range s.Devices {
-		if d.State == keystead.Removed && !d.Renewed && len(d.Pending) >= max(peers, 1) {
-			names = append(names, d.Name)
-		}
-	}
-	if names == nil || s.Standing != keystead.Paired {
-		return nil
-	}
-	return exit.Reword(keystead.ErrLocalOnly, "the removal of %s is still local-only: no other device has confirmed storing it", quotedNames(names))
 }
 
 // status has the conflicts counted first, if that needs no prompt.
@@ -110,49 +89,26 @@ func (a *app) printStatus(s keystead.Status) {
 	a.printDevices(s)
 	if len(s.Paths) > 0 {
 		a.line("")
-		prose.WriteTable(&a.out, byAddress(s.Paths), func(p keystead.PathInfo) []string {
+		prose.WriteTable(&a.out, describe.ByAddress(s.Paths), func(p keystead.PathInfo) []string {
 			return []string{p.Role, p.Addr, prose.Phrases(cmp.Or(prose.When(p.Up && p.Standby, "standby"), prose.When(p.Up, "up"), "down"), p.Error)}
 		})
 	}
 	for _, f := range slices.Concat(s.Alarms, s.Warnings) {
 		a.line("")
-		writeFinding(&a.out, f)
+		describe.WriteFinding(&a.out, f)
 	}
 }
-
-// byAddress sums up the connections to each server, which are listed together.
-func byAddress(paths []keystead.PathInfo) (all []keystead.PathInfo) {
-	for _, p := range paths {
-		if n := len(all); n > 0 && all[n-1].Role == p.Role && all[n-1].Addr == p.Addr {
-			other := all[n-1]
-			p.Up, p.Standby, p.Error = p.Up || other.Up, p.Standby && other.Standby, cmp.Or(other.Error, p.Error)
-			all = all[:n-1]
-		}
-		all = append(all, p)
-	}
-	return all
-}
-
-// recentMembership is how long status repeats a change of membership, whose one
-// announcement may have gone into a script's log.
-const recentMembership = 7 * 24 * time.Hour
 
 func (a *app) printMembership() error {
 	findings, err := ask(a, ops.Findings)
 	findings = slices.DeleteFunc(findings, func(f keystead.Finding) bool {
-		return !isAnnouncement(f) || time.Since(f.Last) > recentMembership
+		return !isAnnouncement(f) || time.Since(f.Last) > describe.RecentMembership
 	})
 	if len(findings) > 0 {
 		a.line("")
 	}
-	prose.WriteTable(&a.out, findings, membershipRow)
+	prose.WriteTable(&a.out, findings, describe.MembershipRow)
 	return err
-}
-
-// membershipRow begins with the time by this device's own clock, since a thief can give his act any date.
-func membershipRow(f keystead.Finding) []string {
-	late := !f.Dated.IsZero() && f.Last.Sub(f.Dated).Abs() >= 10*time.Second
-	return []string{prose.Stamp(f.Last), "heard: " + f.What + prose.When(late, " Its signer dated it "+prose.Stamp(f.Dated)+".")}
 }
 
 // printWaiting lists what is waiting for the owner or for a peer.
@@ -185,7 +141,7 @@ func (a *app) printWaiting(s keystead.Status) {
 		a.line("held:       %s (see `keystead held`)", prose.Count(s.Held, "edit"))
 	}
 	if s.AwaitHistory > 0 && !s.Joining {
-		a.line("incomplete: %s cannot be read %s", prose.Count(s.AwaitHistory, "edit"), untilHistory)
+		a.line("incomplete: %s cannot be read %s", prose.Count(s.AwaitHistory, "edit"), describe.UntilHistory)
 	}
 	if keyless := s.Unreadable - s.AwaitHistory; keyless > 0 && !s.Joining {
 		a.line("unreadable: %s, until another device is unlocked and passes on the key", prose.Count(keyless, "edit"))
@@ -211,35 +167,5 @@ func (a *app) printDevices(s keystead.Status) {
 	if len(peers) == 0 {
 		a.line("no other device is paired (see `keystead invite`)")
 	}
-	prose.WriteTable(&a.out, peers, func(d keystead.Device) []string { return []string{d.Name, describeDevice(d)} })
-}
-
-// describeDevice says how a device stands with this one. It claims agreement
-// only as of the moment that the device provably spoke.
-func describeDevice(d keystead.Device) string {
-	self := prose.When(d.Self, "this device")
-	switch {
-	case d.State == keystead.Removed:
-		return prose.Phrases(self, cmp.Or(prose.When(d.Renewed, "old keys, now replaced"), "removed by "+d.RemovedBy),
-			prose.When(len(d.Pending) > 0, "pending: not yet known to "+strings.Join(d.Pending, ", ")))
-	case d.State == keystead.Suspended:
-		return prose.Phrases(self, "suspended until another device runs `keystead devices approve`")
-	case d.Self:
-		return self
-	}
-	heard := "never heard from"
-	if d.LastHeard != nil {
-		heard = "last heard"
-		if d.Current && d.Behind == 0 && d.Ahead == 0 {
-			heard = "in step as of"
-		}
-		heard += fmt.Sprintf(" %s (%s ago)", prose.Stamp(*d.LastHeard), prose.Span(time.Since(*d.LastHeard)))
-	}
-	return prose.Phrases(heard,
-		prose.When(d.Behind > 0, "lacks "+prose.Count(d.Behind, "change")),
-		prose.When(d.Ahead > 0, "has "+prose.Count(d.Ahead, "change")+" not yet here"),
-		"route: "+d.Route,
-		prose.When(d.PushError != "", "cannot be woken through "+d.PushService+": "+d.PushError),
-		prose.When(d.ClockSkew > 0, "its clock is "+prose.Span(d.ClockSkew)+" ahead"),
-		prose.When(d.ClockSkew < 0, "its clock is "+prose.Span(d.ClockSkew)+" behind"))
+	prose.WriteTable(&a.out, peers, func(d keystead.Device) []string { return []string{d.Name, describe.Device(d)} })
 }

@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
+	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/outfile"
 	"keystead.example/keystead/internal/app/cli/progress"
@@ -69,7 +70,7 @@ func shortfall(verdict error, status keystead.Status) error {
 		return verdict
 	}
 	if status.LocalOnly == 0 && status.Unreadable > 0 { // which the round could not tell if it ran locked
-		return fmt.Errorf("%w: %s", keystead.ErrBehind, unreadEdits(status.Unreadable, status.AwaitHistory, 0))
+		return fmt.Errorf("%w: %s", keystead.ErrBehind, describe.UnreadEdits(status.Unreadable, status.AwaitHistory, 0))
 	}
 	return localOnly(status)
 }

@@ -1,4 +1,4 @@
-package cli
+package describe
 
 import (
 	"errors"
@@ -15,11 +15,11 @@ func TestUnshownSaysWhatIsAwaited(t *testing.T) {
 		says, never string
 	}{
 		{keystead.Status{Joining: true}, "does not hold the whole vault", "key"},
-		{keystead.Status{Unreadable: 2, AwaitHistory: 2}, "2 edits cannot be read " + untilHistory, "key"},
+		{keystead.Status{Unreadable: 2, AwaitHistory: 2}, "2 edits cannot be read " + UntilHistory, "key"},
 		{keystead.Status{Unreadable: 3, AwaitHistory: 2}, "1 edit cannot be read until another device is unlocked", "3"},
 		{keystead.Status{Unreadable: 1}, "passes on the key", "history"},
 	} {
-		if err := unshown(c.status); !errors.Is(err, exit.ErrUnshown) || !strings.Contains(err.Error(), c.says) || strings.Contains(err.Error(), c.never) {
+		if err := Unshown(c.status); !errors.Is(err, exit.ErrUnshown) || !strings.Contains(err.Error(), c.says) || strings.Contains(err.Error(), c.never) {
 			t.Errorf("for %+v: %v", c.status, err)
 		}
 	}
