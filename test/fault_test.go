@@ -41,11 +41,12 @@ func TestSyncThatAFailedWriteCutsShortSaysSo(t *testing.T) {
 	d.Disconnect()
 	w.set(all[1], "in", strings.Repeat("too long for the first answer ", 1000))
 	// The disk fails once the round has begun, and works again before Sync can look.
-	d.hooks.OnCommit = func(labhook.Commit) {
+	failOnce := func(labhook.Commit) {
 		if d.FailAndRecoverSoon() { // A timer's commit may come before the round.
 			d.hooks.OnCommit = nil
 		}
 	}
+	w.ok(d.hooks.Inside.View(func(any) error { d.hooks.OnCommit = failOnce; return nil })) // Steps read it under the lock.
 	if err := d.Sync(w.context(d)); err == nil || !strings.Contains(err.Error(), "cut short") {
 		t.Fatalf("got %v", err)
 	}

@@ -12,6 +12,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/firefox"
 	"keystead.example/keystead/lab/rig"
 )
@@ -34,6 +35,7 @@ type story struct {
 
 // TestThePageInFirefox needs firefox-esr and zbarimg.
 func TestThePageInFirefox(t *testing.T) {
+	testrun.Long(t)
 	for _, program := range []string{"firefox-esr", "zbarimg"} {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skip(err)
