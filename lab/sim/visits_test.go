@@ -37,17 +37,19 @@ func TestWhatShortVisitsCost(t *testing.T) {
 			action: "edits A 1", after: "wait 20s", limits: figures{"B's kB": 15},
 		},
 	} {
-		t.Run(s.name, func(t *testing.T) {
-			t.Parallel()
-			got, err := s.average(t)
-			if t.Log(got); err != nil {
-				t.Fatal(err)
-			}
-			for name, limit := range s.limits {
-				if got[name] > limit {
-					t.Errorf("%s: %.1f, and the limit is %v", name, got[name], limit)
-				}
-			}
-		})
+		t.Run(s.name, s.holdToLimits)
+	}
+}
+
+func (s situation) holdToLimits(t *testing.T) {
+	t.Parallel()
+	got, err := s.average(t)
+	if t.Log(got); err != nil {
+		t.Fatal(err)
+	}
+	for name, limit := range s.limits {
+		if got[name] > limit {
+			t.Errorf("%s: %.1f, and the limit is %v", name, got[name], limit)
+		}
 	}
 }

@@ -24,6 +24,11 @@ func (cl *calling) expect(p *peer) {
 	}
 }
 
+// stranded reports whether a peer lost its path with the relays, and has not been heard since. It will hardly get a push, so its answer is not waited for.
+func (cl *calling) stranded(p *peer) bool {
+	return p.presence == unsure && cl.s.answered(p) && p.spokeAt < cl.s.dials.relaylessAt
+}
+
 // replyBy returns when a peer that has not answered counts as away.
 func (cl *calling) replyBy(p *peer) time.Duration {
 	s := cl.s
@@ -367,7 +372,8 @@ func (cl *calling) answerCalls(p *peer) {
 		return
 	}
 	p.calledOn = slices.DeleteFunc(p.calledOn, func(c contact) bool { return !c.link.open })
-	answered := p.echoedAt > p.calledSince && !s.mayBeCopied(p) // An echo may be another copy's.
+	// An echo may be another copy's, or have come in the deposit that went with the call.
+	answered := p.echoedAt > p.calledSince && !s.mayBeCopied(p) && !cl.stranded(p)
 	if len(p.calledOn) == 0 || answered {
 		p.calledOn, p.recallAt = nil, 0
 		if answered {

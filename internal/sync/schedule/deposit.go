@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -322,8 +321,7 @@ func (dp *depositor) checkedIn(l *link, refused bool) {
 	} else if len(b.pending) == 0 && b.pause.at <= s.now {
 		b.pause, b.full = retry{}, false
 	}
-	relaysLost := !s.relayOpen() && s.anyLink(func(o *link) bool { return o.Role == wire.Relay && o.failing })
-	if dp.ownNews && relaysLost && s.within(s.round.advancedAt, tuning.holderWait) && s.throttle(&dp.witnessedAt, tuning.recheckEvery) {
+	if dp.ownNews && s.relayless() && s.within(s.round.advancedAt, tuning.holderWait) && s.throttle(&dp.witnessedAt, tuning.recheckEvery) {
 		dp.witnessAt = s.now + tuning.traceWait + tuning.shareWait
 	}
 }

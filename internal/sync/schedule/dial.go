@@ -36,6 +36,7 @@ type outage struct {
 	search          routes.Reach               // the roles whose every rank is tried, since that trust was in vain
 	searchEnds      time.Duration
 	relaysLost      time.Duration // since when no relay has worked
+	relaylessAt     time.Duration // when one was last failing, and none had a connection
 	cutOff          time.Duration // since when every server has been failing
 	standingBy      bool          // the ranks that it does not use are open too
 	standbyCalledAt time.Duration
@@ -101,6 +102,10 @@ func (dl *dialler) endTrust() {
 	}
 }
 
+func (s *Scheduler) relayless() bool {
+	return !s.relayOpen() && s.anyLink(func(l *link) bool { return l.Role == wire.Relay && l.failing })
+}
+
 func (dl *dialler) roleWorks(role wire.Role) bool {
 	return dl.s.anyLink(func(l *link) bool { return l.Role == role && l.works() })
 }
@@ -161,6 +166,9 @@ func (dl *dialler) conditions() routes.Conditions {
 		c.Search = s.round.hurry || s.passed(dl.cutOff+tuning.callSilent)
 	} else {
 		dl.cutOff = 0
+	}
+	if s.relayless() {
+		dl.relaylessAt = s.now
 	}
 	if s.atlas.RelaysLost(c.Health) {
 		dl.relaysLost = cmp.Or(dl.relaysLost, s.now)

@@ -68,7 +68,7 @@ func (sp *speaker) showSelf() {
 	for _, l := range s.links {
 		switch {
 		case !l.open || l.shown || l.greet || l.standby || l.connecting() || s.jammed():
-		case l.Role == wire.Relay:
+		case l.Role == wire.Relay && !l.leased:
 			sp.stateOn(l, s.peers)
 		case l == s.boxes.traceLink() && s.boxes.choresAt == 0:
 			l.shown = true

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
@@ -19,6 +20,7 @@ type leasing struct {
 	missedAt time.Duration
 	// remembered says that its round trip is from an earlier run, and so perhaps from another network.
 	remembered bool
+	gapAt      time.Duration // when a Packet last failed to reach the lease
 	deafAt     time.Duration // when the peers were last asked because their calls may have been lost
 }
 
@@ -41,7 +43,10 @@ func (s *Scheduler) Leased(path wire.Path, leased bool) {
 		s.boxes.reviewBoxes(0)
 	case s.within(l.missedAt, tuning.maxStall):
 		// Somebody has sent what did not fit the lease, and has been heard by nobody.
-		unheard := s.peersThat(func(p *peer) bool { return !s.answered(p) || p.presence != here || s.outstanding(p) })
+		// Unless a letter came by another path at that time, it may have been any peer's edit.
+		unexplained := s.within(l.gapAt, tuning.liveFor+s.patience()) && !s.anyPeer(func(p *peer) bool { return p.spokeAt+tuning.minPatience+s.roundTrip() >= l.gapAt })
+		l.gapAt = 0
+		unheard := s.peersThat(func(p *peer) bool { return unexplained || !s.answered(p) || p.presence != here || s.outstanding(p) })
 		if len(unheard) > 0 {
 			s.speaker.askOn(contact{link: l}, onChance, unheard...)
 		}
@@ -74,7 +79,13 @@ func (s *Scheduler) Missed(path wire.Path) {
 func (s *Scheduler) Deafened(path wire.Path) {
 	s.replica.Tick()
 	l := s.byPath[path]
-	if l == nil || !l.open || !l.standby || l.box != nil {
+	if l == nil || !l.open {
+		return
+	}
+	if l.leased {
+		l.gapAt = s.now
+	}
+	if !l.standby || l.box != nil {
 		return
 	}
 	quiet := s.peersThat(func(p *peer) bool { return s.answered(p) && !s.within(p.spokeAt, tuning.liveFor) })
@@ -110,7 +121,7 @@ func (s *Scheduler) chooseHeld() {
 // onlyProbes reports whether a spare relay is wanted only to show when an outage ends. A datagram does that, and
 // the usual relays then get the handshakes.
 func (s *Scheduler) onlyProbes(l *link) bool {
-	return l.spare && (l.failing || !l.held && s.round.mustering != nil)
+	return l.spare && (l.failing || !l.held && (s.round.mustering != nil || s.outruns(l)))
 }
 
 // worthHolding reports whether a mailbox that stands in for relays gets a connection. For a
@@ -126,10 +137,12 @@ func (s *Scheduler) worthHolding(l *link) bool {
 func (l *link) reaches(p *peer) bool { return p.presence == here && p.via != nil && p.via.link == l }
 
 // callLeased stands in for the greeting on a leased link. One that is about to have a connection is greeted then.
+// A peer that agrees and has only lost its path is left alone: every answer is a dial, and the next edit will call it.
 func (s *Scheduler) callLeased(l *link, readers []*peer) {
 	if l.held {
 		return
 	}
+	readers = slices.DeleteFunc(readers, func(p *peer) bool { return p.presence == unsure && !s.calls.unsettled(p) })
 	for _, p := range readers {
 		s.calls.expect(p)
 	}
@@ -155,9 +168,10 @@ func (s *Scheduler) isAnswering(l *link) bool {
 	return !l.welcomed && s.within(l.box.sentAt, min(s.patience(), tuning.liveFor))
 }
 
-// outruns reports whether a link on standby is up before a usual one only because it needs no handshake. That is no reason to use it.
+// outruns reports whether a spare link is up before a usual one only because it needs no handshake. That is no reason to use it.
 func (s *Scheduler) outruns(l *link) bool {
-	return l.standby && l.leased && s.anyLink(func(o *link) bool { return o.Role == l.Role && o.wanted && !o.spare && !o.welcomed && !o.failing })
+	unused := l.standby || l.spare && l.Role == wire.Relay && !l.held && s.dials.trustUntil != 0
+	return unused && l.leased && s.anyLink(func(o *link) bool { return o.Role == l.Role && o.wanted && !o.spare && !o.welcomed && !o.failing })
 }
 
 // hedge has a second mailbox send a short backlog too, so that one lost datagram does not cost a wake a round trip.

@@ -195,6 +195,9 @@ func (sp *speaker) push() {
 	for _, p := range s.peers {
 		sp.told(p, nil)
 		s.calls.expect(p)
+		if s.calls.stranded(p) {
+			s.calls.wentAway(p)
+		}
 	}
 	s.boxes.depositOwn()
 }
