@@ -54,3 +54,13 @@ func TestAnOuterMailboxSpeaksOnlyForAPeerThatUsesIt(t *testing.T) {
 		w.is(err, keystead.ErrUnreached)
 	}
 }
+
+func TestSyncFindsAnEditThatOnlyOuterMailboxesWouldTake(t *testing.T) {
+	w, laptop, phone, six := onALongList(t)
+	w.set(laptop, "bank", "old")
+	w.ok(w.takeTurns(laptop, phone, laptop, phone))
+	w.refuse(laptop, six...)
+	w.set(laptop, "bank", "new")
+	w.ok(w.takeTurns(laptop, phone))
+	w.expect(phone, "bank", "new")
+}

@@ -102,6 +102,8 @@ func TestAnEmptyNewPlaceDoesNotSpeakForAPeerThatHasNotMoved(t *testing.T) {
 	w.reopen(remover)
 	w.set(peer, "bank", "new")
 	w.is(peer.Sync(w.context(peer)), keystead.ErrLocalOnly)
+	w.reopen(peer) // which ends its visit to the outer mailboxes
+	peer.Connect()
 	home := w.allMailboxesOf(peer)
 	w.ok(peer.Close())
 	w.refuse(remover, home...)

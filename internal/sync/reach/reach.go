@@ -160,6 +160,10 @@ func (v *Visitor) due(f *Facts, m Memory) (need Need) {
 		if p.Away && p.Ahead && f.Calm && !f.Busy && (unvisited || f.since(m.ReadAt) >= max(time.Minute, f.since(p.SpokeAt)/2)) {
 			need = max(need, Read)
 		}
+		// A peer that the first six refuse has no way to say so there, and a sync must not pass over its edits.
+		if unvisited && p.Away && f.since(p.SpokeAt) < drawerAfter {
+			need = max(need, Read)
+		}
 		if f.Calm || v.working {
 			need = max(need, routine(f, m, p))
 		}

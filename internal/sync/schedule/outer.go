@@ -23,7 +23,7 @@ func (dl *dialler) visitOuter(calm bool) bool {
 	// After an outage everybody returns at once, and peers may take long to show.
 	crowded := s.crowded() || s.within(s.round.reopenedAt, tuning.callSilent)
 	f := reach.Facts{Calm: calm, Crowded: crowded, NoOuter: !s.atlas.HasOuter(), Working: s.atlas.Working(func(route int) bool { return dl.health(dl.routed[route]).Failing })}
-	pressing := dl.outer.Need() != reach.None || f.Working < reach.Enough && !f.NoOuter
+	pressing := dl.outer.Need() != reach.None || (s.round.hurry || f.Working < reach.Enough) && !f.NoOuter
 	if !pressing && (!calm || !s.round.hurry && !s.throttle(&dl.outerAt, time.Minute)) {
 		return false
 	}
