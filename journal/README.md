@@ -66,12 +66,14 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [tail-on-slow-disks](tail-on-slow-disks.md) | whether the write-ahead tail earns its place |
 | | [large-vaults](large-vaults.md) | keeping work that grows with the vault out of an edit's way |
 | Programs | [replica](replica.md) | splitting what is accepted from when it is sent |
-| | [the-move](the-move.md) | a tree and names that show the layers |
+| | [the-move](the-move.md), [library-and-lab-layout](library-and-lab-layout.md) | a tree and names that show the layers |
 | | [public-api](public-api.md) †, [apps](apps.md) | the library's calls, and what a phone app needs |
 | | [daemon](daemon.md) | sharing one vault between commands |
 | | [operations](operations.md) | one table of operations for every client |
 | | [page](page.md) | the local page |
 | | [browser](browser.md), [site-matching](site-matching.md) | filling in a browser, and which site gets a login |
+| | [passkeys](passkeys.md) | signing in without a password, through the browser's host |
+| | [first-hour](first-hour.md) | what tripped a model that began from the README |
 | | [audit](audit.md), [desktop](desktop.md) | which passwords to change, and CSV; the user service, notifications and the SSH agent |
 | | [import-export](import-export.md) | other password managers' files |
 | Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [simulated-turns](simulated-turns.md), [long-runs](long-runs.md) | the simulator, and what it found |

@@ -18,7 +18,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [By bundles alone, a sponsor never hears that the folder which it paired again had removed it](H4-no-bundle-tells-a-removed-sponsor.md)
 - [Two or more devices with running copies are not quiet in an idle hour](H4-running-copies-chatter.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
-- [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
 - [A vault in which an earlier release erased too early can still lose an edit, or show an old password](L11-what-an-earlier-release-erased-too-early.md)
 - [A device gives up edits, if it was handed an agreed checkpoint and no device that agreed is left](L12-a-checkpoint-outlives-all-who-agreed.md)
 - [Beside a device on 49c67af: its `undo` applies a thief's password, and two waits do not end](S1-beside-a-device-on-the-last-release.md)
@@ -126,6 +125,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A sleeping phone was not woken if an edit's author could not reach the push service](H7-only-the-author-pushes.md)
 - [What the paper key or an earlier identity had signed woke nobody](H7-other-signers-news-is-not-pushed.md)
 - [Pushes that were owed were not sent, or were given up on](H7-pushes-are-not-sent.md)
+- [When thousands of devices return at once, some miss the deadlines](H8-crowds-miss-the-deadlines.md)
 - [`import` refused Keystead's own export](L1-export-does-not-read-back.md)
 - [L1. An export had more attachments than a vault takes](L1-export-passes-the-limit-of-chunks.md)
 - [L1. `export` wrote a file that `import` refused](L1-export-writes-what-import-refuses.md)
@@ -432,5 +432,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Two devices that share only a standby relay never agree](nobody-calls-on-a-standby-relay.md)
 - [The page's removal of several devices stopped at the first failure](page-removal-of-several-devices-stops-half-way.md)
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)
+- [`sync` exited 0 without an edit that lay in mailboxes which it could reach](sync-passes-over-an-edit-in-the-outer-mailboxes.md)
 - [A server behind a reverse proxy never announced its monthly cap](the-cap-is-not-announced-behind-a-proxy.md)
 - [Five small things that tripped a newcomer](what-tripped-a-newcomer.md)

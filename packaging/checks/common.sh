@@ -40,7 +40,7 @@ stop_cluster() {
 
 # pair_and_sync BIN DIR
 pair_and_sync() {
-	local bin=$1 dir=$2 invite syncing
+	local bin=$1 dir=$2 invite
 	mkdir "$dir"
 	echo "a passphrase for this check only" | install -m600 /dev/stdin "$dir/passphrase"
 	on() {
@@ -66,13 +66,9 @@ pair_and_sync() {
 
 	head -c 3000000 /dev/urandom >"$dir/file"
 	on phone attach bank "$dir/file"
-	on phone sync --timeout 50s &
-	syncing=$!
-	until on laptop attachment get bank file "$dir/copy" 2>"$dir/waiting"; do
-		kill -0 "$syncing" || fail "the attachment did not arrive"
-		on laptop sync || sleep 0.1
-	done
-	wait "$syncing"
+	on phone sync --timeout 50s || (($? == 4)) # It is deposited, and local-only until the laptop has it.
+	on laptop sync --timeout 50s
+	on laptop attachment get bank file "$dir/copy"
 	cmp "$dir/file" "$dir/copy"
 	stop_cluster
 }
