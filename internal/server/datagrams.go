@@ -28,6 +28,7 @@ type datagrams struct {
 	// The reader's own.
 	reflector *reflector.Reflector // nil on a mailbox
 	reader    PromptReader         // nil if the Handler is none
+	triage    triage
 	turn      [wire.MaxBatch]booth.Request
 	shown     []*wire.CheckedIn // the unsigned answers to the first of those
 
@@ -143,7 +144,7 @@ func (d *datagrams) Take(from udpport.Addr, b []byte) {
 	d.mu.Lock()
 	whole := d.booth.Take(time.Now(), from, b, r)
 	d.mu.Unlock()
-	if !whole {
+	if d.triage.noteDatagram(); !whole {
 		return
 	}
 	d.leased.Store(true)

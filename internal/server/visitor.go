@@ -79,7 +79,10 @@ func (d *datagrams) visit(r booth.Request) {
 func (d *datagrams) beginWork(v *visitor, writes bool, now time.Duration) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	wait := d.work.begin(v.Source().Site(), v.request.Channel, writes, now)
+	wait := d.triage.wait(v.request.Message, d.port.Behind())
+	if wait == 0 {
+		wait = d.work.begin(v.Source().Site(), v.request.Channel, writes, now)
+	}
 	if wait == 0 {
 		return true
 	}

@@ -18,6 +18,9 @@ import (
 // perTurn bounds the datagrams that are read before the turn ends and other goroutines run.
 const perTurn = 128
 
+// A reader that has had behindAfter full turns is behind, and then takes turnsInARow. Other goroutines' work only waits, and its own is lost.
+const behindAfter, turnsInARow = 2, 4
+
 // queues is a Port of many sockets, which the kernel fills by source address and Serve reads
 // in turn. So one address can fill only one of them, and delays the others by one datagram.
 type queues struct {
@@ -28,6 +31,8 @@ type queues struct {
 	epoll     *os.File // so that waiting parks a goroutine and not a thread
 	closing   atomic.Bool
 	in, out   message
+
+	fullTurns int // since the sockets were last empty
 
 	cutsRuns bool // A kernel before 4.18 would send a run as one datagram.
 }
@@ -119,13 +124,17 @@ func spreadBySource(fd, n int) error {
 func (q *queues) Serve(r Reader) {
 	if raw, err := q.epoll.SyscallConn(); err == nil {
 		_ = raw.Read(func(epoll uintptr) bool { // fails only once the port is closed
-			for q.turn(int(epoll), r) && !q.closing.Load() {
-				runtime.Gosched()
+			for q.fullTurns = 0; q.turn(int(epoll), r) && !q.closing.Load(); {
+				if q.fullTurns++; !q.Behind() || q.fullTurns%turnsInARow == 0 {
+					runtime.Gosched()
+				}
 			}
 			return q.closing.Load()
 		})
 	}
 }
+
+func (q *queues) Behind() bool { return q.fullTurns >= behindAfter }
 
 // turn reports whether more may be waiting.
 func (q *queues) turn(epoll int, r Reader) bool {

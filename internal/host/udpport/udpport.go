@@ -39,6 +39,8 @@ type Reader interface {
 type Port interface {
 	// Serve reads until the port is closed.
 	Serve(Reader)
+	// Behind reports whether datagrams have for a while been coming faster than they are read. Only the Reader may ask.
+	Behind() bool
 	// Send drops what the system will not take. Its calls must not overlap each other, nor overlap or follow Close.
 	Send(to Addr, b []byte)
 	// SendRun is Send for several datagrams in a row, each of one size but the last, which may be smaller.
@@ -74,6 +76,8 @@ func (p plain) Serve(r Reader) {
 		r.EndTurn()
 	}
 }
+
+func (plain) Behind() bool { return false }
 
 func asked(control []byte) netip.Addr {
 	var (

@@ -1,0 +1,42 @@
+package server
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+const (
+	// One in admitEvery of the check-ins that could be put off is served all the same, so that no flood of reads shuts them out.
+	admitEvery = 8
+	// Those that are put off come back after leastDeferral, or up to three times as long.
+	leastDeferral = time.Second
+)
+
+// triage puts off check-ins that bring no edit, while the port's reader is behind. Each costs as much as ten reads, with its notices.
+// Otherwise the system would drop reads and asks as readily, and their senders would all dial. See journal/light-devices.md.
+type triage struct {
+	// others is how many further datagrams have lately come. Where few have, putting a check-in off would make room for nothing.
+	others   int
+	deferred int
+}
+
+// noteDatagram counts every one that is read.
+func (t *triage) noteDatagram() { t.others = min(t.others+1, 4*admitEvery) }
+
+// wait returns how long a request's sender is to wait, or 0.
+func (t *triage) wait(request wire.Message, behind bool) time.Duration {
+	checkIn, ok := request.(*wire.CheckIn)
+	if !ok || len(checkIn.Upload) > 0 {
+		return 0
+	}
+	const ownDatagrams = 2 // of such a check-in, with its receipts
+	if t.others = max(t.others-ownDatagrams, 0); !behind || t.others == 0 {
+		return 0
+	}
+	if t.deferred++; t.deferred%admitEvery == 0 {
+		return 0
+	}
+	return leastDeferral + rand.N(2*leastDeferral)
+}
