@@ -137,6 +137,44 @@ func TestDepositThatExpiresEarlyIsLoggedAndBlamesNobody(t *testing.T) {
 	}
 }
 
+func TestADepositThatExpiresEarlySpeaksForNobody(t *testing.T) {
+	r, d := newRig(t, 2)
+	box := newPostbox(d[0])
+	deposit := func(counter uint64) {
+		slot := wire.NewSlot(crypt.Secret{}.SigningKey("slot"), box.path.Channel, counter, d[1].envelopes()[0])
+		box.CheckIn(r.now(), box.path.Channel, &wire.CheckIn{Slot: slot}, mailbox.Ample())
+	}
+	found := func(fastClock time.Duration) bool {
+		d[0].put("mail") // so that no earlier word of the peer's answers this round
+		d[0].Scheduler.Refresh(false)
+		box.open()
+		r.elapsed += time.Second
+		for _, s := range d[0].flush().Sends {
+			r.elapsed += fastClock // for the mailbox alone
+			reply := r.answer(box.Boxes, box.path, s.Message)
+			if r.elapsed -= fastClock; reply != nil {
+				d[0].Scheduler.Receive(box.path, reply)
+			}
+		}
+		d[0].flush()
+		return len(d[0].Scheduler.Unfound()) == 0
+	}
+	if deposit(1); !found(0) {
+		t.Fatal("a fresh deposit did not speak for its writer")
+	}
+	d[1].put("bank")
+	deposit(1 << 62) // past any offset
+	for read := range 2 {
+		if found(8 * 24 * time.Hour) {
+			t.Errorf("read %d took a withheld deposit for its writer's word", read+1)
+		}
+	}
+	before := d[0].Replica.Peers()[0].Stated.Counter
+	if !found(0) || d[0].Replica.Peers()[0].Stated.Counter == before {
+		t.Error("the deposit was not read once the mailbox would show it")
+	}
+}
+
 // A mailbox must not escape its receipt being passed on by hanging up after a deposit.
 func TestReceiptIsSharedAfterAReconnection(t *testing.T) {
 	_, d := newRig(t, 2)

@@ -307,6 +307,9 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 			}
 			continue
 		}
+		if memory.NoteWithheld(s, errors.Is(a.Err, errExpired)) {
+			continue
+		}
 		b.noteShown(s.ID())
 		if len(s.Head) == 0 {
 			x.replica.Boxes.NoteHead(memory, b.place, s, nil)

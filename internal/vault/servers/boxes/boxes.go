@@ -4,6 +4,7 @@ package boxes
 
 import (
 	"maps"
+	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
@@ -86,7 +87,21 @@ type Box struct {
 	Unmet map[wire.SlotID]Unmet `cbor:"40,keyasint,omitempty"`
 	// Undeposited is a counter from which no statement has gone into this box. Zero stands for the state's.
 	Undeposited uint64 `cbor:"300,keyasint,omitempty"`
+	// Withheld has the slots that were shown as expired too soon, until their heads come.
+	Withheld []wire.SlotID `cbor:"520,keyasint,omitempty"`
 	// Earlier releases also used the key 30.
+}
+
+// NoteWithheld reports whether a slot has come without a head that is owed. It then has
+// no owner, so it passes for no peer's word, and each read asks for it again.
+func (b *Box) NoteWithheld(s *wire.Slot, expiredEarly bool) bool {
+	withheld := len(s.Head) == 0 && (expiredEarly || slices.Contains(b.Withheld, s.ID()))
+	b.Withheld = slices.DeleteFunc(b.Withheld, func(slot wire.SlotID) bool { return slot == s.ID() || b.Receipt.Find(slot).Counter == 0 })
+	if withheld {
+		b.Withheld = append(b.Withheld, s.ID())
+		delete(b.Owners, s.ID())
+	}
+	return withheld
 }
 
 // ForeignReceipt is a peer's receipt that shows more than ours. Our next one must cover it.
