@@ -102,6 +102,7 @@ func (w *world) checkGoesOn(r *rota) {
 	w.agreeInTurns(r)
 	if !w.model.RosterOf(owner.Disk.Acts).Get(owner.ID).Paired() {
 		w.env.Stats["sponsors that turn out to be removed"]++ // Such a device erases nothing, and deposits for nobody.
+		w.checkGoesOn(r)                                      // The others must still go on.
 		return
 	}
 	if newcomer.Joining {

@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"testing"
 
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/testrun"
 )
 
 func TestIdleCostsOfTheOuterMailboxes(t *testing.T) {
 	testrun.Long(t)
-	const hours = 6
+	// Until the budget is met, reached keeps the cost from creeping further up.
+	const hours, budget, reached = 6, 180, 210
 	hourly := func(t *testing.T, script string) float64 {
 		t.Helper()
 		w := newWorld(t.Context(), 1, maxEvents, nil)
@@ -35,6 +37,15 @@ func TestIdleCostsOfTheOuterMailboxes(t *testing.T) {
 				with := hourly(t, "setup relays=5 mailboxes=14 "+transport+"\n"+before)
 				if t.Logf("%.0f kB an hour, and %.0f without", with, without); with > without+limit {
 					t.Errorf("they add over %.0f", limit)
+				}
+				var over error
+				if with > budget {
+					over = fmt.Errorf("%.0f kB an hour is over the budget of %d", with, budget)
+				}
+				if transport == "datagrams" && name != "five online" && with <= reached {
+					knownbug.Shows(t, "idle-budget-is-missed-while-a-peer-is-away", over)
+				} else if over != nil {
+					t.Error(over)
 				}
 			})
 		}

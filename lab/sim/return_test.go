@@ -18,7 +18,7 @@ type limit struct {
 func TestAReturnStaysCheap(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
-	countReturn(t, "", "wait 4s\nexpect all agree\nwait 56s",
+	countReturn(t, servers, "", "wait 4s\nexpect all agree\nwait 56s",
 		limit{"steps", 60}, limit{"envelopes sealed", 10}, limit{"envelopes opened", 20}, limit{"device commits", 6}, limit{"messages", 20}, limit{"bytes", 70_000})
 }
 
@@ -26,17 +26,19 @@ func TestAReturnStaysCheap(t *testing.T) {
 func TestInACrowdEditsGoFirst(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
-	countReturn(t, "edits A 30 600\nlink all 400ms\nlag all 600ms\nwait 1m\n", "wait 5s\nset B bank one\nwait 6s\nexpect all agree",
-		limit{"handshakes", 2}, limit{"envelopes sealed", 7}, limit{"messages", 8})
+	const before, after = "edits A 30 600\nlink all 400ms\nlag all 600ms\nwait 1m\n", "wait 5s\nset B bank one\nwait 6s\nexpect all agree"
+	countReturn(t, servers, before, after, limit{"handshakes", 2}, limit{"envelopes sealed", 7}, limit{"messages", 8})
+	// Only a longer list has servers for standby, whose dials must wait too.
+	countReturn(t, "setup relays=4 mailboxes=5 latency=0\n", before, after, limit{"handshakes", 2})
 }
 
 // countReturn holds what each device does after an outage to some limits. It averages over seeds, since the order of arrival moves the counts.
-func countReturn(t *testing.T, before, after string, limits ...limit) {
+func countReturn(t *testing.T, setup, before, after string, limits ...limit) {
 	const seeds = 10
 	spent := make([]int, len(limits))
 	for seed := range uint64(seeds) {
 		w := newWorld(t.Context(), seed+1, maxEvents, nil)
-		for part, script := range []string{servers + vaultOf(returning) + "offline all\nwait 1m\nedits all 2 300\nwait 6h\n" + before, "online all\n" + after} {
+		for part, script := range []string{setup + vaultOf(returning) + "offline all\nwait 1m\nedits all 2 300\nwait 6h\n" + before, "online all\n" + after} {
 			if r := w.run(script); r.Failure != nil {
 				t.Fatalf("seed %d: %v", seed+1, r.Failure)
 			}

@@ -5,11 +5,13 @@ import "testing"
 // TestWhatShortVisitsCost counts the bytes of a sync while the peer is away. Its round trips are bounded by "within".
 func TestWhatShortVisitsCost(t *testing.T) {
 	const eleven, datagrams = "setup relays=5 mailboxes=6\n", "setup datagrams\n"
+	const outer = "setup relays=5 mailboxes=14\n"
 	apart := func(link string) string {
 		return vaultOf(2) + "link B " + link + "\nsync B\nwait 10s\nstop B\nedits A 10\nwait 1m\nstop A\nwait 2m\n"
 	}
 	visit := func(limit string) string { return "start B\nsync B\nwithin " + limit + " expect B done yes\n" }
 	saves := visit("10s") + "offline B\nset B bank one\nstop B\nonline B\nwait 2m\n"
+	current := visit("10s") + "wait 5s\nstop B\nwait 10m\n"
 	for _, s := range []situation{
 		{
 			name:   "standby mailboxes do not repeat the backlog on TCP",
@@ -30,6 +32,26 @@ func TestWhatShortVisitsCost(t *testing.T) {
 			name:   "the wait for lost datagrams is no round trip",
 			before: eleven + datagrams + apart("600ms 64") + saves + "udp B blocked",
 			action: visit("10500ms") + "start A",
+		},
+		{
+			name:   "nothing is said to an empty channel",
+			before: eleven + datagrams + apart("600ms 64"),
+			action: visit("20s"), limits: figures{"sent": 23}, seeds: 3,
+		},
+		{
+			name:   "no further mailbox opens as a handshake ends",
+			before: eleven + datagrams + apart("600ms 64") + "udp B blocked",
+			action: visit("20s"), limits: figures{"B's kB": 47}, seeds: 3,
+		},
+		{
+			name:   "each sync reads the outer mailboxes on TCP",
+			before: outer + apart("300ms") + current,
+			action: visit("10s"), limits: figures{"B's kB": 36, "mailbox fsyncs": 0}, seeds: 4,
+		},
+		{
+			name:   "by datagram that takes no connection",
+			before: outer + datagrams + apart("300ms") + current,
+			action: visit("10s"), limits: figures{"B's kB": 20, "mailbox fsyncs": 0, "handshakes": 2}, seeds: 4,
 		},
 		{
 			name:   "a holder does not read the heads of the absent",

@@ -1,0 +1,21 @@
+package keystead_test
+
+import (
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+func TestConnectAndSyncFetchesAndStaysConnected(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	laptop, phone := w.takingTurns()
+	w.set(laptop, "bank", "before")
+	w.is(laptop.Sync(w.context(laptop)), keystead.ErrLocalOnly)
+	w.ok(phone.ConnectAndSync(w.context(phone)))
+	w.expect(phone, "bank", "before")
+	laptop.Connect()
+	w.set(laptop, "bank", "after")
+	w.converge(laptop, phone)
+	w.expect(phone, "bank", "after")
+}
