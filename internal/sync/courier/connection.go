@@ -281,17 +281,24 @@ func (c *Courier) Closed(path wire.Path) {
 		l.byConn = false
 		c.down(l)
 	case was >= opening || l.dependsOnDial():
-		l.byConn = true
+		if l.byConn = true; was == dialling && l.Use == Hold && l.Path.Role == wire.Relay {
+			c.noteDead(l) // A spare one is only watched from now on, and need not be dialled again for that.
+		}
 		c.down(l)
 	case c.givenUp(l):
 		// Neither way works, so the server or the whole network is down. Datagrams are the cheaper way to wait for it.
-		l.silence = silence{timeouts: l.timeouts, redialAt: c.now + redialGap, dead: true}
+		c.noteDead(l)
 		c.down(l)
 	default:
 		l.queue = slices.DeleteFunc(l.queue, l.awaitsConnection)
 		l.summoned, l.summonAt = false, c.now+redialGap
 		l.askBy(c.now)
 	}
+}
+
+// noteDead follows a dial that has failed.
+func (c *Courier) noteDead(l *line) {
+	l.silence = silence{timeouts: l.timeouts, redialAt: c.now + redialGap, dead: true}
 }
 
 // doubt notes that a connection works, and that the datagrams sent since some time did not.

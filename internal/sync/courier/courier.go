@@ -187,7 +187,11 @@ func (c *Courier) Suspect() {
 	for _, l := range c.lines {
 		switch {
 		case l.lease != nil && c.now-l.heardAt > freshFor:
-			l.askBy(c.now + c.upTo(suspectWithin))
+			within := suspectWithin
+			if l.Path.Role == wire.Mailbox {
+				within = suspectMailboxWithin
+			}
+			l.askBy(c.now + c.upTo(within))
 		case !l.open && !l.byConn:
 			l.flight, l.silence, l.tryAt = nil, silence{}, c.now+c.upTo(firstBackoff)
 		}

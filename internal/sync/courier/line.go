@@ -196,6 +196,9 @@ func (c *Courier) timeout(l *line) time.Duration {
 		return wait
 	}
 	wait = doubled(wait, l.timeouts, max(2*wait, c.slowestPace(l)))
+	if l.dead && l.Path.Role == wire.Relay {
+		wait = max(wait, turnGap) // Quick repeats are for lost datagrams. A relay that is in use has its dials.
+	}
 	return wait - c.upTo(wait/4)
 }
 

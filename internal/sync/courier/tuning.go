@@ -65,8 +65,9 @@ const (
 	freshFor = time.Second
 	// confirmAfter is how long a notice waits for a read, before an ask stops the server from repeating it.
 	confirmAfter = 200 * time.Millisecond
-	// suspectWithin spreads the asks of all the devices that have lost one relay.
-	suspectWithin = time.Second
+	// suspectWithin spreads the asks of all the devices that have lost one relay. Mailboxes
+	// have longer, since they are then taking deposits, and no stand-in waits for their answer.
+	suspectWithin, suspectMailboxWithin = time.Second, 5 * time.Second
 	// A connection is given up after it has been idle for linger. That doubles, up to longestLinger, whenever
 	// datagrams get no answer or the connection is needed again within regretFor.
 	linger, longestLinger, regretFor = 10 * time.Second, time.Hour, time.Minute
