@@ -18,6 +18,7 @@ type leasing struct {
 	leased   bool
 	held     bool // the driver has been told to keep a connection
 	missedAt time.Duration
+	leasedAt time.Duration
 	// remembered says that its round trip is from an earlier run, and so perhaps from another network.
 	remembered bool
 	gapAt      time.Duration // when a Packet last failed to reach the lease
@@ -36,7 +37,7 @@ func (s *Scheduler) Leased(path wire.Path, leased bool) {
 	}
 	switch l.leased = leased; {
 	case leased:
-		l.remembered = l.remembered || !l.welcomed
+		l.remembered, l.leasedAt = l.remembered || !l.welcomed, s.now
 		s.measureDistance()
 	case l.held:
 		l.greet = true
@@ -44,7 +45,7 @@ func (s *Scheduler) Leased(path wire.Path, leased bool) {
 	case s.within(l.missedAt, tuning.maxStall):
 		// Somebody has sent what did not fit the lease, and has been heard by nobody.
 		// Unless a letter came by another path at that time, it may have been any peer's edit.
-		unexplained := s.within(l.gapAt, tuning.liveFor+s.patience()) && !s.anyPeer(func(p *peer) bool { return p.spokeAt+tuning.minPatience+s.roundTrip() >= l.gapAt })
+		unexplained := s.within(l.gapAt, tuning.liveFor+s.patience()) && !s.anyPeer(func(p *peer) bool { return p.spokeAt+s.sameMoment() >= l.gapAt })
 		l.gapAt = 0
 		unheard := s.peersThat(func(p *peer) bool { return unexplained || !s.answered(p) || p.presence != here || s.outstanding(p) })
 		if len(unheard) > 0 {
@@ -65,13 +66,21 @@ func (s *Scheduler) Missed(path wire.Path) {
 	if s.within(l.missedAt, tuning.liveFor) {
 		wait = tuning.liveFor
 	}
-	if !l.greet {
+	if !l.greet && !s.restsOn(l) {
 		l.greet, l.greetAt = true, s.now+wait
 	}
 	if l.missedAt = s.now; l.box != nil {
 		l.box.noticed = false
 		s.sooner(&l.box.readAt, wait)
 	}
+}
+
+// restsOn reports whether a gap in a lease needs no call, long after the last change: it is only this device's hang-up, or the
+// routine calls go there anyway. A call can draw an answer that needs a dial, whose hang-up would cause the next gap.
+func (s *Scheduler) restsOn(l *link) bool {
+	uncalled := func(p *peer) bool { return s.calls.unsettled(p) && (p.presence != away || p.calls.at == 0) }
+	hungUp, routine := s.within(l.leasedAt, tuning.minPatience), !l.standby && !s.anyPeer(uncalled)
+	return l.leased && !s.within(s.changedAt(), tuning.callLagging) && (hungUp || routine)
 }
 
 // Deafened says that a peer's calls on a path may not have come through. On a relay that is on standby nothing else would make

@@ -35,6 +35,7 @@ type link struct {
 	leastTrip time.Duration        // to its server, since it opened
 	failedAt  [lanes]time.Duration // so that paths which brought nothing take turns
 	promptAt  time.Duration        // when a peer last answered promptly by it
+	trailedAt time.Duration        // when it last brought a letter long after another path had
 	heardAt   time.Duration        // when it last carried anything to this device
 
 	shown   bool          // any copy of this device there has had a sign of it since it opened

@@ -147,9 +147,9 @@ func (s *Scheduler) spoke(p *peer, from contact) {
 	if !s.within(p.spokeAt, tuning.briefFor) {
 		p.sent[inReply] = nil
 	}
-	relayed := p.via != nil && p.via.link.box == nil && s.within(p.spokeAt, tuning.liveFor)
+	relayed := p.via != nil && p.via.link.box == nil && s.within(p.spokeAt, tuning.liveFor) && !s.trails(p.via.link)
 	slower := p.via != nil && s.prompt(p.via.link) && s.within(p.via.link.promptAt, tuning.partnerFor) && !s.prompt(from.link) && from.link.Role != wire.Direct
-	if src := s.heardOn(p, from); (from.link.box == nil || !relayed) && !slower {
+	if src := s.heardOn(p, from); (from.link.box == nil || !relayed) && !slower && !s.holdsBack(from.link, p) {
 		p.via = src
 	}
 	if p.known.Route == "" || !s.within(p.spokeAt, tuning.liveFor) || from.link.Role == wire.Direct {
@@ -180,7 +180,7 @@ func (p *peer) heardBy(l *link) bool {
 
 // preferRelay moves a peer that has just spoken through a mailbox to a relay that has carried the same, and reports whether it did.
 func (s *Scheduler) preferRelay(p *peer, from contact) bool {
-	moves := from.link.Role == wire.Relay && p.via != nil && p.via.link.box != nil && s.within(p.spokeAt, tuning.liveFor)
+	moves := from.link.Role == wire.Relay && p.via != nil && p.via.link.box != nil && s.within(p.spokeAt, tuning.liveFor) && !s.holdsBack(from.link, p)
 	if moves {
 		p.via = s.heardOn(p, from)
 	}

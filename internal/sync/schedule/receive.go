@@ -122,10 +122,11 @@ type sighting struct {
 	sum       [sha256.Size]byte
 	sender    format.DeviceID // zero unless it is known, and wrote to this device
 	revisions bool
+	at        time.Duration
 }
 
 func (s *Scheduler) sight(sum [sha256.Size]byte, m mail) {
-	seen := sighting{sum: sum}
+	seen := sighting{sum: sum, at: s.now}
 	if m.Letter != nil && m.Sender != nil {
 		seen.sender, seen.revisions = m.Sender.ID, len(m.Revisions) > 0
 	}
@@ -138,6 +139,7 @@ func (s *Scheduler) takeCopy(from contact, first sighting) {
 	if s.quiet = true; p == nil {
 		return
 	}
+	s.timeCopy(from.link, first.at)
 	src := p.source(from.link, false)
 	known := src.heard && src.conn == from.conn
 	s.speaker.noteCarried(s.heardOn(p, from))
@@ -189,6 +191,7 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 		s.downloads.askAgain(src)
 	}
 	s.heardOn(p, from).revive(m.Purpose)
+	s.timePush(p, m, before)
 	if m.Stated != nil && m.Stated.Hash == p.known.Stated.Hash {
 		s.speaker.noteCarried(p.source(from.link, false))
 	}

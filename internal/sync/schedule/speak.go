@@ -97,7 +97,8 @@ func (s *Scheduler) pushLinks() (links []*link) {
 	for _, p := range s.peers {
 		// One that has had to speak by a further server or a mailbox may no longer hear the usual relays.
 		strayed := p.via != nil && p.via.link.Role != wire.Direct && (p.via.link.standby || p.via.link.box != nil) && !p.via.link.leased
-		if p.via != nil && !slices.Contains(links, p.via.link) && (strayed || !slices.ContainsFunc(links, p.heardBy)) {
+		served := slices.ContainsFunc(links, p.heardBy) && !slices.ContainsFunc(links, func(l *link) bool { return s.holdsBack(l, p) })
+		if p.via != nil && !slices.Contains(links, p.via.link) && (strayed || !served) {
 			links = append(links, p.via.link)
 		}
 	}

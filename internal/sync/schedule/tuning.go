@@ -29,6 +29,8 @@ var tuning = struct {
 	lateFor, calmAfter time.Duration
 	// stragglerWait is the least wait for a peer's acknowledgement, once another's has shown that the paths work.
 	stragglerWait time.Duration
+	// trailFor is how long a relay that was far behind another path is not relied on alone.
+	trailFor time.Duration
 	// liveFor is how long a statement counts as new, and a peer that spoke is expected to go on.
 	liveFor time.Duration
 	// gather is how long answers wait for each other while devices return together, and wordWait acknowledgements.
@@ -124,6 +126,7 @@ var tuning = struct {
 	lateFor:       10 * time.Second,
 	calmAfter:     3 * time.Second,
 	stragglerWait: 500 * time.Millisecond,
+	trailFor:      10 * time.Minute,
 	liveFor:       2 * time.Second,
 	gather:        250 * time.Millisecond, wordWait: 100 * time.Millisecond,
 	headStart:  10 * time.Millisecond,

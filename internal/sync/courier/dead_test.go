@@ -1,0 +1,25 @@
+package courier
+
+import (
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// When every relay dies, each device tries its spare ones in turn, and all devices do so at once.
+func TestASpareRelayThatIsDeadCostsOneDial(t *testing.T) {
+	r := newRig(t, 1, 0)
+	s := r.servers[0]
+	s.path.Role = wire.Relay
+	r.start(0)
+	r.pass(time.Minute)
+	tries, dials := 0, r.dials
+	r.lose, r.noTCP = func(bool, []byte) bool { tries++; return true }, true
+	r.Want([]Want{{s.path, Hold}})
+	r.step()
+	r.Closed(s.path)
+	r.wantAll()
+	r.pass(5 * time.Second)
+	r.expect(r.dials-dials == 1 && tries > 0 && tries <= 4, "%d dials and %d datagrams", r.dials-dials, tries)
+}
