@@ -775,7 +775,7 @@ does the new rule require it, would the new form still fail on the old bug, and 
 
 | Test | Change | Verdict, and what was done |
 |---|---|---|
-| `TestEditAfterAKeptGuessSparesAValueThatItNeverSaw` | An expected failure became a plain test that let the password go into the history | **Looser without need.** The merge gives the same wrong answer. The test has both demands now, and [the bug](bugs/L4-a-kept-guess-ends-a-concurrent-value.md) is open again |
+| `TestEditAfterAKeptGuessSparesAValueThatItNeverSaw` | An expected failure became a plain test that let the password go into the history | **Looser without need.** The merge gives the same wrong answer. The test has both demands now, and [the bug](bugs/L4-a-kept-guess-ends-a-concurrent-value.md) has since been fixed |
 | Nine scripts about erasing too early | They became scenarios, since no device erases on a timeout any more | Right for a new vault. **But eight still fail if the vault is upgraded after the erasing,** and nothing tested that. They are expected failures of [a new open bug](bugs/L11-what-an-earlier-release-erased-too-early.md) too. The ninth passes so, and is a scenario in that form as well |
 | `TestAValueThatOnlyErasedEditsHadSeenStaysReplaced` | An expected failure passes, with a snapshot that keeps every old value | The same. Its old form is back beside it, under that bug |
 
@@ -791,7 +791,6 @@ does the new rule require it, would the new form still fail on the old bug, and 
 | simulator, `false-alarm` | Any two rolls excused the alarm for crossed ones | Two of which neither knew the other | The alarm follows a second roll: 0 of 100, then 1 |
 | simulator, `attic` | A piece of a snapshot that the store marks as shed need not go to the attic. That also excused a piece which a snapshot in the attic shares | Such a piece must go there | [A real bug](bugs/L13-a-shared-piece-skips-the-attic.md), put back: 1 of 600, then 7 |
 | outside check, `saved` | A removed device's synced edit may end held, unless the remover had read that very value | Nor if the remover showed a head that the author had shown since the edit. A clean record now uses the excuse | A new doctored record |
-| `lying-mailboxes-without-relays` | The liar's conviction within 30 s moved to an expected failure. It failed 61 seeds of 200 at 22f47cc too | The scenario requires it within the six hours that [the bug's file](bugs/H-a-quick-answer-spares-a-lying-mailbox.md) states | |
 | `TestThePaperKeyBringsBackARemoverWithNewKeys` | It no longer required that a removed device's acts are not stored | Required again, unless that device has a roll, which is stored whoever brings it | |
 | `TestARemovalThatDiedWithItsSignersKeepsAPhoneOut` | It looked at the desktop in the instant at which the phone began to connect | The phone is online while a new password goes round | |
 | `TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked` | The test writes the checkpoint that ends the bug | It first requires that the checkpoint is due | |
@@ -913,7 +912,6 @@ That reader made these mends, and they have had no second reader.
 | Change | What was weak | Now |
 |---|---|---|
 | `TestAPairingFindsTheServerThatWorks` went from 12 relays to 5 | The reason holds: the vault itself uses only five. But a code names four, so only one whole code in five could show the original bug, and a run would miss it one time in three. With the fix's three parts taken out in turn, it failed for the two that look further, and **passed** without the one that names working servers | The first code of each form is drawn until the live relay ranks last. It fails without any one of the three |
-| `TestScenariosWithDatagrams` gave every line of `silent-relay` and `both-relays-silent` 2 s, for 200 and 400 ms | The reason covers only the lines where all relays are silent. With one silent, the same 37 seeds of 40 meet 200 ms on either transport | That line keeps its 200 ms. The last lines get 1 s, which 12 seeds of 12 meet. **The cost is real:** by datagram `both-relays-silent` meets its 400 ms in none |
 | `TestAnOutageIsWaitedOutCheaplyAndEndsWithoutHandshakes` allowed one handshake, for none | The reason holds, but nothing checked it. Of 30 seeds, 20 make no handshake, 8 one and 2 two | All 30 run. Each handshake needs a try that was lost in the outage's last 1.5 s, and two are the most |
 
 ### Looser, and left so
@@ -941,3 +939,57 @@ That reader made these mends, and they have had no second reader.
 | The page's actions take a version; the mailbox's load has two more phases; a test of findings moved | They follow deliberate changes, and are as exact. By reading |
 | The plant "erased on a timeout" goes by the checkpoint's arrival | Run, and caught by `erasure` after seven days |
 | The plants "snapshot taken to have seen nothing" and "piece reused although it has changed", rewritten | The same faults as before. Both were run and caught, the second by seed 9 and no longer by seed 1 |
+
+## Crowds, reach, fair shares and the new packages
+
+A model that wrote none of the changes after aced9cc9 read them, and ran what is stated. No person has read them.
+Two loosened tests hid faults of cost, which now have files. It found none that hid a loss or a wrong answer.
+The five workloads of 20,000 devices are byte for byte those of 22f47cc, and `lab/checker` only gained lines.
+
+### Weaker, and mended
+
+That reader made these mends, and they have had no second reader.
+
+| Change | What was weak | Now |
+|---|---|---|
+| `vault-moves-before-the-cap` got a `sync` | It hid [a fault](bugs/spare-servers-stay-in-use-after-a-return.md): in 1 seed of 120 a device still used spare servers two hours later | The `sync` is gone. A commoner case is an expected failure |
+| `TestIdleCostsOfTheOuterMailboxes` bounds only what the visits add | Its first form, the budget of 180 kB, had failed, and [that miss](bugs/idle-budget-is-missed-while-a-peer-is-away.md) had no test | Four cases hold the budget. Two are expected failures, with a ceiling |
+| The expected failure `standby-joins-the-crowd` was removed | It still fails, in 20 seeds of 20: its demand was given up, for the promise of 30 s. Even in a crowd, standby waits 12 to 22 s and not its 25. `TestInACrowdEditsGoFirst`, in its place, listed no server for standby | That test also runs with nine servers, at the same two handshakes: 1.6, and 5.3 without the rest |
+| `drawer-device-makes-few-visits` allows a visit at each `sync` in the first week | The old rule let `sync` succeed with an old password, so it was wrong. But nothing bounded the new cost | `TestWhatShortVisitsCost` does: 20 kB by datagram, 36 on TCP, and no write |
+| simulator, `turns`: a sponsor that turns out to be removed need not erase | The reason holds, but the check then ended for the other devices too | It begins again with another sponsor, if one is left. 120 random seeds never needed the excuse |
+| The lab's liar counts no forged Packet of over 256 bytes for a lease | A lease does carry some, of up to 1,180 bytes. A fleet no longer owes those a log entry, and their entries can make up for missing ones. The shortfall that led to this was not traced | `forged-packets-by-lease-are-logged` fails if a device drops them in silence. The fleet's check stays looser |
+| `lying-mailboxes-without-relays` | It still gave a conviction six hours, for a bug that has been fixed | 30 s again: 60 seeds of 60 on each transport |
+
+### Looser, and left so
+
+| Change | Verdict |
+|---|---|
+| [The crowds' bug](bugs/H8-crowds-miss-the-deadlines.md) is marked fixed | That rests on two full runs of `offline-week` and one of `stale-mailbox`, which this reader did not repeat. `return-16` on one core had 0 to 830 violations, so the margin is under two. No test in CI would see a missed deadline |
+| simulator, `revived`: an edit has settled the conflict with a delete that was held | Sound: that edit's author must have shown the conflict, and had the delete. Its scenario fails by the old check |
+| simulator, `late-edit`: history under `PATH~ID` | Sound: the value must be listed as replaced, and as nothing else in any of those records. By reading |
+| simulator, `lost-edit`: a late purge that the owner accepts | Sound: only the script's own `accept` of that purge counts. By reading |
+| `TestScenariosWithDatagrams` gives `silent-relay` no extra time | Stricter, but the scenario passes by its seed: 21 of 40 miss its 200 ms on TCP, as 20 do at 22f47cc. One takes over 1 s, and none over 3. With all servers equally near, all pass |
+| `TestAStormWithLightDevices` went from 12 s to 18 | It passed once at 12 too. Light devices now stand still while a run settles, so real ones settle without their load |
+| `fleet-breach-day` and `fleet-servers-die` were made lighter after they collapsed in the warm-up | Two thirds of the light vaults have no relay, and 2% have no UDP, for 3%. `fleet-breach-day` also lost its `split_view` relay. **A pass now says nothing of their first forms.** `fleet-silent-servers` has 17.5% of its relays offline, for 23%, and 25% of its mailboxes, for 22.5%. By reading |
+| A fleet's device reads `History` after an unlock, and has a loopback address of its own | No check changed. The merge now counts as the lab's time, so costs do not quite compare with earlier runs. By reading |
+| `TestGreedyNeighboursLeaveMemoryForATransfer` wants 64 KiB at the greedy address, for 256; a cut queue of datagrams grows back at another pace | Both tests are new, and follow deliberate changes. By reading |
+
+### As strict, or stricter
+
+| Change | Why |
+|---|---|
+| The moves to new packages | Only two names of tests are gone, both renamed with their rule. A script compared the numbers, comparisons and assertions of each test function across ten moves, and showed no loosening |
+| `TestScenarios`, in five packages | Seed 1 and the four parts make the same 20 or 150 seeds. CI does not use `-short` |
+| `TestUnreadEventsMergeAndNeverBlock` moved to the feed | It lost the library's choice of topics. `TestUnreadEventsMergeByKindAndByFinding` now has that, and fails if all findings merge |
+| `TestABusyAddressLeavesOthersTheirShareOfTheRate`; `TestAPeerIsFoundAtAnyRankThatItUses`; the model's `erasure` | Stricter. By reading |
+
+### Changes that had no test, or whose test had not been seen to fail
+
+Each was taken out or broken, and the tests near it were run.
+
+| Change | Result |
+|---|---|
+| Sockets that are kept; tickets written over their file; `Share` waits for work that has begun; receipts without reflection; the cached server list; the cached key of an edit | An existing test failed for each |
+| A listener's backlog; `ConnectAndSync` stays connected; nothing is said to an empty channel; no further mailbox opens as a handshake ends | Each has a new test, which failed |
+| No step for a failed redial; the dial ahead of a mailbox's trial; the staggered look at mailboxes | **No test failed, and none was added.** In the cases tried, the second gained 0.7 s of 47, and the others moved no count |
+| `ConnectAndSync` takes one round; `Share` waits for no helper that has yet to begin; stacks and timer slack | Not tried |
