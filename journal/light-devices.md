@@ -58,12 +58,14 @@ Here 3,612 devices returned to a mailbox that shared one core with busy loops. O
 | And reads too wait 8 s once a full datagram has passed ([patch](../lab/trials/spare-busy-servers-the-dials-for-reads.patch)) | 0.36, 1.7 s | 865 | 2.3, 5.9 s | 8,834 |
 
 The last was not taken: it gained nothing clear, and adds a field to the tickets and a ping to a wake. At one and a half times the storm's load on two cores, and with no relays, **all three stayed collapsed** for the 35 s that we watched.
+Putting check-ins off left throughput level in `shareload overload`: 5,134 and then 5,047 check-ins a second, and 15,426 and then 15,814 mixed requests.
 
 **4. A server that came back was met by handshakes.** A dial to a dead server hangs for 8 s, and the system repeats its SYN every second, so it found the server back before any datagram did.
 Such a dial now tries one more datagram first. With 6,000 devices the returning mailbox held 7,050 connections without this and 8,711 with it, while the lab's cores were full. With the second change as well it held 3,115.
 So its gain by itself shows only in the courier's test: [the bug](bugs/handshakes-greet-a-server-that-is-back.md).
 
-**5. Edits went on being pushed only to dead relays:** [the bug](bugs/edits-are-pushed-only-to-silent-relays.md).
+**5. Edits went on being pushed only to dead relays:** [the bug](bugs/edits-are-pushed-only-to-silent-relays.md). With 200 real devices, 30 edits a second and three relays in four dying,
+an edit's p99 fell from 3.5 s to 0.33. The slowest still took 7 to 8 s, which we did not trace. One run each.
 
 ## The events
 
@@ -94,4 +96,4 @@ In `fleet-servers-die` the machine was 75 to 90% busy before any server died, so
 - We brought 200,000 devices online in 21 s before the run began. That was a worse storm than the one under test, and it never cleared. The warm-up is now paced for the mailboxes.
 - The checker blamed real devices for not logging forgeries that had gone to light ones. A relay's forgeries were also counted when a lease could not carry them.
 - The courier's test of an outage passed because its dials never outlasted one.
-- Four runs were void: twice the light devices were starved of processor time, which smooths the load, and twice the mailbox or the whole machine was.
+- Three runs of one mailbox were void. In two the light devices were starved of processor time, which smooths the load, and in one the mailbox was.
