@@ -127,7 +127,6 @@ func TestEditsOfTheFirstReleaseAreLocalOnlyWhereNoPeerHoldsThem(t *testing.T) {
 }
 
 func TestAFolderThatBringsAnEditWithoutItsAttachmentIsPairedAgain(t *testing.T) {
-	testrun.Long(t)
 	t.Parallel()
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.create("laptop"), w.blank()
@@ -142,5 +141,10 @@ func TestAFolderThatBringsAnEditWithoutItsAttachmentIsPairedAgain(t *testing.T) 
 	w.eventually("the phone has the edit", func() bool { return w.status(phone).NoRoom })
 	w.ok(errors.Join(laptop.Close(), phone.Close()))
 	phone.hooks.DiskSpace = nil
-	w.pair(w.recoverFrom(w.blank(), backup.Bytes()), phone, "again")
+	rescued := w.recoverFrom(w.blank(), backup.Bytes())
+	began := time.Now()
+	w.pair(rescued, phone, "again")
+	if time.Since(began) >= 30*time.Second { // The phone signs a checkpoint after its hand-over, when the sponsor may have left.
+		t.Error("the pairing ended only when its wait for the hand-over ran out")
+	}
 }

@@ -114,9 +114,7 @@ func (j *joining) run(ctx context.Context) error {
 	}
 	if j.earlier != nil {
 		// The sponsor waits for the edits, and this process may end as soon as Join returns.
-		state.Brought = awaitHandOver(ctx, d, fresh.Identity.ID(), func(c *core.Core) bool {
-			return c.Replica.Contact.Reached(c.Replica.Self().Admission.Author, c.Replica.Graph().Tips(c.Replica.ID()))
-		})
+		state.Brought = awaitHandOver(ctx, d, fresh.Identity.ID(), func(c *core.Core) bool { return c.Replica.Contact.SponsorHoldsHandOver() })
 		j.Progress(state)
 	}
 	rounds.AwaitSlots(ctx, d)

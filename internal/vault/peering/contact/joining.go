@@ -19,6 +19,18 @@ func (ct *Contact) HoldsHandOver(id format.DeviceID) bool {
 	return !slices.ContainsFunc(ct.trust.Roster().Of(format.HandOver), func(a *format.Revision) bool { return a.Author == id && !ct.local.Graph.Holds(a.Ref()) })
 }
 
+// SponsorHoldsHandOver reports whether the sponsor has said that it holds this device's hand-overs. It stays
+// for no more than that, so what this device has signed since, such as a checkpoint, does not count.
+func (ct *Contact) SponsorHoldsHandOver() bool {
+	var own []format.Ref
+	for _, a := range ct.trust.Roster().Of(format.HandOver) {
+		if a.Author == ct.local.ID {
+			own = append(own, a.Ref())
+		}
+	}
+	return ct.Reached(ct.trust.Self().Admission.Author, own)
+}
+
 // Heeds reports whether a device that the stored acts leave paired may be a peer. Admissions arrive ahead of
 // removals, so a newcomer heeds only those that its welcome named, and those that they have admitted since.
 func (ct *Contact) Heeds(m *membership.Member) bool {

@@ -19,6 +19,7 @@ type View interface {
 	DropHints()
 	MayLackActsOf(s *format.SignedStatement) bool
 	HoldsHandOver(id format.DeviceID) bool
+	SponsorHoldsHandOver() bool
 	SponsorWaitLeft() time.Duration
 	Missing() int
 	Reached(id format.DeviceID, frontier []format.Ref) bool
