@@ -210,8 +210,11 @@ func TestDamageThatOnlyACompactionMeetsIsHealedUnderLoad(t *testing.T) {
 		recovers(t, s, busy)
 		s.open.RLock()
 		defer s.open.RUnlock()
-		_, err := s.store.db.AsyncFlush()
-		must(t, err)
+		// Once a compaction is due, more flushes could only pile up to Pebble's write stall, which a damaged store never ends.
+		if m := s.store.db.Metrics(); m.MemTable.Count == 1 && m.Levels[0].Sublevels <= 2*l0Sublevels {
+			_, err := s.store.db.AsyncFlush()
+			must(t, err)
+		}
 		return emptied.Load() > 0
 	})
 	recovers(t, s, slices.Concat(idle, busy))
