@@ -23,7 +23,7 @@ These were decided by reasoning. Only the chosen side of each was built.
 | Refusals | sealed, like answers | Open, as for logins: the extension gives those to the oldest request of that action, which may be another tab's |
 
 A record with a passkey has an address and a name, so it would have been offered as a login with no password, and ended one-click filling for its site. Such records are left out of lookups.
-Search matched the private key at first, which would have given it away a few letters at a time, but for case. The test for that failed until the field was skipped.
+Search matched the private key at first, which would have given it away a few letters at a time, but for case. The test for that failed until the field was skipped. [Imported keys](bugs/S4-search-matches-private-keys.md) had the same fault.
 
 ## What was run
 

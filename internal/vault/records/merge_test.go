@@ -343,3 +343,17 @@ func TestSearch(t *testing.T) {
 	recordstest.Equal(t, "trash", recordstest.Paths(a.Search("old")), []string(nil))
 	recordstest.Equal(t, "password", recordstest.Paths(a.Search("first")), []string(nil))
 }
+
+func TestSearchSkipsPrivateKeys(t *testing.T) {
+	const pem = "-----BEGIN OPENSSH PRIVATE KEY-----\nsecret\n-----END OPENSSH PRIVATE KEY-----"
+	a, _ := recordstest.Pair(t)
+	for _, field := range []string{records.FieldPasskey, "passkey", "passkey2", "content.Passkeys.key"} {
+		a.Set("keys", field, `{"keyValue":"secret"}`)
+	}
+	a.Set("keys", "privateKey", pem)
+	a.Set("keys", "cut", "-----BEGIN PGP PRIVATE KEY BLOCK-----\nsecret")
+	a.Set("keys", "notes", "above "+pem+" between "+pem+" below")
+	a.Set("keys", "KPEX_PASSKEY_RELYING_PARTY", "bank.example")
+	recordstest.Equal(t, "a key", recordstest.Paths(a.Search("secret")), []string(nil))
+	recordstest.Equal(t, "the rest", recordstest.Paths(a.Search("above between below bank.example")), []string{"keys"})
+}

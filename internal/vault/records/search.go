@@ -3,6 +3,7 @@ package records
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"unicode/utf8"
 
 	"keystead.example/keystead/internal/names"
@@ -33,12 +34,41 @@ func matching(query string) func(*Merged) bool {
 		h = r.Heads(h[:0])
 		for of := range h.ByKey() {
 			switch w := &of[0]; {
-			case w.Unset() || w.Key == "fpassword" || w.Key == "ftotp" || w.Key == "f"+FieldPasskey:
-			case w.Key[0] == codec.TagField && completes(w.Value), w.Key[0] == codec.TagFile && completes(w.Key[1:]):
+			case w.Unset() || w.Key[0] == codec.TagField && !isSearched(w.Key[1:]):
+			case w.Key[0] == codec.TagField && outsideKeys(w.Value, completes), w.Key[0] == codec.TagFile && completes(w.Key[1:]):
 				return true
 			}
 		}
 		return false
+	}
+}
+
+// isSearched leaves out what a search would give away a few letters at a time. Other products' passkeys come under
+// many names, each with its private key. Of KeePassXC's, the site and the account are fields of their own.
+func isSearched(field string) bool {
+	switch field {
+	case "password", "totp":
+		return false
+	case "KPEX_PASSKEY_RELYING_PARTY", "KPEX_PASSKEY_USERNAME":
+		return true
+	}
+	return !strings.Contains(strings.ToLower(field), "passkey")
+}
+
+// outsideKeys reports whether any part of a text passes a test. It skips private keys as PEM, OpenSSH and OpenPGP write them.
+func outsideKeys(text string, passes func(string) bool) bool {
+	for {
+		before, rest, found := strings.Cut(text, "-----BEGIN ")
+		if !found {
+			return passes(before)
+		}
+		label, body, _ := strings.Cut(rest, "-----")
+		if passes(text[:len(text)-len(body)]) {
+			return true
+		}
+		if text = body; strings.Contains(label, "PRIVATE KEY") {
+			_, text, _ = strings.Cut(body, "-----END ")
+		}
 	}
 }
 

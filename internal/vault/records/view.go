@@ -213,7 +213,7 @@ func (s *State) pathsOf(keep func(*Merged) bool) *Survey[string] {
 
 // Search lists the records outside the trash that hold every word of the query, whatever
 // its case and accents, in their path, an attachment's name or a field. It skips the fields
-// "password" and "totp", and FieldPasskey.
+// "password" and "totp", and private keys.
 func (s *State) Search(query string) []Record { return SurveySearch(s, query, asIs).AtOnce() }
 
 // SurveySearch is Search in steps, within which it calls convert.
