@@ -137,6 +137,41 @@ func TestAPasswordIsExposedUntilItIsChanged(t *testing.T) {
 	}
 }
 
+func TestAWrongClockHidesNoExposedPassword(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	for name, then := range map[string]func(w theft) *device{
+		"erasing":    func(w theft) *device { w.erase(); return w.nas },
+		"a newcomer": func(w theft) *device { w.erase(); return w.pair(w.laptop, w.blank(), "tablet") },
+		"a move":     func(w theft) *device { w.tellNAS(); w.replace(w.laptop); return w.laptop },
+		"a purge of history": func(w theft) *device {
+			w.did(w.laptop.Put(keystead.Change{Path: "kept", Set: map[string]string{"username": "ann"}}))
+			r, err := w.laptop.Get("kept")
+			w.ok(err)
+			w.did(w.laptop.PurgeHistory(r.Version))
+			w.erase()
+			return w.laptop
+		},
+	} {
+		for _, off := range []time.Duration{time.Hour, -time.Hour} {
+			t.Run(fmt.Sprint(name, " after ", off), func(t *testing.T) {
+				t.Parallel()
+				w := beforeTheft(t)
+				clock := w.shiftClock(w.laptop)
+				w.laptop.Connect()
+				w.purgeAndErase([]*device{w.laptop, w.nas, w.phone}, "changed")
+				w.laptop.Disconnect()
+				w.ok(w.phone.Close())
+				clock.Store(int64(off))
+				w.ok(w.laptop.RemoveDevice("d2"))
+				clock.Store(int64(time.Minute)) // It is set right a minute later.
+				w.laptop.Connect()
+				w.ok(w.exposed(then(w), "kept"))
+			})
+		}
+	}
+}
+
 func TestRemovingAThiefsSuspendedDeviceExposesNothingAnew(t *testing.T) {
 	t.Parallel()
 	w := beforeTheft(t)
@@ -175,4 +210,13 @@ func TestANewcomerKnowsWhatWasSavedUnawareOfARemoval(t *testing.T) {
 	w.setLater(w.nas, "unaware", "late")
 	w.erase()
 	knownbug.Shows(t, "audit-on-a-newcomer-goes-by-dates", w.exposed(w.pair(w.laptop, w.blank(), "tablet"), "kept", "unaware"))
+}
+
+func TestARemovalOfVersionOneExposesNoLaterPassword(t *testing.T) {
+	t.Parallel()
+	r := unpackRelease(t, time.Hour)
+	laptop := r.open("laptop")
+	r.ok(laptop.Unlock(passphrase))
+	r.set(laptop, "new", "after the upgrade")
+	r.ok(theft{world: r.world}.exposed(laptop, "conflict/early", "conflict/late", "mail/home", "phone")) // Both conflicts have the same texts.
 }

@@ -6,6 +6,7 @@ State: open
 
 **How it shows.** The laptop removes the phone. The NAS has not heard, and saves a password under the key that the phone has. All erase their history, and a tablet is then paired.
 The laptop and the NAS list that password as `exposed`. The tablet does not, since it is dated after the removal.
+Every device misses it if the removal is of version 1, or an earlier release erased the history around it.
 
 **Cause.** Only the erased edits showed who had heard. Each device notes that for itself as it erases, and a welcome does not carry the note.
 

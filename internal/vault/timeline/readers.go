@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"cmp"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -10,17 +11,14 @@ import (
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// unaware is the edits that one author made after a device's removal, and before it heard of that. The removed device has their key.
+// unaware is the revisions that one author made before it heard of a device's removal. The removed device has their key.
 type unaware struct {
 	_               struct{} `cbor:",toarray"`
 	Removed, Author format.DeviceID
-	// Seq is the number of the last of them. From and To span their times.
+	// Seq is the number of the last of them. From and To span the times of those that are dated after the removal, or are zero.
 	Seq      uint64
 	From, To int64
 }
-
-// draftTime is how much earlier than its revision a value may be dated, in milliseconds. The clock is read once for each.
-const draftTime = 1000
 
 // Readers says, for each removed device, until when it could read.
 func (tl *Timeline) Readers() (readers []exposure.Reader) {
@@ -29,51 +27,86 @@ func (tl *Timeline) Readers() (readers []exposure.Reader) {
 		if removals == nil {
 			continue
 		}
-		after, exact := tl.local.Graph.After(removals), tl.unerased(removals)
-		late := slices.DeleteFunc(slices.Clone(tl.state.Unaware), func(u unaware) bool { return u.Removed != m.ID })
-		if exact {
-			late = tl.addUnaware(late, m.ID, until, after)
-		}
+		notes, after := tl.unawareOf(m.ID, removals, until)
+		exact := tl.unerased(removals)
 		readers = append(readers, exposure.Reader{
 			ID: m.ID, Name: m.Name, Until: until,
 			Read: func(o records.Origin) bool {
-				covers := func(u unaware) bool { return u.Author == o.Author && o.Seq <= u.Seq }
-				return o.Author == m.ID || !after[o.Rev] && (exact || tl.MadeAt(o) <= until || slices.ContainsFunc(late, covers))
+				// A device that never had an edit has no note of it, and can only go by its date.
+				return o.Author == m.ID || !after[o.Rev] && (exact || covers(notes, o.Author, o.Seq) || tl.MadeAt(o) <= until)
 			},
 			Late: func(date int64) bool {
-				return slices.ContainsFunc(late, func(u unaware) bool { return u.From-draftTime <= date && date <= u.To })
+				return slices.ContainsFunc(notes, func(u unaware) bool { return u.To != 0 && u.From-exposure.DraftTime <= date && date <= u.To })
 			},
 		})
 	}
 	return readers
 }
 
+func covers(notes []unaware, author format.DeviceID, seq uint64) bool {
+	return slices.ContainsFunc(notes, func(u unaware) bool { return u.Author == author && seq <= u.Seq })
+}
+
 // NoteUnaware precedes erasing, after which the history no longer shows who had heard of a removal.
 func (tl *Timeline) NoteUnaware() {
 	for _, m := range tl.trust.Roster().Members {
 		if removals, until := tl.shutOut(m); removals != nil && tl.unerased(removals) {
-			tl.state.Unaware = tl.addUnaware(tl.state.Unaware, m.ID, until, tl.local.Graph.After(removals))
+			notes, _ := tl.unawareOf(m.ID, removals, until)
+			tl.state.Unaware = append(slices.DeleteFunc(tl.state.Unaware, func(u unaware) bool { return u.Removed == m.ID }), notes...)
 			tl.tx.Mark(txn.State)
 		}
 	}
 }
 
+// unerased reports whether the history shows what came after some acts. Those of version 1 are no part of it.
 func (tl *Timeline) unerased(acts []*format.Revision) bool {
-	return !slices.ContainsFunc(acts, func(a *format.Revision) bool { return a.Seq <= tl.local.Graph.Floor(a.Author) })
+	return !slices.ContainsFunc(acts, func(a *format.Revision) bool {
+		return a.Version != format.Version || a.Seq <= tl.local.Graph.Floor(a.Author)
+	})
 }
 
-func (tl *Timeline) addUnaware(all []unaware, removed format.DeviceID, until int64, after map[format.Hash]bool) []unaware {
-	for _, n := range tl.local.Graph.Log() {
-		if n.Kind != format.Edit || after[n.Hash] || n.Time <= until && tl.stamped(n.Author, n.Time) <= until {
+// unawareOf returns the notes on one removed device, with what the history adds to them, and the stored revisions whose authors had heard.
+func (tl *Timeline) unawareOf(removed format.DeviceID, removals []*format.Revision, until int64) (notes []unaware, after map[format.Hash]bool) {
+	graph := tl.local.Graph
+	notes = slices.DeleteFunc(slices.Clone(tl.state.Unaware), func(u unaware) bool { return u.Removed != removed })
+	add := func(author format.DeviceID, seq uint64) *unaware {
+		i := slices.IndexFunc(notes, func(u unaware) bool { return u.Author == author })
+		if i < 0 {
+			i, notes = len(notes), append(notes, unaware{Removed: removed, Author: author})
+		}
+		notes[i].Seq = max(notes[i].Seq, seq)
+		return &notes[i]
+	}
+	after = graph.After(removals)
+	if !tl.unerased(removals) {
+		// Even a newcomer has the removal's parents. But of several removals, a later one follows edits that had heard of the first.
+		if len(removals) == 1 && removals[0].Version == format.Version {
+			for _, p := range removals[0].Parents {
+				add(p.Author, p.Seq)
+			}
+		}
+		return notes, after
+	}
+	for _, author := range graph.Authors() {
+		add(author, graph.Floor(author))
+	}
+	for _, n := range graph.Log() {
+		if after[n.Hash] {
 			continue
 		}
-		i := slices.IndexFunc(all, func(u unaware) bool { return u.Removed == removed && u.Author == n.Author })
-		if i < 0 {
-			i, all = len(all), append(all, unaware{Removed: removed, Author: n.Author, From: n.Time})
+		u := add(n.Author, n.Seq)
+		if n.Time <= until && tl.stamped(n.Author, n.Time) <= until {
+			continue
 		}
-		all[i].Seq, all[i].From, all[i].To = max(all[i].Seq, n.Seq), min(all[i].From, n.Time), max(all[i].To, n.Time)
+		switch n.Kind {
+		case format.Edit:
+			u.From, u.To = min(cmp.Or(u.From, n.Time), n.Time), max(u.To, n.Time)
+		case format.Checkpoint: // It stands for edits of any earlier date.
+			u.From, u.To = min(cmp.Or(u.From, until), until), max(u.To, n.Time)
+		default:
+		}
 	}
-	return all
+	return notes, after
 }
 
 func (tl *Timeline) stamped(author format.DeviceID, time int64) int64 {

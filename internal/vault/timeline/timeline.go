@@ -33,7 +33,7 @@ type StoredAge struct {
 	AgedAt int64 `cbor:"24,keyasint,omitempty"`
 	// Slips are the latest times that the clock has stepped back.
 	Slips []slip `cbor:"125,keyasint,omitempty"`
-	// Unaware are erased edits that a removed device could read, although they are dated after its removal.
+	// Unaware are erased edits that a removed device could read.
 	Unaware []unaware `cbor:"470,keyasint,omitempty"`
 }
 

@@ -13,6 +13,9 @@ import (
 	"keystead.example/keystead/internal/vault/records/codec"
 )
 
+// DraftTime is how much earlier than its edit a new value may be dated, in milliseconds. The clock is read once for each.
+const DraftTime = 1000
+
 // Reader is a device that has been removed, from this vault or from one that the owner has left.
 type Reader struct {
 	ID   format.DeviceID
@@ -31,7 +34,9 @@ func (r Reader) Knew(w records.Write) bool {
 	if ref := source.Original(); ref.Seq != 0 && r.Read(records.Origin{Author: ref.Author, Seq: ref.Seq, Rev: ref.Hash, Time: date}) {
 		return true
 	}
-	return r.Read(source.Origin) || date <= r.Until && source.Time > r.Until || r.Late(date) && !r.Late(source.Time)
+	// A wrong clock can date the rewriting before the removal, so a date of the value's own is sign enough.
+	rewritten := source.Time < date || source.Time-DraftTime > date
+	return r.Read(source.Origin) || date <= r.Until && (rewritten || source.Time > r.Until) || r.Late(date) && (rewritten || !r.Late(source.Time))
 }
 
 // Values yields all that a record's fields have or have had, held values too.
