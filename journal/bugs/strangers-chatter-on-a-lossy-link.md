@@ -1,0 +1,13 @@
+# Devices that count each other as strangers pass the idle budget on a lossy link
+
+State: open
+
+**Found by** seeds 1000 and 1034 of `sim --rough --mailboxes 6`. It costs only messages, and needs datagrams.
+
+**Cause.** Each change between a lease and a connection counts as a gap, and a gap drew a call. A device that does not know the caller asks who it is.
+The answer is too large for a lease, so it needs a dial, and the hang-up after it was the next gap. Only the doubling of the time before a hang-up slowed that.
+
+**What is fixed.** Twenty minutes after the last change, a gap draws no call if it is the device's own hang-up, or if the routine calls go by that path anyway. Each of the two seeds needed one of those rules.
+`hang-ups-lead-to-no-dials` passed 60 messages an hour in 7 seeds of 30, with up to 124, and now does in 2, with up to 68.
+
+**What is left.** A mailbox on standby gets no routine calls, so a real loss there still starts one such round, and each dial costs two or three reads. `known/strangers-chatter-on-standby` shows it.
