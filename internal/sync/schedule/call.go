@@ -278,6 +278,9 @@ func (cl *calling) callOn(l *link, peers []*peer) {
 	}
 }
 
+// callNobody shows that this device is on a link, and asks for nothing.
+func (cl *calling) callNobody(l *link) { cl.s.sendTo(contact{link: l}, cl.s.x.Call(l.Channel, nil)) }
+
 // takeCall answers a call for this device. caller is nil if it is no peer.
 func (cl *calling) takeCall(caller *peer, from contact, t exchange.Token) {
 	s := cl.s
@@ -298,13 +301,18 @@ func (cl *calling) takeCall(caller *peer, from contact, t exchange.Token) {
 	for _, other := range others {
 		cl.yieldTo(caller, s.peer(other.ID), l)
 	}
+	// One that has only now come to this relay may have no sign of what it lacks.
+	callBack := l.spare && l.box == nil && s.dials.lags(caller)
 	last := l.calledBy[caller.known.ID]
-	if !self || !s.throttle(&last, time.Second) {
+	if !self && !callBack || !s.throttle(&last, time.Second) {
 		s.quiet = isHere(caller)
 		return
 	}
-	l.calledBy[caller.known.ID] = last
-	cl.greetInTurn(caller, from)
+	if l.calledBy[caller.known.ID] = last; self {
+		cl.greetInTurn(caller, from)
+	} else {
+		cl.callOn(l, []*peer{caller})
+	}
 }
 
 // asksInVain reports whether it is of no use to ask who it is that calls only others, long after the last change.

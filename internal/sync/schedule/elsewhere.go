@@ -69,10 +69,12 @@ func (sp *speaker) showSelf() {
 		switch {
 		case !l.open || l.shown || l.greet || l.standby || l.connecting() || s.jammed():
 		case l.Role == wire.Relay && !l.leased:
-			sp.stateOn(l, s.peers)
+			if sp.stateOn(l, s.peers); l.spare {
+				s.calls.callNobody(l) // Peers that hold that statement take it for a replay.
+			}
 		case l == s.boxes.traceLink() && s.boxes.choresAt == 0:
 			l.shown = true
-			s.sendTo(contact{link: l}, s.x.Call(l.Channel, nil))
+			s.calls.callNobody(l)
 		}
 	}
 }

@@ -36,6 +36,7 @@ type link struct {
 	failedAt  [lanes]time.Duration // so that paths which brought nothing take turns
 	promptAt  time.Duration        // when a peer last answered promptly by it
 	trailedAt time.Duration        // when it last brought a letter long after another path had
+	droppedAt time.Duration        // when this device last gave up on it
 	heardAt   time.Duration        // when it last carried anything to this device
 
 	shown   bool          // any copy of this device there has had a sign of it since it opened
@@ -137,7 +138,9 @@ func (s *Scheduler) Up(path wire.Path, welcome *wire.Welcome) {
 	if !l.open || l.welcomed {
 		s.openLink(l, 0)
 	}
-	s.dials.noteReturn(l)
+	if !s.within(l.droppedAt, tuning.maxStall) { // One that is back at once was never out of reach, and ends no outage.
+		s.dials.noteReturn(l)
+	}
 	l.welcomed, s.out.StatusChanged = true, true
 	l.nearCap = welcome != nil && welcome.NearCap
 	s.round.noteAlone(l, welcome)
@@ -186,7 +189,7 @@ func (s *Scheduler) Down(path wire.Path) {
 // drop gives up on a connection. The server counts as failing, so that another stands in for it.
 func (s *Scheduler) drop(l *link) {
 	s.out.Drop = append(s.out.Drop, l.Path)
-	l.failing = true
+	l.failing, l.droppedAt = true, s.now
 	s.lose(l)
 }
 

@@ -63,22 +63,36 @@ func (dl *dialler) setStandby(l *link, standby bool) {
 	l.standby = standby
 }
 
-// callStandby stands in for the greeting on a link that is on standby.
+// callStandby stands in for the greeting on a link that is on standby. Standby can begin late, and the next routine call
+// would then be too late for the promise. So whichever of two devices comes last to a relay speaks there.
+// After a total outage, which puts standby off longest, it does so even if it has nobody to call.
 func (dl *dialler) callStandby(l *link) {
 	s := dl.s
 	silent := s.peersThat(func(p *peer) bool { return !s.answered(p) })
-	s.calls.callOn(l, silent)
 	if len(silent) > 0 {
 		dl.standbyCalledAt = s.now
+	}
+	if l.box != nil || !s.within(l.since, tuning.roundLimit) {
+		s.calls.callOn(l, silent)
+	} else if sought := s.peersThat(func(p *peer) bool { return !s.answered(p) || dl.lost(p) }); len(sought) > 0 {
+		s.calls.callOn(l, sought)
+	} else if s.within(dl.crowdUntil, tuning.callSilent) {
+		s.calls.callNobody(l)
 	}
 }
 
 // worthCalling reports whether a call should also go by a link that is on standby. A peer that has not taken a recent change may
 // share only that relay with this device, and not know it. In a mailbox the deposit finds it.
 func (dl *dialler) worthCalling(l *link, peers []*peer) bool {
+	return l.box == nil && slices.ContainsFunc(peers, dl.lost)
+}
+
+// lost reports whether a peer has gone away without a recent change.
+func (dl *dialler) lost(p *peer) bool { return p.presence == away && dl.lags(p) }
+
+func (dl *dialler) lags(p *peer) bool {
 	s := dl.s
-	lost := func(p *peer) bool { return p.presence == away && s.outstanding(p) }
-	return l.box == nil && s.within(s.changedAt(), tuning.callLagging) && slices.ContainsFunc(peers, lost)
+	return s.within(s.changedAt(), tuning.callLagging) && s.outstanding(p)
 }
 
 // OnStandby reports whether a server is open only in case a peer can reach no other.
