@@ -1,0 +1,66 @@
+package migrate_test
+
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/attic"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/content/stock"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/old/migrate"
+	"keystead.example/keystead/internal/vault/old/seals"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/recovery/carried"
+	"keystead.example/keystead/internal/vault/replica/replicatest"
+	"keystead.example/keystead/internal/vault/servers/editions"
+)
+
+// signer stands in for the replica, and notes what it is asked to sign.
+type signer struct {
+	migrate.Replica
+	signed []format.Header
+}
+
+func (s *signer) Sign(h format.Header) (*format.Revision, error) {
+	s.signed = append(s.signed, h)
+	return &format.Revision{Header: h}, nil
+}
+
+func TestLooseEditsAreSealedOnceOrRefusedAloud(t *testing.T) {
+	for _, c := range []struct {
+		name                   string
+		edit, joining, refused bool
+		seals                  int
+	}{
+		{name: "nothing came"},
+		{name: "an edit", edit: true, seals: 1},
+		{name: "an edit, to a newcomer that cannot sign yet", edit: true, joining: true, refused: true},
+		{name: "nothing, to such a newcomer", joining: true},
+	} {
+		s, replica := replicatest.NewOldStore(t), new(signer)
+		reader := seals.NewReader(s.Store, s.Acts)
+		others := peers.NewList(s.Store, s.Acts, reader)
+		checkpoints := checkpoint.NewSet(s.Store, s.Findings, s.Acts, reader, others, history.Span)
+		lists := editions.NewLists(s.Store, s.Acts, others, nil)
+		chunks := stock.New(s.Store, reader, checkpoints, attic.New(s.Store, s.Acts, others, checkpoints, nil, nil), lists, nil, carried.New(s.Store, s.Acts), nil)
+		mg := migrate.New(s.Store, s.Acts, reader, others, nil, nil, nil, chunks, nil, nil, nil, nil, replica)
+		if c.edit {
+			mg.Unsealed().Revisions = []*format.Revision{s.OldEdit(s.Keys)}
+		}
+		if c.joining {
+			s.Joining = []format.Ref{{}}
+		}
+		if err := mg.FinishOldDeposit(); (err != nil) != c.refused {
+			t.Errorf("%s: %v", c.name, err)
+		}
+		if err := mg.FinishOldLetters(); err != nil || len(replica.signed) != c.seals {
+			t.Errorf("%s: after a second call, %d seals and %v", c.name, len(replica.signed), err)
+		}
+		for _, h := range replica.signed {
+			if h.Kind != format.Seal || h.Op.Packed != 1 || !s.Chunks.HasAll(h.Chunks) {
+				t.Errorf("%s: the seal's pack is not stored: %+v", c.name, h)
+			}
+		}
+	}
+}
