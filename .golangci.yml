@@ -110,6 +110,18 @@ linters:
               desc: what is sent, and where, must not depend on timers
             - pkg: keystead.example/keystead/internal/sync/core
               desc: imports point down only
+        schedule-tables:
+          files: ["!$test", "**/internal/sync/schedule/{tuning,clock,link}/*.go"]
+          deny:
+            - pkg: keystead.example/keystead/internal/vault
+              desc: waits and links know nothing of peers, or of what the device holds
+        schedule-transfers:
+          files: ["!$test", "**/internal/sync/schedule/*/*.go"]
+          deny:
+            - pkg: keystead.example/keystead/internal/sync/schedule/fetch
+              desc: only the scheduler drives a transfer
+            - pkg: keystead.example/keystead/internal/sync/schedule/upload
+              desc: only the scheduler drives a transfer
         machine:
           files: ["!$test", "**/internal/host/**"]
           deny:

@@ -191,4 +191,4 @@ Taking a notice's word for the deposit would save those reads, and would let a l
 ## The scheduler's parts
 
 `Scheduler` had over 350 methods, and has 126. Rounds, speaking, calls, mailboxes, dials, strangers, copies and transfers each have a type with their own timers. A script made the move, and the digests of 46 simulator runs stayed the same.
-The parts still reach each other through the `Scheduler`, so this shows their ties and does not cut them. The package has 7,200 lines. Only `muster` and `gauge` are packages that are given facts and can be tested alone.
+The parts still reached each other through the `Scheduler`, so this showed their ties and did not cut them. [A later move](scheduler-packages.md) took six packages out.

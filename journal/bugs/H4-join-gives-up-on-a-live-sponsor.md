@@ -12,7 +12,7 @@ State: fixed
 2. The round did not wait for that half second, so the device was idle.
 3. `join` took an idle device for a sponsor that had left.
 
-**Fix.** An empty answer counts only for the chunks that were missing when it was asked for (`schedule/source.go`, `excuse`). A hurried round, as in `sync`, waits for the next request to a peer that has answered and holds missing chunks.
+**Fix.** An empty answer counts only for the chunks that were missing when it was asked for (`schedule/fetch/source.go`, `excuse`). A hurried round, as in `sync`, waits for the next request to a peer that has answered and holds missing chunks.
 At a pause with chunks still due, `join` starts such a round, and fails only if that brings nothing. It says that the sponsor stopped only if that did not answer either.
 
 **Tests.** `core/emptyanswer_test.go` has one test for each of the first two, and each fails without its part. The first draft of one passed without the fix, because the rig's edits move the clock past the wait.

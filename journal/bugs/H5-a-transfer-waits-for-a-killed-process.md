@@ -22,7 +22,7 @@ With all three, none of 352 runs failed or took 2 s. Those had four cores, and t
 **The regression that followed.** A model tester (the fixes to paths) showed it in `replaying-relay-aborts-transfers-on-honest-paths`. A connection's number is only a relay's word. One that replayed a packet under
 changing numbers ended the transfer on the honest relay at each new statement, and a password had not come after 90 s. It now takes 5 s (one run).
 
-The two cases are now apart, in `schedule/reconnect.go`. A new number ends only a transfer on that server, and counts as its failure, so that a liar cannot keep the lane.
+The two cases are now apart, in `schedule/fetch/heard.go`. A new number ends only a transfer on that server, and counts as its failure, so that a liar cannot keep the lane.
 Transfers elsewhere end only on the peer's own word that it has restarted: a greeting whose statement is later than that of its last request, and whose serial is not. That needed no new field.
 A restart whose first greetings are all lost may go unnoticed, and costs a timeout. `TestARelayCannotEndATransferOnAnother` failed before.
 

@@ -9,10 +9,10 @@ func init() {
 		{"outer-mailboxes-stand-in-for-six", "sync/reach/reach.go", "case v.stranded && f.Online:", "case false:"},
 		{"large-deposit-passes-hidden-mailboxes", "sync/reach/reach.go", "return WriteAll //", "return Write //"},
 		{"drawer-device-makes-few-visits", "sync/reach/reach.go", "gap = drawerGap", "gap = hour"},
-		{"full-mailboxes-get-stand-ins", "sync/schedule/mailbox.go", "limit != 0 && limit != wire.LimitQuota", "false"},
-		{"first-wake-passes-black-holes", "sync/schedule/tuning.go", "hedgeAfter: time.Second", "hedgeAfter: time.Minute"},
-		{"quick-answer-spares-no-liar", "sync/schedule/deposit.go", "l.box.witness = true", "l.box.witness = false"},
-		{"vault-moves-before-the-cap", "sync/schedule/dial.go", " || l.nearCap", ""},
+		{"full-mailboxes-get-stand-ins", "sync/schedule/link/box.go", "limit != 0 && limit != wire.LimitQuota", "false"},
+		{"first-wake-passes-black-holes", "sync/schedule/tuning/tuning.go", "HedgeAfter = time.Second", "HedgeAfter = time.Minute"},
+		{"quick-answer-spares-no-liar", "sync/schedule/deposit.go", "l.Box.Witness = true", "l.Box.Witness = false"},
+		{"vault-moves-before-the-cap", "sync/schedule/dial.go", " || l.NearCap", ""},
 		{"outage-brings-no-outer-visits", "sync/reach/reach.go", "f.Hurry || f.Online && !f.Crowded", "true"},
 	}...)
 }

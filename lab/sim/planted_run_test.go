@@ -96,7 +96,7 @@ func tables() []table {
 		{plantedInReplica, []attempt{{"test", "../../internal/vault/replica"}}, []attempt{{"test", "../../internal/vault/..."}}},
 		// In scripts a restored device first finds its own deposit, and calls for that reason.
 		{
-			[]bug{{"unknown depositor not asked", "sync/schedule/brief.go", "if l.open && slices", "if false && slices"}},
+			[]bug{{"unknown depositor not asked", "sync/schedule/brief.go", "if l.Open && slices", "if false && slices"}},
 			[]attempt{{"test", "../../internal/sync/core", "-run", "^TestADeviceAsksWhoseDepositItHasRead$"}},
 			nil,
 		},

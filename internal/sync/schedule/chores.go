@@ -1,31 +1,37 @@
 package schedule
 
-import "time"
+import (
+	"time"
+
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/peer"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
+)
 
 // A vault whose devices have all come back still has chores: to renew each old slot, and to pass on the receipts. Nobody waits
 // for those, and other vaults are still returning. So if all is slow they are done together, once the further mailboxes have been read too.
 // One statement and one write to the disk then do for all.
 
 func (dp *depositor) putOffChores() {
-	if s := dp.s; s.slow() && s.within(s.round.reopenedAt, tuning.sweepFor) { // A device that has only woken may not stay.
-		dp.choresAt = s.now + tuning.sweepFor
+	if s := dp.s; s.links.Slow() && s.clock.Within(s.round.reopenedAt, tuning.SweepFor) { // A device that has only woken may not stay.
+		dp.choresAt = s.clock.Now + tuning.SweepFor
 	}
 }
 
 // reviewChores lets them go ahead when their time has come, or when a peer may depend on the mailboxes after all.
 func (dp *depositor) reviewChores() {
 	s := dp.s
-	if s.passed(dp.hushUntil) {
+	if s.clock.Passed(dp.hushUntil) {
 		dp.hushUntil = 0
-		dp.reviewBoxes(0)
+		s.links.ReviewBoxes(0)
 	}
 	if dp.choresAt == 0 {
 		return
 	}
-	ready := s.dials.standingBy && !s.anyLink(isUnheard)
-	if ready || s.round.hurry || s.passed(dp.choresAt) || s.anyPeer(func(p *peer) bool { return p.presence == away }) {
-		dp.choresAt, dp.choresBegan = 0, s.now
-		dp.reviewBoxes(0)
+	ready := s.dials.standingBy && !s.links.Any(link.IsUnheard)
+	if ready || s.round.hurry || s.clock.Passed(dp.choresAt) || s.peers.Any(func(p *peer.Peer) bool { return p.Presence == peer.Away }) {
+		dp.choresAt, dp.choresBegan = 0, s.clock.Now
+		s.links.ReviewBoxes(0)
 	}
 }
 
@@ -33,30 +39,30 @@ func (dp *depositor) reviewChores() {
 // Those check-ins, and the reads that they draw, would be two thirds of a mailbox's work while other vaults still wait for their edits.
 // So each device puts them off for a time of its own.
 func (dp *depositor) beginHush() {
-	dp.hushUntil = dp.s.now + tuning.longestHush*time.Duration(dp.s.replica.ID()[0])/256
+	dp.hushUntil = dp.s.clock.Now + tuning.LongestHush*time.Duration(dp.s.replica.ID()[0])/256
 }
 
 // hushed reports whether a check-in that brings no peer an edit, and asks for none, is to wait.
 func (dp *depositor) hushed() bool {
 	s := dp.s
-	return dp.hushUntil > s.now && !s.round.hurry && !s.round.leaving && s.anyPeer(s.absent) &&
-		!s.anyPeer(func(p *peer) bool { return s.absent(p) && (s.mustFetchFrom(p) || p.known.Stated.Restored) })
+	return dp.hushUntil > s.clock.Now && !s.round.hurry && !s.links.Leaving && s.peers.Any(s.absent) &&
+		!s.peers.Any(func(p *peer.Peer) bool { return s.absent(p) && (s.peers.MustFetchFrom(p) || p.Known.Stated.Restored) })
 }
 
 // wordWait is how long an author gathers acknowledgements. All have heard the statements that closed a muster, so its word of those is a chore.
 func (s *Scheduler) wordWait() time.Duration {
-	if (s.round.mustering != nil && s.slow() || s.boxes.choresAt != 0) && s.speaker.pushedCounter < s.round.roundCounter {
-		return tuning.holderWait / 2
+	if (s.round.mustering != nil && s.links.Slow() || s.boxes.choresAt != 0) && s.speaker.pushedCounter < s.round.roundCounter {
+		return tuning.HolderWait / 2
 	}
-	return tuning.wordWait
+	return tuning.WordWait
 }
 
 // saveWithin plans the writing of something that has only been heard. While devices return, or all is slow, more is
 // on its way, and it waits for that. A crash meanwhile can only make an edit look local-only again.
 func (dp *depositor) saveWithin(d time.Duration) {
 	s := dp.s
-	if s.online && !s.round.hurry && (s.round.mustering != nil || s.slow()) {
-		d = tuning.holderWait
+	if s.online && !s.round.hurry && (s.round.mustering != nil || s.links.Slow()) {
+		d = tuning.HolderWait
 	}
-	s.sooner(&s.saveAt, d)
+	s.clock.Sooner(&s.saveAt, d)
 }

@@ -10,13 +10,16 @@ import (
 	"keystead.example/keystead/internal/sync/ramp"
 	"keystead.example/keystead/internal/sync/reach"
 	"keystead.example/keystead/internal/sync/routes"
+	"keystead.example/keystead/internal/sync/schedule/clock"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 )
 
 // dialler decides, with the map, which servers are open.
 type dialler struct {
 	s *Scheduler
 
-	routed     []*link // for each of the map's routes
+	routed     []*link.Link // for each of the map's routes
 	meet       [][32]byte
 	sweepUntil time.Duration
 	visitEnds  time.Duration // when the mailboxes of earlier lists are left again
@@ -45,33 +48,33 @@ type outage struct {
 }
 
 func (dl *dialler) pathDeadlines() []time.Duration {
-	return []time.Duration{dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, after(dl.trustUntil, tuning.roundLimit), after(dl.s.speaker.lateAt, tuning.lateFor), dl.calmAt(), dl.fourthMailboxAt(), dl.standbyAt(), dl.hedgeAt(), dl.outer.Deadline(), after(dl.cutOff, tuning.callSilent)}
+	return []time.Duration{dl.visitEnds, dl.sweepUntil, dl.searchEnds, dl.crowdUntil, dl.trustUntil, clock.After(dl.trustUntil, tuning.RoundLimit), clock.After(dl.s.links.LateAt, tuning.LateFor), dl.calmAt(), dl.fourthMailboxAt(), dl.standbyAt(), dl.hedgeAt(), dl.outer.Deadline(), clock.After(dl.cutOff, tuning.CallSilent)}
 }
 
 // fourthMailboxAt is when a vault without relays adds a mailbox. Vaults are spread evenly.
 func (dl *dialler) fourthMailboxAt() time.Duration {
-	return after(dl.relaysLost, tuning.spareWait+tuning.stagger*time.Duration(dl.s.replica.Vault()[0])/256)
+	return clock.After(dl.relaysLost, tuning.SpareWait+tuning.Stagger*time.Duration(dl.s.replica.Vault()[0])/256)
 }
 
 // noteReturn follows a server's welcome. If no connection could be made to servers of its role, or to any,
 // the cause was probably at this end, or common to them all, so the usual ones are trusted again.
 // Otherwise the device would open twice as many as it needs.
-func (dl *dialler) noteReturn(l *link) {
+func (dl *dialler) noteReturn(l *link.Link) {
 	s := dl.s
-	first := l.failing && !s.anyLink(func(o *link) bool { return o.welcomed && o.Role == l.Role })
-	if !first || !s.throttle(&dl.retrusted[l.Role], 2*tuning.sweepFor) {
+	first := l.Failing && !s.links.Any(func(o *link.Link) bool { return o.Welcomed && o.Role == l.Role })
+	if !first || !s.clock.Throttle(&dl.retrusted[l.Role], 2*tuning.SweepFor) {
 		return
 	}
-	total := !s.anyLink(func(o *link) bool { return o.welcomed && o.Role != wire.Direct })
-	for _, o := range s.links {
+	total := !s.links.Any(func(o *link.Link) bool { return o.Welcomed && o.Role != wire.Direct })
+	for _, o := range s.links.All {
 		if total || o.Role == l.Role {
-			o.failing, o.released, o.since = false, o.released && !total, s.now
+			o.Failing, o.Released, o.Since = false, o.Released && !total, s.clock.Now
 		}
 	}
 	if total {
-		dl.ramp, dl.crowdUntil = ramp.Begin(s.now, s.replica.Vault()[1]), s.now+crowdFor
+		dl.ramp, dl.crowdUntil = ramp.Begin(s.clock.Now, s.replica.Vault()[1]), s.clock.Now+crowdFor
 	}
-	dl.trustUntil, dl.standingBy = s.now+tuning.roundLimit, false
+	dl.trustUntil, dl.standingBy = s.clock.Now+tuning.RoundLimit, false
 }
 
 // endTrust bounds the calm after an outage. If by then a peer has not answered, and one of
@@ -79,12 +82,12 @@ func (dl *dialler) noteReturn(l *link) {
 func (dl *dialler) endTrust() {
 	s := dl.s
 	extra := time.Duration(0)
-	if s.crowded() {
-		extra = tuning.callSilent
-	} else if s.slow() || dl.crowdUntil > s.now && dl.roleWorks(wire.Relay) && dl.roleWorks(wire.Mailbox) {
-		extra = tuning.roundLimit
+	if s.links.Crowded() {
+		extra = tuning.CallSilent
+	} else if s.links.Slow() || dl.crowdUntil > s.clock.Now && s.links.RoleWorks(wire.Relay) && s.links.RoleWorks(wire.Mailbox) {
+		extra = tuning.RoundLimit
 	}
-	if !s.passed(after(dl.trustUntil, extra)) {
+	if !s.clock.Passed(clock.After(dl.trustUntil, extra)) {
 		return
 	}
 	dl.trustUntil = 0
@@ -92,27 +95,14 @@ func (dl *dialler) endTrust() {
 		return
 	}
 	depth := func(role wire.Role) uint8 {
-		if s.anyLink(func(l *link) bool { return l.Role == role && l.unproved() }) {
+		if s.links.Any(func(l *link.Link) bool { return l.Role == role && l.Unproved() }) {
 			return math.MaxUint8
 		}
 		return 0
 	}
 	if search := (routes.Reach{Relays: depth(wire.Relay), Mailboxes: depth(wire.Mailbox)}); search != (routes.Reach{}) {
-		dl.ramp, dl.search, dl.searchEnds = ramp.Ramp{}, search, s.now+tuning.sweepFor
+		dl.ramp, dl.search, dl.searchEnds = ramp.Ramp{}, search, s.clock.Now+tuning.SweepFor
 	}
-}
-
-func (s *Scheduler) relayless() bool {
-	return !s.relayOpen() && s.anyLink(func(l *link) bool { return l.Role == wire.Relay && l.failing })
-}
-
-func (dl *dialler) roleWorks(role wire.Role) bool {
-	return dl.s.anyLink(func(l *link) bool { return l.Role == role && l.works() })
-}
-
-// unproved reports whether this is a usual server that has yet to do its job.
-func (l *link) unproved() bool {
-	return (l.wanted || l.failing) && !l.spare && (!l.works() || l.box != nil && !l.box.Answered())
 }
 
 // drawMap follows a change of members or servers.
@@ -123,87 +113,87 @@ func (dl *dialler) drawMap() {
 		dl.meet, s.out.Moved = s.atlas.Meet, true
 	}
 	for _, route := range s.atlas.Routes {
-		l := s.byPath[route.Path]
+		l := s.links.ByPath[route.Path]
 		if l == nil {
-			l = s.addLink(route.Path, route.Secret)
+			l = s.links.Add(route.Path, route.Secret)
 		}
 		dl.routed = append(dl.routed, l)
 	}
 	if !s.cfg.NoServers {
 		s.replica.Boxes.KeepBoxes(s.atlas.Boxes)
 	}
-	for _, l := range slices.Clone(s.links) {
+	for _, l := range slices.Clone(s.links.All) {
 		if l.Role != wire.Direct && !slices.Contains(dl.routed, l) {
 			s.out.Moved = true
 			s.lose(l)
-			s.forget(l)
+			s.links.Forget(l)
 		}
 	}
 }
 
-func (dl *dialler) health(l *link) routes.Health {
+func (dl *dialler) health(l *link.Link) routes.Health {
 	s := dl.s
-	return routes.Health{Open: l.welcomed && !s.outruns(l), Failing: l.failing || l.nearCap || l.Role == wire.Mailbox && s.replica.Findings.Unreliable(l.Server)}
+	return routes.Health{Open: l.Welcomed && !s.outruns(l), Failing: l.Failing || l.NearCap || l.Role == wire.Mailbox && s.replica.Findings.Unreliable(l.Server)}
 }
 
 func (dl *dialler) conditions() routes.Conditions {
 	s := dl.s
-	c := routes.Conditions{Health: make([]routes.Health, len(dl.routed)), Sweep: dl.sweepUntil != 0, Slow: s.patience() > tuning.liveFor || s.slow() && s.strained()}
+	c := routes.Conditions{Health: make([]routes.Health, len(dl.routed)), Sweep: dl.sweepUntil != 0, Slow: s.links.Patience() > tuning.LiveFor || s.links.Slow() && s.links.Strained()}
 	for i, l := range dl.routed {
 		c.Health[i] = dl.health(l)
 	}
-	c.Slow = c.Slow || dl.crowdUntil > s.now
+	c.Slow = c.Slow || dl.crowdUntil > s.clock.Now
 	c.Follow = dl.search
-	for _, p := range s.peers {
-		c.Follow = c.Follow.Max(routes.ParseReach(p.known.Stated.Reach))
+	for _, p := range s.peers.All {
+		c.Follow = c.Follow.Max(routes.ParseReach(p.Known.Stated.Reach))
 	}
-	c.Standby, c.Listen = dl.standingBy, dl.standingBy && s.round.hurry && !s.round.leaving && !s.allAnswered()
+	c.Standby, c.Listen = dl.standingBy, dl.standingBy && s.round.hurry && !s.links.Leaving && !s.allAnswered()
 	if c.Listen = c.Listen || dl.outer.Need() >= reach.Write; dl.outer.Need() == reach.WriteAll {
 		c.Follow.Mailboxes = math.MaxUint8
 	}
 	if s.atlas.CutOff(c.Health) {
-		dl.cutOff = cmp.Or(dl.cutOff, s.now)
-		c.Search = s.round.hurry || s.passed(dl.cutOff+tuning.callSilent)
+		dl.cutOff = cmp.Or(dl.cutOff, s.clock.Now)
+		c.Search = s.round.hurry || s.clock.Passed(dl.cutOff+tuning.CallSilent)
 	} else {
 		dl.cutOff = 0
 	}
-	if s.relayless() {
-		dl.relaylessAt = s.now
+	if s.links.Relayless() {
+		dl.relaylessAt = s.clock.Now
 	}
 	if s.atlas.RelaysLost(c.Health) {
-		dl.relaysLost = cmp.Or(dl.relaysLost, s.now)
-		c.NoRelays = s.round.hurry || s.passed(dl.fourthMailboxAt())
+		dl.relaysLost = cmp.Or(dl.relaysLost, s.clock.Now)
+		c.NoRelays = s.round.hurry || s.clock.Passed(dl.fourthMailboxAt())
 	} else {
 		dl.relaysLost = 0
 	}
 	return c
 }
 
-func (dl *dialler) wantedLinks() (want []*link) {
+func (dl *dialler) wantedLinks() (want []*link.Link) {
 	s := dl.s
 	if s.atlas == nil || s.atlas.Outdated() || s.atlas.Wide != (dl.outer.Need() != reach.None) {
 		dl.drawMap()
 		s.round.reviewAnswers()
 	}
-	if s.passed(dl.sweepUntil) {
+	if s.clock.Passed(dl.sweepUntil) {
 		dl.sweepUntil = 0
 	}
-	if s.passed(dl.searchEnds) {
+	if s.clock.Passed(dl.searchEnds) {
 		dl.search, dl.searchEnds = routes.Reach{}, 0
 	}
 	dl.endTrust()
 	choices, depth := s.atlas.Choose(dl.conditions())
-	want = make([]*link, 0, len(choices))
+	want = make([]*link.Link, 0, len(choices))
 	for _, choice := range choices {
 		l := dl.routed[choice.Route]
-		if choice.Visit && s.OnlyVisits(l.Path) && !s.replica.Places.OwesHomeVisit() && s.now >= dl.visitEnds {
+		if choice.Visit && s.OnlyVisits(l.Path) && !s.replica.Places.OwesHomeVisit() && s.clock.Now >= dl.visitEnds {
 			continue
 		}
 		// Two places may share a route, and it is on standby only if neither uses it.
 		if choice.Standby && slices.ContainsFunc(choices, func(c routes.Choice) bool { return c.Route == choice.Route && !c.Standby }) {
 			continue
 		}
-		l.rank, l.spare, l.outer = choice.Rank, choice.Spare, choice.Outer()
+		l.Rank, l.Spare, l.Outer = choice.Rank, choice.Spare, choice.Outer()
 		dl.setStandby(l, choice.Standby)
 		want = append(want, l)
 	}
@@ -214,7 +204,7 @@ func (dl *dialler) wantedLinks() (want []*link) {
 		s.replica.Outdate()
 		// Peers that followed can come back.
 		s.speaker.announce = s.speaker.announce || depth.Byte() == 0
-		s.again = s.again || s.speaker.announce
+		s.clock.Again = s.clock.Again || s.speaker.announce
 	}
 	if depth.Mailboxes > routes.ParseReach(s.replica.Reach).Mailboxes {
 		s.round.askToFollow()
@@ -226,13 +216,13 @@ func (dl *dialler) wantedLinks() (want []*link) {
 // choosePaths decides which server paths to keep open.
 func (dl *dialler) choosePaths() {
 	s := dl.s
-	var want []*link
+	var want []*link.Link
 	if s.online {
 		want = s.focusPaths(dl.wantedLinks())
 	}
-	for _, l := range s.links {
-		if wanted := slices.Contains(want, l); wanted != l.wanted {
-			l.wanted, l.since, l.failing, l.firstDial, s.out.Moved = wanted, s.now, false, true, true
+	for _, l := range s.links.All {
+		if wanted := slices.Contains(want, l); wanted != l.Wanted {
+			l.Wanted, l.Since, l.Failing, l.FirstDial, s.out.Moved = wanted, s.clock.Now, false, true, true
 			s.lose(l)
 		}
 	}
@@ -240,8 +230,8 @@ func (dl *dialler) choosePaths() {
 		return
 	}
 	s.out.Meet = dl.meet
-	for _, l := range s.links {
-		if l.wanted {
+	for _, l := range s.links.All {
+		if l.Wanted {
 			s.out.Want = append(s.out.Want, l.Path)
 		}
 	}

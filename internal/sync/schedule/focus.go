@@ -8,6 +8,9 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
 	"keystead.example/keystead/internal/sync/gauge"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/peer"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 )
 
 // What peers say to each other reaches a device once by each of its paths. That can be more than a narrow link
@@ -24,63 +27,63 @@ type focus struct {
 // noteChatter follows a message that has come. Packets as long as a piece are not counted, since most were asked for.
 func (s *Scheduler) noteChatter(message wire.Message) {
 	p, ok := message.(*wire.Packet)
-	if _, isRange := message.(*wire.Range); isRange || ok && len(p.Data) >= exchange.Segment || s.chatterUntil < s.now+tuning.chatterLimit {
-		s.chatterSince = s.now
+	if _, isRange := message.(*wire.Range); isRange || ok && len(p.Data) >= exchange.Segment || s.chatterUntil < s.clock.Now+tuning.ChatterLimit {
+		s.chatterSince = s.clock.Now
 	}
 	if !ok || len(p.Data) >= exchange.Segment {
 		return
 	}
-	s.chatterUntil = min(max(s.chatterUntil, s.now)+2*gauge.SlowestTime(sizeOf(message)), s.now+2*tuning.chatterLimit)
-	if s.chatterUntil > s.now+tuning.chatterLimit && s.catchesUp() {
-		s.focusedUntil, s.dials.standingBy = s.now+tuning.focusFor, false
+	s.chatterUntil = min(max(s.chatterUntil, s.clock.Now)+2*gauge.SlowestTime(link.SizeOf(message)), s.clock.Now+2*tuning.ChatterLimit)
+	if s.chatterUntil > s.clock.Now+tuning.ChatterLimit && s.peers.CatchesUp() {
+		s.focusedUntil, s.dials.standingBy = s.clock.Now+tuning.FocusFor, false
 	}
 }
 
 // idleAt returns when the link will have had nothing to carry for a while.
-func (s *Scheduler) idleAt() time.Duration { return s.own.IdleAt() + tuning.liveFor }
+func (s *Scheduler) idleAt() time.Duration { return s.links.Own.IdleAt() + tuning.LiveFor }
 
 // focusPaths returns those of the wanted paths to keep open.
-func (s *Scheduler) focusPaths(want []*link) []*link {
-	if s.focusedUntil <= s.now {
+func (s *Scheduler) focusPaths(want []*link.Link) []*link.Link {
+	if s.focusedUntil <= s.clock.Now {
 		return want
 	}
-	partners := s.peersThat(s.isPartner)
+	partners := s.peers.That(s.peers.IsPartner)
 	// A server that drips makes the link seem narrow, but does not keep it busy.
 	// Once it has caught up, others may need it for an attachment, on paths that it has closed.
-	if !slices.ContainsFunc(partners, s.mustFetchFrom) || s.round.hurry || !s.narrow() || s.passed(s.idleAt()) {
+	if !slices.ContainsFunc(partners, s.peers.MustFetchFrom) || s.round.hurry || !s.links.Narrow() || s.clock.Passed(s.idleAt()) {
 		s.focusedUntil = 0
 		return want
 	}
-	if s.passed(max(s.chatterSince, s.round.advancedAt) + gauge.LongestJam) {
+	if s.clock.Passed(max(s.chatterSince, s.round.advancedAt) + gauge.LongestJam) {
 		s.discardQueues()
 		return want
 	}
 	// The path that has last brought something new has the shortest queue.
-	slices.SortStableFunc(partners, func(a, b *peer) int { return cmp.Compare(b.spokeAt, a.spokeAt) })
-	var kept []*link
+	slices.SortStableFunc(partners, func(a, b *peer.Peer) int { return cmp.Compare(b.SpokeAt, a.SpokeAt) })
+	var kept []*link.Link
 	for _, p := range partners {
-		if !slices.ContainsFunc(kept, p.heardBy) {
-			kept = append(kept, p.via.link)
+		if !slices.ContainsFunc(kept, p.HeardBy) {
+			kept = append(kept, p.Via.Link)
 		}
 	}
 	// Peers leave an earlier place once this device knows of the current one.
 	place, _ := s.replica.Places.Rendezvous()
-	current := func(l *link) bool { return l.place == place && !l.failing }
+	current := func(l *link.Link) bool { return l.Place == place && !l.Failing }
 	if i := slices.IndexFunc(want, current); i >= 0 && !slices.ContainsFunc(kept, current) {
 		kept = append(kept, want[i])
 	}
-	if !slices.ContainsFunc(want, func(l *link) bool { return slices.Contains(kept, l) }) {
+	if !slices.ContainsFunc(want, func(l *link.Link) bool { return slices.Contains(kept, l) }) {
 		return want
 	}
-	return slices.DeleteFunc(want, func(l *link) bool { return !slices.Contains(kept, l) })
+	return slices.DeleteFunc(want, func(l *link.Link) bool { return !slices.Contains(kept, l) })
 }
 
 // discardQueues connects afresh, when even the paths that were kept bring only chatter. The answers that this
 // device waits for lie behind all that its servers have queued.
 func (s *Scheduler) discardQueues() {
-	s.chatterSince = s.now
-	for _, l := range s.links {
-		if l.open && l.Role != wire.Direct {
+	s.chatterSince = s.clock.Now
+	for _, l := range s.links.All {
+		if l.Open && l.Role != wire.Direct {
 			s.out.Drop = append(s.out.Drop, l.Path)
 			s.lose(l)
 		}

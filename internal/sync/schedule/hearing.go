@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 )
 
 // doorkeeper deals with devices that are not peers.
@@ -21,14 +23,14 @@ type doorkeeper struct {
 }
 
 type putOff struct {
-	link *link
-	box  *box // of the connection on which it was put off
+	link *link.Link
+	box  *link.Box // of the connection on which it was put off
 	step func()
 	at   time.Duration
 }
 
 // afterMailboxes puts off a step towards a stranger. It is dropped if its link closes, or this device is no longer paired.
-func (dk *doorkeeper) afterMailboxes(l *link, step func()) {
+func (dk *doorkeeper) afterMailboxes(l *link.Link, step func()) {
 	s := dk.s
 	if dk.goesAhead || !s.replica.Self().Paired() || len(dk.putOff) == 0 && !dk.awaitsMailboxes() {
 		step()
@@ -42,42 +44,35 @@ func (dk *doorkeeper) afterMailboxes(l *link, step func()) {
 		}
 	}
 	if waiting < wire.MaxSlots {
-		dk.putOff = append(dk.putOff, putOff{l, l.box, step, s.now})
+		dk.putOff = append(dk.putOff, putOff{l, l.Box, step, s.clock.Now})
 		// Patience goes by the quickest server, which says nothing of how long the slowest takes to be dialled and read.
-		s.sooner(&dk.heardBy, max(dk.shortestHearing(), s.round.settledAt()+tuning.hearFor-s.now))
+		s.clock.Sooner(&dk.heardBy, max(dk.shortestHearing(), s.round.settledAt()+tuning.HearFor-s.clock.Now))
 	}
 }
 
-func (dk *doorkeeper) shortestHearing() time.Duration { return tuning.liveFor + 2*dk.s.patience() }
+func (dk *doorkeeper) shortestHearing() time.Duration {
+	return tuning.LiveFor + 2*dk.s.links.Patience()
+}
 
 // awaitsMailboxes reports whether a mailbox may yet bring word. After an outage, some wait their turn to be dialled.
 func (dk *doorkeeper) awaitsMailboxes() bool {
-	return !dk.s.dials.ramp.Over() || dk.s.anyLink(isUnheard)
-}
-
-// isUnheard reports whether a link is to a mailbox that has yet to show its slots, or their replies. One that counts as
-// failing may only be slow or full.
-func isUnheard(l *link) bool {
-	if l.box != nil {
-		return !l.box.Answered() || l.box.AwaitsReply() || l.box.HasPutOff()
-	}
-	return l.Role == wire.Mailbox && l.wanted && (!l.failing || l.lateDial)
+	return !dk.s.dials.ramp.Over() || dk.s.links.Any(link.IsUnheard)
 }
 
 // meetWhenHeard takes those steps together, so that nothing is sent to one stranger before another's removals are stored.
 func (dk *doorkeeper) meetWhenHeard() {
 	s := dk.s
-	if len(dk.putOff) == 0 || dk.awaitsMailboxes() && !s.passed(dk.heardBy) {
+	if len(dk.putOff) == 0 || dk.awaitsMailboxes() && !s.clock.Passed(dk.heardBy) {
 		return
 	}
 	steps := dk.putOff
 	dk.putOff, dk.heardBy, dk.goesAhead = nil, 0, true
 	for _, p := range steps {
-		if p.link.open && p.link.box == p.box && s.replica.Self().Paired() {
+		if p.link.Open && p.link.Box == p.box && s.replica.Self().Paired() {
 			p.step()
-			if !s.within(p.at, tuning.liveFor) {
+			if !s.clock.Within(p.at, tuning.LiveFor) {
 				// The round's other waits are over by now, and the stranger probably waits for that mailbox too.
-				dk.answerBy = s.now + dk.shortestHearing() + tuning.liveFor
+				dk.answerBy = s.clock.Now + dk.shortestHearing() + tuning.LiveFor
 			}
 		}
 	}

@@ -5,14 +5,15 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/schedule/link"
 )
 
 // earlierListsFor is how long the mailboxes of earlier lists have, once the others at home have been read.
 const earlierListsFor = 15 * time.Second
 
 // hasMoved reports whether a link is at the vault's first address, and that is no longer its current one.
-func (dp *depositor) hasMoved(l *link) bool {
-	if l.place != dp.s.replica.Places.HomeSecret() {
+func (dp *depositor) hasMoved(l *link.Link) bool {
+	if l.Place != dp.s.replica.Places.HomeSecret() {
 		return false
 	}
 	_, removal := dp.s.replica.Places.Rendezvous()
@@ -27,27 +28,27 @@ func (dp *depositor) visitHome() {
 	if dp.visitingHome = s.replica.Places.OwesHomeVisit(); !dp.visitingHome || !chosen {
 		return
 	}
-	atHome := func(l *link) bool {
-		return l.Role == wire.Mailbox && l.wanted && !l.standby && l.place == s.replica.Places.HomeSecret()
+	atHome := func(l *link.Link) bool {
+		return l.Role == wire.Mailbox && l.Wanted && !l.Standby && l.Place == s.replica.Places.HomeSecret()
 	}
-	done := func(l *link) bool {
-		b := l.box
-		return atHome(l) && b != nil && b.Answered() && (!b.LacksDismissal() || b.pause.at > s.now)
+	done := func(l *link.Link) bool {
+		b := l.Box
+		return atHome(l) && b != nil && b.Answered() && (!b.LacksDismissal() || b.Pause.At > s.clock.Now)
 	}
 	// An earlier list's servers may be gone for good, so the visit does not wait for them.
-	awaited := func(l *link) bool { return atHome(l) && !l.failing && !done(l) && !s.OnlyVisits(l.Path) }
-	if s.anyLink(done) && !s.anyLink(awaited) {
+	awaited := func(l *link.Link) bool { return atHome(l) && !l.Failing && !done(l) && !s.OnlyVisits(l.Path) }
+	if s.links.Any(done) && !s.links.Any(awaited) {
 		s.replica.Places.NoteHomeVisit()
-		if s.anyLink(func(l *link) bool { return l.wanted && s.OnlyVisits(l.Path) }) {
-			s.dials.visitEnds = s.now + earlierListsFor
+		if s.links.Any(func(l *link.Link) bool { return l.Wanted && s.OnlyVisits(l.Path) }) {
+			s.dials.visitEnds = s.clock.Now + earlierListsFor
 		}
 	}
 }
 
 // forwarding returns the acts to leave in a mailbox of a list that the owner has replaced, or nil.
-func (dp *depositor) forwarding(l *link) []*format.Revision {
+func (dp *depositor) forwarding(l *link.Link) []*format.Revision {
 	s := dp.s
-	if s.atlas == nil || len(s.peers) == 0 {
+	if s.atlas == nil || len(s.peers.All) == 0 {
 		return nil
 	}
 	if act := s.atlas.FormerList(l.Path); act != nil {

@@ -7,166 +7,88 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
-	"keystead.example/keystead/internal/sync/gauge"
+	"keystead.example/keystead/internal/sync/schedule/clock"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/peer"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/vault/replica"
 )
-
-// box is an open mailbox. It has one read or check-in outstanding at a time.
-type box struct {
-	*exchange.Mailbox
-	stamp gauge.Stamp // of the latest request
-
-	// When to read it, to consider writing it, and to hold peers' receipts against it.
-	readAt, reviewAt, recheckAt time.Duration
-	noticed                     bool   // readAt is only for a notice, which other news may explain
-	wantsDeposits               bool   // the next read asks for every head
-	readChanges                 uint64 // what this device held at the last such read
-	share                       bool   // the next check-in passes on receipts
-	witness                     bool   // it does so on standby too, and has peers told
-	fruitless                   bool   // the last read for a notice showed nothing
-
-	sentAt, lateAt, deadAt time.Duration
-	backlogBy              time.Duration // until when others wait for the small parts that it was asked for
-	hedged                 bool          // its first read asked for a few of them all the same
-	heavy                  bool          // the outstanding request carries parts
-
-	strangersAfter time.Duration // when the heads that were put off are checked
-
-	pending     []*exchange.Part // listed, and yet to be uploaded
-	unannounced bool             // parts have been finished since the last check-in
-	twinVersion uint64           // of the letter left here for a twin
-	forwarded   format.Digest    // the acts that this device held when it last left the later lists here
-	full        bool             // it has refused a check-in or a part, and has not taken all since
-	pause       retry            // after it has refused or lost parts
-}
-
-// noteLimit follows an answer. A quota is no sign of a full mailbox: every one has that, and plans keep to it.
-func (b *box) noteLimit(limit wire.Limit) { b.full = b.full || limit != 0 && limit != wire.LimitQuota }
-
-func (dp *depositor) boxWorking(b *box) bool {
-	s := dp.s
-	if b.AwaitsReply() && s.within(b.sentAt, tuning.liveFor+2*s.patience()) {
-		return true // Its head will not be shown again.
-	}
-	if b.HasPutOff() {
-		return true
-	}
-	if b.Outstanding() {
-		return b.heavy
-	}
-	return b.readAt != 0 || b.recheckAt != 0 || b.reviewAt != 0 && b.reviewAt <= s.now+tuning.headStart
-}
-
-// reviewBoxes has every mailbox considered for a write within a while.
-func (dp *depositor) reviewBoxes(within time.Duration) {
-	for _, l := range dp.s.links {
-		if l.box != nil {
-			dp.s.sooner(&l.box.reviewAt, within)
-		}
-	}
-}
 
 // tendMailboxes sends the reads and check-ins that are due.
 func (dp *depositor) tendMailboxes() {
 	s := dp.s
-	if s.passed(dp.depositAt) {
+	if s.clock.Passed(dp.depositAt) {
 		dp.depositAt = 0
-		dp.reviewBoxes(0)
+		s.links.ReviewBoxes(0)
 	}
-	if s.passed(dp.traceAt) {
+	if s.clock.Passed(dp.traceAt) {
 		dp.planTrace()
 	}
 	dp.shareReceipts()
 	dp.reviewChores()
 	dp.visitHome()
-	s.uploads.spreadAttachments()
+	s.uploads.SpreadAttachments()
 	dp.plans = nil
-	for _, l := range s.links {
-		b := l.box
+	for _, l := range s.links.All {
+		b := l.Box
 		if b == nil {
 			continue
 		}
-		if b.Outstanding() && !s.round.leaving {
+		if b.Outstanding() && !s.links.Leaving {
 			dp.awaitAnswer(l)
 			continue
 		}
 		dp.recheck(l)
-		if b.noticed && s.passed(b.readAt) && !b.Unread() {
-			b.readAt, b.noticed = 0, false
+		if b.Noticed && s.clock.Passed(b.ReadAt) && !b.Unread() {
+			b.ReadAt, b.Noticed = 0, false
 		}
 		switch {
-		case s.passed(b.readAt) && !s.round.leaving:
-			if s.mailboxesWaitUntil() <= s.now {
+		case s.clock.Passed(b.ReadAt) && !s.links.Leaving:
+			if s.peers.MailboxesWaitUntil() <= s.clock.Now {
 				dp.readBox(l)
 			}
-		case s.passed(b.reviewAt) && !s.jammed() && s.mailboxesWaitUntil() <= s.now && !dp.expectsEdits():
-			b.reviewAt = 0
+		case s.clock.Passed(b.ReviewAt) && !s.links.Jammed() && s.peers.MailboxesWaitUntil() <= s.clock.Now && !dp.expectsEdits():
+			b.ReviewAt = 0
 			dp.review(l)
 		}
 	}
 	dp.plans = nil
 }
 
-func (dp *depositor) awaitAnswer(l *link) {
+func (dp *depositor) awaitAnswer(l *link.Link) {
 	s := dp.s
-	b := l.box
-	if s.timedOut(after(b.lateAt, s.patience())) {
-		l.failing, l.rtt, b.lateAt = true, max(l.rtt, s.now-b.sentAt), 0
+	b := l.Box
+	if s.links.TimedOut(clock.After(b.LateAt, s.links.Patience())) {
+		l.Failing, l.RTT, b.LateAt = true, max(l.RTT, s.clock.Now-b.SentAt), 0
 	}
-	if s.timedOut(after(b.deadAt, 2*s.patience())) {
-		l.patience = min(2*max(l.patience, tuning.mailboxDead), tuning.mailboxDeadest)
+	if s.links.TimedOut(clock.After(b.DeadAt, 2*s.links.Patience())) {
+		l.Patience = min(2*max(l.Patience, tuning.MailboxDead), tuning.MailboxDeadest)
 		s.drop(l)
 	}
 }
 
-// request sends a read or a check-in that carries so many bytes of parts.
-func (dp *depositor) request(l *link, message wire.Message, size int) {
-	s := dp.s
-	b := l.box
-	extra := time.Duration(size) * time.Second / time.Duration(tuning.dripRate)
-	b.sentAt, b.stamp, b.heavy = s.now, s.own.Stamp(s.now), size > 0
-	b.lateAt, b.deadAt = s.now+tuning.mailboxLate+extra, s.now+max(l.patience, tuning.mailboxDead)+extra
-	s.chargeMailboxes(message)
-	s.send(l, message)
-}
-
 // readBox reads a mailbox. One at a time is asked for small parts, since they all have the same.
-func (dp *depositor) readBox(l *link) {
+func (dp *depositor) readBox(l *link.Link) {
 	s := dp.s
-	b := l.box
-	backlog := !dp.awaitsBacklog() && !b.wantsDeposits
+	b := l.Box
+	backlog := !s.links.AwaitsBacklog() && !b.WantsDeposits
 	if backlog {
-		b.backlogBy = s.now + s.patience()*2/5 // little over a round trip: it may be slow, and another not
+		b.BacklogBy = s.clock.Now + s.links.Patience()*2/5 // little over a round trip: it may be slow, and another not
 	}
-	if b.wantsDeposits || !b.Answered() {
-		b.readChanges = s.replica.Changes()
+	if b.WantsDeposits || !b.Answered() {
+		b.ReadChanges = s.replica.Changes()
 	}
-	b.fruitless = b.noticed
-	dp.request(l, s.hedge(l, b.Read(backlog, b.wantsDeposits)), 0)
-	b.readAt, b.noticed, b.wantsDeposits = 0, false, false
-}
-
-func (dp *depositor) awaitsBacklog() bool {
-	return dp.s.anyLink(func(l *link) bool { return l.box != nil && l.box.backlogBy > dp.s.now })
-}
-
-// allowForBacklog follows an answer. If that was late, another's small parts may be just behind it on a
-// narrow link. They are worth a wait where fetching them from this mailbox would take a dial.
-func (dp *depositor) allowForBacklog(answered *link) {
-	took := dp.s.now - answered.box.sentAt
-	for _, l := range dp.s.links {
-		if b := l.box; answered.leased && b != nil && b.backlogBy != 0 {
-			b.backlogBy = max(b.backlogBy, b.sentAt+min(3*took, tuning.liveFor))
-		}
-	}
+	b.Fruitless = b.Noticed
+	s.links.Request(l, s.links.Hedge(l, b.Read(backlog, b.WantsDeposits)), 0)
+	b.ReadAt, b.Noticed, b.WantsDeposits = 0, false, false
 }
 
 // expectsEdits reports whether what this device lacks is probably on its way. A statement written now would have to be written again.
 func (dp *depositor) expectsEdits() bool {
-	return !dp.s.round.leaving && dp.awaitsBacklog() && dp.s.anyPeer(dp.s.mustFetchFrom)
+	return !dp.s.links.Leaving && dp.s.links.AwaitsBacklog() && dp.s.peers.Any(dp.s.peers.MustFetchFrom)
 }
 
-func (dp *depositor) takeFromMailbox(l *link, message wire.Message) {
+func (dp *depositor) takeFromMailbox(l *link.Link, message wire.Message) {
 	s := dp.s
 	switch m := message.(type) {
 	case *wire.Changed:
@@ -177,77 +99,77 @@ func (dp *depositor) takeFromMailbox(l *link, message wire.Message) {
 		dp.takeRange(l, m)
 	case *wire.Uploaded:
 		s.replica.Findings.NoteAnswer(l.Server, m)
-		s.uploads.takeUploaded(l, m)
+		s.uploads.TakeUploaded(l, m, dp.uploadFacts())
 	case *wire.Refusal:
 		s.replica.Findings.NoteAnswer(l.Server, m)
 		dp.takeMailboxRefusal(l, m)
 	default:
-		s.reject(l, exchange.ErrUnasked)
+		s.links.Reject(l, exchange.ErrUnasked)
 	}
 }
 
 // takeMailboxRefusal goes on reading a mailbox that is only full. It counts as failing all the same, so that another stands in.
-func (dp *depositor) takeMailboxRefusal(l *link, r *wire.Refusal) {
-	b := l.box
+func (dp *depositor) takeMailboxRefusal(l *link.Link, r *wire.Refusal) {
+	b := l.Box
 	if r.Code != wire.RefusedFull || !b.TakeFull() {
 		dp.s.drop(l)
 		return
 	}
-	b.lateAt, b.deadAt, b.full, l.failing = 0, 0, true, true
-	dp.pauseBox(l)
+	b.LateAt, b.DeadAt, b.Full, l.Failing = 0, 0, true, true
+	dp.s.uploads.Pause(l, dp.uploadFacts())
 }
 
 // takeNotice plans a read. While a peer is here the same news is probably on its way by relay.
-func (dp *depositor) takeNotice(l *link, at wire.Position) {
+func (dp *depositor) takeNotice(l *link.Link, at wire.Position) {
 	s := dp.s
-	b := l.box
+	b := l.Box
 	b.Notice(at)
-	if b.readAt != 0 || !b.Unread() {
+	if b.ReadAt != 0 || !b.Unread() {
 		s.quiet = true
 		return
 	}
 	var wait time.Duration
-	if b.fruitless {
-		wait = tuning.liveFor // A liar can send any number of notices.
-	} else if s.relayOpen() && s.anyPeer(isHere) {
-		wait = s.patience() / 2
+	if b.Fruitless {
+		wait = tuning.LiveFor // A liar can send any number of notices.
+	} else if s.links.RelayOpen() && s.peers.Any(peer.IsHere) {
+		wait = s.links.Patience() / 2
 	}
-	b.noticed = true
-	s.sooner(&b.readAt, wait)
+	b.Noticed = true
+	s.clock.Sooner(&b.ReadAt, wait)
 }
 
-func (dp *depositor) takeCheckedIn(l *link, reply *wire.CheckedIn) {
+func (dp *depositor) takeCheckedIn(l *link.Link, reply *wire.CheckedIn) {
 	s := dp.s
-	b, asked := l.box, l.box.Outstanding()
+	b, asked := l.Box, l.Box.Outstanding()
 	a := b.TakeAnswer(reply)
 	if a.Err != nil {
-		s.reject(l, a.Err)
+		s.links.Reject(l, a.Err)
 	}
 	if !asked {
 		return
 	}
-	s.reject(l, a.FalseNotices...)
-	s.answeredByMailbox(l)
-	s.chargeMailboxes(reply)
-	b.lateAt, b.deadAt, b.backlogBy = 0, 0, 0
-	dp.allowForBacklog(l)
-	b.fruitless = b.fruitless && len(a.Slots) == 0
+	s.links.Reject(l, a.FalseNotices...)
+	s.links.AnsweredByMailbox(l)
+	s.links.ChargeMailboxes(reply)
+	b.LateAt, b.DeadAt, b.BacklogBy = 0, 0, 0
+	s.links.AllowForBacklog(l)
+	b.Fruitless = b.Fruitless && len(a.Slots) == 0
 	dp.takeSlots(l, a)
 	if a.Reset {
-		s.uploads.forgetAttached(l)
+		s.uploads.ForgetAttached(l)
 	}
 	// A peer's old receipt can be read again and again, and must not be reported each time.
-	if a.Reset || a.PeerLost && s.throttle(&l.lossSeenAt, tuning.recheckEvery) {
+	if a.Reset || a.PeerLost && s.clock.Throttle(&l.LossSeenAt, tuning.RecheckEvery) {
 		// Every device that the vault ever had may write at home, so a full box there has to drop idle slots.
 		if len(reply.Receipt.Marks) < wire.MaxSlots || !dp.hasMoved(l) {
 			b.ReportReset(a.Reset)
 		}
 		// If it only pretends to have restarted, a peer will get the proof from this receipt.
 		dp.shareLive = true
-		s.sooner(&dp.shareAt, 0)
+		s.clock.Sooner(&dp.shareAt, 0)
 	}
 	s.rival.refused = s.rival.refused || a.Overtaken && s.rival.overtaken
-	if l.box != b {
+	if l.Box != b {
 		return
 	}
 	if a.Err != nil && !a.Doubtful {
@@ -255,37 +177,37 @@ func (dp *depositor) takeCheckedIn(l *link, reply *wire.CheckedIn) {
 		return
 	}
 	dp.takeBacklog(l, reply.Backlog)
-	if l.box != b {
+	if l.Box != b {
 		return
 	}
 	s.round.noteAnswer(l)
-	l.patience, s.round.glanced = 0, true
-	if !b.heavy {
-		l.rtt = max(s.now-b.sentAt, l.rtt/2, 1)
+	l.Patience, s.round.glanced = 0, true
+	if !b.Heavy {
+		l.RTT = max(s.clock.Now-b.SentAt, l.RTT/2, 1)
 	}
 	if !reply.ReadOnly {
 		// A mailbox that takes the statement may still be refusing parts.
-		if reply.Limit != 0 || len(b.pending) == 0 && b.pause.gap == 0 {
+		if reply.Limit != 0 || len(b.Pending) == 0 && b.Pause.Gap == 0 {
 			s.replica.Findings.NoteAnswer(l.Server, reply)
 		}
-		dp.saveWithin(tuning.slotSave)
+		dp.saveWithin(tuning.SlotSave)
 		dp.checkedIn(l, reply.Limit != 0 || a.Overtaken)
 	}
-	b.noteLimit(reply.Limit)
-	l.failing = a.Doubtful || b.full
+	b.NoteLimit(reply.Limit)
+	l.Failing = a.Doubtful || b.Full
 	if b.Unread() {
-		b.noticed = b.noticed || b.readAt == 0 // A read that a round owes is not a notice's.
-		s.sooner(&b.readAt, 0)
+		b.Noticed = b.Noticed || b.ReadAt == 0 // A read that a round owes is not a notice's.
+		s.clock.Sooner(&b.ReadAt, 0)
 	}
-	s.sooner(&b.reviewAt, 0)
+	s.clock.Sooner(&b.ReviewAt, 0)
 }
 
 // takeSlots reads the heads of an answer as one batch.
-func (dp *depositor) takeSlots(l *link, a exchange.Answer) {
+func (dp *depositor) takeSlots(l *link.Link, a exchange.Answer) {
 	s := dp.s
-	b := l.box
+	b := l.Box
 	heads, rejected := b.OpenSlots(a)
-	s.reject(l, rejected...)
+	s.links.Reject(l, rejected...)
 	var batch []*replica.Mail
 	for _, head := range heads {
 		if head.Letter != nil {
@@ -293,29 +215,29 @@ func (dp *depositor) takeSlots(l *link, a exchange.Answer) {
 			continue
 		}
 		// Its writer has not heard of this device, or has removed it and may have left word.
-		if head.Sender != nil && s.peer(head.Sender.ID) != nil {
-			s.introduceSelf(s.peer(head.Sender.ID))
+		if head.Sender != nil && s.peers.Get(head.Sender.ID) != nil {
+			s.introduceSelf(s.peers.Get(head.Sender.ID))
 		}
-		s.send(l, b.FetchReply(a, head.Slot))
+		s.links.Send(l, b.FetchReply(a, head.Slot))
 	}
 	defer s.speaker.askWhose(l, slices.Clone(batch))
-	dp.readHeads(l, b, heads, &l.strangersAfter)
+	dp.readHeads(l, b, heads, &l.StrangersAfter)
 	dp.readEarlier(l, b, heads)
 	s.strangers.answerHeads(l, b, a, heads)
 }
 
 // readEarlier takes in the heads that are for this device's earlier keys. They come last, and one by
 // one, since a thief with those keys could make any number of peers seem to carry a removal.
-func (dp *depositor) readEarlier(l *link, b *box, heads []exchange.Head) {
+func (dp *depositor) readEarlier(l *link.Link, b *link.Box, heads []exchange.Head) {
 	s := dp.s
 	for _, head := range heads {
 		if head.Earlier == nil {
 			continue
 		}
-		m := mail{head.Earlier.Mail, contact{link: l}}
+		m := peer.Delivery{Mail: head.Earlier.Mail, Contact: link.Contact{Link: l}}
 		if s.vet(m) {
-			if p := s.read(m); p != nil && l.box == b && b.TakeEarlierOffer(p.known, head) {
-				p.source(l, true).revive(format.Tell)
+			if p := s.read(m); p != nil && l.Box == b && b.TakeEarlierOffer(p.Known, head) {
+				p.Source(l, true).Revive(format.Tell)
 			}
 		} else if m.Sender == nil && !s.replica.Boxes.WasOwnKey(m.Key) {
 			s.replica.Boxes.NoteUnopenedStranger()
@@ -323,8 +245,8 @@ func (dp *depositor) readEarlier(l *link, b *box, heads []exchange.Head) {
 	}
 }
 
-// readHeads takes in the heads that are for this device. A stranger's that comes before strangersAfter is put off.
-func (dp *depositor) readHeads(l *link, b *box, heads []exchange.Head, strangersAfter *time.Duration) {
+// readHeads takes in the heads that are for this device. A stranger's that comes before StrangersAfter is put off.
+func (dp *depositor) readHeads(l *link.Link, b *link.Box, heads []exchange.Head, strangersAfter *time.Duration) {
 	s := dp.s
 	var batch []*replica.Mail
 	for _, head := range heads {
@@ -336,22 +258,22 @@ func (dp *depositor) readHeads(l *link, b *box, heads []exchange.Head, strangers
 		return heads[slices.IndexFunc(heads, func(h exchange.Head) bool { return h.Mail == m })]
 	}
 	turnedAway := func(m *replica.Mail) bool {
-		head, tooSoon := headOf(m), s.now < *strangersAfter
-		heard := (!tooSoon || !head.Waited) && s.vetInTurn(mail{m, contact{link: l}}, strangersAfter)
+		head, tooSoon := headOf(m), s.clock.Now < *strangersAfter
+		heard := (!tooSoon || !head.Waited) && s.vetInTurn(peer.Delivery{Mail: m, Contact: link.Contact{Link: l}}, strangersAfter)
 		if tooSoon && (head.Waited || !m.Sender.Paired() && len(m.Acts) > 0) {
 			b.PutOff(head)
-			b.strangersAfter = max(b.strangersAfter, *strangersAfter)
+			b.StrangersAfter = max(b.StrangersAfter, *strangersAfter)
 		}
 		return !heard
 	}
 	for _, group := range s.replica.Gate.RemovalsFirst(batch) {
 		for _, m := range slices.DeleteFunc(group, turnedAway) {
-			p, head := s.readStored(mail{m, contact{link: l}}, wire.Mailbox.String()), headOf(m)
-			if p != nil && m.Stated != nil && l.box == b && b.TakeOffer(p.known, head) {
-				p.source(l, true).revive(format.Tell)
+			p, head := s.readStored(peer.Delivery{Mail: m, Contact: link.Contact{Link: l}}, wire.Mailbox.String()), headOf(m)
+			if p != nil && m.Stated != nil && l.Box == b && b.TakeOffer(p.Known, head) {
+				p.Source(l, true).Revive(format.Tell)
 			}
 			for _, request := range b.FetchOld(head) {
-				s.send(l, request)
+				s.links.Send(l, request)
 			}
 		}
 	}
@@ -361,114 +283,114 @@ func (dp *depositor) readHeads(l *link, b *box, heads []exchange.Head, strangers
 // own, so that the link's stays free for replies.
 func (dp *depositor) readPutOff() {
 	s := dp.s
-	for _, l := range slices.Clone(s.links) {
-		if b := l.box; b != nil && b.HasPutOff() && s.now >= b.strangersAfter {
-			dp.readHeads(l, b, b.TakePutOff(), &b.strangersAfter)
-			s.sooner(&b.reviewAt, 0)
+	for _, l := range slices.Clone(s.links.All) {
+		if b := l.Box; b != nil && b.HasPutOff() && s.clock.Now >= b.StrangersAfter {
+			dp.readHeads(l, b, b.TakePutOff(), &b.StrangersAfter)
+			s.clock.Sooner(&b.ReviewAt, 0)
 		}
 	}
 }
 
 // takeBacklog takes the parts that came with an answer. Replies are asked for slot by slot, so it leaves those out.
-func (dp *depositor) takeBacklog(l *link, backlog []wire.Backlog) {
+func (dp *depositor) takeBacklog(l *link.Link, backlog []wire.Backlog) {
 	for _, slot := range backlog {
-		if l.box != nil {
-			l.box.SortBacklog(slot)
+		if l.Box != nil {
+			l.Box.SortBacklog(slot)
 		}
 		for _, part := range slot.Parts {
-			if l.box != nil && !l.box.IsReply(part.ID) {
+			if l.Box != nil && !l.Box.IsReply(part.ID) {
 				dp.takeRange(l, &wire.Range{Slot: slot.Slot, Part: part.ID, Data: part.Data})
 			}
 		}
 	}
 }
 
-func (dp *depositor) takeRange(l *link, r *wire.Range) {
+func (dp *depositor) takeRange(l *link.Link, r *wire.Range) {
 	s := dp.s
-	if l.box.TakeReply(r) {
+	if l.Box.TakeReply(r) {
 		s.strangers.takeReply(l, r)
 		return
 	}
-	if b, wasOld := l.box, l.box.AwaitsOld(); b.TakeEnvelope(r) {
+	if b, wasOld := l.Box, l.Box.AwaitsOld(); b.TakeEnvelope(r) {
 		if dp.takeWholePart(l, r.Data); wasOld && !b.AwaitsOld() {
 			if err := s.replica.Migrator.FinishOldDeposit(); err != nil {
-				s.reject(l, err)
+				s.links.Reject(l, err)
 			}
 		}
 		return
 	}
-	depositor := l.box.Depositor(r.Slot)
+	depositor := l.Box.Depositor(r.Slot)
 	if depositor == nil {
 		return
 	}
-	src := s.peer(depositor.ID).source(l, true)
-	switch piece, err := l.box.Offer(depositor).OpenRange(r.Part, r.Offset, r.Data); {
+	src := s.peers.Get(depositor.ID).Source(l, true)
+	switch piece, err := l.Box.Offer(depositor).OpenRange(r.Part, r.Offset, r.Data); {
 	case err != nil:
-		s.reject(l, err)
-		s.downloads.failSource(src)
+		s.links.Reject(l, err)
+		s.downloads.FailSource(src)
 	case piece != nil:
-		s.downloads.takePiece(src, piece)
+		s.downloads.TakePiece(src, piece, s.readPage)
 	}
 }
 
-func (dp *depositor) takeWholePart(l *link, envelope []byte) {
+func (dp *depositor) takeWholePart(l *link.Link, envelope []byte) {
 	s := dp.s
 	if len(envelope) == 0 {
 		return
 	}
 	if opened, err := s.replica.Open(envelope); err != nil {
-		s.reject(l, err)
-	} else if m := (mail{opened, contact{link: l}}); s.vet(m) {
+		s.links.Reject(l, err)
+	} else if m := (peer.Delivery{Mail: opened, Contact: link.Contact{Link: l}}); s.vet(m) {
 		s.read(m)
 	}
 }
 
 // receipts returns this device's latest receipt from each mailbox in use.
 func (dp *depositor) receipts() (receipts []format.Receipt) {
-	for _, l := range dp.s.links {
-		if r, ok := dp.s.replica.Boxes.LastReceipt(l.Channel); l.wanted && !l.standby && ok && len(r.Marks) > 0 {
+	for _, l := range dp.s.links.All {
+		if r, ok := dp.s.replica.Boxes.LastReceipt(l.Channel); l.Wanted && !l.Standby && ok && len(r.Marks) > 0 {
 			receipts = append(receipts, r)
 		}
 	}
 	return receipts
 }
 
-func (dp *depositor) takeReceipt(p *peer, via *link, r format.Receipt) {
+func (dp *depositor) takeReceipt(p *peer.Peer, via *link.Link, r format.Receipt) {
 	s := dp.s
-	i := slices.IndexFunc(s.links, func(l *link) bool { return l.Role == wire.Mailbox && l.Channel == r.Box })
+	i := slices.IndexFunc(s.links.All, func(l *link.Link) bool { return l.Role == wire.Mailbox && l.Channel == r.Box })
 	if i < 0 {
 		return
 	}
-	l := s.links[i]
+	l := s.links.All[i]
 	var open *exchange.Mailbox
-	if l.box != nil {
-		open = l.box.Mailbox
+	if l.Box != nil {
+		open = l.Box.Mailbox
 	}
-	kept, err := s.x.TakeReceipt(p.known, l.Server, open, r)
+	kept, err := s.x.TakeReceipt(p.Known, l.Server, open, r)
 	if err != nil {
-		s.reject(via, err)
+		s.links.Reject(via, err)
 	}
 	if kept {
-		s.sooner(&s.saveAt, tuning.ackSave)
+		s.clock.Sooner(&s.saveAt, tuning.AckSave)
 	}
-	if kept && l.box != nil {
-		s.sooner(&l.box.recheckAt, tuning.recheckWait)
+	if kept && l.Box != nil {
+		s.clock.Sooner(&l.Box.RecheckAt, tuning.RecheckWait)
 	}
 }
 
 // recheck reads a mailbox if a peer's receipt shows more than it has shown here. The answer either covers
 // that receipt, or proves the mailbox stale.
-func (dp *depositor) recheck(l *link) {
+func (dp *depositor) recheck(l *link.Link) {
 	s := dp.s
-	b := l.box
-	if b.recheckAt == 0 || !s.round.hurry && !s.passed(b.recheckAt) {
+	b := l.Box
+	if b.RecheckAt == 0 || !s.round.hurry && !s.clock.Passed(b.RecheckAt) {
 		return
 	}
-	b.recheckAt = 0
+	b.RecheckAt = 0
 	// One from an earlier incarnation is never covered, and can come again and again.
 	same, other := b.Doubted()
-	if same || other && (l.recheckedChanges != s.replica.Changes() || !s.within(l.recheckedAt, tuning.recheckEvery)) {
-		l.recheckedAt, l.recheckedChanges = s.now, s.replica.Changes()
-		b.readAt, b.noticed = s.now, false
+	if same || other && (l.RecheckedChanges != s.replica.Changes() || !s.clock.Within(l.RecheckedAt, tuning.RecheckEvery)) {
+		l.RecheckedAt, l.RecheckedChanges = s.clock.Now, s.replica.Changes()
+		b.ReadAt, b.Noticed = s.clock.Now, false
 	}
 }

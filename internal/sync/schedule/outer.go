@@ -6,6 +6,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/reach"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/peer"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/servers/boxes"
 )
@@ -21,38 +24,38 @@ func (dl *dialler) visitOuter(calm bool) bool {
 		return false
 	}
 	// After an outage everybody returns at once, and peers may take long to show.
-	crowded := s.crowded() || s.within(s.round.reopenedAt, tuning.callSilent)
+	crowded := s.links.Crowded() || s.clock.Within(s.round.reopenedAt, tuning.CallSilent)
 	f := reach.Facts{Calm: calm, Crowded: crowded, NoOuter: !s.atlas.HasOuter(), Working: s.atlas.Working(func(route int) bool { return dl.health(dl.routed[route]).Failing })}
 	pressing := dl.outer.Need() != reach.None || (s.round.hurry || f.Working < reach.Enough) && !f.NoOuter
-	if !pressing && (!calm || !s.round.hurry && !s.throttle(&dl.outerAt, time.Minute)) {
+	if !pressing && (!calm || !s.round.hurry && !s.clock.Throttle(&dl.outerAt, time.Minute)) {
 		return false
 	}
-	f.Now, f.RoundAt, f.Wall, f.Pos = s.now, s.round.roundAt, s.wall, s.replica.Position()
-	f.Online = s.anyLink(func(l *link) bool { return l.Role != wire.Direct && l.works() })
+	f.Now, f.RoundAt, f.Wall, f.Pos = s.clock.Now, s.round.roundAt, s.clock.Wall, s.replica.Position()
+	f.Online = s.links.Any(func(l *link.Link) bool { return l.Role != wire.Direct && l.Works() })
 	f.Busy, f.Hurry = s.round.busy(), s.round.hurry && !s.allAnswered()
-	f.Unfound = f.Hurry && !s.anyPeer(s.answered) && len(s.Unfound()) > 0
+	f.Unfound = f.Hurry && !s.peers.Any(s.answered) && len(s.Unfound()) > 0
 	stored := reach.Memory(s.replica.Boxes.OuterVisits())
-	for _, p := range s.peers {
+	for _, p := range s.peers.All {
 		f.Peers = append(f.Peers, dl.outerFacts(p, stored.WrotePos))
 	}
 	memory, begun := dl.outer.Step(f, stored)
 	if memory != stored {
 		s.replica.Boxes.SetOuterVisits(boxes.OuterVisits(memory))
-		s.boxes.saveWithin(tuning.ackSave)
+		s.boxes.saveWithin(tuning.AckSave)
 	}
 	if begun {
-		s.again = true
-		s.boxes.reviewBoxes(0)
+		s.clock.Again = true
+		s.links.ReviewBoxes(0)
 	}
 	return begun
 }
 
-func (dl *dialler) outerFacts(p *peer, sent uint64) reach.Peer {
-	s, known := dl.s, p.known
+func (dl *dialler) outerFacts(p *peer.Peer, sent uint64) reach.Peer {
+	s, known := dl.s, p.Known
 	// A statement that has only now arrived may be old: a mailbox could deal them out, one an hour.
-	facts := reach.Peer{Away: s.absent(p), Ahead: s.mustFetchFrom(p), SpokeAt: max(known.Known, known.Heard, min(known.Arrived, known.Stated.Time))}
+	facts := reach.Peer{Away: s.absent(p), Ahead: s.peers.MustFetchFrom(p), SpokeAt: max(known.Known, known.Heard, min(known.Arrived, known.Stated.Time))}
 	lacked := s.replica.Graph().Outside(s.replica.ID(), known.Frontier, history.Likely)
-	if len(lacked) == 0 || !s.owes(p) {
+	if len(lacked) == 0 || !s.peers.Owes(p) {
 		return facts
 	}
 	facts.LacksSince = lacked[0].Stored
@@ -63,8 +66,8 @@ func (dl *dialler) outerFacts(p *peer, sent uint64) reach.Peer {
 }
 
 // onlyReads reports whether a mailbox is an outer one in which this device has no reason to take up room.
-func (dl *dialler) onlyReads(l *link) bool {
+func (dl *dialler) onlyReads(l *link.Link) bool {
 	s := dl.s
-	answers := func(p *peer) bool { return p.known.WaitsFor > l.box.Written() && s.x.HasSlot(l.Channel, p.known) }
-	return l.outer && l.standby && dl.outer.Need() < reach.Write && !s.anyPeer(answers) && !l.box.HasReplies()
+	answers := func(p *peer.Peer) bool { return p.Known.WaitsFor > l.Box.Written() && s.x.HasSlot(l.Channel, p.Known) }
+	return l.Outer && l.Standby && dl.outer.Need() < reach.Write && !s.peers.Any(answers) && !l.Box.HasReplies()
 }

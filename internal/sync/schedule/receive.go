@@ -10,109 +10,114 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
-	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/peer"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 )
-
-// mail is a letter and the way by which it came. The link is nil for a bundle.
-type mail struct {
-	*replica.Mail
-	contact
-}
 
 // Receive takes in a message from a path.
 func (s *Scheduler) Receive(path wire.Path, message wire.Message) {
 	s.replica.Tick()
-	l := s.byPath[path]
-	if l == nil || !l.open {
+	l := s.links.ByPath[path]
+	if l == nil || !l.Open {
 		return
 	}
-	l.heardAt = s.now
+	l.HeardAt = s.clock.Now
 	s.noteReceived(message)
 	packet, isPacket := message.(*wire.Packet)
 	_, isRefusal := message.(*wire.Refusal)
 	if isPacket {
-		l.aloneAt = 0
+		l.AloneAt = 0
 	}
 	switch {
 	case isPacket && exchange.IsToken(packet.Data):
-		s.takeToken(contact{l, packet.Peer}, packet.Data)
+		s.takeToken(link.Contact{Link: l, Conn: packet.Peer}, packet.Data)
 	case isPacket:
-		s.takeEnvelope(contact{l, packet.Peer}, packet.Data)
-	case l.box != nil:
+		s.takeEnvelope(link.Contact{Link: l, Conn: packet.Peer}, packet.Data)
+	case l.Box != nil:
 		s.boxes.takeFromMailbox(l, message)
 	case !isRefusal: // A relay that refuses hangs up.
-		s.reject(l, exchange.ErrUnasked)
+		s.links.Reject(l, exchange.ErrUnasked)
 	}
 }
 
 // vet decides whether to listen to the sender of a letter.
-func (s *Scheduler) vet(m mail) bool {
-	if m.link == nil {
+func (s *Scheduler) vet(m peer.Delivery) bool {
+	if m.Link == nil {
 		return s.vetInTurn(m, new(time.Duration))
 	}
-	return s.vetInTurn(m, &m.link.strangersAfter)
+	return s.vetInTurn(m, &m.Link.StrangersAfter)
 }
 
 // vetInTurn is vet, and checks a stranger's admissions only from a time that a costly failure puts off.
-func (s *Scheduler) vetInTurn(m mail, strangersAfter *time.Duration) bool {
+func (s *Scheduler) vetInTurn(m peer.Delivery, strangersAfter *time.Duration) bool {
 	unknown := m.Sender == nil
-	heard := s.replica.Vet(m.Mail, s.now >= *strangersAfter)
-	if heard && unknown && m.link != nil && m.Purpose == format.Tell && m.Statement == nil && m.Short == nil {
+	heard := s.replica.Vet(m.Mail, s.clock.Now >= *strangersAfter)
+	if heard && unknown && m.Link != nil && m.Purpose == format.Tell && m.Statement == nil && m.Short == nil {
 		s.round.newRound = true // It has answered this device's credentials, and waits to be greeted.
 	}
 	if m.NewOutsider {
 		s.speaker.announce = true
-		for _, p := range s.peers {
-			s.boxes.waitsForNews(p)
+		for _, p := range s.peers.All {
+			s.peers.WaitsForNews(p)
 		}
 	}
 	// Anyone who was ever a member can make up keys, so after a costly failure a path must wait.
 	const cheapTrial, waitPerAct = 8, 10 * time.Millisecond
 	if m.Wasted > cheapTrial {
-		*strangersAfter = s.now + time.Duration(m.Wasted)*waitPerAct
+		*strangersAfter = s.clock.Now + time.Duration(m.Wasted)*waitPerAct
 	}
-	s.reject(m.link, m.Refused...)
+	s.links.Reject(m.Link, m.Refused...)
 	m.Refused = nil
 	return heard
 }
 
 // read takes in a vetted letter, and returns its sender if that is still a peer.
-func (s *Scheduler) read(m mail) *peer {
-	x, p := s.x, s.peer(m.Sender.ID)
-	if p != nil && m.Copied && m.Stated != nil && m.Stated.Counter > p.known.Stated.Counter {
-		p.copiedAt = s.now
-		x.SetSpellOut(p.known, true)
+func (s *Scheduler) read(m peer.Delivery) *peer.Peer {
+	x, p := s.x, s.peers.Get(m.Sender.ID)
+	if p != nil && m.Copied && m.Stated != nil && m.Stated.Counter > p.Known.Stated.Counter {
+		p.CopiedAt = s.clock.Now
+		x.SetSpellOut(p.Known, true)
 	}
 	m.Ignore = s.rival.shadows
 	s.replica.Take(m.Mail)
-	s.reject(m.link, m.Refused...)
-	if p = s.peer(m.Sender.ID); p == nil {
+	s.links.Reject(m.Link, m.Refused...)
+	if p = s.peers.Get(m.Sender.ID); p == nil {
 		return nil
 	}
 	if m.Purpose == format.Dismissal {
 		s.introduceSelf(p) // If this device is still paired, it has only been mistaken for a stranger.
 		return nil
 	}
-	if m.Stated != nil && m.Stated.Counter == p.known.Stated.Counter && s.replica.Offers.TakeWants(p.known, m.Mail) {
+	if m.Stated != nil && m.Stated.Counter == p.Known.Stated.Counter && s.replica.Offers.TakeWants(p.Known, m.Mail) {
 		s.calls.peerMoved(p)
 	}
 	for _, r := range m.Receipts {
-		s.boxes.takeReceipt(p, m.link, r)
+		s.boxes.takeReceipt(p, m.Link, r)
 	}
 	if m.Progress {
-		s.downloads.progressed(p)
+		s.downloads.Progressed(p)
 	}
 	return p
 }
 
+// readPage takes in a page that has been fetched.
+func (s *Scheduler) readPage(page peer.Delivery, deposited bool) bool {
+	if !s.vet(page) || s.read(page) == nil {
+		return false
+	}
+	s.speaker.announce = s.speaker.announce || page.Progress && !deposited // Peers that wait for their turn can get it from here.
+	return true
+}
+
 // readStored takes in a letter from a mailbox or a bundle, which shows nothing of where its sender is now.
-func (s *Scheduler) readStored(m mail, route string) *peer {
+func (s *Scheduler) readStored(m peer.Delivery, route string) *peer.Peer {
 	p := s.read(m)
-	if p == nil || m.Stated == nil || m.Stated.Counter != p.known.Stated.Counter {
+	if p == nil || m.Stated == nil || m.Stated.Counter != p.Known.Stated.Counter {
 		return p
 	}
-	if p.known.TakeList(m.Letter, m.Stated); !s.within(p.spokeAt, tuning.liveFor) {
-		p.known.Route = route
+	if p.Known.TakeList(m.Letter, m.Stated); !s.clock.Within(p.SpokeAt, tuning.LiveFor) {
+		p.Known.Route = route
 	}
 	return p
 }
@@ -125,8 +130,8 @@ type sighting struct {
 	at        time.Duration
 }
 
-func (s *Scheduler) sight(sum [sha256.Size]byte, m mail) {
-	seen := sighting{sum: sum, at: s.now}
+func (s *Scheduler) sight(sum [sha256.Size]byte, m peer.Delivery) {
+	seen := sighting{sum: sum, at: s.clock.Now}
 	if m.Letter != nil && m.Sender != nil {
 		seen.sender, seen.revisions = m.Sender.ID, len(m.Revisions) > 0
 	}
@@ -134,21 +139,21 @@ func (s *Scheduler) sight(sum [sha256.Size]byte, m mail) {
 }
 
 // takeCopy follows an envelope that has come before, which only shows that its path works.
-func (s *Scheduler) takeCopy(from contact, first sighting) {
-	p := s.peer(first.sender)
+func (s *Scheduler) takeCopy(from link.Contact, first sighting) {
+	p := s.peers.Get(first.sender)
 	if s.quiet = true; p == nil {
 		return
 	}
-	s.timeCopy(from.link, first.at)
-	src := p.source(from.link, false)
-	known := src.heard && src.conn == from.conn
-	s.speaker.noteCarried(s.heardOn(p, from))
-	moved := s.preferRelay(p, from)
-	p.owedAck, s.quiet = moved && first.revisions || p.owedAck, known && !moved
+	s.peers.TimeCopy(from.Link, first.at)
+	src := p.Source(from.Link, false)
+	known := src.Heard && src.Conn == from.Conn
+	s.speaker.noteCarried(s.downloads.HeardOn(p, from))
+	moved := s.downloads.PreferRelay(p, from)
+	p.OwedAck, s.quiet = moved && first.revisions || p.OwedAck, known && !moved
 }
 
 // takeEnvelope takes in what another device has sent through a channel or a direct link.
-func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
+func (s *Scheduler) takeEnvelope(from link.Contact, envelope []byte) {
 	sum := sha256.Sum256(envelope)
 	if i := slices.IndexFunc(s.speaker.seen[:], func(o sighting) bool { return o.sum == sum }); i >= 0 {
 		s.takeCopy(from, s.speaker.seen[i])
@@ -156,18 +161,18 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	}
 	opened, unexpanded, err := s.x.OpenLive(envelope)
 	if err != nil {
-		s.reject(from.link, err)
+		s.links.Reject(from.Link, err)
 		return
 	}
-	m := mail{opened, from}
-	var p *peer
+	m := peer.Delivery{Mail: opened, Contact: from}
+	var p *peer.Peer
 	var before uint64
 	if m.Sender != nil {
-		if p = s.peer(m.Sender.ID); p != nil {
-			before = p.known.Stated.Counter
+		if p = s.peers.Get(m.Sender.ID); p != nil {
+			before = p.Known.Stated.Counter
 		}
 	}
-	if s.strangers.takeAside(m, true, func(envelope []byte) { s.sendTo(from, envelope) }) {
+	if s.strangers.takeAside(m, true, func(envelope []byte) { s.links.SendTo(from, envelope) }) {
 		s.sight(sum, m)
 		return
 	}
@@ -178,39 +183,39 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 		return
 	}
 	if p != nil && m.Purpose == format.Dismissal {
-		p.strangeAt = s.now
+		p.StrangeAt = s.clock.Now
 	}
 	if p = s.read(m); p == nil {
 		return
 	}
-	if src := p.source(from.link, false); p.showsRestart(m) && !s.mayBeCopied(p) {
-		s.restarted(p)
-	} else if src.heard && src.conn != from.conn && p.known.Stated.Counter > before && !s.mayBeCopied(p) {
-		p.repeats, p.briefing = repeats{}, briefing{} // It may have missed them. heardOn does the rest.
-	} else if !src.heard && m.Purpose == format.Ask {
-		s.downloads.askAgain(src)
+	if src := p.Source(from.Link, false); p.ShowsRestart(m) && !s.peers.MayBeCopied(p) {
+		s.downloads.Restarted(p)
+	} else if src.Heard && src.Conn != from.Conn && p.Known.Stated.Counter > before && !s.peers.MayBeCopied(p) {
+		p.ForgetAnswers() // It may have missed them. HeardOn does the rest.
+	} else if !src.Heard && m.Purpose == format.Ask {
+		s.downloads.AskAgain(src)
 	}
-	s.heardOn(p, from).revive(m.Purpose)
-	s.timePush(p, m, before)
-	if m.Stated != nil && m.Stated.Hash == p.known.Stated.Hash {
-		s.speaker.noteCarried(p.source(from.link, false))
+	s.downloads.HeardOn(p, from).Revive(m.Purpose)
+	s.peers.TimePush(p, m, before)
+	if m.Stated != nil && m.Stated.Hash == p.Known.Stated.Hash {
+		s.speaker.noteCarried(p.Source(from.Link, false))
 	}
 	if s.round.mustering != nil {
 		s.round.mustering.heard(p, m)
 	}
 	if m.SpellOut {
-		s.x.SetSpellOut(p.known, true)
+		s.x.SetSpellOut(p.Known, true)
 	}
-	if p.known.Stated.Counter > before || m.Progress {
+	if p.Known.Stated.Counter > before || m.Progress {
 		s.calls.replied(p, m)
 		s.speaker.mindCopies(p, m)
 	} else if m.Stated != nil && m.Stated.Counter == before {
-		s.preferRelay(p, from)
+		s.downloads.PreferRelay(p, from)
 	}
 	// An old statement may be a copy's, but on a full link it has more likely lain in a queue.
-	if unexpanded && (m.Short.Rest.Counter > p.known.Stated.Counter || !s.full() || s.copied(p)) {
-		p.unread = m.Short.Rest.Counter
-		if s.throttle(&p.spellAskedAt, max(tuning.gather, s.patience()/2)) {
+	if unexpanded && (m.Short.Rest.Counter > p.Known.Stated.Counter || !s.links.Full() || s.peers.Copied(p)) {
+		p.Unread = m.Short.Rest.Counter
+		if s.clock.Throttle(&p.SpellAskedAt, max(tuning.Gather, s.links.Patience()/2)) {
 			s.speaker.askToSpellOut(p, from)
 		}
 	}
@@ -218,57 +223,57 @@ func (s *Scheduler) takeEnvelope(from contact, envelope []byte) {
 	case m.Purpose >= format.Ask && m.Purpose <= format.PullRange:
 		s.takeRequest(p, m)
 	case m.Piece != nil:
-		if s.downloads.takePiece(s.heardOn(p, from), m.Piece) {
-			s.noteFull(p, m)
+		if s.downloads.TakePiece(s.downloads.HeardOn(p, from), m.Piece, s.readPage) {
+			s.peers.NoteFull(p, m)
 		}
-	case m.Purpose == format.Tell && m.Stated != nil && m.Stated.Hash != p.known.Stated.Hash:
+	case m.Purpose == format.Tell && m.Stated != nil && m.Stated.Hash != p.Known.Stated.Hash:
 		s.rival.takeOvertaken(p, m)
 	}
 	if m.Purpose == format.Answer || m.Offer != nil {
-		s.downloads.takeOffer(p, m)
+		s.downloads.TakeOffer(p, m)
 	}
 }
 
 // answerStranger handles a letter that was not listened to. p is its sender, if that is a peer.
-func (s *Scheduler) answerStranger(m mail, p *peer) {
+func (s *Scheduler) answerStranger(m peer.Delivery, p *peer.Peer) {
 	switch {
 	case m.IsFromStranger() && m.Unaddressed:
 		s.strangers.showCredentials(m)
 	case m.IsFromStranger(), m.Sender == nil && m.Acts == nil && m.Purpose != format.Dismissal:
-		s.speaker.askWho(m.contact)
+		s.speaker.askWho(m.Contact)
 	case !m.Sender.Paired() && (m.Letter == nil || m.Purpose != format.Dismissal):
 		s.dismiss(m)
 	case m.Sender != nil && !m.Sender.Paired() && m.Sender.ID != s.replica.ID():
-		s.dismissedBy[m.Sender.ID] = s.now
+		s.dismissedBy[m.Sender.ID] = s.clock.Now
 	case m.Unaddressed && p != nil:
-		s.speaker.takeWho(p, m.contact)
+		s.speaker.takeWho(p, m.Contact)
 	case p != nil:
 		s.calls.overhear(p)
-		s.quiet = isHere(p) && m.Letter == nil
+		s.quiet = peer.IsHere(p) && m.Letter == nil
 	case m.Sender != nil && m.Sender.ID == s.replica.ID():
 		s.rival.hinted = true
 	}
 }
 
 // dismiss answers a letter from a device that is not paired, now and then.
-func (s *Scheduler) dismiss(m mail) {
+func (s *Scheduler) dismiss(m peer.Delivery) {
 	if s.mayDismiss(m) {
-		s.sendTo(m.contact, s.replica.Letters.DismissalOf(m.Mail))
+		s.links.SendTo(m.Contact, s.replica.Letters.DismissalOf(m.Mail))
 	}
 }
 
 // mayDismiss reports whether the sender of a letter is due another dismissal, and counts that as sent.
-func (s *Scheduler) mayDismiss(m mail) bool {
+func (s *Scheduler) mayDismiss(m peer.Delivery) bool {
 	// Strangers can make up keys, so they share one allowance. It is for several at once, or of two that
 	// always speak together the second would never be told.
 	told, gap, most := s.dismissed, 5*time.Second, format.MaxMembers
 	if m.Sender == nil {
 		told, gap, most = s.turnedAway, 3*time.Second, 3
 	}
-	maps.DeleteFunc(told, func(_ format.PublicKey, at time.Duration) bool { return !s.within(at, gap) })
+	maps.DeleteFunc(told, func(_ format.PublicKey, at time.Duration) bool { return !s.clock.Within(at, gap) })
 	due := told[m.Key] == 0 && len(told) < most
 	if due {
-		told[m.Key] = s.now
+		told[m.Key] = s.clock.Now
 	}
 	return due
 }
@@ -276,25 +281,25 @@ func (s *Scheduler) mayDismiss(m mail) bool {
 // Dismiss tells a device that this one has just removed it.
 func (s *Scheduler) Dismiss(id format.DeviceID) {
 	m := s.replica.Roster().Get(id)
-	s.broadcast(s.carriers(), s.replica.Letters.Dismissal(m.LinkDH, m.Removals))
+	s.links.Broadcast(s.peers.Carriers(), s.replica.Letters.Dismissal(m.LinkDH, m.Removals))
 }
 
 // introduceSelf sends this device's admission to a peer that has turned out not to know it.
-func (s *Scheduler) introduceSelf(p *peer) {
+func (s *Scheduler) introduceSelf(p *peer.Peer) {
 	waits := s.replica.Strangers.AwaitsApproval()
-	if p.known.Stranger || !s.replica.Self().Paired() && !waits {
+	if p.Known.Stranger || !s.replica.Self().Paired() && !waits {
 		return
 	}
-	p.known.Stranger = true
-	if waits || p.known.Stated.Row(s.replica.ID()) != nil {
+	p.Known.Stranger = true
+	if waits || p.Known.Stated.Row(s.replica.ID()) != nil {
 		s.round.newRound = true
-		s.boxes.waitsForNews(p)
+		s.peers.WaitsForNews(p)
 	}
 }
 
 // takeRequest queues an answer. An old request may be a replay, or come from a
 // device that was rolled back and must be told so; it is answered sparingly.
-func (s *Scheduler) takeRequest(p *peer, m mail) {
+func (s *Scheduler) takeRequest(p *peer.Peer, m peer.Delivery) {
 	var at [2]uint64
 	switch {
 	case m.Purpose == format.PullRange && m.Range != nil:
@@ -305,41 +310,41 @@ func (s *Scheduler) takeRequest(p *peer, m mail) {
 		return
 	}
 	// On a slow path a request is often overtaken by its sender's next statement.
-	switch last := &p.requests[m.Purpose]; {
+	switch last := &p.Requests[m.Purpose]; {
 	case slices.Compare(at[:], last[:]) > 0:
 		*last = at
-		s.spoke(p, m.contact)
-	case at == *last && !s.copied(p) && s.within(p.spokeAt, tuning.liveFor):
+		s.downloads.Spoke(p, m.Contact)
+	case at == *last && !s.peers.Copied(p) && s.clock.Within(p.SpokeAt, tuning.LiveFor):
 		return // One greeting has come by two relays.
-	case m.Stated == nil || !s.throttle(&p.indulgedAt, time.Second):
+	case m.Stated == nil || !s.clock.Throttle(&p.IndulgedAt, time.Second):
 		return
 	default:
 		m.Purpose = format.Ask
 	}
-	p.known.TakeList(m.Letter, m.Stated)
-	r := request{mail: m, peer: p, superseded: m.Stated != nil && m.Stated.Hash != p.known.Stated.Hash}
+	p.Known.TakeList(m.Letter, m.Stated)
+	r := peer.Request{Delivery: m, Peer: p, Superseded: m.Stated != nil && m.Stated.Hash != p.Known.Stated.Hash}
 	// The peer may instead have come just too late for that greeting. A call mends that, but a round in a hurry ends sooner.
-	r.crossed = !s.round.hurry && s.within(s.speaker.greeting.at, s.patience()/2)
+	r.Crossed = !s.round.hurry && s.clock.Within(s.speaker.greeting.at, s.links.Patience()/2)
 	s.queue(r)
 }
 
-func (s *Scheduler) queue(r request) {
+func (s *Scheduler) queue(r peer.Request) {
 	if r.Purpose == format.Ask {
-		s.speaker.greetings = append(slices.DeleteFunc(s.speaker.greetings, func(o request) bool { return o.peer == r.peer && o.contact == r.contact }), r)
+		s.speaker.greetings = append(slices.DeleteFunc(s.speaker.greetings, func(o peer.Request) bool { return o.Peer == r.Peer && o.Contact == r.Contact }), r)
 	} else {
 		s.serving.pulls = append(s.serving.pulls, r)
 	}
 }
 
-func (s *Scheduler) takeToken(from contact, data []byte) {
-	t, err := s.x.OpenToken(from.link.Channel, data)
+func (s *Scheduler) takeToken(from link.Contact, data []byte) {
+	t, err := s.x.OpenToken(from.Link.Channel, data)
 	if err != nil {
-		s.reject(from.link, err)
+		s.links.Reject(from.Link, err)
 		return
 	}
-	var p *peer
+	var p *peer.Peer
 	if t.From != nil {
-		p = s.peer(t.From.ID)
+		p = s.peers.Get(t.From.ID)
 	}
 	switch t.Kind {
 	case exchange.Call:
@@ -347,12 +352,12 @@ func (s *Scheduler) takeToken(from contact, data []byte) {
 	case exchange.UpToDate:
 		if s.x.TakeUpToDate(t) {
 			s.calls.timeReply(p)
-			s.spoke(p, from)
+			s.downloads.Spoke(p, from)
 			s.out.StatusChanged = true
 		}
 	case exchange.Word:
 		for _, holder := range s.x.TakeWord(t) {
-			s.calls.peerMoved(s.peer(holder.ID))
+			s.calls.peerMoved(s.peers.Get(holder.ID))
 			s.out.StatusChanged = true
 		}
 	}
@@ -382,16 +387,16 @@ func (s *Scheduler) BundleChunk(h format.Hash) ([]byte, error) { return s.x.Bund
 // Unbundle takes in one envelope of a bundle. Flush after each.
 func (s *Scheduler) Unbundle(envelope []byte) error {
 	s.replica.Tick()
-	before := len(s.out.Rejections)
+	before := len(s.links.Rejections)
 	opened, err := s.replica.Open(envelope)
 	if err == nil && opened.Letter == nil {
 		if earlier, _ := s.replica.OpenEarlier(envelope); earlier != nil && s.replica.Vet(earlier, true) {
 			opened = earlier
 		}
 	}
-	switch m := (mail{Mail: opened}); {
+	switch m := (peer.Delivery{Mail: opened}); {
 	case err != nil:
-		s.reject(nil, err)
+		s.links.Reject(nil, err)
 	case m.Sender != nil && m.Sender.ID == s.replica.ID():
 		return errors.New("this device wrote the bundle itself")
 	case m.Letter == nil && s.replica.Letters.NoteStranger(opened):
@@ -403,11 +408,11 @@ func (s *Scheduler) Unbundle(envelope []byte) error {
 	case s.vet(m):
 		s.readStored(m, "bundle")
 		if m.Skipped {
-			s.reject(nil, errors.New("the bundle builds on revisions that this device lacks: write it again with everything"))
+			s.links.Reject(nil, errors.New("the bundle builds on revisions that this device lacks: write it again with everything"))
 		}
 	}
-	if len(s.out.Rejections) > before {
-		return s.out.Rejections[before].Err
+	if len(s.links.Rejections) > before {
+		return s.links.Rejections[before].Err
 	}
 	return nil
 }

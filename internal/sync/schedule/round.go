@@ -6,6 +6,10 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/schedule/clock"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/peer"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
@@ -14,8 +18,8 @@ type round struct {
 	s *Scheduler
 
 	newRound, roundOver bool
-	// hurry says that the device will not stay for what is put off, and leaving that its paths are about to close.
-	hurry, leaving bool
+	// hurry says that the device will not stay for what is put off.
+	hurry          bool
 	roundAt        time.Duration
 	roundCounter   uint64 // the first of this round's statements
 	glanced        bool   // a mailbox has answered since the replica was last told that they all had
@@ -29,9 +33,9 @@ type round struct {
 
 // Leave makes the next Flush send what was being put off, because the paths are about to close.
 func (s *Scheduler) Leave() {
-	s.round.hurry, s.round.leaving = true, true
-	s.downloads.keepAt = min(s.downloads.keepAt, s.now)
-	s.boxes.reviewBoxes(0)
+	s.round.hurry, s.links.Leaving = true, true
+	s.downloads.KeepAt = min(s.downloads.KeepAt, s.clock.Now)
+	s.links.ReviewBoxes(0)
 }
 
 // Refresh starts a new round. With hurry, nothing is put off until the round is over.
@@ -47,29 +51,29 @@ func (rd *round) startRound() {
 		rd.mustering = newMustering(s)
 	}
 	rd.mustered = rd.mustering != nil
-	rd.newRound, rd.roundOver, rd.roundAt, rd.roundCounter = false, false, s.now, s.replica.Rollback.Counter()+1
-	s.speaker.greeting, s.uploads.attached, rd.telling = greeting{}, nil, telling{}
+	rd.newRound, rd.roundOver, rd.roundAt, rd.roundCounter = false, false, s.clock.Now, s.replica.Rollback.Counter()+1
+	s.speaker.greeting, s.uploads.Attached, rd.telling = greeting{}, nil, telling{}
 	s.boxes.ownWaits = s.boxes.ownWaits || s.replica.Acks.LocalOnly() > 0 // Edits that were made offline have had no push.
-	s.sooner(&s.boxes.traceAt, tuning.roundLimit)                         // The last run may have been killed before it left one.
-	for _, p := range s.peers {
-		p.calls, p.askedAt, p.askedBack = retry{}, 0, false
-		if p.presence == away {
-			p.presence = unsure
+	s.clock.Sooner(&s.boxes.traceAt, tuning.RoundLimit)                   // The last run may have been killed before it left one.
+	for _, p := range s.peers.All {
+		p.Calls, p.AskedAt, p.AskedBack = clock.Retry{}, 0, false
+		if p.Presence == peer.Away {
+			p.Presence = peer.Unsure
 		}
 	}
-	for _, l := range s.links {
-		if l.open {
+	for _, l := range s.links.All {
+		if l.Open {
 			rd.visit(l)
 		}
 	}
 }
 
 // visit asks an open path for news.
-func (rd *round) visit(l *link) {
-	l.greet = true
-	if l.box != nil {
-		l.box.noticed = false // or the read would be dropped with a notice that is explained
-		rd.s.sooner(&l.box.readAt, 0)
+func (rd *round) visit(l *link.Link) {
+	l.Greet = true
+	if l.Box != nil {
+		l.Box.Noticed = false // or the read would be dropped with a notice that is explained
+		rd.s.clock.Sooner(&l.Box.ReadAt, 0)
 	}
 }
 
@@ -77,15 +81,15 @@ func (rd *round) visit(l *link) {
 func (s *Scheduler) changedAt() time.Duration { return max(s.round.advancedAt, s.round.roundAt) }
 
 // answered reports whether a peer has echoed a statement of this round.
-func (s *Scheduler) answered(p *peer) bool { return p.known.Echoed >= s.round.roundCounter }
+func (s *Scheduler) answered(p *peer.Peer) bool { return p.Known.Echoed >= s.round.roundCounter }
 
 func (s *Scheduler) allAnswered() bool {
-	return !s.anyPeer(func(p *peer) bool { return !s.answered(p) })
+	return !s.peers.Any(func(p *peer.Peer) bool { return !s.answered(p) })
 }
 
 // Answered reports whether a peer has provably spoken since the latest round began.
 func (s *Scheduler) Answered(id format.DeviceID) bool {
-	p := s.peer(id)
+	p := s.peers.Get(id)
 	return p != nil && s.answered(p)
 }
 
@@ -94,96 +98,96 @@ func (s *Scheduler) Idle() bool { return s.round.roundOver && !s.round.newRound 
 
 func (rd *round) busy() bool {
 	s := rd.s
-	working := func(l *link) bool { return l.box != nil && !l.failing && s.boxes.boxWorking(l.box) }
-	return rd.mustering != nil || s.downloads.fetching() || s.uploads.uploadTo != nil || s.speaker.announce || len(s.speaker.greetings)+len(s.speaker.fresh)+len(s.strangers.putOff) > 0 || s.boxes.shareAt != 0 || s.anyLink(working) || rd.waitsUntil() > s.now
+	working := func(l *link.Link) bool { return l.Box != nil && !l.Failing && s.links.BoxWorking(l.Box) }
+	return rd.mustering != nil || s.downloads.Fetching() || s.uploads.Target() != nil || s.speaker.announce || len(s.speaker.greetings)+len(s.speaker.fresh)+len(s.strangers.putOff) > 0 || s.boxes.shareAt != 0 || s.links.Any(working) || rd.waitsUntil() > s.clock.Now
 }
 
 // waitsUntil returns how long an answer that is expected may still take.
 func (rd *round) waitsUntil() (until time.Duration) {
 	s := rd.s
 	until = s.strangers.answerBy
-	anyOpen := s.anyLink(func(l *link) bool { return l.open })
-	for _, l := range s.links {
+	anyOpen := s.links.Any(func(l *link.Link) bool { return l.Open })
+	for _, l := range s.links.All {
 		until = max(until, rd.waitsFor(l))
-		if l.box != nil && l.box.AwaitsOld() {
-			until = max(until, l.box.sentAt+tuning.mailboxDeadest)
+		if l.Box != nil && l.Box.AwaitsOld() {
+			until = max(until, l.Box.SentAt+tuning.MailboxDeadest)
 		}
 		until = max(until, rd.firstAnswerBy(l))
 	}
-	for _, p := range s.peers {
-		until = max(until, p.busyUntil, s.speaker.introducedBy(p))
-		if s.mustFetchFrom(p) {
-			until = max(until, s.downloads.pullAt)
+	for _, p := range s.peers.All {
+		until = max(until, p.BusyUntil, s.speaker.introducedBy(p))
+		if s.peers.MustFetchFrom(p) {
+			until = max(until, s.downloads.PullAt)
 		}
-		if p.presence == here && s.owes(p) {
-			until = max(until, p.spokeAt+max(tuning.liveFor, s.patience()))
-			if s.lacksOwn(p) {
-				until = max(until, p.stalledAt) // By then it has them, or they are deposited.
+		if p.Presence == peer.Here && s.peers.Owes(p) {
+			until = max(until, p.SpokeAt+max(tuning.LiveFor, s.links.Patience()))
+			if s.peers.LacksOwn(p) {
+				until = max(until, p.StalledAt) // By then it has them, or they are deposited.
 			}
 		}
-		if rd.hurry && s.answered(p) && s.lacksOwn(p) && s.replica.Acks.LocalOnly() > 0 {
-			until = max(until, p.spokeAt+tuning.maxStall) // One late answer does not show that it has gone.
+		if rd.hurry && s.answered(p) && s.peers.LacksOwn(p) && s.replica.Acks.LocalOnly() > 0 {
+			until = max(until, p.SpokeAt+tuning.MaxStall) // One late answer does not show that it has gone.
 		}
-		if rd.hurry && s.answered(p) && s.mustFetchFrom(p) {
-			until = max(until, min(p.spokeAt+tuning.maxStall, rd.roundAt+tuning.roundLimit)) // for the next pull
+		if rd.hurry && s.answered(p) && s.peers.MustFetchFrom(p) {
+			until = max(until, min(p.SpokeAt+tuning.MaxStall, rd.roundAt+tuning.RoundLimit)) // for the next pull
 		}
-		if rd.hurry && s.answered(p) && s.within(p.spokeAt, tuning.maxStall) {
-			until = max(until, s.downloads.nextChunkPull(p))
+		if rd.hurry && s.answered(p) && s.clock.Within(p.SpokeAt, tuning.MaxStall) {
+			until = max(until, s.downloads.NextChunkPull(p))
 		}
-		if p.presence != away && !s.answered(p) {
+		if p.Presence != peer.Away && !s.answered(p) {
 			until = max(until, rd.unlessDeserted(s.calls.replyBy(p)))
 		}
 	}
 	if !s.allAnswered() {
-		until = max(until, rd.unlessDeserted(after(s.dials.standbyCalledAt, s.patience())))
+		until = max(until, rd.unlessDeserted(clock.After(s.dials.standbyCalledAt, s.links.Patience())))
 	}
 	switch {
 	case s.allAnswered():
 	case !anyOpen:
-		until = max(until, rd.roundAt+tuning.liveFor) // for discovery on the local network
+		until = max(until, rd.roundAt+tuning.LiveFor) // for discovery on the local network
 	case rd.deserted():
 		if rd.hurry && rd.needsAnswer() {
-			until = max(until, rd.roundAt+tuning.liveFor) // for a peer that is just starting
+			until = max(until, rd.roundAt+tuning.LiveFor) // for a peer that is just starting
 		}
 	case rd.hurry && rd.needsAnswer():
-		until = max(until, max(rd.roundAt, s.speaker.greeting.at)+max(3*s.patience(), tuning.liveFor)) // for a peer that is busy
+		until = max(until, max(rd.roundAt, s.speaker.greeting.at)+max(3*s.links.Patience(), tuning.LiveFor)) // for a peer that is busy
 	case s.replica.Acks.LocalOnly() > 0:
-		until = max(until, max(rd.roundAt, s.speaker.greeting.at)+3*s.patience()) // for a peer that only a call will reach
+		until = max(until, max(rd.roundAt, s.speaker.greeting.at)+3*s.links.Patience()) // for a peer that only a call will reach
 	}
 	return until
 }
 
 // firstAnswerBy returns how long a new direct link may take to bring a peer that has not answered. Its
 // other end knows the vault's secret, so a peer is probably there, even one that was given up before.
-func (rd *round) firstAnswerBy(l *link) time.Duration {
+func (rd *round) firstAnswerBy(l *link.Link) time.Duration {
 	s := rd.s
-	if l.Role != wire.Direct || s.allAnswered() || s.anyPeer(func(p *peer) bool { return s.answered(p) && p.heardBy(l) }) {
+	if l.Role != wire.Direct || s.allAnswered() || s.peers.Any(func(p *peer.Peer) bool { return s.answered(p) && p.HeardBy(l) }) {
 		return 0
 	}
-	return l.since + tuning.maxStall
+	return l.Since + tuning.MaxStall
 }
 
 // needsAnswer reports whether the round will fall short unless a peer answers, and one may well be there.
 func (rd *round) needsAnswer() bool {
 	s := rd.s
-	read := s.anyLink(func(l *link) bool { return l.box != nil && l.box.Answered() && !s.OnlyVisits(l.Path) })
-	if !s.anyPeer(s.answered) && (!read || s.replica.IsRestored()) {
+	read := s.links.Any(func(l *link.Link) bool { return l.Box != nil && l.Box.Answered() && !s.OnlyVisits(l.Path) })
+	if !s.peers.Any(s.answered) && (!read || s.replica.IsRestored()) {
 		return true
 	}
-	lastLive := func(p *peer) bool {
-		return p.known.Route == wire.Relay.String() && s.replica.Since(p.known.Arrived) < tuning.beacon
+	lastLive := func(p *peer.Peer) bool {
+		return p.Known.Route == wire.Relay.String() && s.replica.Since(p.Known.Arrived) < tuning.Beacon
 	}
-	return s.anyPeer(func(p *peer) bool {
-		return !s.answered(p) && (s.mustFetchFrom(p) || lastLive(p) && s.replica.Acks.LocalOnly() > 0)
+	return s.peers.Any(func(p *peer.Peer) bool {
+		return !s.answered(p) && (s.peers.MustFetchFrom(p) || lastLive(p) && s.replica.Acks.LocalOnly() > 0)
 	})
 }
 
 // settledAt is when the usual servers were last changed, or the round began.
 func (rd *round) settledAt() time.Duration {
 	at := rd.roundAt
-	for _, l := range rd.s.links {
-		if l.wanted && !l.spare {
-			at = max(at, l.since)
+	for _, l := range rd.s.links.All {
+		if l.Wanted && !l.Spare {
+			at = max(at, l.Since)
 		}
 	}
 	return at
@@ -191,18 +195,18 @@ func (rd *round) settledAt() time.Duration {
 
 func (rd *round) roundDeadlines() []time.Duration {
 	s := rd.s
-	deadlines := []time.Duration{rd.roundAt + tuning.beacon, s.rival.twin.deadline(s.now), s.strangers.heardBy}
+	deadlines := []time.Duration{rd.roundAt + tuning.Beacon, s.rival.twin.deadline(s.clock.Now), s.strangers.heardBy}
 	if (!rd.roundOver || rd.hurry) && rd.mustering == nil {
-		deadlines = append(deadlines, rd.waitsUntil(), rd.roundAt+tuning.roundLimit)
+		deadlines = append(deadlines, rd.waitsUntil(), rd.roundAt+tuning.RoundLimit)
 	}
-	for _, l := range s.links {
+	for _, l := range s.links.All {
 		deadlines = append(deadlines, rd.firstAnswerBy(l))
 	}
-	for _, p := range s.peers {
-		deadlines = append(deadlines, p.staleAt)
+	for _, p := range s.peers.All {
+		deadlines = append(deadlines, p.StaleAt)
 	}
 	if !s.allAnswered() {
-		deadlines = append(deadlines, rd.roundAt+tuning.staleWait, rd.roundAt+tuning.callSilent, rd.settledAt()+tuning.roundLimit)
+		deadlines = append(deadlines, rd.roundAt+tuning.StaleWait, rd.roundAt+tuning.CallSilent, rd.settledAt()+tuning.RoundLimit)
 	}
 	return deadlines
 }
@@ -211,16 +215,16 @@ func (rd *round) roundDeadlines() []time.Duration {
 // since peers had no reason to leave anything there.
 func (rd *round) looking() bool {
 	s := rd.s
-	usual := func(l *link) bool { return l.Role == wire.Mailbox && l.wanted && !l.spare }
-	answered := func(l *link) bool { return usual(l) && l.box != nil && l.box.Answered() }
-	awaited := func(l *link) bool { return usual(l) && !l.failing && !answered(l) }
-	return s.within(rd.roundAt, tuning.sweepFor) && (!s.dials.ramp.Over() || s.anyLink(awaited) || !s.anyLink(answered))
+	usual := func(l *link.Link) bool { return l.Role == wire.Mailbox && l.Wanted && !l.Spare }
+	answered := func(l *link.Link) bool { return usual(l) && l.Box != nil && l.Box.Answered() }
+	awaited := func(l *link.Link) bool { return usual(l) && !l.Failing && !answered(l) }
+	return s.clock.Within(rd.roundAt, tuning.SweepFor) && (!s.dials.ramp.Over() || s.links.Any(awaited) || !s.links.Any(answered))
 }
 
 // reviewRound ends the round, and starts the next one at the beacon.
 func (rd *round) reviewRound() {
 	s := rd.s
-	if s.passed(rd.roundAt + tuning.beacon) {
+	if s.clock.Passed(rd.roundAt + tuning.Beacon) {
 		rd.newRound = true
 	}
 	if rd.glanced && !rd.looking() {
@@ -231,13 +235,13 @@ func (rd *round) reviewRound() {
 	hurried := rd.hurry
 	if !rd.roundOver || rd.hurry {
 		busy := rd.busy() || !s.allAnswered() && s.dials.startStandby()
-		if hurried && !rd.leaving {
+		if hurried && !s.links.Leaving {
 			busy = s.dials.visitOuter(!busy) || busy
 		}
 		rd.hurry = rd.hurry && busy
-		rd.roundOver = rd.roundOver || !busy || s.passed(rd.roundAt+tuning.roundLimit)
+		rd.roundOver = rd.roundOver || !busy || s.clock.Passed(rd.roundAt+tuning.RoundLimit)
 	}
-	if s.passed(s.dials.standbyAt()) || (s.passed(s.dials.hedgeAt()) || rd.hurry && rd.mailboxesDeserted()) && !s.anyLink(s.isAnswering) {
+	if s.clock.Passed(s.dials.standbyAt()) || (s.clock.Passed(s.dials.hedgeAt()) || rd.hurry && rd.mailboxesDeserted()) && !s.links.Any(s.links.IsAnswering) {
 		s.dials.startStandby()
 	}
 	if !hurried {
@@ -252,30 +256,33 @@ func (rd *round) reviewRound() {
 // and when every server is slow, asking more of them would only add to the load.
 func (rd *round) calm(hurried bool) bool {
 	s := rd.s
-	quick := !s.slow() && s.dials.ramp.Over()
-	return rd.roundOver && (hurried || s.passed(rd.roundAt+tuning.callSilent) || quick && s.passed(rd.settledAt()+tuning.roundLimit))
+	quick := !s.links.Slow() && s.dials.ramp.Over()
+	return rd.roundOver && (hurried || s.clock.Passed(rd.roundAt+tuning.CallSilent) || quick && s.clock.Passed(rd.settledAt()+tuning.RoundLimit))
 }
 
 // mindSilence warns of overdue peers, and looks on every rank for those that have long been silent.
 func (rd *round) mindSilence(calm bool) {
 	s := rd.s
-	for _, p := range s.peers {
-		overdue := s.replica.Contact.Overdue(p.known)
+	for _, p := range s.peers.All {
+		overdue := s.replica.Contact.Overdue(p.Known)
 		if !overdue {
-			p.staleAt = 0
-		} else if p.staleAt == 0 {
-			p.staleAt = max(rd.roundAt+tuning.staleWait, s.now)
+			p.StaleAt = 0
+		} else if p.StaleAt == 0 {
+			p.StaleAt = max(rd.roundAt+tuning.StaleWait, s.clock.Now)
 		}
-		if overdue && (calm || s.passed(p.staleAt)) && !s.replica.Findings.Raised(findings.Stale, p.known.ID) {
-			s.replica.Findings.Report(findings.Finding{Kind: findings.Stale, Devices: []format.DeviceID{p.known.ID}})
+		if overdue && (calm || s.clock.Passed(p.StaleAt)) && !s.replica.Findings.Raised(findings.Stale, p.Known.ID) {
+			s.replica.Findings.Report(findings.Finding{Kind: findings.Stale, Devices: []format.DeviceID{p.Known.ID}})
 			s.replica.Places.SetSwept(0)
 		}
-		sweptLately := time.Duration(s.wall-s.replica.Places.Swept()).Abs() <= tuning.beacon/time.Millisecond
-		silent := overdue || s.replica.Since(max(p.known.Heard, p.known.Known)) > tuning.beacon
-		if calm && silent && !sweptLately && slices.ContainsFunc(s.links, func(l *link) bool { return l.open && l.Role != wire.Direct }) {
-			s.dials.sweepUntil = s.now + tuning.sweepFor
-			s.replica.Places.SetSwept(s.wall)
+		sweptLately := time.Duration(s.clock.Wall-s.replica.Places.Swept()).Abs() <= tuning.Beacon/time.Millisecond
+		silent := overdue || s.replica.Since(max(p.Known.Heard, p.Known.Known)) > tuning.Beacon
+		if calm && silent && !sweptLately && slices.ContainsFunc(s.links.All, func(l *link.Link) bool { return l.Open && l.Role != wire.Direct }) {
+			s.dials.sweepUntil = s.clock.Now + tuning.SweepFor
+			s.replica.Places.SetSwept(s.clock.Wall)
 			s.replica.Touch()
 		}
 	}
 }
+
+// Beacon is how often a device that is always on promises its peers a statement.
+func Beacon() time.Duration { return tuning.Beacon }

@@ -1,4 +1,4 @@
-// Package schedule decides when a device speaks, fetches, deposits and dials. It holds every timer, and
+// Package schedule decides when a device speaks, fetches, deposits and dials. With the packages below it, it holds every timer, and
 // does no I/O: a driver feeds it messages, calls Flush, makes the returned writes durable, and only then sends.
 //
 // Inputs only merge data and note what is owed. Flush decides what to send, so a burst of inputs costs one
@@ -16,6 +16,12 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
 	"keystead.example/keystead/internal/sync/routes"
+	"keystead.example/keystead/internal/sync/schedule/clock"
+	"keystead.example/keystead/internal/sync/schedule/fetch"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/peer"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
+	"keystead.example/keystead/internal/sync/schedule/upload"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -30,16 +36,10 @@ type Config struct {
 }
 
 // Send is a message to put on a path.
-type Send struct {
-	Path    wire.Path
-	Message wire.Message
-}
+type Send = link.Send
 
-// Rejection records input that was refused. It holds no secret.
-type Rejection struct {
-	Path wire.Path // zero for a bundle, or if no path is to blame
-	Err  error
-}
+// Rejection records input that was refused.
+type Rejection = link.Rejection
 
 // Output is what the driver must do, in the order of its fields.
 type Output struct {
@@ -61,12 +61,9 @@ type Scheduler struct {
 	replica *replica.Replica
 	x       *exchange.Exchange
 	out     Output
-	clock
 
+	quiet  bool // the latest input has left nothing for a Flush to do
 	online bool
-	peers  []*peer
-	links  []*link
-	byPath map[wire.Path]*link
 	atlas  *routes.Map // nil when it must be worked out again
 	// dismissed says when each removed device was last told so, and turnedAway each stranger.
 	dismissed, turnedAway map[format.PublicKey]time.Duration
@@ -74,7 +71,14 @@ type Scheduler struct {
 	// dismissedBy says when each member that is not paired last sent this device a dismissal, to no effect.
 	dismissedBy map[format.DeviceID]time.Duration
 
-	// Each part has its own timers, and reaches the peers, the links and the other parts through the Scheduler.
+	// Each of these is a package that knows only those above it here, and nothing of the Scheduler.
+	clock     *clock.Clock
+	links     *link.Table
+	peers     *peer.Table
+	downloads *fetch.Downloader
+	uploads   *upload.Uploader
+
+	// Each part has its own timers, and reaches those packages and the other parts through the Scheduler.
 	round     round
 	speaker   speaker
 	calls     calling
@@ -82,25 +86,24 @@ type Scheduler struct {
 	dials     dialler
 	strangers doorkeeper
 	rival     rivalry
-	downloads downloader
-	uploads   uploader
 	serving   serving
 
-	linkLoad
 	focus
 	upkeep
 }
 
 // New returns a scheduler for a replica that it makes from config, and that fill loads or creates.
 func New(cfg Config, config replica.Config, fill func(*replica.Replica) error) (*Scheduler, *replica.Replica, error) {
-	s := &Scheduler{cfg: cfg, byPath: map[wire.Path]*link{}}
+	s := &Scheduler{cfg: cfg, clock: new(clock.Clock)}
 	s.meetings, s.dismissedBy = map[meeting]time.Duration{}, map[format.DeviceID]time.Duration{}
 	s.dismissed, s.turnedAway = map[format.PublicKey]time.Duration{}, map[format.PublicKey]time.Duration{}
-	s.round.s, s.speaker.s, s.calls.s, s.boxes.s, s.dials.s, s.strangers.s, s.rival.s = s, s, s, s, s, s, s
-	s.downloads.s, s.uploads.s, s.serving.s = s, s, s
+	s.round.s, s.speaker.s, s.calls.s, s.boxes.s, s.dials.s, s.strangers.s, s.rival.s, s.serving.s = s, s, s, s, s, s, s, s
 	config.Wall, config.Rand, config.Observer = s.readClocks, cfg.Rand, observer{s}
 	r := replica.New(config)
 	s.replica, s.x = r, exchange.New(r, cfg.Rand)
+	s.links = link.NewTable(s.clock)
+	s.peers = peer.NewTable(s.clock, s.links, r, s.x)
+	s.downloads, s.uploads = fetch.New(s.clock, s.links, s.peers, r, s.x), upload.New(s.clock, s.links, s.peers, r)
 	if err := fill(r); err != nil {
 		return nil, nil, err
 	}
@@ -112,17 +115,17 @@ func New(cfg Config, config replica.Config, fill func(*replica.Replica) error) (
 // date, after which nothing heard earlier is recent.
 func (s *Scheduler) readClocks() int64 {
 	now, wall := s.cfg.Mono()+epoch, s.cfg.Wall().UnixMilli()
-	if s.now != 0 && (time.Duration(wall-s.wall)*time.Millisecond-(now-s.now)).Abs() > tuning.clockJump {
+	if s.clock.Now != 0 && (time.Duration(wall-s.clock.Wall)*time.Millisecond-(now-s.clock.Now)).Abs() > tuning.ClockJump {
 		s.round.newRound = true
 	}
-	s.now, s.wall = now, wall
+	s.clock.Now, s.clock.Wall = now, wall
 	return wall
 }
 
 // Flush finishes the work that inputs have left, and hands over what must be done.
 func (s *Scheduler) Flush() (Output, error) {
 	s.replica.Tick()
-	s.again = false
+	s.clock.Again = false
 	s.allowForLag()
 	s.watchRoom()
 	s.watchRot()
@@ -132,7 +135,7 @@ func (s *Scheduler) Flush() (Output, error) {
 	if s.round.newRound {
 		s.round.startRound()
 	}
-	s.downloads.keepArrivals()
+	s.downloads.KeepArrivals()
 	s.doUpkeep()
 	s.replica.CatchUp()
 	s.hearConfessions()
@@ -143,7 +146,7 @@ func (s *Scheduler) Flush() (Output, error) {
 	}
 	if s.online {
 		s.speaker.push()
-		s.downloads.download()
+		s.downloads.Download()
 		s.holdRepeats()
 		if s.round.mustering != nil {
 			s.round.mustering.speak()
@@ -155,7 +158,7 @@ func (s *Scheduler) Flush() (Output, error) {
 		}
 		s.rival.followHint()
 		s.boxes.tendMailboxes()
-		s.uploads.upload()
+		s.uploads.Upload(s.boxes.uploadFacts())
 		s.round.reviewRound()
 	} else {
 		s.speaker.fresh, s.speaker.greetings, s.serving.pulls, s.speaker.announce = nil, nil, nil, false
@@ -166,14 +169,15 @@ func (s *Scheduler) Flush() (Output, error) {
 }
 
 func (s *Scheduler) commit() (Output, error) {
-	changes, err := s.replica.Commit(!s.replica.MustWrite() && s.passed(s.saveAt))
+	changes, err := s.replica.Commit(!s.replica.MustWrite() && s.clock.Passed(s.saveAt))
 	if len(changes.Writes) > 0 {
 		s.saveAt = 0
 	}
 	out := s.out
+	out.Sends, out.Rejections = s.links.Drain()
 	changes.StatusChanged = changes.StatusChanged || out.StatusChanged
-	s.wakeAt = s.nextWake()
-	out.Transaction, out.Wake, s.out = changes, s.wakeAt-s.now, Output{}
+	s.clock.WakeAt = s.nextWake()
+	out.Transaction, out.Wake, s.out = changes, s.clock.WakeAt-s.clock.Now, Output{}
 	for _, fault := range changes.Faults {
 		out.Rejections = append(out.Rejections, Rejection{Err: fault})
 	}
@@ -183,25 +187,10 @@ func (s *Scheduler) commit() (Output, error) {
 // Settle makes the next Flush write all that is only in memory.
 func (s *Scheduler) Settle() {
 	s.replica.Aside.Hurry()
-	for _, p := range s.peers {
-		p.confessedAt = min(p.confessedAt, s.now)
+	for _, p := range s.peers.All {
+		p.ConfessedAt = min(p.ConfessedAt, s.clock.Now)
 	}
-	for _, deadline := range []*time.Duration{&s.checkpointAt, &s.saveAt, &s.downloads.keepAt} {
-		*deadline = min(*deadline, s.now)
-	}
-}
-
-func (s *Scheduler) send(l *link, message wire.Message) {
-	s.own.Sent(sizeOf(message), s.now)
-	s.out.Sends = append(s.out.Sends, Send{l.Path, message})
-}
-
-func (s *Scheduler) reject(l *link, errs ...error) {
-	for _, err := range errs {
-		r := Rejection{Err: err}
-		if l != nil {
-			r.Path = l.Path
-		}
-		s.out.Rejections = append(s.out.Rejections, r)
+	for _, deadline := range []*time.Duration{&s.checkpointAt, &s.saveAt, &s.downloads.KeepAt} {
+		*deadline = min(*deadline, s.clock.Now)
 	}
 }

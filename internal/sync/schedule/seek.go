@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 )
 
 // Seeker decides with which peers a direct link is worth its cost. It only reads the scheduler.
@@ -32,30 +33,30 @@ func (k *Seeker) Look(s *Scheduler, now bool) (search Search) {
 	if k.due == nil {
 		k.due = map[format.DeviceID]time.Duration{}
 	}
-	relayed := s.relayOpen()
-	now = now || s.replica.Joining() || !s.relayHoped()
-	for _, p := range s.peers {
+	relayed := s.links.RelayOpen()
+	now = now || s.replica.Joining() || !s.links.RelayHoped()
+	for _, p := range s.peers.All {
 		// One copy's word says nothing of the others.
-		differs := s.outstanding(p) || s.copied(p)
-		settled, due := s.answered(p) && !differs, k.due[p.known.ID]
+		differs := s.peers.Outstanding(p) || s.peers.Copied(p)
+		settled, due := s.answered(p) && !differs, k.due[p.Known.ID]
 		switch {
 		case relayed && settled:
 			due = 0
-		case now || len(s.replica.Stock.MissingChunks()) > 1 && s.replica.Stock.HasChunksFor(p.known):
-			due = s.now
+		case now || len(s.replica.Stock.MissingChunks()) > 1 && s.replica.Stock.HasChunksFor(p.Known):
+			due = s.clock.Now
 		case due == 0:
-			due = s.now + tuning.seekAfter + min(tuning.gather+s.patience()/2, tuning.seekAfter)
+			due = s.clock.Now + tuning.SeekAfter + min(tuning.Gather+s.links.Patience()/2, tuning.SeekAfter)
 		}
-		if k.due[p.known.ID] = due; due != 0 && due <= s.now {
-			search.Sought = append(search.Sought, p.known.ID)
+		if k.due[p.Known.ID] = due; due != 0 && due <= s.clock.Now {
+			search.Sought = append(search.Sought, p.Known.ID)
 			search.Unsettled = search.Unsettled || !settled
 			search.Pressing = search.Pressing || differs
-			search.Heard = search.Heard || s.within(p.spokeAt, tuning.liveFor)
+			search.Heard = search.Heard || s.clock.Within(p.SpokeAt, tuning.LiveFor)
 			continue
 		}
-		search.Spared = append(search.Spared, p.known.ID)
-		if due != 0 && (search.Again == 0 || due-s.now < search.Again) {
-			search.Again = due - s.now
+		search.Spared = append(search.Spared, p.Known.ID)
+		if due != 0 && (search.Again == 0 || due-s.clock.Now < search.Again) {
+			search.Again = due - s.clock.Now
 		}
 	}
 	return search

@@ -6,6 +6,8 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/exchange"
 	"keystead.example/keystead/internal/sync/gauge"
+	"keystead.example/keystead/internal/sync/schedule/peer"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/peering/offers"
 	"keystead.example/keystead/internal/vault/replica"
@@ -15,9 +17,9 @@ import (
 type serving struct {
 	s *Scheduler
 
-	pulls      []request
+	pulls      []peer.Request
 	servedAt   time.Duration
-	lastServed *peer
+	lastServed *peer.Peer
 	turns      gauge.Turns
 }
 
@@ -25,10 +27,10 @@ func (sv *serving) serve() {
 	s := sv.s
 	for _, r := range sv.pulls {
 		switch {
-		case !s.answerable(r):
+		case !s.peers.Answerable(r):
 		case !s.replica.Self().Paired():
 			if r.Stated != nil {
-				s.speaker.greetings, s.again = append(s.speaker.greetings, r), true
+				s.speaker.greetings, s.clock.Again = append(s.speaker.greetings, r), true
 			}
 		case r.Purpose == format.PullRange:
 			sv.serveRange(r)
@@ -37,15 +39,15 @@ func (sv *serving) serve() {
 		}
 	}
 	sv.pulls = nil
-	if sv.servedAt != 0 && !s.within(sv.servedAt, gauge.TurnFor) {
+	if sv.servedAt != 0 && !s.clock.Within(sv.servedAt, gauge.TurnFor) {
 		sv.servedAt = 0
 		s.x.Rest()
 	}
 }
 
-func (sv *serving) servePull(r request) {
+func (sv *serving) servePull(r peer.Request) {
 	s := sv.s
-	x, p := s.x, r.peer
+	x, p := s.x, r.Peer
 	letter := new(format.Letter)
 	if row := r.Stated.Row(s.replica.ID()); row == nil || row.Echo != s.replica.Statement().Counter {
 		letter = x.Letter(format.Tell)
@@ -53,58 +55,58 @@ func (sv *serving) servePull(r request) {
 	letter.Purpose, letter.Serial = format.Answer, r.Serial
 	var nodes []*history.Node
 	if r.Purpose == format.Pull {
-		nodes = sv.encloseBacklog(letter, p, r.asker())
+		nodes = sv.encloseBacklog(letter, p, r.Asker())
 	} else {
 		x.OfferChunks(letter, s.replica.Chunks().WantsOf(r.Letter), sv.inlineLimit())
 	}
-	s.sendTo(r.contact, s.seal(letter, nodes, p.known))
+	s.links.SendTo(r.Contact, s.peers.Seal(letter, nodes, p.Known))
 }
 
 // encloseBacklog adds what an asker lacks to an answer, or an offer of it. A peer that has just been sent much may
 // only be waiting for that, so it is offered the next lot.
-func (sv *serving) encloseBacklog(letter *format.Letter, p *peer, asker *replica.Peer) []*history.Node {
+func (sv *serving) encloseBacklog(letter *format.Letter, p *peer.Peer, asker *replica.Peer) []*history.Node {
 	s := sv.s
 	room := sv.inlineLimit()
-	if s.within(p.enclosedAt, tuning.holderWait) && p.known.Echoed < p.enclosedWith {
-		room = tuning.narrowInline
+	if s.clock.Within(p.EnclosedAt, tuning.HolderWait) && p.Known.Echoed < p.EnclosedWith {
+		room = tuning.NarrowInline
 	}
-	nodes := s.x.EncloseBacklog(letter, s.speaker.urgentActs(inReply, p), p.known, asker, room)
-	if len(offers.Within(nodes, offers.NodeSize, 2*tuning.narrowInline)) < len(nodes) {
-		p.enclosedAt, p.enclosedWith = s.now, s.replica.Statement().Counter
+	nodes := s.x.EncloseBacklog(letter, s.peers.UrgentActs(peer.InReply, p), p.Known, asker, room)
+	if len(offers.Within(nodes, offers.NodeSize, 2*tuning.NarrowInline)) < len(nodes) {
+		p.EnclosedAt, p.EnclosedWith = s.clock.Now, s.replica.Statement().Counter
 	}
 	return nodes
 }
 
 // inlineLimit bounds what rides in an answer. Over a jammed link more than a little is offered, so that it goes up once.
 func (sv *serving) inlineLimit() int {
-	if sv.s.narrow() && sv.s.jammed() {
-		return tuning.narrowInline
+	if sv.s.links.Narrow() && sv.s.links.Jammed() {
+		return tuning.NarrowInline
 	}
-	if sv.s.tripsAreDear() {
+	if sv.s.links.TripsAreDear() {
 		return exchange.PageLimit
 	}
 	return exchange.InlineLimit
 }
 
-func (sv *serving) serveRange(r request) {
+func (sv *serving) serveRange(r peer.Request) {
 	s := sv.s
-	p := r.peer
-	p.stalledAt = 0
+	p := r.Peer
+	p.StalledAt = 0
 	piece := &format.Piece{ID: r.Range.ID, Offset: r.Range.Offset, Busy: true}
-	queued := s.repeatsRange(p, r.Range) && s.jammed()
+	queued := s.peers.RepeatsRange(p, r.Range) && s.links.Jammed()
 	switch {
-	case r.Range.Idle || !queued && !sv.crowded(p) && (!s.x.Authored(p.known, r.Range.ID) || sv.turns.Admit(p.known.ID, r.Range, s.own.PeerDistance(), s.now)):
-		piece, sv.servedAt, sv.lastServed = s.x.Piece(p.known, r.Range), s.now, p
-	case s.throttle(&p.source(r.link, false).refusedAt, tuning.gather):
-		p.calls.at = s.now + tuning.presentGap // It will ask again.
+	case r.Range.Idle || !queued && !sv.crowded(p) && (!s.x.Authored(p.Known, r.Range.ID) || sv.turns.Admit(p.Known.ID, r.Range, s.links.Own.PeerDistance(), s.clock.Now)):
+		piece, sv.servedAt, sv.lastServed = s.x.Piece(p.Known, r.Range), s.clock.Now, p
+	case s.clock.Throttle(&p.Source(r.Link, false).RefusedAt, tuning.Gather):
+		p.Calls.At = s.clock.Now + tuning.PresentGap // It will ask again.
 	default:
 		return // One refusal does for a window of requests.
 	}
-	s.sendTo(r.contact, s.x.SealFull(&format.Letter{Piece: piece, Full: s.narrow() && s.full()}, p.known))
+	s.links.SendTo(r.Contact, s.x.SealFull(&format.Letter{Piece: piece, Full: s.links.Narrow() && s.links.Full()}, p.Known))
 }
 
 // crowded reports whether the link is narrow, and another reader has the use of it.
-func (sv *serving) crowded(p *peer) bool {
+func (sv *serving) crowded(p *peer.Peer) bool {
 	s := sv.s
-	return sv.lastServed != p && (s.jammed() || s.narrow()) && sv.servedAt != 0 && !s.timedOut(sv.servedAt+gauge.TurnFor)
+	return sv.lastServed != p && (s.links.Jammed() || s.links.Narrow()) && sv.servedAt != 0 && !s.links.TimedOut(sv.servedAt+gauge.TurnFor)
 }

@@ -9,13 +9,16 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/exchange"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/peer"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 )
 
 // This file handles what passes between devices that are not peers to each other yet, or never will be.
 
 // takeAside takes a letter that is no part of an exchange between peers, and reports whether that is all there is to it.
 // answer sends an envelope back the way that the letter came.
-func (dk *doorkeeper) takeAside(m mail, live bool, answer func(envelope []byte)) (done bool) {
+func (dk *doorkeeper) takeAside(m peer.Delivery, live bool, answer func(envelope []byte)) (done bool) {
 	s := dk.s
 	switch own := m.Sender != nil && m.Sender.ID == s.replica.ID(); {
 	case own && m.Letter == nil:
@@ -30,8 +33,8 @@ func (dk *doorkeeper) takeAside(m mail, live bool, answer func(envelope []byte))
 	case s.replica.Gate.HasCredentials(m.Mail):
 		return dk.takeCredentials(m, live, answer)
 	case m.Letter == nil && m.Sender != nil && live:
-		dk.greetUnaware(s.peer(m.Sender.ID), m.contact)
-	case !live || !s.jammed():
+		dk.greetUnaware(s.peers.Get(m.Sender.ID), m.Contact)
+	case !live || !s.links.Jammed():
 		if page := s.replica.Letters.NextChainPage(m.Mail); page != nil {
 			answer(page)
 		}
@@ -40,27 +43,27 @@ func (dk *doorkeeper) takeAside(m mail, live bool, answer func(envelope []byte))
 }
 
 // takeChainPage stores a page of a stranger's admissions, and asks for the next if there must be one.
-func (dk *doorkeeper) takeChainPage(m mail, answer func(envelope []byte)) {
+func (dk *doorkeeper) takeChainPage(m peer.Delivery, answer func(envelope []byte)) {
 	s := dk.s
-	if s.now < m.link.pagesAfter {
+	if s.clock.Now < m.Link.PagesAfter {
 		return
 	}
 	moved := s.replica.TakeChainPage(m.Mail)
-	if s.reject(m.link, m.Refused...); m.Wasted > 0 {
-		m.link.pagesAfter = s.now + time.Second
+	if s.links.Reject(m.Link, m.Refused...); m.Wasted > 0 {
+		m.Link.PagesAfter = s.clock.Now + time.Second
 	}
 	switch {
 	case m.Sender.Paired():
 		s.round.newRound = true
 	case moved && (m.Progress || s.mayDismiss(m)): // Any past member can make pages of admissions that are stored.
-		m.link.strangersAfter = 0 // Its sender's usual letters may now have enough of the chain.
+		m.Link.StrangersAfter = 0 // Its sender's usual letters may now have enough of the chain.
 		answer(s.replica.Letters.AskForChain(m.Key))
 	}
 }
 
 // meeting is a step towards a stranger by a live path.
 type meeting struct {
-	link   *link
+	link   *link.Link
 	key    format.PublicKey
 	answer bool
 }
@@ -70,7 +73,7 @@ type meeting struct {
 func (dk *doorkeeper) mayMeet(step meeting) bool {
 	s := dk.s
 	const most = 4
-	maps.DeleteFunc(s.meetings, func(_ meeting, at time.Duration) bool { return !s.within(at, tuning.maxStall) })
+	maps.DeleteFunc(s.meetings, func(_ meeting, at time.Duration) bool { return !s.clock.Within(at, tuning.MaxStall) })
 	taken := 0
 	for other := range s.meetings {
 		if other.link == step.link {
@@ -79,49 +82,49 @@ func (dk *doorkeeper) mayMeet(step meeting) bool {
 	}
 	due := s.meetings[step] == 0 && taken < most
 	if due {
-		s.meetings[step] = s.now
+		s.meetings[step] = s.clock.Now
 	}
 	return due
 }
 
 // showCredentials answers a stranger that asks who this device is.
-func (dk *doorkeeper) showCredentials(m mail) {
+func (dk *doorkeeper) showCredentials(m peer.Delivery) {
 	s := dk.s
-	if s.jammed() || !dk.mayMeet(meeting{link: m.link, key: m.Key}) {
+	if s.links.Jammed() || !dk.mayMeet(meeting{link: m.Link, key: m.Key}) {
 		return
 	}
 	if envelope := s.replica.Letters.DismissalOfDepositor(m.Mail); envelope != nil {
-		dk.afterMailboxes(m.link, func() { s.sendTo(m.contact, envelope) })
+		dk.afterMailboxes(m.Link, func() { s.links.SendTo(m.Contact, envelope) })
 	}
 }
 
 // takeCredentials answers a stranger that shows that it is paired, and reports whether that is all there is to its letter.
-func (dk *doorkeeper) takeCredentials(m mail, live bool, answer func(envelope []byte)) (done bool) {
+func (dk *doorkeeper) takeCredentials(m peer.Delivery, live bool, answer func(envelope []byte)) (done bool) {
 	s := dk.s
-	if s.now < m.link.strangersAfter {
+	if s.clock.Now < m.Link.StrangersAfter {
 		return false
 	}
 	envelope := s.replica.Letters.AnswerCredentials(m.Mail)
-	if envelope != nil && (!live || !s.jammed() && (m.Want != nil || dk.mayMeet(meeting{m.link, m.Key, true}))) {
-		dk.afterMailboxes(m.link, func() { answer(envelope) })
+	if envelope != nil && (!live || !s.links.Jammed() && (m.Want != nil || dk.mayMeet(meeting{m.Link, m.Key, true}))) {
+		dk.afterMailboxes(m.Link, func() { answer(envelope) })
 	}
 	return envelope != nil
 }
 
 // greetUnaware greets a peer that was away, is speaking to others, and has never heard of this device.
 // It would not speak to this one by itself, and the next call may be hours off.
-func (dk *doorkeeper) greetUnaware(p *peer, from contact) {
+func (dk *doorkeeper) greetUnaware(p *peer.Peer, from link.Contact) {
 	s := dk.s
-	if p != nil && p.presence == away && p.known.Stated.Row(s.replica.ID()) == nil && s.throttle(&p.indulgedAt, tuning.maxStall) {
+	if p != nil && p.Presence == peer.Away && p.Known.Stated.Row(s.replica.ID()) == nil && s.clock.Throttle(&p.IndulgedAt, tuning.MaxStall) {
 		s.speaker.takeWho(p, from)
 	}
 }
 
 // answerHeads follows a read. It replies to the writers that are not paired, and asks for the replies of a
 // stranger whose admission is out of reach, and of a twin in this device's own slot.
-func (dk *doorkeeper) answerHeads(l *link, b *box, a exchange.Answer, heads []exchange.Head) {
+func (dk *doorkeeper) answerHeads(l *link.Link, b *link.Box, a exchange.Answer, heads []exchange.Head) {
 	s := dk.s
-	if l.box != b {
+	if l.Box != b {
 		return
 	}
 	// Only a few get a reply, and the earlier identities of a renewed device will never read theirs.
@@ -135,32 +138,32 @@ func (dk *doorkeeper) answerHeads(l *link, b *box, a exchange.Answer, heads []ex
 	for _, head := range heads {
 		switch b.TurnAway(head); {
 		case head.Sender == nil && head.Letter != nil:
-			s.send(l, b.FetchReply(a, head.Slot))
+			s.links.Send(l, b.FetchReply(a, head.Slot))
 		case head.Sender != nil && head.Sender.ID == s.replica.ID():
 			s.rival.noteTwinSign()
 		}
 	}
 	if slot, shown := b.OwnSlot(a); shown {
 		s.rival.noteTwinSign()
-		s.send(l, b.FetchReply(a, slot))
+		s.links.Send(l, b.FetchReply(a, slot))
 	}
 	if a.Overtaken {
-		b.twinVersion = 0
+		b.TwinVersion = 0
 	}
 }
 
 // takeReply takes what a slot's writer has left for this device.
-func (dk *doorkeeper) takeReply(l *link, r *wire.Range) {
+func (dk *doorkeeper) takeReply(l *link.Link, r *wire.Range) {
 	s := dk.s
 	if len(r.Data) == 0 {
 		return
 	}
 	opened, err := s.replica.Open(r.Data)
 	if err != nil {
-		s.reject(l, err)
+		s.links.Reject(l, err)
 		return
 	}
-	m := mail{opened, contact{link: l}}
+	m := peer.Delivery{Mail: opened, Contact: link.Contact{Link: l}}
 	if m.Sender != nil || m.Letter == nil || m.Purpose == format.Dismissal {
 		dk.readReply(m)
 		return
@@ -171,12 +174,12 @@ func (dk *doorkeeper) takeReply(l *link, r *wire.Range) {
 	})
 }
 
-func (dk *doorkeeper) readReply(m mail) {
+func (dk *doorkeeper) readReply(m peer.Delivery) {
 	s := dk.s
-	b := m.link.box
+	b := m.Link.Box
 	reply := func(envelope []byte) {
 		b.Reply(m.Key, envelope)
-		s.sooner(&b.reviewAt, 0)
+		s.clock.Sooner(&b.ReviewAt, 0)
 	}
 	switch {
 	case dk.takeAside(m, false, reply):

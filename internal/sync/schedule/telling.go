@@ -6,6 +6,9 @@ import (
 
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/routes"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/peer"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -15,9 +18,9 @@ import (
 
 // telling is what the mailboxes have shown in a round.
 type telling struct {
-	read []*link // those that have answered
+	read []*link.Link // those that have answered
 	// awaited lists those that get the longer wait, since none that has answered can speak for them.
-	awaited []*link
+	awaited []*link.Link
 	counted bool
 }
 
@@ -25,7 +28,7 @@ type telling struct {
 func (s *Scheduler) TellingAnswers() uint64 { return s.round.tellingAnswers }
 
 // noteAnswer follows a mailbox's answer.
-func (rd *round) noteAnswer(l *link) {
+func (rd *round) noteAnswer(l *link.Link) {
 	t := &rd.telling
 	if !slices.Contains(t.read, l) {
 		t.read = append(t.read, l)
@@ -39,15 +42,15 @@ func (rd *round) wasRead(route int) bool {
 // Unfound returns the peers for which neither they nor a mailbox have spoken in this round, unless they are overdue or can have no news.
 func (s *Scheduler) Unfound() []*replica.Peer {
 	hasSlot := func(route int, p *replica.Peer) bool { return s.x.HasSlot(s.dials.routed[route].Channel, p) }
-	return facts(s.peersThat(func(p *peer) bool {
-		found := s.atlas != nil && s.atlas.Found(p.known, routes.Shown{Answered: s.round.wasRead, HasSlot: hasSlot})
-		return !found && !s.answered(p) && !s.replica.Contact.Overdue(p.known) && !s.replica.Contact.NeverSpoke(p.known)
+	return peer.Known(s.peers.That(func(p *peer.Peer) bool {
+		found := s.atlas != nil && s.atlas.Found(p.Known, routes.Shown{Answered: s.round.wasRead, HasSlot: hasSlot})
+		return !found && !s.answered(p) && !s.replica.Contact.Overdue(p.Known) && !s.replica.Contact.NeverSpoke(p.Known)
 	})...)
 }
 
 // MailboxAnswered reports whether one that peers may use has answered in this round.
 func (s *Scheduler) MailboxAnswered() bool {
-	return slices.ContainsFunc(s.round.telling.read, func(l *link) bool { return !s.OnlyVisits(l.Path) })
+	return slices.ContainsFunc(s.round.telling.read, func(l *link.Link) bool { return !s.OnlyVisits(l.Path) })
 }
 
 // OnEarlierList reports whether a peer has yet to hear that the owner has replaced its list of servers.
@@ -62,7 +65,7 @@ func (rd *round) reviewAnswers() {
 		return
 	}
 	awaited := slices.Concat(slices.DeleteFunc(s.atlas.Depots(), func(depot []int) bool { return slices.ContainsFunc(depot, rd.wasRead) })...)
-	if rd.hurry && !s.anyPeer(s.answered) {
+	if rd.hurry && !s.peers.Any(s.answered) {
 		for _, p := range s.Unfound() {
 			awaited = append(awaited, s.atlas.MailboxesOf(p)...)
 		}
@@ -78,48 +81,48 @@ func (rd *round) reviewAnswers() {
 // judgeRound counts the round if it has become telling. The paths must have been chosen.
 func (rd *round) judgeRound() {
 	s := rd.s
-	unread := func(l *link) bool {
-		waits := rd.waitsFor(l) > s.now || l.box != nil && l.box.readAt != 0 && !l.failing
+	unread := func(l *link.Link) bool {
+		waits := rd.waitsFor(l) > s.clock.Now || l.Box != nil && l.Box.ReadAt != 0 && !l.Failing
 		return l.Role == wire.Mailbox && waits && !slices.Contains(rd.telling.read, l)
 	}
-	if rd.telling.counted || !s.dials.standingBy && len(s.peers) > 0 {
+	if rd.telling.counted || !s.dials.standingBy && len(s.peers.All) > 0 {
 		return
 	}
-	if s.MailboxAnswered() && !s.anyLink(unread) && len(s.Unfound()) == 0 {
+	if s.MailboxAnswered() && !s.links.Any(unread) && len(s.Unfound()) == 0 {
 		rd.telling.counted = true
 		rd.tellingAnswers++
 	}
 }
 
 // waitsFor returns how long the round waits for a server to open, or a mailbox to answer.
-func (rd *round) waitsFor(l *link) time.Duration {
+func (rd *round) waitsFor(l *link.Link) time.Duration {
 	s := rd.s
 	var since time.Duration
 	switch {
-	case l.wanted && !l.open && (!l.failing || l.lateDial), l.connecting():
-		since = l.since
-	case l.box != nil && l.box.Outstanding():
-		since = l.box.sentAt
+	case l.Wanted && !l.Open && (!l.Failing || l.LateDial), l.Connecting():
+		since = l.Since
+	case l.Box != nil && l.Box.Outstanding():
+		since = l.Box.SentAt
 	default:
 		return 0
 	}
-	grace := max(tuning.liveFor, 2*s.patience())
+	grace := max(tuning.LiveFor, 2*s.links.Patience())
 	settle := slices.Contains(rd.telling.awaited, l) && !s.allAnswered()
 	switch {
-	case l.failing && settle && !s.anyPeer(s.answered):
-		return min(since, rd.settledAt()) + tuning.roundLimit // It may only be late. Asking again does not lengthen that.
-	case l.failing:
+	case l.Failing && settle && !s.peers.Any(s.answered):
+		return min(since, rd.settledAt()) + tuning.RoundLimit // It may only be late. Asking again does not lengthen that.
+	case l.Failing:
 		return 0
-	case settle || !s.anyLink(func(o *link) bool { return o.open }):
-		grace = max(grace, tuning.roundLimit)
+	case settle || !s.links.Any(func(o *link.Link) bool { return o.Open }):
+		grace = max(grace, tuning.RoundLimit)
 	}
 	return since + grace
 }
 
 // LacksSlot reports whether a mailbox that is in use, and not failing, has no word from this device yet.
 func (s *Scheduler) LacksSlot() bool {
-	return s.anyLink(func(l *link) bool {
-		return l.Role == wire.Mailbox && s.uploads.isUsual(l) && !l.failing && (l.box == nil || l.box.Written() == 0)
+	return s.links.Any(func(l *link.Link) bool {
+		return l.Role == wire.Mailbox && s.uploads.IsUsual(l) && !l.Failing && (l.Box == nil || l.Box.Written() == 0)
 	})
 }
 
@@ -127,17 +130,17 @@ func (s *Scheduler) LacksSlot() bool {
 // They need it to know where to leave large deposits. Its slots there may have been written before it knew.
 func (rd *round) askToFollow() {
 	s := rd.s
-	if s.anyLink(func(l *link) bool { return l.box != nil && s.uploads.isUsual(l) && l.works() }) {
+	if s.links.Any(func(l *link.Link) bool { return l.Box != nil && s.uploads.IsUsual(l) && l.Works() }) {
 		return
 	}
-	for _, p := range s.peers {
-		if p.presence != here {
-			s.boxes.waitsForNews(p)
+	for _, p := range s.peers.All {
+		if p.Presence != peer.Here {
+			s.peers.WaitsForNews(p)
 		}
 	}
 }
 
 // AwaitsMailbox reports whether a mailbox where peers deposit has taken a request and not answered it yet.
 func (s *Scheduler) AwaitsMailbox() bool {
-	return slices.ContainsFunc(s.round.telling.awaited, func(l *link) bool { return l.box != nil && l.box.Outstanding() })
+	return slices.ContainsFunc(s.round.telling.awaited, func(l *link.Link) bool { return l.Box != nil && l.Box.Outstanding() })
 }

@@ -7,6 +7,10 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/gauge"
+	"keystead.example/keystead/internal/sync/schedule/clock"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/peer"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 )
 
 // A running copy of this device, its twin, usually gets its edits from a peer. When no peer is here, the two
@@ -17,14 +21,14 @@ import (
 type twinning struct {
 	signAt time.Duration // when there was last a sign of one
 	hinted bool          // something has come under this device's key, which may be a replay
-	hint   retry
+	hint   clock.Retry
 	lane   uint8 // of the open mailboxes' slots
 
 	// version rises whenever the twin should hear anew, and opened is the last for which an exchange was opened.
 	version, opened uint64
 	changes         uint64
 	roundAt         time.Duration
-	open            retry
+	open            clock.Retry
 	reopen          bool          // once the exchange has ended, since a third copy may have missed out
 	leaveAt         time.Duration // before which no new letter goes to the mailboxes
 
@@ -38,7 +42,7 @@ type twinning struct {
 
 // deadline returns the earliest that is still to come, or none.
 func (t *twinning) deadline(now time.Duration) (first time.Duration) {
-	for _, at := range []time.Duration{t.hint.at, t.open.at, t.leaveAt} {
+	for _, at := range []time.Duration{t.hint.At, t.open.At, t.leaveAt} {
 		if at > now && (first == 0 || at < first) {
 			first = at
 		}
@@ -49,18 +53,18 @@ func (t *twinning) deadline(now time.Duration) (first time.Duration) {
 // noteTwinSign acts only on the first of a run of signs, since a twin takes what this device then sends as one.
 func (rv *rivalry) noteTwinSign() {
 	t := &rv.twin
-	if !rv.s.lately(t.signAt) {
+	if !rv.s.peers.RecentSign(t.signAt) {
 		t.version++
 	}
-	t.signAt = rv.s.now
+	t.signAt = rv.s.clock.Now
 }
 
 // takeFromTwin takes a letter under this device's own key. answer is nil if it came by a mailbox.
-func (rv *rivalry) takeFromTwin(m mail, answer func(envelope []byte)) {
+func (rv *rivalry) takeFromTwin(m peer.Delivery, answer func(envelope []byte)) {
 	s := rv.s
 	t := &rv.twin
 	genuine := s.replica.TakeFromTwin(m.Mail)
-	if s.reject(m.link, m.Refused...); !genuine {
+	if s.links.Reject(m.Link, m.Refused...); !genuine {
 		return
 	}
 	s.replica.Contact.NoteRepeats(m.Mail)
@@ -82,9 +86,9 @@ func (rv *rivalry) takeFromTwin(m mail, answer func(envelope []byte)) {
 	case m.Purpose == format.Answer:
 		t.opened = t.version
 		return
-	case !fresh && !s.throttle(&t.indulgedAt, time.Second):
+	case !fresh && !s.clock.Throttle(&t.indulgedAt, time.Second):
 		t.reopen = true
-		s.sooner(&t.open.at, tuning.liveFor)
+		s.clock.Sooner(&t.open.At, tuning.LiveFor)
 		return
 	case m.Purpose == format.Tell:
 		purpose = format.Ask
@@ -92,7 +96,7 @@ func (rv *rivalry) takeFromTwin(m mail, answer func(envelope []byte)) {
 	envelope := s.x.SealForTwin(s.x.EncloseForTwin(s.x.TwinLetter(purpose, t.marks), t.wants))
 	answer(envelope)
 	t.opened, t.changes = t.version, s.replica.Changes()
-	t.open = retry{at: s.now + tuning.liveFor + gauge.SlowestTime(sizeOf(&wire.Packet{Data: envelope}))}
+	t.open = clock.Retry{At: s.clock.Now + tuning.LiveFor + gauge.SlowestTime(link.SizeOf(&wire.Packet{Data: envelope}))}
 }
 
 // keepMarks takes over the replica's hints, which last only while a peer is ahead. It reports whether they say more.
@@ -119,24 +123,24 @@ func (rv *rivalry) tendTwin() {
 	s := rv.s
 	t := &rv.twin
 	rv.followLane()
-	if t.hinted && t.hint.at <= s.now {
+	if t.hinted && t.hint.At <= s.clock.Now {
 		t.hinted = false
-		t.hint.backOff(s.now, tuning.liveFor, tuning.recheckEvery)
+		t.hint.BackOff(s.clock.Now, tuning.LiveFor, tuning.RecheckEvery)
 		rv.noteTwinSign()
 	}
 	if t.changes != s.replica.Changes() || t.roundAt != s.round.roundAt {
 		t.changes, t.roundAt = s.replica.Changes(), s.round.roundAt
 		t.version++
 	}
-	if s.anyPeer(func(p *peer) bool { return !s.absent(p) }) || !s.replica.Rollback.MayHaveTwin() || s.jammed() && !s.round.leaving {
+	if s.peers.Any(func(p *peer.Peer) bool { return !s.absent(p) }) || !s.replica.Rollback.MayHaveTwin() || s.links.Jammed() && !s.links.Leaving {
 		return
 	}
-	likely := s.lately(t.signAt) || s.replica.Rollback.Twin() != nil
+	likely := s.peers.RecentSign(t.signAt) || s.replica.Rollback.Twin() != nil
 	// A device without peers sends nothing else by which a copy could notice it, and one that has met a copy may again.
-	if likely || len(s.peers) == 0 || s.replica.Rollback.MetCopy() {
+	if likely || len(s.peers.All) == 0 || s.replica.Rollback.MetCopy() {
 		rv.openWithTwin(likely)
 	}
-	if likely && (t.leaveAt <= s.now || s.round.hurry) {
+	if likely && (t.leaveAt <= s.clock.Now || s.round.hurry) {
 		rv.leaveForTwin()
 	}
 }
@@ -149,8 +153,8 @@ func (rv *rivalry) followLane() {
 		return
 	}
 	rv.twin.lane = s.replica.Rollback.Lane()
-	for _, l := range s.links {
-		if l.box != nil {
+	for _, l := range s.links.All {
+		if l.Box != nil {
 			s.out.Drop = append(s.out.Drop, l.Path)
 			s.lose(l)
 		}
@@ -160,35 +164,35 @@ func (rv *rivalry) followLane() {
 func (rv *rivalry) openWithTwin(likely bool) {
 	s := rv.s
 	t := &rv.twin
-	links := s.carriers()
+	links := s.peers.Carriers()
 	switch {
 	case len(links) == 0:
 		return
 	case t.opened != t.version:
-		t.opened, t.open.gap = t.version, 0
-	case !s.passed(t.open.at):
+		t.opened, t.open.Gap = t.version, 0
+	case !s.clock.Passed(t.open.At):
 		return
-	case !t.reopen && !s.x.DiffersFromTwin() && (t.counter != 0 || !s.within(t.signAt, tuning.callSilent)):
-		t.open = retry{}
+	case !t.reopen && !s.x.DiffersFromTwin() && (t.counter != 0 || !s.clock.Within(t.signAt, tuning.CallSilent)):
+		t.open = clock.Retry{}
 		return
 	default:
-		links = slices.DeleteFunc(slices.Clone(s.links), func(l *link) bool { return !l.open }) // The relays may be at fault.
+		links = slices.DeleteFunc(slices.Clone(s.links.All), func(l *link.Link) bool { return !l.Open }) // The relays may be at fault.
 	}
 	t.reopen = false
-	s.broadcast(links, s.x.SealForTwin(s.x.TwinLetter(format.Tell, t.marks)))
+	s.links.Broadcast(links, s.x.SealForTwin(s.x.TwinLetter(format.Tell, t.marks)))
 	if likely {
-		t.open.backOff(s.now, tuning.liveFor, s.calls.longestGap(s.changedAt(), tuning.awayGap))
+		t.open.BackOff(s.clock.Now, tuning.LiveFor, s.links.LongestGap(s.changedAt(), tuning.AwayGap))
 	}
 }
 
 func (rv *rivalry) leaveForTwin() {
 	s := rv.s
 	t := &rv.twin
-	for _, l := range s.links {
-		if b := l.box; b != nil && b.Answered() && !b.AwaitsReply() && b.twinVersion != t.version {
-			b.twinVersion, t.leaveAt = t.version, s.now+tuning.liveFor
+	for _, l := range s.links.All {
+		if b := l.Box; b != nil && b.Answered() && !b.AwaitsReply() && b.TwinVersion != t.version {
+			b.TwinVersion, t.leaveAt = t.version, s.clock.Now+tuning.LiveFor
 			b.LeaveForTwin(s.x.EncloseForTwin(s.x.TwinLetter(format.Answer, t.marks), t.wants))
-			s.sooner(&b.reviewAt, 0)
+			s.clock.Sooner(&b.ReviewAt, 0)
 		}
 	}
 }

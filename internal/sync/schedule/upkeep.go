@@ -3,6 +3,8 @@ package schedule
 import (
 	"time"
 
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/peering/peers"
 )
@@ -21,26 +23,26 @@ func (s *Scheduler) doUpkeep() {
 		s.upkeepAt, s.checkpointAt = 0, 0 // The repair makes it due again.
 		return
 	}
-	if s.passed(s.upkeepAt) {
+	if s.clock.Passed(s.upkeepAt) {
 		s.replica.RequestUpkeep()
 	}
 	if s.replica.UpkeepDue() {
 		s.upkeepAt = 0
-		fetching := s.downloads.promising(pageLane)
+		fetching := s.downloads.Promising(link.PageLane)
 		if waiting := s.replica.Upkeep(fetching); s.replica.Author() != nil && fetching {
-			s.upkeepAt = s.now + tuning.liveFor
+			s.upkeepAt = s.clock.Now + tuning.LiveFor
 		} else if waiting {
-			s.upkeepAt = s.now + time.Hour
+			s.upkeepAt = s.clock.Now + time.Hour
 		}
 	}
 	// Each upkeep starts the hour above afresh, whereas the sponsor's counts from its last word.
 	if left := s.replica.Contact.SponsorWaitLeft(); left > 0 {
-		s.sooner(&s.upkeepAt, left+time.Second)
+		s.clock.Sooner(&s.upkeepAt, left+time.Second)
 	}
 	if s.replica.Summaries.AwaitsPurgeCheckpoint() {
-		s.sooner(&s.upkeepAt, peers.PurgePatience+time.Second)
+		s.clock.Sooner(&s.upkeepAt, peers.PurgePatience+time.Second)
 	}
-	if s.passed(s.checkpointAt) {
+	if s.clock.Passed(s.checkpointAt) {
 		s.checkpointAt = 0
 		s.replica.Aside.BeginCheckpoint()
 	}
@@ -49,14 +51,14 @@ func (s *Scheduler) doUpkeep() {
 // hearConfessions raises the alarm without waiting longer for the revisions that would prove it,
 // since a server can withhold those.
 func (s *Scheduler) hearConfessions() {
-	for _, p := range s.peers {
+	for _, p := range s.peers.All {
 		// The statement may have come before the first branch did, or before a restart.
-		if s.replica.Alarms.UnreportedBranch(p.known) {
-			s.sooner(&p.confessedAt, tuning.proofWait)
+		if s.replica.Alarms.UnreportedBranch(p.Known) {
+			s.clock.Sooner(&p.ConfessedAt, tuning.ProofWait)
 		}
-		if s.passed(p.confessedAt) {
-			p.confessedAt = 0
-			s.replica.Alarms.ReportBranch(p.known)
+		if s.clock.Passed(p.ConfessedAt) {
+			p.ConfessedAt = 0
+			s.replica.Alarms.ReportBranch(p.Known)
 		}
 	}
 }
@@ -73,7 +75,7 @@ func (s *Scheduler) watchRot() {
 func (s *Scheduler) watchRoom() {
 	lacked, lacks := s.roomAt != 0, s.replica.Stock.WaitsForRoom()
 	if s.roomAt = 0; lacks {
-		s.roomAt = s.now + tuning.roomCheck
+		s.roomAt = s.clock.Now + tuning.RoomCheck
 	}
 	s.out.StatusChanged = s.out.StatusChanged || lacks != lacked
 	if lacked && !lacks {
