@@ -15,7 +15,7 @@ In the simulator, with five devices unless it says otherwise.
 |---|---|---|
 | Peers that agree are not called when the fourth mailbox comes into use: handshakes; messages | 5; 53 | 0; 5 |
 | A spare relay that answers first by datagram gets no connection while a usual one is dialled: handshakes at the return (with the row above) | 16 | 10 |
-| A peer that was lost with the relays counts as away at the next push (real devices) | 280 to 430 ms, for every edit until the fourth mailbox | 6 ms in the simulator; on real devices, none over 200 ms after the first second |
+| A peer that was lost with the relays counts as away at the next push (real devices) | 250 to 740 ms, for most edits until the fourth mailbox | 6 ms in the simulator; on real devices, none of those over 200 ms after the first second |
 | A reader that dials for a push too large for its lease asks for it: the slowest of 200 deliveries behind two relays that drop | 729 ms | 17 |
 | A trailing relay draws no peer back: median behind a slow and a tampering relay; a slow and a splitting one | 130; 523 ms | 4; 3 |
 
