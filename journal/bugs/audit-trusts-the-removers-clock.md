@@ -14,7 +14,9 @@ State: fixed
 **Cause.** A rewritten value counted only if the rewriting was dated after the removal. And the note that is made at erasing had only the stored edits with a later date, so all others were judged by theirs.
 
 **Fix.** A value whose date is not its edit's counts as rewritten, whenever that was. The note has how far each author had written before it heard, whatever the dates. A newcomer takes as much as it can from the removal's parents.
+The note is kept only if an unaware edit or checkpoint is dated after the removal. Kept always, it took the state from 1 kB to 38 kB in `TestPairingOutlastsVisitors`.
 
 **Limits.** A password that was changed before the date on the removal may be listed again, once history is erased or moved. A [newcomer](audit-on-a-newcomer-goes-by-dates.md) still goes by dates for the rest.
+An edit that a fast clock dated after the removal, and that was erased before it under a rightly dated checkpoint, is judged by when it arrived. That case was not tried.
 
 **Test.** Four of the eight cases of `TestAWrongClockHidesNoExposedPassword` failed before.

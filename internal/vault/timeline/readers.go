@@ -52,6 +52,9 @@ func (tl *Timeline) NoteUnaware() {
 	for _, m := range tl.trust.Roster().Members {
 		if removals, until := tl.shutOut(m); removals != nil && tl.unerased(removals) {
 			notes, _ := tl.unawareOf(m.ID, removals, until)
+			if !slices.ContainsFunc(notes, func(u unaware) bool { return u.To != 0 }) {
+				continue // The dates say as much, and the state must not grow with every device that has gone.
+			}
 			tl.state.Unaware = append(slices.DeleteFunc(tl.state.Unaware, func(u unaware) bool { return u.Removed == m.ID }), notes...)
 			tl.tx.Mark(txn.State)
 		}
