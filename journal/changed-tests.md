@@ -993,3 +993,16 @@ Each was taken out or broken, and the tests near it were run.
 | A listener's backlog; `ConnectAndSync` stays connected; nothing is said to an empty channel; no further mailbox opens as a handshake ends | Each has a new test, which failed |
 | No step for a failed redial; the dial ahead of a mailbox's trial; the staggered look at mailboxes | **No test failed, and none was added.** In the cases tried, the second gained 0.7 s of 47, and the others moved no count |
 | `ConnectAndSync` takes one round; `Share` waits for no helper that has yet to begin; stacks and timer slack | Not tried |
+
+### The last changes, up to 0ba86d70
+
+All by reading.
+
+| Change | Verdict |
+|---|---|
+| `sharing.txt` gives the daemon its peer's address | The `sync` must still succeed through the daemon that took over. **But a direct link can now bring that about,** so the script no longer needs the stopped servers to be found again |
+| `announcements.txt` has one more `sync` | The same demands. It avoids an exit code of 7 that errs towards caution |
+| `TestDamageThatOnlyACompactionMeetsIsHealedUnderLoad` holds back its own flushes | The same demands. It was the test's own flush that held the lock. Whether real writes can reach that stall was not tried |
+| `silent-relays-at-any-distance` | New, and no loosening. Despite its name it bounds the distance to 10 ms; by its author's count, 5 seeds of 20 fail at 20 |
+| `TestPairingOutlastsVisitors` failed after a fix to `audit` | The product was mended, and not the test. [The case that this leaves](bugs/audit-trusts-the-removers-clock.md), an edit under a fast clock, has no test |
+| The scheduler's six packages | The same script showed no change in any test function |
