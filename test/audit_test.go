@@ -220,3 +220,30 @@ func TestARemovalOfVersionOneExposesNoLaterPassword(t *testing.T) {
 	r.set(laptop, "new", "after the upgrade")
 	r.ok(theft{world: r.world}.exposed(laptop, "conflict/early", "conflict/late", "mail/home", "phone")) // Both conflicts have the same texts.
 }
+
+func TestAPasswordDatedAheadAndErasedBeforeARemovalIsExposed(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	for i, fast := range []string{"the remover", "another device"} {
+		t.Run("by "+fast, func(t *testing.T) {
+			t.Parallel()
+			w := beforeTheft(t)
+			all := []*device{w.laptop, w.nas, w.phone}
+			clock := w.shiftClock(all[i])
+			all[i].Disconnect()
+			clock.Store(int64(time.Hour))
+			w.set(all[i], "ahead", "dated an hour late")
+			clock.Store(0)
+			w.laptop.Connect()
+			w.nas.Connect()
+			w.converge(all...)
+			w.purgeAndErase(all, "changed")
+			w.ok(w.phone.Close())
+			w.setLater(w.laptop, "kept", "known too") // The removal then has no parent by the NAS.
+			w.ok(w.laptop.RemoveDevice("d2"))
+			w.erase()
+			w.ok(w.exposed(w.laptop, "ahead", "kept"))
+			w.ok(w.exposed(w.nas, "ahead", "kept"))
+		})
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/exposure"
@@ -52,13 +53,22 @@ func (tl *Timeline) NoteUnaware() {
 	for _, m := range tl.trust.Roster().Members {
 		if removals, until := tl.shutOut(m); removals != nil && tl.unerased(removals) {
 			notes, _ := tl.unawareOf(m.ID, removals, until)
-			if !slices.ContainsFunc(notes, func(u unaware) bool { return u.To != 0 }) {
+			if !slices.ContainsFunc(notes, func(u unaware) bool { return u.To != 0 }) && !tl.erasedCameAfter(until) {
 				continue // The dates say as much, and the state must not grow with every device that has gone.
 			}
 			tl.state.Unaware = append(slices.DeleteFunc(tl.state.Unaware, func(u unaware) bool { return u.Removed == m.ID }), notes...)
 			tl.tx.Mark(txn.State)
 		}
 	}
+}
+
+// erasedCameAfter reports whether, by this device's clock, some edit that is already erased arrived after a time.
+// Its date is no longer at hand, and may be later too.
+func (tl *Timeline) erasedCameAfter(time int64) bool {
+	late := func(a checkpoint.Arrival) bool { return a.Stored > time }
+	return len(tl.checkpoints.That(func(k *checkpoint.Checkpoint) bool {
+		return k.Base && (k.Stored > time || slices.ContainsFunc(k.Arrivals, late))
+	})) > 0
 }
 
 // unerased reports whether the history shows what came after some acts. Those of version 1 are no part of it.
