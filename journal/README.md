@@ -35,6 +35,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [six-mailboxes](six-mailboxes.md) | when `sync` may succeed on the word of mailboxes |
 | | [reach](reach.md) | a vault whose first six mailboxes all fail |
 | | [short-visits](short-visits.md), [unit-costs](unit-costs.md) | the round trips and bytes of a `sync`, and the processor time of each operation |
+| | [losing-the-relays](losing-the-relays.md) | edits while every relay is down or lying |
 | | [transfers](transfers.md) ‡ | backlogs and attachments on slow links |
 | | [measuring-the-link](measuring-the-link.md) | windows and turns by a link's rate and least round trip |
 | | [crowd](crowd.md) | input before timers, the muster, and what a return still costs |
@@ -66,6 +67,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [tail-on-slow-disks](tail-on-slow-disks.md) | whether the write-ahead tail earns its place |
 | | [large-vaults](large-vaults.md) | keeping work that grows with the vault out of an edit's way |
 | Programs | [replica](replica.md) | splitting what is accepted from when it is sent |
+| | [scheduler-packages](scheduler-packages.md) | what could leave the scheduler |
 | | [the-move](the-move.md), [library-and-lab-layout](library-and-lab-layout.md) | a tree and names that show the layers |
 | | [public-api](public-api.md) †, [apps](apps.md) | the library's calls, and what a phone app needs |
 | | [daemon](daemon.md) | sharing one vault between commands |
@@ -79,6 +81,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [simulated-turns](simulated-turns.md), [long-runs](long-runs.md) | the simulator, and what it found |
 | | [simulating-agreement](simulating-agreement.md) | holding erasing and cuts to their rules |
 | | [lab-fleet](lab-fleet.md), [checker](checker.md), [fleet-runs](fleet-runs.md) | running real devices by the thousand, and judging them |
+| | [light-devices](light-devices.md), [full-size-runs](full-size-runs.md) | the events at production size, and every large run with datagrams |
 | | [promises](promises.md) | checking the manual's promises from outside |
 | | [changed-tests](changed-tests.md) | the second check of each test that was changed |
 | Readings by models | [reading-version-2](reading-version-2.md) | the proofs, formats and cryptography of version 2 |

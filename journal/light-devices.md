@@ -69,7 +69,7 @@ an edit's p99 fell from 3.5 s to 0.33. The slowest still took 7 to 8 s, which we
 
 ## The events
 
-One run each, on 32 otherwise idle cores, over loopback. Times are the real devices'. None of these runs had the third or the fifth change.
+One run each, on 32 otherwise idle cores, over loopback. Times are the real devices'. None of these runs had the third or the fifth change. [Later runs](full-size-runs.md) met the two rows that are missed or not shown here.
 
 | Workload | Commit | Result | Target | |
 |---|---|---|---|---|

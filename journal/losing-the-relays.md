@@ -31,7 +31,7 @@ A 32nd of the workload on one core, with 15 honest servers, while the other core
 
 So the two are level at this size. The median with no relay is still worse, at 8 to 10 ms for 6 to 7. The first 20 s cannot be compared, since 22f47cc's lab is still connecting then.
 
-**At full size only the first four changes have run,** at `4e019541`. The three phases gave 7.4 ms, 1.44 s and 1.65 s, and relays were back in 5.2 s for 22f47cc's 4.3. A device cost 56 ms and 12 of servers, for 67 and 15 before.
+**At full size the first four changes ran** ([and later all](full-size-runs.md)) at `4e019541`. The three phases gave 7.4 ms, 1.44 s and 1.65 s, and relays were back in 5.2 s for 22f47cc's 4.3. A device cost 56 ms and 12 of servers, for 67 and 15 before.
 `ordinary-day` had an edit p99 of 45 ms for 22f47cc's 37, wakes 3.3 s for 4.4, and 4,779 processor seconds for 4,063.
 One calm phase proves little: by our estimate one vault in a hundred has two relays that drop or delay, and each run draws them anew.
 
