@@ -1006,3 +1006,8 @@ All by reading.
 | `silent-relays-at-any-distance` | New, and no loosening. Despite its name it bounds the distance to 10 ms; by its author's count, 5 seeds of 20 fail at 20 |
 | `TestPairingOutlastsVisitors` failed after a fix to `audit` | The product was mended, and not the test. [The case that this leaves](bugs/audit-trusts-the-removers-clock.md), an edit under a fast clock, has no test |
 | The scheduler's six packages | The same script showed no change in any test function |
+
+## A kill that came too late
+
+`TestAMoveThatIsCutShortLosesNothing` once ended its sweep at the first fault: the command had succeeded. Delaying the kill by two seconds gives the same failure.
+The sweep now ends only at a run in which no kill was sent, so it covers more faults. A success after a late kill is checked as a killed run is, and no longer has to have moved.

@@ -58,7 +58,7 @@ func (m *movers) background(device, script string) (stop func()) {
 	return sync.OnceFunc(func() { _, _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL), cmd.Wait() }) // its own group
 }
 
-// A fault runs a command on device b with its nth trouble. It returns the command's stdout, and whether it succeeded.
+// A fault runs a command on device b with its nth trouble. It returns the command's stdout, and whether it succeeded because no such trouble was left.
 type fault func(m *movers, n int, stdin string, argv ...string) (stdout string, succeeded bool)
 
 // killed kills the command after the nth of its calls that change a folder or make a write durable.
@@ -76,8 +76,9 @@ func killed(m *movers, n int, stdin string, argv ...string) (string, bool) {
 			_ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
 		}
 	}
+	// On a busy machine the kill can come after the command has ended. That must not pass for the end of its calls.
 	err = cmd.Wait()
-	return stdout.String(), err == nil
+	return stdout.String(), err == nil && n >= 0
 }
 
 // cramped leaves the command n steps of free space.
