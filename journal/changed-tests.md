@@ -1010,4 +1010,5 @@ All by reading.
 ## A kill that came too late
 
 `TestAMoveThatIsCutShortLosesNothing` once ended its sweep at the first fault: the command had succeeded. Delaying the kill by two seconds gives the same failure.
-The sweep now ends only at a run in which no kill was sent, so it covers more faults. A success after a late kill is checked as a killed run is, and no longer has to have moved.
+The sweep now ends only at a run in which no kill was sent, so it covers more faults. So does that of `TestFollowingThatIsCutShortLosesNothing`.
+A second model found that the first mend no longer held a success after a late kill to having moved. It is now held to that, as before.

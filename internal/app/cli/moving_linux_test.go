@@ -20,6 +20,7 @@ import (
 type movers struct {
 	*testing.T
 	root, card string
+	killSent   bool // in the latest run
 }
 
 func (m *movers) ok(err error) {
@@ -58,7 +59,7 @@ func (m *movers) background(device, script string) (stop func()) {
 	return sync.OnceFunc(func() { _, _ = syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL), cmd.Wait() }) // its own group
 }
 
-// A fault runs a command on device b with its nth trouble. It returns the command's stdout, and whether it succeeded because no such trouble was left.
+// A fault runs a command on device b with its nth trouble. It returns the command's stdout, and whether it succeeded.
 type fault func(m *movers, n int, stdin string, argv ...string) (stdout string, succeeded bool)
 
 // killed kills the command after the nth of its calls that change a folder or make a write durable.
@@ -77,8 +78,8 @@ func killed(m *movers, n int, stdin string, argv ...string) (string, bool) {
 		}
 	}
 	// On a busy machine the kill can come after the command has ended. That must not pass for the end of its calls.
-	err = cmd.Wait()
-	return stdout.String(), err == nil && n >= 0
+	err, m.killSent = cmd.Wait(), n < 0
+	return stdout.String(), err == nil
 }
 
 // cramped leaves the command n steps of free space.
@@ -97,7 +98,7 @@ func withEachFault(t *testing.T, test func(m *movers, trouble fault)) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			root, err := os.MkdirTemp("", "move") // short, for the sockets
-			m := &movers{t, root, strings.Repeat(rand.Text(), 4000)}
+			m := &movers{t, root, strings.Repeat(rand.Text(), 4000), false}
 			m.ok(err)
 			t.Cleanup(func() { _ = os.RemoveAll(root) })
 			if _, err := exec.LookPath("strace"); err != nil && name == "killed" {
@@ -156,7 +157,7 @@ func TestAMoveThatIsCutShortLosesNothing(t *testing.T) {
 		oldKey := m.sh("b", "keystead init --name b; "+fill+save)
 		want := m.sh("b", everything)
 		outcomes := map[string]int{}
-		for n, done := 0, false; !done; n++ {
+		for n, done := 0, false; !done || m.killSent; n++ {
 			m.sh("b", restore)
 			var key string
 			key, done = trouble(m, n, "", "keystead", "paper-key", "replace", "--yes", "--no-sync")
@@ -193,7 +194,7 @@ func TestFollowingThatIsCutShortLosesNothing(t *testing.T) {
 		stop()
 		key := m.sh("a", "keystead paper-key replace --yes --no-sync; cp -a a saved")
 		outcomes := map[string]int{}
-		for n, done := 0, false; !done; n++ {
+		for n, done := 0, false; !done || m.killSent; n++ {
 			want := m.sh("b", restore+"rm -r a; cp -a saved/a .; echo only-here | keystead set bank; "+everything)
 			code, stop := m.invite()
 			_, done = trouble(m, n, code, "keystead", "join", "--follow", "--name", "b")
