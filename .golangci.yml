@@ -37,7 +37,7 @@ linters:
               desc: lying servers and the simulator must not ship in the product
             - pkg: math/rand$
               desc: use crypto/rand, or math/rand/v2 for jitter
-        # Imports point down only. docs/architecture.md shows the layers.
+        # Imports point down only. docs/develop/architecture.md shows the layers.
         proto-folder:
           files: ["!$test", "**/internal/proto/**"]
           deny:

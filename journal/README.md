@@ -1,7 +1,7 @@
 # Journal
 
 Each file records one design decision: the problem, the options with their numbers, the wrong guesses, and the choice. The files are history, and
-their figures are of the commits that they name. For the product as it is, read the [architecture](../docs/architecture.md) and the rest of `docs/`.
+their figures are of the commits that they name. For the product as it is, read the [architecture](../docs/develop/architecture.md) and the rest of `docs/`.
 
 [bugs/](bugs/README.md) has a file for each bug, and an index of which are open.
 

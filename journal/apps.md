@@ -1,7 +1,7 @@
 # What does an app need of the library?
 
 **Decision.** A `mobile` package passes JSON and holds no logic. A keystore can protect both of a device's keys. A second process reads
-a snapshot with no lock. The pairing code names its servers. [docs/apps.md](../docs/apps.md) says how to use them.
+a snapshot with no lock. The pairing code names its servers. [docs/develop/apps.md](../docs/develop/apps.md) says how to use them.
 
 ## The problem
 gobind skipped `Open`, `Put`, `Get`, `Sync` and most of the rest, since it passes no context, map, slice or channel. An autofill extension

@@ -1,7 +1,7 @@
 # Bringing purged records back
 
 The attic holds raw history, because a locked device erases too and cannot tell a purge from another edit. The question is how to get from there to "the record as it stood".
-[docs/history.md](../docs/history.md#the-attic) has the rules.
+[docs/spec/history.md](../docs/spec/history.md#the-attic) has the rules.
 
 ## From the purge's own list, not from a merge
 

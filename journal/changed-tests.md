@@ -88,7 +88,7 @@ mean that whether a `set` erases a held value depends on something that the owne
 Seeds 1 to 5,000 then passed at 65281ec, and again with the last row, on the core of 934cab2: 177,879 edits intact, 4,682
 in the trash, and no use of the key excuse. With `--trail 8`, 4 of 2,000 fail: one lost edit and three lasting disagreements.
 
-Lying members needed new excuses, which `docs/simulator.md` lists. None applies to a script without `betray`. Two were added
+Lying members needed new excuses, which `docs/develop/simulator.md` lists. None applies to a script without `betray`. Two were added
 after failures. A revision that is stored and erased for a false checkpoint in one transaction was never on disk, so no backup
 need hold it. An edit under such a checkpoint counts as synced once a peer has stored the copy that writes it again.
 
@@ -241,7 +241,7 @@ than the shipped ones. Each has a test. Every row but the last two makes the che
 | `wake_to_current_ms` | Wakes waited for revisions that a lost disk or a removal kept from ever coming: samples of up to 30 s | Those revisions are left out, if they never came |
 | `liars` | A relay that only delayed was "caught" for passing on a removed device's data | Not counted, unless it forged |
 
-The violations that were the product's stay violations. [The lab's page](../docs/lab.md#how-a-run-works) lists three. In the fourth,
+The violations that were the product's stay violations. [The lab's page](../docs/develop/lab.md#how-a-run-works) lists three. In the fourth,
 `Synced` said yes for an edit that a restore had destroyed, once the device had erased any history. The simulator asks only about edits that a disk still has.
 
 ## A fifth check
@@ -883,7 +883,7 @@ That reader made these mends. Each only adds a demand. The next section checks t
 | `idle` waits until 30 minutes after the owner's confirmation | Sound: erasing is news. The hour and its budget are unchanged, and other news gets a whole hour to die down. By reading |
 | An accepted purge counts as a second discard | Sound: only for a value that the owner had discarded already, at that purge's path. By reading |
 | `revived`: an edit beside a held delete | Sound: the deletion must still be listed, as one side of a conflict. By reading |
-| `late-edit`: a thief's value in a trashed record's history | Sound: the owner must have written over it, and it must be listed only as replaced, as [the manual](../docs/history.md#gaps-and-holes) has it. The check that no late revision applies is unchanged. By reading |
+| `late-edit`: a thief's value in a trashed record's history | Sound: the owner must have written over it, and it must be listed only as replaced, as [the manual](../docs/spec/history.md#gaps-and-holes) has it. The check that no late revision applies is unchanged. By reading |
 | A purge over lacked edits ends the ancestors of what it saw | Follows the new rule, and cuts both ways, since those must now be gone. The model takes the product's word that edits are lacked. By reading |
 | Four known scripts became scenarios, with 20 seeds for 100 and 40, and one for 5 | Enough: on the code before the fix, 3 and 7 of those 20 fail, and the other two at seed 1 |
 | "salvaged value replaces what a thief purged" is caught only by a random seed | Still caught, but a change of the scripts' generator may lose it |

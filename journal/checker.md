@@ -1,7 +1,7 @@
 # Judging a run from outside
 
 **Decision.** A run is judged from a compact record of what devices did, by rules written from the promises and not from the sync code.
-The checker reimplements no merge, and counts an interrupted wait as a sample. [docs/checker.md](../docs/checker.md) has the rules as
+The checker reimplements no merge, and counts an interrupted wait as a sample. [docs/develop/checker.md](../docs/develop/checker.md) has the rules as
 they stand; the readings below say how they got there.
 
 ## The problem
@@ -85,7 +85,7 @@ A model that had read the sync core later edited the checker. So another, which 
 figure must mean, and then held every rule against that.
 
 It read the brief, the starting design, the specifications of workloads and commands, `README.md`, and in `docs/` the guide,
-`security.md`, `protocol.md`, `records.md` and `lab.md`. After writing its list, it read `docs/checker.md`, this file,
+`security.md`, `protocol.md`, `records.md` and `lab.md`. After writing its list, it read `docs/develop/checker.md`, this file,
 `changed-tests.md`, the event types and file reader of `lab/record`, and all of `lab/checker` but `scale_test.go`. It opened no Go file of the root,
 `internal`, `cmd`, the simulator, the fleet or the liars, and used `keystead-lab` only as a program.
 

@@ -1,7 +1,7 @@
 # Datagrams, on the device
 
 **The problem.** A device held eleven TLS connections, and a wake took three round trips before it had read a mailbox. A `sync` with a peer away took ten.
-In the one run of 600,000 devices, redials swamped the mailboxes. [The format](../docs/datagrams.md) was settled first. This entry is about who uses it, and when.
+In the one run of 600,000 devices, redials swamped the mailboxes. [The format](../docs/spec/datagrams.md) was settled first. This entry is about who uses it, and when.
 What it left worse or untraced is followed up in [what a short visit costs](short-visits.md).
 
 ## What was measured

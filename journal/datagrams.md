@@ -26,7 +26,7 @@ These figures, and those above, are from an earlier trial by a model, on one cor
 
 Relayed Packets by datagram were left out: they need congestion control of our own, and relays were never the bottleneck.
 A second model then broke the trial in fifteen ways, among them repeated nonces, 8,991 bytes reflected for 300, and honest mailboxes convicted.
-[The rules](../docs/datagrams.md#rules) come from that, and are tests in `datagram` and `booth`.
+[The rules](../docs/spec/datagrams.md#rules) come from that, and are tests in `datagram` and `booth`.
 
 ## Where the build departs from the trial
 | Question | Taken | Instead of |

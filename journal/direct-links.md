@@ -1,7 +1,7 @@
 # One way to make a direct link
 
 **Decision.** Every way of finding a peer ends in one exchange: a small sealed knock, after which the lower node ID dials QUIC. A link
-is made only for a reason, such as a silent peer or an attachment, and is not kept alive. [docs/networks.md](../docs/networks.md) has
+is made only for a reason, such as a silent peer or an attachment, and is not kept alive. [docs/use/networks.md](../docs/use/networks.md) has
 the rules.
 
 ## Problem

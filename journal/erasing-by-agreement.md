@@ -1,6 +1,6 @@
 # Erasing only by agreement
 
-The rule is in [history](../docs/history.md#erasing). The code is `internal/agreement` and `internal/replica/agree.go`.
+The rule is in [history](../docs/spec/history.md#erasing). The code is `internal/agreement` and `internal/replica/agree.go`.
 
 ## The problem
 
@@ -71,7 +71,7 @@ At first each upkeep searched all checkpoints for each of them and each peer. It
 ### Shedding
 
 The bytes grew faster than the purges. The guess was a whole snapshot for each checkpoint, and was wrong: of 79 MB, 48 were the provenance stored with each, and 21 their new pieces and the last blocks of their spines.
-A device now [sheds](../docs/history.md#erasing) those. The fallback is not lost, since the edits are all still stored.
+A device now [sheds](../docs/spec/history.md#erasing) those. The fallback is not lost, since the edits are all still stored.
 
 One run each of the replica in memory, on a busy machine, with one of three devices absent. Each cell is before, then after. "Sent" is to the device that is present. The 10,000 edits stand for a busy year.
 

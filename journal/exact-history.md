@@ -4,7 +4,7 @@
 
 **Decision.** A revision's hash is computed from a 21-byte imprint and its author's previous hashes, and devices keep the imprints
 for ever. What a checkpoint covers is therefore recomputed, not believed. A device uses a checkpoint at once, erases to it much
-later, and moves what it erases to an attic. [docs/history.md](../docs/history.md) has the rules. This replaces the trails, orphans and
+later, and moves what it erases to an attic. [docs/spec/history.md](../docs/spec/history.md) has the rules. This replaces the trails, orphans and
 corrections of [checkpoints.md](checkpoints.md) and [branches-under-checkpoints.md](branches-under-checkpoints.md).
 
 ## The problem, and how we knew

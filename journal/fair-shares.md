@@ -1,7 +1,7 @@
 # Sharing a server, and keeping it useful under overload
 
 **Decision.** Traffic beyond a rate is its own vault's debt, and the rate pays debts off in equal turns. A full server takes a place from its largest user.
-A queue in the kernel that never empties is cut short. The [rules](../docs/servers.md#sharing) are in the manual.
+A queue in the kernel that never empties is cut short. The [rules](../docs/operate/servers.md#sharing) are in the manual.
 
 All figures are from `keystead-lab shareload`, with real server processes and simple clients that check their answers. "Before" is `aced9cc9`.
 The machine was shared, at load averages of 55 to 150 on 24 cores, so clients were often slow themselves.

@@ -118,7 +118,7 @@ IPv6, off Linux or through a proxy.
 | 1,000,000 edits | 484 B | 3,916 B | 6.3 MB (11.7) | 58 ms | 21 ms | 207 ms |
 
 The history allowance is the edits since the last checkpoint, which comes after 1,000 edits or as many as there are records,
-each record's [kept history](../docs/records.md), and 180 kB of [trails](branches-under-checkpoints.md) for each checkpoint. A peer that has not confirmed a checkpoint holds up its erasure for 7 days.
+each record's [kept history](../docs/spec/records.md), and 180 kB of [trails](branches-under-checkpoints.md) for each checkpoint. A peer that has not confirmed a checkpoint holds up its erasure for 7 days.
 Erasing rewrites the store's file, and the device waits for that.
 
 ## Fleets
@@ -126,7 +126,7 @@ Erasing rewrites the store's file, and the device waits for that.
 Each has about 20,000 devices, and a tenth or more of its servers lie. The nine one-machine workloads ran once each, while other tenants of the host had
 slowed the faster machine by about 1.7 times, and seeded in 12 to 17 s. Seven had no violation. **Two missed deadlines** with all processors busy, though they lost nothing:
 `offline-week` had 157 `converged` and 37 `fork_flagged`, and `stale-mailbox` one `fork_flagged`. `offline-week` fails on the slower machine too.
-The [journal](lab-full-size.md) has every run, and [the lab](../docs/lab.md) the commands.
+The [journal](lab-full-size.md) has every run, and [the lab](../docs/develop/lab.md) the commands.
 
 | Workload | Where | Edit to peer, p50 / p99 | A path is back, until current: p99 / maximum |
 |---|---|---|---|

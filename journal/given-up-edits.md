@@ -2,7 +2,7 @@
 
 **Partly replaced.** Most holes came from erasing on a timeout, which has given way to [erasing by agreement](erasing-by-agreement.md). The code that repairs them stays, [frozen](erasing-by-agreement.md#the-frozen-code).
 
-The rule is in [history](../docs/history.md#gaps-and-holes). The bugs that called for it are [S1](bugs/S1-after-erasing-too-early.md), [its tangles](bugs/S1-tangles-after-the-new-rule.md) and [S3](bugs/S3-purged-value-returns-from-the-attic.md).
+The rule is in [history](../docs/spec/history.md#gaps-and-holes). The bugs that called for it are [S1](bugs/S1-after-erasing-too-early.md), [its tangles](bugs/S1-tangles-after-the-new-rule.md) and [S3](bugs/S3-purged-value-returns-from-the-attic.md).
 
 **A checkpoint, not copies.** A copy was a new edit, so its writer had to choose what to put in. It could not send what had been purged, and it left out what was held or replaced.
 But a value is ended only through the chain of changes after it, and each choice broke some chain. Three special cases had mended three breaks.

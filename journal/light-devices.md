@@ -1,6 +1,6 @@
 # Light devices, and the events at production size
 
-**Decision.** The lab loads servers with [light devices](../docs/fleets.md), which run the product's courier under a short script, beside real ones that give the latencies.
+**Decision.** The lab loads servers with [light devices](../docs/develop/fleets.md), which run the product's courier under a short script, beside real ones that give the latencies.
 What they showed changed five things in the product.
 
 **Problem.** The storm of 600,000 had run [once](fleet-runs.md), on 192 machines and earlier code, and had collapsed the mailboxes. A real device takes over a megabyte, so nothing of that size could be repeated cheaply.

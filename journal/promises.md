@@ -138,7 +138,7 @@ Three things in the check itself changed:
 | **e365083** | 20 | **Q**, once |
 
 In the first void run a stopped mailbox died of SIGHUP, when the shell that had started the harness ended. `setsid` prevents that.
-The [power-cut rig](../docs/lab.md#power-cuts) passed 30 cuts at bb9156d. A first attempt was void: the rig and the programs were of different commits.
+The [power-cut rig](../docs/develop/lab.md#power-cuts) passed 30 cuts at bb9156d. A first attempt was void: the rig and the programs were of different commits.
 At 8e02362 it failed after 4 cuts, on a connection that it had closed itself, apparently at the fifth. With that race mended, it passed 20 cuts at e365083, that seed among them.
 
 Version 1 once failed `proofs`, when `forks export` exited 6 in a vault with a restored disk. That has not recurred, and its cause is unknown.
@@ -227,7 +227,7 @@ Each ran in a network namespace of its own. Their scripts are not in the reposit
 
 Smaller things, none of which lost data:
 
-- While `join` waits, `status` on that folder fails after 30 s. [cli.md](../docs/cli.md) says that any other command serves the rest after a second.
+- While `join` waits, `status` on that folder fails after 30 s. [cli.md](../docs/use/cli.md) says that any other command serves the rest after a second.
 - `status --json` leaves out `joining` when it is false, though cli.md lists it among the keys that stay.
 - A suspended device whose admission the remover had not seen was not told in three rounds of `sync`. It showed itself
   and its removed sponsor as paired, with no alarm, until it was approved.
@@ -424,6 +424,6 @@ and not repeated since, unless a commit is named: so all of those were on versio
 | 87 | history | An edit that was given up is copied when a device comes back with it; salvaged values end what they replaced | not checked | the simulator only |
 | 88 | upgrading | A field that a held edit of version 1 would change reads as unset, or warns | not checked | the authors' tests only |
 | 89 | changelog, README | Fewer dials in an outage; 22,500 devices recover in 12 s; a faster first sync | not checked | needs the fleet and the benchmarks |
-| 90 | security | A slow link gets 30 s plus 1.5 times what it needs for the bytes | in part | `slow` and the single cases. Not at 64 kbit/s with changes of membership, which is a [known fault](../docs/security.md#known-faults) |
+| 90 | security | A slow link gets 30 s plus 1.5 times what it needs for the bytes | in part | `slow` and the single cases. Not at 64 kbit/s with changes of membership, which is a [known fault](../docs/known-bugs.md) |
 
 One product change followed that check: a warning in upgraded vaults (165c103). `keystead-lab promises --seed 103` ran once on it, and all 31 checks held.

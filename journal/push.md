@@ -2,7 +2,7 @@
 
 **Decision.** The author posts the sealed edit, or a hint, to the phone's Web Push subscription. The subscription is an act in the
 history. The sender only watches the replica, and the woken phone acknowledges by an ordinary round of sync.
-[docs/push.md](../docs/push.md) has the rules.
+[docs/operate/push.md](../docs/operate/push.md) has the rules.
 
 ## The problem
 A phone holds no socket, so it got an edit at its next poll, hours later. Most devices are phones, so that was the real p99.

@@ -2,7 +2,7 @@
 
 **Decision.** Changes name their parents by hash, so the records follow from the set of changes alone. Half of a record's ID comes from
 its path, and half is random. Discarding marks a value and replaces nothing, and a purge leaves no tombstone.
-[docs/records.md](../docs/records.md) has the rules. The floors and orphans that appear below were version 1's: see
+[docs/spec/records.md](../docs/spec/records.md) has the rules. The floors and orphans that appear below were version 1's: see
 [exact-history.md](exact-history.md) and [hand-over.md](hand-over.md).
 
 ## The problem

@@ -134,7 +134,7 @@ condition that reads chunks behind the test that skipped it. `go test ./lab/sim 
 
 ## A first reading of the architecture page
 
-A model that had not seen the code was given docs/architecture.md and the names of the Go files, and wrote down where five changes would go. It then checked each by searching
+A model that had not seen the code was given docs/develop/architecture.md and the names of the Go files, and wrote down where five changes would go. It then checked each by searching
 and reading, and made none of them. That is one reader, who also marked its own answers.
 
 | Change | Its answer | Found | What misled |

@@ -1,6 +1,6 @@
 # A restore that crosses a purge
 
-**Decision.** The restore carries the values with it, as [reserves](../docs/records.md#reserves), and they come back held. The purge, its checkpoint and its erasure do not change.
+**Decision.** The restore carries the values with it, as [reserves](../docs/spec/records.md#reserves), and they come back held. The purge, its checkpoint and its erasure do not change.
 
 The purging device may have erased the values before it hears of the restore, and the restoring one may be locked or lost when the purge arrives. Only the restore itself is sure to reach every device.
 

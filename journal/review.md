@@ -7,7 +7,7 @@ findings on trails, floors and corrections concern a design that [exact-history.
 This is a review by a model that wrote none of the code. It took about 45 minutes, and is not a security audit.
 
 It held the cryptography, pairing, membership rules, sync core, driver, store and wire decoders against
-`docs/protocol.md`, `security.md`, `server-protocol.md` and `records.md`, starting at commit 65eee4c. The question for
+`docs/spec/protocol.md`, `security.md`, `server-protocol.md` and `records.md`, starting at commit 65eee4c. The question for
 each attacker was: what can it do that `security.md` does not admit? The importers, the CLI, the daemon and the servers'
 connection handling were fuzzed but not read. The fixes were read a second time, except those for 24, 25 and 27, which
 were only tested.

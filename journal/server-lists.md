@@ -1,7 +1,7 @@
 # Server lists that vaults follow
 
 **Decision.** The owner pins a publisher once. Later editions stay out of the history: one device of a vault fetches each over HTTPS, and the
-others ask it for the edition as they would for a chunk. [docs/server-lists.md](../docs/server-lists.md) has the rules.
+others ask it for the edition as they would for a chunk. [docs/operate/server-lists.md](../docs/operate/server-lists.md) has the rules.
 
 ## The problem
 

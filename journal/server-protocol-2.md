@@ -2,7 +2,7 @@
 
 **Decision.** Looking at a mailbox is a read, and its receipt signs a nonce that commits to the receipts that the reader
 holds. The first request leaves with Hello. Parts are byte strings that grow by appended ranges. Small packets overtake
-large ones at both ends, and a connection is judged by what the whole link carries. [The protocol](../docs/server-protocol.md) has the bytes.
+large ones at both ends, and a connection is judged by what the whole link carries. [The protocol](../docs/spec/server-protocol.md) has the bytes.
 
 ## The problem
 In version 1 every look was a signed, durable write, because only two writes that a mailbox hid from each other made

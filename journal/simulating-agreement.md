@@ -1,7 +1,7 @@
 # The simulator under agreement and exact cuts
 
 **Decision.** The simulator's owner confirms removals, and its checks hold [erasing](erasing-by-agreement.md) and [cuts](removal-bounds.md) to the new rules by the model's own account.
-A switch brings back the old erasing, since nothing else reaches the code that repairs what that has left. [docs/simulator.md](../docs/simulator.md) has the commands and checks.
+A switch brings back the old erasing, since nothing else reaches the code that repairs what that has left. [docs/develop/simulator.md](../docs/develop/simulator.md) has the commands and checks.
 
 **Problem.** With erasing by agreement, 40 of the 499 scenarios failed. That understated it. I compared what each run reached with the same run at 22f47cc: 99 had erased on the timeout, and about 55 more past a removal that nobody had confirmed.
 Most of those still passed, with no hole, no gap and no attic. They would have stayed green and tested nothing.

@@ -1,7 +1,7 @@
 # A simulator for the sync core, and what it found
 
 **Decision.** The real core runs on a simulated clock, disk and network, with real cryptography. A seed writes its whole script first,
-so a failure can be shrunk by dropping lines. The checks trust only the bytes on each disk. [docs/simulator.md](../docs/simulator.md)
+so a failure can be shrunk by dropping lines. The checks trust only the bytes on each disk. [docs/develop/simulator.md](../docs/develop/simulator.md)
 has them as they stand. The floors and trails below were version 1's, which [exact-history.md](exact-history.md) replaces.
 
 **Problem.** The core was written before any of it had run. Its hard cases need a restore, a checkpoint and a partition

@@ -16,7 +16,7 @@ It was still wrong both ways, as tests showed.
 | Write everything to all six | Twice the uploads, for attachments too. Not built |
 | **Write the statement and up to 32 KiB to all six, read all six, and need each peer's slot** | Taken. A mailbox with a peer's slot has its latest statement unless that peer could not reach it. What is left is a [stated limit](../docs/security.md#limits-that-no-design-removes) |
 
-[Networks](../docs/networks.md#when-sync-succeeds) has the rule. The request to follow is deleted. The sets of mailboxes remain, but decide only how long to wait.
+[Networks](../docs/use/networks.md#when-sync-succeeds) has the rule. The request to follow is deleted. The sets of mailboxes remain, but decide only how long to wait.
 
 ## What it costs
 

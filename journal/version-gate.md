@@ -1,7 +1,7 @@
 # Releases do not sync with each other
 
 **Decision.** A statement begins with the byte 3. An earlier release gets no edit and no content key, hears removals, and says that it must be upgraded. Its own edits and bundles are still taken.
-Its statements count for nothing, it cannot pair with this release, and it refuses a folder that this release has opened. [Upgrading](../docs/upgrading.md) has what users see.
+Its statements count for nothing, it cannot pair with this release, and it refuses a folder that this release has opened. [Upgrading](../docs/use/upgrading.md) has what users see.
 
 ## The problem
 

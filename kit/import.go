@@ -40,7 +40,7 @@ type Import struct {
 	file importer.Result
 }
 
-// ReadImport reads the export of a password manager, whose format it tells from the contents: docs/import-export.md lists them.
+// ReadImport reads the export of a password manager, whose format it tells from the contents: docs/use/import-export.md lists them.
 // Size is the file's length, or 0 if that is not known. Close the result.
 func ReadImport(r io.Reader, size int64, s Secrets) (*Import, error) {
 	if len(s.KeyFile) == 0 {

@@ -26,7 +26,7 @@ State: fixed
 | Any removal excused `removed` on any device | The device's own acts must unpair it, unless it is joining | Nothing |
 | The outside check let a restored device's synced edit end as held | Deleted | Its doctored records still fail. It was not run on the programs |
 
-"Nothing" is from the scenarios, and 150 to 450 seeds each of the default scripts, `--tangles`, `--thieves` and `--upgrades`. What stays is in [the simulator's](../../docs/simulator.md#what-the-checks-leave-out) and [the checker's](../../docs/checker.md#what-it-cannot-see) manuals.
+"Nothing" is from the scenarios, and 150 to 450 seeds each of the default scripts, `--tangles`, `--thieves` and `--upgrades`. What stays is in [the simulator's](../../docs/develop/simulator.md#what-the-checks-leave-out) and [the checker's](../../docs/develop/checker.md#what-it-cannot-see) manuals.
 The outside check still deletes an attachment that no member has, as the guide tells an owner to, compares only the number of local-only edits, and takes one log line for all of a liar's forgeries.
 
 ## A second pass

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A restore wrote reserves of the present values alone, and a later write to a field dropped its reserve.
 
-**Fix.** A restore also writes a [past reserve](../../docs/records.md#reserves) of every value of each field. [The decision](../restores-and-purges.md#old-values) has the other ways.
+**Fix.** A restore also writes a [past reserve](../../docs/spec/records.md#reserves) of every value of each field. [The decision](../restores-and-purges.md#old-values) has the other ways.
 
 **Tests.** `reserve_past_test.go`. Four of its five tests failed until the history listed past reserves.
 

@@ -7,7 +7,7 @@ State: fixed
 **How it shows.** The laptop purges a record's history. The phone has not heard, moves the record to the trash and restores it. After they sync, `history` lists the purged passwords on both.
 The present values are right, and no conflict or held edit points to the record.
 
-**Cause.** A restore writes a [past reserve](../../docs/records.md#reserves) of every old value, so that [a purge which crosses it loses none](L8-a-crossed-restore-loses-old-passwords.md).
+**Cause.** A restore writes a [past reserve](../../docs/spec/records.md#reserves) of every old value, so that [a purge which crosses it loses none](L8-a-crossed-restore-loses-old-passwords.md).
 After a whole purge the present values are held, and the owner decides about both. A purge of the history writes the present values again, so nothing is held.
 
 **Fix** (`internal/vault/records/reserve_past.go`). In a record that a purge of its history has written anew, a past reserve that is the last copy of its value is held. Discarding drops it, with any plain reserve of that value.

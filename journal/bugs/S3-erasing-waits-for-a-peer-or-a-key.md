@@ -20,7 +20,7 @@ A checkpoint over holes gives up edits that the unread snapshot may have (`only-
 
 **Considered, not tried.** Erasing if the only local edits are purges would seldom apply. Keeping the local edits and erasing the rest needs a checkpoint that has the purge and not its author's earlier edits, which the format cannot say.
 
-**The first wait is itself a promise.** [The manual](../../docs/history.md#erasing) says that a device never erases while an edit of its own in the set is on no peer. The purge is such an edit, and is in the set.
+**The first wait is itself a promise.** [The manual](../../docs/spec/history.md#erasing) says that a device never erases while an edit of its own in the set is on no peer. The purge is such an edit, and is in the set.
 So with the only peer away, no rule keeps both that promise and the seven days.
 
 **Tried: ending that wait after the seven days.** In a scratch build, 150 seeds each of plain, `--turns` and `--tangles` scripts gave the same results as before.

@@ -1,6 +1,6 @@
 package sim
 
-// plantedInHistory breaks, in turn, each rule of docs/history.md.
+// plantedInHistory breaks, in turn, each rule of docs/spec/history.md.
 var plantedInHistory = []bug{
 	// Proving a checkpoint.
 	{"spine not compared with the history", "vault/replica/review.go", "!slices.Equal(spine.Chunks(), k.SpineChunks()) ||", "false ||"},

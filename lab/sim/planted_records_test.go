@@ -1,6 +1,6 @@
 package sim
 
-// plantedInRecords breaks the rules for unproven changes and purges that docs/records.md gives. The tests of
+// plantedInRecords breaks the rules for unproven changes and purges that docs/spec/records.md gives. The tests of
 // internal/vault/records or a scenario must catch each.
 var plantedInRecords = []bug{
 	{"given-up edit brings back purged history", "vault/records/twins.go", "erased: s.purgedUpTo(id), ", ""},

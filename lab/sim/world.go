@@ -2,7 +2,7 @@
 // Keystead's promises after every step against a model of its own.
 //
 // Everything that it runs is a script: a scenario file, or one made from a seed.
-// docs/simulator.md describes the language and the checks.
+// docs/develop/simulator.md describes the language and the checks.
 package sim
 
 import (

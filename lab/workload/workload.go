@@ -17,7 +17,7 @@ import (
 // Settle is how long a run goes on after its edits, faults and lies have stopped.
 const Settle = 30 * time.Second
 
-// Workload is the contents of a workload file. docs/lab.md describes the fields.
+// Workload is the contents of a workload file. docs/develop/lab.md describes the fields.
 type Workload struct {
 	Name            string          `json:"name"`
 	Description     string          `json:"description,omitempty"`

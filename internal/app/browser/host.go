@@ -1,5 +1,5 @@
 // Package browser fills in logins and serves passkeys: it is a native messaging host for the KeePassXC-Browser extension, and a guest
-// of the daemon. It logs nothing, since a browser keeps what its hosts write. docs/browser.md has the rules.
+// of the daemon. It logs nothing, since a browser keeps what its hosts write. docs/use/browser.md has the rules.
 package browser
 
 import (

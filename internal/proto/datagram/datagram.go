@@ -1,6 +1,6 @@
 // Package datagram carries the small frames of package wire over UDP, sealed under a key that came
 // from the pinned TLS. It has both ends of the format, and no socket, clock or timer.
-// docs/datagrams.md gives the bytes, and the reasons for them.
+// docs/spec/datagrams.md gives the bytes, and the reasons for them.
 //
 // A device holds a Ticket for each server and channel. An Exchange makes one request with it, in as
 // many tries as it takes. Each try brings a Lease, by which the device hears of news.

@@ -17,7 +17,7 @@ var (
 // Table is one keyspace of a device's store.
 type Table uint8
 
-// The tables. docs/protocol.md lists their keys and values.
+// The tables. docs/spec/protocol.md lists their keys and values.
 const (
 	Meta Table = iota
 	Log

@@ -119,7 +119,7 @@ func TestTruncatedSnapshotIsRefused(t *testing.T) {
 	}
 }
 
-// These bytes are the example in docs/records.md.
+// These bytes are the example in docs/spec/records.md.
 func TestBytesArePinned(t *testing.T) {
 	draft := recordstest.Must(edit.Put(recordstest.Load(t, nil), 1000, bytes.NewReader(make([]byte, codec.SaltSize)), edit.Change{Path: "a", Set: map[string]string{"k": "v"}}))
 	recordstest.Equal(t, "body", hex.EncodeToString(draft.Bodies[0].Data), "0100000000000000000000000000000000002eaaf1c809ebb591710001d00f0004000001630800000000000003e8000002666b0176000001700161000001730165")

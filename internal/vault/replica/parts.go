@@ -45,7 +45,7 @@ import (
 	"keystead.example/keystead/internal/vault/timeline"
 )
 
-// connectParts makes the parts of a replica, the lowest first. docs/architecture.md says what each is for.
+// connectParts makes the parts of a replica, the lowest first. docs/develop/architecture.md says what each is for.
 func (r *Replica) connectParts() {
 	age := func() int64 { return r.timeline.Age() }
 	r.findings = findings.NewList(r.local)

@@ -76,7 +76,7 @@ func (mo *Model) readCheckpoints(d *Disk) {
 
 type changeID [20]byte
 
-// ChangesOf returns the IDs of a draft's changes and of their parents, as docs/records.md lays them out.
+// ChangesOf returns the IDs of a draft's changes and of their parents, as docs/spec/records.md lays them out.
 // It lists the parents only of the changes that mention a field, which may be empty for all.
 func ChangesOf(draft records.Draft, field string) (ids, parents []changeID) {
 	number := func(data *[]byte) int {

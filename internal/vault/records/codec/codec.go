@@ -1,6 +1,6 @@
 // Package codec is the bytes of an edit: its bodies, their changes, the writes in those, and attachments.
 // Whatever it parses is valid, so the packages above check nothing again. It knows nothing of what a vault holds.
-// docs/records.md specifies the encoding.
+// docs/spec/records.md specifies the encoding.
 package codec
 
 import (
