@@ -193,6 +193,6 @@ func (v *vault) demand(m *member, seen time.Duration, cause string, flags ...fla
 	}
 	met := func(f flag) bool { return m.flagged(f.kind, f.about, f.since, due) || m.blind.touches(f.since, due) }
 	if !slices.ContainsFunc(flags, met) {
-		v.blame(ForkFlagged, m, seen, "did not flag %q after %s", flags[0].kind, cause)
+		v.blame(ForkFlagged, m, seen, "did not flag %q after %s: %s", flags[0].kind, cause, v.aftermath(m, seen, flags[0]))
 	}
 }

@@ -36,6 +36,7 @@ type member struct {
 	commits     []timed[*record.Commit]
 	exchanges   []timed[*record.Exchange]
 	findings    []timed[*record.Finding]
+	published   []timed[*record.Finding]
 	synced      []timed[*record.Synced]
 	current     []timed[*record.Current]
 	rejected    []timed[*record.Rejected]

@@ -180,6 +180,10 @@ func (p *player) play(at time.Duration, body record.Body) {
 		m.findings = append(m.findings, timed[*record.Finding]{at, b})
 		p.forks[b.Kind]++
 		p.name(b.Server, naming{how: b.Kind, device: m.id, at: at})
+	case *record.Published:
+		for i := range b.Findings {
+			m.published = append(m.published, timed[*record.Finding]{at, &b.Findings[i]})
+		}
 	case *record.Rejected:
 		m.rejected = append(m.rejected, timed[*record.Rejected]{at, b})
 		p.rejections += b.Count

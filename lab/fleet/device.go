@@ -61,6 +61,7 @@ type session struct {
 	cancel    context.CancelFunc
 	frontier  []record.Ref // as opened
 	connected bool
+	events    atomic.Pointer[<-chan keystead.Event] // nil until the lab watches
 
 	mu    sync.Mutex
 	users int // who need it unlocked
@@ -113,6 +114,7 @@ func (d *device) newSession(ctx context.Context) *session {
 		s.frontier = refs(c.Frontier)
 		d.recallUnsynced(c.Revisions)
 	}}
+	s.hooks.OnPublish = func(labhook.Commit) { d.published(s) }
 	s.ctx, s.cancel = context.WithCancel(labhook.With(ctx, s.hooks))
 	return s
 }

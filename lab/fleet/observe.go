@@ -73,6 +73,7 @@ func (d *device) committed(c labhook.Commit) {
 // Asking for its status waits for the vault's lock, so that has a goroutine of
 // its own, and a busy vault's findings are still timed when they are shown.
 func (d *device) beginWatching(s *session) {
+	s.events.Store(new(s.Events(s.ctx)))
 	events, changed := s.Events(s.ctx), make(chan struct{}, 1)
 	go d.watchStatus(s, changed)
 	go func() {
@@ -85,6 +86,19 @@ func (d *device) beginWatching(s *session) {
 			}
 		}
 	}()
+}
+
+// published records the findings that an app could now read, without waiting for a processor as a reader does.
+func (d *device) published(s *session) {
+	var found []record.Finding
+	for events := s.events.Load(); events != nil && len(*events) > 0; {
+		if e := <-*events; e.Kind == keystead.Found {
+			found = append(found, record.Finding{Kind: e.Finding.Kind, Devices: each(e.Finding.DeviceIDs, short)})
+		}
+	}
+	if found != nil {
+		d.log.add(d.node, &record.Published{Findings: found})
+	}
 }
 
 func (d *device) watchStatus(s *session, changed <-chan struct{}) {

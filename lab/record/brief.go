@@ -15,7 +15,7 @@ func Abridge(event Body) Body {
 		if e.Kind == "diverged" || e.Kind == "stale" { // they accuse nobody, and only exchanges show whether they were due
 			return nil
 		}
-	case *Current, *Traffic, *Silence, *Rejected, *Complaint:
+	case *Current, *Traffic, *Silence, *Rejected, *Complaint, *Published:
 		return nil
 	}
 	return event

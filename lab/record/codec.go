@@ -43,6 +43,7 @@ const (
 	tagComplaint
 	tagClock
 	tagConnected
+	tagPublished
 )
 
 func blank[T any, P interface {
@@ -60,7 +61,7 @@ var blanks = [...]func() Body{
 	tagRemoval: blank[Removal], tagCommit: blank[Commit], tagSizes: blank[Sizes], tagEdit: blank[Edit],
 	tagSynced: blank[Synced], tagCurrent: blank[Current], tagFinding: blank[Finding],
 	tagRejected: blank[Rejected], tagFinal: blank[Final], tagSilence: blank[Silence], tagOverdue: blank[Overdue],
-	tagComplaint: blank[Complaint], tagClock: blank[Clock], tagConnected: blank[Connected],
+	tagComplaint: blank[Complaint], tagClock: blank[Clock], tagConnected: blank[Connected], tagPublished: blank[Published],
 }
 
 var errDamaged = errors.New("damaged event")

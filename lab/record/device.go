@@ -117,6 +117,9 @@ type Finding struct {
 	Server  Node
 }
 
+// Published lists the findings that a step has just put in the app's queue. It is timed under the vault's lock.
+type Published struct{ Findings []Finding }
+
 // Rejected counts deliveries that the device logged as rejected since its last
 // Rejected for that source. Up to a second's worth may be merged. With Nobody as
 // its Node, it counts for all of a process's devices that are recorded in brief.
@@ -236,6 +239,9 @@ func (e *Finding) code(c *codec) {
 	list(c, &e.Devices, c.key)
 	c.node(&e.Server)
 }
+
+func (*Published) tag() tag        { return tagPublished }
+func (e *Published) code(c *codec) { list(c, &e.Findings, func(f *Finding) { f.code(c) }) }
 
 func (*Rejected) tag() tag        { return tagRejected }
 func (e *Rejected) code(c *codec) { c.node(&e.From); c.int(&e.Count) }

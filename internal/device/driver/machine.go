@@ -93,6 +93,9 @@ func (d machine) Drop(path wire.Path) {
 func (d machine) Report(out *core.Output) {
 	d.follow(out)
 	d.options.Publish(*out)
+	if d.hooks.OnPublish != nil {
+		d.hooks.OnPublish(out.Trace)
+	}
 	d.pusher.Arm()
 	d.rejections.Add(out.Rejections)
 	d.FollowPublisher()
