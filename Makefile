@@ -5,15 +5,13 @@ export CGO_ENABLED := 0
 export GOARM := 6
 export SOURCE_DATE_EPOCH ?= $(shell git log -1 --format=%ct 2>/dev/null)
 
-# v1.2.3 gives 1.2.3, and four commits later 1.2.3+4.gabcdef0.
-VERSION ?= $(or $(shell git describe --tags --match 'v[0-9]*' 2>/dev/null | sed -E 's/^v//; s/-([0-9]+)-g/+\1.g/; s/-/~/g'), \
-	$(shell git log -1 --date=format:%Y%m%d%H%M --format=0.0.0+%cd.g%h 2>/dev/null),0.0.0)
+VERSION := $(shell sed -n 's/^const Number = "\(.*\)"$$/\1/p' internal/release/release.go)
 DIST ?= dist
 PLATFORMS ?= linux-amd64 linux-arm64 linux-arm darwin-amd64 darwin-arm64 windows-amd64 windows-arm64
 MOBILE := android-arm64 android-arm android-amd64 ios-arm64
 PROGRAMS := keystead keystead-server
 
-build = go build -trimpath -ldflags '-s -w -X main.version=$(VERSION)'
+build = go build -trimpath -ldflags '-s -w'
 os = $(word 1,$(subst -, ,$*))
 arch = $(word 2,$(subst -, ,$*))
 target = GOOS=$(os) GOARCH=$(arch)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keystead.example/keystead/internal/release"
 	"keystead.example/keystead/lab/bench"
 	"keystead.example/keystead/lab/child"
 	"keystead.example/keystead/lab/demo"
@@ -22,9 +23,6 @@ import (
 	"keystead.example/keystead/lab/shareload"
 	"keystead.example/keystead/lab/sim"
 )
-
-// version is set by the linker in a release.
-var version = "dev"
 
 func main() {
 	child.Main(slices.Concat(fleet.Roles(), demo.Roles(), bench.Roles())...)
@@ -43,13 +41,13 @@ func main() {
 
 func command() *cobra.Command {
 	root := &cobra.Command{
-		Use: "keystead-lab", Short: "Show, load and attack Keystead", Version: version,
+		Use: "keystead-lab", Short: "Show, load and attack Keystead", Version: release.Build(),
 		SilenceUsage: true, SilenceErrors: true,
 	}
 	root.AddCommand(&cobra.Command{
 		Use: "demo", Short: "Show five devices keeping one vault identical through faults", Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return demo.Run(cmd.Context(), cmd.OutOrStdout()) },
 	}, runCommand(), randomCommand(), shareCommand(), mergeCommand(), traceCommand(),
-		sim.Command(), bench.Command(), relayload.Command(), mailload.Command(), shareload.Command(), promises.Command())
+		sim.Command(), bench.Command(), relayload.Command(), mailload.Command(), shareload.Command(), promises.Command(), release.Command())
 	return root
 }

@@ -8,7 +8,4 @@ import (
 	"keystead.example/keystead/internal/server/servercmd"
 )
 
-// version is set by the linker in a release.
-var version = "dev"
-
-func main() { os.Exit(servercmd.Main(version)) }
+func main() { os.Exit(servercmd.Main()) }

@@ -9,9 +9,6 @@ import (
 	"keystead.example/keystead/internal/app/cli"
 )
 
-// version is set by the release build.
-var version string
-
 func main() {
-	os.Exit(cli.Main(context.Background(), version))
+	os.Exit(cli.Main(context.Background()))
 }

@@ -19,7 +19,7 @@ import (
 
 func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == "mailbox" {
-		os.Exit(servercmd.Main("test"))
+		os.Exit(servercmd.Main())
 	}
 	os.Exit(m.Run())
 }

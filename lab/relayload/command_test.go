@@ -16,7 +16,7 @@ import (
 
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){
-		"keystead-server": func() { os.Exit(servercmd.Main("test")) },
+		"keystead-server": func() { os.Exit(servercmd.Main()) },
 		"relayload": func() {
 			if Command().Execute() != nil {
 				os.Exit(1)

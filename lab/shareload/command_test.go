@@ -16,7 +16,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"keystead-server": func() { os.Exit(servercmd.Main("test")) }})
+	testscript.Main(m, map[string]func(){"keystead-server": func() { os.Exit(servercmd.Main()) }})
 }
 
 func TestEachSceneRunsAgainstARealServer(t *testing.T) {

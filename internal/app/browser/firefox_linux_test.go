@@ -26,7 +26,7 @@ import (
 
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){"keystead": func() {
-		os.Exit(cli.Main(labhook.With(context.Background(), &labhook.Hooks{CheapKDF: true}), "test"))
+		os.Exit(cli.Main(labhook.With(context.Background(), &labhook.Hooks{CheapKDF: true})))
 	}})
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/release"
 )
 
 // command runs the real one against the rig's daemon, with no terminal, and with a passphrase if one is typed.
@@ -28,7 +29,7 @@ func (r *rig) command(typed string, code int, says string, args ...string) {
 func TestApprovingPasskeysByCommand(t *testing.T) {
 	r := newDevice(t)
 	phone := r.pair("phone")
-	r.cfg.Options.Version = "keystead test"
+	r.cfg.Options.Version = "keystead " + release.Build()
 	r.start()
 	x := r.approved()
 

@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -25,12 +24,12 @@ import (
 	"keystead.example/keystead/internal/app/cli/startup"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/release"
 )
 
 // app is one run of one command.
 type app struct {
 	ctx     context.Context // ends at an interrupt
-	version string
 	console *console.Console
 	// out is printed once the vault has been let go of, so that a pager holds nobody up.
 	out bytes.Buffer
@@ -53,11 +52,11 @@ type app struct {
 }
 
 // Main runs the command in os.Args and returns its exit code.
-func Main(ctx context.Context, version string) int {
+func Main(ctx context.Context) int {
 	startup.HeadStart(os.Args[1:])
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	a := &app{ctx: ctx, version: version, console: console.New(ctx)}
+	a := &app{ctx: ctx, console: console.New(ctx)}
 	root := make(chan *cobra.Command, 1)
 	go func() { root <- a.root() }() // while signals are set up, which waits for other threads
 
@@ -81,7 +80,7 @@ func (a *app) root() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "keystead",
 		Short:         "Keep a password vault identical on all your devices, trusting no server",
-		Version:       a.versionText(),
+		Version:       release.Build(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -194,19 +193,12 @@ func (a *app) finish() error {
 	return errors.Join(err, printErr)
 }
 
-func (a *app) versionText() string {
-	if info, ok := debug.ReadBuildInfo(); ok && a.version == "" {
-		a.version = info.Main.Version
-	}
-	return cmp.Or(a.version, "(devel)")
-}
-
 func (a *app) versionCmd() *cobra.Command {
 	return a.command("version", "Print the version", 0, 0, func([]string) error {
 		if a.json {
-			return a.printJSON(map[string]string{"version": a.versionText(), "go": runtime.Version(), "os": runtime.GOOS, "arch": runtime.GOARCH})
+			return a.printJSON(map[string]string{"version": release.Number, "commit": release.Commit(), "go": runtime.Version(), "os": runtime.GOOS, "arch": runtime.GOARCH})
 		}
-		a.line("keystead %s (%s, %s/%s)", a.versionText(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		a.line("%s", release.Line("keystead"))
 		return nil
 	})
 }

@@ -34,9 +34,9 @@ const patience = 30 * time.Second
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){
 		"keystead": func() {
-			os.Exit(cli.Main(labhook.With(context.Background(), &labhook.Hooks{CheapKDF: true}), "test"))
+			os.Exit(cli.Main(labhook.With(context.Background(), &labhook.Hooks{CheapKDF: true})))
 		},
-		"keystead-server": func() { os.Exit(servercmd.Main("test")) },
+		"keystead-server": func() { os.Exit(servercmd.Main()) },
 	})
 }
 

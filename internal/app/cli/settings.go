@@ -21,6 +21,7 @@ import (
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/internal/release"
 )
 
 // The environment that keystead reads, with that of package console.
@@ -102,7 +103,7 @@ func (a *app) config() (daemon.Config, error) {
 		network.NoDiscovery, network.NoPunching, network.NoPush = true, true, true
 	}
 	return daemon.Config{
-		Options:    keystead.Options{Dir: dir, Network: network, Version: fmt.Sprintf("keystead %.40s", a.versionText())},
+		Options:    keystead.Options{Dir: dir, Network: network, Version: "keystead " + release.Build()},
 		Role:       a.role,
 		AutoLock:   s.AutoLock,
 		Passphrase: a.currentPassphrase,

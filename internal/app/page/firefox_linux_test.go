@@ -12,6 +12,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/release"
 	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/firefox"
 	"keystead.example/keystead/lab/rig"
@@ -390,7 +391,7 @@ func (s *story) renewACopy() {
 func (s *story) allowABrowser() {
 	allowed := make(chan error, 1)
 	go func() {
-		client := daemon.NewGuest(daemon.Config{Options: keystead.Options{Dir: s.laptop.path("vault"), Version: "keystead test"}})
+		client := daemon.NewGuest(daemon.Config{Options: keystead.Options{Dir: s.laptop.path("vault"), Version: "keystead " + release.Build()}})
 		defer func() { _ = client.Release() }()
 		_, err := daemon.AwaitApproval.Call(s.Context(), client, daemon.Approval{Kind: "browser", Name: "firefox-1"})
 		allowed <- err

@@ -3,13 +3,14 @@ package page_test
 import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/release"
 )
 
 func (s *story) chooseAPasskey() {
 	var consent daemon.Consent
 	allowed := make(chan error, 1)
 	go func() {
-		client := daemon.NewGuest(daemon.Config{Options: keystead.Options{Dir: s.laptop.path("vault"), Version: "keystead test"}})
+		client := daemon.NewGuest(daemon.Config{Options: keystead.Options{Dir: s.laptop.path("vault"), Version: "keystead " + release.Build()}})
 		defer func() { _ = client.Release() }()
 		var err error
 		consent, err = daemon.AwaitApproval.Call(s.Context(), client, daemon.Approval{

@@ -22,8 +22,8 @@ const passphrase = "plum orbit canvas ladder tulip"
 
 func TestMain(m *testing.M) {
 	testscript.Main(m, map[string]func(){
-		"keystead":        func() { os.Exit(cli.Main(labhook.With(context.Background(), &labhook.Hooks{CheapKDF: true}), "test")) },
-		"keystead-server": func() { os.Exit(servercmd.Main("test")) },
+		"keystead":        func() { os.Exit(cli.Main(labhook.With(context.Background(), &labhook.Hooks{CheapKDF: true}))) },
+		"keystead-server": func() { os.Exit(servercmd.Main()) },
 		// This stands for the desktop's, and notes what any user could have read in the list of processes.
 		"xdg-open": func() { _ = os.Symlink(strings.Join(os.Args[1:], " "), filepath.Join(os.Getenv("HOME"), "opened")) },
 	})

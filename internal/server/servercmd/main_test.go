@@ -28,7 +28,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	testscript.Main(m, map[string]func(){"keystead-server": func() { os.Exit(Main("test")) }})
+	testscript.Main(m, map[string]func(){"keystead-server": func() { os.Exit(Main()) }})
 }
 
 func TestScripts(t *testing.T) { testscript.Run(t, testscript.Params{Dir: "testdata"}) }

@@ -7,19 +7,20 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/release"
 )
 
 // Main runs keystead-server and returns its exit code: 1 for an error, and 2
 // for wrong usage.
-func Main(version string) int {
+func Main() int {
 	root := &cobra.Command{
 		Use:           "keystead-server",
 		Short:         "Relays and mailboxes for Keystead, which carry sealed data that they cannot read",
-		Version:       version,
+		Version:       release.Build(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(ServeCommand(wire.Relay, nil), ServeCommand(wire.Mailbox, nil), bothCommand(), clusterCommand(), listCommand())
+	root.AddCommand(ServeCommand(wire.Relay, nil), ServeCommand(wire.Mailbox, nil), bothCommand(), clusterCommand(), listCommand(), release.Command())
 	understood := false
 	root.PersistentPreRunE = func(cmd *cobra.Command, _ []string) error {
 		err := cmd.ValidateRequiredFlags()
