@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/testrun"
 )
 
-func TestAFolderThatTheLastReleasePairedAgainGivesBackPurgedAttachments(t *testing.T) {
+func TestAFolderThatRelease040PairedAgainGivesBackPurgedAttachments(t *testing.T) {
 	t.Parallel()
 	w, folder := storedFolders(t, "paired-again-attic", 20)
 	phone := folder("phone")
@@ -30,7 +30,7 @@ func TestAFolderThatTheLastReleasePairedAgainGivesBackPurgedAttachments(t *testi
 	}
 }
 
-func TestPurgesThatAreFinalStaySoInAFolderThatTheLastReleasePairedAgain(t *testing.T) {
+func TestPurgesThatAreFinalStaySoInAFolderThatRelease040PairedAgain(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	w, folder := storedFolders(t, "paired-again-attic", 1)

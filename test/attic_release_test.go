@@ -14,10 +14,10 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 )
 
-// unpackAttics returns a copy of testdata/release-2-attic, soon after it was stored.
+// unpackAttics returns a copy of testdata/release-4-attic, soon after it was stored.
 func unpackAttics(t *testing.T) *release {
 	r := newRelease(t, time.Date(2027, 1, 6, 8, 0, 0, 0, time.UTC).Sub(releaseTime))
-	archive, err := zip.OpenReader("testdata/release-2-attic/data.zip")
+	archive, err := zip.OpenReader("testdata/release-4-attic/data.zip")
 	r.ok(err)
 	defer archive.Close()
 	r.ok(os.CopyFS(r.dir, archive))
@@ -25,7 +25,7 @@ func unpackAttics(t *testing.T) *release {
 	return r
 }
 
-// lengthenAtticNote gives a folder the note that the second release wrote after erasing some number of
+// lengthenAtticNote gives a folder the note that release 0.4.0 wrote after erasing some number of
 // attachment chunks, and could not read past 32,768. A real folder of that kind is too large to keep.
 func (r *release) lengthenAtticNote(d *device, chunks uint16) {
 	folder, err := store.Lock(d.options.Dir, false)
@@ -71,7 +71,7 @@ func TestAFolderThatALargeErasureRuinedOpensWhole(t *testing.T) {
 	r.expect(d, "mail", "mail-password")
 }
 
-func TestAnAtticOfTheSecondReleaseGivesBackItsRecordsOnce(t *testing.T) {
+func TestAnAtticOfRelease040GivesBackItsRecordsOnce(t *testing.T) {
 	t.Parallel()
 	r := unpackAttics(t)
 	d := r.open("laptop")
@@ -90,7 +90,7 @@ func TestAnAtticOfTheSecondReleaseGivesBackItsRecordsOnce(t *testing.T) {
 	}
 }
 
-func TestPurgesThatTheSecondReleaseMadeFinalSpareLaterOnes(t *testing.T) {
+func TestPurgesThatRelease040MadeFinalSpareLaterOnes(t *testing.T) {
 	t.Parallel()
 	r := unpackAttics(t)
 	d := r.open("phone")

@@ -214,7 +214,7 @@ func (w *world) expectWhole(d *device, folder string) {
 	}
 }
 
-func TestFoldersThatTheLastReleasePairedAgainAreWhole(t *testing.T) {
+func TestFoldersThatRelease040PairedAgainAreWhole(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for _, name := range []string{"before", "after", "twice", "complete"} {
@@ -236,7 +236,7 @@ func TestFoldersThatTheLastReleasePairedAgainAreWhole(t *testing.T) {
 	}
 }
 
-func TestAPairingThatTheLastReleaseBeganIsCompleted(t *testing.T) {
+func TestAPairingThatRelease040BeganIsCompleted(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for _, name := range []string{"after", "twice", "complete"} {
@@ -256,7 +256,7 @@ func TestAPairingThatTheLastReleaseBeganIsCompleted(t *testing.T) {
 	}
 }
 
-// The last release deleted the earlier store after 30 days. The new one has taken over its values, but cannot tell which applied.
+// Release 0.4.0 deleted the earlier store after 30 days. The new one has taken over its values, but cannot tell which applied.
 func TestAHalfPairedFolderThatHasLostItsEarlierStoreIsRecovered(t *testing.T) {
 	t.Parallel()
 	w, folder := pairedAgain(t, 60)

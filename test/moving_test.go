@@ -241,7 +241,7 @@ func TestFoldersOfEarlierReleasesMoveWhole(t *testing.T) {
 			w.Errorf("%s showed\n%+v, and now\n%+v", d.options.Dir, before, now)
 		}
 	}
-	forEachStory(t, func(f *fifth) {
+	forEachStory(t, func(f *storedStory) {
 		for _, name := range f.devices {
 			moves(f.world, f.open(name))
 		}

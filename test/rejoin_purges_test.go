@@ -91,7 +91,7 @@ func TestPairingAgainHandsOverThePurgeOfAReusedPath(t *testing.T) {
 	w.expect(rescued, "bank", "live")
 }
 
-func TestAPairingThatTheLastReleaseBeganHoldsItsErasedPurgeAsADelete(t *testing.T) {
+func TestAPairingThatRelease040BeganHoldsItsErasedPurgeAsADelete(t *testing.T) {
 	t.Parallel()
 	w, folder := storedFolders(t, "paired-again-purged", 1)
 	sponsor, phone := folder("new"), folder("phone")

@@ -54,7 +54,7 @@ func (w *world) acceptAll(d *device) {
 	w.ok(err)
 }
 
-func TestAFolderOfTheFirstReleaseThatIsStillPairedBringsItsEditsAsTheyAre(t *testing.T) {
+func TestAFolderOfRelease010ThatIsStillPairedBringsItsEditsAsTheyAre(t *testing.T) {
 	r := servedRelease(t)
 	sponsor, desk := r.folder("new"), r.folder("desk")
 	recovery := keystead.Recovery{PaperKey: r.paper, Name: "new", Passphrase: passphrase, KeepOthers: true}

@@ -25,7 +25,7 @@ import (
 	"keystead.example/keystead/internal/testrun"
 )
 
-// The data in testdata/release-1 was stored by the first release, with its clock at
+// The data in testdata/release-1 was stored by release 0.1.0, with its clock at
 // releaseTime. Its server list has these addresses, which release.dial redirects.
 var (
 	releaseTime    = time.Date(2026, 1, 1, 0, 0, 0, 0, time.UTC)

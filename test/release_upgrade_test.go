@@ -17,7 +17,7 @@ import (
 	"keystead.example/keystead/internal/testrun"
 )
 
-// These tests start from the first release's folders, and upgrade them at different times.
+// These tests start from release 0.1.0's folders, and upgrade them at different times.
 
 func servedRelease(t *testing.T) *release {
 	t.Parallel()

@@ -9,11 +9,11 @@ import (
 	"keystead.example/keystead/internal/testrun"
 )
 
-// What the second release applied and erased goes on applying. A thief's later edit that it still had whole is held.
-func TestRemovalsOfTheSecondReleaseAreJudgedAnew(t *testing.T) {
+// What release 0.4.0 applied and erased goes on applying. A thief's later edit that it still had whole is held.
+func TestRemovalsOfRelease040AreJudgedAnew(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
-	w, folder := storedFolders(t, "release-2-removals", 1)
+	w, folder := storedFolders(t, "release-4-removals", 1)
 	laptop, nas := folder("laptop"), folder("nas")
 	check := func(d *device) {
 		t.Helper()

@@ -114,7 +114,7 @@ func TestAnInvitationEndsIfItsNewcomerIsRemoved(t *testing.T) {
 	}
 }
 
-func TestEditsOfTheFirstReleaseAreLocalOnlyWhereNoPeerHoldsThem(t *testing.T) {
+func TestEditsOfRelease010AreLocalOnlyWhereNoPeerHoldsThem(t *testing.T) {
 	t.Parallel()
 	r := unpackRelease(t, time.Hour)
 	desk := r.upgrade("desk")

@@ -29,7 +29,7 @@ a copy or a restored disk had overtaken the chain on another branch. It was take
 
 A wrong guess: that a renewed folder could read its own earlier deposit as the old identity's word. It cannot, since letters are sealed to their recipients.
 
-**Tests.** The scenarios `synced-not-by-*.txt` and `erases-nothing-of-an-earlier-identity.txt`, `TestAnEditOfACopyStaysLocalOnlyWhenTheCopyIsRenewed` and `TestEditsOfTheFirstReleaseAreLocalOnlyWhereNoPeerHoldsThem`.
+**Tests.** The scenarios `synced-not-by-*.txt` and `erases-nothing-of-an-earlier-identity.txt`, `TestAnEditOfACopyStaysLocalOnlyWhenTheCopyIsRenewed` and `TestEditsOfRelease010AreLocalOnlyWhereNoPeerHoldsThem`.
 
 **Changed tests.** The simulator's `synced` check (now `lab/sim/synced.go`) covers edits of any author, and counts a peer only as far as its latest statement reaches. That is stricter in both ways:
 the old code fails it in at least 12 of the first 60 seeds. Three planted bugs' texts followed their lines.

@@ -10,7 +10,7 @@ and the vault may never have the revisions that the line names. The position tha
 **Fix.** The line goes along, and gets a new floor. A recovery merges the history under the line for that. Pairing again takes the earlier store's records, and counts only as much of the line as the vault has.
 The old position becomes a line in the same way at the first unlock. Until then a checkpoint with exactly the edits before it stands in.
 
-**Tests.** `TestAFinalPurgeStaysFinalInABackup`, `TestAFinalPurgeStaysFinalInAFolderThatIsPairedAgain` and `TestAPurgeThatTheSecondReleaseMadeFinalBeforeItsCheckpointStaysFinal`, each seen to fail before.
+**Tests.** `TestAFinalPurgeStaysFinalInABackup`, `TestAFinalPurgeStaysFinalInAFolderThatIsPairedAgain` and `TestAPurgeThatRelease040MadeFinalBeforeItsCheckpointStaysFinal`, each seen to fail before.
 The last was also run by hand on folders that 49c67af's programs wrote. `TestALineAboveWhatTheVaultHasHindersNothing` guards the reason for which the line had been dropped.
 
 **Fixed later.** The line was dropped if an edit could not be read when its floor was made. It now stays, and lists such edits as not final, as `purge --now` does.

@@ -18,7 +18,7 @@ go by it. The position that 49c67af stored is read as the set of the last checkp
 any purge, and the command now says so. Refusing until a checkpoint can be written: a full phone might never write one.
 
 **Tests.** `TestMakingPurgesFinalSparesLaterOnes`, `TestAFinalPurgeStaysFinalWhenLaterSealsCome`, `TestAPurgeThatComesWhileTheOwnerIsAskedIsNotMadeFinal` and
-`TestPurgesThatTheSecondReleaseMadeFinalSpareLaterOnes`, each seen to fail before. `TestEachPurgeGivesBackItsRecordOnce` opens every stored value and attic file with all the keys, and looks for the final values.
+`TestPurgesThatRelease040MadeFinalSpareLaterOnes`, each seen to fail before. `TestEachPurgeGivesBackItsRecordOnce` opens every stored value and attic file with all the keys, and looks for the final values.
 
 **What is left.** Final bytes can reach the attic, where the undo passes over them, inside a peer's snapshot that is this device's only copy of other edits, or inside a later seal that
 also has new edits. A locked device cannot take either apart.

@@ -11,7 +11,7 @@ State: fixed
 **Fix** (`adoptEarlierAttic`, and `AdoptAttic` in `replica/attic_inherit.go`). Before the earlier store is sealed, opening the folder copies its notes and chunks, for each attic file that is still there and has no note.
 A file's 30 days still run from the time in its name.
 
-**Test.** `TestAFolderThatTheLastReleasePairedAgainGivesBackPurgedAttachments`, on a folder that 49c67af wrote, failed without the fix.
+**Test.** `TestAFolderThatRelease040PairedAgainGivesBackPurgedAttachments`, on a folder that 49c67af wrote, failed without the fix.
 
 **Cost.** The first start after the upgrade copies those attachments. Speed was not measured.
 

@@ -22,7 +22,7 @@ the attic's notes and chunks, and adds a file of the unerased history.
 it in the trash. `--since` offered the thief's version of a record that an earlier `--since` had put right. The search for overwritten values stopped at the first change that the purge named.
 
 **Tests.** `TestEachPurgeGivesBackItsRecordOnce` (three devices against a plain model; `KEYSTEAD_PURGE_SEEDS` runs more seeds), `TestADamagedAtticFileSpoilsNoOther`,
-`TestALikenessDoesNotStandInForAPurgedRecord`, the two `TestAFolderThatIsPairedAgain...`, and `TestAnAtticOfTheSecondReleaseGivesBackItsRecordsOnce` on a folder that 49c67af wrote.
+`TestALikenessDoesNotStandInForAPurgedRecord`, the two `TestAFolderThatIsPairedAgain...`, and `TestAnAtticOfRelease040GivesBackItsRecordsOnce` on a folder that 49c67af wrote.
 All but the first were seen to fail on the old code. The first uses the new interface.
 
 **Changed tests.** The simulator's `recoverable` asked whether a value was shown or held in some merge of the past. It now asks whether `undo --paper` would bring it back or

@@ -38,4 +38,4 @@ Unlike the three attempts, that asks no snapshot for a complete list of purges. 
 `undo --paper` is then the way to it, while the attic has it.
 
 **Test.** The scenario `old-value-under-a-spoilt-checkpoint` fails 20 seeds of 20 at 22f47cc and under the simulator's `old-erasing`, and none now.
-`TestVaultsOfTheFifthReleaseSyncAndErase` excused `mail-2`, and no longer does. `TestRegainingFillsInAnEditThatWasGivenUp` has the case of the crossing purge.
+`TestVaultsOfRelease050SyncAndErase` excused `mail-2`, and no longer does. `TestRegainingFillsInAnEditThatWasGivenUp` has the case of the crossing purge.

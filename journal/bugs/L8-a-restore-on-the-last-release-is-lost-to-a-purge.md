@@ -25,6 +25,6 @@ replays the records as they were at the upgrade, and writes the reserves. It era
 
 **What is left.** If both devices still run the earlier release when they meet, its programs lose the record as before. Restores that version 1 made get no reserves.
 
-**Tests.** `TestARestoreOfAnEarlierReleaseGetsItsReserves`, and `TestARestoreOfTheFifthReleaseKeepsOldPasswordsFromACrossingPurge` on stored folders, where the purge comes before the unlock.
+**Tests.** `TestARestoreOfAnEarlierReleaseGetsItsReserves`, and `TestARestoreOfRelease050KeepsOldPasswordsFromACrossingPurge` on stored folders, where the purge comes before the unlock.
 
 **Cost.** One more replay of the records, once, and only if there is such a restore. A locked device that had an edit which some peer lacked erases nothing until it is unlocked; `status` says so.

@@ -36,6 +36,6 @@ Under an unlocked daemon it shows none. Later edits do not end it, nor does upgr
 
 ## Tests
 
-`TestAnUndoOfTheSecondReleaseAppliesNoHeldValue` imitates that release, and is expected to fail. It first passes with this release's `undo`.
-`TestAcrossTheGateOneAtATime` shows on the real programs that no edit or checkpoint reaches the earlier release. `TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked` covers the third. It was expected to fail,
+`TestAnUndoOfRelease040AppliesNoHeldValue` imitates that release, and is expected to fail. It first passes with this release's `undo`.
+`TestAcrossTheGateOneAtATime` shows on the real programs that no edit or checkpoint reaches the earlier release. `TestAHeldAttachmentThatRelease040PurgedIsNotNeededWhileLocked` covers the third. It was expected to fail,
 and now lets the device write a checkpoint that is due before it is locked.

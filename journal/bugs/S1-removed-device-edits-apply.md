@@ -48,7 +48,7 @@ Erasing at different times also exposed an old fault: an attachment stayed local
 
 **Tests.** The scenarios `thief-*`, `erased-for-a-thief`, `kept-after-erasing`, `two-removals-of-one-device`, `removed-again-after-the-remover`, `overruled-where-the-thief-came-first` and `approval-undoes-no-removal`;
 `sim --thieves`, whose check `late-edit` goes by who held which device; `plantedInTheft`, which puts the old rules back; `TestACopyFallsWithTheEditThatItWasMadeFrom`.
-`TestRemovalsOfTheSecondReleaseAreJudgedAnew` opens folders of 49c67af: what they had erased still applies, a thief's edit that is still whole becomes held, and there is no alarm.
+`TestRemovalsOfRelease040AreJudgedAnew` opens folders of 49c67af: what they had erased still applies, a thief's edit that is still whole becomes held, and there is no alarm.
 By hand, with either of those two folders left on 49c67af and purges on each side: one head, no alarm, the old program went on showing the thief's edit, and they agreed once both were upgraded.
 
 **Changed tests.**

@@ -11,7 +11,7 @@ State: open
 **Tried.** No fix was built.
 
 **Fixed since.** A folder that 49c67af had [paired again](L3-a-folder-paired-again-vouches-for-itself.md) still vouched for itself, so an edit on one disk could show as synced.
-[No statement of that release counts now](../version-gate.md), and it cannot pair an upgraded folder. `TestAFolderThatTheFourthReleasePairedAgainIsNoWitness` replaces the expected failure.
+[No statement of that release counts now](../version-gate.md), and it cannot pair an upgraded folder. `TestAFolderThatRelease040PairedAgainIsNoWitness` replaces the expected failure.
 
 Overruling a thief's new keys, or two thieves in the wrong order, left a victim removed. The owner now names the members for [the roll](../the-roll.md): `TestOverrulingNewKeysUndoesWhatTheEarlierOnesSigned` and `TestOneRollUndoesWhatTwoThievesHaveDone`.
 

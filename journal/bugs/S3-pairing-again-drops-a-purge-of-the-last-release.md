@@ -22,7 +22,7 @@ The estate now takes the checkpoints' parents from there. They prove no purge, s
 
 **What is left.** If 49c67af has also deleted the old store, after 30 days of a pairing that never ended, only the leftovers and the admission remain to go by.
 
-**Tests.** `TestAnErasedPurgeIsHandedOverFromWhatTheSecondReleaseWrote`, and `TestAPairingThatTheLastReleaseBeganHoldsItsErasedPurgeAsADelete` on folders that 49c67af's programs wrote.
+**Tests.** `TestAnErasedPurgeIsHandedOverFromWhatRelease040Wrote`, and `TestAPairingThatRelease040BeganHoldsItsErasedPurgeAsADelete` on folders that 49c67af's programs wrote.
 
 **Changed tests.** The first was expected to fail, and asked only that something be held. It now says what is held and what is left after accepting, beside a record that was given up, one that is kept and one that was never seen.
 

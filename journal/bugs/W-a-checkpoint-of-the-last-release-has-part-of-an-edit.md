@@ -19,6 +19,6 @@ While a base of that release ends at the last revision held of some chain, and a
 The one rule that would cover it is to warn until each author under the checkpoint has been heard. That was not built: every newcomer to an upgraded vault with a device in a drawer would then warn at each read, and fail each `sync`.
 `TestSuchAPartIsWarnedOfThoughNoPeerThatWasHeardHasTheRest` is expected to fail, and requires the warning as soon as the author is heard.
 
-**Test.** `TestACheckpointOfTheFourthReleaseBringsNoPartInSilence`, which was expected to fail. Its checkpoint now also lacks the mark that the fourth release did not write, and it requires that the warning ends.
+**Test.** `TestACheckpointOfRelease040BringsNoPartInSilence`, which was expected to fail. Its checkpoint now also lacks the mark that the fourth release did not write, and it requires that the warning ends.
 
 **Cost.** Such a warning can be needless, until the next revision of that chain has come.

@@ -12,6 +12,6 @@ So they became copies, which are held while their author is paired, and so did e
 **Fix.** A seal is a leftover, and is stored as it is on the same terms as an edit. It does not name the acts of format 1 that it rests on, so the estate lists them, and the seal is left out unless the vault has them all.
 Applying the copies instead would have let a stolen folder's edits outlive its removal.
 
-**Test.** `TestAFolderOfTheFirstReleaseThatIsStillPairedBringsItsEditsAsTheyAre`.
+**Test.** `TestAFolderOfRelease010ThatIsStillPairedBringsItsEditsAsTheyAre`.
 
 **Cost.** The estate has a new local field. Peers fetch one more seal. A folder whose pairing 49c67af began has no seal among its leftovers, so its edits are still held.

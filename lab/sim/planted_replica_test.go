@@ -36,7 +36,7 @@ var plantedInReplica = []bug{
 	{"parents' signatures unchecked without a gap", "vault/replica/review.go", " || !r.checkpoints.ParentsSigned(k, r.local.Graph)", ""},
 	{"salvaged values merged only once", "vault/replica/content.go", "case r.checkpoints.Holes().Digest != nil:", "case false:"},
 
-	// Checkpoints of the last release, which left out held attachments that seemed lost.
+	// Checkpoints of release 0.4.0, which left out held attachments that seemed lost.
 	{"discarded attachment stays local-only", "vault/peering/acks/skipped.go", "return !stays && !k.Names(h)", "return !stays && false"},
 	{"no checkpoint revives an attachment", "vault/compaction/summary/due.go", "sw.MustReviveAttachment() ||\n\t\tsw.checkpoints.LeftOutUnexplained() || ", ""},
 	{"held attachment that turns up stays lost", "vault/compaction/summary/due.go", "if !stillHolds && ", "if (stillHolds || true) && "},

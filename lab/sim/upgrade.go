@@ -18,7 +18,7 @@ import (
 	"keystead.example/keystead/lab/sim/scripts"
 )
 
-// This file starts a run from disks that the last release of version 1 wrote in its own simulator, together with
+// This file starts a run from disks that release 0.3.0, the last of version 1, wrote in its own simulator, together with
 // what its model knew. Each device stays stopped, and so keeps that version, until the script first starts it.
 
 //go:embed testdata/version-1.gob.zst

@@ -135,7 +135,7 @@ func TestNoDeviceIsPairedAcrossTheGate(t *testing.T) {
 	})
 }
 
-// A removal misses a recovery of the stolen phone. The fourth release takes the new keys for paired, and passes on all that it has.
+// A removal misses a recovery of the stolen phone. Release 0.4.0 takes the new keys for paired, and passes on all that it has.
 func TestAnEarlierReleaseHasNothingNewToGiveAThief(t *testing.T) {
 	forEachGated(t, func(t *testing.T, release string) {
 		v, all := newVault(t, release, "laptop", "nas", "phone")
@@ -150,7 +150,7 @@ func TestAnEarlierReleaseHasNothingNewToGiveAThief(t *testing.T) {
 		laptop.set("bank", "new")
 		v.ok(laptop.carry(nas))
 		rounds(laptop, nas, phone)
-		_ = nas.carry(phone) // The fifth release has dismissed it.
+		_ = nas.carry(phone) // Release 0.5.0 has dismissed it.
 		for _, d := range []*device{nas, phone} {
 			if got := d.passwords()["bank"]; got != "old" {
 				t.Errorf("%s shows %q", d.name, got)

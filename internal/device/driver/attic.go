@@ -29,7 +29,7 @@ func (d *Driver) clearAttic(expired []string) {
 	}
 }
 
-// adoptEarlierAttic fetches the attachments of purged records from the stores that the second release set aside, before
+// adoptEarlierAttic fetches the attachments of purged records from the stores that release 0.4.0 set aside, before
 // retireEarlier seals those. The vault must open whatever comes of it. It needs the lock.
 func (d *Driver) adoptEarlierAttic() {
 	d.unadopted = nil

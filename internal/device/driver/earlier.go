@@ -93,7 +93,7 @@ func (d *Driver) standIn() (best *earlier, err error) {
 	return best, nil
 }
 
-// askEarlier has the core note what the second release left out when it set a store aside. It can do without that.
+// askEarlier has the core note what release 0.4.0 left out when it set a store aside. It can do without that.
 func (d *Driver) askEarlier() {
 	if !d.core.Replica.Carried.AsksForPredecessors() {
 		return

@@ -16,7 +16,7 @@ import (
 // DumpSigned dumps this device's own disk.
 func (r *Replica) DumpSigned(visit func(kv.Write) error) error { return r.DumpOf(r.tx.Stored())(visit) }
 
-// DumpSignedWithAtticNotes is DumpSigned as the second release had it.
+// DumpSignedWithAtticNotes is DumpSigned as release 0.4.0 had it.
 func (r *Replica) DumpSignedWithAtticNotes(visit func(kv.Write) error) error {
 	return r.dumpWithout(r.tx.Stored(), nil)(visit)
 }
@@ -50,12 +50,12 @@ func (r *Replica) Plaintexts(paper *crypt.Device, files []txn.AtticFile) (all []
 	return all
 }
 
-// NoteAtticFile gives the store a note of a file, as one from a backup of the second release.
+// NoteAtticFile gives the store a note of a file, as one from a backup of release 0.4.0.
 func (r *Replica) NoteAtticFile(made time.Time) string {
 	name := made.UTC().Format(attic.AtticTime) + "-0123456789abcdef"
 	r.attic.NoteFile(attic.File{Name: name, Age: r.state.Age})
 	return name
 }
 
-// ForgetWhenAtticBegan leaves the store as a recovery by the second release did.
+// ForgetWhenAtticBegan leaves the store as a recovery by release 0.4.0 did.
 func (r *Replica) ForgetWhenAtticBegan() { r.tx.Put(kv.Meta, erase.AtticBeganKey, nil) }

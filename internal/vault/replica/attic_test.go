@@ -59,7 +59,7 @@ func TestAStoreOpensAfterAnErasureOfAnySize(t *testing.T) {
 	}
 }
 
-// Backups of the second release hold their writer's notes of its attic, but not the files.
+// Backups of release 0.4.0 hold their writer's notes of its attic, but not the files.
 func TestARecoveryDropsTheNotesOfAnotherDevicesAttic(t *testing.T) {
 	t.Parallel()
 	v, d := replicatest.NewVault(t, 1)
@@ -83,7 +83,7 @@ func TestARecoveryDropsTheNotesOfAnotherDevicesAttic(t *testing.T) {
 	}
 }
 
-// The second release kept those notes when it recovered.
+// Release 0.4.0 kept those notes when it recovered.
 func TestFilesThatARecoveredFolderNeverHadAreNotLost(t *testing.T) {
 	t.Parallel()
 	v, d := replicatest.NewVault(t, 1)
@@ -98,7 +98,7 @@ func TestFilesThatARecoveredFolderNeverHadAreNotLost(t *testing.T) {
 	expect(nil, first, second)
 	v.OK(d[0].Recover(v.Paper, crypt.NewDevice(rand.Reader, "new"), crypt.Wrapped{}, false))
 	expect(nil, first, second)
-	d[0].ForgetWhenAtticBegan() // as the second release would have left it
+	d[0].ForgetWhenAtticBegan() // as release 0.4.0 would have left it
 	expect(nil)
 	later := d[0].NoteAtticFile(time.UnixMilli(d[0].Self().Admission.Time).Add(time.Hour))
 	expect(nil, later)

@@ -99,7 +99,7 @@ func TestASnapshotThatGaveUpEditsShowsOnlyTheOtherPurges(t *testing.T) {
 	laptop.expectHeld("mail " + records.FieldPurge)
 }
 
-func TestAnErasedPurgeIsHandedOverFromWhatTheSecondReleaseWrote(t *testing.T) {
+func TestAnErasedPurgeIsHandedOverFromWhatRelease040Wrote(t *testing.T) {
 	for name, c := range map[string]struct {
 		inHeader, inSnapshot, noted bool // where the given-up edit is listed, and whether the previous store says what was seen
 		held                        []string

@@ -30,7 +30,7 @@ func TestHolesUnderASnapshotWithoutItsKeyWaitForTheKey(t *testing.T) {
 	}
 }
 
-// The fourth release wrote under the key of an act that its edit did not descend from.
+// Release 0.4.0 wrote under the key of an act that its edit did not descend from.
 func TestALockedDeviceWarnsOfAnEditAheadOfItsKeysAct(t *testing.T) {
 	laptop := firstFolder(t)
 	phone := laptop.pair("phone", nil)

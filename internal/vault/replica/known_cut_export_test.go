@@ -5,7 +5,7 @@ import (
 	"keystead.example/keystead/internal/vault/members/trust"
 )
 
-// RemoveListingTheOldestActs signs a removal as the second release does.
+// RemoveListingTheOldestActs signs a removal as release 0.4.0 does.
 func (r *Replica) RemoveListingTheOldestActs(id format.DeviceID) error {
 	acts := r.trust.ActsBy(id, func(a *trust.Act) bool { return a.Kind.IsMembership() || a.Kind == format.Servers })
 	cut := r.removals.CutOf(id)

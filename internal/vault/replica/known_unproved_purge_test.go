@@ -7,8 +7,8 @@ import (
 	"keystead.example/keystead/internal/knownbug"
 )
 
-func TestAcceptingAPurgeWhosePairingTheSecondReleaseBeganLeavesNoValue(t *testing.T) {
-	run := func(secondRelease bool) error {
+func TestAcceptingAPurgeWhosePairingRelease040BeganLeavesNoValue(t *testing.T) {
+	run := func(oldRelease bool) error {
 		laptop := firstFolder(t)
 		laptop.set("bank", "old")
 		phone := laptop.pair("phone", nil)
@@ -17,7 +17,7 @@ func TestAcceptingAPurgeWhosePairingTheSecondReleaseBeganLeavesNoValue(t *testin
 		phone.eraser.EraseTo(phone.checkpoints.Get(phone.signCheckpoint(unaltered).Hash))
 		again := laptop.pairLocked("again", phone)
 		for _, o := range again.carried.Entries() {
-			if e := o.PreviousStore; e != nil && secondRelease {
+			if e := o.PreviousStore; e != nil && oldRelease {
 				e.Summarized, e.Lacks, e.Spines = nil, nil, nil // That release does not write these.
 			}
 		}

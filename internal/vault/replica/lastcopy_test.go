@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 )
 
-// The last release could write under a key whose act had not reached the edit's reader.
+// Release 0.4.0 could write under a key whose act had not reached the edit's reader.
 func TestAnEditAheadOfItsKeyIsNotSummedUpUnread(t *testing.T) {
 	laptop := firstFolder(t)
 	phone := laptop.pair("phone", nil)
@@ -41,7 +41,7 @@ func TestAnEditAheadOfItsKeyIsNotSummedUpUnread(t *testing.T) {
 	}
 }
 
-// The last release did not number the edits that a checkpoint lacks, so a locked device must take it that they are its own.
+// Release 0.4.0 did not number the edits that a checkpoint lacks, so a locked device must take it that they are its own.
 func TestALockedDeviceKeepsWhatAnOlderCheckpointMayLack(t *testing.T) {
 	for _, numbered := range []bool{false, true} {
 		laptop := firstFolder(t)

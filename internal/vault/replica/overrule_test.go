@@ -155,7 +155,7 @@ func TestOverrulingNewKeysUndoesWhatTheEarlierOnesSigned(t *testing.T) {
 	}
 }
 
-func TestOverrulingADeviceThatTheSecondReleaseCutKeepsItsEarlierRemovals(t *testing.T) {
+func TestOverrulingADeviceThatRelease040CutKeepsItsEarlierRemovals(t *testing.T) {
 	t.Parallel()
 	v, d := replicatest.NewVault(t, 3)
 	laptop, nas, phone := d[0], d[1], d[2]

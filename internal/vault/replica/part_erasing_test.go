@@ -6,7 +6,7 @@ import (
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
-// The second release writes such a checkpoint, and so does a device with holes.
+// Release 0.4.0 writes such a checkpoint, and so does a device with holes.
 // TestAPurgeIsErasedBesidePartOfAnAbsentDevicesEdit has the same steps with one that leaves the part out.
 func TestACheckpointThatHasPartOfAnAbsentDevicesEditWaitsForThatDevice(t *testing.T) {
 	t.Parallel()

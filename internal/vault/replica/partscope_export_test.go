@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/vault/members/trust"
 )
 
-// WriteCheckpointOverParts signs a checkpoint of all that is held, hidden parts too, as the second release does.
+// WriteCheckpointOverParts signs a checkpoint of all that is held, hidden parts too, as release 0.4.0 does.
 func (r *Replica) WriteCheckpointOverParts() error {
 	return r.writeAltered(func(op *format.Op) { op.Unfinished, op.Purges, op.NamesAll = nil, nil, false })
 }

@@ -23,14 +23,14 @@ func besideAHeldFile(t *testing.T) (laptop, nas *folder, edit *history.Node) {
 	return laptop, nas, edit
 }
 
-// asTheLastRelease leaves a checkpoint's attachments out, which that did with held ones that seemed lost.
-func asTheLastRelease(h *format.Header) {
+// withoutAttachments leaves a checkpoint's attachments out, which that did with held ones that seemed lost.
+func withoutAttachments(h *format.Header) {
 	h.Chunks, h.Op.NamesAll, h.Op.Unawaited = h.Chunks[:h.Op.Snapshot+h.Op.Spine], false, nil
 }
 
-func TestAHeldAttachmentThatTheLastReleaseLeftOutIsBroughtBack(t *testing.T) {
+func TestAHeldAttachmentThatRelease040LeftOutIsBroughtBack(t *testing.T) {
 	laptop, nas, edit := besideAHeldFile(t)
-	laptop.eraser.EraseTo(laptop.checkpoints.Get(laptop.signCheckpoint(asTheLastRelease).Hash))
+	laptop.eraser.EraseTo(laptop.checkpoints.Get(laptop.signCheckpoint(withoutAttachments).Hash))
 	if laptop.stock.TakeStock(); laptop.contact.Missing() != 0 {
 		t.Fatal("the laptop was meant to have stopped asking")
 	}
@@ -51,7 +51,7 @@ func TestAHeldAttachmentThatTheLastReleaseLeftOutIsBroughtBack(t *testing.T) {
 }
 
 func TestADiscardedAttachmentIsNotNeeded(t *testing.T) {
-	for _, lastRelease := range []bool{false, true} {
+	for _, oldRelease := range []bool{false, true} {
 		laptop, nas, made := besideAHeldFile(t)
 		var ids []string
 		for _, v := range laptop.state().Held() {
@@ -61,14 +61,14 @@ func TestADiscardedAttachmentIsNotNeeded(t *testing.T) {
 		laptop.ok(err)
 		_, err = laptop.Save(draft)
 		laptop.ok(err)
-		laptop.signCheckpoint(func(h *format.Header) { h.Op.NamesAll = !lastRelease })
+		laptop.signCheckpoint(func(h *format.Header) { h.Op.NamesAll = !oldRelease })
 		nas.catchUp(laptop)
-		// After a checkpoint of the last release's, only the records can tell.
-		if nas.state(); !lastRelease {
+		// After a checkpoint of release 0.4.0's, only the records can tell.
+		if nas.state(); !oldRelease {
 			nas.Lock()
 		}
 		if len(nas.acks.StillNeeded(made)) != 0 {
-			t.Errorf("it is still needed, with a checkpoint of the last release's: %t", lastRelease)
+			t.Errorf("it is still needed, with a checkpoint of release 0.4.0's: %t", oldRelease)
 		}
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"keystead.example/keystead/internal/vault/records/edit"
 )
 
-func TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked(t *testing.T) {
+func TestAHeldAttachmentThatRelease040PurgedIsNotNeededWhileLocked(t *testing.T) {
 	laptop, nas, made := besideAHeldFile(t)
 	var ids []string
 	for _, v := range laptop.state().Held() {
@@ -16,7 +16,7 @@ func TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked(t *testin
 	laptop.ok(err)
 	_, err = laptop.Save(draft)
 	laptop.ok(err)
-	laptop.signCheckpoint(asTheLastRelease)
+	laptop.signCheckpoint(withoutAttachments)
 	nas.catchUp(laptop)
 	if nas.state(); len(nas.acks.StillNeeded(made)) != 0 {
 		t.Fatal("it is still needed with the records merged")

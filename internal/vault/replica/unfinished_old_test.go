@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
-// erasePartWith has a device that holds part of a move erase it, under a checkpoint like the fourth release's.
+// erasePartWith has a device that holds part of a move erase it, under a checkpoint like release 0.4.0's.
 func erasePartWith(d *replicatest.Device, author *replicatest.Device) {
 	author.Send(d, author.MoveFolderFor(d)[0])
 	d.Put("junk")
@@ -36,7 +36,7 @@ func passOnPart(d *replicatest.Device, reader *replicatest.Device) (silent bool)
 	return silent
 }
 
-func TestACheckpointOfTheFourthReleaseBringsNoPartInSilence(t *testing.T) {
+func TestACheckpointOfRelease040BringsNoPartInSilence(t *testing.T) {
 	t.Parallel()
 	laptop, phone, desk := largeFolderOnThree(t)
 	if erasePartWith(phone, laptop); passOnPart(phone, desk) {

@@ -12,7 +12,7 @@ import (
 func StoredBy(pos uint64, upTo []byte) bool { return bytes.Compare(kv.PosKey(pos), upTo) <= 0 }
 
 // CheckpointAt returns the highest line that needs no floor and has no edit from after a position in the log. It
-// stands for the second release's line while the device is locked. That release wrote a purge's checkpoint after the line.
+// stands for release 0.4.0's line while the device is locked. That release wrote a purge's checkpoint after the line.
 func (cs *Set) CheckpointAt(upTo []byte) (tips []format.Ref) {
 	for _, k := range cs.usable {
 		set := cs.SetOf(k)

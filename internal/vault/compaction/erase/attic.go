@@ -61,7 +61,7 @@ func (er *Eraser) LoadAttic() error {
 	er.final.LoadLine()
 	if er.local.Backup {
 		for _, key := range AtticKeys {
-			er.tx.Put(kv.Meta, key, nil) // Backups of the second release have them.
+			er.tx.Put(kv.Meta, key, nil) // Backups of release 0.4.0 have them.
 		}
 		return nil
 	}
@@ -79,7 +79,7 @@ func (er *Eraser) KeepsInAttic(name string) bool {
 	return recent || slices.ContainsFunc(er.attic.Files(), func(e attic.File) bool { return e.Name == name })
 }
 
-// OldRecovery returns the time in Unix milliseconds of a recovery that the second release made in this folder, or 0.
+// OldRecovery returns the time in Unix milliseconds of a recovery that release 0.4.0 made in this folder, or 0.
 // That release kept a backup's notes when it recovered, and those name files that the folder never had.
 func (er *Eraser) OldRecovery() (at int64) {
 	if data := er.tx.Optional(AtticBeganKey); data != nil {

@@ -52,9 +52,9 @@ func (er *Eraser) EmptyAttic(files ...string) error {
 }
 
 // The history under the line outlasts a store: it is in a backup, and a peer sends it again to a folder that is
-// paired anew. So the line goes along, and gets a new floor. That is also how the second release's line is taken over.
+// paired anew. So the line goes along, and gets a new floor. That is also how release 0.4.0's line is taken over.
 
-// UpgradeLine redraws the second release's line, once that can be done.
+// UpgradeLine redraws release 0.4.0's line, once that can be done.
 func (er *Eraser) UpgradeLine() {
 	if !er.local.Locked && er.final.OldLine() != nil {
 		er.RedrawLine()

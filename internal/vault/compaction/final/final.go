@@ -55,7 +55,7 @@ func New(
 	}
 }
 
-// OldLine returns the line as the second release drew it, or nil once it has been drawn anew.
+// OldLine returns the line as release 0.4.0 drew it, or nil once it has been drawn anew.
 func (ln *Line) OldLine() []byte { return ln.oldLine }
 
 // Making purges final draws a line under some history that has them all. That history is not read for Vanished, and is
@@ -65,7 +65,7 @@ func (ln *Line) OldLine() []byte { return ln.oldLine }
 
 var (
 	finalKey = []byte("final purges")
-	// oldFinalKey holds a position in the log, which is how the second release drew the line.
+	// oldFinalKey holds a position in the log, which is how release 0.4.0 drew the line.
 	oldFinalKey = []byte("final")
 	// floorKey stands before each piece of a floor, in its AtticFile.
 	floorKey = []byte("floor")
@@ -187,5 +187,5 @@ func (ln *Line) SettleLine() {
 	}
 }
 
-// LoadLine reads the line as the second release drew it, if the store has that.
+// LoadLine reads the line as release 0.4.0 drew it, if the store has that.
 func (ln *Line) LoadLine() { ln.oldLine = ln.tx.Optional(oldFinalKey) }

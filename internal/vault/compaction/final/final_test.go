@@ -8,8 +8,8 @@ import (
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
-// The second release noted the log's last position, and wrote the purge's checkpoint afterwards.
-func TestAPurgeThatTheSecondReleaseMadeFinalBeforeItsCheckpointStaysFinal(t *testing.T) {
+// Release 0.4.0 noted the log's last position, and wrote the purge's checkpoint afterwards.
+func TestAPurgeThatRelease040MadeFinalBeforeItsCheckpointStaysFinal(t *testing.T) {
 	for _, locked := range []bool{true, false} {
 		v, d := replicatest.NewVault(t, 2)
 		d[0].Put("final")

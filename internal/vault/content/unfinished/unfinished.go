@@ -56,7 +56,7 @@ func (un *Edits) Hidden() (parts []*history.Node, edits int) {
 	return parts, edits
 }
 
-// MayEndInPart counts the bases of the fourth release that stop short of what a peer has of some chain. That release
+// MayEndInPart counts the bases of release 0.4.0 that stop short of what a peer has of some chain. That release
 // neither left out a part nor named it, and a link does not say that more follows.
 func (un *Edits) MayEndInPart() (count int) {
 	goesOn := func(t format.Ref) bool {

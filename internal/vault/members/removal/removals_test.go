@@ -88,7 +88,7 @@ func TestARemovalReachesARecoveryWhateverTheClocksSay(t *testing.T) {
 	}
 }
 
-// The last release would take a repeat for a removal that the paper key cannot undo.
+// Release 0.4.0 would take a repeat for a removal that the paper key cannot undo.
 func TestARemovalWithATrueDateIsNotRepeated(t *testing.T) {
 	t.Parallel()
 	v, d := replicatest.NewVault(t, 4)

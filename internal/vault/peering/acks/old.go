@@ -62,7 +62,7 @@ func (ak *Acks) oldLocalOnly() int {
 
 // aloneWithSealOf reports whether no peer vouches for one of an author's seals, stored or erased.
 func (ak *Acks) aloneWithSealOf(author format.DeviceID) bool {
-	// What peers had before the upgrade speaks for this device's seal. Until a removal, so do the edits' authors, which the last release left uncounted.
+	// What peers had before the upgrade speaks for this device's seal. Until a removal, so do the edits' authors, which release 0.4.0 left uncounted.
 	removedSince := slices.ContainsFunc(ak.trust.Roster().Of(format.Remove), func(a *format.Revision) bool { return a.Version == format.Version })
 	if own := ak.state.OwnSeal; own != nil && own.Author == author && !removedSince {
 		return false

@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/records/undo"
 )
 
-func TestAnUndoOfTheSecondReleaseAppliesNoHeldValue(t *testing.T) {
+func TestAnUndoOfRelease040AppliesNoHeldValue(t *testing.T) {
 	run := func(asReleased bool) error {
 		a, thief := recordstest.Pair(t)
 		seq := thief.Seq

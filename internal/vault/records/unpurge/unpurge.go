@@ -203,7 +203,7 @@ func (u Unpurging) lacks(w records.Write) bool {
 }
 
 // cameUnmarked reports whether the present has a record that was imported as an equal of r and still shows the same,
-// which is how the second release brought one back.
+// which is how release 0.4.0 brought one back.
 func (v *Vanished) cameUnmarked(r *records.Merged) bool {
 	if v.imported == nil {
 		v.imported = map[string][]*records.Merged{}

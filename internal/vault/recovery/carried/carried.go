@@ -20,7 +20,7 @@ func (cl *List) Predecessors() (ids []format.DeviceID) {
 	return ids
 }
 
-// AsksForPredecessors reports whether NoteReachOf has something to learn, as when the second release began the pairing.
+// AsksForPredecessors reports whether NoteReachOf has something to learn, as when release 0.4.0 began the pairing.
 func (cl *List) AsksForPredecessors() bool {
 	return slices.ContainsFunc(cl.carriedEdits, func(o Entry) bool { return o.AsksForReach() })
 }

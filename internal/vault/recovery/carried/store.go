@@ -52,7 +52,7 @@ type Store struct {
 	Keys []format.Grant `cbor:"7,keyasint,omitempty"`
 	// OldActs are the acts of version 1 that it had. A seal rests on those, and does not name them as parents.
 	OldActs []format.Hash `cbor:"8,keyasint,omitempty"`
-	// Summarized are the tips that its snapshots stood for. The second release did not note them.
+	// Summarized are the tips that its snapshots stood for. Release 0.4.0 did not note them.
 	Summarized []format.Ref `cbor:"9,keyasint,omitempty"`
 	// Lacks numbers the edits under those tips that they had given up, and Summaries say what they had seen of version 1.
 	Lacks     []format.Run `cbor:"60,keyasint,omitempty"`

@@ -57,8 +57,8 @@ func (rj *Rejoiner) UnnotedAttic(listed []string) []string {
 	})
 }
 
-// AdoptAttic takes from an earlier store its notes of some UnnotedAttic files, and their attachments, which the second
-// release left there when it paired the folder again. Those go straight to commit, since they may not fit in memory.
+// AdoptAttic takes from an earlier store its notes of some UnnotedAttic files, and their attachments, which release
+// 0.4.0 left there when it paired the folder again. Those go straight to commit, since they may not fit in memory.
 // A file is noted only once they are all in, so that a failure is tried again. Its time still runs from that in its name.
 func (rj *Rejoiner) AdoptAttic(old *Rejoiner, listed []string, commit func([]kv.Write) error) error {
 	unnoted := rj.UnnotedAttic(listed)

@@ -27,7 +27,7 @@ func (rj *Rejoiner) NoteSummarized(e *carried.Store, lacks []format.Ref) {
 			e.Summaries = append(e.Summaries, rj.checkpoints.SummaryOf(k).Marshal())
 		}
 		e.Lacks, e.Spines = append(e.Lacks, k.Op.Lacks...), append(e.Spines, k.Spine)
-		// The second release numbers nothing in the header.
+		// Release 0.4.0 numbers nothing in the header.
 		if k.Op.Without != nil && k.Op.Lacks == nil {
 			runs := basis.RunsOf(lacks)
 			e.Lacks, e.Unnumbered = append(e.Lacks, runs...), e.Unnumbered || runs == nil

@@ -53,7 +53,7 @@ func TestAStatementOfAnEarlierReleaseCountsForNothing(t *testing.T) {
 	}
 }
 
-func TestAFolderThatTheFourthReleasePairedAgainIsNoWitness(t *testing.T) {
+func TestAFolderThatRelease040PairedAgainIsNoWitness(t *testing.T) {
 	t.Parallel()
 	_, d := replicatest.NewVault(t, 2)
 	laptop, phone := d[0], d[1]
@@ -65,7 +65,7 @@ func TestAFolderThatTheFourthReleasePairedAgainIsNoWitness(t *testing.T) {
 	}
 }
 
-// The fourth release ends its chain at the paper key, which proves nothing to a device that never knew the recovered folder.
+// Release 0.4.0 ends its chain at the paper key, which proves nothing to a device that never knew the recovered folder.
 func TestADeviceBehindARecoveryIsMetOnceItIsUpgraded(t *testing.T) {
 	t.Parallel()
 	_, d := replicatest.NewVault(t, 2)

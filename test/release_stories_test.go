@@ -67,8 +67,8 @@ var endings = map[string]ending{
 	}},
 }
 
-// fifth is a copy of one story, an hour after it was stored.
-type fifth struct {
+// storedStory is a copy of one story, an hour after it was stored.
+type storedStory struct {
 	*world
 	ending
 	dir   string
@@ -76,39 +76,39 @@ type fifth struct {
 	later atomic.Int64
 }
 
-func unpackFifth(t *testing.T, story string) *fifth {
-	f := &fifth{world: &world{TB: t}, ending: endings[story]}
+func unpackStory(t *testing.T, story string) *storedStory {
+	f := &storedStory{world: &world{TB: t}, ending: endings[story]}
 	f.dir, f.made = f.unpackStored("release-5", story)
 	return f
 }
 
-func forEachStory(t *testing.T, test func(f *fifth)) {
+func forEachStory(t *testing.T, test func(f *storedStory)) {
 	t.Parallel()
 	for story := range endings {
-		t.Run(story, func(t *testing.T) { t.Parallel(); test(unpackFifth(t, story)) })
+		t.Run(story, func(t *testing.T) { t.Parallel(); test(unpackStory(t, story)) })
 	}
 }
 
-func (f *fifth) file(name string) []byte {
+func (f *storedStory) file(name string) []byte {
 	f.Helper()
 	data, err := os.ReadFile(filepath.Join(f.dir, name))
 	f.ok(err)
 	return data
 }
 
-func (f *fifth) showed(name string) (s shown) {
+func (f *storedStory) showed(name string) (s shown) {
 	f.ok(json.Unmarshal(f.file(name+".json"), &s))
 	return s
 }
 
-func (f *fifth) folder(name string) *device {
+func (f *storedStory) folder(name string) *device {
 	d := f.blank()
 	d.options.Dir, d.options.Network.NoServers = filepath.Join(f.dir, name, "vault"), true
 	d.options.Now = func() time.Time { return f.made.Add(time.Hour + time.Duration(f.later.Load())) }
 	return d
 }
 
-func (f *fifth) open(name string) *device {
+func (f *storedStory) open(name string) *device {
 	f.Helper()
 	d := f.folder(name)
 	f.openLocked(d)
@@ -117,7 +117,7 @@ func (f *fifth) open(name string) *device {
 }
 
 // meet carries bundles among some devices until they must have settled. A refusal shows in what they hold afterwards.
-func (f *fifth) meet(all ...*device) {
+func (f *storedStory) meet(all ...*device) {
 	f.Helper()
 	for range 4 {
 		for _, from := range all {
@@ -135,7 +135,7 @@ func (f *fifth) meet(all ...*device) {
 }
 
 // expectKept fails if a value that was shown, in a history or held is now none of those. Only a purge excuses that.
-func (f *fifth) expectKept(who string, before, now shown) {
+func (f *storedStory) expectKept(who string, before, now shown) {
 	f.Helper()
 	kept := slices.Concat(now.Values, now.Past, now.Held)
 	for _, line := range slices.Concat(before.Values, before.Past, before.Held) {
@@ -146,7 +146,7 @@ func (f *fifth) expectKept(who string, before, now shown) {
 	}
 }
 
-func (f *fifth) expectEnding(all []*device) {
+func (f *storedStory) expectEnding(all []*device) {
 	f.Helper()
 	want := maps.Clone(firstPasswords)
 	maps.Copy(want, f.passwords)
@@ -170,9 +170,9 @@ func (f *fifth) expectEnding(all []*device) {
 	}
 }
 
-func TestFoldersOfTheFifthReleaseOpenWhole(t *testing.T) {
+func TestFoldersOfRelease050OpenWhole(t *testing.T) {
 	testrun.Long(t)
-	forEachStory(t, func(f *fifth) {
+	forEachStory(t, func(f *storedStory) {
 		for _, name := range f.devices {
 			d, before := f.open(name), f.showed(name)
 			if before.AwaitHistory > 0 { // That release did not list an old password which only an unusable snapshot had.
@@ -192,9 +192,9 @@ func TestFoldersOfTheFifthReleaseOpenWhole(t *testing.T) {
 	})
 }
 
-func TestBackupsOfTheFifthReleaseAreRecoveredWhole(t *testing.T) {
+func TestBackupsOfRelease050AreRecoveredWhole(t *testing.T) {
 	testrun.Long(t)
-	forEachStory(t, func(f *fifth) {
+	forEachStory(t, func(f *storedStory) {
 		f.passwords = nil
 		d, before := f.folder("recovered"), f.showed(f.devices[1])
 		var err error
@@ -208,10 +208,10 @@ func TestBackupsOfTheFifthReleaseAreRecoveredWhole(t *testing.T) {
 	})
 }
 
-func TestBundlesOfTheFifthReleaseAreReadWhole(t *testing.T) {
+func TestBundlesOfRelease050AreReadWhole(t *testing.T) {
 	t.Parallel()
 	for _, story := range []string{"plain", "keeps", "holes"} {
-		f := unpackFifth(t, story)
+		f := unpackStory(t, story)
 		laptop := f.open("laptop")
 		f.ok(laptop.ReadBundle(bytes.NewReader(f.file("nas.bundle"))))
 		f.reopen(laptop)
@@ -223,9 +223,9 @@ func TestBundlesOfTheFifthReleaseAreReadWhole(t *testing.T) {
 	}
 }
 
-func TestVaultsOfTheFifthReleaseSyncAndErase(t *testing.T) {
+func TestVaultsOfRelease050SyncAndErase(t *testing.T) {
 	testrun.Long(t)
-	forEachStory(t, func(f *fifth) {
+	forEachStory(t, func(f *storedStory) {
 		var all []*device
 		for _, name := range f.devices {
 			all = append(all, f.open(name))
@@ -253,9 +253,9 @@ func TestVaultsOfTheFifthReleaseSyncAndErase(t *testing.T) {
 }
 
 // The laptop took a record out of the trash while the NAS emptied that. It hears so before its first unlock.
-func TestARestoreOfTheFifthReleaseKeepsOldPasswordsFromACrossingPurge(t *testing.T) {
+func TestARestoreOfRelease050KeepsOldPasswordsFromACrossingPurge(t *testing.T) {
 	t.Parallel()
-	f := unpackFifth(t, "restore")
+	f := unpackStory(t, "restore")
 	f.passwords = nil // The purge excuses no loss.
 	laptop, nas := f.folder("laptop"), f.open("nas")
 	f.openLocked(laptop)
