@@ -147,7 +147,7 @@ Trying first what caught a bug last time, and building only the simulator, leave
 
 ## A planted bug that escaped
 
-At 1c0eb2a the planted bug "nod's proof unchecked" passed the simulator, though five tests of the core fail on it. `replayed-nod.txt` caught it in only 29 of 40 seeds, and
-changed timing had moved its first seed among the others. `replayed-nods-of-many.txt` catches it in 40 of 40. With it, 22 of the 26 planted bugs were tried and caught; the last four, all of checkpoints, were not run.
+At 1c0eb2a the planted bug "nod's proof unchecked" passed the simulator, though five tests of the core fail on it. `replayed-up-to-date-reply.txt` caught it in only 29 of 40 seeds, and
+changed timing had moved its first seed among the others. `replayed-up-to-date-replies-of-many.txt` catches it in 40 of 40. With it, 22 of the 26 planted bugs were tried and caught; the last four, all of checkpoints, were not run.
 
 At that commit 25,000 random seeds pass, 2,000 with copies, 6,000 with a lying member, and the membership orders to depth 4.

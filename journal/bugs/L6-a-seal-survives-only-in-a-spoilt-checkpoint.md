@@ -17,6 +17,6 @@ It does not erase that base first. Nor does a locked device that erased the seal
 **Changed tests.** `converge` required every seal that a peer had ever read, which no device can give here. With that demand simply taken out, no other check saw the loss. So it now lets a seal be lacked only if no survivor can read it
 or uses a checkpoint that did, and the device shows or holds each of its values that nothing has replaced.
 
-**Tests.** `upgrade-seal-only-in-a-spoilt-checkpoint` fails 3 of its 20 seeds without the fix, under the changed check. `TestALockedDeviceKeepsTheOnlySnapshotOfASeal` fails without the wait.
+**Tests.** `upgrade-seal-only-in-an-invalidated-checkpoint` fails 3 of its 20 seeds without the fix, under the changed check. `TestALockedDeviceKeepsTheOnlySnapshotOfASeal` fails without the wait.
 
 **Cost.** One local flag for each checkpoint, and one more merge of such a base. Not measured.

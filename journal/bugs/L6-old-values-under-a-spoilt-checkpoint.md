@@ -37,5 +37,5 @@ Unlike the three attempts, that asks no snapshot for a complete list of purges. 
 **What remains.** A value is not regained if the device that erased it was locked and never merged that snapshot, and its author is gone; or if an earlier release has since erased the spoilt snapshot too.
 `undo --paper` is then the way to it, while the attic has it.
 
-**Test.** The scenario `old-value-under-a-spoilt-checkpoint` fails 20 seeds of 20 at 22f47cc and under the simulator's `old-erasing`, and none now.
+**Test.** The scenario `old-value-under-an-invalidated-checkpoint` fails 20 seeds of 20 at 22f47cc and under the simulator's `old-erasing`, and none now.
 `TestVaultsOfRelease050SyncAndErase` excused `mail-2`, and no longer does. `TestRegainingFillsInAnEditThatWasGivenUp` has the case of the crossing purge.

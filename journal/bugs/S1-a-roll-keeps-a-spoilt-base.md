@@ -10,4 +10,4 @@ State: fixed
 
 **Fix** (`internal/vault/replica/roll.go`). The bases of such a signer stay out of the cuts. In that script the device now raises `contested`, for what it has erased.
 
-**Test.** The scenario `roll-keeps-no-spoilt-base`. Seed 32, shrunk, fails 16 seeds of 20 just before fad830a, and none with it.
+**Test.** The scenario `roll-keeps-no-invalidated-base`. Seed 32, shrunk, fails 16 seeds of 20 just before fad830a, and none with it.

@@ -40,7 +40,7 @@ What a purge must end is values, though, and not their order. So [the links outl
 | The same, after a recovery (default seed 900811) | A recovery ended every `contested` | Not this one | `recovery-keeps-the-attic-alarm` |
 | No `diverged` beside an overruling (768, 7490) | The statement's rows followed from a removal that had become void | Void ones are tried too | `statement-ahead-of-an-overruling` |
 | A password that the thief had replaced needed the paper key, and was lost after five weeks (8836, 9562) | Only live values were copied from the snapshot | So are old ones that only late edits replaced, if its history matched the device's own merge | `replaced-by-a-thief-for-ten-weeks`, `TestAHistoryWithAGapIsNotConfirmed` |
-| A password that he purged only 16 days before was lost, and the one before it shown (7203144, shrunk) | Its edit had left the attic, and the snapshot there that had it was his, and so was passed over | `undo --paper` copies its genuine values, after the edits that may have ended them are back | `purged-by-a-thief-after-four-weeks`, `own-purge-outlasts-a-spoilt-snapshot` |
+| A password that he purged only 16 days before was lost, and the one before it shown (7203144, shrunk) | Its edit had left the attic, and the snapshot there that had it was his, and so was passed over | `undo --paper` copies its genuine values, after the edits that may have ended them are back | `purged-by-a-thief-after-four-weeks`, `own-purge-outlasts-an-invalidated-snapshot` |
 | The same, for a record that no peer had | His held purge counted as one that forbids a copy | Only a purge that applies does | `held-purge-stops-no-copy` |
 
 **Failed tries.** Calling every edit with a given-up number unsynced never ended where a cloned device had used the number twice. Comparing the numbers only in `stillWithout` made devices write checkpoints for ever (107).

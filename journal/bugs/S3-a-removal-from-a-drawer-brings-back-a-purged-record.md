@@ -18,7 +18,7 @@ That suspends the phone, whose edit spoils the laptop's checkpoint. The purge ap
 
 **Wrong at first.** The second part alone: the record was still there, with a warning. It cannot be applied, since a suspended device's purge leaves the same absence.
 
-**Tests.** The scenario `purge-under-a-checkpoint-spoilt-from-a-drawer`, `TestAPurgeThatItsSpoiltCheckpointTellsOfIsRepeated` and `TestAPurgeThatMayHaveBeenGivenUpIsHeldAsADelete` failed before.
+**Tests.** The scenario `purge-under-a-checkpoint-invalidated-from-a-drawer`, `TestAPurgeThatItsSpoiltCheckpointTellsOfIsRepeated` and `TestAPurgeThatMayHaveBeenGivenUpIsHeldAsADelete` failed before.
 `TestASuspendedDevicesPurgeIsNotRepeated` and `TestASuspendedDeviceCannotPutItsPurgeDownToAnother` guard the thief's side.
 
 **Changed tests.** The simulator's model looked up the empty text of a held removal as if it were a value, and found the last purge of any record under it. It then blamed a purge of `bank` for a value of another record (`--tangles --seed 7024`).

@@ -7,7 +7,7 @@ State: fixed
 | Showed as | Cause | Fix | Scenario |
 |---|---|---|---|
 | A purged password comes back as held, and a locked device does not warn | A value known only through a suspect snapshot of version 1 cannot be named as seen, so a checkpoint could not say that it was purged | The checkpoint keeps the purge's blows for such changes | `purged-old-value-stays-purged` |
-| A replaced write is alive again once a missed seal is merged | A checkpoint remembered unknown parents only for purges, or if it had holes | A missed seal counts as a hole for that | `missed-seal-keeps-blows` |
+| A replaced write is alive again once a missed seal is merged | A checkpoint remembered unknown parents only for purges, or if it had holes | A missed seal counts as a hole for that | `missed-seal-keeps-tombstones` |
 
 The second script had stopped failing within its 20 seeds, through unrelated changes of timing, while 11 of 200 still failed. The scenario has one wait changed, and fails 2 of its 20 without the fix. With it, 200 of 200 pass.
 

@@ -75,7 +75,7 @@ type agent struct {
 	events     <-chan keystead.Event
 	invitation *keystead.Invitation
 	profile    *os.File
-	chore      chan reply
+	task       chan reply
 
 	socketBytes, statementBytes, stateBytes atomic.Int64
 }
@@ -89,7 +89,7 @@ var operations = map[string]operation{
 	"resume": (*agent).resume, "attach": (*agent).attach, "digest": (*agent).digest,
 	"check": (*agent).check, "status": (*agent).status, "profile": (*agent).toggleProfile,
 	"subscribe": (*agent).subscribe, "put-synced": (*agent).putSynced, "receive-push": (*agent).receivePush,
-	"begin-chore": (*agent).beginChore, "end-chore": (*agent).endChore, "relock": (*agent).relock,
+	"begin-task": (*agent).beginTask, "end-task": (*agent).endTask, "relock": (*agent).relock,
 	"unlock":     func(a *agent, _ context.Context, _ request, _ *reply) error { return a.vault.Unlock(passphrase) },
 	"sync":       func(a *agent, ctx context.Context, _ request, _ *reply) error { return a.vault.Sync(ctx) },
 	"connect":    func(a *agent, _ context.Context, _ request, _ *reply) error { a.vault.Connect(); return nil },

@@ -14,8 +14,8 @@ import (
 
 // This file times what a large vault's long work costs the edits that meet it.
 
-// chores are what a device may be doing when an edit comes. Each is given the passwords that no edit is changing, and checks its answer.
-var chores = map[string]func(v *keystead.Vault, q request) error{
+// tasks are what a device may be doing when an edit comes. Each is given the passwords that no edit is changing, and checks its answer.
+var tasks = map[string]func(v *keystead.Vault, q request) error{
 	"nothing": func(*keystead.Vault, request) error { return nil },
 	"purge": func(v *keystead.Vault, q request) error {
 		_, err := v.Purge(onlyPath(q))
@@ -49,22 +49,22 @@ func counts(got int, want int64, err error) error {
 	return err
 }
 
-// beginChore starts the chore that Text names, and endChore waits for it and says how long it took.
-func (a *agent) beginChore(_ context.Context, q request, _ *reply) error {
-	a.chore = make(chan reply, 1)
+// beginTask starts the task that Text names, and endTask waits for it and says how long it took.
+func (a *agent) beginTask(_ context.Context, q request, _ *reply) error {
+	a.task = make(chan reply, 1)
 	go func() {
 		began, done := time.Now(), reply{}
-		if err := chores[q.Text](a.vault, q); err != nil {
+		if err := tasks[q.Text](a.vault, q); err != nil {
 			done.Err = err.Error()
 		}
 		done.Text = time.Since(began).Round(100 * time.Microsecond).String()
-		a.chore <- done
+		a.task <- done
 	}()
 	return nil
 }
 
-func (a *agent) endChore(_ context.Context, _ request, r *reply) error {
-	done := <-a.chore
+func (a *agent) endTask(_ context.Context, _ request, r *reply) error {
+	done := <-a.task
 	r.Text, r.Err = done.Text, done.Err
 	return nil
 }
@@ -101,8 +101,8 @@ func measureLarge(ctx context.Context, s settings, out io.Writer) error {
 		r.timeColdStart(out, "after the import")
 		r.all("profile")
 		// The first purge erases the whole import. The second has only a few edits and a snapshot before it.
-		for _, chore := range []string{"nothing", "list", "search", "log", "export", "backup", "purge", "purge", "backup"} {
-			r.timeEditsDuring(out, chore)
+		for _, task := range []string{"nothing", "list", "search", "log", "export", "backup", "purge", "purge", "backup"} {
+			r.timeEditsDuring(out, task)
 		}
 		r.all("profile")
 		if longest := r.do(1, "relock").Text; r.ok() {
@@ -113,10 +113,10 @@ func measureLarge(ctx context.Context, s settings, out io.Writer) error {
 	})
 }
 
-// timeEditsDuring has two devices save in turn, while the first does a chore and for the settling time in all.
-func (r *rig) timeEditsDuring(out io.Writer, chore string) {
-	q := request{Op: "begin-chore", Text: chore, Size: int64(r.records), Passwords: passwords{recordPath(r.records - 1): ""}}
-	if chore == "purge" {
+// timeEditsDuring has two devices save in turn, while the first does a task and for the settling time in all.
+func (r *rig) timeEditsDuring(out io.Writer, task string) {
+	q := request{Op: "begin-task", Text: task, Size: int64(r.records), Passwords: passwords{recordPath(r.records - 1): ""}}
+	if task == "purge" {
 		r.records--
 		delete(r.want, onlyPath(q))
 	}
@@ -127,8 +127,8 @@ func (r *rig) timeEditsDuring(out io.Writer, chore string) {
 		times = append(times, end.Sub(start))
 		r.sleep(time.Millisecond)
 	}
-	if took := r.do(0, "end-chore").Text; r.ok() {
-		fmt.Fprintf(out, "edits during %s, which took %s: %v\n", chore, took, times)
+	if took := r.do(0, "end-task").Text; r.ok() {
+		fmt.Fprintf(out, "edits during %s, which took %s: %v\n", task, took, times)
 	}
 	r.converge()
 }

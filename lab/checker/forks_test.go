@@ -43,12 +43,12 @@ func TestWhenEquivocationIsOwed(t *testing.T) {
 		s.b.glimpse(s.a)
 	}
 	run(t, ForkFlagged, []twist{
-		{"hearsay is a fork at once", `device 2 did not flag "diverged"`, func(s *story, bad bool) {
+		{"a second-hand report is a fork at once", `device 2 did not flag "diverged"`, func(s *story, bad bool) {
 			unproven(s)
 			s.c.flag(pick(bad, diverged, stale), s.a)
 			joinBranches(s, nil)
 		}},
-		{"hearsay is an alarm once both are held", `device 2 did not flag "equivocation" after its exchange`, func(s *story, bad bool) {
+		{"a second-hand report is an alarm once both are held", `device 2 did not flag "equivocation" after its exchange`, func(s *story, bad bool) {
 			unproven(s)
 			s.c.flag(diverged, s.a)
 			joinBranches(s, pick(bad, nil, s.c))

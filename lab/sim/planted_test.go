@@ -8,7 +8,7 @@ var planted = []bug{
 	{"revision signature unchecked", "vault/peering/mail/gate.go", "case !rev.SignedBy(author):", "case false:"},
 	{"body hash unchecked", "proto/format/revision.go", "return sha256.Sum256(r.Raw.Body) == r.Body", "return len(r.Raw.Body) > 0 || r.Kind != Remove"},
 	{"statement signature unchecked", "vault/peering/hearing/hearing.go", "if !s.SignedBy(p.Identity) {", "if false {"},
-	{"nod's proof unchecked", "sync/exchange/token.go", "&& hmac.Equal(t.body, x.upToDateProof(p, digest, s)) {", "&& (hmac.Equal(t.body, x.upToDateProof(p, digest, s)) || true) {"},
+	{"up-to-date reply's proof unchecked", "sync/exchange/token.go", "&& hmac.Equal(t.body, x.upToDateProof(p, digest, s)) {", "&& (hmac.Equal(t.body, x.upToDateProof(p, digest, s)) || true) {"},
 	{"peer's receipt unchecked", "sync/exchange/receipts.go", "if !r.Verify(server.Key) {", "if false {"},
 	{"removed device still heard", "vault/replica/mail.go", "	switch {\n	case !m.Sender.Paired() || m.Sender.Paper:",
 		"	if m.Sender != nil {\n		r.takeRevisions(m)\n	}\n	switch {\n	case !m.Sender.Paired() || m.Sender.Paper:"},

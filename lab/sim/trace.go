@@ -93,7 +93,7 @@ func (w *world) peekParts(parts []wire.Part) (text string) {
 // peek describes an envelope, using every device's keys.
 func (w *world) peek(envelope []byte) string {
 	if exchange.IsToken(envelope) {
-		return [...]string{"call", "nod", "word"}[envelope[0]-byte(exchange.Call)]
+		return [...]string{"call", "up to date", "holders"}[envelope[0]-byte(exchange.Call)]
 	}
 	var text string
 	var readers []string

@@ -141,7 +141,7 @@ const (
 	save       = "mkdir saved; cp -a b/vault b/state saved"
 	restore    = "rm -r b/vault b/state; cp -a saved/vault saved/state b; "
 	everything = "keystead export --format json"
-	leftovers  = "ls b/vault | grep -c '^move-' || true"
+	tempFiles  = "ls b/vault | grep -c '^move-' || true"
 )
 
 func (m *movers) opensWith(key string) bool {
@@ -167,7 +167,7 @@ func TestAMoveThatIsCutShortLosesNothing(t *testing.T) {
 			} else if !m.opensWith(key) {
 				m.Fatalf("fault %d left a vault whose paper key was not shown", n)
 			}
-			if m.sh("b", everything) != want || m.sh("b", leftovers) != "0\n" || done && outcome != "moved" {
+			if m.sh("b", everything) != want || m.sh("b", tempFiles) != "0\n" || done && outcome != "moved" {
 				m.Fatalf("fault %d (%s) changed the records, or left files", n, outcome)
 			}
 			outcomes[outcome]++
@@ -207,7 +207,7 @@ func TestFollowingThatIsCutShortLosesNothing(t *testing.T) {
 				m.sh("b", "keystead attachment get bank card || keystead --dir b/vault/moved-from attachment get bank card") != m.card {
 				m.Fatalf("fault %d lost the value that only this folder had, or the attachment", n)
 			}
-			if m.sh("b", "keystead status >/dev/null; "+leftovers) != "0\n" {
+			if m.sh("b", "keystead status >/dev/null; "+tempFiles) != "0\n" {
 				m.Fatalf("fault %d left files", n)
 			}
 		}

@@ -40,7 +40,7 @@ func bringsOnlyEdits(request wire.Message) bool {
 }
 
 // reserve returns the bytes of parts that addr may add to a box although its allowance for parts is used up.
-// A modest box may go on to seven eighths of the allowance. Edits may overdraw it by a day, which takes thousands of vaults.
+// A small box may go on to seven eighths of the allowance. Edits may overdraw it by a day, which takes thousands of vaults.
 func (a *allowances) reserve(now time.Duration, addr server.Source, x *index, onlyEdits bool) int {
 	a.mu.Lock()
 	_, spent := a.settle(now, addr)

@@ -21,8 +21,8 @@ func (m *member) exchange() *exchange.Exchange {
 	return x
 }
 
-// vouched has the first of three devices write an edit that both others acknowledge to it alone, and returns its word.
-func vouched(tb testing.TB) (d []*member, word []byte) {
+// vouched has the first of three devices write an edit that both others acknowledge to it alone, and returns its hint.
+func vouched(tb testing.TB) (d []*member, hint []byte) {
 	_, d = newRig(tb, 3)
 	author := d[0].exchange()
 	d[0].put("bank")
@@ -34,50 +34,50 @@ func vouched(tb testing.TB) (d []*member, word []byte) {
 	if holders := author.Vouch(d[0].Replica.Graph().Top(d[0].Replica.ID())); len(holders) != 2 {
 		tb.Fatalf("%d holders", len(holders))
 	}
-	return d, author.Word(wire.Name{})
+	return d, author.HoldersHint(wire.Name{})
 }
 
-func takeWord(x *exchange.Exchange, word []byte) {
-	if t, err := x.OpenToken(wire.Name{}, word); err == nil {
-		x.TakeWord(t)
+func takeHint(x *exchange.Exchange, hint []byte) {
+	if t, err := x.OpenToken(wire.Name{}, hint); err == nil {
+		x.TakeHoldersHint(t)
 	}
 }
 
 func TestWordIsOnlyAReasonNotToSend(t *testing.T) {
-	d, word := vouched(t)
+	d, hint := vouched(t)
 	x := d[1].exchange()
 	third, before := x.Peer(d[2].Replica.ID()), d[1].Replica.Reporter.Status()
 	if !x.Owes(third) {
 		t.Fatal("the third device was known to hold the edit")
 	}
-	if takeWord(x, word); x.Owes(third) {
-		t.Fatal("the word spared nothing")
+	if takeHint(x, hint); x.Owes(third) {
+		t.Fatal("the hint spared nothing")
 	}
 	if !d[1].Replica.Offers.HasRevisionsFor(third) || !reflect.DeepEqual(before.Devices, d[1].Replica.Reporter.Status().Devices) {
-		t.Error("hearsay changed what the replica knows of a peer")
+		t.Error("a hint changed what the replica knows of a peer")
 	}
 	x.Unspare(third)
-	if takeWord(x, word); !x.Owes(third) {
-		t.Error("a replayed word outlasted the peer's own statement")
+	if takeHint(x, hint); !x.Owes(third) {
+		t.Error("a replayed hint outlasted the peer's own statement")
 	}
 }
 
-// Anyone who was ever a member can make a token's outer MAC, and a holder has a true word to work from.
-func TestOnlyTheAuthorCanGiveItsWord(t *testing.T) {
-	d, word := vouched(t)
-	body := word[proofAt : len(word)-macSize]
+// Anyone who was ever a member can make a token's outer MAC, and a holder has a true hint to work from.
+func TestOnlyTheAuthorCanNameItsHolders(t *testing.T) {
+	d, hint := vouched(t)
+	body := hint[proofAt : len(hint)-macSize]
 	for i := range 8 + 2*nameSize { // the number and the holders
 		forged := bytes.Clone(body)
 		forged[i] ^= 1
 		for _, reader := range d[1:] {
 			x := reader.exchange()
-			if takeWord(x, steal(d[2]).token(wire.Path{}, word[0], d[0].Replica.ID(), forged)); slices.ContainsFunc(reader.Replica.Peers(), func(p *replica.Peer) bool { return p.Spared != 0 }) {
-				t.Fatalf("a word with byte %d changed was taken", i)
+			if takeHint(x, steal(d[2]).token(wire.Path{}, hint[0], d[0].Replica.ID(), forged)); slices.ContainsFunc(reader.Replica.Peers(), func(p *replica.Peer) bool { return p.Spared != 0 }) {
+				t.Fatalf("a hint with byte %d changed was taken", i)
 			}
 		}
 	}
 	x := d[1].exchange()
-	if takeWord(x, steal(d[2]).token(wire.Path{}, word[0], d[2].Replica.ID(), body)); !x.Owes(x.Peer(d[2].Replica.ID())) {
+	if takeHint(x, steal(d[2]).token(wire.Path{}, hint[0], d[2].Replica.ID(), body)); !x.Owes(x.Peer(d[2].Replica.ID())) {
 		t.Error("a holder vouched for another's edit")
 	}
 }
@@ -127,8 +127,8 @@ func TestPartialItemsSurviveARestart(t *testing.T) {
 }
 
 func FuzzTokensAndPages(f *testing.F) {
-	d, word := vouched(f)
-	f.Add(word[0], word[proofAt:len(word)-macSize])
+	d, hint := vouched(f)
+	f.Add(hint[0], hint[proofAt:len(hint)-macSize])
 	f.Add(byte(callTag), append([]byte{0, 0, 0, 1, 0xa0}, make([]byte, 64)...))
 	page := format.Encode(&format.Letter{Revisions: []format.Signed{format.Mention(d[1].Replica.Self().Admission.Hash)}})
 	f.Add(byte(callTag), slices.Concat([]byte{0, 0, 0, byte(len(page))}, page, make([]byte, 64)))
@@ -137,7 +137,7 @@ func FuzzTokensAndPages(f *testing.F) {
 		if token, err := x.OpenToken(wire.Name{}, steal(d[0]).token(wire.Path{}, kind, d[0].Replica.ID(), data)); err == nil {
 			x.Called(token)
 			x.TakeUpToDate(token)
-			x.TakeWord(token)
+			x.TakeHoldersHint(token)
 		}
 		if m, err := x.ReadPage(x.Peer(d[0].Replica.ID()), head, data); err == nil && len(m.Enclosed()) > 0 && m.Acts == nil {
 			t.Fatal("a page was read under another's ID")

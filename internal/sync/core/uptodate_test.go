@@ -90,7 +90,7 @@ func (m *member) about(o *member) status.DeviceStatus {
 	return all[slices.IndexFunc(all, func(d status.DeviceStatus) bool { return d.ID == o.Replica.ID() })]
 }
 
-// replying is a vault in which a has been away for ten minutes, and b has nodded to its greeting.
+// replying is a vault in which a has been away for ten minutes, and b has sent an up-to-date reply to its greeting.
 type replying struct {
 	*rig
 	a, b, third        *member
@@ -108,7 +108,7 @@ func newReplying(t *testing.T) *replying {
 	n.relay, n.greeting = n.a.wake()
 	answers := n.b.hear(n.relay, n.greeting)
 	if n.upToDate = answers[0]; n.upToDate[0] != upToDateTag || n.a.about(n.b).Current {
-		t.Fatal("the greeting got no nod, or needed none")
+		t.Fatal("the greeting got no reply, or needed none")
 	}
 	return n
 }
@@ -123,10 +123,10 @@ func TestUpToDateIsAsDocumentedAndSpeaksOnlyForItsSender(t *testing.T) {
 	b := steal(n.b)
 	said := steal(n.a).statementIn(n.b.envelopes()[0])
 	if !bytes.Equal(n.upToDate, b.token(n.relay, upToDateTag, b.Replica.ID(), b.proof(n.a, said, b.statementIn(n.greeting)))) {
-		t.Error("the nod's bytes are not those of docs/spec/protocol.md")
+		t.Error("the reply's bytes are not those of docs/spec/protocol.md")
 	}
 	if !n.believes(n.upToDate) || n.a.about(n.third).Current {
-		t.Error("a nod must make a device current with its sender alone")
+		t.Error("a reply must make a device current with its sender alone")
 	}
 }
 
@@ -139,7 +139,7 @@ func TestOldUpToDateKeepsItsAge(t *testing.T) {
 		}
 		n.elapsed += 6 * time.Minute
 		if n.a.wake(); n.believes(n.upToDate) || !n.a.about(n.b).Heard.Equal(greeted) {
-			t.Errorf("a %s nod counts as heard at %v, not %v", name, n.a.about(n.b).Heard, greeted)
+			t.Errorf("a %s reply counts as heard at %v, not %v", name, n.a.about(n.b).Heard, greeted)
 		}
 	}
 }
@@ -151,7 +151,7 @@ func TestAlteredUpToDateIsIgnored(t *testing.T) {
 		altered := bytes.Clone(n.upToDate)
 		altered[i] ^= 1
 		if n.believes(altered) || n.believes(n.upToDate[:i]) {
-			t.Fatalf("a nod altered or cut at byte %d was believed", i)
+			t.Fatalf("a reply altered or cut at byte %d was believed", i)
 		}
 	}
 	// Anyone who was ever a member can make the outer MAC fit.
@@ -163,7 +163,7 @@ func TestAlteredUpToDateIsIgnored(t *testing.T) {
 		}
 	}
 	if !n.believes(third.token(n.relay, upToDateTag, n.b.Replica.ID(), proof)) {
-		t.Error("the same nod with a true proof was not believed")
+		t.Error("the same reply with a true proof was not believed")
 	}
 }
 
@@ -173,7 +173,7 @@ func TestThirdMemberCannotUpToDateForAnother(t *testing.T) {
 	said, greeting := third.statementIn(n.b.envelopes()[0]), third.statementIn(n.greeting)
 	for _, reader := range []*member{n.a, n.b} {
 		if n.believes(third.token(n.relay, upToDateTag, n.b.Replica.ID(), third.proof(reader, said, greeting))) {
-			t.Fatal("a third member nodded in another's name")
+			t.Fatal("a third member replied in another's name")
 		}
 	}
 }
@@ -191,7 +191,7 @@ func TestUpToDateCannotBeReflected(t *testing.T) {
 		t.Fatal("the two have issued no statements alike")
 	}
 	if n.b.hear(n.relay, third.token(n.relay, upToDateTag, n.a.Replica.ID(), n.upToDate[proofAt:][:proofSize])); n.b.about(n.a).Current {
-		t.Fatal("a device took its own nod for its peer's")
+		t.Fatal("a device took its own reply for its peer's")
 	}
 }
 
@@ -201,10 +201,10 @@ func TestNoUpToDateHidesAnEdit(t *testing.T) {
 	_, greeting := n.a.wake()
 	answers := n.b.hear(n.relay, greeting)
 	if slices.ContainsFunc(answers, func(data []byte) bool { return data[0] == upToDateTag }) {
-		t.Error("a device with news nodded")
+		t.Error("a device with news said that it had none")
 	}
 	if n.a.hear(n.relay, answers...); n.believes(n.upToDate) && !n.a.has("news") {
-		t.Error("a nod from before an edit made a device current without it")
+		t.Error("a reply from before an edit made a device current without it")
 	}
 }
 

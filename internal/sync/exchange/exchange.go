@@ -47,7 +47,7 @@ type Exchange struct {
 	digest          format.Hash
 	digestFrom      uint64
 	digestHandovers uint8
-	vouched         word // the last that this device gave
+	vouched         holding // the last that this device gave
 	reported        holdings
 	encoded         encodedItem
 	// deposited holds the latest deposits that were sent to each box. One may arrive after its connection has ended.
@@ -60,7 +60,7 @@ type Exchange struct {
 type note struct {
 	spellOut bool                       // it could not expand a short statement
 	vouched  map[format.DeviceID]uint64 // per author, the number up to which that author says it holds its edits
-	word     word                       // the last that it gave
+	hinted   holding                    // the last that it gave
 	offered  map[format.Hash]*Parcel
 }
 
@@ -72,7 +72,7 @@ func New(r *replica.Replica, rand io.Reader) *Exchange {
 // Begin takes what the replica holds to be no news.
 func (x *Exchange) Begin() {
 	x.reported = x.holdings()
-	x.vouched = x.wordAt(x.replica.Graph().Top(x.replica.ID()))
+	x.vouched = x.holdersOf(x.replica.Graph().Top(x.replica.ID()))
 }
 
 func (x *Exchange) note(p *replica.Peer) *note {

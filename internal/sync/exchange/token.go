@@ -24,7 +24,7 @@ const (
 	nameSize  = 4
 	macSize   = 8
 	proofSize = 16
-	// maxToken fits a word about every peer.
+	// maxToken fits a holders hint about every peer.
 	maxToken = 1 + nameSize + 8 + format.MaxPaired*2*(nameSize+macSize) + macSize
 	// upToDateFor bounds the age of the statement that an up-to-date reply renews, since its echo is how its author hears of the greeter.
 	upToDateFor = time.Hour
@@ -39,11 +39,11 @@ const (
 	Call TokenKind = 0xB1
 	// UpToDate answers a greeting when there is nothing new.
 	UpToDate TokenKind = 0xB2
-	// Word is an author's word on who holds its revisions.
-	Word TokenKind = 0xB3
+	// HoldersHint says who holds its sender's revisions.
+	HoldersHint TokenKind = 0xB3
 )
 
-var errToken = errors.New("a forged call, nod or word")
+var errToken = errors.New("a forged call, up-to-date reply or holders hint")
 
 // Token is a token whose outer MAC has been checked.
 type Token struct {
@@ -57,7 +57,7 @@ type Token struct {
 
 // IsToken tells a token from an envelope.
 func IsToken(data []byte) bool {
-	return len(data) > 0 && TokenKind(data[0]) >= Call && TokenKind(data[0]) <= Word
+	return len(data) > 0 && TokenKind(data[0]) >= Call && TokenKind(data[0]) <= HoldersHint
 }
 
 type named struct {

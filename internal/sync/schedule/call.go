@@ -182,8 +182,8 @@ func (cl *calling) wentAway(p *peer.Peer) {
 		p.Calls.At = s.clock.Now
 	}
 	s.links.ReviewBoxes(0)
-	if s.speaker.wordAt == 0 {
-		s.speaker.wordAt = s.clock.Now + tuning.WordWait // The word may have waited for it.
+	if s.speaker.holdersHintAt == 0 {
+		s.speaker.holdersHintAt = s.clock.Now + tuning.HoldersHintWait // The hint may have waited for it.
 	}
 }
 
@@ -194,7 +194,7 @@ func (cl *calling) setCallClock(p *peer.Peer) {
 		p.Calls.Gap = max(p.Calls.Gap, cl.awayGap(p))
 		p.Calls.At = s.clock.Now + p.Calls.Gap
 	case p.Calls.At == 0 || s.downloads.FetchingFrom(p) || p.BusyUntil > s.clock.Now || cl.sharesChunks(p):
-		// An author's word, or the peer's next request, should come before then.
+		// An author's holders hint, or the peer's next request, should come before then.
 		wait := tuning.LiveFor + 2*s.links.Patience()
 		p.Calls.At = s.clock.Now + max(wait+time.Duration(cl.turn())*tuning.CallStagger, p.Calls.Gap)
 	}

@@ -46,7 +46,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	add(s.dials.ramp.Deadlines(s.links.Patience())...)
 	add(s.round.roundDeadlines()...)
 	add(s.dials.pathDeadlines()...)
-	add(s.uploads.SpreadAt, s.boxes.traceAt, s.boxes.witnessAt, s.boxes.choresAt, s.boxes.hushUntil)
+	add(s.uploads.SpreadAt, s.boxes.traceAt, s.boxes.witnessAt, s.boxes.upkeepAt, s.boxes.hushUntil)
 	if s.peers.Any(func(p *peer.Peer) bool { return !peer.IsHere(p) || p.Calls.At != 0 }) {
 		add(s.boxes.depositAt) // Otherwise all are here and agree.
 	}
@@ -54,7 +54,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	if s.focusedUntil > s.clock.Now {
 		add(s.focusedUntil, s.idleAt())
 	}
-	add(s.speaker.answerAt, s.speaker.announceAt, s.rival.hint.At, s.speaker.wordAt, s.speaker.pushAt, s.boxes.shareAt, s.downloads.PullAt, s.uploads.Deadline(), clock.After(s.serving.servedAt, gauge.TurnFor))
+	add(s.speaker.answerAt, s.speaker.announceAt, s.rival.hint.At, s.speaker.holdersHintAt, s.speaker.pushAt, s.boxes.shareAt, s.downloads.PullAt, s.uploads.Deadline(), clock.After(s.serving.servedAt, gauge.TurnFor))
 	for kind := range link.Lanes {
 		add(s.downloads.Deadlines(kind))
 	}

@@ -36,7 +36,7 @@ type depositor struct {
 	traceAt   time.Duration
 	traceUpTo uint64
 
-	choresAt, choresBegan time.Duration // until when they wait at most, after a muster, and when they last went ahead
+	upkeepAt, upkeepBegan time.Duration // until when it waits at most, after a muster, and when it last went ahead
 	hushUntil             time.Duration
 
 	visitingHome bool // a visit was due at the last Flush
@@ -169,8 +169,8 @@ func (dp *depositor) review(l *link.Link) {
 	}
 	b.Share, b.Unannounced, b.Witness = b.Share && more, false, false
 	dp.newSlot = dp.newSlot || !l.Spare && (b.Written() == 0 || s.replica.Since(s.replica.Boxes.Box(l.Channel).WroteAt) > tuning.SlotLife)
-	if write.Notify || dp.choresBegan != s.clock.Now || len(s.peers.That(peer.IsHere)) < len(s.peers.All) {
-		s.speaker.freshen() // A chore does without: peers that hold a slot's statement already are not sent the slot.
+	if write.Notify || dp.upkeepBegan != s.clock.Now || len(s.peers.That(peer.IsHere)) < len(s.peers.All) {
+		s.speaker.freshen() // Upkeep does without: peers that hold a slot's statement already are not sent the slot.
 	}
 	request, size := b.CheckIn(write), 0
 	for _, part := range request.Upload {
@@ -228,9 +228,9 @@ func (dp *depositor) mustTell(l *link.Link) (news, routine bool) {
 	if s.peers.Any(s.absent) {
 		life = tuning.SlotLife
 	}
-	old := dp.choresAt == 0 && !dp.hushed() && s.clock.Within(s.round.roundAt, tuning.CallSilent) && (wroteAt > s.clock.Wall || s.replica.Since(wroteAt) > life)
+	old := dp.upkeepAt == 0 && !dp.hushed() && s.clock.Within(s.round.roundAt, tuning.CallSilent) && (wroteAt > s.clock.Wall || s.replica.Since(wroteAt) > life)
 	// What came by a live path has left no trace here. A peer that is then restored would take the slot for the latest.
-	traceDue := s.links.Leaving || s.round.hurry && s.peers.Any(s.absent) || dp.choresAt == 0 && memory.WrotePos < dp.traceUpTo && l == dp.traceLink()
+	traceDue := s.links.Leaving || s.round.hurry && s.peers.Any(s.absent) || dp.upkeepAt == 0 && memory.WrotePos < dp.traceUpTo && l == dp.traceLink()
 	// Nor has a peer's own statement. Unless the slot echoes it, that peer may go on depositing under counters that are passed over.
 	unechoed := func(p *peer.Peer) bool {
 		return s.absent(p) && wroteAt < p.Known.NewsAt && p.Known.NewsAt <= s.clock.Wall && b.LacksNewsOf(p.Known)
@@ -238,7 +238,7 @@ func (dp *depositor) mustTell(l *link.Link) (news, routine bool) {
 	old = old || memory.WrotePos < s.replica.Position() && len(s.peers.All) > 0 && traceDue || s.round.hurry && s.peers.Any(unechoed)
 	old = old || b.Forwarded != s.replica.Roster().Digest && dp.forwarding(l) != nil
 	waits := func(p *peer.Peer) bool {
-		if dp.choresAt != 0 || s.absent(p) && dp.hushed() {
+		if dp.upkeepAt != 0 || s.absent(p) && dp.hushed() {
 			return false
 		}
 		return p.Known.WaitsFor > b.Written() && (s.absent(p) || s.clock.Passed(p.UnconfirmedAt))
@@ -358,7 +358,7 @@ func (dp *depositor) shareReceipts() {
 // nothing, so this ring is what exposes a mailbox that has given them different boxes.
 func (dp *depositor) showNewSlots() {
 	s := dp.s
-	if !dp.newSlot || !s.peers.Any(peer.IsHere) || dp.choresAt != 0 || !s.dials.ramp.Over() && !s.round.hurry {
+	if !dp.newSlot || !s.peers.Any(peer.IsHere) || dp.upkeepAt != 0 || !s.dials.ramp.Over() && !s.round.hurry {
 		return
 	}
 	present := s.peers.That(peer.IsHere)

@@ -71,7 +71,7 @@ func (sp *speaker) showSelf() {
 			if sp.stateOn(l, s.peers.All); l.Spare {
 				s.calls.callNobody(l) // Peers that hold that statement take it for a replay.
 			}
-		case l == s.boxes.traceLink() && s.boxes.choresAt == 0:
+		case l == s.boxes.traceLink() && s.boxes.upkeepAt == 0:
 			l.Shown = true
 			s.calls.callNobody(l)
 		}

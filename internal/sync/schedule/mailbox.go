@@ -25,7 +25,7 @@ func (dp *depositor) tendMailboxes() {
 		dp.planTrace()
 	}
 	dp.shareReceipts()
-	dp.reviewChores()
+	dp.reviewUpkeep()
 	dp.visitHome()
 	s.uploads.SpreadAttachments()
 	dp.plans = nil

@@ -146,7 +146,7 @@ func (m *mustering) review() {
 	if m.HasCompany() && s.online {
 		m.close()
 		asked = min(s.clock.Now+s.links.Patience(), s.round.roundAt+2*tuning.MaxPatience)
-		s.boxes.putOffChores()
+		s.boxes.deferUpkeep()
 	}
 	if f := m.facts(); !f.Pressed && !f.Saved && !f.NoRelay {
 		s.boxes.beginHush()

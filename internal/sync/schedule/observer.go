@@ -99,8 +99,8 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 		p.RestoredAt = s.clock.Now
 		s.peers.WaitsForNews(p) // Only an echo of this statement can end that.
 	}
-	if s.x.HasNewWord() {
-		s.clock.Sooner(&s.speaker.wordAt, s.wordWait())
+	if s.x.HasNewHolders() {
+		s.clock.Sooner(&s.speaker.holdersHintAt, s.holdersHintWait())
 	}
 	if known.News == known.Stated.Counter {
 		s.boxes.saveWithin(tuning.SlotSave) // With it on disk, the next wake is answered with an up-to-date reply.

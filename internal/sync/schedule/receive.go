@@ -355,8 +355,8 @@ func (s *Scheduler) takeToken(from link.Contact, data []byte) {
 			s.downloads.Spoke(p, from)
 			s.out.StatusChanged = true
 		}
-	case exchange.Word:
-		for _, holder := range s.x.TakeWord(t) {
+	case exchange.HoldersHint:
+		for _, holder := range s.x.TakeHoldersHint(t) {
 			s.calls.peerMoved(s.peers.Get(holder.ID))
 			s.out.StatusChanged = true
 		}

@@ -23,7 +23,7 @@ type speaker struct {
 	announce  bool // every peer that is here should hear this device's next statement
 	// Until answerAt greetings gather, and until announceAt news does.
 	answerAt, announceAt time.Duration
-	wordAt               time.Duration
+	holdersHintAt        time.Duration
 	pushAt               time.Duration // before which new revisions that are many wait
 	saidAt               time.Duration // when the latest statement was signed
 	ackedAt              time.Duration // when a peer last answered
@@ -53,7 +53,7 @@ func (sp *speaker) takeNews() {
 	for _, author := range news.Authors {
 		p := s.peers.Get(author.ID)
 		s.peers.WaitsForNews(p)
-		// A copy of the author would get no word.
+		// A copy of the author would get no holders hint.
 		vouches := p.Presence == peer.Here && !s.peers.MayBeCopied(p)
 		p.OwedAck, sp.announce = true, sp.announce || !vouches
 	}
@@ -138,8 +138,8 @@ func (sp *speaker) speak() {
 	sp.tell()
 	sp.tellElsewhere()
 	sp.showSelf()
-	if s.clock.Passed(sp.wordAt) || sp.wordAt != 0 && s.links.Leaving {
-		sp.giveWord()
+	if s.clock.Passed(sp.holdersHintAt) || sp.holdersHintAt != 0 && s.links.Leaving {
+		sp.sendHoldersHint()
 	}
 }
 
@@ -396,10 +396,10 @@ func (sp *speaker) tellAll(announce bool) {
 	s.links.Broadcast(links, s.peers.Seal(letter, nil, peer.Known(readers...)...))
 }
 
-// giveWord tells the holders of this device's revisions who they are, once those that are here have answered.
-func (sp *speaker) giveWord() {
+// sendHoldersHint tells the holders of this device's revisions who they are, once those that are here have answered.
+func (sp *speaker) sendHoldersHint() {
 	s := sp.s
-	sp.wordAt = 0
+	sp.holdersHintAt = 0
 	seq := s.replica.Graph().Top(s.replica.ID())
 	for _, p := range s.peers.All {
 		if p.Presence == peer.Here && p.AskedAt != 0 && !s.links.Leaving {
@@ -413,6 +413,6 @@ func (sp *speaker) giveWord() {
 		}
 	}
 	for _, l := range s.peers.LinksTo(readers) {
-		s.links.SendTo(link.Contact{Link: l}, s.x.Word(l.Channel))
+		s.links.SendTo(link.Contact{Link: l}, s.x.HoldersHint(l.Channel))
 	}
 }

@@ -243,7 +243,7 @@ func TestHeldPurgeErasesNothing(t *testing.T) {
 func TestHeldCopiesAndTheirCopiesNeverApply(t *testing.T) {
 	for _, heldBefore := range []bool{true, false} {
 		a, b := recordstest.Pair(t)
-		b.Set("site", "password", "leftover")
+		b.Set("site", "password", "stray")
 		if heldBefore {
 			first, _ := copying.Copy(a.State, b.Batches[len(b.Batches)-1].Body, copying.How{Hold: true})
 			a.Save(recordstest.Copies(a.State, copying.How{}, records.Batch{Body: first.Bodies[0].Data}), nil)
@@ -256,7 +256,7 @@ func TestHeldCopiesAndTheirCopiesNeverApply(t *testing.T) {
 		a.Want("site", "username", "me", "password", "first")
 		recordstest.Equal(t, "bodies a second time", len(recordstest.Copies(a.State, copying.How{Hold: true}, b.Batches...).Bodies), 0)
 		a.Choose(a.Held()...)
-		a.Want("site", "username", "me", "password", "leftover")
+		a.Want("site", "username", "me", "password", "stray")
 		a.WantCounts(1, 0, 0)
 	}
 }

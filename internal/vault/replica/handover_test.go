@@ -220,7 +220,7 @@ func TestCarriedEditsOfVersion1AreHandedOver(t *testing.T) {
 		phone.unlock()
 		phone.expect([]string{"a-branch", "c-inherited"}, "b-doubtful", "d-removed")
 		if phone.restart(); len(phone.carried.Entries()) > 0 {
-			t.Errorf("%d leftovers are left", len(phone.carried.Entries()))
+			t.Errorf("%d carried edits are left", len(phone.carried.Entries()))
 		}
 	}
 }

@@ -54,7 +54,7 @@ func TestLostChunksHideNoOthers(t *testing.T) {
 			for turn := range uint64(20) {
 				p := hear(t, holder, asker, turn)
 				if asked = asked || slices.Contains(p.Wants, good[0]); p.Supplied != 0 {
-					t.Fatalf("beside %d lost chunks, a peer that lacks one held here counts as sated", count)
+					t.Fatalf("beside %d lost chunks, a peer that lacks one held here counts as supplied", count)
 				}
 			}
 			if !asked {
@@ -71,7 +71,7 @@ func TestAPeerWithNoRoomAsksForNoAttachmentAndIsNotSupplied(t *testing.T) {
 	chunks := numbered(0, 100)
 	holder := stocked(t, 1<<40, chunks, nil)
 	if p := hear(t, holder, stocked(t, 0, nil, chunks), 0); p.Supplied != 0 || slices.ContainsFunc(p.Wants, holder.chunks.Has) {
-		t.Fatalf("sated at %d, with %d wants", p.Supplied, len(p.Wants))
+		t.Fatalf("supplied at %d, with %d wants", p.Supplied, len(p.Wants))
 	}
 }
 

@@ -37,9 +37,9 @@ const (
 	TrailFor = 10 * time.Minute
 	// LiveFor is how long a statement counts as new, and a peer that spoke is expected to go on.
 	LiveFor = 2 * time.Second
-	// Gather is how long answers wait for each other while devices return together, and WordWait acknowledgements.
-	Gather   = 250 * time.Millisecond
-	WordWait = 100 * time.Millisecond
+	// Gather is how long answers wait for each other while devices return together, and HoldersHintWait acknowledgements.
+	Gather          = 250 * time.Millisecond
+	HoldersHintWait = 100 * time.Millisecond
 	// HeadStart is how long an edit has the link to itself before a deposit follows.
 	HeadStart = 10 * time.Millisecond
 	// HolderWait is how long a revision is left to its author, and a peer that is here may stand still.

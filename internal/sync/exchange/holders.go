@@ -12,15 +12,15 @@ import (
 	"keystead.example/keystead/internal/vault/replica"
 )
 
-// A peer acknowledges an edit to its author alone. The author then gives its word on who holds it:
+// A peer acknowledges an edit to its author alone. The author then sends a holders hint, which says who holds it:
 //
 //	the revision's number (8 bytes) | each holder's name | a MAC for each holder
 //
 // That is unproven, so it is taken only about the speaker's own edits, and only as a reason not to send
 // them again. It never counts towards synced, current or erasing. A liar can delay only its own edit.
 
-// word says that some peers hold an author's revisions up to a number.
-type word struct {
+// holding says that some peers hold an author's revisions up to a number.
+type holding struct {
 	seq     uint64
 	holders []*replica.Peer
 }
@@ -37,8 +37,8 @@ func (x *Exchange) Acknowledged(p *replica.Peer) uint64 {
 	return 0
 }
 
-func (x *Exchange) wordAt(seq uint64) word {
-	w := word{seq: seq}
+func (x *Exchange) holdersOf(seq uint64) holding {
+	w := holding{seq: seq}
 	for _, p := range x.replica.Peers() {
 		if seq > 0 && x.Acknowledged(p) >= seq {
 			w.holders = append(w.holders, p)
@@ -47,19 +47,19 @@ func (x *Exchange) wordAt(seq uint64) word {
 	return w
 }
 
-func (x *Exchange) hasSaid(w word) bool {
+func (x *Exchange) hasSaid(w holding) bool {
 	return w.seq == x.vouched.seq && slices.Equal(w.holders, x.vouched.holders)
 }
 
-// HasNewWord reports whether this device has yet to say who holds its latest revision.
-func (x *Exchange) HasNewWord() bool {
-	return !x.hasSaid(x.wordAt(x.replica.Graph().Top(x.replica.ID())))
+// HasNewHolders reports whether this device has yet to say who holds its latest revision.
+func (x *Exchange) HasNewHolders() bool {
+	return !x.hasSaid(x.holdersOf(x.replica.Graph().Top(x.replica.ID())))
 }
 
-// Vouch prepares this device's word on who holds its revisions up to a number. It returns the holders, or
+// Vouch prepares this device's hint of who holds its revisions up to a number. It returns the holders, or
 // nil if it has said all that before.
 func (x *Exchange) Vouch(seq uint64) []*replica.Peer {
-	w := x.wordAt(seq)
+	w := x.holdersOf(seq)
 	if x.hasSaid(w) {
 		return nil
 	}
@@ -67,25 +67,25 @@ func (x *Exchange) Vouch(seq uint64) []*replica.Peer {
 	return w.holders
 }
 
-func (x *Exchange) wordProof(other *replica.Peer, author format.DeviceID, seq uint64, names []byte) []byte {
+func (x *Exchange) hintProof(other *replica.Peer, author format.DeviceID, seq uint64, names []byte) []byte {
 	revision := x.replica.Graph().HashAt(author, seq)
 	return x.proof(other, "word", author[:], revision[:], names)[:macSize]
 }
 
-// Word returns the token for what Vouch last prepared.
-func (x *Exchange) Word(channel wire.Name) []byte {
+// HoldersHint returns the token for what Vouch last prepared.
+func (x *Exchange) HoldersHint(channel wire.Name) []byte {
 	w := x.vouched
 	names := x.namesOf(channel, w.holders)
 	body := append(binary.BigEndian.AppendUint64(nil, w.seq), names...)
 	for _, p := range w.holders {
-		body = append(body, x.wordProof(p, x.replica.ID(), w.seq, names)...)
+		body = append(body, x.hintProof(p, x.replica.ID(), w.seq, names)...)
 	}
-	return x.token(Word, channel, body)
+	return x.token(HoldersHint, channel, body)
 }
 
-// TakeWord returns the other peers that a genuine word names. One that does not name this device, or is a
+// TakeHoldersHint returns the other peers that a genuine hint names. One that does not name this device, or is a
 // replay, is ignored.
-func (x *Exchange) TakeWord(t Token) (holders []*replica.Peer) {
+func (x *Exchange) TakeHoldersHint(t Token) (holders []*replica.Peer) {
 	author, count := t.From, (len(t.body)-8)/(nameSize+macSize)
 	if author == nil || count < 1 {
 		return nil
@@ -97,7 +97,7 @@ func (x *Exchange) TakeWord(t Token) (holders []*replica.Peer) {
 		if p := x.peerNamed(t.channel, name); p != nil {
 			holders = append(holders, p)
 		} else if bytes.Equal(name, x.name(t.channel, x.replica.ID())) {
-			genuine = hmac.Equal(macs[i*macSize:][:macSize], x.wordProof(author, author.ID, seq, names))
+			genuine = hmac.Equal(macs[i*macSize:][:macSize], x.hintProof(author, author.ID, seq, names))
 		}
 	}
 	// On a chain that has branched, only its one tip stands for every lower number.
@@ -108,11 +108,11 @@ func (x *Exchange) TakeWord(t Token) (holders []*replica.Peer) {
 	if seq == x.replica.Graph().Top(author.ID) && !x.waitsForMore(author) {
 		author.WaitsFor = 0 // It has had this device's acknowledgement.
 	}
-	last := &x.note(author).word
+	last := &x.note(author).hinted
 	if seq < last.seq || seq == last.seq && len(holders) <= len(last.holders) {
 		return nil
 	}
-	*last = word{seq, holders}
+	*last = holding{seq, holders}
 	for _, p := range holders {
 		x.note(p).vouched[author.ID] = seq
 		x.spare(p)
@@ -151,7 +151,7 @@ func (x *Exchange) Outgrown(p *replica.Peer) bool {
 	})
 }
 
-// Owes reports whether a peer lacks something that this device may have, by its own statement and authors' words.
+// Owes reports whether a peer lacks something that this device may have, by its own statement and authors' hints.
 func (x *Exchange) Owes(p *replica.Peer) bool {
 	return x.replica.Offers.HasAnythingFor(p) && !x.spared(p)
 }

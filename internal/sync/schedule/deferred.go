@@ -8,29 +8,29 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/tuning"
 )
 
-// A vault whose devices have all come back still has chores: to renew each old slot, and to pass on the receipts. Nobody waits
+// A vault whose devices have all come back still has its mailboxes' upkeep to do: to renew each old slot, and to pass on the receipts. Nobody waits
 // for those, and other vaults are still returning. So if all is slow they are done together, once the further mailboxes have been read too.
 // One statement and one write to the disk then do for all.
 
-func (dp *depositor) putOffChores() {
+func (dp *depositor) deferUpkeep() {
 	if s := dp.s; s.links.Slow() && s.clock.Within(s.round.reopenedAt, tuning.SweepFor) { // A device that has only woken may not stay.
-		dp.choresAt = s.clock.Now + tuning.SweepFor
+		dp.upkeepAt = s.clock.Now + tuning.SweepFor
 	}
 }
 
-// reviewChores lets them go ahead when their time has come, or when a peer may depend on the mailboxes after all.
-func (dp *depositor) reviewChores() {
+// reviewUpkeep lets it go ahead when its time has come, or when a peer may depend on the mailboxes after all.
+func (dp *depositor) reviewUpkeep() {
 	s := dp.s
 	if s.clock.Passed(dp.hushUntil) {
 		dp.hushUntil = 0
 		s.links.ReviewBoxes(0)
 	}
-	if dp.choresAt == 0 {
+	if dp.upkeepAt == 0 {
 		return
 	}
 	ready := s.dials.standingBy && !s.links.Any(link.IsUnheard)
-	if ready || s.round.hurry || s.clock.Passed(dp.choresAt) || s.peers.Any(func(p *peer.Peer) bool { return p.Presence == peer.Away }) {
-		dp.choresAt, dp.choresBegan = 0, s.clock.Now
+	if ready || s.round.hurry || s.clock.Passed(dp.upkeepAt) || s.peers.Any(func(p *peer.Peer) bool { return p.Presence == peer.Away }) {
+		dp.upkeepAt, dp.upkeepBegan = 0, s.clock.Now
 		s.links.ReviewBoxes(0)
 	}
 }
@@ -49,12 +49,12 @@ func (dp *depositor) hushed() bool {
 		!s.peers.Any(func(p *peer.Peer) bool { return s.absent(p) && (s.peers.MustFetchFrom(p) || p.Known.Stated.Restored) })
 }
 
-// wordWait is how long an author gathers acknowledgements. All have heard the statements that closed a muster, so its word of those is a chore.
-func (s *Scheduler) wordWait() time.Duration {
-	if (s.round.mustering != nil && s.links.Slow() || s.boxes.choresAt != 0) && s.speaker.pushedCounter < s.round.roundCounter {
+// holdersHintWait is how long an author gathers acknowledgements. All have heard the statements that closed a muster, so its hint of those waits with the upkeep.
+func (s *Scheduler) holdersHintWait() time.Duration {
+	if (s.round.mustering != nil && s.links.Slow() || s.boxes.upkeepAt != 0) && s.speaker.pushedCounter < s.round.roundCounter {
 		return tuning.HolderWait / 2
 	}
-	return tuning.WordWait
+	return tuning.HoldersHintWait
 }
 
 // saveWithin plans the writing of something that has only been heard. While devices return, or all is slow, more is
