@@ -45,3 +45,11 @@ A keystore may return garbage without an error, so the wrapped bytes include a c
 ## The code
 A server is an address and a key of 32 bytes, which is 20 words for the key alone. So the servers follow the words in base64, for scanning or pasting,
 and the words alone work as before. Four servers outlast one dead relay and one dead mailbox, in about 400 bytes: a QR code that fits a terminal.
+
+## What autofill costs
+
+With 30,000 records the first lookup after an unlock builds an index, in about 0.1 s, and later ones take under 0.1 ms (`go test . -run - -bench Logins`, on a busy AMD EPYC virtual machine).
+
+`OpenReader` reads the vault from a second process, whether or not the app has it open. It writes nothing and never makes
+the app wait. It shows one moment, so open another for each request. With 3,000 records and 9,000 changes, the example's
+whole process peaked at 29 MB on Linux (`go test -v ./examples/phone -run Memory`). A passphrase would add 64 MiB.

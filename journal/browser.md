@@ -53,3 +53,17 @@ the host asks for the index at once; a lookup in that quarter of a second still 
 
 A script of 33 checks from the earlier trial passed with Debian's extension 1.8.4 in Firefox, and with 1.10.5.1 in Firefox and in Chromium.
 The project's own test drives Firefox from Go, by WebDriver BiDi over the WebSocket library that the product has, so it needs no Node.
+
+## What is saved
+
+- A new login becomes `web/HOST/USER`, with a number if that is taken. The extension's default group replaces `web`. Only the scheme, host and port of the address are kept.
+- An update changes the name or the password of the version that the page was given. If that value has been edited since, both stay, as a conflict. Updating a login whose conflict was listed settles it.
+- If that record has since been deleted or archived, or is not for the form's site, the update is saved as a new login.
+- The extension cannot show that an edit is local-only, or an alarm: `keystead status` does.
+
+Approvals are hashes in `browsers.json`, in the device's folder. They are for one vault and are not synced; a folder that is put back brings back its list.
+
+## A lookup in a large vault
+
+With 30,000 records a lookup takes 1.1 to 1.5 ms, also the first after an unlock; the slowest of 600 took 4.9 ms. For that, `unlock` takes about 0.27 s longer.
+Measured with `go test ./internal/app/browser -run - -bench Lookup -benchtime 50x -count 3`, on a busy 32-core AMD EPYC virtual machine.

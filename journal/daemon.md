@@ -98,3 +98,15 @@ locked daemon's writable memory found no password or address, where the unlocked
   a scripted join is over. Waiting for it, as a daemon does, would hang a shell's completion for up to ten minutes.
 - The daemon starts locked even if a passphrase file is in its environment, since that variable is often set for a whole shell.
 - `sync` exits 0 beside an alarm: its code answers only whether an edit is local-only. `status --check` answers both.
+
+## Who waits for whom
+
+- With no daemon, quick commands queue for the vault. `invite` serves the others while it runs, `sync` after its first
+  50 ms, and most other commands after a second. A command gives up after 30 s on a `recover`, or on an app that holds the vault and serves nobody.
+- While `join` waits, other commands exit 1 after a second and say why.
+- A passphrase given to one command opens the vault to that command alone. Only `unlock` opens it to all.
+- `lock` gives running commands 3 s. One that takes longer, such as `attach` from a slow pipe, fails with exit code 3.
+- A daemon that starts during a `sync` takes it over; one that starts during an `invite` or a `join` waits for it.
+- `join`, `recover` and `paper-key replace` make a running daemon step aside. It comes back locked.
+- After a failed write a daemon is offline for 5 s, or until a `sync`. If it then cannot read its store, it exits 1,
+  as it does once [another program has changed its files](../docs/use/cli.md#the-devices-folder). If only its socket is removed, it makes a new one within 3 s.

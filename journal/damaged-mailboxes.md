@@ -46,3 +46,17 @@ A second reset used to be written into the history as evidence without proof, an
 long as the signer stayed paired. Two restores lost an honest operator the vault for good, and self-healing would have made
 that common. The link key signs evidence, so a thief with a locked device could also move the vault off every mailbox.
 Now the doubt stays on the device that saw the loss. It adds a rank and does not leave, because its peers may be nowhere else.
+
+## Each kind of damage
+
+| What happens | What the mailbox does |
+|---|---|
+| A file in `DIR/boxes` is damaged, unreadable or missing | Moves the store to `DIR/boxes.damaged`, goes on with an empty one, and has connected devices refill it. The old store is deleted after a day, or sooner if its space is needed |
+| The end of its log or manifest is lost | Cannot tell that from a power cut, and starts with what is left |
+| One vault's box disagrees with its own index | Discards that box |
+| The store is damaged a fourth time in an hour | Exits: the disk or the memory is failing |
+| The disk fills | Refuses deposits until there is space |
+| It cannot write at its start, or a write or fsync fails for another reason | Exits |
+
+When it exits, the code is 1 and the last line gives the repair step. A device that finds deposits gone warns of a
+`server-reset`. That is no accusation: only two receipts that contradict each other prove that a mailbox lied.

@@ -66,3 +66,26 @@ a lease cannot carry. The flag costs one byte, and a relay that lies with it cou
 - On a link of 64 kbit/s, a full datagram takes longer than the retry's wait. Eight requests drew 24 kB for an answer of 9. A read for a backlog now has 180 ms more.
 - Random faults showed a device late, at over 30 s, in 7 seeds of 3,000: one slow answer had lengthened its waits, and then UDP was blocked. An unanswered ask now leads to a dial within 1.8 s, whatever was measured.
 - With no relays, reading every mailbox by datagram and then dialling it cost 22 kB for 15, and eight round trips for five. Only one gets that head start now.
+
+## When a device dials instead
+
+A device's first connection to a server brings it a ticket. From then on it reads and writes that mailbox by [datagram](../docs/spec/datagrams.md), in one round trip, and watches it by a lease.
+It keeps connections only where edits stream: to the relays in use, usually two; to any other server by which a peer is speaking; and to the usual mailboxes if the list has no relay. A `sync` dials only the first of those, and gives that up if nobody else is there.
+
+| It also dials a server when | |
+|---|---|
+| A request is over 4 kB, an answer over 13 kB or a Packet over 256 bytes (one of up to 1,180 can come by lease, or repeat an edit through a mailbox), or a part is fetched or uploaded | at once |
+| The port is closed, or the server cannot read the ticket | at once |
+| An answer is a refusal, names a limit or fails a check | at once, since a thief with the ticket could have sealed it |
+| Two tries go unanswered | after 0.3 s at least; 1.5 s for a check-in, or if other datagrams are answered; up to 8 s for an ask or a bare check-in, if the server has just answered |
+| Two leases in a row are gone when first asked | a NAT forgets within 26 s |
+| A relay on standby may have lost a Packet for it, or has restarted | to greet its peers there, since one may reach no other server |
+| The ticket is 20 to 28 days old | to renew it |
+
+After 10 idle seconds the device tries a datagram, and hangs up if that is answered. The wait grows, up to an hour, if it is not, or if the connection is soon needed again.
+Where a connection worked and datagrams did not, the next start dials at once, and tries a datagram beside that at most every ten minutes. While none is answered, two servers stand for all.
+So only the first wake on such a network waits. `keystead doctor` says how many servers answer over UDP, with small datagrams and full ones.
+
+Tickets are in one sealed file beside the second copy of the head, and in no backup. Losing it costs a handshake with each server.
+They are dropped at a removal, with new keys, and when the folder is found to be restored. A ticket changes with each answer, so an onlooker sees the same one
+on two networks only after a crash, or if no try on the first was answered.

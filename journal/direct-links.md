@@ -88,3 +88,57 @@ server is ever asked.
 ## What the NAT tests assume
 The test routers drop unsolicited packets addressed to themselves, as home routers do. A Linux NAT that accepts them
 records the early knock as a connection and can then pick another port for the outgoing one, behaving as if symmetric.
+
+## When a link is made
+
+Making a link costs about 8 kB, so a device **seeks**, or tries to link with, only the peers for which it has a reason. A wake with nothing new makes none.
+
+| Reason | Sought |
+|---|---|
+| A peer has not answered since the device woke, or their histories differ, or copies of it are running | that peer, after 2.25 s (up to 4 s in a large vault) |
+| A peer has two or more chunks that the device lacks, as of an attachment over 256 KiB | that peer, at once |
+| No relay is connected | all, after the same wait; at once if none is listed or all have failed |
+| The device is joining, or runs `keystead doctor` | all, at once |
+| `keystead sync` has done its round and a peer is still silent or differs | that peer, on the local network; the command waits 200 ms for it |
+| An address is given with `--peer` | that address, always |
+
+If two devices differ, one of them holds something that the other has not signed for, and no server can forge that
+signature. So one end always has a reason, and one is enough. A device answers another's attempt to link unless the two
+**spare** each other: each knows the other and does not seek it. A link stays until it fails, and is then made again only for a reason.
+
+A device seeks a peer in three ways: three **announcements** by mDNS on the local network; **knocks**, which are small encrypted UDP packets, at the peer's last
+addresses; and an **offer** of its own addresses through the relays. The first two
+repeat every 20 s while no relay is up, and for 10 minutes after a change that the peer lacks; otherwise every 30 minutes.
+A device that seeks nobody announces itself once, 2.25 s after it starts or moves.
+
+Twenty seconds after it connects or moves, a device sends its addresses through the relays, as a **card**, and its peers reply. That makes no
+link, but leaves each with the other's addresses for when the servers fail. The card is also the first offer to a peer
+that is silent, since most of those are asleep.
+
+An idle punched link is not kept alive. Once a NAT has forgotten it, it is made again at the next reason. An onlooker on the local network also sees how many meeting secrets a device holds.
+
+## The networks that are tested
+
+Each cell is a test that pairs two devices through the networks named, edits on both, and requires one head within 30 s. It names the
+route once an attachment has given a reason for a link.
+
+| | Open | Port-restricted NAT | Symmetric NAT | UDP blocked, TCP 443 only | HTTP proxy only |
+|---|---|---|---|---|---|
+| **Open** | direct | direct | direct | relay | relay |
+| **Port-restricted NAT** | | direct | relay | relay | relay |
+| **Symmetric NAT** | | | relay | relay | relay |
+| **UDP blocked, TCP 443 only** | | | | relay | relay |
+| **HTTP proxy only** | | | | | relay |
+
+A direct cell must also keep syncing after every server has been killed. These cases are tested too:
+
+| Network | Route |
+|---|---|
+| IPv6 only, both ends behind stateful firewalls | direct |
+| One NAT, multicast unavailable | direct, by private address |
+| A NAS at a fixed address, with no server list | direct, pairing included |
+| A bare cable with no default route and no server list: IPv4, or IPv6 link-local alone | direct, pairing included |
+| The same, with a firewall on each device that admits only mDNS | direct, pairing included |
+| One local network, while every server keeps the two apart | direct; the fork is flagged and the mailbox named |
+| Two networks and no link yet, then every server dies (two port-restricted NATs) or lies (the other end is open) | direct, by the addresses swapped earlier |
+| Servers behind nginx at `wss://` addresses, one device behind a proxy | relay |

@@ -95,3 +95,17 @@ A fair queue on the link should help, but the test machine's kernel has none.
 - **The processor, within the rates.** Connections take equal turns. On an emulated machine, 1,000 senders on each of its servers made a password take 11 to 13 s.
 - **Neighbours who make up vaults without end** look like a crowd. They can use up their address's new boxes and heads, overdraw its rate, or fill its one queue of datagrams. Other addresses lose nothing by that.
 - **A disk that many addresses have filled** refuses everybody's parts, and vaults go to stand-ins.
+
+## Each share
+
+What is short is taken from whoever uses most, so thousands of devices can be behind one carrier's address. Here an IPv6 /48 counts as one address.
+
+| Short | What happens |
+|---|---|
+| A rate | Addresses get equal parts, and so do the vaults at each. A vault waits only once it is 32 KiB ahead of its part. By making up vaults, an address can get 1 GiB ahead, once; then its new connections and datagrams are refused |
+| Connections | A newcomer takes the place of a quiet connection of the largest address, if that has more than 16. An address with half of them all replaces its own |
+| Leases | An address with about a quarter of them loses one for each newcomer |
+| Handshakes | An address with many waiting takes turns with the rest, and loses its places first |
+| Memory | A connection may hold an eighth of what the others leave, and an address half of all |
+| An address's disk allowance | Bulk data stops at three quarters. Vaults under 2.5 MiB go on to seven eighths, and each vault's first 80 KiB of edits to twice the allowance. Both sizes scale with `--address-disk` |
+| The processor | Datagrams and dials that would wait over about 200 ms are dropped, so that the rest are answered in time |

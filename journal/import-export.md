@@ -140,3 +140,75 @@ must outlive any upgrade.
 
 The sample exports belong to other projects, so they are not in this repository. `TestSamples` is skipped unless `KEYSTEAD_IMPORT_SAMPLES`
 names a folder of them, with a README that lists what each holds.
+
+## Values that a file spells differently
+
+Each of these gets a warning.
+
+**KeePass placeholders.** KeePass replaces certain text in braces when it shows a value. `{USERNAME}` stands for a field
+of the same entry, and a *reference* such as `{REF:P@T:mail}` for a field of another. Keystead has no such links, so
+the field gets a copy of the value, and what was written goes in `password reference` or the like. The text is kept as
+written if it leads nowhere or has no fixed value, like `{TOTP}` and `{DT_YEAR}`. So is every reference in a CSV file,
+which lacks the entries' IDs: import the KDBX file instead. A placeholder for a password or a protected field is kept as written in a
+title, URL or username, which Keystead shows openly. Earlier versions of an entry are always kept as written.
+
+**Values joined with nothing escaped.** Bitwarden's CSV joins addresses with commas and custom fields with line breaks, and
+LastPass joins the fields of a typed note. Where they can be split in more than one way, the whole text is also kept, in
+`addresses` or `fields`.
+
+**HTML entities.** Some LastPass exports write `&amp;` for `&`, `&lt;` for `<`, and so on. They are decoded, and the
+file's text goes in `password as exported` or the like. If the file also has a bare `&`, it was not written that way,
+and nothing is decoded.
+
+**RoboForm's apostrophe.** RoboForm writes `'` before a value that starts like a formula. It is dropped, and the file's text
+goes in `pwd as exported` or the like.
+
+**The recycle bin in KeePassXC's CSV** is known only by its name, in any language that KeePassXC speaks. One that you
+renamed arrives as an ordinary folder, and `import` says so for every such file. KDBX and XML mark the bin itself.
+
+1Password's dates, which it stores as numbers, are spelled `2016-01-01` and `2022-06`. The IDs that a product uses inside its file, and does not show, are not kept.
+
+## What becomes of a CSV file from a spreadsheet
+
+Commas, semicolons or tabs, a byte order mark, UTF-16, empty rows, a title above the header, and moved or added columns
+all read the same. A spreadsheet can also change values, and no importer can undo that, so use the product's own export
+if you still have it.
+
+| The file has | Then |
+|---|---|
+| a legacy encoding, such as Windows-1252 | an error names the line; save it as "CSV UTF-8" |
+| a quoted value that never ends | an error names the line |
+| `1.23457E+15` or `#NAME?` as a value | it is imported as it is, and a warning names the line and column |
+| a date such as `01/02/2020` or `43832` | it is kept as text, with a warning |
+| too many or too few values in a row | all are kept, with a warning |
+| a last row with `Total` and numbers | it is skipped, with a warning; if it has a password it is kept, with a warning |
+| `007` turned into `7` | this cannot be noticed |
+
+## The fine points of an export
+
+With `--force`, a JSON export or an attachment takes the old file's place without ever having a second name, so on Linux a kill leaves the
+old file, the new one or neither, and no other plain text. On other systems and on memory sticks a killed write leaves a hidden `.keystead-` file, until
+Keystead next writes to that folder.
+
+`import` takes an export whatever the size of its attachments, up to what [a vault holds](../docs/spec/records.md#limits). Devices that add attachments apart can pass that; such a vault goes into two.
+If its attachments do, or its text alone would pass the [limit](../docs/use/import-export.md#limits), `export` fails before it writes
+anything. Near the limit for text it finds out by a trial import, which takes the time and memory of a dry run. `--split` writes
+`vault.kdbx`, `vault.2.kdbx` and so on, each of at most 1 GiB; import each, in that order. A record that is too large for one file comes back as
+several, `videos` and `videos (2)`, each with some of its attachments and history. A part with further history already has its number in the file.
+
+**KDBX 4.0** uses ChaCha20 and Argon2id (64 MiB, 3 passes). Further URLs, one-time codes, tags and expiry go where
+KeePassXC looks for them, other fields are protected attributes, and the trash is the recycle bin. A field whose name
+means something else to KeePass, such as `Title`, is written as `keystead:Title`. A path that groups and a
+title spell badly, such as `https://a.example/`, is also kept in the entry's custom data, for `import`.
+Groups nest 64 deep at most, and the last is named for all deeper folders.
+A one-time-code key that KeePassXC would misread is respelled for it, and its exact text goes in `keystead:totp`.
+Imported `TimeOtp-` fields that no longer match `totp`, or whose `totp` was removed, get the prefix `keystead:` too, so that KeePass 2 gives no old codes.
+
+Before writing, `export` says which of these applies:
+
+- Times are cut to whole seconds.
+- KeePass shows archived records among the others.
+- KeePass alters a value that is not UTF-8.
+- KeePassXC cuts a value at a zero byte, and drops a byte order mark (U+FEFF) that begins one.
+- KeePass takes part of a value, as in `a{URL}b`, for a placeholder. The stored value is exact, and `import` reads it back.
+- KeePassXC can get one-time codes of 10 digits wrong.

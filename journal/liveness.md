@@ -53,3 +53,27 @@ edits on five devices could also have reached. It is now 10,000.
 
 Running the TLS handshake on a throwaway goroutine keeps the reader's stack small: 23 kB against 28 kB for a Manager with
 one idle connection, the relay's end included (`BenchmarkIdleConnection`, two runs each).
+
+## How each failure is noticed
+
+| Event | Noticed by | Within |
+|---|---|---|
+| A local address changes, or the machine wakes | looking at the addresses and clocks, with no traffic | 3 s |
+| An app calls `NetworkChanged` | | at once |
+| A server or NAT goes silent while the device sends | a ping after 2 s, and 3 s for its answer; none for a small reply within a second of hearing from it | 5 s, up to 13 s behind bulk |
+| A server or NAT goes silent while the device is idle | an ask on every lease every 26 s; one probe every 25 s, to each connection in turn | 28 s for a lease, or if all are lost. One lost connection takes 25 s for each that the device has |
+| A server freezes while its connection is idle | a ping, once the device has sent it nothing for 20 minutes | 23 minutes, or at the next edit |
+| A reverse proxy closes idle connections | two closes after the same silence; for a day, that server is then pinged 5 s before the limit | the second close |
+| A direct link goes silent while the device sends | QUIC's acknowledgements | 1.2 s and three round trips |
+| A local network or a `--peer` comes back, with no relay up | an announcement and a test of each link every 20 s | 26 s |
+| A `--peer` restarts, or its link dies while idle | a test of that link every 20 s | 26 s |
+| A local network comes back, while servers withhold an edit | an announcement every 20 s | 20 s |
+
+Losing one connection makes the device test all the others. Edits travel on the relays as well as on a direct link, so a
+dead link delays none.
+
+## What idling costs
+
+With `--tcp-only` and every peer online, a device spends about 16 kB an hour. The idle probe is a TCP keepalive on Linux and Android. Elsewhere, and through a proxy, it is a ping of twice the size.
+A peer that is offline is called every 26 s on each server in use, since a server that drops messages may resume with no sign. The idle budget allows for one; each further one adds 3 kB an hour.
+A backlog of over 13 kB arrives after four round trips, where a connection alone takes three.

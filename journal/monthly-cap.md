@@ -35,3 +35,14 @@ One mailbox of five had a cap, and a packet filter counted its bytes on loopback
 
 ## Limits
 The warning is a tenth of the cap: three days at a steady pace, but minutes under a flood. Anybody who can send a public server its cap can silence it for the month, which is why there is none by default.
+
+## Each step
+
+| From | The server | Devices |
+|---|---|---|
+| 85% | serves as before, and announces the cap | use stand-ins too, and copy to them what waits there. `status` and `doctor` say why. Earlier releases notice nothing |
+| 95% | refuses everybody, with the reason | use the stand-ins alone |
+| 99% | sends nothing. Behind a proxy, or off Linux, it still turns each dial away | take it to be down |
+
+It logs each step, and resumes by itself. Transfers under way can pass a cap by a few megabytes. What is sent to a silent server is not counted, and cannot be stopped.
+One greedy client can use up a public server's month in hours, so set `--address-rate` too. A vault with no other server on its list stops syncing through this one.

@@ -69,3 +69,15 @@ but an export would carry it into other vaults.
 
 At first `init` asked whenever it had a terminal. Five of our own tests then hung, as would any script that sets `KEYSTEAD_PASSPHRASE_FILE` and is started from one. It now asks only someone whom it has just prompted.
 It asks once the vault exists, so that an interrupt does not void a key that is already on paper.
+
+## What stays behind
+
+What stays behind is the log of single edits, and all that `undo --paper` could bring back. The log lists the move as the records' creation, so do not undo that.
+A purge that the moving device had not heard of must be repeated. If it was the follower that had not heard, the record comes back as held: discard it.
+
+Each device keeps its old vault in `moved-from` inside its folder, which `--dir` opens for reading, until another device has all its edits. `passphrase change` and `purge --now` delete it sooner.
+
+| If it is cut short, or the disk fills | Then |
+|---|---|
+| `paper-key replace` | the folder has one vault or the other, whole. If it printed a key, try that with `paper-key check`. If that fails, run `replace` again |
+| `join` | the same. If `keystead status` still shows the old vault's devices, remove this one's name on the inviting device, and pair again |

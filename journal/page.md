@@ -59,3 +59,18 @@ Keeping the folded text was not tried: it is a second copy of every note in memo
 - That a removed device's sync would deliver its late edit. In the test it did not, so that edit now goes through a third device.
 
 Ten rules were broken together on purpose, and twelve tests failed: at least one for each.
+
+## Each defence, and against whom
+
+| Against | Rule |
+|---|---|
+| other users | the address holds a one-time code, which reaches the browser in a private file. The tab swaps it for a token |
+| other programs on 127.0.0.1 | there is no cookie. Each run takes a random port. A tab whose server has gone does not talk to a program that takes its port |
+| other sites | only POSTs from the page itself are served, under the host name `127.0.0.1`. The page cannot be framed |
+| hostile text in a record | it is never read as HTML. The page runs only its own scripts, and reaches only its own server. Attachments are saved, never shown |
+| somebody at your unlocked screen | pairing, removing, approving, confirming, new keys, exporting and changing servers ask for the passphrase again |
+| traces | the tab gets a secret only when you show or copy it. Nothing is cached, and no record's name is in an address or a title |
+| the extension saving your passphrase | its host refuses `http://127.0.0.1` on ports 61000 to 65535, which are the page's |
+
+**Editing.** Only the fields that you change are saved. If another device has changed one meanwhile, both values stay, as a conflict.
+Renaming, attaching, removing an attachment and erasing are refused if the record changes while they ask. A single line is saved without line ends.

@@ -41,3 +41,22 @@ Not run: Chromium, any public site, and a passkey that KeePassXC made or used. D
 - The extension does not say when a page gives up. Approving after that saves a passkey that no site knows.
 - A site learns without the owner's consent that the vault has no passkey for it, or an excluded one, if the extension's fallback to the browser is on. Otherwise the extension holds the refusal until the site's time is up.
 - `audit` does not list passkeys that a removed device could read.
+
+## The rules in full
+
+Each time a site makes or uses one, it waits up to two minutes for you, and **nothing pops up**. Run `keystead browser approve`, or answer under Review on [the page](../docs/use/page.md).
+Both name the site. If several passkeys fit, or one has a mark of doubt, the command lists them and needs `--passkey PATH`.
+A lock ends the wait, and so does a newer request from the same site. Nothing is signed if the record has changed meanwhile.
+
+- A passkey serves only the domain that it was made for, and its subdomains, over https or on `localhost`. A public suffix, such as `github.io`, cannot have one for the sites below it. The record's `url` plays no part.
+- A new one is always a new record, `web/DOMAIN/USER (passkey-XXXX)`. Delete one that the site no longer knows. **While it is local-only, keep another way to sign in.**
+- It is ES256, EdDSA or RS256, in KeePassXC's `KPEX_PASSKEY_*` fields, so a KDBX file carries it either way. The private key is hidden, and `search` skips it.
+- Every device that can read the vault has the key. After one is stolen, replace your passkeys at their sites: `audit` lists only passwords.
+
+| A site is told that | When |
+|---|---|
+| you were present | always, since you approved. Any program that runs as you can approve while the daemon is unlocked |
+| you were verified | the passphrase was given for this request, typed or in `KEYSTEAD_PASSPHRASE_FILE`. The command asks unless the site discourages it; the page always asks |
+| the key can be backed up | always. A site that was told otherwise by an imported key's first program may refuse it |
+| it is backed up | another device is known to hold the record |
+| its count of uses is 0 | always |

@@ -58,3 +58,33 @@ example byte for byte, and npm's `http_ece` 1.2.1 agrees in both directions. ntf
 
 The target of 1 s on disk is met. The bytes are six times those of an empty wake alone, and a few wakes last seconds. Neither has been traced.
 The guess is that four phones which wake together greet each other, and that a round waits for one that has just left.
+
+## Every wait of a sender
+
+While it is online, a device pushes to each subscribed peer that has not acknowledged its latest edit, change of membership or
+server list, or lacks an attachment that it added. A peer that has spoken in the last five minutes first gets 300 ms to answer.
+A device that stays online also pushes another's edit, in case its author cannot: after 15 s, and 5 s more for each device with a lower ID.
+
+| Rule | |
+|---|---|
+| Bursts | The next push waits 0.5 s. That doubles, up to 30 s, while edits keep coming. `Sync` and `Close` do not wait |
+| Ration | 30 pushes to a subscription, and one more each minute |
+| Accepted (2xx), never acknowledged | Pushed again after 30 s, and 10 minutes after that |
+| The same, while the peer asks for attachments | Pushed again eight times over 20 minutes, at first every 30 s |
+| 408, 429, 5xx or no answer | Tried again after 1 s, doubling up to an hour, and no sooner than `Retry-After`, up to a day |
+| 413 | From then on, bodies are 400 bytes and hold only a hint |
+| 404 or 410 | Nothing for a day, or until the peer subscribes again |
+| Any other answer, or an address that is not allowed | Nothing for an hour |
+
+These waits outlast the process, in a file beside the second copy of the head. If an edit is local-only, `Sync` waits up to 3 s
+for a peer that it has just woken.
+
+## How the figures were taken
+
+One device edits, and four phones are woken together, each in a new process. The vault has 3,000 records, two relays and three
+mailboxes. Times are p50 / p99 of 50 edits, on a busy 32-core AMD EPYC virtual machine with delays added on loopback. The push service
+is a stand-in that takes half a round trip to deliver. A real one, the radio and the phone's own speed add to this.
+
+The push itself is 2.9 kB more. The times until an edit is on disk and synced include the 300 ms for which an author waits for a phone that has spoken lately.
+A scheduled wake with nothing new and no peer online costs 7 kB (`bench wake --alone --for 1s`). No wake hashes a passphrase or
+decrypts a record. These figures are of 0.5.0 or earlier.

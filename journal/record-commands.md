@@ -31,3 +31,11 @@ Several showed in fewer than 1 of 500 seeds. It was run on 6,000 seeds. It misse
 
 A model that had not written these fixes found that nothing caught the planted bug "accepted purge leaves accepted values as history" any more. `TestAcceptedPurgeErasesWhatWasAcceptedBeforeIt` accepted a value and
 its purge in one call, and since the fixes such a value is never written again, so the test passed whatever the purge erased. It now also accepts the value first and the purge in a second call, and fails with the bug planted.
+
+## Fine points
+
+- `log --since` names an edit that counts as earlier but may be later: one that arrived before that time and is stamped after it, or that this device made after one of the last 16 times that its clock stepped back. Another device's times are corrected if `status` says that its clock is off.
+- In `edit`, a pasted key whose last line is `-----END ...-----` gets its final line end.
+- Git gets the host's login if it names no repository, and among equals the one that it stored. After a refused web password, no other record outside `git/` is tried.
+- A lost attachment that `attachment rm` has removed stays in the record's history, and still arrives if some device turns out to have it.
+- If an attachment that you add does not fit on the disk, the save fails and nothing is lost. On Linux its space comes back at once. Elsewhere the vault uses that space for later saves, and gives it back when it next erases old history.

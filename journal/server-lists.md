@@ -26,3 +26,23 @@ day and two looks a day. We did not load a publisher.
 - **An edition's ID is a hash of its serial,** not of its bytes. A statement then needs nine bytes and not forty, and the signature proves the bytes anyway.
 - **A succession outranks a serial.** Otherwise someone who had stolen the old key could sign the highest serial, and block its replacement.
 - **Earlier editions are kept whole,** compressed, while a peer is on them. Keeping only that peer's servers is smaller, but a removal moves the vault to other ranks.
+
+## How a vault follows
+
+The owner's `servers set` pins a publisher, an address and one edition in the vault's history. Later editions stay out of the history.
+
+- **One device asks.** Of the devices that have heard from each other within the refresh time, it is the one with the lowest ID. So the
+  publisher gets about one request for each vault and refresh time, and most are answered with "not modified". Any other device asks
+  if it reaches neither a peer nor a mailbox, or has not asked for four refresh times.
+- **It passes the edition on.** Statements carry the edition's serial. A peer that sees one which it has not had asks for it like a chunk, and checks it as if it had
+  fetched it. A newcomer gets the edition in its welcome, and a backup holds it.
+- **Nobody is left behind.** While a peer is on an earlier edition, the others also keep using the vault's servers of that edition, for up to 30 days.
+  If the owner sets another list meanwhile, the last edition of the old one stays in use until that peer has moved.
+
+An edition is taken only if it has a server in service, and either is signed by the same key with a higher serial, or carries a **succession**: signatures
+that lead from that key to its own. The succession must keep the key of the edition that the owner set. A key that has been replaced signs nothing that a vault will take after that.
+
+The publisher is trusted only to keep devices connected. One that is unreachable, stale or false can cost time, and sees the address of
+the device that asks. It cannot read or change the vault. The owner can always leave it with `keystead servers set FILE --yes`.
+
+`list probe --retire` marks the servers that fail, unless most of those in service do.

@@ -47,3 +47,18 @@ Receipts go only to and from the mailboxes in use: passing on six in each of six
 - An edit that lies only in mailboxes out of reach no longer fails `sync` in the few cases where the old rule noticed: after a second removal, or on a list that a long-silent peer had stated. That peer is then `stale`.
 - `sync` exits 7 for up to three days if no mailbox that answers has a peer's slot, as when the only one has lost its disk, or the peer uses no servers.
 - Beside a hung mailbox, a `--timeout` under the wait gives exit 7.
+
+## The exact rule
+
+`sync` exits 0 if no edit is local-only, the device knows of nothing that it lacks, and a peer or a mailbox answered. If only mailboxes did, two more things must hold.
+
+- **It has read all six, or waited for them.** It waits 2 s for each, or six round trips if that is longer, first for the usual three and then for the rest. So a hung mailbox adds 2 s, and one that refuses adds nothing.
+  It waits 10 s where no usual one has answered, or a peer's slot is still to be found. A `--timeout` that ends the wait gives exit 7.
+  With the rest it reads [the next six](../docs/spec/protocol.md#places), unless every peer that is away has been silent for a week.
+- **For each peer, one that answered has that peer's slot,** at a [place](../docs/spec/protocol.md#places) where the peer may be. A peer that is `stale` is excused, and so is one whose pairing died before it spoke.
+  One of the next six counts only for a peer that last said it has to use those.
+  A peer that has missed the latest of several removals or renewals can be met only at the vault's first address, and the first mailbox there must have answered.
+  The error names the others. Sync there, or remove a device that you no longer use.
+
+After a change of servers, a peer that has not heard is still on the old list. If those servers are gone, sync with it on a local network or by bundle. On a list of relays only, `sync` needs an answer from a device.
+Exit 0 does not cover an edit that lies [only where this device cannot reach](../docs/security.md#limits-that-no-design-removes), so `sync` also shows how long ago each peer was heard.

@@ -2,6 +2,9 @@
 //
 // It is a client of the daemon. gate.go decides who may ask, actions.go lists what may be asked,
 // and web/ is the page itself, which is served as it is written.
+//
+// In this folder, `tsc` checks the types of web/ and `biome check` its style; .ci/run installs both.
+// The test in Firefox needs Debian's firefox-esr and zbar-tools, and saves each screen if KEYSTEAD_SCREENSHOTS names a folder.
 package page
 
 import (
