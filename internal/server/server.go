@@ -1,6 +1,3 @@
-// Package server is a relay: it takes TLS connections and datagrams within its limits,
-// and forwards packets among those that joined the same channel. With a Handler it
-// is a mailbox too.
 package server
 
 import (

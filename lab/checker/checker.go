@@ -1,6 +1,3 @@
-// Package checker judges a lab run from its record alone. It imports nothing of
-// the product and shares no merge or membership code with it. docs/develop/checker.md
-// states what each key demands.
 package checker
 
 import (

@@ -1,9 +1,3 @@
-// Package fleet runs a workload on real processes and records what happens.
-//
-// A run is made of one share for each machine. A share's supervisor starts
-// every server as a process of its own and the devices many to a worker process,
-// each an instance of the real library with its own store and sockets. Shares
-// ask each other only for the time: all follow the plan that the workload's seed gives.
 package fleet
 
 import (

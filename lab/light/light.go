@@ -1,9 +1,3 @@
-// Package light loads servers with hundreds of thousands of devices that have no store, no keys of a vault and no scheduler.
-//
-// A light device speaks the real protocol to real servers. Whether a message goes by datagram or by connection, and when it is
-// tried or dialled again, is decided by the product's own courier, Backoff and Budget. What it says, and when, is a short script
-// (talk.go) that follows a trace of real devices. It checks every answer against what its vault's devices really wrote (check.go).
-// It has a socket and a goroutine only for each connection. See docs/develop/lab.md and journal/light-devices.md.
 package light
 
 import (

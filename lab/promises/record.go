@@ -1,7 +1,3 @@
-// Package promises tests Keystead from outside. It runs the real programs as
-// processes, records all that their users send and get back while parts fail,
-// and holds that record against what the manual promises. It knows nothing of
-// the product but its command line.
 package promises
 
 import (

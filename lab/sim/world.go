@@ -1,8 +1,3 @@
-// Package sim runs the real sync core on a fake clock, network and disk, and checks
-// Keystead's promises after every step against a model of its own.
-//
-// Everything that it runs is a script: a scenario file, or one made from a seed.
-// docs/develop/simulator.md describes the language and the checks.
 package sim
 
 import (

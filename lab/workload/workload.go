@@ -1,5 +1,3 @@
-// Package workload reads workload files and derives from each one's seed the
-// whole schedule of a run, so that separate machines agree on it without talking.
 package workload
 
 import (
@@ -17,7 +15,7 @@ import (
 // Settle is how long a run goes on after its edits, faults and lies have stopped.
 const Settle = 30 * time.Second
 
-// Workload is the contents of a workload file. docs/develop/lab.md describes the fields.
+// Workload is the contents of a workload file. The package's comment describes the fields.
 type Workload struct {
 	Name            string          `json:"name"`
 	Description     string          `json:"description,omitempty"`

@@ -1,5 +1,3 @@
-// Package store keeps a device's tables in one bbolt file, with a checksum on
-// every value, and guards the folder against a second process.
 package store
 
 import (

@@ -1,6 +1,3 @@
-// Package booth decides what a server does with datagrams: which requests to serve, what may be sent to an
-// address, and who holds a lease. It has no socket, clock or goroutine, so the simulator can run it too.
-// docs/spec/datagrams.md gives the rules.
 package booth
 
 import (

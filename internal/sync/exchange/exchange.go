@@ -1,6 +1,3 @@
-// Package exchange decides what a device sends to its peers and mailboxes, and how it reads what they
-// send. It has no clock and opens no path: package schedule decides when, and package routes where.
-// What is accepted is the replica's decision alone, so no promise of safety rests on this package.
 package exchange
 
 import (

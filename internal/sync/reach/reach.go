@@ -1,9 +1,3 @@
-// Package reach decides when a device visits the outer mailboxes: those that its vault ranks after the first six.
-//
-// Mailboxes that withhold in silence look just like a peer that is switched off, so no device can tell that it needs the
-// outer ones. It goes there on suspicion, and seldom enough that a peer in a drawer costs little. See journal/reach.md.
-//
-// The package has no clock and does no I/O. A Visitor is given Facts, and says what the outer mailboxes are needed for.
 package reach
 
 import (

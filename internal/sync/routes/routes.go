@@ -1,5 +1,3 @@
-// Package routes decides where a device is: which servers it keeps open, and under which names.
-// It has no timer. Whatever depends on time comes in as Conditions.
 package routes
 
 import (

@@ -1,11 +1,3 @@
-// Package schedule decides when a device speaks, fetches, deposits and dials. With the packages below it, it holds every timer, and
-// does no I/O: a driver feeds it messages, calls Flush, makes the returned writes durable, and only then sends.
-//
-// Inputs only merge data and note what is owed. Flush decides what to send, so a burst of inputs costs one
-// statement and one write.
-//
-// Relays are for peers that are here, and mailboxes for peers that are not. One device answers for each
-// edit: its author, or after a while another that holds it.
 package schedule
 
 import (

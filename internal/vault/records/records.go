@@ -1,9 +1,3 @@
-// Package records merges a vault's edits, field by field, into the records that
-// its owner sees. It does no I/O and has no clock or randomness of its own. A State
-// depends only on the set of batches it was given, never on their order.
-// It drafts no edit: the packages in this folder do, from what it shows them. docs/spec/records.md specifies the rules.
-//
-// A State is not safe for concurrent use. Work on all records can go in steps, between which edits are applied: see Survey and Packing.
 package records
 
 import (

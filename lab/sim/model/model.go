@@ -1,5 +1,3 @@
-// Package model knows what really happened in a simulated run, from the bytes that reached disks, and checks each device against that.
-// It only looks: whatever starts, stops or connects a device is in package sim.
 package model
 
 import (

@@ -1,5 +1,3 @@
-// Package final keeps account of purges: who made those that can still be undone, and the line under those that the owner
-// has made final. Nothing from under the line may reach the attic, unless it is the last copy of something above it.
 package final
 
 import (

@@ -1,5 +1,3 @@
-// Package summary decides when a checkpoint is due, and drafts it. One is never written over an edit that the device
-// may yet come to read. It works through the replica, which signs.
 package summary
 
 import (

@@ -1,5 +1,3 @@
-// Package membership decides who is paired and which revisions apply, as a pure
-// function of the set of stored acts.
 package membership
 
 import (

@@ -1,6 +1,3 @@
-// Package trust keeps the acts that a device stores, and the roster that they make. Package membership says what any
-// set of acts means. This one adds what depends on the device: when each act came, what its own history has of each
-// cut, and how many more acts a key may sign. It signs nothing, and knows of no checkpoint and no peer.
 package trust
 
 import (

@@ -1,6 +1,3 @@
-// Package legacy reads what format version 1 stored: its edits and checkpoints, which an upgraded
-// device packs into a seal. It decides which of them apply and which a snapshot has seen. It does no
-// I/O, and writes nothing of version 1. docs/spec/protocol.md, "Version 1", has the rules and the bytes.
 package legacy
 
 import (

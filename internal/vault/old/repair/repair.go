@@ -1,7 +1,3 @@
-// Package repair makes up for edits that a device holds only as links, because the checkpoint that stood for them has stopped
-// being usable. What can be proved applies, and the rest is held. It works through the replica, which signs.
-//
-// It is frozen. Only an earlier release, a newcomer or a restored disk can need it, so build nothing on it.
 package repair
 
 import (

@@ -1,5 +1,3 @@
-// Package moving drafts the edits by which records go from one vault to a new one. The first device's values apply.
-// Whatever another device brings later is held, and nothing is brought twice.
 package moving
 
 import (

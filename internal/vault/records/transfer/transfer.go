@@ -1,5 +1,3 @@
-// Package transfer takes whole records in and out of a vault, with their histories. An import only adds:
-// it skips what the vault has, and never changes a record. The file formats are in app/importer and app/exporter.
 package transfer
 
 import (

@@ -1,5 +1,3 @@
-// Package undo drafts taking back edits, as if they had never been made. What others have written since stays.
-// Each draft is tried on a copy of the records, and refused unless that shows just what was planned.
 package undo
 
 import (

@@ -1,5 +1,3 @@
-// Package unpurge finds purged records in the history that a device still has, and drafts bringing them back as new ones.
-// A record comes back once, however many devices do so, and never under its own path if it may be out of date.
 package unpurge
 
 import (

@@ -1,5 +1,3 @@
-// Package rollback keeps a device's statement counter, and notices when its disk has been put back or copied. No counter leaves
-// the device before its lease is on disk, so a higher one under its key is proof. It is then restored until a peer has refilled it.
 package rollback
 
 import (

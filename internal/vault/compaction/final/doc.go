@@ -1,0 +1,10 @@
+// Package final keeps account of purges: who made those that can still be undone, and the line under those that the owner
+// has made final. Nothing from under the line may reach the attic, unless it is the last copy of something above it.
+//
+// The line is the set of the active checkpoint, if that has all the purges. Otherwise it is the whole frontier, and the
+// device puts a snapshot of its records in the attic, as a floor. The floor's 30 days begin when the device erases to a
+// checkpoint above the line.
+//
+// The line is in every later backup, and a folder that is paired again keeps it. Either gets a new floor. An earlier
+// backup has no line.
+package final

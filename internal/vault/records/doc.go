@@ -1,0 +1,64 @@
+// Package records merges a vault's edits, field by field, into the records that
+// its owner sees. It does no I/O and has no clock or randomness of its own. A State
+// depends only on the set of batches it was given, never on their order.
+// It drafts no edit: the packages in this folder do, from what it shows them. docs/spec/records.md specifies the rules.
+//
+// A State is not safe for concurrent use. Work on all records can go in steps, between which edits are applied: see Survey and Packing.
+//
+// # Twins
+//
+// Two devices that create one path make twins: two IDs of one family. Twins that are outside the trash and have never
+// been moved are shown as one record if their paths are the same. Every edit of that record ties them with a `j` key,
+// and may replace the writes of any of them. Tied twins are one record wherever they go, and a purge of it purges each.
+// They stay one even if another device renamed its twin meanwhile, with a conflict on each field that differs. The
+// record is shown with the lowest ID that has a current write.
+//
+// Choosing the value of a conflict on @path, or bringing a record back, gives it "PATH (2)" if its path is taken. A
+// path that is used again after a delete is a new record. Records in the trash report no conflicts. A vault from an
+// earlier release may hold two records whose paths differ only in spelling. Each spelling still reads its own record.
+//
+// # Held writes
+//
+// Accepting a held value writes it anew, as an acceptance: a change of its own whose last parent is the held change. It
+// thus replaces what its author had seen, in any twin, and the nearest acceptances of that. It conflicts with anything
+// else; a value written later stays the one shown. Choosing one instead replaces all current values. Discarding one
+// takes it off the list and touches no current value. It stays in checkpoints, without its attachment chunks, until its
+// record is purged, and it still applies if its revision stops being held. Discarding everything in a record that has
+// only held writes purges the record, unless one of them has a parent outside it.
+//
+// # Purges
+//
+// A held change cannot raise a purge's clock above the vault's, and is erased by name. A device that was already behind
+// on the record keeps its concurrent values, but may lose their history.
+//
+// A purge of the history alone writes the present values again, under the same record ID, each field with its own date,
+// and with no parents, and purges all else. An edit that crosses it is in conflict with those, and is the one shown if
+// its author had all the record's applied changes. A purge that crosses it leaves those values, like any edit's. A
+// restore from the trash that crosses it brings the old values back as past reserves, which are then held. Discarding
+// one erases it, and accepting one puts it in the history, until the next restore. The log lists it as the record's
+// creation, so undoing it moves the record to the trash.
+//
+// # Reserves
+//
+// A later write to a field drops its reserve, and so does a delete. A purge that has seen a reserve erases it. Setting
+// a field whose reserve is held puts that in the history, and undoing the edit holds it again. A record that has
+// nothing else is listed with no fields, yields its path to any other, even once it is edited, and is purged when the
+// last of them is discarded. Old attachments, the archive flag, the creation time and attachments that had not reached
+// the restoring device have no reserve. For 30 days `undo --paper` brings those back.
+//
+// # Copies and snapshots
+//
+//   - A snapshot keeps the ID of every dead change that has been copied, so that another copy or the original cannot
+//     bring it back.
+//   - A copy is left out if a checkpoint has seen its original and does not keep the change.
+//   - A bare body blanks the dead writes, and adds up to 64 earlier ancestors to the parents.
+//   - A snapshot remembers the held revisions that carry a change. It applies once any of them does.
+//   - A snapshot also keeps the held and salvaged values that have been replaced, since their edits may yet apply. It
+//     keeps none that were discarded.
+//   - The tombstone of the key "x" stands for every write. A write that arrives with a tombstone on it is dead, and is
+//     not kept as history.
+//   - A purge's clock is listed as a tombstone, under 12 zeros and the first 8 bytes of SHA-256("keystead purged 1",
+//     the record's ID). A purge with flag 8 leaves the same hash of "keystead ancestors 1" as a tombstone on each
+//     absent ancestor, and its clock under 12 zeros and that hash.
+//   - A parent that is listed twice is a guess. Only a purge ends its fields and attachments.
+package records

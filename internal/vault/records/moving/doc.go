@@ -1,0 +1,18 @@
+// Package moving drafts the edits by which records go from one vault to a new one. The first device's values apply.
+// Whatever another device brings later is held, and nothing is brought twice.
+//
+// A move writes each current and old value again, with its record ID and time, in one edit for each device that wrote
+// some. Held values, and all that a later device brings, are held copies with one write to a change.
+//
+// The new vault keeps a ticket for each change that it has taken: the first 8 bytes of its old ID, plus the write's
+// number from 1 for an attachment or a reserve. A later device brings only what has none, so it undoes no later purge.
+//
+// The notes of a move have these keys. All but the last are in the record 6d6f76696e670000.
+//
+//	m                                the ID of the vault to which the owner has moved
+//	t + vault:32 [+ first ticket:8]  tickets from that old vault
+//	e + device:16 + unique:8 + name  when an old vault removed that device, and the later
+//	                                 dates of values that it could read, each in 8 bytes
+//	w                                in the record whose ID is an edit's: the ID:16 and name
+//	                                 of the device that wrote its values in the old vault
+package moving
