@@ -3,7 +3,7 @@
 **No longer how it works.** [exchange.md](exchange.md) has the present design. This is the record of what came before it.
 
 **Decision.** Acknowledgements still go to the author alone. The rest of this is how version 1 worked:
-[docs/spec/protocol.md](../docs/spec/protocol.md#exchanges) has what replaced it.
+[docs/spec/sync.md](../docs/spec/sync.md#exchanges) has what replaced it.
 
 **How we knew.** Five-device tests passed. The lab then ran three vaults of 20 devices, all offline for 15 s with 20
 edits each, followed by pairings and removals. It broke the 30-second promise: edit-to-peer p99 was 14 to 35 s, a

@@ -1,6 +1,6 @@
 # The device in a crowd
 
-**Decision.** A device reads what has arrived before it runs its timers, and takes one step for all of it. After an outage it holds a [muster](../docs/spec/protocol.md#exchanges).
+**Decision.** A device reads what has arrived before it runs its timers, and takes one step for all of it. After an outage it holds a [muster](../docs/spec/sync.md#exchanges).
 In a crowd, it dials one relay, meets its peers there, and [leaves all else for later](#edits-first).
 
 **Problem.** When the 20,004 devices of `offline-week` return, thousands [missed the deadlines](bugs/H8-crowds-miss-the-deadlines.md). The profile was flat, and we had [called that a floor](floors.md).
@@ -96,7 +96,7 @@ Those are single runs. The first had half the warm-up, so some of its dials were
 - **Evidence after settling.** Proofs come from the receipts in the heads that a wake reads, so they end when the crowd does. We did not trace the one late case of the full run.
 - A spare server that answered first went into the statement's `reach`. Peers followed it there, and were told to come back.
 
-**Decision.** Package `ramp` opens the paths, and the [protocol](../docs/spec/protocol.md#exchanges) has the rules. This departs from the earlier rule that a muster never holds back a read.
+**Decision.** Package `ramp` opens the paths, and [package schedule](../internal/sync/schedule/doc.go) has the rules. This departs from the earlier rule that a muster never holds back a read.
 In a crowd, a mailbox that is not open yet can wait 12 s for a device with company, and 22 s if every peer is there. The `crowd-*` scenarios keep the promise of 30 s under that.
 
 **Each change by itself.** `TestInACrowdEditsGoFirst` with eleven servers, over TCP, for each device in the first 11 s. Each row leaves one change out. Means of ten seeds, which move by about a tenth.

@@ -1,6 +1,6 @@
 # Exact cuts
 
-The rule is in [the protocol](../docs/spec/protocol.md#membership). The code is `membership/bounds.go`, `history/cut.go`, `format/cut.go`, and `replica/vouch.go` and `cutproof.go`.
+The rule is in [the protocol](../docs/spec/membership.md). The code is `membership/bounds.go`, `history/cut.go`, `format/cut.go`, and `replica/vouch.go` and `cutproof.go`.
 
 ## The problem
 
@@ -49,7 +49,7 @@ In a simulated vault of 30 devices with no relay, a sleeper had a removal of 22 
 
 I first meant to put the stated tips among the cut's own, which older programs would have understood. But statements leave out a removed device's row if its tips equal the cut's, so they have a field of their own.
 
-[Provisional edits](../docs/spec/protocol.md#provisional-edits) stay, for a device that the proof does not reach. Where it does reach, it also shows a thief's branch to be one at once.
+[Provisional edits](../docs/spec/membership.md#provisional-edits) stay, for a device that the proof does not reach. Where it does reach, it also shows a thief's branch to be one at once.
 
 ## Why `devices remove` does not sync first
 

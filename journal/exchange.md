@@ -2,7 +2,7 @@
 
 **Decision.** Relays are for peers that are here, and mailboxes for peers that are not. Reading never writes. The author of an edit collects the
 acknowledgements, and gives its word on who holds it. Each peer has one retry clock, and the retry is a call of a few bytes.
-The rules are in [the protocol](../docs/spec/protocol.md#exchanges), and bulk data is in [transfers.md](transfers.md).
+The rules are in [the protocol](../docs/spec/sync.md#exchanges), and bulk data is in [transfers.md](transfers.md).
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **Decision.** It hands over every edit that the vault lacks, whoever wrote it. A revision that a paired device signed goes in unchanged
 if the vault has its parents. Every other edit is written again by the newcomer as a copy with the same change IDs, applied or held.
 No act or checkpoint of a removed device goes in. Held and unreadable values are reported on every read, and by locked devices.
-[protocol.md](../docs/spec/protocol.md#handing-over) has the rules.
+[pairing.md](../docs/spec/pairing.md#handing-over) has the rules.
 
 ## The problem
 

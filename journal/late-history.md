@@ -5,7 +5,7 @@
 **Decision.** Records must be the same whether an edit arrives before a checkpoint or after it. Three rules keep that so. A device writes no checkpoint
 that its own header would contradict. A change that is taken from a foreign snapshot is *hearsay*, which yields to the written change, and a snapshot
 remembers which edits it lacks, and what has been replaced in whatever has yet to arrive. A purge names the record's history, and not only its live changes.
-[docs/spec/records.md](../docs/spec/records.md#unproven-changes) and [docs/spec/history.md](../docs/spec/history.md) have the details.
+[docs/spec/records.md](../docs/spec/records.md#copies) and [docs/spec/history.md](../docs/spec/history.md) have the details.
 
 ## The problem, and how we knew
 

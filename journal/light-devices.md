@@ -97,3 +97,5 @@ In `fleet-servers-die` the machine was 75 to 90% busy before any server died, so
 - The checker blamed real devices for not logging forgeries that had gone to light ones. A relay's forgeries were also counted when a lease could not carry them.
 - The courier's test of an outage passed because its dials never outlasted one.
 - Three runs of one mailbox were void. In two the light devices were starved of processor time, which smooths the load, and in one the mailbox was.
+
+**Memory.** A light device takes about 90 kB, where a real one takes about a megabyte and a disk.

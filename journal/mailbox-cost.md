@@ -1,7 +1,7 @@
 # What a wake costs a mailbox
 
 **Decision.** Receipts that go by datagram share a signature. A bounded memory holds indexes, heads and small parts, and answers reads without waiting for a write.
-There is no second store. Requests that wait for one box share a commit. The [format](../docs/spec/server-protocol.md#batched-receipts) and the [settings](../docs/operate/servers.md#memory) are in the manual.
+There is no second store. Requests that wait for one box share a commit. The [format](../docs/spec/datagrams.md#batched-receipts) and the [settings](../docs/operate/servers.md#memory) are in the manual.
 
 ## The problem
 

@@ -52,3 +52,5 @@ A device that still stores such values [regains them by itself](regaining-old-va
 
 A folder handed over only the present values of what it had erased. It now brings the old ones too. Each arrives alive and is replaced by the next, so one that came without its successor would be current again, even in a purged record.
 It is therefore brought only along an unbroken line of applied writes, and not if the vault has had some of that record from another snapshot.
+
+**What one costs.** In a snapshot, an old value takes about 140 bytes beside its contents.

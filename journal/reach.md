@@ -1,7 +1,7 @@
 # Reaching past the first six mailboxes
 
 **Decision.** A device visits the mailboxes of ranks 7 to 12, the outer ones, on suspicion and for half a minute at a time. `internal/sync/reach` has the rules, and
-[the protocol](../docs/spec/protocol.md#places) lists them. A wake also reads ranks 4 to 6 after one second, if a usual mailbox has not answered by then.
+[the package](../internal/sync/reach/doc.go) lists them. A wake also reads ranks 4 to 6 after one second, if a usual mailbox has not answered by then.
 
 ## The problem
 An earlier trial by a model worked out that with 40% of the mailboxes bad, all of the first six are for one vault in 480, and all of twelve for one in 3 million. I did not check that.

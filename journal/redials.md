@@ -2,7 +2,7 @@
 
 **Decision.** All of a device's redials take turns, 1.5 to 2 s apart, however many of its servers are down. Only one at a time may wait long for a
 connection. A dial that a server has accepted is never begun again for being late. For 25 s after a total outage, a server that fails gets no stand-in while
-another of its role works. [Tuning](../docs/spec/tuning.md#connections) has the rules, and [fleet-runs.md](fleet-runs.md#a-27th-of-the-fleet) the runs.
+another of its role works. [Package paths](../internal/host/paths/backoff.go) has the rules, and [fleet-runs.md](fleet-runs.md#a-27th-of-the-fleet) the runs.
 
 **Problem.** In the one run of 600,000 devices, three in five had no mailbox a minute after the servers returned. The mailboxes were idle, and their machines were swamped
 with SYNs. We had blamed the rate of dials. Counting packets showed that the rate was the smaller part: Linux repeats an unanswered SYN at 1, 2, 3, 4, 5

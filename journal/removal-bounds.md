@@ -2,7 +2,7 @@
 
 **Partly replaced.** Keeps by the clock have given way to [exact cuts](exact-cuts.md), and overruling to [the roll](the-roll.md). How bounds intersect stands.
 
-The rule is in [the protocol](../docs/spec/protocol.md#membership), and the bug that called for it is [S1](bugs/S1-removed-device-edits-apply.md). These are the choices behind it.
+The rule is in [the protocol](../docs/spec/membership.md), and the bug that called for it is [S1](bugs/S1-removed-device-edits-apply.md). These are the choices behind it.
 
 **Intersect, and do not join.** A thief can add removals, and get honest devices to sign keeps for those. No rule can tell his removal from the owner's, so one more removal must never allow more.
 The intersection is taken on the graph of hashes. By numbers alone it would be a pure function of the acts, but a branch from an old copy has low numbers too.

@@ -2,7 +2,7 @@
 
 **Decision.** Replaced by [exchange.md](exchange.md). Each receiver now acknowledges to the author alone, and the author tells the others who holds the edit in a few
 bytes, called a word. A word is hearsay, so it is only a reason not to send that edit again, and never counts towards synced.
-[docs/spec/protocol.md](../docs/spec/protocol.md#exchanges) has the rules. What follows is how version 1 worked, and why.
+[docs/spec/sync.md](../docs/spec/sync.md#exchanges) has the rules. What follows is how version 1 worked, and why.
 
 **Problem.** `offline-week` failed on a slow machine, and its profile was flat: nothing above 10%. So we counted messages by the function
 that sent them. With six devices online, one edit took about 24 sends, 80 receptions and 18 check-ins. Only the first 12 sends, the edit and its

@@ -62,3 +62,5 @@ while a slow link is busy. On a link that carries 512 KiB meanwhile, other conne
 
 Small packets go first within each sender's lane, and not across senders. Otherwise one member's flood of small packets
 would stop everybody's bulk.
+
+**What a connection costs.** Between Linux machines, connecting, joining and leaving took nine packets and about 1,380 bytes over IPv4, 800 of them the TLS handshake. That was not measured again for 0.6.0.

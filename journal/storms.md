@@ -3,8 +3,8 @@
 **Decision now.** The order of dials after an outage, and nods, stay. The rest has been replaced: see [exchange.md](exchange.md) and [redials.md](redials.md).
 
 **Decision.** After an outage a device dials its usual servers one at a time, waits longer when answers are slow, and adds a fourth
-mailbox while every relay is down. [docs/spec/tuning.md](../docs/spec/tuning.md) has the paces. The pokes, and the check-in at every wake, that
-are counted below were version 1's: [docs/spec/protocol.md](../docs/spec/protocol.md#exchanges) has what replaced them.
+mailbox while every relay is down. [Package tuning](../internal/sync/schedule/tuning/tuning.go) has the paces. The pokes, and the check-in at every wake, that
+are counted below were version 1's: [docs/spec/sync.md](../docs/spec/sync.md#exchanges) has what replaced them.
 
 **Problem.** Three 20,000-device workloads missed their deadlines on one machine, and we had put that down to too few
 cores. A profile showed 144 ms of CPU for each device, spread over everything, where five handshakes and a catch-up should

@@ -1,6 +1,6 @@
 # The roll: the paper key signs the list of members
 
-The rule is in [the protocol](../docs/spec/protocol.md#the-roll). The code is `internal/membership/roll.go` and `draft.go`, and `internal/replica/roll.go` and `recover.go`.
+The rule is in [the protocol](../docs/spec/membership.md#the-roll). The code is `internal/membership/roll.go` and `draft.go`, and `internal/replica/roll.go` and `recover.go`.
 
 ## The problem
 

@@ -4,7 +4,7 @@ The window and the readers' turns have been [replaced by measuring the link](mea
 
 **Decision.** Whatever is large is offered, and pulled by ranges from one source at a time, with about a second's worth in flight. A transfer fails only for
 lack of progress, and what has arrived is kept. An author gives its data to one reader, who passes it on.
-The rules are in [the protocol](../docs/spec/protocol.md#transfers).
+The bytes are in [the specification](../docs/spec/formats.md#transfers), and the rules in [package schedule](../internal/sync/schedule/doc.go).
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Decision.** An upgrading device packs its version-1 edits and base checkpoints into a seal: one link-signed revision that is fetched, acknowledged and
 erased like an edit with attachments. Each version-2 checkpoint carries a summary of what it has seen of version 1. Where only a number could place an
-old edit, it is held. [docs/spec/protocol.md](../docs/spec/protocol.md#version-1) has the rules.
+old edit, it is held. [docs/spec/storage.md](../docs/spec/storage.md#version-1) has the rules.
 
 ## The problem
 

@@ -19,7 +19,7 @@ State: fixed
 **How it showed.** D raised `diverged` for two of C's statements, and not at once for the third.
 
 **Cause.** C held nothing by T8, and had just heard of its removal ahead of that removal's history. So C's statement had no row for T8, and it also left out retired rows. D lacked the removals, and could not tell those apart.
-The [protocol](../../docs/spec/protocol.md) lets it wait for them. The model looked only for removals under the statement's tips, so it thought that there was a row.
+The [protocol](../../docs/spec/membership.md) lets it wait for them. The model looked only for removals under the statement's tips, so it thought that there was a row.
 
 **Fix.** The model also asks whether the signer has a removal of an author of which it states nothing. The flag is still owed once the reader has the removals.
 

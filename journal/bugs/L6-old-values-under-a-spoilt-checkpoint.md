@@ -7,7 +7,7 @@ State: fixed
 **How it shows.** That device erases to a checkpoint which has the removed one's late edits, and so has to give it up. Its present values are copied, and `undo --paper` takes the edits back from the attic.
 But a value that was replaced during that week is missing from `history` on every device. No present value was lost in those runs.
 
-**Cause,** by a reading and one trace. The copy leaves a [blow](../../docs/spec/records.md#unproven-changes) on its absent parent, and a write that arrives with a blow on it is not kept as history.
+**Cause,** by a reading and one trace. The copy leaves a [blow](../../docs/spec/records.md#copies) on its absent parent, and a write that arrives with a blow on it is not kept as history.
 That is deliberate: what replaced it may since have been purged, with its history.
 
 There is a second cause in `State.add`. The checkpoint that gives the edit up keeps a salvaged copy of the change, in which the old value is blank and not marked unknown.

@@ -1,5 +1,5 @@
 // Package format defines what devices store and say to each other: identities,
-// revisions, statements and envelopes. docs/spec/protocol.md specifies the bytes.
+// revisions, statements and envelopes. docs/spec/formats.md specifies the bytes.
 package format
 
 import (

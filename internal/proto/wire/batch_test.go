@@ -34,7 +34,7 @@ func TestABatchOfAnySizeVerifiesWithFewSignatures(t *testing.T) {
 	}
 }
 
-// These were worked out from docs/spec/server-protocol.md, with Python's hashlib and OpenSSL.
+// These were worked out from docs/spec/datagrams.md, with Python's hashlib and OpenSSL.
 func TestBatchVector(t *testing.T) {
 	r := signedBatch(3)[2]
 	leaf, root := r.Leaf(), r.root()

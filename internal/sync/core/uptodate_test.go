@@ -14,7 +14,7 @@ import (
 	"keystead.example/keystead/internal/vault/reports/status"
 )
 
-// The bytes of calls and up-to-date replies, as docs/spec/protocol.md gives them.
+// The bytes of calls and up-to-date replies, as docs/spec/formats.md gives them.
 const (
 	callTag, upToDateTag = 0xB1, 0xB2
 	nameSize, macSize    = 4, 8
@@ -123,7 +123,7 @@ func TestUpToDateIsAsDocumentedAndSpeaksOnlyForItsSender(t *testing.T) {
 	b := steal(n.b)
 	said := steal(n.a).statementIn(n.b.envelopes()[0])
 	if !bytes.Equal(n.upToDate, b.token(n.relay, upToDateTag, b.Replica.ID(), b.proof(n.a, said, b.statementIn(n.greeting)))) {
-		t.Error("the reply's bytes are not those of docs/spec/protocol.md")
+		t.Error("the reply's bytes are not those of docs/spec/formats.md")
 	}
 	if !n.believes(n.upToDate) || n.a.about(n.third).Current {
 		t.Error("a reply must make a device current with its sender alone")

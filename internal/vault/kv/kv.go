@@ -17,7 +17,7 @@ var (
 // Table is one keyspace of a device's store.
 type Table uint8
 
-// The tables. docs/spec/protocol.md lists their keys and values.
+// The tables. docs/spec/storage.md says what each holds.
 const (
 	Meta Table = iota
 	Log

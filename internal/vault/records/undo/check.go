@@ -11,7 +11,7 @@ import (
 )
 
 // What is shown follows from writes by way of twins, rivals and held edits, so sound writes can have a wrong result.
-// An undo is therefore tried on a copy first. docs/spec/records.md says what it must show.
+// An undo is therefore tried on a copy first. The package's comment says what it must show.
 
 // checkUndo returns an error unless some bodies have the result that was planned, and no other.
 func checkUndo(s *records.State, plans []*reverting, bodies []records.Body) error {
