@@ -163,6 +163,9 @@ type FieldValue struct {
 	// KnownTo names the removed devices that could read this text, in any record or its history: it was saved
 	// by one who had not heard of their removal, or was imported or brought back with a date before that.
 	KnownTo []string `json:"known_to,omitempty"`
+	// MaybeKnownTo names those for which this device cannot tell. It was paired, restored or upgraded after
+	// the history that would show it was erased. Treat the text as known, unless another device is sure.
+	MaybeKnownTo []string `json:"maybe_known_to,omitempty"`
 }
 
 // Get returns the record with this path. It fails with ErrNotFound if there is none or it
@@ -283,35 +286,45 @@ func (v *Vault) NearPaths(path string) ([]string, error) {
 // FieldValues lists, by path, what the records outside the trash and the archive have in one field, such as "password".
 func (v *Vault) FieldValues(field string) ([]FieldValue, error) {
 	all, err := driver.Surveyed(v.driver, func(s *records.State) *records.Survey[records.FieldValue] { return records.SurveyField(s, field) })
-	var knownTo map[string][]string
+	var sure, unsure map[string][]string
 	if err == nil {
-		knownTo, err = v.knownTo(all)
+		sure, unsure, err = v.knownTo(all)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return lists.OrEmpty(lists.Map(all, func(f records.FieldValue) FieldValue {
-		return FieldValue{Path: f.Path, Value: f.Value, Since: recordTime(f.Since), KnownTo: slices.Clone(knownTo[f.Value])}
+		value := FieldValue{Path: f.Path, Value: f.Value, Since: recordTime(f.Since), KnownTo: slices.Clone(sure[f.Value])}
+		for _, name := range unsure[f.Value] {
+			if !slices.Contains(value.KnownTo, name) {
+				value.MaybeKnownTo = append(value.MaybeKnownTo, name)
+			}
+		}
+		return value
 	})), nil
 }
 
-// knownTo names, for each of some values, the removed devices that could read it.
-func (v *Vault) knownTo(values []records.FieldValue) (map[string][]string, error) {
+// knownTo names, for each of some values, the removed devices that could read it, and those that perhaps could.
+func (v *Vault) knownTo(values []records.FieldValue) (sure, unsure map[string][]string, err error) {
 	readers, err := driver.Query(v.driver, func(s *records.State) ([]exposure.Reader, error) {
 		return append(exposure.Noted(s), v.driver.Replica().Timeline.Readers()...), nil
 	})
 	if len(readers) == 0 {
-		return nil, err
+		return nil, nil, err
 	}
-	texts, devices := map[string]bool{}, map[string][]string{}
+	texts, sure, unsure := map[string]bool{}, map[string][]string{}, map[string][]string{}
 	for _, f := range values {
 		texts[f.Value] = true
 	}
 	known, err := driver.Surveyed(v.driver, func(s *records.State) *records.Survey[exposure.Known] { return exposure.Survey(s, readers, texts) })
 	for _, k := range known {
+		devices := sure
+		if k.Unsure {
+			devices = unsure
+		}
 		devices[k.Text] = slices.Compact(append(devices[k.Text], k.Device))
 	}
-	return devices, err
+	return sure, unsure, err
 }
 
 // ReadAttachment writes an attachment's contents to w. If they have not all arrived

@@ -26,7 +26,9 @@ The line is 45 bits, for passwords and passphrases alike. Eight random letters a
 | The value is dated before the removal | misses a password that another device saved later, under the old key, before it had heard. A thief can also date his own edits |
 | The edit does not come after the removal in the history | taken, for every edit that wrote that text to any record. Alone it [forgot](bugs/audit-forgets-what-a-removed-device-knew.md) whatever is written again or erased |
 | Also the value's own date, where that is older than its edit | taken. Every rewrite keeps dates. The price: a password imported after a removal, with a date before it, is listed |
-| A note of who had not heard, made as history is erased | taken. At first it had only edits with later dates, and so [trusted a clock](bugs/audit-trusts-the-removers-clock.md). It is each device's own, so [a newcomer lacks it](bugs/audit-on-a-newcomer-goes-by-dates.md) |
+| A note of who had not heard, made as history is erased | taken. At first it had only edits with later dates, and so [trusted a clock](bugs/audit-trusts-the-removers-clock.md). It is each device's own, so a newcomer lacks it |
+| Dates alone, on a device that lacks the note | [missed passwords](bugs/audit-on-a-newcomer-goes-by-dates.md) |
+| Such a device lists what it cannot rule out, as "may be known" | taken. The price: it also lists a password that was changed in time, unless the remover changed it |
 | Such a note as an edit | not built: a restored disk would fork itself by writing it |
 | A hash of each exposed password | not built. It alone would know a copy of a purged password, and for that reason would let one be guessed |
 

@@ -11,7 +11,7 @@ import (
 
 // The kinds of Risk, the most urgent first.
 const (
-	// Exposed: a removed device could read the password.
+	// Exposed: a removed device could read the password, or this device cannot rule that out.
 	Exposed = "exposed"
 	// Reused: another record has the same one.
 	Reused = "reused"
@@ -40,8 +40,8 @@ func IsWeak(password string) bool { return strength.Bits(password) < weakBits }
 // The result is ordered by kind, and a record may be in it once for each.
 func Audit(passwords []keystead.FieldValue, now time.Time) []Risk {
 	type use struct {
-		paths, knownTo []string
-		weak           bool
+		paths, knownTo, maybeKnownTo []string
+		weak                         bool
 	}
 	uses := map[string]*use{}
 	for _, p := range passwords {
@@ -51,13 +51,16 @@ func Audit(passwords []keystead.FieldValue, now time.Time) []Risk {
 			uses[p.Value] = u
 		}
 		u.paths = append(u.paths, p.Path)
-		u.knownTo = slices.Compact(slices.Sorted(slices.Values(append(u.knownTo, p.KnownTo...))))
+		u.knownTo, u.maybeKnownTo = union(u.knownTo, p.KnownTo), union(u.maybeKnownTo, p.MaybeKnownTo)
 	}
 	var exposed, reused, weak, old []Risk
 	for _, p := range passwords {
 		u := uses[p.Value]
 		if len(u.knownTo) > 0 {
 			exposed = append(exposed, Risk{p.Path, Exposed, "known to the removed device " + oneOf(u.knownTo[0], len(u.knownTo))})
+		} else if len(u.maybeKnownTo) > 0 {
+			who := oneOf(u.maybeKnownTo[0], len(u.maybeKnownTo))
+			exposed = append(exposed, Risk{p.Path, Exposed, "may be known to the removed device " + who + " (this device lacks the history to tell)"})
 		}
 		if other := slices.IndexFunc(u.paths, func(path string) bool { return path != p.Path }); other >= 0 {
 			reused = append(reused, Risk{p.Path, Reused, "also in " + oneOf(u.paths[other], len(u.paths)-1)})
@@ -70,6 +73,10 @@ func Audit(passwords []keystead.FieldValue, now time.Time) []Risk {
 		}
 	}
 	return append([]Risk{}, slices.Concat(exposed, reused, weak, old)...)
+}
+
+func union(a, b []string) []string {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b))))
 }
 
 func oneOf(first string, all int) string {

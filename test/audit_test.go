@@ -3,11 +3,11 @@ package keystead_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/kit"
 )
@@ -58,11 +58,15 @@ func (w theft) erase(paths ...string) {
 	w.purgeAndErase([]*device{w.laptop, w.nas}, append(paths, "junk")...)
 }
 
+// exposed compares what audit lists with some paths. A question mark follows one of which it is not sure.
 func (w theft) exposed(d *device, want ...string) error {
 	passwords, err := d.FieldValues("password")
 	w.ok(err)
 	var got []string
 	for _, risk := range kit.Audit(passwords, time.Now()) {
+		if strings.HasPrefix(risk.Detail, "may be") {
+			risk.Path += "?"
+		}
 		if risk.Kind == kit.Exposed {
 			got = append(got, risk.Path)
 		}
@@ -204,12 +208,51 @@ func TestWhatARemovedFolderHandsOverIsExposed(t *testing.T) {
 	w.ok(w.exposed(w.laptop, "changed", "kept", "late"))
 }
 
-func TestANewcomerKnowsWhatWasSavedUnawareOfARemoval(t *testing.T) {
+func TestANewcomerSaysWhatMayHaveBeenSavedUnawareOfARemoval(t *testing.T) {
+	t.Parallel()
+	eraseAgain := func(w theft, tablet *device) {
+		w.set(tablet, "junk", "junk")
+		w.purgeAndErase([]*device{tablet, w.laptop, w.nas}, "junk")
+	}
+	for name, then := range map[string]func(w theft, tablet *device){
+		"at once":       func(theft, *device) {},
+		"after erasing": func(w theft, tablet *device) { eraseAgain(w, tablet); w.reopen(tablet); tablet.Connect() },
+		"after a move":  func(w theft, tablet *device) { w.replace(tablet) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := beforeTheft(t).remove()
+			w.setLater(w.nas, "unaware", "late")
+			w.erase()
+			tablet := w.pair(w.laptop, w.blank(), "tablet")
+			w.converge(w.laptop, w.nas, tablet)
+			then(w, tablet)
+			w.ok(w.exposed(tablet, "kept", "unaware?"))
+			w.setLater(tablet, "unaware", "new")
+			then(w, tablet)
+			w.ok(w.exposed(tablet, "kept"))
+		})
+	}
+}
+
+func TestADeviceThatSawTheHistoryStaysSure(t *testing.T) {
 	t.Parallel()
 	w := beforeTheft(t).remove()
-	w.setLater(w.nas, "unaware", "late")
-	w.erase()
-	knownbug.Shows(t, "audit-on-a-newcomer-goes-by-dates", w.exposed(w.pair(w.laptop, w.blank(), "tablet"), "kept", "unaware"))
+	w.tellNAS()
+	w.setLater(w.nas, "aware", "safe")
+	for range 2 {
+		w.erase()
+		w.ok(w.exposed(w.laptop, "kept"))
+		w.ok(w.exposed(w.nas, "kept"))
+	}
+}
+
+func TestWhatAnEarlierReleaseErasedMayBeExposed(t *testing.T) {
+	t.Parallel()
+	f := unpackStory(t, "holes-mended") // The NAS saved two passwords while it heard only the thief.
+	for _, name := range f.devices {
+		f.ok(theft{world: f.world}.exposed(f.open(name), "bank", "mail?", "nas/own?", "shop"))
+	}
 }
 
 func TestARemovalOfVersionOneExposesNoLaterPassword(t *testing.T) {
@@ -218,7 +261,8 @@ func TestARemovalOfVersionOneExposesNoLaterPassword(t *testing.T) {
 	laptop := r.open("laptop")
 	r.ok(laptop.Unlock(passphrase))
 	r.set(laptop, "new", "after the upgrade")
-	r.ok(theft{world: r.world}.exposed(laptop, "conflict/early", "conflict/late", "mail/home", "phone")) // Both conflicts have the same texts.
+	// Both conflicts have the same texts. Nothing shows whether the desk and the tablet had heard.
+	r.ok(theft{world: r.world}.exposed(laptop, "conflict/early", "conflict/late", "desk/after?", "desk/before?", "mail/home", "phone", "tablet/before?"))
 }
 
 func TestAPasswordDatedAheadAndErasedBeforeARemovalIsExposed(t *testing.T) {

@@ -6,6 +6,6 @@ State: fixed
 
 **Cause.** An act of version 1 is no part of the history, so nothing comes after it. Its number was compared with those of version 2, and it passed for one that is still stored.
 
-**Fix.** It counts as erased, and dates decide. So a password that was saved unaware of it is [missed](audit-on-a-newcomer-goes-by-dates.md).
+**Fix.** It counts as erased, and dates decide what is sure. A password that may have been saved unaware of it is [listed as such](audit-on-a-newcomer-goes-by-dates.md).
 
 **Test.** `TestARemovalOfVersionOneExposesNoLaterPassword` failed before.

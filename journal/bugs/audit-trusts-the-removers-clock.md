@@ -18,7 +18,7 @@ The note is kept only if an unaware edit or checkpoint is dated after the remova
 Kept always, it took the state from 1 kB to 38 kB in `TestPairingOutlastsVisitors`.
 At first only the dates counted. A device that had saved a password with its clock an hour fast, and erased that before the removal, then missed it. The remover did not, even of its own, since the removal's parents cover those.
 
-**Limits.** A password that was changed before the date on the removal may be listed again, once history is erased or moved. A [newcomer](audit-on-a-newcomer-goes-by-dates.md) still goes by dates for the rest.
+**Limits.** A password that was changed before the date on the removal may be listed again, once history is erased or moved. A [newcomer](audit-on-a-newcomer-goes-by-dates.md) lists the rest as "may be known".
 Without a note, an erased edit that a fast clock dated after the removal is judged by when it arrived. Only 256 arrivals are kept for each author, and what happens beyond that was not tried.
 
 **Test.** Four of the eight cases of `TestAWrongClockHidesNoExposedPassword` failed before. So did one of the two of `TestAPasswordDatedAheadAndErasedBeforeARemovalIsExposed`, while only the dates counted.

@@ -6,6 +6,8 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/exposure"
@@ -21,8 +23,9 @@ type unaware struct {
 	From, To int64
 }
 
-// Readers says, for each removed device, until when it could read.
+// Readers says, for each removed device, until when it could read. A second Reader has what this device cannot tell.
 func (tl *Timeline) Readers() (readers []exposure.Reader) {
+	doubt := tl.doubter()
 	for _, m := range tl.trust.Roster().Members {
 		removals, until := tl.shutOut(m)
 		if removals == nil {
@@ -30,16 +33,19 @@ func (tl *Timeline) Readers() (readers []exposure.Reader) {
 		}
 		notes, after := tl.unawareOf(m.ID, removals, until)
 		exact := tl.unerased(removals)
-		readers = append(readers, exposure.Reader{
+		sure := exposure.Reader{
 			ID: m.ID, Name: m.Name, Until: until,
 			Read: func(o records.Origin) bool {
-				// A device that never had an edit has no note of it, and can only go by its date.
+				// No note is kept where the dates say as much.
 				return o.Author == m.ID || !after[o.Rev] && (exact || covers(notes, o.Author, o.Seq) || tl.MadeAt(o) <= until)
 			},
 			Late: func(date int64) bool {
 				return slices.ContainsFunc(notes, func(u unaware) bool { return u.To != 0 && u.From-exposure.DraftTime <= date && date <= u.To })
 			},
-		})
+		}
+		if readers = append(readers, sure); !exact && doubt != nil {
+			readers = append(readers, doubt(sure, removals))
+		}
 	}
 	return readers
 }
@@ -48,12 +54,13 @@ func covers(notes []unaware, author format.DeviceID, seq uint64) bool {
 	return slices.ContainsFunc(notes, func(u unaware) bool { return u.Author == author && seq <= u.Seq })
 }
 
-// NoteUnaware precedes erasing, after which the history no longer shows who had heard of a removal.
-func (tl *Timeline) NoteUnaware() {
+// NoteUnaware precedes erasing to a checkpoint, after which the history no longer shows who had heard of a removal.
+func (tl *Timeline) NoteUnaware(k *checkpoint.Checkpoint) {
+	tl.noteUnseen(k)
 	for _, m := range tl.trust.Roster().Members {
-		if removals, until := tl.shutOut(m); removals != nil && tl.unerased(removals) {
+		if removals, until := tl.shutOut(m); removals != nil {
 			notes, _ := tl.unawareOf(m.ID, removals, until)
-			if !slices.ContainsFunc(notes, func(u unaware) bool { return u.To != 0 }) && !tl.erasedCameAfter(until) {
+			if !slices.ContainsFunc(notes, func(u unaware) bool { return u.To != 0 }) && (!tl.unerased(removals) || !tl.erasedCameAfter(until)) {
 				continue // The dates say as much, and the state must not grow with every device that has gone.
 			}
 			tl.state.Unaware = append(slices.DeleteFunc(tl.state.Unaware, func(u unaware) bool { return u.Removed == m.ID }), notes...)
@@ -91,22 +98,22 @@ func (tl *Timeline) unawareOf(removed format.DeviceID, removals []*format.Revisi
 		return &notes[i]
 	}
 	after = graph.After(removals)
-	if !tl.unerased(removals) {
+	var unheard []*history.Node
+	if tl.unerased(removals) {
+		for _, author := range graph.Authors() {
+			add(author, graph.Floor(author))
+		}
+		unheard = slices.DeleteFunc(slices.Clone(graph.Log()), func(n *history.Node) bool { return after[n.Hash] })
+	} else {
 		// Even a newcomer has the removal's parents. But of several removals, a later one follows edits that had heard of the first.
 		if len(removals) == 1 && removals[0].Version == format.Version {
 			for _, p := range removals[0].Parents {
 				add(p.Author, p.Seq)
 			}
 		}
-		return notes, after
+		unheard = tl.underKeysOf(removed)
 	}
-	for _, author := range graph.Authors() {
-		add(author, graph.Floor(author))
-	}
-	for _, n := range graph.Log() {
-		if after[n.Hash] {
-			continue
-		}
+	for _, n := range unheard {
 		u := add(n.Author, n.Seq)
 		if n.Time <= until && tl.stamped(n.Author, n.Time) <= until {
 			continue
@@ -120,6 +127,23 @@ func (tl *Timeline) unawareOf(removed format.DeviceID, removals []*format.Revisi
 		}
 	}
 	return notes, after
+}
+
+// underKeysOf returns the stored edits whose keys a removed device was given. An author who has left those keys
+// does not go back to them, so its later edits need not be read.
+func (tl *Timeline) underKeysOf(removed format.DeviceID) (edits []*history.Node) {
+	given, left := new(keys.Grants).To(tl.trust.Roster(), removed), map[format.DeviceID]bool{}
+	for _, n := range tl.local.Graph.Log() {
+		if n.Kind != format.Edit || left[n.Author] {
+			continue
+		}
+		if key, named := tl.local.KeyOf(n); given[key] {
+			edits = append(edits, n)
+		} else {
+			left[n.Author] = named
+		}
+	}
+	return edits
 }
 
 func (tl *Timeline) stamped(author format.DeviceID, time int64) int64 {

@@ -35,6 +35,7 @@ type StoredAge struct {
 	Slips []slip `cbor:"125,keyasint,omitempty"`
 	// Unaware are erased edits that a removed device could read.
 	Unaware []unaware `cbor:"470,keyasint,omitempty"`
+	Unseen  unseen    `cbor:"471,keyasint,omitzero"`
 }
 
 // New returns a replica's Timeline.

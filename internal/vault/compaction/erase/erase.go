@@ -132,7 +132,7 @@ func (er *Eraser) Ripe(k *checkpoint.Checkpoint) bool {
 
 // EraseTo moves to the attic what a checkpoint stands for, and the checkpoints that it supersedes.
 func (er *Eraser) EraseTo(k *checkpoint.Checkpoint) {
-	er.timeline.NoteUnaware()
+	er.timeline.NoteUnaware(k)
 	er.unfinished.ReportCutEdits()
 	set, superseded := er.checkpoints.SetOf(k), er.checkpoints.That(func(earlier *checkpoint.Checkpoint) bool { return er.checkpoints.Supersedes(k, earlier) })
 	k.Arrivals, k.Judged = er.arrivalsUnder(k, superseded), true

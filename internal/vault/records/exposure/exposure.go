@@ -26,6 +26,8 @@ type Reader struct {
 	Read func(records.Origin) bool
 	// Late reports whether a value with a date after Until may have been saved by a device that had not heard.
 	Late func(date int64) bool
+	// Unsure says that Read and Late report what cannot be ruled out, for lack of the history.
+	Unsure bool
 }
 
 // Knew reports whether the device could read a value, where it is or where it was taken from.
@@ -53,7 +55,10 @@ func Values(r *records.Merged) iter.Seq[records.Write] {
 }
 
 // Known is a text that a removed device could read.
-type Known struct{ Text, Device string }
+type Known struct {
+	Text, Device string
+	Unsure       bool
+}
 
 // Survey finds which of some texts those devices could read, in any field of any record.
 func Survey(s *records.State, readers []Reader, texts map[string]bool) *records.Survey[Known] {
@@ -64,7 +69,7 @@ func Survey(s *records.State, readers []Reader, texts map[string]bool) *records.
 			}
 			for _, reader := range readers {
 				if reader.Knew(w) {
-					emit(reader.Name, Known{strings.Clone(w.Value), reader.Name})
+					emit(reader.Name, Known{strings.Clone(w.Value), reader.Name, reader.Unsure})
 				}
 			}
 		}

@@ -14,6 +14,9 @@ import (
 
 const dateSize = 8
 
+// unsureMark follows the dates of a Reader that is unsure.
+const unsureMark = "?"
+
 // Notes returns the notes for a device, given the dates after Until of the moved values that it knew.
 func (r Reader) Notes(late []int64) (notes []codec.Cell) {
 	late = slices.Compact(slices.Sorted(slices.Values(append(late, r.Until))))
@@ -21,6 +24,9 @@ func (r Reader) Notes(late []int64) (notes []codec.Cell) {
 		dates := binary.BigEndian.AppendUint64(nil, uint64(r.Until))
 		for _, date := range some {
 			dates = binary.BigEndian.AppendUint64(dates, uint64(date))
+		}
+		if r.Unsure {
+			dates = append(dates, unsureMark...)
 		}
 		unique := binary.BigEndian.AppendUint64(nil, codec.Derive("keystead reader 1", dates))
 		notes = append(notes, codec.Cell{Key: string(records.TagReader) + string(r.ID[:]) + string(unique) + r.Name, Value: string(dates)})
@@ -41,8 +47,9 @@ func Noted(s *records.State) (readers []Reader) {
 		}
 		readers = append(readers, Reader{
 			ID: format.DeviceID([]byte(w.Key[1:])), Name: strings.Clone(w.Key[nameAt:]), Until: int64(codec.Number(w.Value[:dateSize])),
-			Read: func(records.Origin) bool { return false },
-			Late: func(date int64) bool { return late[date] },
+			Read:   func(records.Origin) bool { return false },
+			Late:   func(date int64) bool { return late[date] },
+			Unsure: len(w.Value)%dateSize == len(unsureMark),
 		})
 	}
 	return readers
