@@ -67,3 +67,26 @@ otherwise, signs a small act that says so. That is one act for each time that th
 A signed list could be replaced only by its publisher, unless the paper key itself had removed the device that set it. Removing the thief from a laptop first,
 as the guide advises, thus made his list permanent. The publisher's check guards against a wrong file, not against the owner: it now asks, and is skipped
 when the list's signer has been removed by another device.
+
+## The rules in full
+
+| The edit was written by | It is |
+|---|---|
+| another device that is still paired | applied |
+| this folder's device, if that is unknown to the vault, and the device that paired it is still paired | applied |
+| this folder's device, if that is still paired | applied, unless it follows a purge or a change of members or servers that the vault lacks too; then held |
+| this folder's device, if it is suspended, or another device or the paper key removed it or the device that paired it | held |
+| any other removed or suspended device | held |
+| any device, if it is a purge that this folder has already erased | held; as a delete, if the folder cannot prove that it had the record. Accept that, and then empty the trash |
+
+At a terminal, `invite` lists the held edits and asks whether to accept them. Say no if the device has been in other hands.
+A folder that was still paired leaves its earlier identity paired, since it may be a copy of a machine in use. If it is not, remove that identity; `invite` gives the command.
+Whatever else a removed device did, such as removing or pairing devices or changing the server list, is dropped.
+
+`join` refuses if the folder had removed a device that is still paired, since a thief there would read the passwords that you have changed. Run `keystead devices remove ID --paper` on the inviting device first;
+or, if that device is in your hands, `keystead join --drop-removals`. If another of your devices has removed the folder, `invite` only names those devices before it asks.
+
+If `join` is cut short, `keystead sync` completes it while another device is online. Until then the folder's earlier store, `kept-*.db`, stands in:
+reads show it with a warning, and `backup` and `recover` use it. Edits and a change of passphrase are refused. Once the folder has the vault, that store
+becomes `kept-*.backup`, which only the paper key opens, with `recover --backup`. It is deleted 30 days after the `join`, or by `purge --now`.
+On a disk with no room for that, `kept-*.db` stays until a start that finds room, within the same 30 days. No passphrase opens it meanwhile.

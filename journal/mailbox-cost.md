@@ -85,3 +85,8 @@ One run each, with 150,000 boxes drawn evenly, before the collector's slack was 
 | Those for 512 MB | 99,000 | 272 MiB | 36; 121 to 137 µs |
 
 There every box had an edit that was wanted, which is more than either memory holds.
+
+## Peaks with the documented settings
+
+With the defaults, a mailbox of 150,000 vaults and a million leases peaked at 1.3 GiB. With [the settings for a host of 512 MB](../docs/operate/servers.md#memory), one of 150,000 vaults peaked at 222 MiB in a storm of wakes, check-ins and dials.
+A read that misses `--wake-cache` costs two to three times as much as one that hits it.
