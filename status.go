@@ -337,12 +337,20 @@ func (v *Vault) Events(ctx context.Context) <-chan Event {
 	return v.events.Subscribe(ctx)
 }
 
-func (v *Vault) publish(out core.Output) {
-	for _, f := range out.Findings {
+func (v *Vault) flag(found []findings.Finding) {
+	for _, f := range found {
 		if f.Kind.Severity() > findings.Info && f.Count == 1 {
 			v.options.Logger.Warn("finding", "kind", f.Kind, "id", f.ID, "what", v.describe(f).What)
 		}
 	}
+	v.events.Publish(func(add func(Event)) {
+		for _, f := range found {
+			add(Event{Kind: Found, Finding: new(v.describe(f))})
+		}
+	})
+}
+
+func (v *Vault) publish(out core.Output) {
 	var changed ChangedRecords
 	if out.Changed {
 		paths, known := v.driver.Replica().Current.TakeChangedPaths()
@@ -351,9 +359,6 @@ func (v *Vault) publish(out core.Output) {
 	v.events.Publish(func(add func(Event)) {
 		if out.Changed {
 			add(Event{Kind: Changed, Records: mergeChanges(changed, ChangedRecords{})})
-		}
-		for _, f := range out.Findings {
-			add(Event{Kind: Found, Finding: new(v.describe(f))})
 		}
 		if out.StatusChanged {
 			add(Event{Kind: StatusChanged})

@@ -80,8 +80,8 @@ type Hooks struct {
 	OnCommit func(Commit)
 	// OnStep is the same, and also runs for a step that stores nothing.
 	OnStep func(step Commit, wrote bool, sent int)
-	// OnPublish runs later in each such step, still under the lock, once the app's queues have the step's events.
-	OnPublish func(step Commit)
+	// OnFlag runs later in the step, still under the lock, for each finding that the app's queues have been given.
+	OnFlag func(kind string, about []format.DeviceID)
 	// OnOpen is called once in Open, with all that the store holds.
 	OnOpen func(Commit)
 	// OnJoin is given the *keystead.Vault once Join has a store, before it syncs.

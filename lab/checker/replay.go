@@ -181,9 +181,7 @@ func (p *player) play(at time.Duration, body record.Body) {
 		p.forks[b.Kind]++
 		p.name(b.Server, naming{how: b.Kind, device: m.id, at: at})
 	case *record.Published:
-		for i := range b.Findings {
-			m.published = append(m.published, timed[*record.Finding]{at, &b.Findings[i]})
-		}
+		m.published = append(m.published, timed[*record.Finding]{at, (*record.Finding)(b)})
 	case *record.Rejected:
 		m.rejected = append(m.rejected, timed[*record.Rejected]{at, b})
 		p.rejections += b.Count

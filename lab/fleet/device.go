@@ -61,7 +61,6 @@ type session struct {
 	cancel    context.CancelFunc
 	frontier  []record.Ref // as opened
 	connected bool
-	events    atomic.Pointer[<-chan keystead.Event] // nil until the lab watches
 
 	mu    sync.Mutex
 	users int // who need it unlocked
@@ -110,11 +109,10 @@ func (d *device) options() keystead.Options {
 
 func (d *device) newSession(ctx context.Context) *session {
 	s := &session{}
-	s.hooks = &labhook.Hooks{CheapKDF: true, NoSync: !d.share.Fsync, OnCommit: d.committed, OnStep: d.meter.stepped, OnOpen: func(c labhook.Commit) {
+	s.hooks = &labhook.Hooks{CheapKDF: true, NoSync: !d.share.Fsync, OnCommit: d.committed, OnStep: d.meter.stepped, OnFlag: d.published, OnOpen: func(c labhook.Commit) {
 		s.frontier = refs(c.Frontier)
 		d.recallUnsynced(c.Revisions)
 	}}
-	s.hooks.OnPublish = func(labhook.Commit) { d.published(s) }
 	s.ctx, s.cancel = context.WithCancel(labhook.With(ctx, s.hooks))
 	return s
 }

@@ -73,7 +73,6 @@ func (d *device) committed(c labhook.Commit) {
 // Asking for its status waits for the vault's lock, so that has a goroutine of
 // its own, and a busy vault's findings are still timed when they are shown.
 func (d *device) beginWatching(s *session) {
-	s.events.Store(new(s.Events(s.ctx)))
 	events, changed := s.Events(s.ctx), make(chan struct{}, 1)
 	go d.watchStatus(s, changed)
 	go func() {
@@ -88,17 +87,9 @@ func (d *device) beginWatching(s *session) {
 	}()
 }
 
-// published records the findings that an app could now read, without waiting for a processor as a reader does.
-func (d *device) published(s *session) {
-	var found []record.Finding
-	for events := s.events.Load(); events != nil && len(*events) > 0; {
-		if e := <-*events; e.Kind == keystead.Found {
-			found = append(found, record.Finding{Kind: e.Finding.Kind, Devices: each(e.Finding.DeviceIDs, short)})
-		}
-	}
-	if found != nil {
-		d.log.add(d.node, &record.Published{Findings: found})
-	}
+// published records when an app could first have read a finding. It is judged by when the lab does.
+func (d *device) published(kind string, about []format.DeviceID) {
+	d.log.add(d.node, &record.Published{Kind: kind, Devices: each(about, func(id format.DeviceID) record.Hash { return record.Short(id[:]) })})
 }
 
 func (d *device) watchStatus(s *session, changed <-chan struct{}) {

@@ -117,8 +117,9 @@ type Finding struct {
 	Server  Node
 }
 
-// Published lists the findings that a step has just put in the app's queue. It is timed under the vault's lock.
-type Published struct{ Findings []Finding }
+// Published is a finding that a step has just put in the app's queue, timed under the vault's lock.
+// It is not judged, and names no server. It shows whether the device or the lab's reader made a Finding late.
+type Published Finding
 
 // Rejected counts deliveries that the device logged as rejected since its last
 // Rejected for that source. Up to a second's worth may be merged. With Nobody as
@@ -241,7 +242,7 @@ func (e *Finding) code(c *codec) {
 }
 
 func (*Published) tag() tag        { return tagPublished }
-func (e *Published) code(c *codec) { list(c, &e.Findings, func(f *Finding) { f.code(c) }) }
+func (e *Published) code(c *codec) { (*Finding)(e).code(c) }
 
 func (*Rejected) tag() tag        { return tagRejected }
 func (e *Rejected) code(c *codec) { c.node(&e.From); c.int(&e.Count) }

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // machine is the core.Driver of a real device. Its methods run under the vault's lock.
@@ -78,6 +79,15 @@ func (d machine) trace(out *core.Output) {
 	}
 }
 
+func (d machine) Flag(found []findings.Finding) {
+	d.options.Flag(found)
+	if d.hooks.OnFlag != nil {
+		for _, f := range found {
+			d.hooks.OnFlag(string(f.Kind), f.Devices)
+		}
+	}
+}
+
 func (d machine) Send(path wire.Path, message wire.Message) {
 	if d.manager != nil {
 		d.manager.Send(path, message)
@@ -93,9 +103,6 @@ func (d machine) Drop(path wire.Path) {
 func (d machine) Report(out *core.Output) {
 	d.follow(out)
 	d.options.Publish(*out)
-	if d.hooks.OnPublish != nil {
-		d.hooks.OnPublish(out.Trace)
-	}
 	d.pusher.Arm()
 	d.rejections.Add(out.Rejections)
 	d.FollowPublisher()

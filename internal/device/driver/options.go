@@ -15,9 +15,10 @@ import (
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/members/keys"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
-// Options are the library's, with their defaults filled in, and its two callbacks.
+// Options are the library's, with their defaults filled in, and its callbacks.
 type Options struct {
 	Dir, StateDir string
 	Network       Network
@@ -27,7 +28,8 @@ type Options struct {
 	Logger        *slog.Logger
 	Now           func() time.Time
 
-	// Publish follows each step, and Closed the last. Both run under the lock.
+	// Flag is given a step's findings before it sends anything. Publish follows each step, and Closed the last. All run under the lock.
+	Flag    func([]findings.Finding)
 	Publish func(core.Output)
 	Closed  func()
 }

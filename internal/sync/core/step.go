@@ -4,12 +4,15 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // Driver is the machine that a core runs on: a real device, or a simulated one.
 type Driver interface {
 	// Commit makes an output's writes durable, as one transaction. There may be none.
 	Commit(*Output) error
+	// Flag tells the app of a step's findings, if it has any.
+	Flag([]findings.Finding)
 	Send(wire.Path, wire.Message)
 	Drop(wire.Path)
 	// Report opens and closes paths, tells the app what has changed, and arms the timer.
@@ -30,6 +33,9 @@ func (c *Core) Step(d Driver) error {
 		return err
 	}
 	c.Replica.Written()
+	if len(out.Findings) > 0 {
+		d.Flag(out.Findings) // First, since on a busy machine each send may cost the step its turn on the processor.
+	}
 	for _, s := range out.Sends {
 		d.Send(s.Path, s.Message)
 	}

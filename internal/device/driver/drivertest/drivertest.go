@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // Passphrase is that of each device.
@@ -23,7 +24,8 @@ func New(t *testing.T) (*driver.Driver, *labhook.Hooks) {
 	hooks := &labhook.Hooks{CheapKDF: true, NoSync: true}
 	d, err := driver.New(labhook.With(t.Context(), hooks), driver.Options{
 		Dir: t.TempDir(), StateDir: t.TempDir(), Network: driver.Network{NoServers: true, TCPOnly: true},
-		Logger: slog.New(slog.DiscardHandler), Now: time.Now, Publish: func(core.Output) {}, Closed: func() {},
+		Logger: slog.New(slog.DiscardHandler), Now: time.Now,
+		Flag: func([]findings.Finding) {}, Publish: func(core.Output) {}, Closed: func() {},
 	}, true)
 	if err != nil {
 		t.Fatal(err)
