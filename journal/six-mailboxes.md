@@ -54,8 +54,8 @@ Receipts go only to and from the mailboxes in use: passing on six in each of six
 
 - **It has read all six, or waited for them.** It waits 2 s for each, or six round trips if that is longer, first for the usual three and then for the rest. So a hung mailbox adds 2 s, and one that refuses adds nothing.
   It waits 10 s where no usual one has answered, or a peer's slot is still to be found. A `--timeout` that ends the wait gives exit 7.
-  With the rest it reads [the next six](../docs/spec/protocol.md#places), unless every peer that is away has been silent for a week.
-- **For each peer, one that answered has that peer's slot,** at a [place](../docs/spec/protocol.md#places) where the peer may be. A peer that is `stale` is excused, and so is one whose pairing died before it spoke.
+  With the rest it reads [the next six](../docs/spec/sync.md#places), unless every peer that is away has been silent for a week.
+- **For each peer, one that answered has that peer's slot,** at a [place](../docs/spec/sync.md#places) where the peer may be. A peer that is `stale` is excused, and so is one whose pairing died before it spoke.
   One of the next six counts only for a peer that last said it has to use those.
   A peer that has missed the latest of several removals or renewals can be met only at the vault's first address, and the first mailbox there must have answered.
   The error names the others. Sync there, or remove a device that you no longer use.
