@@ -12,7 +12,8 @@
 //	m                                the ID of the vault to which the owner has moved
 //	t + vault:32 [+ first ticket:8]  tickets from that old vault
 //	e + device:16 + unique:8 + name  when an old vault removed that device, and the later
-//	                                 dates of values that it could read, each in 8 bytes
+//	                                 dates of values that it could read, each in 8 bytes;
+//	                                 then "?" if the old vault was unsure of those
 //	w                                in the record whose ID is an edit's: the ID:16 and name
 //	                                 of the device that wrote its values in the old vault
 package moving
