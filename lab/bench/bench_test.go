@@ -25,6 +25,7 @@ func TestEveryBenchmarkRuns(t *testing.T) {
 		"join --count 1 --separate":       "n 1, p50",
 		"large --count 1":                 "after a checkpoint",
 		"history --count 150":             "after 150 edits",
+		"year --count 1 --after 1":        "day 2: disk",
 		"attachment --size 2000000":       "n 1, p50",
 		"restart --count 1 --outage 10ms": "n 1, p50",
 	} {

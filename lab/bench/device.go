@@ -37,6 +37,7 @@ type deviceSpec struct {
 	Profile     string // a folder, or empty
 	Direct      bool
 	RoundTrip   time.Duration // to every server
+	Ahead       time.Duration // of the wall clock
 	PushServers []string
 }
 
@@ -90,6 +91,8 @@ var operations = map[string]operation{
 	"check": (*agent).check, "status": (*agent).status, "profile": (*agent).toggleProfile,
 	"subscribe": (*agent).subscribe, "put-synced": (*agent).putSynced, "receive-push": (*agent).receivePush,
 	"begin-task": (*agent).beginTask, "end-task": (*agent).endTask, "relock": (*agent).relock,
+	"round": (*agent).round, "purge": (*agent).purge, "confirm-removals": (*agent).confirmRemovals,
+	"remove":     func(a *agent, _ context.Context, q request, _ *reply) error { return a.vault.RemoveDevice(q.Text) },
 	"unlock":     func(a *agent, _ context.Context, _ request, _ *reply) error { return a.vault.Unlock(passphrase) },
 	"sync":       func(a *agent, ctx context.Context, _ request, _ *reply) error { return a.vault.Sync(ctx) },
 	"connect":    func(a *agent, _ context.Context, _ request, _ *reply) error { a.vault.Connect(); return nil },
@@ -132,6 +135,7 @@ func stateDir(dir string) string { return filepath.Join(dir, "keystead") }
 func (a *agent) options() keystead.Options {
 	return keystead.Options{
 		Dir: filepath.Join(a.Dir, "vault"), StateDir: stateDir(a.Dir),
+		Now:     func() time.Time { return time.Now().Add(a.Ahead) },
 		Network: keystead.Network{NoDiscovery: !a.Direct, NoPunching: !a.Direct, Dial: a.dial, DialUDP: a.dialUDP, PushServers: a.PushServers},
 	}
 }

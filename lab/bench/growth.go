@@ -29,18 +29,12 @@ func measureHistory(ctx context.Context, s settings, out io.Writer) error {
 			r.verify()
 			r.sleep(r.settle)
 			sizes := r.do(away, "close")
-			var open, unlock sample
-			for range 5 {
-				r.spawn(away)
-				open = append(open, r.do(away, "open").took())
-				path := recordPath(0)
-				unlock = append(unlock, r.do(away, "unlock").took()+r.call(away, request{Op: "await", Passwords: passwords{path: r.want[path]}}).took())
-			}
+			open, unlock := r.timeStarts(away)
 			r.do(away, "connect")
 			disk, first := r.diskUse(away), r.pair()
 			if r.verify(); r.ok() {
 				fmt.Fprintf(out, "after %d edits: statement %d B, anti-rollback state %d B, disk %d kB (at most %d), start-up %v, unlock %v, first sync %v\n",
-					edits, sizes.StatementBytes, sizes.StateBytes, disk/1000, peak/1000, rounded(gauge.Percentile(open, 50)), rounded(gauge.Percentile(unlock, 50)), rounded(first))
+					edits, sizes.StatementBytes, sizes.StateBytes, disk/1000, peak/1000, open, unlock, rounded(first))
 			}
 		})
 		if err != nil {
@@ -48,6 +42,19 @@ func measureHistory(ctx context.Context, s settings, out io.Writer) error {
 		}
 	}
 	return nil
+}
+
+// timeStarts returns the median times to open a closed device in a new process, and then to unlock it and read a record.
+// It leaves the device open.
+func (r *rig) timeStarts(i int) (open, unlock time.Duration) {
+	var opens, unlocks sample
+	for range 5 {
+		r.spawn(i)
+		opens = append(opens, r.do(i, "open").took())
+		path := recordPath(0)
+		unlocks = append(unlocks, r.do(i, "unlock").took()+r.call(i, request{Op: "await", Passwords: passwords{path: r.want[path]}}).took())
+	}
+	return rounded(gauge.Percentile(opens, 50)), rounded(gauge.Percentile(unlocks, 50))
 }
 
 func rounded(d time.Duration) time.Duration { return d.Round(100 * time.Microsecond) }

@@ -30,6 +30,7 @@ type rig struct {
 	devices    []*child.Process
 	want       passwords
 	pushServer string
+	ahead      time.Duration // of every process's wall clock
 }
 
 type server struct {
@@ -109,7 +110,7 @@ func (r *rig) spawn(i int) {
 	}
 	p, err := deviceRole.Start(deviceSpec{
 		Dir: r.deviceDir(i), Name: deviceName(i), Servers: r.list, Profile: r.profile, Direct: r.direct,
-		RoundTrip: r.roundTrip, PushServers: strings.Fields(r.pushServer),
+		RoundTrip: r.roundTrip, Ahead: r.ahead, PushServers: strings.Fields(r.pushServer),
 	})
 	switch r.fail(err); {
 	case err != nil:
