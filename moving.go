@@ -223,7 +223,7 @@ func (v *Vault) receiveMoved(ctx context.Context, former *core.Core, from moving
 	_, err = v.withFiles(func(batch *attachments.Batch) error {
 		for _, body := range draft.Bodies {
 			for _, id := range body.Chunks {
-				chunk, err := former.Replica.Chunk(id)
+				chunk, err := former.Replica.Readback.Chunk(id)
 				if err == nil {
 					err = batch.Add(chunk)
 				}

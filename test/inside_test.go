@@ -51,7 +51,7 @@ func (d *device) PushEverything(peer string) (envelope []byte, err error) {
 		for _, p := range c.Replica.Peers() {
 			if p.Name == peer {
 				letter := &format.Letter{Statement: c.Replica.Statement().Raw}
-				envelope = c.Replica.Seal(c.Replica.Enclose(letter, c.Replica.Offers.ActsFor(p), c.Replica.Offers.RevisionsFor(p)), p.LinkDH)
+				envelope = c.Replica.Envelopes.Seal(c.Replica.Enclose(letter, c.Replica.Offers.ActsFor(p), c.Replica.Offers.RevisionsFor(p)), p.LinkDH)
 			}
 		}
 		return nil
@@ -67,7 +67,7 @@ func (d *device) PusherMayLookUp(target string) bool {
 // HoldsEdits reports whether the store has an edit or a seal that no checkpoint has erased.
 func (d *device) HoldsEdits() (holds bool) {
 	_ = d.view(func(c *core.Core) error {
-		holds = slices.ContainsFunc(c.Replica.Contents().Revisions, func(s labhook.Stored) bool { return s.Kind == "edit" || s.Kind == "seal" })
+		holds = slices.ContainsFunc(c.Replica.Reporter.Contents().Revisions, func(s labhook.Stored) bool { return s.Kind == "edit" || s.Kind == "seal" })
 		return nil
 	})
 	return holds

@@ -45,7 +45,7 @@ func (d *device) rejoin(l *line) error {
 	n.Disk, n.backup, n.Locked, n.Stolen, n.offline, n.lan = model.NewDisk(), nil, false, d.Stolen, d.offline, d.lan
 	n.Disk.Confirmed = d.Disk.Acts
 	c := env.Must(core.Join(n.config(), keys, crypt.Wrapped{}, l.model.Revisions[0].Hash.Hint(), welcome))
-	env.Must(0, c.Replica.Inherit(old.Replica, func(writes []kv.Write) error {
+	env.Must(0, c.Replica.Rejoiner.Inherit(old.Replica.Rejoiner, func(writes []kv.Write) error {
 		for _, w := range writes {
 			n.Disk.Apply(w)
 		}

@@ -104,7 +104,7 @@ func Store(d *driver.Driver, seal func(*Batch) error, save func() error) (err er
 
 func chunk(d *driver.Driver, id format.Hash) (data []byte, err error) {
 	err = d.View(func(c *core.Core) (err error) {
-		if data, err = c.Replica.Chunk(id); errors.Is(err, replica.ErrNotFound) {
+		if data, err = c.Replica.Readback.Chunk(id); errors.Is(err, replica.ErrNotFound) {
 			return errs.Also(err, errs.ErrIncomplete)
 		}
 		return err
@@ -125,7 +125,7 @@ func Holds(d *driver.Driver, f records.File) (all bool) {
 // Only those are stored, so the key never comes to cover other contents.
 func Refill(d *driver.Driver, f records.File, data []byte) bool {
 	_, err := codec.Seal(bytes.NewReader(data), bytes.NewReader(f.Key[:]), func(chunk []byte) error {
-		return d.Do(func(c *core.Core) error { c.Replica.Refill(chunk); return nil })
+		return d.Do(func(c *core.Core) error { c.Replica.TakeChunks(chunk); return nil })
 	})
 	return err == nil && Holds(d, f)
 }

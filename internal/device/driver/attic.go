@@ -44,7 +44,7 @@ func (d *Driver) adoptEarlierAttic() {
 		}
 		e, err := d.loadEarlier(name)
 		if err == nil {
-			err = d.core.Replica.AdoptAttic(e.core.Replica, files, d.store.Commit)
+			err = d.core.Replica.Rejoiner.AdoptAttic(e.core.Replica.Rejoiner, files, d.store.Commit)
 		}
 		if e.close(); err != nil && !isUseless(err) {
 			d.unadopted = append(d.unadopted, name)

@@ -40,7 +40,7 @@ func (d *Driver) beginBackup() (write func(io.Writer) error, err error) {
 	for _, h := range d.core.Replica.Stock.RottedInAttic() {
 		frozen.OmitChunk(h[:]) // No recovery needs it.
 	}
-	for _, key := range d.core.Replica.Chunks().SpareKeys() {
+	for _, key := range d.core.Replica.Chunks.SpareKeys() {
 		frozen.OmitChunk(key)
 	}
 	paper, dump := d.core.Replica.Roster().Paper.Identity, d.core.Replica.DumpOf(frozen)
@@ -79,6 +79,6 @@ func (d *Driver) Verify() error {
 		if err := d.store.Audit(); err != nil {
 			return err
 		}
-		return c.Replica.FindRot()
+		return c.Replica.Readback.FindRot()
 	})
 }

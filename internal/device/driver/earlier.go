@@ -80,7 +80,7 @@ func (d *Driver) standIn() (best *earlier, err error) {
 		case err != nil:
 			best.close()
 			return nil, err
-		case (rank(e) >= 0 || d.core.Replica.MaySucceed(e.core.Replica)) && (best == nil || later(e, best)):
+		case (rank(e) >= 0 || d.core.Replica.Rejoiner.MaySucceed(e.core.Replica.Rejoiner)) && (best == nil || later(e, best)):
 			best, e = e, best
 		}
 		e.close()
@@ -101,7 +101,7 @@ func (d *Driver) askEarlier() {
 	names, _ := store.Earlier(d.options.Dir)
 	for _, name := range names {
 		if e, err := d.loadEarlier(name); err == nil {
-			d.core.Replica.NoteReachOf(e.core.Replica)
+			d.core.Replica.Rejoiner.NoteReachOf(e.core.Replica.Rejoiner)
 			e.close()
 		}
 	}

@@ -27,7 +27,7 @@ func (d *Driver) failAndRecoverSoon() bool {
 	d.manager.Abort()
 	go d.input(func() {
 		_ = d.recoverFrom(errors.New("the disk failed"))
-		d.core.Replica.Rewrap(d.core.Replica.Wrapped())
+		d.core.Replica.Keys.Rewrap(d.core.Replica.Keys.WrappedAuthor())
 	})
 	return true
 }

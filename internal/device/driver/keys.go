@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 func (d *Driver) wrap(author *crypt.Author, passphrase []byte) (wrapping func() crypt.Wrapped, err error) {
@@ -49,12 +50,12 @@ func (d *Driver) StartDevice(name string, passphrase []byte) (fresh *crypt.Devic
 // Whatever rests on the check must first call still, under the lock.
 func (d *Driver) unwrap(passphrase []byte) (author *crypt.Author, still func(*core.Core) error, err error) {
 	var wrapped crypt.Wrapped
-	if err := d.View(func(c *core.Core) error { wrapped = c.Replica.Wrapped(); return nil }); err != nil {
+	if err := d.View(func(c *core.Core) error { wrapped = c.Replica.Keys.WrappedAuthor(); return nil }); err != nil {
 		return nil, nil, err
 	}
 	author, err = Unwrap(wrapped, passphrase)
 	return author, func(c *core.Core) error {
-		if c.Replica.Wrapped().Salt != wrapped.Salt { // Each wrapping has its own.
+		if c.Replica.Keys.WrappedAuthor().Salt != wrapped.Salt { // Each wrapping has its own.
 			return errRewrapped
 		}
 		return nil
@@ -128,9 +129,25 @@ func (d *Driver) ChangePassphrase(old, next []byte) error {
 		if err := d.folder.DropOld(); err != nil { // This store has all that that one had.
 			return fmt.Errorf("the old passphrase would still open the vault that this device has left: %w", err)
 		}
-		c.Replica.Rewrap(wrapped)
+		c.Replica.Keys.Rewrap(wrapped)
 		return nil
 	})
+}
+
+// SetUnlockKey stores the author keys under a second secret, beside the passphrase.
+func (d *Driver) SetUnlockKey(key crypt.Secret) error {
+	return d.Do(func(c *core.Core) error {
+		if c.Replica.Author() == nil {
+			return replica.ErrLocked
+		}
+		c.Replica.Keys.SetUnlockKey(c.Replica.Author(), key)
+		return nil
+	})
+}
+
+// RemoveUnlockKey erases what SetUnlockKey stored.
+func (d *Driver) RemoveUnlockKey() error {
+	return d.Do(func(c *core.Core) error { c.Replica.Keys.RemoveUnlockKey(); return nil })
 }
 
 var errUnlockKey = errs.Also(errors.New("that key does not unlock this device: use the passphrase"), errs.ErrPassphrase)
@@ -141,7 +158,7 @@ func (d *Driver) UnlockWithKey(key []byte) error {
 		return errUnlockKey
 	}
 	return d.View(func(c *core.Core) error {
-		author, err := c.Replica.AuthorByKey(crypt.Secret(key))
+		author, err := c.Replica.Keys.AuthorByKey(crypt.Secret(key))
 		if author == nil {
 			return cmp.Or(err, errUnlockKey)
 		}

@@ -120,7 +120,7 @@ func (d *Driver) follow(out *core.Output) {
 	if out.Moved {
 		d.want, d.meet = out.Want, out.Meet
 		d.Steer()
-		d.core.Replica.Prepare() // while dialling
+		d.core.Replica.Envelopes.Prepare() // while dialling
 	}
 }
 

@@ -74,12 +74,12 @@ func (d *Driver) Open() (strays []format.Hash, err error) {
 	}
 	strays = d.core.Replica.Stock.Strays()
 	if d.hooks.OnOpen != nil {
-		d.hooks.OnOpen(d.core.Replica.Contents())
+		d.hooks.OnOpen(d.core.Replica.Reporter.Contents())
 	}
 	d.clearAttic(nil)
 	if !d.store.ReadOnly() {
 		if d.guard.WantsRewrite() {
-			d.core.Replica.Rewrap(d.core.Replica.Wrapped())
+			d.core.Replica.Keys.Rewrap(d.core.Replica.Keys.WrappedAuthor())
 		}
 	}
 	// A full disk must not keep the owner from reading.
@@ -128,13 +128,13 @@ func (d *Driver) openCore() (*core.Core, error) {
 		return nil, fmt.Errorf("%w: it has no keys", kv.ErrDamaged)
 	}
 	if err == nil {
-		c.Replica.Release = d.options.Version
+		c.Replica.Envelopes.SetRelease(d.options.Version)
 		d.marks.Check(c, machine{d})
 		if d.store.Behind() {
 			c.Replica.Rollback.FoundBehind()
 		}
 		if d.faulty && errors.Is(d.fault, kv.ErrDamaged) {
-			_ = c.Replica.FindRot() // or each use of a rotted chunk would fail the device again
+			_ = c.Replica.Readback.FindRot() // or each use of a rotted chunk would fail the device again
 		}
 	}
 	return c, err
@@ -154,7 +154,7 @@ func (d *Driver) Install(build func(*store.Store) (*core.Core, error), before fu
 	if err != nil {
 		return err
 	}
-	c.Replica.Release = d.options.Version
+	c.Replica.Envelopes.SetRelease(d.options.Version)
 	err = c.Step(installer{machine{d}, c, before})
 	if err != nil && first && d.core == nil {
 		if left := d.store.Withdraw(); left != nil {

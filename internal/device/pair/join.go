@@ -96,7 +96,7 @@ func (j *joining) run(ctx context.Context) error {
 			return nil, errors.New("the answer did not come from the device that showed the code: someone else has seen it")
 		}
 		if j.earlier != nil {
-			err = c.Replica.Inherit(j.earlier.Replica, disk.Commit)
+			err = c.Replica.Rejoiner.Inherit(j.earlier.Replica.Rejoiner, disk.Commit)
 		}
 		return c, err
 	}, j.setEarlierAside)
@@ -182,7 +182,7 @@ func (j *joining) openEarlier(passphrase []byte) (err error) {
 	if j.earlier.Replica.Vault().Hint() != j.Code.Vault {
 		return errs.ErrVaultExists
 	}
-	author, err := driver.Unwrap(j.earlier.Replica.Wrapped(), passphrase)
+	author, err := driver.Unwrap(j.earlier.Replica.Keys.WrappedAuthor(), passphrase)
 	if err != nil {
 		return err
 	}

@@ -244,7 +244,7 @@ func (p *Pusher) push(hurry bool) {
 
 // pushTopic lets a service replace this device's earlier push to a peer, which the later one includes.
 func pushTopic(c *core.Core, peer *replica.Peer) string {
-	topic := c.Replica.PushSecret(0).Derive("topic", peer.ID[:])
+	topic := c.Replica.Keys.PushSecret(0).Derive("topic", peer.ID[:])
 	return hex.EncodeToString(topic[:8])
 }
 

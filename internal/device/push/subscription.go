@@ -19,7 +19,7 @@ func pushKeys(secret crypt.Secret) webpush.Receiver {
 
 // pushSigner returns the keys with which peers sign their requests for this device's next subscription.
 func pushSigner(c *core.Core) webpush.Receiver {
-	return pushKeys(c.Replica.PushSecret(c.Replica.Offers.Removals()).Derive("signer"))
+	return pushKeys(c.Replica.Keys.PushSecret(c.Replica.Offers.Removals()).Derive("signer"))
 }
 
 // firstTold returns how many removals there had been when the vault first learned an endpoint, and the signer that
@@ -63,7 +63,7 @@ func Decrypt(c *core.Core, message []byte) []byte {
 			continue
 		}
 		tried[act.Op.Generation] = true
-		if envelope, err := pushKeys(c.Replica.PushSecret(act.Op.Generation)).Decrypt(message); err == nil {
+		if envelope, err := pushKeys(c.Replica.Keys.PushSecret(act.Op.Generation)).Decrypt(message); err == nil {
 			return envelope
 		}
 	}
@@ -75,7 +75,7 @@ func Subscribe(c *core.Core, endpoint string, key, auth []byte) error {
 	removals, signer := firstTold(c, endpoint)
 	told := webpush.Subscription{Endpoint: endpoint, Key: key, Auth: auth, Signer: signer}
 	if len(key)+len(auth) == 0 {
-		own := pushKeys(c.Replica.PushSecret(removals))
+		own := pushKeys(c.Replica.Keys.PushSecret(removals))
 		told.Key, told.Auth = own.Key.PublicKey().Bytes(), own.Auth[:]
 	}
 	if err := told.Validate(); err != nil {

@@ -59,7 +59,7 @@ func withholdAttachments(t *testing.T, random *rand.Rand) {
 		}
 		for _, f := range files {
 			author := d[f.author]
-			holds := func(o *member) bool { _, err := o.Replica.Chunk(f.chunk); return o != author && err == nil }
+			holds := func(o *member) bool { _, err := o.Replica.Readback.Chunk(f.chunk); return o != author && err == nil }
 			if (author.Replica.Acks.Synced(f.edit) || author.Replica.Acks.LocalOnly() == 0) && !slices.ContainsFunc(d, holds) {
 				t.Fatalf("step %d: an attachment that only device %d holds is shown as synced (erased: %v)", step, f.author, author.Replica.Graph().Get(f.edit) == nil)
 			}
@@ -72,7 +72,7 @@ func withholdAttachments(t *testing.T, random *rand.Rand) {
 	meet(d...)
 	for _, f := range files {
 		for i, m := range d {
-			if _, err := m.Replica.Chunk(f.chunk); err != nil || !d[f.author].Replica.Acks.Synced(f.edit) {
+			if _, err := m.Replica.Readback.Chunk(f.chunk); err != nil || !d[f.author].Replica.Acks.Synced(f.edit) {
 				t.Fatalf("device %d's attachment on device %d: %v; synced: %v", f.author, i, err, d[f.author].Replica.Acks.Synced(f.edit))
 			}
 		}

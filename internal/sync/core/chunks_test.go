@@ -18,7 +18,7 @@ func TestSaveRefusesAnAttachmentWhoseChunksWereDropped(t *testing.T) {
 	d[0].flush()
 	again := d[0].copy()
 	again.purge("other")
-	if _, err := again.Replica.Chunk(file.Chunks[0]); err == nil {
+	if _, err := again.Replica.Readback.Chunk(file.Chunks[0]); err == nil {
 		t.Fatal("the checkpoint was meant to drop the chunk")
 	}
 	state, err := again.Replica.Records()

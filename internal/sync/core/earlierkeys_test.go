@@ -20,7 +20,7 @@ func takeNewKeys(m *member, name string, keepOld bool) *thief {
 }
 
 func opensEarlier(m *member, envelope []byte) bool {
-	opened, _ := m.Replica.OpenEarlier(envelope)
+	opened, _ := m.Replica.Envelopes.OpenEarlier(envelope)
 	return opened != nil
 }
 

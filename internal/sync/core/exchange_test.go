@@ -104,7 +104,7 @@ func TestStatementsAreStoredShortAndComeBackWhole(t *testing.T) {
 
 func TestPartialItemsSurviveARestart(t *testing.T) {
 	r, d := newRig(t, 1)
-	id, partials := format.Hash{1}, d[0].Replica.LoadPartials()
+	id, partials := format.Hash{1}, d[0].Replica.Chunks.LoadPartials()
 	for i, piece := range []struct {
 		offset int
 		data   string
@@ -118,10 +118,10 @@ func TestPartialItemsSurviveARestart(t *testing.T) {
 		d[0].flush()
 	}
 	again := d[0].copy()
-	if kept := again.Replica.LoadPartials().Remove(id); string(kept) != "abcde" {
+	if kept := again.Replica.Chunks.LoadPartials().Remove(id); string(kept) != "abcde" {
 		t.Fatalf("kept %q", kept)
 	}
-	if again.flush(); again.copy().Replica.LoadPartials().Size(id) != 0 {
+	if again.flush(); again.copy().Replica.Chunks.LoadPartials().Size(id) != 0 {
 		t.Fatal("a finished item is still stored")
 	}
 }

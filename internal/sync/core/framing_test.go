@@ -33,7 +33,7 @@ func (t *thief) impose(victim *member, more ...format.Link) {
 	for _, n := range t.Replica.Graph().Log() {
 		var signed format.Signed
 		if !n.Kind.IsAct() {
-			t.rig.ok(format.Decode(t.Replica.ChunkData(n.Hash), &signed))
+			t.rig.ok(format.Decode(t.Replica.Readback.ChunkData(n.Hash), &signed))
 		}
 		signatures[n.Hash] = signed.Sig
 		t.rig.ok(g.Add(&history.Node{Link: n.Link}))

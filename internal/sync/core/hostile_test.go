@@ -227,7 +227,7 @@ func TestErasedAttachmentIsNotSyncedUntilItIsHeld(t *testing.T) {
 		d[1].take(slices.DeleteFunc(d[0].envelopes(), func(e []byte) bool { return len(e) > 100<<10 })...)
 		d[0].take(d[1].envelopes()...)
 	}
-	if _, err := d[1].Replica.Chunk(file.Chunks[0]); err == nil {
+	if _, err := d[1].Replica.Readback.Chunk(file.Chunks[0]); err == nil {
 		t.Fatal("the attachment was meant to be withheld")
 	}
 	if d[0].Replica.Acks.Synced(edit) || d[0].Replica.Acks.LocalOnly() == 0 {

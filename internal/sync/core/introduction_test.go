@@ -51,7 +51,7 @@ func TestARoundWaitsForAPeerThatIsLearningWhoThisDeviceIs(t *testing.T) {
 		{name: "nobody is there", alone: true},
 		{name: "another peer knows it", knownToOne: true},
 		{name: "the peer asks who it is", knownToOne: true, waits: true, says: func(peer, _ *member) []byte {
-			return peer.Replica.Seal(new(format.Letter))
+			return peer.Replica.Envelopes.Seal(new(format.Letter))
 		}},
 		{name: "the peer turns it away", knownToOne: true, waits: true, says: func(peer, self *member) []byte {
 			return peer.Replica.Letters.Dismissal(self.Replica.Self().LinkDH, nil)

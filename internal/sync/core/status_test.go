@@ -33,7 +33,7 @@ func TestLaterGapDoesNotHideAnErasedAttachment(t *testing.T) {
 	d[0].purge("other")
 	d[0].attach("file", "second")
 	meetWithoutAttachments(d...)
-	if _, err := d[1].Replica.Chunk(chunk); err == nil {
+	if _, err := d[1].Replica.Readback.Chunk(chunk); err == nil {
 		t.Fatal("the attachment was meant to be withheld")
 	}
 	if d[0].Replica.Acks.Synced(first) {

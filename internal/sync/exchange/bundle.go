@@ -71,16 +71,16 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 	x.replica.Letters.Paginate(x.replica.Offers.ActsFor(readers...), nil, -1, sealPage)
 	essential = held(essential)
 	for _, h := range essential {
-		seal(x.replica.EncloseChunk(new(format.Letter), h))
+		seal(x.replica.Readback.EncloseChunk(new(format.Letter), h))
 	}
 	x.replica.Letters.Paginate(nil, nodes, -1, sealPage)
-	return held(chunks), errors.Join(err, x.replica.Err(), x.replica.Chunks().RotIn(essential...))
+	return held(chunks), errors.Join(err, x.replica.Err(), x.replica.Chunks.RotIn(essential...))
 }
 
 // BundleChunk seals a chunk that BeginBundle has left, or returns nil if that has been erased since.
 func (x *Exchange) BundleChunk(h format.Hash) (envelope []byte, err error) {
 	if x.replica.Stock.HoldsChunk(h) {
-		envelope = x.SealFull(x.replica.EncloseChunk(new(format.Letter), h), x.replica.Peers()...)
+		envelope = x.SealFull(x.replica.Readback.EncloseChunk(new(format.Letter), h), x.replica.Peers()...)
 	}
-	return envelope, errors.Join(x.replica.Err(), x.replica.Chunks().RotIn(h))
+	return envelope, errors.Join(x.replica.Err(), x.replica.Chunks.RotIn(h))
 }

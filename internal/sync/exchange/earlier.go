@@ -12,7 +12,7 @@ type Earlier struct {
 }
 
 func (x *Exchange) openEarlier(head []byte) *Earlier {
-	if m, stated := x.replica.OpenEarlier(head); stated != nil {
+	if m, stated := x.replica.Envelopes.OpenEarlier(head); stated != nil {
 		return &Earlier{m, stated}
 	}
 	return nil

@@ -114,7 +114,7 @@ func (x *Exchange) SealFull(letter *format.Letter, readers ...*replica.Peer) []b
 	for i, p := range readers {
 		keys[i] = p.LinkDH
 	}
-	return x.replica.Seal(letter, keys...)
+	return x.replica.Envelopes.Seal(letter, keys...)
 }
 
 // SealLive closes a letter for a live path. Its statement leaves out what all the readers should know, and
@@ -144,7 +144,7 @@ func (x *Exchange) SealLive(letter *format.Letter, enclosed []*history.Node, rea
 // OpenLive opens an envelope from a live path. If its statement is short and cannot be expanded, the mail
 // has none, and unexpanded says so: its sender must be asked to spell it out.
 func (x *Exchange) OpenLive(envelope []byte) (m *replica.Mail, unexpanded bool, err error) {
-	m, err = x.replica.Open(envelope)
+	m, err = x.replica.Envelopes.Open(envelope)
 	if err != nil || m.Letter == nil {
 		return m, false, err
 	}

@@ -147,7 +147,7 @@ func (x *Exchange) Unspare(p *replica.Peer) {
 // here. Their authors answer for those.
 func (x *Exchange) Outgrown(p *replica.Peer) bool {
 	return slices.ContainsFunc(x.replica.Offers.RevisionsFor(p), func(n *history.Node) bool {
-		return n.Pos > p.Spared && !slices.ContainsFunc(n.Chunks, x.replica.Stock.MissesChunk)
+		return n.Pos > p.Spared && !slices.ContainsFunc(n.Chunks, x.replica.Chunks.Misses)
 	})
 }
 

@@ -25,7 +25,7 @@ func (x *Exchange) Unacknowledged(p *replica.Peer, fresh []*history.Node) (size 
 	for _, n := range lacked[:max(len(lacked)-len(fresh), 0)] {
 		size += n.Size
 		for _, h := range n.Chunks {
-			if chunk := x.replica.ChunkSize(h); n.Kind == format.Edit && chunk <= InlineLimit {
+			if chunk := x.replica.Readback.ChunkSize(h); n.Kind == format.Edit && chunk <= InlineLimit {
 				size += chunk
 			}
 		}
@@ -36,8 +36,8 @@ func (x *Exchange) Unacknowledged(p *replica.Peer, fresh []*history.Node) (size 
 func (x *Exchange) encloseSmallChunks(letter *format.Letter, nodes []*history.Node, room int) {
 	for _, n := range nodes {
 		for _, h := range n.Chunks {
-			if size := x.replica.ChunkSize(h); n.Kind == format.Edit && size > 0 && size <= room {
-				x.replica.EncloseChunk(letter, h)
+			if size := x.replica.Readback.ChunkSize(h); n.Kind == format.Edit && size > 0 && size <= room {
+				x.replica.Readback.EncloseChunk(letter, h)
 				room -= size
 			}
 		}
@@ -118,10 +118,10 @@ func union(first, more []*format.Revision) []*format.Revision {
 // OfferChunks answers a peer's wants: small chunks ride along, and the others are offered.
 func (x *Exchange) OfferChunks(letter *format.Letter, want []format.Hash, room int) {
 	for _, h := range want {
-		switch size := x.replica.ChunkSize(h); {
+		switch size := x.replica.Readback.ChunkSize(h); {
 		case size == 0 || len(letter.Offer) == format.MaxWant:
 		case size <= room:
-			x.replica.EncloseChunk(letter, h)
+			x.replica.Readback.EncloseChunk(letter, h)
 			room -= size
 		default:
 			letter.Offer = append(letter.Offer, x.newChunk(h).Item)

@@ -158,7 +158,7 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 func (b *Mailbox) hasNothing(p *replica.Peer) bool {
 	x := b.x
 	// A chunk that has rotted may lie in a deposit that was passed over, and its author then has no cause to write again.
-	hasChunks := x.replica.Chunks().HasRot() || len(x.replica.Stock.MissingChunks()) > 0 && x.replica.Stock.HasChunksFor(p)
+	hasChunks := x.replica.Chunks.HasRot() || len(x.replica.Stock.MissingChunks()) > 0 && x.replica.Stock.HasChunksFor(p)
 	return !x.replica.Contact.MustFetchFrom(p) && !hasChunks && (p.AsOf == p.Stated.Counter || !x.replica.Offers.MayWant(p))
 }
 
@@ -315,7 +315,7 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 			x.replica.Boxes.NoteHead(memory, b.place, s, nil)
 			continue
 		}
-		m, err := x.replica.Open(s.Head)
+		m, err := x.replica.Envelopes.Open(s.Head)
 		if x.replica.Boxes.NoteHead(memory, b.place, s, m); err != nil {
 			rejected = append(rejected, err)
 			continue

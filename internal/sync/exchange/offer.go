@@ -101,7 +101,7 @@ func (o *Offer) pick(needed func(format.Item) bool) (items []format.Item) {
 
 // NeededChunks returns the chunks and packs of an offer that this device lacks. With urgent, it leaves out those that nobody waits for.
 func (x *Exchange) NeededChunks(o *Offer, urgent bool) []format.Item {
-	counts := func(h format.Hash) bool { return !urgent || !x.replica.Chunks().Deferred(h) }
+	counts := func(h format.Hash) bool { return !urgent || !x.replica.Chunks.Deferred(h) }
 	missing := map[uint64]bool{}
 	if slices.ContainsFunc(o.items, func(item format.Item) bool { return item.Kind == format.PackItem }) {
 		for _, h := range x.replica.Stock.MissingChunks() {
@@ -114,7 +114,7 @@ func (x *Exchange) NeededChunks(o *Offer, urgent bool) []format.Item {
 		if item.Kind == format.PackItem {
 			return slices.ContainsFunc(item.Last, func(name uint64) bool { return missing[name] })
 		}
-		return item.Kind == format.ChunkItem && x.replica.Stock.MissesChunk(item.ID) && counts(item.ID)
+		return item.Kind == format.ChunkItem && x.replica.Chunks.Misses(item.ID) && counts(item.ID)
 	}))
 }
 

@@ -28,7 +28,7 @@ func briefName(h format.Hash) uint64 { return binary.BigEndian.Uint64(h[:]) }
 func (x *Exchange) newPack(chunks []format.Hash) *Parcel {
 	p := &Parcel{Item: format.Item{ID: format.Sum("pack", format.Encode(chunks)), Kind: format.PackItem}, chunks: chunks}
 	for _, h := range chunks {
-		p.Size, p.Last = p.Size+uint32(packLength+x.replica.ChunkSize(h)), append(p.Last, briefName(h))
+		p.Size, p.Last = p.Size+uint32(packLength+x.replica.Readback.ChunkSize(h)), append(p.Last, briefName(h))
 	}
 	return p
 }
@@ -42,7 +42,7 @@ func (x *Exchange) chunkParcels(chunks []format.Hash, most, limit int) (parcels 
 			continue
 		}
 		seen[h] = true
-		length := packLength + x.replica.ChunkSize(h)
+		length := packLength + x.replica.Readback.ChunkSize(h)
 		if len(seen) <= unpacked || length > limit/2 || most == 0 {
 			parcels = append(parcels, x.newChunk(h))
 			continue
@@ -66,7 +66,7 @@ func (x *Exchange) encodePack(chunks []format.Hash) (data []byte) {
 		if !x.replica.Stock.HoldsChunk(h) {
 			return nil
 		}
-		chunk := x.replica.ChunkData(h)
+		chunk := x.replica.Readback.ChunkData(h)
 		if chunk == nil {
 			return nil
 		}
@@ -94,9 +94,10 @@ func unpack(item format.Item, data []byte) (chunks [][]byte) {
 // whether its source is to blame.
 func (x *Exchange) TakeItem(item format.Item, data []byte) (taken, bad bool) {
 	if item.Kind != format.PackItem {
-		taken = x.replica.TakeChunk(item.ID, data)
-		return taken, !taken && x.replica.Stock.MissesChunk(item.ID) && !x.replica.Stock.WaitsForRoom()
+		x.replica.TakeChunks(data)
+		taken = x.replica.Stock.HoldsChunk(item.ID)
+		return taken, !taken && x.replica.Chunks.Misses(item.ID) && !x.replica.Stock.WaitsForRoom()
 	}
 	chunks := unpack(item, data)
-	return x.replica.TakeChunks(chunks), chunks == nil
+	return x.replica.TakeChunks(chunks...), chunks == nil
 }

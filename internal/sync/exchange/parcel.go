@@ -93,7 +93,7 @@ func actPages(acts []*format.Revision, limit int) (pages []*Parcel) {
 }
 
 func (x *Exchange) newChunk(h format.Hash) *Parcel {
-	return &Parcel{Item: format.Item{ID: h, Kind: format.ChunkItem, Size: uint32(x.replica.ChunkSize(h))}}
+	return &Parcel{Item: format.Item{ID: h, Kind: format.ChunkItem, Size: uint32(x.replica.Readback.ChunkSize(h))}}
 }
 
 // encode returns an item's bytes, or nil if what it held has been erased.
@@ -107,7 +107,7 @@ func (x *Exchange) encode(p *Parcel) []byte {
 		data = x.encodePack(p.chunks)
 	case p.Kind == format.ChunkItem:
 		if x.replica.Stock.HoldsChunk(p.ID) {
-			data = x.replica.ChunkData(p.ID)
+			data = x.replica.Readback.ChunkData(p.ID)
 		}
 	case !slices.ContainsFunc(p.nodes, erased):
 		letter := x.replica.Enclose(new(format.Letter), p.acts, p.nodes)

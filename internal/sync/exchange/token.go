@@ -117,7 +117,7 @@ func (x *Exchange) OpenToken(channel wire.Name, data []byte) (Token, error) {
 
 // proof returns a MAC that only this device and a peer can make.
 func (x *Exchange) proof(p *replica.Peer, label string, context ...[]byte) []byte {
-	shared, err := x.replica.PairSecret(p)
+	shared, err := x.replica.Envelopes.PairSecret(p)
 	if err != nil {
 		return make([]byte, proofSize) // Nobody with an unusable key is admitted.
 	}

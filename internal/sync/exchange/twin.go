@@ -28,9 +28,9 @@ func (x *Exchange) EncloseForTwin(letter *format.Letter, wants []format.Hash) *f
 	acts := offers.Within(x.replica.Offers.ActsFor(twin), trust.ActSize, twinRoom)
 	room := twinRoom - sizeOf(acts, nil)
 	wants = slices.DeleteFunc(slices.Clone(wants), func(h format.Hash) bool { return !x.replica.Stock.HoldsChunk(h) })
-	for _, h := range offers.Within(offers.Page(wants, x.replica.ChunkSize, format.MaxChunk), x.replica.ChunkSize, room) {
-		x.replica.EncloseChunk(letter, h)
-		room -= x.replica.ChunkSize(h)
+	for _, h := range offers.Within(offers.Page(wants, x.replica.Readback.ChunkSize, format.MaxChunk), x.replica.Readback.ChunkSize, room) {
+		x.replica.Readback.EncloseChunk(letter, h)
+		room -= x.replica.Readback.ChunkSize(h)
 	}
 	nodes := offers.Within(offers.Page(x.replica.Offers.RevisionsFor(twin), offers.NodeSize, livePage), offers.NodeSize, room)
 	x.encloseSmallChunks(letter, nodes, InlineLimit)
@@ -39,7 +39,7 @@ func (x *Exchange) EncloseForTwin(letter *format.Letter, wants []format.Hash) *f
 
 // SealForTwin closes a letter that only a copy of this device can open.
 func (x *Exchange) SealForTwin(letter *format.Letter) []byte {
-	return x.replica.Seal(letter, x.replica.Self().LinkDH)
+	return x.replica.Envelopes.Seal(letter, x.replica.Self().LinkDH)
 }
 
 // DiffersFromTwin reports whether a twin has spoken, and either of the two lacks what the other has.

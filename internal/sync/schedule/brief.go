@@ -23,7 +23,7 @@ func (sp *speaker) askWho(from link.Contact) {
 	}
 	asked := &from.Link.AskedWho
 	if s.clock.Throttle(&asked[int(from.Conn)%len(asked)], time.Second) {
-		s.links.SendTo(from, s.replica.Seal(new(format.Letter)))
+		s.links.SendTo(from, s.replica.Envelopes.Seal(new(format.Letter)))
 	}
 }
 

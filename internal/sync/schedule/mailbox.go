@@ -338,7 +338,7 @@ func (dp *depositor) takeWholePart(l *link.Link, envelope []byte) {
 	if len(envelope) == 0 {
 		return
 	}
-	if opened, err := s.replica.Open(envelope); err != nil {
+	if opened, err := s.replica.Envelopes.Open(envelope); err != nil {
 		s.links.Reject(l, err)
 	} else if m := (peer.Delivery{Mail: opened, Contact: link.Contact{Link: l}}); s.vet(m) {
 		s.read(m)

@@ -388,9 +388,9 @@ func (s *Scheduler) BundleChunk(h format.Hash) ([]byte, error) { return s.x.Bund
 func (s *Scheduler) Unbundle(envelope []byte) error {
 	s.replica.Tick()
 	before := len(s.links.Rejections)
-	opened, err := s.replica.Open(envelope)
+	opened, err := s.replica.Envelopes.Open(envelope)
 	if err == nil && opened.Letter == nil {
-		if earlier, _ := s.replica.OpenEarlier(envelope); earlier != nil && s.replica.Vet(earlier, true) {
+		if earlier, _ := s.replica.Envelopes.OpenEarlier(envelope); earlier != nil && s.replica.Vet(earlier, true) {
 			opened = earlier
 		}
 	}

@@ -158,7 +158,7 @@ func (dk *doorkeeper) takeReply(l *link.Link, r *wire.Range) {
 	if len(r.Data) == 0 {
 		return
 	}
-	opened, err := s.replica.Open(r.Data)
+	opened, err := s.replica.Envelopes.Open(r.Data)
 	if err != nil {
 		s.links.Reject(l, err)
 		return

@@ -65,7 +65,7 @@ func (s *Scheduler) hearConfessions() {
 
 // watchRot asks every peer for the chunks that have been found rotted, if need be by mailbox.
 func (s *Scheduler) watchRot() {
-	if s.replica.Chunks().TakeRotNews() {
+	if s.replica.Chunks.TakeRotNews() {
 		s.round.newRound = true
 		s.speaker.newsForAll()
 	}

@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/vault/compaction/checkpoint"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/reports/status"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -85,7 +86,7 @@ func (r *Replica) attach(rev *format.Revision, own bool) error {
 	if !rev.Kind.IsAct() {
 		r.tx.Put(kv.Bodies, kv.PosKey(n.Pos), kv.NonNil(rev.Raw.Body))
 	}
-	r.tx.Trace().Revisions = append(r.tx.Trace().Revisions, traceNode(n))
+	r.tx.Trace().Revisions = append(r.tx.Trace().Revisions, status.TraceNode(n))
 	if hole || !r.trust.Roster().Get(rev.Author).Paired() {
 		// Whatever its kind, it may be the tip by which a cut covers earlier edits.
 		r.current.Drop()

@@ -105,7 +105,7 @@ func TestWhatIsCommittedCanBeReadBeforeItIsWritten(t *testing.T) {
 	h := laptop.stock.PutChunk([]byte("spine"))
 	_, err := laptop.Commit(true)
 	laptop.ok(err)
-	if data, err := laptop.Chunk(h); string(data) != "spine" {
+	if data, err := laptop.Readback.Chunk(h); string(data) != "spine" {
 		t.Errorf("the chunk reads as %q: %v", data, err)
 	}
 }

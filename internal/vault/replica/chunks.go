@@ -1,23 +1,13 @@
 package replica
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/peering/mail"
-	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
 )
-
-// Chunks returns what the device holds and lacks of attachments and snapshots.
-func (r *Replica) Chunks() chunks.View { return r.chunks }
-
-// LoadPartials reads the items that were part-way when the device stopped. Call it once.
-func (r *Replica) LoadPartials() *chunks.Partials { return chunks.LoadPartials(r.tx) }
 
 // takeChunks stores those chunks of a letter that a stored revision names.
 func (r *Replica) takeChunks(m *Mail) {
@@ -50,36 +40,6 @@ func (r *Replica) takeChunks(m *Mail) {
 	}
 }
 
-// Chunk returns a stored chunk.
-func (r *Replica) Chunk(h format.Hash) ([]byte, error) {
-	if !r.chunks.Stores(h) {
-		return nil, fmt.Errorf("%w: part of the attachment has not reached this device yet", records.ErrNotFound)
-	}
-	data := r.chunkIfSound(h)
-	return data, cmp.Or(r.tx.Err(), r.chunks.RotIn(h))
-}
-
-// ChunkSize returns the length of ChunkData, or 0.
-func (r *Replica) ChunkSize(h format.Hash) int {
-	if r.stock.GivesWhole(h) {
-		return len(r.ChunkData(h))
-	}
-	return r.chunks.Size(h)
-}
-
-// ChunkData returns what a peer wants, which this device must hold, or nil if that turns out to have rotted.
-func (r *Replica) ChunkData(h format.Hash) []byte {
-	switch k := r.checkpoints.Get(h); {
-	case r.editions.Packed(h) != nil:
-		return r.editions.Packed(h)
-	case !r.stock.GivesWhole(h):
-		return r.chunkIfSound(h)
-	case k != nil:
-		return format.Encode(&k.Raw)
-	}
-	return format.Encode(r.trust.Signed(r.local.Graph.Get(h)))
-}
-
 // fillHole stores a revision that has come in place of a chunk, and reports whether it was wanted.
 func (r *Replica) fillHole(m *Mail, data []byte) bool {
 	var signed format.Signed
@@ -101,4 +61,11 @@ func (r *Replica) fillHole(m *Mail, data []byte) bool {
 		m.Refuse(err)
 	}
 	return err == nil
+}
+
+// TakeChunks stores those of some chunks that are missing and have room, as if a peer had sent them, and reports whether there were any.
+func (r *Replica) TakeChunks(chunks ...[]byte) bool {
+	m := &Mail{Letter: &format.Letter{Chunks: chunks}}
+	r.takeChunks(m)
+	return m.Progress
 }

@@ -206,7 +206,7 @@ func tellWithoutRest(d *replicatest.Device, to *replicatest.Device) {
 	chunks, _ := d.Offers.CheckpointChunksFor(d.Peer(to))
 	for _, h := range append(chunks, to.Offers.WantedChunks()...) {
 		if letter := new(format.Letter); d.Stock.HoldsChunk(h) {
-			d.EncloseChunk(letter, h)
+			d.Readback.EncloseChunk(letter, h)
 			d.Send(to, letter)
 		}
 	}

@@ -22,10 +22,3 @@ func (r *Replica) Enclose(letter *format.Letter, acts []*format.Revision, nodes 
 	}
 	return letter
 }
-
-func (r *Replica) EncloseChunk(letter *format.Letter, h format.Hash) *format.Letter {
-	if data := r.ChunkData(h); data != nil {
-		letter.Chunks = append(letter.Chunks, data)
-	}
-	return letter
-}

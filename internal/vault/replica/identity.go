@@ -8,7 +8,6 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/reports/findings"
@@ -25,8 +24,8 @@ func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 	}
 	r.said = nil
 	r.become(keys.Identity{Vault: r.self.Vault, Device: d.Identity.ID(), Link: d.Link.Seed, Wrapped: wrapped})
-	r.tx.Put(kv.Meta, keys.IdentityKey, format.Encode(&r.self))
-	r.RemoveUnlockKey()
+	r.self.Save()
+	r.self.RemoveUnlockKey()
 	r.Unlock(d.Author)
 	r.cfg.Observer.Renewed()
 }
@@ -58,17 +57,10 @@ func (r *Replica) Create(d *crypt.Device, wrapped crypt.Wrapped, paper *format.I
 
 // become makes the core speak as the given identity.
 func (r *Replica) become(self keys.Identity) {
-	r.self, r.local.ID, r.link = self, self.Device, crypt.NewLink(self.Link)
-	r.post = crypt.NewPost(r.link, r.places.HomeSecret())
+	r.self.Identity, r.local.ID, r.link = self, self.Device, crypt.NewLink(self.Link)
+	r.envelopes.UseKeys(crypt.NewPost(r.link, r.places.HomeSecret()), r.link.Seed.Derive("earlier link keys"))
 	r.rollback.Resume()
 	r.rosterChanged()
-}
-
-// Prepare derives the keys that letters to peers will need, so that the first need not.
-func (r *Replica) Prepare() {
-	for _, p := range r.peers.All() {
-		_, _ = r.post.Shared(p.LinkDH)
-	}
 }
 
 var errNotRefilledYet = errors.New("this device has not been refilled since it was restored: sync with another device first")
@@ -107,7 +99,7 @@ func (r *Replica) Renew(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) er
 			return err
 		}
 	}
-	r.keepEarlierKeys(opening)
+	r.envelopes.KeepEarlierKeys(opening)
 	return r.shareKeys(true)
 }
 
@@ -165,4 +157,9 @@ func (r *Replica) TicketKey() crypt.Secret {
 		standing[1] = 1
 	}
 	return r.link.Seed.Derive("tickets", place[:], standing)
+}
+
+// openingKeys returns what to give to KeepEarlierKeys once this device has taken new keys.
+func (r *Replica) openingKeys() []crypt.OpeningKey {
+	return append(r.envelopes.EarlierKeys(), r.link.OpeningKey())
 }

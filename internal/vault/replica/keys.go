@@ -3,21 +3,9 @@ package replica
 import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/txn"
 )
-
-// Wrapped returns this device's author keys under its passphrase.
-func (r *Replica) Wrapped() crypt.Wrapped { return r.self.Wrapped }
-
-// Rewrap stores the author keys under another passphrase.
-func (r *Replica) Rewrap(wrapped crypt.Wrapped) {
-	r.self.Wrapped = wrapped
-	r.tx.Mark(txn.Scrub)
-	r.tx.Put(kv.Meta, keys.IdentityKey, format.Encode(&r.self))
-}
 
 // Unlock hands the core this device's author keys.
 func (r *Replica) Unlock(author *crypt.Author) {
@@ -37,23 +25,6 @@ func (r *Replica) Lock() {
 
 // Author returns the keys given to Unlock, or nil while locked.
 func (r *Replica) Author() *crypt.Author { return r.author }
-
-// SetUnlockKey stores the author keys under a second secret, beside the passphrase.
-func (r *Replica) SetUnlockKey(key crypt.Secret) error {
-	if r.local.Locked {
-		return local.ErrLocked
-	}
-	keys.SetUnlockKey(r.tx, r.cfg.Rand, r.local.ID, r.author, key)
-	return nil
-}
-
-// RemoveUnlockKey erases what SetUnlockKey stored.
-func (r *Replica) RemoveUnlockKey() { keys.RemoveUnlockKey(r.tx) }
-
-// AuthorByKey returns the author keys that SetUnlockKey stored, or nil if the key does not open them.
-func (r *Replica) AuthorByKey(key crypt.Secret) (*crypt.Author, error) {
-	return keys.AuthorByKey(r.tx, r.local.ID, key)
-}
 
 func (r *Replica) openGrants() {
 	if !r.local.Locked {

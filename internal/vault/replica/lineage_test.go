@@ -65,7 +65,7 @@ func TestAThiefGainsNothingByLeavingOutAnAdmission(t *testing.T) {
 		for i := range admissions {
 			some := slices.Delete(slices.Clone(admissions), i, i+1)
 			thief.Send(phone, thief.Enclose(new(format.Letter), some, nil))
-			page, err := phone.Open(thief.Seal(thief.Enclose(&format.Letter{Serial: 1}, some, nil), phone.Keys.Identity.LinkDH))
+			page, err := phone.Envelopes.Open(thief.Envelopes.Seal(thief.Enclose(&format.Letter{Serial: 1}, some, nil), phone.Keys.Identity.LinkDH))
 			if phone.World.OK(err); phone.Gate.IsChainPage(page) {
 				phone.TakeChainPage(page)
 			}
@@ -191,7 +191,7 @@ func TestASecondRecoveryAnswersARemovalThatTheFirstHadMissed(t *testing.T) {
 	v.Wall += time.Minute.Milliseconds()
 	laptop.Recovers()
 	laptop.Put("between")
-	m, err := laptop.Open(nas.Letters.Dismissal(laptop.Keys.Identity.LinkDH, nas.Roster().Of(format.Remove)))
+	m, err := laptop.Envelopes.Open(nas.Letters.Dismissal(laptop.Keys.Identity.LinkDH, nas.Roster().Of(format.Remove)))
 	if v.OK(err); laptop.Vet(m, true) {
 		laptop.Take(m)
 	}

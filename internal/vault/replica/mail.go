@@ -2,12 +2,9 @@ package replica
 
 import (
 	"bytes"
-	"errors"
 	"slices"
 
-	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/peering/mail"
 	"keystead.example/keystead/internal/vault/peering/peers"
@@ -18,23 +15,6 @@ import (
 
 // Mail is an opened envelope.
 type Mail = mail.Mail
-
-// Open decrypts and decodes an envelope.
-func (r *Replica) Open(envelope []byte) (*Mail, error) {
-	o, err := r.post.Open(envelope)
-	m := &Mail{Key: o.Sender, Unaddressed: o.Readers == 0}
-	if errors.Is(err, crypt.ErrNotForUs) {
-		err = nil
-	} else if err == nil {
-		r.tx.Trace().Opened++
-		err = m.Parse(r.self.Vault, o.Version, o.Letter)
-	}
-	if err != nil {
-		return nil, err
-	}
-	m.Sender = r.trust.Roster().ByLinkKey(m.Key, m.Claimed())
-	return m, nil
-}
 
 // Vet decides whether to listen to the sender of a letter. With strangers, the admissions in the
 // letter may make an unknown sender paired; checking them costs signatures.
@@ -113,21 +93,6 @@ func (r *Replica) takeGossip(m *Mail) {
 			r.listener.Observe(m, s)
 		}
 	}
-}
-
-var errOwnLetter = errors.New("a letter of this device's own that passes the limits of its readers")
-
-// Seal closes a letter for some readers.
-func (r *Replica) Seal(letter *format.Letter, readers ...format.PublicKey) []byte {
-	r.tx.Trace().Sealed++
-	letter.Release = r.Release
-	data, err := letter.Marshal()
-	envelope := r.post.Seal(r.cfg.Rand, readers, data)
-	// Each list is bounded where it is made. If one is not, the sender's log must say so, and not only the readers'.
-	if err != nil || len(envelope) > wire.MaxData {
-		r.tx.Reject(errOwnLetter)
-	}
-	return envelope
 }
 
 // introduce stores the admission chain of a sender that is not paired in our view,
@@ -222,25 +187,6 @@ func (r *Replica) takeStrangersDismissal(m *Mail) {
 
 // Now returns the time of day as of the last Tick.
 func (r *Replica) Now() int64 { return r.local.Wall }
-
-// TakeChunk stores a chunk that this device waits for, and reports whether the data was that chunk.
-func (r *Replica) TakeChunk(id format.Hash, data []byte) bool {
-	r.takeChunks(&Mail{Letter: &format.Letter{Chunks: [][]byte{data}}})
-	return r.stock.HoldsChunk(id)
-}
-
-// TakeChunks stores those of some chunks that are missing, and reports whether there were any.
-func (r *Replica) TakeChunks(chunks [][]byte) bool {
-	m := &Mail{Letter: &format.Letter{Chunks: chunks}}
-	r.takeChunks(m)
-	return m.Progress
-}
-
-// Refill stores a chunk that a stored revision names and this device lacks, as if a peer had sent it.
-// It ignores any other, and one for which there is no room.
-func (r *Replica) Refill(chunk []byte) {
-	r.takeChunks(&Mail{Letter: &format.Letter{Chunks: [][]byte{chunk}}})
-}
 
 // TakeFromTwin stores what a letter under this device's own key holds. It reports false if that is none of a twin's.
 func (r *Replica) TakeFromTwin(m *Mail) bool {

@@ -22,7 +22,7 @@ func (r *Replica) loadAs(foreign bool) error {
 	if data == nil {
 		return kv.ErrNoVault
 	}
-	if format.DecodeStored(data, &r.self) != nil || format.DecodeStored(r.tx.Get(kv.Meta, local.StateKey), &r.state) != nil {
+	if format.DecodeStored(data, &r.self.Identity) != nil || format.DecodeStored(r.tx.Get(kv.Meta, local.StateKey), &r.state) != nil {
 		return kv.ErrDamaged
 	}
 	r.local.Vault = r.self.Vault
@@ -74,7 +74,7 @@ func (r *Replica) loadTables(foreign bool) error {
 	if r.trust.Self() == nil || r.trust.Self().Paper {
 		return kv.ErrDamaged
 	}
-	r.become(r.self)
+	r.become(r.self.Identity)
 	r.chooseCheckpoints()
 	return nil
 }

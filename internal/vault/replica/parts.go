@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/vault/compaction/verdict"
 	"keystead.example/keystead/internal/vault/content/aside"
 	"keystead.example/keystead/internal/vault/content/current"
+	"keystead.example/keystead/internal/vault/content/readback"
 	"keystead.example/keystead/internal/vault/content/replay"
 	"keystead.example/keystead/internal/vault/content/stock"
 	"keystead.example/keystead/internal/vault/content/unfinished"
@@ -26,6 +27,7 @@ import (
 	"keystead.example/keystead/internal/vault/old/seals"
 	"keystead.example/keystead/internal/vault/peering/acks"
 	"keystead.example/keystead/internal/vault/peering/contact"
+	"keystead.example/keystead/internal/vault/peering/envelopes"
 	"keystead.example/keystead/internal/vault/peering/hearing"
 	"keystead.example/keystead/internal/vault/peering/letters"
 	"keystead.example/keystead/internal/vault/peering/mail"
@@ -62,6 +64,7 @@ func (r *Replica) connectParts() {
 	r.carried = carried.New(r.local, r.trust)
 	r.gate = mail.NewGate(r.local, r.trust, r.seals, r.peers, r.checkKeys)
 	r.places = places.New(&r.state.StoredVisits, r.local, r.findings, r.trust, r.peers, r.editions, r.cfg.Observer)
+	r.envelopes = envelopes.New(r.local, r.trust, r.peers, r.places, r.cfg.Rand)
 	r.boxes = boxes.New(&r.state.StoredBoxes, r.local, r.trust, r.peers, r.gate, r.places, r.cfg.Observer)
 	r.strangers = strangers.New(&r.state.StoredOutsiders, r.local, r.trust, r.peers, r.gate, r.boxes, r.cfg.Observer)
 	r.basis = basis.New(&r.state.StoredDebts, r.local, r.trust, r.checkpoints, r.lineage, r.access)
@@ -71,6 +74,7 @@ func (r *Replica) connectParts() {
 		func() { r.aside.Outdate() },
 	)
 	r.stock = stock.New(r.local, r.seals, r.checkpoints, r.attic, r.editions, r.access, r.carried, r.basis)
+	r.readback = readback.New(r.local, r.trust, r.checkpoints, r.editions, r.stock, r.advanced)
 	r.contact = contact.New(r.local, r.trust, r.seals, r.peers, r.checkpoints, r.stock)
 	r.alarms = alarms.New(r.local, r.findings, r.trust, r.seals, r.peers, r.checkpoints, r.places, r.contact, r.cfg.Observer)
 	r.rollback = rollback.New(
@@ -90,7 +94,7 @@ func (r *Replica) connectParts() {
 	)
 	r.listener = hearing.New(r.local, r.findings, r.trust, r.peers, r.checkpoints, r.contact, r.alarms, r.rollback, r.cfg.Observer, r.stamp)
 	r.letters = letters.New(
-		&r.state.StoredStrangers, r.local, r.trust, r.peers, r.editions, r.gate, r.places, r.strangers, r.offers, r.cfg.Seal,
+		&r.state.StoredStrangers, r.local, r.trust, r.peers, r.editions, r.gate, r.places, r.envelopes, r.strangers, r.offers, r.cfg.Seal,
 		services{r},
 	)
 	r.status = status.New(
@@ -99,12 +103,12 @@ func (r *Replica) connectParts() {
 	)
 	r.auditor = backup.New(r.local, r.trust, r.checkpoints, r.gate)
 	r.eraser = erase.New(
-		r.local, r.trust, r.peers, r.checkpoints, r.lineage, r.attic, r.timeline, r.basis, r.unfinished, r.current, r.stock, r.reader, r.final,
+		r.local, r.trust, r.peers, r.checkpoints, r.lineage, r.attic, r.timeline, r.basis, r.unfinished, r.current, r.stock, r.readback, r.reader, r.final,
 		r.acks, services{r},
 	)
 	r.past = past.New(r.local, r.trust, r.seals, r.checkpoints, r.lineage, r.gate, r.reader, r.final, &r.keys, r.Records)
 	r.rejoiner = rejoin.New(
-		r.local, r.trust, r.checkpoints, r.lineage, r.attic, r.timeline, r.carried, r.gate, r.boxes, r.current, r.stock, r.contact, r.rollback,
+		r.local, r.trust, r.checkpoints, r.lineage, r.attic, r.timeline, r.carried, r.gate, r.boxes, r.current, r.stock, r.readback, r.contact, r.rollback,
 		r.reader, r.final, r.eraser, &r.keys, r.cfg.Rand, r.cfg.Seal, services{r},
 	)
 	r.repairer = repair.New(
@@ -132,8 +136,6 @@ type services struct{ r *Replica }
 func (s services) Advanced() { s.r.advanced() }
 
 func (s services) Attach(rev *format.Revision, own bool) error { return s.r.attach(rev, own) }
-
-func (s services) ChunkIfSound(h format.Hash) []byte { return s.r.chunkIfSound(h) }
 
 func (s services) CountRecords() { s.r.countRecords() }
 
@@ -163,10 +165,6 @@ func (s services) Save(draft records.Draft) (format.Hash, error) { return s.r.Sa
 
 func (s services) SaveAs(draft records.Draft, op *format.Op) (last format.Hash, err error) {
 	return s.r.saveAs(draft, op)
-}
-
-func (s services) Seal(letter *format.Letter, readers ...format.PublicKey) []byte {
-	return s.r.Seal(letter, readers...)
 }
 
 func (s services) Secrets() rejoin.Secrets { return s.r.secrets() }

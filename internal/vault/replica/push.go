@@ -2,7 +2,6 @@ package replica
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -25,11 +24,6 @@ var (
 	errNotRefilled = errors.New("this device was restored, and must sync with another first")
 	errSubscribed  = errors.New("this device has subscribed too many times: renew it")
 )
-
-// PushSecret returns the secret behind the keys of a subscription that is made after some removals.
-func (r *Replica) PushSecret(removals uint64) crypt.Secret {
-	return r.link.Seed.Derive("push", binary.BigEndian.AppendUint64(nil, removals))
-}
 
 // Subscribe tells the other devices a subscription, unless they have been told. An empty one ends the last.
 // removals is how many there had been when its endpoint was first told.
@@ -68,7 +62,7 @@ func (r *Replica) Subscribe(body []byte, removals uint64) error {
 // would let a thief remove the owner's devices there before the phone had read the mailboxes.
 func (r *Replica) TakePush(envelope []byte) (sender format.DeviceID, err error) {
 	r.Tick()
-	m, err := r.Open(envelope)
+	m, err := r.envelopes.Open(envelope)
 	switch {
 	case err != nil:
 		return sender, err

@@ -33,7 +33,7 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 	}
 	opening := r.openingKeys()
 	err = r.takeOver(w, d, wrapped, plan, keepOthers)
-	r.keepEarlierKeys(opening)
+	r.envelopes.KeepEarlierKeys(opening)
 	if lacksPast { // as after a renewal
 		r.state.Restored = 1
 	}

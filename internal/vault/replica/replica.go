@@ -28,6 +28,7 @@ import (
 	"keystead.example/keystead/internal/vault/content/aside"
 	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/content/current"
+	"keystead.example/keystead/internal/vault/content/readback"
 	"keystead.example/keystead/internal/vault/content/replay"
 	"keystead.example/keystead/internal/vault/content/stock"
 	"keystead.example/keystead/internal/vault/content/unfinished"
@@ -46,6 +47,7 @@ import (
 	"keystead.example/keystead/internal/vault/old/seals"
 	"keystead.example/keystead/internal/vault/peering/acks"
 	"keystead.example/keystead/internal/vault/peering/contact"
+	"keystead.example/keystead/internal/vault/peering/envelopes"
 	"keystead.example/keystead/internal/vault/peering/hearing"
 	"keystead.example/keystead/internal/vault/peering/letters"
 	"keystead.example/keystead/internal/vault/peering/mail"
@@ -113,15 +115,12 @@ type Transaction struct {
 type Replica struct {
 	// Reach goes into statements: how far down the ranks of servers the device has had to go.
 	Reach uint8
-	// Release goes into letters: the name and version of the program.
-	Release string
 	views
 
 	cfg Config
 
-	self  keys.Identity
+	self  *keys.Own
 	link  *crypt.Link
-	post  *crypt.Post
 	state state
 
 	said        *format.SignedStatement
@@ -148,12 +147,14 @@ type Replica struct {
 	carried     *carried.List
 	gate        *mail.Gate
 	places      *places.Places
+	envelopes   *envelopes.Post
 	boxes       *boxes.Boxes
 	strangers   *strangers.List
 	basis       *basis.Judge
 	unfinished  *unfinished.Edits
 	current     *current.Records
 	stock       *stock.Stock
+	readback    *readback.Reader
 	contact     *contact.Contact
 	alarms      *alarms.Raiser
 	rollback    *rollback.Watch
@@ -199,7 +200,7 @@ func New(cfg Config) *Replica {
 		cfg.SpineSpan = history.Span
 	}
 	store := local.New(cfg.Disk)
-	r := &Replica{cfg: cfg, local: store, tx: store.Tx, chunks: store.Chunks}
+	r := &Replica{cfg: cfg, local: store, tx: store.Tx, chunks: store.Chunks, self: keys.NewOwn(store.Tx, cfg.Rand)}
 	store.Standing = &r.state.Standing
 	store.Limits = local.Limits{
 		Room: cfg.Room, AtticRoom: cfg.AtticRoom, EarlierErasing: cfg.EarlierErasing, CheckpointEvery: cfg.CheckpointEvery,
@@ -267,9 +268,6 @@ func (r *Replica) Changes() uint64 { return r.local.Changes }
 
 // Position returns the last position used in the log.
 func (r *Replica) Position() uint64 { return r.state.Pos }
-
-// PairSecret returns the secret that only this device and a peer share.
-func (r *Replica) PairSecret(p *peers.Peer) (crypt.Secret, error) { return r.post.Shared(p.LinkDH) }
 
 // NoteLooked says that this device has just read the mailboxes in which its peers would have left news.
 func (r *Replica) NoteLooked() {

@@ -21,7 +21,7 @@ func (r *Replica) review() {
 	active, holes := r.checkpoints.Active(), r.checkpoints.Holes().Digest
 	for r.tx.Has(txn.Checkpoints) {
 		r.tx.Clear(txn.Checkpoints)
-		r.remakeSpines()
+		r.readback.RemakeSpines()
 		for _, k := range slices.Clone(r.checkpoints.All()) {
 			r.connect(k)
 		}

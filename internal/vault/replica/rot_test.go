@@ -22,10 +22,10 @@ func TestAVaultWithAForkedChainOpensWhicheverChunkRots(t *testing.T) {
 		d := all[0].Reopened()
 		d.Rot(h)
 		d = d.Reopened()
-		_ = d.FindRot()
+		_ = d.Readback.FindRot()
 		d.FetchAll(all[1])
 		d = d.Reopened()
 		_, err := d.Records()
-		v.OK(errors.Join(err, d.FindRot()))
+		v.OK(errors.Join(err, d.Readback.FindRot()))
 	}
 }

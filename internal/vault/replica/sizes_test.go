@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/old/seals"
+	"keystead.example/keystead/internal/vault/peering/envelopes"
 	"keystead.example/keystead/internal/vault/recovery/carried"
 	"keystead.example/keystead/internal/vault/reports/findings"
 )
@@ -150,10 +151,10 @@ func TestALetterPastItsReadersLimitsIsLogged(t *testing.T) {
 		{Statement: make([]byte, format.MaxStatement+1)}, {Chunks: [][]byte{make([]byte, wire.MaxData)}},
 	} {
 		f := firstFolder(t)
-		if f.Seal(&format.Letter{Want: make([]format.Hash, format.MaxWant)}, f.trust.Self().LinkDH); f.tx.Peek().Faults != nil {
+		if f.Envelopes.Seal(&format.Letter{Want: make([]format.Hash, format.MaxWant)}, f.trust.Self().LinkDH); f.tx.Peek().Faults != nil {
 			t.Fatalf("a letter at its limit gives %v", f.tx.Peek().Faults)
 		}
-		if f.Seal(letter, f.trust.Self().LinkDH); !errors.Is(errors.Join(f.tx.Peek().Faults...), errOwnLetter) {
+		if f.Envelopes.Seal(letter, f.trust.Self().LinkDH); !errors.Is(errors.Join(f.tx.Peek().Faults...), envelopes.ErrOwnLetter) {
 			t.Errorf("got %v", f.tx.Peek().Faults)
 		}
 	}

@@ -59,7 +59,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 		r.eraser.ShedSnapshots()
 	}
 	r.eraser.ExpireAttic()
-	r.forgetEarlierKeys()
+	r.envelopes.ForgetEarlierKeys()
 	r.repairer.TimeHoles()
 	r.timeline.WaitIf(r.state.Joining != nil)
 	if r.timeline.Waiting() {

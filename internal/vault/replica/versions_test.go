@@ -26,7 +26,7 @@ func (deaf) Diverged() {}
 
 // tell delivers a letter, and returns what was refused.
 func (f *folder) tell(to *folder, letter *format.Letter) error {
-	m, err := to.Open(f.Seal(letter, to.trust.Self().LinkDH))
+	m, err := to.Envelopes.Open(f.Envelopes.Seal(letter, to.trust.Self().LinkDH))
 	if f.ok(err); to.Vet(m, false) {
 		to.Take(m)
 	}

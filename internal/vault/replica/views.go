@@ -8,15 +8,18 @@ import (
 	"keystead.example/keystead/internal/vault/compaction/past"
 	"keystead.example/keystead/internal/vault/compaction/summary"
 	"keystead.example/keystead/internal/vault/content/aside"
+	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/content/current"
+	"keystead.example/keystead/internal/vault/content/readback"
 	"keystead.example/keystead/internal/vault/content/stock"
-	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/members/removal"
 	"keystead.example/keystead/internal/vault/members/strangers"
 	"keystead.example/keystead/internal/vault/old/migrate"
 	"keystead.example/keystead/internal/vault/old/repair"
 	"keystead.example/keystead/internal/vault/peering/acks"
 	"keystead.example/keystead/internal/vault/peering/contact"
+	"keystead.example/keystead/internal/vault/peering/envelopes"
 	"keystead.example/keystead/internal/vault/peering/hearing"
 	"keystead.example/keystead/internal/vault/peering/letters"
 	"keystead.example/keystead/internal/vault/peering/mail"
@@ -37,6 +40,8 @@ import (
 
 // views are the parts as the layers above see them: without what only the replica may change.
 type views struct {
+	Keys      keys.View
+	Chunks    chunks.View
 	Findings  findings.View
 	PeerList  peers.View
 	Attic     attic.View
@@ -45,11 +50,13 @@ type views struct {
 	Carried   carried.View
 	Gate      *mail.Gate
 	Places    places.View
+	Envelopes envelopes.View
 	Boxes     boxes.View
 	Strangers strangers.View
 	Basis     basis.View
 	Current   current.View
 	Stock     stock.View
+	Readback  readback.View
 	Contact   contact.View
 	Alarms    alarms.View
 	Rollback  rollback.View
@@ -72,6 +79,8 @@ type views struct {
 
 func viewsOf(r *Replica) views {
 	return views{
+		Keys:      r.self,
+		Chunks:    r.chunks,
 		Findings:  r.findings,
 		PeerList:  r.peers,
 		Attic:     r.attic,
@@ -80,11 +89,13 @@ func viewsOf(r *Replica) views {
 		Carried:   r.carried,
 		Gate:      r.gate,
 		Places:    r.places,
+		Envelopes: r.envelopes,
 		Boxes:     r.boxes,
 		Strangers: r.strangers,
 		Basis:     r.basis,
 		Current:   r.current,
 		Stock:     r.stock,
+		Readback:  r.readback,
 		Contact:   r.contact,
 		Alarms:    r.alarms,
 		Rollback:  r.rollback,
@@ -104,18 +115,4 @@ func viewsOf(r *Replica) views {
 		Aside:     r.aside,
 		Migrator:  r.migrator,
 	}
-}
-
-// These four need the Rejoiner of this folder's earlier store, which no view gives.
-
-func (r *Replica) AdoptAttic(old *Replica, listed []string, commit func([]kv.Write) error) error {
-	return r.rejoiner.AdoptAttic(old.rejoiner, listed, commit)
-}
-
-func (r *Replica) MaySucceed(old *Replica) bool { return r.rejoiner.MaySucceed(old.rejoiner) }
-
-func (r *Replica) NoteReachOf(old *Replica) { r.rejoiner.NoteReachOf(old.rejoiner) }
-
-func (r *Replica) Inherit(old *Replica, commit func([]kv.Write) error) error {
-	return r.rejoiner.Inherit(old.rejoiner, commit)
 }

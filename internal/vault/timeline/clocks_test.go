@@ -17,7 +17,7 @@ func measures(d *replicatest.Device, own time.Duration, peer *replicatest.Device
 		d.World.At(at, func() {
 			from.Tick()
 			from.Restate()
-			letter = from.Seal(&format.Letter{Statement: from.Statement().Raw}, to.Keys.Identity.LinkDH)
+			letter = from.Envelopes.Seal(&format.Letter{Statement: from.Statement().Raw}, to.Keys.Identity.LinkDH)
 			from.Step()
 		})
 		d.World.At(by, func() { reads(to, letter) })
@@ -28,7 +28,7 @@ func measures(d *replicatest.Device, own time.Duration, peer *replicatest.Device
 
 func reads(d *replicatest.Device, letter []byte) {
 	d.Tick()
-	m, err := d.Open(letter)
+	m, err := d.Envelopes.Open(letter)
 	d.World.OK(err)
 	if d.Vet(m, true) {
 		d.Take(m)

@@ -352,14 +352,14 @@ func (dn *Downloader) ask(kind int) bool {
 // urgentChunksCanCome reports whether chunks that nobody waits for must make way for
 // others. Those that no source has, as with a lost attachment, hold up nothing.
 func (dn *Downloader) urgentChunksCanCome(current *peer.Source) bool {
-	return slices.ContainsFunc(dn.replica.Stock.MissingChunks(), dn.replica.Chunks().Deferred) &&
+	return slices.ContainsFunc(dn.replica.Stock.MissingChunks(), dn.replica.Chunks.Deferred) &&
 		(dn.mayGiveUrgent(current) || slices.ContainsFunc(dn.candidates(link.ChunkLane), dn.mayGiveUrgent))
 }
 
 // mayGiveUrgent reports whether a source offers chunks that the owner waits for, or has yet to be asked for some.
 func (dn *Downloader) mayGiveUrgent(src *peer.Source) bool {
 	p := src.Peer
-	unasked := func(h format.Hash) bool { return !dn.replica.Chunks().Deferred(h) && !p.AskedFor[h] }
+	unasked := func(h format.Hash) bool { return !dn.replica.Chunks.Deferred(h) && !p.AskedFor[h] }
 	return !dn.probablyGone(src) && (len(dn.neededChunks(src.Offer(link.ChunkLane), true)) > 0 ||
 		!src.Deposit && dn.replica.Stock.HasChunksFor(p.Known) && slices.ContainsFunc(dn.replica.Stock.MissingChunks(), unasked))
 }
@@ -405,7 +405,7 @@ func (dn *Downloader) neededChunks(offer *exchange.Offer, urgent bool) []format.
 
 func (dn *Downloader) partial() *chunks.Partials {
 	if dn.partials == nil {
-		dn.partials = dn.replica.LoadPartials()
+		dn.partials = dn.replica.Chunks.LoadPartials()
 	}
 	return dn.partials
 }

@@ -156,7 +156,7 @@ func (dn *Downloader) failLane(kind int) {
 	dn.lanes[kind].release()
 	dn.penalise(src, kind)
 	if kind == link.ChunkLane {
-		dn.replica.Chunks().RotateWants()
+		dn.replica.Chunks.RotateWants()
 	}
 }
 

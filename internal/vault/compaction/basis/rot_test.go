@@ -41,7 +41,7 @@ func TestARottedIndexIsFetchedAgainAndCostsNoAttachment(t *testing.T) {
 		t.Fatalf("it asks for %d chunks, and would drop %d", len(missing), len(strays))
 	}
 	d.FetchAll(all[0])
-	if _, err := d.Records(); err != nil || len(d.Stock.Strays()) > 0 || d.FindRot() != nil {
+	if _, err := d.Records(); err != nil || len(d.Stock.Strays()) > 0 || d.Readback.FindRot() != nil {
 		t.Errorf("it is not repaired (%v)", err)
 	}
 }
@@ -60,7 +60,7 @@ func TestAnUnsharedCheckpointWithARottedIndexIsReplacedOnce(t *testing.T) {
 	all[0].Step()
 	least := slices.MinFunc(chunks, format.Hash.Compare)
 	for _, h := range all[0].StoredChunks() {
-		if bytes.HasPrefix(all[0].ChunkData(h), least[:]) {
+		if bytes.HasPrefix(all[0].Readback.ChunkData(h), least[:]) {
 			all[0].Rot(h)
 		}
 	}
@@ -71,7 +71,7 @@ func TestAnUnsharedCheckpointWithARottedIndexIsReplacedOnce(t *testing.T) {
 		d.Step()
 	}
 	_, err := d.Records()
-	if v.OK(errors.Join(err, d.FindRot())); d.Graph().Top(d.ID()) != before+1 || len(d.Stock.Strays()) > 0 {
+	if v.OK(errors.Join(err, d.Readback.FindRot())); d.Graph().Top(d.ID()) != before+1 || len(d.Stock.Strays()) > 0 {
 		t.Errorf("it has written %d checkpoints, and would drop %d chunks", d.Graph().Top(d.ID())-before, len(d.Stock.Strays()))
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead/internal/vault/compaction/final"
 	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/content/current"
+	"keystead.example/keystead/internal/vault/content/readback"
 	"keystead.example/keystead/internal/vault/content/replay"
 	"keystead.example/keystead/internal/vault/content/stock"
 	"keystead.example/keystead/internal/vault/content/unfinished"
@@ -41,6 +42,7 @@ type Eraser struct {
 	unfinished  *unfinished.Edits
 	current     *current.Records
 	stock       *stock.Stock
+	readback    *readback.Reader
 	reader      *replay.Reader
 	final       *final.Line
 	acks        *acks.Acks
@@ -56,7 +58,6 @@ type Replica interface {
 	Records() (*records.State, error)
 	WriteCheckpoint()
 	Advanced()
-	ChunkIfSound(h format.Hash) []byte
 	PutsOffErasing(k *checkpoint.Checkpoint) bool
 	RebuildGraph(nodes []*history.Node)
 	Review()
@@ -65,12 +66,12 @@ type Replica interface {
 // New returns a replica's Eraser.
 func New(
 	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic,
-	timeline *timeline.Timeline, basis *basis.Judge, unfinished *unfinished.Edits, current *current.Records, stock *stock.Stock, reader *replay.Reader, final *final.Line,
+	timeline *timeline.Timeline, basis *basis.Judge, unfinished *unfinished.Edits, current *current.Records, stock *stock.Stock, readback *readback.Reader, reader *replay.Reader, final *final.Line,
 	acks *acks.Acks, replica Replica,
 ) *Eraser {
 	return &Eraser{
 		local: local, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, attic: attic, timeline: timeline, basis: basis,
-		unfinished: unfinished, current: current, stock: stock, reader: reader, final: final, acks: acks, replica: replica, tx: local.Tx,
+		unfinished: unfinished, current: current, stock: stock, readback: readback, reader: reader, final: final, acks: acks, replica: replica, tx: local.Tx,
 		chunks: local.Chunks,
 	}
 }
@@ -205,7 +206,7 @@ func (er *Eraser) dueForAttic(base *checkpoint.Checkpoint, pieces []format.Hash)
 // AddPieces adds chunks of snapshots and seals to an erasure. One that has rotted is left out, since peers erase it too.
 func (er *Eraser) AddPieces(e *attic.Erasure, pieces []format.Hash) {
 	for _, h := range pieces {
-		if data := er.replica.ChunkIfSound(h); data != nil {
+		if data := er.readback.ChunkIfSound(h); data != nil {
 			e.Add(kv.Chunks, h[:], data)
 		}
 	}

@@ -29,7 +29,7 @@ func TestAFileThatAPeerGotAfterSayingThatItLackedItIsKept(t *testing.T) {
 
 	// The phone's folder turns up and is paired again at the NAS, while the laptop sleeps.
 	for _, h := range scan {
-		nas.Refill(phone.ChunkData(h))
+		nas.TakeChunks(phone.Readback.ChunkData(h))
 	}
 	if nas.Step(); nas.Contact.Missing() > 0 {
 		t.Fatalf("the NAS lacks %d items", nas.Contact.Missing())

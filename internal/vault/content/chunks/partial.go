@@ -34,9 +34,9 @@ type Partials struct {
 }
 
 // LoadPartials reads the items that were part-way when the device stopped. Call it once.
-func LoadPartials(tx *txn.Tx) *Partials {
-	all := &Partials{tx: tx}
-	tx.Fail(tx.Stored().Scan(kv.Meta, func(key, value []byte) error {
+func (s *Set) LoadPartials() *Partials {
+	all := &Partials{tx: s.tx}
+	s.tx.Fail(s.tx.Stored().Scan(kv.Meta, func(key, value []byte) error {
 		name, ok := bytes.CutPrefix(key, []byte(partialPrefix))
 		if !ok || len(name) != len(format.Hash{})+4 {
 			return nil

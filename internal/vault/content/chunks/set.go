@@ -34,6 +34,8 @@ type View interface {
 	RotIn(chunks ...format.Hash) error
 	TakeRotNews() bool
 	SpareKeys() [][]byte
+	Misses(h format.Hash) bool
+	LoadPartials() *Partials
 }
 
 // NewSet returns an empty set. Load fills it from a store.

@@ -52,6 +52,3 @@ func (st *Stock) HasChunksFor(p *peers.Peer) bool {
 
 // MissingChunks lists the chunks that this device lacks and has room for, in the order to ask for them.
 func (st *Stock) MissingChunks() []format.Hash { return st.MissingThatFit() }
-
-// MissesChunk reports whether a chunk is one that this device waits for.
-func (st *Stock) MissesChunk(id format.Hash) bool { return st.chunks.Misses(id) }

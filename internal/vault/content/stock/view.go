@@ -13,7 +13,6 @@ type View interface {
 	MayHaveChunks(p *peers.Peer) bool
 	HasChunksFor(p *peers.Peer) bool
 	MissingChunks() []format.Hash
-	MissesChunk(id format.Hash) bool
 	PutChunk(data []byte) format.Hash
 	Abandon(chunks []format.Hash)
 	Strays() []format.Hash

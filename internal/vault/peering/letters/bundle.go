@@ -46,5 +46,5 @@ func (lw *Writer) Introduction() []byte {
 	for _, p := range lw.peers.All() {
 		readers = append(readers, p.LinkDH)
 	}
-	return lw.replica.Seal(lw.replica.Enclose(letter, chain, nil), readers...)
+	return lw.envelopes.Seal(lw.replica.Enclose(letter, chain, nil), readers...)
 }

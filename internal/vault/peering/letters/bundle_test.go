@@ -17,11 +17,11 @@ func TestABundleShowsAStrangerNoAddress(t *testing.T) {
 		owner.TakeNewKeys()
 	}
 	thief.TakeNewKeys()
-	m, err := owner.Open(thief.Seal(new(format.Letter), thief.Keys.Identity.LinkDH))
+	m, err := owner.Envelopes.Open(thief.Envelopes.Seal(new(format.Letter), thief.Keys.Identity.LinkDH))
 	if v.OK(err); !owner.Letters.NoteStranger(m) {
 		t.Fatal("the thief's new key is known")
 	}
-	m, err = thief.Open(owner.Letters.Introduction())
+	m, err = thief.Envelopes.Open(owner.Letters.Introduction())
 	if v.OK(err); len(m.Acts) == 0 {
 		t.Fatal("the introduction is empty")
 	}

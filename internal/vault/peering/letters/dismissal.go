@@ -37,7 +37,7 @@ func (lw *Writer) dismissal(key format.PublicKey, removals []*format.Revision, m
 	}
 	letter := lw.dismissalLetter(removals, chainRoom)
 	letter.Want = marks
-	return lw.replica.Seal(letter, key)
+	return lw.envelopes.Seal(letter, key)
 }
 
 // dismissalLetter has the rolls in force, the last chainRoom bytes of this device's admissions, and as many removals as fit.

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/members/strangers"
 	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/envelopes"
 	"keystead.example/keystead/internal/vault/peering/mail"
 	"keystead.example/keystead/internal/vault/peering/offers"
 	"keystead.example/keystead/internal/vault/peering/peers"
@@ -25,6 +26,7 @@ type Writer struct {
 	editions  *editions.Lists
 	gate      *mail.Gate
 	places    *places.Places
+	envelopes *envelopes.Post
 	strangers *strangers.List
 	offers    *offers.Offers
 	seal      crypt.SealFunc
@@ -37,7 +39,6 @@ type Writer struct {
 // Replica is all that this package may ask of the replica.
 type Replica interface {
 	Enclose(letter *format.Letter, acts []*format.Revision, nodes []*history.Node) *format.Letter
-	Seal(letter *format.Letter, readers ...format.PublicKey) []byte
 	Statement() *format.SignedStatement
 	Tick()
 }
@@ -53,10 +54,10 @@ type StoredStrangers struct {
 // New returns a replica's Writer.
 func New(
 	state *StoredStrangers, local *local.Store, trust *trust.Acts, peers *peers.List, editions *editions.Lists, gate *mail.Gate,
-	places *places.Places, strangers *strangers.List, offers *offers.Offers, seal crypt.SealFunc, replica Replica,
+	places *places.Places, envelopes *envelopes.Post, strangers *strangers.List, offers *offers.Offers, seal crypt.SealFunc, replica Replica,
 ) *Writer {
 	return &Writer{
-		state: state, local: local, trust: trust, peers: peers, editions: editions, gate: gate, places: places, strangers: strangers,
+		state: state, local: local, trust: trust, peers: peers, editions: editions, gate: gate, places: places, envelopes: envelopes, strangers: strangers,
 		offers: offers, seal: seal, replica: replica, tx: local.Tx,
 	}
 }

@@ -45,7 +45,7 @@ func (lw *Writer) NextChainPage(m *mail.Mail) []byte {
 	}
 	// The peer takes this device to be out, and may lack the roll that says otherwise.
 	if rolls := lw.trust.Roster().Rolls(); len(rolls) == 1 && trust.ActSize(rolls[0]) > offers.ChainLimit && lw.trust.Self().Paired() && !lw.peers.Confirmed(lw.peers.Get(m.Sender.ID), rolls[0]) {
-		return lw.replica.Seal(lw.replica.Enclose(new(format.Letter), rolls, nil), m.Key)
+		return lw.envelopes.Seal(lw.replica.Enclose(new(format.Letter), rolls, nil), m.Key)
 	}
 	return nil
 }
@@ -61,7 +61,7 @@ func (lw *Writer) chainPageFor(m *mail.Mail) []byte {
 		}
 	}
 	if pages := lw.chainPagesPast(offers.FewActs, isHeld, 1); pages != nil {
-		return lw.replica.Seal(pages[0], m.Key)
+		return lw.envelopes.Seal(pages[0], m.Key)
 	}
 	return nil
 }

@@ -20,7 +20,7 @@ import (
 func (lw *Writer) credentials(key format.PublicKey) []byte {
 	letter := lw.dismissalLetter(lw.trust.LatestFirst(slices.DeleteFunc(lw.trust.Roster().Of(format.Remove), lw.trust.IsLongStored)), offers.ChainLimit)
 	letter.Serial = 1
-	return lw.replica.Seal(letter, key)
+	return lw.envelopes.Seal(letter, key)
 }
 
 // AnswerCredentials returns the answer to a dismissal of an unknown sender's that has a serial, or that asks for a chain page.
@@ -39,5 +39,5 @@ func (lw *Writer) AnswerCredentials(m *mail.Mail) []byte {
 	}
 	reader := peers.Asker(new(format.SignedStatement), nil)
 	reader.Stranger = true
-	return lw.replica.Seal(lw.replica.Enclose(new(format.Letter), lw.offers.UrgentActs([]*peers.Peer{reader}), nil), m.Key)
+	return lw.envelopes.Seal(lw.replica.Enclose(new(format.Letter), lw.offers.UrgentActs([]*peers.Peer{reader}), nil), m.Key)
 }

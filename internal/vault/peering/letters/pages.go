@@ -41,9 +41,9 @@ func (lw *Writer) Push(p *peers.Peer, limit int) []byte {
 		letters = slices.Insert(letters, 0, lw.replica.Enclose(&format.Letter{Statement: statement}, nil, edits))
 	}
 	for _, letter := range letters {
-		if envelope := lw.replica.Seal(letter, p.LinkDH); len(envelope) <= limit {
+		if envelope := lw.envelopes.Seal(letter, p.LinkDH); len(envelope) <= limit {
 			return envelope
 		}
 	}
-	return lw.replica.Seal(new(format.Letter), p.LinkDH)
+	return lw.envelopes.Seal(new(format.Letter), p.LinkDH)
 }

@@ -60,7 +60,8 @@ func (rj *Rejoiner) UnnotedAttic(listed []string) []string {
 // AdoptAttic takes from an earlier store its notes of some UnnotedAttic files, and their attachments, which release
 // 0.4.0 left there when it paired the folder again. Those go straight to commit, since they may not fit in memory.
 // A file is noted only once they are all in, so that a failure is tried again. Its time still runs from that in its name.
-func (rj *Rejoiner) AdoptAttic(old *Rejoiner, listed []string, commit func([]kv.Write) error) error {
+func (rj *Rejoiner) AdoptAttic(earlier View, listed []string, commit func([]kv.Write) error) error {
+	old := earlier.rejoiner()
 	unnoted := rj.UnnotedAttic(listed)
 	for _, e := range old.attic.Files() {
 		made, err := attic.FileTime(e.Name)

@@ -12,7 +12,8 @@ import (
 
 // MaySucceed reports whether this store may have taken over another under version 1, which did not note whose edits
 // it took. The other is then a store of that version, and has every edit that this one has to hand over.
-func (rj *Rejoiner) MaySucceed(old *Rejoiner) bool {
+func (rj *Rejoiner) MaySucceed(earlier View) bool {
+	old := earlier.rejoiner()
 	if old.rollback.OldMark() == nil || old.local.Vault != rj.local.Vault {
 		return false
 	}

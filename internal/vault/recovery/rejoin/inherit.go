@@ -27,7 +27,8 @@ func (rj *Rejoiner) CanBequeath() error {
 // Inherit sets aside all that old, this folder's earlier store, holds: once this device has the whole
 // vault, it hands over what the vault lacks. Both must be unlocked. Attachments go straight to commit,
 // since they may not fit in memory. It writes to this device's disk, which is not in place yet.
-func (rj *Rejoiner) Inherit(old *Rejoiner, commit func([]kv.Write) error) error {
+func (rj *Rejoiner) Inherit(earlier View, commit func([]kv.Write) error) error {
+	old := earlier.rejoiner()
 	old.replica.Review()
 	rj.boxes.SucceedKeys(old.boxes.OwnLinkKeys(), old.ownLeases())
 	keys := old.InheritedKeys(old.replica.Secrets())

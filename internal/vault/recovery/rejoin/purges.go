@@ -36,7 +36,8 @@ func (rj *Rejoiner) NoteSummarized(e *carried.Store, lacks []format.Ref) {
 }
 
 // NoteReachOf notes what a predecessor's snapshots stood for. That proves no purge, since the carried edits may not have all their values.
-func (rj *Rejoiner) NoteReachOf(old *Rejoiner) {
+func (rj *Rejoiner) NoteReachOf(earlier View) {
+	old := earlier.rejoiner()
 	for _, o := range rj.carried.Entries() {
 		if o.AsksForReach() && *o.Store == old.local.ID {
 			var found carried.Store
@@ -128,7 +129,7 @@ func (h *HandOver) readFolder(store format.DeviceID) *copying.Folder {
 func (h *HandOver) summarizedIn(e *carried.Store) (saw, doubts func(records.Origin) bool) {
 	// The vault may lack the snapshots' tips, or have another branch.
 	links := h.local.Graph
-	hasSpines := e.Spines != nil && !slices.ContainsFunc(e.SpineChunks(), func(c format.Hash) bool { return h.replica.ChunkIfSound(c) == nil })
+	hasSpines := e.Spines != nil && !slices.ContainsFunc(e.SpineChunks(), func(c format.Hash) bool { return h.readback.ChunkIfSound(c) == nil })
 	if hasSpines {
 		links = history.New(h.local.ReadChunk, e.Spines...)
 	}

@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/vault/compaction/final"
 	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/content/current"
+	"keystead.example/keystead/internal/vault/content/readback"
 	"keystead.example/keystead/internal/vault/content/replay"
 	"keystead.example/keystead/internal/vault/content/stock"
 	"keystead.example/keystead/internal/vault/kv"
@@ -47,6 +48,7 @@ type Rejoiner struct {
 	boxes       *boxes.Boxes
 	current     *current.Records
 	stock       *stock.Stock
+	readback    *readback.Reader
 	contact     *contact.Contact
 	rollback    *rollback.Watch
 	reader      *replay.Reader
@@ -64,7 +66,6 @@ type Rejoiner struct {
 type Replica interface {
 	Records() (*records.State, error)
 	Attach(rev *format.Revision, own bool) error
-	ChunkIfSound(h format.Hash) []byte
 	Enact(acts ...*format.Revision)
 	Review()
 	SaveAs(draft records.Draft, op *format.Op) (last format.Hash, err error)
@@ -77,12 +78,12 @@ type Replica interface {
 // New returns a replica's Rejoiner.
 func New(
 	local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic, timeline *timeline.Timeline,
-	carried *carried.List, gate *mail.Gate, boxes *boxes.Boxes, current *current.Records, stock *stock.Stock, contact *contact.Contact, rollback *rollback.Watch,
+	carried *carried.List, gate *mail.Gate, boxes *boxes.Boxes, current *current.Records, stock *stock.Stock, readback *readback.Reader, contact *contact.Contact, rollback *rollback.Watch,
 	reader *replay.Reader, final *final.Line, eraser *erase.Eraser, keys *keys.Ring, rand io.Reader, seal crypt.SealFunc, replica Replica,
 ) *Rejoiner {
 	return &Rejoiner{
 		local: local, trust: trust, checkpoints: checkpoints, lineage: lineage, attic: attic, timeline: timeline, carried: carried, gate: gate,
-		boxes: boxes, current: current, stock: stock, contact: contact, rollback: rollback, reader: reader, final: final, eraser: eraser,
+		boxes: boxes, current: current, stock: stock, readback: readback, contact: contact, rollback: rollback, reader: reader, final: final, eraser: eraser,
 		keys: keys, rand: rand, seal: seal, replica: replica, tx: local.Tx, chunks: local.Chunks,
 	}
 }

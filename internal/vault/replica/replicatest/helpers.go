@@ -79,9 +79,9 @@ func (d *Device) FetchAll(from *Device) {
 	d.World.Helper()
 	var chunks [][]byte
 	for _, h := range d.Stock.MissingChunks() {
-		chunks = append(chunks, from.ChunkData(h))
+		chunks = append(chunks, from.Readback.ChunkData(h))
 	}
-	d.TakeChunks(chunks)
+	d.TakeChunks(chunks...)
 	if d.Step(); d.Contact.Missing() > 0 {
 		d.World.Fatalf("%s lacks %d items", d.Self().Name, d.Contact.Missing())
 	}
@@ -229,7 +229,7 @@ func WithMail(t *testing.T, n int) []*Device {
 }
 
 func (d *Device) SendDismissal(to *Device) {
-	m, err := to.Open(d.Letters.Dismissal(to.Keys.Identity.LinkDH, d.Roster().Get(to.ID()).Removals))
+	m, err := to.Envelopes.Open(d.Letters.Dismissal(to.Keys.Identity.LinkDH, d.Roster().Get(to.ID()).Removals))
 	if d.World.OK(err); to.Vet(m, true) {
 		to.Take(m)
 	}
@@ -312,7 +312,7 @@ func (d *Device) TellWithoutChunks(to *Device) {
 	d.World.Helper()
 	d.Letters.Paginate(d.Offers.ActsFor(d.Peer(to)), d.Offers.RevisionsFor(d.Peer(to)), -1, func(letter *format.Letter, _ bool) { d.Send(to, letter) })
 	d.Restate()
-	m, err := to.Open(d.Seal(&format.Letter{Statement: d.Statement().Raw, Want: d.Offers.WantedChunks()}, to.Keys.Identity.LinkDH))
+	m, err := to.Envelopes.Open(d.Envelopes.Seal(&format.Letter{Statement: d.Statement().Raw, Want: d.Offers.WantedChunks()}, to.Keys.Identity.LinkDH))
 	d.World.OK(err)
 	if to.Vet(m, true) {
 		to.Take(m)
@@ -346,7 +346,7 @@ func (d *Device) BackupFor(name string) *Device {
 // ShowsChain sends all of a device's admissions, in pages if they are many, and its removals.
 func (d *Device) ShowsChain(to *Device) {
 	for _, page := range d.Letters.ChainPages([]*replica.Peer{peers.Asker(new(format.SignedStatement), nil)}) {
-		m, err := to.Open(d.Seal(page, to.Keys.Identity.LinkDH))
+		m, err := to.Envelopes.Open(d.Envelopes.Seal(page, to.Keys.Identity.LinkDH))
 		d.World.OK(err)
 		if to.Gate.IsChainPage(m) {
 			to.TakeChainPage(m)

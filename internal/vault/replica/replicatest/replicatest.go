@@ -153,7 +153,7 @@ func (d *Device) TakeNewKeys() {
 func (d *Device) Send(to *Device, letter *format.Letter) []error {
 	d.World.Helper()
 	to.Tick()
-	m, err := to.Open(d.Seal(letter, to.Keys.Identity.LinkDH))
+	m, err := to.Envelopes.Open(d.Envelopes.Seal(letter, to.Keys.Identity.LinkDH))
 	d.World.OK(err)
 	if to.Vet(m, true) {
 		to.Take(m)
@@ -184,12 +184,12 @@ func (d *Device) Tell(to *Device) {
 	d.Letters.Paginate(d.Offers.ActsFor(p), nil, -1, page)
 	chunks, _ := d.Offers.CheckpointChunksFor(p)
 	for chunks = slices.Concat(chunks, to.Offers.WantedChunks()); len(chunks) > 0; {
-		some := offers.Page(chunks[:min(len(chunks), 64)], d.ChunkSize, format.MaxRevision)
+		some := offers.Page(chunks[:min(len(chunks), 64)], d.Readback.ChunkSize, format.MaxRevision)
 		chunks = chunks[len(some):]
 		letter := new(format.Letter)
 		for _, h := range some {
 			if d.Stock.HoldsChunk(h) {
-				d.EncloseChunk(letter, h)
+				d.Readback.EncloseChunk(letter, h)
 			}
 		}
 		d.Send(to, letter)

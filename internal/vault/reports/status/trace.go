@@ -1,4 +1,4 @@
-package replica
+package status
 
 import (
 	"slices"
@@ -9,21 +9,22 @@ import (
 	"keystead.example/keystead/internal/vault/peering/hearing"
 )
 
-func traceNode(n *history.Node) labhook.Stored {
+// TraceNode describes a stored revision to the lab.
+func TraceNode(n *history.Node) labhook.Stored {
 	return labhook.Stored{
 		Ref:  labhook.Ref{Author: n.Author, Seq: n.Seq, Hash: n.Hash},
 		Kind: n.Kind.String(), Parents: hearing.TraceRefs(n.Parents), Chunks: n.Chunks, Size: n.Size,
 	}
 }
 
-// Contents describes all that the device holds.
-func (r *Replica) Contents() labhook.Commit {
-	all := labhook.Commit{Frontier: hearing.TraceRefs(r.local.Graph.Frontier())}
-	for _, n := range r.local.Graph.Log() {
-		all.Revisions = append(all.Revisions, traceNode(n))
+// Contents describes all that the device holds to the lab.
+func (rp *Reporter) Contents() labhook.Commit {
+	all := labhook.Commit{Frontier: hearing.TraceRefs(rp.local.Graph.Frontier())}
+	for _, n := range rp.local.Graph.Log() {
+		all.Revisions = append(all.Revisions, TraceNode(n))
 	}
-	for h := range r.chunks.Known() {
-		if r.stock.HoldsChunk(h) {
+	for h := range rp.local.Chunks.Known() {
+		if rp.stock.HoldsChunk(h) {
 			all.Chunks = append(all.Chunks, h)
 		}
 	}

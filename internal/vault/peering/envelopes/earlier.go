@@ -1,4 +1,4 @@
-package replica
+package envelopes
 
 import (
 	"slices"
@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/peering/mail"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -21,49 +22,42 @@ var earlierKeysKey = []byte("earlier link keys")
 // maxEarlierKeys bounds the work that an envelope for others causes. The latest are kept.
 const maxEarlierKeys = 16
 
-func (r *Replica) earlierKeysSeal() crypt.Secret { return r.link.Seed.Derive("earlier link keys") }
-
-// earlierKeys returns those that are stored, oldest first. A store that was made from a backup can open none.
-func (r *Replica) earlierKeys() (keys []crypt.OpeningKey) {
-	sealed := r.tx.Optional(earlierKeysKey)
+// EarlierKeys returns those that are stored, oldest first. A store that was made from a backup can open none.
+func (po *Post) EarlierKeys() (keys []crypt.OpeningKey) {
+	sealed := po.tx.Optional(earlierKeysKey)
 	if sealed == nil {
 		return nil
 	}
-	data, _ := r.earlierKeysSeal().Open(sealed, nil)
+	data, _ := po.earlierSeal.Open(sealed, nil)
 	for key := range slices.Chunk(data, len(crypt.OpeningKey{})) {
 		keys = append(keys, crypt.OpeningKey(key))
 	}
 	return keys
 }
 
-// openingKeys returns what to give to keepEarlierKeys once this device has taken new keys.
-func (r *Replica) openingKeys() []crypt.OpeningKey {
-	return append(r.earlierKeys(), r.link.OpeningKey())
-}
-
-// keepEarlierKeys stores those of some keys that are still of use, in place of all others.
-func (r *Replica) keepEarlierKeys(keys []crypt.OpeningKey) {
-	keys = slices.DeleteFunc(keys, r.peers.IsSpent)
+// KeepEarlierKeys stores those of some keys that are still of use, in place of all others.
+func (po *Post) KeepEarlierKeys(keys []crypt.OpeningKey) {
+	keys = slices.DeleteFunc(keys, po.peers.IsSpent)
 	var data, sealed []byte
 	for _, key := range keys[max(len(keys)-maxEarlierKeys, 0):] {
 		data = append(data, key[:]...)
 	}
 	if data != nil {
-		sealed = r.earlierKeysSeal().Seal(r.cfg.Rand, nil, data, nil)
+		sealed = po.earlierSeal.Seal(po.rand, nil, data, nil)
 	}
-	if sealed != nil || r.tx.Optional(earlierKeysKey) != nil {
-		r.tx.Put(kv.Meta, earlierKeysKey, sealed)
-		r.tx.Mark(txn.Scrub)
+	if sealed != nil || po.tx.Optional(earlierKeysKey) != nil {
+		po.tx.Put(kv.Meta, earlierKeysKey, sealed)
+		po.tx.Mark(txn.Scrub)
 	}
 }
 
-// forgetEarlierKeys erases the keys that have done their job.
-func (r *Replica) forgetEarlierKeys() {
-	if r.trust.Roster().Of(format.Remove) == nil {
+// ForgetEarlierKeys erases the keys that have done their job.
+func (po *Post) ForgetEarlierKeys() {
+	if po.trust.Roster().Of(format.Remove) == nil {
 		return // There are none, so the disk need not be read.
 	}
-	if keys := r.earlierKeys(); slices.ContainsFunc(keys, r.peers.IsSpent) {
-		r.keepEarlierKeys(keys)
+	if keys := po.EarlierKeys(); slices.ContainsFunc(keys, po.peers.IsSpent) {
+		po.KeepEarlierKeys(keys)
 	}
 }
 
@@ -73,11 +67,11 @@ func (r *Replica) forgetEarlierKeys() {
 // a thief has them. So the mail holds only what signatures and hashes prove: its sender's statement is among the
 // gossip, and what the sender wants, has or runs is left out. The offer is a mere hint at where to find more.
 // stated is that statement, if any, and is not yet checked.
-func (r *Replica) OpenEarlier(envelope []byte) (m *Mail, stated *format.SignedStatement) {
-	for _, key := range slices.Backward(r.earlierKeys()) {
-		o, err := key.Open(r.places.HomeSecret(), envelope)
-		whole := new(Mail)
-		if err != nil || o.Version != format.Version || whole.Parse(r.self.Vault, o.Version, o.Letter) != nil || whole.Purpose != format.Tell {
+func (po *Post) OpenEarlier(envelope []byte) (m *mail.Mail, stated *format.SignedStatement) {
+	for _, key := range slices.Backward(po.EarlierKeys()) {
+		o, err := key.Open(po.places.HomeSecret(), envelope)
+		whole := new(mail.Mail)
+		if err != nil || o.Version != format.Version || whole.Parse(po.local.Vault, o.Version, o.Letter) != nil || whole.Purpose != format.Tell {
 			continue
 		}
 		letter := &format.Letter{
@@ -87,7 +81,7 @@ func (r *Replica) OpenEarlier(envelope []byte) (m *Mail, stated *format.SignedSt
 		if whole.Stated != nil {
 			letter.Gossip = append(letter.Gossip, whole.Statement)
 		}
-		m = &Mail{Letter: letter, Key: o.Sender, Sender: r.trust.Roster().ByLinkKey(o.Sender, whole.Claimed()), ParsedActs: whole.ParsedActs, ParsedRevisions: whole.ParsedRevisions}
+		m = &mail.Mail{Letter: letter, Key: o.Sender, Sender: po.trust.Roster().ByLinkKey(o.Sender, whole.Claimed()), ParsedActs: whole.ParsedActs, ParsedRevisions: whole.ParsedRevisions}
 		if m.Sender == nil || m.Sender.Paired() {
 			return m, whole.Stated
 		}

@@ -1,0 +1,103 @@
+package readback
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/content/chunks"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Package chunks asks for a rotted chunk again. If it is part of a snapshot, the records fail to be read meanwhile,
+// unless all that the snapshot sums up is still here (doesWithout).
+//
+// There are two ways to read a chunk. ChunkIfSound is for work that can do without it. ReadChunk fails the step, so that
+// nothing rests on a wrong answer, and the driver then calls FindRot. A failed step takes the device offline, so work
+// that uses ReadChunk must be put off while the rot is known, or the chunk could never be fetched.
+
+// ChunkIfSound returns a chunk, or nil if it is not held. If it has rotted, that is noted.
+func (rd *Reader) ChunkIfSound(h format.Hash) []byte {
+	if rd.chunks.Size(h) == 0 {
+		return nil
+	}
+	data, err := rd.chunks.Read(h)
+	if errors.Is(err, chunks.ErrRotted) {
+		_ = rd.checkChunks([]format.Hash{h})
+	} else {
+		rd.tx.Fail(err)
+	}
+	return data
+}
+
+// FindRot reads every chunk, and fails with kv.ErrDamaged if any has rotted.
+func (rd *Reader) FindRot() error {
+	var stored []format.Hash
+	for h := range rd.chunks.Known() {
+		if rd.chunks.Size(h) > 0 {
+			stored = append(stored, h)
+		}
+	}
+	return rd.checkChunks(stored)
+}
+
+// checkChunks notes which of some stored chunks have rotted, and fails if any chunk is known to have.
+func (rd *Reader) checkChunks(among []format.Hash) error {
+	known := len(rd.chunks.Rotted())
+	err := rd.checkpoints.NoteRotted(among)
+	if len(rd.chunks.Rotted()) > known {
+		rd.chunks.SaveRotted()
+		rd.stock.TakeStock()
+		rd.tx.Mark(txn.Upkeep | txn.Records)
+		rd.advanced()
+	}
+	if err == nil && rd.chunks.HasRot() {
+		return chunks.ErrRotted
+	}
+	return err
+}
+
+// RemakeSpines packs the rotted blocks of spines anew from the links of others, or from the history. A peer that has
+// gone on to a later checkpoint has erased the block, but has all its links in a longer one.
+func (rd *Reader) RemakeSpines() {
+	if !rd.checkpoints.SpineHasRot() {
+		return
+	}
+	for _, k := range rd.checkpoints.All() {
+		for _, b := range k.Spine {
+			if rd.chunks.IsRotted(b.Chunk) {
+				rd.remakeBlock(b)
+			}
+		}
+	}
+	for _, k := range rd.checkpoints.All() {
+		if k.Spine != nil && rd.chunks.AnyRotted(k.SpineChunks()) && !rd.checkpoints.RotOf(rd.checkpoints.Bases(), (*checkpoint.Checkpoint).SpineChunks) {
+			rd.local.Graph.Spine(k.Parents, rd.local.SpineSpan, func(b history.Block, data []byte) {
+				if rd.chunks.IsRotted(b.Chunk) {
+					rd.checkpoints.StoreChunk(b.Chunk, data)
+					rd.advanced()
+				}
+			})
+		}
+	}
+}
+
+func (rd *Reader) remakeBlock(b history.Block) {
+	outside := func(l format.Link) bool { return l.Author != b.Author || l.Seq < b.First || l.Seq > b.Last }
+	for _, k := range rd.checkpoints.All() {
+		for _, h := range k.SpineChunks() {
+			links, _ := format.UnpackLinks(rd.ChunkIfSound(h))
+			if links = slices.DeleteFunc(links, outside); len(links) == 0 {
+				continue
+			}
+			if data := format.PackLinks(links); sha256.Sum256(data) == b.Chunk {
+				rd.checkpoints.StoreChunk(b.Chunk, data)
+				rd.advanced()
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,88 @@
+// Package envelopes seals letters to their readers, and opens those for this device. It says who sent a letter, but not
+// whether to listen to that sender. It signs nothing.
+package envelopes
+
+import (
+	"errors"
+	"io"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/servers/places"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Post seals and opens one device's envelopes.
+type Post struct {
+	local  *local.Store
+	trust  *trust.Acts
+	peers  *peers.List
+	places *places.Places
+	rand   io.Reader
+	tx     *txn.Tx
+
+	post        *crypt.Post
+	earlierSeal crypt.Secret
+	release     string
+}
+
+// New returns a replica's Post.
+func New(local *local.Store, trust *trust.Acts, peers *peers.List, places *places.Places, rand io.Reader) *Post {
+	return &Post{local: local, trust: trust, peers: peers, places: places, rand: rand, tx: local.Tx}
+}
+
+// UseKeys follows each change of the device's link key. earlierSeal is the secret under which its earlier keys are stored.
+func (po *Post) UseKeys(post *crypt.Post, earlierSeal crypt.Secret) {
+	po.post, po.earlierSeal = post, earlierSeal
+}
+
+// SetRelease gives the name and version of the program, which go into each letter.
+func (po *Post) SetRelease(release string) { po.release = release }
+
+// Open decrypts and decodes an envelope.
+func (po *Post) Open(envelope []byte) (*mail.Mail, error) {
+	o, err := po.post.Open(envelope)
+	m := &mail.Mail{Key: o.Sender, Unaddressed: o.Readers == 0}
+	if errors.Is(err, crypt.ErrNotForUs) {
+		err = nil
+	} else if err == nil {
+		po.tx.Trace().Opened++
+		err = m.Parse(po.local.Vault, o.Version, o.Letter)
+	}
+	if err != nil {
+		return nil, err
+	}
+	m.Sender = po.trust.Roster().ByLinkKey(m.Key, m.Claimed())
+	return m, nil
+}
+
+// ErrOwnLetter is logged as a fault, and the letter is sent all the same.
+var ErrOwnLetter = errors.New("a letter of this device's own that passes the limits of its readers")
+
+// Seal closes a letter for some readers.
+func (po *Post) Seal(letter *format.Letter, readers ...format.PublicKey) []byte {
+	po.tx.Trace().Sealed++
+	letter.Release = po.release
+	data, err := letter.Marshal()
+	envelope := po.post.Seal(po.rand, readers, data)
+	// Each list is bounded where it is made. If one is not, the sender's log must say so, and not only the readers'.
+	if err != nil || len(envelope) > wire.MaxData {
+		po.tx.Reject(ErrOwnLetter)
+	}
+	return envelope
+}
+
+// PairSecret returns the secret that only this device and a peer share.
+func (po *Post) PairSecret(p *peers.Peer) (crypt.Secret, error) { return po.post.Shared(p.LinkDH) }
+
+// Prepare derives the keys that letters to peers will need, so that the first need not.
+func (po *Post) Prepare() {
+	for _, p := range po.peers.All() {
+		_, _ = po.post.Shared(p.LinkDH)
+	}
+}
