@@ -471,7 +471,7 @@ func (v *Vault) wholeRecord(s *records.State, found records.Record) Record {
 	r, unread := publicRecord(found, v.driver.Replica().Acks.IsLocalOnly(found.Path)), v.driver.Replica().Reporter.Unread()
 	r.Unchecked = r.Sync == RecordLocalOnly && v.driver.Replica().Acks.UncheckedTest()(found.Path)
 	r.Unreadable, r.AwaitHistory, r.NewerFormat = unread.Unreadable, unread.Absent, unread.Newer
-	r.Unopened = v.driver.Replica().Boxes.HasUnopened()
+	r.Unopened = v.driver.Replica().Unread.HasUnopened()
 	_, _, r.Moved = s.MovedTo()
 	return r
 }

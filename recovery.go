@@ -236,7 +236,7 @@ func (r Recovery) sync(ctx context.Context, v *Vault) error {
 func (v *Vault) devicesAndOwnTips() (devices []Device, tips []format.Ref, err error) {
 	err = v.driver.View(func(c *core.Core) error {
 		devices = lists.Map(c.Status().Devices, v.device)
-		tips = history.Of(format.TipsOf(c.Replica.Draft().Rows), c.Replica.ID())
+		tips = history.Of(format.TipsOf(c.Replica.Statements.Draft().Rows), c.Replica.ID())
 		return nil
 	})
 	return devices, tips, err

@@ -305,6 +305,6 @@ func (v *Vault) unreceived() []string {
 	warn(v.driver.Replica().IsRestored(), "this device was restored from an older copy, and no other has refilled it yet"+so)
 	warn(unread.Unreadable > 0, "this device cannot read "+wording.Counted(unread.Unreadable, "edit")+" until a key or more history arrives"+so)
 	warn(unread.Newer > 0, "this device cannot read "+wording.Counted(unread.Newer, "edit")+" until Keystead is upgraded"+so)
-	warn(v.driver.Replica().Boxes.HasUnopened(), "this device cannot open what another has left until that has synced again"+so)
+	warn(v.driver.Replica().Unread.HasUnopened(), "this device cannot open what another has left until that has synced again"+so)
 	return warnings
 }

@@ -48,7 +48,7 @@ func (d *device) StoredRevisions() (n int) {
 // PushEverything returns what a thief would push to a peer: all that it lacks, acts too.
 func (d *device) PushEverything(peer string) (envelope []byte, err error) {
 	err = d.do(func(c *core.Core) error {
-		for _, p := range c.Replica.Peers() {
+		for _, p := range c.Replica.Peers.All() {
 			if p.Name == peer {
 				letter := &format.Letter{Statement: c.Replica.Statement().Raw}
 				envelope = c.Replica.Envelopes.Seal(c.Replica.Enclose(letter, c.Replica.Offers.ActsFor(p), c.Replica.Offers.RevisionsFor(p)), p.LinkDH)

@@ -48,7 +48,7 @@ func (d *device) earlierErasing() func(format.Hash, time.Duration, bool) bool {
 		return nil
 	}
 	return func(_ format.Hash, age time.Duration, used bool) bool {
-		return used && len(d.questions()) == 0 || age > model.ErasesAfter && (d.Core.Replica.Contact.InTouch() || len(d.Core.Replica.Peers()) == 0)
+		return used && len(d.questions()) == 0 || age > model.ErasesAfter && (d.Core.Replica.Contact.InTouch() || len(d.Core.Replica.Peers.All()) == 0)
 	}
 }
 

@@ -74,7 +74,7 @@ var facts = map[string]func(*device, *line) string{
 	"conflicts":  func(d *device, _ *line) string { return fmt.Sprint(d.Core.Status().Conflicts) },
 	"warns":      func(d *device, _ *line) string { return yes(model.Warns(d.Core)) },
 	"local-only": func(d *device, _ *line) string { return fmt.Sprint(d.Core.Replica.Acks.LocalOnly()) },
-	"missing":    func(d *device, _ *line) string { return fmt.Sprint(d.Core.Replica.Contact.Missing()) },
+	"missing":    func(d *device, _ *line) string { return fmt.Sprint(d.Core.Replica.Newcomers.Missing()) },
 	"to-come":    func(d *device, _ *line) string { return fmt.Sprint(d.Core.Status().MissingChunks) },
 	"joined":     func(d *device, _ *line) string { return yes(d.Core.Joined()) },
 	"restored":   func(d *device, _ *line) string { return yes(d.Core.Status().Restored) },

@@ -79,7 +79,7 @@ func (w *world) ownerAnswers(after, by time.Duration) bool {
 
 // missesPeer reports whether a paired device counts one as paired with which it cannot talk.
 func (w *world) missesPeer(d *device) bool {
-	return d.running() && d.Core.Replica.Self().Paired() && slices.ContainsFunc(d.Core.Replica.Peers(), func(p *replica.Peer) bool {
+	return d.running() && d.Core.Replica.Self().Paired() && slices.ContainsFunc(d.Core.Replica.Peers.All(), func(p *replica.Peer) bool {
 		return !slices.ContainsFunc(w.devices, func(o *device) bool {
 			return o.ID == p.ID && o.running() && recognises(d, o) && sharePath(d, o)
 		})

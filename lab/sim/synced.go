@@ -11,7 +11,7 @@ import (
 // claimsTo returns the claims that count for a device. An earlier statement does not, nor that of a peer which says that it was restored,
 // or is joining and has yet to reach its admission.
 func (w *world) claimsTo(d *device) (claims []model.Claim) {
-	for _, p := range d.Core.Replica.Peers() {
+	for _, p := range d.Core.Replica.Peers.All() {
 		// Copies of a device may differ in this, and joining ends only once, unless a backup is put back.
 		joining := func(o *device) bool { return o.ID == p.ID && o.Joining && o.backup == nil && !w.model.Copied[o.ID] }
 		lacksAdmission := history.TopOf(p.Frontier, p.Admission.Author) < p.Admission.Seq

@@ -322,7 +322,7 @@ func (d *device) betray(l *line) error {
 	for _, m := range roster.Members {
 		t.statement.Rows = append(t.statement.Rows, format.Row{Device: m.ID})
 	}
-	t.statement.Bases, t.statement.Uses, t.statement.Reads = d.Core.Replica.Draft().Bases, d.Core.Replica.Draft().Uses, format.Version
+	t.statement.Bases, t.statement.Uses, t.statement.Reads = d.Core.Replica.Statements.Draft().Bases, d.Core.Replica.Statements.Draft().Uses, format.Version
 	if falsify == nil {
 		falseStatements[kind](t)
 	} else if err := t.checkpoint(falsify); err != nil {

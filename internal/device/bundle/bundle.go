@@ -54,7 +54,7 @@ func Write(d *driver.Driver, w io.Writer, all bool) error {
 
 func bundleChunk(d *driver.Driver, writer format.DeviceID, h format.Hash) (envelope []byte, err error) {
 	err = d.View(func(c *core.Core) (err error) {
-		if c.Replica.ID() != writer || len(c.Replica.Peers()) == 0 {
+		if c.Replica.ID() != writer || len(c.Replica.Peers.All()) == 0 {
 			return errors.New("this device's identity or peers changed while the bundle was being written: write it again")
 		}
 		envelope, err = c.Scheduler.BundleChunk(h)

@@ -28,7 +28,7 @@ func awaitLaggards(ctx context.Context, d *driver.Driver) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	_ = d.Await(ctx, func(c *core.Core) bool { // Those that stay silent show in the status.
-		return !slices.ContainsFunc(c.Replica.Peers(), func(p *replica.Peer) bool {
+		return !slices.ContainsFunc(c.Replica.Peers.All(), func(p *replica.Peer) bool {
 			return c.Replica.Offers.HasRevisionsFor(p) || c.Replica.Contact.MustFetchFrom(p)
 		})
 	})

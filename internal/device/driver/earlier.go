@@ -153,7 +153,7 @@ func (d *Driver) takeBackEarlier(recovery func(*core.Core) error) error {
 	} else if err != nil {
 		return err
 	}
-	mark, undone := e.core.Replica.Rollback.Mark(), d.core.Replica.Boxes.OwnLinkKeys()
+	mark, undone := e.core.Replica.Rollback.Mark(), d.core.Replica.Unread.OwnLinkKeys()
 	err = recovery(e.core)
 	if e.close(); err != nil {
 		return err
@@ -170,7 +170,7 @@ func (d *Driver) takeBackEarlier(recovery func(*core.Core) error) error {
 	if err := d.load(); err != nil {
 		return err
 	}
-	d.core.Replica.Boxes.NoteFormerKeys(undone) // The recovery stores them.
+	d.core.Replica.Unread.NoteFormerKeys(undone) // The recovery stores them.
 	return nil
 }
 

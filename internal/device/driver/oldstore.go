@@ -22,7 +22,7 @@ func (d *Driver) OldStore() string {
 // tendOldStore follows each step, and deletes the store of the vault that was left once no edit is on this device alone. It needs the lock.
 func (d *Driver) tendOldStore() {
 	r := d.core.Replica
-	if !d.hasOldStore || d.store.ReadOnly() || r.Joining() || r.IsRestored() || len(r.Peers()) == 0 || r.Contact.Missing() > 0 || r.Acks.LocalOnly() > 0 {
+	if !d.hasOldStore || d.store.ReadOnly() || r.Joining() || r.IsRestored() || len(r.Peers.All()) == 0 || r.Newcomers.Missing() > 0 || r.Acks.LocalOnly() > 0 {
 		return
 	}
 	d.hasOldStore = false

@@ -232,7 +232,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 		return n, err
 	}
 	if n.Returning {
-		n.Brought = awaitHandOver(ctx, d, device.ID(), func(c *core.Core) bool { return c.Replica.Contact.HoldsHandOver(device.ID()) })
+		n.Brought = awaitHandOver(ctx, d, device.ID(), func(c *core.Core) bool { return c.Replica.Newcomers.HoldsHandOver(device.ID()) })
 	}
 	tellOthers(ctx, d, frontier)
 	rounds.AwaitSlots(ctx, d)
@@ -243,8 +243,8 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 func awaitNewcomer(ctx context.Context, d *driver.Driver, n *Newcomer, id format.DeviceID, frontier []format.Ref) error {
 	out := false
 	err := d.Await(ctx, func(c *core.Core) bool {
-		out, n.Incomplete = !c.Replica.Roster().Get(id).Paired(), c.Replica.Contact.LacksParts(id)
-		return out || c.Replica.Contact.Reached(id, frontier)
+		out, n.Incomplete = !c.Replica.Roster().Get(id).Paired(), c.Replica.Newcomers.LacksParts(id)
+		return out || c.Replica.Newcomers.Reached(id, frontier)
 	})
 	switch {
 	case err != nil:
@@ -260,7 +260,7 @@ func tellOthers(ctx context.Context, d *driver.Driver, frontier []format.Ref) {
 	ctx, cancel := context.WithTimeout(ctx, tellWait)
 	defer cancel()
 	told := func(c *core.Core) bool {
-		return !slices.ContainsFunc(c.Replica.Peers(), func(p *replica.Peer) bool { return !c.Replica.Contact.Reached(p.ID, frontier) })
+		return !slices.ContainsFunc(c.Replica.Peers.All(), func(p *replica.Peer) bool { return !c.Replica.Newcomers.Reached(p.ID, frontier) })
 	}
 	// The pairing stands either way.
 	_ = d.Do(func(c *core.Core) error {

@@ -114,7 +114,7 @@ func (j *joining) run(ctx context.Context) error {
 	}
 	if j.earlier != nil {
 		// The sponsor waits for the edits, and this process may end as soon as Join returns.
-		state.Brought = awaitHandOver(ctx, d, fresh.Identity.ID(), func(c *core.Core) bool { return c.Replica.Contact.SponsorHoldsHandOver() })
+		state.Brought = awaitHandOver(ctx, d, fresh.Identity.ID(), func(c *core.Core) bool { return c.Replica.Newcomers.SponsorHoldsHandOver() })
 		j.Progress(state)
 	}
 	rounds.AwaitSlots(ctx, d)
@@ -147,12 +147,12 @@ func (j *joining) awaitPause(ctx context.Context, state *Progress) error {
 			done, fault = c.Joined(), j.device.LastFault()
 			if !c.Replica.Roster().Get(c.Replica.ID()).Paired() {
 				fault = replica.ErrNotPaired
-			} else if done && fault == nil && c.Replica.Contact.AwaitsSponsor() {
+			} else if done && fault == nil && c.Replica.Newcomers.AwaitsSponsor() {
 				if fault = errSponsorLeft; c.Scheduler.Answered(c.Replica.Self().Admission.Author) {
 					fault = errSponsorWithholds
 				}
 			}
-			missing := c.Replica.Contact.Missing()
+			missing := c.Replica.Newcomers.Missing()
 			if done && missing > 0 {
 				missing = c.Status().MissingChunks // It asks for some that nothing waits for.
 			}

@@ -133,7 +133,7 @@ func (p *Pusher) pushTargets() map[format.DeviceID]*pushTarget {
 		return p.targets
 	}
 	targets := map[format.DeviceID]*pushTarget{}
-	for _, peer := range c.Replica.Peers() {
+	for _, peer := range c.Replica.Peers.All() {
 		act := c.Replica.Offers.Subscription(peer.ID)
 		s := subscriptionIn(act)
 		if s == nil {
@@ -167,7 +167,7 @@ func (p *Pusher) plannedPushes(hurry bool) (plan []duePush) {
 		return nil
 	}
 	now, targets := p.config.Now(), p.pushTargets()
-	for _, peer := range p.device.Core().Replica.Peers() {
+	for _, peer := range p.device.Core().Replica.Peers.All() {
 		t := targets[peer.ID]
 		if t == nil || p.config.NoPush && !p.client.Allows(t.Subscription) {
 			continue
@@ -207,7 +207,7 @@ func (p *Pusher) plannedPushes(hurry bool) (plan []duePush) {
 // holderWait is how long this device leaves another's edit to its author, and to the holders before it. A
 // woken peer greets them all, so that the rest have no need to push.
 func (p *Pusher) holderWait() time.Duration {
-	before, _ := slices.BinarySearchFunc(p.device.Core().Replica.Peers(), p.device.Core().Replica.ID(), func(peer *replica.Peer, id format.DeviceID) int { return peer.ID.Compare(id) })
+	before, _ := slices.BinarySearchFunc(p.device.Core().Replica.Peers.All(), p.device.Core().Replica.ID(), func(peer *replica.Peer, id format.DeviceID) int { return peer.ID.Compare(id) })
 	return authorWait + time.Duration(before)*holderStep
 }
 
@@ -301,7 +301,7 @@ func (p *Pusher) WakePeers(ctx context.Context) {
 			t := p.targets[peer.ID]
 			return t != nil && t.ration.Trouble == "" && p.config.Now().Sub(t.ration.Last) < wakeWait && c.Replica.Offers.NewsFor(peer) != 0
 		}
-		return !slices.ContainsFunc(c.Replica.Peers(), waking) || c.Replica.Acks.LocalOnly() == 0
+		return !slices.ContainsFunc(c.Replica.Peers.All(), waking) || c.Replica.Acks.LocalOnly() == 0
 	})
 }
 

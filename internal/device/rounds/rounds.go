@@ -147,7 +147,7 @@ func finishRound(ctx context.Context, d *driver.Driver, began *core.Core) error 
 
 // isLinking reports whether a configured address may yet bring a peer that has not answered. It needs the lock.
 func isLinking(d *driver.Driver, waited time.Duration) bool {
-	if d.Paths() == nil || !slices.ContainsFunc(d.Replica().Peers(), func(p *replica.Peer) bool { return !d.Core().Scheduler.Answered(p.ID) }) {
+	if d.Paths() == nil || !slices.ContainsFunc(d.Replica().Peers.All(), func(p *replica.Peer) bool { return !d.Core().Scheduler.Answered(p.ID) }) {
 		return false
 	}
 	some, answered := d.Paths().Unlinked()
@@ -187,7 +187,7 @@ func WaitSynced(ctx context.Context, d *driver.Driver, hash format.Hash) error {
 			return true
 		case !c.Replica.Self().Paired():
 			hopeless = replica.ErrNotPaired
-		case len(c.Replica.Peers()) == 0:
+		case len(c.Replica.Peers.All()) == 0:
 			hopeless = fmt.Errorf("%w: no other device is paired", errs.ErrLocalOnly)
 		}
 		return hopeless != nil

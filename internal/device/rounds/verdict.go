@@ -62,7 +62,7 @@ func (unreachedError) Unwrap() error   { return errs.ErrUnreached }
 // reached reports whether a peer has answered in a round, or the mailboxes have spoken for them. It needs the lock.
 // An open connection is not enough: a relay holds nothing, and a dead network may look open.
 func reached(d *driver.Driver, r round) bool {
-	return r.core.Scheduler.TellingAnswers() > r.answers || slices.ContainsFunc(r.core.Replica.Peers(), func(p *replica.Peer) bool { return r.core.Scheduler.Answered(p.ID) })
+	return r.core.Scheduler.TellingAnswers() > r.answers || slices.ContainsFunc(r.core.Replica.Peers.All(), func(p *replica.Peer) bool { return r.core.Scheduler.Answered(p.ID) })
 }
 
 // heard reports whether a peer has provably spoken during the round.
@@ -86,7 +86,7 @@ func (r round) lacks(status status.Status, peers []status.DeviceStatus) (what []
 	for _, m := range r.core.Replica.Strangers.Unapproved() {
 		what = append(what, fmt.Sprintf("any changes made by %q, which was paired unknown to the paper key and may have been removed since (approve it if it is still yours, or else remove it)", m.Name))
 	}
-	if r.core.Replica.Boxes.HasUnmet() {
+	if r.core.Replica.Unread.HasUnmet() {
 		what = append(what, "any changes made by a device that it has yet to meet, which must sync again first")
 	}
 	if r.core.Replica.Basis.RestsOnRot() {

@@ -111,11 +111,11 @@ func Erasing(c *core.Core, unconfirmed []Removal) *Wait {
 		return nil
 	}
 	w := &Wait{Since: time.UnixMilli(wait.Since).UTC(), Overdue: c.Replica.Since(wait.Since) >= urgeAfter, Devices: []naming.Device{}}
-	peers := slices.Clone(c.Replica.Peers())
+	peers := slices.Clone(c.Replica.Peers.All())
 	slices.SortStableFunc(peers, func(a, b *replica.Peer) int { return cmp.Compare(a.Arrived, b.Arrived) })
 	toDo := map[naming.Device]string{}
 	for _, p := range peers {
-		if p.Stated.Outdated() || c.Replica.PeerList.NotUpgraded(p) {
+		if p.Stated.Outdated() || c.Replica.Peers.NotUpgraded(p) {
 			toDo[naming.Of(p.Member)] = "upgrade and sync"
 		}
 		if slices.Contains(wait.Devices, p.ID) {

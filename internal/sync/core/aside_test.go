@@ -42,7 +42,7 @@ func TestATwinGetsNothingUntilItHasShownItself(t *testing.T) {
 	copied.Replica.Restate()
 	thief := steal(copied)
 	given := func(counter uint64) (revisions int) {
-		s := copied.Replica.Draft()
+		s := copied.Replica.Statements.Draft()
 		s.Counter = counter
 		letter := &format.Letter{Purpose: format.Ask, Statement: format.NewStatement(copied.Replica.Vault(), s, copied.keys.Link.Sign).Raw}
 		d[0].Scheduler.Receive(relay, &wire.Packet{Peer: 7, Data: thief.seal(d[0], letter)})

@@ -20,7 +20,7 @@ func TestAReceiptConvictsAlthoughAKnownOneHasItsSignature(t *testing.T) {
 	wire.SignBatch(r.servers[path.Server.Key], []*wire.Receipt{ours, ahead, split})
 	d[0].Replica.Boxes.Box(path.Channel).Receipt = format.Receipt{Receipt: *ours}
 	for i, theirs := range []*wire.Receipt{ahead, split} {
-		_, err := x.TakeReceipt(d[0].Replica.Peers()[i], path.Server, nil, format.Receipt{Receipt: *theirs})
+		_, err := x.TakeReceipt(d[0].Replica.Peers.All()[i], path.Server, nil, format.Receipt{Receipt: *theirs})
 		r.ok(err)
 		if d[0].flush(); d[0].Replica.Places.Convicted(path.Server.Key) != (theirs == split) {
 			t.Fatalf("the verdict after receipt %d is wrong", i)

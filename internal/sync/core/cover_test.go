@@ -60,12 +60,12 @@ func TestOnlyACompleteDepositThatWasReadSparesAnother(t *testing.T) {
 
 			d[0].put("bank")
 			meet(d[0], d[1])
-			s.writerVault.Outdate()
-			m, _, err := s.reader.OpenLive(s.writer.SealLive(s.writer.Letter(format.Tell), nil, s.writerVault.Peers()...))
+			s.writerVault.Statements.Outdate()
+			m, _, err := s.reader.OpenLive(s.writer.SealLive(s.writer.Letter(format.Tell), nil, s.writerVault.Peers.All()...))
 			r.ok(err)
 			s.readerVault.Vet(m, true)
 			s.readerVault.Take(m)
-			write := exchange.Write{Plan: s.writer.Plan(s.writerVault.Peers(), mailbox.DefaultQuota)}
+			write := exchange.Write{Plan: s.writer.Plan(s.writerVault.Peers.All(), mailbox.DefaultQuota)}
 			if c.complete {
 				write.Due, write.Inline = write.Plan.Parts, write.Plan.Parts
 			}
@@ -121,8 +121,8 @@ func TestADepositServesAStatementThatItEchoes(t *testing.T) {
 		meet(d[0], d[1])
 		word := d[2].envelopes()
 		d[1].take(word...)
-		s.writerVault.Outdate()
-		plan := s.writer.Plan(s.writerVault.Peers(), mailbox.DefaultQuota)
+		s.writerVault.Statements.Outdate()
+		plan := s.writer.Plan(s.writerVault.Peers.All(), mailbox.DefaultQuota)
 		s.ask(s.writers, s.writers.CheckIn(exchange.Write{Plan: plan, Due: plan.Parts, Inline: plan.Parts}))
 
 		if r.elapsed += time.Second; spokeSince {

@@ -72,7 +72,7 @@ func TestAThiefWithTheEarlierKeyCannotSpeakForAPeer(t *testing.T) {
 	letter.Revisions, letter.Release, letter.Want = revisions, "made up", []format.Hash{{1}}
 	stored := len(laptop.Replica.Graph().Log())
 	laptop.take(steal(phone).seal(thief.member, letter))
-	for _, p := range laptop.Replica.Peers() {
+	for _, p := range laptop.Replica.Peers.All() {
 		if p.ID == phone.Replica.ID() && (!laptop.Replica.Contact.MustFetchFrom(p) || p.Release == "made up" || p.AsOf == p.Stated.Counter) {
 			t.Errorf("more or less than the signed statement was taken: %+v", p)
 		}

@@ -54,7 +54,7 @@ func (e *emptyAnswer) step() {
 	e.reader.rig.elapsed += 10 * time.Millisecond
 	peer := steal(e.holder)
 	sends := e.reader.flush().Sends
-	e.gaveUp = e.gaveUp || e.reader.Scheduler.Idle() && e.reader.Replica.Contact.Missing() > 0
+	e.gaveUp = e.gaveUp || e.reader.Scheduler.Idle() && e.reader.Replica.Newcomers.Missing() > 0
 	for _, s := range sends {
 		packet, ok := s.Message.(*wire.Packet)
 		if !ok {
@@ -80,7 +80,7 @@ func (e *emptyAnswer) step() {
 func TestHurriedRoundWaitsForAHolderThatOnceHadNothing(t *testing.T) {
 	e := newEmptyAnswer(t)
 	for range 1000 {
-		if e.step(); e.reader.Replica.Contact.Missing() == 0 {
+		if e.step(); e.reader.Replica.Newcomers.Missing() == 0 {
 			return
 		} else if e.gaveUp {
 			t.Fatalf("the round is over after %d requests, and the peer that holds the attachment is here", e.pulls)

@@ -71,7 +71,7 @@ func TestOnlyTheAuthorCanNameItsHolders(t *testing.T) {
 		forged[i] ^= 1
 		for _, reader := range d[1:] {
 			x := reader.exchange()
-			if takeHint(x, steal(d[2]).token(wire.Path{}, hint[0], d[0].Replica.ID(), forged)); slices.ContainsFunc(reader.Replica.Peers(), func(p *replica.Peer) bool { return p.Spared != 0 }) {
+			if takeHint(x, steal(d[2]).token(wire.Path{}, hint[0], d[0].Replica.ID(), forged)); slices.ContainsFunc(reader.Replica.Peers.All(), func(p *replica.Peer) bool { return p.Spared != 0 }) {
 				t.Fatalf("a hint with byte %d changed was taken", i)
 			}
 		}
@@ -92,8 +92,8 @@ func TestStatementsAreStoredShortAndComeBackWhole(t *testing.T) {
 	d[0].Scheduler.Settle()
 	d[0].flush()
 	full, again := 0, d[0].copy()
-	for i, p := range d[0].Replica.Peers() {
-		if full += len(p.Stated.Raw); !bytes.Equal(again.Replica.Peers()[i].Stated.Raw, p.Stated.Raw) {
+	for i, p := range d[0].Replica.Peers.All() {
+		if full += len(p.Stated.Raw); !bytes.Equal(again.Replica.Peers.All()[i].Stated.Raw, p.Stated.Raw) {
 			t.Errorf("the statement of %s has changed", p.Name)
 		}
 	}

@@ -54,7 +54,7 @@ func TestARoundWaitsForAPeerThatIsLearningWhoThisDeviceIs(t *testing.T) {
 			return peer.Replica.Envelopes.Seal(new(format.Letter))
 		}},
 		{name: "the peer turns it away", knownToOne: true, waits: true, says: func(peer, self *member) []byte {
-			return peer.Replica.Letters.Dismissal(self.Replica.Self().LinkDH, nil)
+			return peer.Replica.Meeting.Dismissal(self.Replica.Self().LinkDH, nil)
 		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {

@@ -169,8 +169,8 @@ func TestADepositThatExpiresEarlySpeaksForNobody(t *testing.T) {
 			t.Errorf("read %d took a withheld deposit for its writer's word", read+1)
 		}
 	}
-	before := d[0].Replica.Peers()[0].Stated.Counter
-	if !found(0) || d[0].Replica.Peers()[0].Stated.Counter == before {
+	before := d[0].Replica.Peers.All()[0].Stated.Counter
+	if !found(0) || d[0].Replica.Peers.All()[0].Stated.Counter == before {
 		t.Error("the deposit was not read once the mailbox would show it")
 	}
 }

@@ -15,26 +15,26 @@ import (
 // the statement's counter is durable. It leaves the attachments, which may be gigabytes, to BundleChunk.
 func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(envelope []byte) error) (later []format.Hash, err error) {
 	x.replica.Tick()
-	x.replica.Outdate()
-	if len(x.replica.Peers()) == 0 {
+	x.replica.Statements.Outdate()
+	if len(x.replica.Peers.All()) == 0 {
 		return nil, errors.New("this vault has no other device to make a bundle for")
 	}
 	seal := func(letter *format.Letter) {
 		if err == nil && x.replica.Err() == nil {
-			err = emit(x.SealFull(letter, x.replica.Peers()...))
+			err = emit(x.SealFull(letter, x.replica.Peers.All()...))
 		}
 	}
-	if envelope := x.replica.Letters.Introduction(); envelope != nil {
+	if envelope := x.replica.Meeting.Introduction(); envelope != nil {
 		if err := emit(envelope); err != nil {
 			return nil, err
 		}
 	}
-	readers := x.replica.Peers()
+	readers := x.replica.Peers.All()
 	if all {
 		readers = []*replica.Peer{peers.Asker(new(format.SignedStatement), nil)}
 		readers[0].Stranger = true
 	}
-	for _, page := range x.replica.Letters.ChainPages(readers) {
+	for _, page := range x.replica.Meeting.ChainPages(readers) {
 		seal(page)
 	}
 	var nodes []*history.Node
@@ -80,7 +80,7 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 // BundleChunk seals a chunk that BeginBundle has left, or returns nil if that has been erased since.
 func (x *Exchange) BundleChunk(h format.Hash) (envelope []byte, err error) {
 	if x.replica.Stock.HoldsChunk(h) {
-		envelope = x.SealFull(x.replica.Readback.EncloseChunk(new(format.Letter), h), x.replica.Peers()...)
+		envelope = x.SealFull(x.replica.Readback.EncloseChunk(new(format.Letter), h), x.replica.Peers.All()...)
 	}
 	return envelope, errors.Join(x.replica.Err(), x.replica.Chunks.RotIn(h))
 }

@@ -105,7 +105,7 @@ func (b *Mailbox) dismissed() []*membership.Member {
 	if b.place != b.x.replica.Places.HomeSecret() {
 		return nil
 	}
-	members := b.x.replica.Letters.Dismissed()
+	members := b.x.replica.Meeting.Dismissed()
 	return members[:min(len(members), maxDismissals)]
 }
 
@@ -126,7 +126,7 @@ func (b *Mailbox) addDismissals(request *wire.CheckIn) {
 		part := wire.Part{ID: b.replyID(m.LinkDH)}
 		size := b.held[part.ID]
 		if b.lacksDismissalOf(m) {
-			part.Data = b.x.replica.Letters.Dismissal(m.LinkDH, m.Removals)
+			part.Data = b.x.replica.Meeting.Dismissal(m.LinkDH, m.Removals)
 			size = len(part.Data)
 		}
 		if size > spare {
@@ -194,18 +194,18 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	x := b.x
 	absent := func(p *Part) bool { return !p.Attachment && !b.Holds(p) && !slices.Contains(w.Inline, p) }
 	complete := !w.Plan.Cut && !slices.ContainsFunc(w.Plan.Parts, absent)
-	if last := x.replica.LastStatement(); last != nil && last.Counter <= max(b.spent(), b.Written()) {
-		x.replica.Outdate()
+	if last := x.replica.Statements.Last(); last != nil && last.Counter <= max(b.spent(), b.Written()) {
+		x.replica.Statements.Outdate()
 	}
 	if w.Plan.Cut {
-		x.replica.Contact.MarkPeersBranches()
+		x.replica.Branches.MarkPeersBranches()
 	}
 	s := x.replica.Statement()
 	letter := x.replica.Enclose(x.Letter(format.Tell), x.replica.Offers.HeadActs(w.Acts, false), nil)
 	letter.Gossip, letter.Complete = w.Gossip, complete
 	// If a peer's acts are more than its slot holds, it must be told which to leave out next time.
 	cut := func(p *replica.Peer) bool { return x.otherActs(p) && b.offers[p.ID] != nil && !b.offers[p.ID].Complete }
-	if slices.ContainsFunc(x.replica.Peers(), cut) {
+	if slices.ContainsFunc(x.replica.Peers.All(), cut) {
 		x.replica.Offers.ListActs(letter)
 	}
 	letter.Receipts = slices.DeleteFunc(slices.Clone(w.Receipts), func(r format.Receipt) bool { return r.Box == b.path.Channel })
@@ -292,7 +292,7 @@ func (b *Mailbox) Gossip() [][]byte {
 	return b.x.StatementsOf(func(p *replica.Peer) bool {
 		isNews := func(reader *replica.Peer) bool { return NewsTo(p, reader) }
 		isNewcomer := func(reader *replica.Peer) bool { return b.x.MayMisplace(p, reader) }
-		return OffServers(p) && b.LacksNewsOf(p) && slices.ContainsFunc(b.x.replica.Peers(), isNews) || slices.ContainsFunc(b.x.replica.Peers(), isNewcomer)
+		return OffServers(p) && b.LacksNewsOf(p) && slices.ContainsFunc(b.x.replica.Peers.All(), isNews) || slices.ContainsFunc(b.x.replica.Peers.All(), isNewcomer)
 	})
 }
 

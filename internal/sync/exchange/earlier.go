@@ -25,6 +25,6 @@ func (b *Mailbox) TakeEarlierOffer(p *replica.Peer, head Head) bool {
 	if stated.Device != p.ID || !stated.SignedBy(p.Identity) {
 		return false
 	}
-	b.x.replica.Complete(stated)
+	b.x.replica.Trust.Complete(stated)
 	return b.TakeOffer(p, Head{Mail: &replica.Mail{Letter: head.Earlier.Letter, Stated: stated}, Slot: head.Slot})
 }

@@ -81,7 +81,7 @@ func (x *Exchange) note(p *replica.Peer) *note {
 
 // Peer returns a paired peer, or nil.
 func (x *Exchange) Peer(id format.DeviceID) *replica.Peer {
-	for _, p := range x.replica.Peers() {
+	for _, p := range x.replica.Peers.All() {
 		if p.ID == id {
 			return p
 		}
@@ -91,12 +91,12 @@ func (x *Exchange) Peer(id format.DeviceID) *replica.Peer {
 
 // Letter starts a letter with this device's statement and needs. A request gets a new serial.
 func (x *Exchange) Letter(purpose format.Purpose) *format.Letter {
-	letter := &format.Letter{Purpose: purpose, Statement: x.replica.Statement().Raw, Want: x.replica.Offers.WantedChunks(), Marks: x.replica.Contact.Hints(), Copied: x.Copied}
+	letter := &format.Letter{Purpose: purpose, Statement: x.replica.Statement().Raw, Want: x.replica.Offers.WantedChunks(), Marks: x.replica.Branches.Hints(), Copied: x.Copied}
 	if purpose != format.Tell {
 		x.serial++
 		letter.Serial = x.serial
 	}
-	if purpose == format.Pull && slices.ContainsFunc(x.replica.Peers(), x.otherActs) || purpose == format.Ask && x.replica.Joining() {
+	if purpose == format.Pull && slices.ContainsFunc(x.replica.Peers.All(), x.otherActs) || purpose == format.Ask && x.replica.Joining() {
 		x.replica.Offers.ListActs(letter)
 	}
 	letter.Lacks, letter.Handovers = x.replica.Offers.Lacks(x.serial), x.replica.Editions.Handovers()
@@ -127,7 +127,7 @@ func (x *Exchange) SealLive(letter *format.Letter, enclosed []*history.Node, rea
 	}
 	var members []format.DeviceID
 	if !slices.ContainsFunc(readers, x.otherActs) {
-		members = x.replica.PeerList.MemberIDs()
+		members = x.replica.Peers.MemberIDs()
 	}
 	known := func(tip format.Ref) bool {
 		n := x.replica.Graph().Get(tip.Hash)
@@ -137,7 +137,7 @@ func (x *Exchange) SealLive(letter *format.Letter, enclosed []*history.Node, rea
 		return x.replica.Graph().Repeats(tip.Author) < tip.Seq && (slices.Contains(enclosed, n) || !slices.ContainsFunc(readers, lacks))
 	}
 	short := *letter
-	short.Statement, short.Short = nil, x.replica.LastStatement().Shorten(members, known)
+	short.Statement, short.Short = nil, x.replica.Statements.Last().Shorten(members, known)
 	return x.SealFull(&short, readers...)
 }
 
@@ -163,7 +163,7 @@ func (x *Exchange) expand(m *replica.Mail) (err error) {
 	if p := x.Peer(m.Short.Rest.Device); p != nil {
 		stated = p.Frontier
 	}
-	m.Stated, err = m.Short.Expand(x.replica.Vault(), x.replica.PeerList.MemberIDs(), func(author format.DeviceID, seq uint64) format.Hash {
+	m.Stated, err = m.Short.Expand(x.replica.Vault(), x.replica.Peers.MemberIDs(), func(author format.DeviceID, seq uint64) format.Hash {
 		for _, r := range m.Enclosed() {
 			if r.Author == author && r.Seq == seq {
 				return r.Hash
@@ -175,7 +175,7 @@ func (x *Exchange) expand(m *replica.Mail) (err error) {
 		return x.replica.Graph().HashAt(author, seq)
 	})
 	if err == nil {
-		x.replica.Complete(m.Stated)
+		x.replica.Trust.Complete(m.Stated)
 	}
 	return err
 }

@@ -23,8 +23,8 @@ func headShare(devices, slots int) int {
 func (b *Mailbox) sealHead(letter *format.Letter, more []*format.Revision, counter uint64) []byte {
 	x := b.x
 	fit := headFit{
-		share: headShare(len(x.replica.Peers())+1, len(b.memory().Receipt.Marks)), most: wire.MaxHead,
-		seal: func() []byte { return x.SealFull(letter, x.replica.Peers()...) },
+		share: headShare(len(x.replica.Peers.All())+1, len(b.memory().Receipt.Marks)), most: wire.MaxHead,
+		seal: func() []byte { return x.SealFull(letter, x.replica.Peers.All()...) },
 		fewerActs: func() {
 			letter.Acts, letter.Pin = nil, nil
 			x.replica.Enclose(letter, x.replica.Offers.HeadActs(more, true), nil)

@@ -39,7 +39,7 @@ func (x *Exchange) Acknowledged(p *replica.Peer) uint64 {
 
 func (x *Exchange) holdersOf(seq uint64) holding {
 	w := holding{seq: seq}
-	for _, p := range x.replica.Peers() {
+	for _, p := range x.replica.Peers.All() {
 		if seq > 0 && x.Acknowledged(p) >= seq {
 			w.holders = append(w.holders, p)
 		}

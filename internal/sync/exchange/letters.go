@@ -16,7 +16,7 @@ func (x *Exchange) Push(fresh []*history.Node) []byte {
 	fresh = offers.Whole(fresh, InlineLimit)
 	letter := x.replica.Enclose(x.Letter(format.Tell), nil, fresh)
 	x.encloseSmallChunks(letter, fresh, InlineLimit)
-	return x.SealLive(letter, fresh, x.replica.Peers()...)
+	return x.SealLive(letter, fresh, x.replica.Peers.All()...)
 }
 
 // Unacknowledged returns how many bytes Push needs for this device's revisions that a peer lacks, but for the fresh ones.
@@ -168,7 +168,7 @@ func (x *Exchange) Authored(p *replica.Peer, id format.Hash) bool {
 
 // StatementsOf returns the latest statements of the peers that pass, as many as can ride along in a letter.
 func (x *Exchange) StatementsOf(pass func(*replica.Peer) bool) (statements [][]byte) {
-	for _, p := range x.replica.Peers() {
+	for _, p := range x.replica.Peers.All() {
 		if p.Stated.Raw != nil && len(p.Stated.Raw) <= InlineLimit && pass(p) {
 			statements = append(statements, p.Stated.Raw)
 		}

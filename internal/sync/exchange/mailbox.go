@@ -138,7 +138,7 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 		switch p := x.Peer(owner); {
 		case !known || mark.Slot == b.own:
 			continue
-		case strange && b.unreadable[mark.Slot] != mark.Counter && x.replica.Boxes.MayBeMet(unmet):
+		case strange && b.unreadable[mark.Slot] != mark.Counter && x.replica.Unread.MayBeMet(unmet):
 			continue // An earlier connection may have ended before the replies had crossed.
 		case p == nil || b.unreadable[mark.Slot] == mark.Counter:
 			position.Counter = mark.Counter
@@ -312,11 +312,11 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 		}
 		b.noteShown(s.ID())
 		if len(s.Head) == 0 {
-			x.replica.Boxes.NoteHead(memory, b.place, s, nil)
+			x.replica.Unread.NoteHead(memory, b.place, s, nil)
 			continue
 		}
 		m, err := x.replica.Envelopes.Open(s.Head)
-		if x.replica.Boxes.NoteHead(memory, b.place, s, m); err != nil {
+		if x.replica.Unread.NoteHead(memory, b.place, s, m); err != nil {
 			rejected = append(rejected, err)
 			continue
 		}
@@ -365,8 +365,8 @@ func (b *Mailbox) noteShown(slot wire.SlotID) {
 // noteUnreadable notes whose a slot seems to be, if its head is not for this device. That is unproved, and serves
 // only to make sense of the slot's notices.
 func (b *Mailbox) noteUnreadable(s *wire.Slot, m Head) {
-	if m.IsFromStranger() && m.Earlier == nil && !b.x.replica.Boxes.WasOwnKey(m.Key) {
-		b.x.replica.Boxes.NoteUnopenedStranger()
+	if m.IsFromStranger() && m.Earlier == nil && !b.x.replica.Unread.WasOwnKey(m.Key) {
+		b.x.replica.Unread.NoteUnopenedStranger()
 	}
 	if _, strange := b.memory().Unmet[s.ID()]; strange {
 		b.unreadable[s.ID()] = s.Counter
@@ -374,7 +374,7 @@ func (b *Mailbox) noteUnreadable(s *wire.Slot, m Head) {
 	if _, listed := b.memory().Owners[s.ID()]; listed && m.Letter == nil && m.Sender.Paired() {
 		b.memory().Owners[s.ID()], b.unreadable[s.ID()] = m.Sender.ID, s.Counter
 		if offset := b.offset(m.Sender.ID); s.Counter > offset {
-			b.x.replica.Boxes.NoteUnopened(m.Sender.ID, s.Counter-offset)
+			b.x.replica.Unread.NoteUnopened(m.Sender.ID, s.Counter-offset)
 		}
 	}
 }
@@ -398,7 +398,7 @@ func (b *Mailbox) TakeOffer(p *replica.Peer, head Head) bool {
 
 // Depositor returns the peer whose offer lies in a slot, or nil.
 func (b *Mailbox) Depositor(slot wire.SlotID) *replica.Peer {
-	for _, p := range b.x.replica.Peers() {
+	for _, p := range b.x.replica.Peers.All() {
 		if o := b.offers[p.ID]; o != nil && o.Slot == slot {
 			return p
 		}

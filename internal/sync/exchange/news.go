@@ -15,7 +15,7 @@ type holdings struct {
 }
 
 func (x *Exchange) holdings() holdings {
-	return holdings{x.replica.Draft(), x.replica.Position(), x.replica.Changes(), x.replica.Editions.Handovers()}
+	return holdings{x.replica.Statements.Draft(), x.replica.Position(), x.replica.Changes(), x.replica.Editions.Handovers()}
 }
 
 // general hashes what a statement says apart from its rows.

@@ -45,7 +45,7 @@ func (b *Mailbox) TurnAway(head Head) {
 	if slices.Contains(b.turnedAway, head.Key) || len(b.turnedAway) >= wire.MaxSlots {
 		return
 	}
-	if envelope := b.x.replica.Letters.DismissalOfDepositor(head.Mail); envelope != nil {
+	if envelope := b.x.replica.Meeting.DismissalOfDepositor(head.Mail); envelope != nil {
 		b.turnedAway = append(b.turnedAway, head.Key)
 		b.Reply(head.Key, envelope)
 	}
@@ -90,7 +90,7 @@ func (b *Mailbox) addReplies(request *wire.CheckIn, plan *Plan) {
 
 // knowsUs reports whether a link key is that of a peer which has heard of this device.
 func (b *Mailbox) knowsUs(key format.PublicKey) bool {
-	return slices.ContainsFunc(b.x.replica.Peers(), func(p *replica.Peer) bool { return p.LinkDH == key && p.Stated.Row(b.x.replica.ID()) != nil })
+	return slices.ContainsFunc(b.x.replica.Peers.All(), func(p *replica.Peer) bool { return p.LinkDH == key && p.Stated.Row(b.x.replica.ID()) != nil })
 }
 
 // replyBytes returns how much of the quota replies take.

@@ -79,7 +79,7 @@ func (x *Exchange) name(channel wire.Name, id format.DeviceID) []byte {
 }
 
 func (x *Exchange) peerNamed(channel wire.Name, name []byte) *replica.Peer {
-	for _, p := range x.replica.Peers() {
+	for _, p := range x.replica.Peers.All() {
 		if bytes.Equal(x.name(channel, p.ID), name) {
 			return p
 		}
@@ -186,7 +186,7 @@ func (x *Exchange) UpToDate(channel wire.Name, p *replica.Peer, greeting *format
 	case greeting.Hash != p.Stated.Hash || p.Stated.Restored || x.Copied || p.Stranger:
 	case p.Diverged != 0 || row.Diverged != 0:
 	case x.replica.Offers.HasAnythingFor(p) || x.replica.Contact.MustFetchFrom(p) || len(x.replica.Stock.MissingChunks()) > 0:
-	case digestOf(x.replica.Draft()) == x.digest && x.replica.Editions.Handovers() == x.digestHandovers:
+	case digestOf(x.replica.Statements.Draft()) == x.digest && x.replica.Editions.Handovers() == x.digestHandovers:
 		return x.token(UpToDate, channel, x.upToDateProof(p, x.digest, rollback.Issued{Counter: greeting.Counter, Time: greeting.Time}))
 	}
 	return nil

@@ -13,7 +13,7 @@ const twinRoom = format.MaxRevision + 16<<10
 
 // TwinLetter returns a letter under this device's own key, with marks for chains whose tips have misled the twin.
 func (x *Exchange) TwinLetter(purpose format.Purpose, marks []format.Ref) *format.Letter {
-	x.replica.Outdate() // so that the twin can tell it from a replay
+	x.replica.Statements.Outdate() // so that the twin can tell it from a replay
 	letter := x.Letter(purpose)
 	letter.Marks, letter.Copied = slices.Concat(marks, x.replica.Rollback.OwnMarks()), x.replica.Rollback.MetCopy()
 	return letter

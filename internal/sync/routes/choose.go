@@ -156,7 +156,7 @@ func (m *Map) OnlyVisited(path wire.Path) (visited bool) {
 
 // reachAt returns how deep the peers that may still be at an earlier place have had to go.
 func (m *Map) reachAt(p *place) (reach Reach) {
-	for _, peer := range m.replica.Peers() {
+	for _, peer := range m.replica.Peers.All() {
 		if peer.Stated.Reach != 0 && p.mayBeHere(peer) {
 			reach = reach.Max(ParseReach(peer.Stated.Reach))
 		}
@@ -165,7 +165,7 @@ func (m *Map) reachAt(p *place) (reach Reach) {
 }
 
 func (m *Map) anyPeer(pass func(*replica.Peer) bool) bool {
-	return slices.ContainsFunc(m.replica.Peers(), pass)
+	return slices.ContainsFunc(m.replica.Peers.All(), pass)
 }
 
 func (c *Conditions) choose(want []Choice, ranked []int, usual int, depth uint8, standby bool) (_ []Choice, reach uint8) {

@@ -89,7 +89,7 @@ func New(r *replica.Replica, noServers, wide bool) *Map {
 	if list == nil {
 		return m
 	}
-	unmoved := func(p *replica.Peer) bool { return removal != nil && !r.PeerList.Confirmed(p, removal) }
+	unmoved := func(p *replica.Peer) bool { return removal != nil && !r.Peers.Confirmed(p, removal) }
 	m.addPlace(secret, list)
 	if removal != nil {
 		home := m.addPlace(r.Places.HomeSecret(), list)

@@ -380,7 +380,7 @@ func (cl *calling) answerCalls(p *peer.Peer) {
 		}
 		return
 	}
-	s.replica.Outdate() // so that an echo shows which answer came
+	s.replica.Statements.Outdate() // so that an echo shows which answer came
 	s.speaker.askOn(p.CalledOn[0], peer.InReply, p)
 	// The answer may only be queued, so each path gets longer than the last.
 	if p.FullUntil > s.clock.Now {

@@ -43,7 +43,7 @@ func (rv *rivalry) followHint() {
 		rv.hinted = false
 		rv.hint.BackOff(s.clock.Now, tuning.LiveFor, tuning.RecheckEvery)
 		// A call would not do: it counts as answered once the copy has echoed.
-		s.replica.Outdate()
+		s.replica.Statements.Outdate()
 		for _, l := range s.peers.Carriers() {
 			s.speaker.askOn(link.Contact{Link: l}, peer.OnChance, s.peers.All...)
 		}

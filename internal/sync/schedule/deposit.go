@@ -313,7 +313,7 @@ func (dp *depositor) callWitnesses() {
 		return
 	}
 	dp.witnessAt = 0
-	s.replica.Outdate() // A slot is not shown to a peer that holds its statement.
+	s.replica.Statements.Outdate() // A slot is not shown to a peer that holds its statement.
 	for _, l := range s.links.All {
 		if l.Box != nil {
 			l.Box.Witness = true

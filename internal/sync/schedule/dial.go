@@ -200,16 +200,16 @@ func (dl *dialler) wantedLinks() (want []*link.Link) {
 	if s.round.mustering != nil && !dl.ramp.Over() {
 		return dl.inTurn(want) // A spare server that only happens to be back first is no reason for peers to follow.
 	}
-	if said := s.replica.LastStatement(); depth.Byte() != s.replica.Reach && said != nil && depth.Byte() != said.Reach {
-		s.replica.Outdate()
+	if said := s.replica.Statements.Last(); depth.Byte() != s.replica.Statements.Reach() && said != nil && depth.Byte() != said.Reach {
+		s.replica.Statements.Outdate()
 		// Peers that followed can come back.
 		s.speaker.announce = s.speaker.announce || depth.Byte() == 0
 		s.clock.Again = s.clock.Again || s.speaker.announce
 	}
-	if depth.Mailboxes > routes.ParseReach(s.replica.Reach).Mailboxes {
+	if depth.Mailboxes > routes.ParseReach(s.replica.Statements.Reach()).Mailboxes {
 		s.round.askToFollow()
 	}
-	s.replica.Reach = depth.Byte()
+	s.replica.Statements.SetReach(depth.Byte())
 	return dl.inTurn(want)
 }
 

@@ -89,7 +89,7 @@ func (s *Scheduler) Deafened(path wire.Path) {
 	}
 	quiet := s.peers.That(func(p *peer.Peer) bool { return s.answered(p) && !s.clock.Within(p.SpokeAt, tuning.LiveFor) })
 	if len(quiet) > 0 && s.clock.Throttle(&l.DeafAt, tuning.PresentGap) {
-		s.replica.Outdate() // Only a new statement shows them where this device listens.
+		s.replica.Statements.Outdate() // Only a new statement shows them where this device listens.
 		s.speaker.askOn(link.Contact{Link: l}, peer.OnChance, quiet...)
 	}
 }

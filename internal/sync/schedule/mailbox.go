@@ -239,8 +239,8 @@ func (dp *depositor) readEarlier(l *link.Link, b *link.Box, heads []exchange.Hea
 			if p := s.read(m); p != nil && l.Box == b && b.TakeEarlierOffer(p.Known, head) {
 				p.Source(l, true).Revive(format.Tell)
 			}
-		} else if m.Sender == nil && !s.replica.Boxes.WasOwnKey(m.Key) {
-			s.replica.Boxes.NoteUnopenedStranger()
+		} else if m.Sender == nil && !s.replica.Unread.WasOwnKey(m.Key) {
+			s.replica.Unread.NoteUnopenedStranger()
 		}
 	}
 }

@@ -167,7 +167,7 @@ func (m *mustering) close() {
 	for _, p := range s.peers.All {
 		p.AskedBack = true // Each closes by itself.
 	}
-	s.replica.Outdate()
+	s.replica.Statements.Outdate()
 	letter, _ := s.speaker.reply(s.speaker.greetings)
 	s.replica.Enclose(letter, s.peers.UrgentActs(peer.InReply, s.peers.That(peer.IsHere)...), nil)
 	for _, p := range s.peers.All {

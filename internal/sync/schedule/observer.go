@@ -40,7 +40,7 @@ func (o observer) Rebased() {
 func (o observer) RosterChanged(admitted []*replica.Peer) {
 	s := o.s
 	var peers []*peer.Peer
-	for _, known := range s.replica.Peers() {
+	for _, known := range s.replica.Peers.All() {
 		p := s.peers.Get(known.ID)
 		if p == nil {
 			p = &peer.Peer{Known: known}

@@ -258,7 +258,7 @@ func (s *Scheduler) answerStranger(m peer.Delivery, p *peer.Peer) {
 // dismiss answers a letter from a device that is not paired, now and then.
 func (s *Scheduler) dismiss(m peer.Delivery) {
 	if s.mayDismiss(m) {
-		s.links.SendTo(m.Contact, s.replica.Letters.DismissalOf(m.Mail))
+		s.links.SendTo(m.Contact, s.replica.Meeting.DismissalOf(m.Mail))
 	}
 }
 
@@ -281,7 +281,7 @@ func (s *Scheduler) mayDismiss(m peer.Delivery) bool {
 // Dismiss tells a device that this one has just removed it.
 func (s *Scheduler) Dismiss(id format.DeviceID) {
 	m := s.replica.Roster().Get(id)
-	s.links.Broadcast(s.peers.Carriers(), s.replica.Letters.Dismissal(m.LinkDH, m.Removals))
+	s.links.Broadcast(s.peers.Carriers(), s.replica.Meeting.Dismissal(m.LinkDH, m.Removals))
 }
 
 // introduceSelf sends this device's admission to a peer that has turned out not to know it.
@@ -399,7 +399,7 @@ func (s *Scheduler) Unbundle(envelope []byte) error {
 		s.links.Reject(nil, err)
 	case m.Sender != nil && m.Sender.ID == s.replica.ID():
 		return errors.New("this device wrote the bundle itself")
-	case m.Letter == nil && s.replica.Letters.NoteStranger(opened):
+	case m.Letter == nil && s.replica.Meeting.NoteStranger(opened):
 		return errors.New("the bundle's writer and this device do not know each other: if both have new keys, carry bundles both ways until they do")
 	case m.Letter == nil:
 		return errors.New("the bundle's writer did not count this device as paired")

@@ -45,7 +45,7 @@ func (s *Scheduler) Refresh(hurry bool) {
 
 func (rd *round) startRound() {
 	s := rd.s
-	s.replica.Outdate()
+	s.replica.Statements.Outdate()
 	s.replica.RequestUpkeep()
 	if rd.reopenedAt > rd.roundAt && rd.mustering == nil {
 		rd.mustering = newMustering(s)

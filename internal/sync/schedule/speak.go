@@ -197,7 +197,7 @@ func (sp *speaker) greet(l *link.Link) {
 // freshen makes sure that the next statement has a recent time, since peers echo it.
 func (sp *speaker) freshen() {
 	if !sp.s.clock.Within(sp.saidAt, tuning.LiveFor) {
-		sp.s.replica.Outdate()
+		sp.s.replica.Statements.Outdate()
 	}
 }
 
@@ -311,8 +311,8 @@ func (sp *speaker) reply(greetings []peer.Request) (letter *format.Letter, asker
 	x, purpose := s.x, format.Tell
 	for _, r := range greetings {
 		p := r.Peer
-		if said := s.replica.LastStatement(); said == nil || said.Row(p.Known.ID) == nil || said.Row(p.Known.ID).Echo != p.Known.Stated.Counter {
-			s.replica.Outdate()
+		if said := s.replica.Statements.Last(); said == nil || said.Row(p.Known.ID) == nil || said.Row(p.Known.ID).Echo != p.Known.Stated.Counter {
+			s.replica.Statements.Outdate()
 		}
 		// A peer that has only just come has missed this device's own greeting.
 		if !s.answered(p) && !p.AskedBack && !r.Crossed {

@@ -35,7 +35,7 @@ func (dk *doorkeeper) takeAside(m peer.Delivery, live bool, answer func(envelope
 	case m.Letter == nil && m.Sender != nil && live:
 		dk.greetUnaware(s.peers.Get(m.Sender.ID), m.Contact)
 	case !live || !s.links.Jammed():
-		if page := s.replica.Letters.NextChainPage(m.Mail); page != nil {
+		if page := s.replica.Meeting.NextChainPage(m.Mail); page != nil {
 			answer(page)
 		}
 	}
@@ -57,7 +57,7 @@ func (dk *doorkeeper) takeChainPage(m peer.Delivery, answer func(envelope []byte
 		s.round.newRound = true
 	case moved && (m.Progress || s.mayDismiss(m)): // Any past member can make pages of admissions that are stored.
 		m.Link.StrangersAfter = 0 // Its sender's usual letters may now have enough of the chain.
-		answer(s.replica.Letters.AskForChain(m.Key))
+		answer(s.replica.Meeting.AskForChain(m.Key))
 	}
 }
 
@@ -93,7 +93,7 @@ func (dk *doorkeeper) showCredentials(m peer.Delivery) {
 	if s.links.Jammed() || !dk.mayMeet(meeting{link: m.Link, key: m.Key}) {
 		return
 	}
-	if envelope := s.replica.Letters.DismissalOfDepositor(m.Mail); envelope != nil {
+	if envelope := s.replica.Meeting.DismissalOfDepositor(m.Mail); envelope != nil {
 		dk.afterMailboxes(m.Link, func() { s.links.SendTo(m.Contact, envelope) })
 	}
 }
@@ -104,7 +104,7 @@ func (dk *doorkeeper) takeCredentials(m peer.Delivery, live bool, answer func(en
 	if s.clock.Now < m.Link.StrangersAfter {
 		return false
 	}
-	envelope := s.replica.Letters.AnswerCredentials(m.Mail)
+	envelope := s.replica.Meeting.AnswerCredentials(m.Mail)
 	if envelope != nil && (!live || !s.links.Jammed() && (m.Want != nil || dk.mayMeet(meeting{m.Link, m.Key, true}))) {
 		dk.afterMailboxes(m.Link, func() { answer(envelope) })
 	}
@@ -187,7 +187,7 @@ func (dk *doorkeeper) readReply(m peer.Delivery) {
 		s.read(m)
 	case m.Sender == nil && m.Letter != nil && m.Purpose != format.Dismissal:
 		// Only this answer to credentials says who paired its writer.
-		if envelope := s.replica.Letters.DismissalOfDepositor(m.Mail); envelope != nil {
+		if envelope := s.replica.Meeting.DismissalOfDepositor(m.Mail); envelope != nil {
 			reply(envelope)
 		}
 	}

@@ -67,7 +67,7 @@ func (rv *rivalry) takeFromTwin(m peer.Delivery, answer func(envelope []byte)) {
 	if s.links.Reject(m.Link, m.Refused...); !genuine {
 		return
 	}
-	s.replica.Contact.NoteRepeats(m.Mail)
+	s.replica.Branches.NoteRepeats(m.Mail)
 	gained := rv.keepMarks() || m.Progress
 	if needs := format.Sum("needs", format.Encode([]any{m.Stated.Frontier(), m.Stated.Roster, m.Want, m.Marks, m.Copied})); needs != t.needs || gained {
 		t.needs, t.wants = needs, m.Want
@@ -107,7 +107,7 @@ func (rv *rivalry) keepMarks() (more bool) {
 		t.marks = nil
 		return false
 	}
-	for _, hint := range s.replica.Contact.Hints() {
+	for _, hint := range s.replica.Branches.Hints() {
 		switch i := slices.IndexFunc(t.marks, func(m format.Ref) bool { return m.Author == hint.Author }); {
 		case i < 0:
 			t.marks, more = append(t.marks, hint), true

@@ -36,7 +36,7 @@ func (s *Scheduler) doUpkeep() {
 		}
 	}
 	// Each upkeep starts the hour above afresh, whereas the sponsor's counts from its last word.
-	if left := s.replica.Contact.SponsorWaitLeft(); left > 0 {
+	if left := s.replica.Newcomers.SponsorWaitLeft(); left > 0 {
 		s.clock.Sooner(&s.upkeepAt, left+time.Second)
 	}
 	if s.replica.Summaries.AwaitsPurgeCheckpoint() {

@@ -45,8 +45,8 @@ func TestASecondCheckpointKeepsTheAttachmentsOfAnAbsentDevice(t *testing.T) {
 			if slices.ContainsFunc(d.Graph().Log(), func(n *history.Node) bool { return n.Kind == format.Edit }) {
 				t.Fatalf("%s has not erased the %s purge", d.Self().Name, secret)
 			}
-			if d.Contact.Missing() != len(scan) {
-				t.Fatalf("after the %s purge, %s asks for %d of %d chunks", secret, d.Self().Name, d.Contact.Missing(), len(scan))
+			if d.Newcomers.Missing() != len(scan) {
+				t.Fatalf("after the %s purge, %s asks for %d of %d chunks", secret, d.Self().Name, d.Newcomers.Missing(), len(scan))
 			}
 		}
 	}

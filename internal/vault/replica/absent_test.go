@@ -48,8 +48,8 @@ func leaveAttachmentUnsent(t *testing.T, timeout bool) {
 		v.Wall += (23 * time.Hour).Milliseconds()
 	}
 	for _, d := range present {
-		if d.StoresEdits() == timeout || d.Contact.Missing() == 0 {
-			t.Fatalf("after eight days, %s stores edits: %v, and asks for %d chunks", d.Self().Name, d.StoresEdits(), d.Contact.Missing())
+		if d.StoresEdits() == timeout || d.Newcomers.Missing() == 0 {
+			t.Fatalf("after eight days, %s stores edits: %v, and asks for %d chunks", d.Self().Name, d.StoresEdits(), d.Newcomers.Missing())
 		}
 		if !timeout {
 			d.ExpectWaitFor(phone)

@@ -52,7 +52,7 @@ func (r *Replica) takeRevisions(m *Mail) {
 			continue
 		}
 		if !held && !r.local.Graph.HoldsAll(rev.Parents) {
-			m.Skipped, m.Marked = true, r.contact.MarkBranches(rev.Parents) || m.Marked
+			m.Skipped, m.Marked = true, r.branches.MarkBranches(rev.Parents) || m.Marked
 			continue
 		}
 		err := r.gate.Admissible(m, rev)

@@ -22,7 +22,7 @@ func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 	for _, p := range r.state.Peers {
 		*p = peers.Kept{Statement: p.Statement, Arrived: p.Arrived, Known: r.local.Wall, Versions: p.Versions, EchoedEarlier: p.HasEverEchoed(), Deposited: p.Deposited}
 	}
-	r.said = nil
+	r.statements.ForgetLast()
 	r.become(keys.Identity{Vault: r.self.Vault, Device: d.Identity.ID(), Link: d.Link.Seed, Wrapped: wrapped})
 	r.self.Save()
 	r.self.RemoveUnlockKey()

@@ -69,7 +69,7 @@ func (r *Replica) endIntroduction() {
 		last = a.Pos
 	}
 	before := r.trust.Roster()
-	heeded := slices.DeleteFunc(slices.Clone(before.Members), func(m *membership.Member) bool { return !r.contact.Heeds(m) })
+	heeded := slices.DeleteFunc(slices.Clone(before.Members), func(m *membership.Member) bool { return !r.joining.Heeds(m) })
 	r.setIntroduction(nil)
 	r.buildRoster()
 	r.eraser.ConfirmIntroduced(heeded)

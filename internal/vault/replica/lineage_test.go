@@ -69,7 +69,7 @@ func TestAThiefGainsNothingByLeavingOutAnAdmission(t *testing.T) {
 			if phone.World.OK(err); phone.Gate.IsChainPage(page) {
 				phone.TakeChainPage(page)
 			}
-			if len(phone.Peers()) > 0 {
+			if len(phone.Peers.All()) > 0 {
 				t.Fatalf("he is paired without admission %d", i)
 			}
 		}
@@ -142,8 +142,8 @@ func TestAnApprovalAppliesWhatADeviceWroteBeforeItsRenewals(t *testing.T) {
 	desktop.Step()
 	replicatest.Meet(desktop, nas, phone)
 	for _, on := range []*replicatest.Device{desktop, nas, phone} {
-		if on.Expect("first", "second"); len(on.Peers()) != 2 {
-			t.Errorf("%s has %d peers", on.Self().Name, len(on.Peers()))
+		if on.Expect("first", "second"); len(on.Peers.All()) != 2 {
+			t.Errorf("%s has %d peers", on.Self().Name, len(on.Peers.All()))
 		}
 	}
 }
@@ -191,7 +191,7 @@ func TestASecondRecoveryAnswersARemovalThatTheFirstHadMissed(t *testing.T) {
 	v.Wall += time.Minute.Milliseconds()
 	laptop.Recovers()
 	laptop.Put("between")
-	m, err := laptop.Envelopes.Open(nas.Letters.Dismissal(laptop.Keys.Identity.LinkDH, nas.Roster().Of(format.Remove)))
+	m, err := laptop.Envelopes.Open(nas.Meeting.Dismissal(laptop.Keys.Identity.LinkDH, nas.Roster().Of(format.Remove)))
 	if v.OK(err); laptop.Vet(m, true) {
 		laptop.Take(m)
 	}

@@ -165,7 +165,7 @@ func (r *Replica) TakeChainPage(m *Mail) (moved bool) {
 	m.Sender = r.trust.Roster().ByLinkKey(m.Key, m.Claimed())
 	for _, a := range slices.Backward(m.ParsedActs) {
 		if stored := r.trust.Get(a.Hash); stored != nil && peers.Vouches(a) {
-			moved = r.letters.NoteChainEnd(a.Hash)
+			moved = r.meeting.NoteChainEnd(a.Hash)
 			break
 		}
 	}

@@ -49,8 +49,8 @@ func TestADeviceThatTheBackupLacksWaitsUnderAnyKeys(t *testing.T) {
 			replicatest.Meet(laptop, phone)
 			stranger := disguise(phone)
 			stranger.ShowsChain(recovered)
-			if recovered.ExpectWaiting("phone"); len(recovered.Peers()) != 1 {
-				t.Fatalf("it has %d peers", len(recovered.Peers()))
+			if recovered.ExpectWaiting("phone"); len(recovered.Peers.All()) != 1 {
+				t.Fatalf("it has %d peers", len(recovered.Peers.All()))
 			}
 			id, refusing := recovered.Strangers.Unapproved()[0].ID, recovered.Reopened()
 			refusing.Removes(id)

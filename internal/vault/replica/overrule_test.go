@@ -64,8 +64,8 @@ func testOverrule(t *testing.T, onVictim, byPuppet bool) {
 	victim.Put("after")
 	replicatest.Meet(victim, bystander, tablet)
 	for _, d := range []*replicatest.Device{victim, bystander, tablet} {
-		if d.Expect("after"); len(d.Peers()) != 2 || d.Findings.Raised(findings.Unpaired, d.ID()) {
-			t.Errorf("%s has %d peers, or counts as removed", d.Self().Name, len(d.Peers()))
+		if d.Expect("after"); len(d.Peers.All()) != 2 || d.Findings.Raised(findings.Unpaired, d.ID()) {
+			t.Errorf("%s has %d peers, or counts as removed", d.Self().Name, len(d.Peers.All()))
 		}
 	}
 }
@@ -118,7 +118,7 @@ func TestOneRollUndoesWhatTwoThievesHaveDone(t *testing.T) {
 			phone, laptop, victim, stolen := twoThieves(t, victimIsPhone)
 			phone.OverrulesKeeping(stolen[named].ID(), laptop.ID(), victim.ID())
 			if !phone.Roster().Get(victim.ID()).Paired() || phone.Peer(laptop) == nil || phone.Peer(stolen[0]) != nil || phone.Peer(stolen[1]) != nil {
-				t.Errorf("naming thief %d, the phone has %d peers", named, len(phone.Peers()))
+				t.Errorf("naming thief %d, the phone has %d peers", named, len(phone.Peers.All()))
 			}
 		}
 	}
@@ -150,7 +150,7 @@ func TestOverrulingNewKeysUndoesWhatTheEarlierOnesSigned(t *testing.T) {
 	thief.TakeNewKeys()
 	replicatest.Meet(thief, nas)
 	nas.OverrulesKeeping(thief.ID(), phone.ID())
-	if replicatest.Meet(nas, phone); nas.Peer(phone) == nil || len(phone.Peers()) != 1 {
+	if replicatest.Meet(nas, phone); nas.Peer(phone) == nil || len(phone.Peers.All()) != 1 {
 		t.Error("the thief's victim stays removed")
 	}
 }
@@ -182,8 +182,8 @@ func TestAnEarlierReleasesOverrulingStandsUntilARollAndAfterIt(t *testing.T) {
 	v.OK(laptop.OverruleAsEarlier(v.Paper, thief.ID()))
 	for range 2 {
 		replicatest.Meet(laptop, tablet, nas)
-		if tablet.ExpectNo("evil"); len(tablet.Peers()) != 2 || tablet.Peer(nas) == nil {
-			t.Errorf("the tablet has %d peers", len(tablet.Peers()))
+		if tablet.ExpectNo("evil"); len(tablet.Peers.All()) != 2 || tablet.Peer(nas) == nil {
+			t.Errorf("the tablet has %d peers", len(tablet.Peers.All()))
 		}
 		laptop.Recovers()
 	}

@@ -26,13 +26,17 @@ import (
 	"keystead.example/keystead/internal/vault/old/repair"
 	"keystead.example/keystead/internal/vault/old/seals"
 	"keystead.example/keystead/internal/vault/peering/acks"
+	"keystead.example/keystead/internal/vault/peering/branches"
 	"keystead.example/keystead/internal/vault/peering/contact"
 	"keystead.example/keystead/internal/vault/peering/envelopes"
 	"keystead.example/keystead/internal/vault/peering/hearing"
+	"keystead.example/keystead/internal/vault/peering/joining"
 	"keystead.example/keystead/internal/vault/peering/letters"
 	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/peering/meeting"
 	"keystead.example/keystead/internal/vault/peering/offers"
 	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peering/statements"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/recovery/backup"
 	"keystead.example/keystead/internal/vault/recovery/carried"
@@ -44,6 +48,7 @@ import (
 	"keystead.example/keystead/internal/vault/servers/boxes"
 	"keystead.example/keystead/internal/vault/servers/editions"
 	"keystead.example/keystead/internal/vault/servers/places"
+	"keystead.example/keystead/internal/vault/servers/unread"
 	"keystead.example/keystead/internal/vault/timeline"
 )
 
@@ -65,8 +70,9 @@ func (r *Replica) connectParts() {
 	r.gate = mail.NewGate(r.local, r.trust, r.seals, r.peers, r.checkKeys)
 	r.places = places.New(&r.state.StoredVisits, r.local, r.findings, r.trust, r.peers, r.editions, r.cfg.Observer)
 	r.envelopes = envelopes.New(r.local, r.trust, r.peers, r.places, r.cfg.Rand)
-	r.boxes = boxes.New(&r.state.StoredBoxes, r.local, r.trust, r.peers, r.gate, r.places, r.cfg.Observer)
-	r.strangers = strangers.New(&r.state.StoredOutsiders, r.local, r.trust, r.peers, r.gate, r.boxes, r.cfg.Observer)
+	r.boxes = boxes.New(&r.state.StoredBoxes, r.local, r.peers, r.cfg.Observer)
+	r.unread = unread.New(&r.state.StoredUnread, r.local, r.trust, r.peers, r.gate, r.places, &r.state.StoredBoxes, r.cfg.Observer)
+	r.strangers = strangers.New(&r.state.StoredOutsiders, r.local, r.trust, r.peers, r.gate, r.unread, r.cfg.Observer)
 	r.basis = basis.New(&r.state.StoredDebts, r.local, r.trust, r.checkpoints, r.lineage, r.access)
 	r.unfinished = unfinished.New(r.local, r.findings, r.trust, r.peers, r.checkpoints, r.basis)
 	r.current = current.New(
@@ -75,12 +81,14 @@ func (r *Replica) connectParts() {
 	)
 	r.stock = stock.New(r.local, r.seals, r.checkpoints, r.attic, r.editions, r.access, r.carried, r.basis)
 	r.readback = readback.New(r.local, r.trust, r.checkpoints, r.editions, r.stock, r.advanced)
-	r.contact = contact.New(r.local, r.trust, r.seals, r.peers, r.checkpoints, r.stock)
+	r.contact = contact.New(r.local, r.trust, r.peers, r.checkpoints, r.stock)
+	r.joining = joining.New(r.local, r.trust, r.seals, r.peers, r.checkpoints, r.stock)
+	r.branches = branches.New(r.local, r.peers)
 	r.alarms = alarms.New(r.local, r.findings, r.trust, r.seals, r.peers, r.checkpoints, r.places, r.contact, r.cfg.Observer)
 	r.rollback = rollback.New(
-		&r.state.StoredCounters, r.local, r.findings, r.trust, r.peers, r.boxes, r.current, r.contact, r.alarms, r.cfg.Rand,
-		r.cfg.Observer,
+		&r.state.StoredCounters, r.local, r.findings, r.trust, r.peers, r.boxes, r.current, r.contact, r.alarms, r.cfg.Rand, r.cfg.Observer,
 	)
+	r.statements = statements.New(r.local, r.trust, r.peers, r.checkpoints, r.editions, r.stock, r.joining, r.rollback, r.cfg.Beacon)
 	r.reader = replay.New(r.local, r.trust, r.checkpoints, r.lineage, r.access, r.current, &r.keys)
 	r.final = final.New(r.local, r.seals, r.checkpoints, r.lineage, r.attic, r.timeline, r.access, r.reader, &r.keys, r.cfg.Rand)
 	r.checker = verdict.New(r.local, r.findings, r.trust, r.checkpoints, r.lineage, r.basis, r.reader, r.final)
@@ -89,35 +97,32 @@ func (r *Replica) connectParts() {
 	)
 	r.offers = offers.New(r.local, r.trust, r.seals, r.peers, r.checkpoints, r.stock, r.contact, r.rollback, r.acks)
 	r.removals = removal.New(
-		&r.state.StoredJudgement, r.local, r.trust, r.seals, r.peers, r.checkpoints, r.lineage, r.strangers, r.current, r.contact,
-		r.offers,
+		&r.state.StoredJudgement, r.local, r.trust, r.seals, r.peers, r.checkpoints, r.lineage, r.strangers, r.current, r.contact, r.offers,
 	)
 	r.listener = hearing.New(r.local, r.findings, r.trust, r.peers, r.checkpoints, r.contact, r.alarms, r.rollback, r.cfg.Observer, r.stamp)
-	r.letters = letters.New(
-		&r.state.StoredStrangers, r.local, r.trust, r.peers, r.editions, r.gate, r.places, r.envelopes, r.strangers, r.offers, r.cfg.Seal,
-		services{r},
-	)
+	r.letters = letters.New(r.local, r.trust, r.editions, r.places, r.envelopes, r.offers, r.cfg.Seal, services{r})
+	r.meeting = meeting.New(&r.state.StoredStrangers, r.local, r.trust, r.peers, r.gate, r.envelopes, r.strangers, r.offers, services{r})
 	r.status = status.New(
-		r.local, r.trust, r.peers, r.checkpoints, r.lineage, r.access, r.carried, r.boxes, r.strangers, r.basis, r.unfinished, r.current,
-		r.stock, r.contact, r.acks, services{r},
+		r.local, r.trust, r.peers, r.checkpoints, r.lineage, r.access, r.carried, r.unread, r.strangers, r.basis, r.unfinished, r.current,
+		r.stock, r.contact, r.joining, r.acks, services{r},
 	)
 	r.auditor = backup.New(r.local, r.trust, r.checkpoints, r.gate)
 	r.eraser = erase.New(
-		r.local, r.trust, r.peers, r.checkpoints, r.lineage, r.attic, r.timeline, r.basis, r.unfinished, r.current, r.stock, r.readback, r.reader, r.final,
-		r.acks, services{r},
+		r.local, r.trust, r.peers, r.checkpoints, r.lineage, r.attic, r.timeline, r.basis, r.unfinished, r.current, r.stock, r.readback,
+		r.reader, r.final, r.acks, services{r},
 	)
 	r.past = past.New(r.local, r.trust, r.seals, r.checkpoints, r.lineage, r.gate, r.reader, r.final, &r.keys, r.Records)
 	r.rejoiner = rejoin.New(
-		r.local, r.trust, r.checkpoints, r.lineage, r.attic, r.timeline, r.carried, r.gate, r.boxes, r.current, r.stock, r.readback, r.contact, r.rollback,
-		r.reader, r.final, r.eraser, &r.keys, r.cfg.Rand, r.cfg.Seal, services{r},
+		r.local, r.trust, r.checkpoints, r.lineage, r.attic, r.timeline, r.carried, r.gate, r.unread, r.current, r.stock, r.readback, r.joining,
+		r.rollback, r.reader, r.final, r.eraser, &r.keys, r.cfg.Rand, r.cfg.Seal, services{r},
 	)
 	r.repairer = repair.New(
 		&r.state.StoredHoles, r.local, r.findings, r.trust, r.peers, r.checkpoints, r.lineage, r.timeline, r.access, r.basis, r.current,
 		r.stock, r.contact, r.reader, r.final, r.eraser, r.past, r.rejoiner, r.cfg.Rand, services{r},
 	)
 	r.summaries = summary.New(
-		&r.state.StoredFailure, r.local, r.trust, r.seals, r.peers, r.checkpoints, r.lineage, r.carried, r.basis, r.unfinished,
-		r.current, r.contact, r.reader, r.final, r.status, r.repairer, &r.keys, r.cfg.Rand, r.cfg.Observer, services{r},
+		&r.state.StoredFailure, r.local, r.trust, r.seals, r.peers, r.checkpoints, r.lineage, r.carried, r.basis, r.unfinished, r.current,
+		r.contact, r.reader, r.final, r.status, r.repairer, &r.keys, r.cfg.Rand, r.cfg.Observer, services{r},
 	)
 	r.aside = aside.New(
 		r.local, r.trust, r.checkpoints, r.lineage, r.attic, r.basis, r.current, r.stock, r.reader, r.final, r.checker, r.status, r.eraser,

@@ -10,14 +10,11 @@ import (
 // Peer is another paired device.
 type Peer = peers.Peer
 
-// Peers returns the other paired devices, in order of ID. The caller must not change the slice.
-func (r *Replica) Peers() []*peers.Peer { return r.peers.All() }
-
 // listPeers brings the peers in line with the roster.
 func (r *Replica) listPeers() {
 	var all, admitted []*peers.Peer
 	for _, m := range r.trust.Roster().Members {
-		if !m.Paired() || m.Paper || m.ID == r.local.ID || !r.contact.Heeds(m) {
+		if !m.Paired() || m.Paper || m.ID == r.local.ID || !r.joining.Heeds(m) {
 			continue
 		}
 		p := r.peers.Get(m.ID)

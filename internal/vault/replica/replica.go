@@ -46,13 +46,17 @@ import (
 	"keystead.example/keystead/internal/vault/old/repair"
 	"keystead.example/keystead/internal/vault/old/seals"
 	"keystead.example/keystead/internal/vault/peering/acks"
+	"keystead.example/keystead/internal/vault/peering/branches"
 	"keystead.example/keystead/internal/vault/peering/contact"
 	"keystead.example/keystead/internal/vault/peering/envelopes"
 	"keystead.example/keystead/internal/vault/peering/hearing"
+	"keystead.example/keystead/internal/vault/peering/joining"
 	"keystead.example/keystead/internal/vault/peering/letters"
 	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/peering/meeting"
 	"keystead.example/keystead/internal/vault/peering/offers"
 	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/peering/statements"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/recovery/backup"
 	"keystead.example/keystead/internal/vault/recovery/carried"
@@ -64,6 +68,7 @@ import (
 	"keystead.example/keystead/internal/vault/servers/boxes"
 	"keystead.example/keystead/internal/vault/servers/editions"
 	"keystead.example/keystead/internal/vault/servers/places"
+	"keystead.example/keystead/internal/vault/servers/unread"
 	"keystead.example/keystead/internal/vault/timeline"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -113,8 +118,6 @@ type Transaction struct {
 
 // Replica is one device's copy of one vault.
 type Replica struct {
-	// Reach goes into statements: how far down the ranks of servers the device has had to go.
-	Reach uint8
 	views
 
 	cfg Config
@@ -123,7 +126,6 @@ type Replica struct {
 	link  *crypt.Link
 	state state
 
-	said        *format.SignedStatement
 	unenacted   []*format.Revision
 	wasInformed bool            // at the last Upkeep
 	lastOutlook contact.Outlook // at the last Upkeep
@@ -149,6 +151,7 @@ type Replica struct {
 	places      *places.Places
 	envelopes   *envelopes.Post
 	boxes       *boxes.Boxes
+	unread      *unread.Deposits
 	strangers   *strangers.List
 	basis       *basis.Judge
 	unfinished  *unfinished.Edits
@@ -156,8 +159,11 @@ type Replica struct {
 	stock       *stock.Stock
 	readback    *readback.Reader
 	contact     *contact.Contact
+	joining     *joining.Progress
+	branches    *branches.Hinter
 	alarms      *alarms.Raiser
 	rollback    *rollback.Watch
+	statements  *statements.Drafter
 	reader      *replay.Reader
 	final       *final.Line
 	checker     *verdict.Checker
@@ -166,6 +172,7 @@ type Replica struct {
 	removals    *removal.Drafter
 	listener    *hearing.Listener
 	letters     *letters.Writer
+	meeting     *meeting.Writer
 	status      *status.Reporter
 	auditor     *backup.Auditor
 	eraser      *erase.Eraser
@@ -284,7 +291,3 @@ func (r *Replica) Since(wall int64) time.Duration { return r.local.Since(wall) }
 
 // Self returns this device as a member.
 func (r *Replica) Self() *membership.Member { return r.trust.Self() }
-
-// Complete fills in the rows that a statement leaves out, and reports whether it could. It cannot
-// while this device lacks some of the removals, and then leaves the statement as it is.
-func (r *Replica) Complete(s *format.SignedStatement) bool { return r.trust.Complete(s) }

@@ -27,7 +27,7 @@ func TestAVoidRemovalFillsInAStatement(t *testing.T) {
 	if !laptop.Roster().Get(nas.ID()).Paired() || len(laptop.Roster().Acts) != len(tablet.Roster().Acts) {
 		t.Fatal("the laptop does not have the thief's removal as void")
 	}
-	if !laptop.Complete(&stated) || stated.Row(nas.ID()) == nil {
+	if !laptop.Trust.Complete(&stated) || stated.Row(nas.ID()) == nil {
 		t.Error("the void removal does not fill in the row")
 	}
 }

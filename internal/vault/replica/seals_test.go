@@ -162,7 +162,7 @@ func TestASealsJunkDoesNotTakeTheLastOfADisk(t *testing.T) {
 		return phone.tell(laptop, &format.Letter{Revisions: []format.Signed{seal.Raw}})
 	}
 	phone.ok(errors.Join(sign(), sign()))
-	if n := len(laptop.stock.MissingThatFit()); n != seals.UrgentSealChunks {
+	if n := len(laptop.stock.MissingChunks()); n != seals.UrgentSealChunks {
 		t.Errorf("a full disk asks for %d chunks", n)
 	}
 	if err := sign(); !errors.Is(err, trust.ErrSeal) {

@@ -31,7 +31,7 @@ func withoutAttachments(h *format.Header) {
 func TestAHeldAttachmentThatRelease040LeftOutIsBroughtBack(t *testing.T) {
 	laptop, nas, edit := besideAHeldFile(t)
 	laptop.eraser.EraseTo(laptop.checkpoints.Get(laptop.signCheckpoint(withoutAttachments).Hash))
-	if laptop.stock.TakeStock(); laptop.contact.Missing() != 0 {
+	if laptop.stock.TakeStock(); laptop.joining.Missing() != 0 {
 		t.Fatal("the laptop was meant to have stopped asking")
 	}
 	nas.catchUp(laptop)

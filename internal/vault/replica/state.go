@@ -13,11 +13,12 @@ import (
 	"keystead.example/keystead/internal/vault/old/repair"
 	"keystead.example/keystead/internal/vault/peering/acks"
 	"keystead.example/keystead/internal/vault/peering/hearing"
-	"keystead.example/keystead/internal/vault/peering/letters"
+	"keystead.example/keystead/internal/vault/peering/meeting"
 	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/recovery/rollback"
 	"keystead.example/keystead/internal/vault/servers/boxes"
 	"keystead.example/keystead/internal/vault/servers/places"
+	"keystead.example/keystead/internal/vault/servers/unread"
 	"keystead.example/keystead/internal/vault/timeline"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -31,13 +32,14 @@ type state struct {
 	timeline.StoredAge
 	places.StoredVisits
 	boxes.StoredBoxes
+	unread.StoredUnread
 	strangers.StoredOutsiders
 	basis.StoredDebts
 	current.StoredCounts
 	rollback.StoredCounters
 	acks.StoredSeal
 	removal.StoredJudgement
-	letters.StoredStrangers
+	meeting.StoredStrangers
 	repair.StoredHoles
 	summary.StoredFailure
 

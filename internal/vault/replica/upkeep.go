@@ -31,10 +31,10 @@ func (r *Replica) RequestUpkeep() { r.tx.Mark(txn.Upkeep) }
 func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	r.timeline.EndWaiting()
 	r.review()
-	if r.state.Joining != nil && r.contact.Arrived() && r.contact.AwaitedSeals() == 0 {
+	if r.state.Joining != nil && r.joining.Arrived() && r.joining.AwaitedSeals() == 0 {
 		r.state.Joining = nil
 		r.tx.Mark(txn.Records | txn.State)
-		if r.contact.MustSayJoined() {
+		if r.joining.MustSayJoined() {
 			r.advanced() // Only a new statement shows peers that it has joined.
 		}
 	}

@@ -101,7 +101,7 @@ func (mo *Model) NoteUse(d *Device, before *Holdings) {
 	if disk.Checkpoints.Empty() {
 		return
 	}
-	disk.Used = mo.usedIn(d.Core.Replica.Draft(), disk)
+	disk.Used = mo.usedIn(d.Core.Replica.Statements.Draft(), disk)
 	disk.Holes, mo.used[d.ID] = mo.Holes(disk, disk.Used), mo.used[d.ID].Union(disk.Used)
 	for k := range mo.In(disk.Used.Minus(before.Used)) {
 		if slices.ContainsFunc(k.Chunks[:k.Op.Snapshot], func(h format.Hash) bool { return !disk.HasChunk(h) }) {

@@ -29,7 +29,7 @@ func (mo *Model) CheckRecords(d *Device, c *core.Core) (mustWarn bool) {
 	}
 	mo.checkRolls(d, c)
 	state := env.Must(c.Replica.Records())
-	used := mo.usedIn(c.Replica.Draft(), disk)
+	used := mo.usedIn(c.Replica.Statements.Draft(), disk)
 	mo.checkAgreedStands(d, used)
 	holes, omitted := mo.Holes(disk, used), mo.Omitted(disk, c.Replica.ID(), used)
 	old := mo.MergeOld(disk, c.Replica.ID(), disk.Holds, used)

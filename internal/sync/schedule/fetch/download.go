@@ -157,7 +157,7 @@ func (dn *Downloader) stalled(l *lane) bool {
 func (dn *Downloader) Download() {
 	behind := dn.peers.Any(dn.peers.MustFetchFrom)
 	if !behind {
-		dn.replica.Contact.DropHints()
+		dn.replica.Branches.DropHints()
 		dn.chunksHeldAt = 0
 	}
 	for kind := range link.Lanes {

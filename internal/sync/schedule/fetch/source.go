@@ -144,7 +144,7 @@ func (dn *Downloader) racePaths(src *peer.Source) {
 	if !dn.clock.Within(p.SpokeAt, tuning.PaceLife) || busy || !dn.clock.Throttle(&p.RacedAt, tuning.MaxStall) {
 		return
 	}
-	dn.replica.Outdate()
+	dn.replica.Statements.Outdate()
 	letter, _ := dn.x.Greeting(nil, false)
 	dn.links.Broadcast(slices.DeleteFunc(slices.Clone(dn.links.All), func(l *link.Link) bool { return !l.Open }), dn.peers.Seal(letter, nil, p.Known))
 	dn.peers.Expect(p)

@@ -38,7 +38,7 @@ func (dn *Downloader) TakeOffer(p *peer.Peer, m peer.Delivery) {
 		return
 	}
 	l := &dn.lanes[kind]
-	progress := dn.replica.Contact.NoteRepeats(m.Mail) || m.Progress
+	progress := dn.replica.Branches.NoteRepeats(m.Mail) || m.Progress
 	// Every copy of a device answers, and only one may have anything.
 	if !progress && m.Offer == nil && dn.peers.Copied(p) {
 		return
@@ -62,7 +62,7 @@ func (dn *Downloader) takeLateOffer(p *peer.Peer, m peer.Delivery) {
 		}
 		dn.links.AnsweredLate(pull.At)
 		dn.peers.NoteFull(p, m)
-		dn.replica.Contact.NoteRepeats(m.Mail)
+		dn.replica.Branches.NoteRepeats(m.Mail)
 		if p.Pulls[kind].At = 0; m.Offer != nil && p.Offers[kind] == nil {
 			p.Offers[kind] = exchange.NewOffer(m.Mail)
 			dn.HeardOn(p, m.Contact).Retry[kind].At = 0
@@ -183,7 +183,7 @@ func (dn *Downloader) takeItem(src *peer.Source, kind int, item format.Item, dat
 		return
 	}
 	offer.Read(item.ID, page)
-	if dn.replica.Contact.NoteRepeats(page) || page.Progress {
+	if dn.replica.Branches.NoteRepeats(page) || page.Progress {
 		dn.succeed(src, kind)
 	}
 	if page.Progress {

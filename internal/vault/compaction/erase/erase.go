@@ -66,13 +66,13 @@ type Replica interface {
 // New returns a replica's Eraser.
 func New(
 	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic,
-	timeline *timeline.Timeline, basis *basis.Judge, unfinished *unfinished.Edits, current *current.Records, stock *stock.Stock, readback *readback.Reader, reader *replay.Reader, final *final.Line,
-	acks *acks.Acks, replica Replica,
+	timeline *timeline.Timeline, basis *basis.Judge, unfinished *unfinished.Edits, current *current.Records, stock *stock.Stock,
+	readback *readback.Reader, reader *replay.Reader, final *final.Line, acks *acks.Acks, replica Replica,
 ) *Eraser {
 	return &Eraser{
 		local: local, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, attic: attic, timeline: timeline, basis: basis,
-		unfinished: unfinished, current: current, stock: stock, readback: readback, reader: reader, final: final, acks: acks, replica: replica, tx: local.Tx,
-		chunks: local.Chunks,
+		unfinished: unfinished, current: current, stock: stock, readback: readback, reader: reader, final: final, acks: acks, replica: replica,
+		tx: local.Tx, chunks: local.Chunks,
 	}
 }
 

@@ -31,8 +31,8 @@ func TestAFileThatAPeerGotAfterSayingThatItLackedItIsKept(t *testing.T) {
 	for _, h := range scan {
 		nas.TakeChunks(phone.Readback.ChunkData(h))
 	}
-	if nas.Step(); nas.Contact.Missing() > 0 {
-		t.Fatalf("the NAS lacks %d items", nas.Contact.Missing())
+	if nas.Step(); nas.Newcomers.Missing() > 0 {
+		t.Fatalf("the NAS lacks %d items", nas.Newcomers.Missing())
 	}
 	laptop.Put("junk")
 	laptop.Purge("junk")

@@ -34,8 +34,8 @@ func New(
 	local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, editions *editions.Lists, stock *stock.Stock, advanced func(),
 ) *Reader {
 	return &Reader{
-		local: local, trust: trust, checkpoints: checkpoints, editions: editions, stock: stock, advanced: advanced,
-		chunks: local.Chunks, tx: local.Tx,
+		local: local, trust: trust, checkpoints: checkpoints, editions: editions, stock: stock, advanced: advanced, chunks: local.Chunks,
+		tx: local.Tx,
 	}
 }
 

@@ -46,8 +46,9 @@ func (st *Stock) missingInSnapshots() []format.Hash {
 	return slices.DeleteFunc(slices.Clone(st.chunks.Missing()), func(h format.Hash) bool { return !urgent[h] && !st.seals.UrgentInSeal(h) })
 }
 
-// MissingThatFit leaves out no attachment while any would fit, since those that it kept might be the lost ones.
-func (st *Stock) MissingThatFit() []format.Hash {
+// MissingChunks lists the chunks that this device lacks and has room for, in the order to ask for them.
+// It leaves out no attachment while any would fit, since those that it kept might be the lost ones.
+func (st *Stock) MissingChunks() []format.Hash {
 	if len(st.chunks.Missing()) == 0 || st.ChunksThatFit() > 0 {
 		return st.chunks.Missing()
 	}
@@ -71,7 +72,7 @@ func (st *Stock) ThatFit(items []format.Item) []format.Item {
 }
 
 // WaitsForRoom reports whether part of an attachment is missing, and no more of any will fit.
-func (st *Stock) WaitsForRoom() bool { return len(st.MissingThatFit()) < len(st.chunks.Missing()) }
+func (st *Stock) WaitsForRoom() bool { return len(st.MissingChunks()) < len(st.chunks.Missing()) }
 
 // TakeRoom reports whether a chunk that has come may be stored, and if so counts it.
 func (st *Stock) TakeRoom(h format.Hash, size int) bool {

@@ -49,6 +49,3 @@ func (st *Stock) HasChunksFor(p *peers.Peer) bool {
 			return (k.Author == p.ID || listed) && (slices.ContainsFunc(k.Chunks, offered) || slices.ContainsFunc(k.Indexed, offered))
 		})
 }
-
-// MissingChunks lists the chunks that this device lacks and has room for, in the order to ask for them.
-func (st *Stock) MissingChunks() []format.Hash { return st.MissingThatFit() }

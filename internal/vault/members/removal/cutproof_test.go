@@ -60,8 +60,8 @@ func TestLinksDoNotCrowdRemovalsOutOfALetter(t *testing.T) {
 		laptop.Removes(s.ID())
 	}
 	laptop.TellRemovals(sleeper)
-	if len(sleeper.Peers()) != 1 {
-		t.Errorf("one letter has left %d peers", len(sleeper.Peers()))
+	if len(sleeper.Peers.All()) != 1 {
+		t.Errorf("one letter has left %d peers", len(sleeper.Peers.All()))
 	}
 }
 

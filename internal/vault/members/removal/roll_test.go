@@ -40,8 +40,8 @@ func TestOfTwoRecoveriesFromOneBackupNeitherStandsUntilAThird(t *testing.T) {
 		replicatest.Meet(owners, d[1])
 		for _, on := range []*replicatest.Device{owners, d[1]} {
 			on.Expect("bank")
-			if on.ExpectNo("evil"); len(on.Peers()) != 1 || !on.Self().Paired() || on.AlarmsOfCrossedRolls() {
-				t.Errorf("%s has %d peers, is out, or has an alarm", on.Self().Name, len(on.Peers()))
+			if on.ExpectNo("evil"); len(on.Peers.All()) != 1 || !on.Self().Paired() || on.AlarmsOfCrossedRolls() {
+				t.Errorf("%s has %d peers, is out, or has an alarm", on.Self().Name, len(on.Peers.All()))
 			}
 		}
 	}
@@ -55,7 +55,7 @@ func TestCrossedRollsWithOneListRaiseNoAlarm(t *testing.T) {
 	replicatest.Meet(d[:2]...)
 	tablet, _ := d[0].Invite("tablet")
 	replicatest.Meet(d[0], d[1], tablet)
-	if d[1].ExpectQuiet(); d[1].Peer(tablet) == nil || len(tablet.Peers()) != 2 {
+	if d[1].ExpectQuiet(); d[1].Peer(tablet) == nil || len(tablet.Peers.All()) != 2 {
 		t.Error("a device that was paired after both is no peer")
 	}
 }
@@ -199,8 +199,8 @@ func TestANewcomerJoinsAVaultWithRollsByAShortWelcome(t *testing.T) {
 	}
 	phone, _ := laptop.Invite("phone")
 	replicatest.Meet(laptop, phone, nas)
-	if phone.Expect("0", "1"); phone.Joining() || len(phone.Peers()) != 2 || nas.Peer(phone) == nil {
-		t.Errorf("the phone is joining, or has %d peers", len(phone.Peers()))
+	if phone.Expect("0", "1"); phone.Joining() || len(phone.Peers.All()) != 2 || nas.Peer(phone) == nil {
+		t.Errorf("the phone is joining, or has %d peers", len(phone.Peers.All()))
 	}
 }
 

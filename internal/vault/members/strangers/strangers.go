@@ -8,7 +8,7 @@ import (
 	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/peering/mail"
 	"keystead.example/keystead/internal/vault/peering/peers"
-	"keystead.example/keystead/internal/vault/servers/boxes"
+	"keystead.example/keystead/internal/vault/servers/unread"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -18,7 +18,7 @@ type List struct {
 	trust    *trust.Acts
 	peers    *peers.List
 	gate     *mail.Gate
-	boxes    *boxes.Boxes
+	unread   *unread.Deposits
 	observer Observer
 	tx       *txn.Tx
 
@@ -38,10 +38,8 @@ type StoredOutsiders struct {
 
 // New returns a replica's List.
 func New(
-	state *StoredOutsiders, local *local.Store, trust *trust.Acts, peers *peers.List, gate *mail.Gate, boxes *boxes.Boxes,
+	state *StoredOutsiders, local *local.Store, trust *trust.Acts, peers *peers.List, gate *mail.Gate, unread *unread.Deposits,
 	observer Observer,
 ) *List {
-	return &List{
-		state: state, local: local, trust: trust, peers: peers, gate: gate, boxes: boxes, observer: observer, tx: local.Tx,
-	}
+	return &List{state: state, local: local, trust: trust, peers: peers, gate: gate, unread: unread, observer: observer, tx: local.Tx}
 }

@@ -56,7 +56,7 @@ type Candidate struct {
 func (sl *List) candidateIn(offered []*format.Revision, id format.DeviceID) (c Candidate, waits bool) {
 	acts, roster := sl.gate.Trial(&mail.Mail{ParsedActs: offered}, mail.IsIntact)
 	m := roster.Get(id)
-	if len(acts) == 0 || m == nil || sl.trust.Roster().Get(id).Paired() || len(roster.Reaching(m)) > 0 || sl.boxes.WasOwnKey(m.LinkDH) {
+	if len(acts) == 0 || m == nil || sl.trust.Roster().Get(id).Paired() || len(roster.Reaching(m)) > 0 || sl.unread.WasOwnKey(m.LinkDH) {
 		return c, false
 	}
 	return Candidate{m, acts}, roster.Rolls() == nil || slices.Contains(roster.Missed(), m)
@@ -122,7 +122,7 @@ func (sl *List) Candidates() (waiting []Candidate) {
 func (sl *List) Unapproved() (members []*membership.Member) {
 	// Where the paper key was used, the owner is also asked about those that a peer has passed on.
 	if slices.ContainsFunc(sl.trust.Roster().Rolls(), func(a *format.Revision) bool { return sl.trust.Roster().Folder(sl.trust.Self())[*a.Op.Target] }) {
-		members = slices.DeleteFunc(sl.trust.Roster().Missed(), func(m *membership.Member) bool { return sl.boxes.WasOwnKey(m.LinkDH) })
+		members = slices.DeleteFunc(sl.trust.Roster().Missed(), func(m *membership.Member) bool { return sl.unread.WasOwnKey(m.LinkDH) })
 	}
 	for _, c := range sl.Candidates() {
 		if !slices.ContainsFunc(members, func(m *membership.Member) bool { return m.ID == c.ID }) {

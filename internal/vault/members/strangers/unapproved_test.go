@@ -50,8 +50,8 @@ func TestADeviceThatARollHasMissedWaitsUnderAnyKeys(t *testing.T) {
 		}
 		approves(recovered, phone.ID())
 		replicatest.Meet(recovered, phone)
-		if recovered.ExpectWaiting(); len(recovered.Peers()) != 2 || phone.Peer(recovered) == nil {
-			t.Errorf("after %d renewals and the approval, it has %d peers", renewals, len(recovered.Peers()))
+		if recovered.ExpectWaiting(); len(recovered.Peers.All()) != 2 || phone.Peer(recovered) == nil {
+			t.Errorf("after %d renewals and the approval, it has %d peers", renewals, len(recovered.Peers.All()))
 		}
 		recovered.Expect("first", "last")
 	}

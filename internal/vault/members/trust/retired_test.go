@@ -24,7 +24,7 @@ func TestRemovalsAheadOfTheirAdmissionsFillInAStatement(t *testing.T) {
 	}
 	laptop.Restate()
 	stated := *laptop.Statement()
-	if stated.Statement.Row(retired[0]) != nil || sleeper.Complete(&stated) {
+	if stated.Statement.Row(retired[0]) != nil || sleeper.Trust.Complete(&stated) {
 		t.Fatal("the statement leaves nothing out")
 	}
 
@@ -33,7 +33,7 @@ func TestRemovalsAheadOfTheirAdmissionsFillInAStatement(t *testing.T) {
 	if sleeper.Roster().Get(retired[0]) != nil {
 		t.Fatal("the admission has come too")
 	}
-	if !sleeper.Complete(&stated) || stated.Row(retired[0]) == nil {
+	if !sleeper.Trust.Complete(&stated) || stated.Row(retired[0]) == nil {
 		t.Error("the removals do not fill in the first guest's row")
 	}
 }

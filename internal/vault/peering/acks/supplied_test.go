@@ -24,7 +24,7 @@ func besideALostAttachment(t *testing.T) (laptop, desktop *replicatest.Device) {
 	laptop.Aside.WriteCheckpoint()
 	laptop.Step()
 	replicatest.Meet(laptop, desktop)
-	if laptop.Attic.Lasts() == 0 || desktop.Attic.Lasts() != 0 || laptop.Contact.Missing() == 0 {
+	if laptop.Attic.Lasts() == 0 || desktop.Attic.Lasts() != 0 || laptop.Newcomers.Missing() == 0 {
 		t.Fatal("the laptop alone should have erased, and lack the attachment")
 	}
 	return laptop, desktop

@@ -1,15 +1,16 @@
-// Package contact says how a device stands to its peers: who has something that it lacks, who is silent, and whether a newcomer
-// has arrived. A peer may stay away for good, so every wait for one has an end.
+// Package contact says how a device stands to its peers: who has something that it lacks, and who is silent.
+// A peer may stay away for good, so every wait for one has an end.
 package contact
 
 import (
+	"slices"
+
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/compaction/checkpoint"
 	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/content/stock"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/old/seals"
 	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
@@ -17,22 +18,15 @@ import (
 type Contact struct {
 	local       *local.Store
 	trust       *trust.Acts
-	seals       *seals.Reader
 	peers       *peers.List
 	checkpoints *checkpoint.Set
 	stock       *stock.Stock
 	chunks      *chunks.Set
-
-	hints []format.Ref
 }
 
 // New returns a replica's Contact.
-func New(
-	local *local.Store, trust *trust.Acts, seals *seals.Reader, peers *peers.List, checkpoints *checkpoint.Set, stock *stock.Stock,
-) *Contact {
-	return &Contact{
-		local: local, trust: trust, seals: seals, peers: peers, checkpoints: checkpoints, stock: stock, chunks: local.Chunks,
-	}
+func New(local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, stock *stock.Stock) *Contact {
+	return &Contact{local: local, trust: trust, peers: peers, checkpoints: checkpoints, stock: stock, chunks: local.Chunks}
 }
 
 // Informed reports whether this device is in touch, or has no peer, and lacks no act that it can still expect.
@@ -66,4 +60,11 @@ func (ct *Contact) MustFetchFrom(p *peers.Peer) bool {
 func (ct *Contact) Awaits(id format.DeviceID) bool {
 	p := ct.peers.Get(id)
 	return p != nil && ct.MustFetchFrom(p)
+}
+
+// MayLackActsOf reports whether whoever made a statement may have acts or checkpoints that are not stored here.
+func (ct *Contact) MayLackActsOf(s *format.SignedStatement) bool {
+	return s.Roster != ct.trust.Roster().Digest || !ct.local.Graph.HoldsAll(s.Frontier()) && slices.ContainsFunc(s.Bases, func(h format.Digest) bool {
+		return !slices.ContainsFunc(ct.checkpoints.All(), func(k *checkpoint.Checkpoint) bool { return k.Hash.Short() == h })
+	})
 }

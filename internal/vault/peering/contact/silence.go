@@ -7,9 +7,6 @@ import (
 	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
-// LongSilent reports whether no word of a peer has come for a week.
-func (ct *Contact) LongSilent(p *peers.Peer) bool { return ct.peers.IsAbsent(p) }
-
 // Overdue reports whether a peer has been silent for longer than is ordinary, or
 // than it promised.
 func (ct *Contact) Overdue(p *peers.Peer) bool {

@@ -38,8 +38,8 @@ func checkOldVault(t *testing.T, v *replicatest.Vault, sponsor, other *replicate
 	for _, d := range []*replicatest.Device{sponsor, other, newcomer, newcomer.Reopened()} {
 		d.Expect(append(paths, "new")...)
 		d.ExpectQuiet()
-		if d.Acks.LocalOnly() != 0 || d.Graph().Head() != sponsor.Graph().Head() || len(d.Peers()) != 2 {
-			t.Errorf("%s has %d edits local-only and %d peers, or another head", d.Self().Name, d.Acks.LocalOnly(), len(d.Peers()))
+		if d.Acks.LocalOnly() != 0 || d.Graph().Head() != sponsor.Graph().Head() || len(d.Peers.All()) != 2 {
+			t.Errorf("%s has %d edits local-only and %d peers, or another head", d.Self().Name, d.Acks.LocalOnly(), len(d.Peers.All()))
 		}
 	}
 	statement, perDevice := len(newcomer.Statement().Raw), replicatest.ActBytes(newcomer) / *turnover

@@ -13,7 +13,7 @@ func TestOnlyAPeersOwnLaterStatementCounts(t *testing.T) {
 	passOn := func(s *format.SignedStatement) { thief.Send(laptop, &format.Letter{Gossip: [][]byte{s.Raw}}) }
 	earlier := phone.Statement()
 	phone.Restate()
-	latest, next := phone.Statement(), phone.Draft()
+	latest, next := phone.Statement(), phone.Statements.Draft()
 	next.Counter++
 
 	passOn(latest)

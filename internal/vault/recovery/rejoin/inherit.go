@@ -30,7 +30,7 @@ func (rj *Rejoiner) CanBequeath() error {
 func (rj *Rejoiner) Inherit(earlier View, commit func([]kv.Write) error) error {
 	old := earlier.rejoiner()
 	old.replica.Review()
-	rj.boxes.SucceedKeys(old.boxes.OwnLinkKeys(), old.ownLeases())
+	rj.unread.SucceedKeys(old.unread.OwnLinkKeys(), old.ownLeases())
 	keys := old.InheritedKeys(old.replica.Secrets())
 	spare := crypt.NewSecret(rj.rand)
 	keys[spare.ID()] = spare
@@ -245,7 +245,7 @@ func (rj *Rejoiner) sealedCarriedEdits() (edits []carried.Entry, summarizers []f
 // under it shows more than this store has. But a store that was put back or copied has leapt past another's counters.
 func (rj *Rejoiner) ownLeases() map[format.DeviceID]uint64 {
 	leases := map[format.DeviceID]uint64{}
-	maps.Copy(leases, rj.boxes.FormerLeases())
+	maps.Copy(leases, rj.unread.FormerLeases())
 	if !rj.local.IsRestored() && !rj.rollback.MetCopy() {
 		leases[rj.local.ID] = rj.rollback.Lease()
 	}

@@ -23,14 +23,14 @@ import (
 	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/old/lineage"
-	"keystead.example/keystead/internal/vault/peering/contact"
+	"keystead.example/keystead/internal/vault/peering/joining"
 	"keystead.example/keystead/internal/vault/peering/mail"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/copying"
 	"keystead.example/keystead/internal/vault/recovery/carried"
 	"keystead.example/keystead/internal/vault/recovery/rollback"
-	"keystead.example/keystead/internal/vault/servers/boxes"
+	"keystead.example/keystead/internal/vault/servers/unread"
 	"keystead.example/keystead/internal/vault/timeline"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -45,11 +45,11 @@ type Rejoiner struct {
 	timeline    *timeline.Timeline
 	carried     *carried.List
 	gate        *mail.Gate
-	boxes       *boxes.Boxes
+	unread      *unread.Deposits
 	current     *current.Records
 	stock       *stock.Stock
 	readback    *readback.Reader
-	contact     *contact.Contact
+	joining     *joining.Progress
 	rollback    *rollback.Watch
 	reader      *replay.Reader
 	final       *final.Line
@@ -77,14 +77,15 @@ type Replica interface {
 
 // New returns a replica's Rejoiner.
 func New(
-	local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic, timeline *timeline.Timeline,
-	carried *carried.List, gate *mail.Gate, boxes *boxes.Boxes, current *current.Records, stock *stock.Stock, readback *readback.Reader, contact *contact.Contact, rollback *rollback.Watch,
-	reader *replay.Reader, final *final.Line, eraser *erase.Eraser, keys *keys.Ring, rand io.Reader, seal crypt.SealFunc, replica Replica,
+	local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic,
+	timeline *timeline.Timeline, carried *carried.List, gate *mail.Gate, unread *unread.Deposits, current *current.Records,
+	stock *stock.Stock, readback *readback.Reader, joining *joining.Progress, rollback *rollback.Watch, reader *replay.Reader,
+	final *final.Line, eraser *erase.Eraser, keys *keys.Ring, rand io.Reader, seal crypt.SealFunc, replica Replica,
 ) *Rejoiner {
 	return &Rejoiner{
 		local: local, trust: trust, checkpoints: checkpoints, lineage: lineage, attic: attic, timeline: timeline, carried: carried, gate: gate,
-		boxes: boxes, current: current, stock: stock, readback: readback, contact: contact, rollback: rollback, reader: reader, final: final, eraser: eraser,
-		keys: keys, rand: rand, seal: seal, replica: replica, tx: local.Tx, chunks: local.Chunks,
+		unread: unread, current: current, stock: stock, readback: readback, joining: joining, rollback: rollback, reader: reader, final: final,
+		eraser: eraser, keys: keys, rand: rand, seal: seal, replica: replica, tx: local.Tx, chunks: local.Chunks,
 	}
 }
 
@@ -406,7 +407,7 @@ func (rj *Rejoiner) linkCopies(before, c Copied, of *carried.Entry) {
 
 // showJoined has such a device sign an empty hand-over, which reaches peers as any revision does.
 func (rj *Rejoiner) showJoined() {
-	if rj.contact.LacksOwnAdmission() && rj.local.Graph.Top(rj.local.ID) == 0 && !rj.carried.HandingOver() && !rj.local.IsRestored() && rj.replica.Writable() == nil {
+	if rj.joining.LacksOwnAdmission() && rj.local.Graph.Top(rj.local.ID) == 0 && !rj.carried.HandingOver() && !rj.local.IsRestored() && rj.replica.Writable() == nil {
 		err := rj.replica.ShareKeys(false) // Upkeep puts grants off during a transfer, and the device may be locked before that ends.
 		if err == nil {
 			err = (&HandOver{Rejoiner: rj}).announce()

@@ -16,7 +16,7 @@ func TestAFoldersUnsentEditIsHandedOverAndHeldIfItsDeviceWasRemoved(t *testing.T
 	laptop.Removes(phone.ID())
 
 	again, _ := laptop.Invite("again")
-	v.OK(again.Rejoiner.Inherit(phone.Replica.Rejoiner, func(writes []kv.Write) error { again.Disk.Apply(writes...); return nil }))
+	v.OK(again.Rejoiner.Inherit(phone.Rejoiner, func(writes []kv.Write) error { again.Disk.Apply(writes...); return nil }))
 	again.Step()
 	if again = again.Reopened(); !again.Carried.HandingOver() {
 		t.Fatal("a restart has ended the hand-over")

@@ -82,8 +82,8 @@ func (d *Device) FetchAll(from *Device) {
 		chunks = append(chunks, from.Readback.ChunkData(h))
 	}
 	d.TakeChunks(chunks...)
-	if d.Step(); d.Contact.Missing() > 0 {
-		d.World.Fatalf("%s lacks %d items", d.Self().Name, d.Contact.Missing())
+	if d.Step(); d.Newcomers.Missing() > 0 {
+		d.World.Fatalf("%s lacks %d items", d.Self().Name, d.Newcomers.Missing())
 	}
 }
 
@@ -229,7 +229,7 @@ func WithMail(t *testing.T, n int) []*Device {
 }
 
 func (d *Device) SendDismissal(to *Device) {
-	m, err := to.Envelopes.Open(d.Letters.Dismissal(to.Keys.Identity.LinkDH, d.Roster().Get(to.ID()).Removals))
+	m, err := to.Envelopes.Open(d.Meeting.Dismissal(to.Keys.Identity.LinkDH, d.Roster().Get(to.ID()).Removals))
 	if d.World.OK(err); to.Vet(m, true) {
 		to.Take(m)
 	}
@@ -345,7 +345,7 @@ func (d *Device) BackupFor(name string) *Device {
 
 // ShowsChain sends all of a device's admissions, in pages if they are many, and its removals.
 func (d *Device) ShowsChain(to *Device) {
-	for _, page := range d.Letters.ChainPages([]*replica.Peer{peers.Asker(new(format.SignedStatement), nil)}) {
+	for _, page := range d.Meeting.ChainPages([]*replica.Peer{peers.Asker(new(format.SignedStatement), nil)}) {
 		m, err := to.Envelopes.Open(d.Envelopes.Seal(page, to.Keys.Identity.LinkDH))
 		d.World.OK(err)
 		if to.Gate.IsChainPage(m) {

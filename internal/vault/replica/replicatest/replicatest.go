@@ -163,8 +163,8 @@ func (d *Device) Send(to *Device, letter *format.Letter) []error {
 }
 
 func (d *Device) Peer(of *Device) *replica.Peer {
-	if i := slices.IndexFunc(d.Peers(), func(p *replica.Peer) bool { return p.ID == of.ID() }); i >= 0 {
-		return d.Peers()[i]
+	if i := slices.IndexFunc(d.Peers.All(), func(p *replica.Peer) bool { return p.ID == of.ID() }); i >= 0 {
+		return d.Peers.All()[i]
 	}
 	return nil
 }

@@ -20,10 +20,11 @@ import (
 	"keystead.example/keystead/internal/vault/old/lineage"
 	"keystead.example/keystead/internal/vault/peering/acks"
 	"keystead.example/keystead/internal/vault/peering/contact"
+	"keystead.example/keystead/internal/vault/peering/joining"
 	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/recovery/carried"
-	"keystead.example/keystead/internal/vault/servers/boxes"
+	"keystead.example/keystead/internal/vault/servers/unread"
 )
 
 // Reporter describes one device.
@@ -35,13 +36,14 @@ type Reporter struct {
 	lineage     *lineage.Cuts
 	access      *access.Keys
 	carried     *carried.List
-	boxes       *boxes.Boxes
+	unread      *unread.Deposits
 	strangers   *strangers.List
 	basis       *basis.Judge
 	unfinished  *unfinished.Edits
 	current     *current.Records
 	stock       *stock.Stock
 	contact     *contact.Contact
+	joining     *joining.Progress
 	acks        *acks.Acks
 	replica     Replica
 }
@@ -56,13 +58,13 @@ type Replica interface {
 // New returns a replica's Reporter.
 func New(
 	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *lineage.Cuts, access *access.Keys,
-	carried *carried.List, boxes *boxes.Boxes, strangers *strangers.List, basis *basis.Judge, unfinished *unfinished.Edits, current *current.Records, stock *stock.Stock,
-	contact *contact.Contact, acks *acks.Acks, replica Replica,
+	carried *carried.List, unread *unread.Deposits, strangers *strangers.List, basis *basis.Judge, unfinished *unfinished.Edits,
+	current *current.Records, stock *stock.Stock, contact *contact.Contact, joining *joining.Progress, acks *acks.Acks, replica Replica,
 ) *Reporter {
 	return &Reporter{
-		local: local, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, access: access, carried: carried, boxes: boxes,
-		strangers: strangers, basis: basis, unfinished: unfinished, current: current, stock: stock, contact: contact, acks: acks,
-		replica: replica,
+		local: local, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, access: access, carried: carried, unread: unread,
+		strangers: strangers, basis: basis, unfinished: unfinished, current: current, stock: stock, contact: contact, joining: joining,
+		acks: acks, replica: replica,
 	}
 }
 
@@ -124,7 +126,7 @@ func (rp *Reporter) DeviceStatus(m *membership.Member) DeviceStatus {
 	if p == nil {
 		return d
 	}
-	d.Release, d.Reads, d.Unopened = p.Release, p.Stated.Reads, rp.boxes.LeftUnopened(p)
+	d.Release, d.Reads, d.Unopened = p.Release, p.Stated.Reads, rp.unread.LeftUnopened(p)
 	d.Behind, d.Ahead = rp.local.Graph.Lead(p.Frontier), rp.local.Graph.Lag(p.Frontier)
 	if d.NotUpgraded = rp.peers.NotUpgraded(p); p.Echoed != 0 {
 		d.Heard = time.UnixMilli(p.Heard)

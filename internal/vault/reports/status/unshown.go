@@ -29,7 +29,7 @@ func (rp *Reporter) Unread() Unread {
 	if rp.access.AwaitsKeyOfBase() {
 		keyless = len(rp.checkpoints.Holes().Edits) // The snapshot that has them needs only its key.
 	}
-	if rp.contact.GaveUpOnSponsor() {
+	if rp.joining.GaveUpOnSponsor() {
 		absent++
 	}
 	if rp.current.Merged() {

@@ -1,5 +1,4 @@
-// Package boxes remembers what a device has seen and left in each mailbox. A deposit that it could not open means that it
-// may be behind. Nothing proves such a sign, so each has an end.
+// Package boxes remembers what a device has seen and left in each mailbox.
 package boxes
 
 import (
@@ -9,20 +8,14 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/local"
-	"keystead.example/keystead/internal/vault/members/trust"
-	"keystead.example/keystead/internal/vault/peering/mail"
 	"keystead.example/keystead/internal/vault/peering/peers"
-	"keystead.example/keystead/internal/vault/servers/places"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Boxes is what one device remembers of all its mailboxes.
 type Boxes struct {
 	local    *local.Store
-	trust    *trust.Acts
 	peers    *peers.List
-	gate     *mail.Gate
-	places   *places.Places
 	observer Observer
 	tx       *txn.Tx
 
@@ -38,12 +31,6 @@ type Observer interface {
 // StoredBoxes is this package's share of the stored state.
 type StoredBoxes struct {
 	Boxes map[wire.Name]*Box `cbor:"6,keyasint"`
-	// Doubted is when the latest week began in which strangers' deposits at an earlier address count.
-	Doubted int64 `cbor:"140,keyasint,omitempty"`
-	// FormerKeys are the link keys that the folder had before it was last paired again. The roster may not have them.
-	FormerKeys []format.PublicKey `cbor:"197,keyasint,omitempty"`
-	// FormerLeases are the counters up to which the folder holds all that its identities had before it was paired again.
-	FormerLeases map[format.DeviceID]uint64 `cbor:"231,keyasint,omitempty"`
 	// Undeposited is a counter from which no statement has gone into a mailbox that has no such bound of its own. Zero stands for the one after Lease.
 	Undeposited uint64 `cbor:"241,keyasint,omitempty"`
 	// Outer is when the outer mailboxes were last visited.
@@ -52,16 +39,11 @@ type StoredBoxes struct {
 
 // New returns a replica's Boxes.
 func New(
-	state *StoredBoxes, local *local.Store, trust *trust.Acts, peers *peers.List, gate *mail.Gate, places *places.Places,
+	state *StoredBoxes, local *local.Store, peers *peers.List,
 	observer Observer,
 ) *Boxes {
-	return &Boxes{
-		state: state, local: local, trust: trust, peers: peers, gate: gate, places: places, observer: observer, tx: local.Tx,
-	}
+	return &Boxes{state: state, local: local, peers: peers, observer: observer, tx: local.Tx}
 }
-
-// FormerLeases returns the counters up to which the folder holds all that its earlier identities had.
-func (bx *Boxes) FormerLeases() map[format.DeviceID]uint64 { return bx.state.FormerLeases }
 
 // Box is what a device remembers of one mailbox.
 type Box struct {
@@ -90,6 +72,14 @@ type Box struct {
 	// Withheld has the slots that were shown as expired too soon, until their heads come.
 	Withheld []wire.SlotID `cbor:"520,keyasint,omitempty"`
 	// Earlier releases also used the key 30.
+}
+
+// Unmet is a slot whose head a stranger had sealed to others.
+type Unmet struct {
+	Key     format.PublicKey `cbor:"1,keyasint"`
+	Counter uint64           `cbor:"2,keyasint"`
+	At      int64            `cbor:"3,keyasint"` // when that counter was first seen
+	Place   format.Hash      `cbor:"4,keyasint"`
 }
 
 // NoteWithheld reports whether a slot has come without a head that is owed. It then has

@@ -1,4 +1,4 @@
-package letters_test
+package meeting_test
 
 import (
 	"bytes"
@@ -18,10 +18,10 @@ func TestABundleShowsAStrangerNoAddress(t *testing.T) {
 	}
 	thief.TakeNewKeys()
 	m, err := owner.Envelopes.Open(thief.Envelopes.Seal(new(format.Letter), thief.Keys.Identity.LinkDH))
-	if v.OK(err); !owner.Letters.NoteStranger(m) {
+	if v.OK(err); !owner.Meeting.NoteStranger(m) {
 		t.Fatal("the thief's new key is known")
 	}
-	m, err = thief.Envelopes.Open(owner.Letters.Introduction())
+	m, err = thief.Envelopes.Open(owner.Meeting.Introduction())
 	if v.OK(err); len(m.Acts) == 0 {
 		t.Fatal("the introduction is empty")
 	}

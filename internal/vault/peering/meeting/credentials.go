@@ -1,4 +1,4 @@
-package letters
+package meeting
 
 import (
 	"slices"

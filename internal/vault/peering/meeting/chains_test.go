@@ -1,4 +1,4 @@
-package letters_test
+package meeting_test
 
 import (
 	"crypto/rand"

@@ -1,0 +1,98 @@
+// Package statements drafts what a device says of itself, and keeps the latest that the replica has signed.
+package statements
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/basis"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/content/stock"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/joining"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/recovery/rollback"
+	"keystead.example/keystead/internal/vault/servers/editions"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Drafter drafts one device's statements.
+type Drafter struct {
+	local       *local.Store
+	trust       *trust.Acts
+	peers       *peers.List
+	checkpoints *checkpoint.Set
+	editions    *editions.Lists
+	stock       *stock.Stock
+	joining     *joining.Progress
+	rollback    *rollback.Watch
+	beacon      time.Duration
+
+	last  *format.SignedStatement
+	reach uint8
+}
+
+// New returns a replica's Drafter.
+func New(
+	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, editions *editions.Lists, stock *stock.Stock,
+	joining *joining.Progress, rollback *rollback.Watch, beacon time.Duration,
+) *Drafter {
+	return &Drafter{
+		local: local, trust: trust, peers: peers, checkpoints: checkpoints, editions: editions, stock: stock, joining: joining,
+		rollback: rollback, beacon: beacon,
+	}
+}
+
+// Draft returns what a statement would say now, apart from its stamp.
+func (dr *Drafter) Draft() format.Statement {
+	s := format.Statement{
+		Device: dr.local.ID, Counter: dr.rollback.Counter(), Time: dr.local.Wall,
+		Restored: dr.local.Restored != 0, Reach: dr.reach,
+		Acts: uint32(dr.trust.Count()), Roster: dr.trust.Roster().Digest,
+		Bases: basis.DigestsOf(dr.checkpoints.BasesByNeed()), Uses: basis.DigestsOf(dr.checkpoints.Active()), Holes: dr.checkpoints.Holes().Digest, Reads: format.Protocol,
+		Edition: dr.editions.Serial(),
+	}
+	s.Beacon = uint32(dr.beacon / time.Minute)
+	for _, m := range dr.trust.Roster().Members {
+		row := format.Row{Device: m.ID, Gap: dr.stock.Gap(m.ID), Hole: dr.checkpoints.Holes().Highest[m.ID]}
+		for _, t := range dr.local.Graph.Tips(m.ID) {
+			row.Tips = append(row.Tips, format.Tip{Seq: t.Seq, Hash: t.Hash})
+		}
+		if p := dr.peers.Get(m.ID); p != nil {
+			row.Echo, row.EchoTime, row.EchoStamp = p.Stated.Counter, p.Stated.Time, p.Stated.Stamp
+			row.Diverged = p.Diverged
+		} else if row.Tips == nil && (!m.Paper || row.Gap == 0) && (m.ID != dr.local.ID || !dr.joining.MustSayJoined()) {
+			// The paper key writes no edits, so its row is always free to carry BaseGap.
+			// An empty row about this device says that it has joined, which it can do while locked.
+			continue
+		}
+		s.Rows = append(s.Rows, row)
+	}
+	dr.trust.LeaveOutRetired(&s)
+	return s
+}
+
+// Outdate makes the next statement a new one, with a fresh counter, time and echoes.
+func (dr *Drafter) Outdate() { dr.local.Tx.Mark(txn.Statement) }
+
+// Due reports whether the last statement will not do.
+func (dr *Drafter) Due() bool { return dr.last == nil || dr.local.Tx.Has(txn.Statement) }
+
+// NoteSigned takes the statement that has been made of a Draft.
+func (dr *Drafter) NoteSigned(s *format.SignedStatement) {
+	dr.last = s
+	dr.local.Tx.Clear(txn.Statement)
+}
+
+// Last returns the latest statement signed since the device started, or nil.
+func (dr *Drafter) Last() *format.SignedStatement { return dr.last }
+
+// ForgetLast follows new keys, which have signed none.
+func (dr *Drafter) ForgetLast() { dr.last = nil }
+
+// Reach returns what SetReach was last given.
+func (dr *Drafter) Reach() uint8 { return dr.reach }
+
+// SetReach has later statements say how far down the ranks of servers the device has had to go.
+func (dr *Drafter) SetReach(reach uint8) { dr.reach = reach }

@@ -1,0 +1,47 @@
+// Package unread remembers the deposits that a device has seen in a mailbox and could not open. Each means that it may be
+// behind. Nothing proves such a sign, so each has an end.
+package unread
+
+import (
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/servers/boxes"
+	"keystead.example/keystead/internal/vault/servers/places"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// Deposits are those that one device has not read.
+type Deposits struct {
+	state    *StoredUnread
+	local    *local.Store
+	trust    *trust.Acts
+	peers    *peers.List
+	gate     *mail.Gate
+	places   *places.Places
+	boxes    *boxes.StoredBoxes
+	observer boxes.Observer
+	tx       *txn.Tx
+}
+
+// StoredUnread is this package's share of the stored state.
+type StoredUnread struct {
+	// Doubted is when the latest week began in which strangers' deposits at an earlier address count.
+	Doubted int64 `cbor:"140,keyasint,omitempty"`
+	// FormerKeys are the link keys that the folder had before it was last paired again. The roster may not have them.
+	FormerKeys []format.PublicKey `cbor:"197,keyasint,omitempty"`
+	// FormerLeases are the counters up to which the folder holds all that its identities had before it was paired again.
+	FormerLeases map[format.DeviceID]uint64 `cbor:"231,keyasint,omitempty"`
+}
+
+// New returns a replica's Deposits.
+func New(
+	state *StoredUnread, local *local.Store, trust *trust.Acts, peers *peers.List, gate *mail.Gate, places *places.Places,
+	boxes *boxes.StoredBoxes, observer boxes.Observer,
+) *Deposits {
+	return &Deposits{
+		state: state, local: local, trust: trust, peers: peers, gate: gate, places: places, boxes: boxes, observer: observer, tx: local.Tx,
+	}
+}
