@@ -40,19 +40,6 @@ func (t *Trail) Has(s Step) bool {
 	return ok
 }
 
-// Skips reports whether the trail shows that the step with a digest is not an ancestor of tip.
-func (t *Trail) Skips(tip Step, digest Digest) bool {
-	at := slices.IndexFunc(t.Steps, func(s Step) bool { return s.Digest == digest })
-	for at >= 0 {
-		i, ok := slices.BinarySearchFunc(t.Steps, tip, Step.Compare)
-		if !ok || tip.Seq <= t.Steps[at].Seq {
-			return ok && i != at
-		}
-		tip = Step{Seq: tip.Seq - 1, Digest: t.Steps[i].Prev}
-	}
-	return false
-}
-
 // Trails ascend by author.
 type Trails []Trail
 

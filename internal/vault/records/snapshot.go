@@ -16,12 +16,6 @@ var errSnapshot = errors.New("malformed snapshot")
 // ErrNewer refuses a snapshot in a later format than this version reads.
 var ErrNewer = errors.New("the vault's checkpoint was written by a later version of Keystead")
 
-// Check returns the error that Load would give for a base.
-func (b Base) Check() error {
-	_, err := b.Origins()
-	return err
-}
-
 // Origins lists the revisions of which a base claims to have a change.
 func (b Base) Origins() (origins []Origin, err error) {
 	changes, err := b.Changes()

@@ -19,11 +19,6 @@ func (r *Roster) lineage(m *Member) []*Member {
 	return line
 }
 
-// Renews reports whether one device is the folder of an earlier one, or a copy of it, under new keys.
-func (r *Roster) Renews(later, earlier format.DeviceID) bool {
-	return slices.Contains(r.lineage(r.byID[later])[1:], r.byID[earlier])
-}
-
 // Unadmitted returns a device, and then those that are not admitted and whose keys its renewals have ended.
 // One that a renewal has left in use is another machine.
 func (r *Roster) Unadmitted(m *Member) []*Member {
