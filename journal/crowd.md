@@ -92,7 +92,7 @@ A crowd ends when its work is done, and 12 s on 32 cores are 19 ms for each devi
 Those are single runs. The first had half the warm-up, so some of its dials were only for tickets.
 
 - **`converged`** was mostly a burst of 20, which took a pull, an offer and ranges. A crowd also looked like a narrow link, so devices closed their mailboxes and dialled them again.
-- **`fork_flagged`** was late, not missing, in the one case that we traced. The same step made two findings. The lab's reader got the first after 1.9 s and the second after 5.5, of the 5 allowed. It waits in the same run queue as everything else.
+- **`fork_flagged`** was late, not missing, in the one case that we traced. The same step made two findings. The lab's reader got the first after 1.9 s and the second after 5.5, of the 5 allowed. We blamed the reader, but [it was mostly the step](bugs/a-mass-wake-flags-a-fork-late.md).
 - **Evidence after settling.** Proofs come from the receipts in the heads that a wake reads, so they end when the crowd does. We did not trace the one late case of the full run.
 - A spare server that answered first went into the statement's `reach`. Peers followed it there, and were told to come back.
 

@@ -80,8 +80,8 @@ type Hooks struct {
 	OnCommit func(Commit)
 	// OnStep is the same, and also runs for a step that stores nothing.
 	OnStep func(step Commit, wrote bool, sent int)
-	// OnFlag runs later in the step, still under the lock, for each finding that the app's queues have been given.
-	OnFlag func(kind string, about []format.DeviceID)
+	// OnFlag runs later in the step, still under the lock, once the app's queues have been given its findings.
+	OnFlag func()
 	// OnOpen is called once in Open, with all that the store holds.
 	OnOpen func(Commit)
 	// OnJoin is given the *keystead.Vault once Join has a store, before it syncs.

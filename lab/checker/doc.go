@@ -54,6 +54,9 @@
 //   - A longer branch only seems to be ahead, so a fork that shows nothing else needs no flag from the side with the
 //     shorter one yet.
 //   - The peer flags it within 5 s of its first exchange that shows both sides merged. Each new fork needs a new flag.
+//   - Each of the two flags is also due before the device's next step that hears a statement or stores a revision, and
+//     is timed when the app's queue has it. That holds unless the fork has a branched chain in it, or the vault has had
+//     a removal or lost part of its record. Any other finding is timed when the lab has read it.
 //   - `equivocation` itself is due within 5 s of holding both branches, however they came; if no fork showed them, only
 //     until their author is removed. It is due within 5 s of the exchange if their author signed the statement, and
 //     that has a branch no longer than the device's, which the author still holds, or is a reply with two tips of its

@@ -73,7 +73,11 @@ func (v *vault) standsSince(m, peer *member, heard, due time.Duration) time.Dura
 
 // flagged reports whether m made such a finding about that device between from and to.
 func (m *member) flagged(kind string, about record.Hash, from, to time.Duration) bool {
-	return slices.ContainsFunc(between(m.findings, from, to), func(f timed[*record.Finding]) bool {
+	return anyFinding(between(m.findings, from, to), kind, about)
+}
+
+func anyFinding(findings []timed[*record.Finding], kind string, about record.Hash) bool {
+	return slices.ContainsFunc(findings, func(f timed[*record.Finding]) bool {
 		return f.body.Kind == kind && slices.Contains(f.body.Devices, about)
 	})
 }

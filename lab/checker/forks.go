@@ -84,7 +84,7 @@ func (v *vault) checkForks() {
 				continue // the same fork, not yet merged
 			}
 			if f.plain {
-				v.demand(m, x.at, "its exchange with "+peer.id.String(), v.flagsOf(f, peer, x.at)...)
+				v.demandOfFork(m, x.at, "its exchange with "+peer.id.String(), v.flagsOf(f, peer, x.at))
 			}
 			v.checkReply(m, peer, f, x)
 		}
@@ -99,7 +99,7 @@ func (v *vault) checkReply(m, peer *member, f *fork, x timed[*record.Exchange]) 
 		return
 	}
 	cause := "its exchange with " + m.id.String()
-	v.demand(peer, reply.at, cause, v.flagsOf(f, m, x.at)...)
+	v.demandOfFork(peer, reply.at, cause, v.flagsOf(f, m, x.at))
 	for _, s := range f.splits {
 		tips := slices.DeleteFunc(slices.Clone(reply.body.Theirs), func(tip record.Ref) bool { return tip.Author != s.ours.Author })
 		v.demandAlarm(peer, s, reply.at, cause, s.ours.Author == m.key && len(tips) > 1)
@@ -176,23 +176,61 @@ func (v *vault) replyTo(m, peer *member, x timed[*record.Exchange]) timed[*recor
 	return timed[*record.Exchange]{at: never}
 }
 
-// demand requires one of flags from m, for a cause that it was shown at seen.
-func (v *vault) demand(m *member, seen time.Duration, cause string, flags ...flag) {
-	if seen == never || seen+lag > v.end {
+// demandOfFork requires one of a fork's flags from m, which an exchange showed it at seen. If only diverged will do,
+// that must be in the app's queue before the device's next step, as well as in time. A branch or a removal may have to be fetched first.
+func (v *vault) demandOfFork(m *member, seen time.Duration, cause string, flags []flag) {
+	if len(flags) > 1 || slices.ContainsFunc(v.removals, func(r *removal) bool { return r.at <= seen+v.Tolerance }) || v.blindBy(seen) {
+		v.demand(m, seen, cause, flags...)
 		return
 	}
+	due, owed := v.flagDue(m, seen)
+	if !owed {
+		return
+	}
+	f, by := flags[0], min(due, firstAfter(m.exchanges, seen), firstAfter(m.commits, seen))
+	if anyFinding(between(m.published, f.since, by), f.kind, f.about) || m.flagged(f.kind, f.about, f.since, by) || m.blind.touches(f.since, due) {
+		return
+	}
+	if by < due {
+		cause += ", before its next step"
+	}
+	v.blameUnflagged(m, seen, cause, f)
+}
+
+// firstAfter is the time of the first item that is later than t.
+func firstAfter[T any](items []timed[T], t time.Duration) time.Duration {
+	if later := after(items, t+1); len(later) > 0 {
+		return later[0].at
+	}
+	return never
+}
+
+// demand requires one of flags from m, for a cause that it was shown at seen.
+func (v *vault) demand(m *member, seen time.Duration, cause string, flags ...flag) {
+	due, owed := v.flagDue(m, seen)
+	met := func(f flag) bool { return m.flagged(f.kind, f.about, f.since, due) || m.blind.touches(f.since, due) }
+	if owed && !slices.ContainsFunc(flags, met) {
+		v.blameUnflagged(m, seen, cause, flags[0])
+	}
+}
+
+func (v *vault) blameUnflagged(m *member, seen time.Duration, cause string, f flag) {
+	v.blame(ForkFlagged, m, seen, "did not flag %q after %s: %s", f.kind, cause, v.aftermath(m, seen, f))
+}
+
+// flagDue is when m must have flagged what it was shown at seen. It counts the demand as judged.
+func (v *vault) flagDue(m *member, seen time.Duration) (due time.Duration, owed bool) {
+	if seen == never || seen+lag > v.end {
+		return never, false
+	}
 	v.judged[ForkFlagged]++
-	due := seen + notice
 	if !m.running.throughout(seen, seen+lag) {
 		if m.sufferedBetween(seen-lag, seen+lag, record.Kill, record.Wipe, record.Restore) || v.crashed(m.machine, seen, seen+lag) {
-			return // it died before the lab could record its finding
+			return never, false // it died before the lab could record its finding
 		}
 		if i := m.stopped.next(seen); i < len(m.stopped) {
-			due = m.stopped[i].to + notice
+			return m.stopped[i].to + notice, true
 		}
 	}
-	met := func(f flag) bool { return m.flagged(f.kind, f.about, f.since, due) || m.blind.touches(f.since, due) }
-	if !slices.ContainsFunc(flags, met) {
-		v.blame(ForkFlagged, m, seen, "did not flag %q after %s: %s", flags[0].kind, cause, v.aftermath(m, seen, flags[0]))
-	}
+	return seen + notice, true
 }

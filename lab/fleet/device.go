@@ -61,6 +61,7 @@ type session struct {
 	cancel    context.CancelFunc
 	frontier  []record.Ref // as opened
 	connected bool
+	queue     atomic.Pointer[<-chan keystead.Event] // for notePublished; nil until the lab watches
 
 	mu    sync.Mutex
 	users int // who need it unlocked
@@ -109,10 +110,11 @@ func (d *device) options() keystead.Options {
 
 func (d *device) newSession(ctx context.Context) *session {
 	s := &session{}
-	s.hooks = &labhook.Hooks{CheapKDF: true, NoSync: !d.share.Fsync, OnCommit: d.committed, OnStep: d.meter.stepped, OnFlag: d.published, OnOpen: func(c labhook.Commit) {
+	s.hooks = &labhook.Hooks{CheapKDF: true, NoSync: !d.share.Fsync, OnCommit: d.committed, OnStep: d.meter.stepped, OnOpen: func(c labhook.Commit) {
 		s.frontier = refs(c.Frontier)
 		d.recallUnsynced(c.Revisions)
 	}}
+	s.hooks.OnFlag = func() { d.notePublished(s) }
 	s.ctx, s.cancel = context.WithCancel(labhook.With(ctx, s.hooks))
 	return s
 }

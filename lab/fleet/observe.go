@@ -73,6 +73,7 @@ func (d *device) committed(c labhook.Commit) {
 // Asking for its status waits for the vault's lock, so that has a goroutine of
 // its own, and a busy vault's findings are still timed when they are shown.
 func (d *device) beginWatching(s *session) {
+	s.queue.Store(new(s.Events(context.WithoutCancel(s.ctx)))) // Steps are recorded until the vault closes.
 	events, changed := s.Events(s.ctx), make(chan struct{}, 1)
 	go d.watchStatus(s, changed)
 	go func() {
@@ -87,9 +88,15 @@ func (d *device) beginWatching(s *session) {
 	}()
 }
 
-// published records when an app could first have read a finding. It is judged by when the lab does.
-func (d *device) published(kind string, about []format.DeviceID) {
-	d.log.add(d.node, &record.Published{Kind: kind, Devices: each(about, func(id format.DeviceID) record.Hash { return record.Short(id[:]) })})
+// notePublished records the findings that an app could now read. It runs within the step, and so has
+// a queue of its own: in a crowd, a goroutine that reads one may wait seconds behind those of other devices.
+func (d *device) notePublished(s *session) {
+	at := d.log.now()
+	for queue := s.queue.Load(); queue != nil && len(*queue) > 0; {
+		if e := <-*queue; e.Kind == keystead.Found {
+			d.log.addAt(at, d.node, &record.Published{Kind: e.Finding.Kind, Devices: each(e.Finding.DeviceIDs, short)})
+		}
+	}
 }
 
 func (d *device) watchStatus(s *session, changed <-chan struct{}) {

@@ -118,7 +118,7 @@ type Finding struct {
 }
 
 // Published is a finding that a step has just put in the app's queue, timed under the vault's lock.
-// It is not judged, and names no server. It shows whether the device or the lab's reader made a Finding late.
+// So it is in order with the device's Commits. It names no server. A Finding follows when the lab's reader has its turn.
 type Published Finding
 
 // Rejected counts deliveries that the device logged as rejected since its last

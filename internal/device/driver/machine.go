@@ -82,9 +82,7 @@ func (d machine) trace(out *core.Output) {
 func (d machine) Flag(found []findings.Finding) {
 	d.options.Flag(found)
 	if d.hooks.OnFlag != nil {
-		for _, f := range found {
-			d.hooks.OnFlag(string(f.Kind), f.Devices)
-		}
+		d.hooks.OnFlag()
 	}
 }
 
