@@ -173,6 +173,7 @@ func (x *Exchange) Signed(s *format.SignedStatement) {
 
 func (x *Exchange) upToDateProof(p *replica.Peer, digest format.Hash, echo rollback.Issued) []byte {
 	counter := binary.BigEndian.AppendUint64(nil, echo.Counter)
+	// The label is the reply's earlier name. It is hashed, so it stays.
 	return x.proof(p, "nod", digest[:], binary.BigEndian.AppendUint64(counter, uint64(echo.Time)))
 }
 
