@@ -85,10 +85,28 @@ The rows at `8a8671ad`, the sudden storms and `fleet-silent-servers` had no viol
 A breach day with a twentieth of the light devices, on three cores, had none: edits took 21 ms at p99, and removals 84 ms at most.
 
 **The bottleneck is a mailbox's two cores, and the dials that follow when it drops reads.** In all three runs at `8a8671ad` a mailbox reached its limit of 18,848 connections, which shuts out devices without UDP.
-In the sudden storm the light devices' own p99 was 8.4 s and their slowest took over 36 s, so they missed the target that the 800 real ones met. One was still behind at the end, and we did not trace it.
+In the sudden storm the light devices' own p99 was 8.4 s and their slowest took over 36 s, so they missed the target that the 800 real ones met. One was still [behind at the end](#behind-at-the-end).
 In `fleet-servers-die` the machine was 75 to 90% busy before any server died, so the lab shares the blame.
 
 **What to try next.** A full mailbox should close idle connections of devices that hold tickets. The further ranks open 25 s after a return for all devices alike, which makes a second peak. A dial to a dead server has 8 s each time, outside the budget for redials.
+
+## Behind at the end
+
+Twenty light devices ended a breach day behind, and one a sudden storm. In both runs a mailbox had reached its limit of connections. Their state was not kept, so we
+lowered that limit in small shares, and printed the paths of each device that ended behind. One run each.
+
+| Share, by its light devices | Connections that a mailbox needs | Its limit | Failed dials | Behind |
+|---|--:|--:|--:|--:|
+| Breach day, 6,237 | 339 | none; 250 | 0; 1,456 | 0; 1 |
+| Breach day, 16,684, with more edits and wakes | 874 | none; 500 | 0; 8,724 | 0; 10 |
+| The same on one core | 882 | 1,100 | 0 | 1 |
+| Sudden storm, 3,982 | 407 | none; 300 | 12,284; 13,445 | 0; 3 |
+
+- **In 14 of the 15, the reader or the author had no UDP, and the mailboxes were full.** The four that we read path by path were shut out of all six. A share makes that likelier than the whole does, since
+  a vault's six ranks lie on two or three machines. One of them had peers online, but both its usual relays lied, and the script answers no call on a further one.
+- **One was the script's fault, and is mended.** In a vault whose relays the run leaves out, an edit made with every peer online was neither deposited nor handed to those peers.
+
+None pointed to a lost lease or notice. That the full runs' 21 had the same causes is an inference.
 
 ## Wrong guesses
 

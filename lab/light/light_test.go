@@ -183,3 +183,23 @@ func FuzzOnlyASealedNoteOpens(f *testing.F) {
 		}
 	})
 }
+
+func TestRelaysThatAreLeftOutDeliver(t *testing.T) {
+	c := &Crowd{Fleet: plan(t, `"relays": 2, "mailboxes": 2, "light": {"vaults": 1, "off_relays": 1}`), tally: Tally{Counts: map[Count]int{}}}
+	plans := c.LightVault(0)
+	v := &vault{sent: make(holdings, len(plans))}
+	for i := range plans {
+		v.devices = append(v.devices, newDevice(c, v, plans, i))
+		v.devices[i].visit = new(visit)
+	}
+	author := v.devices[0]
+	author.edit(100)
+	if author.depositEdit(0); author.deposit != nil {
+		t.Error("an edit was deposited with every peer online")
+	}
+	for _, d := range v.devices {
+		if d.held.lacks(v.sent) > 0 {
+			t.Errorf("device %d would be behind at its next visit, with nothing to fetch", d.index)
+		}
+	}
+}

@@ -146,9 +146,14 @@ func (d *device) broadcast(data []byte) {
 	}
 }
 
-// peerIsAway reports whether one has not spoken, or has said goodbye since. Where the run leaves a vault's relays out, they are taken to work.
+// relaysLeftOut reports whether the run leaves out this vault's relays. They are then taken to work.
+func (d *device) relaysLeftOut() bool {
+	return d.crowd.Relays > 0 && !d.anyPath(wire.Relay, func(*path) bool { return true })
+}
+
+// peerIsAway reports whether one has not spoken, or has said goodbye since.
 func (d *device) peerIsAway() bool {
-	relayed := d.crowd.Relays == 0 || d.anyPath(wire.Relay, func(*path) bool { return true })
+	relayed := !d.relaysLeftOut()
 	for i, peer := range d.vault.devices {
 		if peer != d && (relayed && d.heard&(1<<i) == 0 || peer.visit == nil) {
 			return true
@@ -185,6 +190,11 @@ func (d *device) depositEdit(now time.Duration) {
 	bytes := d.unsent
 	if d.unsent = 0; !d.peerIsAway() {
 		d.noteAt, d.noteIn = min(d.noteAt, now+traceAfter), 1
+		if d.relaysLeftOut() {
+			for _, peer := range d.vault.devices {
+				peer.take(d.held)
+			}
+		}
 		return
 	}
 	d.counters[d.index]++
