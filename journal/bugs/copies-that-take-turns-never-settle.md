@@ -2,13 +2,25 @@
 
 State: open
 
-**Found by** a model tester, on the real programs. `22f47cc` does the same.
+**Found by** a model tester, on the real programs. 0.5.0 does the same.
 
-**How it shows.** A folder, its copy and a peer each run `sync` in turn. All three get every edit, and raise their alarms. Through 14 rounds the two copies then exit 0 and 7 by turns, and the peer can keep calling edits local-only.
-If the copy's edits are several quotas large, `sync` can also exit 0 on the others while some are still to come. `aced9cc9` does that too. Nothing was lost.
+**How it shows.** A folder, its copy and a peer each run `sync` in turn. The two copies raise `restored`. Nothing is lost.
 
-**Cause.** Not traced. The copies share one slot, so each overwrites the other's deposit, and finds itself outrun at its next turn.
+1. Through 14 rounds the copies exit 0 and 7 by turns, and the peer can keep calling edits local-only.
+2. If one copy syncs straight after the other, it can write over that one's deposit. The peer then sees no sign of those edits, and its `sync` exits 0. They stay local-only on their author, and a small one arrives after its next turn.
+   Several quotas of them had not arrived after 30 rounds in that order.
 
-**What to do.** Run `keystead renew --keep-old` on the copy, as the alarm says.
+`sync` also exited 0 where there was a sign. That [is fixed](a-copy-hides-what-the-other-has-stated.md).
 
-**Test.** `lab/sim/known/copies-in-turns-leave-a-peer-local-only.txt`. The early exit 0 has none.
+**Cause.** Of the first, by a reading: a device tells a running copy from a restore by being overtaken twice in one run. Each `sync` is a new run, so it takes itself for restored again, and a restored device acknowledges nothing.
+Of the second: the copies share a slot, and a peer fetches only from the deposit with the higher counter. To the peer, the first overwriting looks just like a restore.
+
+| Option | Verdict |
+|---|---|
+| Fail `sync` while a silent peer says that it is restored | tried. It ended the second in three orders of three. But every device then fails after a plain restore, which was [itself a bug](W2-what-a-restored-sponsor-leaves.md). By a reading it also lasts only until that peer is refilled |
+| Leave the slot at the first sign, so that nothing is written over | not built. By a reading, a disk that is put back later would then look in the old slot, and miss that sign of its restore |
+| Remember between runs that a copy is running | not built. A real restore would then pass for a copy, and the device would vouch for edits before it is refilled |
+
+**What to do.** Run `keystead renew --keep-old` on the copy, as the alarm says. Every edit then arrives, and `sync` succeeds everywhere.
+
+**Tests.** `lab/sim/known/copies-in-turns-leave-a-peer-local-only.txt` and `TestSyncFailsAfterOneCopyHasWrittenOverTheOthersDeposit` are expected to fail.

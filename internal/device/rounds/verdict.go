@@ -81,7 +81,12 @@ func (r round) lacks(status status.Status, peers []status.DeviceStatus) (what []
 			what = append(what, fmt.Sprintf("changes that %q has", peer.Name))
 		} else if peer.Unopened {
 			what = append(what, fmt.Sprintf("any changes that %q made before it heard of this device's new keys", peer.Name))
+		} else if peer.CopyAhead {
+			what = append(what, fmt.Sprintf("changes made on another copy of %q (sync there; if that copy is gone, renew the keys of the one that is left)", peer.Name))
 		}
+	}
+	if twin := r.core.Replica.Rollback.Twin(); twin != nil && !status.Restored && !r.core.Replica.Graph().HoldsAll(twin.Frontier) {
+		what = append(what, "changes that another copy of this folder has (sync there; if that copy is gone, renew this one's keys)")
 	}
 	for _, m := range r.core.Replica.Strangers.Unapproved() {
 		what = append(what, fmt.Sprintf("any changes made by %q, which was paired unknown to the paper key and may have been removed since (approve it if it is still yours, or else remove it)", m.Name))

@@ -58,6 +58,9 @@ func New(
 func (ls *Listener) Observe(m *mail.Mail, s *format.SignedStatement) {
 	p := ls.peers.Get(s.Device)
 	if p == nil || s.Counter <= p.Stated.Counter || m.Ignore != nil && m.Ignore(p, s) {
+		if p != nil && s.Hash != p.Stated.Hash && ls.contact.NoteOvertaken(p, s) {
+			ls.observer.Unsaved(true)
+		}
 		return
 	}
 	if !s.SignedBy(p.Identity) {
@@ -80,6 +83,7 @@ func (ls *Listener) Observe(m *mail.Mail, s *format.SignedStatement) {
 		p.Twin, p.TwinAt = ls.local.Graph.SharedTips(p.Stated.Statement.Frontier(), frontier), ls.local.Wall
 	}
 	ls.alarms.RememberBranch(p)
+	ls.contact.NoteOvertaken(p, p.Stated)
 	otherGaps := !sameGaps(p.Stated, s)
 	p.Stated, p.Frontier, p.Statement, p.Arrived = s, frontier, s.Raw, ls.local.Wall
 	if otherGaps {

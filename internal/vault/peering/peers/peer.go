@@ -133,6 +133,9 @@ type Kept struct {
 	// Twin is what two of its statements had in common, of which the later lacked something. A clone may have no more.
 	Twin   []format.Ref `cbor:"13,keyasint,omitempty"`
 	TwinAt int64        `cbor:"14,keyasint,omitempty"`
+	// Overtaken are tips of its own that are lacking here, from statements that do not count. The last was met at OvertakenAt.
+	Overtaken   []format.Ref `cbor:"472,keyasint,omitempty"`
+	OvertakenAt int64        `cbor:"473,keyasint,omitempty"`
 	// Supplied is the counter of its last letter that asked for no chunk held here.
 	Supplied uint64 `cbor:"15,keyasint,omitempty"`
 	Versions

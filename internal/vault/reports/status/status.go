@@ -87,6 +87,8 @@ type DeviceStatus struct {
 	Heard         time.Time // zero if never
 	Behind, Ahead int
 	Current       bool
+	// CopyAhead says that its key has stated edits which are lacking here, whatever its latest statement says.
+	CopyAhead bool
 	// Unopened says that it has left word which was sealed to other keys than this device's.
 	Unopened    bool
 	NotUpgraded bool
@@ -133,7 +135,7 @@ func (rp *Reporter) DeviceStatus(m *membership.Member) DeviceStatus {
 		d.Current = p.Heard <= rp.local.Wall && rp.local.Since(p.Heard) < currentFor && !rp.contact.MustFetchFrom(p) && rp.local.Restored == 0 && rp.trust.Self().Paired()
 		d.Current = d.Current && p.Statement != nil && !p.Stated.Outdated() && !rp.peers.Outdated()
 	}
-	d.Skew = p.KnownSkew()
+	d.Skew, d.CopyAhead = p.KnownSkew(), rp.contact.AwaitsOvertaken(p)
 	return d
 }
 
