@@ -106,7 +106,7 @@ type Device struct {
 	Behind int `json:"behind"`
 	Ahead  int `json:"ahead"`
 	// Current says that this device holds all that the peer held at LastHeard, and
-	// that LastHeard is within five minutes.
+	// that LastHeard is within five minutes. It is false while a copy of the peer is known to have more.
 	Current bool `json:"current"`
 	// Version is the Options.Version that the device last gave, or empty. Format is the highest format
 	// version that it has said it reads, or 0.
@@ -229,7 +229,7 @@ func (v *Vault) Status() (s Status, err error) {
 func (v *Vault) device(s status.DeviceStatus) Device {
 	d := Device{
 		ID: s.ID.String(), Name: s.Name, Self: s.ID == v.driver.Replica().ID(), State: v.deviceState(s.Member), AddedBy: v.deviceName(s.Admission.Author),
-		Behind: s.Behind, Ahead: s.Ahead, Current: s.Current, NotUpgraded: s.NotUpgraded, Route: s.Route, ClockSkew: s.Skew,
+		Behind: s.Behind, Ahead: s.Ahead, Current: s.Current && !s.CopyAhead, NotUpgraded: s.NotUpgraded, Route: s.Route, ClockSkew: s.Skew,
 	}
 	if d.Version, d.Format = s.Release, int(s.Reads); d.Self {
 		d.Version, d.Format = v.options.Version, format.Version

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"testing"
 
+	"keystead.example/keystead"
 	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
@@ -47,7 +49,13 @@ func TestSyncFailsWhileACopysEditsAreOnTheirWay(t *testing.T) {
 			for round := range 3 {
 				for _, i := range order {
 					verdict := w.takeTurns(all[i])
-					if _, err := all[i].Get("last"); err != nil && verdict == nil {
+					if _, err := all[i].Get("last"); err == nil {
+						continue
+					}
+					if slices.ContainsFunc(w.status(all[i]).Devices, func(d keystead.Device) bool { return d.Name == "d0" && !d.Self && d.Current }) {
+						t.Errorf("in round %d, device %d is in step with a key whose last edit it lacks", round, i)
+					}
+					if verdict == nil {
 						t.Errorf("in round %d, Sync succeeded on device %d without the copy's last edit", round, i)
 					}
 				}
