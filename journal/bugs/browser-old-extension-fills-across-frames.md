@@ -23,6 +23,8 @@ The same goes for a stranger's frame in the bank's page. Without the bank's form
 A second reading of 1.8.4's source found no cautious answer either. It serves a frame from the tab's list whenever that is not empty, and builds the list anew from the host's entries, so no reply is used once and not kept.
 A lookup has only the frame's address and the form's, so the bank's page alone and the bank's page in a stranger's frame ask in the same words. The host can refuse both, or serve both.
 
-The manual tells owners to take the extension from their browser's store.
+A third reading agreed. Any cure by the host would have to stop 1.8.4 from filling a plain page, which is its job.
+
+The manual and `browser install` tell owners to take the extension from their browser's store.
 
 **Test.** The last step of `TestTheRealExtensionInFirefox`, with version 1.8.4.
