@@ -235,6 +235,16 @@ func TestANewcomerSaysWhatMayHaveBeenSavedUnawareOfARemoval(t *testing.T) {
 	}
 }
 
+func TestANewcomerJudgesAStoredEditByItsKey(t *testing.T) {
+	t.Parallel()
+	w := beforeTheft(t).remove()
+	w.purge(w.laptop, "changed") // Its checkpoint has the removal, and not the next edit.
+	w.setLater(w.nas, "unaware", "late")
+	w.tellNAS()
+	w.eventually("the laptop has erased", func() bool { return len(w.atticFiles(w.laptop)) > 0 })
+	w.ok(w.exposed(w.pair(w.laptop, w.blank(), "tablet"), "kept", "unaware"))
+}
+
 func TestADeviceThatSawTheHistoryStaysSure(t *testing.T) {
 	t.Parallel()
 	w := beforeTheft(t).remove()

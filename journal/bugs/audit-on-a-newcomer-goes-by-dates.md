@@ -24,5 +24,5 @@ An edit that is still stored after the removal is erased is judged by its key, s
 **Price.** A newcomer also lists a password that a third device changed in time. A device that saw the history under 0.6.0 leaves that out, and is right.
 
 **Tests.** `TestANewcomerSaysWhatMayHaveBeenSavedUnawareOfARemoval`, `TestWhatAnEarlierReleaseErasedMayBeExposed` and `TestARemovalOfVersionOneExposesNoLaterPassword` failed before.
-`TestADeviceThatSawTheHistoryStaysSure` bounds the price. On the real programs, the password was listed on both devices after an upgrade from each of 0.3.0, 0.4.0 and 0.5.0, erased or not.
+`TestANewcomerJudgesAStoredEditByItsKey` fails without the rule about keys. `TestADeviceThatSawTheHistoryStaysSure` bounds the price. On the real programs, the password was listed on both devices after an upgrade from each of 0.3.0, 0.4.0 and 0.5.0, erased or not.
 Those releases have no move and no purge of history. A record that 0.5.0's `undo --paper` brought back was listed too.
