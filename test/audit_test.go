@@ -238,11 +238,17 @@ func TestANewcomerSaysWhatMayHaveBeenSavedUnawareOfARemoval(t *testing.T) {
 func TestANewcomerJudgesAStoredEditByItsKey(t *testing.T) {
 	t.Parallel()
 	w := beforeTheft(t).remove()
-	w.purge(w.laptop, "changed") // Its checkpoint has the removal, and not the next edit.
+	w.purge(w.laptop, "changed")
+	w.reopen(w.laptop) // That finishes its checkpoint, which so has the removal and not the next edit.
+	w.laptop.Connect()
 	w.setLater(w.nas, "unaware", "late")
 	w.tellNAS()
 	w.eventually("the laptop has erased", func() bool { return len(w.atticFiles(w.laptop)) > 0 })
-	w.ok(w.exposed(w.pair(w.laptop, w.blank(), "tablet"), "kept", "unaware"))
+	tablet := w.pair(w.laptop, w.blank(), "tablet")
+	if !tablet.HoldsEdits() {
+		t.Fatal("the edit has been erased too")
+	}
+	w.ok(w.exposed(tablet, "kept", "unaware"))
 }
 
 func TestADeviceThatSawTheHistoryStaysSure(t *testing.T) {
