@@ -129,7 +129,7 @@ func (r *serverRun) cores() int {
 func (r *serverRun) start() error {
 	p, _, err := host.Start(host.Spec{
 		Server: *r.plan, Listen: r.listenAddr(r.servers[r.index]), Dir: string(r.faultLog.disk),
-		Key: r.serverKey(r.index), Start: r.share.Start, Profile: r.profileName(),
+		Key: r.serverKey(r.index), Start: r.share.Start, Profile: r.profileName(), ProfileFrom: workFrom(r.Workload),
 	}, processors(r.cores()))
 	if err != nil {
 		return err

@@ -31,7 +31,8 @@ type Spec struct {
 	Listen, Dir string
 	Key         ed25519.PrivateKey // if nil, one is kept in Dir
 	Start       time.Time
-	Profile     string // if set, the file for a CPU profile of the server's first seconds
+	Profile     string        // if set, the file for a CPU profile
+	ProfileFrom time.Duration // when that begins, unless the server starts later
 }
 
 // News is what a server tells its parent: once when it listens, then every second.
@@ -73,6 +74,7 @@ func run(parent *child.Pipe) error {
 	}
 	if spec.Profile != "" {
 		go func() {
+			time.Sleep(time.Until(spec.Start.Add(spec.ProfileFrom)))
 			if err := profile(spec.Profile); err != nil {
 				fmt.Fprintln(os.Stderr, "no profile:", err)
 			}
@@ -99,7 +101,7 @@ func liftAddressLimits(o *servercmd.Options) {
 	o.Mailbox.BoxesPerSource = none
 }
 
-// profile covers the time in which devices return to a server that has just started.
+// profile covers the time in which devices return, after an outage of theirs or of the server's.
 func profile(name string) error {
 	var cpu bytes.Buffer
 	if err := errors.Join(os.MkdirAll(filepath.Dir(name), 0o750), pprof.StartCPUProfile(&cpu)); err != nil {
