@@ -57,7 +57,7 @@ func (sv *serving) servePull(r peer.Request) {
 	if r.Purpose == format.Pull {
 		nodes = sv.encloseBacklog(letter, p, r.Asker())
 	} else {
-		x.OfferChunks(letter, s.replica.Chunks.WantsOf(r.Letter), sv.inlineLimit())
+		x.OfferChunks(letter, s.replica.Chunks.WantsOf(r.Letter), sv.inlineLimit(p))
 	}
 	s.links.SendTo(r.Contact, s.peers.Seal(letter, nodes, p.Known))
 }
@@ -66,26 +66,36 @@ func (sv *serving) servePull(r peer.Request) {
 // only be waiting for that, so it is offered the next lot.
 func (sv *serving) encloseBacklog(letter *format.Letter, p *peer.Peer, asker *replica.Peer) []*history.Node {
 	s := sv.s
-	room := sv.inlineLimit()
+	room := sv.inlineLimit(p)
 	if s.clock.Within(p.EnclosedAt, tuning.HolderWait) && p.Known.Echoed < p.EnclosedWith {
 		room = tuning.NarrowInline
 	}
 	nodes := s.x.EncloseBacklog(letter, s.peers.UrgentActs(peer.InReply, p), p.Known, asker, room)
 	if len(offers.Within(nodes, offers.NodeSize, 2*tuning.NarrowInline)) < len(nodes) {
+		p.EnclosedLast = nodes[len(nodes)-1].Ref
 		p.EnclosedAt, p.EnclosedWith = s.clock.Now, s.replica.Statement().Counter
 	}
 	return nodes
 }
 
 // inlineLimit bounds what rides in an answer. Over a jammed link more than a little is offered, so that it goes up once.
-func (sv *serving) inlineLimit() int {
-	if sv.s.links.Narrow() && sv.s.links.Jammed() {
+func (sv *serving) inlineLimit(p *peer.Peer) int {
+	s := sv.s
+	if s.links.Narrow() && s.links.Jammed() {
 		return tuning.NarrowInline
 	}
-	if sv.s.links.TripsAreDear() {
+	if s.links.TripsAreDear() && !sv.mayBeNarrow(p) {
 		return exchange.PageLimit
 	}
 	return exchange.InlineLimit
+}
+
+// mayBeNarrow reports whether a peer's link may be unfit for a whole page in one letter, which cannot be resumed. One peer on
+// a narrow link answers as late as a crowd does. One with other acts may be too new to know its link, and is sent those too.
+func (sv *serving) mayBeNarrow(p *peer.Peer) bool {
+	s, last := sv.s, p.EnclosedLast
+	missedLast := last.Seq != 0 && !s.replica.Graph().Cover(last.Author, p.Known.Frontier, history.Likely).HasRef(last)
+	return missedLast || s.clock.Within(p.SaidFullAt, tuning.FocusFor) || p.Known.Stated.Roster != s.replica.Roster().Digest
 }
 
 func (sv *serving) serveRange(r peer.Request) {

@@ -71,7 +71,9 @@ type Peer struct {
 	RacedAt    time.Duration               // when it was last greeted by every path
 	FullUntil  time.Duration               // it has said that its link is full
 	SaidFullAt time.Duration
-	BusyUntil  time.Duration // it is giving its attachments to another peer
+	// EnclosedLast ends the last long backlog that rode in an answer to it. It outlasts the peer's restarts.
+	EnclosedLast format.Ref
+	BusyUntil    time.Duration // it is giving its attachments to another peer
 
 	CopiedAt    time.Duration // when it last said that a copy of it is running
 	RestoredAt  time.Duration // or that it was restored, as a copy does at first
