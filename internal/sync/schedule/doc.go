@@ -43,7 +43,7 @@
 //
 // A device is in a crowd if something has come late within 10 s and the wait for an answer is over 500 ms. Edits then
 // go before all else. It musters on waking unless it has local-only edits, and a save does not end a muster that has
-// company. Greetings and answers carry up to 64 KiB of revisions, unless the link is narrow. The second relay is
+// company. Greetings and answers carry up to 64 KiB of revisions, unless a link may be narrow. The second relay is
 // dialled only if the first does not bring every peer.
 //
 // # Slow links
