@@ -50,6 +50,7 @@ One calm phase proves little: by our estimate one vault in a hundred has two rel
 It fails 12 seeds of 20, and in the two that we traced the scenario is at fault. It edits while the devices are still dialling, and allows 200 ms where two legs can take 164 and two silent relays add a wait of 100.
 It stays as it is. `silent-relays-at-any-distance` waits for the dials and bounds the distance, and passes 100 seeds of 100 on each transport.
 With legs of up to 42 ms it failed 5 of 20: an answer that takes just over 100 ms counts as late, which lengthens the next wait.
+About one seed in a hundred later turned out to meet [a bug](bugs/a-crossing-letter-is-taken-for-an-answer.md).
 
 ## Wrong guesses
 

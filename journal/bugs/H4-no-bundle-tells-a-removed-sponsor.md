@@ -14,3 +14,4 @@ The folder says that it is suspended, and refuses B's bundles. B goes on as if p
 **What to do.** Follow the suspended folder's `status`, and pair it from a device that the recovery kept.
 
 **Test.** `lab/sim/known/bundles-never-tell-a-removed-sponsor.txt` fails 10 seeds of 10.
+`bundles-never-tell-a-suspended-copy.txt` has the same cause: a copy whose new keys cross a recovery is not told that it is left out (`--turns` seed 41110583).
