@@ -25,6 +25,8 @@ Each row is `keystead-lab sim -q MODE --from FIRST --seeds N`. All took 43 minut
 | `--checkpoint 2` | 41150000 | 500 | 0 |
 | `--mailboxes 14` | 41160000 | 400 | 0 |
 
+After the fix for slow links, at `20a73d8d`, a seventh of each row was run from 42000000 on. All 3,000 passed.
+
 ## The failures
 
 A run stops at its first failure, so its later checks were not made. The traces are those of the shrunk scripts.
@@ -48,7 +50,7 @@ The tests run most scenarios with one seed. To check [a fix for slow links](bugs
 |---|---|---|
 | `cut-tip-never-comes` | 11, 12, 13 | **A synced password is held, with a warning, where 0.5.0 showed it.** The remover had had no statement that covered it from any third device, signed a cut over 1,024 edits further on, and was destroyed with the only copy of those. That is the stated limit of [exact cuts](exact-cuts.md). `accept` ends it. With a `sync` before the devices part, all 20 pass |
 | `attachment-passes-snapshot` | 10 of 20; all 20 at 0.5.0 | The attachment takes over 10 s. Five take over 15, and none over 30. In the seed that was read, answers with chunks of the snapshot were queued before it, one by two paths. It is now a test of [slow paths](bugs/H5-late-on-slow-paths.md) |
-| `chatter-fills-a-slow-link` | 13 | It misses its 75 s. Not traced; that bug's file has the scenario's history |
+| `chatter-fills-a-slow-link` | 13 | It takes 85 s, for 75. Not traced. Its history is under [slow paths](bugs/H5-late-on-slow-paths.md) |
 | `erased-attachment-by-bundle` | 5 | The scenario's fault: the attachment has already arrived when it expects part to be missing |
 
 `silent-relay` fails nearly half of its seeds: [why](bugs/a-crossing-letter-is-taken-for-an-answer.md).
