@@ -90,7 +90,7 @@ func (d *device) mintTickets() {
 			sealed.Origin = datagram.NetworkOf(d.addr)
 		}
 		sealed.SentTo(sealed.Origin, then)
-		pass.Ticket = datagram.Ticket{Sealed: [datagram.TicketSize]byte(c.minters[p.server].Seal(&sealed)), Secret: sealed.Secret}
+		pass.Ticket = datagram.Ticket{Sealed: [datagram.TicketSize]byte(c.minters[p.server].Seal(&sealed)), Secret: sealed.Secret, Stamp: uint64(then.UnixMilli())}
 		d.passes.Put(p.Path, pass)
 	}
 }

@@ -100,18 +100,10 @@ func (c *Courier) givenUp(l *line) bool {
 	case trip != 0 && l.timeouts > 0 && c.heardAt == 0:
 		wait = 0
 	}
-	if l.up && l.canWait() {
-		least = max(least, min(dialCrowdedAfter, l.heardAt+askEvery-l.since))
-	}
+	least = max(least, c.spared(l))
 	// Once begun, a dial is not ended by another server's answer.
 	l.overdue = l.overdue || c.due(max(l.since+least+4*c.lag, from+wait))
 	return l.overdue
-}
-
-// canWait reports whether what is unanswered neither brings nor fetches an edit, and is too small for its size to be the cause.
-func (l *line) canWait() bool {
-	checkIn, writes := l.request.(*wire.CheckIn)
-	return l.request == nil || writes && len(checkIn.Upload) == 0 && l.flight != nil && l.flight.size < datagram.MaxSize
 }
 
 // handshakes returns the least round trip of those that have made the present connections, or 0, and whether a path that is held awaits its own.
@@ -306,7 +298,7 @@ func (c *Courier) doubt(l *line, since time.Duration) {
 	if l.pass.Doubt = max(l.pass.Doubt, NonePass); c.heardAt >= since {
 		l.pass.Doubt = SomePass
 	}
-	l.pass.Network, c.passes.Changed = c.network, true
+	l.answers, l.pass.Network, c.passes.Changed = false, c.network, true
 }
 
 // seemsBlocked reports whether no datagram has ever been answered, not even by several servers whose connections work.

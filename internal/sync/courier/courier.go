@@ -103,6 +103,7 @@ type Courier struct {
 	network     Network
 	quickest    time.Duration // of the round trips that have been timed on this network
 	heardAt     time.Duration // when any server last answered a datagram
+	fullAt      time.Duration // when a full one last came from any
 	movedAt     time.Duration // when a piece of any answer last came
 	// lag is how late a Flush ran, at laggedAt. Answers wait as long for the same processor.
 	lag, laggedAt time.Duration
@@ -170,7 +171,7 @@ func (c *Courier) Want(wants []Want) {
 // NetworkChanged follows a change of address, or a sleep. No answer to an earlier try counts after it.
 func (c *Courier) NetworkChanged(network Network) {
 	c.tick()
-	c.network, c.quickest, c.window = network, 0, window{size: firstWindow}
+	c.network, c.quickest, c.fullAt, c.window = network, 0, 0, window{size: firstWindow}
 	for _, l := range c.lines {
 		l.flight, l.lease, l.silence, l.resets, l.failures, l.lingers = nil, nil, silence{}, 0, 0, 0
 		if l.conn >= opening {

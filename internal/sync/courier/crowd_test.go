@@ -29,3 +29,82 @@ func TestWhatCanWaitStillFallsBackToAConnection(t *testing.T) {
 	r.pass(dialCrowdedAfter + time.Second)
 	r.expect(len(s.answers) == 2, "the check-in was not answered")
 }
+
+// regular returns a device that is about to start, and whose mailboxes answered its datagrams at its last visit.
+func regular(t *testing.T, servers int) *rig {
+	r := newRig(t, servers, 0)
+	r.start(0)
+	r.current(trip)
+	r.stop()
+	r.servers[0].size = 2000
+	return r
+}
+
+func TestMailboxesThatAreAllSlowToAnswerAreNotDialledAtOnce(t *testing.T) {
+	r := regular(t, 6)
+	r.delay = func(bool, []byte) time.Duration { return 500 * time.Millisecond }
+	r.start(0)
+	r.current(dialBusyAfter)
+	r.expectDials(0)
+}
+
+func TestASilentMailboxIsSparedWhileFullDatagramsComeFromAnother(t *testing.T) {
+	for _, cutOff := range []bool{false, true} {
+		r := regular(t, 2)
+		if r.start(0); cutOff {
+			r.lose, r.noTCP = loseAll, true
+			r.pass(10 * time.Minute)
+			r.lose, r.noTCP, r.dials = nil, false, 0
+			r.NetworkChanged(0)
+			r.step()
+		}
+		r.servers[1].deaf = true
+		r.pass(2 * time.Second)
+		r.servers[1].deaf = false
+		r.current(2 * time.Second)
+		r.expectDials(0)
+	}
+}
+
+func TestAPortThatIsNewlyFilteredIsFound(t *testing.T) {
+	for name, visit := range map[string]time.Duration{"a long visit": dialKnownAfter + 4*trip, "a short one": time.Second} {
+		r := regular(t, 2)
+		r.servers[1].deaf = true
+		r.start(0)
+		r.pass(visit)
+		r.expect(len(r.servers[1].answers) > 0 || visit < dialKnownAfter, "%s did not read it", name)
+		r.stop()
+		r.start(0)
+		r.current(dialBusyAfter + 3*trip)
+	}
+}
+
+func TestARegularVisitorThatLosesDatagramsFallsBack(t *testing.T) {
+	for network, limit := range []time.Duration{dialBusyAfter + 3*trip, 3*(trip*5/4+slack) + 3*trip} {
+		r := regular(t, 3)
+		r.lose = loseAll
+		r.start(Network(network))
+		r.current(limit)
+	}
+	r := regular(t, 3)
+	r.lose = func(_ bool, b []byte) bool { return len(b) > 1100 }
+	r.start(0)
+	r.current(dialBusyAfter + 3*trip)
+}
+
+func TestOthersFullDatagramsDoNotStretchThePromise(t *testing.T) {
+	for idle := time.Duration(0); idle < 2*askEvery; idle += time.Second {
+		r := regular(t, 2)
+		r.start(0)
+		r.current(trip)
+		r.pass(idle)
+		hidden := r.servers[1]
+		hidden.deaf = true
+		hidden.counter++
+		for range promise / time.Second {
+			r.deposit(r.servers[0])
+			r.pass(time.Second)
+		}
+		r.expect(hidden.read == hidden.counter, "news that came %v into a visit was not read in time", idle)
+	}
+}

@@ -156,7 +156,7 @@ func (c *Courier) takeProgress(l *line, p datagram.Progress) {
 		if !isCheckIn(l.request) && !f.answered {
 			c.timeTrip(l, c.now-f.sentAt[p.Try])
 		}
-		f.leased, f.stale = latest, false
+		f.leased, f.stale, l.answers = latest, false, true
 		c.noteUse(l.pass)
 		if c.takeLease(l, p); l.flight != f {
 			return

@@ -28,6 +28,7 @@ type line struct {
 	flight  *flight
 	tryAt   time.Duration // before which no Ping is sent
 	silence
+	record
 	watch
 	connection
 }
@@ -57,6 +58,7 @@ func (c *Courier) begin(l *line) {
 	if l.byConn = !usable || l.pass.Doubt != 0; !l.byConn {
 		// If no server has answered as fast as this one used to, the device's own link has changed.
 		l.tryAt, l.pass.Trip = c.now+gather, max(l.pass.Trip, min(c.quickest, longestTrip/3))
+		l.record = record{answers: l.answers || l.pass.answeredLast(), fullAt: c.now}
 		c.open(l, l.pass.Trip)
 	} else if usable && c.worthTesting(l) {
 		c.test(l)
@@ -134,6 +136,9 @@ func (c *Courier) Take(path wire.Path, b []byte) bool {
 	l := c.line(path)
 	if l != nil && l.flight != nil {
 		if progress, ok := l.flight.Take(b); ok {
+			if len(b) == datagram.MaxSize {
+				c.fullAt, l.fullAt = c.now, c.now
+			}
 			c.takeProgress(l, progress)
 			return true
 		}

@@ -57,7 +57,8 @@ type server struct {
 	size    int    // of its head
 	limit   wire.Limit
 	busy    time.Duration
-	conn    int // counts dials and hang-ups, so that an old connection's events are dropped
+	deaf    bool // to datagrams
+	conn    int  // counts dials and hang-ups, so that an old connection's events are dropped
 	joined  bool
 	writes  []wire.Message
 
@@ -288,7 +289,7 @@ func (r *rig) drive(s *server, a Action) {
 	case Transmit:
 		r.carry(true, a.Datagram, func(b []byte) {
 			var request booth.Request
-			if !s.Take(r.wall(), booth.Addr{Remote: from}, b, &request) || request.Answered {
+			if s.deaf || !s.Take(r.wall(), booth.Addr{Remote: from}, b, &request) || request.Answered {
 				return
 			}
 			if r.requests++; s.busy > 0 {

@@ -43,6 +43,8 @@ const (
 	// One that has only just answered is almost surely overloaded, and the dials of a crowd would keep it so. For what can wait it has
 	// dialCrowdedAfter, as far as that keeps the promise.
 	dialCrowdedAfter = 8 * time.Second
+	// A mailbox that used to answer has dialKnownAfter for a read, while full datagrams pass. A dial still ends before the scheduler finds it late.
+	dialKnownAfter = 4 * time.Second
 	// An ask may come askEvery after the news, which leaves little of the 30 seconds, however slow the last answer was.
 	dialIdleBy = 1800 * time.Millisecond
 	// If that dial fails too, the next follows the first unanswered try after redialGap.

@@ -1,0 +1,43 @@
+package courier
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/proto/datagram"
+	"keystead.example/keystead/internal/proto/wire"
+)
+
+// An overloaded server drops datagrams, and so looks like a network that does. But a dial costs it as much as ten reads, and
+// the dials of a crowd keep it overloaded. This file tells the two apart where it can. See journal/overloaded-mailboxes.md.
+
+// record is what speaks for datagrams on a line that is silent.
+type record struct {
+	answers bool // they have been answered, and not doubted since
+	// fullAt is when a full one last came, or else when the line began. What has kept them from passing since then has had no longer to hide news.
+	fullAt time.Duration
+}
+
+// answeredLast reports whether the server answered the last request that went with a pass. One that did not is spared
+// nothing at the next start, or short visits would never find that its port has been closed.
+func (p *Pass) answeredLast() bool {
+	return p.Ticket.Stamp != 0 && time.UnixMilli(int64(p.Ticket.Stamp)).Unix() <= p.UsedAt
+}
+
+// spared returns how long a silent server is not dialled, because it is more likely overloaded than out of reach.
+// No wait that is longer than dialBusyAfter ends later than an ask would be due, which keeps the promise.
+func (c *Courier) spared(l *line) (wait time.Duration) {
+	checkIn, writes := l.request.(*wire.CheckIn)
+	if writes && len(checkIn.Upload) > 0 { // The owner waits for that.
+		return 0
+	}
+	if small := l.request == nil || writes && l.flight != nil && l.flight.size < datagram.MaxSize; l.up && small {
+		wait = min(dialCrowdedAfter, l.heardAt+askEvery-l.since)
+	}
+	switch {
+	case l.Path.Role != wire.Mailbox || !l.answers || l.pass.Network != c.network:
+		return wait
+	case l.dead: // Its tries are so rare that they leave no time.
+		return max(wait, dialBusyAfter)
+	}
+	return max(wait, dialBusyAfter, min(dialKnownAfter, min(c.fullAt, l.fullAt)+askEvery-l.since))
+}
