@@ -25,6 +25,8 @@ type datagrams struct {
 	sooner chan struct{} // the booth has work before the time that keep waits for
 	leased atomic.Bool   // there has been a lease
 
+	behindUntil atomic.Int64 // a time.Duration
+
 	// The reader's own.
 	reflector *reflector.Reflector // nil on a mailbox
 	reader    PromptReader         // nil if the Handler is none
@@ -55,7 +57,7 @@ func (s *Server) ServeDatagrams(port udpport.Port, dir string) {
 		Random: bufio.NewReader(rand.Reader), Send: d.send, Admits: d.admits, Quota: s.welcome().Quota,
 		Connected: func(channel wire.Name) bool { return len(s.hub.list(channel)) > 0 },
 		Leases:    s.limits.Leases, AddrDatagramRate: s.limits.AddrDatagramRate, AddrByteRate: s.limits.AddrByteRate,
-		Traffic: s.traffic, Started: s.started, NearCap: s.nearCap,
+		Traffic: s.traffic, Started: s.started, NearCap: s.nearCap, Behind: d.behind,
 	}
 	if s.handler == nil {
 		d.reflector = reflector.New()
@@ -140,6 +142,9 @@ func (d *datagrams) Take(from udpport.Addr, b []byte) {
 	if d.reflector != nil && d.reflector.Answer(b, from.Remote) {
 		d.locked(func() { d.booth.Reflect(time.Now(), from, b) })
 		return
+	}
+	if s.handler != nil && d.port.Behind() {
+		d.behindUntil.Store(int64(s.now() + behindFor))
 	}
 	d.mu.Lock()
 	whole := d.booth.Take(time.Now(), from, b, r)

@@ -12,6 +12,8 @@ const (
 	admitEvery = 8
 	// Those that are put off come back after leastDeferral, or up to three times as long.
 	leastDeferral = time.Second
+	// Others take the port's reader to be behind for behindFor after it last was.
+	behindFor = 50 * time.Millisecond
 )
 
 // triage puts off check-ins that bring no edit, while the port's reader is behind. Each costs as much as ten reads, with its notices.
@@ -39,4 +41,9 @@ func (t *triage) wait(request wire.Message, behind bool) time.Duration {
 		return 0
 	}
 	return leastDeferral + rand.N(2*leastDeferral)
+}
+
+// behind reports whether a mailbox has lately had more datagrams than it could read. Any goroutine may ask.
+func (d *datagrams) behind() bool {
+	return d != nil && d.server.now() < time.Duration(d.behindUntil.Load())
 }

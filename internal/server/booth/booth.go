@@ -22,13 +22,15 @@ const (
 // Addr is both ends of a datagram.
 type Addr = udpport.Addr
 
-// Config sets up a Booth. All but Quota, NearCap, Connected and Traffic is required.
+// Config sets up a Booth. All but Quota, NearCap, Behind, Connected and Traffic is required.
 type Config struct {
 	Random  io.Reader
 	Send    func(to Addr, b []byte)   // must not keep b, or call the Booth
 	Admits  func(*datagram.Pass) bool // asked at every request, since tokens can be withdrawn
 	Quota   uint32
 	NearCap func() bool
+	// Behind reports whether datagrams wait to be read, or are being dropped.
+	Behind func() bool
 	// Connected reports whether a channel has a connection. Without it nobody is told that he is alone.
 	Connected func(wire.Name) bool
 

@@ -393,6 +393,11 @@ func TestANoticeIsRepeatedUntilItIsSeenOrOutdated(t *testing.T) {
 	if d.ask(); heard() != "" { // The second leaves its version out.
 		t.Error("a lost box raised no version, or its notice was repeated after an ask")
 	}
+	d.config.Behind = func() bool { return true }
+	d.tell(notice(9))
+	if got := heard(); got != "1:9@0 1:9@2800 " {
+		t.Errorf("a notice of a server that is behind: %s", got)
+	}
 }
 
 func TestOneEditGoesByLeaseAndAStreamCallsForADial(t *testing.T) {

@@ -296,7 +296,12 @@ func (b *Booth) repeat(r repeat, times int) {
 	if r.kind == datagram.Dial {
 		unseen, l.dialing, l.laden = l.seen.Packets != l.version.Packets, false, false
 	}
-	if unseen {
+	switch {
+	case !unseen:
+	case r.kind == datagram.Notice && times < len(repeatAfter) && b.config.Behind != nil && b.config.Behind():
+		// What is missing is probably the ask, which has not been read, and each copy would draw another. So only the last goes.
+		b.queue(l, r, times)
+	default:
 		b.announce(l, r, times)
 	}
 }
