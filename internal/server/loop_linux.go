@@ -27,6 +27,9 @@ const (
 	heldSize = 1500
 	// handshakesPerTurn keeps a herd from delaying packets by more than half a millisecond.
 	handshakesPerTurn = 4
+	// restPerHandshake is a loop's pace while the port's reader is behind. Most who dial then do so because their datagrams were
+	// dropped, and each handshake would have ten more dropped. It leaves room for devices without UDP. See journal/overloaded-mailboxes.md.
+	restPerHandshake = 2500 * time.Microsecond
 	// longWait is the wait for a handshake after which it pays to ask whether the client is still there.
 	longWait = 100 * time.Millisecond
 	// workPerYield is how many events a busy loop handles before other goroutines run.
@@ -54,6 +57,8 @@ type loop struct {
 	retry   *time.Timer
 	workers []*worker // idle ones
 	stopped bool
+
+	restUntil time.Duration // from handshakes, if the port's reader is behind
 
 	fetched []*socket // their input is in cipher[:used]
 	used    int
@@ -210,6 +215,10 @@ func (l *loop) handle(e unix.EpollEvent) {
 
 // startHandshakes returns how many it has started. It closes those on its way whose client has gone.
 func (l *loop) startHandshakes() (started int) {
+	if rest := l.restUntil - l.server.now(); rest > 0 && l.server.datagrams.Load().behind() {
+		l.retry.Reset(rest)
+		return 0
+	}
 	for placeless, gone := 0, 0; started < handshakesPerTurn && placeless < len(l.waiting.lines); {
 		now := l.server.now()
 		s := l.waiting.call(now)
@@ -226,6 +235,7 @@ func (l *loop) startHandshakes() (started int) {
 		} else if place := s.conn.startHandshake(s.grace()); place != nil {
 			s.start(place)
 			started++
+			l.restUntil = now + time.Duration(started)*restPerHandshake
 		} else {
 			l.retry.Reset(handshakeRetry)
 			placeless++
