@@ -1,9 +1,11 @@
 package courier
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -107,4 +109,38 @@ func TestOthersFullDatagramsDoNotStretchThePromise(t *testing.T) {
 		}
 		r.expect(hidden.read == hidden.counter, "news that came %v into a visit was not read in time", idle)
 	}
+}
+
+func TestAServerThatIsSparedADialIsSparedRepeatsToo(t *testing.T) {
+	r, s := awake(t)
+	tries := 0
+	r.lose = func(bool, []byte) bool { tries++; return true }
+	r.Send(s.path, &wire.Packet{Data: []byte("a call")})
+	r.step()
+	r.pass(2200 * time.Millisecond)
+	r.expect(tries == 3, "%d tries", tries)
+}
+
+// In the sudden storm a mailbox has room for a connection from one in five of its devices.
+func TestMailboxesThatDropMostDatagramsAreSeldomDialled(t *testing.T) {
+	const devices, mailboxes = 50, 6
+	dials := 0
+	for seed := range devices {
+		r := newRig(t, mailboxes, seed)
+		r.start(0)
+		r.current(trip)
+		r.stop()
+		for _, s := range r.servers {
+			s.size = 2000
+		}
+		r.lose = func(up bool, _ []byte) bool { return up && r.random.IntN(5) > 0 }
+		r.start(0)
+		r.current(promise)
+		dials += r.dials
+	}
+	var wrong error
+	if dials > devices*mailboxes/5 {
+		wrong = fmt.Errorf("%d of %d paths were dialled", dials, devices*mailboxes)
+	}
+	knownbug.Shows(t, "a-storm-fills-a-mailbox-with-connections", wrong)
 }

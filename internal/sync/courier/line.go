@@ -200,7 +200,11 @@ func (c *Courier) timeout(l *line) time.Duration {
 	if l.timeouts == 0 {
 		return wait
 	}
-	wait = doubled(wait, l.timeouts, max(2*wait, c.slowestPace(l)))
+	times := l.timeouts
+	if c.spared(l) > dialBusyAfter { // Repeats are most of what an overloaded server is sent.
+		times = 2 * min(times, maxTries)
+	}
+	wait = doubled(wait, times, max(2*wait, c.slowestPace(l)))
 	if l.dead && l.Path.Role == wire.Relay {
 		wait = max(wait, turnGap) // Quick repeats are for lost datagrams. A relay that is in use has its dials.
 	}
