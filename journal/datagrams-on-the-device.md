@@ -77,7 +77,7 @@ It keeps connections only where edits stream: to the relays in use, usually two;
 | A request is over 4 kB, an answer over 13 kB or a Packet over 256 bytes (one of up to 1,180 can come by lease, or repeat an edit through a mailbox), or a part is fetched or uploaded | at once |
 | The port is closed, or the server cannot read the ticket | at once |
 | An answer is a refusal, names a limit or fails a check | at once, since a thief with the ticket could have sealed it |
-| Two tries go unanswered | after 0.3 s at least; 1.5 s for a check-in, or if other datagrams are answered; up to 8 s for an ask or a bare check-in, if the server has just answered |
+| Two tries go unanswered | after 0.3 s at least; 1.5 s for a check-in, or if other datagrams are answered; up to 8 s for an ask or a bare check-in, if the server has just answered; [1.5 to 4 s](overloaded-mailboxes.md) for a mailbox that used to answer |
 | Two leases in a row are gone when first asked | a NAT forgets within 26 s |
 | A relay on standby may have lost a Packet for it, or has restarted | to greet its peers there, since one may reach no other server |
 | The ticket is 20 to 28 days old | to renew it |
