@@ -10,6 +10,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -82,6 +83,9 @@ type Hooks struct {
 	OnStep func(step Commit, wrote bool, sent int)
 	// OnFlag runs later in the step, still under the lock, once the app's queues have been given its findings.
 	OnFlag func()
+	// OnReceive is shown each Welcome, and each message that comes by an open path, before the device reads it.
+	// OnSend is shown what the device sends. Both run under the lock.
+	OnReceive, OnSend func(wire.Path, wire.Message)
 	// OnOpen is called once in Open, with all that the store holds.
 	OnOpen func(Commit)
 	// OnJoin is given the *keystead.Vault once Join has a store, before it syncs.

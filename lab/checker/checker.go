@@ -57,7 +57,7 @@ func Check(files []*record.File) (*Report, error) {
 		sum.add(t)
 	}
 	w.checkProcesses(sum)
-	w.checkForgeriesLogged(sum)
+	w.checkForgersNamed(sum)
 	return w.report(sum), nil
 }
 
@@ -67,8 +67,8 @@ func (v *vault) judge() {
 	v.checkSaved()
 	v.checkSyncedClaims()
 	v.checkStored()
+	v.checkForgeriesLogged()
 	if !v.brief() { // these need every exchange and connection
-		v.countAudience()
 		v.checkForks()
 		v.checkStaleWarned()
 	}
@@ -142,8 +142,8 @@ type node struct {
 	blind     spans // events may have been lost
 
 	lies      []lie
-	honest    spans // up, reachable and not lying
-	forgeries []timed[*record.Deed]
+	honest    spans                   // up, reachable and not lying
+	forgeries map[record.Print]string // the behaviour that made each
 }
 
 type fault struct {
@@ -371,9 +371,10 @@ func (w *world) followServer(s *node) {
 		lying = append(lying, window)
 	})
 	s.honest = union(s.stopped, s.cutOff, lying).not()
-	each(s.events, func(at time.Duration, d *record.Deed) {
-		if d.Forged {
-			s.forgeries = append(s.forgeries, timed[*record.Deed]{at, d})
+	s.forgeries = map[record.Print]string{}
+	each(s.events, func(_ time.Duration, d *record.Deed) {
+		for _, p := range d.Prints {
+			s.forgeries[p] = d.Behaviour
 		}
 	})
 }

@@ -34,10 +34,11 @@
 //   - An edit or deletion past the cut is applied only if the remover had it before its disk was swapped, since a
 //     checkpoint that it agreed to may then keep it.
 //   - A field that an edit overwrote offers no value that no edit wrote.
-//   - Devices log the forgeries of each lie, all but two. A Packet of over 256 bytes for a lease is not counted, since
-//     it may never be sent. A liar counts them each second and cannot name its victims. In a second when some of its
-//     devices came or went (for a flood, or in the next 30 s), or died in the next 10 s (a count is logged only that
-//     often), half of the others' share is owed. Three or more always need one entry.
+//   - A device logs each forgery that it takes from an open path, under that server, within 30 s, unless it is paused
+//     then or dies in the next 11 s (a count is logged only every 10). Liars and devices record fingerprints, which show what arrived.
+//   - A mailbox's notice is unsigned. It is owed once the answer to a later request on that path contradicts it,
+//     unless the device reports that mailbox as reset.
+//   - A lie that sent three forgeries or more needs one entry, whatever arrived.
 //   - The log stays within its bound.
 //
 // # The key monotonic
@@ -140,8 +141,6 @@
 //   - `fork_flagged`, and claims to be current, are judged only in vaults recorded in full. So are byte counts and the
 //     report on liars.
 //   - Its delivering paths are only those through its first servers.
-//   - Its rejections are counted together. Since a forgery's audience is then known only by a sample, half of the
-//     forgeries are owed a log entry.
 //
 // # Faults from outside
 //

@@ -147,50 +147,74 @@ func TestExcusesOfAuthentic(t *testing.T) {
 	}}})
 }
 
-func TestForgeriesAreLogged(t *testing.T) {
-	const says = "devices logged"
-	forge := func(s *story, sent int, from record.Node, logged int) {
-		s.lab(relay, &record.Lie{Behaviour: "forge", Until: 50 * sec})
-		s.wait(10 * sec)
-		s.lab(relay, &record.Deed{Behaviour: "forge", Count: sent, Forged: true})
-		s.b.log(&record.Rejected{From: from, Count: logged})
+// forge has the relay send 90 forgeries, of which some reach b.
+func (s *story) forge(arrive int, notices bool) {
+	s.lab(relay, &record.Lie{Behaviour: "forge", Until: 50 * sec})
+	s.wait(10 * sec)
+	deed := &record.Deed{Behaviour: "forge", Count: 90, Forged: true}
+	for i := range byte(deed.Count) {
+		deed.Prints = append(deed.Prints, record.Print{i})
 	}
+	s.lab(relay, deed)
+	for _, p := range deed.Prints[:arrive] {
+		s.b.log(&record.Arrived{From: relay, Print: p, Notice: notices})
+	}
+	s.wait(ms)
+}
+
+func TestForgeriesAreLogged(t *testing.T) {
+	const says = "logged no rejection"
+	reject := func(d *toy, count int) { d.log(&record.Rejected{From: relay, Count: count}) }
 	run(t, Authentic, []twist{
-		{"under the right server", says, func(s *story, bad bool) { forge(s, 3, pick(bad, relay, mailbox), 3) }},
-		{"each of them", says, func(s *story, bad bool) { forge(s, 90, relay, pick(bad, 88, 87)) }},
-		{"though a device left", says, func(s *story, bad bool) {
-			forge(s, 90, relay, pick(bad, 28, 27))
-			s.c.online(false)
+		{"each that arrived", says, func(s *story, bad bool) {
+			s.forge(30, false)
+			reject(s.b, pick(bad, 30, 29))
 		}},
-		{"a flood waits in the socket", says, func(s *story, bad bool) {
-			behaviour := pick(bad, flood, "forge")
-			s.lab(relay, &record.Lie{Behaviour: behaviour, Until: 50 * sec})
-			s.wait(10 * sec)
-			s.lab(relay, &record.Deed{Behaviour: behaviour, Count: 90, Forged: true})
-			s.b.log(&record.Rejected{From: relay, Count: 60})
-			s.wait(10 * sec)
-			s.c.online(false)
+		{"under the right server", says, func(s *story, bad bool) {
+			s.forge(2, false)
+			reject(s.b, 1)
+			s.b.log(&record.Rejected{From: pick(bad, relay, mailbox), Count: 1})
+		}},
+		{"by the device that took it", says, func(s *story, bad bool) {
+			s.forge(1, false)
+			reject(pick(bad, s.b, s.c), 1)
+		}},
+		{"not by an earlier entry", says, func(s *story, bad bool) {
+			reject(s.b, 5)
+			s.forge(2, false)
+			reject(s.b, pick(bad, 2, 1))
+		}},
+		{"in time", says, func(s *story, bad bool) {
+			s.forge(1, false)
+			s.wait(pick(bad, 29*sec, 31*sec))
+			reject(s.b, 1)
+		}},
+		{"a true message needs none", says, func(s *story, bad bool) {
+			s.forge(1, false)
+			s.b.log(&record.Arrived{From: relay, Print: record.Print{pick[byte](bad, 200, 1)}})
+			reject(s.b, 1)
 		}},
 		{"a count dies with its device", says, func(s *story, bad bool) {
-			forge(s, 90, relay, 28)
+			s.forge(2, false)
+			reject(s.b, 1)
 			s.wait(pick(bad, 10*sec, 11*sec))
+			s.b.restart(&record.Fault{Kind: record.Kill}, 0)
+		}},
+		{"but not with another, nor in sleep", says, func(s *story, bad bool) {
+			s.forge(2, false)
+			reject(s.b, pick(bad, 2, 1))
 			s.c.restart(&record.Fault{Kind: record.Kill}, 0)
+			s.b.online(false)
 		}},
-		{"but the others' counts do not", says, func(s *story, bad bool) {
-			forge(s, 90, relay, pick(bad, 28, 27))
-			s.wait(5 * sec)
-			s.c.restart(&record.Fault{Kind: record.Kill}, 0)
+		{"a reset explains only notices", says, func(s *story, bad bool) {
+			s.forge(2, !bad)
+			reject(s.b, 1)
+			s.b.log(&record.Finding{Kind: serverReset, Server: relay})
 		}},
-		{"nor that of a device that lives", says, func(s *story, bad bool) {
-			forge(s, 90, relay, pick(bad, 88, 87))
-			s.wait(5 * sec)
-			s.a.online(false)
-			s.b.log(&record.Fault{Kind: record.Offline})
-			s.c.log(&record.Fault{Kind: record.Pause})
-		}},
-		{"whoever is asleep", says, func(s *story, bad bool) {
-			s.c.online(false)
-			forge(s, 90, relay, pick(bad, 88, 87))
+		{"one entry, whatever arrived", "no device logged", func(s *story, bad bool) {
+			if s.forge(0, false); !bad {
+				reject(s.c, 1)
+			}
 		}},
 	})
 }

@@ -95,10 +95,9 @@ func TestVaultsRecordedInBrief(t *testing.T) {
 		s.a.spread()
 		s.abridge()
 	}}})
-	run(t, Authentic, []twist{{"forgeries, logged all together", "sent forged data", func(s *story, bad bool) {
-		s.lab(relay, &record.Lie{Behaviour: "forge", Until: 50 * sec})
-		s.lab(relay, &record.Deed{Behaviour: "forge", Count: 100, Forged: true})
-		s.lab(record.Nobody, &record.Rejected{From: pick(bad, relay, mailbox), Count: 100})
+	run(t, Authentic, []twist{{"each forgery is logged", "logged no rejection", func(s *story, bad bool) {
+		s.forge(30, false)
+		s.b.log(&record.Rejected{From: relay, Count: pick(bad, 30, 29)})
 		s.abridge()
 	}}})
 }

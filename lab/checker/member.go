@@ -39,6 +39,7 @@ type member struct {
 	published   []timed[*record.Finding]
 	synced      []timed[*record.Synced]
 	current     []timed[*record.Current]
+	arrived     []timed[*record.Arrived]
 	rejected    []timed[*record.Rejected]
 	connections []timed[*record.Connected]
 	edits       []*edit

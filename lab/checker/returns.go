@@ -9,6 +9,8 @@ import (
 	"keystead.example/keystead/lab/record"
 )
 
+const flood = "flood"
+
 // This file prices a device's return to its servers, in bytes.
 
 // trail is how long after a device is current its traffic still belongs to its

@@ -224,3 +224,8 @@ func catches(named []naming, window span, forged bool) []Catch {
 	}
 	return caught
 }
+
+// has reports whether a deed belongs to this lie.
+func (l lie) has(at time.Duration, d *record.Deed) bool {
+	return d.Behaviour == l.behaviour && at >= l.from && at <= l.to+promise
+}

@@ -23,7 +23,6 @@ type tally struct {
 	stranded   []Stranded
 	forks      map[string]int
 	named      map[record.Node][]naming
-	audiences  map[batch]audience
 	stride     time.Duration
 	steps      []step
 
@@ -58,7 +57,7 @@ type step struct {
 func newTally(w *world) *tally {
 	stride := (w.end/maxSteps + time.Second).Truncate(time.Second)
 	return &tally{judged: map[string]int{}, forks: map[string]int{}, named: map[record.Node][]naming{},
-		audiences: map[batch]audience{}, stride: stride, steps: make([]step, (w.end+stride-1)/stride)}
+		stride: stride, steps: make([]step, (w.end+stride-1)/stride)}
 }
 
 func (t *tally) step(at time.Duration) *step {
@@ -74,7 +73,7 @@ func (t *tally) violate(key string, n *node, at time.Duration, what string, args
 }
 
 func (t *tally) name(server record.Node, n naming) {
-	if server.IsServer() || server == record.Nobody && n.how == rejected {
+	if server.IsServer() {
 		t.named[server] = append(t.named[server], n)
 	}
 }
@@ -92,9 +91,6 @@ func (t *tally) add(o *tally) {
 	}
 	for k, n := range o.named {
 		t.named[k] = append(t.named[k], n...)
-	}
-	for k, a := range o.audiences {
-		t.audiences[k] = audience{t.audiences[k].all + a.all, t.audiences[k].steady + a.steady}
 	}
 	for i, s := range o.steps {
 		t.steps[i] = step{t.steps[i].edits + s.edits, t.steps[i].online + s.online, append(t.steps[i].took, s.took...)}

@@ -12,6 +12,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/lab/record"
 	"keystead.example/keystead/lab/workload"
 )
@@ -115,6 +116,8 @@ func (d *device) newSession(ctx context.Context) *session {
 		d.recallUnsynced(c.Revisions)
 	}}
 	s.hooks.OnFlag = func() { d.notePublished(s) }
+	seen := &arrivals{device: d, notices: map[wire.Path]*notices{}}
+	s.hooks.OnReceive, s.hooks.OnSend = seen.received, seen.sent
 	s.ctx, s.cancel = context.WithCancel(labhook.With(ctx, s.hooks))
 	return s
 }

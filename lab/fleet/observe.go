@@ -254,9 +254,7 @@ func (l deviceLog) Handle(_ context.Context, line slog.Record) error {
 	})
 	if rejected {
 		l.logged.Add(int64(size))
-		if l.log.add(l.node, &record.Rejected{From: complaint.Server, Count: count}); l.brief(l.node) {
-			l.poolRejections(complaint.Server, count)
-		}
+		l.log.add(l.node, &record.Rejected{From: complaint.Server, Count: count})
 	}
 	complaint.Dropped = !rejected && strings.HasPrefix(complaint.Reason, "dropped")
 	if complaint.Server.IsServer() && (rejected || complaint.Dropped) {

@@ -166,7 +166,7 @@ func (r *serverRun) listen(p *child.Process, heard chan struct{}) {
 		for _, d := range news.Deeds {
 			at := d.First.Sub(r.share.Start)
 			if d.Forged > 0 {
-				r.log.addAt(at, node, &record.Deed{Behaviour: string(d.Behaviour), Count: d.Forged, Forged: true})
+				r.log.addAt(at, node, &record.Deed{Behaviour: string(d.Behaviour), Count: d.Forged, Forged: true, Prints: d.Prints})
 			}
 			if d.Count > d.Forged {
 				r.log.addAt(at, node, &record.Deed{Behaviour: string(d.Behaviour), Count: d.Count - d.Forged})

@@ -42,8 +42,7 @@ func Trace(w io.Writer, dir string, vault int) error {
 		switch e.Body.(type) {
 		case *record.Usage, *record.Deed, *record.Device, *record.Clock:
 		default:
-			_, pooled := e.Body.(*record.Rejected) // by no node, it counts for other vaults
-			if involved[e.Node] || e.Node == record.Nobody && !pooled {
+			if involved[e.Node] || e.Node == record.Nobody {
 				kind := strings.TrimPrefix(fmt.Sprintf("%T", e.Body), "*record.")
 				fmt.Fprintf(out, "%.4f %v %s %s\n", e.At.Seconds(), e.Node, kind, fmt.Sprintf("%v", e.Body)[1:])
 			}

@@ -61,8 +61,6 @@ type worker struct {
 	tally sync.Mutex
 	late  gauge.Histogram
 	full  bool // it has run out of descriptors or ports
-	// rejected counts, by server, what the devices that are recorded in brief have logged since the last sweep.
-	rejected map[record.Node]int
 }
 
 func runWorker(parent *child.Pipe) error {
@@ -76,7 +74,7 @@ func runWorker(parent *child.Pipe) error {
 	}
 	w := &worker{
 		placement: p, share: &job.Share, number: job.Index, list: p.serverList(),
-		serverAt: map[string]record.Node{}, local: map[int]*device{}, rejected: map[record.Node]int{},
+		serverAt: map[string]record.Node{}, local: map[int]*device{},
 	}
 	for i, at := range p.servers {
 		w.serverAt[p.addr(at)] = record.ServerNode(i)
@@ -178,7 +176,6 @@ func (w *worker) run(mine []int) error {
 	w.abort = abort
 	go w.log.keepFlushing(ctx)
 	w.live(ctx, devices)
-	w.noteRejections()
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
@@ -239,9 +236,6 @@ func (w *worker) watch(ctx context.Context, devices []*device) {
 		if due >= 0 {
 			w.noteLate(now - due)
 		}
-		if n%(2*beatsPerSweep) == 0 {
-			w.noteRejections()
-		}
 		done := w.meter.forLab()
 		for i := n % beatsPerSweep; i < len(devices); i += beatsPerSweep {
 			devices[i].noteLinks(now, &links)
@@ -251,22 +245,6 @@ func (w *worker) watch(ctx context.Context, devices []*device) {
 		}
 		done()
 	}
-}
-
-// poolRejections counts for a device that is recorded in brief.
-func (w *worker) poolRejections(from record.Node, count int) {
-	w.tally.Lock()
-	defer w.tally.Unlock()
-	w.rejected[from] += count
-}
-
-func (w *worker) noteRejections() {
-	w.tally.Lock()
-	defer w.tally.Unlock()
-	for from, count := range w.rejected {
-		w.log.add(record.Nobody, &record.Rejected{From: from, Count: count})
-	}
-	clear(w.rejected)
 }
 
 func (w *worker) noteLate(by time.Duration) {

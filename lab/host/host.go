@@ -152,6 +152,7 @@ func total(deeds []liar.Deed) (sums []liar.Deed) {
 		}
 		sums[i].Count += d.Count
 		sums[i].Forged += d.Forged
+		sums[i].Prints = append(sums[i].Prints, d.Prints...)
 	}
 	return sums
 }

@@ -92,6 +92,7 @@ type Deed struct {
 	Channel   wire.Name
 	Count     int       // messages dropped, delayed, repeated, altered or invented
 	Forged    int       // those of Count that were altered or invented
+	Prints    []Print   // of those
 	First     time.Time // the first of Count
 }
 
@@ -195,7 +196,8 @@ func (l *Liar) Deeds() []Deed {
 	return deeds
 }
 
-func (l *Liar) did(now time.Time, lie *Lie, name wire.Name, forged bool) {
+// did counts a deed. forged is what it altered or invented, or nil.
+func (l *Liar) did(now time.Time, lie *Lie, name wire.Name, forged wire.Message) {
 	key := deedKey{lie.Behaviour, name}
 	i, ok := l.deedAt[key]
 	if !ok {
@@ -203,7 +205,8 @@ func (l *Liar) did(now time.Time, lie *Lie, name wire.Name, forged bool) {
 		l.deeds = append(l.deeds, Deed{Behaviour: lie.Behaviour, Channel: name, First: now})
 	}
 	l.deeds[i].Count++
-	if forged {
+	if forged != nil {
+		l.deeds[i].Prints = append(l.deeds[i].Prints, PrintOf(forged))
 		l.deeds[i].Forged++
 	}
 }

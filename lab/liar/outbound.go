@@ -5,9 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/proto/datagram"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/server/booth"
 )
 
 const (
@@ -45,7 +43,11 @@ func (l *Liar) Outbound(now time.Time, c Conn, m wire.Message) []Delivery {
 	}
 	send, delay := l.rewrite(lie, ch, c, m)
 	if delay > 0 || len(send) != 1 || send[0] != m {
-		l.did(now, lie, c.Channel, (lie.Behaviour == Tamper || lie.Behaviour == Forge) && c.carries(send[0]))
+		var forged wire.Message
+		if lie.Behaviour == Tamper || lie.Behaviour == Forge {
+			forged = send[0]
+		}
+		l.did(now, lie, c.Channel, forged)
 	}
 	var out []Delivery
 	for _, m := range send {
@@ -103,21 +105,17 @@ func (l *Liar) Tick(now time.Time) (out []Delivery) {
 		c := l.conns[l.next]
 		ch := l.channel(c.Channel)
 		m := l.oldMessage(ch)
-		forged := lie.Behaviour == Forge || lie.Behaviour == Flood && (m == nil || l.random.IntN(2) == 0)
-		if forged {
-			m = l.forge(ch, m)
+		var forged wire.Message
+		if lie.Behaviour == Forge || lie.Behaviour == Flood && (m == nil || l.random.IntN(2) == 0) {
+			forged = l.forge(ch, m)
+			m = forged
 		}
 		if m != nil && now.Sub(c.opened) >= greeting {
-			l.did(now, lie, c.Channel, forged && c.carries(m))
+			l.did(now, lie, c.Channel, forged)
 			out = append(out, Delivery{c.Conn, now, m})
 		}
 	}
 	return out
-}
-
-// carries reports whether a message is sure to be sent to the device. In place of a large Packet, a lease may only be told to dial.
-func (c Conn) carries(m wire.Message) bool {
-	return c.ID < booth.FirstID || len(envelope(m)) <= datagram.MaxToken
 }
 
 func some(ms ...wire.Message) []wire.Message {

@@ -51,7 +51,7 @@ func (l *Liar) Serve(now time.Time, c Conn, request wire.Message, honest func(wi
 	if falseView {
 		told = l.falseReply(now, lie, ch, from, read, reply)
 	} else if old := ch.replies[read.Own]; old != nil && lie != nil && lie.Behaviour == Replay && l.random.IntN(2) == 0 {
-		l.did(now, lie, c.Channel, false)
+		l.did(now, lie, c.Channel, nil)
 		told = old
 	}
 	if l.plans(now, Replay) && (ch.replies[read.Own] == nil || l.random.IntN(4) == 0) {
@@ -106,7 +106,7 @@ func (l *Liar) falseReply(now time.Time, lie *Lie, ch *channel, to *conn, read *
 			told.Receipt.Time = min(told.Receipt.Time, ch.view.time)
 		}
 		told.Receipt.Sign(l.config.Key)
-		l.did(now, lie, reply.Receipt.Box, false)
+		l.did(now, lie, reply.Receipt.Box, nil)
 	}
 	return &told
 }

@@ -44,6 +44,7 @@ const (
 	tagClock
 	tagConnected
 	tagPublished
+	tagArrived
 )
 
 func blank[T any, P interface {
@@ -62,6 +63,7 @@ var blanks = [...]func() Body{
 	tagSynced: blank[Synced], tagCurrent: blank[Current], tagFinding: blank[Finding],
 	tagRejected: blank[Rejected], tagFinal: blank[Final], tagSilence: blank[Silence], tagOverdue: blank[Overdue],
 	tagComplaint: blank[Complaint], tagClock: blank[Clock], tagConnected: blank[Connected], tagPublished: blank[Published],
+	tagArrived: blank[Arrived],
 }
 
 var errDamaged = errors.New("damaged event")

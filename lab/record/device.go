@@ -121,9 +121,19 @@ type Finding struct {
 // So it is in order with the device's Commits. It names no server. A Finding follows when the lab's reader has its turn.
 type Published Finding
 
+// Print is the fingerprint of a message.
+type Print = [8]byte
+
+// Arrived is a message, true or not, that the device took from a server that forges. A mailbox's notice is
+// unsigned, so it is recorded only when the answer to the next request on its path contradicts it.
+type Arrived struct {
+	From   Node
+	Print  Print
+	Notice bool
+}
+
 // Rejected counts deliveries that the device logged as rejected since its last
-// Rejected for that source. Up to a second's worth may be merged. With Nobody as
-// its Node, it counts for all of a process's devices that are recorded in brief.
+// Rejected for that source. Up to a second's worth may be merged.
 type Rejected struct {
 	From  Node // the server or peer that delivered them, or Nobody if the log does not say
 	Count int
@@ -243,6 +253,9 @@ func (e *Finding) code(c *codec) {
 
 func (*Published) tag() tag        { return tagPublished }
 func (e *Published) code(c *codec) { (*Finding)(e).code(c) }
+
+func (*Arrived) tag() tag        { return tagArrived }
+func (e *Arrived) code(c *codec) { c.node(&e.From); c.bytes(e.Print[:]); c.flags(&e.Notice) }
 
 func (*Rejected) tag() tag        { return tagRejected }
 func (e *Rejected) code(c *codec) { c.node(&e.From); c.int(&e.Count) }

@@ -23,7 +23,7 @@ const Ext = ".ksrec"
 // A file is this line and one zstd stream: the machine's number, events, tagEnd.
 const (
 	magic   = "keystead-lab record "
-	header  = magic + "2\n"
+	header  = magic + "3\n"
 	window  = 1 << 20
 	maxSize = 1 << 30 // of one file's events, decompressed
 )

@@ -16,6 +16,9 @@ func fill(t *rapid.T, v reflect.Value) {
 	case time.Duration:
 		v.SetInt(rapid.Int64Range(-1e6, 1e9).Draw(t, "ms") * int64(time.Millisecond))
 		return
+	case Print:
+		v.Set(reflect.ValueOf(Print{7: rapid.Byte().Draw(t, "print")}))
+		return
 	case Hash:
 		v.Set(reflect.ValueOf(Digest([]byte{rapid.ByteMax(3).Draw(t, "hash")})))
 		return

@@ -100,9 +100,9 @@ type Lie struct {
 type Deed struct {
 	Behaviour string
 	Count     int
-	// Forged says that altered or invented data was written to a device's socket,
-	// which therefore has to log a rejection.
+	// Forged says that altered or invented data was sent. Prints then has the fingerprint of each message.
 	Forged bool
+	Prints []Print
 	Victim Node // Nobody if the liar cannot tell
 }
 
@@ -188,6 +188,7 @@ func (e *Deed) code(c *codec) {
 	c.text(&e.Behaviour)
 	c.int(&e.Count)
 	c.flags(&e.Forged)
+	list(c, &e.Prints, func(p *Print) { c.bytes(p[:]) })
 	c.node(&e.Victim)
 }
 

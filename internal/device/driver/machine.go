@@ -87,6 +87,9 @@ func (d machine) Flag(found []findings.Finding) {
 }
 
 func (d machine) Send(path wire.Path, message wire.Message) {
+	if d.hooks.OnSend != nil {
+		d.hooks.OnSend(path, message)
+	}
 	if d.manager != nil {
 		d.manager.Send(path, message)
 	}

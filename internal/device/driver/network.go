@@ -91,6 +91,9 @@ func (d *Driver) handle(e paths.Event) {
 	if slices.ContainsFunc(d.guests, func(g Guest) bool { return g.Handle(e) }) {
 		return
 	}
+	if d.hooks.OnReceive != nil && e.Message != nil && (e.Up || d.core.Scheduler.IsOpen(e.Path)) {
+		d.hooks.OnReceive(e.Path, e.Message)
+	}
 	switch packet, _ := e.Message.(*wire.Packet); {
 	case e.Up:
 		welcome, _ := e.Message.(*wire.Welcome)

@@ -218,14 +218,16 @@ func (b *Mailbox) TakeAnswer(reply *wire.CheckedIn) (a Answer) {
 	early, before := b.expiredEarly(a.Slots), b.memory().Receipt.Find(b.own)
 	// The receipt is evidence, whatever came with it.
 	b.examine(sent, receipt)
-	if a.Err != nil {
-		return a
+	if a.Err == nil {
+		a.Reset, a.PeerLost = b.keepReceipt(sent, receipt)
 	}
-	a.Reset, a.PeerLost = b.keepReceipt(sent, receipt)
 	for _, at := range sent.claimed {
 		if !a.Reset && at.Counter > receipt.Find(at.Slot).Counter {
 			a.FalseNotices = append(a.FalseNotices, errNotice)
 		}
+	}
+	if a.Err != nil {
+		return a
 	}
 	own := receipt.Find(b.own)
 	replaced := sent.slot != nil && own != sent.slot.Mark()

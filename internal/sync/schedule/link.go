@@ -130,3 +130,9 @@ func (s *Scheduler) lose(l *link.Link) {
 		s.links.Forget(l)
 	}
 }
+
+// IsOpen reports whether Receive would read a message from a path.
+func (s *Scheduler) IsOpen(path wire.Path) bool {
+	l := s.links.ByPath[path]
+	return l != nil && l.Open
+}
