@@ -78,8 +78,12 @@ func (r *Replica) Renew(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) er
 	if !keepOld && r.lacksOwnPast() {
 		return errNotRefilledYet
 	}
-	if keepOld || d.Identity.Name != r.trust.Self().Name {
-		if err := r.CanAdmit(d.Identity.Name); err != nil {
+	if name := d.Identity.Name; keepOld {
+		if err := r.CanAdmit(name); err != nil {
+			return err
+		}
+	} else if name != r.trust.Self().Name { // The old keys go, so even a full vault has room.
+		if err := checkNameIsFree(r.trust.Roster().Members, name); err != nil {
 			return err
 		}
 	}

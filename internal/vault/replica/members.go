@@ -22,7 +22,11 @@ func (r *Replica) CanAdmit(name string) error {
 	if len(r.peers.All())+1 >= format.MaxPaired {
 		return fmt.Errorf("a vault has at most %d paired devices", format.MaxPaired)
 	}
-	if slices.ContainsFunc(r.trust.Roster().Members, func(m *membership.Member) bool { return m.Paired() && names.Same(m.Name, name) }) {
+	return checkNameIsFree(r.trust.Roster().Members, name)
+}
+
+func checkNameIsFree(members []*membership.Member, name string) error {
+	if slices.ContainsFunc(members, func(m *membership.Member) bool { return m.Paired() && names.Same(m.Name, name) }) {
 		return fmt.Errorf("%q: %w", name, removal.ErrNameTaken)
 	}
 	return nil
