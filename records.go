@@ -116,6 +116,8 @@ type Value struct {
 	Time     time.Time `json:"time"`
 	Edit     Edit      `json:"edit"`
 	Current  bool      `json:"current"` // the value that is shown
+	// WasHeld marks, in a history, a value that a removal would hold had it not been replaced. A thief may have written it.
+	WasHeld bool `json:"was_held,omitempty"`
 }
 
 // Conflict lists the concurrent values of one field, the shown one first.
@@ -340,7 +342,7 @@ func (v *Vault) ReadAttachment(path, name string, w io.Writer) error {
 // History lists a record's values, newest first. All are kept until the record is purged.
 func (v *Vault) History(path string) ([]Value, error) {
 	return driver.Query(v.driver, func(s *records.State) ([]Value, error) {
-		values, err := s.History(path)
+		values, err := s.WholeHistory(path)
 		return lists.Map(values, v.publicValue), err
 	})
 }
@@ -461,7 +463,7 @@ func (v *Vault) publicValue(x records.Value) Value {
 		device = fmt.Sprintf("%s (via %s)", x.Earlier, v.deviceName(x.Origin.Author))
 	}
 	return Value{
-		ID: x.ID, Path: x.Path, Field: x.Field, Value: x.Value, Unset: x.Unset, Current: x.Current,
+		ID: x.ID, Path: x.Path, Field: x.Field, Value: x.Value, Unset: x.Unset, Current: x.Current, WasHeld: x.Unapplied,
 		Device: device, DeviceID: x.Writer.String(), Time: recordTime(x.Time), Edit: Edit(x.Origin.Rev.String()),
 	}
 }

@@ -45,7 +45,7 @@ func (v Value) row() []string {
 	} else if v.Text != nil {
 		text = *v.Text
 	}
-	return []string{prose.ShortID(v.ID), prose.Stamp(v.Time), v.Device, v.Field, text, prose.When(v.Current, "(current)")}
+	return []string{prose.ShortID(v.ID), prose.Stamp(v.Time), v.Device, v.Field, text, prose.When(v.Current, "(current)") + prose.When(v.WasHeld, "(never accepted)")}
 }
 
 func (v Value) rowWithPath() []string { return slices.Insert(v.row(), 3, v.Path) }

@@ -8,7 +8,7 @@ type Phase = "new" | "starting" | "stopped" | "locked" | "open";
 
 type Shown = { text: string; hidden: boolean };
 type Secret = { path: string; record: string; field: string } | { path: string; value: string };
-type Value = Shown & { id: string; path: string; field: string; unset: boolean; device: string; time: string; current: boolean };
+type Value = Shown & { id: string; path: string; field: string; unset: boolean; device: string; time: string; current: boolean; was_held?: boolean };
 
 interface Marked {
   id: string;

@@ -47,6 +47,69 @@ func TestValuesThatWereReplacedWhileHeldJoinTheHistoryWhenTheyApply(t *testing.T
 	recordstest.Equal(t, "the chunks that are kept", stillHeld.Attachments(), whole.Attachments())
 }
 
+func passwordsEver(d *recordstest.Device) (passwords []string) {
+	history, _ := d.WholeHistory("site")
+	for _, v := range history {
+		if v.Field == "password" {
+			passwords = append(passwords, fmt.Sprint(v.Value, " ", v.Unapplied))
+		}
+	}
+	return passwords
+}
+
+func TestAValueThatWasReplacedWhileHeldIsListedUntilPurged(t *testing.T) {
+	for _, purgedBefore := range []bool{false, true} {
+		for _, compacts := range []bool{false, true} {
+			t.Run(fmt.Sprint("history purged before ", purgedBefore, ", checkpoints ", compacts), func(t *testing.T) {
+				laptop, phone := recordstest.Pair(t)
+				compact := func() {
+					if compacts {
+						laptop.Compact()
+					}
+				}
+				laptop.Set("site", "password", "earlier")
+				if purgedBefore {
+					laptop.PurgeHistory("site")
+				}
+				recordstest.Meet(laptop, phone)
+				seq := phone.Seq
+				phone.Set("site", "password", "one")
+				phone.Set("site", "password", "two")
+				recordstest.Meet(laptop, phone)
+				laptop.Set("site", "password", "latest")
+				laptop.Hold(phone, seq)
+				compact()
+				compact()
+				recordstest.Equal(t, "the newest values", passwordsEver(laptop)[:2], []string{"latest false", "two true"})
+				recordstest.Equal(t, "those before", passwordsEver(laptop)[2:4], []string{"one true", "earlier false"})
+				laptop.PurgeHistory("site")
+				compact()
+				recordstest.Equal(t, "what a purge leaves", passwordsEver(laptop), []string{"latest false"})
+			})
+		}
+	}
+}
+
+func TestAValueThatWasReplacedWhileHeldCanBeRestored(t *testing.T) {
+	laptop, _ := replacedWhileHeld(t, func(phone *recordstest.Device) { phone.Set("site", "password", "the phone's") })
+	laptop.Compact()
+	history := recordstest.Must(laptop.WholeHistory("site"))
+	held := history[slices.IndexFunc(history, func(v records.Value) bool { return v.Unapplied })]
+	laptop.Save(edit.Choose(laptop.State, laptop.Now, laptop.Random, held.ID))
+	r := recordstest.Must(laptop.Get("site"))
+	recordstest.Equal(t, "the password and its conflicts", fmt.Sprint(r.Fields["password"], r.Conflicts), "the phone's[]")
+	recordstest.Equal(t, "the newest values", passwordsEver(laptop)[:2], []string{"the phone's false", "latest false"})
+}
+
+func TestAMoveKeepsBothHalvesOfAHeldEditThatWasPartlyReplaced(t *testing.T) {
+	laptop, _ := replacedWhileHeld(t, func(phone *recordstest.Device) {
+		phone.Save(edit.Put(phone.State, phone.Now, phone.Random, edit.Change{Path: "site", Set: map[string]string{"password": "the phone's", "pin": "1234"}}))
+	})
+	next := recordstest.Moved(t, 20, recordstest.Former(laptop.State))
+	recordstest.TellsTheSame(t, "after a move", next.State, laptop.State)
+	recordstest.Equal(t, "held values", len(next.Held()), 1)
+}
+
 func TestAPurgeErasesValuesThatWereReplacedWhileHeld(t *testing.T) {
 	laptop, _ := replacedWhileHeld(t, func(phone *recordstest.Device) {
 		phone.Set("site", "password", "the phone's")

@@ -64,18 +64,33 @@ func (s *State) addOldValues(first *Merged, kept map[*Change]uint64) {
 }
 
 // heldHistory returns, newest first, the held changes whose dead writes join a record's history if their revisions come
-// to apply. After a purge there are none: it does not name them, and their clocks may be above any that it knew.
+// to apply. A purge leaves only those that follow it: it does not name the others, and their clocks may be above any that it knew.
 func (s *State) heldHistory(r *Merged) (out []*Change) {
 	for c := range r.All() {
 		if c.src.standing == HeldForNow && c.dead != 0 && !c.unproven {
 			out = append(out, c)
 		}
 	}
-	if out == nil || s.mayBePurged(r) {
-		return nil
+	if out != nil && s.mayBePurged(r) {
+		later := s.afterPurges(r)
+		out = slices.DeleteFunc(out, func(c *Change) bool { return !later[c.id] })
 	}
 	slices.SortFunc(out, NewestFirst)
 	return out
+}
+
+// afterPurges returns the changes that descend from one which was written after r's purges, and has outlived them all.
+func (s *State) afterPurges(r *Merged) map[codec.ChangeID]bool {
+	erased, later := s.ErasedIn(r), map[codec.ChangeID]bool{}
+	for _, c := range slices.Backward(slices.SortedFunc(r.All(), NewestFirst)) {
+		h := c.Header()
+		follows := c.Applied() && h.Flags&codec.ChangeAfterPurge != 0 && h.Clock > erased
+		for id := range h.ParentIDs() {
+			follows = follows || later[id]
+		}
+		later[c.id] = follows
+	}
+	return later
 }
 
 // mayBePurged reports whether a purge in r's family may have meant r. One that leaves r in sight, and has touched none of

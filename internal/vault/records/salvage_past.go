@@ -33,23 +33,11 @@ func (s *State) SalvagedPast(r *Merged) (past []Write) {
 		if c.dead == 0 || !c.unproven || c.alias != nil || c.src.standing != quarantined {
 			continue
 		}
-		for w := range c.Writes() {
-			if w.Dead() && w.Content() && !w.Unset() && !s.discarded(w) {
-				past = append(past, w)
-			}
-		}
+		past = s.appendReplaced(past, c)
 	}
 	if past == nil || s.mayBePurged(r) {
 		return nil
 	}
-	listed := map[KeyedValue]bool{}
-	for c := range r.All() {
-		for w := range c.Writes() {
-			if w.Content() && r.Remembers(w) {
-				listed[w.FieldValue()] = true
-			}
-		}
-	}
 	slices.SortStableFunc(past, func(a, b Write) int { return NewestFirst(a.Of, b.Of) })
-	return slices.DeleteFunc(past, func(w Write) bool { return listed[w.FieldValue()] })
+	return r.withoutRemembered(past)
 }

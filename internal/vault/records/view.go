@@ -37,6 +37,7 @@ type Value struct {
 	ID, Path, Field, Value string
 	Unset, Current         bool
 	Replaced               bool  // it is history, and neither current nor in conflict
+	Unapplied              bool  // it is of HeldPast
 	Time                   int64 // when it was written, even if it was imported later
 	Origin                 Origin
 	// Writer is Origin's author, or if the value is a held copy, the author of its original.
@@ -242,9 +243,21 @@ func (s *State) History(path string) ([]Value, error) {
 	if r == nil {
 		return nil, NotFoundError(path)
 	}
+	return s.history(r, path, nil), nil
+}
+
+// history puts some held writes, given newest first, in their places among the applied ones.
+func (s *State) history(r *Merged, path string, held []Write) (out []Value) {
 	h := r.Heads(nil)
-	var out []Value
+	addHeldAfter := func(c *Change) {
+		for ; len(held) > 0 && (c == nil || NewestFirst(held[0].Of, c) < 0); held = held[1:] {
+			v := s.Credited(held[0], path, false)
+			v.Unapplied = true
+			out = append(out, v)
+		}
+	}
 	for _, c := range r.History() {
+		addHeldAfter(c)
 		for w := range c.Writes() {
 			// The path that a record has had from the start is not news.
 			if r.Remembers(w) && w.Notable() && (w.Key != codec.KeyPath || w.Dead() || w.Prior != 0) {
@@ -252,10 +265,11 @@ func (s *State) History(path string) ([]Value, error) {
 			}
 		}
 	}
+	addHeldAfter(nil)
 	for _, w := range s.SalvagedPast(r) {
 		out = append(out, w.Show(path, false))
 	}
-	return append(out, r.showRecalled(h, path)...), nil
+	return append(out, r.showRecalled(h, path)...)
 }
 
 // Clashes reports whether an older record outside the trash has r's path.

@@ -146,6 +146,7 @@ function earlier(r, value) {
   const restore = () =>
     call("resolve", [{ id: value.id, base: r.version }]).then(() => toast("Restored. The value that it replaced is in the history."));
   const box = listedValue(value);
+  if (value.was_held) box.append(badge("warning", "never accepted"));
   if (value.current) box.append(badge("good", "current"));
   else if (!r.trashed) box.append(button("Restore", restore, "quiet"));
   return line([named(label(value.field)), "·", named(value.device), "·", since(value.time)], box);

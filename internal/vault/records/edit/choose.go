@@ -71,7 +71,7 @@ func values(s *records.State, ids []string) (map[uint64][]records.Write, error) 
 				p.Offer(w.Handle(), place{w.Of, w.Index})
 			}
 		}
-		for _, w := range append(r.Recalled(r.Heads(nil)), s.SalvagedPast(r)...) {
+		for _, w := range slices.Concat(r.Recalled(r.Heads(nil)), s.SalvagedPast(r), s.HeldPast(r)) {
 			p.Offer(w.Handle(), place{w.Of, w.Index})
 		}
 	}

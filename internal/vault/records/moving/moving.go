@@ -53,7 +53,7 @@ func (f Former) Unmovable() (out []records.Value) {
 }
 
 // otherPast returns the writes that the history lists although they were never a value of the record here, such as past reserves.
-// It asks History, so that a move keeps whatever that shows.
+// It asks WholeHistory, so that a move keeps whatever that shows.
 func (f Former) otherPast(r *records.Merged) map[records.Slot]bool {
 	past, others := map[records.Slot]bool{}, map[string]records.Slot{}
 	for c := range r.All() {
@@ -66,7 +66,7 @@ func (f Former) otherPast(r *records.Merged) map[records.Slot]bool {
 	if len(others) == 0 {
 		return past
 	}
-	history, _ := f.History(f.ShownPath(r)) // A record that is not listed has none.
+	history, _ := f.WholeHistory(f.ShownPath(r)) // A record that is not listed has none.
 	for _, v := range history {
 		if at, is := others[v.ID]; is {
 			past[at] = true

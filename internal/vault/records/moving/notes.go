@@ -46,7 +46,8 @@ type ticket uint64
 // ticketOf is the same for all the writes of a change, but for those that may be taken without the rest.
 func ticketOf(w records.Write) ticket {
 	t := binary.BigEndian.Uint64(w.Of.ID().Bytes())
-	if len(w.Chunks) > 0 || w.IsReserve() {
+	// A held value that was replaced moves as history, and the rest of its change as held.
+	if len(w.Chunks) > 0 || w.IsReserve() || w.Dead() && !w.Of.Applied() {
 		t += uint64(w.Index) + 1
 	}
 	return ticket(t)

@@ -195,7 +195,7 @@ func told(t Tester, s *records.State) (lines []string) {
 			r.Created = s.ShownAge(s.Lookup(r.Path)) // A move dates it, as an edit would.
 		}
 		add("record", r.Path, r.Fields, r.Files, r.Created, r.Modified, r.Archived, r.Trashed)
-		for _, x := range Must(s.History(r.Path)) {
+		for _, x := range Must(s.WholeHistory(r.Path)) {
 			if !x.Unset && x.Field != records.FieldPath && x.Field != records.FieldState {
 				add("history", r.Path, x.Field, x.Value, x.Time, x.Current, x.Replaced)
 			}
