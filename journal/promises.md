@@ -1,5 +1,63 @@
 # Checking the promises from outside
 
+## The check of 0.6.0
+
+A model that wrote none of the product made this check on the real programs, at 9b685fe3 and 14b33e86. It found [one fault](#the-fault-that-it-found).
+Its scripts are not in this repository. They shared a machine at load averages of up to 200, and each run was made once.
+
+Six devices and up to ten servers each have a network namespace. Clients save and read while those are killed, paused, cut off, and put back to old and to empty disks,
+and while servers lie. UDP is on, blocked, turned off, or faulty. Every saved value is unique and all are kept until a purge, so **what a device shows is a set that may only grow.**
+The checker needs no model of the merge for that. It caught all of 20 forgeries, in each of two records.
+
+The promises are those of the project's goals, and of the README, security.md and docs/use at 4c087ac0. The counts are of 11 runs at 14b33e86,
+with 8,123 saves and 1,142 faults. In five of them, 0.5.0's devices, servers or both were upgraded one by one under that load.
+
+| Promise | Verdict | Cases |
+|---|---|---|
+| What is called synced is on a peer's disk | held | 1,269 edits, against copies of frozen peers |
+| A save outlives a kill or an upgrade, and a synced one its disk. Every earlier value is kept | **broken once** | 144,338 |
+| Only what a paired device saved is shown | held | 724,255 values |
+| A removed device's later edits are held, and it reads no later edit | held | 3,942 reads |
+| No head returns, and no shown value vanishes unheld | **broken by the same value** | 20,077 reads |
+| A fork, or a disk that was put back, is flagged by the time the other side's edit shows | held | 36 |
+| An edit arrives in 30 s over one good server, while faults go on | held | 474 reads; none was over 2.0 s behind |
+| One head within 30 s of the last fault | held | 100; the slowest took 11.3 s |
+| One head means the same values, conflicts and held edits | held | 240 |
+| A conflict keeps both values, and a replaced one does not return | held | 115,922 |
+| If every server answers, `sync` exits 0 only with what the others had left | held | 780 |
+| A purged record stays purged; attachments arrive, and exactly | held | 3,310; 22,542 |
+| A backup and the paper key bring back every value | held | 11 backups |
+| No alarm without a cause; no password in the clear in a log or on a disk; no crash or hang | held | 4,939 statuses; 6,922 files; 16,477 commands |
+| Forged data is logged | in part | 1,119 mentions of rejections, not matched to forgeries |
+| An upgrade finishes a transfer, pairing, hand-over or refill that 0.5.0 was killed in | held | 24 scripts |
+| Pairing a folder again hands over every edit | held | 13 scripts, at both commits |
+| `audit` lists what a removed device could read | held | 27 random scripts, at both commits; one listed a safe password too |
+| One server that delivers is enough, also on standby after an outage | held | 42 runs of an earlier tester's script |
+| Power cuts; wrong clocks; anything that takes days; a thief with a program of his own; 600,000 devices; the size of the anti-rollback state; proofs | not checked | |
+| NATs and proxies; the page, the browser, SSH and git helpers; other products' files; installing | not checked | |
+
+Of 14 runs before those, at 9b685fe3, 13 were clean and one was ended by a wrong flag in the script. Another slip there had confirmed no removal, so they seldom erased history.
+
+### The fault that it found
+
+The phone's password is synced to the NAS, which changes it again. The laptop has seen neither, and removes the phone. That password was then in neither `history` nor `held`,
+and nothing warned. It showed in one run, and then every time in a short script; 0.5.0 kept it. Earlier checks looked at current values, which were right.
+It still showed at f3036b06, also on a device that was paired after history was erased. [The list of bugs](bugs/README.md) has its state.
+
+### The second harness, at a distance
+
+With round trips of up to 600 ms, 18 of 20 fresh seeds were clean: 730101 to 730110, and 944569012 to 944569021. The slowest agreement took 26.7 s. One of two runs with changes of membership was clean.
+All three misses were that checker's own.
+
+| Seed | It reported | What happened |
+|---|---|---|
+| 730104 | a command failed | The harness had frozen its daemon for 12 s, and the command said so after 10 |
+| 944569020, 944569023 | a value went backward | A device had slept through a round, and was catching up. The checker knows only one round's states. Against those of the whole run each read went forward, and a forged step back was still caught |
+
+## The lab's own check
+
+The rest of this entry is of earlier releases.
+
 The simulator and the fleet drive the library, and share its authors' idea of what can happen. This check was written by
 a model that read the project's goals, the README and the manual, and none of the product's source. It knows only the command
 lines of the two programs and the example phone. From the lab it borrows the process that hosts a lying server, and a slow link.
