@@ -35,6 +35,7 @@ type device struct {
 	poke       chan struct{} // asks control to look at the wanted state again
 	sponsoring atomic.Int32  // pairings for which it must stay online
 	shownLinks record.Links  // for the worker's sampler alone
+	killed     atomic.Bool   // the record says so, and it has not started since
 	logged     atomic.Int64  // bytes of rejections in its log
 
 	// For control alone.
@@ -77,6 +78,7 @@ func (w *worker) newDevice(i int) (*device, error) {
 		poke:     make(chan struct{}, 1), changed: make(chan struct{}),
 		unsynced: map[keystead.Edit]bool{}, findings: map[string]repeat{},
 	}
+	d.killed.Store(w.share.Resume)
 	for _, peer := range d.plan.Direct {
 		addr, err := w.resolve(w.devices[peer])
 		if err != nil {
@@ -140,6 +142,7 @@ func (d *device) adopt(s *session) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.session = s; s != nil {
+		d.killed.Store(false)
 		d.faultLog.started()
 	}
 	close(d.changed)
@@ -234,6 +237,7 @@ func (d *device) perform(steps []step) error {
 				d.net.cut(true) // at once, since recording the fault may wait for the disk
 			}
 			if d.faultLog.struck(s.fault); crashes(s.fault) {
+				d.killed.Store(true)
 				d.stop(true)
 				err = d.faultLog.disk.strike(s.fault)
 			}

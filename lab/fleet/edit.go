@@ -95,9 +95,10 @@ func (d *device) makeEdits(ctx context.Context) {
 }
 
 // usable returns the device's program at time t, or nil if it is not about to run.
+// On a busy machine a kill comes later than planned, and until then the device takes edits.
 func (d *device) usable(ctx context.Context, t time.Duration) *session {
 	const restart = 5 * time.Second
-	if !d.log.wait(ctx, t) || d.plan.Down(d.log.now()) {
+	if !d.log.wait(ctx, t) || d.plan.Down(d.log.now()) && d.killed.Load() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, restart)
