@@ -253,7 +253,7 @@ func peerChecks(d Device) []Check {
 	if d.LastHeard != nil {
 		heard = "last answered at " + d.LastHeard.Local().Format(time.DateTime)
 	}
-	detail := fmt.Sprintf("%s (route: %s); it lacks %d revisions, and has %d that this device lacks", heard, d.Route, d.Behind, d.Ahead)
+	detail := fmt.Sprintf("%s (route: %s); it lacks %s, and has %d that this device lacks", heard, d.Route, wording.Counted(d.Behind, "change"), d.Ahead)
 	checks := []Check{verdict("peer "+d.Name, d.Behind == 0 && d.Ahead == 0 && d.LastHeard != nil, detail, detail,
 		"run `keystead sync` or the daemon there", RemedySync)}
 	if d.PushError != "" {

@@ -26,6 +26,11 @@ func (a *app) generateCmd() *cobra.Command {
 	)
 	cmd := a.pathCommand("generate [PATH]", "Make a random password; with a path, save it first", 0, 1, func(args []string) error {
 		if a.flags.Changed("words") {
+			for _, flag := range []string{"length", "no-symbols", "no-digits", "no-upper", "no-lower", "no-lookalikes", "exclude"} {
+				if a.flags.Changed(flag) {
+					return exit.Usagef("--%s is for a password of characters, and cannot go with --words", flag)
+				}
+			}
 			options = kit.Recipe{Words: cmp.Or(options.Words, passgen.DefaultWords)}
 		}
 		password, err := kit.Generate(options)
@@ -53,9 +58,6 @@ func (a *app) generateCmd() *cobra.Command {
 	flags.BoolVar(&options.NoLower, "no-lower", false, "no small letters")
 	flags.BoolVar(&options.NoLookalikes, "no-lookalikes", false, "none of 0, O, 1, l and I")
 	flags.StringVar(&options.Exclude, "exclude", "", "none of these `characters`")
-	for _, ofCharacters := range []string{"length", "no-symbols", "no-digits", "no-upper", "no-lower", "no-lookalikes", "exclude"} {
-		cmd.MarkFlagsMutuallyExclusive(ofCharacters, "words")
-	}
 	fieldFlag(cmd, &field, defaultField)
 	clip.register(cmd)
 	return cmd

@@ -149,12 +149,14 @@ func (a *app) rmCmd() *cobra.Command {
 	var recursive bool
 	cmd := a.pathCommand("rm PATH...", "Move records or folders to the trash, or remove one field", 1, many, func(args []string) error {
 		if a.flags.Changed("field") {
+			if recursive {
+				return exit.Usagef("--field removes a field from the named records, and cannot go with --recursive")
+			}
 			return a.removeField(args, field)
 		}
 		return a.remove(args, recursive)
 	})
 	fieldFlag(cmd, &field, "")
 	cmd.Flags().BoolVarP(&recursive, "recursive", "r", false, "remove a folder with all that is in it; a final / does the same")
-	cmd.MarkFlagsMutuallyExclusive("field", "recursive")
 	return cmd
 }
