@@ -21,7 +21,7 @@ Each [bug's file](bugs/README.md) has its own cost. These measurements cover sev
 | 49c67af, a sixth time | 3.50, 3.54, 3.69 | 5.50, 5.35, 5.83 | 14,681, 14,678, 14,609 |
 | dca3996, beside that | 3.89, 3.91, 3.78 | 6.61, 5.93, 6.23 | 14,694, 14,786, 14,710 |
 
-In the sixth set p50 is 10% higher and p99 13%, both above 49c67af's range. The [slow links](../docs/performance.md#headline-figures) beside it are within 1%; a start with 1,000 missed edits took 1.52 s against 1.43, and sent a quarter more bytes up.
+In the sixth set p50 is 10% higher and p99 13%, both above 49c67af's range. The [slow links](figures-of-0.5.0.md#headline-figures) beside it are within 1%; a start with 1,000 missed edits took 1.52 s against 1.43, and sent a quarter more bytes up.
 In the fifth set the median of p50 is 8% higher (3.53 ms against 3.26) and processor time 7%, both above 49c67af's range. It was not traced to one fix.
 In the first four, the medians of p50 lie inside that range. In the fourth the whole run took 7% longer and used 3% more processor time, both above that range. In the second set p99 is 12% higher, outside its range; three runs do not show whether that is real. This is the library's path. A `set` from a pipe waits 5 ms longer, and opening a vault checks its store first.
 

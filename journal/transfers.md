@@ -17,7 +17,7 @@ A request had a deadline, and its answer was up to three pages of 256 KiB. At 25
 | The same up, to a peer | | 42 s, 1.39 MB | |
 | 3 MB to four peers at 1 Mbit/s | | 27 s, 3.5 MB in both directions | 26 s |
 
-[The performance page](../docs/performance.md#slow-links) has the figures of real programs.
+[The performance page](figures-of-0.5.0.md#slow-links) has the figures of real programs.
 
 ## The unit
 
