@@ -102,10 +102,19 @@ func (r *Merged) Heads(buf Heads) Heads {
 	return buf
 }
 
+// AppendLive appends those of Writes that are not dead. Every pass over the records calls it, so it reads them in place.
 func (c *Change) AppendLive(buf []Write) []Write {
-	for w := range c.Writes() {
-		if !w.Dead() {
-			buf = append(buf, w)
+	r := codec.Reader{Rest: c.raw}
+	for i := range r.Header().Count {
+		if c.dead&(1<<i) != 0 {
+			r.Cell()
+			continue
+		}
+		longer := slices.Grow(buf, 1)[:len(buf)+1]
+		w := &longer[len(buf)]
+		w.Cell, w.Of, w.Index = codec.Cell{}, c, i
+		if r.Fill(&w.Cell); w.Flags != codec.WriteBlank {
+			buf = longer
 		}
 	}
 	return buf

@@ -2,6 +2,7 @@ package records
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -49,7 +50,7 @@ func isSearched(field string) bool {
 	switch field {
 	case "password", "totp":
 		return false
-	case "KPEX_PASSKEY_RELYING_PARTY", "KPEX_PASSKEY_USERNAME":
+	case "username", "url", "notes", "KPEX_PASSKEY_RELYING_PARTY", "KPEX_PASSKEY_USERNAME":
 		return true
 	}
 	return !strings.Contains(strings.ToLower(field), "passkey")
@@ -75,15 +76,26 @@ func outsideKeys(text string, passes func(string) bool) bool {
 // foldedLetters remembers what names.Fold, which is slow, makes of each letter outside ASCII.
 type foldedLetters map[rune]string
 
-// append appends a text, folded.
+// append appends a text, folded. It takes ASCII eight letters at a time.
 func (known foldedLetters) append(b []byte, s string) []byte {
-	for _, r := range s {
+	const each = 0x0101010101010101
+	for s != "" {
+		if len(s) >= 8 {
+			if eight := binary.LittleEndian.Uint64([]byte(s[:8])); eight&(0x80*each) == 0 {
+				// A byte's top bit is set by the first sum from 'A' on, and by the second after 'Z'.
+				capitals := (eight + (0x80-'A')*each) &^ (eight + (0x7f-'Z')*each) & (0x80 * each)
+				b, s = binary.LittleEndian.AppendUint64(b, eight|capitals>>2), s[8:]
+				continue
+			}
+		}
+		r, size := rune(s[0]), 1
 		switch {
 		case 'A' <= r && r <= 'Z':
 			b = append(b, byte(r)+'a'-'A')
 		case r < utf8.RuneSelf:
 			b = append(b, byte(r))
 		default:
+			r, size = utf8.DecodeRuneInString(s)
 			folded, ok := known[r]
 			if !ok {
 				folded = names.Fold(string(r))
@@ -91,6 +103,7 @@ func (known foldedLetters) append(b []byte, s string) []byte {
 			}
 			b = append(b, folded...)
 		}
+		s = s[size:]
 	}
 	return b
 }

@@ -37,9 +37,14 @@ func (s *State) noteClaims(path string) {
 // Origins lists the revisions that hold the current values of the record with this path.
 func (s *State) Origins(path string) (all []Origin) {
 	if r := s.Lookup(path); r != nil {
-		for _, w := range r.Heads(nil) {
-			all = append(all, w.Of.src.Origin)
+		if len(r.live) == 1 && r.live[0].Applied() && r.visible && !r.hollow && !r.stale { // as most are: all that it shows is from that change
+			return []Origin{r.live[0].src.Origin}
+		}
+		for _, w := range r.Heads(make(Heads, 0, 16)) {
+			if origin := w.Of.src.Origin; len(all) == 0 || all[len(all)-1] != origin {
+				all = append(all, origin)
+			}
 		}
 	}
-	return slices.Compact(all)
+	return all
 }

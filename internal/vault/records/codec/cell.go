@@ -24,14 +24,19 @@ func (c Cell) AppendChunks(ids []format.Hash) []format.Hash {
 }
 
 func (r *Reader) Cell() (c Cell) {
+	r.Fill(&c)
+	return c
+}
+
+// Fill is Cell into a zero one, where that lies. Copying a cell takes longer than reading it.
+func (r *Reader) Fill(c *Cell) {
 	if c.Flags = r.Byte(); c.Flags == WriteBlank {
-		return c
+		return
 	}
 	c.Prior, c.Key, c.Value = r.Uvarint(), r.text(), r.text()
 	if c.Flags&WriteChunks != 0 {
 		c.Chunks = r.List(HashSize)
 	}
-	return c
 }
 
 func (c Cell) Append(b []byte) []byte {

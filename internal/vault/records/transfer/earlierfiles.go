@@ -22,6 +22,9 @@ func SurveyEarlierFiles(s *records.State) *records.Survey[EarlierFile] {
 		}
 		var listed []string
 		for c := range r.All() {
+			if c.DeadWrites() == 0 {
+				continue
+			}
 			for w := range c.Writes() {
 				if w.Key[0] != codec.TagFile || w.Unset() || !w.Dead() || !r.Remembers(w) || slices.Contains(listed, w.Key) {
 					continue
