@@ -73,6 +73,22 @@ So the first row is the machine's, and **the purge still misses.** Its long hold
 On one quiet core the program's `get` took 26 ms more with 30,000 records than with three, and 31 ms more after a purge (medians of 15). A command that hashes no passphrase took 14 ms, so that makes 40 to 45.
 `bench large`, whose vault also has thousands of edits by then, gave 39 and 46 ms on the shared cores, and 58 and 83 with all its processes on one.
 
+### Less work for each record
+
+The library's calls on one unpaired device with 30,000 imported records, on four cores at a load of 4. Medians of seven in ms, two runs each. Each row adds one change.
+
+| | Search, no hit | List | Export |
+|---|---|---|---|
+| Before | 35, 35 | 227, 222 | 86, 85 |
+| Fold ASCII eight letters at a time | 30, 29 | 226, 225 | 87, 79 |
+| Decode each write where it will lie | 24, 24 | 218, 223 | 79, 82 |
+| List: gather a record's origins without repeats, in a buffer of full size. Export: look for earlier files only in changes with a dead write | 25, 25 | 176, 174 | 65, 72 |
+| List: a record with one live change has that origin. Search: know the usual fields' names | 23, 23 | 102, 111 | 67, 63 |
+
+To say whether a record is local-only, a list had decoded it twice more, and allocated 167 MB in all; now 30. A vault that is wholly synced never did that, and gains little.
+We guessed that the buffer would stay on the stack, but 122 MB were still allocated. About 25 ms of a list parse addresses for `Site`. The turns themselves did not show in the profile.
+`bench large` was not run again.
+
 ## Options
 
 | Not taken, by reasoning | Why |

@@ -53,6 +53,16 @@ The work was then cut. Each row has three runs of 30 requests, in turn with the 
 Every mean is now under 50 ms. Single requests still took up to 87, and Firefox's share was not measured again.
 Keeping the folded text was not tried: it is a second copy of every note in memory.
 
+On a quiet machine single requests still took up to 65 ms. A search with no hit spent about 1.1 µs on each record: a third in decoding its writes and copying each about, and a quarter in folding letter by letter.
+[Both were cut](large-vaults.md#less-work-for-each-record). Three runs of 30 requests, both builds at once, on six cores each at a load of 4. Means, with the slowest request of all:
+
+| | No words | No hit | One hit | A third match | All, by path | All, by a field |
+|---|---|---|---|---|---|---|
+| Before | 17 (27) | 34 to 36 (39) | 34 to 36 (39) | 29 to 31 (36) | 16 to 18 (24) | 40 to 41 (48) |
+| After | 15 to 17 (26) | 24 (26) | 23 to 24 (27) | 21 to 22 (28) | 17 (26) | 30 to 31 (38) |
+
+The earlier code did not reach 65 ms in these runs either, so they show a gain of 10 ms, and not that such a request cannot recur. All hits are still copied and sorted, which is about 6 ms.
+
 ## Wrong guesses
 
 - That a device notes only other devices' pairings. The page asked "Was this you?" about its own.

@@ -74,6 +74,19 @@ The dearest is the bare check-in: with its fsync, five notices, and the asks tha
 **An edit on loopback**, with five devices on two cores and their stores in memory, since others were using the disk: p99 was 8.7, 7.5 and 7.3 ms at `22f47cc`, and is 8.0, 8.3 and 8.1. Medians are 4.1 to 4.6 on both.
 The five devices spend 11 ms on it when they use the disk, and no part is over a seventh. The author's fsync must end before a reader's begins. Without the collector, p99 was 9.0 ms for 11.5, in one pair.
 
+**A second look**, after a quiet machine gave medians of 3.6 to 4.2 ms against 0.5.0's 3.2 to 3.7. In one pair of profiles the five devices spent 13.5 ms on an edit for 12.4, with no single cause:
+0.4 more in the store's commits, 0.2 in waking other goroutines, 0.1 in growing stacks and 0.1 in `Get`'s parsing of the address. These run side by side on five devices.
+One wait is new: an input's step is left to another goroutine, so that a burst shares one write. We tried taking the step at once, as 0.5.0 did. Medians of 500 edits in ms, in turn, at a load of 1 to 5:
+
+| | `--pause 10ms` | The usual uneven pace |
+|---|---|---|
+| 0.5.0 | 3.78, 3.30, 3.64, 3.55 | 3.27, 3.74, 2.52 |
+| 0.6.0 | 3.90, 3.72, 3.96, 3.57 | 3.07, 3.39, 3.10 |
+| With the step taken at once | 3.69, 3.62, 3.66, 3.59 | 3.57, 3.06, 3.36 |
+| 0.6.0 with [cheaper reads](large-vaults.md#less-work-for-each-record) | | 3.59, 2.68, 3.80 |
+
+The first column suggests that the hand-over is 0.15 ms of a gap of 0.2. In the second, one build's runs differ by over a millisecond, and neither shows. So the cause is not proved, and the hand-over stays.
+
 ## Tried, or weighed, and not kept
 
 | Option | Why not |
