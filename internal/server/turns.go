@@ -34,13 +34,19 @@ func (t *turns) with(c Client, gone <-chan struct{}, f func()) {
 	})
 }
 
+// holding takes a free turn even if gone is closed: a device that leaves does not wait for the answer to its last check-in.
 func holding(semaphore chan struct{}, gone <-chan struct{}, f func()) {
 	select {
 	case semaphore <- struct{}{}:
-		f()
-		<-semaphore
-	case <-gone:
+	default:
+		select {
+		case semaphore <- struct{}{}:
+		case <-gone:
+			return
+		}
 	}
+	f()
+	<-semaphore
 }
 
 // semaphores has one of a size for each key in use.

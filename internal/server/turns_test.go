@@ -39,3 +39,18 @@ func TestGreedyCheckInsLeaveRoomForNeighboursAndStrangers(t *testing.T) {
 		}
 	}
 }
+
+// A device sends its last check-in, and closes the connection without waiting for the answer.
+func TestAFreeTurnIsTakenEvenIfTheClientHasGone(t *testing.T) {
+	turn, gone, served := make(chan struct{}, 1), make(chan struct{}), 0
+	close(gone)
+	for range 100 {
+		holding(turn, gone, func() {
+			served++
+			holding(turn, gone, func() { t.Error("a request was served without a turn") })
+		})
+	}
+	if served != 100 {
+		t.Errorf("%d of 100 requests were served", served)
+	}
+}
