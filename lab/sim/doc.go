@@ -80,7 +80,7 @@
 //   - `value PATH[.FIELD]`, `record PATH`, `history PATH`, `held`: values.
 //   - `records`, `conflicts`, `local-only`, `missing`, `to-come`, `holes`, `checkpoints`, `snapshots` (the checkpoints
 //     that it stores whole): a number.
-//   - `paired`, `suspended`, `pending DEVICE`: devices.
+//   - `paired`, `suspended`, `unapproved` (those that the owner is asked about), `pending DEVICE`: devices.
 //   - `alarms`: the kinds of warning and alarm that stand.
 //   - `finding KIND SUBJECT`, `current DEVICE`, `skewed DEVICE`, `restored`, `erased`, `attic`, `done`, `joined`: `yes`
 //     or `no`.

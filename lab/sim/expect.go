@@ -94,6 +94,13 @@ var facts = map[string]func(*device, *line) string{
 	"route":     func(d *device, l *line) string { return d.view(l).Route },
 	"current":   func(d *device, l *line) string { return yes(d.view(l).Current) },
 	"skewed":    func(d *device, l *line) string { return yes(d.view(l).Skew != 0) },
+	"unapproved": func(d *device, _ *line) string {
+		var names []string
+		for _, m := range d.Core.Replica.Strangers.Unapproved() {
+			names = append(names, baseName(m.Name))
+		}
+		return model.List(names)
+	},
 	// What another device handed over, as AUTHOR:EDITS:HELD.
 	"brought": func(d *device, l *line) string {
 		var counts []string

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/replica"
 )
 
@@ -56,6 +57,21 @@ func (o observer) RosterChanged(admitted []*replica.Peer) {
 	}
 	s.peers.All, s.atlas = peers, nil
 	s.downloads.KeepOnly(peers)
+	if s.online && s.replica.Self().Standing() == membership.Removed {
+		o.passOnOwnRemoval()
+	}
+}
+
+// passOnOwnRemoval is for the peers that have never heard of this device. Its slots may have shown them its admission alone.
+func (o observer) passOnOwnRemoval() {
+	s := o.s
+	for _, p := range s.peers.All {
+		if p.Known.Stated.Row(s.replica.ID()) == nil {
+			s.peers.WaitsForNews(p)
+			p.UnconfirmedAt = s.clock.Now // It will confirm nothing to a removed device.
+			s.links.ReviewBoxes(0)
+		}
+	}
 }
 
 func (o observer) Renewed() {
