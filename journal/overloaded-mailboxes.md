@@ -2,7 +2,7 @@
 
 **Decision.** Four small changes keep an overload from feeding itself so fast. They do not end it: [the bug is open](bugs/a-storm-fills-a-mailbox-with-connections.md).
 
-1. **Fewer dials.** A mailbox that answered the device's last datagrams on this network has 1.5 s, not 0.3, before it is dialled. While full datagrams come from any server it has 4 s, except for a deposit.
+1. **Fewer dials.** A mailbox that answered the device's last datagrams on this network has 1.5 s, not 0.3, before it is dialled. While full datagrams come from any server it has 4 s, except for a deposit. Neither holds [during a `sync`](bugs/sync-ends-before-a-spared-mailbox-is-dialled.md).
 2. **Paced handshakes.** While a mailbox's reader is behind, each of its loops starts 400 a second at most.
 3. **Fewer notices.** It then also repeats a notice once, not three times.
 4. **Slower repeats.** While a server is spared a dial for over 1.5 s, the waits between tries grow fourfold, not twofold.

@@ -53,6 +53,7 @@ func Sync(ctx context.Context, d *driver.Driver, stay bool) error {
 		r.core.Scheduler.Refresh(true)
 	})
 	if err == nil {
+		defer hurryPaths(d)()
 		err = finishRound(ctx, d, r.core)
 	}
 	if err == nil && awaitSomebody(ctx, d, r) {
@@ -79,6 +80,18 @@ func Sync(ctx context.Context, d *driver.Driver, stay bool) error {
 		}
 		return verdict(d, r)
 	})
+}
+
+// hurryPaths has silent mailboxes dialled in time for a round, until done is called.
+func hurryPaths(d *driver.Driver) (done func()) {
+	done = func() {}
+	_ = d.View(func(*core.Core) error {
+		if d.Paths() != nil {
+			done = d.Paths().Hurry()
+		}
+		return nil
+	})
+	return done
 }
 
 // awaitSomebody gives a round that has reached nobody a while longer, and reports whether there was a reason to.

@@ -202,6 +202,19 @@ func (m *Manager) Info() []Info {
 	return all
 }
 
+// Hurry is Courier.Hurry.
+func (m *Manager) Hurry() (done func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	end := m.courier.Hurry()
+	m.step(nil)
+	return func() {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		end()
+	}
+}
+
 // Close gives queued messages a moment to leave and closes every path. When it
 // returns, Handle is not running and will not run again.
 func (m *Manager) Close() {

@@ -100,6 +100,7 @@ type Courier struct {
 	out    []Action
 
 	now, wakeAt time.Duration
+	hurries     int // see Hurry
 	network     Network
 	quickest    time.Duration // of the round trips that have been timed on this network
 	heardAt     time.Duration // when any server last answered a datagram

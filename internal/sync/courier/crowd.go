@@ -23,6 +23,13 @@ func (p *Pass) answeredLast() bool {
 	return p.Ticket.Stamp != 0 && time.UnixMilli(int64(p.Ticket.Stamp)).Unix() <= p.UsedAt
 }
 
+// Hurry has no mailbox spared for its record, until done is called. A Sync gives one mailbox of several only two seconds,
+// and would otherwise succeed without one that a dial could have read.
+func (c *Courier) Hurry() (done func()) {
+	c.hurries++
+	return func() { c.hurries-- }
+}
+
 // spared returns how long a silent server is not dialled, because it is more likely overloaded than out of reach.
 // No wait that is longer than dialBusyAfter ends later than an ask would be due, which keeps the promise.
 func (c *Courier) spared(l *line) (wait time.Duration) {
@@ -34,7 +41,7 @@ func (c *Courier) spared(l *line) (wait time.Duration) {
 		wait = min(dialCrowdedAfter, l.heardAt+askEvery-l.since)
 	}
 	switch {
-	case l.Path.Role != wire.Mailbox || !l.answers || l.pass.Network != c.network:
+	case c.hurries > 0 || l.Path.Role != wire.Mailbox || !l.answers || l.pass.Network != c.network:
 		return wait
 	case l.dead: // Its tries are so rare that they leave no time.
 		return max(wait, dialBusyAfter)

@@ -81,6 +81,20 @@ func TestAPortThatIsNewlyFilteredIsFound(t *testing.T) {
 	}
 }
 
+func TestASyncFindsAFilteredPortInTime(t *testing.T) {
+	for _, over := range []bool{false, true} {
+		r := regular(t, 2)
+		r.servers[1].deaf = true
+		r.start(0)
+		if done := r.Hurry(); over {
+			done()
+		}
+		r.step()
+		r.pass(dialBusyAfter + 4*trip)
+		r.expect(len(r.servers[1].answers) > 0 != over, "with the sync over: %v, it answered %d times", over, len(r.servers[1].answers))
+	}
+}
+
 func TestARegularVisitorThatLosesDatagramsFallsBack(t *testing.T) {
 	for network, limit := range []time.Duration{dialBusyAfter + 3*trip, 3*(trip*5/4+slack) + 3*trip} {
 		r := regular(t, 3)
