@@ -307,3 +307,31 @@ func TestAPasswordDatedAheadAndErasedBeforeARemovalIsExposed(t *testing.T) {
 		})
 	}
 }
+
+func TestAWrongClockHidesNothingFromANewcomer(t *testing.T) {
+	t.Parallel()
+	for name, shift := range map[string]struct{ writer, newcomer time.Duration }{"a fast writer": {writer: time.Hour}, "a slow newcomer": {newcomer: -time.Hour}} {
+		for _, rewritten := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, " ", rewritten), func(t *testing.T) {
+				t.Parallel()
+				w := beforeTheft(t)
+				clock := w.shiftClock(w.nas)
+				w.remove()
+				clock.Store(int64(shift.writer))
+				w.setLater(w.nas, "unaware", "late")
+				clock.Store(0)
+				if w.tellNAS(); rewritten {
+					w.shiftClock(w.laptop).Store(int64(time.Minute))
+					w.laptop.Connect()
+					r, err := w.laptop.Get("unaware")
+					w.ok(err)
+					w.did(w.laptop.PurgeHistory(r.Version))
+				}
+				w.erase()
+				tablet := w.blank()
+				w.shiftClock(tablet).Store(int64(shift.newcomer))
+				w.ok(w.exposed(w.pair(w.laptop, tablet, "tablet"), "kept", "unaware?"))
+			})
+		}
+	}
+}

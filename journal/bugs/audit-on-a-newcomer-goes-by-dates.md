@@ -26,3 +26,7 @@ An edit that is still stored after the removal is erased is judged by its key, s
 **Tests.** `TestANewcomerSaysWhatMayHaveBeenSavedUnawareOfARemoval`, `TestWhatAnEarlierReleaseErasedMayBeExposed` and `TestARemovalOfVersionOneExposesNoLaterPassword` failed before.
 `TestANewcomerJudgesAStoredEditByItsKey` fails without the rule about keys. `TestADeviceThatSawTheHistoryStaysSure` bounds the price. On the real programs, the password was listed on both devices after an upgrade from each of 0.3.0, 0.4.0 and 0.5.0, erased or not.
 Those releases have no move and no purge of history. A record that 0.5.0's `undo --paper` brought back was listed too.
+
+**Wrong at first.** The one time was the newcomer's own. A second model found, on the real programs, that the password was still missed if that clock was an hour slow at the pairing, or the writer's an hour fast.
+The device now also keeps each author's highest number in that history, takes the checkpoint's date if that is later, and doubts a value that is dated after the edit which rewrote it.
+Three of the four cases of `TestAWrongClockHidesNothingFromANewcomer` failed before. By a reading, one case is left: a password dated after the pairing by a fast clock, whose history is purged after that date.

@@ -36,6 +36,9 @@ func (r Reader) Knew(w records.Write) bool {
 	if ref := source.Original(); ref.Seq != 0 && r.Read(records.Origin{Author: ref.Author, Seq: ref.Seq, Rev: ref.Hash, Time: date}) {
 		return true
 	}
+	if r.Unsure && source.Time < date { // It was first saved by a fast clock, so its date rules nothing out.
+		return true
+	}
 	// A wrong clock can date the rewriting before the removal, so a date of the value's own is sign enough.
 	rewritten := source.Time < date || source.Time-DraftTime > date
 	return r.Read(source.Origin) || date <= r.Until && (rewritten || source.Time > r.Until) || r.Late(date) && (rewritten || !r.Late(source.Time))
