@@ -793,7 +793,7 @@ does the new rule require it, would the new form still fail on the old bug, and 
 | outside check, `saved` | A removed device's synced edit may end held, unless the remover had read that very value | Nor if the remover showed a head that the author had shown since the edit. A clean record now uses the excuse | A new doctored record |
 | `TestThePaperKeyBringsBackARemoverWithNewKeys` | It no longer required that a removed device's acts are not stored | Required again, unless that device has a roll, which is stored whoever brings it | |
 | `TestARemovalThatDiedWithItsSignersKeepsAPhoneOut` | It looked at the desktop in the instant at which the phone began to connect | The phone is online while a new password goes round | |
-| `TestAHeldAttachmentThatTheLastReleasePurgedIsNotNeededWhileLocked` | The test writes the checkpoint that ends the bug | It first requires that the checkpoint is due | |
+| `TestAHeldAttachmentThatRelease040PurgedIsNotNeededWhileLocked` | The test writes the checkpoint that ends the bug | It first requires that the checkpoint is due | |
 | `TestAcrossTheGateOneAtATime` | Nothing was asked of the count of local-only edits after the upgrade | It must not be zero. The old count of exactly one cannot hold, since no earlier release's word counts | |
 
 ### Checks from outside the project that were replaced
@@ -894,7 +894,7 @@ That reader made these mends. Each only adds a demand. The next section checks t
 |---|---|
 | The clock in `TestAcceptedPurgeErasesWhatWasAcceptedBeforeIt` | Only added, and it catches its plant. It reads a private field, so it shows no harm that an owner would see |
 | `crossed-recoveries-beside-a-removal` keeps the newcomer off the servers until it has joined | Only its set-up changed. By reading |
-| `TestWhatIsSalvagedFollowsALaterEdit`, `TestFoldersOfTheFifthReleaseOpenWhole` | Each expects one more old value, exactly |
+| `TestWhatIsSalvagedFollowsALaterEdit`, `TestFoldersOfRelease050OpenWhole` | Each expects one more old value, exactly |
 | Expected failures that became plain tests: the kept guess, a first value under an old snapshot, two purged values, two second `restored` alarms, a thief's new keys | The same demands, or more |
 | The export that import would refuse; `TestTerminal`; the fourth release's checkpoint | Moved, extended or split. The hint about `--split` is still asked of the other refusal |
 | `TestPurgingAVersionErasesNothingElse` counts the paths that are left | It had begun to fail on nil against an empty list. That reader made this change |
@@ -1012,3 +1012,22 @@ All by reading.
 `TestAMoveThatIsCutShortLosesNothing` once ended its sweep at the first fault: the command had succeeded. Delaying the kill by two seconds gives the same failure.
 The sweep now ends only at a run in which no kill was sent, so it covers more faults. So does that of `TestFollowingThatIsCutShortLosesNothing`.
 A second model found that the first mend no longer held a success after a late kill to having moved. It is now held to that, as before.
+
+## The last changes before 0.6.0
+
+A model that wrote none of them read the changes from 9b685fe to df7af99, and those left unread above. No person has read them. It found none that hides a fault, and changed no check.
+
+| Change | Verdict |
+|---|---|
+| checker, `fork_flagged`, timed in the app's queue (481e45f) | Sound. Three faults were planted in real devices: no flag, a flag 0.3 s late, and one about the wrong device. They gave 168, 137 and 165 violations, and the plain build none. The old 5 s allowed the second. **Looser in one way:** a flag that reaches the queue need never be read, so only the library's tests would see one lost to a slow reader |
+| checker, a log entry for each forgery that arrives (1ae3792) | Stricter for all that arrives: by device and server, with no margin. **Looser:** what the courier discards is owed no entry, and if fingerprints stopped matching, only one entry for each lie would be. By reading |
+| `TestARemovalOfVersionOneExposesNoLaterPassword` also wants three passwords as "may be known" | Follows the new rule, and is as exact. The later password must still be absent. By reading |
+| The newcomer's `audit` is no longer an expected failure | As exact, but it had only right clocks, and [wrong ones still hid the password](bugs/audit-on-a-newcomer-goes-by-dates.md) |
+| `known/recovery-on-a-slow-link-arrives-late` gave way to two directed scenarios | Sound. Its script was run with 600 seeds: only 165 fails, for the other cause that the bug's file gives. CI no longer runs that seed |
+| A move's comparison reads `WholeHistory` | Stricter. By reading |
+| Light devices hand an edit to their peers where the run leaves the relays out | No check changed. **"Behind at the end" says nothing of such edits,** and does not compare with earlier runs. By reading |
+| Light devices begin with a ticket whose last datagram was answered | No check changed, but every one of them then spares its mailboxes, which is that rule's best case. By its author's account |
+| A lab device takes edits until it is really killed | No check changed, and more edits are judged. By reading |
+| The renames and the split of seven packages | A script listed every changed token in tests, scenarios and the lab. No limit or assertion changed |
+| The sweep past a late kill (682fcb6, 9b685fe) | Stricter: a success must have moved, and only a run with no kill ends the sweep. By reading |
+| The mends under "Crowds, reach, fair shares and the new packages" (b599e85, 10f7b2d) | In the simulator each only adds a demand, or takes away a help. By reading |

@@ -83,4 +83,16 @@ Those are openings such as taking a lock, so nothing was merged. `deadcode -test
 
 The digests are of every scenario at one seed and 125 random runs, before and after. All 324 planted bugs still compile, and the 17 that were renamed or lie in the files that lost most code were run and caught.
 The one failure was `TestARecoveredDeviceDoesNotAskAboutAPhoneThatHasHeardOfItsRemoval`. With ten at once on three busy cores it failed 10 runs of 500, and 4 of 500 at 9b685fe, before this pass. I did not trace it.
-The architecture page was rewritten as a table from changes to files. It has had no fresh reader.
+The architecture page was rewritten as a table from changes to files.
+
+**A model's trial of that page.** A model that had read only the page and a truncated list of files placed five changes, and then scored itself against the source. It had the right package for all five, and the right file for three. No person has tried it.
+
+| Change | Its guess | Verdict |
+|---|---|---|
+| A mailbox refuses a new kind of oversized deposit | `mailbox/boxes.go` | wrong file: that has only the quota's default. Refusals are in `checkin.go` and `ranges.go` |
+| Merging two concurrent renames | `records/merge.go` | wrong file: that says what a change replaces. `record.go` chooses among concurrent writes |
+| A longer wait before a silent server is dialled | `courier/tuning.go` | right |
+| One more export format | `importer/layouts.go` or `json_formats.go` | right |
+| A new condition for erasing | `agreement/plan.go` | right |
+
+The two rows are mended. The third answer also hid a trap: a round's own wait [must outlast that dial](bugs/sync-ends-before-a-spared-mailbox-is-dialled.md).

@@ -12,6 +12,6 @@ State: fixed
 2. A device that leaves sends its last check-in and closes. If the close reached the mailbox before that request had its turn, a `select` between the two dropped the request by chance, though a turn was free. 0.5.0 has the same `select`.
    Any last check-in over TCP could go that way. None had been confirmed.
 
-**Fix.** A device that learns of its own removal reviews its slots at once. A server takes a free turn even if the client has gone. One with no turn free still drops the request.
+**Fix.** A device that learns of its own removal writes its slots again at once, if a peer has never heard of it. Only reviewing them changed nothing, since no peer counted as waiting. A server takes a free turn even if the client has gone. One with no turn free still drops the request.
 
 **Tests.** The scenario `removed-stranger-passes-its-removal-on` failed in 6 seeds of 20, and `TestAFreeTurnIsTakenEvenIfTheClientHasGone` lost 56 requests of 100.

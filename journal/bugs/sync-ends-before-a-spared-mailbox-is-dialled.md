@@ -11,6 +11,6 @@ State: fixed
 **Fix.** While a `sync` runs, no mailbox is spared for its record. A device that only connects, as in the lab's storms, spares it as before. So those storms say nothing of a crowd that runs `sync`.
 The simulator's `sync` does not tell its courier either. To have the round wait 5 s would have slowed every `sync` beside a hung mailbox, and was not tried.
 
-**What is left.** The dial comes after 1.5 s, which leaves little of the 2. Before the rule, 1 trial of 80 missed its edit too: at 300 ms, with only large datagrams dropped.
+**What is left.** Of those 12 trials, the seven at 60 ms now pass. The five at 300 ms still fail, probably by [an older fault](sync-gives-up-a-far-mailbox-without-udp.md). But `9b685fe` failed only one of the same 80 trials, and that difference was not traced.
 
 **Test.** `TestASyncFindsAFilteredPortInTime` fails without the fix. It covers the courier, and not that `Sync` tells it.

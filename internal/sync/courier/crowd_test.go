@@ -158,3 +158,18 @@ func TestMailboxesThatDropMostDatagramsAreSeldomDialled(t *testing.T) {
 	}
 	knownbug.Shows(t, "a-storm-fills-a-mailbox-with-connections", wrong)
 }
+
+func TestAFilteredMailboxIsReadBeforeARoundGivesItUp(t *testing.T) {
+	const roundWaits = 2 * time.Second
+	r := regular(t, 2)
+	r.servers[1].deaf = true
+	r.start(0)
+	defer r.Hurry()()
+	r.step()
+	r.pass(roundWaits - trip/2)
+	var wrong error
+	if len(r.servers[1].answers) == 0 {
+		wrong = fmt.Errorf("at a round trip of %v, it has under half of one to spare", trip)
+	}
+	knownbug.Shows(t, "sync-gives-up-a-far-mailbox-without-udp", wrong)
+}
