@@ -7,3 +7,6 @@
 2. The mailbox's log for small parts, its batched receipts and the device's tail have met only simulated power cuts. Do 20,000 real devices and 150 servers keep every promise through real ones, and through a partition?
 
 **Plan.** The three fortieths run first, on ten machines, to size the rest. Then each question gets one run, on the fewest machines that this sizing allows.
+
+**A third question,** written after those runs. The whole storm overloaded its mailboxes, and the three fortieths vary too much with their machines to judge [the cure](overloaded-mailboxes.md).
+Does the whole storm now meet its target, and is every forgery that arrives logged? One more run, laid out as the first.
