@@ -42,7 +42,15 @@ Of 14 runs before those, at 9b685fe3, 13 were clean and one was ended by a wrong
 
 The phone's password is synced to the NAS, which changes it again. The laptop has seen neither, and removes the phone. That password was then in neither `history` nor `held`,
 and nothing warned. It showed in one run, and then every time in a short script; 0.5.0 kept it. Earlier checks looked at current values, which were right.
-It still showed at f3036b06, also on a device that was paired after history was erased. [The list of bugs](bugs/README.md) has its state.
+Since 3f1bbf70 `history` lists it. Eight variants of the script then passed, one on a device that was paired after history was erased. `export` still leaves it out, with no warning.
+
+### Many disks put back
+
+Six more runs at 14b33e86 put disks back many times a round, each with the release that it had. One was clean, and none lost a confirmed edit that was checked.
+
+- In four, daemons or servers ended, all within eight seconds, the servers by SIGHUP. The tester's shell probably sent it; that was not shown.
+- In one of those, a disk with 0.5.0 was put back among upgraded peers. It exported no record, with warnings, until it was upgraded again. It then had them all.
+- In the sixth all had one head, but one edit stayed local-only while every device lacked two pieces of attachments. That fits an attachment that was lost with its disk. It was not traced, and the run ended there.
 
 ### The second harness, at a distance
 
