@@ -3,6 +3,13 @@
 Each file records one design decision: the problem, the options with their numbers, the wrong guesses, and the choice. The files are history, and
 their figures are of the commits that they name. For the product as it is, read the [architecture](../docs/develop/architecture.md) and the rest of `docs/`.
 
+To understand today's design, start with these:
+
+- **What no device guesses:** [erasing by agreement](erasing-by-agreement.md), [exact cuts](exact-cuts.md), [the paper key's list](the-roll.md) and [the version gate](version-gate.md).
+- **Why a lie shows:** [fork consistency](fork-consistency.md), and [when `sync` may succeed](six-mailboxes.md).
+- **Speed and scale:** [datagrams](datagrams.md), [a crowd](crowd.md), [measuring the link](measuring-the-link.md) and [the whole storm](storm-on-a-network.md).
+- **The code's shape:** [the move](the-move.md) and [the replica](replica.md).
+
 [bugs/](bugs/README.md) has a file for each bug, and an index of which are open.
 
 **Replaced** marks a design that is gone, and **‡** one of which a part is: the top of its file says which. **†** marks a decision that stands, but whose details or figures are from before format version 2.
@@ -41,7 +48,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [crowd](crowd.md) | input before timers, the muster, and what a return still costs |
 | | [taking-turns](taking-turns.md) ‡ | what devices that are never online together still wait for |
 | | [first-sync](first-sync.md) | a newcomer, and any transfer, on a fast and distant link |
-| | [floors](floors.md) | the costs that miss their targets, how low they could go, and what was tried |
+| | [floors](floors.md) ‡ | costs that we took for floors; **overturned** by crowd and datagrams |
 | | [jams](jams.md) ‡ | where a slow link's bytes went, and why an act now crosses it once |
 | | [envelopes](envelopes.md) | one message format with no handshake |
 | | [relay-copies](relay-copies.md) †, [mailbox-watching](mailbox-watching.md) † ‡ | why a device uses two relays and three mailboxes at once |
@@ -63,6 +70,7 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [mailbox-cost](mailbox-cost.md) | batched receipts, wakes from memory and shared commits |
 | | [bounding-the-bill](bounding-the-bill.md), [monthly-cap](monthly-cap.md) | a volunteer's limits |
 | | [fair-shares](fair-shares.md) | greedy tenants, crowded addresses and overload |
+| | [overloaded-mailboxes](overloaded-mailboxes.md) | why an overload fed itself |
 | The store | [store-faults](store-faults.md), [power-cuts](power-cuts.md) | replaced files, full disks and lost power |
 | | [tail-on-slow-disks](tail-on-slow-disks.md) | whether the write-ahead tail earns its place |
 | | [large-vaults](large-vaults.md) | keeping work that grows with the vault out of an edit's way |
@@ -82,13 +90,19 @@ their figures are of the commits that they name. For the product as it is, read 
 | | [simulating-agreement](simulating-agreement.md) | holding erasing and cuts to their rules |
 | | [lab-fleet](lab-fleet.md), [checker](checker.md), [fleet-runs](fleet-runs.md) | running real devices by the thousand, and judging them |
 | | [light-devices](light-devices.md), [full-size-runs](full-size-runs.md) | the events at production size, and every large run with datagrams |
+| | [storm-on-a-network](storm-on-a-network.md) | 600,000 devices, and 20,000 real ones, on many machines |
+| | [which-forgeries-arrive](which-forgeries-arrive.md) | owing a log entry for each forgery that a device takes |
+| | [final-seeds](final-seeds.md), [final-checks](final-checks.md) | the seeds, cases, power cuts and fuzzers of 0.6.0 |
+| | [limits](limits.md) | each limit and each attacker, with the argument |
 | | [promises](promises.md) | checking the manual's promises from outside |
 | | [changed-tests](changed-tests.md) | the second check of each test that was changed |
 | Readings by models | [reading-version-2](reading-version-2.md) | the proofs, formats and cryptography of version 2 |
 | | [review](review.md) † | the protocol code of version 1 |
 | | [relay-second-reading](relay-second-reading.md) †, [servers-third-reading](servers-third-reading.md) † | the servers |
-| Figures | [figures-on-real-links](figures-on-real-links.md) | slow links, loopback and a return, beside version 1 |
+| Figures | [final-figures](final-figures.md) | every run behind the performance page of 0.6.0 |
+| Earlier figures | [figures-of-0.5.0](figures-of-0.5.0.md) | the performance page before that |
+| | [figures-on-real-links](figures-on-real-links.md) | slow links, loopback and a return, beside version 1 |
 | | [cost-of-the-fixes](cost-of-the-fixes.md) | an edit, and the links, beside 49c67af |
-| Earlier figures | [baseline](baseline.md) †, [device-speed](device-speed.md) †, [figures-on-a-quiet-machine](figures-on-a-quiet-machine.md) † | one vault on one machine |
+| | [baseline](baseline.md) †, [device-speed](device-speed.md) †, [figures-on-a-quiet-machine](figures-on-a-quiet-machine.md) † | one vault on one machine |
 | | [figures-of-version-1](figures-of-version-1.md) † | the whole performance page of version 1 |
 | | [lab-full-size](lab-full-size.md) †, [many-machines](many-machines.md) † | 20,000 devices |

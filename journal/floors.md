@@ -1,8 +1,9 @@
 # Costs that stay above their targets
 
+**Overturned.** These costs were no floors. [Counting a return's work](crowd.md) showed that much of it could go, and [datagrams](datagrams.md) removed the handshakes that we had taken as given. A flat profile had misled us.
+
 **Decision.** An empty wake and a joint return cost more bytes than their targets, and a return more processor time. Each is near the floor of a design
 that listens on five servers and signs what it says, and we keep that design. An edit on loopback stays about half a millisecond slower than in version 1, half of that for the store's checks.
-For a return that was wrong: [counting its work](crowd.md) showed that half of it could go.
 
 ## Bytes
 

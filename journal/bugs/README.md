@@ -32,16 +32,19 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [An honest server can be blamed](W4-honest-server-is-blamed.md)
 - [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
-- [When thousands wake at once, a fork may not be flagged in time](a-mass-wake-flags-a-fork-late.md)
-- [`audit` on a new device misses a password that was saved unaware of a removal](audit-on-a-newcomer-goes-by-dates.md)
+- [An edit is 2 to 4 s late if the relays fall silent while a peer's letter is on its way](a-crossing-letter-is-taken-for-an-answer.md)
+- [At a very small quota, a newcomer that takes turns with a wrong clock can stall](a-newcomer-in-turns-stalls-at-a-small-quota.md)
+- [At a very small quota, a deposit that was refused is sent again for ever](a-refused-deposit-is-sent-again-for-ever.md)
+- [A storm fills a mailbox with connections](a-storm-fills-a-mailbox-with-connections.md)
+- [A sync straight after a purge can end before the snapshot is deposited](a-sync-leaves-a-purges-snapshot-behind.md)
 - [Debian 12's extension fills one site's login into another site's form](browser-old-extension-fills-across-frames.md)
 - [A folder and its copy that take turns by mailbox never settle](copies-that-take-turns-never-settle.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
-- [A recovery on a slow link can reach some devices late](recovery-on-a-slow-link-arrives-late.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
 - [A device can go on using spare servers after the usual ones are back](spare-servers-stay-in-use-after-a-return.md)
 - [Devices that count each other as strangers pass the idle budget on a lossy link](strangers-chatter-on-a-lossy-link.md)
+- [On a far link, `sync` exits 0 without a mailbox whose UDP has been filtered](sync-gives-up-a-far-mailbox-without-udp.md)
 
 ## Fixed
 
@@ -429,24 +432,33 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A refused newcomer was told that nobody had answered](W8-refusal-never-reaches-the-newcomer.md)
 - [`set` took a one-time-code key that gives no codes](W8-set-takes-a-broken-totp-key.md)
 - [After a removal, `status` had two equal lines for each server](W8-status-lists-each-server-twice.md)
+- [`sync` exited 0 while a copy's edits were known to be on their way](a-copy-hides-what-the-other-has-stated.md)
 - [A clock that was put right gave a server a new month's allowance](a-corrected-clock-renews-the-cap.md)
 - [A deposit that was shown as expired too soon passed for read](a-deposit-that-expires-early-is-never-read.md)
 - [A device that comes late to a standby relay waits for the next routine call](a-late-standby-relay-waits-for-the-next-call.md)
 - [A lease on a standby relay loses a peer's calls, and nobody is asked](a-lease-on-standby-loses-calls.md)
+- [When thousands wake at once, a fork may not be flagged in time](a-mass-wake-flags-a-fork-late.md)
+- [A recovered device asked the owner about a phone that had heard of its removal](a-removed-stranger-leaves-only-its-admission.md)
+- [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
 - [An old slot in an outer mailbox let `sync` exit 0 with an old password](an-old-slot-in-an-outer-mailbox-speaks-for-a-peer.md)
 - [`audit` forgot what a removed device knew, and listed changed passwords again](audit-forgets-what-a-removed-device-knew.md)
 - [`audit` listed every password, new ones too, after a removal of version 1](audit-lists-everything-after-an-old-removal.md)
+- [`audit` on a new or upgraded device missed a password that was saved unaware of a removal](audit-on-a-newcomer-goes-by-dates.md)
 - [`audit` listed nothing after a removal under a wrong clock](audit-trusts-the-removers-clock.md)
 - [A browser that was approved for one vault could read the next in that folder](browser-approval-outlives-its-vault.md)
 - [A browser's update was confirmed, and its password was then not offered, or offered to another site](browser-update-misses-its-site.md)
 - [A CSV export did not come back as it left](csv-export-does-not-come-back.md)
 - [Edits are pushed only to silent relays](edits-are-pushed-only-to-silent-relays.md)
 - [Edits waited for timeouts while the relays were down or lying](edits-wait-for-paths-that-are-gone.md)
+- [A mailbox's false notices went unlogged if its next answer was forged too](false-notices-go-unlogged-beside-a-forged-answer.md)
 - [Handshakes greet a server that is back](handshakes-greet-a-server-that-is-back.md)
 - [Two devices that share only a standby relay never agree](nobody-calls-on-a-standby-relay.md)
 - [The page's removal of several devices stopped at the first failure](page-removal-of-several-devices-stops-half-way.md)
 - [Pairing a folder again took 30 seconds more than it needed](pairing-again-waits-for-a-sponsor-that-has-left.md)
+- [A recovery on a slow link could reach some devices late](recovery-on-a-slow-link-arrives-late.md)
+- [`renew --name` was refused in a vault of 32 devices](renew-with-a-name-is-refused-in-a-full-vault.md)
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)
+- [`sync` exited 0 before it had dialled a mailbox whose UDP was newly filtered](sync-ends-before-a-spared-mailbox-is-dialled.md)
 - [`sync` exited 0 without an edit that lay in mailboxes which it could reach](sync-passes-over-an-edit-in-the-outer-mailboxes.md)
 - [A server behind a reverse proxy never announced its monthly cap](the-cap-is-not-announced-behind-a-proxy.md)
 - [Five small things that tripped a newcomer](what-tripped-a-newcomer.md)
