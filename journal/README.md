@@ -99,7 +99,7 @@ To understand today's design, start with these:
 | Readings by models | [reading-version-2](reading-version-2.md) | the proofs, formats and cryptography of version 2 |
 | | [review](review.md) † | the protocol code of version 1 |
 | | [relay-second-reading](relay-second-reading.md) †, [servers-third-reading](servers-third-reading.md) † | the servers |
-| Figures | [final-figures](final-figures.md) | every run behind the performance page of 0.6.0 |
+| Figures | [final-figures](final-figures.md) | the timings of 0.6.0 beside its peers |
 | Earlier figures | [figures-of-0.5.0](figures-of-0.5.0.md) | the performance page before that |
 | | [figures-on-real-links](figures-on-real-links.md) | slow links, loopback and a return, beside version 1 |
 | | [cost-of-the-fixes](cost-of-the-fixes.md) | an edit, and the links, beside 49c67af |

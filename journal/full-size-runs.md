@@ -33,6 +33,17 @@ took turns on one machine. "Taken" is the processor seconds that the host took a
 
 None of the three had a violation. The first and the last were made lighter after their first runs had collapsed in the warm-up.
 
+## The code of 0.6.0
+
+One run each, on one machine, of `2b950cb9` or of `d689d5b5`, which differs only in documents. The checks of [forks](bugs/a-mass-wake-flags-a-fork-late.md) and of [forgeries](which-forgeries-arrive.md) had been replaced. None had a violation.
+
+| Workload | Taken | p99 |
+|---|--:|---|
+| `offline-week`: path back | 6 | 9.6 s; 61 ms for each device, with servers |
+| `stale-mailbox`: a wake during the run; at its end | 44 | 0.66 s; 13.7 s. The busiest vault woke once in vain |
+| `relay-storm`: an edit before; with no relay; after | 6 | 6.7 ms; 1.06 s; 1.44 s |
+| `total-outage`: path back | 4 | 5.7 s; a mailbox is back after 24 s |
+
 ## What they say
 
 - **Order mattered more than cost.** `offline-week` went from 21 s to 9 s on about a sixth less processor time.

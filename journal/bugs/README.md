@@ -39,6 +39,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A sync straight after a purge can end before the snapshot is deposited](a-sync-leaves-a-purges-snapshot-behind.md)
 - [Debian 12's extension fills one site's login into another site's form](browser-old-extension-fills-across-frames.md)
 - [A folder and its copy that take turns by mailbox never settle](copies-that-take-turns-never-settle.md)
+- [`export` leaves out a held value that was replaced, with no warning](export-omits-a-replaced-held-value.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
