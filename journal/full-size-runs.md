@@ -35,7 +35,7 @@ None of the three had a violation. The first and the last were made lighter afte
 
 ## The code of 0.6.0
 
-One run each, on one machine, of `2b950cb9` or of `d689d5b5`, which differs only in documents. The checks of [forks](bugs/a-mass-wake-flags-a-fork-late.md) and of [forgeries](which-forgeries-arrive.md) had been replaced. None had a violation.
+One run each, of `2b950cb9` or of `d689d5b5`, which differs only in documents. The checks of [forks](bugs/a-mass-wake-flags-a-fork-late.md) and of [forgeries](which-forgeries-arrive.md) had been replaced. None had a violation.
 
 | Workload | Taken | p99 |
 |---|--:|---|
@@ -43,6 +43,7 @@ One run each, on one machine, of `2b950cb9` or of `d689d5b5`, which differs only
 | `stale-mailbox`: a wake during the run; at its end | 44 | 0.66 s; 13.7 s. The busiest vault woke once in vain |
 | `relay-storm`: an edit before; with no relay; after | 6 | 6.7 ms; 1.06 s; 1.44 s |
 | `total-outage`: path back | 4 | 5.7 s; a mailbox is back after 24 s |
+| `ordinary-day`: an edit; a wake | 1,113 | 275 ms; 5.7 s, on another machine |
 
 ## What they say
 

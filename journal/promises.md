@@ -493,3 +493,10 @@ and not repeated since, unless a commit is named: so all of those were on versio
 | 90 | security | A slow link gets 30 s plus 1.5 times what it needs for the bytes | in part | `slow` and the single cases. Not at 64 kbit/s with changes of membership, which is a [known fault](../docs/known-bugs.md) |
 
 One product change followed that check: a warning in upgraded vaults (165c103). `keystead-lab promises --seed 103` ran once on it, and all 31 checks held.
+
+## After the last fix
+
+The whole check ran once more at `d689d5b5`, on fresh seeds and a busy machine. The eleven runs of faults and upgrades were clean, with 9,285 saves and 1,086 faults. So were ten runs on far links, and the scripts.
+
+**One of two runs with changes of membership failed,** and is not traced. In seed 945393223, on TCP alone, after a clone, a restore and a restore with `renew`, devices held edits for which the checker knew no cause. It found nothing lost.
+Edits that a restored disk forgot before it took new keys [are held by design](limits.md), which may be the reason.
