@@ -41,6 +41,16 @@ func TestEveryBenchmarkRuns(t *testing.T) {
 	}
 }
 
+// With two records, every device changes the one that is read, also after the weighed device's last visit.
+func TestADeviceIsWeighedWithThePasswordThatItLastSaw(t *testing.T) {
+	testrun.Long(t)
+	var out strings.Builder
+	err := measureYear(t.Context(), settings{data: t.TempDir(), records: 2, count: 1}, &out)
+	if err != nil || !strings.Contains(out.String(), "day 1: disk") {
+		t.Fatalf("error %v, output %q", err, out.String())
+	}
+}
+
 func TestMoreLoggedEditsThanCanBeMadeAreRefused(t *testing.T) {
 	cmd := Command()
 	cmd.SilenceErrors, cmd.SilenceUsage = true, true

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -16,16 +15,18 @@ import (
 // pace is uneven, so that edits meet busy devices, pending timers and cold caches:
 // a fifth come at once, and a tenth after a long pause.
 func (r *rig) pace() time.Duration {
-	switch n := rand.IntN(10); {
+	switch n := r.random.IntN(10); {
 	case r.pause > 0:
-		return r.pause + rand.N(r.pause/2+1)
+		return r.pause + r.upTo(r.pause/2+1)
 	case n < 2:
 		return 0
 	case n < 9:
-		return rand.N(20 * time.Millisecond)
+		return r.upTo(20 * time.Millisecond)
 	}
-	return rand.N(300 * time.Millisecond)
+	return r.upTo(300 * time.Millisecond)
 }
+
+func (r *rig) upTo(d time.Duration) time.Duration { return time.Duration(r.random.Int64N(int64(d))) }
 
 // edit saves one new password, and returns when the save began and when the last of
 // the other devices could read it. It calls between while they wait.
@@ -51,7 +52,7 @@ func (r *rig) edit(origin int, before, between func()) (start, end time.Time) {
 
 // timedEdit has a random origin, with the lower devices the likelier.
 func (r *rig) timedEdit() time.Duration {
-	origin := min(rand.IntN(deviceCount), rand.IntN(deviceCount))
+	origin := min(r.random.IntN(deviceCount), r.random.IntN(deviceCount))
 	start, end := r.edit(origin, func() { r.sleep(r.pace()) }, func() {})
 	return end.Sub(start)
 }

@@ -29,7 +29,7 @@ func measureHistory(ctx context.Context, s settings, out io.Writer) error {
 			r.verify()
 			r.sleep(r.settle)
 			sizes := r.do(away, "close")
-			open, unlock := r.timeStarts(away)
+			open, unlock := r.timeStarts(away, r.want)
 			r.do(away, "connect")
 			disk, first := r.diskUse(away), r.pair()
 			if r.verify(); r.ok() {
@@ -45,14 +45,14 @@ func measureHistory(ctx context.Context, s settings, out io.Writer) error {
 }
 
 // timeStarts returns the median times to open a closed device in a new process, and then to unlock it and read a record.
-// It leaves the device open.
-func (r *rig) timeStarts(i int) (open, unlock time.Duration) {
+// The device is offline, so it has only the passwords of its last sync. It is left open.
+func (r *rig) timeStarts(i int, has passwords) (open, unlock time.Duration) {
 	var opens, unlocks sample
 	for range 5 {
 		r.spawn(i)
 		opens = append(opens, r.do(i, "open").took())
 		path := recordPath(0)
-		unlocks = append(unlocks, r.do(i, "unlock").took()+r.call(i, request{Op: "await", Passwords: passwords{path: r.want[path]}}).took())
+		unlocks = append(unlocks, r.do(i, "unlock").took()+r.call(i, request{Op: "await", Passwords: passwords{path: has[path]}}).took())
 	}
 	return rounded(gauge.Percentile(opens, 50)), rounded(gauge.Percentile(unlocks, 50))
 }

@@ -29,6 +29,7 @@ type rig struct {
 	servers    []*server // relays first
 	devices    []*child.Process
 	want       passwords
+	random     *mathrand.Rand // for every choice; passwords are new in each run
 	pushServer string
 	ahead      time.Duration // of every process's wall clock
 }
@@ -47,7 +48,7 @@ func (s settings) with(ctx context.Context, f func(*rig)) error {
 	if err != nil {
 		return err
 	}
-	r := &rig{settings: s, ctx: ctx, dir: dir, want: passwords{}}
+	r := &rig{settings: s, ctx: ctx, dir: dir, want: passwords{}, random: mathrand.New(mathrand.NewPCG(s.seed, 0))}
 	f(r)
 	for _, d := range r.devices {
 		d.Kill()
@@ -163,7 +164,7 @@ func recordPath(n int) string { return fmt.Sprintf("site/%05d", n) }
 func (r *rig) change(n int) passwords {
 	changed := passwords{}
 	for len(changed) < min(n, r.records) {
-		changed[recordPath(mathrand.IntN(r.records))] = rand.Text()
+		changed[recordPath(r.random.IntN(r.records))] = rand.Text()
 	}
 	maps.Copy(r.want, changed)
 	return changed
@@ -185,7 +186,7 @@ func (r *rig) pair() time.Duration {
 	r.send(0, request{Op: "admit"})
 	r.spawn(i)
 	r.do(i, "profile")
-	path := recordPath(mathrand.IntN(r.records))
+	path := recordPath(r.random.IntN(r.records))
 	joined := r.call(i, request{Op: "join", Text: code, Passwords: passwords{path: r.want[path]}})
 	r.call(i, request{Op: "check", Passwords: r.want})
 	r.do(i, "profile")

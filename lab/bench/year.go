@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"time"
 
 	"keystead.example/keystead"
@@ -17,6 +18,7 @@ import (
 const (
 	editsPerVisit = 2
 	weeklyFile    = 100_000
+	weighed       = 1 // the device whose folder is measured
 )
 
 // round is a sync while no peer is online, which leaves the device's own edits in the mailboxes and so local-only.
@@ -49,14 +51,18 @@ func measureYear(ctx context.Context, s settings, out io.Writer) error {
 		since, before := 0, r.ipBytes()
 		for day := 1; day <= s.count+s.after && r.ok(); day++ {
 			r.stepClocks(24 * time.Hour)
+			var has passwords
 			for i := range away {
 				r.visit(i, func() { r.use(i, day) })
+				if i == weighed {
+					has = maps.Clone(r.want)
+				}
 			}
 			if s.noneLost {
 				r.visit(away, func() {})
 			}
 			if day == 1 || day == 30 || day == 180 || day == s.count || day == s.count+3 || day == s.count+s.after {
-				fmt.Fprintf(out, "day %d: %s", day, r.weigh(1))
+				fmt.Fprintf(out, "day %d: %s", day, r.weigh(weighed, has))
 				if isolated() {
 					fmt.Fprintf(out, ", IP bytes of all %d kB a day", (r.ipBytes()-before)/int64(day-since)/1000)
 				}
@@ -115,8 +121,8 @@ func (r *rig) use(i, day int) {
 }
 
 // weigh gives the size of a closed device's folder, and the median times of five starts.
-func (r *rig) weigh(i int) string {
-	open, unlock := r.timeStarts(i)
+func (r *rig) weigh(i int, has passwords) string {
+	open, unlock := r.timeStarts(i, has)
 	r.do(i, "close")
 	return fmt.Sprintf("disk %d kB, start-up %v, unlock %v", r.diskUse(i)/1000, open, unlock)
 }
