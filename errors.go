@@ -33,6 +33,8 @@ var (
 	ErrBehind    = errs.ErrBehind
 	ErrClosed    = errs.ErrClosed
 
+	// ErrDoubt says that an answer rests on a Doubt of ScopeValue. See DoubtError.
+	ErrDoubt = errors.New("this device may be out of date")
 	// ErrInvalid refuses an argument, such as a path, a name or a pairing code.
 	ErrInvalid = records.ErrInvalid
 	// ErrIncomplete says that an attachment has not wholly arrived yet. Such an error is an ErrNotFound too.
@@ -93,7 +95,7 @@ var errorCodes = []struct {
 	{ErrPassphrase, "passphrase"}, {ErrLocked, "locked"}, {ErrNotPaired, "not-paired"}, {ErrJoining, "joining"}, {ErrMoved, "moved"},
 	{ErrNameTaken, "name-taken"}, {ErrDeclined, "declined"}, {ErrExpired, "expired"}, {ErrNoAnswer, "no-answer"},
 	{ErrDropsRemoval, "drops-removal"}, {ErrListOrder, "list-order"}, {ErrPartial, "partial"}, {ErrSigner, "signer"},
-	{ErrIncomplete, "incomplete"}, {ErrNotFound, "not-found"}, {ErrExists, "exists"}, {ErrInvalid, "invalid"},
+	{ErrIncomplete, "incomplete"}, {ErrDoubt, "in-doubt"}, {ErrNotFound, "not-found"}, {ErrExists, "exists"}, {ErrInvalid, "invalid"},
 	{ErrUnreached, "unreached"}, {ErrBehind, "behind"}, {ErrLocalOnly, "local-only"},
 	{context.DeadlineExceeded, "timeout"}, {context.Canceled, "canceled"},
 }

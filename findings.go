@@ -94,6 +94,10 @@ const (
 	RemedyUnlock Remedy = "unlock"
 	// RemedyReviewHeld: show Held, and offer RemoveDevice on that device.
 	RemedyReviewHeld Remedy = "review-held"
+	// RemedyResolve: show Conflicts.
+	RemedyResolve Remedy = "resolve"
+	// RemedyApproveOrRemove: ask whether that device is still the owner's; then ApproveDevice, or RemoveDevice.
+	RemedyApproveOrRemove Remedy = "approve-or-remove"
 	// RemedyRecover: show the devices; if one is not the owner's, Recover.
 	RemedyRecover Remedy = "recover"
 	// RemedyJoin: pair this device again.

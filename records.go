@@ -12,7 +12,6 @@ import (
 	"keystead.example/keystead/internal/device/driver"
 	"keystead.example/keystead/internal/device/errs"
 	"keystead.example/keystead/internal/device/reader"
-	"keystead.example/keystead/internal/device/wording"
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/vault/records"
@@ -40,6 +39,8 @@ type Record struct {
 	Trashed     bool              `json:"trashed,omitempty"`
 	// Conflicts names the fields that have concurrent values.
 	Conflicts []string `json:"conflicts,omitempty"`
+	// Doubts says why the record may be out of date. List and Search give only its DoubtHeld and DoubtRival: call Vault.Doubts beside them.
+	Doubts Doubts `json:"doubts,omitempty"`
 	// Held names the fields that have a held value, which may be newer than the one in Fields.
 	// It may belong to another record that was given this path.
 	Held []string `json:"held,omitempty"`
@@ -175,7 +176,7 @@ type FieldValue struct {
 func (v *Vault) Get(path string) (Record, error) {
 	r, err := v.Inspect(path)
 	if r.Trashed {
-		return Record{}, unlessShown(errs.Public(records.InTrash(path)), r)
+		return Record{}, r.Doubts.qualify(errs.Public(records.InTrash(path)))
 	}
 	return r, err
 }
@@ -190,29 +191,14 @@ func (v *Vault) Inspect(path string) (r Record, err error) {
 
 func (v *Vault) inspect(s *records.State, path string) (Record, error) {
 	found, err := s.Get(path)
-	r := v.wholeRecord(s, found)
+	doubts := v.sharedDoubts()
 	if err == nil {
-		return r, nil
+		return v.wholeRecord(found, doubts), nil
 	}
 	if s.HeldAt(path) {
-		r.Held = []string{FieldPath}
+		doubts = slices.Insert(doubts, 0, heldDoubt("a held edit has values for it", nil))
 	}
-	return Record{}, unlessShown(err, r)
-}
-
-// unlessShown adds to the error for a missing record that an edit which is not shown may have it.
-func unlessShown(err error, r Record) error {
-	switch {
-	case len(r.Held) > 0:
-		return fmt.Errorf("%w, but a held edit has values for it", err)
-	case r.Unopened:
-		return fmt.Errorf("%w, but this device cannot open what another has left until that has synced again", err)
-	case r.Moved:
-		return fmt.Errorf("%w, but this device has not followed the move to a new vault", err)
-	case r.MayBeOutdated():
-		return fmt.Errorf("%w, but this device cannot read %s yet", err, wording.Counted(r.Unreadable+r.NewerFormat, "edit"))
-	}
-	return err
+	return Record{}, doubts.qualify(err)
 }
 
 // List returns records by path, without fields; all includes trash and archive.
@@ -275,7 +261,8 @@ func (v *Vault) Logins(address string) ([]Record, error) {
 		return nil, err
 	}
 	return driver.Query(v.driver, func(s *records.State) ([]Record, error) {
-		return lists.Map(s.Logins(page), func(r records.Record) Record { return v.wholeRecord(s, r) }), nil
+		shared := v.sharedDoubts()
+		return lists.Map(s.Logins(page), func(r records.Record) Record { return v.wholeRecord(r, shared) }), nil
 	})
 }
 
@@ -433,7 +420,10 @@ func (r *Reader) ReadAttachment(path, name string, w io.Writer) error {
 	return r.vault().ReadAttachment(path, name, w)
 }
 
-// Findings lists what the device has noticed. After an alarm, what the Reader shows may be out of date.
+// Doubts lists what the device knew that it lacked. A Reader cannot tell whether the app is fetching it.
+func (r *Reader) Doubts() (Doubts, error) { return r.vault().Doubts() }
+
+// Findings lists what the device has noticed.
 func (r *Reader) Findings() []Finding { return r.vault().Findings() }
 
 // Close forgets the keys and records.
@@ -451,6 +441,7 @@ func publicRecord(r records.Record, localOnly bool) Record {
 		Archived: r.Archived, Trashed: r.Trashed, Conflicts: r.Conflicts, Held: r.Held, Rivals: r.Rivals,
 		Version: r.Version, Sync: sync, Login: r.Login(), Site: r.Site(),
 	}
+	out.Doubts = out.ownDoubts()
 	for _, f := range r.Files {
 		out.Attachments = append(out.Attachments, Attachment(f))
 	}
@@ -468,13 +459,30 @@ func (v *Vault) publicValue(x records.Value) Value {
 	}
 }
 
+// sharedDoubts returns those that are about every record. It must be called under the lock.
+func (v *Vault) sharedDoubts() Doubts {
+	return doubtsOf(v.driver.Core(), ofEveryRecord(v.driver.Core()))
+}
+
 // wholeRecord adds to a record all that bears on whether it is up to date. It must be called under the lock.
-func (v *Vault) wholeRecord(s *records.State, found records.Record) Record {
-	r, unread := publicRecord(found, v.driver.Replica().Acks.IsLocalOnly(found.Path)), v.driver.Replica().Reporter.Unread()
+func (v *Vault) wholeRecord(found records.Record, shared Doubts) Record {
+	r := publicRecord(found, v.driver.Replica().Acks.IsLocalOnly(found.Path))
 	r.Unchecked = r.Sync == RecordLocalOnly && v.driver.Replica().Acks.UncheckedTest()(found.Path)
-	r.Unreadable, r.AwaitHistory, r.NewerFormat = unread.Unreadable, unread.Absent, unread.Newer
-	r.Unopened = v.driver.Replica().Unread.HasUnopened()
-	_, _, r.Moved = s.MovedTo()
+	r.Doubts = append(r.Doubts, shared...)
+	for _, d := range shared {
+		switch d.Reason {
+		case DoubtNoHistory:
+			r.Unreadable, r.AwaitHistory = r.Unreadable+d.Count, d.Count
+		case DoubtNoKey:
+			r.Unreadable += d.Count
+		case DoubtNewerFormat:
+			r.NewerFormat = d.Count
+		case DoubtUnopened:
+			r.Unopened = true
+		case DoubtMoved:
+			r.Moved = true
+		}
+	}
 	return r
 }
 

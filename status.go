@@ -28,6 +28,9 @@ type Status struct {
 	Locked      bool   `json:"locked"`
 	// Standing is this device's own DeviceState.
 	Standing DeviceState `json:"standing"`
+	// Doubts is all that the device knows that it lacks, and that may put a record out of date. Show it, and infer none from the other fields.
+	// Its DoubtHeld is only about the records that have one of their own.
+	Doubts Doubts `json:"doubts"`
 	// Restored is set from when a rollback is noticed until a peer has refilled the device.
 	Restored bool `json:"restored"`
 	// NeedsRoll says that a device waits for approval after an earlier release's recovery from a backup, and that a peer
@@ -208,6 +211,7 @@ func (v *Vault) Status() (s Status, err error) {
 		if fault := v.driver.CurrentFault(); fault != nil {
 			s.Fault = fault.Error()
 		}
+		s.Doubts = doubtsOf(c, status.OfReads(c.Lacks()))
 		s.OldStore = v.driver.OldStore()
 		s.NoRoom = c.Replica.Stock.WaitsForRoom()
 		s.Unconfirmed, s.Erasing = describeErasing(c)

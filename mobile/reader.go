@@ -42,6 +42,9 @@ func (r *Reader) ReadAttachment(path, name string, to Sink) error {
 	return coded(r.reader.ReadAttachment(path, name, writer{to}))
 }
 
+// Doubts returns a JSON array of what the device knew that it lacked.
+func (r *Reader) Doubts() (string, error) { return asJSON(r.reader.Doubts()) }
+
 // Findings returns a JSON array of what the device has noticed.
 func (r *Reader) Findings() (string, error) { return asJSON(r.reader.Findings(), nil) }
 

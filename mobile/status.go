@@ -8,6 +8,9 @@ import (
 // Status describes the device and its peers, as JSON. An app must show its alarms.
 func (v *Vault) Status() (string, error) { return show(v, ops.Status, ops.None{}) }
 
+// Doubts returns a JSON array of what the device knows that it lacks. Show them beside a list of records.
+func (v *Vault) Doubts() (string, error) { return show(v, ops.Doubts, ops.None{}) }
+
 // Findings returns a JSON array of what the device has noticed, newest first.
 func (v *Vault) Findings() (string, error) { return show(v, ops.Findings, ops.None{}) }
 

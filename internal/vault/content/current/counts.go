@@ -2,6 +2,7 @@ package current
 
 // TakeCounts remembers the counts that Status shows while locked. The records must be merged.
 func (cr *Records) TakeCounts() {
+	cr.noteMove(cr.records)
 	if newer := cr.records.NewerCount(); newer != cr.state.Newer {
 		cr.state.Newer = newer
 		cr.observer.Unsaved(false)

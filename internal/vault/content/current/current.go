@@ -54,6 +54,8 @@ type StoredCounts struct {
 	Held      int  `cbor:"15,keyasint,omitempty"`
 	Uncounted bool `cbor:"17,keyasint,omitempty"` // they may have changed since
 	Newer     int  `cbor:"30,keyasint,omitempty"` // edits in a later format
+	// Mover is the device that has said that the owner has moved to a new vault.
+	Mover *format.DeviceID `cbor:"611,keyasint,omitempty"`
 }
 
 // New returns a replica's Records.

@@ -46,6 +46,7 @@ func (cr *Records) LastShown() *records.State { return cmp.Or(cr.shown.state, cr
 
 // ShowOnce calls read with other records, which stand for the shown ones meanwhile.
 func (cr *Records) ShowOnce(state *records.State, read func(*records.State)) {
+	cr.noteMove(state)
 	shown := cr.shown
 	cr.shown.state = state
 	read(state)

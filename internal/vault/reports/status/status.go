@@ -24,6 +24,7 @@ import (
 	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/recovery/carried"
+	"keystead.example/keystead/internal/vault/recovery/rollback"
 	"keystead.example/keystead/internal/vault/servers/unread"
 )
 
@@ -45,6 +46,7 @@ type Reporter struct {
 	contact     *contact.Contact
 	joining     *joining.Progress
 	acks        *acks.Acks
+	rollback    *rollback.Watch
 	replica     Replica
 }
 
@@ -59,12 +61,13 @@ type Replica interface {
 func New(
 	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *lineage.Cuts, access *access.Keys,
 	carried *carried.List, unread *unread.Deposits, strangers *strangers.List, basis *basis.Judge, unfinished *unfinished.Edits,
-	current *current.Records, stock *stock.Stock, contact *contact.Contact, joining *joining.Progress, acks *acks.Acks, replica Replica,
+	current *current.Records, stock *stock.Stock, contact *contact.Contact, joining *joining.Progress, acks *acks.Acks, rollback *rollback.Watch,
+	replica Replica,
 ) *Reporter {
 	return &Reporter{
 		local: local, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, access: access, carried: carried, unread: unread,
 		strangers: strangers, basis: basis, unfinished: unfinished, current: current, stock: stock, contact: contact, joining: joining,
-		acks: acks, replica: replica,
+		acks: acks, rollback: rollback, replica: replica,
 	}
 }
 

@@ -1,0 +1,98 @@
+package wording
+
+import (
+	"cmp"
+	"fmt"
+	"strconv"
+
+	"keystead.example/keystead/internal/device/naming"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/reports/status"
+)
+
+// Lacking has the words for a lack.
+type Lacking struct {
+	// Device is the name of the lack's device, if it has one.
+	Device string
+	// Missing is a phrase to follow "lacks". What is a clause about this device, and Next says how to end it.
+	Missing, What, Next string
+}
+
+// Lack puts a lack into words. Each Next has a command that needs no network.
+func Lack(c *core.Core, l status.Lack) (w Lacking) {
+	if l.Device != (format.DeviceID{}) {
+		w.Device = naming.NameOrID(c, l.Device)
+		for _, m := range c.Replica.Strangers.Unapproved() {
+			if m.ID == l.Device {
+				w.Device = m.Name
+			}
+		}
+	}
+	name, id := strconv.Quote(w.Device), l.Device.String()[:naming.ShortID]
+	const sync = "run `keystead sync` here and on another device, or `keystead bundle read` a bundle from it"
+	orRemove := "; if that device is gone for good, `keystead devices remove " + id + "`"
+	const orRemoveAny = "; if the device that has it is gone for good, `keystead devices remove` that one"
+	edits := Counted(l.Count, "edit")
+	switch l.Reason {
+	case status.Moved:
+		w.Missing = "all that was saved since " + name + " moved to a new vault, with a new paper key"
+		w.What = name + " has said that you have moved to a new vault, and this device has not followed"
+		if l.Device == c.Replica.ID() {
+			w.What = "this device began to move to a new vault, and this is still the old one"
+		}
+		w.Next = "to follow, run `keystead invite` on a device that has moved and `keystead join` here; " +
+			"if the move was cut short, run `keystead paper-key replace` again; if it was not yours, see `keystead paper-key stay`"
+	case status.Unpaired:
+		w.Missing, w.What = "all that was saved since it was removed or suspended", "this device is no longer paired, and gets no edits"
+		w.Next = "`keystead join` pairs it again, and `keystead recover` overrules a thief"
+	case status.Joining:
+		w.Missing, w.What = "the rest of the vault that it is joining", "this device has not yet received the whole vault"
+		w.Next = sync
+	case status.Restored:
+		w.Missing, w.What = "what it held before it was restored", "this device was restored from an older copy, and no other has refilled it yet"
+		w.Next = sync + "; if no other device is left, `keystead renew --no-sync`"
+	case status.RestoredSponsor:
+		w.Missing, w.Next = "what the device that paired it held before that was restored", sync+orRemoveAny
+	case status.Held:
+		w.Missing, w.What = "what is held", "this device has "+Counted(l.Count, "held value")+", which may be newer than what it shows"
+		w.Next = NextIfHeld
+	case status.Behind:
+		w.Missing, w.What = "changes that "+name+" has", "this device lacks "+Counted(l.Count, "change")+" that "+name+" has"
+		w.Next = "run `keystead sync` here and there, or `keystead bundle read` a bundle from there" + orRemove
+	case status.Unopened:
+		w.Missing = "any changes that " + name + " made before it heard of this device's new keys"
+		w.What = "this device cannot open what " + name + " has left until that has synced again"
+		w.Next = "run `keystead sync` there and then here" + orRemove
+	case status.CopyAhead:
+		w.Missing = "changes made on another copy of " + name
+		w.Next = "sync there; if that copy is gone, run `keystead renew` on the one that is left, or `keystead devices remove " + id + "` here"
+	case status.TwinAhead:
+		w.Missing, w.Next = "changes that another copy of this folder has", "sync there; if that copy is gone, run `keystead renew --no-sync` here"
+	case status.Unapproved:
+		w.Missing = "any changes made by " + name + ", which was paired unknown to the paper key and may have been removed since"
+		w.Next = "`keystead devices approve " + id + "` if it is still yours, or else `keystead devices remove " + id + "`"
+	case status.Rotted:
+		w.Missing, w.Next = "a sound copy of data that has rotted on its disk", sync+"; if none is left, `keystead recover --backup FILE --dir NEW`"
+	case status.NoHistory:
+		w.Missing, w.What = "part of the vault's history", "this device cannot read "+edits+" until it has synced with one that holds the history it lacks"
+		w.Next = sync + orRemoveAny
+	case status.NoKey:
+		w.Missing, w.What = "the key to some edits", "this device cannot read "+edits+" until another is unlocked and passes on the key"
+		w.Next = "unlock another device and sync both; if none has the key any more, `keystead recover --keep-others` gets it from the paper key"
+	case status.NewerFormat:
+		w.Missing, w.What = "edits that only a later release can read", "this device cannot read "+edits+" until Keystead is upgraded on it"
+		w.Next = "upgrade Keystead here; if their writer is not in your hands, `keystead devices remove` it"
+	case status.Attachments:
+		w.Missing, w.Next = "parts of attachments", sync+"; if no device has the file, `keystead purge --history` its record after removing it"
+	case status.Unmet:
+		w.Missing, w.Next = "any changes made by a device that it has yet to meet, which must sync again first", "run `keystead sync` there and then here"
+	default: // from a later release's backup
+		w.Missing, w.Next = fmt.Sprintf("something that a later release calls %.40q", string(l.Reason)), "upgrade Keystead here"
+	}
+	w.What = cmp.Or(w.What, "this device lacks "+w.Missing)
+	return w
+}
+
+// NextIfHeld ends the doubt that a held value casts.
+const NextIfHeld = "see `keystead held`, then `keystead held accept` or `keystead held discard`"

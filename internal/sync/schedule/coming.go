@@ -1,0 +1,9 @@
+package schedule
+
+import "keystead.example/keystead/internal/proto/format"
+
+// Brings reports whether all that a peer has announced, and this device lacks, is on its way.
+func (s *Scheduler) Brings(id format.DeviceID) bool {
+	p := s.peers.Get(id)
+	return p != nil && s.downloads.Brings(p)
+}
