@@ -31,7 +31,11 @@ func (s *Store) amend(writes []kv.Write) error {
 	if err := s.writable(); err != nil {
 		return err
 	}
-	s.old = false // It stays a store of its own version.
+	s.old = false       // It stays a store of its own version.
+	s.tail.doubt = true // An earlier call may have ended in a failed flush.
+	if err := s.secureMetas(); err != nil {
+		return err
+	}
 	if err := s.db.update(func(tx *bolt.Tx) error { return tx.Bucket(versionKey).Put(scrubKey, []byte{1}) }); err != nil {
 		return err
 	}

@@ -149,15 +149,6 @@ func (s *Store) reopen(left stamp) error {
 	return s.replaced
 }
 
-// secure makes durable what the files show. A commit that was killed between its write and
-// its flush can be read and yet not outlast a power cut, so nothing may be shown from it,
-// written after it, or written over the pages that it freed. A failure leaves the vault readable.
-func (s *Store) secure() {
-	if s.usesTail() && !s.folder.flushVault(&s.tail) {
-		s.tail.doubt = true
-	}
-}
-
 func readGeneration(stored []byte) ([]byte, error) {
 	if stored == nil {
 		return nil, nil

@@ -213,6 +213,7 @@ func (s *Store) fold(writes []kv.Write) error {
 	if err := s.secureMetas(); err != nil {
 		return err
 	}
+	s.noteUnsettled()
 	var all []kv.Write
 	for t := range kv.NumTables {
 		all = append(all, s.recent(t)...)
@@ -257,22 +258,6 @@ func (s *Store) note(notes *bolt.Bucket, generation []byte, sum tally) (err erro
 		return err
 	}
 	return notes.Put(tallyKey, sum.record(notes.Get(generationKey)))
-}
-
-// secureMetas makes the latest transaction durable, if that is in doubt. Until it is, a power cut
-// can bring back the one before, whose pages bbolt already takes to be free.
-func (s *Store) secureMetas() error {
-	if !s.tail.doubt || s.db.NoSync {
-		return nil
-	}
-	err := s.db.rewriteMetas()
-	if err == nil {
-		err = s.folder.flush(s.db.file)
-	}
-	if err != nil {
-		_ = s.db.rewriteMetas() // for the next process to flush
-	}
-	return err
 }
 
 func withChecksum(key, value []byte) []byte {

@@ -85,7 +85,9 @@ type tail struct {
 	ahead  bool // the file was found to be of a later generation
 	signed bool // bbolt's file says that this generation has records
 	buffer []byte
-	values map[cell][]byte // nil for a deletion
+	// inherited is the records that load has found, until secure has written them again.
+	inherited []byte
+	values    map[cell][]byte // nil for a deletion
 }
 
 func wholeBlocks(n int) int { return (n + tailBlock - 1) / tailBlock * tailBlock }
@@ -174,7 +176,9 @@ func (t *tail) load(f *Folder, db *os.File) error {
 	} else if err != nil {
 		return err
 	}
-	return t.replay(data)
+	err = t.replay(data)
+	t.inherited = data[:min(t.end, len(data))]
+	return err
 }
 
 // record encodes writes, or returns nil if they should go to bbolt.
