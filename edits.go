@@ -76,6 +76,17 @@ func (v *Vault) draft(f func(s *records.State, now int64) (records.Draft, error)
 	return edit, errs.Public(err)
 }
 
+// draftAt is draft for the record that has this version.
+func (v *Vault) draftAt(version string, f func(s *records.State, now int64, path string) (records.Draft, error)) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		path, err := s.PathOf(version)
+		if err != nil {
+			return records.Draft{}, err
+		}
+		return f(s, now, path)
+	})
+}
+
 // withFiles saves what draft makes of the files that seal stores. If it fails, they are erased.
 func (v *Vault) withFiles(seal func(*attachments.Batch) error, draft func(*records.State, int64) (records.Draft, error)) (saved Edit, err error) {
 	err = attachments.Store(v.driver, seal, func() (err error) { saved, err = v.draft(draft); return err })
@@ -109,11 +120,7 @@ func (v *Vault) Move(from, to string) (Edit, error) {
 // MoveVersion is Move for an app that asks first. It takes the Version of the record that the owner was shown,
 // and fails with ErrChanged if that has changed since. Its path would not do: another record may have that by now.
 func (v *Vault) MoveVersion(version, to string) (Edit, error) {
-	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
-		from, err := s.PathOf(version)
-		if err != nil {
-			return records.Draft{}, err
-		}
+	return v.draftAt(version, func(s *records.State, now int64, from string) (records.Draft, error) {
 		return edit.Move(s, now, rand.Reader, from, to)
 	})
 }
@@ -136,6 +143,13 @@ func (v *Vault) DeleteFolder(folder string) (Edit, error) {
 // Delete moves a record to the trash.
 func (v *Vault) Delete(path string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		return edit.Delete(s, now, rand.Reader, path)
+	})
+}
+
+// DeleteVersion is Delete for an app that asks first. See MoveVersion.
+func (v *Vault) DeleteVersion(version string) (Edit, error) {
+	return v.draftAt(version, func(s *records.State, now int64, path string) (records.Draft, error) {
 		return edit.Delete(s, now, rand.Reader, path)
 	})
 }
@@ -183,6 +197,13 @@ func (v *Vault) EmptyTrash(ids ...string) (Edit, error) {
 // Archive moves a record into the archive or out of it.
 func (v *Vault) Archive(path string, archived bool) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		return edit.Archive(s, now, rand.Reader, path, archived)
+	})
+}
+
+// ArchiveVersion is Archive for an app that asks first. See MoveVersion.
+func (v *Vault) ArchiveVersion(version string, archived bool) (Edit, error) {
+	return v.draftAt(version, func(s *records.State, now int64, path string) (records.Draft, error) {
 		return edit.Archive(s, now, rand.Reader, path, archived)
 	})
 }
@@ -272,11 +293,7 @@ func (v *Vault) Detach(path, name string) (Edit, error) {
 
 // DetachVersion is Detach for an app that asks first. See MoveVersion.
 func (v *Vault) DetachVersion(version, name string) (Edit, error) {
-	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
-		path, err := s.PathOf(version)
-		if err != nil {
-			return records.Draft{}, err
-		}
+	return v.draftAt(version, func(s *records.State, now int64, path string) (records.Draft, error) {
 		return edit.Detach(s, now, rand.Reader, path, name)
 	})
 }

@@ -75,6 +75,19 @@ func (v *Vault) Archive(path string, archived bool) (string, error) {
 // Delete moves a record to the trash.
 func (v *Vault) Delete(path string) (string, error) { return edit(v.vault.Delete(path)) }
 
+// DeleteVersion is Delete for the record with this version. It saves nothing if that has changed since.
+func (v *Vault) DeleteVersion(version string) (string, error) {
+	return edit(v.vault.DeleteVersion(version))
+}
+
+// ArchiveVersion is Archive for the record with this version. It saves nothing if that has changed since.
+func (v *Vault) ArchiveVersion(version string, archived bool) (string, error) {
+	return edit(v.vault.ArchiveVersion(version, archived))
+}
+
+// LocalKey returns a key for what an app notes about records outside the vault. It changes with the device's keys.
+func (v *Vault) LocalKey(purpose string) ([]byte, error) { return plain(v.vault.LocalKey(purpose)) }
+
 // DeleteFolder moves every record under a folder to the trash.
 func (v *Vault) DeleteFolder(folder string) (string, error) {
 	return edit(v.vault.DeleteFolder(folder))

@@ -73,3 +73,37 @@ func BenchmarkLogins(b *testing.B) {
 		}
 	})
 }
+
+func TestDeleteAndArchiveRefuseAVersionThatHasChanged(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("phone")
+	after := func(_ keystead.Edit, err error) keystead.Record {
+		w.ok(err)
+		r, err := d.Inspect("bank")
+		w.ok(err)
+		return r
+	}
+	shown := after(d.Add("bank", map[string]string{"password": "old"}))
+	now := after(d.Put(keystead.Change{Path: "bank", Set: map[string]string{"password": "new"}}))
+	_, err := d.DeleteVersion(shown.Version)
+	w.is(err, keystead.ErrChanged)
+	_, err = d.ArchiveVersion(shown.Version, true)
+	w.is(err, keystead.ErrChanged)
+	if now = after(d.DeleteVersion(after(d.ArchiveVersion(now.Version, true)).Version)); !now.Archived || !now.Trashed {
+		t.Errorf("the record is %+v", now)
+	}
+}
+
+func TestALocalKeyIsForOnePurposeAndOneUnlockedDevice(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	a, b := w.create("phone"), w.create("laptop")
+	text := func(key []byte, err error) string { w.ok(err); return string(key) }
+	if key := text(a.LocalKey("x")); key != text(a.LocalKey("x")) || key == text(a.LocalKey("y")) || key == text(b.LocalKey("x")) {
+		t.Error("the keys do not follow the purpose and the device")
+	}
+	a.Lock()
+	_, err := a.LocalKey("x")
+	w.is(err, keystead.ErrLocked)
+}

@@ -16,6 +16,11 @@ type (
 		Path     string
 		Archived bool
 	}
+	// ArchivingVersion is Archiving for a record as it was shown.
+	ArchivingVersion struct {
+		Version  string
+		Archived bool
+	}
 	// FileName names an attachment.
 	FileName struct{ Path, Name string }
 	// Versioned is a record as it was shown, and a Name: its new path, or an attachment's.
@@ -44,6 +49,7 @@ var (
 	NearPaths   = method("near-paths", NeedsKeys, (*vault).NearPaths)
 	FieldValues = shaped(method("field-values", NeedsKeys, (*vault).FieldValues), newFieldValues)
 	Log         = method("log", NeedsKeys, (*vault).Log)
+	LocalKey    = method("local-key", NeedsKeys, (*vault).LocalKey)
 	Trash       = query("trash", NeedsKeys, func(v *vault) ([]keystead.Record, error) {
 		all, err := v.List(true)
 		return slices.DeleteFunc(all, func(r keystead.Record) bool { return !r.Trashed }), err
@@ -76,8 +82,12 @@ var (
 
 // Operations that refuse a record which has changed since it was shown.
 var (
-	MoveVersion   = method("move-version", NeedsKeys, func(v *vault, in Versioned) (keystead.Edit, error) { return v.MoveVersion(in.Version, in.Name) })
-	DetachVersion = method("detach-version", NeedsKeys, func(v *vault, in Versioned) (keystead.Edit, error) { return v.DetachVersion(in.Version, in.Name) })
+	MoveVersion    = method("move-version", NeedsKeys, func(v *vault, in Versioned) (keystead.Edit, error) { return v.MoveVersion(in.Version, in.Name) })
+	DetachVersion  = method("detach-version", NeedsKeys, func(v *vault, in Versioned) (keystead.Edit, error) { return v.DetachVersion(in.Version, in.Name) })
+	DeleteVersion  = method("delete-version", NeedsKeys, (*vault).DeleteVersion)
+	ArchiveVersion = method("archive-version", NeedsKeys, func(v *vault, in ArchivingVersion) (keystead.Edit, error) {
+		return v.ArchiveVersion(in.Version, in.Archived)
+	})
 	AttachVersion = Define("attach-version", NeedsKeys, func(_ context.Context, s Session, in Versioned) (keystead.Edit, error) {
 		return s.Vault.AttachVersion(in.Version, in.Name, s.Stream)
 	})
