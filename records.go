@@ -16,7 +16,6 @@ import (
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/exposure"
-	"keystead.example/keystead/internal/vault/site"
 )
 
 // Record is one item of the vault.
@@ -41,6 +40,11 @@ type Record struct {
 	Conflicts []string `json:"conflicts,omitempty"`
 	// Doubts says why the record may be out of date. List and Search give only its DoubtHeld and DoubtRival: call Vault.Doubts beside them.
 	Doubts Doubts `json:"doubts,omitempty"`
+	// Sides has the ways to fill in a record whose fields conflict. Only Logins gives it, and Mixed.
+	Sides []Side `json:"sides,omitempty"`
+	// Mixed says that the conflict is between the logins of several sites. Fields and Sides have only what was saved for
+	// the address that was asked for. Save a new password as a new record, since an edit would replace the others' too.
+	Mixed bool `json:"mixed,omitempty"`
 	// Held names the fields that have a held value, which may be newer than the one in Fields.
 	// It may belong to another record that was given this path.
 	Held []string `json:"held,omitempty"`
@@ -243,27 +247,6 @@ func (v *Vault) listed(begin func(*records.State, func(records.Record) Record) *
 		return nil, err
 	}
 	return lists.OrEmpty(survey.Result()), nil
-}
-
-// Logins returns, each as Get would, the records that may be filled in at an address, those for the nearest host first.
-// Use it, and never Search, to decide which site gets a password.
-//
-// A record fits if "url", "url2" or a later such field has the same port, and the same host or one of which the address is a
-// subdomain, short of a public suffix such as co.uk or github.io. An address with no scheme means https. A login for https is
-// never given to http; one for http is given to https. Other schemes, such as androidapp, need the same scheme, user and host.
-// The trash and the archive are left out. Text that is no address is an ErrInvalid.
-func (v *Vault) Logins(address string) ([]Record, error) {
-	page, err := site.Parse(address)
-	if err != nil {
-		return nil, errs.Also(err, ErrInvalid)
-	}
-	if err := v.driver.Survey(func(s *records.State) []driver.Stepper { return []driver.Stepper{driver.StepFunc(s.IndexSites)} }, nil); err != nil {
-		return nil, err
-	}
-	return driver.Query(v.driver, func(s *records.State) ([]Record, error) {
-		shared := v.sharedDoubts()
-		return lists.Map(s.Logins(page), func(r records.Record) Record { return v.wholeRecord(r, shared) }), nil
-	})
 }
 
 // NearPaths returns up to three paths for which this one may be a slip of case or of the fingers, the likeliest first.

@@ -51,13 +51,7 @@ func (v vault) offers(address string) ([]offer, error) {
 	}
 	var offers []offer
 	for _, r := range slices.DeleteFunc(records, isOnlyPasskey) {
-		var conflicts []keystead.Conflict
-		if len(r.Conflicts) > 0 {
-			if conflicts, err = ops.ConflictsAt.Peek(v.ctx, v.client, r.Path); err != nil {
-				return nil, err
-			}
-		}
-		offers = append(offers, offersOf(r, conflicts, deviceDoubt(v.status))...)
+		offers = append(offers, offersOf(r, deviceDoubt(v.status))...)
 	}
 	return offers, nil
 }

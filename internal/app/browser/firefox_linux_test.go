@@ -179,7 +179,7 @@ func TestTheRealExtensionInFirefox(t *testing.T) {
 	t.Log("save")
 	f.logIn("bob", "first")
 	f.ClickUntil("kpxc-banner-btn-new", func() error { return f.Shows("kpxc-notification-success") })
-	const saved = "web/mybank.test/bob"
+	const saved = "web/http/mybank.test/bob"
 	if got := o.run("get", saved); got != "first" {
 		t.Fatalf("saved %q", got)
 	}

@@ -150,7 +150,7 @@ func TestANewLoginReplacesNoRecord(t *testing.T) {
 	}
 	x.want(x.save("", url, "ada", ""), 6)
 	x.wantList(x.logins("https://bank.example:8443"), "ada/\n:first", "ada/\n:second")
-	if got := do(r, ops.Get, "web/bank.example/ada__").Fields["url"]; got != "https://bank.example:8443" {
+	if got := do(r, ops.Get, "web/bank.example:8443/ada__").Fields["url"]; got != "https://bank.example:8443" {
 		t.Errorf("the address is stored as %q", got)
 	}
 
@@ -159,7 +159,7 @@ func TestANewLoginReplacesNoRecord(t *testing.T) {
 	for _, group := range []string{top.UUID, top.Children[1].UUID, made.UUID} {
 		x.want(x.ask("set-login", fields{"url": "https://c.example", "password": "x", "groupUuid": group}), 0)
 	}
-	want := []string{"a/b/c.example", "c.example", "web/bank.example/ada__", "web/bank.example/ada__ (2)", "work/c.example", "work/mail"}
+	want := []string{"a/b/c.example", "c.example", "web/bank.example:8443/ada__", "web/bank.example:8443/ada__ (2)", "work/c.example", "work/mail"}
 	if got := do(r, ops.Paths, true); !slices.Equal(got, want) {
 		t.Errorf("the vault has %q", got)
 	}
@@ -273,7 +273,7 @@ func TestEveryDoubtPutsANoticeFirst(t *testing.T) {
 		if c.record.Fields = bankLogin; c.status.Standing == "" {
 			c.status.Standing = keystead.Paired
 		}
-		entries := entriesOf(offersOf(c.record, nil, deviceDoubt(c.status)), time.Now())
+		entries := entriesOf(offersOf(c.record, deviceDoubt(c.status)), time.Now())
 		sure := len(entries) == 1 && entries[0].Name == ""
 		warned := len(entries) == 2 && entries[0].Password == "" && entries[1].Name == "["+c.want+"] "
 		if sure != (c.want == "") || warned == sure {
@@ -376,5 +376,47 @@ func TestAnUpdateSavesItsPasswordAlsoIfThePageWasGivenIt(t *testing.T) {
 	x.want(x.save(uuid, bank, "ann", "hunter2"), 0)
 	entries := x.logins(bank)
 	slices.SortFunc(entries, func(a, b entry) int { return strings.Compare(a.Password, b.Password) })
-	x.wantList(entries, ":", "ann:hunter2", "ann:later")
+	x.wantList(entries, ":", "ann:hunter2", "ada:later")
+}
+
+func TestTwoSitesThatShareARecordKeepTheirOwnLogins(t *testing.T) {
+	x, phone := newPair(t)
+	const plain, safe = "http://router.example", "https://router.example:8443"
+	x.put("router", set{"url": safe, "username": "admin", "password": "safe"})
+	putOn(x.rig, phone, "router", set{"url": plain, "username": "admin", "password": "plain"})
+	x.carry(phone)
+	x.wantList(x.logins(safe), ":", "admin:safe")
+	entries := x.logins(plain)
+	x.wantList(entries, ":", "admin:plain")
+
+	x.want(x.save(entries[1].UUID, plain, "admin", "next"), 0)
+	x.wantList(x.logins(safe), ":", "admin:safe")
+	if got := do(x.rig, ops.Get, "web/http/router.example/admin").Fields["password"]; got != "next" {
+		t.Errorf("the update saved %q", got)
+	}
+}
+
+func TestAnUpdateKeepsItsNameIfTheRecordHasBecomeAnotherLogin(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.put("bank", bankLogin)
+	x := r.approved()
+	uuid := x.logins(bank)[0].UUID
+	r.put("bank", set{"username": "bob", "password": "of bob"})
+	x.want(x.save(uuid, bank, "ada", "new"), 0)
+	x.wantList(x.logins(bank), ":", "ada:new", "bob:of bob")
+	if got := do(r, ops.Get, "bank").Conflicts; !slices.Contains(got, "username") {
+		t.Errorf("the conflicts are %q", got)
+	}
+}
+
+func TestAPageCanGoBackToTheNameThatItWasGiven(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.put("bank", bankLogin)
+	x := r.approved()
+	uuid := x.logins(bank)[0].UUID
+	x.want(x.save(uuid, bank, "bob", "hunter2"), 0)
+	x.want(x.save(uuid, bank, "ada", "hunter2"), 0)
+	x.wantList(x.logins(bank), ":", "ada:hunter2", "bob:hunter2")
 }

@@ -2,7 +2,6 @@ package browser
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
@@ -80,44 +79,28 @@ func recordDoubt(r keystead.Record, used func(field string) bool) string {
 	return ""
 }
 
-// offersOf returns the ways to fill in a record: one, or one for each edit that has a value in its conflicts.
-// If those are of a later version, the record has its shown values, and is still marked as a conflict.
-func offersOf(r keystead.Record, conflicts []keystead.Conflict, ofDevice string) []offer {
-	conflicts = slices.DeleteFunc(slices.Clone(conflicts), func(c keystead.Conflict) bool { return c.Version != r.Version || !isFilled(c.Field) })
+// offersOf returns the ways to fill in a record: one, or one for each side of its conflicts that fills in something else.
+func offersOf(r keystead.Record, ofDevice string) []offer {
 	var offers []offer
 	add := func(fields map[string]string, side string) {
+		fields = maps.Clone(fields)
+		maps.DeleteFunc(fields, func(name, _ string) bool { return !isFilled(name) })
 		if slices.ContainsFunc(offers, func(o offer) bool { return maps.Equal(o.fields, fields) }) {
 			return
 		}
 		// The UUID names the version, so an update says which one its page was given, whatever has been looked up since.
-		uuid := sha256.Sum256(fmt.Append(nil, r.Version, " ", len(offers)))
+		uuid := digest(fmt.Sprintf("%s %q", r.Version, fields))
 		offers = append(offers, offer{r, fields, side, hex.EncodeToString(uuid[:16]), cmp.Or(recordDoubt(r, isFilled), ofDevice)})
 	}
-	for _, c := range conflicts {
-		for _, v := range c.Values {
-			fields := sideOf(v, r, conflicts)
-			fields[c.Field] = v.Value
-			add(fields, v.Device+" "+v.Time.Local().Format("2 Jan 15:04"))
-		}
+	for _, s := range r.Sides {
+		add(s.Fields, s.Device+" "+s.Time.Local().Format("2 Jan 15:04"))
 	}
 	if offers == nil {
 		add(r.Fields, "")
+	} else if len(offers) == 1 {
+		offers[0].side = ""
 	}
 	return offers
-}
-
-// sideOf returns a record's fields as the writer of a value had them, so that a name stays with its own password.
-func sideOf(v keystead.Value, r keystead.Record, conflicts []keystead.Conflict) map[string]string {
-	fields := map[string]string{}
-	maps.Copy(fields, r.Fields)
-	for _, c := range conflicts {
-		i := slices.IndexFunc(c.Values, func(o keystead.Value) bool { return o.Edit == v.Edit })
-		if i < 0 {
-			i = max(0, slices.IndexFunc(c.Values, func(o keystead.Value) bool { return o.DeviceID == v.DeviceID }))
-		}
-		fields[c.Field] = c.Values[i].Value
-	}
-	return fields
 }
 
 func (o offer) login() string { return cmp.Or(o.fields["username"], o.fields["email"]) }

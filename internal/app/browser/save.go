@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"unicode"
@@ -64,7 +65,8 @@ func (v vault) setLogin(c call) (fields, error) {
 // on another device, becomes a conflict. The page's address is not stored: the record's may be wider, or a better one.
 //
 // If the record is not one for the form's site, the login is saved as a new one. The record may have been deleted or
-// moved since, and after a redirect the extension offers to update the next page's.
+// moved since, and after a redirect the extension offers to update the next page's. So is one that has another site's
+// login in a conflict, which the page was not given and an edit would replace.
 func (v vault) update(c call) ([]keystead.Change, error) {
 	g, ok := c.session.given[c.UUID]
 	if !ok {
@@ -74,26 +76,34 @@ func (v vault) update(c call) ([]keystead.Change, error) {
 	if err != nil {
 		return nil, err
 	}
-	i := slices.IndexFunc(records, func(r keystead.Record) bool { return r.ID == g.id })
+	i := slices.IndexFunc(records, func(r keystead.Record) bool { return r.ID == g.id && !r.Mixed })
 	if i < 0 {
 		return v.creation(c)
 	}
-	set := map[string]string{}
-	if c.Password != records[i].Fields["password"] { // The owner is told that it was saved, even if the page was given it.
+	set, now := map[string]string{}, offer{fields: records[i].Fields}
+	if c.Password != now.fields["password"] { // The owner is told that it was saved, even if the page was given it.
 		set["password"] = c.Password
+	}
+	// The record has become another login. Whichever password the owner keeps, its name must be there to choose.
+	if c.Login != "" && c.Login != now.login() && digest(now.fields["password"]) != g.settled["password"] {
+		set["username"] = c.Login
 	}
 	for field, value := range map[string]string{"username": c.Login, "password": c.Password} {
 		if value != "" && digest(value) != g.settled[field] {
 			set[field] = value
+			delete(g.settled, field) // The page may go back to what it was given.
 		}
 	}
+	maps.DeleteFunc(set, func(field, value string) bool {
+		return value == now.fields[field] && !slices.Contains(records[i].Conflicts, field)
+	})
 	if len(set) == 0 {
 		return nil, nil
 	}
 	return []keystead.Change{{Path: g.path, Base: g.version, Set: set}}, nil
 }
 
-// creation makes a record at FOLDER/HOST/USER, with a number if that is taken. It stores the site alone, since
+// creation makes a record at FOLDER/SITE/USER, with a number if that is taken. It stores the site alone, since
 // the rest of an address may hold a token.
 func (v vault) creation(c call) ([]keystead.Change, error) {
 	page, err := site.Parse(c.URL)
@@ -104,7 +114,7 @@ func (v vault) creation(c call) ([]keystead.Change, error) {
 	if c.Login != "" {
 		set["username"] = c.Login
 	}
-	parts := []string{folderOf(c.GroupUUID), page.Host(), pathPart(c.Login)}
+	parts := []string{folderOf(c.GroupUUID), page.Folder(), pathPart(c.Login)}
 	first := strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/")
 	for n, path := 2, first; ; n, path = n+1, fmt.Sprintf("%s (%d)", first, n) {
 		r, err := ops.Get.Peek(v.ctx, v.client, path)

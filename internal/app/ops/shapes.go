@@ -15,6 +15,11 @@ type (
 		keystead.Record
 		Binary   map[string][]byte `json:"binary,omitempty"`
 		Outdated bool              `json:"may_be_outdated,omitempty"`
+		Sides    []side            `json:"sides,omitempty"`
+	}
+	side struct {
+		keystead.Side
+		Binary map[string][]byte `json:"binary,omitempty"`
 	}
 	value struct {
 		keystead.Value
@@ -44,6 +49,11 @@ type (
 func newRecord(r keystead.Record) record {
 	out := record{Record: r, Outdated: r.MayBeOutdated()}
 	out.Fields, out.Binary = splitFields(r.Fields)
+	out.Sides = each(r.Sides, func(s keystead.Side) side {
+		out := side{Side: s}
+		out.Fields, out.Binary = splitFields(s.Fields)
+		return out
+	})
 	return out
 }
 

@@ -21,12 +21,8 @@ func (x *siteIndex) add(r *Merged) {
 	if x.sites == nil || !r.visible || r.trashed || r.archived {
 		return
 	}
-	for of := range r.Heads(make(Heads, 0, 16)).ByKey() {
-		w := of[0]
-		if w.Key[0] != codec.TagField || w.Unset() || !site.IsField(w.Key[1:]) {
-			continue
-		}
-		if saved, err := site.Parse(strings.Clone(w.Value)); err == nil {
+	for _, w := range r.Heads(make(Heads, 0, 16)) {
+		if saved, _ := w.address(); saved.Host() != "" {
 			x.sites[r], x.byHost[saved.Host()] = append(x.sites[r], saved), append(x.byHost[saved.Host()], r)
 		}
 	}
@@ -42,9 +38,9 @@ func (x *siteIndex) remove(r *Merged) {
 	delete(x.sites, r)
 }
 
-// Logins returns, as Get would, the records outside the trash and the archive that have an address whose logins
+// Logins returns the records outside the trash and the archive that have an address, shown or in conflict, whose logins
 // a page gets. Those for the nearest host come first, and equals are in order of path.
-func (s *State) Logins(page site.Site) (out []Record) {
+func (s *State) Logins(page site.Site) (out []Login) {
 	x := &s.bySite
 	for !x.built {
 		s.IndexSites()
@@ -54,10 +50,10 @@ func (s *State) Logins(page site.Site) (out []Record) {
 		nearer := len(out)
 		for _, r := range x.byHost[host] {
 			if !found[r] && slices.ContainsFunc(x.sites[r], func(saved site.Site) bool { return saved.Host() == host && page.Gets(saved) }) {
-				found[r], out = true, append(out, s.whole(r))
+				found[r], out = true, append(out, s.login(r, page))
 			}
 		}
-		slices.SortFunc(out[nearer:], func(a, b Record) int { return strings.Compare(a.Path, b.Path) })
+		slices.SortFunc(out[nearer:], func(a, b Login) int { return strings.Compare(a.Path, b.Path) })
 	}
 	return out
 }

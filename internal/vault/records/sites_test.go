@@ -6,6 +6,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
@@ -46,7 +47,7 @@ func TestLoginsFollowEveryChange(t *testing.T) {
 				recordstest.Meet(devices...)
 			default:
 				page := recordstest.Must(site.Parse(rapid.SampledFrom(addresses[:4]).Draw(t, "page")))
-				recordstest.Equal(t, "logins", slices.Sorted(slices.Values(recordstest.Paths(d.Logins(page)))), loginsByScan(d.State, page))
+				recordstest.Equal(t, "logins", slices.Sorted(slices.Values(lists.Map(d.Logins(page), func(l records.Login) string { return l.Path }))), loginsByScan(d.State, page))
 			}
 		}
 	})
@@ -55,7 +56,13 @@ func TestLoginsFollowEveryChange(t *testing.T) {
 func loginsByScan(s *records.State, page site.Site) (found []string) {
 	for _, path := range s.Paths(false) {
 		fields := recordstest.Must(s.Get(path)).Fields
-		if slices.ContainsFunc([]string{fields["url"], fields["url2"]}, func(address string) bool {
+		addresses := []string{fields["url"], fields["url2"]}
+		for _, c := range s.ConflictsAt(path) {
+			if site.IsField(c.Field) {
+				addresses = append(addresses, lists.Map(c.Values, func(v records.Value) string { return v.Value })...)
+			}
+		}
+		if slices.ContainsFunc(addresses, func(address string) bool {
 			saved, err := site.Parse(address)
 			return err == nil && page.Gets(saved)
 		}) {

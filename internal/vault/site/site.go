@@ -112,6 +112,12 @@ func (s Site) onWeb() bool { return defaultPorts[s.scheme] != 0 }
 // Host returns the site's host, in the spelling of Hosts.
 func (s Site) Host() string { return s.host }
 
+// Folder names the site in a record's path. Two devices that make one path make one record, so no two web sites share one.
+func (s Site) Folder() string {
+	s.user = ""
+	return strings.Replace(strings.TrimPrefix(s.String(), "https://"), "://", "/", 1)
+}
+
 // String returns the site as an address with no path or password, which Parse reads back.
 func (s Site) String() string {
 	address := s.host

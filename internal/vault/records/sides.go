@@ -1,0 +1,220 @@
+package records
+
+import (
+	"slices"
+	"strings"
+
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/site"
+)
+
+// A record merges field by field, but a login is an address, a name and a password together. Where values conflict, the
+// shown ones may be one writer's address and another's password. This file puts each value back with its own.
+
+const keyPassword = string(rune(codec.TagField)) + "password"
+
+// Login is a record as one page may have it. Its Fields lack what was saved for another site.
+type Login struct {
+	Record
+	// Sides is empty unless a field has a conflict.
+	Sides []Side
+	// Mixed says that the record has the logins of several sites.
+	Mixed bool
+}
+
+// Side is a record's fields as the writer of one value in a conflict had them.
+type Side struct {
+	Of     Value
+	Fields map[string]string
+}
+
+// address returns the site that a write names. One that is no address is the zero Site, which no page gets.
+func (w Write) address() (saved site.Site, ok bool) {
+	if w.Key[0] != codec.TagField || w.Unset() || w.Value == "" || !site.IsField(w.Key[1:]) {
+		return saved, false
+	}
+	saved, _ = site.Parse(strings.Clone(w.Value))
+	return saved, true
+}
+
+// branches tells what each writer of a record had seen.
+type branches struct {
+	s      *State
+	writes map[string]Heads // to each field, replaced ones too, newest first
+	seen   map[*Change]map[*Change]bool
+}
+
+func (s *State) branchesOf(r *Merged) branches {
+	b := branches{s, map[string]Heads{}, map[*Change]map[*Change]bool{}}
+	for _, c := range r.History() {
+		for w := range c.Writes() {
+			if w.Key[0] == codec.TagField && r.Remembers(w) {
+				b.writes[w.Key] = append(b.writes[w.Key], w)
+			}
+		}
+	}
+	return b
+}
+
+// saw reports whether earlier is of the same change as w, or of an ancestor.
+func (b branches) saw(w, earlier Write) bool {
+	if b.seen[w.Of] == nil {
+		seen := map[*Change]bool{w.Of: true}
+		for todo := []*Change{w.Of}; len(todo) > 0; todo = todo[1:] {
+			for p := range b.s.ParentsOf(todo[0]) {
+				if !seen[p] {
+					seen[p], todo = true, append(todo, p)
+				}
+			}
+		}
+		b.seen[w.Of] = seen
+	}
+	return b.seen[w.Of][earlier.Of]
+}
+
+// had returns the values that w's writer had in a field: several, if they were in conflict.
+func (b branches) had(w Write, key string) (had Heads) {
+	for _, old := range b.writes[key] {
+		if b.saw(w, old) && !slices.ContainsFunc(had, func(later Write) bool { return b.saw(later, old) }) {
+			had = append(had, old)
+		}
+	}
+	return had
+}
+
+// allFit reports whether some writes have an address, and whether the page gets every one.
+func allFit(page site.Site, writes Heads) (some, all bool) {
+	all = true
+	for _, w := range writes {
+		if saved, ok := w.address(); ok {
+			some, all = true, all && page.Gets(saved)
+		}
+	}
+	return some, all
+}
+
+// savedFor reports whether someone put a value together with the page's address, and if not, whether with any.
+func (b branches) savedFor(page site.Site, w Write) (here, anywhere bool) {
+	for key, writes := range b.writes {
+		if !site.IsField(key[1:]) {
+			continue
+		}
+		together := []Heads{b.had(w, key)}
+		for _, address := range writes {
+			if had := b.had(address, w.Key); len(had) == 1 && had[0].Of == w.Of {
+				together = append(together, Heads{address})
+			}
+		}
+		for _, addresses := range together {
+			some, all := allFit(page, addresses)
+			here, anywhere = here || some && all, anywhere || some
+		}
+	}
+	return here, anywhere
+}
+
+// forPage returns those of a field's current values that a page may have. Disputed says that the record's address is in
+// conflict with one that the page does not get.
+func (b branches) forPage(page site.Site, of Heads, disputed bool) Heads {
+	kept := slices.DeleteFunc(slices.Clone(of), func(w Write) bool {
+		if saved, ok := w.address(); ok {
+			return !page.Gets(saved)
+		}
+		here, anywhere := b.savedFor(page, w)
+		return !here && (anywhere || disputed)
+	})
+	if len(kept) == 0 && !disputed { // The record has been given a new address, and its values go with it.
+		return of
+	}
+	return kept
+}
+
+// beside returns the value of a field that goes with w, which is one of rivals.
+func (b branches) beside(w Write, rivals, of Heads) (Write, bool) {
+	related := func(to Write) func(Write) bool {
+		return func(o Write) bool { return b.saw(o, to) || b.saw(to, o) }
+	}
+	if i := slices.IndexFunc(of, func(o Write) bool { return o.Of == w.Of }); i >= 0 {
+		return of[i], true
+	}
+	if i := slices.IndexFunc(of, related(w)); i >= 0 {
+		return of[i], true
+	}
+	// A name or an expiry that was saved with a rival password is that one's alone. Other conflicts undo no edit.
+	if w.Key != keyPassword || !slices.ContainsFunc(rivals, related(of[0])) {
+		return of[0], true
+	}
+	if had := b.had(w, of[0].Key); len(had) == 1 {
+		return had[0], true
+	}
+	return Write{}, false
+}
+
+// login returns a record that has an address which the page gets.
+func (s *State) login(r *Merged, page site.Site) Login {
+	out := Login{Record: s.whole(r)}
+	if r.tally.Conflicts == 0 {
+		return out
+	}
+	all := slices.DeleteFunc(slices.Collect(r.Heads(nil).ByKey()), func(of Heads) bool { return of[0].Key[0] != codec.TagField })
+	if !slices.ContainsFunc(all, Heads.Conflicting) {
+		return out
+	}
+	disputed := false
+	for _, of := range all {
+		sites := map[site.Site]bool{}
+		for _, w := range of {
+			if saved, ok := w.address(); ok {
+				sites[saved] = true
+			}
+		}
+		if _, fit := allFit(page, of); len(sites) > 1 {
+			out.Mixed, disputed = true, disputed || !fit
+		}
+	}
+	b, kept := s.branchesOf(r), make([]Heads, len(all))
+	for i, of := range all {
+		kept[i] = b.forPage(page, of, disputed)
+		out.Mixed = out.Mixed || len(kept[i].Distinct()) < len(of.Distinct())
+	}
+	shown := slices.Concat(kept...)
+	out.Fields, out.User, out.Address = shown.Fields(), shown.firstOf("fusername", "femail"), shown.firstOf("furl")
+	var contested []Heads // the passwords first, since most other values belong with one of them
+	for i, of := range all {
+		if of.Conflicting() && of[0].Key == keyPassword {
+			contested = slices.Insert(contested, 0, kept[i])
+		} else if of.Conflicting() {
+			contested = append(contested, kept[i])
+		}
+	}
+	for _, rivals := range contested {
+		for _, w := range rivals {
+			if !slices.ContainsFunc(out.Sides, func(o Side) bool { return o.Fields[w.Key[1:]] == w.Value }) {
+				out.Sides = append(out.Sides, Side{s.Credited(w, out.Path, false), b.side(w, rivals, kept).Fields()})
+			}
+		}
+	}
+	return out
+}
+
+// side picks from each field the value that goes with w.
+func (b branches) side(w Write, rivals Heads, fields []Heads) (side Heads) {
+	side = Heads{w}
+	for _, of := range fields {
+		if len(of) > 1 && of[0].Key == keyPassword { // The rest must go with one password.
+			w, _ = b.beside(w, rivals, of)
+			rivals = of
+		}
+	}
+	for _, of := range fields {
+		if len(of) == 0 || of[0].Key == side[0].Key {
+			continue
+		}
+		if value, ok := b.beside(w, rivals, of); site.IsField(of[0].Key[1:]) && (!ok || value.Dead()) {
+			side = append(side, of[0]) // A side is at a present address.
+		} else if ok {
+			side = append(side, value)
+		}
+	}
+	return side
+}

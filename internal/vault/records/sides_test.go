@@ -1,0 +1,98 @@
+package records_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/recordstest"
+	"keystead.example/keystead/internal/vault/site"
+)
+
+func TestEachSideOfAConflictStaysAtItsOwnSite(t *testing.T) {
+	// A step is "meet", or a device and what it saves in one edit. A login is NAME:PASSWORD:TOTP.
+	for name, c := range map[string]struct {
+		steps []string
+		want  map[string]string
+		mixed bool
+	}{
+		"two schemes": {
+			[]string{"a url=https://x.test password=safe totp=k", "b url=http://x.test password=plain"},
+			map[string]string{"http://x.test": ":plain:", "https://x.test": ":plain: :safe:k"}, true,
+		},
+		"two ports, a field at a time": {
+			[]string{"a password=one", "a url=x.test:1", "a username=ann", "b username=bob", "b url=x.test:2", "b password=two"},
+			map[string]string{"x.test:1": "ann:one:", "x.test:2": "bob:two:"}, true,
+		},
+		"only the address conflicts": {
+			[]string{"a url=x.test password=one", "b url=y.test username=bob"},
+			map[string]string{"x.test": ":one:", "y.test": "bob::"}, true,
+		},
+		"the address is settled first": {
+			[]string{"a password=one", "a url=x.test", "b password=two", "b url=y.test", "meet", "a url=y.test"},
+			map[string]string{"x.test": "", "y.test": ":two:"}, true,
+		},
+		"a password is saved over both": {
+			[]string{"a url=x.test password=one", "b url=y.test password=two", "meet", "a password=whose"},
+			map[string]string{"x.test": "::", "y.test": "::"}, true,
+		},
+		"one writer turns it into another site's": {
+			[]string{"a url=x.test password=old", "meet", "a password=one", "b url=y.test password=two"},
+			map[string]string{"x.test": "", "y.test": ":two:"}, true,
+		},
+		"a conflict moves to a new address": {
+			[]string{"a url=x.test password=old", "meet", "a password=one", "b password=two", "meet", "a url=y.test"},
+			map[string]string{"x.test": "", "y.test": ":one: :two:"}, false,
+		},
+		"a second address": {
+			[]string{"a url=x.test url2=y.test password=old", "meet", "a password=one", "b password=two"},
+			map[string]string{"x.test": ":one: :two:", "y.test": ":one: :two:"}, false,
+		},
+		"one writer gave no address": {
+			[]string{"a url=x.test password=one", "b password=two"},
+			map[string]string{"x.test": ":one: :two:"}, false,
+		},
+		"a new name is not the other password's": {
+			[]string{"a url=x.test username=ann password=old", "meet", "a password=one", "b password=two", "b username=bob"},
+			map[string]string{"x.test": "ann:one: bob:two:"}, false,
+		},
+		"a conflict of notes brings back no password": {
+			[]string{"a url=x.test password=old", "meet", "a notes=1 password=new", "b notes=2"},
+			map[string]string{"x.test": ":new:"}, false,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
+			for _, step := range append(c.steps, "meet") {
+				words, set := strings.Fields(step), map[string]string{}
+				for _, word := range words[1:] {
+					field, value, _ := strings.Cut(word, "=")
+					set[field] = value
+				}
+				if d := map[string]*recordstest.Device{"a": a, "b": b}[words[0]]; d != nil {
+					d.Save(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: "login", Set: set}))
+				} else {
+					recordstest.Meet(a, b)
+				}
+			}
+			b.Compact()
+			for address, want := range c.want {
+				for _, d := range []*recordstest.Device{a, b} {
+					var got []string
+					for _, l := range d.Logins(recordstest.Must(site.Parse(address))) {
+						recordstest.Equal(t, "mixed", l.Mixed, c.mixed)
+						if !strings.Contains(want, ":"+l.Fields["password"]+":") {
+							t.Errorf("%s is shown %q", address, l.Fields["password"])
+						}
+						for _, s := range l.Sides {
+							got = append(got, s.Fields["username"]+":"+s.Fields["password"]+":"+s.Fields["totp"])
+						}
+					}
+					slices.Sort(got)
+					recordstest.Equal(t, address, strings.Join(slices.Compact(got), " "), want)
+				}
+			}
+		})
+	}
+}

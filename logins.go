@@ -1,0 +1,50 @@
+package keystead
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/device/driver"
+	"keystead.example/keystead/internal/device/errs"
+	"keystead.example/keystead/internal/lists"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/site"
+)
+
+// Side is a record's fields with one side of each conflict, so that a name stays with its own password.
+type Side struct {
+	Fields map[string]string `json:"fields"`
+	// Device and Time say who wrote that side, and when.
+	Device string    `json:"device"`
+	Time   time.Time `json:"time"`
+}
+
+// Logins returns, each as Get would, the records that may be filled in at an address, those for the nearest host first.
+// Use it, and never Search, to decide which site gets a password.
+//
+// A record fits if "url", "url2" or a later such field has the same port, and the same host or one of which the address is a
+// subdomain, short of a public suffix such as co.uk or github.io. An address with no scheme means https. A login for https is
+// never given to http; one for http is given to https. Other schemes, such as androidapp, need the same scheme, user and host.
+// The trash and the archive are left out. Text that is no address is an ErrInvalid.
+//
+// A record with a conflict fits at each of its addresses, with only the values that were saved for that one. Let the owner
+// choose from its Sides. ConflictsAt would give the other sites' values too.
+func (v *Vault) Logins(address string) ([]Record, error) {
+	page, err := site.Parse(address)
+	if err != nil {
+		return nil, errs.Also(err, ErrInvalid)
+	}
+	if err := v.driver.Survey(func(s *records.State) []driver.Stepper { return []driver.Stepper{driver.StepFunc(s.IndexSites)} }, nil); err != nil {
+		return nil, err
+	}
+	return driver.Query(v.driver, func(s *records.State) ([]Record, error) {
+		shared := v.sharedDoubts()
+		return lists.Map(s.Logins(page), func(l records.Login) Record {
+			r := v.wholeRecord(l.Record, shared)
+			r.Mixed, r.Sides = l.Mixed, lists.Map(l.Sides, func(side records.Side) Side {
+				of := v.publicValue(side.Of)
+				return Side{side.Fields, of.Device, of.Time}
+			})
+			return r
+		}), nil
+	})
+}
