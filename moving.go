@@ -14,20 +14,18 @@ import (
 	"keystead.example/keystead/internal/device/attachments"
 	"keystead.example/keystead/internal/device/driver"
 	"keystead.example/keystead/internal/device/errs"
+	"keystead.example/keystead/internal/device/pair"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/sync/pairing"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/moving"
 )
 
 // A vault's first revision names its paper key, so a new paper key takes a new vault. journal/new-paper-key.md has the reasons.
 
-const (
-	// farewellWait bounds the sync that tells the old vault of a move.
-	farewellWait = 15 * time.Second
-	// broughtWait is how long a device that has followed waits for its values to be synced. The inviting one may have gone offline.
-	broughtWait = 2 * time.Second
-)
+// farewellWait bounds the sync that tells the old vault of a move.
+const farewellWait = 15 * time.Second
 
 // Move is an edit which says that the owner has moved to a new vault. Any paired device can write one, a stolen one too.
 type Move struct {
@@ -237,13 +235,11 @@ func (v *Vault) receiveMoved(ctx context.Context, former *core.Core, from moving
 	return err
 }
 
-var errUnrelated = fmt.Errorf("%w, and the inviting device's vault was not made from it", errs.ErrVaultExists)
-
 // bringing is the mover of all that the next vault has not taken yet. It adds their number to count.
 func bringing(count *int) mover {
 	return func(next *records.State, now int64, random io.Reader, from moving.Former) (records.Draft, error) {
 		if !moving.CameFrom(next, from.Vault) {
-			return records.Draft{}, errUnrelated
+			return records.Draft{}, pair.ErrUnrelated
 		}
 		draft, values, err := moving.Bring(next, now, random, from)
 		*count += values
@@ -271,12 +267,12 @@ func (v *Vault) giveWay(ctx context.Context, next *Vault) error {
 }
 
 // followMove is Join in a folder that holds another vault than the code's.
-func followMove(ctx context.Context, o Options, s Setup, code string, to format.VaultHint, progress func(JoinProgress)) (*Vault, error) {
+func followMove(ctx context.Context, o Options, s Setup, code *pairing.Code, progress func(JoinProgress)) (*Vault, error) {
 	old, err := Open(ctx, o)
 	if err != nil {
 		return nil, err
 	}
-	last, err := old.followTo(ctx, s, code, to, progress)
+	last, err := old.followTo(ctx, s, code, progress)
 	if _ = old.Close(); err != nil {
 		return nil, err
 	}
@@ -289,11 +285,13 @@ func followMove(ctx context.Context, o Options, s Setup, code string, to format.
 	}
 	progress(last)
 	v.Connect()
+	pair.ConfirmMove(ctx, v.driver)
 	return v, nil
 }
 
-func (v *Vault) followTo(ctx context.Context, s Setup, code string, to format.VaultHint, progress func(JoinProgress)) (last JoinProgress, err error) {
+func (v *Vault) followTo(ctx context.Context, s Setup, code *pairing.Code, progress func(JoinProgress)) (last JoinProgress, err error) {
 	followed := new(Followed)
+	var leaves format.Hash
 	if err := v.Unlock(s.Passphrase); errors.Is(err, ErrPassphrase) && !s.Follow {
 		return last, fmt.Errorf("%w, under another passphrase", errs.ErrVaultExists)
 	} else if err != nil {
@@ -301,8 +299,9 @@ func (v *Vault) followTo(ctx context.Context, s Setup, code string, to format.Va
 	}
 	// The folder is about to give all that it has to whoever showed the code. Only a device that can read it anyway may invite that.
 	err = v.asFormer(func(c *core.Core, from moving.Former) error {
+		leaves = from.Vault
 		id, by, moved := from.MovedTo()
-		if author := c.Replica.Roster().Get(by.Author); s.Follow || moved && id.Hint() == to && author != nil && author.Paired() {
+		if author := c.Replica.Roster().Get(by.Author); s.Follow || moved && id.Hint() == code.Vault && author != nil && author.Paired() {
 			followed.Warnings = v.unreceived()
 			return nil
 		}
@@ -318,7 +317,7 @@ func (v *Vault) followTo(ctx context.Context, s Setup, code string, to format.Va
 	if err != nil {
 		return last, err
 	}
-	next, err := Join(ctx, options, s, code, func(p JoinProgress) { last = p; progress(p) })
+	next, err := join(ctx, options, s, code, &leaves, func(p JoinProgress) { last = p; progress(p) })
 	defer v.abandonMove(next)
 	const ghost = "this folder is as it was; remove %q on the inviting device, which has paired it"
 	if errors.Is(err, ErrJoining) { // No sync will complete it.
@@ -328,9 +327,6 @@ func (v *Vault) followTo(ctx context.Context, s Setup, code string, to format.Va
 	}
 	last.Followed = followed
 	if err = v.carry(ctx, next, bringing(&last.Followed.Held)); err == nil {
-		wait, cancel := context.WithTimeout(ctx, broughtWait)
-		_ = next.driver.Await(wait, func(c *core.Core) bool { return c.Replica.Acks.LocalOnly() == 0 }) // or else the next sync sends them
-		cancel()
 		err = v.giveWay(context.WithoutCancel(ctx), next)
 	}
 	if err != nil && !errors.Is(err, ErrMaybeSaved) {

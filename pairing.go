@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/device/pair"
 	"keystead.example/keystead/internal/device/wording"
 	"keystead.example/keystead/internal/lists"
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/sync/pairing"
 )
@@ -108,27 +109,32 @@ func Join(ctx context.Context, o Options, s Setup, code string, progress func(Jo
 	if err != nil {
 		return nil, errs.Also(err, ErrInvalid)
 	}
+	if progress == nil {
+		progress = func(JoinProgress) {}
+	}
+	v, err := join(ctx, o, s, c, nil, progress)
+	if errors.Is(err, errs.ErrVaultExists) {
+		return followMove(ctx, o, s, c, progress)
+	}
+	return v, err
+}
+
+// join is Join for a folder that holds no other vault. leaves is as in pair.Request.
+func join(ctx context.Context, o Options, s Setup, c *pairing.Code, leaves *format.Hash, progress func(JoinProgress)) (_ *Vault, err error) {
 	var list *serverlist.List
 	if s.Servers != nil && !o.Network.NoServers {
 		if list, err = serverlist.Parse(s.Servers); err != nil {
 			return nil, err
 		}
 	}
-	if progress == nil {
-		progress = func(JoinProgress) {}
-	}
-	v, err := start(ctx, o, true, func(v *Vault) error {
+	return start(ctx, o, true, func(v *Vault) error {
 		return pair.Join(ctx, v.driver, pair.Request{
-			Code: c, Servers: list, Name: s.Name, Passphrase: s.Passphrase, DropRemovals: s.DropRemovals, Reason: ErrorCode, Owner: v,
+			Code: c, Servers: list, Name: s.Name, Passphrase: s.Passphrase, DropRemovals: s.DropRemovals, Leaves: leaves, Reason: ErrorCode, Owner: v,
 			Progress: func(p pair.Progress) {
 				progress(JoinProgress{Check: p.Check, Missing: p.Missing, Brought: publicHandOver(p.Brought)})
 			},
 		})
 	})
-	if errors.Is(err, errs.ErrVaultExists) {
-		return followMove(ctx, o, s, code, c.Vault, progress)
-	}
-	return v, err
 }
 
 // HandOver is what a folder held, and the vault lacked, when it was paired again.

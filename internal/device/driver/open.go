@@ -130,6 +130,7 @@ func (d *Driver) openCore() (*core.Core, error) {
 	if err == nil {
 		c.Replica.Envelopes.SetRelease(d.options.Version)
 		d.marks.Check(c, machine{d})
+		c.Replica.SetProvisional(d.folder.IsNext())
 		if d.store.Behind() {
 			c.Replica.Rollback.FoundBehind()
 		}
@@ -155,6 +156,7 @@ func (d *Driver) Install(build func(*store.Store) (*core.Core, error), before fu
 		return err
 	}
 	c.Replica.Envelopes.SetRelease(d.options.Version)
+	c.Replica.SetProvisional(d.folder.IsNext())
 	err = c.Step(installer{machine{d}, c, before})
 	if err != nil && first && d.core == nil {
 		if left := d.store.Withdraw(); left != nil {

@@ -187,9 +187,12 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	if i.request.Verdicts != nil {
 		was = i.request.Verdicts.Own
 	}
+	unrelated := i.checkMove()
 	err := d.View(func(c *core.Core) error {
 		if i.request.Outdated {
 			return errOutdatedNewcomer
+		} else if unrelated != nil {
+			return unrelated
 		}
 		for _, id := range was {
 			if m := c.Replica.Roster().Get(id); m.Paired() && !m.Paper && id != c.Replica.ID() {

@@ -19,6 +19,7 @@ import (
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
@@ -38,6 +39,8 @@ type Request struct {
 	Passphrase   []byte
 	DropRemovals bool
 	Progress     func(Progress)
+	// Leaves is the vault from which the device follows a move, or nil.
+	Leaves *format.Hash
 	// Reason is as for Invite.
 	Reason func(error) string
 	// Owner is the library's Vault, which is given to labhook's OnJoin.
@@ -203,7 +206,7 @@ func (j *joining) setEarlierAside() error {
 }
 
 func (j *joining) request(d *crypt.Device) *pairing.Message {
-	m := &pairing.Message{Device: d.Identity, Consent: d.Consent(j.Code.Vault, j.Code.Token())}
+	m := &pairing.Message{Device: d.Identity, Consent: d.Consent(j.Code.Vault, j.Code.Token()), Leaves: j.Leaves}
 	if j.earlier != nil {
 		m.Returning, m.Verdicts, m.DropRemovals = true, j.earlier.Replica.Removals.Verdicts(), j.DropRemovals
 	}
@@ -316,7 +319,7 @@ var errNoSponsor = errs.Also(errors.New("no answer from the inviting device: it 
 // refusal turns a sponsor's refusal into the error that the sponsor had, if a newcomer can act on that.
 func (j *joining) refusal(m *pairing.Message) error {
 	err := fmt.Errorf("the inviting device refused: %.200q", m.Refusal)
-	for _, kind := range []error{errs.ErrDeclined, errs.ErrExpired, removal.ErrNameTaken, errs.ErrDropsRemoval} {
+	for _, kind := range []error{errs.ErrDeclined, errs.ErrExpired, removal.ErrNameTaken, errs.ErrDropsRemoval, errs.ErrVaultExists} {
 		if m.Reason == j.Reason(kind) {
 			return errs.Also(err, kind)
 		}

@@ -80,13 +80,16 @@ func (f *Folder) OldDir() string {
 	return f.path(oldDir)
 }
 
-// isOldDir reports whether a folder is another's OldDir.
-func isOldDir(dir string) bool {
+// IsNext reports whether the folder is another's NextDir.
+func (f *Folder) IsNext() bool { return isInsideVault(f.dir, nextDir) }
+
+// isInsideVault reports whether a folder lies in a vault's own, under a name.
+func isInsideVault(dir, name string) bool {
 	above := dir + string(filepath.Separator) + ".." + string(filepath.Separator) // Join would not follow a link.
 	own, err := os.Stat(dir)
-	old, oldErr := os.Lstat(above + oldDir)
+	named, nameErr := os.Lstat(above + name)
 	_, vaultErr := os.Lstat(above + fileName)
-	return errors.Join(err, oldErr, vaultErr) == nil && os.SameFile(own, old)
+	return errors.Join(err, nameErr, vaultErr) == nil && os.SameFile(own, named)
 }
 
 // DropOld deletes OldDir, durably.

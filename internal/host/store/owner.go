@@ -8,7 +8,7 @@ import (
 
 // CheckWritable fails with ErrReadOnly for a folder that must not be written, although its permissions may allow it.
 func CheckWritable(dir string) error {
-	if isOldDir(dir) {
+	if isInsideVault(dir, oldDir) {
 		return fmt.Errorf("%w, since it is the vault that this device has left, and will be deleted", ErrReadOnly)
 	}
 	return checkOwner(dir)

@@ -12,7 +12,7 @@ type Statement struct {
 	Counter  uint64
 	Time     int64  // Unix milliseconds; only its signer relies on it
 	Stamp    uint32 // lets its signer, and nobody else, check an echo of Counter and Time
-	Restored bool   // it was rolled back and acknowledges nothing yet
+	Restored bool   // it was rolled back, or its store is not final, so it acknowledges nothing yet
 	Beacon   uint32 // minutes between its promised statements, or 0
 	Reach    uint8  // how deep it has had to go: relays in the high four bits, mailboxes in the low
 	Rows     []Row  // ascending by device

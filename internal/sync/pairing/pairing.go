@@ -107,6 +107,8 @@ type Message struct {
 	// Verdicts go with that, and DropRemovals says that the owner has agreed to lose them.
 	Verdicts     *format.Verdicts `cbor:"8,keyasint,omitempty"`
 	DropRemovals bool             `cbor:"9,keyasint,omitempty"`
+	// Leaves, in a request, is the vault from which the newcomer's folder follows a move.
+	Leaves *format.Hash `cbor:"43,keyasint,omitempty"`
 	// Outdated says that its sender runs an earlier release, with which a pairing could never be completed.
 	Outdated bool `cbor:"-"`
 }

@@ -15,6 +15,8 @@ type Standing struct {
 	Restored uint64 `cbor:"8,keyasint,omitempty"`
 	// Joining is the sponsor's frontier, until the device has reached it.
 	Joining []format.Ref `cbor:"9,keyasint,omitempty"`
+	// Provisional says that the store is not yet its folder's vault, and would be deleted after a crash.
+	Provisional bool `cbor:"510,keyasint,omitempty"`
 	// Acked is the position of the newest local edit that a peer is known to have stored.
 	Acked uint64 `cbor:"10,keyasint,omitempty"`
 	// Purge is the position of a purge, or of something else, that calls for a checkpoint.
@@ -25,6 +27,10 @@ type Standing struct {
 
 // IsRestored reports whether the device was rolled back, and no peer has refilled it yet.
 func (s *Standing) IsRestored() bool { return s.Restored != 0 }
+
+// IsSound reports whether the device's word may count for an edit's being synced, or for erasing. That of a store which
+// may lack its own past, or may yet be thrown away, does not. Its statements say so.
+func (s *Standing) IsSound() bool { return !s.IsRestored() && s.Joining == nil && !s.Provisional }
 
 // StateKey is where the Meta table holds the Standing, with the other packages' shares of the state.
 var StateKey = []byte("state")

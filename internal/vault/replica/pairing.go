@@ -95,3 +95,12 @@ func (r *Replica) giveUpJoining() bool {
 	r.tx.Mark(txn.State)
 	return true
 }
+
+// SetProvisional stores whether the store would be deleted after a crash.
+func (r *Replica) SetProvisional(provisional bool) {
+	if r.state.Provisional != provisional {
+		r.state.Provisional = provisional
+		r.tx.Mark(txn.State)
+		r.advanced()
+	}
+}

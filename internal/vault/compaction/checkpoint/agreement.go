@@ -48,9 +48,9 @@ func (cs *Set) SupersedesABase(k *Checkpoint) bool {
 // Uses is StartsFrom, for a peer whose word counts.
 func (cs *Set) Uses(p *peers.Peer, k *Checkpoint) bool { return cs.amongOrUnder(cs.agreedBy(p), k) }
 
-// agreedBy is usedBy, unless the peer runs an earlier release, or knows of an act which could change that here.
+// agreedBy is usedBy, unless the peer's word does not count, or it knows of an act which could change that here.
 func (cs *Set) agreedBy(p *peers.Peer) []*Checkpoint {
-	if cs.peers.LacksActsOf(p) || p.Stated.Outdated() {
+	if cs.peers.LacksActsOf(p) || !cs.peers.Vouches(p) {
 		return nil
 	}
 	return cs.usedBy(p)

@@ -74,8 +74,8 @@ func (pl *List) AwaitsTipOf(author format.DeviceID) bool {
 	return p != nil && pl.Vouches(p) && p.Twin == nil && history.TopOf(p.Frontier, author) > pl.local.Graph.Top(author)
 }
 
-// Vouches reports whether a peer's statement counts at all. One that is still joining can be neither read nor recovered.
-// It shows that it has joined by reaching its admission, or by a row about itself.
+// Vouches reports whether a peer's statement counts for synced or for erasing: it says that its store is sound.
+// Release 0.6.0 says so while it joins, and shows that it has joined by reaching its admission, or by a row about itself.
 func (pl *List) Vouches(p *Peer) bool {
 	admission := p.Admission.Ref()
 	joining := p.Admission.Version == format.Version &&
