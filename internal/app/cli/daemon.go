@@ -136,7 +136,7 @@ func (a *app) lockCmd() *cobra.Command {
 		if _, err := ask(a, daemon.Lock); err != nil {
 			return err
 		}
-		console.Say("locked%s", prose.When(!a.client.ViaDaemon(), " already: no daemon is running"))
+		console.Say("locked%s", prose.When(a.client.Hosting(), " already: no daemon is running"))
 		return nil
 	})
 }

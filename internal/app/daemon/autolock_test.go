@@ -52,7 +52,7 @@ func TestALongCallKeepsTheKeysForItselfAlone(t *testing.T) {
 	cfg := newVault(t)
 	h := newHost(t, cfg)
 	check(t, h.keys.share(t.Context(), []byte("horse"), time.Hour), nil)
-	done, _ := h.keys.use(false, false)
+	_, done := h.keys.use(nil, false)
 	lapse(h)
 	check(t, get(t, newClient(t, cfg, Brief, "")), keystead.ErrLocked)
 	_, err := h.vault.Get("mail")
@@ -65,10 +65,10 @@ func TestLockWaitsForARunningCallButNotForEver(t *testing.T) {
 	testrun.Long(t)
 	h := newHost(t, newVault(t))
 	check(t, h.keys.share(t.Context(), []byte("horse"), time.Hour), nil)
-	done, _ := h.keys.use(false, false)
+	_, done := h.keys.use(nil, false)
 	defer done()
 	began := time.Now()
-	h.keys.unshare()
+	h.keys.lock()
 	if waited := time.Since(began); waited < lockGrace {
 		t.Errorf("the call lost the keys after %v", waited)
 	}

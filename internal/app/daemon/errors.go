@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -28,6 +29,7 @@ var (
 	errAgain = errors.New("the host is closing")
 	// errUnproven says that a call has not run, because this session has yet to give the passphrase.
 	errUnproven = errors.New("the passphrase is needed")
+	errRevoked  = fmt.Errorf("the command was cut short: %w", keystead.ErrLocked)
 )
 
 // knownErrors keep their identity across the socket, by code: the library's, and these.

@@ -17,13 +17,16 @@ var Export = define("export-partial", ops.NeedsKeys, func(_ context.Context, s *
 	all, err := s.vault.ExportPartial(skipMissing)
 	entries := all.Entries
 	all.Entries = nil
-	s.doneWithKeys()
+	// The entries are as good as the keys, so a client that has stopped reading loses them at a lock.
+	defer context.AfterFunc(s.using.revoked, func() { _ = s.conn.Close() })()
 	for len(entries) > 0 && err == nil {
 		n := 1
 		for n < min(len(entries), exportBatch) && len(entries[n-1].Files) == 0 {
 			n++
 		}
-		err = writeValue(s.writer(), frameData, entries[:n])
+		if !s.keys.await(s.using, func() { err = writeValue(s.writer(), frameData, entries[:n]) }) {
+			err = errRevoked
+		}
 		entries = entries[n:]
 	}
 	return all, err

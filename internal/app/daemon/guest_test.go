@@ -78,7 +78,7 @@ func TestEventsFollowTheLockAndEndWithTheDaemon(t *testing.T) {
 	h := newHost(t, cfg)
 	next, ended := watch(t, cfg)
 	unlock := func() { check(t, h.keys.share(t.Context(), []byte("horse"), time.Hour), nil) }
-	for i, step := range []func(){func() {}, unlock, h.keys.unshare, unlock, func() { lapse(h) }} {
+	for i, step := range []func(){func() {}, unlock, h.keys.lock, unlock, func() { lapse(h) }} {
 		if step(); next(LockChanged).Locked != (i%2 == 0) {
 			t.Fatalf("step %d is reported wrongly", i)
 		}

@@ -68,7 +68,7 @@ func openHost(ctx context.Context, cfg Config) (*host, error) {
 		return nil, err
 	}
 	h := &host{vault: vault, role: cfg.Role, release: cfg.Options.Version, dir: cfg.Options.Dir, log: cfg.logger(), autoLock: cfg.AutoLock, conns: map[net.Conn]struct{}{}}
-	h.keys = &keyring{vault: vault, log: h.log, resident: cfg.Role == resident}
+	h.keys = &keyring{vault: vault, log: h.log, resident: cfg.Role == resident, holds: map[*hold]bool{}}
 	h.closing, h.stop = context.WithCancel(context.WithoutCancel(ctx))
 	h.close = sync.OnceValue(h.shutDown)
 

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +20,7 @@ const lockGrace = 3 * time.Second
 // keyring decides who may read the vault, and keeps it locked when nobody may.
 //
 // The unlock command opens the vault to every session. A session that brings
-// the passphrase gets a lease, which opens it to that session alone.
+// the passphrase gets a lease, which opens it to that session alone. See [hold].
 type keyring struct {
 	vault    *keystead.Vault
 	log      *slog.Logger
@@ -31,10 +32,8 @@ type keyring struct {
 	change sync.Mutex
 
 	mu        sync.Mutex
-	leases    int
+	holds     map[*hold]bool
 	shared    bool
-	running   int           // calls that are using the keys
-	lapsed    bool          // the vault is closed to new calls, and those may finish
 	idleLimit time.Duration // zero: never lock
 	lastUse   time.Time
 	timer     *time.Timer
@@ -66,7 +65,7 @@ func (k *keyring) settle(record func()) bool {
 	defer k.change.Unlock()
 	k.mu.Lock()
 	record()
-	lock := !k.shared && k.leases == 0 && !k.retired && (!k.lapsed || k.running == 0)
+	lock := !k.shared && len(k.holds) == 0 && !k.retired
 	k.mu.Unlock()
 	if lock {
 		k.vault.Lock()
@@ -74,12 +73,6 @@ func (k *keyring) settle(record func()) bool {
 	}
 	return lock
 }
-
-func (k *keyring) lease(ctx context.Context, passphrase []byte) error {
-	return k.unlock(ctx, passphrase, func() { k.leases++ })
-}
-
-func (k *keyring) release() { k.settle(func() { k.leases-- }) }
 
 // share opens the vault to every session until it has gone unused for idleLimit.
 func (k *keyring) share(ctx context.Context, passphrase []byte, idleLimit time.Duration) error {
@@ -97,25 +90,39 @@ func (k *keyring) share(ctx context.Context, passphrase []byte, idleLimit time.D
 	return err
 }
 
-// unshare refuses new calls at once, and returns when the keys have gone. Calls that are under way were not
-// asked for a passphrase, so they get a moment to finish.
-func (k *keyring) unshare() {
+// lock refuses new calls at once, whoever has given the passphrase, and returns when the keys have gone.
+// Calls that are under way get a moment to finish.
+func (k *keyring) lock() {
+	var running []*hold
 	k.settle(func() {
-		k.shared, k.lapsed = false, true
+		k.shared = false
+		for h := range k.holds {
+			if h.leased = false; h.running {
+				running = append(running, h)
+			} else {
+				k.takeBack(h)
+			}
+		}
 		k.turned.ring()
 		k.arm()
 	})
-	for end := time.Now().Add(lockGrace); k.inUse() && time.Now().Before(end); {
+	for end := time.Now().Add(lockGrace); k.hasAny(running) && time.Now().Before(end); {
 		time.Sleep(5 * time.Millisecond)
 	}
-	k.settle(func() { k.lapsed = false })
+	k.settle(func() {
+		for _, h := range running {
+			if k.holds[h] {
+				k.takeBack(h)
+			}
+		}
+	})
 	k.log.Info("locked")
 }
 
-func (k *keyring) inUse() bool {
+func (k *keyring) hasAny(holds []*hold) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.running > 0 && !k.shared
+	return slices.ContainsFunc(holds, func(h *hold) bool { return k.holds[h] })
 }
 
 // retire stops the timer and leaves the last locking to Close.
@@ -131,15 +138,29 @@ func (k *keyring) arm() {
 	if k.timer != nil {
 		k.timer.Stop()
 	}
+	var waits []time.Duration
 	if k.shared && k.idleLimit > 0 {
-		k.timer = time.AfterFunc(min(k.idleLimit-k.idle(), idleCheck), k.autoLock)
+		waits = append(waits, k.idleLimit-idleSince(k.lastUse))
+	}
+	for h := range k.holds {
+		if left, limited := h.left(); limited {
+			waits = append(waits, left)
+		}
+	}
+	if waits != nil && !k.retired {
+		k.timer = time.AfterFunc(min(slices.Min(waits), idleCheck), k.autoLock)
 	}
 }
 
 func (k *keyring) autoLock() {
 	k.settle(func() {
+		for h := range k.holds {
+			if h.overdue() {
+				k.takeBack(h)
+			}
+		}
 		if k.shared && !k.openToAll() {
-			k.shared, k.lapsed = false, true
+			k.shared = false
 			k.turned.ring()
 			k.log.Info("locked after going unused", "for", k.idleLimit)
 		}
@@ -147,14 +168,13 @@ func (k *keyring) autoLock() {
 	})
 }
 
-// idle is the time since the keys were last used, by whichever clock has moved
-// further: one stops during sleep and the other can be set back.
-func (k *keyring) idle() time.Duration {
-	return max(time.Since(k.lastUse), time.Since(k.lastUse.Round(0)))
+// idleSince goes by whichever clock has moved further: one stops during sleep and the other can be set back.
+func idleSince(use time.Time) time.Duration {
+	return max(time.Since(use), time.Since(use.Round(0)))
 }
 
 func (k *keyring) openToAll() bool {
-	return k.shared && (k.idleLimit == 0 || k.idle() < k.idleLimit)
+	return k.shared && (k.idleLimit == 0 || idleSince(k.lastUse) < k.idleLimit)
 }
 
 // locked reports whether a session without a lease would be refused.
@@ -162,30 +182,4 @@ func (k *keyring) locked() bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return !k.openToAll()
-}
-
-// use reports whether a session may use the keys. If so, done ends the use, and may be called again.
-// Only its start and its end put off auto-lock: a call may wait for a person who has left. Those of a peek do not.
-func (k *keyring) use(leased, peek bool) (done func(), ok bool) {
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	if !k.openToAll() {
-		return func() {}, leased
-	}
-	k.running++
-	if !peek {
-		k.lastUse = time.Now()
-	}
-	return sync.OnceFunc(func() {
-		k.mu.Lock()
-		k.running--
-		if !peek && k.openToAll() {
-			k.lastUse = time.Now()
-		}
-		closed := !k.shared
-		k.mu.Unlock()
-		if closed {
-			k.settle(func() {})
-		}
-	}), true
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"time"
 
-	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/host/transport"
 )
@@ -27,11 +26,11 @@ type Unlocking struct {
 // Operations on who may read the vault, and on the host itself.
 var (
 	lease = define("lease", ops.WorksLocked, func(ctx context.Context, s *session, passphrase []byte) (ops.None, error) {
-		if s.leased {
+		if s.lease != nil {
 			return ops.None{}, errProtocol
 		}
-		err := s.keys.lease(ctx, passphrase)
-		s.leased = err == nil
+		var err error
+		s.lease, err = s.keys.lease(ctx, passphrase, s.autoLock)
 		return ops.None{}, err
 	})
 	// Unlock opens a daemon to every command of its owner, and returns the auto-lock time.
@@ -49,24 +48,10 @@ var (
 		s.verified = err == nil
 		return ops.None{}, err
 	})
-	// Lock undoes Unlock.
+	// Lock undoes Unlock, and ends every lease.
 	Lock = define("lock", ops.WorksLocked, func(_ context.Context, s *session, _ ops.None) (ops.None, error) {
-		s.keys.unshare()
+		s.keys.lock()
 		return ops.None{}, nil
-	})
-	// Invite writes a one-time code to the output stream, confirms the newcomer
-	// that uses it, and returns once that device holds the vault.
-	Invite = define("invite", ops.NeedsKeys, func(ctx context.Context, s *session, _ ops.None) (keystead.Newcomer, error) {
-		invitation, err := s.vault.Invite()
-		if err != nil {
-			return keystead.Newcomer{}, err
-		}
-		_, _ = s.Write([]byte(invitation.Code)) // if the client has gone, ctx ends and withdraws the invitation
-		newcomer, err := invitation.Wait(ctx, s.confirm)
-		if err != nil && s.closing.Err() != nil {
-			err = ErrInterrupted
-		}
-		return newcomer, err
 	})
 	// Proxy returns the proxy in the host's environment, without its password, or "" if it has none.
 	Proxy = define("proxy", ops.WorksLocked, func(context.Context, *session, ops.None) (string, error) {

@@ -19,7 +19,8 @@ type session struct {
 	conn   net.Conn
 	frames <-chan frame // closed when the client has gone
 
-	leased bool
+	// lease is set once the session has given the passphrase, and using while its call needs the keys.
+	lease, using *hold
 	// verified says that the passphrase has been checked since the last Decide.
 	verified bool
 	// doneWithKeys tells the keyring that the running call needs the keys no more.
@@ -60,8 +61,8 @@ func (h *host) serve(conn net.Conn) {
 	s := &session{host: h, conn: conn, frames: frames}
 	for s.next(ctx) {
 	}
-	if s.leased {
-		h.keys.release()
+	if s.lease != nil {
+		h.keys.release(s.lease)
 	}
 }
 
@@ -89,25 +90,26 @@ func (s *session) next(ctx context.Context) bool {
 }
 
 func (s *session) run(ctx context.Context, req request) (any, error) {
+	defer clear(req.Input)
 	op := ops.Named(req.Op)
 	if op == nil {
 		return nil, fmt.Errorf("%w: it has no %q", ErrVersion, req.Op)
 	}
 	s.doneWithKeys = func() {}
 	if op.Has(ops.NeedsKeys) {
-		done, ok := s.keys.use(s.leased, req.Peek)
-		if !ok {
+		using, done := s.keys.use(s.lease, req.Peek)
+		if using == nil {
+			s.lease = nil
 			return nil, errUnproven
 		}
-		defer done()
-		s.doneWithKeys = done
+		s.using, s.doneWithKeys = using, func() { s.using = nil; done() }
+		defer s.doneWithKeys()
 	}
 	// Until this frame, a client that loses the host knows that nothing was done.
 	if err := writeFrame(s.writer(), frameStarted, nil); err != nil {
 		return nil, err
 	}
 	s.input, s.inputDone = nil, false
-	defer clear(req.Input)
 	in, out := op.New()
 	if err := decMode.Unmarshal(req.Input, in); err != nil {
 		return nil, err
@@ -135,7 +137,17 @@ func (s *session) writer() io.Writer {
 
 // receive returns the client's next frame. A client that vanishes is an error,
 // never the end of its input, so half a file is not taken for the whole.
-func (s *session) receive() (frame, error) {
+func (s *session) receive() (f frame, err error) {
+	if s.using == nil {
+		return s.nextFrame(nil)
+	}
+	if !s.keys.await(s.using, func() { f, err = s.nextFrame(s.using.revoked.Done()) }) {
+		return frame{}, errRevoked
+	}
+	return f, err
+}
+
+func (s *session) nextFrame(revoked <-chan struct{}) (frame, error) {
 	closing := s.closing.Done()
 	var stalled <-chan time.Time
 	for {
@@ -145,6 +157,8 @@ func (s *session) receive() (frame, error) {
 				return frame{}, io.ErrClosedPipe
 			}
 			return f, nil
+		case <-revoked:
+			return frame{}, errRevoked
 		case <-closing:
 			closing, stalled = nil, time.After(stallLimit)
 		case <-stalled:
@@ -191,14 +205,4 @@ func (s *session) Write(p []byte) (int, error) {
 		return 0, err
 	}
 	return len(p), nil
-}
-
-// confirm asks the client whether to admit a newcomer. Anything but a yes is a no.
-func (s *session) confirm(n keystead.Newcomer) bool {
-	if writeValue(s.writer(), frameConfirm, n) != nil {
-		return false
-	}
-	var yes bool
-	f, err := s.receive()
-	return err == nil && f.decode(frameConfirm, &yes) == nil && yes
 }

@@ -1,0 +1,25 @@
+# The daemon said "locked", kept its keys, and paired a newcomer
+
+State: fixed
+
+**Found by** a model tester, on the real programs. Cases: `lock-leaves-the-vault-open-to-a-waiting-command` and `auto-lock-keeps-secrets-beside-a-waiting-invite`.
+
+**How it showed.** `lock` exited 0 beside an `invite --yes` that had been given the passphrase. Five seconds later the records were in memory, and a new device was paired.
+After auto-lock, an `invite` at its question kept them there for good. So did an open `edit`, a `purge` that asked, and `attach` from a stalled pipe.
+
+**Cause.** The keyring counted two kinds of user and could end neither. Sessions that had given the passphrase were left alone by both locks.
+Running calls were waited for by auto-lock with no limit, also when they were waiting for a person.
+
+**Fix.** Both counters became one thing, a hold, which can be revoked (`daemon/hold.go`).
+
+- `lock` revokes every hold: idle ones at once, running calls after their 3 s.
+- A hold that has waited for its client or for a person as long as the auto-lock time, and at least 10 s, is revoked. Time that the daemon spends working does not count, and each piece of input starts the wait again.
+- Revoking withdraws an invitation, ends a wait for input, and cuts off an export that is not being read, since its entries are as good as the keys.
+- A command whose hold was revoked between two calls forgets a passphrase that was typed, and asks again. Otherwise whoever came to the terminal could answer a waiting question.
+
+**Not taken.** Having `status` say "unlocked" while any hold lasts: clients read that as "no passphrase needed".
+A short fixed grace after auto-lock: a pipe whose program thinks for a minute would fail whenever that minute happened to cross it.
+
+**Tests.** `daemon/hold_test.go`: an invitation, a stalled pipe, an unread export and an idle session, under both locks, with and without a passphrase of their own.
+
+**Cost.** An invitation now ends at the auto-lock time, if that is under its ten minutes. A command that is blocked at a question or a pipe learns of the lock, and exits 3, only when that ends.
