@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/page/origin"
@@ -18,8 +17,6 @@ import (
 type vault struct {
 	ctx    context.Context
 	client *daemon.Client
-	// status is from before any record is read. If it came later, a device that has just been refilled would vouch for what it held before.
-	status keystead.Status
 }
 
 // actions are what an approved browser may ask for. Only a save puts off auto-lock.
@@ -51,7 +48,7 @@ func (v vault) offers(address string) ([]offer, error) {
 	}
 	var offers []offer
 	for _, r := range slices.DeleteFunc(records, isOnlyPasskey) {
-		offers = append(offers, offersOf(r, deviceDoubt(v.status))...)
+		offers = append(offers, offersOf(r)...)
 	}
 	return offers, nil
 }

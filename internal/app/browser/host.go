@@ -172,7 +172,7 @@ func (h *host) enter(ctx context.Context, client *daemon.Client, c call) (vault,
 	if err == nil {
 		err = h.admit(c, status.Vault)
 	}
-	return vault{ctx, client, status}, err
+	return vault{ctx, client}, err
 }
 
 // deliver answers a call that began after that many locks. It keeps back what was read just before another.

@@ -249,31 +249,29 @@ func TestARestoredDeviceFillsNothingAsSure(t *testing.T) {
 
 func TestEveryDoubtPutsANoticeFirst(t *testing.T) {
 	type record = keystead.Record
-	type status = keystead.Status
-	peer := func(state keystead.DeviceState) []keystead.Device { return []keystead.Device{{State: state, Ahead: 1}} }
+	doubted := func(reason keystead.DoubtReason) record { return record{Doubts: keystead.Doubts{{Reason: reason}}} }
 	for _, c := range []struct {
 		record record
-		status status
 		want   string
 	}{
-		{record{}, status{}, ""},
-		{record{Conflicts: []string{"notes", "@file/a"}}, status{Devices: peer(keystead.Removed)}, ""},
-		{record{Conflicts: []string{"password"}}, status{}, "conflict"}, // whose values had changed again when they were asked for
-		{record{Conflicts: []string{keystead.FieldState}}, status{}, "conflict"},
-		{record{Held: []string{"password"}}, status{}, "held edit"},
-		{record{Rivals: []string{"bank (2)"}}, status{}, "may be outdated"},
-		{record{Unreadable: 1}, status{}, "may be outdated"},
-		{record{NewerFormat: 1}, status{}, "may be outdated"},
-		{record{Unopened: true}, status{}, "may be outdated"},
-		{record{}, status{Restored: true}, "device restored"},
-		{record{}, status{Joining: true}, "device still joining"},
-		{record{}, status{Standing: keystead.Removed}, "device removed"},
-		{record{}, status{Devices: peer(keystead.Paired)}, "device is behind"},
+		{record{}, ""},
+		{record{Conflicts: []string{"notes", "@file/a"}}, ""},
+		{record{Conflicts: []string{"password"}}, "conflict"},
+		{record{Conflicts: []string{keystead.FieldState}}, "conflict"},
+		{doubted(keystead.DoubtHeld), "held edit"},
+		{doubted(keystead.DoubtRival), "may be outdated"},
+		{doubted(keystead.DoubtNoKey), "may be outdated"},
+		{doubted(keystead.DoubtNewerFormat), "may be outdated"},
+		{doubted(keystead.DoubtUnopened), "may be outdated"},
+		{doubted(keystead.DoubtCopyAhead), "may be outdated"},
+		{doubted("of a later release"), "may be outdated"},
+		{doubted(keystead.DoubtRestored), "device restored"},
+		{doubted(keystead.DoubtJoining), "device still joining"},
+		{doubted(keystead.DoubtUnpaired), "device not paired"},
+		{doubted(keystead.DoubtBehind), "device is behind"},
 	} {
-		if c.record.Fields = bankLogin; c.status.Standing == "" {
-			c.status.Standing = keystead.Paired
-		}
-		entries := entriesOf(offersOf(c.record, deviceDoubt(c.status)), time.Now())
+		c.record.Fields = bankLogin
+		entries := entriesOf(offersOf(c.record), time.Now())
 		sure := len(entries) == 1 && entries[0].Name == ""
 		warned := len(entries) == 2 && entries[0].Password == "" && entries[1].Name == "["+c.want+"] "
 		if sure != (c.want == "") || warned == sure {

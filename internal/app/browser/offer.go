@@ -48,19 +48,10 @@ func isFilled(field string) bool {
 	return slices.Contains([]string{"username", "email", "password", "totp"}, field) || strings.HasPrefix(field, extraField)
 }
 
-// deviceDoubt says why any record on this device may be out of date, or returns "".
-func deviceDoubt(s keystead.Status) string {
-	switch {
-	case s.Restored:
-		return "device restored"
-	case s.Joining:
-		return "device still joining"
-	case s.Standing != keystead.Paired:
-		return "device " + string(s.Standing)
-	case slices.ContainsFunc(s.Devices, func(d keystead.Device) bool { return d.State == keystead.Paired && d.Ahead > 0 }):
-		return "device is behind"
-	}
-	return ""
+// marks has short words for the commonest doubts, since the extension cuts a name short. Any other is "may be outdated".
+var marks = map[keystead.DoubtReason]string{
+	keystead.DoubtHeld: "held edit", keystead.DoubtRestored: "device restored", keystead.DoubtJoining: "device still joining",
+	keystead.DoubtUnpaired: "device not paired", keystead.DoubtBehind: "device is behind",
 }
 
 // recordDoubt says why a record may not be the right one, or the fields that are used be wrong, or returns "".
@@ -71,16 +62,14 @@ func recordDoubt(r keystead.Record, used func(field string) bool) string {
 	switch {
 	case slices.ContainsFunc(r.Conflicts, bears):
 		return "conflict"
-	case len(r.Held) > 0:
-		return "held edit"
-	case r.MayBeOutdated():
-		return "may be outdated"
+	case len(r.Doubts) > 0:
+		return cmp.Or(marks[r.Doubts[0].Reason], "may be outdated")
 	}
 	return ""
 }
 
 // offersOf returns the ways to fill in a record: one, or one for each side of its conflicts that fills in something else.
-func offersOf(r keystead.Record, ofDevice string) []offer {
+func offersOf(r keystead.Record) []offer {
 	var offers []offer
 	add := func(fields map[string]string, side string) {
 		fields = maps.Clone(fields)
@@ -90,7 +79,7 @@ func offersOf(r keystead.Record, ofDevice string) []offer {
 		}
 		// The UUID names the version, so an update says which one its page was given, whatever has been looked up since.
 		uuid := digest(fmt.Sprintf("%s %q", r.Version, fields))
-		offers = append(offers, offer{r, fields, side, hex.EncodeToString(uuid[:16]), cmp.Or(recordDoubt(r, isFilled), ofDevice)})
+		offers = append(offers, offer{r, fields, side, hex.EncodeToString(uuid[:16]), recordDoubt(r, isFilled)})
 	}
 	for _, s := range r.Sides {
 		add(s.Fields, s.Device+" "+s.Time.Local().Format("2 Jan 15:04"))

@@ -41,7 +41,7 @@ func (v vault) passkeys(party string) (found []storedKey, _ error) {
 			return nil, err
 		}
 		if key, err := passkey.Read(r.Fields); err == nil && !r.Archived {
-			found = append(found, storedKey{r, key, cmp.Or(recordDoubt(r, passkey.IsField), deviceDoubt(v.status))})
+			found = append(found, storedKey{r, key, recordDoubt(r, passkey.IsField)})
 		}
 	}
 	return found, err
