@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,15 +13,18 @@ import (
 	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/gitlogin"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/vault/site"
 )
 
+// readCredential leaves the Site zero if git names none, as for a certificate's passphrase.
 func (a *app) readCredential() (gitlogin.Credential, error) {
 	attrs := map[string]string{}
 	for {
 		line, err := a.console.ReadLine()
 		if line == "" {
+			at, _ := site.Of(attrs["protocol"], attrs["host"])
 			return gitlogin.Credential{
-				Protocol: attrs["protocol"], Host: attrs["host"], Path: attrs["path"],
+				Site: at, Path: attrs["path"],
 				Username: attrs["username"], Password: attrs["password"], Expiry: attrs[gitlogin.FieldExpiry], RefreshToken: attrs[gitlogin.FieldRefreshToken],
 			}, err
 		}
@@ -33,100 +35,136 @@ func (a *app) readCredential() (gitlogin.Credential, error) {
 
 func (a *app) gitCredentialCmd() *cobra.Command {
 	cmd := a.command("git-credential get|store|erase", "Act as git's credential helper", 1, 1, func(args []string) error {
-		act := map[string]func(gitlogin.Credential, []gitlogin.Login) error{"get": a.gitGet, "store": a.gitStore, "erase": a.gitErase}[args[0]]
+		act := map[string]func(gitlogin.Credential) error{"get": a.gitGet, "store": a.gitStore, "erase": a.gitErase}[args[0]]
 		c, err := a.readCredential()
-		if err != nil || act == nil || c.Host == "" { // git asks helpers to ignore what they do not know
+		if err != nil || act == nil || c.Site.Host() == "" { // git asks helpers to ignore what they do not know
 			return err
 		}
-		logins, err := a.logins(c)
-		if err != nil {
-			return err
-		}
-		return act(c, logins)
+		return act(c)
 	})
 	cmd.Example = "  git config --global credential.helper '!keystead git-credential'"
 	return cmd
 }
 
-func (a *app) gitGet(c gitlogin.Credential, logins []gitlogin.Login) error {
-	l, ok := c.Offer(logins)
-	if !ok {
-		// The login may be in an edit that is not shown.
-		if status, err := ask(a, ops.Status); err == nil && describe.Unshown(status) != nil {
-			console.Warn("%v", describe.Unshown(status))
-		}
-		return nil
-	}
-	a.warnOfNewer(l.Record)
-	r, attrs := l.Record, []string{"username", "password", gitlogin.FieldExpiry, gitlogin.FieldRefreshToken}
-	if gitlogin.HasExpired(r) { // Git before 2.40 would send it. A later helper may use the refresh token.
-		attrs = []string{"username", gitlogin.FieldRefreshToken}
-	}
-	a.warnOfConflicts(r, attrs...)
-	var answer strings.Builder
-	for _, name := range attrs {
-		value := r.Fields[name]
-		if strings.ContainsAny(value, "\x00\r\n") {
-			return fmt.Errorf("%q holds a line break, which git would take for another attribute", r.Path)
-		}
-		if value != "" {
-			fmt.Fprintf(&answer, "%s=%s\n", name, value)
-		}
-	}
-	a.out.WriteString(answer.String())
-	return nil
-}
-
-func (a *app) gitStore(c gitlogin.Credential, logins []gitlogin.Login) error {
-	if l, ok := c.Offer(logins); c.Password == "" || ok && c.IsIn(l.Record) {
-		return nil
-	}
-	r, err := a.recordFor(c, logins)
+func (a *app) withGitNotes(c gitlogin.Credential, use func(*gitlogin.Notes) error) error {
+	key, err := call(a, ops.LocalKey, gitlogin.KeyPurpose)
 	if err != nil {
 		return err
 	}
-	change := keystead.Change{Path: r.Path, Base: r.Version, Set: map[string]string{
-		"url": c.Url(), "username": c.Username, "password": c.Password, gitMark: gitMarkValue,
-	}}
-	for field, value := range map[string]string{gitlogin.FieldExpiry: c.Expiry, gitlogin.FieldRefreshToken: c.RefreshToken} {
-		if value != "" {
-			change.Set[field] = value
-		} else if _, has := r.Fields[field]; has { // It belongs to the last password.
-			change.Unset = append(change.Unset, field)
-		}
-	}
-	if err = a.put(change); err == nil && r.Archived { // or git would never be given it
-		_, err = call(a, ops.Archive, ops.Archiving{Path: r.Path})
-	}
-	return err
+	return gitlogin.WithNotes(a.folder, key, c, use)
 }
 
-// gitErase trashes a login only where it was stored, and only if no other value would go with it. Any other is noted as refused.
-func (a *app) gitErase(c gitlogin.Credential, logins []gitlogin.Login) error {
-	for _, l := range logins {
-		var err error
-		switch disputed := len(l.Conflicts)+len(l.Held) > 0; {
-		case !c.CameFrom(l):
-		case l.Exact && !disputed:
-			err = a.trashRecord(l.Record)
-		default:
-			console.Say("keystead: %s refused the password in %q. That record is unchanged, and is not offered again until it changes.", c.Host, l.Path)
-			a.warnOfNewer(l.Record)
-			a.warnOfConflicts(l.Record, "password")
-			_, err = call(a, ops.Put, []keystead.Change{{Path: gitlogin.Refusals, Set: map[string]string{l.Refusal: l.Version}}})
+func (a *app) gitGet(c gitlogin.Credential) error {
+	logins, err := a.logins(c)
+	if err != nil {
+		return err
+	}
+	l, ok := c.Offer(logins)
+	if ok {
+		a.warnOfNewer(l.Record)
+		a.warnOfConflicts(l.Record, gitFields...)
+	} else if status, err := ask(a, ops.Status); err == nil && describe.Unshown(status) != nil {
+		console.Warn("%v", describe.Unshown(status)) // The login may be in an edit that is not shown.
+	}
+	var text strings.Builder
+	answer := l.Answer()
+	for _, attr := range [][2]string{
+		{"username", answer.Username}, {"password", answer.Password}, {gitlogin.FieldExpiry, answer.Expiry}, {gitlogin.FieldRefreshToken, answer.RefreshToken},
+	} {
+		if strings.ContainsAny(attr[1], "\x00\r\n") {
+			return fmt.Errorf("%q holds a line break, which git would take for another attribute", l.Path)
 		}
-		if err != nil {
-			return err
+		if attr[1] != "" {
+			fmt.Fprintf(&text, "%s=%s\n", attr[0], attr[1])
 		}
 	}
+	// A full or read-only disk must not lock git out.
+	if err := a.withGitNotes(c, func(n *gitlogin.Notes) error { n.Gave(c, l, logins); return nil }); err != nil {
+		console.Warn("cannot note which login git was given: %v", err)
+	}
+	a.out.WriteString(text.String())
 	return nil
 }
 
-// logins returns the logins for c's address, of any user: the closest to it first, and among equals git's own.
+func (a *app) gitStore(c gitlogin.Credential) error {
+	if c.Password == "" {
+		return nil
+	}
+	return a.withGitNotes(c, func(notes *gitlogin.Notes) error {
+		defer notes.Stored(c)
+		logins, err := a.logins(c)
+		if err != nil {
+			return err
+		}
+		echo := notes.IsEcho(c, logins)
+		for i, l := range logins {
+			if l.Refused && c.IsIn(l) && !echo { // The host takes it after all. A copy would outlive the owner's next edit.
+				if _, err := call(a, ops.Put, []keystead.Change{{Path: gitlogin.Refusals, Unset: []string{l.Refusal}}}); err != nil {
+					return err
+				}
+				logins[i].Refused = false
+			}
+		}
+		if notes.IsSaved(c, logins) {
+			return nil
+		}
+		if echo {
+			if !slices.ContainsFunc(logins, c.IsIn) {
+				console.Say("keystead: the login for %s has been changed or removed since git got it, so git's is not saved. To go back to it, use `keystead set`.", c.Site)
+			}
+			return nil
+		}
+		change, err := a.gitChange(c, logins, notes)
+		if err != nil {
+			return err
+		}
+		if l, ok := c.Offer(logins); ok {
+			a.warnOfNewer(l.Record)
+		}
+		return a.put(change)
+	})
+}
+
+func (a *app) gitErase(c gitlogin.Credential) error {
+	return a.withGitNotes(c, func(notes *gitlogin.Notes) error {
+		defer notes.Erased(c)
+		logins, err := a.logins(c)
+		if err != nil || notes.ChangedSince(c, logins) { // One that has changed is tried again, and can be refused then.
+			return err
+		}
+		for _, l := range logins {
+			if !c.CameFrom(l) {
+				continue
+			}
+			if err := a.gitRefused(c, l); err != nil && !errors.Is(err, keystead.ErrChanged) {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// gitRefused trashes a login only where it was stored, and only if no other value would go with it. Any other is noted as refused.
+func (a *app) gitRefused(c gitlogin.Credential, l gitlogin.Login) error {
+	if l.Exact && len(l.Conflicts)+len(l.Doubts) == 0 {
+		return save(a, ops.DeleteVersion, l.Version, fmt.Sprintf("remove %q", l.Path), fmt.Sprintf("moved %q to the trash", l.Path))
+	}
+	console.Say("keystead: %s refused the password in %q. That record is unchanged, and is not offered again until it changes.", c.Site.Host(), l.Path)
+	a.warnOfNewer(l.Record)
+	a.warnOfConflicts(l.Record, "password")
+	_, err := call(a, ops.Put, []keystead.Change{{Path: gitlogin.Refusals, Set: map[string]string{l.Refusal: l.Version}}})
+	return err
+}
+
+// logins returns the logins for c's address, of any user, the best first.
 func (a *app) logins(c gitlogin.Credential) ([]gitlogin.Login, error) {
-	found, err := call(a, ops.Search, c.Host)
-	if err != nil {
-		return nil, err
+	var found []keystead.Record
+	for _, address := range c.Addresses() {
+		more, err := call(a, ops.Logins, address)
+		if err != nil {
+			return nil, err
+		}
+		found = append(found, more...)
 	}
 	refusals, err := call(a, ops.Get, gitlogin.Refusals)
 	if err != nil && !errors.Is(err, keystead.ErrNotFound) {
@@ -134,32 +172,18 @@ func (a *app) logins(c gitlogin.Credential) ([]gitlogin.Login, error) {
 	}
 	var all []gitlogin.Login
 	for _, r := range found {
-		if r, err = call(a, ops.Get, r.Path); err != nil {
+		history, err := call(a, ops.History, r.Path)
+		if err != nil {
 			return nil, err
 		}
-		if l, ok := c.Match(r); ok {
-			if l.Stored, err = a.storedByGit(r); err != nil {
-				return nil, err
-			}
-			l.Exact = l.Stored && l.Scope == strings.Trim(c.Path, "/")
+		stored, err := a.storedByGit(r, history)
+		if err != nil {
+			return nil, err
+		}
+		for _, l := range c.Match(r, history, stored) {
 			l.Refused = refusals.Fields[l.Refusal] == r.Version
 			all = append(all, l)
 		}
 	}
-	rank := func(l gitlogin.Login) (n int) {
-		if c.Path != "" {
-			n = -3 * len(l.Scope)
-		} else if l.Scope != "" { // Git has not said which repository it wants, so it may be another.
-			n = 3
-		}
-		if !l.Own {
-			n++
-		}
-		if !l.Stored {
-			n++
-		}
-		return n
-	}
-	slices.SortStableFunc(all, func(x, y gitlogin.Login) int { return cmp.Compare(rank(x), rank(y)) })
-	return all, nil
+	return c.Ranked(all), nil
 }

@@ -18,53 +18,64 @@ const gitMark, gitMarkValue = "stored_by", "git-credential"
 var gitFields = []string{"url", "username", "password", gitlogin.FieldExpiry, gitlogin.FieldRefreshToken, gitMark}
 
 // storedByGit reports whether git may replace or trash a record.
-func (a *app) storedByGit(r keystead.Record) (bool, error) {
+func (a *app) storedByGit(r keystead.Record, history []keystead.Value) (bool, error) {
 	if _, own := names.InFolder(r.Path, gitlogin.Folder); !own || r.Fields[gitMark] != gitMarkValue {
 		return false, nil
 	}
-	history, err := call(a, ops.History, r.Path)
-	if err != nil {
-		return false, err
-	}
 	values := slices.DeleteFunc(slices.Clone(history), func(v keystead.Value) bool { return !v.Current })
 	if len(r.Conflicts) > 0 {
-		conflicts, err := ask(a, ops.Conflicts)
+		conflicts, err := call(a, ops.ConflictsAt, r.Path)
 		if err != nil {
 			return false, err
 		}
 		for _, c := range conflicts {
-			if c.Path == r.Path {
-				values = append(values, c.Values...)
-			}
+			values = append(values, c.Values...)
 		}
 	}
 	return !slices.ContainsFunc(values, func(v keystead.Value) bool {
 		if v.Unset || v.Field == "@state" || v.Field == "@archived" {
 			return false
 		}
-		// An import is one edit, but keeps each value's time.
-		marks := func(m keystead.Value) bool { return m.Field == gitMark && m.Edit == v.Edit && m.Time.Equal(v.Time) }
+		marks := func(m keystead.Value) bool { return m.Field == gitMark && gitlogin.SavedTogether(m, v) }
 		return !slices.Contains(gitFields, v.Field) || !slices.ContainsFunc(history, marks)
 	}), nil
 }
 
-// recordFor returns the record in which to store a login: git's own for that address and user, or else a free path and no version.
-func (a *app) recordFor(c gitlogin.Credential, logins []gitlogin.Login) (keystead.Record, error) {
-	if i := slices.IndexFunc(logins, func(l gitlogin.Login) bool { return l.Exact && l.Fields["username"] == c.Username }); i >= 0 {
-		return logins[i].Record, nil
+// gitChange returns the edit that stores a login: in git's own record for that address and user, or else in a new one.
+func (a *app) gitChange(c gitlogin.Credential, logins []gitlogin.Login, notes *gitlogin.Notes) (change keystead.Change, err error) {
+	change = keystead.Change{Base: keystead.NoRecord, Set: map[string]string{
+		"url": c.URL(), "username": c.Username, "password": c.Password, gitMark: gitMarkValue,
+	}}
+	var replaced gitlogin.Login
+	if i := slices.IndexFunc(logins, func(l gitlogin.Login) bool {
+		return l.Exact && l.Fields["username"] == c.Username && len(l.Doubts) == 0
+	}); i >= 0 {
+		replaced = logins[i]
+		change.Path = replaced.Path
+		// With no notes, as after `renew`, an earlier password may be an echo or the owner's wish. So both stay.
+		if old, had := replaced.Wrote("password", c.Password); !had || old.Current || notes.Asking || len(notes.Known) > 0 {
+			change.Base = notes.Base(replaced)
+		}
+	} else if change.Path, err = a.freePath(c.RecordPath()); err != nil {
+		return change, err
 	}
-	for n, path := 2, c.RecordPath(); ; n, path = n+1, fmt.Sprintf("%s (%d)", c.RecordPath(), n) {
-		r, err := call(a, ops.Get, path)
-		if errors.Is(err, keystead.ErrNotFound) {
-			return keystead.Record{Path: path, Version: keystead.NoRecord}, nil
+	for field, value := range map[string]string{gitlogin.FieldExpiry: c.Expiry, gitlogin.FieldRefreshToken: c.RefreshToken} {
+		if value != "" {
+			change.Set[field] = value
+		} else if slices.ContainsFunc(replaced.History, func(v keystead.Value) bool { return v.Field == field && v.Current && !v.Unset }) {
+			change.Unset = append(change.Unset, field) // It belongs to the last password.
 		}
-		if err != nil {
-			return r, err
-		}
-		if r.Archived && r.Fields["url"] == c.Url() && r.Fields["username"] == c.Username {
-			if stored, err := a.storedByGit(r); err != nil || stored {
-				return r, err
-			}
+	}
+	return change, nil
+}
+
+// freePath returns a path, with a number if it is taken.
+func (a *app) freePath(first string) (string, error) {
+	for n, path := 2, first; ; n, path = n+1, fmt.Sprintf("%s (%d)", first, n) {
+		if _, err := call(a, ops.Get, path); errors.Is(err, keystead.ErrNotFound) {
+			return path, nil
+		} else if err != nil {
+			return "", err
 		}
 	}
 }

@@ -5,6 +5,7 @@ package site
 import (
 	"errors"
 	"net/netip"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -19,6 +20,8 @@ const (
 	maxAuthority = 2048
 	// maxHost is the longest name that DNS has.
 	maxHost = 253
+	// hostEnds has the characters at which a browser ends a host.
+	hostEnds = `/\?#`
 )
 
 // ErrAddress is the error of Parse. It does not quote the address, which may hold a password.
@@ -45,7 +48,7 @@ func IsField(name string) bool { return strings.TrimRight(name, "0123456789") ==
 func Parse(address string) (Site, error) {
 	scheme, rest := cutScheme(strings.TrimSpace(address))
 	s := Site{scheme: strings.ToLower(scheme)}
-	if end := strings.IndexAny(rest, `/\?#`); end >= 0 {
+	if end := strings.IndexAny(rest, hostEnds); end >= 0 {
 		rest = rest[:end]
 	}
 	at := strings.LastIndexByte(rest, '@')
@@ -71,6 +74,24 @@ func Parse(address string) (Site, error) {
 		return Site{}, ErrAddress
 	}
 	return s, nil
+}
+
+// Of returns the site with a scheme and a host, which may have a port. It refuses any more, as Parse would read another host from it.
+func Of(scheme, host string) (Site, error) {
+	if got, _ := cutScheme(scheme + "://"); got == "" || got != scheme || strings.ContainsAny(host, hostEnds+"@") || host != strings.TrimSpace(host) {
+		return Site{}, ErrAddress
+	}
+	return Parse(scheme + "://" + host)
+}
+
+// Path returns what an address has between its host and any query. It is unescaped, unless it has a stray "%".
+func Path(address string) string {
+	_, rest := cutScheme(strings.TrimSpace(address))
+	path := rest[strings.IndexAny(rest+"?", hostEnds):strings.IndexAny(rest+"?", "?#")]
+	if plain, err := url.PathUnescape(path); err == nil {
+		return plain
+	}
+	return path
 }
 
 // cutScheme returns an address's scheme, if it begins with one, and what follows the "://".
@@ -112,10 +133,12 @@ func (s Site) onWeb() bool { return defaultPorts[s.scheme] != 0 }
 // Host returns the site's host, in the spelling of Hosts.
 func (s Site) Host() string { return s.host }
 
+// Server returns the site's scheme, host and port alone.
+func (s Site) Server() Site { return Site{scheme: s.scheme, host: s.host, port: s.port} }
+
 // Folder names the site in a record's path. Two devices that make one path make one record, so no two web sites share one.
 func (s Site) Folder() string {
-	s.user = ""
-	return strings.Replace(strings.TrimPrefix(s.String(), "https://"), "://", "/", 1)
+	return strings.Replace(strings.TrimPrefix(s.Server().String(), "https://"), "://", "/", 1)
 }
 
 // String returns the site as an address with no path or password, which Parse reads back.

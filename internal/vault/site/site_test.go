@@ -163,3 +163,19 @@ func FuzzMask(f *testing.F) {
 		}
 	})
 }
+
+// A host that Of takes is all of an address's authority, so a path after it is read as one.
+func FuzzOf(f *testing.F) {
+	for _, host := range []string{"a.test:443", "[::1]:8", "a.test/.b.test", "a.test?", `a.test\@b.test`, "b.test@a.test"} {
+		f.Add("https", host, "x/100%?y")
+	}
+	f.Fuzz(func(t *testing.T, scheme, host, path string) {
+		address := scheme + "://" + host + "/" + url.PathEscape(path) + "?q=/#/"
+		gotPath := Path(address)
+		if s, err := Of(scheme, host); err == nil {
+			if got, err := Parse(address); err != nil || got != s || gotPath != "/"+path {
+				t.Fatalf("%q is read as %v and %q, %v", address, got, gotPath, err)
+			}
+		}
+	})
+}

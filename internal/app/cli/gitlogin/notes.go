@@ -1,0 +1,196 @@
+package gitlogin
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/wholefile"
+	"keystead.example/keystead/internal/proto/crypt"
+)
+
+// Git hands back a login after every use, in a new process, and does not say where it got it. The vault may have
+// a newer one by then. So the helper notes what git on this device has. journal/git-helper-notes.md has the reasons.
+
+// KeyPurpose names the key of the notes. They are sealed, since a digest lets its reader test guesses.
+const KeyPurpose = "git-credential"
+
+// Past these bounds, what was used longest ago is forgotten.
+const maxAddresses, maxKnown = 256, 32
+
+// Notes is what git on this device has for one address.
+type Notes struct {
+	Address string // a digest
+	Known   []known
+	// Versions has those of the address's records, by ID, from a get until the next store. It is nil otherwise.
+	Versions map[string]string
+	// Asking says that git was left without a password, so that its next one is the owner's own word.
+	Asking bool
+	// Named says that git last asked for one user's login, and so is given none without a name.
+	Named bool
+}
+
+// known is a login that git may hand back.
+type known struct {
+	Username, Password, Expiry, RefreshToken string // digests
+	// Uses counts the times that it was given out and has not come back.
+	Uses int
+	// Version is that of the record when it was last given out.
+	Version string
+	// Kept says that git stored it last and has not asked since. A cache, or the remote's address, may be supplying it.
+	Kept bool
+}
+
+func digest(text string) string {
+	if text == "" {
+		return ""
+	}
+	return fmt.Sprintf("%.16x", sha256.Sum256([]byte(text)))
+}
+
+func knownOf(c Credential) known {
+	return known{Username: digest(c.Username), Password: digest(c.Password), Expiry: digest(c.Expiry), RefreshToken: digest(c.RefreshToken)}
+}
+
+// find returns the known login to which c adds nothing, or nil. Git asks the owner for a name that a login lacks.
+func (n *Notes) find(c Credential) (found *known) {
+	got := knownOf(c)
+	for i, k := range n.Known {
+		fits := k.Password == got.Password && agrees(k.Username, got.Username) && agrees(got.Expiry, k.Expiry) && agrees(got.RefreshToken, k.RefreshToken)
+		if fits && (found == nil || k.Uses > 0) {
+			found = &n.Known[i]
+		}
+	}
+	return found
+}
+
+func (n *Notes) add(c Credential) *known {
+	if n.find(c) == nil {
+		n.Known = append(n.Known, knownOf(c))
+	}
+	return n.find(c)
+}
+
+// dropKept notes that git has no login at hand for a user, or for any.
+func (n *Notes) dropKept(username string) {
+	for i, k := range n.Known {
+		n.Known[i].Kept = k.Kept && !agrees(digest(username), k.Username) && k.Username != ""
+	}
+}
+
+// Gave notes the answer to a get, which was chosen from all.
+func (n *Notes) Gave(asked Credential, given Login, all []Login) {
+	answer := given.Answer()
+	n.dropKept(asked.Username)
+	n.Versions, n.Asking, n.Named = map[string]string{}, answer.Password == "", asked.Username != ""
+	for _, l := range all {
+		n.Versions[l.ID] = l.Version
+	}
+	if answer.Password != "" {
+		k := n.add(answer)
+		k.Uses, k.Version = k.Uses+1, given.Version
+	}
+}
+
+// Stored notes a store.
+func (n *Notes) Stored(c Credential) {
+	n.dropKept(c.Username)
+	k := n.add(c)
+	k.Uses, k.Kept, n.Versions, n.Asking = max(0, k.Uses-1), true, nil, false
+}
+
+// Erased notes an erase.
+func (n *Notes) Erased(c Credential) {
+	n.dropKept(c.Username)
+	if k := n.find(c); k != nil {
+		k.Uses = max(0, k.Uses-1)
+	}
+	n.Asking = true
+}
+
+// IsSaved reports whether git would be given the login that it stores, or only is not because that has expired.
+func (n *Notes) IsSaved(c Credential, all []Login) bool {
+	asked := c
+	if !n.Named {
+		asked.Username = ""
+	}
+	offers := func(to Credential) bool { l, ok := to.Offer(all); return ok && c.IsIn(l) }
+	return offers(c) || offers(asked) || slices.ContainsFunc(all, func(l Login) bool { return l.HasExpired() && c.IsIn(l) })
+}
+
+// IsEcho reports whether git only hands back a login that it had already.
+func (n *Notes) IsEcho(c Credential, all []Login) bool {
+	l, ok := c.Offer(all)
+	return n.find(c) != nil && (!n.Asking || ok && !l.HasExpired())
+}
+
+// ChangedSince reports whether git got c from a version that none of the logins has any more.
+func (n *Notes) ChangedSince(c Credential, all []Login) bool {
+	k := n.find(c)
+	return k != nil && k.Uses > 0 && !slices.ContainsFunc(all, func(l Login) bool { return l.Version == k.Version })
+}
+
+// Base returns the version of a login that git's save starts from.
+func (n *Notes) Base(l Login) string {
+	if n.Versions == nil { // Git has not asked, as when the owner runs `git credential approve`.
+		return l.Version
+	}
+	if version, ok := n.Versions[l.ID]; ok {
+		return version
+	}
+	return keystead.NoRecord
+}
+
+// WithNotes runs use on the notes for c's address, and keeps them if it succeeds. Other helpers in that folder wait meanwhile.
+func WithNotes(dir string, key []byte, c Credential, use func(*Notes) error) error {
+	if err := store.CheckWritable(dir); err != nil {
+		return err
+	}
+	name, secret := filepath.Join(dir, "git.notes"), crypt.Secret(key)
+	return wholefile.Update(name, func() error {
+		all, err := readNotes(name, secret)
+		if err != nil {
+			return err
+		}
+		n := Notes{Address: digest(c.Site.String() + "/" + repository(c.Path))}
+		if i := slices.IndexFunc(all, func(o Notes) bool { return o.Address == n.Address }); i >= 0 {
+			n = all[i]
+			all = slices.Delete(all, i, i+1)
+		}
+		if err := use(&n); err != nil {
+			return err
+		}
+		n.Known = last(slices.DeleteFunc(n.Known, func(k known) bool { return k.Uses == 0 && !k.Kept }), maxKnown)
+		plain, err := json.Marshal(last(append(all, n), maxAddresses))
+		if err != nil {
+			return err
+		}
+		return wholefile.Write(name, wholefile.Rename, func(f *os.File) error {
+			_, err := f.Write(secret.Seal(rand.Reader, nil, plain, nil))
+			return err
+		})
+	})
+}
+
+func readNotes(name string, secret crypt.Secret) (all []Notes, err error) {
+	sealed, err := os.ReadFile(name)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	plain, err := secret.Open(sealed, nil)
+	if err != nil {
+		return nil, nil //nolint:nilerr // There are none yet, or the device has new keys.
+	}
+	err = json.Unmarshal(plain, &all)
+	return all, err
+}
+
+func last[T any](all []T, n int) []T { return all[max(0, len(all)-n):] }
