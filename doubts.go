@@ -89,7 +89,18 @@ func (all Doubts) String() string {
 	return strings.Join(lists.Map(all, func(d Doubt) string { return d.What }), "; ")
 }
 
-// DoubtError is the ErrNotFound of a device that may only lack the record. If a doubt is of ScopeValue, it is an ErrDoubt too.
+// warnings says them of a copy of the whole vault.
+func (all Doubts) warnings() []string {
+	return lists.OrEmpty(lists.Map(all, func(d Doubt) string {
+		if d.Scope == ScopeFiles || d.Reason == DoubtHeld {
+			return d.What
+		}
+		return d.What + ", so records may be missing or out of date"
+	}))
+}
+
+// DoubtError is the ErrNotFound of a device that may only lack the record, or the ErrPartial of a backup.
+// If a doubt is of ScopeValue, it is an ErrDoubt too.
 type DoubtError struct {
 	Err    error
 	Doubts Doubts
@@ -144,6 +155,25 @@ func doubtsOf(c *core.Core, lacks []status.Lack) Doubts {
 // ofEveryRecord returns the lacks that each record is told of. One has its own word of what is held. It needs the lock.
 func ofEveryRecord(c *core.Core) []status.Lack {
 	return slices.DeleteFunc(status.OfReads(c.Lacks()), func(l status.Lack) bool { return l.Reason == status.Held })
+}
+
+// leftBehind says what a device that leaves its vault knows of there, and cannot take along. It needs the lock.
+func leftBehind(c *core.Core) []string {
+	return doubtsOf(c, slices.DeleteFunc(status.OfBackup(c.Lacks()), func(l status.Lack) bool {
+		return l.Reason == status.Moved || l.Reason == status.Unpaired // Leaving is what ends those.
+	})).warnings()
+}
+
+// doubtsChanged reports whether every record's doubts are other than when it was last called. It needs the lock.
+func (v *Vault) doubtsChanged() bool {
+	c := v.driver.Core()
+	if c.Replica.Author() == nil {
+		return false // No record can be read.
+	}
+	now := ofEveryRecord(c)
+	changed := !slices.EqualFunc(now, v.doubted, func(a, b status.Lack) bool { return a.Reason == b.Reason && a.Device == b.Device })
+	v.doubted = now
+	return changed
 }
 
 // ownDoubts returns those that no other record shares.

@@ -39,8 +39,8 @@ var (
 	ErrInvalid = records.ErrInvalid
 	// ErrIncomplete says that an attachment has not wholly arrived yet. Such an error is an ErrNotFound too.
 	ErrIncomplete = errs.ErrIncomplete
-	// ErrPartial says that an export might lack records or have old values: this device has edits that are
-	// held or that it cannot read, or is joining, or was restored. ExportPartial gives what there is.
+	// ErrPartial says that an export or a backup might lack records or have old values, because of a Doubt.
+	// ExportPartial gives what there is, and Backup has written it.
 	ErrPartial = errors.New("the export would not be the whole vault")
 	// ErrMoved refuses a save to a vault that the owner has left, since whoever has its paper key could read it.
 	// Join follows to the new vault, and Vault.Stay takes the move back.

@@ -91,8 +91,8 @@ func (v *Vault) PlanMove() (MovePlan, error) {
 	plan := MovePlan{Others: slices.DeleteFunc(status.Devices, func(d Device) bool {
 		return d.Self || d.Renewed || d.State == Removed && status.Standing == Paired // or else a thief may have removed them all
 	})}
-	err = v.asFormer(func(_ *core.Core, from moving.Former) error {
-		plan.Warnings = v.lacking(from)
+	err = v.asFormer(func(c *core.Core, from moving.Former) error {
+		plan.Warnings = append(leftBehind(c), unmovable(from)...)
 		return nil
 	})
 	if status.Standing != Paired {
@@ -101,9 +101,8 @@ func (v *Vault) PlanMove() (MovePlan, error) {
 	return plan, err
 }
 
-// lacking says what this device knows of, and could not give to another. It needs the lock.
-func (v *Vault) lacking(from moving.Former) []string {
-	warnings := v.unreceived()
+// unmovable names the attachments that this device could not give to another. It needs the lock.
+func unmovable(from moving.Former) (warnings []string) {
 	for _, file := range from.Unmovable() {
 		warnings = append(warnings, fmt.Sprintf("%q: a version of the attachment %q has not reached this device", file.Path, strings.TrimPrefix(file.Field, FieldFile)))
 	}
@@ -302,7 +301,7 @@ func (v *Vault) followTo(ctx context.Context, s Setup, code *pairing.Code, progr
 		leaves = from.Vault
 		id, by, moved := from.MovedTo()
 		if author := c.Replica.Roster().Get(by.Author); s.Follow || moved && id.Hint() == code.Vault && author != nil && author.Paired() {
-			followed.Warnings = v.unreceived()
+			followed.Warnings = leftBehind(c)
 			return nil
 		}
 		return errs.ErrVaultExists

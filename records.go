@@ -2,6 +2,7 @@ package keystead
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -73,9 +74,7 @@ type Record struct {
 
 // MayBeOutdated reports whether this device knows of an edit that may have a newer value than the
 // record shows. An app should say so wherever it shows or fills in the record.
-func (r Record) MayBeOutdated() bool {
-	return len(r.Held)+len(r.Rivals)+r.Unreadable+r.NewerFormat > 0 || r.Unopened || r.Moved
-}
+func (r Record) MayBeOutdated() bool { return len(r.Doubts) > 0 }
 
 // FieldName returns the key under which Fields holds a field that someone typed. The two differ if
 // they spell an accented letter in different ways, which look alike.
@@ -195,14 +194,22 @@ func (v *Vault) Inspect(path string) (r Record, err error) {
 
 func (v *Vault) inspect(s *records.State, path string) (Record, error) {
 	found, err := s.Get(path)
-	doubts := v.sharedDoubts()
-	if err == nil {
-		return v.wholeRecord(found, doubts), nil
+	if err != nil {
+		return Record{}, v.unlessLacking(s, path, err)
 	}
+	return v.wholeRecord(found, v.sharedDoubts()), nil
+}
+
+// unlessLacking adds to the error for something that is not at a path why the device may only lack it. It must be called under the lock.
+func (v *Vault) unlessLacking(s *records.State, path string, err error) error {
+	if !errors.Is(err, records.ErrNotFound) {
+		return err
+	}
+	doubts := v.sharedDoubts()
 	if s.HeldAt(path) {
 		doubts = slices.Insert(doubts, 0, heldDoubt("a held edit has values for it", nil))
 	}
-	return Record{}, doubts.qualify(err)
+	return doubts.qualify(err)
 }
 
 // List returns records by path, without fields; all includes trash and archive.
@@ -302,7 +309,10 @@ func (v *Vault) knownTo(values []records.FieldValue) (sure, unsure map[string][]
 // ReadAttachment writes an attachment's contents to w. If they have not all arrived
 // from another device yet, it stops part-way with ErrIncomplete.
 func (v *Vault) ReadAttachment(path, name string, w io.Writer) error {
-	f, err := driver.Query(v.driver, func(s *records.State) (records.File, error) { return s.File(path, name) })
+	f, err := driver.Query(v.driver, func(s *records.State) (records.File, error) {
+		f, err := s.File(path, name)
+		return f, v.unlessLacking(s, path, err)
+	})
 	if err != nil {
 		return err
 	}
@@ -313,7 +323,10 @@ func (v *Vault) ReadAttachment(path, name string, w io.Writer) error {
 func (v *Vault) History(path string) ([]Value, error) {
 	return driver.Query(v.driver, func(s *records.State) ([]Value, error) {
 		values, err := s.WholeHistory(path)
-		return lists.Map(values, v.publicValue), err
+		if err != nil {
+			return nil, v.unlessLacking(s, path, err)
+		}
+		return lists.Map(values, v.publicValue), nil
 	})
 }
 

@@ -24,6 +24,7 @@ import (
 	"keystead.example/keystead/internal/vault/compaction/past"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records/moving"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 // CheckPaperKey fails with ErrPassphrase unless these words are the vault's paper key. It changes nothing, and works while locked.
@@ -49,8 +50,19 @@ func paperDevice(paperKey string) (*crypt.Device, error) {
 }
 
 // Backup writes the whole vault, as it stands at the call, in a file that only the paper key opens.
-// It works while locked. The vault does not wait for w.
-func (v *Vault) Backup(w io.Writer) error { return v.driver.Backup(w) }
+// It works while locked, and first waits up to ten seconds for what is being fetched. The vault does not wait for w.
+//
+// If the device knows that it lacks something, Backup writes all that there is, notes that in the file, and returns a
+// DoubtError that matches ErrPartial. Keep such a file, but let it replace no other.
+func (v *Vault) Backup(w io.Writer) error {
+	lacks, err := v.driver.Backup(w)
+	if err != nil || len(lacks) == 0 {
+		return err
+	}
+	return v.driver.View(func(c *core.Core) error {
+		return doubtsOf(c, lacks).qualify(errs.Also(errors.New("the backup was written"), ErrPartial))
+	})
+}
 
 // BackupOrigin says where a backup came from. A device that has since been removed can still write one, with
 // an older history and edits of its own, so the owner should know the device and the date.
@@ -66,6 +78,8 @@ type BackupOrigin struct {
 	Removed []string
 	// Time is by that device's clock.
 	Time time.Time
+	// Doubts is what that device knew that it lacked, and so the backup does. Their "this device" is that one.
+	Doubts Doubts
 }
 
 // CheckSigner fails with ErrSigner unless the device with that ID signed the backup. Case and spaces do not matter.
@@ -188,7 +202,11 @@ func (r Recovery) openBackup(backup io.Reader, paper *crypt.Device, config core.
 		return nil, err
 	}
 	found, err := backupfile.OriginOf(c)
-	origin := BackupOrigin(found)
+	if err != nil {
+		return nil, err
+	}
+	lacks, err := backupfile.LacksOf(c)
+	origin := BackupOrigin{found.Signed, found.Device, found.DeviceID, found.AddedBy, found.Line, found.Removed, found.Time, doubtsOf(c, lacks)}
 	if err == nil && r.Signer != "" {
 		err = origin.CheckSigner(r.Signer)
 	}
@@ -281,8 +299,13 @@ func VerifyBackup(ctx context.Context, paperKey string, backup io.Reader) (found
 	if err != nil {
 		return found, err
 	}
-	err = v.asFormer(func(_ *core.Core, from moving.Former) error {
-		found.Vault, found.Warnings = from.Vault.String(), v.lacking(from)
+	err = v.asFormer(func(c *core.Core, from moving.Former) error {
+		for _, d := range doubtsOf(c, status.OfBackup(c.Lacks())) { // The records may show more, such as a move.
+			if !slices.ContainsFunc(found.Origin.Doubts, func(noted Doubt) bool { return noted.Reason == d.Reason }) {
+				found.Origin.Doubts = append(found.Origin.Doubts, d)
+			}
+		}
+		found.Vault, found.Warnings = from.Vault.String(), append(found.Origin.Doubts.warnings(), unmovable(from)...)
 		found.Records, _, _ = from.Counts()
 		return nil
 	})

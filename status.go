@@ -318,7 +318,7 @@ type ChangedRecords struct {
 	// Paths lists, in order, where a record has come, gone or changed. A move names both paths.
 	Paths []string `json:"paths,omitempty"`
 	// All says that any record may have changed, and Paths is then empty. It is set while the vault is
-	// locked, after a change of membership or a checkpoint, and in place of over a thousand paths.
+	// locked, after a change of membership or a checkpoint, when a Doubt about every record begins or ends, and in place of over a thousand paths.
 	All bool `json:"all,omitempty"`
 }
 
@@ -359,6 +359,9 @@ func (v *Vault) publish(out core.Output) {
 	if out.Changed {
 		paths, known := v.driver.Replica().Current.TakeChangedPaths()
 		changed = ChangedRecords{Paths: paths, All: !known}
+	}
+	if v.doubtsChanged() {
+		out.Changed, out.StatusChanged, changed.All = true, true, true
 	}
 	v.events.Publish(func(add func(Event)) {
 		if out.Changed {

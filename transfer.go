@@ -15,10 +15,10 @@ import (
 
 	"keystead.example/keystead/internal/device/attachments"
 	"keystead.example/keystead/internal/device/driver"
-	"keystead.example/keystead/internal/device/wording"
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/transfer"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 // Entry is a whole record with its files and past, for moving in and out.
@@ -210,7 +210,9 @@ func (v *Vault) makeUp(done *Imported, s *transfer.Skipped, f transfer.NamedFile
 // Exported is all that a device can export.
 type Exported struct {
 	Entries []Entry `json:"entries"`
-	// Warnings say why the entries may not be the whole vault. They hold no secret. Show them to the owner.
+	// Doubts is what the device knows that the entries lack. If there is any, let them replace no earlier export.
+	Doubts Doubts `json:"doubts,omitempty"`
+	// Warnings say that in words, and name the attachments that were left out. They hold no secret. Show them to the owner.
 	Warnings []string `json:"warnings"`
 	// Losses name the records that an entry cannot show as they are: those in conflict, and those with
 	// earlier attachments. They hold no secret. Show them to the owner too.
@@ -231,6 +233,7 @@ func (v *Vault) Export() ([]Entry, error) {
 // ExportPartial is Export with warnings in place of ErrPartial. With skipMissing it also leaves out,
 // and names, the attachments that have not arrived.
 func (v *Vault) ExportPartial(skipMissing bool) (Exported, error) {
+	v.driver.AwaitComing()
 	var out Exported
 	var all *records.Survey[transfer.Entry]
 	var conflicts *records.Survey[records.Conflict]
@@ -238,11 +241,12 @@ func (v *Vault) ExportPartial(skipMissing bool) (Exported, error) {
 	err := v.driver.Survey(func(s *records.State) []driver.Stepper {
 		all, conflicts, earlier = transfer.SurveyExport(s), s.SurveyConflicts(), transfer.SurveyEarlierFiles(s)
 		return []driver.Stepper{all, conflicts, earlier}
-	}, func(s *records.State) { out.Warnings = v.unexported(s) })
+	}, func(*records.State) { out.Doubts = doubtsOf(v.driver.Core(), status.OfExport(v.driver.Core().Lacks())) })
 	if err != nil {
 		return Exported{}, err
 	}
 	entries := all.Result()
+	out.Warnings = out.Doubts.warnings()
 	out.Losses = exportLosses(conflicts.Result(), earlier.Result())
 	out.Entries = lists.Map(entries, func(e transfer.Entry) Entry {
 		return Entry{
@@ -278,33 +282,4 @@ func exportLosses(conflicts []records.Conflict, earlier []transfer.EarlierFile) 
 		losses = append(losses, fmt.Sprintf("%q: the export leaves out an earlier attachment %q, which only the history has", f.Path, f.Name))
 	}
 	return losses
-}
-
-// unexported says what this device knows that its records lack. It must be called under the lock.
-func (v *Vault) unexported(s *records.State) []string {
-	warnings := v.unreceived()
-	if _, _, held := s.Counts(); held > 0 {
-		warnings = append(warnings, "the export leaves out "+wording.Counted(held, "held value")+", which may be newer; accept or discard what is held first")
-	}
-	if move := v.moveIn(s); move != nil {
-		warnings = append(warnings, move.String()+", so records may be missing or out of date")
-	}
-	return warnings
-}
-
-// unreceived says what this device knows that it has not received, or cannot read. It must be called under the lock.
-func (v *Vault) unreceived() []string {
-	const so = ", so records may be missing or out of date"
-	warnings, unread := []string{}, v.driver.Replica().Reporter.Unread()
-	warn := func(applies bool, text string) {
-		if applies {
-			warnings = append(warnings, text)
-		}
-	}
-	warn(v.driver.Replica().Joining(), "this device has not yet received the whole vault"+so)
-	warn(v.driver.Replica().IsRestored(), "this device was restored from an older copy, and no other has refilled it yet"+so)
-	warn(unread.Unreadable > 0, "this device cannot read "+wording.Counted(unread.Unreadable, "edit")+" until a key or more history arrives"+so)
-	warn(unread.Newer > 0, "this device cannot read "+wording.Counted(unread.Newer, "edit")+" until Keystead is upgraded"+so)
-	warn(v.driver.Replica().Unread.HasUnopened(), "this device cannot open what another has left until that has synced again"+so)
-	return warnings
 }

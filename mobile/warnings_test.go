@@ -63,9 +63,9 @@ func TestAnAppLearnsWhoSignedABackupAndCanRefuseIt(t *testing.T) {
 }
 
 func TestARecordSaysThatItMayBeOutdated(t *testing.T) {
-	for _, r := range []keystead.Record{{}, {Held: []string{"password"}}, {Unreadable: 1}} {
+	for _, r := range []keystead.Record{{}, {Doubts: keystead.Doubts{{Reason: keystead.DoubtBehind}}}} {
 		text, err := ops.Get.JSON(r, nil)
-		if err != nil || strings.Contains(text, `"may_be_outdated":true`) != r.MayBeOutdated() {
+		if err != nil || strings.Contains(text, `"may_be_outdated":true`) != (r.Doubts != nil) {
 			t.Errorf("%s, %v", text, err)
 		}
 	}

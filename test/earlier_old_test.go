@@ -30,7 +30,7 @@ func TestAFolderThatVersion1BeganToPairAgainIsBackedUpAndRecovered(t *testing.T)
 			_, err := d.Get("bank")
 			w.is(err, keystead.ErrJoining)
 			var backup bytes.Buffer
-			w.ok(d.Backup(&backup))
+			w.fails("a backup while joining", d.Backup(&backup), keystead.ErrPartial)
 			w.expectWhole(w.recoverFrom(w.blankBeside(d), backup.Bytes()), name)
 			w.ok(d.Close())
 			w.recoverBesideOthers(d)

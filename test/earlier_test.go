@@ -103,7 +103,7 @@ func TestAFolderWhosePairingWasCutShortIsReadBackedUpAndRecovered(t *testing.T) 
 	}
 
 	var backup bytes.Buffer
-	w.ok(phone.Backup(&backup))
+	w.fails("a backup while joining", phone.Backup(&backup), keystead.ErrPartial)
 	whole(w.recoverFrom(w.blank(), backup.Bytes()))
 
 	w.ok(phone.Close())
@@ -226,7 +226,11 @@ func TestFoldersThatRelease040PairedAgainAreWhole(t *testing.T) {
 			w.reopen(d)
 			w.expectWhole(d, name)
 			var backup bytes.Buffer
-			w.ok(d.Backup(&backup))
+			if err := d.Backup(&backup); w.status(d).Joining {
+				w.fails("a backup while joining", err, keystead.ErrPartial)
+			} else {
+				w.ok(err)
+			}
 			w.expectWhole(w.recoverFrom(w.blankBeside(d), backup.Bytes()), name)
 			w.ok(d.Close())
 			if w.expectWhole(w.recoverFrom(d, nil), name); w.keptFiles(d, ".db") != nil {

@@ -241,7 +241,11 @@ func (d *device) outdated() (names []string) {
 func (d *device) passwords() map[string]string {
 	d.Helper()
 	var export struct{ Entries []keystead.Entry }
-	d.ok(json.Unmarshal([]byte(d.must("", "export", "--format", "json", "--yes")), &export))
+	out, said, err := d.run("", "export", "--format", "json", "--yes")
+	if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || exit.ExitCode() != 7 || !strings.Contains(said, "may not be the whole vault")) {
+		d.Fatalf("%s (%s): export: %v\n%s", d.name, d.release, err, said)
+	}
+	d.ok(json.Unmarshal([]byte(out), &export))
 	passwords := map[string]string{}
 	for _, e := range export.Entries {
 		passwords[e.Path] = e.Fields["password"]

@@ -114,7 +114,10 @@ func (a *app) attachmentCmd() *cobra.Command {
 		a.warnOfNewer(record)
 		a.warnOfConflicts(record, keystead.FieldFile+args[1])
 		out.PlainText = true
-		return download(a, out, ops.ReadAttachment, ops.FileName{Path: args[0], Name: args[1]})
+		if err := download(a, out, ops.ReadAttachment, ops.FileName{Path: args[0], Name: args[1]}); err != nil {
+			return err
+		}
+		return failIfAny(record.Doubts.About(keystead.FieldFile + args[1]))
 	})
 	out.Register(get)
 	ls := a.pathCommand("ls PATH", "List a record's attachments", 1, 1, func(args []string) error {

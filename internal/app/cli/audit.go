@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead/internal/app/cli/console"
-	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
@@ -26,10 +25,8 @@ func (a *app) auditCmd() *cobra.Command {
 			return err
 		}
 		risks = slices.DeleteFunc(risks, func(r kit.Risk) bool { return !slices.Contains(kinds, r.Kind) })
-		if status, err := ask(a, ops.Status); err != nil {
+		if err := a.warnOfDoubts(); err != nil {
 			return err
-		} else if err := describe.Unshown(status); err != nil {
-			console.Warn("%v", err)
 		}
 		counts := map[string]int{}
 		err = list(a, risks, "found nothing to change", func(r kit.Risk) []string {

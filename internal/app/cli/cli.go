@@ -49,6 +49,9 @@ type app struct {
 	askedOfRemovals bool
 	// alarmsShown is set by commands whose own output has the alarms.
 	alarmsShown bool
+	// doubted has the warnings of doubt that were printed, and moveShown says that a move was among them.
+	doubted   []string
+	moveShown bool
 }
 
 // Main runs the command in os.Args and returns its exit code.
@@ -96,10 +99,10 @@ func (a *app) root() *cobra.Command {
 	cobra.EnableCommandSorting = false
 	group("Without a terminal", a.uiCmd())
 	group("Devices", a.initCmd(), a.inviteCmd(), a.joinCmd(), a.devicesCmd(), a.passphraseCmd())
-	group("Records", a.addCmd(), a.setCmd(), a.getCmd(), a.showCmd(), a.lsCmd(), a.searchCmd(), a.editCmd(), a.generateCmd(),
+	group("Records", a.addCmd(), a.setCmd(), a.getCmd(), a.showCmd(), a.listing(a.lsCmd()), a.listing(a.searchCmd()), a.editCmd(), a.generateCmd(),
 		a.totpCmd(), a.mvCmd(), a.rmCmd(), a.archiveCmd(), a.attachCmd(), a.attachmentCmd(), a.auditCmd())
-	group("Earlier values", a.historyCmd(), a.restoreCmd(), a.conflictsCmd(), a.resolveCmd(), a.heldCmd(),
-		a.logCmd(), a.undoCmd(), a.trashCmd(), a.purgeCmd())
+	group("Earlier values", a.listing(a.historyCmd()), a.restoreCmd(), a.listing(a.conflictsCmd()), a.resolveCmd(), a.heldCmd(),
+		a.listing(a.logCmd()), a.undoCmd(), a.trashCmd(), a.purgeCmd())
 	group("Syncing", a.syncCmd(), a.statusCmd(), a.forksCmd(), a.doctorCmd(), a.bundleCmd(), a.serversCmd(),
 		a.configCmd(), a.daemonCmd(), a.unlockCmd(), a.lockCmd())
 	group("Recovery", a.paperKeyCmd(), a.backupCmd(), a.recoverCmd(), a.renewCmd())

@@ -20,8 +20,15 @@ func download[In any](a *app, out outfile.File, op ops.Op[In, ops.None], in In) 
 // downloadSealed is download for an encrypted snapshot, during which the vault
 // stands still. A pipe may be slow, so it is fed from a temporary file.
 func downloadSealed[In any](a *app, out outfile.File, op ops.Op[In, ops.None], in In) error {
+	return a.writeSealed(out, func(w io.Writer) error {
+		_, err := stream(a, op, in, ops.Streams{Out: w})
+		return err
+	})
+}
+
+func (a *app) writeSealed(out outfile.File, fill func(io.Writer) error) error {
 	if out.Name != "-" {
-		return download(a, out, op, in)
+		return out.Write("writing "+out.Name, fill)
 	}
 	spool, err := os.CreateTemp("", "keystead-*")
 	if err != nil {
@@ -31,7 +38,7 @@ func downloadSealed[In any](a *app, out outfile.File, op ops.Op[In, ops.None], i
 		defer os.Remove(spool.Name()) //nolint:errcheck // nothing more can be done
 	}
 	defer spool.Close()
-	if _, err := stream(a, op, in, ops.Streams{Out: spool}); err != nil {
+	if err := fill(spool); err != nil {
 		return err
 	}
 	if err := a.finish(); err != nil {

@@ -67,7 +67,7 @@ func (a *app) totpCmd() *cobra.Command {
 	var field string
 	var clip clipFlags
 	cmd := a.readCommand("totp PATH", "Print a record's current one-time code", func(path string) error {
-		secret, err := a.field(path, field)
+		secret, doubts, err := a.field(path, field)
 		if err != nil {
 			return err
 		}
@@ -76,12 +76,12 @@ func (a *app) totpCmd() *cobra.Command {
 			return exit.WithHint(fmt.Errorf("field %q of %q: %w", field, path, err), "set it to the site's otpauth:// link or Base32 secret")
 		}
 		if a.json && !clip.wanted {
-			return a.printJSON(code)
+			return cmp.Or(a.printJSON(code), failIfAny(doubts))
 		}
 		if system.IsTerminal(os.Stderr) {
 			console.Say("valid for %s", prose.Span(time.Duration(code.SecondsLeft)*time.Second))
 		}
-		return a.deliver(clip, code.Code)
+		return cmp.Or(a.deliver(clip, code.Code), failIfAny(doubts))
 	})
 	fieldFlag(cmd, &field, "totp")
 	clip.register(cmd)

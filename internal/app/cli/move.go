@@ -132,7 +132,7 @@ func (a *app) remove(typed []string, recursive bool) error {
 // removeField removes a field from records, if each of them has it.
 func (a *app) removeField(paths []string, field string) error {
 	for _, path := range paths {
-		if _, err := a.field(path, field); err != nil {
+		if _, _, err := a.field(path, field); err != nil {
 			return a.explainMiss(err, path)
 		}
 	}

@@ -140,7 +140,7 @@ const (
 	fill       = "for v in first second; do echo $v | keystead set bank; done; keystead attach bank card; echo x | keystead set junk; keystead rm junk; "
 	save       = "mkdir saved; cp -a b/vault b/state saved"
 	restore    = "rm -r b/vault b/state; cp -a saved/vault saved/state b; "
-	everything = "keystead export --format json"
+	everything = "keystead export --format json || test $? = 7" // A move that was cut short casts doubt.
 	tempFiles  = "ls b/vault | grep -c '^move-' || true"
 )
 
@@ -204,7 +204,7 @@ func TestFollowingThatIsCutShortLosesNothing(t *testing.T) {
 					m.Fatalf("fault %d changed the records", n)
 				}
 			} else if outcomes["moved"]++; !strings.Contains(m.sh("b", "keystead held --reveal"), "only-here") ||
-				m.sh("b", "keystead attachment get bank card || keystead --dir b/vault/moved-from attachment get bank card") != m.card {
+				m.sh("b", "keystead attachment get bank card || test $? = 7 || keystead --dir b/vault/moved-from attachment get bank card") != m.card {
 				m.Fatalf("fault %d lost the value that only this folder had, or the attachment", n)
 			}
 			if m.sh("b", "keystead status >/dev/null; "+tempFiles) != "0\n" {

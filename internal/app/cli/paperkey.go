@@ -22,6 +22,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/device/wording"
 )
 
 func (a *app) paperKeyCmd() *cobra.Command {
@@ -187,15 +188,14 @@ func (a *app) stayCmd() *cobra.Command {
 	return cmd
 }
 
-const afterAMove = "to follow, run `keystead invite` on a device that has moved and `keystead join` here; " +
-	"if the move was cut short, run `keystead paper-key replace` again; if it was not yours, see `keystead paper-key stay`"
-
-// warnIfMoved follows every command that has had the records open.
-func (a *app) warnIfMoved() {
-	if move, _ := ask(a, ops.KnownMove); move != nil {
+// warnIfMoved follows every command that has had the records open. It reports whether the owner has been told of a move.
+func (a *app) warnIfMoved() bool {
+	if move, _ := ask(a, ops.KnownMove); move != nil && !a.moveShown {
+		a.moveShown = true
 		console.Warn("%s, so records here may be out of date, and saves are refused", move)
-		console.Say("  next: %s", afterAMove)
+		console.Say("  next: %s", wording.NextIfMoved)
 	}
+	return a.moveShown
 }
 
 func (a *app) sayFollowed(f *keystead.Followed) {
@@ -233,11 +233,9 @@ func (a *app) verifyBackupCmd() *cobra.Command {
 		if err := a.checkOrigin(found.Origin, false); err != nil {
 			return err
 		}
-		for _, warning := range found.Warnings {
-			console.Warn("on the device that wrote it: %s", warning)
-		}
+		warnOfShortBackup(found.Warnings)
 		if a.json {
-			err = a.printJSON(map[string]any{"vault": found.Vault, "records": found.Records, "signer": found.Origin.DeviceID, "time": found.Origin.Time, "warnings": found.Warnings})
+			err = a.printJSON(map[string]any{"vault": found.Vault, "records": found.Records, "signer": found.Origin.DeviceID, "time": found.Origin.Time, "warnings": found.Warnings, "doubts": found.Origin.Doubts})
 		} else {
 			a.line("that paper key recovers %s from this backup", prose.Count(found.Records, "record"))
 		}

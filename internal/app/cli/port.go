@@ -169,6 +169,11 @@ func (a *app) exportCmd() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("export: %w", err)
 		}
+		if len(said.Doubts) > 0 && wouldReplace(out) {
+			if out, err = a.beside(out, said.Doubts.String()+format); err != nil {
+				return err
+			}
+		}
 		if err := a.finish(); err != nil {
 			return err
 		}
@@ -200,9 +205,12 @@ func (a *app) exportCmd() *cobra.Command {
 			}
 			console.Say("exported %s%s", prose.Count(len(part), "record"), prose.When(len(parts) > 1, " to "+outs[i].Name)+prose.When(len(said.Warnings) > 0, "; this may not be the whole vault"))
 		}
-		return nil
+		for _, d := range said.Doubts {
+			console.Say("  next: %s", d.Next)
+		}
+		return failIfAny(said.Doubts)
 	})
-	cmd.Long = "Write every record for another program. KDBX 4 is encrypted, under a password\nfrom a prompt or stdin. JSON and CSV are not encrypted."
+	cmd.Long = "Write every record for another program. KDBX 4 is encrypted, under a password\nfrom a prompt or stdin. JSON and CSV are not encrypted.\n\n" + ifShort
 	cmd.Flags().StringVar(&format, "format", "kdbx", "kdbx, json or csv (implied by the file's name), or csv-exact for another password manager")
 	cmd.Flags().BoolVar(&split, "split", false, "go on in further files, each of at most 1 GiB")
 	cmd.Flags().BoolVar(&skipMissing, "skip-missing", false, "leave out, and name, the attachments that have not reached this device")

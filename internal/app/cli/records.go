@@ -102,31 +102,35 @@ func (a *app) refuseToBlank(path, field string) error {
 	return err
 }
 
-// field returns one value of a record.
-func (a *app) field(path, field string) (string, error) {
+// field returns one value of a record, and the doubts about that value, of which it has warned.
+func (a *app) field(path, field string) (string, keystead.Doubts, error) {
 	record, err := call(a, ops.Get, path)
 	if err != nil {
-		return "", err
+		return "", nil, err
 	}
 	a.warnOfNewer(record)
+	doubts := record.Doubts.About(field)
 	name, ok := record.FieldName(field)
 	if !ok {
-		return "", exit.WithHint(fmt.Errorf("field %q of %q: %w", field, path, keystead.ErrNotFound),
-			"its fields are: %s", cmp.Or(prose.Phrases(prose.FieldNames(record.Fields)...), "none"))
+		err := fmt.Errorf("field %q of %q: %w", field, path, keystead.ErrNotFound)
+		if len(doubts) > 0 {
+			err = &keystead.DoubtError{Err: err, Doubts: doubts}
+		}
+		return "", nil, exit.WithHint(err, "its fields are: %s", cmp.Or(prose.Phrases(prose.FieldNames(record.Fields)...), "none"))
 	}
 	a.warnOfConflicts(record, name)
-	return record.Fields[name], nil
+	return record.Fields[name], doubts, nil
 }
 
 func (a *app) getCmd() *cobra.Command {
 	var field string
 	var clip clipFlags
 	cmd := a.readCommand("get PATH", "Print a value, byte for byte", func(path string) error {
-		value, err := a.field(path, field)
+		value, doubts, err := a.field(path, field)
 		if err != nil {
 			return err
 		}
-		return a.deliver(clip, value)
+		return cmp.Or(a.deliver(clip, value), failIfAny(doubts))
 	})
 	fieldFlag(cmd, &field, defaultField)
 	clip.register(cmd)
@@ -141,9 +145,10 @@ func (a *app) showCmd() *cobra.Command {
 			return err
 		}
 		a.warnOfNewer(record)
+		doubt := failIfAny(record.Doubts.About())
 		if !a.json {
 			a.printRecord(record, reveal)
-			return nil
+			return doubt
 		}
 		hidden := []string{}
 		for _, name := range prose.FieldNames(record.Fields) {
@@ -152,13 +157,14 @@ func (a *app) showCmd() *cobra.Command {
 				delete(record.Fields, name)
 			}
 		}
-		return a.printJSON(struct {
+		err = a.printJSON(struct {
 			keystead.Record
 			Fields      map[string]string     `json:"fields"`
 			Hidden      []string              `json:"hidden"`
 			Attachments []keystead.Attachment `json:"attachments"`
 			Conflicts   []string              `json:"conflicts"`
 		}{record, mapOrEmpty(record.Fields), hidden, lists.OrEmpty(record.Attachments), lists.OrEmpty(record.Conflicts)})
+		return cmp.Or(err, doubt)
 	})
 	revealFlag(cmd, &reveal)
 	return cmd

@@ -18,6 +18,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/lists"
 )
 
 // signerDigits is how much of a device's ID the owner notes: too much for a thief to find keys that share it.
@@ -29,24 +30,29 @@ func (a *app) backupCmd() *cobra.Command {
 		if err := out.Choose(args); err != nil {
 			return err
 		}
-		status, err := ask(a, ops.Status)
+		status, err := a.status() // Only the records show a move that an earlier release made.
 		if err != nil {
 			return err
 		}
-		if lacksEdits := status.Restored || status.AwaitHistory > 0; lacksEdits || status.MissingChunks > 0 {
-			console.Warn("this device lacks some %s, and so will the backup; sync, then back up again", cmp.Or(prose.When(lacksEdits, "edits"), "attachments"))
-		}
-		if err := downloadSealed(a, out, ops.Backup, ops.None{}); err != nil {
+		short, err := a.writeBackup(out)
+		if err != nil {
 			return fmt.Errorf("back up: %w", err)
 		}
-		console.Say("backed up; with the paper key, `keystead recover --backup FILE` restores the vault from it")
+		if short == "" {
+			console.Say("backed up; with the paper key, `keystead recover --backup FILE` restores the vault from it")
+		} else {
+			console.Warn("%s", short)
+			console.Say("  next: `keystead status` says how to end that; then back up again")
+			err = exit.Status(exit.NotCurrent)
+		}
 		for _, d := range status.Devices {
 			if d.Self && !status.Joining { // Until a new pairing is complete, the folder's earlier keys sign.
 				console.Say("Write this beside the paper key, unless it is there already, so that `recover` can refuse a thief's backup: --signer %.*s", signerDigits, d.ID)
 			}
 		}
-		return nil
+		return err
 	})
+	cmd.Long = "Write the whole vault to a file that only the paper key opens.\n\n" + ifShort
 	out.Register(cmd)
 	cmd.AddCommand(a.verifyBackupCmd())
 	return cmd
@@ -96,6 +102,7 @@ func (a *app) recoverCmd() *cobra.Command {
 			return a.console.Confirm(yes || !keepOthers, "Sign that list with the paper key?")
 		}
 		r.CheckBackup = func(origin keystead.BackupOrigin) error {
+			warnOfShortBackup(lists.Map(origin.Doubts, func(d keystead.Doubt) string { return d.What }))
 			return a.checkOrigin(origin, signer == "" && !yes)
 		}
 		if r.PaperKey, err = a.readPaperKey(); err != nil {

@@ -73,7 +73,7 @@ func TestUndoPaperSaysThatItTookBackWhatWasErasedTooEarly(t *testing.T) {
 	if said := h.run("undo", "--paper", "--yes"); !strings.Contains(said, "took back") {
 		t.Errorf("undo says:\n%s", said)
 	}
-	if got := h.run("get", "mine"); !strings.Contains(got, "precious") || strings.Contains(got, "alarm") || strings.Contains(got, "paired again") {
+	if got, err := h.try("get", "mine"); err == nil || !strings.Contains(got, "@purge is held") || !strings.Contains(got, "precious") || strings.Contains(got, "alarm") || strings.Contains(got, "paired again") {
 		t.Errorf("get says:\n%s", got)
 	}
 }

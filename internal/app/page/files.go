@@ -1,6 +1,7 @@
 package page
 
 import (
+	"errors"
 	"fmt"
 	"io"
 
@@ -51,7 +52,11 @@ func (c *call) sendBytes(data []byte, err error) (ops.None, error) {
 
 func (c *call) backup(none ops.None) (ops.None, error) {
 	return c.sendFile(func(w io.Writer) (ops.None, error) {
-		return ops.Backup.Stream(c.ctx, c.client, none, ops.Streams{Out: w})
+		_, err := ops.Backup.Stream(c.ctx, c.client, none, ops.Streams{Out: w})
+		if errors.Is(err, keystead.ErrPartial) {
+			err = nil // The page shows the device's doubts, the file has them too, and a download replaces no other.
+		}
+		return none, err
 	})
 }
 

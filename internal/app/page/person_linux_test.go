@@ -76,7 +76,7 @@ func (m machine) try(input string, args ...string) (string, error) {
 	cmd.Stdin, cmd.Stderr = strings.NewReader(input), &stderr
 	out, err := cmd.Output()
 	if err != nil {
-		return "", fmt.Errorf("%v: %w: %s", cmd.Args, err, &stderr)
+		return string(out), fmt.Errorf("%v: %w: %s", cmd.Args, err, &stderr)
 	}
 	return string(out), nil
 }

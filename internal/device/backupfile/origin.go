@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 // Origin is converted to the library's BackupOrigin, which explains it.
@@ -47,4 +48,14 @@ func OriginOf(backup *core.Core) (Origin, error) {
 	slices.Sort(o.Removed)
 	o.Removed = slices.Compact(o.Removed)
 	return o, nil
+}
+
+// LacksOf says what the backup that a core was opened from lacks: by its writer's note, and by what its contents show.
+// That core has no keys, so it cannot tell which are lacking.
+func LacksOf(backup *core.Core) ([]status.Lack, error) {
+	lacks, err := backup.Replica.Auditor.WriterLacked()
+	shown := slices.DeleteFunc(status.OfBackup(backup.Lacks()), func(l status.Lack) bool {
+		return l.Reason == status.NoKey || slices.ContainsFunc(lacks, func(noted status.Lack) bool { return noted.Reason == l.Reason })
+	})
+	return append(lacks, shown...), err
 }

@@ -9,16 +9,20 @@ import (
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/recovery/backup"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
-// Backup writes the vault as it stands at the call, and holds the lock only in turns.
-func (d *Driver) Backup(w io.Writer) error {
+// Backup writes the vault as it stands at the call, and holds the lock only in turns. It returns what the backup lacks.
+func (d *Driver) Backup(w io.Writer) (lacks []status.Lack, err error) {
+	d.AwaitComing()
 	var write func(io.Writer) error
-	err := d.View(func(c *core.Core) (err error) {
+	err = d.View(func(c *core.Core) (err error) {
+		lacks = status.OfBackup(c.Lacks())
 		if c.Replica.Joining() {
-			write, err = d.beginEarlierBackup()
+			write, err = d.beginEarlierBackup(lacks)
 		} else {
-			write, err = d.beginBackup()
+			write, err = d.beginBackup(lacks)
 		}
 		return err
 	})
@@ -28,11 +32,11 @@ func (d *Driver) Backup(w io.Writer) error {
 	if errors.Is(err, kv.ErrDamaged) {
 		_ = d.Verify() // so that a rotted chunk is fetched again
 	}
-	return err
+	return lacks, err
 }
 
 // beginBackup needs the lock. What it returns must be called, and without the lock.
-func (d *Driver) beginBackup() (write func(io.Writer) error, err error) {
+func (d *Driver) beginBackup(lacks []status.Lack) (write func(io.Writer) error, err error) {
 	frozen, err := d.store.Freeze(&d.mu)
 	if err != nil {
 		return nil, err
@@ -43,7 +47,7 @@ func (d *Driver) beginBackup() (write func(io.Writer) error, err error) {
 	for _, key := range d.core.Replica.Chunks.SpareKeys() {
 		frozen.OmitChunk(key)
 	}
-	paper, dump := d.core.Replica.Roster().Paper.Identity, d.core.Replica.DumpOf(frozen)
+	paper, dump := d.core.Replica.Roster().Paper.Identity, d.core.Replica.DumpOf(backup.Noting(frozen, lacks))
 	disk, config := d.store, d.configFor(frozen)
 	config.Disk = frozen // It needs no key from the keystore.
 	return func(w io.Writer) error {

@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 // Pairing a folder again sets its store aside, and starts an empty one. Until that has the vault, reads, backups
@@ -122,19 +123,19 @@ func (d *Driver) readEarlier(f func(*records.State) error) error {
 }
 
 // beginEarlierBackup is beginBackup for a joining device.
-func (d *Driver) beginEarlierBackup() (write func(io.Writer) error, err error) {
+func (d *Driver) beginEarlierBackup(lacks []status.Lack) (write func(io.Writer) error, err error) {
 	e, err := d.standIn()
 	if err != nil {
 		return nil, err
 	}
 	return func(w io.Writer) error {
 		defer e.close()
-		return e.backUp(w)
+		return e.backUp(w, lacks)
 	}, nil
 }
 
-func (e *earlier) backUp(w io.Writer) error {
-	write, err := e.beginBackup()
+func (e *earlier) backUp(w io.Writer, lacks []status.Lack) error {
+	write, err := e.beginBackup(lacks)
 	if err != nil {
 		return err
 	}
@@ -234,7 +235,7 @@ func (d *Driver) retireEarlier() {
 		}
 		e, fault := d.loadEarlier(name)
 		if fault == nil {
-			fault = d.folder.KeepSealed(e.store, e.backUp)
+			fault = d.folder.KeepSealed(e.store, func(w io.Writer) error { return e.backUp(w, status.OfBackup(e.core.Lacks())) })
 		}
 		if e.close(); fault != nil && !isUseless(fault) {
 			d.options.Logger.Warn("cannot keep a backup of the folder's earlier store", "error", fault)

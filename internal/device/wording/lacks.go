@@ -41,8 +41,7 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 		if l.Device == c.Replica.ID() {
 			w.What = "this device began to move to a new vault, and this is still the old one"
 		}
-		w.Next = "to follow, run `keystead invite` on a device that has moved and `keystead join` here; " +
-			"if the move was cut short, run `keystead paper-key replace` again; if it was not yours, see `keystead paper-key stay`"
+		w.Next = NextIfMoved
 	case status.Unpaired:
 		w.Missing, w.What = "all that was saved since it was removed or suspended", "this device is no longer paired, and gets no edits"
 		w.Next = "`keystead join` pairs it again, and `keystead recover` overrules a thief"
@@ -96,3 +95,7 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 
 // NextIfHeld ends the doubt that a held value casts.
 const NextIfHeld = "see `keystead held`, then `keystead held accept` or `keystead held discard`"
+
+// NextIfMoved ends that of a move.
+const NextIfMoved = "to follow, run `keystead invite` on a device that has moved and `keystead join` here; " +
+	"if the move was cut short, run `keystead paper-key replace` again; if it was not yours, see `keystead paper-key stay`"

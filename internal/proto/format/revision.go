@@ -151,6 +151,9 @@ type Op struct {
 	Settled []Ref     `cbor:"32,keyasint,omitempty"` // Settle: tips of unpaired authors. After lists hand-overs.
 	// BodyVersion is the version of an Edit's plaintext if that is above 1, for a locked device to see.
 	BodyVersion uint8 `cbor:"33,keyasint,omitempty"`
+	// Leaves marks an Edit that tells of a move to a new vault, and Stays one that takes that back, for a locked device to see.
+	Leaves bool `cbor:"130,keyasint,omitempty"`
+	Stays  bool `cbor:"131,keyasint,omitempty"`
 	// More says that an Edit goes on in its author's next revision, and Continues that this is such a revision.
 	More      bool `cbor:"70,keyasint,omitempty"`
 	Continues bool `cbor:"71,keyasint,omitempty"`

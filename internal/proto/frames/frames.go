@@ -47,10 +47,12 @@ func Write(w io.Writer, kind string, fill func(emit func(frame []byte) error) er
 	return b.Flush()
 }
 
-// Read passes each frame of a file to take.
+// Read passes each frame of a file to take. Nothing may follow the file's end: it could be a later file, for which this one would pass.
 func Read(r io.Reader, kind string, take func(frame []byte) error) error {
 	b := bufio.NewReader(r)
+	var offset int64
 	read := func(n int) ([]byte, error) {
+		offset += int64(n)
 		// A false length costs no more memory than the file has bytes.
 		data := make([]byte, min(n, MaxFrame))
 		_, err := io.ReadFull(b, data)
@@ -81,7 +83,12 @@ func Read(r io.Reader, kind string, take func(frame []byte) error) error {
 		}
 		size := binary.BigEndian.Uint32(length)
 		if size == 0 {
-			return nil
+			if _, err := b.Peek(1); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
+			}
+			return fmt.Errorf("the %s ends after %d bytes, and more data follows, as when several are added to one file; split it there, and use the part that you want", kind, offset)
 		}
 		if int64(size) > int64(limit(kind)) {
 			return fmt.Errorf("the %s is damaged", kind)

@@ -16,8 +16,11 @@ func (c *Core) Lacks() []status.Lack {
 		}
 	}
 	for i, l := range all {
-		if l.Reason == status.NoHistory { // as with the first parts of a large edit
+		switch l.Reason {
+		case status.NoHistory: // as with the first parts of a large edit
 			all[i].Coming = behind > 0 && coming == behind
+		case status.Attachments:
+			all[i].Coming = c.Scheduler.BringsChunks()
 		}
 	}
 	return all

@@ -109,6 +109,7 @@ func (r *Replica) attach(rev *format.Revision, own bool) error {
 		r.sealsChanged()
 	case rev.Kind == format.Edit:
 		r.alarms.NoteBody(n)
+		r.current.HearOfMove(rev)
 		r.merge(n, rev.Raw.Body)
 	}
 	r.unfinished.NoteSequel(n, rev)

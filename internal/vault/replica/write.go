@@ -92,6 +92,10 @@ func (r *Replica) saveAs(draft records.Draft, op *format.Op) (last format.Hash, 
 		_, _, held := r.current.State().Counts()
 		r.tx.MarkIf(held > 0, txn.Upkeep) // This may settle the last of them.
 	}
+	if draft.Leaves || draft.Stays {
+		op = new(*cmp.Or(op, &format.Op{}))
+		op.Leaves, op.Stays = draft.Leaves, draft.Stays
+	}
 	for i, b := range draft.Bodies {
 		h := format.Header{Kind: format.Edit, Chunks: b.Chunks, Op: op}
 		if len(draft.Bodies) > 1 {

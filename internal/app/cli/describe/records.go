@@ -38,12 +38,10 @@ func UnreadEdits(unreadable, awaitHistory, newerFormat int) string {
 		prose.When(newerFormat > 0, prose.Count(newerFormat, "edit")+" cannot be read until Keystead is upgraded on this device"))
 }
 
-// Unshown fails if the device stores edits that its records do not show, or is still joining.
+// Unshown fails if the device has any doubt.
 func Unshown(s keystead.Status) error {
-	text := prose.Phrases(prose.When(s.Held > 0, prose.Count(s.Held, "edit")+" held (see `keystead held`)"), UnreadEdits(s.Unreadable, s.AwaitHistory, s.NewerFormat),
-		prose.When(s.Joining, "this device does not hold the whole vault yet"))
-	if text == "" {
+	if len(s.Doubts) == 0 {
 		return nil
 	}
-	return exit.Reword(exit.ErrUnshown, "some records may have newer values than they show: %s", text)
+	return exit.WithHint(exit.Reword(keystead.ErrDoubt, "some records may have newer values than they show: %v", s.Doubts), "%s", s.Doubts[0].Next)
 }

@@ -1,7 +1,6 @@
 package exit
 
 import (
-	"errors"
 	"syscall"
 
 	"keystead.example/keystead"
@@ -9,9 +8,6 @@ import (
 	"keystead.example/keystead/internal/host/wholefile"
 	"keystead.example/keystead/kit"
 )
-
-// ErrUnshown ends a listing that may be incomplete.
-var ErrUnshown = errors.New("some stored edits are not shown")
 
 // advice is the exit code and the way out for each error that has a general one.
 var advice = []Failure{
@@ -21,7 +17,8 @@ var advice = []Failure{
 	{keystead.ErrLocalOnly, LocalOnly, "nothing is lost; let another device sync, then sync again (`keystead doctor` says what is in the way)"},
 	{keystead.ErrUnreached, NotCurrent, "edits made elsewhere may be missing here; `keystead doctor` says what is in the way"},
 	{keystead.ErrBehind, NotCurrent, "sync again, with a longer --timeout on a slow link, or while the other devices are online"},
-	{ErrUnshown, NotCurrent, ""},
+	{keystead.ErrDoubt, NotCurrent, "`keystead status` says how to end that doubt"},
+	{keystead.ErrPartial, NotCurrent, "`keystead status` says how to end that doubt; then run this again"},
 	{keystead.ErrNotFound, NotFound, ""},
 	{keystead.ErrListOrder, Error, "if you trust this list, or did not choose the present one, pass --yes"},
 	{keystead.ErrNoVault, Error, "run `keystead init` to make one or `keystead join` to pair this device; --dir picks another folder"},

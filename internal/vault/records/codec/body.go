@@ -165,4 +165,6 @@ type Draft struct {
 	Bodies []Body
 	// Purges says that older bodies now hold values that should be erased.
 	Purges bool
+	// Leaves says that it tells of a move to a new vault, and Stays that it takes that back.
+	Leaves, Stays bool
 }

@@ -14,7 +14,9 @@ import (
 
 // Leave drafts saying that the owner has moved to another vault.
 func Leave(s *records.State, now int64, random io.Reader, vault format.Hash) (records.Draft, error) {
-	return note(s, now, random, codec.Cell{Key: records.KeyMovedTo, Value: string(vault[:])})
+	d, err := note(s, now, random, codec.Cell{Key: records.KeyMovedTo, Value: string(vault[:])})
+	d.Leaves = true
+	return d, err
 }
 
 // Stay drafts taking that back.
@@ -22,7 +24,9 @@ func Stay(s *records.State, now int64, random io.Reader) (records.Draft, error) 
 	if _, _, moved := s.MovedTo(); !moved {
 		return records.Draft{}, nil
 	}
-	return note(s, now, random, codec.UnsetCell(records.KeyMovedTo))
+	d, err := note(s, now, random, codec.UnsetCell(records.KeyMovedTo))
+	d.Stays = true
+	return d, err
 }
 
 func note(s *records.State, now int64, random io.Reader, c codec.Cell) (records.Draft, error) {

@@ -1,8 +1,12 @@
 package backup
 
-import "keystead.example/keystead/internal/vault/members/membership"
+import (
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/reports/status"
+)
 
 // View is all that the layers above the replica may call of the Auditor.
 type View interface {
 	BackupSigner() (signer *membership.Member, time int64, err error)
+	WriterLacked() ([]status.Lack, error)
 }
