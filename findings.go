@@ -2,6 +2,7 @@ package keystead
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -193,11 +194,12 @@ type Check struct {
 	Remedy Remedy `json:"remedy"`
 }
 
-// Doctor tries a round of sync and every path, and says what stands in the way.
+// Doctor tries a round of sync and every path, and says what stands in the way. Its check "sync" fails, with
+// the same words, whenever Sync does for more than a local-only edit.
 func (v *Vault) Doctor(ctx context.Context) []Check {
 	_ = v.driver.Acquire()
 	defer v.driver.Release(ctx)
-	doctor.TryRound(ctx, v.driver)
+	round := doctor.TryRound(ctx, v.driver)
 	damage := v.Verify()
 	s, err := v.Status()
 	if err != nil {
@@ -213,6 +215,7 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 			"see `keystead devices`", RemedyJoin),
 	}
 	checks = append(checks, lists.Map(doctor.CheckNetwork(ctx, v.driver), pathCheck)...)
+	checks = append(checks, syncCheck(round))
 	peers := 0
 	for _, d := range s.Devices {
 		if !d.Self && d.State == Paired {
@@ -236,6 +239,23 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 // is checked only when it is used. A rotted chunk is fetched again at the next sync.
 // It works while locked, and the vault waits meanwhile.
 func (v *Vault) Verify() error { return v.driver.Verify() }
+
+// syncCheck fails for any error of a round but that an edit is local-only, which the peers' checks show.
+func syncCheck(round error) Check {
+	check := Check{Name: "sync", Remedy: RemedySync}
+	switch {
+	case errors.Is(round, ErrUnreached):
+		check.Hint = "mend any server that fails here, or sync while the other device is online"
+	case errors.Is(round, ErrBehind):
+		check.Hint = "sync again, while the other devices are online; if that does not help, this network may cut off long transfers, so try another"
+	case round == nil || errors.Is(round, ErrLocalOnly):
+		return Check{Name: "sync", OK: true, Detail: "the other devices, or enough mailboxes, have answered"}
+	default:
+		check.Hint = "see `keystead status`"
+	}
+	check.Detail = round.Error()
+	return check
+}
 
 func pathCheck(c paths.Check) Check {
 	check := Check{Name: c.Name, OK: c.OK, Detail: c.Detail, Hint: c.Hint}

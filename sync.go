@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"slices"
 	"sync/atomic"
 
 	"keystead.example/keystead/internal/device/bundle"
@@ -26,15 +27,48 @@ func (v *Vault) NetworkChanged() { v.driver.NetworkChanged() }
 // Its error then matches each of these that holds:
 //
 //   - ErrLocalOnly: an edit is still on this device alone.
-//   - ErrUnreached: no other device answered, and the mailboxes do not speak for them. They do once all that answer in time
-//     have been read, and show word of each device that is not stale. A device with no peers and no servers has nobody to reach.
+//   - ErrUnreached: some other device has not answered, and too few mailboxes were read to be sure of what it has left.
+//     The error names them. A device with no peers and no servers has nobody to reach.
 //   - ErrBehind: the device knows of changes or attachments that it lacks or cannot read yet.
 //
-// A failed write ends the round with its error.
+// It waits for a server that it needs until that refuses or ctx ends, or with no deadline for 30 seconds.
+// A failed write ends the round with its error. LastSync says whom a success does not cover.
 func (v *Vault) Sync(ctx context.Context) error { return rounds.Sync(ctx, v.driver, false) }
 
 // ConnectAndSync is Connect and Sync in one round. Called apart, each would ask every server.
 func (v *Vault) ConnectAndSync(ctx context.Context) error { return rounds.Sync(ctx, v.driver, true) }
+
+// SyncReport is what a round has shown, beside its error.
+type SyncReport struct {
+	// Unheard names the devices whose news may be missing. After a success, those are stale or use no mailbox.
+	Unheard []string `json:"unheard"`
+	// Left is nil if no other device lacks an edit of this one's, or no mailbox is in use.
+	Left *Deposit `json:"left"`
+}
+
+// Deposit says how many mailboxes have this device's edits, or word of them. With the Needed number, no device
+// that lacks them can sync with success for as long as the mailboxes keep them.
+type Deposit struct {
+	Mailboxes int `json:"mailboxes"`
+	Needed    int `json:"needed"`
+}
+
+// LastSync reports on the latest round of Sync, ReceivePush or Doctor since the vault was opened. Before the first it is empty.
+func (v *Vault) LastSync() SyncReport {
+	report := SyncReport{Unheard: []string{}}
+	_ = v.driver.View(func(c *core.Core) error {
+		last := c.Scheduler.LastVerdict()
+		for _, peer := range slices.Concat(last.Missing, last.Excused) {
+			report.Unheard = append(report.Unheard, peer.Name)
+		}
+		if last.Left != nil {
+			report.Left = &Deposit{last.Left.Got, last.Left.Needed}
+		}
+		return nil
+	})
+	slices.Sort(report.Unheard)
+	return report
+}
 
 // Synced reports whether another paired device has verified an edit that is stored on
 // this one, and stored it with its attachments. A server's word never counts. It turns

@@ -19,6 +19,9 @@ func (v *Vault) ConnectAndSync(task *Task) error {
 	return coded(v.vault.ConnectAndSync(task.context()))
 }
 
+// LastSync returns a JSON object that says whom the latest round did not hear, and whether it left this device's edits for the others.
+func (v *Vault) LastSync() (string, error) { return asJSON(v.vault.LastSync(), nil) }
+
 // Synced reports whether another device has verified and stored an edit.
 func (v *Vault) Synced(edit string) bool { return v.vault.Synced(keystead.Edit(edit)) }
 

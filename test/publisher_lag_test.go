@@ -24,8 +24,12 @@ func (c *community) moveOn(devices ...*device) {
 
 func (c *community) takeTurns(devices ...*device) {
 	c.Helper()
-	for range 3 {
+	for turn := range 3 {
 		for _, d := range devices {
+			if turn == 0 {
+				_ = d.Sync(c.context(d)) // A peer that has yet to state this device's edition may be on one whose servers are gone.
+				continue
+			}
 			c.sync(d)
 		}
 	}

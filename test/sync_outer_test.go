@@ -32,13 +32,13 @@ func (w *world) takeTurns(devices ...*device) (err error) {
 	return err
 }
 
-func TestAnOuterMailboxSpeaksOnlyForAPeerThatUsesIt(t *testing.T) {
+func TestOuterMailboxesCarryEditsAndSpeakForNobody(t *testing.T) {
 	testrun.Long(t)
 	w, laptop, phone, six := onALongList(t)
 	w.refuse(laptop, six...)
 	w.refuse(phone, six...)
 	w.set(laptop, "bank", "old")
-	w.ok(w.takeTurns(laptop, phone))
+	w.is(w.takeTurns(laptop, phone), keystead.ErrUnreached) // The laptop may be back at the first six by now.
 	w.expect(phone, "bank", "old")
 
 	// Both are back at the first six, and then the phone alone loses them again.
@@ -48,11 +48,7 @@ func TestAnOuterMailboxSpeaksOnlyForAPeerThatUsesIt(t *testing.T) {
 	w.ok(w.takeTurns(laptop, phone))
 	w.refuse(phone, six...)
 	w.set(laptop, "bank", "new")
-	if err := w.takeTurns(laptop, phone); err == nil {
-		w.expect(phone, "bank", "new")
-	} else {
-		w.is(err, keystead.ErrUnreached)
-	}
+	w.is(w.takeTurns(laptop, phone), keystead.ErrUnreached)
 }
 
 func TestSyncFindsAnEditThatOnlyOuterMailboxesWouldTake(t *testing.T) {

@@ -183,11 +183,11 @@ func TestAPeerOnAListOutOfReachFailsSyncUntilItIsStale(t *testing.T) {
 	}
 	w.ok(laptop.ReplaceServers(newWorld(t, 1, 1).list))
 	w.converge(laptop, desktop)
-	w.ok(desktop.Sync(w.context(desktop)))
+	w.is(desktop.Sync(w.context(desktop)), keystead.ErrUnreached) // The laptop's answer says nothing of the tablet.
 	w.ok(desktop.Close())
 	clock := w.shiftClock(laptop)
 	w.leaveNews(tablet)
-	if err := laptop.Sync(w.context(laptop)); !errors.Is(err, keystead.ErrUnreached) || !strings.Contains(err.Error(), `by "d2" (`) {
+	if err := laptop.Sync(w.context(laptop)); !errors.Is(err, keystead.ErrUnreached) || !strings.Contains(err.Error(), `no word from "d2"`) || !strings.Contains(err.Error(), "earlier list") {
 		t.Fatalf("Sync does not name the device that is left on the old list: %v", err)
 	}
 	clock.Store(int64(4 * 24 * time.Hour))

@@ -25,7 +25,7 @@ func hindered(t *testing.T, hinder func(context.Context) error) (w *world, lapto
 // hinderedAmong is hindered for a vault of so many devices. The others are offline too.
 func hinderedAmong(t *testing.T, devices int, hinder func(context.Context) error) (w *world, laptop, phone *device) {
 	t.Parallel()
-	w = newWorld(t, 1, 5)
+	w = newWorld(t, 1, 6)
 	all := w.fleet(devices)
 	laptop, phone = all[0], all[1]
 	usual := w.mailboxesOf(laptop, 3)
@@ -192,11 +192,6 @@ func TestAHungMailboxCostsASyncItsWaitAndNoMore(t *testing.T) {
 	}
 	w.reopen(phone)
 	w.leaveNews(laptop)
-	// A round that is cut off before the wait is over has not read all that might answer.
-	short, cancel := context.WithTimeout(w.context(phone), time.Second)
-	defer cancel()
-	w.is(phone.Sync(short), keystead.ErrUnreached)
-	w.reopen(phone)
 	ctx := w.context(phone)
 	w.ok(phone.Sync(ctx))
 	w.ok(ctx.Err())

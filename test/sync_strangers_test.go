@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead"
 	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/testrun"
 )
@@ -45,12 +46,13 @@ func TestOneSyncMeetsAStrangerBesideSilentMailboxes(t *testing.T) {
 			ctx, cancel := context.WithTimeout(w.context(phone), c.timeout)
 			defer cancel()
 			err := phone.Sync(ctx)
-			if c.timeout < time.Minute {
+			w.is(err, keystead.ErrUnreached) // The earlier identities do not answer, and a mailbox of two is unread.
+			_, err = phone.Get("bank")
+			if c.timeout < 20*time.Second {
 				// Its deadline must not shorten the wait, or a removed device would be met before word of that has come.
 				knownbug.Shows(t, "W2-a-short-sync-never-meets-a-stranger", err)
 				return
 			}
-			w.ok(err)
 			w.expect(phone, "bank", "new")
 		})
 	}

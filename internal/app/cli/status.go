@@ -57,13 +57,18 @@ func (a *app) status() (keystead.Status, error) {
 	return ask(a, ops.Status)
 }
 
-func (a *app) printStatusJSON(s keystead.Status) error {
-	return a.printJSON(struct {
-		keystead.Status
-		Daemon     bool `json:"daemon"`
-		ErasedDays int  `json:"erased_days"`
-	}{s, a.client.ViaDaemon(), a.erasedDays()})
+// statusJSON is a status with what only the command knows.
+type statusJSON struct {
+	keystead.Status
+	Daemon     bool `json:"daemon"`
+	ErasedDays int  `json:"erased_days"`
 }
+
+func (a *app) statusJSON(s keystead.Status) statusJSON {
+	return statusJSON{s, a.client.ViaDaemon(), a.erasedDays()}
+}
+
+func (a *app) printStatusJSON(s keystead.Status) error { return a.printJSON(a.statusJSON(s)) }
 
 // erasedDays returns for how many more days the paper key can bring back something erased.
 func (a *app) erasedDays() int {

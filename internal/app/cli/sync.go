@@ -2,9 +2,11 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -23,40 +25,88 @@ import (
 
 func (a *app) syncCmd() *cobra.Command {
 	var timeout time.Duration
-	cmd := a.command("sync", "Do one round by every path; exit 0 when this device is in step", 0, 0, func([]string) error {
+	cmd := a.command("sync", "Do one round by every path; exit 0 if nothing is local-only or left for this device", 0, 0, func([]string) error {
 		if timeout <= 0 {
 			return exit.Usagef("--timeout must be more than zero")
 		}
-		if err := a.goOnline(daemon.Syncing); err != nil {
-			return err
-		}
-		go words.List() // for the head's fingerprint
-		p := progress.Start("syncing")
-		deadline := time.Now().Add(timeout)
-		_, verdict := call(a, ops.Sync, deadline)
-		p.Stop()
-		if time.Now().After(deadline) {
-			console.Warn("the round was not over after %v", timeout)
-		}
-		if verdict != nil && !fellShort(verdict) {
-			return fmt.Errorf("sync: %w", verdict)
-		}
-		status, err := a.status()
-		if err != nil {
-			return err
-		}
-		a.warnIfUnreached(status.Paths)
-		if a.json {
-			err = a.printStatusJSON(status)
-		} else {
-			a.printDevices(status)
-			a.printWaiting(status)
-		}
-		return errors.Join(err, shortfall(verdict, status))
+		return a.sync(timeout)
 	})
 	cmd.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "give up after this long")
 	a.settings.Register(cmd, networkSettings...)
 	return cmd
+}
+
+// Another process that has the vault gets reportTime after a sync's timeout to say how that went, and leastHostTime in all.
+const reportTime, leastHostTime = 750 * time.Millisecond, 3 * time.Second
+
+func (a *app) sync(timeout time.Duration) error {
+	deadline := time.Now().Add(timeout)
+	var giveUp context.CancelCauseFunc
+	a.ctx, giveUp = context.WithCancelCause(a.ctx)
+	silent := exit.WithHint(exit.Reword(keystead.ErrUnreached, "sync: the daemon or command that has the vault open did not answer within %v", timeout),
+		"edits made elsewhere may be missing here; resume or restart it, and sync again")
+	limit := time.AfterFunc(max(timeout+reportTime, leastHostTime), func() { giveUp(silent) })
+	var verdict error
+	err := a.goOnline(daemon.Syncing)
+	if err == nil {
+		if a.client.Hosting() {
+			limit.Stop()
+		}
+		go words.List() // for the head's fingerprint
+		p := progress.Start("syncing")
+		_, verdict = call(a, ops.Sync, deadline)
+		if p.Stop(); time.Now().After(deadline) {
+			console.Warn("the round was not over after %v", timeout)
+		}
+		err = a.reportSync(verdict)
+	}
+	switch {
+	case !errors.Is(err, context.Canceled) || !errors.Is(context.Cause(a.ctx), keystead.ErrUnreached):
+		return err
+	case fellShort(verdict):
+		return verdict
+	}
+	return silent
+}
+
+// reportSync prints how a round has left the device, and returns the command's error.
+func (a *app) reportSync(verdict error) error {
+	if verdict != nil && !fellShort(verdict) {
+		return fmt.Errorf("sync: %w", verdict)
+	}
+	report, err := ask(a, ops.LastSync)
+	if err != nil {
+		return err
+	}
+	status, err := a.status()
+	if err != nil {
+		return err
+	}
+	for i, d := range status.Devices {
+		status.Devices[i].Current = d.Current && (d.Self || !slices.Contains(report.Unheard, d.Name))
+	}
+	a.warnIfUnreached(status.Paths)
+	if len(report.Unheard) > 0 && !errors.Is(verdict, keystead.ErrUnreached) {
+		console.Warn("no word from %s: edits made there may be missing here", describe.QuotedNames(report.Unheard))
+	}
+	left := report.Left
+	if left != nil && left.Mailboxes < left.Needed {
+		console.Warn("this device's edits reached too few mailboxes (%d of the %d needed), so another device may sync without them; sync here again",
+			left.Mailboxes, left.Needed)
+	}
+	if a.json {
+		err = a.printJSON(struct {
+			statusJSON
+			keystead.SyncReport
+		}{a.statusJSON(status), report})
+	} else {
+		a.printDevices(status)
+		if left != nil && left.Mailboxes >= left.Needed {
+			a.line("edits left for the others in %d mailbox%s", left.Mailboxes, prose.When(left.Mailboxes > 1, "es"))
+		}
+		a.printWaiting(status)
+	}
+	return errors.Join(err, shortfall(verdict, status))
 }
 
 // fellShort reports whether a round's error is only that it left the device out of step.
@@ -154,7 +204,7 @@ func (a *app) doctorCmd() *cobra.Command {
 		}
 		return nil
 	})
-	cmd.Flags().DurationVar(&timeout, "timeout", 15*time.Second, "give up after this long")
+	cmd.Flags().DurationVar(&timeout, "timeout", 30*time.Second, "give up after this long")
 	a.settings.Register(cmd, networkSettings...)
 	return cmd
 }

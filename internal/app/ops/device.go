@@ -68,6 +68,7 @@ var (
 	Sync = round("sync", WorksLocked, func(v *vault, ctx context.Context) (None, error) {
 		return None{}, v.ConnectAndSync(ctx)
 	})
+	LastSync    = method("last-sync", WorksLocked, func(v *vault, _ None) (keystead.SyncReport, error) { return v.LastSync(), nil })
 	WriteBundle = Define("write-bundle", WorksLocked, func(_ context.Context, s Session, all bool) (None, error) {
 		return None{}, s.Vault.WriteBundle(s.Stream, all)
 	})

@@ -13,12 +13,20 @@ import (
 	"keystead.example/keystead/internal/vault/replica"
 )
 
-// TryRound syncs for a few seconds, so that the status is fresh.
-func TryRound(ctx context.Context, d *driver.Driver) {
-	round, cancel := context.WithTimeout(ctx, 5*time.Second)
+// longestRound is what the round has if the diagnosis has no deadline.
+const longestRound = 15 * time.Second
+
+// TryRound syncs, so that the status is fresh, and returns what Sync does. It leaves half of the time to the other checks.
+func TryRound(ctx context.Context, d *driver.Driver) error {
+	allowed := longestRound
+	if deadline, ok := ctx.Deadline(); ok {
+		allowed = time.Until(deadline) / 2
+	}
+	round, cancel := context.WithTimeout(ctx, allowed)
 	defer cancel()
-	_ = rounds.Sync(round, d, false) // What went wrong shows in the status.
+	err := rounds.Sync(round, d, false)
 	awaitLaggards(round, d)
+	return err
 }
 
 // awaitLaggards gives the peers that seem to differ more time than a round does. One on a busy machine

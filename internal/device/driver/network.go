@@ -99,7 +99,9 @@ func (d *Driver) handle(e paths.Event) {
 		welcome, _ := e.Message.(*wire.Welcome)
 		d.core.Scheduler.Up(e.Path, welcome)
 	case e.Down:
-		d.core.Scheduler.Down(e.Path)
+		if d.core.Scheduler.Down(e.Path); e.Refused {
+			d.core.Scheduler.Refused(e.Path)
+		}
 	case e.Moved:
 		d.core.Scheduler.Leased(e.Path, e.Leased)
 	case e.Missed:

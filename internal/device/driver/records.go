@@ -77,14 +77,18 @@ func (d *Driver) Write(f func(s *records.State, now int64) (records.Draft, error
 }
 
 // AwaitRecords has a large vault's records merged, without holding the lock meanwhile.
-func (d *Driver) AwaitRecords() {
-	_ = d.Await(context.Background(), func(c *core.Core) bool {
+func (d *Driver) AwaitRecords() { d.AwaitRecordsUntil(context.Background()) }
+
+// AwaitRecordsUntil is AwaitRecords that ends with ctx, and reports whether they are merged.
+func (d *Driver) AwaitRecordsUntil(ctx context.Context) bool {
+	err := d.Await(ctx, func(c *core.Core) bool {
 		if !c.Replica.Aside.AwaitsRecords() || d.CurrentFault() != nil {
 			return true
 		}
 		d.workAside()
 		return false
 	})
+	return err == nil
 }
 
 // Glance is as in package replica.

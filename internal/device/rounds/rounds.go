@@ -14,6 +14,8 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/sync/schedule"
+	"keystead.example/keystead/internal/sync/tally"
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -23,20 +25,18 @@ const (
 	localSearch = 200 * time.Millisecond
 	// It waits for knockWait at a configured address, and for linkWait if a device answers there.
 	knockWait, linkWait = 2 * time.Second, 10 * time.Second
-	// It waits for redialWait after connections from before it have turned out to be dead.
-	redialWait = 5 * time.Second
-	// It waits for lateWait on a mailbox that is connected and has not answered, if nobody else has.
-	lateWait = 18 * time.Second
+	// Without a deadline, it waits for longestWait on the answers that it needs.
+	longestWait = 30 * time.Second
 	// A pairing waits for slotWait on the mailboxes.
 	slotWait = 2 * time.Second
 	// editionWait is how long a Sync that has reached someone waits for the publisher too.
 	editionWait = 3 * time.Second
 )
 
-// round is how things stood when a Sync began.
+// round is one Sync, and how things stood when it began.
 type round struct {
+	*schedule.Inquiry
 	core    *core.Core
-	answers uint64
 	servers *serverlist.List
 	open    paths.Connections
 }
@@ -46,21 +46,21 @@ func Sync(ctx context.Context, d *driver.Driver, stay bool) error {
 	defer d.Release(ctx)
 	var r round
 	err := d.AcquireNow(stay, func() {
-		r = round{d.Core(), d.Core().Scheduler.TellingAnswers(), d.Replica().Editions.Servers(), nil}
+		r = round{d.Core().Scheduler.Inquire(), d.Core(), d.Replica().Editions.Servers(), nil}
 		if d.Paths() != nil {
 			r.open = d.Paths().Connections()
 		}
-		r.core.Scheduler.Refresh(true)
 	})
-	if err == nil {
-		defer hurryPaths(d)()
-		err = finishRound(ctx, d, r.core)
+	if r.Inquiry != nil {
+		defer func() { _ = d.View(func(*core.Core) error { r.End(); return d.Flush() }) }()
 	}
-	if err == nil && awaitSomebody(ctx, d, r) {
-		err = repeatRound(ctx, d, r)
+	if err == nil {
+		defer hurryPaths(ctx, d)()
+		err = r.hearOut(ctx, d)
 	}
 	if err == nil && r.servers.Followed() && awaitEdition(ctx, d, r) {
-		err = repeatRound(ctx, d, r)
+		askAgain(d)
+		err = r.hearOut(ctx, d)
 	}
 	if err == nil {
 		d.Pusher().WakePeers(ctx)
@@ -68,7 +68,7 @@ func Sync(ctx context.Context, d *driver.Driver, stay bool) error {
 	if err != nil && !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
-	d.AwaitRecords()
+	merged := d.AwaitRecordsUntil(ctx)
 	return d.View(func(c *core.Core) error {
 		switch {
 		case c != r.core:
@@ -78,44 +78,58 @@ func Sync(ctx context.Context, d *driver.Driver, stay bool) error {
 		case c.Replica.Roster().Get(c.Replica.ID()).Standing() != membership.Paired:
 			return replica.ErrNotPaired
 		}
-		return verdict(d, r)
+		return r.verdict(merged)
 	})
 }
 
-// hurryPaths has silent mailboxes dialled in time for a round, until done is called.
-func hurryPaths(d *driver.Driver) (done func()) {
+// hurryPaths has every path that is down tried again, and silent ones dialled soon, until done is called.
+func hurryPaths(ctx context.Context, d *driver.Driver) (done func()) {
 	done = func() {}
+	deadline, _ := ctx.Deadline()
 	_ = d.View(func(*core.Core) error {
 		if d.Paths() != nil {
-			done = d.Paths().Hurry()
+			done = d.Paths().Hurry(deadline)
 		}
 		return nil
 	})
 	return done
 }
 
-// awaitSomebody gives a round that has reached nobody a while longer, and reports whether there was a reason to.
-// A round ends sooner than a silent connection is given up, and sooner than a mailbox with a busy disk or a third name server may answer.
-func awaitSomebody(ctx context.Context, d *driver.Driver, r round) bool {
-	over := func(c *core.Core) bool { return c != r.core || reached(d, r) }
-	done, late := true, false
-	_ = d.View(func(c *core.Core) error {
-		done, late = over(c), c.Scheduler.AwaitsMailbox() || d.Paths() != nil && d.Paths().AwaitsNames()
-		return nil
-	})
-	if done {
-		return false
+// hearOut lets the round end, and then waits for as long as its verdict may yet get an answer that it needs.
+func (r round) hearOut(ctx context.Context, d *driver.Driver) error {
+	patience := ctx
+	if _, limited := ctx.Deadline(); !limited {
+		var cancel context.CancelFunc
+		patience, cancel = context.WithTimeout(ctx, longestWait)
+		defer cancel()
 	}
-	wait := lateWait
-	if r.open.Verify(ctx) {
-		wait = redialWait
-	} else if !late {
-		return false
+	var v tally.Verdict
+	settled := func(c *core.Core) bool {
+		if v = (tally.Verdict{Heard: true}); c == r.core {
+			v = r.Verdict()
+		}
+		return !v.Waiting
 	}
-	ctx, cancel := context.WithTimeout(ctx, wait)
-	defer cancel()
-	_ = d.Await(ctx, over)
-	return true
+	for unverified := r.open; ; {
+		if err := finishRound(ctx, d, r.core); err != nil {
+			return err
+		}
+		_ = d.View(func(c *core.Core) error { settled(c); return nil })
+		lost := false
+		if !v.Reached() && !v.Waiting {
+			// A relay with nobody on it is as silent as a connection that has died.
+			lost, unverified = unverified.Verify(patience), nil
+		}
+		if !v.Waiting && !lost {
+			return nil
+		}
+		if d.Await(patience, settled) != nil || patience.Err() != nil {
+			return ctx.Err()
+		}
+		if !v.Reached() {
+			askAgain(d) // A relay that has opened only now may have the peers, who need time to answer.
+		}
+	}
 }
 
 // AwaitSlots gives a device that has just been paired, or has paired another, time to leave word in its mailboxes.
@@ -126,9 +140,8 @@ func AwaitSlots(ctx context.Context, d *driver.Driver) {
 	_ = d.Await(ctx, func(c *core.Core) bool { return !c.Scheduler.LacksSlot() })
 }
 
-func repeatRound(ctx context.Context, d *driver.Driver, r round) error {
+func askAgain(d *driver.Driver) {
 	_ = d.Do(func(c *core.Core) error { c.Scheduler.Refresh(true); return nil })
-	return finishRound(ctx, d, r.core)
 }
 
 // finishRound waits for the servers, and then looks on the local network and at the configured

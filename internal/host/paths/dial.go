@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"net/netip"
 	"time"
 
 	"keystead.example/keystead/internal/host/transport"
@@ -74,7 +73,7 @@ func (r *route) open(ctx context.Context, dialer transport.Dialer) (conn *transp
 func (r *route) connect(ctx context.Context, network, addr string) (net.Conn, error) {
 	dial := r.m.config.Dial
 	if dial == nil {
-		addrs, err := r.lookUp(ctx, addr)
+		addrs, err := transport.LookUp(ctx, addr)
 		if err != nil {
 			return nil, err
 		}
@@ -83,15 +82,17 @@ func (r *route) connect(ctx context.Context, network, addr string) (net.Conn, er
 	m, began := r.m, time.Now()
 	m.mu.Lock()
 	deadline := began.Add(m.budget.ConnectWithin(began, &r.retry))
+	r.connecting = began
 	m.mu.Unlock()
 	limited, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	conn, err := dial(limited, network, addr)
+	m.mu.Lock()
+	r.connecting = time.Time{}
 	if now := time.Now(); now.Before(deadline) && ctx.Err() == nil {
-		m.mu.Lock()
 		m.budget.Answered(deadline, now.Sub(began))
-		m.mu.Unlock()
 	}
+	m.mu.Unlock()
 	if err == nil && !r.stillNeeded(ctx, time.Since(began)) {
 		return nil, errors.Join(ctx.Err(), conn.Close())
 	}
@@ -117,26 +118,6 @@ func (r *route) stillNeeded(ctx context.Context, took time.Duration) bool {
 	case <-time.After(wait):
 		return true
 	}
-}
-
-func (r *route) lookUp(ctx context.Context, addr string) ([]netip.AddrPort, error) {
-	began := time.Now()
-	r.slowName.Store(true)
-	addrs, err := transport.LookUp(ctx, addr)
-	r.slowName.Store(err == nil && time.Since(began) > briefConnect)
-	return addrs, err
-}
-
-// AwaitsNames reports whether a server's name is being looked up, or took long to find.
-func (m *Manager) AwaitsNames() bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, r := range m.routes {
-		if r.slowName.Load() {
-			return true
-		}
-	}
-	return false
 }
 
 // join sends Hello with the device's first messages, and waits for Welcome.

@@ -24,9 +24,15 @@ type line struct {
 	trouble    trouble
 	endsOutage bool // it is the first of its role to come up since they failed
 
-	events     []courier.Action
+	events     []event
 	delivering bool
 	downs      int // among events. Until those are handled, what is sent is meant for a path that has gone.
+}
+
+// event is what the courier has for the device. refused is as in Event.
+type event struct {
+	courier.Action
+	refused bool
 }
 
 // Keep sets the server paths to keep open.
@@ -79,7 +85,7 @@ func (m *Manager) step(own *line) {
 			continue
 		}
 		m.note(l, a)
-		if l.events = append(l.events, a); l != own && !l.delivering {
+		if l.events = append(l.events, event{a, a.Verb == courier.Down && isRefusal(l.err)}); l != own && !l.delivering {
 			l.delivering = true
 			m.wg.Go(func() {
 				parallel.GrowStack()
@@ -153,7 +159,7 @@ func (m *Manager) deliver(l *line) {
 		m.mu.Unlock()
 		if a.Verb != courier.Opening {
 			m.handle(Event{
-				Path: a.Path, Message: a.Message, Leased: a.Leased, Deafened: a.Verb == courier.Deafened,
+				Path: a.Path, Message: a.Message, Leased: a.Leased, Deafened: a.Verb == courier.Deafened, Refused: a.refused,
 				Up: a.Verb == courier.Up, Down: a.Verb == courier.Down, Moved: a.Verb == courier.Moved, Missed: a.Verb == courier.Missed,
 			})
 		} else if m.config.Opening != nil && m.ctx.Err() == nil {

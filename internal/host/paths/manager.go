@@ -64,6 +64,8 @@ type Event struct {
 	Message  wire.Message
 
 	Moved, Leased, Missed, Deafened bool
+	// Refused says that a Down is for an answer, such as a closed port, and not for silence or a lost connection.
+	Refused bool
 }
 
 // Info is the state of one path.
@@ -85,17 +87,18 @@ type Manager struct {
 	wg      sync.WaitGroup
 	carried atomic.Int64 // bytes of all sessions, which share the device's link
 
-	mu        sync.Mutex
-	closed    bool
-	changed   sync.Cond // the courier has acted, or a line's events have been handled
-	courier   *courier.Courier
-	timer     *time.Timer // for the courier
-	lines     map[wire.Path]*line
-	routes    map[wire.Path]*route
-	leaving   map[wire.Path]*route // given up, but with messages still to send
-	heartbeat *time.Timer
-	beatAt    int64 // carried, at the last heartbeat
-	budget    Budget
+	mu                 sync.Mutex
+	closed             bool
+	changed            sync.Cond // the courier has acted, or a line's events have been handled
+	courier            *courier.Courier
+	timer              *time.Timer // for the courier
+	lines              map[wire.Path]*line
+	routes             map[wire.Path]*route
+	leaving            map[wire.Path]*route // given up, but with messages still to send
+	heartbeat          *time.Timer
+	beatAt             int64 // carried, at the last heartbeat
+	budget             Budget
+	syncEnded, syncDue time.Time // when the latest sync ended, and had to
 
 	passes  *courier.Passes
 	tickets TicketStore
@@ -202,24 +205,12 @@ func (m *Manager) Info() []Info {
 	return all
 }
 
-// Hurry is Courier.Hurry.
-func (m *Manager) Hurry() (done func()) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	end := m.courier.Hurry()
-	m.step(nil)
-	return func() {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		end()
-	}
-}
-
 // Close gives queued messages a moment to leave and closes every path. When it
 // returns, Handle is not running and will not run again.
 func (m *Manager) Close() {
-	m.leaveServers()
-	ctx, cancel := context.WithTimeout(m.ctx, flushTime)
+	flush, deliver := m.leaveTimes()
+	m.leaveServers(deliver)
+	ctx, cancel := context.WithTimeout(m.ctx, flush)
 	defer cancel()
 	sessions := m.shut()
 	m.direct.Flush(ctx)
@@ -232,8 +223,8 @@ func (m *Manager) Close() {
 	m.saveTickets()
 }
 
-func (m *Manager) leaveServers() {
-	ctx, cancel := context.WithTimeout(m.ctx, deliverTime)
+func (m *Manager) leaveServers(within time.Duration) {
+	ctx, cancel := context.WithTimeout(m.ctx, within)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() {
 		m.mu.Lock()

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"keystead.example/keystead/internal/host/direct"
@@ -19,8 +18,7 @@ type route struct {
 	cancel context.CancelFunc
 	done   chan struct{}
 	hurry  chan time.Duration // asks for the next dial within this long
-
-	slowName atomic.Bool // its name is being looked up, or took long to find
+	now    chan struct{}      // asks for it at once, even if the server has asked for a wait
 
 	// Guarded by m.mu.
 	session *session
@@ -30,12 +28,14 @@ type route struct {
 	retry   Backoff
 	dialled time.Time          // when the latest dial began
 	abandon context.CancelFunc // ends that dial
+	// connecting is since when that has waited for the server's machine, or zero.
+	connecting time.Time
 }
 
 // startRoute needs m.mu.
 func (m *Manager) startRoute(path wire.Path) *route {
 	ctx, cancel := context.WithCancel(m.ctx)
-	r := &route{m: m, path: path, cancel: cancel, done: make(chan struct{}), hurry: make(chan time.Duration, 1)}
+	r := &route{m: m, path: path, cancel: cancel, done: make(chan struct{}), hurry: make(chan time.Duration, 1), now: make(chan struct{}, 1)}
 	previous := m.leaving[path]
 	m.wg.Go(func() {
 		if previous != nil {
@@ -70,6 +70,10 @@ func (r *route) run(ctx context.Context) {
 		since := time.Now()
 		s, err := r.dial(ctx)
 		if err == nil {
+			select {
+			case <-r.now: // This dial has served.
+			default:
+			}
 			err = r.serve(ctx, s)
 			since = time.Now()
 		} else if s == nil && ctx.Err() != nil {
@@ -77,6 +81,9 @@ func (r *route) run(ctx context.Context) {
 		}
 		delay := r.failed(err)
 		r.report(func(c *courier.Courier, _ *line) { c.Closed(r.path) })
+		if s != nil {
+			s.reported.Store(true)
+		}
 		// A dial that timed out has done its waiting, so the delay counts from its start.
 		asked := RetryAfter(err)
 		if cutShort := r.wait(ctx, asked, since.Add(delay)); !cutShort {
@@ -156,6 +163,8 @@ func (r *route) wait(ctx context.Context, asked time.Duration, due time.Time) (c
 		select {
 		case <-ctx.Done():
 			return true
+		case <-r.now:
+			return true
 		case <-timer.C:
 			return cutShort
 		case within := <-r.hurry:
@@ -174,5 +183,17 @@ func (r *route) redial(within time.Duration) {
 	select {
 	case r.hurry <- within:
 	default:
+	}
+}
+
+// redialNow also gives up a dial that the system now repeats only seldom. One that the server has taken goes on. It needs m.mu.
+func (r *route) redialNow() {
+	r.retry = Backoff{}
+	select {
+	case r.now <- struct{}{}:
+	default:
+	}
+	if !r.connecting.IsZero() && time.Since(r.connecting) > max(pingAfter, 2*r.m.budget.answerTook) {
+		r.abandon()
 	}
 }

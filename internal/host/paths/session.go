@@ -44,9 +44,10 @@ var (
 
 // session is one connection to a server, and the judge of whether it is alive.
 type session struct {
-	conn    *transport.Conn
-	outbox  *transport.Outbox
-	carried *atomic.Int64 // by all of the device's sessions
+	conn     *transport.Conn
+	outbox   *transport.Outbox
+	carried  *atomic.Int64 // by all of the device's sessions
+	reported atomic.Bool   // it has ended, and the device has been told
 
 	mu        sync.Mutex
 	err       error

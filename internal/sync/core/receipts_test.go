@@ -146,9 +146,10 @@ func TestADepositThatExpiresEarlySpeaksForNobody(t *testing.T) {
 	}
 	found := func(fastClock time.Duration) bool {
 		d[0].put("mail") // so that no earlier word of the peer's answers this round
-		d[0].Scheduler.Refresh(false)
-		box.open()
 		r.elapsed += time.Second
+		sync := d[0].Scheduler.Inquire()
+		defer sync.End()
+		box.open()
 		for _, s := range d[0].flush().Sends {
 			r.elapsed += fastClock // for the mailbox alone
 			reply := r.answer(box.Boxes, box.path, s.Message)
@@ -157,7 +158,8 @@ func TestADepositThatExpiresEarlySpeaksForNobody(t *testing.T) {
 			}
 		}
 		d[0].flush()
-		return len(d[0].Scheduler.Unfound()) == 0
+		peer := sync.Verdict().Missing[0] // The other mailbox is never read.
+		return peer.HasSlot && peer.Short.Got == 1
 	}
 	if deposit(1); !found(0) {
 		t.Fatal("a fresh deposit did not speak for its writer")

@@ -86,6 +86,8 @@ func (c *Courier) givenUp(l *line) bool {
 	from, wait := l.since, 3*l.patience()
 	if l.request == nil {
 		wait = min(wait, dialIdleBy)
+	} else if c.hurries > 0 && !isCheckIn(l.request) && least == dialBusyAfter {
+		least, wait = dialHurriedAfter, l.patience()
 	}
 	if l.timeouts < 2 { // Those have allowed for the queue already.
 		from = c.afterQueue(from)

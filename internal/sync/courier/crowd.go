@@ -23,10 +23,16 @@ func (p *Pass) answeredLast() bool {
 	return p.Ticket.Stamp != 0 && time.UnixMilli(int64(p.Ticket.Stamp)).Unix() <= p.UsedAt
 }
 
-// Hurry has no mailbox spared for its record, until done is called. A Sync gives one mailbox of several only two seconds,
-// and would otherwise succeed without one that a dial could have read.
+// Hurry tries every silent server again at once. Until done is called, none is spared for its record, and a read is soon
+// followed by a dial: a Sync gives a mailbox that it can do without only two seconds.
 func (c *Courier) Hurry() (done func()) {
+	c.tick()
 	c.hurries++
+	for _, l := range c.lines {
+		if !l.byConn && l.conn < opening && (!l.open || l.timeouts > 0) {
+			l.flight, l.timeouts, l.redialAt, l.tryAt = nil, 0, 0, c.now
+		}
+	}
 	return func() { c.hurries-- }
 }
 

@@ -167,9 +167,7 @@ func TestAFilteredMailboxIsReadBeforeARoundGivesItUp(t *testing.T) {
 	defer r.Hurry()()
 	r.step()
 	r.pass(roundWaits - trip/2)
-	var wrong error
 	if len(r.servers[1].answers) == 0 {
-		wrong = fmt.Errorf("at a round trip of %v, it has under half of one to spare", trip)
+		t.Errorf("at a round trip of %v, it has under half of one to spare", trip)
 	}
-	knownbug.Shows(t, "sync-gives-up-a-far-mailbox-without-udp", wrong)
 }

@@ -40,6 +40,8 @@ const (
 	// A server is dialled once two tries have had their time, but not before dialAfter. If datagrams are known to
 	// pass it is more likely busy, and a handshake would add to that, so it has dialBusyAfter.
 	dialAfter, dialBusyAfter = 300 * time.Millisecond, 1500 * time.Millisecond
+	// A read that the owner waits for has dialHurriedAfter, which leaves the round time for the dial.
+	dialHurriedAfter = 750 * time.Millisecond
 	// One that has only just answered is almost surely overloaded, and the dials of a crowd would keep it so. For what can wait it has
 	// dialCrowdedAfter, as far as that keeps the promise.
 	dialCrowdedAfter = 8 * time.Second

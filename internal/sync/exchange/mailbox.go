@@ -233,7 +233,7 @@ func (b *Mailbox) TakeAnswer(reply *wire.CheckedIn) (a Answer) {
 	replaced := sent.slot != nil && own != sent.slot.Mark()
 	a.Overtaken = replaced && !slices.Contains(b.x.deposited[b.path.Channel], own)
 	if sent.slot != nil && !replaced {
-		b.memory().WroteAt, b.memory().WrotePos = b.x.replica.Now(), sent.position
+		b.memory().WroteAt, b.memory().WrotePos, b.memory().Restarted = b.x.replica.Now(), sent.position, false
 		if sent.wordRolls != nil {
 			b.memory().WordRolls = *sent.wordRolls
 		}

@@ -127,6 +127,12 @@ func (b *Mailbox) keepReceipt(sent *request, r *wire.Receipt) (reset, peerLost b
 	}
 	earlier := memory.Foreign[:min(sent.foreign, len(memory.Foreign))]
 	reset, peerLost = lost(boxes.ForeignReceipt{Receipt: memory.Receipt, At: memory.At}), slices.ContainsFunc(earlier, lost)
+	for _, o := range append([]boxes.ForeignReceipt{{Receipt: memory.Receipt, At: memory.At}}, earlier...) {
+		if !r.Covers(&o.Receipt.Receipt) && x.replica.Since(o.At) < boxMemory {
+			memory.NoteSetback(&o.Receipt.Receipt, x.replica.Rollback.Counter()+1)
+		}
+	}
+	memory.Restarted = memory.Restarted || memory.At != 0 && memory.Receipt.Incarnation != r.Incarnation
 	if reset {
 		memory.Resets++
 		memory.Covered, memory.WroteAt = 0, 0

@@ -9,45 +9,38 @@ import (
 
 // This file says where peers that are away leave their news.
 
-// isAt reports whether a peer may be at a place, by its latest statement.
-func (p *place) isAt(peer *replica.Peer) bool { return p.mayBeHere == nil || p.mayBeHere(peer) }
+// joins reports whether a peer's news may be at a place, or the peer may look there for this device's. That is so where
+// its latest statement allows, and at home: either may have moved on, by a removal of which the other has not heard.
+func (p *place) joins(peer *replica.Peer) bool {
+	return p.mayBeHere == nil || p.lasting || p.mayBeHere(peer)
+}
 
-// keptUpBy returns the mailboxes in which a peer keeps its slot up to date. One in an outer mailbox
-// may be left from a visit of days ago, unless the peer's latest statement says that it has to go that far.
-func (p *place) keptUpBy(peer *replica.Peer) []int {
-	if ParseReach(peer.Stated.Reach).Mailboxes > mailboxDepth {
-		return p.mailboxes
+// Current returns the first six mailboxes of the current place.
+func (m *Map) Current() []int {
+	if len(m.places) == 0 {
+		return nil
 	}
-	return p.inner()
+	return m.places[0].inner()
 }
 
-// Shown is what the mailboxes have shown in a round.
-type Shown struct {
-	Answered func(route int) bool
-	// HasSlot is asked only of a mailbox that has answered.
-	HasSlot func(route int, peer *replica.Peer) bool
-}
-
-// Found reports whether a mailbox has shown a peer's slot, at a place where that peer may be. A peer that
-// has left home may have gone on to where this device cannot follow, and still writes at home then. But its slot
-// there may also be from before it left, so that counts only beside an answer from the current place.
-// And one that may be at a place which the map leaves out keeps only its first slot at home up to date, if it can reach that.
-func (m *Map) Found(peer *replica.Peer, shown Shown) bool {
-	hasSlot := func(route int) bool { return shown.Answered(route) && shown.HasSlot(route, peer) }
-	return slices.ContainsFunc(m.places, func(p *place) bool {
-		counts := p.isAt(peer) || p.lasting && slices.ContainsFunc(m.places[0].keptUpBy(peer), shown.Answered)
-		if p.lasting && p.isAt(peer) && m.mayBeBetween(peer) && len(p.mailboxes) > 0 {
-			counts = shown.Answered(p.mailboxes[0])
-		}
-		return counts && slices.ContainsFunc(p.keptUpBy(peer), hasSlot)
-	})
-}
-
-// MailboxesOf returns the mailboxes of the places where a peer may be.
-func (m *Map) MailboxesOf(peer *replica.Peer) (routes []int) {
+// PlacesOf returns the first six mailboxes of each place that joins this device and a peer.
+func (m *Map) PlacesOf(peer *replica.Peer) (places [][]int) {
 	for _, p := range m.places {
-		if p.isAt(peer) {
+		if p.joins(peer) {
+			places = append(places, p.inner())
+		}
+	}
+	return places
+}
+
+// KeptUpBy returns the mailboxes in which a peer keeps its slot up to date. One in an outer mailbox
+// may be left from a visit of days ago, unless the peer's latest statement says that it has to go that far.
+func (m *Map) KeptUpBy(peer *replica.Peer) (routes []int) {
+	for _, p := range m.places {
+		if p.joins(peer) && ParseReach(peer.Stated.Reach).Mailboxes > mailboxDepth {
 			routes = append(routes, p.mailboxes...)
+		} else if p.joins(peer) {
+			routes = append(routes, p.inner()...)
 		}
 	}
 	return routes

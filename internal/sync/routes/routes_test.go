@@ -93,14 +93,13 @@ func TestWhatFailuresAddUpTo(t *testing.T) {
 func TestAPeerIsFoundAtAnyRankThatItUses(t *testing.T) {
 	m, _ := drawn(" ............")
 	for _, c := range []struct {
-		answered, slot int
-		depth          uint8
-		found          bool
-	}{{1, 1, 0, true}, {6, 6, 0, true}, {12, 12, 7, true}, {1, 12, 7, false}, {7, 7, 0, false}, {7, 7, 6, false}} {
+		slot  int
+		depth uint8
+		found bool
+	}{{1, 0, true}, {6, 0, true}, {12, 7, true}, {7, 0, false}, {7, 6, false}} {
 		peer := &replica.Peer{Stated: new(format.SignedStatement)}
 		peer.Stated.Reach = Reach{Mailboxes: c.depth}.Byte()
-		shown := Shown{func(route int) bool { return route == c.answered }, func(route int, _ *replica.Peer) bool { return route == c.slot }}
-		if m.Found(peer, shown) != c.found {
+		if slices.Contains(m.KeptUpBy(peer), c.slot) != c.found {
 			t.Errorf("%+v", c)
 		}
 	}

@@ -15,6 +15,8 @@ import (
 func (rd *round) noteAlone(l *link.Link, welcome *wire.Welcome) {
 	if l.AloneAt = 0; welcome != nil && welcome.Alone {
 		l.AloneAt = rd.s.clock.Now
+	} else {
+		l.PeopledAt = rd.s.clock.Now
 	}
 }
 

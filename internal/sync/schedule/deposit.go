@@ -236,6 +236,8 @@ func (dp *depositor) mustTell(l *link.Link) (news, routine bool) {
 		return s.absent(p) && wroteAt < p.Known.NewsAt && p.Known.NewsAt <= s.clock.Wall && b.LacksNewsOf(p.Known)
 	}
 	old = old || memory.WrotePos < s.replica.Position() && len(s.peers.All) > 0 && traceDue || s.round.hurry && s.peers.Any(unechoed)
+	// A peer may have seen it go back where this device could not, and then counts it as unread until this slot is written.
+	old = old || memory.Restarted && s.round.hurry && s.peers.Any(s.absent)
 	old = old || b.Forwarded != s.replica.Roster().Digest && dp.forwarding(l) != nil
 	waits := func(p *peer.Peer) bool {
 		if dp.upkeepAt != 0 || s.absent(p) && dp.hushed() {

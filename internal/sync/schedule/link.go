@@ -100,10 +100,17 @@ func (s *Scheduler) openLink(l *link.Link, roundTrip time.Duration) {
 func (s *Scheduler) Down(path wire.Path) {
 	s.replica.Tick()
 	if l := s.links.ByPath[path]; l != nil {
-		s.quiet = l.Failing && l.Wanted && !l.Open && !l.FirstDial && !l.LateDial // Only one more redial has failed.
+		s.quiet = l.Failing && l.Wanted && !l.Open && !l.FirstDial && !l.LateDial && s.round.inquiries == 0 // Only one more redial has failed.
 		l.LateDial = l.FirstDial && !s.clock.Within(l.Since, tuning.MailboxLate)
 		l.Failing, l.FirstDial = l.Wanted, false
 		s.lose(l)
+	}
+}
+
+// Refused follows Down if that was for an answer, such as a closed port, and not for silence.
+func (s *Scheduler) Refused(path wire.Path) {
+	if l := s.links.ByPath[path]; l != nil {
+		l.RefusedAt = s.clock.Now
 	}
 }
 

@@ -111,6 +111,9 @@ func (dp *depositor) takeFromMailbox(l *link.Link, message wire.Message) {
 // takeMailboxRefusal goes on reading a mailbox that is only full. It counts as failing all the same, so that another stands in.
 func (dp *depositor) takeMailboxRefusal(l *link.Link, r *wire.Refusal) {
 	b := l.Box
+	if r.Code != wire.RefusedBusy {
+		l.RefusedAt = dp.s.clock.Now
+	}
 	if r.Code != wire.RefusedFull || !b.TakeFull() {
 		dp.s.drop(l)
 		return
@@ -148,6 +151,9 @@ func (dp *depositor) takeCheckedIn(l *link.Link, reply *wire.CheckedIn) {
 	if !asked {
 		return
 	}
+	if a.Err != nil {
+		l.RefusedAt = s.clock.Now
+	}
 	s.links.Reject(l, a.FalseNotices...)
 	s.links.AnsweredByMailbox(l)
 	s.links.ChargeMailboxes(reply)
@@ -180,7 +186,9 @@ func (dp *depositor) takeCheckedIn(l *link.Link, reply *wire.CheckedIn) {
 	if l.Box != b {
 		return
 	}
-	s.round.noteAnswer(l)
+	if a.Err == nil {
+		l.ShowedAt = b.SentAt
+	}
 	l.Patience, s.round.glanced = 0, true
 	if !b.Heavy {
 		l.RTT = max(s.clock.Now-b.SentAt, l.RTT/2, 1)

@@ -33,7 +33,7 @@ func (dl *dialler) visitOuter(calm bool) bool {
 	f.Now, f.RoundAt, f.Wall, f.Pos = s.clock.Now, s.round.roundAt, s.clock.Wall, s.replica.Position()
 	f.Online = s.links.Any(func(l *link.Link) bool { return l.Role != wire.Direct && l.Works() })
 	f.Busy, f.Hurry = s.round.busy(), s.round.hurry && !s.allAnswered()
-	f.Unfound = f.Hurry && !s.peers.Any(s.answered) && len(s.Unfound()) > 0
+	f.Unfound = f.Hurry && !s.peers.Any(s.answered) && s.peers.Any(func(p *peer.Peer) bool { return !s.excused(p) && !s.foundSince(f.RoundAt, p) })
 	stored := reach.Memory(s.replica.Boxes.OuterVisits())
 	for _, p := range s.peers.All {
 		f.Peers = append(f.Peers, dl.outerFacts(p, stored.WrotePos))

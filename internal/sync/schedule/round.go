@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
+	"keystead.example/keystead/internal/sync/tally"
 	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
@@ -19,16 +20,19 @@ type round struct {
 
 	newRound, roundOver bool
 	// hurry says that the device will not stay for what is put off.
-	hurry          bool
-	roundAt        time.Duration
-	roundCounter   uint64 // the first of this round's statements
-	glanced        bool   // a mailbox has answered since the replica was last told that they all had
-	telling        telling
-	tellingAnswers uint64
-	reopenedAt     time.Duration // when an outage last ended
-	mustering      *mustering    // nil unless the device is waiting for its peers since
-	mustered       bool          // in this round
-	advancedAt     time.Duration // when what this device holds last changed
+	hurry        bool
+	roundAt      time.Duration
+	roundCounter uint64        // the first of this round's statements
+	glanced      bool          // a mailbox has answered since the replica was last told that they all had
+	awaited      []*link.Link  // the mailboxes that get the longer wait, since only they can have a large deposit
+	reopenedAt   time.Duration // when an outage last ended
+	mustering    *mustering    // nil unless the device is waiting for its peers since
+	mustered     bool          // in this round
+	advancedAt   time.Duration // when what this device holds last changed
+
+	inquiries   int           // that have not ended
+	inquiredAt  time.Duration // when the latest began
+	lastVerdict tally.Verdict
 }
 
 // Leave makes the next Flush send what was being put off, because the paths are about to close.
@@ -52,7 +56,7 @@ func (rd *round) startRound() {
 	}
 	rd.mustered = rd.mustering != nil
 	rd.newRound, rd.roundOver, rd.roundAt, rd.roundCounter = false, false, s.clock.Now, s.replica.Rollback.Counter()+1
-	s.speaker.greeting, s.uploads.Attached, rd.telling = greeting{}, nil, telling{}
+	s.speaker.greeting, s.uploads.Attached, rd.awaited = greeting{}, nil, nil
 	s.boxes.ownWaits = s.boxes.ownWaits || s.replica.Acks.LocalOnly() > 0 // Edits that were made offline have had no push.
 	s.clock.Sooner(&s.boxes.traceAt, tuning.RoundLimit)                   // The last run may have been killed before it left one.
 	for _, p := range s.peers.All {
@@ -238,7 +242,7 @@ func (rd *round) reviewRound() {
 		if hurried && !s.links.Leaving {
 			busy = s.dials.visitOuter(!busy) || busy
 		}
-		rd.hurry = rd.hurry && busy
+		rd.hurry = rd.hurry && (busy || rd.inquiries > 0)
 		rd.roundOver = rd.roundOver || !busy || s.clock.Passed(rd.roundAt+tuning.RoundLimit)
 	}
 	if s.clock.Passed(s.dials.standbyAt()) || (s.clock.Passed(s.dials.hedgeAt()) || rd.hurry && rd.mailboxesDeserted()) && !s.links.Any(s.links.IsAnswering) {

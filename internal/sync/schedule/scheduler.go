@@ -156,7 +156,6 @@ func (s *Scheduler) Flush() (Output, error) {
 		s.speaker.fresh, s.speaker.greetings, s.serving.pulls, s.speaker.announce = nil, nil, nil, false
 	}
 	s.dials.choosePaths()
-	s.round.judgeRound()
 	return s.commit()
 }
 

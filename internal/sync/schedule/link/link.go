@@ -22,7 +22,7 @@ type Link struct {
 	wire.Path
 	Place crypt.Secret
 	leasing
-	AloneAt time.Duration // when its server said that nobody else is in the channel
+	AloneAt, PeopledAt time.Duration // when its server said that nobody else is in the channel, or did not
 
 	Wanted    bool
 	Open      bool // messages can be sent
@@ -43,6 +43,8 @@ type Link struct {
 	PromptAt  time.Duration        // when a peer last answered promptly by it
 	TrailedAt time.Duration        // when it last brought a letter long after another path had
 	DroppedAt time.Duration        // when this device last gave up on it
+	RefusedAt time.Duration        // when the server or the network last said no, as opposed to nothing
+	ShowedAt  time.Duration        // when the latest request was sent that its mailbox has answered soundly
 	HeardAt   time.Duration        // when it last carried anything to this device
 
 	Shown   bool          // any copy of this device there has had a sign of it since it opened

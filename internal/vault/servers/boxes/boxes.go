@@ -71,6 +71,10 @@ type Box struct {
 	Undeposited uint64 `cbor:"300,keyasint,omitempty"`
 	// Withheld has the slots that were shown as expired too soon, until their heads come.
 	Withheld []wire.SlotID `cbor:"520,keyasint,omitempty"`
+	// Setback is nil unless it has ever gone back.
+	Setback *Setback `cbor:"730,keyasint,omitempty"`
+	// Restarted says that it has begun a new incarnation since this device wrote there.
+	Restarted bool `cbor:"731,keyasint,omitempty"`
 	// Earlier releases also used the key 30.
 }
 

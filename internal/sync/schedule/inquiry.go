@@ -1,0 +1,114 @@
+package schedule
+
+import (
+	"slices"
+	"time"
+
+	"keystead.example/keystead/internal/lists"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/peer"
+	"keystead.example/keystead/internal/sync/tally"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// An Inquiry is one sync that somebody waits for. Only answers to what was asked since it began count
+// for it. Several may overlap, and a round that begins meanwhile takes nothing from any.
+type Inquiry struct {
+	s       *Scheduler
+	began   time.Duration
+	counter uint64 // of the first statement since
+}
+
+// Inquire starts a round, and puts nothing off until the inquiry's End.
+func (s *Scheduler) Inquire() *Inquiry {
+	s.replica.Tick()
+	s.Refresh(true)
+	s.round.inquiries, s.round.inquiredAt = s.round.inquiries+1, s.clock.Now
+	return &Inquiry{s, s.clock.Now, s.replica.Rollback.Counter() + 1}
+}
+
+// End must be called once.
+func (q *Inquiry) End() {
+	q.s.round.inquiries--
+	q.s.round.lastVerdict = q.Verdict()
+}
+
+// LastVerdict returns that of the latest inquiry to end.
+func (s *Scheduler) LastVerdict() tally.Verdict { return s.round.lastVerdict }
+
+// Answered reports whether a peer has provably spoken since the inquiry began.
+func (q *Inquiry) Answered(id format.DeviceID) bool {
+	p := q.s.peers.Get(id)
+	return p != nil && q.answered(p)
+}
+
+func (q *Inquiry) answered(p *peer.Peer) bool { return p.Known.Echoed >= q.counter }
+
+// Verdict says how the inquiry stands, as of the last Flush.
+func (q *Inquiry) Verdict() tally.Verdict {
+	s := q.s
+	if s.atlas == nil {
+		s.dials.drawMap()
+	}
+	return tally.Judge(tally.Round{
+		Peers:      lists.Map(s.peers.All, q.peer),
+		HasServers: s.replica.Editions.Servers() != nil && !s.cfg.NoServers, Current: q.place(s.atlas.Current(), nil),
+		RelayExpected: q.expectsRelay(),
+	})
+}
+
+func (q *Inquiry) peer(p *peer.Peer) tally.Peer {
+	s := q.s
+	return tally.Peer{
+		Name: p.Known.Name, Answered: q.answered(p), Stale: s.excused(p), Lacks: s.peers.LacksOwn(p),
+		Places:  lists.Map(s.atlas.PlacesOf(p.Known), func(routes []int) tally.Place { return q.place(routes, p.Known) }),
+		HasSlot: s.foundSince(q.began, p), OnEarlierList: s.atlas.OnEarlierList(p.Known),
+	}
+}
+
+// place returns what some mailboxes have said of a peer, or with nil of nobody in particular.
+func (q *Inquiry) place(routes []int, of *replica.Peer) tally.Place {
+	s := q.s
+	return lists.Map(routes, func(route int) tally.Mailbox {
+		l := s.dials.routed[route]
+		// A head that is for others may come with a reply for this device, such as word of its removal.
+		read := l.ShowedAt >= q.began && (l.Box == nil || !l.Box.AwaitsReply() && !l.Box.HasPutOff() && !l.Box.AwaitsOld())
+		return tally.Mailbox{
+			Addr: l.Server.Addr, Read: read, Lost: of != nil && s.x.MayHaveLost(l.Channel, of), Written: read && s.boxes.hasOwnEdits(l),
+			Expected: l.Wanted && l.RefusedAt < q.began && (!read || l.Box == nil || l.Box.Outstanding()),
+		}
+	})
+}
+
+// expectsRelay reports whether the first relay has yet to open, or one has said that somebody is there who has not spoken.
+func (q *Inquiry) expectsRelay() bool {
+	s := q.s
+	works, answered := s.links.RoleWorks(wire.Relay), s.peers.Any(q.answered)
+	return s.links.Any(func(l *link.Link) bool {
+		peopled := l.Works() && !l.Standby && l.PeopledAt >= q.began
+		return l.Role == wire.Relay && l.Wanted && (!works && l.RefusedAt < q.began || peopled && !answered)
+	})
+}
+
+// excused reports whether a peer's silence has a warning of its own, or it can have no news.
+func (s *Scheduler) excused(p *peer.Peer) bool {
+	return s.replica.Contact.Overdue(p.Known) || s.replica.Contact.NeverSpoke(p.Known)
+}
+
+// foundSince reports whether a mailbox has shown a peer's slot since some time.
+func (s *Scheduler) foundSince(since time.Duration, p *peer.Peer) bool {
+	return slices.ContainsFunc(s.atlas.KeptUpBy(p.Known), func(route int) bool {
+		l := s.dials.routed[route]
+		return l.ShowedAt >= since && s.x.HasSlot(l.Channel, p.Known)
+	})
+}
+
+// hasOwnEdits reports whether this device's slot in a mailbox tells of its latest edit, and none is still to be uploaded there.
+func (dp *depositor) hasOwnEdits(l *link.Link) bool {
+	s := dp.s
+	memory, own := s.replica.Boxes.Box(l.Channel), s.replica.Graph().Chain(s.replica.ID())
+	told := memory.WroteAt != 0 && (len(own) == 0 || memory.WrotePos >= own[len(own)-1].Pos)
+	return told && (l.Box == nil || !l.Box.Full && l.Box.OnlyAttachments())
+}

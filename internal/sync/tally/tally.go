@@ -1,0 +1,171 @@
+// Package tally judges a sync by what each peer, and each mailbox where that peer leaves its news, has said in it.
+// It has no clock and does no I/O. The one Verdict says both whether to wait and how the sync has gone.
+// See journal/what-sync-claims.md.
+package tally
+
+import "slices"
+
+// mostRead lets a device do with the three mailboxes that it keeps in use.
+const mostRead = 3
+
+// ToRead returns how many of a place's n mailboxes a reader must read: most of them, or three.
+func ToRead(n int) int { return min(n/2+1, mostRead, n) }
+
+// ToWrite returns in how many of them an author must leave an edit, so that no reader can miss them all.
+func ToWrite(n int) int { return n + 1 - ToRead(n) }
+
+// Mailbox is what one has said since a sync began.
+type Mailbox struct {
+	Addr string
+	// Read says that it has shown all that it holds.
+	Read bool
+	// Lost says that it may have lost or withheld a deposit of the peer in question.
+	Lost bool
+	// Written says that it has shown this device's slot, with word of its latest edit.
+	Written bool
+	// Expected says that it has been asked, and has neither answered nor refused.
+	Expected bool
+}
+
+// Place is the first six mailboxes of one ranking, or as many as its list has.
+type Place []Mailbox
+
+func (p Place) count(pass func(Mailbox) bool) (n int) {
+	for _, m := range p {
+		if pass(m) {
+			n++
+		}
+	}
+	return n
+}
+
+func (p Place) reads() Count {
+	return Count{p, p.count(func(m Mailbox) bool { return m.Read && !m.Lost }), ToRead(len(p))}
+}
+
+func (p Place) writes() Count {
+	return Count{p, p.count(func(m Mailbox) bool { return m.Written }), ToWrite(len(p))}
+}
+
+func (p Place) anyRead() bool {
+	return slices.ContainsFunc(p, func(m Mailbox) bool { return m.Read })
+}
+
+func (p Place) expected() bool {
+	return slices.ContainsFunc(p, func(m Mailbox) bool { return m.Expected })
+}
+
+// Count is how many of a place's mailboxes have done their part, and how many must.
+type Count struct {
+	Place       Place
+	Got, Needed int
+}
+
+// Enough reports whether those are enough.
+func (c Count) Enough() bool { return c.Got >= c.Needed }
+
+// Peer is what is known of another paired device.
+type Peer struct {
+	Name string
+	// Answered says that it has echoed a statement that was made since the sync began.
+	Answered bool
+	// Stale says that its silence has a warning of its own, or that its pairing died before it could have news.
+	Stale bool
+	// Lacks says that it has yet to confirm an edit of this device's.
+	Lacks bool
+	// Places are those where the two may leave news for each other, and HasSlot says that its slot was read in one.
+	Places  []Place
+	HasSlot bool
+	// OnEarlierList says that it has yet to hear of the servers that the owner has set.
+	OnEarlierList bool
+}
+
+// spokenFor reports whether the peer has answered, or the mailboxes have for it.
+func (p Peer) spokenFor() bool {
+	return p.Answered || p.HasSlot && !slices.ContainsFunc(p.Places, func(place Place) bool { return !place.reads().Enough() })
+}
+
+// Round is all that a sync has heard.
+type Round struct {
+	Peers []Peer
+	// HasServers says that the device uses a list, and Current is its own place there.
+	HasServers bool
+	Current    Place
+	// RelayExpected says that a relay may yet bring a peer.
+	RelayExpected bool
+}
+
+// Unheard is a peer for which nothing has spoken.
+type Unheard struct {
+	Peer
+	// Short is a place of which too little was read. It is nil if the mailboxes only have no slot of that peer's.
+	Short *Count
+}
+
+// Verdict is how a sync stands.
+type Verdict struct {
+	// Waiting says that an answer which is needed may yet come.
+	Waiting bool
+	// Heard says that a peer has answered, or enough mailboxes. Without that nobody is excused.
+	Heard bool
+	// Silence says that no peer has answered, and not one mailbox.
+	Silence bool
+	// Missing lists the peers for which the sync fails, and Excused those that it does without.
+	Missing, Excused []Unheard
+	// Left is the place that has least of this device's edits. It is nil if no peer lacks one, or no mailbox is in use.
+	Left *Count
+}
+
+// Reached reports whether the device has heard enough to say that it has the others' news.
+func (v Verdict) Reached() bool { return v.Heard && len(v.Missing) == 0 }
+
+// Judge returns the verdict on a round so far.
+func Judge(r Round) (v Verdict) {
+	answered := slices.ContainsFunc(r.Peers, func(p Peer) bool { return p.Answered })
+	// After three days switched off, all of a device's peers look stale. That must not excuse it from reading.
+	v.Heard = r.Current.anyRead() && r.Current.reads().Enough() || slices.ContainsFunc(r.Peers, Peer.spokenFor)
+	if len(r.Peers) == 0 {
+		v.Heard = r.Current.anyRead() || !r.HasServers
+	}
+	v.Silence = !answered && !r.Current.anyRead()
+	for _, p := range r.Peers {
+		v.Silence = v.Silence && !slices.ContainsFunc(p.Places, Place.anyRead)
+		v.judgeNews(p, answered)
+		v.judgeDeposit(p)
+	}
+	v.Waiting = v.Waiting || !v.Heard && r.Current.expected() || !v.Reached() && len(r.Peers) > 0 && r.RelayExpected
+	return v
+}
+
+// judgeNews decides whether a peer's news would have come. others says that some peer has answered.
+func (v *Verdict) judgeNews(p Peer, others bool) {
+	u, expected := Unheard{Peer: p}, false
+	for _, place := range p.Places {
+		read := place.reads()
+		if !read.Enough() && u.Short == nil {
+			u.Short = &read
+		}
+		expected = expected || (!read.Enough() || !p.HasSlot) && place.expected()
+	}
+	switch {
+	case p.spokenFor():
+	case p.Stale && v.Heard, u.Short == nil && others: // The second uses no mailbox, so only other peers can carry its news.
+		v.Excused = append(v.Excused, u)
+	default:
+		v.Missing, v.Waiting = append(v.Missing, u), v.Waiting || expected
+	}
+}
+
+// judgeDeposit decides whether a peer will find this device's edits.
+func (v *Verdict) judgeDeposit(p Peer) {
+	for _, place := range p.Places {
+		if !p.Lacks || len(place) == 0 {
+			continue
+		}
+		left := place.writes()
+		if v.Left == nil || left.Got-left.Needed < v.Left.Got-v.Left.Needed {
+			v.Left = &left
+		}
+		v.Waiting = v.Waiting || !left.Enough() && !p.Stale && place.expected()
+	}
+}

@@ -1,0 +1,45 @@
+package boxes
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/peering/peers"
+)
+
+// maxSetbackSlots bounds what a mailbox that keeps going back can make a device store.
+const maxSetbackSlots = 4 * wire.MaxSlots
+
+// Setback is what a device knows of a mailbox that has shown less than it had before. Any deposit may have gone
+// with that, also one that this device never saw, so the mailbox speaks for no peer until there is a later sign of it.
+type Setback struct {
+	// Counter is that of this device's first statement after it noticed.
+	Counter uint64 `cbor:"1,keyasint"`
+	// Had holds the highest counter of each slot in the receipts that the mailbox fell short of.
+	Had map[wire.SlotID]uint64 `cbor:"2,keyasint"`
+}
+
+// NoteSetback follows an answer that lacks something of an earlier receipt. A peer's receipt can come again
+// and again, so one that tells of nothing more is no new setback.
+func (b *Box) NoteSetback(earlier *wire.Receipt, nextCounter uint64) {
+	if b.Setback == nil || b.Setback.Had == nil {
+		b.Setback = &Setback{Had: map[wire.SlotID]uint64{}}
+	}
+	for _, mark := range earlier.Marks {
+		had, listed := b.Setback.Had[mark.Slot]
+		if mark.Counter <= had {
+			continue
+		}
+		if b.Setback.Counter = nextCounter; listed || len(b.Setback.Had) < maxSetbackSlots {
+			b.Setback.Had[mark.Slot] = mark.Counter
+		}
+	}
+}
+
+// MayHaveLost reports whether the mailbox has gone back, and a peer has since neither written there nor answered by any path.
+func (b *Box) MayHaveLost(p *peers.Peer) bool {
+	rewritten := func(mark wire.Mark) bool {
+		return b.Owners[mark.Slot] == p.ID && mark.Counter > b.Setback.Had[mark.Slot]
+	}
+	return b.Setback != nil && p.Echoed < b.Setback.Counter && !slices.ContainsFunc(b.Receipt.Marks, rewritten)
+}

@@ -1,0 +1,223 @@
+package keystead_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"os"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/lists"
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun"
+)
+
+func (w *world) listedMailboxes() []string {
+	list, err := serverlist.ParseWritten(w.list)
+	w.ok(err)
+	return lists.Map(list.Mailboxes, func(s wire.Server) string { return s.Addr })
+}
+
+// failsWithout requires that Sync fails while these addresses are refused, and names one of them.
+// The news must then come once they answer, which shows that it was waiting there.
+func (w *world) failsWithout(d *device, refused ...string) {
+	w.Helper()
+	w.refuse(d, refused...)
+	err := d.Sync(w.context(d))
+	if w.is(err, keystead.ErrUnreached); !slices.ContainsFunc(refused, func(addr string) bool { return strings.Contains(err.Error(), addr) }) {
+		w.Fatalf("Sync names none of %v: %v", refused, err)
+	}
+	w.refuse(d)
+	_ = d.Sync(w.context(d)) // It may have something local-only, or find that it was restored.
+	w.expect(d, "bank", "new")
+}
+
+func TestSyncFailsIfAPeerReachedOnlyAMailboxThatDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 2)
+	all := w.fleet(2)
+	laptop, phone, mailboxes := all[0], all[1], w.listedMailboxes()
+	w.reopen(phone)
+	w.refuse(laptop, mailboxes[0])
+	w.leaveNews(laptop)
+	w.failsWithout(phone, mailboxes[1])
+}
+
+func TestARestoredDiskDoesNotTrustAMailboxThatItsPeerHasLeft(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	w := newWorld(t, 1, 5)
+	all := w.fleet(2)
+	laptop, phone := all[0], all[1]
+	usual := w.mailboxesOf(laptop, 3)
+	w.reopen(laptop)
+	w.refuse(phone, usual...)
+	_ = w.takeTurns(phone, laptop, phone) // These rounds fall short in various ways, since the two are never online together.
+	dirs := []string{phone.options.Dir, phone.options.StateDir}
+	w.ok(phone.Close())
+	for _, dir := range dirs {
+		w.ok(os.CopyFS(dir+".old", os.DirFS(dir)))
+	}
+	// Neither writes to a further mailbox now, so those get no sign of what the restore undoes.
+	for _, d := range all {
+		w.refuseIf(d, func(addr string) bool { return !slices.Contains(usual, addr) })
+	}
+	_ = w.takeTurns(phone, laptop)
+	w.leaveNews(laptop)
+	w.ok(phone.Close())
+	for _, dir := range dirs {
+		w.ok(os.RemoveAll(dir))
+		w.ok(os.Rename(dir+".old", dir))
+	}
+	w.failsWithout(phone, usual...)
+}
+
+func TestSyncFailsIfTooFewMailboxesAtHomeAnswer(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	w := newWorld(t, 1, 16)
+	all := w.fleet(4)
+	remover, peer := all[0], all[1]
+	home := w.allMailboxesOf(peer)
+	w.ok(all[2].Close())
+	w.ok(remover.RemoveDevice("d2"))
+	w.converge(remover, peer, all[3])
+	w.ok(all[3].Close())
+	w.ok(peer.Sync(w.context(peer))) // It then knows of no peer that lags.
+	w.reopen(peer)
+	w.ok(remover.RemoveDevice("d3"))
+	w.leaveNews(remover)
+	w.failsWithout(peer, home[:4]...)
+}
+
+func TestSyncFailsIfAPeerHadToGoPastTheFirstMailboxAtHome(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	w := newWorld(t, 1, 3)
+	remover, peer, _ := afterARemoval(w)
+	w.endVisits(remover, peer)
+	first, others := w.firstAtHome(peer)
+	w.ok(remover.RemoveDevice("d3"))
+	w.refuse(peer, first)
+	w.leaveNews(peer)
+	w.failsWithout(remover, others...)
+	w.refuse(remover, first)
+	w.ok(remover.Sync(w.context(remover)))
+}
+
+// It is the reader that has been off. Its peer only looks stale.
+func TestSyncFailsIfALongSilentPeersMailboxDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3)
+	all := w.fleet(2)
+	laptop, phone, mailboxes := all[0], all[1], w.listedMailboxes()
+	w.shiftClock(phone).Store(int64(8 * 24 * time.Hour))
+	w.refuse(laptop, mailboxes[0])
+	w.leaveNews(laptop)
+	w.failsWithout(phone, mailboxes[1:]...)
+}
+
+func TestSyncFailsIfTheMailboxOfAPeersEditionDoesNotAnswer(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	c := newCommunity(t, 1, 2)
+	all := c.devices(2)
+	ahead, behind, mailboxes := all[0], all[1], c.listedMailboxes()
+	c.takeTurns(ahead, behind)
+	c.refuse(behind, mailboxes[0])
+	c.leaveNews(behind)
+	c.edition.Mailboxes = slices.DeleteFunc(c.edition.Mailboxes, func(s wire.Server) bool { return s.Addr == mailboxes[1] })
+	c.publish()
+	c.pass(5 * time.Hour)
+	c.refuse(ahead, mailboxes[1])
+	c.eventually("the new edition", func() bool { _ = ahead.Sync(c.context(ahead)); return c.hasLatest(ahead) })
+	c.failsWithout(ahead, mailboxes[1])
+}
+
+func TestOnePeersAnswerExcusesNoMailbox(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	w := newWorld(t, 1, 3)
+	all := w.fleet(3)
+	laptop, phone, nas := all[0], all[1], all[2]
+	w.reopen(phone)
+	w.refuse(nas, w.listedMailboxes()...)
+	w.leaveNews(laptop)
+	w.is(nas.ConnectAndSync(w.context(nas)), keystead.ErrUnreached)
+	w.failsWithout(phone, w.listedMailboxes()...)
+}
+
+func TestAnAuthorSaysThatItReachedTooFewMailboxes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3)
+	all := w.fleet(2)
+	w.ok(all[1].Close())
+	w.refuse(all[0], w.listedMailboxes()[1:]...)
+	w.set(all[0], "bank", "new")
+	if err := all[0].Sync(w.context(all[0])); !errors.Is(err, keystead.ErrLocalOnly) || !strings.Contains(err.Error(), "too few mailboxes (1 of the 2 needed)") {
+		t.Fatalf("Sync returned %v", err)
+	}
+}
+
+// The other two would do for the verdict, so only the retry can bring the edit.
+func TestAConnectedDevicesSyncTriesAMailboxThatIsBack(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	w := newWorld(t, 1, 3)
+	all := w.fleet(2)
+	laptop, phone, mailboxes := all[0], all[1], w.listedMailboxes()
+	w.refuse(laptop, mailboxes[1:]...)
+	var back atomic.Bool
+	var refusals atomic.Int32
+	phone.options.Network.Dial = refusing(func(addr string) bool { return addr == mailboxes[0] && !back.Load() && refusals.Add(1) > 0 })
+	w.reopen(phone)
+	w.leaveNews(laptop)
+	phone.Connect()
+	w.eventually("a long back-off", func() bool { return refusals.Load() >= 8 })
+	back.Store(true)
+	w.ok(phone.Sync(w.context(phone)))
+	w.expect(phone, "bank", "new")
+}
+
+func TestSyncWaitsForAMailboxThatItNeeds(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	w := newWorld(t, 1, 2)
+	all := w.fleet(2)
+	laptop, phone, mailboxes := all[0], all[1], w.listedMailboxes()
+	phone.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+		if addr == mailboxes[1] {
+			time.Sleep(5 * time.Second)
+		}
+		return new(net.Dialer).DialContext(ctx, network, addr)
+	}
+	w.reopen(phone)
+	w.refuse(laptop, mailboxes[0])
+	w.leaveNews(laptop)
+	short, cancel := context.WithTimeout(w.context(phone), time.Second)
+	defer cancel()
+	w.is(phone.ConnectAndSync(short), keystead.ErrUnreached)
+	w.ok(phone.Sync(w.context(phone)))
+	w.expect(phone, "bank", "new")
+}
+
+func TestDoctorFailsForTheSameReasonAsSync(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	phone := all[1]
+	w.ok(phone.Sync(w.context(phone)))
+	w.ok(all[0].Close())
+	err := phone.Sync(w.context(phone))
+	w.is(err, keystead.ErrUnreached)
+	if checks := phone.Doctor(w.context(phone)); !slices.ContainsFunc(checks, func(c keystead.Check) bool { return !c.OK && c.Detail == err.Error() }) {
+		t.Fatalf("Sync said %q, and Doctor %+v", err, checks)
+	}
+}
