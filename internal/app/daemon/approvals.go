@@ -84,7 +84,7 @@ var (
 
 // approvals is the queue of requests that wait for the owner. Its zero value is empty.
 type approvals struct {
-	changed bell
+	changed Bell
 
 	mu      sync.Mutex
 	waiting []waitingApproval
@@ -117,7 +117,7 @@ func (q *approvals) add(w waitingApproval) error {
 		return errTooManyApprovals
 	}
 	q.waiting = append(q.waiting, w)
-	q.changed.ring()
+	q.changed.Ring()
 	return nil
 }
 
@@ -150,6 +150,6 @@ func (q *approvals) decide(d Decision, verified bool) error {
 		w.answer <- &Consent{option, verified}
 	}
 	q.waiting = slices.Delete(q.waiting, i, i+1)
-	q.changed.ring()
+	q.changed.Ring()
 	return nil
 }

@@ -2,14 +2,14 @@ package daemon
 
 import "sync"
 
-// A bell wakes all who wait for a change. Its zero value is ready for use.
-type bell struct {
+// A Bell wakes all who wait for a change. Its zero value is ready for use.
+type Bell struct {
 	mu   sync.Mutex
 	rung chan struct{}
 }
 
-// next returns a channel that the next ring closes. Take it before looking at what may change.
-func (b *bell) next() <-chan struct{} {
+// Next returns a channel that the next ring closes. Take it before looking at what may change.
+func (b *Bell) Next() <-chan struct{} {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.rung == nil {
@@ -18,7 +18,8 @@ func (b *bell) next() <-chan struct{} {
 	return b.rung
 }
 
-func (b *bell) ring() {
+// Ring wakes all who wait.
+func (b *Bell) Ring() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.rung != nil {

@@ -25,7 +25,7 @@ type Event struct {
 var events = define("events", ops.WorksLocked, func(ctx context.Context, s *session, _ ops.None) (ops.None, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ofVault, turned, asked := s.vault.Events(ctx), s.keys.turned.next(), s.approvals.changed.next()
+	ofVault, turned, asked := s.vault.Events(ctx), s.keys.turned.Next(), s.approvals.changed.Next()
 	for e, open := (keystead.Event{Kind: LockChanged}), true; open; {
 		locked := s.keys.locked()
 		if locked && e.Records != nil { // The vault knows the paths while another session has given the passphrase.
@@ -37,9 +37,9 @@ var events = define("events", ops.WorksLocked, func(ctx context.Context, s *sess
 		select {
 		case e, open = <-ofVault:
 		case <-turned:
-			e, turned = keystead.Event{Kind: LockChanged}, s.keys.turned.next()
+			e, turned = keystead.Event{Kind: LockChanged}, s.keys.turned.Next()
 		case <-asked:
-			e, asked = keystead.Event{Kind: ApprovalsChanged}, s.approvals.changed.next()
+			e, asked = keystead.Event{Kind: ApprovalsChanged}, s.approvals.changed.Next()
 		}
 	}
 	return ops.None{}, ErrInterrupted

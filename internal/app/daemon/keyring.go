@@ -25,7 +25,7 @@ type keyring struct {
 	vault    *keystead.Vault
 	log      *slog.Logger
 	resident bool
-	turned   bell // rings when the vault is opened or closed to all
+	turned   Bell // rings when the vault is opened or closed to all
 
 	// change is held from unlocking the vault until the reason is recorded, and
 	// while locking it. Hashing a passphrase is slow, so mu is not.
@@ -83,7 +83,7 @@ func (k *keyring) share(ctx context.Context, passphrase []byte, idleLimit time.D
 	if err == nil {
 		// The first lookup merges the records and indexes their sites. Here it is lost beside the passphrase's hash.
 		_, _ = k.vault.Logins("localhost")
-		k.turned.ring()
+		k.turned.Ring()
 		k.log.Info("unlocked")
 		k.trim()
 	}
@@ -103,7 +103,7 @@ func (k *keyring) lock() {
 				k.takeBack(h)
 			}
 		}
-		k.turned.ring()
+		k.turned.Ring()
 		k.arm()
 	})
 	for end := time.Now().Add(lockGrace); k.hasAny(running) && time.Now().Before(end); {
@@ -161,7 +161,7 @@ func (k *keyring) autoLock() {
 		}
 		if k.shared && !k.openToAll() {
 			k.shared = false
-			k.turned.ring()
+			k.turned.Ring()
 			k.log.Info("locked after going unused", "for", k.idleLimit)
 		}
 		k.arm()

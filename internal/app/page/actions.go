@@ -3,7 +3,6 @@ package page
 import (
 	"slices"
 
-	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 )
 
@@ -23,15 +22,15 @@ func (a actions) has(name string) bool {
 // plain actions need only the tab's token. Those that the page repeats by itself do not put off auto-lock.
 var plain = actions{
 	ops.Allowed{
-		ops.MoveVersion.Row, ops.Archive.Row, ops.Delete.Row, ops.Undelete.Row, ops.EmptyTrash.Row, ops.DetachVersion.Row, ops.Generate.Row, ops.Code.Row,
+		ops.MoveVersion.Row, ops.ArchiveVersion.Row, ops.DeleteVersion.Row, ops.Undelete.Row, ops.EmptyTrash.Row, ops.DetachVersion.Row, ops.Generate.Row, ops.Code.Row,
 		ops.Resolve.Row, ops.Accept.Row, ops.Discard.Row,
-		ops.Sync.Row, ops.Doctor.Row, ops.Acknowledge.Row, ops.PlanRemoval.Row, ops.PlanRenewal.Row, daemon.Lock.Row,
+		ops.Sync.Row, ops.Doctor.Row, ops.Acknowledge.Row, ops.PlanRemoval.Row, ops.PlanRenewal.Row,
 	},
 	map[string]action{
 		"events": typed((*call).events), "answer": typed((*call).answer), "start": typed((*call).start),
 		"create": typed((*call).create), "join": typed((*call).join), "unlock": typed((*call).unlock), "touch": typed((*call).touch),
 		"browse": typed((*call).browse), "record": typed((*call).record), "review": typed((*call).review),
-		"audit": typed((*call).audit), "is-weak": typed((*call).isWeak),
+		"lock": typed((*call).lock), "audit": typed((*call).audit), "is-weak": typed((*call).isWeak),
 		"reveal": typed((*call).reveal), "copy": typed((*call).copy), "save": typed((*call).save),
 		"attach": typed((*call).attach), "attachment": typed((*call).attachment), "import": typed((*call).importFile),
 		"backup": typed((*call).backup), "proof": typed((*call).proof),

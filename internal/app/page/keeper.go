@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/host/sleep"
 )
 
 // knockPause is the time between two tries at a daemon that is not there.
@@ -44,13 +45,6 @@ func (k *keeper) start() {
 	})
 }
 
-// event tells the page to look again.
-type event struct {
-	// Phase is "open" or "locked"; or, with no daemon, "starting", "stopped" or "new".
-	Phase   string `json:"phase"`
-	Problem string `json:"problem,omitempty"`
-}
-
 // absence says why no daemon answers. A try at one has failed with err.
 func (k *keeper) absence(err error) event {
 	k.mu.Lock()
@@ -61,39 +55,14 @@ func (k *keeper) absence(err error) event {
 	case errors.Is(k.failure, keystead.ErrNoVault):
 		return event{Phase: "new"}
 	}
-	return event{"stopped", cmp.Or(k.failure, err).Error()}
+	return event{Phase: "stopped", Problem: cmp.Or(k.failure, err).Error()}
 }
 
-// events sends a step whenever anything changes, for as long as the tab listens.
-func (c *call) events(ops.None) (ops.None, error) {
-	if c.keeper.absence(daemon.ErrNoDaemon).Phase == "new" { // A command may have made a vault since.
-		c.keeper.start()
-	}
-	for last := (event{}); c.ctx.Err() == nil; c.pause() {
-		err := daemon.Watch(c.ctx, c.client, func(e daemon.Event) {
-			if last = (event{Phase: "open"}); e.Locked {
-				last.Phase = "locked"
-			}
-			_ = c.step(last) // If the tab has gone, ctx ends.
-		})
-		if now := c.keeper.absence(errors.Join(err, c.client.Release())); now != last && c.ctx.Err() == nil {
-			last = now
-			_ = c.step(now)
-		}
-	}
-	return ops.None{}, c.ctx.Err()
-}
-
-func (c *call) pause() {
-	select {
-	case <-c.ctx.Done():
-	case <-time.After(knockPause):
-	}
-}
+func pause(ctx context.Context) { _ = sleep.For(ctx, knockPause) }
 
 // start returns once a daemon runs.
 func (c *call) start(ops.None) (ops.None, error) {
-	for c.keeper.start(); c.ctx.Err() == nil; c.pause() {
+	for c.keeper.start(); c.ctx.Err() == nil; pause(c.ctx) {
 		now := c.keeper.absence(daemon.ErrNoDaemon)
 		if daemon.Runs(c.ctx, c.Daemon) || now.Phase == "new" {
 			break
@@ -107,6 +76,19 @@ func (c *call) start(ops.None) (ops.None, error) {
 func (c *call) unlock(passphrase string) (ops.None, error) {
 	_, err := daemon.Unlock.Call(c.ctx, c.client, daemon.Unlocking{Passphrase: []byte(passphrase)})
 	return ops.None{}, err
+}
+
+// lock waits for a daemon that is suspended, also if the tab closes meanwhile: the owner has left, and counts on it.
+func (c *call) lock(in ops.None) (ops.None, error) {
+	for {
+		_, err := daemon.Lock.Call(c.keeper.ctx, c.client, in)
+		switch {
+		case errors.Is(err, daemon.ErrNoDaemon), errors.Is(err, daemon.ErrInterrupted): // its keys went with it
+			return in, nil
+		case !errors.Is(err, daemon.ErrSilent):
+			return in, err
+		}
+	}
 }
 
 // touch puts off auto-lock, as any read would. The page calls it while the owner types or clicks.

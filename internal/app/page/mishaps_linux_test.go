@@ -200,7 +200,7 @@ func TestARestoredFolderWarnsOfItsBackupAndGetsNewKeys(t *testing.T) {
 	must(t, os.RemoveAll(s.laptop.path("vault")))
 	must(t, os.Rename(earlier.path("vault"), s.laptop.path("vault")))
 	s.openLaptop()
-	s.sees("This folder is an older copy")
+	s.sees("was restored from an older copy")
 	s.click("Tools", "Back up")
 	if said := s.read("dialog > div"); !strings.Contains(said, "lacks some edits") {
 		t.Errorf("of a backup that may lack edits, the page said %q", said)
@@ -208,7 +208,7 @@ func TestARestoredFolderWarnsOfItsBackupAndGetsNewKeys(t *testing.T) {
 	s.click("Close")
 
 	s.phone.ui("--no-open")
-	s.seesNo("This folder is an older copy")
+	s.seesNo("was restored from an older copy")
 	s.click("See what to do", "Give this device new keys")
 	s.clickIn("label > span", "It was restored")
 	s.click("Continue")

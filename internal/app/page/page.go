@@ -37,6 +37,7 @@ type Server struct {
 	listener  net.Listener
 	gate      *gate
 	keeper    *keeper
+	news      news
 	questions questions
 }
 
@@ -59,6 +60,8 @@ func (s *Server) Serve(ctx context.Context) error {
 	defer s.keeper.runs.Wait()
 	defer cancel()
 	s.keeper.start()
+	s.news.publish(event{Phase: "starting"})
+	s.keeper.runs.Go(func() { s.news.follow(s.keeper) })
 
 	server := &http.Server{
 		Handler:           s.gate.before(http.HandlerFunc(s.act)),

@@ -110,12 +110,17 @@ func (m machine) sync() { _, _ = m.try("", "sync", "--timeout", "5s") }
 
 // ui runs `keystead ui` until it is interrupted by stop, or the test ends.
 func (m machine) ui(args ...string) (address string, stop func()) {
+	address, stop, _ = m.uiToSignal(args...)
+	return address, stop
+}
+
+func (m machine) uiToSignal(args ...string) (address string, stop func(), signal func(os.Signal) error) {
 	p := rig.Background(m.T, m.command(append([]string{"ui"}, args...)...))
 	stop = func() { _, _ = p.Signal(os.Interrupt), p.Wait() }
 	m.Cleanup(stop)
 	address, err := p.Line()
 	must(m.T, err)
-	return strings.TrimSpace(address), stop
+	return strings.TrimSpace(address), stop, p.Signal
 }
 
 // person finds things on the page by their words, and uses the mouse and the keyboard.

@@ -42,9 +42,8 @@ func hideValues(all []keystead.Value) (out []value) {
 
 type record struct {
 	keystead.Record
-	Fields   map[string]text `json:"fields"`
-	Outdated bool            `json:"may_be_outdated"`
-	History  []value         `json:"history"`
+	Fields  map[string]text `json:"fields"`
+	History []value         `json:"history"`
 }
 
 // record reads the history last. A restore names the record's version, so it is refused if the two differ.
@@ -53,7 +52,7 @@ func (c *call) record(in struct {
 	History bool
 }) (record, error) {
 	r, err := ops.Inspect.Peek(c.ctx, c.client, in.Path)
-	out := record{Fields: map[string]text{}, Outdated: r.MayBeOutdated()}
+	out := record{Fields: map[string]text{}}
 	for name, value := range r.Fields {
 		out.Fields[name] = hide(name, value)
 	}

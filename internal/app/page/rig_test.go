@@ -147,11 +147,8 @@ func (r *rig) fails(code, action string, input any) {
 
 func (r *rig) awaitPhase(phase string) {
 	r.Helper()
-	events := r.post("events", object{}, "", "")
-	defer events.Body.Close()
-	defer time.AfterFunc(patience, func() { _ = events.Body.Close() }).Stop()
-	for r.next(events).Step["phase"] != phase {
-	}
+	var now event
+	r.until(phase, func() bool { r.do("events", now.Serial, &now); return now.Phase == phase })
 }
 
 // guest is another client of the same daemon.

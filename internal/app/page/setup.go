@@ -92,7 +92,7 @@ func (c *call) join(in newDevice) (ops.None, error) {
 		return ops.None{}, err
 	}
 	for end := time.Now().Add(returnLimit); hadDaemon && time.Now().Before(end) && c.ctx.Err() == nil && !daemon.Runs(c.ctx, c.Daemon); {
-		c.pause()
+		pause(c.ctx)
 	}
 	return ops.None{}, c.open(in.Passphrase)
 }

@@ -10,6 +10,8 @@ type Shown = { text: string; hidden: boolean };
 type Secret = { path: string; record: string; field: string } | { path: string; value: string };
 type Value = Shown & { id: string; path: string; field: string; unset: boolean; device: string; time: string; current: boolean; was_held?: boolean };
 
+type Doubt = { reason: string; what: string; next: string };
+
 interface Marked {
   id: string;
   path: string;
@@ -26,7 +28,7 @@ interface VaultRecord extends Marked {
   version: string;
   fields: Record<string, Shown>;
   attachments?: { name: string; size: number }[];
-  may_be_outdated: boolean;
+  doubts?: List<Doubt>;
   history: List<Value>;
 }
 
@@ -71,7 +73,7 @@ interface Overview {
   fingerprint: string;
   standing: Device["state"];
   moved: { device: string; cut_short?: boolean } | null;
-  restored: boolean;
+  doubts?: List<Doubt>;
   joining: boolean;
   fault: string;
   local_only: number;
@@ -80,9 +82,6 @@ interface Overview {
   uncounted: boolean;
   missing_chunks: number;
   no_room: boolean;
-  unreadable: number;
-  await_history?: number;
-  newer_format: number;
   unconfirmed: List<Unconfirmed>;
   erasing: { what: string; overdue: boolean } | null;
   alarms: List<Finding>;
@@ -106,7 +105,7 @@ type RenewalPlan = { paired: List<Device>; edits: List<{ path: string; action: s
 
 /** Each action's input, its result, and the steps that it sends meanwhile. */
 interface Actions {
-  events: [Nothing, Nothing, { phase: Phase; problem?: string }];
+  events: [number, { phase: Phase; problem?: string; serial: number }];
   answer: [{ question: string; yes: boolean }, Nothing];
   start: [Nothing, Nothing];
   create: [NewDevice, Nothing, { question: string; paper_key: string }];
@@ -125,8 +124,8 @@ interface Actions {
   generate: [{ words?: number }, string];
   save: [{ path: string; set: Record<string, string>; unset: string[]; base: string }, string];
   "move-version": [Versioned, string];
-  archive: [{ path: string; archived: boolean }, string];
-  delete: [string, string];
+  "archive-version": [{ version: string; archived: boolean }, string];
+  "delete-version": [string, string];
   undelete: [string, string];
   "empty-trash": [string[], string];
   attach: [Versioned, string];

@@ -1,6 +1,6 @@
 // Calls to the page's server. call.go describes them.
 
-/** An error that the server has reported. Its code is one of the library's, or "ended". */
+/** A call's error. Its code is one of the library's, "unanswered" or "ended". */
 export class Failure extends Error {
   /** @param {string} code @param {string} message */
   constructor(code, message) {
@@ -33,6 +33,8 @@ export function cancelCalls() {
   running = new AbortController();
 }
 
+const unanswered = () => new Failure("unanswered", "Keystead did not answer, so this may or may not have been done");
+
 /** @typedef {{passphrase?: string, file?: Blob, signal?: AbortSignal}} Options */
 
 /** @param {string} action @param {unknown} input @param {Options} options */
@@ -43,7 +45,7 @@ async function post(action, input, { passphrase, file, signal = running.signal }
     body: new Blob([JSON.stringify({ input, passphrase }), "\n", file ?? ""]),
     credentials: "omit",
     signal,
-  });
+  }).catch((error) => Promise.reject(signal.aborted ? error : unanswered()));
   const proof = response.headers.get("Keystead-Proof");
   if (!proof || proof !== sessionStorage.getItem("proof")) throw new Failure("ended", "this page is no longer connected to Keystead");
   return response;
@@ -64,7 +66,7 @@ async function resultOf(response, onStep) {
       onStep?.(message.step);
     }
   }
-  throw new Error("Keystead stopped before it answered");
+  throw unanswered();
 }
 
 /**

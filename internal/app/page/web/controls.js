@@ -3,13 +3,15 @@
 import { fill, h, hint, note, row } from "./dom.js";
 import { sentence } from "./words.js";
 
-/** @param {string} text @param {"good" | "alarm"} tone */
+export const toasts = h("div", { id: "toasts", role: "status" });
+
+/** @param {Child} text @param {"good" | "alarm"} tone */
 export function toast(text, tone = "good") {
-  const toasts = document.getElementById("toasts");
   const shown = h("div", `toast ${tone}`, text);
-  if (toasts) fill(toasts, shown);
+  fill(toasts, shown);
   if (tone === "good") setTimeout(() => shown.remove(), 6000);
   else shown.append(button("Close", () => shown.remove(), "quiet"));
+  return shown;
 }
 
 /** Words an error, unless it only says that the page itself gave up. @param {unknown} error */
@@ -43,6 +45,9 @@ export function button(text, work, className = "", key = "") {
   if (key) Object.assign(control, { ariaKeyShortcuts: key, title: `Key: ${key}` });
   return control;
 }
+
+/** The button that a letter presses. @param {string} key */
+export const withKey = (key) => [...document.querySelectorAll("button")].find((b) => b.ariaKeyShortcuts === key);
 
 /** Returns a function that runs work, and once more if it is called meanwhile. @param {() => Promise<void>} work */
 export function coalesced(work) {
@@ -84,6 +89,26 @@ export function form({ body, submit, danger, run, others }) {
   return node;
 }
 
+/** @typedef {"typed" | "running" | ""} Stake what closing a dialog would drop, or leave unknown */
+
+/** @type {Set<{stake: () => Stake, close: () => void}>} */
+const dialogs = new Set();
+
+const stake = () => [...dialogs].map((box) => box.stake()).find(Boolean) ?? "";
+
+/** Closes every dialog, whatever it is doing, and says what that has cost. */
+export function closeDialogs() {
+  const cost = stake();
+  for (const box of dialogs) box.close();
+  return cost;
+}
+
+// A browser lets a dialog refuse only one Escape, and the focus may have left it, so the key is stopped here.
+addEventListener("keydown", (event) => event.key === "Escape" && stake() && event.preventDefault());
+addEventListener("beforeunload", (event) => {
+  if (stake()) event.preventDefault();
+});
+
 /** Opens a dialog. Its signal ends when it closes. @param {Child} title */
 export function dialog(title) {
   const closed = new AbortController();
@@ -93,12 +118,15 @@ export function dialog(title) {
     node.close();
     node.remove();
     closed.abort();
+    dialogs.delete(box);
   };
-  node.onclose = close;
+  node.onclose = () => (dialogs.has(box) && box.stake() ? node.showModal() : close());
   document.body.appendChild(node).showModal();
-  return {
+  const box = {
     node,
     close,
+    /** @returns {Stake} */
+    stake: () => "",
     signal: closed.signal,
     /** Replaces what it shows. The focus starts on no button that does something. @param {Child[]} children */
     show(...children) {
@@ -108,6 +136,8 @@ export function dialog(title) {
       (first instanceof HTMLElement ? first : heading).focus();
     },
   };
+  dialogs.add(box);
+  return box;
 }
 
 export const askPassphrase = () => {
@@ -116,20 +146,34 @@ export const askPassphrase = () => {
 };
 
 /**
+ * @typedef {object} Asking
+ * @property {(given: {passphrase: string, signal: AbortSignal}) => unknown} run
+ * @property {boolean} [guarded]
+ * @property {boolean} [onlyLooks]
+ * @property {() => boolean} [typed] whether it holds something that only Cancel may drop
+ */
+
+/**
  * Asks before doing something. The server refuses a guarded action without the passphrase.
+ * Work that has been sent cannot be called back, so it cannot be cancelled, unless it only looks.
  * @param {Child} title
- * @param {Omit<Form, "run"> & {guarded?: boolean, run: (given: {passphrase: string, signal: AbortSignal}) => unknown}} options
+ * @param {Omit<Form, "run"> & Asking} options
  */
 export function ask(title, options) {
   const box = dialog(title);
   const passphrase = askPassphrase();
-  const run = async () => {
-    await options.run({ passphrase: passphrase.control.value, signal: box.signal });
+  const cancel = button("Cancel", box.close);
+  box.stake = () => (cancel.disabled ? "running" : options.typed?.() ? "typed" : "");
+  async function run() {
+    cancel.disabled = !options.onlyLooks;
+    try {
+      await options.run({ passphrase: passphrase.control.value, signal: box.signal });
+    } finally {
+      cancel.disabled = false;
+    }
     box.close();
-  };
-  box.show(
-    form({ ...options, body: [options.body, options.guarded && passphrase.node], run, others: [button("Cancel", box.close), options.others] }),
-  );
+  }
+  box.show(form({ ...options, body: [options.body, options.guarded && passphrase.node], run, others: [cancel, options.others] }));
   return box;
 }
 

@@ -3,7 +3,7 @@
 
 import { call } from "./api.js";
 import { ask, button, field, input, toast } from "./controls.js";
-import { h, row } from "./dom.js";
+import { h, hint, row } from "./dom.js";
 import { inOrder, label, usualFields } from "./words.js";
 
 /** A single line loses the line ends that a paste or the Enter key has put around it, which nobody sees. @param {string} text */
@@ -28,8 +28,12 @@ function fieldEditor(record, name) {
   let original = unread ? "" : (stored?.text ?? "");
   area.value = original;
   let before = area.value; // as read back, since a text area changes line ends
+  const replacing = hint("This replaces the whole hidden value. To add to that, empty this box and press Show.");
+  /** A stray Enter or space, which nobody sees, must not replace what was never shown. */
+  const untouched = () => unread && area.value.trim() === "";
 
   function update() {
+    replacing.hidden = !unread || untouched() || removed || oneLine;
     area.placeholder = removed ? "will be removed" : unread ? "hidden; typing replaces it" : "";
     area.rows = Math.min(12, Math.max(area.rows, area.value.split("\n").length));
   }
@@ -48,9 +52,9 @@ function fieldEditor(record, name) {
   }
   const show = button("Show", toggle, "quiet");
   async function toggle() {
-    if (record && unread && area.value === "") {
+    if (record && untouched()) {
       const text = await call("reveal", { path: record.path, record: record.id, field: name });
-      if (area.value !== "") return;
+      if (!untouched()) return;
       area.value = text;
       [original, before, unread] = [text, area.value, false];
       update();
@@ -72,13 +76,12 @@ function fieldEditor(record, name) {
   return {
     name,
     area,
-    node: h("div", "edited", field(label(name), area), row(controls)),
+    node: h("div", "edited", field(label(name), area), row(controls), replacing),
     /** The new value: "" to remove the field, or null if it is unchanged. */
     change() {
       if (area.value === before && !(removed && before === "")) return null;
-      const text = bare(area.value);
-      if (unread && !removed && text === "") return null; // A stray Enter must not remove what was never shown.
-      return withLineEndsOf(original, text);
+      if (untouched()) return removed ? "" : null;
+      return withLineEndsOf(original, bare(area.value));
     },
   };
 }
@@ -122,9 +125,7 @@ export function edit(record, saved) {
     await saved(at);
   }
   const body = [!record && field("Name", path, "A slash makes a folder."), fields, h("div", "another", another, button("Add field", addField))];
-  const box = ask(record ? ["Edit ", h("bdi", {}, record.path)] : "New record", { body, submit: "Save", run });
+  const typed = () => editors.some((e) => e.change() !== null);
+  ask(record ? ["Edit ", h("bdi", {}, record.path)] : "New record", { body, submit: "Save", typed, run });
   if (record) editors[0]?.area.focus();
-  box.node.onkeydown = (event) => {
-    if (event.key === "Escape" && editors.some((e) => e.change() !== null)) event.preventDefault(); // Only Cancel drops what was typed.
-  };
 }

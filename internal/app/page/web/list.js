@@ -2,12 +2,14 @@
 
 import { call } from "./api.js";
 import { auditShelf, reasons } from "./audit.js";
-import { button, coalesced, input } from "./controls.js";
+import { button, coalesced, input, withKey } from "./controls.js";
 import { fill, h, hint, keep, named, row } from "./dom.js";
 import { edit } from "./editor.js";
 import { marks, recordPane } from "./record.js";
 import { importFile } from "./tools.js";
 import { count, split } from "./words.js";
+
+const recordKeys = [..."cuteh"];
 
 /** @param {(to: "Review") => void} go @returns {View} */
 export function recordsView(go) {
@@ -91,6 +93,15 @@ export function recordsView(go) {
       await list();
       rows.querySelector("button")?.focus();
       rows.querySelector("button")?.click();
+    }
+    const { target } = event;
+    const onRow = target instanceof HTMLButtonElement && target.parentElement === rows;
+    if (onRow && recordKeys.includes(event.key) && !event.ctrlKey && !event.metaKey && !event.altKey) {
+      // The key is meant for the row that has the focus, which need not be the record that is open.
+      event.stopPropagation();
+      event.preventDefault();
+      await (target.value === pane.path() ? pane.refresh() : pane.open(target.value));
+      if (target.value === pane.path()) withKey(event.key)?.click();
     }
     if (event.key === "Escape") search.blur();
     const step = { ArrowDown: 1, ArrowUp: -1 }[event.key];

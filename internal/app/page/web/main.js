@@ -1,34 +1,66 @@
 // Follows the daemon's state, and shows the screen for it.
 
 import { call, cancelCalls, hasCode, openSession } from "./api.js";
-import { fill, h } from "./dom.js";
-import { endedScreen, lockedScreen, startingScreen, stoppedScreen } from "./screens.js";
+import { closeDialogs, explain, toast, toasts } from "./controls.js";
+import { fill } from "./dom.js";
+import { endedScreen, lockedScreen, lockingScreen, silentScreen, startingScreen, stoppedScreen } from "./screens.js";
 import { setupScreen } from "./setup.js";
 import { shell } from "./shell.js";
 
 /** @typedef {{node: HTMLElement, refresh?: () => unknown}} Screen */
 
-/** @type {StepOf<"events">} */
-let latest = { phase: "starting" };
+/** Several of the server's heartbeats. */
+const silenceMs = 5000;
+
+const costs = {
+  typed: "What you had typed in the editor was not saved. If you have given a site a new password, change it there again.",
+  running: "What you had last asked for may or may not have been done. Check it.",
+};
+
+/** @type {Actions["events"][1]} */
+let latest = { phase: "starting", serial: 0 };
 /** @type {Screen & {name: string}} */
 let shown = { name: "", node: document.body };
+let locking = false;
+/** What the page showed when Keystead fell silent. @type {Element[]} */
+let putAway = [];
 
-/** Replaces the whole page, so that nothing of the last screen stays. @param {string} name @param {() => Screen} make */
+/** Replaces the whole page, so that nothing of the last screen stays but word of a loss. @param {string} name @param {() => Screen} make */
 function show(name, make) {
-  if (shown.name !== name) {
-    cancelCalls();
-    for (const open of document.querySelectorAll("dialog")) open.dispatchEvent(new Event("close"));
-    shown = { name, ...make() };
-    fill(document.body, shown.node, h("div", { id: "toasts", role: "status" }));
-    shown.node.querySelector("input")?.focus();
-  }
-  shown.refresh?.();
+  if (shown.name === name) return false;
+  cancelCalls();
+  const cost = closeDialogs();
+  if (cost) toast(costs[cost], "alarm").classList.add("lasting");
+  fill(toasts, toasts.querySelector(".lasting"));
+  [shown, putAway] = [{ name, ...make() }, []];
+  fill(document.body, shown.node, toasts);
+  shown.node.querySelector("input")?.focus();
+  return true;
 }
 
-function follow() {
+function follow(news = false) {
   const { phase, problem = "" } = latest;
   if (phase === "new") return setUp(false);
-  show(phase + problem, { open: shell, locked: lockedScreen, starting: startingScreen, stopped: () => stoppedScreen(problem) }[phase]);
+  const screens = {
+    open: () => shell(lock),
+    locking: lockingScreen,
+    locked: lockedScreen,
+    starting: startingScreen,
+    stopped: () => stoppedScreen(problem),
+  };
+  locking &&= phase === "open";
+  const name = locking ? "locking" : phase;
+  if (show(name + problem, screens[name]) || news) shown.refresh?.();
+}
+
+/** Clears the page first, since the daemon may take any time to answer. */
+async function lock() {
+  locking = true;
+  follow();
+  await call("lock", {}, { signal: new AbortController().signal }).catch((error) =>
+    toast(`The vault may still be open. ${explain(error)}`, "alarm").classList.add("lasting"),
+  );
+  locking = false;
 }
 
 /** Setting up stops and starts the daemon, so its screen stays until it is done. It shows no record. @param {boolean} again */
@@ -37,18 +69,38 @@ function setUp(again) {
   show("setup", () => ({ node: setupScreen(again, done) }));
 }
 
-/** Listens until the server has gone. A browser may cut a connection by itself, as when the network changes. */
+/** With no answer, what is shown may be out of date, or the vault locked. What was typed is kept out of sight. */
+function fallSilent() {
+  if (putAway.length || !["open", "locked"].includes(shown.name)) return;
+  putAway = [...document.body.children];
+  fill(document.body, silentScreen());
+}
+
+function bringBack() {
+  if (putAway.length) fill(document.body, putAway);
+  for (const node of putAway.splice(0)) {
+    if (!(node instanceof HTMLDialogElement)) continue;
+    node.open = false; // Leaving the page has ended its being modal.
+    node.showModal();
+  }
+}
+
+/** Listens until the server has gone. A browser may cut one connection by itself, as when the network changes. */
 async function listen() {
-  for (let heard = true; heard;) {
-    heard = false;
-    /** @param {StepOf<"events">} event */
-    const onStep = (event) => {
-      [heard, latest] = [true, event];
-      if (shown.name !== "setup") follow();
-    };
-    await call("events", {}, { onStep, signal: new AbortController().signal }).catch((error) => {
-      heard &&= !hasCode(error, "ended");
-    });
+  let silence = 0;
+  for (let misses = 0; misses < 2;) {
+    try {
+      const event = await call("events", latest.serial, { signal: new AbortController().signal });
+      const news = event.serial !== latest.serial;
+      [latest, misses] = [event, 0];
+      clearTimeout(silence);
+      silence = setTimeout(fallSilent, silenceMs);
+      if (shown.name !== "setup" && (news || shown.name === "locking")) follow(news);
+      bringBack();
+    } catch (error) {
+      if (hasCode(error, "ended")) return;
+      misses++;
+    }
   }
 }
 
@@ -58,6 +110,7 @@ addEventListener("pagehide", () => show("starting", startingScreen));
 addEventListener("pageshow", (event) => event.persisted && location.reload());
 
 try {
+  follow();
   await openSession();
   await listen();
 } finally {

@@ -137,5 +137,5 @@ export async function renew() {
     choice(restored, "It was restored from a backup, or moved here."),
     choice(copied, "It was copied from a machine that is still in use."),
   ];
-  ask("What happened to this device's folder?", { body, submit: "Continue", run });
+  ask("What happened to this device's folder?", { body, submit: "Continue", onlyLooks: true, run });
 }

@@ -82,10 +82,14 @@ export function recordPane(review, opened) {
       "stack",
       button("‹ All records", () => open(""), "quiet back"),
       h("div", {}, hint(named(folder)), h("h1", {}, named(name))),
-      row(r.sync === "synced" && badge("good", "synced"), marks(r), hint("Changed ", since(r.modified))),
+      row(
+        r.doubts?.length ? badge("warning", "may be out of date") : r.sync === "synced" && badge("good", "synced"),
+        marks(r),
+        hint("Changed ", since(r.modified)),
+      ),
       disputed
         ? note("warning", h("span", {}, disputed), button("Compare", review))
-        : r.may_be_outdated && note("warning", "This record may have a newer value, which this device cannot show yet."),
+        : !!r.doubts?.length && note("warning", `This record may be out of date: ${r.doubts.map((d) => d.what).join("; ")}.`),
       h("div", "card lined", fields(r), attachments(r)),
       row(
         r.trashed ? trashActions(r, open) : actions(r, open),
@@ -171,7 +175,7 @@ function actions(r, open) {
     ask("Attach a file", { body: field("File", chosen, "It replaces any attachment of the same name."), submit: "Attach", run });
   }
   async function remove() {
-    await call("delete", r.path);
+    await call("delete-version", r.version);
     toast("Moved to the trash.");
     await open("");
   }
@@ -179,7 +183,7 @@ function actions(r, open) {
     button("Edit", () => edit(r, (path) => open(path, false, r.id)), "primary", "e"),
     button("Attach", attach),
     button("Rename", rename),
-    button(r.archived ? "Unarchive" : "Archive", () => call("archive", { path: r.path, archived: !r.archived })),
+    button(r.archived ? "Unarchive" : "Archive", () => call("archive-version", { version: r.version, archived: !r.archived })),
     button("Delete", remove),
   ];
 }

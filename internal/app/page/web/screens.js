@@ -13,10 +13,15 @@ export const panel = (title, ...body) => h("main", "panel", brand(), h("section"
 
 export const startingScreen = () => ({ node: panel("Opening the vault…", hint("If another command has it open, this waits for that.")) });
 
+export const lockingScreen = () => ({ node: panel("Locking…", hint("The vault stays open to your other programs until Keystead has answered.")) });
+
+export const silentScreen = () =>
+  panel("Keystead does not answer", p("It may be suspended, or very busy. The page comes back as you left it once it answers."));
+
 export const endedScreen = () => ({
   node: panel(
     "This page is not connected",
-    p("Keystead has stopped, or this address has been used already. Your vault is as you left it."),
+    p("Keystead has stopped, or this address has been used already."),
     p("To open it again, run ", h("code", {}, "keystead ui"), ". You can close this tab."),
   ),
 });

@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { button, toast } from "./controls.js";
-import { fill, h } from "./dom.js";
+import { fill, h, named } from "./dom.js";
 
 /** How long a revealed value stays on the screen. */
 const revealedMs = 60_000;
@@ -11,7 +11,8 @@ const revealedMs = 60_000;
 async function copy(secret) {
   const { text, seconds } = await call("copy", secret);
   await navigator.clipboard.writeText(text);
-  toast(seconds ? `Copied. The clipboard clears in ${seconds} seconds.` : "Copied. It stays on the clipboard until you copy something else.");
+  const until = seconds ? `The clipboard clears in ${seconds} seconds.` : "It stays on the clipboard until you copy something else.";
+  toast(["Copied from ", named(secret.path), ". ", until]);
 }
 
 /** Only a web address becomes a link. @param {Shown} shown */
@@ -73,7 +74,7 @@ export function codeBox(path) {
   }
   const copyCode = async () => {
     await navigator.clipboard.writeText(await show());
-    toast("Copied.");
+    toast(["Copied the code of ", named(path), "."]);
   };
   return h("div", "value", text, button("Show", show, "quiet"), button("Copy", copyCode, "quiet", "t"));
 }

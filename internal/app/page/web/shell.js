@@ -1,13 +1,13 @@
 // The unlocked page: its sections, and what shows in all of them.
 
 import { call, hasCode } from "./api.js";
-import { button, coalesced } from "./controls.js";
+import { button, coalesced, withKey } from "./controls.js";
 import { devicesView } from "./devices.js";
 import { badge, commands, drawing, fill, h, keep, named, note } from "./dom.js";
 import { recordsView } from "./list.js";
 import { reviewView } from "./review.js";
 import { brand } from "./screens.js";
-import { doubt, summary, waiting } from "./standing.js";
+import { doubts, summary, waiting, worded } from "./standing.js";
 import { toolsView } from "./tools.js";
 
 const icons = {
@@ -26,14 +26,15 @@ function banners(o, section) {
   const all = [
     { tone: "alarm", text: o.alarms?.[0] ? `Alarm: ${o.alarms[0].what}` : "", leads: true },
     { tone: "alarm", text: o.fault && `This device cannot save: ${o.fault}` },
-    { tone: "warning", text: doubt(o) },
+    { tone: "warning", text: doubts(o).map(worded).join(" ") },
     { tone: "warning", text: o.no_room ? "Attachments wait until there is more room on the disk. Passwords go on syncing." : "" },
     { tone: "info", text: o.requests?.length ? `A browser asks to ${o.requests[0]?.What || "fill in your logins"}.` : "", leads: true },
   ];
   return all.filter(({ text, leads }) => text && !(leads && section === "Review"));
 }
 
-export function shell() {
+/** @param {() => unknown} lockNow */
+export function shell(lockNow) {
   /** @type {Section} */
   let section = "Records";
   /** @type {Record<Section, View>} */
@@ -71,7 +72,7 @@ export function shell() {
   }
   go(section);
 
-  const lock = button(labelled("Lock"), () => call("lock", {}), "tab lock", "l");
+  const lock = button(labelled("Lock"), lockNow, "tab lock", "l");
   const side = h(
     "header",
     {},
@@ -102,7 +103,7 @@ addEventListener("keydown", (event) => {
   const typing = document.activeElement?.matches("input, textarea, select") || document.querySelector("dialog");
   if (typing || event.ctrlKey || event.metaKey || event.altKey) return;
   const key = event.key === "/" ? "1" : event.key;
-  const control = [...document.querySelectorAll("button")].find((b) => b.ariaKeyShortcuts === key);
+  const control = withKey(key);
   if (!control) return;
   event.preventDefault();
   control.click();

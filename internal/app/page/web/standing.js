@@ -1,23 +1,15 @@
 // How this device stands, in a few words.
 
-import { count } from "./words.js";
+import { count, sentence } from "./words.js";
 
 /** @param {Overview} overview */
 export const peers = (overview) => overview.devices.filter((d) => !d.self && d.state === "paired");
 
-/** Says why any record here may be out of date, or returns "". @param {Overview} o */
-export function doubt(o) {
-  if (o.moved?.cut_short)
-    return "A move to a new vault was begun here and not finished, so nothing can be saved. Run `keystead paper-key replace` again, or `keystead paper-key stay`.";
-  if (o.moved)
-    return "Another device has moved to a new vault, so nothing can be saved in this one. If that was you, run `keystead join --follow`; if not, remove that device and run `keystead paper-key stay`.";
-  if (o.standing !== "paired") return `This device is ${o.standing}, and gets no new edits.`;
-  if (o.joining) return "This device does not hold the whole vault yet. Keep another device online.";
-  if (o.restored) return "This folder is an older copy, and may lack edits until another device has refilled it.";
-  if (o.newer_format) return `${count(o.newer_format, "edit")} cannot be read until Keystead is upgraded here.`;
-  if (o.unreadable) return `${count(o.unreadable, "edit")} cannot be read yet. Unlock another device, and let it sync.`;
-  return "";
-}
+/** @param {Doubt} doubt */
+export const worded = ({ what, next }) => `${sentence(what)} ${sentence(next)}`;
+
+/** The doubts that bear on every record. One about a held edit shows on its record, and under Review. @param {Overview} o */
+export const doubts = (o) => (o.doubts ?? []).filter((d) => d.reason !== "held");
 
 /** @param {Overview} o @returns {{tone: import("./dom.js").Tone, text: string}} */
 export function summary(o) {
@@ -26,7 +18,7 @@ export function summary(o) {
   if (o.moved) return { tone: "alarm", text: "The vault has moved" };
   if (peers(o).length === 0) return { tone: "warning", text: "No other device" };
   if (o.local_only) return { tone: "warning", text: `${count(o.local_only, "edit")} local-only` };
-  if (doubt(o) || o.missing_chunks || peers(o).some((d) => d.ahead)) return { tone: "warning", text: "This device is behind" };
+  if (doubts(o).length || o.missing_chunks || peers(o).some((d) => d.ahead)) return { tone: "warning", text: "This device is behind" };
   return { tone: "good", text: "Your edits are synced" };
 }
 

@@ -36,7 +36,7 @@ export function importFile() {
     ask(`Import from ${plan.format}?`, { body: [bullets(counts.filter(Boolean)), warned(plan.warnings)], submit: "Import", run: add });
   }
   const body = [field("File", chosen), field("Its password, if it has one", password), field("Its key file, if it has one", keyFile)];
-  ask("Import a file", { body, submit: "Continue", run });
+  ask("Import a file", { body, submit: "Continue", onlyLooks: true, run });
 }
 
 function exportFile() {
@@ -59,14 +59,14 @@ function exportFile() {
     const save = () => download(`keystead-export.${asked.format}`, "export", { ...asked, dry_run: false }, { passphrase: given.passphrase });
     ask(`Export ${count(plan.records, "record")}?`, { body: warned(plan.warnings), submit: "Save the file", run: save });
   }
-  ask("Export", { body: [field("Format", format), passwords], guarded: true, submit: "Continue", run });
+  ask("Export", { body: [field("Format", format), passwords], guarded: true, submit: "Continue", onlyLooks: true, run });
 }
 
 async function backup() {
-  const { devices, restored, joining, await_history, missing_chunks } = await call("overview", {});
+  const { devices, doubts, joining, missing_chunks } = await call("overview", {});
   await download(`keystead-${new Date().toISOString().slice(0, 10)}.backup`, "backup", {});
   const id = devices.find((d) => d.self)?.id.slice(0, 24);
-  const lacks = restored || joining || await_history ? "edits" : missing_chunks > 0 && "attachments";
+  const lacks = doubts?.some((d) => d.reason !== "held") ? "edits" : missing_chunks > 0 && "attachments";
   tell(
     "Your browser is saving the backup",
     lacks && note("warning", `This device lacks some ${lacks}, and so does the backup. Keep your last one, sync, and back up again.`),

@@ -1,0 +1,84 @@
+package page
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"keystead.example/keystead/internal/app/daemon"
+)
+
+// heartbeat bounds a tab's wait for news. The tab thus knows soon when nothing answers,
+// and several tabs never use up the six connections that a browser allows them.
+const heartbeat = time.Second
+
+// event is how the daemon stands.
+type event struct {
+	// Phase is "open" or "locked"; or, with no daemon, "starting", "stopped" or "new".
+	Phase   string `json:"phase"`
+	Problem string `json:"problem,omitempty"`
+	// Serial changes whenever the page should look again.
+	Serial int `json:"serial"`
+}
+
+// news follows the daemon for all tabs.
+type news struct {
+	changed daemon.Bell
+
+	mu   sync.Mutex
+	last event
+}
+
+func (n *news) latest() event {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.last
+}
+
+func (n *news) publish(e event) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	e.Serial = n.last.Serial + 1
+	n.last = e
+	n.changed.Ring()
+}
+
+// follow runs until the keeper's context ends.
+func (n *news) follow(k *keeper) {
+	client := daemon.NewGuest(k.cfg)
+	for ; k.ctx.Err() == nil; pause(k.ctx) {
+		err := daemon.Watch(k.ctx, client, func(e daemon.Event) {
+			if e.Locked {
+				n.publish(event{Phase: "locked"})
+			} else {
+				n.publish(event{Phase: "open"})
+			}
+		})
+		now, last := k.absence(errors.Join(err, client.Release())), n.latest()
+		if now.Serial = last.Serial; now != last && k.ctx.Err() == nil {
+			n.publish(now)
+		}
+	}
+}
+
+// events answers once there is news since the serial that the tab has seen, or else at the heartbeat.
+// It does not answer for a daemon that does not.
+func (c *call) events(seen int) (event, error) {
+	if seen == 0 && c.keeper.absence(daemon.ErrNoDaemon).Phase == "new" { // A command may have made a vault since.
+		c.keeper.start()
+		c.news.publish(event{Phase: "starting"})
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, heartbeat)
+	defer cancel()
+	if changed := c.news.changed.Next(); c.news.latest().Serial == seen {
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	for errors.Is(c.client.Attach(c.ctx), daemon.ErrSilent) {
+		pause(c.ctx)
+	}
+	return c.news.latest(), c.ctx.Err()
+}
