@@ -73,6 +73,28 @@ func (a *app) devicesOf(f logFilter) (ids []string, err error) {
 	return ids, nil
 }
 
+// needOneDevice refuses a --device that fits several. A removed device's name is free, so its replacement may have it.
+// The keys that one device has had in turn count as one.
+func (a *app) needOneDevice(f logFilter) error {
+	if f.device == "" {
+		return nil
+	}
+	status, err := ask(a, ops.Status)
+	var all []string
+	devices := 0
+	for _, d := range status.Devices {
+		if f.names(d.Name, d.ID) {
+			if all = append(all, fmt.Sprintf("%s (%s)", prose.ShortID(d.ID), cmp.Or(prose.When(d.Renewed, "earlier keys"), string(d.State)))); !d.Renewed {
+				devices++
+			}
+		}
+	}
+	if devices > 1 {
+		return exit.Usagef("several devices have had the name %q; use an ID: %s", f.device, strings.Join(all, ", "))
+	}
+	return err
+}
+
 // warnOfClocks names the devices whose edits may fall on the wrong side of --since. Their times are corrected by
 // how far their clocks are off now, which need not be how far they were then.
 func (a *app) warnOfClocks(f logFilter) error {
@@ -193,6 +215,9 @@ func (a *app) undoCmd() *cobra.Command {
 	var filter logFilter
 	var yes, paper bool
 	cmd := a.command("undo [EDIT...]", "Revert changes from the log, by ID or by device and time", 0, many, func(args []string) error {
+		if err := a.needOneDevice(filter); err != nil {
+			return err
+		}
 		if err := a.warnOfClocks(filter); err != nil {
 			return err
 		}

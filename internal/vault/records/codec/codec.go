@@ -68,6 +68,9 @@ const (
 	KeyImported = "i" // the fingerprint of the entry that the record was made from
 	KeyPurge    = "x"
 
+	// The values of these are lists of Mention.
+	KeyPutBack = "u" // the writes whose values the edit, an undo, has written again
+
 	// These are followed by the name of a field or of an attachment; see records/reserve.go. They sort before all others.
 	TagFileReserve  = 'A'
 	TagFieldReserve = 'F'

@@ -104,7 +104,7 @@ func (a *accepting) withMarks(values []records.Write) (all []records.Write) {
 	}
 	for _, c := range a.held {
 		for _, w := range c.AppendLive(nil) {
-			if picked[w.Slot()] || !w.Notable() && w.Key[0] != codec.TagDiscard && (!w.IsReserve() || a.State.HasChunks(w)) && parts[part{c.Source().Edit, c.Header().Record}] {
+			if picked[w.Slot()] || !w.Notable() && !w.NamesChanges() && (!w.IsReserve() || a.State.HasChunks(w)) && parts[part{c.Source().Edit, c.Header().Record}] {
 				all = append(all, w)
 			}
 		}

@@ -114,6 +114,13 @@ func (e *Editor) EmitEach(writes map[uint64][]Staged) {
 	}
 }
 
+// Mention emits a list of writes, in place of those that a record has under a key.
+func (e *Editor) Mention(r *records.Merged, key string, list []codec.Mention) {
+	for _, c := range codec.MentionCells(key, list) {
+		e.Emit(e.Header(r.ID(), 1), []Staged{Over(r.Heads(nil), c)}, nil)
+	}
+}
+
 // mustStandApart returns the keys that cannot share a change with the rest of some sorted writes. The
 // writes of a change share its parents, so one would kill a value in a parent that only another has listed.
 func (e *Editor) mustStandApart(writes []Staged) map[string]bool {

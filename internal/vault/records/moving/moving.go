@@ -84,7 +84,7 @@ func (f Former) worthMoving(r *records.Merged) (out []records.Write) {
 	for _, c := range slices.Backward(slices.SortedFunc(r.All(), records.NewestFirst)) {
 		for w := range c.Writes() {
 			heldMark := !c.Applied() && !w.Dead() && !w.Notable()
-			if listed[w.Slot()] || (r.Remembers(w) || heldMark) && !w.IsReserve() && w.Key[0] != codec.TagDiscard {
+			if listed[w.Slot()] || (r.Remembers(w) || heldMark) && !w.IsReserve() && !w.NamesChanges() {
 				out = append(out, w)
 			}
 		}

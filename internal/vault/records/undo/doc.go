@@ -2,7 +2,8 @@
 // Each draft is tried on a copy of the records, and refused unless that shows just what was planned.
 //
 // Undo takes whole edits, across all their revisions. It writes back what each write replaced, a conflict too, but
-// never a held value. It skips a key that holds another value by now, and leaves concurrent values as they are.
+// never a held value. It skips a key that has been saved or chosen since, even with an equal value, unless an undo has
+// put the edits' own write back. It leaves concurrent values as they are.
 //
 //   - A record gets its path back if that is free, is freed by the same undo, or is claimed only by rivals that it had
 //     before. Otherwise it comes back as `PATH (2)`, as it does beside a twin.

@@ -46,7 +46,7 @@ func Undo(s *records.State, now int64, random io.Reader, edits ...string) (recor
 		var plans []*reverting
 		for _, id := range slices.Sorted(maps.Keys(byRecord)) {
 			if r := s.Shown(id); r.Visible() {
-				u := &reverting{s: s, r: r, heads: r.Heads(nil), written: r.Written(byRecord[id], nil), undone: undone}
+				u := &reverting{s: s, r: r, heads: r.Heads(nil), written: r.Written(byRecord[id], nil), undone: undone, putBack: putBackIn(s, r)}
 				if err := u.plan(); err != nil {
 					return err
 				}
@@ -58,10 +58,22 @@ func Undo(s *records.State, now int64, random io.Reader, edits ...string) (recor
 			u.write(e)
 		}
 		if len(e.Bodies) == 0 && len(edits) > 0 {
-			return fmt.Errorf("%w undo: all that was changed has been changed again since", records.ErrInvalid)
+			return nothingToUndo(plans)
 		}
 		return cmp.Or(e.Err, checkUndo(s, plans, e.Bodies))
 	})
+}
+
+// nothingToUndo says why some plans change nothing.
+func nothingToUndo(plans []*reverting) error {
+	for _, u := range plans {
+		for of := range u.written.ByKey() {
+			if bad, good := u.split(of[0].Key); len(bad) > 0 && len(good) > 0 {
+				return fmt.Errorf("%w undo: edit %.16s made the same change to %q; undo both at once", records.ErrInvalid, good[0].Of.Source().Rev, u.s.ShownPath(u.r))
+			}
+		}
+	}
+	return fmt.Errorf("%w undo: all that was changed has been changed again since, or is in the trash", records.ErrInvalid)
 }
 
 // reverting is the work of Undo on one record.
@@ -76,6 +88,9 @@ type reverting struct {
 	// writes are the values to be shown, and beneath those that were in conflict with them.
 	writes, beneath []edit.Staged
 	trashed         bool
+	// putBack is what earlier undos have written again, and repeated what this one does.
+	putBack  putBack
+	repeated []codec.Mention
 }
 
 func (u *reverting) undoes(w records.Write) bool {
@@ -155,18 +170,13 @@ func (u *reverting) othersWrote() bool {
 	return false
 }
 
-// split sorts a key's current values into those to revert and those to leave. Among the first is the edits' last value if
-// it was written again, as when a later edit was undone. Those are given as the write of the edits.
+// split sorts a key's current values into those to revert and those to leave. One that an undo has put back is given as
+// the write of the edits.
 func (u *reverting) split(key string) (bad, good records.Heads) {
-	written := u.written.Of(key)
-	last := slices.IndexFunc(written, u.undoes)
 	for _, w := range u.heads.Of(key) {
-		switch {
-		case u.undoes(w):
+		if w = u.asUndone(w); u.undoes(w) {
 			bad = append(bad, w)
-		case last >= 0 && written[last].Dead() && w.Same(written[last].Cell) && records.NewestFirst(w.Of, written[last].Of) < 0:
-			bad = append(bad, written[last])
-		default:
+		} else {
 			good = append(good, w)
 		}
 	}
@@ -206,10 +216,13 @@ func (u *reverting) planKey(key string) error {
 		return slices.ContainsFunc(good, func(g records.Write) bool { return g.Of == w.Of && !g.Same(shown) })
 	}
 	replaced := slices.DeleteFunc(slices.Clone(current), staying)
+	if len(values) > 0 {
+		u.repeat(values[0])
+	}
 	u.writes = append(u.writes, edit.Over(replaced, shown))
 	for _, w := range values[min(1, len(values)):] {
 		if !staying(w) {
-			u.beneath = append(u.beneath, edit.Over(replaced, w.Cell))
+			u.beneath = append(u.beneath, edit.Over(replaced, u.repeat(w)))
 		}
 	}
 	return nil
@@ -233,6 +246,9 @@ func (u *reverting) before(bad records.Heads) (earlier records.Heads, whole bool
 			old, ok := records.Write{}, false
 			if parent := u.s.Change(id); parent != nil {
 				old, ok = parent.Find(w.Key)
+			}
+			if ok {
+				old = u.asUndone(old)
 			}
 			switch {
 			case !ok || old.Of.Applied() && !u.r.Remembers(old):
@@ -279,6 +295,7 @@ func (u *reverting) write(e *edit.Editor) {
 		e.Emit(e.Header(u.r.ID(), 1), u.beneath, nil)
 		e.Ticks++
 	}
+	e.Mention(u.r, codec.KeyPutBack, u.repeated)
 	e.Change(u.r, writes, nil)
 }
 

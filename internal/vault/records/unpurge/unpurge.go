@@ -288,7 +288,7 @@ func revivable(c *records.Change, current records.Heads, lacks func(records.Writ
 	for w := range c.Writes() {
 		of := current.Of(w.Key)
 		switch {
-		case w.Key == codec.KeyImported || w.Key[0] == codec.TagTie || w.Key[0] == codec.TagDiscard || w.IsReserve():
+		case w.Key == codec.KeyImported || w.Key[0] == codec.TagTie || w.NamesChanges() || w.IsReserve():
 		case len(of) == 0 || lacks(w) || w.Dead() && slices.ContainsFunc(of, lacks): // An old attachment must not pass for the current one.
 		case len(of) > 1:
 			groups = append(groups, []records.Write{w})

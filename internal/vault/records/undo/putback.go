@@ -1,0 +1,56 @@
+package undo
+
+import (
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+)
+
+// An undo notes which writes it puts back, so that those can be undone in their turn. An equal value without such a
+// note is one that the owner has saved or chosen since.
+
+// putBack lists, by the edit of each undo, the writes of a record whose values that has written again.
+type putBack map[uint64][]records.Write
+
+func putBackIn(s *records.State, r *records.Merged) putBack {
+	all := putBack{}
+	for _, c := range r.History() {
+		note, _ := c.Find(codec.KeyPutBack)
+		for m := range note.Mentions() {
+			if first := s.Change(m.ID); first != nil {
+				for w := range first.Writes() {
+					if m.Writes&w.Bit() != 0 && r.Remembers(w) {
+						all[c.Source().Edit] = append(all[c.Source().Edit], w)
+					}
+				}
+			}
+		}
+	}
+	return all
+}
+
+// original returns the write that an undo has put back as w.
+func (all putBack) original(w records.Write) (records.Write, bool) {
+	for _, first := range all[w.Of.Source().Edit] {
+		// A forged note could have a loop.
+		if first.Key == w.Key && first.Same(w.Cell) && records.NewestFirst(w.Of, first.Of) < 0 {
+			return first, true
+		}
+	}
+	return w, false
+}
+
+// asUndone returns the write of the undone edits for which another stands, or else that other.
+func (u *reverting) asUndone(w records.Write) records.Write {
+	for at, ok := w, true; ok; at, ok = u.putBack.original(at) {
+		if u.undoes(at) {
+			return at
+		}
+	}
+	return w
+}
+
+// repeat notes that the undo writes a value again, and returns that.
+func (u *reverting) repeat(w records.Write) codec.Cell {
+	u.repeated = append(u.repeated, codec.Mention{ID: w.Of.ID(), Writes: w.Bit()})
+	return w.Cell
+}
