@@ -240,8 +240,11 @@ func (v *Vault) Discard(ids ...string) (Edit, error) {
 	})
 }
 
-// Undo reverts edits (or unique prefixes) at once. It leaves alone what has been changed
-// again since, and moves records that the edits created to the trash.
+// ActionCopy is the LogEntry.Action of an edit that has only written values again, as a move to a new vault does. Undo refuses it.
+const ActionCopy = "copy"
+
+// Undo reverts edits (or unique prefixes) at once. It leaves alone what has been saved or chosen
+// again since, even with an equal value, and moves records that the edits created to the trash.
 func (v *Vault) Undo(edits ...Edit) (Edit, error) {
 	ids := lists.Map(edits, func(e Edit) string { return string(e) })
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {

@@ -19,6 +19,6 @@ Accepting only takes it off the list, so that it is history again; the present v
 | Drop them by an edit that a device signs unasked | It needs an unlocked device, and would drop a value that the purger never saw |
 | Write no past reserves | That was the earlier loss |
 
-**What remains.** An accepted value is held again after the next delete and restore. By reading: if the restoring device was behind, its reserve of an attachment that had been replaced stays unlisted until that attachment is written or the record is deleted.
+**Later.** An accepted value was held again after the next delete and restore, and the reserve of a replaced attachment was not listed. A restore now carries the acceptance on, and such a reserve is held too.
 
 **Tests.** `purged_history_test.go`. The first two failed before.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** They take the clock just above the record's own changes. An edit whose author had those is never below that.
 
-**What is left.** If the laptop had also edited that record, unseen by the desk, the old password can still be the one shown. Reads warn of the conflict, and both values are kept.
+**Later.** The old password could still be shown if the laptop had also edited that record. The present values are now [not written again](purge-history-passes-for-an-edit.md).
 
 **Test.** `TestThePurgeOfAHistoryDoesNotOutrankANewerPassword`.

@@ -13,6 +13,6 @@ A purge of the history raised the vault's clock to the held edit's, even to its 
 **Fix** (`internal/vault/records/purge.go`). A whole purge goes no higher than the vault's clock, and a purge of the history takes its clock from applied changes alone.
 Both name the held changes above that, and a value that a purge names is forgotten whatever its clock.
 
-**What remains.** The purge by which a device repeats one that it infers from a snapshot (`purgeOnly`) still takes the clocks of all that it names. That was only read.
+**Later.** An inferred purge (`purgeOnly`) still took the clocks of all that it named. Purges now [go by name](../what-an-edit-has-seen.md): `TestAnInferredPurgeTakesNoClockFromAHeldEdit`.
 
 **Tests.** `TestAHeldEditsClockHasNoSayInThePurgeOfAHistory` and `TestAHeldEditsClockTakesNoHistoryFromWhatOutlivesAPurge`, which failed before.

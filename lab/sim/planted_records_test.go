@@ -18,7 +18,7 @@ var plantedInRecords = []bug{
 	{"snapshot drops what it did without", "vault/records/lacks.go", "if len(l) == 0 || saw == nil {", "if true {"},
 	{"salvaged and purged value not remembered", "vault/records/packing.go", "c.copied || c.unproven {", "c.copied {"},
 	{"tombstones on holes forgotten", "vault/records/unproven.go", " || s.hasHoles", ""},
-	{"accepted purge leaves accepted values as history", "vault/records/edit/accept.go", "through = max(through, a.State.Change(id).Header().Clock)", "_ = id"},
+	{"purge leaves what it names as history", "vault/records/erased.go", "p.erased = p.Header().All()", ""},
 	{"broken line leads to another record", "vault/records/ancestors.go", "slices.Contains(l.twins, h.Record) && ", ""},
 	{"held copy of a hole passes on no tombstone", "vault/records/salvage.go", "known.copied && !known.Applied()", "false"},
 	{"history of a hole outlives a purge", "vault/records/snapshot.go", "c.forgetHistoryIfIn(theirLacks)", ""},

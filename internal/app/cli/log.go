@@ -211,6 +211,18 @@ func (a *app) logCmd() *cobra.Command {
 	return cmd
 }
 
+// undoable leaves out the edits that cannot be undone, so that one of them does not stop the rest, and names them.
+func undoable(entries []keystead.LogEntry) []keystead.LogEntry {
+	left := map[keystead.Edit]bool{}
+	for _, e := range entries {
+		if e.Action == keystead.ActionCopy && !left[e.Edit] {
+			left[e.Edit] = true
+			console.Say("edit %s is left alone: it only copied values", prose.ShortID(e.Edit))
+		}
+	}
+	return slices.DeleteFunc(entries, func(e keystead.LogEntry) bool { return left[e.Edit] })
+}
+
 func (a *app) undoCmd() *cobra.Command {
 	var filter logFilter
 	var yes, paper bool
@@ -236,7 +248,7 @@ func (a *app) undoCmd() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if len(entries) == 0 {
+			if entries = undoable(entries); len(entries) == 0 {
 				return exit.Reword(keystead.ErrNotFound, "no change matches")
 			}
 			prose.WriteTable(os.Stderr, entries, describe.LogRow)

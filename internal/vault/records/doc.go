@@ -26,17 +26,16 @@
 // record is purged, and it still applies if its revision stops being held. Discarding everything in a record that has
 // only held writes purges the record, unless one of them has a parent outside it.
 //
+// An acceptance keeps the held write's date. A record that it would put in another's place gets "PATH (2)".
+//
 // # Purges
 //
-// A held change cannot raise a purge's clock above the vault's, and is erased by name. A device that was already behind
-// on the record keeps its concurrent values, but may lose their history.
+// A purge erases by name; see erased.go. If all that outlives it is old values, the record is shown in the trash.
 //
-// A purge of the history alone writes the present values again, under the same record ID, each field with its own date,
-// and with no parents, and purges all else. An edit that crosses it is in conflict with those, and is the one shown if
-// its author had all the record's applied changes. A purge that crosses it leaves those values, like any edit's. A
-// restore from the trash that crosses it brings the old values back as past reserves, which are then held. Discarding
-// one erases it, and accepting one puts it in the history, until the next restore. The log lists it as the record's
-// creation, so undoing it moves the record to the trash.
+// A purge of the history alone leaves the present values as they are, and lists the writes to erase. It spares the first
+// write of a present value that was saved again, for its date. Only where a discarded held value would take a present
+// one with it is that written again; see carried.go. A restore from the trash that crosses it brings the old values
+// back as past reserves, which are then held. Discarding one erases it, and accepting one puts it in the history.
 //
 // # Reserves
 //

@@ -38,7 +38,7 @@ func (r *Merged) Since(shown Write) int64 {
 	since := shown.Of.Header().Time
 	for c := range r.All() {
 		for w := range c.Writes() {
-			if w.Key == shown.Key && w.Value == shown.Value {
+			if w.Key == shown.Key && w.Value == shown.Value && !w.Erased() {
 				since = min(since, c.Header().Time)
 			}
 		}

@@ -13,6 +13,12 @@ func (s *State) HeldPast(r *Merged) (past []Write) {
 	return r.withoutRemembered(past)
 }
 
+// OtherPast returns the old values that WholeHistory lists beside those that the record Remembers. Whatever takes a
+// record's history elsewhere must take these too.
+func (s *State) OtherPast(r *Merged) []Write {
+	return slices.Concat(s.HeldPast(r), s.SalvagedPast(r), []Write(r.recalledPast(r.Heads(nil))))
+}
+
 // WholeHistory is History with HeldPast, as the owner is shown it.
 func (s *State) WholeHistory(path string) ([]Value, error) {
 	r := s.Lookup(path)
@@ -24,7 +30,7 @@ func (s *State) WholeHistory(path string) ([]Value, error) {
 
 func (s *State) appendReplaced(past []Write, c *Change) []Write {
 	for w := range c.Writes() {
-		if w.Dead() && w.Content() && !w.Unset() && !s.discarded(w) {
+		if w.Dead() && w.Content() && !w.Unset() && s.keepsHeld(w) {
 			past = append(past, w)
 		}
 	}

@@ -13,9 +13,11 @@ type LogEntry struct {
 	// Origin is the last revision of the edit.
 	Origin Origin
 	Path   string
-	// Action is "create", "delete", "undelete", "move", "archive", "unarchive" or "edit".
+	// Action is "create", "delete", "undelete", "move", "archive", "unarchive" or "edit"; or "copy", for Housekeeping.
 	Action string
 	Fields []string
+	// Purged says that values which it replaced have been purged, so that it cannot be undone.
+	Purged bool
 }
 
 // Log lists what the applied edits did, newest first, as far back as history is kept.
@@ -46,6 +48,10 @@ func (s *State) SurveyLog() *Survey[*Logged] {
 			if it.entry.Path = path; r.visible {
 				h = r.Written(rest[:n], h[:0])
 				it.entry.Action, it.entry.Fields = describe(h)
+				if it.entry.Action != "" && slices.ContainsFunc(rest[:n], (*Change).Housekeeping) {
+					it.entry.Action = "copy"
+				}
+				it.entry.Purged = it.entry.Action != "create" && slices.ContainsFunc(h, func(w Write) bool { return w.Of.pastErased && w.Prior != 0 })
 			}
 			emit("", it)
 			rest = rest[n:]

@@ -56,13 +56,17 @@ type Change struct {
 	spent    bool // all its writes are dead
 	// presumed says that it is held only for want of proof, so that it shadows what it would replace.
 	presumed bool
-	dead     uint64 // a bit for each write
-	unknown  uint64 // those of the dead that an unproven change lacked from the start
-	raw      []byte
-	src      *Source
-	alias    *codec.ChangeID // the other ID of a change that has come bare
-	also     []*Source       // the other held revisions that carry it, in order, since any may be the one to be lifted
-	Next     *Change         // of the same record, in no set order
+	// outdated and pastErased are what the methods of those names return.
+	outdated, pastErased bool
+
+	erased  uint64 // the writes that are no part of the history once they are dead
+	dead    uint64 // a bit for each write
+	unknown uint64 // those of the dead that an unproven change lacked from the start
+	raw     []byte
+	src     *Source
+	alias   *codec.ChangeID // the other ID of a change that has come bare
+	also    []*Source       // the other held revisions that carry it, in order, since any may be the one to be lifted
+	Next    *Change         // of the same record, in no set order
 	// guessed has the parents that it names twice; see guesses.go.
 	guessed map[codec.ChangeID]bool
 }
@@ -312,7 +316,7 @@ func (s *State) Add(c *Change) *Merged {
 		s.kept.add(c)
 		s.noteGuesses(c, h)
 		s.endsAncestors = s.endsAncestors || h.Flags&codec.ChangeEndsAncestors != 0
-		c.Next, r.Changes, r.live = r.Changes, c, append(r.live, c)
+		r.link(c)
 		for p := range h.ParentIDs() {
 			if s.changes[p] == nil {
 				s.waiting[p] = append(s.waiting[p], c)
@@ -337,7 +341,9 @@ func (s *State) Add(c *Change) *Merged {
 		s.clock = max(s.clock, h.Clock)
 		if w, ok := c.purge(h); ok {
 			// A purge does its work at once and need not be remembered.
-			r.erased, dead = max(r.erased, codec.Number(w.Value)), dead|w.Bit()
+			if dead |= w.Bit(); h.Flags&codec.ChangeExact == 0 {
+				r.erased = max(r.erased, codec.Number(w.Value))
+			}
 			if n := len(s.purges); n == 0 || s.purges[n-1] != c.src.Origin {
 				s.purges = append(s.purges, c.src.Origin)
 			}
@@ -427,15 +433,6 @@ type Slot struct {
 
 func (w Write) Slot() Slot { return Slot{w.Of.id, w.Key} }
 
-// Accepts returns the held change of which c repeats one write, if it is an acceptance.
-func (c *Change) Accepts() (id codec.ChangeID, ok bool) {
-	h := c.Header()
-	if h.Flags&codec.ChangeAccepted == 0 || h.Count != 1 || len(h.Parents) == 0 {
-		return id, false
-	}
-	return codec.ChangeID(h.Parents[len(h.Parents)-codec.IDSize:]), true
-}
-
 // DecodeChange decodes one of the body's changes.
 func DecodeChange(b codec.Parsed, scratch *[]byte, item []byte) Change {
 	if !codec.IsBare(b.Kind) {
@@ -474,5 +471,7 @@ func RecordOf(data []byte) uint64 {
 
 // HasPurge reports whether a body has a purge.
 func HasPurge(body []byte) bool {
-	return slices.ContainsFunc(Batch{Body: body}.Decode(new([]byte)), func(c Change) bool { return c.IsPurge() })
+	return slices.ContainsFunc(Batch{Body: body}.Decode(new([]byte)), func(c Change) bool {
+		return c.IsPurge() || c.Header().Flags&codec.ChangeExact != 0 // A list erases without one.
+	})
 }

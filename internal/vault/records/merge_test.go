@@ -145,7 +145,7 @@ func TestPurgeErasesAllButAConcurrentEdit(t *testing.T) {
 	b.Set("site", "password", "fourth")
 	recordstest.Meet(a, b)
 	a.Want("site", "password", "fourth")
-	recordstest.Equal(t, "history", recordstest.Texts(recordstest.Must(a.History("site"))), []string{"fourth", "deleted", "third"})
+	recordstest.Equal(t, "history", recordstest.Texts(recordstest.Must(a.History("site"))), []string{"fourth", "third"})
 	snapshot, chunks := a.Snapshot()
 	for _, secret := range []string{"first", "second", "username"} {
 		recordstest.Equal(t, secret+" in the snapshot", bytes.Contains(snapshot, []byte(secret)), false)

@@ -40,8 +40,9 @@ func (s *State) addOldValues(first *Merged, kept map[*Change]uint64) {
 		clear(depths)
 		for _, c := range newestFirst {
 			imported := c.Header().Flags&codec.ChangeImported != 0
+			_, isCopy := c.repeats() // Its death outdates the other copies.
 			for w := range c.Writes() {
-				if !w.Dead() || !wanted(w) || w.IsReserve() || w.Key == codec.KeyState && !w.Notable() && !imported {
+				if !w.Dead() || !wanted(w) || w.IsReserve() || w.Key == codec.KeyState && !w.Notable() && !imported && !isCopy {
 					continue
 				}
 				if s.shallow && !imported {
@@ -55,7 +56,7 @@ func (s *State) addOldValues(first *Merged, kept map[*Change]uint64) {
 	}
 	for r := range s.Members(first) {
 		keep(r.History(), r.Remembers)
-		keep(s.heldHistory(r), func(w Write) bool { return w.Key != codec.KeyPurge && !s.discarded(w) })
+		keep(s.heldHistory(r), s.keepsHeld)
 		for _, w := range s.SalvagedPast(r) {
 			kept[w.Of] |= w.Bit()
 		}
@@ -63,11 +64,16 @@ func (s *State) addOldValues(first *Merged, kept map[*Change]uint64) {
 	s.keepOpenGuesses(codec.FamilyOf(first.id), kept)
 }
 
-// heldHistory returns, newest first, the held changes whose dead writes join a record's history if their revisions come
-// to apply. A purge leaves only those that follow it: it does not name the others, and their clocks may be above any that it knew.
+// keepsHeld reports whether a dead write of heldHistory is kept.
+func (s *State) keepsHeld(w Write) bool {
+	return w.Key != codec.KeyPurge && !w.Erased() && !s.discarded(w)
+}
+
+// heldHistory returns, newest first, the held changes that have dead writes, but for those of SalvagedPast. A purge that goes by a
+// clock leaves only those that follow it: it does not name the others, and their clocks may be above any that it knew.
 func (s *State) heldHistory(r *Merged) (out []*Change) {
 	for c := range r.All() {
-		if c.src.standing == HeldForNow && c.dead != 0 && !c.unproven {
+		if !c.Applied() && c.dead != 0 && !c.salvaged() {
 			out = append(out, c)
 		}
 	}

@@ -66,7 +66,7 @@ func (s *State) sharedCreations(other *State) map[uint64]uint64 {
 func (s *State) regain(c *Change, theirs *Merged, next successors) *Merged {
 	h, known := c.Header(), s.changes[c.id]
 	r := s.records[h.Record]
-	if r == nil || h.Clock <= s.ErasedIn(r) || s.tombstones.purges(c) || slices.ContainsFunc(next[c.id], (*Change).IsPurge) {
+	if r == nil || h.Clock <= s.ErasedIn(r) || s.MayHaveErased(c) || s.tombstones.purges(c) || slices.ContainsFunc(next[c.id], (*Change).IsPurge) {
 		return nil
 	}
 	gaveUp := s.lacks[c.src.ref()]

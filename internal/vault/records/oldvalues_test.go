@@ -174,9 +174,9 @@ func TestPurgingAHistoryLeavesTheRecordAsItIs(t *testing.T) {
 	recordstest.Equal(t, "keeps what is replaced later", a.Keeps("second"), true)
 }
 
-func TestAnEditThatCrossesThePurgeOfAHistoryIsInConflict(t *testing.T) {
+func TestThePurgeOfAHistoryIsRefusedBesideAConflict(t *testing.T) {
 	a, b := recordstest.Pair(t)
-	a.Save(edit.PurgeHistory(a.State, a.Now, a.Random, recordstest.Must(a.Get("site")).Version))
+	a.Set("site", "password", "first")
 	b.Set("site", "password", "meanwhile")
 	recordstest.Meet(a, b)
 	a.WantCounts(1, 1, 0)
@@ -193,7 +193,8 @@ func TestThePurgeOfAHistoryDoesNotOutrankANewerPassword(t *testing.T) {
 	b.Set("site", "password", "meanwhile")
 	a.Save(edit.PurgeHistory(a.State, a.Now, a.Random, recordstest.Must(a.Get("site")).Version))
 	recordstest.Meet(a, b)
-	recordstest.Equal(t, "values, the shown one first", recordstest.Texts(a.Conflicts()[0].Values), []string{"meanwhile", "first"})
+	a.Want("site", "username", "me", "password", "meanwhile")
+	a.WantCounts(2, 0, 0)
 }
 
 func TestOldValuesThatASnapshotLeftOutComeBackOnce(t *testing.T) {

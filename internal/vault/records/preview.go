@@ -1,8 +1,6 @@
 package records
 
 import (
-	"slices"
-
 	"keystead.example/keystead/internal/vault/records/codec"
 )
 
@@ -21,12 +19,12 @@ func (s *State) Preview(some []*Merged, bodies []Body) *State {
 			twin.erased = m.erased
 			for c := range m.All() {
 				same := *c
-				same.Next, twin.Changes, p.changes[c.id] = twin.Changes, &same, &same
+				p.changes[c.id] = &same
+				twin.link(&same)
 				if c.alias != nil {
 					p.aliases[*c.alias] = append(p.aliases[*c.alias], &same)
 				}
 			}
-			twin.live = slices.Collect(twin.All())
 		}
 		p.refresh(p.records[r.id])
 	}

@@ -95,6 +95,7 @@ func TestCheckpointsAndTailEqualTheWholeHistory(t *testing.T) {
 		tail := rapid.Permutation(recordstest.Above(w.All, bases...)).Draw(t, "order")
 		got := recordstest.Load(t, tail, bases...)
 		recordstest.Equal(t, "view", recordstest.Present(t, got), recordstest.Present(t, recordstest.Load(t, w.All)))
+		recordstest.TellsTheSame(t, "after checkpoints", got, recordstest.Load(t, w.All))
 		slices.Reverse(bases)
 		recordstest.Equal(t, "history, by the order of bases", transfer.Export(recordstest.Load(t, tail, bases...)), transfer.Export(got))
 	})

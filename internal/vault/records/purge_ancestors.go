@@ -30,6 +30,10 @@ func (s *State) finishPurges(changed ...*Merged) {
 	for _, r := range changed {
 		s.purgeGuesses(r)
 	}
+	for _, r := range changed {
+		s.erase(r)
+		s.outdate(r)
+	}
 }
 
 func (s *State) purgeAncestors(r *Merged) {

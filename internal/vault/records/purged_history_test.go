@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 )
@@ -93,7 +94,8 @@ func TestAHeldEditsClockHasNoSayInThePurgeOfAHistory(t *testing.T) {
 		b.Set("site", "password", "meanwhile")
 		b.Set("site", "password", "newest")
 		a.Receive(b.Batches...)
-		recordstest.Equal(t, "values, the shown one first", recordstest.Texts(a.Conflicts()[0].Values), []string{"newest", "first"})
+		a.Want("site", "username", "me", "password", "newest")
+		a.WantCounts(2, 0, 0)
 		a.Set("site", "password", "settled")
 		want := []string{"settled", "newest", "meanwhile", "first"}
 		recordstest.Equal(t, "history", a.PasswordsInHistory(), want)
@@ -118,5 +120,34 @@ func TestAHeldEditsClockTakesNoHistoryFromWhatOutlivesAPurge(t *testing.T) {
 		a.Hold(thief, thief.Seq)
 		recordstest.Equal(t, "history once the held edits apply", a.PasswordsInHistory(), want)
 		recordstest.Equal(t, "keeps the thief's", a.Keeps("thief"), false)
+	}
+}
+
+func TestAnAcceptedOldPasswordStaysSoThroughTheTrash(t *testing.T) {
+	a, _ := restoredAcrossPurgedHistory(t, false)
+	a.AcceptAllHeld()
+	a.Remove("site")
+	a.Restore("site")
+	a.WantCounts(1, 0, 0)
+	recordstest.Equal(t, "history", a.PasswordsInHistory(), []string{"second", "first"})
+}
+
+func TestAnOldAttachmentThatOutlivesThePurgeOfAHistoryIsHeld(t *testing.T) {
+	a, b := recordstest.Pair(t)
+	a.AttachText("site", "scan", "old")
+	recordstest.Meet(a, b)
+	a.AttachText("site", "scan", "new")
+	a.PurgeHistory("site")
+	b.SetStore(recordstest.StoresAll)
+	b.Remove("site")
+	b.Restore("site")
+	for chunks, settle := range map[int]func(*recordstest.Device, ...records.Value){1: (*recordstest.Device).Discard, 2: (*recordstest.Device).Accept} {
+		eachMerge(t, a, b, func(d *recordstest.Device) {
+			d.WantCounts(1, 0, 1)
+			settle(d, d.Held()...)
+			d.WantCounts(1, 0, 0)
+			recordstest.Equal(t, "the attachment", recordstest.Must(d.File("site", "scan")), recordstest.Must(a.File("site", "scan")))
+			recordstest.Equal(t, "chunks", len(d.Attachments()), chunks)
+		})
 	}
 }

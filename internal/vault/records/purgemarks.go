@@ -43,9 +43,26 @@ func (s *State) withPurgeMarks(kept tombstones) tombstones {
 		}
 	}
 	for id, r := range s.records {
-		if r.erased != 0 {
-			kept[purgeMark(id)] = []tombstone{tombstone(r.erased)}
+		if erased := max(r.erased, s.purgedGap(r)); erased != 0 {
+			kept[purgeMark(id)] = []tombstone{tombstone(erased)}
 		}
 	}
 	return kept
+}
+
+// purgedGap returns the highest clock of a change that has been purged by name, and has a parent that s lacks.
+func (s *State) purgedGap(r *Merged) (clock uint64) {
+	for _, purge := range r.erasers {
+		if !purge.Applied() || !purge.IsPurge() {
+			continue
+		}
+		for named := range s.ParentsOf(purge) {
+			for id := range named.Header().ParentIDs() {
+				if s.changes[id] == nil {
+					clock = max(clock, min(named.Header().Clock, purge.Header().Clock))
+				}
+			}
+		}
+	}
+	return clock
 }

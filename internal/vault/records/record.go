@@ -31,6 +31,9 @@ type Merged struct {
 	stale   bool      // what follows is yet to be refreshed
 	visit   int       // its family's latest place in State.toVisit
 
+	// erasers are its changes that purge by name, and copies those that repeat another's write. Most records have none.
+	erasers, copies []*Change
+
 	outlived map[Slot]bool // whether some dead writes were spared by the purges, whatever their clocks
 
 	sibling *Merged   // the next of its family
@@ -39,11 +42,22 @@ type Merged struct {
 
 	visible, trashed, archived bool
 	owns                       bool // it is the Owner of its path, which spares a listing that look-up
+	remnant                    bool // see Remnant
 	hollow                     bool // it is visible only so that the owner sees its reserves, and can purge them
 
 	tally             Tally
 	path              string // the path that it claims; see State.name
 	created, modified int64
+}
+
+// link adds a change to the record.
+func (r *Merged) link(c *Change) {
+	c.Next, r.Changes, r.live = r.Changes, c, append(r.live, c)
+	if c.Header().Flags&codec.ChangeExact != 0 {
+		r.erasers = append(r.erasers, c)
+	} else if _, ok := c.repeats(); ok {
+		r.copies = append(r.copies, c)
+	}
 }
 
 // All yields the record's changes, in no set order.
@@ -63,7 +77,7 @@ func (r *Merged) All() iter.Seq[*Change] {
 
 // Remembers reports whether a write is current or part of the record's history.
 func (r *Merged) Remembers(w Write) bool {
-	if !w.Of.Applied() || w.Key == codec.KeyPurge {
+	if !w.Of.Applied() || w.Key == codec.KeyPurge || w.Erased() {
 		return false
 	}
 	if !w.Dead() {
@@ -81,12 +95,12 @@ func (r *Merged) Remembers(w Write) bool {
 type Heads []Write
 
 func (r *Merged) Heads(buf Heads) Heads {
-	shadows := false
+	shadows, outdated := false, false
 	for _, c := range r.live {
 		if c.Applied() {
 			buf = c.AppendLive(buf)
 		}
-		shadows = shadows || c.presumed
+		shadows, outdated = shadows || c.presumed, outdated || c.outdated
 	}
 	if len(r.live) > 1 {
 		slices.SortFunc(buf, func(a, b Write) int {
@@ -95,6 +109,9 @@ func (r *Merged) Heads(buf Heads) Heads {
 			}
 			return ShownFirst(a, b)
 		})
+	}
+	if outdated {
+		buf = buf.withoutOutdated()
 	}
 	if shadows {
 		r.shadow(buf)
@@ -183,8 +200,11 @@ func (h Heads) Distinct() (out Heads) {
 }
 
 // DiscardKey is the key of the mark that takes a held write off the list.
-func DiscardKey(w Write) string {
-	return string(append(append([]byte{codec.TagDiscard}, w.Of.id[:]...), byte(w.Index)))
+func DiscardKey(w Write) string { return DiscardKeyOf(w.Of.id, w.Index) }
+
+// DiscardKeyOf is DiscardKey for a write that is only drafted.
+func DiscardKeyOf(id codec.ChangeID, index int) string {
+	return string(append(append([]byte{codec.TagDiscard}, id[:]...), byte(index)))
 }
 
 // Held returns the held writes and the reserves that the owner has yet to choose or discard.
@@ -259,6 +279,7 @@ func (r *Merged) summarize(buf Heads) Heads {
 	h := r.Heads(buf[:0])
 	r.stale, r.visible, r.trashed, r.archived = false, false, false, false
 	r.tally, r.created, r.modified = Tally{}, codec.MaxTime+1, 0
+	left := h.Has(codec.KeyState) // by an edit that a purge has not seen
 	for of := range h.ByKey() {
 		w := of[0]
 		switch {
@@ -272,7 +293,8 @@ func (r *Merged) summarize(buf Heads) Heads {
 				r.created = min(r.created, int64(codec.Number(w.Value)))
 			}
 		case w.Key[0] == codec.TagField || w.Key[0] == codec.TagFile:
-			r.visible = r.visible || !w.Unset()
+			kept := w.Of.Header().Flags&codec.ChangeKept != 0 // Nobody has saved it, so it revives no record.
+			r.visible, left = r.visible || !w.Unset() && !kept, left || !w.Unset()
 		}
 		if of.Conflicting() {
 			r.tally.Conflicts++
@@ -285,7 +307,8 @@ func (r *Merged) summarize(buf Heads) Heads {
 		}
 	}
 	r.hollow = !r.visible && (len(r.Stranded(h)) > 0 || h.HasPastReserves())
-	r.visible = r.visible || r.hollow
+	r.remnant = !r.visible && !r.hollow && left && r.hasRemains(h)
+	r.visible, r.trashed = r.visible || r.hollow || r.remnant, r.trashed || r.remnant
 	if r.created > codec.MaxTime {
 		r.created = r.modified
 	}

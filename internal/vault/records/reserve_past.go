@@ -35,9 +35,20 @@ type KeyedValue struct{ Key, Value string }
 
 func (w Write) FieldValue() KeyedValue { return KeyedValue{w.Plain().Key, w.Value} }
 
-// Recalled returns the past reserves that are the last copies of their values, newest first.
+// IsPast reports whether a reserve can only join the history. Attachments have no past reserves, but a device that was
+// behind has taken a reserve of one that is old by now.
+func (h Heads) IsPast(w Write) bool {
+	return w.IsPastReserve() || w.Key[0] == codec.TagFileReserve && h.Has(w.Plain().Key) && h.historyPurged()
+}
+
+func (h Heads) recallable() Heads {
+	return slices.DeleteFunc(append(h.Reserves(), h.PastReserves()...), func(w Write) bool { return w.Unset() || !h.IsPast(w) })
+}
+
+// Recalled returns those reserves that are the last copies of their values, newest first.
 func (r *Merged) Recalled(h Heads) (out Heads) {
-	if !h.HasPastReserves() {
+	reserves := h.recallable()
+	if len(reserves) == 0 {
 		return nil
 	}
 	listed := map[KeyedValue]bool{}
@@ -46,13 +57,13 @@ func (r *Merged) Recalled(h Heads) (out Heads) {
 	}
 	for c := range r.All() {
 		for w := range c.Writes() {
-			if w.Key[0] == codec.TagField && !w.Unset() && (r.Remembers(w) || !c.Applied()) {
+			if w.IsValue() && (r.Remembers(w) || !c.Applied() && !w.Erased()) {
 				listed[w.FieldValue()] = true
 			}
 		}
 	}
-	for _, w := range h.PastReserves() {
-		if !w.Unset() && !listed[w.FieldValue()] {
+	for _, w := range reserves {
+		if !listed[w.FieldValue()] {
 			listed[w.FieldValue()], out = true, append(out, w)
 		}
 	}
@@ -60,27 +71,34 @@ func (r *Merged) Recalled(h Heads) (out Heads) {
 	return out
 }
 
-// isRewrite reports whether a write of a record's date is the one that a purge of its history made.
+// isRewrite reports whether a write of a record's date is the one that a purge of its history made, in release 0.6.0 or before.
 func (w Write) isRewrite() bool {
 	return w.Creates() && w.Of.Header().Flags&codec.ChangeAfterPurge != 0
 }
 
+func (h Heads) historyPurged() bool {
+	return h.Has(codec.KeyErased) || slices.ContainsFunc(h.Of(codec.KeyCreated), Write.isRewrite)
+}
+
 // HoldsPast reports whether a recalled value waits for the owner, since he has purged the history that it would join.
 func (h Heads) HoldsPast(w Write) bool {
-	return slices.ContainsFunc(h.Of(codec.KeyCreated), Write.isRewrite) && !h.Has(DiscardKey(w))
+	return h.historyPurged() && !h.Has(DiscardKey(w))
 }
 
 // heldPast returns those values. Discarding one drops it. Accepting one only marks it as off the list, and so it is history.
 func (r *Merged) heldPast(h Heads) Heads {
-	if !slices.ContainsFunc(h.PastReserves(), h.HoldsPast) {
+	if !slices.ContainsFunc(h.recallable(), h.HoldsPast) {
 		return nil
 	}
 	return slices.DeleteFunc(r.Recalled(h), func(w Write) bool { return !h.HoldsPast(w) })
 }
 
-// showRecalled lists the other recalled values as old ones.
+// recalledPast returns the other recalled values.
+func (r *Merged) recalledPast(h Heads) Heads { return slices.DeleteFunc(r.Recalled(h), h.HoldsPast) }
+
+// showRecalled lists those as old ones.
 func (r *Merged) showRecalled(h Heads, path string) (out []Value) {
-	for _, w := range slices.DeleteFunc(r.Recalled(h), h.HoldsPast) {
+	for _, w := range r.recalledPast(h) {
 		v := w.Plain().Show(path, false)
 		v.Replaced = true
 		out = append(out, v)

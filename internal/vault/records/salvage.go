@@ -73,8 +73,7 @@ func (s *State) passesState(c *Change) bool {
 func (s *State) endStates(c *Change, other *State) {
 	for p := range s.ParentsOf(c) {
 		w, ok := p.Find(codec.KeyState)
-		sameFamily := codec.FamilyOf(p.Header().Record) == codec.FamilyOf(c.Header().Record)
-		if theirs := other.changes[p.id]; ok && sameFamily && !w.Notable() && (theirs == nil || theirs.dead&w.Bit() != 0) {
+		if theirs := other.changes[p.id]; ok && sameFamily(p, c) && !w.Notable() && (theirs == nil || theirs.dead&w.Bit() != 0) {
 			p.kill(w.Bit())
 			s.spread(p)
 		}

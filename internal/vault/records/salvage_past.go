@@ -30,7 +30,7 @@ func (s *State) pastToSalvage(other *State, pass func(Origin) bool) map[*Change]
 // SalvagedPast returns, newest first, the salvaged values that have been replaced and that the history does not have otherwise.
 func (s *State) SalvagedPast(r *Merged) (past []Write) {
 	for c := range r.All() {
-		if c.dead == 0 || !c.unproven || c.alias != nil || c.src.standing != quarantined {
+		if c.dead == 0 || !c.salvaged() {
 			continue
 		}
 		past = s.appendReplaced(past, c)
@@ -40,4 +40,8 @@ func (s *State) SalvagedPast(r *Merged) (past []Write) {
 	}
 	slices.SortStableFunc(past, func(a, b Write) int { return NewestFirst(a.Of, b.Of) })
 	return r.withoutRemembered(past)
+}
+
+func (c *Change) salvaged() bool {
+	return c.unproven && c.alias == nil && c.src.standing == quarantined
 }

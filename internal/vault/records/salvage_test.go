@@ -23,7 +23,7 @@ func TestAcceptedSalvageSparesAValueThatItNeverReplaced(t *testing.T) {
 	// The thief's purge of the other value leaves a snapshot that looks as if his own had replaced it.
 	thief.Save(edit.Draft(thief.State, thief.Now, thief.Random, func(e *edit.Editor) error {
 		other := c.Batches[1].Decode(new([]byte))[0]
-		e.EmitPurge(other.Header().Record, other.Header().Clock, []codec.ChangeID{other.ID()})
+		e.EmitPurge(other.Header().Record, []codec.ChangeID{other.ID()})
 		return nil
 	}))
 	thief.CompactShallow()

@@ -2,7 +2,8 @@ package records
 
 import "keystead.example/keystead/internal/vault/records/codec"
 
-// A purge erases dead writes by their clocks, since its author may have forgotten some. A value that it never saw
+// A purge without the flag ChangeExact erases dead writes by their clocks, since its author may have forgotten some.
+// A value that it never saw
 // can have such a clock too. That value stays current, and must stay in the history when the owner replaces it.
 
 // ErasedIn returns the highest clock up to which any record of r's family has been purged.

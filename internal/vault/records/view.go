@@ -63,7 +63,7 @@ func HexID(n uint64) string { return hex.EncodeToString(binary.BigEndian.AppendU
 // Show returns a write as the owner sees it.
 func (w Write) Show(path string, current bool) Value {
 	v := Value{
-		ID: w.Handle(), Path: path, Field: strings.Clone(codec.Label(w.Key)), Unset: w.Unset(), Current: current, Replaced: w.Dead(),
+		ID: w.Handle(), Path: path, Field: strings.Clone(codec.Label(w.Key)), Unset: w.Unset(), Current: current, Replaced: w.Dead() || w.Of.outdated && !current,
 		Time: w.Of.Header().Time, Origin: w.Of.src.Origin, Writer: w.Of.writer(),
 	}
 	switch {

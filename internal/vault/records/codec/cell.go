@@ -90,6 +90,12 @@ func StateCell(state byte) Cell { return Cell{Key: KeyState, Value: string(state
 
 func CreatedCell(t int64) Cell { return Cell{Key: KeyCreated, Value: NumberValue(uint64(t))} }
 
+// PurgeCell is the write of a purge with the flag ChangeExact. Release 0.6.0 ignores that flag, and erases up to this
+// clock. With the lowest that any change has, it too erases what the purge names, and with 0 it erases nothing.
+func PurgeCell(onlyHistory bool) Cell {
+	return Cell{Key: KeyPurge, Value: NumberValue(uint64(BoolByte(!onlyHistory)))}
+}
+
 // Redates reports whether a write dates a record that has outlived a purge.
 func (c Cell) Redates() bool { return c.Key == KeyCreated && c.Flags&WriteRedate != 0 }
 

@@ -45,6 +45,10 @@ const (
 	ChangeAfterPurge = 4 // what it replaces had outlived a purge; see records/survivors.go
 
 	ChangeEndsAncestors = 8 // it is a purge whose author lacked edits; see records/purge_ancestors.go
+
+	ChangeExact = 16 // it is a purge that erases by name, and not by its clock; see records/erased.go
+	ChangeMoved = 32 // it repeats writes of a vault that the owner has left
+	ChangeKept  = 64 // its one write repeats that of its last parent, which a purge of the history had to end
 )
 
 // A write's flags. Unknown ones are kept and ignored.
@@ -69,6 +73,7 @@ const (
 	KeyPurge    = "x"
 
 	// The values of these are lists of Mention.
+	KeyErased  = "g" // the changes that a purge of the history has seen, and the writes of those that it erases
 	KeyPutBack = "u" // the writes whose values the edit, an undo, has written again
 
 	// These are followed by the name of a field or of an attachment; see records/reserve.go. They sort before all others.

@@ -38,4 +38,6 @@ func (c Cell) Mentions() iter.Seq[Mention] {
 }
 
 // NamesChanges reports whether a write speaks of changes by their IDs, and so means nothing where those are written anew.
-func (c Cell) NamesChanges() bool { return c.Key[0] == TagDiscard || c.Key == KeyPutBack }
+func (c Cell) NamesChanges() bool {
+	return c.Key[0] == TagDiscard || c.Key == KeyPutBack || c.Key == KeyErased
+}

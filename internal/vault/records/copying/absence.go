@@ -38,11 +38,14 @@ func RepeatPurges(s *records.State, now int64, random io.Reader, f Folder) (draf
 func (f Folder) absenceOf(r *records.Merged) func(*edit.Editor) {
 	h := r.Heads(nil)
 	suspect := func(w records.Write) bool { return !f.NeverPurged(w.Of) }
-	if !r.Visible() || !slices.ContainsFunc(h, suspect) {
+	if !r.Visible() {
 		return nil
 	}
-	if slices.ContainsFunc(r.Held(h), func(w records.Write) bool { return w.Key == codec.KeyPurge }) {
-		return nil // The owner has been asked already.
+	if !slices.ContainsFunc(h, suspect) {
+		return f.erasedRemovals(r, h)
+	}
+	if slices.ContainsFunc(r.Live(), isWholePurge) {
+		return nil // The owner has been asked already, and may have discarded it.
 	}
 	saw := func(w records.Write) bool { return f.Saw(w.Of.Source().Origin) }
 	doubts := func(w records.Write) bool { return !saw(w) && f.Doubts != nil && f.Doubts(w.Of.Source().Origin) }
@@ -60,6 +63,22 @@ func (f Folder) absenceOf(r *records.Merged) func(*edit.Editor) {
 		return nil
 	}
 	return func(e *edit.Editor) { purgeOnly(e, r, f.hasEnded) }
+}
+
+func isWholePurge(c *records.Change) bool {
+	w, ok := c.Find(codec.KeyPurge)
+	return ok && !w.PurgesHistory()
+}
+
+// erasedRemovals is absenceOf for the fields that the folder has removed, before it purged the record's history.
+func (f Folder) erasedRemovals(r *records.Merged, h records.Heads) func(*edit.Editor) {
+	removals := removalsSparing(h, func(w records.Write) bool {
+		return !w.Content() || !f.MayHaveErased(w.Of) || !f.Saw(w.Of.Source().Origin) || !f.hasNothingFor(w)
+	})
+	if removals == nil || wasOffered(r, removals) {
+		return nil
+	}
+	return func(e *edit.Editor) { e.Emit(e.Header(r.ID(), 1), removals, nil) }
 }
 
 // removalsSparing stages a delete of a record, or if some of its writes are to be spared, the removal of its other fields.
@@ -123,14 +142,14 @@ func hasTie(r *records.Merged, to uint64) bool {
 // purgeOnly purges those of a record's changes that pass. The others outlive it, as they would a concurrent purge.
 func purgeOnly(e *edit.Editor, r *records.Merged, pass func(*records.Change) bool) {
 	spill := edit.SpillFrom(e.State, e.State.Shown(r.ID()))
-	ids, through := map[uint64][]codec.ChangeID{}, uint64(0)
-	for _, c := range edit.ToPurge(r, codec.MaxClock) {
+	ids := map[uint64][]codec.ChangeID{}
+	for _, c := range edit.ToPurge(r) {
 		if h := c.Header(); pass(c) && !spill.Spills(c) {
-			ids[h.Record], through = append(ids[h.Record], c.ID()), max(through, h.Clock)
+			ids[h.Record] = append(ids[h.Record], c.ID())
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(ids)) {
-		e.EmitPurge(id, through, ids[id])
+		e.EmitPurge(id, ids[id])
 	}
 }
 

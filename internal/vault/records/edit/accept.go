@@ -27,6 +27,7 @@ func Accept(s *records.State, now int64, random io.Reader, ids ...string) (recor
 		for _, f := range slices.Sorted(maps.Keys(families)) {
 			newAccepting(e, s.Family(f)).run(families[f])
 		}
+		e.yieldPaths(values)
 		return nil
 	})
 }
@@ -53,11 +54,15 @@ type accepting struct {
 	chosen  map[records.Slot]bool
 	// tips remembers the answers of inPlaceOf, so that each held write is visited once.
 	tips map[records.Slot][]codec.ChangeID
-	step int
+	// step is the clock's advance for the last acceptance, which was of a write of last, and steps that for each key's.
+	step  int
+	steps map[string]int
+	last  *records.Change
 }
 
 func newAccepting(e *Editor, r *records.Merged) *accepting {
 	a := &accepting{Editor: e, earlier: map[codec.ChangeID][]records.Write{}, chosen: map[records.Slot]bool{}, tips: map[records.Slot][]codec.ChangeID{}}
+	a.steps = map[string]int{}
 	whole := e.State.WholeFamily(r)
 	a.heads = whole.Heads(nil)
 	a.held = slices.DeleteFunc(whole.Live(), (*records.Change).Applied)
@@ -75,12 +80,15 @@ func (a *accepting) run(chosen []records.Write) {
 	purging := false
 	for _, w := range chosen {
 		if w.Key == codec.KeyPurge {
-			purging = true
+			purging = purging || !w.PurgesHistory()
 			a.acceptPurge(w)
 		}
 	}
-	a.markDiscarded(slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !w.IsPastReserve() })) // See heldPast.
-	reserves := slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !w.IsReserve() || w.IsPastReserve() })
+	isPast := func(w records.Write) bool {
+		return w.IsReserve() && a.State.Shown(w.Of.Header().Record).Heads(nil).IsPast(w)
+	}
+	a.markDiscarded(slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !isPast(w) })) // See heldPast.
+	reserves := slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !w.IsReserve() || isPast(w) })
 	a.acceptReserves(reserves)
 	writes := a.withMarks(slices.DeleteFunc(chosen, func(w records.Write) bool { return w.Key == codec.KeyPurge || w.IsReserve() }))
 	for _, w := range writes {
@@ -174,9 +182,13 @@ func (a *accepting) accept(w records.Write, replaces []codec.ChangeID) codec.Cha
 			return records.FalseFirst(x != rivals[0].Of.ID(), y != rivals[0].Of.ID())
 		})
 	}
-	a.step++
+	// What was one version of the record stays one.
+	if a.last == nil || a.last.Source().Edit != w.Of.Source().Edit || a.last.Header().Clock != w.Of.Header().Clock || a.steps[w.Key] == a.step {
+		a.step++
+	}
+	a.last, a.steps[w.Key] = w.Of, a.step
 	h, written := a.Header(w.Of.Header().Record, a.step), w.Of.Header().Time
-	h.Flags = codec.ChangeAccepted
+	h.Flags, h.Time = codec.ChangeAccepted, min(written, a.Now)
 	// It must not be shown in place of a later value that it conflicts with.
 	for _, rival := range rivals {
 		if theirs := rival.Of.Header(); theirs.Time > written && !slices.Contains(replaces, rival.Of.ID()) {
@@ -190,25 +202,40 @@ func (a *accepting) accept(w records.Write, replaces []codec.ChangeID) codec.Cha
 
 // acceptPurge carries out a held purge, on what its author had seen and on the acceptances of that.
 func (a *accepting) acceptPurge(purge records.Write) {
-	ids := a.acceptedParents(purge)
-	for p := range a.State.ParentsOf(purge.Of) {
-		if !p.Applied() {
-			for w := range p.Writes() {
-				ids = append(ids, a.inPlaceOf(w)...)
-			}
-		}
-	}
-	through := min(codec.Number(purge.Value), a.State.Clock())
+	ids := a.purgedBy(purge, map[*records.Change]bool{})
 	// A purge kills all the writes of a parent, so it names only acceptances, which have one.
 	ids = slices.DeleteFunc(DistinctIDs(ids), func(id codec.ChangeID) bool {
 		_, is := a.State.Change(id).Accepts()
 		return !is
 	})
-	for _, id := range ids {
-		// They are newer than all that the held purge saw, and must not stay as history.
-		through = max(through, a.State.Change(id).Header().Clock)
+	a.EmitPurge(purge.Of.Header().Record, append(ids, purge.Of.ID()))
+	// A purge of the history has its list beside it, which must not pass for the bookkeeping of an accepted value.
+	for _, c := range a.held {
+		if list, ok := c.Find(codec.KeyErased); ok && c.Source().Edit == purge.Of.Source().Edit && c.Header().Record == purge.Of.Header().Record {
+			h := a.Header(c.Header().Record, 1)
+			h.Flags = codec.ChangeExact
+			a.Emit(h, []Staged{{Cell: list.Cell, Replaces: []codec.ChangeID{c.ID()}, Fresh: true}}, nil)
+		}
 	}
-	a.EmitPurge(purge.Of.Header().Record, through, append(ids, purge.Of.ID()))
+}
+
+// purgedBy visits the held writes that a held purge names, also by way of an earlier one, and returns what is in their place.
+func (a *accepting) purgedBy(purge records.Write, visited map[*records.Change]bool) []codec.ChangeID {
+	ids := a.acceptedParents(purge)
+	for p := range a.State.ParentsOf(purge.Of) {
+		if p.Applied() || visited[p] {
+			continue
+		}
+		visited[p] = true
+		for w := range p.Writes() {
+			if w.Key == codec.KeyPurge {
+				ids = append(ids, a.purgedBy(w, visited)...)
+			} else {
+				ids = append(ids, a.inPlaceOf(w)...)
+			}
+		}
+	}
+	return ids
 }
 
 // name gives a path to each record that the accepted writes would leave without one, because it was

@@ -81,7 +81,7 @@ func values(s *records.State, ids []string) (map[uint64][]records.Write, error) 
 	for _, at := range places {
 		for w := range at.of.Writes() {
 			if id := s.Shown(at.of.Header().Record).ID(); w.Index == at.index && !seen[at] {
-				if w.IsPastReserve() && !s.Shown(id).Heads(nil).HoldsPast(w) {
+				if w.IsReserve() && slices.ContainsFunc(s.OtherPast(s.Shown(id)), func(old records.Write) bool { return old.Slot() == w.Slot() }) {
 					w = w.Plain() // It is an old value, and not a held one.
 				}
 				out[id], seen[at] = append(out[id], w), true
@@ -149,8 +149,16 @@ func (e *Editor) chooseAll(ids []string, check func(*records.Merged, []records.W
 }
 
 func (e *Editor) choose(r *records.Merged, chosen []records.Write) error {
-	if slices.ContainsFunc(chosen, func(w records.Write) bool { return w.Key == codec.KeyPurge }) {
+	if slices.ContainsFunc(chosen, func(w records.Write) bool { return w.Key == codec.KeyPurge && !w.PurgesHistory() }) {
 		e.purge(r)
+		return nil
+	}
+	for _, w := range chosen {
+		if w.PurgesHistory() {
+			newAccepting(e, r).acceptPurge(w)
+		}
+	}
+	if chosen = slices.DeleteFunc(chosen, records.Write.PurgesHistory); len(chosen) == 0 {
 		return nil
 	}
 	var writes []Staged

@@ -39,8 +39,6 @@ type Editor struct {
 	Err   error
 	Ticks int      // by which its later changes come after its earlier ones
 	past  [][]byte // the changes that backwards is holding back
-	// purgeFlags are those of the purges that it writes.
-	purgeFlags byte
 	// Buffers that each change uses again.
 	scratch, cells, raw []byte
 	Chunks              int
@@ -115,9 +113,11 @@ func (e *Editor) EmitEach(writes map[uint64][]Staged) {
 }
 
 // Mention emits a list of writes, in place of those that a record has under a key.
-func (e *Editor) Mention(r *records.Merged, key string, list []codec.Mention) {
+func (e *Editor) Mention(r *records.Merged, key string, flags byte, list []codec.Mention) {
+	h := e.Header(r.ID(), 1)
+	h.Flags = flags
 	for _, c := range codec.MentionCells(key, list) {
-		e.Emit(e.Header(r.ID(), 1), []Staged{Over(r.Heads(nil), c)}, nil)
+		e.Emit(h, []Staged{Over(r.Heads(nil), c)}, nil)
 	}
 }
 
@@ -206,6 +206,8 @@ func (e *Editor) Change(r *records.Merged, writes []Staged, base []codec.ChangeI
 			w.Replaces, w.Fresh = base, true
 		}
 		writes = append(writes, w)
+	} else if plain && r.Remnant() { // With a date it would be out of the trash.
+		writes = append(writes, Over(h, codec.StateCell(codec.StateTrashed)))
 	}
 	i := index(codec.KeyState)
 	active := i >= 0 && !writes[i].Removes()
@@ -299,10 +301,18 @@ func (e *Editor) Create(path string) *records.Merged {
 		if n == codec.PathProbes {
 			seed = append(slices.Clone(e.Salt()), path...)
 		}
-		if f := codec.FamilyOf(Probe("keystead record 1", seed, n)); e.ClaimFamily(f) {
+		if f := codec.FamilyOf(Probe("keystead record 1", seed, n)); e.ClaimFamily(f) || e.heldAt(f, path) {
 			return records.Unwritten(uint64(f)<<32|uint64(e.OwnHalf()), path)
 		}
 	}
+}
+
+// heldAt reports whether a family has nothing but records that are held as a whole, and were made at a path.
+func (e *Editor) heldAt(f codec.Family, path string) bool {
+	first := e.State.Family(f)
+	return first != nil && e.State.ErasedIn(first) == 0 && !slices.ContainsFunc(slices.Collect(e.State.Members(first)), func(r *records.Merged) bool {
+		return r.Tally().Held == 0 || len(r.History()) > 0 || !names.Same(r.Path(), path)
+	})
 }
 
 // OwnHalf is the random half of the IDs of the records that the draft creates.

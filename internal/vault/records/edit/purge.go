@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"iter"
-	"maps"
 	"slices"
 	"strconv"
 
@@ -41,50 +39,6 @@ func PurgeVersions(s *records.State, now int64, random io.Reader, versions ...st
 	})
 }
 
-// PurgeHistory drafts erasing the old values of the records that have these Versions, and fails like PurgeVersions.
-// Each record is written anew and all that it was before is purged, so an edit that crosses this is in conflict with it.
-func PurgeHistory(s *records.State, now int64, random io.Reader, versions ...string) (records.Draft, error) {
-	return Draft(s, now, random, func(e *Editor) error {
-		for _, text := range slices.Compact(slices.Sorted(slices.Values(versions))) {
-			r, err := s.Unchanged(text)
-			if err != nil {
-				return err
-			}
-			if s.InConflict(r) || r.Tally().Held > 0 || r.Trashed() {
-				return fmt.Errorf("%w purge: %q is in the trash, or has a conflict or a held value; settle that first", records.ErrInvalid, s.ShownPath(r))
-			}
-			// The rewrite must rank above what is erased, and no held change may decide how high that is.
-			applied := r.History()
-			e.rewrite(r, applied[0].Header().Clock) // first, for a device that gets only part of the edit
-			e.purgeThrough(r, LastValueClock(slices.Values(applied)))
-		}
-		e.Chunks = 0 // It adds no attachment.
-		return nil
-	})
-}
-
-// rewrite writes a record's present values again, in changes that replace nothing. last is its newest applied change's clock.
-func (e *Editor) rewrite(r *records.Merged, last uint64) {
-	byDate := map[int64][]Staged{}
-	for _, w := range r.Heads(nil) {
-		if w.Unset() || w.IsReserve() || w.Key[0] == codec.TagTie || w.Key[0] == codec.TagDiscard || w.Key == codec.KeyState || w.Key == codec.KeyCreated {
-			continue
-		}
-		date := r.Modified()
-		if w.Key[0] == codec.TagField { // An audit goes by a password's own date.
-			date = min(date, r.Since(w))
-		}
-		byDate[date] = append(byDate[date], Staged{Cell: w.Cell, Fresh: true})
-	}
-	byDate[r.Modified()] = append(byDate[r.Modified()],
-		Staged{Cell: codec.StateCell(codec.StateEdited), Fresh: true}, Staged{Cell: codec.CreatedCell(r.Created()), Fresh: true})
-	// It takes the lowest clock that the purge spares, so that it does not outrank an edit which crosses it.
-	h := codec.Header{Record: r.ID(), Flags: codec.ChangeAfterPurge, Clock: min(last+1, codec.MaxClock)}
-	for _, h.Time = range slices.Backward(slices.Sorted(maps.Keys(byDate))) {
-		e.Emit(h, byDate[h.Time], nil)
-	}
-}
-
 // EmptyTrash drafts erasing those of some records that are in the trash. Each is given by its ID, or by its
 // Version, and is then spared also if it has changed.
 func EmptyTrash(s *records.State, now int64, random io.Reader, chosen ...string) (records.Draft, error) {
@@ -105,25 +59,12 @@ func EmptyTrash(s *records.State, now int64, random io.Reader, chosen ...string)
 }
 
 // purge kills all of a record's writes and erases its history.
-func (e *Editor) purge(r *records.Merged) {
-	// A held change's clock may be ahead of the vault's. Erasing up to it would take the history of later edits too.
-	e.purgeThrough(r, min(LastValueClock(r.All()), max(e.State.Clock(), 1)))
-}
+func (e *Editor) purge(r *records.Merged) { e.purgeWith(r, e.EmitPurge) }
 
-// LastValueClock leaves out deletes, which hold no value. That spares the history of a concurrent edit.
-func LastValueClock(changes iter.Seq[*records.Change]) (through uint64) {
-	for c := range changes {
-		if w, ok := c.Find(codec.KeyState); !ok || !w.Removes() || c.Header().Count > 1 {
-			through = max(through, c.Header().Clock)
-		}
-	}
-	return through
-}
-
-// purgeThrough is purge, with the clock up to which it erases. Above that it erases the values that it names.
-func (e *Editor) purgeThrough(r *records.Merged, through uint64) {
+// purgeWith is purge, with the function that writes the purge of each twin.
+func (e *Editor) purgeWith(r *records.Merged, emit func(record uint64, ids []codec.ChangeID)) {
 	spills := SpillFrom(e.State, r).Spills
-	seen := slices.DeleteFunc(ToPurge(r, through), spills)
+	seen := slices.DeleteFunc(ToPurge(r), spills)
 	// A twin that this device has forgotten may still have history on another.
 	for _, id := range twinsToPurge(e.State, r, seen) {
 		var ids []codec.ChangeID
@@ -132,7 +73,7 @@ func (e *Editor) purgeThrough(r *records.Merged, through uint64) {
 				ids = append(ids, c.ID())
 			}
 		}
-		e.EmitPurge(id, through, ids)
+		emit(id, ids)
 	}
 	for _, c := range r.Live() {
 		if spills(c) {
@@ -141,13 +82,17 @@ func (e *Editor) purgeThrough(r *records.Merged, through uint64) {
 	}
 }
 
-// EmitPurge kills some changes, and erases one record's history up to a clock.
-func (e *Editor) EmitPurge(record, through uint64, ids []codec.ChangeID) {
+// EmitPurge kills some changes, and erases them with what they have replaced in one record.
+func (e *Editor) EmitPurge(record uint64, ids []codec.ChangeID) {
+	e.emitPurge(record, codec.ChangeExact, codec.PurgeCell(false), ids)
+}
+
+func (e *Editor) emitPurge(record uint64, flags byte, purge codec.Cell, ids []codec.ChangeID) {
 	h := e.Header(record, 1)
-	h.Flags = e.purgeFlags
+	h.Flags = flags
 	for first := true; first || len(ids) > 0; first = false {
 		n := min(len(ids), codec.MaxParents)
-		w := Staged{Cell: codec.Cell{Key: codec.KeyPurge, Value: codec.NumberValue(through)}, Replaces: ids[:n], Fresh: true}
+		w := Staged{Cell: purge, Replaces: ids[:n], Fresh: true}
 		e.Emit(h, []Staged{w}, nil)
 		ids = ids[n:]
 	}
@@ -172,10 +117,9 @@ func twinsToPurge(s *records.State, r *records.Merged, purged []*records.Change)
 
 // ToPurge lists the changes that a purge names, newest first. The record's history is among them: an
 // old value is alive on a device that lacks the edit which replaced it, or holds that edit back.
-func ToPurge(r *records.Merged, through uint64) (changes []*records.Change) {
+func ToPurge(r *records.Merged) (changes []*records.Change) {
 	for c := range r.All() {
-		heldAbove := !c.Applied() && c.Header().Clock > through
-		if !c.Spent() || c.UnknownWrites() != 0 || heldAbove || slices.ContainsFunc(slices.Collect(c.Writes()), r.Remembers) {
+		if !c.Spent() || c.UnknownWrites() != 0 || !c.Applied() || slices.ContainsFunc(slices.Collect(c.Writes()), r.Remembers) {
 			changes = append(changes, c)
 		}
 	}
@@ -185,8 +129,24 @@ func ToPurge(r *records.Merged, through uint64) (changes []*records.Change) {
 
 // purgeWhole is purge for a record that the owner has asked to be rid of. Settling a held value asks for less.
 func (e *Editor) purgeWhole(r *records.Merged) {
-	if len(e.State.Lacks()) > 0 {
-		e.purgeFlags = codec.ChangeEndsAncestors
+	if len(e.State.Lacks()) == 0 {
+		e.purge(r)
+		return
 	}
-	e.purge(r)
+	// Part of the record may be in the edits that were given up, and only a clock reaches that. A held change's may be
+	// ahead of the vault's, and erasing up to it would take the history of later edits too.
+	through := min(lastValueClock(r), max(e.State.Clock(), 1))
+	e.purgeWith(r, func(record uint64, ids []codec.ChangeID) {
+		e.emitPurge(record, codec.ChangeEndsAncestors, codec.Cell{Key: codec.KeyPurge, Value: codec.NumberValue(through)}, ids)
+	})
+}
+
+// lastValueClock leaves out deletes, which hold no value. That spares the history of a concurrent edit.
+func lastValueClock(r *records.Merged) (through uint64) {
+	for c := range r.All() {
+		if w, ok := c.Find(codec.KeyState); !ok || !w.Removes() || c.Header().Count > 1 {
+			through = max(through, c.Header().Clock)
+		}
+	}
+	return through
 }

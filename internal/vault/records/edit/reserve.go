@@ -139,13 +139,19 @@ func (e *Editor) keepPastReserves(r *records.Merged, h records.Heads) {
 	}
 	e.dropPastReserves(r, h, func(records.Write) bool { return true })
 	written := map[records.KeyedValue]bool{}
+	var accepted []Staged
 	for _, w := range append(values, r.Recalled(h)...) {
-		if v := w.FieldValue(); !written[v] {
+		if v := w.FieldValue(); !written[v] && v.Key[0] == codec.TagField {
 			header := e.Header(r.ID(), 0)
 			written[v], header.Time = true, w.Of.Header().Time
-			e.Emit(header, []Staged{{Cell: codec.Cell{Key: string(codec.TagPastReserve) + v.Key[1:], Value: v.Value}, Fresh: true}}, nil)
+			key, made := string(codec.TagPastReserve)+v.Key[1:], map[string]codec.ChangeID{}
+			e.Emit(header, []Staged{{Cell: codec.Cell{Key: key, Value: v.Value}, Fresh: true}}, made)
+			if w.IsPastReserve() && h.Has(records.DiscardKey(w)) { // The owner has accepted it into the history.
+				accepted = append(accepted, Staged{Cell: codec.Cell{Key: records.DiscardKeyOf(made[key], 0)}, Fresh: true})
+			}
 		}
 	}
+	e.Emit(e.Header(r.ID(), 1), accepted, nil)
 }
 
 // settlePastReserves drops those that a record does not need in the trash. They would keep it from being purged whole.

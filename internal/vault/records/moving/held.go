@@ -3,6 +3,7 @@ package moving
 import (
 	"cmp"
 	"io"
+	"math/bits"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -125,6 +126,10 @@ func (b *bringing) replaced(w records.Write) (ids []codec.ChangeID) {
 				ids = append(ids, b.inPlaceOf(old)...)
 			}
 		}
+		// A snapshot forgets the mark of an edit, and a purged value. The new vault may have either.
+		if _, has := p.Find(w.Key); !has && p.Blanks() != 0 && w.Key != codec.KeyPurge && !w.IsReserve() && !w.Of.Guesses(p) {
+			ids = append(ids, b.inPlaceOf(records.Write{Cell: codec.UnsetCell(w.Key), Of: p, Index: bits.TrailingZeros64(p.Blanks())})...)
+		}
 	}
 	return edit.DistinctIDs(ids)
 }
@@ -163,18 +168,12 @@ func isPartOf(c *records.Change, whole *records.Change) bool {
 // hold writes a value as a held change of its own, which therefore shares its parents with no other.
 func (b *bringing) hold(w records.Write, replaces []codec.ChangeID) codec.ChangeID {
 	e, c := b.editorFor(w, codec.BodyQuarantined), w.Plain().Cell
-	if c.Key == codec.KeyPurge { // The clocks are not those of the old vault.
-		var named []*records.Change
-		for _, id := range replaces {
-			if p := b.to.Change(id); p != nil && p.Applied() {
-				named = append(named, p)
-			}
-		}
-		c.Value = codec.NumberValue(edit.LastValueClock(slices.Values(named)))
-	}
 	b.hint = cmp.Or(c.Hint(), b.hint)
 	b.clock = min(max(b.clock, b.to.Clock())+1, codec.MaxClock)
 	h, made := codec.Header{Record: w.Of.Header().Record, Clock: b.clock, Time: w.Of.Header().Time}, map[string]codec.ChangeID{}
+	if c.Key == codec.KeyPurge { // The clocks are not those of the old vault.
+		c, h.Flags = codec.PurgeCell(w.PurgesHistory()), codec.ChangeExact
+	}
 	// To replace too little only leaves a conflict, whereas an error would let a thief's edit stop the move.
 	e.Emit(h, []edit.Staged{{Cell: c, Replaces: replaces[:min(len(replaces), codec.MaxParents)], Fresh: w.Prior == 0 || len(replaces) == 0}}, made)
 	return made[c.Key]

@@ -53,23 +53,11 @@ func (f Former) Unmovable() (out []records.Value) {
 }
 
 // otherPast returns the writes that the history lists although they were never a value of the record here, such as past reserves.
-// It asks WholeHistory, so that a move keeps whatever that shows.
 func (f Former) otherPast(r *records.Merged) map[records.Slot]bool {
-	past, others := map[records.Slot]bool{}, map[string]records.Slot{}
-	for c := range r.All() {
-		for w := range c.Writes() {
-			if !c.Applied() || w.IsReserve() {
-				others[w.Handle()] = w.Slot()
-			}
-		}
-	}
-	if len(others) == 0 {
-		return past
-	}
-	history, _ := f.WholeHistory(f.ShownPath(r)) // A record that is not listed has none.
-	for _, v := range history {
-		if at, is := others[v.ID]; is {
-			past[at] = true
+	past := map[records.Slot]bool{}
+	if r.Visible() { // A record that is not listed has no history.
+		for _, w := range f.OtherPast(r) {
+			past[w.Slot()] = true
 		}
 	}
 	return past
@@ -208,6 +196,9 @@ func (m *mover) sortOut(r *records.Merged) (old, current []records.Write) {
 	if r.Visible() && !h.Has(codec.KeyPath) && !h.Has(codec.KeyState) {
 		current = append(current, records.Write{Cell: codec.Cell{Key: codec.KeyPath, Value: r.Path(), Prior: 1}, Of: h[0].Of})
 	}
+	if r.Remnant() && !h.Has(codec.KeyState) {
+		current = append(current, records.Write{Cell: codec.StateCell(codec.StateTrashed), Of: h[0].Of})
+	}
 	if r.Hollow() { // Only its reserves had it listed, and those become held values and history.
 		current = append(current, records.Write{Cell: codec.CreatedCell(m.from.ShownAge(r)), Of: h[0].Of})
 	}
@@ -230,7 +221,7 @@ func (m *mover) moveRecord(r *records.Merged) {
 			}
 			if some = append(some, s); i+1 == len(writes) || writes[i+1].Of != w.Of {
 				h := w.Of.Header()
-				m.editorFor(w, codec.BodyOriginal).Emit(codec.Header{Record: h.Record, Flags: h.Flags & codec.ChangeImported, Clock: clocks[w.Of], Time: h.Time}, some, made)
+				m.editorFor(w, codec.BodyOriginal).Emit(codec.Header{Record: h.Record, Flags: h.Flags&codec.ChangeImported | codec.ChangeMoved, Clock: clocks[w.Of], Time: h.Time}, some, made)
 				some = nil
 			}
 		}

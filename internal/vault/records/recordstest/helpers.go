@@ -298,7 +298,7 @@ func (w *world) step(t *rapid.T, d *Device, value string, versions map[*Device]s
 	path, field, listed := SomePath.Draw(t, "path"), SomeField.Draw(t, "field"), Pick(t, d.List(true)).Path
 	switch rapid.SampledFrom([]string{
 		"set", "meet", "set", "meet", "meet", "delete", "move", "purge", "hear", "accept", "discard", "resolve",
-		"churn", "unset", "undelete", "archive", "restore", "undo", "open", "save", "import", "attach",
+		"churn", "unset", "undelete", "archive", "restore", "undo", "open", "save", "import", "attach", "purge history", "accept all",
 	}).Draw(t, "op") {
 	case "set":
 		d.Set(path, field, value)
@@ -318,6 +318,16 @@ func (w *world) step(t *rapid.T, d *Device, value string, versions map[*Device]s
 		try(edit.Move(d.State, d.Now, d.Random, listed, path))
 	case "purge":
 		try(edit.Purge(d.State, d.Now, d.Random, listed))
+	case "purge history":
+		r, _ := d.Get(listed)
+		if try(edit.PurgeHistory(d.State, d.Now, d.Random, r.Version)) {
+			after := Must(d.Get(listed))
+			after.Version, after.ID = r.Version, r.ID
+			Equal(t, "the record without its history", after, r)
+		}
+	case "accept all":
+		d.Hold(w.Devices[0], w.Cut)
+		d.AcceptAllHeld()
 	case "archive":
 		try(edit.Archive(d.State, d.Now, d.Random, listed, rapid.Bool().Draw(t, "archived")))
 	case "attach":

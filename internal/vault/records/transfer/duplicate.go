@@ -78,11 +78,11 @@ func (im importer) duplicate(in Entry, fingerprint string) *alike {
 }
 
 // lacksValues reports whether an entry has a value, now or earlier, that none of the records remembers.
-func (a *alike) lacksValues(in Entry) bool {
+func (a *alike) lacksValues(s *records.State, in Entry) bool {
 	present := a.records[0].Heads(nil).Fields()
 	for _, past := range append([]Past{{Fields: in.Fields}}, in.History...) {
 		for name, value := range past.Fields {
-			if value != "" && value != present[name] && !a.remembers(value) {
+			if value != "" && value != present[name] && !a.remembers(s, value) {
 				return true
 			}
 		}
@@ -90,11 +90,11 @@ func (a *alike) lacksValues(in Entry) bool {
 	return false
 }
 
-func (a *alike) remembers(value string) bool {
+func (a *alike) remembers(s *records.State, value string) bool {
 	if a.values == nil {
 		a.values = map[string]bool{}
 		for _, r := range a.records {
-			for _, past := range versionsOf(r) {
+			for _, past := range withOtherPast(versionsOf(r), s.OtherPast(r)) {
 				for value := range maps.Values(past.Fields) {
 					a.values[value] = true
 				}
@@ -121,7 +121,7 @@ func ReviewImport(s *records.State, entries []Entry) (review Review, err error) 
 	}
 	review.Outcomes, err = plan(edit.New(s, 0), entries, add, func(i int, in Entry, same *alike) {
 		r := same.records[0]
-		review.Skipped = append(review.Skipped, Skipped{i, strings.Clone(s.ShownPath(r)), same.lacksValues(in), allFilesOf(r.Heads(nil))})
+		review.Skipped = append(review.Skipped, Skipped{i, strings.Clone(s.ShownPath(r)), same.lacksValues(s, in), allFilesOf(r.Heads(nil))})
 	})
 	if err != nil {
 		return Review{}, err

@@ -332,7 +332,7 @@ func allFilesOf(h records.Heads) []NamedFile {
 }
 
 // Export returns every record, the trash too, in order of path. The values that are
-// not shown in a conflict are in the history, or among the files. Held values are left out.
+// not shown in a conflict are in the history, or among the files. Held values are left out until they are replaced.
 func Export(s *records.State) []Entry { return SurveyExport(s).AtOnce() }
 
 // SurveyExport is Export in steps.
@@ -342,7 +342,9 @@ func SurveyExport(s *records.State) *records.Survey[Entry] {
 		if r.Visible() && !r.Hollow() {
 			h = r.Heads(h[:0])
 			shown := records.Named{Name: s.ShownPath(r), Merged: r}
-			emit(r.Path()+"\x00"+shown.Name, EntryOf(shown, h))
+			e := EntryOf(shown, h)
+			e.History = withOtherPast(e.History, s.OtherPast(r))
+			emit(r.Path()+"\x00"+shown.Name, e)
 		}
 	})
 }
@@ -361,6 +363,25 @@ func EntryOf(r records.Named, h records.Heads) Entry {
 		e.History = append([]Past(nil), e.History[:n-1]...)
 	}
 	return e
+}
+
+// withOtherPast adds to some versions one for each old value of a field that none of them has.
+func withOtherPast(versions []Past, others []records.Write) []Past {
+	for _, w := range slices.Backward(others) {
+		if w = w.Plain(); w.Key[0] != codec.TagField {
+			continue
+		}
+		version, at := Past{w.Of.Header().Time, map[string]string{}}, 0
+		for at < len(versions) && versions[at].Time <= version.Time {
+			at++
+		}
+		if at > 0 {
+			maps.Copy(version.Fields, versions[at-1].Fields)
+		}
+		version.Fields[strings.Clone(w.Key[1:])] = strings.Clone(w.Value)
+		versions = slices.Insert(versions, at, version)
+	}
+	return versions
 }
 
 // versionsOf replays what the record remembers, oldest first.
@@ -385,10 +406,19 @@ func versionsOf(r *records.Merged) (out []Past) {
 		if !news {
 			continue
 		}
-		if last != nil && last.Source().Edit == c.Source().Edit && last.Header().Clock == h.Clock {
-			out = out[:len(out)-1] // one version, split over several changes
+		if last != nil && (last.Source().Edit == c.Source().Edit && last.Header().Clock == h.Clock || c.PastErased() && hasAll(fields, out[len(out)-1].Fields)) {
+			out = out[:len(out)-1] // one version, split over several changes, or all that a purge has left of several
 		}
 		out, last = append(out, Past{h.Time, maps.Clone(fields)}), c
 	}
 	return out
+}
+
+func hasAll(fields, some map[string]string) bool {
+	for name, value := range some {
+		if now, ok := fields[name]; !ok || now != value {
+			return false
+		}
+	}
+	return true
 }

@@ -17,6 +17,6 @@
 // edits, and all else must be as it is now: no two records merge, none goes to the trash unless the edits made it or
 // another edit deleted it, and a path passes only to a rival that the edits took away from it. If not, or if it cannot
 // tell which record had a path, undo writes nothing and names the record. `history`, `restore`, `mv` and `rm` then do
-// the work by hand. Undo also refuses a purge, and an edit whose earlier value an earlier release's checkpoint has
-// dropped.
+// the work by hand. Undo also refuses a purge, a move to a new vault, and an edit whose earlier value has been purged,
+// or dropped by an earlier release's checkpoint.
 package undo

@@ -90,12 +90,17 @@ func TestUndoOfAnAcceptedEditLetsTheDeleteStand(t *testing.T) {
 		a.Receive(b.Batches...)
 		a.Hold(b, 0)
 		a.Remove("bank")
-		a.Set("bank", "password", "new")
-		if a.Accept(a.Held()...); compact {
+		c := recordstest.NewDevice(t, 3)
+		c.Receive(a.Batches...)
+		c.Now = a.Now
+		c.Set("bank", "password", "new")
+		a.Accept(a.Held()...)
+		accepted := a.LastEdit()
+		if a.Receive(c.Batches...); compact {
 			a.Compact()
 		}
 		a.Want("bank", "password", "old", "notes", "late")
-		a.Undo(a.LastEdit())
+		a.Undo(accepted)
 		a.Want("bank", "password", "new")
 		a.WantCounts(1, 0, 0)
 	}
@@ -171,11 +176,12 @@ func TestUndoRefusesToLeaveAPathWithTheWrongRecord(t *testing.T) {
 	b.Load(transfer.Entry{Path: "bank", Fields: map[string]string{"password": "right", "username": "me"}})
 	a.Now += 120_000
 	a.Set("bank", "notes", "younger")
-	recordstest.Meet(a, b, phone)
+	recordstest.Meet(a, phone)
 	a.Hold(phone, 0)
-	a.Want("bank", "password", "right", "username", "me")
 	a.Accept(a.Held()...)
-	if _, err := undo.Undo(a.State, a.Now, a.Random, a.LastEdit()); !errors.Is(err, records.ErrInvalid) || !strings.Contains(err.Error(), "keystead history") {
+	accepted := a.LastEdit()
+	a.Receive(b.Batches...)
+	if _, err := undo.Undo(a.State, a.Now, a.Random, accepted); !errors.Is(err, records.ErrInvalid) || !strings.Contains(err.Error(), "keystead history") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -36,8 +36,11 @@ func Undo(s *records.State, now int64, random io.Reader, edits ...string) (recor
 			if !c.Applied() || !undone[c.Source().Edit] {
 				continue
 			}
-			if _, ok := c.Find(codec.KeyPurge); ok {
+			if _, ofHistory := c.Find(codec.KeyErased); ofHistory || c.IsPurge() {
 				return fmt.Errorf("%w undo: a purge cannot be undone", records.ErrInvalid)
+			}
+			if c.Housekeeping() {
+				return fmt.Errorf("%w undo: edit %.16s has changed no value, and cannot be undone", records.ErrInvalid, c.Source().Rev)
 			}
 			id := s.Shown(c.Header().Record).ID()
 			byRecord[id] = append(byRecord[id], c)
@@ -251,7 +254,7 @@ func (u *reverting) before(bad records.Heads) (earlier records.Heads, whole bool
 				old = u.asUndone(old)
 			}
 			switch {
-			case !ok || old.Of.Applied() && !u.r.Remembers(old):
+			case !ok || old.Erased() || old.Of.Applied() && !u.r.Remembers(old):
 				whole = whole && w.Prior != uint64(i+1)
 			case seen[old.Of]:
 			case u.undoes(old) || !old.Of.Applied():
@@ -295,7 +298,7 @@ func (u *reverting) write(e *edit.Editor) {
 		e.Emit(e.Header(u.r.ID(), 1), u.beneath, nil)
 		e.Ticks++
 	}
-	e.Mention(u.r, codec.KeyPutBack, u.repeated)
+	e.Mention(u.r, codec.KeyPutBack, 0, u.repeated)
 	e.Change(u.r, writes, nil)
 }
 

@@ -17,6 +17,8 @@ type casualty struct {
 	clock uint64 // about when it went
 	// unsure says that it may have had later edits, which this device lacks.
 	unsure bool
+	// list is the change that has erased its history, if only that has gone.
+	list *relic
 }
 
 // search is one look through what has been gathered.
@@ -26,7 +28,7 @@ type search struct {
 	// replaced has every change, to tell which writes anything has replaced.
 	replaced *records.State
 	purged   map[*relic]bool
-	// recalled has the earlier writes that come back in place of those which are left out.
+	// recalled has the earlier writes that come back in place of those which are left out, or with a purged history.
 	recalled selection
 	doubts   map[blindSpot]bool
 }
@@ -76,6 +78,8 @@ type purging struct {
 	clock uint64
 	// broken says that it names a change which has not been gathered.
 	broken bool
+	// list has the names, if it is of the history alone.
+	list *relic
 }
 
 func (s *search) purges() (all []*purging) {
@@ -85,7 +89,8 @@ func (s *search) purges() (all []*purging) {
 	}
 	byKey := map[key]*purging{}
 	for _, r := range s.all {
-		if !r.Applied() || !r.IsPurge() {
+		list, ofHistory := r.Find(codec.KeyErased)
+		if !r.Applied() || !r.IsPurge() && !ofHistory {
 			continue
 		}
 		h := r.Header()
@@ -94,9 +99,27 @@ func (s *search) purges() (all []*purging) {
 			byKey[k] = &purging{named: selection{}, clock: h.Clock}
 			all = append(all, byKey[k])
 		}
-		s.name(byKey[k], r)
+		if ofHistory {
+			s.nameListed(byKey[k], r, list)
+		} else {
+			s.name(byKey[k], r)
+		}
 	}
 	return all
+}
+
+// nameListed adds the changes that a purge of the history has seen.
+func (s *search) nameListed(by *purging, r *relic, list records.Write) {
+	if by.list == nil || records.NewestFirst(&r.Change, &by.list.Change) < 0 {
+		by.list = r
+	}
+	for m := range list.Mentions() {
+		if p := s.relics[m.ID]; p != nil && codec.FamilyOf(p.Header().Record) == codec.FamilyOf(r.Header().Record) {
+			by.named[p], s.recalled[p] = p.Header().All(), s.recalled[p]|m.Writes
+		} else {
+			by.broken = true
+		}
+	}
 }
 
 // name adds the changes that a purge names, also by way of a held purge that it has accepted.
@@ -134,14 +157,29 @@ func (s *search) before(p *purging) (found []casualty) {
 		wanted = s.build(kept)
 	}
 	for r := range wanted.AllShown() {
-		if r.Visible() && slices.ContainsFunc(r.Heads(nil), s.lost) {
+		if r.Visible() && s.took(p, r) {
 			end := cmp.Or(last.Shown(r.ID()), r)
 			// No snapshot lets go of a record's creation, so without it more is missing, as after a final purge of the same record.
 			unsure := p.broken && (s.Partial || !end.Heads(nil).Has(codec.KeyCreated))
-			found = append(found, casualty{r, end, p.clock, unsure})
+			found = append(found, casualty{r, end, p.clock, unsure, p.list})
 		}
 	}
 	return found
+}
+
+// took reports whether a purge has taken something from a record, as that stood before.
+func (s *search) took(p *purging, r *records.Merged) bool {
+	if p.list == nil {
+		return slices.ContainsFunc(r.Heads(nil), s.lost)
+	}
+	for c := range r.All() {
+		for w := range c.Writes() {
+			if s.recalled[s.relics[c.ID()]]&w.Bit() != 0 && s.lostValue(w) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // withoutLeft takes out of a selection the edits that are to be left out, and adds what those had replaced.

@@ -126,7 +126,7 @@ func (v *Vanished) due(u Unpurging) (due []revival) {
 		if r := v.guessOf(c, mark); r != nil && !slices.ContainsFunc(due, func(o revival) bool { return o.guessed == r }) {
 			due = append(due, revival{Merged: c.Merged, guessed: r, lives: lives})
 		}
-		if came(mark) || came(whole) || v.cameUnmarked(c.Merged) {
+		if came(mark) || came(whole) || c.list == nil && v.cameUnmarked(c.Merged) {
 			continue
 		}
 		marks[mark], marks[mark[:halfMark]] = true, true // Two devices may have purged it at once.
@@ -168,6 +168,9 @@ func (v *Vanished) marks() map[string]bool {
 func (u Unpurging) mark(c casualty, without func(records.Write) bool) string {
 	half := func(r *records.Merged) string {
 		mac := hmac.New(sha256.New, u.Secret)
+		if c.list != nil { // The record lives on with the same values, and may be purged again.
+			mac.Write(c.list.ID().Bytes())
+		}
 		for of := range r.Heads(nil).ByKey() {
 			if w := of[0]; (w.IsValue() || w.Key == codec.KeyCreated) && !without(w) {
 				mac.Write(append(w.Of.ID().Bytes(), byte(w.Index)))
@@ -181,6 +184,9 @@ func (u Unpurging) mark(c casualty, without func(records.Write) bool) string {
 // lives returns a mark for each change that created a record. Every device that has had the record knows these,
 // whichever of its later edits it lacks, so one that can only guess at them can tell that there is no need.
 func (u Unpurging) lives(c casualty) (marks []string) {
+	if c.list != nil {
+		return nil
+	}
 	for _, w := range c.last.Heads(nil).Of(codec.KeyCreated) {
 		mac := hmac.New(sha256.New, u.Secret)
 		mac.Write(append([]byte("life"), w.Of.ID().Bytes()...))
@@ -257,7 +263,7 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 			}
 		}
 	})
-	if last != nil && !h.Has(codec.KeyState) { // A snapshot forgets the mark that dates a record once a later edit has replaced it.
+	if last != nil && !h.Has(codec.KeyState) && !r.Remnant() { // A snapshot forgets the mark that dates a record once a later edit has replaced it.
 		step++
 		at := e.Header(id, step)
 		at.Time = last.Header().Time
@@ -274,6 +280,9 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 	if paths := live[codec.KeyPath]; r.to != r.Path() || paths == nil {
 		slices.Reverse(paths)
 		closing = append(closing, edit.Staged{Cell: codec.Cell{Key: codec.KeyPath, Value: r.to}, Replaces: paths, Fresh: paths == nil})
+	}
+	if r.Remnant() { // With a date it would be out of the trash.
+		closing = append(closing, edit.Staged{Cell: codec.StateCell(codec.StateTrashed), Replaces: live[codec.KeyState], Fresh: true})
 	}
 	if live[codec.KeyCreated] == nil {
 		closing = append(closing, edit.Staged{Cell: codec.CreatedCell(r.Created()), Fresh: true})

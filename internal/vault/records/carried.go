@@ -1,0 +1,91 @@
+package records
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/vault/records/codec"
+)
+
+// Some writes only carry a value along. An acceptance stands for the held write that it repeats, and so does the copy
+// of a present value that a purge of the history may have to make. An edit that replaces the original, or one of its
+// copies, has seen the value. So it outdates the other copies. Those are not dead, since devices check each other's
+// checkpoints by the dead writes, whatever their releases. They are only left out of the record's heads.
+
+// repeats returns the change for whose write c's only one stands.
+func (c *Change) repeats() (id codec.ChangeID, ok bool) {
+	return c.lastParentIf(codec.ChangeAccepted | codec.ChangeKept)
+}
+
+// Accepts returns the held change of which c repeats one write, if it is an acceptance.
+func (c *Change) Accepts() (id codec.ChangeID, ok bool) { return c.lastParentIf(codec.ChangeAccepted) }
+
+func (c *Change) lastParentIf(flags byte) (id codec.ChangeID, ok bool) {
+	h := c.Header()
+	if h.Flags&flags == 0 || h.Count != 1 || len(h.Parents) == 0 {
+		return id, false
+	}
+	return codec.ChangeID(h.Parents[len(h.Parents)-codec.IDSize:]), true
+}
+
+// Outdated reports whether a change repeats a value that has been replaced by way of another copy.
+func (c *Change) Outdated() bool { return c.outdated }
+
+// outdate finds those in r's family. It goes only by what snapshots keep, so that a checkpoint changes no result.
+func (s *State) outdate(r *Merged) {
+	var copies []*Change
+	for m := range s.Members(r) {
+		copies = append(copies, m.copies...)
+	}
+	if copies == nil {
+		return
+	}
+	replaced, erased := map[Slot]bool{}, s.ErasedIn(r)
+	for m := range s.Members(r) {
+		for c := range m.All() {
+			if c.Applied() && c.Header().Clock > erased {
+				c.noteReplaced(replaced)
+			}
+		}
+	}
+	for _, c := range copies {
+		original, _ := c.repeats()
+		for w := range c.Writes() {
+			c.outdated = c.Applied() && replaced[Slot{original, w.Key}]
+		}
+	}
+}
+
+// noteReplaced notes the originals that a change shows to have been replaced.
+func (c *Change) noteReplaced(replaced map[Slot]bool) {
+	original, isCopy := c.repeats()
+	for w := range c.Writes() {
+		if w.Erased() || codec.Label(w.Key) == "" {
+			continue
+		}
+		for id := range c.Header().ParentIDs() {
+			if own := isCopy && id == original; own && w.Dead() || !own && w.Notable() && !c.guessed[id] {
+				replaced[Slot{id, w.Key}] = true
+			}
+		}
+	}
+}
+
+// withoutOutdated leaves out of some heads the outdated ones, but for the last of a key.
+func (h Heads) withoutOutdated() Heads {
+	others := map[string]bool{}
+	for _, w := range h {
+		others[w.Key] = others[w.Key] || !w.Of.outdated
+	}
+	return slices.DeleteFunc(h, func(w Write) bool { return w.Of.outdated && others[w.Key] })
+}
+
+// Housekeeping reports whether a change shows that its edit has only carried values along, and so is no creation and has
+// nothing to undo. That is its author's word, so the log still lists it.
+func (c *Change) Housekeeping() bool {
+	flags := c.Header().Flags
+	if flags&codec.ChangeAfterPurge == 0 {
+		return flags&(codec.ChangeMoved|codec.ChangeKept) != 0
+	}
+	date, ok := c.Find(codec.KeyCreated)
+	return ok && date.isRewrite()
+}

@@ -1,0 +1,122 @@
+package edit
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+)
+
+// PurgeHistory drafts erasing the old values of the records that have these Versions, and fails like PurgeVersions.
+// The present values stay the writes that they were, so whatever crosses this has the effect that it would have had.
+func PurgeHistory(s *records.State, now int64, random io.Reader, versions ...string) (records.Draft, error) {
+	return Draft(s, now, random, func(e *Editor) error {
+		for _, text := range slices.Compact(slices.Sorted(slices.Values(versions))) {
+			r, err := s.Unchanged(text)
+			if err != nil {
+				return err
+			}
+			if s.InConflict(r) || r.Tally().Held > 0 || r.Trashed() {
+				return fmt.Errorf("%w purge: %q is in the trash, or has a conflict or a held value; settle that first", records.ErrInvalid, s.ShownPath(r))
+			}
+			erasing{e, r, r.Heads(nil), map[codec.ChangeID]uint64{}}.run()
+		}
+		e.Chunks = 0 // It adds no attachment.
+		return nil
+	})
+}
+
+// erasing is the work of PurgeHistory on one record.
+type erasing struct {
+	*Editor
+	r     *records.Merged
+	heads records.Heads
+	// seen has each change of the record, with the writes to erase.
+	seen map[codec.ChangeID]uint64
+}
+
+func (e erasing) run() {
+	var ended []codec.ChangeID
+	for _, c := range ToPurge(e.r) {
+		e.seen[c.ID()] = c.DeadWrites()
+		if c.Outdated() && !slices.ContainsFunc(e.heads, func(w records.Write) bool { return w.Of == c }) {
+			ended = append(ended, c.ID()) // It would be current again once what outdates it is erased.
+		}
+	}
+	e.spareDates()
+	leftovers := e.leftovers()
+	for _, key := range slices.Sorted(maps.Keys(leftovers)) {
+		if id, needed := e.replace(leftovers[key]); needed {
+			e.seen[id] = 0
+		} else {
+			ended = append(ended, id)
+		}
+	}
+	for _, list := range e.heads.Of(codec.KeyErased) {
+		e.seen[list.Of.ID()] |= list.Bit()
+	}
+	var list []codec.Mention
+	for id, writes := range e.seen {
+		list = append(list, codec.Mention{ID: id, Writes: writes})
+	}
+	slices.SortFunc(list, func(a, b codec.Mention) int { return bytes.Compare(a.ID[:], b.ID[:]) })
+	e.Mention(e.r, codec.KeyErased, codec.ChangeExact, list)
+	e.emitPurge(e.r.ID(), codec.ChangeExact, codec.PurgeCell(true), ended)
+}
+
+// spareDates keeps the first write of each present value that has been saved again. An audit goes by that one.
+func (e erasing) spareDates() {
+	since := map[records.KeyedValue]int64{}
+	for of := range e.heads.ByKey() {
+		if w := of[0]; w.Key[0] == codec.TagField && !w.Unset() && e.r.Since(w) < w.Of.Header().Time {
+			since[w.FieldValue()] = e.r.Since(w)
+		}
+	}
+	for _, c := range ToPurge(e.r) {
+		for w := range c.Writes() {
+			if date, is := since[w.FieldValue()]; is && w.IsValue() && c.Header().Time == date {
+				e.seen[c.ID()] &^= w.Bit()
+			}
+		}
+	}
+}
+
+// leftovers returns, by key, the live writes that have an old value or name: removals, reserves of anything but a
+// present value, and held writes, all of which have been discarded.
+func (e erasing) leftovers() map[string]records.Heads {
+	byKey := map[string]records.Heads{}
+	for _, c := range ToPurge(e.r) {
+		for _, w := range c.AppendLive(nil) {
+			plain := w.Plain()
+			isSet := e.heads.Has(plain.Key)
+			present := isSet && c.Applied() && (!w.IsReserve() || !w.IsPastReserve() && plain.Valid() && e.heads.Of(plain.Key)[0].Same(plain.Cell))
+			if (plain.Content() || w.Key == codec.KeyPath && isSet) && !present && (!isSet || !w.Unset()) {
+				byKey[w.Key] = append(byKey[w.Key], w)
+			}
+		}
+	}
+	return byKey
+}
+
+// replace kills the leftovers of one key. A held one takes with it the present value that it would have replaced, so
+// that is written again, with its rank and date. Otherwise the change that it returns is not needed, and is to be purged.
+func (e erasing) replace(leftovers records.Heads) (id codec.ChangeID, needed bool) {
+	key := leftovers[0].Key
+	h, next := e.Header(e.r.ID(), 1), Staged{Cell: codec.UnsetCell(key), Fresh: true}
+	if needed = e.heads.Has(key) && !leftovers[0].IsReserve(); needed {
+		present := e.heads.Of(key)
+		h.Flags, h.Clock, h.Time = codec.ChangeKept, present[0].Of.Header().Clock, present[0].Of.Header().Time
+		next, leftovers = Staged{Cell: present[0].Cell, Fresh: present[0].Prior == 0}, slices.Concat(present, leftovers)
+	}
+	for _, w := range slices.Backward(leftovers) {
+		e.seen[w.Of.ID()] |= w.Bit()
+		next.Replaces = append(next.Replaces, w.Of.ID())
+	}
+	made := map[string]codec.ChangeID{}
+	e.Emit(h, []Staged{next}, made)
+	return made[key], needed
+}

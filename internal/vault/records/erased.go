@@ -1,0 +1,100 @@
+package records
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/vault/records/codec"
+)
+
+// A purge erases only what its author had seen: the changes that it names, and the writes that those had replaced.
+// A purge of the history ends no present value. So it names the old ones in a list, and not as its parents.
+// Purges of earlier releases go by a clock; see survivors.go.
+
+// Erased reports whether a dead write has been purged by name.
+func (w Write) Erased() bool { return w.Of.dead&w.Of.erased&w.Bit() != 0 }
+
+// PastErased reports whether a purge of the history has seen a change, and so has erased all that it replaced.
+func (c *Change) PastErased() bool { return c.pastErased }
+
+// PurgesHistory reports whether a write is the purge of a record's history alone.
+func (w Write) PurgesHistory() bool {
+	return w.Key == codec.KeyPurge && w.Of.Header().Flags&codec.ChangeExact != 0 && w.Value == codec.PurgeCell(true).Value
+}
+
+// erase marks what the purges in r's family have erased.
+func (s *State) erase(r *Merged) {
+	byEdit := map[uint64][]*Change{}
+	for m := range s.Members(r) {
+		for _, c := range m.erasers {
+			if list, ok := c.Find(codec.KeyErased); ok && c.Applied() {
+				s.eraseListed(list)
+			} else if c.spent && c.IsPurge() { // It applies, or has been accepted.
+				byEdit[c.src.Edit] = append(byEdit[c.src.Edit], c)
+			}
+		}
+	}
+	for _, purges := range byEdit {
+		s.eraseNamed(purges)
+	}
+}
+
+func (s *State) eraseListed(list Write) {
+	for m := range list.Mentions() {
+		for _, c := range append(slices.Clip(s.aliases[m.ID]), s.changes[m.ID]) {
+			if c != nil && sameFamily(c, list.Of) {
+				c.erased, c.pastErased = c.erased|m.Writes, true
+			}
+		}
+	}
+}
+
+// eraseNamed carries out the purges of one edit. It has one for each twin that it is meant for, and the others keep their histories.
+func (s *State) eraseNamed(purges []*Change) {
+	var todo []Write
+	meant, seen := map[uint64]bool{}, map[*Change]uint64{}
+	for _, purge := range purges {
+		meant[purge.Header().Record] = true
+		for p := range s.ParentsOf(purge) {
+			if sameFamily(p, purge) {
+				p.erased = p.Header().All()
+				seen[p], todo = p.erased, slices.AppendSeq(todo, p.Writes())
+			}
+		}
+	}
+	for ; len(todo) > 0; todo = todo[1:] {
+		for p := range s.ParentsOf(todo[0].Of) {
+			if old, ok := p.Find(todo[0].Key); ok && seen[p]&old.Bit() == 0 && meant[p.Header().Record] {
+				p.erased, seen[p], todo = p.erased|old.Bit(), seen[p]|old.Bit(), append(todo, old)
+			}
+		}
+	}
+}
+
+func sameFamily(a, b *Change) bool {
+	return codec.FamilyOf(a.Header().Record) == codec.FamilyOf(b.Header().Record)
+}
+
+// MayHaveErased reports whether a purge of the history came late enough to have seen a change that s lacks. Its list
+// need not tell, since a later one names only what was left.
+func (s *State) MayHaveErased(c *Change) bool {
+	h := c.Header()
+	r := s.records[h.Record]
+	return r != nil && slices.ContainsFunc(s.WholeFamily(r).Heads(nil).Of(codec.KeyErased), func(list Write) bool { return list.Of.Header().Clock > h.Clock })
+}
+
+// Remnant reports whether a purge has left only old values of the record. It is then in the trash, where the owner can
+// read them or purge them, although no edit has put it there.
+func (r *Merged) Remnant() bool { return r.remnant }
+
+// hasRemains reports whether a record with no present value has an old one.
+func (r *Merged) hasRemains(h Heads) bool {
+	for c := range r.All() {
+		for w := range c.Writes() {
+			heldPast := !c.Applied() && w.Dead() && !w.Erased() && r.Twin(c.Header().Record).erased == 0 && !h.Has(DiscardKey(w))
+			if w.IsValue() && (heldPast || r.Remembers(w)) {
+				return true
+			}
+		}
+	}
+	return false
+}
