@@ -97,6 +97,13 @@ func (h *history) excused(c *call) bool {
 	})
 }
 
+// mayDoubt reports whether anything had happened by the end of a call that can hold an edit or leave a device out of date.
+func (h *history) mayDoubt(c *call) bool {
+	return slices.ContainsFunc(h.Faults, func(f fault) bool {
+		return f.Vault == c.Vault && f.Start < c.End && slices.Contains([]harm{restoreDisk, cloneDevice, removeDevice, pairAgain}, f.Harm)
+	})
+}
+
 func checkAvailable(h *history, v *verdict) {
 	usual := map[op][]int{opRead: {exitNotFound}, opPeek: {exitPassphrase}, opStatus: {exitLocalOnly, exitAlarm, exitNotCurrent}}
 	for _, c := range h.Calls {
@@ -104,6 +111,9 @@ func checkAvailable(h *history, v *verdict) {
 			// A record can arrive before its attachment does.
 			early := c.Op == opRead && strings.HasSuffix(c.Key, fileSuffix) && strings.Contains(c.Stderr, "not arrived")
 			v.require(c.Exit == 0 || slices.Contains(usual[c.Op], c.Exit) || early || h.excused(c), "%v", c)
+		}
+		if c.Doubted && c.Op != opCopy {
+			v.require(h.mayDoubt(c), "%v: a doubt with no cause", c)
 		}
 	}
 	for name, text := range h.texts() {

@@ -241,6 +241,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"forks", "not flagged", func(_ *story, c calls) { c["fork"].Stdout = "[]" }},
 		{"proofs", "an altered one verifies", func(_ *story, c calls) { c["altered proof"].Exit = 0 }},
 		{"recovery", "it fails", func(_ *story, c calls) { c["recovered"].Exit = 1 }},
+		{"available", "a doubt has no cause", func(_ *story, c calls) { c["new"].Doubted = true }},
 		{"available", "a healthy device refuses", func(_ *story, c calls) { c["new"].Exit = 1 }},
 		{"available", "a panic", func(s *story, _ calls) { s.Logs["v/b"] = "goroutine 1 [running]" }},
 		{"available", "a daemon exits", func(s *story, _ calls) { s.Exits = []string{"v/b"} }},

@@ -3,12 +3,19 @@ package promises
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 )
 
 // digest turns a successful command's output into the values that are judged,
 // and drops the bulk of attachments, exports and listings from the record.
 func (c *call) digest() error {
+	reads := c.Op == opRead || c.Op == opCopy || c.Op == opExport || c.Args[0] == "get"
+	if c.Exit == exitNotCurrent && reads && (c.Want == nil || !slices.Contains(c.Want.Exits, c.Exit)) {
+		if c.Doubted, c.Exit = true, 0; strings.Contains(c.Stderr, "error: ") {
+			c.Exit = exitNotFound
+		}
+	}
 	if c.Exit != 0 {
 		return nil
 	}

@@ -54,6 +54,7 @@ type call struct {
 	Stdout        string `json:",omitempty"` // for an attachment, its digest; for an export, see State
 	Stderr        string `json:",omitempty"`
 	Exit          int    // -1 if killed
+	Doubted       bool   // it exited 7. Its answer is judged all the same, and Exit is what it would have been.
 
 	Key   string            `json:",omitempty"` // a path, with fileSuffix for its attachment
 	Value string            `json:",omitempty"` // as written or read

@@ -44,7 +44,7 @@ func (w *world) rejoinScript(purge bool) {
 	for _, d := range []*device{a, b} {
 		d.has(promiseRejoin, theirs)
 		d.lacks(promiseRejoin, own)
-		d.require(expectation{Promise: promiseRejoin, Exits: []int{0}, Shows: []string{shared.Value}, Warns: []string{"held"}}, "get", hottest)
+		d.require(expectation{Promise: promiseRejoin, Exits: []int{exitNotCurrent}, Shows: []string{shared.Value}, Warns: []string{"held"}}, "get", hottest)
 		d.require(showing(promiseRejoin, own.Value), "held", "--json", "--reveal")
 		d.expect(promiseRejoin, []int{exitNotCurrent}, nil, "status", "--check")
 	}

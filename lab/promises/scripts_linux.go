@@ -75,7 +75,7 @@ func (w *world) removalScript(servers string) {
 	a.remove(b)
 	syncEach(a, c, a, b)
 	for _, d := range []*device{a, c} {
-		d.require(expectation{Promise: promiseForward, Exits: []int{0}, Shows: []string{seen.Value}, Warns: []string{"is held"}}, "get", hottest)
+		d.require(expectation{Promise: promiseForward, Exits: []int{exitNotCurrent}, Shows: []string{seen.Value}, Warns: []string{"is held"}}, "get", hottest)
 	}
 	a.must(call{}, "held", "accept", "--device", b.name)
 	syncEach(a, c, a)
