@@ -39,11 +39,15 @@ func (a *app) statusCmd() *cobra.Command {
 			return exit.Status(exit.Alarm)
 		case check:
 			_, err := ask(a, ops.Verify)
+			// While edits are missing, a peer's word cannot be checked, so that even its own edits count as local-only.
+			if slices.ContainsFunc(status.Doubts, func(d keystead.Doubt) bool { return d.Scope == keystead.ScopeVault }) {
+				return cmp.Or(err, describe.Unshown(status))
+			}
 			return cmp.Or(err, localOnly(status), describe.Unshown(status), describe.UnsentRemovals(status))
 		}
 		return nil
 	})
-	cmd.Flags().BoolVar(&check, "check", false, "also read the whole store; exit 1 if it is damaged, 4 if an edit or a removal is local-only, or 7 if one is held or cannot be read, or while joining")
+	cmd.Flags().BoolVar(&check, "check", false, "also read the whole store; exit 1 if it is damaged, 4 if an edit or a removal is local-only, or 7 if this device knows that it may be out of date")
 	return cmd
 }
 
@@ -121,17 +125,15 @@ func (a *app) printWaiting(s keystead.Status) {
 	if s.Fault != "" {
 		a.line("fault:      %s", s.Fault)
 	}
-	if s.Joining {
-		a.line("joining:    this device does not hold the whole vault yet; sync while another device is online")
+	for _, d := range s.Doubts {
+		a.line("%-11s %s", d.Reason+":", d.What)
+		a.line("            (%s)", d.Next)
 	}
 	if s.AwaitsUnlock {
 		a.line("unlock:     this device may have edits that no other has, and can pass them on only while it is unlocked")
 	}
 	if s.OldStore != "" {
 		a.line("old vault:  kept in %s until another device has all that is here", s.OldStore)
-	}
-	if s.Restored {
-		a.line("restored:   this folder is an older copy, and may lack edits until another device has refilled it")
 	}
 	if s.NeedsRoll {
 		a.line("members:    a suspended device can still get in through another; to end that, approve it if it is yours, or run `keystead devices remove NAME --paper`")
@@ -141,19 +143,6 @@ func (a *app) printWaiting(s keystead.Status) {
 	}
 	if s.Conflicts > 0 {
 		a.line("conflicts:  %s (see `keystead conflicts`)", prose.Count(s.Conflicts, "record"))
-	}
-	if s.Held > 0 {
-		a.line("held:       %s (see `keystead held`)", prose.Count(s.Held, "edit"))
-	}
-	if s.AwaitHistory > 0 && !s.Joining {
-		a.line("incomplete: %s cannot be read %s", prose.Count(s.AwaitHistory, "edit"), describe.UntilHistory)
-	}
-	if keyless := s.Unreadable - s.AwaitHistory; keyless > 0 && !s.Joining {
-		a.line("unreadable: %s, until another device is unlocked and passes on the key", prose.Count(keyless, "edit"))
-		a.line("            (if no device has that key any more, `keystead recover --keep-others` gets it from the paper key)")
-	}
-	if s.NewerFormat > 0 {
-		a.line("too new:    %s, until Keystead is upgraded on this device", prose.Count(s.NewerFormat, "edit"))
 	}
 	if s.MissingChunks > 0 {
 		a.line("to come:    %s of attachments", prose.Count(s.MissingChunks, "piece"))

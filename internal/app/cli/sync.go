@@ -119,8 +119,11 @@ func shortfall(verdict error, status keystead.Status) error {
 	if errors.Is(verdict, keystead.ErrUnreached) || errors.Is(verdict, keystead.ErrBehind) {
 		return verdict
 	}
-	if status.LocalOnly == 0 && status.Unreadable > 0 { // which the round could not tell if it ran locked
-		return fmt.Errorf("%w: %s", keystead.ErrBehind, describe.UnreadEdits(status.Unreadable, status.AwaitHistory, 0))
+	unreadable := slices.DeleteFunc(slices.Clone(status.Doubts), func(d keystead.Doubt) bool {
+		return d.Reason != keystead.DoubtNoKey && d.Reason != keystead.DoubtNoHistory
+	})
+	if status.LocalOnly == 0 && len(unreadable) > 0 { // which the round could not tell if it ran locked
+		return fmt.Errorf("%w: %s", keystead.ErrBehind, unreadable)
 	}
 	return localOnly(status)
 }

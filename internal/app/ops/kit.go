@@ -45,9 +45,10 @@ type (
 	}
 	// ExportedFile is the answer to a FileExport.
 	ExportedFile struct {
-		Data     []byte   `json:"data,omitempty"`
-		Records  int      `json:"records"`
-		Warnings []string `json:"warnings"`
+		Data     []byte          `json:"data,omitempty"`
+		Records  int             `json:"records"`
+		Warnings []string        `json:"warnings"`
+		Doubts   keystead.Doubts `json:"doubts,omitempty"`
 	}
 )
 
@@ -108,5 +109,5 @@ func ExportTo(v *vault, w io.Writer, in FileExport) (ExportedFile, error) {
 	if !in.DryRun {
 		err = export.Write(w, 0, []byte(in.Password))
 	}
-	return ExportedFile{Records: len(all.Entries), Warnings: export.Warnings}, err
+	return ExportedFile{Records: len(all.Entries), Warnings: export.Warnings, Doubts: all.Doubts}, err
 }

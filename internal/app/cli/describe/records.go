@@ -27,17 +27,6 @@ func LogRow(e keystead.LogEntry) []string {
 	return []string{prose.ShortID(e.Edit), prose.Stamp(e.Time), e.Device, e.Action, e.Path, prose.Phrases(e.Fields...)}
 }
 
-const UntilHistory = "until this device has synced with one that holds the history it lacks"
-
-// UnreadEdits puts into words the edits that a device stores and cannot read, or returns "".
-func UnreadEdits(unreadable, awaitHistory, newerFormat int) string {
-	keyless := unreadable - awaitHistory
-	return prose.Phrases(
-		prose.When(awaitHistory > 0, prose.Count(awaitHistory, "edit")+" cannot be read "+UntilHistory),
-		prose.When(keyless > 0, prose.Count(keyless, "edit")+" cannot be read until another device is unlocked and passes on the key"),
-		prose.When(newerFormat > 0, prose.Count(newerFormat, "edit")+" cannot be read until Keystead is upgraded on this device"))
-}
-
 // Unshown fails if the device has any doubt.
 func Unshown(s keystead.Status) error {
 	if len(s.Doubts) == 0 {
