@@ -240,9 +240,6 @@ func (v *Vault) Discard(ids ...string) (Edit, error) {
 	})
 }
 
-// ActionCopy is the LogEntry.Action of an edit that has only written values again, as a move to a new vault does. Undo refuses it.
-const ActionCopy = "copy"
-
 // Undo reverts edits (or unique prefixes) at once. It leaves alone what has been saved or chosen
 // again since, even with an equal value, and moves records that the edits created to the trash.
 func (v *Vault) Undo(edits ...Edit) (Edit, error) {

@@ -142,11 +142,13 @@ type LogEntry struct {
 	Device   string    `json:"device"`
 	DeviceID string    `json:"device_id"`
 	Path     string    `json:"path"`
-	Action   string    `json:"action"` // create, edit, move, delete, undelete, archive or unarchive
+	Action   string    `json:"action"` // create, edit, move, delete, undelete, archive, unarchive or copy
 	Fields   []string  `json:"fields"`
 	// Stamped is set if a clock was wrong, and the edit may have been made as late as this. It is the edit's own time if that is
 	// after its arrival; or, if this device made it after its clock had stepped back, the time when that had caught up.
 	Stamped time.Time `json:"stamped,omitzero"`
+	// Purged says that values which the edit replaced have been purged, so that Undo cannot put them back.
+	Purged bool `json:"purged,omitempty"`
 }
 
 // The values of LogEntry.Action.
@@ -158,6 +160,8 @@ const (
 	ActionUndelete  = "undelete"
 	ActionArchive   = "archive"
 	ActionUnarchive = "unarchive"
+	// ActionCopy has only written values again, as a move to a new vault does. Undo refuses it.
+	ActionCopy = "copy"
 )
 
 // FieldValue is the value that one record shows in one field.
@@ -356,7 +360,7 @@ func (v *Vault) Log(limit int) ([]LogEntry, error) {
 	all, err := driver.Surveyed(v.driver, (*records.State).SurveyLog)
 	return driver.MapInTurns(v.driver, records.LogOf(all, limit), err, func(e records.LogEntry) LogEntry {
 		entry := v.logEntry(e.Origin, e.Action)
-		entry.Path, entry.Fields = e.Path, e.Fields
+		entry.Path, entry.Fields, entry.Purged = e.Path, e.Fields, e.Purged
 		return entry
 	})
 }

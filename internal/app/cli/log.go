@@ -215,9 +215,14 @@ func (a *app) logCmd() *cobra.Command {
 func undoable(entries []keystead.LogEntry) []keystead.LogEntry {
 	left := map[keystead.Edit]bool{}
 	for _, e := range entries {
-		if e.Action == keystead.ActionCopy && !left[e.Edit] {
+		switch {
+		case left[e.Edit]:
+		case e.Action == keystead.ActionCopy:
 			left[e.Edit] = true
 			console.Say("edit %s is left alone: it only copied values", prose.ShortID(e.Edit))
+		case e.Purged:
+			left[e.Edit] = true
+			console.Warn("edit %s is not undone: the earlier values of %q have been purged; `keystead undo --paper` brings them back within 30 days", prose.ShortID(e.Edit), e.Path)
 		}
 	}
 	return slices.DeleteFunc(entries, func(e keystead.LogEntry) bool { return left[e.Edit] })
