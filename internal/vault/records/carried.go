@@ -30,6 +30,17 @@ func (c *Change) lastParentIf(flags byte) (id codec.ChangeID, ok bool) {
 // Outdated reports whether a change repeats a value that has been replaced by way of another copy.
 func (c *Change) Outdated() bool { return c.outdated }
 
+// OutdatedCopy returns a live write that repeats a change's write to a key, and is outdated.
+func (r *Merged) OutdatedCopy(of codec.ChangeID, key string) (Write, bool) {
+	for _, c := range r.live {
+		original, _ := c.repeats()
+		if w, ok := c.Find(key); ok && c.outdated && original == of {
+			return w, true
+		}
+	}
+	return Write{}, false
+}
+
 // outdate finds those in r's family. It goes only by what snapshots keep, so that a checkpoint changes no result.
 func (s *State) outdate(r *Merged) {
 	var copies []*Change

@@ -83,3 +83,16 @@ func TestUndoNamesTheEditThatMadeTheSameChange(t *testing.T) {
 	a.Undo(ours, theirs[:16])
 	a.WantCounts(0, 0, 0)
 }
+
+func TestUndoPutsBackAnAcceptanceThatTheEditOutdated(t *testing.T) {
+	laptop, phone := recordstest.PairOf(t)
+	phone.Set("bank", "password", "accepted")
+	recordstest.Meet(laptop, phone)
+	form := edit.Change{Path: "bank", Set: map[string]string{"password": "a slip"}, Base: recordstest.Must(laptop.Get("bank")).Version}
+	laptop.Hold(phone, 0)
+	laptop.AcceptAllHeld()
+	slip := laptop.Save(edit.Put(laptop.State, laptop.Now, laptop.Random, form))
+	laptop.WantCounts(1, 0, 0)
+	laptop.Undo(slip)
+	laptop.Want("bank", "password", "accepted")
+}

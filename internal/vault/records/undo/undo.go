@@ -250,6 +250,12 @@ func (u *reverting) before(bad records.Heads) (earlier records.Heads, whole bool
 			if parent := u.s.Change(id); parent != nil {
 				old, ok = parent.Find(w.Key)
 			}
+			// Its author saw the original, for which an acceptance has come to stand.
+			if accepted, is := u.r.OutdatedCopy(id, w.Key); is && len(bad) == len(u.heads.Of(w.Key)) && !u.undoes(accepted) {
+				if _, twice := w.Of.Accepts(); !twice {
+					old, ok = accepted, true
+				}
+			}
 			if ok {
 				old = u.asUndone(old)
 			}
