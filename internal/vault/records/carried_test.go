@@ -77,14 +77,16 @@ func TestAHeldPurgeOfAHistoryNeedsItsOwnAcceptance(t *testing.T) {
 		thief.PurgeHistory("site")
 		a.Receive(thief.Batches...)
 		a.Hold(thief, 0)
-		eachMerge(t, a, a, func(d *recordstest.Device) {
+		check := func(d *recordstest.Device) {
 			d.Accept(d.Held()[1])
 			wantOld(t, d, "first")
 			settle(d, d.Held()...)
 			d.Want("site", "username", "me", "password", "second")
 			d.WantCounts(1, 0, 0)
 			recordstest.Equal(t, "keeps the old value", d.Keeps("first"), false)
-		})
+		}
+		eachMerge(t, a, a, check)
+		check(recordstest.Moved(t, 3, recordstest.Former(a.State)))
 	}
 }
 

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"iter"
 	"slices"
 
 	"keystead.example/keystead/internal/vault/records/codec"
@@ -43,6 +44,21 @@ func (s *State) eraseListed(list Write) {
 		for _, c := range append(slices.Clip(s.aliases[m.ID]), s.changes[m.ID]) {
 			if c != nil && sameFamily(c, list.Of) {
 				c.erased, c.pastErased = c.erased|m.Writes, true
+			}
+		}
+	}
+}
+
+// Mentioned yields the writes that a list names, of those that s has.
+func (s *State) Mentioned(list Write) iter.Seq[Write] {
+	return func(yield func(Write) bool) {
+		for m := range list.Mentions() {
+			if c := s.changes[m.ID]; c != nil {
+				for w := range c.Writes() {
+					if m.Writes&w.Bit() != 0 && !yield(w) {
+						return
+					}
+				}
 			}
 		}
 	}

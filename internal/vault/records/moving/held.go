@@ -109,13 +109,36 @@ func (b *bringing) inPlaceOf(w records.Write) []codec.ChangeID {
 		return ids
 	}
 	b.made[w.Slot()] = nil // A forged snapshot could have a loop.
-	if b.wanted[w.Slot()] {
+	if b.wanted[w.Slot()] && w.PurgesHistory() {
+		ids = []codec.ChangeID{b.hold(w, nil)} // What it names may be one with a present value here.
+		b.holdList(w)
+	} else if b.wanted[w.Slot()] {
 		ids = []codec.ChangeID{b.hold(w, b.replaced(w))}
 	} else if ids = b.counterparts(w); ids == nil && (w.Dead() || !w.Of.Applied()) {
 		ids = b.replaced(w)
 	}
 	b.made[w.Slot()] = ids
 	return ids
+}
+
+// holdList brings the list that goes with a held purge of the history, in the terms of the new vault.
+func (b *bringing) holdList(purge records.Write) {
+	var list []codec.Mention
+	r := b.from.Twin(purge.Of.Header().Record)
+	for _, c := range r.Live() {
+		if old, ok := c.Find(codec.KeyErased); ok && c.Source().Edit == purge.Of.Source().Edit {
+			for w := range b.from.Mentioned(old) {
+				for _, id := range b.inPlaceOf(w) {
+					var there records.Write // One that is only drafted is alone in its change.
+					if c := b.to.Change(id); c != nil {
+						there, _ = c.Find(w.Key)
+					}
+					list = append(list, codec.Mention{ID: id, Writes: there.Bit()})
+				}
+			}
+		}
+	}
+	b.editorFor(purge, codec.BodyQuarantined).Mention(records.Unwritten(r.ID(), ""), codec.KeyErased, codec.ChangeExact, list)
 }
 
 // replaced returns the changes of the new vault that stand for what an old write replaces.

@@ -15,13 +15,9 @@ func putBackIn(s *records.State, r *records.Merged) putBack {
 	all := putBack{}
 	for _, c := range r.History() {
 		note, _ := c.Find(codec.KeyPutBack)
-		for m := range note.Mentions() {
-			if first := s.Change(m.ID); first != nil {
-				for w := range first.Writes() {
-					if m.Writes&w.Bit() != 0 && r.Remembers(w) {
-						all[c.Source().Edit] = append(all[c.Source().Edit], w)
-					}
-				}
+		for w := range s.Mentioned(note) {
+			if r.Remembers(w) {
+				all[c.Source().Edit] = append(all[c.Source().Edit], w)
 			}
 		}
 	}
