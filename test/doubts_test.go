@@ -9,7 +9,9 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/lists"
@@ -219,4 +221,30 @@ func TestDataAfterABackupsEndIsRefused(t *testing.T) {
 	if found, err := keystead.VerifyBackup(t.Context(), w.paper, bytes.NewReader(file.Bytes()[first:])); err != nil || found.Records != 1 {
 		t.Errorf("the second: %+v, %v", found, err)
 	}
+}
+
+func TestARecoveredDeviceDoesNotForgetThatItIsBehind(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	a := w.create("laptop")
+	w.set(a, "bank", "old")
+	var backup bytes.Buffer
+	w.ok(a.Backup(&backup))
+	w.set(a, "bank", "new")
+	w.pair(a, w.blank(), "phone").Disconnect()
+	w.set(a, "bank", "newer")
+	w.fails("leaving it", a.Sync(t.Context()), keystead.ErrLocalOnly)
+	w.ok(a.Close())
+
+	d := w.blank()
+	var passed atomic.Int64
+	d.options.Now = func() time.Time { return time.Now().Add(time.Duration(passed.Load())) }
+	var err error
+	d.Vault, err = keystead.Recover(w.context(d), d.options, keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase, KeepOthers: true}, &backup)
+	w.ok(err)
+	w.fails("its sync", d.Sync(t.Context()), keystead.ErrBehind)
+	passed.Store(int64(8 * 24 * time.Hour))
+	w.wantDoubts("a week on, it", w.status(d).Doubts, keystead.DoubtUnopened)
+	w.ok(d.RemoveDevice("laptop"))
+	w.wantDoubts("alone, it", w.status(d).Doubts)
 }

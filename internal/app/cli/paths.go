@@ -35,7 +35,7 @@ func (a *app) pathCommand(use, short string, least, most int, run func(args []st
 
 // explainMiss gives a hint to an error that may be due to a mistyped path.
 func (a *app) explainMiss(err error, path string) error {
-	if _, hinted := errors.AsType[exit.Failure](err); hinted || !errors.Is(err, keystead.ErrNotFound) {
+	if _, hinted := errors.AsType[exit.Failure](err); hinted || !errors.Is(err, keystead.ErrNotFound) || exit.Advise(err).Hint != "" {
 		return err
 	}
 	const general = "`keystead search TEXT` finds records, and `keystead ls --all` includes the trash"

@@ -128,13 +128,15 @@ func (a *app) loadFile(name string, load func(io.Reader) ([]byte, error)) ([]byt
 // sizeOf returns the length of a file named on the command line, or 0 if it has none, as a pipe has not.
 func sizeOf(name string) int64 {
 	info, err := os.Stat(name)
+	var taken int64
 	if name == "-" {
 		info, err = os.Stdin.Stat()
+		taken, _ = os.Stdin.Seek(0, io.SeekCurrent) // Only a plain file's matters.
 	}
 	if err != nil || !info.Mode().IsRegular() {
 		return 0
 	}
-	return info.Size()
+	return info.Size() - taken
 }
 
 func (a *app) exportCmd() *cobra.Command {
@@ -146,13 +148,15 @@ func (a *app) exportCmd() *cobra.Command {
 			return err
 		}
 		switch ext := strings.ToLower(filepath.Ext(out.Name)); {
-		case a.flags.Changed("format"):
-		case a.json || ext == ".json":
-			format = "json"
+		case ext == ".kdbx" && format != kit.KDBX:
+			return exit.Usagef("a file named .kdbx would pass for encrypted, so it takes no other format")
+		case a.flags.Changed("format") || ext == ".kdbx":
 		case ext == ".csv":
 			format = kit.CSV
 		case ext == ".xml":
 			return exit.Usagef("export writes KDBX, JSON or CSV, not XML")
+		case a.json || ext == ".json":
+			format = kit.JSON
 		}
 		if !slices.Contains([]string{kit.KDBX, kit.JSON, kit.CSV, kit.ExactCSV}, format) {
 			return exit.Usagef("--format is kdbx, json, csv or csv-exact")

@@ -24,7 +24,8 @@ func ReadFrom(in io.Reader, size int64, o Options) (Result, error) {
 	if o.Password != nil {
 		o.Password = sync.OnceValues(o.Password)
 	}
-	rest := bufio.NewReaderSize(in, startSize)
+	file := &whole{in, size}
+	rest := bufio.NewReaderSize(file, startSize)
 	chunks, err := load(rest, size)
 	if err == nil {
 		chunks = [][]byte{joined(chunks)}
@@ -36,6 +37,7 @@ func ReadFrom(in io.Reader, size int64, o Options) (Result, error) {
 	if !errors.Is(err, errTooBig) || size > maxStream {
 		return Result{}, err
 	}
+	file.left = 0 // Each format that is read as a stream marks its own end.
 	var all []io.Reader
 	for _, chunk := range chunks {
 		all = append(all, bytes.NewReader(chunk))

@@ -41,6 +41,23 @@ func load(in *bufio.Reader, size int64) (chunks [][]byte, err error) {
 	}
 }
 
+var errCut = errors.New("the file broke off before its end")
+
+// whole fails with errCut where a file breaks off. To whoever fills a buffer, io.ErrUnexpectedEOF would be the file's end.
+type whole struct {
+	in io.Reader
+	// left is how many bytes are still due, if that is known.
+	left int64
+}
+
+func (w *whole) Read(p []byte) (int, error) {
+	n, err := w.in.Read(p)
+	if w.left -= int64(n); errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) && w.left > 0 {
+		err = errCut
+	}
+	return n, err
+}
+
 // joined copies only what came from a pipe, since a file fits the first chunk.
 func joined(chunks [][]byte) []byte {
 	if len(chunks) == 1 {

@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/progress"
 	"keystead.example/keystead/internal/app/cli/system"
+	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/host/wholefile"
 )
 
@@ -46,6 +47,8 @@ func (o *File) Choose(args []string) error {
 	}
 	info, err := os.Lstat(o.Name)
 	switch {
+	case store.Owns(o.Name):
+		return exit.WithHint(fmt.Errorf("%s is part of a vault", o.Name), "choose a name outside the device's folder")
 	case err != nil:
 		return nil // writing says what is wrong, if anything is
 	case !info.Mode().IsRegular():

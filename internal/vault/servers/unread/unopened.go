@@ -12,11 +12,6 @@ import (
 // A device cannot open what a peer has left without knowing of it, unless that is for earlier keys which it has kept.
 // The peer writes again once it has heard of this device. Until then this one may be behind.
 
-// HasUnopened reports whether a mailbox has shown such a deposit, by a peer or by a stranger that may be a peer with new keys.
-func (dp *Deposits) HasUnopened() bool {
-	return dp.peers.Any(dp.LeftUnopened)
-}
-
 // NoteUnopened notes that a mailbox has a peer's statement which this device cannot open.
 func (dp *Deposits) NoteUnopened(id format.DeviceID, counter uint64) {
 	if p := dp.peers.Get(id); p != nil && counter > max(p.Unopened, p.Stated.Counter) {
@@ -37,9 +32,11 @@ func (dp *Deposits) NoteUnopenedStranger() {
 }
 
 // LeftUnopened reports whether a peer may have changed since the last statement of its that is known here.
-// The sign is unproved, so it ends as soon as the peer shows that it knows this device.
+// The sign is unproved, so it ends as soon as the peer shows that it knows this device. It also expires with the deposit,
+// but not on a device that no peer has ever answered, as after a recovery from a backup: that has not caught up with anyone.
 func (dp *Deposits) LeftUnopened(p *peers.Peer) bool {
-	return p.Stated.Row(dp.local.ID) == nil && dp.local.Since(p.UnopenedAt) < wire.Retention && p.Unopened > dp.accountedFor(p)
+	return p.Stated.Row(dp.local.ID) == nil && p.Unopened > dp.accountedFor(p) &&
+		(dp.local.Since(p.UnopenedAt) < wire.Retention || !dp.peers.Any((*peers.Peer).HasEverEchoed))
 }
 
 // accountedFor returns the counter of a peer's last statement that is known here. A newcomer has none

@@ -16,7 +16,6 @@ type View interface {
 	NoteFormerKeys(keys []format.PublicKey)
 	MayBeMet(u boxes.Unmet) bool
 	HasUnmet() bool
-	HasUnopened() bool
 	NoteUnopened(id format.DeviceID, counter uint64)
 	NoteUnopenedStranger()
 }

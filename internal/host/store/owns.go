@@ -1,0 +1,18 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// Owns reports whether a path is that of a file which the store keeps in some device's folder.
+func Owns(path string) bool {
+	dir, name := filepath.Split(path)
+	if _, err := os.Stat(dir + fileName); err != nil {
+		return false
+	}
+	name = strings.ToLower(name) // as some file systems take it
+	return name == lockName || slices.ContainsFunc([]string{fileName, tailName, atticPrefix, keptPrefix}, func(own string) bool { return strings.HasPrefix(name, own) })
+}
