@@ -74,6 +74,8 @@ func Parse(s string) (Key, error) {
 var (
 	// escapedAmpersand matches what a page's source or JSON makes of the "&" between two parameters.
 	escapedAmpersand = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)(?:&|\\u0026)(?:amp;|#0*38;|#x0*26;)*`) })
+	// firstParameter matches the start of a query.
+	firstParameter = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`\?[^?=]*=`) })
 	// setting matches a parameter that decides the codes, wherever it stands.
 	setting = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`(?i)(secret|algorithm|digits|period|encoder)\s*=`) })
 )
@@ -82,7 +84,11 @@ var (
 // it fails for one that is not a parameter of its own, or that has two values.
 func parseQuery(uri string) (url.Values, error) {
 	params := url.Values{}
-	pairs := strings.Split(escapedAmpersand().ReplaceAllString(strings.ReplaceAll(uri, "?", "&"), "&"), "&")
+	// A label may have a raw "?". Once a parameter has begun, one is part of its value.
+	if at := firstParameter().FindStringIndex(uri); at != nil {
+		uri = uri[:at[0]] + "&" + uri[at[0]+1:]
+	}
+	pairs := strings.Split(escapedAmpersand().ReplaceAllString(uri, "&"), "&")
 	for _, pair := range pairs[1:] { // after the label
 		name, value, _ := strings.Cut(pair, "=")
 		name = strings.ToLower(strings.TrimSpace(name))
@@ -104,11 +110,12 @@ func parseQuery(uri string) (url.Values, error) {
 
 func fromParams(p url.Values) (Key, error) {
 	text := strings.Map(func(r rune) rune {
-		if unicode.IsSpace(r) || r == '-' || r == '=' {
+		if unicode.IsSpace(r) || r == '-' {
 			return -1
 		}
 		return unicode.ToUpper(r)
 	}, p.Get("secret"))
+	text = strings.TrimRight(text, "=") // One elsewhere follows a name, as in "secret=", which must not become part of the key.
 	// Some sites issue a length that Base32 cannot have. Authenticator apps drop the
 	// spare bits; encoding/base32 would drop the whole last group instead.
 	size := len(text) * 5 / 8

@@ -46,6 +46,8 @@ func TestSpellingsOfOneKey(t *testing.T) {
 		secret + "A", // spare bits
 		" gezd gnbv gy3t qojq-gezd gnbv gy3t qojq\n",
 		"otpauth://totp/100% #1 shop?:me?secret=" + secret + "%3D&issuer=50%",
+		secret + "== \n",
+		"otpauth://totp/a=b?image=https://a.test/logo?size=9&secret=" + secret,
 		"OTPAUTH://TOTP?Secret=" + secret,
 	} {
 		if got := code(t, field, 59); got != "287082" {
@@ -69,7 +71,7 @@ func TestASettingIsNeverIgnored(t *testing.T) {
 			t.Errorf("joined by %q, it gives %s", and, got)
 		}
 	}
-	for _, and := range []string{";", "%26", " ", "&amp", "&digits=6&"} {
+	for _, and := range []string{";", "%26", " ", "&amp", "&digits=6&", "?", "&image=https://a.test/logo?"} {
 		if _, err := Parse(link(and)); err == nil {
 			t.Errorf("joined by %q, it is accepted", and)
 		}
@@ -85,7 +87,7 @@ func TestTimeLeft(t *testing.T) {
 
 func TestBadKeysAreNotEchoed(t *testing.T) {
 	for _, field := range []string{
-		"", "HUSH!", "https://HUSH", "otpauth://hotp/x?secret=HUSH", "otpauth://totp/HUSH",
+		"", "HUSH!", "secret=HUSH", "key = HUSH", "otpauth://totp/x?image=a.test?digits=8&secret=HUSH", "https://HUSH", "otpauth://hotp/x?secret=HUSH", "otpauth://totp/HUSH",
 		"otpauth://totp/x?secret=HUSH&period=0", "otpauth://totp/x?secret=HUSH&digits=11", "otpauth://totp/x?secret=HUSH&algorithm=MD5",
 	} {
 		if _, err := Parse(field); err == nil || strings.Contains(err.Error(), "HUSH") {
