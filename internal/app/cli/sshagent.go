@@ -63,6 +63,10 @@ func (a *app) markForAgent(args []string) error {
 		return exit.WithHint(fmt.Errorf("%q is archived, so its keys would not be served", record.Path), "run `keystead archive --undo` first")
 	}
 	keys, err := sshagent.KeysOf(a.ctx, a.client, record.Path)
+	if err != nil && len(keys) > 0 {
+		console.Warn("a key of %q may be left out: %v", record.Path, err)
+		err = nil
+	}
 	for _, key := range keys {
 		if err == nil {
 			_, err = key.Signer()
@@ -98,8 +102,12 @@ func (a *app) listAgentKeys([]string) error {
 		PublicKey   string `json:"public_key"`
 		Fingerprint string `json:"fingerprint"`
 	}
+	if doubts, _ := ask(a, ops.Doubts); len(keys) == 0 && len(doubts) > 0 {
+		console.Warn("a key may be missing: %v", doubts)
+	}
 	var rows []listed
 	for _, key := range keys {
+		a.warnOfNewer(keystead.Record{Path: key.Path, Doubts: key.Doubts})
 		rows = append(rows, listed{key.Path, strings.TrimSpace(string(ssh.MarshalAuthorizedKey(key.Public))), ssh.FingerprintSHA256(key.Public)})
 	}
 	return list(a, rows, "no key is served; `keystead ssh-agent add PATH` marks one", func(k listed) []string { return []string{k.PublicKey + " " + k.Path} })

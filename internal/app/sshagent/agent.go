@@ -18,6 +18,7 @@ import (
 	"golang.org/x/crypto/ssh/agent"
 
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // Listen opens the agent's socket. It takes the place of one that a dead process has left, and of nothing else.
@@ -61,7 +62,7 @@ type session struct {
 }
 
 func (s *session) keys() []Key {
-	keys, err := Served(s.ctx, s.vault, func(path string, why error) { s.log.Warn("skipped a record", "path", path, "error", why) })
+	keys, err := Served(s.ctx, s.vault, func(path string, why error) { s.log.Warn("a key may be left out", "path", path, "error", why) })
 	if err != nil { // With an empty list, ssh goes on to its other ways in.
 		s.log.Warn("no key is offered without an unlocked daemon", "error", err)
 	}
@@ -75,6 +76,10 @@ func (s *session) List() (listed []*agent.Key, _ error) {
 	for _, key := range s.keys() {
 		listed = append(listed, &agent.Key{Format: key.Public.Type(), Blob: key.Public.Marshal(), Comment: key.Comment()})
 	}
+	doubts, _ := ops.Doubts.Peek(s.ctx, s.vault, ops.None{}) // keys has said if there is no daemon.
+	for _, d := range doubts {
+		s.log.Warn("the list of keys may be out of date", "why", d.What, "next", d.Next)
+	}
 	return listed, nil
 }
 
@@ -82,24 +87,43 @@ func (s *session) Sign(key ssh.PublicKey, data []byte) (*ssh.Signature, error) {
 	return s.SignWithFlags(key, data, 0)
 }
 
-var rsaAlgorithms = map[agent.SignatureFlags]string{agent.SignatureFlagRsaSha256: ssh.KeyAlgoRSASHA256, agent.SignatureFlagRsaSha512: ssh.KeyAlgoRSASHA512}
+// rsaAlgorithm reads a request's flags, which are bits. With neither, the client wants SHA-1.
+func rsaAlgorithm(flags agent.SignatureFlags) string {
+	switch {
+	case flags&agent.SignatureFlagRsaSha256 != 0:
+		return ssh.KeyAlgoRSASHA256
+	case flags&agent.SignatureFlagRsaSha512 != 0:
+		return ssh.KeyAlgoRSASHA512
+	}
+	return ssh.KeyAlgoRSA
+}
 
 func (s *session) SignWithFlags(public ssh.PublicKey, data []byte, flags agent.SignatureFlags) (*ssh.Signature, error) {
 	defer s.release()
-	for _, key := range s.keys() {
+	return s.sign(s.keys(), public, data, flags)
+}
+
+// sign uses the first copy of a key that opens.
+func (s *session) sign(keys []Key, public ssh.PublicKey, data []byte, flags agent.SignatureFlags) (*ssh.Signature, error) {
+	why := errors.New("no such key is served")
+	for _, key := range keys {
 		if !bytes.Equal(key.Public.Marshal(), public.Marshal()) {
 			continue
 		}
 		signer, err := key.Signer()
 		if err != nil {
-			return nil, fmt.Errorf("%q: %w", key.Path, err)
+			why = fmt.Errorf("%q: %w", key.Path, err)
+			continue
+		}
+		for _, d := range key.Doubts {
+			s.log.Warn("signing with a key that may be out of date", "path", key.Path, "why", d.What, "next", d.Next)
 		}
 		if choosy, ok := signer.(ssh.AlgorithmSigner); ok && public.Type() == ssh.KeyAlgoRSA {
-			return choosy.SignWithAlgorithm(rand.Reader, data, rsaAlgorithms[flags])
+			return choosy.SignWithAlgorithm(rand.Reader, data, rsaAlgorithm(flags))
 		}
 		return signer.Sign(rand.Reader, data)
 	}
-	return nil, errors.New("no such key is served")
+	return nil, why
 }
 
 var errReadOnly = errors.New("keys are added, removed and locked with the keystead command")

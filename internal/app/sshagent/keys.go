@@ -2,11 +2,16 @@ package sshagent
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"golang.org/x/crypto/ssh"
 
@@ -26,10 +31,14 @@ const largestKey = 64 << 10
 // ErrNoKey says that none of a record's fields and attachments is a private key.
 var ErrNoKey = errors.New("it has no private key for SSH, in any field or attachment")
 
+var errPassphrase = errors.New(`its key is encrypted, and the field "password" does not open it`)
+
 // Key is one private key of a record.
 type Key struct {
 	Path   string
 	Public ssh.PublicKey
+	// Doubts are those of its record.
+	Doubts keystead.Doubts
 
 	pem, passphrase []byte
 }
@@ -46,13 +55,16 @@ func (k Key) Signer() (ssh.Signer, error) {
 	if _, encrypted := errors.AsType[*ssh.PassphraseMissingError](err); !encrypted {
 		return signer, err
 	}
-	if signer, err = ssh.ParsePrivateKeyWithPassphrase(k.pem, k.passphrase); err != nil {
-		return nil, errors.New("its key is encrypted, and the field \"password\" does not open it")
+	signer, err = ssh.ParsePrivateKeyWithPassphrase(k.pem, k.passphrase)
+	if errors.Is(err, x509.IncorrectPasswordError) || err != nil && len(k.passphrase) == 0 {
+		return nil, errPassphrase
+	} else if err != nil {
+		return nil, fmt.Errorf("its key cannot be read as it is encrypted, which `ssh-keygen -p -Z aes256-ctr -f FILE` changes: %w", err)
 	}
 	return signer, nil
 }
 
-// Served returns the keys of the marked records, and tells skipped of each that has none to give. It does not put off auto-lock.
+// Served returns the keys of the marked records, and tells skipped of each that has none, or may have more. It does not put off auto-lock.
 func Served(ctx context.Context, vault ops.Caller, skipped func(path string, why error)) (all []Key, _ error) {
 	marks, err := ops.FieldValues.Peek(ctx, vault, Mark)
 	for _, mark := range marks {
@@ -67,32 +79,37 @@ func Served(ctx context.Context, vault ops.Caller, skipped func(path string, why
 	return all, err
 }
 
-// KeysOf returns a record's keys, marked or not.
+// KeysOf returns a record's keys, marked or not. If it could not read one, it returns the others with the error.
 func KeysOf(ctx context.Context, vault ops.Caller, path string) (keys []Key, _ error) {
 	record, err := ops.Get.Peek(ctx, vault, path)
 	if err != nil {
 		return nil, err
 	}
-	texts, err := contents(ctx, vault, record)
-	if err != nil {
-		return nil, err
-	}
-	why := ErrNoKey
+	texts, why := contents(ctx, vault, record)
 	for _, text := range texts {
-		if !bytes.Contains(text, []byte("PRIVATE KEY-----")) {
-			continue
-		}
-		key := Key{Path: record.Path, pem: bytes.TrimPrefix(text, []byte("\ufeff")), passphrase: []byte(record.Fields["password"])}
-		if key.Public, err = key.public(); err != nil {
-			why = err
-		} else {
-			keys = append(keys, key)
+		for _, block := range privateBlocks(text) {
+			key := Key{Path: record.Path, Doubts: record.Doubts, pem: block, passphrase: []byte(record.Fields["password"])}
+			if key.Public, err = key.public(); err != nil {
+				why = err
+			} else {
+				keys = append(keys, key)
+			}
 		}
 	}
 	if len(keys) == 0 {
-		return nil, why
+		why = cmp.Or(why, ErrNoKey)
 	}
-	return keys, nil
+	return keys, why
+}
+
+// privateBlocks returns the private keys in a text, where a certificate or a curve's parameters may come first.
+func privateBlocks(text []byte) (blocks [][]byte) {
+	for block, rest := pem.Decode(bytes.TrimPrefix(text, []byte("\ufeff"))); block != nil; block, rest = pem.Decode(rest) {
+		if strings.HasSuffix(block.Type, "PRIVATE KEY") {
+			blocks = append(blocks, pem.EncodeToMemory(block))
+		}
+	}
+	return blocks
 }
 
 // public spares the slow hashing of a passphrase where it can: OpenSSH's own format has the public key in the clear.
@@ -110,7 +127,8 @@ func (k Key) public() (ssh.PublicKey, error) {
 	return signer.PublicKey(), nil
 }
 
-func contents(ctx context.Context, vault ops.Caller, record keystead.Record) (texts [][]byte, _ error) {
+// contents goes on past an attachment that cannot be read, such as one that has yet to arrive.
+func contents(ctx context.Context, vault ops.Caller, record keystead.Record) (texts [][]byte, unread error) {
 	for _, name := range slices.Sorted(maps.Keys(record.Fields)) {
 		texts = append(texts, []byte(record.Fields[name]))
 	}
@@ -123,9 +141,10 @@ func contents(ctx context.Context, vault ops.Caller, record keystead.Record) (te
 			Op: ops.ReadAttachment.Row, In: &ops.FileName{Path: record.Path, Name: file.Name}, Out: &ops.None{}, Streams: ops.Streams{Out: &text}, Peek: true,
 		})
 		if err != nil {
-			return nil, err
+			unread = err
+			continue
 		}
 		texts = append(texts, text.Bytes())
 	}
-	return texts, nil
+	return texts, unread
 }
