@@ -120,7 +120,7 @@ func show[In, Out any](v *Vault, op ops.Op[In, Out], in In) (string, error) {
 // takeJSON are the operations whose input an app gives as JSON.
 var takeJSON = ops.Allowed{
 	ops.Put.Row, ops.Add.Row, ops.Choose.Row, ops.Resolve.Row, ops.Accept.Row, ops.Discard.Row, ops.Undo.Row,
-	ops.Purge.Row, ops.PurgeVersions.Row, ops.PurgeHistory.Row, ops.EmptyTrash.Row, ops.Unpurge.Row,
+	ops.Purge.Row, ops.PurgeVersions.Row, ops.PurgeHistory.Row, ops.EmptyTrash.Row, ops.Unpurge.Row, ops.GetAll.Row,
 }
 
 func (v *Vault) call(name, input string) (string, error) {

@@ -14,6 +14,9 @@ func (v *Vault) Inspect(path string) (string, error) { return show(v, ops.Inspec
 // List returns a JSON array of records without their fields; all includes trash and archive.
 func (v *Vault) List(all bool) (string, error) { return show(v, ops.List, all) }
 
+// GetAll is Get for a JSON array of paths, at one moment.
+func (v *Vault) GetAll(paths string) (string, error) { return v.call("get-all", paths) }
+
 // Paths returns a JSON array of the paths that List would give, several times sooner.
 func (v *Vault) Paths(all bool) (string, error) { return show(v, ops.Paths, all) }
 

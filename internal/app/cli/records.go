@@ -108,11 +108,16 @@ func (a *app) field(path, field string) (string, keystead.Doubts, error) {
 	if err != nil {
 		return "", nil, err
 	}
+	return a.fieldOf(record, field)
+}
+
+// fieldOf is field for a record that has been read.
+func (a *app) fieldOf(record keystead.Record, field string) (string, keystead.Doubts, error) {
 	a.warnOfNewer(record)
 	doubts := record.Doubts.About(field)
 	name, ok := record.FieldName(field)
 	if !ok {
-		err := fmt.Errorf("field %q of %q: %w", field, path, keystead.ErrNotFound)
+		err := fmt.Errorf("field %q of %q: %w", field, record.Path, keystead.ErrNotFound)
 		if len(doubts) > 0 {
 			err = &keystead.DoubtError{Err: err, Doubts: doubts}
 		}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"os/signal"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -14,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/console"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/system"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 func (a *app) runCmd() *cobra.Command {
@@ -26,13 +28,13 @@ func (a *app) runCmd() *cobra.Command {
 		}
 		// The program gets the secrets that are named, and not the way to all the others.
 		env := system.Without(os.Environ(), console.EnvPassphraseFile)
-		for _, binding := range bindings {
-			target, path, ok := strings.Cut(binding, "=")
-			name, field, _ := strings.Cut(target, ":")
-			if !ok || name == "" {
-				return exit.Usagef("--env takes NAME=PATH or NAME:FIELD=PATH")
-			}
-			value, doubts, err := a.field(path, cmp.Or(field, defaultField))
+		bound, err := a.readBindings(bindings)
+		if err != nil {
+			return err
+		}
+		for _, b := range bound {
+			name := b.name
+			value, doubts, err := a.fieldOf(b.record, b.field)
 			if err != nil {
 				return err
 			}
@@ -58,4 +60,35 @@ func (a *app) runCmd() *cobra.Command {
 	cmd.Flags().BoolVar(&allowDoubt, "allow-doubt", false, "start the program even with a value for which get would exit 7")
 	cmd.Flags().SetInterspersed(false)
 	return cmd
+}
+
+// A binding is one --env, with its record.
+type binding struct {
+	name, field string
+	record      keystead.Record
+}
+
+// readBindings reads the records at one moment, so that no name comes with the password of another version.
+func (a *app) readBindings(flags []string) (all []binding, err error) {
+	var paths []string
+	for _, flag := range flags {
+		target, path, ok := strings.Cut(flag, "=")
+		name, field, _ := strings.Cut(target, ":")
+		if !ok || name == "" {
+			return nil, exit.Usagef("--env takes NAME=PATH or NAME:FIELD=PATH")
+		}
+		all, paths = append(all, binding{name: name, field: cmp.Or(field, defaultField)}), append(paths, path)
+	}
+	var records []keystead.Record
+	if distinct := slices.Compact(slices.Clone(paths)); len(distinct) == 1 { // With no daemon, Get spares reading the whole vault.
+		var r keystead.Record
+		r, err = call(a, ops.Get, paths[0])
+		records = slices.Repeat([]keystead.Record{r}, len(paths))
+	} else if len(distinct) > 1 {
+		records, err = call(a, ops.GetAll, paths)
+	}
+	for i, r := range records {
+		all[i].record = r
+	}
+	return all, err
 }

@@ -36,6 +36,7 @@ type (
 // Operations on records. All but Trash are the keystead.Vault method of the same name.
 var (
 	Get         = shaped(method("get", NeedsKeys, (*vault).Get), newRecord)
+	GetAll      = shaped(method("get-all", NeedsKeys, func(v *vault, paths []string) ([]keystead.Record, error) { return v.GetAll(paths...) }), newRecords)
 	Inspect     = shaped(method("inspect", NeedsKeys, (*vault).Inspect), newRecord)
 	Logins      = shaped(method("logins", NeedsKeys, (*vault).Logins), newRecords)
 	History     = shaped(method("history", NeedsKeys, (*vault).History), newValues)
