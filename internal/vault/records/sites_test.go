@@ -71,3 +71,9 @@ func loginsByScan(s *records.State, page site.Site) (found []string) {
 	}
 	return found
 }
+
+func TestAListedSiteIsNoPartOfAPassword(t *testing.T) {
+	for address, want := range map[string]string{"mysql://root:a@secret#1@db.test/x": "", "mysql://root:a@b@db.test/x": "db.test", "a.test/@ann?key=1": "a.test"} {
+		recordstest.Equal(t, address, records.Record{Address: address}.Site(), want)
+	}
+}
