@@ -39,7 +39,7 @@ Not run: Chromium, any public site, and a passkey that KeePassXC made or used. D
 
 - Nothing tells the owner that a request waits, unless the page is open.
 - The extension does not say when a page gives up. Approving after that saves a passkey that no site knows.
-- A site learns without the owner's consent that the vault has no passkey for it, or an excluded one, if the extension's fallback to the browser is on. Otherwise the extension holds the refusal until the site's time is up.
+- A site learnt without the owner's consent that the vault had no passkey for it, or an excluded one. That is [fixed](bugs/passkeys-depart-from-webauthn.md).
 - `audit` does not list passkeys that a removed device could read.
 
 ## The rules in full
@@ -57,6 +57,6 @@ A lock ends the wait, and so does a newer request from the same site. Nothing is
 |---|---|
 | you were present | always, since you approved. Any program that runs as you can approve while the daemon is unlocked |
 | you were verified | the passphrase was given for this request, typed or in `KEYSTEAD_PASSPHRASE_FILE`. The command asks unless the site discourages it; the page always asks |
-| the key can be backed up | always. A site that was told otherwise by an imported key's first program may refuse it |
+| the key can be backed up | unless an imported key's record says otherwise |
 | it is backed up | another device is known to hold the record |
 | its count of uses is 0 | always |

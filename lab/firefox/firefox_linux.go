@@ -57,6 +57,11 @@ func Until(t *testing.T, try func() error) {
 
 // Start sends all of the browser's requests, its own too, to a proxy on loopback. Only those for loopback itself go straight there.
 func Start(t *testing.T, env []string, proxy *net.TCPAddr, preferences Object) *Browser {
+	return StartIn(t, t.TempDir(), env, proxy, preferences)
+}
+
+// StartIn is Start with a profile that has been prepared.
+func StartIn(t *testing.T, profile string, env []string, proxy *net.TCPAddr, preferences Object) *Browser {
 	all := Object{
 		"network.proxy.type": 1, "network.proxy.failover_direct": false, "network.proxy.allow_bypass": false,
 		"network.proxy.http": proxy.IP, "network.proxy.http_port": proxy.Port,
@@ -66,7 +71,6 @@ func Start(t *testing.T, env []string, proxy *net.TCPAddr, preferences Object) *
 		"dom.security.https_first": false, "security.insecure_field_warning.contextual.enabled": false, "signon.rememberSignons": false,
 	}
 	maps.Copy(all, preferences)
-	profile := t.TempDir()
 	var prefs strings.Builder
 	for name, value := range all {
 		encoded, err := json.Marshal(value)

@@ -1,6 +1,7 @@
 package browser
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -101,8 +102,18 @@ func (y *ceremony) perform(ctx context.Context) (_ passkey.Credential, err error
 
 // askOwner returns once the owner has said yes. It then looks again at the device and at the browser's approval, since time has passed.
 func (y *ceremony) askOwner(r passkey.Request, question daemon.Approval) (daemon.Consent, error) {
-	question.Kind, question.Name = PasskeyKind, requestName(PasskeyKind)
 	question.WantsPassphrase, question.NeedsPassphrase = r.WantsVerification(), r.NeedsVerification()
+	return y.await(question)
+}
+
+// refuseOnceAllowed is for a refusal that says which passkeys the vault has. Unasked, it would let a site tell who is visiting.
+func (y *ceremony) refuseOnceAllowed(what string, refusal error) error {
+	_, err := y.await(daemon.Approval{What: what})
+	return cmp.Or(err, refusal)
+}
+
+func (y *ceremony) await(question daemon.Approval) (daemon.Consent, error) {
+	question.Kind, question.Name = PasskeyKind, requestName(PasskeyKind)
 	consent, err := daemon.AwaitApproval.Peek(y.ctx, y.client, question)
 	if err == nil {
 		y.vault, err = y.host.enter(y.ctx, y.client, y.call)

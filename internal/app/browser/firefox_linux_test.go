@@ -1,7 +1,10 @@
 package browser_test
 
 import (
+	"archive/zip"
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -101,9 +104,28 @@ const extensionOrigin = "11111111-2222-4333-8444-555555555555"
 // extended is a Firefox that has the extension.
 type extended struct{ *firefox.Browser }
 
-func startFirefox(t *testing.T, env []string, proxy *net.TCPAddr, extension string) extended {
-	f := firefox.Start(t, env, proxy, firefox.Object{"extensions.webextensions.uuids": `{"keepassxc-browser@keepassxc.org":"` + extensionOrigin + `"}`})
-	must(t, f.Call("webExtension.install", firefox.Object{"extensionData": firefox.Object{"type": "path", "path": extension}}, nil))
+const (
+	extensionID       = "keepassxc-browser@keepassxc.org"
+	popup             = "moz-extension://" + extensionOrigin + "/popups/popup.html"
+	totpKey, password = "JBSWY3DPEHPK3PXP", `pä"ss <🔑>`
+)
+
+// startFirefox installs the extension as a package or the store does, or else loads it for one run, as a developer does.
+func startFirefox(t *testing.T, env []string, proxy *net.TCPAddr, extension string, install bool) extended {
+	profile := t.TempDir()
+	if install {
+		var packed bytes.Buffer
+		w, folder := zip.NewWriter(&packed), filepath.Join(profile, "extensions")
+		must(t, errors.Join(w.AddFS(os.DirFS(extension)), w.Close(), os.Mkdir(folder, 0o700)))
+		must(t, os.WriteFile(filepath.Join(folder, extensionID+".xpi"), packed.Bytes(), 0o600))
+	}
+	f := firefox.StartIn(t, profile, env, proxy, firefox.Object{
+		"extensions.webextensions.uuids": `{"` + extensionID + `":"` + extensionOrigin + `"}`,
+		"extensions.autoDisableScopes":   0, "xpinstall.signatures.required": false,
+	})
+	if !install {
+		must(t, f.Call("webExtension.install", firefox.Object{"extensionData": firefox.Object{"type": "path", "path": extension}}, nil))
+	}
 	return extended{f}
 }
 
@@ -119,9 +141,8 @@ func (f extended) logIn(user, password string) {
 	firefox.Until(f.T, func() error { return f.Is("document.title", "Welcome") })
 }
 
-// TestTheRealExtensionInFirefox follows an owner through the commands and the unchanged extension. It needs firefox-esr,
-// and the extension's folder in KEYSTEAD_BROWSER_EXTENSION.
-func TestTheRealExtensionInFirefox(t *testing.T) {
+// begin returns the owner of a vault with the bank's login, and a Firefox with some version of the extension.
+func begin(t *testing.T, install bool) (o owner, f extended, version string) {
 	extension := os.Getenv("KEYSTEAD_BROWSER_EXTENSION")
 	if extension == "" {
 		t.Skip("KEYSTEAD_BROWSER_EXTENSION is not set")
@@ -130,8 +151,7 @@ func TestTheRealExtensionInFirefox(t *testing.T) {
 	passphrase := filepath.Join(home, "passphrase")
 	must(t, os.WriteFile(passphrase, []byte("correct horse"), 0o600))
 	browserEnv := []string{"PATH=" + os.Getenv("PATH"), "HOME=" + home}
-	o := owner{t, append([]string{"KEYSTEAD_DIR=" + filepath.Join(home, "ada's vault"), "KEYSTEAD_PASSPHRASE_FILE=" + passphrase, "KEYSTEAD_NETWORK=servers-only"}, browserEnv...)}
-	const totpKey, password = "JBSWY3DPEHPK3PXP", `pä"ss <🔑>`
+	o = owner{t, append([]string{"KEYSTEAD_DIR=" + filepath.Join(home, "ada's vault"), "KEYSTEAD_PASSPHRASE_FILE=" + passphrase, "KEYSTEAD_NETWORK=servers-only"}, browserEnv...)}
 	o.run("init", "--name", "laptop")
 	for field, value := range map[string]string{"url": "http://bank.test", "username": "ada", "password": password, "totp": totpKey} {
 		o.set("bank", field, value)
@@ -142,22 +162,65 @@ func TestTheRealExtensionInFirefox(t *testing.T) {
 
 	sites := httptest.NewServer(http.HandlerFunc(loginPage))
 	t.Cleanup(sites.Close)
-	f := startFirefox(t, browserEnv, sites.Listener.Addr().(*net.TCPAddr), extension)
+	var manifest struct{ Version string }
+	data, err := os.ReadFile(filepath.Join(extension, "manifest.json"))
+	must(t, errors.Join(err, json.Unmarshal(data, &manifest)))
+	return o, startFirefox(t, browserEnv, sites.Listener.Addr().(*net.TCPAddr), extension, install), manifest.Version
+}
 
-	t.Log("connect")
-	popup := "moz-extension://" + extensionOrigin + "/popups/popup.html"
+// awaitStatus waits until an expression holds of s, the status that the popup shows.
+func (f extended) awaitStatus(holds string) {
+	f.Helper()
 	f.Open(popup)
 	// The extension gives its host 500 ms to start. On a busy machine it needs its Reload button, as it would for a person.
-	firefox.Until(t, func() error {
-		if err := f.Is(`browser.runtime.sendMessage({action: "get_status"}).then(s => s.keePassXCAvailable && !s.databaseClosed)`, "true"); err != nil {
+	firefox.Until(f.T, func() error {
+		if err := f.Is(`browser.runtime.sendMessage({action: "get_status"}).then(s => `+holds+`)`, "true"); err != nil {
 			return errors.Join(err, f.Is(`browser.runtime.sendMessage({action: "reconnect"}).then(Boolean)`, "true"))
 		}
 		return nil
 	})
+}
+
+func (o owner) approve() error { _, err := o.try("", "browser", "approve"); return err }
+
+// Whichever version is installed, it is refused or it keeps a frame's login to that frame.
+func TestNoInstalledExtensionFillsAcrossFrames(t *testing.T) {
+	o, f, version := begin(t, true)
+	refusal := "Keystead does not serve version " + version
+	f.awaitStatus(`s.keePassXCAvailable && !s.databaseClosed || String(s.error).includes("` + refusal + `")`)
+	f.Open(popup)
+	refused := false
+	firefox.Until(t, func() error {
+		text, err := f.Text("() => document.body.innerText")
+		if refused = strings.Contains(text, refusal); refused || f.Shows("connect-button") == nil {
+			return nil
+		}
+		return errors.Join(err, fmt.Errorf("the popup says %q", text))
+	})
+	if refused {
+		t.Log(refusal)
+		return
+	}
+	f.ClickUntil("connect-button", o.approve)
+	f.Open("http://bank.test/")
+	f.fills(password)
+	for _, stranger := range []string{"stranger.test", "mybank.test"} {
+		if err := f.withholdsFromFramer(stranger, "http://bank.test/"); err != nil {
+			t.Errorf("%s: %v", stranger, err)
+		}
+	}
+}
+
+// TestTheRealExtensionInFirefox follows an owner through the commands and the unchanged extension. It needs firefox-esr,
+// and the extension's folder in KEYSTEAD_BROWSER_EXTENSION.
+func TestTheRealExtensionInFirefox(t *testing.T) {
+	o, f, version := begin(t, false)
+
+	t.Log("connect")
+	f.awaitStatus("s.keePassXCAvailable && !s.databaseClosed")
 	must(t, f.Is(`browser.storage.local.get("settings").then(s => browser.storage.local.set({settings: {...s.settings, usePasswordGeneratorIcons: true}}))`, "undefined"))
 	f.Open(popup)
-	approve := func() error { _, err := o.try("", "browser", "approve"); return err }
-	f.ClickUntil("connect-button", approve)
+	f.ClickUntil("connect-button", o.approve)
 
 	t.Log("fill")
 	f.Open("http://www.bank.test/code")
@@ -220,22 +283,21 @@ func TestTheRealExtensionInFirefox(t *testing.T) {
 
 	t.Log("connect again")
 	f.Open(popup)
-	f.ClickUntil("connect-button", approve)
+	f.ClickUntil("connect-button", o.approve)
 	f.Open("http://bank.test/last")
 	f.fills(password)
 
-	manifest, err := os.ReadFile(filepath.Join(extension, "manifest.json"))
-	if must(t, err); strings.Contains(string(manifest), `"1.8.4"`) {
-		knownbug.Shows(t, "browser-old-extension-fills-across-frames", f.withholdsFromFramer("http://bank.test/"))
+	if version == "1.8.4" {
+		knownbug.Shows(t, "browser-temporary-extension-is-not-checked", f.withholdsFromFramer("stranger.test", "http://bank.test/"))
 	}
 }
 
 // withholdsFromFramer fails if a stranger's page that shows a site in a frame has its own form filled.
 // That form comes after the frame's lookup, for which each try allows more time.
-func (f extended) withholdsFromFramer(site string) error {
+func (f extended) withholdsFromFramer(stranger, site string) error {
 	f.Helper()
 	for wait := time.Second; wait < 10*time.Second; wait *= 2 {
-		f.Open("http://stranger.test/empty")
+		f.Open("http://" + stranger + "/empty")
 		must(f.T, f.Is(fmt.Sprintf("void (document.body.innerHTML = '<iframe width=700 height=400 src=%s></iframe>')", site), "undefined"))
 		time.Sleep(wait)
 		must(f.T, f.Is(`void document.body.insertAdjacentHTML("afterbegin", "<form><input name=username><input id=pass type=password></form>")`, "undefined"))

@@ -21,6 +21,7 @@ const maxQueued = 64
 type host struct {
 	daemon   daemon.Config
 	family   string // of the browser
+	profile  string // of Firefox, or ""
 	approved Approved
 	stop     context.CancelCauseFunc
 
@@ -58,7 +59,7 @@ func Serve(ctx context.Context, cfg daemon.Config, family string, in io.Reader, 
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	h := &host{
-		daemon: cfg, family: family, approved: Approved{cfg.Options.Dir}, stop: stop,
+		daemon: cfg, family: family, profile: firefoxProfile(), approved: Approved{cfg.Options.Dir}, stop: stop,
 		out: out, state: state{closed: errNoDaemon},
 	}
 	states, known, queue := make(chan state), make(chan struct{}), make(chan call, maxQueued)
@@ -117,7 +118,9 @@ func (h *host) open(body []byte) (c call, err error) {
 	case c.session == nil:
 		err = errUnreadable
 	default:
-		c.request, err = c.session.open(c.envelope)
+		if err = checkExtension(h.profile); err == nil {
+			c.request, err = c.session.open(c.envelope)
+		}
 	}
 	return c, err
 }

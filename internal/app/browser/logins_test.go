@@ -1,6 +1,7 @@
 package browser
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"os"
@@ -417,4 +418,11 @@ func TestAPageCanGoBackToTheNameThatItWasGiven(t *testing.T) {
 	x.want(x.save(uuid, bank, "bob", "hunter2"), 0)
 	x.want(x.save(uuid, bank, "ada", "hunter2"), 0)
 	x.wantList(x.logins(bank), ":", "ada:hunter2", "bob:hunter2")
+}
+
+func TestHalfASurrogatePairIsNotSavedAsAnotherCharacter(t *testing.T) {
+	t.Parallel()
+	x := newRig(t).approved()
+	x.want(x.ask("set-login", fields{"url": bank, "password": json.RawMessage(`"a\ud83d"`)}), codeDenied)
+	x.want(x.lookUp(bank), errNoLogins.code)
 }

@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/crypto/curve25519"
 	"golang.org/x/crypto/nacl/box"
+
+	"keystead.example/keystead/internal/app/ops"
 )
 
 const (
@@ -41,6 +43,7 @@ var (
 	errUnreadable  = refusal{4, "Keystead cannot read the request"}
 	errDeclined    = refusal{codeDenied, "This browser was not approved"}
 	errNotGiven    = refusal{codeDenied, "Keystead has not given that login to this browser: load the page again"}
+	errNotText     = refusal{codeDenied, "Keystead saved nothing: the login has a broken character"}
 	errNotApproved = refusal{8, "This browser is not approved: click Connect, then run `keystead browser approve`"}
 	errKeys        = refusal{9, "Keystead cannot read the extension's key"}
 	errAction      = refusal{12, "Keystead does not offer that"}
@@ -171,6 +174,9 @@ func (s *sealer) open(e envelope) (request, error) {
 	plain, ok := box.OpenAfterPrecomputation(nil, e.Message, (*[nonceSize]byte)(e.Nonce), (*[keySize]byte)(s))
 	if !ok || json.Unmarshal(plain, &r) != nil || r.Action != e.Action {
 		return request{}, errUnreadable
+	}
+	if r.Action == "set-login" && ops.CheckUnicode(string(plain)) != nil {
+		return request{}, errNotText
 	}
 	return r, nil
 }

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/release"
 )
 
@@ -74,4 +75,10 @@ func TestApprovingPasskeysByCommand(t *testing.T) {
 	if got := answer(0).ID; got.String() != other.ID.String() {
 		t.Errorf("signed with %s, want %s", got, other.ID)
 	}
+
+	answer = x.begin(actionSignIn, bankOrigin, nil)
+	r.waiting(1)
+	do(r, ops.Delete, otherPath)
+	r.command("", 1, "nothing was signed", "approve", "--passkey", otherPath)
+	answer(codeCanceled)
 }

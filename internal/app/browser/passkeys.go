@@ -53,10 +53,13 @@ func (y *ceremony) signIn() (none passkey.Credential, _ error) {
 		return none, err
 	}
 	offered, err := y.passkeys(request.Party())
-	if offered = slices.DeleteFunc(offered, func(s storedKey) bool { return !request.Takes(s.key) }); len(offered) == 0 {
-		return none, cmp.Or[error](err, errNoLogins)
+	if err != nil {
+		return none, err
 	}
 	question := daemon.Approval{What: "sign in to " + y.Origin}
+	if offered = slices.DeleteFunc(offered, func(s storedKey) bool { return !request.Takes(s.key) }); len(offered) == 0 {
+		return none, y.refuseOnceAllowed("tell "+y.Origin+" that the vault has no passkey for it", errNoLogins)
+	}
 	for _, s := range offered {
 		question.Options = append(question.Options, daemon.Option{Path: s.record.Path, User: pathPart(passkey.User(s.record.Fields)), Doubt: s.doubt})
 	}
@@ -83,8 +86,11 @@ func (y *ceremony) register() (none passkey.Credential, _ error) {
 		return none, err
 	}
 	known, err := y.passkeys(request.Party())
-	if err != nil || slices.ContainsFunc(known, func(s storedKey) bool { return request.Excludes(s.key) }) {
-		return none, cmp.Or[error](err, errExcluded)
+	if err != nil {
+		return none, err
+	}
+	if slices.ContainsFunc(known, func(s storedKey) bool { return request.Excludes(s.key) }) {
+		return none, y.refuseOnceAllowed("tell "+y.Origin+" that the vault already has a passkey for that account", errExcluded)
 	}
 	request.User = fmt.Sprintf("%.*s", maxUserName, request.User)
 	// With a number in place of the random part, two devices that are apart would take the same path.

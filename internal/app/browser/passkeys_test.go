@@ -108,17 +108,40 @@ func TestANewPasskeyOverwritesNothingAndStaysHidden(t *testing.T) {
 
 func TestPasskeyRequestsThatNeverReachTheOwner(t *testing.T) {
 	x := newRig(t).approved()
-	path, made := x.register()
+	x.register()
 	for _, action := range []string{actionRegister, actionSignIn} {
 		x.connect().begin(action, bankOrigin, nil)(errNotApproved.code)
 		x.begin(action, "https://mybank.example", nil)(28)
 		x.begin(action, "http://bank.example", nil)(26)
 	}
-	x.begin(actionSignIn, bankOrigin, fields{"rpId": "www.bank.example", "allowCredentials": listing(made.ID)})(errNoLogins.code)
-	x.begin(actionSignIn, bankOrigin, fields{"allowCredentials": listing(random(32))})(errNoLogins.code)
-	x.begin(actionRegister, bankOrigin, fields{"excludeCredentials": listing(made.ID)})(errExcluded.code)
+	x.begin(actionSignIn, bankOrigin, fields{"challenge": strings.Repeat("A", 700_000)})(32)
+}
+
+func TestASiteLearnsWhichPasskeysThereAreOnlyFromTheOwner(t *testing.T) {
+	x := newRig(t).approved()
+	path, made := x.register()
+	refused := func(action string, more fields, why refusal) {
+		t.Helper()
+		for allow, code := range map[bool]int{false: codeCanceled, true: why.code} {
+			answer := x.begin(action, bankOrigin, more)
+			x.decide(allow)
+			answer(code)
+		}
+	}
+	refused(actionSignIn, fields{"rpId": "www.bank.example", "allowCredentials": listing(made.ID)}, errNoLogins)
+	refused(actionSignIn, fields{"allowCredentials": listing(random(32))}, errNoLogins)
+	refused(actionRegister, fields{"excludeCredentials": listing(made.ID)}, errExcluded)
 	x.put(path, set{records.FieldPasskey: "damaged"})
-	x.begin(actionSignIn, bankOrigin, nil)(errNoLogins.code)
+	refused(actionSignIn, nil, errNoLogins)
+}
+
+func TestAPasskeyKeepsTheBackupFlagOfItsRegistration(t *testing.T) {
+	x, phone := newPair(t)
+	path, made := x.register()
+	x.put(path, set{"KPEX_PASSKEY_FLAG_BE": "0"})
+	x.carry(phone)
+	x.carry(phone)
+	x.signsIn(path, "", made, 0x01)
 }
 
 func TestVerificationIsClaimedOnlyAfterThePassphrase(t *testing.T) {

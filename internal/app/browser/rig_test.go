@@ -192,11 +192,15 @@ type extension struct {
 
 // connect starts a host and swaps keys with it.
 func (r *rig) connect() *extension {
+	cfg := r.cfg
+	return r.connectTo(func(in io.Reader, out io.Writer) error { return Serve(r.ctx, cfg, "firefox", in, out) })
+}
+
+func (r *rig) connectTo(serve func(io.Reader, io.Writer) error) *extension {
 	hostIn, in := io.Pipe()
 	out, hostOut := io.Pipe()
 	x := &extension{rig: r, in: in, replies: make(chan message, 100), notices: make(chan message, 1000), ended: make(chan error, 1), key: random(32)}
-	cfg := r.cfg
-	go func() { x.ended <- errors.Join(Serve(r.ctx, cfg, "firefox", hostIn, hostOut), hostOut.Close()) }()
+	go func() { x.ended <- errors.Join(serve(hostIn, hostOut), hostOut.Close()) }()
 	go func() {
 		for {
 			var m message
@@ -220,8 +224,9 @@ func (r *rig) connect() *extension {
 }
 
 // approved returns an extension that the owner has let in.
-func (r *rig) approved() *extension {
-	x := r.connect()
+func (r *rig) approved() *extension { return r.approve(r.connect()) }
+
+func (r *rig) approve(x *extension) *extension {
 	x.untilOpen()
 	nonce := x.post("associate", fields{"idKey": x.key})
 	r.decide(true)

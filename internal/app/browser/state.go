@@ -3,6 +3,7 @@ package browser
 import (
 	"context"
 	"errors"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"time"
@@ -109,6 +110,7 @@ func (h *host) announce(ctx context.Context, states <-chan state, known chan<- s
 			return
 		case s := <-states:
 			if closed := h.adopt(s); closed {
+				runtime.GC()         // A pooled buffer, such as an encoder's, outlasts one collection.
 				debug.FreeOSMemory() // which overwrites the replies
 			}
 		case <-poll.C:

@@ -56,8 +56,7 @@ func (a *app) browserInstallCmd() *cobra.Command {
 		}
 		console.Say("next: %sadd the KeePassXC-Browser extension, click Connect in its popup, and run `keystead browser approve`",
 			prose.When(needsDaemon, "start `keystead daemon --unlock`, "))
-		// The host cannot tell the extension's version, and so cannot refuse that one.
-		console.Say("Take the extension from your browser's store: Debian 12's version, 1.8.4, can fill one site's login into another's form.")
+		console.Say("Take the extension from your browser's store: a version before %s, such as Debian 12's 1.8.4, can fill one site's login into another's form.", browser.LeastExtension)
 		return nil
 	})
 	yesFlag(cmd, &yes)

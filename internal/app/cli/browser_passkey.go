@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/ops"
 )
 
 // approvePasskey allows one request to make a passkey, or to sign in with the one at path.
@@ -25,6 +27,9 @@ func (a *app) approvePasskey(w daemon.Approval, path string) error {
 	if err == nil {
 		err = a.askForPasskey(w)
 	}
+	if err == nil && path != "" {
+		err = a.refuseIfGone(w, path)
+	}
 	if err == nil {
 		_, err = call(a, daemon.Decide, daemon.Decision{ID: w.ID, Allow: true, Path: path})
 	}
@@ -36,6 +41,16 @@ func (a *app) approvePasskey(w daemon.Approval, path string) error {
 	}
 	console.Say("approved")
 	return nil
+}
+
+// refuseIfGone ends a request whose passkey has been removed or archived, since the browser's host would not sign with it.
+func (a *app) refuseIfGone(w daemon.Approval, path string) error {
+	r, err := call(a, ops.Get, path)
+	if err != nil && !errors.Is(err, keystead.ErrNotFound) || err == nil && !r.Archived {
+		return err
+	}
+	_, _ = call(a, daemon.Decide, daemon.Decision{ID: w.ID}) // It may have ended already.
+	return exit.WithHint(fmt.Errorf("%q has gone since the browser asked, so nothing was signed", path), "try again on the site")
 }
 
 // chosenPasskey never picks among several, nor one that is in doubt.

@@ -18,21 +18,28 @@ var fieldMaps = map[string]bool{"set": true, "fields": true, "binary": true}
 // checkExact refuses valid JSON that encoding/json reads as something else without a word. It puts U+FFFD
 // for what is not Unicode, takes null for an empty value, and keeps the last of two keys.
 func checkExact(text string) error {
+	if err := CheckUnicode(text); err != nil {
+		return err
+	}
+	_, err := checkValue(json.NewDecoder(strings.NewReader(text)), false)
+	return err
+}
+
+// CheckUnicode refuses JSON for some of which encoding/json would put U+FFFD.
+func CheckUnicode(text string) error {
 	if !utf8.ValidString(text) {
 		return errors.New("it is not UTF-8")
 	}
 	for rest := text; ; {
 		at := escape.FindStringSubmatchIndex(rest)
 		if at == nil {
-			break
+			return nil
 		}
 		if at[2] >= 0 {
 			return errors.New("a string holds half of a surrogate pair")
 		}
 		rest = rest[at[1]:]
 	}
-	_, err := checkValue(json.NewDecoder(strings.NewReader(text)), false)
-	return err
 }
 
 // checkValue reads one value, and reports whether it is null.

@@ -11,6 +11,7 @@ import (
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
+	"slices"
 	"strings"
 
 	"keystead.example/keystead/internal/vault/records"
@@ -51,6 +52,8 @@ type Key struct {
 	party      string
 	id, handle Bytes
 	private    crypto.Signer
+	// eligible is what the site was told of backups at registration, which WebAuthn forbids to change.
+	eligible bool
 }
 
 // IsField reports whether a field is part of a passkey.
@@ -62,6 +65,7 @@ func User(fields map[string]string) string { return cmp.Or(fields[fieldUser], fi
 // Read returns the passkey in a record's fields.
 func Read(fields map[string]string) (Key, error) {
 	k, text := Key{party: fields[FieldParty]}, fields[records.FieldPasskey]
+	k.eligible = slices.Contains([]string{"", "1", "true"}, fields[fieldEligible])
 	err := errors.Join(k.id.UnmarshalText([]byte(cmp.Or(fields[fieldID], fields[fieldOldID]))), k.handle.UnmarshalText([]byte(fields[fieldHandle])))
 	if err != nil || k.party == "" || len(k.id) == 0 || len(text) > maxPEM {
 		return Key{}, ErrKey
@@ -99,7 +103,7 @@ func (r Registration) NewKey() (fields map[string]string, err error) {
 		"url": r.origin, "username": r.User,
 		FieldParty: r.party, fieldID: id.String(), fieldHandle: r.handle.String(), fieldUser: r.User,
 		records.FieldPasskey: string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})),
-		// These two are for a program that is given an export, which is a second copy. Keystead goes by Facts.
+		// The second is for a program that is given an export, which is a second copy. Keystead goes by Facts.
 		fieldEligible: "1", fieldBackedUp: "1",
 	}, err
 }

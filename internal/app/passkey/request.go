@@ -18,6 +18,9 @@ import (
 // maxUserHandle is WebAuthn's limit, in bytes.
 const maxUserHandle = 64
 
+// maxChallenge is far more than any site sends. The reply repeats it, and must fit in a message to the browser.
+const maxChallenge = 64 << 10
+
 // credentialType is the only one that WebAuthn has.
 const credentialType = "public-key"
 
@@ -26,7 +29,7 @@ var (
 	ErrOptions   = errors.New("the site's request cannot be read")
 	ErrOrigin    = errors.New("passkeys need https and a host name, or localhost")
 	ErrParty     = errors.New("the site asks for another site's passkey")
-	ErrChallenge = errors.New("the site gave no challenge")
+	ErrChallenge = errors.New("the site's challenge is empty or too long")
 	ErrUser      = errors.New("the site's ID for the user is empty or too long")
 	ErrAlgorithm = errors.New("the site takes none of ES256, EdDSA and RS256")
 )
@@ -140,7 +143,7 @@ func (r Request) checked() (Request, error) {
 		return Request{}, ErrOrigin
 	case !slices.Contains(page.Hosts(), r.party):
 		return Request{}, ErrParty
-	case len(r.challenge) == 0:
+	case len(r.challenge) == 0 || len(r.challenge) > maxChallenge:
 		return Request{}, ErrChallenge
 	}
 	return r, nil

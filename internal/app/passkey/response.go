@@ -21,7 +21,7 @@ import (
 const (
 	flagPresent  = 0x01
 	flagVerified = 0x04
-	flagEligible = 0x08 // for backup, as every record is
+	flagEligible = 0x08 // for backup
 	flagBackedUp = 0x10
 	flagHasKey   = 0x40
 )
@@ -63,7 +63,7 @@ func (r Registration) Attest(k Key, facts Facts) (Credential, error) {
 	}
 	var model [16]byte
 	out := Response{ClientData: r.clientData("webauthn.create"), Algorithm: r.algorithm}
-	out.Data = slices.Concat(r.data(facts, flagHasKey), model[:], binary.BigEndian.AppendUint16(nil, uint16(len(k.id))), k.id, public)
+	out.Data = slices.Concat(r.data(k, facts, flagHasKey), model[:], binary.BigEndian.AppendUint16(nil, uint16(len(k.id))), k.id, public)
 	if r.wantsProps {
 		out.Extensions = map[string]any{"credProps": map[string]bool{"rk": true}} // It can be found without its ID.
 	}
@@ -78,7 +78,7 @@ func (r Request) Sign(k Key, facts Facts) (_ Credential, err error) {
 	if !r.Takes(k) {
 		return Credential{}, ErrParty
 	}
-	out := Response{ClientData: r.clientData("webauthn.get"), Data: r.data(facts, 0), UserHandle: k.handle}
+	out := Response{ClientData: r.clientData("webauthn.get"), Data: r.data(k, facts, 0), UserHandle: k.handle}
 	digest, hash := sha256.Sum256(out.ClientData), crypto.SHA256
 	if _, hashesItself := k.private.(ed25519.PrivateKey); hashesItself {
 		hash = 0
@@ -103,12 +103,15 @@ func (r Request) clientData(kind string) Bytes {
 }
 
 // data ends in a count of signatures that stays zero. Devices that are apart could not keep one rising, and a site would take that for a theft.
-func (r Request) data(facts Facts, flags byte) Bytes {
-	flags |= flagPresent | flagEligible
+func (r Request) data(k Key, facts Facts, flags byte) Bytes {
+	flags |= flagPresent
+	if k.eligible {
+		flags |= flagEligible
+	}
 	if facts.Verified {
 		flags |= flagVerified
 	}
-	if facts.BackedUp {
+	if facts.BackedUp && k.eligible {
 		flags |= flagBackedUp
 	}
 	party := sha256.Sum256([]byte(r.party))
