@@ -201,6 +201,33 @@ func TestACopyOfAnOpenFolderWithoutItsTailSaysSo(t *testing.T) {
 	}
 }
 
+// A backup program copies the tail first, and vault.db after one more edit.
+func TestACopyOfAnOpenFolderWithAnOlderTailSaysSo(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("only")
+	w.set(d, "first", "in vault.db")
+	w.set(d, "second", "in both tails")
+	older := w.fileOf(d, "vault.tail")
+	w.set(d, "third", "in the later tail")
+	read := func(tail []byte) error {
+		c := w.copyOf(map[string][]byte{"vault.db": w.fileOf(d, "vault.db"), "vault.tail": tail})
+		var err error
+		c.Vault, err = keystead.Open(w.context(c), c.options)
+		w.ok(err)
+		w.ok(c.Unlock(passphrase))
+		w.expect(c, "second", "in both tails")
+		if _, err := c.Get("third"); err != nil && found(c, "restored") == nil {
+			return errors.New("the last edit is missing, with no alarm")
+		}
+		return nil
+	}
+	if err := read(w.fileOf(d, "vault.tail")); err != nil {
+		t.Fatalf("with the later tail: %v", err)
+	}
+	w.ok(read(older))
+}
+
 // Such damage is found at opening, so no command can use the folder. The way back is a peer.
 func TestAFolderWithARottedEditIsRefusedUntouchedAndAPeerReplacesIt(t *testing.T) {
 	t.Parallel()

@@ -9,33 +9,6 @@ import (
 	"keystead.example/keystead/internal/knownbug"
 )
 
-// A backup program copies the tail first, and vault.db after one more edit.
-func TestACopyOfAnOpenFolderWithAnOlderTailSaysSo(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 0, 0)
-	d := w.create("only")
-	w.set(d, "first", "in vault.db")
-	w.set(d, "second", "in both tails")
-	older := w.fileOf(d, "vault.tail")
-	w.set(d, "third", "in the later tail")
-	read := func(tail []byte) error {
-		c := w.copyOf(map[string][]byte{"vault.db": w.fileOf(d, "vault.db"), "vault.tail": tail})
-		var err error
-		c.Vault, err = keystead.Open(w.context(c), c.options)
-		w.ok(err)
-		w.ok(c.Unlock(passphrase))
-		w.expect(c, "second", "in both tails")
-		if _, err := c.Get("third"); err != nil && found(c, "restored") == nil {
-			return errors.New("the last edit is missing, with no alarm")
-		}
-		return nil
-	}
-	if err := read(w.fileOf(d, "vault.tail")); err != nil {
-		t.Fatalf("with the later tail: %v", err)
-	}
-	knownbug.Shows(t, "remainders-of-fixed-bugs", read(older))
-}
-
 // The backup has the purge. It is made before or after that is made final.
 func TestAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup(t *testing.T) {
 	t.Parallel()

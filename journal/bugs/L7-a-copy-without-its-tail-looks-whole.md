@@ -14,7 +14,7 @@ The next fold voids the sign, also a fold by 49c67af, so a closed or idle vault 
 
 **Not taken.** A flag in a bbolt transaction: two more flushes before the first edit of each start, and an alarm for a copy of an open vault whose tail is empty.
 
-**Limits.** The sign is not flushed. A disk that is copied after a power cut, before the vault has been opened again, may lack it. An older tail of the same generation is a true earlier state, and only peers or the second copy of the head show that.
+**Limits.** The sign is not flushed. A disk that is copied after a power cut, before the vault has been opened again, may lack it. An older tail of the same generation was [fixed later](a-copy-of-a-running-folder-lacks-saves.md).
 
 **Tests.** `TestACopyOfAnOpenFolderWithoutItsTailSaysSo`, seen to fail before, and `TestTheStoreIsBehindOnlyIfItsFilesLackWhatWasStored`.
 

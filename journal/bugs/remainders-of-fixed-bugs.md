@@ -13,12 +13,11 @@ The worst are first. Scripts are in `lab/sim/known`; each failed in 20 seeds of 
 |---|---|---|---|
 | 5 | [I put a disk back, and it shows an old password with no alarm](W2-a-restored-disk-lags-with-no-sign.md). The device that made the edit was killed within two seconds of it, and has stayed off | Sync with another device after you put a disk back | `restored-after-a-quick-kill.txt` |
 | 8 | [Two devices never meet, though both reach some servers of the list](H5-firewall-hides-shared-servers.md). One reaches none of the five relays and twelve mailboxes that the vault ranks first | List only servers that every device can reach | `firewall-hides-the-first-seventeen.txt` |
-| 11 | [A copy of a running vault lacks my last edits, with no alarm](L7-a-copy-without-its-tail-looks-whole.md). It has an older `vault.tail`, or has none and was made after a power cut | Use `keystead backup`, or copy a closed folder | `TestACopyOfAnOpenFolderWithAnOlderTailSaysSo` |
 | 13 | [The paper key still opens what I purged with `--now`](L5-final-purge-comes-back.md): after recovery from an older backup, after pairing again before any peer had the purge, or if the mark of 49c67af's `--now` is lost. The bytes can also reach the attic [in a peer's snapshot](L5-purge-now-ends-the-wrong-purges.md) or [an unreadable seal](L5-a-later-seal-takes-final-bytes-to-the-attic.md) | Change a password that must be dead | `TestAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup` |
 | 14 | [A purged record is back after pairing again](S3-pairing-again-drops-a-purge-of-the-last-release.md), if 49c67af began that pairing and left it unfinished for 30 days. Where a delete is held for it, [accepting that leaves the value in the trash](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) | Purge it again | `TestAcceptingAPurgeWhosePairingRelease040BeganLeavesNoValue`, for the trash |
 | 18 | [A vault of version 1 cannot be upgraded](L1-large-upgrade-is-refused.md), with an error, if its edits pass about 3.5 GiB. A peer without room for a large seal waits for it | Export and import instead; make room on the peer | `TestAPackOfMoreChunksThanOneSealNamesIsSealed`, with as many chunks and far fewer bytes. None for the peer |
 
-Rows 5, 11, 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-design-removes), and keep their tests. The rows that have left the table:
+Rows 5, 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-design-removes), and keep their tests. The rows that have left the table:
 
 | Rows | What became of them |
 |---|---|
@@ -28,6 +27,7 @@ Rows 5, 11, 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-
 | 7: an old password shows after 37 days beside a removed device | [Fixed](L11-weeks-beside-a-removed-device.md), but for [what an earlier release has erased](L11-what-an-earlier-release-erased-too-early.md) |
 | 9: `--paper` pairs a stolen device again | Fixed by [the roll](../the-roll.md) |
 | 10: `log --device` omits a thief's purge | [Fixed](S2-thiefs-purge-leaves-no-trace.md) |
+| 11: a copy of a running vault lacks its last edits | [Fixed](a-copy-of-a-running-folder-lacks-saves.md) |
 | 12: a crossed restore loses old passwords | [Fixed](L8-a-crossed-restore-loses-old-passwords.md) |
 | 15: a killed export leaves plain text | [Fixed](W8-no-file-is-written-without-hard-links.md) where a file can be written with no name, as on Linux. Elsewhere it is a stated limit, which `TestPlainTextHasNoNameWhileItIsWritten` shows |
 | 16: part of a large edit shows | [Fixed](W-a-peer-shows-part-of-a-large-edit.md), but for [a stated limit](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md), which `TestSuchAPartIsWarnedOfThoughNoPeerThatWasHeardHasTheRest` shows |

@@ -83,7 +83,7 @@ type tail struct {
 	doubt  bool
 	last   bool // the next commit goes to bbolt
 	ahead  bool // the file was found to be of a later generation
-	signed bool // bbolt's file says that this generation has records
+	signed int  // where bbolt's file says that this generation's records end
 	buffer []byte
 	// inherited is the records that load has found, until secure has written them again.
 	inherited []byte
@@ -188,7 +188,7 @@ func (t *tail) record(writes []kv.Write) []byte {
 		const overhead = 16
 		size += overhead + len(w.Key) + len(w.Value)
 	}
-	if t.generation == nil || t.last || t.doubt || size > recordLimit-writesAt || t.end+wholeBlocks(writesAt+size) > tailLimit {
+	if t.generation == nil || t.last || t.doubt || t.behind() || size > recordLimit-writesAt || t.end+wholeBlocks(writesAt+size) > tailLimit {
 		return nil
 	}
 	data := format.Encode(writes)

@@ -2,30 +2,44 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"os"
 )
 
-// A closed vault has no tail, so bbolt's file must say when one belongs with it, or a copy that missed the
-// tail would look whole. A transaction for that would cost each start two flushes. So the sign is the tail's
-// generation, written in the unused rest of the first meta page once a record is durable. The next fold voids
-// it, in any release. It needs no flush: a copy reads it at once, and Open restores one that a power cut took.
-const tailSignAt = 128
+// A tail that lacks its last records looks whole, and a closed vault has none at all. So bbolt's file has a sign of how
+// far the tail goes, in the unused rest of its first meta page:
+//
+//	generation | the tail's length (4 bytes) | CRC-32C of both
+//
+// It is written once a record is durable, and the next fold voids it. It needs no flush: a copy reads it at once, one
+// that lags raises no false alarm, and Open brings it up to date. Releases up to 0.6.0 wrote only the generation.
+const tailSignAt, tailSignSize = 128, generationSize + 4 + checksumSize
 
 func (t *tail) sign(db *os.File) {
-	if t.end > 0 && !t.signed {
-		_, err := db.WriteAt(t.generation, tailSignAt)
-		t.signed = err == nil // The next commit tries again.
+	if t.end <= t.signed {
+		return
+	}
+	sign := withChecksum(nil, binary.BigEndian.AppendUint32(bytes.Clone(t.generation), uint32(t.end)))
+	if _, err := db.WriteAt(sign, tailSignAt); err == nil { // Otherwise the next commit tries again.
+		t.signed = t.end
 	}
 }
 
-// readSign must come before the tail is read, since another process may be adding the first record.
+// readSign must come before the tail is read, since another process may be adding a record.
 func (t *tail) readSign(db *os.File) error {
-	sign := make([]byte, generationSize)
+	sign := make([]byte, tailSignSize)
 	_, err := db.ReadAt(sign, tailSignAt)
-	t.signed = bytes.Equal(sign, t.generation)
+	switch {
+	case !bytes.Equal(sign[:generationSize], t.generation):
+		t.signed = 0
+	case checkStored(nil, sign) == nil:
+		t.signed = int(min(binary.BigEndian.Uint32(sign[generationSize:]), tailLimit))
+	default:
+		t.signed = tailBlock
+	}
 	return err
 }
 
 // behind reports whether the two files lack something that was stored: the tail is from a later time
-// than bbolt's file, or does not have the records that the sign speaks of.
-func (t *tail) behind() bool { return t.ahead || t.signed && t.end == 0 }
+// than bbolt's file, or does not have all the records that the sign speaks of.
+func (t *tail) behind() bool { return t.ahead || t.end < t.signed }
