@@ -231,7 +231,7 @@ func (v *Vault) Export() ([]Entry, error) {
 }
 
 // ExportPartial is Export with warnings in place of ErrPartial. With skipMissing it also leaves out,
-// and names, the attachments that have not arrived.
+// and names, the attachments that have not arrived or are damaged.
 func (v *Vault) ExportPartial(skipMissing bool) (Exported, error) {
 	v.driver.AwaitComing()
 	var out Exported
@@ -266,6 +266,8 @@ func (v *Vault) ExportPartial(skipMissing bool) (Exported, error) {
 				entry.Files = append(entry.Files, File{Name: f.Name, Data: data.Bytes()})
 			case skipMissing && errors.Is(err, ErrIncomplete):
 				out.Warnings = append(out.Warnings, fmt.Sprintf("%q: the attachment %q has not reached this device, and is left out", e.Path, f.Name))
+			case skipMissing && errors.Is(err, ErrDamaged):
+				out.Warnings = append(out.Warnings, fmt.Sprintf("%q: the attachment %q is damaged on this device, and is left out", e.Path, f.Name))
 			default:
 				return Exported{}, err
 			}

@@ -66,7 +66,7 @@ func TestOneDamagedAttachmentSpoilsNothingElse(t *testing.T) {
 	name := filepath.Join(d.options.Dir, "vault.db")
 	file, err := os.ReadFile(name)
 	w.ok(err)
-	file[big/2+big/8] ^= 1
+	clear(file[big/2+big/8:][:8])
 	w.ok(os.WriteFile(name, file, 0o600))
 	w.reopen(d)
 	if err := d.ReadAttachment("mail", "big", new(bytes.Buffer)); !errors.Is(err, keystead.ErrDamaged) {

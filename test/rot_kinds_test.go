@@ -262,6 +262,7 @@ func (w *world) rotOneCopy(d *device, chunk []byte, spare bool) (hit bool) {
 	stored := slices.Concat(name[:], chunk)
 	for at := range data {
 		if bytes.HasPrefix(data[at:], stored) && bytes.HasSuffix(data[:at], []byte("spare ")) == spare {
+			data[at+len(name)] ^= 1
 			data[at+len(name)+len(chunk)/2] ^= 1
 			hit = true
 		}

@@ -23,7 +23,7 @@ func TestDoctorFindsTheRottedChunkThatFailsABackup(t *testing.T) {
 	_, err := d.Attach("scans", "file", bytes.NewReader(noise(1<<20)))
 	w.ok(errors.Join(err, d.Verify(), d.Close()))
 	data := w.fileOf(d, "vault.db")
-	data[len(bytes.TrimRight(data, "\x00"))/2] ^= 1 // The attachment is nearly all of the file.
+	clear(data[len(bytes.TrimRight(data, "\x00"))/2:][:8]) // The attachment is nearly all of the file.
 	c := w.copyOf(map[string][]byte{"vault.db": data})
 	c.Vault, err = keystead.Open(w.context(c), c.options)
 	w.ok(err)
@@ -52,6 +52,7 @@ func (w *world) rot(d *device, pick func(chunk []byte) bool, rewritten bool) {
 		return nil
 	}))
 	sound := bytes.Clone(picked.Value)
+	picked.Value[0] ^= 1 // One wrong byte alone would be mended.
 	if picked.Value[len(sound)/2] ^= 1; rewritten {
 		w.ok(s.Commit([]kv.Write{picked}))
 	}

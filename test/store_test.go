@@ -41,7 +41,7 @@ func TestPassphraseGuardsAndChanges(t *testing.T) {
 	}
 }
 
-// Damage gives an error, or leaves the answers right, or at worst shows as a rollback.
+// Damage gives an error, or leaves the answers right, or at worst says that it may have lost some.
 func TestDamagedStoreNeverGivesAWrongAnswer(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
@@ -56,7 +56,7 @@ func TestDamagedStoreNeverGivesAWrongAnswer(t *testing.T) {
 	good, err := os.ReadFile(name)
 	w.ok(err)
 	marks := os.DirFS(d.options.StateDir)
-	random, refused := rand.New(rand.NewPCG(1, 2)), 0
+	random, noticed := rand.New(rand.NewPCG(1, 2)), 0
 	for round := range 200 {
 		bad := bytes.Clone(good)
 		switch at := random.IntN(len(bytes.TrimRight(good, "\x00"))); round % 4 {
@@ -76,23 +76,29 @@ func TestDamagedStoreNeverGivesAWrongAnswer(t *testing.T) {
 		v, err := keystead.Open(t.Context(), d.options)
 		if err == nil {
 			err = v.Unlock(passphrase)
-			for i := 0; i < count && err == nil && found(&device{Vault: v}, "restored") == nil; i++ {
+			if found(&device{Vault: v}, "restored") != nil {
+				noticed++
+			}
+			for i := 0; i < count && err == nil; i++ {
 				var r keystead.Record
 				if r, err = v.Get(fmt.Sprint(i)); err == nil && r.Fields["password"] != fmt.Sprint("value ", i) {
 					t.Fatalf("round %d: record %d reads %q", round, i, r.Fields["password"])
+				}
+				if doubts, _ := v.Doubts(); errors.Is(err, keystead.ErrNotFound) && len(doubts) > 0 {
+					err = nil
 				}
 			}
 			_ = v.Close()
 		}
 		if err != nil {
-			refused++
+			noticed++
 			if !errors.Is(err, keystead.ErrDamaged) {
 				t.Fatalf("round %d: %v", round, err)
 			}
 		}
 	}
-	if refused < 50 {
-		t.Errorf("only %d rounds hit anything", refused)
+	if noticed < 50 {
+		t.Errorf("only %d rounds hit anything", noticed)
 	}
 }
 

@@ -123,7 +123,7 @@ func (d *Driver) ChangePassphrase(old, next []byte) error {
 		if err := still(c); err != nil {
 			return err
 		}
-		if err := d.endEarlierPassphrase(); err != nil {
+		if err := cmp.Or(d.endEarlierPassphrase(), d.disarmDamaged()); err != nil {
 			return err
 		}
 		if err := d.folder.DropOld(); err != nil { // This store has all that that one had.
@@ -140,6 +140,9 @@ func (d *Driver) SetUnlockKey(key crypt.Secret) error {
 		if c.Replica.Author() == nil {
 			return replica.ErrLocked
 		}
+		if err := d.disarmDamaged(); err != nil {
+			return err
+		}
 		c.Replica.Keys.SetUnlockKey(c.Replica.Author(), key)
 		return nil
 	})
@@ -147,7 +150,7 @@ func (d *Driver) SetUnlockKey(key crypt.Secret) error {
 
 // RemoveUnlockKey erases what SetUnlockKey stored.
 func (d *Driver) RemoveUnlockKey() error {
-	return d.Do(func(c *core.Core) error { c.Replica.Keys.RemoveUnlockKey(); return nil })
+	return d.Do(func(c *core.Core) error { c.Replica.Keys.RemoveUnlockKey(); return d.disarmDamaged() })
 }
 
 var errUnlockKey = errs.Also(errors.New("that key does not unlock this device: use the passphrase"), errs.ErrPassphrase)

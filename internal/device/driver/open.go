@@ -111,34 +111,36 @@ func (d *Driver) Rehearse(build func(*store.Store) (*core.Core, error)) (err err
 }
 
 func (d *Driver) load() (err error) {
-	if d.store, err = d.folder.Open(); err != nil {
+	if d.store, d.core, err = d.ReadFolder(); err != nil {
 		return err
 	}
 	d.hasOldStore = d.folder.OldDir() != ""
-	if d.core, err = d.openCore(); err == nil {
-		d.askEarlier()
-		d.adoptEarlierAttic()
-	}
-	return err
+	d.checkStanding(d.core)
+	d.askEarlier()
+	d.adoptEarlierAttic()
+	return nil
 }
 
 func (d *Driver) openCore() (*core.Core, error) {
-	c, err := core.Open(d.Config(d.store))
-	if errors.Is(err, kv.ErrNoVault) {
-		return nil, fmt.Errorf("%w: it has no keys", kv.ErrDamaged)
+	c, err := d.readCore(d.store)
+	if err != nil {
+		return nil, err
 	}
-	if err == nil {
-		c.Replica.Envelopes.SetRelease(d.options.Version)
-		d.marks.Check(c, machine{d})
-		c.Replica.SetProvisional(d.folder.IsNext())
-		if d.store.Behind() {
-			c.Replica.Rollback.FoundBehind()
-		}
-		if d.faulty && errors.Is(d.fault, kv.ErrDamaged) {
-			_ = c.Replica.Readback.FindRot() // or each use of a rotted chunk would fail the device again
-		}
+	d.checkStanding(c)
+	if d.faulty && errors.Is(d.fault, kv.ErrDamaged) {
+		_ = c.Replica.Readback.FindRot() // or each use of a rotted chunk would fail the device again
 	}
-	return c, err
+	return c, nil
+}
+
+// checkStanding tells a core that has just been read what only its machine knows.
+func (d *Driver) checkStanding(c *core.Core) {
+	c.Replica.Envelopes.SetRelease(d.options.Version)
+	d.marks.Check(c, machine{d})
+	c.Replica.SetProvisional(d.folder.IsNext())
+	if d.store.Behind() {
+		c.Replica.Rollback.FoundBehind()
+	}
 }
 
 // Install makes the folder's vault from the core that build returns. Nothing is in

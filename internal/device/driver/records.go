@@ -94,7 +94,12 @@ func (d *Driver) AwaitRecordsUntil(ctx context.Context) bool {
 // Glance is as in package replica.
 func (d *Driver) Glance(path string, read func(*records.State)) bool {
 	var began *core.Core
-	_ = d.View(func(c *core.Core) error { began = c; return nil })
+	_ = d.View(func(c *core.Core) error {
+		if !c.Replica.Carried.HandingOver() { // Only Shown has the stranded edits.
+			began = c
+		}
+		return nil
+	})
 	return began != nil && began.Replica.Aside.Glance(d.turnsOf(began), path, read)
 }
 

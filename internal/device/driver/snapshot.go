@@ -16,6 +16,7 @@ func OpenSnapshot(o Options, snapshot *store.Snapshot) (d *Driver, seemsRolledBa
 	if d.core, err = core.Open(d.configFor(snapshot)); err != nil {
 		return nil, false, err
 	}
+	d.core.Replica.Rollback.HeedLoss()
 	known := d.core.Replica.IsRestored()
 	d.marks.Check(d.core, machine{d})
 	if snapshot.Behind() {

@@ -60,7 +60,8 @@ func (d *Driver) Do(f func(*core.Core) error) error {
 		c.Replica.Aside.FinishChecks()
 		c.Replica.Current.WatchRecords()
 		err := f(c)
-		if flushErr := d.Flush(); flushErr != nil {
+		// Without its link key a device can store only a recovery that has worked.
+		if flushErr := d.Flush(); flushErr != nil && (err == nil || !d.guard.Missing()) {
 			return flushErr
 		}
 		return err

@@ -24,6 +24,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/sync/pairing"
+	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/members/removal"
 	"keystead.example/keystead/internal/vault/replica"
 )
@@ -176,14 +177,14 @@ func (j *joining) openEarlier(passphrase []byte) (err error) {
 		return nil
 	}
 	d.ForgoKeystore() // What the folder holds must outlast the loss of its keystore.
-	if j.earlierStore, err = d.Folder().Open(); err != nil {
-		return err
-	}
-	if j.earlier, err = core.Open(d.Config(j.earlierStore)); err != nil {
+	if j.earlierStore, j.earlier, err = d.ReadFolder(); err != nil {
 		return err
 	}
 	if j.earlier.Replica.Vault().Hint() != j.Code.Vault {
 		return errs.ErrVaultExists
+	}
+	if len(j.earlier.Replica.Keys.WrappedAuthor().Sealed) == 0 {
+		return keys.ErrLost
 	}
 	author, err := driver.Unwrap(j.earlier.Replica.Keys.WrappedAuthor(), passphrase)
 	if err != nil {

@@ -50,7 +50,7 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 		w.Next = sync
 	case status.Restored:
 		w.Missing, w.What = "what it held before it was restored", "this device was restored from an older copy, and no other has refilled it yet"
-		w.Next = sync + "; if no other device is left, `keystead renew --no-sync`"
+		w.Next = sync + "; if the others are gone for good, `keystead devices remove` them"
 	case status.RestoredSponsor:
 		w.Missing, w.Next = "what the device that paired it held before that was restored", sync+orRemoveAny
 	case status.Held:
@@ -71,6 +71,9 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 	case status.Unapproved:
 		w.Missing = "any changes made by " + name + ", which was paired unknown to the paper key and may have been removed since"
 		w.Next = "`keystead devices approve " + id + "` if it is still yours, or else `keystead devices remove " + id + "`"
+	case status.Lost:
+		w.Missing, w.What = "any edits that were lost when its store was damaged or put back", "this device may have lost edits when its store was damaged or put back"
+		w.Next = "see `keystead forks`, and `keystead forks ack` that alarm once you have checked"
 	case status.Rotted:
 		w.Missing, w.Next = "a sound copy of data that has rotted on its disk", sync+"; if none is left, `keystead recover --backup FILE --dir NEW`"
 	case status.NoHistory:

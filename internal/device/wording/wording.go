@@ -42,6 +42,9 @@ func Describe(c *core.Core, f findings.Finding) (out Finding) {
 		out.What = "This device is suspended: the paper key has listed the members on a device that had not heard of its pairing, or of its new keys."
 		out.Next = "sync here, then run `keystead devices approve " + f.Devices[0].String()[:naming.ShortID] + "` on a paired device"
 	}
+	if f.Kind == findings.Restored && f.Detail == findings.Salvaged {
+		describeSalvage(&out, f, c)
+	}
 	if f.Kind == findings.Membership && len(f.Devices) == 2 {
 		describeChange(&out, f, c.Replica.Roster())
 	}

@@ -44,7 +44,10 @@ func (a *audited) read(file *os.File, keep keeper) error {
 	}
 	// A later release may keep other things, in other ways.
 	version := c.notes[string(versionKey)]
-	if err := checkVersion(version); err != nil {
+	stored, tallied := readTally(c.notes[string(tallyKey)], c.notes[string(generationKey)])
+	if err := checkVersion(version); err != nil && tallied { // No later version has this tally.
+		return fmt.Errorf("%w: its version is wrong", kv.ErrDamaged)
+	} else if err != nil {
 		return err
 	}
 	for t := range kv.NumTables {
@@ -52,7 +55,6 @@ func (a *audited) read(file *os.File, keep keeper) error {
 			return fmt.Errorf("%w: a table is missing", kv.ErrDamaged)
 		}
 	}
-	stored, tallied := readTally(c.notes[string(tallyKey)], c.notes[string(generationKey)])
 	if c.fault != nil {
 		return c.fault
 	} else if tallied && stored != c.tally {

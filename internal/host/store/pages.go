@@ -9,6 +9,7 @@ import (
 	"io"
 	"math"
 	"os"
+	"slices"
 
 	"keystead.example/keystead/internal/vault/kv"
 )
@@ -288,16 +289,9 @@ func (w *pageWalk) freeList() error {
 	if w.meta.FreeList == noFreeList {
 		return nil
 	}
-	page, err := w.claim(w.meta.FreeList, 0)
+	page, free, err := w.freePages()
 	if err != nil {
 		return err
-	}
-	count, from := uint64(native.Uint16(page.start[10:])), int64(pageHeaderSize)
-	if count == longFreeList {
-		count, from = native.Uint64(page.start[from:]), from+8
-	}
-	if native.Uint16(page.start[8:]) != freeListPage || count > uint64(page.size-from)/8 {
-		return badPage(page, "is no list of free pages")
 	}
 	unused := w.meta.Pages - 2
 	for _, used := range w.used {
@@ -305,18 +299,37 @@ func (w *pageWalk) freeList() error {
 			unused--
 		}
 	}
-	if count != unused {
+	if uint64(len(free)) != unused {
 		return badPage(page, "does not list the pages that the tree leaves free")
 	}
-	ids, err := w.read(page.part(from, int64(count)*8))
-	for last := uint64(1); err == nil && len(ids) > 0; ids = ids[8:] {
-		id := native.Uint64(ids)
+	last := uint64(1)
+	for _, id := range free {
 		if id <= last || id >= w.meta.Pages || id < uint64(len(w.used)) && w.used[id] {
 			return badPage(page, "calls a page free that is not")
 		}
 		last = id
 	}
-	return err
+	return nil
+}
+
+// freePages reads the list of free pages.
+func (w *pageWalk) freePages() (page extent, free []uint64, err error) {
+	page, err = w.claim(w.meta.FreeList, 0)
+	if err != nil {
+		return page, nil, err
+	}
+	count, from := uint64(native.Uint16(page.start[10:])), int64(pageHeaderSize)
+	if count == longFreeList {
+		count, from = native.Uint64(page.start[from:]), from+8
+	}
+	if native.Uint16(page.start[8:]) != freeListPage || count > uint64(page.size-from)/8 {
+		return page, nil, badPage(page, "is no list of free pages")
+	}
+	ids, err := w.read(page.part(from, int64(count)*8))
+	for id := range slices.Chunk(ids, 8) {
+		free = append(free, native.Uint64(id))
+	}
+	return page, free, err
 }
 
 // abandonFreeList has bbolt make a new list when it next opens the file. The tree stays as it is, whichever of the writes lasts.

@@ -214,7 +214,7 @@ func (s *Snapshot) chunkIn(file *os.File, key []byte) ([]byte, error) {
 	if _, err := file.ReadAt(stored, place.at); err != nil {
 		return nil, err
 	}
-	return checked(key, stored)
+	return checkedIn(kv.Chunks, key, stored)
 }
 
 func (s *Snapshot) keys(t kv.Table) []string { return slices.Sorted(maps.Keys(s.tables[t])) }

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -48,6 +49,21 @@ func checked(key, stored []byte) ([]byte, error) {
 	return bytes.Clone(stored[:len(stored)-checksumSize]), nil
 }
 
+// checkedIn is checked for a value of a table. No audit reads the chunks, so one wrong byte in one is mended here, and proved by its name.
+func checkedIn(t kv.Table, key, stored []byte) ([]byte, error) {
+	value, err := checked(key, stored)
+	if err == nil || t != kv.Chunks {
+		return value, err
+	}
+	for _, entry := range mendings(slices.Concat(key, stored)) {
+		chunk := entry[len(key):max(len(entry)-checksumSize, len(key))]
+		if name := sha256.Sum256(chunk); bytes.HasSuffix(key, name[:]) {
+			return chunk, nil
+		}
+	}
+	return nil, err
+}
+
 // lookUp returns what is stored under a key, or nil.
 func lookUp(b *bolt.Bucket, key []byte) []byte {
 	if stored := b.Get(key); stored != nil {
@@ -66,7 +82,7 @@ func (s *Store) Get(t kv.Table, key []byte) (value []byte, err error) {
 	}
 	err = s.view(func(tx *bolt.Tx) error {
 		if stored := lookUp(tx.Bucket(bucketName(t)), key); stored != nil {
-			value, err = checked(key, stored)
+			value, err = checkedIn(t, key, stored)
 		}
 		return err
 	})
@@ -125,7 +141,7 @@ func (s *Store) each(t kv.Table, visit func(key, stored []byte) error) error {
 // Scan implements kv.Disk.
 func (s *Store) Scan(t kv.Table, visit func(key, value []byte) error) error {
 	return s.each(t, func(key, stored []byte) error {
-		value, err := checked(key, stored)
+		value, err := checkedIn(t, key, stored)
 		if err != nil {
 			return err
 		}

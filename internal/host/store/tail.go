@@ -84,6 +84,7 @@ type tail struct {
 	last   bool // the next commit goes to bbolt
 	ahead  bool // the file was found to be of a later generation
 	signed int  // where bbolt's file says that this generation's records end
+	broken bool // a record before that end is there, and is not intact
 	buffer []byte
 	// inherited is the records that load has found, until secure has written them again.
 	inherited []byte
@@ -178,6 +179,7 @@ func (t *tail) load(f *Folder, db *os.File) error {
 	}
 	err = t.replay(data)
 	t.inherited = data[:min(t.end, len(data))]
+	t.broken = t.end < t.signed && t.resembles(data[len(t.inherited):])
 	return err
 }
 

@@ -109,9 +109,10 @@ func (g *Graph) Frontier() []format.Ref {
 }
 
 // Head returns the hash of the frontier.
-func (g *Graph) Head() format.Hash { return headOf(g.Frontier()) }
+func (g *Graph) Head() format.Hash { return HeadOf(g.Frontier()) }
 
-func headOf(frontier []format.Ref) format.Hash { return format.Sum("head", format.Encode(frontier)) }
+// HeadOf returns the hash of a frontier.
+func HeadOf(frontier []format.Ref) format.Hash { return format.Sum("head", format.Encode(frontier)) }
 
 // HeadAt returns the head without the nodes past a place in the log. It is what Head gave then, unless later ones are erased.
 func (g *Graph) HeadAt(pos uint64) format.Hash {
@@ -123,7 +124,7 @@ func (g *Graph) HeadAt(pos uint64) format.Hash {
 	}
 	refs = slices.DeleteFunc(refs, func(r format.Ref) bool { n := g.nodes[r.Hash]; return n != nil && n.Pos > pos })
 	slices.SortFunc(refs, format.Ref.Compare)
-	return headOf(g.Ends(slices.Compact(refs)))
+	return HeadOf(g.Ends(slices.Compact(refs)))
 }
 
 // Holds reports whether a revision is in the graph, as a node or as a link.

@@ -5,12 +5,14 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/compaction/checkpoint"
 	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/content/replay"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/recovery/carried"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -99,16 +101,17 @@ func (r *Replica) countRecords() {
 	r.current.TakeCounts()
 }
 
-// Shown is Records as the owner is to read and edit them: with all of each edit, or none.
+// Shown is Records as the owner is to read and edit them: with all of each edit, or none, and with those that damage has stranded.
 func (r *Replica) Shown() (*records.State, error) {
 	if _, err := r.Records(); err != nil {
 		return nil, err
 	}
 	parts, _ := r.unfinished.Hidden()
-	return r.current.ShowWithout(parts, func() (*records.State, error) {
+	stranded := slices.DeleteFunc(r.carried.Stranded(), func(o carried.Entry) bool { return r.local.Graph.Holds(o.Ref) })
+	return r.current.ShowOther(len(parts)+len(stranded), func() (*records.State, error) {
 		before := r.checkpoints.Latest(slices.DeleteFunc(slices.Clone(r.checkpoints.Usable()), func(k *checkpoint.Checkpoint) bool { return r.basis.CoversAny(parts, k) }))
 		nodes := slices.DeleteFunc(r.lineage.Outside(before), func(n *history.Node) bool { return slices.Contains(parts, n) })
-		whole, err := r.reader.ReplayAs(before, nodes, r.lineage.JudgeNow())
+		whole, err := r.reader.ReplayAs(before, nodes, r.lineage.JudgeNow(), r.batchesOf(stranded)...)
 		if err != nil {
 			return nil, err
 		}
@@ -117,4 +120,15 @@ func (r *Replica) Shown() (*records.State, error) {
 		}
 		return whole.State, nil
 	})
+}
+
+// batchesOf decrypts those of some carried edits that it has the keys for.
+func (r *Replica) batchesOf(edits []carried.Entry) (batches []records.Batch) {
+	for _, o := range edits {
+		n := &history.Node{Link: format.Link{Ref: o.Ref}, Time: o.Time, Original: o.Original}
+		if b, err := r.reader.OpenEdit(n, o.Body, false); err == nil {
+			batches = append(batches, b)
+		}
+	}
+	return batches
 }

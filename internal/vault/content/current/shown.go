@@ -3,7 +3,6 @@ package current
 import (
 	"cmp"
 
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -20,10 +19,10 @@ func (cr *Records) TakeChangedPaths() (paths []string, known bool) {
 	return paths, known
 }
 
-// shownRecords is the records without the unfinished edits.
+// shownRecords is the records without the unfinished edits, and with the stranded ones.
 type shownRecords struct {
 	state *records.State // nil if there are none
-	// from, pos and parts say what it was made beside: the merged records, the log's position, and how many were left out.
+	// from, pos and parts say what it was made beside: the merged records, the log's position, and how many revisions differ.
 	from  *records.State
 	pos   uint64
 	parts int
@@ -53,19 +52,19 @@ func (cr *Records) ShowOnce(state *records.State, read func(*records.State)) {
 	cr.shown = shown
 }
 
-// ShowWithout returns the merged records less some parts of unfinished edits. It calls merge unless it still has the result.
-func (cr *Records) ShowWithout(parts []*history.Node, merge func() (*records.State, error)) (*records.State, error) {
+// ShowOther returns records that differ from the merged ones by a number of revisions. It calls merge unless it still has the result.
+func (cr *Records) ShowOther(parts int, merge func() (*records.State, error)) (*records.State, error) {
 	merged := cr.records
-	if parts == nil {
+	if parts == 0 {
 		cr.shown.state, cr.shown.from = nil, nil
 		return merged, nil
 	}
-	if cr.shown.from != merged || cr.shown.pos != cr.local.Pos || cr.shown.parts != len(parts) {
+	if cr.shown.from != merged || cr.shown.pos != cr.local.Pos || cr.shown.parts != parts {
 		state, err := merge()
 		if err != nil {
 			return nil, err
 		}
-		cr.shown = shownRecords{state: state, from: merged, pos: cr.local.Pos, parts: len(parts)}
+		cr.shown = shownRecords{state: state, from: merged, pos: cr.local.Pos, parts: parts}
 	}
 	cr.shown.served = true
 	return cr.shown.state, cr.tx.Err()

@@ -24,9 +24,9 @@ func (rd *Reader) Replay(checkpoints []*checkpoint.Checkpoint, nodes []*history.
 	return done.State, done.Unreadable, err
 }
 
-// ReplayAs is Replay by another judgement of which edits apply.
-func (rd *Reader) ReplayAs(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, by lineage.Judge) (Result, error) {
-	begun, err := rd.BeginReplay(checkpoints, nodes, by)
+// ReplayAs is Replay by another judgement of which edits apply, and with any more that are not in the history.
+func (rd *Reader) ReplayAs(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, by lineage.Judge, more ...records.Batch) (Result, error) {
+	begun, err := rd.BeginReplay(checkpoints, nodes, by, more...)
 	if err == nil {
 		begun.State.Complete()
 	}
@@ -42,12 +42,12 @@ type Result struct {
 }
 
 // BeginReplay is ReplayAs, but leaves most of the merging to the result's Work.
-func (rd *Reader) BeginReplay(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, by lineage.Judge) (out Result, err error) {
+func (rd *Reader) BeginReplay(checkpoints []*checkpoint.Checkpoint, nodes []*history.Node, by lineage.Judge, more ...records.Batch) (out Result, err error) {
 	from, err := rd.ReadAtOnce(by.Applies).Inputs(checkpoints, nodes)
 	if err != nil {
 		return Result{}, err
 	}
-	bases, batches := from.Bases, from.Batches
+	bases, batches := from.Bases, append(from.Batches, more...)
 	out.Unreadable = from.Unreadable
 	begin := records.Begin
 	if rd.trust.BeganOld() {

@@ -75,6 +75,9 @@ func (g *LinkGuard) Missing() bool { return g.missing }
 // unwrap checks the device's ID, which is wrapped with the key, since a keystore may not notice
 // that it has been given another's bytes. Signing with the wrong key would ruin the device's chain.
 func (g *LinkGuard) unwrap(device format.DeviceID, wrapped []byte) (crypt.Secret, error) {
+	if bytes.Equal(wrapped, lostLink) {
+		return crypt.Secret{}, ErrLost
+	}
 	if g.Keystore == nil {
 		return crypt.Secret{}, fmt.Errorf("%w, so only the app that has that keystore can open it", ErrKeystore)
 	}

@@ -58,6 +58,11 @@ type Entry struct {
 	Original *format.Ref `cbor:"15,keyasint,omitempty"`
 	// Waiting says that all else has been handed over, and its key has not arrived.
 	Waiting bool `cbor:"16,keyasint,omitempty"`
+
+	// Stranded marks a revision that was in this store's own history, until damage took one that it follows.
+	// InCut says that its author was unpaired by then, and that it applied all the same.
+	Stranded bool `cbor:"30,keyasint,omitempty"`
+	InCut    bool `cbor:"31,keyasint,omitempty"`
 }
 
 // source is the kind of a carried edit.
@@ -70,6 +75,7 @@ const (
 	FromSnapshot
 	FromStore  // a previous store
 	BesideEdit // what a snapshot kept of an edit that is stored too, or in a seal; it only shows what the snapshot had
+	FromBody   // an edit whose header was lost to damage
 )
 
 func (o *Entry) Key() []byte {

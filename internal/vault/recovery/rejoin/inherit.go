@@ -46,7 +46,7 @@ func (rj *Rejoiner) Inherit(earlier View, commit func([]kv.Write) error) error {
 		if o.Store == nil {
 			o.Store = &old.local.ID
 		}
-		if o.Waiting = false; o.PreviousStore != nil {
+		if o.Waiting, o.Stranded = false, false; o.PreviousStore != nil {
 			o.PreviousStore = new(*o.PreviousStore)
 			o.PreviousStore.Keys = nil
 		}

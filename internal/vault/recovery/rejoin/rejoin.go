@@ -91,6 +91,9 @@ func New(
 
 // openCarriedEdit decrypts an edit.
 func (rj *Rejoiner) openCarriedEdit(o *carried.Entry, keys crypt.Keyring) ([]byte, error) {
+	if o.Source == carried.FromBody {
+		return rj.openBody(o, keys)
+	}
 	if o.Inherited && !o.Resealed {
 		key := rj.replica.Secrets().Derive("inherited edits")
 		return crypt.Keyring{key.ID(): key}.Open(o.Ref.Hash, o.Body)
@@ -106,6 +109,7 @@ func (rj *Rejoiner) hasRevision(ref format.Ref) bool {
 // HandOver gives the vault what the carried edits have and it lacks. All of it is one transaction with
 // dropping them, so a crash leaves either the carried edits or their copies. w opens the previous stores' keys.
 func (rj *Rejoiner) HandOver(w Secrets) {
+	rj.attachStranded()
 	rj.showJoined()
 	readable := func(o carried.Entry) bool { return !o.Waiting || o.IsEdit() && rj.keys.Fits(o.Body) }
 	if rj.replica.Writable() != nil || rj.local.Restored != 0 || !slices.ContainsFunc(rj.carried.Entries(), readable) {
@@ -213,6 +217,8 @@ func (h *HandOver) applies(o *carried.Entry) bool {
 	switch {
 	case o.Held || o.Doubtful:
 		return false
+	case o.Stranded:
+		return h.carried.Applies(o)
 	case o.Source == carried.FromVersion1:
 		author := h.trust.Roster().Get(o.Ref.Author)
 		return !o.Inherited || !h.hasRevision(o.Ref) && (author == nil || author.Removals == nil)
@@ -354,7 +360,8 @@ func (h *HandOver) needsNoCopy(o *carried.Entry) bool {
 
 func (h *HandOver) copy(state *records.State, o *carried.Entry, data []byte) (c Copied) {
 	how := copying.How{Hold: !h.applies(o) || o.Source != carried.FromVersion1 && h.current.DoubtsOld(o.First())}
-	if o.Source != carried.FromVersion1 { // of which the vault may only seem to have the original
+	// The vault may only seem to have an original of version 1, and a bare body names none.
+	if o.Source != carried.FromVersion1 && o.Source != carried.FromBody {
 		c.Op = &format.Op{Original: new(o.First())}
 		how.Had = h.hasRevision(o.Ref) || h.hasRevision(o.First())
 	}

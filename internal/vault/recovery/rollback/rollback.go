@@ -122,6 +122,11 @@ func (rb *Watch) RolledBack(counter uint64) {
 	if f := rb.findings.About(findings.Restored, rb.local.ID); !rb.leapt && rb.local.Restored == 0 || f == nil || f.Acknowledged || f.Resolved {
 		rb.findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{rb.local.ID}})
 	}
+	rb.leap(counter)
+}
+
+// leap passes a counter. Unless that has happened before since it started, the device is restored.
+func (rb *Watch) leap(counter uint64) {
 	rb.pass(counter)
 	if !rb.leapt || rb.local.Restored != 0 {
 		for _, p := range rb.peers.All() {

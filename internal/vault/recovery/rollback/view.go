@@ -17,6 +17,9 @@ type View interface {
 	CompareOnce(m kv.Mark)
 	CompareTenant(last format.DeviceID)
 	FoundBehind()
+	HeedLoss()
+	Loss() *Loss
+	IsMadeGood(l *Loss) bool
 	Twin() *peers.Peer
 	MetCopy() bool
 	Lane() uint8

@@ -35,6 +35,9 @@ const (
 // Recovered is the Detail of an Unpaired finding whose device was removed under the keys that it had before a recovery.
 const Recovered = "recovered"
 
+// Salvaged is the Detail of a Restored finding whose device was rebuilt from a damaged store.
+const Salvaged = "salvaged"
+
 // Rolled is the Detail of a Membership finding in which the paper key has listed the members, on the second device.
 const Rolled = "roll"
 

@@ -33,6 +33,7 @@ const (
 	TwinAhead       Reason = "twin-ahead"
 	Unopened        Reason = "unopened"
 	Unapproved      Reason = "unapproved"
+	Lost            Reason = "lost"
 	Rotted          Reason = "rotted"
 	NoHistory       Reason = "no-history"
 	NoKey           Reason = "no-key"
@@ -86,6 +87,7 @@ func (rp *Reporter) Lacks() (all []Lack) {
 	add(restored, Lack{Reason: Restored})
 	add(!restored && rp.rollback.KnowsOnlyRestoredSponsor(), Lack{Reason: RestoredSponsor})
 	count(Held, rp.heldNow())
+	add(!restored && rp.rollback.MayHaveLostEdits(), Lack{Reason: Lost})
 
 	for _, p := range rp.peers.All() {
 		switch ahead := rp.local.Graph.Lag(p.Frontier); {

@@ -1,0 +1,61 @@
+package rollback
+
+import (
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/reports/findings"
+)
+
+// LossKey is where the Meta table holds the Loss of the latest salvage.
+var LossKey = []byte("salvaged")
+
+// Loss is what damage has cost a store.
+type Loss struct {
+	// Tips end what the store is known to have had, and Count is how many revisions under them are lost.
+	Tips  []format.Ref `cbor:"1,keyasint,omitempty"`
+	Count int          `cbor:"2,keyasint,omitempty"`
+	// Unknown says that it may have had more.
+	Unknown bool `cbor:"3,keyasint,omitempty"`
+	// Whole says that nothing at all is lost, not even a note.
+	Whole bool `cbor:"4,keyasint,omitempty"`
+	// Raised says that the alarm has been.
+	Raised bool `cbor:"5,keyasint,omitempty"`
+}
+
+// Loss returns that of the latest salvage, or nil.
+func (rb *Watch) Loss() (l *Loss) {
+	if data := rb.tx.Optional(LossKey); data != nil && format.DecodeStored(data, &l) != nil {
+		rb.tx.Fail(kv.ErrDamaged)
+	}
+	return l
+}
+
+// HeedLoss follows the loading of a store. One that has just been salvaged is restored, since it may lack a removal or a counter.
+func (rb *Watch) HeedLoss() {
+	l := rb.Loss()
+	if l == nil || l.Raised {
+		return
+	}
+	l.Raised = true
+	rb.tx.Put(kv.Meta, LossKey, format.Encode(l))
+	rb.TrustPairings()
+	rb.leap(0)
+	rb.findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{rb.local.ID}, Detail: findings.Salvaged})
+}
+
+// IsMadeGood reports whether the device is known to have all the revisions again that it had before a loss.
+func (rb *Watch) IsMadeGood(l *Loss) bool { return !l.Unknown && rb.local.Graph.HoldsAll(l.Tips) }
+
+// MayHaveLostEdits reports whether the device may lack edits that it once had, which no peer has brought back,
+// and the owner has yet to acknowledge that.
+func (rb *Watch) MayHaveLostEdits() bool {
+	return rb.findings.Any(func(f *findings.Finding) bool {
+		if f.Kind != findings.Restored || f.Acknowledged || f.Resolved {
+			return false
+		}
+		if l := rb.Loss(); f.Detail == findings.Salvaged && l != nil {
+			return !rb.IsMadeGood(l)
+		}
+		return len(rb.peers.All()) == 0
+	})
+}

@@ -1,0 +1,317 @@
+package salvage
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/recovery/carried"
+)
+
+// Result is the history that History has left in a store.
+type Result struct {
+	Head format.Hash
+	// Pos is the highest position that is known to have been used.
+	Pos uint64
+	// Tips end all that the store is known to have had, what is lost included.
+	Tips []format.Ref
+	// Lost counts the revisions under Tips that are neither in the history nor carried.
+	Lost int
+}
+
+// revision is an entry of the Log, Acts or Checkpoints table.
+type revision struct {
+	*format.Revision
+	pos   uint64
+	entry local.Entry
+	state checkpoint.State
+}
+
+type mender struct {
+	disk   Disk
+	vault  format.Hash
+	writes []kv.Write
+	pos    uint64
+
+	acts, log, checkpoints []*revision
+	roster                 *membership.Roster
+	identities             map[format.DeviceID]*format.Identity
+	// bodies has those that no revision has claimed yet.
+	bodies map[uint64][]byte
+}
+
+// History checks every stored revision, and changes the store so that those which pass lead to a head.
+func History(d Disk, vault format.Hash) (Result, error) {
+	m := &mender{disk: d, vault: vault, identities: map[format.DeviceID]*format.Identity{}, bodies: map[uint64][]byte{}}
+	if err := m.read(); err != nil {
+		return Result{}, err
+	}
+	graph, outside := m.link()
+	if m.bridge(graph) {
+		graph, outside = m.link()
+	}
+	m.dropLooseCheckpoints(graph)
+	stranded, err := m.carry(outside)
+	if err != nil {
+		return Result{}, err
+	}
+	tips := tipsOf(graph, outside)
+	return Result{Head: graph.Head(), Pos: m.pos, Tips: tips, Lost: max(graph.Lag(tips)-stranded, 0)}, d.Commit(m.writes)
+}
+
+func (m *mender) put(t kv.Table, pos uint64, value []byte) {
+	m.writes = append(m.writes, kv.Write{Table: t, Key: kv.PosKey(pos), Value: value})
+}
+
+func (m *mender) scan(t kv.Table, visit func(pos uint64, value []byte)) error {
+	return m.disk.Scan(t, func(key, value []byte) error {
+		pos := binary.BigEndian.Uint64(key)
+		m.pos = max(m.pos, pos)
+		visit(pos, value)
+		return nil
+	})
+}
+
+// revisions reads a table, and erases what does not parse.
+func (m *mender) revisions(t kv.Table, into *[]*revision) error {
+	return m.scan(t, func(pos uint64, value []byte) {
+		r := &revision{pos: pos}
+		if r.entry, _ = decoded[local.Entry](value); t == kv.Checkpoints {
+			k, _ := decoded[checkpoint.Stored](value)
+			r.entry, r.state = local.Entry{Signed: k.Signed, Stored: k.Stored}, k.State
+		}
+		var err error
+		if r.Revision, err = format.ParseRevision(m.vault, r.entry.Signed); err != nil {
+			m.put(t, pos, nil)
+		} else {
+			*into = append(*into, r)
+		}
+	})
+}
+
+// keep erases the revisions that fail a test, or whose signatures are false.
+func (m *mender) keep(t kv.Table, all []*revision, pass func(*revision) bool) []*revision {
+	return slices.DeleteFunc(all, func(r *revision) bool {
+		author := m.identities[r.Author]
+		bad := author != nil && !r.SignedBy(author) || !pass(r)
+		if bad {
+			m.put(t, r.pos, nil)
+		}
+		return bad
+	})
+}
+
+func (m *mender) read() error {
+	err := errors.Join(
+		m.revisions(kv.Acts, &m.acts), m.revisions(kv.Log, &m.log), m.revisions(kv.Checkpoints, &m.checkpoints),
+		m.scan(kv.Bodies, func(pos uint64, body []byte) { m.bodies[pos] = body }),
+	)
+	if err != nil {
+		return err
+	}
+	m.shareActs()
+	for _, a := range m.acts {
+		for _, d := range []*format.Identity{cmp.Or(a.Op, new(format.Op)).Device, cmp.Or(a.Op, new(format.Op)).Paper} {
+			if d != nil {
+				m.identities[d.ID()] = d
+			}
+		}
+	}
+	// A removal may be stored without its body.
+	m.acts = m.keep(kv.Acts, m.acts, func(a *revision) bool { return a.Whole() || a.Kind == format.Remove })
+	if !slices.ContainsFunc(m.acts, func(a *revision) bool { return a.Hash == m.vault }) {
+		return fmt.Errorf("%w: its first revision is lost", kv.ErrDamaged)
+	}
+	acts := map[format.Hash]*format.Revision{}
+	for _, a := range m.acts {
+		acts[a.Hash] = a.Revision
+	}
+	m.roster = membership.Build(slices.Collect(maps.Values(acts)))
+	m.checkpoints = m.keep(kv.Checkpoints, m.checkpoints, func(k *revision) bool { return m.roster.Get(k.Author) != nil })
+	m.log = m.keep(kv.Log, m.log, func(*revision) bool { return true })
+	for _, r := range m.log {
+		if a := acts[r.Hash]; a != nil {
+			r.Revision = a
+		} else {
+			r.Raw.Body = m.bodies[r.pos]
+			delete(m.bodies, r.pos)
+		}
+	}
+	return nil
+}
+
+// shareActs makes up for an act that only one of the Log and Acts tables still has. The log has no bodies, but most acts have none.
+// One that is added to the log has no size yet, and is written there only if it links.
+func (m *mender) shareActs() {
+	inLog, inActs := map[format.Hash]bool{}, map[format.Hash]bool{}
+	for _, r := range m.log {
+		inLog[r.Hash] = true
+	}
+	for _, a := range m.acts {
+		if inActs[a.Hash] = true; !inLog[a.Hash] && a.Version == format.Version {
+			m.log = append(m.log, &revision{Revision: a.Revision, pos: a.pos, entry: local.Entry{Stored: a.entry.Stored}})
+		}
+	}
+	slices.SortStableFunc(m.log, func(a, b *revision) int { return cmp.Compare(a.pos, b.pos) })
+	for _, r := range m.log {
+		if r.Kind.IsAct() && !inActs[r.Hash] {
+			m.acts = append(m.acts, r)
+			m.put(kv.Acts, r.pos, format.Encode(&local.Entry{Signed: r.Raw, Stored: r.entry.Stored}))
+		}
+	}
+}
+
+func (m *mender) chunk(h format.Hash) []byte {
+	data, _ := m.disk.Get(kv.Chunks, h[:]) // It counts as lost.
+	return data
+}
+
+// link builds the history, and returns the revisions of the log that cannot be part of it.
+func (m *mender) link() (graph *history.Graph, outside []*revision) {
+	var spines []history.Spine
+	for _, k := range m.checkpoints {
+		if k.state.Base {
+			spines = append(spines, k.state.Spine)
+		}
+	}
+	graph = history.New(m.chunk, spines...)
+	for _, r := range m.log {
+		fromActs := r.entry.Size == 0
+		if fromActs && graph.Holds(r.Ref()) {
+			continue
+		}
+		whole := (r.Whole() || r.Kind == format.Remove) && m.roster.Get(r.Author) != nil && graph.Get(r.Hash) == nil
+		linked := whole && (graph.Holds(r.Ref()) || graph.HoldsAll(r.Parents)) && graph.Add(local.NewNode(r.Revision, r.pos, &r.entry)) == nil
+		if linked && fromActs {
+			m.put(kv.Log, r.pos, format.Encode(&local.Entry{Signed: format.Signed{Header: r.Raw.Header, Sig: r.Raw.Sig}, Size: r.Raw.Size(), Stored: r.entry.Stored}))
+		} else if !linked && !fromActs {
+			outside = append(outside, r)
+		} else if linked && !r.Kind.IsAct() && len(r.Raw.Body) == 0 {
+			m.put(kv.Bodies, r.pos, []byte{})
+		}
+	}
+	return graph, outside
+}
+
+// bridge lets the checkpoints that this device has checked stand in for what is lost under them. It reports whether any does.
+func (m *mender) bridge(graph *history.Graph) (bridged bool) {
+	for _, k := range m.checkpoints {
+		if k.state.Base || k.state.Spine == nil || k.state.Shed || k.state.Verdict != checkpoint.Accepted || graph.HoldsAll(k.Parents) || m.lostChunks(k) != nil {
+			continue
+		}
+		k.state.Base, bridged = true, true
+		m.put(kv.Checkpoints, k.pos, format.Encode(&checkpoint.Stored{Signed: k.Raw, Stored: k.entry.Stored, State: k.state}))
+	}
+	return bridged
+}
+
+func (m *mender) lostChunks(k *revision) (lost []format.Hash) {
+	for _, h := range k.Chunks[:k.Op.Snapshot+k.Op.Spine] {
+		if m.chunk(h) == nil {
+			lost = append(lost, h)
+		}
+	}
+	return lost
+}
+
+// dropLooseCheckpoints erases those that were proved by history which is gone. A base stays, and a chunk that it has lost
+// is stored as rotted, or the records would go on without it.
+func (m *mender) dropLooseCheckpoints(graph *history.Graph) {
+	for _, k := range m.checkpoints {
+		switch {
+		case k.state.Spine == nil:
+		case !k.state.Base && !graph.HoldsAll(k.Parents):
+			m.put(kv.Checkpoints, k.pos, nil)
+		case !k.state.Shed:
+			for _, h := range m.lostChunks(k) {
+				m.writes = append(m.writes, kv.Write{Table: kv.Chunks, Key: h[:], Value: []byte{0}})
+			}
+		}
+	}
+}
+
+// carry moves out of the log the revisions that are outside the history, and the bodies whose headers are lost.
+// It counts the revisions that it has kept.
+func (m *mender) carry(outside []*revision) (stranded int, err error) {
+	var earlier []carried.Entry
+	if err := local.ScanInto(m.disk, kv.CarriedEdits, &earlier); err != nil {
+		return 0, err
+	}
+	var place uint64
+	for _, o := range earlier {
+		place = max(place, o.Place)
+	}
+	add := func(o carried.Entry) {
+		place++
+		o.Place = place
+		m.put(kv.CarriedEdits, place, format.Encode(&o))
+	}
+	kept := m.keptByCuts(outside)
+	for _, r := range outside {
+		m.put(kv.Log, r.pos, nil)
+		if m.put(kv.Bodies, r.pos, nil); !r.Whole() {
+			continue
+		}
+		o := carried.Entry{Ref: r.Ref(), Time: r.Time, Body: r.Raw.Body, Chunks: r.Chunks, Source: carried.FromAct, Signed: &r.entry.Signed, Stranded: true, InCut: kept[r.Hash]}
+		if r.Kind == format.Edit {
+			o.Source, o.Original = carried.FromEdit, cmp.Or(r.Op, new(format.Op)).Original
+		}
+		add(o)
+		stranded++
+	}
+	for _, pos := range slices.Sorted(maps.Keys(m.bodies)) {
+		if m.put(kv.Bodies, pos, nil); len(m.bodies[pos]) > 0 {
+			add(carried.Entry{Ref: format.Ref{Hash: sha256.Sum256(m.bodies[pos])}, Body: m.bodies[pos], Source: carried.FromBody, Held: true})
+		}
+	}
+	return stranded, nil
+}
+
+// keptByCuts finds, among revisions of unpaired devices, those that hashes prove to lie within all their author's bounds.
+func (m *mender) keptByCuts(outside []*revision) map[format.Hash]bool {
+	within, kept := map[*membership.Bound]map[format.Ref]bool{}, map[format.Hash]bool{}
+	for _, r := range slices.Backward(outside) {
+		author := m.roster.Get(r.Author)
+		if author == nil {
+			continue
+		}
+		kept[r.Hash] = len(author.Bounds) > 0
+		for _, b := range author.Bounds {
+			if within[b] == nil {
+				within[b] = map[format.Ref]bool{}
+			}
+			if !within[b][r.Ref()] && !slices.Contains(b.Tips, r.Ref()) {
+				kept[r.Hash] = false
+				continue
+			}
+			for _, previous := range r.Link().Previous {
+				within[b][previous] = true
+			}
+		}
+	}
+	return kept
+}
+
+// tipsOf returns the frontier that a history would have with some more revisions, and all that they follow.
+func tipsOf(graph *history.Graph, outside []*revision) []format.Ref {
+	tips := graph.Frontier()
+	for _, r := range outside {
+		for _, ref := range append(slices.Clone(r.Parents), r.Ref()) {
+			if ref.Seq > history.TopOf(tips, ref.Author) {
+				tips = append(slices.DeleteFunc(tips, func(t format.Ref) bool { return t.Author == ref.Author }), ref)
+			}
+		}
+	}
+	slices.SortFunc(tips, format.Ref.Compare)
+	return tips
+}

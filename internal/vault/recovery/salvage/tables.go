@@ -1,0 +1,77 @@
+// Package salvage makes a store that can be loaded from what is left of a damaged one. It keeps each revision that
+// verifies. Those whose parents are lost cannot be in the history, and are carried until a peer has filled the gap.
+package salvage
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"regexp"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/recovery/carried"
+	"keystead.example/keystead/internal/vault/reports/findings"
+)
+
+// metaKey matches the keys of the Meta table: some words, or a word and an ID.
+var metaKey = regexp.MustCompile(`(?s)^[a-z]{4,}(( [a-z]+)*| .{8,})$`)
+
+// TableOf tells by its contents to which table an entry belongs.
+func TableOf(key, value []byte) (kv.Table, bool) {
+	if hash := sha256.Sum256(value); bytes.HasSuffix(key, hash[:]) {
+		return kv.Chunks, true
+	}
+	if o, ok := decoded[carried.Entry](value); ok && bytes.Equal(o.Key(), key) {
+		return kv.CarriedEdits, true
+	}
+	if f, ok := decoded[findings.Finding](value); ok && f.ID == string(key) {
+		return kv.Findings, true
+	}
+	if len(key) != len(kv.PosKey(0)) || key[0] != 0 {
+		return kv.Meta, metaKey.Match(key)
+	}
+	if k, ok := decoded[checkpoint.Stored](value); ok && k.Signed.Header != nil {
+		return kv.Checkpoints, true
+	}
+	switch e, ok := decoded[local.Entry](value); {
+	case !ok || e.Signed.Header == nil:
+		return kv.Bodies, true
+	case e.Size == 0:
+		return kv.Acts, true
+	}
+	return kv.Log, true
+}
+
+func decoded[T any](data []byte) (v T, ok bool) {
+	err := format.DecodeStored(data, &v)
+	return v, err == nil
+}
+
+// Disk is a staged store.
+type Disk interface {
+	kv.Disk
+	Commit([]kv.Write) error
+}
+
+// Fill adds to a store those of some doubtful entries whose keys it lacks. Of several for one key it takes the longest,
+// since notes only grow.
+func Fill(d Disk, doubtful []kv.Write) error {
+	type cell struct {
+		table kv.Table
+		key   string
+	}
+	var writes []kv.Write
+	longest := map[cell]int{}
+	for _, w := range doubtful {
+		present, err := d.Get(w.Table, w.Key)
+		if err != nil {
+			return err
+		}
+		if c := (cell{w.Table, string(w.Key)}); present == nil && len(w.Value) >= longest[c] {
+			writes, longest[c] = append(writes, w), len(w.Value)+1
+		}
+	}
+	return d.Commit(writes)
+}

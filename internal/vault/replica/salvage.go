@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/keys"
+	"keystead.example/keystead/internal/vault/recovery/rollback"
+	"keystead.example/keystead/internal/vault/recovery/salvage"
+	"keystead.example/keystead/internal/vault/reports/findings"
+)
+
+// Remains is what a damaged store still had.
+type Remains struct {
+	// Disk has the entries that are known to have been the present ones. Others may have been replaced or deleted since.
+	Disk   salvage.Disk
+	Others []kv.Write
+	// Latest says that Disk is of the store's last commit, and Whole that it lacks nothing of it.
+	Latest, Whole bool
+}
+
+// lostLeap clears the counters of a state that is lost: those of two million starts, or of two thousand restores.
+const lostLeap = 1 << 29
+
+// Salvage changes the remains' disk into one that Load takes, and notes there what is lost.
+func Salvage(from Remains) error {
+	s, present, err := latestState(from)
+	if err != nil {
+		return err
+	}
+	// An unlock key that was withdrawn must not work again.
+	if err := salvage.Fill(from.Disk, slices.DeleteFunc(from.Others, keys.IsUnlockKey)); err != nil {
+		return err
+	}
+	self, err := salvage.Identity(from.Disk)
+	if err != nil {
+		return err
+	}
+	loss := rollback.Loss{Whole: from.Whole, Unknown: !from.Whole}
+	var writes []kv.Write
+	if s.Layout >= oldestLayout && s.Layout <= stateLayout { // Any other is for Load to upgrade or refuse.
+		left, err := salvage.History(from.Disk, self.Vault)
+		if err != nil {
+			return err
+		}
+		loss = rollback.Loss{Tips: left.Tips, Count: left.Lost, Whole: from.Whole && left.Head == s.Head}
+		loss.Unknown = !present || !from.Latest || history.HeadOf(left.Tips) != s.Head
+		if !present {
+			s.Lease += lostLeap
+		}
+		if s.Head != left.Head {
+			s.makeMaps() // What it remembers of peers and mailboxes would keep it from fetching again.
+		}
+		s.Head, s.Pos = left.Head, max(s.Pos, left.Pos)
+		writes = append(writes, kv.Write{Table: kv.Meta, Key: local.StateKey, Value: format.Encode(s)})
+	}
+	if err := addEarlierLoss(from.Disk, &loss); err != nil {
+		return err
+	}
+	return from.Disk.Commit(append(writes, kv.Write{Table: kv.Meta, Key: rollback.LossKey, Value: format.Encode(&loss)}))
+}
+
+// latestState returns the latest of the states that are left, or an empty one, and whether that is known to be the present one.
+func latestState(from Remains) (latest *state, present bool, err error) {
+	latest = &state{Layout: stateLayout}
+	latest.makeMaps()
+	consider := func(data []byte) bool {
+		s := new(state)
+		s.makeMaps()
+		later := format.DecodeStored(data, s) == nil && cmp.Or(cmp.Compare(s.Pos, latest.Pos), cmp.Compare(s.Lease, latest.Lease)) > 0
+		if later {
+			latest = s
+		}
+		return later
+	}
+	data, err := from.Disk.Get(kv.Meta, local.StateKey)
+	present = consider(data)
+	for _, w := range from.Others {
+		if w.Table == kv.Meta && bytes.Equal(w.Key, local.StateKey) && consider(w.Value) {
+			present = false
+		}
+	}
+	return latest, present, err
+}
+
+// addEarlierLoss keeps a second salvage from ending the doubt about a first, which the owner has yet to acknowledge.
+func addEarlierLoss(d kv.Disk, loss *rollback.Loss) error {
+	var found []findings.Finding
+	data, err := d.Get(kv.Meta, rollback.LossKey)
+	if err := cmp.Or(err, local.ScanInto(d, kv.Findings, &found)); err != nil || data == nil {
+		return err
+	}
+	var earlier rollback.Loss
+	if err := format.DecodeStored(data, &earlier); err != nil {
+		return err
+	}
+	open := func(f findings.Finding) bool { return f.Detail == findings.Salvaged && !f.Acknowledged && !f.Resolved }
+	if (earlier.Unknown || earlier.Count > 0) && (!earlier.Raised || slices.ContainsFunc(found, open)) {
+		loss.Unknown, loss.Whole = true, false
+	}
+	return nil
+}
