@@ -34,7 +34,9 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	if r.state.Joining != nil && r.joining.Arrived() && r.joining.AwaitedSeals() == 0 {
 		r.state.Joining = nil
 		r.tx.Mark(txn.Records | txn.State)
-		r.advanced() // Only a new statement shows peers that it has joined.
+		if said := r.statements.Last(); said == nil || said.Restored || r.joining.MustSayJoined() {
+			r.advanced() // Only a new statement shows peers that it has joined.
+		}
 	}
 	r.alarms.NoteVersions()
 	r.findings.Resolve(findings.Equivocation, r.trust.Roster().Paper.ID) // Earlier releases raised it.

@@ -133,11 +133,17 @@ func (pr *Progress) Missing() int {
 // Only a peer's latest statement shows what it holds. That it wrote an edit shows nothing: its disk may have
 // been put back, or the edit may come from a backup or a copy of its folder that it never saw.
 
-// MustSayJoined reports whether this device has joined, and its tips do not show that. Like its peers it goes by number,
-// since no statement may depend on reading a spine, which can have rotted.
-func (pr *Progress) MustSayJoined() bool {
+// MustSayJoined reports whether this device has joined, and its tips do not show that.
+func (pr *Progress) MustSayJoined() bool { return pr.local.Joining == nil && pr.isShortOfAdmission() }
+
+// TipsShowJoining reports whether this device is joining, and its peers see that without a mark. They would answer one
+// with all that a restored device needs.
+func (pr *Progress) TipsShowJoining() bool { return pr.local.Joining != nil && pr.isShortOfAdmission() }
+
+// isShortOfAdmission goes by number as peers do, since no statement may depend on reading a spine, which can have rotted.
+func (pr *Progress) isShortOfAdmission() bool {
 	admission := pr.trust.Self().Admission
-	return pr.local.Joining == nil && admission.Version == format.Version && pr.local.Graph.Top(admission.Author) < admission.Seq
+	return admission.Version == format.Version && pr.local.Graph.Top(admission.Author) < admission.Seq
 }
 
 // LacksOwnAdmission reports whether this device has ended joining without the history that led to its admission.

@@ -48,7 +48,7 @@ func New(
 func (dr *Drafter) Draft() format.Statement {
 	s := format.Statement{
 		Device: dr.local.ID, Counter: dr.rollback.Counter(), Time: dr.local.Wall,
-		Restored: !dr.local.IsSound(), Reach: dr.reach,
+		Restored: !dr.local.IsSound() && !dr.joining.TipsShowJoining(), Reach: dr.reach,
 		Acts: uint32(dr.trust.Count()), Roster: dr.trust.Roster().Digest,
 		Bases: basis.DigestsOf(dr.checkpoints.BasesByNeed()), Uses: basis.DigestsOf(dr.checkpoints.Active()), Holes: dr.checkpoints.Holes().Digest, Reads: format.Protocol,
 		Edition: dr.editions.Serial(),
