@@ -20,8 +20,6 @@ The copy is written in the commit that brings the need, or with the first write 
 
 **Tests.** `TestAVaultWithCrossedPurgesOpensWhicheverChunkRots` and `TestAVaultWithAForkedChainOpensWhicheverChunkRots`, which failed before.
 
-**Limits.** If both copies rot, or the only one had rotted under an earlier release, the vault is refused as damaged. So it is for rot in a revision or in any other table, which the audit at opening finds.
-`recover` refuses that folder too. That is what the documents promise: damage is reported as damage, and `join` in a new folder brings back all that had synced.
-`TestAFolderWithARottedEditIsRefusedUntouchedAndAPeerReplacesIt` shows both. No command reads the edits that had not synced, and a vault's only device needs its backup.
+**Limits.** If both copies rot, or the only one had rotted under an earlier release, the vault is refused as damaged. Rot in a revision or any other table is now [salvaged](one-bad-bit-refuses-the-vault.md).
 
 **Cost.** One more copy of such a block, 43 KB for a full straight one, until the next checkpoint is erased to. Earlier releases ignore the key, and backups leave it out. Reading a block now hashes it; not measured.

@@ -47,7 +47,7 @@ func (rd *Reader) BeginReplay(checkpoints []*checkpoint.Checkpoint, nodes []*his
 	if err != nil {
 		return Result{}, err
 	}
-	bases, batches := from.Bases, append(from.Batches, more...)
+	bases, batches := from.Bases, slices.Concat(from.Batches, more)
 	out.Unreadable = from.Unreadable
 	begin := records.Begin
 	if rd.trust.BeganOld() {

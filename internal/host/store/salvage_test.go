@@ -1,0 +1,94 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"keystead.example/keystead/internal/vault/kv"
+)
+
+func TestAnyOneByteIsMendedByItsChecksum(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	key, value := []byte("key"), make([]byte, 60)
+	_, _ = random.Read(value)
+	good := slices.Concat(key, withChecksum(key, value))
+	if checksumOfKey(good[len(key):]) != checksum(key, nil) || mendings(good) != nil {
+		t.Fatal("an intact entry is misread")
+	}
+	for at := range good {
+		for wrong := range byte(255) {
+			bad := bytes.Clone(good)
+			if bad[at] ^= wrong + 1; !slices.EqualFunc(mendings(bad), [][]byte{good}, bytes.Equal) {
+				t.Fatalf("byte %d, wrong by %x, is not mended", at, wrong+1)
+			}
+		}
+	}
+}
+
+func TestAChunkIsMendedOnlyIfItsNameProvesIt(t *testing.T) {
+	chunk := []byte(large)
+	name := sha256.Sum256(chunk)
+	for key, mended := range map[string]bool{string(name[:]): true, "another name": false} {
+		stored := withChecksum([]byte(key), chunk)
+		stored[100] ^= 4
+		if got, err := checkedIn(kv.Chunks, []byte(key), stored); bytes.Equal(got, chunk) != mended || errors.Is(err, kv.ErrDamaged) == mended {
+			t.Errorf("%d bytes, and the error %v", len(got), err)
+		}
+	}
+}
+
+func bodiesOnly(key, _ []byte) (kv.Table, bool) { return kv.Bodies, len(key) == 1 }
+
+// A peer chooses the bytes of its edits.
+func TestAValueCannotImitateAnEntry(t *testing.T) {
+	s, key := fresh(t), []byte{1}
+	stored := withChecksum(key, []byte("forged"))
+	var forged []byte
+	for _, word := range []int{0, elementSize, len(key), len(stored)} {
+		forged = native.AppendUint32(forged, uint32(word))
+	}
+	value := put(string(slices.Concat(forged, key, stored)))
+	ok(t, errors.Join(s.Commit(value), s.Settle(), s.Close()))
+	left, err := s.folder.Salvage(bodiesOnly)
+	ok(t, err)
+	defer left.Close()
+	if (model{}).with(value).check(t, left.Store); !left.Whole {
+		t.Error("an intact store is not whole")
+	}
+}
+
+func FuzzSalvage(f *testing.F) {
+	s, inTail := fresh(f), []kv.Write{{Table: kv.Bodies, Key: []byte{1}, Value: []byte("in the tail")}}
+	want := model{}.with(put(large[:apartSize])).with(inTail)
+	ok(f, errors.Join(s.Commit(put(large[:apartSize])), s.Tidy(), s.Commit(inTail), s.Close()))
+	good := map[string][]byte{}
+	for _, name := range []string{fileName, tailName} {
+		data, err := os.ReadFile(s.folder.path(name))
+		ok(f, err)
+		good[name] = data[:min(len(data), 64<<10)]
+	}
+	f.Add(false, uint16(4*4096+20), []byte{1})
+	f.Add(true, uint16(7), []byte{1})
+	f.Fuzz(func(t *testing.T, hitsTail bool, at uint16, patch []byte) {
+		dir := t.TempDir()
+		for name, data := range good {
+			if data = bytes.Clone(data); hitsTail == (name == tailName) {
+				copy(data[int(at)%len(data):], patch)
+			}
+			ok(t, os.WriteFile(filepath.Join(dir, name), data, 0o600))
+		}
+		folder, err := Lock(dir, false)
+		ok(t, err)
+		left, err := folder.Salvage(bodiesOnly)
+		if ok(t, err); left.Whole && len(patch) <= 1 { // Wider damage can be mended wrongly, which only signatures show.
+			want.check(t, left.Store)
+		}
+		ok(t, errors.Join(left.Close(), folder.Unlock()))
+	})
+}

@@ -1,0 +1,34 @@
+# One bad bit refused the whole vault
+
+State: fixed
+
+**Found by** a model tester, in 23 of 25 flips.
+
+**How it showed.** Every command said that the store was damaged, `recover` and `join` too. Local-only edits were lost, and so was the vault of a sole device.
+
+**Cause.** The audit at opening had two outcomes, whole or refused.
+
+**Fix.** [Salvage](../salvage.md), whenever a folder is opened for writing.
+
+**The same mistake elsewhere.**
+
+- A bad bit in the tail's last record passed for an unconfirmed write. The [sign](a-copy-of-a-running-folder-lacks-saves.md) now shows that it was confirmed.
+- One in a snapshot or attachment that no peer had cost all of that.
+- One damaged attachment failed an export that was told to skip missing ones.
+- `recover` needed the device's own keys, which it replaces.
+
+**Tests.** `TestOneWrongByteCostsNothing`, `TestALostSectorCostsWhatWasInItAndNeverInSilence` and the others in `test/salvage_test.go`, which failed before; `FuzzSalvage`.
+
+**Changed tests.** The first of those replaces `TestAFlippedBitLeavesTheWholeVaultOrIsReported`, and no longer allows a refusal. `TestAFolderWithARottedEditIsRefusedUntouchedAndAPeerReplacesIt` asked for the bug.
+The tests of rotted chunks now spoil more than one byte.
+
+**Left.** Damage of more than a byte costs the entries that it touches, and some exist only once on a device. A peer has them all. On a sole device:
+
+- A lost key grant or part of a snapshot leaves the records that need it unreadable. Without the genesis, the store is refused.
+- After a lost admission the records can be read and exported, but a newcomer cannot check the history.
+- After a lost removal that device shows as paired. The alarm says to look.
+
+A folder that cannot be written or has no room for a second store is still refused, with the advice to open a copy. So is a `Reader`, until the app has opened the folder.
+As on any restored disk, a save before the device has caught up may take the number of a lost revision, which raises `equivocation` and keeps both.
+
+**Cost.** Nothing for a sound store but one more key read at opening. The kept files take as much room as the store.
