@@ -58,10 +58,18 @@ func (s *State) outdate(r *Merged) {
 			}
 		}
 	}
+	// A purge of the history erases those signs. But its author had settled every held value that it lists.
+	settled := map[codec.ChangeID]bool{}
+	for _, list := range s.WholeFamily(r).Heads(nil).Of(codec.KeyErased) {
+		for m := range list.Mentions() {
+			settled[m.ID] = true
+		}
+	}
 	for _, c := range copies {
 		original, _ := c.repeats()
+		_, accepts := c.Accepts()
 		for w := range c.Writes() {
-			c.outdated = c.Applied() && replaced[Slot{original, w.Key}]
+			c.outdated = c.Applied() && (replaced[Slot{original, w.Key}] || accepts && settled[original] && !settled[c.id] && w.Notable())
 		}
 	}
 }

@@ -170,9 +170,28 @@ func TestTwoAcceptancesOfOneWriteAreOne(t *testing.T) {
 		d.WantCounts(2, 0, 0)
 	})
 
+	laptop.PurgeHistory("site")
+	eachMerge(t, laptop, desk, func(d *recordstest.Device) {
+		d.Want("site", "username", "me", "password", "changed")
+		d.WantCounts(2, 0, 0)
+	})
+
 	laptop, desk = acceptedTwice(t)
 	laptop.Remove("site")
 	eachMerge(t, laptop, desk, func(d *recordstest.Device) { recordstest.Equal(t, "paths", d.Paths(false), []string{"other"}) })
+}
+
+func TestAnAcceptedPurgeEndsAnOutdatedAcceptance(t *testing.T) {
+	laptop, desk := acceptedTwice(t)
+	laptop.Set("site", "password", "changed")
+	tablet := recordstest.NewDevice(t, 4)
+	tablet.Receive(laptop.Batches...)
+	tablet.Purge("site")
+	purge := tablet.Newest()
+	purge.Held = true
+	desk.Receive(append(laptop.Batches, purge)...)
+	desk.AcceptAllHeld()
+	recordstest.Equal(t, "keeps it", desk.Keeps("exposed"), false)
 }
 
 func TestAnAcceptedEditKeepsItsDatesAndVersions(t *testing.T) {

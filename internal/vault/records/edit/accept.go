@@ -65,13 +65,13 @@ func newAccepting(e *Editor, r *records.Merged) *accepting {
 	a.steps = map[string]int{}
 	whole := e.State.WholeFamily(r)
 	a.heads = whole.Heads(nil)
-	a.held = slices.DeleteFunc(whole.Live(), (*records.Change).Applied)
-	slices.SortFunc(a.held, func(x, y *records.Change) int { return records.NewestFirst(y, x) })
-	for _, w := range a.heads {
-		if id, ok := w.Of.Accepts(); ok {
-			a.earlier[id] = append(a.earlier[id], w)
+	for _, c := range whole.Live() { // outdated ones too
+		if id, ok := c.Accepts(); ok && c.Applied() {
+			a.earlier[id] = c.AppendLive(a.earlier[id])
 		}
 	}
+	a.held = slices.DeleteFunc(whole.Live(), (*records.Change).Applied)
+	slices.SortFunc(a.held, func(x, y *records.Change) int { return records.NewestFirst(y, x) })
 	return a
 }
 

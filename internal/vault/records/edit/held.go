@@ -61,11 +61,13 @@ type spill struct {
 	s     *records.State
 	r     *records.Merged
 	known map[records.Slot]bool
+	// orHeld has it count the other record's held values too.
+	orHeld bool
 }
 
 // SpillFrom returns the test for a record's held writes.
 func SpillFrom(s *records.State, r *records.Merged) spill {
-	return spill{s, r, map[records.Slot]bool{}}
+	return spill{s: s, r: r, known: map[records.Slot]bool{}}
 }
 
 // Spills reports whether a purge must leave a held change alive, since a value of another record would die with it.
@@ -81,9 +83,10 @@ func (sp spill) of(w records.Write) bool {
 	sp.known[w.Slot()] = false // A forged snapshot could have a loop.
 	for p := range sp.s.ParentsOf(w.Of) {
 		struck := wouldReplace(w.Of, w.Key, p)
-		if p.Applied() {
+		if p.Applied() || sp.orHeld {
 			spills = spills || len(struck) > 0 && sp.s.Shown(p.Header().Record) != sp.r
-		} else {
+		}
+		if !p.Applied() {
 			spills = spills || slices.ContainsFunc(struck, sp.of)
 		}
 	}

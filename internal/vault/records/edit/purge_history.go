@@ -86,11 +86,15 @@ func (e erasing) spareDates() {
 }
 
 // leftovers returns, by key, the live writes that have an old value or name: removals, reserves of anything but a
-// present value, and held writes, all of which have been discarded.
+// present value, and held writes, all of which have been discarded. It spares one that would take a value of another record with it.
 func (e erasing) leftovers() map[string]records.Heads {
-	byKey := map[string]records.Heads{}
+	byKey, spill := map[string]records.Heads{}, SpillFrom(e.State, e.r)
+	spill.orHeld = true
 	for _, c := range ToPurge(e.r) {
 		for _, w := range c.AppendLive(nil) {
+			if !c.Applied() && spill.of(w) {
+				continue
+			}
 			plain := w.Plain()
 			isSet := e.heads.Has(plain.Key)
 			present := isSet && c.Applied() && (!w.IsReserve() || !w.IsPastReserve() && plain.Valid() && e.heads.Of(plain.Key)[0].Same(plain.Cell))

@@ -65,3 +65,21 @@ func TestAcceptedPurgeErasesWhatWasAcceptedBeforeIt(t *testing.T) {
 		recordstest.Equal(t, "it is remembered", recordstest.Remembers(a.State, "secret"), false)
 	}
 }
+
+func TestThePurgeOfAHistorySparesATwinThatADiscardedValueWouldReplace(t *testing.T) {
+	recordstest.EachOrder(t, func(a, b *recordstest.Device) {
+		a.Set("bank", "password", "ours")
+		b.Set("bank", "password", "theirs")
+		thief := recordstest.NewDevice(t, 99)
+		thief.Receive(slices.Concat(a.Batches, b.Batches)...)
+		thief.Set("bank", "password", "over both")
+		b.Move("bank", "other")
+		a.Receive(slices.Concat(b.Batches, thief.Batches)...)
+		a.Hold(thief, 0)
+		a.Discard(a.Held()...)
+		a.PurgeHistory("bank")
+		a.PurgeHistory("other")
+		a.Want("bank", "password", "ours")
+		a.Want("other", "password", "theirs")
+	})
+}
