@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/device/wording"
 )
 
 func (a *app) statusCmd() *cobra.Command {
@@ -146,6 +147,7 @@ func (a *app) printWaiting(s keystead.Status) {
 	}
 	if s.MissingChunks > 0 {
 		a.line("to come:    %s of attachments", prose.Count(s.MissingChunks, "piece"))
+		a.line("            (%s)", wording.NextIfAttachments)
 	}
 	if s.NoRoom {
 		a.line("no room:    attachments wait until there is more free disk space%s; passwords go on syncing",

@@ -86,7 +86,7 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 		w.Missing, w.What = "edits that only a later release can read", "this device cannot read "+edits+" until Keystead is upgraded on it"
 		w.Next = "upgrade Keystead here; if their writer is not in your hands, `keystead devices remove` it"
 	case status.Attachments:
-		w.Missing, w.Next = "parts of attachments", sync+"; if no device has the file, `keystead purge --history` its record after removing it"
+		w.Missing, w.Next = "parts of attachments", NextIfAttachments
 	case status.Unmet:
 		w.Missing, w.Next = "any changes made by a device that it has yet to meet, which must sync again first", "run `keystead sync` there and then here"
 	default: // from a later release's backup
@@ -98,6 +98,9 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 
 // NextIfHeld ends the doubt that a held value casts.
 const NextIfHeld = "see `keystead held`, then `keystead held accept` or `keystead held discard`"
+
+// NextIfAttachments ends the wait for their parts.
+const NextIfAttachments = "sync while a device that has them is online; if none is left, `keystead export` names the file, and `keystead attachment rm` gives it up"
 
 // NextIfMoved ends that of a move.
 const NextIfMoved = "to follow, run `keystead invite` on a device that has moved and `keystead join` here; " +
