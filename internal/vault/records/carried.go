@@ -58,18 +58,28 @@ func (s *State) outdate(r *Merged) {
 			}
 		}
 	}
-	// A purge of the history erases those signs. But its author had settled every held value that it lists.
-	settled := map[codec.ChangeID]bool{}
+	// A purge of the history erases those signs. But its author had settled every held value that it erases.
+	listed := map[codec.ChangeID]uint64{}
 	for _, list := range s.WholeFamily(r).Heads(nil).Of(codec.KeyErased) {
 		for m := range list.Mentions() {
-			settled[m.ID] = true
+			listed[m.ID] |= m.Writes
 		}
+	}
+	settled := func(w Write) bool {
+		id, accepts := w.Of.Accepts()
+		if _, seen := listed[w.Of.id]; seen || !accepts || !w.Notable() || listed[id] == 0 {
+			return false
+		}
+		held, kept := Write{}, false
+		if c := s.changes[id]; c != nil {
+			held, kept = c.Find(w.Key)
+		}
+		return !kept || held.Erased()
 	}
 	for _, c := range copies {
 		original, _ := c.repeats()
-		_, accepts := c.Accepts()
 		for w := range c.Writes() {
-			c.outdated = c.Applied() && (replaced[Slot{original, w.Key}] || accepts && settled[original] && !settled[c.id] && w.Notable())
+			c.outdated = c.Applied() && (replaced[Slot{original, w.Key}] || settled(w))
 		}
 	}
 }

@@ -68,6 +68,9 @@ func TestThePurgeOfAHistoryVouchesForNoValue(t *testing.T) {
 	recordstest.Equal(t, "the log", []any{last.Origin.Author, last.Action, last.Purged}, []any{thief.ID, "edit", true})
 	a.Hold(thief, 0)
 	recordstest.Equal(t, "held", recordstest.Texts(a.Held()), []string{"the thief's"})
+	a.Set("site", "password", "newer")
+	a.AcceptAllHeld()
+	a.WantCounts(1, 1, 0)
 }
 
 func TestAHeldPurgeOfAHistoryNeedsItsOwnAcceptance(t *testing.T) {
