@@ -21,8 +21,8 @@ const (
 	// stableAfter is how long a connection must last to reset the back-off, so
 	// that a server gains nothing by welcoming a device and hanging up.
 	stableAfter = 10 * time.Second
-	// maxRetryAfter bounds the wait that a server can ask for.
-	maxRetryAfter = 2 * time.Minute
+	// maxRetryAfter bounds the wait that a server can ask for. Its operator may lift the limit at any moment.
+	maxRetryAfter = MaxBackoff - TurnGap
 	// Both time-outs end just after one of the kernel's SYNs (1, 3, 7 and 15 s).
 	shortDial = 8 * time.Second
 	longDial  = 16 * time.Second

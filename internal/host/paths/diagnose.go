@@ -64,6 +64,8 @@ func (m *Manager) troubles() map[wire.Path]trouble {
 	for path, l := range m.lines {
 		if l.trouble.err != nil {
 			all[serverOf(path)] = l.trouble
+		} else if l.transfer.stalled() {
+			all[serverOf(path)] = trouble{errStalled, l.transfer.stalledAt}
 		}
 	}
 	return all
@@ -211,6 +213,8 @@ func hint(err error) string {
 	}
 	name, dns := errors.AsType[*net.DNSError](err)
 	switch {
+	case errors.Is(err, errStalled):
+		return "this network may cut off connections after a few kilobytes, or the server is overloaded: try another network, a proxy or a bundle"
 	case errors.Is(err, errNotMailbox):
 		return "move it to the relays of the server list, and run `keystead servers set`"
 	case errors.Is(err, wire.ErrWrongKey):

@@ -22,6 +22,7 @@ type line struct {
 	up         bool
 	err        error // why it is down
 	trouble    trouble
+	transfer   transfer
 	endsOutage bool // it is the first of its role to come up since they failed
 
 	events     []event
@@ -55,12 +56,13 @@ func (m *Manager) Keep(wants []courier.Want) {
 		l.Want, l.wanted, m.lines[w.Path] = *w, true, l
 		m.lend(l)
 	}
+	m.wants = wants
 	m.courier.Want(wants)
 	m.step(nil)
 	for _, l := range m.lines {
 		if !l.wanted {
 			l.closeSocket()
-			l.up, l.err, l.trouble = false, nil, trouble{}
+			l.up, l.err, l.trouble, l.transfer = false, nil, trouble{}, transfer{}
 			m.forgetIfDone(l)
 		}
 	}
@@ -80,6 +82,7 @@ func (m *Manager) step(own *line) {
 	actions, wake := m.courier.Flush()
 	for _, a := range actions {
 		l := m.lines[a.Path]
+		l.transfer.note(a)
 		if a.Verb < courier.Opening {
 			m.act(l, a)
 			continue
@@ -95,6 +98,7 @@ func (m *Manager) step(own *line) {
 			})
 		}
 	}
+	m.lendMailbox(m.relaysLent == 0)
 	m.timer.Reset(wake)
 	m.saveTicketsSoon()
 	m.changed.Broadcast()
@@ -157,7 +161,9 @@ func (m *Manager) deliver(l *line) {
 		a := l.events[0]
 		l.events = slices.Delete(l.events, 0, 1)
 		m.mu.Unlock()
-		if a.Verb != courier.Opening {
+		if signal := m.signalIn(a.Message); signal != nil {
+			m.direct.Signal(m.viaMailbox, signal)
+		} else if a.Verb != courier.Opening {
 			m.handle(Event{
 				Path: a.Path, Message: a.Message, Leased: a.Leased, Deafened: a.Verb == courier.Deafened, Refused: a.refused,
 				Up: a.Verb == courier.Up, Down: a.Verb == courier.Down, Moved: a.Verb == courier.Moved, Missed: a.Verb == courier.Missed,
@@ -194,23 +200,6 @@ func (r *route) report(tell func(*courier.Courier, *line)) {
 	}
 	for l.delivering {
 		m.changed.Wait()
-	}
-}
-
-// lend gives hole punching a relay's connection while peers listen there. Its offers would make those with a lease dial. It needs m.mu.
-func (m *Manager) lend(l *line) {
-	var relay *direct.Relay
-	if r := m.routes[l.Path]; r != nil && r.session != nil && l.Path.Role == wire.Relay && l.Use != courier.Watch {
-		relay = r.relay
-	}
-	if relay == l.lent {
-		return
-	}
-	if l.lent != nil {
-		m.direct.RemoveRelay(l.lent)
-	}
-	if l.lent = relay; relay != nil {
-		m.direct.AddRelay(relay)
 	}
 }
 

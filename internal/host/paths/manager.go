@@ -100,6 +100,8 @@ type Manager struct {
 	budget             Budget
 	syncEnded, syncDue time.Time // when the latest sync ended, and had to
 
+	lending
+
 	passes  *courier.Passes
 	tickets TicketStore
 	saving  bool
@@ -119,6 +121,7 @@ func New(config Config) *Manager {
 		leaving: map[wire.Path]*route{},
 	}
 	m.ctx, m.stop = context.WithCancel(context.Background())
+	m.viaMailbox = &direct.Relay{Send: m.signalByMailbox}
 	m.direct = direct.New(direct.Config{
 		ListenPacket: config.ListenPacket, Logger: m.log, Self: config.Self, Listen: config.Listen, Peers: config.Peers,
 		NoDiscovery: config.NoDiscovery, NoPunching: config.NoPunching,

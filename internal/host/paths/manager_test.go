@@ -95,12 +95,12 @@ func TestRewantedPathKeepsOrder(t *testing.T) {
 func TestRetryAfterOutlastsANetworkChange(t *testing.T) {
 	inWorld(t, 1, func(t *testing.T, w *world) {
 		s := w.servers[0]
-		_ = s.push(&wire.Refusal{Code: wire.RefusedDraining, RetryAfter: 30 * time.Second})
+		_ = s.push(&wire.Refusal{Code: wire.RefusedDraining, RetryAfter: 20 * time.Second})
 		s.stop()
 		s.down.Store(false)
 		time.Sleep(time.Second)
 		w.NetworkChanged()
-		time.Sleep(28 * time.Second)
+		time.Sleep(18 * time.Second)
 		if got := w.story(s.path); got != "UmD" {
 			t.Error(got)
 		}

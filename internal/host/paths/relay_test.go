@@ -136,3 +136,18 @@ func BenchmarkIdleConnection(b *testing.B) {
 	}
 	b.ReportMetric((inUse()-before)/float64(n), "B/conn")
 }
+
+func TestAProxysAcknowledgementIsNotTheServers(t *testing.T) {
+	relay, _ := startRelay(t)
+	conn, err := transport.Dialer{Proxy: http.ProxyURL(startProxy(t))}.Connect(t.Context(), relay, wire.Name{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	s := newSession(conn, nil)
+	defer s.fail(net.ErrClosed)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.onlyCalls = true; s.callArrived() {
+		t.Error("a call counts as a test of the tunnel")
+	}
+}

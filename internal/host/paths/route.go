@@ -86,7 +86,7 @@ func (r *route) run(ctx context.Context) {
 		}
 		// A dial that timed out has done its waiting, so the delay counts from its start.
 		asked := RetryAfter(err)
-		if cutShort := r.wait(ctx, asked, since.Add(delay)); !cutShort {
+		if cutShort := r.wait(ctx, asked, since.Add(min(delay, MaxBackoff-asked))); !cutShort {
 			r.wait(ctx, 0, r.turn(since.Add(asked)))
 		}
 	}
@@ -107,9 +107,8 @@ func (r *route) serve(ctx context.Context, s *session) error {
 		c.Welcomed(r.path, s.conn.Welcome, ticket, s.conn.Addr())
 	})
 	return s.receive(ctx, func(message wire.Message) {
-		// The device logs a forged signal like any other forgery.
-		if packet, ok := message.(*wire.Packet); ok && direct.IsSignal(packet) && !m.direct.Forged(packet) {
-			m.direct.Signal(relay, packet)
+		if signal := m.signalIn(message); signal != nil && r.path.Role == wire.Relay {
+			m.direct.Signal(relay, signal)
 		} else {
 			r.report(func(c *courier.Courier, _ *line) { c.Read(r.path, message) })
 		}

@@ -224,10 +224,10 @@ func (s *session) moving() bool {
 }
 
 // callArrived reports whether all that is unanswered is a call for an absent peer, which
-// has reached the server's machine. It needs s.mu.
+// has reached the server's machine. A proxy's acknowledgement does not show that. It needs s.mu.
 func (s *session) callArrived() bool {
 	p := s.conn.Progress()
-	return s.onlyCalls && p.Acked > 0 && !p.Pending
+	return s.onlyCalls && !s.conn.Proxied && p.Acked > 0 && !p.Pending
 }
 
 // probe sends a Ping, unless one is outstanding.

@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/courier"
 )
 
 var errNotMailbox = errors.New("this server is a relay, but the server list has it as a mailbox")
@@ -70,7 +71,7 @@ func (t *trouble) awaitsDeposit() bool {
 		return refused.Code == wire.RefusedFull || refused.Code == wire.RefusedStorage
 	}
 	_, bulk := errors.AsType[*bulkRefused](t.err)
-	return bulk
+	return bulk || errors.Is(t.err, errStalled)
 }
 
 // explain returns what is wrong with a path, given why it is down, or nil if it is up.
@@ -89,3 +90,25 @@ func (t *trouble) explain(down error) error {
 func wrongRole(listed wire.Role, welcome *wire.Welcome) bool {
 	return listed == wire.Mailbox && welcome.Quota == 0
 }
+
+var errStalled = errors.New("it answers, but a transfer has just stood still or broken off")
+
+// transfer outlasts the connection, for a network that lets each carry only a few kilobytes passes every handshake.
+type transfer struct {
+	awaited   bool      // a piece has been asked of the mailbox or sent to it, since it last answered for one
+	stalledAt time.Time // when the path last went down meanwhile
+}
+
+func (t *transfer) note(a courier.Action) {
+	switch a.Message.(type) {
+	case *wire.FetchRange, *wire.Upload:
+		t.awaited = true
+	case *wire.Range, *wire.Uploaded, *wire.Refusal:
+		t.awaited = false
+	}
+	if a.Verb == courier.Down && t.awaited {
+		*t = transfer{stalledAt: time.Now()}
+	}
+}
+
+func (t *transfer) stalled() bool { return time.Since(t.stalledAt) <= MaxBackoff }

@@ -32,7 +32,7 @@ const (
 // connection is what a line knows of the one that the driver keeps for it.
 type connection struct {
 	conn     stage
-	byConn   bool // no request goes by datagram until a connection has been made, and has fallen idle
+	byConn   bool // no request goes by datagram until a connection has fallen idle, or none can be made
 	summoned bool // one is worth a dial, but the line stays up without
 	lingers  uint8
 	owed     int // answers
@@ -40,6 +40,7 @@ type connection struct {
 	// When it last carried what a datagram could not, and when the last was given up.
 	usedAt, hungUpAt time.Duration
 	summonAt         time.Duration // before which a dial is made only if the line depends on it
+	retestAt         time.Duration // before which no failed dial is followed by a datagram
 	// overtaken is the flight whose place it has taken, until its Welcome.
 	overtaken *flight
 }
@@ -203,7 +204,7 @@ func (c *Courier) Welcomed(path wire.Path, welcome *wire.Welcome, ticket *datagr
 		c.passes.Changed = c.passes.Changed || p.Addr != addr
 		p.Addr, p.Trip = addr, min(max(l.trip, 1), longestTrip)
 	}
-	l.conn, l.silence, l.overtaken = welcomed, silence{}, nil
+	l.conn, l.silence, l.overtaken, l.retestAt = welcomed, silence{}, nil, 0
 	if !l.up {
 		c.welcome(l, welcome)
 	} else if l.quota != welcome.Quota || l.nearCap != welcome.NearCap {
@@ -278,7 +279,9 @@ func (c *Courier) Closed(path wire.Path) {
 		if l.byConn = true; was == dialling && l.Use == Hold && l.Path.Role == wire.Relay {
 			c.noteDead(l) // A spare one is only watched from now on, and need not be dialled again for that.
 		}
-		c.down(l)
+		if c.down(l); was == dialling {
+			c.testInstead(l)
+		}
 	case c.givenUp(l):
 		// Neither way works, so the server or the whole network is down. Datagrams are the cheaper way to wait for it.
 		c.noteDead(l)
@@ -324,6 +327,14 @@ func (c *Courier) testIfIdle(l *line) {
 	}
 }
 
+// testInstead follows a failed dial. A mailbox that answers datagrams can still be read, whatever needed the connection.
+func (c *Courier) testInstead(l *line) {
+	if l.Path.Role == wire.Mailbox && l.flight == nil && c.valid(l.pass) && c.now >= l.retestAt {
+		l.retestAt = c.now + redialGap
+		c.test(l)
+	}
+}
+
 func (c *Courier) isIdle(l *line) bool {
 	return l.Use == Watch && l.pass != nil && l.conn == welcomed && l.up && l.owed == 0 && c.due(l.usedAt+doubled(linger, l.lingers, longestLinger))
 }
@@ -347,6 +358,10 @@ func (c *Courier) passTest(l *line) {
 		if o.flight == nil && c.valid(o.pass) && o.pass.Doubt != 0 && o.Use == Watch && c.worthTesting(o) {
 			c.test(o)
 		}
+	}
+	if l.conn == dialling && l.retestAt != 0 {
+		// The dial has done part of the waiting.
+		l.byConn, l.retestAt, l.tryAt = false, 0, min(l.tryAt, l.upAt+longestBackoff)
 	}
 	if !c.isIdle(l) {
 		l.flight = nil
