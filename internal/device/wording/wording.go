@@ -68,7 +68,7 @@ func wording(f findings.Finding, first, second string) (what, safe, next string)
 			"if you restored it, run `keystead renew` there; if you copied it, `keystead renew --keep-old` on the copy; if neither, `" + remove(0) + "`"
 	case findings.ServerFault:
 		return "The mailbox at " + strconv.Quote(f.Server) + " showed your devices different histories, and signed both.",
-			"It could only delay edits, never read or change them. All your devices are leaving it.",
+			"It could only delay edits, never read or change them. All your devices are leaving it, if the list has another.",
 			"`keystead forks export " + f.ID + "` gives the proof for whoever publishes your server list"
 	case findings.ServerReset:
 		what = "The mailbox at " + strconv.Quote(f.Server) + " restarted with less than it had signed for, as after a restore or a disk fault."
@@ -137,6 +137,10 @@ func wording(f findings.Finding, first, second string) (what, safe, next string)
 			return first + " says that it had some edits of " + second + " before that was removed, so they apply.",
 				"Only a paired device can say this, and what they replaced is in each record's history.",
 				"if " + first + " is not in your hands: `" + remove(0) + "`, then check `keystead log --device " + f.Devices[1].String()[:naming.ShortID] + "`"
+		}
+		if f.Detail == "servers-undone" {
+			return "The server list that " + first + " had set no longer counts, since it was removed by a device that had not heard of that list. An earlier list is in force again.",
+				"Devices that are still on the later list are told there.", "if that list was yours, `keystead servers set FILE` again"
 		}
 		what = first + map[string]string{
 			"admit": " paired ", "approve": " approved ", "remove": " removed ", "hand-over": " was paired again, and brought ",

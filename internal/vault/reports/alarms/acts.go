@@ -86,6 +86,7 @@ func (al *Raiser) StandingChanged(before *membership.Roster) {
 	}
 	al.announceRepeats(before)
 	al.rollsChanged(before)
+	al.places.AnnounceUndone(before)
 	switch was, is := before.Get(al.local.ID), al.trust.Self(); {
 	case was == nil || was.Standing() == is.Standing():
 	case is.Paired():

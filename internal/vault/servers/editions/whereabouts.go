@@ -16,7 +16,7 @@ const RecentLists = 3
 
 // StatedList returns the act that is in force for a peer, as far as is known, or nil.
 func (el *Lists) StatedList(p *peers.Peer) *format.Revision {
-	heads := el.trust.Roster().Heads(format.Servers, func(a *format.Revision) bool { return el.trust.Roster().Counts(a) && el.peers.Confirmed(p, a) })
+	heads := el.trust.Roster().Heads(format.Servers, func(a *format.Revision) bool { return el.peers.Confirmed(p, a) && el.countsFor(p, a) })
 	if len(heads) == 0 { // It has said nothing yet, and was given a list with its welcome.
 		admitted := el.trust.Get(p.Admission.Hash)
 		heads = el.trust.Roster().Heads(format.Servers, func(a *format.Revision) bool {
@@ -27,6 +27,13 @@ func (el *Lists) StatedList(p *peers.Peer) *format.Revision {
 		return nil
 	}
 	return heads[0]
+}
+
+// countsFor reports whether a peer takes an act to count. It keeps to one that a removal has voided, until it hears of that.
+func (el *Lists) countsFor(p *peers.Peer, a *format.Revision) bool {
+	roster := el.trust.Roster()
+	unheard := func(act *format.Revision) bool { return !el.peers.Confirmed(p, act) }
+	return roster.Counts(a) || slices.ContainsFunc(slices.Concat(roster.Against(roster.Get(a.Author)), roster.Rolls()), unheard)
 }
 
 // MayBeOn reports whether a peer that follows some editions may be on one of them.

@@ -44,8 +44,11 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 	stated, leftOut := pl.statedLists(), map[*format.Revision]bool{}
 	acts = acts[slices.Index(acts, inForce[0])+1:]
 	turn := pl.visitTurn(len(acts))
-	for i, act := range acts {
-		visited := i < editions.RecentLists || (i-editions.RecentLists)/olderPerVisit == turn
+	voided := slices.DeleteFunc(pl.trust.Roster().Of(format.Servers), pl.trust.Roster().Counts)
+	for i, act := range slices.Concat(acts, voided) {
+		// A list that a removal has voided may be a thief's, so it is used only to fetch back a peer that has stated it.
+		void := i >= len(acts)
+		visited := !void && (i < editions.RecentLists || (i-editions.RecentLists)/olderPerVisit == turn)
 		if !visited && !pl.peers.Any(func(p *peers.Peer) bool { return stated(p) == act }) {
 			leftOut[act] = true
 			continue
@@ -53,6 +56,9 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 		if pinned, err := serverlist.ParseWritten(act.Raw.Body); err == nil {
 			e := pl.editions.For(act.Hash, pinned, current.Former)
 			add(e, len(e.Kept), act, func(p *peers.Peer) bool {
+				if void {
+					return stated(p) == act
+				}
 				return !pl.peers.Confirmed(p, inForce[0]) && (stated(p) == act || !pl.peers.Confirmed(p, act) && i < editions.RecentLists)
 			})
 			last := &earlier[len(earlier)-1]

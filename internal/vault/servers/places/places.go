@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/reports/findings"
@@ -87,6 +88,15 @@ func (pl *Places) AnnounceServers(rev *format.Revision) {
 		}
 	}
 	pl.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{rev.Author}, Detail: detail})
+}
+
+// AnnounceUndone tells the owner if a new roster has voided the list that was in force, and so brought back another.
+func (pl *Places) AnnounceUndone(before *membership.Roster) {
+	was := before.Heads(format.Servers, before.Counts)
+	if len(was) == 0 || pl.local.Joining != nil || pl.trust.Roster().Get(was[0].Author) == nil || pl.trust.Roster().Counts(was[0]) {
+		return
+	}
+	pl.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{was[0].Author}, Detail: "servers-undone"})
 }
 
 // ReportFault raises the finding for evidence. The address comes from the server
