@@ -1,6 +1,7 @@
 package rounds
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -44,11 +45,13 @@ func localOnly(left *tally.Count) error {
 	return fmt.Errorf("%w, and reached too few mailboxes (%d of the %d needed)", errs.ErrLocalOnly, left.Got, left.Needed)
 }
 
+const allConvicted = "every mailbox of the list has been caught lying (set a list with another)"
+
 // unreached names the peers that were not heard, and says why the mailboxes do not speak for them.
 func unreached(v tally.Verdict) error {
 	var reasons []string
 	names := map[string][]string{}
-	for _, u := range v.Missing {
+	for _, u := range slices.SortedFunc(slices.Values(v.Missing), func(a, b tally.Unheard) int { return cmp.Compare(a.Name, b.Name) }) {
 		why := whyUnheard(u)
 		if names[why] == nil {
 			reasons = append(reasons, why)
@@ -59,7 +62,7 @@ func unreached(v tally.Verdict) error {
 	if v.Silence {
 		clauses = slices.Insert(clauses, 0, errs.ErrUnreached.Error())
 	}
-	return unreachedError(strings.Join(clauses, "; "))
+	return unreachedError(cmp.Or(strings.Join(clauses, "; "), allConvicted)) // With no peer, nothing else is left.
 }
 
 func whyUnheard(u tally.Unheard) string {
@@ -68,6 +71,9 @@ func whyUnheard(u tally.Unheard) string {
 		return ", and no mailbox is in use (sync while both are online)"
 	} else if u.Short == nil {
 		return " in any mailbox that answered" + syncThere
+	}
+	if u.Short.Place[0].Convicted { // Such a one is in a place only if all are.
+		return ": " + allConvicted
 	}
 	var unread, lost, faults []string
 	for _, m := range u.Short.Place {

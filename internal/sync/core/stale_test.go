@@ -66,3 +66,32 @@ func TestAReceiptThatOvertakesAnAnswerConvictsNobody(t *testing.T) {
 		t.Fatalf("after %d answers: %v", overtaken, d[0].Replica.Findings.Newest())
 	}
 }
+
+func TestAConvictedMailboxSpeaksForNobody(t *testing.T) {
+	r, d := newRig(t, 1)
+	box := newPostbox(d[0])
+	box.open()
+	reached := func() bool {
+		r.elapsed += time.Second
+		sync := d[0].Scheduler.Inquire()
+		defer sync.End()
+		for range 5 {
+			box.serve()
+		}
+		return sync.Verdict().Reached()
+	}
+	if !reached() {
+		t.Fatal("an honest mailbox did not do")
+	}
+	for _, liar := range r.list.Mailboxes {
+		var receipts [2]format.Receipt
+		for i := range receipts {
+			receipts[i].Receipt = wire.Receipt{Incarnation: wire.Incarnation{1}, Marks: []wire.Mark{{Slot: wire.SlotID{byte(i)}, Counter: 1}}}
+			receipts[i].Sign(r.servers[liar.Key])
+		}
+		d[0].Replica.Convict(liar, receipts[0], receipts[1])
+	}
+	if reached() {
+		t.Error("a sync succeeded on the word of a convicted mailbox")
+	}
+}

@@ -31,7 +31,9 @@ func (s *Scheduler) Inquire() *Inquiry {
 
 // End must be called once.
 func (q *Inquiry) End() {
-	q.s.round.inquiries--
+	if q.s.round.inquiries--; q.s.replica.Self().Paired() {
+		q.s.round.reportOverdue(true) // or servers that hang for longer than a sync lasts would put off the warning for ever
+	}
 	q.s.round.lastVerdict = q.Verdict()
 }
 
@@ -62,7 +64,7 @@ func (q *Inquiry) Verdict() tally.Verdict {
 func (q *Inquiry) peer(p *peer.Peer) tally.Peer {
 	s := q.s
 	return tally.Peer{
-		Name: p.Known.Name, Answered: q.answered(p), Stale: s.excused(p), Lacks: s.peers.LacksOwn(p),
+		Name: p.Known.Name, Answered: q.answered(p), Stale: s.excused(p), Lacks: s.peers.LacksOwn(p), Ahead: !s.replica.Graph().HoldsAll(p.Known.Frontier),
 		Places:  lists.Map(s.atlas.PlacesOf(p.Known), func(routes []int) tally.Place { return q.place(routes, p.Known) }),
 		HasSlot: s.foundSince(q.began, p), OnEarlierList: s.atlas.OnEarlierList(p.Known),
 	}
@@ -73,6 +75,9 @@ func (q *Inquiry) place(routes []int, of *replica.Peer) tally.Place {
 	s := q.s
 	return lists.Map(routes, func(route int) tally.Mailbox {
 		l := s.dials.routed[route]
+		if s.replica.Places.Convicted(l.Server.Key) {
+			return tally.Mailbox{Addr: l.Server.Addr, Convicted: true}
+		}
 		// A head that is for others may come with a reply for this device, such as word of its removal.
 		read := l.ShowedAt >= q.began && (l.Box == nil || !l.Box.AwaitsReply() && !l.Box.HasPutOff() && !l.Box.AwaitsOld())
 		return tally.Mailbox{

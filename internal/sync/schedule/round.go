@@ -264,8 +264,8 @@ func (rd *round) calm(hurried bool) bool {
 	return rd.roundOver && (hurried || s.clock.Passed(rd.roundAt+tuning.CallSilent) || quick && s.clock.Passed(rd.settledAt()+tuning.RoundLimit))
 }
 
-// mindSilence warns of overdue peers, and looks on every rank for those that have long been silent.
-func (rd *round) mindSilence(calm bool) {
+// reportOverdue warns of the peers that are overdue, once they have had their time to answer.
+func (rd *round) reportOverdue(calm bool) {
 	s := rd.s
 	for _, p := range s.peers.All {
 		overdue := s.replica.Contact.Overdue(p.Known)
@@ -278,8 +278,16 @@ func (rd *round) mindSilence(calm bool) {
 			s.replica.Findings.Report(findings.Finding{Kind: findings.Stale, Devices: []format.DeviceID{p.Known.ID}})
 			s.replica.Places.SetSwept(0)
 		}
+	}
+}
+
+// mindSilence warns of overdue peers, and looks on every rank for those that have long been silent.
+func (rd *round) mindSilence(calm bool) {
+	s := rd.s
+	rd.reportOverdue(calm)
+	for _, p := range s.peers.All {
 		sweptLately := time.Duration(s.clock.Wall-s.replica.Places.Swept()).Abs() <= tuning.Beacon/time.Millisecond
-		silent := overdue || s.replica.Since(max(p.Known.Heard, p.Known.Known)) > tuning.Beacon
+		silent := s.replica.Contact.Overdue(p.Known) || s.replica.Contact.Silence(p.Known) > tuning.Beacon
 		if calm && silent && !sweptLately && slices.ContainsFunc(s.links.All, func(l *link.Link) bool { return l.Open && l.Role != wire.Direct }) {
 			s.dials.sweepUntil = s.clock.Now + tuning.SweepFor
 			s.replica.Places.SetSwept(s.clock.Wall)

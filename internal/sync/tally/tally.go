@@ -25,6 +25,8 @@ type Mailbox struct {
 	Written bool
 	// Expected says that it has been asked, and has neither answered nor refused.
 	Expected bool
+	// Convicted says that it has been proved to lie, and is used only for lack of another. All else is then false.
+	Convicted bool
 }
 
 // Place is the first six mailboxes of one ranking, or as many as its list has.
@@ -71,8 +73,8 @@ type Peer struct {
 	Answered bool
 	// Stale says that its silence has a warning of its own, or that its pairing died before it could have news.
 	Stale bool
-	// Lacks says that it has yet to confirm an edit of this device's.
-	Lacks bool
+	// Lacks says that it has yet to confirm an edit of this device's, and Ahead that it has told of one that has not come.
+	Lacks, Ahead bool
 	// Places are those where the two may leave news for each other, and HasSlot says that its slot was read in one.
 	Places  []Place
 	HasSlot bool
@@ -108,7 +110,7 @@ type Verdict struct {
 	Waiting bool
 	// Heard says that a peer has answered, or enough mailboxes. Without that nobody is excused.
 	Heard bool
-	// Silence says that no peer has answered, and not one mailbox.
+	// Silence says that no peer has answered, and not one mailbox, for all that is known.
 	Silence bool
 	// Missing lists the peers for which the sync fails, and Excused those that it does without.
 	Missing, Excused []Unheard
@@ -127,7 +129,7 @@ func Judge(r Round) (v Verdict) {
 	if len(r.Peers) == 0 {
 		v.Heard = r.Current.anyRead() || !r.HasServers
 	}
-	v.Silence = !answered && !r.Current.anyRead()
+	v.Silence = !answered && !r.Current.anyRead() && !slices.ContainsFunc(r.Current, func(m Mailbox) bool { return m.Convicted })
 	for _, p := range r.Peers {
 		v.Silence = v.Silence && !slices.ContainsFunc(p.Places, Place.anyRead)
 		v.judgeNews(p, answered)
@@ -146,6 +148,7 @@ func (v *Verdict) judgeNews(p Peer, others bool) {
 			u.Short = &read
 		}
 		expected = expected || (!read.Enough() || !p.HasSlot) && place.expected()
+		v.Waiting = v.Waiting || p.Ahead && !p.Stale && place.expected()
 	}
 	switch {
 	case p.spokenFor():

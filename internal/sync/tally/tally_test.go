@@ -67,6 +67,7 @@ func TestJudge(t *testing.T) {
 		{name: "the others have refused", places: "rxx", peer: Peer{HasSlot: true}},
 		{name: "one that went back is unread", places: "rlx", peer: Peer{HasSlot: true}},
 		{name: "each place counts", places: "rrr x", peer: Peer{HasSlot: true}},
+		{name: "an edit may be in the last", places: "r?r", peer: Peer{HasSlot: true, Ahead: true}, reached: true, waits: true},
 		{name: "no slot", places: "rrr"},
 		{name: "the slot may be in the last", places: "rr?", waits: true},
 		{name: "another's answer excuses no mailbox", places: "???", beside: true, waits: true},

@@ -7,11 +7,17 @@ import (
 	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
+// Silence is as in package peers.
+func (ct *Contact) Silence(p *peers.Peer) time.Duration { return ct.peers.Silence(p) }
+
 // Overdue reports whether a peer has been silent for longer than is ordinary, or
 // than it promised.
 func (ct *Contact) Overdue(p *peers.Peer) bool {
 	promised := time.Duration(min(p.Stated.Beacon, 1<<20)) * time.Minute
-	return ct.local.Since(ct.peers.SilentSince(p)) > peers.StaleAfter || promised > 0 && ct.local.Since(p.Arrived) > promised*5/2
+	// A statement that has only now arrived may have lain in a mailbox for days.
+	silence := ct.peers.Silence(p)
+	age := max(ct.local.Since(p.Arrived), min(silence, ct.local.Since(p.Stated.Time-p.KnownSkew().Milliseconds())))
+	return silence > peers.StaleAfter || promised > 0 && age > promised*5/2
 }
 
 // NeverSpoke reports whether a peer's pairing was cut short before it said anything, by its sponsor's account and all

@@ -1,6 +1,8 @@
 package contact
 
 import (
+	"time"
+
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/peering/peers"
 )
@@ -12,6 +14,7 @@ type View interface {
 	Awaits(id format.DeviceID) bool
 	MayLackActsOf(s *format.SignedStatement) bool
 	LacksOnlyLostAttachments() bool
+	Silence(p *peers.Peer) time.Duration
 	Overdue(p *peers.Peer) bool
 	NeverSpoke(p *peers.Peer) bool
 }

@@ -38,12 +38,15 @@ func (pl *List) Speaks(p *Peer) bool {
 	return p != nil && pl.local.Since(p.Arrived).Abs() <= PurgePatience
 }
 
-// SilentSince returns when a peer last answered this device. One that never has is not given three fresh days because
+// Silence returns how long ago a peer last answered this device. One that never has is not given three fresh days because
 // this device is new or has new keys: its silence counts from the latest statement of its that is held or echoed.
 // Those bear its own clock, so they can only bring the warning forward.
-func (pl *List) SilentSince(p *Peer) int64 {
+// A date in the future, from a clock that was wrong, counts as just as far in the past.
+func (pl *List) Silence(p *Peer) time.Duration {
+	distance := func(wall int64) time.Duration { return time.UnixMilli(pl.local.Wall).Sub(time.UnixMilli(wall)).Abs() }
+	known := distance(p.Known)
 	if p.Echoed != 0 {
-		return max(p.Heard, p.Known)
+		return min(distance(p.Heard), known)
 	}
 	last, told := p.Admission.Time, p.Stated.Counter != 0
 	for _, other := range pl.all {
@@ -52,9 +55,9 @@ func (pl *List) SilentSince(p *Peer) int64 {
 		}
 	}
 	if !told {
-		return p.Known
+		return known
 	}
-	return min(p.Known, max(last, p.Stated.Time))
+	return max(known, pl.local.Since(max(last, p.Stated.Time)))
 }
 
 // KnownSkew returns how far a peer's clock is ahead, if that is more than a slow link could explain.
