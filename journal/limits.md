@@ -12,7 +12,7 @@ Several faults were [filed as limits by mistake](bugs/C3-faults-that-were-filed-
 | Data that a link cannot carry in 30 s takes longer. | The link's rate bounds it. |
 | A mailbox that only stays silent is not convicted. Nor is one that shows an old view, if nothing proves that it was asked after the deposit came. | Only a signed answer proves a lie. Silence looks like a lost packet, and such a view like an earlier answer. |
 | A mailbox that is run twice under one key, or resumed from a snapshot of its memory, is convicted. | It signs the same bytes as a liar. |
-| `sync` can exit 0 without an edit that lies only in mailboxes which this device cannot reach, or which answer too late, if one that does answer has an older slot of its author's. It also does without a peer that is `stale`. It shows how long ago each peer was heard. | All that the device can see is as if the edit were still on its author's disk. Only needing every mailbox would end it, and one dead mailbox would then fail every `sync`. |
+| `sync` can exit 0 without an edit that its author left in too few mailboxes, and said so, or that a mailbox hides or has lost unnoticed. It also does without a peer that is `stale`, and names it. | It looks as if the edit were still on its author's disk. [The rule](what-sync-claims.md) covers the rest. |
 | A whole disk that is rolled back is noticed only from a peer or a mailbox. So it shows an old password with no alarm while it reaches neither, or if the edit went by relay and both devices were killed within two seconds, until its author is back. | Nothing on the device is newer than the rest. A peer has such an edit before any mailbox can have stored a sign of it, and the kill can fall between. |
 | A copy of a running folder can lack its last edits with no alarm, if it took `vault.tail` before `vault.db`, or has no tail and was made after a power cut. Use `keystead backup`, or copy a closed folder. | It has the same bytes as a whole copy from a moment earlier. |
 | If a disk that was rolled back takes new keys before it has synced, by `renew` or `recover --keep-others`, the edits that it has forgotten are held. A device that it had paired since must be approved or paired again, and a server list that it had set must be set again. | They look like what a thief has signed with a copy of the old keys. |

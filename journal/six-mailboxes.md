@@ -1,5 +1,7 @@
 # When may `sync` succeed on the word of mailboxes?
 
+The rule for success has since been [replaced](what-sync-claims.md). Writing to all six remains.
+
 ## The problem
 
 With no peer online, `sync` has only mailboxes to go by. Devices wrote to the first three of six, so the rule had to work out which mailboxes could speak for whom. It had grown by five fixes: sets of mailboxes for each place, and a stored request by which peers followed a device to further ones.

@@ -2,7 +2,7 @@
 
 State: fixed
 
-The rule and the tests below have since been [replaced](../six-mailboxes.md). An edit that lies only out of reach is now a stated limit.
+The rule below was [replaced](../six-mailboxes.md) by one that brought the fault back, and that by [overlapping sets](../what-sync-claims.md), which also end what is left below, a publisher's earlier edition included. The tests are now in `test/sync_unread_test.go`.
 
 **Found by** a model's reading of what [two](W2-sync-misjudges-where-peers-deposit.md) [fixes](W2-a-moved-vault-vouches-for-peers-that-stayed.md) had left, as rows 1 to 3 of [the remainders](remainders-of-fixed-bugs.md). The fourth case came from a reading during the fix.
 
