@@ -177,6 +177,8 @@ func (a *app) exportCmd() *cobra.Command {
 			if out, err = a.beside(out, said.Doubts.String()+format); err != nil {
 				return err
 			}
+		} else if len(said.Doubts) > 0 {
+			out.Force = false // An earlier export's later parts may still be there.
 		}
 		if err := a.finish(); err != nil {
 			return err
