@@ -18,7 +18,7 @@ On a full disk, Pebble's `Open` retries its first flush for ever, before the mai
 | Fail only the damaged keys (the first design) | above |
 | Cut the bad table's key range out | For a level-0 table that range is everything. Elsewhere it leaves indexes without their heads, since each kind of key has its own range. Not built |
 | Copy the readable boxes to a new store | Needs the space twice and serves nobody meanwhile, to save what two other mailboxes and the devices hold. Not built |
-| Open read-only on a full disk | A check-in writes, so devices could not use it. Worth another look once reads do not write. Not built |
+| Open read-only on a full disk | A check-in writes, so devices could not use it. Built once reads no longer wrote: see bugs/mailbox-does-not-start-on-a-full-disk.md |
 
 The price is that one bad bit gives every vault on that mailbox a `server-reset` warning.
 

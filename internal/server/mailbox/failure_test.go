@@ -185,3 +185,25 @@ func TestALackOfDescriptorsIsWaitedOut(t *testing.T) {
 		t.Error("a deposit failed")
 	}
 }
+
+func TestAMailboxThatStartsOnAFullDiskServesAndResumes(t *testing.T) {
+	disk, c := newDisk(vfs.NewMem()), client{box: testBox}
+	s, first := open(t, disk, Config{}), deposit(testBox, 1, 1, 10, newPart(1, 100))
+	accepted(t, s.Serve(c, first))
+	for range 2 {
+		must(t, s.Close())
+		disk.free.Store(0)
+		disk.full.Store(true)
+		s = open(t, disk, Config{CloseWithin: time.Minute})
+		refused(t, s.Serve(c, deposit(testBox, 2, 1, 10)), wire.RefusedFull)
+		if len(accepted(t, s.Serve(c, &wire.ReadBox{})).Slots) != 1 || !fetchesPart(s, first) || !errors.Is(s.Health(), errFull) {
+			t.Fatalf("it does not serve what it holds, or its health is %v", s.Health())
+		}
+	}
+	disk.full.Store(false)
+	disk.free.Store(50 << 30)
+	eventually(t, "it has room", func() bool { return s.Health() == nil })
+	if len(accepted(t, s.Serve(c, deposit(testBox, 2, 1, 10))).Slots) != 1 || !fetchesPart(s, first) {
+		t.Error("it lost what it held")
+	}
+}

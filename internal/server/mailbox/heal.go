@@ -80,6 +80,7 @@ func (s *Service) startAfresh(damage error) error {
 // openLife needs s.open, or that nothing else runs yet.
 func (s *Service) openLife() error {
 	s.tidyAside()
+	s.disk.readOnly.Store(s.cramped())
 	store, err := openDiskStore(s.disk, s.dir, s.config.Cache, s.report)
 	if err != nil {
 		return err
@@ -104,8 +105,12 @@ func (s *Service) openLife() error {
 	ctx, stop := context.WithCancel(context.Background())
 	s.stopUpkeep = stop
 	s.upkeep.Go(func() { s.watchDisk(ctx) })
-	s.upkeep.Go(func() { s.reclaim(ctx) })
-	s.upkeep.Go(func() { s.sweep(ctx) })
+	if s.disk.readOnly.Load() {
+		s.upkeep.Go(func() { s.awaitRoom(ctx) })
+	} else {
+		s.upkeep.Go(func() { s.reclaim(ctx) })
+		s.upkeep.Go(func() { s.sweep(ctx) })
+	}
 	first, err := boxes.List(nil, sweepStep)
 	s.report(err)
 	s.upkeep.Go(func() { s.warm(ctx, first) })
@@ -153,16 +158,19 @@ func (s *Service) supervise() error {
 		case <-s.store.broken.Done():
 		}
 		cause := context.Cause(s.store.broken)
-		heals = slices.DeleteFunc(append(heals, time.Now()), func(t time.Time) bool { return time.Since(t) > healWindow })
+		heals = slices.DeleteFunc(heals, func(t time.Time) bool { return time.Since(t) > healWindow })
 		var err error
 		switch {
+		case errors.Is(cause, errRoomAgain):
+			err = s.resume()
 		case !isDamage(cause):
 			err = cause
 			s.stopUpkeep() // The store is left open: Pebble cannot close after a failed write.
-		case len(heals) > maxHeals:
-			err = fmt.Errorf("it has been damaged %d times in an hour, so the disk or the memory is failing: %w", len(heals), cause)
+		case len(heals) >= maxHeals:
+			err = fmt.Errorf("it has been damaged %d times in an hour, so the disk or the memory is failing: %w", len(heals)+1, cause)
 			s.stopUpkeep()
 		default:
+			heals = append(heals, time.Now())
 			err = s.heal(cause)
 		}
 		if err != nil {
@@ -181,7 +189,11 @@ func (s *Service) heal(damage error) error {
 		// The damage may be what holds it up, and must not do so again at the next start.
 		return errors.Join(damage, err, s.aside.take(s.dir))
 	}
-	err := s.startAfresh(damage)
+	return s.admit(s.startAfresh(damage))
+}
+
+// admit lets in the requests that waited for a new life, whose start had the result err.
+func (s *Service) admit(err error) error {
 	s.open.Unlock()
 	if err == nil && s.config.Emptied != nil {
 		s.config.Emptied()

@@ -28,6 +28,7 @@ const (
 func (s *diskStore) options(cache int64, report func(error)) *pebble.Options {
 	o := &pebble.Options{
 		FS:                 s.fs,
+		ReadOnly:           s.fs.readOnly.Load(),
 		Logger:             pebbleLog{report, s.halt},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		CacheSize:          cache,

@@ -19,11 +19,12 @@ const fullDiskRetry = 250 * time.Millisecond
 // and Pebble ends the process if it cannot write its log or manifest.
 type patientFS struct {
 	vfs.FS
-	patient atomic.Bool  // unset while the store opens, which should fail, not hang
-	waiting atomic.Int32 // writes now waiting for space
-	pacer   pacer
-	commits progress
-	store   atomic.Pointer[diskStore] // the latest to be opened
+	patient  atomic.Bool  // unset while the store opens, which should fail, not hang
+	waiting  atomic.Int32 // writes now waiting for space
+	readOnly atomic.Bool  // the store is opened so, for lack of room: see cramped
+	pacer    pacer
+	commits  progress
+	store    atomic.Pointer[diskStore] // the latest to be opened
 }
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -135,6 +136,9 @@ func (s *diskStore) Get(key []byte) ([]byte, error) {
 }
 
 func (s *diskStore) Apply(writes []Write) (err error) {
+	if s.fs.readOnly.Load() {
+		return syscall.ENOSPC
+	}
 	batch := s.db.NewBatch()
 	defer func() { err = errors.Join(err, batch.Close()) }()
 	for _, w := range writes {

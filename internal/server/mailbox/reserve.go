@@ -15,23 +15,44 @@ const (
 	modestShare = 512
 	// editShare is likewise for small parts alone, which is what passwords are: 80 KiB by default.
 	editShare = 16384
+	// lastEdits is the bytes of small parts that a box may come to hold on a disk that takes no bulk data.
+	lastEdits = 128 << 10
 )
 
 // roomFor returns what a request from source may add to a box, whose lock the caller holds.
 func (s *Service) roomFor(d *draft, box wire.Name, source server.Source, request wire.Message) Room {
 	disk, now := s.room(), time.Since(s.started)
+	onlyEdits := bringsOnlyEdits(request)
+	if onlyEdits && disk.Parts < lastEdits {
+		_, edits := d.partsIn(box)
+		disk.Parts = max(disk.Parts, min(disk.Head, lastEdits-edits))
+	}
 	if source.Exempt() {
 		return disk
 	}
 	room := s.sources.limit(now, source, disk)
-	if !room.AddressBytes || room.Parts >= wire.MaxData {
-		return room
-	}
-	// A box that cannot be loaded fails the request itself.
-	if x, err := d.load(box); err == nil {
-		room.Parts = max(room.Parts, min(disk.Parts, s.sources.reserve(now, source, x, bringsOnlyEdits(request))))
+	if room.AddressBytes && room.Parts < wire.MaxData {
+		all, edits := d.partsIn(box)
+		room.Parts = max(room.Parts, min(disk.Parts, s.sources.reserve(now, source, float64(all), float64(edits), onlyEdits)))
 	}
 	return room
+}
+
+// partsIn returns the bytes of a box's parts, and of the small ones among them.
+func (d *draft) partsIn(box wire.Name) (all, edits int) {
+	x, err := d.load(box)
+	if err != nil { // That fails the request itself.
+		return 0, 0
+	}
+	for i := range x.slots {
+		for _, p := range x.slots[i].parts {
+			size := p.size + partOverhead
+			if all += size; p.size <= wire.MaxBacklogPart {
+				edits += size
+			}
+		}
+	}
+	return all, edits
 }
 
 func bringsOnlyEdits(request wire.Message) bool {
@@ -41,19 +62,10 @@ func bringsOnlyEdits(request wire.Message) bool {
 
 // reserve returns the bytes of parts that addr may add to a box although its allowance for parts is used up.
 // A small box may go on to seven eighths of the allowance. Edits may overdraw it by a day, which takes thousands of vaults.
-func (a *allowances) reserve(now time.Duration, addr server.Source, x *index, onlyEdits bool) int {
+func (a *allowances) reserve(now time.Duration, addr server.Source, all, edits float64, onlyEdits bool) int {
 	a.mu.Lock()
 	_, spent := a.settle(now, addr)
 	a.mu.Unlock()
-	var all, edits float64
-	for i := range x.slots {
-		for _, p := range x.slots[i].parts {
-			size := float64(p.size + partOverhead)
-			if all += size; p.size <= wire.MaxBacklogPart {
-				edits += size
-			}
-		}
-	}
 	room := min(a.bytes*7/8-spent.bytes, a.bytes/modestShare-all)
 	if onlyEdits {
 		room = max(room, min(2*a.bytes-spent.bytes, a.bytes/editShare-edits))

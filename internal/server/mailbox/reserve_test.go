@@ -50,3 +50,26 @@ func TestTheAddressesOfAnIPv6SiteShareOneAllowance(t *testing.T) {
 	refused(t, from("2001:db8:1:2::1", 2), wire.RefusedFull)
 	accepted(t, from("2001:db8:2:1::1", 3))
 }
+
+func TestANearlyFullMailboxStillTakesEdits(t *testing.T) {
+	for _, source := range []server.Source{{}, server.SourceOf(netip.MustParseAddr("192.0.2.1"))} {
+		disk, c := newDisk(vfs.NewMem()), client{box: testBox, source: source}
+		s := open(t, disk, Config{})
+		accepted(t, s.Serve(c, deposit(testBox, 1, 1, 800)))
+		disk.free.Store(maxReserve * 3 / 4)
+		must(t, s.measure())
+		takes := func(device, size int) bool {
+			return len(accepted(t, s.Serve(c, deposit(testBox, device, 2, 800, newPart(1, size)))).Missing) == 0
+		}
+		if takes(1, wire.MaxBacklogPart+1) || !takes(2, 700) {
+			t.Error("it took bulk data, or refused a password")
+		}
+		var many []wire.Part
+		for i := range lastEdits/wire.MaxBacklogPart + 1 {
+			many = append(many, newPart(i, wire.MaxBacklogPart))
+		}
+		if reply := accepted(t, s.Serve(c, deposit(testBox, 3, 1, 800, many...))); reply.Limit != wire.LimitDisk {
+			t.Errorf("edits past a box's share met %q", reply.Limit)
+		}
+	}
+}

@@ -12,11 +12,11 @@ import (
 // usage is the size of the store, and the free space and size of its disk.
 type usage struct{ used, free, size int64 }
 
-// maxReserve is the free space below which a large disk takes no more parts.
+// maxReserve is the free space below which a large disk takes no bulk data.
 // Half of it is kept from heads too, so that compaction can always run.
 const maxReserve = 1 << 30
 
-// room degrades in steps. Parts and new boxes go first, then larger heads, and
+// room degrades in steps. Bulk parts and new boxes go first, then edits (see roomFor) and larger heads, and
 // only a disk with next to nothing free stops the devices already here.
 func (u usage) room(maxDisk int64) Room {
 	reserve := min(u.size/8, maxReserve)

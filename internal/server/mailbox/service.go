@@ -49,7 +49,7 @@ type Config struct {
 	BoxesPerSource int
 	BytesPerSource int64
 
-	// Emptied is called when a damaged store has been replaced by an empty one.
+	// Emptied is called when a damaged store has been replaced by an empty one, or one that was opened on a full disk takes writes again.
 	// Connected devices must be told, or they would not refill it for hours.
 	Emptied func()
 	// Discarded is called likewise for one box, if no request found its damage.
@@ -138,7 +138,7 @@ func newService(c Config) *Service {
 		config:  c,
 		dir:     dir,
 		disk:    disk,
-		aside:   aside{fs: disk.FS, dir: dir + ".damaged"},
+		aside:   aside{fs: disk.FS, dir: dir + ".damaged", within: filepath.Join(dir, "damaged")},
 		locks:   boxLocks{held: map[wire.Name]*boxLock{}},
 		started: time.Now(),
 		sources: allowances{
@@ -167,7 +167,7 @@ func (s *Service) Quota() uint32 { return uint32(s.config.Quota) }
 
 // room is what the disk allows now.
 func (s *Service) room() Room {
-	if s.disk.waiting.Load() > 0 {
+	if s.disk.waiting.Load() > 0 || s.disk.readOnly.Load() {
 		return Room{}
 	}
 	u, since := *s.usage.Load(), s.disk.pacer.deposited.Load()

@@ -190,8 +190,8 @@ func TestAFillingDiskDegradesInSteps(t *testing.T) {
 
 	leave(maxReserve - 1)
 	refused(t, s.Serve(client{box: wire.Name{2}}, deposit(wire.Name{2}, 1, 1, 10)), wire.RefusedFull)
-	if reply := accepted(t, s.Serve(c, deposit(testBox, 2, 1, 50_000, newPart(1, 100)))); len(reply.Missing) != 1 {
-		t.Fatal("a nearly full disk took a part")
+	if reply := accepted(t, s.Serve(c, deposit(testBox, 2, 1, 50_000, newPart(1, wire.MaxBacklogPart+1)))); len(reply.Missing) != 1 {
+		t.Fatal("a nearly full disk took bulk data")
 	}
 
 	leave(maxReserve / 2)

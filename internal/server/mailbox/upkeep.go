@@ -52,7 +52,10 @@ func (s *Service) tidyAside() {
 	if size == 0 {
 		return
 	}
-	disk, err := s.disk.GetDiskUsage(s.config.Dir)
+	disk, err := s.disk.GetDiskUsage(s.dir)
+	if err != nil { // The store's folder has just been moved.
+		disk, err = s.disk.GetDiskUsage(s.config.Dir)
+	}
 	both := usage{used: s.usage.Load().used + size, free: int64(disk.AvailBytes), size: int64(disk.TotalBytes)}
 	s.report(s.aside.tidy(err != nil || both.room(s.config.MaxDisk).Parts < wire.MaxData))
 }
