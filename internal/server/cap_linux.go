@@ -9,20 +9,24 @@ import (
 
 // deafen has the kernel drop all that comes to ln, or stop doing so. The port stays taken, and
 // the devices that go on dialling it are not even sent a reset.
+//
+// It asks for a hop limit that no packet has once it has crossed a router. A socket filter would need CAP_NET_ADMIN.
 func (s *Server) deafen(ln *net.TCPListener, deaf bool) {
+	least := 0
+	if deaf {
+		least = 255
+	}
 	var refused error
 	raw, err := ln.SyscallConn()
 	if err == nil {
 		err = raw.Control(func(fd uintptr) {
-			if deaf {
-				dropAll := &unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-				refused = unix.SetsockoptSockFprog(int(fd), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, dropAll)
-			} else if err := unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_DETACH_FILTER, 0); !errors.Is(err, unix.ENOENT) {
-				refused = err
+			refused = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_MINTTL, least) // An IPv6 socket takes IPv4 too.
+			if ln.Addr().(*net.TCPAddr).IP.To4() == nil {
+				refused = errors.Join(refused, unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_MINHOPCOUNT, least))
 			}
 		})
 	}
 	if err = errors.Join(err, refused); err != nil && s.draining.Err() == nil {
-		s.log.Error("cannot change the TCP port's filter for the monthly cap", "error", err)
+		s.log.Error("cannot change what the TCP port answers for the monthly cap", "error", err)
 	}
 }

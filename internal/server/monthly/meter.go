@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,6 +76,10 @@ func Open(config Config) (*Meter, error) {
 	}
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("cannot read this month's traffic from %s (delete that file to count from zero): %w", config.File, err)
+	}
+	// A count from another first day may be all of this month's, if the two overlap.
+	if month := m.month(); month.Before(m.kept.Since.AddDate(0, 1, 0)) && m.kept.Since.Before(month.AddDate(0, 1, 0)) {
+		m.kept.Since = month
 	}
 	m.used.Store(m.kept.Bytes)
 	m.look()
@@ -204,7 +209,10 @@ func (m *Meter) save() error {
 	m.mu.Lock()
 	kept := m.kept
 	m.mu.Unlock()
-	return wholefile.Write(m.config.File, os.Rename, func(f *os.File) error { return json.NewEncoder(f).Encode(kept) })
+	if err := wholefile.Write(m.config.File, os.Rename, func(f *os.File) error { return json.NewEncoder(f).Encode(kept) }); err != nil {
+		return err
+	}
+	return wholefile.SyncDir(filepath.Dir(m.config.File))
 }
 
 // Close writes the exact count.

@@ -164,3 +164,24 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAnotherFirstDayKeepsTheCountUntilThatDay(t *testing.T) {
+	for first, ends := range map[int]time.Duration{2: 24 * day, 15: 6 * day} {
+		now, c := time.Date(2027, 3, 9, 0, 0, 0, 0, time.UTC), config(t)
+		c.Now = func() time.Time { return now }
+		m := open(t, c)
+		m.add(5000)
+		shut(t, m)
+		c.FirstDay = first
+		for _, step := range []struct {
+			later time.Duration
+			want  int64
+		}{{0, 5000}, {ends - time.Hour, 5000}, {time.Hour, 0}} {
+			now = now.Add(step.later)
+			if m = open(t, c); m.Used() != step.want {
+				t.Errorf("with day %d, the count on %v is %d", first, now, m.Used())
+			}
+			shut(t, m)
+		}
+	}
+}

@@ -17,18 +17,24 @@ import (
 // AccessFiles names the files that say who may use a server. Either may be empty, for none.
 type AccessFiles struct{ Tokens, Deny string }
 
-// read refuses a file with no tokens, which would leave the server open to all.
-func (f AccessFiles) read() (a server.Access, err error) {
-	err = eachLine(f.Tokens, func(token string) error {
+// parseTokens refuses a file with no tokens, which would leave the server open to all.
+func parseTokens(path, text string, a *server.Access) error {
+	a.Tokens = nil
+	err := eachLine(path, text, func(token string) error {
 		if a.Tokens = append(a.Tokens, token); len(token) > wire.MaxToken {
 			return fmt.Errorf("a token can have at most %d bytes", wire.MaxToken)
 		}
 		return nil
 	})
-	if err == nil && f.Tokens != "" && len(a.Tokens) == 0 {
-		err = fmt.Errorf("%s holds no token", f.Tokens)
+	if err == nil && len(a.Tokens) == 0 {
+		err = fmt.Errorf("%s holds no token", path)
 	}
-	err = errors.Join(err, eachLine(f.Deny, func(line string) error {
+	return err
+}
+
+func parseDenied(path, text string, a *server.Access) error {
+	a.Denied = nil
+	return eachLine(path, text, func(line string) error {
 		text, _, _ := strings.Cut(line, "#")
 		p, err := parseRange(strings.TrimSpace(text))
 		if p.IsSingleIP() && !strings.Contains(text, "/") {
@@ -36,20 +42,11 @@ func (f AccessFiles) read() (a server.Access, err error) {
 		}
 		a.Denied = append(a.Denied, p)
 		return err
-	}))
-	return a, err
+	})
 }
 
-// eachLine passes on the lines of a file that are neither empty nor comments.
-func eachLine(path string, take func(string) error) error {
-	if path == "" {
-		return nil
-	}
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	text := string(data)
+// eachLine passes on the lines of a file's text that are neither empty nor comments.
+func eachLine(path, text string, take func(string) error) error {
 	if strings.HasPrefix(text, "\xff\xfe") || strings.HasPrefix(text, "\xfe\xff") {
 		return fmt.Errorf("%s is in UTF-16; save it as UTF-8", path)
 	}
@@ -77,69 +74,84 @@ func parseRange(text string) (netip.Prefix, error) {
 	return p, nil
 }
 
-// accessWatch reads the files again when they change.
+// accessWatch reads the files again when they change. Each is followed by itself, so that a fault in one does not hold up the other.
 type accessWatch struct {
-	files       AccessFiles
-	log         *slog.Logger
-	inForce     server.Access
-	taken, last string // what the files looked like when they were read, and at the last look
+	files   [2]watchedFile
+	log     *slog.Logger
+	inForce server.Access
 }
+
+type watchedFile struct {
+	path        string // empty if it is not watched
+	parse       func(path, text string, into *server.Access) error
+	taken, last reading // what was last acted on, and what the last look found
+}
+
+// reading is a file's contents, or why it could not be read. Its size and date would not show every change.
+type reading struct{ text, fault string }
 
 // watchAccess reads the files for the first time.
-func watchAccess(files AccessFiles, log *slog.Logger) (w *accessWatch, err error) {
-	w = &accessWatch{files: files, log: log}
-	for _, path := range []*string{&w.files.Tokens, &w.files.Deny} {
-		if info, err := os.Stat(*path); err != nil || !info.Mode().IsRegular() {
-			*path = "" // A pipe can be read only once.
+func watchAccess(files AccessFiles, log *slog.Logger) (*accessWatch, error) {
+	w := &accessWatch{files: [...]watchedFile{{path: files.Tokens, parse: parseTokens}, {path: files.Deny, parse: parseDenied}}, log: log}
+	for i := range w.files {
+		f := &w.files[i]
+		if f.path == "" {
+			continue
+		}
+		data, err := os.ReadFile(f.path)
+		if f.taken.text = string(data); err == nil {
+			err = f.parse(f.path, f.taken.text, &w.inForce)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if info, err := os.Stat(f.path); err == nil && !info.Mode().IsRegular() {
+			f.path = "" // A pipe can be read only once.
 		}
 	}
-	w.taken = w.looks()
-	w.inForce, err = files.read()
-	return w, err
+	return w, nil
 }
 
-func (w *accessWatch) looks() (text string) {
-	for _, path := range []string{w.files.Tokens, w.files.Deny} {
-		if info, err := os.Stat(path); err == nil {
-			text += fmt.Sprintln(path, info.Size(), info.ModTime(), info.Mode())
-		}
-	}
-	return text
-}
-
-// look reports whether it has replaced inForce. The files must be the same at two
+// look reports whether it has replaced inForce. A file must be the same at two
 // looks in a row, since one that is half written would shut devices out.
-func (w *accessWatch) look() bool {
-	before := w.last
-	if w.last = w.looks(); w.last == w.taken || w.last != before {
-		return false
+func (w *accessWatch) look() (replaced bool) {
+	for i := range w.files {
+		f := &w.files[i]
+		if f.path == "" {
+			continue
+		}
+		before := f.last
+		data, err := os.ReadFile(f.path)
+		if f.last = (reading{text: string(data)}); err != nil {
+			f.last.fault = err.Error()
+		}
+		if f.last == f.taken || f.last != before {
+			continue
+		}
+		next := w.inForce
+		if f.taken = f.last; err == nil {
+			err = f.parse(f.path, f.taken.text, &next)
+		}
+		if err != nil {
+			w.log.Error("keeping the earlier contents of a file", "error", err)
+			continue
+		}
+		w.inForce, replaced = next, true
+		w.log.Info("reloaded", "tokens", len(next.Tokens), "denied", len(next.Denied))
 	}
-	w.taken = w.last
-	a, err := w.files.read()
-	if err != nil {
-		w.log.Error("keeping the earlier tokens and deny list", "error", err)
-		return false
-	}
-	if w.files.Tokens != "" {
-		w.inForce.Tokens = a.Tokens
-	}
-	if w.files.Deny != "" {
-		w.inForce.Denied = a.Denied
-	}
-	w.log.Info("reloaded", "tokens", len(w.inForce.Tokens), "denied", len(w.inForce.Denied))
-	return true
+	return replaced
 }
 
 // follow works on a copy of w, so that two servers can start from one reading.
-func (w accessWatch) follow(ctx context.Context, srv *server.Server) {
-	for w.files != (AccessFiles{}) {
+func (w accessWatch) follow(ctx context.Context, apply func(server.Access)) {
+	for w.files[0].path != "" || w.files[1].path != "" {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(time.Second):
 		}
 		if w.look() {
-			srv.SetAccess(w.inForce)
+			apply(w.inForce)
 		}
 	}
 }

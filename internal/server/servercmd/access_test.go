@@ -69,6 +69,43 @@ func TestBothListsItsServersAndFollowsItsTokens(t *testing.T) {
 			t.Errorf("got %+v", r)
 		}
 	}
+	for begin := time.Now(); !strings.Contains(string(must(os.ReadFile(filepath.Join(dir, "servers.json")))), "another"); time.Sleep(10 * time.Millisecond) {
+		if time.Since(begin) > 30*time.Second {
+			t.Fatal("the list keeps the revoked token")
+		}
+	}
 	must(0, stdin.Close())
 	must(0, cmd.Wait())
+}
+
+func TestEachAccessFileIsFollowedByItselfAndByItsContents(t *testing.T) {
+	files := AccessFiles{filepath.Join(t.TempDir(), "tokens"), filepath.Join(t.TempDir(), "deny")}
+	write := func(path, text string) {
+		must(0, os.WriteFile(path, []byte(text), 0o600))
+		must(0, os.Chtimes(path, time.Unix(1, 0), time.Unix(1, 0)))
+	}
+	write(files.Tokens, "one")
+	write(files.Deny, "192.0.2.1")
+	var log strings.Builder
+	w := must(watchAccess(files, slog.New(slog.NewTextHandler(&log, nil))))
+	for _, step := range []struct{ path, text, want string }{
+		{files.Tokens, "two", "{[two] [192.0.2.1/32]}"},
+		{files.Deny, "192.0.2", "{[two] [192.0.2.1/32]}"},
+		{files.Tokens, "three", "{[three] [192.0.2.1/32]}"},
+		{files.Deny, "missing", "{[three] [192.0.2.1/32]}"},
+		{files.Tokens, "four", "{[four] [192.0.2.1/32]}"},
+		{files.Tokens, "missing", "{[four] [192.0.2.1/32]}"},
+		{files.Deny, "", "{[four] []}"},
+	} {
+		if write(step.path, step.text); step.text == "missing" {
+			must(0, os.Remove(step.path))
+		}
+		w.look()
+		if w.look(); fmt.Sprint(w.inForce) != step.want {
+			t.Errorf("after %q: %v", step.text, w.inForce)
+		}
+	}
+	if strings.Count(log.String(), "level=ERROR") != 3 {
+		t.Errorf("each fault is not logged once:\n%s", &log)
+	}
 }

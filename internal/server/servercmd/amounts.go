@@ -15,22 +15,24 @@ const mebibyte = 1 << 20
 
 // countFlag is a whole number above zero.
 type countFlag struct {
-	value *int
-	most  int
+	value       *int
+	least, most int
 }
 
-func count(v *int) pflag.Value { return countFlag{v, 1 << 30} }
+func count(v *int) pflag.Value { return atLeast(v, 1) }
+
+func atLeast(v *int, least int) pflag.Value { return countFlag{v, least, 1 << 30} }
 
 // dayOfMonth takes those that every month has.
-func dayOfMonth(v *int) pflag.Value { return countFlag{v, 28} }
+func dayOfMonth(v *int) pflag.Value { return countFlag{v, 1, 28} }
 
 func (c countFlag) String() string { return strconv.Itoa(*c.value) }
 func (c countFlag) Type() string   { return "N" }
 
 func (c countFlag) Set(text string) error {
 	n, err := strconv.Atoi(text)
-	if err != nil || n < 1 || n > c.most {
-		return fmt.Errorf("want a whole number from 1 to %d", c.most)
+	if err != nil || n < c.least || n > c.most {
+		return fmt.Errorf("want a whole number from %d to %d", c.least, c.most)
 	}
 	*c.value = n
 	return nil

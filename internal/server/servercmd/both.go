@@ -1,10 +1,12 @@
 package servercmd
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -13,8 +15,10 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
+	"keystead.example/keystead/internal/host/wholefile"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server"
 )
 
 func bothCommand() *cobra.Command {
@@ -29,11 +33,21 @@ func bothCommand() *cobra.Command {
 	var relayListen string
 	flags := newServeFlags(cmd, wire.Mailbox)
 	f, o := cmd.Flags(), &flags.Options
-	f.StringVar(&o.host, "advertise", "", "`host` name or IP address that devices dial (default: this machine's name)")
+	f.StringVar(&o.host, "advertise", "", "`host` name or IP address that devices dial, or a wss:// address to which /relay and /mailbox are added (default: this machine's name)")
 	f.StringVar(&relayListen, "relay-listen", defaultListen[wire.Relay], "the relay's `address` for devices")
 	f.StringVar(&o.Listen, "mailbox-listen", defaultListen[wire.Mailbox], "the mailbox's `address` for devices")
 	flags.addShared(f)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if strings.Contains(o.host, "://") {
+			o.Advertise, o.host = strings.TrimSuffix(o.host, "/"), ""
+			if o.WSListen == "" {
+				return fmt.Errorf("--advertise %q needs --ws-listen", o.Advertise)
+			}
+		}
+		o.pair = &pair{registry: newRegistry(), servers: map[string]paired{}}
+		if f.Changed("metrics-listen") {
+			o.pair.metricsListen, o.MetricsListen = o.MetricsListen, ""
+		}
 		o.host = strings.Trim(o.host, "[]")
 		if _, err := netip.ParseAddr(o.host); err != nil && strings.Contains(o.host, ":") {
 			return fmt.Errorf("--advertise %q must be a host alone; the ports are those of --relay-listen and --mailbox-listen", o.host)
@@ -58,17 +72,20 @@ func runBoth(ctx context.Context, o Options, relayListen string, ready func(list
 	}
 	defer func() { err = errors.Join(err, o.month.Close()) }()
 	o.Limits.ByteRate, o.Limits.Memory, o.files = o.Limits.ByteRate/2, o.Limits.Memory/2, openFileLimit()/2
+	defer o.pair.close()
 	group, ctx := errgroup.WithContext(ctx)
 	start := func(role wire.Role, listen string) []wire.Server {
 		one, listening := o, make(chan wire.Server, 1)
 		one.Role, one.Listen, one.Dir = role, listen, filepath.Join(o.Dir, role.String())
 		one.Logger, one.Ready = o.Logger.With("server", role.String()), func(s wire.Server) { listening <- s }
+		if o.Advertise != "" {
+			one.Advertise += "/" + role.String()
+		}
 		if ctx.Err() == nil {
 			group.Go(func() error { return Run(ctx, one) })
 		}
 		select {
 		case s := <-listening:
-			s.Token = cmp.Or(o.access.inForce.Tokens...)
 			return []wire.Server{s}
 		case <-ctx.Done():
 			return nil
@@ -79,12 +96,46 @@ func runBoth(ctx context.Context, o Options, relayListen string, ready func(list
 		if list.Relays == nil || list.Mailboxes == nil {
 			return nil
 		}
-		path := filepath.Join(o.Dir, "servers.json")
-		err := replaceFile(path, list.Marshal())
-		if err == nil {
-			ready(path)
+		if err := o.pair.open(ctx, o); err != nil {
+			return err
 		}
-		return err
+		return o.keepList(ctx, &list, ready)
 	})
 	return group.Wait()
+}
+
+// keepList writes the list of the two servers, and keeps a valid token in it until ctx ends.
+func (o *Options) keepList(ctx context.Context, list *serverlist.List, ready func(path string)) error {
+	path := filepath.Join(o.Dir, "servers.json")
+	written := func() bool {
+		data, _ := os.ReadFile(path)
+		return bytes.Equal(data, list.Marshal())
+	}
+	write := func(a server.Access) error {
+		token := cmp.Or(a.Tokens...)
+		if list.Relays[0].Token, list.Mailboxes[0].Token = token, token; written() {
+			return nil
+		}
+		return replaceFile(path, list.Marshal())
+	}
+	report := func(err error) { o.Logger.Error("cannot bring the server list up to date", "file", path, "error", err) }
+	switch err := write(o.access.inForce); {
+	case err == nil:
+		ready(path)
+	case wholefile.NoSpace(err): // The devices that have the list are served all the same.
+		report(err)
+	default:
+		return err
+	}
+	watch := *o.access
+	watch.log = slog.New(slog.DiscardHandler) // The servers report on the files.
+	watch.follow(ctx, func(a server.Access) {
+		if !written() { // The operator has changed it.
+			return
+		}
+		if err := write(a); err != nil {
+			report(err)
+		}
+	})
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -191,6 +192,13 @@ func listSign(cmd *cobra.Command, args []string) error {
 	if list.Sign(key, time.Now()); !list.SuccessionHolds() {
 		return fmt.Errorf("%s has been passed on to another key: sign it with that one", args[0])
 	}
+	data, _ := readList(args[0]) // A draft has no publisher.
+	if old, err := serverlist.Parse(data); err == nil && old.Signed() && old.Publisher != list.Publisher {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: the list was signed by another key, %x, and its vaults will not take this edition; `list roll` passes a list on\n", old.Publisher)
+	}
+	if list.URL == "" {
+		fmt.Fprintln(cmd.ErrOrStderr(), "warning: this edition has no --url, so a vault that is given it will not look for later ones")
+	}
 	return writeList(cmd, args[0], list)
 }
 
@@ -248,11 +256,15 @@ func describe(w io.Writer, data []byte) error {
 // replaceFile writes path whole or not at all, and keeps its mode. A new file is
 // its owner's alone, since a list can hold tokens.
 func replaceFile(path string, data []byte) error {
-	return wholefile.Write(path, os.Rename, func(f *os.File) error {
+	err := wholefile.Write(path, os.Rename, func(f *os.File) error {
 		_, err := f.Write(data)
 		if old, statErr := os.Stat(path); statErr == nil {
 			err = errors.Join(err, f.Chmod(old.Mode()))
 		}
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	return wholefile.SyncDir(filepath.Dir(path))
 }

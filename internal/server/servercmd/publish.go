@@ -1,9 +1,11 @@
 package servercmd
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
@@ -89,11 +91,11 @@ func listConvict(cmd *cobra.Command, args []string) error {
 	}
 	var liars []wire.Key
 	for _, path := range args[1:] {
-		key, err := readConviction(path)
+		keys, err := readConvictions(path)
 		if err != nil {
 			return fmt.Errorf("%s: %w", path, err)
 		}
-		liars = append(liars, key)
+		liars = append(liars, keys...)
 	}
 	removed := removeServers(list, liars)
 	for _, s := range removed {
@@ -106,26 +108,32 @@ func listConvict(cmd *cobra.Command, args []string) error {
 	return writeList(cmd, args[0], list)
 }
 
-// readConviction returns the key of the mailbox that a proof convicts. Only the key is proved, not the address.
-func readConviction(path string) (wire.Key, error) {
-	const maxProof = 64 << 10
+// readConvictions returns the keys of the mailboxes that a file's proofs convict. Only a key is proved, not an address.
+func readConvictions(path string) (keys []wire.Key, err error) {
+	const maxProofs = 16 << 20
 	file, err := os.Open(path)
 	if err != nil {
-		return wire.Key{}, err
+		return nil, err
 	}
 	defer file.Close()
-	text, err := io.ReadAll(io.LimitReader(file, maxProof))
+	text, err := io.ReadAll(io.LimitReader(file, maxProofs+1))
 	if err != nil {
-		return wire.Key{}, err
+		return nil, err
+	} else if len(text) > maxProofs {
+		return nil, errors.New("it is too large to be a file of proofs")
 	}
-	proof, err := format.VerifyProofText(text)
-	if err != nil {
-		return wire.Key{}, err
+	for more := true; more; more = bytes.Contains(text, []byte("-----BEGIN")) {
+		proof, err := format.VerifyProofText(text)
+		if err != nil {
+			return nil, err
+		}
+		if proof.Fault == nil {
+			return nil, errors.New("this proof is about a device, not a server")
+		}
+		keys = append(keys, proof.Fault.Server)
+		_, text = pem.Decode(text)
 	}
-	if proof.Fault == nil {
-		return wire.Key{}, errors.New("this proof is about a device, not a server")
-	}
-	return proof.Fault.Server, nil
+	return keys, nil
 }
 
 func listProbe(cmd *cobra.Command, args []string) error {
@@ -145,12 +153,18 @@ func listProbe(cmd *cobra.Command, args []string) error {
 	}
 	_ = probes.Wait()
 	var failed []wire.Key
-	inService := 0
+	var inService, failing [2]int // by role, since a list has far fewer mailboxes than relays
 	for i, s := range servers {
-		if slices.Contains(list.Retiring, s.Key) {
-			continue
+		role := 0
+		if i >= len(list.Relays) {
+			role = 1
 		}
-		if inService++; faults[i] != nil {
+		if slices.Contains(list.Retiring, s.Key) {
+			if faults[i] == nil {
+				fmt.Fprintf(cmd.OutOrStdout(), "%q is retiring, but answers; `list add` with its line puts it back in service\n", s.Addr)
+			}
+		} else if inService[role]++; faults[i] != nil {
+			failing[role]++
 			failed = append(failed, s.Key)
 			fmt.Fprintf(cmd.OutOrStdout(), "%q: %q\n", s.Addr, faults[i].Error())
 		}
@@ -160,9 +174,9 @@ func listProbe(cmd *cobra.Command, args []string) error {
 		_, err := fmt.Fprintln(cmd.OutOrStdout(), "every server in service answers")
 		return err
 	case !retire:
-		return fmt.Errorf("%d of %d servers do not answer as listed", len(failed), inService)
-	case 2*len(failed) > inService:
-		return errors.New("most servers do not answer, so the fault may be at this end; none was retired")
+		return fmt.Errorf("%d of %d servers do not answer as listed", len(failed), inService[0]+inService[1])
+	case 2*failing[0] > inService[0] || 2*failing[1] > inService[1]:
+		return errors.New("most servers of one role do not answer, so the fault may be brief or at this end; none was retired")
 	}
 	list.Retiring = append(list.Retiring, failed...)
 	return writeList(cmd, args[0], list)

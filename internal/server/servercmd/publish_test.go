@@ -81,6 +81,14 @@ func TestOnlyAProofRemovesAMailbox(t *testing.T) {
 	if out, after, err := onList(t, list, "convict", proof(liar.Key)); err != nil || !slices.Equal(after.Mailboxes, []wire.Server{honest}) {
 		t.Fatal(out)
 	}
+	first := must(os.ReadFile(proof(liar.Key)))
+	public, key, _ = ed25519.GenerateKey(nil)
+	list.Mailboxes = append(list.Mailboxes, wire.Server{Addr: "second.example:1", Key: wire.Key(public)})
+	two := proof(wire.Key(public))
+	must(0, os.WriteFile(two, append(first, must(os.ReadFile(two))...), 0o600))
+	if out, after, err := onList(t, list, "convict", two); err != nil || !slices.Equal(after.Mailboxes, []wire.Server{honest}) {
+		t.Fatal("with two proofs in a file:", out)
+	}
 }
 
 func TestProbeCountsOnlyServersInService(t *testing.T) {
@@ -104,5 +112,17 @@ func TestServersThatAreAddedAtOnceAreAllKept(t *testing.T) {
 	must(0, all.Wait())
 	if kept := len(must(serverlist.Parse(must(os.ReadFile(path)))).Relays); kept != servers {
 		t.Errorf("%d of %d servers are kept", kept, servers)
+	}
+}
+
+func TestProbeNeverRetiresMostOfOneRole(t *testing.T) {
+	back := serving(t, wire.Relay)
+	list := &serverlist.List{
+		Relays:    []wire.Server{serving(t, wire.Relay), serving(t, wire.Relay), back},
+		Mailboxes: []wire.Server{serving(t, wire.Relay)}, // so it fails
+		Retiring:  []wire.Key{back.Key},
+	}
+	if out, after, err := onList(t, list, "probe", "--retire"); err == nil || len(after.Retiring) != 1 || !strings.Contains(out, "is retiring, but answers") {
+		t.Fatal(out)
 	}
 }

@@ -75,6 +75,7 @@ type Options struct {
 	access  *accessWatch   // Access, if it has been read already
 	month   *monthly.Meter // for MonthlyCap, if it is open already
 	host    string         // for the server list, with the port of Listen
+	pair    *pair          // the ports that it shares with another server, if it does
 	files   int            // its share of the open files, if not all
 	waiting int            // how many connections may wait to become WebSockets
 }
@@ -105,9 +106,9 @@ func Run(ctx context.Context, o Options) (err error) {
 		}
 		defer func() { err = errors.Join(err, o.month.Close()) }()
 	}
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	config := server.Config{Key: key, Access: o.access.inForce, Limits: o.Limits, Month: o.month, Logger: o.Logger, Metrics: registry, Intercept: o.Intercept}
+	registry := newRegistry()
+	metrics := o.pair.registerer(o.Role, registry)
+	config := server.Config{Key: key, Access: o.access.inForce, Limits: o.Limits, Month: o.month, Logger: o.Logger, Metrics: metrics, Intercept: o.Intercept}
 	var serving atomic.Pointer[server.Server]
 	health := func() error { return nil }
 	if o.Role == wire.Mailbox {
@@ -122,7 +123,7 @@ func Run(ctx context.Context, o Options) (err error) {
 				srv.RecallChannel(box)
 			}
 		}
-		c.Dir, c.Key, c.Now, c.Logger, c.Metrics = o.Dir, key, o.Now, o.Logger, registry
+		c.Dir, c.Key, c.Now, c.Logger, c.Metrics = o.Dir, key, o.Now, o.Logger, metrics
 		boxes, openErr := mailbox.Open(c)
 		if openErr != nil {
 			return openErr
@@ -143,10 +144,19 @@ func Run(ctx context.Context, o Options) (err error) {
 	}
 	defer func() { _ = srv.Shutdown(ctx) }() // for a failure to start; the mailbox waits for its own requests
 	serving.Store(srv)
+	if o.pair != nil {
+		o.pair.servers[o.Role.String()] = paired{srv.WebSocket(o.TrustedProxies), health}
+	}
 	if o.Serving != nil {
 		o.Serving(srv)
 	}
 	return o.serve(ctx, srv, wire.Key(key[ed25519.SeedSize:]), registry, health)
+}
+
+func newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
 }
 
 // openMonth returns nil if there is no cap.
@@ -173,32 +183,24 @@ func (o *Options) serve(ctx context.Context, srv *server.Server, key wire.Key, r
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	started := []any{"role", o.Role.String(), "listen", ln.Addr().String(), "max_connections", o.Limits.Conns}
-	if o.WSListen != "" {
-		ws, err := o.startHTTP(ctx, o.WSListen, o.Limits.Conns, srv.WebSocket(o.TrustedProxies), limitWaiting(o.waiting))
+	if o.WSListen != "" && o.pair == nil {
+		ws, err := o.startWebSockets(ctx, srv.WebSocket(o.TrustedProxies))
 		if err != nil {
 			return err
 		}
 		defer ws.Close()
-		if len(o.TrustedProxies) == 0 {
-			o.Logger.Warn("without --trusted-proxy, limits cannot tell a proxy's clients apart")
-		}
 		started = append(started, "websocket", ws.Addr)
 	}
 	if o.MetricsListen != "" {
-		const maxScrapers = 16
-		status, err := o.startHTTP(ctx, o.MetricsListen, maxScrapers, statusHandler(ctx, registry, health), nil)
+		status, err := o.startStatus(ctx, o.MetricsListen, statusHandler(ctx, registry, health), o.Dir)
 		if err != nil {
 			return err
 		}
 		defer status.Close()
 		started = append(started, "metrics", status.Addr)
-		// Not fatal, since a server must start on a full disk.
-		if err := os.WriteFile(filepath.Join(o.Dir, MetricsFile), []byte(status.Addr+"\n"), 0o600); err != nil {
-			o.Logger.Warn("cannot record the metrics address", "error", err)
-		}
 	}
 	group.Go(func() error { return srv.Serve(ln) })
-	go o.access.follow(ctx, srv)
+	go o.access.follow(ctx, srv.SetAccess)
 	o.Logger.Info("listening", started...)
 	if o.Ready != nil {
 		o.Ready(entry)
@@ -226,6 +228,29 @@ func (o *Options) entry(listening net.Addr, key wire.Key) (wire.Server, error) {
 		o.Logger.Warn("guessing the address that devices should dial; set it with --advertise", "address", addr)
 	}
 	return serverlist.ParseEntry(serverlist.Entry(wire.Server{Addr: addr, Key: key, Operator: o.Operator}))
+}
+
+func (o *Options) startWebSockets(ctx context.Context, handler http.Handler) (*http.Server, error) {
+	if len(o.TrustedProxies) == 0 {
+		o.Logger.Warn("without --trusted-proxy, limits cannot tell a proxy's clients apart")
+	}
+	return o.startHTTP(ctx, o.WSListen, o.Limits.Conns, handler, limitWaiting(o.waiting))
+}
+
+// startStatus notes its address in the folder of each server that it speaks for.
+func (o *Options) startStatus(ctx context.Context, addr string, handler http.Handler, dirs ...string) (*http.Server, error) {
+	const maxScrapers = 16
+	status, err := o.startHTTP(ctx, addr, maxScrapers, handler, nil)
+	if err != nil {
+		return nil, err
+	}
+	for _, dir := range dirs {
+		// Not fatal, since a server must start on a full disk.
+		if err := os.WriteFile(filepath.Join(dir, MetricsFile), []byte(status.Addr+"\n"), 0o600); err != nil {
+			o.Logger.Warn("cannot record the metrics address", "error", err)
+		}
+	}
+	return status, nil
 }
 
 func (o *Options) startHTTP(ctx context.Context, addr string, maxConns int, handler http.Handler, hook func(net.Conn, http.ConnState)) (*http.Server, error) {

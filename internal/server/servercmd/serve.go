@@ -31,29 +31,13 @@ func ServeCommand(role wire.Role, adjust func(*Options) error) *cobra.Command {
 	}
 	cmd.Long = cmd.Short + ".\nIt prints its line for the server list, logs to stderr, and drains on SIGTERM."
 
-	var proxies []string
 	flags := newServeFlags(cmd, role)
 	f, o := cmd.Flags(), &flags.Options
 	f.StringVar(&o.Listen, "listen", defaultListen[role], "`address` for devices")
 	f.StringVar(&o.Advertise, "advertise", "", "host:port or wss:// `address` that devices dial (default: --listen)")
-	// --ws-listen lets the server share port 443 with a web site. It is off because it needs a reverse proxy, and
-	// each WebSocket needs a goroutine: an idle TCP client took 16.2 KiB that way, against 8.2 (journal/relay-event-loop.md).
-	// Turn it on behind such a proxy; journal/idle-behind-proxies.md has what that costs devices.
-	f.StringVar(&o.WSListen, "ws-listen", "", "plain-HTTP `address` for WebSockets from a reverse proxy")
-	// --trusted-proxy gives each client of a proxy its own limits; nothing was measured. It is empty because anyone
-	// can write that header. With --ws-listen, name your own proxy. Nearest entry: journal/idle-behind-proxies.md.
-	f.StringSliceVar(&proxies, "trusted-proxy", nil, "`address` or CIDR whose X-Forwarded-For is believed")
-	f.StringVar(&o.MetricsListen, "metrics-listen", o.MetricsListen, "`address` for /metrics and /healthz, noted in DIR/"+MetricsFile+"; empty for none")
 	flags.addShared(f)
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		for _, text := range proxies {
-			p, err := parseRange(text)
-			if err != nil {
-				return fmt.Errorf("--trusted-proxy %q is %w", text, err)
-			}
-			o.TrustedProxies = append(o.TrustedProxies, p)
-		}
 		ctx, stop := flags.begin(cmd)
 		defer stop()
 		o.Ready = func(s wire.Server) { fmt.Fprintln(cmd.OutOrStdout(), serverlist.Entry(s)) }
@@ -71,6 +55,7 @@ func ServeCommand(role wire.Role, adjust func(*Options) error) *cobra.Command {
 type serveFlags struct {
 	Options
 	logJSON, untilStdin bool
+	proxies             []string
 }
 
 func newServeFlags(cmd *cobra.Command, role wire.Role) *serveFlags {
@@ -78,10 +63,28 @@ func newServeFlags(cmd *cobra.Command, role wire.Role) *serveFlags {
 	cmd.Flags().SortFlags = false
 	cmd.Flags().StringVar(&o.Dir, "dir", "", "`folder` for keys and data")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		for _, text := range o.proxies {
+			p, err := parseRange(text)
+			if err != nil {
+				return fmt.Errorf("--trusted-proxy %q is %w", text, err)
+			}
+			o.TrustedProxies = append(o.TrustedProxies, p)
+		}
+		return nil
+	}
 	return o
 }
 
 func (o *serveFlags) addShared(f *pflag.FlagSet) {
+	// --ws-listen lets the server share port 443 with a web site. It is off because it needs a reverse proxy, and
+	// each WebSocket needs a goroutine: an idle TCP client took 16.2 KiB that way, against 8.2 (journal/relay-event-loop.md).
+	// Turn it on behind such a proxy; journal/idle-behind-proxies.md has what that costs devices.
+	f.StringVar(&o.WSListen, "ws-listen", "", "plain-HTTP `address` for WebSockets from a reverse proxy")
+	// --trusted-proxy gives each client of a proxy its own limits; nothing was measured. It is empty because anyone
+	// can write that header. With --ws-listen, name your own proxy. Nearest entry: journal/idle-behind-proxies.md.
+	f.StringSliceVar(&o.proxies, "trusted-proxy", nil, "`address` or CIDR whose X-Forwarded-For is believed")
+	f.StringVar(&o.MetricsListen, "metrics-listen", o.MetricsListen, "`address` for /metrics and /healthz, noted in DIR/"+MetricsFile+"; empty for none")
 	f.StringVar(&o.Operator, "operator", "", "`name` of whoever runs it; a vault spreads over operators")
 	// Tokens keep strangers from filling or crowding the server; their cost was not measured. They are off because
 	// a public server must admit anyone. Use them for a private one.
@@ -127,9 +130,12 @@ func untilSignal(ctx context.Context) (context.Context, context.CancelFunc) {
 	return signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 }
 
+// connsToPair is how many connections each side of a pairing has to a relay: one for the code, and one for the vault.
+const connsToPair = 2
+
 func limitFlags(f *pflag.FlagSet, o *Options) {
 	l := &o.Limits
-	f.Var(count(&l.Conns), "max-connections", "connections in all, lowered to fit the open-file limit")
+	f.Var(atLeast(&l.Conns, 2*connsToPair), "max-connections", "connections in all, lowered to fit the open-file limit")
 	f.Var(count(&l.Leases), "max-leases", "devices that watch by datagram")
 	f.Var(count(&l.Handshakes), "max-handshakes", "TLS handshakes under way")
 	f.Var(size(&l.Memory), "max-memory", "buffers and queues in all")
@@ -138,8 +144,8 @@ func limitFlags(f *pflag.FlagSet, o *Options) {
 	// --monthly-cap is off by default: Options.MonthlyCap says why, and when to set it.
 	f.Var(size(&o.MonthlyCap), "monthly-cap", "traffic in a month, in and out together, such as 200GB (default: no limit)")
 	o.MonthStarts = 1
-	f.Var(dayOfMonth(&o.MonthStarts), "month-starts", "the `day` on which the cap is renewed, at midnight UTC")
-	f.Var(count(&l.AddrConns), "address-connections", "connections from one address (default: its share)")
+	f.Var(dayOfMonth(&o.MonthStarts), "month-starts", "the `day`, from 1 to 28, on which the cap is renewed, at midnight UTC")
+	f.Var(atLeast(&l.AddrConns, connsToPair), "address-connections", "connections from one address (default: its share)")
 	f.Var(count(&l.AddrHandshakes), "address-handshakes", "unfinished handshakes from one address (default: its share)")
 	f.Var(count(&l.AddrConnRate), "address-connect-rate", "new connections a second from one address (default: its share)")
 	f.Var(count(&l.AddrDatagramRate), "address-datagram-rate", "datagrams a second from and to one address")
