@@ -11,6 +11,6 @@ State: fixed
 **Fix.** The path has the scheme and the port. `Logins` gives each address [only what was saved for it](../sides-of-a-login.md), which also mends records that have merged already, for apps and git too.
 The browser and git save beside such a record, since an edit would replace the other site's password.
 
-**Test.** `TestEachSideOfAConflictStaysAtItsOwnSite`, `TestTwoSitesThatShareARecordKeepTheirOwnLogins`, `git_devices.txt`.
+**Test.** `TestEachSideOfAConflictStaysAtItsOwnSite`, `TestNoOrderOfSavesGivesASiteAnothersValue`, `TestTwoSitesThatShareARecordKeepTheirOwnLogins`, `git_devices.txt`.
 
 **Cost.** A password that is saved while the address is in conflict is filled only where both addresses fit, until the owner picks one.

@@ -39,14 +39,22 @@ func (w Write) address() (saved site.Site, ok bool) {
 
 // branches tells what each writer of a record had seen.
 type branches struct {
-	s      *State
-	writes map[string]Heads // to each field, replaced ones too, newest first
-	seen   map[*Change]map[*Change]bool
+	writes  map[string]Heads // to each field, replaced ones too, newest first
+	parents map[*Change][]*Change
+	seen    map[*Change]map[*Change]bool
 }
 
 func (s *State) branchesOf(r *Merged) branches {
-	b := branches{s, map[string]Heads{}, map[*Change]map[*Change]bool{}}
+	b := branches{map[string]Heads{}, map[*Change][]*Change{}, map[*Change]map[*Change]bool{}}
+	// A move to a new vault puts all old values in one line, whoever had seen them. But it makes one edit of each
+	// device's changes, and a device has seen its own.
+	later := map[uint64]*Change{}
 	for _, c := range r.History() {
+		if c.Header().Flags&codec.ChangeMoved == 0 {
+			b.parents[c] = slices.Collect(s.ParentsOf(c))
+		} else {
+			b.parents[later[c.src.Edit]], later[c.src.Edit] = []*Change{c}, c
+		}
 		for w := range c.Writes() {
 			if w.Key[0] == codec.TagField && r.Remembers(w) {
 				b.writes[w.Key] = append(b.writes[w.Key], w)
@@ -61,7 +69,7 @@ func (b branches) saw(w, earlier Write) bool {
 	if b.seen[w.Of] == nil {
 		seen := map[*Change]bool{w.Of: true}
 		for todo := []*Change{w.Of}; len(todo) > 0; todo = todo[1:] {
-			for p := range b.s.ParentsOf(todo[0]) {
+			for _, p := range b.parents[todo[0]] {
 				if !seen[p] {
 					seen[p], todo = true, append(todo, p)
 				}
@@ -144,10 +152,10 @@ func (b branches) beside(w Write, rivals, of Heads) (Write, bool) {
 	if w.Key != keyPassword || !slices.ContainsFunc(rivals, related(of[0])) {
 		return of[0], true
 	}
-	if had := b.had(w, of[0].Key); len(had) == 1 {
+	if had := b.had(w, of[0].Key); len(had) == 1 && w.Of.Header().Flags&codec.ChangeMoved == 0 {
 		return had[0], true
 	}
-	return Write{}, false
+	return of[0], of[0].Of.Header().Record == w.Of.Header().Record // A twin's value is of another login.
 }
 
 // login returns a record that has an address which the page gets.

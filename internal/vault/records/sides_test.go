@@ -1,9 +1,12 @@
 package records_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
+
+	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
@@ -95,4 +98,53 @@ func TestEachSideOfAConflictStaysAtItsOwnSite(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestNoOrderOfSavesGivesASiteAnothersValue(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		hosts := []string{"x.test", "y.test"}
+		devices := []*recordstest.Device{recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)}
+		save := func(who, step int, fields ...string) {
+			d, set := devices[who], map[string]string{}
+			for _, field := range fields {
+				set[field] = fmt.Sprint(hosts[who], "/", step)
+			}
+			d.Save(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: "login", Set: set}))
+		}
+		addressAt := []int{rapid.IntRange(0, 7).Draw(t, "x"), rapid.IntRange(0, 7).Draw(t, "y")}
+		for step := range 8 {
+			for who, at := range addressAt {
+				if at == step {
+					save(who, step, "url")
+				}
+			}
+			save(rapid.IntRange(0, 1).Draw(t, "who"), step, rapid.SliceOfN(rapid.SampledFrom([]string{"url", "password", "totp"}), 1, 2).Draw(t, "fields")...)
+		}
+		recordstest.Meet(devices...)
+		devices[1].Compact()
+		for i, d := range append(devices, recordstest.Moved(t, 3, recordstest.Former(devices[0].State))) {
+			for who, host := range hosts {
+				for _, l := range d.Logins(recordstest.Must(site.Parse(host))) {
+					if got := fmt.Sprint(l.Fields, l.Sides); strings.Contains(got, hosts[1-who]) {
+						t.Fatalf("device %d gives %s %v", i, host, l.Fields)
+					}
+				}
+			}
+		}
+	})
+}
+
+func TestBothPasswordsKeepTheirNameInANewVault(t *testing.T) {
+	a, b := recordstest.Pair(t)
+	a.Set("site", "url", "x.test")
+	a.Set("site", "username", "ann")
+	recordstest.Meet(a, b)
+	a.Set("site", "password", "one")
+	b.Set("site", "password", "two")
+	recordstest.Meet(a, b)
+	var got []string
+	for _, s := range recordstest.Moved(t, 3, recordstest.Former(a.State)).Logins(recordstest.Must(site.Parse("x.test")))[0].Sides {
+		got = append(got, s.Fields["username"])
+	}
+	recordstest.Equal(t, "names", got, []string{"ann", "ann"})
 }
