@@ -183,18 +183,21 @@ func (c *carver) takeSlot(at int64, data []byte) (found bool) {
 	if found = s.fits(room) && c.take(at+s.word(1), entryOf(s), s.word(2), false); found || !c.worthMending(at+longestKey) {
 		return found
 	}
-	for other := range s.variants() {
-		if other.fits(room) && !splitsAWord(entryOf(other), other.word(2)) {
-			found = c.take(at+other.word(1), entryOf(other), other.word(2), false) || found
+	// A value that is not CBOR may begin with a letter, so that is allowed if nothing else will do.
+	for letters := int64(1); letters <= 2 && !found; letters++ {
+		for other := range s.variants() {
+			if other.fits(room) && !isName(entryOf(other)[:other.word(2)+letters]) {
+				found = c.take(at+other.word(1), entryOf(other), other.word(2), false) || found
+			}
 		}
 	}
 	// What a variant leads to may be a neighbour of the same size.
 	return s.fits(room) && slices.ContainsFunc(mendings(entryOf(s)), func(entry []byte) bool { return c.take(at+s.word(1), entry, s.word(2), true) }) || found
 }
 
-// splitsAWord catches a name that is cut short. The checksum does not show where a key ends.
-func splitsAWord(entry []byte, keySize int64) bool {
-	return !bytes.ContainsFunc(entry[:keySize+2], func(r rune) bool { return r != ' ' && (r < 'a' || r > 'z') })
+// isName helps to catch a key that is cut short. The checksum does not show where a key ends.
+func isName(text []byte) bool {
+	return !bytes.ContainsFunc(text, func(r rune) bool { return r != ' ' && (r < 'a' || r > 'z') })
 }
 
 // take notes a key, value and checksum, if they are an entry.

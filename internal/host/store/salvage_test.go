@@ -92,3 +92,18 @@ func FuzzSalvage(f *testing.F) {
 		ok(t, errors.Join(left.Close(), folder.Unlock()))
 	})
 }
+
+// A second copy of the device's keys, under a shorter name, would outlast a change of passphrase.
+func TestAWrongLengthOfAKeyMakesNoSecondEntry(t *testing.T) {
+	s := fresh(t)
+	ok(t, errors.Join(s.Commit([]kv.Write{{Table: kv.Meta, Key: []byte("identity"), Value: []byte("\xa4 a map")}}), s.Settle(), s.Close()))
+	data := read(t, s, fileName)
+	native.PutUint32(data[bytes.Index(data, []byte("identity"))-8:], 7)
+	ok(t, os.WriteFile(s.folder.path(fileName), data, 0o600))
+	left, err := s.folder.Salvage(func(_, _ []byte) (kv.Table, bool) { return kv.Meta, true })
+	ok(t, err)
+	defer left.Close()
+	if !left.Whole {
+		t.Error("the entries are not those that were stored")
+	}
+}
