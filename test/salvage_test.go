@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/testrun"
@@ -348,4 +349,59 @@ func TestThePaperKeyOpensAFolderWhoseOwnKeysAreLost(t *testing.T) {
 	w.is(err, keystead.ErrPassphrase)
 	w.reopen(w.recoverFrom(d, nil))
 	w.expect(d, "bank", "only here")
+}
+
+func TestEditsAfterALostSnapshotCanBeRead(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("only")
+	w.set(d, "large", fmt.Sprintf("%x", noise(6000)))
+	w.set(d, "junk", "x")
+	w.purge(d, "junk")
+	w.eventually("erasing", func() bool { return len(w.atticFiles(d)) > 0 })
+	w.set(d, "later", "intact")
+	w.ok(d.Close())
+	w.rot(d, func(chunk []byte) bool { return len(chunk) > 5000 }, false)
+	w.openLocked(d)
+	_ = d.Unlock(passphrase) // It may be the first to meet the damage.
+	_, err := d.Get("later")
+	if err != nil {
+		w.is(err, keystead.ErrDamaged)
+	}
+	knownbug.Shows(t, "a-lost-sector-can-cost-a-sole-device-more", err)
+}
+
+func TestAnExportCanLeaveOutADamagedAttachment(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("only")
+	w.attach(d, "scan", 20_000)
+	w.ok(d.Close())
+	w.rot(d, func([]byte) bool { return true }, false)
+	w.reopen(d)
+	if got, err := d.ExportPartial(true); err != nil || len(got.Entries) != 1 || len(got.Warnings) != 1 {
+		t.Errorf("%d records, with the warnings %q and the error %v", len(got.Entries), got.Warnings, err)
+	}
+}
+
+func TestASalvagedDeviceNeverUsesACounterAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	d := w.fleet(2)[0]
+	state := func(d *device) (s *format.SignedStatement) {
+		w.ok(d.hooks.Inside.Do(func(inside any) error {
+			if c, ok := inside.(*core.Core); ok {
+				s = c.Replica.Statement()
+			}
+			return nil
+		}))
+		return s
+	}
+	used := state(d).Counter
+	w.ok(d.Close())
+	d, err := w.openCopy(files{"vault.db": bytes.ReplaceAll(w.fileOf(d, "vault.db"), []byte("state"), make([]byte, len("state")))})
+	w.ok(err)
+	if s := state(d); s.Counter <= used || !s.Restored {
+		t.Errorf("after counter %d it says %+v", used, s.Statement)
+	}
 }

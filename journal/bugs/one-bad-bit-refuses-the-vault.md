@@ -22,12 +22,7 @@ State: fixed
 **Changed tests.** The first of those replaces `TestAFlippedBitLeavesTheWholeVaultOrIsReported`, and no longer allows a refusal. `TestAFolderWithARottedEditIsRefusedUntouchedAndAPeerReplacesIt` asked for the bug.
 The tests of rotted chunks now spoil more than one byte.
 
-**Left.** Damage of more than a byte costs the entries that it touches, and some exist only once on a device. A peer has them all. On a sole device:
-
-- A lost key grant or part of a snapshot leaves the records that need it unreadable. Without the genesis, the store is refused.
-- After a lost admission the records can be read and exported, but a newcomer cannot check the history.
-- After a lost removal that device shows as paired. The alarm says to look.
-
+**Left.** Damage of more than a byte costs the entries that it touches, and some exist only once on a device. [On a sole device that can cost more](a-lost-sector-can-cost-a-sole-device-more.md).
 A folder that cannot be written or has no room for a second store is still refused, with the advice to open a copy. So is a `Reader`, until the app has opened the folder.
 As on any restored disk, a save before the device has caught up may take the number of a lost revision, which raises `equivocation` and keeps both.
 

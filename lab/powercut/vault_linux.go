@@ -265,7 +265,7 @@ func (v *vault) check(ctx context.Context, m *machine) error {
 // contents reads the whole device.
 func (v *vault) contents(ctx context.Context, m *machine) (map[item][]byte, error) {
 	out, err := m.run(ctx, onDevice(nil, "export", "-", "--format", "json"))
-	if exitCode(err) == notFound {
+	if exitCode(err) == notCurrent {
 		if s, err := status(ctx, m, "device"); err != nil {
 			return nil, err
 		} else if s.MissingChunks > 0 {
