@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -38,7 +37,7 @@ type Folder struct {
 	Space func(dir string) Space
 	// NoSync has every commit go straight to bbolt, unflushed, unless keepsTail is set too.
 	NoSync, keepsTail bool
-	// These are syncData and syncDir, unless a test watches.
+	// These are syncData and wholefile.SyncDir, unless a test watches.
 	flush    func(*os.File) error
 	flushDir func(string) error
 	above    []string // the folders to flush before a first vault is installed
@@ -62,7 +61,7 @@ func Lock(dir string, create bool) (*Folder, error) {
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{dir: dir, lock: flock.New(filepath.Join(dir, lockName)), Space: diskSpace, flush: syncData, flushDir: syncDir}
+	f := &Folder{dir: dir, lock: flock.New(filepath.Join(dir, lockName)), Space: diskSpace, flush: syncData, flushDir: wholefile.SyncDir}
 	if create {
 		f.above = parentsToFlush(dir)
 		if err := wholefile.MakeDir(dir); err != nil {
@@ -186,16 +185,6 @@ func (f *Folder) flushFile(name string) error {
 		return err
 	}
 	return errors.Join(f.flush(file), file.Close())
-}
-
-// syncDir passes over a parent that we may not read, and so did not make, and a file
-// system that cannot flush folders.
-func syncDir(dir string) error {
-	err := wholefile.SyncDir(dir)
-	if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
-		return nil
-	}
-	return err
 }
 
 const keptTime = "20060102T150405.000Z"

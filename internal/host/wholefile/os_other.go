@@ -35,13 +35,16 @@ func MakeDir(dir string) error { return os.MkdirAll(dir, 0o700) }
 // Rename moves a file, in place of any other of the new name.
 func Rename(from, to string) error { return os.Rename(from, to) }
 
-// SyncDir makes a folder's names durable.
+// SyncDir makes a folder's names durable. It passes over a folder that we may not read, and a file system that cannot flush folders.
 func SyncDir(dir string) error {
 	f, err := os.Open(dir)
-	if err != nil {
-		return err
+	if err == nil {
+		err = errors.Join(f.Sync(), f.Close())
 	}
-	return errors.Join(f.Sync(), f.Close())
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
 }
 
 var fullErrors = []syscall.Errno{syscall.ENOSPC, syscall.EDQUOT}

@@ -56,7 +56,7 @@ func write(name string, place func(temporary, name string) error, fill func(*os.
 	}
 	switch {
 	case unnamed:
-		defer f.Sync() //nolint:errcheck // for its count of names; its contents are flushed already
+		defer func() { err = cmp.Or(err, f.Sync()) }() // for its count of names; its contents are flushed already
 		if removeFirst {
 			_ = os.Remove(name) // if it stays, place replaces it or says why not
 		}

@@ -100,7 +100,7 @@ func (o *File) WritePrivate(fill func(io.Writer) error) (err error) {
 		err = wholefile.Write(o.Name, wholefile.Rename, buffered)
 	}
 	if err == nil {
-		_ = wholefile.SyncDir(filepath.Dir(o.Name)) // not every file system can
+		err = wholefile.SyncDir(filepath.Dir(o.Name))
 	}
 	return err
 }
