@@ -19,7 +19,7 @@ func (r *route) dial(ctx context.Context) (*session, error) {
 	defer cancel()
 	m.mu.Lock()
 	r.dialled, r.abandon = time.Now(), cancel
-	dialer := transport.Dialer{Dial: r.connect, AsksTicket: m.courier.WantsTicket(r.path)}
+	dialer := transport.Dialer{Dial: m.config.Dial, Pace: r.connect, Failures: r.retry.failures, AsksTicket: m.courier.WantsTicket(r.path)}
 	m.mu.Unlock()
 
 	conn, err := r.open(attempt, dialer)
@@ -70,15 +70,7 @@ func (r *route) open(ctx context.Context, dialer transport.Dialer) (conn *transp
 
 // connect reaches the server's machine, or its proxy, in the time that the device's budget allows.
 // Looking up its name comes before that, since it puts no load on the server.
-func (r *route) connect(ctx context.Context, network, addr string) (net.Conn, error) {
-	dial := r.m.config.Dial
-	if dial == nil {
-		addrs, err := transport.LookUp(ctx, addr)
-		if err != nil {
-			return nil, err
-		}
-		dial = func(ctx context.Context, _, _ string) (net.Conn, error) { return transport.DialAny(ctx, addrs) }
-	}
+func (r *route) connect(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
 	m, began := r.m, time.Now()
 	m.mu.Lock()
 	deadline := began.Add(m.budget.ConnectWithin(began, &r.retry))
@@ -86,7 +78,7 @@ func (r *route) connect(ctx context.Context, network, addr string) (net.Conn, er
 	m.mu.Unlock()
 	limited, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	conn, err := dial(limited, network, addr)
+	conn, err := dial(limited)
 	m.mu.Lock()
 	r.connecting = time.Time{}
 	if now := time.Now(); now.Before(deadline) && ctx.Err() == nil {

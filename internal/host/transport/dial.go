@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -29,6 +31,12 @@ type Dialer struct {
 	Proxy func(*http.Request) (*url.URL, error)
 	// AsksTicket has a server that takes datagrams send a ticket for them.
 	AsksTicket bool
+	// Failures counts the dials of this server that have failed in a row. Each begins at another of a name's addresses.
+	Failures int
+	// Pace, if set, is given each TCP connection to make, once the name has been looked up.
+	Pace func(ctx context.Context, connect func(context.Context) (net.Conn, error)) (net.Conn, error)
+
+	lookUp func(context.Context, string) ([]netip.AddrPort, error) // in place of LookUp, for tests
 }
 
 // Stage is a step of making a connection.
@@ -150,13 +158,36 @@ func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
 	if err != nil {
 		return nil, &Error{StageProxy, err}
 	}
-	c, stage, first := &Conn{Proxied: proxy != nil}, StageTCP, target
-	if c.Proxied {
+	stage, first := StageTCP, target
+	if proxy != nil {
 		stage, first = StageProxy, hostPort(proxy)
 	}
-	if c.socket, err = d.dial(ctx, first); err != nil {
+	addrs, err := d.addresses(ctx, first)
+	if err != nil {
 		return nil, &Error{stage, err}
 	}
+	// What accepts at one address may not be the server, as when an IPv6 record has outlived a move. So the next
+	// is tried too, which is of the other family. No more are, since a server that sheds load looks the same.
+	var failure error
+	for range 2 {
+		c := &Conn{Proxied: proxy != nil}
+		if c.socket, err = d.reach(ctx, first, addrs); err != nil {
+			return nil, cmp.Or[error](failure, &Error{stage, err})
+		}
+		if err = d.secure(ctx, c, server.Key, proxy, target, wsURL); err == nil {
+			return c, nil
+		}
+		failure, addrs = cmp.Or(failure, err), addrs[slices.Index(addrs, c.Addr())+1:]
+		if len(addrs) == 0 || c.Proxied || ctx.Err() != nil {
+			break
+		}
+	}
+	return nil, failure
+}
+
+// secure takes c from a TCP connection to the end of the handshake, or closes it.
+func (d Dialer) secure(ctx context.Context, c *Conn, key wire.Key, proxy *url.URL, target string, wsURL *url.URL) (err error) {
+	stage := StageProxy
 	limitUnsent(c.socket)
 	interrupt := context.AfterFunc(ctx, func() { _ = c.socket.Close() })
 
@@ -168,27 +199,50 @@ func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
 		stage, err = StageWebSocket, c.upgrade(ctx, wsURL)
 	}
 	if err == nil {
-		stage, err = StageTLS, c.handshake(ctx, server.Key, d.AsksTicket)
+		stage, err = StageTLS, c.handshake(ctx, key, d.AsksTicket)
 	}
 	if !interrupt() {
 		err = fmt.Errorf("no answer: %w", ctx.Err())
 	}
 	if err != nil {
 		_ = c.Close()
-		return nil, &Error{stage, err}
+		return &Error{stage, err}
 	}
-	return c, nil
+	return nil
 }
 
-func (d Dialer) dial(ctx context.Context, addr string) (net.Conn, error) {
-	if d.Dial != nil {
-		return d.Dial(ctx, "tcp", addr)
-	}
-	addrs, err := LookUp(ctx, addr)
+func (d Dialer) dial(ctx context.Context, hostPort string) (net.Conn, error) {
+	addrs, err := d.addresses(ctx, hostPort)
 	if err != nil {
 		return nil, err
 	}
-	return DialAny(ctx, addrs)
+	return d.reach(ctx, hostPort, addrs)
+}
+
+// addresses returns those of a name in the order to try, or none if Dial is to look it up.
+func (d Dialer) addresses(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
+	if d.Dial != nil {
+		return nil, nil
+	}
+	if d.lookUp == nil {
+		d.lookUp = LookUp
+	}
+	addrs, err := d.lookUp(ctx, hostPort)
+	turn := d.Failures % max(len(addrs), 1)
+	return slices.Concat(addrs[turn:], addrs[:turn]), err
+}
+
+func (d Dialer) reach(ctx context.Context, hostPort string, addrs []netip.AddrPort) (net.Conn, error) {
+	connect := func(ctx context.Context) (net.Conn, error) {
+		if d.Dial != nil {
+			return d.Dial(ctx, "tcp", hostPort)
+		}
+		return dialAny(ctx, addrs)
+	}
+	if d.Pace != nil {
+		return d.Pace(ctx, connect)
+	}
+	return connect(ctx)
 }
 
 // NetDialer returns the system's dialer as it suits a connection to a server.
