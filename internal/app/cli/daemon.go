@@ -71,7 +71,7 @@ func (a *app) installService([]string) error {
 	if err != nil {
 		return err
 	}
-	if running && !service.Installed() {
+	if running && !service.Running(a.ctx) {
 		return exit.WithHint(daemon.ErrRunning, "stop it, and run this again")
 	}
 	if err := service.Install(a.ctx, program); err != nil {

@@ -5,9 +5,11 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
 	"strconv"
 	"strings"
@@ -16,30 +18,68 @@ import (
 )
 
 // carried are the variables that the service takes from the shell which installs it. Without them it would keep
-// the second copy of the head elsewhere than commands do, or go round the owner's proxy. The passphrase file is not among them.
-var carried = []string{"XDG_STATE_HOME", "KEYSTEAD_NETWORK", "HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy", "NO_PROXY", "no_proxy"}
+// the second copy of the head elsewhere than commands do, go round the owner's proxy, or distrust it. The passphrase file is not among them.
+var carried = []string{
+	"XDG_STATE_HOME", "KEYSTEAD_NETWORK", "HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy", "NO_PROXY", "no_proxy",
+	"SSL_CERT_FILE", "SSL_CERT_DIR",
+}
 
 // Service is the systemd user service for one device's folder.
 type Service struct {
-	Name      string
-	file, dir string
+	Name       string
+	units, dir string
+	// installed names the folder's unit files. Earlier releases wrote one for each spelling of its path.
+	installed []string
 }
 
-// ServiceFor names the service of a folder, which must be absolute.
+var folderInUnit = regexp.MustCompile(`(?m)^ExecStart=.* --dir ("(?:[^"\\]|\\.)*") daemon\b`)
+
+// ServiceFor finds or names the service of a folder, which must be absolute.
 func ServiceFor(dir string) (Service, error) {
 	if runtime.GOOS != "linux" {
 		return Service{}, errors.New("this needs systemd; have your system run `keystead daemon --notify` at login")
 	}
 	config, err := os.UserConfigDir()
+	if err != nil {
+		return Service{}, err
+	}
 	sum := sha256.Sum256([]byte(dir))
-	name := fmt.Sprintf("keystead-%x.service", sum[:4])
-	return Service{name, filepath.Join(config, "systemd", "user", name), dir}, err
+	s := Service{Name: fmt.Sprintf("keystead-%x.service", sum[:4]), units: filepath.Join(config, "systemd", "user"), dir: dir}
+	names, err := fs.Glob(os.DirFS(s.units), "keystead-"+strings.Repeat("[0-9a-f]", 8)+".service")
+	for _, name := range names {
+		if name == s.Name || resolved(folderOf(filepath.Join(s.units, name))) == resolved(dir) {
+			s.installed = append(s.installed, name)
+		}
+	}
+	if s.Installed() {
+		s.Name = s.installed[0]
+	}
+	return s, err
+}
+
+// folderOf returns the folder that a unit file serves, or nothing.
+func folderOf(file string) (dir string) {
+	text, _ := os.ReadFile(file)
+	if found := folderInUnit.FindSubmatch(text); found != nil {
+		dir, _ = strconv.Unquote(strings.ReplaceAll(string(found[1]), "%%", "%"))
+	}
+	return dir
+}
+
+// resolved follows the links in as much of a path as exists, since a folder may be deleted before its service.
+func resolved(path string) string {
+	if target, err := filepath.EvalSymlinks(path); err == nil || filepath.Dir(path) == path {
+		return target
+	}
+	return filepath.Join(resolved(filepath.Dir(path)), filepath.Base(path))
 }
 
 // Installed reports whether its file is there.
-func (s Service) Installed() bool {
-	_, err := os.Stat(s.file)
-	return err == nil
+func (s Service) Installed() bool { return len(s.installed) > 0 }
+
+// Running reports whether systemd is running it.
+func (s Service) Running(ctx context.Context) bool {
+	return s.Installed() && systemctl(ctx, append([]string{"is-active"}, s.installed...)...) == nil
 }
 
 // Install writes the service, or writes it anew, and starts it.
@@ -47,10 +87,15 @@ func (s Service) Install(ctx context.Context, program string) error {
 	if err := systemctl(ctx, "show-environment"); err != nil {
 		return fmt.Errorf("nothing was installed, since systemd does not run for this user: %w", err)
 	}
-	if err := wholefile.MakeDir(filepath.Dir(s.file)); err != nil {
+	if err := wholefile.MakeDir(s.units); err != nil {
 		return err
 	}
-	err := wholefile.Write(s.file, wholefile.Rename, func(f *os.File) error {
+	if len(s.installed) > 1 {
+		if err := s.remove(ctx, s.installed[1:]); err != nil {
+			return err
+		}
+	}
+	err := wholefile.Write(filepath.Join(s.units, s.Name), wholefile.Rename, func(f *os.File) error {
 		_, err := f.WriteString(s.unit(program))
 		return err
 	})
@@ -63,11 +108,18 @@ func (s Service) Install(ctx context.Context, program string) error {
 }
 
 // Uninstall stops and removes it.
-func (s Service) Uninstall(ctx context.Context) error {
-	if err := systemctl(ctx, "disable", "--now", s.Name); err != nil {
-		return err
+func (s Service) Uninstall(ctx context.Context) error { return s.remove(ctx, s.installed) }
+
+func (s Service) remove(ctx context.Context, names []string) error {
+	for _, name := range names {
+		if err := systemctl(ctx, "disable", "--now", name); err != nil {
+			return err
+		}
+		if err := os.Remove(filepath.Join(s.units, name)); err != nil {
+			return err
+		}
 	}
-	return errors.Join(os.Remove(s.file), systemctl(ctx, "daemon-reload"))
+	return systemctl(ctx, "daemon-reload")
 }
 
 func systemctl(ctx context.Context, args ...string) error {
@@ -79,9 +131,16 @@ func (s Service) unit(program string) string {
 	for _, name := range carried {
 		if value := os.Getenv(name); value != "" {
 			fmt.Fprintf(&environment, "Environment=%s\n", quoted(name+"="+value))
+		} else { // A service inherits what its manager has.
+			fmt.Fprintf(&environment, "UnsetEnvironment=%s\n", name)
 		}
 	}
 	// The colon keeps systemd from taking a dollar sign for a variable.
+	command := quoted(":" + program)
+	// systemd refuses quotes, backslashes and control characters in a program's path, but not in an argument.
+	if strings.ContainsAny(strconv.Quote(program), `'\`) {
+		command = `":/bin/sh" -c ` + quoted(`exec "$0" "$@"`) + " " + quoted(program)
+	}
 	return fmt.Sprintf(`[Unit]
 Description=Keystead password-vault sync
 
@@ -93,7 +152,7 @@ RestartSec=10
 
 [Install]
 WantedBy=default.target
-`, quoted(":"+program), quoted(s.dir), &environment)
+`, command, quoted(s.dir), &environment)
 }
 
 // quoted spells one word of a unit file, which has C's escapes, and specifiers that begin with a percent sign.
