@@ -34,7 +34,7 @@ type community struct {
 
 	served          atomic.Pointer[[]byte]
 	asked, sentList atomic.Int32
-	skew            atomic.Int64
+	skew, delay     atomic.Int64
 }
 
 // volunteer is a server that can be stopped and started again.
@@ -52,6 +52,10 @@ func newKey() ed25519.PrivateKey {
 func newCommunity(t *testing.T, relays, mailboxes int) *community {
 	c := &community{world: &world{TB: t}, key: newKey(), running: map[wire.Key]*volunteer{}}
 	c.site = httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		select {
+		case <-time.After(time.Duration(c.delay.Load())):
+		case <-r.Context().Done():
+		}
 		data := *c.served.Load()
 		tag := fmt.Sprintf(`"%x"`, sha256.Sum256(data))
 		if c.asked.Add(1); r.Header.Get("If-None-Match") != tag {

@@ -14,4 +14,4 @@ State: fixed
 
 **Test.** `serve.txtar`.
 
-**Cost.** Such a setting must be raised. Devices behind one address share its limit, so they need two each.
+**Cost.** Such a setting must be raised. Devices behind one address share its limit, so they need two each: with both at one address, pairing and an edit took 29 s at `--address-connections 2`, and 4 s at `--max-connections 4` (one run each).

@@ -55,7 +55,7 @@ func (f *Follower) Stop() {
 
 // Follow starts a fetch, if one is due.
 func (f *Follower) Follow(c *core.Core) {
-	if f.Fetching() || !c.Replica.Editions.Servers().Followed() {
+	if f.Fetching() {
 		return
 	}
 	fetch, due := c.Replica.Editions.Due(c.Scheduler.Idle() && !c.Replica.Contact.InTouch())

@@ -29,8 +29,6 @@ const (
 	longestWait = 30 * time.Second
 	// A pairing waits for slotWait on the mailboxes.
 	slotWait = 2 * time.Second
-	// editionWait is how long a Sync that has reached someone waits for the publisher too.
-	editionWait = 3 * time.Second
 )
 
 // round is one Sync, and how things stood when it began.
@@ -58,7 +56,7 @@ func Sync(ctx context.Context, d *driver.Driver, stay bool) error {
 		defer hurryPaths(ctx, d)()
 		err = r.hearOut(ctx, d)
 	}
-	if err == nil && r.servers.Followed() && awaitEdition(ctx, d, r) {
+	if err == nil && awaitEdition(ctx, d, r) {
 		askAgain(d)
 		err = r.hearOut(ctx, d)
 	}
@@ -178,26 +176,6 @@ func isLinking(d *driver.Driver, waited time.Duration) bool {
 	}
 	some, answered := d.Paths().Unlinked()
 	return some && (waited < knockWait || answered && waited < linkWait)
-}
-
-// awaitEdition lets a fetch that is under way end, and reports whether the vault has moved on from an edition.
-func awaitEdition(ctx context.Context, d *driver.Driver, r round) (moved bool) {
-	reached := false
-	_ = d.View(func(c *core.Core) error {
-		d.FollowPublisher()
-		reached = c.Replica.Contact.InTouch()
-		return nil
-	})
-	if reached {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, editionWait)
-		defer cancel()
-	}
-	_ = d.Await(ctx, func(c *core.Core) bool {
-		moved = c == r.core && c.Replica.Editions.Servers().Followed() && c.Replica.Editions.Servers() != r.servers
-		return !d.Follower().Fetching()
-	})
-	return moved
 }
 
 // WaitSynced keeps the device online until a peer holds a revision, or none could.

@@ -84,20 +84,24 @@ func (l *List) MayFollow(old *List) error {
 	if l.Serial == old.Serial && l.Publisher == old.Publisher {
 		return ErrOlder
 	}
-	if serving := l.InService(); len(serving.Relays)+len(serving.Mailboxes) == 0 {
+	if len(l.staying(l.Relays))+len(l.staying(l.Mailboxes)) == 0 {
 		return ErrEmpty
 	}
 	return nil
 }
 
 // InService returns the list without the servers that are retiring. It is not signed.
+// Retiring mailboxes stay if there is no other, or devices that are never online together could not sync.
 func (l *List) InService() *List {
-	retiring := func(s wire.Server) bool { return slices.Contains(l.Retiring, s.Key) }
-	return &List{
-		Serial:    l.Serial,
-		Relays:    slices.DeleteFunc(slices.Clone(l.Relays), retiring),
-		Mailboxes: slices.DeleteFunc(slices.Clone(l.Mailboxes), retiring),
+	serving := &List{Serial: l.Serial, Relays: l.staying(l.Relays), Mailboxes: l.staying(l.Mailboxes)}
+	if len(serving.Mailboxes) == 0 {
+		serving.Mailboxes = slices.Clone(l.Mailboxes)
 	}
+	return serving
+}
+
+func (l *List) staying(servers []wire.Server) []wire.Server {
+	return slices.DeleteFunc(slices.Clone(servers), func(s wire.Server) bool { return slices.Contains(l.Retiring, s.Key) })
 }
 
 // needsVersion2 reports whether the list has anything that version 1 could not say.

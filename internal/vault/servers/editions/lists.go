@@ -67,6 +67,8 @@ type Series struct {
 	// Former holds what followed from other acts, the latest first: a peer may still be there, and such
 	// an act is in force again if its successor turns out to be a thief's.
 	Former []*Series `cbor:"5,keyasint,omitempty"`
+	// Slow says that a fetch has outlasted the short wait that a round gives it.
+	Slow bool `cbor:"6,keyasint,omitempty"`
 
 	refused []format.Hash // IDs of peers' editions that did not follow
 }
@@ -152,7 +154,7 @@ func (el *Lists) For(act format.Hash, pinned *serverlist.List, known []*Series) 
 	if i := slices.IndexFunc(known, func(e *Series) bool { return e.Act == act && len(e.Kept) > 0 }); i >= 0 {
 		kept, err := unpackEditions(known[i].Kept, pinned)
 		if err == nil {
-			return &Series{Act: act, Kept: kept, NextFetch: known[i].NextFetch, Validator: known[i].Validator}
+			return &Series{Act: act, Kept: kept, NextFetch: known[i].NextFetch, Validator: known[i].Validator, Slow: known[i].Slow}
 		}
 		el.rejectEditions(err)
 	}
@@ -320,8 +322,22 @@ func (el *Lists) Fetched(succeeded bool, validator string) {
 	} else {
 		wait = min(wait, refetchAfter)
 	}
-	el.current.NextFetch = el.local.Wall + wait.Milliseconds()
+	el.current.NextFetch, el.current.Slow = el.local.Wall+wait.Milliseconds(), false
 	el.Save()
+}
+
+// Slow reports whether a round should wait for the publisher for as long as it can.
+func (el *Lists) Slow() bool { return el.Current().Slow }
+
+// Outwaited notes that a round has stopped waiting for a fetch, which may end with the process. The first time
+// earns the next round a long wait. The second is a failure, so that a publisher that hangs does not hold up every round.
+func (el *Lists) Outwaited() {
+	if el.Slow() {
+		el.Fetched(false, "")
+	} else if el.Serial() != 0 {
+		el.current.Slow = true
+		el.Save()
+	}
 }
 
 // Refuse ends the asking for some that did not follow.
