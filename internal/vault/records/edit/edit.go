@@ -59,12 +59,26 @@ func Put(s *records.State, now int64, random io.Reader, changes ...Change) (reco
 			}
 		}
 		for _, p := range order {
-			if writes := p.stage(s); len(writes) > 0 || !p.r.Visible() {
+			switch writes := p.stage(s); {
+			case !p.r.Visible() && p.token != "" && p.token != NoRecord:
+				e.outlivePurge(p, writes)
+			case len(writes) > 0 || !p.r.Visible():
 				e.Change(p.r, writes, p.base)
 			}
 		}
 		return nil
 	})
+}
+
+// outlivePurge writes to a purged record as a device would that had not heard of the purge, since the owner had not.
+// With no path or date of its own, what is left is in conflict, and does not pass for the whole record.
+func (e *Editor) outlivePurge(p *pending, writes []Staged) {
+	if len(writes) == 0 {
+		return
+	}
+	state := Staged{Cell: codec.StateCell(codec.StateEdited), Replaces: p.base, Fresh: true}
+	state.Value += p.r.Path()
+	e.Emit(e.Header(p.r.ID(), 1), append(writes, state), nil)
 }
 
 // target returns the record that a change is for, and the changes of its base.

@@ -2,6 +2,7 @@ package edit_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"keystead.example/keystead/internal/vault/records"
@@ -84,4 +85,30 @@ func FuzzVersion(f *testing.F) {
 			d.Save(draft, nil)
 		}
 	})
+}
+
+func TestASaveToAPurgedVersionIsInConflict(t *testing.T) {
+	for _, compacted := range []bool{false, true} {
+		for _, reused := range []bool{false, true} {
+			a, b := recordstest.Pair(t)
+			seen := recordstest.Must(a.Get("site")).Version
+			if a.Purge("site"); reused {
+				a.Set("site", "password", "another account's")
+			}
+			if compacted {
+				a.Compact()
+			}
+			a.Save(edit.Put(a.State, a.Now, a.Random, edit.Change{Path: "site", Set: map[string]string{"username": "typed"}, Base: seen}))
+			b.Receive(a.Batches...)
+			for _, d := range []*recordstest.Device{a, b} {
+				conflicts := d.Conflicts()
+				if len(conflicts) == 0 || slices.ContainsFunc(conflicts, func(c records.Conflict) bool { return c.Field != records.FieldPath }) {
+					t.Fatalf("compacted %v, reused %v: the conflicts are %+v", compacted, reused, conflicts)
+				}
+				if d.Want(conflicts[0].Path, "username", "typed"); reused {
+					d.Want("site", "password", "another account's")
+				}
+			}
+		}
+	}
 }
