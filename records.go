@@ -452,6 +452,8 @@ func (v *Vault) publicValue(x records.Value) Value {
 	device := v.deviceName(x.Writer)
 	if x.Earlier != "" {
 		device = fmt.Sprintf("%s (via %s)", x.Earlier, v.deviceName(x.Origin.Author))
+	} else if x.AcceptedOf != nil && *x.AcceptedOf != x.Writer {
+		device = fmt.Sprintf("%s (via %s)", v.deviceName(*x.AcceptedOf), device)
 	}
 	return Value{
 		ID: x.ID, Path: x.Path, Field: x.Field, Value: x.Value, Unset: x.Unset, Current: x.Current, WasHeld: x.Unapplied,

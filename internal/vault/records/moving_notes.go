@@ -20,6 +20,9 @@ const (
 	TagReader = 'e'
 	// KeyCredit, in the record whose ID is that of an edit, has the ID and name of the device that wrote its values in an old vault.
 	KeyCredit = "w"
+	// KeyAcceptedOf, in the record whose ID is that of an edit or is a change's NoteRecord, has the ID of the device whose
+	// held values that accepts. A checkpoint forgets the held ones.
+	KeyAcceptedOf = "o"
 
 	TicketsPerNote = 2048
 )
@@ -45,6 +48,7 @@ func (s *State) MovedTo() (vault format.Hash, by Origin, moved bool) {
 // Credited is show, with the device that wrote the value in an old vault. Only a value's own signer can say which.
 func (s *State) Credited(w Write, path string, current bool) Value {
 	v := w.Show(path, current)
+	v.AcceptedOf = s.acceptedOf(w.Of)
 	r := s.records[w.Of.src.Edit]
 	if r == nil {
 		return v
@@ -58,4 +62,24 @@ func (s *State) Credited(w Write, path string, current bool) Value {
 		}
 	}
 	return v
+}
+
+// NoteRecord returns the ID of the record for notes about one change.
+func NoteRecord(id codec.ChangeID) uint64 { return codec.Derive("keystead note 1", id[:]) }
+
+func (s *State) acceptedOf(c *Change) *format.DeviceID {
+	if _, accepted := c.Accepts(); !accepted {
+		return nil
+	}
+	for _, r := range []*Merged{s.records[NoteRecord(c.id)], s.records[c.src.Edit]} {
+		if r == nil {
+			continue
+		}
+		for _, note := range r.Heads(nil).Of(KeyAcceptedOf) {
+			if note.Of.src.Author == c.src.Author && len(note.Value) == len(format.DeviceID{}) {
+				return new(format.DeviceID([]byte(note.Value)))
+			}
+		}
+	}
+	return nil
 }

@@ -44,6 +44,8 @@ type Value struct {
 	Writer format.DeviceID
 	// Earlier, if Origin's author has moved the value here from an old vault, names the device that it says wrote it there.
 	Earlier string
+	// AcceptedOf, if Origin's author has accepted the value, is the device that it says wrote it.
+	AcceptedOf *format.DeviceID
 }
 
 // Conflict is the concurrent values of one field, the shown one first.

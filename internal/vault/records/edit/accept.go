@@ -24,10 +24,14 @@ func Accept(s *records.State, now int64, random io.Reader, ids ...string) (recor
 		for _, id := range slices.Sorted(maps.Keys(values)) {
 			families[codec.FamilyOf(id)] = append(families[codec.FamilyOf(id)], values[id]...)
 		}
+		var credits []credit
 		for _, f := range slices.Sorted(maps.Keys(families)) {
-			newAccepting(e, s.Family(f)).run(families[f])
+			a := newAccepting(e, s.Family(f))
+			a.run(families[f])
+			credits = append(credits, a.credits...)
 		}
 		e.yieldPaths(values)
+		e.noteAuthors(credits)
 		return nil
 	})
 }
@@ -58,6 +62,8 @@ type accepting struct {
 	step  int
 	steps map[string]int
 	last  *records.Change
+
+	credits []credit
 }
 
 func newAccepting(e *Editor, r *records.Merged) *accepting {
@@ -197,6 +203,9 @@ func (a *accepting) accept(w records.Write, replaces []codec.ChangeID) codec.Cha
 	}
 	made := map[string]codec.ChangeID{}
 	a.Emit(h, []Staged{{Cell: w.Cell, Replaces: append(replaces, w.Of.ID()), Fresh: len(replaces) == 0}}, made)
+	if w.Notable() {
+		a.credits = append(a.credits, credit{made[w.Key], a.State.Credited(w, "", false)})
+	}
 	return made[w.Key]
 }
 

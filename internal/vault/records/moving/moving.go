@@ -117,7 +117,9 @@ func (m *mover) editorFor(w records.Write, kind byte) *edit.Editor {
 	if kind == codec.BodyQuarantined {
 		part.edit = w.Of.Source().Edit // Accepting a value also applies the bookkeeping of its edit.
 	}
-	if v := m.from.Credited(w, "", false); v.Earlier != "" || v.Writer != m.from.Self {
+	if v := m.from.Credited(w, "", false); v.AcceptedOf != nil {
+		part.credit = string(v.AcceptedOf[:]) + m.from.Name(*v.AcceptedOf)
+	} else if v.Earlier != "" || v.Writer != m.from.Self {
 		part.credit = string(v.Writer[:]) + cmp.Or(v.Earlier, m.from.Name(v.Writer))
 	}
 	if m.byPart[part] == nil {
