@@ -1,6 +1,7 @@
 package keystead_test
 
 import (
+	"context"
 	"errors"
 	"sync/atomic"
 	"testing"
@@ -62,5 +63,32 @@ func TestASponsorStaysToRepeatARefusal(t *testing.T) {
 	}
 	if joinErr := <-joined; !errors.Is(err, keystead.ErrDeclined) || !errors.Is(joinErr, keystead.ErrDeclined) {
 		t.Fatalf("the sponsor got %v, and the newcomer %v", err, joinErr)
+	}
+}
+
+func TestANewcomerThatHasGivenUpIsNotPaired(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	sponsor, d := w.create("a"), w.blank()
+	invitation, err := sponsor.Invite()
+	w.ok(err)
+	ctx, cancel := context.WithCancel(w.context(d))
+	defer cancel()
+	joined := make(chan error)
+	go func() {
+		_, err := keystead.Join(ctx, d.options, w.setup("b"), invitation.Code, nil)
+		joined <- err
+	}()
+	_, err = invitation.Wait(w.context(sponsor), func(keystead.Newcomer) bool {
+		cancel()
+		w.is(<-joined, context.Canceled)
+		time.Sleep(3 * time.Second) // The owner walks to the other device.
+		return true
+	})
+	w.is(err, keystead.ErrNoAnswer)
+	status, err := sponsor.Status()
+	if w.ok(err); len(status.Devices) != 1 {
+		t.Errorf("the devices are %+v", status.Devices)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead/internal/device/rounds"
 	"keystead.example/keystead/internal/device/wording"
 	"keystead.example/keystead/internal/host/paths"
+	"keystead.example/keystead/internal/host/sleep"
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/proto/crypt"
@@ -52,6 +53,7 @@ type Invitation struct {
 	request *pairing.Message
 	reply   pairing.Message
 	replied map[wire.Path]time.Time
+	heard   time.Time // when the newcomer last asked
 }
 
 // Invite opens an invitation. A newcomer that is refused is told the error, and its code by reason.
@@ -132,6 +134,9 @@ func (i *Invitation) Handle(e paths.Event) bool {
 		i.request, i.reply.To = m, &id
 		close(i.asked)
 	}
+	if id == *i.reply.To {
+		i.heard = time.Now()
+	}
 	if time.Since(i.replied[e.Path]) > requestEvery/2 {
 		i.replied[e.Path] = time.Now()
 		reply := &i.reply
@@ -209,6 +214,9 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	if err == nil && !i.overdue() && !confirm(n) {
 		err = errs.ErrDeclined
 	}
+	if err == nil && !i.overdue() {
+		err = i.awaitPresence(ctx, n.Name)
+	}
 	if err == nil && (i.overdue() || !i.expiry.Stop()) {
 		err = errs.ErrExpired
 	}
@@ -240,6 +248,21 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	tellOthers(ctx, d, frontier)
 	rounds.AwaitSlots(ctx, d)
 	return n, nil
+}
+
+// awaitPresence waits for a sign that the newcomer is still asking. One that gave up while the owner
+// was deciding has dropped its keys, and would be a member that nobody holds.
+func (i *Invitation) awaitPresence(ctx context.Context, name string) error {
+	for confirmed := time.Now(); time.Since(confirmed) < newcomerSilence; {
+		var heard time.Time
+		if err := i.device.View(func(*core.Core) error { heard = i.heard; return nil }); err != nil || confirmed.Sub(heard) < requestEvery {
+			return err
+		}
+		if err := sleep.For(ctx, requestEvery/8); err != nil {
+			return err
+		}
+	}
+	return errs.Also(fmt.Errorf("%q has stopped asking to join, so it was not paired: invite it again", name), errs.ErrNoAnswer)
 }
 
 // awaitNewcomer waits until a device that has been admitted has signed that it holds a frontier.

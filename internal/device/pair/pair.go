@@ -20,6 +20,8 @@ const (
 	requestEvery = 250 * time.Millisecond
 	// refusalWait is how long a sponsor that has refused stays to say so again, since a packet may be lost.
 	refusalWait = 4 * requestEvery
+	// newcomerSilence is how long a sponsor whose owner has confirmed waits for the newcomer to ask again.
+	newcomerSilence = 15 * time.Second
 	// tellWait is the longest that a sponsor stays to pass a pairing on.
 	tellWait = 3 * time.Second
 )
