@@ -9,9 +9,9 @@ A stray Enter in a hidden field replaced its value. Adding a line to a note turn
 
 **Cause.** The editor dropped just one line end, in four fields only, and took a box that had grown for a text of several lines. A text area knows only LF.
 
-**Fix.** In every field, a single line is saved without line ends, and line ends alone do not change a hidden value. A text whose line ends were all alike gets them back.
+**Fix.** Outside the notes, a single line is saved without line ends, and line ends alone do not change a hidden value. The editor follows each change to a text, so every line keeps the end that it had.
 A hidden field says that typing replaces it.
 
-**What remains.** A text with mixed line ends gets LF throughout when it is edited.
+**What failed.** The first fix gave line ends back only if all were alike, so `a\r\nb\nc\rd` got LF throughout. It also took the blank lines from around a note of one line.
 
-**Test.** `TestTheEditorSavesNoLineEndThatWasNotMeant`, which failed before.
+**Test.** `TestTheEditorSavesNoLineEndThatWasNotMeant` and `TestChangingRecords/keepLineEnds`, which failed before.

@@ -17,7 +17,7 @@ type (
 	// Browsing asks for some of the records that hold all the words, or of all.
 	Browsing struct {
 		Words string `json:"words"`
-		// Shelf is "archive", "trash", or empty for the rest. A search of the rest includes the archive. One of the trash goes by paths alone.
+		// Shelf is "archive", "trash", or empty for the rest. A search of the rest includes the archive. One of the trash goes by what a row shows.
 		Shelf string `json:"shelf"`
 		// Page counts from zero. One past the last gives the last.
 		Page int `json:"page"`
@@ -66,7 +66,7 @@ func matching(v *vault, in Browsing) (paths []string, err error) {
 		all, err = v.Search(in.Words)
 	}
 	for _, r := range all {
-		if in.Shelf == "archive" && r.Archived || r.Trashed && holdsAll(names.Fold(r.Path), words) {
+		if in.Shelf == "archive" && r.Archived || r.Trashed && holdsAll(names.Fold(r.Path+" "+r.Login+" "+r.Site), words) {
 			paths = append(paths, r.Path)
 		}
 	}

@@ -22,9 +22,9 @@ func (a actions) has(name string) bool {
 // plain actions need only the tab's token. Those that the page repeats by itself do not put off auto-lock.
 var plain = actions{
 	ops.Allowed{
-		ops.MoveVersion.Row, ops.ArchiveVersion.Row, ops.DeleteVersion.Row, ops.Undelete.Row, ops.EmptyTrash.Row, ops.DetachVersion.Row, ops.Generate.Row, ops.Code.Row,
+		ops.MoveVersion.Row, ops.ArchiveVersion.Row, ops.DeleteVersion.Row, ops.EmptyTrash.Row, ops.DetachVersion.Row, ops.Generate.Row,
 		ops.Resolve.Row, ops.Accept.Row, ops.Discard.Row,
-		ops.Sync.Row, ops.Doctor.Row, ops.Acknowledge.Row, ops.PlanRemoval.Row, ops.PlanRenewal.Row,
+		ops.Sync.Row, ops.LastSync.Row, ops.Doctor.Row, ops.Acknowledge.Row, ops.PlanRemoval.Row, ops.PlanRenewal.Row,
 	},
 	map[string]action{
 		"events": typed((*call).events), "answer": typed((*call).answer), "start": typed((*call).start),
@@ -32,6 +32,7 @@ var plain = actions{
 		"browse": typed((*call).browse), "record": typed((*call).record), "review": typed((*call).review),
 		"lock": typed((*call).lock), "audit": typed((*call).audit), "is-weak": typed((*call).isWeak),
 		"reveal": typed((*call).reveal), "copy": typed((*call).copy), "save": typed((*call).save),
+		"code": typed((*call).code), "undelete": typed((*call).undelete),
 		"attach": typed((*call).attach), "attachment": typed((*call).attachment), "import": typed((*call).importFile),
 		"backup": typed((*call).backup), "proof": typed((*call).proof),
 		"overview": typed((*call).overview), "refuse": typed(decide(false)), "revoke-browser": typed((*call).revokeBrowser),

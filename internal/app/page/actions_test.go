@@ -2,6 +2,7 @@ package page
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -153,6 +154,35 @@ func TestASaveOverwritesNothingUnseen(t *testing.T) {
 	var got review
 	if text := r.do("review", object{}, &got); strings.Contains(text, "SECRET") || len(got.Conflicts) != 1 || len(got.Conflicts[0].Values) != 2 {
 		t.Errorf("the review is %s", text)
+	}
+}
+
+func TestARecordThatTakesAPathDoesNotPassForTheOneShown(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, keystead.Entry{Path: "bank", Fields: set{"password": "x"}, Files: []keystead.File{{Name: "codes", Data: []byte("the first's")}}})
+	shown := r.record("bank")
+	r.do("move-version", ops.Versioned{Version: shown.Version, Name: "old"}, nil)
+	r.do("save", keystead.Change{Path: "bank", Set: set{"totp": "JBSWY3DPEHPK3PXP"}}, nil)
+	if l := r.next(r.post("code", shownRecord{"bank", shown.ID}, "", "")); l.Result != nil {
+		t.Errorf("a record with no key gave the code %s", l.Result)
+	}
+	r.do("code", shownRecord{"bank", r.record("bank").ID}, nil)
+	if got, err := io.ReadAll(r.post("attachment", object{"path": "bank", "id": shown.ID, "name": "codes"}, "", "").Body); string(got) != "the first's" {
+		t.Errorf("the attachment is %q (%v)", got, err)
+	}
+}
+
+func TestAnExportHasNoFlawThatTheOwnerWasNotToldOf(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, keystead.Entry{Path: "bank", Fields: set{"password": "x"}})
+	var plan ops.ExportedFile
+	r.ok(json.Unmarshal(r.next(r.post("export", object{"format": "json", "dry_run": true}, passphrase, "")).Result, &plan))
+	seen := r.record("bank").Version
+	for _, password := range []string{"one side", "another"} {
+		r.do("save", keystead.Change{Path: "bank", Set: set{"password": password}, Base: seen}, nil)
+	}
+	if l := r.next(r.post("export", object{"format": "json", "warned": append([]string{}, plan.Warnings...)}, passphrase, "")); l.Error.Code != "changed" {
+		t.Errorf("with a conflict that came after the preview, the export gave %+v", l)
 	}
 }
 

@@ -42,6 +42,7 @@ func (s *Server) act(w http.ResponseWriter, r *http.Request) {
 	case c.sentFile && err != nil:
 		panic(http.ErrAbortHandler) // breaks the connection, so that a part is not saved as the whole
 	case err != nil:
+		_, _ = io.Copy(io.Discard, io.LimitReader(r.Body, maxImport)) // A browser reads no answer until it has sent the whole file.
 		_ = c.send("error", map[string]string{"code": keystead.ErrorCode(err), "message": err.Error()})
 	case !c.sentFile:
 		_ = c.send("result", json.RawMessage(result))
@@ -117,10 +118,17 @@ func (f writerFunc) Write(p []byte) (int, error) { return len(p), f(p) }
 // questions are those that running calls have put to the owner, by ID.
 type questions struct{ sync.Map }
 
+// put returns the ID of a new question. answered is called at most once.
+func (q *questions) put(answered func(yes bool)) string {
+	id := rand.Text()
+	q.Store(id, answered)
+	return id
+}
+
 // ask shows the owner something, and waits for the action "answer". Anything but a yes is a no.
 func (c *call) ask(about string, value any) bool {
-	id, answered := rand.Text(), make(chan bool, 1)
-	c.questions.Store(id, answered)
+	answered := make(chan bool, 1)
+	id := c.questions.put(func(yes bool) { answered <- yes })
 	defer c.questions.Delete(id)
 	if c.step(map[string]any{"question": id, about: value}) != nil {
 		return false
@@ -141,6 +149,6 @@ func (c *call) answer(in struct {
 	if !waits {
 		return ops.None{}, fmt.Errorf("that question: %w", keystead.ErrNotFound)
 	}
-	answered.(chan bool) <- in.Yes
+	answered.(func(bool))(in.Yes)
 	return ops.None{}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
@@ -28,11 +29,22 @@ func (c *call) importFile(in ops.FileImport) (_ kit.Imported, err error) {
 	return ops.ImportFile.Call(c.ctx, c.client, in)
 }
 
+// exporting asks for an export. Warned, unless it is nil, has the warnings that the owner has read.
+type exporting struct {
+	ops.FileExport
+	Warned []string `json:"warned"`
+}
+
 // export answers with the file, or in a dry run with what the owner should know first.
-func (c *call) export(in ops.FileExport) (any, error) {
-	file, err := ops.ExportFile.Call(c.ctx, c.client, in)
+func (c *call) export(in exporting) (any, error) {
+	file, err := ops.ExportFile.Call(c.ctx, c.client, in.FileExport)
 	if in.DryRun {
 		return file, err
+	}
+	for _, warning := range file.Warnings {
+		if in.Warned != nil && !slices.Contains(in.Warned, warning) {
+			return nil, fmt.Errorf("the vault %w: %s. Cancel, and export again", keystead.ErrChanged, warning)
+		}
 	}
 	return c.sendBytes(file.Data, err)
 }
@@ -64,8 +76,12 @@ func (c *call) attach(in ops.Versioned) (keystead.Edit, error) {
 	return ops.AttachVersion.Stream(c.ctx, c.client, in, ops.Streams{In: c.file})
 }
 
-func (c *call) attachment(in ops.FileName) (ops.None, error) {
+func (c *call) attachment(in struct{ Path, ID, Name string }) (ops.None, error) {
+	r, err := c.find(shownRecord{in.Path, in.ID})
+	if err != nil {
+		return ops.None{}, err
+	}
 	return c.sendFile(func(w io.Writer) (ops.None, error) {
-		return ops.ReadAttachment.Stream(c.ctx, c.client, in, ops.Streams{Out: w})
+		return ops.ReadAttachment.Stream(c.ctx, c.client, ops.FileName{Path: r.Path, Name: in.Name}, ops.Streams{Out: w})
 	})
 }

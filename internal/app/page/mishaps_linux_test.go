@@ -160,9 +160,7 @@ func TestADialogActsOnlyOnWhatItShowed(t *testing.T) {
 	s.enter("Password", "edited"+firefox.Enter)
 	s.laptop.gets("renamed", "edited")
 	s.holds(`!document.querySelector("dialog")`)
-	if shown := s.read(".record"); !strings.Contains(shown, "has been moved") {
-		t.Errorf("in place of the record that was edited, the page shows %q", shown)
-	}
+	s.paneShows("renamed")
 
 	s.shelf("trash")
 	s.clickIn(".item .name", "old")

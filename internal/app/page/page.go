@@ -9,6 +9,7 @@ package page
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"net"
 	"net/http"
@@ -39,6 +40,7 @@ type Server struct {
 	keeper    *keeper
 	news      news
 	questions questions
+	markKey   string
 }
 
 // Listen opens a port on loopback. Serve closes it.
@@ -47,7 +49,7 @@ func Listen(ctx context.Context, cfg Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Server{Config: cfg, listener: listener, gate: newGate(listener.Addr().String())}, nil
+	return &Server{Config: cfg, listener: listener, gate: newGate(listener.Addr().String()), markKey: rand.Text()}, nil
 }
 
 // Address opens the page, once. Until then it is a secret, which no command line may hold.

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 	"unicode/utf8"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
-	"keystead.example/keystead/internal/app/totp"
 	"keystead.example/keystead/kit"
 )
 
@@ -18,11 +18,19 @@ import (
 type text struct {
 	Text   string `json:"text"`
 	Hidden bool   `json:"hidden"`
+	// Mark is set for a field of a record, and changes with its value.
+	Mark string `json:"mark,omitempty"`
 }
 
 func hide(field, value string) text {
 	masked := ops.Masked(field, value)
-	return text{masked, masked != value}
+	return text{Text: masked, Hidden: masked != value}
+}
+
+func (s *Server) hideField(r keystead.Record, field string) text {
+	shown := hide(field, r.Fields[field])
+	shown.Mark = s.mark(r, field)
+	return shown
 }
 
 // value is a keystead.Value whose own text has been taken out.
@@ -46,21 +54,43 @@ type record struct {
 	History []value         `json:"history"`
 }
 
+// shownRecord names a record by its ID, if the tab has that yet, and by the path at which it last saw it.
+type shownRecord struct{ Path, ID string }
+
+// find follows a record that has been renamed. Another that has taken its path never passes for it.
+func (c *call) find(in shownRecord) (keystead.Record, error) {
+	for {
+		r, err := ops.Inspect.Peek(c.ctx, c.client, in.Path)
+		if in.ID == "" || r.ID == in.ID || err != nil && !errors.Is(err, keystead.ErrNotFound) {
+			return r, err
+		}
+		all, err := ops.List.Peek(c.ctx, c.client, true)
+		if err != nil {
+			return keystead.Record{}, err
+		}
+		i := slices.IndexFunc(all, func(r keystead.Record) bool { return r.ID == in.ID })
+		if i < 0 || all[i].Path == in.Path {
+			return keystead.Record{}, fmt.Errorf("that record: %w", keystead.ErrNotFound)
+		}
+		in.Path = all[i].Path
+	}
+}
+
 // record reads the history last. A restore names the record's version, so it is refused if the two differ.
 func (c *call) record(in struct {
-	Path    string
-	History bool
+	Path, ID string
+	History  bool
 }) (record, error) {
-	r, err := ops.Inspect.Peek(c.ctx, c.client, in.Path)
+	r, err := c.find(shownRecord{in.Path, in.ID})
 	out := record{Fields: map[string]text{}}
-	for name, value := range r.Fields {
-		out.Fields[name] = hide(name, value)
+	for name := range r.Fields {
+		out.Fields[name] = c.hideField(r, name)
 	}
 	r.Fields = nil
 	if out.Record = r; err != nil || !in.History {
 		return out, err
 	}
-	history, err := ops.History.Peek(c.ctx, c.client, in.Path)
+	history, err := ops.History.Peek(c.ctx, c.client, r.Path)
 	out.History = hideValues(history)
 	return out, err
 }
@@ -129,17 +159,22 @@ func (c *call) copy(in secret) (copied, error) {
 	return copied{value, int(c.ClearClipboard(value).Seconds())}, nil
 }
 
-// save changes the version of a record that the owner saw. With no base it makes a record, and never changes one.
-func (c *call) save(in keystead.Change) (keystead.Edit, error) {
-	if key := in.Set["totp"]; key != "" { // A site shows its key once, so a slip must show while that page is open.
-		if _, err := totp.Parse(key); err != nil {
-			return "", fmt.Errorf("that key would give no one-time codes: %w", err)
-		}
+// code is made from one reading of the record, so that it is never another's.
+func (c *call) code(in shownRecord) (ops.RecordCode, error) {
+	r, err := c.find(in)
+	if err != nil {
+		return ops.RecordCode{}, err
 	}
-	if in.Base == "" {
-		return ops.Add.Call(c.ctx, c.client, ops.Adding{Path: in.Path, Fields: in.Set})
+	code, err := kit.OneTimeCode(r.Fields["totp"], time.Now())
+	return ops.RecordCode{Code: code, Doubtful: r.MayBeOutdated() || slices.Contains(r.Conflicts, "totp")}, err
+}
+
+func (c *call) undelete(in shownRecord) (keystead.Edit, error) {
+	r, err := c.find(in)
+	if err != nil {
+		return "", err
 	}
-	return ops.Put.Call(c.ctx, c.client, []keystead.Change{in})
+	return ops.Undelete.Call(c.ctx, c.client, r.Path)
 }
 
 func (c *call) browse(in ops.Browsing) (ops.Browsed, error) {

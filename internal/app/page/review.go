@@ -79,8 +79,8 @@ func (c *call) addHeld(to *heldOf, v value) error {
 		return err
 	}
 	shown := heldValue{value: v, Record: r.ID, Trashed: r.Trashed}
-	if now, ok := r.Fields[v.Field]; ok {
-		shown.Now = new(hide(v.Field, now))
+	if _, ok := r.Fields[v.Field]; ok {
+		shown.Now = new(c.hideField(r, v.Field))
 	}
 	to.Shown = append(to.Shown, shown)
 	return nil

@@ -1,6 +1,7 @@
 package page
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strings"
@@ -68,33 +69,44 @@ func (c *call) create(in newDevice) (ops.None, error) {
 	return ops.None{}, errors.Join(vault.Close(), c.open(in.Passphrase))
 }
 
-func (c *call) join(in newDevice) (ops.None, error) {
+// joined is the end of a pairing that has made this folder a device.
+type joined struct {
+	Incomplete bool `json:"incomplete"`
+}
+
+// join stops at any answer to its question, and then still says whether the device is paired.
+func (c *call) join(in newDevice) (out joined, err error) {
 	setup, err := c.setup(in)
 	if err != nil {
-		return ops.None{}, err
+		return out, err
 	}
 	code := strings.TrimSpace(in.Code)
 	if _, err := pairing.ParseCode(code); err != nil { // before a daemon steps aside in vain
-		return ops.None{}, err
+		return out, err
 	}
+	ctx, stop := context.WithCancel(c.ctx)
+	defer stop()
+	question := c.questions.put(func(bool) { stop() })
+	defer c.questions.Delete(question)
+	_ = c.step(map[string]any{"question": question}) // If the tab has gone, ctx ends.
 	hadDaemon := daemon.Runs(c.ctx, c.Daemon)
-	err = daemon.Alone(c.ctx, c.Daemon, func(waiting func()) error {
-		vault, err := keystead.Join(c.ctx, c.Daemon.Options, setup, code, func(p keystead.JoinProgress) {
+	err = daemon.Alone(ctx, c.Daemon, func(waiting func()) error {
+		vault, err := keystead.Join(ctx, c.Daemon.Options, setup, code, func(p keystead.JoinProgress) {
 			waiting()
-			_ = c.step(map[string]any{"check": p.Check, "missing": p.Missing}) // If the tab has gone, ctx ends.
+			_ = c.step(map[string]any{"check": p.Check, "missing": p.Missing})
 		})
 		if err != nil {
 			return err
 		}
 		return vault.Close()
 	})
-	if err != nil && !errors.Is(err, keystead.ErrJoining) { // After that one the daemon goes on, and the page says so.
-		return ops.None{}, err
+	if out.Incomplete = errors.Is(err, keystead.ErrJoining); err != nil && !out.Incomplete { // After that one the daemon goes on.
+		return out, err
 	}
 	for end := time.Now().Add(returnLimit); hadDaemon && time.Now().Before(end) && c.ctx.Err() == nil && !daemon.Runs(c.ctx, c.Daemon); {
 		pause(c.ctx)
 	}
-	return ops.None{}, c.open(in.Passphrase)
+	return out, c.open(in.Passphrase)
 }
 
 // open has a daemon serve a new device, unlocked.

@@ -6,7 +6,7 @@ type Nothing = Record<string, never>;
 type Named = { id: string; name: string };
 type Phase = "new" | "starting" | "stopped" | "locked" | "open";
 
-type Shown = { text: string; hidden: boolean };
+type Shown = { text: string; hidden: boolean; mark?: string };
 type Secret = { path: string; record: string; field: string } | { path: string; value: string };
 type Value = Shown & { id: string; path: string; field: string; unset: boolean; device: string; time: string; current: boolean; was_held?: boolean };
 
@@ -98,7 +98,7 @@ type Roll = { members: List<Named>; removed: List<Named>; out: List<Named> };
 type Newcomer = { name: string; check: string; returning?: boolean; removed?: string[]; was?: Named[]; incomplete?: boolean };
 type NewDevice = { name: string; passphrase: string };
 type Risk = { path: string; kind: "exposed" | "reused" | "weak" | "old"; detail: string };
-type FileName = { path: string; name: string };
+type ShownRecord = { path: string; id: string };
 type Versioned = { version: string; name: string };
 type Imported = { format: string; added: number; renamed: number; duplicates: number; warnings: List<string> };
 type RenewalPlan = { paired: List<Device>; edits: List<{ path: string; action: string; device: string }>; shortfall: string };
@@ -109,7 +109,7 @@ interface Actions {
   answer: [{ question: string; yes: boolean }, Nothing];
   start: [Nothing, Nothing];
   create: [NewDevice, Nothing, { question: string; paper_key: string }];
-  join: [NewDevice & { code: string }, Nothing, { check: string; missing: number }];
+  join: [NewDevice & { code: string }, { incomplete: boolean }, { question: string } | { check: string; missing: number }];
   "is-weak": [string, boolean];
   unlock: [string, Nothing];
   lock: [Nothing, Nothing];
@@ -117,19 +117,19 @@ interface Actions {
 
   browse: [{ words: string; shelf: string; page: number }, { total: number; page: number; first: number; rows: List<Listed> }];
   audit: [Nothing, Risk[]];
-  record: [{ path: string; history: boolean }, VaultRecord];
+  record: [ShownRecord & { history: boolean }, VaultRecord];
   reveal: [Secret, string];
   copy: [Secret, { text: string; seconds: number }];
-  code: [{ path: string }, { code: string; seconds_left: number; doubtful: boolean }];
+  code: [ShownRecord, { code: string; seconds_left: number; doubtful: boolean }];
   generate: [{ words?: number }, string];
-  save: [{ path: string; set: Record<string, string>; unset: string[]; base: string }, string];
+  save: [ShownRecord & { seen: Record<string, string>; set: Record<string, string>; unset: string[]; base: string }, string];
   "move-version": [Versioned, string];
   "archive-version": [{ version: string; archived: boolean }, string];
   "delete-version": [string, string];
-  undelete: [string, string];
+  undelete: [ShownRecord, string];
   "empty-trash": [string[], string];
   attach: [Versioned, string];
-  attachment: [FileName, Nothing];
+  attachment: [ShownRecord & { name: string }, Nothing];
   "detach-version": [Versioned, string];
 
   review: [Nothing, { conflicts: List<Conflict>; more_conflicts: number; held: List<HeldOf> }];
@@ -139,6 +139,7 @@ interface Actions {
 
   overview: [Nothing, Overview];
   sync: [string, Nothing];
+  "last-sync": [Nothing, { unheard: string[]; left: { mailboxes: number; needed: number } | null }];
   doctor: [string, { name: string; ok: boolean; detail: string; hint: string }[]];
   acknowledge: [string, Nothing];
   proof: [string, Nothing];
@@ -155,7 +156,10 @@ interface Actions {
   "revoke-browser": [string, Nothing];
 
   import: [{ password: string; key_file: string | null; dry_run: boolean }, Imported];
-  export: [{ format: string; password: string; dry_run: boolean }, { records: number; warnings: List<string> }];
+  export: [
+    { format: string; password: string; skip_missing: boolean; dry_run: boolean; warned?: string[] },
+    { records: number; warnings: List<string> },
+  ];
   backup: [Nothing, Nothing];
   "set-servers": [Nothing, Nothing];
 }

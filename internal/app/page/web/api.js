@@ -12,19 +12,6 @@ export class Failure extends Error {
 /** @param {unknown} error @param {string} code */
 export const hasCode = (error, code) => error instanceof Failure && error.code === code;
 
-/** Swaps the code in the address for this tab's token. After a reload the tab has that already. */
-export async function openSession() {
-  const code = location.hash.slice(1);
-  history.replaceState(null, "", "/");
-  if (!/^\w+$/.test(code)) return;
-  const response = await fetch("/session", { method: "POST", headers: { Authorization: `Bearer ${code}` } });
-  if (!response.ok) return;
-  /** @type {{token: string, proof: string}} */
-  const session = await response.json();
-  sessionStorage.setItem("token", session.token);
-  sessionStorage.setItem("proof", session.proof);
-}
-
 let running = new AbortController();
 
 /** Ends every call that has no signal of its own, so that no answer reaches the page after it has been cleared. */
@@ -35,7 +22,7 @@ export function cancelCalls() {
 
 const unanswered = () => new Failure("unanswered", "Keystead did not answer, so this may or may not have been done");
 
-/** @typedef {{passphrase?: string, file?: Blob, signal?: AbortSignal}} Options */
+/** @typedef {{passphrase?: string, file?: Uint8Array<ArrayBuffer>, signal?: AbortSignal}} Options */
 
 /** @param {string} action @param {unknown} input @param {Options} options */
 async function post(action, input, { passphrase, file, signal = running.signal }) {
@@ -54,8 +41,9 @@ async function post(action, input, { passphrase, file, signal = running.signal }
 /** @template Step @param {Response} response @param {(step: Step) => void} [onStep] @returns {Promise<unknown>} */
 async function resultOf(response, onStep) {
   const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+  const read = () => reader?.read().catch((error) => Promise.reject(error.name === "AbortError" ? error : unanswered()));
   let rest = "";
-  for (let chunk = await reader?.read(); chunk?.value !== undefined; chunk = await reader?.read()) {
+  for (let chunk = await read(); chunk?.value !== undefined; chunk = await read()) {
     const lines = (rest + chunk.value).split("\n");
     rest = lines.pop() ?? "";
     for (const line of lines) {
@@ -78,6 +66,13 @@ export async function call(action, input, options = {}) {
 }
 
 /**
+ * Firefox opens these once it has saved them. It goes by the name's ending unless it knows the type,
+ * so they get one that it knows and only saves.
+ * @param {string} name
+ */
+const typeToSave = (name) => (/\.(pdf|webp|avif|jxl)$/i.test(name) ? "application/zip" : "application/octet-stream");
+
+/**
  * Has the browser save an action's file. Its type is never one that the browser would show, and so run.
  * @template {keyof Actions} A
  * @param {string} name @param {A} action @param {Actions[A][0]} input @param {Options} options
@@ -88,7 +83,7 @@ export async function download(name, action, input, options = {}) {
   const file = await response.blob().catch(() => {
     throw new Error("the file is incomplete, so it was not saved. Part of it may have yet to arrive from another device");
   });
-  const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(file), download: name });
+  const link = Object.assign(document.createElement("a"), { href: URL.createObjectURL(file.slice(0, file.size, typeToSave(name))), download: name });
   link.click();
   URL.revokeObjectURL(link.href);
 }

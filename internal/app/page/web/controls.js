@@ -5,7 +5,7 @@ import { sentence } from "./words.js";
 
 export const toasts = h("div", { id: "toasts", role: "status" });
 
-/** @param {Child} text @param {"good" | "alarm"} tone */
+/** @param {Child} text @param {"good" | "warning" | "alarm"} tone */
 export function toast(text, tone = "good") {
   const shown = h("div", `toast ${tone}`, text);
   fill(toasts, shown);

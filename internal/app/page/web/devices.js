@@ -1,14 +1,13 @@
 // The devices, how lately each was heard, and what connects them.
 
 import { call, deadline } from "./api.js";
-import { ask, button, tell, toast } from "./controls.js";
+import { ask, button, tell } from "./controls.js";
 import { badge, commands, h, hint, keep, named, note, p, row, since } from "./dom.js";
-import { approve, overrule, remove } from "./membership.js";
+import { approve, overrule, remove, renew } from "./membership.js";
 import { pair } from "./pair.js";
 import { peers } from "./standing.js";
+import { syncNow } from "./sync.js";
 import { count, sentence } from "./words.js";
-
-export const syncNow = () => call("sync", deadline()).then(() => toast("Synced."));
 
 async function diagnose() {
   const checks = await call("doctor", deadline());
@@ -47,7 +46,8 @@ function deviceLine(d) {
       {},
       row(h("h3", {}, named(d.name)), d.self && badge("info", "this device"), standing(d)),
       hint(about.filter(Boolean).map((part, i) => [i > 0 && " · ", part])),
-      !!d.pending?.length &&
+      !d.self &&
+        !!d.pending?.length &&
         hint(
           "Not yet known to ",
           d.pending.map((name, i) => [i > 0 && ", ", named(name)]),
@@ -55,6 +55,7 @@ function deviceLine(d) {
       d.not_upgraded && hint("It needs a newer Keystead, and hears of no removal until then."),
       d.clock_skew_ns !== 0 && hint(`Its clock is ${d.clock_skew_ns > 0 ? "ahead of" : "behind"} this device's.`),
     ),
+    d.self && d.state === "paired" && button("New keys", renew, "quiet"),
     !d.self &&
       row(
         d.state === "suspended" && button("Approve", () => approve(d)),
@@ -107,7 +108,8 @@ export function devicesView() {
     ),
     refresh(o) {
       const alone = peers(o).length === 0 && "If this device is lost, so is the vault. Pair a second one.";
-      keep(notes, [alone, o.erasing && sentence(o.erasing.what)].filter(Boolean), (text) => note("warning", text));
+      const unheard = !alone && peers(o).every((d) => !d.last_heard && d.behind) && "No other device has confirmed that it holds the vault.";
+      keep(notes, [alone, unheard, o.erasing && sentence(o.erasing.what)].filter(Boolean), (text) => note("warning", text));
       const rank = (/** @type {Device} */ d) => (d.self ? 0 : d.state === "removed" ? 2 : 1);
       keep(
         devices,

@@ -3,16 +3,27 @@
 
 import { call } from "./api.js";
 import { ask, button, field, input, toast } from "./controls.js";
-import { h, hint, row } from "./dom.js";
-import { inOrder, label, usualFields } from "./words.js";
+import { h, hint, note, row } from "./dom.js";
+import { lineEndsOf } from "./lineends.js";
+import { inOrder, label, pathFor, usualFields } from "./words.js";
 
 /** A single line loses the line ends that a paste or the Enter key has put around it, which nobody sees. @param {string} text */
 const bare = (text) => text.replace(/^\n*(?:([^\n]+)\n*)?$/, "$1");
 
-/** A text area turns each line end into LF. This gives them back if all were alike. @param {string} original @param {string} text */
-function withLineEndsOf(original, text) {
-  const [end, another] = new Set(original.match(/\r\n?|\n/g));
-  return end && !another ? text.replaceAll("\n", end) : text;
+const settles =
+  "Two devices changed this, and only one's value is here. Saving a change settles that: the other's stays only in the history. Review shows both.";
+
+/** @param {ShownRecord} record */
+export const reread = ({ path, id }) => call("record", { path, id, history: false });
+
+/** Says what a save has met. @param {VaultRecord} before @param {string[]} fields those that it changed */
+async function tellOfChange(before, fields) {
+  const conflicts = (await reread(before).catch(() => null))?.conflicts ?? []; // It is saved either way.
+  if (conflicts.includes("@path") && !before.conflicts?.includes("@path"))
+    toast("Saved, but meanwhile the record was erased, or another was given its name. If it was erased, only what you changed is left.", "warning");
+  else if (fields.some((name) => conflicts.includes(name)))
+    toast("Saved, beside a value that came meanwhile. Choose between them under Review.", "warning");
+  else toast("Changed.");
 }
 
 /**
@@ -27,12 +38,16 @@ function fieldEditor(record, name) {
   let removed = false;
   let original = unread ? "" : (stored?.text ?? "");
   area.value = original;
+  let withLineEnds = lineEndsOf(original);
+  const exact = () => withLineEnds(area.value, area.selectionEnd);
+  let seen = stored?.mark ?? "";
   let before = area.value; // as read back, since a text area changes line ends
   const replacing = hint("This replaces the whole hidden value. To add to that, empty this box and press Show.");
   /** A stray Enter or space, which nobody sees, must not replace what was never shown. */
   const untouched = () => unread && area.value.trim() === "";
 
   function update() {
+    exact();
     replacing.hidden = !unread || untouched() || removed || oneLine;
     area.placeholder = removed ? "will be removed" : unread ? "hidden; typing replaces it" : "";
     area.rows = Math.min(12, Math.max(area.rows, area.value.split("\n").length));
@@ -53,10 +68,13 @@ function fieldEditor(record, name) {
   const show = button("Show", toggle, "quiet");
   async function toggle() {
     if (record && untouched()) {
-      const text = await call("reveal", { path: record.path, record: record.id, field: name });
+      // The mark is read first, so it never stands for a newer value than the one shown.
+      const now = await reread(record);
+      const text = await call("reveal", { path: now.path, record: record.id, field: name });
       if (!untouched()) return;
       area.value = text;
       [original, before, unread] = [text, area.value, false];
+      [withLineEnds, seen] = [lineEndsOf(text), now.fields[name]?.mark ?? ""];
       update();
     }
     cover(!area.matches(".covered"));
@@ -76,12 +94,13 @@ function fieldEditor(record, name) {
   return {
     name,
     area,
-    node: h("div", "edited", field(label(name), area), row(controls), replacing),
+    node: h("div", "edited", field(label(name), area), row(controls), replacing, record?.conflicts?.includes(name) && note("warning", settles)),
+    seen: () => seen,
     /** The new value: "" to remove the field, or null if it is unchanged. */
     change() {
       if (area.value === before && !(removed && before === "")) return null;
       if (untouched()) return removed ? "" : null;
-      return withLineEndsOf(original, bare(area.value));
+      return name === "notes" || (!oneLine && /[\r\n]/.test(original)) || bare(area.value) === area.value ? exact() : bare(area.value);
     },
   };
 }
@@ -97,15 +116,15 @@ export function edit(record, saved) {
   );
 
   const another = input({ placeholder: "Name of another field", ariaLabel: "Name of another field" });
+  const taken = h("div", { hidden: true, role: "alert" }, note("warning", "That field is above already. Change it there, or choose another name."));
   function addField() {
     const name = another.value.trim().normalize();
     if (name === "") return another.focus();
-    let editor = editors.find((e) => e.name.normalize() === name || label(e.name) === name);
-    if (!editor) {
-      editor = fieldEditor(record, name);
-      editors.push(editor);
-      fields.append(editor.node);
-    }
+    taken.hidden = !editors.some((e) => e.name.normalize() === name || label(e.name) === name);
+    if (!taken.hidden) return another.focus();
+    const editor = fieldEditor(record, name);
+    editors.push(editor);
+    fields.append(editor.node);
     another.value = "";
     editor.area.focus();
   }
@@ -116,15 +135,23 @@ export function edit(record, saved) {
   };
 
   async function run() {
+    if (another.value.trim()) throw new Error("a field has been named and not added. Press Add field, or empty that box");
     const changes = editors.map((e) => ({ name: e.name, value: e.change() }));
     const set = Object.fromEntries(changes.flatMap(({ name, value }) => (value ? [[name, value]] : [])));
     const unset = changes.filter((c) => c.value === "").map((c) => c.name);
-    const at = record?.path ?? path.value.trim();
-    const made = await call("save", { path: at, set, unset, base: record?.version ?? "" });
-    toast(!made ? "Nothing changed." : record ? "Changed." : "Created.");
+    const at = record?.path ?? pathFor(path.value);
+    const seen = Object.fromEntries(editors.map((e) => [e.name, e.seen()]));
+    const made = await call("save", { path: at, id: record?.id ?? "", seen, set, unset, base: record?.version ?? "" });
+    if (made && record) await tellOfChange(record, [...Object.keys(set), ...unset]);
+    else toast(made ? "Created." : "Nothing changed.");
     await saved(at);
   }
-  const body = [!record && field("Name", path, "A slash makes a folder."), fields, h("div", "another", another, button("Add field", addField))];
+  const body = [
+    !record && field("Name", path, "A slash makes a folder."),
+    fields,
+    h("div", "another", another, button("Add field", addField)),
+    taken,
+  ];
   const typed = () => editors.some((e) => e.change() !== null);
   ask(record ? ["Edit ", h("bdi", {}, record.path)] : "New record", { body, submit: "Save", typed, run });
   if (record) editors[0]?.area.focus();

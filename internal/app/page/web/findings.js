@@ -2,9 +2,9 @@
 
 import { call, download } from "./api.js";
 import { ask, button, toast } from "./controls.js";
-import { syncNow } from "./devices.js";
 import { badge, commands, h, hint, named, note, p, row, since } from "./dom.js";
 import { overrule, remove, renew } from "./membership.js";
+import { syncNow } from "./sync.js";
 
 const titles = new Map([
   ["equivocation", "One device has two histories"],

@@ -7,7 +7,7 @@ import { fill, h, hint, keep, named, row } from "./dom.js";
 import { edit } from "./editor.js";
 import { marks, recordPane } from "./record.js";
 import { importFile } from "./tools.js";
-import { count, split } from "./words.js";
+import { count, titleOf } from "./words.js";
 
 const recordKeys = [..."cuteh"];
 
@@ -39,7 +39,7 @@ export function recordsView(go) {
         { name, value: r.path },
       );
     if ("risks" in r) return item(reasons(r), r.path);
-    const [folder, name] = split(r.path);
+    const [folder, name] = titleOf(r);
     const below = [folder.slice(0, -1), r.login].filter(Boolean).map((text, i) => [i > 0 && " · ", named(text)]);
     const initial = h("span", { className: "initial", ariaHidden: "true" }, [...name][0]?.toUpperCase());
     return item([initial, h("span", "lines", named(name), h("small", {}, below)), h("span", "marks", marks(r))], r.id);
@@ -52,8 +52,9 @@ export function recordsView(go) {
     rows.scrollTop = 0;
   }
 
-  /** @param {{first: number, last: number, total: number, page: number, filtered: boolean}} at */
-  function drawFoot({ first, last, total, page, filtered }) {
+  /** @param {{first: number, last: number, total: number, page: number, filtered: boolean, shelved: boolean}} at */
+  function drawFoot({ first, last, total, page, filtered, shelved }) {
+    if (shelved) return hint("All your records are in the archive or the trash.");
     if (total === 0 && !filtered)
       return h(
         "div",
@@ -72,8 +73,10 @@ export function recordsView(go) {
   const list = coalesced(async () => {
     const asked = { words: search.value, shelf: shelf.value, page };
     const { rows: found, ...at } = await (asked.shelf === "audit" ? audit.browse(asked) : call("browse", asked));
+    const filtered = asked.words + asked.shelf !== "";
+    const others = at.total || filtered ? [] : await Promise.all(["archive", "trash"].map((shelf) => call("browse", { ...asked, shelf })));
     keep(rows, found, drawRow);
-    keep(foot, [{ ...at, last: at.first + (found?.length ?? 0), filtered: asked.words + asked.shelf !== "" }], drawFoot);
+    keep(foot, [{ ...at, last: at.first + (found?.length ?? 0), filtered, shelved: others.some((o) => o.total) }], drawFoot);
     markOpen();
   });
   search.oninput = () => turn(0);

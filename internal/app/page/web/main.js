@@ -1,9 +1,10 @@
 // Follows the daemon's state, and shows the screen for it.
 
-import { call, cancelCalls, hasCode, openSession } from "./api.js";
+import { call, cancelCalls, hasCode } from "./api.js";
 import { closeDialogs, explain, toast, toasts } from "./controls.js";
 import { fill } from "./dom.js";
 import { endedScreen, lockedScreen, lockingScreen, silentScreen, startingScreen, stoppedScreen } from "./screens.js";
+import { openSession } from "./session.js";
 import { setupScreen } from "./setup.js";
 import { shell } from "./shell.js";
 

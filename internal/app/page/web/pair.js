@@ -1,8 +1,9 @@
 // Inviting a new device.
 
-import { call } from "./api.js";
-import { askPassphrase, button, dialog, form } from "./controls.js";
+import { call, hasCode } from "./api.js";
+import { askPassphrase, button, dialog, form, toast } from "./controls.js";
 import { drawing, h, hint, named, note, p, row } from "./dom.js";
+import { nameTaken } from "./words.js";
 
 /** @param {boolean[][]} dots */
 const qrCode = (dots) => drawing("qr", dots.length, dots.flatMap((line, y) => line.map((dark, x) => (dark ? `M${x} ${y}h1v1h-1z` : ""))).join(""));
@@ -11,12 +12,17 @@ const qrCode = (dots) => drawing("qr", dots.length, dots.flatMap((line, y) => li
 export function pair() {
   const box = dialog("Pair a device");
   const cancel = () => button("Cancel", box.close);
+  function stopWaiting() {
+    box.close();
+    toast("That device may be paired already. If Devices lists it and you do not want it, remove it.", "warning");
+  }
 
   /** @param {string} question @param {Newcomer} n */
   function confirm(question, n) {
     /** @param {boolean} yes */
     const answer = (yes) => {
-      box.show(hint(yes ? "Sending the vault…" : "Refusing…"));
+      box.stake = () => (yes ? "running" : "");
+      box.show(yes ? [hint("Sending the vault…"), row(button("Stop waiting", stopWaiting))] : hint("Refusing…"));
       return call("answer", { question, yes });
     };
     box.show(
@@ -55,10 +61,14 @@ export function pair() {
   async function run() {
     const given = { passphrase: passphrase.control.value, signal: box.signal, onStep };
     passphrase.control.value = "";
-    const n = await call("invite", {}, given).catch((error) => {
-      box.show(start);
-      throw error;
-    });
+    const n = await call("invite", {}, given)
+      .finally(() => {
+        box.stake = () => "";
+      })
+      .catch((error) => {
+        box.show(start);
+        throw hasCode(error, "name-taken") ? new Error(nameTaken) : error;
+      });
     const outcome = n.incomplete ? ", but still lacks part of the vault. Keep this device online." : ", and holds the whole vault.";
     box.show(note(n.incomplete ? "warning" : "good", p(named(n.name), " is paired", outcome)), row(button("Done", box.close, "primary")));
   }

@@ -3,12 +3,12 @@
 import { call, download, hasCode } from "./api.js";
 import { ask, button, coalesced, field, input, toast } from "./controls.js";
 import { badge, h, hint, keep, named, note, p, row, since } from "./dom.js";
-import { edit } from "./editor.js";
+import { edit, reread } from "./editor.js";
+import { readChosen } from "./files.js";
 import { codeBox, listedValue, valueBox } from "./secret.js";
-import { inOrder, label, size, split } from "./words.js";
+import { inOrder, label, pathFor, size, titleOf } from "./words.js";
 
-const maxAttachment = 100 << 20;
-const moved = "That record has been moved or erased.";
+const erased = "That record has been erased, or merged with another of its name.";
 
 /** @param {Marked} r */
 export const marks = (r) => [
@@ -52,12 +52,10 @@ export function recordPane(review, opened) {
   const refresh = coalesced(async () => {
     const mine = asked;
     /** @param {unknown} error */
-    const gone = (error) => (hasCode(error, "not-found") ? moved : Promise.reject(error));
-    let found = mine.path ? await call("record", { path: mine.path, history: mine.history }).catch(gone) : "Choose a record.";
-    if (typeof found !== "string") {
-      mine.id ||= found.id;
-      if (found.id !== mine.id) found = moved; // Another record has taken its name, and must not pass for it.
-    }
+    const gone = (error) => (hasCode(error, "not-found") ? erased : Promise.reject(error));
+    const found = mine.path ? await call("record", mine).catch(gone) : "Choose a record.";
+    if (typeof found !== "string") [mine.id, mine.path] = [found.id, found.path];
+    opened();
     if (mine === asked) keep(node, [found], (r) => (typeof r === "string" ? nothingOpen(r) : draw(r)));
   });
 
@@ -71,7 +69,7 @@ export function recordPane(review, opened) {
 
   /** @param {VaultRecord} r */
   function draw(r) {
-    const [folder, name] = split(r.path);
+    const [folder, name] = titleOf(r);
     const disputed = r.conflicts?.length
       ? "Two devices changed this record without seeing each other."
       : r.held?.length
@@ -93,7 +91,7 @@ export function recordPane(review, opened) {
       h("div", "card lined", fields(r), attachments(r)),
       row(
         r.trashed ? trashActions(r, open) : actions(r, open),
-        button(asked.history ? "Hide history" : "History", () => open(r.path, !asked.history), "", "h"),
+        button(asked.history ? "Hide history" : "History", () => open(r.path, !asked.history, r.id), "", "h"),
       ),
       asked.history && [
         h("h2", {}, "History"),
@@ -106,6 +104,23 @@ export function recordPane(review, opened) {
     );
   }
   return { node, refresh, open, path: () => asked.path };
+}
+
+/**
+ * A dialog's work on the version of a record that was shown. If that has changed it says how, and the next try is on the new one.
+ * @param {VaultRecord} r @param {(version: string) => Promise<unknown>} work
+ */
+function retrying(r, work) {
+  let shown = r;
+  return () =>
+    work(shown.version).catch(async (error) => {
+      if (!hasCode(error, "changed")) throw error;
+      const [before, now] = [shown, await reread(shown).catch((error) => (hasCode(error, "not-found") ? null : Promise.reject(error)))];
+      if (!now || now.trashed) throw new Error(`nothing was done: meanwhile the record was ${now ? "moved to the trash" : "erased"}`);
+      shown = now;
+      const how = now.path === before.path ? "its fields or attachments have changed" : `it was renamed to “${now.path}”, and may have changed`;
+      throw new Error(`nothing was done: since this record was shown, ${how}. Try again to go on all the same, or cancel to look at it`);
+    });
 }
 
 const copyKeys = new Map([
@@ -123,7 +138,7 @@ const fields = (r) =>
       r.held?.includes(name) && badge("alarm", "held edit"),
     ];
     return [
-      name === "totp" && shown?.text && !r.trashed && line("One-time code", codeBox(r.path)),
+      name === "totp" && shown?.text && !r.trashed && line("One-time code", codeBox(r)),
       shown && line(title, valueBox(shown, { path: r.path, record: r.id, field: name }, copyKeys.get(name))),
     ];
   });
@@ -131,12 +146,12 @@ const fields = (r) =>
 /** @param {VaultRecord} r */
 const attachments = (r) =>
   r.attachments?.map((file) => {
-    const which = { path: r.path, name: file.name };
+    const which = { path: r.path, id: r.id, name: file.name };
     const remove = () =>
       ask("Remove this attachment?", {
         body: p(named(file.name), " stays in the record's history."),
         submit: "Remove",
-        run: () => call("detach-version", { version: r.version, name: file.name }),
+        run: retrying(r, (version) => call("detach-version", { version, name: file.name })),
       });
     const save = button("Save", () => download(file.name, "attachment", which), "quiet");
     return line(
@@ -152,7 +167,7 @@ function earlier(r, value) {
   const box = listedValue(value);
   if (value.was_held) box.append(badge("warning", "never accepted"));
   if (value.current) box.append(badge("good", "current"));
-  else if (!r.trashed) box.append(button("Restore", restore, "quiet"));
+  else if (!r.trashed && value.field !== "@state") box.append(button("Restore", restore, "quiet"));
   return line([named(label(value.field)), "·", named(value.device), "·", since(value.time)], box);
 }
 
@@ -162,16 +177,14 @@ function earlier(r, value) {
 function actions(r, open) {
   function rename() {
     const to = input({ value: r.path, required: true });
-    const run = () => call("move-version", { version: r.version, name: to.value.trim() }).then(() => open(to.value.trim()));
+    const run = retrying(r, async (version) => call("move-version", { version, name: pathFor(to.value, titleOf(r)[1]) }));
     ask("Rename", { body: field("Name", to, "A slash makes a folder."), submit: "Rename", run });
   }
   function attach() {
     const chosen = input({ type: "file", required: true });
-    const run = () => {
-      const file = chosen.files?.[0];
-      if (!file || file.size > maxAttachment) throw new Error("choose a file of at most 100 MiB");
-      return call("attach", { version: r.version, name: file.name }, { file });
-    };
+    const run = retrying(r, async (version) =>
+      call("attach", { version, name: chosen.files?.[0]?.name ?? "" }, { file: await readChosen(chosen, 100) }),
+    );
     ask("Attach a file", { body: field("File", chosen, "It replaces any attachment of the same name."), submit: "Attach", run });
   }
   async function remove() {
@@ -192,9 +205,13 @@ function actions(r, open) {
 function trashActions(r, open) {
   const body = p(named(r.path), " and its history are erased on every device. For 30 days, only the paper key can bring them back.");
   async function run() {
-    if (!(await call("empty-trash", [r.version]))) throw new Error("nothing was erased: the record has changed since it was shown");
+    if (!(await call("empty-trash", [r.version])))
+      throw new Error("nothing was erased: the record has changed since it was shown. Cancel, and look at it again");
     await open("");
   }
   const erase = () => ask("Erase this record?", { body, submit: "Erase", danger: true, run });
-  return [button("Put back", () => call("undelete", r.path).then(() => toast("It is back among your records.")), "primary"), button("Erase", erase)];
+  return [
+    button("Put back", () => call("undelete", { path: r.path, id: r.id }).then(() => toast("It is back among your records.")), "primary"),
+    button("Erase", erase),
+  ];
 }

@@ -73,9 +73,18 @@ const discard = (ids) =>
     run: () => call("discard", ids),
   });
 
+/** An accepted value replaces only what its author had seen, so it need not be the one in use. @param {string[]} ids @param {Value[]} shown */
+async function acceptValues(ids, shown) {
+  await call("accept", ids);
+  const { conflicts, more_conflicts } = await call("review", {});
+  if (conflicts?.some((c) => shown.some((v) => v.path === c.path && v.field === c.field)))
+    toast("Accepted, beside a value that was saved meanwhile. Choose which of them to use.", "warning");
+  else toast(more_conflicts || (conflicts && ids.length > shown.length) ? "Accepted. Some may be among the conflicts." : "Accepted.");
+}
+
 /** @param {HeldValue} v */
 function heldValue(v) {
-  const accept = () => call("accept", [v.id]).then(() => toast("Accepted."));
+  const accept = () => acceptValues([v.id], [v]);
   const erase = () =>
     ask("Erase this record?", { body: p(named(v.path), " and its history are erased on every device."), submit: "Erase", danger: true, run: accept });
   const now = v.now ? valueBox(v.now, { path: v.path, record: v.record, field: v.field }) : absent("nothing");
@@ -109,7 +118,7 @@ function heldCard({ device, shown, edits, purges }) {
         purges && p("Those that erase a record stay held. Accept each by itself."),
       ],
       submit: "Accept",
-      run: () => call("accept", edits ?? []),
+      run: () => acceptValues(edits ?? [], shown),
     });
   return h(
     "section",

@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { button, toast } from "./controls.js";
-import { fill, h, named } from "./dom.js";
+import { badge, fill, h, named } from "./dom.js";
 
 /** How long a revealed value stays on the screen. */
 const revealedMs = 60_000;
@@ -19,19 +19,28 @@ async function copy(secret) {
 const linked = ({ text, hidden }) =>
   !hidden && /^https?:\/\/\S+$/i.test(text) ? h("a", { href: text, target: "_blank", rel: "noreferrer" }, text) : text;
 
+/** Word of what nobody could see in a value. @param {string} text */
+const unseenIn = (text) => [
+  /^\s/.test(text) && badge("info", "starts with white space"),
+  /\s$/.test(text) && badge("info", /[\r\n]$/.test(text) ? "ends with a line end" : "ends with white space"),
+];
+
 /** A value, with buttons to show and to copy it. @param {Shown} shown @param {Secret} secret @param {string} key a letter that copies it */
 export function valueBox(shown, secret, key = "") {
   if (shown.text === "") return absent("empty");
   const text = h("bdi", "text", linked(shown));
+  const unseen = h("span", "marks", unseenIn(shown.text));
   let timer = 0;
   function hide() {
     clearTimeout(timer);
     text.classList.remove("revealed");
     text.textContent = shown.text;
+    fill(unseen, unseenIn(shown.text));
     toggle.textContent = "Show";
   }
   async function reveal() {
     text.textContent = await call("reveal", secret);
+    fill(unseen, unseenIn(text.textContent));
     text.classList.add("revealed");
     toggle.textContent = "Hide";
     timer = setTimeout(hide, revealedMs);
@@ -41,6 +50,7 @@ export function valueBox(shown, secret, key = "") {
     "div",
     "value",
     text,
+    unseen,
     shown.hidden && toggle,
     button("Copy", () => copy(secret), "quiet", key),
   );
@@ -52,13 +62,13 @@ export const absent = (why) => h("div", "value", h("span", "text hint", `(${why}
 /** A value from a history, a conflict or a held edit. @param {Value} value */
 export const listedValue = (value) => (value.unset ? absent("removed") : valueBox(value, { path: value.path, value: value.id }));
 
-/** A record's one-time code, which shows until it has run out. @param {string} path */
-export function codeBox(path) {
+/** A record's one-time code, which shows until it has run out. @param {ShownRecord} record */
+export function codeBox({ path, id }) {
   const dots = "••••••";
   const text = h("span", "text", dots);
   let timer = 0;
   async function show() {
-    const { code, seconds_left, doubtful } = await call("code", { path });
+    const { code, seconds_left, doubtful } = await call("code", { path, id });
     const end = Date.now() + seconds_left * 1000;
     const tick = () => {
       const left = Math.round((end - Date.now()) / 1000);

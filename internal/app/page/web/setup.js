@@ -1,11 +1,12 @@
 // Making a vault, or joining one.
 
-import { call, cancelCalls } from "./api.js";
-import { button, field, form, input, passwordInput } from "./controls.js";
+import { call, cancelCalls, hasCode } from "./api.js";
+import { button, field, form, input, passwordInput, toast } from "./controls.js";
 import { fill, h, hint, note, p, row } from "./dom.js";
+import { readServerList } from "./files.js";
 import { panel } from "./screens.js";
 import { weakWarning } from "./strength.js";
-import { count } from "./words.js";
+import { count, nameTaken } from "./words.js";
 
 /** @typedef {(screen: HTMLElement) => void} Go */
 
@@ -43,9 +44,9 @@ function deviceFields(again) {
       !again && [weakWarning(passphrase), field("Passphrase again", repeated)],
       field("Server list (optional)", servers, "Servers carry encrypted edits between networks. A vault with none syncs on the local network."),
     ],
-    read() {
+    async read() {
       if (!again && passphrase.value !== repeated.value) throw new Error("the two passphrases differ");
-      return { device: { name: name.value.trim(), passphrase: passphrase.value }, file: servers.files?.[0] };
+      return { device: { name: name.value.trim(), passphrase: passphrase.value }, file: await readServerList(servers) };
     },
   };
 }
@@ -68,7 +69,7 @@ function firstStep(go, title, options) {
 function createScreen(go, done, back) {
   const fields = deviceFields(false);
   const run = async () => {
-    const { device, file } = fields.read();
+    const { device, file } = await fields.read();
     /** @type {Promise<unknown>} */
     const made = call("create", device, {
       file,
@@ -108,24 +109,38 @@ function showPaperKey(go, words, written) {
   go(key);
 }
 
+const cancelled = "you cancelled the pairing. If the other device had just confirmed it, remove this one there";
+const pairedInPart =
+  "This device was paired before the transfer stopped. The rest of the vault comes as it syncs. If you do not want that, remove it on another device.";
+
 /** @param {Go} go @param {() => void} done @param {() => void} back */
 function joinScreen(go, done, back, again = false) {
   const fields = deviceFields(again);
   const code = input({ required: true });
   const progress = h("div", { className: "stack", role: "status" });
+  let stop = "";
   /** @param {StepOf<"join">} step */
-  const onStep = ({ check, missing }) =>
-    fill(
-      progress,
-      p("The other device must show this check code. Confirm it there."),
-      h("div", "check", check),
-      hint(missing ? `${count(missing, "piece")} to come…` : "Waiting for the other device…"),
-    );
+  function onStep(step) {
+    if ("question" in step) stop = step.question;
+    else
+      fill(
+        progress,
+        p("The other device must show this check code. Confirm it there."),
+        h("div", "check", step.check),
+        hint(step.missing ? `${count(step.missing, "piece")} to come…` : "Waiting for the other device…"),
+      );
+  }
+  // The call goes on, to say how far the pairing had come.
+  const cancel = () => stop && call("answer", { question: stop, yes: false }).catch(() => {});
   const run = async () => {
-    const { device, file } = fields.read();
+    const { device, file } = await fields.read();
     fill(progress, hint("Looking for the other device…"));
-    go(panel("Pairing", progress, row(button("Cancel", cancelCalls))));
-    await call("join", { ...device, code: code.value }, { file, onStep }).then(done);
+    go(panel("Pairing", progress, row(button("Cancel", cancel))));
+    const { incomplete } = await call("join", { ...device, code: code.value }, { file, onStep }).catch((error) => {
+      throw hasCode(error, "name-taken") ? new Error(nameTaken) : hasCode(error, "canceled") ? new Error(cancelled) : error;
+    });
+    if (incomplete) toast(pairedInPart, "warning").classList.add("lasting");
+    done();
   };
   const body = [field("Code", code, "On the other device, choose Devices and then Pair a device."), fields.nodes];
   return firstStep(go, again ? "Pair this device again" : "Join my vault", { body, submit: "Join", run, others: button("Back", back) });

@@ -8,6 +8,7 @@ import { recordsView } from "./list.js";
 import { reviewView } from "./review.js";
 import { brand } from "./screens.js";
 import { doubts, summary, waiting, worded } from "./standing.js";
+import { dropOutdatedToast } from "./sync.js";
 import { toolsView } from "./tools.js";
 
 const icons = {
@@ -54,6 +55,7 @@ export function shell(lockNow) {
 
   async function load() {
     const o = await call("overview", {});
+    dropOutdatedToast(o);
     const tone = o.alarms?.length ? "alarm" : "warning";
     keep(toReview, waiting(o) ? [[waiting(o), tone]] : [], ([n]) => badge(tone, `${n}`));
     keep(standing, [{ device: o.device, ...summary(o) }], (s) => button([named(s.device), badge(s.tone, s.text)], () => go("Devices"), "tab"));

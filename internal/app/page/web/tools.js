@@ -2,38 +2,50 @@
 
 import { call, download, hasCode } from "./api.js";
 import { ask, button, field, input, passwordInput, tell, toast } from "./controls.js";
-import { bullets, h, hint, note, p } from "./dom.js";
+import { bullets, fill, h, hint, note, p } from "./dom.js";
+import { readChosen, readServerList, sameBytes } from "./files.js";
+import { doubts } from "./standing.js";
 import { weakWarning } from "./strength.js";
 import { count, sentence } from "./words.js";
-
-const maxImport = 256 << 20;
 
 /** @param {List<string>} warnings */
 const warned = (warnings) => !!warnings?.length && note("warning", bullets(warnings.map(sentence)));
 
-/** @param {File} file */
-const base64 = async (file) => btoa(Array.from(new Uint8Array(await file.arrayBuffer()), (byte) => String.fromCharCode(byte)).join(""));
+/** @param {Uint8Array} bytes */
+const base64 = (bytes) => btoa(Array.from(bytes, (byte) => String.fromCharCode(byte)).join(""));
+
+/** @param {Imported} plan */
+function previewOf(plan) {
+  const counts = [
+    `${count(plan.added, "record")} to add`,
+    plan.renamed > 0 && `${plan.renamed} of them with a number after the name, since that is taken`,
+    plan.duplicates > 0 && `${plan.duplicates} already in the vault`,
+  ];
+  return [bullets(counts.filter(Boolean)), warned(plan.warnings)];
+}
 
 export function importFile() {
   const [chosen, password, keyFile] = [input({ type: "file", required: true }), passwordInput(false), input({ type: "file" })];
+  const read = () => readChosen(chosen, 256, ". The command keystead import takes more");
   /** @param {{signal: AbortSignal}} given */
   async function run({ signal }) {
-    const [file, key] = [chosen.files?.[0], keyFile.files?.[0]];
-    if (!file || file.size > maxImport) throw new Error("this page takes a file of at most 256 MiB. The command keystead import takes more");
-    const secrets = { password: password.value, key_file: key ? await base64(key) : null };
+    let [file, key] = [await read(), await readChosen(keyFile, 10, " as the key file. The command keystead import takes more")];
+    const secrets = { password: password.value, key_file: key ? base64(key) : null };
     const plan = await call("import", { ...secrets, dry_run: true }, { file, signal }).catch((error) => {
       throw hasCode(error, "passphrase") ? new Error("the file is encrypted, and its password or key file is missing or wrong") : error;
     });
-    const add = async () => {
+    const preview = h("div", "stack", previewOf(plan));
+    async function add() {
+      const now = await read();
+      if (!sameBytes(now, file)) {
+        fill(preview, previewOf(await call("import", { ...secrets, dry_run: true }, { file: now })));
+        file = now;
+        throw new Error("the file has changed, so nothing was imported. The preview is now of the new file: press Import if it is right");
+      }
       const done = await call("import", { ...secrets, dry_run: false }, { file });
-      tell(`Added ${count(done.added, "record")}`, p("If the file is not encrypted, delete it: it has all those passwords."));
-    };
-    const counts = [
-      `${count(plan.added, "record")} to add`,
-      plan.renamed > 0 && `${plan.renamed} of them with a number after the name, since that is taken`,
-      plan.duplicates > 0 && `${plan.duplicates} already in the vault`,
-    ];
-    ask(`Import from ${plan.format}?`, { body: [bullets(counts.filter(Boolean)), warned(plan.warnings)], submit: "Import", run: add });
+      tell(`Added ${count(done.added, "record")}`, warned(done.warnings), p("If the file is not encrypted, delete it: it has all those passwords."));
+    }
+    ask(`Import from ${plan.format}?`, { body: preview, submit: "Import", run: add });
   }
   const body = [field("File", chosen), field("Its password, if it has one", password), field("Its key file, if it has one", keyFile)];
   ask("Import a file", { body, submit: "Continue", onlyLooks: true, run });
@@ -54,24 +66,31 @@ function exportFile() {
   /** @param {{passphrase: string, signal: AbortSignal}} given */
   async function run(given) {
     if (!passwords.disabled && password.value !== repeated.value) throw new Error("the file's two passwords differ");
-    const asked = { format: format.value, password: passwords.disabled ? "" : password.value };
+    const asked = { format: format.value, password: passwords.disabled ? "" : password.value, skip_missing: true };
     const plan = await call("export", { ...asked, dry_run: true }, given);
-    const save = () => download(`keystead-export.${asked.format}`, "export", { ...asked, dry_run: false }, { passphrase: given.passphrase });
+    const save = () =>
+      download(
+        `keystead-export.${asked.format}`,
+        "export",
+        { ...asked, dry_run: false, warned: plan.warnings ?? [] },
+        { passphrase: given.passphrase },
+      );
     ask(`Export ${count(plan.records, "record")}?`, { body: warned(plan.warnings), submit: "Save the file", run: save });
   }
   ask("Export", { body: [field("Format", format), passwords], guarded: true, submit: "Continue", onlyLooks: true, run });
 }
 
 async function backup() {
-  const { devices, doubts, joining, missing_chunks } = await call("overview", {});
+  const o = await call("overview", {});
   await download(`keystead-${new Date().toISOString().slice(0, 10)}.backup`, "backup", {});
-  const id = devices.find((d) => d.self)?.id.slice(0, 24);
-  const lacks = doubts?.some((d) => d.reason !== "held") ? "edits" : missing_chunks > 0 && "attachments";
+  const id = o.devices.find((d) => d.self)?.id.slice(0, 24);
+  const lacks = doubts(o).length ? "edits" : o.missing_chunks > 0 && "attachments";
   tell(
     "Your browser is saving the backup",
     lacks && note("warning", `This device lacks some ${lacks}, and so does the backup. Keep your last one, sync, and back up again.`),
+    warned(doubts(o).map((d) => d.what)),
     // Until a new pairing is complete, the folder's earlier keys sign.
-    !joining && [
+    !o.joining && [
       p("Note this device's ID beside your paper key. A recovery asks for it, to tell your backup from a thief's."),
       h("code", "invitation", id),
     ],
@@ -84,7 +103,8 @@ function setServers() {
     body: field("Server list", chosen, "All your devices will use it."),
     guarded: true,
     submit: "Use this list",
-    run: (given) => call("set-servers", {}, { ...given, file: chosen.files?.[0] }).then(() => toast("The vault uses that list now.")),
+    run: async (given) =>
+      call("set-servers", {}, { ...given, file: await readServerList(chosen) }).then(() => toast("The vault uses that list now.")),
   });
 }
 

@@ -35,8 +35,8 @@ const labels = new Map([
 
 export const usualFields = [...labels.keys()].filter((field) => !field.startsWith("@"));
 
-/** @param {string} field */
-export const label = (field) => labels.get(field) ?? field.replace(/^@file\//, "Attachment ");
+/** A field that is named like another's label is quoted. @param {string} field */
+export const label = (field) => labels.get(field) ?? ([...labels.values()].includes(field) ? `“${field}”` : field.replace(/^@file\//, "Attachment "));
 
 /** The usual fields first, and the rest by name. @param {string[]} fields */
 export const inOrder = (fields) => [...usualFields.filter((f) => fields.includes(f)), ...fields.filter((f) => !usualFields.includes(f)).sort()];
@@ -46,3 +46,19 @@ export function split(path) {
   const cut = path.lastIndexOf("/", path.length - 2) + 1;
   return [path.slice(0, cut), path.slice(cut)];
 }
+
+/** Like split, but without the ID by which commands tell a record in the trash from a later one of its name. @param {Marked} r */
+export const titleOf = (r) => split(r.trashed ? r.path.replace(new RegExp(`~${r.id}~*$`), "") : r.path);
+
+/** The path for a name that was typed. As with `mv`, a record keeps its own name in a folder, and "/" is the top. @param {string} typed */
+export function pathFor(typed, own = "") {
+  const path = typed
+    .trim()
+    .replace(/\/$/, () => `/${own}`)
+    .replace(/^\//, "");
+  if (/^\/|\/$|^$/.test(path)) throw new Error("give the record a name, such as GitHub or Work/GitHub");
+  return path;
+}
+
+export const nameTaken =
+  "another device has that name. Pair again with a new code and another name, or, if that device is gone, first remove it under Devices on a paired one";
