@@ -154,7 +154,14 @@ func (dp *depositor) review(l *link.Link) {
 	more := len(write.Inline) > 0 || slices.ContainsFunc(write.Due, func(p *exchange.Part) bool { return !b.Lists(p) })
 	finished := b.Unannounced && (s.uploads.Target() != l || s.links.Leaving)
 	if !tell && !more && !finished && !b.Share {
-		return
+		// A peer has read the slot and is still behind. Its offer may list a part that was never sent, and is no longer planned.
+		readInVain := func(p *peer.Peer) bool {
+			return p.Known.Echoed >= b.Written() && s.replica.Offers.HasRevisionsFor(p.Known)
+		}
+		if b.Reoffered || len(b.Pending) > 0 || !b.HasParts() || b.Pause.At > s.clock.Now || !slices.ContainsFunc(served, readInVain) {
+			return
+		}
+		b.Reoffered, news = true, true
 	}
 	write.Notify, write.Gossip = news || more || finished, b.Gossip()
 	// Receipts from before a deposit prove nothing about it.

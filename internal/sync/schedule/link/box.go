@@ -38,6 +38,7 @@ type Box struct {
 
 	Pending     []*exchange.Part // listed, and yet to be uploaded
 	Unannounced bool             // parts have been finished since the last check-in
+	Reoffered   bool             // a deposit that did not serve its reader has been offered again
 	TwinVersion uint64           // of the letter left here for a twin
 	Forwarded   format.Digest    // the acts that this device held when it last left the later lists here
 	Full        bool             // it has refused a check-in or a part, and has not taken all since
