@@ -34,6 +34,13 @@ Only those in bold were built. The others were reasoned.
 - I first left a move out of the log. A thief could have set its flag to hide an edit. It is listed, as `copy`.
 - Names cannot reach across an edit that was given up. A snapshot that lacks edits still notes a clock, and a device that has given some up still purges by one.
 
+Random histories, 6,000 to 15,000 for each property, found five more mistakes of mine, each once in thousands. The worst: a purge of the history could end a twin's value, through a discarded held one that named both.
+
+## Beside 0.6.0
+
+One run of the real programs had a device on each release. They crossed purges, purges of histories, an undo and two acceptances, and each then wrote a checkpoint. Neither raised an alarm, and no value was lost.
+Until it was upgraded, 0.6.0 showed the second acceptance as a conflict, and did not list the record with only old values. By a reading, its checkpoints still drop a replaced held copy, as they always did.
+
 ## The price
 
 A purge of the history leaves 28 bytes for each change that the record had, until its next one. An undo adds a change, with 28 bytes for each value.

@@ -27,9 +27,6 @@ func (c *Change) lastParentIf(flags byte) (id codec.ChangeID, ok bool) {
 	return codec.ChangeID(h.Parents[len(h.Parents)-codec.IDSize:]), true
 }
 
-// Outdated reports whether a change repeats a value that has been replaced by way of another copy.
-func (c *Change) Outdated() bool { return c.outdated }
-
 // OutdatedCopy returns a live write that repeats a change's write to a key, and is outdated.
 func (r *Merged) OutdatedCopy(of codec.ChangeID, key string) (Write, bool) {
 	for _, c := range r.live {
@@ -41,7 +38,7 @@ func (r *Merged) OutdatedCopy(of codec.ChangeID, key string) (Write, bool) {
 	return Write{}, false
 }
 
-// outdate finds those in r's family. It goes only by what snapshots keep, so that a checkpoint changes no result.
+// outdate finds the outdated changes of r's family. It goes only by what snapshots keep, so that a checkpoint changes no result.
 func (s *State) outdate(r *Merged) {
 	var copies []*Change
 	for m := range s.Members(r) {
@@ -97,6 +94,11 @@ func (c *Change) noteReplaced(replaced map[Slot]bool) {
 			}
 		}
 	}
+}
+
+// Omits reports whether a change is outdated, and left out of these heads.
+func (h Heads) Omits(c *Change) bool {
+	return c.outdated && !slices.ContainsFunc(h, func(w Write) bool { return w.Of == c })
 }
 
 // withoutOutdated leaves out of some heads the outdated ones, but for the last of a key.

@@ -24,29 +24,37 @@ func (w Write) PurgesHistory() bool {
 
 // erase marks what the purges in r's family have erased.
 func (s *State) erase(r *Merged) {
-	byEdit := map[uint64][]*Change{}
+	purges, lists := map[uint64][]*Change{}, map[uint64][]Write{} // by edit
 	for m := range s.Members(r) {
 		for _, c := range m.erasers {
 			if list, ok := c.Find(codec.KeyErased); ok && c.Applied() {
-				s.eraseListed(list)
+				lists[c.src.Edit] = append(lists[c.src.Edit], list)
 			} else if c.spent && c.IsPurge() { // It applies, or has been accepted.
-				byEdit[c.src.Edit] = append(byEdit[c.src.Edit], c)
+				purges[c.src.Edit] = append(purges[c.src.Edit], c)
 			}
 		}
 	}
-	for _, purges := range byEdit {
-		s.eraseNamed(purges)
+	for _, parts := range lists {
+		s.eraseListed(parts)
+	}
+	for _, parts := range purges {
+		s.eraseNamed(parts)
 	}
 }
 
-func (s *State) eraseListed(list Write) {
-	for m := range list.Mentions() {
-		for _, c := range append(slices.Clip(s.aliases[m.ID]), s.changes[m.ID]) {
-			if c != nil && sameFamily(c, list.Of) {
-				c.erased, c.pastErased = c.erased|m.Writes, true
+func (s *State) eraseListed(parts []Write) {
+	meant, seen := map[uint64]bool{}, map[*Change]uint64{}
+	for _, list := range parts {
+		for m := range list.Mentions() {
+			for _, c := range append(slices.Clip(s.aliases[m.ID]), s.changes[m.ID]) {
+				if c != nil && sameFamily(c, list.Of) {
+					c.erased, c.pastErased = c.erased|m.Writes, true
+					meant[c.Header().Record], seen[c] = true, c.Header().All()
+				}
 			}
 		}
 	}
+	s.eraseAncestors(seen, meant)
 }
 
 // Mentioned yields the writes that a list names, of those that s has.
@@ -66,20 +74,29 @@ func (s *State) Mentioned(list Write) iter.Seq[Write] {
 
 // eraseNamed carries out the purges of one edit. It has one for each twin that it is meant for, and the others keep their histories.
 func (s *State) eraseNamed(purges []*Change) {
-	var todo []Write
 	meant, seen := map[uint64]bool{}, map[*Change]uint64{}
 	for _, purge := range purges {
 		meant[purge.Header().Record] = true
 		for p := range s.ParentsOf(purge) {
 			if sameFamily(p, purge) {
 				p.erased = p.Header().All()
-				seen[p], todo = p.erased, slices.AppendSeq(todo, p.Writes())
+				seen[p] = p.erased
 			}
 		}
 	}
+	s.eraseAncestors(seen, meant)
+}
+
+// eraseAncestors erases the other writes that some seen changes have replaced in some records, directly or not.
+func (s *State) eraseAncestors(seen map[*Change]uint64, meant map[uint64]bool) {
+	var todo []Write
+	for c := range seen {
+		todo = slices.AppendSeq(todo, c.Writes())
+	}
+	todo = slices.DeleteFunc(todo, func(w Write) bool { return !w.Of.Applied() && !w.Dead() })
 	for ; len(todo) > 0; todo = todo[1:] {
 		for p := range s.ParentsOf(todo[0].Of) {
-			if old, ok := p.Find(todo[0].Key); ok && seen[p]&old.Bit() == 0 && meant[p.Header().Record] {
+			if old, ok := p.Find(todo[0].Key); ok && seen[p]&old.Bit() == 0 && meant[p.Header().Record] && old.Dead() {
 				p.erased, seen[p], todo = p.erased|old.Bit(), seen[p]|old.Bit(), append(todo, old)
 			}
 		}

@@ -56,7 +56,7 @@ type Change struct {
 	spent    bool // all its writes are dead
 	// presumed says that it is held only for want of proof, so that it shadows what it would replace.
 	presumed bool
-	// outdated and pastErased are what the methods of those names return.
+	// For outdated see carried.go, and for pastErased its method.
 	outdated, pastErased bool
 
 	erased  uint64 // the writes that are no part of the history once they are dead

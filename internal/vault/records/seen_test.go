@@ -100,6 +100,20 @@ func TestAPurgeErasesTheAncestorsThatItsAuthorHadForgotten(t *testing.T) {
 	eachMerge(t, a, b, func(d *recordstest.Device) { recordstest.Equal(t, "keeps one", d.Keeps("secret"), false) })
 }
 
+func TestThePurgeOfAHistoryErasesTheAncestorsThatItsAuthorHadForgotten(t *testing.T) {
+	a, b := recordstest.Pair(t)
+	for i := range 2 * records.FormerDepth {
+		a.Set("site", "password", fmt.Sprint("secret ", i))
+	}
+	a.Set("site", "password", "present")
+	recordstest.Meet(a, b)
+	a.CompactShallow()
+	a.PurgeHistory("site")
+	eachMerge(t, a, b, func(d *recordstest.Device) {
+		recordstest.Equal(t, "history", d.PasswordsInHistory(), []string{"present"})
+	})
+}
+
 func TestAcceptingAHeldPasswordKeepsTheOneBefore(t *testing.T) {
 	for name, bring := range map[string]func(laptop, phone *recordstest.Device) *recordstest.Device{
 		"move": func(laptop, phone *recordstest.Device) *recordstest.Device {

@@ -16,7 +16,7 @@ const heldSumSize = 8
 func (r *Merged) version(h Heads) string {
 	token := binary.BigEndian.AppendUint64(nil, r.id)
 	for _, c := range slices.SortedFunc(slices.Values(r.live), NewestFirst) {
-		if c.Applied() {
+		if c.Applied() && !h.Omits(c) {
 			token = append(token, c.id[:]...)
 		}
 	}

@@ -161,7 +161,7 @@ func (a *accepting) acceptedParents(w records.Write) (ids []codec.ChangeID) {
 	}
 	for _, id := range parents {
 		for _, acceptance := range a.earlier[id] {
-			if w.Key == acceptance.Key || w.Key == codec.KeyPurge {
+			if w.Key == acceptance.Key && !a.heads.Omits(acceptance.Of) || w.Key == codec.KeyPurge {
 				ids = append(ids, acceptance.Of.ID())
 			}
 		}

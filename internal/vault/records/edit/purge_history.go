@@ -43,7 +43,7 @@ func (e erasing) run() {
 	var ended []codec.ChangeID
 	for _, c := range ToPurge(e.r) {
 		e.seen[c.ID()] = c.DeadWrites()
-		if c.Outdated() && !slices.ContainsFunc(e.heads, func(w records.Write) bool { return w.Of == c }) {
+		if !c.Spent() && e.heads.Omits(c) {
 			ended = append(ended, c.ID()) // It would be current again once what outdates it is erased.
 		}
 	}
