@@ -34,7 +34,7 @@ Only those in bold were built. The others were reasoned.
 - I first left a move out of the log. A thief could have set its flag to hide an edit. It is listed, as `copy`.
 - Names cannot reach across an edit that was given up. A snapshot that lacks edits still notes a clock, and a device that has given some up still purges by one.
 
-Random histories, 6,000 to 15,000 for each property, found five more mistakes of mine, each once in thousands. The worst: a purge of the history could end a twin's value, through a discarded held one that named both.
+Random histories, 6,000 to 15,000 for each property, found more mistakes of mine, each once in thousands. The worst: a purge of the history could end a twin's value, through a discarded held one that named both.
 
 ## Beside 0.6.0
 
