@@ -32,6 +32,13 @@ A checkpoint that the device had checked becomes a base, and stands in for what 
 
 The alarm is a `restored` with words of its own, so clients need no new kind. It says whether nothing is missing, or how many changes are. Until those are back or the alarm is acknowledged, reads have the doubt `lost`.
 
+## Measured
+
+- 9,769 single wrong bytes, most of them in page structure, in two used folders: every export was exact. One also made a stray entry, which is now mended and tested.
+- 20 flipped bits in a folder of each of four earlier releases, with the real programs: every password was right. The two releases with no tally say that changes may be lost.
+- 30 copies of a busy daemon's folder by `cp`, `tar` and `rsync`: all opened. One lacked a confirmed save, and said so.
+- `lab/powercut`, seeds 1 to 3 and 11 to 13: 60 cuts with no violation. Its first runs failed, since it did not know that an export which is short now exits 7.
+
 ## Wrong guesses
 
 - The checksum covers key and value together, so a wrong length of the key is "mended" as well by changing that of the value. The carver refuses a split inside a word, and other keys have fixed lengths.

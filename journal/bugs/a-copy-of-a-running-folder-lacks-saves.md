@@ -19,4 +19,4 @@ The sign is not flushed, so it can lag on a disk that is copied after a power cu
 
 **Tests.** `TestACopyOfARunningStoreHasAllThatWasConfirmedOrKnows` reads the files piece by piece in any order. Before the fix its copy 72 had 1,715 of 1,722 confirmed saves, and looked whole. `TestACopyOfAnOpenFolderWithAnOlderTailSaysSo` now passes.
 
-**Cost.** One write of 16 bytes, with no flush, for each small commit.
+**Cost.** One write of 16 bytes, with no flush, for each small commit. `BenchmarkCommit`, in turn on a busy machine: 441, 328 and 468 µs before; 496, 430 and 521 µs after.

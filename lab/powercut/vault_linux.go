@@ -270,7 +270,10 @@ func (v *vault) contents(ctx context.Context, m *machine) (map[item][]byte, erro
 			return nil, err
 		} else if s.MissingChunks > 0 {
 			return v.contentsSoFar(ctx, m)
+		} else if len(s.Doubts) != 1 || s.Doubts[0].Reason != keystead.DoubtBehind {
+			return nil, fmt.Errorf("the export is short, with the doubts %+v", s.Doubts)
 		}
+		err = nil // The cut came during a download, and the export has all that is stored.
 	}
 	var export struct{ Entries []keystead.Entry }
 	if err == nil {
