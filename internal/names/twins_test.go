@@ -6,12 +6,14 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 // The quick test of letters must rule out nothing that Near would give.
 func TestTwinsAreTheNearPathsOutsideASeries(t *testing.T) {
 	noDigits := strings.NewReplacer("1", "", "2", "")
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		path := rapid.StringMatching(`[a-hA-Cé12/]{1,12}`).Draw(t, "path")
 		var paths []string
 		for range 5 {

@@ -16,10 +16,11 @@ import (
 	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 func TestRecordCursorStopsAtEveryBoundary(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		var stream []byte
 		var ends []int
 		for _, size := range rapid.SliceOfN(rapid.IntRange(0, 600), 1, 8).Draw(t, "sizes") {

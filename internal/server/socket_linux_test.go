@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sys/unix"
 	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 // The loop is held up while all arrives, so that one event stands for it.
@@ -40,7 +42,7 @@ func TestOneEventBringsAllInputAndTheEnd(t *testing.T) {
 }
 
 func TestHeldOutputKeepsItsOrder(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		ends := must(unix.Socketpair(unix.AF_UNIX, unix.SOCK_SEQPACKET|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0))
 		defer func() { _, _ = unix.Close(ends[0]), unix.Close(ends[1]) }()
 		s := &socket{conn: &conn{server: new(Server)}, fd: ends[0]}

@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/lab/record"
 )
 
@@ -192,7 +193,7 @@ func TestReportHasEveryDocumentedField(t *testing.T) {
 
 // Whatever happens to well-behaved toys, the checker must not blame them.
 func TestHonestDevicesPass(t *testing.T) {
-	rapid.Check(t, func(rt *rapid.T) {
+	property.Check(t, func(rt *rapid.T) {
 		s := newStory()
 		s.outage(90*sec, servers...)
 		meet := func(a, b *toy) {

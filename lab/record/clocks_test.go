@@ -5,11 +5,13 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 // A clock starts off by up to a second and drifts evenly. Each way of a comparison may wait in a queue.
 func TestCorrectedTimesAreWithinTheTolerance(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		ms := func(most int, name string) time.Duration {
 			return time.Duration(rapid.IntRange(0, most).Draw(t, name)) * time.Millisecond
 		}

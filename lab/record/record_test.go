@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 // fill gives v arbitrary contents, from few enough values that they repeat.
@@ -79,7 +81,7 @@ func write(t fataler, events []Event) (data []byte, flushed []int) {
 func same(a, b []Event) bool { return len(a)+len(b) == 0 || reflect.DeepEqual(a, b) }
 
 func TestEveryFieldOfEveryEventSurvives(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		events := anyEvents.Draw(t, "events")
 		data, _ := write(t, events)
 		f, err := Read(data)
@@ -90,7 +92,7 @@ func TestEveryFieldOfEveryEventSurvives(t *testing.T) {
 }
 
 func TestTornTailKeepsAllThatWasFlushed(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		events := anyEvents.Draw(t, "events")
 		data, flushed := write(t, events)
 		cut := rapid.IntRange(0, len(data)).Draw(t, "cut")

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 const minimal = `"duration": "100s", "vaults": 100, "devices_per_vault": {"2": 20, "5": 60, "8": 20}, "relays": 9, "mailboxes": 6`
@@ -147,7 +149,7 @@ func randomWorkload(t *rapid.T) *Workload {
 }
 
 func TestAnyCombinationGivesOneSoundPlan(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		text, _ := json.Marshal(randomWorkload(t))
 		var plans [2]*Plan
 		for i := range plans {

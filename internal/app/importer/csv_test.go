@@ -10,6 +10,8 @@ import (
 
 	"golang.org/x/text/encoding/unicode"
 	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 func TestResavedCSVReadsTheSame(t *testing.T) {
@@ -45,7 +47,7 @@ func TestResavedCSVReadsTheSame(t *testing.T) {
 
 func TestEveryValueIsExact(t *testing.T) {
 	text := rapid.StringOfN(rapid.RuneFrom([]rune("ab \t,;|\"'\\\r\n=é🔑")), 1, 12, -1)
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		want := map[string]string{"username": text.Draw(t, "user"), "password": text.Draw(t, "password"), "notes": text.Draw(t, "notes")}
 		var file bytes.Buffer
 		w := csv.NewWriter(&file)

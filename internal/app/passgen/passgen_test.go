@@ -8,10 +8,11 @@ import (
 	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/proto/words"
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 func TestPasswordObeysOptions(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		o := Options{
 			Length: rapid.IntRange(4, 40).Draw(t, "length"), Exclude: "x#",
 			NoUpper: rapid.Bool().Draw(t, "upper"), NoDigits: rapid.Bool().Draw(t, "digits"),

@@ -20,6 +20,7 @@ import (
 	"keystead.example/keystead/internal/host/direct/reflector"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/testrun"
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 // These tests stay on loopback. Multicast and real NATs are in test/natlab.
@@ -351,7 +352,7 @@ func TestDisabledOpensNoSocket(t *testing.T) {
 }
 
 func TestNamesShareNothing(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		k, id := newKey([32]byte{rapid.Byte().Draw(t, "secret")}), newNodeID(Tag{1, 2, 3, 4})
 		var services []service
 		seen := map[uint64]bool{binary.BigEndian.Uint64(id[:]): true}

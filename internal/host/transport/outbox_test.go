@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 // stalled returns an Outbox whose first message is stuck in the stream.
@@ -21,7 +22,7 @@ func stalled(fail func(error)) (*Outbox, *io.PipeReader) {
 }
 
 func TestLanesKeepOrderAndUrgency(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		o, r := stalled(func(error) {})
 		var want [lanes][]wire.Message
 		for i, lane := range rapid.SliceOfN(rapid.IntRange(0, lanes-1), 0, 50).Draw(t, "lanes") {

@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 func must[T any](v T, err error) T {
@@ -55,7 +57,7 @@ func TestTheRFCsExample(t *testing.T) {
 
 func TestEveryBodyHasOneSizeAndDecrypts(t *testing.T) {
 	r, to := newReceiver("")
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		// These are the bytes that padding is made of.
 		message := rapid.SliceOfN(rapid.ByteRange(0, lastRecord), 0, MaxMessage).Draw(t, "message")
 		body := must(Encrypt(to, message, BodySize))

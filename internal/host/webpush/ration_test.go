@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 // play gives a ration news at these times, which is never acknowledged, and returns when it pushes.
@@ -79,7 +81,7 @@ func TestTheServicesAnswersSetTheNextPush(t *testing.T) {
 }
 
 func TestNoSpanOfTimeHasMoreThanItsAllowanceAndTheLastEditIsPushed(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		var edits []time.Duration
 		var last time.Duration
 		for _, gap := range rapid.SliceOfN(rapid.IntRange(1, 90_000), 1, 300).Draw(t, "gaps") {

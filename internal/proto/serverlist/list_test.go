@@ -15,6 +15,7 @@ import (
 	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 func fleet(n, operators int) []wire.Server {
@@ -109,7 +110,7 @@ func TestBadLists(t *testing.T) {
 }
 
 func TestRankProperties(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		operators := rapid.IntRange(1, 8).Draw(t, "operators")
 		servers := fleet(rapid.IntRange(operators, 30).Draw(t, "n"), operators)
 		secret := sha256.Sum256(rapid.SliceOf(rapid.Byte()).Draw(t, "secret"))

@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 func run(b byte, n int) []byte { return bytes.Repeat([]byte{b}, n) }
@@ -152,7 +154,7 @@ func TestReadSplitsAStreamAndReportsItsEnd(t *testing.T) {
 	packets := rapid.Custom(func(t *rapid.T) Message {
 		return &Packet{rapid.Uint32().Draw(t, "peer"), run(7, rapid.IntRange(1, 70_000).Draw(t, "size"))}
 	})
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		sent := rapid.SliceOfN(rapid.OneOf(rapid.SampledFrom(known), packets), 1, 6).Draw(t, "messages")
 		var stream []byte
 		var ends []int

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 var (
@@ -31,7 +33,7 @@ func TestSpellingIsPinned(t *testing.T) {
 }
 
 func TestRoundTripAsTyped(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		data := rapid.SliceOfN(rapid.Byte(), 0, 40).Draw(t, "data")
 		var typed strings.Builder
 		for i, w := range strings.Split(Encode(data), "-") {

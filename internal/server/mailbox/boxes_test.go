@@ -12,6 +12,7 @@ import (
 	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 func TestCheckInReadsWhatTheSenderLacks(t *testing.T) {
@@ -219,7 +220,7 @@ func (s *flakyStore) Apply(writes []Write) error {
 }
 
 func TestAnHonestMailboxIsNeverConvicted(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		var (
 			random   = rand.NewChaCha8([32]byte{})
 			store    = &flakyStore{MemStore: &MemStore{}}

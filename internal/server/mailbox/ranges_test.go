@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 var firstSlot = deposit(testBox, 1, 1, 10).Slot
@@ -21,7 +22,7 @@ func upload(part byte, offset int, data []byte) *wire.Upload {
 // The model is a byte string for each part. The store must hold those bytes and no others.
 func TestRangesMatchAModel(t *testing.T) {
 	const quota = 400_000
-	rapid.Check(t, func(r *rapid.T) {
+	property.Check(t, func(r *rapid.T) {
 		store, model, counter := &MemStore{}, map[byte][]byte{}, uint64(1)
 		b := newTestBoxes(t, store, quota)
 		b.CheckIn(epoch, testBox, deposit(testBox, 1, counter, 10), Ample())

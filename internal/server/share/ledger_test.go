@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/testrun"
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 func payer(addr string, vault int) Payer {
@@ -100,7 +101,7 @@ func TestMadeUpVaultsGetAheadOfTheRateOnlyOnce(t *testing.T) {
 
 func TestEveryDebtIsPaidAndEveryWaiterResumed(t *testing.T) {
 	addresses := []string{"127.0.0.1", "192.0.2.1", "192.0.2.2", "2001:db8::1", "2001:db8:0:1::1"}
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		rates := rapid.SampledFrom([]int64{0, 10_000, 1 << 20})
 		l := New(Config{Rate: rates.Draw(t, "all"), AddressRate: rates.Draw(t, "each"), Burst: time.Second, Seed: rapid.Uint64().Draw(t, "seed")})
 		var (

@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/internal/vault/history"
 )
 
@@ -28,7 +29,7 @@ func below(t rapid.TB, tips []format.Ref, proof history.Proof) []format.Ref {
 // With enough links any reader can tell exactly what a cut covers. With too few it takes nothing else for covered,
 // and loses nothing that it has stated and still holds, if the remover has that too.
 func TestAProofShowsWhatACutCovers(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := grow(t)
 		remover, _ := w.erased(t)
 		tips := remover.Tips(rapid.SampledFrom(remover.Authors()).Draw(t, "target"))

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/internal/vault/history"
 )
 
@@ -97,7 +98,7 @@ func (w *world) erased(t *rapid.T) (*history.Graph, map[format.Ref]bool) {
 }
 
 func TestLackingIsExactlyWhatAnotherDeviceLacks(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := grow(t)
 		all := w.whole(t)
 		some, held := w.erased(t)
@@ -120,7 +121,7 @@ func TestLackingIsExactlyWhatAnotherDeviceLacks(t *testing.T) {
 }
 
 func TestErasedHistoryGivesExactAnswers(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := grow(t)
 		g, held := w.erased(t)
 		tips := slices.DeleteFunc(w.someFrontier(t), func(r format.Ref) bool { return !held[r] })
@@ -149,7 +150,7 @@ func TestErasedHistoryGivesExactAnswers(t *testing.T) {
 }
 
 func TestASpineDependsOnlyOnItsSet(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := grow(t)
 		g, _ := w.erased(t)
 		want := w.whole(t).Spine(g.Frontier(), w.span, w.store)
@@ -163,7 +164,7 @@ func TestASpineDependsOnlyOnItsSet(t *testing.T) {
 }
 
 func TestNoOtherChunksPassForASpine(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := grow(t)
 		tips := w.someFrontier(t)
 		truth := w.whole(t).Spine(tips, w.span, w.store).Chunks()
@@ -189,7 +190,7 @@ func TestNoOtherChunksPassForASpine(t *testing.T) {
 }
 
 func TestEveryForkHasTwinsUnderTips(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := grow(t)
 		g, held := w.erased(t)
 		for _, author := range g.Authors() {

@@ -8,13 +8,14 @@ import (
 
 	"pgregory.net/rapid"
 
+	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/transfer"
 )
 
 func TestWorkInStepsEndsAsIfItHadBegunLast(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		s := recordstest.Load(t, nil)
 		packing, list, conflicts, held := s.BeginPacking(), records.SurveyList(s, true, func(r records.Record) records.Record { return r }), s.SurveyConflicts(), s.SurveyHeld()
 		export, log, earlier := transfer.SurveyExport(s), s.SurveyLog(), transfer.SurveyEarlierFiles(s)
@@ -56,7 +57,7 @@ func TestAnEditDuringPackingCostsOneStepAndItsOwnPiece(t *testing.T) {
 }
 
 func TestOnePathReadsAsInTheWholeVault(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := recordstest.NewWorld(t)
 		var bases []records.Base
 		if rapid.Bool().Draw(t, "from a checkpoint") {

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/copying"
@@ -19,7 +20,7 @@ import (
 )
 
 func TestOrderAndDuplicatesDoNotMatter(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := recordstest.NewWorld(t)
 		want := recordstest.Load(t, w.All)
 		mixed := rapid.Permutation(append(slices.Clone(w.All), w.All[:len(w.All)/3]...)).Draw(t, "order")
@@ -41,7 +42,7 @@ func TestOrderAndDuplicatesDoNotMatter(t *testing.T) {
 
 // The definition of death, applied until nothing changes, against the incremental merge.
 func TestDeadWritesMatchTheDefinition(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		s := recordstest.Load(t, rapid.Permutation(recordstest.NewWorld(t).All).Draw(t, "order"))
 		type name struct {
 			id  codec.ChangeID
@@ -77,7 +78,7 @@ func TestDeadWritesMatchTheDefinition(t *testing.T) {
 }
 
 func TestCheckpointsAndTailEqualTheWholeHistory(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := recordstest.NewWorld(t)
 		thief := w.Devices[0].ID
 		var bases []records.Base
@@ -102,7 +103,7 @@ func TestCheckpointsAndTailEqualTheWholeHistory(t *testing.T) {
 }
 
 func TestCopiesBringBackWhatACheckpointMissed(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := recordstest.NewWorld(t)
 		w.All = recordstest.Hold(w.All, format.DeviceID{}, 0)
 		cut := recordstest.Hold(recordstest.Pick(t, w.Cuts), format.DeviceID{}, 0)
@@ -124,7 +125,7 @@ func TestCopiesBringBackWhatACheckpointMissed(t *testing.T) {
 
 // An oracle that knows nothing of links: a value stays until a write that saw it.
 func TestExactlyTheUnseenValuesSurvive(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		devices := []*recordstest.Device{recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2), recordstest.NewDevice(t, 3)}
 		type place struct{ path, field string }
 		type put struct {
@@ -165,7 +166,7 @@ func TestExactlyTheUnseenValuesSurvive(t *testing.T) {
 }
 
 func TestAVaultHasAllOfItsOwnExport(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		for _, d := range recordstest.NewWorld(t).Devices {
 			recordstest.WantOwnExportSkipped(t, d.State)
 		}
@@ -173,7 +174,7 @@ func TestAVaultHasAllOfItsOwnExport(t *testing.T) {
 }
 
 func TestAMoveChangesNothingThatTheOwnerSees(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		old := recordstest.SomeState(t, recordstest.NewWorld(t).All)
 		next := recordstest.Moved(t, 20, recordstest.Former(old))
 		recordstest.TellsTheSame(t, "after a move", next.State, old)
@@ -189,7 +190,7 @@ func TestAMoveChangesNothingThatTheOwnerSees(t *testing.T) {
 }
 
 func TestAcceptingAfterAMoveReplacesNothingThatItWouldHaveSpared(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		old := recordstest.NewDevice(t, 19)
 		old.State = recordstest.SomeState(t, recordstest.NewWorld(t).All)
 		next := recordstest.Moved(t, 20, recordstest.Former(old.State))
@@ -202,7 +203,7 @@ func TestAcceptingAfterAMoveReplacesNothingThatItWouldHaveSpared(t *testing.T) {
 }
 
 func TestAFollowerBringsAsHeldAllThatOnlyItHad(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		w := recordstest.NewWorld(t)
 		had := recordstest.Pick(t, w.Cuts)
 		next, follower := recordstest.Moved(t, 20, recordstest.Former(recordstest.SomeState(t, had))), recordstest.SomeState(t, recordstest.Pick(t, w.Devices).Batches)

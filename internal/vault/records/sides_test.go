@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/site"
@@ -101,7 +102,7 @@ func TestEachSideOfAConflictStaysAtItsOwnSite(t *testing.T) {
 }
 
 func TestNoOrderOfSavesGivesASiteAnothersValue(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		hosts := []string{"x.test", "y.test"}
 		devices := []*recordstest.Device{recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)}
 		save := func(who, step int, fields ...string) {

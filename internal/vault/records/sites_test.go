@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/lists"
+	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
@@ -16,7 +17,7 @@ import (
 // The index is built at some point of a history, and must then agree with a look at every record.
 func TestLoginsFollowEveryChange(t *testing.T) {
 	addresses := []string{"https://a.test", "http://a.test", "www.a.test", "https://b.test", "no site", ""}
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		devices := []*recordstest.Device{recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)}
 		path := func() string { return rapid.SampledFrom([]string{"x", "y", "z"}).Draw(t, "path") }
 		field := func() string { return rapid.SampledFrom([]string{"url", "url2", "notes"}).Draw(t, "field") }

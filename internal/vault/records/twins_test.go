@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
@@ -23,7 +24,7 @@ func twinned(t *testing.T) (a, b *recordstest.Device) {
 }
 
 func TestRecordsMadeUnderOneNameAndRenamedStayApart(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		devices := []*recordstest.Device{recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2), recordstest.NewDevice(t, 3)}
 		logins := rapid.IntRange(2, 12).Draw(t, "logins")
 		for i := range logins {

@@ -6,12 +6,14 @@ import (
 	"testing"
 
 	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/testrun/property"
 )
 
 func TestFormRoundTrip(t *testing.T) {
 	text := rapid.OneOf(rapid.String(), rapid.StringOf(rapid.SampledFrom([]rune("a :|#\"\\\n\r\t\u00a0"))),
 		rapid.Map(rapid.SliceOf(rapid.Byte()), func(b []byte) string { return string(b) }))
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		fields := rapid.MapOf(text, text).Draw(t, "fields")
 		form := FormHelp + Format(fields)
 

@@ -6,6 +6,7 @@ import (
 	"pgregory.net/rapid"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/copying"
@@ -127,7 +128,7 @@ func TestAcceptRefusesAValueThatIsNotHeld(t *testing.T) {
 
 // However a store's edits come back, the owner ends with what syncing them would have given.
 func TestHandingOverIsLikeSyncing(t *testing.T) {
-	rapid.Check(t, func(t *rapid.T) {
+	property.Check(t, func(t *rapid.T) {
 		a, b := recordstest.PairOf(t)
 		serial := 0
 		for range rapid.IntRange(1, 12).Draw(t, "edits") {
