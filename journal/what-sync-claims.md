@@ -33,6 +33,7 @@ Both need their number at home as well, since either may have moved by a removal
 ## What I got wrong
 
 - A `sync` that had read enough and was behind did not wait for a mailbox that was being dialled again. That answer is needed too.
+- Home on an earlier edition was left once a peer had confirmed the last removal. If that peer then signed another, the two shared no place. It now stays in use while a peer may be on that edition.
 - I expected every device to notice that its mailboxes had been put back. One whose last receipt is older than the snapshot cannot.
 
 ## What it costs

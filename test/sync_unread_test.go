@@ -140,6 +140,25 @@ func TestSyncFailsIfTheMailboxOfAPeersEditionDoesNotAnswer(t *testing.T) {
 	c.failsWithout(ahead, mailboxes[1])
 }
 
+func TestAPeerThatMovedOnWithinAnEarlierEditionIsReadAtItsHome(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	c := newCommunity(t, 1, 1)
+	all := c.devices(4)
+	ahead, behind := all[0], all[1]
+	c.ok(ahead.RemoveDevice("d2"))
+	c.takeTurns(ahead, behind, all[3])
+	c.ok(behind.RemoveDevice("d3"))
+	c.leaveNews(behind)
+	c.replaceAll()
+	c.pass(5 * time.Hour)
+	c.refuse(ahead, c.listedMailboxes()...)
+	c.eventually("the new edition", func() bool { _ = ahead.Sync(c.context(ahead)); return c.hasLatest(ahead) })
+	c.refuse(ahead)
+	c.sync(ahead)
+	c.expect(ahead, "bank", "new")
+}
+
 func TestOnePeersAnswerExcusesNoMailbox(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()

@@ -107,9 +107,6 @@ func New(r *replica.Replica, noServers, wide bool) *Map {
 		}
 		moved := m.addPlace(secret, earlier.List)
 		moved.mayBeHere, moved.stated, moved.retired = earlier.MayUse, earlier.Stated, retired
-		if earlier.Replaced == nil {
-			home.mayBeHere = func(p *replica.Peer) bool { return earlier.MayUse(p) && unmoved(p) }
-		}
 	}
 	return m
 }
