@@ -30,7 +30,7 @@ func (a *app) addCmd() *cobra.Command {
 	var clip clipFlags
 	cmd := a.command("add PATH", "Save a new login, with its user name, address and password", 1, 1, func(args []string) error {
 		if clip.wanted {
-			if _, err := clipboard.Find(); err != nil {
+			if _, err := clipboard.FindForSecret(); err != nil {
 				return err
 			}
 		}
@@ -96,6 +96,9 @@ func (a *app) readLogin(what string, login *newLogin) (_ map[string]string, err 
 		if err := checkCodeKey(what, string(key)); err != nil {
 			return nil, err
 		}
+	}
+	if login.generate && a.console.HasInput() {
+		return nil, exit.Usagef("--generate would ignore what is on stdin, so nothing was saved; leave out the flag, or add </dev/null")
 	}
 	if !login.generate {
 		if password, err = a.console.ReadValue("Password, or Enter for a random one"); err != nil {

@@ -113,7 +113,6 @@ func (a *app) attachmentCmd() *cobra.Command {
 		}
 		a.warnOfNewer(record)
 		a.warnOfConflicts(record, keystead.FieldFile+args[1])
-		out.PlainText = true
 		if err := download(a, out, ops.ReadAttachment, ops.FileName{Path: args[0], Name: args[1]}); err != nil {
 			return err
 		}

@@ -1,18 +1,14 @@
 package cli
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"os/exec"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"keystead.example/keystead/internal/app/cli/clipboard"
 	"keystead.example/keystead/internal/app/cli/console"
-	"keystead.example/keystead/internal/app/cli/system"
 )
 
 // clipboardKeeps is how long a secret stays on the clipboard.
@@ -35,16 +31,9 @@ func (a *app) deliver(c clipFlags, secret string) error {
 		a.printExact(secret)
 		return nil
 	}
-	tool, err := clipboard.Find()
+	tool, err := clipboard.FindForSecret()
 	if err != nil {
 		return err
-	}
-	switch {
-	case tool.Copy[0] != clipboard.WaylandCopy:
-	case clipboard.HasPrivateWayland():
-		tool.Copy = append(tool.Copy, "--sensitive")
-	case !system.IsInMemory("/tmp"):
-		console.Warn("this wl-copy passes the secret through a file in /tmp, which is on disk; wl-clipboard 2.3 does not")
 	}
 	if err := tool.Set(secret); err != nil {
 		return err
@@ -71,8 +60,7 @@ func (a *app) clearClipboardCmd() *cobra.Command {
 			return err
 		}
 		clipboard.WaitOut(a.ctx, delay, time.Now) // if it is told to stop, it is now or never
-		text, err := exec.Command(tool.Paste[0], tool.Paste[1:]...).Output()
-		if now := sha256.Sum256(text); err == nil && !bytes.Equal(now[:], digest) {
+		if !tool.MayHold(digest) {
 			return nil
 		}
 		return tool.Set("")

@@ -25,20 +25,23 @@ func (a *app) generateCmd() *cobra.Command {
 		clip    clipFlags
 	)
 	cmd := a.pathCommand("generate [PATH]", "Make a random password; with a path, save it first", 0, 1, func(args []string) error {
+		if options.Length == 0 || a.flags.Changed("words") && options.Words == 0 {
+			return exit.Usagef("a password cannot have a length of 0")
+		}
 		if a.flags.Changed("words") {
 			for _, flag := range []string{"length", "no-symbols", "no-digits", "no-upper", "no-lower", "no-lookalikes", "exclude"} {
 				if a.flags.Changed(flag) {
 					return exit.Usagef("--%s is for a password of characters, and cannot go with --words", flag)
 				}
 			}
-			options = kit.Recipe{Words: cmp.Or(options.Words, passgen.DefaultWords)}
+			options = kit.Recipe{Words: options.Words}
 		}
 		password, err := kit.Generate(options)
 		if err != nil {
 			return exit.Usagef("%w", err)
 		}
 		if clip.wanted { // or the old password would be replaced by one that nobody has seen
-			if _, err := clipboard.Find(); err != nil {
+			if _, err := clipboard.FindForSecret(); err != nil {
 				return err
 			}
 		}

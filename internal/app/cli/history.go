@@ -63,6 +63,9 @@ func (a *app) historyCmd() *cobra.Command {
 			return err
 		}
 		values = slices.DeleteFunc(values, func(v keystead.Value) bool { return field != "" && !names.Same(v.Field, field) })
+		if field != "" && len(values) == 0 {
+			return exit.Reword(keystead.ErrNotFound, "the history of %q has no field %q", args[0], field)
+		}
 		return list(a, showValues(values, reveal), "no values", Value.row)
 	})
 	cmd.Long = `List a record's present and earlier values, newest first.

@@ -37,15 +37,33 @@ func (t tree) isFolder(name string) bool {
 	})
 }
 
-// destination returns the path that mv gives a record or a folder, by the rules of a shell.
-func (t tree) destination(from, to string) string {
-	switch {
-	case to == "/":
-		return path.Base(from)
+// destination returns the path that mv gives a record or a folder, by the rules of a shell that stands at the top.
+// In another folder it is called name.
+func (t tree) destination(from, name, to string) string {
+	for to = "/" + to; strings.Contains(to, "/./"); {
+		to = strings.ReplaceAll(to, "/./", "/")
+	}
+	if strings.HasSuffix(to, "/.") {
+		to = strings.TrimSuffix(to, ".")
+	}
+	switch to = strings.TrimLeft(to, "/"); {
+	case to == "":
+		return name
 	case t.isFolder(to), strings.HasSuffix(to, "/") && !t.isFolder(from):
-		return strings.TrimSuffix(to, "/") + "/" + path.Base(from)
+		return strings.TrimRight(to, "/") + "/" + name
 	}
 	return to
+}
+
+// ownName returns the last part of a path, less the ID that tells a record from its rivals.
+func (a *app) ownName(from string) string {
+	name := path.Base(from)
+	if i := strings.LastIndexByte(name, '~'); i > 0 && i < len(name)-1 {
+		if r, err := call(a, ops.Get, from); err == nil && len(r.Rivals) > 0 && strings.Contains(r.ID, name[i+1:]) {
+			return name[:i]
+		}
+	}
+	return name
 }
 
 func (a *app) mvCmd() *cobra.Command {
@@ -60,7 +78,10 @@ func (a *app) mvCmd() *cobra.Command {
 			return exit.Usagef("TO is empty; the top folder is /")
 		}
 		if !exact {
-			to = paths.destination(from, to)
+			if slices.Contains(strings.Split(to, "/"), "..") {
+				return exit.Usagef("TO is read from the top folder, and cannot have .. in it")
+			}
+			to = paths.destination(from, a.ownName(from), to)
 		}
 		op, what := ops.Move, fmt.Sprintf("%q", from)
 		if paths.isFolder(from) {

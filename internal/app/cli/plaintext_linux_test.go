@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -9,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// A file that is renamed has had another name, under which a kill would have left it.
-func TestCommandsReplacePlainTextWithoutASecondName(t *testing.T) {
+// A kill after the earlier file was removed would leave neither, and one before a hidden file was renamed would leave secrets unseen.
+func TestCommandsReplacePlainTextInOneStepAndHideNone(t *testing.T) {
 	t.Parallel()
 	home := t.TempDir()
 	out := filepath.Join(home, "out")
@@ -19,15 +20,16 @@ func TestCommandsReplacePlainTextWithoutASecondName(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer unix.Close(watch) //nolint:errcheck // nothing was written to it
-	if _, err := unix.InotifyAddWatch(watch, out, unix.IN_MOVED_FROM); err != nil {
+	if _, err := unix.InotifyAddWatch(watch, out, unix.IN_MOVED_FROM|unix.IN_DELETE); err != nil {
 		t.Fatal(err)
 	}
-	const prepare = "export KEYSTEAD_PASSPHRASE_FILE=p; echo horse >p; echo old >out/f; "
+	const prepare = "export KEYSTEAD_PASSPHRASE_FILE=p; echo horse >p; echo old >out/earlier; "
 	startTerminal(t, home, prepare+"keystead init --name a && echo secret | keystead set bank && keystead attach bank p").exits(0)
-	for _, command := range []string{"export --format json --force out/f", "attachment get --force bank p out/f"} {
-		startTerminal(t, home, prepare+"keystead "+command+" </dev/null").exits(0)
-		if n, _ := unix.Read(watch, make([]byte, 4096)); n > 0 {
-			t.Errorf("a kill of %q could have left secrets under another name", command)
+	for _, command := range []string{"export --format json --force out/earlier", "attachment get --force bank p out/earlier"} {
+		startTerminal(t, home, prepare+"keystead "+command+` </dev/null && test "$(ls -A out)" = earlier`).exits(0)
+		events := make([]byte, 4096)
+		if _, err := unix.Read(watch, events); err != nil || bytes.Contains(events, []byte("earlier")) || bytes.Contains(events, []byte("\x00.keystead")) {
+			t.Errorf("%q removed the earlier file, or used a hidden one (%v): %q", command, err, bytes.ReplaceAll(events, []byte{0}, nil))
 		}
 	}
 }

@@ -19,6 +19,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/app/exporter"
 	"keystead.example/keystead/internal/app/kdbx"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/kit"
@@ -35,6 +36,9 @@ func (a *app) importCmd() *cobra.Command {
 			return err
 		}
 		defer file.Close()
+		if waiting := outfile.Waiting(args[0]); len(waiting) > 0 {
+			console.Warn("an export over %s was cut short, so its parts may be of two exports; newer ones are left in %s", args[0], strings.Join(waiting, ", "))
+		}
 		for _, warning := range file.Warnings {
 			console.Warn("%s", warning)
 		}
@@ -161,7 +165,6 @@ func (a *app) exportCmd() *cobra.Command {
 		if !slices.Contains([]string{kit.KDBX, kit.JSON, kit.CSV, kit.ExactCSV}, format) {
 			return exit.Usagef("--format is kdbx, json, csv or csv-exact")
 		}
-		out.PlainText = format != kit.KDBX
 		if split && out.Name == "-" {
 			return exit.Usagef("--split needs a file's name")
 		}
@@ -183,13 +186,16 @@ func (a *app) exportCmd() *cobra.Command {
 		if err := a.finish(); err != nil {
 			return err
 		}
+		if format == kit.CSV && !a.flags.Changed("format") && slices.ContainsFunc(entries, exporter.HasFormula) {
+			return exit.Usagef("a value begins with =, +, - or @, so choose: --format csv-exact keeps it, for another password manager; --format csv alters it, for a spreadsheet")
+		}
 		said.Entries = entries
 		export, err := console.Interruptible(a.console, func() (*kit.Export, error) { return planExport(said, format, split) })
 		if err != nil {
 			return err
 		}
 		parts, warnings := export.Parts, export.Warnings
-		outs, err := out.Numbered(len(parts))
+		files, err := out.Series(len(parts), split)
 		if err != nil {
 			return err
 		}
@@ -205,11 +211,12 @@ func (a *app) exportCmd() *cobra.Command {
 				return err
 			}
 		}
+		if err := files.Write("exporting", func(w io.Writer, part int) error { return export.Write(w, part, password) }); err != nil {
+			return fmt.Errorf("export: %w", err)
+		}
+		tellOfSurplus(files)
 		for i, part := range parts {
-			if err := outs[i].Write("exporting", func(w io.Writer) error { return export.Write(w, i, password) }); err != nil {
-				return fmt.Errorf("export: %w", err)
-			}
-			console.Say("exported %s%s", prose.Count(len(part), "record"), prose.When(len(parts) > 1, " to "+outs[i].Name)+prose.When(len(said.Warnings) > 0, "; this may not be the whole vault"))
+			console.Say("exported %s%s", prose.Count(len(part), "record"), prose.When(len(parts) > 1, " to "+files.Parts[i].Name)+prose.When(len(said.Warnings) > 0, "; this may not be the whole vault"))
 		}
 		for _, d := range said.Doubts {
 			console.Say("  next: %s", d.Next)
@@ -223,6 +230,16 @@ func (a *app) exportCmd() *cobra.Command {
 	out.Register(cmd)
 	yesFlag(cmd, &yes)
 	return cmd
+}
+
+func tellOfSurplus(files outfile.Series) {
+	for _, name := range files.Surplus {
+		if files.Replaces {
+			console.Say("removed %s, since this export has fewer parts", name)
+		} else {
+			console.Warn("%s is no part of this export, and is left as it is", name)
+		}
+	}
 }
 
 func planExport(all keystead.Exported, format string, split bool) (*kit.Export, error) {

@@ -79,7 +79,8 @@ func otherFields(e keystead.Entry) []string {
 	})
 }
 
-func hasFormula(e keystead.Entry) bool {
+// HasFormula reports whether a spreadsheet would run a cell of the entry's row.
+func HasFormula(e keystead.Entry) bool {
 	return !e.Trashed && slices.ContainsFunc(csvCells(e), isFormula)
 }
 
@@ -116,9 +117,9 @@ func (c CSV) Losses(entries []keystead.Entry) []string {
 	})
 	if c.Guard {
 		note("a value that begins with =, +, - or @ gets a ' before it, so that no spreadsheet runs it. "+
-			"Another password manager would take that for part of the value: give it the format csv-exact", hasFormula)
+			"Another password manager would take that for part of the value: give it the format csv-exact", HasFormula)
 	} else {
-		note("a spreadsheet would run a value as a formula, so do not open this file in one", hasFormula)
+		note("a spreadsheet would run a value as a formula, so do not open this file in one", HasFormula)
 	}
 	return losses
 }

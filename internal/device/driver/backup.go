@@ -29,6 +29,12 @@ func (d *Driver) Backup(w io.Writer) (lacks []status.Lack, err error) {
 	if err == nil {
 		err = write(w)
 	}
+	if err != nil {
+		// A store that was closed meanwhile fails in many ways, some of which look like damage or forgery.
+		if closed := d.View(func(*core.Core) error { return nil }); closed != nil {
+			return nil, closed
+		}
+	}
 	if errors.Is(err, kv.ErrDamaged) {
 		_ = d.Verify() // so that a rotted chunk is fetched again
 	}

@@ -1,7 +1,6 @@
 package wholefile
 
 import (
-	"bytes"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,8 +9,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"keystead.example/keystead/internal/knownbug"
 )
 
 func password(f *os.File) error { _, err := f.WriteString("password"); return err }
@@ -24,30 +21,19 @@ func expectOnly(t *testing.T, name string) {
 	}
 }
 
-// A file that never has a second name is never renamed, so a kill has nothing to leave behind.
-func TestPlainTextReplacesAFileWithoutASecondName(t *testing.T) {
+func TestAFailedWriteLeavesTheEarlierFile(t *testing.T) {
 	name := filepath.Join(t.TempDir(), "export")
-	watch, err := unix.InotifyInit1(unix.IN_NONBLOCK)
-	if err != nil {
+	if err := os.WriteFile(name, []byte("old"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	defer unix.Close(watch) //nolint:errcheck // nothing was written to it
-	_, err = unix.InotifyAddWatch(watch, filepath.Dir(name), unix.IN_MOVED_FROM)
-	if err := errors.Join(err, os.WriteFile(name, []byte("old"), 0o600)); err != nil {
-		t.Fatal(err)
-	}
-	if ReplacePlainText(name, func(*os.File) error { return errors.New("full") }) == nil {
+	if Write(name, Rename, func(*os.File) error { return errors.New("full") }) == nil {
 		t.Fatal("a write that failed is reported as done")
 	}
 	if text, _ := os.ReadFile(name); string(text) != "old" {
 		t.Fatalf("after a write that failed, the file holds %q", text)
 	}
-	if err := ReplacePlainText(name, password); err != nil {
+	if err := Write(name, Rename, password); err != nil {
 		t.Fatal(err)
-	}
-	events := make([]byte, 4096)
-	if n, _ := unix.Read(watch, events); n > 0 {
-		t.Errorf("a kill could have left the password in %s", bytes.Trim(events[unix.SizeofInotifyEvent:n], "\x00"))
 	}
 	expectOnly(t, name)
 }
@@ -73,7 +59,7 @@ func forbidLinks(t *testing.T) {
 func TestFilesAreWrittenWhereLinksAreForbidden(t *testing.T) {
 	name := filepath.Join(t.TempDir(), "export")
 	forbidLinks(t)
-	if err := errors.Join(Write(name, RenameIfFree, password), Write(name, Rename, password), ReplacePlainText(name, password)); err != nil {
+	if err := errors.Join(Write(name, RenameIfFree, password), Write(name, Rename, password)); err != nil {
 		t.Fatal(err)
 	}
 	if err := Write(name, RenameIfFree, password); !errors.Is(err, os.ErrExist) {
@@ -83,24 +69,24 @@ func TestFilesAreWrittenWhereLinksAreForbidden(t *testing.T) {
 }
 
 // A kill leaves whatever has a name at that moment.
-func TestPlainTextHasNoNameWhileItIsWritten(t *testing.T) {
-	run := func() (wrong error) {
+func TestPlainTextHasNoNameOrAVisibleOneWhileItIsWritten(t *testing.T) {
+	named := func() (files []os.DirEntry) {
 		dir := t.TempDir()
-		err := ReplacePlainText(filepath.Join(dir, "export"), func(f *os.File) error {
+		err := Write(filepath.Join(dir, "export"), Rename, func(f *os.File) error {
 			err := password(f)
-			if files, _ := os.ReadDir(dir); len(files) > 0 {
-				wrong = errors.New("a kill would leave the password in " + files[0].Name())
-			}
+			files, _ = os.ReadDir(dir)
 			return err
 		})
 		if err != nil {
 			t.Fatal(err)
 		}
-		return wrong
+		return files
 	}
-	if err := run(); err != nil {
-		t.Fatal(err)
+	if files := named(); len(files) > 0 {
+		t.Errorf("a kill would leave the password in %v", files)
 	}
 	forbidLinks(t)
-	knownbug.Shows(t, "remainders-of-fixed-bugs", run())
+	if files := named(); len(files) != 1 || files[0].Name()[0] == '.' || !temporaryName.MatchString(files[0].Name()) {
+		t.Errorf("with no links, a kill would leave %v, which is hidden or never cleared", files)
+	}
 }

@@ -12,30 +12,18 @@ import (
 	"runtime"
 )
 
-const temporaryPrefix = ".keystead-"
-
-var temporaryName = regexp.MustCompile(`^\.keystead-[A-Z2-7]{26}$`)
+// temporaryName also matches the hidden files that earlier releases may have left.
+var temporaryName = regexp.MustCompile(`^(keystead-[A-Z2-7]{26}\.partial|\.keystead-[A-Z2-7]{26})$`)
 
 // Write has fill write a temporary file that only its owner can read, flushes it, and gives it its name.
-// If that is taken, place decides: [Rename] replaces a file, and [RenameIfFree] never does.
+// If that is taken, place decides: [Rename] replaces a file in one step, and [RenameIfFree] never does.
 // The name is durable only after [SyncDir].
 //
-// The file may hold secrets, which a kill must not leave behind. So it has no name until it is whole,
-// where the system allows that, and each Write clears its folder of what earlier ones have left.
-func Write(name string, place func(temporary, name string) error, fill func(*os.File) error) error {
-	return write(name, place, fill, false)
-}
-
-// ReplacePlainText is Write with [Rename], for secrets that are not encrypted and can be written again. To replace
-// a file in one step takes a second name, which a kill would leave behind. So where a file can do without one,
-// the old file goes just before the new one is named, and a kill between the two leaves neither.
-func ReplacePlainText(name string, fill func(*os.File) error) error {
-	return write(name, Rename, fill, true)
-}
-
-func write(name string, place func(temporary, name string) error, fill func(*os.File) error, removeFirst bool) (err error) {
+// The file may hold secrets, which a kill must not leave behind unseen. So it has no name until it is whole, where the
+// system allows that. Its temporary name is not hidden, and each Write clears its folder of what earlier ones have left.
+func Write(name string, place func(temporary, name string) error, fill func(*os.File) error) (err error) {
 	removeRemnants(filepath.Dir(name))
-	temporary := filepath.Join(filepath.Dir(name), temporaryPrefix+rand.Text())
+	temporary := filepath.Join(filepath.Dir(name), "keystead-"+rand.Text()+".partial")
 	f := createUnnamed(name, temporary)
 	unnamed := f != nil
 	if !unnamed {
@@ -56,14 +44,13 @@ func write(name string, place func(temporary, name string) error, fill func(*os.
 	}
 	switch {
 	case unnamed:
-		defer func() { err = cmp.Or(err, f.Sync()) }() // for its count of names; its contents are flushed already
-		if removeFirst {
-			_ = os.Remove(name) // if it stays, place replaces it or says why not
-		}
+		// The second flush is for the file's count of names.
 		if link(f, name) == nil {
-			return nil
+			return f.Sync()
 		}
-		err = link(f, temporary)
+		if err = link(f, temporary); err == nil {
+			err = f.Sync()
+		}
 	case runtime.GOOS == "windows": // which moves no open file
 		err = f.Close()
 	}

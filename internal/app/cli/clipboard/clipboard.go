@@ -17,7 +17,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/system"
 )
 
-const WaylandCopy = "wl-copy"
+const waylandCopy = "wl-copy"
 
 // Tool is the system's own programs for reaching its clipboard.
 type Tool struct{ Copy, Paste []string }
@@ -34,7 +34,7 @@ func Find() (Tool, error) {
 	add(runtime.GOOS == "windows",
 		"powershell -NoProfile -Command [Console]::InputEncoding=[Text.UTF8Encoding]::new();Set-Clipboard([Console]::In.ReadToEnd())",
 		"powershell -NoProfile -Command [Console]::OutputEncoding=[Text.UTF8Encoding]::new();[Console]::Write([string](Get-Clipboard -Raw))")
-	add(os.Getenv("WAYLAND_DISPLAY") != "", WaylandCopy+" --type text/plain", "wl-paste --no-newline")
+	add(os.Getenv("WAYLAND_DISPLAY") != "", waylandCopy+" --type text/plain", "wl-paste --no-newline")
 	add(x11, "xclip -selection clipboard", "xclip -selection clipboard -out")
 	add(x11, "xsel --clipboard --input", "xsel --clipboard --output")
 	for _, tool := range tools {
@@ -45,11 +45,46 @@ func Find() (Tool, error) {
 	return Tool{}, exit.WithHint(errors.New("there is no clipboard here"), "on a desktop, install wl-clipboard, xclip or xsel")
 }
 
-// HasPrivateWayland reports whether wl-copy is of version 2.3 or later. That added both --sensitive, which
-// asks clipboard managers to keep no copy, and the use of TMPDIR for the file that holds what is copied.
-func HasPrivateWayland() bool {
-	help, _ := exec.Command(WaylandCopy, "--help").Output()
-	return bytes.Contains(help, []byte("--sensitive"))
+// FindForSecret is Find for a tool that will be given a secret.
+func FindForSecret() (Tool, error) {
+	tool, err := Find()
+	if err != nil || tool.Copy[0] != waylandCopy {
+		return tool, err
+	}
+	help, _ := exec.Command(waylandCopy, "--help").Output()
+	return privateWayland(tool, string(help), system.IsInMemory("/tmp"))
+}
+
+// privateWayland goes by wl-copy's help. Version 2.3 added both --sensitive, which asks clipboard
+// managers to keep no copy, and the use of TMPDIR in place of /tmp for the file that holds what is copied.
+func privateWayland(tool Tool, help string, tmpInMemory bool) (Tool, error) {
+	if strings.Contains(help, "--sensitive") {
+		tool.Copy = append(tool.Copy, "--sensitive")
+	} else if !tmpInMemory {
+		return Tool{}, exit.WithHint(errors.New("this wl-copy would write the secret to /tmp, which is on disk"),
+			"install wl-clipboard 2.3 or later, or unset WAYLAND_DISPLAY for this command to use xclip or xsel")
+	}
+	return tool, nil
+}
+
+// listForms has, for the paste programs that fail if the clipboard has no text, the arguments that list what it has.
+var listForms = map[string][]string{
+	"wl-paste": {"--list-types"},
+	"xclip":    {"-selection", "clipboard", "-out", "-target", "TARGETS"},
+}
+
+// MayHold reports whether the clipboard has the text of that digest, or cannot say.
+func (t Tool) MayHold(digest []byte) bool {
+	if text, err := exec.Command(t.Paste[0], t.Paste[1:]...).Output(); err == nil {
+		now := sha256.Sum256(text)
+		return bytes.Equal(now[:], digest)
+	}
+	args, lists := listForms[t.Paste[0]]
+	if !lists {
+		return true
+	}
+	forms, err := exec.Command(t.Paste[0], args...).Output()
+	return err != nil || bytes.Contains(forms, []byte("text/plain")) || bytes.Contains(forms, []byte("STRING"))
 }
 
 func (t Tool) Set(text string) error {

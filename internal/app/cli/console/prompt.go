@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/term"
@@ -29,43 +30,54 @@ const terminalLine = 4095
 
 // ReadHidden prompts on a terminal with echo off.
 func (c *Console) ReadHidden(tty *os.File, prompt string) ([]byte, error) {
-	defer progress.HoldScreen()()
-	defer c.takeTurn()()
-	return c.promptHidden(tty, prompt)
+	lines, _, err := c.promptHidden(tty, prompt)
+	if err != nil {
+		return nil, err
+	}
+	return lines[0], nil
 }
 
-// promptHidden is ReadHidden for a caller whose turn it is.
-func (c *Console) promptHidden(tty *os.File, prompt string) ([]byte, error) {
+// promptHidden reads a line for each prompt. It drops whatever else was typed or pasted, which
+// the shell would show, run and keep in its history, and reports whether there was more.
+func (c *Console) promptHidden(tty *os.File, prompts ...string) (lines [][]byte, more bool, _ error) {
+	defer progress.HoldScreen()()
+	defer c.takeTurn()()
 	if c.ctx.Err() != nil {
-		return nil, c.ctx.Err()
+		return nil, false, c.ctx.Err()
 	}
 	fd := int(tty.Fd())
 	state, err := term.GetState(fd)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	defer fmt.Fprintln(os.Stderr)
 	defer term.Restore(fd, state) //nolint:errcheck // nothing more can be done
-	defer hideTyping(tty, func() { fmt.Fprint(os.Stderr, prose.Safe(prompt)+": ") })()
-	return Interruptible(c, func() ([]byte, error) { return term.ReadPassword(fd) })
+	for _, prompt := range prompts {
+		stop := hideTyping(tty, func() { fmt.Fprint(os.Stderr, prose.Safe(prompt)+": ") })
+		line, err := Interruptible(c, func() ([]byte, error) { return term.ReadPassword(fd) })
+		stop()
+		fmt.Fprintln(os.Stderr)
+		if err != nil {
+			return nil, false, err
+		}
+		lines = append(lines, line)
+	}
+	return lines, dropTyped(tty, !bytes.Equal(lines[0], lines[len(lines)-1])), nil
 }
 
 // readHiddenTwice is ReadHidden for a secret that is being chosen.
 func (c *Console) readHiddenTwice(tty *os.File, prompt string) ([]byte, error) {
-	defer progress.HoldScreen()()
-	defer c.takeTurn()()
-	first, err := c.promptHidden(tty, prompt)
-	if err != nil {
+	lines, more, err := c.promptHidden(tty, prompt, "Once more")
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	second, err := c.promptHidden(tty, "Once more")
-	if err == nil && len(first) == terminalLine {
+	case len(lines[0]) == terminalLine:
 		return nil, exit.WithHint(errors.New("the terminal may have cut that short, so nothing was done"), "give a long value on stdin, or use `keystead edit`")
+	case more:
+		return nil, exit.WithHint(errors.New("a prompt takes only one line, so nothing was done"), "give a value of several lines on stdin, or use `keystead edit`")
+	case !bytes.Equal(lines[0], lines[1]):
+		return nil, errors.New("the two entries differ, so nothing was done")
 	}
-	if err == nil && !bytes.Equal(first, second) {
-		err = errors.New("the two entries differ, so nothing was done")
-	}
-	return first, err
+	return lines[0], nil
 }
 
 // ReadSecret reads a secret that exists already: at a prompt, or as one line of stdin.
@@ -123,7 +135,8 @@ func (c *Console) ReadValue(prompt string) ([]byte, error) {
 		Warn("the value ends in a carriage return, which is kept")
 	case !bytes.Contains(line, []byte("\n")):
 		if value = line; !utf8.Valid(line) {
-			Warn("the value is not UTF-8, and was taken for a line of text, less its line end; `keystead attach` keeps every byte of a file")
+			return nil, exit.WithHint(errors.New("the value is not UTF-8, so its final line end may or may not be part of it; nothing was saved"),
+				"give text with no line end, as `printf` does; `keystead attach` keeps every byte of a file")
 		}
 	case !bytes.Contains(bytes.TrimSpace(line), []byte("\n")):
 		Warn("the input has blank lines, so it is kept whole, with its line ends")
@@ -139,6 +152,27 @@ func (c *Console) ReadValue(prompt string) ([]byte, error) {
 // isBinary tells the bytes of a key from text, in UTF-8 or an older encoding.
 func isBinary(data []byte) bool {
 	return bytes.IndexByte(data, 0) >= 0 || !utf8.Valid(data) && slices.ContainsFunc(data, func(b byte) bool { return b < ' ' && b != '\t' })
+}
+
+// inputPatience is how long HasInput waits. A script may hand down a pipe that stays open and silent.
+const inputPatience = time.Second
+
+// HasInput reports whether a file or a pipe on stdin has more to give. Nothing may read stdin afterwards.
+func (c *Console) HasInput() bool {
+	if system.IsTerminal(os.Stdin) {
+		return false
+	}
+	has := make(chan bool, 1)
+	go func() {
+		_, err := c.stdin.Peek(1)
+		has <- err == nil
+	}()
+	select {
+	case found := <-has:
+		return found
+	case <-time.After(inputPatience):
+		return false
+	}
 }
 
 // ReadLine returns the next line of stdin, which is empty at its end.

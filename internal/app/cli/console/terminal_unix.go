@@ -3,6 +3,7 @@
 package console
 
 import (
+	"bytes"
 	"os"
 	"os/signal"
 	"syscall"
@@ -61,5 +62,33 @@ func hideTyping(tty *os.File, prompt func()) (stop func()) {
 		signal.Stop(continued)
 		close(continued)
 		<-stopped
+	}
+}
+
+// pasteGap is the silence, in tenths of a second, that ends a paste. A long one comes in pieces.
+const pasteGap = 3
+
+// dropTyped discards the terminal's input, and reports whether it had more than blanks. If there is any,
+// or some is expected, it goes on until a silence. The caller restores the terminal.
+func dropTyped(tty *os.File, expected bool) (dropped bool) {
+	fd := int(tty.Fd())
+	state, err := unix.IoctlGetTermios(fd, getTermios)
+	if err != nil {
+		return false
+	}
+	state.Lflag &^= unix.ECHO | unix.ICANON // to get a line that is not ended, too
+	state.Cc[unix.VMIN], state.Cc[unix.VTIME] = 0, 0
+	for typed := make([]byte, terminalLine); ; expected = true {
+		if expected {
+			state.Cc[unix.VTIME] = pasteGap
+		}
+		if unix.IoctlSetTermios(fd, setTermios, state) != nil {
+			return dropped
+		}
+		n, _ := tty.Read(typed)
+		if n == 0 {
+			return dropped
+		}
+		dropped = dropped || len(bytes.TrimSpace(typed[:n])) > 0
 	}
 }

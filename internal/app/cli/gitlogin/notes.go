@@ -173,10 +173,11 @@ func WithNotes(dir string, key []byte, c Credential, use func(*Notes) error) err
 		if err != nil {
 			return err
 		}
-		return wholefile.Write(name, wholefile.Rename, func(f *os.File) error {
+		err = wholefile.Write(name, wholefile.Rename, func(f *os.File) error {
 			_, err := f.Write(secret.Seal(rand.Reader, nil, plain, nil))
 			return err
 		})
+		return errors.Join(err, wholefile.SyncDir(filepath.Dir(name)))
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -23,8 +22,6 @@ import (
 type File struct {
 	Name  string
 	Force bool
-	// PlainText says that the file has secrets that are not encrypted.
-	PlainText bool
 }
 
 func (o *File) Register(cmd *cobra.Command) {
@@ -59,19 +56,6 @@ func (o *File) Choose(args []string) error {
 	return nil
 }
 
-// Numbered returns so many files: this one, and then vault.2.kdbx and so on. It refuses early what write would refuse late.
-func (o *File) Numbered(count int) ([]File, error) {
-	all, ext := []File{*o}, filepath.Ext(o.Name)
-	for n := 2; n <= count; n++ {
-		next := File{fmt.Sprintf("%s.%d%s", strings.TrimSuffix(o.Name, ext), n, ext), o.Force, o.PlainText}
-		if err := next.Choose(nil); err != nil {
-			return nil, err
-		}
-		all = append(all, next)
-	}
-	return all, nil
-}
-
 // Write makes the file from what fill writes, showing progress under label.
 func (o *File) Write(label string, fill func(io.Writer) error) error {
 	if o.Name == "-" {
@@ -83,7 +67,7 @@ func (o *File) Write(label string, fill func(io.Writer) error) error {
 }
 
 // WritePrivate makes a file that its owner alone can read, whole or not at all.
-func (o *File) WritePrivate(fill func(io.Writer) error) (err error) {
+func (o *File) WritePrivate(fill func(io.Writer) error) error {
 	buffered := func(f *os.File) error {
 		w := bufio.NewWriter(f)
 		if err := fill(w); err != nil {
@@ -91,16 +75,12 @@ func (o *File) WritePrivate(fill func(io.Writer) error) (err error) {
 		}
 		return w.Flush()
 	}
-	switch {
-	case !o.Force:
-		err = wholefile.Write(o.Name, wholefile.RenameIfFree, buffered)
-	case o.PlainText:
-		err = wholefile.ReplacePlainText(o.Name, buffered)
-	default:
-		err = wholefile.Write(o.Name, wholefile.Rename, buffered)
+	place := wholefile.RenameIfFree
+	if o.Force {
+		place = wholefile.Rename
 	}
-	if err == nil {
-		err = wholefile.SyncDir(filepath.Dir(o.Name))
+	if err := wholefile.Write(o.Name, place, buffered); err != nil {
+		return err
 	}
-	return err
+	return wholefile.SyncDir(filepath.Dir(o.Name))
 }
