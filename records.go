@@ -229,7 +229,8 @@ func (v *Vault) Paths(all bool) ([]string, error) {
 }
 
 // Search lists the records outside the trash that hold all the words, whatever their case and
-// accents, in their path, an attachment's name or a field other than "password" and "totp". It skips passkeys and PRIVATE KEY blocks.
+// accents, in their path, an attachment's name or what listings show of a field. With the word "in:hidden" it also reads notes
+// and other hidden fields, but never passwords, one-time-code keys, passkeys or PRIVATE KEY blocks.
 func (v *Vault) Search(words string) ([]Record, error) {
 	return v.listed(func(s *records.State, convert func(records.Record) Record) *records.Survey[Record] {
 		return records.SurveySearch(s, words, convert)

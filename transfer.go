@@ -127,6 +127,10 @@ func (v *Vault) importFrom(in []transfer.Entry, dryRun bool, contents func(entry
 	slices.SortFunc(skipped, func(a, b transfer.Skipped) int { return a.Index - b.Index })
 	var done Imported
 	for _, c := range review.Changed {
+		if c.InFile {
+			done.Warnings = append(done.Warnings, fmt.Sprintf("%q is in the file more than once, with different passwords; another goes to %q", c.Path, c.AddedAs))
+			continue
+		}
 		done.Warnings = append(done.Warnings, fmt.Sprintf("%q is in the vault already and stays as it is, but the file has another %s; the file's version goes to %q",
 			c.Path, strings.Join(lists.Map(c.Fields, strconv.Quote), ", "), c.AddedAs))
 	}

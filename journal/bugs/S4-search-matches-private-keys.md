@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** It skips every field with `passkey` in its name, but KeePassXC's site and account. In any other field it skips a block that is labelled `PRIVATE KEY`, and reads the text around it.
 
-**Limit.** Other hidden fields, such as notes and PINs, are searched, as the manual says. So is a key that has neither such a name nor such a label.
+Other hidden fields [were spared later](search-and-listings-give-away-hidden-values.md).
 
 **Test.** `TestSearchSkipsPrivateKeys` failed before.

@@ -9,11 +9,8 @@ State: fixed
 **Cause.** A file that could be made without a name was assumed to be linkable. To replace another file, it first needed a second name.
 
 **Fix.** An empty file tries the link before anything is written. Copying after a failed link was the other option; it needs twice the room, and by then the old file may be gone.
-Plain text that replaces a file now removes the old one and takes its name, so it never has a second. A kill between the two leaves neither, which costs one more export;
-backups, which are encrypted and may be the only copy, are still replaced in one step. Systems with no unnamed files must write under some name, so there a kill still leaves one until the next write.
-That is a limit. Writing under the final name would leave the same text, looking like a whole export. A second process that tidies up would not outlast a power cut, a pulled stick or a kill of both.
-`TestPlainTextHasNoNameWhileItIsWritten` passes with unnamed files, and is expected to fail where links are forbidden.
+Plain text that replaced a file then removed the old one first, so as never to have a second name. That could lose both, and [was undone](a-failed-export-spoils-the-last-one.md): the temporary name is now a visible one.
 
-**Tests.** `TestFilesAreWrittenWhereLinksAreForbidden`, `TestPlainTextReplacesAFileWithoutASecondName`.
+**Tests.** `TestFilesAreWrittenWhereLinksAreForbidden`, `TestPlainTextHasNoNameOrAVisibleOneWhileItIsWritten`.
 
 **Cost.** Four more system calls for each file; not measured.

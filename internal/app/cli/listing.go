@@ -79,6 +79,7 @@ func (a *app) searchCmd() *cobra.Command {
 		}
 		return a.listRecords(records, long, none)
 	})
+	cmd.Long = "Find records, by their words or by the site that they are for. Notes and other\nhidden fields are searched only if one of the words is in:hidden."
 	cmd.Aliases = []string{"find"}
 	longFlag(cmd, &long)
 	cmd.Flags().StringVar(&address, "site", "", "list the logins that may be filled in at this `URL`, the nearest first")

@@ -99,6 +99,9 @@ func (s Service) Install(ctx context.Context, program string) error {
 		_, err := f.WriteString(s.unit(program))
 		return err
 	})
+	if err == nil {
+		err = wholefile.SyncDir(s.units)
+	}
 	for _, args := range [][]string{{"daemon-reload"}, {"enable", s.Name}, {"restart", s.Name}} {
 		if err == nil {
 			err = systemctl(ctx, args...)

@@ -60,11 +60,20 @@ func csvCells(e keystead.Entry) []string {
 	for _, name := range otherFields(e) {
 		notes = append(notes, name+": "+e.Fields[name])
 	}
-	cells := []string{e.Path, e.Fields["url"], e.Fields["username"], e.Fields["password"], strings.Join(notes, "\n"), KDBXOneTimeCode(e.Fields["totp"])}
+	cells := []string{e.Path, e.Fields["url"], e.Fields["username"], e.Fields["password"], strings.Join(notes, "\n"), csvOneTimeCode(e.Fields["totp"])}
 	for i, cell := range cells {
 		cells[i] = asText(cell)
 	}
 	return cells
+}
+
+// csvOneTimeCode returns the cell for a totp field that gives codes. An address stays as it is, and a bare key is put in one.
+func csvOneTimeCode(field string) string {
+	address := KDBXOneTimeCode(field)
+	if address != "" && strings.Contains(strings.ToLower(field), "otpauth://") {
+		return field
+	}
+	return address
 }
 
 // asText replaces bytes that are no text. One of those would have the whole file refused, or read in another encoding.
@@ -119,6 +128,8 @@ func (c CSV) Losses(entries []keystead.Entry) []string {
 		note("a value that begins with =, +, - or @ gets a ' before it, so that no spreadsheet runs it. "+
 			"Another password manager would take that for part of the value: give it the format csv-exact", HasFormula)
 	} else {
+		note("the folder becomes part of the title, and comes back to Keystead as a folder only from the format csv",
+			func(e keystead.Entry) bool { return strings.Contains(e.Path, "/") })
 		note("a spreadsheet would run a value as a formula, so do not open this file in one", HasFormula)
 	}
 	return losses

@@ -68,7 +68,11 @@ func misreadings(e keystead.Entry) (lines []string) {
 			lines = append(lines, fmt.Sprintf(replaced, e.Path, fmt.Sprintf("%q", name)))
 		}
 	}
-	if key, err := totp.Parse(e.Fields["totp"]); err == nil && key.Digits() > keePassXCDigits {
+	key, err := totp.Parse(e.Fields["totp"])
+	if err == nil && key.Period() > keePassXCPeriod {
+		lines = append(lines, fmt.Sprintf("%q: KeePassXC 2.7.4 and earlier get one-time codes wrong that last over a minute", e.Path))
+	}
+	if err == nil && key.Digits() > keePassXCDigits {
 		lines = append(lines, fmt.Sprintf("%q: KeePassXC can get one-time codes of %d digits wrong", e.Path, key.Digits()))
 	}
 	return lines

@@ -16,6 +16,9 @@ import (
 // keePassXCDigits is the longest code that KeePassXC computes rightly: it holds 10 to that power in 32 bits.
 const keePassXCDigits = 9
 
+// keePassXCPeriod is the most seconds that KeePassXC 2.7.4 lets a code last.
+const keePassXCPeriod = 60
+
 // plainURI matches the URIs that leave a program nothing to interpret. KeePassXC reads many
 // others without complaint and gives wrong codes, as for a "#" in the label or "SHA-256".
 var plainURI = sync.OnceValue(func() *regexp.Regexp {

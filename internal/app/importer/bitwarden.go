@@ -78,6 +78,7 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport, attachments bit
 		r.leave("autofill settings", uri.drop("match"))
 		r.leave(derivedValues, uri.drop("uriChecksum"))
 	}
+	it.closeIfLogin()
 	it.add("notes", o.text("notes"))
 	it.passkeys(login, "fido2Credentials")
 	it.add("honorific", o.child("identity").text("title"))
@@ -92,7 +93,10 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport, attachments bit
 		}
 	}
 	for _, old := range o.children("passwordHistory") {
-		it.oldValues = append(it.oldValues, oldValue{"password", it.time("last used", old.text("lastUsedDate")), old.text("password")})
+		it.replacedPassword(old.text("password"), old.text("lastUsedDate"))
+	}
+	if set := it.time("password changed", login.text("passwordRevisionDate")); !set.IsZero() {
+		it.passwordSet = set
 	}
 
 	var folders []string
@@ -112,7 +116,6 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport, attachments bit
 
 	r.leave("autofill settings", login.drop("autofillOnPageLoad"))
 	r.leave("password re-prompts", o.drop("reprompt"))
-	r.leave(derivedValues, login.drop("passwordRevisionDate")) // the time of the newest old password
 	o.child("secureNote").drop("type")
 	o.drop("id", "attachments", "organizationId", "key", "object")
 	it.rest("", o)
@@ -149,6 +152,7 @@ func (r *reader) bitwardenRow(it *item, row *row) {
 	// The fields are lines of "name: value", with nothing escaped.
 	text := row.take("fields")
 	fields := splitFields(text, ": ", func(_, _ string) bool { return true })
+	it.closeIfLogin()
 	doubtful := false
 	for _, f := range fields {
 		doubtful = doubtful || f.name == "" || strings.Contains(f.value, ": ") || strings.Contains(f.value, "\n")

@@ -23,6 +23,9 @@ var errNoHeader = fmt.Errorf("%w: no header row names a column \"password\" and 
 
 // findTable tries each separator that spreadsheets write until a row is a known header.
 func findTable(text string) (*table, error) {
+	if strings.HasPrefix(text, `"Account","Login Name"`) {
+		return nil, errors.New("KeePass's own CSV leaves out groups and custom fields; import the KDBX file itself")
+	}
 	refusal := errNoHeader
 	for _, comma := range []byte(",;\t|") {
 		t := &table{scanner: scanner{text: text, comma: comma, line: 1}}
@@ -52,9 +55,6 @@ func findTable(text string) (*table, error) {
 			}
 		}
 	}
-	if strings.HasPrefix(text, `"Account","Login Name"`) {
-		return nil, errors.New("KeePass's own CSV leaves out groups and custom fields; import the KDBX file itself")
-	}
 	return nil, refusal
 }
 
@@ -69,7 +69,8 @@ func filled(cells []string) (n int) {
 
 func (t *table) fits(l layout) bool {
 	for need := range strings.SplitSeq(l.needs, ",") {
-		if _, ok := t.column[need]; !ok {
+		means := func(key string) bool { return l.product == "" && commonNames[key] == need }
+		if _, ok := t.column[need]; !ok && !slices.ContainsFunc(t.keys, means) {
 			return false
 		}
 	}

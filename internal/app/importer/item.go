@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/app/passkey"
 	"keystead.example/keystead/internal/app/totp"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/site"
 )
 
 // maxName bounds a path segment and the name of a field or file, leaving room for
@@ -32,6 +33,9 @@ type item struct {
 	favorite bool
 	where    string // "line 4", if the format has lines
 	ours     bool   // from our own export
+
+	// passwordSet is when the present password was set, if the product says so.
+	passwordSet time.Time
 
 	oldValues  []oldValue
 	sections   []string
@@ -114,10 +118,37 @@ func (it *item) custom(name, value string) string {
 		return clean + n
 	})
 	it.Fields[stored] = value
+	if _, used := it.Fields[clean]; !used && slices.Contains(loginFields, clean) {
+		it.doubt("its custom field %q is not the login's own, so it is kept in %q", clean, stored)
+	}
 	if trimmed := strings.TrimSpace(name); trimmed != clean && trimmed != "" {
 		it.custom(cleanName("name of "+stored), name)
 	}
 	return stored
+}
+
+var loginFields = []string{"username", "password"}
+
+// closeLogin says that the login's own fields have been read, so that no custom field takes the place of one that is empty.
+func (it *item) closeLogin() {
+	for _, name := range loginFields {
+		it.fieldNames[name] = max(it.fieldNames[name], 1)
+	}
+}
+
+// closeIfLogin is closeLogin for a product that has other kinds of item too. A note's "password" is the only one that it has.
+func (it *item) closeIfLogin() {
+	if it.Fields["username"]+it.Fields["password"]+it.Fields["url"] != "" {
+		it.closeLogin()
+	}
+}
+
+// replacedPassword adds an earlier password, with the time at which the next took its place.
+func (it *item) replacedPassword(value, when string) {
+	old := oldValue{"password", it.time("last used", when), value}
+	if it.oldValues = append(it.oldValues, old); old.time.After(it.passwordSet) {
+		it.passwordSet = old.time
+	}
 }
 
 // typed notes that a field is not plain text in the product, and returns its name. One that the product
@@ -250,6 +281,10 @@ func (r *reader) finish(it *item) error {
 	}
 	// These products keep the past of single fields, so the other fields are today's.
 	slices.SortStableFunc(it.oldValues, func(a, b oldValue) int { return a.time.Compare(b.time) })
+	// Without a version of its own, the present password would be dated by the item's last edit. One edit's times can be a moment apart.
+	if password := it.Fields["password"]; password != "" && !it.passwordSet.IsZero() && it.Modified.Sub(it.passwordSet) > time.Minute {
+		it.oldValues = append(it.oldValues, oldValue{"password", it.passwordSet, password})
+	}
 	for _, old := range it.oldValues {
 		fields := maps.Clone(it.Fields)
 		fields[old.field] = old.value
@@ -354,7 +389,7 @@ func (it *item) place() {
 	}
 	name := it.title
 	if strings.Contains(name, "://") {
-		name = cmp.Or(host(name), name)
+		name = cmp.Or(host(name), site.Mask(name, ""))
 	}
 	name = cmp.Or(segment(name), segment(host(it.Fields["url"])), "untitled")
 	if name != it.title {
@@ -365,10 +400,14 @@ func (it *item) place() {
 
 // host returns the host of a URL, which may lack a scheme, and never its user or password.
 func host(address string) string {
-	if !strings.Contains(address, "://") {
-		address = "//" + address
+	address = site.Mask(strings.TrimSpace(address), "x") // People do not escape their passwords.
+	if scheme, rest, hasScheme := strings.Cut(address, "://"); hasScheme && !strings.ContainsAny(scheme, " /?#:") {
+		address = rest
 	}
-	u, err := url.Parse(strings.TrimSpace(address))
+	if end := strings.IndexAny(address, "/?#"); end >= 0 {
+		address = address[:end]
+	}
+	u, err := url.Parse("//" + address)
 	if err != nil || strings.HasSuffix(u.Host, ":") {
 		return ""
 	}

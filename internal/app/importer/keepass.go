@@ -168,6 +168,9 @@ func (t keepassTree) fields(e *kdbx.Entry) *item {
 		it.add("url", s.Value)
 	}
 	it.keepassTOTP(e, t.ours)
+	if !t.ours {
+		it.closeLogin()
+	}
 	for _, s := range custom {
 		hidden := s.Protected && !t.ours // our export protects every one
 		it.custom(it.typed(strings.TrimPrefix(s.Key, exporter.KDBXEscape), !hidden, hidden), s.Value)

@@ -27,6 +27,7 @@ func (r *reader) nordPassRow(it *item, row *row) {
 	d.DisallowUnknownFields()
 	if json.Valid([]byte(text)) && d.Decode(&fields) == nil {
 		row.take("customfields")
+		it.closeIfLogin()
 		for _, f := range fields {
 			it.custom(it.typed(f.Label, f.Type == "text", f.Type == "hidden"), f.Value)
 		}

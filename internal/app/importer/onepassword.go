@@ -130,7 +130,7 @@ func (r *reader) onePasswordItem(o object, files *archive) *item {
 		it.onePasswordFile(document, files)
 	}
 	for _, old := range details.children("passwordHistory") {
-		it.oldValues = append(it.oldValues, oldValue{"password", it.time("last used", old.text("time")), old.text("value")})
+		it.replacedPassword(old.text("value"), old.text("time"))
 	}
 	it.add("tags", strings.Join(overview.texts("tags"), ","))
 	if details["passkey"] != nil {

@@ -82,6 +82,7 @@ func (r *reader) protonItem(o object, files *archive) *item {
 	it.add("notes", metadata.text("note"))
 	it.passkeys(content, "passkeys")
 	it.protonContent(content)
+	it.closeIfLogin()
 	it.protonFields(data.children("extraFields"))
 	for _, name := range o.texts("files") {
 		it.attachFirst(files.named("files/"+strings.NewReplacer("/", "_", `\`, "_").Replace(name)), name)

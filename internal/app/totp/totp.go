@@ -182,3 +182,6 @@ func (k Key) URI(label string) string {
 	}
 	return "otpauth://totp/" + strings.ReplaceAll(url.QueryEscape(label), "+", "%20") + "?" + p.Encode()
 }
+
+// Period returns the seconds for which a code lasts.
+func (k Key) Period() int64 { return k.period }

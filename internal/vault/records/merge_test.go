@@ -354,6 +354,6 @@ func TestSearchSkipsPrivateKeys(t *testing.T) {
 	a.Set("keys", "cut", "-----BEGIN PGP PRIVATE KEY BLOCK-----\nsecret")
 	a.Set("keys", "notes", "above "+pem+" between "+pem+" below")
 	a.Set("keys", "KPEX_PASSKEY_RELYING_PARTY", "bank.example")
-	recordstest.Equal(t, "a key", recordstest.Paths(a.Search("secret")), []string(nil))
-	recordstest.Equal(t, "the rest", recordstest.Paths(a.Search("above between below bank.example")), []string{"keys"})
+	recordstest.Equal(t, "a key", recordstest.Paths(a.Search("in:hidden secret")), []string(nil))
+	recordstest.Equal(t, "the rest", recordstest.Paths(a.Search("in:hidden above between below bank.example")), []string{"keys"})
 }

@@ -11,6 +11,9 @@ import (
 	"keystead.example/keystead/internal/vault/records/codec"
 )
 
+// inHidden is the word of a query that asks for the hidden fields to be searched too.
+const inHidden = "in:hidden"
+
 // matching returns the test of one search. It reads no more of a record once it has found every word.
 func matching(query string) func(*Merged) bool {
 	var (
@@ -20,10 +23,27 @@ func matching(query string) func(*Merged) bool {
 		h       Heads
 		text    []byte
 	)
+	given := len(words)
+	words = slices.DeleteFunc(words, func(word []byte) bool { return string(word) == inHidden })
+	hiddenToo := len(words) < given
 	completes := func(part string) bool {
 		text = letters.append(text[:0], part)
 		missing = slices.DeleteFunc(missing, func(word []byte) bool { return bytes.Contains(text, word) })
 		return len(missing) == 0
+	}
+	fieldCompletes := func(field, value string) bool {
+		if isOpenToSearch(field) && !hiddenToo {
+			// Masking an address is slow, and few hold a word.
+			text = letters.append(text[:0], value)
+			if !slices.ContainsFunc(missing, func(word []byte) bool { return bytes.Contains(text, word) }) {
+				return false
+			}
+			if !IsSecret(field) {
+				value = Masked(field, value, " ")
+			}
+			return outsideKeys(value, completes)
+		}
+		return hiddenToo && !isNeverSearched(field) && outsideKeys(value, completes)
 	}
 	return func(r *Merged) bool {
 		if r.trashed {
@@ -35,8 +55,8 @@ func matching(query string) func(*Merged) bool {
 		h = r.Heads(h[:0])
 		for of := range h.ByKey() {
 			switch w := &of[0]; {
-			case w.Unset() || w.Key[0] == codec.TagField && !isSearched(w.Key[1:]):
-			case w.Key[0] == codec.TagField && outsideKeys(w.Value, completes), w.Key[0] == codec.TagFile && completes(w.Key[1:]):
+			case w.Unset():
+			case w.Key[0] == codec.TagField && fieldCompletes(w.Key[1:], w.Value), w.Key[0] == codec.TagFile && completes(w.Key[1:]):
 				return true
 			}
 		}
@@ -44,16 +64,15 @@ func matching(query string) func(*Merged) bool {
 	}
 }
 
-// isSearched leaves out what a search would give away a few letters at a time. Other products' passkeys come under
-// many names, each with its private key. Of KeePassXC's, the site and the account are fields of their own.
-func isSearched(field string) bool {
-	switch field {
-	case "password", "totp":
-		return false
-	case "username", "url", "notes", "KPEX_PASSKEY_RELYING_PARTY", "KPEX_PASSKEY_USERNAME":
-		return true
-	}
-	return !strings.Contains(strings.ToLower(field), "passkey")
+// isOpenToSearch leaves out what a search would give away a few letters at a time. A passkey's site and account are no secret.
+func isOpenToSearch(field string) bool {
+	return !IsSecret(field) || field == "KPEX_PASSKEY_RELYING_PARTY" || field == "KPEX_PASSKEY_USERNAME"
+}
+
+// isNeverSearched goes by a part of the name, since imports keep passwords, one-time-code keys and passkeys under many.
+func isNeverSearched(field string) bool {
+	name := strings.ToLower(field)
+	return !isOpenToSearch(field) && (strings.Contains(name, "password") || strings.Contains(name, "otp") || strings.Contains(name, "passkey"))
 }
 
 // outsideKeys reports whether any part of a text passes a test. It skips private keys as PEM, OpenSSH and OpenPGP write them.

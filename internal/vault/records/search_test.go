@@ -54,7 +54,7 @@ func TestSearchAgreesWithThePlainWay(t *testing.T) {
 				want = append(want, path)
 			}
 		}
-		recordstest.Equal(t, first+" "+second, recordstest.Paths(d.Search(first+" "+second)), want)
+		recordstest.Equal(t, first+" "+second, recordstest.Paths(d.Search("in:hidden "+first+" "+second)), want)
 		hits += len(want)
 	}
 	if hits < 300 {

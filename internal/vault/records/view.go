@@ -215,8 +215,8 @@ func (s *State) pathsOf(keep func(*Merged) bool) *Survey[string] {
 }
 
 // Search lists the records outside the trash that hold every word of the query, whatever
-// its case and accents, in their path, an attachment's name or a field. It skips the fields
-// "password" and "totp", and private keys.
+// its case and accents, in their path, an attachment's name or a field. It skips hidden fields
+// unless one word is "in:hidden", and always passwords and keys.
 func (s *State) Search(query string) []Record { return SurveySearch(s, query, asIs).AtOnce() }
 
 // SurveySearch is Search in steps, within which it calls convert.

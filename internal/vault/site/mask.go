@@ -21,6 +21,7 @@ func Mask(address, mask string) string {
 	lines := strings.Split(address, "\n")
 	for i, line := range lines {
 		lines[i] = secretParameter().ReplaceAllString(maskUser(line, mask), "${1}"+mask)
+		lines[i] = maskTokens(lines[i], mask)
 	}
 	return strings.Join(lines, "\n")
 }
@@ -46,4 +47,27 @@ func maskUser(address, mask string) string {
 		}
 	}
 	return address
+}
+
+// longWord matches what may be a token in a path, as in a webhook's or a shared file's address.
+var longWord = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`[\w+-]{12,}`) })
+
+// maskTokens hides each long word after the host, unless it reads as words in small letters.
+func maskTokens(address, mask string) string {
+	_, rest, hasScheme := strings.Cut(address, "://")
+	if !hasScheme {
+		rest = address
+	}
+	end := strings.IndexAny(rest, "/?#")
+	if end < 0 {
+		return address
+	}
+	return address[:len(address)-len(rest)+end] + longWord().ReplaceAllStringFunc(rest[end:], func(word string) string {
+		for part := range strings.FieldsFuncSeq(word, func(r rune) bool { return r == '-' || r == '_' }) {
+			if len(part) >= shortestToken || strings.ContainsFunc(part, func(r rune) bool { return r < 'a' || r > 'z' }) {
+				return mask
+			}
+		}
+		return word
+	})
 }

@@ -55,7 +55,7 @@ func TestSearchIgnoresAccents(t *testing.T) {
 	a.Set("Société Générale", "notes", decomposed)
 	a.Set("plain", "notes", "cafe")
 	recordstest.Equal(t, "without", recordstest.Paths(a.Search("societe")), []string{"Société Générale"})
-	recordstest.Equal(t, "with", recordstest.Paths(a.Search(composed)), []string{"Société Générale", "plain"})
+	recordstest.Equal(t, "with", recordstest.Paths(a.Search("in:hidden "+composed)), []string{"Société Générale", "plain"})
 }
 
 func TestRemovedNameKeepsItsSpelling(t *testing.T) {

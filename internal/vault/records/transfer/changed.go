@@ -13,6 +13,7 @@ type Changed struct {
 	Path    string   // of the record
 	AddedAs string   // the path that the entry gets
 	Fields  []string // those that differ
+	InFile  bool     // the record is added by the same import, and has another password
 }
 
 // login tells an account from others, wherever its record has been moved to.
@@ -48,6 +49,12 @@ func (l logins) changed(path string, added Entry) (Changed, bool) {
 		return Changed{}, false
 	}
 	fields := r.Heads(nil).Fields()
-	differing := slices.DeleteFunc(slices.Sorted(maps.Keys(added.Fields)), func(name string) bool { return added.Fields[name] == fields[name] })
-	return Changed{l.s.ShownPath(r), added.Path, differing}, len(differing) > 0
+	either := maps.Collect(maps.All(fields))
+	maps.Copy(either, added.Fields)
+	differing := slices.DeleteFunc(slices.Sorted(maps.Keys(either)), func(name string) bool { return added.Fields[name] == fields[name] })
+	return Changed{Path: l.s.ShownPath(r), AddedAs: added.Path, Fields: differing}, len(differing) > 0
+}
+
+func hasOtherPassword(a, b Entry) bool {
+	return loginOf(a.Fields) == loginOf(b.Fields) && a.Fields["password"] != b.Fields["password"]
 }

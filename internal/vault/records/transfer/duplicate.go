@@ -74,6 +74,13 @@ func (im importer) duplicate(in Entry, fingerprint string) *alike {
 	if r := im.known[fingerprint]; Covers(r, in) {
 		return &alike{records: []*records.Merged{r}}
 	}
+	// A last version that equals the present one only dates it, and dates make no other entry.
+	if last := len(in.History) - 1; last >= 0 && maps.Equal(in.History[last].Fields, in.Fields) {
+		in.History = in.History[:last]
+		if r := im.known[in.Fingerprint()]; Covers(r, in) {
+			return &alike{records: []*records.Merged{r}}
+		}
+	}
 	return nil
 }
 
@@ -126,13 +133,20 @@ func ReviewImport(s *records.State, entries []Entry) (review Review, err error) 
 	if err != nil {
 		return Review{}, err
 	}
-	logins := loginsIn(s)
+	logins, addedAt := loginsIn(s), map[string]Entry{}
+	for _, in := range added {
+		if !in.Trashed {
+			addedAt[in.Path] = in
+		}
+	}
 	for i, outcome := range review.Outcomes {
 		if outcome == Duplicate {
 			continue
 		}
 		if changed, ok := logins.changed(entries[i].Path, added[0]); ok {
 			review.Changed = append(review.Changed, changed)
+		} else if first, ok := addedAt[entries[i].Path]; ok && outcome == Renamed && hasOtherPassword(first, added[0]) {
+			review.Changed = append(review.Changed, Changed{Path: first.Path, AddedAs: added[0].Path, InFile: true})
 		}
 		added = added[1:]
 	}

@@ -200,6 +200,7 @@ func plan(e *edit.Editor, entries []Entry, add func(id uint64, in Entry, fingerp
 		}
 	}
 	outcomes, added := make([]Outcome, len(entries)), records.Placeholder()
+	var news []planned
 	for i, entry := range entries {
 		in, err := entry.Clean()
 		if err != nil {
@@ -212,18 +213,32 @@ func plan(e *edit.Editor, entries []Entry, add func(id uint64, in Entry, fingerp
 			}
 			continue
 		}
-		id, path := im.id(in), in.Path
-		if im.known[fingerprint] = added; !in.Trashed {
-			in.Path = e.FreePath(path, nil)
+		news, im.known[fingerprint] = append(news, planned{in, i, im.id(in), fingerprint}), added
+	}
+	for _, archived := range []bool{false, true} { // A path goes to an entry that is in use, if one wants it.
+		for i, n := range news {
+			if n.Trashed || n.Archived != archived {
+				continue
+			}
+			if news[i].Path = e.FreePath(n.Path, nil); news[i].Path != n.Path {
+				outcomes[n.index] = Renamed
+			}
 		}
-		if in.Path != path {
-			outcomes[i] = Renamed
-		}
-		if err := add(id, in, fingerprint); err != nil {
-			return nil, fmt.Errorf("%q: %w", path, err)
+	}
+	for _, n := range news {
+		if err := add(n.id, n.Entry, n.fingerprint); err != nil {
+			return nil, fmt.Errorf("%q: %w", n.Path, err)
 		}
 	}
 	return outcomes, nil
+}
+
+// planned is an entry that the vault lacks.
+type planned struct {
+	Entry
+	index       int
+	id          uint64
+	fingerprint string
 }
 
 // Import drafts adding the entries that the vault lacks. It never changes a record.
