@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** A check-in that brings only small parts may use the room that is kept for heads, up to 128 KiB for its box.
 
-**Test.** `TestANearlyFullMailboxStillTakesEdits`.
+**What failed.** That alone passed one edit on a disk of 200 MB, and then none. The first guess was the new box that a removal makes, which such a mailbox refuses; but the vault goes on through its first box. The cause was Pebble's claim of 18 MB for each new log, which took the disk past the second threshold. A log now claims nothing that would cut into the reserve.
+
+**Test.** `TestANearlyFullMailboxStillTakesEdits`, `TestANewLogDoesNotClaimTheRoomThatIsKeptForEdits`. `TestAVaultKeepsANearlyFullMailboxAfterARemoval` holds what the wrong guess doubted.
 
 **Cost.** The room between the two thresholds can fill sooner.

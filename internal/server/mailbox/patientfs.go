@@ -125,3 +125,12 @@ func (f *patientFile) Write(b []byte) (total int, err error) {
 	})
 	return total, err
 }
+
+// Preallocate leaves the reserve alone. Pebble claims 18 MB for each log, which on a small disk is all of it.
+func (f *patientFile) Preallocate(offset, length int64) error {
+	disk, err := f.fs.GetDiskUsage(f.fs.PathDir(f.name))
+	if err == nil && int64(disk.AvailBytes)-length < reserveOf(int64(disk.TotalBytes)) {
+		return nil
+	}
+	return f.File.Preallocate(offset, length)
+}

@@ -73,3 +73,22 @@ func TestANearlyFullMailboxStillTakesEdits(t *testing.T) {
 		}
 	}
 }
+
+// claiming takes what is preallocated from its disk.
+type claiming struct{ testFile }
+
+func (f claiming) Preallocate(_, length int64) error {
+	f.disk.free.Add(-length)
+	return nil
+}
+
+func TestANewLogDoesNotClaimTheRoomThatIsKeptForEdits(t *testing.T) {
+	for free, want := range map[int64]int64{maxReserve + 5: maxReserve + 5, maxReserve + 50: maxReserve + 40} {
+		disk := newDisk(vfs.NewMem())
+		disk.free.Store(free)
+		log := &patientFile{File: claiming{testFile{disk: disk}}, fs: &patientFS{FS: disk}}
+		if must(t, log.Preallocate(0, 10)); disk.free.Load() != want {
+			t.Errorf("of %d bytes, %d are left", free, disk.free.Load())
+		}
+	}
+}

@@ -16,10 +16,12 @@ type usage struct{ used, free, size int64 }
 // Half of it is kept from heads too, so that compaction can always run.
 const maxReserve = 1 << 30
 
+func reserveOf(diskSize int64) int64 { return min(diskSize/8, maxReserve) }
+
 // room degrades in steps. Bulk parts and new boxes go first, then edits (see roomFor) and larger heads, and
 // only a disk with next to nothing free stops the devices already here.
 func (u usage) room(maxDisk int64) Room {
-	reserve := min(u.size/8, maxReserve)
+	reserve := reserveOf(u.size)
 	parts := min(maxDisk-maxDisk/10-u.used, u.free-reserve)
 	heads := min(maxDisk-u.used, u.free-reserve/2)
 	return Room{Write: u.free > reserve/2, NewBox: parts > 0, Head: clampRoom(heads), Parts: clampRoom(parts)}
