@@ -15,11 +15,14 @@ Running calls were waited for by auto-lock with no limit, also when they were wa
 - `lock` revokes every hold: idle ones at once, running calls after their 3 s.
 - A hold that has waited for its client or for a person as long as the auto-lock time, and at least 10 s, is revoked. Time that the daemon spends working does not count, and each piece of input starts the wait again.
 - Revoking withdraws an invitation, ends a wait for input, and cuts off an export that is not being read, since its entries are as good as the keys.
-- A command whose hold was revoked between two calls forgets a passphrase that was typed, and asks again. Otherwise whoever came to the terminal could answer a waiting question.
+- Before a command uses a passphrase that it remembers, or writes an export that it has read, it asks the daemon whether there has been a lock since. Otherwise whoever came to the terminal could answer a waiting question.
+
+**What failed.** At first a command forgot its passphrase when its connection's hold was revoked. A second model tester showed that `edit`, `export` and `paper-key replace` close that connection before they wait,
+and that `passphrase change` had no hold yet. Three of those gave the next person the whole vault.
 
 **Not taken.** Having `status` say "unlocked" while any hold lasts: clients read that as "no passphrase needed".
 A short fixed grace after auto-lock: a pipe whose program thinks for a minute would fail whenever that minute happened to cross it.
 
-**Tests.** `daemon/hold_test.go`: an invitation, a stalled pipe, an unread export and an idle session, under both locks, with and without a passphrase of their own.
+**Tests.** `daemon/hold_test.go`: an invitation, a stalled pipe, an unread export and an idle session, under both locks, with and without a passphrase of their own. `TestAWaitingCommandAsksAgainAfterALock` has five commands at a terminal.
 
 **Cost.** An invitation now ends at the auto-lock time, if that is under its ten minutes. A command that is blocked at a question or a pipe learns of the lock, and exits 3, only when that ends.

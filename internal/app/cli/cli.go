@@ -13,6 +13,7 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -39,10 +40,11 @@ type app struct {
 	settings settings.Settings
 	flags    *pflag.FlagSet // of the command that is running
 
-	client     *daemon.Client // nil until the first call
-	folder     string         // the client's
-	role       daemon.Role
-	passphrase []byte
+	client          *daemon.Client // nil until the first call
+	folder          string         // the client's
+	role            daemon.Role
+	passphrase      []byte
+	passphraseGiven time.Time
 	// announced is set once this command has dealt with new findings.
 	announced bool
 	// askedOfRemovals is set by the command whose own job that is.
@@ -204,17 +206,6 @@ func (a *app) versionCmd() *cobra.Command {
 		a.line("%s", release.Line("keystead"))
 		return nil
 	})
-}
-
-// currentPassphrase returns this device's passphrase, asking again only after it has proved wrong.
-func (a *app) currentPassphrase() (_ []byte, err error) {
-	if a.passphrase == nil {
-		a.passphrase, err = a.console.FindPassphrase(a.console.ReadHidden, "Passphrase")
-	}
-	if err != nil && os.Getenv(console.EnvPassphraseFile) != "" {
-		err = exit.Failure{Err: err, Code: exit.Passphrase}
-	}
-	return a.passphrase, err
 }
 
 func yesFlag(cmd *cobra.Command, yes *bool) {

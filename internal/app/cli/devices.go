@@ -51,11 +51,14 @@ func (a *app) passphraseCmd() *cobra.Command {
 		if err := a.attach(); err != nil {
 			return err
 		}
-		old, err := a.currentPassphrase()
-		if err != nil {
+		if _, err := a.currentPassphrase(); err != nil {
 			return err
 		}
 		next, err := a.console.ChooseSecret("New passphrase")
+		if err != nil {
+			return err
+		}
+		old, err := a.currentPassphrase() // A lock may have come during that question.
 		if err != nil {
 			return err
 		}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -169,6 +170,7 @@ func (a *app) exportCmd() *cobra.Command {
 			return exit.Usagef("--split needs a file's name")
 		}
 		var entries daemon.Entries
+		read := time.Now()
 		said, err := stream(a, daemon.Export, skipMissing, ops.Streams{Out: &entries})
 		if errors.Is(err, keystead.ErrIncomplete) {
 			err = exit.WithHint(err, "run `keystead sync`, or pass --skip-missing to export all the rest")
@@ -210,6 +212,9 @@ func (a *app) exportCmd() *cobra.Command {
 			if password, err = a.console.ChooseSecret("Choose a password for the export"); err != nil {
 				return err
 			}
+		}
+		if err := a.mayStillUse(read); err != nil {
+			return fmt.Errorf("export: %w", err)
 		}
 		if err := files.Write("exporting", func(w io.Writer, part int) error { return export.Write(w, part, password) }); err != nil {
 			return fmt.Errorf("export: %w", err)

@@ -107,7 +107,6 @@ func (a *app) config() (daemon.Config, error) {
 		Role:       a.role,
 		AutoLock:   s.AutoLock,
 		Passphrase: a.currentPassphrase,
-		Forget:     func() { a.passphrase = nil },
 		Waiting:    func() { console.Say("waiting for another process that has the vault open") },
 	}, nil
 }

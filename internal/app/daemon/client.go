@@ -36,10 +36,8 @@ type Config struct {
 	Role    Role
 	// AutoLock is how long a daemon stays unlocked while unused; zero is for good.
 	AutoLock time.Duration
-	// Passphrase is called whenever a host needs it, so it should remember what it was told.
+	// Passphrase is called whenever a host needs it, so it should remember what it was told, but see [LockedSince].
 	Passphrase func() ([]byte, error)
-	// Forget, if set, is called when a lock has ended this session's lease. What was typed before must not undo that.
-	Forget func()
 	// Waiting, if set, is called once when another process keeps this one waiting.
 	Waiting func()
 }
@@ -59,7 +57,6 @@ type Client struct {
 	hostRole Role
 	own      *host // nil if another process is the host
 	guest    bool
-	leased   bool // from this host
 }
 
 // NewClient returns a client that will attach at its first call.
@@ -91,7 +88,7 @@ func (c *Client) Release() error {
 	if c.conn != nil {
 		_ = c.conn.Close()
 	}
-	c.conn, c.own, c.leased = nil, nil, false
+	c.conn, c.own = nil, nil
 	return err
 }
 
@@ -237,9 +234,6 @@ func (c *Client) Call(ctx context.Context, r ops.Request) error {
 
 // prove gets this session a lease on the keys.
 func (c *Client) prove(ctx context.Context) error {
-	if c.leased && c.cfg.Forget != nil {
-		c.cfg.Forget()
-	}
 	passphrase, err := c.cfg.Passphrase()
 	if err != nil {
 		return err
@@ -252,7 +246,6 @@ func (c *Client) prove(ctx context.Context) error {
 	if err = c.exchange(ctx, req, ops.Streams{}, new(ops.None)); errors.Is(err, ErrInterrupted) {
 		return errAgain
 	}
-	c.leased = err == nil
 	return err
 }
 

@@ -102,14 +102,23 @@ func TestAfterALockThePassphraseIsAskedForAgain(t *testing.T) {
 			cfg.AutoLock = time.Hour
 			h := newHost(t, cfg)
 			c := newClient(t, cfg, Brief, "horse")
-			c.cfg.Forget = func() { c.cfg.Passphrase = giving("") }
+			given := time.Now()
 			check(t, get(t, c), nil)
+			if LockedSince(t.Context(), cfg, given) {
+				t.Error("the passphrase is void with no lock")
+			}
 
 			ending(t, cfg, h)
 			waitUntilLocked(t, h)
+			if name == "auto-lock" {
+				given = given.Add(-2 * time.Hour)
+			}
+			if !LockedSince(t.Context(), cfg, given) {
+				t.Error("the passphrase outlasts the lock")
+			}
+			c.cfg.Passphrase = giving("")
 			check(t, get(t, c), keystead.ErrLocked)
-
-			c.cfg.Forget, c.cfg.Passphrase = nil, giving("horse")
+			c.cfg.Passphrase = giving("horse")
 			check(t, get(t, c), nil)
 		})
 	}

@@ -36,6 +36,7 @@ type keyring struct {
 	shared    bool
 	idleLimit time.Duration // zero: never lock
 	lastUse   time.Time
+	lastLock  time.Time
 	timer     *time.Timer
 	retired   bool
 }
@@ -95,7 +96,7 @@ func (k *keyring) share(ctx context.Context, passphrase []byte, idleLimit time.D
 func (k *keyring) lock() {
 	var running []*hold
 	k.settle(func() {
-		k.shared = false
+		k.shared, k.lastLock = false, time.Now()
 		for h := range k.holds {
 			if h.leased = false; h.running {
 				running = append(running, h)
@@ -160,7 +161,7 @@ func (k *keyring) autoLock() {
 			}
 		}
 		if k.shared && !k.openToAll() {
-			k.shared = false
+			k.shared, k.lastLock = false, time.Now()
 			k.turned.Ring()
 			k.log.Info("locked after going unused", "for", k.idleLimit)
 		}
