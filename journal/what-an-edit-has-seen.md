@@ -32,6 +32,7 @@ Only those in bold were built. The others were reasoned.
 - I first left a removed field's removal in place, and hid it. An old test wants the name gone from the snapshot. So it is replaced by another, which the purge names.
 - A discarded held value cannot die without what it would have replaced. So that one present value is still written again, and [can outlive a purge](bugs/a-copied-value-outlives-a-purge-that-saw-its-original.md).
 - I first left a move out of the log. A thief could have set its flag to hide an edit. It is listed, as `copy`.
+- One known fault of old stores seemed cured, but only because the simulator's stand-in for an earlier release had begun to purge by name. It purges by a clock again, and the fault shows.
 - Names cannot reach across an edit that was given up. A snapshot that lacks edits still notes a clock, and a device that has given some up still purges by one.
 
 Random histories, 6,000 to 15,000 for each property, found more mistakes of mine, each once in thousands. The worst: a purge of the history could end a twin's value, through a discarded held one that named both.

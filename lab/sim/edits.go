@@ -148,6 +148,9 @@ func (d *device) purge(l *line) error {
 		}
 		noted.Buries = d.behindPlanted(state, noted)
 		noted.Replaces = append(noted.Replaces, noted.Buries...)
+		if r := state.Lookup(noted.Path); r != nil && d.w.model.OldErasing {
+			return edit.Draft(state, now, d.random, func(e *edit.Editor) error { e.PurgeByClock(r); return nil })
+		}
 		return edit.Purge(state, now, d.random, noted.Path)
 	})
 }

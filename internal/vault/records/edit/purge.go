@@ -131,13 +131,18 @@ func ToPurge(r *records.Merged) (changes []*records.Change) {
 func (e *Editor) purgeWhole(r *records.Merged) {
 	if len(e.State.Lacks()) == 0 {
 		e.purge(r)
-		return
+	} else { // Part of the record may be in the edits that were given up, and only a clock reaches that.
+		e.PurgeByClock(r)
 	}
-	// Part of the record may be in the edits that were given up, and only a clock reaches that. A held change's may be
-	// ahead of the vault's, and erasing up to it would take the history of later edits too.
+}
+
+// PurgeByClock purges a record as earlier releases did, with all dead writes up to its newest value's clock.
+func (e *Editor) PurgeByClock(r *records.Merged) {
+	flags := codec.ChangeEndsAncestors * codec.BoolByte(len(e.State.Lacks()) > 0)
+	// A held change's clock may be ahead of the vault's. Erasing up to it would take the history of later edits too.
 	through := min(lastValueClock(r), max(e.State.Clock(), 1))
 	e.purgeWith(r, func(record uint64, ids []codec.ChangeID) {
-		e.emitPurge(record, codec.ChangeEndsAncestors, codec.Cell{Key: codec.KeyPurge, Value: codec.NumberValue(through)}, ids)
+		e.emitPurge(record, flags, codec.Cell{Key: codec.KeyPurge, Value: codec.NumberValue(through)}, ids)
 	})
 }
 
