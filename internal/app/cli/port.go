@@ -178,11 +178,12 @@ func (a *app) exportCmd() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("export: %w", err)
 		}
-		if len(said.Doubts) > 0 && wouldReplace(out) {
-			if out, err = a.beside(out, said.Doubts.String()+format); err != nil {
+		short := len(said.Warnings) > 0 // They tell of each doubt, and of each attachment that is left out.
+		if short && wouldReplace(out) {
+			if out, err = a.beside(out, strings.Join(said.Warnings, "; ")+format); err != nil {
 				return err
 			}
-		} else if len(said.Doubts) > 0 {
+		} else if short {
 			out.Force = false // An earlier export's later parts may still be there.
 		}
 		if err := a.finish(); err != nil {
@@ -221,12 +222,15 @@ func (a *app) exportCmd() *cobra.Command {
 		}
 		tellOfSurplus(files)
 		for i, part := range parts {
-			console.Say("exported %s%s", prose.Count(len(part), "record"), prose.When(len(parts) > 1, " to "+files.Parts[i].Name)+prose.When(len(said.Warnings) > 0, "; this may not be the whole vault"))
+			console.Say("exported %s%s", prose.Count(len(part), "record"), prose.When(len(parts) > 1, " to "+files.Parts[i].Name)+prose.When(short, "; this may not be the whole vault"))
 		}
 		for _, d := range said.Doubts {
 			console.Say("  next: %s", d.Next)
 		}
-		return failIfAny(said.Doubts)
+		if short {
+			return exit.Status(exit.NotCurrent)
+		}
+		return nil
 	})
 	cmd.Long = "Write every record for another program. KDBX 4 is encrypted, under a password\nfrom a prompt or stdin. JSON and CSV are not encrypted.\n\n" + ifShort
 	cmd.Flags().StringVar(&format, "format", "kdbx", "kdbx, json or csv (implied by the file's name), or csv-exact for another password manager")
