@@ -87,7 +87,7 @@ func (a *accepting) run(chosen []records.Write) {
 	for _, w := range chosen {
 		if w.Key == codec.KeyPurge {
 			purging = purging || !w.PurgesHistory()
-			a.acceptPurge(w)
+			a.acceptPurge(w, chosen)
 		}
 	}
 	isPast := func(w records.Write) bool {
@@ -210,7 +210,12 @@ func (a *accepting) accept(w records.Write, replaces []codec.ChangeID) codec.Cha
 }
 
 // acceptPurge carries out a held purge, on what its author had seen and on the acceptances of that.
-func (a *accepting) acceptPurge(purge records.Write) {
+func (a *accepting) acceptPurge(purge records.Write, chosen []records.Write) {
+	if purge.PurgesHistory() && a.endsPresentValue(purge, chosen) {
+		path := a.State.ShownPath(a.State.Shown(purge.Of.Header().Record))
+		a.Err = cmp.Or(a.Err, fmt.Errorf("%w choice: the held purge of the history of %q would erase a present value; accept it with the held edits before it, or discard it", records.ErrInvalid, path))
+		return
+	}
 	ids := a.purgedBy(purge, map[*records.Change]bool{})
 	// A purge kills all the writes of a parent, so it names only acceptances, which have one.
 	ids = slices.DeleteFunc(DistinctIDs(ids), func(id codec.ChangeID) bool {
@@ -226,6 +231,26 @@ func (a *accepting) acceptPurge(purge records.Write) {
 			a.Emit(h, []Staged{{Cell: list.Cell, Replaces: []codec.ChangeID{c.ID()}, Fresh: true}}, nil)
 		}
 	}
+}
+
+// endsPresentValue reports whether a held purge would end a value that only held writes, none of them chosen, have replaced.
+func (a *accepting) endsPresentValue(purge records.Write, chosen []records.Write) bool {
+	passed := map[records.Slot]bool{}
+	reachesValue := func(todo ...records.Write) (found bool) {
+		for ; len(todo) > 0; todo = todo[1:] {
+			for p := range a.State.ParentsOf(todo[0].Of) {
+				for _, old := range wouldReplace(todo[0].Of, todo[0].Key, p) {
+					if !passed[old.Slot()] {
+						passed[old.Slot()], todo = true, append(todo, old)
+						found = found || p.Applied() && old.IsValue()
+					}
+				}
+			}
+		}
+		return found
+	}
+	reachesValue(slices.DeleteFunc(slices.Clone(chosen), records.Write.PurgesHistory)...) // The owner means these to go.
+	return reachesValue(purge)
 }
 
 // purgedBy visits the held writes that a held purge names, also by way of an earlier one, and returns what is in their place.

@@ -155,7 +155,7 @@ func (e *Editor) choose(r *records.Merged, chosen []records.Write) error {
 	}
 	for _, w := range chosen {
 		if w.PurgesHistory() {
-			newAccepting(e, r).acceptPurge(w)
+			newAccepting(e, r).acceptPurge(w, chosen)
 		}
 	}
 	if chosen = slices.DeleteFunc(chosen, records.Write.PurgesHistory); len(chosen) == 0 {

@@ -354,12 +354,14 @@ func Export(s *records.State) []Entry { return SurveyExport(s).AtOnce() }
 func SurveyExport(s *records.State) *records.Survey[Entry] {
 	var h records.Heads
 	return records.NewSurvey(s, func(r *records.Merged, emit func(string, Entry)) {
-		if r.Visible() && !r.Hollow() {
+		if r.Visible() {
 			h = r.Heads(h[:0])
 			shown := records.Named{Name: s.ShownPath(r), Merged: r}
 			e := EntryOf(shown, h)
 			e.History = withOtherPast(e.History, s.OtherPast(r))
-			emit(r.Path()+"\x00"+shown.Name, e)
+			if !r.Hollow() || slices.ContainsFunc(e.History, func(p Past) bool { return len(p.Fields) > 0 }) {
+				emit(r.Path()+"\x00"+shown.Name, e)
+			}
 		}
 	})
 }
@@ -404,6 +406,8 @@ func versionsOf(r *records.Merged) (out []Past) {
 	var (
 		fields = map[string]string{}
 		last   *records.Change
+		// brought has the fields that the last version has written. No other version has those values.
+		brought = map[string]string{}
 	)
 	for _, c := range slices.Backward(r.History()) {
 		h, news := c.Header(), false
@@ -421,8 +425,16 @@ func versionsOf(r *records.Merged) (out []Past) {
 		if !news {
 			continue
 		}
-		if last != nil && (last.Source().Edit == c.Source().Edit && last.Header().Clock == h.Clock || c.PastErased() && hasAll(fields, out[len(out)-1].Fields)) {
+		split := last != nil && last.Source().Edit == c.Source().Edit && last.Header().Clock == h.Clock && hasAll(fields, brought)
+		if split || last != nil && c.PastErased() && hasAll(fields, out[len(out)-1].Fields) {
 			out = out[:len(out)-1] // one version, split over several changes, or all that a purge has left of several
+		} else {
+			clear(brought)
+		}
+		for w := range c.Writes() {
+			if r.Remembers(w) && w.Key[0] == codec.TagField && !w.Unset() {
+				brought[w.Key[1:]] = w.Value
+			}
 		}
 		out, last = append(out, Past{h.Time, maps.Clone(fields)}), c
 	}
