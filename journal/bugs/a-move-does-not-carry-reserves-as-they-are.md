@@ -1,0 +1,14 @@
+# A move does not carry reserves as they are
+
+State: open
+
+**Found by** a model, with [random scripts of commands](../a-model-of-every-command.md) on replicas in memory.
+
+**How it shows.** A restore from the trash crosses a purge and its device's removal. Accepting it brings the values back, but after a move it brings nothing: they are not in the new vault.
+And if a restore crosses `purge --history`, the old password is held. Accepting that puts it in the history, but after a move it makes it a side of a conflict.
+
+**Cause.** A move writes each listed reserve as a plain held value, and leaves the others behind.
+
+**What was tried.** No fix was built.
+
+**Tests.** `TestKnownBugs` in `lab/edits`, expected to fail.

@@ -1,0 +1,48 @@
+package edits
+
+import (
+	"flag"
+	"fmt"
+	"runtime/debug"
+	"testing"
+
+	"keystead.example/keystead/internal/testrun"
+)
+
+var (
+	firstSeed = flag.Uint64("first", 1, "the first seed")
+	seeds     = flag.Uint64("seeds", 300, "how many seeds to run")
+	every     = flag.Uint64("replicas", 40, "run each seed that this divides on whole replicas, which is far slower")
+	intoOpen  = flag.Bool("open", false, "also take the steps that lead into open bugs")
+	oneScript = flag.String("script", "", "a script for TestScript")
+)
+
+func TestSeeds(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(1000)) // The heap is tiny, and collecting it was a third of the work.
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		if !testrun.Includes(fmt.Sprint(seed)) {
+			continue
+		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			m := mode{*every > 0 && seed%*every == 0, *intoOpen}
+			if _, found := run(t, draw(seed), m); found != nil {
+				t.Error(explain(t, shrink(t, draw(seed), m, found.kind), m))
+			}
+		})
+	}
+}
+
+func TestScript(t *testing.T) {
+	if *oneScript == "" {
+		t.Skip("no -script is given")
+	}
+	requirePasses(t, *oneScript)
+}
+
+func requirePasses(t *testing.T, text string) {
+	for _, m := range []mode{{open: true}, {replicas: true, open: true}} {
+		if _, found := run(t, parse(t, text), m); found != nil {
+			t.Errorf("%+v %s", m, explain(t, parse(t, text), m))
+		}
+	}
+}

@@ -1,0 +1,231 @@
+package edits
+
+// The model imports nothing of the product. It has no clock, snapshot or copy, and forgets nothing.
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// The keys that are no field or attachment, and their values.
+const (
+	keyPath     = "@path"
+	keyState    = "@state"
+	keyArchived = "@archived"
+	keyPurge    = "@purge"
+	keyFile     = "@file/f"
+
+	unset    = ""
+	edited   = "edited"
+	restored = "restored"
+	deleted  = "deleted"
+	// unjudged is the state after an undo in a record that has been deleted at some time.
+	unjudged = "unjudged"
+
+	ofRecord  = "record"
+	ofHistory = "history"
+)
+
+var contentKeys = []string{"password", "note", keyFile}
+
+func isContent(key string) bool { return key == keyFile || !strings.HasPrefix(key, "@") }
+
+// A write gives one key of a record a value.
+type write struct {
+	by         *event
+	key, value string
+	// saw is what it replaces, or for a purge, erases.
+	saw []*write
+	// spares and sparesOld are the present and old values that a restore from the trash has seen.
+	spares, sparesOld []*write
+	// putsBack is the write whose value an undo has written again.
+	putsBack *write
+	// revives is the purged write whose reserve it accepts. All that accept one are one.
+	revives *write
+	// neverBrought says that a follower of a move had purged or discarded it, and the first device never had it.
+	neverBrought bool
+}
+
+// An event is one command's effect on one record.
+type event struct {
+	number, author, record int
+	command                string
+	// held says that it has crossed its author's removal, or a move.
+	held                      bool
+	writes, accepts, discards []*write
+}
+
+func (e *event) write(key, value string, saw []*write) *write {
+	w := &write{by: e, key: key, value: value, saw: saw}
+	e.writes = append(e.writes, w)
+	return w
+}
+
+// knowledge is the events that have reached a device.
+type knowledge map[*event]bool
+
+type writeSet map[*write]bool
+
+// addLines adds some writes and all that they have seen.
+func (s writeSet) addLines(writes []*write) {
+	for _, w := range writes {
+		if !s[w] {
+			if s[w] = true; w.value != ofHistory {
+				s.addLines(w.saw)
+			}
+		}
+	}
+}
+
+func (s writeSet) add(writes []*write) {
+	for _, w := range writes {
+		s[w] = true
+	}
+}
+
+// A verdict is what follows for one record from what a device knows.
+type verdict struct {
+	all                              []*write
+	applied, dead, erased, discarded writeSet
+}
+
+func (k knowledge) events() []*event {
+	return slices.SortedFunc(maps.Keys(k), func(a, b *event) int { return a.number - b.number })
+}
+
+func (k knowledge) judge(record int) *verdict {
+	v := &verdict{applied: writeSet{}, dead: writeSet{}, erased: writeSet{}, discarded: writeSet{}}
+	for _, e := range k.events() {
+		if e.record != record {
+			continue
+		}
+		if v.all = append(v.all, e.writes...); !e.held {
+			v.applied.add(e.writes)
+			v.applied.add(e.accepts)
+			v.discarded.add(e.discards)
+		}
+	}
+	for w := range v.applied {
+		if w.value != ofHistory {
+			v.dead.addLines(w.saw)
+		}
+		if w.value == ofRecord {
+			v.erased.addLines(w.saw)
+		}
+	}
+	for _, w := range only(v.all, func(w *write) bool { return w.revives != nil && v.dead[w] && !v.erased[w] }) {
+		v.dead.add(only(v.all, func(twin *write) bool { return twin.revives == w.revives && twin.by.author != w.by.author }))
+	}
+	for w := range v.applied {
+		if w.value == ofHistory {
+			v.erased.add(only(w.saw, func(old *write) bool { return v.dead[old] || !v.applied[old] && v.discarded[old] }))
+		}
+	}
+	return v
+}
+
+func only[T any](all []T, keep func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(all), func(x T) bool { return !keep(x) })
+}
+
+// current lists the writes to a key that apply, and that nothing which applies has seen.
+func (v *verdict) current(key string) []*write {
+	return only(v.all, func(w *write) bool { return w.key == key && v.applied[w] && !v.dead[w] })
+}
+
+func (v *verdict) isHeld(w *write) bool {
+	return !v.applied[w] && !v.dead[w] && !v.discarded[w] && !w.neverBrought
+}
+
+func valuesOf(writes []*write) (values []string) {
+	for _, w := range writes {
+		values = append(values, w.value)
+	}
+	return distinct(values)
+}
+
+func distinct(values []string) []string { return slices.Compact(slices.Sorted(slices.Values(values))) }
+
+// set replaces all that is current in a key.
+func (v *verdict) set(e *event, key, value string) {
+	w := e.write(key, value, v.current(key))
+	if value != restored && value != unjudged {
+		return
+	}
+	for _, old := range v.all {
+		switch {
+		case !isContent(old.key) || old.value == unset:
+		case v.applied[old] && !v.dead[old]:
+			w.spares = append(w.spares, old)
+		case !v.erased[old] || v.spared(old):
+			w.sparesOld = append(w.sparesOld, old)
+		}
+	}
+}
+
+// spared reports whether a restore that no purge has seen may have kept a value.
+func (v *verdict) spared(w *write) bool {
+	return slices.ContainsFunc(v.all, func(r *write) bool {
+		return !v.erased[r] && (slices.Contains(r.spares, w) || slices.Contains(r.sparesOld, w))
+	})
+}
+
+func (v *verdict) purge(e *event) {
+	e.write(keyPurge, ofRecord, only(v.all, func(w *write) bool { return !v.erased[w] && (w.key != keyPurge || !v.applied[w]) }))
+}
+
+func (v *verdict) purgeHistory(e *event) {
+	e.write(keyPurge, ofHistory, only(v.all, func(w *write) bool { return w.key != keyState && (v.dead[w] || !v.applied[w]) }))
+}
+
+// accept applies some held writes, each with its edit's mark on the state.
+func (v *verdict) accept(e *event, held []*write) {
+	for _, w := range held {
+		e.accepts = append(append(e.accepts, w), only(w.by.writes, func(mark *write) bool { return mark.value == edited })...)
+	}
+}
+
+// wouldErasePresent reports whether a purge of the history, among some held writes, names a value that is current without
+// it. Accepting those may then be refused.
+func (v *verdict) wouldErasePresent(held []*write) bool {
+	replaced := writeSet{}
+	replaced.addLines(held)
+	return slices.ContainsFunc(held, func(purge *write) bool {
+		named := writeSet{}
+		named.addLines(purge.saw)
+		return purge.value == ofHistory && slices.ContainsFunc(v.all, func(w *write) bool { return named[w] && v.applied[w] && !v.dead[w] && !replaced[w] })
+	})
+}
+
+// undone returns the write of an event for which a current one stands, or nil.
+func undone(w *write, of *event) *write {
+	for w != nil && w.by != of {
+		w = w.putsBack
+	}
+	return w
+}
+
+// without says what a key would have if an event had never been: which current writes go or stay, and which come back.
+func (v *verdict) without(of *event, key string) (gone, stay, back []*write) {
+	var todo []*write
+	for _, w := range v.current(key) {
+		if own := undone(w, of); own != nil {
+			gone, todo = append(gone, w), append(todo, own.saw...)
+		} else {
+			stay = append(stay, w)
+		}
+	}
+	for ; len(todo) > 0; todo = todo[1:] {
+		if w := todo[0]; v.applied[w] {
+			back = append(back, w)
+		} else {
+			todo = append(todo, w.saw...)
+		}
+	}
+	replaced := writeSet{}
+	for _, w := range slices.Concat(stay, back) {
+		replaced.addLines(w.saw)
+	}
+	return gone, stay, only(back, func(w *write) bool { return !replaced[w] && !v.erased[w] })
+}

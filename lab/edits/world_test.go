@@ -1,0 +1,202 @@
+package edits
+
+import (
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/moving"
+)
+
+// A store is the product's side of a device.
+type store interface {
+	state() *records.State
+	save(records.Draft) format.Hash
+	chunk(format.Hash) ([]byte, error)
+	putChunk([]byte)
+	exchange(with store)
+	remove(target store)
+	checkpoint()
+	forgetPurged()
+	former() moving.Former
+
+	// These return another: a new member, the same after a restart, one from its backup, and the founder of an empty vault.
+	invite() store
+	reopened() store
+	recovered(kept ...store) store
+	newVault() store
+}
+
+type device struct {
+	store
+	// author tells it from the others that have had its place.
+	author int
+	knows  knowledge
+}
+
+// world is three devices, and the model of each.
+type world struct {
+	devices [3]*device
+	// now is the number of the present step, from 1.
+	now     int
+	events  []*event
+	edits   map[*event]format.Hash // those that undo can be given
+	records map[string]int         // the step that made each family
+	files   map[string]string      // contents, by how listings describe them
+	// open lets steps lead into open bugs.
+	open bool
+	// undidAfterDelete says that undo was tried in a record that had been deleted.
+	undidAfterDelete bool
+	// notes say what each step turned out to do.
+	notes map[int]string
+}
+
+func newWorld(first store, open bool) *world {
+	w := &world{open: open, edits: map[*event]format.Hash{}, records: map[string]int{}, files: map[string]string{}, notes: map[int]string{}}
+	w.devices = [3]*device{{first, 0, knowledge{}}, {first.invite(), -1, knowledge{}}, {first.invite(), -2, knowledge{}}}
+	w.syncAll(w.devices[0])
+	return w
+}
+
+func (w *world) note(format string, args ...any) {
+	w.notes[w.now] += fmt.Sprintf(format, args...) + " "
+}
+
+func (w *world) wall() int64 { return start + int64(w.now)*stepTime }
+
+func (w *world) check(d *device) sight {
+	s := w.look(d.store)
+	for _, record := range slices.Sorted(maps.Values(w.records)) {
+		d.knows.judge(record).require(s[record])
+	}
+	return s
+}
+
+func requireSame(kind string, a, b sight) {
+	if a.String() != b.String() {
+		fail(kind, "%v\nagainst%v", a, b)
+	}
+}
+
+func (w *world) sync(a, b *device) {
+	a.exchange(b.store)
+	maps.Copy(a.knows, b.knows)
+	maps.Copy(b.knows, a.knows)
+	requireSame("diverged", w.check(a), w.check(b))
+}
+
+// syncAll goes by way of a device that all know.
+func (w *world) syncAll(hub *device) {
+	others := only(w.devices[:], func(d *device) bool { return d != hub })
+	for _, d := range append(others, others[0]) {
+		hub.exchange(d.store)
+		maps.Copy(hub.knows, d.knows)
+	}
+	for _, d := range others {
+		maps.Copy(d.knows, hub.knows)
+		requireSame("diverged", w.check(hub), w.check(d))
+	}
+}
+
+func (w *world) checkpoint(d *device) {
+	before := w.look(d.store)
+	d.checkpoint()
+	requireSame("checkpoint", before, w.look(d.store))
+	requireSame("checkpoint", before, w.look(d.reopened()))
+}
+
+func (w *world) restart(d *device) {
+	before := w.look(d.store)
+	d.store = d.reopened()
+	requireSame("restart", before, w.look(d.store))
+}
+
+// rehearse recovers from a backup of a device, and moves it, both on the side. So it can be done amid any crossing.
+func (w *world) rehearse(d *device) {
+	before := w.look(d.store)
+	requireSame("backup", before, w.look(d.recovered()))
+	requireSame("move", before, w.look(w.moved(d.store)))
+}
+
+// recoverFrom replaces a device by one recovered from its backup.
+func (w *world) recoverFrom(d *device) {
+	w.syncAll(d)
+	before := w.look(d.store)
+	peers := only(w.devices[:], func(p *device) bool { return p != d })
+	d.store, d.author = d.recovered(peers[0].store, peers[1].store), w.now
+	w.syncAll(d)
+	requireSame("backup", before, w.look(d.store))
+}
+
+// remove has the third device get the last edits of the one that is removed. A new one takes its place, and all meet.
+func (w *world) remove(d, target, third *device) {
+	crossing := only(target.knows.events(), func(e *event) bool { return e.author == target.author && !d.knows[e] })
+	if w.avoidsHolding(crossing) {
+		return
+	}
+	w.sync(target, third)
+	d.remove(target.store)
+	for _, e := range crossing {
+		e.held = true
+	}
+	*target = device{d.invite(), w.now, maps.Clone(d.knows)}
+	w.syncAll(d)
+}
+
+// move takes a device to a new paper key. The others follow, and what only they had is held.
+func (w *world) move(d *device) {
+	if w.avoidsMoving(d) {
+		return
+	}
+	d.store = w.moved(d.store)
+	for _, follower := range only(w.devices[:], func(p *device) bool { return p != d }) {
+		next := d.invite()
+		w.carry(follower.store, next, false)
+		follower.store = next
+		d.exchange(next)
+	}
+	late := only(w.events, func(e *event) bool { return !d.knows[e] })
+	for _, e := range late {
+		for _, x := range e.writes {
+			x.neverBrought = !slices.ContainsFunc(w.devices[:], func(p *device) bool {
+				v := p.knows.judge(e.record)
+				return p.knows[e] && !v.erased[x] && (v.applied[x] || !v.discarded[x])
+			})
+		}
+	}
+	for _, e := range late {
+		e.held = true
+	}
+	clear(w.edits)
+	w.syncAll(d)
+}
+
+func (w *world) moved(from store) store {
+	next := from.newVault()
+	w.carry(from, next, true)
+	w.carry(from, next, false)
+	return next
+}
+
+func (w *world) carry(from, to store, first bool) {
+	former := from.former()
+	var draft records.Draft
+	var err error
+	if first {
+		draft, err = moving.MoveIn(to.state(), w.wall(), rand.Reader, former)
+	} else {
+		draft, _, err = moving.Bring(to.state(), w.wall(), rand.Reader, former)
+	}
+	ok(err)
+	for _, body := range draft.Bodies {
+		for _, id := range body.Chunks {
+			chunk, err := from.chunk(id)
+			ok(err)
+			to.putChunk(chunk)
+		}
+	}
+	to.save(draft)
+}
