@@ -82,11 +82,17 @@ func (t *turn) commit(draft records.Draft, err error) {
 func (t *turn) edit(key, value string) {
 	switch t.v.set(t.e, key, value); {
 	case key == keyState:
-	case t.r != nil && t.r.trashed:
+	case t.r != nil && t.r.trashed, t.namesDeletedSurvivor():
 		t.v.set(t.e, keyState, restored)
 	default:
 		t.v.set(t.e, keyState, edited)
 	}
+}
+
+// namesDeletedSurvivor reports whether the turn keeps, by a choice, a record that has outlived a purge and is in conflict with a delete.
+func (t *turn) namesDeletedSurvivor() bool {
+	states := valuesOf(t.v.current(keyState))
+	return (t.e.command == "restore" || t.e.command == "resolve") && len(t.v.current(keyPath)) == 0 && slices.Contains(states, deleted)
 }
 
 func (t *turn) fresh() string {

@@ -20,6 +20,23 @@ func TestAcceptingAPurgeOfTheHistoryErasesNoPresentValue(t *testing.T) {
 	requirePasses(t, held+"accept 0")
 }
 
+// Each of these fails on release 0.6.0.
+func TestWhatAnEditHasSeen(t *testing.T) {
+	for name, text := range map[string]string{
+		"a purge spares an unseen old value":       "create 0; meet 0; set 0; set 0; archive 1; purge 1; meet 0",
+		"a purge of the history spares one":        "import 0; meet 0; set 2; set 2; archive 0; purge-history 0; meet 0",
+		"a purge spares a replaced held value":     "import 0; meet 0; purge 0; set 1; sync 0; set 0; remove 2 1",
+		"a purge of the history revives no value":  "import 0; meet 0; set 2; purge-history 0; meet 0",
+		"a purge of the history revives no record": "import 0; meet 0; purge 2; purge-history 1; meet 0",
+		"a purge of the history beats no delete":   "import 0; meet 0; rm 0; purge-history 2; meet 0",
+		"undo leaves an equal value":               "create 0; set 0 10; set 0 10; undo 0 1",
+		"two acceptances are one":                  "create 1; move-early 0; accept 2; accept 0; set 2; meet 0",
+		"an export has a replaced held value":      "create 0; meet 0; set 2; sync 1; set 1; remove 0 1",
+	} {
+		t.Run(name, func(t *testing.T) { requirePasses(t, text) })
+	}
+}
+
 func TestKnownBugs(t *testing.T) {
 	for _, c := range []struct{ bug, kind, script string }{
 		{"a-copied-value-outlives-a-purge-that-saw-its-original", "revived", "create 0; meet 0; set 1; remove 0; accept 0; purge 2; meet 0"},
@@ -31,14 +48,25 @@ func TestKnownBugs(t *testing.T) {
 		{"a-held-acceptance-does-not-stand-for-its-original", "revived", "create 0; meet 0; set 1; remove 0; accept-twice 1 1; remove 2; set 1; accept 2; meet 0"},
 		{"an-accepted-purge-spares-accepted-values-that-it-saw", "unpurged", "create 0; meet 0; set 2; set 2; purge-history 2; remove 1; accept 1"},
 		{"a-checkpoint-changes-whether-undo-deletes-again", "housekeeping", "create 0; meet 0; rm 2; set 0; meet 0; checkpoint 0; undo 0"},
+		{"purging-a-history-confirms-a-removal-that-is-held-later", "lost", "create 0; meet 0; unset 1; sync 0; purge-history 0; remove 2 1"},
+		{"rare-scripts-that-the-model-rejects", "revived", "create-twice 0; resolve-twice 1 1; set 2; sync 0 1; sync 0; undo 1; undo 1 11"},
+		{"rare-scripts-that-the-model-rejects", "revived", "import-twice 0; archive 0; purge 2; remove 0 1; set 1; purge 0; move-early 1; accept 0"},
 		{"an-accepted-reserve-passes-for-a-new-edit", "revived", "create 0; rm 0; meet 0; empty 1; untrash 2; meet 0; accept 0; accept 1; set 0; meet 0"},
 		{"a-move-forgets-what-a-held-delete-had-seen", "trash", "import-twice 0; rm 0; restore 2; sync 0 1; resolve 2; rm 1; resolve 0 1; move-early 2; accept 0"},
 		{"undo-revives-a-copy-whose-original-was-replaced", "revived", "create 0; meet 0; set 1; remove 0; discard 0; meet 1; purge-history 1; unset 0; set 1; meet 1; undo 1"},
 		{"a-move-forgets-what-a-held-delete-had-seen", "trash", "create-twice 0; set 2; sync 1; purge 0; rm 1; remove 0; move 1; accept 0"},
+		{"a-purge-accepted-after-a-move-erases-an-unseen-old-value", "lost", "create 0; create-twice 2; purge-now 0; purge 2; resolve-twice 0; set 2; purge 0; set 2; remove 1 1; move-early 0; accept 0"},
+		{"rare-scripts-that-the-model-rejects", "housekeeping", "create 0; meet 0; set 1; purge-now 2; remove 1 1; mv 0; sync 0; checkpoint 1; unset 1; archive 1; undo 1 11"},
+		{"rare-scripts-that-the-model-rejects", "lost", "create 0; set 0 3; meet 1; set 1 3; remove 2 1; discard 2; set 2; accept-twice 0 1; purge-now 1; sync 1 1; purge-now 0; remove 2 1"},
+		{"rare-scripts-that-the-model-rejects", "doubled", "create 0; import-twice 1 1; purge 1; purge 0; resolve-twice 0 1; mv 1; rm 2; empty 2; set 1; sync 1; purge-now 1; remove 0 1"},
+		{"rare-scripts-that-the-model-rejects", "unheld", "set 2; set 2; sync 2; purge-history 0; move-early 1"},
+		{"rare-scripts-that-the-model-rejects", "revived", "create 0; meet 0; set 0; set 2; restore 0 1; restore 2; purge-history 0; sync 0 1; undo 2 1"},
+		{"rare-scripts-that-the-model-rejects", "unpurged", "create 0; meet 0; purge-history 0; remove 2; purge-now 2; move-early 0; set 2; accept 2"},
 	} {
 		t.Run(c.bug+"/"+c.kind, func(t *testing.T) {
 			var wrong error
-			m := mode{replicas: c.kind != "housekeeping", open: true} // That one has shown only on bare stores.
+			onlyBare := c.kind == "housekeeping" || c.bug == "rare-scripts-that-the-model-rejects" && c.kind == "lost"
+			m := mode{replicas: !onlyBare, open: true}
 			if _, found := run(t, parse(t, c.script), m); found != nil && found.kind != c.kind {
 				t.Fatal(found)
 			} else if found != nil {

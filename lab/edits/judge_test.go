@@ -47,7 +47,7 @@ func (v *verdict) require(s *shown) {
 func (v *verdict) requireCurrent(s *shown) {
 	isValue := func(value string) bool { return value != unset }
 	for _, key := range append([]string{keyArchived}, contentKeys...) {
-		if key == keyArchived && !s.listed {
+		if key == keyArchived && (!s.listed || len(s.values) == 0 && v.erased[v.all[0]]) {
 			continue // A flag does not keep a purged record.
 		}
 		want := only(valuesOf(v.current(key)), isValue)
@@ -77,6 +77,11 @@ func (v *verdict) requireKept(s *shown) {
 			fail("lost", "%s=%s is not in the history of %v", w.key, w.value, s)
 		case !s.exported.has(w.key, w.value) && (w.key != keyFile || !v.dead[w]): // An export names the earlier attachments that it lacks.
 			fail("unexported", "%s=%s is not in the export of %v", w.key, w.value, s)
+		}
+	}
+	for _, old := range s.history {
+		if old.key != keyFile && !s.exported.has(old.key, old.value) {
+			fail("unexported", "%v is not in the export of %v", old, s)
 		}
 	}
 	for _, restore := range only(v.current(keyState), func(w *write) bool { return w.value == restored }) {

@@ -182,7 +182,7 @@ func (v *verdict) purgeHistory(e *event) {
 // accept applies some held writes, each with its edit's mark on the state.
 func (v *verdict) accept(e *event, held []*write) {
 	for _, w := range held {
-		e.accepts = append(append(e.accepts, w), only(w.by.writes, func(mark *write) bool { return mark.value == edited })...)
+		e.accepts = append(append(e.accepts, w), only(w.by.writes, func(mark *write) bool { return mark.value == edited || mark.value == unjudged })...)
 	}
 }
 

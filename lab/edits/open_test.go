@@ -30,6 +30,10 @@ func savesValue(e *event) bool {
 	return slices.ContainsFunc(e.writes, func(w *write) bool { return isContent(w.key) && w.value != unset })
 }
 
+func removesValue(e *event) bool {
+	return slices.ContainsFunc(e.writes, func(w *write) bool { return isContent(w.key) && w.value == unset })
+}
+
 func settles(e *event) bool { return e.command == "accept" || e.command == "discard" }
 
 func isHeld(e *event) bool { return e.held }
@@ -46,7 +50,7 @@ func (w *world) avoids(e *event, on *device) bool {
 		// a-copied-value-outlives-a-purge-that-saw-its-original
 	case accepts && p.purgedHeldValue():
 		// an-accepted-purge-spares-accepted-values-that-it-saw
-	case accepts && p.has(restores) && p.has(purges) && (crossed.has(is("accept")) || past(only(p, isHeld)).has(savesValue)):
+	case accepts && p.has(restores) && p.has(purges) && (crossed.has(is("accept")) || past(only(p, isHeld)).has(savesValue) || p.has(is("purge-history")) && p.has(removesValue)):
 		// an-accepted-reserve-passes-for-a-new-edit
 	case e.command == "undo" && (p.has(is("discard")) && p.has(is("purge-history")) || len(only(p, is("accept"))) > 1):
 		// undo-revives-a-copy-whose-original-was-replaced
@@ -67,9 +71,12 @@ func (p past) purgedHeldValue() bool {
 	return i >= 0 && p[i:].has(func(e *event) bool { return purges(e) && (e.held || e.command == "purge-history") })
 }
 
-// avoidsHolding is for a-held-acceptance-does-not-stand-for-its-original. A held discard is no bug, but is not modelled.
+// avoidsHolding is for a-held-acceptance-does-not-stand-for-its-original and purging-a-history-confirms-a-removal-that-is-held-later.
+// A held discard is no bug, but is not modelled.
 func (w *world) avoidsHolding(events past) bool {
-	return events.has(is("discard")) || !w.open && events.has(is("accept"))
+	return events.has(is("discard")) || !w.open && events.has(func(e *event) bool {
+		return e.command == "accept" || removesValue(e) && w.pastOf(e.record).has(func(p *event) bool { return p.command == "purge-history" && p.author != e.author })
+	})
 }
 
 func (w *world) avoidsMoving(first *device) bool {
