@@ -27,7 +27,8 @@ type Side struct {
 // The trash and the archive are left out. Text that is no address is an ErrInvalid.
 //
 // A record with a conflict fits at each of its addresses, with only the values that were saved for that one. Let the owner
-// choose from its Sides. ConflictsAt would give the other sites' values too.
+// choose from its Sides. ConflictsAt would give the other sites' values too. Once an address has been chosen, what was
+// saved only for the other is still left out.
 func (v *Vault) Logins(address string) ([]Record, error) {
 	page, err := site.Parse(address)
 	if err != nil {

@@ -121,6 +121,60 @@ func (b branches) savedFor(page site.Site, w Write) (here, anywhere bool) {
 	return here, anywhere
 }
 
+// before returns the record as w's writer found it.
+func (b branches) before(w Write) branches {
+	past := branches{map[string]Heads{}, b.parents, b.seen}
+	for key, writes := range b.writes {
+		past.writes[key] = slices.DeleteFunc(slices.Clone(writes), func(o Write) bool { return o.Of == w.Of || !b.saw(w, o) })
+	}
+	return past
+}
+
+// leftBehind returns a test for values that were saved only for an address which lost a conflict, and is not the page's.
+// To choose one of two addresses is not to move the other's values there.
+func (b branches) leftBehind(page site.Site) func(Write) bool {
+	type choice struct {
+		key    string
+		chosen site.Site
+		past   branches
+	}
+	fitsOne := func(page site.Site, addresses Heads) bool {
+		return slices.ContainsFunc(addresses, func(w Write) bool { saved, ok := w.address(); return ok && page.Gets(saved) })
+	}
+	var choices []choice
+	for key, writes := range b.writes {
+		for _, w := range writes {
+			if chosen, ok := w.address(); ok {
+				past := b.before(w)
+				if rivals := past.had(w, key); len(rivals) > 1 && fitsOne(chosen, rivals) {
+					choices = append(choices, choice{key, chosen, past})
+				}
+			}
+		}
+	}
+	return func(w Write) bool {
+		return !site.IsField(w.Key[1:]) && slices.ContainsFunc(choices, func(c choice) bool {
+			taken, anywhere := c.past.savedFor(c.chosen, w)
+			here, _ := c.past.savedFor(page, w)
+			had := b.had(w, c.key)
+			return anywhere && !taken && !here && !fitsOne(c.chosen, had) && !fitsOne(page, had)
+		})
+	}
+}
+
+// mayHaveChosenAddress reports whether a record has had enough addresses for two rivals and a choice.
+func (r *Merged) mayHaveChosenAddress() bool {
+	n := 0
+	for c := range r.All() {
+		for w := range c.Writes() {
+			if w.Key[0] == codec.TagField && site.IsField(w.Key[1:]) {
+				n++
+			}
+		}
+	}
+	return n > 2
+}
+
 // forPage returns those of a field's current values that a page may have. Disputed says that the record's address is in
 // conflict with one that the page does not get.
 func (b branches) forPage(page site.Site, of Heads, disputed bool) Heads {
@@ -161,11 +215,12 @@ func (b branches) beside(w Write, rivals, of Heads) (Write, bool) {
 // login returns a record that has an address which the page gets.
 func (s *State) login(r *Merged, page site.Site) Login {
 	out := Login{Record: s.whole(r)}
-	if r.tally.Conflicts == 0 {
+	chosen := r.mayHaveChosenAddress()
+	if r.tally.Conflicts == 0 && !chosen {
 		return out
 	}
 	all := slices.DeleteFunc(slices.Collect(r.Heads(nil).ByKey()), func(of Heads) bool { return of[0].Key[0] != codec.TagField })
-	if !slices.ContainsFunc(all, Heads.Conflicting) {
+	if !slices.ContainsFunc(all, Heads.Conflicting) && !chosen {
 		return out
 	}
 	disputed := false
@@ -181,9 +236,10 @@ func (s *State) login(r *Merged, page site.Site) Login {
 		}
 	}
 	b, kept := s.branchesOf(r), make([]Heads, len(all))
+	leftBehind := b.leftBehind(page)
 	for i, of := range all {
-		kept[i] = b.forPage(page, of, disputed)
-		out.Mixed = out.Mixed || len(kept[i].Distinct()) < len(of.Distinct())
+		kept[i] = b.forPage(page, slices.DeleteFunc(slices.Clone(of), leftBehind), disputed)
+		out.Mixed = out.Mixed || of.Conflicting() && len(kept[i].Distinct()) < len(of.Distinct())
 	}
 	shown := slices.Concat(kept...)
 	out.Fields, out.User, out.Address = shown.Fields(), shown.firstOf("fusername", "femail"), shown.firstOf("furl")

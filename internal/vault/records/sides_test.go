@@ -15,7 +15,7 @@ import (
 )
 
 func TestEachSideOfAConflictStaysAtItsOwnSite(t *testing.T) {
-	// A step is "meet", or a device and what it saves in one edit. A login is NAME:PASSWORD:TOTP.
+	// A login is NAME:PASSWORD:TOTP.
 	for name, c := range map[string]struct {
 		steps []string
 		want  map[string]string
@@ -67,20 +67,7 @@ func TestEachSideOfAConflictStaysAtItsOwnSite(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
-			for _, step := range append(c.steps, "meet") {
-				words, set := strings.Fields(step), map[string]string{}
-				for _, word := range words[1:] {
-					field, value, _ := strings.Cut(word, "=")
-					set[field] = value
-				}
-				if d := map[string]*recordstest.Device{"a": a, "b": b}[words[0]]; d != nil {
-					d.Save(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: "login", Set: set}))
-				} else {
-					recordstest.Meet(a, b)
-				}
-			}
-			b.Compact()
+			a, b := saveAndMeet(t, c.steps)
 			for address, want := range c.want {
 				for _, d := range []*recordstest.Device{a, b} {
 					var got []string
@@ -148,4 +135,44 @@ func TestBothPasswordsKeepTheirNameInANewVault(t *testing.T) {
 		got = append(got, s.Fields["username"])
 	}
 	recordstest.Equal(t, "names", got, []string{"ann", "ann"})
+}
+
+// saveAndMeet runs steps on two devices. A step is "meet", or a device and what it saves in one edit.
+func saveAndMeet(t *testing.T, steps []string) (a, b *recordstest.Device) {
+	a, b = recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
+	for _, step := range append(steps, "meet") {
+		words, set := strings.Fields(step), map[string]string{}
+		for _, word := range words[1:] {
+			field, value, _ := strings.Cut(word, "=")
+			set[field] = value
+		}
+		if d := map[string]*recordstest.Device{"a": a, "b": b}[words[0]]; d != nil {
+			d.Save(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: "login", Set: set}))
+		} else {
+			recordstest.Meet(a, b)
+		}
+	}
+	b.Compact()
+	return a, b
+}
+
+func TestSettlingAnAddressGivesItNothingOfTheOtherSite(t *testing.T) {
+	apart := []string{"a totp=key", "a url=bank.test username=ann password=one", "b url=forum.test username=ann password=two", "meet"}
+	for _, c := range []struct{ steps, page, want string }{
+		{"a url=forum.test", "forum.test", "ann:two:"},
+		{"a url=forum.test password=two", "forum.test", "ann:two:"},
+		{"a password=two,a url=forum.test", "forum.test", "ann:two:"},
+		{"a url=forum.test password=two,a url=moved.test", "moved.test", "ann:two:"},
+		{"a url=forum.test password=two,a totp=own", "forum.test", "ann:two:own"},
+		{"a url=forum.test password=two,a url=bank.test password=one", "bank.test", "ann:one:key"},
+		{"b url=bank.test password=one,b url=moved.test", "moved.test", "ann:one:key"},
+	} {
+		a, b := saveAndMeet(t, slices.Concat(apart, strings.Split(c.steps, ",")))
+		for _, d := range []*recordstest.Device{a, b} {
+			got := d.Logins(recordstest.Must(site.Parse(c.page)))[0].Fields
+			if got["username"]+":"+got["password"]+":"+got["totp"] != c.want {
+				t.Errorf("after %s, %s gets %v, want %s", c.steps, c.page, got, c.want)
+			}
+		}
+	}
 }
