@@ -14,10 +14,10 @@ Only the last of these options was built. Nothing was timed.
 | A file of versions or of keyed digests, with the key beside it | Whoever has the locked folder could test guesses |
 | **A file that is sealed under `LocalKey`** | |
 
-**The rule.** For each address, `git.notes` has digests of the logins that git may hand back: each that was given out and has not come back, and the one that git stored last, until it asks again.
+**The rule.** For each address, `git.notes` has digests of the logins that git may hand back: each that was given out and has not come back, and each that git has stored, until it brings a new one or is refused. (At first a `get` ended that too, [which was wrong](bugs/git-remote-saves-its-old-token.md).)
 The second covers a cache that is listed first, or a password in the remote's address, where only stores come. Such a login saves nothing.
 
-The exception is when git was left with no password and the vault still has none to offer. The owner has then typed it. So going back works at git's prompt, by `keystead set`, and by `git credential approve` if no git has that password in use.
+The exception is when git was left with no password and the vault still has none to offer. The owner has then typed it, unless [another helper follows](bugs/git-second-helper-revives-a-token.md). So going back works at git's prompt, and by `keystead set`. Any other earlier password that the notes lack becomes a conflict.
 
 **What it cannot tell.** A git that was killed looks like one that is slow. No clock ends a note, since a laptop may sleep in the middle of a clone. After `renew` the notes are gone, and an earlier password then becomes a conflict.
 If they cannot be written, `get` warns and answers.

@@ -59,7 +59,14 @@ func (a *app) gitGet(c gitlogin.Credential) error {
 	if err != nil {
 		return err
 	}
-	l, ok := c.Offer(logins)
+	l, ok := c.Offer(logins) // A full or read-only disk must not lock git out.
+	if err := a.withGitNotes(c, func(n *gitlogin.Notes) error {
+		l, ok = c.Offer(n.Unrefused(logins))
+		n.Gave(c, l, logins)
+		return nil
+	}); err != nil {
+		console.Warn("cannot note which login git was given: %v", err)
+	}
 	if ok {
 		a.warnOfNewer(l.Record)
 		a.warnOfConflicts(l.Record, gitFields...)
@@ -78,10 +85,6 @@ func (a *app) gitGet(c gitlogin.Credential) error {
 			fmt.Fprintf(&text, "%s=%s\n", attr[0], attr[1])
 		}
 	}
-	// A full or read-only disk must not lock git out.
-	if err := a.withGitNotes(c, func(n *gitlogin.Notes) error { n.Gave(c, l, logins); return nil }); err != nil {
-		console.Warn("cannot note which login git was given: %v", err)
-	}
 	a.out.WriteString(text.String())
 	return nil
 }
@@ -98,7 +101,11 @@ func (a *app) gitStore(c gitlogin.Credential) error {
 		}
 		echo := notes.IsEcho(c, logins)
 		for i, l := range logins {
-			if l.Refused && c.IsIn(l) && !echo { // The host takes it after all. A copy would outlive the owner's next edit.
+			if echo || !c.IsIn(l) {
+				continue
+			}
+			// The host takes it after all. A copy would outlive the owner's next edit.
+			if delete(notes.Unlisted, l.Refusal); l.Refused {
 				if _, err := call(a, ops.Put, []keystead.Change{{Path: gitlogin.Refusals, Unset: []string{l.Refusal}}}); err != nil {
 					return err
 				}
@@ -108,7 +115,7 @@ func (a *app) gitStore(c gitlogin.Credential) error {
 		if notes.IsSaved(c, logins) {
 			return nil
 		}
-		if echo {
+		if echo || notes.Has(c) && gitlogin.HelperFollows(a.ctx) {
 			if !slices.ContainsFunc(logins, c.IsIn) {
 				console.Say("keystead: the login for %s has been changed or removed since git got it, so git's is not saved. To go back to it, use `keystead set`.", c.Site)
 			}
@@ -137,7 +144,8 @@ func (a *app) gitErase(c gitlogin.Credential) error {
 				continue
 			}
 			if err := a.gitRefused(c, l); err != nil && !errors.Is(err, keystead.ErrChanged) {
-				return err
+				console.Warn("only this device will withhold %q from git: %v", l.Path, err)
+				notes.Unlisted[l.Refusal] = l.Version
 			}
 		}
 		return nil

@@ -52,8 +52,8 @@ func (a *app) gitChange(c gitlogin.Credential, logins []gitlogin.Login, notes *g
 	}); i >= 0 {
 		replaced = logins[i]
 		change.Path = replaced.Path
-		// With no notes, as after `renew`, an earlier password may be an echo or the owner's wish. So both stay.
-		if old, had := replaced.Wrote("password", c.Password); !had || old.Current || notes.Asking || len(notes.Known) > 0 {
+		// An earlier password that git has not prompted for may be from a remote's address, or the owner's wish. So both stay.
+		if old, had := replaced.Wrote("password", c.Password); !had || old.Current || notes.Asking {
 			change.Base = notes.Base(replaced)
 		}
 	} else if change.Path, err = a.freePath(c.RecordPath()); err != nil {

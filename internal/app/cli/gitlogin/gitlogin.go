@@ -23,7 +23,7 @@ const (
 	// Folder is where git stores logins. It may change no other record, there or elsewhere.
 	Folder = "git"
 	// Refusals is the record that lists the logins that a host has refused and git may not remove. Each of its fields
-	// is named by a record's ID, perhaps with a digest of the repository, and holds the version that was tried.
+	// is named by a record's ID, perhaps with a digest of the repository and the IDs of a side's values, and holds the version that was tried.
 	Refusals = Folder + "/refused logins"
 
 	// These attributes of a token are kept in fields of the same names.
@@ -108,6 +108,12 @@ func (c Credential) Match(r keystead.Record, history []keystead.Value, stored bo
 		// One repository's refusal says nothing of the others, except of a web password.
 		if path != "" && (l.Own || l.Scope != "") {
 			l.Refusal += fmt.Sprintf(" %.8x", sha256.Sum256([]byte(strings.Trim(c.Path, "/"))))
+		}
+		if len(r.Sides) > 0 { // Nor does one side's of the others.
+			for _, field := range []string{"username", "password"} {
+				v, _ := l.Wrote(field, l.Fields[field])
+				l.Refusal += "/" + v.ID
+			}
 		}
 		all = append(all, l)
 	}

@@ -36,6 +36,8 @@ type Notes struct {
 	Asking bool
 	// Named says that git last asked for one user's login, and so is given none without a name.
 	Named bool
+	// Unlisted has the refusals that the vault could not take, as on a removed device, in the form of Refusals.
+	Unlisted map[string]string
 }
 
 // known is a login that git may hand back.
@@ -45,7 +47,8 @@ type known struct {
 	Uses int
 	// Version is that of the record when it was last given out.
 	Version string
-	// Kept says that git stored it last and has not asked since. A cache, or the remote's address, may be supplying it.
+	// Kept says that git has stored it, and since then has neither brought a new one nor been refused.
+	// A cache, or a remote's address, may be supplying it.
 	Kept bool
 }
 
@@ -72,8 +75,11 @@ func (n *Notes) find(c Credential) (found *known) {
 	return found
 }
 
+// Has reports whether git may have had c already.
+func (n *Notes) Has(c Credential) bool { return n.find(c) != nil }
+
 func (n *Notes) add(c Credential) *known {
-	if n.find(c) == nil {
+	if !n.Has(c) {
 		n.Known = append(n.Known, knownOf(c))
 	}
 	return n.find(c)
@@ -86,10 +92,14 @@ func (n *Notes) dropKept(username string) {
 	}
 }
 
+// Unrefused leaves out the logins in Unlisted.
+func (n *Notes) Unrefused(all []Login) []Login {
+	return slices.DeleteFunc(slices.Clone(all), func(l Login) bool { return n.Unlisted[l.Refusal] == l.Version })
+}
+
 // Gave notes the answer to a get, which was chosen from all.
 func (n *Notes) Gave(asked Credential, given Login, all []Login) {
 	answer := given.Answer()
-	n.dropKept(asked.Username)
 	n.Versions, n.Asking, n.Named = map[string]string{}, answer.Password == "", asked.Username != ""
 	for _, l := range all {
 		n.Versions[l.ID] = l.Version
@@ -102,7 +112,9 @@ func (n *Notes) Gave(asked Credential, given Login, all []Login) {
 
 // Stored notes a store.
 func (n *Notes) Stored(c Credential) {
-	n.dropKept(c.Username)
+	if !n.Has(c) {
+		n.dropKept(c.Username)
+	}
 	k := n.add(c)
 	k.Uses, k.Kept, n.Versions, n.Asking = max(0, k.Uses-1), true, nil, false
 }
@@ -129,7 +141,7 @@ func (n *Notes) IsSaved(c Credential, all []Login) bool {
 // IsEcho reports whether git only hands back a login that it had already.
 func (n *Notes) IsEcho(c Credential, all []Login) bool {
 	l, ok := c.Offer(all)
-	return n.find(c) != nil && (!n.Asking || ok && !l.HasExpired())
+	return n.Has(c) && (!n.Asking || ok && !l.HasExpired())
 }
 
 // ChangedSince reports whether git got c from a version that none of the logins has any more.
@@ -164,6 +176,9 @@ func WithNotes(dir string, key []byte, c Credential, use func(*Notes) error) err
 		if i := slices.IndexFunc(all, func(o Notes) bool { return o.Address == n.Address }); i >= 0 {
 			n = all[i]
 			all = slices.Delete(all, i, i+1)
+		}
+		if n.Unlisted == nil {
+			n.Unlisted = map[string]string{}
 		}
 		if err := use(&n); err != nil {
 			return err
