@@ -221,6 +221,36 @@ func TestThePageDoesNotStepInForADaemonThatStops(t *testing.T) {
 	r.awaitPhase("locked")
 }
 
+func TestANewTabSeesADaemonThatACommandHasStarted(t *testing.T) {
+	t.Parallel()
+	r := newFolder(t)
+	r.makeVault(bank)
+	ended := make(chan error, 1)
+	go func() { ended <- daemon.Run(r.ctx, r.Daemon, []byte(passphrase)) }()
+	t.Cleanup(func() { r.ok(<-ended) })
+	r.until("the server has found the daemon", func() bool { return r.news.latest().Phase == "open" })
+	var first event
+	if r.do("events", 0, &first); first.Phase != "open" {
+		t.Errorf("the tab is told %q", first.Phase)
+	}
+}
+
+func TestASaveDoesNotTakeAnEqualValueAsSeen(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, bank)
+	opened := r.record("bank")
+	for _, password := range []string{"between", bank.Fields["password"]} {
+		_, err := ops.Put.Call(r.ctx, r.guest(), []keystead.Change{{Path: "bank", Set: set{"password": password}}})
+		r.ok(err)
+	}
+	r.do("save", object{
+		"path": "bank", "id": opened.ID, "base": opened.Version, "seen": set{"password": opened.Fields["password"].Mark}, "set": set{"password": "typed"},
+	}, nil)
+	if got := r.record("bank").Conflicts; len(got) != 1 || got[0] != "password" {
+		t.Errorf("the conflicts are %q", got)
+	}
+}
+
 func TestAFileIsAttachedWholeOrNotAtAll(t *testing.T) {
 	t.Parallel()
 	r := newRig(t, bank)

@@ -88,13 +88,22 @@ func TestAKeyActsOnTheRowThatHasTheFocus(t *testing.T) {
 	testrun.Long(t)
 	s := newHousehold(t)
 	s.laptop.set("mail", "the mail's password")
-	s.openBank()
+	signal := s.openBank()
 	s.holds(`(navigator.clipboard.writeText = async text => window.copied = text, true)`)
 	s.Type("/mail")
 	s.holds(`document.querySelector(".item").value === "mail"`)
 	s.Type(arrowDown + "c")
 	s.holds(`window.copied === "the mail's password"`)
 	s.holds(`document.querySelector(".toast").textContent.startsWith("Copied from mail.")`)
+
+	// The rows of the last search are not the ones that are meant.
+	s.holds(`(window.copied = "", navigator.clipboard.writeText = async text => window.copied += text, true)`)
+	resume := suspended(t, signal)
+	s.Type("/bank" + arrowDown + "c")
+	resume()
+	s.holds(`document.activeElement.matches(".item[value=bank]")`)
+	s.Type("c")
+	s.holds(`window.copied === "the bank's password"`)
 }
 
 func TestNoSecretStaysOnAPageWhoseProcessIsSuspended(t *testing.T) {

@@ -36,12 +36,17 @@ func (n *news) latest() event {
 	return n.last
 }
 
-func (n *news) publish(e event) {
+func (n *news) publish(e event) { n.revise(func(event) (event, bool) { return e, true }) }
+
+// revise publishes what look finds, if that is news. Nothing newer can come in between, and be replaced.
+func (n *news) revise(look func(last event) (now event, isNews bool)) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	e.Serial = n.last.Serial + 1
-	n.last = e
-	n.changed.Ring()
+	if now, isNews := look(n.last); isNews {
+		now.Serial = n.last.Serial + 1
+		n.last = now
+		n.changed.Ring()
+	}
 }
 
 // follow runs until the keeper's context ends.
@@ -55,10 +60,12 @@ func (n *news) follow(k *keeper) {
 				n.publish(event{Phase: "open"})
 			}
 		})
-		now, last := k.absence(errors.Join(err, client.Release())), n.latest()
-		if now.Serial = last.Serial; now != last && k.ctx.Err() == nil {
-			n.publish(now)
-		}
+		err = errors.Join(err, client.Release())
+		n.revise(func(last event) (event, bool) {
+			now := k.absence(err)
+			now.Serial = last.Serial
+			return now, now != last && k.ctx.Err() == nil
+		})
 	}
 }
 
@@ -67,7 +74,8 @@ func (n *news) follow(k *keeper) {
 func (c *call) events(seen int) (event, error) {
 	if seen == 0 && c.keeper.absence(daemon.ErrNoDaemon).Phase == "new" { // A command may have made a vault since.
 		c.keeper.start()
-		c.news.publish(event{Phase: "starting"})
+		// A daemon that has been found meanwhile does not say again how it stands.
+		c.news.revise(func(last event) (event, bool) { return event{Phase: "starting"}, last.Phase == "new" })
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, heartbeat)
 	defer cancel()

@@ -27,9 +27,9 @@ func hide(field, value string) text {
 	return text{Text: masked, Hidden: masked != value}
 }
 
-func (s *Server) hideField(r keystead.Record, field string) text {
+func (s *Server) hideField(r keystead.Record, history []keystead.Value, field string) text {
 	shown := hide(field, r.Fields[field])
-	shown.Mark = s.mark(r, field)
+	shown.Mark = s.mark(r, history, field)
 	return shown
 }
 
@@ -76,22 +76,32 @@ func (c *call) find(in shownRecord) (keystead.Record, error) {
 	}
 }
 
-// record reads the history last. A restore names the record's version, so it is refused if the two differ.
+// findWithHistory reads the history last. A restore names the record's version, so it is refused if the two differ.
+func (c *call) findWithHistory(in shownRecord) (keystead.Record, []keystead.Value, error) {
+	r, err := c.find(in)
+	if err != nil {
+		return r, nil, err
+	}
+	history, err := ops.History.Peek(c.ctx, c.client, r.Path)
+	if errors.Is(err, keystead.ErrNotFound) { // It has just been renamed, and that news makes the tab look again.
+		err = nil
+	}
+	return r, history, err
+}
+
 func (c *call) record(in struct {
 	Path, ID string
 	History  bool
 }) (record, error) {
-	r, err := c.find(shownRecord{in.Path, in.ID})
+	r, history, err := c.findWithHistory(shownRecord{in.Path, in.ID})
 	out := record{Fields: map[string]text{}}
 	for name := range r.Fields {
-		out.Fields[name] = c.hideField(r, name)
+		out.Fields[name] = c.hideField(r, history, name)
 	}
 	r.Fields = nil
-	if out.Record = r; err != nil || !in.History {
-		return out, err
+	if out.Record = r; in.History {
+		out.History = hideValues(history)
 	}
-	history, err := ops.History.Peek(c.ctx, c.client, r.Path)
-	out.History = hideValues(history)
 	return out, err
 }
 

@@ -74,6 +74,7 @@ func keepLineEnds(s *story) {
 	s.openNew("mixed", "notes", "a\r\nb\nc\rd")
 	s.click("Edit")
 	s.showNotes()
+	s.holds(`(e => (e.focus(), e.select(), document.execCommand("delete") && document.execCommand("undo")))(` + element("label", "Notes") + `.control)`)
 	s.insert("Notes", "e")
 	s.holds(`(e => (e.setSelectionRange(0, 0), document.execCommand("insertText", false, "0\n")))(document.activeElement)`)
 	s.click("Save")

@@ -80,7 +80,7 @@ func (c *call) addHeld(to *heldOf, v value) error {
 	}
 	shown := heldValue{value: v, Record: r.ID, Trashed: r.Trashed}
 	if _, ok := r.Fields[v.Field]; ok {
-		shown.Now = new(c.hideField(r, v.Field))
+		shown.Now = new(c.hideField(r, nil, v.Field))
 	}
 	to.Shown = append(to.Shown, shown)
 	return nil

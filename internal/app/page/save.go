@@ -14,14 +14,19 @@ import (
 	"keystead.example/keystead/internal/app/totp"
 )
 
-// mark stands for the value that a record has in a field, and is empty if it has none. The tab cannot test a guess against it.
-func (s *Server) mark(r keystead.Record, field string) string {
+// mark stands for the value that a record has in a field and for the save that put it there, so that an equal value
+// does not pass as seen. It is empty if the field never had one. The tab cannot test a guess against it.
+func (s *Server) mark(r keystead.Record, history []keystead.Value, field string) string {
+	var saved keystead.Value
+	if i := slices.IndexFunc(history, func(v keystead.Value) bool { return v.Field == field && v.Current }); i >= 0 {
+		saved = history[i]
+	}
 	value, ok := r.Fields[field]
-	if !ok {
+	if !ok && saved.ID == "" {
 		return ""
 	}
 	mac := hmac.New(sha256.New, []byte(s.markKey))
-	_, _ = fmt.Fprintf(mac, "%q%q%q", r.ID, field, value)
+	_, _ = fmt.Fprintf(mac, "%q%q%q%q%d", r.ID, field, value, saved.DeviceID, saved.Time.UnixNano())
 	return base64.RawURLEncoding.EncodeToString(mac.Sum(nil))
 }
 
@@ -43,8 +48,8 @@ func (c *call) save(in saving) (keystead.Edit, error) {
 	if in.Base == "" {
 		return ops.Add.Call(c.ctx, c.client, ops.Adding{Path: in.Path, Fields: in.Set})
 	}
-	switch now, err := c.find(shownRecord{in.Path, in.ID}); {
-	case err == nil && c.sawAllItReplaces(in, now):
+	switch now, history, err := c.findWithHistory(shownRecord{in.Path, in.ID}); {
+	case err == nil && c.sawAllItReplaces(in, now, history):
 		in.Base = now.Version
 	case err != nil && !errors.Is(err, keystead.ErrNotFound):
 		return "", err
@@ -52,9 +57,9 @@ func (c *call) save(in saving) (keystead.Edit, error) {
 	return ops.Put.Call(c.ctx, c.client, []keystead.Change{in.Change})
 }
 
-func (s *Server) sawAllItReplaces(in saving, now keystead.Record) bool {
+func (s *Server) sawAllItReplaces(in saving, now keystead.Record, history []keystead.Value) bool {
 	unseen := func(field string) bool {
-		return in.Seen[field] != s.mark(now, field) || slices.Contains(now.Conflicts, field)
+		return field != keystead.FieldState && in.Seen[field] != s.mark(now, history, field) || slices.Contains(now.Conflicts, field)
 	}
 	touched := slices.Concat(in.Unset, slices.Collect(maps.Keys(in.Set)), []string{keystead.FieldState})
 	for i, typed := range touched {

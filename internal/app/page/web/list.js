@@ -14,6 +14,7 @@ const recordKeys = [..."cuteh"];
 /** @param {(to: "Review") => void} go @returns {View} */
 export function recordsView(go) {
   let page = 0;
+  let foundBy = ""; // the search that the rows are of
   const search = input({ type: "search", id: "search", placeholder: "Search", ariaLabel: "Search" });
   const shelves = Object.entries({ "": "All records", archive: "Archive", trash: "Trash", audit: "Passwords to change" });
   const audit = auditShelf();
@@ -75,6 +76,7 @@ export function recordsView(go) {
     const { rows: found, ...at } = await (asked.shelf === "audit" ? audit.browse(asked) : call("browse", asked));
     const filtered = asked.words + asked.shelf !== "";
     const others = at.total || filtered ? [] : await Promise.all(["archive", "trash"].map((shelf) => call("browse", { ...asked, shelf })));
+    foundBy = asked.words;
     keep(rows, found, drawRow);
     keep(foot, [{ ...at, last: at.first + (found?.length ?? 0), filtered, shelved: others.some((o) => o.total) }], drawFoot);
     markOpen();
@@ -103,6 +105,8 @@ export function recordsView(go) {
       // The key is meant for the row that has the focus, which need not be the record that is open.
       event.stopPropagation();
       event.preventDefault();
+      if (foundBy !== search.value) await list();
+      if (!target.isConnected) return; // It was a row of the last search.
       await (target.value === pane.path() ? pane.refresh() : pane.open(target.value));
       if (target.value === pane.path()) withKey(event.key)?.click();
     }
@@ -114,6 +118,9 @@ export function recordsView(go) {
     if (!step || at < 0) return;
     event.preventDefault();
     stops[at + step]?.focus();
+    if (foundBy === search.value) return;
+    await list();
+    if (document.activeElement === rows) (rows.querySelector("button") ?? search).focus(); // or a key would act on the open record
   };
   // The list is one stop for Tab, and arrows move within it.
   rows.addEventListener("focusin", (event) => {
