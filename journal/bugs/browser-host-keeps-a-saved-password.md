@@ -12,5 +12,4 @@ State: fixed
 
 **Test.** `TestALockLeavesNoSavedPasswordInTheHost`, which needs root.
 
-**What is left.** With a password of 20 characters, 1 run of 72 on two busy cores still found it, in 64 bytes of the request beside floating-point numbers. That looks like vector registers saved at a signal, which Go cannot wipe; it was not proved.
-The test's password is longer than those, so it shows only whole buffers.
+**What is left.** [A short remnant](browser-host-may-keep-a-short-remnant.md).

@@ -3,6 +3,7 @@ package browser
 import (
 	"bytes"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/release"
 )
 
@@ -51,13 +53,17 @@ func TestALockLeavesNoSavedPasswordInTheHost(t *testing.T) {
 		pid <- host.Process.Pid
 		return host.Wait()
 	}))
-	// It is longer than the processor's registers, which a signal saves where no program can wipe them.
-	password := hex.EncodeToString(random(2048))
+	// It repeats itself, so that any part of it shows.
+	part := hex.EncodeToString(random(10))
+	password := strings.Repeat(part, 200)
 	x.want(x.save("", bank, "ada", password), 0)
 	id := <-pid
 	if !r.inMemory(id, r.cfg.Options.Dir) {
 		t.Fatal("the search does not even find the host's folder")
 	}
 	do(r, daemon.Lock, ops.None{})
-	r.until("the host has forgotten the password", func() bool { return !r.inMemory(id, password) })
+	r.until("the host has forgotten the password", func() bool { return !r.inMemory(id, password[:512]) })
+	if r.inMemory(id, part) { // Only now and then, so its absence proves nothing.
+		knownbug.Shows(t, "browser-host-may-keep-a-short-remnant", errors.New("20 bytes of the password have outlasted the lock"))
+	}
 }
