@@ -97,13 +97,6 @@ func (h *history) excused(c *call) bool {
 	})
 }
 
-// mayDoubt reports whether anything had happened by the end of a call that can hold an edit or leave a device out of date.
-func (h *history) mayDoubt(c *call) bool {
-	return slices.ContainsFunc(h.Faults, func(f fault) bool {
-		return f.Vault == c.Vault && f.Start < c.End && slices.Contains([]harm{restoreDisk, cloneDevice, removeDevice, pairAgain}, f.Harm)
-	})
-}
-
 func checkAvailable(h *history, v *verdict) {
 	usual := map[op][]int{opRead: {exitNotFound}, opPeek: {exitPassphrase}, opStatus: {exitLocalOnly, exitAlarm, exitNotCurrent}}
 	for _, c := range h.Calls {

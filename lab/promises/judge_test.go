@@ -242,6 +242,15 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		{"proofs", "an altered one verifies", func(_ *story, c calls) { c["altered proof"].Exit = 0 }},
 		{"recovery", "it fails", func(_ *story, c calls) { c["recovered"].Exit = 1 }},
 		{"available", "a doubt has no cause", func(_ *story, c calls) { c["new"].Doubted = true }},
+		{"available", "a doubt has another device's cause", func(s *story, c calls) {
+			s.Faults = append(s.Faults, fault{Harm: restoreDisk, Vault: "v", Target: "elsewhere"})
+			c["new"].Doubted, c["new"].Stderr = true, "this device was restored from an older copy"
+		}},
+		{"available", "a doubt outlasts agreement", func(s *story, _ calls) {
+			export := s.find(func(c *call) bool { return c.Op == opExport })[0]
+			s.Faults = append(s.Faults, fault{Harm: restoreDisk, Vault: export.Vault, Target: export.Device})
+			export.Doubted, export.Stderr = true, "this device was restored from an older copy"
+		}},
 		{"available", "a healthy device refuses", func(_ *story, c calls) { c["new"].Exit = 1 }},
 		{"available", "a panic", func(s *story, _ calls) { s.Logs["v/b"] = "goroutine 1 [running]" }},
 		{"available", "a daemon exits", func(s *story, _ calls) { s.Exits = []string{"v/b"} }},

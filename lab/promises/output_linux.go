@@ -12,7 +12,13 @@ import (
 func (c *call) digest() error {
 	reads := c.Op == opRead || c.Op == opCopy || c.Op == opExport || c.Args[0] == "get"
 	if c.Exit == exitNotCurrent && reads && (c.Want == nil || !slices.Contains(c.Want.Exits, c.Exit)) {
-		if c.Doubted, c.Exit = true, 0; strings.Contains(c.Stderr, "error: ") {
+		// Any other error is judged by its own code.
+		switch _, failure, failed := strings.Cut(c.Stderr, "error: "); {
+		case !failed:
+			c.Doubted, c.Exit = true, 0
+		case strings.Contains(failure, "not found, but "):
+			c.Doubted, c.Exit = true, exitNotFound
+		case strings.Contains(failure, "part of the attachment has not reached this device"): // A record can arrive before it.
 			c.Exit = exitNotFound
 		}
 	}

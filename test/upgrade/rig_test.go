@@ -237,13 +237,21 @@ func (d *device) outdated() (names []string) {
 	return names
 }
 
-// passwords returns the password of each record.
-func (d *device) passwords() map[string]string {
+// passwords returns the password of each record. The export may exit 7 only for the given doubts.
+func (d *device) passwords(doubts ...keystead.DoubtReason) map[string]string {
 	d.Helper()
 	var export struct{ Entries []keystead.Entry }
 	out, said, err := d.run("", "export", "--format", "json", "--yes")
 	if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || exit.ExitCode() != 7 || !strings.Contains(said, "may not be the whole vault")) {
 		d.Fatalf("%s (%s): export: %v\n%s", d.name, d.release, err, said)
+	}
+	if err != nil {
+		var status struct{ Doubts keystead.Doubts }
+		shown, _, _ := d.run("", "status", "--json") // An alarm changes its exit code.
+		d.ok(json.Unmarshal([]byte(shown), &status))
+		if len(status.Doubts) == 0 || slices.ContainsFunc(status.Doubts, func(got keystead.Doubt) bool { return !slices.Contains(doubts, got.Reason) }) {
+			d.Errorf("%s: the export is short, with the doubts %q", d.name, status.Doubts)
+		}
 	}
 	d.ok(json.Unmarshal([]byte(out), &export))
 	passwords := map[string]string{}

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"keystead.example/keystead"
 )
 
 func forEachRelease(t *testing.T, test func(t *testing.T, release string)) {
@@ -21,7 +23,11 @@ func forEachRelease(t *testing.T, test func(t *testing.T, release string)) {
 
 func (d *device) expect(passwords map[string]string, held ...string) {
 	d.Helper()
-	if got := d.passwords(); !maps.Equal(got, passwords) {
+	var doubts []keystead.DoubtReason
+	if len(held) > 0 {
+		doubts = append(doubts, keystead.DoubtHeld)
+	}
+	if got := d.passwords(doubts...); !maps.Equal(got, passwords) {
 		d.Errorf("%s shows\n%q, want\n%q", d.name, got, passwords)
 	}
 	if got := d.held(); !slices.Equal(got, held) {

@@ -140,8 +140,14 @@ const (
 	fill       = "for v in first second; do echo $v | keystead set bank; done; keystead attach bank card; echo x | keystead set junk; keystead rm junk; "
 	save       = "mkdir saved; cp -a b/vault b/state saved"
 	restore    = "rm -r b/vault b/state; cp -a saved/vault saved/state b; "
-	everything = "keystead export --format json || test $? = 7" // A move that was cut short casts doubt.
-	tempFiles  = "ls b/vault | grep -c '^move-' || true"
+	everything = "keystead export --format json"
+	// A move that was cut short may have told the old vault, which casts that one doubt.
+	orMoving = ` || { test $? = 7 && keystead status --json | grep -o '"reason": *"[^"]*"' | tr -d ' \n' | grep -qx '"reason":"moved"'; }`
+	// A follower that has not got the attachment yet still has it in its old store.
+	theCard = `keystead attachment get bank card >got 2>said && code=0 || code=$?; case $code in 0) cat got;;
+		7) if test -s got; then grep -q 'is held\|not yet received' said && cat got; else keystead --dir b/vault/moved-from attachment get bank card || test $? = 7; fi;;
+		*) cat said >&2; false;; esac`
+	tempFiles = "ls b/vault | grep -c '^move-' || true"
 )
 
 func (m *movers) opensWith(key string) bool {
@@ -161,13 +167,13 @@ func TestAMoveThatIsCutShortLosesNothing(t *testing.T) {
 			m.sh("b", restore)
 			var key string
 			key, done = trouble(m, n, "", "keystead", "paper-key", "replace", "--yes", "--no-sync")
-			outcome := "moved"
+			outcome, export := "moved", everything
 			if m.opensWith(oldKey) {
-				outcome = "stayed"
+				outcome, export = "stayed", everything+orMoving
 			} else if !m.opensWith(key) {
 				m.Fatalf("fault %d left a vault whose paper key was not shown", n)
 			}
-			if m.sh("b", everything) != want || m.sh("b", tempFiles) != "0\n" || done && outcome != "moved" {
+			if m.sh("b", export) != want || m.sh("b", tempFiles) != "0\n" || done && outcome != "moved" {
 				m.Fatalf("fault %d (%s) changed the records, or left files", n, outcome)
 			}
 			outcomes[outcome]++
@@ -200,11 +206,11 @@ func TestFollowingThatIsCutShortLosesNothing(t *testing.T) {
 			_, done = trouble(m, n, code, "keystead", "join", "--follow", "--name", "b")
 			stop()
 			if !m.opensWith(key) {
-				if outcomes["stayed"]++; done || m.sh("b", everything) != want {
+				if outcomes["stayed"]++; done || m.sh("b", everything+orMoving) != want {
 					m.Fatalf("fault %d changed the records", n)
 				}
 			} else if outcomes["moved"]++; !strings.Contains(m.sh("b", "keystead held --reveal"), "only-here") ||
-				m.sh("b", "keystead attachment get bank card || test $? = 7 || keystead --dir b/vault/moved-from attachment get bank card") != m.card {
+				m.sh("b", theCard) != m.card {
 				m.Fatalf("fault %d lost the value that only this folder had, or the attachment", n)
 			}
 			if m.sh("b", "keystead status >/dev/null; "+tempFiles) != "0\n" {

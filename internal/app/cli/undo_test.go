@@ -4,6 +4,8 @@ package cli_test
 
 import (
 	"bytes"
+	"errors"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -73,7 +75,11 @@ func TestUndoPaperSaysThatItTookBackWhatWasErasedTooEarly(t *testing.T) {
 	if said := h.run("undo", "--paper", "--yes"); !strings.Contains(said, "took back") {
 		t.Errorf("undo says:\n%s", said)
 	}
-	if got, err := h.try("get", "mine"); err == nil || !strings.Contains(got, "@purge is held") || !strings.Contains(got, "precious") || strings.Contains(got, "alarm") || strings.Contains(got, "paired again") {
+	got, err := h.try("get", "mine")
+	if failed, ok := errors.AsType[*exec.ExitError](err); !ok || failed.ExitCode() != 7 {
+		t.Errorf("get ends with %v", err)
+	}
+	if !strings.Contains(got, "@purge is held") || !strings.Contains(got, "precious") || strings.Contains(got, "alarm") || strings.Contains(got, "paired again") {
 		t.Errorf("get says:\n%s", got)
 	}
 }

@@ -313,7 +313,7 @@ func (s *story) acceptItsHeldEdit() {
 	s.reopenDesktop()
 	s.Show(s.laptopTab)
 	s.sees("Edits by phone")
-	s.laptop.gets(bank, "first")
+	s.laptop.getsBesideHeld(bank, "first")
 	s.holds(`!/\blate\b/.test(document.body.innerText)`)
 	s.clickIn(".held .side:last-child button", "Show")
 	s.holds(`/\blate\b/.test(document.body.innerText)`)

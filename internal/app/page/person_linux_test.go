@@ -2,6 +2,7 @@ package page_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -76,7 +77,7 @@ func (m machine) try(input string, args ...string) (string, error) {
 	cmd.Stdin, cmd.Stderr = strings.NewReader(input), &stderr
 	out, err := cmd.Output()
 	if err != nil {
-		return string(out), fmt.Errorf("%v: %w: %s", cmd.Args, err, &stderr)
+		return "", fmt.Errorf("%v: %w: %s", cmd.Args, err, &stderr)
 	}
 	return string(out), nil
 }
@@ -103,6 +104,15 @@ func (m machine) gets(path, want string) {
 		}
 		return nil
 	})
+}
+
+// getsBesideHeld requires a password, and the doubt that a held one casts on it.
+func (m machine) getsBesideHeld(path, want string) {
+	m.Helper()
+	got, err := m.command("get", path).Output()
+	if failed, ok := errors.AsType[*exec.ExitError](err); string(got) != want || !ok || failed.ExitCode() != 7 || !strings.Contains(string(failed.Stderr), "is held") {
+		m.Fatalf("%s has the password %q, want %q and exit 7 (%v)", path, got, want, err)
+	}
 }
 
 // sync leaves it to the caller to look for its effect, since an alarm or a removal makes it fail.
