@@ -249,5 +249,11 @@ func pairedSince(before, now []Device) []Device {
 // unless keepOld, which is for a clone whose original is still in use. Otherwise call PlanRenewal
 // first: any edit of the old identity's that is not stored here will be held.
 func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
-	return v.driver.Renew(name, passphrase, keepOld)
+	return v.driver.Renew(name, passphrase, keepOld, false)
+}
+
+// RenewAnyway is a Renew that removes the old identity, even on a restored device that no other has refilled.
+// It ends DoubtRestored. Tell the owner first that what the old identity signed since the copy will be held.
+func (v *Vault) RenewAnyway(name string, passphrase []byte) error {
+	return v.driver.Renew(name, passphrase, false, true)
 }

@@ -78,7 +78,7 @@ type Doubts []Doubt
 // About returns the doubts of ScopeValue that bear on any of some fields, or with no fields, on any at all.
 func (all Doubts) About(fields ...string) Doubts {
 	bears := func(held string) bool {
-		return held == FieldState || held == FieldPurge || slices.ContainsFunc(fields, func(f string) bool { return names.Same(f, held) })
+		return held == FieldState || held == FieldPurge || held == FieldPath || slices.ContainsFunc(fields, func(f string) bool { return names.Same(f, held) })
 	}
 	return slices.DeleteFunc(slices.Clone(all), func(d Doubt) bool {
 		return d.Scope != ScopeValue || len(fields) > 0 && len(d.Fields) > 0 && !slices.ContainsFunc(d.Fields, bears)

@@ -116,6 +116,9 @@ type Recovery struct {
 	SyncFor time.Duration
 	// Synced, if set, is told what that round has brought, before CheckRoll. It must not use the vault.
 	Synced func(RecoverySync)
+	// CheckRestored, if set, is asked before CheckRoll whether a restored folder that no other device has refilled may keep the others
+	// all the same, as with RenewAnyway. Unset, such a recovery is refused. It must not use the vault.
+	CheckRestored func() error
 	// TrustClock does nothing.
 	//
 	// Deprecated: a recovery reads no clock.
@@ -139,11 +142,18 @@ func (r Recovery) by(paper, d *crypt.Device, wrapped crypt.Wrapped) func(*core.C
 			return err
 		}
 		plan, err := c.Replica.Removals.PlanRecovery(d.Identity.Name, keepOthers, keep...)
+		anyway := r.CheckRestored != nil && keepOthers && c.Replica.IsRestored()
+		if err == nil && anyway {
+			err = r.CheckRestored()
+		}
 		if err == nil && check != nil {
 			err, check = check(describeRoll(c, d.Identity, plan)), nil
 		}
 		if err != nil {
 			return err
+		}
+		if anyway {
+			c.Replica.TakeAsCaughtUp()
 		}
 		return c.Replica.Recover(paper, d, wrapped, keepOthers, keep...)
 	}
@@ -266,7 +276,8 @@ type BackupContents struct {
 	// Vault is as in Status.
 	Vault   string `json:"vault"`
 	Records int    `json:"records"`
-	// Warnings say what the device that wrote it lacked. They hold no secret.
+	// Warnings say what the device that wrote it lacked. They hold no secret. The backup is short only if Origin has Doubts:
+	// an attachment that was given up is still named here.
 	Warnings []string `json:"warnings"`
 }
 

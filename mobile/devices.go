@@ -96,3 +96,9 @@ func (v *Vault) ApproveDevice(nameOrID string) error { return coded(v.vault.Appr
 func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
 	return coded(v.vault.Renew(name, passphrase, keepOld))
 }
+
+// RenewAnyway is a Renew that removes the old identity, even on a restored device that no other has refilled.
+// Tell the owner first that what the old identity signed since the copy will be held.
+func (v *Vault) RenewAnyway(name string, passphrase []byte) error {
+	return coded(v.vault.RenewAnyway(name, passphrase))
+}

@@ -248,3 +248,42 @@ func TestARecoveredDeviceDoesNotForgetThatItIsBehind(t *testing.T) {
 	w.ok(d.RemoveDevice("laptop"))
 	w.wantDoubts("alone, it", w.status(d).Doubts)
 }
+
+func TestBundlesEndTheDoubtOfRot(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	a, d := w.twoWithABank()
+	value := fmt.Sprintf("%x", noise(4000))
+	w.set(a, "bank", value)
+	w.set(a, "scrap", "x")
+	w.converge(a, d)
+	w.purgeAndErase([]*device{d, a}, "scrap")
+	a.Disconnect()
+	w.ok(d.Close())
+	w.rot(d, func(chunk []byte) bool { return len(chunk) > len(value) }, false)
+	w.openLocked(d)
+	w.is(d.Verify(), keystead.ErrDamaged)
+	w.wantDoubts("the device", w.status(d).Doubts, keystead.DoubtRotted)
+	w.ok(a.ReadBundle(bytes.NewReader(w.bundleFrom(d))))
+	w.ok(d.ReadBundle(bytes.NewReader(w.bundleFrom(a))))
+	w.ok(d.Unlock(passphrase))
+	w.wantDoubts("the mended device", w.status(d).Doubts)
+	w.expect(d, "bank", value)
+}
+
+func TestABundleEndsTheDoubtOfAJoinThatWasCutShort(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.withAttachment(1000), w.blank()
+	w.pair(laptop, phone, "phone")
+	w.ok(phone.Close())
+	w.ok(laptop.RemoveDevice("phone"))
+	w.cutShort(laptop, phone, "again")
+	w.openLocked(phone)
+	w.ok(phone.Unlock(passphrase))
+	if doubts := w.status(phone).Doubts; len(doubts) == 0 || doubts[0].Reason != keystead.DoubtJoining {
+		t.Fatalf("its doubts are %v", doubts)
+	}
+	w.ok(phone.ReadBundle(bytes.NewReader(w.bundleFrom(laptop))))
+	w.wantDoubts("the phone", w.status(phone).Doubts)
+}

@@ -154,7 +154,7 @@ func (a *app) syncForRenewal(f roundFlags, yes bool) error {
 		return err
 	}
 	// The vault would refuse, whatever the answer.
-	if !yes && status.Restored && slices.ContainsFunc(status.Devices, func(d keystead.Device) bool { return !d.Self && d.State == keystead.Paired }) {
+	if !yes && !f.skip && status.Restored && slices.ContainsFunc(status.Devices, func(d keystead.Device) bool { return !d.Self && d.State == keystead.Paired }) {
 		return errors.New("renew: this device has not been refilled since it was restored: sync with another device first")
 	}
 	a.warnOfOwnPast(shortfall)

@@ -239,7 +239,7 @@ func (a *app) verifyBackupCmd() *cobra.Command {
 		} else {
 			a.line("that paper key recovers %s from this backup", prose.Count(found.Records, "record"))
 		}
-		if err == nil && len(found.Warnings) > 0 {
+		if err == nil && len(found.Origin.Doubts) > 0 {
 			err = exit.Status(exit.NotCurrent)
 		}
 		return err

@@ -96,6 +96,8 @@ func (a *app) recoverCmd() *cobra.Command {
 		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers, Keep: keep, Signer: signer}
 		if !round.skip {
 			r.SyncFor, r.Synced = round.timeout, a.sayRecoveryBrought
+		} else {
+			r.CheckRestored = func() error { a.warnOfOwnPast("it was restored, and has not synced"); return nil }
 		}
 		r.CheckRoll = func(roll keystead.Roll) error {
 			a.sayRoll(roll)
@@ -246,7 +248,7 @@ func (a *app) renewCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if _, err := call(a, ops.Renew, ops.Renewing{Name: name, Passphrase: passphrase, KeepOld: keepOld}); err != nil {
+		if _, err := call(a, ops.Renew, ops.Renewing{Name: name, Passphrase: passphrase, KeepOld: keepOld, Anyway: round.skip}); err != nil {
 			return fmt.Errorf("renew: %w", err)
 		}
 		a.saved("this device is now %q, with new keys", name)

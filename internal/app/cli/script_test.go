@@ -4,6 +4,7 @@ package cli_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -52,6 +53,8 @@ func TestMain(m *testing.M) {
 //	cluster                              start real relays and mailboxes, as "cluster"
 //	daemon DEVICE ARG...                 start its daemon, as DEVICE
 //	pair SPONSOR DEVICE...               invite and join
+//	carry FROM DEVICE...                 write a bundle, and have the others read it
+//	doubts DEVICE REASON...              require exactly these doubts
 //	capture VAR REGEXP                   keep the first group from the last stdout
 //	address VAR                          pick a free UDP address on loopback
 //	tmpfs DIR SIZE                       mount a small disk, where the condition [mount] holds
@@ -78,6 +81,7 @@ func TestScripts(t *testing.T) {
 			"on": (*lab).on, "eventually": (*lab).eventually, "start": (*lab).start, "signal": (*lab).signal,
 			"await": (*lab).await, "until": (*lab).until, "cluster": (*lab).cluster, "daemon": (*lab).daemon,
 			"pair": (*lab).pair, "capture": (*lab).capture, "address": (*lab).address, "tmpfs": (*lab).tmpfs,
+			"carry": (*lab).carry, "doubts": (*lab).doubts,
 		}),
 	})
 }
@@ -294,6 +298,22 @@ func (l *lab) pair(args []string) {
 		l.until([]string{`\n`, "invite.out"})
 		l.on([]string{name, "join", "--name", name, "--servers", l.Getenv("SERVERS"), "<<invite.out"})
 		l.await([]string{"invite"})
+	}
+}
+
+func (l *lab) carry(args []string) {
+	l.on([]string{args[0], "bundle", "write", "carried.bundle", "--force"})
+	for _, name := range args[1:] {
+		l.on([]string{name, "bundle", "read", "carried.bundle"})
+	}
+}
+
+func (l *lab) doubts(args []string) {
+	stdout, _, _ := l.run([]string{args[0], "status", "--json"}) // An alarm changes its exit code.
+	var status struct{ Doubts []struct{ Reason string } }
+	l.Check(json.Unmarshal([]byte(stdout), &status))
+	if !slices.EqualFunc(status.Doubts, args[1:], func(d struct{ Reason string }, want string) bool { return d.Reason == want }) {
+		l.Fatalf("the doubts are %v", status.Doubts)
 	}
 }
 

@@ -27,6 +27,7 @@ type (
 		Name       string
 		Passphrase []byte
 		KeepOld    bool
+		Anyway     bool
 	}
 )
 
@@ -51,6 +52,9 @@ var (
 	})
 	Renew = action("renew", NeedsKeys|Hashes, func(v *vault, in Renewing) error {
 		defer clear(in.Passphrase)
+		if in.Anyway && !in.KeepOld {
+			return v.RenewAnyway(in.Name, in.Passphrase)
+		}
 		return v.Renew(in.Name, in.Passphrase, in.KeepOld)
 	})
 	PlanRenewal = round("plan-renewal", NeedsKeys, (*vault).PlanRenewal)

@@ -178,8 +178,8 @@ func (d *Driver) unlockAs(author *crypt.Author) {
 	}
 }
 
-// Renew gives the device new keys under the same passphrase.
-func (d *Driver) Renew(name string, passphrase []byte, keepOld bool) error {
+// Renew gives the device new keys under the same passphrase. With anyway, a restored device need not have caught up.
+func (d *Driver) Renew(name string, passphrase []byte, keepOld, anyway bool) error {
 	author, still, err := d.unwrap(passphrase)
 	if err != nil {
 		return err
@@ -200,7 +200,11 @@ func (d *Driver) Renew(name string, passphrase []byte, keepOld bool) error {
 		}
 		old := c.Replica.ID()
 		c.Replica.Current.WatchRecords()
-		err := c.Replica.Renew(fresh, wrapped, keepOld)
+		renew := c.Replica.Renew
+		if anyway {
+			renew = c.Replica.RenewAnyway
+		}
+		err := renew(fresh, wrapped, keepOld)
 		flushErr := d.Flush()
 		if flushErr != nil && !d.closed && d.core.Replica.ID() == old { // The old keys went with the core that was dropped.
 			d.unlockAs(author)

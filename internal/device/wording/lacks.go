@@ -31,6 +31,8 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 	}
 	name, id := strconv.Quote(w.Device), l.Device.String()[:naming.ShortID]
 	const sync = "run `keystead sync` here and on another device, or `keystead bundle read` a bundle from it"
+	// These end only with a peer's answer to this device.
+	const exchange = "run `keystead sync` here and on another device, or carry a `keystead bundle` there and one back"
 	orRemove := "; if that device is gone for good, `keystead devices remove " + id + "`"
 	const orRemoveAny = "; if the device that has it is gone for good, `keystead devices remove` that one"
 	edits := Counted(l.Count, "edit")
@@ -50,9 +52,9 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 		w.Next = sync
 	case status.Restored:
 		w.Missing, w.What = "what it held before it was restored", "this device was restored from an older copy, and no other has refilled it yet"
-		w.Next = sync + "; if the others are gone for good, `keystead devices remove` them"
+		w.Next = exchange + "; to go on without them, `keystead renew --no-sync`; if they are gone for good, `keystead devices remove` them"
 	case status.RestoredSponsor:
-		w.Missing, w.Next = "what the device that paired it held before that was restored", sync+orRemoveAny
+		w.Missing, w.Next = "what the device that paired it held before that was restored", exchange+orRemoveAny
 	case status.Held:
 		w.Missing, w.What = "what is held", "this device has "+Counted(l.Count, "held value")+", which may be newer than what it shows"
 		w.Next = NextIfHeld
@@ -75,7 +77,7 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 		w.Missing, w.What = "any edits that were lost when its store was damaged or put back", "this device may have lost edits when its store was damaged or put back"
 		w.Next = "see `keystead forks`, and `keystead forks ack` that alarm once you have checked"
 	case status.Rotted:
-		w.Missing, w.Next = "a sound copy of data that has rotted on its disk", sync+"; if none is left, `keystead recover --backup FILE --dir NEW`"
+		w.Missing, w.Next = "a sound copy of data that has rotted on its disk", exchange+"; if none is left, `keystead recover --backup FILE --dir NEW`"
 	case status.NoHistory:
 		w.Missing, w.What = "part of the vault's history", "this device cannot read "+edits+" until it has synced with one that holds the history it lacks"
 		w.Next = sync + orRemoveAny
@@ -100,7 +102,8 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 const NextIfHeld = "see `keystead held`, then `keystead held accept` or `keystead held discard`"
 
 // NextIfAttachments ends the wait for their parts.
-const NextIfAttachments = "sync while a device that has them is online; if none is left, `keystead export` names the file, and `keystead attachment rm` gives it up"
+const NextIfAttachments = "sync while a device that has them is online; if none is left, `keystead export` names the file, and `keystead attachment rm` gives it up; " +
+	"for an earlier version, `keystead devices remove` the device that is gone"
 
 // NextIfMoved ends that of a move.
 const NextIfMoved = "to follow, run `keystead invite` on a device that has moved and `keystead join` here; " +

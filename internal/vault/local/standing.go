@@ -23,6 +23,8 @@ type Standing struct {
 	Purge uint64 `cbor:"11,keyasint,omitempty"`
 	// Looked is when the device last read its mailboxes.
 	Looked int64 `cbor:"33,keyasint,omitempty"`
+	// GivenUp has the chunks that were missing when the owner removed their attachment here. Package stock keeps it.
+	GivenUp []format.Hash `cbor:"613,keyasint,omitempty"`
 }
 
 // IsRestored reports whether the device was rolled back, and no peer has refilled it yet.

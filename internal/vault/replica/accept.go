@@ -110,6 +110,7 @@ func (r *Replica) attach(rev *format.Revision, own bool) error {
 	case rev.Kind == format.Edit:
 		r.alarms.NoteBody(n)
 		r.current.HearOfMove(rev)
+		r.stock.WantAgain(n.Chunks)
 		r.merge(n, rev.Raw.Body)
 	}
 	r.unfinished.NoteSequel(n, rev)

@@ -72,11 +72,16 @@ func (r *Replica) lacksOwnPast() bool { return r.state.Restored != 0 && len(r.pe
 // Renew replaces this device's keys, after a restore or a clone. Unless keepOld, the
 // old identity is removed.
 func (r *Replica) Renew(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) error {
+	if r.writable() == nil && !keepOld && r.lacksOwnPast() {
+		return errNotRefilledYet
+	}
+	return r.RenewAnyway(d, wrapped, keepOld)
+}
+
+// RenewAnyway is Renew, also on a restored device that has not caught up.
+func (r *Replica) RenewAnyway(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) error {
 	if err := r.writable(); err != nil {
 		return err
-	}
-	if !keepOld && r.lacksOwnPast() {
-		return errNotRefilledYet
 	}
 	if name := d.Identity.Name; keepOld {
 		if err := r.CanAdmit(name); err != nil {
@@ -86,6 +91,9 @@ func (r *Replica) Renew(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) er
 		if err := checkNameIsFree(r.trust.Roster().Members, name); err != nil {
 			return err
 		}
+	}
+	if !keepOld {
+		r.TakeAsCaughtUp()
 	}
 	// What waits to be handed over is sealed to the keys that are about to go.
 	if r.rejoiner.HandOver(r.secrets()); r.carried.HandingOver() {
@@ -134,11 +142,22 @@ func (r *Replica) CatchUp() {
 	sources := r.rollback.WithoutLatePaired(r.peers.That(r.rollback.MayHoldPast))
 	refilled := func(p *peers.Peer) bool { return r.rollback.Refills(p) && !r.contact.MustFetchFrom(p) }
 	if len(sources) == 0 || slices.ContainsFunc(sources, refilled) {
-		r.state.Restored = 0
-		r.tx.Mark(txn.Upkeep | txn.State)
-		r.current.RestoredChanged()
-		r.advanced()
-		r.rejoiner.HandOver(r.secrets())
+		r.caughtUp()
+	}
+}
+
+func (r *Replica) caughtUp() {
+	r.state.Restored = 0
+	r.tx.Mark(txn.Upkeep | txn.State)
+	r.current.RestoredChanged()
+	r.advanced()
+	r.rejoiner.HandOver(r.secrets())
+}
+
+// TakeAsCaughtUp is the owner's word that a restored device is to wait no longer. New keys must follow at once.
+func (r *Replica) TakeAsCaughtUp() {
+	if r.lacksOwnPast() && r.trust.Self().Paired() {
+		r.caughtUp()
 	}
 }
 

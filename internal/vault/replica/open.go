@@ -60,7 +60,7 @@ func (r *Replica) loadTables(foreign bool) error {
 	}
 	if r.local.Backup = foreign; foreign {
 		was := r.state
-		r.state = state{Layout: was.Layout, StoredJudgement: was.StoredJudgement, Standing: local.Standing{Head: was.Head, Pos: was.Pos, Joining: was.Joining}}
+		r.state = state{Layout: was.Layout, StoredJudgement: was.StoredJudgement, Standing: local.Standing{Head: was.Head, Pos: was.Pos, Joining: was.Joining, GivenUp: was.GivenUp}}
 		r.state.makeMaps()
 		r.link = crypt.NewLink(r.self.Link)
 		if err := r.auditor.AuditDisk(); err != nil {

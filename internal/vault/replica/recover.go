@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/members/removal"
 	"keystead.example/keystead/internal/vault/members/trust"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 // Recover has the paper key admit d, which this core becomes, remove the device that it was, if it was one, and list
@@ -31,14 +32,25 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 	if r.state.Joining != nil && !r.giveUpJoining() {
 		return local.ErrJoining
 	}
+	var lacked []status.Lack
+	if r.local.Backup {
+		if lacked, err = r.auditor.WriterLacked(); err != nil {
+			return err
+		}
+		lacksPast = keepOthers && !r.takeOverLacks(lacked)
+	}
 	opening := r.openingKeys()
 	err = r.takeOver(w, d, wrapped, plan, keepOthers)
 	r.envelopes.KeepEarlierKeys(opening)
-	if lacksPast { // as after a renewal
+	if lacksPast && len(r.peers.All()) > 0 { // as after a renewal
 		r.state.Restored = 1
 	}
 	if err == nil && r.local.Backup {
 		r.eraser.RedrawLine()
+	}
+	if err == nil && slices.ContainsFunc(lacked, func(l status.Lack) bool { return l.Reason == status.Moved }) {
+		_, err = r.Records() // It may never be unlocked again.
+		r.current.Mover()
 	}
 	r.tx.Fail(err) // Half a recovery must not be written.
 	return err

@@ -115,6 +115,7 @@ func (r *Replica) saveAs(draft records.Draft, op *format.Op) (last format.Hash, 
 		}
 		last = rev.Hash
 	}
+	r.stock.GiveUp(draft.GivesUp)
 	if draft.Purges {
 		r.state.Purge = r.state.Pos
 	}

@@ -54,8 +54,8 @@ type StoredCounts struct {
 	Held      int  `cbor:"15,keyasint,omitempty"`
 	Uncounted bool `cbor:"17,keyasint,omitempty"` // they may have changed since
 	Newer     int  `cbor:"30,keyasint,omitempty"` // edits in a later format
-	// Mover is the device that has said that the owner has moved to a new vault.
-	Mover *format.DeviceID `cbor:"611,keyasint,omitempty"`
+	// Moves are the edits that tell of a move to a new vault, or take that back, in the order in which they came.
+	Moves []wordOfMove `cbor:"612,keyasint,omitempty"`
 }
 
 // New returns a replica's Records.

@@ -113,7 +113,9 @@ func (st *Stock) Gap(author format.DeviceID) uint64 {
 
 // ChunksToCome counts the missing chunks, but for snapshots of history that this device holds anyway,
 // attachments that it no longer needs, and holes for which it needs only a snapshot's key.
-func (st *Stock) ChunksToCome() int {
+func (st *Stock) ChunksToCome() int { return st.toComeWithout(nil) }
+
+func (st *Stock) toComeWithout(givenUp []format.Hash) int {
 	spare := st.checkpoints.ForgottenChunks()
 	for _, k := range st.checkpoints.All() {
 		for _, h := range k.SnapshotChunks() {
@@ -125,6 +127,11 @@ func (st *Stock) ChunksToCome() int {
 	}
 	for _, h := range st.RottedInAttic() {
 		spare[h] = true
+	}
+	for _, h := range givenUp {
+		if st.chunks.Misses(h) {
+			spare[h] = true
+		}
 	}
 	if st.access.AwaitsKeyOfBase() {
 		for _, h := range st.checkpoints.Holes().Wanted {

@@ -167,4 +167,6 @@ type Draft struct {
 	Purges bool
 	// Leaves says that it tells of a move to a new vault, and Stays that it takes that back.
 	Leaves, Stays bool
+	// GivesUp has the chunks of an attachment that it removes.
+	GivesUp []format.Hash
 }

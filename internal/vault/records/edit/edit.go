@@ -252,8 +252,11 @@ func Attach(s *records.State, now int64, random io.Reader, path, name string, f 
 
 // Detach drafts removing an attachment.
 func Detach(s *records.State, now int64, random io.Reader, path, name string) (records.Draft, error) {
-	return Record(s, now, random, path, func(_ *Editor, _ *records.Merged, h records.Heads) ([]codec.Cell, error) {
-		_, err := s.File(path, name)
+	var file records.File
+	draft, err := Record(s, now, random, path, func(_ *Editor, _ *records.Merged, h records.Heads) (_ []codec.Cell, err error) {
+		file, err = s.File(path, name)
 		return []codec.Cell{codec.UnsetCell(h.KeyFor(codec.TagFile, name))}, err
 	})
+	draft.GivesUp = file.Chunks
+	return draft, err
 }

@@ -108,14 +108,18 @@ func (rp *Reporter) Lacks() (all []Lack) {
 
 	unread, rotted := rp.Unread(), rp.basis.RestsOnRot()
 	add(rotted, Lack{Reason: Rotted})
-	count(NoHistory, unread.Absent)
-	count(NoKey, unread.Unreadable-unread.Absent)
-	count(NewerFormat, unread.Newer)
+	all = append(all, unread.Lacks()...)
 	if !rotted {
-		count(Attachments, rp.stock.ChunksToCome())
+		count(Attachments, rp.stock.ChunksLacked())
 	}
 	add(rp.unread.HasUnmet(), Lack{Reason: Unmet})
 	return all
+}
+
+// Lacks sorts the edits that cannot be read by what they wait for.
+func (u Unread) Lacks() []Lack {
+	all := []Lack{{Reason: NoHistory, Count: u.Absent}, {Reason: NoKey, Count: u.Unreadable - u.Absent}, {Reason: NewerFormat, Count: u.Newer}}
+	return slices.DeleteFunc(all, func(l Lack) bool { return l.Count <= 0 })
 }
 
 func (rp *Reporter) heldNow() int {

@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/reports/status"
+)
+
+// takeOverLacks makes a loaded backup know what its writer lacked. It reports false if the store cannot show
+// all of that. The recovered device then counts as restored.
+func (r *Replica) takeOverLacks(lacks []status.Lack) (shown bool) {
+	shown = true
+	for _, l := range lacks {
+		switch l.Reason {
+		case status.Behind:
+			shown = r.recallStatement(l.Device) && shown
+		case status.Moved, status.Unapproved, status.NoHistory, status.NoKey, status.NewerFormat, status.Attachments: // The history shows these.
+		default:
+			shown = false
+		}
+	}
+	return shown
+}
+
+// recallStatement takes a peer's last statement from the backup, if the peer did sign it.
+func (r *Replica) recallStatement(id format.DeviceID) bool {
+	var writer peers.StoredPeers
+	data, err := r.tx.Stored().Get(kv.Meta, local.StateKey)
+	p := r.peers.Get(id)
+	if err != nil || p == nil || format.DecodeStored(data, &writer) != nil || writer.Peers[id] == nil {
+		return false
+	}
+	kept := writer.Peers[id]
+	r.peers.ExpandStored(kept)
+	s, err := format.ParseStatement(r.self.Vault, kept.Statement)
+	if err != nil || s.Device != id || !s.SignedBy(p.Identity) {
+		return false
+	}
+	p.Statement, p.Stated, p.Incomplete = kept.Statement, s, !r.trust.Complete(s)
+	p.Frontier, p.Compared = r.checkpoints.LegibleTips(s), peers.Compared{}
+	return true
+}
