@@ -17,13 +17,14 @@ const (
 	editShare = 16384
 	// lastEdits is the bytes of small parts that a box may come to hold on a disk that takes no bulk data.
 	lastEdits = 128 << 10
+	// lastEditSize admits a login there, but no long note or import. All vaults share that room, and their heads need it too.
+	lastEditSize = 4 << 10
 )
 
 // roomFor returns what a request from source may add to a box, whose lock the caller holds.
 func (s *Service) roomFor(d *draft, box wire.Name, source server.Source, request wire.Message) Room {
 	disk, now := s.room(), time.Since(s.started)
-	onlyEdits := bringsOnlyEdits(request)
-	if onlyEdits && disk.Parts < lastEdits {
+	if bringsOnly(request, lastEditSize) && disk.Parts < lastEdits {
 		_, edits := d.partsIn(box)
 		disk.Parts = max(disk.Parts, min(disk.Head, lastEdits-edits))
 	}
@@ -33,7 +34,7 @@ func (s *Service) roomFor(d *draft, box wire.Name, source server.Source, request
 	room := s.sources.limit(now, source, disk)
 	if room.AddressBytes && room.Parts < wire.MaxData {
 		all, edits := d.partsIn(box)
-		room.Parts = max(room.Parts, min(disk.Parts, s.sources.reserve(now, source, float64(all), float64(edits), onlyEdits)))
+		room.Parts = max(room.Parts, min(disk.Parts, s.sources.reserve(now, source, float64(all), float64(edits), bringsOnly(request, wire.MaxBacklogPart))))
 	}
 	return room
 }
@@ -55,9 +56,10 @@ func (d *draft) partsIn(box wire.Name) (all, edits int) {
 	return all, edits
 }
 
-func bringsOnlyEdits(request wire.Message) bool {
+// bringsOnly reports whether a request is a check-in with no part above a size.
+func bringsOnly(request wire.Message, size int) bool {
 	c, ok := request.(*wire.CheckIn)
-	return ok && !slices.ContainsFunc(c.Upload, func(p wire.Part) bool { return len(p.Data) > wire.MaxBacklogPart })
+	return ok && !slices.ContainsFunc(c.Upload, func(p wire.Part) bool { return len(p.Data) > size })
 }
 
 // reserve returns the bytes of parts that addr may add to a box although its allowance for parts is used up.

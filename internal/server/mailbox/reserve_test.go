@@ -61,12 +61,12 @@ func TestANearlyFullMailboxStillTakesEdits(t *testing.T) {
 		takes := func(device, size int) bool {
 			return len(accepted(t, s.Serve(c, deposit(testBox, device, 2, 800, newPart(1, size)))).Missing) == 0
 		}
-		if takes(1, wire.MaxBacklogPart+1) || !takes(2, 700) {
+		if takes(1, lastEditSize+1) || !takes(2, 700) {
 			t.Error("it took bulk data, or refused a password")
 		}
 		var many []wire.Part
-		for i := range lastEdits/wire.MaxBacklogPart + 1 {
-			many = append(many, newPart(i, wire.MaxBacklogPart))
+		for i := range lastEdits/lastEditSize + 1 {
+			many = append(many, newPart(i, lastEditSize))
 		}
 		if reply := accepted(t, s.Serve(c, deposit(testBox, 3, 1, 800, many...))); reply.Limit != wire.LimitDisk {
 			t.Errorf("edits past a box's share met %q", reply.Limit)
