@@ -18,6 +18,8 @@ type device struct {
 	name   string
 	flags  []string // given to init or join, which save them
 	daemon *rig.Process
+	// deceived says that its mailbox lies, so that the conviction may come at any moment.
+	deceived bool
 }
 
 func newDevice(t *testing.T, name string) *device { return newHost(t).install(name) }
@@ -66,7 +68,13 @@ func (d *device) startDaemon() {
 
 func (d *device) status() (s keystead.Status) {
 	d.t.Helper()
-	d.check(json.Unmarshal([]byte(d.run("", "keystead", "status", "--json")), &s))
+	out, err := d.try("", "keystead", "status", "--json")
+	parsed := json.Unmarshal([]byte(out), &s)
+	other := func(f keystead.Finding) bool { return f.Kind != keystead.FindingServerFault }
+	if convicted := len(s.Alarms) > 0 && !slices.ContainsFunc(s.Alarms, other); !convicted || !d.deceived {
+		d.check(err)
+	}
+	d.check(parsed)
 	return s
 }
 

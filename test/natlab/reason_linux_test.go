@@ -65,6 +65,7 @@ func deceived(t *testing.T) (a, b *device) {
 	a.flags, b.flags = []string{"--no-punching"}, []string{"--no-punching"} // so that only discovery can help
 	pair(world.list, a, b)
 	apart(a, b)
+	a.deceived, b.deceived = true, true
 	world.split(lan, a, b)
 	return a, b
 }
