@@ -42,6 +42,8 @@ type Status struct {
 	Fault string `json:"fault"`
 	// LocalOnly counts the edits here, whoever wrote them, that no paired peer is known to hold.
 	LocalOnly int `json:"local_only"`
+	// Unchecked is how many of those are by peers whose word cannot be checked until more of their edits have come.
+	Unchecked int `json:"unchecked,omitempty"`
 	// AwaitsUnlock says that some of those can be passed on only while the device is unlocked.
 	AwaitsUnlock bool `json:"awaits_unlock,omitempty"`
 	// Conflicts and Held count records and edited fields that await the owner. A locked
@@ -203,7 +205,8 @@ func (v *Vault) Status() (s Status, err error) {
 			Vault: c.Replica.Vault().String(), Device: self.Name, Standing: v.deviceState(self),
 			Head: state.Head.String(), Fingerprint: words.Show(state.Head[:], fingerprintWords),
 			Locked: state.Locked, Restored: state.Restored, Joining: state.Joining, NeedsRoll: c.Replica.Strangers.NeedsRoll(),
-			LocalOnly: state.LocalOnly, Conflicts: state.Conflicts, Held: state.Held, Uncounted: state.Uncounted, MissingChunks: state.MissingChunks,
+			LocalOnly: state.LocalOnly, Unchecked: c.Replica.Acks.Unchecked(),
+			Conflicts: state.Conflicts, Held: state.Held, Uncounted: state.Uncounted, MissingChunks: state.MissingChunks,
 			Unreadable: state.Unreadable, AwaitHistory: state.Absent, NewerFormat: state.Newer,
 			Alarms: []Finding{}, Warnings: []Finding{}, Devices: lists.Map(state.Devices, v.device), Paths: v.pathInfo(),
 		}

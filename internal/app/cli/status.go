@@ -41,7 +41,7 @@ func (a *app) statusCmd() *cobra.Command {
 		case check:
 			_, err := ask(a, ops.Verify)
 			// While edits are missing, a peer's word cannot be checked, so that even its own edits count as local-only.
-			if slices.ContainsFunc(status.Doubts, func(d keystead.Doubt) bool { return d.Scope == keystead.ScopeVault }) {
+			if len(status.Doubts) > 0 && status.LocalOnly == status.Unchecked {
 				return cmp.Or(err, describe.Unshown(status))
 			}
 			return cmp.Or(err, localOnly(status), describe.Unshown(status), describe.UnsentRemovals(status))
