@@ -18,7 +18,7 @@ Times are from a busy machine, for one core.
 | Way | Result |
 |---|---|
 | Every seed on whole replicas | 0.7 s a seed, mostly letters and admissions. 100,000 would take 19 hours |
-| **Most on the merge and its snapshots alone**, every 40th on replicas | About 0.02 s for a bare seed. The default 300, with the fixed scripts, take 10 to 13 s |
+| **Most on the merge and its snapshots alone**, every 40th on replicas | About 0.02 s for a bare seed. The default 300, with the fixed scripts, take 10 to 13 s, and once 21 s under heavy load |
 | Excuse open bugs in the model | Not built: an excuse outlives its bug |
 | **Leave out the steps that lead into one** | `open_test.go` has each rule beside its bug's name, and `-open` turns them off |
 
@@ -34,10 +34,10 @@ Times are from a busy machine, for one core.
 
 ## On the fixed merge
 
-It found three faults that are now fixed: [two in the export](bugs/export-omits-old-values-that-history-lists.md), and [a lost password](bugs/accepting-a-purge-of-the-history-erases-a-present-value.md) that the same script does not lose on 0.6.0.
+It found four faults that are now fixed: [two in the export](bugs/export-omits-old-values-that-history-lists.md), [a purge after a move](bugs/a-purge-accepted-after-a-move-erases-an-unseen-old-value.md), and [a lost password](bugs/accepting-a-purge-of-the-history-erases-a-present-value.md) that the same script does not lose on 0.6.0.
 The others are open, each with its script in `TestKnownBugs`.
 
-**A long run does not pass yet.** Of about 44,700 seeds, one in 200 on replicas, [nine failed](bugs/rare-scripts-that-the-model-rejects.md). Nobody has run 100,000.
+**A long run does not pass yet.** Of about 44,700 seeds, one in 200 on replicas, [nine failed](bugs/rare-scripts-that-the-model-rejects.md), of which one is fixed. Nobody has run 100,000.
 
 **The default run passes only because it leaves out:**
 

@@ -20,6 +20,10 @@ func TestAcceptingAPurgeOfTheHistoryErasesNoPresentValue(t *testing.T) {
 	requirePasses(t, held+"accept 0")
 }
 
+func TestAPurgeAcceptedAfterAMoveSparesAnUnseenOldValue(t *testing.T) {
+	requirePasses(t, "create 0; create-twice 2; purge-now 0; purge 2; resolve-twice 0; set 2; purge 0; set 2; remove 1 1; move-early 0; accept 0")
+}
+
 // Each of these fails on release 0.6.0.
 func TestWhatAnEditHasSeen(t *testing.T) {
 	for name, text := range map[string]string{
@@ -55,7 +59,6 @@ func TestKnownBugs(t *testing.T) {
 		{"a-move-forgets-what-a-held-delete-had-seen", "trash", "import-twice 0; rm 0; restore 2; sync 0 1; resolve 2; rm 1; resolve 0 1; move-early 2; accept 0"},
 		{"undo-revives-a-copy-whose-original-was-replaced", "revived", "create 0; meet 0; set 1; remove 0; discard 0; meet 1; purge-history 1; unset 0; set 1; meet 1; undo 1"},
 		{"a-move-forgets-what-a-held-delete-had-seen", "trash", "create-twice 0; set 2; sync 1; purge 0; rm 1; remove 0; move 1; accept 0"},
-		{"a-purge-accepted-after-a-move-erases-an-unseen-old-value", "lost", "create 0; create-twice 2; purge-now 0; purge 2; resolve-twice 0; set 2; purge 0; set 2; remove 1 1; move-early 0; accept 0"},
 		{"rare-scripts-that-the-model-rejects", "housekeeping", "create 0; meet 0; set 1; purge-now 2; remove 1 1; mv 0; sync 0; checkpoint 1; unset 1; archive 1; undo 1 11"},
 		{"rare-scripts-that-the-model-rejects", "lost", "create 0; set 0 3; meet 1; set 1 3; remove 2 1; discard 2; set 2; accept-twice 0 1; purge-now 1; sync 1 1; purge-now 0; remove 2 1"},
 		{"rare-scripts-that-the-model-rejects", "doubled", "create 0; import-twice 1 1; purge 1; purge 0; resolve-twice 0 1; mv 1; rm 2; empty 2; set 1; sync 1; purge-now 1; remove 0 1"},

@@ -95,6 +95,9 @@ func (s *State) eraseAncestors(seen map[*Change]uint64, meant map[uint64]bool) {
 	}
 	todo = slices.DeleteFunc(todo, func(w Write) bool { return !w.Of.Applied() && !w.Dead() })
 	for ; len(todo) > 0; todo = todo[1:] {
+		if todo[0].Of.Header().Flags&codec.ChangeMoved != 0 {
+			continue // A move puts concurrent old values in one line, so its parents are not what it had seen.
+		}
 		for p := range s.ParentsOf(todo[0].Of) {
 			if old, ok := p.Find(todo[0].Key); ok && seen[p]&old.Bit() == 0 && meant[p.Header().Record] && old.Dead() {
 				p.erased, seen[p], todo = p.erased|old.Bit(), seen[p]|old.Bit(), append(todo, old)
