@@ -63,6 +63,8 @@ type Entry struct {
 	// InCut says that its author was unpaired by then, and that it applied all the same.
 	Stranded bool `cbor:"30,keyasint,omitempty"`
 	InCut    bool `cbor:"31,keyasint,omitempty"`
+	// Vouched says that this device showed it when it removed its author. The cut could not name it, so only a copy applies.
+	Vouched bool `cbor:"32,keyasint,omitempty"`
 }
 
 // source is the kind of a carried edit.

@@ -365,6 +365,7 @@ func (h *HandOver) copy(state *records.State, o *carried.Entry, data []byte) (c 
 		c.Op = &format.Op{Original: new(o.First())}
 		how.Had = h.hasRevision(o.Ref) || h.hasRevision(o.First())
 	}
+	how.Links = o.Source == carried.FromEdit && !how.Hold // A save over a stranded edit names that alone.
 	if o.Source == carried.FromSnapshot {
 		how.Folder = h.FolderOf(*o.Store)
 	}

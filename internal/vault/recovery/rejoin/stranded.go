@@ -25,7 +25,7 @@ func (rj *Rejoiner) attachStranded() {
 				_ = rj.replica.Attach(rev, false) // Otherwise it stays stranded.
 			}
 		}
-		if o.Stranded && rj.hasRevision(o.Ref) {
+		if o.Stranded && !o.Vouched && rj.hasRevision(o.Ref) {
 			rj.tx.Put(kv.CarriedEdits, o.Key(), nil)
 			rj.tx.Mark(txn.Status)
 		} else {

@@ -1,0 +1,75 @@
+package keystead_test
+
+import (
+	"bytes"
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// strandedBy closes a device, and returns a salvaged copy that has lost one edit of its own, made just before some others.
+func (w *world) strandedBy(d *device, others func()) *device {
+	w.set(d, "unrelated", "lost")
+	w.ok(d.Close())
+	body := w.lastBody(d)
+	w.openLocked(d)
+	w.ok(d.Unlock(passphrase))
+	others()
+	w.ok(d.Close())
+	f := w.filesOf(d)
+	f["vault.db"] = bytes.ReplaceAll(f["vault.db"], body, make([]byte, len(body)))
+	salvaged, err := w.openCopy(f)
+	w.ok(err)
+	return salvaged
+}
+
+func TestASaveOverAStrandedValueKeepsItAndRevivesNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	w.set(all[0], "bank", "first")
+	w.converge(all...)
+	all[0].Disconnect()
+	d := w.strandedBy(all[0], func() { w.set(all[0], "bank", "second") })
+	w.set(d, "bank", "third")
+	d.Connect()
+	w.eventually("catching up", func() bool { return !w.status(d).Restored })
+	w.converge(d, all[1])
+	for _, d := range []*device{d, all[1]} {
+		w.expect(d, "bank", "third")
+		r, _ := d.Get("bank")
+		past, err := d.History("bank")
+		if w.ok(err); len(r.Conflicts) > 0 || !strings.Contains(fmt.Sprint(past), "second") {
+			t.Errorf("the conflicts are %v, and the history is %v", r.Conflicts, past)
+		}
+	}
+}
+
+func TestARemovalKeepsItsTargetsStrandedEdits(t *testing.T) {
+	t.Parallel()
+	for name, size := range map[string]int{"alone": 2, "with a peer that fills the gap": 3} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 0)
+			all := w.fleet(size)
+			w.set(all[0], "bank", "old")
+			d := w.strandedBy(all[0], func() {
+				all[0].Connect()
+				w.converge(all...)
+				w.set(all[1], "bank", "new")
+				w.converge(all...)
+			})
+			w.ok(all[1].Close())
+			w.ok(d.RemoveDevice("d1"))
+			w.expect(d, "bank", "new")
+			w.reopen(d)
+			d.Connect()
+			w.eventually("catching up", func() bool { return !w.status(d).Restored })
+			left := append([]*device{d}, all[2:]...)
+			w.eventually("one head", func() bool { return w.status(d).Head == w.status(left[len(left)-1]).Head })
+			for _, d := range left {
+				w.eventuallyShows(d, "bank", "new")
+			}
+		})
+	}
+}
