@@ -17,7 +17,7 @@ The audit at opening refused the whole vault for one wrong bit, and `recover` wi
 
 A CRC also locates one wrong byte (`store/mend.go`). That matters most for what exists once: the device's keys, a key grant, a snapshot, a local-only edit.
 Wider damage imitates one byte about once in 4,000 times for a value of 4 kB. So revisions are checked by signature and hash, chunks by name, and the state by its head. Smaller notes have only to decode.
-A chunk is mended when it is read, since no audit reads it. Its bad byte stays on disk.
+A chunk is mended when it is read, since no audit reads it. `Verify` reports it, and writes it anew.
 
 ## A gap in the history
 
@@ -31,6 +31,17 @@ Such **stranded** revisions go back as they are once a peer has filled the gap. 
 A checkpoint that the device had checked becomes a base, and stands in for what is lost under it.
 
 The alarm is a `restored` with words of its own, so clients need no new kind. It says whether nothing is missing, or how many changes are. Until those are back or the alarm is acknowledged, reads have the doubt `lost`.
+
+## A lost act
+
+The first version relied on peers to bring back any lost act. A model tester showed four ways in which a device without one cannot even ask.
+
+| Option | Verdict |
+|---|---|
+| Load without the genesis or one's own admission, and fetch them | Not built. The genesis has the vault's address, and every part assumes a roster with this device in it |
+| Keep acts in the log when history is erased | Not built. The log has no bodies, and what is erased is gone already |
+| A file of acts beside the store | Not built. It would not change in the store's transaction |
+| A spare of each act in the Meta table | Taken (`salvage/spares.go`). It also covers a sole device's key grants. Acts take twice their room |
 
 ## Measured
 

@@ -50,7 +50,7 @@ func TestAnEditWithoutItsBodyIsDamage(t *testing.T) {
 		w.set(d, "bank", "value")
 		w.ok(d.Close())
 		w.rewrite(d, kv.Bodies, func([]byte) []byte { return body })
-		if w.openLocked(d); found(d, "restored") == nil || len(w.status(d).Doubts) == 0 {
+		if w.openLocked(d); found(d, "restored") == nil || len(w.status(d).Doubts) != 1 || w.status(d).Doubts[0].Reason != keystead.DoubtLost {
 			t.Errorf("with the body %q, there is no alarm or no doubt", body)
 		}
 	}

@@ -20,6 +20,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/testrun"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // files is the contents of a folder.
@@ -168,6 +169,19 @@ func TestOneWrongByteCostsNothing(t *testing.T) {
 			w.set(d, "fresh", "new")
 			w.reopen(d)
 			w.expect(d, "fresh", "new")
+			// The save may have gone onto pages that a damaged list calls free.
+			got, err = d.ExportPartial(false)
+			if rest := slices.DeleteFunc(got.Entries, func(e keystead.Entry) bool { return e.Path == "fresh" }); err != nil || !reflect.DeepEqual(rest, u.want) {
+				w.Errorf("%s: after a save the export has %d records of %d, or other ones (%v)", where, len(rest), len(u.want), err)
+			}
+			if slices.ContainsFunc(w.status(d).Devices, func(p keystead.Device) bool {
+				return p.State == "paired" && (p.Name == "d2" || p.Name == "d1" && u.peer == nil)
+			}) {
+				w.Errorf("%s: a removed device is paired again", where)
+			}
+			if err := d.Backup(io.Discard); err != nil && (!errors.Is(err, keystead.ErrPartial) || !w.status(d).Restored) {
+				w.Errorf("%s: the backup gives %v", where, err)
+			}
 			w.discard(d)
 		}
 		if salvaged < 30 {
@@ -330,6 +344,14 @@ func TestDamagedFilesAreKeptForAMonthWithoutAnEndedPassphrase(t *testing.T) {
 	}
 }
 
+func TestARecoveryEndsThePassphraseOfDamagedFiles(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.recoverFrom(w.copyOf(w.losing(w.create("only"), "bank")), nil)
+	_, err := w.openCopy(files{"vault.db": w.fileOf(d, filepath.Base(w.keptFiles(d, ".damaged")[0]))})
+	w.is(err, keystead.ErrDamaged)
+}
+
 func TestThePaperKeyOpensAFolderWhoseOwnKeysAreLost(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 0, 0)
@@ -404,4 +426,50 @@ func TestASalvagedDeviceNeverUsesACounterAgain(t *testing.T) {
 	if s := state(d); s.Counter <= used || !s.Restored {
 		t.Errorf("after counter %d it says %+v", used, s.Statement)
 	}
+}
+
+func TestBundlesMendARottedSnapshot(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all, large := w.fleet(2), fmt.Sprintf("%x", noise(6000))
+	d, peer := all[0], all[1]
+	w.set(d, "large", large)
+	w.aged(all)
+	w.rot(d, func(chunk []byte) bool { return len(chunk) > 5000 }, false)
+	w.openLocked(d)
+	_ = d.Unlock(passphrase) // It may be the first to meet the damage.
+	_, err := d.Get("large")
+	w.is(err, keystead.ErrDamaged)
+	w.openLocked(peer)
+	w.ok(peer.ReadBundle(bytes.NewReader(w.bundleFrom(d))))
+	w.reopen(peer)
+	w.ok(d.ReadBundle(bytes.NewReader(w.bundleFrom(peer))))
+	w.reopen(d)
+	w.expect(d, "large", large)
+}
+
+func TestVerifyReportsAndRewritesAChunkWithOneWrongByte(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("only")
+	w.attach(d, "scan", 20_000)
+	w.ok(d.Close())
+	var chunk []byte
+	w.rewrite(d, kv.Chunks, func(last []byte) []byte { chunk = bytes.Clone(last); return last })
+	d, err := w.openCopy(files{"vault.db": bytes.ReplaceAll(w.fileOf(d, "vault.db"), chunk, append([]byte{^chunk[0]}, chunk[1:]...))})
+	w.ok(err)
+	w.is(d.Verify(), keystead.ErrDamaged)
+	w.ok(d.Verify())
+	w.reopen(d)
+	w.ok(d.Verify())
+}
+
+func TestAMoveEndsTheKeysInDamagedFiles(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d, err := w.openCopy(w.losing(w.create("only"), "bank"))
+	w.ok(err)
+	w.ok(d.ReplacePaperKey(w.context(d), passphrase, func(string) error { return nil }))
+	_, err = w.openCopy(files{"vault.db": w.fileOf(d, filepath.Base(w.keptFiles(d, ".damaged")[0]))})
+	w.is(err, keystead.ErrDamaged)
 }

@@ -74,27 +74,25 @@ func TestDamagedStoreNeverGivesAWrongAnswer(t *testing.T) {
 		d.options.StateDir = t.TempDir()
 		w.ok(os.CopyFS(d.options.StateDir, marks))
 		v, err := keystead.Open(t.Context(), d.options)
+		alarmed := false
 		if err == nil {
 			err = v.Unlock(passphrase)
-			if found(&device{Vault: v}, "restored") != nil {
-				noticed++
-			}
+			alarmed = found(&device{Vault: v}, "restored") != nil
 			for i := 0; i < count && err == nil; i++ {
 				var r keystead.Record
 				if r, err = v.Get(fmt.Sprint(i)); err == nil && r.Fields["password"] != fmt.Sprint("value ", i) {
 					t.Fatalf("round %d: record %d reads %q", round, i, r.Fields["password"])
 				}
-				if doubts, _ := v.Doubts(); errors.Is(err, keystead.ErrNotFound) && len(doubts) > 0 {
+				if doubts, _ := v.Doubts(); errors.Is(err, keystead.ErrNotFound) && alarmed && len(doubts) > 0 {
 					err = nil
 				}
 			}
 			_ = v.Close()
 		}
-		if err != nil {
+		if err != nil && !errors.Is(err, keystead.ErrDamaged) {
+			t.Fatalf("round %d: %v", round, err)
+		} else if err != nil || alarmed {
 			noticed++
-			if !errors.Is(err, keystead.ErrDamaged) {
-				t.Fatalf("round %d: %v", round, err)
-			}
 		}
 	}
 	if noticed < 50 {

@@ -4,16 +4,18 @@ State: open
 
 **Found by** the tests of [salvage](../salvage.md), which zeroed every fourth sector of a folder.
 
-**How it shows.** Damage of more than one byte cannot be mended. A peer makes all of it good. With none:
+**How it shows.** Damage of more than one byte cannot be mended. A lost part of a snapshot needs a peer. Acts [have a spare](one-lost-act-cost-a-folder.md), so one is lost only if both places are hit,
+or the store was damaged before this release first opened it. Then:
 
-- A lost key grant or part of a snapshot leaves the records that need it unreadable. Without the genesis, the store is refused.
+- A lost key grant or part of a snapshot leaves the records that need it unreadable. Without the genesis or the device's own admission, the store is refused, even if it has a peer.
 - After a lost admission the records can be read and exported, but a newcomer cannot check the history.
 - After a lost removal that device shows as paired. The alarm says to look.
+- A lost body of a removal, or admission of the only peer, comes back only when both devices are online together. Reads are in doubt until then.
 
-**Cause.** Those entries are stored once, and others depend on them. The records are not merged at all without their snapshot, so later edits, which verify, cannot be read either.
+**Cause.** Other entries depend on those. The records are not merged at all without their snapshot, so later edits, which verify, cannot be read either.
 
-**Not tried.** A second copy of the acts, and showing later edits without their snapshot.
+**Not tried.** Showing later edits without their snapshot.
 
 **What to do.** Keep a second device, or a backup.
 
-**Test.** `TestEditsAfterALostSnapshotCanBeRead`, which is expected to fail.
+**Test.** `TestEditsAfterALostSnapshotCanBeRead` and `TestAFolderOpensWithoutAnActThatHadNoSpare`, which are expected to fail.

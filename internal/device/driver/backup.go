@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -89,6 +90,6 @@ func (d *Driver) Verify() error {
 		if err := d.store.Audit(); err != nil {
 			return err
 		}
-		return c.Replica.Readback.FindRot()
+		return cmp.Or(c.Replica.Readback.FindRot(), d.store.RewriteMended())
 	})
 }

@@ -123,7 +123,7 @@ func (d *Driver) ChangePassphrase(old, next []byte) error {
 		if err := still(c); err != nil {
 			return err
 		}
-		if err := cmp.Or(d.endEarlierPassphrase(), d.disarmDamaged()); err != nil {
+		if err := d.endEarlierPassphrase(); err != nil {
 			return err
 		}
 		if err := d.folder.DropOld(); err != nil { // This store has all that that one had.
@@ -139,9 +139,6 @@ func (d *Driver) SetUnlockKey(key crypt.Secret) error {
 	return d.Do(func(c *core.Core) error {
 		if c.Replica.Author() == nil {
 			return replica.ErrLocked
-		}
-		if err := d.disarmDamaged(); err != nil {
-			return err
 		}
 		c.Replica.Keys.SetUnlockKey(c.Replica.Author(), key)
 		return nil

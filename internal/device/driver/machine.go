@@ -2,6 +2,7 @@ package driver
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/device/errs"
@@ -10,6 +11,8 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/members/keys"
+	"keystead.example/keystead/internal/vault/recovery/salvage"
 	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
@@ -64,10 +67,13 @@ func (d machine) save(out *core.Output) error {
 
 func (d machine) storeWrites(writes []kv.Write) error {
 	writes, err := d.guard.Writes(writes)
+	if err == nil && slices.ContainsFunc(writes, keys.IsSecret) {
+		err = d.disarmDamaged()
+	}
 	if err != nil {
 		return err
 	}
-	return d.store.Commit(writes)
+	return d.store.Commit(salvage.WithSpares(writes))
 }
 
 func (d machine) trace(out *core.Output) {

@@ -4,6 +4,9 @@ import "keystead.example/keystead/internal/sync/core"
 
 // GiveWayTo closes both devices, and puts the next one's store in this one's place. It needs this one's lock.
 func (d *Driver) GiveWayTo(next *Driver) error {
+	if err := d.disarmDamaged(); err != nil {
+		return err
+	}
 	return next.View(func(*core.Core) error {
 		err := d.store.Supplant(next.store)
 		_, _, _ = next.closeFiles(), d.folder.SettleMove(), d.closeFiles() // Supplant has made durable all that matters.

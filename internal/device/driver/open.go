@@ -85,6 +85,8 @@ func (d *Driver) Open() (strays []format.Hash, err error) {
 	// A full disk must not keep the owner from reading.
 	if err := d.Flush(); errors.Is(err, keys.ErrKeystore) {
 		return nil, err
+	} else if err == nil && !d.store.ReadOnly() {
+		d.keepSpares()
 	}
 	return strays, nil
 }

@@ -16,16 +16,16 @@ import (
 func (d *Driver) ReadFolder() (*store.Store, *core.Core, error) {
 	disk, c, err := d.readFolderAsItIs()
 	damaged := errors.Is(err, kv.ErrDamaged) && !errors.Is(err, keys.ErrLost) || err == nil && disk.HasBrokenTail()
-	if !damaged {
+	if !damaged && !store.IsDiskFault(err) {
 		return disk, c, err
 	}
 	_ = disk.Close() // Nothing was written.
-	d.options.Logger.Error("the store is damaged", "error", err)
+	d.options.Logger.Error("the store cannot be read whole", "error", err)
 	// Without the last record of its tail a store still opens, as one that is behind.
-	if failure := d.salvage(); failure != nil && err != nil {
+	if failure := d.salvage(damaged); failure != nil && err != nil {
 		if errors.Is(failure, keys.ErrLost) {
 			return disk, nil, failure
-		} else if errors.Is(failure, kv.ErrDamaged) {
+		} else if errors.Is(failure, kv.ErrDamaged) || !damaged {
 			return disk, nil, err
 		}
 		return disk, nil, fmt.Errorf("%w; to salvage it, open a copy of the folder where that can be written, with room for another: %w", err, failure)
@@ -55,10 +55,13 @@ func (d *Driver) readCore(disk *store.Store) (*core.Core, error) {
 }
 
 // salvage puts what is left of the folder's vault in its place. It changes nothing unless that can be loaded.
-func (d *Driver) salvage() error {
+// A store that is not known to be damaged is left as it is, unless it has a bad block.
+func (d *Driver) salvage(damaged bool) error {
 	left, err := d.folder.Salvage(salvage.TableOf)
 	if err != nil {
 		return err
+	} else if !damaged && !left.BadBlocks {
+		return left.Close()
 	}
 	err = replica.Salvage(replica.Remains{Disk: left.Store, Others: left.Others, Latest: left.Latest, Whole: left.Whole})
 	if err == nil {
@@ -68,6 +71,17 @@ func (d *Driver) salvage() error {
 		err = left.Replace(d.options.Now())
 	}
 	return errors.Join(err, left.Close())
+}
+
+// keepSpares gives each act its spare. If that fails, the next start tries again. It needs the lock.
+func (d *Driver) keepSpares() {
+	due, err := salvage.SparesDue(d.store)
+	if err == nil && due != nil {
+		err = d.store.Commit(due)
+	}
+	if err != nil {
+		d.options.Logger.Warn("cannot store a second copy of the acts", "error", err)
+	}
 }
 
 // disarmDamaged comes before a passphrase or an unlock key ends, which must not go on opening a damaged store that is kept.

@@ -187,3 +187,20 @@ func (s *Store) AuditInTurns(turn txn.Turn) error {
 		return read()
 	})
 }
+
+// RewriteMended stores anew the chunks that reads have had to mend, before a second byte rots. If there were any, it says so with ErrDamaged.
+func (s *Store) RewriteMended() (found error) {
+	for name := range s.folder.mended.Range {
+		key := fmt.Append(nil, name)
+		chunk, err := s.Get(kv.Chunks, key)
+		if chunk != nil {
+			err = s.Commit([]kv.Write{{Table: kv.Chunks, Key: key, Value: chunk}})
+		}
+		if err != nil {
+			return fmt.Errorf("%w: a chunk has a wrong byte, and cannot be written anew: %w", kv.ErrDamaged, err)
+		}
+		s.folder.mended.Delete(name)
+		found = fmt.Errorf("%w: a chunk had a wrong byte, which is now mended; nothing is lost, but check the disk", kv.ErrDamaged)
+	}
+	return found
+}

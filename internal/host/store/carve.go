@@ -67,6 +67,7 @@ func (s slot) variants() iter.Seq[slot] {
 
 type carver struct {
 	file           *os.File
+	readable       *patchyFile
 	tableOf        TableOf
 	size, pageSize int64
 	inUse          []bool // for each page; nil if the list of free pages is lost too
@@ -81,12 +82,12 @@ type carver struct {
 }
 
 // carve returns all the entries that a file has, or has had.
-func carve(file *os.File, tableOf TableOf) ([]remnant, error) {
-	info, err := file.Stat()
+func (f *Folder) carve(file *os.File, tableOf TableOf) (found []remnant, badBlocks bool, err error) {
+	readable, err := f.patchy(file)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	c := &carver{file: file, tableOf: tableOf, size: info.Size(), pageSize: int64(os.Getpagesize()), taken: map[int64]int64{}, names: map[int64][][]byte{}}
+	c := &carver{file: file, readable: readable, tableOf: tableOf, size: readable.size, pageSize: int64(os.Getpagesize()), taken: map[int64]int64{}, names: map[int64][][]byte{}}
 	if m, err := latestMeta(file); err == nil {
 		c.pageSize = int64(m.PageSize)
 		c.readFreeList(m)
@@ -99,13 +100,13 @@ func carve(file *os.File, tableOf TableOf) ([]remnant, error) {
 		}
 	}
 	c.findApart()
-	return c.found, c.err
+	return c.found, len(readable.bad) > 0, errors.Join(c.err, readable.confirm())
 }
 
 // read returns as much of some bytes as the file has.
 func (c *carver) read(at, size int64) []byte {
 	data := make([]byte, max(min(size, c.size-at), 0))
-	if _, err := c.file.ReadAt(data, at); err != nil && !errors.Is(err, io.EOF) {
+	if _, err := c.readable.ReadAt(data, at); err != nil && !errors.Is(err, io.EOF) {
 		c.err = err
 	}
 	return data

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,10 +41,13 @@ type Folder struct {
 	// These are syncData and wholefile.SyncDir, unless a test watches.
 	flush    func(*os.File) error
 	flushDir func(string) error
-	above    []string // the folders to flush before a first vault is installed
-	frozen   []*Frozen
-	rewrite  *rewrite    // nil unless the vault's file is being copied
-	named    atomic.Bool // this process has made the vault's name durable
+	// reader, if a test sets it, stands between a salvage and the files.
+	reader  func(*os.File) io.ReaderAt
+	above   []string // the folders to flush before a first vault is installed
+	frozen  []*Frozen
+	rewrite *rewrite    // nil unless the vault's file is being copied
+	named   atomic.Bool // this process has made the vault's name durable
+	mended  sync.Map    // the keys of the chunks in which a read has met a wrong byte
 }
 
 // SkipFlushes is labhook.Hooks.NoSync. Commits take the same way as ever, and only the flushes are left out.

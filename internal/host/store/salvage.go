@@ -28,6 +28,10 @@ type Remains struct {
 	Latest, Whole bool
 	// Others are entries that may have been replaced or deleted since. There are none if it is whole.
 	Others []kv.Write
+	// BadBlocks says that the disk cannot read some of the files, however often it is asked.
+	BadBlocks bool
+
+	oldTail []byte // nil if there was no such file
 }
 
 // Salvage reads all that it can of the folder's vault, which it does not change.
@@ -40,8 +44,12 @@ func (f *Folder) Salvage(tableOf TableOf) (_ *Remains, err error) {
 		return nil, err
 	}
 	defer file.Close()
-	found, err := carve(file, tableOf)
+	found, badFile, err := f.carve(file, tableOf)
 	if err != nil {
+		return nil, err
+	}
+	oldTail, badTail, err := f.readPatchy(tailName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
 	present, others := sortOut(found)
@@ -53,11 +61,8 @@ func (f *Folder) Salvage(tableOf TableOf) (_ *Remains, err error) {
 	}
 	t := tail{}
 	t.generation, _ = readGeneration(generation) // The carver has checked it.
-	recent, doubtful, err := t.salvage(f, file)
-	if err != nil {
-		return nil, err
-	}
-	left := &Remains{Latest: tallied && !t.behind()}
+	recent, doubtful := t.salvage(oldTail, file)
+	left := &Remains{Latest: tallied && !t.behind(), BadBlocks: badFile || badTail, oldTail: oldTail}
 	if left.Whole = left.Latest && want == 0; !left.Whole {
 		left.Others = doubtful
 		for _, r := range others {
@@ -130,11 +135,7 @@ func (r *Remains) fill(from *os.File, present map[cell]remnant) error {
 
 // salvage is load for a damaged store. It returns the writes of this generation's records, also those behind one that is
 // lost, and then those of any other's. It leaves the tail behind if a record is lost.
-func (t *tail) salvage(f *Folder, db *os.File) (recent, doubtful []kv.Write, err error) {
-	data, err := os.ReadFile(f.path(tailName))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, nil, err
-	}
+func (t *tail) salvage(data []byte, db *os.File) (recent, doubtful []kv.Write) {
 	_ = t.readSign(db) // A file that is too short for it has no tally either.
 	for at := 0; at < len(data); at += tailBlock {
 		record := intact(data[at:])
@@ -153,7 +154,7 @@ func (t *tail) salvage(f *Folder, db *os.File) (recent, doubtful []kv.Write, err
 		}
 		at = end - tailBlock
 	}
-	return recent, slices.DeleteFunc(doubtful, func(w kv.Write) bool { return w.Value == nil }), nil
+	return recent, slices.DeleteFunc(doubtful, func(w kv.Write) bool { return w.Value == nil })
 }
 
 // mendRecord is intact for a record of this generation in which one byte is wrong.
@@ -204,8 +205,11 @@ func (s *Store) HasBrokenTail() bool { return s.tail.broken }
 func (r *Remains) Replace(now time.Time) error {
 	f := r.folder
 	// The tail is overwritten in place, so a second name would not keep it.
-	if err := f.copy(tailName, keptName(now, damagedTailSuffix)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if r.oldTail != nil {
+		fill := func(file *os.File) error { _, err := file.Write(r.oldTail); return err }
+		if err := f.write(keptName(now, damagedTailSuffix), fill); err != nil {
+			return err
+		}
 	}
 	if err := f.duplicate(fileName, keptName(now, damagedSuffix)); err != nil {
 		return err
@@ -243,7 +247,7 @@ func (f *Folder) wipeEntries(name string, keys [][]byte) error {
 	if info, err := file.Stat(); err != nil || stillNamed(f.path(fileName), info) == nil {
 		return err // A salvage was cut short, and the fault has passed. It is the vault itself.
 	}
-	found, err := carve(file, func(key, _ []byte) (kv.Table, bool) {
+	found, _, err := f.carve(file, func(key, _ []byte) (kv.Table, bool) {
 		return kv.Meta, slices.ContainsFunc(keys, func(wiped []byte) bool { return bytes.Equal(key, wiped) })
 	})
 	for _, r := range found {

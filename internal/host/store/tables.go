@@ -82,7 +82,12 @@ func (s *Store) Get(t kv.Table, key []byte) (value []byte, err error) {
 	}
 	err = s.view(func(tx *bolt.Tx) error {
 		if stored := lookUp(tx.Bucket(bucketName(t)), key); stored != nil {
-			value, err = checkedIn(t, key, stored)
+			if value, err = checked(key, stored); err == nil {
+				return nil
+			}
+			if value, err = checkedIn(t, key, stored); err == nil {
+				s.folder.mended.Store(string(key), true)
+			}
 		}
 		return err
 	})

@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/vault/compaction/erase"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/recovery/backup"
+	"keystead.example/keystead/internal/vault/recovery/salvage"
 )
 
 // A SignedDump is Dump of a device's disk, followed by its signature.
@@ -19,13 +20,24 @@ func (r *Replica) dumpWithout(d backup.Scanner, omit [][]byte) SignedDump {
 	r.Tick()
 	self, link, now := r.self, r.link, r.local.Wall
 	return func(visit func(kv.Write) error) error {
-		sum, err := backup.HashDump(d, self.Vault, now, omit, visit)
+		sum, err := backup.HashDump(withoutSpares{d}, self.Vault, now, omit, visit)
 		if err != nil || self.Link == (crypt.Secret{}) {
 			return err // A store whose keystore has lost its link key cannot sign.
 		}
 		signature := backup.BackupSignature{Time: now, Sig: link.Sign(sum)}
 		return visit(kv.Write{Table: kv.Meta, Key: backup.SignatureKey, Value: format.Encode(&signature)})
 	}
+}
+
+type withoutSpares struct{ backup.Scanner }
+
+func (d withoutSpares) Scan(t kv.Table, visit func(key, value []byte) error) error {
+	return d.Scanner.Scan(t, func(key, value []byte) error {
+		if salvage.IsSpare(t, key) {
+			return nil
+		}
+		return visit(key, value)
+	})
 }
 
 // LoadBackup reads a dump that has been written to an empty disk, as a copy that only

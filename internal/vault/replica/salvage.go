@@ -50,6 +50,9 @@ func Salvage(from Remains) error {
 		}
 		loss = rollback.Loss{Tips: left.Tips, Count: left.Lost, Whole: from.Whole && left.Head == s.Head}
 		loss.Unknown = !present || !from.Latest || history.HeadOf(left.Tips) != s.Head
+		for id := range s.Peers { // A spine hides the loss of an admission, and without it that peer's edits would never come.
+			loss.Unknown = loss.Unknown || !loss.Whole && left.Roster.Get(id) == nil
+		}
 		if !present {
 			s.Lease += lostLeap
 		}

@@ -11,6 +11,9 @@ import (
 // SecretKeys returns the keys of the Meta table under which the device's own secrets lie.
 func SecretKeys() [][]byte { return [][]byte{IdentityKey, keyedAuthorKey} }
 
+// IsSecret reports whether an entry is one of those.
+func IsSecret(w kv.Write) bool { return isIdentity(w) || IsUnlockKey(w) }
+
 // IsUnlockKey reports whether an entry is the one that the unlock key opens.
 func IsUnlockKey(w kv.Write) bool { return w.Table == kv.Meta && bytes.Equal(w.Key, keyedAuthorKey) }
 

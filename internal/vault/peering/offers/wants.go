@@ -5,9 +5,11 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/checkpoint"
 	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/peering/mail"
 	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // WantedChunks is what a letter asks for by hash.
@@ -28,6 +30,11 @@ func (of *Offers) TakeWants(p *peers.Peer, m *mail.Mail) (changed bool) {
 	if p.AsOf, p.Lacks = m.Stated.Counter, of.chunks.LackingIn(m.Letter); changed {
 		p.Wants, p.Hints = wants, m.Marks
 	}
+	rotted := slices.ContainsFunc(of.checkpoints.All(), func(k *checkpoint.Checkpoint) bool {
+		return len(wants) > 0 && of.checkpoints.StartsFrom(p, k) && slices.ContainsFunc(k.EssentialChunks(), func(h format.Hash) bool { return slices.Contains(wants, h) })
+	})
+	of.local.Tx.MarkIf(rotted != p.Rotted, txn.State)
+	p.Rotted = rotted
 	// A copy of the peer may have made another statement under the same counter.
 	if bytes.Equal(m.Stated.Raw, p.Stated.Raw) && p.Lacks.Whole && !slices.ContainsFunc(wants, of.stock.HoldsChunk) && (!p.Lacks.NoRoom || of.chunks.HeldOf(p.Lacks) == nil) {
 		p.Supplied = m.Stated.Counter
@@ -50,6 +57,11 @@ func (of *Offers) MayWantUnsaid(p *peers.Peer) (chunks []format.Hash) {
 	}
 	for _, k := range of.checkpoints.Active() {
 		if !of.checkpoints.StartsFrom(p, k) {
+			chunks = append(chunks, k.EssentialChunks()...)
+		}
+	}
+	for _, k := range of.checkpoints.All() {
+		if p.Rotted && of.checkpoints.StartsFrom(p, k) {
 			chunks = append(chunks, k.EssentialChunks()...)
 		}
 	}

@@ -138,6 +138,8 @@ type Kept struct {
 	OvertakenAt int64        `cbor:"473,keyasint,omitempty"`
 	// Supplied is the counter of its last letter that asked for no chunk held here.
 	Supplied uint64 `cbor:"15,keyasint,omitempty"`
+	// Rotted says that its last letter asked for part of a checkpoint that it uses, which no statement shows.
+	Rotted bool `cbor:"61,keyasint,omitempty"`
 	Versions
 	// Spared is the position up to which authors have said that it holds their edits. That is only a
 	// reason not to send them again.

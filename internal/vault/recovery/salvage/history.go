@@ -27,6 +27,8 @@ type Result struct {
 	Tips []format.Ref
 	// Lost counts the revisions under Tips that are neither in the history nor carried.
 	Lost int
+	// Roster is what the acts that are left make of the members.
+	Roster *membership.Roster
 }
 
 // revision is an entry of the Log, Acts or Checkpoints table.
@@ -66,7 +68,7 @@ func History(d Disk, vault format.Hash) (Result, error) {
 		return Result{}, err
 	}
 	tips := tipsOf(graph, outside)
-	return Result{Head: graph.Head(), Pos: m.pos, Tips: tips, Lost: max(graph.Lag(tips)-stranded, 0)}, d.Commit(m.writes)
+	return Result{Head: graph.Head(), Pos: m.pos, Tips: tips, Lost: max(graph.Lag(tips)-stranded, 0), Roster: m.roster}, d.Commit(m.writes)
 }
 
 func (m *mender) put(t kv.Table, pos uint64, value []byte) {

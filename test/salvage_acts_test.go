@@ -1,0 +1,116 @@
+package keystead_test
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"testing"
+
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/vault/kv"
+)
+
+// storedActs returns the entries of a closed device's table of acts. With asEarlier, it leaves the store as 0.6.0 kept it.
+func (w *world) storedActs(d *device, asEarlier bool) (acts [][]byte) {
+	folder, err := store.Lock(d.options.Dir, false)
+	w.ok(err)
+	s, err := folder.Open()
+	w.ok(err)
+	w.ok(s.Scan(kv.Acts, func(_, value []byte) error { acts = append(acts, value); return nil }))
+	var spares []kv.Write
+	w.ok(s.Scan(kv.Meta, func(key, _ []byte) error {
+		if asEarlier && bytes.HasPrefix(key, []byte("spare ")) {
+			spares = append(spares, kv.Write{Table: kv.Meta, Key: key})
+		}
+		return nil
+	}))
+	w.ok(errors.Join(s.Commit(spares), s.Scrub(), s.Settle(), s.Close(), folder.Unlock()))
+	return acts
+}
+
+// aged has two devices erase the history in which they were paired, and closes them.
+func (w *world) aged(all []*device) []*device {
+	w.set(all[0], "junk", "x")
+	w.purge(all[0], "junk")
+	w.eventually("erasing", func() bool { return len(w.atticFiles(all[0])) > 0 && len(w.atticFiles(all[1])) > 0 })
+	w.ok(errors.Join(all[0].Close(), all[1].Close()))
+	return all
+}
+
+func TestNoActIsLostToDamageInOnePlace(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	for i, d := range w.aged(w.fleet(2)) {
+		if i == 1 {
+			w.storedActs(d, true)
+		}
+		w.openLocked(d)
+		w.ok(d.Unlock(passphrase))
+		if i == 0 {
+			w.ok(d.RemoveDevice("d1"))
+		}
+		w.set(d, "bank", "only here")
+		want := w.actsOf(d)
+		w.ok(d.Close())
+		acts, good := w.storedActs(d, false), w.filesOf(d)
+		for n, act := range acts {
+			around := bytes.Split(good["vault.db"], act)
+			if len(around) < 2 {
+				t.Fatalf("act %d is not in the file", n)
+			}
+			for place := 1; place < len(around); place++ {
+				bad := maps.Clone(good)
+				bad["vault.db"] = bytes.Join([][]byte{bytes.Join(around[:place], act), bytes.Join(around[place:], act)}, make([]byte, len(act)))
+				c, err := w.openCopy(bad)
+				w.ok(err)
+				if w.expect(c, "bank", "only here"); w.actsOf(c) != want {
+					t.Errorf("without act %d, %d of %d are left", n, w.actsOf(c), want)
+				}
+				w.ok(c.Close())
+				if !bytes.Equal(w.storedActs(c, false)[n], act) {
+					t.Errorf("act %d is not back whole", n)
+				}
+				w.discard(c)
+			}
+		}
+	}
+}
+
+func TestADeviceThatHasLostItsPeersAdmissionIsInDoubt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	d, forgot := w.aged(w.fleet(2))[0], 0
+	for _, act := range w.storedActs(d, true) {
+		bad := w.filesOf(d)
+		bad["vault.db"] = bytes.ReplaceAll(bad["vault.db"], act, make([]byte, len(act)))
+		c, err := w.openCopy(bad)
+		if err == nil && len(w.status(c).Devices) == 1 {
+			if forgot++; len(w.status(c).Doubts) == 0 {
+				t.Error("it has forgotten its peer, and has no doubt")
+			}
+		}
+		w.discard(c)
+	}
+	if forgot == 0 {
+		t.Error("no damage took the admission")
+	}
+}
+
+func TestAFolderOpensWithoutAnActThatHadNoSpare(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	d := w.aged(w.fleet(2))[1]
+	var refusals error
+	for _, act := range w.storedActs(d, true) {
+		bad := w.filesOf(d)
+		bad["vault.db"] = bytes.ReplaceAll(bad["vault.db"], act, make([]byte, len(act)))
+		c, err := w.openCopy(bad)
+		if err != nil {
+			w.is(err, kv.ErrDamaged)
+		}
+		refusals = errors.Join(refusals, err)
+		w.discard(c)
+	}
+	knownbug.Shows(t, "a-lost-sector-can-cost-a-sole-device-more", refusals)
+}
