@@ -20,6 +20,19 @@ func TestAnEditionWithoutAnAddressDoesNotEndTheFollowing(t *testing.T) {
 	}
 }
 
+func TestAnAnswerFromBeforeASleepDoesNotPutOffTheNextFetch(t *testing.T) {
+	t.Parallel()
+	c := newCommunity(t, 1, 1)
+	c.edition.Sign(c.key, time.Now())
+	next := c.edition.Marshal()
+	c.answering.Store(new(func() {
+		c.served.Store(&next)
+		c.pass(5 * time.Hour)
+	}))
+	d := c.devices(1)[0]
+	c.eventually("the new edition", func() bool { c.sync(d); return c.hasLatest(d) })
+}
+
 func TestADeviceThatOnlySyncsTakesASlowPublishersEdition(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()

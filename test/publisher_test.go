@@ -33,6 +33,7 @@ type community struct {
 	running map[wire.Key]*volunteer
 
 	served          atomic.Pointer[[]byte]
+	answering       atomic.Pointer[func()] // runs once, when an answer has been chosen and not yet sent
 	asked, sentList atomic.Int32
 	skew, delay     atomic.Int64
 }
@@ -57,6 +58,9 @@ func newCommunity(t *testing.T, relays, mailboxes int) *community {
 		case <-r.Context().Done():
 		}
 		data := *c.served.Load()
+		if meanwhile := c.answering.Swap(nil); meanwhile != nil {
+			(*meanwhile)()
+		}
 		tag := fmt.Sprintf(`"%x"`, sha256.Sum256(data))
 		if c.asked.Add(1); r.Header.Get("If-None-Match") != tag {
 			c.sentList.Add(1)

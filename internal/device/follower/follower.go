@@ -78,7 +78,7 @@ func (f *Follower) Follow(c *core.Core) {
 			if f.stopFetch, f.fault = nil, err; err != nil {
 				f.logger.Warn("cannot get the latest server list", "error", err)
 			}
-			c.Replica.Editions.Fetched(err == nil, validator)
+			c.Replica.Editions.Fetched(fetch.Began, err == nil, validator)
 			return nil
 		})
 	}()

@@ -108,7 +108,7 @@ func rolledOver(t *testing.T) (*folder, *serverlist.List, ed25519.PrivateKey) {
 func TestAValidatorThatIsNotUTF8UndoesNoEdition(t *testing.T) {
 	const validator = "\"\xe9dition\""
 	for name, store := range map[string]func(*folder){
-		"now":            func(f *folder) { f.editions.Fetched(true, validator) },
+		"now":            func(f *folder) { f.editions.Fetched(f.local.Wall, true, validator) },
 		"an earlier one": func(f *folder) { f.editions.Current().Validator = validator; f.editions.Save() },
 	} {
 		f, list, _ := rolledOver(t)

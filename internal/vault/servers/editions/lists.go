@@ -286,6 +286,8 @@ type Fetch struct {
 	// URLs are tried in turn: the latest edition's, and the one that the owner pinned.
 	URLs      []string
 	Validator string
+	// Began is the time of day. The answer may be that old, if the device sleeps before it takes it.
+	Began int64
 }
 
 // Due reports whether this device should ask the publisher now. Of the devices that have lately been
@@ -308,11 +310,12 @@ func (el *Lists) Due(cutOff bool) (Fetch, bool) {
 	}
 	_, pinned := el.trust.PinnedLists(1)
 	urls := slices.DeleteFunc(slices.Compact([]string{el.Servers().URL, pinned[0].URL}), func(url string) bool { return url == "" })
-	return Fetch{URLs: urls, Validator: el.current.Validator}, true
+	return Fetch{URLs: urls, Validator: el.current.Validator, Began: el.local.Wall}, true
 }
 
-// Fetched notes the end of a fetch. If it succeeded, validator is the one to present next time.
-func (el *Lists) Fetched(succeeded bool, validator string) {
+// Fetched notes the end of a fetch. If it succeeded, the wait for the next counts from when it began,
+// and validator is the one to present next time.
+func (el *Lists) Fetched(began int64, succeeded bool, validator string) {
 	if el.Serial() == 0 {
 		return
 	}
@@ -320,9 +323,9 @@ func (el *Lists) Fetched(succeeded bool, validator string) {
 	if succeeded {
 		el.current.Validator = validator
 	} else {
-		wait = min(wait, refetchAfter)
+		began, wait = el.local.Wall, min(wait, refetchAfter) // or one that hangs would be tried with no pause
 	}
-	el.current.NextFetch, el.current.Slow = el.local.Wall+wait.Milliseconds(), false
+	el.current.NextFetch, el.current.Slow = began+wait.Milliseconds(), false
 	el.Save()
 }
 
@@ -333,7 +336,7 @@ func (el *Lists) Slow() bool { return el.Current().Slow }
 // earns the next round a long wait. The second is a failure, so that a publisher that hangs does not hold up every round.
 func (el *Lists) Outwaited() {
 	if el.Slow() {
-		el.Fetched(false, "")
+		el.Fetched(el.local.Wall, false, "")
 	} else if el.Serial() != 0 {
 		el.current.Slow = true
 		el.Save()

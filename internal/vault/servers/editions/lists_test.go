@@ -37,7 +37,8 @@ func TestOneDeviceAsksThePublisherUnlessAnotherIsCutOff(t *testing.T) {
 	v.OK(all[0].ReplaceServers(edition(1, 1).Marshal()))
 	replicatest.Meet(all...)
 	for _, d := range all {
-		d.Editions.Fetched(true, "")
+		fetch, _ := d.Editions.Due(true)
+		d.Editions.Fetched(fetch.Began, true, "")
 	}
 	asking := func(cutOff bool) (count int) {
 		for _, d := range all {

@@ -8,7 +8,7 @@ type View interface {
 	Serial() uint64
 	Handovers() uint8
 	Due(cutOff bool) (Fetch, bool)
-	Fetched(succeeded bool, validator string)
+	Fetched(began int64, succeeded bool, validator string)
 	Slow() bool
 	Outwaited()
 }
