@@ -8,8 +8,10 @@ State: fixed
 
 **Cause.** All sides of a conflict shared one refusal, so the success of one lifted the other's.
 
-**Fix.** Each side has its own, named by the IDs of its values.
+**Fix.** Each side has its own, named by the IDs of its values. A refusal sets them all, and a success lifts only its own.
+
+**What failed.** Withholding only the refused side made git fail once for each revoked token. In a random walk of 136 steps on three devices, it twice got no prompt in five tries.
 
 **Test.** `git_devices.txt`, `git_matching.txt`.
 
-**Cost.** Git fails once for each revoked side before it prompts.
+**Cost.** The owner types the valid side once.

@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -143,9 +144,16 @@ func (a *app) gitErase(c gitlogin.Credential) error {
 			if !c.CameFrom(l) {
 				continue
 			}
-			if err := a.gitRefused(c, l); err != nil && !errors.Is(err, keystead.ErrChanged) {
+			// Every side is withheld, or git would fail once for each before it prompts. The one that is typed comes back.
+			refusals := map[string]string{}
+			for _, side := range logins {
+				if side.ID == l.ID {
+					refusals[side.Refusal] = side.Version
+				}
+			}
+			if err := a.gitRefused(c, l, refusals); err != nil && !errors.Is(err, keystead.ErrChanged) {
 				console.Warn("only this device will withhold %q from git: %v", l.Path, err)
-				notes.Unlisted[l.Refusal] = l.Version
+				maps.Copy(notes.Unlisted, refusals)
 			}
 		}
 		return nil
@@ -153,14 +161,14 @@ func (a *app) gitErase(c gitlogin.Credential) error {
 }
 
 // gitRefused trashes a login only where it was stored, and only if no other value would go with it. Any other is noted as refused.
-func (a *app) gitRefused(c gitlogin.Credential, l gitlogin.Login) error {
+func (a *app) gitRefused(c gitlogin.Credential, l gitlogin.Login, refusals map[string]string) error {
 	if l.Exact && len(l.Conflicts)+len(l.Doubts) == 0 {
 		return save(a, ops.DeleteVersion, l.Version, fmt.Sprintf("remove %q", l.Path), fmt.Sprintf("moved %q to the trash", l.Path))
 	}
 	console.Say("keystead: %s refused the password in %q. That record is unchanged, and is not offered again until it changes.", c.Site.Host(), l.Path)
 	a.warnOfNewer(l.Record)
 	a.warnOfConflicts(l.Record, "password")
-	_, err := call(a, ops.Put, []keystead.Change{{Path: gitlogin.Refusals, Set: map[string]string{l.Refusal: l.Version}}})
+	_, err := call(a, ops.Put, []keystead.Change{{Path: gitlogin.Refusals, Set: refusals}})
 	return err
 }
 

@@ -109,7 +109,7 @@ func (c Credential) Match(r keystead.Record, history []keystead.Value, stored bo
 		if path != "" && (l.Own || l.Scope != "") {
 			l.Refusal += fmt.Sprintf(" %.8x", sha256.Sum256([]byte(strings.Trim(c.Path, "/"))))
 		}
-		if len(r.Sides) > 0 { // Nor does one side's of the others.
+		if len(r.Sides) > 0 { // The host may yet take one side, and not the others.
 			for _, field := range []string{"username", "password"} {
 				v, _ := l.Wrote(field, l.Fields[field])
 				l.Refusal += "/" + v.ID
