@@ -4,6 +4,8 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -13,6 +15,11 @@ import (
 
 // asideFor is how long the operator has to look at a damaged store, if its space is not needed.
 const asideFor = 24 * time.Hour
+
+// storeFile matches the names that Pebble gives its files. Any other is the operator's, and is neither moved nor removed.
+var storeFile = regexp.MustCompile(`^(LOCK|(MANIFEST|OPTIONS)-\d+|\d+\.(log|sst|blob)|temporary\.\d+\.dbtmp|marker\.(manifest|format-version)\.\d+\..+)$`)
+
+func isForeign(name string) bool { return !storeFile.MatchString(name) }
 
 // aside is the folder that holds the latest damaged store.
 type aside struct {
@@ -29,28 +36,25 @@ func (a *aside) take(store string) error {
 		return err
 	}
 	defer a.measure()
+	names, listErr := a.fs.List(store)
 	// Renaming is one step, but it would move a link and not the store, and it fails for a mount point.
-	if _, notLink := os.Readlink(store); notLink != nil {
+	if _, notLink := os.Readlink(store); notLink != nil && !slices.ContainsFunc(names, isForeign) {
 		if err := a.fs.Rename(store, a.dir); err == nil || errors.Is(err, fs.ErrNotExist) {
 			return nil
 		}
 	}
-	return a.takeFiles(store)
+	if listErr != nil {
+		return listErr
+	}
+	return a.takeFiles(store, slices.DeleteFunc(names, isForeign))
 }
 
-// takeFiles empties the store's folder. What a crash leaves of the store is found damaged again, or is an older state of it.
-func (a *aside) takeFiles(store string) error {
-	names, err := a.fs.List(store)
-	if err != nil {
-		return err
-	}
+// takeFiles moves a store file by file. What a crash leaves of the store is found damaged again, or is an older state of it.
+func (a *aside) takeFiles(store string, names []string) error {
 	if err := a.fs.MkdirAll(a.within, 0o700); err != nil {
 		return err
 	}
 	for _, name := range names {
-		if info, err := a.fs.Stat(a.fs.PathJoin(store, name)); err == nil && info.IsDir() {
-			continue // such as lost+found
-		}
 		if err := a.fs.Rename(a.fs.PathJoin(store, name), a.fs.PathJoin(a.within, name)); err != nil {
 			return err
 		}
@@ -91,5 +95,25 @@ func (a *aside) tidy(needed bool) error {
 
 func (a *aside) remove() error {
 	a.size.Store(0)
-	return errors.Join(a.fs.RemoveAll(a.dir), a.fs.RemoveAll(a.within))
+	return errors.Join(a.removeStore(a.dir), a.removeStore(a.within))
+}
+
+// removeStore removes a store's files, and their folder if it has no others.
+func (a *aside) removeStore(dir string) (err error) {
+	names, _ := a.fs.List(dir)
+	if !slices.ContainsFunc(names, isForeign) {
+		return a.fs.RemoveAll(dir)
+	}
+	for _, name := range slices.DeleteFunc(names, isForeign) {
+		err = errors.Join(err, a.fs.Remove(a.fs.PathJoin(dir, name)))
+	}
+	return err
+}
+
+// place names the folder that take has used.
+func (a *aside) place() string {
+	if names, _ := a.fs.List(a.within); len(names) > 0 {
+		return a.within
+	}
+	return a.dir
 }

@@ -60,3 +60,32 @@ func TestADamagedStoreOnItsOwnDiskIsReplacedThere(t *testing.T) {
 		})
 	}
 }
+
+func TestHealingTouchesOnlyTheStoresOwnFiles(t *testing.T) {
+	for _, mounted := range []bool{true, false} {
+		c := Config{Dir: t.TempDir(), Key: serverKey, CloseWithin: time.Minute, fs: roomyDisk{FS: vfs.Default}}
+		place := filepath.Join(c.Dir, StoreDir)
+		if mounted {
+			c.fs = roomyDisk{vfs.Default, place}
+		}
+		must(t, os.MkdirAll(filepath.Join(place, "damaged"), 0o700))
+		others := []string{"operators.tar", "server.log", "damaged/photo.jpg"}
+		for _, name := range others {
+			must(t, os.WriteFile(filepath.Join(place, name), []byte("mine"), 0o600))
+		}
+		for range 3 {
+			s, err := Open(c)
+			if err != nil {
+				t.Fatal(err)
+			}
+			must(t, s.Close())
+			live, _ := filepath.Glob(filepath.Join(place, "MANIFEST-*"))
+			must(t, os.Truncate(live[0], 0))
+		}
+		for _, name := range others {
+			if _, err := os.Stat(filepath.Join(place, name)); err != nil {
+				t.Errorf("mounted %v: %v", mounted, err)
+			}
+		}
+	}
+}

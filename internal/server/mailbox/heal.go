@@ -67,9 +67,10 @@ func (s *Service) begin() error {
 
 func (s *Service) startAfresh(damage error) error {
 	s.failures.Add(1)
+	err := s.aside.take(s.dir)
 	s.log.Error("the mailbox's store is damaged, so it is set aside and an empty one is started; devices will refill it",
-		"error", damage, "moved_to", s.aside.dir)
-	if err := s.aside.take(s.dir); err != nil {
+		"error", damage, "moved_to", s.aside.place())
+	if err != nil {
 		return err
 	}
 	s.resets.Add(1)
