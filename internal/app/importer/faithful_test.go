@@ -52,3 +52,17 @@ func TestAPasswordIsDatedByItsOwnChange(t *testing.T) {
 		}
 	}
 }
+
+func TestALoginIsNotNamedAfterWhatFollowsItsHost(t *testing.T) {
+	for address, want := range map[string]string{
+		"https://nas.example:8443/login?user=ann@mail.example": "nas.example",
+		"nas:8443/login?user=ann@mail.example":                 "nas",
+		"http://social:8443/@ann":                              "social",
+		"ssh://git.example:2222/@ann":                          "git.example",
+	} {
+		row := "," + address + ",ann,x"
+		if got := mustRead(t, []byte("name,url,username,password\n"+row+"\n"), Options{}).Entries[0].Path; got != want {
+			t.Errorf("%s is at %q", row, got)
+		}
+	}
+}

@@ -398,20 +398,30 @@ func (it *item) place() {
 	it.Path = strings.Join(append(parts, name), "/")
 }
 
-// host returns the host of a URL, which may lack a scheme, and never its user or password.
+// host returns the host of a URL, which may lack a scheme, and never a part of its password.
 func host(address string) string {
-	address = site.Mask(strings.TrimSpace(address), "x") // People do not escape their passwords.
+	address = strings.TrimSpace(address)
+	plain, masked := authority(address), authority(site.Mask(address, "x")) // People do not escape their passwords.
+	isWeb := plain.Scheme == "" || plain.Scheme == "http" || plain.Scheme == "https"
+	if plain.Host != "" && plain.Host != masked.Host && (isWeb || strings.Contains(plain.Host, ".")) {
+		// In nas.example:8443/?user=ann@mail.example the host comes first. The port stays out, in case it begins a password.
+		return plain.Hostname()
+	}
+	return masked.Host
+}
+
+// authority returns the scheme and the host of an address. Either may be empty.
+func authority(address string) (found url.URL) {
 	if scheme, rest, hasScheme := strings.Cut(address, "://"); hasScheme && !strings.ContainsAny(scheme, " /?#:") {
-		address = rest
+		found.Scheme, address = strings.ToLower(scheme), rest
 	}
 	if end := strings.IndexAny(address, "/?#"); end >= 0 {
 		address = address[:end]
 	}
-	u, err := url.Parse("//" + address)
-	if err != nil || strings.HasSuffix(u.Host, ":") {
-		return ""
+	if u, err := url.Parse("//" + address); err == nil && !strings.HasSuffix(u.Host, ":") {
+		found.Host = u.Host
 	}
-	return u.Host
+	return found
 }
 
 // segment makes a name fit to be one part of a path; it may come out empty.
