@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Both listed what to spare, and the lists were short.
 
-**Fix.** `search` reads only what `show` shows, unless one word is `in:hidden`; being a word, that works in every client. An address hides each run of 12 or more characters after its host, unless that reads as words in small letters.
+**Fix.** `search` reads only what `show` shows, unless one word is `in:hidden`; being a word, that works in every client. An address hides each run of 12 or more characters after its host, unless that reads as [plain words](ordinary-addresses-are-hidden.md).
 Showing only the host would also hide shorter tokens, which still show. It was not chosen, since `--json` would then leave out nearly every address.
 
 **Tests.** `hidden_values.txt` failed before.

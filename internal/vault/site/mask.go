@@ -52,7 +52,10 @@ func maskUser(address, mask string) string {
 // longWord matches what may be a token in a path, as in a webhook's or a shared file's address.
 var longWord = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`[\w+-]{12,}`) })
 
-// maskTokens hides each long word after the host, unless it reads as words in small letters.
+// plainWords matches what people write between hyphens: "login", "ServiceLogin" or "2".
+var plainWords = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^([A-Z]?[a-z]+([A-Z][a-z]{3,})*|\d\d?)$`) })
+
+// maskTokens hides each long word after the host, unless it reads as plain words.
 func maskTokens(address, mask string) string {
 	_, rest, hasScheme := strings.Cut(address, "://")
 	if !hasScheme {
@@ -64,7 +67,7 @@ func maskTokens(address, mask string) string {
 	}
 	return address[:len(address)-len(rest)+end] + longWord().ReplaceAllStringFunc(rest[end:], func(word string) string {
 		for part := range strings.FieldsFuncSeq(word, func(r rune) bool { return r == '-' || r == '_' }) {
-			if len(part) >= shortestToken || strings.ContainsFunc(part, func(r rune) bool { return r < 'a' || r > 'z' }) {
+			if len(part) >= shortestToken || !plainWords().MatchString(part) {
 				return mask
 			}
 		}

@@ -15,6 +15,10 @@ func TestMaskFindsSecretsWhereverAnAddressHasThem(t *testing.T) {
 		"http://cam/shot.cgi?u=ann&p=secret&size=2":             "http://cam/shot.cgi?u=ann&p=*&size=2",
 		"https://a.example/reset?code=secret&pin=1234":          "https://a.example/reset?code=*&pin=*",
 		"https://a.example/?page=2&zipcode=7":                   "https://a.example/?page=2&zipcode=7",
+		"https://a.example/ServiceLogin":                        "https://a.example/ServiceLogin",
+		"https://a.example/MyOrganization/grafana-prod-2":       "https://a.example/MyOrganization/grafana-prod-2",
+		"https://a.example/s/kqZrtBwXnmPa":                      "https://a.example/s/*",
+		"https://a.example/s/4711-0815-1234":                    "https://a.example/s/*",
 	} {
 		if got := Mask(address, "*"); got != want {
 			t.Errorf("%q is shown as %q, want %q", address, got, want)
