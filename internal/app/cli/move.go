@@ -40,13 +40,19 @@ func (t tree) isFolder(name string) bool {
 // destination returns the path that mv gives a record or a folder, by the rules of a shell that stands at the top.
 // In another folder it is called name.
 func (t tree) destination(from, name, to string) string {
+	top := ""
+	if rest, rooted := strings.CutPrefix(to, "/"); rooted {
+		if first, _, _ := strings.Cut(rest, "/"); first != "" && t.isFolder("/"+first+"/") {
+			top = "/" // It is part of that folder's name.
+		}
+	}
 	for to = "/" + to; strings.Contains(to, "/./"); {
 		to = strings.ReplaceAll(to, "/./", "/")
 	}
 	if strings.HasSuffix(to, "/.") {
 		to = strings.TrimSuffix(to, ".")
 	}
-	switch to = strings.TrimLeft(to, "/"); {
+	switch to = top + strings.TrimLeft(to, "/"); {
 	case to == "":
 		return name
 	case t.isFolder(to), strings.HasSuffix(to, "/") && !t.isFolder(from):

@@ -20,3 +20,13 @@ func TestAPasteAtAHiddenPromptIsNotLeftForTheShell(t *testing.T) {
 		}
 	}
 }
+
+func TestHalfOfAPastedKeyIsNotSaved(t *testing.T) {
+	t.Parallel()
+	term := startTerminal(t, t.TempDir(), "echo horse >p; export KEYSTEAD_PASSPHRASE_FILE=p; keystead init --name a >paper; "+
+		`keystead add bank -u ann --url bank.example --totp --generate; keystead get bank; echo "get gave $? at last"`)
+	term.secret("Key for one-time", "JBSW Y3DP EHPK 3PXP\nGEZD GNBV GY3T QOJQ")
+	if term.expect("at last"); !strings.Contains(term.text(), "only one line") || !strings.Contains(term.text(), "get gave 6") {
+		t.Error(term.text())
+	}
+}

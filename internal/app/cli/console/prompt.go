@@ -28,9 +28,11 @@ const MaxInput = 16 << 20
 // terminalLine is the most that Linux passes on of a typed line. It drops the rest unseen.
 const terminalLine = 4095
 
+var errSeveralLines = errors.New("a prompt takes only one line, so nothing was done")
+
 // ReadHidden prompts on a terminal with echo off.
 func (c *Console) ReadHidden(tty *os.File, prompt string) ([]byte, error) {
-	lines, _, err := c.promptHidden(tty, prompt)
+	lines, _, err := c.promptHidden(tty, false, prompt)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +41,8 @@ func (c *Console) ReadHidden(tty *os.File, prompt string) ([]byte, error) {
 
 // promptHidden reads a line for each prompt. It drops whatever else was typed or pasted, which
 // the shell would show, run and keep in its history, and reports whether there was more.
-func (c *Console) promptHidden(tty *os.File, prompts ...string) (lines [][]byte, more bool, _ error) {
+// If the secret is one that is often pasted, it waits a moment for further pieces.
+func (c *Console) promptHidden(tty *os.File, pasted bool, prompts ...string) (lines [][]byte, more bool, _ error) {
 	defer progress.HoldScreen()()
 	defer c.takeTurn()()
 	if c.ctx.Err() != nil {
@@ -61,19 +64,19 @@ func (c *Console) promptHidden(tty *os.File, prompts ...string) (lines [][]byte,
 		}
 		lines = append(lines, line)
 	}
-	return lines, dropTyped(tty, !bytes.Equal(lines[0], lines[len(lines)-1])), nil
+	return lines, dropTyped(tty, pasted || !bytes.Equal(lines[0], lines[len(lines)-1])), nil
 }
 
 // readHiddenTwice is ReadHidden for a secret that is being chosen.
 func (c *Console) readHiddenTwice(tty *os.File, prompt string) ([]byte, error) {
-	lines, more, err := c.promptHidden(tty, prompt, "Once more")
+	lines, more, err := c.promptHidden(tty, false, prompt, "Once more")
 	switch {
 	case err != nil:
 		return nil, err
 	case len(lines[0]) == terminalLine:
 		return nil, exit.WithHint(errors.New("the terminal may have cut that short, so nothing was done"), "give a long value on stdin, or use `keystead edit`")
 	case more:
-		return nil, exit.WithHint(errors.New("a prompt takes only one line, so nothing was done"), "give a value of several lines on stdin, or use `keystead edit`")
+		return nil, exit.WithHint(errSeveralLines, "give a value of several lines on stdin, or use `keystead edit`")
 	case !bytes.Equal(lines[0], lines[1]):
 		return nil, errors.New("the two entries differ, so nothing was done")
 	}
@@ -83,7 +86,14 @@ func (c *Console) readHiddenTwice(tty *os.File, prompt string) ([]byte, error) {
 // ReadSecret reads a secret that exists already: at a prompt, or as one line of stdin.
 func (c *Console) ReadSecret(prompt string) ([]byte, error) {
 	if system.IsTerminal(os.Stdin) {
-		return c.ReadHidden(os.Stdin, prompt)
+		lines, more, err := c.promptHidden(os.Stdin, true, prompt)
+		if err != nil {
+			return nil, err
+		}
+		if more {
+			return nil, exit.WithHint(errSeveralLines, "give it on one line")
+		}
+		return lines[0], nil
 	}
 	line, err := c.ReadLine()
 	return []byte(line), err
@@ -157,22 +167,20 @@ func isBinary(data []byte) bool {
 // inputPatience is how long HasInput waits. A script may hand down a pipe that stays open and silent.
 const inputPatience = time.Second
 
-// HasInput reports whether a file or a pipe on stdin has more to give. Nothing may read stdin afterwards.
+// HasInput reports whether a file or a pipe on stdin has more to give. It takes nothing, since that may be the rest of a script.
 func (c *Console) HasInput() bool {
-	if system.IsTerminal(os.Stdin) {
+	if c.stdin.Buffered() > 0 {
+		return !system.IsTerminal(os.Stdin)
+	}
+	info, err := os.Stdin.Stat()
+	if err != nil || info.Mode()&os.ModeCharDevice != 0 {
 		return false
 	}
-	has := make(chan bool, 1)
-	go func() {
-		_, err := c.stdin.Peek(1)
-		has <- err == nil
-	}()
-	select {
-	case found := <-has:
-		return found
-	case <-time.After(inputPatience):
-		return false
+	if info.Mode().IsRegular() {
+		at, err := os.Stdin.Seek(0, io.SeekCurrent)
+		return err == nil && at < info.Size()
 	}
+	return pipeHasInput(os.Stdin, time.Now().Add(inputPatience))
 }
 
 // ReadLine returns the next line of stdin, which is empty at its end.
