@@ -32,20 +32,34 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [An honest server can be blamed](W4-honest-server-is-blamed.md)
 - [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
+- [A checkpoint changes whether undo deletes a record again](a-checkpoint-changes-whether-undo-deletes-again.md)
+- [A copied value outlives a purge that saw its original](a-copied-value-outlives-a-purge-that-saw-its-original.md)
 - [An edit is 2 to 4 s late if the relays fall silent while a peer's letter is on its way](a-crossing-letter-is-taken-for-an-answer.md)
+- [A follower brings back what was settled before the move](a-follower-brings-back-what-was-settled-before-the-move.md)
+- [A follower leaves behind a save of an equal value](a-follower-leaves-behind-an-equal-value.md)
+- [A held acceptance does not stand for its original](a-held-acceptance-does-not-stand-for-its-original.md)
+- [A lost sector can cost a vault's only device more than was in it](a-lost-sector-can-cost-a-sole-device-more.md)
+- [A move does not carry reserves as they are](a-move-does-not-carry-reserves-as-they-are.md)
+- [A move forgets what a held delete had seen](a-move-forgets-what-a-held-delete-had-seen.md)
 - [At a very small quota, a newcomer that takes turns with a wrong clock can stall](a-newcomer-in-turns-stalls-at-a-small-quota.md)
+- [A purge accepted after a move erases an old value that it never saw](a-purge-accepted-after-a-move-erases-an-unseen-old-value.md)
 - [At a very small quota, a deposit that was refused is sent again for ever](a-refused-deposit-is-sent-again-for-ever.md)
 - [A storm fills a mailbox with connections](a-storm-fills-a-mailbox-with-connections.md)
 - [A sync straight after a purge can end before the snapshot is deposited](a-sync-leaves-a-purges-snapshot-behind.md)
-- [Debian 12's extension fills one site's login into another site's form](browser-old-extension-fills-across-frames.md)
+- [An accepted purge spares accepted values that it saw](an-accepted-purge-spares-accepted-values-that-it-saw.md)
+- [An accepted reserve passes for a new edit](an-accepted-reserve-passes-for-a-new-edit.md)
+- [A short saved password can outlast a lock in the browser's host](browser-host-may-keep-a-short-remnant.md)
+- [An old extension is served where its version cannot be read](browser-temporary-extension-is-not-checked.md)
 - [A folder and its copy that take turns by mailbox never settle](copies-that-take-turns-never-settle.md)
-- [`export` leaves out a held value that was replaced, with no warning](export-omits-a-replaced-held-value.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
+- [Purging a history confirms a removal that is held later](purging-a-history-confirms-a-removal-that-is-held-later.md)
+- [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
 - [A device can go on using spare servers after the usual ones are back](spare-servers-stay-in-use-after-a-return.md)
+- [The ssh-agent cannot read a key in most of OpenSSH's other ciphers](ssh-agent-lacks-some-ciphers.md)
 - [Devices that count each other as strangers pass the idle budget on a lossy link](strangers-chatter-on-a-lossy-link.md)
-- [On a far link, `sync` exits 0 without a mailbox whose UDP has been filtered](sync-gives-up-a-far-mailbox-without-udp.md)
+- [Undo revives a copy whose original was replaced](undo-revives-a-copy-whose-original-was-replaced.md)
 
 ## Fixed
 
@@ -433,33 +447,137 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A refused newcomer was told that nobody had answered](W8-refusal-never-reaches-the-newcomer.md)
 - [`set` took a one-time-code key that gives no codes](W8-set-takes-a-broken-totp-key.md)
 - [After a removal, `status` had two equal lines for each server](W8-status-lists-each-server-twice.md)
+- [A backup that `Close` cut short had the wrong error](a-backup-cut-by-close-has-the-wrong-code.md)
+- [A closed tab came back unlocked](a-closed-tab-comes-back-unlocked.md)
 - [`sync` exited 0 while a copy's edits were known to be on their way](a-copy-hides-what-the-other-has-stated.md)
+- [A copy of a running folder lacked its last saves, and said nothing](a-copy-of-a-running-folder-lacks-saves.md)
 - [A clock that was put right gave a server a new month's allowance](a-corrected-clock-renews-the-cap.md)
+- [A download that broke was imported as far as it went](a-cut-download-is-imported.md)
+- [Behind a proxy, a daemon did not notice lost connections while a peer was off](a-dead-tunnel-behind-a-proxy-is-not-noticed.md)
 - [A deposit that was shown as expired too soon passed for read](a-deposit-that-expires-early-is-never-read.md)
+- [A discarded purge was held again](a-discarded-purge-is-held-again.md)
+- [A doubted value came with exit 0](a-doubted-value-exits-0.md)
+- [A failed export deleted or spoilt the last one](a-failed-export-spoils-the-last-one.md)
+- [A follower's accepted delete did not delete](a-followers-accepted-delete-does-not-delete.md)
+- [A held rename cast no doubt](a-held-rename-casts-no-doubt.md)
 - [A device that comes late to a standby relay waits for the next routine call](a-late-standby-relay-waits-for-the-next-call.md)
 - [A lease on a standby relay loses a peer's calls, and nobody is asked](a-lease-on-standby-loses-calls.md)
+- [A locked device believed a removed thief's move](a-locked-device-believes-a-removed-thiefs-move.md)
 - [When thousands wake at once, a fork may not be flagged in time](a-mass-wake-flags-a-fork-late.md)
+- [A newcomer that had given up was paired](a-newcomer-that-has-given-up-is-paired.md)
+- [A key pasted at a hidden prompt ran on into the shell](a-paste-runs-on-into-the-shell.md)
+- [A purge erased old values that it had never seen](a-purge-erases-old-values-that-it-never-saw.md)
+- [A recovered device forgot after a week that it was behind](a-recovered-device-forgets-that-it-is-behind.md)
+- [A recovery forgot that its backup was short](a-recovery-forgets-that-its-backup-was-short.md)
 - [A recovered device asked the owner about a phone that had heard of its removal](a-removed-stranger-leaves-only-its-admission.md)
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
+- [A restored device refused the owner's word](a-restored-device-refuses-the-owners-word.md)
+- [A save to a purged record passed for the whole record](a-save-to-a-purged-record-passes-for-the-whole.md)
+- [A secret stayed on a page that nothing answered, even after Lock](a-secret-stays-on-a-page-that-nothing-answers.md)
+- [A stray key in the editor replaced a hidden value](a-stray-key-replaces-a-hidden-value.md)
+- [A removal took peers back to dead servers, in silence](a-voided-list-strands-peers.md)
+- [Accepting a held password erased the one before it](accepting-a-held-password-erases-the-one-before.md)
+- [Accepting a purge of the history erased a present value](accepting-a-purge-of-the-history-erases-a-present-value.md)
+- [An acceptance passed for a new edit](an-acceptance-passes-for-a-new-edit.md)
+- [An accepted value was put down to the device that accepted it](an-accepted-value-is-put-down-to-the-acceptor.md)
+- [An awaited attachment was called not found](an-awaited-attachment-is-called-not-found.md)
+- [An offer listed a part that never came, and held up the rest for good](an-offer-lists-a-part-that-never-comes.md)
 - [An old slot in an outer mailbox let `sync` exit 0 with an old password](an-old-slot-in-an-outer-mailbox-speaks-for-a-peer.md)
+- [`attachment rm` did not end its doubt](attachment-rm-does-not-end-its-doubt.md)
 - [`audit` forgot what a removed device knew, and listed changed passwords again](audit-forgets-what-a-removed-device-knew.md)
 - [`audit` listed every password, new ones too, after a removal of version 1](audit-lists-everything-after-an-old-removal.md)
 - [`audit` on a new or upgraded device missed a password that was saved unaware of a removal](audit-on-a-newcomer-goes-by-dates.md)
 - [`audit` listed nothing after a removal under a wrong clock](audit-trusts-the-removers-clock.md)
+- [`backup` and `export` ignored a failed flush of the folder](backup-ignores-a-failed-flush.md)
+- [`both` refused `--metrics-listen` and `--ws-listen`](both-lacks-two-options.md)
+- [An address that accepted and failed hid a working one](broken-address-hides-a-working-one.md)
 - [A browser that was approved for one vault could read the next in that folder](browser-approval-outlives-its-vault.md)
+- [The browser's host kept a saved password after a lock](browser-host-keeps-a-saved-password.md)
+- [Old versions of the extension fill one site's login into another site's form](browser-old-extension-fills-across-frames.md)
+- [The browser saved half a surrogate pair as another character](browser-saves-half-a-character.md)
+- [A browser's update lost its user name](browser-update-drops-the-user-name.md)
 - [A browser's update was confirmed, and its password was then not offered, or offered to another site](browser-update-misses-its-site.md)
+- [The monthly cap did not silence a server that is not root](cap-does-not-silence-without-root.md)
+- [Commands ignored, cut or misread their input](commands-guess-at-doubtful-input.md)
 - [A CSV export did not come back as it left](csv-export-does-not-come-back.md)
+- [A follow that was cut short had acknowledged edits that it then deleted](cut-short-follow-makes-edits-synced.md)
+- [`daemon install` and `uninstall` claimed what they had not done](daemon-install-slips.md)
+- [Once a mailbox had needed TCP, a daemon never read it by datagram again](daemon-never-returns-to-datagrams.md)
+- [A damaged store on a disk of its own was not replaced there](damaged-store-on-its-own-disk.md)
+- [Data after a backup's end was ignored](data-after-a-backups-end-is-ignored.md)
+- [Devices stayed away for two minutes after a cap was raised](devices-stay-away-after-a-cap-is-raised.md)
+- [Devices that had met only by mailbox never made a direct link](devices-that-meet-by-mailbox-never-link.md)
+- [`doctor` passed a device whose `sync` failed](doctor-passes-a-device-that-cannot-sync.md)
 - [Edits are pushed only to silent relays](edits-are-pushed-only-to-silent-relays.md)
 - [Edits waited for timeouts while the relays were down or lying](edits-wait-for-paths-that-are-gone.md)
+- [No event told an app that its records had come into doubt](events-omit-records-that-a-doubt-outdates.md)
+- [`export` leaves out a held value that was replaced, with no warning](export-omits-a-replaced-held-value.md)
+- [An export omitted old values that the history lists](export-omits-old-values-that-history-lists.md)
+- [Exports altered one-time codes in silence](exports-alter-one-time-codes-in-silence.md)
+- [A failed flush of the tail, and a later power cut, lost the vault](failed-tail-flush-then-power-cut.md)
 - [A mailbox's false notices went unlogged if its next answer was forged too](false-notices-go-unlogged-beside-a-forged-answer.md)
+- [`--force` wrote over the store](force-writes-over-the-vault.md)
+- [Git was denied a valid token](git-is-denied-a-valid-token.md)
+- [On a removed device git was given a refused token for ever](git-never-prompts-on-a-removed-device.md)
+- [Git failed every second time once one of two tokens in conflict was revoked](git-refusal-is-of-the-whole-conflict.md)
+- [An old token in a remote's address replaced the new one](git-remote-saves-its-old-token.md)
+- [Git's cache brought back a purged token](git-second-helper-revives-a-token.md)
+- [Git stored an old token over a new one, and trashed newer ones](git-stores-an-old-token-over-a-new-one.md)
 - [Handshakes greet a server that is back](handshakes-greet-a-server-that-is-back.md)
+- [Import misplaced or misdated passwords](import-misplaces-or-misdates-a-password.md)
+- [`--json` put plain text in a `.kdbx` file](json-flag-writes-plain-text-to-a-kdbx-file.md)
+- [A server took limits under which nobody could pair](limits-that-stop-pairing.md)
+- [`list convict` and `list sign` passed over slips in silence](list-commands-pass-over-slips.md)
+- [A listing showed part of an address's password](listing-shows-part-of-a-password.md)
+- [A mailbox did not restart on a full disk](mailbox-does-not-start-on-a-full-disk.md)
+- [Changing `--month-starts` forgot the month's traffic](month-day-forgets-the-traffic.md)
+- [A nearly full mailbox refused a single password](nearly-full-mailbox-refuses-an-edit.md)
 - [Two devices that share only a standby relay never agree](nobody-calls-on-a-standby-relay.md)
+- [One bad bit refused the whole vault](one-bad-bit-refuses-the-vault.md)
+- [Once any peer had answered, `sync` needed no mailbox](one-peers-answer-excuses-unread-mailboxes.md)
+- [Quick keys copied from a row of the last search](page-quick-keys-copy-the-last-record.md)
 - [The page's removal of several devices stopped at the first failure](page-removal-of-several-devices-stops-half-way.md)
+- [The page stayed at "starting" beside a running daemon](page-stays-at-starting.md)
+- [The page's save took an equal value as seen](page-takes-an-equal-value-as-seen.md)
+- [Undo in the page's editor rewrote mixed line ends](page-undo-rewrites-line-ends.md)
 - [Pairing a folder again took 30 seconds more than it needed](pairing-again-waits-for-a-sponsor-that-has-left.md)
+- [Passkeys departed from WebAuthn](passkeys-depart-from-webauthn.md)
+- [`list probe --retire` could retire every mailbox](probe-retires-every-mailbox.md)
+- [`purge --history` passed for an edit that created the record](purge-history-passes-for-an-edit.md)
+- [A device that knew it was behind gave old passwords in silence](reads-are-silent-while-behind.md)
 - [A recovery on a slow link could reach some devices late](recovery-on-a-slow-link-arrives-late.md)
 - [`renew --name` was refused in a vault of 32 devices](renew-with-a-name-is-refused-in-a-full-vault.md)
+- [A revoked token went on working](revoked-token-goes-on-working.md)
+- [`run` gave a name and a password from two versions](run-mixes-two-versions.md)
+- [`search` and `show` gave away hidden values](search-and-listings-give-away-hidden-values.md)
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)
+- [A settled address got the other site's one-time code and PIN](settled-address-gets-the-other-sites-values.md)
+- [Short backups passed for whole ones](short-backups-pass-for-whole.md)
+- [An export without an attachment replaced one that had it](skip-missing-replaces-a-whole-export.md)
+- [The ssh-agent dropped good keys, and signed with SHA-1](ssh-agent-gives-up-too-soon.md)
+- [Three things put off `stale`](stale-is-put-off.md)
+- [`status --check` hid a local-only edit behind a doubt](status-check-hides-a-local-only-edit.md)
+- [Beside a daemon, `sync` skipped a mailbox that was back](sync-beside-a-daemon-skips-a-mailbox.md)
 - [`sync` exited 0 before it had dialled a mailbox whose UDP was newly filtered](sync-ends-before-a-spared-mailbox-is-dialled.md)
+- [On a far link, `sync` exited 0 without a mailbox whose UDP had been filtered](sync-gives-up-a-far-mailbox-without-udp.md)
 - [`sync` exited 0 without an edit that lay in mailboxes which it could reach](sync-passes-over-an-edit-in-the-outer-mailboxes.md)
+- [`sync` took the word of a mailbox that had gone back, or was convicted](sync-trusts-a-mailbox-that-went-back.md)
 - [A server behind a reverse proxy never announced its monthly cap](the-cap-is-not-announced-behind-a-proxy.md)
+- [`--clip` wiped an image, and an old `wl-copy` wrote the secret to disk](the-clipboard-loses-an-image-or-writes-a-secret.md)
+- [The daemon said "locked", kept its keys, and paired a newcomer](the-daemon-says-locked-and-keeps-its-keys.md)
+- [The editor hid a conflict, or made a false one](the-editor-hides-or-invents-a-conflict.md)
+- [The page could not export while an attachment was missing](the-page-cannot-export-without-an-attachment.md)
+- [The page copied the password of another record](the-page-copies-another-records-password.md)
+- [The page cut a file that was saved again after it was chosen](the-page-cuts-a-file-that-was-saved-again.md)
+- [The page did other than was asked](the-page-does-other-than-was-asked.md)
+- [The page dropped a generated password in silence, and denied work that it had done](the-page-drops-a-generated-password.md)
+- [The page was green when the commands warned](the-page-is-green-when-commands-warn.md)
+- [The page lost a record that was renamed](the-page-loses-a-record-that-is-renamed.md)
+- [Firefox showed a PDF attachment that was to be saved](the-page-shows-a-pdf-attachment.md)
+- [The year benchmark waited for a password that its device could not get](the-year-benchmark-waits-for-a-password-it-cannot-get.md)
+- [A pasted one-time-code key gave wrong codes](totp-misreads-a-pasted-key.md)
+- [One site was offered another's password](two-sites-logins-merge.md)
+- [`undo --device NAME` also reverted the device that replaced it](undo-by-name-reverts-the-replacement-device.md)
+- [`undo` took a later equal value for that of the undone edit](undo-takes-an-equal-value-for-its-own.md)
+- [A vault stopped taking editions](vault-stops-taking-editions.md)
 - [Five small things that tripped a newcomer](what-tripped-a-newcomer.md)
