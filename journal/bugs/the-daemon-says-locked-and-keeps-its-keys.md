@@ -19,10 +19,12 @@ Running calls were waited for by auto-lock with no limit, also when they were wa
 
 **What failed.** At first a command forgot its passphrase when its connection's hold was revoked. A second model tester showed that `edit`, `export` and `paper-key replace` close that connection before they wait,
 and that `passphrase change` had no hold yet. Three of those gave the next person the whole vault.
+The second try asked the daemon for the time of its last lock. A third tester stopped or restarted the daemon, which forgot it. The daemon now has a random word that is new at each start and lock, and any other word counts as a lock.
+That try also read a passphrase file again, which emptied a pipe and called the passphrase wrong. Only a typed passphrase is forgotten.
 
 **Not taken.** Having `status` say "unlocked" while any hold lasts: clients read that as "no passphrase needed".
 A short fixed grace after auto-lock: a pipe whose program thinks for a minute would fail whenever that minute happened to cross it.
 
-**Tests.** `daemon/hold_test.go`: an invitation, a stalled pipe, an unread export and an idle session, under both locks, with and without a passphrase of their own. `TestAWaitingCommandAsksAgainAfterALock` has five commands at a terminal.
+**Tests.** `daemon/hold_test.go`: an invitation, a stalled pipe, an unread export and an idle session, under both locks, with and without a passphrase of their own. `TestAWaitingCommandAsksAgainAfterALock` has five commands at a terminal. `TestALockOutlastsItsDaemon` and `TestAPipedPassphraseOutlastsALock` have the last two faults.
 
 **Cost.** An invitation now ends at the auto-lock time, if that is under its ten minutes. A command that is blocked at a question or a pipe learns of the lock, and exits 3, only when that ends.

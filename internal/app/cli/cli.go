@@ -13,7 +13,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -44,7 +43,7 @@ type app struct {
 	folder          string         // the client's
 	role            daemon.Role
 	passphrase      []byte
-	passphraseGiven time.Time
+	passphraseGiven daemon.Moment
 	// announced is set once this command has dealt with new findings.
 	announced bool
 	// askedOfRemovals is set by the command whose own job that is.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"os"
-	"time"
 
 	"keystead.example/keystead/internal/app/cli/console"
 	"keystead.example/keystead/internal/app/cli/exit"
@@ -14,18 +13,21 @@ import (
 
 // currentPassphrase returns this device's passphrase. It asks again after that has proved wrong, and after a lock.
 func (a *app) currentPassphrase() (_ []byte, err error) {
-	if a.passphrase == nil || a.lockedSince(a.passphraseGiven) {
+	typed := os.Getenv(console.EnvPassphraseFile) == ""
+	if a.passphrase == nil || typed && a.lockedSince(a.passphraseGiven) {
 		a.passphrase, err = a.console.FindPassphrase(a.console.ReadHidden, "Passphrase")
-		a.passphraseGiven = time.Now()
+		if typed && err == nil {
+			a.passphraseGiven = a.now()
+		}
 	}
-	if err != nil && os.Getenv(console.EnvPassphraseFile) != "" {
+	if err != nil && !typed {
 		err = exit.Failure{Err: err, Code: exit.Passphrase}
 	}
 	return a.passphrase, err
 }
 
 // mayStillUse fails unless what was read from the vault at some time could be read now.
-func (a *app) mayStillUse(read time.Time) error {
+func (a *app) mayStillUse(read daemon.Moment) error {
 	if !a.lockedSince(read) {
 		return nil
 	}
@@ -35,7 +37,15 @@ func (a *app) mayStillUse(read time.Time) error {
 	return a.finish()
 }
 
-func (a *app) lockedSince(t time.Time) bool {
+func (a *app) now() daemon.Moment {
 	cfg, err := a.config()
-	return err != nil || daemon.LockedSince(a.ctx, cfg, t)
+	if err != nil {
+		return daemon.Moment{}
+	}
+	return daemon.Now(a.ctx, cfg)
+}
+
+func (a *app) lockedSince(m daemon.Moment) bool {
+	cfg, err := a.config()
+	return err != nil || m.LockedSince(a.ctx, cfg)
 }

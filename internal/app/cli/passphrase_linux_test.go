@@ -34,3 +34,13 @@ func TestAWaitingCommandAsksAgainAfterALock(t *testing.T) {
 		})
 	}
 }
+
+func TestAPipedPassphraseOutlastsALock(t *testing.T) {
+	t.Parallel()
+	got := output(t, unlockedVault(t)(`echo secret | keystead set bank && keystead lock &&
+		echo 'keystead lock; sed -i s/secret/changed/ "$1"' >editor &&
+		echo horse | VISUAL="sh editor" KEYSTEAD_PASSPHRASE_FILE=/dev/fd/3 keystead edit bank 3<&0 </dev/null && keystead get bank`))
+	if got != "changed" {
+		t.Errorf("the password is %q", got)
+	}
+}

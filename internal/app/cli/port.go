@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -170,7 +169,7 @@ func (a *app) exportCmd() *cobra.Command {
 			return exit.Usagef("--split needs a file's name")
 		}
 		var entries daemon.Entries
-		read := time.Now()
+		read := a.now()
 		said, err := stream(a, daemon.Export, skipMissing, ops.Streams{Out: &entries})
 		if errors.Is(err, keystead.ErrIncomplete) {
 			err = exit.WithHint(err, "run `keystead sync`, or pass --skip-missing to export all the rest")

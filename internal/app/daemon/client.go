@@ -36,7 +36,7 @@ type Config struct {
 	Role    Role
 	// AutoLock is how long a daemon stays unlocked while unused; zero is for good.
 	AutoLock time.Duration
-	// Passphrase is called whenever a host needs it, so it should remember what it was told, but see [LockedSince].
+	// Passphrase is called whenever a host needs it, so it should remember what it was told, but see [Moment].
 	Passphrase func() ([]byte, error)
 	// Waiting, if set, is called once when another process keeps this one waiting.
 	Waiting func()

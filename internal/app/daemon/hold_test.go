@@ -95,25 +95,25 @@ func TestALockEndsAnExportThatIsNotRead(t *testing.T) {
 	})
 }
 
-func TestAfterALockThePassphraseIsAskedForAgain(t *testing.T) {
+func TestALockEndsAnIdleLeaseAndVoidsItsPassphrase(t *testing.T) {
 	for name, ending := range endings {
 		t.Run(name, func(t *testing.T) {
 			cfg := newVault(t)
 			cfg.AutoLock = time.Hour
 			h := newHost(t, cfg)
 			c := newClient(t, cfg, Brief, "horse")
-			given := time.Now()
+			given := Now(t.Context(), cfg)
 			check(t, get(t, c), nil)
-			if LockedSince(t.Context(), cfg, given) {
+			if given.LockedSince(t.Context(), cfg) {
 				t.Error("the passphrase is void with no lock")
 			}
 
 			ending(t, cfg, h)
 			waitUntilLocked(t, h)
 			if name == "auto-lock" {
-				given = given.Add(-2 * time.Hour)
+				given.at = given.at.Add(-2 * time.Hour)
 			}
-			if !LockedSince(t.Context(), cfg, given) {
+			if !given.LockedSince(t.Context(), cfg) {
 				t.Error("the passphrase outlasts the lock")
 			}
 			c.cfg.Passphrase = giving("")
@@ -121,6 +121,19 @@ func TestAfterALockThePassphraseIsAskedForAgain(t *testing.T) {
 			c.cfg.Passphrase = giving("horse")
 			check(t, get(t, c), nil)
 		})
+	}
+}
+
+func TestALockOutlastsItsDaemon(t *testing.T) {
+	cfg := newVault(t)
+	h := newHost(t, cfg)
+	given := Now(t.Context(), cfg)
+	h.keys.lock()
+	if check(t, h.close(), nil); !given.LockedSince(t.Context(), cfg) {
+		t.Error("stopping the daemon undid the lock")
+	}
+	if newHost(t, cfg); !given.LockedSince(t.Context(), cfg) {
+		t.Error("restarting the daemon undid the lock")
 	}
 }
 

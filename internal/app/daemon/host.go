@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"net"
 	"sync"
@@ -68,7 +69,7 @@ func openHost(ctx context.Context, cfg Config) (*host, error) {
 		return nil, err
 	}
 	h := &host{vault: vault, role: cfg.Role, release: cfg.Options.Version, dir: cfg.Options.Dir, log: cfg.logger(), autoLock: cfg.AutoLock, conns: map[net.Conn]struct{}{}}
-	h.keys = &keyring{vault: vault, log: h.log, resident: cfg.Role == resident, holds: map[*hold]bool{}}
+	h.keys = &keyring{vault: vault, log: h.log, resident: cfg.Role == resident, holds: map[*hold]bool{}, era: rand.Text()}
 	h.closing, h.stop = context.WithCancel(context.WithoutCancel(ctx))
 	h.close = sync.OnceValue(h.shutDown)
 

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/rand"
 	"log/slog"
 	"slices"
 	"sync"
@@ -36,7 +37,7 @@ type keyring struct {
 	shared    bool
 	idleLimit time.Duration // zero: never lock
 	lastUse   time.Time
-	lastLock  time.Time
+	era       string // new at the start, and at each lock
 	timer     *time.Timer
 	retired   bool
 }
@@ -96,7 +97,7 @@ func (k *keyring) share(ctx context.Context, passphrase []byte, idleLimit time.D
 func (k *keyring) lock() {
 	var running []*hold
 	k.settle(func() {
-		k.shared, k.lastLock = false, time.Now()
+		k.shared, k.era = false, rand.Text()
 		for h := range k.holds {
 			if h.leased = false; h.running {
 				running = append(running, h)
@@ -161,7 +162,7 @@ func (k *keyring) autoLock() {
 			}
 		}
 		if k.shared && !k.openToAll() {
-			k.shared, k.lastLock = false, time.Now()
+			k.shared, k.era = false, rand.Text()
 			k.turned.Ring()
 			k.log.Info("locked after going unused", "for", k.idleLimit)
 		}

@@ -3,7 +3,6 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"keystead.example/keystead/internal/app/ops"
@@ -54,24 +53,9 @@ var (
 		s.keys.lock()
 		return ops.None{}, nil
 	})
-	lockedSince = define("locked-since", ops.WorksLocked, func(_ context.Context, s *session, t time.Time) (bool, error) {
-		s.keys.mu.Lock()
-		defer s.keys.mu.Unlock()
-		waiting := hold{idleLimit: s.autoLock, waitsFrom: t}
-		return s.keys.lastLock.After(t) || waiting.overdue(), nil
-	})
 	// Proxy returns the proxy in the host's environment, without its password, or "" if it has none.
 	Proxy = define("proxy", ops.WorksLocked, func(context.Context, *session, ops.None) (string, error) {
 		_, proxy := transport.DescribeProxy()
 		return proxy, nil
 	})
 )
-
-// LockedSince reports whether a daemon has been locked since some time, or that was longer ago than its auto-lock.
-// A command must then not use a passphrase or records that it had by then.
-func LockedSince(ctx context.Context, cfg Config, t time.Time) bool {
-	c := NewGuest(cfg)
-	locked, err := lockedSince.Call(ctx, c, t)
-	err = errors.Join(err, c.Release())
-	return locked || err != nil && !errors.Is(err, ErrNoDaemon)
-}
