@@ -6,7 +6,7 @@ their figures are of the commits that they name. For the product as it is, read 
 To understand today's design, start with these:
 
 - **What no device guesses:** [erasing by agreement](erasing-by-agreement.md), [exact cuts](exact-cuts.md), [the paper key's list](the-roll.md) and [the version gate](version-gate.md).
-- **Why a lie shows:** [fork consistency](fork-consistency.md), and [when `sync` may succeed](six-mailboxes.md).
+- **Why a lie shows:** [fork consistency](fork-consistency.md), and [when `sync` may succeed](what-sync-claims.md).
 - **Speed and scale:** [datagrams](datagrams.md), [a crowd](crowd.md), [measuring the link](measuring-the-link.md) and [the whole storm](storm-on-a-network.md).
 - **The code's shape:** [the move](the-move.md) and [the replica](replica.md).
 
@@ -17,6 +17,7 @@ To understand today's design, start with these:
 | Topic | File | Is about |
 |---|---|---|
 | History | [erasing-by-agreement](erasing-by-agreement.md) | why nothing is erased until every device has agreed, and what that costs |
+| | [what-an-edit-has-seen](what-an-edit-has-seen.md) | why a purge ends only what it names, and housekeeping is no edit |
 | | [old-values](old-values.md), [regaining-old-values](regaining-old-values.md) | keeping every earlier value, also those that a checkpoint left out |
 | | [exact-history](exact-history.md) ‡ | erasing old revisions and still knowing which they were |
 | | [late-history](late-history.md) ‡ | keeping records the same whether an edit comes before a checkpoint or after |
@@ -39,6 +40,7 @@ To understand today's design, start with these:
 | | [version-gate](version-gate.md) | why releases do not sync with each other |
 | | [thousands-of-devices](thousands-of-devices.md) | keeping messages small as devices come and go |
 | Exchanges | [exchange](exchange.md) | who tells whom, and when a mailbox is written |
+| | [what-sync-claims](what-sync-claims.md) | what exit 0 from `sync` means, peer by peer |
 | | [six-mailboxes](six-mailboxes.md) | when `sync` may succeed on the word of mailboxes |
 | | [reach](reach.md) | a vault whose first six mailboxes all fail |
 | | [short-visits](short-visits.md), [unit-costs](unit-costs.md) | the round trips and bytes of a `sync`, and the processor time of each operation |
@@ -72,9 +74,14 @@ To understand today's design, start with these:
 | | [fair-shares](fair-shares.md) | greedy tenants, crowded addresses and overload |
 | | [overloaded-mailboxes](overloaded-mailboxes.md) | why an overload fed itself |
 | The store | [store-faults](store-faults.md), [power-cuts](power-cuts.md) | replaced files, full disks and lost power |
+| | [salvage](salvage.md) | keeping all that verifies of a damaged store |
 | | [tail-on-slow-disks](tail-on-slow-disks.md) | whether the write-ahead tail earns its place |
 | | [large-vaults](large-vaults.md) | keeping work that grows with the vault out of an edit's way |
 | Programs | [replica](replica.md) | splitting what is accepted from when it is sent |
+| | [one-account-of-doubt](one-account-of-doubt.md) | one list of what a device lacks, for every client |
+| | [git-helper-notes](git-helper-notes.md) | how the git helper tells a new login from an echo |
+| | [sides-of-a-login](sides-of-a-login.md) | which values of a conflict go to which site |
+| | [telling-a-reload-from-a-reopened-tab](telling-a-reload-from-a-reopened-tab.md) | keeping a closed tab of the page closed |
 | | [scheduler-packages](scheduler-packages.md) | what could leave the scheduler |
 | | [the-move](the-move.md), [library-and-lab-layout](library-and-lab-layout.md) | a tree and names that show the layers |
 | | [public-api](public-api.md) †, [apps](apps.md) | the library's calls, and what a phone app needs |
@@ -87,6 +94,8 @@ To understand today's design, start with these:
 | | [audit](audit.md), [desktop](desktop.md) | which passwords to change, and CSV; the user service, notifications and the SSH agent |
 | | [import-export](import-export.md) | other password managers' files |
 | Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [simulated-turns](simulated-turns.md), [long-runs](long-runs.md) | the simulator, and what it found |
+| | [a-model-of-every-command](a-model-of-every-command.md) | judging the merge by a model that shares none of it |
+| | [two-reports-of-loss](two-reports-of-loss.md) | a starved fleet, and attachments after many restores |
 | | [simulating-agreement](simulating-agreement.md) | holding erasing and cuts to their rules |
 | | [lab-fleet](lab-fleet.md), [checker](checker.md), [fleet-runs](fleet-runs.md) | running real devices by the thousand, and judging them |
 | | [light-devices](light-devices.md), [full-size-runs](full-size-runs.md) | the events at production size, and every large run with datagrams |
