@@ -46,15 +46,19 @@ func TestSearchAgreesWithThePlainWay(t *testing.T) {
 	hits := 0
 	for range 300 {
 		first, second := mixedText(random, 1+random.IntN(3)), mixedText(random, random.IntN(3))
-		var want []string
+		var want, wantShown []string
 		for _, path := range d.Paths(false) {
 			f := shown[path]
+			if text := names.Fold(path + " " + f["username"] + " " + f["url"]); strings.Contains(text, names.Fold(first)) && strings.Contains(text, names.Fold(second)) {
+				wantShown = append(wantShown, path)
+			}
 			text := names.Fold(strings.Join([]string{path, f["username"], f["url"], f["notes"], f["other"]}, " "))
 			if strings.Contains(text, names.Fold(first)) && strings.Contains(text, names.Fold(second)) {
 				want = append(want, path)
 			}
 		}
 		recordstest.Equal(t, first+" "+second, recordstest.Paths(d.Search("in:hidden "+first+" "+second)), want)
+		recordstest.Equal(t, first+" "+second, recordstest.Paths(d.Search(first+" "+second)), wantShown)
 		hits += len(want)
 	}
 	if hits < 300 {

@@ -56,6 +56,9 @@ func TestSearchIgnoresAccents(t *testing.T) {
 	a.Set("plain", "notes", "cafe")
 	recordstest.Equal(t, "without", recordstest.Paths(a.Search("societe")), []string{"Société Générale"})
 	recordstest.Equal(t, "with", recordstest.Paths(a.Search("in:hidden "+composed)), []string{"Société Générale", "plain"})
+	a.Set("Société Générale", "username", decomposed)
+	a.Set("plain", "username", "cafe")
+	recordstest.Equal(t, "in a shown field", recordstest.Paths(a.Search(composed)), []string{"Société Générale", "plain"})
 }
 
 func TestRemovedNameKeepsItsSpelling(t *testing.T) {
