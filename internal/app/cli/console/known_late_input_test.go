@@ -3,29 +3,35 @@ package console
 import (
 	"bufio"
 	"errors"
-	"io"
+	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"keystead.example/keystead/internal/knownbug"
 )
 
 func TestInputThatComesLateIsNoticed(t *testing.T) {
-	run := func(delay time.Duration) (wrong error) {
-		synctest.Test(t, func(t *testing.T) {
-			stdin, feed := io.Pipe()
-			defer stdin.Close()
-			time.AfterFunc(delay, func() { _, _ = io.WriteString(feed, "secret\n") })
-			if c := (&Console{ctx: t.Context(), stdin: bufio.NewReader(stdin)}); !c.HasInput() {
-				wrong = errors.New("the pipe passes for empty")
-			}
-			time.Sleep(delay)
-		})
-		return wrong
-	}
-	if err := run(inputPatience / 2); err != nil {
+	stdin, feed, err := os.Pipe()
+	if err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Shows(t, "add-generate-misses-late-input", run(2*inputPatience))
+	defer stdin.Close()
+	defer feed.Close()
+	defer func(was *os.File) { os.Stdin = was }(os.Stdin)
+	os.Stdin = stdin
+	c := &Console{ctx: t.Context(), stdin: bufio.NewReader(stdin)}
+
+	began, write := time.Now(), time.AfterFunc(time.Minute, func() { _, _ = feed.WriteString("secret\n") })
+	var wrong error
+	if !c.HasInput() {
+		wrong = errors.New("the pipe passes for empty")
+	}
+	if time.Since(began) < inputPatience/2 {
+		t.Fatal("there was no wait for input")
+	}
+	write.Reset(inputPatience / 2)
+	if !pipeHasInput(stdin, time.Now().Add(time.Minute)) || !c.HasInput() {
+		t.Fatal("input that comes during the wait is missed")
+	}
+	knownbug.Shows(t, "add-generate-misses-late-input", wrong)
 }
