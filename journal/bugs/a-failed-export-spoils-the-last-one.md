@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Plain text removed the old file first, so that the new one never had a hidden name. Parts were replaced in turn, and only up to the new count.
 
-**Fix.** Every file is replaced by one rename, from a visible name. With `--split --force` all parts are written and flushed as `NAME.keystead-new`, then further old parts go, then the new ones are renamed. A kill in between leaves such a name, of which `import` warns. Without both flags a further part is named and left.
+**Fix.** Every file is replaced by one rename, from a visible name. With `--split --force` all parts are written and flushed as `NAME.keystead-new`, then renamed. A kill in between leaves such a name, of which `import` warns. A further part is [named and left](split-export-deletes-numbered-copies.md).
 An ID and a count inside each part would also catch parts mixed by hand, but earlier releases refuse JSON with an unknown key; it was not built. Refusing plain formats where files need names would end them on macOS and Windows.
 
 **Tests.** `failed_writes.txt` failed before. `TestAFailedSeriesLeavesTheEarlierOneWhole`, `TestCommandsReplacePlainTextInOneStepAndHideNone`, `TestPlainTextHasNoNameOrAVisibleOneWhileItIsWritten`.

@@ -219,7 +219,9 @@ func (a *app) exportCmd() *cobra.Command {
 		if err := files.Write("exporting", func(w io.Writer, part int) error { return export.Write(w, part, password) }); err != nil {
 			return fmt.Errorf("export: %w", err)
 		}
-		tellOfSurplus(files)
+		for _, name := range files.Surplus {
+			console.Warn("%s is no part of this export, and is left as it is", name)
+		}
 		for i, part := range parts {
 			console.Say("exported %s%s", prose.Count(len(part), "record"), prose.When(len(parts) > 1, " to "+files.Parts[i].Name)+prose.When(short, "; this may not be the whole vault"))
 		}
@@ -238,16 +240,6 @@ func (a *app) exportCmd() *cobra.Command {
 	out.Register(cmd)
 	yesFlag(cmd, &yes)
 	return cmd
-}
-
-func tellOfSurplus(files outfile.Series) {
-	for _, name := range files.Surplus {
-		if files.Replaces {
-			console.Say("removed %s, since this export has fewer parts", name)
-		} else {
-			console.Warn("%s is no part of this export, and is left as it is", name)
-		}
-	}
 }
 
 func planExport(all keystead.Exported, format string, split bool) (*kit.Export, error) {

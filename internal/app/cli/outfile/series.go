@@ -18,9 +18,10 @@ const waitingSuffix = ".keystead-new"
 // Series is the files of one export: vault.kdbx, vault.2.kdbx and so on.
 type Series struct {
 	Parts []File
-	// Surplus names the existing files whose numbers go on from the last part's.
+	// Surplus names the existing files whose numbers go on from the last part's. Nothing tells an earlier
+	// export's part from a copy that the owner has numbered, so they are never removed.
 	Surplus []string
-	// Replaces says that Write replaces an earlier series, and so removes the surplus.
+	// Replaces says that Write replaces an earlier series.
 	Replaces bool
 }
 
@@ -64,9 +65,6 @@ func (s Series) Write(label string, fill func(w io.Writer, part int) error) erro
 	}
 	if !s.Replaces {
 		return nil
-	}
-	if err := remove(s.Surplus); err != nil {
-		return err
 	}
 	for i, part := range s.Parts {
 		if err := wholefile.Rename(written[i], part.Name); err != nil {
