@@ -2,6 +2,7 @@ package keystead_test
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"testing"
 	"time"
 
@@ -26,11 +27,11 @@ func (c *community) takeTurns(devices ...*device) {
 	c.Helper()
 	for turn := range 3 {
 		for _, d := range devices {
-			if turn == 0 {
-				_ = d.Sync(c.context(d)) // A peer that has yet to state this device's edition may be on one whose servers are gone.
-				continue
+			err := d.Sync(c.context(d))
+			// A peer that has yet to state this device's edition may be on one whose servers are gone.
+			if excused := turn == 0 && errors.Is(err, keystead.ErrUnreached); !excused && !errors.Is(err, keystead.ErrLocalOnly) {
+				c.ok(err)
 			}
-			c.sync(d)
 		}
 	}
 }

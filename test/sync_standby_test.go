@@ -196,6 +196,19 @@ func TestAHungMailboxCostsASyncItsWaitAndNoMore(t *testing.T) {
 	w.ok(phone.Sync(ctx))
 	w.ok(ctx.Err())
 	w.expect(phone, "bank", "new")
+
+	// Nor does it fail a Sync whose time is up before that wait is.
+	w.reopen(phone)
+	w.reopen(laptop)
+	w.set(laptop, "bank", "newer")
+	w.is(w.takeTurns(laptop), keystead.ErrLocalOnly)
+	w.eventually("a short Sync that succeeds", func() bool { // On a busy machine, the other two may take that long.
+		w.reopen(phone)
+		short, cancel := context.WithTimeout(w.context(phone), time.Second)
+		defer cancel()
+		return phone.Sync(short) == nil
+	})
+	w.expect(phone, "bank", "newer")
 }
 
 func TestAMailboxOfAnEarlierListDoesNotSpeakForAListOfRelays(t *testing.T) {

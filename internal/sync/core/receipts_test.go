@@ -137,6 +137,29 @@ func TestDepositThatExpiresEarlyIsLoggedAndBlamesNobody(t *testing.T) {
 	}
 }
 
+func TestASlotCountsOnlyForASyncThatHasReadItsMailbox(t *testing.T) {
+	r, d := newRig(t, 2)
+	box := newPostbox(d[0])
+	slot := wire.NewSlot(crypt.Secret{}.SigningKey("slot"), box.path.Channel, 1, d[1].envelopes()[0])
+	box.CheckIn(r.now(), box.path.Channel, &wire.CheckIn{Slot: slot}, mailbox.Ample())
+	for _, read := range []bool{true, false} {
+		d[0].put("mail") // so that no earlier word of the peer's answers this round
+		r.elapsed += time.Second
+		sync := d[0].Scheduler.Inquire()
+		box.open()
+		for _, s := range d[0].flush().Sends {
+			if reply := r.answer(box.Boxes, box.path, s.Message); read && reply != nil {
+				d[0].Scheduler.Receive(box.path, reply)
+			}
+		}
+		d[0].flush()
+		if found := sync.Verdict().Missing[0].HasSlot; found != read {
+			t.Errorf("the mailbox was read: %v, and the slot counts: %v", read, found)
+		}
+		sync.End()
+	}
+}
+
 func TestADepositThatExpiresEarlySpeaksForNobody(t *testing.T) {
 	r, d := newRig(t, 2)
 	box := newPostbox(d[0])
