@@ -138,6 +138,11 @@ func wording(f findings.Finding, first, second string) (what, safe, next string)
 				"Only a paired device can say this, and what they replaced is in each record's history.",
 				"if " + first + " is not in your hands: `" + remove(0) + "`, then check `keystead log --device " + f.Devices[1].String()[:naming.ShortID] + "`"
 		}
+		if f.Detail == "servers-outranked" {
+			return "The server list that " + second + " had set is now in force, in place of the one from " + first + ".",
+				"Neither had heard of the other's list. Of such lists, one whose signer's keys are still paired goes first.",
+				"to go back, `keystead servers set FILE` again"
+		}
 		if f.Detail == "servers-undone" {
 			return "The server list that " + first + " had set no longer counts, since it was removed by a device that had not heard of that list. An earlier list is in force again.",
 				"Devices that are still on the later list are told there.", "if that list was yours, `keystead servers set FILE` again"

@@ -302,6 +302,11 @@ func (r *Roster) againstSponsors(m *Member) []*format.Revision {
 // the one in force first. Naming them is how the next act wins, whatever they claim.
 // A server list also supersedes through lists that do not pass, since a cut has no room for all of those.
 func (r *Roster) Heads(kind format.Kind, pass func(*format.Revision) bool) []*format.Revision {
+	return r.HeadsGiven(kind, pass, (*Member).Standing)
+}
+
+// HeadsGiven is Heads for a device that gives the members other standings.
+func (r *Roster) HeadsGiven(kind format.Kind, pass func(*format.Revision) bool, standing func(*Member) Standing) []*format.Revision {
 	acts := slices.DeleteFunc(r.Of(kind), func(a *format.Revision) bool { return !pass(a) })
 	superseded := map[format.Hash]bool{}
 	between := map[format.Hash]*format.Revision{}
@@ -321,7 +326,7 @@ func (r *Roster) Heads(kind format.Kind, pass func(*format.Revision) bool) []*fo
 	acts = slices.DeleteFunc(acts, func(a *format.Revision) bool { return superseded[a.Hash] })
 	// A thief can sign more heads than one act can name, so a paired signer goes first.
 	slices.SortStableFunc(acts, func(a, b *format.Revision) int {
-		return cmp.Or(cmp.Compare(r.byID[a.Author].Standing(), r.byID[b.Author].Standing()), cmp.Compare(b.Op.Generation, a.Op.Generation))
+		return cmp.Or(cmp.Compare(standing(r.byID[a.Author]), standing(r.byID[b.Author])), cmp.Compare(b.Op.Generation, a.Op.Generation))
 	})
 	return acts
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/peering/peers"
 )
@@ -16,7 +17,8 @@ const RecentLists = 3
 
 // StatedList returns the act that is in force for a peer, as far as is known, or nil.
 func (el *Lists) StatedList(p *peers.Peer) *format.Revision {
-	heads := el.trust.Roster().Heads(format.Servers, func(a *format.Revision) bool { return el.peers.Confirmed(p, a) && el.countsFor(p, a) })
+	counts := func(a *format.Revision) bool { return el.peers.Confirmed(p, a) && el.countsFor(p, a) }
+	heads := el.trust.Roster().HeadsGiven(format.Servers, counts, func(m *membership.Member) membership.Standing { return el.standingFor(p, m) })
 	if len(heads) == 0 { // It has said nothing yet, and was given a list with its welcome.
 		admitted := el.trust.Get(p.Admission.Hash)
 		heads = el.trust.Roster().Heads(format.Servers, func(a *format.Revision) bool {
@@ -32,8 +34,30 @@ func (el *Lists) StatedList(p *peers.Peer) *format.Revision {
 // countsFor reports whether a peer takes an act to count. It keeps to one that a removal has voided, until it hears of that.
 func (el *Lists) countsFor(p *peers.Peer, a *format.Revision) bool {
 	roster := el.trust.Roster()
-	unheard := func(act *format.Revision) bool { return !el.peers.Confirmed(p, act) }
-	return roster.Counts(a) || slices.ContainsFunc(slices.Concat(roster.Against(roster.Get(a.Author)), roster.Rolls()), unheard)
+	return roster.Counts(a) || el.lacksAny(p, slices.Concat(roster.Against(roster.Get(a.Author)), roster.Rolls()))
+}
+
+// standingFor returns a member's standing for a peer, which takes it to be paired until it hears otherwise.
+func (el *Lists) standingFor(p *peers.Peer, m *membership.Member) membership.Standing {
+	heard := func(act *format.Revision) bool { return el.peers.Confirmed(p, act) }
+	if against := el.trust.Roster().Against(m); len(against) > 0 && !slices.ContainsFunc(against, heard) {
+		return membership.Paired
+	}
+	return m.Standing()
+}
+
+// MayRankOtherwise reports whether a peer has yet to confirm an act that bears on the order of some lists
+// that were set apart. That order goes by their signers' standings.
+func (el *Lists) MayRankOtherwise(p *peers.Peer, rivals []*format.Revision) bool {
+	roster := el.trust.Roster()
+	return p.Stated.Roster != roster.Digest && slices.ContainsFunc(rivals, func(a *format.Revision) bool {
+		signer := roster.Get(a.Author)
+		return el.lacksAny(p, roster.Against(signer)) || el.lacksAny(p, roster.Chain(signer))
+	})
+}
+
+func (el *Lists) lacksAny(p *peers.Peer, acts []*format.Revision) bool {
+	return slices.ContainsFunc(acts, func(a *format.Revision) bool { return !el.peers.Confirmed(p, a) })
 }
 
 // MayBeOn reports whether a peer that follows some editions may be on one of them.

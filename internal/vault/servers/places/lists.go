@@ -45,6 +45,11 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 	acts = acts[slices.Index(acts, inForce[0])+1:]
 	turn := pl.visitTurn(len(acts))
 	voided := slices.DeleteFunc(pl.trust.Roster().Of(format.Servers), pl.trust.Roster().Counts)
+	rivals := pl.trust.Roster().Heads(format.Servers, pl.trust.Roster().Counts)
+	mayHaveTaken := func(p *peers.Peer, act *format.Revision) bool {
+		lacksBoth := !pl.peers.Confirmed(p, inForce[0]) && !pl.peers.Confirmed(p, act)
+		return lacksBoth || slices.Contains(rivals, act) && pl.editions.MayRankOtherwise(p, rivals)
+	}
 	for i, act := range slices.Concat(acts, voided) {
 		// A list that a removal has voided may be a thief's, so it is used only to fetch back a peer that has stated it.
 		void := i >= len(acts)
@@ -56,10 +61,7 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 		if pinned, err := serverlist.ParseWritten(act.Raw.Body); err == nil {
 			e := pl.editions.For(act.Hash, pinned, current.Former)
 			add(e, len(e.Kept), act, func(p *peers.Peer) bool {
-				if void {
-					return stated(p) == act
-				}
-				return !pl.peers.Confirmed(p, inForce[0]) && (stated(p) == act || !pl.peers.Confirmed(p, act) && i < editions.RecentLists)
+				return stated(p) == act || !void && i < editions.RecentLists && mayHaveTaken(p, act)
 			})
 			last := &earlier[len(earlier)-1]
 			last.Visited, last.Stated = visited, func(p *peers.Peer) bool { return stated(p) == act }

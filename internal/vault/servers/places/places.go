@@ -90,13 +90,17 @@ func (pl *Places) AnnounceServers(rev *format.Revision) {
 	pl.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{rev.Author}, Detail: detail})
 }
 
-// AnnounceUndone tells the owner if a new roster has voided the list that was in force, and so brought back another.
+// AnnounceUndone tells the owner if a new roster has voided or outranked the list that was in force, and so brought back another.
 func (pl *Places) AnnounceUndone(before *membership.Roster) {
 	was := before.Heads(format.Servers, before.Counts)
-	if len(was) == 0 || pl.local.Joining != nil || pl.trust.Roster().Get(was[0].Author) == nil || pl.trust.Roster().Counts(was[0]) {
+	if len(was) == 0 || pl.local.Joining != nil || pl.trust.Roster().Get(was[0].Author) == nil {
 		return
 	}
-	pl.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{was[0].Author}, Detail: "servers-undone"})
+	if roster := pl.trust.Roster(); !roster.Counts(was[0]) {
+		pl.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{was[0].Author}, Detail: "servers-undone"})
+	} else if now := roster.Heads(format.Servers, roster.Counts); len(now) > 0 && slices.Contains(was[1:], now[0]) {
+		pl.findings.Report(findings.Finding{Kind: findings.Membership, Devices: []format.DeviceID{was[0].Author, now[0].Author}, Detail: "servers-outranked"})
+	}
 }
 
 // ReportFault raises the finding for evidence. The address comes from the server
