@@ -78,13 +78,11 @@ func TestARestoredDiskDoesNotTrustAMailboxThatItsPeerHasLeft(t *testing.T) {
 	w.failsWithout(phone, usual...)
 }
 
-func TestSyncFailsIfTooFewMailboxesAtHomeAnswer(t *testing.T) {
-	testrun.Long(t)
-	t.Parallel()
-	w := newWorld(t, 1, 16)
+// afterAMissedRemoval returns a device whose peer has moved the vault on again and left news, and the mailboxes at home.
+func afterAMissedRemoval(w *world) (peer *device, usual, home []string) {
 	all := w.fleet(4)
 	remover, peer := all[0], all[1]
-	home := w.allMailboxesOf(peer)
+	usual, home = w.mailboxesOf(peer, 3), w.allMailboxesOf(peer)
 	w.ok(all[2].Close())
 	w.ok(remover.RemoveDevice("d2"))
 	w.converge(remover, peer, all[3])
@@ -93,7 +91,39 @@ func TestSyncFailsIfTooFewMailboxesAtHomeAnswer(t *testing.T) {
 	w.reopen(peer)
 	w.ok(remover.RemoveDevice("d3"))
 	w.leaveNews(remover)
+	return peer, usual, home
+}
+
+func TestSyncFailsIfTooFewMailboxesAtHomeAnswer(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	w := newWorld(t, 1, 16)
+	peer, _, home := afterAMissedRemoval(w)
 	w.failsWithout(peer, home[:4]...)
+}
+
+// It runs alone: beside the other tests, so many more servers could use up the file descriptors.
+func TestSyncBringsTheNewsIfNoUsualMailboxAtHomeAnswers(t *testing.T) {
+	testrun.Long(t)
+	w := newWorld(t, 1, 16)
+	peer, usual, _ := afterAMissedRemoval(w)
+	w.refuse(peer, usual...)
+	w.ok(peer.Sync(w.context(peer)))
+	w.expect(peer, "bank", "new")
+}
+
+// The paper key can have added a device of which this one has yet to hear.
+func TestADeviceWithNoKnownPeerReadsAsManyMailboxes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 3)
+	only, mailboxes := w.create("only"), w.listedMailboxes()
+	w.refuse(only, mailboxes[1:]...)
+	err := only.Sync(w.context(only))
+	if w.is(err, keystead.ErrUnreached); !strings.Contains(err.Error(), "needs 2 of 3") || !strings.Contains(err.Error(), mailboxes[1]) {
+		t.Errorf("Sync does not say what it needs: %v", err)
+	}
+	w.refuse(only, mailboxes[0])
+	w.ok(only.Sync(w.context(only)))
 }
 
 func TestSyncFailsIfAPeerHadToGoPastTheFirstMailboxAtHome(t *testing.T) {

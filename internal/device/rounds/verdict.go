@@ -45,7 +45,7 @@ func localOnly(left *tally.Count) error {
 	return fmt.Errorf("%w, and reached too few mailboxes (%d of the %d needed)", errs.ErrLocalOnly, left.Got, left.Needed)
 }
 
-const allConvicted = "every mailbox of the list has been caught lying (set a list with another)"
+const syncThere = " (sync there, or remove a device that you no longer use)"
 
 // unreached names the peers that were not heard, and says why the mailboxes do not speak for them.
 func unreached(v tally.Verdict) error {
@@ -62,21 +62,28 @@ func unreached(v tally.Verdict) error {
 	if v.Silence {
 		clauses = slices.Insert(clauses, 0, errs.ErrUnreached.Error())
 	}
-	return unreachedError(cmp.Or(strings.Join(clauses, "; "), allConvicted)) // With no peer, nothing else is left.
+	if len(clauses) == 0 { // It knows of no peer.
+		return unreachedError(whyShort(v.Read, false))
+	}
+	return unreachedError(strings.Join(clauses, "; "))
 }
 
 func whyUnheard(u tally.Unheard) string {
-	const syncThere = " (sync there, or remove a device that you no longer use)"
 	if u.Short == nil && len(slices.Concat(u.Places...)) == 0 {
 		return ", and no mailbox is in use (sync while both are online)"
 	} else if u.Short == nil {
 		return " in any mailbox that answered" + syncThere
 	}
-	if u.Short.Place[0].Convicted { // Such a one is in a place only if all are.
-		return ": " + allConvicted
+	return ": " + whyShort(*u.Short, u.OnEarlierList)
+}
+
+// whyShort says which mailboxes of a place do not count, and why.
+func whyShort(read tally.Count, onEarlierList bool) string {
+	if read.Place[0].Convicted { // Such a one is in a place only if all are.
+		return "every mailbox of the list has been caught lying (set a list with another)"
 	}
 	var unread, lost, faults []string
-	for _, m := range u.Short.Place {
+	for _, m := range read.Place {
 		if !m.Read {
 			unread = append(unread, m.Addr)
 		} else if m.Lost {
@@ -90,10 +97,10 @@ func whyUnheard(u tally.Unheard) string {
 	if lost != nil {
 		faults, advice = append(faults, "has seen "+strings.Join(lost, ", ")+" lose data"), syncThere
 	}
-	if u.OnEarlierList {
+	if onEarlierList {
 		advice = " (it was last on an earlier list of servers; if those are gone, sync with it nearby or by bundle, or remove it)"
 	}
-	return fmt.Sprintf(": this device needs %d of %s, and %s%s", u.Short.Needed, mailboxes(len(u.Short.Place)), strings.Join(faults, ", and "), advice)
+	return fmt.Sprintf("this device needs %d of %s, and %s%s", read.Needed, mailboxes(len(read.Place)), strings.Join(faults, ", and "), advice)
 }
 
 func mailboxes(n int) string {

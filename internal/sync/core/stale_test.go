@@ -80,10 +80,7 @@ func TestAConvictedMailboxSpeaksForNobody(t *testing.T) {
 		}
 		return sync.Verdict().Reached()
 	}
-	if !reached() {
-		t.Fatal("an honest mailbox did not do")
-	}
-	for _, liar := range r.list.Mailboxes {
+	convict := func(liar wire.Server) {
 		var receipts [2]format.Receipt
 		for i := range receipts {
 			receipts[i].Receipt = wire.Receipt{Incarnation: wire.Incarnation{1}, Marks: []wire.Mark{{Slot: wire.SlotID{byte(i)}, Counter: 1}}}
@@ -91,7 +88,15 @@ func TestAConvictedMailboxSpeaksForNobody(t *testing.T) {
 		}
 		d[0].Replica.Convict(liar, receipts[0], receipts[1])
 	}
-	if reached() {
+	for _, other := range r.list.Mailboxes {
+		if other.Key != box.path.Server.Key {
+			convict(other)
+		}
+	}
+	if !reached() {
+		t.Fatal("the one honest mailbox did not do")
+	}
+	if convict(box.path.Server); reached() {
 		t.Error("a sync succeeded on the word of a convicted mailbox")
 	}
 }

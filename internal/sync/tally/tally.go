@@ -110,6 +110,8 @@ type Verdict struct {
 	Waiting bool
 	// Heard says that a peer has answered, or enough mailboxes. Without that nobody is excused.
 	Heard bool
+	// Read is how much of the device's own place was read.
+	Read Count
 	// Silence says that no peer has answered, and not one mailbox, for all that is known.
 	Silence bool
 	// Missing lists the peers for which the sync fails, and Excused those that it does without.
@@ -126,9 +128,8 @@ func Judge(r Round) (v Verdict) {
 	answered := slices.ContainsFunc(r.Peers, func(p Peer) bool { return p.Answered })
 	// After three days switched off, all of a device's peers look stale. That must not excuse it from reading.
 	v.Heard = r.Current.anyRead() && r.Current.reads().Enough() || slices.ContainsFunc(r.Peers, Peer.spokenFor)
-	if len(r.Peers) == 0 {
-		v.Heard = r.Current.anyRead() || !r.HasServers
-	}
+	// With no known peer it reads as many, since the paper key may have added one.
+	v.Heard, v.Read = v.Heard || len(r.Peers) == 0 && !r.HasServers, r.Current.reads()
 	v.Silence = !answered && !r.Current.anyRead() && !slices.ContainsFunc(r.Current, func(m Mailbox) bool { return m.Convicted })
 	for _, p := range r.Peers {
 		v.Silence = v.Silence && !slices.ContainsFunc(p.Places, Place.anyRead)
