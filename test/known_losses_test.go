@@ -1,0 +1,161 @@
+package keystead_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+// imageOf returns a closed copy of a device's whole disk: its folder, and its note of the head.
+func (w *world) imageOf(d *device) *device {
+	w.Helper()
+	w.ok(d.Close())
+	image := w.blank()
+	w.ok(os.CopyFS(image.options.Dir, os.DirFS(d.options.Dir)))
+	w.ok(os.CopyFS(image.options.StateDir, os.DirFS(d.options.StateDir)))
+	w.reopen(d)
+	return image
+}
+
+func (w *world) sendBundle(from, to *device) {
+	w.Helper()
+	w.ok(to.ReadBundle(bytes.NewReader(w.bundleFrom(from))))
+}
+
+func (w *world) bankPassword(d *device) string {
+	w.Helper()
+	r, err := d.Get("bank")
+	w.ok(err)
+	return r.Fields["password"]
+}
+
+func TestAThrowawayCopyMakesNoEditSynced(t *testing.T) {
+	t.Parallel()
+	showsIfTriggered(t, "a-throwaway-copy-acknowledges-an-edit", func(copied bool) error {
+		w, laptop, phone := offlinePair(t)
+		reader := phone
+		if copied {
+			reader = w.imageOf(phone)
+			w.openLocked(reader)
+		}
+		edit := w.set(laptop, "bank", "new")
+		w.agreeByBundles(laptop, reader)
+		if laptop.Synced(edit) && w.bankPassword(phone) != "new" {
+			return errors.New("the edit counts as synced, and only a copy of the phone has it")
+		}
+		return nil
+	})
+}
+
+func TestADeviceFindsRotBeforeItAgreesToErase(t *testing.T) {
+	t.Parallel()
+	showsIfTriggered(t, "rot-in-an-attachment-is-not-looked-for", func(unchecked bool) error {
+		w := newWorld(t, 1, 0)
+		laptop, phone := w.twoWithABank()
+		file := noise(20_000)
+		_, err := laptop.Attach("bank", "file", bytes.NewReader(file))
+		w.ok(err)
+		w.converge(laptop, phone)
+		w.ok(phone.Close())
+		w.rot(phone, func(chunk []byte) bool { return len(chunk) >= len(file) }, false)
+		w.reopen(phone)
+		if !unchecked && phone.Verify() == nil {
+			t.Fatal("nothing has rotted")
+		}
+		phone.Connect()
+		if !unchecked {
+			w.eventually("the repair", func() bool { return phone.Verify() == nil })
+		}
+		w.purgeAndErase([]*device{phone, laptop}, "bank")
+		w.ok(laptop.Close())
+		done, err := phone.Unpurge(keystead.Unpurging{PaperKey: w.paper})
+		if w.ok(err); done.Incomplete != nil {
+			return fmt.Errorf("%q came back incomplete", done.Incomplete)
+		}
+		return phone.ReadAttachment("bank", "file", io.Discard)
+	})
+}
+
+func TestARestoreThatCrossesAnEmptiedTrashKeepsOldAttachments(t *testing.T) {
+	t.Parallel()
+	showsIfTriggered(t, "a-crossed-restore-loses-old-attachments", func(emptied bool) error {
+		w, laptop, phone := offlinePair(t)
+		w.setWithPast(laptop, "bank")
+		_, err := laptop.Delete("bank")
+		w.ok(err)
+		w.agreeByBundles(laptop, phone)
+		_, err = laptop.Undelete("bank")
+		if w.ok(err); emptied {
+			w.purge(phone, "bank")
+			w.sendBundle(phone, laptop)
+			w.acceptAll(laptop)
+		}
+		w.expect(laptop, "bank", "new password")
+		history, err := laptop.History("bank")
+		w.ok(err)
+		versions := slices.DeleteFunc(history, func(v keystead.Value) bool { return v.Field != "@file/codes" })
+		if len(versions) < 2 {
+			return fmt.Errorf("the history has %d of the attachment's 2 versions", len(versions))
+		}
+		return nil
+	})
+}
+
+// writeOver puts a folder's files back in place, so that they stay the same files, as when a disk is rolled back.
+func (w *world) writeOver(dir, from string) {
+	w.Helper()
+	w.ok(fs.WalkDir(os.DirFS(from), ".", func(name string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() {
+			return err
+		}
+		data, err := fs.ReadFile(os.DirFS(from), name)
+		w.ok(err)
+		return os.WriteFile(filepath.Join(dir, name), data, 0o600)
+	}))
+}
+
+func TestAWholeDiskThatIsPutBackDoubtsItsValues(t *testing.T) {
+	t.Parallel()
+	showsIfTriggered(t, "a-whole-disk-put-back-raises-no-alarm", func(whole bool) error {
+		w, laptop, phone := offlinePair(t)
+		image := w.imageOf(laptop)
+		w.set(laptop, "bank", "new")
+		w.agreeByBundles(laptop, phone)
+		w.ok(laptop.Close())
+		if w.writeOver(laptop.options.Dir, image.options.Dir); whole {
+			w.writeOver(laptop.options.StateDir, image.options.StateDir)
+		}
+		w.reopen(laptop)
+		r, err := laptop.Get("bank")
+		if w.ok(err); r.Fields["password"] != "new" && len(r.Doubts) == 0 {
+			return errors.New("the old password is shown with no doubt")
+		}
+		return nil
+	})
+}
+
+func TestAPeerStopsWaitingForEditsThatARestoreLost(t *testing.T) {
+	t.Parallel()
+	showsIfTriggered(t, "a-peer-waits-for-edits-that-a-restore-lost", func(restored bool) error {
+		w, laptop, phone := offlinePair(t)
+		before := w.snapshot(laptop)
+		if w.fallBehind(laptop, phone); restored {
+			w.restore(laptop, before)
+			w.reopen(laptop)
+		}
+		w.agreeByBundles(phone, laptop)
+		doubts, err := phone.Doubts()
+		if w.ok(err); len(doubts) > 0 {
+			return fmt.Errorf("both have one head, and the phone has the doubts %+v", doubts)
+		}
+		return nil
+	})
+}

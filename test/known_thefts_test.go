@@ -1,0 +1,188 @@
+package keystead_test
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+// offlineTrio returns d0, d1 and d2, which agree on "bank" and have no connection.
+func offlineTrio(t *testing.T) (w *world, laptop, nas, phone *device) {
+	w = newWorld(t, 1, 0)
+	all := w.fleet(3)
+	w.set(all[0], "bank", "old")
+	w.converge(all...)
+	for _, d := range all {
+		w.reopen(d)
+	}
+	return w, all[0], all[1], all[2]
+}
+
+// pairAndPart pairs a new device, and leaves both with no connection.
+func (w *world) pairAndPart(sponsor *device, name string) *device {
+	w.Helper()
+	sponsor.Connect()
+	d := w.pair(sponsor, w.blank(), name)
+	w.converge(sponsor, d)
+	w.reopen(sponsor)
+	w.reopen(d)
+	return d
+}
+
+func TestARecoveryTakesNoThiefsBackupUnasked(t *testing.T) {
+	t.Parallel()
+	showsIfTriggered(t, "a-recovery-with-no-signer-takes-any-backup", func(unnamed bool) error {
+		w, laptop, phone := offlinePair(t)
+		w.ok(laptop.RemoveDevice("d1"))
+		w.set(phone, "bank", "the thief's")
+		var backup bytes.Buffer
+		w.ok(phone.Backup(&backup))
+		recovery := keystead.Recovery{PaperKey: w.paper, Name: "rescued", Passphrase: passphrase}
+		for _, d := range w.status(laptop).Devices {
+			if d.Self && !unnamed {
+				recovery.Signer = d.ID
+			}
+		}
+		d := w.blank()
+		var err error
+		if d.Vault, err = keystead.Recover(w.context(d), d.options, recovery, &backup); errors.Is(err, keystead.ErrSigner) {
+			return nil
+		}
+		w.ok(err)
+		return fmt.Errorf("the recovered password is %q", w.bankPassword(d))
+	})
+}
+
+func TestARemovedDeviceReadsNoLaterEdit(t *testing.T) {
+	t.Parallel()
+	showsIfTriggered(t, "a-device-that-has-not-heard-feeds-a-thief", func(unaware bool) error {
+		w, laptop, nas, phone := offlineTrio(t)
+		if w.ok(laptop.RemoveDevice("d2")); !unaware {
+			w.sendBundle(laptop, nas)
+		}
+		w.set(nas, "bank", "new")
+		_ = phone.ReadBundle(bytes.NewReader(w.bundleFrom(nas))) // It should not be able to.
+		if w.bankPassword(phone) == "new" {
+			return errors.New("the phone reads a password that was saved after its removal")
+		}
+		return nil
+	})
+}
+
+func TestRemovingAThiefPutsOutTheMachineThatHePaired(t *testing.T) {
+	t.Parallel()
+	showsIfTriggered(t, "a-thiefs-machine-outlives-his-removal", func(heard bool) error {
+		w, laptop, phone := offlinePair(t)
+		if w.pairAndPart(phone, "machine"); heard {
+			w.sendBundle(phone, laptop)
+		}
+		w.ok(laptop.RemoveDevice("d1"))
+		if stateOf(w.status(laptop), "machine") == keystead.Paired {
+			return errors.New("the thief's machine is still paired")
+		}
+		return nil
+	})
+}
+
+func TestASyncedEditOutlivesItsDevicesRemoval(t *testing.T) {
+	t.Parallel()
+	showsIfTriggered(t, "a-synced-edit-is-held-if-the-remover-lacked-it", func(lacked bool) error {
+		w, laptop, nas, phone := offlineTrio(t)
+		edit := w.set(phone, "bank", "new")
+		if w.agreeByBundles(phone, nas); !phone.Synced(edit) {
+			t.Fatal("the edit is not synced")
+		}
+		if !lacked {
+			w.sendBundle(nas, laptop)
+		}
+		w.ok(laptop.RemoveDevice("d2"))
+		w.sendBundle(laptop, nas)
+		if got := w.bankPassword(nas); got != "new" {
+			return fmt.Errorf("the password is %q again, and %q is held", got, w.heldTexts(nas))
+		}
+		return nil
+	})
+}
+
+func TestASuspendedDevicesRecoveryKeepsItsEdits(t *testing.T) {
+	t.Parallel()
+	showsIfTriggered(t, "a-suspended-devices-recovery-holds-its-edits", func(suspended bool) error {
+		w, laptop, phone := offlinePair(t)
+		tablet := w.pairAndPart(phone, "tablet")
+		if !suspended {
+			w.sendBundle(phone, laptop)
+		}
+		w.ok(laptop.RemoveDevice("d1"))
+		w.set(tablet, "bank", "new")
+		w.ok(tablet.Close())
+		w.recoverBesideOthers(tablet)
+		laptop.Connect()
+		tablet.Connect()
+		w.converge(laptop, tablet)
+		if got := w.bankPassword(tablet); got != "new" {
+			return fmt.Errorf("the password is %q again, and %q is held", got, w.heldTexts(tablet))
+		}
+		return nil
+	})
+}
+
+func TestAuditListsAPasswordCopiedFromAPurgedRecord(t *testing.T) {
+	t.Parallel()
+	showsIfTriggered(t, "audit-misses-a-copy-from-a-purged-record", func(purged bool) error {
+		w, laptop, _ := offlinePair(t)
+		w.ok(laptop.RemoveDevice("d1"))
+		after := theft{world: w}
+		after.setLater(laptop, "copy", "old")
+		if after.setLater(laptop, "bank", "new"); purged {
+			w.purgeAndErase([]*device{laptop}, "bank")
+		}
+		if after.exposed(laptop, "copy?") == nil {
+			return nil
+		}
+		return after.exposed(laptop, "copy")
+	})
+}
+
+// tiringChip is a keystore that wraps one secret, and then fails.
+type tiringChip struct {
+	*chip
+	used atomic.Bool
+}
+
+var errChipBusy = errors.New("the keystore is busy")
+
+func (c *tiringChip) Wrap(secret []byte) ([]byte, error) {
+	if c.used.Swap(true) {
+		return nil, errChipBusy
+	}
+	return c.chip.Wrap(secret)
+}
+
+func TestOpenFailsIfItLeavesAnEarlierStoresKeyBare(t *testing.T) {
+	t.Parallel()
+	showsIfTriggered(t, "a-failure-leaves-an-earlier-stores-key-bare", func(fails bool) error {
+		w := newWorld(t, 1, 0)
+		laptop, phone := w.twoWithABank()
+		w.ok(phone.Close())
+		w.cutShort(laptop, phone, "again")
+		if phone.options.Keystore = newChip(); fails {
+			phone.options.Keystore = &tiringChip{chip: newChip()}
+		}
+		var err error
+		phone.Vault, err = keystead.Open(w.context(phone), phone.options)
+		if fails && (errors.Is(err, errChipBusy) || errors.Is(err, keystead.ErrKeystore)) {
+			return nil
+		}
+		w.ok(err)
+		w.ok(phone.Close())
+		if err = w.openKept(phone); err == nil {
+			return errors.New("the vault opened, and a copy of its earlier store needs no keystore")
+		}
+		w.is(err, keystead.ErrKeystore)
+		return nil
+	})
+}
