@@ -186,3 +186,25 @@ func TestOpenFailsIfItLeavesAnEarlierStoresKeyBare(t *testing.T) {
 		return nil
 	})
 }
+
+func TestARecoveryPairsNoRemovedDeviceAgain(t *testing.T) {
+	t.Parallel()
+	showsIfTriggered(t, "an-old-backup-pairs-a-stolen-device-again", func(old bool) error {
+		w, laptop, phone := offlinePair(t)
+		var before, after bytes.Buffer
+		w.ok(laptop.Backup(&before))
+		w.ok(laptop.RemoveDevice("d1"))
+		w.ok(laptop.Backup(&after))
+		backup := &after
+		if old {
+			backup = &before
+		}
+		d := w.blank()
+		var err error
+		d.Vault, err = keystead.Recover(w.context(d), d.options, keystead.Recovery{PaperKey: w.paper, Name: "rescued", Passphrase: passphrase, KeepOthers: true}, backup)
+		if w.ok(err); stateOf(w.status(d), w.status(phone).Device) == keystead.Paired {
+			return errors.New("the removed phone is paired")
+		}
+		return nil
+	})
+}

@@ -1,0 +1,114 @@
+package replica_test
+
+import (
+	"crypto/rand"
+	"testing"
+
+	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/replica/replicatest"
+)
+
+func showsRecord(d *replicatest.Device, path string) bool {
+	state, err := d.Records()
+	d.World.OK(err)
+	_, err = state.Get(path)
+	return err == nil
+}
+
+// lockedKeepApplies has a locked nas sign a keep for a removed phone's held edit, and reports whether the remover then applies it.
+func lockedKeepApplies(t *testing.T, remove func(laptop, phone *replicatest.Device)) bool {
+	v, all := replicatest.NewVault(t, 3)
+	laptop, nas, phone := all[0], all[1], all[2]
+	nas.Lock()
+	remove(laptop, phone)
+	phone.Put("late")
+	replicatest.Meet(phone, nas)
+	replicatest.Meet(laptop, nas)
+	if showsRecord(laptop, "late") || laptop.Reporter.Status().Held == 0 {
+		t.Fatal("the late edit is not held")
+	}
+	v.OK(nas.KeepAsEarlier(phone.ID()))
+	nas.Step()
+	replicatest.Meet(laptop, nas)
+	if !laptop.HasKept() {
+		t.Fatal("the keep has not come")
+	}
+	return showsRecord(laptop, "late")
+}
+
+func TestALockedDeviceCannotMakeAHeldEditApply(t *testing.T) {
+	t.Parallel()
+	if lockedKeepApplies(t, func(laptop, phone *replicatest.Device) { laptop.Removes(phone.ID()) }) {
+		t.Error("the edit applies")
+	}
+}
+
+func TestALockedDeviceCannotExtendAnEarlierReleasesCut(t *testing.T) {
+	t.Parallel()
+	applies := lockedKeepApplies(t, func(laptop, phone *replicatest.Device) {
+		laptop.World.OK(laptop.RemoveAsEarlier(phone.ID()))
+		laptop.Step()
+	})
+	knownbug.Shows(t, "a-locked-devices-keep-applies-held-edits", replicatest.WrongIf(applies, "the held edit applies"))
+}
+
+func TestALateEditIsHeldUnderAnAgreedCheckpointToo(t *testing.T) {
+	t.Parallel()
+	applies := func(erased bool) bool {
+		_, all := replicatest.NewVault(t, 3)
+		nas, phone := all[1], all[2]
+		remover := all[0].Reopened() // The original stands for its disk once that is put back.
+		remover.Removes(phone.ID())
+		if phone.Put("late"); erased {
+			phone.PurgeAmong(all...)
+		}
+		replicatest.Meet(all...)
+		for range 4 {
+			replicatest.Meet(remover, nas)
+		}
+		if nas.Roster().Get(phone.ID()).Paired() {
+			t.Fatal("the nas has not heard of the removal")
+		}
+		return showsRecord(nas, "late")
+	}
+	if applies(false) {
+		t.Fatal("the edit applies with no checkpoint")
+	}
+	knownbug.Shows(t, "a-late-edit-stays-under-an-agreed-checkpoint", replicatest.WrongIf(applies(true), "the late edit applies"))
+}
+
+func TestANewcomerNoticesARecordThatACheckpointLeftOut(t *testing.T) {
+	t.Parallel()
+	missesQuietly := func(leftOut bool) bool {
+		all := replicatest.WithMail(t, 2)
+		v, phone := all[1].World, all[1]
+		all[0].Lock()
+		if phone.Purge("leaked"); leftOut {
+			state, err := phone.Records()
+			v.OK(err)
+			draft, err := edit.Purge(state, v.Wall, rand.Reader, "mail")
+			v.OK(err)
+			state.Apply(records.Batch{Body: draft.Bodies[0].Data}) // In its memory alone.
+		}
+		phone.Aside.WriteCheckpoint()
+		phone.Step()
+		if replicatest.Meet(all...); phone.StoresEdits() {
+			t.Fatal("the phone has not erased")
+		}
+		tablet, _ := phone.Invite("tablet")
+		for range 3 {
+			replicatest.Meet(all[0], phone, tablet)
+		}
+		if tablet.Joining() {
+			t.Fatal("the tablet has not joined")
+		}
+		tablet.ExpectQuiet()
+		return !showsRecord(tablet, "mail")
+	}
+	if missesQuietly(false) {
+		t.Fatal("the record is missing from a true checkpoint")
+	}
+	knownbug.Shows(t, "a-newcomer-takes-a-checkpoint-on-trust", replicatest.WrongIf(missesQuietly(true), "a record is missing, with no alarm"))
+}

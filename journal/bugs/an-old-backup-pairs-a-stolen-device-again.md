@@ -1,0 +1,13 @@
+# A recovery from an old backup pairs a stolen device again
+
+State: open
+
+**Found by** a model that read the known limits. A test then reproduced it.
+
+**How it shows.** The laptop writes a backup, and then removes the phone. After `recover --keep-others` from that backup, the phone is paired.
+
+**Cause.** The backup has no sign of the removal.
+
+**Not fixed.** A device cannot act on a removal that it has not heard of. `--keep` names the devices that stay.
+
+**Test.** `TestARecoveryPairsNoRemovedDeviceAgain` is expected to fail. It first passes with a backup from after the removal.
