@@ -32,34 +32,75 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [An honest server can be blamed](W4-honest-server-is-blamed.md)
 - [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
+- [A busier device's edits pass for the newest](a-busier-devices-edits-pass-for-the-newest.md)
+- [A cancelled `ReceivePush` returns before it has let go of the folder](a-cancelled-wake-keeps-the-folder.md)
 - [A checkpoint changes whether undo deletes a record again](a-checkpoint-changes-whether-undo-deletes-again.md)
 - [A copied value outlives a purge that saw its original](a-copied-value-outlives-a-purge-that-saw-its-original.md)
+- [A restore that crosses an emptied trash loses its old attachments](a-crossed-restore-loses-old-attachments.md)
 - [An edit is 2 to 4 s late if the relays fall silent while a peer's letter is on its way](a-crossing-letter-is-taken-for-an-answer.md)
+- [A device that has not heard of a removal gives the thief new edits](a-device-that-has-not-heard-feeds-a-thief.md)
+- [A device that never goes online raises no `stale`](a-device-that-stays-offline-raises-no-stale.md)
+- [A failure leaves an earlier store's key unwrapped](a-failure-leaves-an-earlier-stores-key-bare.md)
+- [A server's clock that runs into the next month zeroes its count of traffic](a-fast-clock-zeroes-the-monthly-count.md)
+- [A folder that has lost its keystore cannot follow a move](a-folder-cannot-follow-without-its-keystore.md)
 - [A follower brings back what was settled before the move](a-follower-brings-back-what-was-settled-before-the-move.md)
 - [A follower leaves behind a save of an equal value](a-follower-leaves-behind-an-equal-value.md)
 - [A held acceptance does not stand for its original](a-held-acceptance-does-not-stand-for-its-original.md)
+- [A thief's late edit stays applied under a checkpoint that all had agreed to](a-late-edit-stays-under-an-agreed-checkpoint.md)
+- [A locked device does not count the values that a follower brings as held](a-locked-device-misses-values-held-by-a-move.md)
+- [A locked device can apply the edits that an earlier release's removal holds](a-locked-devices-keep-applies-held-edits.md)
 - [A lost sector can cost a vault's only device more than was in it](a-lost-sector-can-cost-a-sole-device-more.md)
 - [A move does not carry reserves as they are](a-move-does-not-carry-reserves-as-they-are.md)
 - [A move forgets what a held delete had seen](a-move-forgets-what-a-held-delete-had-seen.md)
+- [After a new paper key, `undo --paper` calls a sound folder damaged](a-move-leaves-the-old-vaults-attic.md)
+- [A new paper key forgets which mailboxes have lied](a-new-paper-key-forgets-convictions.md)
+- [A change of passphrase deletes the vault that a move left, and does not say so](a-new-passphrase-deletes-the-vault-that-was-left.md)
 - [At a very small quota, a newcomer that takes turns with a wrong clock can stall](a-newcomer-in-turns-stalls-at-a-small-quota.md)
-- [A purge accepted after a move erases an old value that it never saw](a-purge-accepted-after-a-move-erases-an-unseen-old-value.md)
+- [A new device takes a checkpoint on its author's word](a-newcomer-takes-a-checkpoint-on-trust.md)
+- [A peer waits for edits that a restore has lost](a-peer-waits-for-edits-that-a-restore-lost.md)
+- [A `Reader` cannot open a damaged folder until the app has opened it](a-reader-cannot-open-a-damaged-folder.md)
+- [A recovery that names no signer takes a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
 - [At a very small quota, a deposit that was refused is sent again for ever](a-refused-deposit-is-sent-again-for-ever.md)
+- [A new mailbox at a convicted one's address is convicted with no alarm](a-second-conviction-at-one-address-is-silent.md)
+- [After a second removal or a renewal, one bad mailbox cuts off an idle daemon](a-second-removal-strands-an-idle-daemon.md)
+- [A server's first address that accepts and stays silent costs a whole dial](a-silent-first-address-costs-a-whole-dial.md)
 - [A storm fills a mailbox with connections](a-storm-fills-a-mailbox-with-connections.md)
+- [A suspended device's recovery holds its earlier edits](a-suspended-devices-recovery-holds-its-edits.md)
 - [A sync straight after a purge can end before the snapshot is deposited](a-sync-leaves-a-purges-snapshot-behind.md)
+- [A synced edit is held if its device's remover lacked it](a-synced-edit-is-held-if-the-remover-lacked-it.md)
+- [A machine that a thief paired stays in after his removal](a-thiefs-machine-outlives-his-removal.md)
+- [A throwaway copy of a folder makes an edit count as synced](a-throwaway-copy-acknowledges-an-edit.md)
+- [A whole disk that is put back shows old passwords with no doubt](a-whole-disk-put-back-raises-no-alarm.md)
+- [`add --generate` ignores a password that reaches its stdin after a second](add-generate-misses-late-input.md)
 - [An accepted purge spares accepted values that it saw](an-accepted-purge-spares-accepted-values-that-it-saw.md)
 - [An accepted reserve passes for a new edit](an-accepted-reserve-passes-for-a-new-edit.md)
+- [An unlock key that has been ended still opens the vault that a move left](an-ended-unlock-key-opens-the-vault-that-was-left.md)
+- [Some imported passwords are dated by their item's last edit](an-imported-password-is-dated-by-its-items-last-edit.md)
+- [A recovery from an old backup pairs a stolen device again](an-old-backup-pairs-a-stolen-device-again.md)
+- [A purge that a checkpoint does not tell of is listed under its author](an-untold-purge-is-listed-under-another-device.md)
+- [An upgrade from 0.4.0 or 0.5.0 brings back a purged record's values as held](an-upgrade-brings-back-a-purged-record.md)
+- [`audit` misses a password that was copied from a purged record](audit-misses-a-copy-from-a-purged-record.md)
+- [`backup` is silent about a lost earlier version of an attachment, of which `backup verify` warns](backup-is-silent-about-a-lost-earlier-attachment.md)
 - [A short saved password can outlast a lock in the browser's host](browser-host-may-keep-a-short-remnant.md)
 - [An old extension is served where its version cannot be read](browser-temporary-extension-is-not-checked.md)
+- [With no daemon, bundles do not convict a mailbox that hides edits](bundles-never-convict-a-lying-mailbox.md)
 - [A folder and its copy that take turns by mailbox never settle](copies-that-take-turns-never-settle.md)
+- [Three frozen mailboxes stall devices that take turns, beside an honest fourth](frozen-mailboxes-stall-turns-beside-an-honest-one.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
+- [One file imported on two devices can show an old password, and exports its history twice](one-file-imported-on-two-devices.md)
 - [Purging a history confirms a removal that is held later](purging-a-history-confirms-a-removal-that-is-held-later.md)
 - [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
+- [`restore` says that a record is not in the trash, once its path is used again](restore-misses-a-record-whose-path-is-used-again.md)
+- [A device erases without looking for rot in its attachments](rot-in-an-attachment-is-not-looked-for.md)
+- [Small faults that have no test yet](small-faults-with-no-test.md)
 - [A device can go on using spare servers after the usual ones are back](spare-servers-stay-in-use-after-a-return.md)
 - [The ssh-agent cannot read a key in most of OpenSSH's other ciphers](ssh-agent-lacks-some-ciphers.md)
 - [Devices that count each other as strangers pass the idle budget on a lossy link](strangers-chatter-on-a-lossy-link.md)
 - [Undo revives a copy whose original was replaced](undo-revives-a-copy-whose-original-was-replaced.md)
+- [With fourteen mailboxes and faulty datagrams, a device can pass the idle budget](untraced-chatter-on-fourteen-mailboxes.md)
+- [Five scripts in which devices do not settle in time](untraced-scripts-that-do-not-settle.md)
 
 ## Fixed
 
@@ -466,23 +507,32 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [When thousands wake at once, a fork may not be flagged in time](a-mass-wake-flags-a-fork-late.md)
 - [A newcomer that had given up was paired](a-newcomer-that-has-given-up-is-paired.md)
 - [A key pasted at a hidden prompt ran on into the shell](a-paste-runs-on-into-the-shell.md)
+- [A purge accepted after a move erases an old value that it never saw](a-purge-accepted-after-a-move-erases-an-unseen-old-value.md)
 - [A purge erased old values that it had never seen](a-purge-erases-old-values-that-it-never-saw.md)
 - [A recovered device forgot after a week that it was behind](a-recovered-device-forgets-that-it-is-behind.md)
 - [A recovery forgot that its backup was short](a-recovery-forgets-that-its-backup-was-short.md)
+- [A removal held its target's stranded edits](a-removal-held-its-targets-stranded-edits.md)
 - [A recovered device asked the owner about a phone that had heard of its removal](a-removed-stranger-leaves-only-its-admission.md)
+- [After crossed `servers set`, a renewal changed the list, and `sync` exited 0 without an edit](a-renewal-flips-crossed-lists.md)
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
 - [A restored device refused the owner's word](a-restored-device-refuses-the-owners-word.md)
+- [A save over a stranded value dropped it, and revived the one before](a-save-over-a-stranded-value-dropped-it.md)
 - [A save to a purged record passed for the whole record](a-save-to-a-purged-record-passes-for-the-whole.md)
 - [A secret stayed on a page that nothing answered, even after Lock](a-secret-stays-on-a-page-that-nothing-answers.md)
+- [A device that knew of no peer took one mailbox of three for enough](a-sole-device-reads-one-mailbox.md)
 - [A stray key in the editor replaced a hidden value](a-stray-key-replaces-a-hidden-value.md)
 - [A removal took peers back to dead servers, in silence](a-voided-list-strands-peers.md)
 - [Accepting a held password erased the one before it](accepting-a-held-password-erases-the-one-before.md)
 - [Accepting a purge of the history erased a present value](accepting-a-purge-of-the-history-erases-a-present-value.md)
+- [`add --generate` ate the script that ran it](add-generate-eats-a-script.md)
 - [An acceptance passed for a new edit](an-acceptance-passes-for-a-new-edit.md)
 - [An accepted value was put down to the device that accepted it](an-accepted-value-is-put-down-to-the-acceptor.md)
 - [An awaited attachment was called not found](an-awaited-attachment-is-called-not-found.md)
+- [An ended passphrase opened the damaged files](an-ended-passphrase-opened-the-damaged-files.md)
 - [An offer listed a part that never came, and held up the rest for good](an-offer-lists-a-part-that-never-comes.md)
+- [A publisher's answer from before a sleep put off the next fetch](an-old-answer-puts-off-the-next-edition.md)
 - [An old slot in an outer mailbox let `sync` exit 0 with an old password](an-old-slot-in-an-outer-mailbox-speaks-for-a-peer.md)
+- [An unreadable block refused the vault](an-unreadable-block-refused-the-vault.md)
 - [`attachment rm` did not end its doubt](attachment-rm-does-not-end-its-doubt.md)
 - [`audit` forgot what a removed device knew, and listed changed passwords again](audit-forgets-what-a-removed-device-knew.md)
 - [`audit` listed every password, new ones too, after a removal of version 1](audit-lists-everything-after-an-old-removal.md)
@@ -497,6 +547,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [The browser saved half a surrogate pair as another character](browser-saves-half-a-character.md)
 - [A browser's update lost its user name](browser-update-drops-the-user-name.md)
 - [A browser's update was confirmed, and its password was then not offered, or offered to another site](browser-update-misses-its-site.md)
+- [Bundles did not mend a rotted snapshot](bundles-did-not-mend-a-rotted-snapshot.md)
 - [The monthly cap did not silence a server that is not root](cap-does-not-silence-without-root.md)
 - [Commands ignored, cut or misread their input](commands-guess-at-doubtful-input.md)
 - [A CSV export did not come back as it left](csv-export-does-not-come-back.md)
@@ -524,17 +575,22 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Git's cache brought back a purged token](git-second-helper-revives-a-token.md)
 - [Git stored an old token over a new one, and trashed newer ones](git-stores-an-old-token-over-a-new-one.md)
 - [Handshakes greet a server that is back](handshakes-greet-a-server-that-is-back.md)
+- [Healing a mailbox deleted the operator's files](healing-deletes-the-operators-files.md)
 - [Import misplaced or misdated passwords](import-misplaces-or-misdates-a-password.md)
+- [Import named a login after its user's mail host](import-names-a-login-after-a-mail-host.md)
 - [`--json` put plain text in a `.kdbx` file](json-flag-writes-plain-text-to-a-kdbx-file.md)
 - [A server took limits under which nobody could pair](limits-that-stop-pairing.md)
 - [`list convict` and `list sign` passed over slips in silence](list-commands-pass-over-slips.md)
 - [A listing showed part of an address's password](listing-shows-part-of-a-password.md)
 - [A mailbox did not restart on a full disk](mailbox-does-not-start-on-a-full-disk.md)
 - [Changing `--month-starts` forgot the month's traffic](month-day-forgets-the-traffic.md)
+- [`mv` left a folder whose name begins with a slash](mv-leaves-a-folder-with-a-slash.md)
 - [A nearly full mailbox refused a single password](nearly-full-mailbox-refuses-an-edit.md)
 - [Two devices that share only a standby relay never agree](nobody-calls-on-a-standby-relay.md)
 - [One bad bit refused the whole vault](one-bad-bit-refuses-the-vault.md)
+- [One lost act cost a folder, or its peer](one-lost-act-cost-a-folder.md)
 - [Once any peer had answered, `sync` needed no mailbox](one-peers-answer-excuses-unread-mailboxes.md)
+- [Ordinary addresses were hidden as tokens](ordinary-addresses-are-hidden.md)
 - [Quick keys copied from a row of the last search](page-quick-keys-copy-the-last-record.md)
 - [The page's removal of several devices stopped at the first failure](page-removal-of-several-devices-stops-half-way.md)
 - [The page stayed at "starting" beside a running daemon](page-stays-at-starting.md)
@@ -543,6 +599,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Pairing a folder again took 30 seconds more than it needed](pairing-again-waits-for-a-sponsor-that-has-left.md)
 - [Passkeys departed from WebAuthn](passkeys-depart-from-webauthn.md)
 - [`list probe --retire` could retire every mailbox](probe-retires-every-mailbox.md)
+- [A prompt saved half of a pasted key](prompt-saves-half-a-key.md)
 - [`purge --history` passed for an edit that created the record](purge-history-passes-for-an-edit.md)
 - [A device that knew it was behind gave old passwords in silence](reads-are-silent-while-behind.md)
 - [A recovery on a slow link could reach some devices late](recovery-on-a-slow-link-arrives-late.md)
@@ -554,6 +611,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A settled address got the other site's one-time code and PIN](settled-address-gets-the-other-sites-values.md)
 - [Short backups passed for whole ones](short-backups-pass-for-whole.md)
 - [An export without an attachment replaced one that had it](skip-missing-replaces-a-whole-export.md)
+- [A split export deleted the owner's numbered copies](split-export-deletes-numbered-copies.md)
 - [The ssh-agent dropped good keys, and signed with SHA-1](ssh-agent-gives-up-too-soon.md)
 - [Three things put off `stale`](stale-is-put-off.md)
 - [`status --check` hid a local-only edit behind a doubt](status-check-hides-a-local-only-edit.md)
@@ -580,4 +638,5 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`undo --device NAME` also reverted the device that replaced it](undo-by-name-reverts-the-replacement-device.md)
 - [`undo` took a later equal value for that of the undone edit](undo-takes-an-equal-value-for-its-own.md)
 - [A vault stopped taking editions](vault-stops-taking-editions.md)
+- [Verify passed a chunk with one wrong byte](verify-passed-a-chunk-with-one-wrong-byte.md)
 - [Five small things that tripped a newcomer](what-tripped-a-newcomer.md)

@@ -11,3 +11,17 @@ State: open
 | A move made by 0.6.0 is known to a locked device only after its next unlock, so its backups until then do not warn | A stored folder |
 | If a file that 0.6.0 imported is imported again, an entry whose path or custom field is now read differently is added again | A stored folder |
 | A full disk quota, which free space does not show, ends a mailbox's start | A file system with quotas |
+
+## Seen while fixing others
+
+These too have no test, and most were only read. No fix was tried.
+
+- A damaged folder is refused if it is read-only or full, and one with a bad sector on Windows or without hard links.
+- After real loss, a save before the refill can reuse a revision's number. `rsync` without `--checksum` can skip a save of the same second.
+- The old paper key may open `kept-*.damaged` for 30 days after a move.
+- After a recovery that removes all others, `backup --force` can replace a fuller file. `attachment rm` ends its doubt only on the device that ran it.
+- The rule that keeps a second site's values from a settled address rests on history, so `purge --history` or a move ends it.
+- The git helper does not see a later helper that is set for one address.
+- `invite` waits until it is interrupted if its newcomer dies after the welcome.
+- Keystead's own `csv-exact` file imports without folders, and a split export's parts do not name their export.
+- `servers set` takes an empty list unasked, and `list sign` cannot see a wrong key on an edited list.
