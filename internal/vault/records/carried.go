@@ -19,6 +19,14 @@ func (c *Change) repeats() (id codec.ChangeID, ok bool) {
 // Accepts returns the held change of which c repeats one write, if it is an acceptance.
 func (c *Change) Accepts() (id codec.ChangeID, ok bool) { return c.lastParentIf(codec.ChangeAccepted) }
 
+// isKept reports whether c is the copy of a present value, made by a purge of the history.
+func (c *Change) isKept() bool { return c.Header().Flags&codec.ChangeKept != 0 }
+
+// edited reports whether the heads have the mark or the path of an edit, which no purge has then seen.
+func (h Heads) edited() bool {
+	return h.Has(codec.KeyState) || slices.ContainsFunc(h.Of(codec.KeyPath), func(w Write) bool { return !w.Of.isKept() })
+}
+
 func (c *Change) lastParentIf(flags byte) (id codec.ChangeID, ok bool) {
 	h := c.Header()
 	if h.Flags&flags == 0 || h.Count != 1 || len(h.Parents) == 0 {

@@ -14,6 +14,9 @@ import (
 // Erased reports whether a dead write has been purged by name.
 func (w Write) Erased() bool { return w.Of.dead&w.Of.erased&w.Bit() != 0 }
 
+// purged is Erased, for a live write too. A purged old value is live again once a removal holds what had replaced it.
+func (w Write) purged() bool { return w.Of.erased&w.Bit() != 0 }
+
 // PastErased reports whether a purge of the history has seen a change, and so has erased all that it replaced.
 func (c *Change) PastErased() bool { return c.pastErased }
 

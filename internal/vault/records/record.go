@@ -230,7 +230,7 @@ func (r *Merged) undecided(h Heads) (out []Write) {
 			continue
 		}
 		for w := range c.Writes() {
-			if !w.Dead() && w.Notable() && !h.Has(DiscardKey(w)) {
+			if !w.Dead() && !w.purged() && w.Notable() && !h.Has(DiscardKey(w)) {
 				out = append(out, w)
 			}
 		}
@@ -293,8 +293,10 @@ func (r *Merged) summarize(buf Heads) Heads {
 				r.created = min(r.created, int64(codec.Number(w.Value)))
 			}
 		case w.Key[0] == codec.TagField || w.Key[0] == codec.TagFile:
-			kept := w.Of.Header().Flags&codec.ChangeKept != 0 // Nobody has saved it, so it revives no record.
-			r.visible, left = r.visible || !w.Unset() && !kept, left || !w.Unset()
+			if !w.Unset() {
+				// A kept copy revives no record by itself. Beside an edit, it may stand for the value that this saved.
+				r.visible, left = r.visible || !w.Of.isKept() || h.edited(), true
+			}
 		}
 		if of.Conflicting() {
 			r.tally.Conflicts++
