@@ -86,3 +86,18 @@ Single runs on 32 cores, which were shared with other tenants to a degree that c
 
 None had a `no_loss`. The first `stale-mailbox` looked like a cost of the six mailboxes, so it was run again beside 22f47cc. The violations follow the wait and not the build, but one run each cannot show that the new rules cost nothing.
 `total-outage` had no violation at 5e32839. The `fork_flagged` were not traced, and `relay-storm` and `offline-week` were not run.
+
+## From 0.6.0 to `7cf3b5e7`
+
+`keystead-lab bench edit --count 200` and then `bench join --count 3`, with `a275872a` in turn, three times each on 32 quiet cores.
+
+| | `a275872a` | `7cf3b5e7` |
+|---|---|---|
+| An edit on four other devices, p50 in ms | 3.66, 4.22, 4.47 | 3.74, 4.72, 5.21 |
+| p99 | 6.51, 7.12, 7.74 | 5.73, 6.86, 8.95 |
+| Its bytes | 14,481, 14,463, 14,609 | 14,589, 14,604, 14,600 |
+| A new device with 3,000 records, p50 in ms | 79, 86, 100 | 81, 93, 94 |
+| Both commands with their set-up, in seconds | 19.9, 19.3, 21.2 | 22.3, 24.3, 24.2 |
+| Their processor seconds | 16.9, 18.4, 20.0 | 21.1, 25.2, 25.3 |
+
+The last two rows are worse, and we have not traced why. The pauses between edits were random before and are seeded now, so the waits differ. The large workloads were not compared.

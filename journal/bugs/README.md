@@ -509,6 +509,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A key pasted at a hidden prompt ran on into the shell](a-paste-runs-on-into-the-shell.md)
 - [A purge accepted after a move erases an old value that it never saw](a-purge-accepted-after-a-move-erases-an-unseen-old-value.md)
 - [A purge erased old values that it had never seen](a-purge-erases-old-values-that-it-never-saw.md)
+- [A purged old password returned as held](a-purged-old-password-returns-as-held.md)
 - [A recovered device forgot after a week that it was behind](a-recovered-device-forgets-that-it-is-behind.md)
 - [A recovery forgot that its backup was short](a-recovery-forgets-that-its-backup-was-short.md)
 - [A removal held its target's stranded edits](a-removal-held-its-targets-stranded-edits.md)
@@ -601,6 +602,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`list probe --retire` could retire every mailbox](probe-retires-every-mailbox.md)
 - [A prompt saved half of a pasted key](prompt-saves-half-a-key.md)
 - [`purge --history` passed for an edit that created the record](purge-history-passes-for-an-edit.md)
+- [Purging a history trashed a record that had outlived a purge](purge-history-trashes-a-record-that-outlived-a-purge.md)
 - [A device that knew it was behind gave old passwords in silence](reads-are-silent-while-behind.md)
 - [A recovery on a slow link could reach some devices late](recovery-on-a-slow-link-arrives-late.md)
 - [`renew --name` was refused in a vault of 32 devices](renew-with-a-name-is-refused-in-a-full-vault.md)
