@@ -75,6 +75,32 @@ func (s *State) Mentioned(list Write) iter.Seq[Write] {
 	}
 }
 
+// BasesKeepErased reports whether the snapshots that s began from have both the purge of a history and a value that it
+// erases. Releases up to 0.6.0 write such snapshots, since they ignore its list.
+func (s *State) BasesKeepErased() bool { return s.basesKeepErased }
+
+// keepErased reports whether a list among some merged entries erases a value among them, which a new snapshot would leave out.
+func (s *State) keepErased(entries []*Change) bool {
+	erased := map[*Change]uint64{}
+	for _, c := range entries {
+		if !c.Applied() || c.Header().Flags&codec.ChangeExact == 0 {
+			continue
+		}
+		if list, ok := c.Find(codec.KeyErased); ok {
+			for w := range s.Mentioned(list) {
+				if w.Erased() && w.IsValue() {
+					erased[w.Of] |= w.Bit()
+				}
+			}
+		}
+	}
+	if len(erased) == 0 {
+		return false
+	}
+	kept := s.oldValues()
+	return slices.ContainsFunc(entries, func(c *Change) bool { return erased[c]&^kept[c] != 0 })
+}
+
 // eraseNamed carries out the purges of one edit. It has one for each twin that it is meant for, and the others keep their histories.
 func (s *State) eraseNamed(purges []*Change) {
 	meant, seen := map[uint64]bool{}, map[*Change]uint64{}

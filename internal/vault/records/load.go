@@ -116,6 +116,7 @@ func (s *State) fill(entries []*Change, batches []Batch, doubt *doubt) {
 	for _, r := range all {
 		s.enter(r)
 	}
+	s.basesKeepErased = s.keepErased(entries)
 }
 
 // addInOrder merges entries and batches, and appends to stale the records to refresh. The first

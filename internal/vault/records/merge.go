@@ -170,6 +170,8 @@ type State struct {
 	aliases map[codec.ChangeID][]*Change
 	// crossed is what Crossed returns.
 	crossed bool
+	// basesKeepErased is what BasesKeepErased returns.
+	basesKeepErased bool
 	// unnamed holds the revisions that are known through a suspect snapshot. No checkpoint can say that it has seen them.
 	unnamed map[Origin]bool
 	// upgraded says that version 1 made the vault.

@@ -104,7 +104,7 @@ func (sw *Writer) MustReviveAttachment() bool {
 
 // CheckpointDue reports whether this device should write a checkpoint, if it is unlocked.
 func (sw *Writer) CheckpointDue() bool {
-	return sw.local.Purge != 0 || sw.mustJoin() || sw.basis.NeedsRepair() || sw.checkpoints.MayMakeUp() || sw.basis.OwesGivenUp() || sw.basis.OwesOldValues() || sw.oldErasureDue() || sw.MustReviveAttachment() ||
+	return sw.local.Purge != 0 || sw.mustJoin() || sw.mustFinishPurge() || sw.basis.NeedsRepair() || sw.checkpoints.MayMakeUp() || sw.basis.OwesGivenUp() || sw.basis.OwesOldValues() || sw.oldErasureDue() || sw.MustReviveAttachment() ||
 		sw.checkpoints.LeftOutUnexplained() || sw.current.HasReadLeftOut() || (sw.LongEnough() || sw.MisjudgesWait()) && sw.myTurn() || sw.editedLast() && sw.MisjudgesWait()
 }
 

@@ -20,6 +20,12 @@ func (sw *Writer) AdoptPurges() {
 	}
 }
 
+// mustFinishPurge reports whether another device's checkpoint covers the purge of a history, and yet the old values are kept.
+func (sw *Writer) mustFinishPurge() bool {
+	active := sw.checkpoints.Active()
+	return len(active) > 0 && active[len(active)-1].Author != sw.local.ID && sw.current.Merged() && sw.current.State().BasesKeepErased()
+}
+
 // LookUnderStalled merges the records if a checkpoint has stopped coming, since only they tell whether it was for a purge.
 func (sw *Writer) LookUnderStalled() {
 	stalled := func(k *checkpoint.Checkpoint) bool {

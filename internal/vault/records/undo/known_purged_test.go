@@ -1,0 +1,21 @@
+package undo_test
+
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/recordstest"
+	"keystead.example/keystead/internal/vault/records/undo"
+)
+
+func TestOnePurgedHistoryDoesNotStopTheUndoOfAFolder(t *testing.T) {
+	d := recordstest.NewDevice(t, 1)
+	d.Set("f/1", "password", "x")
+	d.Set("f/2", "password", "x")
+	moved := d.Save(edit.MoveFolder(d.State, d.Now, d.Random, "f/", "g/"))
+	recordstest.Must(undo.Undo(d.State, d.Now, d.Random, moved))
+	d.PurgeHistory("g/1")
+	_, err := undo.Undo(d.State, d.Now, d.Random, moved)
+	knownbug.Shows(t, "one-purged-history-blocks-the-undo-of-a-folder", err)
+}
