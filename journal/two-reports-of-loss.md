@@ -27,3 +27,9 @@ When an author first showed a file as synced (64 did), another device had to giv
 Four seeds ended just as reported. In three, no file that was gone had been seen as synced: the edit had reached a peer without its pieces, and then its author was put back.
 In the fourth a synced file was gone too, after all three disks that had it were put back.
 `TestAnOwnAttachmentThatWasLostAndRemovedIsNotLocalOnly` holds that such an edit is shown as local-only, and that `attachment rm` ends the wait.
+
+## A third, from the load harness
+
+Seed 3 of the harness that changes membership under faults reported lost and invented values in 3 of 3 runs at `635d3521`, and in 2 of 2 at `a275872a`. In the one that we read, a device that had just woken removed another whose synced edits it lacked.
+[They were held](bugs/a-synced-edit-is-held-if-the-remover-lacked-it.md), and the record that we followed came back whole once they were accepted.
+One run of each commit also reported a false "synced". In ours, a woken device was running that the harness had neither frozen nor looked at. That it had the edit is not proved.

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"keystead.example/keystead/internal/knownbug"
 )
 
 // strandedBy closes a device, and returns a salvaged copy that has lost one edit of its own, made just before some others.
@@ -67,9 +69,39 @@ func TestARemovalKeepsItsTargetsStrandedEdits(t *testing.T) {
 			w.eventually("catching up", func() bool { return !w.status(d).Restored })
 			left := append([]*device{d}, all[2:]...)
 			w.eventually("one head", func() bool { return w.status(d).Head == w.status(left[len(left)-1]).Head })
-			for _, d := range left {
+			if size == 2 {
 				w.eventuallyShows(d, "bank", "new")
+				return
 			}
+			w.converge(left...)
+			var wrong error
+			if r, _ := all[2].Get("bank"); r.Fields["password"] != "new" {
+				wrong = fmt.Errorf("the peer shows %q, and holds %v", r.Fields["password"], r.Held)
+			}
+			knownbug.Shows(t, "a-removal-held-its-targets-stranded-edits", wrong)
 		})
 	}
+}
+
+func TestASalvagedDeviceAppliesNoEditThatARemovalHolds(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(3)
+	thief, remover := all[1], all[2]
+	w.set(all[0], "bank", "good")
+	w.converge(all...)
+	remover.Disconnect()
+	w.ok(remover.RemoveDevice("d1"))
+	d := w.strandedBy(all[0], func() {
+		all[0].Connect()
+		w.eventuallyShows(thief, "unrelated", "lost")
+		w.set(thief, "bank", "evil")
+		w.eventuallyShows(all[0], "bank", "evil")
+	})
+	w.ok(thief.Close())
+	w.ok(d.RemoveDevice("d1"))
+	connect(d, remover)
+	w.eventually("catching up", func() bool { return !w.status(d).Restored })
+	w.eventually("the edit is held", func() bool { return w.status(remover).Held > 0 })
+	w.expect(remover, "bank", "good")
 }

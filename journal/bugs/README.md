@@ -58,9 +58,11 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [At a very small quota, a newcomer that takes turns with a wrong clock can stall](a-newcomer-in-turns-stalls-at-a-small-quota.md)
 - [A new device takes a checkpoint on its author's word](a-newcomer-takes-a-checkpoint-on-trust.md)
 - [A peer waits for edits that a restore has lost](a-peer-waits-for-edits-that-a-restore-lost.md)
+- [A purged old password cannot be brought back if its author is then removed](a-purged-password-of-a-removed-author-cannot-return.md)
 - [A `Reader` cannot open a damaged folder until the app has opened it](a-reader-cannot-open-a-damaged-folder.md)
 - [A recovery that names no signer takes a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
 - [At a very small quota, a deposit that was refused is sent again for ever](a-refused-deposit-is-sent-again-for-ever.md)
+- [A removal held its target's stranded edits](a-removal-held-its-targets-stranded-edits.md)
 - [A new mailbox at a convicted one's address is convicted with no alarm](a-second-conviction-at-one-address-is-silent.md)
 - [After a second removal or a renewal, one bad mailbox cuts off an idle daemon](a-second-removal-strands-an-idle-daemon.md)
 - [A server's first address that accepts and stays silent costs a whole dial](a-silent-first-address-costs-a-whole-dial.md)
@@ -88,6 +90,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Three frozen mailboxes stall devices that take turns, beside an honest fourth](frozen-mailboxes-stall-turns-beside-an-honest-one.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
 - [One file imported on two devices can show an old password, and exports its history twice](one-file-imported-on-two-devices.md)
+- [One purged history blocked the undo of a whole folder](one-purged-history-blocks-the-undo-of-a-folder.md)
+- [Pairing a salvaged folder again drops a stranded value](pairing-again-drops-a-stranded-value.md)
 - [Purging a history confirms a removal that is held later](purging-a-history-confirms-a-removal-that-is-held-later.md)
 - [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
@@ -512,7 +516,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A purged old password returned as held](a-purged-old-password-returns-as-held.md)
 - [A recovered device forgot after a week that it was behind](a-recovered-device-forgets-that-it-is-behind.md)
 - [A recovery forgot that its backup was short](a-recovery-forgets-that-its-backup-was-short.md)
-- [A removal held its target's stranded edits](a-removal-held-its-targets-stranded-edits.md)
 - [A recovered device asked the owner about a phone that had heard of its removal](a-removed-stranger-leaves-only-its-admission.md)
 - [After crossed `servers set`, a renewal changed the list, and `sync` exited 0 without an edit](a-renewal-flips-crossed-lists.md)
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
@@ -532,6 +535,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [An ended passphrase opened the damaged files](an-ended-passphrase-opened-the-damaged-files.md)
 - [An offer listed a part that never came, and held up the rest for good](an-offer-lists-a-part-that-never-comes.md)
 - [A publisher's answer from before a sleep put off the next fetch](an-old-answer-puts-off-the-next-edition.md)
+- [An old peer's checkpoint kept a purged history on every disk](an-old-peers-checkpoint-keeps-a-purged-history.md)
 - [An old slot in an outer mailbox let `sync` exit 0 with an old password](an-old-slot-in-an-outer-mailbox-speaks-for-a-peer.md)
 - [An unreadable block refused the vault](an-unreadable-block-refused-the-vault.md)
 - [`attachment rm` did not end its doubt](attachment-rm-does-not-end-its-doubt.md)

@@ -1,6 +1,6 @@
 # A removal held its target's stranded edits
 
-State: fixed
+State: open
 
 **Found by** a model tester.
 
@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** The remover marks the stranded edits that it shows. They go on applying, and are handed over as copies, even if a third device fills the gap. The cut was not widened, since no peer might ever get the tip that it named.
 
-**Test.** `TestARemovalKeepsItsTargetsStrandedEdits`, which failed before.
+**What failed.** Another model tester showed that this applied a thief's edits everywhere, if a third device had removed him without them. So did `renew --no-sync`.
+That was worse, so another device's stranded edits are now copied as held, unless no other device is paired. `TestASalvagedDeviceAppliesNoEditThatARemovalHolds` has that.
+The first fault is therefore back wherever a third device remains, and with `--paper`. The edits are held, not lost.
 
-**Cost.** Other devices hold those edits until the copies come.
+**Test.** `TestARemovalKeepsItsTargetsStrandedEdits`, which is expected to fail beside a third device.

@@ -218,7 +218,8 @@ func (h *HandOver) applies(o *carried.Entry) bool {
 	case o.Held || o.Doubtful:
 		return false
 	case o.Stranded:
-		return h.carried.Applies(o)
+		// Another's removal may be on its way. That would hold the original, but has no say over a copy.
+		return h.carried.Applies(o) && (slices.Contains(e.Lineage, o.Ref.Author) || h.alone())
 	case o.Source == carried.FromVersion1:
 		author := h.trust.Roster().Get(o.Ref.Author)
 		return !o.Inherited || !h.hasRevision(o.Ref) && (author == nil || author.Removals == nil)
@@ -231,6 +232,15 @@ func (h *HandOver) applies(o *carried.Entry) bool {
 		return !h.lost(e) && h.trusts(e, o.Ref.Author) && !slices.ContainsFunc(e.Summarizers, distrusted)
 	}
 	return o.Signed != nil && h.trusts(e, o.Ref.Author)
+}
+
+func (h *HandOver) alone() bool {
+	for _, m := range h.trust.Roster().Members {
+		if m.Paired() && !m.Paper && m.ID != h.local.ID {
+			return false
+		}
+	}
+	return true
 }
 
 // attachOriginals stores, as they are, the revisions of paired devices whose parents the vault has. A
