@@ -49,6 +49,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A thief's late edit stays applied under a checkpoint that all had agreed to](a-late-edit-stays-under-an-agreed-checkpoint.md)
 - [A locked device does not count the values that a follower brings as held](a-locked-device-misses-values-held-by-a-move.md)
 - [A locked device can apply the edits that an earlier release's removal holds](a-locked-devices-keep-applies-held-edits.md)
+- [One lost page of chunks refuses the whole folder](a-lost-page-of-chunks-refuses-the-folder.md)
 - [A lost sector can cost a vault's only device more than was in it](a-lost-sector-can-cost-a-sole-device-more.md)
 - [A move does not carry reserves as they are](a-move-does-not-carry-reserves-as-they-are.md)
 - [A move forgets what a held delete had seen](a-move-forgets-what-a-held-delete-had-seen.md)

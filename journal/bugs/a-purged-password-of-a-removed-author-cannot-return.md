@@ -8,4 +8,4 @@ State: open
 
 **Cause,** by reading. With its successor held the write is alive, so it is hidden as purged but does not count as erased. No fix was tried.
 
-**Test.** None yet.
+**Test.** `TestAPurgedPasswordOfARemovedAuthorCanReturn`.

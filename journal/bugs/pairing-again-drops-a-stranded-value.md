@@ -8,4 +8,4 @@ State: open
 
 **Cause,** by reading. `HandOver.copy` keeps a replaced edit as a link only if its copy applies, and these are held. No fix was tried.
 
-**Test.** None yet.
+**Test.** `TestPairingAgainKeepsAStrandedValue`.

@@ -1,0 +1,98 @@
+package keystead_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
+)
+
+// findable fails unless a value is in a record's history, or held.
+func (w *world) findable(d *device, path, value string) error {
+	past, err := d.History(path)
+	w.ok(err)
+	held, err := d.Held()
+	w.ok(err)
+	if !slices.ContainsFunc(slices.Concat(past, held), func(v keystead.Value) bool { return v.Value == value }) {
+		return errors.New("the value is neither in the history nor held")
+	}
+	return nil
+}
+
+func TestPairingAgainKeepsAStrandedValue(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	w.set(all[0], "bank", "first")
+	w.converge(all...)
+	all[0].Disconnect()
+	d := w.strandedBy(all[0], func() { w.set(all[0], "bank", "second") })
+	w.set(d, "bank", "third")
+	w.ok(d.Close())
+	w.converge(all[1], w.pair(all[1], d, "again"))
+	knownbug.Shows(t, "pairing-again-drops-a-stranded-value", w.findable(d, "bank", "second"))
+}
+
+func TestAPurgedPasswordOfARemovedAuthorCanReturn(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(3)
+	remover, author, purger := all[0], all[1], all[2]
+	w.set(remover, "bank", "first")
+	w.converge(all...)
+	remover.Disconnect()
+	w.set(author, "bank", "good")
+	w.set(author, "bank", "evil")
+	w.eventuallyShows(purger, "bank", "evil")
+	w.ok(author.Close())
+	r, err := purger.Get("bank")
+	w.ok(err)
+	_, err = purger.PurgeHistory(r.Version)
+	w.ok(errors.Join(err, remover.RemoveDevice("d1")))
+	remover.Connect()
+	w.converge(remover, purger)
+	wrong := w.findable(purger, "bank", "good")
+	done, _ := purger.Unpurge(keystead.Unpurging{PaperKey: w.paper}) // Finding nothing is the bug.
+	if slices.ContainsFunc(done.Paths, func(path string) bool { return w.findable(purger, path, "good") == nil }) {
+		wrong = nil
+	}
+	knownbug.Shows(t, "a-purged-password-of-a-removed-author-cannot-return", wrong)
+}
+
+func TestAFolderOpensWithoutItsChunks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	d := all[0]
+	w.set(d, "bank", "first")
+	w.set(d, "junk", "x")
+	w.converge(all...)
+	w.ok(d.Renew("renewed", passphrase, false))
+	d.Connect()
+	w.converge(all...)
+	w.ok(all[1].ConfirmEveryRemoval())
+	w.purgeAndErase(all, "junk")
+	d.Disconnect()
+	w.set(d, "bank", "local-only")
+	w.ok(d.Close())
+	files := w.filesOf(d)
+	w.rot(d, func(chunk []byte) bool {
+		for page := range slices.Chunk(files["vault.db"], 4096) {
+			if bytes.Contains(page, chunk) {
+				clear(page)
+			}
+		}
+		return true
+	}, false)
+	salvaged, err := w.openCopy(files)
+	if err == nil {
+		_, err = salvaged.Get("bank")
+	}
+	if err != nil {
+		w.is(err, keystead.ErrDamaged)
+	}
+	knownbug.Shows(t, "a-lost-page-of-chunks-refuses-the-folder", err)
+}
