@@ -44,7 +44,7 @@ func Salvage(from Remains) error {
 	loss := rollback.Loss{Whole: from.Whole, Unknown: !from.Whole}
 	var writes []kv.Write
 	if s.Layout >= oldestLayout && s.Layout <= stateLayout { // Any other is for Load to upgrade or refuse.
-		left, err := salvage.History(from.Disk, self.Vault)
+		left, err := salvage.History(from.Disk, self.Vault, self.Device)
 		if err != nil {
 			return err
 		}

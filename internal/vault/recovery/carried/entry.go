@@ -65,6 +65,8 @@ type Entry struct {
 	InCut    bool `cbor:"31,keyasint,omitempty"`
 	// Vouched says that this device showed it when it removed its author. The cut could not name it, so only a copy applies.
 	Vouched bool `cbor:"32,keyasint,omitempty"`
+	// Own says that this store wrote it, whatever keys it has taken since.
+	Own bool `cbor:"33,keyasint,omitempty"`
 }
 
 // source is the kind of a carried edit.

@@ -219,7 +219,7 @@ func (h *HandOver) applies(o *carried.Entry) bool {
 		return false
 	case o.Stranded:
 		// Another's removal may be on its way. That would hold the original, but has no say over a copy.
-		return h.carried.Applies(o) && (slices.Contains(e.Lineage, o.Ref.Author) || h.alone())
+		return h.carried.Applies(o) && (o.Own || h.alone())
 	case o.Source == carried.FromVersion1:
 		author := h.trust.Roster().Get(o.Ref.Author)
 		return !o.Inherited || !h.hasRevision(o.Ref) && (author == nil || author.Removals == nil)

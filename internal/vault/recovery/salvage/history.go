@@ -42,6 +42,7 @@ type revision struct {
 type mender struct {
 	disk   Disk
 	vault  format.Hash
+	self   format.DeviceID
 	writes []kv.Write
 	pos    uint64
 
@@ -53,8 +54,8 @@ type mender struct {
 }
 
 // History checks every stored revision, and changes the store so that those which pass lead to a head.
-func History(d Disk, vault format.Hash) (Result, error) {
-	m := &mender{disk: d, vault: vault, identities: map[format.DeviceID]*format.Identity{}, bodies: map[uint64][]byte{}}
+func History(d Disk, vault format.Hash, self format.DeviceID) (Result, error) {
+	m := &mender{disk: d, vault: vault, self: self, identities: map[format.DeviceID]*format.Identity{}, bodies: map[uint64][]byte{}}
 	if err := m.read(); err != nil {
 		return Result{}, err
 	}
@@ -265,6 +266,7 @@ func (m *mender) carry(outside []*revision) (stranded int, err error) {
 			continue
 		}
 		o := carried.Entry{Ref: r.Ref(), Time: r.Time, Body: r.Raw.Body, Chunks: r.Chunks, Source: carried.FromAct, Signed: &r.entry.Signed, Stranded: true, InCut: kept[r.Hash]}
+		o.Own = o.Ref.Author == m.self
 		if r.Kind == format.Edit {
 			o.Source, o.Original = carried.FromEdit, cmp.Or(r.Op, new(format.Op)).Original
 		}
