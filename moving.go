@@ -173,7 +173,7 @@ func (v *Vault) ReplacePaperKey(ctx context.Context, passphrase []byte, show fun
 // prepareMove returns how to set up the vault that will take this one's place: by default, as this one is.
 func (v *Vault) prepareMove(s Setup) (Options, Setup, error) {
 	o := v.options
-	err := v.driver.Do(func(c *core.Core) (err error) {
+	err := v.driver.View(func(c *core.Core) (err error) {
 		if v.driver.Store().ReadOnly() {
 			return ErrReadOnly
 		} else if c.Replica.Joining() {
@@ -267,7 +267,11 @@ func (v *Vault) giveWay(ctx context.Context, next *Vault) error {
 
 // followMove is Join in a folder that holds another vault than the code's.
 func followMove(ctx context.Context, o Options, s Setup, code *pairing.Code, progress func(JoinProgress)) (*Vault, error) {
-	old, err := Open(ctx, o)
+	old, err := start(ctx, o, false, func(v *Vault) error {
+		v.driver.ForgoKeystore() // A folder that has lost it can still bring its edits.
+		_, err := v.driver.Open()
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

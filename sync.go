@@ -179,12 +179,13 @@ func (v *Vault) ReceivePush(ctx context.Context, message []byte) (changed bool, 
 }
 
 // ReceivePush is Open, Vault.ReceivePush and Close, all by ctx's deadline, for a process that a push has started.
+// If ctx is cancelled before that, it returns once it has let go of the folder.
 func ReceivePush(ctx context.Context, o Options, message []byte) (changed bool, err error) {
 	return rounds.Wake(ctx, message, func(ctx context.Context, message []byte, changed *atomic.Bool) error {
 		v, err := Open(ctx, o)
 		if err != nil {
 			return err
 		}
-		return errors.Join(rounds.ReceivePush(ctx, v.driver, message, changed), v.Close())
+		return errors.Join(rounds.ReceivePush(ctx, v.driver, message, changed), v.driver.CloseBy(ctx))
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"testing"
 
 	"keystead.example/keystead"
@@ -144,46 +143,6 @@ func TestAuditListsAPasswordCopiedFromAPurgedRecord(t *testing.T) {
 			return nil
 		}
 		return after.exposed(laptop, "copy")
-	})
-}
-
-// tiringChip is a keystore that wraps one secret, and then fails.
-type tiringChip struct {
-	*chip
-	used atomic.Bool
-}
-
-var errChipBusy = errors.New("the keystore is busy")
-
-func (c *tiringChip) Wrap(secret []byte) ([]byte, error) {
-	if c.used.Swap(true) {
-		return nil, errChipBusy
-	}
-	return c.chip.Wrap(secret)
-}
-
-func TestOpenFailsIfItLeavesAnEarlierStoresKeyBare(t *testing.T) {
-	t.Parallel()
-	showsIfTriggered(t, "a-failure-leaves-an-earlier-stores-key-bare", func(fails bool) error {
-		w := newWorld(t, 1, 0)
-		laptop, phone := w.twoWithABank()
-		w.ok(phone.Close())
-		w.cutShort(laptop, phone, "again")
-		if phone.options.Keystore = newChip(); fails {
-			phone.options.Keystore = &tiringChip{chip: newChip()}
-		}
-		var err error
-		phone.Vault, err = keystead.Open(w.context(phone), phone.options)
-		if fails && (errors.Is(err, errChipBusy) || errors.Is(err, keystead.ErrKeystore)) {
-			return nil
-		}
-		w.ok(err)
-		w.ok(phone.Close())
-		if err = w.openKept(phone); err == nil {
-			return errors.New("the vault opened, and a copy of its earlier store needs no keystore")
-		}
-		w.is(err, keystead.ErrKeystore)
-		return nil
 	})
 }
 

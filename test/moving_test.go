@@ -183,12 +183,9 @@ func TestADeviceThatAThiefHasRemovedCanMove(t *testing.T) {
 	w.ok(trySave(a))
 	w.quiet(a)
 
-	// With no peer its old store stays, but not beyond the passphrase that opens it.
-	old := w.status(a).OldStore
+	// With no peer its old store stays, but the old passphrase must not open it.
 	w.ok(a.ChangePassphrase(passphrase, []byte("another")))
-	if _, err := os.Stat(old); old == "" || err == nil {
-		t.Errorf("the old store %q was not kept, or is still there", old)
-	}
+	w.readLeft(w.leftBy(a), func(left *keystead.Reader) { w.is(left.Unlock(passphrase), keystead.ErrPassphrase) })
 }
 
 func TestAFolderGivesNothingToAVaultThatWasNotMadeFromIt(t *testing.T) {

@@ -210,7 +210,7 @@ func (d *Driver) guardEarlier() error {
 			err = errors.Join(err, fault)
 		}
 	}
-	return err
+	return errors.Join(err, d.guardOldStore())
 }
 
 // endEarlierPassphrase fails if an earlier store would still open with the passphrase that is to be changed. It needs the lock.
@@ -219,7 +219,7 @@ func (d *Driver) endEarlierPassphrase() error {
 		return replica.ErrJoining
 	}
 	if err := d.guardEarlier(); err != nil {
-		return fmt.Errorf("the old passphrase would still open the folder's earlier store, kept-*.db: %w", err)
+		return fmt.Errorf("the old passphrase would still open the folder's earlier store, kept-*.db or moved-from: %w", err)
 	}
 	return nil
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"sync"
 
 	"keystead.example/keystead/internal/device/errs"
@@ -126,8 +125,8 @@ func (d *Driver) ChangePassphrase(old, next []byte) error {
 		if err := d.endEarlierPassphrase(); err != nil {
 			return err
 		}
-		if err := d.folder.DropOld(); err != nil { // This store has all that that one had.
-			return fmt.Errorf("the old passphrase would still open the vault that this device has left: %w", err)
+		if err := d.changeOldStoresPassphrase(old, next); err != nil {
+			return err
 		}
 		c.Replica.Keys.Rewrap(wrapped)
 		return nil
@@ -147,7 +146,10 @@ func (d *Driver) SetUnlockKey(key crypt.Secret) error {
 
 // RemoveUnlockKey erases what SetUnlockKey stored.
 func (d *Driver) RemoveUnlockKey() error {
-	return d.Do(func(c *core.Core) error { c.Replica.Keys.RemoveUnlockKey(); return d.disarmDamaged() })
+	return d.Do(func(c *core.Core) error {
+		c.Replica.Keys.RemoveUnlockKey()
+		return errors.Join(d.disarmDamaged(), d.guardEarlier())
+	})
 }
 
 var errUnlockKey = errs.Also(errors.New("that key does not unlock this device: use the passphrase"), errs.ErrPassphrase)

@@ -1,6 +1,15 @@
 package driver
 
-import "keystead.example/keystead/internal/sync/core"
+import (
+	"errors"
+	"fmt"
+
+	"keystead.example/keystead/internal/device/errs"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/members/keys"
+)
 
 // GiveWayTo closes both devices, and puts the next one's store in this one's place. It needs this one's lock.
 func (d *Driver) GiveWayTo(next *Driver) error {
@@ -9,7 +18,8 @@ func (d *Driver) GiveWayTo(next *Driver) error {
 	}
 	return next.View(func(*core.Core) error {
 		err := d.store.Supplant(next.store)
-		_, _, _ = next.closeFiles(), d.folder.SettleMove(), d.closeFiles() // Supplant has made durable all that matters.
+		// Supplant has made durable all that matters, and the next Open repeats the rest.
+		_, _, _, _ = next.closeFiles(), d.folder.SettleMove(), d.guardOldStore(), d.closeFiles()
 		return err
 	})
 }
@@ -32,4 +42,40 @@ func (d *Driver) tendOldStore() {
 	if err := d.folder.DropOld(); err != nil {
 		d.options.Logger.Warn("cannot delete the store of the vault that this device has left", "error", err)
 	}
+}
+
+// guardOldStore leaves the passphrase as the only way to unlock the vault that was left, and has any keystore wrap its link key.
+// It needs the lock.
+func (d *Driver) guardOldStore() error {
+	err := d.folder.AmendOld(func(disk kv.Disk) ([]kv.Write, error) { return d.guard.Disarm(disk, false) })
+	if isUseless(err) {
+		return nil
+	}
+	return err
+}
+
+// changeOldStoresPassphrase fails if the vault that was left would still open with the old passphrase. It needs the lock.
+func (d *Driver) changeOldStoresPassphrase(old, next []byte) error {
+	err := d.folder.AmendOld(func(disk kv.Disk) ([]kv.Write, error) {
+		return keys.RewrapIn(disk, func(wrapped crypt.Wrapped) (crypt.Wrapped, error) {
+			author, err := Unwrap(wrapped, old)
+			if errors.Is(err, errs.ErrPassphrase) {
+				return wrapped, nil // An earlier change was cut short after this step.
+			} else if err != nil {
+				return wrapped, err
+			}
+			wrapping, err := d.wrap(author, next)
+			if err != nil {
+				return wrapped, err
+			}
+			return wrapping(), nil
+		})
+	})
+	if isUseless(err) {
+		err = d.folder.DropOld() // A damaged store may yet give up its keys, and the present one has all that it had.
+	}
+	if err != nil {
+		return fmt.Errorf("the old passphrase would still open the vault that this device has left: %w", err)
+	}
+	return nil
 }

@@ -66,11 +66,15 @@ func (d *Driver) Start(steps func() error) error {
 func (d *Driver) ForgoKeystore() { d.guard.Optional = true }
 
 // Open loads the folder's vault, and returns the chunks of any save that was killed.
+// After ForgoKeystore, one whose link key cannot be unwrapped is only read.
 func (d *Driver) Open() (strays []format.Hash, err error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if err := d.load(); err != nil {
 		return nil, err
+	}
+	if d.unwritten = d.guard.Missing(); d.unwritten {
+		return nil, nil
 	}
 	strays = d.core.Replica.Stock.Strays()
 	if d.hooks.OnOpen != nil {
@@ -87,6 +91,9 @@ func (d *Driver) Open() (strays []format.Hash, err error) {
 		return nil, err
 	} else if err == nil && !d.store.ReadOnly() {
 		d.keepSpares()
+		if d.guard.Keystore != nil { // The app is about to rely on it.
+			return strays, d.guardEarlier()
+		}
 	}
 	return strays, nil
 }
@@ -171,8 +178,11 @@ func (d *Driver) Install(build func(*store.Store) (*core.Core, error), before fu
 }
 
 // Close sends what is owed, and releases the folder.
-func (d *Driver) Close() error {
-	d.pusher.Finish(context.Background())
+func (d *Driver) Close() error { return d.CloseBy(context.Background()) }
+
+// CloseBy is Close, but waits for no push once ctx has ended.
+func (d *Driver) CloseBy(ctx context.Context) error {
+	d.pusher.Finish(ctx)
 	return d.shutDown(true)
 }
 

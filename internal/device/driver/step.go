@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -137,6 +138,9 @@ func (d *Driver) Flush() error {
 	}
 	if d.store == nil {
 		return store.ErrReadOnly // It is a Reader's.
+	}
+	if d.unwritten {
+		return keys.ErrKeystore
 	}
 	d.inputs = 0
 	if err := d.core.Step(machine{d}); err != nil {

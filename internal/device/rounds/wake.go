@@ -2,6 +2,7 @@ package rounds
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,12 +26,15 @@ const (
 	leaveTime = 750 * time.Millisecond
 )
 
-// Wake has work end before ctx does, and does not wait for it beyond that. A system kills an app that overstays.
+// Wake has work end before ctx's deadline, and does not wait for it beyond that: a system kills an app that overstays.
+// After a cancellation it does wait, since the work may hold the folder.
 func Wake(ctx context.Context, message []byte, work func(context.Context, []byte, *atomic.Bool) error) (bool, error) {
 	message = bytes.Clone(message) // The work may outlast the call.
 	allowed := longestWake
+	var overdue <-chan time.Time
 	if deadline, ok := ctx.Deadline(); ok {
 		allowed = max(time.Until(deadline)-leaveTime, time.Until(deadline)/2)
+		overdue = time.After(time.Until(deadline))
 	}
 	var changed atomic.Bool
 	done := make(chan error, 1)
@@ -41,9 +45,12 @@ func Wake(ctx context.Context, message []byte, work func(context.Context, []byte
 	}()
 	select {
 	case err := <-done:
+		if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+			err = ctx.Err()
+		}
 		return changed.Load(), err
-	case <-ctx.Done():
-		return changed.Load(), ctx.Err()
+	case <-overdue:
+		return changed.Load(), cmp.Or(ctx.Err(), context.DeadlineExceeded)
 	}
 }
 

@@ -27,3 +27,23 @@ func TestAWakeEndsItsWorkInTimeToLeave(t *testing.T) {
 		time.Sleep(time.Second) // The work of a wake that failed this must end too.
 	})
 }
+
+// An app that cancels a wake opens the folder next, so it waits for the work. Only its deadline may cut that short.
+func TestACancelledWakeWaitsForItsWorkUntilTheDeadline(t *testing.T) {
+	for closing, wantEnded := range map[time.Duration]bool{time.Second: true, time.Minute: false} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+			var ended atomic.Bool
+			_, err := Wake(ctx, nil, func(context.Context, []byte, *atomic.Bool) error {
+				cancel()
+				time.Sleep(closing)
+				ended.Store(true)
+				return errs.ErrUnreached
+			})
+			if !errors.Is(err, context.Canceled) || ended.Load() != wantEnded {
+				t.Errorf("with %v to close, it returned %v, and the work had ended: %v", closing, err, ended.Load())
+			}
+			time.Sleep(closing)
+		})
+	}
+}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // A folder changes to another vault by one rename. The new vault is first made whole in a folder of its own, so until
@@ -35,8 +37,8 @@ func (s *Store) Supplant(next *Store) error {
 	for _, name := range ours {
 		err = errors.Join(err, f.duplicate(AtticFileName(name), filepath.Join(leavingDir, AtticFileName(name))))
 	}
-	for _, name := range theirs { // Whichever vault opens next deletes the other's.
-		err = errors.Join(err, f.rename(filepath.Join(nextDir, AtticFileName(name)), AtticFileName(name)))
+	for _, name := range theirs { // SettleMove deletes those of the vault that does not end up here.
+		err = errors.Join(err, f.duplicate(filepath.Join(nextDir, AtticFileName(name)), AtticFileName(name)))
 	}
 	if err := errors.Join(err, f.flushDir(f.path(leavingDir))); err != nil {
 		return err
@@ -54,9 +56,9 @@ func (f *Folder) SettleMove() (err error) {
 	case !f.has(nextDir):
 		return nil
 	case f.has(filepath.Join(nextDir, fileName)):
-		err = os.RemoveAll(f.path(leavingDir))
+		err = errors.Join(f.removeAtticOf(nextDir), os.RemoveAll(f.path(leavingDir)))
 	case f.has(leavingDir):
-		if err = f.DropOld(); err == nil { // The store that takes its place has all that it had.
+		if err = errors.Join(f.removeAtticOf(leavingDir), f.DropOld()); err == nil { // The store that takes its place has all that it had.
 			err = f.rename(leavingDir, oldDir)
 		}
 	}
@@ -64,6 +66,15 @@ func (f *Folder) SettleMove() (err error) {
 		return err
 	}
 	return os.RemoveAll(f.path(nextDir))
+}
+
+// removeAtticOf takes out of this folder's attic the files that a folder within it has, which are sealed to another paper key.
+func (f *Folder) removeAtticOf(dir string) error {
+	names, err := (&Folder{dir: f.path(dir)}).Attic()
+	if err != nil {
+		return err
+	}
+	return f.RemoveFromAttic(names...)
 }
 
 func (f *Folder) has(name string) bool {
@@ -90,6 +101,11 @@ func isInsideVault(dir, name string) bool {
 	named, nameErr := os.Lstat(above + name)
 	_, vaultErr := os.Lstat(above + fileName)
 	return errors.Join(err, nameErr, vaultErr) == nil && os.SameFile(own, named)
+}
+
+// AmendOld is AmendEarlier for the store in OldDir.
+func (f *Folder) AmendOld(plan func(kv.Disk) ([]kv.Write, error)) error {
+	return f.AmendEarlier(filepath.Join(oldDir, fileName), plan)
 }
 
 // DropOld deletes OldDir, durably.

@@ -39,6 +39,18 @@ type storedIdentity struct {
 	GuardedLink []byte `cbor:"60,keyasint,omitempty"`
 }
 
+func readIdentity(d kv.Disk) (self storedIdentity, err error) {
+	stored, err := d.Get(kv.Meta, IdentityKey)
+	if err == nil && format.DecodeStored(stored, &self) != nil {
+		err = kv.ErrDamaged
+	}
+	return self, err
+}
+
+func (s *storedIdentity) write() kv.Write {
+	return kv.Write{Table: kv.Meta, Key: IdentityKey, Value: format.Encode(s)}
+}
+
 func isIdentity(w kv.Write) bool { return w.Table == kv.Meta && bytes.Equal(w.Key, IdentityKey) }
 
 // Disk returns d as the replica should read it.
@@ -143,13 +155,9 @@ func (g *LinkGuard) WantsRewrite() bool { return g.bare && g.Keystore != nil }
 // Disarm returns the writes that take the keys out of a store which is no longer the folder's vault: the author keys under
 // an unlock key, the bare link key if there is a keystore, and if asked the author keys under the passphrase.
 func (g *LinkGuard) Disarm(d kv.Disk, passphrase bool) (writes []kv.Write, err error) {
-	stored, err := d.Get(kv.Meta, IdentityKey)
+	self, err := readIdentity(d)
 	if err != nil {
 		return nil, err
-	}
-	var self storedIdentity
-	if format.DecodeStored(stored, &self) != nil {
-		return nil, kv.ErrDamaged
 	}
 	bare, opens := g.Keystore != nil && self.GuardedLink == nil, passphrase && len(self.Wrapped.Sealed) > 0
 	if bare {
@@ -161,11 +169,23 @@ func (g *LinkGuard) Disarm(d kv.Disk, passphrase bool) (writes []kv.Write, err e
 		self.Wrapped.Sealed = nil
 	}
 	if bare || opens {
-		writes = append(writes, kv.Write{Table: kv.Meta, Key: IdentityKey, Value: format.Encode(&self)})
+		writes = append(writes, self.write())
 	}
 	keyed, err := d.Get(kv.Meta, keyedAuthorKey)
 	if keyed != nil {
 		writes = append(writes, kv.Write{Table: kv.Meta, Key: keyedAuthorKey})
 	}
 	return writes, err
+}
+
+// RewrapIn returns the write that has the author keys wrapped anew in a store which is no longer the folder's vault.
+func RewrapIn(d kv.Disk, rewrap func(crypt.Wrapped) (crypt.Wrapped, error)) ([]kv.Write, error) {
+	self, err := readIdentity(d)
+	if err != nil {
+		return nil, err
+	}
+	if self.Wrapped, err = rewrap(self.Wrapped); err != nil {
+		return nil, err
+	}
+	return []kv.Write{self.write()}, nil
 }

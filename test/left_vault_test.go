@@ -1,0 +1,151 @@
+package keystead_test
+
+import (
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+// leftBy returns options for the vault that a device has left, with no keystore.
+func (w *world) leftBy(d *device) keystead.Options {
+	w.Helper()
+	dir := w.status(d).OldStore
+	if dir == "" {
+		w.Fatal("the vault that was left is gone")
+	}
+	return keystead.Options{Dir: dir, StateDir: w.TempDir()}
+}
+
+func (w *world) readLeft(o keystead.Options, read func(*keystead.Reader)) {
+	w.Helper()
+	left, err := keystead.OpenReader(w.Context(), o)
+	w.ok(err)
+	defer left.Close()
+	read(left)
+}
+
+func TestTheAtticOfTheOldVaultGoesWithIt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.twoWithABank()
+	w.purgeAndErase([]*device{laptop, phone}, "bank")
+	key := w.replace(laptop)
+	if kept, _ := filepath.Glob(filepath.Join(w.leftBy(laptop).Dir, "attic-*")); len(kept) == 0 {
+		t.Error("the vault that was left has no attic")
+	}
+	laptop.Connect()
+	w.ok(w.tryToFollow(laptop, phone, "d1", true))
+	w.converge(laptop, phone)
+	for _, d := range []*device{laptop, phone} {
+		w.reopen(d)
+		if got, err := d.Unpurge(keystead.Unpurging{PaperKey: key}); err != nil || got.Paths != nil {
+			t.Errorf("%+v came back (%v)", got, err)
+		}
+	}
+}
+
+func TestTheUnlockKeyDoesNotOpenTheVaultThatWasLeft(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("phone")
+	w.set(d, "bank", "secret")
+	key, err := d.NewUnlockKey()
+	w.ok(err)
+	w.ok(d.ReplacePaperKey(w.context(d), passphrase, func(string) error { return nil }))
+	// The folder has not been opened since.
+	w.readLeft(keystead.Options{Dir: filepath.Join(d.options.Dir, "moved-from"), StateDir: t.TempDir()}, func(left *keystead.Reader) {
+		w.is(left.UnlockWithKey(key), keystead.ErrPassphrase)
+		w.ok(left.Unlock(passphrase))
+	})
+}
+
+func TestAKeystoreThatComesAfterAMoveGuardsTheVaultThatWasLeft(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("phone")
+	w.replace(d)
+	d.options.Keystore = newChip()
+	w.reopen(d)
+	left, err := keystead.Open(t.Context(), w.leftBy(d))
+	if err == nil {
+		w.ok(left.Close())
+	}
+	w.is(err, keystead.ErrKeystore)
+}
+
+func TestTheVaultThatWasLeftTakesANewPassphrase(t *testing.T) {
+	t.Parallel()
+	w, laptop, _ := offlinePair(t)
+	w.replace(laptop)
+	next := []byte("another passphrase")
+	w.ok(laptop.ChangePassphrase(passphrase, next))
+	w.readLeft(w.leftBy(laptop), func(left *keystead.Reader) {
+		w.is(left.Unlock(passphrase), keystead.ErrPassphrase)
+		w.ok(left.Unlock(next))
+		_, err := left.Get("bank")
+		w.ok(err)
+	})
+}
+
+func TestAFolderFollowsAMoveWithoutItsKeystore(t *testing.T) {
+	t.Parallel()
+	w, laptop, phone := offlinePair(t)
+	phone.options.Keystore = newChip()
+	w.reopen(phone)
+	w.set(phone, "bank", "unsynced")
+	w.ok(phone.Close())
+	phone.options.Keystore = newChip()
+	w.replace(laptop)
+	laptop.Connect()
+	invitation, err := laptop.Invite()
+	w.ok(err)
+	go func() { _, _ = invitation.Wait(t.Context(), func(keystead.Newcomer) bool { return true }) }()
+	setup := w.setup("d1")
+	setup.Follow = true
+	phone.Vault, err = keystead.Join(w.context(phone), phone.options, setup, invitation.Code, nil)
+	w.ok(err)
+	w.converge(laptop, phone)
+	if held := w.heldTexts(laptop); !slices.Contains(held, "bank password unsynced by d1") {
+		t.Errorf("the laptop holds %q", held)
+	}
+}
+
+// tiringChip is a keystore that wraps one secret, and then fails.
+type tiringChip struct {
+	*chip
+	used atomic.Bool
+}
+
+var errChipBusy = errors.New("the keystore is busy")
+
+func (c *tiringChip) Wrap(secret []byte) ([]byte, error) {
+	if c.used.Swap(true) {
+		return nil, errChipBusy
+	}
+	return c.chip.Wrap(secret)
+}
+
+func TestOpenFailsIfItLeavesAnEarlierStoresKeyBare(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.twoWithABank()
+	w.ok(phone.Close())
+	w.cutShort(laptop, phone, "again")
+	keystore := &tiringChip{chip: newChip()}
+	phone.options.Keystore = keystore
+	open := func() error {
+		v, err := keystead.Open(w.context(phone), phone.options)
+		if err != nil {
+			return err
+		}
+		return v.Close()
+	}
+	w.is(open(), errChipBusy)
+	keystore.used.Store(false)
+	w.ok(open())
+	w.is(w.openKept(phone), keystead.ErrKeystore)
+}
