@@ -47,10 +47,20 @@ type Config struct {
 	Logger   *slog.Logger
 }
 
-// record is what the file holds.
-type record struct {
+// count is one month's traffic.
+type count struct {
 	Since time.Time `json:"since"`
 	Bytes int64     `json:"bytes"`
+}
+
+// mostBytes keeps sums of counts from overflowing.
+const mostBytes = 1 << 60
+
+// record is what the file holds.
+type record struct {
+	count
+	// Other is the month that the clock last left, since the clock may have been wrong.
+	Other count `json:"other,omitzero"`
 }
 
 // Meter is safe for concurrent use. A nil one has no cap, and counts nothing.
@@ -88,7 +98,7 @@ func Open(config Config) (*Meter, error) {
 }
 
 func parse(data []byte) (r record, err error) {
-	if err = json.Unmarshal(data, &r); err == nil && (r.Since.IsZero() || r.Bytes < 0 || r.Bytes > 1<<60) {
+	if err = json.Unmarshal(data, &r); err == nil && (r.Since.IsZero() || min(r.Bytes, r.Other.Bytes) < 0 || max(r.Bytes, r.Other.Bytes) > mostBytes) {
 		err = errors.New("it has no date, or an impossible count")
 	}
 	return r, err
@@ -148,10 +158,15 @@ func (m *Meter) look() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	// A clock that goes back, and is put right, gives no new allowance. One that was once far ahead must not stop the months from turning.
-	month := m.month()
-	if month.After(m.kept.Since) || month.Equal(m.seen.AddDate(0, 1, 0)) && month.Before(m.kept.Since) {
-		m.kept = record{Since: month}
-		m.used.Store(0)
+	month, other := m.month(), m.kept.Other
+	switch back := month.Before(m.kept.Since); {
+	case month.Equal(m.kept.Since):
+	case month.Equal(other.Since) && back: // If the clock was ahead, what it has counted since is this month's too.
+		m.turnTo(count{month, min(other.Bytes+m.used.Load(), mostBytes)})
+	case month.Equal(other.Since):
+		m.turnTo(other)
+	case !back || month.Equal(m.seen.AddDate(0, 1, 0)):
+		m.turnTo(count{Since: month})
 	}
 	m.seen = month
 
@@ -172,6 +187,10 @@ func (m *Meter) look() {
 		m.changed = make(chan struct{})
 		m.config.Logger.Warn(news[stage], "used_bytes", used, "cap_bytes", m.config.Cap, "month_ends", month.AddDate(0, 1, 0).Format(time.DateOnly))
 	}
+}
+
+func (m *Meter) turnTo(next count) {
+	m.kept = record{next, count{m.kept.Since, m.used.Swap(next.Bytes)}}
 }
 
 var news = [...]string{

@@ -1,0 +1,34 @@
+package monthly
+
+import (
+	"testing"
+	"time"
+)
+
+func TestNoMonthsCountIsLostToAStartWithAWrongClock(t *testing.T) {
+	c := config(t)
+	serve := func(month time.Month, bytes int) int64 {
+		c.Now = func() time.Time { return time.Date(2027, month, 10, 0, 0, 0, 0, time.UTC) }
+		m := open(t, c)
+		m.add(bytes)
+		shut(t, m)
+		return m.Used()
+	}
+	for i, step := range []struct {
+		month time.Month
+		bytes int
+		want  int64
+	}{
+		{time.January, 900, 900},
+		{time.June, 50, 50}, // The clock is ahead.
+		{time.January, 0, 950},
+		{time.February, 70, 70},
+		{time.January, 0, 1020}, // It is behind, which looks the same.
+		{time.February, 0, 70},
+		{time.March, 0, 0},
+	} {
+		if got := serve(step.month, step.bytes); got != step.want {
+			t.Errorf("start %d, in %v, counts %d, want %d", i, step.month, got, step.want)
+		}
+	}
+}
