@@ -11,7 +11,9 @@ PLATFORMS ?= linux-amd64 linux-arm64 linux-arm darwin-amd64 darwin-arm64 windows
 MOBILE := android-arm64 android-arm android-amd64 ios-arm64
 PROGRAMS := keystead keystead-server
 
-build = go build -trimpath -ldflags '-s -w'
+# A Windows process cannot start itself again with the setting that overwrites freed memory, so it is built in.
+wipe = -X runtime.godebugDefault=clobberfree=1
+build = go build -trimpath -ldflags '-s -w$(if $(filter windows,$(or $(os),$(shell go env GOOS))), $(wipe))'
 os = $(word 1,$(subst -, ,$*))
 arch = $(word 2,$(subst -, ,$*))
 target = GOOS=$(os) GOARCH=$(arch)

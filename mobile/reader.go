@@ -3,6 +3,7 @@ package mobile
 import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/host/memory"
 )
 
 // Reader reads a vault from a second process, such as an autofill extension, whether or not the app has it open.
@@ -52,4 +53,7 @@ func (r *Reader) Findings() (string, error) { return asJSON(r.reader.Findings(),
 func (r *Reader) Outdated() bool { return r.reader.Outdated() }
 
 // Close forgets the keys and records.
-func (r *Reader) Close() { r.reader.Close() }
+func (r *Reader) Close() {
+	r.reader.Close()
+	memory.Release()
+}

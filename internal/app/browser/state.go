@@ -3,13 +3,12 @@ package browser
 import (
 	"context"
 	"errors"
-	"runtime"
-	"runtime/debug"
 	"sync"
 	"time"
 
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/host/memory"
 )
 
 const (
@@ -110,8 +109,7 @@ func (h *host) announce(ctx context.Context, states <-chan state, known chan<- s
 			return
 		case s := <-states:
 			if closed := h.adopt(s); closed {
-				runtime.GC()         // A pooled buffer, such as an encoder's, outlasts one collection.
-				debug.FreeOSMemory() // which overwrites the replies
+				memory.Release() // which overwrites the replies
 			}
 		case <-poll.C:
 			h.recallIfRevoked()

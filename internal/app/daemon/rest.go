@@ -2,11 +2,10 @@ package daemon
 
 import (
 	"context"
-	"runtime"
-	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
+	"keystead.example/keystead/internal/host/memory"
 	"keystead.example/keystead/internal/host/sleep"
 )
 
@@ -53,7 +52,6 @@ func (k *keyring) rest(ctx context.Context) {
 // trim hands the memory of Argon2 and of the records back to the system.
 func (k *keyring) trim() {
 	if k.resident {
-		runtime.GC() // pooled buffers, which have held replies, outlive one collection
-		debug.FreeOSMemory()
+		memory.Release()
 	}
 }

@@ -16,7 +16,7 @@ func Detached() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{CreationFlags: windows.CREATE_NEW_PROCESS_GROUP | windows.CREATE_NO_WINDOW}
 }
 
-// WipeFreedMemory does nothing, since a Windows process cannot start again as itself.
+// WipeFreedMemory does nothing, since a Windows process cannot start again as itself. The Makefile builds the setting in.
 func WipeFreedMemory() error { return nil }
 
 // HandOver runs the program, and ends this command with its exit status.
