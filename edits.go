@@ -242,6 +242,7 @@ func (v *Vault) Discard(ids ...string) (Edit, error) {
 
 // Undo reverts edits (or unique prefixes) at once. It leaves alone what has been saved or chosen
 // again since, even with an equal value, and moves records that the edits created to the trash.
+// It also leaves alone the changes that Log marks as Purged, and fails if there are no others.
 func (v *Vault) Undo(edits ...Edit) (Edit, error) {
 	ids := lists.Map(edits, func(e Edit) string { return string(e) })
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {

@@ -358,7 +358,9 @@ func (v *Vault) Held() ([]Value, error) {
 // Log lists changes, newest first. A limit of 0 means all that are kept. Times are by this device's clock: another
 // device's are corrected by its ClockSkew, and are never later than the edit's arrival.
 func (v *Vault) Log(limit int) ([]LogEntry, error) {
-	all, err := driver.Surveyed(v.driver, (*records.State).SurveyLog)
+	all, err := driver.Surveyed(v.driver, func(s *records.State) *records.Survey[*records.Logged] {
+		return s.SurveyLog(v.driver.Replica().Timeline.MadeAt)
+	})
 	return driver.MapInTurns(v.driver, records.LogOf(all, limit), err, func(e records.LogEntry) LogEntry {
 		entry := v.logEntry(e.Origin, e.Action)
 		entry.Path, entry.Fields, entry.Purged = e.Path, e.Fields, e.Purged

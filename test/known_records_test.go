@@ -2,8 +2,8 @@ package keystead_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -19,6 +19,16 @@ func showsIfTriggered(t *testing.T, bug string, story func(trigger bool) error) 
 		t.Fatalf("without the trigger: %v", err)
 	}
 	knownbug.Shows(t, bug, story(true))
+}
+
+// endsWellEitherWay expects a story to end well, without its trigger and with it.
+func endsWellEitherWay(t *testing.T, story func(trigger bool) error) {
+	t.Helper()
+	for _, trigger := range []bool{false, true} {
+		if err := story(trigger); err != nil {
+			t.Errorf("trigger %v: %v", trigger, err)
+		}
+	}
 }
 
 // offlinePair returns two devices that agree on "bank", and have no connection.
@@ -60,7 +70,7 @@ func editAfterABusierPeer(t *testing.T, unsynced bool) (w *world, phone *device,
 
 func TestTheLogBeginsWithTheNewestEdit(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "a-busier-devices-edits-pass-for-the-newest", func(unsynced bool) error {
+	endsWellEitherWay(t, func(unsynced bool) error {
 		w, phone, last := editAfterABusierPeer(t, unsynced)
 		log, err := phone.Log(50)
 		if w.ok(err); log[0].Edit != last {
@@ -72,7 +82,7 @@ func TestTheLogBeginsWithTheNewestEdit(t *testing.T) {
 
 func TestARecordIsDatedByItsLastChange(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "a-busier-devices-edits-pass-for-the-newest", func(unsynced bool) error {
+	endsWellEitherWay(t, func(unsynced bool) error {
 		w, phone, _ := editAfterABusierPeer(t, unsynced)
 		record, err := phone.Get("bank")
 		w.ok(err)
@@ -104,7 +114,7 @@ func (w *world) makeOtherEdits(d *device) {
 
 func TestOneFileImportedOnTwoDevicesExportsItsHistoryOnce(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "one-file-imported-on-two-devices", func(twice bool) error {
+	endsWellEitherWay(t, func(twice bool) error {
 		w, laptop, phone := offlinePair(t)
 		entry := vpnLogin("new")
 		entry.Created, entry.Modified = startOfYear(2019), startOfYear(2024)
@@ -135,7 +145,7 @@ func TestOneFileImportedOnTwoDevicesExportsItsHistoryOnce(t *testing.T) {
 
 func TestAnImportOnAnotherDeviceLeavesAChangedPasswordShown(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "one-file-imported-on-two-devices", func(busier bool) error {
+	endsWellEitherWay(t, func(busier bool) error {
 		w, laptop, phone := offlinePair(t)
 		entry := vpnLogin("of 2019")
 		entry.Created, entry.Modified = startOfYear(2019), startOfYear(2019)
@@ -156,7 +166,7 @@ func TestAnImportOnAnotherDeviceLeavesAChangedPasswordShown(t *testing.T) {
 
 func TestATrashedRecordIsFoundAfterItsPathIsUsedAgain(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "restore-misses-a-record-whose-path-is-used-again", func(usedAgain bool) error {
+	endsWellEitherWay(t, func(usedAgain bool) error {
 		w := newWorld(t, 0, 0)
 		d := w.create("only")
 		w.set(d, "bank", "wanted")
@@ -164,9 +174,12 @@ func TestATrashedRecordIsFoundAfterItsPathIsUsedAgain(t *testing.T) {
 		if w.ok(err); usedAgain {
 			w.set(d, "bank", "newer")
 		}
-		if _, err = d.Undelete("bank"); usedAgain && !errors.Is(err, keystead.ErrNotFound) {
-			return nil // It may be refused because the path is taken.
+		if _, err = d.Undelete("bank"); !usedAgain {
+			return err
 		}
+		w.is(err, keystead.ErrExists)
+		_, err = d.Undelete(regexp.MustCompile(`bank~\w+`).FindString(err.Error()))
+		w.expect(d, "bank (2)", "wanted")
 		return err
 	})
 }

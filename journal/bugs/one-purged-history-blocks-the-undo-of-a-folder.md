@@ -1,6 +1,6 @@
 # One purged history blocked the undo of a whole folder
 
-State: open
+State: fixed
 
 **Found by** a model tester, on the real programs.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** One missing earlier value failed the whole undo, so `undo --device` skipped the whole edit.
 
-**What was tried.** Letting the edit stand in that record alone was drafted, but not tested. `mv` puts the folder back.
+**Fix.** The edit stands in that record alone, and `undo` names it. The undo fails only if nothing else is left to do.
 
-**Tests.** `TestOnePurgedHistoryDoesNotStopTheUndoOfAFolder`, expected to fail.
+**Tests.** `TestOnePurgedHistoryDoesNotStopTheUndoOfAFolder` and the transcript `undo_purged_history`.

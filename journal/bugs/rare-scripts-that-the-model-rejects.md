@@ -14,7 +14,7 @@ State: open
 | 36178 | A follower's purge, accepted after a move, leaves the archive flag |
 | 51846 | Two devices resolve a conflict alike, and a later edit is undone. Undoing one of the two choices brings the conflict back |
 | 90165 | A follower does not bring an old value that another follower has purged |
-| 90364 | After a purge of the history, the undo of a restore leaves its value in conflict |
+| 90364 | After a purge of the history, the undo of a restore leaves its value in conflict. Its script picks other values since the history goes by date |
 | 91581 | A follower's purge, accepted after a move, leaves an old value |
 
 They were all that failed of about 44,700, but for [one that was traced](a-purge-accepted-after-a-move-erases-an-unseen-old-value.md).

@@ -63,7 +63,6 @@ func TestKnownBugs(t *testing.T) {
 		{"rare-scripts-that-the-model-rejects", "lost", "create 0; set 0 3; meet 1; set 1 3; remove 2 1; discard 2; set 2; accept-twice 0 1; purge-now 1; sync 1 1; purge-now 0; remove 2 1"},
 		{"rare-scripts-that-the-model-rejects", "doubled", "create 0; import-twice 1 1; purge 1; purge 0; resolve-twice 0 1; mv 1; rm 2; empty 2; set 1; sync 1; purge-now 1; remove 0 1"},
 		{"rare-scripts-that-the-model-rejects", "unheld", "set 2; set 2; sync 2; purge-history 0; move-early 1"},
-		{"rare-scripts-that-the-model-rejects", "revived", "create 0; meet 0; set 0; set 2; restore 0 1; restore 2; purge-history 0; sync 0 1; undo 2 1"},
 		{"rare-scripts-that-the-model-rejects", "unpurged", "create 0; meet 0; purge-history 0; remove 2; purge-now 2; move-early 0; set 2; accept 2"},
 	} {
 		t.Run(c.bug+"/"+c.kind, func(t *testing.T) {

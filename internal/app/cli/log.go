@@ -211,7 +211,7 @@ func (a *app) logCmd() *cobra.Command {
 	return cmd
 }
 
-// undoable leaves out the edits that cannot be undone, so that one of them does not stop the rest, and names them.
+// undoable leaves out the changes that cannot be undone, so that one of them does not stop the rest, and names them.
 func undoable(entries []keystead.LogEntry) []keystead.LogEntry {
 	left := map[keystead.Edit]bool{}
 	for _, e := range entries {
@@ -221,11 +221,25 @@ func undoable(entries []keystead.LogEntry) []keystead.LogEntry {
 			left[e.Edit] = true
 			console.Say("edit %s is left alone: it only copied values", prose.ShortID(e.Edit))
 		case e.Purged:
-			left[e.Edit] = true
-			console.Warn("edit %s is not undone: the earlier values of %q have been purged; `keystead undo --paper` brings them back within 30 days", prose.ShortID(e.Edit), e.Path)
+			warnOfPurged(e)
 		}
 	}
-	return slices.DeleteFunc(entries, func(e keystead.LogEntry) bool { return left[e.Edit] })
+	return slices.DeleteFunc(entries, func(e keystead.LogEntry) bool { return left[e.Edit] || e.Purged })
+}
+
+func warnOfPurged(e keystead.LogEntry) {
+	console.Warn("a change of edit %s is not undone: the earlier values of %q have been purged; `keystead undo --paper` brings them back within 30 days", prose.ShortID(e.Edit), e.Path)
+}
+
+// warnOfPurgedIn names the records that undoing the edits with these IDs, or prefixes, has to leave alone.
+func (a *app) warnOfPurgedIn(ids []string) error {
+	entries, err := call(a, ops.Log, 0)
+	for _, e := range entries {
+		if e.Purged && slices.ContainsFunc(ids, func(id string) bool { return strings.HasPrefix(string(e.Edit), strings.ToLower(id)) }) {
+			warnOfPurged(e)
+		}
+	}
+	return err
 }
 
 func (a *app) undoCmd() *cobra.Command {
@@ -265,6 +279,8 @@ func (a *app) undoCmd() *cobra.Command {
 			}
 			slices.Sort(edits)
 			edits = slices.Compact(edits)
+		} else if err := a.warnOfPurgedIn(args); err != nil {
+			return err
 		}
 		return save(a, ops.Undo, edits, "undo", "undid "+prose.Count(len(edits), "edit"))
 	})

@@ -98,6 +98,7 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport, attachments bit
 	if set := it.time("password changed", login.text("passwordRevisionDate")); !set.IsZero() {
 		it.passwordSet = set
 	}
+	it.dateUnchangedPassword()
 
 	var folders []string
 	for _, id := range append([]string{o.text("folderId")}, o.texts("collectionIds")...) {

@@ -76,6 +76,7 @@ func (r *reader) enpassItem(o object, folders folderTree) *item {
 // enpassField is a field that has been taken out of the JSON.
 type enpassField struct {
 	kind, label, value string
+	changed            string // when it got its value
 	order              int
 	hidden             bool
 	history            []object
@@ -93,7 +94,8 @@ func (r *reader) enpassFields(it *item, objects []object) {
 			continue
 		}
 		f.hidden = o.drop("sensitive")
-		o.drop("uid", "updated_at", "value_updated_at")
+		f.changed = o.text("value_updated_at")
+		o.drop("uid", "updated_at")
 		fields = append(fields, f)
 	}
 	slices.SortStableFunc(fields, func(a, b *enpassField) int { return a.order - b.order })
@@ -143,6 +145,9 @@ func (it *item) enpassLogin(fields []*enpassField) {
 }
 
 func (it *item) enpassHistory(f *enpassField) {
+	if f.stored == "password" {
+		it.passwordSet = it.time("password changed", f.changed)
+	}
 	for _, old := range f.history {
 		when, value := it.time("last used", old.text("updated_at")), old.text("value")
 		if old.flag("encrypted") {

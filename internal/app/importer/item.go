@@ -241,6 +241,13 @@ func (it *item) time(name, text string) time.Time {
 	return t
 }
 
+// dateUnchangedPassword is for products that record each change of a password. With none, it is as old as its item.
+func (it *item) dateUnchangedPassword() {
+	if it.passwordSet.IsZero() && !slices.ContainsFunc(it.oldValues, func(old oldValue) bool { return old.field == "password" }) {
+		it.passwordSet = it.Created
+	}
+}
+
 // finish gives the item its path and adds it to the result.
 func (r *reader) finish(it *item) error {
 	if !it.afford(0) {

@@ -132,6 +132,7 @@ func (r *reader) onePasswordItem(o object, files *archive) *item {
 	for _, old := range details.children("passwordHistory") {
 		it.replacedPassword(old.text("value"), old.text("time"))
 	}
+	it.dateUnchangedPassword()
 	it.add("tags", strings.Join(overview.texts("tags"), ","))
 	if details["passkey"] != nil {
 		details["passkey"] = []any{details["passkey"]}

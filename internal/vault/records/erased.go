@@ -20,6 +20,9 @@ func (w Write) purged() bool { return w.Of.erased&w.Bit() != 0 }
 // PastErased reports whether a purge of the history has seen a change, and so has erased all that it replaced.
 func (c *Change) PastErased() bool { return c.pastErased }
 
+// PriorErased reports whether such a purge has erased a value that the write replaced.
+func (w Write) PriorErased() bool { return w.Of.pastErased && w.Prior != 0 }
+
 // PurgesHistory reports whether a write is the purge of a record's history alone.
 func (w Write) PurgesHistory() bool {
 	return w.Key == codec.KeyPurge && w.Of.Header().Flags&codec.ChangeExact != 0 && w.Value == codec.PurgeCell(true).Value

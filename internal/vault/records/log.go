@@ -16,42 +16,43 @@ type LogEntry struct {
 	// Action is "create", "delete", "undelete", "move", "archive", "unarchive" or "edit"; or "copy", for Housekeeping.
 	Action string
 	Fields []string
-	// Purged says that values which it replaced have been purged, so that it cannot be undone.
+	// Purged says that values which it replaced have been purged, so that it cannot be undone in this record.
 	Purged bool
 }
 
 // Log lists what the applied edits did, newest first, as far back as history is kept.
 // A limit of 0 means all.
-func (s *State) Log(limit int) []LogEntry { return LogOf(s.SurveyLog().AtOnce(), limit) }
+func (s *State) Log(limit int) []LogEntry {
+	return LogOf(s.SurveyLog(func(o Origin) int64 { return o.Time }).AtOnce(), limit)
+}
 
 // Logged is one edit's changes to one record, on their way to LogOf.
 type Logged struct {
-	entry         LogEntry // with no Action if it is not to be listed
-	last          *Source  // among these changes
-	clock, record uint64
+	entry      LogEntry // with no Action if it is not to be listed
+	loggedEdit          // as far as these changes show
+	record     uint64
 }
 
-// SurveyLog is the part of Log that reads the records.
-func (s *State) SurveyLog() *Survey[*Logged] {
+// SurveyLog is the part of Log that reads the records. Within its steps it asks madeAt for the time of each edit.
+func (s *State) SurveyLog(madeAt func(Origin) int64) *Survey[*Logged] {
 	var changes []*Change
 	var h Heads
 	return NewSurvey(s, func(r *Merged, emit func(string, *Logged)) {
 		changes = slices.DeleteFunc(slices.AppendSeq(changes[:0], r.All()), func(c *Change) bool { return !c.Applied() })
 		slices.SortFunc(changes, func(a, b *Change) int { return cmp.Compare(a.src.Edit, b.src.Edit) })
 		for rest, path := changes, s.ShownPath(r); len(rest) > 0; {
-			it, n := &Logged{last: rest[0].src, record: r.id}, 0
+			it, n := &Logged{loggedEdit: s.logged(rest[0]), record: r.id}, 1
 			for ; n < len(rest) && rest[n].src.Edit == it.last.Edit; n++ {
-				if it.clock = max(it.clock, rest[n].Header().Clock); rest[n].src.Compare(it.last) > 0 {
-					it.last = rest[n].src
-				}
+				it.add(s.logged(rest[n]))
 			}
+			it.date = madeAt(it.last.Origin)
 			if it.entry.Path = path; r.visible {
 				h = r.Written(rest[:n], h[:0])
 				it.entry.Action, it.entry.Fields = describe(h)
 				if it.entry.Action != "" && slices.ContainsFunc(rest[:n], (*Change).Housekeeping) {
 					it.entry.Action = "copy"
 				}
-				it.entry.Purged = it.entry.Action != "create" && slices.ContainsFunc(h, func(w Write) bool { return w.Of.pastErased && w.Prior != 0 })
+				it.entry.Purged = it.entry.Action != "create" && slices.ContainsFunc(h, Write.PriorErased)
 			}
 			emit("", it)
 			rest = rest[n:]
@@ -59,26 +60,36 @@ func (s *State) SurveyLog() *Survey[*Logged] {
 	})
 }
 
+func (s *State) logged(c *Change) loggedEdit {
+	clock := c.Header().Clock
+	e := loggedEdit{last: c.src, lowest: clock, highest: clock}
+	for p := range s.ParentsOf(c) {
+		e.replaces = append(e.replaces, p.src.Edit)
+	}
+	return e
+}
+
 // LogOf is the rest of Log.
 func LogOf(all []*Logged, limit int) (out []LogEntry) {
-	last := map[uint64]*Source{}
+	edits := map[uint64]*loggedEdit{}
 	for _, it := range all {
-		if known := last[it.last.Edit]; known == nil || it.last.Compare(known) > 0 {
-			last[it.last.Edit] = it.last
+		if known := edits[it.last.Edit]; known != nil {
+			known.add(it.loggedEdit)
+		} else {
+			edits[it.last.Edit] = new(it.loggedEdit)
 		}
 	}
+	dateAfterSeen(edits)
 	all = slices.DeleteFunc(all, func(it *Logged) bool { return it.entry.Action == "" })
-	for _, it := range all {
-		it.last = last[it.last.Edit]
-	}
 	slices.SortFunc(all, func(a, b *Logged) int {
-		return cmp.Or(cmp.Compare(b.clock, a.clock), cmp.Compare(b.last.Time, a.last.Time), cmp.Compare(a.last.Edit, b.last.Edit), cmp.Compare(a.record, b.record))
+		x, y := edits[a.last.Edit], edits[b.last.Edit]
+		return cmp.Or(cmp.Compare(y.date, x.date), y.compareClocks(x), cmp.Compare(a.record, b.record))
 	})
 	if limit > 0 {
 		all = all[:min(limit, len(all))]
 	}
 	for _, it := range all {
-		it.entry.Origin = it.last.Origin
+		it.entry.Origin = edits[it.last.Edit].last.Origin
 		out = append(out, it.entry)
 	}
 	return out

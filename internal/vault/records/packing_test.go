@@ -18,7 +18,7 @@ func TestWorkInStepsEndsAsIfItHadBegunLast(t *testing.T) {
 	property.Check(t, func(t *rapid.T) {
 		s := recordstest.Load(t, nil)
 		packing, list, conflicts, held := s.BeginPacking(), records.SurveyList(s, true, func(r records.Record) records.Record { return r }), s.SurveyConflicts(), s.SurveyHeld()
-		export, log, earlier := transfer.SurveyExport(s), s.SurveyLog(), transfer.SurveyEarlierFiles(s)
+		export, log, earlier := transfer.SurveyExport(s), s.SurveyLog(func(o records.Origin) int64 { return o.Time }), transfer.SurveyEarlierFiles(s)
 		for _, b := range rapid.Permutation(recordstest.NewWorld(t).All).Draw(t, "order") {
 			s.Apply(b)
 			recordstest.Equal(t, "list", list.AtOnce(), s.List(true))

@@ -137,9 +137,23 @@ func (c *Change) AppendLive(buf []Write) []Write {
 	return buf
 }
 
-// ShownFirst orders concurrent writes to one key: a value beats its removal.
+// ShownFirst orders concurrent writes to one key: a value beats its removal, and an edit beats another device's import.
 func ShownFirst(a, b Write) int {
-	return cmp.Or(FalseFirst(a.Removes(), b.Removes()), NewestFirst(a.Of, b.Of))
+	return cmp.Or(FalseFirst(a.Removes(), b.Removes()), FalseFirst(a.Of.Imported(), b.Of.Imported()), NewestFirst(a.Of, b.Of))
+}
+
+// Imported reports whether a change came from an imported file.
+func (c *Change) Imported() bool { return c.Header().Flags&codec.ChangeImported != 0 }
+
+// lastEdit returns the latest time of some concurrent states, but for deletes that an edit has beaten.
+func (h Heads) lastEdit() int64 {
+	last := h[0].Of.Header().Time
+	for _, w := range h[1:] {
+		if w.Same(h[0].Cell) {
+			last = max(last, w.Of.Header().Time)
+		}
+	}
+	return last
 }
 
 func FalseFirst(a, b bool) int {
@@ -284,7 +298,7 @@ func (r *Merged) summarize(buf Heads) Heads {
 		w := of[0]
 		switch {
 		case w.Key == codec.KeyState:
-			r.trashed, r.modified = w.Removes(), w.Of.Header().Time
+			r.trashed, r.modified = w.Removes(), of.lastEdit()
 		case w.Key == codec.KeyArchived:
 			r.archived = !w.Unset()
 		case w.Key == codec.KeyCreated:

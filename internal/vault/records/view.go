@@ -248,26 +248,22 @@ func (s *State) History(path string) ([]Value, error) {
 	return s.history(r, path, nil), nil
 }
 
-// history puts some held writes, given newest first, in their places among the applied ones.
+// history puts some held writes in their places among the applied ones.
 func (s *State) history(r *Merged, path string, held []Write) (out []Value) {
-	h := r.Heads(nil)
-	addHeldAfter := func(c *Change) {
-		for ; len(held) > 0 && (c == nil || NewestFirst(held[0].Of, c) < 0); held = held[1:] {
-			v := s.Credited(held[0], path, false)
-			v.Unapplied = true
-			out = append(out, v)
-		}
+	h, unapplied := r.Heads(nil), map[Slot]bool{}
+	for _, w := range held {
+		unapplied[w.Slot()] = true
 	}
-	for _, c := range r.History() {
-		addHeldAfter(c)
+	for _, c := range ByDate(slices.SortedFunc(r.All(), NewestFirst)) {
 		for w := range c.Writes() {
 			// The path that a record has had from the start is not news.
-			if r.Remembers(w) && w.Notable() && (w.Key != codec.KeyPath || w.Dead() || w.Prior != 0) {
-				out = append(out, s.Credited(w, path, !w.Dead() && h.Of(w.Key)[0].Of == c))
+			if unapplied[w.Slot()] || r.Remembers(w) && w.Notable() && (w.Key != codec.KeyPath || w.Dead() || w.Prior != 0) {
+				v := s.Credited(w, path, !w.Dead() && h.Of(w.Key)[0].Of == c)
+				v.Unapplied = !c.Applied()
+				out = append(out, v)
 			}
 		}
 	}
-	addHeldAfter(nil)
 	for _, w := range s.SalvagedPast(r) {
 		out = append(out, w.Show(path, false))
 	}

@@ -211,10 +211,14 @@ func Delete(s *records.State, now int64, random io.Reader, path string) (records
 // Undelete drafts bringing a record back, with a number after its path if that is taken.
 func Undelete(s *records.State, now int64, random io.Reader, path string) (records.Draft, error) {
 	return Record(s, now, random, path, func(_ *Editor, r *records.Merged, _ records.Heads) ([]codec.Cell, error) {
-		if !r.Trashed() {
-			return nil, fmt.Errorf("%w in the trash", records.NotFoundError(path))
+		if r.Trashed() {
+			return []codec.Cell{codec.StateCell(codec.StateRestored)}, nil
 		}
-		return []codec.Cell{codec.StateCell(codec.StateRestored)}, nil
+		claims := s.ClaimsTo(names.Normal(path))
+		if i := slices.IndexFunc(claims, (*records.Merged).Trashed); i >= 0 {
+			return nil, fmt.Errorf("%w; to bring back the deleted one beside it, restore %q", records.ExistsError(path), s.ShownPath(claims[i]))
+		}
+		return nil, fmt.Errorf("%w in the trash", records.NotFoundError(path))
 	})
 }
 

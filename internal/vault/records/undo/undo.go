@@ -13,8 +13,8 @@ import (
 )
 
 // Undo drafts reverting edits, each named by the hash, or a unique prefix, of any of
-// its revisions. What has been changed again since is left alone. A record that they
-// created goes to the trash. It refuses a draft whose result fails checkUndo.
+// its revisions. What has been changed again since is left alone, and so is an edit's part in a record whose
+// history has been purged. A record that they created goes to the trash. It refuses a draft whose result fails checkUndo.
 func Undo(s *records.State, now int64, random io.Reader, edits ...string) (records.Draft, error) {
 	return edit.Draft(s, now, random, func(e *edit.Editor) error {
 		p, seen := edit.NewPrefixes[uint64]("edit", edits), map[*records.Source]bool{}
@@ -47,9 +47,11 @@ func Undo(s *records.State, now int64, random io.Reader, edits ...string) (recor
 		}
 		// Every record is planned before any is written, since one may get back the path that another leaves.
 		var plans []*reverting
+		var purged error
 		for _, id := range slices.Sorted(maps.Keys(byRecord)) {
 			if r := s.Shown(id); r.Visible() {
 				u := &reverting{s: s, r: r, heads: r.Heads(nil), written: r.Written(byRecord[id], nil), undone: undone, putBack: putBackIn(s, r)}
+				purged = cmp.Or(purged, u.leaveOutPurged())
 				if err := u.plan(); err != nil {
 					return err
 				}
@@ -61,7 +63,7 @@ func Undo(s *records.State, now int64, random io.Reader, edits ...string) (recor
 			u.write(e)
 		}
 		if len(e.Bodies) == 0 && len(edits) > 0 {
-			return nothingToUndo(plans)
+			return cmp.Or(purged, nothingToUndo(plans))
 		}
 		return cmp.Or(e.Err, checkUndo(s, plans, e.Bodies))
 	})
@@ -98,6 +100,24 @@ type reverting struct {
 
 func (u *reverting) undoes(w records.Write) bool {
 	return u.undone[w.Of.Source().Edit] && !u.kept[w.Of.Source().Edit] && !w.Redates()
+}
+
+// leaveOutPurged lets those edits stand in the record whose earlier values have been purged, so that they do not stop
+// the rest. It returns the error to give if nothing else is undone.
+func (u *reverting) leaveOutPurged() (why error) {
+	left := map[uint64]bool{}
+	for _, w := range u.written {
+		if w.PriorErased() {
+			left[w.Of.Source().Edit], why = true, cmp.Or(why, u.notKept(w.Key))
+		}
+	}
+	if why == nil || u.madeIt() && !u.othersWrote() { // To trash it takes no earlier value.
+		return nil
+	}
+	u.undone = maps.Clone(u.undone)
+	maps.DeleteFunc(u.undone, func(edit uint64, _ bool) bool { return left[edit] })
+	u.written = slices.DeleteFunc(u.written, func(w records.Write) bool { return left[w.Of.Source().Edit] })
+	return why
 }
 
 // madeIt reports whether the edits created the record, and nobody else did.

@@ -3,7 +3,6 @@ package undo_test
 import (
 	"testing"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/undo"
@@ -16,6 +15,6 @@ func TestOnePurgedHistoryDoesNotStopTheUndoOfAFolder(t *testing.T) {
 	moved := d.Save(edit.MoveFolder(d.State, d.Now, d.Random, "f/", "g/"))
 	recordstest.Must(undo.Undo(d.State, d.Now, d.Random, moved))
 	d.PurgeHistory("g/1")
-	_, err := undo.Undo(d.State, d.Now, d.Random, moved)
-	knownbug.Shows(t, "one-purged-history-blocks-the-undo-of-a-folder", err)
+	d.Undo(moved)
+	recordstest.Equal(t, "paths", d.Paths(true), []string{"f/2", "g/1"})
 }
