@@ -125,7 +125,7 @@ func (v *Vault) asFormer(f func(*core.Core, moving.Former) error) error {
 
 // ReplacePaperKey moves this device to a new vault, with a new paper key and all its records: their history, attachments and
 // conflicts, the trash, and held values, which stay held. It needs no paper key, and works on a removed device too.
-// It tells the old vault, if it can within 15 seconds. Each other device then follows with Join.
+// It tells the old vault, if it can within 15 seconds: LastSync says how far that got. Each other device then follows with Join.
 //
 // Show is given the new key before anything has changed, and its error ends the move. After ErrMaybeSaved or a crash the folder has
 // one vault or the other, whole, and CheckPaperKey tells which. After any other error it has the old one, and the new key is void.
@@ -162,6 +162,7 @@ func (v *Vault) ReplacePaperKey(ctx context.Context, passphrase []byte, show fun
 		farewell, cancel := context.WithTimeout(ctx, farewellWait)
 		_ = v.Sync(farewell) // A device that does not hear of the move can still follow.
 		cancel()
+		v.farewell.Store(new(v.LastSync()))
 	case !errors.Is(err, ErrNotPaired):
 		return err
 	}

@@ -54,9 +54,10 @@ type Deposit struct {
 }
 
 // LastSync reports on the latest round of Sync, ReceivePush or Doctor since the vault was opened. Before the first it is empty.
+// After ReplacePaperKey it reports on the round that told the old vault.
 func (v *Vault) LastSync() SyncReport {
 	report := SyncReport{Unheard: []string{}}
-	_ = v.driver.View(func(c *core.Core) error {
+	closed := v.driver.View(func(c *core.Core) error {
 		last := c.Scheduler.LastVerdict()
 		for _, peer := range slices.Concat(last.Missing, last.Excused) {
 			report.Unheard = append(report.Unheard, peer.Name)
@@ -66,6 +67,9 @@ func (v *Vault) LastSync() SyncReport {
 		}
 		return nil
 	})
+	if farewell := v.farewell.Load(); closed != nil && farewell != nil {
+		return *farewell
+	}
 	slices.Sort(report.Unheard)
 	return report
 }

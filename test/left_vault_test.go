@@ -149,3 +149,16 @@ func TestOpenFailsIfItLeavesAnEarlierStoresKeyBare(t *testing.T) {
 	w.ok(open())
 	w.is(w.openKept(phone), keystead.ErrKeystore)
 }
+
+func TestAFolderPutBackToBeforeItFollowedIsRestored(t *testing.T) {
+	t.Parallel()
+	w, laptop, phone := offlinePair(t)
+	before := w.snapshot(phone)
+	w.replace(laptop)
+	laptop.Connect()
+	w.ok(w.tryToFollow(laptop, phone, "d1", true))
+	w.quiet(phone)
+	if w.restore(phone, before); !w.alarmedOnRead(phone) {
+		t.Error("there is no alarm")
+	}
+}

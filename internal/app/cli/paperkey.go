@@ -149,12 +149,16 @@ func (a *app) replacePaperKey() (key string, err error) {
 			return err
 		}
 		defer vault.Close()
-		return vault.ReplacePaperKey(a.ctx, passphrase, func(words string) error {
+		err = vault.ReplacePaperKey(a.ctx, passphrase, func(words string) error {
 			p.Stop()
 			console.Say("This is the new paper key, shown only this once. Keep the old one too until this command has ended:")
 			key = words
 			return console.PrintDurably(key)
 		})
+		if err == nil {
+			warnIfUntold(vault.LastSync())
+		}
+		return err
 	})
 	switch {
 	case err == nil:
@@ -166,6 +170,13 @@ func (a *app) replacePaperKey() (key string, err error) {
 		err = fmt.Errorf("%w; this device has not moved, and that paper key is void", err)
 	}
 	return "", fmt.Errorf("replace the paper key: %w", err)
+}
+
+// warnIfUntold takes the report of the round that was to tell the old vault of a move. There is no later one.
+func warnIfUntold(round keystead.SyncReport) {
+	if round.Left != nil && round.Left.Mailboxes < round.Left.Needed || round.Left == nil && len(round.Unheard) > 0 {
+		console.Warn("your other devices may not hear of the move: until each follows, it shows old passwords with no warning, and the old paper key opens what it saves")
+	}
 }
 
 func (a *app) stayCmd() *cobra.Command {

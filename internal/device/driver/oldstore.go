@@ -18,6 +18,9 @@ func (d *Driver) GiveWayTo(next *Driver) error {
 	}
 	return next.View(func(*core.Core) error {
 		err := d.store.Supplant(next.store)
+		if err == nil { // If the old store is ever put back here, it finds a successor that it does not know.
+			_ = d.marks.NameTenant(d.core, next.core.Replica.Rollback.Mark())
+		}
 		// Supplant has made durable all that matters, and the next Open repeats the rest.
 		_, _, _, _ = next.closeFiles(), d.folder.SettleMove(), d.guardOldStore(), d.closeFiles()
 		return err
