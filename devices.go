@@ -80,17 +80,30 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (pla
 
 // RemoveDevice removes another device for good, and moves the vault to a new content
 // key and new addresses. Status shows the removal as pending until every peer has it.
-// The devices that it is known to have paired stay paired: see PlanRemoval.
+// The devices that it is known to have paired stay paired, and may be a thief's. Ask the owner about each
+// that PlanRemoval lists, and pass those that are not his to RemoveDevices with it.
 //
 // Of its edits, only those apply that are stored here now. Do not sync first, which would let in what a thief has
 // left waiting. Sync afterwards, and show the owner what is Held and who is Suspended.
-func (v *Vault) RemoveDevice(nameOrID string) error {
+func (v *Vault) RemoveDevice(nameOrID string) error { return v.RemoveDevices([]string{nameOrID}) }
+
+// RemoveDevices is RemoveDevice for several, in one write: all are removed or none is, and nothing arrives in between.
+func (v *Vault) RemoveDevices(namesOrIDs []string) error {
 	return v.driver.Do(func(c *core.Core) error {
-		id, err := naming.FindRemovable(c, nameOrID)
-		if err != nil {
-			return err
+		var ids []format.DeviceID
+		for _, name := range namesOrIDs {
+			id, err := naming.FindRemovable(c, name)
+			if err != nil {
+				return err
+			}
+			if !slices.Contains(ids, id) {
+				ids = append(ids, id)
+			}
 		}
-		return c.Remove(id)
+		if ids == nil {
+			return errs.Also(errors.New("no device is named"), ErrInvalid)
+		}
+		return c.Remove(ids...)
 	})
 }
 

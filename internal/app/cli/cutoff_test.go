@@ -34,7 +34,7 @@ func TestTerminalOffersWhatARemovalHasCutOff(t *testing.T) {
 	term.expect("suspended")
 }
 
-func TestTerminalAsksBeforeSyncingBesideADeviceThatTheRemovedOneHadPaired(t *testing.T) {
+func TestTerminalAsksAboutADeviceThatTheRemovedOneHadPaired(t *testing.T) {
 	t.Parallel()
 	h := newHousehold(t)
 	phone := h.pair(h.laptop, "phone", h.now)
@@ -49,7 +49,7 @@ func TestTerminalAsksBeforeSyncingBesideADeviceThatTheRemovedOneHadPaired(t *tes
 	h.ok(err)
 	const laptop = "XDG_STATE_HOME=$PWD KEYSTEAD_PASSPHRASE_FILE=passphrase KEYSTEAD_DIR=laptop exec keystead "
 	term := startTerminal(t, h.home, laptop+"devices remove phone")
-	for _, question := range []string{`Remove "phone" for good?`, "Sync now?"} {
+	for _, question := range []string{`Remove "phone" for good?`, "Is it yours?"} {
 		term.expect(question)
 		_, err := term.pty.WriteString("y\n")
 		h.ok(err)
@@ -57,6 +57,27 @@ func TestTerminalAsksBeforeSyncingBesideADeviceThatTheRemovedOneHadPaired(t *tes
 	term.exits(0)
 	term = startTerminal(t, h.home, laptop+"get bank")
 	term.expect("the owner's")
+}
+
+func TestTerminalRemovesADisownedDeviceWithItsSponsor(t *testing.T) {
+	t.Parallel()
+	h := newHousehold(t)
+	machine := h.pair(h.pair(h.laptop, "phone", h.now), "machine", h.now)
+	_, err := machine.Put(keystead.Change{Path: "first", Set: map[string]string{"password": "known"}})
+	h.ok(err)
+	if !poll(func() bool { return hasRecord(h.laptop, "first") }) {
+		t.Fatal("the laptop has not heard of the machine")
+	}
+	h.ok(h.laptop.Close())
+	term := startTerminal(t, h.home, "XDG_STATE_HOME=$PWD KEYSTEAD_PASSPHRASE_FILE=passphrase KEYSTEAD_DIR=laptop exec keystead devices remove phone --no-sync")
+	for _, step := range [][2]string{{`Remove "phone" for good?`, "y"}, {"Is it yours?", ""}, {"Is it yours?", "n"}} {
+		term.expect(step[0])
+		_, err := term.pty.WriteString(step[1] + "\n")
+		h.ok(err)
+	}
+	term.expect(`removed "phone"`)
+	term.expect(`removed "machine"`)
+	term.exits(0)
 }
 
 func hasRecord(v *keystead.Vault, path string) bool {

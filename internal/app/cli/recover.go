@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -234,7 +233,7 @@ func (a *app) renewCmd() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if keepOld = console.Agrees(answer); !keepOld && !strings.EqualFold(answer, "n") && !strings.EqualFold(answer, "no") {
+			if keepOld = console.Agrees(answer); !keepOld && !refuses(answer) {
 				return exit.WithHint(console.ErrDeclined, "pass --keep-old for a clone, or --yes after a restore")
 			}
 		}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 	"strconv"
@@ -17,6 +18,7 @@ import (
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/lists"
 )
 
 // A round lets in whatever a thief has left waiting through any device that is still paired. So `devices remove` signs
@@ -43,21 +45,27 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		if err := a.askToRemove(plans, yes); err != nil {
 			return err
 		}
+		owned := map[string]bool{}
+		if !yes && !paper && system.IsTerminal(os.Stdin) {
+			if plans, err = a.askAboutPaired(plans, owned); err != nil {
+				return err
+			}
+		}
 		before, err := ask(a, ops.Status)
 		if err != nil {
 			return err
 		}
+		if err := a.removeDevices(plans); err != nil {
+			return fmt.Errorf("remove %s: %w", namesIn(plans), err)
+		}
 		for _, plan := range plans {
-			if err := a.removeDevice(plan); err != nil {
-				return fmt.Errorf("remove %q: %w", plan.Name, err)
-			}
 			if round.skip {
 				a.saved("removed %q", plan.Name)
 			} else {
 				console.Say("removed %q", plan.Name)
 			}
 		}
-		a.followRemovals(plans, round, !yes)
+		a.followRemovals(plans, round, owned)
 		if !paper {
 			console.Say("Other devices erase no old or purged value until you run `keystead devices confirm` on each.")
 		}
@@ -98,37 +106,61 @@ func removes(plans []keystead.Removal, id string) bool {
 	return slices.ContainsFunc(plans, func(plan keystead.Removal) bool { return plan.ID == id })
 }
 
+func namesIn(plans []keystead.Removal) string {
+	return describe.QuotedNames(lists.Map(plans, func(plan keystead.Removal) string { return plan.Name }))
+}
+
 func (a *app) askToRemove(plans []keystead.Removal, yes bool) error {
-	var names []string
-	for _, plan := range plans {
-		names = append(names, plan.Name)
-	}
 	if roll := plans[0].Roll; roll != nil {
 		a.sayRoll(*roll)
 	} else if !yes {
 		console.Say("If any other device is in the wrong hands, say no, and name them all in one command.")
 	}
 	return a.console.Confirm(yes, "Remove %s for good? %s would have to be paired again, and edits that are local-only there stay behind.",
-		describe.QuotedNames(names), prose.When(len(plans) == 1, "It")+prose.When(len(plans) > 1, "Each"))
+		namesIn(plans), prose.When(len(plans) == 1, "It")+prose.When(len(plans) > 1, "Each"))
 }
 
-func (a *app) removeDevice(plan keystead.Removal) error {
-	if plan.Roll != nil {
-		return a.overrule(plan)
+// askAboutPaired asks about each device that those to be removed had paired. It notes the owner's in owned, and adds the others
+// to the plans. Neither answer is the default: one leaves a thief in, and the other is for good.
+func (a *app) askAboutPaired(plans []keystead.Removal, owned map[string]bool) ([]keystead.Removal, error) {
+	ids := lists.Map(plans, func(plan keystead.Removal) string { return plan.ID })
+	for _, plan := range plans {
+		for _, d := range plan.Stays {
+			for !owned[d.ID] && !slices.Contains(ids, d.ID) {
+				answer, err := a.console.ReadAnswer(fmt.Sprintf("%q (%s) was paired through %q. Is it yours? If not, it is removed too. [y/n]", d.Name, prose.ShortID(d.ID), plan.Name))
+				if err != nil {
+					return nil, err
+				}
+				if owned[d.ID] = console.Agrees(answer); refuses(answer) {
+					ids = append(ids, d.ID)
+				}
+			}
+		}
 	}
-	_, err := call(a, ops.RemoveDevice, plan.ID)
+	return a.planRemovals(ids, ops.Planning{})
+}
+
+func refuses(answer string) bool {
+	return strings.EqualFold(answer, "n") || strings.EqualFold(answer, "no")
+}
+
+func (a *app) removeDevices(plans []keystead.Removal) error {
+	if plans[0].Roll != nil {
+		return a.overrule(plans[0])
+	}
+	_, err := call(a, ops.RemoveDevices, lists.Map(plans, func(plan keystead.Removal) string { return plan.ID }))
 	return err
 }
 
 // followRemovals names the devices that the removed ones had paired, and syncs unless one of those may be a thief's.
 // The owner has just named those on the paper key's list, and a daemon syncs in any case.
-func (a *app) followRemovals(plans []keystead.Removal, round roundFlags, asks bool) {
-	named := map[string]bool{}
+func (a *app) followRemovals(plans []keystead.Removal, round roundFlags, owned map[string]bool) {
+	named := maps.Clone(owned)
 	a.warnOfStaying(plans, named)
-	inDoubt := len(named) > 0 && plans[0].Roll == nil && !a.client.ViaDaemon()
+	inDoubt := len(named) > len(owned) && plans[0].Roll == nil && !a.client.ViaDaemon()
 	switch {
 	case round.skip:
-	case inDoubt && (!asks || !system.IsTerminal(os.Stdin) || a.console.Confirm(false, "Sync now? Say no unless all of those are yours.") != nil):
+	case inDoubt:
 		console.Warn("this device has not synced, since that would let in whatever those have left waiting. Remove any that is not yours; " +
 			"then run `keystead sync`, and look at `keystead held`")
 	default:

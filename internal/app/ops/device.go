@@ -34,6 +34,7 @@ type (
 // Operations on the device's keys, membership and servers. Those that are given a passphrase wipe it.
 var (
 	RemoveDevice   = action("remove-device", NeedsKeys, (*vault).RemoveDevice)
+	RemoveDevices  = action("remove-devices", NeedsKeys, (*vault).RemoveDevices)
 	ApproveDevice  = action("approve-device", NeedsKeys, (*vault).ApproveDevice)
 	ConfirmRemoval = action("confirm-removal", WorksLocked, (*vault).ConfirmRemoval)
 	SetServers     = action("set-servers", NeedsKeys, (*vault).SetServers)

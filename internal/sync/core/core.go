@@ -91,11 +91,18 @@ func Join(cfg Config, d *crypt.Device, wrapped crypt.Wrapped, hint format.VaultH
 }
 
 // Remove removes another device for good, and tells it so.
-func (c *Core) Remove(id format.DeviceID) error {
-	if err := c.Replica.Remove(id); err != nil {
-		return err
+func (c *Core) Remove(ids ...format.DeviceID) error {
+	for _, id := range ids {
+		if err := c.Replica.Removable(c.Replica.Strangers.Find(id)); err != nil && len(ids) > 1 {
+			return err // before any is signed
+		}
 	}
-	c.Scheduler.Dismiss(id)
+	for _, id := range ids {
+		if err := c.Replica.Remove(id); err != nil {
+			return err
+		}
+		c.Scheduler.Dismiss(id)
+	}
 	return nil
 }
 

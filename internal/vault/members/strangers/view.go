@@ -11,5 +11,6 @@ type View interface {
 	Unapproved() (members []*membership.Member)
 	AwaitsApproval() bool
 	Listed() []*membership.Member
+	Find(id format.DeviceID) *membership.Member
 	NeedsRoll() bool
 }
