@@ -56,22 +56,6 @@ func TestARecoveryTakesNoThiefsBackupUnasked(t *testing.T) {
 	})
 }
 
-func TestARemovedDeviceReadsNoLaterEdit(t *testing.T) {
-	t.Parallel()
-	showsIfTriggered(t, "a-device-that-has-not-heard-feeds-a-thief", func(unaware bool) error {
-		w, laptop, nas, phone := offlineTrio(t)
-		if w.ok(laptop.RemoveDevice("d2")); !unaware {
-			w.sendBundle(laptop, nas)
-		}
-		w.set(nas, "bank", "new")
-		_ = phone.ReadBundle(bytes.NewReader(w.bundleFrom(nas))) // It should not be able to.
-		if w.bankPassword(phone) == "new" {
-			return errors.New("the phone reads a password that was saved after its removal")
-		}
-		return nil
-	})
-}
-
 func TestRemovingAThiefPutsOutTheMachineThatHePaired(t *testing.T) {
 	t.Parallel()
 	showsIfTriggered(t, "a-thiefs-machine-outlives-his-removal", func(heard bool) error {
@@ -82,48 +66,6 @@ func TestRemovingAThiefPutsOutTheMachineThatHePaired(t *testing.T) {
 		w.ok(laptop.RemoveDevice("d1"))
 		if stateOf(w.status(laptop), "machine") == keystead.Paired {
 			return errors.New("the thief's machine is still paired")
-		}
-		return nil
-	})
-}
-
-func TestASyncedEditOutlivesItsDevicesRemoval(t *testing.T) {
-	t.Parallel()
-	showsIfTriggered(t, "a-synced-edit-is-held-if-the-remover-lacked-it", func(lacked bool) error {
-		w, laptop, nas, phone := offlineTrio(t)
-		edit := w.set(phone, "bank", "new")
-		if w.agreeByBundles(phone, nas); !phone.Synced(edit) {
-			t.Fatal("the edit is not synced")
-		}
-		if !lacked {
-			w.sendBundle(nas, laptop)
-		}
-		w.ok(laptop.RemoveDevice("d2"))
-		w.sendBundle(laptop, nas)
-		if got := w.bankPassword(nas); got != "new" {
-			return fmt.Errorf("the password is %q again, and %q is held", got, w.heldTexts(nas))
-		}
-		return nil
-	})
-}
-
-func TestASuspendedDevicesRecoveryKeepsItsEdits(t *testing.T) {
-	t.Parallel()
-	showsIfTriggered(t, "a-suspended-devices-recovery-holds-its-edits", func(suspended bool) error {
-		w, laptop, phone := offlinePair(t)
-		tablet := w.pairAndPart(phone, "tablet")
-		if !suspended {
-			w.sendBundle(phone, laptop)
-		}
-		w.ok(laptop.RemoveDevice("d1"))
-		w.set(tablet, "bank", "new")
-		w.ok(tablet.Close())
-		w.recoverBesideOthers(tablet)
-		laptop.Connect()
-		tablet.Connect()
-		w.converge(laptop, tablet)
-		if got := w.bankPassword(tablet); got != "new" {
-			return fmt.Errorf("the password is %q again, and %q is held", got, w.heldTexts(tablet))
 		}
 		return nil
 	})

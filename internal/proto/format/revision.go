@@ -109,6 +109,8 @@ type Op struct {
 	Repeats []Hash `cbor:"57,keyasint,omitempty"`
 	// Exact marks a Remove whose cuts no clock extends, and the only kind of Keep that may answer one.
 	Exact bool `cbor:"80,keyasint,omitempty"`
+	// ListsHeirs marks a Remove whose cuts list the admissions that paired its targets' folders again.
+	ListsHeirs bool `cbor:"83,keyasint,omitempty"`
 	// Links, in a Remove, has for some of its cuts the packed links that lead up to the tips. Stated lists
 	// revisions further down, which the signer's peers had last stated as their tips.
 	Links  [][]byte `cbor:"81,keyasint,omitempty"`

@@ -72,3 +72,33 @@ func (g *Graph) Reach(tips, below []format.Ref) []format.Ref {
 	}
 	return tips
 }
+
+// Marks names up to so many more revisions below a proof's links. A device that is too far behind for those proves what it has
+// as far as its highest mark. Most lie just above the stated tips, since a device seldom has much more than it has said.
+// The rest are spread evenly, for one that was put back.
+func (g *Graph) Marks(proof Proof, frontiers [][]format.Ref, most int) (marks []format.Ref) {
+	if len(proof.Links) == 0 || most <= 0 {
+		return nil
+	}
+	lowest, wanted := proof.Links[0], map[uint64]bool{}
+	want := func(seq uint64) {
+		if seq > 0 && seq+1 < lowest.Seq && len(wanted) < most {
+			wanted[seq] = true
+		}
+	}
+	spread := uint64(most / 4)
+	for i := range spread {
+		want(lowest.Seq * (i + 1) / (spread + 1))
+	}
+	for above := uint64(1); above < lowest.Seq; above += max(above/4, 1) {
+		for _, frontier := range frontiers {
+			want(TopOf(frontier, lowest.Author) + above)
+		}
+	}
+	for link := range g.Between(lowest.Author, nil, lowest.Previous) {
+		if wanted[link.Seq] && len(marks) < most && !slices.Contains(proof.Stated, link.Ref) {
+			marks = append(marks, link.Ref)
+		}
+	}
+	return marks
+}

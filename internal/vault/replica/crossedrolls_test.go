@@ -111,3 +111,19 @@ func TestAnEarlierRecoveryOfADeviceThatIsOutDoesNotHoldItsEdits(t *testing.T) {
 	phone.ShowsChain(laptop)
 	laptop.Expect("synced")
 }
+
+func TestARemovalThatOutlastsItsRollHoldsNothingThatItsSignerHad(t *testing.T) {
+	t.Parallel()
+	v, d := replicatest.NewVault(t, 3)
+	laptop, phone, nas := d[0], d[1], d[2]
+	phone.Put("phone's")
+	replicatest.Meet(d...)
+	phone.Put("unheard")
+	replicatest.Meet(laptop, phone)
+	v.OK(laptop.Recover(v.Paper, crypt.NewDevice(rand.Reader, "new"), crypt.Wrapped{}, true, nas.ID()))
+	v.OK(laptop.Recover(v.Paper, crypt.NewDevice(rand.Reader, "newer"), crypt.Wrapped{}, true, nas.ID(), phone.ID()))
+	nas.Overrules(phone.ID())
+	nas.Enact(changesOfMembers(laptop)...)
+	nas.Overrules(phone.ID())
+	nas.Expect("phone's")
+}

@@ -36,14 +36,14 @@ func (r *Roster) setBounds(founders []*Member) {
 	// A disk that was put back may have forgotten its own removal of a thief, so its renewal sets none aside.
 	discredited := r.discredited(founders, func(a *format.Revision, c format.Cut) bool { return !r.Replaces(a, c) })
 	for _, m := range r.Members {
-		if m.Voucher == nil && r.continuesRemoved(m) {
+		if m.Voucher == nil && !m.recovered && r.continuesRemoved(m) {
 			// It is the removed device under new keys, so the keeps that answer that one's removals count for it too.
 			for _, a := range r.removalsOfLineage(m) {
 				m.Bounds = append(m.Bounds, &Bound{Removal: a, acts: map[format.Hash]bool{}})
 			}
 			continue
 		}
-		if m.Voucher == nil {
+		if m.Voucher == nil && !m.recovered {
 			m.Bounds = []*Bound{{acts: map[format.Hash]bool{}}}
 			continue
 		}
@@ -54,7 +54,7 @@ func (r *Roster) setBounds(founders []*Member) {
 		m.Bounds = m.rollBounds()
 		for i, a := range m.binding() {
 			if (!better || !discredited(a)) && !r.rollSpeaksFor(a, m, m.cuts[i]) {
-				b := &Bound{Removal: a, Below: a.Below(m.ID), acts: map[format.Hash]bool{}}
+				b := &Bound{Removal: a, Below: r.below(a, m.cuts[i]), acts: map[format.Hash]bool{}}
 				b.extend(m.cuts[i])
 				m.Bounds = append(m.Bounds, b)
 			}

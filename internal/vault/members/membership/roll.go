@@ -119,7 +119,7 @@ func (r *Roster) findRolls() {
 
 // followRolls gives each device its standing by the rolls in force.
 func (r *Roster) followRolls(founders []*Member) {
-	refused := map[*Member]bool{}
+	refused, disowned := map[*Member]bool{}, map[*Member]bool{}
 	for _, h := range r.heads {
 		cuts := r.bindingUnder(h, founders[2:])
 		admitted := r.admittedUnder(h, founders, cuts)
@@ -129,6 +129,8 @@ func (r *Roster) followRolls(founders []*Member) {
 				m.Voucher = a
 			}
 			refused[m] = refused[m] || admitted[m] == nil
+			recovered := slices.Contains(h.Op.Roll.Was, m.ID) && h.removes(m.ID) && admitted[r.byID[*h.Op.Target]] != nil
+			disowned[m] = disowned[m] || admitted[m] == nil && !recovered
 			if m.Paper {
 				continue
 			}
@@ -140,7 +142,7 @@ func (r *Roster) followRolls(founders []*Member) {
 	}
 	for m, no := range refused {
 		if no {
-			m.Voucher = nil
+			m.Voucher, m.recovered = nil, !disowned[m]
 		}
 	}
 	r.recallSettled()
@@ -195,7 +197,7 @@ func (r *Roster) admittedUnder(h *roll, founders []*Member, cuts listings) map[*
 	})
 	listed := slices.DeleteFunc(append(r.known(h.Op.Roll.Members), founders[2:]...), func(m *Member) bool { return sound[m] == nil })
 	admitted := r.vouchers(listed, func(a *format.Revision) bool {
-		return slices.Contains(a.Op.After, h.Hash) && cuts.allow(a) && !h.removes(a.Author)
+		return slices.Contains(a.Op.After, h.Hash) && cuts.allow(a) && !h.removes(a.Author) && r.missedHeir(a, cuts) == nil
 	})
 	for m, a := range sound {
 		if h.removes(m.ID) || m.Paper || slices.Contains(listed, m) {
@@ -296,6 +298,19 @@ func (r *Roster) rollSpeaksFor(removal *format.Revision, m *Member, c format.Cut
 	return removal.Author == r.Paper.ID && removal.Op.Exact && slices.ContainsFunc(m.leftOutBy, func(h *roll) bool {
 		return h.saw(removal) && !slices.ContainsFunc(h.cuts[m.ID].Tips, beyond)
 	})
+}
+
+// below returns the revisions that are proved to be under one cut of a removal. One that came with a roll has no links,
+// and may bind long after that roll. The roll's serve for it, if they lead to the same tips.
+func (r *Roster) below(removal *format.Revision, c format.Cut) []format.Ref {
+	below := removal.Below(c.Device)
+	for _, h := range r.rolls {
+		same := func(o format.Cut) bool { return o.Device == c.Device && slices.Equal(o.Tips, c.Tips) }
+		if below == nil && h.saw(removal) && slices.ContainsFunc(h.Op.Cuts, same) {
+			below = h.Below(c.Device)
+		}
+	}
+	return below
 }
 
 func (r *Roster) isTakeover(a *format.Revision) bool {

@@ -38,6 +38,9 @@ type Member struct {
 	// leftOutBy are the rolls in force that remove it. They take the place of the last Removals, as many as settled says.
 	leftOutBy []*roll
 	settled   int
+	// recovered says that it is not admitted, but the paper key has given its folder new keys. The owner took that folder
+	// for his own, so the roll's cut says which of its edits apply. Its pairings gain nothing by that.
+	recovered bool
 }
 
 // Standing returns the member's standing. Removal is permanent; suspension is not.
@@ -151,7 +154,8 @@ func (r *Roster) followRemovals(founders []*Member) {
 			}
 		}
 	}
-	for m, voucher := range r.vouchers(founders, r.inTime) {
+	stands := func(a *format.Revision) bool { return r.inTime(a) && r.missedHeir(a, r.byID) == nil }
+	for m, voucher := range r.vouchers(founders, stands) {
 		m.Voucher = voucher
 	}
 }
@@ -293,7 +297,7 @@ func (r *Roster) againstSponsors(m *Member) []*format.Revision {
 		chain = append(append(chain, a), r.Chain(r.byID[a.Author])...)
 	}
 	for _, a := range chain {
-		removals = append(removals, r.byID[a.Author].Removals...)
+		removals = append(append(removals, r.byID[a.Author].Removals...), r.missedHeir(a, r.byID)...)
 	}
 	return removals
 }

@@ -12,6 +12,7 @@ import (
 // ever comes from this device. It must travel ahead of any backlog, so the links get only the room
 // that it, and the others that a peer lacks, leave in a letter.
 func (dr *Drafter) ProveCuts(op *format.Op, cuts []format.Cut) {
+	op.ListsHeirs = op.Roll == nil && len(cuts) > 0 // as CutOf does
 	var frontiers [][]format.Ref
 	for _, p := range dr.peers.All() {
 		if !slices.ContainsFunc(cuts, func(c format.Cut) bool { return c.Device == p.ID }) {
@@ -28,6 +29,7 @@ func (dr *Drafter) ProveCuts(op *format.Op, cuts []format.Cut) {
 		left := len(cuts) - i
 		proof := dr.local.Graph.Prove(c.Tips, frontiers, most/left, room/left)
 		op.Stated = append(op.Stated, proof.Stated[:min(len(proof.Stated), maxStated/len(cuts))]...)
+		op.Stated = append(op.Stated, dr.local.Graph.Marks(proof, frontiers, maxStated/len(cuts)-len(proof.Stated))...)
 		if len(proof.Links) > 0 {
 			packed := format.PackLinks(proof.Links)
 			op.Links, most, room = append(op.Links, packed), most-len(proof.Links), room-len(packed)
@@ -35,5 +37,5 @@ func (dr *Drafter) ProveCuts(op *format.Op, cuts []format.Cut) {
 	}
 }
 
-// maxStated has room for two branches on each peer, or for several devices that are removed at once.
+// maxStated has room for two branches on each peer, or for several devices that are removed at once. Marks take what is left.
 const maxStated = 2 * format.MaxPaired

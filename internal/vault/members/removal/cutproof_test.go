@@ -85,3 +85,24 @@ func TestARenewalHoldsNoneOfItsFoldersEdits(t *testing.T) {
 		each.ExpectHeld()
 	}
 }
+
+func TestARemovalProvesEditsFarBelowItsLinksThatNoPeerHadStated(t *testing.T) {
+	t.Parallel()
+	_, d := replicatest.NewVault(t, 3)
+	laptop, phone, nas := d[0], d[1], d[2]
+	unstated := []string{"bank", "mail", "shop", "work"}
+	for _, path := range unstated {
+		phone.Put(path)
+	}
+	phone.Tell(nas)
+	thief := phone.Reopened()
+	thief.Put("evil")
+	thief.Tell(nas)
+	putMany(phone, "busy", format.MaxCutLinks+100)
+	replicatest.Meet(laptop, phone)
+	laptop.Removes(phone.ID())
+	laptop.TellRemovals(nas)
+	nas = nas.Reopened()
+	nas.Expect(unstated...)
+	nas.ExpectHeld("evil")
+}

@@ -51,6 +51,11 @@ func (gt *Gate) RemovalsAgainst(m *Mail) (removals []*format.Revision) {
 			if sponsor := gt.trust.Roster().Get(a.Author); peers.Vouches(a) && sponsor != nil && !slices.Contains(concerned, sponsor) {
 				concerned = append(concerned, sponsor)
 			}
+			for _, id := range heirOf(a) {
+				if earlier := gt.trust.Roster().Get(id); earlier != nil && !slices.Contains(concerned, earlier) {
+					concerned = append(concerned, earlier)
+				}
+			}
 			if a.Author != gt.trust.Roster().Paper.ID {
 				continue
 			}
@@ -63,4 +68,12 @@ func (gt *Gate) RemovalsAgainst(m *Mail) (removals []*format.Revision) {
 		removals = append(removals, gt.trust.Roster().Against(member)...)
 	}
 	return removals
+}
+
+// heirOf returns the identities of the folder that an act pairs again, if it does.
+func heirOf(a *format.Revision) []format.DeviceID {
+	if a.Kind != format.Admit {
+		return nil
+	}
+	return a.Op.Was[:min(len(a.Op.Was), format.MaxPaired)]
 }

@@ -1,19 +1,14 @@
 package meeting_test
 
 import (
-	"crypto/rand"
 	"testing"
 
 	"keystead.example/keystead/internal/knownbug"
-	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
-const (
-	leftByChains = "S2-what-chains-of-keys-and-overrulings-leave"
-	cutShort     = "H4-a-chain-is-cut-short-at-a-recovery"
-)
+const cutShort = "H4-a-chain-is-cut-short-at-a-recovery"
 
 func TestARemovalReachesAFolderThatWasPairedAgain(t *testing.T) {
 	t.Parallel()
@@ -22,33 +17,72 @@ func TestARemovalReachesAFolderThatWasPairedAgain(t *testing.T) {
 	laptop.Removes(phone.ID())
 	heir := nas.AdmitsAgain(phone.ID())
 	replicatest.Meet(laptop, nas)
-	knownbug.Shows(t, leftByChains, replicatest.WrongIf(laptop.Roster().Get(heir).Paired(), "the removed folder is paired"))
+	for _, each := range []*replicatest.Device{laptop, nas} {
+		if each.Roster().Get(heir).Standing() != membership.Suspended {
+			t.Fatalf("%s has not suspended the removed folder", each.Self().Name)
+		}
+	}
+	laptop.World.OK(laptop.Approve(heir))
+	if replicatest.Meet(laptop, nas); !nas.Roster().Get(heir).Paired() {
+		t.Error("the approval has not paired it")
+	}
 }
 
-func TestARecoveredDevicesEarlierEditsAreHeldWithItsSponsorsUntilAccepted(t *testing.T) {
+func TestARemovalReachesAFolderThatWasPairedAgainAfterARoll(t *testing.T) {
+	t.Parallel()
+	_, d := replicatest.NewVault(t, 3)
+	laptop, phone, nas := d[0], d[1], d[2]
+	laptop.Recovers()
+	replicatest.Meet(d...)
+	laptop.Removes(phone.ID())
+	heir := nas.AdmitsAgain(phone.ID())
+	if replicatest.Meet(laptop, nas); nas.Roster().Get(heir).Paired() {
+		t.Error("the removed folder is paired")
+	}
+}
+
+func TestAFolderStaysPairedAgainIfItsSponsorOrRemoverKnew(t *testing.T) {
+	t.Parallel()
+	_, d := replicatest.NewVault(t, 4)
+	laptop, phone, nas, tablet := d[0], d[1], d[2], d[3]
+	first := nas.AdmitsAgain(phone.ID())
+	replicatest.Meet(laptop, nas)
+	laptop.Removes(phone.ID())
+	laptop.Removes(tablet.ID())
+	if replicatest.Meet(laptop, nas); !nas.Roster().Get(first).Paired() {
+		t.Fatal("removing its earlier identity has suspended a folder")
+	}
+	nas.Removes(first)
+	second := nas.AdmitsAgain(tablet.ID())
+	if replicatest.Meet(laptop, nas); !laptop.Roster().Get(second).Paired() {
+		t.Error("a removed folder cannot be paired again")
+	}
+}
+
+func TestARecoveredDevicesEarlierEditsOutliveItsSponsorAndItsPairingsDoNot(t *testing.T) {
 	t.Parallel()
 	v, d := replicatest.NewVault(t, 3)
 	desktop, laptop, nas := d[0], d[1], d[2]
 	phone, _ := laptop.Invite("phone")
 	replicatest.Meet(laptop, phone, nas)
 	phone.Put("bank")
+	watch, _ := phone.Invite("watch")
+	replicatest.Meet(phone, watch)
+	thief := phone.Reopened()
+	thief.Put("evil")
+	thief.Tell(nas)
 	phone.Recovers()
 	replicatest.Meet(laptop, phone, nas)
 	desktop.Removes(laptop.ID())
-	if replicatest.Meet(desktop, nas, phone); desktop.Peer(phone) == nil {
-		t.Fatal("the recovered phone is not paired")
+	if replicatest.Meet(desktop, nas, phone); desktop.Peer(phone) == nil || desktop.Peer(watch) != nil {
+		t.Fatal("the recovered phone is not paired, or the watch is")
 	}
-	desktop.ExpectNo("bank")
-	desktop.ExpectHeld("bank")
-	desktop.Edit(func(s *records.State) (records.Draft, error) {
-		var ids []string
-		for _, held := range s.Held() {
-			ids = append(ids, held.ID)
-		}
-		return edit.Accept(s, v.Wall, rand.Reader, ids...)
-	})
-	replicatest.Meet(desktop, nas, phone)
-	phone.Expect("bank")
+	desktop.Expect("bank")
+	desktop.ExpectHeld("evil")
+	_, err := desktop.Overrule(v.Paper, laptop.ID())
+	v.OK(err)
+	desktop.Expect("bank")
+	desktop.ExpectHeld("evil")
 }
 
 func TestADismissalReachesBackOverALongChainToItsSigner(t *testing.T) {

@@ -1,0 +1,28 @@
+package membership
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+)
+
+// A folder that is paired again gets a new identity, its heir, from a sponsor that may not have heard of its removal.
+// So a cut lists the heirs that its signer knew of, and any other is suspended until the owner approves it.
+// A sponsor that has heard names no removed identity in the admission, and has told the owner.
+
+// missedHeir returns the removals of a folder that knew nothing of the admission which paired it again.
+// removed gives each device with the removals that bind it.
+func (r *Roster) missedHeir(admission *format.Revision, removed listings) (removals []*format.Revision) {
+	for _, id := range admission.Op.Was {
+		m := removed[id]
+		if m == nil || admission.Kind != format.Admit {
+			continue
+		}
+		for i, a := range m.binding() {
+			if a.Op.ListsHeirs && !r.Replaces(a, m.cuts[i]) && !slices.Contains(m.cuts[i].Acts, admission.Hash) {
+				removals = append(removals, a)
+			}
+		}
+	}
+	return removals
+}

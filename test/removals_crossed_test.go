@@ -1,0 +1,106 @@
+package keystead_test
+
+import (
+	"slices"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+// The owner's last edit comes before the removal, and a thief's first after it. No device can tell which it has.
+func TestAnEditThatCrossesItsRemovalIsHeldAndDoubtedInEitherOrder(t *testing.T) {
+	t.Parallel()
+	for _, thiefs := range []bool{false, true} {
+		w, laptop, nas, phone := offlineTrio(t)
+		if thiefs {
+			w.ok(laptop.RemoveDevice("d2"))
+		}
+		edit := w.set(phone, "bank", "new")
+		if w.agreeByBundles(phone, nas); !phone.Synced(edit) {
+			t.Fatal("the edit is not synced")
+		}
+		if !thiefs {
+			w.ok(laptop.RemoveDevice("d2"))
+		}
+		w.agreeByBundles(laptop, nas)
+		for _, d := range []*device{laptop, nas} {
+			r, err := d.Get("bank")
+			w.ok(err)
+			w.wantDoubts("the record", r.Doubts, keystead.DoubtHeld)
+			if held := w.heldTexts(d); w.bankPassword(d) != "old" || len(held) != 1 {
+				t.Fatalf("the password is %q, and %q is held", w.bankPassword(d), held)
+			}
+		}
+		w.acceptAll(laptop)
+		if w.sendBundle(laptop, nas); w.bankPassword(nas) != "new" {
+			t.Error("the owner's word has not brought the password back")
+		}
+	}
+}
+
+func TestAuditListsWhatADeviceSavedBeforeItHeardOfARemoval(t *testing.T) {
+	t.Parallel()
+	w, laptop, nas, phone := offlineTrio(t)
+	after := theft{world: w}
+	w.ok(laptop.RemoveDevice("d2"))
+	after.setLater(nas, "bank", "unaware")
+	if w.sendBundle(nas, phone); w.bankPassword(phone) != "unaware" {
+		t.Fatal("the phone has not read the password")
+	}
+	w.agreeByBundles(laptop, nas)
+	for _, d := range []*device{laptop, nas} {
+		if after.exposed(d, "bank?") != nil {
+			w.ok(after.exposed(d, "bank"))
+		}
+	}
+	after.setLater(nas, "bank", "aware")
+	w.ok(after.exposed(nas))
+}
+
+func TestASuspendedDevicesRecoveryKeepsItsEdits(t *testing.T) {
+	t.Parallel()
+	for _, told := range []bool{false, true} {
+		w, laptop, phone := offlinePair(t)
+		tablet := w.pairAndPart(phone, "tablet")
+		w.ok(laptop.RemoveDevice("d1"))
+		w.set(tablet, "bank", "new")
+		if laptop.Connect(); told {
+			tablet.Connect()
+			w.eventually("the tablet hears that it is suspended", func() bool { return w.status(tablet).Standing == keystead.Suspended })
+		}
+		w.ok(tablet.Close())
+		w.recoverBesideOthers(tablet)
+		tablet.Connect()
+		w.converge(laptop, tablet)
+		for _, d := range []*device{laptop, tablet} {
+			if got := w.bankPassword(d); got != "new" {
+				t.Errorf("told: %v: the password is %q again, and %q is held", told, got, w.heldTexts(d))
+			}
+		}
+	}
+}
+
+func TestSeveralDevicesAreRemovedTogetherOrNotAtAll(t *testing.T) {
+	t.Parallel()
+	w, laptop, _, _ := offlineTrio(t)
+	both := []string{"d1", "d2"}
+	expect := func(want keystead.DeviceState) {
+		t.Helper()
+		if slices.ContainsFunc(both, func(name string) bool { return stateOf(w.status(laptop), name) != want }) {
+			t.Fatalf("they are not both %v", want)
+		}
+	}
+	if laptop.RemoveDevices([]string{"d1", "d0", "d2"}) == nil {
+		t.Fatal("the laptop has removed itself")
+	}
+	expect(keystead.Paired)
+	if laptop.FailNextWrite(); laptop.RemoveDevices(both) == nil {
+		t.Fatal("the write has not failed")
+	}
+	_ = laptop.Close() // It may report the failed write again.
+	w.openLocked(laptop)
+	w.ok(laptop.Unlock(passphrase))
+	expect(keystead.Paired)
+	w.ok(laptop.RemoveDevices(both))
+	expect(keystead.Removed)
+}
