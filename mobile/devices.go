@@ -66,6 +66,11 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool) (string, error) {
 // RemoveDevice removes another device for good.
 func (v *Vault) RemoveDevice(nameOrID string) error { return coded(v.vault.RemoveDevice(nameOrID)) }
 
+// RemoveDevices removes several, one on each line: all of them or none.
+func (v *Vault) RemoveDevices(namesOrIDs string) error {
+	return coded(v.vault.RemoveDevices(lines(namesOrIDs)))
+}
+
 // PlanOverruling is PlanRemoval for OverruleDeviceKeeping. Show the owner its roll.
 func (v *Vault) PlanOverruling(nameOrID, keep string) (string, error) {
 	return show(v, ops.PlanRemoval, ops.Planning{Device: nameOrID, Overrule: true, Keep: lines(keep)})
