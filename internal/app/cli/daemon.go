@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"log/slog"
 	"os"
 
@@ -135,6 +136,13 @@ func (a *app) lockCmd() *cobra.Command {
 	return a.command("lock", "Make the running daemon forget its keys; it goes on syncing", 0, 0, func([]string) error {
 		if _, err := ask(a, daemon.Lock); err != nil {
 			return err
+		}
+		cfg, err := a.config()
+		if err != nil {
+			return err
+		}
+		if err := daemon.NoteLock(cfg); err != nil && a.client.Hosting() {
+			return fmt.Errorf("a command that is waiting may still have the passphrase: %w", err)
 		}
 		console.Say("locked%s", prose.When(a.client.Hosting(), " already: no daemon is running"))
 		return nil

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"os/signal"
 	"slices"
 	"strings"
 
@@ -50,8 +49,8 @@ func (a *app) runCmd() *cobra.Command {
 		if err := a.finish(); err != nil {
 			return err
 		}
-		if console.InterruptWasIgnored {
-			signal.Ignore(os.Interrupt)
+		if err := a.console.HandSignalsBack(); err != nil {
+			return err
 		}
 		return system.HandOver(program, args, env)
 	})

@@ -1,17 +1,22 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
+	"os"
+	"path/filepath"
 	"time"
 
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/device/driver"
 )
 
 // A Moment is when a command got a passphrase or some records. It must not use them after a lock.
 type Moment struct {
 	at  time.Time
-	era string // the keyring's, or "" with no daemon
+	era string // the keyring's, or with no daemon, that of the last NoteLock
 }
 
 type eraReport struct {
@@ -30,9 +35,29 @@ func era(ctx context.Context, cfg Config, since time.Time) (eraReport, error) {
 	c := NewGuest(cfg)
 	report, err := askEra.Call(ctx, c, since)
 	if errors.Is(err, ErrNoDaemon) {
-		err = nil
+		file, _ := lockNote(cfg)
+		noted, _ := os.ReadFile(file) // There is none before the first lock.
+		waiting := hold{idleLimit: cfg.AutoLock, waitsFrom: since}
+		report, err = eraReport{string(noted), waiting.overdue()}, nil
 	}
 	return report, errors.Join(err, c.Release())
+}
+
+func lockNote(cfg Config) (file string, err error) {
+	dir := cfg.Options.StateDir
+	if dir == "" {
+		dir, err = driver.DefaultStateDir()
+	}
+	return filepath.Join(dir, "locked"), err
+}
+
+// NoteLock ends the moments that were taken with no daemon, since there is then no process to tell.
+func NoteLock(cfg Config) error {
+	file, err := lockNote(cfg)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(os.MkdirAll(filepath.Dir(file), 0o700), os.WriteFile(file, []byte(rand.Text()), 0o600))
 }
 
 // Now returns the present moment.
@@ -42,7 +67,7 @@ func Now(ctx context.Context, cfg Config) Moment {
 	return Moment{at, report.Era}
 }
 
-// LockedSince reports whether the daemon has been locked, started or stopped since, or its auto-lock time has passed.
+// LockedSince reports whether there has been a lock since, a daemon has started or stopped, or the auto-lock time has passed.
 func (m Moment) LockedSince(ctx context.Context, cfg Config) bool {
 	report, err := era(ctx, cfg, m.at)
 	return err != nil || report.Era != m.era || report.Overdue

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 
@@ -55,7 +56,7 @@ func ParseJSON(text string, into any) error {
 	if strings.TrimSpace(text[decoder.InputOffset():]) != "" {
 		return fmt.Errorf("%w JSON: text follows the value", keystead.ErrInvalid)
 	}
-	if err := checkExact(text); err != nil {
+	if err := checkExact(text, reflect.TypeOf(into)); err != nil {
 		return fmt.Errorf("%w JSON: %w", keystead.ErrInvalid, err)
 	}
 	return nil

@@ -30,3 +30,23 @@ func TestOnlyAnAllowedOperationWithGoodInputRuns(t *testing.T) {
 		t.Errorf("got %s, %v", text, err)
 	}
 }
+
+func TestOnlyAStructsKeysAreReadWithoutRegardToCase(t *testing.T) {
+	type Inner struct {
+		Seen map[string]string `json:"seen,omitempty"`
+	}
+	var into []struct {
+		Inner
+		Fields *struct{ URL string }
+	}
+	for text, valid := range map[string]bool{
+		`[{"SEEN": {"url": "a", "URL": "b"}}]`:   true,
+		`[{"seen": {"url": "a", "url": "b"}}]`:   false,
+		`[{"seen": {"url": null}}]`:              false,
+		`[{"fields": {"url": "a", "URL": "b"}}]`: false,
+	} {
+		if err := ParseJSON(text, &into); (err == nil) != valid {
+			t.Errorf("%s: %v", text, err)
+		}
+	}
+}

@@ -1,9 +1,11 @@
 package ops
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"reflect"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -12,16 +14,13 @@ import (
 // escape matches each escape of a JSON text. Its group is half of a surrogate pair that stands alone.
 var escape = regexp.MustCompile(`\\(?i:ud[89ab]..\\ud[c-f]..|(ud[89a-f]..)|.)`)
 
-// fieldMaps are the keys under which an object's keys are the owner's names of fields.
-var fieldMaps = map[string]bool{"set": true, "fields": true, "binary": true}
-
 // checkExact refuses valid JSON that encoding/json reads as something else without a word. It puts U+FFFD
 // for what is not Unicode, takes null for an empty value, and keeps the last of two keys.
-func checkExact(text string) error {
+func checkExact(text string, into reflect.Type) error {
 	if err := CheckUnicode(text); err != nil {
 		return err
 	}
-	_, err := checkValue(json.NewDecoder(strings.NewReader(text)), false)
+	_, err := checkValue(json.NewDecoder(strings.NewReader(text)), into)
 	return err
 }
 
@@ -42,8 +41,15 @@ func CheckUnicode(text string) error {
 	}
 }
 
-// checkValue reads one value, and reports whether it is null.
-func checkValue(d *json.Decoder, ofFields bool) (null bool, err error) {
+// checkValue reads one value that has been decoded into a type, and reports whether it is null.
+func checkValue(d *json.Decoder, into reflect.Type) (null bool, err error) {
+	for into.Kind() == reflect.Pointer {
+		into = into.Elem()
+	}
+	if into == reflect.TypeFor[json.RawMessage]() { // It is checked once its own type is known.
+		return false, d.Decode(new(json.RawMessage))
+	}
+	ofFields := into.Kind() == reflect.Map // Its keys are the owner's names of fields.
 	open, err := d.Token()
 	if _, nests := open.(json.Delim); !nests {
 		return open == nil, err
@@ -63,7 +69,7 @@ func checkValue(d *json.Decoder, ofFields bool) (null bool, err error) {
 			}
 			seen[key] = true
 		}
-		if null, err := checkValue(d, fieldMaps[key]); err != nil {
+		if null, err := checkValue(d, typeWithin(into, key)); err != nil {
 			return false, err
 		} else if null && ofFields {
 			return false, fmt.Errorf("field %q is null", key)
@@ -71,4 +77,19 @@ func checkValue(d *json.Decoder, ofFields bool) (null bool, err error) {
 	}
 	_, err = d.Token()
 	return false, err
+}
+
+// typeWithin returns the type of an array's elements, or of an object's value at a key.
+func typeWithin(outer reflect.Type, key string) reflect.Type {
+	if kind := outer.Kind(); kind == reflect.Map || kind == reflect.Slice || kind == reflect.Array {
+		return outer.Elem()
+	} else if kind == reflect.Struct {
+		for _, field := range reflect.VisibleFields(outer) {
+			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+			if !field.Anonymous && strings.EqualFold(cmp.Or(name, field.Name), key) {
+				return field.Type
+			}
+		}
+	}
+	return reflect.TypeFor[any]()
 }

@@ -34,7 +34,7 @@ var plain = actions{
 		"reveal": typed((*call).reveal), "copy": typed((*call).copy), "save": typed((*call).save),
 		"code": typed((*call).code), "undelete": typed((*call).undelete),
 		"attach": typed((*call).attach), "attachment": typed((*call).attachment), "import": typed((*call).importFile),
-		"backup": typed((*call).backup), "proof": typed((*call).proof),
+		"backup": typed((*call).backup), "backup-lacks": typed((*call).backupLacks), "proof": typed((*call).proof),
 		"overview": typed((*call).overview), "refuse": typed(decide(false)), "revoke-browser": typed((*call).revokeBrowser),
 	},
 }

@@ -36,6 +36,11 @@ type call struct {
 func (s *Server) act(w http.ResponseWriter, r *http.Request) {
 	c := &call{Server: s, ctx: r.Context(), client: daemon.NewGuest(s.Daemon), w: w}
 	defer func() { _ = c.client.Release() }() // A guest has nothing to lose.
+	defer func() {
+		if r.PathValue("action") != "events" && s.news.latest().Phase != "open" { // It may have outlasted the lock, or held a mistyped passphrase.
+			s.news.forget()
+		}
+	}()
 	w.Header().Set("Content-Type", "application/x-ndjson")
 	result, err := c.run(r.PathValue("action"), r.Body)
 	switch {

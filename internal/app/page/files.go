@@ -62,14 +62,22 @@ func (c *call) sendBytes(data []byte, err error) (ops.None, error) {
 	})
 }
 
-func (c *call) backup(none ops.None) (ops.None, error) {
+func (c *call) backup(name string) (ops.None, error) {
 	return c.sendFile(func(w io.Writer) (ops.None, error) {
-		_, err := ops.Backup.Stream(c.ctx, c.client, none, ops.Streams{Out: w})
+		_, err := ops.Backup.Stream(c.ctx, c.client, ops.None{}, ops.Streams{Out: w})
 		if errors.Is(err, keystead.ErrPartial) {
-			err = nil // The page shows the device's doubts, the file has them too, and a download replaces no other.
+			c.shortBackups.Store(name, err.Error())
+			err = nil // A download replaces no other.
 		}
-		return none, err
+		return ops.None{}, err
 	})
+}
+
+// backupLacks follows a backup. That knows what it lacks only at its end, and a browser shows a script no trailers.
+func (c *call) backupLacks(name string) (string, error) {
+	found, _ := c.shortBackups.LoadAndDelete(name)
+	lacks, _ := found.(string)
+	return lacks, nil
 }
 
 func (c *call) attach(in ops.Versioned) (keystead.Edit, error) {

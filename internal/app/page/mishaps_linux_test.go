@@ -200,7 +200,7 @@ func TestARestoredFolderWarnsOfItsBackupAndGetsNewKeys(t *testing.T) {
 	s.openLaptop()
 	s.sees("was restored from an older copy")
 	s.click("Tools", "Back up")
-	if said := s.read("dialog > div"); !strings.Contains(said, "lacks some edits") {
+	if said := s.read("dialog > div"); !strings.Contains(said, "The backup was written, but this device was restored") {
 		t.Errorf("of a backup that may lack edits, the page said %q", said)
 	}
 	s.click("Close")

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keystead.example/keystead/internal/app/daemon"
+	"keystead.example/keystead/internal/host/memory"
 )
 
 // heartbeat bounds a tab's wait for news. The tab thus knows soon when nothing answers,
@@ -28,6 +30,18 @@ type news struct {
 
 	mu   sync.Mutex
 	last event
+	// forgetting is set while a release of memory is due.
+	forgetting atomic.Bool
+}
+
+// forget soon overwrites the secrets that requests have left in memory. It waits for their connections to close.
+func (n *news) forget() {
+	if !n.forgetting.Swap(true) {
+		time.AfterFunc(heartbeat, func() {
+			n.forgetting.Store(false)
+			memory.Release()
+		})
+	}
 }
 
 func (n *news) latest() event {
@@ -44,7 +58,9 @@ func (n *news) revise(look func(last event) (now event, isNews bool)) {
 	defer n.mu.Unlock()
 	if now, isNews := look(n.last); isNews {
 		now.Serial = n.last.Serial + 1
-		n.last = now
+		if n.last = now; now.Phase != "open" {
+			n.forget()
+		}
 		n.changed.Ring()
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"keystead.example/keystead/internal/app/daemon"
@@ -41,6 +42,8 @@ type Server struct {
 	news      news
 	questions questions
 	markKey   string
+	// shortBackups says what each backup lacks, under its tab's name for it, until the tab asks.
+	shortBackups sync.Map
 }
 
 // Listen opens a port on loopback. Serve closes it.
@@ -70,6 +73,7 @@ func (s *Server) Serve(ctx context.Context) error {
 		BaseContext:       func(net.Listener) context.Context { return ctx },
 		ReadHeaderTimeout: stallLimit,
 	}
+	server.SetKeepAlivesEnabled(false) // An idle connection's buffers would keep its last secret.
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(s.listener) }()
 	select {

@@ -179,3 +179,14 @@ func editWhatWasNeverShown(s *story) {
 	s.wantConflict("unseen", true)
 	s.sees("beside a value that came meanwhile")
 }
+
+func TestARecordWithFieldsThatDifferInCaseCanBeSaved(t *testing.T) {
+	testrun.Long(t)
+	s := newHousehold(t)
+	s.laptop.run("import", s.laptop.write("bitwarden.json", `{"encrypted": false, "folders": [], "items": [{"type": 1, "name": "shop", "login": {"password": "first"}, "fields": [{"name": "URL", "value": "x", "type": 0}]}]}`))
+	s.openLaptop()
+	s.find("shop", "shop")
+	s.click("Edit")
+	s.enter("Password", "second"+firefox.Enter)
+	s.laptop.gets("shop", "second")
+}

@@ -160,7 +160,8 @@ interface Actions {
     { format: string; password: string; skip_missing: boolean; dry_run: boolean; warned?: string[] },
     { records: number; warnings: List<string> },
   ];
-  backup: [Nothing, Nothing];
+  backup: [string, Nothing];
+  "backup-lacks": [string, string];
   "set-servers": [Nothing, Nothing];
 }
 type StepOf<A extends keyof Actions> = Actions[A] extends [unknown, unknown, infer Step] ? Step : never;

@@ -19,6 +19,7 @@ import (
 
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/host/memory"
 )
 
 // Listen opens the agent's socket. It takes the place of one that a dead process has left, and of nothing else.
@@ -69,7 +70,10 @@ func (s *session) keys() []Key {
 	return keys
 }
 
-func (s *session) release() { _ = s.vault.Release() }
+func (s *session) release() {
+	_ = s.vault.Release()
+	memory.Release()
+}
 
 func (s *session) List() (listed []*agent.Key, _ error) {
 	defer s.release()

@@ -20,8 +20,8 @@ func endSignals() []os.Signal {
 	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
 }
 
-// InterruptWasIgnored is noted before the command listens for SIGINT. A shell ignores it for a background job.
-var InterruptWasIgnored = signal.Ignored(os.Interrupt)
+// interruptWasIgnored is noted before the command listens for SIGINT. A shell ignores it for a background job.
+var interruptWasIgnored = signal.Ignored(os.Interrupt)
 
 // StopOnSignal calls stop at the first signal. A second one kills.
 func (c *Console) StopOnSignal(stop func()) {
@@ -47,11 +47,15 @@ func (c *Console) StopOnSignal(stop func()) {
 // It sends a marker after them, and waits for that.
 func (c *Console) interrupted() error {
 	time.Sleep(signalLag)
+	return c.afterMarker(sendMarker)
+}
+
+func (c *Console) afterMarker(send func(chan<- os.Signal) bool) error {
 	select {
 	case <-c.marked: // an earlier one
 	default:
 	}
-	if sendMarker(c.signals) {
+	if send(c.signals) {
 		select {
 		case <-c.marked:
 		case <-c.ctx.Done():
@@ -89,4 +93,19 @@ func OutliveSignals() (release func()) {
 	signals := make(chan os.Signal, 1)
 	signal.Notify(signals, append(endSignals(), syscall.SIGQUIT)...)
 	return func() { signal.Stop(signals) }
+}
+
+// HandSignalsBack leaves signals as the command found them, for a program that is to take its place. It fails if one has come.
+func (c *Console) HandSignalsBack() error {
+	signal.Stop(c.signals) // It returns once all that were caught are in the channel.
+	if interruptWasIgnored {
+		signal.Ignore(os.Interrupt)
+	}
+	return c.afterMarker(func(signals chan<- os.Signal) bool {
+		select {
+		case signals <- markerSignal:
+		case <-c.ctx.Done():
+		}
+		return true
+	})
 }

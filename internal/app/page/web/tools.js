@@ -4,7 +4,6 @@ import { call, download, hasCode } from "./api.js";
 import { ask, button, field, input, passwordInput, tell, toast } from "./controls.js";
 import { bullets, fill, h, hint, note, p } from "./dom.js";
 import { readChosen, readServerList, sameBytes } from "./files.js";
-import { doubts } from "./standing.js";
 import { weakWarning } from "./strength.js";
 import { count, sentence } from "./words.js";
 
@@ -82,13 +81,13 @@ function exportFile() {
 
 async function backup() {
   const o = await call("overview", {});
-  await download(`keystead-${new Date().toISOString().slice(0, 10)}.backup`, "backup", {});
+  const began = new Date().toISOString();
+  await download(`keystead-${began.slice(0, 10)}.backup`, "backup", began);
   const id = o.devices.find((d) => d.self)?.id.slice(0, 24);
-  const lacks = doubts(o).length ? "edits" : o.missing_chunks > 0 && "attachments";
+  const lacks = await call("backup-lacks", began);
   tell(
     "Your browser is saving the backup",
-    lacks && note("warning", `This device lacks some ${lacks}, and so does the backup. Keep your last one, sync, and back up again.`),
-    warned(doubts(o).map((d) => d.what)),
+    lacks && note("warning", `${sentence(lacks)} Keep your last one, sync, and back up again.`),
     // Until a new pairing is complete, the folder's earlier keys sign.
     !o.joining && [
       p("Note this device's ID beside your paper key. A recovery asks for it, to tell your backup from a thief's."),

@@ -1,0 +1,68 @@
+package cli_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/testrun"
+)
+
+// forgets waits until the process that a script has noted in the file "pid" no longer holds a secret.
+func forgets(t *testing.T, home, secret string) {
+	t.Helper()
+	text, _ := os.ReadFile(filepath.Join(home, "pid"))
+	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
+	if err != nil || !testrun.InMemory(t, pid, home) {
+		t.Fatalf("the search does not even find the process's folder (%v)", err)
+	}
+	for end := time.Now().Add(30 * time.Second); testrun.InMemory(t, pid, secret); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(end) {
+			t.Fatal("the secret stays in memory")
+		}
+	}
+}
+
+func TestTheSSHAgentKeepsNoKeyBetweenRequests(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	if _, err := exec.LookPath("ssh-add"); err != nil {
+		t.Skip("OpenSSH is not installed")
+	}
+	home := t.TempDir()
+	term := startTerminal(t, home, withVault+`set -e
+		export SSH_AUTH_SOCK=$(mktemp -u)
+		ssh-keygen -q -t ed25519 -N '' -f key
+		keystead set key <key
+		keystead ssh-agent add key
+		keystead daemon --unlock & daemon=$!
+		keystead ssh-agent --socket $SSH_AUTH_SOCK & echo $! >pid
+		trap 'kill $daemon $(cat pid); wait' EXIT
+		for i in $(seq 300); do ssh-add -T key.pub && echo signed && break; sleep 0.1; done
+		read end`)
+	term.expect("signed")
+	key, err := os.ReadFile(filepath.Join(home, "key"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	forgets(t, home, string(key))
+	term.reply("", "")
+	term.exits(0)
+}
+
+func TestALockWithNoDaemonEndsAWaitingExport(t *testing.T) {
+	t.Parallel()
+	home := t.TempDir()
+	term := startTerminal(t, home, withVault+`echo sesame | keystead set bank; unset KEYSTEAD_PASSPHRASE_FILE; keystead export - --format json`)
+	term.secret("Passphrase:", "x\n")
+	term.expect("[y/N]")
+	startTerminal(t, home, `keystead lock`).exits(0)
+	term.reply("", "y")
+	term.secret("Passphrase:", "x\n")
+	term.expect("sesame")
+	term.exits(0)
+}
