@@ -119,6 +119,11 @@ func (o *Options) keepList(ctx context.Context, list *serverlist.List, ready fun
 		return replaceFile(path, list.Marshal())
 	}
 	report := func(err error) { o.Logger.Error("cannot bring the server list up to date", "file", path, "error", err) }
+	if isEdited(path) {
+		o.Logger.Warn("the server list has been added to or signed, so it is left as it is; delete it to have it written anew", "file", path)
+		ready(path)
+		return nil
+	}
 	switch err := write(o.access.inForce); {
 	case err == nil:
 		ready(path)
@@ -138,4 +143,15 @@ func (o *Options) keepList(ctx context.Context, list *serverlist.List, ready fun
 		}
 	})
 	return nil
+}
+
+// isEdited reports whether a file has a list with more in it than one relay and one mailbox.
+func isEdited(path string) bool {
+	data, _ := os.ReadFile(path)
+	found, err := serverlist.Parse(data)
+	if err != nil {
+		return false
+	}
+	plain := serverlist.List{Relays: found.Relays[:min(1, len(found.Relays))], Mailboxes: found.Mailboxes[:min(1, len(found.Mailboxes))]}
+	return !bytes.Equal(found.Marshal(), plain.Marshal())
 }

@@ -256,6 +256,9 @@ func describe(w io.Writer, data []byte) error {
 // replaceFile writes path whole or not at all, and keeps its mode. A new file is
 // its owner's alone, since a list can hold tokens.
 func replaceFile(path string, data []byte) error {
+	if target, err := filepath.EvalSymlinks(path); err == nil { // A link into the web root must stay one.
+		path = target
+	}
 	err := wholefile.Write(path, os.Rename, func(f *os.File) error {
 		_, err := f.Write(data)
 		if old, statErr := os.Stat(path); statErr == nil {
