@@ -24,9 +24,10 @@ func (a *app) readCredential() (gitlogin.Credential, error) {
 		line, err := a.console.ReadLine()
 		if line == "" {
 			at, _ := site.Of(attrs["protocol"], attrs["host"])
+			password, given := attrs["password"]
 			return gitlogin.Credential{
-				Site: at, Path: attrs["path"],
-				Username: attrs["username"], Password: attrs["password"], Expiry: attrs[gitlogin.FieldExpiry], RefreshToken: attrs[gitlogin.FieldRefreshToken],
+				Site: at, Path: attrs["path"], Blank: given && password == "",
+				Username: attrs["username"], Password: password, Expiry: attrs[gitlogin.FieldExpiry], RefreshToken: attrs[gitlogin.FieldRefreshToken],
 			}, err
 		}
 		name, value, _ := strings.Cut(line, "=")
@@ -116,7 +117,8 @@ func (a *app) gitStore(c gitlogin.Credential) error {
 		if notes.IsSaved(c, logins) {
 			return nil
 		}
-		if echo || notes.Has(c) && gitlogin.HelperFollows(a.ctx) {
+		// The notes miss what was given out while they could not be written.
+		if echo || !notes.Asking && slices.ContainsFunc(logins, c.WasReplacedIn) || notes.Has(c) && gitlogin.HelperFollows(a.ctx) {
 			if !slices.ContainsFunc(logins, c.IsIn) {
 				console.Say("keystead: the login for %s has been changed or removed since git got it, so git's is not saved. To go back to it, use `keystead set`.", c.Site)
 			}

@@ -13,7 +13,7 @@ import (
 
 // The owner may keep a login under any path, with any fields, so a record's looks never say that git stored it.
 // Git writes gitMark with every login, and the record is git's while it has no value that another edit wrote.
-const gitMark, gitMarkValue = "stored_by", "git-credential"
+const gitMark, gitMarkValue = gitlogin.FieldMark, "git-credential"
 
 var gitFields = []string{"url", "username", "password", gitlogin.FieldExpiry, gitlogin.FieldRefreshToken, gitMark}
 

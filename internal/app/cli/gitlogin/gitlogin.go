@@ -26,6 +26,9 @@ const (
 	// is named by a record's ID, perhaps with a digest of the repository and the IDs of a side's values, and holds the version that was tried.
 	Refusals = Folder + "/refused logins"
 
+	// FieldMark is written with every login that git stores.
+	FieldMark = "stored_by"
+
 	// These attributes of a token are kept in fields of the same names.
 	FieldExpiry       = "password_expiry_utc"
 	FieldRefreshToken = "oauth_refresh_token"
@@ -35,6 +38,8 @@ const (
 type Credential struct {
 	Site                                           site.Site
 	Path, Username, Password, Expiry, RefreshToken string
+	// Blank says that git has tried an empty password. With no password at all, it speaks of any.
+	Blank bool
 }
 
 // agrees reports whether an attribute is absent or has a value. Git before 2.40 drops a token's.
@@ -135,9 +140,14 @@ func (l Login) isAnotherTokens(field string) (is bool) {
 		if v.Field != field || v.Value != l.Fields[field] {
 			continue
 		}
-		if is = slices.ContainsFunc(l.History, func(p keystead.Value) bool {
-			return p.Field == "password" && SavedTogether(p, v) && p.Value != l.Fields["password"]
-		}); !is {
+		with := map[string]string{}
+		for _, other := range l.History {
+			if SavedTogether(other, v) {
+				with[other.Field] = other.Value
+			}
+		}
+		// Git saves a password with its mark, though that password may have been purged since.
+		if is = (with["password"] != "" || with[FieldMark] != "") && with["password"] != l.Fields["password"]; !is {
 			break
 		}
 	}
@@ -215,7 +225,13 @@ func (c Credential) Offer(all []Login) (Login, bool) {
 func (c Credential) CameFrom(l Login) bool {
 	name := l.Fields["username"]
 	if c.Password == "" {
-		return agrees(c.Username, name)
+		return !c.Blank && agrees(c.Username, name)
 	}
 	return c.Password == l.Fields["password"] && (name == "" || agrees(c.Username, name))
+}
+
+// WasReplacedIn reports whether the owner has replaced c's password in a record of their own.
+func (c Credential) WasReplacedIn(l Login) bool {
+	old, had := l.Wrote("password", c.Password)
+	return had && !old.Current && !l.Stored && agrees(l.Fields["username"], c.Username)
 }
