@@ -19,7 +19,9 @@ func (r *Roster) missedHeir(admission *format.Revision, removed listings) (remov
 			continue
 		}
 		for i, a := range m.binding() {
-			if a.Op.ListsHeirs && !r.Replaces(a, m.cuts[i]) && !slices.Contains(m.cuts[i].Acts, admission.Hash) {
+			// One that only reaches a recovery's keys may be known to a sponsor that has never heard of those.
+			names := slices.ContainsFunc(a.Op.Cuts, func(c format.Cut) bool { return c.Device == id })
+			if a.Op.ListsHeirs && names && !r.Replaces(a, m.cuts[i]) && !slices.Contains(m.cuts[i].Acts, admission.Hash) {
 				removals = append(removals, a)
 			}
 		}
