@@ -19,7 +19,7 @@ func (r *route) dial(ctx context.Context) (*session, error) {
 	defer cancel()
 	m.mu.Lock()
 	r.dialled, r.abandon = time.Now(), cancel
-	dialer := transport.Dialer{Dial: m.config.Dial, Pace: r.connect, Failures: r.retry.failures, AsksTicket: m.courier.WantsTicket(r.path)}
+	dialer := transport.Dialer{Dial: m.config.Dial, Pace: r.connect, Failures: r.retry.failures, Patient: r.served, AsksTicket: m.courier.WantsTicket(r.path)}
 	m.mu.Unlock()
 
 	conn, err := r.open(attempt, dialer)
@@ -36,7 +36,7 @@ func (r *route) dial(ctx context.Context) (*session, error) {
 		s.fail(err)
 		return s, err
 	}
-	r.session = s
+	r.session, r.served = s, true
 	return s, nil
 }
 

@@ -1,6 +1,7 @@
 package paths
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -24,6 +25,7 @@ type route struct {
 	session *session
 	opening *session      // one that the server has yet to welcome
 	relay   *direct.Relay // the session, as hole punching knows it
+	served  bool          // there has been one
 	idle    idleLimit
 	retry   Backoff
 	dialled time.Time          // when the latest dial began
@@ -50,6 +52,18 @@ func (m *Manager) startRoute(path wire.Path) *route {
 		close(r.done)
 	})
 	return r
+}
+
+// Received returns the bytes that a path's connection has brought so far, or zero if it has none.
+func (m *Manager) Received(path wire.Path) int64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if r := m.routes[path]; r != nil {
+		if s := cmp.Or(r.session, r.opening); s != nil {
+			return s.conn.Received()
+		}
+	}
+	return 0
 }
 
 // leave ends the route once its last messages have left. It needs m.mu.

@@ -3,12 +3,12 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/netip"
@@ -33,6 +33,8 @@ type Dialer struct {
 	AsksTicket bool
 	// Failures counts the dials of this server that have failed in a row. Each begins at another of a name's addresses.
 	Failures int
+	// Patient says that the server has answered before, so that its silence more likely shows a queue than a wrong address.
+	Patient bool
 	// Pace, if set, is given each TCP connection to make, once the name has been looked up.
 	Pace func(ctx context.Context, connect func(context.Context) (net.Conn, error)) (net.Conn, error)
 
@@ -94,6 +96,7 @@ type Conn struct {
 	RTT     time.Duration // of the TLS handshake
 	Proxied bool
 	cork    *cork
+	counted countedConn
 	socket  net.Conn
 	carrier net.Conn // the socket, or the WebSocket on it
 }
@@ -166,23 +169,45 @@ func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
 	if err != nil {
 		return nil, &Error{stage, err}
 	}
+	connect := func(ctx context.Context, addrs []netip.AddrPort) (*Conn, error) {
+		socket, err := d.reach(ctx, first, addrs)
+		if err != nil {
+			return nil, &Error{stage, err}
+		}
+		return &Conn{Proxied: proxy != nil, socket: socket}, nil
+	}
+	secure := func(ctx context.Context, c *Conn) (*Conn, error) {
+		if err := d.secure(ctx, c, server.Key, proxy, target, wsURL); err != nil {
+			return nil, err
+		}
+		return c, nil
+	}
+	c, err := connect(ctx, addrs)
+	if err != nil {
+		return nil, err
+	}
+	attempts := []func(context.Context) (*Conn, error){func(ctx context.Context) (*Conn, error) { return secure(ctx, c) }}
 	// What accepts at one address may not be the server, as when an IPv6 record has outlived a move. So the next
 	// is tried too, which is of the other family. No more are, since a server that sheds load looks the same.
-	var failure error
-	for range 2 {
-		c := &Conn{Proxied: proxy != nil}
-		if c.socket, err = d.reach(ctx, first, addrs); err != nil {
-			return nil, cmp.Or[error](failure, &Error{stage, err})
-		}
-		if err = d.secure(ctx, c, server.Key, proxy, target, wsURL); err == nil {
-			return c, nil
-		}
-		failure, addrs = cmp.Or(failure, err), addrs[slices.Index(addrs, c.Addr())+1:]
-		if len(addrs) == 0 || c.Proxied || ctx.Err() != nil {
-			break
-		}
+	if rest := addrs[slices.Index(addrs, c.Addr())+1:]; len(rest) > 0 && !c.Proxied {
+		attempts = append(attempts, func(ctx context.Context) (*Conn, error) {
+			next, err := connect(ctx, rest)
+			if err != nil {
+				return nil, err
+			}
+			return secure(ctx, next)
+		})
 	}
-	return nil, failure
+	return firstOf(ctx, attempts, d.handshakeTurn(), func(c *Conn) { _ = c.Close() })
+}
+
+// handshakeTurn returns how long a handshake has to itself. Only a first dial is hasty, and a crowd's are spread.
+func (d Dialer) handshakeTurn() time.Duration {
+	turn := time.Second
+	if d.Patient || d.Failures > 0 {
+		turn = 8 * time.Second
+	}
+	return turn + rand.N(turn)
 }
 
 // secure takes c from a TCP connection to the end of the handshake, or closes it.
@@ -280,7 +305,8 @@ func (c *Conn) handshake(ctx context.Context, key wire.Key, asksTicket bool) err
 	if asksTicket {
 		datagram.Offer(config)
 	}
-	c.cork = &cork{Conn: c.carrier, handshaking: true}
+	c.counted.Conn = c.carrier
+	c.cork = &cork{Conn: &c.counted, handshaking: true}
 	c.Conn = tls.Client(c.cork, config)
 	start := time.Now()
 	err := c.HandshakeContext(context.WithoutCancel(ctx))

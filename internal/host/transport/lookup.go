@@ -36,7 +36,7 @@ func LookUp(ctx context.Context, hostPort string) ([]netip.AddrPort, error) {
 	if IsLocalName(host) {
 		sources = append(sources, func(ctx context.Context) ([]netip.Addr, error) { return askNeighbours(ctx, host) })
 	}
-	ips, err := firstOf(ctx, sources, func([]netip.Addr) {})
+	ips, err := firstOf(ctx, sources, nextAddrAfter, func([]netip.Addr) {})
 	var families [2][]netip.AddrPort
 	for _, ip := range ips {
 		family := 0
@@ -62,12 +62,12 @@ func dialAny(ctx context.Context, addrs []netip.AddrPort) (net.Conn, error) {
 	for _, addr := range addrs {
 		dials = append(dials, func(ctx context.Context) (net.Conn, error) { return NetDialer().DialContext(ctx, "tcp", addr.String()) })
 	}
-	return firstOf(ctx, dials, func(c net.Conn) { _ = c.Close() })
+	return firstOf(ctx, dials, nextAddrAfter, func(c net.Conn) { _ = c.Close() })
 }
 
 // firstOf starts each attempt when the one before has failed or had its turn. It returns the first
 // success or else the first error, and gives later successes to discard.
-func firstOf[T any](ctx context.Context, attempts []func(context.Context) (T, error), discard func(T)) (none T, err error) {
+func firstOf[T any](ctx context.Context, attempts []func(context.Context) (T, error), turn time.Duration, discard func(T)) (none T, err error) {
 	if len(attempts) == 1 {
 		return attempts[0](ctx)
 	}
@@ -83,7 +83,7 @@ func firstOf[T any](ctx context.Context, attempts []func(context.Context) (T, er
 		var next <-chan time.Time
 		if started < len(attempts) {
 			attempt := attempts[started]
-			started, next = started+1, time.After(nextAddrAfter)
+			started, next = started+1, time.After(turn)
 			go func() {
 				value, err := attempt(ctx)
 				select {

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -21,8 +20,8 @@ func TestAFirstDialGetsPastAnAddressThatStaysSilent(t *testing.T) {
 	shortSync, cancel := context.WithTimeout(t.Context(), 3*time.Second)
 	defer cancel()
 	c, err := d.Connect(shortSync, wire.Server{Addr: "server.test:1", Key: relay.Key}, wire.Name{})
-	if err == nil {
-		_ = c.Close()
+	if err != nil {
+		t.Fatal(err)
 	}
-	knownbug.Shows(t, "a-silent-first-address-costs-a-whole-dial", err)
+	_ = c.Close()
 }
