@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead/internal/device/errs"
 	"keystead.example/keystead/internal/device/pair"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/sync/pairing"
 	"keystead.example/keystead/internal/vault/records"
@@ -144,6 +145,9 @@ func (v *Vault) ReplacePaperKey(ctx context.Context, passphrase []byte, show fun
 	if err != nil {
 		return err
 	}
+	if err := v.carryConvictions(next); err != nil {
+		return err
+	}
 	if err := v.carry(ctx, next, moving.MoveIn); err != nil {
 		return err
 	}
@@ -169,6 +173,20 @@ func (v *Vault) ReplacePaperKey(ctx context.Context, passphrase []byte, show fun
 	// The others may have heard by now, so an interruption no longer ends the move. What came meanwhile is held.
 	v.Disconnect()
 	return v.giveWay(context.WithoutCancel(ctx), next)
+}
+
+// carryConvictions signs into the new vault the receipts by which mailboxes were proved to lie.
+func (v *Vault) carryConvictions(next *Vault) error {
+	var faults []*format.Fault
+	if err := v.driver.View(func(c *core.Core) error { faults = c.Replica.Places.Convictions(); return nil }); err != nil {
+		return err
+	}
+	return next.driver.Do(func(c *core.Core) error {
+		for _, f := range faults {
+			c.Replica.Convict(wire.Server{Key: f.Server, Addr: f.Addr}, f.Receipts[0], f.Receipts[1])
+		}
+		return nil
+	})
 }
 
 // prepareMove returns how to set up the vault that will take this one's place: by default, as this one is.

@@ -1,13 +1,15 @@
 # A new paper key forgets which mailboxes have lied
 
-State: open
+State: fixed
 
 **Found by** a model tester, on the real programs.
 
-**How it shows.** After `server-fault` and then `paper-key replace`, the devices use the convicted mailbox again, and say nothing. The proof goes with `moved-from`.
+**How it showed.** After `server-fault` and then `paper-key replace`, the devices used the convicted mailbox again, and said nothing.
 
-**Cause,** by a reading. `prepareMove` copies the server list, but no evidence.
+**Cause.** The new vault got the server list, but no evidence.
 
-**Fix.** None was tried. One idea: sign the same receipts into the new vault.
+**Fix.** The same receipts are signed into the new vault.
 
-**Test.** `TestAConvictionOutlivesANewPaperKey`, expected to fail.
+**Test.** `TestAConvictionOutlivesANewPaperKey`.
+
+**Cost.** The alarm is raised once more in the new vault.

@@ -1,13 +1,15 @@
 # A new mailbox at a convicted one's address is convicted with no alarm
 
-State: open
+State: fixed
 
 **Found by** a model tester, on the real programs.
 
-**How it shows.** A mailbox is convicted, and the alarm is acknowledged. It is installed anew, with a new key at the same address, and hides edits again. `status` exits 0, and `forks export` gives the proof against the old key.
+**How it showed.** A convicted mailbox was installed anew, with a new key at the same address, and hid edits again. `status` exited 0.
 
-**Cause,** by a reading. `Finding.Name` names a server by its address, and `List.Report` drops any repeat of a `ServerFault`.
+**Cause.** A finding names a server by its address, and a repeat of `server-fault` is dropped.
 
-**Fix.** None was tried. One idea: put the key in the finding's name.
+**Fix.** A proof is a repeat only if one against the same key is stored. A further key at one address gets a finding of its own, and stored ones keep their IDs.
 
-**Test.** `TestASecondConvictionAtOneAddressRaisesAnAlarm`, expected to fail.
+**Test.** `TestASecondConvictionAtOneAddressRaisesAnAlarm`.
+
+**Cost.** None.

@@ -20,6 +20,7 @@ type List struct {
 	all     []*Finding
 	raised  []Finding // since the last TakeRaised
 	unsaved []string  // the IDs of those that were resolved lazily
+	implied func() []Finding
 }
 
 // NewList returns an empty list.
@@ -89,7 +90,7 @@ func (l *List) Report(found Finding) {
 		found.First, f = l.local.Wall, &found
 		l.all = append(l.all, f)
 	} else if f.Kind == ServerFault {
-		return // More evidence against a server that the vault has left is no news.
+		return
 	}
 	// Devices that are merging diverge again with each statement, which is not worth a write.
 	repeat := f.Kind == Diverged && f.Count > 0 && !f.Acknowledged && f.Last/60_000 == l.local.Wall/60_000
@@ -123,11 +124,33 @@ func (l *List) Resolve(kind Kind, device format.DeviceID) {
 	}
 }
 
+// Imply gives the source of findings that follow from the time alone. They are listed, and stored only once
+// they are acknowledged, so that reading a vault writes nothing.
+func (l *List) Imply(source func() []Finding) { l.implied = source }
+
+// unstored returns those as Report would make them.
+func (l *List) unstored() (all []Finding) {
+	if l.implied == nil {
+		return nil
+	}
+	for _, f := range l.implied() {
+		f.ID, f.First, f.Last, f.Count = f.Name(), l.local.Wall, l.local.Wall, 1
+		if earlier := l.Get(f.ID); earlier != nil {
+			f.First, f.Count = earlier.First, earlier.Count+1
+		}
+		all = append(all, f)
+	}
+	return all
+}
+
 // Newest returns every finding, newest first.
 func (l *List) Newest() []Finding {
-	all := make([]Finding, len(l.all))
-	for i, f := range l.all {
-		all[i] = *f
+	unstored := l.unstored()
+	all := append(make([]Finding, 0, len(l.all)), unstored...)
+	for _, f := range l.all {
+		if !slices.ContainsFunc(unstored, func(o Finding) bool { return o.ID == f.ID }) {
+			all = append(all, *f)
+		}
 	}
 	slices.SortFunc(all, func(a, b Finding) int { return cmp.Or(cmp.Compare(b.Last, a.Last), cmp.Compare(a.ID, b.ID)) })
 	return all
@@ -135,6 +158,11 @@ func (l *List) Newest() []Finding {
 
 // Acknowledge silences a finding until it recurs.
 func (l *List) Acknowledge(id string) error {
+	for _, f := range l.unstored() {
+		if f.ID == id {
+			l.Report(Finding{Kind: f.Kind, Devices: f.Devices})
+		}
+	}
 	f := l.Get(id)
 	if f == nil {
 		return fmt.Errorf("finding %q: %w", id, records.ErrNotFound)

@@ -1,8 +1,10 @@
 package findings
 
 import (
+	"encoding/hex"
 	"slices"
 
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -51,4 +53,23 @@ func (l *List) NoteAnswer(mailbox wire.Server, message wire.Message) {
 		l.all[i].Resolved = true
 		l.save(l.all[i])
 	}
+}
+
+// ReportFault raises the alarm for a proved lie, once for each key: more evidence against a server that the vault has left is no news.
+func (l *List) ReportFault(fault *format.Fault) {
+	known := func(f *Finding) bool {
+		if f.Kind != ServerFault {
+			return false
+		}
+		proof, err := format.VerifyProof(f.Proof)
+		return err == nil && proof.Fault != nil && proof.Fault.Server == fault.Server
+	}
+	if l.Any(known) {
+		return
+	}
+	found := Finding{Kind: ServerFault, Server: fault.Addr, Proof: (&format.Proof{Fault: fault}).Marshal()}
+	if l.Get(found.Name()) != nil {
+		found.Detail = hex.EncodeToString(fault.Server[:])
+	}
+	l.Report(found)
 }

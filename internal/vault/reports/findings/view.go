@@ -9,6 +9,7 @@ import (
 type View interface {
 	Raised(kind Kind, device format.DeviceID) bool
 	Report(found Finding)
+	Imply(func() []Finding)
 	Newest() []Finding
 	Acknowledge(id string) error
 	Distrust(mailbox wire.Server)

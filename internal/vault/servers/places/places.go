@@ -116,12 +116,22 @@ func (pl *Places) ReportFault(f *format.Fault) {
 	}
 	fault := format.Fault{Server: f.Server, Addr: list.Mailboxes[i].Addr, Receipts: f.Receipts}
 	if fault.Proved() {
-		pl.findings.Report(findings.Finding{Kind: findings.ServerFault, Server: fault.Addr, Proof: (&format.Proof{Fault: &fault}).Marshal()})
+		pl.findings.ReportFault(&fault)
 	}
 }
 
 // Convicted reports whether the history holds proof that a mailbox has lied.
 func (pl *Places) Convicted(server wire.Key) bool { return pl.trust.Evidence(server) != nil }
+
+// Convictions returns the proof against each convicted mailbox.
+func (pl *Places) Convictions() (faults []*format.Fault) {
+	for a := range pl.trust.All() {
+		if a.Kind == format.Evidence && a.Op.Fault != nil && pl.Convicted(a.Op.Fault.Server) && a.Op.Fault.Proved() {
+			faults = append(faults, a.Op.Fault)
+		}
+	}
+	return faults
+}
 
 // Rendezvous returns the secret from which the vault's current addresses follow, and the removal that
 // chose it. Without a removal it is HomeSecret.

@@ -16,6 +16,7 @@ type View interface {
 	Swept() int64
 	SetSwept(wall int64)
 	HomeSecret() crypt.Secret
+	Convictions() []*format.Fault
 	Convicted(server wire.Key) bool
 	Rendezvous() (crypt.Secret, *format.Revision)
 }

@@ -2,7 +2,6 @@ package keystead_test
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"slices"
 	"testing"
 
@@ -38,33 +37,23 @@ func (w *world) hasConvicted(d *device, mailbox wire.Key) (convicted bool) {
 
 func TestAConvictionOutlivesANewPaperKey(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "a-new-paper-key-forgets-convictions", func(moved bool) error {
-		w := newWorld(t, 0, 0)
-		d := w.create("laptop")
-		mailbox := w.convictNewMailbox(d, 1, w.serve(wire.Mailbox).Addr)
-		if w.reopen(d); moved {
-			w.replace(d)
-		}
-		if !w.hasConvicted(d, mailbox) {
-			return errors.New("the laptop no longer counts the mailbox as convicted")
-		}
-		return nil
-	})
+	w := newWorld(t, 0, 0)
+	d := w.create("laptop")
+	mailbox := w.convictNewMailbox(d, 1, w.serve(wire.Mailbox).Addr)
+	w.reopen(d)
+	if w.replace(d); !w.hasConvicted(d, mailbox) {
+		t.Fatal("the laptop no longer counts the mailbox as convicted")
+	}
 }
 
 func TestASecondConvictionAtOneAddressRaisesAnAlarm(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "a-second-conviction-at-one-address-is-silent", func(sameAddress bool) error {
-		w := newWorld(t, 0, 0)
-		d, addr := w.create("laptop"), w.serve(wire.Mailbox).Addr
-		w.convictNewMailbox(d, 1, addr)
-		if w.ok(d.Acknowledge(found(d, keystead.FindingServerFault).ID)); !sameAddress {
-			addr = w.serve(wire.Mailbox).Addr
-		}
-		w.convictNewMailbox(d, 2, addr)
-		if !slices.ContainsFunc(w.status(d).Alarms, func(f keystead.Finding) bool { return f.Kind == keystead.FindingServerFault }) {
-			return errors.New("the new mailbox is convicted, and there is no alarm")
-		}
-		return nil
-	})
+	w := newWorld(t, 0, 0)
+	d, addr := w.create("laptop"), w.serve(wire.Mailbox).Addr
+	w.convictNewMailbox(d, 1, addr)
+	w.ok(d.Acknowledge(found(d, keystead.FindingServerFault).ID))
+	w.convictNewMailbox(d, 2, addr)
+	if !slices.ContainsFunc(w.status(d).Alarms, func(f keystead.Finding) bool { return f.Kind == keystead.FindingServerFault }) {
+		t.Fatal("the new mailbox is convicted, and there is no alarm")
+	}
 }
