@@ -260,6 +260,28 @@ func TestExcusesOfForkFlagged(t *testing.T) {
 			s.wait(5 * sec)
 			s.a.hear(s.c) // passed on, and too old to withdraw the warning
 		}},
+		{"a warning that stands since the peer could echo nothing recent", `device 0 did not flag "stale"`, func(s *story, bad bool) {
+			s.c.online(false)
+			s.wait(5 * sec)
+			s.advance(96 * time.Hour)
+			s.a.flag(stale, s.c)
+			s.b.flag(stale, s.c)
+			s.wait(5 * sec)
+			s.a.online(false)
+			if s.wait(5 * sec); !bad {
+				s.advance(96 * time.Hour)
+			}
+			s.wait(5 * sec)
+			s.c.online(true)
+			s.wait(5 * sec)
+			s.c.online(false)
+			s.wait(5 * sec)
+			s.a.online(true)
+			s.a.hear(s.c)
+			s.wait(5 * sec)
+			s.advance(9600 * time.Hour)
+			s.b.flag(stale, s.c)
+		}},
 		{"a warning about the wrong peer", `device 1 did not flag "stale"`, func(s *story, bad bool) {
 			s.c.online(false)
 			s.wait(5 * sec)

@@ -61,10 +61,15 @@ func (v *vault) demandStale(m *member, jumped, due time.Duration) {
 }
 
 // standsSince is the time from which a stale warning about a peer, silent since heard, still stands at due.
-// A peer may be online and unheard, so a warning can be older than its silence. Only its recent word withdraws one.
+// A peer may be online and unheard, so a warning can be older than its silence. Only its recent word withdraws one,
+// and its word is as old as the statement of m's that it echoes.
 func (v *vault) standsSince(m, peer *member, heard, due time.Duration) time.Duration {
+	echoed := heard
+	if online := m.audible.within(always, heard+v.Tolerance); len(online) > 0 {
+		echoed = min(heard, online[len(online)-1].to)
+	}
 	for _, x := range slices.Backward(between(m.exchanges, always, due)) {
-		if x.body.Peer == peer.key && v.jumped(heard+lag, x.at-lag)-m.drift(due) < staleAfter {
+		if x.body.Peer == peer.key && v.jumped(echoed+lag, x.at-lag)-m.drift(due) < staleAfter {
 			return min(x.at, heard)
 		}
 	}
