@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/testrun"
 )
@@ -16,11 +15,10 @@ import (
 func TestASyncAfterALargePurgeLeavesTheSnapshotInAMailbox(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
-	var wrong error
-	for try := 0; try < 25 && wrong == nil; try++ { // A sync that happens to last longer does deposit it.
-		wrong = newWorld(t, 0, 1).snapshotArrives()
+	for range 25 { // A sync that happens to last longer does deposit it.
+		w := newWorld(t, 0, 1)
+		w.ok(w.snapshotArrives())
 	}
-	knownbug.Shows(t, "a-sync-leaves-a-purges-snapshot-behind", wrong)
 }
 
 func (w *world) snapshotArrives() error {

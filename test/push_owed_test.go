@@ -43,7 +43,11 @@ func TestWhatAnEarlierIdentityWroteIsPushed(t *testing.T) {
 	w.expect(w.phone, "bank", "one")
 }
 
-func TestAHolderWakesAPhoneThatTheAuthorCannot(t *testing.T) {
+func TestAHolderWakesAPhoneThatTheAuthorCannot(t *testing.T) { holderWakesAPhone(t, 30*time.Second) }
+
+func TestAHolderThatSyncsOnceWakesAPhone(t *testing.T) { holderWakesAPhone(t, 0) }
+
+func holderWakesAPhone(t *testing.T, after time.Duration) {
 	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	author := w.blank()
@@ -62,8 +66,10 @@ func TestAHolderWakesAPhoneThatTheAuthorCannot(t *testing.T) {
 	w.set(author, "bank", "one")
 	w.converge(author, w.laptop)
 
-	ahead.Store(int64(30 * time.Second))
-	w.ok(w.laptop.Sync(w.context(w.laptop)))
+	ahead.Store(int64(after))
+	if w.ok(w.laptop.Sync(w.context(w.laptop))); after == 0 {
+		w.laptop.Disconnect()
+	}
 	if changed, _, _ := w.wakeOffline(w.next()); !changed {
 		t.Fatal("the push did not carry the edit")
 	}

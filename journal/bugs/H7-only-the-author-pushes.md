@@ -14,7 +14,7 @@ No new message was needed: a push may already carry another author's edits.
 **Missed at first.** A model tester (the fixes to paths) found `holder-with-own-old-news-does-not-push`: a holder looked at others' edits only if the phone lacked none of its own, even once those had been pushed.
 The ration now remembers which of its own a push has covered. `TestAHoldersOwnOldNewsDoesNotHideAnothersEdit` failed before.
 
-**Left.** A holder that runs only one `sync` does not stay that long.
+**Fixed later.** A holder that runs only one `sync` does not stay that long, so it now pushes as it ends, within its ration. `TestAHolderThatSyncsOnceWakesAPhone` shows that.
 
 **Test.** `TestAHolderWakesAPhoneThatTheAuthorCannot`. Without the fix no push came.
 

@@ -1,13 +1,15 @@
 # With no daemon, bundles do not convict a mailbox that hides edits
 
-State: open
+State: fixed
 
 **Found by** a model tester, on the real programs.
 
-**How it shows.** The only mailbox shows each device a frozen view. Bundles carry the edits both ways, and no `server-fault` is raised. Over a direct link or a relay it is.
+**How it showed.** The only mailbox showed each device a frozen view. Bundles carried the edits both ways, and no `server-fault` was raised.
 
-**Cause,** by a reading. A bundle is meant to carry receipts, but `receipts` and `takeReceipt` go by the links in use, and a device that is offline has none.
+**Cause.** Receipts were put in a bundle, and taken from it, by the links in use. A device that is offline has none.
 
-**Fix.** None was tried. One idea: take and keep receipts by the stored boxes.
+**Fix.** For a bundle both go by the server list.
 
-**Test.** `TestBundlesConvictAMailboxThatHidesEdits`, expected to fail.
+**Test.** `TestBundlesConvictAMailboxThatHidesEdits`.
+
+**Cost.** Up to six receipts in a bundle.

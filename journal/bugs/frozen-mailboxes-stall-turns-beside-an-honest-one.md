@@ -1,13 +1,15 @@
 # Three frozen mailboxes stall devices that take turns, beside an honest fourth
 
-State: open
+State: fixed
 
 **Found by** a model tester, on the real programs.
 
-**How it shows.** The three usual mailboxes show a frozen view, one on standby is honest, and the devices are never online together. After an import of over 32 KiB, neither it nor a later password came in eight turns each. `sync` exits 7, and no mailbox is convicted.
+**How it showed.** The three usual mailboxes showed a frozen view, one on standby was honest, and the devices were never online together. After an import of over 32 KiB, neither it nor a later password came in eight turns each.
 
-**Cause,** by a reading. No receipts are left in a mailbox on standby. A reader that sees a newer statement there than in the usual ones does not ask its author to use it in full.
+**Cause.** A mailbox on standby gets only the statement of a large deposit. Its reader knew that it was behind, but nothing told the author where to leave the rest.
 
-**Fix.** None was tried. One idea: leave receipts on standby too while a peer is behind.
+**Fix.** A reader that is behind a peer which is away, and finds that peer's news only in further mailboxes, states their rank as its reach. The author follows that, as it does for a peer behind a firewall. Earlier releases follow it too.
 
-**Test.** `known/frozen-mailboxes-stall-turns`, expected to fail.
+**Test.** The scenario `frozen-mailboxes-stall-turns`: 4 seeds of 4 failed before.
+
+**Cost.** One more check-in in each mailbox by the reader, and the deposit in up to three more mailboxes.

@@ -113,6 +113,13 @@ func (d *Driver) handle(e paths.Event) {
 	}
 }
 
+func (d *Driver) received(path wire.Path) int64 {
+	if d.manager == nil {
+		return 0
+	}
+	return d.manager.Received(path)
+}
+
 // follow opens and closes paths as an output asks.
 func (d *Driver) follow(out *core.Output) {
 	if d.manager == nil {

@@ -78,6 +78,6 @@ func (d *Driver) Config(disk *store.Store) core.Config {
 func (d *Driver) configFor(disk kv.Disk) core.Config {
 	return core.Config{
 		Disk: d.guard.Disk(disk), Wall: d.options.Now, Mono: func() time.Duration { return time.Since(d.started) }, Rand: rand.Reader,
-		AlwaysOn: d.options.AlwaysOn, NoServers: d.options.Network.NoServers,
+		AlwaysOn: d.options.AlwaysOn, NoServers: d.options.Network.NoServers, Received: d.received,
 	}
 }

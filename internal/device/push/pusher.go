@@ -177,6 +177,9 @@ func (p *Pusher) plannedPushes(hurry bool) (plan []duePush) {
 		// What has been pushed already must not hide another's later edit.
 		if own == 0 || own == t.ration.Own && p.device.Core().Replica.Offers.OthersNewsIsLater(peer) {
 			news, wait = cmp.Or(p.device.Core().Replica.Offers.OthersNewsFor(peer), own), p.holderWait()
+			if hurry {
+				wait = 0 // This device may be the only holder that is awake, and it will not stay.
+			}
 		} else if !hurry && p.device.Core().Replica.Since(peer.Arrived) < lately {
 			wait = answerWait
 		}

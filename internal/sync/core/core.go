@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/schedule"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/replica"
@@ -28,6 +29,8 @@ type Config struct {
 	Wall func() time.Time
 	Mono func() time.Duration
 	Rand io.Reader
+	// Received is as in schedule.Config.
+	Received func(wire.Path) int64
 	// Seal replaces crypt.SealTo.
 	Seal crypt.SealFunc
 	// AlwaysOn promises peers a beacon. NoServers ignores the server list.
@@ -67,7 +70,7 @@ func start(cfg Config, fill func(*replica.Replica) error) (*Core, error) {
 	if cfg.AlwaysOn {
 		inner.Beacon = schedule.Beacon()
 	}
-	s, r, err := schedule.New(schedule.Config{Wall: cfg.Wall, Mono: cfg.Mono, Rand: cfg.Rand, NoServers: cfg.NoServers}, inner, fill)
+	s, r, err := schedule.New(schedule.Config{Wall: cfg.Wall, Mono: cfg.Mono, Rand: cfg.Rand, Received: cfg.Received, NoServers: cfg.NoServers}, inner, fill)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ type shelf struct {
 	// listed holds the parts that the slot's head offers. A part is listed before any of it is uploaded.
 	listed  map[wire.PartID]bool
 	brought []wire.PartID // by the last check-in
+	aged    []wire.PartID // to be sent again
 	refused bool          // it has been too full for one
 	// partKey changes with each removal, since every reader of the head learns it.
 	partKey, rendezvous crypt.Secret
@@ -192,6 +193,8 @@ type Write struct {
 // CheckIn returns the request that writes this device's slot, and reads the others.
 func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	x := b.x
+	b.noteAged(w)
+	w.Inline = slices.Concat(w.Inline, b.takeAged(w))
 	absent := func(p *Part) bool { return !p.Attachment && !b.Holds(p) && !slices.Contains(w.Inline, p) }
 	complete := !w.Plan.Cut && !slices.ContainsFunc(w.Plan.Parts, absent)
 	if last := x.replica.Statements.Last(); last != nil && last.Counter <= max(b.spent(), b.Written()) {

@@ -60,8 +60,8 @@ func (x *Exchange) HasSlot(box wire.Name, p *replica.Peer) bool {
 	return slices.ContainsFunc(memory.Receipt.Marks, func(mark wire.Mark) bool { return memory.Owners[mark.Slot] == p.ID })
 }
 
-// MayHaveLost reports whether a mailbox is known to have gone back or to withhold, and that may hide a peer's news.
+// MayHaveLost reports whether a mailbox is known to have gone back, to withhold or to have let a deposit expire, and that may hide a peer's news.
 func (x *Exchange) MayHaveLost(box wire.Name, p *replica.Peer) bool {
 	memory := x.replica.Boxes.Box(box)
-	return memory.MayHaveLost(p) || len(memory.Withheld) > 0 && !x.HasSlot(box, p)
+	return memory.MayHaveLost(p) || memory.ExpiredUnread(p) || len(memory.Withheld) > 0 && !x.HasSlot(box, p)
 }

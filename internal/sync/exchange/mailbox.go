@@ -314,6 +314,9 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 		}
 		b.noteShown(s.ID())
 		if len(s.Head) == 0 {
+			if p := x.Peer(memory.Owners[s.ID()]); p != nil && s.Counter > b.offset(p.ID) {
+				memory.NoteExpired(p, s.Counter-b.offset(p.ID))
+			}
 			x.replica.Unread.NoteHead(memory, b.place, s, nil)
 			continue
 		}

@@ -39,7 +39,9 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 	}
 	// Where there is room for only one peer, it goes to the one that is likeliest to come.
 	peers = slices.Clone(peers)
-	slices.SortStableFunc(peers, func(a, b *replica.Peer) int { return cmp.Compare(b.Arrived, a.Arrived) })
+	// A date in the future, from before a clock was put back, counts as just as far in the past.
+	silence := func(p *replica.Peer) int64 { return max(x.replica.Now()-p.Arrived, p.Arrived-x.replica.Now()) }
+	slices.SortStableFunc(peers, func(a, b *replica.Peer) int { return cmp.Compare(silence(a), silence(b)) })
 	limit := min(format.PageSize, quota/4)
 	acts, revisions, chunks := x.actParts(peers, limit, quota/2), x.revisionParts(peers, limit), chunkParts{}
 	var claims []*claim

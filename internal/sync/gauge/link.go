@@ -143,6 +143,9 @@ func (l *Link) Connected(trip, now time.Duration) {
 	}
 }
 
+// Contended notes that several answers have been coming at once for seconds.
+func (l *Link) Contended(now time.Duration) { l.slowAt = now }
+
 // Confirmed notes that something has arrived which was sent at a time.
 func (l *Link) Confirmed(sentAt, now time.Duration) {
 	if sentAt < l.clearAt {

@@ -47,6 +47,8 @@ func (rd *round) waitsFor(l *link.Link) time.Duration {
 	grace := max(tuning.LiveFor, 2*s.links.Patience())
 	settle := slices.Contains(rd.awaited, l) && !s.allAnswered()
 	switch {
+	case settle && l.Box != nil && l.Box.ComingUntil > s.clock.Now:
+		return l.Box.ComingUntil
 	case l.Failing && settle && !s.peers.Any(s.answered):
 		return min(since, rd.settledAt()) + tuning.RoundLimit // It may only be late. Asking again does not lengthen that.
 	case l.Failing && !retried:

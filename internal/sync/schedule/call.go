@@ -63,7 +63,8 @@ func (cl *calling) timeReply(p *peer.Peer) {
 func (cl *calling) replied(p *peer.Peer, m peer.Delivery) {
 	s := cl.s
 	// A peer that was away, and greets without a call, has just come back. What it echoes has lain in a mailbox since.
-	uncalled := p.Presence == peer.Away && m.Purpose == format.Ask && !s.clock.Within(p.CalledAt, cl.recallWait())
+	// Nor is a greeting that has crossed a push the answer to anything.
+	uncalled := (p.Presence == peer.Away || p.Known.Echoed < s.speaker.pushedCounter) && m.Purpose == format.Ask && !s.clock.Within(p.CalledAt, cl.recallWait())
 	if !uncalled && !p.ShowsRestart(m) {
 		cl.timeReply(p)
 	}
@@ -72,8 +73,14 @@ func (cl *calling) replied(p *peer.Peer, m peer.Delivery) {
 	if p.EchoedAt == s.clock.Now {
 		s.links.TimePath(m.Link, s.replica.Since(p.Known.Heard))
 	}
-	expected := p.AskedAt != 0
-	s.downloads.Spoke(p, m.Contact)
+	cl.spoke(p, m.Contact)
+}
+
+// spoke notes that a peer is here. That ends the wait for its answer, unless an edit is still to be acknowledged.
+func (cl *calling) spoke(p *peer.Peer, from link.Contact) {
+	s := cl.s
+	expected := p.AskedAt != 0 || s.clock.Within(s.speaker.pushedAt, tuning.LiveFor)
+	s.downloads.Spoke(p, from)
 	if expected && s.peers.LacksOwn(p) && p.Known.Echoed < s.speaker.pushedCounter {
 		s.peers.Expect(p) // It spoke before the latest push reached it.
 	}
@@ -168,7 +175,8 @@ func (cl *calling) callPeers() {
 			p.AskedAt = s.clock.Now + cl.recallWait() // It may put off its answer for that long.
 		}
 	}
-	if len(lost) > 0 && s.speaker.pushedAt > s.speaker.ackedAt && s.links.RelayOpen() {
+	hasPush := func(p *peer.Peer) bool { return p.Known.Echoed >= s.speaker.pushedCounter }
+	if len(lost) > 0 && s.speaker.pushedAt != 0 && !s.peers.Any(hasPush) && s.links.RelayOpen() {
 		s.speaker.pushedAt = 0
 		cl.repeatByMailbox(lost)
 	}

@@ -39,6 +39,8 @@ type depositor struct {
 	upkeepAt, upkeepBegan time.Duration // until when it waits at most, after a muster, and when it last went ahead
 	hushUntil             time.Duration
 
+	lookAt, answeredAt time.Duration // when to look at the answers that are outstanding, and when one last came whole
+
 	visitingHome bool // a visit was due at the last Flush
 
 	plans map[int]*exchange.Plan // by quota, during one Flush
@@ -245,7 +247,7 @@ func (dp *depositor) mustTell(l *link.Link) (news, routine bool) {
 	old = old || memory.WrotePos < s.replica.Position() && len(s.peers.All) > 0 && traceDue || s.round.hurry && s.peers.Any(unechoed)
 	// A peer may have seen it go back where this device could not, and then counts it as unread until this slot is written.
 	old = old || memory.Restarted && s.round.hurry && s.peers.Any(s.absent)
-	old = old || b.Forwarded != s.replica.Roster().Digest && dp.forwarding(l) != nil
+	old = old || b.Renews() || b.Forwarded != s.replica.Roster().Digest && dp.forwarding(l) != nil
 	waits := func(p *peer.Peer) bool {
 		if dp.upkeepAt != 0 || s.absent(p) && dp.hushed() {
 			return false

@@ -200,6 +200,7 @@ func (dl *dialler) wantedLinks() (want []*link.Link) {
 	if s.round.mustering != nil && !dl.ramp.Over() {
 		return dl.inTurn(want) // A spare server that only happens to be back first is no reason for peers to follow.
 	}
+	depth.Mailboxes = max(depth.Mailboxes, dl.depthOfNews())
 	if said := s.replica.Statements.Last(); depth.Byte() != s.replica.Statements.Reach() && said != nil && depth.Byte() != said.Reach {
 		s.replica.Statements.Outdate()
 		// Peers that followed can come back.

@@ -84,8 +84,7 @@ func (s *Scheduler) discardQueues() {
 	s.chatterSince = s.clock.Now
 	for _, l := range s.links.All {
 		if l.Open && l.Role != wire.Direct {
-			s.out.Drop = append(s.out.Drop, l.Path)
-			s.lose(l)
+			s.reconnect(l)
 		}
 	}
 }

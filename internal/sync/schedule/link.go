@@ -121,6 +121,12 @@ func (s *Scheduler) drop(l *link.Link) {
 	s.lose(l)
 }
 
+// reconnect ends a connection, and with it all that its server has queued.
+func (s *Scheduler) reconnect(l *link.Link) {
+	s.out.Drop = append(s.out.Drop, l.Path)
+	s.lose(l)
+}
+
 // lose forgets all that depended on a link being open.
 func (s *Scheduler) lose(l *link.Link) {
 	if !l.Open {

@@ -53,6 +53,7 @@ func (dp *depositor) tendMailboxes() {
 		}
 	}
 	dp.plans = nil
+	dp.watchAnswers()
 }
 
 func (dp *depositor) awaitAnswer(l *link.Link) {
@@ -158,6 +159,7 @@ func (dp *depositor) takeCheckedIn(l *link.Link, reply *wire.CheckedIn) {
 	s.links.AnsweredByMailbox(l)
 	s.links.ChargeMailboxes(reply)
 	b.LateAt, b.DeadAt, b.BacklogBy = 0, 0, 0
+	b.Arrival, l.MadeWay, dp.answeredAt = link.Arrival{}, false, s.clock.Now
 	s.links.AllowForBacklog(l)
 	b.Fruitless = b.Fruitless && len(a.Slots) == 0
 	dp.takeSlots(l, a)
@@ -350,55 +352,5 @@ func (dp *depositor) takeWholePart(l *link.Link, envelope []byte) {
 		s.links.Reject(l, err)
 	} else if m := (peer.Delivery{Mail: opened, Contact: link.Contact{Link: l}}); s.vet(m) {
 		s.read(m)
-	}
-}
-
-// receipts returns this device's latest receipt from each mailbox in use.
-func (dp *depositor) receipts() (receipts []format.Receipt) {
-	for _, l := range dp.s.links.All {
-		if r, ok := dp.s.replica.Boxes.LastReceipt(l.Channel); l.Wanted && !l.Standby && ok && len(r.Marks) > 0 {
-			receipts = append(receipts, r)
-		}
-	}
-	return receipts
-}
-
-func (dp *depositor) takeReceipt(p *peer.Peer, via *link.Link, r format.Receipt) {
-	s := dp.s
-	i := slices.IndexFunc(s.links.All, func(l *link.Link) bool { return l.Role == wire.Mailbox && l.Channel == r.Box })
-	if i < 0 {
-		return
-	}
-	l := s.links.All[i]
-	var open *exchange.Mailbox
-	if l.Box != nil {
-		open = l.Box.Mailbox
-	}
-	kept, err := s.x.TakeReceipt(p.Known, l.Server, open, r)
-	if err != nil {
-		s.links.Reject(via, err)
-	}
-	if kept {
-		s.clock.Sooner(&s.saveAt, tuning.AckSave)
-	}
-	if kept && l.Box != nil {
-		s.clock.Sooner(&l.Box.RecheckAt, tuning.RecheckWait)
-	}
-}
-
-// recheck reads a mailbox if a peer's receipt shows more than it has shown here. The answer either covers
-// that receipt, or proves the mailbox stale.
-func (dp *depositor) recheck(l *link.Link) {
-	s := dp.s
-	b := l.Box
-	if b.RecheckAt == 0 || !s.round.hurry && !s.clock.Passed(b.RecheckAt) {
-		return
-	}
-	b.RecheckAt = 0
-	// One from an earlier incarnation is never covered, and can come again and again.
-	same, other := b.Doubted()
-	if same || other && (l.RecheckedChanges != s.replica.Changes() || !s.clock.Within(l.RecheckedAt, tuning.RecheckEvery)) {
-		l.RecheckedAt, l.RecheckedChanges = s.clock.Now, s.replica.Changes()
-		b.ReadAt, b.Noticed = s.clock.Now, false
 	}
 }

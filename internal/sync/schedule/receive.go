@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
+	"keystead.example/keystead/internal/vault/peering/peers"
 )
 
 // Receive takes in a message from a path.
@@ -112,12 +113,20 @@ func (s *Scheduler) readPage(page peer.Delivery, deposited bool) bool {
 
 // readStored takes in a letter from a mailbox or a bundle, which shows nothing of where its sender is now.
 func (s *Scheduler) readStored(m peer.Delivery, route string) *peer.Peer {
+	sender := s.x.Peer(m.Sender.ID)
+	longSilent := func() bool {
+		return sender != nil && s.replica.Contact.Silence(sender) > peers.StaleAfter-tuning.SlotLife
+	}
+	was := longSilent()
 	p := s.read(m)
 	if p == nil || m.Stated == nil || m.Stated.Counter != p.Known.Stated.Counter {
 		return p
 	}
 	if p.Known.TakeList(m.Letter, m.Stated); !s.clock.Within(p.SpokeAt, tuning.LiveFor) {
 		p.Known.Route = route
+	}
+	if was && (p.Known.NewsAt == s.clock.Wall || !longSilent()) {
+		s.peers.WaitsForNews(p) // It finds this device just as stale, until it reads an echo of this statement.
 	}
 	return p
 }
@@ -312,8 +321,11 @@ func (s *Scheduler) takeRequest(p *peer.Peer, m peer.Delivery) {
 	// On a slow path a request is often overtaken by its sender's next statement.
 	switch last := &p.Requests[m.Purpose]; {
 	case slices.Compare(at[:], last[:]) > 0:
-		*last = at
-		s.downloads.Spoke(p, m.Contact)
+		if *last = at; m.Purpose == format.Ask {
+			s.calls.spoke(p, m.Contact)
+		} else {
+			s.downloads.Spoke(p, m.Contact) // A reader times its own pulls.
+		}
 	case at == *last && !s.peers.Copied(p) && s.clock.Within(p.SpokeAt, tuning.LiveFor):
 		return // One greeting has come by two relays.
 	case m.Stated == nil || !s.clock.Throttle(&p.IndulgedAt, time.Second):
@@ -352,7 +364,7 @@ func (s *Scheduler) takeToken(from link.Contact, data []byte) {
 	case exchange.UpToDate:
 		if s.x.TakeUpToDate(t) {
 			s.calls.timeReply(p)
-			s.downloads.Spoke(p, from)
+			s.calls.spoke(p, from)
 			s.out.StatusChanged = true
 		}
 	case exchange.HoldersHint:
@@ -378,7 +390,7 @@ func (s *Scheduler) Bundle(all bool, emit func(envelope []byte) error) error {
 
 // BeginBundle is Bundle, but for the chunks that it returns. Input may be taken between those.
 func (s *Scheduler) BeginBundle(all bool, emit func(envelope []byte) error) (later []format.Hash, err error) {
-	return s.x.BeginBundle(all, s.boxes.receipts(), emit)
+	return s.x.BeginBundle(all, s.boxes.storedReceipts(), emit)
 }
 
 // BundleChunk seals one of those chunks, or returns nil if it has been erased since.

@@ -103,6 +103,9 @@ func (s *Scheduler) Idle() bool { return s.round.roundOver && !s.round.newRound 
 func (rd *round) busy() bool {
 	s := rd.s
 	working := func(l *link.Link) bool { return l.Box != nil && !l.Failing && s.links.BoxWorking(l.Box) }
+	if rd.hurry && s.checkpointAt != 0 {
+		return true // Peers need it, and its snapshot, to erase what has been purged.
+	}
 	return rd.mustering != nil || s.downloads.Fetching() || s.uploads.Target() != nil || s.speaker.announce || len(s.speaker.greetings)+len(s.speaker.fresh)+len(s.strangers.putOff) > 0 || s.boxes.shareAt != 0 || s.links.Any(working) || rd.waitsUntil() > s.clock.Now
 }
 
@@ -279,6 +282,21 @@ func (rd *round) reportOverdue(calm bool) {
 			s.replica.Places.SetSwept(0)
 		}
 	}
+}
+
+// overdueOffline returns the warnings that a device owes while it is offline, when no answer can come.
+func (rd *round) overdueOffline() (owed []findings.Finding) {
+	s := rd.s
+	if s.online || !s.replica.Self().Paired() {
+		return nil
+	}
+	s.replica.Tick()
+	for _, p := range s.peers.All {
+		if s.replica.Contact.Overdue(p.Known) && !s.replica.Findings.Raised(findings.Stale, p.Known.ID) {
+			owed = append(owed, findings.Finding{Kind: findings.Stale, Devices: []format.DeviceID{p.Known.ID}})
+		}
+	}
+	return owed
 }
 
 // mindSilence warns of overdue peers, and looks on every rank for those that have long been silent.

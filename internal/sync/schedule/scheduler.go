@@ -23,6 +23,8 @@ type Config struct {
 	Wall func() time.Time
 	Mono func() time.Duration
 	Rand io.Reader
+	// Received counts the bytes that a path's connection has brought, whole messages or not. It may be nil.
+	Received func(wire.Path) int64
 	// NoServers ignores the server list.
 	NoServers bool
 }
@@ -129,6 +131,7 @@ func (s *Scheduler) Flush() (Output, error) {
 	}
 	s.downloads.KeepArrivals()
 	s.doUpkeep()
+	s.watchAside()
 	s.replica.CatchUp()
 	s.hearConfessions()
 	s.speaker.takeNews()

@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/ramp"
+	"keystead.example/keystead/internal/sync/routes"
 	"keystead.example/keystead/internal/sync/schedule/clock"
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/peer"
@@ -65,6 +66,36 @@ func (dl *dialler) setStandby(l *link.Link, standby bool) {
 	}
 	s.out.StatusChanged = s.out.StatusChanged || l.Standby != standby
 	l.Standby = standby
+}
+
+// depthOfNews returns how many ranks of mailboxes a peer that is away must use, if only further ones tell of its edits.
+// The usual ones are then hiding its deposit, and those on standby get no large one. A peer that is to go deeper is told so.
+func (dl *dialler) depthOfNews() (depth uint8) {
+	s := dl.s
+	stated := routes.ParseReach(s.replica.Statements.Reach()).Mailboxes
+	if !dl.standingBy || stated == 0 && s.downloads.Fetching() {
+		return 0
+	}
+	for _, p := range s.peers.All {
+		mayTell := func(l *link.Link) bool {
+			b := l.Box
+			return b != nil && s.uploads.IsUsual(l) && (!b.LacksNewsOf(p.Known) || b.Unread() && stated == 0)
+		}
+		if peer.IsHere(p) || !s.peers.MustFetchFrom(p) || s.links.Any(mayTell) {
+			continue
+		}
+		var needed uint8
+		for rank, route := range s.atlas.Current() {
+			if l := dl.routed[route]; l.Spare && l.Box != nil && !l.Box.LacksNewsOf(p.Known) {
+				needed = uint8(rank + 1)
+			}
+		}
+		if depth = max(depth, needed); needed > stated {
+			s.peers.WaitsForNews(p)
+			s.links.ReviewBoxes(0)
+		}
+	}
+	return depth
 }
 
 // callStandby stands in for the greeting on a link that is on standby. Standby can begin late, and the next routine call

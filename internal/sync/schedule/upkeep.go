@@ -16,6 +16,7 @@ type upkeep struct {
 	saveAt                 time.Duration // when changes to state that nothing waits for are written
 	upkeepAt, checkpointAt time.Duration
 	roomAt                 time.Duration // when to look again at a disk that has no room for attachments
+	wasAside               bool          // work was set aside at the last Flush
 }
 
 func (s *Scheduler) doUpkeep() {
@@ -68,6 +69,14 @@ func (s *Scheduler) watchRot() {
 	if s.replica.Chunks.TakeRotNews() {
 		s.round.newRound = true
 		s.speaker.newsForAll()
+	}
+}
+
+// watchAside follows the work that a large vault sets aside. A snapshot is offered only once that has checked it.
+func (s *Scheduler) watchAside() {
+	was := s.wasAside
+	if s.wasAside = s.replica.Aside.Busy(); was && !s.wasAside {
+		s.links.ReviewBoxes(0)
 	}
 }
 

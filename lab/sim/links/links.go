@@ -98,6 +98,7 @@ type Flow struct {
 	Pipe, Back *Pipe
 	Latency    time.Duration // beyond the device's link; each trip takes one to two times this
 	RecordSize int
+	Arrived    int64 // bytes, on a pipe that is shaped
 
 	waiting  []*frame // with bytes still to send, the next first
 	flying   []*frame // begun, and not delivered
@@ -188,6 +189,7 @@ func (f *Flow) transmit(of *frame, size int) {
 		return
 	}
 	e.After(there, func() {
+		f.Arrived += int64(size)
 		for of.owed -= size; len(f.flying) > 0 && f.flying[0].owed == 0; f.flying = f.flying[1:] {
 			f.inOrder(f.jittered(), f.flying[0].arrive)
 		}

@@ -19,6 +19,7 @@ const spareBacklog = 2 << 10
 type Box struct {
 	*exchange.Mailbox
 	Stamp gauge.Stamp // of the latest request
+	Arrival
 
 	// When to read it, to consider writing it, and to hold peers' receipts against it.
 	ReadAt, ReviewAt, RecheckAt time.Duration

@@ -57,6 +57,7 @@ type Link struct {
 	AskedWho                   [8]time.Duration // when strangers were last asked here, by connection
 
 	Box      *Box          // of an open mailbox
+	MadeWay  bool          // its answer was ended for another's, and none has come since
 	Patience time.Duration // how long its answers may take, after some have taken too long
 	// When a peer's receipt of another incarnation was last looked into, and last showed a loss.
 	RecheckedAt, LossSeenAt time.Duration

@@ -43,7 +43,7 @@ func (t *Table) MailboxesWaitUntil() (until time.Duration) {
 	}
 	for _, l := range t.links.All {
 		if b := l.Box; b != nil && b.Outstanding() {
-			until = max(until, b.SentAt+turn)
+			until = max(until, b.SentAt+turn, min(b.ComingUntil, b.SentAt+tuning.LongestRest))
 		}
 	}
 	return until

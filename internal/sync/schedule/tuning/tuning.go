@@ -68,6 +68,9 @@ const (
 	MailboxLate    = 5 * time.Second
 	MailboxDead    = 10 * time.Second
 	MailboxDeadest = 80 * time.Second
+	// An answer is not given up while the mailboxes together bring LeastRate bytes a second, as measured every LookEvery.
+	LeastRate = 2 << 10
+	LookEvery = 2 * time.Second
 	// Strangers wait for the mailboxes until HearFor into a round. That leaves them time to meet, if one never answers.
 	HearFor = 20 * time.Second
 	// A wake writes this device's slot again once it is SlotLife old, or LongestSlotLife if every peer is here.

@@ -8,6 +8,7 @@ import (
 // View is all that the layers above the replica may call of the Work.
 type View interface {
 	Hurry()
+	Busy() bool
 	NextWork() func(txn.Turn)
 	AwaitsRecords() bool
 	FinishChecks()

@@ -46,7 +46,7 @@ func (pl *List) Silence(p *Peer) time.Duration {
 	distance := func(wall int64) time.Duration { return time.UnixMilli(pl.local.Wall).Sub(time.UnixMilli(wall)).Abs() }
 	known := distance(p.Known)
 	if p.Echoed != 0 {
-		return min(distance(p.Heard), known)
+		return min(distance(p.Heard), max(known, pl.local.Since(p.Stated.Time))) // Its keys may be new only to this device.
 	}
 	last, told := p.Admission.Time, p.Stated.Counter != 0
 	for _, other := range pl.all {

@@ -75,6 +75,10 @@ type Box struct {
 	Setback *Setback `cbor:"730,keyasint,omitempty"`
 	// Restarted says that it has begun a new incarnation since this device wrote there.
 	Restarted bool `cbor:"731,keyasint,omitempty"`
+	// Expired has, for each peer, the counter of its last deposit that was gone before this device came.
+	Expired map[format.DeviceID]uint64 `cbor:"790,keyasint,omitempty"`
+	// PagesAt is when this device last began to upload all the pages that it has there.
+	PagesAt int64 `cbor:"791,keyasint,omitempty"`
 	// Earlier releases also used the key 30.
 }
 

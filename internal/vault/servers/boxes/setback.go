@@ -3,6 +3,7 @@ package boxes
 import (
 	"slices"
 
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/peering/peers"
 )
@@ -43,3 +44,17 @@ func (b *Box) MayHaveLost(p *peers.Peer) bool {
 	}
 	return b.Setback != nil && p.Echoed < b.Setback.Counter && !slices.ContainsFunc(b.Receipt.Marks, rewritten)
 }
+
+// NoteExpired follows a peer's slot that has come without its head. The counter is that of the statement which it held.
+func (b *Box) NoteExpired(p *peers.Peer, counter uint64) {
+	if counter <= p.Stated.Counter {
+		return
+	}
+	if b.Expired == nil {
+		b.Expired = map[format.DeviceID]uint64{}
+	}
+	b.Expired[p.ID] = counter
+}
+
+// ExpiredUnread reports whether a peer had left something here that is later than all that has come from it.
+func (b *Box) ExpiredUnread(p *peers.Peer) bool { return b.Expired[p.ID] > p.Stated.Counter }

@@ -2,12 +2,10 @@ package keystead_test
 
 import (
 	"crypto/ed25519"
-	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
@@ -61,9 +59,7 @@ func TestBundlesConvictAMailboxThatHidesEdits(t *testing.T) {
 		w.agreeByBundles(laptop, phone)
 		takeTurns()
 	}
-	var wrong error
 	if !w.hasConvicted(laptop, mailbox.entry.Key) && !w.hasConvicted(phone, mailbox.entry.Key) {
-		wrong = errors.New("bundles have gone both ways, and the mailbox is not convicted")
+		t.Fatal("bundles have gone both ways, and the mailbox is not convicted")
 	}
-	knownbug.Shows(t, "bundles-never-convict-a-lying-mailbox", wrong)
 }

@@ -1,0 +1,77 @@
+package core_test
+
+import (
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/server/mailbox"
+	"keystead.example/keystead/internal/sync/tally"
+	"keystead.example/keystead/internal/vault/reports/findings"
+)
+
+// postOffice is every mailbox of a rig, for devices that take turns.
+type postOffice map[wire.Path]*mailbox.Boxes
+
+// turn gives a device one sync, with nobody else online.
+func (o postOffice) turn(m *member) tally.Verdict {
+	r, s := m.rig, m.Scheduler
+	s.SetOnline(true)
+	defer s.SetOnline(false)
+	sync := s.Inquire()
+	defer sync.End()
+	for range 50 {
+		r.elapsed += 100 * time.Millisecond
+		out := m.flush()
+		for _, path := range out.Want {
+			if path.Role == wire.Mailbox && !s.IsOpen(path) {
+				if o[path] == nil {
+					o[path] = r.boxes(path)
+				}
+				s.Up(path, &wire.Welcome{Quota: mailbox.DefaultQuota})
+			}
+		}
+		for _, sent := range out.Sends {
+			if reply := r.answer(o[sent.Path], sent.Path, sent.Message); reply != nil {
+				s.Receive(sent.Path, reply)
+			}
+		}
+	}
+	return sync.Verdict()
+}
+
+func TestADepositThatExpiredUnreadSpeaksForNobody(t *testing.T) {
+	for days, unheard := range map[time.Duration]int{6: 0, 8: 1} {
+		r, d := newRig(t, 2)
+		post := postOffice{}
+		post.turn(d[0])
+		post.turn(d[1])
+		d[0].put("bank")
+		post.turn(d[0])
+		r.elapsed += days * 24 * time.Hour
+		if v := post.turn(d[1]); !v.Reached() || len(v.Excused) != unheard || d[1].has("bank") != (unheard == 0) {
+			t.Errorf("after %d days: reached %v, with %d unheard", days, v.Reached(), len(v.Excused))
+		}
+	}
+}
+
+func TestAPeerThatCameAndWentStaysStaleUntilItEchoesSomethingRecent(t *testing.T) {
+	r, d := newRig(t, 2)
+	post := postOffice{}
+	stale := func() bool { return d[0].Replica.Findings.Raised(findings.Stale, d[1].Replica.ID()) }
+	r.elapsed += 4 * 24 * time.Hour
+	post.turn(d[0])
+	r.elapsed += 4 * 24 * time.Hour
+	post.turn(d[1])
+	if post.turn(d[0]); !stale() {
+		t.Fatal("the echo of a statement of four days ago has ended the warning")
+	}
+	post.turn(d[1])
+	if post.turn(d[0]); stale() {
+		t.Fatal("a fresh echo has not ended it")
+	}
+	r.elapsed += 5 * 365 * 24 * time.Hour
+	if post.turn(d[0]); !stale() {
+		t.Fatal("it did not come back")
+	}
+}
