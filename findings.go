@@ -18,7 +18,7 @@ import (
 // Finding is something that the device noticed about the history, a peer or a server.
 type Finding struct {
 	ID string `json:"id"`
-	// Kind is "diverged", "equivocation", "server-fault", "server-reset", "server-refusal", "stale", "outdated", "disputed" or "cut-edit";
+	// Kind is "diverged", "equivocation", "server-fault", "server-reset", "server-refusal", "stale", "outdated", "copied", "disputed" or "cut-edit";
 	// or, about membership, "contested", "restored", "removed" or "membership".
 	Kind string `json:"kind"`
 	// Severity is "info", "warning" or "alarm".
@@ -52,6 +52,7 @@ const (
 	FindingServerReset   = "server-reset"
 	FindingServerRefusal = "server-refusal"
 	FindingStale         = "stale"
+	FindingCopied        = "copied"
 	FindingContested     = "contested"
 	FindingDisputed      = "disputed"
 	FindingCutEdit       = "cut-edit"
@@ -125,6 +126,7 @@ var remedies = map[findings.Kind]Remedy{
 	FindingServerReset:   RemedyAcknowledge,
 	FindingServerRefusal: RemedyChangeServers,
 	FindingStale:         RemedySync,
+	FindingCopied:        RemedyRenewOrRemove,
 	FindingContested:     RemedyRecover,
 	FindingDisputed:      RemedyReviewHeld,
 	FindingCutEdit:       RemedyAcknowledge,
@@ -143,7 +145,7 @@ func (v *Vault) Findings() (all []Finding) {
 
 // Acknowledge silences a finding until it happens again.
 func (v *Vault) Acknowledge(id string) error {
-	return v.driver.Do(func(c *core.Core) error { return c.Replica.Findings.Acknowledge(id) })
+	return v.driver.Do(func(c *core.Core) error { return c.Replica.Acknowledge(id) })
 }
 
 // Proof exports a finding's proof as text, for VerifyProof. It holds no secret and no record.

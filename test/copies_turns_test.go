@@ -1,15 +1,15 @@
 package keystead_test
 
 import (
+	"bytes"
 	"encoding/base32"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server/servercmd"
@@ -73,18 +73,127 @@ func TestSyncFailsWhileACopysEditsAreOnTheirWay(t *testing.T) {
 	}
 }
 
-func TestSyncFailsAfterOneCopyHasWrittenOverTheOthersDeposit(t *testing.T) {
+func TestAFolderPassesOnWhatItsCopyLeftInTheirSlot(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	w, all, copied := besideACopy(t)
 	w.set(copied, "bank", "by the copy")
-	verdict := w.takeTurns(copied, all[0], all[1])
-	var wrong error
-	if _, err := all[1].Get("bank"); err != nil && verdict == nil {
-		wrong = errors.New("Sync succeeded without the copy's edit")
-	}
-	knownbug.Shows(t, "copies-that-take-turns-never-settle", wrong)
-	w.expectLocalOnly(copied, "bank")
-	_ = w.takeTurns(copied, all[1])
+	w.ok(w.takeTurns(copied, all[0], all[1], all[2], all[1]))
 	w.expect(all[1], "bank", "by the copy")
+}
+
+func TestARestoredFolderFetchesItsOwnLastDeposit(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	w, all, _ := besideACopy(t)
+	laptop, file := all[0], noise(300_000)
+	before := w.snapshot(laptop)
+	w.set(laptop, "bank", "left for the others")
+	_, err := laptop.Attach("bank", "codes", bytes.NewReader(file))
+	w.ok(err)
+	w.is(w.takeTurns(laptop), keystead.ErrLocalOnly)
+	w.restore(laptop, before)
+	w.reopen(laptop)
+	_ = w.takeTurns(laptop, all[1])
+	for _, d := range all[:2] {
+		w.expect(d, "bank", "left for the others")
+		var got bytes.Buffer
+		if w.ok(d.ReadAttachment("bank", "codes", &got)); !bytes.Equal(got.Bytes(), file) {
+			t.Error("the attachment differs")
+		}
+	}
+	w.ok(w.takeTurns(laptop)) // the third sync
+}
+
+func (w *world) finding(d *device, kind string) keystead.Finding {
+	w.Helper()
+	found := d.Findings()
+	i := slices.IndexFunc(found, func(f keystead.Finding) bool { return f.Kind == kind && !f.Resolved })
+	if i < 0 {
+		return keystead.Finding{}
+	}
+	return found[i]
+}
+
+func TestARestoredFolderSaysThatItsDepositLackedEdits(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	w, all, _ := besideACopy(t)
+	laptop := all[0]
+	before := w.snapshot(laptop)
+	for i := range 150 { // several quotas
+		w.set(laptop, fmt.Sprint("large/", i), base32.StdEncoding.EncodeToString(noise(12500)))
+	}
+	_ = w.takeTurns(laptop)
+	w.restore(laptop, before)
+	w.reopen(laptop)
+	w.is(w.takeTurns(laptop, all[1], laptop, all[1], laptop), keystead.ErrBehind)
+	if doubts, _ := laptop.Doubts(); len(doubts) != 1 || doubts[0].Reason != keystead.DoubtTwinAhead {
+		t.Fatalf("its doubts are %+v", doubts)
+	}
+	w.ok(laptop.Acknowledge(w.finding(laptop, keystead.FindingRestored).ID))
+	w.ok(w.takeTurns(laptop))
+}
+
+func TestOnlyWhatEveryKnownCopyHasIsSynced(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	for _, end := range []string{"the copy is renewed", "the copy is gone"} {
+		t.Run(end, func(t *testing.T) {
+			t.Parallel()
+			w, laptop, phone := offlinePair(t)
+			copied := w.imageOf(phone)
+			w.openLocked(copied)
+			w.ok(copied.Unlock(passphrase))
+			for range 4 {
+				w.agreeByBundles(laptop, phone)
+				w.agreeByBundles(laptop, copied)
+			}
+			if !strings.Contains(w.finding(laptop, "copied").Next, "renew") || !strings.Contains(w.finding(phone, keystead.FindingRestored).What, "Another copy") {
+				t.Error("the copies are not reported")
+			}
+			edit := w.set(laptop, "bank", "new")
+			if w.agreeByBundles(laptop, copied); laptop.Synced(edit) {
+				t.Error("an edit is synced that only the copy has")
+			}
+			if w.agreeByBundles(laptop, phone); !laptop.Synced(edit) {
+				t.Error("an edit that both have is not synced")
+			}
+
+			if end == "the copy is gone" {
+				w.ok(phone.Acknowledge(w.finding(phone, keystead.FindingRestored).ID))
+			} else {
+				w.ok(copied.Renew("copy", passphrase, true))
+				w.agreeByBundles(copied, laptop)
+			}
+			edit = w.set(laptop, "bank", "newer")
+			if w.agreeByBundles(laptop, phone); !laptop.Synced(edit) || w.finding(laptop, "copied").ID != "" {
+				t.Error("the next step has not ended it")
+			}
+		})
+	}
+}
+
+func TestAPeerWaitsForLostEditsUntilTheyAreDisowned(t *testing.T) {
+	t.Parallel()
+	for _, wholeDisk := range []bool{true} {
+		w, laptop, phone := offlinePair(t)
+		image := w.imageOf(laptop)
+		w.fallBehind(laptop, phone)
+		if w.restore(laptop, image.options.Dir); wholeDisk {
+			w.writeOver(laptop.options.StateDir, image.options.StateDir)
+		}
+		w.reopen(laptop)
+		w.agreeByBundles(phone, laptop)
+		if doubts, _ := phone.Doubts(); wholeDisk { // It cannot tell that from a copy which has them.
+			if len(doubts) != 1 || doubts[0].Reason != keystead.DoubtCopyAhead {
+				t.Errorf("before the owner's word, the phone has the doubts %+v", doubts)
+			}
+			w.ok(laptop.Acknowledge(w.finding(laptop, keystead.FindingRestored).ID))
+			w.sendBundle(laptop, phone)
+		}
+		if doubts, err := phone.Doubts(); err != nil || len(doubts) > 0 {
+			t.Errorf("whole disk %v: both have one head, and the phone has the doubts %+v, %v", wholeDisk, doubts, err)
+		}
+	}
 }

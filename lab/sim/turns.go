@@ -83,7 +83,8 @@ func (w *world) takeTurns(r *rota) {
 	if w.model.Misled(w.model.AllRevisions()) {
 		env.Fail("script", "nothing is promised until each device that has lied is removed")
 	}
-	w.heal(w.servers, false)
+	w.heal(w.servers)
+	w.followAlarms()
 	r.limit = turnLimit + w.transferTime(nil)
 	for _, d := range w.devices {
 		d.stop()

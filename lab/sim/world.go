@@ -11,6 +11,8 @@ import (
 
 // world is one vault, its devices and its servers.
 type world struct {
+	alarmsFollowed bool // the owner has taken the next step of each alarm about a copy or a restore
+
 	workAside
 	datagramSettings
 	env *env.Env

@@ -45,6 +45,9 @@ func Describe(c *core.Core, f findings.Finding) (out Finding) {
 	if f.Kind == findings.Restored && f.Detail == findings.Salvaged {
 		describeSalvage(&out, f, c)
 	}
+	if f.Kind == findings.Restored && f.Detail == "" && f.Devices[0] == c.Replica.ID() {
+		describeCopies(&out, f, c)
+	}
 	if f.Kind == findings.Membership && len(f.Devices) == 2 {
 		describeChange(&out, f, c.Replica.Roster())
 	}
@@ -118,6 +121,10 @@ func wording(f findings.Finding, first, second string) (what, safe, next string)
 		return "This device holds less than it once did. Its data was restored from a backup, or copied to a second machine.",
 			"Edits that had reached another device come back from it. Any that had not are missing here, so keep every other copy of this folder.",
 			"run `keystead sync`, then `keystead renew`; on a copy whose original is still in use, `keystead renew --keep-old`"
+	case findings.Copied:
+		return "Several copies of the folder of " + first + " are in use.",
+			"An edit counts as synced through that device only once each copy has it. No history is erased meanwhile.",
+			"run `keystead renew --keep-old` on the copy; if that is gone, `keystead forks ack` the alarm on the one that is left; if you made no copy, `" + remove(0) + "`"
 	case findings.Unpaired:
 		if f.Detail == findings.Recovered {
 			return "This device is no longer paired: it was removed under the keys that it had before its recovery, and had not heard of that.",

@@ -111,6 +111,25 @@ type Opened struct {
 
 // Open checks and decrypts an envelope. With ErrNotForUs it still returns the claimed sender.
 func (p *Post) Open(e []byte) (Opened, error) {
+	return p.open(e, func(sender format.PublicKey) (cipher.AEAD, error) {
+		keys, err := p.pair(sender)
+		return keys.from, err
+	})
+}
+
+// OpenSent is Open for an envelope that this device's own key has sealed to a reader. That reader could have
+// made it too, so the caller needs another proof of who did.
+func (p *Post) OpenSent(e []byte, reader format.PublicKey) (Opened, error) {
+	return p.open(e, func(sender format.PublicKey) (cipher.AEAD, error) {
+		if sender != p.self {
+			return nil, ErrOpen
+		}
+		keys, err := p.pair(reader)
+		return keys.to, err
+	})
+}
+
+func (p *Post) open(e []byte, stanzaKey func(sender format.PublicKey) (cipher.AEAD, error)) (Opened, error) {
 	if len(e) < stanzasAt || len(e) > wire.MaxData {
 		return Opened{}, ErrOpen
 	}
@@ -128,12 +147,12 @@ func (p *Post) Open(e []byte) (Opened, error) {
 		return Opened{}, ErrOpen
 	}
 	o := Opened{Sender: format.PublicKey(sender), Readers: int(e[countAt]), Version: e[0]}
-	keys, err := p.pair(o.Sender)
+	stanza, err := stanzaKey(o.Sender)
 	if err != nil {
 		return Opened{}, err
 	}
 	for at := stanzasAt; at < bodyAt; at += sealedKey {
-		key, err := keys.from.Open(nil, nonce, e[at:at+sealedKey], sum[:])
+		key, err := stanza.Open(nil, nonce, e[at:at+sealedKey], sum[:])
 		if err != nil {
 			continue
 		}

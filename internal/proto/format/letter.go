@@ -29,6 +29,12 @@ type Letter struct {
 	Receipts []Receipt  `cbor:"11,keyasint,omitempty"`
 	// Copied says that another device has lately spoken with the sender's key.
 	Copied bool `cbor:"13,keyasint,omitempty"`
+	// Copy tells the sender from the other folders that have its key. It is zero unless the sender knows of one.
+	Copy uint32 `cbor:"81,keyasint,omitempty"`
+	// LevelWith is the Copy of another such folder, if that has said that it holds all that the statement does.
+	LevelWith uint32 `cbor:"83,keyasint,omitempty"`
+	// Disowned is a counter up to which no other folder stands behind the statements under the sender's key.
+	Disowned uint64 `cbor:"82,keyasint,omitempty"`
 
 	// Handovers counts the keys before the one that signed the statement's edition. Two keys may sign one serial.
 	Handovers uint8 `cbor:"47,keyasint,omitempty"`

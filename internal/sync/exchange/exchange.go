@@ -31,8 +31,6 @@ const (
 // Exchange writes and reads one replica's letters.
 type Exchange struct {
 	replica *replica.Replica
-	// Copied goes into letters: another device has lately spoken with this one's key.
-	Copied bool
 	// Muster goes into those for live paths.
 	Muster format.MusterStage
 
@@ -91,7 +89,8 @@ func (x *Exchange) Peer(id format.DeviceID) *replica.Peer {
 
 // Letter starts a letter with this device's statement and needs. A request gets a new serial.
 func (x *Exchange) Letter(purpose format.Purpose) *format.Letter {
-	letter := &format.Letter{Purpose: purpose, Statement: x.replica.Statement().Raw, Want: x.replica.Offers.WantedChunks(), Marks: x.replica.Branches.Hints(), Copied: x.Copied}
+	letter := &format.Letter{Purpose: purpose, Statement: x.replica.Statement().Raw, Want: x.replica.Offers.WantedChunks(), Marks: x.replica.Branches.Hints(), Copied: x.Copied()}
+	letter.Copy, letter.LevelWith, letter.Disowned = x.replica.Rollback.Copy(), x.replica.Rollback.LevelWith(), x.replica.Rollback.Disowned()
 	if purpose != format.Tell {
 		x.serial++
 		letter.Serial = x.serial

@@ -46,6 +46,7 @@ type Mailbox struct {
 	unreadable map[wire.SlotID]uint64 // the counters of heads that were for others
 	oldParts   []wire.PartID          // asked for
 	putOff     []Head                 // strangers', whose admissions have yet to be checked
+	inherited  *inheritance
 	shelf
 }
 
@@ -130,7 +131,7 @@ func (b *Mailbox) accountedFor() uint64 {
 // positions lists the deposits that hold nothing new for this device.
 func (b *Mailbox) positions(deposits bool) []wire.Position {
 	x, memory := b.x, b.memory()
-	have := []wire.Position{{Slot: b.own, Counter: b.accountedFor() + b.offset(x.replica.ID())}}
+	have := []wire.Position{{Slot: b.own, Counter: b.ownPosition()}}
 	for _, mark := range memory.Receipt.Marks {
 		owner, known := memory.Owners[mark.Slot]
 		position := wire.Position{Slot: mark.Slot}
@@ -141,6 +142,8 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 		case strange && b.unreadable[mark.Slot] != mark.Counter && x.replica.Unread.MayBeMet(unmet):
 			continue // An earlier connection may have ended before the replies had crossed.
 		case p == nil || b.unreadable[mark.Slot] == mark.Counter:
+			position.Counter = mark.Counter
+		case b.hasNothing(p) && len(p.Copies) > 0: // The statement that is held may be another copy's.
 			position.Counter = mark.Counter
 		case b.hasNothing(p) && (!deposits || x.replica.Offers.HasRevisionsFor(p)): // One that is behind cannot have deposited all.
 			position.Counter = max(p.Stated.Counter+b.offset(p.ID), mark.Counter)
@@ -181,7 +184,7 @@ var errNotice = errors.New("a notice of a deposit that nobody has made")
 func (b *Mailbox) Unread() bool {
 	for slot, counter := range b.notices {
 		p := b.x.Peer(b.memory().Owners[slot])
-		if counter <= b.memory().Receipt.Find(slot).Counter || p != nil && b.hasNothing(p) && counter <= p.Stated.Counter+b.offset(p.ID) {
+		if counter <= b.memory().Receipt.Find(slot).Counter || p != nil && len(p.Copies) == 0 && b.hasNothing(p) && counter <= p.Stated.Counter+b.offset(p.ID) {
 			delete(b.notices, slot)
 		}
 	}
@@ -305,8 +308,9 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 	for _, s := range a.Slots {
 		if b.isOwn(s) {
 			if counter := s.Counter - b.offset(x.replica.ID()); a.Overtaken || counter > b.accountedFor() {
-				x.replica.Rollback.Outrun(counter)
+				x.replica.Rollback.Outrun(counter, b.spent() != 0)
 			}
+			b.inherit(s)
 			continue
 		}
 		if memory.NoteWithheld(s, errors.Is(a.Err, errExpired)) {

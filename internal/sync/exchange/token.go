@@ -184,7 +184,7 @@ func (x *Exchange) UpToDate(channel wire.Name, p *replica.Peer, greeting *format
 	switch {
 	case row == nil || row.Echo < x.digestFrom || row.Echo > x.replica.Rollback.Counter():
 	case row.EchoTime > x.replica.Now() || x.replica.Since(row.EchoTime) > upToDateFor:
-	case greeting.Hash != p.Stated.Hash || p.Stated.Restored || x.Copied || p.Stranger:
+	case greeting.Hash != p.Stated.Hash || p.Stated.Restored || x.Copied() || p.Stranger:
 	case p.Diverged != 0 || row.Diverged != 0:
 	case x.replica.Offers.HasAnythingFor(p) || x.replica.Contact.MustFetchFrom(p) || len(x.replica.Stock.MissingChunks()) > 0:
 	case digestOf(x.replica.Statements.Draft()) == x.digest && x.replica.Editions.Handovers() == x.digestHandovers:

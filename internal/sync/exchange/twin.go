@@ -11,6 +11,9 @@ import (
 // twinRoom bounds what one letter brings a twin. It fits the largest revision, and a reply in a mailbox.
 const twinRoom = format.MaxRevision + 16<<10
 
+// Copied reports whether another folder is known to run under this device's keys.
+func (x *Exchange) Copied() bool { return x.replica.Rollback.Copy() != 0 }
+
 // TwinLetter returns a letter under this device's own key, with marks for chains whose tips have misled the twin.
 func (x *Exchange) TwinLetter(purpose format.Purpose, marks []format.Ref) *format.Letter {
 	x.replica.Statements.Outdate() // so that the twin can tell it from a replay

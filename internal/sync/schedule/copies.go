@@ -16,12 +16,11 @@ import (
 type rivalry struct {
 	s *Scheduler
 
-	leaptAt   time.Duration // when it last had to leap again
-	hinted    bool          // a letter has come under its own key
-	hint      clock.Retry   // when it may next look into that
-	askedWith uint64        // the counter of the greeting that last did
-	overtaken bool          // since it last spoke up
-	refused   bool          // a mailbox kept the other's deposit in place of this one's
+	hinted    bool        // a letter has come under its own key
+	hint      clock.Retry // when it may next look into that
+	askedWith uint64      // the counter of the greeting that last did
+	overtaken bool        // since it last spoke up
+	refused   bool        // a mailbox kept the other's deposit in place of this one's
 
 	speak               clock.Retry
 	spokeAt, stuckSince time.Duration
@@ -37,6 +36,9 @@ type rivalry struct {
 func (rv *rivalry) followHint() {
 	s := rv.s
 	rv.tendTwin()
+	if s.x.Copied() { // It knows, and so do its peers, which call every copy after a change. Its greeting would be the other's next hint.
+		rv.hinted, rv.askedWith = false, 0
+	}
 	// A copy's peers send it nothing, so a greeting that is lost must be repeated.
 	lost := rv.askedWith != 0 && rv.hint.Gap < tuning.PresentGap && !s.peers.Any(func(p *peer.Peer) bool { return p.Known.Echoed >= rv.askedWith })
 	if (rv.hinted || lost) && rv.hint.At <= s.clock.Now {
@@ -75,7 +77,6 @@ func (rv *rivalry) shadows(p *replica.Peer, next *format.SignedStatement) bool {
 // Rounds that bring nobody further come ever more slowly.
 func (rv *rivalry) speakUp() {
 	s := rv.s
-	s.x.Copied = s.peers.RecentSign(rv.leaptAt)
 	if !rv.overtaken {
 		return
 	}

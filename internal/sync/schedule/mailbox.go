@@ -17,6 +17,7 @@ import (
 // tendMailboxes sends the reads and check-ins that are due.
 func (dp *depositor) tendMailboxes() {
 	s := dp.s
+	dp.fetchInherited()
 	if s.clock.Passed(dp.depositAt) {
 		dp.depositAt = 0
 		s.links.ReviewBoxes(0)
@@ -317,6 +318,9 @@ func (dp *depositor) takeBacklog(l *link.Link, backlog []wire.Backlog) {
 
 func (dp *depositor) takeRange(l *link.Link, r *wire.Range) {
 	s := dp.s
+	if dp.takeInherited(l, r) {
+		return
+	}
 	if l.Box.TakeReply(r) {
 		s.strangers.takeReply(l, r)
 		return

@@ -41,7 +41,7 @@ func newMustering(s *Scheduler) *mustering {
 
 func (m *mustering) facts() muster.Facts {
 	s := m.s
-	unusual := s.replica.Roster().Digest != m.roster || s.replica.IsRestored() || s.x.Copied
+	unusual := s.replica.Roster().Digest != m.roster || s.replica.IsRestored() || s.x.Copied()
 	return muster.Facts{
 		Now: s.clock.Now, Patience: s.links.Patience(), Behind: s.peers.Any(s.peers.MustFetchFrom),
 		Pressed: s.round.hurry || !s.online || unusual, Saved: len(s.speaker.fresh) > 0, Crowded: s.links.Crowded(),

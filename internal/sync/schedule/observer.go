@@ -93,9 +93,16 @@ func (o observer) Readmitted() { o.s.round.newRound = true }
 func (o observer) RolledBack(again bool) {
 	s := o.s
 	if again {
-		s.rival.overtaken, s.rival.leaptAt, s.x.Copied = true, s.clock.Now, true
+		s.rival.overtaken = true
 	} else {
 		s.round.newRound, s.speaker.rolledBack = true, true
+	}
+}
+
+func (o observer) CopiesChanged() {
+	o.s.round.newRound = true
+	for _, p := range o.s.peers.All {
+		o.s.peers.WaitsForNews(p)
 	}
 }
 

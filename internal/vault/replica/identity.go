@@ -139,7 +139,7 @@ func (r *Replica) CatchUp() {
 	if !r.local.IsRestored() {
 		return
 	}
-	sources := r.rollback.WithoutLatePaired(r.peers.That(r.rollback.MayHoldPast))
+	sources := r.rollback.Sources()
 	refilled := func(p *peers.Peer) bool { return r.rollback.Refills(p) && !r.contact.MustFetchFrom(p) }
 	if len(sources) == 0 || slices.ContainsFunc(sources, refilled) {
 		r.caughtUp()

@@ -8,14 +8,14 @@ func TestThePairingsInAStoreOfAnEarlierReleaseAreNotInDoubt(t *testing.T) {
 	laptop.pair("phone", nil)
 	laptop.Replica.state.Trusted = 0 // No earlier release stores this.
 	laptop.restart()
-	if sure := laptop.rollback.WithoutLatePaired(laptop.peers.That(laptop.rollback.MayHoldPast)); len(sure) != 2 {
+	if sure := laptop.rollback.Sources(); len(sure) != 2 {
 		t.Errorf("%d of its 2 peers may refill it", len(sure))
 	}
 
 	laptop.unlock()
 	laptop.pair("desktop", nil)
 	laptop.restart()
-	if sure := laptop.rollback.WithoutLatePaired(laptop.peers.That(laptop.rollback.MayHoldPast)); len(sure) != 2 {
+	if sure := laptop.rollback.Sources(); len(sure) != 2 {
 		t.Errorf("%d peers may refill it, though it has not read its mailboxes since it paired the third", len(sure))
 	}
 }

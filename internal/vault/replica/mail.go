@@ -5,11 +5,8 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/peering/mail"
 	"keystead.example/keystead/internal/vault/peering/peers"
-	"keystead.example/keystead/internal/vault/recovery/rollback"
-	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -55,6 +52,10 @@ func (r *Replica) Take(m *Mail) *peers.Peer {
 		r.migrator.TakeOld(m)
 		return nil
 	}
+	var acknowledged []format.Ref
+	if p := r.peers.Get(m.Sender.ID); p != nil && m.Copy != 0 {
+		acknowledged = r.peers.Acknowledged(p)
+	}
 	if m.Stated != nil {
 		r.listener.Observe(m, m.Stated)
 	}
@@ -70,6 +71,7 @@ func (r *Replica) Take(m *Mail) *peers.Peer {
 	if m.Stated != nil && m.Stated != p.Stated {
 		r.trust.CompleteAfter(p.Stated, m.Stated) // A request is answered from the statement that came with it.
 	}
+	r.listener.NoteCopies(p, m, acknowledged)
 	r.takeGossip(m)
 	r.stock.WantEditions()
 	r.takeRevisions(m)
@@ -187,38 +189,3 @@ func (r *Replica) takeStrangersDismissal(m *Mail) {
 
 // Now returns the time of day as of the last Tick.
 func (r *Replica) Now() int64 { return r.local.Wall }
-
-// TakeFromTwin stores what a letter under this device's own key holds. It reports false if that is none of a twin's.
-func (r *Replica) TakeFromTwin(m *Mail) bool {
-	s := m.Stated
-	if s == nil || s.Device != r.local.ID || m.Old.Letter != nil || !r.rollback.MayHaveTwin() {
-		return false
-	}
-	foreign := !r.local.Graph.HoldsAll(history.Of(s.Frontier(), r.local.ID))
-	if !foreign && slices.ContainsFunc(r.rollback.Recent(), func(own rollback.Issued) bool { return own.Counter == s.Counter && own.Time == s.Time }) {
-		return false
-	}
-	if !s.SignedBy(r.trust.Self().Identity) {
-		m.Refuse(mail.ErrStatement)
-		return false
-	}
-	// A higher counter is proof of a copy, as is a revision of its own that this device lacks. The leap gives the
-	// twin its proof, and after that neither need leap.
-	warned := r.rollback.MetCopy() && r.findings.Raised(findings.Restored, r.local.ID)
-	if s.Counter > r.rollback.Counter() && (!warned || !m.Copied) || foreign && !r.rollback.MetCopy() {
-		r.rollback.MetCounter(s.Counter)
-		m.Progress = true
-	}
-	if !r.rollback.MetCopy() {
-		return true
-	}
-	r.rollback.NoteTwin(s)
-	r.takeActs(m)
-	r.takeRevisions(m)
-	r.review()
-	r.takeChunks(m)
-	r.review()
-	r.rollback.NoteTwinsMarks(m.Marks)
-	r.cfg.Observer.Unsaved(true)
-	return true
-}

@@ -20,9 +20,11 @@ type Observer interface {
 	// Renewed says that the device has new keys, and Readmitted that its suspension has ended.
 	Renewed()
 	Readmitted()
-	// RolledBack says that the device has met a later statement under its own key. If that
-	// has happened again, a copy of it is running.
+	// RolledBack says that the device has met a later statement under its own key. With again,
+	// a copy that it knows of explains that.
 	RolledBack(again bool)
+	// CopiesChanged says that it has found itself copied, or waits for no copy any more, which its peers have yet to hear.
+	CopiesChanged()
 
 	// Signed says that the device has signed a new statement.
 	Signed(*format.SignedStatement)

@@ -29,6 +29,9 @@ func (r *Replica) listPeers() {
 		}
 		all = append(all, p)
 	}
+	if len(all) == 0 && len(r.peers.All()) > 0 {
+		r.rollback.LoseLastPeer()
+	}
 	r.peers.Replace(all)
 	maps.DeleteFunc(r.state.Peers, func(id format.DeviceID, _ *peers.Kept) bool { return r.peers.Get(id) == nil })
 	r.cfg.Observer.RosterChanged(admitted)

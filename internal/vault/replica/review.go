@@ -132,7 +132,7 @@ func (r *Replica) crossGap(k *checkpoint.Checkpoint) {
 
 // offered reports whether a checkpoint is a base of some peer's, or of a twin's.
 func (r *Replica) offered(h format.Hash) bool {
-	if twin := r.rollback.Twin(); twin != nil && slices.Contains(twin.Stated.Bases, h.Short()) {
+	if r.rollback.CopyRestsOn(h) {
 		return true
 	}
 	return r.peers.Any(func(p *peers.Peer) bool { return slices.Contains(p.Stated.Bases, h.Short()) })

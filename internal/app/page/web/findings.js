@@ -12,6 +12,7 @@ const titles = new Map([
   ["server-reset", "A server has lost data"],
   ["server-refusal", "A server refuses data"],
   ["stale", "A device has been silent"],
+  ["copied", "A device runs as several copies"],
   ["contested", "Your devices disagree about a removal"],
   ["disputed", "A device's summary is wrong"],
   ["cut-edit", "Part of an edit is missing"],

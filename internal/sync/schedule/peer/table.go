@@ -97,7 +97,7 @@ func (t *Table) WaitsForNews(p *Peer) {
 func (t *Table) RecentSign(sign time.Duration) bool { return t.clock.Within(sign, 2*tuning.Beacon) }
 
 // Copied reports whether a peer's latest statement may speak for only one of its copies.
-func (t *Table) Copied(p *Peer) bool { return t.RecentSign(p.CopiedAt) }
+func (t *Table) Copied(p *Peer) bool { return len(p.Known.Copies) > 0 || t.RecentSign(p.CopiedAt) }
 
 // MayBeCopied reports whether a peer has given any sign of a copy. At first one only seems to have been restored.
 func (t *Table) MayBeCopied(p *Peer) bool { return t.Copied(p) || t.RecentSign(p.RestoredAt) }

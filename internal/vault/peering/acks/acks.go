@@ -68,8 +68,8 @@ func (ak *Acks) acknowledger(author format.DeviceID) func(*history.Node) bool {
 	}
 	var acks []ack
 	for _, p := range ak.peers.All() {
-		if row := p.Stated.Row(author); row != nil && ak.peers.Vouches(p) {
-			acks = append(acks, ack{p, row, ak.local.Graph.Cover(author, p.Frontier, history.Proved), ak.highestHole(p, row)})
+		if row, frontier := p.Stated.Row(author), ak.peers.Acknowledged(p); row != nil && frontier != nil {
+			acks = append(acks, ack{p, row, ak.local.Graph.Cover(author, frontier, history.Proved), ak.highestHole(p, row)})
 		}
 	}
 	return func(n *history.Node) bool {
@@ -120,8 +120,8 @@ func (ak *Acks) MayLackChunks(p *peers.Peer, row *format.Row, n *history.Node) b
 // vouchingTips returns the tips of the peers whose word counts for an author's erased edits.
 func (ak *Acks) vouchingTips(author format.DeviceID, pass func(*peers.Peer) bool) (tips []format.Ref) {
 	for _, p := range ak.peers.All() {
-		if row := p.Stated.Row(author); row != nil && ak.highestHole(p, row) == 0 && ak.peers.Vouches(p) && pass(p) {
-			tips = append(tips, history.Of(p.Frontier, author)...)
+		if row := p.Stated.Row(author); row != nil && ak.highestHole(p, row) == 0 && pass(p) {
+			tips = append(tips, history.Of(ak.peers.Acknowledged(p), author)...)
 		}
 	}
 	return tips

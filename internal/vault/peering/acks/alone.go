@@ -28,8 +28,8 @@ func (ak *Acks) AloneWithSealUnder(k *checkpoint.Checkpoint) bool {
 // folder wrote under an earlier identity or has handed over.
 func (ak *Acks) AloneWithOthersUnder(k *checkpoint.Checkpoint) bool {
 	var tips []format.Ref
-	for _, p := range ak.peers.That(ak.peers.Vouches) {
-		tips = append(tips, p.Frontier...)
+	for _, p := range ak.peers.All() {
+		tips = append(tips, ak.peers.Acknowledged(p)...)
 	}
 	brought, _ := ak.carried.HandedOver(ak.local.ID)
 	ours := func(n *history.Node) bool {

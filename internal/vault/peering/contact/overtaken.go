@@ -18,7 +18,7 @@ const maxOvertaken = 8
 func (ct *Contact) NoteOvertaken(p *peers.Peer, s *format.SignedStatement) bool {
 	p.Overtaken = slices.DeleteFunc(p.Overtaken, ct.mayHold)
 	row := s.Row(p.ID)
-	if row == nil || s.Outdated() {
+	if row == nil || s.Outdated() || s.Counter <= p.Disowned {
 		return false
 	}
 	known := func(t format.Ref) bool { return ct.mayHold(t) || slices.Contains(p.Overtaken, t) }
@@ -30,10 +30,12 @@ func (ct *Contact) NoteOvertaken(p *peers.Peer, s *format.SignedStatement) bool 
 		tips = append(p.Overtaken, tips...)
 	}
 	p.Overtaken, p.OvertakenAt = tips[max(len(tips)-maxOvertaken, 0):], ct.local.Wall
+	p.OvertakenIn = max(p.OvertakenIn, s.Counter)
 	return true
 }
 
-// AwaitsOvertaken reports whether such a tip may still come. A restore can lose one for good, so the wait ends when a deposit would have expired.
+// AwaitsOvertaken reports whether such a tip may still come. A restore can lose one for good, so the wait ends
+// when the peer disowns those statements, or a deposit would have expired.
 func (ct *Contact) AwaitsOvertaken(p *peers.Peer) bool {
 	return slices.ContainsFunc(p.Overtaken, func(t format.Ref) bool { return !ct.mayHold(t) }) && ct.local.Since(p.OvertakenAt) <= wire.Retention
 }

@@ -61,6 +61,19 @@ func (po *Post) Open(envelope []byte) (*mail.Mail, error) {
 	return m, nil
 }
 
+// OpenSent opens a letter that this device's key has sealed to any member. It returns nil if it cannot.
+// The caller must have checked a signature of this device's on the envelope.
+func (po *Post) OpenSent(envelope []byte) *mail.Mail {
+	for _, reader := range po.trust.Roster().Members {
+		o, err := po.post.OpenSent(envelope, reader.LinkDH)
+		m := &mail.Mail{Key: o.Sender, Sender: po.trust.Self()}
+		if err == nil && m.Parse(po.local.Vault, o.Version, o.Letter) == nil {
+			return m
+		}
+	}
+	return nil
+}
+
 // ErrOwnLetter is logged as a fault, and the letter is sent all the same.
 var ErrOwnLetter = errors.New("a letter of this device's own that passes the limits of its readers")
 

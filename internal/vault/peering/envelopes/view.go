@@ -11,6 +11,7 @@ import (
 type View interface {
 	Open(envelope []byte) (*mail.Mail, error)
 	OpenEarlier(envelope []byte) (m *mail.Mail, stated *format.SignedStatement)
+	OpenSent(envelope []byte) *mail.Mail
 	Seal(letter *format.Letter, readers ...format.PublicKey) []byte
 	PairSecret(p *peers.Peer) (crypt.Secret, error)
 	Prepare()

@@ -74,9 +74,12 @@ func (pl *List) AwaitsTipOf(author format.DeviceID) bool {
 	return p != nil && pl.Vouches(p) && p.Twin == nil && history.TopOf(p.Frontier, author) > pl.local.Graph.Top(author)
 }
 
-// Vouches reports whether a peer's statement counts for synced or for erasing: it says that its store is sound.
+// Vouches reports whether all of a peer's statement counts for synced or for erasing: its store is sound, and the only one.
+func (pl *List) Vouches(p *Peer) bool { return pl.isSound(p) && len(p.Copies) == 0 }
+
+// isSound reports whether a peer's statement says that of its store.
 // Release 0.6.0 says so while it joins, and shows that it has joined by reaching its admission, or by a row about itself.
-func (pl *List) Vouches(p *Peer) bool {
+func (pl *List) isSound(p *Peer) bool {
 	admission := p.Admission.Ref()
 	joining := p.Admission.Version == format.Version &&
 		history.TopOf(p.Frontier, admission.Author) < admission.Seq && p.Stated.Row(p.ID) == nil

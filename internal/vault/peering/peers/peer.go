@@ -136,6 +136,12 @@ type Kept struct {
 	// Overtaken are tips of its own that are lacking here, from statements that do not count. The last was met at OvertakenAt.
 	Overtaken   []format.Ref `cbor:"472,keyasint,omitempty"`
 	OvertakenAt int64        `cbor:"473,keyasint,omitempty"`
+	// OvertakenIn is the highest counter among those statements.
+	OvertakenIn uint64 `cbor:"813,keyasint,omitempty"`
+	// Copies has the latest word of each folder that runs under its keys, if they have said that there are several.
+	Copies []Copy `cbor:"811,keyasint,omitempty"`
+	// Disowned is the highest that its letters have had.
+	Disowned uint64 `cbor:"812,keyasint,omitempty"`
 	// Supplied is the counter of its last letter that asked for no chunk held here.
 	Supplied uint64 `cbor:"15,keyasint,omitempty"`
 	// Rotted says that its last letter asked for part of a checkpoint that it uses, which no statement shows.

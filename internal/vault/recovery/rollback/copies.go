@@ -23,12 +23,23 @@ type copySigns struct {
 	// Leap is the counter that it last leapt to, and Lane picks its mailbox slots.
 	Leap uint64 `cbor:"3,keyasint,omitempty"`
 	Lane uint8  `cbor:"4,keyasint,omitempty"`
+	// Outleapt counts the times that another folder has leapt past this one.
+	Outleapt uint8 `cbor:"5,keyasint,omitempty"`
+	// Disowned is as in its letters.
+	Disowned uint64 `cbor:"6,keyasint,omitempty"`
+	// Announced has the tips under its key that it lacked when it last met them in its own slot, at AnnouncedAt.
+	Announced   []format.Ref `cbor:"7,keyasint,omitempty"`
+	AnnouncedAt int64        `cbor:"8,keyasint,omitempty"`
+	// Overwrote says that it could not read all that its slot offered.
+	Overwrote bool `cbor:"9,keyasint,omitempty"`
 }
 
 // copyWatch is what a running replica needs to notice its copies' revisions.
 type copyWatch struct {
 	watched format.DeviceID
 	ownTips []format.Ref
+	// slotBases are those of the last deposit that another folder had left in its slot.
+	slotBases []format.Digest
 	// renewals lists the renewals that are stored ahead of the branches that they end.
 	renewals []*format.Revision
 }
@@ -80,7 +91,7 @@ func (rb *Watch) WatchOwnChain() {
 
 func (rb *Watch) metRevision() {
 	rb.suspect(0)
-	if rb.local.Restored == 0 && !rb.leapt {
+	if !rb.local.IsRestored() && !rb.local.IsCopied() && !rb.leapt {
 		rb.RolledBack(0)
 	} else if !rb.findings.Raised(findings.Restored, rb.local.ID) {
 		rb.findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{rb.local.ID}})
@@ -97,6 +108,9 @@ func (rb *Watch) NoteRenewal(a *format.Revision) {
 	rb.pass(a.Op.Renewal)
 	rb.state.Lease = max(rb.state.Lease, rb.counter)
 	rb.tx.Mark(txn.State)
+	if rb.local.IsCopied() {
+		rb.forgetCopies() // A third one will be noticed anew.
+	}
 	rb.judgeSigns()
 }
 
@@ -135,6 +149,7 @@ func (rb *Watch) judgeSigns() {
 	case !strange && signs.Counter <= rb.trust.RenewedUpTo() && rb.findings.Raised(findings.Restored, rb.local.ID):
 		rb.findings.Withdraw(findings.Restored, rb.local.ID)
 		rb.local.Restored, rb.leapt = 0, false
+		rb.forgetCopies()
 		rb.tx.Mark(txn.Statement | txn.Upkeep | txn.State)
 		rb.current.RestoredChanged()
 	}

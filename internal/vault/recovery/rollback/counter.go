@@ -48,7 +48,11 @@ func (rb *Watch) Resume() {
 // EndLease makes the next statement take a new lease.
 func (rb *Watch) EndLease() { rb.counter = max(rb.counter, rb.state.Lease) }
 
+// LoseLastPeer skips some counters. If the disk was put back, no echo will now say so, and a removed
+// device passes over word of its removal that comes under a lower counter than it has heard.
+func (rb *Watch) LoseLastPeer() { rb.counter += leapLead / 2 }
+
 // StartOver begins a run of statements under new keys.
 func (rb *Watch) StartOver() {
-	rb.state.Lease, rb.state.Issued, rb.local.Restored, rb.leapt = 0, nil, 0, false
+	rb.state.Lease, rb.state.Issued, rb.local.Restored, rb.local.Copied, rb.leapt = 0, nil, 0, 0, false
 }

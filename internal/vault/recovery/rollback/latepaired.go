@@ -40,8 +40,10 @@ func (rb *Watch) doubtedPairing(p *peers.Peer) trust.Act {
 	return trust.Act{}
 }
 
-// WithoutLatePaired leaves out the peers that are in doubt. The earliest always stays, or there would be nobody to wait for.
-func (rb *Watch) WithoutLatePaired(some []*peers.Peer) (sure []*peers.Peer) {
+// Sources returns the peers that can refill this restored device: those that may hold its past, and are not in doubt.
+// The earliest always stays, or there would be nobody to wait for.
+func (rb *Watch) Sources() (sure []*peers.Peer) {
+	some := rb.peers.That(rb.MayHoldPast)
 	slices.SortStableFunc(some, func(p, q *peers.Peer) int { return cmp.Compare(rb.doubtedPairing(p).Pos, rb.doubtedPairing(q).Pos) })
 	for _, p := range some {
 		a := rb.doubtedPairing(p)

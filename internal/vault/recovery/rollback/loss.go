@@ -39,7 +39,7 @@ func (rb *Watch) HeedLoss() {
 	l.Raised = true
 	rb.tx.Put(kv.Meta, LossKey, format.Encode(l))
 	rb.TrustPairings()
-	rb.leap(0)
+	rb.leap(0, true)
 	rb.findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{rb.local.ID}, Detail: findings.Salvaged})
 }
 

@@ -47,6 +47,7 @@ type Watch struct {
 // Observer is the part of replica.Observer that this package calls.
 type Observer interface {
 	RolledBack(again bool)
+	CopiesChanged()
 }
 
 // StoredCounters is this package's share of the stored state.
@@ -82,9 +83,7 @@ func (rb *Watch) OldMark() *kv.Mark { return rb.oldMark }
 func (rb *Watch) Lease() uint64 { return rb.state.Lease }
 
 // Peers and mailboxes heed only the highest counter under a device's key. A device that meets
-// a higher one than its own was restored or copied, and leaps past it. If the other copy is
-// still running, the two go on overtaking each other. Neither has lost anything then, so each
-// leaps in silence, and speaks again only while it has something to settle.
+// a higher one than its own was restored or copied, and leaps past it.
 
 const (
 	// firstLeap clears the counters of lost statements that no one has shown yet.
@@ -119,31 +118,50 @@ func (rb *Watch) pass(counter uint64) {
 
 // RolledBack notes that this device's key has said, or written, more than the device knows of.
 func (rb *Watch) RolledBack(counter uint64) {
+	rb.alarm()
+	rb.leap(counter, false)
+}
+
+// alarm raises `restored`, unless that would only repeat what the owner has yet to read.
+func (rb *Watch) alarm() {
 	if f := rb.findings.About(findings.Restored, rb.local.ID); !rb.leapt && rb.local.Restored == 0 || f == nil || f.Acknowledged || f.Resolved {
 		rb.findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{rb.local.ID}})
 	}
-	rb.leap(counter)
 }
 
-// leap passes a counter. Unless that has happened before since it started, the device is restored.
-func (rb *Watch) leap(counter uint64) {
-	rb.pass(counter)
-	if !rb.leapt || rb.local.Restored != 0 {
-		for _, p := range rb.peers.All() {
-			p.Refills = rb.leapt && rb.Refills(p)
-		}
-		if rb.local.Restored == 0 {
-			rb.state.Newcomers = nil
-		}
-		rb.counter += firstLeap - laterLeap
-		rb.boxes.AccountForAllDeposits(rb.counter)
-		rb.state.Lease, rb.local.Restored = rb.counter, rb.counter+1
-		rb.tx.Mark(txn.State | txn.Status)
-		rb.current.RestoredChanged()
+// leap passes a counter. The device is then restored, unless a copy that it knows of explains that.
+func (rb *Watch) leap(counter uint64, putBack bool) {
+	lead, wasCopied := counter-min(counter, rb.counter), rb.local.IsCopied()
+	if !putBack {
+		rb.weighLead(lead)
 	}
-	rb.state.Copy.Leap = rb.counter
-	rb.observer.RolledBack(rb.leapt)
-	rb.leapt = true
+	rb.pass(counter)
+	// Two copies that both know what they are soon take short leaps. One that does not know yet needs to see a long one.
+	further := min(lead, firstLeap) / 2
+	explained := wasCopied && !putBack
+	if !explained {
+		further = firstLeap - laterLeap
+	}
+	rb.counter += further
+	rb.boxes.AccountForAllDeposits(rb.counter)
+	if !explained {
+		rb.awaitRefill()
+	}
+	rb.state.Copy.Leap, rb.leapt = rb.counter, true
+	rb.observer.RolledBack(explained)
+}
+
+// awaitRefill makes the device restored as of its next statement. Answers to a refill that began in this run still count.
+func (rb *Watch) awaitRefill() {
+	for _, p := range rb.peers.All() {
+		p.Refills = rb.leapt && rb.local.IsRestored() && rb.Refills(p)
+	}
+	if !rb.local.IsRestored() {
+		rb.state.Newcomers = nil
+	}
+	rb.state.Lease, rb.local.Restored = rb.counter, rb.counter+1
+	rb.tx.Mark(txn.State | txn.Status)
+	rb.current.RestoredChanged()
 }
 
 // Refills reports whether a peer has heard from this device since it was rolled back.
@@ -189,14 +207,15 @@ func (rb *Watch) KnowsOnlyRestoredSponsor() bool {
 }
 
 // Outrun notes a counter that this device's own key has signed, in a deposit that it did not make.
-func (rb *Watch) Outrun(counter uint64) {
-	if signs := &rb.state.Copy; signs.Leap != 0 && counter >= signs.Leap && counter > rb.trust.RenewedUpTo() {
-		// The other copy is running. In one slot, whichever wrote last would hide the other's edits.
+// meanwhile says that this has replaced one that it made since it started.
+func (rb *Watch) Outrun(counter uint64, meanwhile bool) {
+	rb.MetCounter(counter)
+	if signs := &rb.state.Copy; meanwhile && rb.local.IsCopied() && counter > rb.trust.RenewedUpTo() {
+		// Copies that take turns pass their edits on in one slot. Those that run at once would write over each other for ever.
 		dice := crypt.NewSecret(rb.rand)
 		signs.Lane = (signs.Lane + 1 + dice[0]%(slotLanes-1)) % slotLanes
 		rb.tx.Mark(txn.State)
 	}
-	rb.MetCounter(counter)
 }
 
 // Mark returns the mark of the state as of the last Commit.
@@ -204,8 +223,12 @@ func (rb *Watch) Mark() kv.Mark {
 	return kv.Mark{Version: kv.MarkVersion, Device: rb.local.ID, Counter: rb.state.Lease, Pos: rb.local.Pos, Head: rb.local.Head}
 }
 
-// Compare checks the store against a mark taken earlier, which it must not be behind.
+// Compare checks the store against a mark that its own folder has left, which it must not be behind.
 func (rb *Watch) Compare(m kv.Mark) {
+	rb.compare(m)
+}
+
+func (rb *Watch) compare(m kv.Mark) {
 	own := rb.Mark()
 	if rb.oldMark != nil {
 		own = *rb.oldMark
@@ -223,7 +246,7 @@ func (rb *Watch) Compare(m kv.Mark) {
 // The store itself remembers the alarm, so that moving its folder raises no other.
 func (rb *Watch) CompareOnce(m kv.Mark) {
 	if m.Head != rb.state.Heeded {
-		rb.Compare(m)
+		rb.compare(m)
 	}
 }
 
@@ -251,7 +274,8 @@ func (rb *Watch) FoundBehind() { rb.swappedBack(0) }
 func (rb *Watch) swappedBack(counter uint64) {
 	rb.TrustPairings() // This is noticed before the device can sign anything.
 	rb.suspect(math.MaxUint64)
-	rb.RolledBack(counter)
+	rb.alarm()
+	rb.leap(counter, true)
 }
 
 // KeepOldMark comes before an upgrade from format version 1, since earlier marks are of the store as it was.

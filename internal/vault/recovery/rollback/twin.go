@@ -17,6 +17,7 @@ type twinState struct {
 	Statement []byte       `cbor:"1,keyasint,omitempty"`
 	Marks     []format.Ref `cbor:"2,keyasint,omitempty"`
 	At        int64        `cbor:"3,keyasint,omitempty"`
+	Copy      uint32       `cbor:"4,keyasint,omitempty"`
 }
 
 // Twin stands for the copy that has last spoken, if one has lately.
@@ -72,9 +73,9 @@ func (rb *Watch) OwnMarks() []format.Ref {
 	return marks
 }
 
-// NoteTwin keeps a twin's checked statement.
-func (rb *Watch) NoteTwin(s *format.SignedStatement) {
-	rb.state.Twin = twinState{Statement: s.Raw, At: rb.local.Wall}
+// NoteTwin keeps a twin's checked statement, and the Copy of its letter.
+func (rb *Watch) NoteTwin(s *format.SignedStatement, number uint32) {
+	rb.state.Twin = twinState{Statement: s.Raw, At: rb.local.Wall, Copy: number}
 }
 
 // NoteTwinsMarks follows the storing of that letter's revisions.

@@ -11,7 +11,7 @@ type View interface {
 	Counter() uint64
 	Recent() []Issued
 	KnowsOnlyRestoredSponsor() bool
-	Outrun(counter uint64)
+	Outrun(counter uint64, meanwhile bool)
 	Mark() kv.Mark
 	Compare(m kv.Mark)
 	CompareOnce(m kv.Mark)
@@ -23,6 +23,12 @@ type View interface {
 	Twin() *peers.Peer
 	MetCopy() bool
 	Lane() uint8
+	Sources() []*peers.Peer
+	Copy() uint32
+	LevelWith() uint32
+	Disowned() uint64
+	NoteOverwritten()
+	Overwrote() bool
 	MayHaveTwin() bool
 	OwnMarks() []format.Ref
 }

@@ -61,6 +61,8 @@ func (unobserved) Readmitted() {}
 
 func (unobserved) RolledBack(bool) {}
 
+func (unobserved) CopiesChanged() {}
+
 func (unobserved) Signed(*format.SignedStatement) {}
 
 func (unobserved) Heard(*replica.Peer, bool) {}

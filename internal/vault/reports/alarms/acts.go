@@ -74,6 +74,7 @@ func (al *Raiser) StandingChanged(before *membership.Roster) {
 	for _, m := range al.trust.Roster().Members {
 		if m.Standing() == membership.Removed {
 			al.findings.Resolve(findings.Stale, m.ID)
+			al.findings.Resolve(findings.Copied, m.ID)
 			al.findings.Resolve(findings.Equivocation, m.ID)
 			al.findings.Resolve(findings.Disputed, m.ID)
 		}

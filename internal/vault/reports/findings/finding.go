@@ -18,6 +18,7 @@ const (
 	Disputed      Kind = "disputed"
 	CutEdit       Kind = "cut-edit"
 	Restored      Kind = "restored"
+	Copied        Kind = "copied"
 	Unpaired      Kind = "removed"
 	Membership    Kind = "membership"
 )
@@ -59,7 +60,7 @@ func (k Kind) Severity() Severity {
 	switch k {
 	case Diverged, Membership:
 		return Info
-	case Stale, Outdated, ServerReset, ServerRefusal:
+	case Stale, Outdated, Copied, ServerReset, ServerRefusal:
 		return Warning
 	default:
 		return Alarm

@@ -101,7 +101,7 @@ func (rp *Reporter) Lacks() (all []Lack) {
 		}
 	}
 	twin := rp.rollback.Twin()
-	add(twin != nil && !restored && !rp.local.Graph.HoldsAll(twin.Frontier), Lack{Reason: TwinAhead})
+	add(!restored && (rp.rollback.AwaitsAnnounced() || twin != nil && !rp.local.Graph.HoldsAll(twin.Frontier)), Lack{Reason: TwinAhead})
 	for _, m := range rp.strangers.Unapproved() {
 		add(paired, Lack{Reason: Unapproved, Device: m.ID})
 	}

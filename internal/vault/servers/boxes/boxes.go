@@ -79,6 +79,8 @@ type Box struct {
 	Expired map[format.DeviceID]uint64 `cbor:"790,keyasint,omitempty"`
 	// PagesAt is when this device last began to upload all the pages that it has there.
 	PagesAt int64 `cbor:"791,keyasint,omitempty"`
+	// Inherited says that this device's slot has a deposit which another folder wrote, and this one has yet to read.
+	Inherited bool `cbor:"814,keyasint,omitempty"`
 	// Earlier releases also used the key 30.
 }
 

@@ -1,0 +1,142 @@
+package exchange
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/peering/peers"
+)
+
+// A restored or copied folder inherits its slot with a deposit in it, which may be the only copy of an edit whose
+// author was told that it had been left for the others. So it fetches what it lacks of that before it writes there.
+
+// firstRange is small enough for any link. Each further one is twice as long.
+const firstRange = 4 * Segment
+
+// inheritance is such a deposit, and how far it has been read.
+type inheritance struct {
+	head  []byte
+	offer *Offer // nil until the head is opened
+	// item is being fetched, and data is what has come of it.
+	item   format.Item
+	data   []byte
+	length int              // of the next range
+	asked  *wire.FetchRange // nil once it is answered
+	short  bool             // something could not be read
+}
+
+// ownPosition returns the counter up to which this device's slot need not be shown.
+func (b *Mailbox) ownPosition() uint64 {
+	offset := b.offset(b.x.replica.ID())
+	position := b.accountedFor() + offset
+	switch {
+	case b.memory().Inherited && b.inherited == nil:
+		return 0
+	case b.x.replica.Rollback.MetCopy(): // A leap accounts for counters, and not for what was left under them.
+		return min(position, max(b.Written(), b.spent())+offset)
+	}
+	return position
+}
+
+// inherit takes this device's own slot from an answer.
+func (b *Mailbox) inherit(s *wire.Slot) {
+	r := b.x.replica
+	b.inherited = nil
+	if len(s.Head) > 0 && r.Rollback.MetCopy() && !slices.Contains(b.x.deposited[b.path.Channel], s.Mark()) {
+		b.inherited = &inheritance{head: s.Head, length: firstRange}
+	}
+	b.memory().Inherited = b.Inherits()
+}
+
+// Inherits reports whether this device's slot has yet to be read, and so must not be written.
+func (b *Mailbox) Inherits() bool { return b.inherited != nil }
+
+// FetchInherited returns the next request for that. It returns nil while one is outstanding, and when all is read.
+func (b *Mailbox) FetchInherited() *wire.FetchRange {
+	x, in := b.x, b.inherited
+	if !x.replica.Rollback.MayHaveTwin() { // Its own key's word is worth nothing once that is removed.
+		b.endInheritance(false)
+		return nil
+	}
+	if in.asked != nil {
+		return nil
+	}
+	if in.offer == nil {
+		m := x.replica.TakeOwnHead(in.head)
+		if m == nil {
+			b.endInheritance(b.HasParts())
+			return nil
+		}
+		in.offer = x.newDeposit(m, b.own, nil)
+	}
+	needed := slices.Concat(x.NeededPages(in.offer), x.NeededChunks(in.offer, false))
+	if len(needed) == 0 {
+		b.endInheritance(in.short)
+		return nil
+	}
+	if needed[0].ID != in.item.ID {
+		in.item, in.data = needed[0], nil
+	}
+	in.asked = in.offer.Fetch(in.item.ID, len(in.data), in.due())
+	return in.asked
+}
+
+// due returns how many bytes the next range should bring.
+func (in *inheritance) due() int { return min(in.length, int(in.item.Size)-len(in.data)) }
+
+func (b *Mailbox) endInheritance(short bool) {
+	if b.inherited, b.memory().Inherited = nil, false; short {
+		b.x.replica.Rollback.NoteOverwritten()
+	}
+}
+
+// TakeInherited reports whether a range answers FetchInherited, and takes it. After an error the connection is of no further use.
+func (b *Mailbox) TakeInherited(r *wire.Range) (asked bool, err error) {
+	in := b.inherited
+	if in == nil || in.asked == nil || r.Slot != b.own || r.Part != in.asked.Part || r.Offset != in.asked.Offset {
+		return false, nil
+	}
+	if !b.x.replica.Rollback.MayHaveTwin() {
+		return true, nil
+	}
+	piece, err := in.offer.OpenRange(r.Part, r.Offset, r.Data)
+	if err != nil {
+		return true, err
+	}
+	in.asked, in.data, in.length = nil, append(in.data, piece.Data...), min(2*in.length, MaxPiece)
+	switch {
+	case len(in.data) == int(in.item.Size):
+		in.short = !b.x.takeInheritedItem(in) || in.short
+	case len(piece.Data) > 0 && len(in.data) < int(in.item.Size) && len(in.data)%Segment == 0:
+		return true, nil
+	default:
+		in.short = true
+	}
+	in.offer.Pass(in.item.ID)
+	in.item, in.data = format.Item{}, nil
+	return true, nil
+}
+
+// takeInheritedItem stores an item that has come whole, and reports whether it was sound.
+func (x *Exchange) takeInheritedItem(in *inheritance) bool {
+	if in.item.HoldsChunks() {
+		_, bad := x.TakeItem(in.item, in.data)
+		// A snapshot that is now whole may have the parents that a page lacked.
+		if in.offer.stuck && len(x.NeededChunks(in.offer, false)) == 0 {
+			in.offer.RetryPages()
+		}
+		return !bad
+	}
+	writer := peers.Asker(in.offer.Stated, nil)
+	writer.Member = x.replica.Self()
+	page, err := x.ReadPage(writer, in.item.ID, in.data)
+	if err != nil {
+		return false
+	}
+	if x.replica.TakeOwn(page); page.Progress {
+		in.offer.RetryPages()
+	}
+	in.offer.Read(in.item.ID, page)
+	return true
+}

@@ -1,0 +1,43 @@
+package schedule
+
+import (
+	"time"
+
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/tuning"
+)
+
+// fetchInherited reads what another folder has left in this device's slots. A mailbox that does not answer is
+// dropped like any other, with that deposit still in it.
+func (dp *depositor) fetchInherited() {
+	s := dp.s
+	for _, l := range s.links.All {
+		b := l.Box
+		if b == nil {
+			continue
+		}
+		if !b.Inherits() {
+			b.InheritBy = 0
+		} else if request := b.FetchInherited(); request != nil {
+			b.InheritBy = s.clock.Now + tuning.MailboxDead + 2*s.links.Patience() + time.Duration(request.Length)*time.Second/time.Duration(tuning.DripRate)
+			s.links.Send(l, request)
+		} else if !b.Inherits() {
+			b.InheritBy, s.clock.Again = 0, true
+			dp.ownNews, dp.ownWaits = true, true // Nobody else will deposit what came from there.
+			s.links.ReviewBoxes(0)
+		} else if s.clock.Passed(b.InheritBy) {
+			s.drop(l)
+		}
+	}
+}
+
+// takeInherited reports whether a range was for that.
+func (dp *depositor) takeInherited(l *link.Link, r *wire.Range) bool {
+	asked, err := l.Box.TakeInherited(r)
+	if err != nil {
+		dp.s.links.Reject(l, err)
+		dp.s.drop(l)
+	}
+	return asked
+}

@@ -1,0 +1,78 @@
+package rollback
+
+import (
+	"encoding/binary"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// One higher counter cannot tell a restore from a copy. But the past that a disk has forgotten only counted on, whereas a
+// copy that is in use leaps in its turn. A disk that is put back twice meets one leap too, so it takes two.
+
+const (
+	// leapLead is the least lead that is taken for a leap.
+	leapLead = firstLeap / 4
+	// leapsOfACopy is how many make a device copied.
+	leapsOfACopy = 2
+)
+
+// weighLead takes how far another folder's counter is ahead of this one's.
+func (rb *Watch) weighLead(lead uint64) {
+	if lead < leapLead || rb.local.IsCopied() {
+		return
+	}
+	if rb.state.Copy.Outleapt++; rb.state.Copy.Outleapt >= leapsOfACopy {
+		rb.becomeCopied()
+	}
+}
+
+// HearOfCopies takes the word of another folder with this device's keys, as of a counter, that there are several.
+func (rb *Watch) HearOfCopies(counter uint64) {
+	switch {
+	case counter <= max(rb.state.Copy.Disowned, rb.trust.RenewedUpTo()):
+	case !rb.local.IsCopied():
+		rb.becomeCopied()
+		rb.MetCounter(counter)
+	case counter > rb.counter: // Of two slots, peers fetch only from that with the higher counter.
+		rb.pass(counter)
+	}
+}
+
+func (rb *Watch) becomeCopied() {
+	dice := crypt.NewSecret(rb.rand)
+	rb.local.Copied = binary.BigEndian.Uint32(dice[:]) | 1
+	rb.tx.Mark(txn.State | txn.Status)
+	rb.observer.CopiesChanged()
+}
+
+// Copy is as in a letter.
+func (rb *Watch) Copy() uint32 { return rb.local.Copied }
+
+// LevelWith is as in a letter. Of copies that take turns in one slot, a peer may only ever hear the last.
+func (rb *Watch) LevelWith() uint32 {
+	if !rb.local.IsCopied() {
+		return 0
+	}
+	if twin := rb.Twin(); twin == nil || !twin.HasAllItNames() || rb.local.Graph.Lead(rb.peers.Common(twin.Frontier, rb.local.Graph.Frontier())) > 0 {
+		return 0
+	}
+	return rb.state.Twin.Copy
+}
+
+// Disowned is as in a letter.
+func (rb *Watch) Disowned() uint64 { return rb.state.Copy.Disowned }
+
+// Disown is the owner's word that no other copy of this folder is in use. One that speaks again is noticed anew.
+func (rb *Watch) Disown() {
+	rb.forgetCopies()
+	rb.state.Twin = twinState{}
+}
+
+// forgetCopies ends all that waits for another copy, here and on the peers that hear of it.
+func (rb *Watch) forgetCopies() {
+	signs := &rb.state.Copy
+	rb.local.Copied, signs.Outleapt, signs.Announced, signs.Overwrote, signs.Disowned = 0, 0, nil, false, rb.counter
+	rb.tx.Mark(txn.State | txn.Status | txn.Statement)
+	rb.observer.CopiesChanged()
+}

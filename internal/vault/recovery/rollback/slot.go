@@ -1,0 +1,54 @@
+package rollback
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// A deposit that this folder did not write, in its own slot, may be the only sign of an edit. The device is about to write over it.
+
+// maxAnnounced bounds the tips that are remembered from such deposits. The latest are kept.
+const maxAnnounced = 8
+
+// NoteAnnounced takes the checked statement of such a deposit.
+func (rb *Watch) NoteAnnounced(s *format.SignedStatement) {
+	signs := &rb.state.Copy
+	rb.slotBases = s.Bases
+	if !rb.AwaitsAnnounced() {
+		signs.Announced = nil
+	}
+	for _, tip := range history.Of(s.Frontier(), rb.local.ID) {
+		if !rb.local.Graph.Holds(tip) && !slices.Contains(signs.Announced, tip) {
+			signs.Announced, signs.AnnouncedAt = append(signs.Announced[max(len(signs.Announced)-maxAnnounced+1, 0):], tip), rb.local.Wall
+			rb.tx.Mark(txn.State | txn.Status)
+		}
+	}
+}
+
+// AwaitsAnnounced reports whether one has named an edit that has not come, and still may.
+func (rb *Watch) AwaitsAnnounced() bool {
+	signs := &rb.state.Copy
+	return rb.local.Since(signs.AnnouncedAt) <= wire.Retention && !rb.local.Graph.HoldsAll(signs.Announced)
+}
+
+// NoteOverwritten says that one could not be read whole.
+func (rb *Watch) NoteOverwritten() {
+	if !rb.state.Copy.Overwrote {
+		rb.state.Copy.Overwrote = true
+		rb.tx.Mark(txn.State)
+		rb.alarm()
+	}
+}
+
+// Overwrote reports whether that has happened since the owner last acknowledged the alarm.
+func (rb *Watch) Overwrote() bool { return rb.state.Copy.Overwrote }
+
+// CopyRestsOn reports whether such a deposit, or a twin, has a checkpoint for a base.
+func (rb *Watch) CopyRestsOn(h format.Hash) bool {
+	twin := rb.Twin()
+	return slices.Contains(rb.slotBases, h.Short()) || twin != nil && slices.Contains(twin.Stated.Bases, h.Short())
+}

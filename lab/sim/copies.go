@@ -1,0 +1,69 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/reports/findings"
+)
+
+// Copies and restores may end in an alarm. The owner then takes the next step that it names, and that must work.
+
+// followAlarms takes those steps, and reports whether there was any.
+func (w *world) followAlarms() (acted bool) {
+	for _, d := range slices.Backward(w.survivors()) {
+		switch {
+		case w.awaitsOnlyGone(d):
+			for _, p := range d.Core.Replica.Rollback.Sources() {
+				acted = d.command(func(c *core.Core) error { return c.Remove(p.ID) }) == nil || acted
+			}
+		case !d.raised(findings.Restored, "", true):
+		case len(w.foldersOf(d.ID)) > 1:
+			acted = d.command(func(c *core.Core) error { return c.Replica.Renew(d.nextKeys(), crypt.Wrapped{}, true) }) == nil || acted
+			w.env.Stats["copies renewed"]++
+		case d.Core.Replica.Rollback.Copy() != 0 || slices.ContainsFunc(w.survivors(), d.seemsCopiedTo):
+			acted = d.disown() == nil || acted
+		}
+	}
+	return acted
+}
+
+// disown acknowledges the alarm `restored`.
+func (d *device) disown() error {
+	return d.command(func(c *core.Core) error {
+		for _, f := range c.Replica.Findings.Newest() {
+			if f.Kind == findings.Restored && f.Devices[0] == d.ID {
+				return c.Replica.Acknowledge(f.ID)
+			}
+		}
+		return errors.New("it has no such alarm")
+	})
+}
+
+func (d *device) seemsCopiedTo(o *device) bool {
+	return o.Core.Replica.Findings.Raised(findings.Copied, d.ID)
+}
+
+func (w *world) foldersOf(id format.DeviceID) []*device {
+	return slices.DeleteFunc(w.survivors(), func(d *device) bool { return d.ID != id })
+}
+
+// awaitsOnlyGone reports whether a device is restored, and all the peers that it says it waits for are gone.
+func (w *world) awaitsOnlyGone(d *device) bool {
+	return d.Core.Replica.IsRestored() && !slices.ContainsFunc(d.Core.Replica.Rollback.Sources(), func(p *replica.Peer) bool { return len(w.foldersOf(p.ID)) > 0 })
+}
+
+// awaitsGoneCopy reports whether a device warns of a peer's copies, and one of those is no more.
+func (w *world) awaitsGoneCopy(d *device) bool {
+	return !w.alarmsFollowed && slices.ContainsFunc(d.Core.Replica.Peers.All(), func(p *replica.Peer) bool {
+		gone := func(c peers.Copy) bool {
+			return !slices.ContainsFunc(w.foldersOf(p.ID), func(o *device) bool { return o.Core.Replica.Rollback.Copy() == c.Number })
+		}
+		return d.Core.Replica.Findings.Raised(findings.Copied, p.ID) && slices.ContainsFunc(p.Copies, gone)
+	})
+}
