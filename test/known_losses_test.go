@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -52,35 +51,6 @@ func TestAThrowawayCopyMakesNoEditSynced(t *testing.T) {
 			return errors.New("the edit counts as synced, and only a copy of the phone has it")
 		}
 		return nil
-	})
-}
-
-func TestADeviceFindsRotBeforeItAgreesToErase(t *testing.T) {
-	t.Parallel()
-	showsIfTriggered(t, "rot-in-an-attachment-is-not-looked-for", func(unchecked bool) error {
-		w := newWorld(t, 1, 0)
-		laptop, phone := w.twoWithABank()
-		file := noise(20_000)
-		_, err := laptop.Attach("bank", "file", bytes.NewReader(file))
-		w.ok(err)
-		w.converge(laptop, phone)
-		w.ok(phone.Close())
-		w.rot(phone, func(chunk []byte) bool { return len(chunk) >= len(file) }, false)
-		w.reopen(phone)
-		if !unchecked && phone.Verify() == nil {
-			t.Fatal("nothing has rotted")
-		}
-		phone.Connect()
-		if !unchecked {
-			w.eventually("the repair", func() bool { return phone.Verify() == nil })
-		}
-		w.purgeAndErase([]*device{phone, laptop}, "bank")
-		w.ok(laptop.Close())
-		done, err := phone.Unpurge(keystead.Unpurging{PaperKey: w.paper})
-		if w.ok(err); done.Incomplete != nil {
-			return fmt.Errorf("%q came back incomplete", done.Incomplete)
-		}
-		return phone.ReadAttachment("bank", "file", io.Discard)
 	})
 }
 

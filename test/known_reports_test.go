@@ -52,26 +52,3 @@ func TestABackupAndItsCheckAgreeAboutALostAttachment(t *testing.T) {
 		return nil
 	})
 }
-
-func TestAReaderGetsWhatADamagedFolderStillHas(t *testing.T) {
-	t.Parallel()
-	showsIfTriggered(t, "a-reader-cannot-open-a-damaged-folder", func(beforeTheApp bool) error {
-		w := newWorld(t, 0, 0)
-		d := w.create("only")
-		w.set(d, "bank", "whole")
-		damaged := w.copyOf(w.losing(d, "junk"))
-		if !beforeTheApp {
-			w.openLocked(damaged)
-			w.ok(damaged.Close())
-		}
-		r, err := keystead.OpenReader(t.Context(), damaged.options)
-		if err != nil {
-			return err
-		}
-		defer r.Close()
-		if err = r.Unlock(passphrase); err == nil {
-			_, err = r.Get("bank")
-		}
-		return err
-	})
-}

@@ -1,7 +1,6 @@
 package keystead_test
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 	"testing"
@@ -20,20 +19,6 @@ func (w *world) findable(d *device, path, value string) error {
 		return errors.New("the value is neither in the history nor held")
 	}
 	return nil
-}
-
-func TestPairingAgainKeepsAStrandedValue(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, 0)
-	all := w.fleet(2)
-	w.set(all[0], "bank", "first")
-	w.converge(all...)
-	all[0].Disconnect()
-	d := w.strandedBy(all[0], func() { w.set(all[0], "bank", "second") })
-	w.set(d, "bank", "third")
-	w.ok(d.Close())
-	w.converge(all[1], w.pair(all[1], d, "again"))
-	knownbug.Shows(t, "pairing-again-drops-a-stranded-value", w.findable(d, "bank", "second"))
 }
 
 func TestAPurgedPasswordOfARemovedAuthorCanReturn(t *testing.T) {
@@ -60,39 +45,4 @@ func TestAPurgedPasswordOfARemovedAuthorCanReturn(t *testing.T) {
 		wrong = nil
 	}
 	knownbug.Shows(t, "a-purged-password-of-a-removed-author-cannot-return", wrong)
-}
-
-func TestAFolderOpensWithoutItsChunks(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 1, 0)
-	all := w.fleet(2)
-	d := all[0]
-	w.set(d, "bank", "first")
-	w.set(d, "junk", "x")
-	w.converge(all...)
-	w.ok(d.Renew("renewed", passphrase, false))
-	d.Connect()
-	w.converge(all...)
-	w.ok(all[1].ConfirmEveryRemoval())
-	w.purgeAndErase(all, "junk")
-	d.Disconnect()
-	w.set(d, "bank", "local-only")
-	w.ok(d.Close())
-	files := w.filesOf(d)
-	w.rot(d, func(chunk []byte) bool {
-		for page := range slices.Chunk(files["vault.db"], 4096) {
-			if bytes.Contains(page, chunk) {
-				clear(page)
-			}
-		}
-		return true
-	}, false)
-	salvaged, err := w.openCopy(files)
-	if err == nil {
-		_, err = salvaged.Get("bank")
-	}
-	if err != nil {
-		w.is(err, keystead.ErrDamaged)
-	}
-	knownbug.Shows(t, "a-lost-page-of-chunks-refuses-the-folder", err)
 }

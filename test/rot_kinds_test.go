@@ -256,14 +256,13 @@ func TestASponsorWithUnnoticedRotPairsANewcomer(t *testing.T) {
 	}
 }
 
-// rotOneCopy flips a bit of a chunk or of its spare, and reports whether a closed device has that.
+// rotOneCopy flips two bits of a chunk or of its spare, and reports whether a closed device has that. A spare does not follow its name.
 func (w *world) rotOneCopy(d *device, chunk []byte, spare bool) (hit bool) {
 	data, name := w.fileOf(d, "vault.db"), sha256.Sum256(chunk)
-	stored := slices.Concat(name[:], chunk)
 	for at := range data {
-		if bytes.HasPrefix(data[at:], stored) && bytes.HasSuffix(data[:at], []byte("spare ")) == spare {
-			data[at+len(name)] ^= 1
-			data[at+len(name)+len(chunk)/2] ^= 1
+		if bytes.HasPrefix(data[at:], chunk) && bytes.HasSuffix(data[:at], name[:]) != spare {
+			data[at] ^= 1
+			data[at+len(chunk)/2] ^= 1
 			hit = true
 		}
 	}

@@ -2,6 +2,7 @@ package keystead_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"io"
@@ -46,7 +47,7 @@ func (w *world) rot(d *device, pick func(chunk []byte) bool, rewritten bool) {
 	w.ok(err)
 	var picked kv.Write
 	w.ok(s.Scan(kv.Chunks, func(key, chunk []byte) error {
-		if pick(chunk) {
+		if len(key) == sha256.Size && pick(chunk) { // Its spare rots with it.
 			picked = kv.Write{Table: kv.Chunks, Key: key, Value: chunk}
 		}
 		return nil

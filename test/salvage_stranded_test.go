@@ -3,10 +3,11 @@ package keystead_test
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
-	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead"
 )
 
 // strandedBy closes a device, and returns a salvaged copy that has lost one edit of its own, made just before some others.
@@ -69,16 +70,11 @@ func TestARemovalKeepsItsTargetsStrandedEdits(t *testing.T) {
 			w.eventually("catching up", func() bool { return !w.status(d).Restored })
 			left := append([]*device{d}, all[2:]...)
 			w.eventually("one head", func() bool { return w.status(d).Head == w.status(left[len(left)-1]).Head })
-			if size == 2 {
-				w.eventuallyShows(d, "bank", "new")
-				return
+			for _, d := range left {
+				if w.expect(d, "bank", "new"); w.status(d).Held > 0 {
+					t.Error("a value is held")
+				}
 			}
-			w.converge(left...)
-			var wrong error
-			if r, _ := all[2].Get("bank"); r.Fields["password"] != "new" {
-				wrong = fmt.Errorf("the peer shows %q, and holds %v", r.Fields["password"], r.Held)
-			}
-			knownbug.Shows(t, "a-removal-held-its-targets-stranded-edits", wrong)
 		})
 	}
 }
@@ -104,4 +100,60 @@ func TestASalvagedDeviceAppliesNoEditThatARemovalHolds(t *testing.T) {
 	w.eventually("catching up", func() bool { return !w.status(d).Restored })
 	w.eventually("the edit is held", func() bool { return w.status(remover).Held > 0 })
 	w.expect(remover, "bank", "good")
+}
+
+func TestPairingAgainKeepsAStrandedValue(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	w.set(all[0], "bank", "first")
+	w.converge(all...)
+	all[0].Disconnect()
+	d := w.strandedBy(all[0], func() { w.set(all[0], "bank", "second") })
+	w.set(d, "bank", "third")
+	w.ok(d.Close())
+	w.converge(all[1], w.pair(all[1], d, "again"))
+	for _, d := range []*device{d, all[1]} {
+		w.ok(w.findable(d, "bank", "second"))
+		w.expect(d, "bank", "third")
+		if r, _ := d.Get("bank"); r.Conflicts != nil {
+			t.Error("the first value is back")
+		}
+	}
+}
+
+func TestASaveBeforeTheRefillReusesNoNumber(t *testing.T) {
+	t.Parallel()
+	for name, later := range map[string][]string{"the last edit is lost": nil, "others follow the lost one": {"mail"}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 0)
+			all := w.fleet(2)
+			d := w.strandedBy(all[0], func() {
+				for _, path := range later {
+					w.set(all[0], path, "stranded")
+				}
+				all[0].Connect()
+				w.converge(all...)
+			})
+			w.set(d, "bank", "early")
+			file := w.attach(d, "scan", 20_000)
+			w.reopen(d)
+			if r, err := d.Get("bank"); err != nil || r.Fields["password"] != "early" || r.Sync != keystead.RecordLocalOnly {
+				t.Fatalf("the save shows as %+v (%v)", r, err)
+			}
+			d.Lock()
+			d.Connect()
+			w.eventuallyShows(all[1], "bank", "early")
+			w.ok(d.Unlock(passphrase))
+			w.converge(d, all[1])
+			w.hasAttachment(all[1], "scan", file)
+			for _, d := range []*device{d, all[1]} {
+				found := d.Findings()
+				if slices.ContainsFunc(found, func(f keystead.Finding) bool { return f.Kind == "equivocation" }) {
+					t.Errorf("a number was used twice: %v", found)
+				}
+			}
+		})
+	}
 }

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/testrun"
@@ -371,26 +370,6 @@ func TestThePaperKeyOpensAFolderWhoseOwnKeysAreLost(t *testing.T) {
 	w.is(err, keystead.ErrPassphrase)
 	w.reopen(w.recoverFrom(d, nil))
 	w.expect(d, "bank", "only here")
-}
-
-func TestEditsAfterALostSnapshotCanBeRead(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 0, 0)
-	d := w.create("only")
-	w.set(d, "large", fmt.Sprintf("%x", noise(6000)))
-	w.set(d, "junk", "x")
-	w.purge(d, "junk")
-	w.eventually("erasing", func() bool { return len(w.atticFiles(d)) > 0 })
-	w.set(d, "later", "intact")
-	w.ok(d.Close())
-	w.rot(d, func(chunk []byte) bool { return len(chunk) > 5000 }, false)
-	w.openLocked(d)
-	_ = d.Unlock(passphrase) // It may be the first to meet the damage.
-	_, err := d.Get("later")
-	if err != nil {
-		w.is(err, keystead.ErrDamaged)
-	}
-	knownbug.Shows(t, "a-lost-sector-can-cost-a-sole-device-more", err)
 }
 
 func TestAnExportCanLeaveOutADamagedAttachment(t *testing.T) {

@@ -42,7 +42,7 @@ var planted = []bug{
 	{"snapshots not handed over", "vault/recovery/rejoin/inherit.go", "range erased {", "range erased[:0] {"},
 	{"attachments not handed over", "vault/recovery/rejoin/inherit.go", "rj.chunks.Has(h) || !old.chunks.Has(h)", "true"},
 	{"renewing undoes a removal", "vault/recovery/rejoin/rejoin.go", " !h.lost(e) && !e.RemovedByAnother(h.trust.Roster().Get(author))", " !e.RemovedByAnother(h.trust.Roster().Get(author))"},
-	{"recovery loses what waits to be handed over", "vault/replica/recover.go", "r.rejoiner.HandOver(w.secrets())\n\t", ""},
+	{"recovery loses what waits to be handed over", "vault/replica/recover.go", "r.rejoiner.HandOver(w.secrets(), slices.Concat(call.Own, []format.DeviceID{old})...)\n\t", ""},
 	{"removed store trusted", "vault/recovery/rejoin/rejoin.go", "!h.lost(e) && !e.RemovedByAnother(h.trust.Roster().Get(author))", "true"},
 	{"removed author trusted", "vault/recovery/rejoin/rejoin.go", "\treturn h.trust.Roster().Get(author).Paired()\n", "	return true\n"},
 	{"paired author's edit held", "vault/recovery/rejoin/rejoin.go", "\treturn h.trust.Roster().Get(author).Paired()\n", "	return false\n"},

@@ -75,7 +75,7 @@ func (d *Driver) checkRecoverable(disk *store.Store, config core.Config) error {
 		f()
 		return true
 	})
-	if err != nil {
+	if err != nil && !disk.InMemory() { // A salvage has checked each entry of that.
 		return err
 	}
 	if _, err := core.OpenBackup(config); err != nil {

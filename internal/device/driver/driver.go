@@ -27,7 +27,9 @@ type Driver struct {
 	folder  *store.Folder
 	marks   *marks.Keeper
 	guard   keys.LinkGuard
-	started time.Time
+	// recovering says that the folder was opened for the paper key.
+	recovering bool
+	started    time.Time
 
 	queued    atomic.Int32  // inputs waiting for mu, so that they can share one write
 	stirred   chan struct{} // asks keepStepping for a step. It is sent to under mu.

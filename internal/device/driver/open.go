@@ -103,6 +103,7 @@ func (d *Driver) LoadToRecover(paper format.DeviceID, recovery func(*core.Core) 
 	d.ForgoKeystore() // The paper key must work after the keystore is lost.
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	d.recovering = true
 	if err := d.load(); err != nil {
 		return false, err
 	}

@@ -9,6 +9,8 @@ import (
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/content/chunks"
+	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/txn"
@@ -16,6 +18,27 @@ import (
 
 // Read runs f on the records. If they must be merged first, syncing goes on meanwhile.
 func (d *Driver) Read(f func(*records.State) error) error {
+	ran := false
+	err := d.readOnce(func(s *records.State) error { ran = true; return f(s) })
+	if !ran && errors.Is(err, kv.ErrDamaged) {
+		return d.readOnce(f) // The first failure has shown which chunks have rotted.
+	}
+	return err
+}
+
+// readSound runs f on the records that rot has left. One that is not among them may well exist.
+func readSound(c *core.Core, f func(*records.State) error) error {
+	s, err := c.Replica.ShownDespiteRot()
+	if err == nil {
+		err = f(s)
+	}
+	if errors.Is(err, records.ErrNotFound) {
+		return chunks.ErrRotted
+	}
+	return err
+}
+
+func (d *Driver) readOnce(f func(*records.State) error) error {
 	run := func(c *core.Core) error {
 		s, err := c.Replica.Shown()
 		if err != nil {
@@ -28,6 +51,8 @@ func (d *Driver) Read(f func(*records.State) error) error {
 	err := d.View(func(c *core.Core) (err error) {
 		if merge, err = c.Replica.BeginRecords(); errors.Is(err, replica.ErrJoining) {
 			return d.readEarlier(f)
+		} else if errors.Is(err, chunks.ErrRotted) {
+			return readSound(c, f)
 		} else if err != nil {
 			return err
 		} else if merge == nil {

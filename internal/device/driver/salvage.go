@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -16,19 +17,22 @@ import (
 func (d *Driver) ReadFolder() (*store.Store, *core.Core, error) {
 	disk, c, err := d.readFolderAsItIs()
 	damaged := errors.Is(err, kv.ErrDamaged) && !errors.Is(err, keys.ErrLost) || err == nil && disk.HasBrokenTail()
-	if !damaged && !store.IsDiskFault(err) {
+	lostSpine := err == nil && !disk.ReadOnly() && d.spineIsLost(c)
+	if damaged = damaged || lostSpine; !damaged && !store.IsDiskFault(err) {
 		return disk, c, err
 	}
 	_ = disk.Close() // Nothing was written.
 	d.options.Logger.Error("the store cannot be read whole", "error", err)
 	// Without the last record of its tail a store still opens, as one that is behind.
-	if failure := d.salvage(damaged); failure != nil && err != nil {
+	if failure := d.salvage(damaged, lostSpine); failure != nil && err != nil {
 		if errors.Is(failure, keys.ErrLost) {
 			return disk, nil, failure
 		} else if errors.Is(failure, kv.ErrDamaged) || !damaged {
 			return disk, nil, err
 		}
-		return disk, nil, fmt.Errorf("%w; to salvage it, open a copy of the folder where that can be written, with room for another: %w", err, failure)
+		d.options.Logger.Error("the store cannot be rebuilt, and is only read", "error", failure)
+		left, c, err := d.salvageInMemory(d.folder.SalvageInMemory)
+		return cmp.Or(left, disk), c, err
 	}
 	return d.readFolderAsItIs()
 }
@@ -41,7 +45,11 @@ func (d *Driver) readFolderAsItIs() (disk *store.Store, c *core.Core, err error)
 }
 
 func (d *Driver) readCore(disk *store.Store) (*core.Core, error) {
-	c, err := core.Open(d.Config(disk))
+	config := d.configFor(disk)
+	if !disk.InMemory() {
+		config = d.Config(disk)
+	}
+	c, err := core.Open(config)
 	if errors.Is(err, kv.ErrNoVault) {
 		return nil, fmt.Errorf("%w: it has no keys", kv.ErrDamaged)
 	} else if err != nil {
@@ -56,21 +64,58 @@ func (d *Driver) readCore(disk *store.Store) (*core.Core, error) {
 
 // salvage puts what is left of the folder's vault in its place. It changes nothing unless that can be loaded.
 // A store that is not known to be damaged is left as it is, unless it has a bad block.
-func (d *Driver) salvage(damaged bool) error {
-	left, err := d.folder.Salvage(salvage.TableOf)
-	if err != nil {
+func (d *Driver) salvage(damaged, lostSpine bool) error {
+	left, _, err := d.mend(lostSpine, func(tableOf store.TableOf) (*store.Remains, error) {
+		left, err := d.folder.Salvage(tableOf)
+		if err == nil && !damaged && !left.BadBlocks {
+			return nil, left.Close()
+		}
+		return left, err
+	})
+	if left == nil {
 		return err
-	} else if !damaged && !left.BadBlocks {
-		return left.Close()
 	}
-	err = replica.Salvage(replica.Remains{Disk: left.Store, Others: left.Others, Latest: left.Latest, Whole: left.Whole})
+	return errors.Join(left.Replace(d.options.Now()), left.Close())
+}
+
+// salvager reads the remains of a vault. It may return none.
+type salvager func(store.TableOf) (*store.Remains, error)
+
+// salvageInMemory is for a folder that cannot be written to, or has no room.
+func (d *Driver) salvageInMemory(read salvager) (*store.Store, *core.Core, error) {
+	left, c, err := d.mend(false, read)
+	if err != nil {
+		return nil, nil, err
+	}
+	left.Seal()
+	return left.Store, c, nil
+}
+
+// mend makes some remains into a store that loads. It strands a base only if told to, or if there is no other way.
+func (d *Driver) mend(strandBases bool, read salvager) (left *store.Remains, c *core.Core, err error) {
+	if left, err = read(salvage.TableOf); left == nil {
+		return nil, nil, err
+	}
+	err = replica.Salvage(replica.Remains{Disk: left.Store, Others: left.Others, Latest: left.Latest, Whole: left.Whole, StrandBases: strandBases})
 	if err == nil {
-		_, err = d.readCore(left.Store)
+		c, err = d.readCore(left.Store)
 	}
-	if err == nil {
-		err = left.Replace(d.options.Now())
+	if err == nil && (strandBases || !d.spineIsLost(c)) {
+		return left, c, nil
 	}
-	return errors.Join(err, left.Close())
+	_ = left.Close() // The next Stage or Open clears it away.
+	if !strandBases && (err == nil || errors.Is(err, kv.ErrDamaged) && !errors.Is(err, keys.ErrLost)) {
+		return d.mend(true, read)
+	}
+	return nil, nil, err
+}
+
+// spineIsLost reports whether part of a base's spine has rotted, and no peer can be waited for. A recovery waits for none.
+func (d *Driver) spineIsLost(c *core.Core) bool {
+	if d.recovering {
+		_ = c.Replica.Readback.FindRot()
+	}
+	return (d.recovering || len(c.Replica.Peers.All()) == 0) && c.Replica.Basis.BaseSpineHasRot()
 }
 
 // keepSpares gives each act its spare. If that fails, the next start tries again. It needs the lock.

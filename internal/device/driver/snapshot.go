@@ -12,7 +12,7 @@ import (
 // OpenSnapshot returns a driver that only reads. It has no store, and so is never flushed. Forget closes it.
 // seemsRolledBack says that the marks are ahead of the snapshot, and that the device did not know.
 func OpenSnapshot(o Options, snapshot *store.Snapshot) (d *Driver, seemsRolledBack bool, err error) {
-	d = &Driver{options: o, marks: marks.New(o.StateDir, o.Dir, o.Logger), started: time.Now(), guard: keys.LinkGuard{Optional: true}}
+	d = onlyReading(o)
 	if d.core, err = core.Open(d.configFor(snapshot)); err != nil {
 		return nil, false, err
 	}
@@ -23,6 +23,20 @@ func OpenSnapshot(o Options, snapshot *store.Snapshot) (d *Driver, seemsRolledBa
 		d.core.Replica.Rollback.FoundBehind()
 	}
 	return d, d.core.Replica.IsRestored() && !known, nil
+}
+
+// OpenDamaged is OpenSnapshot for what a damaged folder still has. outdated reports whether that has been written to since.
+func OpenDamaged(o Options, failed *store.Snapshot) (d *Driver, outdated func() bool, err error) {
+	d = onlyReading(o)
+	var left *store.Store
+	if left, d.core, err = d.salvageInMemory(failed.SalvageInMemory); err != nil {
+		return nil, nil, err
+	}
+	return d, left.Outdated, nil
+}
+
+func onlyReading(o Options) *Driver {
+	return &Driver{options: o, marks: marks.New(o.StateDir, o.Dir, o.Logger), started: time.Now(), guard: keys.LinkGuard{Optional: true}}
 }
 
 // Forget drops the keys and records of a driver on a snapshot.

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/device/driver"
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -23,7 +24,7 @@ type Reader struct {
 // Open reads the vault in o.Dir, locked.
 func Open(ctx context.Context, o driver.Options) (*Reader, error) {
 	r := &Reader{options: o}
-	if err := r.load(ctx); err != nil {
+	if err := r.load(ctx, false); err != nil {
 		return nil, err
 	}
 	return r, nil
@@ -33,7 +34,7 @@ func Open(ctx context.Context, o driver.Options) (*Reader, error) {
 func (r *Reader) Device() *driver.Driver { return r.current.Load().device }
 
 // Outdated reports whether the app has stored anything that the Reader does not show.
-func (r *Reader) Outdated() bool { return r.current.Load().snapshot.Outdated() }
+func (r *Reader) Outdated() bool { return r.current.Load().outdated() }
 
 // Close forgets the keys and records.
 func (r *Reader) Close() {
@@ -45,18 +46,18 @@ func (r *Reader) Close() {
 // frozen is a device on a snapshot.
 type frozen struct {
 	device          *driver.Driver
-	snapshot        *store.Snapshot
+	outdated        func() bool
 	seemsRolledBack bool
 }
 
 // readerTries bounds how often a Reader starts again because the app has written meanwhile.
 const readerTries = 20
 
-func (r *Reader) load(ctx context.Context) error {
+func (r *Reader) load(ctx context.Context, damaged bool) error {
 	for range readerTries {
-		f, err := freeze(ctx, r.options)
+		f, err := freeze(ctx, r.options, damaged)
 		// The second copy of the head is ahead of a snapshot also if the app has written since.
-		if errors.Is(err, store.ErrChanged) || err == nil && f.seemsRolledBack && f.snapshot.Outdated() {
+		if errors.Is(err, store.ErrChanged) || err == nil && f.seemsRolledBack && f.outdated() {
 			continue
 		}
 		if err == nil {
@@ -67,20 +68,24 @@ func (r *Reader) load(ctx context.Context) error {
 	return store.ErrChanged
 }
 
-func freeze(ctx context.Context, o driver.Options) (*frozen, error) {
+// freeze salvages in memory a store that turns out to be damaged, or is known to be.
+func freeze(ctx context.Context, o driver.Options, damaged bool) (*frozen, error) {
 	snapshot, err := store.TakeSnapshot(ctx, o.Dir)
-	if err != nil {
-		return nil, err
+	f := &frozen{outdated: snapshot.Outdated}
+	if err == nil && !damaged {
+		f.device, f.seemsRolledBack, err = driver.OpenSnapshot(o, snapshot)
 	}
-	device, seemsRolledBack, err := driver.OpenSnapshot(o, snapshot)
-	return &frozen{device, snapshot, seemsRolledBack}, err
+	if err == nil && damaged || errors.Is(err, kv.ErrDamaged) {
+		f.device, f.outdated, err = driver.OpenDamaged(o, snapshot)
+	}
+	return f, err
 }
 
 // Unlock merges the records at once, since the app may erase the checkpoint that they start from.
 func (r *Reader) Unlock(open func(*driver.Driver) error) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for range readerTries {
+	for try := range readerTries {
 		d := r.Device()
 		err := open(d)
 		if err == nil {
@@ -89,10 +94,11 @@ func (r *Reader) Unlock(open func(*driver.Driver) error) error {
 		if err == nil {
 			err = d.Read(func(*records.State) error { return nil })
 		}
-		if !errors.Is(err, store.ErrChanged) {
+		damaged := try == 0 && errors.Is(err, kv.ErrDamaged) // Only merging reads the snapshot.
+		if !errors.Is(err, store.ErrChanged) && !damaged {
 			return err
 		}
-		if err := r.load(context.Background()); err != nil {
+		if err := r.load(context.Background(), damaged); err != nil {
 			return err
 		}
 	}

@@ -167,6 +167,8 @@ func (s *Store) AuditInTurns(turn txn.Turn) error {
 	find := func() error {
 		if err := s.Check(); err != nil {
 			return err
+		} else if s.memory != nil {
+			return fmt.Errorf("%w: %w", kv.ErrDamaged, errInMemory)
 		} else if s.db == nil {
 			return errClosed
 		}

@@ -234,7 +234,8 @@ func (c *carver) findApart() {
 			hash := sha256.Sum256(rest[:size-checksumSize])
 			names = [][]byte{hash[:]}
 			if checkStored(hash[:], rest[:size]) != nil {
-				names = keys[checksumOfKey(rest[:size])]
+				sum := checksumOfKey(rest[:size])
+				names = slices.Concat(keys[sum], endingsWith(sum, rest[:size-checksumSize]))
 			}
 		}
 		for _, name := range slices.Concat(names, c.names[at]) {
@@ -245,6 +246,16 @@ func (c *carver) findApart() {
 			}
 		}
 	}
+}
+
+// endingsWith returns the key with a checksum, if a value ends in it, as a small chunk's spare does.
+func endingsWith(sum uint32, value []byte) (keys [][]byte) {
+	for key := value[max(len(value)-longestKey, 0):]; len(key) > 0; key = key[1:] {
+		if checksum(key, nil) == sum {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 // likelyKeys returns, by their checksums, the keys that a value may have if its bucket is lost.

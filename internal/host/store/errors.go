@@ -22,6 +22,8 @@ var (
 	ErrMaybeSaved = errors.New("the change may or may not have been saved")
 )
 
+var errInMemory = fmt.Errorf("%w until its damaged store is rebuilt, which needs leave to write there and room for a second copy", ErrReadOnly)
+
 // replaced says what another program has done to a file.
 func replaced(path, deed string) error {
 	return fmt.Errorf("another program has %s %s: %w", deed, filepath.Base(path), ErrReplaced)

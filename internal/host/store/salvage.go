@@ -22,7 +22,7 @@ const damagedSuffix, damagedTailSuffix = ".damaged", ".damaged-tail"
 
 // Remains is what a damaged store still had.
 type Remains struct {
-	// Store is staged. It has the entries that are known to have been the present ones.
+	// Store is staged, or in memory. It has the entries that are known to have been the present ones.
 	*Store
 	// Latest says that they are of the last commit, and Whole that the tally proves that none is missing.
 	Latest, Whole bool
@@ -35,10 +35,18 @@ type Remains struct {
 }
 
 // Salvage reads all that it can of the folder's vault, which it does not change.
-func (f *Folder) Salvage(tableOf TableOf) (_ *Remains, err error) {
+func (f *Folder) Salvage(tableOf TableOf) (*Remains, error) {
 	if f.locked == nil {
 		return nil, ErrReadOnly
 	}
+	return f.salvage(tableOf, false)
+}
+
+// SalvageInMemory is Salvage that writes nothing. It needs no lock.
+func (f *Folder) SalvageInMemory(tableOf TableOf) (*Remains, error) { return f.salvage(tableOf, true) }
+
+func (f *Folder) salvage(tableOf TableOf, inMemory bool) (_ *Remains, err error) {
+	seen := f.describeFiles()
 	file, err := os.Open(f.path(fileName))
 	if err != nil {
 		return nil, err
@@ -72,6 +80,12 @@ func (f *Folder) Salvage(tableOf TableOf) (_ *Remains, err error) {
 				left.Others = append(left.Others, r.write(r.stored.start))
 			}
 		}
+	}
+	if inMemory {
+		if left.Store = newInMemory(f, seen, present); left.Outdated() {
+			return nil, ErrChanged
+		}
+		return left, left.Commit(recent)
 	}
 	if left.Store, err = f.Stage(); err != nil {
 		return nil, err

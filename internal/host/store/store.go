@@ -20,6 +20,7 @@ type Store struct {
 	folder *Folder
 	name   string
 	db     *boltFile // nil while closed
+	memory *inMemory // in place of db
 	tail   tail
 	// unscrubbed says that the file's free pages may hold data that should be gone.
 	unscrubbed bool
@@ -41,13 +42,15 @@ const checksumSize = 4
 func bucketName(t kv.Table) []byte { return []byte{'t', byte('0' + t)} }
 
 // ReadOnly reports whether the vault's file could be opened only for reading.
-func (s *Store) ReadOnly() bool { return s.db != nil && s.db.IsReadOnly() }
+func (s *Store) ReadOnly() bool { return s.memory != nil || s.db != nil && s.db.IsReadOnly() }
 
 // writable returns what stands in the way of a write.
 func (s *Store) writable() error {
 	switch {
 	case s.replaced != nil:
 		return s.replaced
+	case s.memory != nil:
+		return errInMemory
 	case s.db == nil:
 		return errClosed
 	case s.ReadOnly():

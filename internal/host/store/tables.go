@@ -16,7 +16,7 @@ import (
 
 // bbolt rewrites a value's neighbours whenever it adds one. So a value of this size
 // gets a bucket to itself, where it lies under apartKey.
-const apartSize = 16 << 10
+const apartSize = kv.ApartSize
 
 var apartKey = []byte{'v'}
 
@@ -77,6 +77,12 @@ func lookUp(b *bolt.Bucket, key []byte) []byte {
 
 // Get implements kv.Disk.
 func (s *Store) Get(t kv.Table, key []byte) (value []byte, err error) {
+	if s.memory != nil {
+		if value, err = s.storedInMemory(t, string(key)); value == nil || err != nil {
+			return nil, err
+		}
+		return checkedIn(t, key, value)
+	}
 	if value, ok := s.tail.values[cell{t, string(key)}]; ok || s.lacks(t) {
 		return bytes.Clone(value), nil
 	}
@@ -107,6 +113,9 @@ func (s *Store) recent(t kv.Table) (writes []kv.Write) {
 
 // each merges a table's bucket with the tail.
 func (s *Store) each(t kv.Table, visit func(key, stored []byte) error) error {
+	if s.memory != nil {
+		return s.eachInMemory(t, visit)
+	}
 	if s.lacks(t) {
 		return nil
 	}
@@ -156,6 +165,12 @@ func (s *Store) Scan(t kv.Table, visit func(key, value []byte) error) error {
 
 // Sizes implements kv.Disk.
 func (s *Store) Sizes(t kv.Table, visit func(key []byte, size int)) error {
+	if m := s.memory; m != nil {
+		for _, key := range m.keys(t) {
+			visit([]byte(key), int(m.tables[t][key].size)-checksumSize)
+		}
+		return nil
+	}
 	return s.each(t, func(key, stored []byte) error {
 		visit(key, len(stored)-checksumSize)
 		return nil
@@ -165,6 +180,10 @@ func (s *Store) Sizes(t kv.Table, visit func(key []byte, size int)) error {
 // Commit makes all the writes or none, and returns once they are durable where the next Open
 // will look. It keeps their values. After an error none is made, unless it is ErrMaybeSaved.
 func (s *Store) Commit(writes []kv.Write) error {
+	if s.memory != nil && !s.memory.sealed {
+		s.memory.commit(writes)
+		return nil
+	}
 	if err := s.beforeWriting(); err != nil {
 		return err
 	}

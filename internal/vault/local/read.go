@@ -15,7 +15,13 @@ func (st *Store) StoredOf(chunks []format.Hash) []format.Hash {
 	return slices.DeleteFunc(slices.Compact(chunks), func(h format.Hash) bool { return !st.Chunks.Stores(h) })
 }
 
-func (st *Store) ReadChunk(h format.Hash) []byte { return st.Tx.Get(kv.Chunks, h[:]) }
+// ReadChunk returns a chunk that must be stored, and keeps a failure for the commit.
+func (st *Store) ReadChunk(h format.Hash) []byte {
+	data, err := st.Tx.Copy(kv.Chunks, h[:])
+	data, err = st.Chunks.OrSpare(h, data, err)
+	st.Tx.Fail(err)
+	return data
+}
 
 func OriginOf(n *history.Node) records.Origin {
 	return records.Origin{Author: n.Author, Seq: n.Seq, Rev: n.Hash, Time: n.Time}

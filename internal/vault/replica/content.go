@@ -107,10 +107,13 @@ func (r *Replica) Shown() (*records.State, error) {
 		return nil, err
 	}
 	parts, _ := r.unfinished.Hidden()
-	stranded := slices.DeleteFunc(r.carried.Stranded(), func(o carried.Entry) bool { return r.local.Graph.Holds(o.Ref) })
+	stranded := r.carried.Stranded()
 	return r.current.ShowOther(len(parts)+len(stranded), func() (*records.State, error) {
 		before := r.checkpoints.Latest(slices.DeleteFunc(slices.Clone(r.checkpoints.Usable()), func(k *checkpoint.Checkpoint) bool { return r.basis.CoversAny(parts, k) }))
 		nodes := slices.DeleteFunc(r.lineage.Outside(before), func(n *history.Node) bool { return slices.Contains(parts, n) })
+		if snapshots := r.carried.SnapshotsAmong(stranded); snapshots != nil {
+			return r.reader.ReplaySound(before, nodes, snapshots, r.batchesOf(stranded))
+		}
 		whole, err := r.reader.ReplayAs(before, nodes, r.lineage.JudgeNow(), r.batchesOf(stranded)...)
 		if err != nil {
 			return nil, err
@@ -119,6 +122,16 @@ func (r *Replica) Shown() (*records.State, error) {
 			r.reader.DoWithoutHoles(whole.State)
 		}
 		return whole.State, nil
+	})
+}
+
+// ShownDespiteRot stands in for Shown while that fails with chunks.ErrRotted. It lacks the records of the rotted pieces, and is only to be read.
+func (r *Replica) ShownDespiteRot() (*records.State, error) {
+	return r.current.ShowSound(func() (*records.State, error) {
+		parts, _ := r.unfinished.Hidden()
+		active, stranded := r.checkpoints.Active(), r.carried.Stranded()
+		nodes := slices.DeleteFunc(r.lineage.Outside(active), func(n *history.Node) bool { return slices.Contains(parts, n) })
+		return r.reader.ReplaySound(active, nodes, r.carried.SnapshotsAmong(stranded), r.batchesOf(stranded))
 	})
 }
 

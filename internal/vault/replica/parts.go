@@ -61,12 +61,12 @@ func (r *Replica) connectParts() {
 	r.peers = peers.NewList(r.local, r.trust, r.seals)
 	r.checkpoints = checkpoint.NewSet(r.local, r.findings, r.trust, r.seals, r.peers, r.cfg.SpineSpan)
 	r.attic = attic.New(r.local, r.trust, r.peers, r.checkpoints, age, r.cfg.Seal)
-	r.lineage = lineage.NewCuts(r.local, r.trust, r.seals, r.peers, r.checkpoints)
+	r.carried = carried.New(r.local, r.trust)
+	r.lineage = lineage.NewCuts(r.local, r.trust, r.seals, r.peers, r.checkpoints, r.carried.StrandedTips)
 	r.editions = editions.NewLists(r.local, r.trust, r.peers, age)
 
 	r.timeline = timeline.New(&r.state.StoredAge, r.local, r.trust, r.peers, r.checkpoints, &r.state.StoredPeers)
 	r.access = access.New(r.local, r.trust, r.peers, r.checkpoints, &r.keys)
-	r.carried = carried.New(r.local, r.trust)
 	r.gate = mail.NewGate(r.local, r.trust, r.seals, r.peers, r.checkKeys)
 	r.places = places.New(&r.state.StoredVisits, r.local, r.findings, r.trust, r.peers, r.editions, r.cfg.Observer)
 	r.envelopes = envelopes.New(r.local, r.trust, r.peers, r.places, r.cfg.Rand)
@@ -80,7 +80,7 @@ func (r *Replica) connectParts() {
 		func() { r.aside.Outdate() },
 	)
 	r.stock = stock.New(r.local, r.seals, r.checkpoints, r.attic, r.editions, r.access, r.carried, r.basis)
-	r.readback = readback.New(r.local, r.trust, r.checkpoints, r.editions, r.stock, r.advanced)
+	r.readback = readback.New(&r.state.StoredPatrol, r.local, r.trust, r.checkpoints, r.editions, r.stock, r.advanced)
 	r.contact = contact.New(r.local, r.trust, r.peers, r.checkpoints, r.stock)
 	r.joining = joining.New(r.local, r.trust, r.seals, r.peers, r.checkpoints, r.stock)
 	r.branches = branches.New(r.local, r.peers)
@@ -126,7 +126,7 @@ func (r *Replica) connectParts() {
 	)
 	r.aside = aside.New(
 		r.local, r.trust, r.checkpoints, r.lineage, r.attic, r.basis, r.current, r.stock, r.reader, r.final, r.checker, r.status, r.eraser,
-		r.summaries, r.cfg.AsideFrom, r.cfg.Observer, services{r},
+		r.readback, r.summaries, r.cfg.AsideFrom, r.cfg.Observer, services{r},
 	)
 	r.migrator = migrate.New(
 		r.local, r.trust, r.seals, r.peers, r.lineage, r.gate, r.current, r.stock, r.alarms, r.rollback, r.acks, &r.state.StoredPeers,

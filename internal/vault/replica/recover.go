@@ -83,7 +83,7 @@ func (r *Replica) takeOver(w writer, d *crypt.Device, wrapped crypt.Wrapped, pla
 			return err
 		}
 	}
-	r.rejoiner.HandOver(w.secrets())
+	r.rejoiner.HandOver(w.secrets(), slices.Concat(call.Own, []format.DeviceID{old})...)
 	if !r.local.Backup {
 		if err := r.remove(w, format.Op{}, old); err != nil {
 			return err

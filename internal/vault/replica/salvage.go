@@ -13,6 +13,7 @@ import (
 	"keystead.example/keystead/internal/vault/recovery/rollback"
 	"keystead.example/keystead/internal/vault/recovery/salvage"
 	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Remains is what a damaged store still had.
@@ -22,6 +23,8 @@ type Remains struct {
 	Others []kv.Write
 	// Latest says that Disk is of the store's last commit, and Whole that it lacks nothing of it.
 	Latest, Whole bool
+	// StrandBases is for a second try, if the store does not load for want of a block of a spine.
+	StrandBases bool
 }
 
 // lostLeap clears the counters of a state that is lost: those of two million starts, or of two thousand restores.
@@ -44,7 +47,7 @@ func Salvage(from Remains) error {
 	loss := rollback.Loss{Whole: from.Whole, Unknown: !from.Whole}
 	var writes []kv.Write
 	if s.Layout >= oldestLayout && s.Layout <= stateLayout { // Any other is for Load to upgrade or refuse.
-		left, err := salvage.History(from.Disk, self.Vault, self.Device)
+		left, err := salvage.History(from.Disk, self.Vault, from.StrandBases)
 		if err != nil {
 			return err
 		}
@@ -58,6 +61,9 @@ func Salvage(from Remains) error {
 		}
 		if s.Head != left.Head {
 			s.makeMaps() // What it remembers of peers and mailboxes would keep it from fetching again.
+		}
+		if s.StrandedTips = nil; left.MayComeBack(self.Device, s.Acked) {
+			s.StrandedTips = history.Of(left.Tips, self.Device)
 		}
 		s.Head, s.Pos = left.Head, max(s.Pos, left.Pos)
 		writes = append(writes, kv.Write{Table: kv.Meta, Key: local.StateKey, Value: format.Encode(s)})
@@ -107,4 +113,33 @@ func addEarlierLoss(d kv.Disk, loss *rollback.Loss) error {
 		loss.Unknown, loss.Whole = true, false
 	}
 	return nil
+}
+
+// strandedEnd returns the last revision of this device's own chain, while damage keeps that out of the history and a peer may yet fill the gap.
+func (r *Replica) strandedEnd() (end format.Ref, ok bool) {
+	tips := history.Of(r.state.StrandedTips, r.local.ID)
+	if !r.local.IsRestored() || r.local.Graph.HoldsAll(tips) {
+		return end, false
+	}
+	return slices.MaxFunc(append(tips, r.carried.StrandedTips(r.local.ID)...), format.Ref.Compare), true
+}
+
+// writeEdit is write for an edit of this device's. It goes on from a stranded end, and waits there too, or it would reuse a number.
+// One that the history itself must act on at once, as on a purge, cannot wait.
+func (r *Replica) writeEdit(h format.Header, body []byte, mayWait bool) (*format.Revision, error) {
+	end, stranded := r.strandedEnd()
+	if !stranded || !mayWait {
+		return r.write(r.asSelf(), h, body)
+	}
+	h.Author, h.Seq, h.Time = r.local.ID, end.Seq+1, r.local.Wall
+	h.Parents = append(slices.DeleteFunc(r.local.Graph.Frontier(), func(t format.Ref) bool { return t.Author == h.Author }), end)
+	slices.SortFunc(h.Parents, format.Ref.Compare)
+	rev, err := r.signed(r.asSelf(), h, body)
+	if err == nil {
+		r.carried.Strand(rev)
+		r.nextPos() // A copy of the folder that lacks it must be seen to be behind.
+		r.tx.Mark(txn.Records)
+		r.advanced()
+	}
+	return rev, err
 }

@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/vault/compaction/basis"
 	"keystead.example/keystead/internal/vault/compaction/summary"
 	"keystead.example/keystead/internal/vault/content/current"
+	"keystead.example/keystead/internal/vault/content/readback"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/members/removal"
@@ -42,9 +43,12 @@ type state struct {
 	meeting.StoredStrangers
 	repair.StoredHoles
 	summary.StoredFailure
+	readback.StoredPatrol
 
 	// Introduced says that the store has an introduction.
 	Introduced bool `cbor:"51,keyasint,omitempty"`
+	// StrandedTips end this device's own chain as the last salvage found it, unless that can never be whole again.
+	StrandedTips []format.Ref `cbor:"743,keyasint,omitempty"`
 	// Layout is stateLayout. Earlier layouts also used the keys 7, 12, 16, 19 to 22, 80, 85, 87 and 187.
 	Layout uint8 `cbor:"18,keyasint,omitempty"`
 }

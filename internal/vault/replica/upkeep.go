@@ -11,7 +11,8 @@ import (
 
 // UpkeepDue reports whether something has changed that may call for Upkeep.
 func (r *Replica) UpkeepDue() bool {
-	return r.tx.Has(txn.Upkeep) || r.eraser.AtticIsDue() || r.readyForUpkeep() != r.wasInformed || r.contact.Outlook() != r.lastOutlook || r.removals.ProvisionalEnds()
+	return r.tx.Has(txn.Upkeep) || r.eraser.AtticIsDue() || r.readback.PatrolDue() ||
+		r.readyForUpkeep() != r.wasInformed || r.contact.Outlook() != r.lastOutlook || r.removals.ProvisionalEnds()
 }
 
 // readyForUpkeep reports whether the device has heard enough to erase history or write a checkpoint, if either is waiting.
@@ -78,6 +79,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 		}
 	}
 	r.wasInformed, r.lastOutlook = r.readyForUpkeep(), r.contact.Outlook()
+	r.readback.Patrol()
 	r.tx.Clear(txn.Upkeep)
 	return r.timeline.Waiting()
 }

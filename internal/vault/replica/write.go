@@ -37,6 +37,15 @@ func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revisio
 			})
 		}
 	}
+	rev, err := r.signed(w, h, body)
+	if err != nil {
+		return nil, err
+	}
+	return rev, r.attach(rev, true)
+}
+
+// signed signs a revision that has its number and its parents.
+func (r *Replica) signed(w writer, h format.Header, body []byte) (*format.Revision, error) {
 	if h.Kind != format.Checkpoint {
 		h.Parents = r.trust.WithoutRetired(h.Parents)
 	}
@@ -52,7 +61,7 @@ func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revisio
 	if !r.trust.MaySign(rev) {
 		return nil, trust.ErrAllowance
 	}
-	return rev, r.attach(rev, true)
+	return rev, nil
 }
 
 // writable says why this device cannot sign with its author key now.
@@ -104,7 +113,7 @@ func (r *Replica) saveAs(draft records.Draft, op *format.Op) (last format.Hash, 
 		}
 		body := r.keys.Seal(r.cfg.Rand, *r.writeKey, r.local.ContentContext("body", r.local.ID), b.Data)
 		r.saving = b.Data
-		rev, err := r.write(r.asSelf(), h, body)
+		rev, err := r.writeEdit(h, body, !draft.Purges && !draft.Leaves && !draft.Stays)
 		if r.saving = nil; err != nil {
 			// Part of the draft may be in memory, so this core must not be flushed.
 			r.tx.Fail(err)

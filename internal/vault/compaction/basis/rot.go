@@ -33,3 +33,8 @@ func (bs *Judge) RecordsHaveRot() bool {
 func (bs *Judge) RestsOnRot() bool {
 	return bs.checkpoints.SpineHasRot() || bs.lineage.StartsFromRot(bs.checkpoints.Active())
 }
+
+// BaseSpineHasRot reports whether part of the history is known only by a block that has rotted.
+func (bs *Judge) BaseSpineHasRot() bool {
+	return bs.checkpoints.RotOf(bs.checkpoints.Bases(), (*checkpoint.Checkpoint).SpineChunks)
+}

@@ -31,8 +31,10 @@ func TestARottedIndexIsFetchedAgainAndCostsNoAttachment(t *testing.T) {
 
 	least := slices.MinFunc(chunks, format.Hash.Compare)
 	v.OK(all[1].Disk.Clone().Scan(kv.Chunks, func(key, data []byte) error {
-		if bytes.HasPrefix(data, least[:]) {
+		if isIndex := bytes.HasPrefix(data, least[:]); isIndex && len(key) == len(least) {
 			all[1].Rot(format.Hash(key))
+		} else if isIndex {
+			all[1].Disk.Apply(kv.Write{Table: kv.Chunks, Key: key, Value: []byte("its spare has rotted too")})
 		}
 		return nil
 	}))

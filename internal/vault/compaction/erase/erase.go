@@ -88,13 +88,29 @@ func (er *Eraser) EraseHistory() {
 	}
 	for _, k := range slices.Backward(slices.Clone(er.checkpoints.Usable())) {
 		if !k.Erased && allowed(k) && er.checkpoints.Get(k.Hash) != nil && er.Ripe(k) && er.atticHasRoomFor(k) {
-			if er.replica.PutsOffErasing(k) {
+			if er.awaitsRepair(k) || er.replica.PutsOffErasing(k) || !er.verified(k) {
 				return
 			}
 			k.Agreed = er.local.EarlierErasing == nil
 			er.EraseTo(k)
 		}
 	}
+}
+
+// verified reads all that the device keeps, unless that was done aside, and reports whether erasing may go on.
+func (er *Eraser) verified(k *checkpoint.Checkpoint) bool {
+	if !k.ReadyToErase {
+		er.readback.Check(er.readback.Stored())
+	}
+	return !er.awaitsRepair(k)
+}
+
+// awaitsRepair reports whether rot holds up erasing. What is to stand in for the history must be sound. An attachment
+// may be lost everywhere, so it is waited for only a while, and asked for all the same after that.
+func (er *Eraser) awaitsRepair(k *checkpoint.Checkpoint) bool {
+	mayCome := er.readback.HasFreshRot() && er.peers.Any(er.stock.MayHaveChunks) && !er.chunks.HasAll(er.chunks.Rotted())
+	er.timeline.WaitIf(mayCome)
+	return mayCome || er.chunks.AnyRotted(k.EssentialChunks())
 }
 
 func (er *Eraser) earlierAllows(k *checkpoint.Checkpoint) bool {

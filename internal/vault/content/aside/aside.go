@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/vault/compaction/verdict"
 	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/content/current"
+	"keystead.example/keystead/internal/vault/content/readback"
 	"keystead.example/keystead/internal/vault/content/replay"
 	"keystead.example/keystead/internal/vault/content/stock"
 	"keystead.example/keystead/internal/vault/history"
@@ -35,6 +36,7 @@ type Work struct {
 	basis       *basis.Judge
 	current     *current.Records
 	stock       *stock.Stock
+	readback    *readback.Reader
 	reader      *replay.Reader
 	final       *final.Line
 	checker     *verdict.Checker
@@ -67,12 +69,12 @@ type Replica interface {
 func New(
 	local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic, basis *basis.Judge,
 	current *current.Records, stock *stock.Stock, reader *replay.Reader, final *final.Line, checker *verdict.Checker, status *status.Reporter, eraser *erase.Eraser,
-	summaries *summary.Writer, from int, observer Observer, replica Replica,
+	readback *readback.Reader, summaries *summary.Writer, from int, observer Observer, replica Replica,
 ) *Work {
 	return &Work{
 		local: local, trust: trust, checkpoints: checkpoints, lineage: lineage, attic: attic, basis: basis, current: current, stock: stock,
 		reader: reader, final: final, checker: checker, status: status, eraser: eraser, summaries: summaries, from: from, observer: observer,
-		replica: replica, tx: local.Tx, chunks: local.Chunks,
+		readback: readback, replica: replica, tx: local.Tx, chunks: local.Chunks,
 	}
 }
 
@@ -103,9 +105,14 @@ func (aw *Work) HoldsUpErasing() bool {
 	return a.checkpoints != nil || a.staged != nil || a.erasure != nil
 }
 
-// worksAside reports whether long work is left to the driver. Repairs are not: they read the store as they go.
+// mayWorkAside reports whether work could be left to the driver. Repairs are not: they read the store as they go.
+func (aw *Work) mayWorkAside() bool {
+	return aw.from != 0 && !aw.work.hurried && aw.local.Joining == nil && aw.checkpoints.Holes().Digest == nil && !aw.chunks.HasRot() && !aw.trust.BeganOld()
+}
+
+// worksAside reports whether the records are also large enough for that.
 func (aw *Work) worksAside() bool {
-	if aw.from == 0 || aw.work.hurried || aw.local.Joining != nil || aw.checkpoints.Holes().Digest != nil || aw.chunks.HasRot() || aw.trust.BeganOld() {
+	if !aw.mayWorkAside() {
 		return false
 	}
 	size := 0
@@ -180,7 +187,8 @@ func (aw *Work) untilOvertaken(turn txn.Turn) txn.Turn {
 
 func (aw *Work) chooseWork() func(txn.Turn) {
 	a := &aw.work
-	if aw.replica.Review(); !aw.worksAside() {
+	aw.replica.Review()
+	if onlyErases := a.checkpoints == nil && !a.records && !a.checkpoint && aw.erasesAside(); !onlyErases && !aw.worksAside() {
 		aw.Hurry()
 		return nil
 	}

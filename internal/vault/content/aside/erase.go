@@ -15,17 +15,27 @@ import (
 
 // PutsOffErasing reports whether erasing to a checkpoint must wait for work that is set aside.
 func (aw *Work) PutsOffErasing(k *checkpoint.Checkpoint) bool {
-	if k.ReadyToErase || !aw.worksAside() {
+	if k.ReadyToErase || !aw.erasesAside() {
 		return false
 	}
 	aw.work.erasure = k
 	return true
 }
 
+// erasesAside is worksAside, and also holds for a few records with large attachments, since those are read before erasing.
+func (aw *Work) erasesAside() bool {
+	const readsFaster = 32 // than records are merged
+	size := int64(0)
+	for h := range aw.chunks.Known() {
+		size += int64(aw.chunks.Size(h))
+	}
+	return aw.worksAside() || aw.mayWorkAside() && size >= readsFaster*int64(aw.from)
+}
+
 func (aw *Work) prepareErasure(turn txn.Turn) {
 	var k *checkpoint.Checkpoint
 	var nodes [][]*history.Node
-	var pieces [][]format.Hash
+	var pieces, stored [][]format.Hash
 	if !turn(func() {
 		if k = aw.work.erasure; !slices.Contains(aw.checkpoints.Usable(), k) || k.Erased {
 			return
@@ -34,8 +44,12 @@ func (aw *Work) prepareErasure(turn txn.Turn) {
 		revisions = slices.DeleteFunc(revisions, func(n *history.Node) bool { return aw.attic.FileAhead(n.Hash) >= 0 })
 		chunks = slices.DeleteFunc(chunks, func(h format.Hash) bool { return aw.attic.FileAhead(h) >= 0 })
 		nodes, pieces = txn.Portions(revisions, replay.SizeOfNode), txn.Portions(chunks, aw.chunks.Size)
+		stored = txn.Portions(aw.readback.Stored(), aw.chunks.Size)
 	}) {
 		return
+	}
+	for _, some := range stored {
+		turn(func() { aw.readback.Check(some) })
 	}
 	aw.final.FindPurgesAside(turn)
 	// The last portions are left for the erasure itself, so a small one has one file.

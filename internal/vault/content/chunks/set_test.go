@@ -85,7 +85,7 @@ func TestEitherCopyMendsTheOther(t *testing.T) {
 		}
 		s.SaveSpares()
 		for _, key := range keys {
-			if slices.Equal(tx.Get(kv.Chunks, key), data) != (c.want == nil) {
+			if slices.Equal(chunks.InEntry(key, tx.Get(kv.Chunks, key)), data) != (c.want == nil) {
 				t.Errorf("%s: a copy is left as %q", c.name, tx.Get(kv.Chunks, key))
 			}
 		}

@@ -1,7 +1,9 @@
 package chunks
 
 import (
+	"bytes"
 	"crypto/sha256"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -9,17 +11,45 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 )
 
-// A start must read some blocks of the spines, as where two bases overlap or a chain has forked. Without those there is no
-// history, and so no way to ask a peer for them. So each such block is stored twice, and either copy mends the other.
-// Most vaults have none. Other blocks are fetched again like any chunk.
+// Once history is erased, all of it rests on a few chunks: those of a base's snapshot and spine. There may be no peer to
+// fetch them from, and a start may need them. So each is stored twice, and either copy mends the other.
 
 // sparePrefix and a hash make a key in the Chunks table, the only one whose damage does not keep the store from opening.
 const sparePrefix = "spare "
 
+// A spare that shared a page with its chunk would be lost with it. So a small one is padded to kv.ApartSize. It then ends in
+// the chunk's length and its own key, by which a salvage knows it.
+const spareTrailer = 4 + len(sparePrefix) + len(format.Hash{})
+
+func padded(h format.Hash, chunk []byte) []byte {
+	if len(chunk) >= kv.ApartSize {
+		return chunk
+	}
+	padding := make([]byte, max(kv.ApartSize-len(chunk)-spareTrailer, 0))
+	return slices.Concat(chunk, binary.BigEndian.AppendUint32(padding, uint32(len(chunk))), spareKey(h))
+}
+
+// InEntry returns the chunk that an entry of the Chunks table has, or nil if that is not what its key names.
+func InEntry(key, value []byte) []byte {
+	if end := len(value) - spareTrailer; end >= 0 && bytes.Equal(value[end+4:], key) {
+		value = value[:min(binary.BigEndian.Uint32(value[end:]), uint32(end))]
+	}
+	if name := sha256.Sum256(value); !bytes.HasSuffix(key, name[:]) {
+		return nil
+	}
+	return slices.Clip(value)
+}
+
+// FromSpare returns a chunk's second copy in a store, or nil.
+func FromSpare(d kv.Disk, h format.Hash) []byte {
+	value, _ := d.Get(kv.Chunks, spareKey(h)) // It counts as lost.
+	return InEntry(spareKey(h), value)
+}
+
 // spares tracks the second copies.
 type spares struct {
 	stored map[format.Hash]bool
-	// unsaved has the blocks of which a copy is missing or damaged. It waits for a commit, since a read must not write.
+	// unsaved has the chunks of which a copy is missing or damaged. It waits for a commit, since a read must not write.
 	unsaved map[format.Hash][]byte
 	damaged bool // one of those is worth a commit of its own
 }
@@ -53,25 +83,39 @@ func (s *Set) withSpare(h format.Hash, data []byte, err error) ([]byte, error) {
 	if !s.spares.stored[h] {
 		return data, err
 	}
-	spare, spareErr := s.tx.Copy(kv.Chunks, spareKey(h))
-	switch sound := spareErr == nil && sha256.Sum256(spare) == h; {
+	stored, _ := s.tx.Copy(kv.Chunks, spareKey(h)) // It counts as rotted.
+	spare := InEntry(spareKey(h), stored)
+	switch sound := spare != nil; {
 	case sound && err != nil:
 		s.spares.owe(h, spare)
 		return spare, nil
-	case !sound && err == nil:
+	case err == nil && (!sound || len(stored) < kv.ApartSize): // Release 0.6.0 did not pad it.
 		s.spares.owe(h, data)
 	}
 	return data, err
 }
 
-// Spare makes sure of a second copy of a block that each start reads.
+// LacksSpare reports whether a chunk is stored only once.
+func (s *Set) LacksSpare(h format.Hash) bool {
+	return s.sizes[h] > 0 && !s.spares.stored[h] && s.spares.unsaved[h] == nil
+}
+
+// Spare makes sure of a second copy of a chunk.
 func (s *Set) Spare(h format.Hash) {
-	if s.spares.stored[h] || s.spares.unsaved[h] != nil {
+	if !s.LacksSpare(h) {
 		return
 	}
 	if data, err := s.Read(h); err == nil {
 		s.spares.owe(h, data)
 	}
+}
+
+// OrSpare takes the outcome of a read that did not check the chunk's hash, and makes up for a failure if it can.
+func (s *Set) OrSpare(h format.Hash, data []byte, err error) ([]byte, error) {
+	if err == nil {
+		return data, nil
+	}
+	return s.withSpare(h, nil, err)
 }
 
 // MustSaveSpares reports whether a copy is damaged, which is worth a commit of its own.
@@ -84,14 +128,14 @@ func (s *Set) SaveSpares() {
 			if s.spares.stored[h] {
 				s.tx.Put(kv.Chunks, h[:], data)
 			}
-			s.tx.Put(kv.Chunks, spareKey(h), data)
+			s.tx.Put(kv.Chunks, spareKey(h), padded(h, data))
 			s.spares.note(h)
 		}
 	}
 	s.spares.unsaved, s.spares.damaged = nil, false
 }
 
-// DropSpares erases the copies of blocks that are gone.
+// DropSpares erases the copies of chunks that are gone.
 func (s *Set) DropSpares() {
 	for _, h := range slices.SortedFunc(maps.Keys(s.spares.stored), format.Hash.Compare) {
 		if !s.Has(h) {

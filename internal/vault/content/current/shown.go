@@ -28,6 +28,10 @@ type shownRecords struct {
 	parts int
 	// served says that it has been read, so that nobody knows which records will seem to change at the end.
 	served bool
+
+	// sound is what can be read while the records cannot be merged, as of a count of the store's changes.
+	sound   *records.State
+	soundAt uint64
 }
 
 // takeServed reports whether records were shown without an unfinished edit since the last call that found none left.
@@ -41,7 +45,9 @@ func (cr *Records) takeServed() bool {
 }
 
 // LastShown returns the records that the owner was last given.
-func (cr *Records) LastShown() *records.State { return cmp.Or(cr.shown.state, cr.records) }
+func (cr *Records) LastShown() *records.State {
+	return cmp.Or(cr.shown.state, cr.records, cr.shown.sound)
+}
 
 // ShowOnce calls read with other records, which stand for the shown ones meanwhile.
 func (cr *Records) ShowOnce(state *records.State, read func(*records.State)) {
@@ -55,7 +61,7 @@ func (cr *Records) ShowOnce(state *records.State, read func(*records.State)) {
 // ShowOther returns records that differ from the merged ones by a number of revisions. It calls merge unless it still has the result.
 func (cr *Records) ShowOther(parts int, merge func() (*records.State, error)) (*records.State, error) {
 	merged := cr.records
-	if parts == 0 {
+	if cr.shown.sound = nil; parts == 0 {
 		cr.shown.state, cr.shown.from = nil, nil
 		return merged, nil
 	}
@@ -68,4 +74,14 @@ func (cr *Records) ShowOther(parts int, merge func() (*records.State, error)) (*
 	}
 	cr.shown.served = true
 	return cr.shown.state, cr.tx.Err()
+}
+
+// ShowSound returns what rot has left of the records. It calls merge unless it still has the result.
+func (cr *Records) ShowSound(merge func() (*records.State, error)) (_ *records.State, err error) {
+	cr.shown.state, cr.shown.from = nil, nil
+	if cr.shown.sound == nil || cr.shown.soundAt != cr.local.Changes {
+		cr.shown.sound, err = merge()
+		cr.shown.soundAt = cr.local.Changes
+	}
+	return cr.shown.sound, err
 }

@@ -27,15 +27,18 @@ type Reader struct {
 	advanced    func()
 	chunks      *chunks.Set
 	tx          *txn.Tx
+
+	state *StoredPatrol
 }
 
 // New returns a replica's Reader. advanced says that what the device holds has changed.
 func New(
-	local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, editions *editions.Lists, stock *stock.Stock, advanced func(),
+	state *StoredPatrol, local *local.Store, trust *trust.Acts, checkpoints *checkpoint.Set, editions *editions.Lists, stock *stock.Stock,
+	advanced func(),
 ) *Reader {
 	return &Reader{
 		local: local, trust: trust, checkpoints: checkpoints, editions: editions, stock: stock, advanced: advanced, chunks: local.Chunks,
-		tx: local.Tx,
+		tx: local.Tx, state: state,
 	}
 }
 

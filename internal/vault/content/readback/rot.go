@@ -34,14 +34,20 @@ func (rd *Reader) ChunkIfSound(h format.Hash) []byte {
 }
 
 // FindRot reads every chunk, and fails with kv.ErrDamaged if any has rotted.
-func (rd *Reader) FindRot() error {
-	var stored []format.Hash
-	for h := range rd.chunks.Known() {
-		if rd.chunks.Size(h) > 0 {
-			stored = append(stored, h)
-		}
+func (rd *Reader) FindRot() error { return rd.checkChunks(rd.Stored()) }
+
+// Stored lists the chunks that are taken for sound, in order of hash.
+func (rd *Reader) Stored() []format.Hash {
+	return slices.DeleteFunc(slices.SortedFunc(rd.chunks.Known(), format.Hash.Compare), rd.isGone)
+}
+
+func (rd *Reader) isGone(h format.Hash) bool { return rd.chunks.Size(h) == 0 }
+
+// Check notes which of some chunks have rotted, if they are still stored.
+func (rd *Reader) Check(among []format.Hash) {
+	if err := rd.checkChunks(slices.DeleteFunc(slices.Clone(among), rd.isGone)); !errors.Is(err, chunks.ErrRotted) {
+		rd.tx.Fail(err)
 	}
-	return rd.checkChunks(stored)
 }
 
 // checkChunks notes which of some stored chunks have rotted, and fails if any chunk is known to have.
@@ -49,6 +55,7 @@ func (rd *Reader) checkChunks(among []format.Hash) error {
 	known := len(rd.chunks.Rotted())
 	err := rd.checkpoints.NoteRotted(among)
 	if len(rd.chunks.Rotted()) > known {
+		rd.state.RotFound = rd.local.Wall
 		rd.chunks.SaveRotted()
 		rd.stock.TakeStock()
 		rd.tx.Mark(txn.Upkeep | txn.Records)

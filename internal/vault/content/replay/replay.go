@@ -211,6 +211,9 @@ func (in reading) unseal(t kv.Table, all []*content) error {
 				}
 			})
 			for _, x := range some {
+				if t == kv.Chunks {
+					x.Data, x.readErr = in.r.chunks.OrSpare(format.Hash(x.key), x.Data, x.readErr)
+				}
 				in.r.tx.Fail(x.readErr)
 			}
 			keys = maps.Clone(in.r.keys.Keyring)

@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/vault/compaction/basis"
 	"keystead.example/keystead/internal/vault/compaction/checkpoint"
 	"keystead.example/keystead/internal/vault/content/chunks"
+	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/members/access"
 	"keystead.example/keystead/internal/vault/old/seals"
@@ -93,6 +94,22 @@ func (st *Stock) TakeStock() {
 	st.chunks.Await(st.revived)
 	st.chunks.Await(st.chunks.Rotted())
 	st.chunks.Defer(spare)
+	st.spareBases()
+}
+
+// spareBases stores twice what stands in for erased history, as far as there is room.
+func (st *Stock) spareBases() {
+	if st.local.Backup {
+		return
+	}
+	for _, k := range st.checkpoints.Bases() {
+		for _, h := range k.EssentialChunks() {
+			if size := int64(max(st.chunks.Size(h), kv.ApartSize)); st.chunks.LacksSpare(h) && st.roomLeft() >= size {
+				st.room = new(st.roomLeft() - size)
+				st.chunks.Spare(h)
+			}
+		}
+	}
 }
 
 func (st *Stock) lacksBaseChunks() bool {

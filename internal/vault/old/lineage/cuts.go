@@ -24,13 +24,17 @@ type Cuts struct {
 	seals       *seals.Reader
 	peers       *peers.List
 	checkpoints *checkpoint.Set
+	stranded    func(author format.DeviceID) []format.Ref
 
 	traced *Traced
 }
 
 // NewCuts returns a Cuts. In a backup it checks the store's own seals like any other.
-func NewCuts(store *local.Store, acts *trust.Acts, sealed *seals.Reader, others *peers.List, checkpoints *checkpoint.Set) *Cuts {
-	return &Cuts{local: store, trust: acts, seals: sealed, peers: others, checkpoints: checkpoints}
+// stranded returns the tips of an author's revisions that damage keeps out of the history.
+func NewCuts(
+	store *local.Store, acts *trust.Acts, sealed *seals.Reader, others *peers.List, checkpoints *checkpoint.Set, stranded func(format.DeviceID) []format.Ref,
+) *Cuts {
+	return &Cuts{local: store, trust: acts, seals: sealed, peers: others, checkpoints: checkpoints, stranded: stranded}
 }
 
 // oldAgreed returns what those checkpoints have of an unpaired member's edits of version 1, and its bounds do not.
@@ -174,7 +178,7 @@ func (oc *Cuts) OldEnds(refs []format.Ref) []format.Ref {
 
 // TipsToCut returns all that this device has of another.
 func (oc *Cuts) TipsToCut(id format.DeviceID) []format.Ref {
-	tips := oc.local.Graph.Tips(id)
+	tips := slices.Concat(oc.local.Graph.Tips(id), oc.stranded(id))
 	if oc.seals.AdmittedOld(id) {
 		tips = slices.Concat(tips, oc.Trace().WithinReach(oc.Trace().Tips(id)))
 	}

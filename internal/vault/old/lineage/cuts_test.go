@@ -23,7 +23,7 @@ func TestACutNamesAnOldEditOnlyOnceItsSealIsWholeAndGenuine(t *testing.T) {
 		reader := seals.NewReader(s.Store, s.Acts)
 		others := peers.NewList(s.Store, s.Acts, reader)
 		checkpoints := checkpoint.NewSet(s.Store, s.Findings, s.Acts, reader, others, history.Span)
-		cuts := lineage.NewCuts(s.Store, s.Acts, reader, others, checkpoints)
+		cuts := lineage.NewCuts(s.Store, s.Acts, reader, others, checkpoints, func(format.DeviceID) []format.Ref { return nil })
 
 		signer := s.Keys
 		if forged {

@@ -41,7 +41,14 @@ func (ak *Acks) unsyncedTest(except func(format.DeviceID) bool) func(path string
 		return erased[author]
 	}
 	anyOldAlone := ak.oldLocalOnly() > 0
+	stranded := map[format.Hash]bool{} // No statement can be checked against those.
+	for _, o := range ak.carried.Stranded() {
+		stranded[o.Ref.Hash] = true
+	}
 	alone := func(o records.Origin) bool {
+		if stranded[o.Rev] {
+			return true
+		}
 		if except != nil && except(o.Author) || ak.local.Graph.Get(o.Rev) == nil && !anyErasedAlone(o.Author) && !anyOldAlone {
 			return false
 		}

@@ -12,6 +12,7 @@ import (
 
 // List is all that waits to be handed over.
 type List struct {
+	local *local.Store
 	trust *trust.Acts
 	tx    *txn.Tx
 
@@ -20,7 +21,7 @@ type List struct {
 
 // New returns a replica's List.
 func New(local *local.Store, trust *trust.Acts) *List {
-	return &List{trust: trust, tx: local.Tx}
+	return &List{local: local, trust: trust, tx: local.Tx}
 }
 
 // Entries returns the entries, parents first.
@@ -60,13 +61,7 @@ type Entry struct {
 	Waiting bool `cbor:"16,keyasint,omitempty"`
 
 	// Stranded marks a revision that was in this store's own history, until damage took one that it follows.
-	// InCut says that its author was unpaired by then, and that it applied all the same.
 	Stranded bool `cbor:"30,keyasint,omitempty"`
-	InCut    bool `cbor:"31,keyasint,omitempty"`
-	// Vouched says that this device showed it when it removed its author. The cut could not name it, so only a copy applies.
-	Vouched bool `cbor:"32,keyasint,omitempty"`
-	// Own says that this store wrote it, whatever keys it has taken since.
-	Own bool `cbor:"33,keyasint,omitempty"`
 }
 
 // source is the kind of a carried edit.
@@ -80,6 +75,7 @@ const (
 	FromStore  // a previous store
 	BesideEdit // what a snapshot kept of an edit that is stored too, or in a seal; it only shows what the snapshot had
 	FromBody   // an edit whose header was lost to damage
+	FromBase   // a checkpoint whose spine was lost to damage; its snapshot has the values of erased edits
 )
 
 func (o *Entry) Key() []byte {
@@ -90,7 +86,7 @@ func (o *Entry) Key() []byte {
 }
 
 func (o *Entry) IsEdit() bool {
-	return !slices.Contains([]source{FromAct, FromStore, BesideEdit}, o.Source)
+	return !slices.Contains([]source{FromAct, FromStore, BesideEdit, FromBase}, o.Source)
 }
 
 // First returns the revision that first had a carried edit's changes.

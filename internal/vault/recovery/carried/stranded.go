@@ -1,28 +1,121 @@
 package carried
 
 import (
+	"cmp"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/members/membership"
 )
 
-// Applies reports whether a stranded edit takes effect, as it would in the history.
-func (cl *List) Applies(o *Entry) bool {
-	return o.InCut || o.Vouched || cl.trust.Roster().Get(o.Ref.Author).Paired()
+// A stranded revision counts as it would in the history: this device's cuts name it, and it applies if every cut has it.
+// Nothing else is noted of it. See journal/stranded-edits.md.
+
+// StrandedEntry returns that of a whole revision, with no place yet.
+func StrandedEntry(r *format.Revision) Entry {
+	o := Entry{Ref: r.Ref(), Time: r.Time, Body: r.Raw.Body, Chunks: r.Chunks, Source: FromAct, Signed: &format.Signed{Header: r.Raw.Header, Sig: r.Raw.Sig}, Stranded: true}
+	if r.Kind == format.Edit {
+		o.Source, o.Original = FromEdit, cmp.Or(r.Op, new(format.Op)).Original
+	}
+	return o
 }
 
-// VouchFor comes before this device removes another, whose stranded edits are to go on applying.
-func (cl *List) VouchFor(author format.DeviceID) {
-	for i := range cl.carriedEdits {
-		if o := &cl.carriedEdits[i]; o.Stranded && o.IsEdit() && o.Ref.Author == author && cl.Applies(o) {
-			o.Vouched = true
-			cl.tx.Put(kv.CarriedEdits, o.Key(), format.Encode(o))
+// Strand stores a revision that follows stranded ones.
+func (cl *List) Strand(r *format.Revision) {
+	o := StrandedEntry(r)
+	for _, earlier := range cl.carriedEdits {
+		o.Place = max(o.Place, earlier.Place)
+	}
+	o.Place++
+	cl.Add(o)
+}
+
+// Revision parses an entry that has its header, or returns nil.
+func (cl *List) Revision(o *Entry) *format.Revision {
+	if o.Signed == nil {
+		return nil
+	}
+	rev, err := format.ParseRevision(cl.local.Vault, format.Signed{Header: o.Signed.Header, Sig: o.Signed.Sig, Body: o.Body})
+	if err != nil {
+		return nil
+	}
+	return rev
+}
+
+func (cl *List) isOutside(o *Entry) bool { return o.Stranded && !cl.local.Graph.Holds(o.Ref) }
+
+// StrandedLinks returns those of an author's stranded revisions, ascending.
+func (cl *List) StrandedLinks(author format.DeviceID) (links []format.Link) {
+	for _, o := range cl.carriedEdits {
+		if o.Ref.Author != author || !cl.isOutside(&o) {
+			continue
 		}
+		if rev := cl.Revision(&o); rev != nil {
+			links = append(links, rev.Link())
+		}
+	}
+	slices.SortFunc(links, func(a, b format.Link) int { return a.Compare(b.Ref) })
+	return slices.CompactFunc(links, func(a, b format.Link) bool { return a.Ref == b.Ref })
+}
+
+// StrandedTips returns those of an author's stranded revisions that no other follows, ascending.
+func (cl *List) StrandedTips(author format.DeviceID) (tips []format.Ref) {
+	for _, l := range cl.StrandedLinks(author) {
+		tips = append(slices.DeleteFunc(tips, func(t format.Ref) bool { return slices.Contains(l.Previous, t) }), l.Ref)
+	}
+	return tips
+}
+
+// Applier returns the test of whether a stranded revision takes effect. It is valid until the roster changes.
+func (cl *List) Applier() func(format.Ref) bool {
+	within := map[*membership.Bound]map[format.Ref]bool{}
+	return func(rev format.Ref) bool {
+		author := cl.trust.Roster().Get(rev.Author)
+		if author.Paired() || rev.Author == cl.local.ID {
+			return true
+		}
+		return author != nil && len(author.Bounds) > 0 && !slices.ContainsFunc(author.Bounds, func(b *membership.Bound) bool {
+			if within[b] == nil {
+				within[b] = cl.provedWithin(b, rev.Author)
+			}
+			return !within[b][rev]
+		})
 	}
 }
 
-// Stranded returns the stranded edits that take effect.
-func (cl *List) Stranded() []Entry {
-	return slices.DeleteFunc(slices.Clone(cl.carriedEdits), func(o Entry) bool { return !o.Stranded || !o.IsEdit() || !cl.Applies(&o) })
+func (cl *List) provedWithin(b *membership.Bound, author format.DeviceID) map[format.Ref]bool {
+	within := map[format.Ref]bool{}
+	for _, ref := range slices.Concat(b.Tips, b.Below) {
+		within[ref] = true
+	}
+	for _, l := range slices.Backward(cl.StrandedLinks(author)) {
+		for _, previous := range l.Previous {
+			within[previous] = within[previous] || within[l.Ref]
+		}
+	}
+	return within
+}
+
+// Stranded returns the stranded edits and bases that take effect.
+func (cl *List) Stranded() (shown []Entry) {
+	applies := cl.Applier()
+	for _, o := range cl.carriedEdits {
+		if cl.isOutside(&o) && (o.IsEdit() || o.Source == FromBase) && !o.Held && applies(o.Ref) {
+			shown = append(shown, o)
+		}
+	}
+	return shown
+}
+
+// SnapshotsAmong returns the chunks of the snapshot of each stranded base among some entries.
+func (cl *List) SnapshotsAmong(entries []Entry) (snapshots [][]format.Hash) {
+	for _, o := range entries {
+		if o.Source != FromBase {
+			continue
+		}
+		if k := cl.Revision(&o); k != nil && k.Kind == format.Checkpoint {
+			snapshots = append(snapshots, k.Chunks[:k.Op.Snapshot])
+		}
+	}
+	return snapshots
 }

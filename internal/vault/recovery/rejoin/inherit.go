@@ -65,15 +65,10 @@ func (rj *Rejoiner) Inherit(earlier View, commit func([]kv.Write) error) error {
 	}
 	erased, lacks, readable := old.SnapshotValues()
 	for _, b := range erased {
-		o := carried.Entry{
-			Ref: format.Ref{Author: b.Author, Seq: b.Seq, Hash: b.Rev}, Time: b.Time, Chunks: records.ChunksOf(b.Body),
-			Held: b.Held, Store: &old.local.ID, Source: carried.FromSnapshot,
-		}
+		o := entryOf(b)
+		o.Store = &old.local.ID
 		if inSeal[b.Rev] || old.local.Graph.Get(b.Rev) != nil {
 			o.Source = carried.BesideEdit
-		}
-		if b.Original.Seq != 0 {
-			o.Original = &b.Original
 		}
 		reseal(&o, b.Body)
 		all = append(all, o)
@@ -96,6 +91,15 @@ func (rj *Rejoiner) Inherit(earlier View, commit func([]kv.Write) error) error {
 		chunks = append(chunks, o.Chunks...)
 	}
 	return errors.Join(rj.inheritChunks(old, chunks, commit), old.tx.Err())
+}
+
+// entryOf describes what a snapshot has kept of one edit. It leaves out the body.
+func entryOf(b records.Batch) carried.Entry {
+	o := carried.Entry{Ref: records.RefOf(b.Origin), Time: b.Time, Chunks: records.ChunksOf(b.Body), Held: b.Held, Source: carried.FromSnapshot}
+	if b.Original.Seq != 0 {
+		o.Original = &b.Original
+	}
+	return o
 }
 
 func (rj *Rejoiner) carriedEditOf(n *history.Node) carried.Entry {

@@ -108,7 +108,8 @@ func (rj *Rejoiner) hasRevision(ref format.Ref) bool {
 
 // HandOver gives the vault what the carried edits have and it lacks. All of it is one transaction with
 // dropping them, so a crash leaves either the carried edits or their copies. w opens the previous stores' keys.
-func (rj *Rejoiner) HandOver(w Secrets) {
+// In a recovery, was lists the folder's identities until then.
+func (rj *Rejoiner) HandOver(w Secrets, was ...format.DeviceID) {
 	rj.attachStranded()
 	rj.showJoined()
 	readable := func(o carried.Entry) bool { return !o.Waiting || o.IsEdit() && rj.keys.Fits(o.Body) }
@@ -130,6 +131,7 @@ func (rj *Rejoiner) HandOver(w Secrets) {
 		return // One of them has unpaired this device.
 	}
 	h.takeKeys()
+	h.strandedApplies, h.was = rj.carried.Applier(), was
 	err := rj.replica.ShareKeys(false)
 	if err == nil {
 		err = h.copyAll()
@@ -146,6 +148,9 @@ type HandOver struct {
 	// lackedOld are the edits that only a seal can bring as they are, and that the vault lacked before any was attached.
 	lackedOld map[format.Hash]bool
 	folders   map[format.DeviceID]*copying.Folder // the answers of FolderOf
+
+	strandedApplies func(format.Ref) bool
+	was             []format.DeviceID
 }
 
 func (h *HandOver) lackedOldEdits() map[format.Hash]bool {
@@ -218,8 +223,7 @@ func (h *HandOver) applies(o *carried.Entry) bool {
 	case o.Held || o.Doubtful:
 		return false
 	case o.Stranded:
-		// Another's removal may be on its way. That would hold the original, but has no say over a copy.
-		return h.carried.Applies(o) && (o.Own || h.alone())
+		return h.copyApplies(o.Ref)
 	case o.Source == carried.FromVersion1:
 		author := h.trust.Roster().Get(o.Ref.Author)
 		return !o.Inherited || !h.hasRevision(o.Ref) && (author == nil || author.Removals == nil)
@@ -232,15 +236,6 @@ func (h *HandOver) applies(o *carried.Entry) bool {
 		return !h.lost(e) && h.trusts(e, o.Ref.Author) && !slices.ContainsFunc(e.Summarizers, distrusted)
 	}
 	return o.Signed != nil && h.trusts(e, o.Ref.Author)
-}
-
-func (h *HandOver) alone() bool {
-	for _, m := range h.trust.Roster().Members {
-		if m.Paired() && !m.Paper && m.ID != h.local.ID {
-			return false
-		}
-	}
-	return true
 }
 
 // attachOriginals stores, as they are, the revisions of paired devices whose parents the vault has. A
@@ -298,6 +293,9 @@ func (h *HandOver) copyAll() error {
 	waiting := map[*carried.Entry]bool{}
 	for i := range h.carried.Entries() {
 		o := &h.carried.Entries()[i]
+		if o.Source == carried.FromBase {
+			copies = append(copies, h.copyBase(state, o)...)
+		}
 		if !o.IsEdit() {
 			continue
 		}
@@ -309,7 +307,7 @@ func (h *HandOver) copyAll() error {
 		}
 		data, err := h.openCarriedEdit(o, h.keys)
 		if waiting[o] = errors.Is(err, crypt.ErrNoKey); err == nil {
-			if copies = append(copies, h.copy(state, o, data)); len(copies) > 1 {
+			if copies = append(copies, h.copy(state, o, data, h.applies(o))); len(copies) > 1 {
 				h.linkCopies(copies[len(copies)-2], copies[len(copies)-1], o)
 			}
 		}
@@ -368,15 +366,15 @@ func (h *HandOver) needsNoCopy(o *carried.Entry) bool {
 	return h.hasRevision(o.Ref) && (h.trust.Roster().Get(o.Ref.Author).Paired() || !h.applies(o))
 }
 
-func (h *HandOver) copy(state *records.State, o *carried.Entry, data []byte) (c Copied) {
-	how := copying.How{Hold: !h.applies(o) || o.Source != carried.FromVersion1 && h.current.DoubtsOld(o.First())}
+func (h *HandOver) copy(state *records.State, o *carried.Entry, data []byte, applies bool) (c Copied) {
+	how := copying.How{Hold: !applies || o.Source != carried.FromVersion1 && h.current.DoubtsOld(o.First())}
 	// The vault may only seem to have an original of version 1, and a bare body names none.
 	if o.Source != carried.FromVersion1 && o.Source != carried.FromBody {
 		c.Op = &format.Op{Original: new(o.First())}
 		how.Had = h.hasRevision(o.Ref) || h.hasRevision(o.First())
 	}
-	how.Links = o.Source == carried.FromEdit && !how.Hold // A save over a stranded edit names that alone.
-	if o.Source == carried.FromSnapshot {
+	how.Links = o.Source == carried.FromEdit // A save over a stranded edit names that alone.
+	if o.Source == carried.FromSnapshot && o.Store != nil {
 		how.Folder = h.FolderOf(*o.Store)
 	}
 	var held bool

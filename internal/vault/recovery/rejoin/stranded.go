@@ -6,6 +6,8 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/recovery/carried"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -20,12 +22,11 @@ func (rj *Rejoiner) attachStranded() {
 	var left []carried.Entry
 	for _, o := range rj.carried.Entries() {
 		if o.Stranded && !rj.local.Graph.Holds(o.Ref) {
-			rev, err := format.ParseRevision(rj.local.Vault, format.Signed{Header: o.Signed.Header, Sig: o.Signed.Sig, Body: o.Body})
-			if err == nil && rj.local.Graph.HoldsAll(rev.Parents) && rj.gate.Authentic(rj.trust.Roster(), rev) == nil {
+			if rev := rj.carried.Revision(&o); rev != nil && rj.local.Graph.HoldsAll(rev.Parents) && rj.gate.Authentic(rj.trust.Roster(), rev) == nil {
 				_ = rj.replica.Attach(rev, false) // Otherwise it stays stranded.
 			}
 		}
-		if o.Stranded && !o.Vouched && rj.hasRevision(o.Ref) {
+		if o.Stranded && rj.hasRevision(o.Ref) {
 			rj.tx.Put(kv.CarriedEdits, o.Key(), nil)
 			rj.tx.Mark(txn.Status)
 		} else {
@@ -44,4 +45,30 @@ func (rj *Rejoiner) openBody(o *carried.Entry, keys crypt.Keyring) (data []byte,
 		}
 	}
 	return data, err
+}
+
+// copyApplies reports whether a stranded revision's copy takes effect. A removal that is still on its way would hold the
+// original, but has no say over a copy. So there must be no device left to sign one, or the revision must be this folder's own.
+func (h *HandOver) copyApplies(stranded format.Ref) bool {
+	another := func(m *membership.Member) bool { return m.Paired() && !m.Paper && m.ID != h.local.ID }
+	own := slices.Concat(h.trust.OwnIdentities(), h.was)
+	return h.strandedApplies(stranded) && (slices.Contains(own, stranded.Author) || !slices.ContainsFunc(h.trust.Roster().Members, another))
+}
+
+// copyBase drafts copies of the values in a stranded base, unless a peer has brought that back.
+func (h *HandOver) copyBase(state *records.State, base *carried.Entry) (copies []Copied) {
+	if h.hasRevision(base.Ref) {
+		return nil
+	}
+	values, err := h.reader.ReplaySound(nil, nil, h.carried.SnapshotsAmong([]carried.Entry{*base}), nil)
+	if h.tx.Fail(err); err != nil {
+		return nil
+	}
+	applies := h.applies(base)
+	for _, b := range values.BareWithPast() {
+		if o := entryOf(b); !h.hasRevision(o.Ref) {
+			copies = append(copies, h.copy(state, &o, b.Body, applies && !b.Held))
+		}
+	}
+	return copies
 }

@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
@@ -27,8 +28,30 @@ type Result struct {
 	Tips []format.Ref
 	// Lost counts the revisions under Tips that are neither in the history nor carried.
 	Lost int
+	// outside has the revisions that are no longer in the history, whole or not, and graph the others.
+	outside []*revision
+	graph   *history.Graph
 	// Roster is what the acts that are left make of the members.
 	Roster *membership.Roster
+}
+
+// MayComeBack reports whether peers may have all that is lost of the store's own chain, given the position of the last
+// edit that one had acknowledged. If not, nothing that follows the loss can ever be in a history.
+func (r Result) MayComeBack(self format.DeviceID, acked uint64) bool {
+	seq, pos := r.graph.Top(self), uint64(0)
+	if chain := r.graph.Chain(self); len(chain) > 0 {
+		pos = chain[len(chain)-1].Pos
+	}
+	for _, own := range r.outside {
+		if own.Author != self {
+			continue
+		}
+		if own.Seq > seq+1 && acked <= pos || !own.Whole() && acked < own.pos {
+			return false
+		}
+		seq, pos = own.Seq, own.pos
+	}
+	return true
 }
 
 // revision is an entry of the Log, Acts or Checkpoints table.
@@ -42,7 +65,6 @@ type revision struct {
 type mender struct {
 	disk   Disk
 	vault  format.Hash
-	self   format.DeviceID
 	writes []kv.Write
 	pos    uint64
 
@@ -54,22 +76,30 @@ type mender struct {
 }
 
 // History checks every stored revision, and changes the store so that those which pass lead to a head.
-func History(d Disk, vault format.Hash, self format.DeviceID) (Result, error) {
-	m := &mender{disk: d, vault: vault, self: self, identities: map[format.DeviceID]*format.Identity{}, bodies: map[uint64][]byte{}}
+// With strandBases it does without each base that has lost part of its spine.
+func History(d Disk, vault format.Hash, strandBases bool) (Result, error) {
+	m := &mender{disk: d, vault: vault, identities: map[format.DeviceID]*format.Identity{}, bodies: map[uint64][]byte{}}
 	if err := m.read(); err != nil {
 		return Result{}, err
+	}
+	if err := m.useSpareChunks(); err != nil {
+		return Result{}, err
+	}
+	var bases []*revision
+	if strandBases {
+		bases = m.takeBrokenBases()
 	}
 	graph, outside := m.link()
 	if m.bridge(graph) {
 		graph, outside = m.link()
 	}
 	m.dropLooseCheckpoints(graph)
-	stranded, err := m.carry(outside)
+	stranded, err := m.carry(bases, outside)
 	if err != nil {
 		return Result{}, err
 	}
-	tips := tipsOf(graph, outside)
-	return Result{Head: graph.Head(), Pos: m.pos, Tips: tips, Lost: max(graph.Lag(tips)-stranded, 0), Roster: m.roster}, d.Commit(m.writes)
+	tips := tipsOf(graph, slices.Concat(bases, outside))
+	return Result{Head: graph.Head(), Pos: m.pos, Tips: tips, Lost: max(graph.Lag(tips)-stranded, 0), Roster: m.roster, outside: outside, graph: graph}, d.Commit(m.writes)
 }
 
 func (m *mender) put(t kv.Table, pos uint64, value []byte) {
@@ -176,7 +206,7 @@ func (m *mender) shareActs() {
 
 func (m *mender) chunk(h format.Hash) []byte {
 	data, _ := m.disk.Get(kv.Chunks, h[:]) // It counts as lost.
-	return data
+	return chunks.InEntry(h[:], data)
 }
 
 // link builds the history, and returns the revisions of the log that cannot be part of it.
@@ -206,46 +236,9 @@ func (m *mender) link() (graph *history.Graph, outside []*revision) {
 	return graph, outside
 }
 
-// bridge lets the checkpoints that this device has checked stand in for what is lost under them. It reports whether any does.
-func (m *mender) bridge(graph *history.Graph) (bridged bool) {
-	for _, k := range m.checkpoints {
-		if k.state.Base || k.state.Spine == nil || k.state.Shed || k.state.Verdict != checkpoint.Accepted || graph.HoldsAll(k.Parents) || m.lostChunks(k) != nil {
-			continue
-		}
-		k.state.Base, bridged = true, true
-		m.put(kv.Checkpoints, k.pos, format.Encode(&checkpoint.Stored{Signed: k.Raw, Stored: k.entry.Stored, State: k.state}))
-	}
-	return bridged
-}
-
-func (m *mender) lostChunks(k *revision) (lost []format.Hash) {
-	for _, h := range k.Chunks[:k.Op.Snapshot+k.Op.Spine] {
-		if m.chunk(h) == nil {
-			lost = append(lost, h)
-		}
-	}
-	return lost
-}
-
-// dropLooseCheckpoints erases those that were proved by history which is gone. A base stays, and a chunk that it has lost
-// is stored as rotted, or the records would go on without it.
-func (m *mender) dropLooseCheckpoints(graph *history.Graph) {
-	for _, k := range m.checkpoints {
-		switch {
-		case k.state.Spine == nil:
-		case !k.state.Base && !graph.HoldsAll(k.Parents):
-			m.put(kv.Checkpoints, k.pos, nil)
-		case !k.state.Shed:
-			for _, h := range m.lostChunks(k) {
-				m.writes = append(m.writes, kv.Write{Table: kv.Chunks, Key: h[:], Value: []byte{0}})
-			}
-		}
-	}
-}
-
 // carry moves out of the log the revisions that are outside the history, and the bodies whose headers are lost.
 // It counts the revisions that it has kept.
-func (m *mender) carry(outside []*revision) (stranded int, err error) {
+func (m *mender) carry(bases, outside []*revision) (stranded int, err error) {
 	var earlier []carried.Entry
 	if err := local.ScanInto(m.disk, kv.CarriedEdits, &earlier); err != nil {
 		return 0, err
@@ -259,18 +252,15 @@ func (m *mender) carry(outside []*revision) (stranded int, err error) {
 		o.Place = place
 		m.put(kv.CarriedEdits, place, format.Encode(&o))
 	}
-	kept := m.keptByCuts(outside)
+	for _, k := range bases {
+		add(strandedBase(k))
+	}
 	for _, r := range outside {
 		m.put(kv.Log, r.pos, nil)
 		if m.put(kv.Bodies, r.pos, nil); !r.Whole() {
 			continue
 		}
-		o := carried.Entry{Ref: r.Ref(), Time: r.Time, Body: r.Raw.Body, Chunks: r.Chunks, Source: carried.FromAct, Signed: &r.entry.Signed, Stranded: true, InCut: kept[r.Hash]}
-		o.Own = o.Ref.Author == m.self
-		if r.Kind == format.Edit {
-			o.Source, o.Original = carried.FromEdit, cmp.Or(r.Op, new(format.Op)).Original
-		}
-		add(o)
+		add(carried.StrandedEntry(r.Revision))
 		stranded++
 	}
 	for _, pos := range slices.Sorted(maps.Keys(m.bodies)) {
@@ -279,31 +269,6 @@ func (m *mender) carry(outside []*revision) (stranded int, err error) {
 		}
 	}
 	return stranded, nil
-}
-
-// keptByCuts finds, among revisions of unpaired devices, those that hashes prove to lie within all their author's bounds.
-func (m *mender) keptByCuts(outside []*revision) map[format.Hash]bool {
-	within, kept := map[*membership.Bound]map[format.Ref]bool{}, map[format.Hash]bool{}
-	for _, r := range slices.Backward(outside) {
-		author := m.roster.Get(r.Author)
-		if author == nil {
-			continue
-		}
-		kept[r.Hash] = len(author.Bounds) > 0
-		for _, b := range author.Bounds {
-			if within[b] == nil {
-				within[b] = map[format.Ref]bool{}
-			}
-			if !within[b][r.Ref()] && !slices.Contains(b.Tips, r.Ref()) {
-				kept[r.Hash] = false
-				continue
-			}
-			for _, previous := range r.Link().Previous {
-				within[b][previous] = true
-			}
-		}
-	}
-	return kept
 }
 
 // tipsOf returns the frontier that a history would have with some more revisions, and all that they follow.

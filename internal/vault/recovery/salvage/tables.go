@@ -4,12 +4,12 @@ package salvage
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"regexp"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/compaction/checkpoint"
+	"keystead.example/keystead/internal/vault/content/chunks"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/recovery/carried"
@@ -21,7 +21,7 @@ var metaKey = regexp.MustCompile(`(?s)^[a-z]{4,}(( [a-z]+)*| .{8,})$`)
 
 // TableOf tells by its contents to which table an entry belongs.
 func TableOf(key, value []byte) (kv.Table, bool) {
-	if hash := sha256.Sum256(value); bytes.HasSuffix(key, hash[:]) {
+	if chunks.InEntry(key, value) != nil {
 		return kv.Chunks, true
 	}
 	if o, ok := decoded[carried.Entry](value); ok && bytes.Equal(o.Key(), key) {

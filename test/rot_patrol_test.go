@@ -1,0 +1,48 @@
+package keystead_test
+
+import (
+	"testing"
+	"time"
+)
+
+// withUnnoticedRot returns two devices with an attachment. It has rotted on the second, which is closed.
+func (w *world) withUnnoticedRot() (good, bad *device, file []byte) {
+	all := w.fleet(2)
+	file = w.attach(all[0], "scan", 20_000)
+	w.converge(all...)
+	w.ok(all[1].Close())
+	w.rot(all[1], func(chunk []byte) bool { return len(chunk) >= len(file) }, false)
+	return all[0], all[1], file
+}
+
+func TestADeviceFindsRotBeforeItErases(t *testing.T) {
+	t.Parallel()
+	for name, asideFrom := range map[string]int{"at once": 0, "aside": 1} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 0)
+			laptop, phone, file := w.withUnnoticedRot()
+			phone.hooks.AsideFrom = asideFrom
+			w.reopen(phone)
+			phone.Connect()
+			w.purgeAndErase([]*device{phone, laptop}, "scan")
+			w.ok(laptop.Close())
+			w.unpurge(phone, "scan")
+			w.hasAttachment(phone, "scan", file)
+		})
+	}
+}
+
+func TestALockedDeviceFindsRotWithinAWeek(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone, file := w.withUnnoticedRot()
+	phone.options.Now = func() time.Time { return time.Now().AddDate(0, 0, 8) }
+	w.openLocked(phone)
+	w.eventually("the rot is found", func() bool { return w.status(phone).MissingChunks == 1 })
+	phone.Connect()
+	w.eventually("the repair", func() bool { return w.status(phone).MissingChunks == 0 })
+	w.ok(laptop.Close())
+	w.ok(phone.Unlock(passphrase))
+	w.hasAttachment(phone, "scan", file)
+}
