@@ -181,6 +181,7 @@ func (v *Vault) PurgeVersions(versions ...string) (Edit, error) {
 // trash, or has a conflict or a held value. Unpurge brings back the record as it was, beside the present one.
 func (v *Vault) PurgeHistory(versions ...string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		s.Revocable = v.driver.Replica().Revocable
 		return edit.PurgeHistory(s, now, rand.Reader, versions...)
 	})
 }

@@ -56,7 +56,7 @@ func TestAThrowawayCopyMakesNoEditSynced(t *testing.T) {
 
 func TestARestoreThatCrossesAnEmptiedTrashKeepsOldAttachments(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "a-crossed-restore-loses-old-attachments", func(emptied bool) error {
+	endsWellEitherWay(t, func(emptied bool) error {
 		w, laptop, phone := offlinePair(t)
 		w.setWithPast(laptop, "bank")
 		_, err := laptop.Delete("bank")

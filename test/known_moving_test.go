@@ -7,7 +7,7 @@ import (
 
 func TestALockedDeviceCountsWhatAFollowerBringsAsHeld(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "a-locked-device-misses-values-held-by-a-move", func(locked bool) error {
+	endsWellEitherWay(t, func(locked bool) error {
 		w, laptop, phone := offlinePair(t)
 		w.set(phone, "bank", "new")
 		w.replace(laptop)

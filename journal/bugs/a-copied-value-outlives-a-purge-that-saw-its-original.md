@@ -2,14 +2,15 @@
 
 State: open
 
+It is fixed where the purging device had a held value in that record, as when it [purges what another accepts](../copies-share-their-originals-fate.md).
+
 **Found by** a model, in tests of the merge.
 
-**How it shows.** One device purges a record while another accepts a held password in it. The password is then current, with a conflict on `@path`, although the purge had seen it as held.
-So too for a present value, if the other device made an edit, discarded a held value of that field and purged the history, all unseen by the purge. Purging again ends it.
+**How it shows.** One device purges a record in which it knows of nothing held. Another, which has heard of a removal, meanwhile accepts a value that the first had as current, or discards one and purges the history.
+That password then stays, with a conflict on `@path`. Purging again ends it.
 
-**Cause.** A snapshot keeps no trace of a purge. The copy names its original, but an absent original may be purged or yet to come.
+**Cause.** A snapshot keeps no trace of such a purge. The copy names its original, but an absent original may be purged or yet to come.
 
-**What was tried.** Counting the purge as a replacement was reasoned through, not built: it gives one result before a checkpoint and another after. A copy that a purge of the history made, and that has no unseen edit beside it, is not current.
-A cure needs a tombstone for each purged change, which the checkpoints of 0.6.0 would drop.
+**What was tried.** The list that voids copies could be written at every purge. Then each purged record would leave, for good, a hash of its path, which confirms a guess. That seemed worse.
 
-**Tests.** `TestACopyThatCrossesAPurgeIsNotCurrent`, expected to fail.
+**Tests.** `TestAnAcceptanceThatCrossesAPurgeIsVoidAndThenSwept` passes. `TestAKeptValueThatCrossesAPurgeIsNotCurrent` is expected to fail.

@@ -1,14 +1,14 @@
 # A move forgets what a held delete had seen
 
-State: open
+State: fixed
 
 **Found by** a model, with [random scripts of commands](../a-model-of-every-command.md) on replicas in memory.
 
-**How it shows.** An edit crosses a purge. A delete that had seen the edit is held, and is accepted after a move to a new paper key. The record stays, with a conflict on `@state`.
+**How it showed.** An edit crosses a purge. A delete that had seen the edit is held, and is accepted after a move to a new paper key. The record stays, with a conflict on `@state`.
 The other way round, one follower resolves such a conflict as kept, and another deletes the record unseen. Accepting both puts it in the trash, with no conflict. Nothing is lost.
 
-**Cause.** Not traced.
+**Cause.** A follower names a record that has no path by a made-up mark of an edit, which was accepted with the delete and beat it. And choosing `kept` wrote a mere mark, which is never offered as held.
 
-**What was tried.** No fix was built.
+**Fix.** The made-up mark is flagged, and not accepted. Choosing `kept` writes a restore.
 
-**Tests.** `TestKnownBugs` in `lab/edits`, expected to fail.
+**Tests.** `TestCarriedWrites` in `lab/edits`.

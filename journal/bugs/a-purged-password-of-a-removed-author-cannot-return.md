@@ -1,11 +1,15 @@
 # A purged old password cannot be brought back if its author is then removed
 
-State: open
+State: fixed
 
 **Found by** a model tester, on the real programs.
 
-**How it shows.** One device saves two passwords, a second purges the history, and a third that lacks all that removes the first. The earlier password is not held, and `undo --paper` finds nothing.
+**How it showed.** One device saves two passwords, a second purges the history, and a third that lacks all that removes the first. The earlier password is not held, and `undo --paper` finds nothing.
 
-**Cause,** by reading. With its successor held the write is alive, so it is hidden as purged but does not count as erased. No fix was tried.
+**Cause.** `undo --paper` brought back no held value, and took a purged one that was still stored for not lost.
 
-**Test.** `TestAPurgedPasswordOfARemovedAuthorCanReturn`.
+**Fix.** It brings back, as old values, the held ones that a purge took, unless they had been discarded. That holds for a purge of the whole record too.
+
+**Left.** A purged record whose creation is held does not come back.
+
+**Tests.** `TestAPurgedPasswordOfARemovedAuthorCanReturn`. It had looked under the old path, where no fix could have put the value.

@@ -83,7 +83,10 @@ func (b *bare) receive(batch records.Batch) {
 	}
 }
 
-func (b *bare) state() *records.State { return b.merged }
+func (b *bare) state() *records.State {
+	b.merged.Revocable = func(o records.Origin) bool { return o.Author != b.id }
+	return b.merged
+}
 
 func (b *bare) save(draft records.Draft) (edit format.Hash) {
 	for _, body := range draft.Bodies {
@@ -145,5 +148,15 @@ func (b *bare) reopened() store {
 func (b *bare) recovered(...store) store { return b.invite() }
 
 func (b *bare) former() moving.Former {
-	return moving.Former{State: b.merged, Vault: b.vault, Self: b.id, Name: format.DeviceID.String, Holds: b.holds}
+	return moving.Former{State: b.merged, Vault: b.vault, Self: b.id, Name: format.DeviceID.String, Holds: b.holds, Past: b.past}
+}
+
+func (b *bare) past(yield func(*records.Change) bool) {
+	for _, batch := range b.batches {
+		for _, c := range b.judged(batch).Decode(new([]byte)) {
+			if !yield(&c) {
+				return
+			}
+		}
+	}
 }

@@ -56,9 +56,7 @@ func (w *world) command(name string, d *device, record, pick int) {
 
 // commit saves a draft and the turn's event.
 func (t *turn) commit(draft records.Draft, err error) {
-	if ok(err); t.avoids(t.e, t.on) {
-		return
-	}
+	ok(err)
 	t.edits[t.e] = t.on.save(draft)
 	t.events, t.on.knows[t.e] = append(t.events, t.e), true
 	// An edit names a record that has lost its name to a purge, or finds it taken.
@@ -263,6 +261,13 @@ func (t *turn) reserves(held listing) []*write {
 	return only(t.v.all, func(w *write) bool { return t.v.erased[w] && t.v.spared(w) && held.has(w.key, w.value) })
 }
 
+// offersAsPresent tells the model one thing that the rules leave open: whether a reserve is offered in place of its
+// field's removal, or for the history.
+func (t *turn) offersAsPresent(w *write) bool {
+	r := t.s.Lookup(t.r.path)
+	return r != nil && slices.ContainsFunc(r.Stranded(r.Heads(nil)), func(reserve records.Write) bool { return codec.Label(reserve.Plain().Key) == w.key })
+}
+
 func (t *turn) accept() {
 	ids, items, writes := t.held()
 	if len(ids) == 0 {
@@ -271,7 +276,7 @@ func (t *turn) accept() {
 	t.v.accept(t.e, writes)
 	for _, w := range t.reserves(items) {
 		// An old value goes to the history.
-		replaced := t.r.values.of(w.key) != nil || slices.ContainsFunc(writes, func(h *write) bool { return h.key == w.key })
+		replaced := t.r.values.of(w.key) != nil || t.v.removed(w) && !t.offersAsPresent(w) || slices.ContainsFunc(writes, func(h *write) bool { return h.key == w.key })
 		if !replaced && slices.ContainsFunc(t.v.all, func(r *write) bool { return !t.v.erased[r] && slices.Contains(r.spares, w) }) {
 			t.e.write(w.key, w.value, t.v.current(w.key)).revives = w
 		}
@@ -305,7 +310,6 @@ func (t *turn) undo() {
 		return // What stays of a creation that others have built on is not modelled.
 	}
 	t.note("of %s", of.command)
-	t.undidAfterDelete = t.undidAfterDelete || slices.Contains(valuesOf(t.v.all), deleted)
 	draft, err := undo.Undo(t.s, t.time, rand.Reader, t.edits[of].String())
 	plain := !slices.ContainsFunc(t.v.all, func(w *write) bool { return w.value == deleted || w.key == keyPurge || w.by.held })
 	switch {
@@ -313,9 +317,8 @@ func (t *turn) undo() {
 		t.edit(keyState, deleted)
 		t.commit(draft, err)
 	case err == nil:
-		if t.commit(draft, nil); t.on.knows[t.e] {
-			t.revert(of, plain)
-		}
+		t.commit(draft, nil)
+		t.revert(of, plain)
 	case plain && isContent(of.writes[0].key):
 		if gone, stay, back := t.v.without(of, of.writes[0].key); len(gone) > 0 && len(stay) == 0 && len(back) > 0 && !slices.Equal(valuesOf(gone), valuesOf(back)) {
 			fail("refused", "undo: %v", err)
@@ -341,7 +344,9 @@ func (t *turn) revert(of *event, plain bool) {
 			t.note("%s=%s", key, w.value)
 		}
 		if len(stay)+len(back) == 0 && key == keyPath {
-			t.e.write(key, claimed(after.path), gone) // Its earlier name was purged.
+			if !slices.Equal(valuesOf(gone), values.of(key)) {
+				t.e.write(key, claimed(after.path), gone) // Its earlier name was purged.
+			}
 		} else if len(stay)+len(back) == 0 {
 			t.e.write(key, unset, gone)
 		}

@@ -6,5 +6,5 @@
 //
 // Most seeds run on the merge and its snapshots alone, and every 40th on whole replicas.
 // A run uses one core, since it seeds the process's randomness. Give several processes different ranges.
-// A failing script is printed shrunk. Steps that lead into an open bug are left out, unless -open is given.
+// A failing script is printed shrunk.
 package edits

@@ -13,7 +13,6 @@ var (
 	firstSeed = flag.Uint64("first", 1, "the first seed")
 	seeds     = flag.Uint64("seeds", 300, "how many seeds to run")
 	every     = flag.Uint64("replicas", 40, "run each seed that this divides on whole replicas, which is far slower")
-	intoOpen  = flag.Bool("open", false, "also take the steps that lead into open bugs")
 	oneScript = flag.String("script", "", "a script for TestScript")
 )
 
@@ -24,7 +23,7 @@ func TestSeeds(t *testing.T) {
 			continue
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			m := mode{*every > 0 && seed%*every == 0, *intoOpen}
+			m := mode{*every > 0 && seed%*every == 0}
 			if _, found := run(t, draw(seed), m); found != nil {
 				t.Error(explain(t, shrink(t, draw(seed), m, found.kind), m))
 			}
@@ -40,7 +39,7 @@ func TestScript(t *testing.T) {
 }
 
 func requirePasses(t *testing.T, text string) {
-	for _, m := range []mode{{open: true}, {replicas: true, open: true}} {
+	for _, m := range []mode{{}, {replicas: true}} {
 		if _, found := run(t, parse(t, text), m); found != nil {
 			t.Errorf("%+v %s", m, explain(t, parse(t, text), m))
 		}

@@ -41,40 +41,46 @@ func TestWhatAnEditHasSeen(t *testing.T) {
 	}
 }
 
-func TestKnownBugs(t *testing.T) {
-	for _, c := range []struct{ bug, kind, script string }{
-		{"a-copied-value-outlives-a-purge-that-saw-its-original", "revived", "create 0; meet 0; set 1; remove 0; accept 0; purge 2; meet 0"},
-		{"a-follower-brings-back-what-was-settled-before-the-move", "unpurged", "create 0; meet 0; purge-now 0; move-early 0"},
-		{"a-follower-brings-back-what-was-settled-before-the-move", "revived", "import 0; meet 0; set 0; remove 2; accept 0; move-early 0; set 2; accept 2"},
-		{"a-follower-leaves-behind-an-equal-value", "unheld", "import 0; meet 0; set 2; restore 0 1; move-early 1"},
-		{"a-move-does-not-carry-reserves-as-they-are", "unspared", "create 0; rm 0; meet 0; purge 1; untrash 2; remove 1; move 0; accept 2"},
-		{"a-move-does-not-carry-reserves-as-they-are", "revived", "import 0; meet 0; rm 1; untrash 1; purge-history 0; move 0; accept 1"},
-		{"a-held-acceptance-does-not-stand-for-its-original", "revived", "create 0; meet 0; set 1; remove 0; accept-twice 1 1; remove 2; set 1; accept 2; meet 0"},
-		{"an-accepted-purge-spares-accepted-values-that-it-saw", "unpurged", "create 0; meet 0; set 2; set 2; purge-history 2; remove 1; accept 1"},
-		{"a-checkpoint-changes-whether-undo-deletes-again", "housekeeping", "create 0; meet 0; rm 2; set 0; meet 0; checkpoint 0; undo 0"},
-		{"purging-a-history-confirms-a-removal-that-is-held-later", "lost", "create 0; meet 0; unset 1; sync 0; purge-history 0; remove 2 1"},
-		{"rare-scripts-that-the-model-rejects", "revived", "create-twice 0; resolve-twice 1 1; set 2; sync 0 1; sync 0; undo 1; undo 1 11"},
-		{"rare-scripts-that-the-model-rejects", "revived", "import-twice 0; archive 0; purge 2; remove 0 1; set 1; purge 0; move-early 1; accept 0"},
-		{"an-accepted-reserve-passes-for-a-new-edit", "revived", "create 0; rm 0; meet 0; empty 1; untrash 2; meet 0; accept 0; accept 1; set 0; meet 0"},
-		{"a-move-forgets-what-a-held-delete-had-seen", "trash", "import-twice 0; rm 0; restore 2; sync 0 1; resolve 2; rm 1; resolve 0 1; move-early 2; accept 0"},
-		{"undo-revives-a-copy-whose-original-was-replaced", "revived", "create 0; meet 0; set 1; remove 0; discard 0; meet 1; purge-history 1; unset 0; set 1; meet 1; undo 1"},
-		{"a-move-forgets-what-a-held-delete-had-seen", "trash", "create-twice 0; set 2; sync 1; purge 0; rm 1; remove 0; move 1; accept 0"},
-		{"rare-scripts-that-the-model-rejects", "housekeeping", "create 0; meet 0; set 1; purge-now 2; remove 1 1; mv 0; sync 0; checkpoint 1; unset 1; archive 1; undo 1 11"},
-		{"rare-scripts-that-the-model-rejects", "lost", "create 0; set 0 3; meet 1; set 1 3; remove 2 1; discard 2; set 2; accept-twice 0 1; purge-now 1; sync 1 1; purge-now 0; remove 2 1"},
-		{"rare-scripts-that-the-model-rejects", "doubled", "create 0; import-twice 1 1; purge 1; purge 0; resolve-twice 0 1; mv 1; rm 2; empty 2; set 1; sync 1; purge-now 1; remove 0 1"},
-		{"rare-scripts-that-the-model-rejects", "unheld", "set 2; set 2; sync 2; purge-history 0; move-early 1"},
-		{"rare-scripts-that-the-model-rejects", "unpurged", "create 0; meet 0; purge-history 0; remove 2; purge-now 2; move-early 0; set 2; accept 2"},
+// Each is named after its file in journal/bugs.
+func TestCarriedWrites(t *testing.T) {
+	for _, c := range []struct{ bug, script string }{
+		{"a-checkpoint-changes-whether-undo-deletes-again", "create 0; meet 0; rm 2; set 0; meet 0; checkpoint 0; undo 0"},
+		{"a-copied-value-outlives-a-purge-that-saw-its-original", "create 0; meet 0; set 1; remove 0; accept 0; purge 2; meet 0"},
+		{"a-follower-brings-back-what-was-settled-before-the-move", "create 0; meet 0; purge-now 0; move-early 0"},
+		{"a-follower-brings-back-what-was-settled-before-the-move", "import 0; meet 0; set 0; remove 2; accept 0; move-early 0; set 2; accept 2"},
+		{"a-follower-leaves-behind-an-equal-value", "import 0; meet 0; set 2; restore 0 1; move-early 1"},
+		{"a-held-acceptance-does-not-stand-for-its-original", "create 0; meet 0; set 1; remove 0; accept-twice 1 1; remove 2; set 1; accept 2; meet 0"},
+		{"a-move-does-not-carry-reserves-as-they-are", "create 0; rm 0; meet 0; purge 1; untrash 2; remove 1; move 0; accept 2"},
+		{"a-move-does-not-carry-reserves-as-they-are", "import 0; meet 0; rm 1; untrash 1; purge-history 0; move 0; accept 1"},
+		{"a-move-forgets-what-a-held-delete-had-seen", "create-twice 0; set 2; sync 1; purge 0; rm 1; remove 0; move 1; accept 0"},
+		{"a-move-forgets-what-a-held-delete-had-seen", "import-twice 0; rm 0; restore 2; sync 0 1; resolve 2; rm 1; resolve 0 1; move-early 2; accept 0"},
+		{"an-accepted-purge-spares-accepted-values-that-it-saw", "create 0; meet 0; set 2; set 2; purge-history 2; remove 1; accept 1"},
+		{"an-accepted-reserve-passes-for-a-new-edit", "create 0; rm 0; meet 0; empty 1; untrash 2; meet 0; accept 0; accept 1; set 0; meet 0"},
+		{"purging-a-history-confirms-a-removal-that-is-held-later", "create 0; meet 0; unset 1; sync 0; purge-history 0; remove 2 1"},
+		{"rare-scripts-that-the-model-rejects", "create 0; meet 0; purge-history 0; remove 2; purge-now 2; move-early 0; set 2; accept 2"},
+		{"rare-scripts-that-the-model-rejects", "create 0; meet 0; set 1; purge-now 2; remove 1 1; mv 0; sync 0; checkpoint 1; unset 1; archive 1; undo 1 11"},
+		{"rare-scripts-that-the-model-rejects", "create 0; set 0 3; meet 1; set 1 3; remove 2 1; discard 2; set 2; accept-twice 0 1; purge-now 1; sync 1 1; purge-now 0; remove 2 1"},
+		{"rare-scripts-that-the-model-rejects", "create-twice 0; resolve-twice 1 1; set 2; sync 0 1; sync 0; undo 1; undo 1 11"},
+		{"rare-scripts-that-the-model-rejects", "import-twice 0; archive 0; purge 2; remove 0 1; set 1; purge 0; move-early 1; accept 0"},
+		{"rare-scripts-that-the-model-rejects", "set 2; set 2; sync 2; purge-history 0; move-early 1"},
+		{"undo-revives-a-copy-whose-original-was-replaced", "create 0; meet 0; set 1; remove 0; discard 0; meet 1; purge-history 1; unset 0; set 1; meet 1; undo 1"},
 	} {
-		t.Run(c.bug+"/"+c.kind, func(t *testing.T) {
+		t.Run(c.bug, func(t *testing.T) { requirePasses(t, c.script) })
+	}
+}
+
+func TestKnownBugs(t *testing.T) {
+	for _, c := range []struct{ kind, script string }{
+		{"doubled", "create 0; import-twice 1 1; purge 1; purge 0; resolve-twice 0 1; mv 1; rm 2; empty 2; set 1; sync 1; purge-now 1; remove 0 1"},
+	} {
+		t.Run(c.kind, func(t *testing.T) {
 			var wrong error
-			onlyBare := c.kind == "housekeeping" || c.bug == "rare-scripts-that-the-model-rejects" && c.kind == "lost"
-			m := mode{replicas: !onlyBare, open: true}
-			if _, found := run(t, parse(t, c.script), m); found != nil && found.kind != c.kind {
+			if _, found := run(t, parse(t, c.script), mode{}); found != nil && found.kind != c.kind {
 				t.Fatal(found)
 			} else if found != nil {
 				wrong = found
 			}
-			knownbug.Shows(t, c.bug, wrong)
+			knownbug.Shows(t, "rare-scripts-that-the-model-rejects", wrong)
 		})
 	}
 }

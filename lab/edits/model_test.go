@@ -39,6 +39,8 @@ type write struct {
 	saw []*write
 	// spares and sparesOld are the present and old values that a restore from the trash has seen.
 	spares, sparesOld []*write
+	// sawDiscarded is what a purge of the history took for discarded. An acceptance may have crossed that.
+	sawDiscarded []*write
 	// putsBack is the write whose value an undo has written again.
 	putsBack *write
 	// revives is the purged write whose reserve it accepts. All that accept one are one.
@@ -119,7 +121,7 @@ func (k knowledge) judge(record int) *verdict {
 	}
 	for w := range v.applied {
 		if w.value == ofHistory {
-			v.erased.add(only(w.saw, func(old *write) bool { return v.dead[old] || !v.applied[old] && v.discarded[old] }))
+			v.erased.add(only(w.saw, func(old *write) bool { return v.dead[old] && !slices.Contains(w.sawDiscarded, old) || !v.applied[old] }))
 		}
 	}
 	return v
@@ -135,7 +137,7 @@ func (v *verdict) current(key string) []*write {
 }
 
 func (v *verdict) isHeld(w *write) bool {
-	return !v.applied[w] && !v.dead[w] && !v.discarded[w] && !w.neverBrought
+	return !v.applied[w] && !v.dead[w] && !v.discarded[w] && !v.erased[w] && !w.neverBrought
 }
 
 func valuesOf(writes []*write) (values []string) {
@@ -171,12 +173,20 @@ func (v *verdict) spared(w *write) bool {
 	})
 }
 
+// removed reports whether a current removal has seen a value.
+func (v *verdict) removed(w *write) bool {
+	seen := writeSet{}
+	seen.addLines(v.current(w.key))
+	return seen[w]
+}
+
 func (v *verdict) purge(e *event) {
 	e.write(keyPurge, ofRecord, only(v.all, func(w *write) bool { return !v.erased[w] && (w.key != keyPurge || !v.applied[w]) }))
 }
 
 func (v *verdict) purgeHistory(e *event) {
-	e.write(keyPurge, ofHistory, only(v.all, func(w *write) bool { return w.key != keyState && (v.dead[w] || !v.applied[w]) }))
+	purge := e.write(keyPurge, ofHistory, only(v.all, func(w *write) bool { return w.key != keyState && (v.dead[w] || !v.applied[w]) }))
+	purge.sawDiscarded = only(purge.saw, func(w *write) bool { return !v.dead[w] })
 }
 
 // accept applies some held writes, each with its edit's mark on the state.

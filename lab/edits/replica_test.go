@@ -32,6 +32,7 @@ func (r replica) state() *records.State {
 	s, err := r.Shown()
 	ok(err)
 	s.SetStore(r.Stock.HoldsChunk)
+	s.Revocable = r.Revocable
 	return s
 }
 
@@ -101,6 +102,6 @@ func (r replica) recovered(kept ...store) store {
 func (r replica) former() moving.Former {
 	return moving.Former{
 		State: r.state(), Vault: r.Vault(), Self: r.ID(), Name: format.DeviceID.String,
-		Holds: r.Stock.HoldsChunk, Removed: r.Timeline.Readers(),
+		Holds: r.Stock.HoldsChunk, Removed: r.Timeline.Readers(), Past: r.Past.Changes,
 	}
 }

@@ -120,8 +120,8 @@ func (w *world) twice(name string, s step, a, b *device) {
 	}
 }
 
-// mode says whether a script runs on replicas or bare stores, and whether it may lead into open bugs.
-type mode struct{ replicas, open bool }
+// mode says whether a script runs on replicas or bare stores.
+type mode struct{ replicas bool }
 
 // play runs a script up to its first fault. The result depends on nothing else.
 func play(t *testing.T, s script, m mode, skip ...string) (w *world, found *fault) {
@@ -140,7 +140,7 @@ func play(t *testing.T, s script, m mode, skip ...string) (w *world, found *faul
 	if m.replicas {
 		first = newReplica(t)
 	}
-	w = newWorld(first, m.open)
+	w = newWorld(first)
 	for _, each := range s {
 		w.now++
 		if !slices.Contains(skip, each.name) {
@@ -180,7 +180,7 @@ func shrink(t *testing.T, s script, m mode, kind string) script {
 func run(t *testing.T, s script, m mode) (*world, *fault) {
 	w, found := play(t, s, m)
 	first := slices.IndexFunc(s, func(s step) bool { return s.name == "checkpoint" || s.name == "restart" })
-	if found != nil || first < 0 || first == len(s)-2 && s[first+1].name == "rehearse" || w.avoidsComparing() {
+	if found != nil || first < 0 || first == len(s)-2 && s[first+1].name == "rehearse" {
 		return w, found
 	}
 	plain, found := play(t, s, m, "checkpoint", "restart", "rehearse")

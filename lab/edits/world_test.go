@@ -46,16 +46,12 @@ type world struct {
 	edits   map[*event]format.Hash // those that undo can be given
 	records map[string]int         // the step that made each family
 	files   map[string]string      // contents, by how listings describe them
-	// open lets steps lead into open bugs.
-	open bool
-	// undidAfterDelete says that undo was tried in a record that had been deleted.
-	undidAfterDelete bool
 	// notes say what each step turned out to do.
 	notes map[int]string
 }
 
-func newWorld(first store, open bool) *world {
-	w := &world{open: open, edits: map[*event]format.Hash{}, records: map[string]int{}, files: map[string]string{}, notes: map[int]string{}}
+func newWorld(first store) *world {
+	w := &world{edits: map[*event]format.Hash{}, records: map[string]int{}, files: map[string]string{}, notes: map[int]string{}}
 	w.devices = [3]*device{{first, 0, knowledge{}}, {first.invite(), -1, knowledge{}}, {first.invite(), -2, knowledge{}}}
 	w.syncAll(w.devices[0])
 	return w
@@ -131,10 +127,15 @@ func (w *world) recoverFrom(d *device) {
 	requireSame("backup", before, w.look(d.store))
 }
 
+// hasDiscard reports whether some events cannot be held, since a held discard is not modelled.
+func hasDiscard(events []*event) bool {
+	return slices.ContainsFunc(events, func(e *event) bool { return e.command == "discard" })
+}
+
 // remove has the third device get the last edits of the one that is removed. A new one takes its place, and all meet.
 func (w *world) remove(d, target, third *device) {
 	crossing := only(target.knows.events(), func(e *event) bool { return e.author == target.author && !d.knows[e] })
-	if w.avoidsHolding(crossing) {
+	if hasDiscard(crossing) {
 		return
 	}
 	w.sync(target, third)
@@ -148,7 +149,8 @@ func (w *world) remove(d, target, third *device) {
 
 // move takes a device to a new paper key. The others follow, and what only they had is held.
 func (w *world) move(d *device) {
-	if w.avoidsMoving(d) {
+	late := only(w.events, func(e *event) bool { return !d.knows[e] })
+	if hasDiscard(late) {
 		return
 	}
 	d.store = w.moved(d.store)
@@ -158,7 +160,6 @@ func (w *world) move(d *device) {
 		follower.store = next
 		d.exchange(next)
 	}
-	late := only(w.events, func(e *event) bool { return !d.knows[e] })
 	for _, e := range late {
 		for _, x := range e.writes {
 			x.neverBrought = !slices.ContainsFunc(w.devices[:], func(p *device) bool {

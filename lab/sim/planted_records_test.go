@@ -22,7 +22,7 @@ var plantedInRecords = []bug{
 	{"broken line leads to another record", "vault/records/ancestors.go", "slices.Contains(l.twins, h.Record) && ", ""},
 	{"held copy of a hole passes on no tombstone", "vault/records/salvage.go", "known.copied && !known.Applied()", "false"},
 	{"history of a hole outlives a purge", "vault/records/snapshot.go", "c.forgetHistoryIfIn(theirLacks)", ""},
-	{"purge names only live changes", "vault/records/edit/purge.go", "slices.ContainsFunc(slices.Collect(c.Writes()), r.Remembers)", "false"},
+	{"purge names only live changes", "vault/records/edit/purge.go", "r.Remembers(w) || ", ""},
 	{"purge misses a held twin", "vault/records/edit/purge.go", " != nil {\n\t\t\t\tif twin", " != nil && false {\n\t\t\t\tif twin"},
 	{"salvaged value forgets its absent ancestors", "vault/records/salvage.go", "return s.changes[id] != nil })", "return true })"},
 	{"copy of a given-up edit left out", "vault/records/load.go", " && !merged.lacks[b.Original]", ""},

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"bytes"
 	"slices"
 
 	"keystead.example/keystead/internal/vault/records/codec"
@@ -10,6 +11,9 @@ import (
 // of a present value that a purge of the history may have to make. An edit that replaces the original, or one of its
 // copies, has seen the value. So it outdates the other copies. Those are not dead, since devices check each other's
 // checkpoints by the dead writes, whatever their releases. They are only left out of the record's heads.
+//
+// A purge that has seen the original has seen its copies too, wherever they were made. Those are void: no listing has
+// them, and edit.Sweep kills them once that purge is beyond recall.
 
 // repeats returns the change for whose write c's only one stands.
 func (c *Change) repeats() (id codec.ChangeID, ok bool) {
@@ -39,74 +43,16 @@ func (c *Change) lastParentIf(flags byte) (id codec.ChangeID, ok bool) {
 func (r *Merged) OutdatedCopy(of codec.ChangeID, key string) (Write, bool) {
 	for _, c := range r.live {
 		original, _ := c.repeats()
-		if w, ok := c.Find(key); ok && c.outdated && original == of {
+		if w, ok := c.Find(key); ok && c.outdated && c.Applied() && !c.void && original == of {
 			return w, true
 		}
 	}
 	return Write{}, false
 }
 
-// outdate finds the outdated changes of r's family. It goes only by what snapshots keep, so that a checkpoint changes no result.
-func (s *State) outdate(r *Merged) {
-	var copies []*Change
-	for m := range s.Members(r) {
-		copies = append(copies, m.copies...)
-	}
-	if copies == nil {
-		return
-	}
-	replaced, erased := map[Slot]bool{}, s.ErasedIn(r)
-	for m := range s.Members(r) {
-		for c := range m.All() {
-			if c.Applied() && c.Header().Clock > erased {
-				c.noteReplaced(replaced)
-			}
-		}
-	}
-	// A purge of the history erases those signs. But its author had settled every held value that it erases.
-	listed := map[codec.ChangeID]uint64{}
-	for _, list := range s.WholeFamily(r).Heads(nil).Of(codec.KeyErased) {
-		for m := range list.Mentions() {
-			listed[m.ID] |= m.Writes
-		}
-	}
-	settled := func(w Write) bool {
-		id, accepts := w.Of.Accepts()
-		if _, seen := listed[w.Of.id]; seen || !accepts || !w.Notable() || listed[id] == 0 {
-			return false
-		}
-		held, kept := Write{}, false
-		if c := s.changes[id]; c != nil {
-			held, kept = c.Find(w.Key)
-		}
-		return !kept || held.Erased()
-	}
-	for _, c := range copies {
-		original, _ := c.repeats()
-		for w := range c.Writes() {
-			c.outdated = c.Applied() && (replaced[Slot{original, w.Key}] || settled(w))
-		}
-	}
-}
-
-// noteReplaced notes the originals that a change shows to have been replaced.
-func (c *Change) noteReplaced(replaced map[Slot]bool) {
-	original, isCopy := c.repeats()
-	for w := range c.Writes() {
-		if w.Erased() || codec.Label(w.Key) == "" {
-			continue
-		}
-		for id := range c.Header().ParentIDs() {
-			if own := isCopy && id == original; own && w.Dead() || !own && w.Notable() && !c.guessed[id] {
-				replaced[Slot{id, w.Key}] = true
-			}
-		}
-	}
-}
-
 // Omits reports whether a change is outdated, and left out of these heads.
 func (h Heads) Omits(c *Change) bool {
-	return c.outdated && !slices.ContainsFunc(h, func(w Write) bool { return w.Of == c })
+	return c.Applied() && (c.outdated || c.void) && !slices.ContainsFunc(h, func(w Write) bool { return w.Of == c })
 }
 
 // withoutOutdated leaves out of some heads the outdated ones, but for the last of a key.
@@ -127,4 +73,12 @@ func (c *Change) Housekeeping() bool {
 	}
 	date, ok := c.Find(codec.KeyCreated)
 	return ok && date.isRewrite()
+}
+
+// acceptsHeldPurge reports whether a change is the acceptance of a purge that is still held.
+func (r *Merged) acceptsHeldPurge(c *Change) bool {
+	parents := c.Header().Parents
+	return c.IsPurge() && slices.ContainsFunc(r.live, func(held *Change) bool {
+		return bytes.HasSuffix(parents, held.id[:]) && held.IsPurge() && !held.Applied()
+	})
 }

@@ -14,8 +14,8 @@ import (
 // Erased reports whether a dead write has been purged by name.
 func (w Write) Erased() bool { return w.Of.dead&w.Of.erased&w.Bit() != 0 }
 
-// purged is Erased, for a live write too. A purged old value is live again once a removal holds what had replaced it.
-func (w Write) purged() bool { return w.Of.erased&w.Bit() != 0 }
+// Purged is Erased, for a live write too. A purged old value is live again once a removal holds what had replaced it.
+func (w Write) Purged() bool { return w.Of.erased&w.Bit() != 0 }
 
 // PastErased reports whether a purge of the history has seen a change, and so has erased all that it replaced.
 func (c *Change) PastErased() bool { return c.pastErased }
@@ -55,7 +55,7 @@ func (s *State) eraseListed(parts []Write) {
 			for _, c := range append(slices.Clip(s.aliases[m.ID]), s.changes[m.ID]) {
 				if c != nil && sameFamily(c, list.Of) {
 					c.erased, c.pastErased = c.erased|m.Writes, true
-					meant[c.Header().Record], seen[c] = true, c.Header().All()
+					meant[c.Header().Record], seen[c] = list.Of.Header().Flags&codec.ChangeMoved == 0, c.Header().All()
 				}
 			}
 		}
@@ -108,7 +108,7 @@ func (s *State) keepErased(entries []*Change) bool {
 func (s *State) eraseNamed(purges []*Change) {
 	meant, seen := map[uint64]bool{}, map[*Change]uint64{}
 	for _, purge := range purges {
-		meant[purge.Header().Record] = true
+		meant[purge.Header().Record] = purge.Header().Flags&codec.ChangeSweeps == 0
 		for p := range s.ParentsOf(purge) {
 			if sameFamily(p, purge) {
 				p.erased = p.Header().All()
@@ -127,8 +127,8 @@ func (s *State) eraseAncestors(seen map[*Change]uint64, meant map[uint64]bool) {
 	}
 	todo = slices.DeleteFunc(todo, func(w Write) bool { return !w.Of.Applied() && !w.Dead() })
 	for ; len(todo) > 0; todo = todo[1:] {
-		if todo[0].Of.Header().Flags&codec.ChangeMoved != 0 {
-			continue // A move puts concurrent old values in one line, so its parents are not what it had seen.
+		if todo[0].Of.Header().Flags&codec.ChangeMoved != 0 && todo[0].Flags&codec.WriteInLine == 0 {
+			continue // A move puts concurrent old values in one line, so its parents need not be what it had seen.
 		}
 		for p := range s.ParentsOf(todo[0].Of) {
 			if old, ok := p.Find(todo[0].Key); ok && seen[p]&old.Bit() == 0 && meant[p.Header().Record] && old.Dead() {
@@ -158,7 +158,7 @@ func (r *Merged) Remnant() bool { return r.remnant }
 func (r *Merged) hasRemains(h Heads) bool {
 	for c := range r.All() {
 		for w := range c.Writes() {
-			heldPast := !c.Applied() && w.Dead() && !w.Erased() && r.Twin(c.Header().Record).erased == 0 && !h.Has(DiscardKey(w))
+			heldPast := !c.Applied() && w.Dead() && !w.Erased() && !c.void && r.Twin(c.Header().Record).erased == 0 && !h.Has(DiscardKey(w))
 			if w.IsValue() && (heldPast || r.Remembers(w)) {
 				return true
 			}

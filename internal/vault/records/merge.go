@@ -56,8 +56,8 @@ type Change struct {
 	spent    bool // all its writes are dead
 	// presumed says that it is held only for want of proof, so that it shadows what it would replace.
 	presumed bool
-	// For outdated see carried.go, and for pastErased its method.
-	outdated, pastErased bool
+	// For outdated and void see carried.go, and for pastErased its method.
+	outdated, void, pastErased bool
 
 	erased  uint64 // the writes that are no part of the history once they are dead
 	dead    uint64 // a bit for each write
@@ -168,6 +168,8 @@ type State struct {
 	unordered bool
 	// aliases lists the changes that answer to an ID besides their own.
 	aliases map[codec.ChangeID][]*Change
+	// void is what Void returns.
+	void map[*Change]bool
 	// crossed is what Crossed returns.
 	crossed bool
 	// basesKeepErased is what BasesKeepErased returns.
@@ -198,6 +200,8 @@ type State struct {
 	watched map[string]struct{}
 	// Stores is what SetStore was given.
 	Stores func(format.Hash) bool
+	// Revocable, if not nil, reports whether a device's removal could yet hold a revision, and not the drafts that follow.
+	Revocable func(Origin) bool
 }
 
 // Apply merges one more batch. A malformed one has no effect.

@@ -42,7 +42,7 @@ func (s *State) addOldValues(first *Merged, kept map[*Change]uint64) {
 			imported := c.Header().Flags&codec.ChangeImported != 0
 			_, isCopy := c.repeats() // Its death outdates the other copies.
 			for w := range c.Writes() {
-				if !w.Dead() || !wanted(w) || w.IsReserve() || w.Key == codec.KeyState && !w.Notable() && !imported && !isCopy {
+				if !w.Dead() || !wanted(w) || w.IsReserve() || w.Key == codec.KeyState && !w.Notable() && !imported && !isCopy && s.shallow {
 					continue
 				}
 				if s.shallow && !imported {
@@ -66,7 +66,7 @@ func (s *State) addOldValues(first *Merged, kept map[*Change]uint64) {
 
 // keepsHeld reports whether a dead write of heldHistory is kept.
 func (s *State) keepsHeld(w Write) bool {
-	return w.Key != codec.KeyPurge && !w.Erased() && !s.discarded(w)
+	return w.Key != codec.KeyPurge && !w.Erased() && !w.Of.void && !s.discarded(w)
 }
 
 // heldHistory returns, newest first, the held changes that have dead writes, but for those of SalvagedPast. A purge that goes by a

@@ -217,7 +217,10 @@ func TestAFollowerBringsAsHeldAllThatOnlyItHad(t *testing.T) {
 		}
 		for _, v := range values {
 			if !v.Unset && !slices.ContainsFunc(had, func(b records.Batch) bool { return b.Rev == v.Origin.Rev }) {
-				same := func(o records.Value) bool { return o.Field == v.Field && o.Value == v.Value && !o.Replaced }
+				// An acceptance stands for its original, which the new vault may have as an old value.
+				same := func(o records.Value) bool {
+					return o.Field == v.Field && o.Value == v.Value && (!o.Replaced || v.AcceptedOf != nil)
+				}
 				shown := slices.ContainsFunc(next.List(true), func(r records.Record) bool { return slices.ContainsFunc(recordstest.Must(next.History(r.Path)), same) })
 				recordstest.Equal(t, fmt.Sprintf("%+v has come", v), shown || slices.ContainsFunc(next.Held(), same), true)
 			}

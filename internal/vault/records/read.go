@@ -96,3 +96,8 @@ func (c *Change) Spent() bool { return c.spent }
 
 // Unproven reports whether it is bare or salvaged, and has not come as it was written.
 func (c *Change) Unproven() bool { return c.unproven }
+
+// Names reports whether another change is among its parents.
+func (c *Change) Names(id codec.ChangeID) bool {
+	return slices.Contains(slices.Collect(c.Header().ParentIDs()), id)
+}

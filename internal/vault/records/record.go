@@ -31,8 +31,8 @@ type Merged struct {
 	stale   bool      // what follows is yet to be refreshed
 	visit   int       // its family's latest place in State.toVisit
 
-	// erasers are its changes that purge by name, and copies those that repeat another's write. Most records have none.
-	erasers, copies []*Change
+	// erasers are its changes that purge by name, copies those that repeat another's write, and reserves those with any. Most records have none.
+	erasers, copies, reserves []*Change
 
 	outlived map[Slot]bool // whether some dead writes were spared by the purges, whatever their clocks
 
@@ -57,6 +57,8 @@ func (r *Merged) link(c *Change) {
 		r.erasers = append(r.erasers, c)
 	} else if _, ok := c.repeats(); ok {
 		r.copies = append(r.copies, c)
+	} else if c.hasReserves() {
+		r.reserves = append(r.reserves, c)
 	}
 }
 
@@ -77,7 +79,7 @@ func (r *Merged) All() iter.Seq[*Change] {
 
 // Remembers reports whether a write is current or part of the record's history.
 func (r *Merged) Remembers(w Write) bool {
-	if !w.Of.Applied() || w.Key == codec.KeyPurge || w.Erased() {
+	if !w.Of.Applied() || w.Key == codec.KeyPurge || w.Erased() || w.Of.void || w.Purged() && w.Unset() {
 		return false
 	}
 	if !w.Dead() {
@@ -97,7 +99,7 @@ type Heads []Write
 func (r *Merged) Heads(buf Heads) Heads {
 	shadows, outdated := false, false
 	for _, c := range r.live {
-		if c.Applied() {
+		if c.Applied() && !c.void {
 			buf = c.AppendLive(buf)
 		}
 		shadows, outdated = shadows || c.presumed, outdated || c.outdated
@@ -240,11 +242,11 @@ func (r *Merged) IdleRemovals(h Heads) []Write {
 func (r *Merged) undecided(h Heads) (out []Write) {
 	out = append(r.Stranded(h), r.heldPast(h)...)
 	for _, c := range r.live {
-		if c.Applied() {
+		if c.Applied() || c.void || c.outdated || r.acceptsHeldPurge(c) {
 			continue
 		}
 		for w := range c.Writes() {
-			if !w.Dead() && !w.purged() && w.Notable() && !h.Has(DiscardKey(w)) {
+			if !w.Dead() && !w.Purged() && w.Notable() && !h.Has(DiscardKey(w)) {
 				out = append(out, w)
 			}
 		}
@@ -274,7 +276,7 @@ func (r *Merged) claim(h Heads) string {
 	var best Write
 	for _, c := range r.live {
 		for w := range c.Writes() {
-			if !w.Dead() && w.Hint() != "" &&
+			if !w.Dead() && !c.void && w.Hint() != "" &&
 				(best.Of == nil || cmp.Or(FalseFirst(best.Of.Applied(), c.Applied()), NewestFirst(best.Of, c)) > 0) {
 				best = w
 			}
@@ -307,7 +309,7 @@ func (r *Merged) summarize(buf Heads) Heads {
 				r.created = min(r.created, int64(codec.Number(w.Value)))
 			}
 		case w.Key[0] == codec.TagField || w.Key[0] == codec.TagFile:
-			if !w.Unset() {
+			if left = left || !w.Purged() && !w.Of.isKept(); !w.Unset() {
 				// A kept copy revives no record by itself. Beside an edit, it may stand for the value that this saved.
 				r.visible, left = r.visible || !w.Of.isKept() || h.edited(), true
 			}

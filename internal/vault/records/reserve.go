@@ -17,7 +17,7 @@ func (w Write) Plain() Write {
 	switch w.Key[0] {
 	case codec.TagFieldReserve, codec.TagPastReserve:
 		w.Key = string(codec.TagField) + w.Key[1:]
-	case codec.TagFileReserve:
+	case codec.TagFileReserve, codec.TagPastFileReserve:
 		w.Key = string(codec.TagFile) + w.Key[1:]
 	}
 	return w
@@ -45,7 +45,7 @@ func (r *Merged) Stranded(h Heads) (out Heads) {
 	written := map[string]bool{}
 	for _, c := range r.live {
 		for _, w := range c.AppendLive(nil) {
-			written[w.Key] = written[w.Key] || !w.uncovers(reserves)
+			written[w.Key] = written[w.Key] || !c.void && !w.Uncovers(reserves)
 		}
 	}
 	for of := range reserves.ByKey() {
@@ -62,8 +62,11 @@ func (r *Merged) Stranded(h Heads) (out Heads) {
 	return out
 }
 
-// uncovers reports whether a write removes a field so that its reserves are held again. Only an undo writes both in one edit.
-func (w Write) uncovers(reserves Heads) bool {
+// Uncovers reports whether a write removes a field so that its reserves are held again. Only an undo writes both in one edit.
+func (w Write) Uncovers(reserves Heads) bool {
+	if w.Of.Header().Flags&codec.ChangeMoved != 0 {
+		return w.Flags&codec.WriteFiller != 0
+	}
 	return w.Content() && w.Unset() && slices.ContainsFunc(reserves.Of(codec.ReserveKey(w.Key)), func(o Write) bool { return o.Of.src.Edit == w.Of.src.Edit })
 }
 

@@ -17,14 +17,12 @@ func (h Heads) PastReserves() (out Heads) {
 		if w.Key[0] > codec.TagPastReserve {
 			break
 		}
-		if w.Key[0] == codec.TagPastReserve && w.Plain().Valid() {
+		if w.IsPastReserve() && w.Plain().Valid() {
 			out = append(out, w)
 		}
 	}
 	return out
 }
-
-func (w Write) IsPastReserve() bool { return w.Key[0] == codec.TagPastReserve }
 
 func (h Heads) HasPastReserves() bool {
 	return slices.ContainsFunc(h.PastReserves(), func(w Write) bool { return !w.Unset() })
@@ -35,10 +33,10 @@ type KeyedValue struct{ Key, Value string }
 
 func (w Write) FieldValue() KeyedValue { return KeyedValue{w.Plain().Key, w.Value} }
 
-// IsPast reports whether a reserve can only join the history. Attachments have no past reserves, but a device that was
-// behind has taken a reserve of one that is old by now.
+// IsPast reports whether a reserve can only join the history. Up to release 0.6.0 attachments had no past reserves, but a device
+// that was behind has taken a reserve of one that is old by now.
 func (h Heads) IsPast(w Write) bool {
-	return w.IsPastReserve() || w.Key[0] == codec.TagFileReserve && h.Has(w.Plain().Key) && h.historyPurged()
+	return w.IsPastReserve() || w.Key[0] == codec.TagFileReserve && h.Has(w.Plain().Key) && h.HistoryPurged()
 }
 
 func (h Heads) recallable() Heads {
@@ -57,7 +55,7 @@ func (r *Merged) Recalled(h Heads) (out Heads) {
 	}
 	for c := range r.All() {
 		for w := range c.Writes() {
-			if w.IsValue() && (r.Remembers(w) || !c.Applied() && !w.Erased()) {
+			if w.IsValue() && (r.Remembers(w) || !c.Applied() && !w.Purged() && !c.void) {
 				listed[w.FieldValue()] = true
 			}
 		}
@@ -76,13 +74,14 @@ func (w Write) isRewrite() bool {
 	return w.Creates() && w.Of.Header().Flags&codec.ChangeAfterPurge != 0
 }
 
-func (h Heads) historyPurged() bool {
+// HistoryPurged reports whether the owner has ever purged the history alone.
+func (h Heads) HistoryPurged() bool {
 	return h.Has(codec.KeyErased) || slices.ContainsFunc(h.Of(codec.KeyCreated), Write.isRewrite)
 }
 
 // HoldsPast reports whether a recalled value waits for the owner, since he has purged the history that it would join.
 func (h Heads) HoldsPast(w Write) bool {
-	return h.historyPurged() && !h.Has(DiscardKey(w))
+	return h.HistoryPurged() && !h.Has(DiscardKey(w))
 }
 
 // heldPast returns those values. Discarding one drops it. Accepting one only marks it as off the list, and so it is history.

@@ -71,6 +71,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	if r.writable() == nil && !fetching && !r.local.IsRestored() {
 		r.moveOn()
 		r.tx.Fail(r.shareKeys(false))
+		r.tx.Fail(r.sweep())
 		r.signSettle()
 		r.summaries.LookUnderStalled()
 		r.countRecords()

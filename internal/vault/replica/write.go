@@ -85,7 +85,12 @@ func (r *Replica) Save(draft records.Draft) (format.Hash, error) {
 			return format.Hash{}, errors.New("the attachment's contents are no longer on this device")
 		}
 	}
-	return r.saveAs(draft, nil)
+	last, err := r.saveAs(draft, nil)
+	if err == nil && draft.Holds > 0 { // A locked device cannot tell from the edits that they are held.
+		brought := format.Brought{Author: r.local.ID, Name: r.Self().Name, Edits: uint32(draft.Holds), Held: uint32(draft.Holds)}
+		_, err = r.sign(format.Header{Kind: format.HandOver, Op: &format.Op{Brought: []format.Brought{brought}}})
+	}
+	return last, err
 }
 
 func (r *Replica) saveAs(draft records.Draft, op *format.Op) (last format.Hash, err error) {
@@ -99,7 +104,8 @@ func (r *Replica) saveAs(draft records.Draft, op *format.Op) (last format.Hash, 
 	}
 	if r.current.Merged() {
 		_, _, held := r.current.State().Counts()
-		r.tx.MarkIf(held > 0, txn.Upkeep) // This may settle the last of them.
+		r.tx.MarkIf(held > 0, txn.Upkeep)                          // This may settle the last of them.
+		r.tx.MarkIf(len(r.current.State().Void()) > 0, txn.Upkeep) // A device that only syncs does not merge, and so cannot sweep.
 	}
 	if draft.Leaves || draft.Stays {
 		op = new(*cmp.Or(op, &format.Op{}))

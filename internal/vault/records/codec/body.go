@@ -167,6 +167,8 @@ type Draft struct {
 	Purges bool
 	// Leaves says that it tells of a move to a new vault, and Stays that it takes that back.
 	Leaves, Stays bool
+	// Holds counts the values that it brings as held from a vault that the owner has left.
+	Holds int
 	// GivesUp has the chunks of an attachment that it removes.
 	GivesUp []format.Hash
 }

@@ -135,7 +135,22 @@ func (c Cell) Hint() string {
 
 // IsReserve reports whether a write is a copy that a restore keeps, in case a purge crosses it.
 func (c Cell) IsReserve() bool {
-	return c.Key[0] == TagFieldReserve || c.Key[0] == TagFileReserve || c.Key[0] == TagPastReserve
+	return c.Key[0] == TagFieldReserve || c.Key[0] == TagFileReserve || c.IsPastReserve()
+}
+
+// IsPastReserve reports whether it is a reserve for the history.
+func (c Cell) IsPastReserve() bool {
+	return c.Key[0] == TagPastReserve || c.Key[0] == TagPastFileReserve
+}
+
+// PastReserve returns the reserve of a value for the history.
+func (c Cell) PastReserve() Cell {
+	tag := TagPastReserve
+	if c.Key[0] == TagFile {
+		tag = TagPastFileReserve
+	}
+	c.Key = string(tag) + c.Key[1:]
+	return c
 }
 
 // ReserveKey returns the key of the reserves of a field or an attachment.

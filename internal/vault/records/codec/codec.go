@@ -49,14 +49,19 @@ const (
 	ChangeExact = 16 // it is a purge that erases by name, and not by its clock; see records/erased.go
 	ChangeMoved = 32 // it repeats writes of a vault that the owner has left
 	ChangeKept  = 64 // its one write repeats that of its last parent, which a purge of the history had to end
+
+	ChangeSweeps = 128 // it is a purge of void copies, and erases nothing that those replaced
 )
 
 // A write's flags. Unknown ones are kept and ignored.
 const (
-	writeUnset  = 1
-	WriteChunks = 2
-	WriteRedate = 4    // it dates a record that has outlived a purge, and is no creation
-	WriteBlank  = 0x80 // in a snapshot, the place of a forgotten write
+	writeUnset   = 1
+	WriteChunks  = 2
+	WriteRedate  = 4    // it dates a record that has outlived a purge, and is no creation
+	WriteFiller  = 8    // a move made it up, to end old values or to name a held record
+	WriteRevives = 16   // it accepts a reserve, so the owner wants the value in spite of a purge
+	WriteInLine  = 32   // it is of a move, and its author had seen the parent's write that it replaces
+	WriteBlank   = 0x80 // in a snapshot, the place of a forgotten write
 )
 
 // The first byte of a key says what it is. Unknown tags merge like the rest, unseen.
@@ -74,12 +79,14 @@ const (
 
 	// The values of these are lists of Mention.
 	KeyErased  = "g" // the changes that a purge of the history has seen, and the writes of those that it erases
+	KeyPurged  = "k" // the changes that a purge of the record has seen, and that another device may have copied meanwhile
 	KeyPutBack = "u" // the writes whose values the edit, an undo, has written again
 
 	// These are followed by the name of a field or of an attachment; see records/reserve.go. They sort before all others.
-	TagFileReserve  = 'A'
-	TagFieldReserve = 'F'
-	TagPastReserve  = 'H'
+	TagFileReserve     = 'A'
+	TagFieldReserve    = 'F'
+	TagPastFileReserve = 'G'
+	TagPastReserve     = 'H'
 )
 
 // The first byte of a KeyState value. The record's path may follow, so that an edit

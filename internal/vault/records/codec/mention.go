@@ -12,6 +12,9 @@ type Mention struct {
 	Writes uint64 // a bit for each
 }
 
+// OnlyHeldCopies, as the Writes of a mention under KeyPurged, spares the copies that apply.
+const OnlyHeldCopies = 1
+
 const mentionSize = IDSize + 8
 
 // MentionCells returns as many writes to a key as it takes to list some mentions.
@@ -39,5 +42,5 @@ func (c Cell) Mentions() iter.Seq[Mention] {
 
 // NamesChanges reports whether a write speaks of changes by their IDs, and so means nothing where those are written anew.
 func (c Cell) NamesChanges() bool {
-	return c.Key[0] == TagDiscard || c.Key == KeyPutBack || c.Key == KeyErased
+	return c.Key[0] == TagDiscard || c.Key == KeyPutBack || c.Key == KeyErased || c.Key == KeyPurged
 }

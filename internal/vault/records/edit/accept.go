@@ -95,8 +95,11 @@ func (a *accepting) run(chosen []records.Write) {
 	}
 	a.markDiscarded(slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !isPast(w) })) // See heldPast.
 	reserves := slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !w.IsReserve() || isPast(w) })
-	a.acceptReserves(reserves)
 	writes := a.withMarks(slices.DeleteFunc(chosen, func(w records.Write) bool { return w.Key == codec.KeyPurge || w.IsReserve() }))
+	a.acceptReserves(slices.DeleteFunc(slices.Clone(reserves), func(reserve records.Write) bool { // An accepted edit may have replaced its value.
+		return slices.ContainsFunc(writes, func(w records.Write) bool { return w.Key == reserve.Key && w.Unset() && w.Of.Names(reserve.Of.ID()) }) &&
+			slices.ContainsFunc(writes, func(w records.Write) bool { return w.Key == reserve.Plain().Key })
+	}))
 	for _, w := range writes {
 		a.chosen[w.Slot()] = true
 	}
@@ -118,7 +121,7 @@ func (a *accepting) withMarks(values []records.Write) (all []records.Write) {
 	}
 	for _, c := range a.held {
 		for _, w := range c.AppendLive(nil) {
-			if picked[w.Slot()] || !w.Notable() && !w.NamesChanges() && (!w.IsReserve() || a.State.HasChunks(w)) && parts[part{c.Source().Edit, c.Header().Record}] {
+			if picked[w.Slot()] || !w.Notable() && !w.NamesChanges() && w.Flags&codec.WriteFiller == 0 && (!w.IsReserve() || a.State.HasChunks(w)) && parts[part{c.Source().Edit, c.Header().Record}] {
 				all = append(all, w)
 			}
 		}
@@ -161,6 +164,9 @@ func (a *accepting) acceptedParents(w records.Write) (ids []codec.ChangeID) {
 	}
 	for _, id := range parents {
 		for _, acceptance := range a.earlier[id] {
+			if _, isCopy := w.Of.Accepts(); acceptance.Flags&codec.WriteRevives != 0 && (isCopy || w.Key == codec.KeyPurge) {
+				continue // Only the reserve was seen, which is no value.
+			}
 			if w.Key == acceptance.Key && !a.heads.Omits(acceptance.Of) || w.Key == codec.KeyPurge {
 				ids = append(ids, acceptance.Of.ID())
 			}
@@ -222,6 +228,9 @@ func (a *accepting) acceptPurge(purge records.Write, chosen []records.Write) {
 		_, is := a.State.Change(id).Accepts()
 		return !is
 	})
+	if !purge.PurgesHistory() {
+		a.voidCopies(purge.Of.Header().Record, 0, slices.Collect(a.State.ParentsOf(purge.Of)))
+	}
 	a.EmitPurge(purge.Of.Header().Record, append(ids, purge.Of.ID()))
 	// A purge of the history has its list beside it, which must not pass for the bookkeeping of an accepted value.
 	for _, c := range a.held {

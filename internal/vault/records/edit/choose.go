@@ -150,7 +150,7 @@ func (e *Editor) chooseAll(ids []string, check func(*records.Merged, []records.W
 
 func (e *Editor) choose(r *records.Merged, chosen []records.Write) error {
 	if slices.ContainsFunc(chosen, func(w records.Write) bool { return w.Key == codec.KeyPurge && !w.PurgesHistory() }) {
-		e.purge(r)
+		e.purgeWhole(r)
 		return nil
 	}
 	for _, w := range chosen {
@@ -166,6 +166,9 @@ func (e *Editor) choose(r *records.Merged, chosen []records.Write) error {
 	for _, w := range chosen {
 		if w = w.Plain(); w.Content() && w.Dead() {
 			w.Key = h.KeyFor(w.Key[0], w.Key[1:]) // The name may have been given another spelling since.
+		}
+		if w.Key == codec.KeyState && !w.Notable() && h.Of(w.Key).Conflicting() {
+			w.Cell = codec.StateCell(codec.StateRestored) // If it is held, a mere mark is not offered.
 		}
 		i, again := at[w.Key]
 		switch {

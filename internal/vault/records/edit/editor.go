@@ -24,6 +24,9 @@ type Staged struct {
 // Over stages a write that replaces all the current values of its key.
 func Over(h records.Heads, c codec.Cell) Staged {
 	w := Staged{Cell: c}
+	if c.Notable() { // The owner may choose a value that was carried along.
+		w.Flags &^= codec.WriteFiller | codec.WriteRevives | codec.WriteInLine
+	}
 	for _, old := range h.Of(c.Key) {
 		w.Replaces = append(w.Replaces, old.Of.ID())
 	}

@@ -21,7 +21,12 @@ func Discard(s *records.State, now int64, random io.Reader, ids ...string) (reco
 			h := r.Heads(nil)
 			listed := slices.DeleteFunc(values[id], func(w records.Write) bool { return h.Has(records.DiscardKey(w)) })
 			if len(listed) == int(r.Tally().Held) && (whollyHeld(s, r, h) || r.OnlyReserves()) {
-				e.purge(r) // nothing else is left of it
+				e.voidCopies(id, codec.OnlyHeldCopies, ToPurge(r))
+				e.purgeWith(r, func(record uint64, ids []codec.ChangeID) { // Nothing else is left of it.
+					e.EmitPurge(record, slices.DeleteFunc(ids, func(id codec.ChangeID) bool {
+						return h.Has(codec.KeyArchived) && h.Of(codec.KeyArchived)[0].Of.ID() == id
+					}))
+				})
 			} else {
 				e.discardReserves(r, h, listed)
 				e.markDiscarded(slices.DeleteFunc(listed, records.Write.IsReserve))
@@ -41,7 +46,7 @@ func whollyHeld(s *records.State, r *records.Merged, h records.Heads) bool {
 			}
 		}
 	}
-	return !slices.ContainsFunc(h, func(w records.Write) bool { return w.Key[0] != codec.TagDiscard })
+	return !slices.ContainsFunc(h, func(w records.Write) bool { return w.Key[0] != codec.TagDiscard && w.Key != codec.KeyPurged })
 }
 
 // markDiscarded takes held writes off the list. Replacing one would kill what it replaces, so it is only marked.

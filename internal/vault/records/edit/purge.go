@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 
@@ -118,8 +119,12 @@ func twinsToPurge(s *records.State, r *records.Merged, purged []*records.Change)
 // ToPurge lists the changes that a purge names, newest first. The record's history is among them: an
 // old value is alive on a device that lacks the edit which replaced it, or holds that edit back.
 func ToPurge(r *records.Merged) (changes []*records.Change) {
+	isKept := func(w records.Write) bool { return r.Remembers(w) || !w.Of.Applied() && !w.Erased() }
 	for c := range r.All() {
-		if !c.Spent() || c.UnknownWrites() != 0 || !c.Applied() || slices.ContainsFunc(slices.Collect(c.Writes()), r.Remembers) {
+		if _, stays := c.Find(codec.KeyPurged); stays && c.Applied() && c.Header().Count == 1 {
+			continue
+		}
+		if !c.Spent() || c.UnknownWrites() != 0 || slices.ContainsFunc(slices.Collect(c.Writes()), isKept) {
 			changes = append(changes, c)
 		}
 	}
@@ -129,10 +134,31 @@ func ToPurge(r *records.Merged) (changes []*records.Change) {
 
 // purgeWhole is purge for a record that the owner has asked to be rid of. Settling a held value asks for less.
 func (e *Editor) purgeWhole(r *records.Merged) {
+	e.voidCopies(r.ID(), 0, slices.DeleteFunc(ToPurge(r), SpillFrom(e.State, r).Spills))
 	if len(e.State.Lacks()) == 0 {
 		e.purge(r)
 	} else { // Part of the record may be in the edits that were given up, and only a clock reaches that.
 		e.PurgeByClock(r)
+	}
+}
+
+// voidCopies lists some changes that are being purged, for the copies that other devices make meanwhile. A snapshot keeps
+// the list for good, so it is written only beside a held value, without which nothing is copied.
+func (e *Editor) voidCopies(record, which uint64, purged []*records.Change) {
+	if !slices.ContainsFunc(purged, func(c *records.Change) bool {
+		return !c.Applied() || e.State.FirstOf(c.ID()) != c.ID() || e.State.Shown(c.Header().Record).Tally().Held > 0
+	}) {
+		return
+	}
+	var list []codec.Mention
+	for _, c := range slices.SortedFunc(slices.Values(purged), records.NewestFirst) {
+		list = append(list, codec.Mention{ID: c.ID(), Writes: which})
+		if first := e.State.FirstOf(c.ID()); first != c.ID() {
+			list = append(list, codec.Mention{ID: first, Writes: which})
+		}
+	}
+	for _, c := range codec.MentionCells(codec.KeyPurged, list) {
+		e.Emit(e.Header(record, 1), []Staged{{Cell: c, Fresh: true}}, nil)
 	}
 }
 
@@ -154,4 +180,29 @@ func lastValueClock(r *records.Merged) (through uint64) {
 		}
 	}
 	return through
+}
+
+// Sweep drafts the end of the void copies, so that they leave the disks. It waits until final reports all edits of their
+// records: a purge that a removal can still hold must not be confirmed.
+func Sweep(s *records.State, now int64, random io.Reader, final func(records.Origin) bool) (records.Draft, error) {
+	due := map[uint64][]codec.ChangeID{}
+	for _, c := range s.Void() {
+		id := c.Header().Record
+		if r := s.Shown(id); allFinal(s, r, final) && !SpillFrom(s, nil).Spills(c) {
+			due[id] = append(due[id], c.ID())
+		}
+	}
+	if len(due) == 0 {
+		return records.Draft{}, nil
+	}
+	return Draft(s, now, random, func(e *Editor) error {
+		for _, id := range slices.Sorted(maps.Keys(due)) {
+			e.emitPurge(id, codec.ChangeExact|codec.ChangeSweeps, codec.PurgeCell(true), due[id])
+		}
+		return nil
+	})
+}
+
+func allFinal(s *records.State, r *records.Merged, final func(records.Origin) bool) bool {
+	return !slices.ContainsFunc(s.WholeFamily(r).Live(), func(c *records.Change) bool { return c.Applied() && !final(c.Source().Origin) })
 }

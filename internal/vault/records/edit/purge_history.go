@@ -50,10 +50,14 @@ func (e erasing) run() {
 	e.spareDates()
 	leftovers := e.leftovers()
 	for _, key := range slices.Sorted(maps.Keys(leftovers)) {
-		if id, needed := e.replace(leftovers[key]); needed {
+		if e.mustStay(leftovers[key]) {
+			for _, w := range leftovers[key] {
+				e.seen[w.Of.ID()] |= w.Bit()
+			}
+		} else if id, needed := e.replace(leftovers[key]); needed {
 			e.seen[id] = 0
 		} else {
-			ended = append(ended, id)
+			e.seen[id], ended = 1, append(ended, id)
 		}
 	}
 	for _, list := range e.heads.Of(codec.KeyErased) {
@@ -104,6 +108,14 @@ func (e erasing) leftovers() map[string]records.Heads {
 		}
 	}
 	return byKey
+}
+
+// mustStay reports whether the leftovers of a key can only be taken off the lists. To kill them takes the key's present write,
+// and if that is held later, what it replaced could not come back.
+func (e erasing) mustStay(leftovers records.Heads) bool {
+	return e.State.Revocable != nil && slices.ContainsFunc(e.heads.Of(leftovers[0].Key), func(w records.Write) bool {
+		return w.Content() && w.Unset() && e.State.Revocable(w.Of.Source().Origin)
+	})
 }
 
 // replace kills the leftovers of one key. A held one takes with it the present value that it would have replaced, so

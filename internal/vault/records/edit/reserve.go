@@ -63,19 +63,22 @@ func (e *Editor) settleReserves(r *records.Merged, h records.Heads, writes []Sta
 			useless = append(useless, of...)
 		case own[key]:
 			w := &writes[slices.IndexFunc(writes, func(w Staged) bool { return w.Key == key })]
-			w.Replaces, w.Fresh = append(e.takeUp(r, h, last), w.Replaces...), false
+			w.Replaces, w.Fresh = append(e.takeUp(r, h, last, 0), w.Replaces...), false
 		}
 	}
 	e.dropReserves(useless)
 }
 
 // takeUp writes the stranded reserves of one field as its values, and returns those changes, the shown one first.
-func (e *Editor) takeUp(r *records.Merged, h, stranded records.Heads) (ids []codec.ChangeID) {
+func (e *Editor) takeUp(r *records.Merged, h, stranded records.Heads, flags byte) (ids []codec.ChangeID) {
 	for _, w := range slices.Backward(stranded) {
 		value, made := w.Plain().Cell, map[string]codec.ChangeID{}
 		taken := Over(h, value) // An undo may have left a removal.
-		taken.Fresh = true
-		e.Emit(e.Header(r.ID(), 1), []Staged{taken}, made)
+		taken.Replaces, taken.Fresh = append(slices.DeleteFunc(taken.Replaces, func(id codec.ChangeID) bool { return id == w.Of.ID() }), w.Of.ID()), true
+		taken.Flags |= flags
+		header := e.Header(r.ID(), 1)
+		header.Flags = codec.ChangeAccepted
+		e.Emit(header, []Staged{taken}, made)
 		e.Ticks++
 		ids = slices.Insert(ids, 0, made[value.Key])
 	}
@@ -94,7 +97,7 @@ func (e *Editor) acceptReserves(chosen []records.Write) {
 		if f := (field{e.State.Shown(w.Of.Header().Record), w.Key}); !done[f] {
 			h := f.Heads(nil)
 			done[f] = true
-			e.takeUp(f.Merged, h, f.Stranded(h).Of(w.Key))
+			e.takeUp(f.Merged, h, f.Stranded(h).Of(w.Key), codec.WriteRevives)
 		}
 	}
 }
@@ -132,26 +135,28 @@ func (e *Editor) keepPastReserves(r *records.Merged, h records.Heads) {
 	var values []records.Write
 	for _, c := range r.History() {
 		for w := range c.Writes() {
-			if w.Key[0] == codec.TagField && !w.Unset() && r.Remembers(w) {
+			if w.IsValue() && r.Remembers(w) {
 				values = append(values, w)
 			}
 		}
 	}
-	e.dropPastReserves(r, h, func(records.Write) bool { return true })
+	e.dropPastReserves(r, h, e.State.HasChunks)
 	written := map[records.KeyedValue]bool{}
 	var accepted []Staged
-	for _, w := range append(values, r.Recalled(h)...) {
-		if v := w.FieldValue(); !written[v] && v.Key[0] == codec.TagField {
+	chunks := e.Chunks
+	for _, w := range slices.Concat(values, r.Recalled(h)) {
+		if v := w.FieldValue(); !written[v] && e.State.HasChunks(w) {
 			header := e.Header(r.ID(), 0)
 			written[v], header.Time = true, w.Of.Header().Time
-			key, made := string(codec.TagPastReserve)+v.Key[1:], map[string]codec.ChangeID{}
-			e.Emit(header, []Staged{{Cell: codec.Cell{Key: key, Value: v.Value}, Fresh: true}}, made)
+			reserve, made := w.Plain().PastReserve(), map[string]codec.ChangeID{}
+			e.Emit(header, []Staged{{Cell: reserve, Fresh: true}}, made)
 			if w.IsPastReserve() && h.Has(records.DiscardKey(w)) { // The owner has accepted it into the history.
-				accepted = append(accepted, Staged{Cell: codec.Cell{Key: records.DiscardKeyOf(made[key], 0)}, Fresh: true})
+				accepted = append(accepted, Staged{Cell: codec.Cell{Key: records.DiscardKeyOf(made[reserve.Key], 0)}, Fresh: true})
 			}
 		}
 	}
 	e.Emit(e.Header(r.ID(), 1), accepted, nil)
+	e.Chunks = chunks
 }
 
 // settlePastReserves drops those that a record does not need in the trash. They would keep it from being purged whole.

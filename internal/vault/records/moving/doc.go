@@ -4,8 +4,9 @@
 // A move writes each current and old value again, with its record ID and time, in one edit for each device that wrote
 // some. Held values, and all that a later device brings, are held copies with one write to a change.
 //
-// The new vault keeps a ticket for each change that it has taken: the first 8 bytes of its old ID, plus the write's
-// number from 1 for an attachment or a reserve. A later device brings only what has none, so it undoes no later purge.
+// The new vault keeps a ticket for each change that it has taken: the first 8 bytes of its old ID, plus a write's
+// number from 1 if that is taken alone, or plus 65 if all was taken, settled or purged. A later device brings only what
+// has none, so it undoes no purge. Its own purges are held.
 //
 // The notes of a move have these keys. All but the last are in the record 6d6f76696e670000.
 //

@@ -18,21 +18,25 @@ func Bring(s *records.State, now int64, random io.Reader, from Former) (d record
 	m, had := newMover(s, now, random, from), takenFrom(s, from.Vault)
 	absent := absentChunks(s)
 	for _, r := range from.records() {
-		b := bringing{mover: m, absent: absent, wanted: map[records.Slot]bool{}, made: map[records.Slot][]codec.ChangeID{}}
+		b := bringing{mover: m, absent: absent, asValue: map[records.Slot]bool{}, wanted: map[records.Slot]bool{}, made: map[records.Slot][]codec.ChangeID{}}
+		b.path = b.pathToKeep(r)
 		news := b.news(r, had)
 		for _, w := range news {
 			b.wanted[w.Slot()], b.taken[ticketOf(w)] = true, true
-			if w.Plain().Notable() {
-				values++
+			if w.Notable() || b.asValue[w.Slot()] {
+				m.values++
 			}
 		}
 		for _, w := range news {
 			b.inPlaceOf(w)
 		}
-		b.name(r, news)
+		b.name(news)
+		b.extendPurges(news)
 	}
+	m.bringPurges(had)
 	d, err = m.finish()
-	return d, values, err
+	d.Holds = m.values
+	return d, m.values, err
 }
 
 // absentChunks returns the chunks that some value refers to, and the device lacks.
@@ -47,12 +51,13 @@ func absentChunks(s *records.State) map[format.Hash]bool {
 // bringing is the work of Bring on one record.
 type bringing struct {
 	*mover
-	absent map[format.Hash]bool // in the new vault
-	wanted map[records.Slot]bool
-	made   map[records.Slot][]codec.ChangeID // the answers of inPlaceOf
+	absent          map[format.Hash]bool // in the new vault
+	wanted, asValue map[records.Slot]bool
+	made            map[records.Slot][]codec.ChangeID // the answers of inPlaceOf
 	// byTime has the new vault's changes to each twin.
 	byTime map[uint64]map[int64][]*records.Change
 	clock  uint64 // of the record's newest change
+	path   string // see pathToKeep
 	hint   string // the path that the newest write with any gives it
 }
 
@@ -63,42 +68,61 @@ func (b *bringing) onlyNamed(w records.Write) bool {
 }
 
 // news returns the writes to bring: those that the owner has to see, and the bookkeeping of their edits.
-func (b *bringing) news(r *records.Merged, had map[ticket]bool) []records.Write {
-	news := slices.DeleteFunc(b.from.worthMoving(r), func(w records.Write) bool { return had[ticketOf(w)] && !b.onlyNamed(w) || b.from.lacksChunks(w) })
-	var shown records.Heads
+func (b *bringing) news(r *records.Merged, had tickets) []records.Write {
+	news := slices.DeleteFunc(b.from.worthMoving(r), func(w records.Write) bool {
+		return (had.cover(w) || b.hasFirst(w, had)) && !b.onlyNamed(w) || b.from.lacksChunks(w)
+	})
 	if there := b.to.Shown(r.ID()); there != nil && len(news) > 0 {
-		shown = there.Heads(nil)
 		for _, c := range there.Live() {
 			b.clock = max(b.clock, c.Header().Clock)
 		}
 	}
-	writes, edits := map[string]int{}, map[uint64]bool{}
+	edits := map[uint64]bool{}
 	for _, w := range news {
-		writes[w.Key]++
+		edits[w.Of.Source().Edit] = edits[w.Of.Source().Edit] || w.Notable()
 	}
-	news = slices.DeleteFunc(news, func(w records.Write) bool { // The owner has saved the same on both devices.
-		of := shown.Of(w.Key)
-		return w.Content() && w.Of.Applied() && writes[w.Key] == 1 && len(of) == 1 && of[0].Same(w.Cell) && !b.onlyNamed(w)
-	})
-	for _, w := range news {
-		edits[w.Of.Source().Edit] = edits[w.Of.Source().Edit] || w.Plain().Notable()
+	// A reserve is accepted with its restore. One that is listed here, and comes without that, is held as a value.
+	h := r.Heads(nil)
+	for _, w := range slices.Concat(r.Stranded(h), r.Recalled(h)) {
+		b.asValue[w.Slot()] = !edits[w.Of.Source().Edit]
 	}
-	return slices.DeleteFunc(news, func(w records.Write) bool { return !edits[w.Of.Source().Edit] })
+	return slices.DeleteFunc(news, func(w records.Write) bool { return !edits[w.Of.Source().Edit] && !b.asValue[w.Slot()] })
 }
 
-// name keeps a record that has no path of its own under the one that it was shown with. It takes that from its newest held
-// write which has any, and the one that it had it from may have been discarded.
-func (b *bringing) name(r *records.Merged, news []records.Write) {
-	path := r.Path()
-	if there := b.to.Shown(r.ID()); len(news) == 0 || there != nil && there.Heads(nil).Has(codec.KeyPath) {
+// hasFirst reports whether a write only repeats one that the new vault has taken, or that was settled before the move.
+func (b *bringing) hasFirst(w records.Write, had tickets) bool {
+	id := b.from.FirstOf(w.Of.ID())
+	if id == w.Of.ID() || !w.Of.Applied() || w.Flags&codec.WriteRevives != 0 {
+		return false
+	}
+	if first := b.from.Change(id); first != nil {
+		if original, ok := first.Find(w.Key); ok {
+			return had.cover(original) && original.Same(w.Cell)
+		}
+	}
+	return had[ticketFor(id, forAllWrites)]
+}
+
+// pathToKeep returns the path that a record is shown with, if it has none of its own in the new vault.
+func (b *bringing) pathToKeep(r *records.Merged) string {
+	switch there := b.to.Shown(r.ID()); {
+	case there != nil && there.Heads(nil).Has(codec.KeyPath):
+		return ""
+	case there != nil && there.Visible():
+		return there.Path()
+	}
+	return r.Path()
+}
+
+// name keeps a record under that path. It takes it from its newest held write which has any, and the one that it had it
+// from may have been discarded.
+func (b *bringing) name(news []records.Write) {
+	if len(news) == 0 || b.path == "" || b.hint == b.path {
 		return
-	} else if there != nil && there.Visible() {
-		path = there.Path()
 	}
-	if w := news[len(news)-1]; b.hint != path {
-		w.Cell = codec.Cell{Key: codec.KeyState, Value: string(codec.StateEdited) + path}
-		b.hold(w, nil)
-	}
+	w := news[len(news)-1]
+	w.Cell = codec.Cell{Key: codec.KeyState, Value: string(codec.StateEdited) + b.path, Flags: codec.WriteFiller}
+	b.hold(w, nil)
 }
 
 // inPlaceOf returns the changes of the new vault that a successor of an old write has to replace, and first
@@ -114,47 +138,40 @@ func (b *bringing) inPlaceOf(w records.Write) []codec.ChangeID {
 		b.holdList(w)
 	} else if b.wanted[w.Slot()] {
 		ids = []codec.ChangeID{b.hold(w, b.replaced(w))}
-	} else if ids = b.counterparts(w); ids == nil && (w.Dead() || !w.Of.Applied()) {
+	} else if ids = b.counterparts(w); ids == nil {
 		ids = b.replaced(w)
 	}
 	b.made[w.Slot()] = ids
 	return ids
 }
 
-// holdList brings the list that goes with a held purge of the history, in the terms of the new vault.
-func (b *bringing) holdList(purge records.Write) {
-	var list []codec.Mention
-	r := b.from.Twin(purge.Of.Header().Record)
-	for _, c := range r.Live() {
-		if old, ok := c.Find(codec.KeyErased); ok && c.Source().Edit == purge.Of.Source().Edit {
-			for w := range b.from.Mentioned(old) {
-				for _, id := range b.inPlaceOf(w) {
-					var there records.Write // One that is only drafted is alone in its change.
-					if c := b.to.Change(id); c != nil {
-						there, _ = c.Find(w.Key)
-					}
-					list = append(list, codec.Mention{ID: id, Writes: there.Bit()})
-				}
-			}
-		}
-	}
-	b.editorFor(purge, codec.BodyQuarantined).Mention(records.Unwritten(r.ID(), ""), codec.KeyErased, codec.ChangeExact, list)
-}
-
 // replaced returns the changes of the new vault that stand for what an old write replaces.
 func (b *bringing) replaced(w records.Write) (ids []codec.ChangeID) {
-	for p := range b.from.ParentsOf(w.Of) {
+	for _, p := range b.parentsOf(w.Of) {
 		for old := range p.Writes() {
-			if !old.IsReserve() && (w.Key == codec.KeyPurge || old.Key == w.Key && !w.Of.Guesses(p)) {
+			if w.Key == codec.KeyPurge || old.Key == w.Key && !w.Of.Guesses(p) {
 				ids = append(ids, b.inPlaceOf(old)...)
 			}
 		}
 		// A snapshot forgets the mark of an edit, and a purged value. The new vault may have either.
-		if _, has := p.Find(w.Key); !has && p.Blanks() != 0 && w.Key != codec.KeyPurge && !w.IsReserve() && !w.Of.Guesses(p) {
+		if _, has := b.relics[p.ID()].Find(w.Key); !has && p.Blanks() != 0 && w.Key != codec.KeyPurge && !w.IsReserve() && !w.Of.Guesses(p) {
 			ids = append(ids, b.inPlaceOf(records.Write{Cell: codec.UnsetCell(w.Key), Of: p, Index: bits.TrailingZeros64(p.Blanks())})...)
 		}
 	}
 	return edit.DistinctIDs(ids)
+}
+
+// parentsOf includes those that a purge of the history has taken, since the new vault may still have them.
+func (b *bringing) parentsOf(c *records.Change) (parents []*records.Change) {
+	for p := range b.from.ParentsOf(c) {
+		parents = append(parents, p)
+	}
+	for id := range c.Header().ParentIDs() {
+		if p := b.relics[id]; p != nil && !slices.Contains(parents, p) {
+			parents = append(parents, p)
+		}
+	}
+	return parents
 }
 
 // counterparts returns the changes in which the new vault has taken an old write.
@@ -181,7 +198,7 @@ func (b *bringing) counterparts(w records.Write) (ids []codec.ChangeID) {
 // isPartOf reports whether each of a change's writes is one of another's, as far as that is remembered.
 func isPartOf(c *records.Change, whole *records.Change) bool {
 	for w := range c.Writes() {
-		if old, has := whole.Find(w.Key); has && !old.Same(w.Cell) || !has && whole.Blanks() == 0 {
+		if old, has := whole.Find(w.Key); w.Flags&codec.WriteFiller == 0 && (has && !old.Same(w.Cell) || !has && whole.Blanks() == 0) {
 			return false
 		}
 	}
@@ -190,7 +207,10 @@ func isPartOf(c *records.Change, whole *records.Change) bool {
 
 // hold writes a value as a held change of its own, which therefore shares its parents with no other.
 func (b *bringing) hold(w records.Write, replaces []codec.ChangeID) codec.ChangeID {
-	e, c := b.editorFor(w, codec.BodyQuarantined), w.Plain().Cell
+	e, c := b.editorFor(w, codec.BodyQuarantined), w.Cell
+	if b.asValue[w.Slot()] {
+		c = w.Plain().Cell
+	}
 	b.hint = cmp.Or(c.Hint(), b.hint)
 	b.clock = min(max(b.clock, b.to.Clock())+1, codec.MaxClock)
 	h, made := codec.Header{Record: w.Of.Header().Record, Clock: b.clock, Time: w.Of.Header().Time}, map[string]codec.ChangeID{}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"io"
+	"iter"
 	"maps"
 	"slices"
 
@@ -28,16 +29,21 @@ type Former struct {
 	Holds func(format.Hash) bool
 	// Removed are the devices that it has removed.
 	Removed []exposure.Reader
+	// Past, if not nil, yields the changes of all edits and snapshots that it still stores, since State may have forgotten
+	// a purge. None is erased before every member has heard of that.
+	Past iter.Seq[*records.Change]
 }
 
 func (f Former) lacksChunks(w records.Write) bool {
 	return slices.ContainsFunc(w.AppendChunks(nil), func(h format.Hash) bool { return !f.Holds(h) })
 }
 
-// records lists all that the owner can see something of.
+// records lists all that the owner can see something of, or will if a held edit comes to them.
 func (f Former) records() []*records.Merged {
 	all := slices.SortedFunc(f.AllShown(), func(a, b *records.Merged) int { return cmp.Compare(a.ID(), b.ID()) })
-	return slices.DeleteFunc(all, func(r *records.Merged) bool { return !r.Visible() && r.Tally().Held == 0 })
+	return slices.DeleteFunc(all, func(r *records.Merged) bool {
+		return !r.Visible() && r.Tally().Held == 0 && !slices.ContainsFunc(r.Heads(nil), records.Write.Notable)
+	})
 }
 
 // Unmovable lists the attachments, earlier and held ones too, that have not wholly reached the device.
@@ -52,12 +58,12 @@ func (f Former) Unmovable() (out []records.Value) {
 	return out
 }
 
-// otherPast returns the writes that the history lists although they were never a value of the record here, such as past reserves.
+// otherPast returns the writes that the history lists although they were never a value of the record here. Reserves move as they are.
 func (f Former) otherPast(r *records.Merged) map[records.Slot]bool {
 	past := map[records.Slot]bool{}
 	if r.Visible() { // A record that is not listed has no history.
 		for _, w := range f.OtherPast(r) {
-			past[w.Slot()] = true
+			past[w.Slot()] = !w.IsReserve()
 		}
 	}
 	return past
@@ -69,10 +75,13 @@ func (f Former) worthMoving(r *records.Merged) (out []records.Write) {
 	for _, w := range r.Held(h) {
 		listed[w.Slot()] = true
 	}
+	for _, w := range h {
+		listed[w.Slot()] = listed[w.Slot()] || w.Notable() // A removal may be current, and yet purged from the history.
+	}
 	for _, c := range slices.Backward(slices.SortedFunc(r.All(), records.NewestFirst)) {
 		for w := range c.Writes() {
 			heldMark := !c.Applied() && !w.Dead() && !w.Notable()
-			if listed[w.Slot()] || (r.Remembers(w) || heldMark) && !w.IsReserve() && !w.NamesChanges() {
+			if listed[w.Slot()] || (r.Remembers(w) || heldMark) && (!w.IsReserve() || !w.Dead()) && !w.NamesChanges() {
 				out = append(out, w)
 			}
 		}
@@ -84,12 +93,14 @@ func (f Former) worthMoving(r *records.Merged) (out []records.Write) {
 type mover struct {
 	to      *records.State
 	from    Former
+	relics  relics
 	now     int64
 	random  io.Reader
 	err     error
 	editors []*edit.Editor
 	byPart  map[movedPart]*edit.Editor
-	taken   map[ticket]bool
+	taken   tickets
+	values  int // that it holds
 }
 
 // movedPart says which writes share an edit.
@@ -100,7 +111,7 @@ type movedPart struct {
 }
 
 func newMover(s *records.State, now int64, random io.Reader, from Former) *mover {
-	return &mover{to: s, from: from, now: now, random: random, byPart: map[movedPart]*edit.Editor{}, taken: map[ticket]bool{}}
+	return &mover{to: s, from: from, relics: from.relics(), now: now, random: random, byPart: map[movedPart]*edit.Editor{}, taken: tickets{}}
 }
 
 func (m *mover) newEditor(kind byte) *edit.Editor {
@@ -162,6 +173,7 @@ func MoveIn(s *records.State, now int64, random io.Reader, from Former) (records
 	for _, r := range from.records() {
 		m.moveRecord(r)
 	}
+	m.noteSettled()
 	notes := []codec.Cell{{Key: takenPrefix(from.Vault)}} // CameFrom needs one, even if nothing was taken.
 	for _, w := range from.Notes() {
 		if w.Key[0] == records.TagTaken { // for a device that is two moves behind
@@ -179,13 +191,20 @@ func (m *mover) sortOut(r *records.Merged) (old, current []records.Write) {
 	}
 	for _, w := range m.from.worthMoving(r) {
 		recalled := otherPast[w.Slot()]
-		if (!w.Of.Applied() || w.IsReserve()) && !recalled || m.from.lacksChunks(w) {
+		if !w.Of.Applied() && !recalled || m.from.lacksChunks(w) {
 			continue
 		}
-		m.taken[ticketOf(w)] = true
+		if isPlain(w) {
+			m.taken[ticketFor(w.Of.ID(), forPlainWrites)] = true
+		} else {
+			m.taken[ticketOf(w)] = true
+		}
 		as, live := shown[w.Slot()]
 		if live && w.Key == codec.KeyState && h.Nameless() { // It may have its path from a held write that is not moved.
 			as.Value = as.Value[:1] + r.Path()
+		}
+		if live && as.Unset() && as.Uncovers(h.Reserves()) {
+			as.Flags |= codec.WriteFiller
 		}
 		if live && !recalled {
 			current = append(current, as)
@@ -201,9 +220,6 @@ func (m *mover) sortOut(r *records.Merged) (old, current []records.Write) {
 	if r.Remnant() && !h.Has(codec.KeyState) {
 		current = append(current, records.Write{Cell: codec.StateCell(codec.StateTrashed), Of: h[0].Of})
 	}
-	if r.Hollow() { // Only its reserves had it listed, and those become held values and history.
-		current = append(current, records.Write{Cell: codec.CreatedCell(m.from.ShownAge(r)), Of: h[0].Of})
-	}
 	return old, current
 }
 
@@ -212,14 +228,21 @@ func (m *mover) sortOut(r *records.Merged) (old, current []records.Write) {
 func (m *mover) moveRecord(r *records.Merged) {
 	old, current := m.sortOut(r)
 	clocks, last := ranksOf(r), map[string]codec.ChangeID{}
+	var purged []codec.Mention
+	lastWas := map[string]codec.ChangeID{} // the old IDs of last
 	emit := func(writes []records.Write, made map[string]codec.ChangeID) {
 		var some []edit.Staged
 		for i, w := range writes {
 			s := edit.Staged{Cell: w.Cell, Fresh: true}
+			s.Flags &^= codec.WriteInLine
 			if id, ok := last[w.Key]; ok {
+				s.Flags |= codec.WriteInLine * codec.BoolByte(w.Of.Names(lastWas[w.Key]))
 				s.Replaces, s.Fresh = []codec.ChangeID{id}, w.Prior == 0
 			} else if w.Key == codec.KeyPath && w.Prior != 0 { // A record that seemed never to have moved would join a twin.
 				s.Replaces, s.Fresh = []codec.ChangeID{w.Of.ID()}, false
+			}
+			if w.Dead() {
+				lastWas[w.Key] = w.Of.ID()
 			}
 			if some = append(some, s); i+1 == len(writes) || writes[i+1].Of != w.Of {
 				h := w.Of.Header()
@@ -236,11 +259,37 @@ func (m *mover) moveRecord(r *records.Merged) {
 	for _, w := range slices.Backward(old) {
 		if !ended[w.Key] && (w.Content() || w.Key == codec.KeyArchived) {
 			w.Cell = codec.UnsetCell(w.Key)
+			w.Flags |= codec.WriteFiller
 			current, ended[w.Key] = append(current, w), true
 		}
 	}
 	emit(slices.DeleteFunc(old, func(w records.Write) bool { return !ended[w.Key] }), last)
-	emit(current, nil)
+	// Each of these gets a change of its own, so that a mark or a list can name it.
+	h, alone := r.Heads(nil), func(w records.Write) bool { return w.IsReserve() || w.Content() && !w.Dead() && w.Purged() }
+	emit(slices.DeleteFunc(slices.Clone(current), alone), nil)
+	for _, w := range slices.DeleteFunc(current, func(w records.Write) bool { return !alone(w) }) {
+		made := map[string]codec.ChangeID{}
+		if emit([]records.Write{w}, made); !w.IsReserve() {
+			purged = append(purged, codec.Mention{ID: made[w.Key], Writes: 1})
+		} else if h.Has(records.DiscardKey(w)) { // The owner has accepted it into the history.
+			emit([]records.Write{{Cell: codec.Cell{Key: records.DiscardKeyOf(made[w.Key], 0)}, Of: w.Of}}, nil)
+		}
+	}
+	if h.HistoryPurged() {
+		m.notePurgedHistory(h[0], purged)
+	}
+}
+
+// notePurgedHistory keeps held the reserves of a record's old values, and keeps some current writes out of its history.
+func (m *mover) notePurgedHistory(beside records.Write, purged []codec.Mention) {
+	lists := codec.MentionCells(codec.KeyErased, purged)
+	if lists == nil {
+		lists = []codec.Cell{{Key: codec.KeyErased}}
+	}
+	h := codec.Header{Record: beside.Of.Header().Record, Flags: codec.ChangeMoved | codec.ChangeExact*codec.BoolByte(purged != nil), Clock: 1, Time: m.now}
+	for _, c := range lists {
+		m.editorFor(beside, codec.BodyOriginal).Emit(h, []edit.Staged{{Cell: c, Fresh: true}}, nil)
+	}
 }
 
 // ranksOf returns new clocks for a record's changes. They alone must keep the order, since the IDs that broke ties will change.

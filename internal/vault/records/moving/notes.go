@@ -1,7 +1,6 @@
 package moving
 
 import (
-	"encoding/binary"
 	"io"
 	"slices"
 	"strings"
@@ -41,30 +40,4 @@ func takenPrefix(vault format.Hash) string { return string(records.TagTaken) + s
 // CameFrom reports whether the records were moved here from a vault, directly or through others.
 func CameFrom(s *records.State, vault format.Hash) bool {
 	return slices.ContainsFunc(s.Notes(), func(w records.Write) bool { return strings.HasPrefix(w.Key, takenPrefix(vault)) })
-}
-
-// A ticket stands for a write of the old vault, and is no help in guessing its value. The new vault keeps those of all that
-// it has taken, so that the next device brings none of it again, even if it has been purged or discarded since.
-type ticket uint64
-
-// ticketOf is the same for all the writes of a change, but for those that may be taken without the rest.
-func ticketOf(w records.Write) ticket {
-	t := binary.BigEndian.Uint64(w.Of.ID().Bytes())
-	// A held value that was replaced moves as history, and the rest of its change as held.
-	if len(w.Chunks) > 0 || w.IsReserve() || w.Dead() && !w.Of.Applied() {
-		t += uint64(w.Index) + 1
-	}
-	return ticket(t)
-}
-
-func takenFrom(s *records.State, vault format.Hash) map[ticket]bool {
-	taken := map[ticket]bool{}
-	for _, w := range s.Notes() {
-		if strings.HasPrefix(w.Key, takenPrefix(vault)) {
-			for rest := w.Value; len(rest) >= 8; rest = rest[8:] {
-				taken[ticket(codec.Number(rest[:8]))] = true
-			}
-		}
-	}
-	return taken
 }

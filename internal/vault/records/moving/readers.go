@@ -21,7 +21,7 @@ func (m *mover) readerNotes() (notes []codec.Cell) {
 		var late []int64
 		for r := range m.from.AllShown() {
 			for w := range exposure.Values(r) {
-				if date := w.Of.Header().Time; date > reader.Until && m.taken[ticketOf(w)] && reader.Knew(w) {
+				if date := w.Of.Header().Time; date > reader.Until && m.taken.cover(w) && reader.Knew(w) {
 					late = append(late, date)
 				}
 			}

@@ -24,22 +24,25 @@ func putBackIn(s *records.State, r *records.Merged) putBack {
 	return all
 }
 
-// original returns the write that an undo has put back as w.
-func (all putBack) original(w records.Write) (records.Write, bool) {
+// originals returns the equal writes that an undo has put back as w.
+func (all putBack) originals(w records.Write) (firsts []records.Write) {
 	for _, first := range all[w.Of.Source().Edit] {
 		// A forged note could have a loop.
 		if first.Key == w.Key && first.Same(w.Cell) && records.NewestFirst(w.Of, first.Of) < 0 {
-			return first, true
+			firsts = append(firsts, first)
 		}
 	}
-	return w, false
+	return firsts
 }
 
 // asUndone returns the write of the undone edits for which another stands, or else that other.
 func (u *reverting) asUndone(w records.Write) records.Write {
-	for at, ok := w, true; ok; at, ok = u.putBack.original(at) {
-		if u.undoes(at) {
+	seen := map[*records.Change]bool{}
+	for todo := []records.Write{w}; len(todo) > 0; todo = todo[1:] {
+		if at := todo[0]; u.undoes(at) {
 			return at
+		} else if !seen[at.Of] {
+			seen[at.Of], todo = true, append(todo, u.putBack.originals(at)...)
 		}
 	}
 	return w

@@ -156,7 +156,7 @@ func (u *reverting) plan() error {
 func (u *reverting) writtenBefore(date records.Write) bool {
 	held, accepted := date.Of.Accepts()
 	return slices.ContainsFunc(u.r.History(), func(c *records.Change) bool {
-		onHeld := accepted && slices.Contains(slices.Collect(c.Header().ParentIDs()), held)
+		onHeld := accepted && c.Names(held)
 		return !u.undone[c.Source().Edit] && (onHeld || precedes(c, date.Of))
 	})
 }
@@ -197,8 +197,11 @@ func (u *reverting) othersWrote() bool {
 // the write of the edits.
 func (u *reverting) split(key string) (bad, good records.Heads) {
 	for _, w := range u.heads.Of(key) {
-		if w = u.asUndone(w); u.undoes(w) {
-			bad = append(bad, w)
+		if own := u.asUndone(w); u.undoes(own) {
+			bad = append(bad, own)
+			if !u.undoes(w) { // It may also stand for another edit's equal value.
+				good = append(good, slices.DeleteFunc(u.putBack.originals(w), func(o records.Write) bool { return u.undoes(u.asUndone(o)) })...)
+			}
 		} else {
 			good = append(good, w)
 		}
@@ -218,6 +221,7 @@ func (u *reverting) planKey(key string) error {
 	}
 	values := slices.Concat(good, u.unreplaced(earlier, good))
 	slices.SortStableFunc(values, records.ShownFirst)
+	all := values
 	values = values.Distinct()
 	shown, current := codec.UnsetCell(key), u.heads.Of(key)
 	if len(values) > 0 {
@@ -239,8 +243,10 @@ func (u *reverting) planKey(key string) error {
 		return slices.ContainsFunc(good, func(g records.Write) bool { return g.Of == w.Of && !g.Same(shown) })
 	}
 	replaced := slices.DeleteFunc(slices.Clone(current), staying)
-	if len(values) > 0 {
-		u.repeat(values[0])
+	for _, w := range all {
+		if w.Same(shown) {
+			u.repeat(w)
+		}
 	}
 	u.writes = append(u.writes, edit.Over(replaced, shown))
 	for _, w := range values[min(1, len(values)):] {
@@ -300,11 +306,11 @@ func (u *reverting) unreplaced(earlier, current records.Heads) records.Heads {
 	}
 	left := slices.Clone(earlier)
 	for _, w := range slices.Concat(current, earlier) {
-		line := records.LineOf(w, u.s, u.s)
+		line, firsts := records.LineOf(w, u.s, u.s), u.s.FirstsBefore(w)
 		left = slices.DeleteFunc(left, func(old records.Write) bool {
 			// Imported history, deletes and restores are kept even when the writes that came after them are forgotten.
 			outlasts := old.Of.Header().Flags&codec.ChangeImported != 0 || old.Key == codec.KeyState
-			return line.Known[old.Of.ID()] || outlasts && line.MayLeadTo(old.Of)
+			return line.Known[old.Of.ID()] || firsts[u.s.FirstOf(old.Of.ID())] || outlasts && line.MayLeadTo(old.Of)
 		})
 	}
 	return left
@@ -335,11 +341,12 @@ func (u *reverting) takenUp(key string) (reserves []codec.Cell) {
 	}
 	held := u.r.Stranded(u.heads).Of(codec.ReserveKey(key))
 	for _, w := range u.written.Of(key) {
+		reserve, named := w.Of.Accepts() // Releases up to 0.6.0 do not name it.
 		drops := func(c *records.Change) bool {
 			drop, ok := c.Find(codec.ReserveKey(key))
-			return ok && drop.Unset() && c.Source().Edit == w.Of.Source().Edit
+			return ok && drop.Unset() && c.Source().Edit == w.Of.Source().Edit && (!named || c.Names(reserve))
 		}
-		alone := w.Prior == 0 && !w.Unset() && w.Of.Header().Count == 1 && w.Of.Header().Flags&codec.ChangeAccepted == 0
+		alone := w.Prior == 0 && !w.Unset() && w.Of.Header().Count == 1
 		if w.Key = codec.ReserveKey(key); alone && u.undoes(w) && slices.ContainsFunc(slices.Collect(u.r.All()), drops) && !slices.ContainsFunc(held, w.SameReserve) {
 			held, reserves = append(slices.Clip(held), w), append(reserves, w.Cell)
 		}

@@ -1,7 +1,7 @@
 // Package unpurge finds purged records in the history that a device still has, and drafts bringing them back as new ones.
 // A record comes back once, however many devices do so, and never under its own path if it may be out of date.
 //
-// A record comes back with its values, old values and conflicts, but no held values. A device may lack its last edits:
+// A record comes back with its values, old values and conflicts, and held values as old ones. A device may lack its last edits:
 // it has not read some edits between its last sight of the record and the snapshot that lacks it, or a change that the
 // purge names is lost. The record then comes back as `PATH (last seen)`, with a warning, so that `PATH` stays free. The
 // undo on a device that is sure brings the right record there, or moves this one if it is the same.

@@ -19,6 +19,8 @@ type casualty struct {
 	unsure bool
 	// list is the change that has erased its history, if only that has gone.
 	list *relic
+	// held is the values that went with it, and whose edits do not apply.
+	held []records.Write
 }
 
 // search is one look through what has been gathered.
@@ -157,14 +159,39 @@ func (s *search) before(p *purging) (found []casualty) {
 		wanted = s.build(kept)
 	}
 	for r := range wanted.AllShown() {
-		if r.Visible() && s.took(p, r) {
+		if held := s.heldIn(p, r); r.Visible() && (held != nil || s.took(p, r)) {
 			end := cmp.Or(last.Shown(r.ID()), r)
 			// No snapshot lets go of a record's creation, so without it more is missing, as after a final purge of the same record.
 			unsure := p.broken && (s.Partial || !end.Heads(nil).Has(codec.KeyCreated))
-			found = append(found, casualty{r, end, p.clock, unsure, p.list})
+			found = append(found, casualty{r, end, p.clock, unsure, p.list, held})
 		}
 	}
 	return found
+}
+
+// heldIn returns the values of a record that a purge has taken and a removal holds, but for discarded ones.
+// The purge's author may have known them as the owner's, and a site may still take one.
+func (s *search) heldIn(p *purging, r *records.Merged) (held []records.Write) {
+	h := r.Heads(nil)
+	for c := range p.named {
+		if id := c.Header().Record; c.Applied() || r.Twin(id).ID() != id || s.leave(c.Source().Origin) {
+			continue
+		}
+		for w := range c.Writes() {
+			if s.lostValue(w) && !h.Has(records.DiscardKey(w)) && !remembers(r, w) {
+				held = append(held, w)
+			}
+		}
+	}
+	slices.SortStableFunc(held, records.ShownFirst)
+	return held
+}
+
+func remembers(r *records.Merged, w records.Write) bool {
+	return slices.ContainsFunc(r.History(), func(c *records.Change) bool {
+		own, ok := c.Find(w.Key)
+		return ok && own.Same(w.Cell)
+	})
 }
 
 // took reports whether a purge has taken something from a record, as that stood before.
@@ -285,7 +312,7 @@ func (v *Vanished) lost(w records.Write) bool {
 		return true
 	}
 	now, ok := c.Find(w.Key)
-	return !ok || now.Value != w.Value || c.Applied() && !v.present.Twin(c.Header().Record).Remembers(now)
+	return !ok || now.Value != w.Value || !c.Applied() && now.Purged() || c.Applied() && !v.present.Twin(c.Header().Record).Remembers(now)
 }
 
 func (v *Vanished) lostValue(w records.Write) bool { return w.IsValue() && v.lost(w) }

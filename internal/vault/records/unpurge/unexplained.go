@@ -151,7 +151,7 @@ func (s *search) remains(group []*relic, missing selection, unsure bool) (found 
 	}
 	for r := range s.build(chosen).AllShown() {
 		if slices.ContainsFunc(r.Heads(nil), s.lostValue) {
-			found = append(found, casualty{r, r, clock, unsure, nil})
+			found = append(found, casualty{r, r, clock, unsure, nil, nil})
 		}
 	}
 	return found

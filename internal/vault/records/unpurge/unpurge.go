@@ -87,6 +87,7 @@ type revival struct {
 	*records.Merged
 	mark, to string
 	unsure   bool
+	held     []records.Write
 	// lives has its marks of life, if it comes back whole and as it surely ended.
 	lives []string
 	// guessed is the record, if a device that was unsure has brought it back and was right. It needs only its path.
@@ -130,7 +131,7 @@ func (v *Vanished) due(u Unpurging) (due []revival) {
 			continue
 		}
 		marks[mark], marks[mark[:halfMark]] = true, true // Two devices may have purged it at once.
-		due = append(due, revival{Merged: c.Merged, mark: mark, unsure: c.unsure, lives: lives})
+		due = append(due, revival{Merged: c.Merged, mark: mark, unsure: c.unsure, held: c.held, lives: lives})
 	}
 	return due
 }
@@ -269,7 +270,13 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 		at.Time = last.Header().Time
 		e.Emit(at, []edit.Staged{{Cell: codec.StateCell(codec.StateEdited), Fresh: true}}, nil)
 	}
-	e.Chunks += int(r.Tally().Chunks)
+	chunks := e.Chunks
+	for _, w := range slices.DeleteFunc(r.held, lacks) { // As a past reserve it is in the history, and can never apply by itself.
+		at := e.Header(id, step)
+		at.Time = w.Of.Header().Time
+		e.Emit(at, []edit.Staged{{Cell: w.PastReserve(), Fresh: true}}, nil)
+	}
+	e.Chunks = chunks + int(r.Tally().Chunks)
 	closing := stageMarks(append([]string{r.mark}, r.lives...))
 	// Import must still know the record, so the mark stands beside its fingerprint.
 	for _, w := range h.Of(codec.KeyImported) {

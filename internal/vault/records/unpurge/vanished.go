@@ -88,3 +88,13 @@ func (v *Vanished) add(c *records.Change, written bool) *relic {
 	}
 	return r
 }
+
+// Changes yields all that have been added, each in its best copy. It takes no purge on the word of a snapshot, which may be a thief's.
+func (v *Vanished) Changes(yield func(*records.Change) bool) {
+	for _, r := range v.all {
+		_, lists := r.Find(codec.KeyErased)
+		if (r.written || !lists && !r.IsPurge()) && !yield(&r.Change) {
+			return
+		}
+	}
+}

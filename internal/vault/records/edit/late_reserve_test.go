@@ -1,10 +1,10 @@
 package edit_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
@@ -28,13 +28,12 @@ func TestLateReservesEndWithAPurgeThatSawTheirRestore(t *testing.T) {
 		if ids := edit.Unreserved(a.State, func(records.Origin) bool { return true }); len(ids) > 0 {
 			a.Save(edit.Reserve(a.State, a.Now, a.Random, ids))
 		}
-		if recordstest.Meet(a, b); len(b.Held()) > 0 {
+		if recordstest.Meet(a, b); len(b.Held())+len(b.List(true)) > 0 {
 			return fmt.Errorf("the device that purged it holds %d of its values", len(b.Held()))
 		}
 		return nil
 	}
-	if err := run(true); err != nil {
+	if err := errors.Join(run(true), run(false)); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.Shows(t, "an-upgrade-brings-back-a-purged-record", run(false))
 }

@@ -1,0 +1,16 @@
+package past
+
+import (
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/unpurge"
+)
+
+// Changes yields those of all stored edits and snapshots that can be read, also where a purge is final. It reads no attic.
+func (pr *Reader) Changes(yield func(*records.Change) bool) {
+	p, v := &History{Final: pr.final.Finality(), Pieces: map[format.Hash][]byte{}}, unpurge.Search(nil)
+	p.Final.Tips, p.Final.Set = nil, pr.local.Graph.Under(nil)
+	pr.addStored(p)
+	pr.fill(v, p)
+	v.Changes(yield)
+}

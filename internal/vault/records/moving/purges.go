@@ -1,0 +1,209 @@
+package moving
+
+import (
+	"maps"
+	"slices"
+
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
+)
+
+// A purge may not have reached every device before a move. The first device's must keep followers from bringing its values
+// back, and a follower's is held like its other edits.
+
+// relics is all the changes that a former vault has or still stores.
+type relics map[codec.ChangeID]*records.Change
+
+func (f Former) relics() relics {
+	all := relics(maps.Collect(f.AllChanges()))
+	if f.Past == nil {
+		return all
+	}
+	for c := range f.Past {
+		if known := all[c.ID()]; known == nil || known.Blanks()&^c.Blanks() != 0 {
+			all[c.ID()] = c
+		}
+	}
+	return all
+}
+
+// purges returns, newest first, the purges and their lists that apply.
+func (all relics) purges() (writes []records.Write) {
+	for _, c := range all {
+		if c.Header().Count > 1 || !c.Applied() {
+			continue
+		}
+		for w := range c.Writes() {
+			if w.Key == codec.KeyPurge || w.Key == codec.KeyErased {
+				writes = append(writes, w)
+			}
+		}
+	}
+	slices.SortFunc(writes, records.ShownFirst)
+	return writes
+}
+
+// namedBy returns the changes that a purge names, also by way of a held one.
+func (all relics) namedBy(purge *records.Change) []codec.ChangeID {
+	ids, followed := slices.Collect(purge.Header().ParentIDs()), map[*records.Change]bool{}
+	for i := 0; i < len(ids); i++ {
+		if c := all[ids[i]]; c != nil && c.IsPurge() && !followed[c] {
+			ids, followed[c] = slices.AppendSeq(ids, c.Header().ParentIDs()), true
+		}
+	}
+	return ids
+}
+
+func (m *mover) notePurges() {
+	all := m.relics
+	for _, w := range all.purges() {
+		m.taken[ticketOf(w)] = true
+		if w.Key == codec.KeyErased {
+			for erased := range w.Mentions() {
+				if m.from.Change(erased.ID) == nil {
+					m.taken.add(erased)
+				}
+			}
+			continue
+		}
+		for _, id := range all.namedBy(w.Of) {
+			m.taken[ticketFor(id, forAllWrites)] = true
+		}
+	}
+}
+
+// bringPurges holds those purges of a follower that have something to erase in the new vault.
+func (m *mover) bringPurges(had tickets) {
+	all := m.relics
+	for _, w := range slices.DeleteFunc(all.purges(), had.cover) {
+		b := bringing{mover: m}
+		if w.Key == codec.KeyErased {
+			b.bringList(w, all)
+		} else if !w.PurgesHistory() && !all.acceptsTaken(w, had) {
+			b.bringPurge(w, all)
+		}
+	}
+}
+
+// acceptsTaken reports whether a purge is the acceptance of a held one that the new vault has taken.
+func (all relics) acceptsTaken(purge records.Write, had tickets) bool {
+	parents := slices.Collect(purge.Of.Header().ParentIDs())
+	if len(parents) == 0 || all[parents[len(parents)-1]] == nil {
+		return false
+	}
+	held, ok := all[parents[len(parents)-1]].Find(codec.KeyPurge)
+	return ok && had.cover(held)
+}
+
+// extendPurges holds a purge of those brought writes that another follower's held purge had seen.
+func (b *bringing) extendPurges(news []records.Write) {
+	if len(news) == 0 || b.to.Family(codec.FamilyOf(news[0].Of.Header().Record)) == nil {
+		return
+	}
+	there := b.to.WholeFamily(b.to.Family(codec.FamilyOf(news[0].Of.Header().Record)))
+	for _, purge := range slices.DeleteFunc(there.Held(there.Heads(nil)), func(w records.Write) bool { return w.Key != codec.KeyPurge }) {
+		var ids []codec.ChangeID
+		named := slices.Collect(purge.Of.Header().ParentIDs())
+		for _, w := range news {
+			if slices.Contains(named, w.Of.ID()) {
+				ids = append(ids, b.made[w.Slot()]...)
+			}
+		}
+		if ids != nil {
+			b.hold(purge, ids)
+		}
+	}
+}
+
+// bringPurge also names the old changes that the new vault lacks, since another follower may bring them.
+func (b *bringing) bringPurge(purge records.Write, all relics) {
+	var ids, lacking []codec.ChangeID
+	for _, id := range all.namedBy(purge.Of) {
+		before := len(ids)
+		if c := all[id]; c != nil {
+			for w := range c.Writes() {
+				ids = append(ids, b.counterparts(w)...)
+			}
+		}
+		if len(ids) == before {
+			lacking = append(lacking, id)
+		}
+	}
+	if ids != nil {
+		b.hold(purge, edit.DistinctIDs(append(ids, lacking...)))
+		b.taken[ticketOf(purge)] = true
+		b.values++
+	}
+}
+
+func (b *bringing) bringList(old records.Write, all relics) {
+	var list []codec.Mention
+	spared := b.sparedBy(old)
+	for erased := range old.Mentions() {
+		if all[erased.ID] == nil {
+			continue
+		}
+		for w := range all[erased.ID].Writes() {
+			if erased.Writes&w.Bit() != 0 && w.Notable() && !spared[b.first(w)] {
+				list = append(list, b.mentions(w.Key, b.counterparts(w))...)
+			}
+		}
+	}
+	if list != nil {
+		purge := records.Write{Cell: codec.PurgeCell(true), Of: old.Of}
+		b.hold(purge, nil)
+		b.emitList(purge, list)
+		b.taken[ticketOf(old)] = true
+		b.values++
+	}
+}
+
+// holdList brings the list that goes with a held purge of the history, in the terms of the new vault.
+func (b *bringing) holdList(purge records.Write) {
+	var list []codec.Mention
+	for _, c := range b.from.Twin(purge.Of.Header().Record).Live() {
+		if old, ok := c.Find(codec.KeyErased); ok && c.Source().Edit == purge.Of.Source().Edit {
+			spared := b.sparedBy(old)
+			for w := range b.from.Mentioned(old) {
+				if !spared[b.first(w)] {
+					list = append(list, b.mentions(w.Key, b.inPlaceOf(w))...)
+				}
+			}
+		}
+	}
+	b.emitList(purge, list)
+}
+
+// sparedBy returns the first writes of which a list leaves a copy. In the new vault the two may be one.
+func (b *bringing) sparedBy(list records.Write) map[records.Slot]bool {
+	spared := map[records.Slot]bool{}
+	for m := range list.Mentions() {
+		if c := b.from.Change(m.ID); c != nil && m.Writes == 0 {
+			for w := range c.Writes() {
+				spared[b.first(w)] = true
+			}
+		}
+	}
+	return spared
+}
+
+func (b *bringing) first(w records.Write) records.Slot {
+	return records.Slot{ID: b.from.FirstOf(w.Of.ID()), Key: w.Key}
+}
+
+func (b *bringing) emitList(purge records.Write, list []codec.Mention) {
+	b.editorFor(purge, codec.BodyQuarantined).Mention(records.Unwritten(purge.Of.Header().Record, ""), codec.KeyErased, codec.ChangeExact, list)
+}
+
+// mentions names the writes to a key of some changes of the new vault.
+func (b *bringing) mentions(key string, ids []codec.ChangeID) (list []codec.Mention) {
+	for _, id := range ids {
+		var there records.Write // One that is only drafted is alone in its change.
+		if c := b.to.Change(id); c != nil {
+			there, _ = c.Find(key)
+		}
+		list = append(list, codec.Mention{ID: id, Writes: there.Bit()})
+	}
+	return list
+}

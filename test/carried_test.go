@@ -1,0 +1,59 @@
+package keystead_test
+
+import (
+	"errors"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+// Each purges a record that only a snapshot has, and restarts, so that its records have forgotten the purge.
+func TestPurgesThatCrossAMove(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	laptop, phone := w.twoWithABank()
+	w.set(laptop, "mail", "secret")
+	w.set(laptop, "junk", "junk")
+	w.purgeAndErase([]*device{laptop, phone}, "junk")
+	for d, path := range map[*device]string{laptop: "bank", phone: "mail"} {
+		w.reopen(laptop)
+		w.reopen(phone)
+		w.purge(d, path)
+		w.reopen(d)
+	}
+	w.replace(laptop)
+	laptop.Connect()
+	w.ok(w.tryToFollow(laptop, phone, "d1", true))
+	w.converge(laptop, phone)
+	held, err := laptop.Held()
+	if w.ok(err); len(held) != 1 || held[0].Path != "mail" || held[0].Field != keystead.FieldPurge {
+		t.Fatalf("want only the phone's purge held, got %+v", held)
+	}
+	w.acceptAll(laptop)
+	_, err = laptop.Get("mail")
+	w.is(err, keystead.ErrNotFound)
+}
+
+func TestAnAcceptanceThatCrossesAPurgeIsNotListed(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(3)
+	laptop, phone, desk := all[0], all[1], all[2]
+	w.set(laptop, "bank", "first")
+	w.converge(all...)
+	laptop.Disconnect()
+	w.set(phone, "bank", "exposed")
+	w.eventuallyShows(desk, "bank", "exposed")
+	w.ok(errors.Join(phone.Close(), laptop.RemoveDevice("d1")))
+	w.reopen(desk)
+	w.agreeByBundles(laptop, desk)
+	w.acceptAll(desk)
+	w.purge(laptop, "bank")
+	laptop.Connect()
+	desk.Connect()
+	w.set(laptop, "junk", "junk")
+	w.converge(laptop, desk)
+	w.purgeAndErase([]*device{laptop, desk}, "junk")
+	_, err := desk.Get("bank")
+	w.is(err, keystead.ErrNotFound)
+}
