@@ -23,4 +23,9 @@ func (k OpeningKey) Open(vaultSecret Secret, envelope []byte) (Opened, error) {
 	return NewPost(k.link(), vaultSecret).Open(envelope)
 }
 
+// Shared is Post.Shared for this key.
+func (k OpeningKey) Shared(vaultSecret Secret, peer format.PublicKey) (Secret, error) {
+	return NewPost(k.link(), vaultSecret).Shared(peer)
+}
+
 func (k OpeningKey) link() *Link { return &Link{dh: must(ecdh.X25519().NewPrivateKey(k[:]))} }

@@ -16,6 +16,11 @@ import (
 func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(envelope []byte) error) (later []format.Hash, err error) {
 	x.replica.Tick()
 	x.replica.Statements.Outdate()
+	if dismissal := x.replica.Meeting.DismissalByBundle(); dismissal != nil {
+		if err := emit(dismissal); err != nil || len(x.replica.Peers.All()) == 0 {
+			return nil, err
+		}
+	}
 	if len(x.replica.Peers.All()) == 0 {
 		return nil, errors.New("this vault has no other device to make a bundle for")
 	}

@@ -122,11 +122,16 @@ func (b *Mailbox) addDismissals(request *wire.CheckIn) {
 	members, spare := b.dismissed(), b.Quota
 	removedAt := func(m *membership.Member) int64 { return m.Removals[0].Time }
 	slices.SortStableFunc(members, func(m, o *membership.Member) int { return cmp.Compare(removedAt(o), removedAt(m)) })
+	pageRoom := replyRoom - len(members)*offers.UrgentLimit
 	b.crowdedOut = nil
 	for _, m := range members {
 		part := wire.Part{ID: b.replyID(m.LinkDH)}
 		size := b.held[part.ID]
-		if b.lacksDismissalOf(m) {
+		if i := slices.IndexFunc(b.replies, func(r reply) bool { return r.to == m.LinkDH }); i >= 0 && len(b.replies[i].envelope) <= min(pageRoom, spare) {
+			// It could not check the word, and has asked for more.
+			part.Data, size = b.replies[i].envelope, len(b.replies[i].envelope)
+			pageRoom -= size
+		} else if b.lacksDismissalOf(m) {
 			part.Data = b.x.replica.Meeting.Dismissal(m.LinkDH, m.Removals)
 			size = len(part.Data)
 		}

@@ -88,10 +88,13 @@ func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
 				choose(p.mailboxes, mailboxCount, 0)
 			case firstFails:
 				choose(p.mailboxes, 1, mailboxCount)
-			default:
+			case standby:
 				choose(p.mailboxes, 1, 0)
+			default: // A recovery from an old backup knows only home, and the first may lie.
+				standby = c.Standby
+				choose(p.usual(), 1, 0)
 			}
-		case p.visited && (c.Search || m.replica.Places.VisitsHome()):
+		case p.visited && (c.Search || p.extra && c.Listen || m.replica.Places.VisitsHome()):
 			mailboxes := p.usual()
 			if c.Search {
 				mailboxes = p.inner()

@@ -12,7 +12,7 @@ import (
 // joins reports whether a peer's news may be at a place, or the peer may look there for this device's. That is so where
 // its latest statement allows, and at home: either may have moved on, by a removal of which the other has not heard.
 func (p *place) joins(peer *replica.Peer) bool {
-	return p.mayBeHere == nil || p.lasting || p.mayBeHere(peer)
+	return p.mayBeHere == nil || p.lasting || !p.extra && p.mayBeHere(peer)
 }
 
 // Current returns the first six mailboxes of the current place.
@@ -59,6 +59,7 @@ func (m *Map) Depots() (depots [][]int) {
 		left := func(peer *replica.Peer) bool { return !p.mayBeHere(peer) }
 		expected := func(peer *replica.Peer) bool { return m.isExpected(p, peer) }
 		switch {
+		case p.extra:
 		case p.lasting && m.anyPeer(func(peer *replica.Peer) bool { return p.mayBeHere(peer) && m.mayBeBetween(peer) }):
 			// Such a peer may write only to the first at home, or to the others if that has failed it.
 			depots = slices.AppendSeq(depots, slices.Chunk(usual, 1))
@@ -78,7 +79,7 @@ func (m *Map) isExpected(p *place, peer *replica.Peer) bool {
 	return p.mayBeHere(peer) && (!m.replica.Peers.IsAbsent(peer) || p.stated != nil && p.stated(peer))
 }
 
-// mayBeBetween reports whether a peer that lags may be at the place of an earlier removal, which the map leaves out.
+// mayBeBetween reports whether a peer that lags may be at the place of an earlier removal, where no sync looks.
 // One that has long been silent is not counted: it begins with a visit, which leaves word in all the usual mailboxes at home.
 func (m *Map) mayBeBetween(peer *replica.Peer) bool {
 	return len(m.replica.Roster().Of(format.Remove)) > 1 && !m.replica.Peers.IsAbsent(peer)

@@ -8,7 +8,6 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/replica"
-	"keystead.example/keystead/internal/vault/servers/places"
 )
 
 // How many servers a vault uses, and how far down its ranking it goes to find them.
@@ -45,6 +44,8 @@ type place struct {
 	// visited says that its mailboxes are read and written with those at home. A device that is
 	// restored to the time of an earlier list knows no other place.
 	visited bool
+	// extra says that whatever is left there is left at home too, if it can be. So no sync needs to hear it.
+	extra bool
 	// retired says that a later edition of its list is known.
 	retired bool
 	// act is the one that set its list, if the owner has since set another.
@@ -75,7 +76,7 @@ type Map struct {
 // HasOuter reports whether a wide map has more mailboxes than another.
 func (m *Map) HasOuter() bool { return m.hasOuter }
 
-// Outdated reports whether a peer has turned out to be on a list that the map leaves out.
+// Outdated reports whether a peer has turned out to be on a list that the map leaves out, or home has filled or emptied.
 func (m *Map) Outdated() bool { return m.outdated != nil && m.outdated() }
 
 // New works out a replica's map. It holds until the replica's roster changes, or it is Outdated.
@@ -90,13 +91,22 @@ func New(r *replica.Replica, noServers, wide bool) *Map {
 		return m
 	}
 	unmoved := func(p *replica.Peer) bool { return removal != nil && !r.Peers.Confirmed(p, removal) }
-	m.addPlace(secret, list)
+	first := m.addPlace(secret, list)
 	if removal != nil {
-		home := m.addPlace(r.Places.HomeSecret(), list)
-		home.mayBeHere, home.lasting = unmoved, true
+		first = m.addPlace(r.Places.HomeSecret(), list)
+		first.mayBeHere, first.lasting = unmoved, true
 	}
-	var lists []places.EarlierList
-	lists, m.outdated = r.Places.EarlierLists()
+	for _, former := range r.Places.FormerPlaces() {
+		p := m.addPlace(former.Secret, list)
+		p.mayBeHere, p.extra = former.MayUse, true
+		p.relays = nil // Every device keeps two at home.
+	}
+	full := m.homeIsFull(first)
+	if full {
+		m.addPairs(list, unmoved)
+	}
+	lists, otherList := r.Places.EarlierLists()
+	m.outdated = func() bool { return otherList() || m.homeIsFull(first) != full }
 	for i, earlier := range lists {
 		retired := earlier.Replaced == nil || i+1 < len(lists) && lists[i+1].Replaced == earlier.Replaced
 		home := m.addPlace(r.Places.HomeSecret(), earlier.List)

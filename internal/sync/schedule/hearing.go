@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
+	"keystead.example/keystead/internal/vault/members/membership"
 )
 
 // doorkeeper deals with devices that are not peers.
@@ -20,6 +21,8 @@ type doorkeeper struct {
 	goesAhead bool          // they are being taken now
 	// answerBy is how long the round waits for strangers, after steps that a silent mailbox has held up.
 	answerBy time.Duration
+	// told is the last roster whose removed devices have been sent word.
+	told *membership.Roster
 }
 
 type putOff struct {

@@ -414,6 +414,7 @@ func (s *Scheduler) Unbundle(envelope []byte) error {
 	case m.Letter == nil && s.replica.Meeting.NoteStranger(opened):
 		return errors.New("the bundle's writer and this device do not know each other: if both have new keys, carry bundles both ways until they do")
 	case m.Letter == nil:
+		s.replica.Meeting.NoteUnpaired(opened)
 		return errors.New("the bundle's writer did not count this device as paired")
 	case s.replica.Gate.IsChainPage(opened):
 		s.replica.TakeChainPage(opened)
@@ -422,6 +423,8 @@ func (s *Scheduler) Unbundle(envelope []byte) error {
 		if m.Skipped {
 			s.links.Reject(nil, errors.New("the bundle builds on revisions that this device lacks: write it again with everything"))
 		}
+	default:
+		s.replica.Meeting.NoteUnpaired(opened)
 	}
 	if len(s.links.Rejections) > before {
 		return s.links.Rejections[before].Err

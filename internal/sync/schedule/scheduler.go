@@ -125,6 +125,7 @@ func (s *Scheduler) Flush() (Output, error) {
 	s.watchRot()
 	s.boxes.readPutOff()
 	s.strangers.meetWhenHeard()
+	s.strangers.tellTheRemoved()
 	s.rival.speakUp()
 	if s.round.newRound {
 		s.round.startRound()

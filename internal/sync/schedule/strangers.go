@@ -20,6 +20,9 @@ import (
 // answer sends an envelope back the way that the letter came.
 func (dk *doorkeeper) takeAside(m peer.Delivery, live bool, answer func(envelope []byte)) (done bool) {
 	s := dk.s
+	if live {
+		dk.noteDismisser(m)
+	}
 	switch own := m.Sender != nil && m.Sender.ID == s.replica.ID(); {
 	case own && m.Letter == nil:
 		s.rival.twin.hinted = true
@@ -28,7 +31,7 @@ func (dk *doorkeeper) takeAside(m peer.Delivery, live bool, answer func(envelope
 	case own:
 		s.rival.takeFromTwin(m, nil)
 	case s.replica.Gate.IsChainPage(m.Mail):
-		dk.takeChainPage(m, answer)
+		dk.takeChainPage(m, live, answer)
 		return true
 	case s.replica.Gate.HasCredentials(m.Mail):
 		return dk.takeCredentials(m, live, answer)
@@ -43,7 +46,7 @@ func (dk *doorkeeper) takeAside(m peer.Delivery, live bool, answer func(envelope
 }
 
 // takeChainPage stores a page of a stranger's admissions, and asks for the next if there must be one.
-func (dk *doorkeeper) takeChainPage(m peer.Delivery, answer func(envelope []byte)) {
+func (dk *doorkeeper) takeChainPage(m peer.Delivery, live bool, answer func(envelope []byte)) {
 	s := dk.s
 	if s.clock.Now < m.Link.PagesAfter {
 		return
@@ -57,6 +60,8 @@ func (dk *doorkeeper) takeChainPage(m peer.Delivery, answer func(envelope []byte
 		s.round.newRound = true
 	case moved && (m.Progress || s.mayDismiss(m)): // Any past member can make pages of admissions that are stored.
 		m.Link.StrangersAfter = 0 // Its sender's usual letters may now have enough of the chain.
+		answer(s.replica.Meeting.AskForChain(m.Key))
+	case !live && m.Wasted == 0: // The page has been read again, so credentials may have taken the place of the request.
 		answer(s.replica.Meeting.AskForChain(m.Key))
 	}
 }
@@ -95,6 +100,8 @@ func (dk *doorkeeper) showCredentials(m peer.Delivery) {
 	}
 	if envelope := s.replica.Meeting.DismissalOfDepositor(m.Mail); envelope != nil {
 		dk.afterMailboxes(m.Link, func() { s.links.SendTo(m.Contact, envelope) })
+	} else if !s.clock.Within(s.changedAt(), tuning.CallLagging) {
+		s.links.SendTo(m.Contact, s.replica.Meeting.Dismissal(m.Key, nil)) // It meets nobody, and would be asked at every call.
 	}
 }
 
@@ -107,6 +114,9 @@ func (dk *doorkeeper) takeCredentials(m peer.Delivery, live bool, answer func(en
 	envelope := s.replica.Meeting.AnswerCredentials(m.Mail)
 	if envelope != nil && (!live || !s.links.Jammed() && (m.Want != nil || dk.mayMeet(meeting{m.Link, m.Key, true}))) {
 		dk.afterMailboxes(m.Link, func() { answer(envelope) })
+	}
+	if envelope == nil && live && !s.links.Jammed() && dk.needsChainOf(m) {
+		answer(s.replica.Meeting.AskForChain(m.Key))
 	}
 	return envelope != nil
 }
@@ -121,7 +131,7 @@ func (dk *doorkeeper) greetUnaware(p *peer.Peer, from link.Contact) {
 }
 
 // answerHeads follows a read. It replies to the writers that are not paired, and asks for the replies of a
-// stranger whose admission is out of reach, and of a twin in this device's own slot.
+// stranger whose admission is out of reach, of a removed device whose roll is, and of a twin in this device's own slot.
 func (dk *doorkeeper) answerHeads(l *link.Link, b *link.Box, a exchange.Answer, heads []exchange.Head) {
 	s := dk.s
 	if l.Box != b {
@@ -137,7 +147,7 @@ func (dk *doorkeeper) answerHeads(l *link.Link, b *link.Box, a exchange.Answer, 
 	slices.SortStableFunc(heads, func(a, b exchange.Head) int { return cmp.Compare(age(a), age(b)) })
 	for _, head := range heads {
 		switch b.TurnAway(head); {
-		case head.Sender == nil && head.Letter != nil:
+		case head.Letter != nil && !head.Sender.Paired() && (head.Sender == nil || head.Sender.ID != s.replica.ID()):
 			s.links.Send(l, b.FetchReply(a, head.Slot))
 		case head.Sender != nil && head.Sender.ID == s.replica.ID():
 			s.rival.noteTwinSign()
@@ -190,5 +200,50 @@ func (dk *doorkeeper) readReply(m peer.Delivery) {
 		if envelope := s.replica.Meeting.DismissalOfDepositor(m.Mail); envelope != nil {
 			reply(envelope)
 		}
+	case dk.needsChainOf(m):
+		reply(s.replica.Meeting.AskForChain(m.Key))
 	}
+}
+
+// needsChainOf reports whether to ask for the admissions without which a dismissal or credentials cannot be checked.
+func (dk *doorkeeper) needsChainOf(m peer.Delivery) bool {
+	gate := dk.s.replica.Gate
+	return m.Letter != nil && m.Want == nil && gate.MeetsStrangers() && gate.HasLooseChain(m.Mail) && dk.mayMeet(meeting{m.Link, m.Key, true})
+}
+
+// noteDismisser remembers a stranger that takes this device to be out, so that its calls for others go unanswered for a while.
+// Its name is unproved, so it may only be one with the letter's own link key. Credentials are a step towards a meeting, and do not count.
+func (dk *doorkeeper) noteDismisser(m peer.Delivery) {
+	s := dk.s
+	if m.Sender != nil || m.Letter == nil || m.Purpose != format.Dismissal || m.Serial != 0 || m.Want != nil {
+		return
+	}
+	maps.DeleteFunc(s.dismissedBy, func(_ format.DeviceID, at time.Duration) bool { return !s.clock.Within(at, tuning.DismissalLife) })
+	for _, a := range m.ParsedActs {
+		if a.Kind == format.Admit && a.Op.Device.LinkDH == m.Key && len(s.dismissedBy) < format.MaxPaired {
+			s.dismissedBy[a.Op.Device.ID()] = s.clock.Now
+			return
+		}
+	}
+}
+
+// tellTheRemoved sends a dismissal, once, to each device that was a peer and has been removed. It may be idle,
+// and its remover may have been offline. Word waits in the mailboxes too, but a relay may be all that delivers.
+func (dk *doorkeeper) tellTheRemoved() {
+	s, roster := dk.s, dk.s.replica.Roster()
+	if dk.told == roster {
+		return
+	}
+	relays := slices.DeleteFunc(slices.Clone(s.links.All), func(l *link.Link) bool {
+		return !l.Open || l.Role != wire.Relay || l.Place != s.replica.Places.HomeSecret()
+	})
+	if dk.told != nil && len(relays) == 0 {
+		return
+	}
+	for _, m := range roster.Members {
+		if dk.told != nil && dk.told.Get(m.ID).Paired() && m.Removals != nil && s.replica.Self().Paired() && !roster.Replaces(m.Removals[0], m.Cut()) {
+			s.links.Broadcast(relays, s.replica.Meeting.Dismissal(m.LinkDH, m.Removals))
+		}
+	}
+	dk.told = roster
 }

@@ -153,7 +153,7 @@ func (r *Replica) takeDismissal(m *Mail) {
 
 // TakeChainPage stores the acts of such a page that count, and reports whether it ends elsewhere than the last.
 func (r *Replica) TakeChainPage(m *Mail) (moved bool) {
-	acts, roster := r.gate.Trial(m, (*format.Revision).Whole)
+	acts, roster := r.gate.Trial(m, mail.IsIntact)
 	if acts = mail.ThatCount(acts, roster); len(acts) == 0 {
 		m.Wasted = len(slices.DeleteFunc(slices.Clone(m.ParsedActs), func(a *format.Revision) bool { return r.trust.Get(a.Hash) != nil }))
 	}

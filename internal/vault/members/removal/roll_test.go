@@ -4,10 +4,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"slices"
 	"testing"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/testrun"
@@ -224,9 +222,7 @@ func TestTheRollOfAVaultWithManyPastDevicesArrives(t *testing.T) {
 		}
 	}
 	laptop.Overrules(thief.ID())
-	inHead := slices.ContainsFunc(laptop.Offers.HeadActs(nil, false), laptop.Roster().IsRoll)
 	if replicatest.Meet(laptop, nas); nas.Roster().RollsDigest() != laptop.Roster().RollsDigest() {
 		t.Error("the NAS lacks the last roll")
 	}
-	knownbug.Shows(t, "H4-a-large-roll-does-not-bring-its-signer-back-by-mailbox", replicatest.WrongIf(!inHead, "a slot's head lacks the roll"))
 }

@@ -6,7 +6,9 @@ import (
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -61,6 +63,17 @@ func (po *Post) ForgetEarlierKeys() {
 	}
 }
 
+// KnownPairSecret is PairSecret under the latest keys of this folder's that a peer has heard of.
+func (po *Post) KnownPairSecret(p *peers.Peer) (crypt.Secret, error) {
+	known := po.trust.Roster().Latest(po.trust.Self(), func(m *membership.Member) bool { return po.peers.Confirmed(p, m.Admission) })
+	for _, key := range po.EarlierKeys() {
+		if known != nil && key.Public() == known.LinkDH {
+			return key.Shared(po.places.HomeSecret(), p.LinkDH)
+		}
+	}
+	return po.PairSecret(p)
+}
+
 // OpenEarlier opens an envelope that is addressed to earlier keys of this device, or returns nil.
 //
 // An envelope proves its sender only to a reader whose key nobody else has, and these may have been replaced because
@@ -71,7 +84,12 @@ func (po *Post) OpenEarlier(envelope []byte) (m *mail.Mail, stated *format.Signe
 	for _, key := range slices.Backward(po.EarlierKeys()) {
 		o, err := key.Open(po.places.HomeSecret(), envelope)
 		whole := new(mail.Mail)
-		if err != nil || o.Version != format.Version || whole.Parse(po.local.Vault, o.Version, o.Letter) != nil || whole.Purpose != format.Tell {
+		if err != nil || o.Version != format.Version || whole.Parse(po.local.Vault, o.Version, o.Letter) != nil {
+			continue
+		}
+		if whole.Purpose == format.Dismissal { // One for others may begin a bundle, and must not hide the rest.
+			whole = &mail.Mail{Letter: new(format.Letter)}
+		} else if whole.Purpose != format.Tell {
 			continue
 		}
 		letter := &format.Letter{

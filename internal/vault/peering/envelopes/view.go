@@ -14,6 +14,7 @@ type View interface {
 	OpenSent(envelope []byte) *mail.Mail
 	Seal(letter *format.Letter, readers ...format.PublicKey) []byte
 	PairSecret(p *peers.Peer) (crypt.Secret, error)
+	KnownPairSecret(p *peers.Peer) (crypt.Secret, error)
 	Prepare()
 	SetRelease(release string)
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/peering/mail"
 	"keystead.example/keystead/internal/vault/peering/offers"
 	"keystead.example/keystead/internal/vault/txn"
@@ -42,9 +43,53 @@ func (lw *Writer) Introduction() []byte {
 	if len(chain) < len(lw.trust.Roster().Chain(lw.trust.Self())) {
 		letter.Serial = 1 // As a page it does not stop a peer that needs the pages behind it.
 	}
-	readers := slices.Clone(lw.state.Strangers)
-	for _, p := range lw.peers.All() {
-		readers = append(readers, p.LinkDH)
+	return lw.envelopes.Seal(lw.replica.Enclose(letter, chain, nil), lw.bundleReaders()...)
+}
+
+// unpairedWriter is the writer of a bundle, and the removals that explain why that was refused.
+type unpairedWriter struct {
+	Key      format.PublicKey `cbor:"1,keyasint"`
+	Removals []format.Hash    `cbor:"2,keyasint"`
+	At       int64            `cbor:"3,keyasint"`
+}
+
+// NoteUnpaired remembers the writer of a bundle that is removed or suspended. With no server, only a bundle can tell it so.
+func (lw *Writer) NoteUnpaired(m *mail.Mail) {
+	removals := lw.gate.RemovalsAgainst(m)
+	if m.Sender.Paired() || len(removals) == 0 && lw.trust.Roster().Rolls() == nil || lw.gate.HasLooseChain(m) {
+		return
 	}
-	return lw.envelopes.Seal(lw.replica.Enclose(letter, chain, nil), readers...)
+	others := slices.DeleteFunc(lw.state.Unpaired, func(w unpairedWriter) bool { return w.Key == m.Key })
+	others = append(others, unpairedWriter{m.Key, trust.HashesOf(removals[:min(len(removals), maxStrangers)]), lw.local.Wall})
+	lw.state.Unpaired = others[max(len(others)-maxStrangers, 0):]
+	lw.tx.Mark(txn.State)
+}
+
+// DismissalByBundle returns the envelope that tells those writers why, or nil. Peers can open it too, as they can an Introduction.
+func (lw *Writer) DismissalByBundle() []byte {
+	lw.state.Unpaired = slices.DeleteFunc(lw.state.Unpaired, func(w unpairedWriter) bool {
+		return lw.trust.Roster().ByLinkKey(w.Key, format.DeviceID{}).Paired() || lw.local.Since(w.At).Abs() >= trust.DismissFor
+	})
+	var readers []format.PublicKey
+	var removals []*format.Revision
+	for _, w := range slices.Backward(lw.state.Unpaired) {
+		readers = append(readers, w.Key)
+		for _, h := range w.Removals {
+			if a := lw.trust.Get(h); a != nil {
+				removals = append(removals, a.Revision)
+			}
+		}
+	}
+	if readers == nil {
+		return nil
+	}
+	return lw.envelopes.Seal(lw.dismissalLetter(removals, offers.ChainLimit), append(readers, lw.bundleReaders()...)...)
+}
+
+func (lw *Writer) bundleReaders() []format.PublicKey {
+	readers := slices.Clone(lw.state.Strangers)
+	for _, peer := range lw.peers.All() {
+		readers = append(readers, peer.LinkDH)
+	}
+	return readers
 }

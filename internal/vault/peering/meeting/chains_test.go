@@ -3,12 +3,10 @@ package meeting_test
 import (
 	"testing"
 
-	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
-
-const cutShort = "H4-a-chain-is-cut-short-at-a-recovery"
 
 func TestARemovalReachesAFolderThatWasPairedAgain(t *testing.T) {
 	t.Parallel()
@@ -89,10 +87,29 @@ func TestADismissalReachesBackOverALongChainToItsSigner(t *testing.T) {
 	t.Parallel()
 	_, d := replicatest.NewVault(t, 2)
 	laptop, tablet := d[0], d[1]
-	for range 24 {
+	for range 70 {
 		laptop.TakeNewKeys()
 	}
 	laptop.Removes(tablet.ID())
 	laptop.SendDismissal(tablet)
-	knownbug.Shows(t, cutShort, replicatest.WrongIf(tablet.Self().Paired(), "the tablet takes itself for paired"))
+	for range 2 {
+		request, err := laptop.Envelopes.Open(tablet.Meeting.AskForChain(laptop.Self().LinkDH))
+		laptop.World.OK(err)
+		m, err := tablet.Envelopes.Open(laptop.Meeting.NextChainPage(request))
+		laptop.World.OK(err)
+		for _, a := range m.ParsedActs {
+			if a.Kind == format.Remove && a.Whole() {
+				t.Fatal("a removed device is given an address")
+			}
+		}
+		if tablet.Gate.IsChainPage(m) {
+			tablet.TakeChainPage(m)
+		} else if tablet.Vet(m, true) {
+			tablet.Take(m)
+		}
+		tablet.Step()
+	}
+	if tablet.Self().Paired() {
+		t.Error("the tablet takes itself for paired")
+	}
 }

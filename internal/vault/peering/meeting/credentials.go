@@ -25,17 +25,21 @@ func (lw *Writer) credentials(key format.PublicKey) []byte {
 
 // AnswerCredentials returns the answer to a dismissal of an unknown sender's that has a serial, or that asks for a chain page.
 // It returns nil if the letter is another, if its sender has not shown that it is paired or must be approved, or if it ends this device's membership.
+// A sender whose chain is too long to show that it is paired gets a bare page.
 func (lw *Writer) AnswerCredentials(m *mail.Mail) []byte {
 	if !lw.gate.HasCredentials(m) {
 		return nil
 	}
 	_, roster := lw.gate.Trial(m, func(a *format.Revision) bool { return a.Kind != format.Remove && a.Whole() })
 	sender := roster.ByLinkKey(m.Key, m.Claimed())
+	if sender == nil && asksForBarePage(m) && lw.gate.HasLooseChain(m) && lw.gate.StaysPairedBy(m) {
+		return lw.chainPageFor(m, true)
+	}
 	if !sender.Paired() || sender.Paper || !lw.gate.StaysPairedBy(m) || lw.strangers.SetsAside(roster.Chain(sender), roster) {
 		return nil
 	}
 	if m.Want != nil {
-		return lw.chainPageFor(m)
+		return lw.chainPageFor(m, false)
 	}
 	reader := peers.Asker(new(format.SignedStatement), nil)
 	reader.Stranger = true

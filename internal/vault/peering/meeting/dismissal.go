@@ -36,19 +36,21 @@ func (lw *Writer) dismissal(key format.PublicKey, removals []*format.Revision, m
 		chainRoom = max(chainRoom, offers.UrgentLimit-trust.ActSize(removals[0]))
 	}
 	letter := lw.dismissalLetter(removals, chainRoom)
-	letter.Want = marks
+	if letter.Want = marks; marks != nil {
+		letter.Serial = takesBare
+	}
 	return lw.envelopes.Seal(letter, key)
 }
 
 // dismissalLetter has the rolls in force, the last chainRoom bytes of this device's admissions, and as many removals as fit.
 func (lw *Writer) dismissalLetter(removals []*format.Revision, chainRoom int) *format.Letter {
 	acts := offers.Within(lw.trust.Roster().Rolls(), trust.ActSize, offers.ChainLimit)
-	room := chainRoom + offers.UrgentLimit/2
-	add := func(m *membership.Member, limit int) {
-		chain, size := lw.trust.ChainEnd(m, func(a *format.Revision) bool { return slices.Contains(acts, a) }, limit)
-		acts, room = append(acts, chain...), room-size
-	}
-	add(lw.trust.Self(), chainRoom)
+	chain, size := lw.trust.ChainEnd(lw.trust.Self(), func(a *format.Revision) bool { return slices.Contains(acts, a) }, chainRoom)
+	return lw.withRemovals(append(acts, chain...), removals, chainRoom+offers.UrgentLimit/2-size, func(*format.Revision) bool { return false })
+}
+
+// withRemovals returns a dismissal with some acts, and as many removals as fit in room, each after the admissions of its signer that are not held.
+func (lw *Writer) withRemovals(acts, removals []*format.Revision, room int, held func(*format.Revision) bool) *format.Letter {
 	for _, a := range removals {
 		if room < 0 {
 			break
@@ -56,33 +58,48 @@ func (lw *Writer) dismissalLetter(removals []*format.Revision, chainRoom int) *f
 		if slices.ContainsFunc(acts, func(o *format.Revision) bool { return o.Hash == a.Hash }) {
 			continue
 		}
-		bare := *a
-		bare.Raw.Body, room = nil, room-trust.ActSize(a)
-		add(lw.trust.Roster().Get(a.Author), room)
-		acts = append(acts, &bare)
+		room -= trust.ActSize(a)
+		chain, size := lw.trust.ChainEnd(lw.trust.Roster().Get(a.Author), func(o *format.Revision) bool { return held(o) || slices.Contains(acts, o) }, room)
+		acts, room = append(append(acts, chain...), withoutAddress(a)), room-size
 	}
 	return lw.replica.Enclose(&format.Letter{Purpose: format.Dismissal}, acts, nil)
 }
 
-// DismissalOfDepositor returns what to tell the writer of a deposit that is not paired, or nil.
+func withoutAddress(removal *format.Revision) *format.Revision {
+	bare := *removal
+	bare.Raw.Body = nil
+	return &bare
+}
+
+// DismissalOfDepositor returns what to tell the writer of a deposit that is not paired, or that takes this device not to be. It may be nil.
 func (lw *Writer) DismissalOfDepositor(m *mail.Mail) []byte {
+	if m.Sender = lw.trust.Roster().ByLinkKey(m.Key, m.Claimed()); m.Sender.Paired() && m.Letter == nil {
+		return lw.largeRollFor(m)
+	}
 	// A device that crossed rolls have put out may be the only one that has both.
-	if m.Sender = lw.trust.Roster().ByLinkKey(m.Key, m.Claimed()); m.Sender.Paired() || !lw.gate.MeetsStrangers() && !lw.trust.Roster().RollsDisagree() {
+	if m.Sender.Paired() || !lw.gate.MeetsStrangers() && !lw.trust.Roster().RollsDisagree() {
 		return nil
 	}
 	removals := lw.gate.RemovalsAgainst(m)
+	// A thief can remove so many devices that word for his victim finds no room.
+	mayLackWord := func(a *format.Revision) bool { return lw.trust.IsLongStored(a) || lw.peers.IsByOutsider(a, m.Sender) }
 	switch {
 	case lw.gate.HasLooseChain(m):
 		return lw.DismissalOf(m)
 	case m.IsFromStranger():
 		return lw.credentials(m.Key)
-	case m.Sender != nil && m.Sender.Standing() == membership.Removed && !slices.ContainsFunc(removals, lw.trust.IsLongStored):
+	case slices.ContainsFunc(m.ParsedActs, lw.isUnstoredOusting): // Its roll has not fitted, and comes as the answer to a dismissal.
+	case m.Sender != nil && m.Sender.Standing() == membership.Removed && !slices.ContainsFunc(removals, mayLackWord):
 		return nil // Its remover has left word.
 	}
 	if len(removals) == 0 {
 		return nil
 	}
 	return lw.Dismissal(m.Key, removals)
+}
+
+func (lw *Writer) isUnstoredOusting(a *format.Revision) bool {
+	return a.Kind == format.Remove && a.Author == lw.trust.Roster().Paper.ID && lw.trust.Get(a.Hash) == nil
 }
 
 // Dismissed returns the devices for which this one leaves word of their removal: those that it or the

@@ -14,6 +14,13 @@ import (
 // A letter has room only for the end of its sender's chain of admissions. A device that has slept through more
 // cannot check that end, so it says in its dismissal which admissions it has, and is sent the next page of the chain.
 // It stores from such a page only what counts by its own roster, so the page's sender need not be trusted.
+//
+// A device that is removed, or whose own chain is too long to show that it is paired, may ask too. Its pages are bare:
+// their removals lack the vault's addresses.
+
+// takesBare is the serial of a request for a page, from a release that stores bare removals. An earlier one would drop
+// them, and take every device of the chain for a peer.
+const takesBare = 2
 
 // chainMarks names stored admissions from which a chain may go on: the end of the last page, and those of the paired devices.
 // It names the rolls in force too.
@@ -35,22 +42,47 @@ func (lw *Writer) AskForChain(key format.PublicKey) []byte {
 	return lw.dismissal(key, nil, lw.chainMarks())
 }
 
-// NextChainPage answers a peer's dismissal that asks for one, or sends a roll that no letter has room for. It returns nil if any letter has room for the whole chain.
+// NextChainPage answers a member's dismissal that asks for one, or sends a peer a roll that no letter has room for.
+// It returns nil if any letter has room for the whole chain.
 func (lw *Writer) NextChainPage(m *mail.Mail) []byte {
-	if m.Letter == nil || m.Purpose != format.Dismissal || m.Sender == nil || lw.peers.Get(m.Sender.ID) == nil {
+	switch {
+	case m.Letter == nil || m.Purpose != format.Dismissal || m.Sender == nil:
 		return nil
+	case lw.peers.Get(m.Sender.ID) == nil:
+		return lw.nextForDismissed(m)
+	case m.Want != nil:
+		return lw.chainPageFor(m, false)
 	}
-	if m.Want != nil {
-		return lw.chainPageFor(m)
-	}
-	// The peer takes this device to be out, and may lack the roll that says otherwise.
-	if rolls := lw.trust.Roster().Rolls(); len(rolls) == 1 && trust.ActSize(rolls[0]) > offers.ChainLimit && lw.trust.Self().Paired() && !lw.peers.Confirmed(lw.peers.Get(m.Sender.ID), rolls[0]) {
-		return lw.envelopes.Seal(lw.replica.Enclose(new(format.Letter), rolls, nil), m.Key)
-	}
-	return nil
+	return lw.largeRollFor(m)
 }
 
-func (lw *Writer) chainPageFor(m *mail.Mail) []byte {
+// largeRollFor returns the roll in force for a peer that takes this device to be out, if no other letter has room for it.
+func (lw *Writer) largeRollFor(m *mail.Mail) []byte {
+	rolls, p := lw.trust.Roster().Rolls(), lw.peers.Get(m.Sender.ID)
+	if len(rolls) != 1 || trust.ActSize(rolls[0]) <= offers.ChainLimit || !lw.trust.Self().Paired() || p == nil || lw.peers.Confirmed(p, rolls[0]) {
+		return nil
+	}
+	return lw.envelopes.Seal(lw.replica.Enclose(new(format.Letter), rolls, nil), m.Key)
+}
+
+// nextForDismissed answers a member that is out, and could not check its dismissal. The end of the chain comes
+// with the dismissal, since a reader that had stored it would take this device for a peer, and ask no more.
+func (lw *Writer) nextForDismissed(m *mail.Mail) []byte {
+	if !asksForBarePage(m) || m.Sender.Paired() || !lw.gate.MeetsStrangers() {
+		return nil
+	}
+	held := lw.heldBy(m)
+	if len(lw.chainPagesPast(0, held, 2, true)) > 1 {
+		return lw.chainPageFor(m, true)
+	}
+	rest := lw.trust.Roster().ChainSince(lw.trust.Self(), held)
+	return lw.envelopes.Seal(lw.withRemovals(rest, lw.gate.RemovalsAgainst(m), offers.UrgentLimit, held), m.Key)
+}
+
+func asksForBarePage(m *mail.Mail) bool { return m.Want != nil && m.Serial == takesBare }
+
+// heldBy returns the test of whether the sender of a request for a page has an admission.
+func (lw *Writer) heldBy(m *mail.Mail) func(*format.Revision) bool {
 	held := map[*format.Revision]bool{}
 	isHeld := func(a *format.Revision) bool { return held[a] }
 	for _, h := range m.Want {
@@ -60,7 +92,11 @@ func (lw *Writer) chainPageFor(m *mail.Mail) []byte {
 			}
 		}
 	}
-	if pages := lw.chainPagesPast(offers.FewActs, isHeld, 1); pages != nil {
+	return isHeld
+}
+
+func (lw *Writer) chainPageFor(m *mail.Mail, bare bool) []byte {
+	if pages := lw.chainPagesPast(offers.FewActs, lw.heldBy(m), 1, bare); pages != nil {
 		return lw.envelopes.Seal(pages[0], m.Key)
 	}
 	return nil
@@ -71,31 +107,42 @@ func (lw *Writer) ChainPages(readers []*peers.Peer) []*format.Letter {
 	confirmed := func(a *format.Revision) bool {
 		return !slices.ContainsFunc(readers, func(p *peers.Peer) bool { return p.Stranger || !lw.peers.Confirmed(p, a) })
 	}
-	return lw.chainPages(confirmed, format.MaxMembers)
+	return lw.chainPagesPast(offers.ChainLimit, confirmed, format.MaxMembers, false)
 }
 
-// chainPages splits this device's chain after what is held, oldest first. Each admission comes with the
-// removals of its signer or of the keys that it replaces, or the reader would take every device of the chain for a peer.
-func (lw *Writer) chainPages(held func(*format.Revision) bool, most int) []*format.Letter {
-	return lw.chainPagesPast(offers.ChainLimit, held, most)
-}
-
-// chainPagesPast is chainPages for readers of letters that have so much room for the chain.
-func (lw *Writer) chainPagesPast(room int, held func(*format.Revision) bool, most int) (pages []*format.Letter) {
-	if whole := lw.trust.Roster().Chain(lw.trust.Self()); len(offers.Within(whole, trust.ActSize, room)) == len(whole) {
+// chainPagesPast splits this device's chain after what is held, oldest first, unless all of it fits in some room. Each admission comes
+// with the removal of its signer or of the keys that it replaces, or the reader would take every device of the chain for a peer.
+func (lw *Writer) chainPagesPast(room int, held func(*format.Revision) bool, most int, bare bool) (pages []*format.Letter) {
+	roster := lw.trust.Roster()
+	if whole := roster.Chain(lw.trust.Self()); len(offers.Within(whole, trust.ActSize, room)) == len(whole) {
 		return nil
 	}
-	for rest := lw.trust.Roster().ChainSince(lw.trust.Self(), held); len(rest) > 0 && len(pages) < most; {
-		page := offers.Page(rest[:min(len(rest), mail.MaxTrial/2)], trust.ActSize, 2*offers.ChainLimit)
+	ending := func(a *format.Revision) []*format.Revision {
+		of := cmp.Or(roster.Predecessor(a), roster.Get(a.Author)).Removals
+		return of[:min(len(of), 1)]
+	}
+	size := func(a *format.Revision) int {
+		if of := ending(a); len(of) > 0 && of[0].Kind == format.Remove {
+			return trust.ActSize(a) + trust.ActSize(of[0])
+		}
+		return trust.ActSize(a)
+	}
+	const pageRoom = 2*offers.ChainLimit + offers.UrgentLimit
+	for rest := roster.ChainSince(lw.trust.Self(), held); len(rest) > 0 && len(pages) < most; {
+		page := offers.Page(rest[:min(len(rest), mail.MaxTrial/2)], size, pageRoom)
 		rest = rest[len(page):]
 		var removals []*format.Revision
 		for _, a := range page {
-			if of := cmp.Or(lw.trust.Roster().Predecessor(a), lw.trust.Roster().Get(a.Author)).Removals; len(of) > 0 && of[0].Whole() && !slices.Contains(removals, of[0]) {
+			if of := ending(a); len(of) > 0 && !slices.Contains(removals, of[0]) {
 				removals = append(removals, of[0])
 			}
 		}
-		letter := &format.Letter{Serial: uint64(len(pages) + 1)}
-		pages = append(pages, lw.replica.Enclose(letter, slices.Concat(page, offers.Within(removals, trust.ActSize, offers.UrgentLimit)), nil))
+		if removals = offers.Within(removals, trust.ActSize, pageRoom); bare {
+			for i, a := range removals {
+				removals[i] = withoutAddress(a)
+			}
+		}
+		pages = append(pages, lw.replica.Enclose(&format.Letter{Serial: uint64(len(pages) + 1)}, slices.Concat(page, removals), nil))
 	}
 	return pages
 }

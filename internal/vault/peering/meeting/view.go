@@ -10,6 +10,8 @@ import (
 // View is all that the layers above the replica may call of the Writer.
 type View interface {
 	NoteStranger(m *mail.Mail) bool
+	NoteUnpaired(m *mail.Mail)
+	DismissalByBundle() []byte
 	Introduction() []byte
 	Dismissal(key format.PublicKey, removals []*format.Revision) []byte
 	DismissalOf(m *mail.Mail) []byte

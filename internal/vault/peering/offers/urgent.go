@@ -56,6 +56,11 @@ func (of *Offers) seemsToHave(p *peers.Peer, a *format.Revision) bool {
 	return byNumber || of.peers.Confirmed(p, a) || p.Lists(a.Hash)
 }
 
+// IsKnownToAllBut reports whether every other peer has confirmed an act.
+func (of *Offers) IsKnownToAllBut(id format.DeviceID, a *format.Revision) bool {
+	return !of.peers.Any(func(p *peers.Peer) bool { return p.ID != id && !of.peers.Confirmed(p, a) })
+}
+
 // ListsAfter returns what leads a device that was restored to the time of one list to the present one: the later
 // lists, and who has signed them. A head has little room, so if they are too large it returns nil.
 func (of *Offers) ListsAfter(list *format.Revision) (acts []*format.Revision) {

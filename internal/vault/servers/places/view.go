@@ -15,6 +15,7 @@ type View interface {
 	HasChangedServers() bool
 	Swept() int64
 	SetSwept(wall int64)
+	FormerPlaces() []Former
 	HomeSecret() crypt.Secret
 	Convictions() []*format.Fault
 	Convicted(server wire.Key) bool
