@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
@@ -37,11 +38,16 @@ func (w *world) chunksOf(d *device) (chunks [][]byte) {
 }
 
 // rotAndNotice flips a bit of a closed device's chunk, and leaves it open and aware of that.
+// Without a block of its spine, it rebuilds its store and raises an alarm, which is acknowledged.
 func (w *world) rotAndNotice(d *device, chunk []byte) {
 	w.Helper()
 	w.rot(d, func(c []byte) bool { return bytes.Equal(c, chunk) }, false)
 	w.openLocked(d)
-	w.is(d.Verify(), keystead.ErrDamaged)
+	if _, notABlock := format.UnpackLinks(chunk); notABlock == nil && w.status(d).Restored {
+		w.ok(d.Acknowledge(w.status(d).Alarms[0].ID))
+	} else {
+		w.is(d.Verify(), keystead.ErrDamaged)
+	}
 	_ = d.Unlock(passphrase)
 }
 
@@ -83,7 +89,9 @@ func (w *world) rotEach(d, peer *device, least int) {
 		if w.openLocked(d); d.Verify() != nil {
 			w.Fatalf("a chunk of %d bytes was not fetched again", len(chunk))
 		}
-		w.ok(d.Close())
+		if w.ok(d.Close()); !slices.ContainsFunc(w.chunksOf(d), func(c []byte) bool { return bytes.Equal(c, chunk) }) {
+			w.Fatalf("a chunk of %d bytes is not back", len(chunk))
+		}
 	}
 	w.openLocked(d)
 	w.ok(d.Unlock(passphrase))

@@ -1,8 +1,11 @@
 package keystead_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
+
+	"keystead.example/keystead"
 )
 
 // withUnnoticedRot returns two devices with an attachment. It has rotted on the second, which is closed.
@@ -45,4 +48,17 @@ func TestALockedDeviceFindsRotWithinAWeek(t *testing.T) {
 	w.ok(laptop.Close())
 	w.ok(phone.Unlock(passphrase))
 	w.hasAttachment(phone, "scan", file)
+}
+
+func TestABackupDoesWithoutARottedAttachment(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	_, phone, _ := w.withUnnoticedRot()
+	w.openLocked(phone)
+	var backup bytes.Buffer
+	w.is(phone.Backup(&backup), keystead.ErrPartial)
+	back := w.recoverFrom(w.blank(), backup.Bytes())
+	if w.expect(back, "scan", "x"); w.status(back).MissingChunks != 1 {
+		t.Error("the attachment does not show as missing")
+	}
 }

@@ -16,7 +16,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 )
 
-func TestDoctorFindsTheRottedChunkThatFailsABackup(t *testing.T) {
+func TestDoctorFindsTheRottedChunkThatABackupLacks(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
@@ -31,11 +31,8 @@ func TestDoctorFindsTheRottedChunkThatFailsABackup(t *testing.T) {
 	if store := c.Doctor(t.Context())[0]; store.Name != "store" || store.OK {
 		t.Errorf("the doctor says %+v", store)
 	}
-	for _, err := range []error{c.Verify(), c.Backup(io.Discard)} {
-		if !errors.Is(err, keystead.ErrDamaged) {
-			t.Errorf("the error is %v", err)
-		}
-	}
+	w.is(c.Verify(), keystead.ErrDamaged)
+	w.is(c.Backup(io.Discard), keystead.ErrPartial)
 }
 
 // rot flips a bit of a closed device's chunk in its file. With rewritten, the store's checksum is made to fit.
@@ -68,6 +65,12 @@ func TestARottedChunkIsFetchedAgainHoweverItIsFound(t *testing.T) {
 	isAttachment := func(chunk []byte) bool { return len(chunk) >= len(file) }
 	isSnapshot := func(chunk []byte) bool { return len(chunk) > 5000 && len(chunk) < len(file) }
 	read := func(d *device) error { return d.ReadAttachment("scans", "file", io.Discard) }
+	shortBackup := func(d *device) error {
+		if !errors.Is(d.Backup(io.Discard), keystead.ErrPartial) {
+			return nil
+		}
+		return keystead.ErrDamaged
+	}
 	for name, c := range map[string]struct {
 		pick      func([]byte) bool
 		rewritten bool
@@ -76,7 +79,7 @@ func TestARottedChunkIsFetchedAgainHoweverItIsFound(t *testing.T) {
 		"an attachment that is read":     {isAttachment, false, read},
 		"one that was stored damaged":    {isAttachment, true, read},
 		"one that Verify finds":          {isAttachment, false, func(d *device) error { return d.Verify() }},
-		"one that a backup finds":        {isAttachment, false, func(d *device) error { return d.Backup(io.Discard) }},
+		"one that a backup finds":        {isAttachment, false, shortBackup},
 		"one that is to go to a peer":    {isAttachment, false, func(d *device) error { return d.WriteBundle(io.Discard, true) }},
 		"the snapshot under the records": {isSnapshot, false, read},
 	} {

@@ -2,6 +2,7 @@ package keystead_test
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,12 +11,91 @@ import (
 	"keystead.example/keystead"
 )
 
+// erasedAfterRenewal returns devices whose start reads a spine. The first has a local-only edit, and is closed.
+func (w *world) erasedAfterRenewal(size int) []*device {
+	all := w.fleet(size)
+	d := all[0]
+	w.set(d, "bank", "first")
+	w.set(d, "mail", "earlier")
+	w.set(d, "mail", "erased")
+	w.set(d, "junk", "x")
+	w.ok(d.Renew("renewed", passphrase, false))
+	if d.Connect(); size > 1 {
+		w.converge(all...)
+		w.ok(all[1].ConfirmEveryRemoval())
+	}
+	w.purgeAndErase(all, "junk")
+	d.Disconnect()
+	w.set(d, "bank", "local-only")
+	w.ok(d.Close())
+	return all
+}
+
+// lose zeroes a chunk and its padded spare. It spares the same bytes elsewhere, as a removal has those of a spine.
+func (f files) lose(chunk []byte) {
+	name := sha256.Sum256(chunk)
+	for _, stored := range [][]byte{slices.Concat(name[:], chunk), slices.Concat(chunk, make([]byte, 64))} {
+		f["vault.db"] = bytes.ReplaceAll(f["vault.db"], stored, bytes.ReplaceAll(stored, chunk, make([]byte, len(chunk))))
+	}
+}
+
 // exports demands a password of some record, whose path may be lost.
 func (w *world) exports(d *device, password string) {
 	w.Helper()
 	all, err := d.ExportPartial(false)
 	if entries := all.Entries; !slices.Contains(slices.Collect(maps.Values(passwordsOf(entries))), password) {
 		w.Fatalf("the export lacks %q: %v (%v)", password, passwordsOf(entries), err)
+	}
+}
+
+func TestAFolderOpensWithoutItsChunks(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.erasedAfterRenewal(2)
+	files := w.filesOf(all[0])
+	for _, chunk := range w.chunksOf(all[0]) {
+		files.lose(chunk)
+	}
+	d, err := w.openCopy(files)
+	w.ok(err)
+	if w.exports(d, "local-only"); len(w.status(d).Doubts) == 0 {
+		t.Error("it has no doubt")
+	}
+	d.Connect()
+	w.eventuallyShows(all[1], "bank", "local-only")
+	w.eventuallyShows(d, "mail", "erased")
+	w.converge(d, all[1])
+	w.ok(d.Verify())
+}
+
+func TestASoleDeviceGoesOnWithoutAnyChunkOfItsBase(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	d := w.erasedAfterRenewal(1)[0]
+	chunks := w.chunksOf(d)
+	snapshot := slices.MaxFunc(chunks, func(a, b []byte) int { return len(a) - len(b) })
+	for _, chunk := range chunks {
+		files := w.filesOf(d)
+		files.lose(chunk)
+		c, err := w.openCopy(files)
+		w.ok(err)
+		w.exports(c, "local-only")
+		w.reopen(c)
+		w.set(c, "later", "saved")
+		var backup bytes.Buffer
+		w.is(c.Backup(&backup), keystead.ErrPartial)
+		c.Connect()
+		heirs := []*device{c, w.pair(c, w.blank(), "newcomer"), w.recoverFrom(w.blank(), backup.Bytes()), w.recoverFrom(w.copyOf(files), nil)}
+		for _, heir := range heirs {
+			if w.exports(heir, "local-only"); !bytes.Equal(chunk, snapshot) {
+				w.expect(heir, "bank", "local-only")
+				w.expect(heir, "mail", "erased")
+				w.ok(w.findable(heir, "mail", "earlier"))
+			}
+		}
+		w.expect(heirs[1], "later", "saved")
+		w.expect(heirs[2], "later", "saved")
+		w.discard(heirs...)
 	}
 }
 
@@ -69,7 +149,7 @@ func TestALostPieceOfASnapshotCostsOnlyItsRecords(t *testing.T) {
 	w.ok(r.Unlock(passphrase))
 	_, err = r.Get("later")
 	w.ok(err)
-	w.reopen(d)
+	w.reopen(d) // This start does not know of the rot yet, so it gives up nothing.
 	if r, err := d.Get("later"); err != nil || r.Fields["password"] != "intact" || !r.MayBeOutdated() {
 		t.Fatalf("the later edit reads as %+v (%v)", r, err)
 	}

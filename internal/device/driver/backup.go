@@ -8,15 +8,18 @@ import (
 
 	"keystead.example/keystead/internal/device/backupfile"
 	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/recovery/backup"
 	"keystead.example/keystead/internal/vault/reports/status"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // Backup writes the vault as it stands at the call, and holds the lock only in turns. It returns what the backup lacks.
 func (d *Driver) Backup(w io.Writer) (lacks []status.Lack, err error) {
 	d.AwaitComing()
+	d.findRotInTurns()
 	var write func(io.Writer) error
 	err = d.View(func(c *core.Core) (err error) {
 		lacks = status.OfBackup(c.Lacks())
@@ -42,14 +45,31 @@ func (d *Driver) Backup(w io.Writer) (lacks []status.Lack, err error) {
 	return lacks, err
 }
 
+// findRotInTurns lets a backup take a rotted chunk from its spare, or do without it.
+func (d *Driver) findRotInTurns() {
+	var portions [][]format.Hash
+	_ = d.View(func(c *core.Core) error {
+		portions = txn.Portions(c.Replica.Readback.Stored(), c.Replica.Readback.ChunkSize)
+		return nil
+	})
+	for _, some := range portions {
+		_ = d.View(func(c *core.Core) error { // The backup meets any failure itself.
+			if c.Replica.Readback.Check(some); c.Replica.MustWrite() && d.CurrentFault() == nil {
+				return d.Flush()
+			}
+			return nil
+		})
+	}
+}
+
 // beginBackup needs the lock. What it returns must be called, and without the lock.
 func (d *Driver) beginBackup(lacks []status.Lack) (write func(io.Writer) error, err error) {
 	frozen, err := d.store.Freeze(&d.mu)
 	if err != nil {
 		return nil, err
 	}
-	for _, h := range d.core.Replica.Stock.RottedInAttic() {
-		frozen.OmitChunk(h[:]) // No recovery needs it.
+	for _, h := range d.core.Replica.Stock.RottedInFiles() {
+		frozen.OmitChunk(h[:]) // A recovery takes it for one that has not come.
 	}
 	for _, key := range d.core.Replica.Chunks.SpareKeys() {
 		frozen.OmitChunk(key)

@@ -17,14 +17,14 @@ import (
 func (d *Driver) ReadFolder() (*store.Store, *core.Core, error) {
 	disk, c, err := d.readFolderAsItIs()
 	damaged := errors.Is(err, kv.ErrDamaged) && !errors.Is(err, keys.ErrLost) || err == nil && disk.HasBrokenTail()
-	lostSpine := err == nil && !disk.ReadOnly() && d.spineIsLost(c)
-	if damaged = damaged || lostSpine; !damaged && !store.IsDiskFault(err) {
+	lostBase := err == nil && d.baseIsLost(c)
+	if damaged = damaged || lostBase; !damaged && !store.IsDiskFault(err) {
 		return disk, c, err
 	}
 	_ = disk.Close() // Nothing was written.
 	d.options.Logger.Error("the store cannot be read whole", "error", err)
 	// Without the last record of its tail a store still opens, as one that is behind.
-	if failure := d.salvage(damaged, lostSpine); failure != nil && err != nil {
+	if failure := d.salvage(damaged, lostBase); failure != nil && (err != nil || lostBase && !errors.Is(failure, kv.ErrDamaged)) {
 		if errors.Is(failure, keys.ErrLost) {
 			return disk, nil, failure
 		} else if errors.Is(failure, kv.ErrDamaged) || !damaged {
@@ -64,8 +64,8 @@ func (d *Driver) readCore(disk *store.Store) (*core.Core, error) {
 
 // salvage puts what is left of the folder's vault in its place. It changes nothing unless that can be loaded.
 // A store that is not known to be damaged is left as it is, unless it has a bad block.
-func (d *Driver) salvage(damaged, lostSpine bool) error {
-	left, _, err := d.mend(lostSpine, func(tableOf store.TableOf) (*store.Remains, error) {
+func (d *Driver) salvage(damaged, lostBase bool) error {
+	left, _, err := d.mend(lostBase, func(tableOf store.TableOf) (*store.Remains, error) {
 		left, err := d.folder.Salvage(tableOf)
 		if err == nil && !damaged && !left.BadBlocks {
 			return nil, left.Close()
@@ -100,7 +100,7 @@ func (d *Driver) mend(strandBases bool, read salvager) (left *store.Remains, c *
 	if err == nil {
 		c, err = d.readCore(left.Store)
 	}
-	if err == nil && (strandBases || !d.spineIsLost(c)) {
+	if err == nil && (strandBases || !d.baseIsLost(c)) {
 		return left, c, nil
 	}
 	_ = left.Close() // The next Stage or Open clears it away.
@@ -110,12 +110,14 @@ func (d *Driver) mend(strandBases bool, read salvager) (left *store.Remains, c *
 	return nil, nil, err
 }
 
-// spineIsLost reports whether part of a base's spine has rotted, and no peer can be waited for. A recovery waits for none.
-func (d *Driver) spineIsLost(c *core.Core) bool {
+// baseIsLost reports whether a base has to be stranded. Without its spine the history can answer nothing. A piece of
+// its snapshot is waited for while there is a peer, though not by a recovery.
+func (d *Driver) baseIsLost(c *core.Core) bool {
 	if d.recovering {
 		_ = c.Replica.Readback.FindRot()
 	}
-	return (d.recovering || len(c.Replica.Peers.All()) == 0) && c.Replica.Basis.BaseSpineHasRot()
+	spine, snapshot := c.Replica.Basis.RotInBases()
+	return spine || snapshot && (d.recovering || len(c.Replica.Peers.All()) == 0)
 }
 
 // keepSpares gives each act its spare. If that fails, the next start tries again. It needs the lock.

@@ -2,12 +2,14 @@ package replica_test
 
 import (
 	"crypto/rand"
+	"slices"
 	"testing"
 
 	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 func showsRecord(d *replicatest.Device, path string) bool {
@@ -71,6 +73,10 @@ func TestALateEditIsHeldUnderAnAgreedCheckpointToo(t *testing.T) {
 		if nas.Roster().Get(phone.ID()).Paired() {
 			t.Fatal("the nas has not heard of the removal")
 		}
+		warned := slices.ContainsFunc(nas.Findings.Newest(), func(f findings.Finding) bool { return f.Detail == findings.LateKeep && f.Kind == findings.Contested })
+		if warned != showsRecord(nas, "late") {
+			t.Errorf("erased: %v, and the alarm: %v", erased, warned)
+		}
 		return showsRecord(nas, "late")
 	}
 	if applies(false) {
@@ -104,7 +110,10 @@ func TestANewcomerNoticesARecordThatACheckpointLeftOut(t *testing.T) {
 		if tablet.Joining() {
 			t.Fatal("the tablet has not joined")
 		}
-		tablet.ExpectQuiet()
+		if tablet.ExpectQuiet(); leftOut {
+			all[0].Unlock(all[0].Keys.Author)
+			all[0].ExpectUndoable("leaked", "mail") // It is no worse than a purge.
+		}
 		return !showsRecord(tablet, "mail")
 	}
 	if missesQuietly(false) {

@@ -23,7 +23,7 @@ type Remains struct {
 	Others []kv.Write
 	// Latest says that Disk is of the store's last commit, and Whole that it lacks nothing of it.
 	Latest, Whole bool
-	// StrandBases is for a second try, if the store does not load for want of a block of a spine.
+	// StrandBases gives up waiting for the lost chunks of a base.
 	StrandBases bool
 }
 
@@ -52,7 +52,7 @@ func Salvage(from Remains) error {
 			return err
 		}
 		loss = rollback.Loss{Tips: left.Tips, Count: left.Lost, Whole: from.Whole && left.Head == s.Head}
-		loss.Unknown = !present || !from.Latest || history.HeadOf(left.Tips) != s.Head
+		loss.Unknown = left.Uncounted || !present || !from.Latest || history.HeadOf(left.Tips) != s.Head
 		for id := range s.Peers { // A spine hides the loss of an admission, and without it that peer's edits would never come.
 			loss.Unknown = loss.Unknown || !loss.Whole && left.Roster.Get(id) == nil
 		}

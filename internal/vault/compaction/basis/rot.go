@@ -34,7 +34,8 @@ func (bs *Judge) RestsOnRot() bool {
 	return bs.checkpoints.SpineHasRot() || bs.lineage.StartsFromRot(bs.checkpoints.Active())
 }
 
-// BaseSpineHasRot reports whether part of the history is known only by a block that has rotted.
-func (bs *Judge) BaseSpineHasRot() bool {
-	return bs.checkpoints.RotOf(bs.checkpoints.Bases(), (*checkpoint.Checkpoint).SpineChunks)
+// RotInBases says which parts have rotted of what stands in for erased history, if the device cannot do without them.
+func (bs *Judge) RotInBases() (spine, snapshot bool) {
+	bases := bs.checkpoints.Bases()
+	return bs.checkpoints.RotOf(bases, (*checkpoint.Checkpoint).SpineChunks), bs.RestsOnRot() && bs.checkpoints.RotOf(bases, (*checkpoint.Checkpoint).SnapshotChunks)
 }

@@ -7,5 +7,5 @@ type View interface {
 	AwaitsSnapshotOf(p *peers.Peer) bool
 	HoldsLastCopies() bool
 	RestsOnRot() bool
-	BaseSpineHasRot() bool
+	RotInBases() (spine, snapshot bool)
 }

@@ -56,6 +56,8 @@ type State struct {
 	Shed bool `cbor:"269,keyasint,omitempty"`
 	// HasOldValues says that this device has no old value which the snapshot has left out (oldvalues.go).
 	HasOldValues bool `cbor:"310,keyasint,omitempty"`
+	// Thinned says that a check has found the snapshot to lack such a value, whatever its header says.
+	Thinned bool `cbor:"744,keyasint,omitempty"`
 	// Provenance says whose word the values in its snapshot are.
 	Provenance Provenance `cbor:"41,keyasint,omitzero"`
 	// MadeUp says that this device wrote it with edits that had been given up.

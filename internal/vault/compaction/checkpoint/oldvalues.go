@@ -9,7 +9,7 @@ import (
 
 // capped returns the tips of the edits whose old values a checkpoint may have left out.
 func (k *Checkpoint) capped() []format.Ref {
-	if k.Op.KeepsAll {
+	if k.Op.KeepsAll && !k.Thinned {
 		return k.Op.Capped
 	}
 	return k.Parents

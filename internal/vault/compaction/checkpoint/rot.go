@@ -50,6 +50,9 @@ func (cs *Set) readAtStart() (chunks []format.Hash) {
 	for _, k := range cs.all {
 		chunks = slices.Concat(chunks, k.IndexChunks(), k.SummaryChunks())
 	}
+	for _, k := range cs.Bases() {
+		chunks = append(chunks, k.SpineChunks()...)
+	}
 	if tracesLineage {
 		for _, n := range seals.Among(cs.local.Graph.Log()) {
 			chunks = append(chunks, cs.seals.ChunksOf(n).Pack...)

@@ -25,6 +25,7 @@ import (
 	"keystead.example/keystead/internal/vault/peering/acks"
 	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/internal/vault/timeline"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -46,6 +47,7 @@ type Eraser struct {
 	reader      *replay.Reader
 	final       *final.Line
 	acks        *acks.Acks
+	findings    *findings.List
 	replica     Replica
 	tx          *txn.Tx
 	chunks      *chunks.Set
@@ -67,12 +69,12 @@ type Replica interface {
 func New(
 	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic,
 	timeline *timeline.Timeline, basis *basis.Judge, unfinished *unfinished.Edits, current *current.Records, stock *stock.Stock,
-	readback *readback.Reader, reader *replay.Reader, final *final.Line, acks *acks.Acks, replica Replica,
+	readback *readback.Reader, reader *replay.Reader, final *final.Line, acks *acks.Acks, findings *findings.List, replica Replica,
 ) *Eraser {
 	return &Eraser{
 		local: local, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, attic: attic, timeline: timeline, basis: basis,
 		unfinished: unfinished, current: current, stock: stock, readback: readback, reader: reader, final: final, acks: acks, replica: replica,
-		tx: local.Tx, chunks: local.Chunks,
+		findings: findings, tx: local.Tx, chunks: local.Chunks,
 	}
 }
 
@@ -81,6 +83,7 @@ func New(
 
 // EraseHistory erases to the newest checkpoints that are agreed and ripe.
 func (er *Eraser) EraseHistory() {
+	er.reportLateCuts()
 	agreed := er.agreedNow()
 	allowed := func(k *checkpoint.Checkpoint) bool { return slices.Contains(agreed, k.Hash) }
 	if er.local.EarlierErasing != nil {

@@ -98,6 +98,7 @@ func (ch *Checker) Check(k *checkpoint.Checkpoint) {
 			// Either it or what it replaces is false. Replacing a replacement could go on for ever.
 			ch.findings.Report(findings.Finding{Kind: findings.Disputed, Devices: []format.DeviceID{k.Author}})
 		}
+		k.Thinned = lacksOldValues(theirs.State, ours.State)
 	} else if inputs = ch.checkpoints.Latest(ch.checkpoints.Usable()); inputs != nil {
 		// Part of its set may be erased under a checkpoint that was written at the same time.
 		set := ch.checkpoints.SetOf(k)
@@ -108,6 +109,13 @@ func (ch *Checker) Check(k *checkpoint.Checkpoint) {
 	}
 	k.Verdict = checkpoint.Accepted
 	ch.checkpoints.Save(k)
+}
+
+// lacksOldValues reports whether a snapshot, which it changes, has left out part of a history that nobody purged. Releases
+// differ in what they keep, so that accuses nobody. The device erases nothing until it has written a checkpoint with those values.
+func lacksOldValues(snapshot, merged *records.State) bool {
+	all := func(records.Origin) bool { return true }
+	return snapshot.Regain(merged, all, all)
 }
 
 // lackedMore reports whether a checkpoint's author still had to do without edits that had been given up, which a
@@ -189,6 +197,9 @@ func (ch *Checker) CompareAside(turn txn.Turn, k *checkpoint.Checkpoint) *checkp
 			return nil
 		}
 		m.Confirmation = checkpoint.Confirm(theirs.State, ours.State)
+		if lacksOldValues(theirs.State, ours.State) {
+			return nil
+		}
 	}
 	return m
 }

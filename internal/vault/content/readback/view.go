@@ -11,4 +11,6 @@ type View interface {
 	ChunkData(h format.Hash) []byte
 	EncloseChunk(letter *format.Letter, h format.Hash) *format.Letter
 	FindRot() error
+	Stored() []format.Hash
+	Check(among []format.Hash)
 }

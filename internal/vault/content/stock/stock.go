@@ -253,3 +253,8 @@ func (st *Stock) RottedInAttic() []format.Hash {
 	}
 	return st.unused(slices.Values(st.chunks.Rotted()))
 }
+
+// RottedInFiles lists the rotted chunks that the records can be merged without.
+func (st *Stock) RottedInFiles() []format.Hash {
+	return append(slices.DeleteFunc(st.chunks.Rotted(), st.chunks.Has), st.RottedInAttic()...)
+}

@@ -17,5 +17,5 @@ type View interface {
 	Abandon(chunks []format.Hash)
 	Strays() []format.Hash
 	HoldsChunk(h format.Hash) bool
-	RottedInAttic() []format.Hash
+	RottedInFiles() []format.Hash
 }

@@ -1,8 +1,6 @@
 package salvage
 
 import (
-	"slices"
-
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/compaction/checkpoint"
 	"keystead.example/keystead/internal/vault/content/chunks"
@@ -24,10 +22,10 @@ func (m *mender) useSpareChunks() error {
 	return m.disk.Commit(found)
 }
 
-// takeBrokenBases erases the bases whose spines are not whole, and returns them. Nothing proves what lies under those.
+// takeBrokenBases erases the bases that are not whole, and returns them.
 func (m *mender) takeBrokenBases() (broken []*revision) {
 	m.checkpoints = m.keep(kv.Checkpoints, m.checkpoints, func(k *revision) bool {
-		if !k.state.Base || !slices.ContainsFunc(k.state.Spine.Chunks(), func(h format.Hash) bool { return m.chunk(h) == nil }) {
+		if !k.state.Base || m.lostChunks(k) == nil {
 			return true
 		}
 		broken = append(broken, k)

@@ -28,6 +28,8 @@ type Result struct {
 	Tips []format.Ref
 	// Lost counts the revisions under Tips that are neither in the history nor carried.
 	Lost int
+	// Uncounted says that a base is stranded, of whose revisions nothing tells which are lost.
+	Uncounted bool
 	// outside has the revisions that are no longer in the history, whole or not, and graph the others.
 	outside []*revision
 	graph   *history.Graph
@@ -99,7 +101,11 @@ func History(d Disk, vault format.Hash, strandBases bool) (Result, error) {
 		return Result{}, err
 	}
 	tips := tipsOf(graph, slices.Concat(bases, outside))
-	return Result{Head: graph.Head(), Pos: m.pos, Tips: tips, Lost: max(graph.Lag(tips)-stranded, 0), Roster: m.roster, outside: outside, graph: graph}, d.Commit(m.writes)
+	left := Result{Head: graph.Head(), Pos: m.pos, Tips: tips, Uncounted: bases != nil, Roster: m.roster, outside: outside, graph: graph}
+	if !left.Uncounted {
+		left.Lost = max(graph.Lag(tips)-stranded, 0)
+	}
+	return left, d.Commit(m.writes)
 }
 
 func (m *mender) put(t kv.Table, pos uint64, value []byte) {

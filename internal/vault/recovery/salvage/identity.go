@@ -1,38 +1,53 @@
 package salvage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
-	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/members/keys"
 )
 
-// Identity returns whose a store is. If its keys are lost, it goes by the last revision that was written there,
-// and stores an identity that will do for a recovery.
+// Identity returns whose a store is. If its keys are lost, it works that out from the history, and stores an identity that will do for a recovery.
 func Identity(d Disk) (keys.Identity, error) {
 	data, err := d.Get(kv.Meta, keys.IdentityKey)
 	if self, ok := decoded[keys.Identity](data); ok || err != nil {
 		return self, err
 	}
-	var entries []local.Entry
-	if err := errors.Join(local.ScanInto(d, kv.Acts, &entries), local.ScanInto(d, kv.Log, &entries)); err != nil {
+	// The vault is not known yet, so of these revisions' hashes only that of the genesis is right.
+	m := &mender{disk: d}
+	if err := errors.Join(m.revisions(kv.Acts, &m.acts), m.revisions(kv.Log, &m.log)); err != nil {
 		return keys.Identity{}, err
 	}
-	var self keys.Identity
-	for _, e := range entries {
-		rev, err := format.ParseRevision(format.Hash{}, e.Signed)
-		if err == nil && rev.Kind == format.Genesis {
-			self.Vault = rev.Hash
-		}
-		if err == nil && e.Local && !rev.Kind.IsAct() { // The paper key signs only acts.
-			self.Device = rev.Author
-		}
+	all := slices.Concat(m.acts, m.log)
+	slices.SortStableFunc(all, func(a, b *revision) int { return cmp.Compare(a.pos, b.pos) })
+	first := slices.IndexFunc(all, func(r *revision) bool { return r.Kind == format.Genesis })
+	if first < 0 {
+		return keys.Identity{}, fmt.Errorf("%w: nothing says whose it is", kv.ErrDamaged)
 	}
-	if self.Vault == (format.Hash{}) || self.Device == (format.DeviceID{}) {
-		return self, fmt.Errorf("%w: nothing says whose it is", kv.ErrDamaged)
-	}
+	self := keys.Identity{Vault: all[first].Hash, Device: lastOwner(all[first], all)}
 	return self, d.Commit([]kv.Write{keys.LostIdentity(self)})
+}
+
+// lastOwner follows a folder through its identities. It began as the founder, or as the last device in its welcome, which
+// was stored together with the genesis. It took new keys by an admission that it stored at the moment of signing.
+func lastOwner(genesis *revision, inOrder []*revision) format.DeviceID {
+	owner, admitted := genesis.Author, map[format.DeviceID]bool{}
+	for _, r := range inOrder {
+		if r.entry.Local && !r.Kind.IsAct() { // The paper key signs only acts.
+			owner = r.Author
+		}
+		if r.Kind != format.Admit || admitted[r.Op.Device.ID()] {
+			continue
+		}
+		admitted[r.Op.Device.ID()] = true
+		newKeys := r.Author == genesis.Op.Paper.ID() || r.Author == owner && r.Op.Renewal != 0
+		if r.entry.Stored == genesis.entry.Stored || newKeys && r.entry.Stored == r.Time {
+			owner = r.Op.Device.ID()
+		}
+	}
+	return owner
 }

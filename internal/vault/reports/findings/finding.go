@@ -29,7 +29,7 @@ const (
 	ErasedEarly = "erased"
 	// CrossedRolls says that the paper key was used on the two devices, with different lists, and neither knew of the other.
 	CrossedRolls = "rolls"
-	// LateKeep was raised by earlier releases, in which the second device's later edits then applied.
+	// LateKeep says that the second device's edits apply past its cut, since the first had erased them before it heard of that.
 	LateKeep = "keep"
 )
 
