@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/compaction/attic"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/recovery/backup"
 	"keystead.example/keystead/internal/vault/reports/status"
@@ -110,6 +111,20 @@ func (d *Driver) Verify() error {
 		if err := d.store.Audit(); err != nil {
 			return err
 		}
-		return cmp.Or(c.Replica.Readback.FindRot(), d.store.RewriteMended())
+		return cmp.Or(c.Replica.Readback.FindRot(), d.store.RewriteMended(), d.verifyAttic())
 	})
+}
+
+// verifyAttic reads the files that the paper key would. It needs the lock.
+func (d *Driver) verifyAttic() error {
+	names, err := d.folder.Attic()
+	if err != nil {
+		return err
+	}
+	for _, name := range d.core.Replica.Eraser.AtticToRead(names) {
+		if data, err := d.folder.ReadAttic(name); err != nil || !attic.IsSound(txn.AtticFile{Name: name, Data: data}) {
+			return fmt.Errorf("%w: %s has rotted or is gone, so some purges can be undone only on another device; no record is harmed", kv.ErrDamaged, store.AtticFileName(name))
+		}
+	}
+	return nil
 }

@@ -57,6 +57,10 @@ func (d *Driver) readCore(disk *store.Store) (*core.Core, error) {
 	}
 	if l := c.Replica.Rollback.Loss(); l != nil && !l.Raised && !l.Whole {
 		_ = c.Replica.Readback.FindRot() // It notes the chunks that are to be fetched again.
+		if !disk.InMemory() {
+			files, _ := d.folder.Attic() // The vault must open all the same.
+			c.Replica.Rejoiner.NoteAtticAgain(files)
+		}
 	}
 	c.Replica.Rollback.HeedLoss()
 	return c, nil

@@ -119,11 +119,16 @@ func (at *Attic) StoreFrom(e *Erasure, age int64) {
 		sealed = append(sealed, data)
 	}
 	file := txn.AtticFile{Data: append([]byte{format.Version}, format.Encode(sealed)...)}
-	file.Name = fmt.Sprintf("%s-%.16s", time.UnixMilli(at.local.Wall).UTC().Format(AtticTime), format.Sum("attic file", file.Data))
+	file.Name = time.UnixMilli(at.local.Wall).UTC().Format(AtticTime) + nameEnding(file.Data)
 	at.local.Tx.AddToAttic(file)
 	at.files = append(at.files, File{Name: file.Name, Age: age, Attachments: e.Attachments})
 	at.Save()
 }
+
+func nameEnding(data []byte) string { return fmt.Sprintf("-%.16s", format.Sum("attic file", data)) }
+
+// IsSound reports whether a file is what its name says. That needs no key.
+func IsSound(file txn.AtticFile) bool { return strings.HasSuffix(file.Name, nameEnding(file.Data)) }
 
 func (at *Attic) Save() {
 	at.local.Tx.Put(kv.Meta, Key, format.Encode(at.files))

@@ -3,6 +3,7 @@ package rejoin
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/compaction/attic"
@@ -57,6 +58,22 @@ func (rj *Rejoiner) UnnotedAttic(listed []string) []string {
 	})
 }
 
+// NoteAtticAgain follows a salvage, which may have lost the notes of the folder's attic files. Only the paper key could
+// tell which attachments those need, so they keep all that nothing else names.
+func (rj *Rejoiner) NoteAtticAgain(listed []string) {
+	unnoted := rj.UnnotedAttic(listed)
+	for _, name := range slices.Backward(unnoted) { // The newest takes them, since it stays longest.
+		if made, err := attic.FileTime(name); err == nil {
+			rj.attic.NoteFile(attic.File{Name: name, Age: rj.ageAt(made), Attachments: rj.stock.Strays()})
+			rj.attic.Save()
+		}
+	}
+}
+
+func (rj *Rejoiner) ageAt(moment time.Time) int64 {
+	return rj.timeline.Age() - rj.local.Since(moment.UnixMilli()).Milliseconds()
+}
+
 // AdoptAttic takes from an earlier store its notes of some UnnotedAttic files, and their attachments, which release
 // 0.4.0 left there when it paired the folder again. Those go straight to commit, since they may not fit in memory.
 // A file is noted only once they are all in, so that a failure is tried again. Its time still runs from that in its name.
@@ -68,7 +85,7 @@ func (rj *Rejoiner) AdoptAttic(earlier View, listed []string, commit func([]kv.W
 		if err != nil || !slices.Contains(unnoted, e.Name) {
 			continue
 		}
-		e.Age = rj.timeline.Age() - rj.local.Since(made.UnixMilli()).Milliseconds()
+		e.Age = rj.ageAt(made)
 		if err := rj.adoptChunks(old, e.Attachments, commit); err != nil {
 			return err
 		}

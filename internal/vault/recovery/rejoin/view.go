@@ -5,6 +5,7 @@ import "keystead.example/keystead/internal/vault/kv"
 // View is all that the layers above the replica may call of the Rejoiner.
 type View interface {
 	UnnotedAttic(listed []string) []string
+	NoteAtticAgain(listed []string)
 	CanBequeath() error
 
 	// earlier is that of a store which this folder had before.
