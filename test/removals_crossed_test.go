@@ -1,6 +1,7 @@
 package keystead_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -103,4 +104,26 @@ func TestSeveralDevicesAreRemovedTogetherOrNotAtAll(t *testing.T) {
 	expect(keystead.Paired)
 	w.ok(laptop.RemoveDevices(both))
 	expect(keystead.Removed)
+}
+
+func TestARemovalThatABackupLackedHoldsTheThiefsEditsWhenItComes(t *testing.T) {
+	t.Parallel()
+	w, laptop, phone := offlinePair(t)
+	backup := w.backupOf(laptop)
+	w.ok(laptop.RemoveDevice("d1"))
+	rescued := w.blank()
+	var err error
+	recovery := keystead.Recovery{PaperKey: w.paper, Name: "rescued", Passphrase: passphrase, KeepOthers: true}
+	rescued.Vault, err = keystead.Recover(w.context(rescued), rescued.options, recovery, bytes.NewReader(backup))
+	w.ok(err)
+	w.sendBundle(rescued, phone)
+	w.set(phone, "bank", "the thief's")
+	if w.sendBundle(phone, rescued); w.bankPassword(rescued) != "the thief's" {
+		t.Fatal("the phone is not paired again")
+	}
+	w.sendBundle(rescued, laptop)
+	w.sendBundle(laptop, rescued)
+	if stateOf(w.status(rescued), "d1") != keystead.Removed || w.bankPassword(rescued) != "old" {
+		t.Errorf("the phone is %s, and the password is %q", stateOf(w.status(rescued), "d1"), w.bankPassword(rescued))
+	}
 }

@@ -103,6 +103,8 @@ type Op struct {
 	Renewal uint64 `cbor:"50,keyasint,omitempty"`
 	// Was, in an Admit of a folder that is paired again, lists the identities under which that is still paired.
 	Was []DeviceID `cbor:"58,keyasint,omitempty"`
+	// WasPaired says that the signer knew the first of those, and knew of no removal that reaches it.
+	WasPaired bool `cbor:"84,keyasint,omitempty"`
 	// Takeover, in a removal by the paper key, voids that key's earlier admissions but these.
 	Takeover []Hash `cbor:"14,keyasint,omitempty"`
 	// Repeats lists removals that an earlier release signed again in this one. It is void unless one of them stands.

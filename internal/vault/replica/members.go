@@ -46,7 +46,9 @@ func (r *Replica) Admit(device *format.Identity, consent *format.Consent, was ..
 	was = slices.DeleteFunc(slices.Clone(was), func(id format.DeviceID) bool {
 		return r.trust.Roster().Get(id) != nil && r.trust.Roster().Get(id).Standing() == membership.Removed
 	})
-	if err := r.signAdmission(r.asSelf(), &format.Op{Device: device, Consent: consent, Was: was[:min(len(was), maxWas)]}); err != nil {
+	op := &format.Op{Device: device, Consent: consent, Was: was[:min(len(was), maxWas)]}
+	op.WasPaired = len(was) > 0 && r.trust.Roster().Get(was[0]).Paired()
+	if err := r.signAdmission(r.asSelf(), op); err != nil {
 		return err
 	}
 	r.rollback.NoteNewcomer(device.ID())
@@ -124,6 +126,7 @@ func (r *Replica) signRemoval(w writer, op *format.Op) error {
 	op.After = trust.HashesOf(r.trust.Roster().Heads(format.Remove, (*format.Revision).Whole))
 	op.Exact = true
 	if w.id != r.trust.Roster().Paper.ID { // The roll that follows proves its own.
+		op.ListsHeirs = len(op.Cuts) > 0
 		r.removals.ProveCuts(op, op.Cuts)
 	}
 	r.places.OweHomeVisit()

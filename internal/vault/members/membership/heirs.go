@@ -13,16 +13,28 @@ import (
 // missedHeir returns the removals of a folder that knew nothing of the admission which paired it again.
 // removed gives each device with the removals that bind it.
 func (r *Roster) missedHeir(admission *format.Revision, removed listings) (removals []*format.Revision) {
-	for _, id := range admission.Op.Was {
+	if admission.Kind != format.Admit {
+		return nil
+	}
+	add := func(id format.DeviceID, next *format.Revision) {
 		m := removed[id]
-		if m == nil || admission.Kind != format.Admit {
-			continue
+		if m == nil {
+			return
 		}
 		for i, a := range m.binding() {
 			// One that only reaches a recovery's keys may be known to a sponsor that has never heard of those.
 			names := slices.ContainsFunc(a.Op.Cuts, func(c format.Cut) bool { return c.Device == id })
-			if a.Op.ListsHeirs && names && !r.Replaces(a, m.cuts[i]) && !slices.Contains(m.cuts[i].Acts, admission.Hash) {
+			if a.Op.ListsHeirs && names && !r.Replaces(a, m.cuts[i]) && !slices.Contains(m.cuts[i].Acts, next.Hash) {
 				removals = append(removals, a)
+			}
+		}
+	}
+	for i, id := range admission.Op.Was {
+		add(id, admission)
+		if m := r.byID[id]; m != nil && i == 0 && admission.Op.WasPaired { // The removal may have missed a renewal too.
+			line := r.lineage(m)
+			for j, earlier := range line[1:] {
+				add(earlier.ID, line[j].Admission)
 			}
 		}
 	}

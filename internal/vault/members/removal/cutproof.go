@@ -12,7 +12,6 @@ import (
 // ever comes from this device. It must travel ahead of any backlog, so the links get only the room
 // that it, and the others that a peer lacks, leave in a letter.
 func (dr *Drafter) ProveCuts(op *format.Op, cuts []format.Cut) {
-	op.ListsHeirs = op.Roll == nil && len(cuts) > 0 // as CutOf does
 	var frontiers [][]format.Ref
 	for _, p := range dr.peers.All() {
 		if !slices.ContainsFunc(cuts, func(c format.Cut) bool { return c.Device == p.ID }) {

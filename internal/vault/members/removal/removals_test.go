@@ -193,3 +193,19 @@ func TestAFolderKeepsItsVerdictOnTheMachineThatItWasCopiedFrom(t *testing.T) {
 		t.Errorf("pairing the folder again would let in %d devices; blamed: %v", len(dropped), blamed)
 	}
 }
+
+// A cut has room for about 4,000 acts. This one lists none.
+func TestARemovalStandsThoughNoCutOfItsSignerListsIt(t *testing.T) {
+	t.Parallel()
+	_, d := replicatest.NewVault(t, 4)
+	laptop, nas, phone, tablet := d[0], d[1], d[2], d[3]
+	laptop.Removes(phone.ID())
+	replicatest.Meet(laptop, nas, tablet)
+	full := tablet.ForgeRemoval(&format.Op{Exact: true, Cuts: []format.Cut{{Device: laptop.ID(), Tips: tablet.Graph().Tips(laptop.ID())}}})
+	if tablet.Send(nas, tablet.Enclose(new(format.Letter), []*format.Revision{full}, nil)); nas.Peer(laptop) != nil {
+		t.Fatal("the laptop is not removed")
+	}
+	if nas.Overrules(laptop.ID()); nas.Peer(phone) != nil {
+		t.Error("the phone is paired again")
+	}
+}

@@ -39,6 +39,23 @@ func TestARemovalReachesAFolderThatWasPairedAgainAfterARoll(t *testing.T) {
 	}
 }
 
+func TestARemovalReachesAFolderThatWasRenewedAndPairedAgain(t *testing.T) {
+	t.Parallel()
+	for _, heard := range []bool{false, true} {
+		_, d := replicatest.NewVault(t, 3)
+		laptop, phone, nas := d[0], d[1], d[2]
+		laptop.Removes(phone.ID())
+		phone.TakeNewKeys()
+		if replicatest.Meet(phone, nas); heard {
+			replicatest.Meet(laptop, nas)
+		}
+		heir := nas.AdmitsAgain(phone.ID())
+		if replicatest.Meet(laptop, nas); laptop.Roster().Get(heir).Paired() != heard {
+			t.Errorf("the sponsor had heard: %v, and the folder is paired: %v", heard, !heard)
+		}
+	}
+}
+
 func TestAFolderStaysPairedAgainIfItsSponsorOrRemoverKnew(t *testing.T) {
 	t.Parallel()
 	_, d := replicatest.NewVault(t, 4)
