@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
 // The owner's last edit comes before the removal, and a thief's first after it. No device can tell which it has.
@@ -32,6 +34,9 @@ func TestAnEditThatCrossesItsRemovalIsHeldAndDoubtedInEitherOrder(t *testing.T) 
 				t.Fatalf("the password is %q, and %q is held", w.bankPassword(d), held)
 			}
 		}
+		if got := w.bankPassword(nas); !thiefs {
+			knownbug.Shows(t, "a-synced-edit-is-held-if-the-remover-lacked-it", replicatest.WrongIf(got != "new", "the owner's password is held"))
+		}
 		w.acceptAll(laptop)
 		if w.sendBundle(laptop, nas); w.bankPassword(nas) != "new" {
 			t.Error("the owner's word has not brought the password back")
@@ -45,9 +50,8 @@ func TestAuditListsWhatADeviceSavedBeforeItHeardOfARemoval(t *testing.T) {
 	after := theft{world: w}
 	w.ok(laptop.RemoveDevice("d2"))
 	after.setLater(nas, "bank", "unaware")
-	if w.sendBundle(nas, phone); w.bankPassword(phone) != "unaware" {
-		t.Fatal("the phone has not read the password")
-	}
+	w.sendBundle(nas, phone)
+	knownbug.Shows(t, "a-device-that-has-not-heard-feeds-a-thief", replicatest.WrongIf(w.bankPassword(phone) == "unaware", "the phone reads a later password"))
 	w.agreeByBundles(laptop, nas)
 	for _, d := range []*device{laptop, nas} {
 		if after.exposed(d, "bank?") != nil {

@@ -1,6 +1,6 @@
 # A chain that was cut short of a recovery's past proved nothing
 
-State: open
+State: fixed
 
 **Found by** a model tester (the fixes to chains of keys): `join-fails-three-devices-after-a-recovery`, `removed-device-is-not-told-behind-a-recovery` and `old-release-device-behind-a-recovery-stays-a-stranger`. c71e8c6 has none of the three.
 
@@ -18,14 +18,16 @@ and `TestADeviceBehindARecoveryIsMetOnceItIsUpgraded` shows that its upgrade end
 
 **Cost.** One more trial of such a stranger's acts; not measured. No format has changed.
 
-## What is left
+## A remover with a long chain
 
-- If the removal was signed after some twenty new keys that the removed device has not heard of, its signer cannot be checked either, and only a live link tells it. Meanwhile its `sync` fails. The test is `TestADismissalReachesBackOverALongChainToItsSigner`.
+- If the removal was signed after some twenty new keys that the removed device has not heard of, its signer could not be checked either, and only a live link told it. The test is `TestADismissalReachesBackOverALongChainToItsSigner`.
   With renewals alone that was always so. With a recovery among them it was a regression from c71e8c6, which [the roll](../the-roll.md) has ended: `TestADismissalNeedsNoChainToASignerThatARollLists`.
 
 **Narrowed.** A dismissal kept half of its 32 KiB for other signers' chains, even where its one removal was the sender's own. That room now goes to the sender's chain, and the tester's case passes.
 Beside one recovery, 18 renewals now fit where 9 did. `TestADismissalGivesAllItsRoomToTheRemoversChain` failed before. Word of a removal can be 16 KiB larger, within what a deposit leaves free for it.
-This moves the limit and does not end it. The end is to send the chain in pages. By a reading, the word and any page wait under one ID in the mailbox, and a remover reads no reply of a removed device, so both would have to change. That was not tried.
+That only moved the limit.
+
+**Fixed.** The removed device now asks for [bare pages](../word-of-a-removal.md), each of which takes the place of the word. The last comes with the dismissal. The scenario `dismissal-comes-in-pages` failed before. Each page takes one turn of both.
 
 **Tried, and taken out.** A recovery listed the removals that had left its folder paired, and counted without its past wherever no other was stored. That let the device of 49c67af in.
 It also let a thief in without his past, at a device that had not heard of his removal. He removed the owner's phone there, and the paper key could not undo that, since nothing tied him to the keys that the phone had removed.

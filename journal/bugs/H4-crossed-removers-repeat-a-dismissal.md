@@ -1,6 +1,6 @@
 # After two removals that cross, devices repeat a dismissal every 26 seconds
 
-State: open
+State: fixed
 
 **Found by** the simulator, in the default seeds 5217 and 11000764. The real programs have not been tried.
 
@@ -13,10 +13,9 @@ A call that names the device is always answered. The scenarios `crossed-removers
 
 **Cost.** Such a device can hear an hour later that the paper key has sided with the caller, if it missed the caller's word and no mailbox has that.
 
-**What is left.** The asker still counts itself as paired, and the caller has keys that it does not know. It sends about 700 messages an hour until one of the two is paired again or stopped, or the third is removed.
-A call does not show whether its sender is such a device or [a stranger that it must meet](W2-strangers-never-meet.md) within 30 s.
-The default seed 12000321 gets there another way: a removed device pairs its remover's folder again, and a newcomer goes on calling that folder's earlier keys.
+**The rest.** A caller under keys that the asker did not know was still asked, 700 times an hour. The asker now takes the caller's name from the admission in its dismissal, and remembers that too.
+A caller that can meet nobody answers with a dismissal, where it was silent. Credentials do not count, so [strangers](W2-strangers-never-meet.md) still meet.
 
 **Left out.** Asking any caller only once an hour, after 20 minutes in vain. Strangers behind a server that passed only calls would then not meet within 30 s of its mending.
 
-**Test.** `lab/sim/known/crossed-remover-renews-and-calls.txt`.
+**Tests.** The scenarios `crossed-remover-renews-and-calls` and `calls-for-old-keys-go-unanswered`, which failed before. [Two longer scripts](untraced-chatter-on-fourteen-mailboxes.md) still fail.

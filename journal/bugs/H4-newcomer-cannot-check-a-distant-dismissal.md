@@ -1,6 +1,6 @@
 # A newcomer never learns that it is suspended, if the removed device is far back in its chain
 
-State: open
+State: fixed
 
 **Found by** a reading: the [fix for waits with no end](H4-waits-with-no-end.md) names it as left.
 
@@ -8,12 +8,10 @@ State: open
 
 **Cause.** A short welcome carries only the last 8 KiB of the sponsor's chain, about five admissions, and vouches for the signers before those.
 
-**Tried.** Carrying 24 KiB passed the limit on a welcome's size.
+**Tried.** Carrying 24 KiB in every welcome passed the limit on its size.
 
-**How far it goes.** It also needs a sponsor that vanishes between the welcome and the first sync. The newcomer then stays joining, and neither reads nor writes. Once it reaches its sponsor it is told.
-Until then the links from it to the removed device are on no device that it can reach, so no message between it and its peers can prove anything.
-A fix must put a short digest of every unconfirmed admission in the welcome, whose form 49c67af reads strictly. That has not been tried.
-It would also need a standing that no stored act shows, and a way for peers to choose the removal for a stranger whose sponsor they do not know.
-Having the sponsor refuse until some peer has confirmed its chain does not help: here the removed device has. Waiting for every peer would end all pairing beside one that is switched off.
+**Fix.** A welcome carries the chain back to the last admission that every peer has confirmed. That is mostly no more than before.
 
-**Test.** `lab/sim/known/distant-dismissal.txt`. The scenario `distant-dismissal-by-the-sponsor` shows that the sponsor ends it.
+**Test.** The scenario `distant-dismissal`, which failed before.
+
+**Cost and limit.** Beside a peer that has long been away, a welcome can have 96 KiB of admissions, which is about 60. Past that, a newcomer whose sponsor vanishes before the first sync still stays joining, and says so.

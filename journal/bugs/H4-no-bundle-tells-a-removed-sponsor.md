@@ -1,6 +1,6 @@
 # By bundles alone, a sponsor never hears that the folder which it paired again had removed it
 
-State: open
+State: fixed
 
 **Found by** the simulator, `--turns` seed 572. It was not tried on the real programs.
 
@@ -9,9 +9,7 @@ The folder says that it is suspended, and refuses B's bundles. B goes on as if p
 
 **Cause.** The folder stores the paper key's removal again in its hand-over, and so finds its own sponsor removed. A bundle is sealed only to peers, and has no dismissal for anybody else.
 
-**Not tried.** Putting dismissals in bundles. A reader stops at the first envelope that is not for it, so that changes the format.
+**Fix.** A device remembers up to eight writers whose bundles it has refused as unpaired. For 30 days its own bundles begin with a dismissal for them, and it writes one even if it has no peer.
+Peers can open that envelope too, so the format is the same.
 
-**What to do.** Follow the suspended folder's `status`, and pair it from a device that the recovery kept.
-
-**Test.** `lab/sim/known/bundles-never-tell-a-removed-sponsor.txt` fails 10 seeds of 10.
-`bundles-never-tell-a-suspended-copy.txt` has the same cause: a copy whose new keys cross a recovery is not told that it is left out (`--turns` seed 41110583).
+**Tests.** The scenarios `bundles-tell-a-removed-sponsor` and `bundles-tell-a-suspended-copy`, which failed before.

@@ -15,7 +15,7 @@ Several large cuts go into several removals, so that each fits.
 
 **Wrong guess.** Listing the newest is not enough. A paired device's old list was superseded only by a list that the cut then left out, and came back. A list now also supersedes through lists that do not count.
 
-**What is left.** A cut has room for 3,948 acts. One device would have to pair and remove about 2,000 others before a removal is left out, and `--paper` on that device would then name those as paired again. That has no test.
+**What is left.** A cut has room for 3,948 acts. A removal that it leaves out still stands, since a roll brings back only the devices that it lists: `TestARemovalStandsThoughNoCutOfItsSignerListsIt`.
 A cut that an earlier release has signed stays as it is: run `servers set`, or remove the device again.
 
 **Tests.** `TestARenewalKeepsTheLatestOfManyServerLists`, `TestRemovingADeviceWithThePaperKeyKeepsItsEarlierRemovals`.

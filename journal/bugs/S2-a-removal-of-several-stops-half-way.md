@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The plan of a removal has that check's verdict, so the command refuses before it asks or signs.
 
-**What remains.** A write that fails still ends the command between two removals. It has named each that it saved.
+A write that failed still ended the command between two removals, and a daemon took letters between them. `RemoveDevices` now checks all, and signs them in one step, which is one write.
 
-**Test.** The transcript `remove_several`, which failed before.
+**Tests.** The transcript `remove_several`, and `TestSeveralDevicesAreRemovedTogetherOrNotAtAll`.

@@ -14,4 +14,5 @@ Its `sync` exited 7 for a week, and then 0.
 **Test.** The scenario `thiefs-victim-hears-by-mailbox` failed in 10 seeds of 10 before.
 
 **Cost and limits.** For up to 30 days, each device keeps one more dismissal in the mailboxes at home for each device that a since-removed one had removed. Not measured.
-By a reading, a thief who removes more machines of his own than a slot has dismissals can crowd that word out. A live link still tells the victim, and so does a reply after the 30 days.
+
+**Crowded out.** A thief who then removed 34 machines of his own left no room for that word. A device now also replies to each deposit of such a victim. The scenario `thiefs-victim-is-crowded-out` failed before.

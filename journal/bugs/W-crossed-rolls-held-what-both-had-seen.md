@@ -12,6 +12,7 @@ State: fixed
 
 An earlier release's `recover --keep-others` did the same with no second roll: its device, which a roll had removed, brought the removal of its own earlier keys. That one is no longer taken from a suspended device.
 
-**Left** (reasoned, not run). If the later roll has brought the device back, or cuts it later, the removal still binds unproved. A removal by an earlier release has no links either.
+If a later roll had brought the device back, the removal still bound unproved. It now borrows the links of any stored roll that has seen it and has the same cut.
+`TestARemovalThatOutlastsItsRollHoldsNothingThatItsSignerHad` failed before. A removal from before 0.6.0 has no links to borrow.
 
 **Test.** `TestACrossedRollHoldsNothingThatBothSignersHad`, `TestAnEarlierRecoveryOfADeviceThatIsOutDoesNotHoldItsEdits`, and the scenario `crossed-recoveries-prove-their-cuts`.

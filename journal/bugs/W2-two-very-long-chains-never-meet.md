@@ -1,6 +1,6 @@
 # Two paired strangers never meet if each has a very long chain
 
-State: open
+State: fixed
 
 **Found by** a reading of the [fix for strangers](W2-strangers-never-meet.md), and then shown in the simulator.
 
@@ -9,8 +9,10 @@ Nothing crosses between them, by servers or by bundle. Each keeps its own edits.
 
 **Cause.** A letter has room for the last 48 KiB of a chain. The rest goes in pages, whose removals hold the vault's addresses, so they go only to a device that has proved that it is paired. Neither can prove that first.
 
-**Tried.** Bundles sent the pages unasked, which [gave a thief the address](S4-a-bundle-gives-a-stranger-the-address.md). A fix must check a chain across several letters without storing it, and bound what made-up keys can make a device keep. That has not been tried.
+**Tried.** Bundles sent the pages unasked, which [gave a thief the address](S4-a-bundle-gives-a-stranger-the-address.md).
 
-**Way out.** Pair one folder again from the other device, and accept its edits, which arrive held.
+**Fix.** A device that cannot check credentials asks for [bare pages](../word-of-a-removal.md), whose removals have no addresses. Anyone may have those. As from any page, it stores only what counts.
 
-**Test.** `lab/sim/known/strangers-with-two-very-long-chains.txt`.
+**Test.** The scenario `strangers-with-two-very-long-chains`, which failed before.
+
+**Limit.** Both must have this release, and a server or a direct link. Bundles carry no requests, so with those alone, pair one folder again.

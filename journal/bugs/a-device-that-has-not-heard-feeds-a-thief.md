@@ -8,6 +8,9 @@ State: open
 
 **Cause.** The NAS still uses keys that the phone has.
 
-**Not fixed.** A save never waits for a network, and servers can withhold a removal, so the gap can only be narrowed.
+**No fix is possible.** In one history the laptop is switched off. In the other it has removed the phone, and is offline, or its word waits in a mailbox that has yet to answer.
+The NAS has the same bytes in both. In the first it must give the phone the password within 30 s, and in the second never. To wait for every mailbox would let one that hangs stop the vault, and would not help beside an offline remover.
 
-**Test.** `TestARemovedDeviceReadsNoLaterEdit` is expected to fail. It first passes with the NAS told. It does not cover a removal that waits in a slow mailbox.
+**What it does.** Once the removal has come, `audit --kind exposed` lists each password that was saved meanwhile.
+
+**Test.** `TestAuditListsWhatADeviceSavedBeforeItHeardOfARemoval` requires that. Its wish that the phone reads nothing is expected to fail.

@@ -1,6 +1,6 @@
 # After a second removal or a renewal, one bad mailbox cuts off an idle daemon
 
-State: open
+State: fixed
 
 **Found by** a model tester, on the real programs.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause,** by a reading. `routes.New` maps only the newest place and home, and not the place where peers that have not confirmed still are. An idle device watches only the first mailbox at home.
 
-**Fix.** None was tried. One idea: leave word at the previous place until each peer has confirmed.
+**Fix.** A device goes on writing to the [former place](../word-of-a-removal.md) of each peer that has yet to confirm the move, and watches all the usual mailboxes at home.
 
-**Test.** `known/renewal-strands-an-idle-device`, expected to fail.
+**Test.** The scenario `renewal-reaches-an-idle-device`. On the real programs, with each mailbox cut in turn, the password came in 10 s in three runs of three. With 0.6.0 it did not come in two of three.

@@ -1,6 +1,6 @@
 # A suspended device's recovery holds its earlier edits
 
-State: open
+State: fixed
 
 **Found by** a model that read the known limits. A test then reproduced it.
 
@@ -8,6 +8,8 @@ State: open
 
 **Cause.** The paper key vouches for the new keys alone.
 
-**Not fixed.** Vouching for the earlier keys would keep in every device that they had paired. Vouching for their edits alone has not been tried.
+**Fix.** Under the roll of a recovery, the folder's earlier keys count as admitted for their edits, as far as the roll's cut. Their pairings gain nothing, nor do a copy's later edits.
 
-**Test.** `TestASuspendedDevicesRecoveryKeepsItsEdits` is expected to fail. It first passes with a laptop that had heard of the tablet.
+**Tests.** `TestASuspendedDevicesRecoveryKeepsItsEdits`, which failed before, and `TestARecoveredDevicesEarlierEditsOutliveItsSponsorAndItsPairingsDoNot`. The oracle of the rolls has the rule too.
+
+**Cost.** 0.6.0 holds those edits until it is upgraded.

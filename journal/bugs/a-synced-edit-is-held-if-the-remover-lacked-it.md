@@ -8,6 +8,14 @@ State: open
 
 **Cause.** Nothing orders the edit and the removal.
 
-**Not fixed.** A thief's later edit gives the same bytes, so a rule that applies one applies the other. `held accept` applies it.
+**No fix is possible.** Take two histories. In the first, the owner saves on the phone, the NAS stores that, and the laptop then removes the phone. In the second, the laptop removes the phone,
+and a thief then saves on it, with its clock set back, and the NAS, which has not heard, stores that. Every device ends with the same revisions and statements.
+The first needs the edit applied, and the second needs it held. Only the clocks of the NAS and the laptop differ, and [every rule that read those failed](../exact-cuts.md).
 
-**Test.** `TestASyncedEditOutlivesItsDevicesRemoval` is expected to fail. It first passes with a laptop that has the edit.
+**What was weighed.** Syncing before the removal fetches a thief's waiting edits too. So does cutting at the tips that peers have stated, since a theft always comes before its removal.
+Leaving the edit in force on the NAS alone would show a thief's password there, and the devices would not agree.
+
+**The safe side, in both.** Each device that has the edit holds it, marks the record, and exits 7 on reads. `devices remove` syncs after it has signed, and offers the edit. One `held accept` applies it everywhere.
+In a load run's record, in which a wiped device was removed five seconds after its remover woke, the command listed the held values.
+
+**Test.** `TestAnEditThatCrossesItsRemovalIsHeldAndDoubtedInEitherOrder` requires that of both histories. Its wish for the first, that the edit applies, is expected to fail.

@@ -8,6 +8,10 @@ State: open
 
 **Cause.** A removal leaves in force the pairings that it knows of.
 
-**Not fixed.** Nothing tells a thief's pairings from honest ones, so the command [only names them](S2-advice-leaves-the-thiefs-device-paired.md).
+**Fixed in a terminal.** Before it signs, `devices remove` asks about each such device, with no default, and removes those that are not the owner's in the same write.
+Apps have `PlanRemoval` and `RemoveDevices` for that.
 
-**Test.** `TestRemovingAThiefPutsOutTheMachineThatHePaired` is expected to fail. It first passes with a laptop that has not heard of the pairing.
+**What is left.** With `--yes`, or `RemoveDevice` alone, they stay. The command then names them, and does not sync. The owner's pairing and a thief's are the same bytes.
+To suspend them all was not built: every device descends from the first, so retiring that one would put out the rest and hold all their edits.
+
+**Tests.** `TestTerminalRemovesADisownedDeviceWithItsSponsor`. `TestRemovingAThiefPutsOutTheMachineThatHePaired`, which nobody is asked in, is expected to fail.

@@ -8,6 +8,8 @@ State: open
 
 **Cause.** The backup has no sign of the removal.
 
-**Not fixed.** A device cannot act on a removal that it has not heard of. `--keep` names the devices that stay.
+**Not fixed.** A device cannot act on a removal that it has not heard of. `--keep` names the devices that stay, and a terminal asks before the list is signed.
+The backup is the same file whether or not the phone was removed afterwards. The only safe rule would refuse `--keep-others` with a backup, which the manual promises and scripts use.
+When the removal does come, it binds, and the thief's edits are held: `TestARemovalThatABackupLackedHoldsTheThiefsEditsWhenItComes`.
 
 **Test.** `TestARecoveryPairsNoRemovedDeviceAgain` is expected to fail. It first passes with a backup from after the removal.
