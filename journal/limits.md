@@ -18,7 +18,7 @@ Several faults were [filed as limits by mistake](bugs/C3-faults-that-were-filed-
 | If a disk that was rolled back takes new keys before it has synced, by `renew` or `recover --keep-others`, the edits that it has forgotten are held. A device that it had paired since must be approved or paired again, and a server list that it had set must be set again. | They look like what a thief has signed with a copy of the old keys. |
 | A disk that is rolled back to before a change of the server list must meet a peer directly or by bundle, if no server that it has ever known is still in use. Its `sync` exits 7, and its peers turn `stale`. A [publisher's editions](../docs/operate/server-lists.md) avoid that. | It knows nobody else to ask. |
 | A folder and a running copy of it are one device, so an edit that either has acknowledged is synced. `renew` on a copy ends the alarms about it; it needs the passphrase, and is announced as a pairing. | They have the same keys. Look at pairings that you did not make. |
-| An edit that was synced is held, not applied, if its device's remover had not received it. So are those that a `renew` did not fetch first, and those over 1,024 revisions below a cut whose tip no device has. Reads warn, `status --check` fails, and `held accept --device` applies them. | Nothing orders the edit and the removal. A thief's later edit gives the same bytes, so any rule that applies one applies the other. |
+| An edit that was synced is held, not applied, if its device's remover had not received it. So are those that a `renew` did not fetch first, and some over 1,024 revisions below a cut whose tip no device has. Reads warn, `status --check` fails, and `held accept --device` applies them. | Nothing orders the edit and the removal. A thief's later edit gives the same bytes, so any rule that applies one applies the other. |
 | If a device that ran `recover --keep-others` was paired by one whose remover had not seen that pairing, its edits from before the recovery are held. | The paper key vouches for the new keys. To vouch for the earlier ones would keep in every device that they had paired. |
 | After two uses of the paper key that have not seen each other, only the devices on both lists are paired, until it is used once more. An alarm says so. | Nothing orders two things that never met, and either machine may have been stolen since. |
 | A device that is paired or renewed while the paper key is used elsewhere needs `devices approve`. A thief's victim comes back only if you name it with `--keep`. | Only the owner can tell his device from a thief's. |
@@ -32,7 +32,7 @@ Several faults were [filed as limits by mistake](bugs/C3-faults-that-were-filed-
 | Nor is a purge erased while the device needs a snapshot whose key no present device has. It says that something cannot be read, until a device with the key is unlocked or you run `recover --keep-others`. | That snapshot may be the only copy of edits that apply. Whoever cannot open it can neither take a purged value out of it nor tell that it has none. |
 | If a thief has written an edit that no device can open, it stays on disk, and may hold any value that he knew. Reads warn, until `recover --keep-others`. | Only the paper key tells his rubbish from a lost device's last password. That his later, readable edits stay too is a [fault](../README.md#known-issues). |
 | The paper key opens what `purge --now` has ended, in a backup from before it, and on a device that is recovered from one. Change a password that must be dead. | Nothing reaches a file that was written earlier, and the paper key is there to open it. |
-| A removed folder that is paired again, by a device which has not heard of the removal, stays paired under its new keys until you remove those too. | You said yes at `invite`. Only the newcomer tells what its folder was, and a thief can come with an empty one. |
+| A thief who comes with an empty folder is a new device, which his removal does not reach. | You said yes at `invite`. Only the newcomer tells what its folder was. |
 | Until it is upgraded, a device on an earlier release can give a thief what it already has and what is saved on it, and two such devices can lose a restore to a purge. The `undo` of 0.4.0 can make a held password the current one everywhere. | The fault is in a program that is already out. Its `undo` looks like any other edit, and to refuse its edits would lose the owner's. |
 | If an earlier release heard only a removed device for 37 days, an edit of that time may be held, with the older value shown and a warning. If that device purged it, it is lost, or an older value returns as a conflict. | That release deleted the edit and its attic. What is left is the removed device's word, and a forged value looks the same. |
 | If 0.4.0 began to pair a folder again, a purge that only this folder had, and had erased, comes as a held delete; or not at all, if that release has also deleted the earlier store. Accepting it leaves the record in the trash, so purge it again. | That release did not note what the folder's snapshots had seen. A purged record then looks like one whose edits were lost, and a purge on that guess could destroy the only copy. |

@@ -27,7 +27,6 @@ None loses a value or brings one back. None was tried on the real programs, and 
 
 | Seeds | How it shows | What is known | Script |
 |---|---|---|---|
-| default 12000321 | About 700 messages in each idle hour, still after a day | A removed device pairs a folder again, which stays joining. A newcomer that the folder had just paired calls for its old keys, and it answers every call | `answers-calls-for-ever` |
 
 **Fixed since.** A device [read no box whole at 64 kbit/s](long-answers-share-a-narrow-link-and-none-ends.md). A folder [lacked its running copy's edit](W-a-copy-confirms-for-its-folder.md). `--tangles` 13001392 was the model's fault: it missed that accepting the held purge of a discarded record discards its value again (`accepted-purge-of-a-discarded-record`).
 `undo --paper` or a recovery [brought back a purged value](L11-weeks-beside-a-removed-device.md), and `held` [named a purged file](S3-held-names-a-purged-file.md). A removed phone was listed as waiting, which [the roll](../the-roll.md) ended.

@@ -10,7 +10,7 @@ State: open
 |---|---|---|
 | `no-agreement-beside-checkpoints-1` | `--datagrams --aside --checkpoint 8` 9180156 | The heads differ, in 3 seeds of 12 |
 | `no-agreement-beside-checkpoints-2` | the same, 9180362 | The heads differ, in 6 of 12 |
-| `removed-device-behind-a-stale-mailbox` | the same, 9180113 | The heads differ, in 6 of 12 |
+| `removed-device-behind-a-stale-mailbox` | the same, 9180113 | [Traced and fixed](an-offline-removal-is-not-told-by-relay.md) |
 | `no-agreement-on-fourteen-mailboxes` | `--rough --mailboxes 14` 9190255 | The heads differ, in 2 of 12 |
 | `restored-sponsor-stays-restored` | `--datagrams --turns` 9130381 | A device is still restored, in 12 of 12. Both earlier peers are destroyed and not removed, so this is probably the cost of [waiting for an earlier peer](W-a-newcomer-from-before-the-alarm-refills.md) |
 
