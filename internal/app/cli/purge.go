@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -30,7 +31,12 @@ func (a *app) purgeCmd() *cobra.Command {
 			console.Say("for 30 days, `keystead undo --paper` can undo this with the paper key; `keystead purge --now` ends that on one device")
 			return nil
 		}
-		return a.makePurgesFinal(yes)
+		err := a.makePurgesFinal(yes)
+		if err != nil && len(paths) > 0 { // "Nothing was saved" would be true only of this second step.
+			cause := strings.TrimPrefix(errors.Unwrap(err).Error(), "nothing was saved: ")
+			return exit.Reword(err, "the purge is saved, but could not be made final: %s", cause)
+		}
+		return err
 	})
 	cmd.Long = `Erase records and their history, on every device.
 

@@ -13,6 +13,7 @@ import (
 // nil the vault starts unlocked.
 func Run(ctx context.Context, cfg Config, passphrase []byte) error {
 	cfg.Role = resident
+	given := lastLock(cfg)
 	for ; ctx.Err() == nil; passphrase = nil {
 		var h *host
 		err := queue(ctx, cfg, func(conn net.Conn, w welcome) (err error) {
@@ -25,6 +26,9 @@ func Run(ctx context.Context, cfg Config, passphrase []byte) error {
 			h, err = openHost(ctx, cfg)
 			return err
 		})
+		if lastLock(cfg) != given { // The owner locked while it waited.
+			passphrase = nil
+		}
 		if err == nil {
 			err = h.reside(ctx, passphrase)
 		}

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"errors"
 	"io"
 	"testing"
 	"time"
@@ -149,4 +150,23 @@ func TestAnAnswerThatComesAfterALongSleepIsRefused(t *testing.T) {
 	})
 	_, err := ops.Attach.Stream(t.Context(), newClient(t, cfg, Brief, "horse"), ops.FileName{Path: "mail", Name: "file"}, ops.Streams{In: asleep})
 	check(t, err, keystead.ErrLocked)
+}
+
+func TestADaemonThatWaitedThroughALockStartsLocked(t *testing.T) {
+	cfg := newVault(t)
+	holder, err := keystead.Open(t.Context(), cfg.Options)
+	check(t, err, nil)
+	waiting := cfg
+	waiting.Waiting = func() {
+		if err := errors.Join(NoteLock(cfg), holder.Close()); err != nil {
+			t.Error(err)
+		}
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- Run(t.Context(), waiting, []byte("horse")) }()
+	t.Cleanup(func() { check(t, <-ended, nil) })
+	for !Runs(t.Context(), cfg) && len(ended) == 0 {
+		time.Sleep(10 * time.Millisecond)
+	}
+	check(t, get(t, newGuest(t, cfg)), keystead.ErrLocked)
 }

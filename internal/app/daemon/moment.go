@@ -35,10 +35,8 @@ func era(ctx context.Context, cfg Config, since time.Time) (eraReport, error) {
 	c := NewGuest(cfg)
 	report, err := askEra.Call(ctx, c, since)
 	if errors.Is(err, ErrNoDaemon) {
-		file, _ := lockNote(cfg)
-		noted, _ := os.ReadFile(file) // There is none before the first lock.
 		waiting := hold{idleLimit: cfg.AutoLock, waitsFrom: since}
-		report, err = eraReport{string(noted), waiting.overdue()}, nil
+		report, err = eraReport{lastLock(cfg), waiting.overdue()}, nil
 	}
 	return report, errors.Join(err, c.Release())
 }
@@ -49,6 +47,13 @@ func lockNote(cfg Config) (file string, err error) {
 		dir, err = driver.DefaultStateDir()
 	}
 	return filepath.Join(dir, "locked"), err
+}
+
+// lastLock changes with each NoteLock.
+func lastLock(cfg Config) string {
+	file, _ := lockNote(cfg)
+	noted, _ := os.ReadFile(file) // There is none before the first lock.
+	return string(noted)
 }
 
 // NoteLock ends the moments that were taken with no daemon, since there is then no process to tell.

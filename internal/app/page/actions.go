@@ -32,7 +32,7 @@ var plain = actions{
 		"browse": typed((*call).browse), "record": typed((*call).record), "review": typed((*call).review),
 		"lock": typed((*call).lock), "audit": typed((*call).audit), "is-weak": typed((*call).isWeak),
 		"reveal": typed((*call).reveal), "copy": typed((*call).copy), "save": typed((*call).save),
-		"code": typed((*call).code), "undelete": typed((*call).undelete),
+		"code": typed((*call).code), "copy-code": typed((*call).copyCode), "undelete": typed((*call).undelete),
 		"attach": typed((*call).attach), "attachment": typed((*call).attachment), "import": typed((*call).importFile),
 		"backup": typed((*call).backup), "backup-lacks": typed((*call).backupLacks), "proof": typed((*call).proof),
 		"overview": typed((*call).overview), "refuse": typed(decide(false)), "revoke-browser": typed((*call).revokeBrowser),

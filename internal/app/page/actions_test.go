@@ -352,3 +352,15 @@ func BenchmarkSearch(b *testing.B) {
 		})
 	}
 }
+
+func TestACopiedCodeIsClearedFromTheClipboard(t *testing.T) {
+	r := newRig(t, keystead.Entry{Path: "bank", Fields: set{"totp": "JBSWY3DPEHPK3PXP"}})
+	cleared := make(chan string, 2)
+	r.ClearClipboard = func(text string) time.Duration { cleared <- text; return time.Minute }
+	var copied struct{ Code string }
+	r.do("code", object{"path": "bank"}, nil)
+	r.do("copy-code", object{"path": "bank"}, &copied)
+	if len(cleared) != 1 || <-cleared != copied.Code {
+		t.Error("the copied code is not cleared, or the shown one is")
+	}
+}

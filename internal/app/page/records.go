@@ -179,6 +179,15 @@ func (c *call) code(in shownRecord) (ops.RecordCode, error) {
 	return ops.RecordCode{Code: code, Doubtful: r.MayBeOutdated() || slices.Contains(r.Conflicts, "totp")}, err
 }
 
+// copyCode is code for one that is about to be copied.
+func (c *call) copyCode(in shownRecord) (ops.RecordCode, error) {
+	made, err := c.code(in)
+	if err == nil {
+		c.ClearClipboard(made.Code.Code)
+	}
+	return made, err
+}
+
 func (c *call) undelete(in shownRecord) (keystead.Edit, error) {
 	r, err := c.find(in)
 	if err != nil {

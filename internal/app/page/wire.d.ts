@@ -121,6 +121,7 @@ interface Actions {
   reveal: [Secret, string];
   copy: [Secret, { text: string; seconds: number }];
   code: [ShownRecord, { code: string; seconds_left: number; doubtful: boolean }];
+  "copy-code": [ShownRecord, { code: string; seconds_left: number; doubtful: boolean }];
   generate: [{ words?: number }, string];
   save: [ShownRecord & { seen: Record<string, string>; set: Record<string, string>; unset: string[]; base: string }, string];
   "move-version": [Versioned, string];

@@ -31,6 +31,8 @@ const largestKey = 64 << 10
 // ErrNoKey says that none of a record's fields and attachments is a private key.
 var ErrNoKey = errors.New("it has no private key for SSH, in any field or attachment")
 
+var errConflict = errors.New("it has concurrent values, of which only one is read: see `keystead conflicts`")
+
 var errPassphrase = errors.New(`its key is encrypted, and the field "password" does not open it`)
 
 // Key is one private key of a record.
@@ -98,6 +100,8 @@ func KeysOf(ctx context.Context, vault ops.Caller, path string) (keys []Key, _ e
 	}
 	if len(keys) == 0 {
 		why = cmp.Or(why, ErrNoKey)
+	} else if len(record.Conflicts) > 0 {
+		why = cmp.Or(why, errConflict)
 	}
 	return keys, why
 }

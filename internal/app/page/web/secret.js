@@ -67,8 +67,9 @@ export function codeBox({ path, id }) {
   const dots = "••••••";
   const text = h("span", "text", dots);
   let timer = 0;
-  async function show() {
-    const { code, seconds_left, doubtful } = await call("code", { path, id });
+  /** @param {"code" | "copy-code"} action */
+  async function show(action) {
+    const { code, seconds_left, doubtful } = await call(action, { path, id });
     const end = Date.now() + seconds_left * 1000;
     const tick = () => {
       const left = Math.round((end - Date.now()) / 1000);
@@ -82,9 +83,10 @@ export function codeBox({ path, id }) {
     tick();
     return code;
   }
+  const showCode = () => show("code");
   const copyCode = async () => {
-    await navigator.clipboard.writeText(await show());
+    await navigator.clipboard.writeText(await show("copy-code"));
     toast(["Copied the code of ", named(path), "."]);
   };
-  return h("div", "value", text, button("Show", show, "quiet"), button("Copy", copyCode, "quiet", "t"));
+  return h("div", "value", text, button("Show", showCode, "quiet"), button("Copy", copyCode, "quiet", "t"));
 }
