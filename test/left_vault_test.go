@@ -2,6 +2,7 @@ package keystead_test
 
 import (
 	"errors"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync/atomic"
@@ -160,5 +161,34 @@ func TestAFolderPutBackToBeforeItFollowedIsRestored(t *testing.T) {
 	w.quiet(phone)
 	if w.restore(phone, before); !w.alarmedOnRead(phone) {
 		t.Error("there is no alarm")
+	}
+}
+
+func TestARecoveryEndsThePassphraseOfTheVaultThatWasLeft(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("phone")
+	key, left := w.replace(d), w.leftBy(d)
+	w.ok(d.Close())
+	var err error
+	d.Vault, err = keystead.Recover(w.context(d), d.options, keystead.Recovery{PaperKey: key, Name: "rescued", Passphrase: []byte("second")}, nil)
+	w.ok(err)
+	w.readLeft(left, func(left *keystead.Reader) { w.is(left.Unlock(passphrase), keystead.ErrPassphrase) })
+	w.ok(d.ChangePassphrase([]byte("second"), []byte("third")))
+}
+
+func TestAChangeThatWasCutShortLeavesNoPassphraseBehindTheNext(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d := w.create("phone")
+	w.replace(d)
+	left, cutShort := w.leftBy(d).Dir, t.TempDir()
+	w.ok(d.ChangePassphrase(passphrase, []byte("second")))
+	w.ok(os.CopyFS(cutShort, os.DirFS(left)))
+	w.ok(d.ChangePassphrase([]byte("second"), passphrase))
+	w.ok(errors.Join(os.RemoveAll(left), os.Rename(cutShort, left)))
+	w.ok(d.ChangePassphrase(passphrase, []byte("third")))
+	if w.status(d).OldStore != "" {
+		t.Error("the second passphrase still opens the vault that was left")
 	}
 }

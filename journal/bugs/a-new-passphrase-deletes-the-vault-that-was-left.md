@@ -13,3 +13,5 @@ State: fixed
 **Tests.** `TestTheVaultThatWasLeftTakesANewPassphrase`, which failed before. `TestADeviceThatAThiefHasRemovedCanMove` had pinned the deletion. It now checks the reason for it: that the old passphrase is refused.
 
 **Cost.** While `moved-from` exists, a change of passphrase hashes twice more, and the device does not sync meanwhile.
+
+**A fault of the first fix.** It spared a store that the old passphrase did not open. A model tester showed that after `recover`, the passphrase before that one went on opening it. Such a store is now deleted, and a recovery itself takes the wrapped keys out. `TestARecoveryEndsThePassphraseOfTheVaultThatWasLeft` and `TestAChangeThatWasCutShortLeavesNoPassphraseBehindTheNext` failed before.

@@ -48,6 +48,8 @@ type Driver struct {
 	unwritten bool
 	// hasOldStore says that the folder was opened with the store of a vault that it has left.
 	hasOldStore bool
+	// oldStoreShut says that no passphrase opens that store any more.
+	oldStoreShut bool
 	// flushed is closed at the next flush.
 	flushed chan struct{}
 	done    chan struct{}

@@ -210,7 +210,7 @@ func (d *Driver) guardEarlier() error {
 			err = errors.Join(err, fault)
 		}
 	}
-	return errors.Join(err, d.guardOldStore())
+	return errors.Join(err, d.guardOldStore(false))
 }
 
 // endEarlierPassphrase fails if an earlier store would still open with the passphrase that is to be changed. It needs the lock.

@@ -22,7 +22,7 @@ func (d *Driver) GiveWayTo(next *Driver) error {
 			_ = d.marks.NameTenant(d.core, next.core.Replica.Rollback.Mark())
 		}
 		// Supplant has made durable all that matters, and the next Open repeats the rest.
-		_, _, _, _ = next.closeFiles(), d.folder.SettleMove(), d.guardOldStore(), d.closeFiles()
+		_, _, _, _ = next.closeFiles(), d.folder.SettleMove(), d.guardOldStore(false), d.closeFiles()
 		return err
 	})
 }
@@ -38,6 +38,9 @@ func (d *Driver) OldStore() string {
 // tendOldStore follows each step, and deletes the store of the vault that was left once no edit is on this device alone. It needs the lock.
 func (d *Driver) tendOldStore() {
 	r := d.core.Replica
+	if d.hasOldStore && !d.oldStoreShut && !d.store.ReadOnly() && d.wasRecovered() {
+		d.oldStoreShut = d.guardOldStore(true) == nil
+	}
 	if !d.hasOldStore || d.store.ReadOnly() || r.Joining() || r.IsRestored() || len(r.Peers.All()) == 0 || r.Newcomers.Missing() > 0 || r.Acks.LocalOnly() > 0 {
 		return
 	}
@@ -47,10 +50,16 @@ func (d *Driver) tendOldStore() {
 	}
 }
 
+// wasRecovered reports whether the paper key has given the device its present keys.
+func (d *Driver) wasRecovered() bool {
+	admission := d.core.Replica.Self().Admission
+	return admission != nil && admission.Author == d.core.Replica.Roster().Paper.ID
+}
+
 // guardOldStore leaves the passphrase as the only way to unlock the vault that was left, and has any keystore wrap its link key.
-// It needs the lock.
-func (d *Driver) guardOldStore() error {
-	err := d.folder.AmendOld(func(disk kv.Disk) ([]kv.Write, error) { return d.guard.Disarm(disk, false) })
+// After a recovery, which replaces the passphrase without knowing it, not even that is left. It needs the lock.
+func (d *Driver) guardOldStore(recovered bool) error {
+	err := d.folder.AmendOld(func(disk kv.Disk) ([]kv.Write, error) { return d.guard.Disarm(disk, recovered) })
 	if isUseless(err) {
 		return nil
 	}
@@ -62,9 +71,7 @@ func (d *Driver) changeOldStoresPassphrase(old, next []byte) error {
 	err := d.folder.AmendOld(func(disk kv.Disk) ([]kv.Write, error) {
 		return keys.RewrapIn(disk, func(wrapped crypt.Wrapped) (crypt.Wrapped, error) {
 			author, err := Unwrap(wrapped, old)
-			if errors.Is(err, errs.ErrPassphrase) {
-				return wrapped, nil // An earlier change was cut short after this step.
-			} else if err != nil {
+			if err != nil {
 				return wrapped, err
 			}
 			wrapping, err := d.wrap(author, next)
@@ -74,8 +81,9 @@ func (d *Driver) changeOldStoresPassphrase(old, next []byte) error {
 			return wrapping(), nil
 		})
 	})
-	if isUseless(err) {
-		err = d.folder.DropOld() // A damaged store may yet give up its keys, and the present one has all that it had.
+	// A damaged store may yet give up its keys, and so may one with a third passphrase, from a change that was cut short.
+	if isUseless(err) || errors.Is(err, errs.ErrPassphrase) {
+		err = d.folder.DropOld() // The present one has all that it had.
 	}
 	if err != nil {
 		return fmt.Errorf("the old passphrase would still open the vault that this device has left: %w", err)
