@@ -404,7 +404,7 @@ func TestClosingWaitsForADeposit(t *testing.T) {
 
 // Whatever has happened, a device is current within the promise once the network works, by either transport.
 func TestRandomFaults(t *testing.T) {
-	for seed := range 200 {
+	for seed := range 3000 {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { randomFaults(t, seed) })
 	}
 }
