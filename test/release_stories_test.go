@@ -194,18 +194,20 @@ func TestFoldersOfRelease050OpenWhole(t *testing.T) {
 
 func TestBackupsOfRelease050AreRecoveredWhole(t *testing.T) {
 	testrun.Long(t)
-	forEachStory(t, func(f *storedStory) {
-		f.passwords = nil
-		d, before := f.folder("recovered"), f.showed(f.devices[1])
-		var err error
-		recovery := keystead.Recovery{PaperKey: f.paper, Name: "recovered", Passphrase: passphrase}
-		d.Vault, err = keystead.Recover(f.context(d), d.options, recovery, bytes.NewReader(f.file("backup")))
-		f.ok(err)
-		now := f.shown(d)
-		if f.expectKept("the backup", before, now); !slices.Equal(now.Values, before.Values) {
-			f.Errorf("the backup shows %q, want %q", now.Values, before.Values)
-		}
-	})
+	forEachStory(t, (*storedStory).expectWholeBackup)
+}
+
+func (f *storedStory) expectWholeBackup() {
+	f.passwords = nil
+	d, before := f.folder("recovered"), f.showed(f.devices[1])
+	var err error
+	recovery := keystead.Recovery{PaperKey: f.paper, Name: "recovered", Passphrase: passphrase}
+	d.Vault, err = keystead.Recover(f.context(d), d.options, recovery, bytes.NewReader(f.file("backup")))
+	f.ok(err)
+	now := f.shown(d)
+	if f.expectKept("the backup", before, now); !slices.Equal(now.Values, before.Values) {
+		f.Errorf("the backup shows %q, want %q", now.Values, before.Values)
+	}
 }
 
 func TestBundlesOfRelease050AreReadWhole(t *testing.T) {
