@@ -32,7 +32,9 @@ func (a *app) attachCmd() *cobra.Command {
 		file := ops.FileName{Path: args[0], Name: cmp.Or(name, filepath.Base(args[1]))}
 		var edit keystead.Edit
 		err := a.console.StreamFile(args[1], "attaching", func(r io.Reader) (err error) {
-			if sizeOf(args[1]) == 0 && !a.daemonIsUnlocked() {
+			if size := sizeOf(args[1]); size > records.MaxFile {
+				return fmt.Errorf("%w attachment: it is larger than %d MiB", keystead.ErrInvalid, records.MaxFile>>20)
+			} else if size == 0 && !a.daemonIsUnlocked() {
 				// With a daemon that is unlocked, the call begins at once instead, and so outlasts auto-lock.
 				if r, err = readAhead(r); err != nil {
 					return err
