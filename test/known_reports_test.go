@@ -5,28 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"testing"
-	"time"
 
 	"keystead.example/keystead"
 )
-
-func TestADeviceThatStaysOfflineFindsItsPeerStale(t *testing.T) {
-	t.Parallel()
-	showsIfTriggered(t, "a-device-that-stays-offline-raises-no-stale", func(offline bool) error {
-		w := newWorld(t, 1, 1)
-		laptop, phone := w.twoWithABank()
-		w.ok(phone.Close())
-		w.ok(w.takeTurns(laptop))
-		w.shiftClock(laptop).Store(int64(10 * 24 * time.Hour))
-		if w.reopen(laptop); !offline {
-			w.ok(laptop.Sync(w.context(laptop)))
-		}
-		if found(laptop, keystead.FindingStale) == nil {
-			return errors.New("the phone has been silent for ten days, and is not stale")
-		}
-		return nil
-	})
-}
 
 func TestABackupAndItsCheckAgreeAboutALostAttachment(t *testing.T) {
 	t.Parallel()

@@ -24,6 +24,6 @@ That costs six check-ins, so it is done at most every ten minutes.
 | In every mailbox, under the statement of the moment. A peer that holds that one is not shown the slot | 5 of 300; 0 |
 | Under a new one | 0 of 300; 0 |
 
-**Left.** A list with no relays does without, so a quick answer can still spare a liar there, until it hides a deposit from a peer that is away.
+**Fixed later.** A list with no relays at first did without. It now does the same while a peer is here: `quick-answer-spares-no-liar-without-relays` failed 38 seeds of 40, and fails none.
 
 **Test.** `lab/sim/scenarios/quick-answer-spares-no-liar.txt`.

@@ -16,7 +16,7 @@ The first version [let `sync` exit 0 while behind](W2-a-further-mailbox-vouches-
 
 **Not taken.** Searching further when an edit goes unconfirmed. That passes the tester's case, in which both devices edit. But if only the laptop does, the phone has no sign at all.
 
-**Left.** A device that can reach none of the first five relays and [twelve mailboxes](../reach.md) has no server.
+**Fixed later.** A device that can reach none of the first five relays and [twelve mailboxes](../reach.md) uses [far ones](../far-mailboxes.md).
 
 **Tests.** The scenarios `firewall`, `firewall-with-no-sign` and `firewall-and-turns`. Each failed before.
 

@@ -68,9 +68,15 @@ Four more tries, in failing seeds of 800. Only the first was kept; the others ar
 | A turn lasts as long as all readers' windows need | | 4 |
 
 **Test.** `lab/sim/known/ranges-on-a-closed-path.txt` and `lab/sim/known/slow-liars-keep-a-transfer.txt`, with more seeds now that they are rarer, and `attachment-goes-up-three-times.txt` beside them. The last cause in the list has none.
-`attachment-is-late-beside-a-snapshot.txt` misses its 10 s in half of its seeds, and never the promise ([more](../final-seeds.md#scenarios-under-other-seeds)).
 
 **Changed tests.** `TestCosts` allows a backlog 150 device flushes on its way up, not 135. It took 135 before these changes, and 139 after. The likely one is the reader that keeps to the path of a busy source; that was not isolated.
+
+## Two that are fixed
+
+| Scenario | Cause | Fix | Failing seeds |
+|---|---|---|---|
+| `attachment-passes-snapshot` | One late answer made the source think itself in a crowd, so it put 80 kB of a snapshot in one letter. Nothing can pass a letter, and the reader gave it up and asked again | Chunks ride in an answer up to 16 KiB only | 11 of 20 before, none after |
+| `chatter-fills-a-slow-link` | A device that closed paths to spare its link also closed the one by which it was fetching | It keeps that one | 2 of 100 before, none after. That is too few to rule out chance |
 
 ## Chunks that came late
 

@@ -1,11 +1,15 @@
 # A device that never goes online raises no `stale`
 
-State: open
+State: fixed
 
 **Found by** a reading of the code.
 
-**How it shows.** A device is used for ten days with no `sync` and no daemon. It has heard from no peer in that time, and gives no warning. Its next `sync` raises one.
+**How it showed.** A device was used for ten days with no `sync` and no daemon, and gave no warning.
 
-**Fix.** None was tried.
+**Cause.** Only a round raised `stale`.
 
-**Test.** `TestADeviceThatStaysOfflineFindsItsPeerStale`, expected to fail.
+**Fix.** While a device is offline, its findings list each overdue peer. Such a warning is stored only once it is acknowledged or a round raises it, so reading a vault still writes nothing.
+
+**Test.** `TestADeviceThatNeverGoesOnlineWarnsOfItsPeersSilence`.
+
+**Cost.** A device that was off for three days shows the warning until it goes online.

@@ -1,16 +1,17 @@
 # At a very small quota, a deposit that was refused is sent again for ever
 
-State: open
+State: fixed
 
-**Found by** the simulator, in default seeds 41100007 and 41102757. The shrunk scripts fail at 0.5.0 too. It was not tried on the real programs.
+**Found by** the simulator, in default seeds 41100007 and 41102757.
 
-**How it shows.** Mailboxes allow 48 kB, there have been several removals, and a peer is gone for good. A device writes its slots 400 to 2,900 times in an idle hour, and shows `server-refusal`. No check of contents fails.
+**How it showed.** Mailboxes allowed 48 kB, there had been several removals, and a peer was gone for good. A device wrote its slots 400 to 2,900 times in an idle hour.
 
-**Cause.** In both traces a check-in carries more than the quota has left, and the mailbox refuses those parts. The device writes its slots again with what is held, and 26 s later tries the same parts.
-That wait never grows. Each try also wakes a removed device, which fetches its dismissal again. Why the device thinks that the parts fit was not traced.
+**Cause.** A plan left at most half of the quota for word of removals, but that word may take more. So each plan was too large, and was refused.
 
-**Not tried.** Doubling the wait, which would also delay the use of a mailbox that has room again.
+**Fix.** A plan gets only what that word has really left.
 
-**What to do.** Raise the quota. At 96 kB and at the default, both scripts pass 10 seeds of 10.
+**Not taken.** Backing off. The deposit would still never fit, and a mailbox that has room again would be found late.
 
-**Test.** `lab/sim/known/refused-deposit-is-sent-again.txt`.
+**Test.** The scenario `refused-deposit-is-sent-again`: 5 seeds of 5 failed before.
+
+**Cost.** None.

@@ -41,14 +41,14 @@ func (o postOffice) turn(m *member) tally.Verdict {
 }
 
 func TestADepositThatExpiredUnreadSpeaksForNobody(t *testing.T) {
-	for days, unheard := range map[time.Duration]int{6: 0, 8: 1} {
+	for days, unheard := range map[int]int{6: 0, 8: 1} {
 		r, d := newRig(t, 2)
 		post := postOffice{}
 		post.turn(d[0])
 		post.turn(d[1])
 		d[0].put("bank")
 		post.turn(d[0])
-		r.elapsed += days * 24 * time.Hour
+		r.elapsed += time.Duration(days) * 24 * time.Hour
 		if v := post.turn(d[1]); !v.Reached() || len(v.Excused) != unheard || d[1].has("bank") != (unheard == 0) {
 			t.Errorf("after %d days: reached %v, with %d unheard", days, v.Reached(), len(v.Excused))
 		}

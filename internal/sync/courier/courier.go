@@ -78,7 +78,7 @@ const (
 	Moved
 	// Missed says that a notice or a Packet may have been lost.
 	Missed
-	// Deafened follows Missed if there is a sign that Packets did not reach the lease: a gap in their count, or its failure.
+	// Deafened says that there is a sign that Packets did not reach the lease: a gap in their count, or its failure.
 	Deafened
 )
 

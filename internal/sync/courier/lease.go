@@ -178,11 +178,12 @@ func (c *Courier) takeReset(l *line) {
 // reportGap tells the scheduler if the server has sent more than has come. An answer that is on its way may cover that.
 func (c *Courier) reportGap(l *line) {
 	if l.up && l.lease != nil && l.request == nil && l.seen != l.known {
-		lost := l.known.Packets != l.seen.Packets
-		l.seen = l.known
-		c.do(l, Action{Verb: Missed})
-		if lost {
+		if l.known.Box != l.seen.Box {
+			c.do(l, Action{Verb: Missed})
+		}
+		if l.known.Packets != l.seen.Packets {
 			c.do(l, Action{Verb: Deafened})
 		}
+		l.seen = l.known
 	}
 }

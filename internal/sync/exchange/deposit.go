@@ -160,7 +160,12 @@ func (b *Mailbox) lacksDismissalOf(m *membership.Member) bool {
 
 // Room returns the quota for a plan.
 func (b *Mailbox) Room() int {
-	return b.Quota - min(len(b.dismissed())*offers.UrgentLimit+b.replyBytes(), b.Quota/2)
+	dismissed, taken := b.dismissed(), b.replyBytes()
+	reserved := min(len(dismissed)*offers.UrgentLimit+taken, b.Quota/2)
+	for _, m := range dismissed {
+		taken += b.held[b.replyID(m.LinkDH)]
+	}
+	return max(b.Quota-max(reserved, taken), 0)
 }
 
 // Small returns the parts that the mailbox lacks, if they are few enough to go with a check-in. Pages do not wait for

@@ -149,20 +149,20 @@ func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {
 			if m.hasOuter = m.hasOuter || i >= mailboxDepth; i >= mailboxDepth && !m.Wide {
 				continue
 			}
-			route := Route{path, secret}
-			if !slices.Contains(m.Routes, route) {
-				m.Routes = append(m.Routes, route)
-			}
-			ranked = append(ranked, slices.Index(m.Routes, route))
+			ranked = append(ranked, m.addRoute(Route{path, secret}))
 		}
 		return ranked
 	}
 	convicted := func(s wire.Server) bool { return m.replica.Places.Convicted(s.Key) }
 	honest := slices.DeleteFunc(slices.Clone(list.Mailboxes), convicted)
 	p := &place{relays: rank(wire.Relay, list.Relays, relayDepth), few: len(honest) < mailboxCount}
-	if len(honest) < len(list.Mailboxes) {
-		all := rank(wire.Mailbox, list.Mailboxes, mailboxDepth)
-		p.convicted = slices.DeleteFunc(all, func(i int) bool { return !convicted(m.Routes[i].Server) })
+	if liars := len(list.Mailboxes) - len(honest); liars > 0 {
+		// Each conviction that a peer knows of takes it one rank further.
+		for _, path := range Paths(secret, wire.Mailbox, list.Mailboxes, mailboxDepth+min(liars-1, outerDepth)) {
+			if convicted(path.Server) {
+				p.convicted = append(p.convicted, m.addMailbox(Route{path, secret}))
+			}
+		}
 	}
 	if len(honest) == 0 {
 		honest = list.Mailboxes // A convicted server is still better than none: it can delay, but not deceive.
@@ -170,6 +170,18 @@ func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {
 	p.mailboxes = rank(wire.Mailbox, honest, outerDepth)
 	m.places = append(m.places, p)
 	return p
+}
+
+func (m *Map) addRoute(route Route) int {
+	if !slices.Contains(m.Routes, route) {
+		m.Routes = append(m.Routes, route)
+	}
+	return slices.Index(m.Routes, route)
+}
+
+func (m *Map) addMailbox(route Route) int {
+	m.Boxes[route.Channel] = true
+	return m.addRoute(route)
 }
 
 // Paths returns the first servers that a secret ranks, with the channel to use on each.

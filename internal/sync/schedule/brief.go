@@ -46,6 +46,16 @@ func (sp *speaker) takeWho(p *peer.Peer, from link.Contact) {
 	p.StrangeOn = append(slices.DeleteFunc(p.StrangeOn, func(c link.Contact) bool { return c.Link == from.Link }), from)
 }
 
+// takeDismissal follows a peer's dismissal by a live path. It may only lack acts that were sent where it does not listen,
+// so the first is answered with those at once.
+func (s *Scheduler) takeDismissal(p *peer.Peer, m peer.Delivery) {
+	first := !p.Known.Stranger
+	p.StrangeAt = s.clock.Now
+	if s.read(m); first && p.Known.Stranger {
+		s.speaker.takeWho(p, m.Contact)
+	}
+}
+
 // introduce answers that by one path after another, until the peer knows this device.
 func (sp *speaker) introduce(p *peer.Peer) {
 	s := sp.s

@@ -142,6 +142,7 @@ func (cl *calling) callPeers() {
 		s.speaker.introduce(p)
 		cl.answerCalls(p)
 		s.boxes.watchProgress(p)
+		s.dials.checkReach(p)
 		if !cl.unsettled(p) {
 			p.Calls, p.AskedAt = clock.Retry{}, 0
 			continue

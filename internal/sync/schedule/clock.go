@@ -59,7 +59,7 @@ func (s *Scheduler) nextWake() time.Duration {
 		add(s.downloads.Deadlines(kind))
 	}
 	for _, p := range s.peers.All {
-		add(s.calls.replyBy(p), p.Calls.At, p.RecallAt, p.IntroduceAt, p.UnconfirmedAt, p.StalledAt, p.BusyUntil)
+		add(s.calls.replyBy(p), p.Calls.At, p.ReachCheck.At, p.RecallAt, p.IntroduceAt, p.UnconfirmedAt, p.StalledAt, p.BusyUntil)
 		for purpose, r := range p.Held {
 			if r != nil {
 				add(p.Answered[purpose].Again.At)

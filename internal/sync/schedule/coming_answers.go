@@ -49,14 +49,14 @@ func (dp *depositor) watchAnswers() {
 
 func bySending(a, b *link.Link) int { return cmp.Compare(a.Box.SentAt, b.Box.SentAt) }
 
-// makeWay ends all answers but the one that has come furthest. Their mailboxes are asked again in turn. Each makes way
-// only once for an answer, or a liar with an endless one could keep the others from being read.
+// makeWay ends all answers but the one that has come furthest, and any beside a transfer. Their mailboxes are asked
+// again in turn. Each makes way only once for an answer, or a liar with an endless one could keep the others from being read.
 func (dp *depositor) makeWay(coming []*link.Link) {
 	s := dp.s
 	s.links.Own.Contended(s.clock.Now)
 	furthest := slices.MaxFunc(coming, func(a, b *link.Link) int { return cmp.Compare(a.Box.Arrived, b.Box.Arrived) })
 	for _, l := range coming {
-		if l != furthest && !l.MadeWay {
+		if l != furthest && !l.MadeWay && !s.downloads.FetchingBy(l) {
 			l.MadeWay = true
 			s.reconnect(l)
 		}

@@ -311,12 +311,12 @@ func (dp *depositor) checkedIn(l *link.Link, refused bool) {
 	} else if len(b.Pending) == 0 && b.Pause.At <= s.clock.Now {
 		b.Pause, b.Full = clock.Retry{}, false
 	}
-	if dp.ownNews && s.links.Relayless() && s.clock.Within(s.round.advancedAt, tuning.HolderWait) && s.clock.Throttle(&dp.witnessedAt, tuning.RecheckEvery) {
+	if dp.ownNews && (s.links.Relayless() || !s.links.RelayHoped() && s.peers.Any(peer.IsHere)) && s.clock.Within(s.round.advancedAt, tuning.HolderWait) && s.clock.Throttle(&dp.witnessedAt, tuning.RecheckEvery) {
 		dp.witnessAt = s.clock.Now + tuning.TraceWait + tuning.ShareWait
 	}
 }
 
-// callWitnesses leaves receipts in every mailbox, now and then, while the relays are lost. A peer that got an edit at
+// callWitnesses leaves receipts in every mailbox, now and then, while there is no relay. A peer that got an edit at
 // once by one mailbox is sent them only live, perhaps by way of another that had hidden that edit.
 func (dp *depositor) callWitnesses() {
 	s := dp.s

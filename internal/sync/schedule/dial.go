@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/sync/routes"
 	"keystead.example/keystead/internal/sync/schedule/clock"
 	"keystead.example/keystead/internal/sync/schedule/link"
+	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
 )
 
@@ -21,6 +22,8 @@ type dialler struct {
 
 	routed     []*link.Link // for each of the map's routes
 	meet       [][32]byte
+	far        routes.Far
+	drawnBy    int // the chance that far was drawn by
 	sweepUntil time.Duration
 	visitEnds  time.Duration // when the mailboxes of earlier lists are left again
 	outage
@@ -109,6 +112,7 @@ func (dl *dialler) endTrust() {
 func (dl *dialler) drawMap() {
 	s := dl.s
 	s.atlas, dl.routed = routes.New(s.replica, s.cfg.NoServers, dl.outer.Need() != reach.None), nil
+	dl.far, dl.drawnBy = s.atlas.AddFar(dl.farChance()), dl.farChance()
 	if !slices.Equal(s.atlas.Meet, dl.meet) {
 		dl.meet, s.out.Moved = s.atlas.Meet, true
 	}
@@ -129,6 +133,22 @@ func (dl *dialler) drawMap() {
 			s.links.Forget(l)
 		}
 	}
+}
+
+// farChance says how much it is worth to try some mailboxes after the outer ones. A peer that has been silent for a week is probably in a drawer.
+func (dl *dialler) farChance() int {
+	s := dl.s
+	lost := func(p *peer.Peer) bool {
+		silence := s.replica.Contact.Silence(p.Known)
+		return silence > tuning.Beacon && silence < wire.Retention
+	}
+	switch {
+	case dl.cutOff != 0 && dl.outer.Need() >= reach.Write, dl.sweepUntil != 0 && s.peers.Any(lost):
+		return routes.Surely
+	case dl.sweepUntil != 0:
+		return 1
+	}
+	return 0
 }
 
 func (dl *dialler) health(l *link.Link) routes.Health {
@@ -171,7 +191,7 @@ func (dl *dialler) conditions() routes.Conditions {
 
 func (dl *dialler) wantedLinks() (want []*link.Link) {
 	s := dl.s
-	if s.atlas == nil || s.atlas.Outdated() || s.atlas.Wide != (dl.outer.Need() != reach.None) {
+	if s.atlas == nil || s.atlas.Outdated() || s.atlas.Wide != (dl.outer.Need() != reach.None) || s.atlas.HasOuter() && dl.drawnBy != dl.farChance() {
 		dl.drawMap()
 		s.round.reviewAnswers()
 	}
@@ -182,7 +202,10 @@ func (dl *dialler) wantedLinks() (want []*link.Link) {
 		dl.search, dl.searchEnds = routes.Reach{}, 0
 	}
 	dl.endTrust()
-	choices, depth := s.atlas.Choose(dl.conditions())
+	conditions := dl.conditions()
+	choices, depth := s.atlas.Choose(conditions)
+	far, farDepth := dl.far.Choose(conditions, s.atlas.Wide && s.atlas.CutOff(conditions.Health))
+	choices, depth.Mailboxes = append(choices, far...), max(depth.Mailboxes, farDepth)
 	want = make([]*link.Link, 0, len(choices))
 	for _, choice := range choices {
 		l := dl.routed[choice.Route]

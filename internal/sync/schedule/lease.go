@@ -51,18 +51,23 @@ func (s *Scheduler) Missed(path wire.Path) {
 	if l == nil || !l.Open {
 		return
 	}
+	if wait := s.noteGap(l); l.Box != nil {
+		l.Box.Noticed = false
+		s.clock.Sooner(&l.Box.ReadAt, wait)
+	}
+}
+
+// noteGap has the peers greeted on a path that may have lost something, and returns how long that waits.
+func (s *Scheduler) noteGap(l *link.Link) (wait time.Duration) {
 	// A liar can have this said any number of times.
-	var wait time.Duration
 	if s.clock.Within(l.MissedAt, tuning.LiveFor) {
 		wait = tuning.LiveFor
 	}
 	if !l.Greet && !s.restsOn(l) {
 		l.Greet, l.GreetAt = true, s.clock.Now+wait
 	}
-	if l.MissedAt = s.clock.Now; l.Box != nil {
-		l.Box.Noticed = false
-		s.clock.Sooner(&l.Box.ReadAt, wait)
-	}
+	l.MissedAt = s.clock.Now
+	return wait
 }
 
 // restsOn reports whether a gap in a lease needs no call, long after the last change: it is only this device's hang-up, or the
@@ -82,6 +87,7 @@ func (s *Scheduler) Deafened(path wire.Path) {
 		return
 	}
 	if l.Leased {
+		s.noteGap(l)
 		l.GapAt = s.clock.Now
 	}
 	if !l.Standby || l.Box != nil {

@@ -28,7 +28,7 @@ func (dp *depositor) tendMailboxes() {
 	dp.shareReceipts()
 	dp.reviewUpkeep()
 	dp.visitHome()
-	s.uploads.SpreadAttachments()
+	s.uploads.SpreadAttachments(dp.uploadFacts())
 	dp.plans = nil
 	for _, l := range s.links.All {
 		b := l.Box

@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/reach"
+	"keystead.example/keystead/internal/sync/routes"
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
@@ -69,5 +70,5 @@ func (dl *dialler) outerFacts(p *peer.Peer, sent uint64) reach.Peer {
 func (dl *dialler) onlyReads(l *link.Link) bool {
 	s := dl.s
 	answers := func(p *peer.Peer) bool { return p.Known.WaitsFor > l.Box.Written() && s.x.HasSlot(l.Channel, p.Known) }
-	return l.Outer && l.Standby && dl.outer.Need() < reach.Write && !s.peers.Any(answers) && !l.Box.HasReplies()
+	return l.Outer && l.Standby && (dl.outer.Need() < reach.Write || routes.IsFar(l.Rank)) && !s.peers.Any(answers) && !l.Box.HasReplies()
 }

@@ -8,10 +8,7 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/peer"
 )
 
-// absent reports whether a peer is to be served by mailbox. A device that is about to go cannot wait to be sure.
-func (s *Scheduler) absent(p *peer.Peer) bool {
-	return p.Presence == peer.Away || p.Presence == peer.Unsure && s.round.hurry
-}
+func (s *Scheduler) absent(p *peer.Peer) bool { return p.IsAbsent(s.round.hurry) }
 
 // Route names the best open path on which a peer has been heard, or else the last.
 func (s *Scheduler) Route(id format.DeviceID) string {

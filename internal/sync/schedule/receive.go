@@ -192,7 +192,8 @@ func (s *Scheduler) takeEnvelope(from link.Contact, envelope []byte) {
 		return
 	}
 	if p != nil && m.Purpose == format.Dismissal {
-		p.StrangeAt = s.clock.Now
+		s.takeDismissal(p, m)
+		return
 	}
 	if p = s.read(m); p == nil {
 		return

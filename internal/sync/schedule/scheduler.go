@@ -102,6 +102,7 @@ func New(cfg Config, config replica.Config, fill func(*replica.Replica) error) (
 		return nil, nil, err
 	}
 	s.x.Begin()
+	r.Findings.Imply(s.round.overdueOffline)
 	return s, r, nil
 }
 

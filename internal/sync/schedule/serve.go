@@ -57,7 +57,7 @@ func (sv *serving) servePull(r peer.Request) {
 	if r.Purpose == format.Pull {
 		nodes = sv.encloseBacklog(letter, p, r.Asker())
 	} else {
-		x.OfferChunks(letter, s.replica.Chunks.WantsOf(r.Letter), sv.inlineLimit(p))
+		x.OfferChunks(letter, s.replica.Chunks.WantsOf(r.Letter), min(sv.inlineLimit(p), exchange.InlineLimit)) // An edit cannot pass a letter.
 	}
 	s.links.SendTo(r.Contact, s.peers.Seal(letter, nodes, p.Known))
 }

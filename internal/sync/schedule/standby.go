@@ -98,6 +98,24 @@ func (dl *dialler) depthOfNews() (depth uint8) {
 	return depth
 }
 
+// checkReach asks a peer a few times whether it still needs the further servers. It says only once that it does not.
+func (dl *dialler) checkReach(p *peer.Peer) {
+	s, check := dl.s, &p.ReachCheck
+	if p.Known.Stated.Reach == 0 || p.Presence == peer.Away {
+		*check = clock.Retry{}
+		return
+	}
+	if s.clock.Passed(check.At) {
+		check.At = 0
+		for _, l := range s.peers.LinksTo([]*peer.Peer{p}) {
+			s.calls.callOn(l, []*peer.Peer{p})
+		}
+	}
+	if check.At == 0 && check.Gap < tuning.RecheckEvery {
+		check.BackOff(s.clock.Now, tuning.CallSilent+tuning.CallSilent*time.Duration(s.replica.ID()[0])/256, tuning.RecheckEvery)
+	}
+}
+
 // callStandby stands in for the greeting on a link that is on standby. Standby can begin late, and the next routine call
 // would then be too late for the promise. So whichever of two devices comes last to a relay speaks there.
 // After a total outage, which puts standby off longest, it does so even if it has nobody to call.

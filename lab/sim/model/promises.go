@@ -41,7 +41,7 @@ func (mo *Model) CheckVouched(d *Device, r *Revision, before *Holdings) {
 			return
 		}
 	}
-	copyHad := func(o *Device) bool { return o != d && o.ID == d.ID && o.Disk.Had.Has(r) }
+	copyHad := func(o *Device) bool { return o != d && o.ID == d.ID && (o.Disk.Had.Has(r) || o.Disk.Acts.Has(r)) }
 	if slices.ContainsFunc(mo.Devices, copyHad) && !mo.RemovedIn(before.Acts, d.ID) {
 		return
 	}

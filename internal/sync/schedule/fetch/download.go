@@ -120,6 +120,11 @@ func (dn *Downloader) FetchingFrom(p *peer.Peer) bool {
 	return slices.ContainsFunc(dn.lanes[:], func(l lane) bool { return l.source != nil && l.source.Peer == p })
 }
 
+// FetchingBy reports whether a lane's source is on a link.
+func (dn *Downloader) FetchingBy(by *link.Link) bool {
+	return slices.ContainsFunc(dn.lanes[:], func(l lane) bool { return l.source != nil && l.source.Link == by })
+}
+
 func (dn *Downloader) stallAt(l *lane) time.Duration {
 	switch {
 	case l.source == nil:

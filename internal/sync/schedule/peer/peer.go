@@ -35,6 +35,7 @@ type Peer struct {
 	AskedAt, ReplyTime time.Duration
 	Calls              clock.Retry
 	CalledAt           time.Duration
+	ReachCheck         clock.Retry // when it is asked whether it still needs further servers
 	// StalledAt is when it will have lacked something for too long, unless it makes progress.
 	StalledAt time.Duration
 	// UnconfirmedAt is when an acknowledgement that it has not confirmed goes to the mailboxes.
@@ -99,6 +100,9 @@ func Known(peers ...*Peer) []*replica.Peer {
 
 // IsHere reports whether a live path reaches a peer.
 func IsHere(p *Peer) bool { return p.Presence == Here }
+
+// IsAbsent reports whether a peer is to be served by mailbox. A device in a hurry cannot wait to be sure.
+func (p *Peer) IsAbsent(hurry bool) bool { return p.Presence == Away || p.Presence == Unsure && hurry }
 
 // ReachedBy returns the test of whether a peer is here, and last spoke by a link.
 func ReachedBy(l *link.Link) func(*Peer) bool {

@@ -116,12 +116,12 @@ func (up *Uploader) finishAttaching(l *link.Link, parts []*exchange.Part, f Fact
 	} else if !f.Hurry {
 		up.SpreadAt += tuning.LiveFor // for a peer that is only late
 	}
-	up.SpreadAttachments()
+	up.SpreadAttachments(f)
 }
 
 // SpreadAttachments ends a rest. A peer that has lately spoken is probably only slow, and fetching them.
-func (up *Uploader) SpreadAttachments() {
-	gone := func(p *peer.Peer) bool { return p.Presence == peer.Away && !up.clock.Within(p.SpokeAt, tuning.AwayGap) }
+func (up *Uploader) SpreadAttachments(f Facts) {
+	gone := func(p *peer.Peer) bool { return p.IsAbsent(f.Hurry) && !up.clock.Within(p.SpokeAt, tuning.AwayGap) }
 	if up.clock.Passed(up.SpreadAt) && up.attachTo == nil && up.peers.Any(gone) {
 		up.SpreadAt, up.spreading = 0, true
 		up.links.ReviewBoxes(0)

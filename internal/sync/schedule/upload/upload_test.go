@@ -110,10 +110,20 @@ func TestAttachmentsRestBeforeTheNextMailbox(t *testing.T) {
 		up.finishAttaching(first, parts, Facts{Hurry: c.hurry})
 		for _, after := range []time.Duration{max(c.rest-1, 0), c.rest} {
 			up.clock.Now = now + after
-			up.SpreadAttachments()
+			up.SpreadAttachments(Facts{})
 			if a, b := up.Spares(first, parts[0]), up.Spares(second, parts[0]); !a || b != (after < c.rest) {
 				t.Errorf("%s: after %v the first is spared %v, the second %v", c.name, after, a, b)
 			}
 		}
+	}
+}
+
+func TestASyncSpreadsAttachmentsForAPeerThatHasNotAnswered(t *testing.T) {
+	up, _ := newUploader(t)
+	first, second, parts := up.links.All[0], up.links.All[1], attachment(100)
+	up.peers.All[0].Presence = peer.Unsure
+	up.attachTo, up.attachSince = first, now
+	if up.finishAttaching(first, parts, Facts{Hurry: true}); up.Spares(second, parts[0]) {
+		t.Error("the sync would end with the attachment in one mailbox")
 	}
 }
