@@ -22,6 +22,7 @@ import (
 	"keystead.example/keystead/internal/vault/compaction/past"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/exposure"
 	"keystead.example/keystead/internal/vault/records/undo"
 	"keystead.example/keystead/internal/vault/records/unpurge"
 )
@@ -164,15 +165,26 @@ func (v *Vault) Undelete(path string) (Edit, error) {
 // Purge erases records with their history, on every device. For 30 days after a device has erased them,
 // Unpurge there can bring them back with the paper key, unless ForgetPurged has ended that.
 func (v *Vault) Purge(paths ...string) (Edit, error) {
-	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+	return v.purge(func(s *records.State, now int64) (records.Draft, error) {
 		return edit.Purge(s, now, rand.Reader, paths...)
+	})
+}
+
+// purge saves the draft of a purge, with what an audit must still know afterwards.
+func (v *Vault) purge(build func(*records.State, int64) (records.Draft, error)) (Edit, error) {
+	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		draft, err := build(s, now)
+		if err != nil {
+			return draft, err
+		}
+		return exposure.Outlast(s, now, rand.Reader, v.driver.Replica().Timeline.Readers(), draft)
 	})
 }
 
 // PurgeVersions is Purge for an app that asks first. It takes the Version of each record that the owner
 // was shown, and fails with ErrChanged, erasing nothing, if any has changed since.
 func (v *Vault) PurgeVersions(versions ...string) (Edit, error) {
-	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+	return v.purge(func(s *records.State, now int64) (records.Draft, error) {
 		return edit.PurgeVersions(s, now, rand.Reader, versions...)
 	})
 }
@@ -180,7 +192,7 @@ func (v *Vault) PurgeVersions(versions ...string) (Edit, error) {
 // PurgeHistory is PurgeVersions for the records' earlier values and attachments alone. It refuses a record that is in the
 // trash, or has a conflict or a held value. Unpurge brings back the record as it was, beside the present one.
 func (v *Vault) PurgeHistory(versions ...string) (Edit, error) {
-	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+	return v.purge(func(s *records.State, now int64) (records.Draft, error) {
 		s.Revocable = v.driver.Replica().Revocable
 		return edit.PurgeHistory(s, now, rand.Reader, versions...)
 	})
@@ -190,7 +202,7 @@ func (v *Vault) PurgeHistory(versions ...string) (Edit, error) {
 // the trash. Their paths would not do: one may belong to a new record by now. An app that asks
 // first should give each Version in place of the ID, which also spares a record that has changed since.
 func (v *Vault) EmptyTrash(ids ...string) (Edit, error) {
-	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+	return v.purge(func(s *records.State, now int64) (records.Draft, error) {
 		return edit.EmptyTrash(s, now, rand.Reader, ids...)
 	})
 }

@@ -144,8 +144,9 @@ type LogEntry struct {
 	Path     string    `json:"path"`
 	Action   string    `json:"action"` // create, edit, move, delete, undelete, archive, unarchive or copy
 	Fields   []string  `json:"fields"`
-	// Stamped is set if a clock was wrong, and the edit may have been made as late as this. It is the edit's own time if that is
+	// Stamped is set if a clock may have been wrong, and the edit may have been made as late as this. It is the edit's own time if that is
 	// after its arrival; or, if this device made it after its clock had stepped back, the time when that had caught up.
+	// If its author's clock has never been measured, it is the time of arrival.
 	Stamped time.Time `json:"stamped,omitzero"`
 	// Purged says that values which the edit replaced have been purged, so that Undo cannot put them back.
 	Purged bool `json:"purged,omitempty"`

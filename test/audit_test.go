@@ -293,6 +293,9 @@ func TestAPasswordDatedAheadAndErasedBeforeARemovalIsExposed(t *testing.T) {
 			all[i].Disconnect()
 			clock.Store(int64(time.Hour))
 			w.set(all[i], "ahead", "dated an hour late")
+			for n := range 300 { // more than a checkpoint remembers the arrivals of
+				w.set(all[i], "changed", fmt.Sprint(n))
+			}
 			clock.Store(0)
 			w.laptop.Connect()
 			w.nas.Connect()

@@ -73,7 +73,7 @@ func TestRemovingAThiefPutsOutTheMachineThatHePaired(t *testing.T) {
 
 func TestAuditListsAPasswordCopiedFromAPurgedRecord(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "audit-misses-a-copy-from-a-purged-record", func(purged bool) error {
+	endsWellEitherWay(t, func(purged bool) error {
 		w, laptop, _ := offlinePair(t)
 		w.ok(laptop.RemoveDevice("d1"))
 		after := theft{world: w}

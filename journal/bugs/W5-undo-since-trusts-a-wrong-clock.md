@@ -21,6 +21,8 @@ A fast author and a slow receiver leave the same two times, so either guess undo
 `undo EDIT` takes it back. The log's JSON has the second time as `stamped`. Test: `TestUndoSinceNamesAnEditThatArrivedUnderASlowClock`.
 For `undo --paper`: `TestUndoPaperSinceGoesByWhenEditsWereMade` and `TestUndoPaperSinceNamesAnEditThatTwoClocksDateApart`.
 
-**What is left.** An edit that this device made under its own slow clock [is named only if the clock stepped back](W5-undo-since-misses-an-edit-under-a-slow-clock.md). A slow clock that this device has never measured, as of a device that it meets only by mailbox, is still believed. A skew of under five minutes is not corrected.
+**What is left.** An edit that this device made under its own slow clock [is named only if the clock stepped back](W5-undo-since-misses-an-edit-under-a-slow-clock.md). 
+
+**Since then.** An edit is also named if it arrived after `--since` and its author's clock has never been measured, or is slow by under five minutes. Test: `TestUndoSinceNamesALateArrivalWhoseClockMayBeSlow`. A clock that was last measured as right is still believed.
 
 **Cost.** One look-up for each line of the log. Not measured.

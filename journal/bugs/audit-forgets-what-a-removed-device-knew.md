@@ -20,6 +20,6 @@ State: fixed
 **Fix.** It judges a text wherever that was written, by its edit, the edit's original and the value's date ([the options](../audit.md#what-a-removed-device-could-read)). A purge of history now keeps each field's date.
 A device is out from the owner's first removal of it, or of the sponsor that left it suspended. A folder's earlier keys do not count.
 
-**Limit.** A password that was copied after the removal, from a record that is then purged, is not listed: a purge leaves nothing to know it by.
+**Limit.** A password that was copied after the removal, from a record that is then purged, [was not listed](audit-misses-a-copy-from-a-purged-record.md).
 
 **Tests.** `TestAPasswordIsExposedUntilItIsChanged` and the three after it in `test/audit_test.go` failed before. The import was checked only with the real programs.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -136,5 +137,33 @@ func TestRecoverReadsNoClock(t *testing.T) {
 	h.run(append(args, "--dir", "scripted", "--trust-clock")...) // as an earlier release demanded
 	if got := h.run("get", "bank", "--dir", "new"); !strings.Contains(got, "good") {
 		t.Errorf("get says:\n%s", got)
+	}
+}
+
+func TestUndoSinceNamesALateArrivalWhoseClockMayBeSlow(t *testing.T) {
+	t.Parallel()
+	for _, slow := range []time.Duration{2 * time.Minute, 48 * time.Hour} {
+		var behind atomic.Int64
+		h := newHousehold(t)
+		sponsor := h.laptop
+		if slow > time.Hour { // The laptop never measures that clock.
+			sponsor = h.pair(h.laptop, "desk", time.Now)
+			h.laptop.Disconnect()
+		}
+		phone := h.pair(sponsor, "phone", func() time.Time { return time.Now().Add(-time.Duration(behind.Load())) })
+		phone.Disconnect()
+		sponsor.Disconnect()
+		behind.Store(int64(slow))
+		since := moment()
+		_, err := phone.Put(keystead.Change{Path: "bank", Set: map[string]string{"password": "bad"}})
+		h.ok(err)
+		if h.carry(phone, sponsor); sponsor != h.laptop {
+			h.passed.Store(int64(3 * time.Minute)) // Only a quick answer measures a clock.
+			h.carry(sponsor, h.laptop)
+		}
+		h.putAt(0, "mail", "bad")
+		if said := h.run("undo", "--since", since, "--yes"); !strings.Contains(said, `to "bank", `+inDoubt) {
+			t.Errorf("with a clock %v slow, undo says:\n%s", slow, said)
+		}
 	}
 }

@@ -149,7 +149,7 @@ func (a *app) warnOfDoubt(entries []keystead.LogEntry) {
 	for _, e := range entries {
 		if !named[e.Edit] {
 			named[e.Edit] = true
-			console.Warn("edit %s by %q%s counts as from before --since, but a clock was wrong: it was made at %s, or as late as %s",
+			console.Warn("edit %s by %q%s counts as from before --since, but a clock may have been wrong: it was made at %s, or as late as %s",
 				prose.ShortID(e.Edit), e.Device, prose.When(e.Path != "", fmt.Sprintf(", to %q,", e.Path)), prose.Stamp(e.Time), prose.Stamp(e.Stamped))
 		}
 	}

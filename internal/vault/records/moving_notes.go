@@ -16,7 +16,7 @@ const (
 	KeyMovedTo = "m"
 	// TagTaken, in the new vault, is followed by the old one's ID and a unique number. It lists tickets.
 	TagTaken = 't'
-	// TagReader, in the new vault, is followed by the ID of a device that an old one had removed, a unique number and its name. It lists dates.
+	// TagReader, in the new vault or beside a purge, is followed by the ID of a device that an old one had removed, a unique number and its name. It lists dates.
 	TagReader = 'e'
 	// KeyCredit, in the record whose ID is that of an edit, has the ID and name of the device that wrote its values in an old vault.
 	KeyCredit = "w"

@@ -1,6 +1,7 @@
 package timeline
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,10 +19,10 @@ func (tl *Timeline) MadeAt(o records.Origin) int64 {
 	return min(tl.peers.StampedAt(o), stored)
 }
 
-// MadeBy returns how late an edit may have been made. If that is after MadeAt, one of two readings of a clock
-// was wrong, and nothing tells which.
+// MadeBy returns how late an edit may have been made. If that is after MadeAt, a clock may have been wrong,
+// and nothing tells whether it was.
 func (tl *Timeline) MadeBy(o records.Origin) int64 {
-	latest := tl.peers.StampedAt(o)
+	latest := max(tl.peers.StampedAt(o), tl.ifSlow(o))
 	for _, s := range tl.state.Slips {
 		if o.Time >= s.From || s.Until <= latest {
 			continue
@@ -32,6 +33,25 @@ func (tl *Timeline) MadeBy(o records.Origin) int64 {
 	}
 	return latest
 }
+
+// ifSlow returns how late another device's edit may be, if its clock was slow by an amount that StampedAt does not take off.
+func (tl *Timeline) ifSlow(o records.Origin) int64 {
+	p := tl.peers.Get(o.Author)
+	if o.Author == tl.local.ID || p != nil && (p.KnownSkew() != 0 || p.Measured && p.Skew > -roundTrip) {
+		return math.MinInt64
+	}
+	_, arrived := tl.checkpoints.ArrivalOf(o)
+	if p != nil && p.Measured {
+		return min(arrived, o.Time-p.Skew)
+	}
+	if arrived == math.MaxInt64 || arrived-o.Time < roundTrip {
+		return math.MinInt64
+	}
+	return arrived
+}
+
+// roundTrip is the delay, in milliseconds, that is no sign of a slow clock.
+const roundTrip = 5000
 
 // A slip is a step back of this device's clock. Its own edits get both their times from that clock,
 // so nothing else shows that those may be too early.

@@ -28,6 +28,9 @@ type Reader struct {
 	Late func(date int64) bool
 	// Unsure says that Read and Late report what cannot be ruled out, for lack of the history.
 	Unsure bool
+
+	// noted says that Late reports exact dates, and no span.
+	noted bool
 }
 
 // Knew reports whether the device could read a value, where it is or where it was taken from.
@@ -41,7 +44,7 @@ func (r Reader) Knew(w records.Write) bool {
 	}
 	// A wrong clock can date the rewriting before the removal, so a date of the value's own is sign enough.
 	rewritten := source.Time < date || source.Time-DraftTime > date
-	return r.Read(source.Origin) || date <= r.Until && (rewritten || source.Time > r.Until) || r.Late(date) && (rewritten || !r.Late(source.Time))
+	return r.Read(source.Origin) || date <= r.Until && (rewritten || source.Time > r.Until) || r.Late(date) && (rewritten || r.noted || !r.Late(source.Time))
 }
 
 // Values yields all that a record's fields have or have had, held values too.

@@ -49,6 +49,7 @@ func Noted(s *records.State) (readers []Reader) {
 			ID: format.DeviceID([]byte(w.Key[1:])), Name: strings.Clone(w.Key[nameAt:]), Until: int64(codec.Number(w.Value[:dateSize])),
 			Read:   func(records.Origin) bool { return false },
 			Late:   func(date int64) bool { return late[date] },
+			noted:  true,
 			Unsure: len(w.Value)%dateSize == len(unsureMark),
 		})
 	}
