@@ -55,6 +55,9 @@ func (f fate) addsNothing(w Write) bool {
 	original, kept := f.writeAt(id, w.Key)
 	settled := f.discarded[id]
 	for _, list := range f.lists {
+		if erased, seen := list.seen[w.Of.id]; seen && erased == 0 && !f.discarded[id] && kept && !original.Dead() {
+			return false // The purge has left the value in this write alone.
+		}
 		settled = settled || list.seen[id] != 0
 	}
 	return accepts && w.Flags&codec.WriteRevives == 0 && (kept && original.Same(w.Cell) || !kept && settled)
@@ -110,7 +113,7 @@ func (s *State) fateIn(r *Merged) fate {
 
 func (f fate) noteLists(c *Change) {
 	for _, w := range c.AppendLive(nil) {
-		switch {
+		switch id, discards := w.Discards(); {
 		case w.Key == codec.KeyErased:
 			if f.lists[c.src.Edit] == nil {
 				f.lists[c.src.Edit] = &purgedPast{map[codec.ChangeID]uint64{}, map[Slot]bool{}, map[string]bool{}}
@@ -122,8 +125,8 @@ func (f fate) noteLists(c *Change) {
 			for m := range w.Mentions() {
 				f.purged[m.ID], f.dropped[m.ID] = f.purged[m.ID] || m.Writes != codec.OnlyHeldCopies, true
 			}
-		case w.Key[0] == codec.TagDiscard && len(w.Key) > codec.IDSize:
-			f.discarded[codec.ChangeID([]byte(w.Key[1:]))] = true
+		case discards:
+			f.discarded[id] = true
 		}
 	}
 }
@@ -177,7 +180,7 @@ func (s *State) writeAt(id codec.ChangeID, key string) (Write, bool) {
 // voids reports whether a purge that had not seen a copy has erased the value that it repeats.
 func (f fate) voids(w Write) bool {
 	line := f.lineOf(w.Of.id)
-	if w.Flags&codec.WriteRevives != 0 && w.Of.Applied() {
+	if w.Flags&codec.WriteRevives != 0 {
 		return false
 	}
 	if slices.ContainsFunc(line, func(id codec.ChangeID) bool { return f.purged[id] || f.dropped[id] && !w.Of.Applied() }) {
@@ -186,7 +189,7 @@ func (f fate) voids(w Write) bool {
 	for _, list := range f.lists {
 		nearest := slices.IndexFunc(line, func(id codec.ChangeID) bool { _, seen := list.seen[id]; return seen })
 		first := f.firstAt(w.Of.id, w.Key)
-		if nearest <= 0 || !w.Notable() || list.spared[first] {
+		if nearest <= 0 || codec.Label(w.Key) == "" || list.spared[first] {
 			continue
 		}
 		id := line[nearest]

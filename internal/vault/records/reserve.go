@@ -74,7 +74,7 @@ func (w Write) SameReserve(o Write) bool { return w.Key == o.Key && w.Plain().Sa
 
 // OnlyReserves reports whether nothing is left of a record, applied or held, but its stranded reserves.
 func (r *Merged) OnlyReserves() bool {
-	return r.hollow && !slices.ContainsFunc(r.live, func(c *Change) bool { return !c.Applied() })
+	return r.hollow && !r.hasRemains(r.Heads(nil)) && !slices.ContainsFunc(r.live, func(c *Change) bool { return !c.Applied() })
 }
 
 // HasChunks reports whether the device stores all of a write's attachment.

@@ -44,3 +44,9 @@ func (c Cell) Mentions() iter.Seq[Mention] {
 func (c Cell) NamesChanges() bool {
 	return c.Key[0] == TagDiscard || c.Key == KeyPutBack || c.Key == KeyErased || c.Key == KeyPurged
 }
+
+// Discards returns the held change of which a mark takes one write off the list.
+func (c Cell) Discards() (id ChangeID, ok bool) {
+	ok = c.Key[0] == TagDiscard && copy(id[:], c.Key[1:]) == IDSize
+	return id, ok
+}

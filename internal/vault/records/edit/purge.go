@@ -157,9 +157,30 @@ func (e *Editor) voidCopies(record, which uint64, purged []*records.Change) {
 			list = append(list, codec.Mention{ID: first, Writes: which})
 		}
 	}
+	for _, id := range erasedBefore(purged) {
+		list = append(list, codec.Mention{ID: id, Writes: which})
+	}
 	for _, c := range codec.MentionCells(codec.KeyPurged, list) {
 		e.Emit(e.Header(record, 1), []Staged{{Cell: c, Fresh: true}}, nil)
 	}
+}
+
+// erasedBefore returns what the purges of the history among some changes had seen. It leaves out what was discarded,
+// since an acceptance beats that.
+func erasedBefore(changes []*records.Change) (ids []codec.ChangeID) {
+	discarded := map[codec.ChangeID]bool{}
+	for _, c := range changes {
+		for _, w := range c.AppendLive(nil) {
+			if id, ok := w.Discards(); ok {
+				discarded[id] = true
+			} else if w.Key == codec.KeyErased {
+				for m := range w.Mentions() {
+					ids = append(ids, m.ID)
+				}
+			}
+		}
+	}
+	return slices.DeleteFunc(ids, func(id codec.ChangeID) bool { return discarded[id] })
 }
 
 // PurgeByClock purges a record as earlier releases did, with all dead writes up to its newest value's clock.

@@ -62,6 +62,11 @@ func (e erasing) run() {
 	}
 	for _, list := range e.heads.Of(codec.KeyErased) {
 		e.seen[list.Of.ID()] |= list.Bit()
+		if e.revocable(list) { // If that purge is held later, this one must do its work.
+			for m := range list.Mentions() {
+				e.seen[m.ID] |= m.Writes
+			}
+		}
 	}
 	var list []codec.Mention
 	for id, writes := range e.seen {
@@ -113,8 +118,8 @@ func (e erasing) leftovers() map[string]records.Heads {
 // mustStay reports whether the leftovers of a key can only be taken off the lists. To kill them takes the key's present write,
 // and if that is held later, what it replaced could not come back.
 func (e erasing) mustStay(leftovers records.Heads) bool {
-	return e.State.Revocable != nil && slices.ContainsFunc(e.heads.Of(leftovers[0].Key), func(w records.Write) bool {
-		return w.Content() && w.Unset() && e.State.Revocable(w.Of.Source().Origin)
+	return slices.ContainsFunc(e.heads.Of(leftovers[0].Key), func(w records.Write) bool {
+		return w.Content() && w.Unset() && e.revocable(w)
 	})
 }
 
@@ -135,4 +140,8 @@ func (e erasing) replace(leftovers records.Heads) (id codec.ChangeID, needed boo
 	made := map[string]codec.ChangeID{}
 	e.Emit(h, []Staged{next}, made)
 	return made[key], needed
+}
+
+func (e erasing) revocable(w records.Write) bool {
+	return e.State.Revocable != nil && e.State.Revocable(w.Of.Source().Origin)
 }

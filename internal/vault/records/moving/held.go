@@ -31,7 +31,7 @@ func Bring(s *records.State, now int64, random io.Reader, from Former) (d record
 			b.inPlaceOf(w)
 		}
 		b.name(news)
-		b.extendPurges(news)
+		b.bridge(r, news)
 	}
 	m.bringPurges(had)
 	d, err = m.finish()
@@ -100,7 +100,7 @@ func (b *bringing) hasFirst(w records.Write, had tickets) bool {
 			return had.cover(original) && original.Same(w.Cell)
 		}
 	}
-	return had[ticketFor(id, forAllWrites)]
+	return had[ticketFor(id, forAllWrites)] || w.IsReserve() && len(w.Chunks) == 0 && had[ticketFor(id, 1)]
 }
 
 // pathToKeep returns the path that a record is shown with, if it has none of its own in the new vault.
@@ -139,7 +139,9 @@ func (b *bringing) inPlaceOf(w records.Write) []codec.ChangeID {
 	} else if b.wanted[w.Slot()] {
 		ids = []codec.ChangeID{b.hold(w, b.replaced(w))}
 	} else if ids = b.counterparts(w); ids == nil {
-		ids = b.replaced(w)
+		if ids = b.replaced(w); w.IsValue() && w.Of.Applied() {
+			ids = append(ids, w.Of.ID()) // See bridge.
+		}
 	}
 	b.made[w.Slot()] = ids
 	return ids
@@ -159,6 +161,29 @@ func (b *bringing) replaced(w records.Write) (ids []codec.ChangeID) {
 		}
 	}
 	return edit.DistinctIDs(ids)
+}
+
+// bridge is for values that an earlier follower had replaced or purged, and so could not bring. Its held writes name those
+// by their old IDs. Each is held once more, in place of what this device brings.
+func (b *bringing) bridge(r *records.Merged, news []records.Write) {
+	first := b.to.Family(codec.FamilyOf(r.ID()))
+	if len(news) == 0 || first == nil {
+		return
+	}
+	there := b.to.WholeFamily(first)
+	held := there.Held(there.Heads(nil))
+	slices.SortStableFunc(held, func(x, y records.Write) int { return records.NewestFirst(y.Of, x.Of) })
+	for _, later := range held {
+		var ids []codec.ChangeID
+		for _, w := range news {
+			if (later.Key == w.Key || later.Key == codec.KeyPurge) && later.Of.Names(w.Of.ID()) {
+				ids = append(ids, b.made[w.Slot()]...)
+			}
+		}
+		if ids != nil {
+			b.made[later.Slot()], news = []codec.ChangeID{b.hold(later, ids)}, append(news, later)
+		}
+	}
 }
 
 // parentsOf includes those that a purge of the history has taken, since the new vault may still have them.

@@ -72,6 +72,7 @@ func (f Former) otherPast(r *records.Merged) map[records.Slot]bool {
 // worthMoving returns, oldest first, the writes that are current, history or held, with the bookkeeping of their changes.
 func (f Former) worthMoving(r *records.Merged) (out []records.Write) {
 	h, listed := r.Heads(nil), f.otherPast(r)
+	discarded := onlyDiscarded(r, h)
 	for _, w := range r.Held(h) {
 		listed[w.Slot()] = true
 	}
@@ -81,12 +82,25 @@ func (f Former) worthMoving(r *records.Merged) (out []records.Write) {
 	for _, c := range slices.Backward(slices.SortedFunc(r.All(), records.NewestFirst)) {
 		for w := range c.Writes() {
 			heldMark := !c.Applied() && !w.Dead() && !w.Notable()
-			if listed[w.Slot()] || (r.Remembers(w) || heldMark) && (!w.IsReserve() || !w.Dead()) && !w.NamesChanges() {
+			if listed[w.Slot()] || (r.Remembers(w) || heldMark) && (!w.IsReserve() || !w.Dead() && !discarded[w.FieldValue()]) && !w.NamesChanges() {
 				out = append(out, w)
 			}
 		}
 	}
 	return out
+}
+
+// onlyDiscarded returns the values that a record has in discarded writes alone. Without those, their reserves would be listed.
+func onlyDiscarded(r *records.Merged, h records.Heads) map[records.KeyedValue]bool {
+	values := map[records.KeyedValue]bool{}
+	for c := range r.All() {
+		for w := range c.Writes() {
+			if so, seen := values[w.FieldValue()]; w.IsValue() && !w.Erased() {
+				values[w.FieldValue()] = (so || !seen) && !c.Applied() && h.Has(records.DiscardKey(w))
+			}
+		}
+	}
+	return values
 }
 
 // mover builds one draft out of several edits, each with values that one device wrote.

@@ -96,26 +96,6 @@ func (all relics) acceptsTaken(purge records.Write, had tickets) bool {
 	return ok && had.cover(held)
 }
 
-// extendPurges holds a purge of those brought writes that another follower's held purge had seen.
-func (b *bringing) extendPurges(news []records.Write) {
-	if len(news) == 0 || b.to.Family(codec.FamilyOf(news[0].Of.Header().Record)) == nil {
-		return
-	}
-	there := b.to.WholeFamily(b.to.Family(codec.FamilyOf(news[0].Of.Header().Record)))
-	for _, purge := range slices.DeleteFunc(there.Held(there.Heads(nil)), func(w records.Write) bool { return w.Key != codec.KeyPurge }) {
-		var ids []codec.ChangeID
-		named := slices.Collect(purge.Of.Header().ParentIDs())
-		for _, w := range news {
-			if slices.Contains(named, w.Of.ID()) {
-				ids = append(ids, b.made[w.Slot()]...)
-			}
-		}
-		if ids != nil {
-			b.hold(purge, ids)
-		}
-	}
-}
-
 // bringPurge also names the old changes that the new vault lacks, since another follower may bring them.
 func (b *bringing) bringPurge(purge records.Write, all relics) {
 	var ids, lacking []codec.ChangeID

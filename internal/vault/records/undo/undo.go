@@ -277,7 +277,7 @@ func (u *reverting) before(bad records.Heads) (earlier records.Heads, whole bool
 				old, ok = parent.Find(w.Key)
 			}
 			// Its author saw the original, for which an acceptance has come to stand.
-			if accepted, is := u.r.OutdatedCopy(id, w.Key); is && w.Prior == uint64(i+1) && len(bad) == len(u.heads.Of(w.Key)) && !u.undoes(accepted) {
+			if accepted, is := u.r.OutdatedCopy(id, w.Key); is && w.Prior == uint64(i+1) && (!ok || old.Erased() || len(bad) == len(u.heads.Of(w.Key))) && !u.undoes(accepted) {
 				if _, twice := w.Of.Accepts(); !twice {
 					old, ok = accepted, true
 				}
