@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // erasedAfterRenewal returns devices whose start reads a spine. The first has a local-only edit, and is closed.
@@ -166,4 +168,35 @@ func TestALostPieceOfASnapshotCostsOnlyItsRecords(t *testing.T) {
 	if entries := all.Entries; len(all.Warnings) == 0 || left < count/2 || left == count || len(entries) != left+1 {
 		t.Errorf("%d of %d records are left, and %d are exported", left, count, len(entries))
 	}
+}
+
+func TestASoleDeviceKeepsItsRecordsWithoutTheEntryOfItsBase(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	d := w.erasedAfterRenewal(1)[0]
+	stored, err := store.TakeSnapshot(t.Context(), d.options.Dir)
+	w.ok(err)
+	var key, entry []byte
+	w.ok(stored.Scan(kv.Checkpoints, func(k, v []byte) error { key, entry = k, v; return nil }))
+	without := func(lost []byte) *device {
+		bad := w.filesOf(d)
+		bad["vault.db"] = bytes.ReplaceAll(bad["vault.db"], lost, make([]byte, len(lost)))
+		c, err := w.openCopy(bad)
+		if w.ok(err); len(w.status(c).Alarms) == 0 {
+			t.Fatal("nothing was damaged")
+		}
+		return c
+	}
+	w.expect(without(slices.Concat(key, entry)), "mail", "erased")
+	withNoSpare := without(entry)
+	w.acceptAll(withNoSpare)
+	w.expect(withNoSpare, "mail", "erased")
+}
+
+func TestARecoveryAppliesAPeersAgreedBaseThatHasLostItsSpine(t *testing.T) {
+	t.Parallel()
+	w, all, _, spine := withSnapshotAndSpine(t, 2)
+	files := w.filesOf(all[1])
+	files.lose(spine)
+	w.expect(w.recoverFrom(w.copyOf(files), nil), "bank", "old")
 }

@@ -2,6 +2,7 @@ package keystead_test
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -156,4 +157,31 @@ func TestASaveBeforeTheRefillReusesNoNumber(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Only the salvaged device has the last edit, and the peer fills the gap below it.
+func TestACutOverStrandedEditsServesAPeerThatHasOnlySome(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(3)
+	lost, peer := all[1], all[2]
+	d := w.strandedBy(all[0], func() {
+		all[0].Connect()
+		w.converge(all...)
+		w.set(lost, "bank", "shared")
+		w.converge(all...)
+		peer.Disconnect()
+		w.set(lost, "mail", "last")
+		w.converge(all[0], lost)
+	})
+	w.ok(errors.Join(lost.Close(), d.RemoveDevice("d1")))
+	if w.sendBundle(d, peer); !slices.ContainsFunc(w.status(peer).Devices, func(d keystead.Device) bool { return d.State == "removed" }) {
+		t.Fatal("the peer has not heard of the removal")
+	}
+	w.expect(peer, "bank", "shared")
+	if held := w.status(peer).Held; held > 0 || w.status(peer).Unreadable > 0 {
+		t.Errorf("the peer holds %d values, and has the doubts: %v", held, w.status(peer).Doubts)
+	}
+	connect(d, peer)
+	w.eventuallyShows(peer, "mail", "last")
 }

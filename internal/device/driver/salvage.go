@@ -124,7 +124,7 @@ func (d *Driver) baseIsLost(c *core.Core) bool {
 	return spine || snapshot && (d.recovering || len(c.Replica.Peers.All()) == 0)
 }
 
-// keepSpares gives each act its spare. If that fails, the next start tries again. It needs the lock.
+// keepSpares gives each act and base its spare. If that fails, the next start tries again. It needs the lock.
 func (d *Driver) keepSpares() {
 	due, err := salvage.SparesDue(d.store)
 	if err == nil && due != nil {

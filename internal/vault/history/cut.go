@@ -19,7 +19,8 @@ type Proof struct {
 // Prove returns the proof of one author's tips for devices with the given frontiers. It takes the links from
 // the tips downwards, until there are most, or they would pack into over room bytes. It does not stop at what those
 // devices have, since a disk may have been put back since, and there may be devices that the remover has not heard of.
-func (g *Graph) Prove(tips []format.Ref, frontiers [][]format.Ref, most, room int) (proof Proof) {
+// stranded has the ascending links of any revisions that the device stores outside the graph.
+func (g *Graph) Prove(tips []format.Ref, frontiers [][]format.Ref, most, room int, stranded ...format.Link) (proof Proof) {
 	named := map[format.Ref]bool{}
 	var todo []format.Ref // ascending
 	name := func(refs []format.Ref) {
@@ -33,6 +34,9 @@ func (g *Graph) Prove(tips []format.Ref, frontiers [][]format.Ref, most, room in
 	}
 	for name(tips); len(todo) > 0 && len(proof.Links) < most; {
 		link, held := g.Link(todo[len(todo)-1])
+		if i, found := slices.BinarySearchFunc(stranded, todo[len(todo)-1], format.Link.Compare); found {
+			link, held = stranded[i], true
+		}
 		if todo = todo[:len(todo)-1]; !held {
 			continue
 		}

@@ -62,7 +62,7 @@ func (r *Replica) connectParts() {
 	r.checkpoints = checkpoint.NewSet(r.local, r.findings, r.trust, r.seals, r.peers, r.cfg.SpineSpan)
 	r.attic = attic.New(r.local, r.trust, r.peers, r.checkpoints, age, r.cfg.Seal)
 	r.carried = carried.New(r.local, r.trust)
-	r.lineage = lineage.NewCuts(r.local, r.trust, r.seals, r.peers, r.checkpoints, r.carried.StrandedTips)
+	r.lineage = lineage.NewCuts(r.local, r.trust, r.seals, r.peers, r.checkpoints, r.carried)
 	r.editions = editions.NewLists(r.local, r.trust, r.peers, age)
 
 	r.timeline = timeline.New(&r.state.StoredAge, r.local, r.trust, r.peers, r.checkpoints, &r.state.StoredPeers)

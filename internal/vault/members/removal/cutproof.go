@@ -26,7 +26,7 @@ func (dr *Drafter) ProveCuts(op *format.Op, cuts []format.Cut) {
 	}
 	for i, c := range cuts {
 		left := len(cuts) - i
-		proof := dr.local.Graph.Prove(c.Tips, frontiers, most/left, room/left)
+		proof := dr.local.Graph.Prove(c.Tips, frontiers, most/left, room/left, dr.lineage.StrandedLinks(c.Device)...)
 		op.Stated = append(op.Stated, proof.Stated[:min(len(proof.Stated), maxStated/len(cuts))]...)
 		op.Stated = append(op.Stated, dr.local.Graph.Marks(proof, frontiers, maxStated/len(cuts)-len(proof.Stated))...)
 		if len(proof.Links) > 0 {

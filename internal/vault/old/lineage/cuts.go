@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/vault/old/legacy"
 	"keystead.example/keystead/internal/vault/old/seals"
 	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/recovery/carried"
 )
 
 // Cuts traces one device's seals, and remembers the result for as long as they and the roster stay the same.
@@ -24,17 +25,16 @@ type Cuts struct {
 	seals       *seals.Reader
 	peers       *peers.List
 	checkpoints *checkpoint.Set
-	stranded    func(author format.DeviceID) []format.Ref
+	carried     *carried.List
 
 	traced *Traced
 }
 
 // NewCuts returns a Cuts. In a backup it checks the store's own seals like any other.
-// stranded returns the tips of an author's revisions that damage keeps out of the history.
 func NewCuts(
-	store *local.Store, acts *trust.Acts, sealed *seals.Reader, others *peers.List, checkpoints *checkpoint.Set, stranded func(format.DeviceID) []format.Ref,
+	store *local.Store, acts *trust.Acts, sealed *seals.Reader, others *peers.List, checkpoints *checkpoint.Set, outside *carried.List,
 ) *Cuts {
-	return &Cuts{local: store, trust: acts, seals: sealed, peers: others, checkpoints: checkpoints, stranded: stranded}
+	return &Cuts{local: store, trust: acts, seals: sealed, peers: others, checkpoints: checkpoints, carried: outside}
 }
 
 // oldAgreed returns what those checkpoints have of an unpaired member's edits of version 1, and its bounds do not.
@@ -178,12 +178,15 @@ func (oc *Cuts) OldEnds(refs []format.Ref) []format.Ref {
 
 // TipsToCut returns all that this device has of another.
 func (oc *Cuts) TipsToCut(id format.DeviceID) []format.Ref {
-	tips := slices.Concat(oc.local.Graph.Tips(id), oc.stranded(id))
+	tips := slices.Concat(oc.local.Graph.Tips(id), oc.carried.StrandedTips(id))
 	if oc.seals.AdmittedOld(id) {
 		tips = slices.Concat(tips, oc.Trace().WithinReach(oc.Trace().Tips(id)))
 	}
 	return tips[:min(len(tips), format.MaxTips)]
 }
+
+// StrandedLinks returns what proves those of the TipsToCut that damage keeps out of the history.
+func (oc *Cuts) StrandedLinks(id format.DeviceID) []format.Link { return oc.carried.StrandedLinks(id) }
 
 // oldPast returns those of some revisions that are a member's, and that no cut, keep or further tip covers.
 func (oc *Cuts) oldPast(m *membership.Member, refs []format.Ref, further ...format.Ref) []format.Ref {

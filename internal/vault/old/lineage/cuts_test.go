@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/vault/old/lineage"
 	"keystead.example/keystead/internal/vault/old/seals"
 	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/recovery/carried"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
@@ -23,7 +24,7 @@ func TestACutNamesAnOldEditOnlyOnceItsSealIsWholeAndGenuine(t *testing.T) {
 		reader := seals.NewReader(s.Store, s.Acts)
 		others := peers.NewList(s.Store, s.Acts, reader)
 		checkpoints := checkpoint.NewSet(s.Store, s.Findings, s.Acts, reader, others, history.Span)
-		cuts := lineage.NewCuts(s.Store, s.Acts, reader, others, checkpoints, func(format.DeviceID) []format.Ref { return nil })
+		cuts := lineage.NewCuts(s.Store, s.Acts, reader, others, checkpoints, carried.New(s.Store, s.Acts))
 
 		signer := s.Keys
 		if forged {

@@ -62,6 +62,8 @@ type Entry struct {
 
 	// Stranded marks a revision that was in this store's own history, until damage took one that it follows.
 	Stranded bool `cbor:"30,keyasint,omitempty"`
+	// Agreed marks a base that was erased to by agreement, and that no removal can therefore cut.
+	Agreed bool `cbor:"34,keyasint,omitempty"`
 }
 
 // source is the kind of a carried edit.
@@ -75,7 +77,7 @@ const (
 	FromStore  // a previous store
 	BesideEdit // what a snapshot kept of an edit that is stored too, or in a seal; it only shows what the snapshot had
 	FromBody   // an edit whose header was lost to damage
-	FromBase   // a checkpoint whose spine was lost to damage; its snapshot has the values of erased edits
+	FromBase   // a base that damage has broken; its snapshot has the values of erased edits
 )
 
 func (o *Entry) Key() []byte {

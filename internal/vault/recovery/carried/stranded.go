@@ -100,7 +100,7 @@ func (cl *List) provedWithin(b *membership.Bound, author format.DeviceID) map[fo
 func (cl *List) Stranded() (shown []Entry) {
 	applies := cl.Applier()
 	for _, o := range cl.carriedEdits {
-		if cl.isOutside(&o) && (o.IsEdit() || o.Source == FromBase) && !o.Held && applies(o.Ref) {
+		if cl.isOutside(&o) && (o.IsEdit() || o.Source == FromBase) && !o.Held && (o.Agreed || applies(o.Ref)) {
 			shown = append(shown, o)
 		}
 	}
@@ -115,6 +115,8 @@ func (cl *List) SnapshotsAmong(entries []Entry) (snapshots [][]format.Hash) {
 		}
 		if k := cl.Revision(&o); k != nil && k.Kind == format.Checkpoint {
 			snapshots = append(snapshots, k.Chunks[:k.Op.Snapshot])
+		} else {
+			snapshots = append(snapshots, o.Chunks)
 		}
 	}
 	return snapshots

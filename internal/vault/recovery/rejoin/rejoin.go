@@ -223,7 +223,7 @@ func (h *HandOver) applies(o *carried.Entry) bool {
 	case o.Held || o.Doubtful:
 		return false
 	case o.Stranded:
-		return h.copyApplies(o.Ref)
+		return o.Agreed || h.copyApplies(o.Ref)
 	case o.Source == carried.FromVersion1:
 		author := h.trust.Roster().Get(o.Ref.Author)
 		return !o.Inherited || !h.hasRevision(o.Ref) && (author == nil || author.Removals == nil)

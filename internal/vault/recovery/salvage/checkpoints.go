@@ -1,6 +1,8 @@
 package salvage
 
 import (
+	"slices"
+
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/compaction/checkpoint"
 	"keystead.example/keystead/internal/vault/content/chunks"
@@ -38,8 +40,33 @@ func (m *mender) takeBrokenBases() (broken []*revision) {
 func strandedBase(k *revision) carried.Entry {
 	return carried.Entry{
 		Ref: k.Ref(), Time: k.Time, Chunks: k.Chunks, Signed: &k.entry.Signed, Source: carried.FromBase, Stranded: true,
-		Held: k.state.Verdict == checkpoint.Refuted,
+		Held: k.state.Verdict == checkpoint.Refuted, Agreed: k.state.Agreed,
 	}
+}
+
+// headlessBase returns, for a store that has erased history and lost the header of its base, the chunks that nothing names.
+// The snapshot is among them. Nothing says who wrote that, so its values are held.
+func (m *mender) headlessBase() (base *carried.Entry, err error) {
+	isErased := func(r *revision) bool { return r.Hash == m.vault && r.entry.Size == 0 }
+	if !slices.ContainsFunc(m.log, isErased) || slices.ContainsFunc(m.checkpoints, func(k *revision) bool { return k.state.Base }) {
+		return nil, nil
+	}
+	named := map[format.Hash]bool{}
+	for _, r := range m.log {
+		for _, h := range r.Chunks {
+			named[h] = named[h] || r.Kind != format.Checkpoint
+		}
+	}
+	var loose []format.Hash
+	err = m.disk.Sizes(kv.Chunks, func(key []byte, _ int) {
+		if len(key) == len(format.Hash{}) && !named[format.Hash(key)] {
+			loose = append(loose, format.Hash(key))
+		}
+	})
+	if loose == nil {
+		return nil, err
+	}
+	return &carried.Entry{Chunks: loose, Source: carried.FromBase, Held: true}, err
 }
 
 // bridge lets the checkpoints that this device has checked stand in for what is lost under them. It reports whether any does.

@@ -261,6 +261,11 @@ func (m *mender) carry(bases, outside []*revision) (stranded int, err error) {
 	for _, k := range bases {
 		add(strandedBase(k))
 	}
+	if headless, err := m.headlessBase(); err != nil {
+		return 0, err
+	} else if headless != nil && bases == nil && !slices.ContainsFunc(earlier, func(o carried.Entry) bool { return o.Source == carried.FromBase }) {
+		add(*headless)
+	}
 	for _, r := range outside {
 		m.put(kv.Log, r.pos, nil)
 		if m.put(kv.Bodies, r.pos, nil); !r.Whole() {

@@ -56,20 +56,20 @@ type Disk interface {
 	Commit([]kv.Write) error
 }
 
-// Fill adds to a store those of some doubtful entries whose keys it lacks, and the acts that it has only as spares.
+// Fill adds to a store those of some doubtful entries whose keys it lacks, and those that it has only as spares.
 // Of several for one key it takes the longest, since notes only grow.
 func Fill(d Disk, doubtful []kv.Write) error {
 	type cell struct {
 		table kv.Table
 		key   string
 	}
-	acts, err := sparedActs(d, doubtful)
+	spares, err := spared(d, doubtful)
 	if err != nil {
 		return err
 	}
 	var writes []kv.Write
 	longest := map[cell]int{}
-	for _, w := range slices.Concat(doubtful, acts) {
+	for _, w := range slices.Concat(doubtful, spares) {
 		present, err := d.Get(w.Table, w.Key)
 		if err != nil {
 			return err
