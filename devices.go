@@ -260,12 +260,13 @@ func pairedSince(before, now []Device) []Device {
 // Renew gives a restored or cloned device new keys under the same passphrase, and
 // leaves it unlocked. An empty name keeps the old one. The old identity is removed
 // unless keepOld, which is for a clone whose original is still in use. Otherwise call PlanRenewal
-// first: any edit of the old identity's that is not stored here will be held.
+// first: any edit of the old identity's that is not stored here will be held. Without that, it is refused
+// unless the device has synced since it was opened, or has no peer.
 func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
 	return v.driver.Renew(name, passphrase, keepOld, false)
 }
 
-// RenewAnyway is a Renew that removes the old identity, even on a restored device that no other has refilled.
+// RenewAnyway is a Renew that removes the old identity, even on a device that has not synced, or is restored.
 // It ends DoubtRestored. Tell the owner first that what the old identity signed since the copy will be held.
 func (v *Vault) RenewAnyway(name string, passphrase []byte) error {
 	return v.driver.Renew(name, passphrase, false, true)

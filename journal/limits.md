@@ -17,7 +17,7 @@ Several faults were [filed as limits by mistake](bugs/C3-faults-that-were-filed-
 | A copy of a running folder can lack its last edits with no alarm, if it took `vault.tail` before `vault.db`, or has no tail and was made after a power cut. Use `keystead backup`, or copy a closed folder. | It has the same bytes as a whole copy from a moment earlier. |
 | If a disk that was rolled back takes new keys before it has synced, by `renew` or `recover --keep-others`, the edits that it has forgotten are held. A device that it had paired since must be approved or paired again, and a server list that it had set must be set again. | They look like what a thief has signed with a copy of the old keys. |
 | A disk that is rolled back to before a change of the server list must meet a peer directly or by bundle, if no server that it has ever known is still in use. Its `sync` exits 7, and its peers turn `stale`. A [publisher's editions](../docs/operate/server-lists.md) avoid that. | It knows nobody else to ask. |
-| A folder and a running copy of it are one device, so an edit that either has acknowledged is synced. `renew` on a copy ends the alarms about it; it needs the passphrase, and is announced as a pairing. | They have the same keys. Look at pairings that you did not make. |
+| Until [both have been used](a-stored-standing-for-copies.md), a folder and a copy of it are one device, so an edit that either has acknowledged is synced. `renew` on a copy ends the alarms about it; it needs the passphrase, and is announced as a pairing. | They have the same keys. Look at pairings that you did not make. |
 | An edit that was synced is held, not applied, if its device's remover had not received it. So are those that a `renew` did not fetch first, and some over 1,024 revisions below a cut whose tip no device has. Reads warn, `status --check` fails, and `held accept --device` applies them. | Nothing orders the edit and the removal. A thief's later edit gives the same bytes, so any rule that applies one applies the other. |
 | If a device that ran `recover --keep-others` was paired by one whose remover had not seen that pairing, its edits from before the recovery are held. | The paper key vouches for the new keys. To vouch for the earlier ones would keep in every device that they had paired. |
 | After two uses of the paper key that have not seen each other, only the devices on both lists are paired, until it is used once more. An alarm says so. | Nothing orders two things that never met, and either machine may have been stolen since. |

@@ -127,7 +127,7 @@ func TestARestoredFolderSaysThatItsDepositLackedEdits(t *testing.T) {
 	_ = w.takeTurns(laptop)
 	w.restore(laptop, before)
 	w.reopen(laptop)
-	w.is(w.takeTurns(laptop, all[1], laptop, all[1], laptop), keystead.ErrBehind)
+	w.is(w.takeTurns(slices.Concat(all, all, all[:1])...), keystead.ErrBehind)
 	if doubts, _ := laptop.Doubts(); len(doubts) != 1 || doubts[0].Reason != keystead.DoubtTwinAhead {
 		t.Fatalf("its doubts are %+v", doubts)
 	}
@@ -176,7 +176,7 @@ func TestOnlyWhatEveryKnownCopyHasIsSynced(t *testing.T) {
 
 func TestAPeerWaitsForLostEditsUntilTheyAreDisowned(t *testing.T) {
 	t.Parallel()
-	for _, wholeDisk := range []bool{true} {
+	for _, wholeDisk := range []bool{false, true} {
 		w, laptop, phone := offlinePair(t)
 		image := w.imageOf(laptop)
 		w.fallBehind(laptop, phone)
@@ -195,5 +195,25 @@ func TestAPeerWaitsForLostEditsUntilTheyAreDisowned(t *testing.T) {
 		if doubts, err := phone.Doubts(); err != nil || len(doubts) > 0 {
 			t.Errorf("whole disk %v: both have one head, and the phone has the doubts %+v, %v", wholeDisk, doubts, err)
 		}
+	}
+}
+
+func TestAnEditThatOnlyACopyTookIsLocalOnlyOnceTheOriginalAnswers(t *testing.T) {
+	t.Parallel()
+	w, laptop, phone := offlinePair(t)
+	copied := w.imageOf(phone)
+	w.openLocked(copied)
+	edit := w.set(laptop, "bank", "new")
+	w.agreeByBundles(laptop, copied)
+	_ = phone.ReadBundle(bytes.NewReader(w.bundleFrom(laptop))) // It leaves out what the copy has.
+	if w.sendBundle(phone, laptop); laptop.Synced(edit) {
+		t.Error("the edit is synced, though the phone has said that it lacks it")
+	}
+	for range 2 {
+		_ = phone.ReadBundle(bytes.NewReader(w.bundleFrom(laptop)))
+		w.sendBundle(phone, laptop)
+	}
+	if w.expect(phone, "bank", "new"); !laptop.Synced(edit) {
+		t.Error("the phone has the edit, and it is not synced")
 	}
 }

@@ -69,7 +69,7 @@ func TestARenewedFolderThatIsPairedAgainListsNoPurgeThatIsHeld(t *testing.T) {
 	w.converge(all...)
 	w.reopen(phone)
 	w.ok(laptop.RemoveDevice("d1"))
-	w.ok(phone.Renew("", passphrase, false))
+	w.ok(phone.RenewAnyway("", passphrase))
 	_, err := phone.Purge("bank")
 	w.ok(errors.Join(err, phone.Close()))
 	phone = w.pair(laptop, phone, "again")

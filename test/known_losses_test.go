@@ -111,21 +111,3 @@ func TestAWholeDiskThatIsPutBackDoubtsItsValues(t *testing.T) {
 		return nil
 	})
 }
-
-func TestAPeerStopsWaitingForEditsThatARestoreLost(t *testing.T) {
-	t.Parallel()
-	showsIfTriggered(t, "a-peer-waits-for-edits-that-a-restore-lost", func(restored bool) error {
-		w, laptop, phone := offlinePair(t)
-		before := w.snapshot(laptop)
-		if w.fallBehind(laptop, phone); restored {
-			w.restore(laptop, before)
-			w.reopen(laptop)
-		}
-		w.agreeByBundles(phone, laptop)
-		doubts, err := phone.Doubts()
-		if w.ok(err); len(doubts) > 0 {
-			return fmt.Errorf("both have one head, and the phone has the doubts %+v", doubts)
-		}
-		return nil
-	})
-}

@@ -51,3 +51,17 @@ func TestACopyThatHasHadItsAlarmRaisesAnotherInTheLiveFoldersPlace(t *testing.T)
 		t.Error("the live folder has gone back with no alarm")
 	}
 }
+
+func TestAFolderThatIsMovedAfterALevelCopyWasReadIsNotAlarmed(t *testing.T) {
+	t.Parallel()
+	w, live := aloneWithBank(t)
+	level := w.copyFolder(live)
+	w.bundleFrom(live) // which raises its counter, and adds no history
+	w.ok(live.Close())
+	w.alarmedOnRead(level)
+	moved := filepath.Join(t.TempDir(), "moved")
+	w.ok(os.Rename(live.options.Dir, moved))
+	if live.options.Dir = moved; w.alarmedOnRead(live) {
+		t.Error("the moved folder is taken for restored")
+	}
+}

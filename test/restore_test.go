@@ -1,6 +1,7 @@
 package keystead_test
 
 import (
+	"bytes"
 	"os"
 	"testing"
 
@@ -9,7 +10,7 @@ import (
 
 func TestAFolderSwappedBackAcrossNewIdentitiesIsNoticed(t *testing.T) {
 	t.Parallel()
-	renew := func(w *world, d, _ *device) { w.ok(d.Renew("", passphrase, false)) }
+	renew := func(w *world, d, _ *device) { w.ok(d.RenewAnyway("", passphrase)) }
 	renewBeside := func(w *world, d, _ *device) { w.ok(d.Renew("beside", passphrase, true)) }
 	recoverIt := func(w *world, d, _ *device) {
 		w.ok(d.Close())
@@ -47,4 +48,21 @@ func TestAFolderSwappedBackAcrossNewIdentitiesIsNoticed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBundlesReachADiskThatIsPutBackToBeforeItsPeersRenewal(t *testing.T) {
+	t.Parallel()
+	w, laptop, phone := offlinePair(t)
+	image := w.imageOf(phone)
+	w.ok(laptop.RenewAnyway("", passphrase))
+	w.set(laptop, "bank", "new")
+	w.agreeByBundles(laptop, phone)
+	w.openLocked(image)
+	for range 3 {
+		_ = laptop.ReadBundle(bytes.NewReader(w.bundleFrom(image))) // The first is for keys that are gone.
+		w.reopen(laptop)
+		_ = image.ReadBundle(bytes.NewReader(w.bundleFrom(laptop)))
+	}
+	w.reopen(image)
+	w.expect(image, "bank", "new")
 }

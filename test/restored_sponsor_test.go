@@ -2,7 +2,9 @@ package keystead_test
 
 import (
 	"errors"
+	"strings"
 	"testing"
+	"time"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/testrun"
@@ -10,6 +12,11 @@ import (
 
 // restoredSponsor returns a laptop that lacks a password which only the offline phone has, and a tablet that it has paired since.
 func restoredSponsor(t *testing.T) (w *world, laptop, phone, tablet *device) {
+	return restoredSponsorAt(t, nil)
+}
+
+// restoredSponsorAt gives the laptop a clock once it is restored.
+func restoredSponsorAt(t *testing.T, now func() time.Time) (w *world, laptop, phone, tablet *device) {
 	t.Parallel()
 	w = newWorld(t, 1, 0)
 	all := w.fleet(2)
@@ -20,6 +27,7 @@ func restoredSponsor(t *testing.T) (w *world, laptop, phone, tablet *device) {
 	w.converge(laptop, phone)
 	w.reopen(phone)
 	w.restore(laptop, old)
+	laptop.options.Now = now
 	w.reopen(laptop)
 	laptop.Connect()
 	tablet = w.pair(laptop, w.blank(), "tablet")
@@ -74,7 +82,15 @@ func TestAPeersFolderThatIsPairedAgainRefillsItsRestoredSponsor(t *testing.T) {
 }
 
 func TestTwoNewcomersOfARestoredSponsorDoNotVouchForEachOther(t *testing.T) {
-	w, laptop, phone, tablet := restoredSponsor(t)
+	twoNewcomersStayBehind(t, nil)
+}
+
+func TestARestoredSponsorsSlowClockMakesNoNewcomerTheEarliestPeer(t *testing.T) {
+	twoNewcomersStayBehind(t, func() time.Time { return time.Now().Add(-time.Hour) })
+}
+
+func twoNewcomersStayBehind(t *testing.T, now func() time.Time) {
+	w, laptop, phone, tablet := restoredSponsorAt(t, now)
 	desktop := w.pair(laptop, w.blank(), "desktop")
 	w.eventually("the three have met", func() bool {
 		head := w.status(laptop).Head
@@ -154,4 +170,12 @@ func TestADevicePairedBeforeItsSponsorsRestoreIsNotBehind(t *testing.T) {
 	w.expect(phone, "bank", "new")
 	w.ok(phone.Sync(w.context(phone)))
 	w.ok(desktop.Sync(w.context(desktop)))
+}
+
+func TestARestoredDeviceNamesThePeersThatItWaitsFor(t *testing.T) {
+	w, laptop, _, _ := restoredSponsor(t)
+	doubts, err := laptop.Doubts()
+	if w.ok(err); len(doubts) == 0 || !strings.Contains(doubts[0].Next, `waits for "d1":`) {
+		t.Errorf("its doubts are %#v", doubts)
+	}
 }

@@ -1,12 +1,10 @@
 package keystead_test
 
 import (
-	"fmt"
 	"os"
 	"testing"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 )
 
 // putBack returns a closed laptop whose folders are as they were before it paired the phone, and the other two devices.
@@ -58,13 +56,19 @@ func TestRenewingADiskThatWasPutBackLeavesTheOthersPaired(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, nas, _ := w.putBack(true)
 	w.openLocked(laptop)
+	if laptop.Renew("", passphrase, false) == nil {
+		t.Fatal("it has new keys, and has not synced")
+	}
+	nas.Connect()
+	w.eventually("it has its past", func() bool {
+		plan, err := laptop.PlanRenewal(w.context(laptop))
+		return err == nil && plan.Shortfall == ""
+	})
 	w.ok(laptop.Renew("", passphrase, false))
 	w.converge(connect(laptop, nas)...)
-	var wrong error
 	for _, d := range w.status(nas).Devices {
 		if d.Name == "phone" && d.State != keystead.Paired {
-			wrong = fmt.Errorf("the phone is %s", d.State)
+			t.Errorf("the phone is %s", d.State)
 		}
 	}
-	knownbug.Shows(t, "W-renewal-of-an-unnoticed-restore-suspends-others", wrong)
 }

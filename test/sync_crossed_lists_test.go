@@ -27,7 +27,7 @@ func TestAPeerIsLookedForOnTheListThatARenewalHasOutranked(t *testing.T) {
 		setter, other, won = other, setter, lost
 	}
 
-	w.ok(setter.Renew("", passphrase, false))
+	w.ok(setter.RenewAnyway("", passphrase))
 	if !slices.ContainsFunc(setter.Findings(), func(f keystead.Finding) bool { return strings.Contains(f.What, "is now in force") }) {
 		t.Errorf("the change of list was not announced: %+v", setter.Findings())
 	}

@@ -30,7 +30,7 @@ func (w *world) recoverInPlace(d *device, name string) {
 
 func TestNewKeysOpenWhatWasLeftForTheEarlierOnes(t *testing.T) {
 	t.Parallel()
-	renew := func(w *world, d *device) { w.ok(d.Renew("", passphrase, false)) }
+	renew := func(w *world, d *device) { w.ok(d.RenewAnyway("", passphrase)) }
 	for name, change := range map[string]func(w *world, laptop, phone *device){
 		"renewed":   func(w *world, laptop, _ *device) { renew(w, laptop) },
 		"twice":     func(w *world, laptop, _ *device) { renew(w, laptop); renew(w, laptop) },
@@ -54,8 +54,8 @@ func TestNewKeysOpenWhatWasLeftForTheEarlierOnes(t *testing.T) {
 func TestTwoRenewedDevicesMeetInOneTurnAndWaitForTheKey(t *testing.T) {
 	testrun.Long(t)
 	w, laptop, phone := apart(t)
-	w.ok(laptop.Renew("", passphrase, false))
-	w.ok(phone.Renew("", passphrase, false))
+	w.ok(laptop.RenewAnyway("", passphrase))
+	w.ok(phone.RenewAnyway("", passphrase))
 	w.leaveNews(phone)
 	for range 2 {
 		w.is(laptop.Sync(w.context(laptop)), keystead.ErrBehind)
@@ -72,7 +72,7 @@ func TestTwoRenewedDevicesMeetInOneTurnAndWaitForTheKey(t *testing.T) {
 
 func TestNewKeysOpenABundleForTheEarlierOnes(t *testing.T) {
 	w, laptop, phone := apart(t)
-	w.ok(laptop.Renew("", passphrase, false))
+	w.ok(laptop.RenewAnyway("", passphrase))
 	w.set(phone, "bank", "new")
 	var bundle bytes.Buffer
 	w.ok(phone.WriteBundle(&bundle, false))

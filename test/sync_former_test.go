@@ -53,3 +53,29 @@ func TestACopyThatIsPairedAgainIsBehindItsOriginalsLaterDeposit(t *testing.T) {
 		t.Fatalf("beside a deposit that it cannot open, Sync returned %v", err)
 	}
 }
+
+func TestACopyThatHasOutcountedItsUnheardOriginalIsBehindItsDeposit(t *testing.T) {
+	testrun.Long(t)
+	r := servedRelease(t)
+	nas := r.upgrade("nas")
+	r.ok(os.CopyFS(filepath.Join(r.dir, "clone"), os.DirFS(filepath.Join(r.dir, "laptop"))))
+	for range 8 { // Each start takes a lease of counters, and no peer hears of any.
+		clone := r.upgrade("clone")
+		r.bundleFrom(clone)
+		r.ok(clone.Close())
+	}
+	nas.Connect()
+	clone := r.pair(nas, r.folder("clone"), "clone")
+	r.converge(nas, clone)
+	r.ok(nas.Close())
+	clone.Disconnect()
+
+	r.run(wire.Mailbox)
+	laptop := r.upgrade("laptop")
+	r.set(laptop, "late", "by the original")
+	_ = laptop.Sync(r.context(laptop))
+	r.ok(laptop.Close())
+	if err := clone.Sync(r.context(clone)); !errors.Is(err, keystead.ErrBehind) || !strings.Contains(err.Error(), `changes that "laptop"`) {
+		t.Fatalf("beside a deposit that it cannot open, Sync returned %v", err)
+	}
+}

@@ -1,6 +1,6 @@
 # A disk that is put back and removes its only peer may not get word to it
 
-State: open
+State: fixed
 
 **Found by** the simulator, `--upgrades` seed 61000248. It needs no upgrade, and was not tried on the real programs.
 
@@ -9,8 +9,10 @@ State: open
 **Cause.** The word lies in the remover's slot, and in the trace the removed device ignores the mailbox's notice of it. By a reading, that is because it holds a statement with a higher counter, from before the restore.
 The remover has no peer left whose echo would make it raise its counter.
 
-**Not tried.** Reading a slot at every notice, which would undo what spares devices that are online together those reads. Raising the counter at each removal, which could hide a restore from the remover's other peers.
+**Fix.** A device that loses its last peer skips 125 leases of counters. There is then nobody from whom that could hide a restore. A disk that has forgotten more than that relies on its own slots to show it.
 
-**What to do.** After you put a disk back, sync it before you remove a device.
+**Not taken.** Reading a slot at every notice, which would undo what spares devices that are online together those reads. Raising the counter at each removal, which could hide a restore from the remover's other peers.
 
-**Test.** `lab/sim/known/restored-disk-removes-its-only-peer.txt` fails 6 seeds of 60.
+**Test.** The scenario `restored-disk-removes-its-only-peer` failed 6 seeds of 60, and now none of 150.
+
+**Cost.** None.

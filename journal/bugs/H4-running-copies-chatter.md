@@ -1,15 +1,15 @@
-# Two or more devices with running copies are not quiet in an idle hour
+# Devices with running copies were not quiet in an idle hour
 
-State: open
+State: fixed
 
-**Found by** the simulator, `--copies --datagrams` seed 44000324. It was not tried on the real programs.
+**Found by** the simulator, `--copies --datagrams` seed 44000324.
 
-**How it shows.** A device sends 62 to 85 small messages in an idle hour, where 60 are allowed. No check of contents fails.
+**How it showed.** A device sent 62 to 85 small messages in an idle hour, where 60 are allowed.
 
-**Cause.** In the traced run each copy greets its peers every ten minutes, through each of three mailboxes, since there is no relay. A third device answers each greeting on each path.
+**Cause.** A letter under a device's own key made it greet its peers within ten minutes, to learn whether that was a copy's. The greeting was the other copy's next such letter.
 
-**Not tried.** Greeting more rarely. Those greetings are how a copy learns what its twin has been told in its name.
+**Fix.** A device that [knows that it is copied](../a-stored-standing-for-copies.md) no longer asks. Its peers store that too, and call every copy after a change.
 
-**What to do.** Run `keystead renew` on each copy.
+**Test.** The scenario `several-running-copies-are-quiet` failed 7 seeds of 10, and now none of 20.
 
-**Test.** `lab/sim/known/several-running-copies-chatter.txt` fails 7 seeds of 10, and none with one copy.
+**Cost.** None measured.

@@ -24,7 +24,8 @@ No clock is read.
 
 **Tried.** Distrusting all whose admission no earlier peer has confirmed. Beside one dead phone a true refill then never counted. Each of the three scenarios `refilled-beside-a-dead-peer*` fails without the signs above that it needs.
 
-**What is left,** by a reading. A restore that the mailboxes do not show is taken for none, so a pairing before that read counts as it did. So does one in a vault whose other devices the restored disk has never heard of.
+**If the first mailboxes showed no restore,** a pairing was trusted, and the newcomer ended the state when another mailbox showed it later. A device now remembers what its own slot announced.
+While it lacks that, it waits for every peer. The scenario `paired-after-mailboxes-showed-no-restore` failed 10 seeds of 10, and now none.
 
 **Test.** The scenario `paired-before-a-restore-is-noticed`, which failed 40 of 40 seeds and now none.
 

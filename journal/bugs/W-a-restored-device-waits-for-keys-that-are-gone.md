@@ -1,6 +1,6 @@
 # A restored device waits for the old keys of a folder that was paired again
 
-State: open
+State: fixed
 
 **Found by** the simulator, in default seeds 11001710 and 11001721.
 
@@ -15,5 +15,8 @@ To A that is a peer which is switched off and may hold its lost edits.
 Only the removed B vouches that C has new keys, and a thief at B could say the same of a C that is switched off. So the wait is a limit, which only the owner can end.
 Pairing C's folder again from A does not end it, in the simulator.
 
-**Test.** `lab/sim/known/restored-waits-for-keys-that-are-gone.txt`. It passes without B's pairing of C.
+**Fix.** The wait is right, but the owner could not see for whom. The doubt now names the devices, and gives the command that removes them. It is the same when all earlier peers are destroyed, and the device pairs a new one.
+The simulator's `settle` removes just those that are named, if all are gone, and then requires that the state ends.
+
+**Tests.** The scenarios `restored-names-keys-that-are-gone` and `restored-sponsor-names-its-dead-peers`, and `TestARestoredDeviceNamesThePeersThatItWaitsFor`.
 `restored_until_gone_keys_are_removed.txt` shows the way out on the real commands.

@@ -33,3 +33,7 @@ In about one seed of four the first gets the password from a deposit, made becau
 **Changed tests.** `TestCosts` allows the cost below: one mailbox flush for an edit with all online (it was none), 9 signatures for 8, and when six return, 56 for 50 and 215 checks for 190 (53 and 199 measured, with the [receipts at a wake](W4-split-of-online-devices-is-unproved.md)).
 
 **Cost.** One check-in after each edit or burst, at most every 2 s: an edit with five online went from 17 to 18 kB. A vault that has had many lists visits up to 33 old mailboxes every six hours, not 9. The format is unchanged.
+
+**The two seconds.** The author now writes its slot as soon as every peer that is here has answered, and waits two seconds only for one that has not. `restored-after-a-quick-kill` failed 20 seeds of 20, and now none.
+Writing at the save was tried first. That slot echoes no answer, so the restored disk raised no alarm, and three older scenarios failed.
+What is left is the time that one check-in travels. A burst of edits now costs a check-in for each answer, with one outstanding at a time, where it was one in two seconds. `TestCosts` is unchanged.

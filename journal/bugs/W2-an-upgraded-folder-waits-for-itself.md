@@ -14,7 +14,8 @@ State: fixed
 
 Nor does the lease count beside peers' echoes, since a copy that signs statements can pass its original's counters. A try to show that failed: an offline copy signs none.
 
-**Left, by a reading.** A copy of a whole disk that has so passed them ignores a deposit of its original's, if no upgraded peer has ever heard from that one.
+**A copy can pass them** by writing bundles. It then ignored a deposit of its original's, if no upgraded peer had heard from that one. The folder now keeps the highest counter that it can have deposited, and not the end of its lease.
+`TestACopyThatHasOutcountedItsUnheardOriginalIsBehindItsDeposit` failed before.
 
 **Tests.** `TestAnOldFolderThatIsPairedAgainDoesNotWaitForItsOwnDeposit` failed before. `TestACopyThatIsPairedAgainIsBehindItsOriginalsLaterDeposit` checks that a copy still waits.
 

@@ -16,7 +16,7 @@ The rule now has no exception for what a device holds, and looks at every device
 **Not taken.** Counting no peer. Every device that the laptop had ever paired would then fail its `sync` between a restore and the laptop's next turn.
 A mark in a newcomer's statement would be exact, and changes a signed form.
 
-**Left, by a reading.** A sponsor whose clock is set to before all earlier pairings makes its first newcomer the earliest.
+**A slow clock** on the sponsor made its first newcomer the earliest. Admissions now rank in the order in which they were stored. `TestARestoredSponsorsSlowClockMakesNoNewcomerTheEarliestPeer` failed before.
 
 **Tests.** `TestTwoNewcomersOfARestoredSponsorDoNotVouchForEachOther`, `TestANewcomersOwnEditDoesNotMakeUpForItsRestoredSponsor` and `TestANewcomersNewcomerIsBehindARestoredSponsorToo` each failed before.
 

@@ -27,9 +27,7 @@ So a folder that stayed in its place, while an older copy went on elsewhere, gav
 **Tests.** In `oldcopy_test.go`. `TestReadingACopyOfTheFolderLeavesTheLiveOneAsItWas` was seen to fail before the first fix, and `TestReadingACopyBesideARunningDeviceHidesNoRollback` and `TestACopyThatWasCurrentOnceIsAlarmedAfterAnOlderOneIsRead` with it.
 
 **Cost.** One more small file for each folder. Each commit that moves the head reads one small file and writes one more, without fsync; not measured.
-False alarms that remain: a folder at a new path, if a copy with the same history and a lower counter was read first.
 A copy that 49c67af opens still lowers the device's mark, but not the folder's.
-One try at the move after a copy was read raised no alarm, probably since the live folder had never gone online to raise its counter.
 
 **Two false alarms were left.** Which mark had been heeded was kept in a file named by the folder's path, and only if the device's mark had raised the alarm. So a store that was put back in its place
 raised it at two starts, and again when it was moved. The store now remembers the head by which it was last alarmed (`CompareOnce`), and that file is gone.
@@ -39,3 +37,6 @@ A folder that 22f47cc found restored, and that has stored nothing since, raises 
 **The false alarm after 49c67af has opened a copy is gone too.** That release writes the copy's head as the device's mark, with a higher counter, which looked like a copy that had gone on.
 A folder now works out the head that it had at the mark's position. If they are equal, the copy has nothing that the folder lacks. If it has erased past that position, it cannot tell, and the alarm stays.
 `TestACopyThatAnEarlierReleaseOpensAlarmsTheLiveFolderOnlyIfItWrites` failed before. With the real 49c67af, one run raised the alarm before the fix, and one after it did not.
+
+**A folder at a new path** raised a false alarm if a copy with the same history and a lower counter was read first, since the copy's leap went into the device's mark.
+With no new history, only the folder that wrote that mark now raises it. `TestAFolderThatIsMovedAfterALevelCopyWasReadIsNotAlarmed` failed before.

@@ -8,6 +8,13 @@ State: open
 
 **Cause.** The copy has the keys of the phone, so its word passes for that of the phone.
 
-**Not fixed.** Until the original speaks, the laptop has no sign that there are two.
+**Fixed once the copies are known.** An edit is then synced only when every copy has it, and both sides name `renew`: see [the design](../a-stored-standing-for-copies.md).
 
-**Test.** `TestAThrowawayCopyMakesNoEditSynced` is expected to fail. It first passes with the phone itself.
+**What is left cannot be fixed.** Take an image of the phone that is started, and acknowledges an edit. In one history the old phone is wiped, and the image is the phone from then on. In the other the image is deleted.
+Up to the acknowledgement, the image and the laptop have the same bytes in both, and the same as with no image at all. To refuse it would be to call nothing synced, ever.
+The laptop keeps the edit, and shows it as local-only again after one exchange with the original. The security page says so.
+
+**Not built.** Noting the folder's file numbers or path. That misses an image, and would stop the word of every folder that was moved.
+
+**Tests.** `TestOnlyWhatEveryKnownCopyHasIsSynced` and the scenario `running-copy-is-thrown-away` show the fix, and `TestAnEditThatOnlyACopyTookIsLocalOnlyOnceTheOriginalAnswers` the safe side.
+`TestAThrowawayCopyMakesNoEditSynced` shows what is left, and is expected to fail.

@@ -8,6 +8,12 @@ State: open
 
 **Cause.** All that could show the step back was on that disk.
 
-**Not fixed.** Offline, the device cannot tell this from having been switched off. Doubting every read after a start would make being offline a doubt.
+**It cannot be fixed.** In one history a laptop is switched off on Monday, and on again on Friday with no network. In the other it is used all week, and Monday's image is put back on Friday.
+Every byte that it can read is the same. The first must give a plain answer, since being offline is no doubt, so the second does too.
+
+It takes the safe side wherever that costs the first history nothing. It takes no new keys before it has synced, unless the owner insists. It reads its own slot before it writes there.
+It is current with nobody until a peer has answered, and the first sign raises the alarm. The guide says to sync first.
+
+**Not built.** Comparing the files' change times with a time inside them. An image keeps those, and a home folder that moves to a new machine does not, though that must raise no alarm.
 
 **Test.** `TestAWholeDiskThatIsPutBackDoubtsItsValues` is expected to fail. It first passes with the folder alone put back.

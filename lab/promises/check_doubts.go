@@ -17,9 +17,7 @@ func (h *history) mayDoubt(c *call) bool {
 		"no longer paired": func(f fault) bool { return f.Harm == removeDevice && f.Target == c.Device && h.standsAt(f, c.Start) },
 		"not yet received": func(f fault) bool { return f.Harm == pairAgain && f.Target == c.Device && !h.agreedBetween(f.End, c) },
 		"restored from an older copy": func(f fault) bool {
-			// Heads can agree before the device has noticed its copy, or a peer has answered it.
-			lasts := c.Start < f.End+convergeLimit || !h.agreedBetween(f.End, c)
-			return (f.Harm == restoreDisk || f.Harm == cloneDevice) && (f.Target == c.Device || f.Detail == c.Device) && lasts
+			return (f.Harm == restoreDisk || f.Harm == cloneDevice) && (f.Target == c.Device || f.Detail == c.Device) && !h.agreedBetween(f.End, c)
 		},
 	}
 	named := false

@@ -115,7 +115,7 @@ const convergeLimit = 30 * time.Second
 // agree reports whether these statuses, one for each device, show a settled vault.
 func agree(statuses []status) bool {
 	return !slices.ContainsFunc(statuses, func(s status) bool {
-		return s.Head == "" || s.Head != statuses[0].Head || s.LocalOnly > 0 || s.MissingChunks > 0
+		return s.Head == "" || s.Head != statuses[0].Head || s.LocalOnly > 0 || s.MissingChunks > 0 || s.Restored
 	})
 }
 

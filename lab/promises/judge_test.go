@@ -248,7 +248,7 @@ func TestDoctoredRecordsFail(t *testing.T) {
 		}},
 		{"available", "a doubt outlasts agreement", func(s *story, _ calls) {
 			export := s.find(func(c *call) bool { return c.Op == opExport })[0]
-			s.Faults = append(s.Faults, fault{span: span{Start: -convergeLimit, End: export.Start - convergeLimit}, Harm: restoreDisk, Vault: export.Vault, Target: export.Device})
+			s.Faults = append(s.Faults, fault{span: span{Start: -convergeLimit, End: export.Start}, Harm: restoreDisk, Vault: export.Vault, Target: export.Device})
 			export.Doubted, export.Stderr = true, "this device was restored from an older copy"
 		}},
 		{"available", "a healthy device refuses", func(_ *story, c calls) { c["new"].Exit = 1 }},

@@ -102,9 +102,14 @@ type status struct {
 	Head          string
 	LocalOnly     int `json:"local_only"`
 	MissingChunks int `json:"missing_chunks"`
+	Restored      bool
 	Alarms        []finding
 	Warnings      []finding
 	Paths         []path
+}
+
+func (s status) knowsOfCopy() bool {
+	return slices.ContainsFunc(s.Alarms, func(f finding) bool { return strings.HasPrefix(f.What, "Another copy") })
 }
 
 // path is a connection to a server.
@@ -129,9 +134,9 @@ func (s status) String() string {
 }
 
 type finding struct {
-	ID, Kind, Server string
-	Devices          []string
-	HasProof         bool `json:"has_proof"`
+	ID, Kind, Server, What string
+	Devices                []string
+	HasProof               bool `json:"has_proof"`
 }
 
 func (c *call) status() (s status, ok bool) {

@@ -102,6 +102,8 @@ func (w *world) copiesScript(edits, relays int, after string) {
 	for d, kind := range alarms {
 		w.probes.Go(func() { d.await(kind, deadline) })
 	}
+	// Heads can agree before a folder has noticed its copy. Until it knows what that is, each sign makes it restored.
+	watch([]*device{b, twin}, func(s []status) bool { return w.now() > deadline || s[0].knowsOfCopy() && s[1].knowsOfCopy() })
 	w.try(trial{Check: promiseCopies}, a, b, twin)
 	probe()
 	a.await(alarms[a], deadline)

@@ -36,7 +36,7 @@
 //     away, and confirms every removal. Unless one is still away, all must erase within four days, or eleven if they
 //     may have holes. A locked device is unlocked for its turn if it has something to hand over, or another lacks a
 //     key. Bundles take over if one item exceeds the quota.
-//   - `meet`: heal everything but keep clones running, then check that all agree within 30 s.
+//   - `meet`: heal everything, and check that all agree within 30 s. `settle` goes on to renew the clones.
 //   - `try C`, `not C`, `within T C`, `either C ; C`, `repeat N C ; C`: ignore a refusal, require one, retry, require
 //     one of two, loop.
 //   - `set D PATH[.FIELD] [VALUE]`, `edits D N [SIZE]`, `attach D PATH NAME SIZE`: write.
@@ -59,7 +59,7 @@
 //   - `udp D [blocked] [small] [messy] [nat T] [firewall T] [moved]`: drop all datagrams, or those from 1,000 bytes;
 //     lose, double and delay one in twenty each; forget a mapping after T, and change or keep the port; change address.
 //     Faults that are left out end.
-//   - `backup D`, `restore D folder`, `restore D disk`, `clone D NEW`: copies.
+//   - `backup D`, `restore D folder`, `restore D disk`, `clone D NEW`, `ack D`: copies; acknowledge `restored`.
 //   - `steal D`, `forge D KIND VICTIM`: `signature`, `removal`, `body`, `consent`, `keep`, `evidence`, `statement` or
 //     `receipt`.
 //   - `banish D`, `overrule D [keep OTHERS]`: remove each stolen device that D lists; have the paper key list those

@@ -47,7 +47,8 @@ type Driver struct {
 	// unwritten says that the store was opened without its link key, so that no step may be stored or sent.
 	unwritten bool
 	// hasOldStore says that the folder was opened with the store of a vault that it has left.
-	hasOldStore bool
+	soughtOwnPast bool // see NoteOwnPastSought
+	hasOldStore   bool
 	// oldStoreShut says that no passphrase opens that store any more.
 	oldStoreShut bool
 	// flushed is closed at the next flush.

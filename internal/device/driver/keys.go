@@ -177,6 +177,15 @@ func (d *Driver) unlockAs(author *crypt.Author) {
 	}
 }
 
+var errUnplannedRenewal = errors.New("this device has not synced since it was opened, and may lack some of its own past: sync with another device first")
+
+// NoteOwnPastSought says that a round has fetched what this device's keys had signed, or that the owner has been told why not.
+func (d *Driver) NoteOwnPastSought() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.soughtOwnPast = true
+}
+
 // Renew gives the device new keys under the same passphrase. With anyway, a restored device need not have caught up.
 func (d *Driver) Renew(name string, passphrase []byte, keepOld, anyway bool) error {
 	author, still, err := d.unwrap(passphrase)
@@ -197,6 +206,9 @@ func (d *Driver) Renew(name string, passphrase []byte, keepOld, anyway bool) err
 		if d.unlockAs(author); d.core != c {
 			return d.fault
 		}
+		if !keepOld && !anyway && !d.soughtOwnPast && !c.Replica.Rollback.IsAnswered() && c.Replica.Self().Paired() && !c.Replica.Joining() && !c.Replica.IsRestored() { // Those have their own errors.
+			return errUnplannedRenewal
+		}
 		old := c.Replica.ID()
 		c.Replica.Current.WatchRecords()
 		renew := c.Replica.Renew
@@ -205,7 +217,8 @@ func (d *Driver) Renew(name string, passphrase []byte, keepOld, anyway bool) err
 		}
 		err := renew(fresh, wrapped, keepOld)
 		flushErr := d.Flush()
-		if flushErr != nil && !d.closed && d.core.Replica.ID() == old { // The old keys went with the core that was dropped.
+		d.soughtOwnPast = d.soughtOwnPast || err == nil && flushErr == nil // New keys have no past.
+		if flushErr != nil && !d.closed && d.core.Replica.ID() == old {    // The old keys went with the core that was dropped.
 			d.unlockAs(author)
 		}
 		return cmp.Or(flushErr, err)

@@ -91,7 +91,8 @@ func (k *Keeper) goesOn(id format.DeviceID, mark kv.Mark) bool {
 // writeMark follows a commit, so any alarm that Check raised is on disk.
 func (k *Keeper) writeMark(id format.DeviceID, mark kv.Mark) error {
 	shared := k.files.Read(id)
-	level := mark.Device == shared.Device && mark.Pos == shared.Pos && mark.Head == shared.Head
+	// A copy that is only read raises its counter too, which must not make the live folder look old once that is moved.
+	level := k.Read(id) == shared && mark.Device == shared.Device && mark.Pos == shared.Pos && mark.Head == shared.Head
 	latest := further(id, mark, shared) || mark.Counter > shared.Counter && (level || mark.Device == shared.Device && k.goesOn(id, mark))
 	err := k.files.Write(k.ownMarkName(id), mark)
 	if latest {

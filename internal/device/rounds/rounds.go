@@ -67,7 +67,7 @@ func Sync(ctx context.Context, d *driver.Driver, stay bool) error {
 		return err
 	}
 	merged := d.AwaitRecordsUntil(ctx)
-	return d.View(func(c *core.Core) error {
+	err = d.View(func(c *core.Core) error {
 		switch {
 		case c != r.core:
 			return fmt.Errorf("the round was cut short: %w", d.LastFault())
@@ -78,6 +78,10 @@ func Sync(ctx context.Context, d *driver.Driver, stay bool) error {
 		}
 		return r.verdict(merged)
 	})
+	if err == nil {
+		d.NoteOwnPastSought()
+	}
+	return err
 }
 
 // hurryPaths has every path that is down tried again, and silent ones dialled soon, until done is called.
@@ -206,9 +210,10 @@ func WaitSynced(ctx context.Context, d *driver.Driver, hash format.Hash) error {
 func FetchOwnPast(ctx context.Context, d *driver.Driver) (shortfall string, err error) {
 	switch err = Sync(ctx, d, false); {
 	case errors.Is(err, errs.ErrUnreached) || errors.Is(err, errs.ErrBehind):
-		return err.Error(), nil
-	case errors.Is(err, errs.ErrLocalOnly):
-		return "", nil
+		shortfall = err.Error()
+	case err != nil && !errors.Is(err, errs.ErrLocalOnly):
+		return "", err
 	}
-	return "", err
+	d.NoteOwnPastSought()
+	return shortfall, nil
 }

@@ -35,7 +35,7 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 		}
 	}
 	readers := x.replica.Peers.All()
-	if all {
+	if all || slices.ContainsFunc(readers, func(p *replica.Peer) bool { return p.Forgot }) {
 		readers = []*replica.Peer{peers.Asker(new(format.SignedStatement), nil)}
 		readers[0].Stranger = true
 	}

@@ -132,6 +132,10 @@ func (o observer) Heard(known *replica.Peer, moved bool) {
 		return
 	}
 	s.calls.peerMoved(p)
+	if s.boxes.ownNews && s.boxes.traceAt != 0 && !slices.ContainsFunc(s.peers.That(peer.IsHere), s.peers.LacksOwn) {
+		s.clock.Sooner(&s.boxes.traceAt, 0) // It waited only to echo their answers.
+		s.replica.Statements.Outdate()
+	}
 	s.speaker.passOn = s.speaker.passOn || exchange.OffServers(known) && known.Route != ""
 	if s.replica.Alarms.ShowsBranch(known) {
 		s.clock.Sooner(&p.ConfessedAt, tuning.ProofWait)

@@ -141,7 +141,9 @@ func (r *Replica) CatchUp() {
 	}
 	sources := r.rollback.Sources()
 	refilled := func(p *peers.Peer) bool { return r.rollback.Refills(p) && !r.contact.MustFetchFrom(p) }
-	if len(sources) == 0 || slices.ContainsFunc(sources, refilled) {
+	awaited := slices.DeleteFunc(slices.Clone(sources), refilled)
+	// One that lacks what this device's own slot has announced is known not to have all its past.
+	if len(awaited) == 0 || len(awaited) < len(sources) && !r.rollback.AwaitsAnnounced() || r.rollback.RefilledByTwin() {
 		r.caughtUp()
 	}
 }

@@ -84,8 +84,7 @@
 //     revisions further.
 //   - `erasure` counts as confirmed what a device's welcome or recovery found, and what lies under a checkpoint of the
 //     old erasing. It asks nothing of a member that has lied.
-//   - `lost-edit` does not open a file that only a restored or cloned device has had whole, since the copy that is left
-//     may never have had it.
+//   - `lost-edit` does not open a file that only a disk which was put back has had whole.
 //   - `false-alarm` takes any wrong clock or 12 hours as a cause for `stale`, and any two removals for `contested`. It
 //     asks none for `server-refusal` or `outdated`, which accuse nobody.
 //   - One log line, or a dropped path, covers all the forgeries of a step, since the rest may go unread. `size` is off
@@ -93,8 +92,8 @@
 //     restored or cloned, whose word may have come from a disk without the edit.
 //   - `converge` lets a device show local-only edits while it needs an attachment that no survivor has, or has holes
 //     and has yet to wait a week for a peer that is gone.
-//   - `settle` destroys stolen devices, and all but one of a set of clones that have not been renewed. `meet` keeps the
-//     clones.
+//   - `settle` destroys stolen devices. Clones must agree. Until the owner has taken the next step that it names, a
+//     device may stay restored if all that it waits for are gone, or show local-only edits if it warns of a copy that is.
 //   - An `equivocation` needs no proof on a device that has read the author's own statement of a second branch, until
 //     it holds both.
 //   - The model asks a device which removals to confirm, and keeps its own list of the answers. It learns which

@@ -17,9 +17,9 @@ import (
 
 var unapprovedKey = []byte("unapproved")
 
-// NotesUnapproved sets aside the admissions of a letter's sender, if it is not paired only because a roll has missed it.
+// NotesUnapproved sets aside the admissions of a letter's sender, if it is not paired only because a roll or a renewal has missed it.
 func (sl *List) NotesUnapproved(m *mail.Mail) {
-	if sl.trust.Roster().Rolls() == nil || !sl.gate.MeetsStrangers() {
+	if sl.trust.Roster().Rolls() == nil && !sl.RenewedAlone() || !sl.gate.MeetsStrangers() {
 		return
 	}
 	acts, roster := sl.gate.Trial(m, mail.IsIntact)
@@ -44,6 +44,13 @@ func (sl *List) NotesUnapproved(m *mail.Mail) {
 	if _, waits := sl.candidateIn(chain, sender.ID); waits {
 		sl.setAside(sender.ID, chain)
 	}
+}
+
+// RenewedAlone reports whether this device has replaced its keys, without the paper key, and has no peer. If its disk was
+// put back first, nobody else can tell it of a device that it had paired. But so can a thief with the old keys, any number
+// of times, so such a device is only listed, and casts no doubt.
+func (sl *List) RenewedAlone() bool {
+	return len(sl.peers.All()) == 0 && sl.trust.Roster().Rolls() == nil && sl.trust.BackupRecovery() == nil && sl.trust.Self().Paired() && len(sl.trust.OwnIdentities()) > 1
 }
 
 // A candidate is a device whose admission is set aside, with the acts that lead to it and are not stored.
@@ -96,7 +103,7 @@ func (sl *List) setAside(id format.DeviceID, chain []*format.Revision) {
 // Candidates returns those that still wait. Their acts are checked anew, since a backup may have brought them.
 func (sl *List) Candidates() (waiting []Candidate) {
 	var chains [][]format.Signed
-	if sl.trust.Roster().Rolls() == nil && sl.trust.BackupRecovery() == nil {
+	if sl.trust.Roster().Rolls() == nil && sl.trust.BackupRecovery() == nil && !sl.RenewedAlone() {
 		return nil
 	}
 	if data := sl.tx.Optional(unapprovedKey); data == nil || format.Decode(data, &chains) != nil {
@@ -153,7 +160,7 @@ func (sl *List) Find(id format.DeviceID) *membership.Member {
 
 // NeedsRoll reports whether a device waits in such a vault. A peer that has not heard of the recovery would let it in.
 func (sl *List) NeedsRoll() bool {
-	return sl.trust.Roster().Rolls() == nil && sl.Candidates() != nil
+	return sl.trust.Roster().Rolls() == nil && !sl.RenewedAlone() && sl.Candidates() != nil
 }
 
 // SetsAside reports whether the checked acts of a stranger's must wait for the owner.

@@ -101,7 +101,7 @@ func (ls *Listener) Observe(m *mail.Mail, s *format.SignedStatement) {
 	ls.observer.Unsaved(moved)
 	ls.observer.Heard(p, moved)
 	if row := s.Row(ls.local.ID); row != nil {
-		p.Stranger = false
+		p.Stranger, p.Forgot = false, false
 		ls.hearOfSelf(p, row)
 	}
 	known := p.Apart && !moved

@@ -17,8 +17,13 @@ import (
 const maxStrangers = 8
 
 // NoteStranger remembers the unknown writer of a bundle that is not for this device, and reports whether it is one.
+// A peer that used to know this device has been put back.
 func (lw *Writer) NoteStranger(m *mail.Mail) bool {
 	if m.Sender != nil {
+		if p := lw.peers.Get(m.Sender.ID); p != nil && p.Stated.Row(lw.local.ID) != nil {
+			p.Forgot = true
+			lw.tx.Mark(txn.State)
+		}
 		return false
 	}
 	others := slices.DeleteFunc(lw.state.Strangers, func(key format.PublicKey) bool { return key == m.Key })

@@ -142,6 +142,8 @@ type Kept struct {
 	Copies []Copy `cbor:"811,keyasint,omitempty"`
 	// Disowned is the highest that its letters have had.
 	Disowned uint64 `cbor:"812,keyasint,omitempty"`
+	// Forgot says that a bundle of its was not for this device, so it may hold less than its statement says.
+	Forgot bool `cbor:"815,keyasint,omitempty"`
 	// Supplied is the counter of its last letter that asked for no chunk held here.
 	Supplied uint64 `cbor:"15,keyasint,omitempty"`
 	// Rotted says that its last letter asked for part of a checkpoint that it uses, which no statement shows.

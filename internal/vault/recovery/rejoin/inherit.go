@@ -251,7 +251,7 @@ func (rj *Rejoiner) ownLeases() map[format.DeviceID]uint64 {
 	leases := map[format.DeviceID]uint64{}
 	maps.Copy(leases, rj.unread.FormerLeases())
 	if !rj.local.IsRestored() && !rj.rollback.MetCopy() {
-		leases[rj.local.ID] = rj.rollback.Lease()
+		leases[rj.local.ID] = rj.rollback.DepositedUpTo()
 	}
 	return leases
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // One higher counter cannot tell a restore from a copy. But the past that a disk has forgotten only counted on, whereas a
-// copy that is in use leaps in its turn. A disk that is put back twice meets one leap too, so it takes two.
+// copy that is in use answers a leap with its own. A disk that is put back twice meets one leap too, so it takes two.
 
 const (
 	// leapLead is the least lead that is taken for a leap.
@@ -19,10 +19,11 @@ const (
 
 // weighLead takes how far another folder's counter is ahead of this one's.
 func (rb *Watch) weighLead(lead uint64) {
-	if lead < leapLead || rb.local.IsCopied() {
+	if lead < leapLead || !rb.MetCopy() || rb.local.IsCopied() {
 		return
 	}
-	if rb.state.Copy.Outleapt++; rb.state.Copy.Outleapt >= leapsOfACopy {
+	// One is enough if an earlier run still waits for its refill, since hardly anybody keeps an image of such a disk.
+	if rb.state.Copy.Outleapt++; rb.state.Copy.Outleapt >= leapsOfACopy || rb.local.IsRestored() && !rb.leapt {
 		rb.becomeCopied()
 	}
 }
@@ -58,6 +59,16 @@ func (rb *Watch) LevelWith() uint32 {
 		return 0
 	}
 	return rb.state.Twin.Copy
+}
+
+// RefilledByTwin reports whether this restored device holds all of a sound copy that has spoken since its leap. That copy may
+// write over each of its statements before a peer has read one.
+func (rb *Watch) RefilledByTwin() bool {
+	if !rb.local.IsCopied() {
+		return false
+	}
+	twin := rb.Twin()
+	return twin != nil && !twin.Stated.Restored && twin.Stated.Counter > rb.local.Restored && !rb.contact.MustFetchFrom(twin)
 }
 
 // Disowned is as in a letter.

@@ -27,7 +27,7 @@ type copySigns struct {
 	Outleapt uint8 `cbor:"5,keyasint,omitempty"`
 	// Disowned is as in its letters.
 	Disowned uint64 `cbor:"6,keyasint,omitempty"`
-	// Announced has the tips under its key that it lacked when it last met them in its own slot, at AnnouncedAt.
+	// Announced has the tips that it lacked when it last met them in its own slot, at AnnouncedAt.
 	Announced   []format.Ref `cbor:"7,keyasint,omitempty"`
 	AnnouncedAt int64        `cbor:"8,keyasint,omitempty"`
 	// Overwrote says that it could not read all that its slot offered.

@@ -2,6 +2,7 @@ package rollback
 
 import (
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -41,9 +42,17 @@ func (rb *Watch) NoteIssued(s *format.Statement) {
 
 // Resume follows a start, when any counter of the last lease may have been used.
 func (rb *Watch) Resume() {
-	rb.counter = rb.state.Lease
+	rb.counter, rb.resumed = rb.state.Lease, rb.state.Lease
 	rb.boxes.ResumeDeposits(rb.state.Lease)
 }
+
+// IsAnswered reports whether the device has no peer, or holds all of one that has heard it since it started.
+func (rb *Watch) IsAnswered() bool {
+	return len(rb.peers.All()) == 0 || rb.peers.Any(func(p *peers.Peer) bool { return p.Echoed > rb.resumed && !rb.contact.MustFetchFrom(p) })
+}
+
+// DepositedUpTo returns a counter that no deposit of this folder's has passed, as of its start.
+func (rb *Watch) DepositedUpTo() uint64 { return rb.boxes.ResumedAnywhere() }
 
 // EndLease makes the next statement take a new lease.
 func (rb *Watch) EndLease() { rb.counter = max(rb.counter, rb.state.Lease) }

@@ -1,7 +1,6 @@
 package rollback
 
 import (
-	"cmp"
 	"io"
 	"math"
 	"slices"
@@ -38,6 +37,7 @@ type Watch struct {
 
 	state   *StoredCounters
 	counter uint64 // no statement has had a higher one
+	resumed uint64 // the counter when the device started
 	leapt   bool   // its counter has had to leap since the device started
 	copyWatch
 	// oldMark is the store's before its upgrade from version 1, if that has just been made.
@@ -201,8 +201,10 @@ func (rb *Watch) KnowsOnlyRestoredSponsor() bool {
 			return false
 		}
 		others := rb.peers.That(func(p *peers.Peer) bool { return p != sponsor })
-		byTime := func(p, q *peers.Peer) int { return cmp.Compare(p.Admission.Time, q.Admission.Time) }
-		return len(others) > 0 && !slices.MinFunc(others, byTime).HasEverEchoed()
+		byAdmission := func(p, q *peers.Peer) int {
+			return trust.ByArrival(rb.trust.Get(p.Admission.Hash), rb.trust.Get(q.Admission.Hash))
+		}
+		return len(others) > 0 && !slices.MinFunc(others, byAdmission).HasEverEchoed()
 	})
 }
 
@@ -225,6 +227,10 @@ func (rb *Watch) Mark() kv.Mark {
 
 // Compare checks the store against a mark that its own folder has left, which it must not be behind.
 func (rb *Watch) Compare(m kv.Mark) {
+	if m.Device == rb.local.ID && m.Counter > rb.state.Lease {
+		// This very folder made those statements, so no copy will come back with what they announced.
+		rb.state.Copy.Disowned = m.Counter
+	}
 	rb.compare(m)
 }
 

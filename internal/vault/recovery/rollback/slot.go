@@ -5,14 +5,13 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
-	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // A deposit that this folder did not write, in its own slot, may be the only sign of an edit. The device is about to write over it.
 
 // maxAnnounced bounds the tips that are remembered from such deposits. The latest are kept.
-const maxAnnounced = 8
+const maxAnnounced = format.MaxPaired
 
 // NoteAnnounced takes the checked statement of such a deposit.
 func (rb *Watch) NoteAnnounced(s *format.SignedStatement) {
@@ -21,10 +20,13 @@ func (rb *Watch) NoteAnnounced(s *format.SignedStatement) {
 	if !rb.AwaitsAnnounced() {
 		signs.Announced = nil
 	}
-	for _, tip := range history.Of(s.Frontier(), rb.local.ID) {
-		if !rb.local.Graph.Holds(tip) && !slices.Contains(signs.Announced, tip) {
+	for _, tip := range s.Frontier() {
+		if rb.trust.Roster().Get(tip.Author).Paired() && !rb.local.Graph.Holds(tip) && !slices.Contains(signs.Announced, tip) {
 			signs.Announced, signs.AnnouncedAt = append(signs.Announced[max(len(signs.Announced)-maxAnnounced+1, 0):], tip), rb.local.Wall
 			rb.tx.Mark(txn.State | txn.Status)
+			if s.Counter > rb.trust.RenewedUpTo() {
+				rb.alarm() // The owner ends the wait by acknowledging it.
+			}
 		}
 	}
 }

@@ -22,6 +22,7 @@ type View interface {
 	IsMadeGood(l *Loss) bool
 	Twin() *peers.Peer
 	MetCopy() bool
+	IsAnswered() bool
 	Lane() uint8
 	Sources() []*peers.Peer
 	Copy() uint32

@@ -103,7 +103,7 @@ func (rp *Reporter) Lacks() (all []Lack) {
 	twin := rp.rollback.Twin()
 	add(!restored && (rp.rollback.AwaitsAnnounced() || twin != nil && !rp.local.Graph.HoldsAll(twin.Frontier)), Lack{Reason: TwinAhead})
 	for _, m := range rp.strangers.Unapproved() {
-		add(paired, Lack{Reason: Unapproved, Device: m.ID})
+		add(paired && !rp.strangers.RenewedAlone(), Lack{Reason: Unapproved, Device: m.ID})
 	}
 
 	unread, rotted := rp.Unread(), rp.basis.RestsOnRot()

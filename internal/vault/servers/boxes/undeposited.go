@@ -28,8 +28,19 @@ func (bx *Boxes) ResumeDeposits(lease uint64) {
 
 // Resumed returns a number that no deposit in a mailbox from before this device started has passed, unless its disk was
 // put back or copied: a lease is durable before anything is sent under it. A leap takes it past the counters that caused it.
-func (bx *Boxes) Resumed(name wire.Name) uint64 {
-	if from := cmp.Or(bx.Box(name).Undeposited, bx.state.Undeposited); from != 0 && from != withinLease {
+func (bx *Boxes) Resumed(name wire.Name) uint64 { return bx.resumedIn(bx.Box(name)) }
+
+// ResumedAnywhere is Resumed for all mailboxes, whether or not they are remembered.
+func (bx *Boxes) ResumedAnywhere() uint64 {
+	highest := bx.resumedIn(new(Box))
+	for _, b := range bx.state.Boxes {
+		highest = max(highest, bx.resumedIn(b))
+	}
+	return highest
+}
+
+func (bx *Boxes) resumedIn(b *Box) uint64 {
+	if from := cmp.Or(b.Undeposited, bx.state.Undeposited); from != 0 && from != withinLease {
 		return from - 1
 	}
 	return bx.resumed
