@@ -3,6 +3,7 @@ package keystead_test
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -199,4 +200,19 @@ func TestARecoveryAppliesAPeersAgreedBaseThatHasLostItsSpine(t *testing.T) {
 	files := w.filesOf(all[1])
 	files.lose(spine)
 	w.expect(w.recoverFrom(w.copyOf(files), nil), "bank", "old")
+}
+
+// A merge decrypts in place, so it must not be given the bytes that are to be written back.
+func TestAReadMendsASnapshotFromItsSpare(t *testing.T) {
+	t.Parallel()
+	w, all, snapshot, _ := withSnapshotAndSpine(t, 2)
+	d := all[1]
+	for _, spare := range []bool{false, true, false} {
+		if !w.rotOneCopy(d, snapshot, spare) {
+			t.Fatal("a copy was not written back as it had been")
+		}
+		w.reopen(d)
+		w.expect(d, "bank", "old")
+		w.ok(errors.Join(d.Verify(), d.Close()))
+	}
 }

@@ -75,7 +75,7 @@ func (c *spares) owe(h format.Hash, data []byte) {
 	if c.unsaved == nil {
 		c.unsaved = map[format.Hash][]byte{}
 	}
-	c.unsaved[h], c.damaged = data, c.damaged || c.stored[h]
+	c.unsaved[h], c.damaged = bytes.Clone(data), c.damaged || c.stored[h] // The reader may decrypt its own in place.
 }
 
 // withSpare takes the outcome of reading a chunk, and makes up for damage to either copy of it.
