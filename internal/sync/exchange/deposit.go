@@ -144,6 +144,9 @@ func (b *Mailbox) addDismissals(request *wire.CheckIn) {
 		}
 	}
 	memory := b.memory()
+	if len(members) > 0 && b.wordIsOld() {
+		memory.WordAt = b.x.replica.Now()
+	}
 	memory.WordRolls = b.x.replica.Roster().RollsDigest()
 	// Word that replaces a part looks held even if this check-in never arrives. So it counts as left only once that is answered.
 	if slices.ContainsFunc(request.Upload, func(p wire.Part) bool { return b.held[p.ID] > 0 }) {
@@ -155,7 +158,7 @@ func (b *Mailbox) addDismissals(request *wire.CheckIn) {
 // Word is left anew after a roll, or one that the owner signs on the removed device would cross that.
 func (b *Mailbox) lacksDismissalOf(m *membership.Member) bool {
 	memory := b.memory()
-	return b.held[b.replyID(m.LinkDH)] == 0 || slices.Contains(memory.RepliedTo, m.LinkDH) || memory.WordRolls != b.x.replica.Roster().RollsDigest()
+	return b.held[b.replyID(m.LinkDH)] == 0 || b.wordIsOld() || slices.Contains(memory.RepliedTo, m.LinkDH) || memory.WordRolls != b.x.replica.Roster().RollsDigest()
 }
 
 // Room returns the quota for a plan.

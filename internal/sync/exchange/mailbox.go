@@ -145,6 +145,8 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 			position.Counter = mark.Counter
 		case b.hasNothing(p) && len(p.Copies) > 0: // The statement that is held may be another copy's.
 			position.Counter = mark.Counter
+		case memory.ExpiredUnread(p):
+			continue
 		case b.hasNothing(p) && (!deposits || x.replica.Offers.HasRevisionsFor(p)): // One that is behind cannot have deposited all.
 			position.Counter = max(p.Stated.Counter+b.offset(p.ID), mark.Counter)
 		case b.offers[p.ID] != nil:
@@ -316,14 +318,11 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 		if memory.NoteWithheld(s, errors.Is(a.Err, errExpired)) {
 			continue
 		}
-		b.noteShown(s.ID())
 		if len(s.Head) == 0 {
-			if p := x.Peer(memory.Owners[s.ID()]); p != nil && s.Counter > b.offset(p.ID) {
-				memory.NoteExpired(p, s.Counter-b.offset(p.ID))
-			}
-			x.replica.Unread.NoteHead(memory, b.place, s, nil)
+			b.noteExpired(s)
 			continue
 		}
+		b.noteShown(s.ID())
 		m, err := x.replica.Envelopes.Open(s.Head)
 		if x.replica.Unread.NoteHead(memory, b.place, s, m); err != nil {
 			rejected = append(rejected, err)
@@ -338,6 +337,19 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 	}
 	maps.DeleteFunc(memory.Unmet, func(slot wire.SlotID, _ boxes.Unmet) bool { return memory.Receipt.Find(slot).Counter == 0 })
 	return heads, rejected
+}
+
+// noteExpired follows a slot that has come without its head. That is only the mailbox's word, so a slot
+// which may have a peer's news is asked for again.
+func (b *Mailbox) noteExpired(s *wire.Slot) {
+	x, memory := b.x, b.memory()
+	if p := x.Peer(memory.Owners[s.ID()]); p != nil && s.Counter > b.offset(p.ID) {
+		memory.NoteExpired(p, s.Counter-b.offset(p.ID))
+	}
+	if !slices.ContainsFunc(x.replica.Peers.All(), func(p *replica.Peer) bool { return !x.HasSlot(b.path.Channel, p) }) {
+		b.noteShown(s.ID())
+	}
+	x.replica.Unread.NoteHead(memory, b.place, s, nil)
 }
 
 // PutOff keeps a head that has not been checked, in place of an earlier one of its slot. The slot counts as unread

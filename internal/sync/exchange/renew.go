@@ -19,6 +19,14 @@ const (
 // Renews reports whether old pages wait for a check-in.
 func (b *Mailbox) Renews() bool { return len(b.aged) > 0 }
 
+// olderThan takes a date in the future for one of any age.
+func (b *Mailbox) olderThan(age time.Duration, wall int64) bool {
+	return wall == 0 || wall > b.x.replica.Now() || b.x.replica.Since(wall) > age
+}
+
+// wordIsOld reports whether word of removals is to be sent again. It is small, and must last whether or not there are edits.
+func (b *Mailbox) wordIsOld() bool { return b.olderThan(renewAfter, b.memory().WordAt) }
+
 // noteAged lists the pages that would expire long before those which a write adds.
 func (b *Mailbox) noteAged(w Write) {
 	var held []wire.PartID
@@ -33,7 +41,7 @@ func (b *Mailbox) noteAged(w Write) {
 	}
 	memory, now := b.memory(), b.x.replica.Now()
 	adds := slices.ContainsFunc(w.Due, func(p *Part) bool { return !p.Attachment && !b.Lists(p) })
-	if adds && (held == nil || memory.PagesAt > now || b.x.replica.Since(memory.PagesAt) > after) {
+	if adds && (held == nil || b.olderThan(after, memory.PagesAt)) {
 		b.aged, memory.PagesAt = held, now
 	}
 }

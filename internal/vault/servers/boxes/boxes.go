@@ -81,6 +81,8 @@ type Box struct {
 	PagesAt int64 `cbor:"791,keyasint,omitempty"`
 	// Inherited says that this device's slot has a deposit which another folder wrote, and this one has yet to read.
 	Inherited bool `cbor:"814,keyasint,omitempty"`
+	// WordAt is the same for word of removals.
+	WordAt int64 `cbor:"792,keyasint,omitempty"`
 	// Earlier releases also used the key 30.
 }
 
