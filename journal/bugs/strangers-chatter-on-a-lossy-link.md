@@ -10,4 +10,6 @@ The answer is too large for a lease, so it needs a dial, and the hang-up after i
 **What is fixed.** Twenty minutes after the last change, a gap draws no call if it is the device's own hang-up, or if the routine calls go by that path anyway. Each of the two seeds needed one of those rules.
 `hang-ups-lead-to-no-dials` passed 60 messages an hour in 7 seeds of 30, with up to 124, and now does in 2, with up to 68.
 
-**What is left.** A mailbox on standby gets no routine calls, so a real loss there still starts one such round, and each dial costs two or three reads. `known/strangers-chatter-on-standby` shows it.
+A device that is out no longer calls or greets after a gap either. Over 80 seeds the failures went from 5, with up to 101 messages, to 4.
+
+**What is left.** Each lost lease still costs two or three reads. `known/strangers-chatter-on-standby` shows it.
