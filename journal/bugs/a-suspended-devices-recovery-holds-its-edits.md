@@ -8,8 +8,10 @@ State: fixed
 
 **Cause.** The paper key vouches for the new keys alone.
 
-**Fix.** Under the roll of a recovery, the folder's earlier keys count as admitted for their edits, as far as the roll's cut. Their pairings gain nothing, nor do a copy's later edits.
+**Fix.** A device that finds a recovered folder's earlier keys not admitted, and its new ones paired, signs an outright keep for the roll's cut. Their pairings gain nothing, nor do a copy's later edits.
 
-**Tests.** `TestASuspendedDevicesRecoveryKeepsItsEdits`, which failed before, and `TestARecoveredDevicesEarlierEditsOutliveItsSponsorAndItsPairingsDoNot`. The oracle of the rolls has the rule too.
+**Tried first.** A rule of membership with the same effect needed no keep. But 0.6.0 did not know it, and showed another password under the same head. It does obey the keep.
 
-**Cost.** 0.6.0 holds those edits until it is upgraded.
+**Tests.** `TestASuspendedDevicesRecoveryKeepsItsEdits`, which failed before, and `TestARecoveredDevicesEarlierEditsOutliveItsSponsorAndItsPairingsDoNot`.
+
+**Cost.** One keep, which every device announces.

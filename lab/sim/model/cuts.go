@@ -94,11 +94,19 @@ func (mo *Model) CheckKeeps(d *Device, before *Holdings, written []*Revision) {
 			case r.Kind != format.Edit || !Removes(keep, r.Author):
 			case agreed.Has(r):
 				mo.env.Stats["edits kept under an agreed checkpoint"]++
-			case recovers && before.Holds.Has(r):
+			case recovers && before.Holds.Has(r), mo.recovered(d.Disk.Acts, r):
 				mo.env.Stats["edits kept by a recovery"]++
 			default:
 				env.Fail("keep", "%s vouches for %s, which is under no agreed checkpoint there", d.Name, mo.Label(r))
 			}
 		}
 	}
+}
+
+// recovered reports whether the paper key has given new keys to the folder of an edit's author, which then had that edit.
+func (mo *Model) recovered(acts Set, edit *Revision) bool {
+	return slices.ContainsFunc(mo.RosterOf(acts).Rolls(), func(roll *format.Revision) bool {
+		has := func(c format.Cut) bool { return c.Device == edit.Author && mo.Closure(c.Tips).Has(edit) }
+		return slices.Contains(roll.Op.Roll.Was, edit.Author) && slices.ContainsFunc(roll.Op.Cuts, has)
+	})
 }

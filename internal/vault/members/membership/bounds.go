@@ -36,14 +36,14 @@ func (r *Roster) setBounds(founders []*Member) {
 	// A disk that was put back may have forgotten its own removal of a thief, so its renewal sets none aside.
 	discredited := r.discredited(founders, func(a *format.Revision, c format.Cut) bool { return !r.Replaces(a, c) })
 	for _, m := range r.Members {
-		if m.Voucher == nil && !m.recovered && r.continuesRemoved(m) {
+		if m.Voucher == nil && r.continuesRemoved(m) {
 			// It is the removed device under new keys, so the keeps that answer that one's removals count for it too.
 			for _, a := range r.removalsOfLineage(m) {
 				m.Bounds = append(m.Bounds, &Bound{Removal: a, acts: map[format.Hash]bool{}})
 			}
 			continue
 		}
-		if m.Voucher == nil && !m.recovered {
+		if m.Voucher == nil {
 			m.Bounds = []*Bound{{acts: map[format.Hash]bool{}}}
 			continue
 		}

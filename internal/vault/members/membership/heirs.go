@@ -29,13 +29,21 @@ func (r *Roster) missedHeir(admission *format.Revision, removed listings) (remov
 			}
 		}
 	}
-	for i, id := range admission.Op.Was {
-		add(id, admission)
-		if m := r.byID[id]; m != nil && i == 0 && admission.Op.WasPaired { // The removal may have missed a renewal too.
-			line := r.lineage(m)
-			for j, earlier := range line[1:] {
-				add(earlier.ID, line[j].Admission)
-			}
+	for range r.Members { // Admissions could form a ring.
+		for _, id := range admission.Op.Was {
+			add(id, admission)
+		}
+		if !admission.Op.WasPaired || len(admission.Op.Was) == 0 || r.byID[admission.Op.Was[0]] == nil {
+			break
+		}
+		// The removal may have missed renewals and earlier pairings too, unless the owner has approved those.
+		line := r.lineage(r.byID[admission.Op.Was[0]])
+		for i, earlier := range line[1:] {
+			add(earlier.ID, line[i].Admission)
+		}
+		approves := func(a *format.Revision) bool { return slices.Contains(line, r.target(a)) && removed.allow(a) }
+		if admission = line[len(line)-1].Admission; r.Settles(admission) || slices.ContainsFunc(r.byKind[format.Approve], approves) {
+			break
 		}
 	}
 	return removals

@@ -152,9 +152,6 @@ func (l *history) under(s set, h *revision, wrong variant) (v view) {
 	v.paired = members &^ removed &^ h.out
 
 	// 3. A member's edits apply as far as each cut allows. The roll is one more cut for those that it removes.
-	if members.has(h.target) { // So it is for a recovered folder's earlier keys, whoever had paired them.
-		sound |= h.was
-	}
 	for d := range 64 {
 		if h.out.has(d) && (sound | members).has(d) {
 			v.applies = v.applies.or(l.by[d].and(h.cut))

@@ -119,7 +119,7 @@ func (r *Roster) findRolls() {
 
 // followRolls gives each device its standing by the rolls in force.
 func (r *Roster) followRolls(founders []*Member) {
-	refused, disowned := map[*Member]bool{}, map[*Member]bool{}
+	refused := map[*Member]bool{}
 	for _, h := range r.heads {
 		cuts := r.bindingUnder(h, founders[2:])
 		admitted := r.admittedUnder(h, founders, cuts)
@@ -129,8 +129,6 @@ func (r *Roster) followRolls(founders []*Member) {
 				m.Voucher = a
 			}
 			refused[m] = refused[m] || admitted[m] == nil
-			recovered := slices.Contains(h.Op.Roll.Was, m.ID) && h.removes(m.ID) && admitted[r.byID[*h.Op.Target]] != nil
-			disowned[m] = disowned[m] || admitted[m] == nil && !recovered
 			if m.Paper {
 				continue
 			}
@@ -142,7 +140,7 @@ func (r *Roster) followRolls(founders []*Member) {
 	}
 	for m, no := range refused {
 		if no {
-			m.Voucher, m.recovered = nil, !disowned[m]
+			m.Voucher = nil
 		}
 	}
 	r.recallSettled()
@@ -311,6 +309,17 @@ func (r *Roster) below(removal *format.Revision, c format.Cut) []format.Ref {
 		}
 	}
 	return below
+}
+
+// RecoveredTips returns what a folder had of its earlier keys' edits when the paper key gave it new ones, if those are paired.
+// The owner took that folder for his own, whoever had paired it.
+func (r *Roster) RecoveredTips(earlier *Member) (tips []format.Ref) {
+	for _, h := range earlier.leftOutBy {
+		if slices.Contains(h.Op.Roll.Was, earlier.ID) && slices.ContainsFunc(r.Members, func(m *Member) bool { return m.Paired() && r.Folder(m)[*h.Op.Target] }) {
+			tips = append(tips, h.cuts[earlier.ID].Tips...)
+		}
+	}
+	return tips
 }
 
 func (r *Roster) isTakeover(a *format.Revision) bool {

@@ -38,9 +38,6 @@ type Member struct {
 	// leftOutBy are the rolls in force that remove it. They take the place of the last Removals, as many as settled says.
 	leftOutBy []*roll
 	settled   int
-	// recovered says that it is not admitted, but the paper key has given its folder new keys. The owner took that folder
-	// for his own, so the roll's cut says which of its edits apply. Its pairings gain nothing by that.
-	recovered bool
 }
 
 // Standing returns the member's standing. Removal is permanent; suspension is not.

@@ -72,6 +72,10 @@ func (v vouching) tips() (tips []format.Ref) {
 		}
 	}
 	tips = append(tips, v.joinedTips()...)
+	// A recovery that did not know that its folder was suspended has signed no keep.
+	if recovered := v.trust.Roster().RecoveredTips(v.target); v.bound.Removal == nil && v.local.Graph.ContentBetween(id, allowed, recovered) {
+		tips = append(tips, slices.DeleteFunc(recovered, func(t format.Ref) bool { return !v.local.Graph.Holds(t) })...)
+	}
 	for _, k := range v.checkpoints.Bases() {
 		if !v.shown(k.Ref()) && !v.carriesOver(k) && !k.IsAgreed() {
 			continue

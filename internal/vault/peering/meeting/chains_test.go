@@ -1,8 +1,10 @@
 package meeting_test
 
 import (
+	"crypto/rand"
 	"testing"
 
+	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
@@ -53,6 +55,38 @@ func TestARemovalReachesAFolderThatWasRenewedAndPairedAgain(t *testing.T) {
 		if replicatest.Meet(laptop, nas); laptop.Roster().Get(heir).Paired() != heard {
 			t.Errorf("the sponsor had heard: %v, and the folder is paired: %v", heard, !heard)
 		}
+	}
+}
+
+func TestARemovalReachesAFolderThatWasPairedAgainTwice(t *testing.T) {
+	t.Parallel()
+	for _, approved := range []bool{false, true} {
+		v, d := replicatest.NewVault(t, 3)
+		laptop, phone, nas := d[0], d[1], d[2]
+		laptop.Removes(phone.ID())
+		first := nas.AdmitsAgain(phone.ID())
+		if approved {
+			replicatest.Meet(laptop, nas)
+			v.OK(nas.Approve(first))
+		}
+		second := crypt.NewDevice(rand.Reader, "second")
+		v.OK(nas.Admit(second.Identity, second.Consent(nas.Vault().Hint(), format.Hash{1}), first))
+		if replicatest.Meet(laptop, nas); laptop.Roster().Get(second.Identity.ID()).Paired() != approved {
+			t.Errorf("the first pairing was approved: %v, and the folder is paired: %v", approved, !approved)
+		}
+	}
+}
+
+func TestARemovalSuspendsNoFolderThatAnEarlierReleaseWouldKeep(t *testing.T) {
+	t.Parallel()
+	_, d := replicatest.NewVault(t, 3)
+	laptop, phone, nas := d[0], d[1], d[2]
+	nas.Envelopes.SetRelease("keystead 0.6.0")
+	replicatest.Meet(laptop, nas)
+	laptop.Removes(phone.ID())
+	heir := nas.AdmitsAgain(phone.ID())
+	if replicatest.Meet(laptop, nas); !laptop.Roster().Get(heir).Paired() {
+		t.Error("the laptop shows a folder as out that the NAS syncs with")
 	}
 }
 

@@ -88,7 +88,8 @@ func (lw *Writer) DismissalOfDepositor(m *mail.Mail) []byte {
 		return lw.DismissalOf(m)
 	case m.IsFromStranger():
 		return lw.credentials(m.Key)
-	case slices.ContainsFunc(m.ParsedActs, lw.isUnstoredOusting): // Its roll has not fitted, and comes as the answer to a dismissal.
+	case slices.ContainsFunc(m.ParsedActs, lw.isUnstoredRemoval):
+		// It may take no word from its remover. Or its roll has not fitted, and comes as the answer to a dismissal.
 	case m.Sender != nil && m.Sender.Standing() == membership.Removed && !slices.ContainsFunc(removals, mayLackWord):
 		return nil // Its remover has left word.
 	}
@@ -98,8 +99,8 @@ func (lw *Writer) DismissalOfDepositor(m *mail.Mail) []byte {
 	return lw.Dismissal(m.Key, removals)
 }
 
-func (lw *Writer) isUnstoredOusting(a *format.Revision) bool {
-	return a.Kind == format.Remove && a.Author == lw.trust.Roster().Paper.ID && lw.trust.Get(a.Hash) == nil
+func (lw *Writer) isUnstoredRemoval(a *format.Revision) bool {
+	return a.Kind == format.Remove && len(a.Op.Cuts) > 0 && lw.trust.Get(a.Hash) == nil
 }
 
 // Dismissed returns the devices for which this one leaves word of their removal: those that it or the
