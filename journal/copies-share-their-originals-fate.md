@@ -31,6 +31,7 @@ With no step left out, the first version failed 25 of 3,000 seeds.
 - I voided an acceptance whenever a purge of the history had erased its original. If the successor is held, that ends the only password.
 - A follower's purge of the history named a held write and spared its acceptance. In the new vault those are one, and the password went.
 - I let a purge of the record void what an earlier purge of the history had listed. That ended an acceptance which had only crossed a discard.
+- Model testers then found three losses on the real programs, which the model had passed: [a thief's purge](bugs/a-move-drops-a-removal-that-the-mover-had-not-heard-of.md), [an erased purge](bugs/a-follower-offers-a-purge-that-the-mover-had.md) and [a crossed discard](bugs/a-follower-drops-its-accepted-password.md).
 
 ## Changes to the model
 
@@ -38,3 +39,4 @@ With no step left out, the first version failed 25 of 3,000 seeds.
 - An acceptance that crosses a discard and a purge of the history stays in the history once it is replaced.
 - The model is told whether a reserve is offered in place of its field's removal, or for the history. Both keep the value.
 - An undo that leaves a path as it is writes none.
+- What a follower has accepted is held after a move, in spite of a discard.

@@ -2,6 +2,7 @@ package keystead_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"keystead.example/keystead"
@@ -56,4 +57,12 @@ func TestAnAcceptanceThatCrossesAPurgeIsNotListed(t *testing.T) {
 	w.purgeAndErase([]*device{laptop, desk}, "junk")
 	_, err := desk.Get("bank")
 	w.is(err, keystead.ErrNotFound)
+
+	_, err = desk.Unpurge(keystead.Unpurging{PaperKey: w.paper, Paths: []string{"bank"}})
+	w.ok(err)
+	w.expect(desk, "bank", "first")
+	history, err := desk.History("bank")
+	if w.ok(err); !slices.ContainsFunc(history, func(v keystead.Value) bool { return v.Value == "exposed" && v.WasHeld }) {
+		t.Errorf("the held password is not marked in %+v", history)
+	}
 }

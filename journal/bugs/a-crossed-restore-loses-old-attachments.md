@@ -8,7 +8,9 @@ State: fixed
 
 **Cause.** The [reserves of a restore](L8-emptied-trash-wipes-a-restored-record.md) leave out old attachments.
 
-**Fix.** A restore also writes a reserve of each version of an attachment that the device stores, under the new key `G`. Release 0.6.0 keeps those, and does not list them.
+**Fix.** A restore also writes a reserve of each version of an attachment that the device stores. Release 0.6.0 does not list those.
+
+**Wrong at first.** They had a tag of their own. A model tester found that 0.6.0's `purge --history` then wrote them again.
 
 **Cost.** One more change for each version. No chunk is copied.
 

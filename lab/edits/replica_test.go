@@ -102,6 +102,6 @@ func (r replica) recovered(kept ...store) store {
 func (r replica) former() moving.Former {
 	return moving.Former{
 		State: r.state(), Vault: r.Vault(), Self: r.ID(), Name: format.DeviceID.String,
-		Holds: r.Stock.HoldsChunk, Removed: r.Timeline.Readers(), Past: r.Past.Changes,
+		Holds: r.Stock.HoldsChunk, Removed: r.Timeline.Readers(), Past: r.Past.Changes, Erased: r.Past.Floors(),
 	}
 }

@@ -170,6 +170,9 @@ func (w *world) move(d *device) {
 	}
 	for _, e := range late {
 		e.held = true
+		for _, other := range w.events { // What a follower has accepted is offered again, in spite of a discard.
+			other.discards = only(other.discards, func(x *write) bool { return x.key == keyPurge || !slices.Contains(e.accepts, x) })
+		}
 	}
 	clear(w.edits)
 	w.syncAll(d)

@@ -122,7 +122,9 @@ func writtenBy(values []keystead.Value, device string) ([]keystead.Value, error)
 		return len(device) >= minIDPrefix && strings.HasPrefix(v.DeviceID, device)
 	})
 	if len(found) == 0 {
-		found = matching(func(v keystead.Value) bool { return names.Same(v.Device, device) })
+		found = matching(func(v keystead.Value) bool {
+			return names.Same(v.Device, device) || strings.HasPrefix(names.Normal(v.Device), names.Normal(device)+" (via ")
+		})
 	}
 	var ids []string
 	for _, v := range found {

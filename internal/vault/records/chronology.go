@@ -3,9 +3,11 @@ package records
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records/codec"
 )
 
 // A logical clock counts edits, so of two concurrent ones it puts the busier device's last. Lists for people go by
@@ -16,13 +18,17 @@ func ByDate(changes []*Change) []*Change {
 	if len(changes) < 2 {
 		return changes
 	}
-	dates := make(map[[ChangeIDSize]byte]int64, len(changes))
+	dates, moved := make(map[codec.ChangeID]int64, len(changes)), int64(math.MinInt64)
 	for _, c := range slices.Backward(changes) {
 		h := c.Header()
 		for id := range h.ParentIDs() {
 			if seen, ok := dates[id]; ok {
 				h.Time = max(h.Time, seen)
 			}
+		}
+		if h.Flags&codec.ChangeMoved != 0 { // A move keeps the order in the clocks alone.
+			h.Time = max(h.Time, moved)
+			moved = h.Time
 		}
 		dates[c.id] = h.Time
 	}
@@ -32,17 +38,17 @@ func ByDate(changes []*Change) []*Change {
 
 // loggedEdit is what places an edit in the log.
 type loggedEdit struct {
-	last            *Source
-	lowest, highest uint64 // of its clocks
-	date            int64
-	replaces        []uint64 // edits
+	last     *Source
+	highest  uint64 // of its clocks
+	date     int64
+	replaces []uint64 // edits
 }
 
 func (e *loggedEdit) add(part loggedEdit) {
 	if part.last.Compare(e.last) > 0 {
 		e.last = part.last
 	}
-	e.lowest, e.highest, e.date = min(e.lowest, part.lowest), max(e.highest, part.highest), max(e.date, part.date)
+	e.highest, e.date = max(e.highest, part.highest), max(e.date, part.date)
 	e.replaces = append(e.replaces, part.replaces...)
 }
 
@@ -50,9 +56,9 @@ func (e *loggedEdit) compareClocks(o *loggedEdit) int {
 	return cmp.Or(cmp.Compare(e.highest, o.highest), cmp.Compare(e.last.Time, o.last.Time), cmp.Compare(o.last.Edit, e.last.Edit))
 }
 
-// dateAfterSeen makes each edit as late as those that it replaces, its author's earlier ones, and the one that gave it its clock.
+// dateAfterSeen makes each edit as late as those that it replaces, and as its author's earlier ones.
 func dateAfterSeen(edits map[uint64]*loggedEdit) {
-	byAuthor, earliestAt := map[format.DeviceID]*loggedEdit{}, map[uint64]*loggedEdit{}
+	byAuthor := map[format.DeviceID]*loggedEdit{}
 	for _, e := range slices.SortedFunc(maps.Values(edits), (*loggedEdit).compareClocks) {
 		follow := func(seen *loggedEdit) {
 			if seen != nil {
@@ -60,13 +66,9 @@ func dateAfterSeen(edits map[uint64]*loggedEdit) {
 			}
 		}
 		follow(byAuthor[e.last.Author])
-		follow(earliestAt[e.lowest-1])
 		for _, edit := range e.replaces {
 			follow(edits[edit])
 		}
 		byAuthor[e.last.Author] = e
-		if other := earliestAt[e.highest]; other == nil || e.date < other.date {
-			earliestAt[e.highest] = e
-		}
 	}
 }

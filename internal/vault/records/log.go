@@ -61,8 +61,7 @@ func (s *State) SurveyLog(madeAt func(Origin) int64) *Survey[*Logged] {
 }
 
 func (s *State) logged(c *Change) loggedEdit {
-	clock := c.Header().Clock
-	e := loggedEdit{last: c.src, lowest: clock, highest: clock}
+	e := loggedEdit{last: c.src, highest: c.Header().Clock}
 	for p := range s.ParentsOf(c) {
 		e.replaces = append(e.replaces, p.src.Edit)
 	}

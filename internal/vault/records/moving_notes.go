@@ -10,7 +10,7 @@ import (
 // A move to a new vault leaves notes in both vaults. They are ordinary writes, to records that have no date and no
 // field, and so are never shown. Any member can write them: they decide what the owner is told, never whom a device trusts.
 const (
-	// NotesRecord has the first three kinds.
+	// NotesRecord has the first four kinds.
 	NotesRecord uint64 = 0x6d6f76696e670000
 	// KeyMovedTo, in the old vault, has the ID of the new one.
 	KeyMovedTo = "m"
@@ -18,6 +18,8 @@ const (
 	TagTaken = 't'
 	// TagReader, in the new vault or beside a purge, is followed by the ID of a device that an old one had removed, a unique number and its name. It lists dates.
 	TagReader = 'e'
+	// TagErased, in the new vault, is followed by the old one's ID. It lists authors, each with the number of its last edit that was erased there.
+	TagErased = 'n'
 	// KeyCredit, in the record whose ID is that of an edit, has the ID and name of the device that wrote its values in an old vault.
 	KeyCredit = "w"
 	// KeyAcceptedOf, in the record whose ID is that of an edit or is a change's NoteRecord, has the ID of the device whose
@@ -45,23 +47,30 @@ func (s *State) MovedTo() (vault format.Hash, by Origin, moved bool) {
 	return vault, of[0].Of.src.Origin, true
 }
 
-// Credited is show, with the device that wrote the value in an old vault. Only a value's own signer can say which.
+// Credited is show, with the device that wrote the value in an old vault.
 func (s *State) Credited(w Write, path string, current bool) Value {
 	v := w.Show(path, current)
 	v.AcceptedOf = s.acceptedOf(w.Of)
-	r := s.records[w.Of.src.Edit]
-	if r == nil {
-		return v
-	}
-	for _, credit := range r.Heads(nil).Of(KeyCredit) {
-		var id format.DeviceID
-		if name := credit.Value[copy(id[:], credit.Value):]; credit.Of.src.Author == v.Origin.Author && codec.ValidName(name, MaxName) {
-			if v.Earlier = strings.Clone(name); !w.Of.Applied() { // as in change.writer
-				v.Writer = id
-			}
-		}
+	id, name := s.EarlierAuthor(w.Of)
+	if v.Earlier = name; name != "" && !w.Of.Applied() { // as in change.writer
+		v.Writer = id
 	}
 	return v
+}
+
+// EarlierAuthor returns the device that wrote a change in an old vault, or no name. Only the change's own signer can say which.
+func (s *State) EarlierAuthor(c *Change) (id format.DeviceID, name string) {
+	r := s.records[c.src.Edit]
+	if r == nil {
+		return id, ""
+	}
+	for _, credit := range r.Heads(nil).Of(KeyCredit) {
+		var said format.DeviceID
+		if rest := credit.Value[copy(said[:], credit.Value):]; credit.Of.src.Author == c.src.Author && codec.ValidName(rest, MaxName) {
+			id, name = said, strings.Clone(rest)
+		}
+	}
+	return id, name
 }
 
 // NoteRecord returns the ID of the record for notes about one change.

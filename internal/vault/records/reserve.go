@@ -2,6 +2,7 @@ package records
 
 import (
 	"slices"
+	"strings"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records/codec"
@@ -14,10 +15,13 @@ import (
 
 // Plain returns the write for which a reserve stands. Any other is returned as it is.
 func (w Write) Plain() Write {
+	if name, ok := strings.CutPrefix(w.Key, codec.PastFilePrefix); ok {
+		w.Key = string(codec.TagFile) + name
+	}
 	switch w.Key[0] {
 	case codec.TagFieldReserve, codec.TagPastReserve:
 		w.Key = string(codec.TagField) + w.Key[1:]
-	case codec.TagFileReserve, codec.TagPastFileReserve:
+	case codec.TagFileReserve:
 		w.Key = string(codec.TagFile) + w.Key[1:]
 	}
 	return w

@@ -99,7 +99,7 @@ func (r *Merged) recalledPast(h Heads) Heads { return slices.DeleteFunc(r.Recall
 func (r *Merged) showRecalled(h Heads, path string) (out []Value) {
 	for _, w := range r.recalledPast(h) {
 		v := w.Plain().Show(path, false)
-		v.Replaced = true
+		v.Replaced, v.Unapplied = true, w.Flags&codec.WriteWasHeld != 0
 		out = append(out, v)
 	}
 	return out

@@ -14,3 +14,12 @@ func (pr *Reader) Changes(yield func(*records.Change) bool) {
 	pr.fill(v, p)
 	v.Changes(yield)
 }
+
+// Floors returns, for each author, the number of the last revision that has been erased.
+func (pr *Reader) Floors() map[format.DeviceID]uint64 {
+	floors := map[format.DeviceID]uint64{}
+	for _, author := range pr.local.Graph.Authors() {
+		floors[author] = pr.local.Graph.Floor(author)
+	}
+	return floors
+}

@@ -140,16 +140,20 @@ func (c Cell) IsReserve() bool {
 
 // IsPastReserve reports whether it is a reserve for the history.
 func (c Cell) IsPastReserve() bool {
-	return c.Key[0] == TagPastReserve || c.Key[0] == TagPastFileReserve
+	return c.Key[0] == TagPastReserve
 }
 
-// PastReserve returns the reserve of a value for the history.
+// PastFilePrefix begins the key of an attachment's past reserve. To release 0.6.0 that is a reserve, which a purge of the
+// history drops, but of no valid field, so it lists none.
+const PastFilePrefix = string(TagPastReserve) + "\x00"
+
+// PastReserve returns the reserve of a value for the history. It is not Valid if an attachment's name leaves no room.
 func (c Cell) PastReserve() Cell {
-	tag := TagPastReserve
+	prefix := string(TagPastReserve)
 	if c.Key[0] == TagFile {
-		tag = TagPastFileReserve
+		prefix = PastFilePrefix
 	}
-	c.Key = string(tag) + c.Key[1:]
+	c.Key = prefix + c.Key[1:]
 	return c
 }
 

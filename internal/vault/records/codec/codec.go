@@ -61,6 +61,7 @@ const (
 	WriteFiller  = 8    // a move made it up, to end old values or to name a held record
 	WriteRevives = 16   // it accepts a reserve, so the owner wants the value in spite of a purge
 	WriteInLine  = 32   // it is of a move, and its author had seen the parent's write that it replaces
+	WriteWasHeld = 64   // it is the past reserve of a value that was never accepted
 	WriteBlank   = 0x80 // in a snapshot, the place of a forgotten write
 )
 
@@ -83,10 +84,9 @@ const (
 	KeyPutBack = "u" // the writes whose values the edit, an undo, has written again
 
 	// These are followed by the name of a field or of an attachment; see records/reserve.go. They sort before all others.
-	TagFileReserve     = 'A'
-	TagFieldReserve    = 'F'
-	TagPastFileReserve = 'G'
-	TagPastReserve     = 'H'
+	TagFileReserve  = 'A'
+	TagFieldReserve = 'F'
+	TagPastReserve  = 'H'
 )
 
 // The first byte of a KeyState value. The record's path may follow, so that an edit

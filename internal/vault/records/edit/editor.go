@@ -25,7 +25,7 @@ type Staged struct {
 func Over(h records.Heads, c codec.Cell) Staged {
 	w := Staged{Cell: c}
 	if c.Notable() { // The owner may choose a value that was carried along.
-		w.Flags &^= codec.WriteFiller | codec.WriteRevives | codec.WriteInLine
+		w.Flags &^= codec.WriteFiller | codec.WriteRevives | codec.WriteInLine | codec.WriteWasHeld
 	}
 	for _, old := range h.Of(c.Key) {
 		w.Replaces = append(w.Replaces, old.Of.ID())

@@ -145,7 +145,7 @@ func (e *Editor) keepPastReserves(r *records.Merged, h records.Heads) {
 	var accepted []Staged
 	chunks := e.Chunks
 	for _, w := range slices.Concat(values, r.Recalled(h)) {
-		if v := w.FieldValue(); !written[v] && e.State.HasChunks(w) {
+		if v := w.FieldValue(); !written[v] && e.State.HasChunks(w) && w.Plain().PastReserve().Valid() {
 			header := e.Header(r.ID(), 0)
 			written[v], header.Time = true, w.Of.Header().Time
 			reserve, made := w.Plain().PastReserve(), map[string]codec.ChangeID{}

@@ -6,7 +6,8 @@
 //
 // The new vault keeps a ticket for each change that it has taken: the first 8 bytes of its old ID, plus a write's
 // number from 1 if that is taken alone, or plus 65 if all was taken, settled or purged. A later device brings only what
-// has none, so it undoes no purge. Its own purges are held.
+// has none, so it undoes no purge. Its own purges are held. Further tickets say what was discarded, and who purged or
+// discarded it; see unheard.go.
 //
 // The notes of a move have these keys. All but the last are in the record 6d6f76696e670000.
 //
@@ -15,6 +16,7 @@
 //	e + device:16 + unique:8 + name  when an old vault removed that device, and the later
 //	                                 dates of values that it could read, each in 8 bytes;
 //	                                 then "?" if the old vault was unsure of those
+//	n + vault:32                     each author:16 there, with its last erased number:8
 //	w                                in the record whose ID is an edit's: the ID:16 and name
 //	                                 of the device that wrote its values in the old vault
 package moving

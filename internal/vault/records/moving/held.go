@@ -16,6 +16,7 @@ import (
 // Accepting one replaces what its author had seen, as it would have there. SetStore must have been called.
 func Bring(s *records.State, now int64, random io.Reader, from Former) (d records.Draft, values int, err error) {
 	m, had := newMover(s, now, random, from), takenFrom(s, from.Vault)
+	m.unheard = m.unheardOf()
 	absent := absentChunks(s)
 	for _, r := range from.records() {
 		b := bringing{mover: m, absent: absent, asValue: map[records.Slot]bool{}, wanted: map[records.Slot]bool{}, made: map[records.Slot][]codec.ChangeID{}}
@@ -34,6 +35,7 @@ func Bring(s *records.State, now int64, random io.Reader, from Former) (d record
 		b.bridge(r, news)
 	}
 	m.bringPurges(had)
+	m.object()
 	d, err = m.finish()
 	d.Holds = m.values
 	return d, m.values, err
@@ -70,7 +72,7 @@ func (b *bringing) onlyNamed(w records.Write) bool {
 // news returns the writes to bring: those that the owner has to see, and the bookkeeping of their edits.
 func (b *bringing) news(r *records.Merged, had tickets) []records.Write {
 	news := slices.DeleteFunc(b.from.worthMoving(r), func(w records.Write) bool {
-		return (had.cover(w) || b.hasFirst(w, had)) && !b.onlyNamed(w) || b.from.lacksChunks(w)
+		return (had.cover(w) || b.hasFirst(w, had)) && !b.onlyNamed(w) && !b.takenByThief(w, had) || b.from.lacksChunks(w)
 	})
 	if there := b.to.Shown(r.ID()); there != nil && len(news) > 0 {
 		for _, c := range there.Live() {
@@ -89,10 +91,11 @@ func (b *bringing) news(r *records.Merged, had tickets) []records.Write {
 	return slices.DeleteFunc(news, func(w records.Write) bool { return !edits[w.Of.Source().Edit] && !b.asValue[w.Slot()] })
 }
 
-// hasFirst reports whether a write only repeats one that the new vault has taken, or that was settled before the move.
+// hasFirst reports whether a write only repeats one that the new vault has taken, or that was purged before the move.
+// An acceptance beats a discard.
 func (b *bringing) hasFirst(w records.Write, had tickets) bool {
 	id := b.from.FirstOf(w.Of.ID())
-	if id == w.Of.ID() || !w.Of.Applied() || w.Flags&codec.WriteRevives != 0 {
+	if id == w.Of.ID() || !w.Of.Applied() || w.Flags&codec.WriteRevives != 0 || had[ticketFor(id, forDiscarded)] && b.counterparts(w) == nil {
 		return false
 	}
 	if first := b.from.Change(id); first != nil {

@@ -32,6 +32,8 @@ type Former struct {
 	// Past, if not nil, yields the changes of all edits and snapshots that it still stores, since State may have forgotten
 	// a purge. None is erased before every member has heard of that.
 	Past iter.Seq[*records.Change]
+	// Erased has, for each author, the number of the last edit that it no longer stores.
+	Erased map[format.DeviceID]uint64
 }
 
 func (f Former) lacksChunks(w records.Write) bool {
@@ -79,7 +81,7 @@ func (f Former) worthMoving(r *records.Merged) (out []records.Write) {
 	for _, w := range h {
 		listed[w.Slot()] = listed[w.Slot()] || w.Notable() // A removal may be current, and yet purged from the history.
 	}
-	for _, c := range slices.Backward(slices.SortedFunc(r.All(), records.NewestFirst)) {
+	for _, c := range slices.Backward(inOrder(r)) {
 		for w := range c.Writes() {
 			heldMark := !c.Applied() && !w.Dead() && !w.Notable()
 			if listed[w.Slot()] || (r.Remembers(w) || heldMark) && (!w.IsReserve() || !w.Dead() && !discarded[w.FieldValue()]) && !w.NamesChanges() {
@@ -107,6 +109,7 @@ func onlyDiscarded(r *records.Merged, h records.Heads) map[records.KeyedValue]bo
 type mover struct {
 	to      *records.State
 	from    Former
+	unheard []format.DeviceID // see unheardOf
 	relics  relics
 	now     int64
 	random  io.Reader
@@ -188,7 +191,7 @@ func MoveIn(s *records.State, now int64, random io.Reader, from Former) (records
 		m.moveRecord(r)
 	}
 	m.noteSettled()
-	notes := []codec.Cell{{Key: takenPrefix(from.Vault)}} // CameFrom needs one, even if nothing was taken.
+	notes := []codec.Cell{{Key: takenPrefix(from.Vault)}, erasedNote(from)} // CameFrom needs the first, even if nothing was taken.
 	for _, w := range from.Notes() {
 		if w.Key[0] == records.TagTaken { // for a device that is two moves behind
 			notes = append(notes, w.Cell)
@@ -310,7 +313,7 @@ func (m *mover) notePurgedHistory(beside records.Write, purged []codec.Mention) 
 func ranksOf(r *records.Merged) map[*records.Change]uint64 {
 	ranks := map[*records.Change]uint64{}
 	var before *records.Change
-	for _, c := range slices.Backward(slices.SortedFunc(r.All(), records.NewestFirst)) {
+	for _, c := range slices.Backward(inOrder(r)) {
 		ranks[c] = ranks[before]
 		if before == nil || r.Tally().Conflicts > 0 || before.Source().Edit != c.Source().Edit || before.Header().Clock != c.Header().Clock {
 			ranks[c]++
@@ -318,4 +321,15 @@ func ranksOf(r *records.Merged) map[*records.Change]uint64 {
 		before = c
 	}
 	return ranks
+}
+
+// inOrder returns a record's changes as its history lists them, unless the logical clocks decide what a conflict shows.
+func inOrder(r *records.Merged) []*records.Change {
+	changes := slices.SortedFunc(r.All(), records.NewestFirst)
+	for of := range r.Heads(nil).ByKey() {
+		if of.Conflicting() {
+			return changes
+		}
+	}
+	return records.ByDate(changes)
 }

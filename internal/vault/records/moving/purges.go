@@ -1,9 +1,11 @@
 package moving
 
 import (
+	"encoding/binary"
 	"maps"
 	"slices"
 
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
@@ -56,29 +58,98 @@ func (all relics) namedBy(purge *records.Change) []codec.ChangeID {
 }
 
 func (m *mover) notePurges() {
-	all := m.relics
-	for _, w := range all.purges() {
+	for _, w := range m.relics.purges() {
 		m.taken[ticketOf(w)] = true
-		if w.Key == codec.KeyErased {
-			for erased := range w.Mentions() {
-				if m.from.Change(erased.ID) == nil {
-					m.taken.add(erased)
-				}
+		ended := tickets{}
+		if w.Key == codec.KeyPurge {
+			for _, id := range m.relics.namedBy(w.Of) {
+				ended[ticketFor(id, forAllWrites)] = true
 			}
-			continue
+			maps.Copy(m.taken, ended)
 		}
-		for _, id := range all.namedBy(w.Of) {
-			m.taken[ticketFor(id, forAllWrites)] = true
+		for erased := range w.Mentions() {
+			if ended.add(erased); m.from.Change(erased.ID) == nil {
+				m.taken.add(erased)
+			}
+		}
+		for t := range ended {
+			m.noteAuthor(t, w.Of)
 		}
 	}
+}
+
+// noteDiscards notes what a change has discarded, by marks or with a whole record.
+func (m *mover) noteDiscards(c *records.Change) {
+	note := func(id codec.ChangeID) {
+		m.taken[ticketFor(id, forDiscarded)] = true
+		m.noteAuthor(ticketFor(id, forAllWrites), c)
+	}
+	for _, w := range c.AppendLive(nil) {
+		if id, ok := w.Discards(); ok {
+			note(id)
+		} else if discardsWhole(w) {
+			for seen := range w.Mentions() {
+				note(seen.ID)
+			}
+		}
+	}
+}
+
+func discardsWhole(w records.Write) bool {
+	for first := range w.Mentions() {
+		return w.Key == codec.KeyPurged && first.Writes == codec.OnlyHeldCopies
+	}
+	return false
+}
+
+func (m *mover) noteAuthor(t ticket, settler *records.Change) {
+	if author := settler.Source().Author; author != m.from.Self {
+		m.taken[t.by(author)] = true
+	}
+}
+
+func erasedKey(vault format.Hash) string { return string(records.TagErased) + string(vault[:]) }
+
+// erasedNote stands in for the tickets of the purges that the first device no longer stores.
+func erasedNote(from Former) codec.Cell {
+	var list []byte
+	for _, id := range slices.SortedFunc(maps.Keys(from.Erased), format.DeviceID.Compare) {
+		list = binary.BigEndian.AppendUint64(append(list, id[:]...), from.Erased[id])
+	}
+	return codec.Cell{Key: erasedKey(from.Vault), Value: string(list[:min(len(list), codec.MaxValue)])}
+}
+
+// missedPurges returns the follower's purges that the first device is known not to have had. To offer any other could
+// erase a value that had outlived it.
+func (m *mover) missedPurges(had tickets) []records.Write {
+	notes := m.to.Notes().Of(erasedKey(m.from.Vault))
+	if len(notes) == 0 {
+		return nil
+	}
+	erased, discards := map[format.DeviceID]uint64{}, map[uint64]bool{}
+	for r := (codec.Reader{Rest: []byte(notes[0].Value)}); len(r.Rest) > 0; {
+		id := format.DeviceID(r.Take(len(format.DeviceID{})))
+		erased[id] = r.Uint64()
+	}
+	for _, c := range m.relics {
+		if list, ok := c.Find(codec.KeyPurged); ok && discardsWhole(list) {
+			discards[c.Source().Edit] = true
+		}
+	}
+	return slices.DeleteFunc(m.relics.purges(), func(w records.Write) bool {
+		// An earlier release's purge may be of the history alone.
+		src, exact := w.Of.Source(), w.Of.Header().Flags&codec.ChangeExact != 0
+		return had.cover(w) || src.Seq <= erased[src.Author] || discards[src.Edit] || !exact
+	})
 }
 
 // bringPurges holds those purges of a follower that have something to erase in the new vault.
 func (m *mover) bringPurges(had tickets) {
 	all := m.relics
-	for _, w := range slices.DeleteFunc(all.purges(), had.cover) {
-		b := bringing{mover: m}
+	for _, w := range m.missedPurges(had) {
+		b := bringing{mover: m, made: map[records.Slot][]codec.ChangeID{}}
 		if w.Key == codec.KeyErased {
+			b.bringRemovals(w, had)
 			b.bringList(w, all)
 		} else if !w.PurgesHistory() && !all.acceptsTaken(w, had) {
 			b.bringPurge(w, all)
@@ -117,17 +188,35 @@ func (b *bringing) bringPurge(purge records.Write, all relics) {
 	}
 }
 
+// erasedBy returns the writes that a purge of the history lists.
+func (all relics) erasedBy(list records.Write) (writes []records.Write) {
+	for erased := range list.Mentions() {
+		if c := all[erased.ID]; c != nil {
+			writes = append(writes, slices.DeleteFunc(slices.Collect(c.Writes()), func(w records.Write) bool { return erased.Writes&w.Bit() == 0 })...)
+		}
+	}
+	return writes
+}
+
+// bringRemovals holds the removals of fields that a purge of the history has ended, and that the first device never had.
+func (b *bringing) bringRemovals(list records.Write, had tickets) {
+	for _, w := range b.relics.erasedBy(list) {
+		r := b.from.Shown(list.Of.Header().Record)
+		if !w.Content() || !w.Unset() || w.Prior == 0 || !w.Of.Applied() || had.cover(w) || b.taken.cover(w) || r == nil || len(r.Heads(nil).Of(w.Key)) > 0 {
+			continue
+		}
+		b.hold(w, b.replaced(w))
+		b.taken[ticketOf(w)] = true
+		b.values++
+	}
+}
+
 func (b *bringing) bringList(old records.Write, all relics) {
 	var list []codec.Mention
 	spared := b.sparedBy(old)
-	for erased := range old.Mentions() {
-		if all[erased.ID] == nil {
-			continue
-		}
-		for w := range all[erased.ID].Writes() {
-			if erased.Writes&w.Bit() != 0 && w.Notable() && !spared[b.first(w)] {
-				list = append(list, b.mentions(w.Key, b.counterparts(w))...)
-			}
+	for _, w := range all.erasedBy(old) {
+		if w.Notable() && !spared[b.first(w)] {
+			list = append(list, b.mentions(w.Key, b.counterparts(w))...)
 		}
 	}
 	if list != nil {

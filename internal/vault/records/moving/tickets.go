@@ -17,6 +17,7 @@ type ticket uint64
 const (
 	forPlainWrites = 0                   // all but those that are taken one by one
 	forAllWrites   = codec.MaxWrites + 1 // each was taken, or had been settled
+	forDiscarded   = codec.MaxWrites + 2 // some were settled by a discard
 )
 
 func ticketFor(id codec.ChangeID, what int) ticket {
@@ -49,6 +50,9 @@ func (m *mover) noteSettled() {
 		}
 	}
 	for id, c := range m.from.AllChanges() {
+		if c.Applied() {
+			m.noteDiscards(c)
+		}
 		switch open := pending[c] | c.UnknownWrites(); {
 		case open != 0:
 			m.taken.add(codec.Mention{ID: id, Writes: c.Header().All() &^ open})

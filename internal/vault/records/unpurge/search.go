@@ -47,6 +47,7 @@ func (v *Vanished) find(leave func(records.Origin) bool) []casualty {
 	for _, p := range purges {
 		found = append(found, s.before(p)...)
 	}
+	s.accountForCopies(found)
 	found = append(found, s.unexplained()...)
 	for _, c := range found {
 		s.nameIfNameless(c.Merged)
@@ -55,6 +56,23 @@ func (v *Vanished) find(leave func(records.Origin) bool) []casualty {
 		return cmp.Or(cmp.Compare(b.clock, a.clock), cmp.Compare(b.Modified(), a.Modified()), cmp.Compare(a.ID(), b.ID()))
 	})
 	return found
+}
+
+// accountForCopies counts as purged each acceptance whose original comes back with its record.
+func (s *search) accountForCopies(found []casualty) {
+	back := map[records.Slot]bool{}
+	for _, c := range found {
+		for _, w := range c.held {
+			back[w.Slot()] = true
+		}
+	}
+	for _, r := range s.all {
+		if id, accepts := r.Accepts(); accepts {
+			for w := range r.Writes() {
+				s.purged[r] = s.purged[r] || back[records.Slot{ID: id, Key: w.Key}] && s.lost(w)
+			}
+		}
+	}
 }
 
 // merged returns a state that is good only for asking which writes are dead. It has every change but the
@@ -96,6 +114,9 @@ func (s *search) purges() (all []*purging) {
 			continue
 		}
 		h := r.Header()
+		if h.Flags&codec.ChangeSweeps != 0 { // Those copies belong to the record that an earlier purge took.
+			continue
+		}
 		k := key{r.Source().Edit, codec.FamilyOf(h.Record)}
 		if byKey[k] == nil {
 			byKey[k] = &purging{named: selection{}, clock: h.Clock}

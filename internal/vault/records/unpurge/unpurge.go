@@ -273,8 +273,10 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 	chunks := e.Chunks
 	for _, w := range slices.DeleteFunc(r.held, lacks) { // As a past reserve it is in the history, and can never apply by itself.
 		at := e.Header(id, step)
-		at.Time = w.Of.Header().Time
-		e.Emit(at, []edit.Staged{{Cell: w.PastReserve(), Fresh: true}}, nil)
+		at.Time, w.Flags = w.Of.Header().Time, w.Flags|codec.WriteWasHeld
+		if reserve := w.PastReserve(); reserve.Valid() {
+			e.Emit(at, []edit.Staged{{Cell: reserve, Fresh: true}}, nil)
+		}
 	}
 	e.Chunks = chunks + int(r.Tally().Chunks)
 	closing := stageMarks(append([]string{r.mark}, r.lives...))

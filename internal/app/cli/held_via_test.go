@@ -1,0 +1,14 @@
+package cli
+
+import (
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+func TestADevicesHeldValuesIncludeThoseThatAMoveBrought(t *testing.T) {
+	found, err := writtenBy([]keystead.Value{{Device: "b (via a)"}, {Device: "bb (via a)"}}, "b")
+	if err != nil || len(found) != 1 {
+		t.Fatal(found, err)
+	}
+}
