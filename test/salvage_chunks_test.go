@@ -213,6 +213,57 @@ func TestAReadMendsASnapshotFromItsSpare(t *testing.T) {
 		}
 		w.reopen(d)
 		w.expect(d, "bank", "old")
+		w.set(d, "mail", "commits")
 		w.ok(errors.Join(d.Verify(), d.Close()))
 	}
+}
+
+func TestACutHasAllThatIsUnderAStrandedBase(t *testing.T) {
+	t.Parallel()
+	for name, cut := range map[string]func(*device) error{
+		"a removal": func(d *device) error { return d.RemoveDevice("d2") },
+		"a renewal": func(d *device) error { return d.RenewAnyway("", passphrase) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 1, 0)
+			all := w.fleet(3)
+			w.set(all[2], "bank", "theirs")
+			w.set(all[0], "mail", "own")
+			w.set(all[1], "junk", "x")
+			w.converge(all...)
+			w.purgeAndErase([]*device{all[1], all[0], all[2]}, "junk")
+			w.eventually("erasing", func() bool { return len(w.atticFiles(all[0])) > 0 })
+			w.ok(errors.Join(all[0].Close(), all[2].Close()))
+			files := w.filesOf(all[0])
+			files.lose(slices.MinFunc(w.chunksOf(all[0]), func(a, b []byte) int { return len(a) - len(b) }))
+			d, err := w.openCopy(files)
+			w.ok(err)
+			w.ok(cut(d))
+			d.Connect()
+			w.converge(d, all[1])
+			if slices.ContainsFunc(all[1].Findings(), func(f keystead.Finding) bool { return f.Kind == "contested" }) {
+				t.Error("the cut leaves out edits that the remover showed")
+			}
+		})
+	}
+}
+
+func TestLooseChunksOfTwoSnapshotsStopNoSave(t *testing.T) {
+	t.Parallel()
+	w, all, _, _ := withSnapshotAndSpine(t, 2)
+	w.purge(all[0], "junk") // Its checkpoint waits for the peer.
+	w.ok(all[0].Close())
+	stored, err := store.TakeSnapshot(t.Context(), all[0].options.Dir)
+	w.ok(err)
+	bad := w.filesOf(all[0])
+	w.ok(stored.Scan(kv.Checkpoints, func(_, entry []byte) error {
+		bad["vault.db"] = bytes.ReplaceAll(bad["vault.db"], entry, make([]byte, len(entry)))
+		return nil
+	}))
+	d, err := w.openCopy(bad)
+	w.ok(err)
+	w.ok(d.RemoveDevice("d1"))
+	w.acceptAll(d)
+	w.expect(d, "bank", "old")
 }

@@ -3,6 +3,7 @@ package keystead_test
 import (
 	"bytes"
 	"reflect"
+	"sync/atomic"
 	"testing"
 
 	"keystead.example/keystead"
@@ -59,4 +60,18 @@ func TestADamagedFolderOnAFullDiskCanBeReadAndBackedUp(t *testing.T) {
 		t.Error("the folder has changed")
 	}
 	w.hasAttachment(w.recoverFrom(w.blank(), backup.Bytes()), "scan", file)
+}
+
+func TestAFolderThatWasSalvagedInMemoryIsRebuiltOnceThereIsRoom(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d, _ := w.damagedWithAScan()
+	var free atomic.Int64
+	d.hooks.DiskSpace = func() (int64, int64) { return free.Load(), 1 << 30 }
+	w.openLocked(d)
+	w.ok(d.Unlock(passphrase))
+	free.Store(1 << 29)
+	w.eventually("a save", func() bool { _, err := d.Delete("scan"); return err == nil })
+	w.reopen(d)
+	w.expect(d, "bank", "whole")
 }

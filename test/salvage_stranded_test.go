@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/lists"
 )
 
 // strandedBy closes a device, and returns a salvaged copy that has lost one edit of its own, made just before some others.
@@ -184,4 +185,27 @@ func TestACutOverStrandedEditsServesAPeerThatHasOnlySome(t *testing.T) {
 	}
 	connect(d, peer)
 	w.eventuallyShows(peer, "mail", "last")
+}
+
+func TestDiscardingAStrandedEditsCopySparesItsOriginal(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	d := w.strandedBy(all[0], func() {
+		all[0].Connect()
+		w.converge(all...)
+		w.set(all[1], "bank", "theirs")
+		w.converge(all...)
+	})
+	w.ok(d.RenewAnyway("", passphrase))
+	held, err := d.Held()
+	if w.ok(err); len(held) == 0 {
+		t.Fatal("no copy is held")
+	}
+	_, err = d.Discard(lists.Map(held, func(v keystead.Value) string { return v.ID })...)
+	w.ok(err)
+	d.Connect()
+	w.converge(d, all[1])
+	w.expect(all[1], "bank", "theirs")
+	w.expect(d, "bank", "theirs")
 }

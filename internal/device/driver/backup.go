@@ -65,6 +65,9 @@ func (d *Driver) findRotInTurns() {
 
 // beginBackup needs the lock. What it returns must be called, and without the lock.
 func (d *Driver) beginBackup(lacks []status.Lack) (write func(io.Writer) error, err error) {
+	if d.CurrentFault() != nil {
+		_ = d.core.Replica.Readback.FindRot() // What was found earlier could not be stored.
+	}
 	frozen, err := d.store.Freeze(&d.mu)
 	if err != nil {
 		return nil, err
@@ -74,6 +77,9 @@ func (d *Driver) beginBackup(lacks []status.Lack) (write func(io.Writer) error, 
 	}
 	for _, key := range d.core.Replica.Chunks.SpareKeys() {
 		frozen.OmitChunk(key)
+	}
+	for h, data := range d.core.Replica.Chunks.Mended() {
+		frozen.MendChunk(h[:], data)
 	}
 	paper, dump := d.core.Replica.Roster().Paper.Identity, d.core.Replica.DumpOf(backup.Noting(frozen, lacks))
 	disk, config := d.store, d.configFor(frozen)

@@ -29,7 +29,9 @@ type Driver struct {
 	guard   keys.LinkGuard
 	// recovering says that the folder was opened for the paper key.
 	recovering bool
-	started    time.Time
+	// salvageTried is when leaveMemory last did.
+	salvageTried time.Time
+	started      time.Time
 
 	queued    atomic.Int32  // inputs waiting for mu, so that they can share one write
 	stirred   chan struct{} // asks keepStepping for a step. It is sent to under mu.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"time"
 
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/sync/core"
@@ -93,6 +94,19 @@ func (d *Driver) salvageInMemory(read salvager) (*store.Store, *core.Core, error
 	}
 	left.Seal()
 	return left.Store, c, nil
+}
+
+// leaveMemory rebuilds a store that was salvaged in memory, once its folder has room. It needs the lock.
+func (d *Driver) leaveMemory() {
+	if !d.store.InMemory() || !d.folder.HasRoomToSalvage() || time.Since(d.salvageTried) < time.Minute {
+		return
+	}
+	d.salvageTried = time.Now()
+	if disk, _, err := d.ReadFolder(); err == nil {
+		d.store = disk
+	} else {
+		_ = disk.Close() // Nothing was written.
+	}
 }
 
 // mend makes some remains into a store that loads. It strands a base only if told to, or if there is no other way.

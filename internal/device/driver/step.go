@@ -176,6 +176,7 @@ func (d *Driver) recoverFrom(cause error) error {
 	d.timer.Reset(faultPause)
 	defer d.Signal()
 	var c *core.Core
+	d.leaveMemory()
 	err := d.store.Trim()
 	if err == nil {
 		c, err = d.openCore()

@@ -159,6 +159,13 @@ func Erasing(c *core.Core, unconfirmed []Removal) *Wait {
 		until, w.First = append(until, "this device has been unlocked once since its upgrade"), NotUnlocked
 		steps = slices.Insert(steps, 0, "run `keystead unlock`, or with no daemon `keystead ls`")
 	}
+	if wait.Rot {
+		if until == nil {
+			w.First = UnsyncedDevice
+		}
+		until = append(until, "data that has rotted here has come again, or for an attachment a day has passed")
+		steps = append(steps, "run `keystead sync` here and on another device")
+	}
 	w.What = "old and purged values stay on this disk, hidden and encrypted, until " + strings.Join(until, " and ")
 	w.Next = strings.Join(steps, "; then ")
 	return w

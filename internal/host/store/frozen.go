@@ -55,6 +55,13 @@ func (f *Frozen) OmitChunk(key []byte) {
 	}
 }
 
+// MendChunk gives a chunk other bytes than the store has. It must be called under the lock.
+func (f *Frozen) MendChunk(key, data []byte) {
+	if i, found := f.find(kv.Chunks, key); found {
+		f.tables[kv.Chunks][i].value, f.tables[kv.Chunks][i].inStore = data, false
+	}
+}
+
 // Close ends the keeping of erased values.
 func (f *Frozen) Close() {
 	f.owner.Lock()

@@ -88,6 +88,12 @@ func (f *Folder) describeFiles() (all []os.FileInfo) {
 	return all
 }
 
+// HasRoomToSalvage reports whether Salvage is likely to be able to write its store.
+func (f *Folder) HasRoomToSalvage() bool {
+	info, err := os.Stat(f.path(fileName))
+	return err == nil && f.locked != nil && f.hasRoom(info.Size())
+}
+
 // Seal is Replace for remains in memory.
 func (r *Remains) Seal() { r.memory.sealed = true }
 

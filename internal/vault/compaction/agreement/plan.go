@@ -31,6 +31,8 @@ type Wait struct {
 	// Devices must each sync or be removed, and Removals must each be confirmed.
 	Devices  []format.DeviceID
 	Removals []Removal
+	// Rot says that a rotted chunk must first come again.
+	Rot bool
 }
 
 // Plan sorts checkpoints into those that are agreed and those that wait.

@@ -1,6 +1,7 @@
 package erase
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -89,7 +90,13 @@ func (er *Eraser) ErasingWait() agreement.Wait {
 		}
 		waiting = append(waiting, due)
 	}
-	return agreement.Decide(waiting, er.Unconfirmed()).Wait
+	plan := agreement.Decide(waiting, er.Unconfirmed())
+	for _, id := range plan.Agreed {
+		if k := er.checkpoints.Get(id); k != nil && !k.Erased && er.awaitsRepair(k) {
+			plan.Wait.Since, plan.Wait.Rot = cmp.Or(plan.Wait.Since, k.Stored), true
+		}
+	}
+	return plan.Wait
 }
 
 // agreedNow returns the checkpoints that this device may erase to, and has not yet.

@@ -34,6 +34,7 @@ type View interface {
 	RotIn(chunks ...format.Hash) error
 	TakeRotNews() bool
 	SpareKeys() [][]byte
+	Mended() map[format.Hash][]byte
 	Misses(h format.Hash) bool
 	LoadPartials() *Partials
 }

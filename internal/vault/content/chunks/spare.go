@@ -11,8 +11,8 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 )
 
-// Once history is erased, all of it rests on a few chunks: those of a base's snapshot and spine. There may be no peer to
-// fetch them from, and a start may need them. So each is stored twice, and either copy mends the other.
+// Once history is erased, all of it rests on a few chunks: those of a base's snapshot and spine, or of a seal.
+// There may be no peer to fetch them from, and a start may need them. So each is stored twice, and either copy mends the other.
 
 // sparePrefix and a hash make a key in the Chunks table, the only one whose damage does not keep the store from opening.
 const sparePrefix = "spare "
@@ -117,6 +117,9 @@ func (s *Set) OrSpare(h format.Hash, data []byte, err error) ([]byte, error) {
 	}
 	return s.withSpare(h, nil, err)
 }
+
+// Mended returns the sound bytes of the chunks of which a copy has yet to be stored.
+func (s *Set) Mended() map[format.Hash][]byte { return s.spares.unsaved }
 
 // MustSaveSpares reports whether a copy is damaged, which is worth a commit of its own.
 func (s *Set) MustSaveSpares() bool { return s.spares.damaged }

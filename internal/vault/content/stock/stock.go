@@ -94,20 +94,27 @@ func (st *Stock) TakeStock() {
 	st.chunks.Await(st.revived)
 	st.chunks.Await(st.chunks.Rotted())
 	st.chunks.Defer(spare)
-	st.spareBases()
+	st.spareEssentials()
 }
 
-// spareBases stores twice what stands in for erased history, as far as there is room.
-func (st *Stock) spareBases() {
+// spareEssentials stores twice what stands for many edits, in a base or a seal, as far as there is room.
+func (st *Stock) spareEssentials() {
 	if st.local.Backup {
 		return
 	}
+	var essential []format.Hash
 	for _, k := range st.checkpoints.Bases() {
-		for _, h := range k.EssentialChunks() {
-			if size := int64(max(st.chunks.Size(h), kv.ApartSize)); st.chunks.LacksSpare(h) && st.roomLeft() >= size {
-				st.room = new(st.roomLeft() - size)
-				st.chunks.Spare(h)
-			}
+		essential = append(essential, k.EssentialChunks()...)
+	}
+	for _, n := range seals.Among(st.local.Graph.Log()) {
+		essential = append(essential, st.seals.ChunksOf(n).Essential...)
+	}
+	const mostAtOnce = 256 // of the largest, since they wait in memory. The rest follow later commits.
+	for _, h := range essential {
+		size := int64(max(st.chunks.Size(h), kv.ApartSize))
+		if st.chunks.LacksSpare(h) && (size < format.ChunkSize || len(st.chunks.Mended()) < mostAtOnce) && st.roomLeft() >= size {
+			st.room = new(st.roomLeft() - size)
+			st.chunks.Spare(h)
 		}
 	}
 }

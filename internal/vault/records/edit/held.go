@@ -40,6 +40,9 @@ func Discard(s *records.State, now int64, random io.Reader, ids ...string) (reco
 // A parent that is absent may be a current value that this device has yet to read.
 func whollyHeld(s *records.State, r *records.Merged, h records.Heads) bool {
 	for _, c := range r.Live() {
+		if c.Source().Original().Seq != 0 {
+			return false // It is a copy, and a purge would also end its original, which may apply on another device.
+		}
 		for id := range c.Header().ParentIDs() {
 			if p := s.Change(id); p == nil || s.Shown(p.Header().Record) != r {
 				return false

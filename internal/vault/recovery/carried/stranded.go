@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/history"
+	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/members/membership"
 )
 
@@ -58,12 +60,49 @@ func (cl *List) StrandedLinks(author format.DeviceID) (links []format.Link) {
 	return slices.CompactFunc(links, func(a, b format.Link) bool { return a.Ref == b.Ref })
 }
 
-// StrandedTips returns those of an author's stranded revisions that no other follows, ascending.
+// StrandedTips returns, ascending, the ends of what this device has had of an author's and damage keeps out of the history.
+// That includes what stranded revisions follow, such as all that is under a base.
 func (cl *List) StrandedTips(author format.DeviceID) (tips []format.Ref) {
+	ends, followed := history.Of(cl.formerTips(), author), []format.Ref(nil)
+	for _, o := range cl.carriedEdits {
+		if !cl.isOutside(&o) {
+			continue
+		}
+		if rev := cl.Revision(&o); rev != nil && o.Source == FromBase {
+			ends = append(ends, history.Of(rev.Parents, author)...)
+		} else if rev != nil {
+			followed = append(followed, history.Of(rev.Parents, author)...)
+		}
+	}
+	if tips = ends; followed != nil {
+		tips = append(tips, slices.MaxFunc(followed, format.Ref.Compare))
+	}
 	for _, l := range cl.StrandedLinks(author) {
 		tips = append(slices.DeleteFunc(tips, func(t format.Ref) bool { return slices.Contains(l.Previous, t) }), l.Ref)
 	}
+	slices.SortFunc(tips, format.Ref.Compare)
+	return slices.DeleteFunc(slices.Compact(tips), cl.local.Graph.Holds)
+}
+
+var formerTipsKey = []byte("stranded tips")
+
+func (cl *List) formerTips() (tips []format.Ref) {
+	if data := cl.tx.Optional(formerTipsKey); data != nil && format.DecodeStored(data, &tips) != nil {
+		cl.tx.Fail(kv.ErrDamaged)
+	}
 	return tips
+}
+
+// RememberStrandedTips comes before copies take the place of stranded revisions. A peer may have the originals, so cuts must go on naming them.
+func (cl *List) RememberStrandedTips() {
+	if !slices.ContainsFunc(cl.carriedEdits, func(o Entry) bool { return o.Stranded }) {
+		return
+	}
+	var tips []format.Ref
+	for _, m := range cl.trust.Roster().Members {
+		tips = append(tips, cl.StrandedTips(m.ID)...)
+	}
+	cl.tx.Put(kv.Meta, formerTipsKey, format.Encode(tips))
 }
 
 // Applier returns the test of whether a stranded revision takes effect. It is valid until the roster changes.
@@ -115,8 +154,8 @@ func (cl *List) SnapshotsAmong(entries []Entry) (snapshots [][]format.Hash) {
 		}
 		if k := cl.Revision(&o); k != nil && k.Kind == format.Checkpoint {
 			snapshots = append(snapshots, k.Chunks[:k.Op.Snapshot])
-		} else {
-			snapshots = append(snapshots, o.Chunks)
+		} else { // With no header, any two chunks may be of different snapshots.
+			snapshots = slices.AppendSeq(snapshots, slices.Chunk(o.Chunks, 1))
 		}
 	}
 	return snapshots

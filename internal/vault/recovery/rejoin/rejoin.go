@@ -323,6 +323,9 @@ func (h *HandOver) copyAll() error {
 	if err := h.nameAttachments(); err != nil {
 		return err
 	}
+	if !h.isAlone() {
+		h.carried.RememberStrandedTips()
+	}
 	h.dropCarriedEdits(waiting)
 	if !announce && len(h.Brought) == 0 {
 		return nil

@@ -50,9 +50,14 @@ func (rj *Rejoiner) openBody(o *carried.Entry, keys crypt.Keyring) (data []byte,
 // copyApplies reports whether a stranded revision's copy takes effect. A removal that is still on its way would hold the
 // original, but has no say over a copy. So there must be no device left to sign one, or the revision must be this folder's own.
 func (h *HandOver) copyApplies(stranded format.Ref) bool {
-	another := func(m *membership.Member) bool { return m.Paired() && !m.Paper && m.ID != h.local.ID }
 	own := slices.Concat(h.trust.OwnIdentities(), h.was)
-	return h.strandedApplies(stranded) && (slices.Contains(own, stranded.Author) || !slices.ContainsFunc(h.trust.Roster().Members, another))
+	return h.strandedApplies(stranded) && (slices.Contains(own, stranded.Author) || h.isAlone())
+}
+
+func (h *HandOver) isAlone() bool {
+	return !slices.ContainsFunc(h.trust.Roster().Members, func(m *membership.Member) bool {
+		return m.Paired() && !m.Paper && m.ID != h.local.ID && !slices.Contains(h.was, m.ID)
+	})
 }
 
 // copyBase drafts copies of the values in a stranded base, unless a peer has brought that back.
