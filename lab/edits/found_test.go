@@ -69,9 +69,22 @@ func TestCarriedWrites(t *testing.T) {
 	}
 }
 
+// Long runs failed at each of these; see journal/bugs/rare-scripts-that-the-model-rejects.md.
+func TestRareCrossings(t *testing.T) {
+	for _, seed := range []uint64{
+		5101, 14619, 23388, 24176, 36178, 51846, 90165, 90364, 91581, 114521, 122440, 208050, 209427, 216506,
+		217155, 222223, 228458, 233603, 237683, 237727, 247789, 301797, 303042, 303595,
+	} {
+		if _, found := run(t, draw(seed), mode{}); found != nil {
+			t.Errorf("seed %d: %v", seed, found)
+		}
+	}
+}
+
 func TestKnownBugs(t *testing.T) {
 	for _, c := range []struct{ kind, script string }{
 		{"doubled", "create 0; import-twice 1 1; purge 1; purge 0; resolve-twice 0 1; mv 1; rm 2; empty 2; set 1; sync 1; purge-now 1; remove 0 1"},
+		{"unpurged", "import-twice 0; purge 0; move-early 2; accept 1; set 0; sync 0; purge 0; remove 2 1"},
 	} {
 		t.Run(c.kind, func(t *testing.T) {
 			var wrong error

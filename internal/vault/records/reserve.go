@@ -71,7 +71,8 @@ func (w Write) Uncovers(reserves Heads) bool {
 	if w.Of.Header().Flags&codec.ChangeMoved != 0 {
 		return w.Flags&codec.WriteFiller != 0
 	}
-	return w.Content() && w.Unset() && slices.ContainsFunc(reserves.Of(codec.ReserveKey(w.Key)), func(o Write) bool { return o.Of.src.Edit == w.Of.src.Edit })
+	_, accepted := w.Of.Accepts() // One acceptance may be of a removal and of a restore.
+	return !accepted && w.Content() && w.Unset() && slices.ContainsFunc(reserves.Of(codec.ReserveKey(w.Key)), func(o Write) bool { return o.Of.src.Edit == w.Of.src.Edit })
 }
 
 func (w Write) SameReserve(o Write) bool { return w.Key == o.Key && w.Plain().Same(o.Plain().Cell) }

@@ -230,15 +230,14 @@ func (a *accepting) acceptPurge(purge records.Write, chosen []records.Write) {
 	})
 	if !purge.PurgesHistory() {
 		a.voidCopies(purge.Of.Header().Record, 0, slices.Collect(a.State.ParentsOf(purge.Of)))
+		a.noteAbsent(purge.Of)
 	}
 	a.EmitPurge(purge.Of.Header().Record, append(ids, purge.Of.ID()))
 	// A purge of the history has its list beside it, which must not pass for the bookkeeping of an accepted value.
-	for _, c := range a.held {
-		if list, ok := c.Find(codec.KeyErased); ok && c.Source().Edit == purge.Of.Source().Edit && c.Header().Record == purge.Of.Header().Record {
-			h := a.Header(c.Header().Record, 1)
-			h.Flags = codec.ChangeExact
-			a.Emit(h, []Staged{{Cell: list.Cell, Replaces: []codec.ChangeID{c.ID()}, Fresh: true}}, nil)
-		}
+	for _, list := range a.listsOf(purge) {
+		h := a.Header(list.Of.Header().Record, 1)
+		h.Flags = codec.ChangeExact
+		a.Emit(h, []Staged{{Cell: list.Cell, Replaces: []codec.ChangeID{list.Of.ID()}, Fresh: true}}, nil)
 	}
 }
 
@@ -259,7 +258,24 @@ func (a *accepting) endsPresentValue(purge records.Write, chosen []records.Write
 		return found
 	}
 	reachesValue(slices.DeleteFunc(slices.Clone(chosen), records.Write.PurgesHistory)...) // The owner means these to go.
+	for _, list := range a.listsOf(purge) {
+		for w := range a.State.Mentioned(list) {
+			if w.Of.Applied() && !w.Dead() && w.IsValue() && !passed[w.Slot()] && !a.heads.Omits(w.Of) {
+				return true // It would go at the next edit.
+			}
+		}
+	}
 	return reachesValue(purge)
+}
+
+// listsOf returns the lists beside a held purge of the history.
+func (a *accepting) listsOf(purge records.Write) (lists []records.Write) {
+	for _, c := range a.held {
+		if list, ok := c.Find(codec.KeyErased); ok && c.Source().Edit == purge.Of.Source().Edit && c.Header().Record == purge.Of.Header().Record {
+			lists = append(lists, list)
+		}
+	}
+	return lists
 }
 
 // purgedBy visits the held writes that a held purge names, also by way of an earlier one, and returns what is in their place.

@@ -1,10 +1,12 @@
 package moving_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/exposure"
 	"keystead.example/keystead/internal/vault/records/recordstest"
@@ -77,4 +79,30 @@ func TestAMoveKeepsTheOrderOfAHistoryWithAWrongDate(t *testing.T) {
 	d.Now -= 3_600_000
 	d.Set("site", "username", "you")
 	recordstest.Equal(t, "export", transfer.Export(recordstest.Moved(t, 20, recordstest.Former(d.State)).State), transfer.Export(d.State))
+}
+
+func TestAFollowersPurgeOfTheHistoryIsRefusedIfItNamesAPresentValue(t *testing.T) {
+	mover, follower := recordstest.Pair(t)
+	follower.Set("site", "password", "typo")
+	follower.PurgeHistory("site")
+	next := recordstest.Moved(t, 20, recordstest.Former(mover.State))
+	next.Bring(recordstest.Former(follower.State))
+	next.Discard(slices.DeleteFunc(next.Held(), func(v records.Value) bool { return v.Field != "password" })...)
+	_, err := edit.Accept(next.State, next.Now, next.Random, recordstest.IDsOf(next.Held())...)
+	recordstest.Equal(t, "refused", errors.Is(err, records.ErrInvalid), true)
+}
+
+func TestASecondFollowerBringsNothingThatAnAcceptedPurgeHadSeen(t *testing.T) {
+	mover, first := recordstest.Pair(t)
+	second := recordstest.NewDevice(t, 9)
+	second.Receive(mover.Batches...)
+	second.Set("site", "password", "leaked")
+	first.Receive(second.Batches...)
+	first.Purge("site")
+	next := recordstest.Moved(t, 20, recordstest.Former(mover.State))
+	next.Bring(recordstest.Former(first.State))
+	next.AcceptAllHeld()
+	next.WantCounts(0, 0, 0)
+	next.Compact()
+	recordstest.Equal(t, "brought", next.Bring(recordstest.Former(second.State)), 0)
 }

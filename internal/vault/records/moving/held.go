@@ -71,10 +71,15 @@ func (b *bringing) onlyNamed(w records.Write) bool {
 
 // news returns the writes to bring: those that the owner has to see, and the bookkeeping of their edits.
 func (b *bringing) news(r *records.Merged, had tickets) []records.Write {
-	news := slices.DeleteFunc(b.from.worthMoving(r), func(w records.Write) bool {
+	news := slices.DeleteFunc(b.withErasedMarks(r, b.from.worthMoving(r)), func(w records.Write) bool {
 		return (had.cover(w) || b.hasFirst(w, had)) && !b.onlyNamed(w) && !b.takenByThief(w, had) || b.from.lacksChunks(w)
 	})
 	if there := b.to.Shown(r.ID()); there != nil && len(news) > 0 {
+		for _, list := range there.Heads(nil).Of(codec.KeyPurged) { // The owner has accepted an earlier follower's purge.
+			for m := range list.Mentions() {
+				news = slices.DeleteFunc(news, func(w records.Write) bool { return w.Of.ID() == m.ID })
+			}
+		}
 		for _, c := range there.Live() {
 			b.clock = max(b.clock, c.Header().Clock)
 		}
@@ -89,6 +94,23 @@ func (b *bringing) news(r *records.Merged, had tickets) []records.Write {
 		b.asValue[w.Slot()] = !edits[w.Of.Source().Edit]
 	}
 	return slices.DeleteFunc(news, func(w records.Write) bool { return !edits[w.Of.Source().Edit] && !b.asValue[w.Slot()] })
+}
+
+// withErasedMarks adds the marks that a purge of the history has taken from some values. Only its mark lets an edit beat a delete.
+func (b *bringing) withErasedMarks(r *records.Merged, writes []records.Write) (all []records.Write) {
+	for i, w := range writes {
+		if all = append(all, w); !w.Of.PastErased() || !w.Of.Applied() || i > 0 && writes[i-1].Of == w.Of {
+			continue
+		}
+		if own, ok := w.Of.Find(codec.KeyState); ok && r.Remembers(own) {
+			continue
+		}
+		if mark, ok := b.relics[w.Of.ID()].Find(codec.KeyState); ok && !mark.Notable() {
+			mark.Value = mark.Value[:1] // Its path may have been purged.
+			all = append(all, mark)
+		}
+	}
+	return all
 }
 
 // hasFirst reports whether a write only repeats one that the new vault has taken, or that was purged before the move.
