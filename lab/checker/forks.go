@@ -23,8 +23,27 @@ type fork struct {
 	began time.Duration
 }
 
+// withImplied adds to a frontier the tips of the removed devices that its removals descend from. A statement
+// may leave those out, and the record has them only if its reader held the removals already.
+func (v *vault) withImplied(f frontier) frontier {
+	for grown := true; grown; {
+		grown = false
+		for _, r := range v.removals {
+			if r.rev == nil || !v.covers(f, r.rev.Ref) {
+				continue
+			}
+			for _, tip := range r.rev.seen {
+				if tip.Author == r.key && !v.covers(f, tip) {
+					f, grown = append(slices.Clip(f), tip), true
+				}
+			}
+		}
+	}
+	return f
+}
+
 func (v *vault) forkIn(x timed[*record.Exchange]) *fork {
-	mine, others := x.body.Ours, x.body.Theirs
+	mine, others := x.body.Ours, v.withImplied(x.body.Theirs)
 	if v.contains(mine, others) || v.contains(others, mine) {
 		return nil
 	}

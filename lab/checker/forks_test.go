@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"slices"
 	"testing"
 
 	"keystead.example/keystead/lab/record"
@@ -107,6 +108,26 @@ func TestWhenEquivocationIsOwed(t *testing.T) {
 		{"both branches, with no forked exchange", "stored two revisions", func(s *story, bad bool) {
 			branchOff(s, 1)
 			joinBranches(s, pick(bad, nil, s.c))
+		}},
+	})
+}
+
+// A statement leaves out the row of a removed device, and a reader that lacks the removal cannot fill that in.
+func TestARowThatARemovalImpliesIsNoFork(t *testing.T) {
+	run(t, ForkFlagged, []twist{
+		{"only an edit past the cut is one", `device 0 did not flag "diverged"`, func(s *story, bad bool) {
+			s.c.put()
+			s.c.spread()
+			if bad {
+				s.c.put()
+				s.a.hear(s.c)
+			}
+			s.b.remove(s.c)
+			s.wait(10 * ms)
+			stated := slices.DeleteFunc(s.b.frontier(), func(tip record.Ref) bool { return tip.Author == s.c.key })
+			s.a.log(&record.Commit{Exchanges: []record.Exchange{{Peer: s.b.key, Theirs: stated, Ours: s.a.frontier()}}})
+			s.a.hear(s.b)
+			s.b.hear(s.a)
 		}},
 	})
 }
