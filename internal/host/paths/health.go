@@ -12,9 +12,12 @@ import (
 )
 
 const (
-	// At each heartbeat an idle device tests one connection, so that within 30 s
+	// At each heartbeat an idle device tests its connections, so that within 30 s
 	// it replaces those that a NAT has forgotten.
 	heartbeat = 25 * time.Second
+	// beatBytes is what the idle budget leaves for each heartbeat. The others are what keeps one path tested, both ways over IPv4.
+	beatBytes                                  = 1120
+	askBytes, callBytes, nudgeBytes, pingBytes = 100, 160, 104, 204
 	// callGap is just over the time between two calls for an absent peer.
 	callGap = 26*time.Second + 300*time.Millisecond
 	// busyBeat is the bytes between heartbeats that can have built a queue on a slow link.
@@ -25,7 +28,7 @@ const (
 
 var errMoved = errors.New("this device's address changed")
 
-// beat tests the connection that has gone untested longest, of those that get no regular Pings.
+// beat tests the connections that get no regular Pings or calls. If the budget is short, those go first that have gone untested longest.
 func (m *Manager) beat() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -33,24 +36,32 @@ func (m *Manager) beat() {
 		return
 	}
 	m.heartbeat.Reset(heartbeat)
-	var next *session
-	for _, r := range m.routes {
-		s := r.session
-		if s == nil || r.idle.pingAfter() != 0 && !s.pingOverdue() {
-			continue
-		}
-		if next == nil || s.lastTested().Before(next.lastTested()) {
-			next = s
+	var due []*session
+	room := beatBytes
+	for _, l := range m.lines {
+		switch r := m.routes[l.Path]; {
+		case r != nil && r.session != nil && (r.idle.pingAfter() == 0 || r.session.pingOverdue()):
+			due = append(due, r.session)
+		case l.up:
+			room -= askBytes
 		}
 	}
-	if next != nil && next.calling() > 0 {
-		m.heartbeat.Reset(next.calling())
-		return
-	}
+	due = slices.DeleteFunc(due, func(s *session) bool {
+		called := s.calling() > 0
+		if called {
+			room -= callBytes
+		}
+		return called
+	})
 	carried := m.carried.Load()
 	busy := carried-m.beatAt > busyBeat
-	if m.beatAt = carried; next != nil {
-		next.test(busy)
+	m.beatAt = carried
+	slices.SortFunc(due, func(a, b *session) int { return a.lastTested().Compare(b.lastTested()) })
+	for _, s := range due {
+		// A busy device tests with Pings, which its servers must answer. One is enough to show that all are lost.
+		if room -= s.test(busy); busy || room < nudgeBytes {
+			break
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -25,25 +26,28 @@ func TestSpareServerIsTriedSlowlyButWithinThePromise(t *testing.T) {
 	})
 }
 
-// The idle budget is 20 kB an hour, some of which is left for beacons.
+// The idle budget is 180 kB an hour, some of which is left for beacons. Within it, each connection is tested every 30 s.
 func TestIdleHour(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("the budget relies on Linux's keepalive")
 	}
-	const pingBytes, nudgeBytes = 204, 104 // both ways, over IPv4
-	inWorld(t, 5, func(t *testing.T, w *world) {
-		time.Sleep(time.Hour)
-		var bytes int64
-		for _, s := range w.servers {
-			pings, nudges := s.pings.Load(), s.nudges.Load()
-			if bytes += pings*pingBytes + nudges*nudgeBytes; s.dials.Load() != 1 || pings < 2 || nudges < 20 {
-				t.Errorf("%s: %d dials, %d pings, %d nudges", s.path.Server.Addr, s.dials.Load(), pings, nudges)
-			}
-		}
-		if bytes > 16200 {
-			t.Errorf("%d bytes", bytes)
-		}
-	})
+	for servers, gap := range map[int]time.Duration{5: 30 * time.Second, 10: 30 * time.Second, 16: time.Minute} {
+		t.Run(strconv.Itoa(servers), func(t *testing.T) {
+			inWorld(t, servers, func(t *testing.T, w *world) {
+				time.Sleep(time.Hour)
+				var bytes int64
+				for _, s := range w.servers {
+					pings, nudges := s.pings.Load(), s.nudges.Load()
+					if bytes += pings*pingBytes + nudges*nudgeBytes; s.dials.Load() != 1 || pings < 2 || nudges < int64(time.Hour/gap) {
+						t.Errorf("%s: %d dials, %d pings, %d nudges", s.path.Server.Addr, s.dials.Load(), pings, nudges)
+					}
+				}
+				if t.Logf("%d bytes", bytes); bytes > 16200*int64(min(servers, 10)) {
+					t.Error("that is over the budget")
+				}
+			})
+		})
+	}
 }
 
 func TestOneSilenceExposesAll(t *testing.T) {

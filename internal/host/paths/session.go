@@ -309,13 +309,15 @@ func (s *session) pingOverdue() bool { return s.lastTested().IsZero() }
 func (s *session) owesPing() bool { return !s.pinged && time.Since(s.written) > pingEvery }
 
 // test checks an idle connection as cheaply as it can. The kernel's test is too
-// hasty for a link that is busy.
-func (s *session) test(busy bool) {
+// hasty for a link that is busy. It returns the cost in bytes.
+func (s *session) test(busy bool) int {
 	s.mu.Lock()
 	s.tested = time.Now()
 	overdue := s.owesPing()
 	s.mu.Unlock()
 	if overdue || busy || s.doubtsTrip() || !s.conn.Nudge() {
 		s.probe()
+		return pingBytes
 	}
+	return nudgeBytes
 }
