@@ -71,12 +71,20 @@ Four more tries, in failing seeds of 800. Only the first was kept; the others ar
 
 **Changed tests.** `TestCosts` allows a backlog 150 device flushes on its way up, not 135. It took 135 before these changes, and 139 after. The likely one is the reader that keeps to the path of a busy source; that was not isolated.
 
-## Two that are fixed
+## One that is fixed, and two more tries
 
-| Scenario | Cause | Fix | Failing seeds |
+`attachment-passes-snapshot` failed 11 seeds of 20, and fails none. One late answer made the source think itself in a crowd, so it put 80 kB of a snapshot in one letter.
+Nothing can pass a letter, and the reader gave it up and asked again. Chunks now ride in an answer only up to 16 KiB.
+
+Neither of these was kept. Counts are failing seeds.
+
+| Try | `chatter-fills-a-slow-link`, of 120 | Ranges, of 500 and of 700 more | Attachment, of 400 |
 |---|---|---|---|
-| `attachment-passes-snapshot` | One late answer made the source think itself in a crowd, so it put 80 kB of a snapshot in one letter. Nothing can pass a letter, and the reader gave it up and asked again | Chunks ride in an answer up to 16 KiB only | 11 of 20 before, none after |
-| `chatter-fills-a-slow-link` | A device that closed paths to spare its link also closed the one by which it was fetching | It keeps that one | 2 of 100 before, none after. That is too few to rule out chance |
+| None | 3 | 4, 12 | 5 |
+| A device that closes paths keeps the one by which it is fetching. A first run of 100 seeds had made this seem a cure | 3 | 15, 15 | 5 |
+| A holder that is not the author refuses a second reader only if its link is known to be narrow | 3 | not run, 8 | 5 |
+
+In two traced seeds of `ranges-on-a-closed-path`, no path was closed. Quick holders told the slow reader that they were busy, and it waited for each in turn. The second try is for that, and its gain may be chance.
 
 ## Chunks that came late
 

@@ -1,10 +1,10 @@
-# Five scripts in which devices do not settle in time
+# Scripts in which devices do not settle in time
 
 State: open
 
 **Found by** sweeps of the simulator, whose failures were then shrunk.
 
-**How it shows.** `settle` ends the faults, and its check `converge` fails. None of these is traced, so each may be a known bug or a fault of the model. None was tried on the real programs.
+**How it shows.** `settle` ends the faults, and its check `converge` fails. None was tried on the real programs.
 
 | Script | From | What is wrong |
 |---|---|---|

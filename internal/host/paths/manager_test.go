@@ -218,3 +218,14 @@ func TestNetworkChangeEndsBackoffBeyondRetryAfter(t *testing.T) {
 		within(t, 21*time.Second, "recovery", func() bool { return w.up() == 2 })
 	})
 }
+
+func TestReceivedCountsAConnectionsBytes(t *testing.T) {
+	inWorld(t, 2, func(t *testing.T, w *world) {
+		before, other := w.Received(w.paths[0]), w.Received(w.paths[1])
+		_ = w.servers[0].push(&wire.Packet{Data: make([]byte, 5000)})
+		time.Sleep(time.Second)
+		if got := w.Received(w.paths[0]) - before; got < 5000 || w.Received(w.paths[1]) != other {
+			t.Errorf("%d bytes were counted", got)
+		}
+	})
+}

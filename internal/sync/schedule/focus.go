@@ -66,11 +66,6 @@ func (s *Scheduler) focusPaths(want []*link.Link) []*link.Link {
 			kept = append(kept, p.Via.Link)
 		}
 	}
-	for _, l := range want {
-		if s.downloads.FetchingBy(l) {
-			kept = append(kept, l)
-		}
-	}
 	// Peers leave an earlier place once this device knows of the current one.
 	place, _ := s.replica.Places.Rendezvous()
 	current := func(l *link.Link) bool { return l.Place == place && !l.Failing }
