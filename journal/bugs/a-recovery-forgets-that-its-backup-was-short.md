@@ -12,4 +12,6 @@ State: fixed
 
 **Test.** `recover_short_backup.txt`, `restored_offline.txt`.
 
-**Cost.** Reads on a device that counts as restored exit 7 until a peer has answered. A recovery that removes every other device warns once and has no doubt, as after `devices remove`.
+**Cost.** Reads on a device that counts as restored exit 7 until a peer has answered.
+
+**The rest.** A recovery that removed the devices which had the edits was left with no doubt, so `backup --force` could still replace a fuller file. It now raises an alarm, and the doubt `lost` lasts until `forks ack`. The same transcript tests that.

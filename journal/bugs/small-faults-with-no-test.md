@@ -19,7 +19,7 @@ These too have no test, and most were only read. No fix was tried.
 - A damaged folder is refused if it is read-only or full, and one with a bad sector on Windows or without hard links.
 - After real loss, a save before the refill can reuse a revision's number. `rsync` without `--checksum` can skip a save of the same second.
 - The old paper key may open `kept-*.damaged` for 30 days after a move.
-- After a recovery that removes all others, `backup --force` can replace a fuller file. `attachment rm` ends its doubt only on the device that ran it.
+- `attachment rm` ends its doubt only on the device that ran it.
 - The rule that keeps a second site's values from a settled address rests on history, so `purge --history` or a move ends it.
 - The git helper does not see a later helper that is set for one address.
 - `invite` waits until it is interrupted if its newcomer dies after the welcome.

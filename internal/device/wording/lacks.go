@@ -74,7 +74,7 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 		w.Missing = "any changes made by " + name + ", which was paired unknown to the paper key and may have been removed since"
 		w.Next = "`keystead devices approve " + id + "` if it is still yours, or else `keystead devices remove " + id + "`"
 	case status.Lost:
-		w.Missing, w.What = "any edits that were lost when its store was damaged or put back", "this device may have lost edits when its store was damaged or put back"
+		w.Missing, w.What = "any edits that were lost when its store was damaged or put back, or in a recovery", "this device may have lost edits when its store was damaged or put back, or in a recovery"
 		w.Next = "see `keystead forks`, and `keystead forks ack` that alarm once you have checked"
 	case status.Rotted:
 		w.Missing, w.Next = "a sound copy of data that has rotted on its disk", exchange+"; if none is left, `keystead recover --backup FILE --dir NEW`"

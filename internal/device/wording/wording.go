@@ -42,6 +42,11 @@ func Describe(c *core.Core, f findings.Finding) (out Finding) {
 		out.What = "This device is suspended: the paper key has listed the members on a device that had not heard of its pairing, or of its new keys."
 		out.Next = "sync here, then run `keystead devices approve " + f.Devices[0].String()[:naming.ShortID] + "` on a paired device"
 	}
+	if f.Kind == findings.Restored && f.Detail == findings.RecoveredShort {
+		out.What = "This device was recovered from a copy that lacked some changes, and the devices that had them are removed."
+		out.Safe = "It has all that the copy had. A record may be missing, or show an older value, so keep every other backup."
+		out.Next = "pair any such device again, or recover from a fuller backup; then `keystead forks ack " + f.ID + "`"
+	}
 	if f.Kind == findings.Restored && f.Detail == findings.Salvaged {
 		describeSalvage(&out, f, c)
 	}

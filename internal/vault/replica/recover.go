@@ -38,12 +38,17 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 			return err
 		}
 		lacksPast = keepOthers && !r.takeOverLacks(lacked)
+	} else if r.lacksOwnPast() {
+		lacked = []status.Lack{{Reason: status.Restored}}
 	}
 	opening := r.openingKeys()
 	err = r.takeOver(w, d, wrapped, plan, keepOthers)
 	r.envelopes.KeepEarlierKeys(opening)
 	if lacksPast && len(r.peers.All()) > 0 { // as after a renewal
 		r.state.Restored = 1
+	}
+	if err == nil {
+		r.reportLacksForGood(lacked)
 	}
 	if err == nil && r.local.Backup {
 		r.eraser.RedrawLine()

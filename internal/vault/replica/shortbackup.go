@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"slices"
+
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/internal/vault/reports/status"
 )
 
@@ -41,4 +44,22 @@ func (r *Replica) recallStatement(id format.DeviceID) bool {
 	p.Statement, p.Stated, p.Incomplete = kept.Statement, s, !r.trust.Complete(s)
 	p.Frontier, p.Compared = r.checkpoints.LegibleTips(s), peers.Compared{}
 	return true
+}
+
+// reportLacksForGood follows a recovery. If that has removed all who could bring what the copy lacked,
+// only an alarm keeps this device's backup from replacing a fuller one.
+func (r *Replica) reportLacksForGood(lacks []status.Lack) {
+	forGood := func(l status.Lack) bool {
+		switch l.Reason {
+		case status.Behind, status.Unopened, status.CopyAhead:
+			return r.peers.Get(l.Device) == nil
+		case status.Restored, status.RestoredSponsor, status.Joining, status.Lost, status.TwinAhead:
+			return len(r.peers.All()) == 0
+		default:
+			return false
+		}
+	}
+	if slices.ContainsFunc(lacks, forGood) && !r.rollback.MayHaveLostEdits() {
+		r.findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{r.local.ID}, Detail: findings.RecoveredShort})
+	}
 }

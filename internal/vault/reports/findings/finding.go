@@ -39,6 +39,9 @@ const Recovered = "recovered"
 // Salvaged is the Detail of a Restored finding whose device was rebuilt from a damaged store.
 const Salvaged = "salvaged"
 
+// RecoveredShort is the Detail of a Restored finding whose device was recovered from a copy that lacked edits, and kept no device that has them.
+const RecoveredShort = "recovered-short"
+
 // Rolled is the Detail of a Membership finding in which the paper key has listed the members, on the second device.
 const Rolled = "roll"
 
