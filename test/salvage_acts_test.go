@@ -2,8 +2,10 @@ package keystead_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"maps"
+	"strings"
 	"testing"
 
 	"keystead.example/keystead/internal/host/store"
@@ -113,4 +115,31 @@ func TestAFolderOpensWithoutAnActThatHadNoSpare(t *testing.T) {
 		w.discard(c)
 	}
 	knownbug.Shows(t, "a-lost-sector-can-cost-a-sole-device-more", refusals)
+}
+
+// A checksum does not show where a key ends, so a wrong length of it could also be made up for in that of the value.
+func TestAWrongLengthOfASparesKeyCostsNothing(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	d, hits := w.aged(w.fleet(2))[0], 0
+	good := w.filesOf(d)["vault.db"]
+	for at := 0; at+16 < len(good); at += 16 {
+		key := at + int(binary.NativeEndian.Uint16(good[at+4:]))
+		if key >= len(good) || !bytes.HasPrefix(good[key:], []byte("spare 0000")) || good[at+8] != byte(len("spare ")+16) {
+			continue
+		}
+		bad := w.filesOf(d)
+		bad["vault.db"][at+8] ^= 1
+		c, err := w.openCopy(bad)
+		w.ok(err)
+		if alarm := found(c, "restored"); alarm != nil {
+			if hits++; !strings.HasPrefix(alarm.Safe, "Nothing is missing") {
+				t.Errorf("byte %d: %s", at+8, alarm.Safe)
+			}
+		}
+		w.discard(c)
+	}
+	if hits == 0 {
+		t.Error("no spare was hit")
+	}
 }

@@ -267,3 +267,21 @@ func TestLooseChunksOfTwoSnapshotsStopNoSave(t *testing.T) {
 	w.acceptAll(d)
 	w.expect(d, "bank", "old")
 }
+
+func TestACheckpointOverACopiedBaseCostsNoOldValue(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.erasedAfterRenewal(2)
+	files := w.filesOf(all[0])
+	files.lose(slices.MinFunc(w.chunksOf(all[0]), func(a, b []byte) int { return len(a) - len(b) }))
+	d, err := w.openCopy(files)
+	w.ok(err)
+	w.ok(d.RenewAnyway("", passphrase))
+	w.set(d, "scrap", "x")
+	w.purge(d, "scrap")
+	w.reopen(d)
+	d.Connect()
+	w.converge(d, all[1])
+	w.eventually("the peer's base", func() bool { return len(w.status(d).Doubts) <= 1 && w.status(d).MissingChunks == 0 })
+	w.ok(errors.Join(w.findable(d, "mail", "earlier"), w.findable(all[1], "mail", "earlier")))
+}

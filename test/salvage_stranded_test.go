@@ -9,7 +9,9 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/lists"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // strandedBy closes a device, and returns a salvaged copy that has lost one edit of its own, made just before some others.
@@ -208,4 +210,27 @@ func TestDiscardingAStrandedEditsCopySparesItsOriginal(t *testing.T) {
 	w.converge(d, all[1])
 	w.expect(all[1], "bank", "theirs")
 	w.expect(d, "bank", "theirs")
+}
+
+func TestALostStrandedSaveLeavesADoubt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(2)
+	d := w.strandedBy(all[0], func() { all[0].Connect(); w.converge(all...) })
+	w.set(d, "bank", "early")
+	w.ok(errors.Join(d.Acknowledge(found(d, "restored").ID), d.Close()))
+	stored, err := store.TakeSnapshot(t.Context(), d.options.Dir)
+	w.ok(err)
+	bad := w.filesOf(d)
+	w.ok(stored.Scan(kv.CarriedEdits, func(_, entry []byte) error {
+		bad["vault.db"] = bytes.ReplaceAll(bad["vault.db"], entry, make([]byte, len(entry)))
+		return nil
+	}))
+	d, err = w.openCopy(bad)
+	w.ok(err)
+	d.Connect()
+	w.eventually("catching up", func() bool { return !w.status(d).Restored })
+	if len(w.status(d).Doubts) == 0 {
+		t.Error("a save is gone, and there is no doubt")
+	}
 }

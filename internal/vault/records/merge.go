@@ -184,6 +184,8 @@ type State struct {
 	purges []Origin
 	// lacked is what Lacked returns.
 	lacked []codec.ChangeID
+	// keptInCopies has the writes that some base keeps in an unproven copy of a change, and that no purge has therefore erased.
+	keptInCopies map[codec.ChangeID]uint64
 	// lines has the parents of forgotten changes, as given to Recall.
 	lines map[codec.ChangeID][]codec.ChangeID
 	// heardOf holds the IDs of the bases' unproven changes, while those wait to be merged last.
@@ -333,7 +335,7 @@ func (s *State) Add(c *Change) *Merged {
 		}
 		struck := s.tombstones.on(c)
 		if !c.unproven {
-			forgotten = struck // What replaced them may since have been purged, with its history.
+			forgotten = struck &^ s.keptInCopies[c.id] // What replaced them may since have been purged, with its history.
 		}
 		if dead |= struck; s.tombstones.purges(c) {
 			r.erased = max(r.erased, h.Clock)

@@ -218,6 +218,7 @@ func join(bases []Base, doubt *doubt, only *sieve) ([]*Change, *State, error) {
 		for _, c := range list {
 			if !dropped(c, i) {
 				c.forgetHistoryIfIn(theirLacks)
+				s.noteKeptCopy(c)
 				out = append(out, c)
 			} else if c.dead != c.Header().All() {
 				s.crossed = true

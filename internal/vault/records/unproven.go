@@ -231,3 +231,14 @@ func readMarks(r *codec.Reader, c *Change) {
 		r.Fail()
 	}
 }
+
+// noteKeptCopy keeps a copy's own tombstones from erasing the history of its original, should another base bring that first.
+func (s *State) noteKeptCopy(c *Change) {
+	if !c.unproven || !c.Applied() {
+		return
+	}
+	if s.keptInCopies == nil {
+		s.keptInCopies = map[codec.ChangeID]uint64{}
+	}
+	s.keptInCopies[c.id] |= c.Header().All() &^ c.Blanks()
+}

@@ -62,8 +62,11 @@ func Salvage(from Remains) error {
 		if s.Head != left.Head {
 			s.makeMaps() // What it remembers of peers and mailboxes would keep it from fetching again.
 		}
+		// The head does not cover what was stranded before.
+		earlier := slices.DeleteFunc(s.StrandedTips, func(t format.Ref) bool { return t.Seq <= history.TopOf(left.Tips, t.Author) })
+		loss.Unknown = loss.Unknown || len(earlier) > 0 && !from.Whole
 		if s.StrandedTips = nil; left.MayComeBack(self.Device, s.Acked) {
-			s.StrandedTips = history.Of(left.Tips, self.Device)
+			s.StrandedTips = append(history.Of(left.Tips, self.Device), earlier...)
 		}
 		s.Head, s.Pos = left.Head, max(s.Pos, left.Pos)
 		writes = append(writes, kv.Write{Table: kv.Meta, Key: local.StateKey, Value: format.Encode(s)})

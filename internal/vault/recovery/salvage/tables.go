@@ -30,6 +30,9 @@ func TableOf(key, value []byte) (kv.Table, bool) {
 	if f, ok := decoded[findings.Finding](value); ok && f.ID == string(key) {
 		return kv.Findings, true
 	}
+	if IsSpare(kv.Meta, key) {
+		return kv.Meta, len(key) == len(spareKey(kv.PosKey(0)))
+	}
 	if len(key) != len(kv.PosKey(0)) || key[0] != 0 {
 		return kv.Meta, metaKey.Match(key)
 	}
