@@ -238,7 +238,7 @@ func (v *Vault) Doctor(ctx context.Context) []Check {
 }
 
 // Verify reads the whole store, attachments too, and fails with ErrDamaged if any of it has rotted. Otherwise a chunk
-// is checked only when it is used. A rotted chunk is fetched again at the next sync.
+// is checked when it is used, and once a week. A rotted chunk is fetched again at the next sync.
 // It works while locked, and the vault waits meanwhile.
 func (v *Vault) Verify() error { return v.driver.Verify() }
 

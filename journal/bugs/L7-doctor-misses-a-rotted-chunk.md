@@ -8,7 +8,7 @@ State: fixed
 
 **Fix.** Both call `Verify`, which reads the whole store.
 
-**Tests.** `TestDoctorFindsTheRottedChunkThatFailsABackup`, seen to fail before, and the end of the transcript `damage.txt`.
+**Tests.** `TestDoctorFindsTheRottedChunkThatABackupLacks`, seen to fail before, and the end of the transcript `damage.txt`.
 
 **What is left.** The rotted chunk was not fetched again from a peer, which was [fixed later](L7-a-rotted-chunk-is-not-fetched-again.md).
 

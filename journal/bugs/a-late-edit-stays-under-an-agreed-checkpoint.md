@@ -8,6 +8,9 @@ State: open
 
 **Cause.** No cut reaches under an agreed checkpoint, since the edits there are erased.
 
-**Not fixed.** Holding single values of a snapshot by their authors has not been tried.
+**Not fixed.** Each device that had erased now raises `contested`, which names the `log` and `undo` to run. Before, it said nothing. The edit still applies.
 
-**Test.** `TestALateEditIsHeldUnderAnAgreedCheckpointToo` is expected to fail. It works on replicas, and first passes with no checkpoint. `TestNoCutReachesUnderAnAgreedCheckpoint` holds the present rule, so a fix must change it.
+A disk that is put back first, and then removes a lost phone, signs the same cut. The edits past it are then the owner's, and only clocks differ. To hold them in both cases would be safe, but was not built:
+a snapshot names a value's author only on its writer's word, and a locked device cannot hold part of one. To drop the checkpoint would hold the whole vault.
+
+**Test.** `TestALateEditIsHeldUnderAnAgreedCheckpointToo` is expected to fail, and demands the alarm. `TestNoCutReachesUnderAnAgreedCheckpoint` holds the present rule.

@@ -1,11 +1,15 @@
-# One lost page of chunks refuses the whole folder
+# One lost page of chunks refused the whole folder
 
-State: open
+State: fixed
 
 **Found by** a model tester, on the real programs.
 
-**How it shows.** After history has been erased, a zeroed page of the table of chunks makes every command fail, `recover` too, even with a peer. Intact local-only edits are lost.
+**How it showed.** After history had been erased, a zeroed page of the table of chunks made every command fail, `recover` too, even with a peer. Another tester showed that a rotted spine stopped a sole device's saves, backups and recovery for good.
 
-**Cause.** Loading the graph reads the spine's chunk. Its rot fails the load of the salvaged store, which is then thrown away. No fix was tried.
+**Cause.** The history reads the spine's chunks, and a failed read fails the step or the load.
 
-**Test.** `TestAFolderOpensWithoutItsChunks`.
+**Fix.** Those chunks are stored twice. If both copies are lost, the base is [stranded](../a-lost-base.md), and the device goes on without its spine. That also ends the wrong `local-only` marks and failed steps of a device that waited for a block.
+
+**Test.** `TestAFolderOpensWithoutItsChunks` and `TestASoleDeviceGoesOnWithoutAnyChunkOfItsBase`. The first now zeroes the chunks alone: a removal has the same bytes as a block of the spine, so zeroing each page with those took the act and its spare too.
+
+**Cost.** A spine that is lost in both copies raises `restored`, where it was fetched quietly.

@@ -1,21 +1,20 @@
-# A lost sector can cost a vault's only device more than was in it
+# Damage to both copies of an act or a seal costs more than was in them
 
 State: open
 
-**Found by** the tests of [salvage](../salvage.md), which zeroed every fourth sector of a folder.
+**Found by** the tests of [salvage](../salvage.md), and model testers.
 
-**How it shows.** Damage of more than one byte cannot be mended. A lost part of a snapshot needs a peer. Acts [have a spare](one-lost-act-cost-a-folder.md), so one is lost only if both places are hit,
-or the store was damaged before this release first opened it. Then:
+**How it shows.** It takes damage in two places, or in one before this release first wrote to the folder.
 
-- A lost key grant or part of a snapshot leaves the records that need it unreadable. Without the genesis or the device's own admission, the store is refused, even if it has a peer.
-- After a lost admission the records can be read and exported, but a newcomer cannot check the history.
-- After a lost removal that device shows as paired. The alarm says to look.
-- A lost body of a removal, or admission of the only peer, comes back only when both devices are online together. Reads are in doubt until then.
+- Without a key grant, the records that need it cannot be read. Without the genesis or the device's own admission, the store is refused, even if it has a peer.
+- After a lost admission a newcomer cannot check the history. After a lost removal that device shows as paired, and the alarm says to look.
+- Bundles do not bring back a lost act.
+- A sole device that has lost a seal of format version 1 can read and export its later edits, but not save, back up or recover.
 
-**Cause.** Other entries depend on those. The records are not merged at all without their snapshot, so later edits, which verify, cannot be read either.
+**Cause.** Other entries depend on those.
 
-**Not tried.** Showing later edits without their snapshot.
+**Not fixed.** The bytes are gone, and every part assumes a roster with this device in it. Keep a second device, or a backup.
 
-**What to do.** Keep a second device, or a backup.
+**Fixed.** One lost sector used to cost a sole device its whole snapshot. [Now](../a-lost-base.md) it costs none of it, and the loss of both copies of a piece costs the records in that piece.
 
-**Test.** `TestEditsAfterALostSnapshotCanBeRead` and `TestAFolderOpensWithoutAnActThatHadNoSpare`, which are expected to fail.
+**Test.** `TestAFolderOpensWithoutAnActThatHadNoSpare` is expected to fail. `TestNoOnePageCostsASoleDeviceItsSnapshot`, `TestASoleDeviceKeepsItsRecordsWithoutTheEntryOfItsBase` and `TestALostPieceOfASnapshotCostsOnlyItsRecords` hold what is fixed.

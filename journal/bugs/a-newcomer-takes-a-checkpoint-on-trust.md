@@ -8,6 +8,10 @@ State: open
 
 **Cause.** The edits are gone, so a record that was left out looks like a purged one.
 
-**Not fixed.** Sending each member's signed agreement has not been tried, and a locked member cannot check what it agrees to.
+**Not fixed.** Take two histories. In one, the phone's last edit purges the record. In the other it does something else, and the snapshot leaves the record out.
+The locked peer has ciphertexts of the same sizes in both, and the tablet the same records and a hash. Signed agreements would be the same too. An alarm in one is an alarm at every honest purge.
 
-**Test.** `TestANewcomerNoticesARecordThatACheckpointLeftOut` is expected to fail. It works on replicas, and first passes with a true checkpoint.
+Both take the safe side: the locked peer keeps what it erased for 30 days, and `undo --paper` lists the record there. So the lie gains a thief nothing over a purge. A device that can check objects, [for old values too](a-thiefs-checkpoint-hid-old-values.md).
+Erasing only after a second device has checked would end it, and would also end all erasing beside a locked one.
+
+**Test.** `TestANewcomerNoticesARecordThatACheckpointLeftOut` is expected to fail. It demands that the locked peer can bring the record back.

@@ -1,11 +1,15 @@
-# A `Reader` cannot open a damaged folder until the app has opened it
+# A damaged folder could not be read unless it could be rebuilt
 
-State: open
+State: fixed
 
 **Found by** a reading of the code.
 
-**How it shows.** `Open` [salvages](../salvage.md) a damaged store, which takes writing. A `Reader`, such as an autofill extension's, writes nothing, and fails until that has happened.
+**How it showed.** A `Reader` failed until the app had opened the folder. So did every command, if the folder was read-only or its disk full.
 
-**Fix.** None was tried.
+**Cause.** A [salvage](../salvage.md) always wrote a second store.
 
-**Test.** `TestAReaderGetsWhatADamagedFolderStillHas`, expected to fail.
+**Fix.** The same salvage can fill a store in memory, whose chunks stay in the damaged file. That can be read, exported and backed up. A running device rebuilds the folder once it has room.
+
+**Test.** `TestAReaderGetsWhatADamagedFolderStillHas`, which was expected to fail, and the others in `test/salvage_readonly_test.go`. The real programs were run on a read-only mount and on a full one.
+
+**Cost.** Each such opening searches the whole file again.

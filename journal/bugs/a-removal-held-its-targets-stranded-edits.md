@@ -1,17 +1,17 @@
 # A removal held its target's stranded edits
 
-State: open
+State: fixed
 
 **Found by** a model tester.
 
 **How it showed.** A salvaged device showed its lost peer's edits. After `devices remove`, which its doubt advises, a password went back and nine values were held.
 
-**Cause.** A cut names only what is in the history, and stranded edits are not.
+**Cause.** A cut named only what was in the history, and stranded edits are not.
 
-**Fix.** The remover marks the stranded edits that it shows. They go on applying, and are handed over as copies, even if a third device fills the gap. The cut was not widened, since no peer might ever get the tip that it named.
+**Fix.** A cut [names and proves them](../stranded-edits.md) like any others.
 
-**What failed.** Another model tester showed that this applied a thief's edits everywhere, if a third device had removed him without them. So did `renew --no-sync`.
-That was worse, so another device's stranded edits are now copied as held, unless no other device is paired. `TestASalvagedDeviceAppliesNoEditThatARemovalHolds` has that.
-The first fault is therefore back wherever a third device remains, and with `--paper`. The edits are held, not lost.
+**What failed.** Marking the edits, and applying their copies. That applied a thief's edits everywhere, if a third device had removed him without them.
 
-**Test.** `TestARemovalKeepsItsTargetsStrandedEdits`, which is expected to fail beside a third device.
+**Test.** `TestARemovalKeepsItsTargetsStrandedEdits`, which was expected to fail; `TestACutOverStrandedEditsServesAPeerThatHasOnlySome`; `TestACutHasAllThatIsUnderAStrandedBase`. `TestASalvagedDeviceAppliesNoEditThatARemovalHolds` guards against the first attempt.
+
+**Cost.** A cut may name a tip that never comes.

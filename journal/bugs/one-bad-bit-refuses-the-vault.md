@@ -23,7 +23,6 @@ State: fixed
 The tests of rotted chunks now spoil more than one byte.
 
 **Left.** Damage of more than a byte costs the entries that it touches, and some exist only once on a device. [On a sole device that can cost more](a-lost-sector-can-cost-a-sole-device-more.md).
-A folder that cannot be written or has no room for a second store is still refused, with the advice to open a copy. So is a `Reader`, until the app has opened the folder.
-As on any restored disk, a save before the device has caught up may take the number of a lost revision, which raises `equivocation` and keeps both.
+Later fixes cover [a folder that cannot be rebuilt](a-reader-cannot-open-a-damaged-folder.md), and [a save before the refill](a-save-before-the-refill-reused-a-number.md).
 
 **Cost.** Nothing for a sound store but one more key read at opening. The kept files take as much room as the store.

@@ -1,11 +1,15 @@
-# Pairing a salvaged folder again drops a stranded value
+# Pairing a salvaged folder again dropped a stranded value
 
-State: open
+State: fixed
 
 **Found by** a model tester, on the real programs.
 
-**How it shows.** Damage strands local-only edits, the owner saves over one, and the folder joins again while its old identity is still paired. The replaced value is in no history, and a removed field has its old value.
+**How it showed.** Damage stranded local-only edits, the owner saved over one, and the folder joined again while its old identity was still paired. The replaced value was in no history.
 
-**Cause,** by reading. `HandOver.copy` keeps a replaced edit as a link only if its copy applies, and these are held. No fix was tried.
+**Cause.** A replaced edit was copied only if its copy applied, and these are held.
 
-**Test.** `TestPairingAgainKeepsAStrandedValue`.
+**Fix.** It is copied in either case, unless it was purged.
+
+**Test.** `TestPairingAgainKeepsAStrandedValue`, which was expected to fail.
+
+**Cost.** A few more copies in a hand-over.

@@ -1,13 +1,17 @@
-# A device erases without looking for rot in its attachments
+# A device erased without looking for rot in its attachments
 
-State: open
+State: fixed
 
 **Found by** a model that read the known limits. A test then reproduced it.
 
-**How it shows.** An attachment rots on the phone, which then purges the record and erases it beside a laptop with a good copy. With the laptop gone, `undo --paper` cannot bring the attachment back.
+**How it showed.** An attachment rotted on the phone, which purged the record and erased it beside a laptop with a good copy. With the laptop gone, `undo --paper` could not bring the attachment back.
 
-**Cause.** A chunk is checked [only when it is used](L7-a-rotted-chunk-is-not-fetched-again.md), or by `Verify`.
+**Cause.** A chunk was checked only when it was used.
 
-**Not fixed.** Reading all chunks on a timer and before erasing has not been tried.
+**Fix.** A device reads all its chunks before it erases, and once a week, 8 MiB at a time. It does not erase to a checkpoint that has rotted. For an attachment it waits up to a day, and `status` says so.
 
-**Test.** `TestADeviceFindsRotBeforeItAgreesToErase` is expected to fail. It first passes with a `Verify` before the purge.
+**Not chosen.** Withholding the agreement too. Each device checks its own copy before its own erasing, and keeps a purged attachment for 30 days after that. A wait with no end would let one chunk that is lost everywhere stop all erasing.
+
+**Test.** `TestADeviceFindsRotBeforeItErases`, whose first form was expected to fail; `TestALockedDeviceFindsRotWithinAWeek`; `TestRotHoldsUpErasingForADayAndSaysSo`.
+
+**Cost.** Each erasure reads every chunk, beside other work if there are over 8 MiB. Not timed.
