@@ -27,7 +27,8 @@ No single sign can: to be overtaken between two runs is the same as to be put ba
 | A mark in the statement's stamp | Not built. 0.6.0 would take its echo for a lie, and never notice a restore |
 | Two leads that are as large as a leap | One image put back four times, and a later one twice, passed for a copy in 18 seeds of 20 |
 | The same, leaving out a store's first sign | None of 20. Copies in turns then needed one round more |
-| And one is enough while an earlier run waits for its refill | Kept |
+| And one is enough while an earlier run waits for its refill | A model tester put a disk back once, by 1,700 commands, and it passed for a copy. Each command takes a lease, so a past can count on as far as a leap of 1,000 |
+| Leap to the next even era of 2^26 counters, and count only a higher era | Kept. `long-forgotten-past-is-no-copy` |
 
 A wrong guess errs on the safe side, and `forks ack` ends it, so nothing forces new keys on a restored disk.
 
@@ -37,8 +38,18 @@ To count no word of a copied device would keep a vault of two local-only, though
 So each copy gives a random number in its letters, and a peer takes what all have in common. Copies in one slot can hide each other from the peer, so one may say that the other is level with it, and may refill it.
 Without those two rules, `copies-in-turns-settle` failed 20 seeds of 20 each time.
 
+## What a model tester found in it
+
+| Fault | Fix | Scenario |
+|---|---|---|
+| After `forks ack` beside a live copy, a folder drew a new number, and peers waited for the old one | It keeps its number | `alarm-is-acknowledged-beside-a-live-copy` |
+| If the copy that is gone had spoken last, the alarm came back after `forks ack` | One higher counter is passed with no alarm, until a peer has answered | `gone-copy-had-the-last-word` |
+| A peer's own renewal left its warning standing for good | New keys keep what is known of copies | the same |
+| A removal stopped being pending when one copy had it | It needs each | `removal-is-pending-for-each-copy` |
+
 ## Cost
 
 - While a copy is known, no history is erased. If it is thrown away, edits that only its original holds stay local-only until the owner acknowledges the alarm.
-- A restored device downloads what it lacks of its own deposit, from several mailboxes at once, before it writes to them.
+- A restored device downloads what it lacks of its own deposit, before it writes to that mailbox. On a slow link, a large attachment there holds up its new deposits. Relays are not held up.
+- A copy that runs 0.6.0 takes no such leaps, so beside it a folder is still restored at each sign.
 - Three optional keys in a letter, which 0.6.0 ignores. A peer on 0.6.0 still takes either copy's word.

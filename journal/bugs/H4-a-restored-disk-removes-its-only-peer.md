@@ -9,7 +9,7 @@ State: fixed
 **Cause.** The word lies in the remover's slot, and in the trace the removed device ignores the mailbox's notice of it. By a reading, that is because it holds a statement with a higher counter, from before the restore.
 The remover has no peer left whose echo would make it raise its counter.
 
-**Fix.** A device that loses its last peer skips 125 leases of counters. There is then nobody from whom that could hide a restore. A disk that has forgotten more than that relies on its own slots to show it.
+**Fix.** A device that loses its last peer skips 1,000 leases of counters. There is then nobody from whom that could hide a restore. A disk that has forgotten more than that relies on its own slots to show it.
 
 **Not taken.** Reading a slot at every notice, which would undo what spares devices that are online together those reads. Raising the counter at each removal, which could hide a restore from the remover's other peers.
 

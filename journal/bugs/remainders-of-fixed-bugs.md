@@ -3,7 +3,7 @@
 State: open
 
 **Found by** a model's reading of the notes on what is left in the files that say `State: fixed`. The notes were found by a search for such words as "left", "limits", "still" and "by a reading", so one in other words may be missing.
-Nothing was run on the real programs. Each link has the cause, and for 5 what was tried.
+Nothing was run on the real programs. Each link has the cause.
 
 ## Shown by a test
 
@@ -11,17 +11,17 @@ The worst are first. Scripts are in `lab/sim/known`; each failed in 20 seeds of 
 
 | | In a user's words | What to avoid, or do | Test |
 |---|---|---|---|
-| 5 | [I put a disk back, and it shows an old password with no alarm](W2-a-restored-disk-lags-with-no-sign.md). The device that made the edit was killed within two seconds of it, and has stayed off | Sync with another device after you put a disk back | `restored-after-a-quick-kill.txt` |
 | 13 | [The paper key still opens what I purged with `--now`](L5-final-purge-comes-back.md): after recovery from an older backup, after pairing again before any peer had the purge, or if the mark of 49c67af's `--now` is lost. The bytes can also reach the attic [in a peer's snapshot](L5-purge-now-ends-the-wrong-purges.md) or [an unreadable seal](L5-a-later-seal-takes-final-bytes-to-the-attic.md) | Change a password that must be dead | `TestAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup` |
 | 14 | [A purged record is back after pairing again](S3-pairing-again-drops-a-purge-of-the-last-release.md), if 49c67af began that pairing and left it unfinished for 30 days. Where a delete is held for it, [accepting that leaves the value in the trash](S3-pairing-again-drops-a-purge-that-it-cannot-prove.md) | Purge it again | `TestAcceptingAPurgeWhosePairingRelease040BeganLeavesNoValue`, for the trash |
 | 18 | [A vault of version 1 cannot be upgraded](L1-large-upgrade-is-refused.md), with an error, if its edits pass about 3.5 GiB. A peer without room for a large seal waits for it | Export and import instead; make room on the peer | `TestAPackOfMoreChunksThanOneSealNamesIsSealed`, with as many chunks and far fewer bytes. None for the peer |
 
-Rows 5, 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-design-removes), and keep their tests. The rows that have left the table:
+Rows 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-design-removes), and keep their tests. The rows that have left the table:
 
 | Rows | What became of them |
 |---|---|
 | 1 to 3 | [Fixed](W2-sync-exits-0-beside-a-failed-mailbox.md) |
 | 4, 20: `sync` exits 0 without an edit that lies only out of reach | [A stated limit](../six-mailboxes.md). Their tests are gone |
+| 5: a kill within two seconds of an edit | [Fixed](W2-a-restored-disk-lags-with-no-sign.md), but for the time that a check-in travels |
 | 6: a restored disk whose servers are gone | [Fixed](W2-a-restored-disk-lags-with-no-sign.md) wherever a server is left to ask, and otherwise a limit |
 | 7: an old password shows after 37 days beside a removed device | [Fixed](L11-weeks-beside-a-removed-device.md), but for [what an earlier release has erased](L11-what-an-earlier-release-erased-too-early.md) |
 | 9: `--paper` pairs a stolen device again | Fixed by [the roll](../the-roll.md) |

@@ -10,7 +10,7 @@ State: open
 |---|---|---|
 | `no-agreement-beside-checkpoints-2` | `--datagrams --aside --checkpoint 8` 9180362 | Late in 3 seeds of 20. In the one traced, a copied device at 64 kbit/s spends 70 kB on three mailboxes' heads, and as much on five peers' letters, before the 42 kB that it lacks. It is a case of [slow paths](H5-late-on-slow-paths.md) |
 | `removed-device-behind-a-stale-mailbox` | the same, 9180113 | [Traced and fixed](an-offline-removal-is-not-told-by-relay.md) |
-| `restored-sponsor-stays-restored` | `--datagrams --turns` 9130381 | A device is still restored, in 12 of 12. Both earlier peers are destroyed and not removed, so this is probably the cost of [waiting for an earlier peer](W-a-newcomer-from-before-the-alarm-refills.md) |
+| `restored-sponsor-stays-restored` | `--datagrams --turns` 9130381 | [It waits rightly, and now says for whom](W-a-restored-device-waits-for-keys-that-are-gone.md) |
 
 The scripts of two more seeds, 9180123 of the first mode and `--datagrams --copies` 9170061, now pass under those and 12 others. Why is not known, and they have no test.
 

@@ -53,7 +53,8 @@ func (b *Mailbox) inherit(s *wire.Slot) {
 func (b *Mailbox) Inherits() bool { return b.inherited != nil }
 
 // FetchInherited returns the next request for that. It returns nil while one is outstanding, and when all is read.
-func (b *Mailbox) FetchInherited() *wire.FetchRange {
+// With wait it asks for nothing, and only finishes if nothing is needed.
+func (b *Mailbox) FetchInherited(wait bool) *wire.FetchRange {
 	x, in := b.x, b.inherited
 	if !x.replica.Rollback.MayHaveTwin() { // Its own key's word is worth nothing once that is removed.
 		b.endInheritance(false)
@@ -73,6 +74,9 @@ func (b *Mailbox) FetchInherited() *wire.FetchRange {
 	needed := slices.Concat(x.NeededPages(in.offer), x.NeededChunks(in.offer, false))
 	if len(needed) == 0 {
 		b.endInheritance(in.short)
+		return nil
+	}
+	if wait {
 		return nil
 	}
 	if needed[0].ID != in.item.ID {

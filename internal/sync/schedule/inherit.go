@@ -17,9 +17,11 @@ func (dp *depositor) fetchInherited() {
 		if b == nil {
 			continue
 		}
+		// The mailboxes mostly have the same parts, so one at a time is asked.
+		wait := b.Inherits() && b.InheritBy == 0 && s.links.Any(func(o *link.Link) bool { return o.Box != nil && o.Box.InheritBy != 0 })
 		if !b.Inherits() {
 			b.InheritBy = 0
-		} else if request := b.FetchInherited(); request != nil {
+		} else if request := b.FetchInherited(wait); request != nil {
 			b.InheritBy = s.clock.Now + tuning.MailboxDead + 2*s.links.Patience() + time.Duration(request.Length)*time.Second/time.Duration(tuning.DripRate)
 			s.links.Send(l, request)
 		} else if !b.Inherits() {
@@ -28,6 +30,7 @@ func (dp *depositor) fetchInherited() {
 			s.links.ReviewBoxes(0)
 		} else if s.clock.Passed(b.InheritBy) {
 			s.drop(l)
+			s.clock.Again = true
 		}
 	}
 }

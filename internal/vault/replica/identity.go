@@ -20,7 +20,10 @@ func (r *Replica) adoptIdentity(d *crypt.Device, wrapped crypt.Wrapped) {
 	r.boxes.ForgetBoxes()
 	r.places.SetSwept(r.local.Wall)
 	for _, p := range r.state.Peers {
-		*p = peers.Kept{Statement: p.Statement, Arrived: p.Arrived, Known: r.local.Wall, Versions: p.Versions, EchoedEarlier: p.HasEverEchoed(), Deposited: p.Deposited}
+		*p = peers.Kept{
+			Statement: p.Statement, Arrived: p.Arrived, Known: r.local.Wall, Versions: p.Versions, EchoedEarlier: p.HasEverEchoed(), Deposited: p.Deposited,
+			Copies: p.Copies, Disowned: p.Disowned, Overtaken: p.Overtaken, OvertakenAt: p.OvertakenAt, OvertakenIn: p.OvertakenIn,
+		}
 	}
 	r.statements.ForgetLast()
 	r.become(keys.Identity{Vault: r.self.Vault, Device: d.Identity.ID(), Link: d.Link.Seed, Wrapped: wrapped})

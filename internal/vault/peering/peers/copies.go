@@ -1,6 +1,10 @@
 package peers
 
-import "keystead.example/keystead/internal/proto/format"
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+)
 
 // Copy is the latest word of one of the folders that share a peer's keys.
 type Copy struct {
@@ -34,4 +38,10 @@ func (pl *List) Common(a, b []format.Ref) (tips []format.Ref) {
 // HasAllItNames reports whether its statement is sound, and has neither gaps nor holes.
 func (p *Peer) HasAllItNames() bool {
 	return !p.Stated.Restored && len(p.Stated.Holes) == 0 && !p.HasGap()
+}
+
+// ConfirmedByEveryCopy is Confirmed for all the folders that are known to run under a peer's keys.
+func (pl *List) ConfirmedByEveryCopy(p *Peer, a *format.Revision) bool {
+	lacks := func(c Copy) bool { return pl.local.Graph.Holds(a.Ref()) && !pl.local.Graph.Under(c.Holds).Has(a.Ref()) }
+	return pl.Confirmed(p, a) && !slices.ContainsFunc(p.Copies, lacks)
 }

@@ -4,22 +4,19 @@ import (
 	"encoding/binary"
 
 	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
 // One higher counter cannot tell a restore from a copy. But the past that a disk has forgotten only counted on, whereas a
 // copy that is in use answers a leap with its own. A disk that is put back twice meets one leap too, so it takes two.
 
-const (
-	// leapLead is the least lead that is taken for a leap.
-	leapLead = firstLeap / 4
-	// leapsOfACopy is how many make a device copied.
-	leapsOfACopy = 2
-)
+// leapsOfACopy is how many make a device copied.
+const leapsOfACopy = 2
 
-// weighLead takes how far another folder's counter is ahead of this one's.
-func (rb *Watch) weighLead(lead uint64) {
-	if lead < leapLead || !rb.MetCopy() || rb.local.IsCopied() {
+// countLeap notes that another folder has leapt past this one.
+func (rb *Watch) countLeap() {
+	if !rb.MetCopy() || rb.local.IsCopied() {
 		return
 	}
 	// One is enough if an earlier run still waits for its refill, since hardly anybody keeps an image of such a disk.
@@ -32,6 +29,8 @@ func (rb *Watch) weighLead(lead uint64) {
 func (rb *Watch) HearOfCopies(counter uint64) {
 	switch {
 	case counter <= max(rb.state.Copy.Disowned, rb.trust.RenewedUpTo()):
+	case rb.expectsLastWord():
+		rb.MetCounter(counter)
 	case !rb.local.IsCopied():
 		rb.becomeCopied()
 		rb.MetCounter(counter)
@@ -41,8 +40,11 @@ func (rb *Watch) HearOfCopies(counter uint64) {
 }
 
 func (rb *Watch) becomeCopied() {
-	dice := crypt.NewSecret(rb.rand)
-	rb.local.Copied = binary.BigEndian.Uint32(dice[:]) | 1
+	if rb.state.Copy.Number == 0 {
+		dice := crypt.NewSecret(rb.rand)
+		rb.state.Copy.Number = binary.BigEndian.Uint32(dice[:]) | 1
+	}
+	rb.local.Copied = rb.state.Copy.Number
 	rb.tx.Mark(txn.State | txn.Status)
 	rb.observer.CopiesChanged()
 }
@@ -76,14 +78,21 @@ func (rb *Watch) Disowned() uint64 { return rb.state.Copy.Disowned }
 
 // Disown is the owner's word that no other copy of this folder is in use. One that speaks again is noticed anew.
 func (rb *Watch) Disown() {
+	wasCopied := rb.local.IsCopied() || rb.expectsLastWord()
 	rb.forgetCopies()
-	rb.state.Twin = twinState{}
+	rb.state.Twin, rb.state.Copy.Gone = twinState{}, wasCopied
+}
+
+// expectsLastWord reports whether a higher counter would be that of a copy which the owner has just said is gone.
+func (rb *Watch) expectsLastWord() bool {
+	return rb.state.Copy.Gone && !rb.peers.Any(func(p *peers.Peer) bool { return p.Echoed > rb.state.Copy.Disowned })
 }
 
 // forgetCopies ends all that waits for another copy, here and on the peers that hear of it.
 func (rb *Watch) forgetCopies() {
 	signs := &rb.state.Copy
-	rb.local.Copied, signs.Outleapt, signs.Announced, signs.Overwrote, signs.Disowned = 0, 0, nil, false, rb.counter
+	rb.local.Copied, signs.Disowned = 0, rb.counter
+	signs.Outleapt, signs.Announced, signs.Overwrote, signs.Gone = 0, nil, false, false
 	rb.tx.Mark(txn.State | txn.Status | txn.Statement)
 	rb.observer.CopiesChanged()
 }

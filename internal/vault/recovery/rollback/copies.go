@@ -32,6 +32,10 @@ type copySigns struct {
 	AnnouncedAt int64        `cbor:"8,keyasint,omitempty"`
 	// Overwrote says that it could not read all that its slot offered.
 	Overwrote bool `cbor:"9,keyasint,omitempty"`
+	// Number is what it calls itself whenever it is copied. Under a new one, peers would wait for one copy more.
+	Number uint32 `cbor:"10,keyasint,omitempty"`
+	// Gone says that the owner has disowned a copy, whose last statements may have yet to be met.
+	Gone bool `cbor:"11,keyasint,omitempty"`
 }
 
 // copyWatch is what a running replica needs to notice its copies' revisions.

@@ -59,7 +59,7 @@ func (rb *Watch) EndLease() { rb.counter = max(rb.counter, rb.state.Lease) }
 
 // LoseLastPeer skips some counters. If the disk was put back, no echo will now say so, and a removed
 // device passes over word of its removal that comes under a lower counter than it has heard.
-func (rb *Watch) LoseLastPeer() { rb.counter += leapLead / 2 }
+func (rb *Watch) LoseLastPeer() { rb.counter += 1000 * counterLease }
 
 // StartOver begins a run of statements under new keys.
 func (rb *Watch) StartOver() {

@@ -86,8 +86,9 @@ func (rb *Watch) Lease() uint64 { return rb.state.Lease }
 // a higher one than its own was restored or copied, and leaps past it.
 
 const (
-	// firstLeap clears the counters of lost statements that no one has shown yet.
-	firstLeap = 1000 * counterLease
+	// era is more counters than years of use take. A restored device leaps to the next even one, which clears the counters
+	// of lost statements that no one has shown yet, and lets a copy tell its leap from mere counting.
+	era = 1 << 26
 	// laterLeap is short, or a busy pair of copies would leave a third more than MaxJump behind.
 	laterLeap = 4 * counterLease
 	// slotLanes is how many slots of one mailbox the copies of a device can spread over.
@@ -99,6 +100,11 @@ func (rb *Watch) MetCounter(counter uint64) {
 	if counter <= rb.trust.RenewedUpTo() {
 		rb.pass(counter)
 		rb.observer.RolledBack(false)
+		return
+	}
+	if rb.expectsLastWord() {
+		rb.leap(counter, true)
+		rb.forgetCopies()
 		return
 	}
 	rb.suspect(counter)
@@ -131,18 +137,17 @@ func (rb *Watch) alarm() {
 
 // leap passes a counter. The device is then restored, unless a copy that it knows of explains that.
 func (rb *Watch) leap(counter uint64, putBack bool) {
-	lead, wasCopied := counter-min(counter, rb.counter), rb.local.IsCopied()
-	if !putBack {
-		rb.weighLead(lead)
+	outleapt, explained := counter/era > rb.counter/era, rb.local.IsCopied() && !putBack
+	if outleapt && !putBack {
+		rb.countLeap()
 	}
 	rb.pass(counter)
-	// Two copies that both know what they are soon take short leaps. One that does not know yet needs to see a long one.
-	further := min(lead, firstLeap) / 2
-	explained := wasCopied && !putBack
-	if !explained {
-		further = firstLeap - laterLeap
+	switch odd := rb.counter / era % 2; {
+	case !explained:
+		rb.counter += (2 - odd) * era
+	case outleapt && odd == 0: // The other does not know yet. An odd era shows it a leap, and calls for none.
+		rb.counter += era
 	}
-	rb.counter += further
 	rb.boxes.AccountForAllDeposits(rb.counter)
 	if !explained {
 		rb.awaitRefill()

@@ -24,7 +24,7 @@ func (rb *Watch) NoteAnnounced(s *format.SignedStatement) {
 		if rb.trust.Roster().Get(tip.Author).Paired() && !rb.local.Graph.Holds(tip) && !slices.Contains(signs.Announced, tip) {
 			signs.Announced, signs.AnnouncedAt = append(signs.Announced[max(len(signs.Announced)-maxAnnounced+1, 0):], tip), rb.local.Wall
 			rb.tx.Mark(txn.State | txn.Status)
-			if s.Counter > rb.trust.RenewedUpTo() {
+			if s.Counter > max(signs.Disowned, rb.trust.RenewedUpTo()) {
 				rb.alarm() // The owner ends the wait by acknowledging it.
 			}
 		}

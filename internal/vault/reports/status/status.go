@@ -123,7 +123,7 @@ func (rp *Reporter) Status() Status {
 func (rp *Reporter) DeviceStatus(m *membership.Member) DeviceStatus {
 	d := DeviceStatus{Member: m, Route: "none"}
 	for _, p := range rp.peers.All() {
-		if m.Removals != nil && !slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return rp.peers.Confirmed(p, a) }) {
+		if m.Removals != nil && !slices.ContainsFunc(m.Removals, func(a *format.Revision) bool { return rp.peers.ConfirmedByEveryCopy(p, a) }) {
 			d.Pending = append(d.Pending, p.ID)
 		}
 	}
