@@ -8,7 +8,7 @@ A plain restore did the same to its own last deposit, which could be an edit's o
 ## Reading one's own slot
 
 [An earlier entry](copies-and-locked-thieves.md) says that a deposit would have to be sealed to its own sender. That was wrong: a stanza's key comes from the secret of the pair, so the sender can open any stanza for a member that it knows.
-The slot's signature proves the writer. So no format changed, and deposits of 0.6.0 can be read too. The mailbox is not written until that is done, and the debt is stored.
+The slot's signature proves the writer. So no format changed, and deposits of 0.6.0 can be read too. The mailbox is not written until its edits are read, and the debt is stored.
 
 | Tried | Result |
 |---|---|
@@ -45,11 +45,13 @@ Without those two rules, `copies-in-turns-settle` failed 20 seeds of 20 each tim
 | After `forks ack` beside a live copy, a folder drew a new number, and peers waited for the old one | It keeps its number | `alarm-is-acknowledged-beside-a-live-copy` |
 | If the copy that is gone had spoken last, the alarm came back after `forks ack` | One higher counter is passed with no alarm, until a peer has answered | `gone-copy-had-the-last-word` |
 | A peer's own renewal left its warning standing for good | New keys keep what is known of copies | the same |
+| On a slow link, a forgotten attachment of 4 MB kept a new password out of the mailboxes for about 16 syncs | A check-in keeps inherited chunks, and offers them again. One mailbox is read at a time | `password-passes-an-inherited-file` |
+| A salvaged store took its own lost edits for a twin's, and no acknowledgement ended that | It leaves those to the salvage's alarm | `TestASalvagedFolderDoesNotTakeItsOwnDepositForATwins` |
 | A removal stopped being pending when one copy had it | It needs each | `removal-is-pending-for-each-copy` |
 
 ## Cost
 
 - While a copy is known, no history is erased. If it is thrown away, edits that only its original holds stay local-only until the owner acknowledges the alarm.
-- A restored device downloads what it lacks of its own deposit, before it writes to that mailbox. On a slow link, a large attachment there holds up its new deposits. Relays are not held up.
+- A restored device downloads the edits that it lacks of its own deposit before it writes to that mailbox. It keeps whole items, but not part of one, when a command ends.
 - A copy that runs 0.6.0 takes no such leaps, so beside it a folder is still restored at each sign.
 - Three optional keys in a letter, which 0.6.0 ignores. A peer on 0.6.0 still takes either copy's word.

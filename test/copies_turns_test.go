@@ -217,3 +217,24 @@ func TestAnEditThatOnlyACopyTookIsLocalOnlyOnceTheOriginalAnswers(t *testing.T) 
 		t.Error("the phone has the edit, and it is not synced")
 	}
 }
+
+func TestASalvagedFolderDoesNotTakeItsOwnDepositForATwins(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 1)
+	all := w.fleet(2)
+	w.ok(all[1].Close())
+	d := w.strandedBy(all[0], func() {
+		w.is(all[0].Sync(w.context(all[0])), keystead.ErrLocalOnly)
+		w.openLocked(all[1])
+		w.ok(w.takeTurns(all[1], all[0]))
+		w.ok(all[1].Close())
+		w.set(all[0], "bank", "stranded")
+		w.is(all[0].Sync(w.context(all[0])), keystead.ErrLocalOnly)
+	})
+	w.ok(d.RemoveDevice("d1"))
+	_ = d.Sync(w.context(d))
+	doubts, err := d.Doubts()
+	if w.ok(err); slices.ContainsFunc(doubts, func(d keystead.Doubt) bool { return d.Reason == keystead.DoubtTwinAhead }) {
+		t.Errorf("its doubts are %v", doubts)
+	}
+}

@@ -242,6 +242,7 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 			request.Upload = append(request.Upload, wire.Part{ID: id, Data: x.sealSegments(b.partKey, p.ID, 0, x.encode(p.Parcel))})
 		}
 	}
+	b.keepInherited(request, letter)
 	b.brought = nil
 	for _, p := range request.Upload {
 		b.brought = append(b.brought, p.ID)

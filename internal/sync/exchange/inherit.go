@@ -11,8 +11,9 @@ import (
 // A restored or copied folder inherits its slot with a deposit in it, which may be the only copy of an edit whose
 // author was told that it had been left for the others. So it fetches what it lacks of that before it writes there.
 
-// firstRange is small enough for any link. Each further one is twice as long.
-const firstRange = 4 * Segment
+// firstRange is small enough for any link. Each further one is twice as long, up to what a slow link carries
+// before a check-in behind it is given up.
+const firstRange, longestRange = 4 * Segment, 16 * Segment
 
 // inheritance is such a deposit, and how far it has been read.
 type inheritance struct {
@@ -43,14 +44,32 @@ func (b *Mailbox) ownPosition() uint64 {
 func (b *Mailbox) inherit(s *wire.Slot) {
 	r := b.x.replica
 	b.inherited = nil
-	if len(s.Head) > 0 && r.Rollback.MetCopy() && !slices.Contains(b.x.deposited[b.path.Channel], s.Mark()) {
+	if len(s.Head) > 0 && r.Rollback.MetCopy() && (b.memory().Inherited || !slices.Contains(b.x.deposited[b.path.Channel], s.Mark())) {
 		b.inherited = &inheritance{head: s.Head, length: firstRange}
 	}
 	b.memory().Inherited = b.Inherits()
 }
 
-// Inherits reports whether this device's slot has yet to be read, and so must not be written.
+// Inherits reports whether this device's slot has yet to be read.
 func (b *Mailbox) Inherits() bool { return b.inherited != nil }
+
+// MustReadFirst reports whether a check-in would drop some of that. Chunks may take long, so it keeps those and offers them again.
+func (b *Mailbox) MustReadFirst() bool {
+	in := b.inherited
+	return in != nil && (in.offer == nil || in.offer.stuck || in.offer.key != b.sealingKey() || len(b.x.NeededPages(in.offer)) > 0)
+}
+
+// keepInherited adds those chunks to a check-in and its letter.
+func (b *Mailbox) keepInherited(request *wire.CheckIn, letter *format.Letter) {
+	if b.inherited == nil || b.inherited.offer == nil {
+		return
+	}
+	for _, item := range b.x.NeededChunks(b.inherited.offer, false) {
+		if id := partID(b.inherited.offer.key, item.ID); len(request.Keep) < wire.MaxParts && !slices.Contains(request.Keep, id) {
+			request.Keep, letter.Offer = append(request.Keep, id), append(letter.Offer, item)
+		}
+	}
+}
 
 // FetchInherited returns the next request for that. It returns nil while one is outstanding, and when all is read.
 // With wait it asks for nothing, and only finishes if nothing is needed.
@@ -108,7 +127,7 @@ func (b *Mailbox) TakeInherited(r *wire.Range) (asked bool, err error) {
 	if err != nil {
 		return true, err
 	}
-	in.asked, in.data, in.length = nil, append(in.data, piece.Data...), min(2*in.length, MaxPiece)
+	in.asked, in.data, in.length = nil, append(in.data, piece.Data...), min(2*in.length, longestRange)
 	switch {
 	case len(in.data) == int(in.item.Size):
 		in.short = !b.x.takeInheritedItem(in) || in.short
@@ -140,6 +159,7 @@ func (x *Exchange) takeInheritedItem(in *inheritance) bool {
 	}
 	if x.replica.TakeOwn(page); page.Progress {
 		in.offer.RetryPages()
+		in.offer.stuck = false
 	}
 	in.offer.Read(in.item.ID, page)
 	return true

@@ -136,7 +136,7 @@ func (dp *depositor) plan(b *link.Box) *exchange.Plan {
 func (dp *depositor) review(l *link.Link) {
 	s := dp.s
 	b := l.Box
-	if !b.Answered() || b.Inherits() || !l.Welcomed || !s.links.Writes(l) || s.dials.onlyReads(l) || s.round.mustering != nil || l.Connecting() && !s.links.Leaving {
+	if !b.Answered() || b.MustReadFirst() || !l.Welcomed || !s.links.Writes(l) || s.dials.onlyReads(l) || s.round.mustering != nil || l.Connecting() && !s.links.Leaving {
 		return
 	}
 	served, waiting := dp.served(b)

@@ -17,18 +17,25 @@ func (dp *depositor) fetchInherited() {
 		if b == nil {
 			continue
 		}
-		// The mailboxes mostly have the same parts, so one at a time is asked.
-		wait := b.Inherits() && b.InheritBy == 0 && s.links.Any(func(o *link.Link) bool { return o.Box != nil && o.Box.InheritBy != 0 })
 		if !b.Inherits() {
 			b.InheritBy = 0
-		} else if request := b.FetchInherited(wait); request != nil {
-			b.InheritBy = s.clock.Now + tuning.MailboxDead + 2*s.links.Patience() + time.Duration(request.Length)*time.Second/time.Duration(tuning.DripRate)
-			s.links.Send(l, request)
-		} else if !b.Inherits() {
-			b.InheritBy, s.clock.Again = 0, true
+			continue
+		}
+		// The mailboxes mostly have the same parts, so one at a time is asked.
+		wait := b.InheritBy == 0 && s.links.Any(func(o *link.Link) bool { return o.Box != nil && o.Box.InheritBy != 0 })
+		blocked := b.MustReadFirst()
+		request := b.FetchInherited(wait)
+		if !b.MustReadFirst() && (blocked || request != nil || !b.Inherits()) {
 			dp.ownNews, dp.ownWaits = true, true // Nobody else will deposit what came from there.
 			s.links.ReviewBoxes(0)
-		} else if s.clock.Passed(b.InheritBy) {
+		}
+		switch {
+		case request != nil:
+			b.InheritBy = s.clock.Now + tuning.MailboxDead + 2*s.links.Patience() + time.Duration(request.Length)*time.Second/time.Duration(tuning.DripRate)
+			s.links.Send(l, request)
+		case !b.Inherits():
+			b.InheritBy, s.clock.Again = 0, true
+		case s.clock.Passed(b.InheritBy):
 			s.drop(l)
 			s.clock.Again = true
 		}

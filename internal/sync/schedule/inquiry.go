@@ -79,7 +79,8 @@ func (q *Inquiry) place(routes []int, of *replica.Peer) tally.Place {
 			return tally.Mailbox{Addr: l.Server.Addr, Convicted: true}
 		}
 		// A head that is for others may come with a reply for this device, such as word of its removal.
-		read := l.ShowedAt >= q.began && !s.replica.Boxes.Box(l.Channel).Inherited && (l.Box == nil || !l.Box.AwaitsReply() && !l.Box.HasPutOff() && !l.Box.AwaitsOld())
+		inherits := s.replica.Boxes.Box(l.Channel).Inherited && (l.Box == nil || l.Box.MustReadFirst())
+		read := l.ShowedAt >= q.began && !inherits && (l.Box == nil || !l.Box.AwaitsReply() && !l.Box.HasPutOff() && !l.Box.AwaitsOld())
 		return tally.Mailbox{
 			Addr: l.Server.Addr, Read: read, Lost: of != nil && s.x.MayHaveLost(l.Channel, of), Written: read && s.boxes.hasOwnEdits(l),
 			Expected: l.Wanted && l.RefusedAt < q.began && (!read || l.Box == nil || l.Box.Outstanding()),

@@ -67,7 +67,7 @@ func (r *Replica) TakeOwn(m *Mail) {
 
 // Acknowledge silences a finding until it recurs. For `restored` it is also the owner's word that no other copy is in use.
 func (r *Replica) Acknowledge(id string) error {
-	if f := r.findings.About(findings.Restored, r.local.ID); f != nil && f.ID == id {
+	if f := r.findings.Get(id); f != nil && f.Kind == findings.Restored && f.Devices[0] == r.local.ID {
 		r.rollback.Disown()
 	}
 	return r.findings.Acknowledge(id)

@@ -78,21 +78,24 @@ func (rb *Watch) Disowned() uint64 { return rb.state.Copy.Disowned }
 
 // Disown is the owner's word that no other copy of this folder is in use. One that speaks again is noticed anew.
 func (rb *Watch) Disown() {
-	wasCopied := rb.local.IsCopied() || rb.expectsLastWord()
+	wasCopied := rb.local.IsCopied() || rb.state.Copy.Outleapt > 0 || rb.expectsLastWord()
 	rb.forgetCopies()
-	rb.state.Twin, rb.state.Copy.Gone = twinState{}, wasCopied
+	if rb.state.Twin = (twinState{}); wasCopied {
+		rb.state.Copy.GoneAt = rb.local.Wall
+	}
 }
 
 // expectsLastWord reports whether a higher counter would be that of a copy which the owner has just said is gone.
 func (rb *Watch) expectsLastWord() bool {
-	return rb.state.Copy.Gone && !rb.peers.Any(func(p *peers.Peer) bool { return p.Echoed > rb.state.Copy.Disowned })
+	signs := &rb.state.Copy
+	return signs.GoneAt != 0 && !rb.peers.Any(func(p *peers.Peer) bool { return p.Echoed > signs.Disowned && p.Heard >= signs.GoneAt })
 }
 
 // forgetCopies ends all that waits for another copy, here and on the peers that hear of it.
 func (rb *Watch) forgetCopies() {
 	signs := &rb.state.Copy
 	rb.local.Copied, signs.Disowned = 0, rb.counter
-	signs.Outleapt, signs.Announced, signs.Overwrote, signs.Gone = 0, nil, false, false
+	signs.Outleapt, signs.Announced, signs.Overwrote, signs.GoneAt = 0, nil, false, 0
 	rb.tx.Mark(txn.State | txn.Status | txn.Statement)
 	rb.observer.CopiesChanged()
 }

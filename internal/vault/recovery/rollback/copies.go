@@ -34,8 +34,8 @@ type copySigns struct {
 	Overwrote bool `cbor:"9,keyasint,omitempty"`
 	// Number is what it calls itself whenever it is copied. Under a new one, peers would wait for one copy more.
 	Number uint32 `cbor:"10,keyasint,omitempty"`
-	// Gone says that the owner has disowned a copy, whose last statements may have yet to be met.
-	Gone bool `cbor:"11,keyasint,omitempty"`
+	// GoneAt is when the owner disowned a copy whose last statements may have yet to be met, or zero.
+	GoneAt int64 `cbor:"11,keyasint,omitempty"`
 }
 
 // copyWatch is what a running replica needs to notice its copies' revisions.

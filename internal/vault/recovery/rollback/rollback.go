@@ -102,11 +102,6 @@ func (rb *Watch) MetCounter(counter uint64) {
 		rb.observer.RolledBack(false)
 		return
 	}
-	if rb.expectsLastWord() {
-		rb.leap(counter, true)
-		rb.forgetCopies()
-		return
-	}
 	rb.suspect(counter)
 	rb.RolledBack(counter)
 }
@@ -124,6 +119,11 @@ func (rb *Watch) pass(counter uint64) {
 
 // RolledBack notes that this device's key has said, or written, more than the device knows of.
 func (rb *Watch) RolledBack(counter uint64) {
+	if rb.expectsLastWord() {
+		rb.leap(counter, true)
+		rb.forgetCopies()
+		return
+	}
 	rb.alarm()
 	rb.leap(counter, false)
 }

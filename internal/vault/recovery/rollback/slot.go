@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -20,7 +21,11 @@ func (rb *Watch) NoteAnnounced(s *format.SignedStatement) {
 	if !rb.AwaitsAnnounced() {
 		signs.Announced = nil
 	}
+	loss := rb.Loss()
 	for _, tip := range s.Frontier() {
+		if loss != nil && !rb.IsMadeGood(loss) && tip.Seq <= history.TopOf(loss.Tips, tip.Author) {
+			continue // A salvage has told of that already.
+		}
 		if rb.trust.Roster().Get(tip.Author).Paired() && !rb.local.Graph.Holds(tip) && !slices.Contains(signs.Announced, tip) {
 			signs.Announced, signs.AnnouncedAt = append(signs.Announced[max(len(signs.Announced)-maxAnnounced+1, 0):], tip), rb.local.Wall
 			rb.tx.Mark(txn.State | txn.Status)
