@@ -126,7 +126,7 @@ func (r *Replica) succeed(w writer, d *crypt.Device, wrapped crypt.Wrapped, op *
 	}
 	r.findings.ResolveAll(func(f *findings.Finding) bool {
 		// New keys bring back nothing that damage has cost.
-		return f.Kind == findings.Restored && f.Detail != findings.Salvaged || f.Kind == findings.Unpaired || f.Kind == findings.Contested && w.id != r.local.ID && !findings.IsErasedEarly(f)
+		return f.Kind == findings.Restored && f.Detail != findings.Salvaged && f.Detail != findings.RecoveredShort || f.Kind == findings.Unpaired || f.Kind == findings.Contested && w.id != r.local.ID && !findings.IsErasedEarly(f)
 	})
 	r.eraser.KeepOldRecovery(r.eraser.OldRecovery())
 	held := r.keys.Keyring
