@@ -131,3 +131,26 @@ func TestARemovalThatABackupLackedHoldsTheThiefsEditsWhenItComes(t *testing.T) {
 		t.Errorf("the phone is %s, and the password is %q", stateOf(w.status(rescued), "d1"), w.bankPassword(rescued))
 	}
 }
+
+func TestAnEditThatItsRemoverHadApplies(t *testing.T) {
+	t.Parallel()
+	w, laptop, nas, phone := offlineTrio(t)
+	w.set(phone, "bank", "new")
+	w.agreeByBundles(phone, nas)
+	w.sendBundle(nas, laptop)
+	w.ok(laptop.RemoveDevice("d2"))
+	if w.sendBundle(laptop, nas); w.bankPassword(nas) != "new" {
+		t.Errorf("%q is held", w.heldTexts(nas))
+	}
+}
+
+func TestARemovedDeviceReadsNothingFromOneThatHasHeard(t *testing.T) {
+	t.Parallel()
+	w, laptop, nas, phone := offlineTrio(t)
+	w.ok(laptop.RemoveDevice("d2"))
+	w.sendBundle(laptop, nas)
+	w.set(nas, "bank", "new")
+	if err := phone.ReadBundle(bytes.NewReader(w.bundleFrom(nas))); err == nil || w.bankPassword(phone) == "new" {
+		t.Error("the phone reads a bundle that was written after its removal")
+	}
+}
