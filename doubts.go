@@ -54,6 +54,7 @@ const (
 	DoubtRestored        = DoubtReason(status.Restored)        // it is an older copy, and has not caught up
 	DoubtRestoredSponsor = DoubtReason(status.RestoredSponsor) // all that it has came from such a copy
 	DoubtHeld            = DoubtReason(status.Held)            // a held value may be newer
+	DoubtRotted          = DoubtReason(status.Rotted)          // the records need data that has rotted on the disk
 	DoubtRival           = DoubtReason("rival")                // another record was given this one's path
 )
 
@@ -65,7 +66,6 @@ const (
 	DoubtUnopened    = DoubtReason(status.Unopened)    // Device left changes before it had heard of this one's keys
 	DoubtUnapproved  = DoubtReason(status.Unapproved)  // Device waits for approval, and its changes with it
 	DoubtLost        = DoubtReason(status.Lost)        // its store was damaged or put back, and no other device has made that good
-	DoubtRotted      = DoubtReason(status.Rotted)      // the records need data that has rotted on the disk
 	DoubtNoHistory   = DoubtReason(status.NoHistory)   // stored edits wait for more history
 	DoubtNoKey       = DoubtReason(status.NoKey)       // or for their key
 	DoubtNewerFormat = DoubtReason(status.NewerFormat) // or for a later release

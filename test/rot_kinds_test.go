@@ -44,7 +44,7 @@ func (w *world) rotAndNotice(d *device, chunk []byte) {
 	w.rot(d, func(c []byte) bool { return bytes.Equal(c, chunk) }, false)
 	w.openLocked(d)
 	if _, notABlock := format.UnpackLinks(chunk); notABlock == nil && w.status(d).Restored {
-		w.ok(d.Acknowledge(w.status(d).Alarms[0].ID))
+		w.ok(d.Acknowledge(found(d, "restored").ID))
 	} else {
 		w.is(d.Verify(), keystead.ErrDamaged)
 	}

@@ -153,7 +153,7 @@ func TestALostPieceOfASnapshotCostsOnlyItsRecords(t *testing.T) {
 	_, err = r.Get("later")
 	w.ok(err)
 	w.reopen(d) // This start does not know of the rot yet, so it gives up nothing.
-	if r, err := d.Get("later"); err != nil || r.Fields["password"] != "intact" || !r.MayBeOutdated() {
+	if r, err := d.Get("later"); err != nil || r.Fields["password"] != "intact" || !r.MayBeOutdated() || r.Doubts[0].Scope != keystead.ScopeValue {
 		t.Fatalf("the later edit reads as %+v (%v)", r, err)
 	}
 	left := 0

@@ -131,3 +131,18 @@ const (
 	// AgeSlack allows for a device's reading its clock a little before its commit.
 	AgeSlack = time.Second
 )
+
+// CutUnderAgreed reports whether a device has erased by agreement an edit that some removal of its author leaves out.
+func (mo *Model) CutUnderAgreed(d *Device, author format.DeviceID) bool {
+	for r := range mo.In(mo.underAgreed(&d.Disk.Holdings).Intersect(mo.Edits)) {
+		leavesOut := func(c format.Cut) bool {
+			reaches := func(t format.Ref) bool { return t.Seq >= r.Seq }
+			return c.Device == author && (mo.Forked[author] || !slices.ContainsFunc(c.Tips, reaches))
+		}
+		cuts := func(a *Revision) bool { return d.Disk.Acts.Has(a) && slices.ContainsFunc(a.Op.Cuts, leavesOut) }
+		if r.Author == author && slices.ContainsFunc(mo.Removals, cuts) {
+			return true
+		}
+	}
+	return false
+}

@@ -59,7 +59,7 @@ const (
 // Scope is OfVault for a reason that only a later release knows.
 func (r Reason) Scope() Scope {
 	switch r {
-	case Moved, Unpaired, Joining, Restored, RestoredSponsor, Held:
+	case Moved, Unpaired, Joining, Restored, RestoredSponsor, Held, Rotted:
 		return OfValue
 	case Attachments:
 		return OfFiles
