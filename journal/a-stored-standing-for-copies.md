@@ -37,6 +37,8 @@ A wrong guess errs on the safe side, and `forks ack` ends it, so nothing forces 
 To count no word of a copied device would keep a vault of two local-only, though both copies hold the edit. To mark its statements as restored would have 0.6.0 call it for ever.
 So each copy gives a random number in its letters, and a peer takes what all have in common. Copies in one slot can hide each other from the peer, so one may say that the other is level with it, and may refill it.
 Without those two rules, `copies-in-turns-settle` failed 20 seeds of 20 each time.
+A peer that had just started could miss one copy's answer, and did not ask again: `--copies` seed 7400136. It now calls for two minutes of a round while edits are local-only.
+That script failed 2 seeds of 12, and now none of 40. `each-copy-is-asked-after-a-start` is its short form.
 
 ## What a model tester found in it
 

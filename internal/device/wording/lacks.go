@@ -67,7 +67,7 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 		w.Next = "run `keystead sync` there and then here" + orRemove
 	case status.CopyAhead:
 		w.Missing = "changes made on another copy of " + name
-		w.Next = "sync there; if that copy is gone, `keystead forks ack` the alarm on the one that is left, or `keystead devices remove " + id + "` here"
+		w.Next = "sync there; if that copy is gone, `keystead forks ack` the alarm on the one that is left or `keystead renew` there, or `keystead devices remove " + id + "` here"
 	case status.TwinAhead:
 		w.Missing, w.Next = "changes that another copy of this folder has", "sync there; if that copy is gone, `keystead forks ack` the alarm here"
 	case status.Unapproved:

@@ -103,7 +103,8 @@ func (cl *calling) unsettled(p *peer.Peer) bool {
 	s := cl.s
 	silent := !s.answered(p) && (s.replica.Self().Paired() || s.clock.Within(s.round.roundAt, tuning.CallSilent))
 	// One copy's acknowledgement says nothing of what the others have missed.
-	return silent || s.peers.Outstanding(p) || s.peers.Copied(p) && s.clock.Within(s.round.advancedAt, tuning.CallLagging)
+	return silent || s.peers.Outstanding(p) || s.peers.Copied(p) && s.clock.Within(s.round.advancedAt, tuning.CallLagging) ||
+		len(p.Known.Copies) > 0 && s.clock.Within(s.round.roundAt, tuning.CallSilent) && s.replica.Acks.LocalOnly() > 0 // One copy's word may have been passed over.
 }
 
 // longestCallGap bounds the time between calls for a peer. They slow down only if it answers them and has
