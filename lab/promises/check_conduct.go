@@ -17,6 +17,8 @@ func (h *history) caused(c *call, found finding) bool {
 		switch found.Kind {
 		case "restored":
 			return here && (f.Harm == cloneDevice && (c.Device == f.Target || c.Device == f.Detail) || f.Harm == restoreDisk && f.Target == c.Device && c.Life > 0)
+		case "copied":
+			return here && f.Harm == cloneDevice && slices.Contains(found.Devices, f.Target)
 		case "equivocation":
 			return here && (f.Harm == restoreDisk || f.Harm == cloneDevice) && slices.Contains(found.Devices, f.Target)
 		case "removed":
