@@ -21,6 +21,8 @@ import (
 	"keystead.example/keystead/internal/sync/pairing"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/moving"
+	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 // A vault's first revision names its paper key, so a new paper key takes a new vault. journal/new-paper-key.md has the reasons.
@@ -172,7 +174,28 @@ func (v *Vault) ReplacePaperKey(ctx context.Context, passphrase []byte, show fun
 	}
 	// The others may have heard by now, so an interruption no longer ends the move. What came meanwhile is held.
 	v.Disconnect()
+	if err := v.passOnDoubt(next); err != nil {
+		return err
+	}
 	return v.giveWay(context.WithoutCancel(ctx), next)
+}
+
+// passOnDoubt has the next vault remember that this one lacked edits, or it would show what it has as good.
+func (v *Vault) passOnDoubt(next *Vault) error {
+	short := false
+	err := v.driver.View(func(c *core.Core) error {
+		short = slices.ContainsFunc(status.OfExport(status.OfBackup(c.Lacks())), func(l status.Lack) bool {
+			return l.Reason != status.Moved && l.Reason != status.Unpaired
+		})
+		return nil
+	})
+	if !short {
+		return err
+	}
+	return next.driver.Do(func(c *core.Core) error {
+		c.Replica.Findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{c.Replica.ID()}, Detail: findings.MovedShort})
+		return nil
+	})
 }
 
 // carryConvictions signs into the new vault the receipts by which mailboxes were proved to lie.

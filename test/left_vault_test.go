@@ -2,6 +2,7 @@ package keystead_test
 
 import (
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -191,4 +192,18 @@ func TestAChangeThatWasCutShortLeavesNoPassphraseBehindTheNext(t *testing.T) {
 	if w.status(d).OldStore != "" {
 		t.Error("the second passphrase still opens the vault that was left")
 	}
+}
+
+func TestAMoveKeepsTheDoubtOfARestoredFolder(t *testing.T) {
+	t.Parallel()
+	w, laptop, _ := offlinePair(t)
+	before := w.snapshot(laptop)
+	w.set(laptop, "bank", "newer")
+	w.restore(laptop, before)
+	w.reopen(laptop)
+	w.is(laptop.Backup(io.Discard), keystead.ErrPartial)
+	w.replace(laptop)
+	w.is(laptop.Backup(io.Discard), keystead.ErrPartial)
+	w.ok(laptop.Acknowledge(found(laptop, keystead.FindingRestored).ID))
+	w.ok(laptop.Backup(io.Discard))
 }

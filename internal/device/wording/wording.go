@@ -47,6 +47,11 @@ func Describe(c *core.Core, f findings.Finding) (out Finding) {
 		out.Safe = "It has all that the copy had. A record may be missing, or show an older value, so keep every other backup."
 		out.Next = "pair any such device again, or recover from a fuller backup; then `keystead forks ack " + f.ID + "`"
 	}
+	if f.Kind == findings.Restored && f.Detail == findings.MovedShort {
+		out.What = "This device lacked some changes when it moved to a new paper key."
+		out.Safe = "A record may be missing, or show an older value, until the devices that have those changes follow. Keep your earlier backups."
+		out.Next = "have each follow, and see `keystead held`; then `keystead forks ack " + f.ID + "`"
+	}
 	if f.Kind == findings.Restored && f.Detail == findings.Salvaged {
 		describeSalvage(&out, f, c)
 	}

@@ -56,6 +56,6 @@ func (rb *Watch) MayHaveLostEdits() bool {
 		if l := rb.Loss(); f.Detail == findings.Salvaged && l != nil {
 			return !rb.IsMadeGood(l)
 		}
-		return f.Detail == findings.RecoveredShort || len(rb.peers.All()) == 0
+		return f.Detail == findings.RecoveredShort || f.Detail == findings.MovedShort || len(rb.peers.All()) == 0
 	})
 }

@@ -42,6 +42,9 @@ const Salvaged = "salvaged"
 // RecoveredShort is the Detail of a Restored finding whose device was recovered from a copy that lacked edits, and kept no device that has them.
 const RecoveredShort = "recovered-short"
 
+// MovedShort is the Detail of a Restored finding whose device lacked edits when it moved to this vault.
+const MovedShort = "moved-short"
+
 // Rolled is the Detail of a Membership finding in which the paper key has listed the members, on the second device.
 const Rolled = "roll"
 
