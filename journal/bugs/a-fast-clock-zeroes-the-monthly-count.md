@@ -9,8 +9,8 @@ State: fixed
 **Cause,** by a reading. The file keeps the count of one month only.
 
 **Fix.** The file also keeps the count of the month that the clock last left. A clock that comes back to that month takes its count up again, and adds what was counted while it was ahead.
-A clock that is wrongly in the month before looks the same, so the server may then refuse devices early, until the clock is right. That errs on the side of the cap.
+A first form took any clock in that month for a corrected one. A model tester showed that traffic under a slow clock was then forgotten (`TestTrafficUnderAClockThatIsBehindCountsForThisMonth`). The clock must now be no earlier than when that month was last seen. If the server was off from then to the month's end, the two cases look alike, and the traffic counts for both months.
 
 **Test.** `TestNoMonthsCountIsLostToAStartWithAWrongClock`, which failed before. `FuzzParse` covers the file.
 
-**Cost.** One more key in the file, which earlier releases ignore.
+**Cost.** Three more keys in the file, which earlier releases ignore.

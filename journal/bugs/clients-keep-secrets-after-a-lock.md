@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Both had freed memory overwritten, but neither ever collected.
 
-**Fix.** The agent collects after each request. `ui` does so a second after a lock, and after any request that ends while the vault is locked. It keeps no idle connection, whose buffers would hold the last secret.
+**Fix.** The agent collects after each request, and wipes its stack, where a model tester then found an RSA prime. `ui` does so a second after a lock, and after any request that ends while the vault is locked. It keeps no idle connection, whose buffers would hold the last secret.
 
 **Test.** `TestTheSSHAgentKeepsNoKeyBetweenRequests` and `TestBesideADaemonThePagesProcessForgetsAtALock`. Both failed before. They look for long secrets only, for [this reason](browser-host-may-keep-a-short-remnant.md).
 

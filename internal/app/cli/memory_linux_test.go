@@ -1,13 +1,17 @@
 package cli_test
 
 import (
+	"crypto/rsa"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/crypto/ssh"
 
 	"keystead.example/keystead/internal/testrun"
 )
@@ -36,13 +40,13 @@ func TestTheSSHAgentKeepsNoKeyBetweenRequests(t *testing.T) {
 	home := t.TempDir()
 	term := startTerminal(t, home, withVault+`set -e
 		export SSH_AUTH_SOCK=$(mktemp -u)
-		ssh-keygen -q -t ed25519 -N '' -f key
+		ssh-keygen -q -t rsa -N '' -f key
 		keystead set key <key
 		keystead ssh-agent add key
 		keystead daemon --unlock & daemon=$!
 		keystead ssh-agent --socket $SSH_AUTH_SOCK & echo $! >pid
 		trap 'kill $daemon $(cat pid); wait' EXIT
-		for i in $(seq 300); do ssh-add -T key.pub && echo signed && break; sleep 0.1; done
+		for i in $(seq 300); do ssh-add -T key.pub && ssh-add -l && echo signed && break; sleep 0.1; done
 		read end`)
 	term.expect("signed")
 	key, err := os.ReadFile(filepath.Join(home, "key"))
@@ -50,6 +54,15 @@ func TestTheSSHAgentKeepsNoKeyBetweenRequests(t *testing.T) {
 		t.Fatal(err)
 	}
 	forgets(t, home, string(key))
+	parsed, err := ssh.ParseRawPrivateKey(key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, prime := range parsed.(*rsa.PrivateKey).Primes {
+		limbs := prime.Bytes()
+		slices.Reverse(limbs) // as it lies on a stack
+		forgets(t, home, string(limbs))
+	}
 	term.reply("", "")
 	term.exits(0)
 }

@@ -63,6 +63,7 @@ type session struct {
 }
 
 func (s *session) keys() []Key {
+	memory.WipeStack()
 	keys, err := Served(s.ctx, s.vault, func(path string, why error) { s.log.Warn("a key may be left out", "path", path, "error", why) })
 	if err != nil { // With an empty list, ssh goes on to its other ways in.
 		s.log.Warn("no key is offered without an unlocked daemon", "error", err)
@@ -72,6 +73,7 @@ func (s *session) keys() []Key {
 
 func (s *session) release() {
 	_ = s.vault.Release()
+	memory.WipeStack()
 	memory.Release()
 }
 

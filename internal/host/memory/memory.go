@@ -11,3 +11,15 @@ func Release() {
 	runtime.GC() // A pooled buffer, such as an encoder's, outlasts one collection.
 	debug.FreeOSMemory()
 }
+
+// WipeStack overwrites what earlier calls have left on this goroutine's stack, which no collection does.
+// Call it before them too, or the stack may move as it grows, and leave a copy behind.
+//
+//go:noinline
+func WipeStack() {
+	var room [96 << 10]byte
+	wipe(room[:])
+}
+
+//go:noinline
+func wipe(b []byte) { clear(b) }

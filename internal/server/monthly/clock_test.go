@@ -23,12 +23,26 @@ func TestNoMonthsCountIsLostToAStartWithAWrongClock(t *testing.T) {
 		{time.June, 50, 50}, // The clock is ahead.
 		{time.January, 0, 950},
 		{time.February, 70, 70},
-		{time.January, 0, 1020}, // It is behind, which looks the same.
-		{time.February, 0, 70},
+		{time.January, 5, 1025}, // It is behind, which looks the same.
+		{time.February, 0, 75},
 		{time.March, 0, 0},
 	} {
 		if got := serve(step.month, step.bytes); got != step.want {
 			t.Errorf("start %d, in %v, counts %d, want %d", i, step.month, got, step.want)
 		}
+	}
+}
+
+func TestTrafficUnderAClockThatIsBehindCountsForThisMonth(t *testing.T) {
+	c := config(t)
+	var m *Meter
+	for _, day := range []int{31, 41, 20, 42} { // of the year
+		c.Now = func() time.Time { return time.Date(2027, time.January, day, 0, 0, 0, 0, time.UTC) }
+		m = open(t, c)
+		m.add(100)
+		shut(t, m)
+	}
+	if m.Used() != 300 {
+		t.Errorf("February counts %d", m.Used())
 	}
 }

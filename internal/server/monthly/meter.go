@@ -51,6 +51,8 @@ type Config struct {
 type count struct {
 	Since time.Time `json:"since"`
 	Bytes int64     `json:"bytes"`
+	// Until is the latest time that the clock showed while this count ran. A clock that shows an earlier one is behind.
+	Until time.Time `json:"until,omitzero"`
 }
 
 // mostBytes keeps sums of counts from overflowing.
@@ -61,6 +63,8 @@ type record struct {
 	count
 	// Other is the month that the clock last left, since the clock may have been wrong.
 	Other count `json:"other,omitzero"`
+	// Resumed is this month's count as the clock came back to it.
+	Resumed int64 `json:"resumed,omitempty"`
 }
 
 // Meter is safe for concurrent use. A nil one has no cap, and counts nothing.
@@ -98,7 +102,7 @@ func Open(config Config) (*Meter, error) {
 }
 
 func parse(data []byte) (r record, err error) {
-	if err = json.Unmarshal(data, &r); err == nil && (r.Since.IsZero() || min(r.Bytes, r.Other.Bytes) < 0 || max(r.Bytes, r.Other.Bytes) > mostBytes) {
+	if err = json.Unmarshal(data, &r); err == nil && (r.Since.IsZero() || min(r.Bytes, r.Other.Bytes, r.Resumed) < 0 || max(r.Bytes, r.Other.Bytes) > mostBytes) {
 		err = errors.New("it has no date, or an impossible count")
 	}
 	return r, err
@@ -158,17 +162,23 @@ func (m *Meter) look() {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	// A clock that goes back, and is put right, gives no new allowance. One that was once far ahead must not stop the months from turning.
-	month, other := m.month(), m.kept.Other
+	now, month, other := m.config.Now().UTC(), m.month(), m.kept.Other
 	switch back := month.Before(m.kept.Since); {
 	case month.Equal(m.kept.Since):
-	case month.Equal(other.Since) && back: // If the clock was ahead, what it has counted since is this month's too.
-		m.turnTo(count{month, min(other.Bytes+m.used.Load(), mostBytes)})
-	case month.Equal(other.Since):
+	case month.Equal(other.Since) && back && !now.Before(other.Until): // If the clock was ahead, what it has counted since is this month's too.
+		m.turnTo(count{Since: month, Bytes: min(other.Bytes+m.used.Load(), mostBytes)})
+		m.kept.Resumed = m.kept.Bytes
+	case month.Equal(other.Since) && !back:
+		if now.Sub(m.kept.Until) > time.Hour { // It did not run into this month, so it may have been behind all along.
+			other.Bytes = min(other.Bytes+max(m.used.Load()-m.kept.Resumed, 0), mostBytes)
+		}
 		m.turnTo(other)
 	case !back || month.Equal(m.seen.AddDate(0, 1, 0)):
 		m.turnTo(count{Since: month})
 	}
-	m.seen = month
+	if m.seen = month; now.After(m.kept.Until) {
+		m.kept.Until = now
+	}
 
 	used, ahead := m.used.Load(), m.config.Cap/writtenAhead+2
 	if used+ahead/2 >= m.kept.Bytes {
@@ -190,7 +200,7 @@ func (m *Meter) look() {
 }
 
 func (m *Meter) turnTo(next count) {
-	m.kept = record{next, count{m.kept.Since, m.used.Swap(next.Bytes)}}
+	m.kept = record{count: next, Other: count{m.kept.Since, m.used.Swap(next.Bytes), m.kept.Until}}
 }
 
 var news = [...]string{

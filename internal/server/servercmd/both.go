@@ -120,7 +120,7 @@ func (o *Options) keepList(ctx context.Context, list *serverlist.List, ready fun
 	}
 	report := func(err error) { o.Logger.Error("cannot bring the server list up to date", "file", path, "error", err) }
 	if isEdited(path) {
-		o.Logger.Warn("the server list has been added to or signed, so it is left as it is; delete it to have it written anew", "file", path)
+		o.Logger.Warn("the server list has been edited, so it is left as it is; delete it to have it written anew", "file", path)
 		ready(path)
 		return nil
 	}
@@ -150,7 +150,7 @@ func isEdited(path string) bool {
 	data, _ := os.ReadFile(path)
 	found, err := serverlist.Parse(data)
 	if err != nil {
-		return false
+		return len(data) > 0 // It may be a draft, whose signature no longer fits.
 	}
 	plain := serverlist.List{Relays: found.Relays[:min(1, len(found.Relays))], Mailboxes: found.Mailboxes[:min(1, len(found.Mailboxes))]}
 	return !bytes.Equal(found.Marshal(), plain.Marshal())

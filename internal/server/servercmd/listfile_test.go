@@ -1,7 +1,6 @@
 package servercmd
 
 import (
-	"bytes"
 	"context"
 	"log/slog"
 	"os"
@@ -31,14 +30,15 @@ func TestBothReplacesOnlyAListOfItsOwnAsItStarts(t *testing.T) {
 	moved, extended := own(), own()
 	moved.Relays[0].Addr, moved.Relays[0].Token = "b.example:1", "revoked"
 	extended.Mailboxes = append(extended.Mailboxes, wire.Server{Addr: "c.example:2", Key: wire.Key{3}})
-	for found, want := range map[*serverlist.List]*serverlist.List{moved: own(), extended: extended} {
+	text := func(l *serverlist.List) string { return string(l.Marshal()) }
+	for found, want := range map[string]string{"": text(own()), text(moved): text(own()), text(extended): text(extended), "{a typo": "{a typo"} {
 		o := Options{Dir: t.TempDir(), Logger: slog.New(slog.DiscardHandler)}
 		o.access = must(watchAccess(AccessFiles{}, o.Logger))
 		path := filepath.Join(o.Dir, "servers.json")
-		must(0, os.WriteFile(path, found.Marshal(), 0o600))
+		must(0, os.WriteFile(path, []byte(found), 0o600))
 		must(0, o.keepList(ended, own(), func(string) {}))
-		if got := must(os.ReadFile(path)); !bytes.Equal(got, want.Marshal()) {
-			t.Errorf("the list is %s, want %s", got, want.Marshal())
+		if got := must(os.ReadFile(path)); string(got) != want {
+			t.Errorf("the list is %s, want %s", got, want)
 		}
 	}
 }

@@ -230,8 +230,8 @@ func (c Credential) CameFrom(l Login) bool {
 	return c.Password == l.Fields["password"] && (name == "" || agrees(c.Username, name))
 }
 
-// WasReplacedIn reports whether the owner has replaced c's password in a record of their own.
+// WasReplacedIn reports whether the owner has replaced c's password, in a record of their own, with one that git can use.
 func (c Credential) WasReplacedIn(l Login) bool {
 	old, had := l.Wrote("password", c.Password)
-	return had && !old.Current && !l.Stored && agrees(l.Fields["username"], c.Username)
+	return had && !old.Current && !l.Stored && !l.Refused && !l.HasExpired() && agrees(l.Fields["username"], c.Username)
 }
