@@ -67,3 +67,9 @@ func (w *world) awaitsGoneCopy(d *device) bool {
 		return d.Core.Replica.Findings.Raised(findings.Copied, p.ID) && slices.ContainsFunc(p.Copies, gone)
 	})
 }
+
+// mayPassForCopied reports whether a key was cloned, or went from image to image as two copies in turn would. That takes three restores.
+func (w *world) mayPassForCopied(id format.DeviceID) bool {
+	restores := slices.DeleteFunc(slices.Clone(w.restored), func(o format.DeviceID) bool { return o != id })
+	return slices.Contains(w.cloned, id) || len(restores) >= 3
+}

@@ -5,13 +5,15 @@ import (
 	"io"
 	"time"
 
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/lab/sim/env"
 	"keystead.example/keystead/lab/sim/model"
 )
 
 // world is one vault, its devices and its servers.
 type world struct {
-	alarmsFollowed bool // the owner has taken the next step of each alarm about a copy or a restore
+	cloned, restored []format.DeviceID // once for each time
+	alarmsFollowed   bool              // the owner has taken the next step of each alarm about a copy or a restore
 
 	workAside
 	datagramSettings

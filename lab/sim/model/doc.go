@@ -86,7 +86,7 @@
 //     old erasing. It asks nothing of a member that has lied.
 //   - `lost-edit` does not open a file that only a disk which was put back has had whole.
 //   - `false-alarm` takes any wrong clock or 12 hours as a cause for `stale`, and any two removals for `contested`. It
-//     asks none for `server-refusal` or `outdated`, which accuse nobody.
+//     asks none for `server-refusal` or `outdated`, which accuse nobody. It takes three restores of one key for `copied`.
 //   - One log line, or a dropped path, covers all the forgeries of a step, since the rest may go unread. `size` is off
 //     once a member has lied, since its bound counts only true branches. `holes` does not count a peer that was
 //     restored or cloned, whose word may have come from a disk without the edit.

@@ -1,0 +1,12 @@
+# New keys with no sync suspend the devices that a disk has forgotten
+
+State: open
+
+**Found by** a model tester.
+
+**How it shows.** A whole disk is put back, and the owner insists on new keys before it has synced, or it knows of no peer. A device that it had paired since is suspended until `devices approve`.
+
+**It cannot be fixed.** The same bytes arrive if a thief made that pairing with a copy of the disk. Suspending is safe in both histories, and each device lists it.
+The [case with a witness](W-renewal-of-an-unnoticed-restore-suspends-others.md) and [that with none](W-a-renewed-disk-suspends-its-only-peer.md) have what was tried, and what is fixed.
+
+**Tests.** `renewed-after-an-unnoticed-restore`, `recovered-after-an-unnoticed-restore` and `renewal-suspends-the-only-peer` in `lab/sim/known` ask that it stay paired, and are expected to fail.
