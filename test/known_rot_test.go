@@ -1,12 +1,19 @@
 package keystead_test
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"errors"
 	"io"
+	"slices"
 	"testing"
+	"time"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/knownbug"
+	"keystead.example/keystead/internal/vault/content/chunks"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 func TestABackupGoesOnBesideARottedSnapshot(t *testing.T) {
@@ -20,4 +27,51 @@ func TestABackupGoesOnBesideARottedSnapshot(t *testing.T) {
 		w.is(err, keystead.ErrDamaged)
 	}
 	knownbug.Shows(t, "what-a-rotted-snapshot-still-costs", err)
+}
+
+func TestACopiedBaseKeepsItsDates(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.erasedAfterRenewal(1)
+	files, tomorrow := w.filesOf(all[0]), time.Now().AddDate(0, 0, 1)
+	files.lose(slices.MinFunc(w.chunksOf(all[0]), func(a, b []byte) int { return len(a) - len(b) }))
+	d := w.copyOf(files)
+	d.options.Now = func() time.Time { return time.Now().AddDate(0, 0, 2) }
+	w.openLocked(d)
+	w.ok(d.Unlock(passphrase))
+	w.expect(d, "mail", "erased")
+	log, err := d.Log(0)
+	if w.ok(err); slices.ContainsFunc(log, func(e keystead.LogEntry) bool { return e.Path == "mail" && e.Time.After(tomorrow) }) {
+		err = errors.New("an old edit is dated at the salvage")
+	}
+	knownbug.Shows(t, "what-a-rotted-snapshot-still-costs", err)
+}
+
+func TestAFolderIsRecoveredWithoutItsSeal(t *testing.T) {
+	t.Parallel()
+	r := unpackRelease(t, time.Hour)
+	d := r.open("laptop")
+	r.ok(d.Close())
+	r.openLocked(d) // The first write after the upgrade adds the spares.
+	r.ok(errors.Join(d.WriteBundle(io.Discard, false), d.Close()))
+	stored, err := store.TakeSnapshot(t.Context(), d.options.Dir)
+	r.ok(err)
+	var pack []byte
+	r.ok(stored.Scan(kv.Chunks, func(key, value []byte) error {
+		if len(key) > sha256.Size && len(value) > len(pack) {
+			pack = chunks.InEntry(key, value)
+		}
+		return nil
+	}))
+	if pack == nil {
+		t.Fatal("the seal has no spare")
+	}
+	r.rot(d, func(chunk []byte) bool { return bytes.Equal(chunk, pack) }, false)
+	v, err := keystead.Recover(r.context(d), d.options, keystead.Recovery{PaperKey: r.paper, Name: "back", Passphrase: passphrase}, nil)
+	if err == nil {
+		r.ok(v.Close())
+	} else {
+		r.is(err, keystead.ErrDamaged)
+	}
+	knownbug.Shows(t, "a-lost-sector-can-cost-a-sole-device-more", err)
 }

@@ -51,6 +51,26 @@ func (w *world) exports(d *device, password string) {
 	}
 }
 
+func TestALostPageOfChunksCostsNoRecord(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	d := w.erasedAfterRenewal(2)[0]
+	for _, chunk := range w.chunksOf(d) {
+		files, name := w.filesOf(d), sha256.Sum256(chunk)
+		at := bytes.Index(files["vault.db"], slices.Concat(name[:], chunk))
+		if at < 0 {
+			t.Fatal("a chunk is not in the file")
+		}
+		clear(files["vault.db"][at/4096*4096:][:4096])
+		c, err := w.openCopy(files)
+		w.ok(err)
+		_, err = c.Get("bank") // Its last edit may have been in that page.
+		w.ok(err)
+		w.expect(c, "mail", "erased")
+		w.discard(c)
+	}
+}
+
 func TestAFolderOpensWithoutItsChunks(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, 1, 0)

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Those chunks are stored twice. If both copies are lost, the base is [stranded](../a-lost-base.md), and the device goes on without its spine. That also ends the wrong `local-only` marks and failed steps of a device that waited for a block.
 
-**Test.** `TestAFolderOpensWithoutItsChunks` and `TestASoleDeviceGoesOnWithoutAnyChunkOfItsBase`. The first now zeroes the chunks alone: a removal has the same bytes as a block of the spine, so zeroing each page with those took the act and its spare too.
+**Test.** `TestAFolderOpensWithoutItsChunks`, `TestALostPageOfChunksCostsNoRecord` and `TestASoleDeviceGoesOnWithoutAnyChunkOfItsBase`. The first now zeroes the chunks alone: a removal has the same bytes as a block of the spine, so zeroing each page with those took the act and its spare too.
 
 **Cost.** A spine that is lost in both copies raises `restored`, where it was fetched quietly.

@@ -17,4 +17,4 @@ State: open
 
 **Fixed.** One lost sector used to cost a sole device its whole snapshot. [Now](../a-lost-base.md) it costs none of it, and the loss of both copies of a piece costs the records in that piece.
 
-**Test.** `TestAFolderOpensWithoutAnActThatHadNoSpare` is expected to fail. `TestNoOnePageCostsASoleDeviceItsSnapshot`, `TestASoleDeviceKeepsItsRecordsWithoutTheEntryOfItsBase` and `TestALostPieceOfASnapshotCostsOnlyItsRecords` hold what is fixed.
+**Test.** `TestAFolderOpensWithoutAnActThatHadNoSpare` and `TestAFolderIsRecoveredWithoutItsSeal` are expected to fail. `TestNoOnePageCostsASoleDeviceItsSnapshot`, `TestASoleDeviceKeepsItsRecordsWithoutTheEntryOfItsBase` and `TestALostPieceOfASnapshotCostsOnlyItsRecords` hold what is fixed.

@@ -10,4 +10,4 @@ State: open
 
 **Not fixed.** No fix was tried. Sync or export in the first case, and undo by ID in the second.
 
-**Test.** `TestABackupGoesOnBesideARottedSnapshot` is expected to fail. The dates have no test.
+**Test.** `TestABackupGoesOnBesideARottedSnapshot` and `TestACopiedBaseKeepsItsDates` are expected to fail.
