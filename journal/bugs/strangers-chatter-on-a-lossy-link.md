@@ -1,6 +1,6 @@
 # Devices that count each other as strangers pass the idle budget on a lossy link
 
-State: open
+State: fixed
 
 **Found by** seeds 1000 and 1034 of `sim --rough --mailboxes 6`. It costs only messages, and needs datagrams.
 
@@ -12,4 +12,6 @@ The answer is too large for a lease, so it needs a dial, and the hang-up after i
 
 A device that is out no longer calls or greets after a gap either. Over 80 seeds the failures went from 5, with up to 101 messages, to 4.
 
-**What is left.** Each lost lease still costs two or three reads. `known/strangers-chatter-on-standby` shows it.
+Those rules held only on a lease, so each dial still drew a call. A device that is out now makes none then, and nobody calls for a gap on a mailbox on standby.
+
+**Test.** The scenario `strangers-chatter-on-standby`. None of 150 seeds fails.

@@ -72,11 +72,12 @@ func (s *Scheduler) noteGap(l *link.Link) (wait time.Duration) {
 
 // restsOn reports whether a gap in a lease needs no call, long after the last change: it is only this device's hang-up, or the
 // routine calls go there anyway. A call can draw an answer that needs a dial, whose hang-up would cause the next gap.
-// Nor does a device that is out need one: whoever lets it in again calls it.
+// Nor does a device that is out need one: whoever lets it in again calls it. On a mailbox on standby, the read finds any news.
 func (s *Scheduler) restsOn(l *link.Link) bool {
 	uncalled := func(p *peer.Peer) bool { return s.calls.unsettled(p) && (p.Presence != peer.Away || p.Calls.At == 0) }
 	hungUp, routine := s.clock.Within(l.LeasedAt, tuning.MinPatience), !l.Standby && !s.peers.Any(uncalled)
-	return l.Leased && !s.clock.Within(s.changedAt(), tuning.CallLagging) && (hungUp || routine || !s.replica.Self().Paired())
+	needless := !s.replica.Self().Paired() || l.Standby && l.Box != nil
+	return !s.clock.Within(s.changedAt(), tuning.CallLagging) && (needless || l.Leased && (hungUp || routine))
 }
 
 // Deafened says that a peer's calls on a path may not have come through. On a relay that is on standby nothing else would make
