@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Each replaced whatever had that name.
 
-**Fix.** `both` leaves a list that has more than one relay and one mailbox in it, and logs that. A link is followed.
+**Fix.** `both` leaves a list that has more than one relay and one mailbox in it, and logs that. After a model tester's tries, it also leaves one that it cannot read or parse. A link is followed.
 
 **Test.** `TestBothReplacesOnlyAListOfItsOwnAsItStarts` and `TestAListBehindALinkIsChangedWhereItLies`. Both failed before.
 

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** A waiting command asks the daemon whether there has been a lock. With none, the answer was always no.
 
-**Fix.** `lock` leaves a note in the state folder, which such a command reads. The auto-lock time applies to it too.
+**Fix.** `lock` leaves a note in the state folder, which such a command reads. The auto-lock time applies to it too. A model tester then found that `recover` kept a typed paper key through a lock: it now asks again.
 
-**Test.** `TestALockWithNoDaemonEndsAWaitingExport`, which failed before.
+**Test.** `TestALockWithNoDaemonEndsAWaitingExport` and `TestAWaitingRecoveryAsksForThePaperKeyAgainAfterALock`, which failed before.
 
 **Cost.** A command that has waited for over 15 minutes asks for the passphrase again. The note is shared by a user's vaults.

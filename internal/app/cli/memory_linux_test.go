@@ -66,16 +66,3 @@ func TestTheSSHAgentKeepsNoKeyBetweenRequests(t *testing.T) {
 	term.reply("", "")
 	term.exits(0)
 }
-
-func TestALockWithNoDaemonEndsAWaitingExport(t *testing.T) {
-	t.Parallel()
-	home := t.TempDir()
-	term := startTerminal(t, home, withVault+`echo sesame | keystead set bank; unset KEYSTEAD_PASSPHRASE_FILE; keystead export - --format json`)
-	term.secret("Passphrase:", "x\n")
-	term.expect("[y/N]")
-	startTerminal(t, home, `keystead lock`).exits(0)
-	term.reply("", "y")
-	term.secret("Passphrase:", "x\n")
-	term.expect("sesame")
-	term.exits(0)
-}

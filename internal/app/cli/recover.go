@@ -109,8 +109,14 @@ func (a *app) recoverCmd() *cobra.Command {
 		if r.PaperKey, err = a.readPaperKey(); err != nil {
 			return err
 		}
+		typed := a.now()
 		if r.Passphrase, err = a.console.FirstPassphrase(); err != nil {
 			return err
+		}
+		if system.IsTerminal(os.Stdin) && a.lockedSince(typed) { // Somebody else may have chosen that.
+			if r.PaperKey, err = a.readPaperKey(); err != nil {
+				return err
+			}
 		}
 		err = a.replaceDevice(cfg, func(func()) (vault *keystead.Vault, err error) {
 			if backup == "" {

@@ -147,7 +147,10 @@ func (o *Options) keepList(ctx context.Context, list *serverlist.List, ready fun
 
 // isEdited reports whether a file has a list with more in it than one relay and one mailbox.
 func isEdited(path string) bool {
-	data, _ := os.ReadFile(path)
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return !errors.Is(err, os.ErrNotExist) // Root may have signed it.
+	}
 	found, err := serverlist.Parse(data)
 	if err != nil {
 		return len(data) > 0 // It may be a draft, whose signature no longer fits.

@@ -42,3 +42,9 @@ func TestBothReplacesOnlyAListOfItsOwnAsItStarts(t *testing.T) {
 		}
 	}
 }
+
+func TestAListThatCannotBeReadCountsAsEdited(t *testing.T) {
+	if dir := t.TempDir(); !isEdited(dir) || isEdited(filepath.Join(dir, "none")) {
+		t.Error("only a missing list may be written unread")
+	}
+}
