@@ -28,6 +28,7 @@ To understand today's design, start with these:
 | | [checkpoints](checkpoints.md), [branches-under-checkpoints](branches-under-checkpoints.md) | **replaced** by exact-history: erasing by number, then by trails |
 | | [record-commands](record-commands.md), [bringing-records-back](bringing-records-back.md) | acting only on what the owner saw, and undoing a purge |
 | | [restores-and-purges](restores-and-purges.md) | keeping a restored record from a purge that had not heard of it |
+| | [copies-share-their-originals-fate](copies-share-their-originals-fate.md) | what a purge, a removal or a move does to a copied value |
 | | [given-up-edits](given-up-edits.md) ‡ | bringing back edits that a checkpoint did without |
 | Devices | [acts-and-places](acts-and-places.md) † | membership apart from history, and a vault's addresses |
 | | [exact-cuts](exact-cuts.md) | a removal keeps what its signer had, by no clock |
@@ -37,12 +38,15 @@ To understand today's design, start with these:
 | | [new-paper-key](new-paper-key.md) | replacing the paper key by a move to a new vault |
 | | [copies-and-locked-thieves](copies-and-locked-thieves.md), [running-copies](running-copies.md) | restored, copied and stolen devices |
 | | [beyond-peers](beyond-peers.md) | suspended devices, long sleepers, and copies with no peer |
+| | [a-stored-standing-for-copies](a-stored-standing-for-copies.md) | telling a copied folder from a restored one |
+| | [word-of-a-removal](word-of-a-removal.md) | getting a removal to every device, on every path |
 | | [version-gate](version-gate.md) | why releases do not sync with each other |
 | | [thousands-of-devices](thousands-of-devices.md) | keeping messages small as devices come and go |
 | Exchanges | [exchange](exchange.md) | who tells whom, and when a mailbox is written |
 | | [what-sync-claims](what-sync-claims.md) | what exit 0 from `sync` means, peer by peer |
 | | [six-mailboxes](six-mailboxes.md) | when `sync` may succeed on the word of mailboxes |
 | | [reach](reach.md) | a vault whose first six mailboxes all fail |
+| | [far-mailboxes](far-mailboxes.md) | meeting beyond the first twelve mailboxes |
 | | [short-visits](short-visits.md), [unit-costs](unit-costs.md) | the round trips and bytes of a `sync`, and the processor time of each operation |
 | | [losing-the-relays](losing-the-relays.md) | edits while every relay is down or lying |
 | | [transfers](transfers.md) ‡ | backlogs and attachments on slow links |
@@ -75,6 +79,8 @@ To understand today's design, start with these:
 | | [overloaded-mailboxes](overloaded-mailboxes.md) | why an overload fed itself |
 | The store | [store-faults](store-faults.md), [power-cuts](power-cuts.md) | replaced files, full disks and lost power |
 | | [salvage](salvage.md) | keeping all that verifies of a damaged store |
+| | [a-lost-base](a-lost-base.md) | going on without part of a snapshot |
+| | [stranded-edits](stranded-edits.md) | what an edit above lost history counts for |
 | | [tail-on-slow-disks](tail-on-slow-disks.md) | whether the write-ahead tail earns its place |
 | | [large-vaults](large-vaults.md) | keeping work that grows with the vault out of an edit's way |
 | Programs | [replica](replica.md) | splitting what is accepted from when it is sent |

@@ -101,3 +101,22 @@ None had a `no_loss`. The first `stale-mailbox` looked like a cost of the six ma
 | Their processor seconds | 16.9, 18.4, 20.0 | 21.1, 25.2, 25.3 |
 
 The last two rows are worse, and we have not traced why. The pauses between edits were random before and are seeded now, so the waits differ. The large workloads were not compared.
+
+## Large runs of 0.7.0 in the making
+
+Each pair took turns on one fresh machine of 32 cores, three runs each, given in order. "Taken" is the processor seconds that the host took away.
+
+| `offline-week` | Taken | Path back, p99 and most, s | An edit, most, s | A device's own time, ms | Violations |
+|---|---|---|---|---|---|
+| `a275872a` | 62, 17, 16 | 10.2, 9.6, 9.4; 18.6, 22.0, 18.0 | 14.8, 13.9, 10.7 | 50.0, 47.8, 46.3 | none |
+| `94607f0d` | 23, 10, 6 | 10.3, 9.6, 10.0; 20.0, 17.0, 21.7 | 11.9, 22.5, 10.7 | 50.1, 46.6, 48.1 | none |
+
+That commit has only the first of the fixes of stalls, and not the tests of idle connections or the far mailboxes.
+
+| `fleet-servers-die-full` | Taken | An edit, p99 and most, s | `converged` |
+|---|---|---|---|
+| `a275872a` | 244, 10, 22 | 1.03, 0.55, 1.93; 47, 38, 59 | 2, 7, 24 |
+| `032bdfe6` | 122, 12, 6 | **28.1**, 0.17, 0.16; **58**, 2.2, 2.0 | **41**, 0, 0 |
+
+This is the workload as it was before it was [made lighter](full-size-runs.md), with the slower warm-up that came then. No warm-up collapsed, and no light device was behind at the end.
+In all six runs the living mailbox reached its limit of 18,848 connections, so the late edits are probably [that bug](bugs/a-storm-fills-a-mailbox-with-connections.md). None was traced. Only the start of each report's list of violations was read.

@@ -10,102 +10,50 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 
 - [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
 - [A vault of several times the quota takes as many turns to erase](H10-a-vault-of-many-quotas-takes-many-turns.md)
-- [A chain that was cut short of a recovery's past proved nothing](H4-a-chain-is-cut-short-at-a-recovery.md)
-- [In a vault that has had some 400 devices, a removed one cannot come back by mailbox alone](H4-a-large-roll-does-not-bring-its-signer-back-by-mailbox.md)
-- [A disk that is put back and removes its only peer may not get word to it](H4-a-restored-disk-removes-its-only-peer.md)
-- [After two removals that cross, devices repeat a dismissal every 26 seconds](H4-crossed-removers-repeat-a-dismissal.md)
-- [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
-- [By bundles alone, a sponsor never hears that the folder which it paired again had removed it](H4-no-bundle-tells-a-removed-sponsor.md)
-- [Two or more devices with running copies are not quiet in an idle hour](H4-running-copies-chatter.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
 - [A vault in which an earlier release erased too early can still lose an edit, or show an old password](L11-what-an-earlier-release-erased-too-early.md)
 - [A device gives up edits, if it was handed an agreed checkpoint and no device that agreed is left](L12-a-checkpoint-outlives-all-who-agreed.md)
 - [Beside a device on 49c67af: its `undo` applies a thief's password, and two waits do not end](S1-beside-a-device-on-the-last-release.md)
-- [What chains of keys and overrulings leave](S2-what-chains-of-keys-and-overrulings-leave.md)
 - [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
 - [Erasing waits for the key of a snapshot](S3-erasing-waits-for-a-peer-or-a-key.md)
-- [Renewing a disk that was put back suspends a device that no third one has heard of](W-a-renewed-disk-suspends-its-only-peer.md)
-- [A restored device waits for the old keys of a folder that was paired again](W-a-restored-device-waits-for-keys-that-are-gone.md)
-- [Renewing a disk that was put back, before it has synced, suspends the devices paired since](W-renewal-of-an-unnoticed-restore-suspends-others.md)
 - [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
-- [Two paired strangers never meet if each has a very long chain](W2-two-very-long-chains-never-meet.md)
 - [An honest server can be blamed](W4-honest-server-is-blamed.md)
 - [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
-- [A busier device's edits pass for the newest](a-busier-devices-edits-pass-for-the-newest.md)
-- [A cancelled `ReceivePush` returns before it has let go of the folder](a-cancelled-wake-keeps-the-folder.md)
-- [A checkpoint changes whether undo deletes a record again](a-checkpoint-changes-whether-undo-deletes-again.md)
 - [A copied value outlives a purge that saw its original](a-copied-value-outlives-a-purge-that-saw-its-original.md)
-- [A restore that crosses an emptied trash loses its old attachments](a-crossed-restore-loses-old-attachments.md)
-- [An edit is 2 to 4 s late if the relays fall silent while a peer's letter is on its way](a-crossing-letter-is-taken-for-an-answer.md)
 - [A device that has not heard of a removal gives the thief new edits](a-device-that-has-not-heard-feeds-a-thief.md)
-- [A device that never goes online raises no `stale`](a-device-that-stays-offline-raises-no-stale.md)
-- [A failure leaves an earlier store's key unwrapped](a-failure-leaves-an-earlier-stores-key-bare.md)
-- [A server's clock that runs into the next month zeroes its count of traffic](a-fast-clock-zeroes-the-monthly-count.md)
-- [A folder that has lost its keystore cannot follow a move](a-folder-cannot-follow-without-its-keystore.md)
-- [A follower brings back what was settled before the move](a-follower-brings-back-what-was-settled-before-the-move.md)
-- [A follower leaves behind a save of an equal value](a-follower-leaves-behind-an-equal-value.md)
-- [A held acceptance does not stand for its original](a-held-acceptance-does-not-stand-for-its-original.md)
 - [A thief's late edit stays applied under a checkpoint that all had agreed to](a-late-edit-stays-under-an-agreed-checkpoint.md)
-- [A locked device does not count the values that a follower brings as held](a-locked-device-misses-values-held-by-a-move.md)
-- [A locked device can apply the edits that an earlier release's removal holds](a-locked-devices-keep-applies-held-edits.md)
-- [One lost page of chunks refuses the whole folder](a-lost-page-of-chunks-refuses-the-folder.md)
-- [A lost sector can cost a vault's only device more than was in it](a-lost-sector-can-cost-a-sole-device-more.md)
-- [A move does not carry reserves as they are](a-move-does-not-carry-reserves-as-they-are.md)
-- [A move forgets what a held delete had seen](a-move-forgets-what-a-held-delete-had-seen.md)
-- [After a new paper key, `undo --paper` calls a sound folder damaged](a-move-leaves-the-old-vaults-attic.md)
-- [A new paper key forgets which mailboxes have lied](a-new-paper-key-forgets-convictions.md)
-- [A change of passphrase deletes the vault that a move left, and does not say so](a-new-passphrase-deletes-the-vault-that-was-left.md)
-- [At a very small quota, a newcomer that takes turns with a wrong clock can stall](a-newcomer-in-turns-stalls-at-a-small-quota.md)
+- [A stolen locked device can apply the edits that a removal holds](a-locked-devices-keep-applies-held-edits.md)
+- [Damage to both copies of an act or a seal costs more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [A new device takes a checkpoint on its author's word](a-newcomer-takes-a-checkpoint-on-trust.md)
-- [A peer waits for edits that a restore has lost](a-peer-waits-for-edits-that-a-restore-lost.md)
-- [A purged old password cannot be brought back if its author is then removed](a-purged-password-of-a-removed-author-cannot-return.md)
-- [A `Reader` cannot open a damaged folder until the app has opened it](a-reader-cannot-open-a-damaged-folder.md)
+- [After `purge --history`, git is given its copy of a replaced token](a-purged-history-gives-git-its-old-copy.md)
 - [A recovery that names no signer takes a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
-- [At a very small quota, a deposit that was refused is sent again for ever](a-refused-deposit-is-sent-again-for-ever.md)
-- [A removal held its target's stranded edits](a-removal-held-its-targets-stranded-edits.md)
-- [A new mailbox at a convicted one's address is convicted with no alarm](a-second-conviction-at-one-address-is-silent.md)
-- [After a second removal or a renewal, one bad mailbox cuts off an idle daemon](a-second-removal-strands-an-idle-daemon.md)
-- [A server's first address that accepts and stays silent costs a whole dial](a-silent-first-address-costs-a-whole-dial.md)
+- [A short token in an address's path is shown](a-short-token-in-a-path-is-shown.md)
 - [A storm fills a mailbox with connections](a-storm-fills-a-mailbox-with-connections.md)
-- [A suspended device's recovery holds its earlier edits](a-suspended-devices-recovery-holds-its-edits.md)
-- [A sync straight after a purge can end before the snapshot is deposited](a-sync-leaves-a-purges-snapshot-behind.md)
 - [A synced edit is held if its device's remover lacked it](a-synced-edit-is-held-if-the-remover-lacked-it.md)
+- [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
+- [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
 - [A machine that a thief paired stays in after his removal](a-thiefs-machine-outlives-his-removal.md)
 - [A throwaway copy of a folder makes an edit count as synced](a-throwaway-copy-acknowledges-an-edit.md)
 - [A whole disk that is put back shows old passwords with no doubt](a-whole-disk-put-back-raises-no-alarm.md)
 - [`add --generate` ignores a password that reaches its stdin after a second](add-generate-misses-late-input.md)
-- [An accepted purge spares accepted values that it saw](an-accepted-purge-spares-accepted-values-that-it-saw.md)
-- [An accepted reserve passes for a new edit](an-accepted-reserve-passes-for-a-new-edit.md)
-- [An unlock key that has been ended still opens the vault that a move left](an-ended-unlock-key-opens-the-vault-that-was-left.md)
-- [Some imported passwords are dated by their item's last edit](an-imported-password-is-dated-by-its-items-last-edit.md)
 - [A recovery from an old backup pairs a stolen device again](an-old-backup-pairs-a-stolen-device-again.md)
 - [A purge that a checkpoint does not tell of is listed under its author](an-untold-purge-is-listed-under-another-device.md)
-- [An upgrade from 0.4.0 or 0.5.0 brings back a purged record's values as held](an-upgrade-brings-back-a-purged-record.md)
-- [`audit` misses a password that was copied from a purged record](audit-misses-a-copy-from-a-purged-record.md)
 - [`backup` is silent about a lost earlier version of an attachment, of which `backup verify` warns](backup-is-silent-about-a-lost-earlier-attachment.md)
 - [A short saved password can outlast a lock in the browser's host](browser-host-may-keep-a-short-remnant.md)
 - [An old extension is served where its version cannot be read](browser-temporary-extension-is-not-checked.md)
-- [With no daemon, bundles do not convict a mailbox that hides edits](bundles-never-convict-a-lying-mailbox.md)
-- [A folder and its copy that take turns by mailbox never settle](copies-that-take-turns-never-settle.md)
-- [Three frozen mailboxes stall devices that take turns, beside an honest fourth](frozen-mailboxes-stall-turns-beside-an-honest-one.md)
+- [Edits far below a cut whose tip is lost are held, though the remover had them](edits-far-below-a-lost-cut-are-held.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
-- [One file imported on two devices can show an old password, and exports its history twice](one-file-imported-on-two-devices.md)
-- [One purged history blocked the undo of a whole folder](one-purged-history-blocks-the-undo-of-a-folder.md)
-- [Pairing a salvaged folder again drops a stranded value](pairing-again-drops-a-stranded-value.md)
-- [Purging a history confirms a removal that is held later](purging-a-history-confirms-a-removal-that-is-held-later.md)
+- [New keys with no sync suspend the devices that a disk has forgotten](new-keys-with-no-sync-suspend-forgotten-devices.md)
 - [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
-- [`restore` says that a record is not in the trash, once its path is used again](restore-misses-a-record-whose-path-is-used-again.md)
-- [A device erases without looking for rot in its attachments](rot-in-an-attachment-is-not-looked-for.md)
+- [Three or more restores can pass for a copy](restores-alone-can-pass-for-a-copy.md)
 - [Small faults that have no test yet](small-faults-with-no-test.md)
-- [A device can go on using spare servers after the usual ones are back](spare-servers-stay-in-use-after-a-return.md)
 - [The ssh-agent cannot read a key in most of OpenSSH's other ciphers](ssh-agent-lacks-some-ciphers.md)
-- [Devices that count each other as strangers pass the idle budget on a lossy link](strangers-chatter-on-a-lossy-link.md)
-- [Undo revives a copy whose original was replaced](undo-revives-a-copy-whose-original-was-replaced.md)
 - [With fourteen mailboxes and faulty datagrams, a device can pass the idle budget](untraced-chatter-on-fourteen-mailboxes.md)
-- [Five scripts in which devices do not settle in time](untraced-scripts-that-do-not-settle.md)
+- [Scripts in which devices do not settle in time](untraced-scripts-that-do-not-settle.md)
+- [A rotted snapshot stops backups beside a peer, and its copies are dated late](what-a-rotted-snapshot-still-costs.md)
 
 ## Fixed
 
@@ -149,13 +97,20 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [H3. The wait before erasing keeps a lost attachment's edit local-only](H3-lost-attachment-stays-local-only-again.md)
 - [H3. The list of wanted chunks stops at 64](H3-wanted-chunks-stop-at-64.md)
 - [Four things still waited for a lost attachment that had been removed](H3-what-waits-for-an-unawaited-attachment.md)
+- [A chain that was cut short of a recovery's past proved nothing](H4-a-chain-is-cut-short-at-a-recovery.md)
 - [A pairing code names only dead servers](H4-a-code-names-only-dead-servers.md)
+- [In a vault that has had some 400 devices, a removed one cannot come back by mailbox alone](H4-a-large-roll-does-not-bring-its-signer-back-by-mailbox.md)
+- [A disk that is put back and removes its only peer may not get word to it](H4-a-restored-disk-removes-its-only-peer.md)
 - [A thief's many renewals keep a sleeper from hearing a remover that has new keys](H4-a-thiefs-renewals-hide-a-renewed-remover.md)
 - [Devices pass the idle budget in the second hour after a sponsor has gone](H4-chatter-after-a-gone-sponsor.md)
+- [After two removals that cross, devices repeat a dismissal every 26 seconds](H4-crossed-removers-repeat-a-dismissal.md)
 - [H4. `join` gave up on a sponsor that was there](H4-join-gives-up-on-a-live-sponsor.md)
 - [After new keys, a recovered device suspended what a known peer had paired](H4-new-keys-forget-who-has-answered.md)
+- [A newcomer never learns that it is suspended, if the removed device is far back in its chain](H4-newcomer-cannot-check-a-distant-dismissal.md)
 - [H4. A newcomer signs its empty hand-over before it grants its keys](H4-newcomer-signs-before-it-grants.md)
+- [By bundles alone, a sponsor never hears that the folder which it paired again had removed it](H4-no-bundle-tells-a-removed-sponsor.md)
 - [H4. A restored device waits for ever between turns](H4-restored-device-is-never-released.md)
+- [Devices with running copies were not quiet in an idle hour](H4-running-copies-chatter.md)
 - [H4. A newcomer waits more than an hour for a sponsor that has gone](H4-sponsors-hour-is-put-off.md)
 - [H4. Waits with no end](H4-waits-with-no-end.md)
 - [Word of a removal counts as left, though its check-in never arrived](H4-word-of-a-removal-is-lost-on-its-way.md)
@@ -335,6 +290,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A device on 49c67af kept out a victim whom the paper key had brought back](S2-the-last-release-takes-a-repeat-for-a-removal.md)
 - [The paper key left a thief's victim out, on a device that had removed him second](S2-the-paper-key-on-a-second-remover.md)
 - [A thief's purge left no trace](S2-thiefs-purge-leaves-no-trace.md)
+- [What chains of keys and overrulings leave](S2-what-chains-of-keys-and-overrulings-leave.md)
 - [A restore that crosses `purge --history` brings the old passwords back, without a word](S3-a-crossed-restore-recalls-a-purged-history.md)
 - [Part of a forked author's edit stopped erasing for good](S3-a-forked-authors-cut-edit-stops-erasing.md)
 - [A purge of version 1 was dropped when only a spoilt checkpoint had read its seal](S3-a-purge-in-a-lost-seal-is-dropped.md)
@@ -383,6 +339,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A peer showed part of a very large edit](W-a-peer-shows-part-of-a-large-edit.md)
 - [A recovery on a disk that was put back held its own synced edits](W-a-recovery-holds-its-own-synced-edits.md)
 - [A newcomer that hears of its sponsor's removal also says that it erased too early](W-a-removed-newcomer-says-that-it-erased-too-early.md)
+- [Renewing a disk that was put back suspends a device that no third one has heard of](W-a-renewed-disk-suspends-its-only-peer.md)
+- [A restored device waits for the old keys of a folder that was paired again](W-a-restored-device-waits-for-keys-that-are-gone.md)
 - [A disk that was put back misses its own later deposit, if the counter is no higher than its own](W-a-restored-disk-takes-a-later-deposit-for-its-own.md)
 - [After a thief's `renew`, a new device's `sync` exits 7 for a week](W-a-thiefs-new-keys-fail-a-newcomers-sync.md)
 - [A device that a thief had removed was not told by mailbox](W-a-thiefs-victim-is-not-told.md)
@@ -397,6 +355,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A restored device took a newcomer for its refill](W-newcomer-refills-a-restored-sponsor.md)
 - [A recovery held the edits that its folder had yet to hand over](W-recovery-before-the-hand-over.md)
 - [`recover --keep-others` on a restored folder suspended the devices paired since](W-recovery-of-a-restored-folder-suspends-others.md)
+- [Renewing a disk that was put back, before it has synced, suspends the devices paired since](W-renewal-of-an-unnoticed-restore-suspends-others.md)
 - [The alarm `cut-edit` was missing beside a held rest, and stayed after a whole edit](W-the-alarm-for-a-cut-edit-went-by-what-was-stored.md)
 - [A missing passphrase file exited 1, and `export` did not name a loss](W-two-broken-promises-of-commands.md)
 - [A slip in a path made a second record, in the words of a change](W1-a-changed-password-lands-in-a-twin.md)
@@ -428,6 +387,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [After a second removal, `sync` exits 0 without a password in a mailbox that answered](W2-sync-misses-a-deposit-after-a-second-removal.md)
 - [A new key's edition does not reach a peer if it has the old key's serial](W2-two-keys-sign-one-serial.md)
 - [Two newcomers of a restored sponsor vouched for each other](W2-two-newcomers-vouch-for-each-other.md)
+- [Two paired strangers never meet if each has a very long chain](W2-two-very-long-chains-never-meet.md)
 - [A restored sponsor still makes `sync` exit 0 when behind, or 7 when in step](W2-what-a-restored-sponsor-leaves.md)
 - [A removed device's held edit decided what a purge erases, and which password is shown](W3-a-held-edit-sets-a-purges-clock.md)
 - [A password that had outlived a purge was erased by the next `set`](W3-survivor-of-a-purge-has-no-history.md)
@@ -494,54 +454,119 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`set` took a one-time-code key that gives no codes](W8-set-takes-a-broken-totp-key.md)
 - [After a removal, `status` had two equal lines for each server](W8-status-lists-each-server-twice.md)
 - [A backup that `Close` cut short had the wrong error](a-backup-cut-by-close-has-the-wrong-code.md)
+- [A busier device's edits pass for the newest](a-busier-devices-edits-pass-for-the-newest.md)
+- [A cancelled `ReceivePush` returns before it has let go of the folder](a-cancelled-wake-keeps-the-folder.md)
+- [A checkpoint changes whether undo deletes a record again](a-checkpoint-changes-whether-undo-deletes-again.md)
 - [A closed tab came back unlocked](a-closed-tab-comes-back-unlocked.md)
 - [`sync` exited 0 while a copy's edits were known to be on their way](a-copy-hides-what-the-other-has-stated.md)
 - [A copy of a running folder lacked its last saves, and said nothing](a-copy-of-a-running-folder-lacks-saves.md)
 - [A clock that was put right gave a server a new month's allowance](a-corrected-clock-renews-the-cap.md)
+- [A restore that crosses an emptied trash loses its old attachments](a-crossed-restore-loses-old-attachments.md)
+- [An edit is 2 to 4 s late if the relays fall silent while a peer's letter is on its way](a-crossing-letter-is-taken-for-an-answer.md)
 - [A download that broke was imported as far as it went](a-cut-download-is-imported.md)
 - [Behind a proxy, a daemon did not notice lost connections while a peer was off](a-dead-tunnel-behind-a-proxy-is-not-noticed.md)
 - [A deposit that was shown as expired too soon passed for read](a-deposit-that-expires-early-is-never-read.md)
+- [A device that never goes online raises no `stale`](a-device-that-stays-offline-raises-no-stale.md)
 - [A discarded purge was held again](a-discarded-purge-is-held-again.md)
 - [A doubted value came with exit 0](a-doubted-value-exits-0.md)
 - [A failed export deleted or spoilt the last one](a-failed-export-spoils-the-last-one.md)
+- [A failure leaves an earlier store's key unwrapped](a-failure-leaves-an-earlier-stores-key-bare.md)
+- [One false "expired" hid an edit for good from a device that had been off](a-false-expiry-hides-an-edit-after-an-absence.md)
+- [A server's clock that runs into the next month zeroes its count of traffic](a-fast-clock-zeroes-the-monthly-count.md)
+- [A device that was dismissed by mistake said nothing until its next call](a-first-dismissal-waits-for-the-next-call.md)
+- [A folder that has lost its keystore cannot follow a move](a-folder-cannot-follow-without-its-keystore.md)
+- [A folder put back to before it followed a move raised no alarm](a-folder-put-back-to-before-a-move.md)
+- [A follower brings back what was settled before the move](a-follower-brings-back-what-was-settled-before-the-move.md)
+- [A follower dropped a password that it had accepted](a-follower-drops-its-accepted-password.md)
+- [A follower leaves behind a save of an equal value](a-follower-leaves-behind-an-equal-value.md)
+- [A follower lost the removal of a field whose history it had purged](a-follower-loses-a-removal-whose-history-it-purged.md)
+- [A follower offered a purge that the first device had applied](a-follower-offers-a-purge-that-the-mover-had.md)
 - [A follower's accepted delete did not delete](a-followers-accepted-delete-does-not-delete.md)
+- [A fresh edit expired with an older part](a-fresh-edit-expires-with-an-older-part.md)
+- [A held acceptance does not stand for its original](a-held-acceptance-does-not-stand-for-its-original.md)
 - [A held rename cast no doubt](a-held-rename-casts-no-doubt.md)
 - [A device that comes late to a standby relay waits for the next routine call](a-late-standby-relay-waits-for-the-next-call.md)
 - [A lease on a standby relay loses a peer's calls, and nobody is asked](a-lease-on-standby-loses-calls.md)
 - [A locked device believed a removed thief's move](a-locked-device-believes-a-removed-thiefs-move.md)
+- [A locked device does not count the values that a follower brings as held](a-locked-device-misses-values-held-by-a-move.md)
+- [A lost idle connection was noticed after 25 s for each that the device had](a-lost-idle-connection-is-noticed-late.md)
+- [One lost page of chunks refused the whole folder](a-lost-page-of-chunks-refuses-the-folder.md)
 - [When thousands wake at once, a fork may not be flagged in time](a-mass-wake-flags-a-fork-late.md)
+- [A move does not carry reserves as they are](a-move-does-not-carry-reserves-as-they-are.md)
+- [A move dropped a removal that the first device had not heard of](a-move-drops-a-removal-that-the-mover-had-not-heard-of.md)
+- [A new paper key ended the doubts of the device that moved](a-move-ends-a-devices-doubts.md)
+- [A move forgets what a held delete had seen](a-move-forgets-what-a-held-delete-had-seen.md)
+- [After a new paper key, `undo --paper` calls a sound folder damaged](a-move-leaves-the-old-vaults-attic.md)
+- [A move scrambled a history with a wrong date](a-move-scrambles-a-history-with-a-wrong-date.md)
+- [A move that could not tell the other devices said nothing](a-move-that-told-nobody-says-nothing.md)
+- [A new paper key forgets which mailboxes have lied](a-new-paper-key-forgets-convictions.md)
+- [A change of passphrase deletes the vault that a move left, and does not say so](a-new-passphrase-deletes-the-vault-that-was-left.md)
+- [At a very small quota, a newcomer that takes turns with a wrong clock can stall](a-newcomer-in-turns-stalls-at-a-small-quota.md)
 - [A newcomer that had given up was paired](a-newcomer-that-has-given-up-is-paired.md)
 - [A key pasted at a hidden prompt ran on into the shell](a-paste-runs-on-into-the-shell.md)
+- [A peer waited for edits that a restore had lost](a-peer-waits-for-edits-that-a-restore-lost.md)
 - [A purge accepted after a move erases an old value that it never saw](a-purge-accepted-after-a-move-erases-an-unseen-old-value.md)
 - [A purge erased old values that it had never seen](a-purge-erases-old-values-that-it-never-saw.md)
+- [After `purge --history`, a new token took the old one's expiry](a-purge-gives-a-token-the-old-expiry.md)
+- [A purge put an older edit first in the log](a-purge-puts-an-older-edit-first-in-the-log.md)
 - [A purged old password returned as held](a-purged-old-password-returns-as-held.md)
+- [A purged old password cannot be brought back if its author is then removed](a-purged-password-of-a-removed-author-cannot-return.md)
+- [A damaged folder could not be read unless it could be rebuilt](a-reader-cannot-open-a-damaged-folder.md)
 - [A recovered device forgot after a week that it was behind](a-recovered-device-forgets-that-it-is-behind.md)
 - [A recovery forgot that its backup was short](a-recovery-forgets-that-its-backup-was-short.md)
+- [At a very small quota, a deposit that was refused is sent again for ever](a-refused-deposit-is-sent-again-for-ever.md)
+- [A removal held its target's stranded edits](a-removal-held-its-targets-stranded-edits.md)
+- [A removed device filled the box at home, and a sleeper heard nothing for a week](a-removed-device-fills-the-box-at-home.md)
 - [A recovered device asked the owner about a phone that had heard of its removal](a-removed-stranger-leaves-only-its-admission.md)
+- [Removing a stolen device made its remover deaf to its own removal](a-remover-is-deaf-to-its-own-removal.md)
 - [After crossed `servers set`, a renewal changed the list, and `sync` exited 0 without an edit](a-renewal-flips-crossed-lists.md)
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
 - [A restored device refused the owner's word](a-restored-device-refuses-the-owners-word.md)
+- [A save on a salvaged device reused a revision's number](a-save-before-the-refill-reused-a-number.md)
 - [A save over a stranded value dropped it, and revived the one before](a-save-over-a-stranded-value-dropped-it.md)
 - [A save to a purged record passed for the whole record](a-save-to-a-purged-record-passes-for-the-whole.md)
+- [A new mailbox at a convicted one's address is convicted with no alarm](a-second-conviction-at-one-address-is-silent.md)
+- [A second follower brought back what the first had purged](a-second-follower-undoes-an-accepted-purge.md)
+- [After a second removal or a renewal, one bad mailbox cuts off an idle daemon](a-second-removal-strands-an-idle-daemon.md)
 - [A secret stayed on a page that nothing answered, even after Lock](a-secret-stays-on-a-page-that-nothing-answers.md)
+- [A server's first address that accepts and stays silent costs a whole dial](a-silent-first-address-costs-a-whole-dial.md)
+- [A snapshot of copies erased the old values of their originals](a-snapshot-of-copies-erased-old-values.md)
 - [A device that knew of no peer took one mailbox of three for enough](a-sole-device-reads-one-mailbox.md)
+- [A store that had lost its keys was refused, or taken for another device](a-store-without-keys-was-taken-for-another.md)
 - [A stray key in the editor replaced a hidden value](a-stray-key-replaces-a-hidden-value.md)
+- [A suspended device's recovery holds its earlier edits](a-suspended-devices-recovery-holds-its-edits.md)
+- [A sync straight after a purge can end before the snapshot is deposited](a-sync-leaves-a-purges-snapshot-behind.md)
+- [A thief's checkpoint could hide old values](a-thiefs-checkpoint-hid-old-values.md)
 - [A removal took peers back to dead servers, in silence](a-voided-list-strands-peers.md)
+- [A wrong length of a spare's key made stray entries](a-wrong-key-length-made-stray-spares.md)
 - [Accepting a held password erased the one before it](accepting-a-held-password-erases-the-one-before.md)
 - [Accepting a purge of the history erased a present value](accepting-a-purge-of-the-history-erases-a-present-value.md)
 - [`add --generate` ate the script that ran it](add-generate-eats-a-script.md)
 - [An acceptance passed for a new edit](an-acceptance-passes-for-a-new-edit.md)
+- [An accepted purge of the history took a present password at its next edit](an-accepted-purge-of-the-history-dooms-a-present-password.md)
+- [An accepted purge spares accepted values that it saw](an-accepted-purge-spares-accepted-values-that-it-saw.md)
+- [An accepted reserve passes for a new edit](an-accepted-reserve-passes-for-a-new-edit.md)
 - [An accepted value was put down to the device that accepted it](an-accepted-value-is-put-down-to-the-acceptor.md)
+- [A sync left an attachment in one mailbox only](an-attachment-is-left-in-one-mailbox.md)
 - [An awaited attachment was called not found](an-awaited-attachment-is-called-not-found.md)
 - [An ended passphrase opened the damaged files](an-ended-passphrase-opened-the-damaged-files.md)
+- [An unlock key that has been ended still opens the vault that a move left](an-ended-unlock-key-opens-the-vault-that-was-left.md)
+- [An expired deposit passed for word of its author](an-expired-deposit-passes-for-word-of-its-author.md)
+- [Some imported passwords are dated by their item's last edit](an-imported-password-is-dated-by-its-items-last-edit.md)
 - [An offer listed a part that never came, and held up the rest for good](an-offer-lists-a-part-that-never-comes.md)
+- [An idle device was not told by relay of a removal that was signed offline](an-offline-removal-is-not-told-by-relay.md)
 - [A publisher's answer from before a sleep put off the next fetch](an-old-answer-puts-off-the-next-edition.md)
 - [An old peer's checkpoint kept a purged history on every disk](an-old-peers-checkpoint-keeps-a-purged-history.md)
+- [Word of an old renewal gave a silent device three fresh days](an-old-renewal-ends-stale.md)
 - [An old slot in an outer mailbox let `sync` exit 0 with an old password](an-old-slot-in-an-outer-mailbox-speaks-for-a-peer.md)
+- [`both` overwrote an operator's list, and `list` commands replaced a link](an-operators-list-is-replaced.md)
 - [An unreadable block refused the vault](an-unreadable-block-refused-the-vault.md)
+- [An upgrade from 0.4.0 or 0.5.0 brings back a purged record's values as held](an-upgrade-brings-back-a-purged-record.md)
+- [`attach` checked its limit last](attach-checks-its-limit-last.md)
 - [`attachment rm` did not end its doubt](attachment-rm-does-not-end-its-doubt.md)
 - [`audit` forgot what a removed device knew, and listed changed passwords again](audit-forgets-what-a-removed-device-knew.md)
 - [`audit` listed every password, new ones too, after a removal of version 1](audit-lists-everything-after-an-old-removal.md)
+- [`audit` misses a password that was copied from a purged record](audit-misses-a-copy-from-a-purged-record.md)
 - [`audit` on a new or upgraded device missed a password that was saved unaware of a removal](audit-on-a-newcomer-goes-by-dates.md)
 - [`audit` listed nothing after a removal under a wrong clock](audit-trusts-the-removers-clock.md)
 - [`backup` and `export` ignored a failed flush of the folder](backup-ignores-a-failed-flush.md)
@@ -554,17 +579,25 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A browser's update lost its user name](browser-update-drops-the-user-name.md)
 - [A browser's update was confirmed, and its password was then not offered, or offered to another site](browser-update-misses-its-site.md)
 - [Bundles did not mend a rotted snapshot](bundles-did-not-mend-a-rotted-snapshot.md)
+- [With no daemon, bundles do not convict a mailbox that hides edits](bundles-never-convict-a-lying-mailbox.md)
+- [Bundles never joined a restored disk to a peer that had renewed since](bundles-never-reach-a-disk-restored-past-a-renewal.md)
 - [The monthly cap did not silence a server that is not root](cap-does-not-silence-without-root.md)
+- [The ssh-agent and `keystead ui` kept secrets in memory after a lock](clients-keep-secrets-after-a-lock.md)
 - [Commands ignored, cut or misread their input](commands-guess-at-doubtful-input.md)
+- [Devices that knew of different convictions shared no mailbox](convictions-part-two-devices.md)
+- [A folder and its copy that take turns by mailbox never settled](copies-that-take-turns-never-settle.md)
 - [A CSV export did not come back as it left](csv-export-does-not-come-back.md)
 - [A follow that was cut short had acknowledged edits that it then deleted](cut-short-follow-makes-edits-synced.md)
 - [`daemon install` and `uninstall` claimed what they had not done](daemon-install-slips.md)
 - [Once a mailbox had needed TCP, a daemon never read it by datagram again](daemon-never-returns-to-datagrams.md)
+- [Damage to the attic went unseen, or cost its attachments](damage-to-the-attic-went-unseen.md)
 - [A damaged store on a disk of its own was not replaced there](damaged-store-on-its-own-disk.md)
 - [Data after a backup's end was ignored](data-after-a-backups-end-is-ignored.md)
 - [Devices stayed away for two minutes after a cap was raised](devices-stay-away-after-a-cap-is-raised.md)
 - [Devices that had met only by mailbox never made a direct link](devices-that-meet-by-mailbox-never-link.md)
+- [Discarding a held copy purged its original](discarding-a-held-copy-purged-its-original.md)
 - [`doctor` passed a device whose `sync` failed](doctor-passes-a-device-that-cannot-sync.md)
+- [Edits were held after a restore and a renewal](edits-are-held-after-a-restore-and-a-renewal.md)
 - [Edits are pushed only to silent relays](edits-are-pushed-only-to-silent-relays.md)
 - [Edits waited for timeouts while the relays were down or lying](edits-wait-for-paths-that-are-gone.md)
 - [No event told an app that its records had come into doubt](events-omit-records-that-a-doubt-outdates.md)
@@ -574,64 +607,88 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A failed flush of the tail, and a later power cut, lost the vault](failed-tail-flush-then-power-cut.md)
 - [A mailbox's false notices went unlogged if its next answer was forged too](false-notices-go-unlogged-beside-a-forged-answer.md)
 - [`--force` wrote over the store](force-writes-over-the-vault.md)
+- [Four small faults of the clients](four-small-faults-of-clients.md)
+- [Three frozen mailboxes stall devices that take turns, beside an honest fourth](frozen-mailboxes-stall-turns-beside-an-honest-one.md)
 - [Git was denied a valid token](git-is-denied-a-valid-token.md)
 - [On a removed device git was given a refused token for ever](git-never-prompts-on-a-removed-device.md)
+- [A git that began on a full disk put the old token back](git-on-a-full-disk-puts-the-old-token-back.md)
 - [Git failed every second time once one of two tokens in conflict was revoked](git-refusal-is-of-the-whole-conflict.md)
 - [An old token in a remote's address replaced the new one](git-remote-saves-its-old-token.md)
 - [Git's cache brought back a purged token](git-second-helper-revives-a-token.md)
 - [Git stored an old token over a new one, and trashed newer ones](git-stores-an-old-token-over-a-new-one.md)
+- [An empty password in git's address trashed the valid token](git-with-an-empty-password-trashes-a-token.md)
 - [Handshakes greet a server that is back](handshakes-greet-a-server-that-is-back.md)
 - [Healing a mailbox deleted the operator's files](healing-deletes-the-operators-files.md)
+- [`held accept --device` missed values that a move had brought](held-accept-by-device-misses-moved-values.md)
 - [Import misplaced or misdated passwords](import-misplaces-or-misdates-a-password.md)
 - [Import named a login after its user's mail host](import-names-a-login-after-a-mail-host.md)
 - [`--json` put plain text in a `.kdbx` file](json-flag-writes-plain-text-to-a-kdbx-file.md)
 - [A server took limits under which nobody could pair](limits-that-stop-pairing.md)
 - [`list convict` and `list sign` passed over slips in silence](list-commands-pass-over-slips.md)
 - [A listing showed part of an address's password](listing-shows-part-of-a-password.md)
+- [With no daemon, `lock` left a waiting `export` open](lock-with-no-daemon-leaves-a-command-open.md)
+- [Six long answers shared a narrow link, and none came whole](long-answers-share-a-narrow-link-and-none-ends.md)
 - [A mailbox did not restart on a full disk](mailbox-does-not-start-on-a-full-disk.md)
+- [Mending a snapshot from its spare stored the plaintext](mending-from-a-spare-stored-plaintext.md)
 - [Changing `--month-starts` forgot the month's traffic](month-day-forgets-the-traffic.md)
 - [`mv` left a folder whose name begins with a slash](mv-leaves-a-folder-with-a-slash.md)
 - [A nearly full mailbox refused a single password](nearly-full-mailbox-refuses-an-edit.md)
 - [Two devices that share only a standby relay never agree](nobody-calls-on-a-standby-relay.md)
 - [One bad bit refused the whole vault](one-bad-bit-refuses-the-vault.md)
+- [One file imported on two devices can show an old password, and exports its history twice](one-file-imported-on-two-devices.md)
 - [One lost act cost a folder, or its peer](one-lost-act-cost-a-folder.md)
 - [Once any peer had answered, `sync` needed no mailbox](one-peers-answer-excuses-unread-mailboxes.md)
+- [One purged history blocked the undo of a whole folder](one-purged-history-blocks-the-undo-of-a-folder.md)
+- [One rotted attachment stopped every backup](one-rotted-attachment-stopped-every-backup.md)
 - [Ordinary addresses were hidden as tokens](ordinary-addresses-are-hidden.md)
 - [Quick keys copied from a row of the last search](page-quick-keys-copy-the-last-record.md)
 - [The page's removal of several devices stopped at the first failure](page-removal-of-several-devices-stops-half-way.md)
 - [The page stayed at "starting" beside a running daemon](page-stays-at-starting.md)
 - [The page's save took an equal value as seen](page-takes-an-equal-value-as-seen.md)
 - [Undo in the page's editor rewrote mixed line ends](page-undo-rewrites-line-ends.md)
+- [Pairing a salvaged folder again dropped a stranded value](pairing-again-drops-a-stranded-value.md)
 - [Pairing a folder again took 30 seconds more than it needed](pairing-again-waits-for-a-sponsor-that-has-left.md)
 - [Passkeys departed from WebAuthn](passkeys-depart-from-webauthn.md)
 - [`list probe --retire` could retire every mailbox](probe-retires-every-mailbox.md)
 - [A prompt saved half of a pasted key](prompt-saves-half-a-key.md)
 - [`purge --history` passed for an edit that created the record](purge-history-passes-for-an-edit.md)
 - [Purging a history trashed a record that had outlived a purge](purge-history-trashes-a-record-that-outlived-a-purge.md)
+- [Purging a history confirms a removal that is held later](purging-a-history-confirms-a-removal-that-is-held-later.md)
 - [A device that knew it was behind gave old passwords in silence](reads-are-silent-while-behind.md)
 - [A recovery on a slow link could reach some devices late](recovery-on-a-slow-link-arrives-late.md)
 - [`renew --name` was refused in a vault of 32 devices](renew-with-a-name-is-refused-in-a-full-vault.md)
+- [`restore` says that a record is not in the trash, once its path is used again](restore-misses-a-record-whose-path-is-used-again.md)
 - [A revoked token went on working](revoked-token-goes-on-working.md)
+- [A device erased without looking for rot in its attachments](rot-in-an-attachment-is-not-looked-for.md)
 - [`run` gave a name and a password from two versions](run-mixes-two-versions.md)
+- [`run` swallowed a signal that came just before its program started](run-swallows-a-late-signal.md)
 - [`search` and `show` gave away hidden values](search-and-listings-give-away-hidden-values.md)
+- [Secrets stayed in an app's memory after a lock](secrets-outlast-a-lock-in-apps.md)
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)
 - [A settled address got the other site's one-time code and PIN](settled-address-gets-the-other-sites-values.md)
 - [Short backups passed for whole ones](short-backups-pass-for-whole.md)
 - [An export without an attachment replaced one that had it](skip-missing-replaces-a-whole-export.md)
+- [A device can go on using spare servers after the usual ones are back](spare-servers-stay-in-use-after-a-return.md)
 - [A split export deleted the owner's numbered copies](split-export-deletes-numbered-copies.md)
 - [The ssh-agent dropped good keys, and signed with SHA-1](ssh-agent-gives-up-too-soon.md)
 - [Three things put off `stale`](stale-is-put-off.md)
 - [`status --check` hid a local-only edit behind a doubt](status-check-hides-a-local-only-edit.md)
+- [Devices that count each other as strangers pass the idle budget on a lossy link](strangers-chatter-on-a-lossy-link.md)
 - [Beside a daemon, `sync` skipped a mailbox that was back](sync-beside-a-daemon-skips-a-mailbox.md)
 - [`sync` exited 0 before it had dialled a mailbox whose UDP was newly filtered](sync-ends-before-a-spared-mailbox-is-dialled.md)
 - [On a far link, `sync` exited 0 without a mailbox whose UDP had been filtered](sync-gives-up-a-far-mailbox-without-udp.md)
 - [`sync` exited 0 without an edit that lay in mailboxes which it could reach](sync-passes-over-an-edit-in-the-outer-mailboxes.md)
+- [`sync` succeeded in a vault that the owner had left](sync-succeeds-in-a-vault-that-was-left.md)
 - [`sync` took the word of a mailbox that had gone back, or was convicted](sync-trusts-a-mailbox-that-went-back.md)
+- [Syncing both devices in turns did not end `stale`](syncing-in-turns-does-not-end-stale.md)
 - [A server behind a reverse proxy never announced its monthly cap](the-cap-is-not-announced-behind-a-proxy.md)
+- [The lab's checker saw a fork in a row that was left out](the-checker-sees-a-fork-in-a-row-that-is-left-out.md)
+- [The lab's checker took an old echo to end `stale`](the-checker-takes-an-old-echo-to-end-stale.md)
 - [`--clip` wiped an image, and an old `wl-copy` wrote the secret to disk](the-clipboard-loses-an-image-or-writes-a-secret.md)
 - [The daemon said "locked", kept its keys, and paired a newcomer](the-daemon-says-locked-and-keeps-its-keys.md)
 - [The editor hid a conflict, or made a false one](the-editor-hides-or-invents-a-conflict.md)
 - [The page could not export while an attachment was missing](the-page-cannot-export-without-an-attachment.md)
+- [The page could not save a record with a field named "URL"](the-page-cannot-save-a-field-named-URL.md)
 - [The page copied the password of another record](the-page-copies-another-records-password.md)
 - [The page cut a file that was saved again after it was chosen](the-page-cuts-a-file-that-was-saved-again.md)
 - [The page did other than was asked](the-page-does-other-than-was-asked.md)
@@ -639,11 +696,16 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [The page was green when the commands warned](the-page-is-green-when-commands-warn.md)
 - [The page lost a record that was renamed](the-page-loses-a-record-that-is-renamed.md)
 - [Firefox showed a PDF attachment that was to be saved](the-page-shows-a-pdf-attachment.md)
+- [The page saved a short backup with no warning, during a long fetch](the-pages-backup-is-short-during-a-fetch.md)
 - [The year benchmark waited for a password that its device could not get](the-year-benchmark-waits-for-a-password-it-cannot-get.md)
 - [A pasted one-time-code key gave wrong codes](totp-misreads-a-pasted-key.md)
 - [One site was offered another's password](two-sites-logins-merge.md)
 - [`undo --device NAME` also reverted the device that replaced it](undo-by-name-reverts-the-replacement-device.md)
+- [`undo --paper` listed a held password as the owner's own](undo-paper-gives-a-thiefs-password-to-the-owner.md)
+- [`undo --paper` split a record whose purge had crossed an acceptance](undo-paper-splits-a-record-with-a-void-copy.md)
+- [Undo revives a copy whose original was replaced](undo-revives-a-copy-whose-original-was-replaced.md)
 - [`undo` took a later equal value for that of the undone edit](undo-takes-an-equal-value-for-its-own.md)
 - [A vault stopped taking editions](vault-stops-taking-editions.md)
 - [Verify passed a chunk with one wrong byte](verify-passed-a-chunk-with-one-wrong-byte.md)
 - [Five small things that tripped a newcomer](what-tripped-a-newcomer.md)
+- [Word of a removal expired hours after its remover's last sync](word-of-a-removal-expires-though-kept.md)
