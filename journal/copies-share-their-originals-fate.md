@@ -37,6 +37,5 @@ With no step left out, the first version failed 25 of 3,000 seeds.
 
 - A purged old value is not offered again when its edit is held. The product had come to do so after the model was written.
 - An acceptance that crosses a discard and a purge of the history stays in the history once it is replaced.
-- The model is told whether a reserve is offered in place of its field's removal, or for the history. Both keep the value.
 - An undo that leaves a path as it is writes none.
 - What a follower has accepted is held after a move, in spite of a discard.

@@ -261,13 +261,6 @@ func (t *turn) reserves(held listing) []*write {
 	return only(t.v.all, func(w *write) bool { return t.v.erased[w] && t.v.spared(w) && held.has(w.key, w.value) })
 }
 
-// offersAsPresent tells the model one thing that the rules leave open: whether a reserve is offered in place of its
-// field's removal, or for the history.
-func (t *turn) offersAsPresent(w *write) bool {
-	r := t.s.Lookup(t.r.path)
-	return r != nil && slices.ContainsFunc(r.Stranded(r.Heads(nil)), func(reserve records.Write) bool { return codec.Label(reserve.Plain().Key) == w.key })
-}
-
 func (t *turn) accept() {
 	ids, items, writes := t.held()
 	if len(ids) == 0 {
@@ -276,7 +269,7 @@ func (t *turn) accept() {
 	t.v.accept(t.e, writes)
 	for _, w := range t.reserves(items) {
 		// An old value goes to the history.
-		replaced := t.r.values.of(w.key) != nil || t.v.removed(w) && !t.offersAsPresent(w) || slices.ContainsFunc(writes, func(h *write) bool { return h.key == w.key })
+		replaced := t.r.values.of(w.key) != nil || slices.ContainsFunc(writes, func(h *write) bool { return h.key == w.key })
 		if !replaced && slices.ContainsFunc(t.v.all, func(r *write) bool { return !t.v.erased[r] && slices.Contains(r.spares, w) }) {
 			t.e.write(w.key, w.value, t.v.current(w.key)).revives = w
 		}

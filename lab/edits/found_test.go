@@ -63,6 +63,8 @@ func TestCarriedWrites(t *testing.T) {
 		{"rare-scripts-that-the-model-rejects", "create-twice 0; resolve-twice 1 1; set 2; sync 0 1; sync 0; undo 1; undo 1 11"},
 		{"rare-scripts-that-the-model-rejects", "import-twice 0; archive 0; purge 2; remove 0 1; set 1; purge 0; move-early 1; accept 0"},
 		{"rare-scripts-that-the-model-rejects", "set 2; set 2; sync 2; purge-history 0; move-early 1"},
+		{"rare-scripts-that-the-model-rejects", "create 0; meet 0; restore 2; sync 1; set 1; purge-history 1; purge 1; move-early 2; accept 0"},
+		{"rare-scripts-that-the-model-rejects", "create 0; meet 0; set 0; set 2; restore 0 1; restore 2; purge-history 0; sync 0 1; undo 2 1"},
 		{"undo-revives-a-copy-whose-original-was-replaced", "create 0; meet 0; set 1; remove 0; discard 0; meet 1; purge-history 1; unset 0; set 1; meet 1; undo 1"},
 	} {
 		t.Run(c.bug, func(t *testing.T) { requirePasses(t, c.script) })
@@ -83,12 +85,13 @@ func TestRareCrossings(t *testing.T) {
 
 func TestKnownBugs(t *testing.T) {
 	for _, c := range []struct{ kind, script string }{
+		{"unpurged", "create-twice 2 1; restore 0 1; move-early 2; attach 2; accept-twice 0 1; purge 1; sync 0; mv 0; purge-history 0; remove 2 1"},
 		{"doubled", "create 0; import-twice 1 1; purge 1; purge 0; resolve-twice 0 1; mv 1; rm 2; empty 2; set 1; sync 1; purge-now 1; remove 0 1"},
 		{"unpurged", "import-twice 0; purge 0; move-early 2; accept 1; set 0; sync 0; purge 0; remove 2 1"},
 	} {
 		t.Run(c.kind, func(t *testing.T) {
 			var wrong error
-			if _, found := run(t, parse(t, c.script), mode{}); found != nil && found.kind != c.kind {
+			if _, found := run(t, parse(t, c.script), mode{replicas: c.kind != "checkpoint"}); found != nil && found.kind != c.kind {
 				t.Fatal(found)
 			} else if found != nil {
 				wrong = found

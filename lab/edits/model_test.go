@@ -173,13 +173,6 @@ func (v *verdict) spared(w *write) bool {
 	})
 }
 
-// removed reports whether a current removal has seen a value.
-func (v *verdict) removed(w *write) bool {
-	seen := writeSet{}
-	seen.addLines(v.current(w.key))
-	return seen[w]
-}
-
 func (v *verdict) purge(e *event) {
 	e.write(keyPurge, ofRecord, only(v.all, func(w *write) bool { return !v.erased[w] && (w.key != keyPurge || !v.applied[w]) }))
 }

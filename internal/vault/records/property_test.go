@@ -217,9 +217,15 @@ func TestAFollowerBringsAsHeldAllThatOnlyItHad(t *testing.T) {
 		}
 		for _, v := range values {
 			if !v.Unset && !slices.ContainsFunc(had, func(b records.Batch) bool { return b.Rev == v.Origin.Rev }) {
-				// An acceptance stands for its original, which the new vault may have as an old value.
+				// An acceptance stands for its original, which the first device may have had as an old value.
+				hadOriginal := false
+				for _, c := range follower.AllChanges() {
+					if id, accepts := c.Accepts(); accepts && slices.ContainsFunc(slices.Collect(c.Writes()), func(w records.Write) bool { return w.Handle() == v.ID }) {
+						hadOriginal = recordstest.Load(t, had).Change(id) != nil
+					}
+				}
 				same := func(o records.Value) bool {
-					return o.Field == v.Field && o.Value == v.Value && (!o.Replaced || v.AcceptedOf != nil)
+					return o.Field == v.Field && o.Value == v.Value && (!o.Replaced || hadOriginal)
 				}
 				shown := slices.ContainsFunc(next.List(true), func(r records.Record) bool { return slices.ContainsFunc(recordstest.Must(next.History(r.Path)), same) })
 				recordstest.Equal(t, fmt.Sprintf("%+v has come", v), shown || slices.ContainsFunc(next.Held(), same), true)

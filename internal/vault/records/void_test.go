@@ -2,6 +2,7 @@ package records_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"keystead.example/keystead/internal/knownbug"
@@ -33,8 +34,22 @@ func TestAKeptValueThatCrossesAPurgeIsNotCurrent(t *testing.T) {
 	a.Purge("site")
 	a.Receive(b.Batches...)
 	var wrong error
-	if recordstest.Must(a.Get("site")).Fields["password"] != "" {
+	if r := recordstest.Must(a.Get("site")); r.Fields["password"] != "" {
+		recordstest.Equal(t, "conflicts", r.Conflicts, []string{"@path"})
 		wrong = errors.New("the purged password is current")
 	}
 	knownbug.Shows(t, "a-copied-value-outlives-a-purge-that-saw-its-original", wrong)
+}
+
+func TestAPurgeOfTheHistoryDoesNotConfirmAThiefsPurge(t *testing.T) {
+	thief, owner := acceptedTwice(t)
+	cut := thief.Seq
+	owner.Set("site", "notes", "unseen")
+	thief.Purge("site")
+	owner.Receive(thief.Batches...)
+	owner.Move("site", "kept")
+	owner.PurgeHistory("kept")
+	owner.Hold(thief, cut)
+	live := slices.ContainsFunc(owner.Lookup("kept").Heads(nil).Of("fpassword"), func(w records.Write) bool { return w.Of.Source().Author == owner.ID })
+	recordstest.Equal(t, "the owner's acceptance stands", live, true)
 }

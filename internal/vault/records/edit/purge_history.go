@@ -42,6 +42,9 @@ type erasing struct {
 func (e erasing) run() {
 	var ended []codec.ChangeID
 	for _, c := range ToPurge(e.r) {
+		if e.voidedWithRecord(c) {
+			continue // To end it would confirm that purge, which a removal may yet hold.
+		}
 		e.seen[c.ID()] = c.DeadWrites()
 		if !c.Spent() && e.heads.Omits(c) {
 			ended = append(ended, c.ID()) // It would be current again once what outdates it is erased.
@@ -101,7 +104,7 @@ func (e erasing) leftovers() map[string]records.Heads {
 	spill.orHeld = true
 	for _, c := range ToPurge(e.r) {
 		for _, w := range c.AppendLive(nil) {
-			if !c.Applied() && spill.of(w) {
+			if !c.Applied() && spill.of(w) || e.voidedWithRecord(c) {
 				continue
 			}
 			plain := w.Plain()
@@ -144,4 +147,15 @@ func (e erasing) replace(leftovers records.Heads) (id codec.ChangeID, needed boo
 
 func (e erasing) revocable(w records.Write) bool {
 	return e.State.Revocable != nil && e.State.Revocable(w.Of.Source().Origin)
+}
+
+// voidedWithRecord reports whether a change is a copy of what a purge of the whole record had seen.
+func (e erasing) voidedWithRecord(c *records.Change) bool {
+	first := e.State.FirstOf(c.ID())
+	if first == c.ID() || !e.heads.Omits(c) {
+		return false
+	}
+	return slices.ContainsFunc(e.State.WholeFamily(e.r).Heads(nil).Of(codec.KeyPurged), func(list records.Write) bool {
+		return slices.Contains(slices.Collect(list.Mentions()), codec.Mention{ID: first})
+	})
 }

@@ -169,12 +169,12 @@ func (all relics) acceptsTaken(purge records.Write, had tickets) bool {
 
 // bringPurge also names the old changes that the new vault lacks, since another follower may bring them.
 func (b *bringing) bringPurge(purge records.Write, all relics) {
-	var ids, lacking []codec.ChangeID
+	var ids, lacking, earlier []codec.ChangeID // A purge of the history may have taken the earlier ones.
 	for _, id := range all.namedBy(purge.Of) {
 		before := len(ids)
 		if c := all[id]; c != nil {
 			for w := range c.Writes() {
-				ids = append(ids, b.counterparts(w)...)
+				ids, earlier = append(ids, b.counterparts(w)...), append(earlier, b.replaced(w)...)
 			}
 		}
 		if len(ids) == before {
@@ -182,7 +182,7 @@ func (b *bringing) bringPurge(purge records.Write, all relics) {
 		}
 	}
 	if ids != nil {
-		b.hold(purge, edit.DistinctIDs(append(ids, lacking...)))
+		b.hold(purge, edit.DistinctIDs(slices.Concat(ids, earlier, lacking)))
 		b.taken[ticketOf(purge)] = true
 		b.values++
 	}
