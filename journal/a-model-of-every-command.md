@@ -34,6 +34,8 @@ Times are from a busy machine, for one core.
 
 ## On the fixed merge
 
+This was the first state. The steps that it left out [are now taken](copies-share-their-originals-fate.md), and `-open` is gone.
+
 It found four faults that are now fixed: [two in the export](bugs/export-omits-old-values-that-history-lists.md), [a purge after a move](bugs/a-purge-accepted-after-a-move-erases-an-unseen-old-value.md), and [a lost password](bugs/accepting-a-purge-of-the-history-erases-a-present-value.md) that the same script does not lose on 0.6.0.
 The others are open, each with its script in `TestKnownBugs`.
 

@@ -2,25 +2,20 @@
 
 State: open
 
-**Found by** a model, with [random scripts of commands](../a-model-of-every-command.md) in memory. All but the first two have also shown on whole replicas.
+**Found by** a model, with [random scripts of commands](../a-model-of-every-command.md) in memory.
 
-**How it shows.** A long run fails at these seeds. Some may be the model's mistakes.
+**How it shows.** Of 100,002 fresh seeds from 2000001, one in 400 on whole replicas, 58 fail. Those that were read have a purge that crosses a restore, a removal or a move. Some are the model's mistakes, and most were not traced.
 
-| Seed | Result |
-|---|---|
-| 23388 | The rename of a record that outlived a purge can be undone, but not after a checkpoint |
-| 24176 | Two devices purge one record, and the first purge is then held. A value that only it had erased does not come back |
-| 34907 | Twins that outlive purges are two records, both `recovered` |
-| 36178 | A follower's purge, accepted after a move, leaves the archive flag |
-| 51846 | Two devices resolve a conflict alike, and a later edit is undone. Undoing one of the two choices brings the conflict back |
-| 90165 | A follower does not bring an old value that another follower has purged |
-| 90364 | After a purge of the history, the undo of a restore leaves its value in conflict. Its script picks other values since the history goes by date |
-| 91581 | A follower's purge, accepted after a move, leaves an old value |
+| Seeds | Kind | Example |
+|---|---|---|
+| 16 | A purged value stays listed | A purge is held later, and a second purge had not named what the first erased |
+| 13 | A value is current, or in conflict, and should not be | 2063582: a follower's purge misses an acceptance that crossed it. 2025913: an accepted reserve outlives a second purge |
+| 11 | A value is in the history, and should be current | 2096078: a held old value is accepted after its field was removed. The product may be right |
+| 6 | A value that a purge or discard had seen is not offered again | 2056960 |
+| 2 | An old value is gone | 2052431, not traced. In 2052221 the owner accepts a purge that he had once discarded |
+| 10 | A path, the trash or an export differs, or a move or checkpoint changes a listing | |
 
-They were all that failed of about 44,700, but for [one that was traced](a-purge-accepted-after-a-move-erases-an-unseen-old-value.md).
+**What was tried.** [Copies now share their originals' fate](../copies-share-their-originals-fate.md), and then failures were mended, the commonest and the losses first. Two of those were losses: a discard purged an old value that it had not seen, and a purge of the history confirmed a thief's purge of an accepted password.
+Of the eight seeds first listed here, 34907 still fails: twins that outlive purges are two records.
 
-**Cause.** Not traced.
-
-**What was tried.** No fix was built. A long run is not kept out of these.
-
-**Tests.** `TestKnownBugs` in `lab/edits`, expected to fail.
+**Tests.** `TestKnownBugs` in `lab/edits` has samples, and is expected to fail. `TestRareCrossings` and `TestAPurgeOfTheHistoryDoesNotConfirmAThiefsPurge` have the mended ones.

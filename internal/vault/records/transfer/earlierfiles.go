@@ -20,19 +20,25 @@ func SurveyEarlierFiles(s *records.State) *records.Survey[EarlierFile] {
 		if !r.Visible() || r.Hollow() {
 			return
 		}
-		var listed []string
+		earlier := s.OtherPast(r)
 		for c := range r.All() {
 			if c.DeadWrites() == 0 {
 				continue
 			}
 			for w := range c.Writes() {
-				if w.Key[0] != codec.TagFile || w.Unset() || !w.Dead() || !r.Remembers(w) || slices.Contains(listed, w.Key) {
-					continue
+				if w.Key[0] == codec.TagFile && !w.Unset() && w.Dead() && r.Remembers(w) {
+					earlier = append(earlier, w)
 				}
-				if !slices.ContainsFunc(r.Heads(nil), func(now records.Write) bool { return now.Key[0] == codec.TagFile && now.Value == w.Value }) {
-					listed = append(listed, w.Key)
-					emit(s.ShownPath(r)+"\x00"+w.Key, EarlierFile{s.ShownPath(r), strings.Clone(w.Key[1:])})
-				}
+			}
+		}
+		var listed []string
+		for _, w := range earlier {
+			if w = w.Plain(); w.Key[0] != codec.TagFile || slices.Contains(listed, w.Key) {
+				continue
+			}
+			if !slices.ContainsFunc(r.Heads(nil), func(now records.Write) bool { return now.Key[0] == codec.TagFile && now.Value == w.Value }) {
+				listed = append(listed, w.Key)
+				emit(s.ShownPath(r)+"\x00"+w.Key, EarlierFile{s.ShownPath(r), strings.Clone(w.Key[1:])})
 			}
 		}
 	})

@@ -160,3 +160,17 @@ func TestEitherOfTwoEqualAttachmentsCanBeRead(t *testing.T) {
 		}
 	}
 }
+
+func TestAnExportNamesAnOldAttachmentThatOnlyAReserveHas(t *testing.T) {
+	a, b := recordstest.Pair(t)
+	a.AttachText("site", "codes", "old")
+	a.AttachText("site", "codes", "new")
+	a.Remove("site")
+	recordstest.Meet(a, b)
+	a.SetStore(recordstest.StoresAll)
+	a.Restore("site")
+	b.Purge("site")
+	recordstest.Meet(a, b)
+	a.AcceptAllHeld()
+	recordstest.Equal(t, "left out", transfer.EarlierFiles(a.State), []transfer.EarlierFile{{Path: "site", Name: "codes"}})
+}
