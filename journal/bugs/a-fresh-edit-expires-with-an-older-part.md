@@ -8,10 +8,12 @@ State: fixed
 
 **Cause.** A part's seven days run from its upload. The new revision's parent was in a part from the first day.
 
-**Fix.** A device that adds a page to a deposit sends the older pages again, each in its own place, if they are 12 hours old. If they come to over 256 KiB it does so at three and a half days. So an edit lasts at least six and a half days, or three and a half behind a large backlog. A visit that is cut short leaves the rest until that time has passed again.
+**Fix.** After a device has added a page to a deposit, it sends the older pages again, each in its own place, if they are 12 hours old and come to 16 KiB at most. [Larger backlogs](an-edit-expires-early-behind-a-large-backlog.md) are not mended.
+
+**What failed.** The first version sent a backlog of any size again, a page in each check-in. A model tester found that the next password was then 46 to over 100 s late, where it had taken 5.5 s.
 
 **Not taken.** Having the mailbox renew each part that a check-in keeps. That would cost no bytes, and give the whole week. But a mailbox promises to keep nothing for more than seven days, and those of earlier releases would not do it.
 
-**Test.** The scenarios `fresh-edit-outlasts-an-older-part` and `fresh-edit-outlasts-an-older-import`: 3 seeds of 3 failed before.
+**Test.** The scenario `fresh-edit-outlasts-an-older-part`: 3 seeds of 3 failed before.
 
-**Cost.** While a peer is away and edits are made, what it lacks goes up again at that pace, but for attachments. The stored key 791 in a box.
+**Cost.** While a peer is away and edits are made, up to 16 KiB goes to each mailbox again twice a day. The stored key 791 in a box.
