@@ -30,6 +30,6 @@ func TestAWaitingRecoveryAsksForThePaperKeyAgainAfterALock(t *testing.T) {
 	startTerminal(t, home, `keystead lock`).exits(0)
 	term.secret("passphrase", "a stranger's long choice\n")
 	term.secret("Once more", "a stranger's long choice\n")
-	term.secret("Paper key", string(paper))
+	term.secret("Once more: \r\nPaper key", string(paper))
 	term.exits(0)
 }
