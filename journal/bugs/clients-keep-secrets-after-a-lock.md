@@ -13,3 +13,5 @@ State: fixed
 **Test.** `TestTheSSHAgentKeepsNoKeyBetweenRequests` and `TestBesideADaemonThePagesProcessForgetsAtALock`. Both failed before. They look for long secrets only, for [this reason](browser-host-may-keep-a-short-remnant.md).
 
 **Cost.** Two collections for each request to the agent, and a loopback connection for each of the page's. Neither was timed.
+
+**Go's cache of keys.** A model tester also found an Ed25519 or ECDSA key there, in 10 of 40 runs of the agent and 3 of 16 of an app. Each release now collects again 100 ms later. With that, the tester's 48 runs of the agent had none. It is a race, and has no test in the project.

@@ -4,10 +4,17 @@ package memory
 import (
 	"runtime"
 	"runtime/debug"
+	"time"
 )
 
 // Release frees all that is unused, and hands it back to the system. Under the runtime's setting clobberfree, that also overwrites it.
 func Release() {
+	collect()
+	// Go's signing packages cache each key, and drop it in a cleanup that runs some time after a collection.
+	time.AfterFunc(100*time.Millisecond, collect)
+}
+
+func collect() {
 	runtime.GC() // A pooled buffer, such as an encoder's, outlasts one collection.
 	debug.FreeOSMemory()
 }
