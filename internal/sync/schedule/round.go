@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
 	"keystead.example/keystead/internal/sync/tally"
+	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
@@ -285,6 +286,7 @@ func (rd *round) reportOverdue(calm bool) {
 }
 
 // overdueOffline returns the warnings that a device owes while it is offline, when no answer can come.
+// It has not been listening, so it holds nobody to a beacon.
 func (rd *round) overdueOffline() (owed []findings.Finding) {
 	s := rd.s
 	if s.online || !s.replica.Self().Paired() {
@@ -292,7 +294,7 @@ func (rd *round) overdueOffline() (owed []findings.Finding) {
 	}
 	s.replica.Tick()
 	for _, p := range s.peers.All {
-		if s.replica.Contact.Overdue(p.Known) && !s.replica.Findings.Raised(findings.Stale, p.Known.ID) {
+		if s.replica.Contact.Silence(p.Known) > peers.StaleAfter && !s.replica.Findings.Raised(findings.Stale, p.Known.ID) {
 			owed = append(owed, findings.Finding{Kind: findings.Stale, Devices: []format.DeviceID{p.Known.ID}})
 		}
 	}
