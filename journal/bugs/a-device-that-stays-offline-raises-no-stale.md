@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** While a device is offline, its findings list each overdue peer. Such a warning is stored only once it is acknowledged or a round raises it, so reading a vault still writes nothing.
 
-**What failed.** The first version also held an always-on peer to its 15 hours, so a laptop that syncs daily warned each morning. A model tester found that (`offline-device-holds-nobody-to-a-beacon`).
+**What failed.** The first version also held an always-on peer to its 15 hours, so a laptop that syncs daily warned each morning. A model tester found that (`TestAnOfflineDeviceHoldsNobodyToABeacon`).
 
 **Test.** `TestADeviceThatNeverGoesOnlineWarnsOfItsPeersSilence`.
 

@@ -75,3 +75,15 @@ func TestAPeerThatCameAndWentStaysStaleUntilItEchoesSomethingRecent(t *testing.T
 		t.Fatal("it did not come back")
 	}
 }
+
+func TestAnOfflineDeviceHoldsNobodyToABeacon(t *testing.T) {
+	r, d := newRig(t, 2)
+	meet(d...)
+	d[0].Replica.Peers.All()[0].Stated.Beacon = 6 * 60
+	if r.elapsed += 20 * time.Hour; len(d[0].found(findings.Stale)) != 0 {
+		t.Error("an always-on peer is stale after 20 hours in which nobody listened")
+	}
+	if r.elapsed += 3 * 24 * time.Hour; len(d[0].found(findings.Stale)) != 1 {
+		t.Error("it is not stale after three days")
+	}
+}
