@@ -22,6 +22,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
 - [A copied value outlives a purge that saw its original](a-copied-value-outlives-a-purge-that-saw-its-original.md)
 - [A device that has not heard of a removal gives the thief new edits](a-device-that-has-not-heard-feeds-a-thief.md)
+- [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
+- [A server's fast clock that runs over a month's end zeroes its count](a-fast-clock-runs-over-a-months-end.md)
 - [A thief's late edit stays applied under a checkpoint that all had agreed to](a-late-edit-stays-under-an-agreed-checkpoint.md)
 - [A stolen locked device can apply the edits that a removal holds](a-locked-devices-keep-applies-held-edits.md)
 - [Damage to both copies of an act or a seal costs more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
@@ -29,6 +31,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [After `purge --history`, git is given its copy of a replaced token](a-purged-history-gives-git-its-old-copy.md)
 - [A recovery that names no signer takes a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
 - [A short token in an address's path is shown](a-short-token-in-a-path-is-shown.md)
+- [An attachment that is slow to upload is left in one mailbox](a-slow-attachment-is-left-in-one-mailbox.md)
 - [A storm fills a mailbox with connections](a-storm-fills-a-mailbox-with-connections.md)
 - [A synced edit is held if its device's remover lacked it](a-synced-edit-is-held-if-the-remover-lacked-it.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
@@ -37,6 +40,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A throwaway copy of a folder makes an edit count as synced](a-throwaway-copy-acknowledges-an-edit.md)
 - [A whole disk that is put back shows old passwords with no doubt](a-whole-disk-put-back-raises-no-alarm.md)
 - [`add --generate` ignores a password that reaches its stdin after a second](add-generate-misses-late-input.md)
+- [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
 - [A recovery from an old backup pairs a stolen device again](an-old-backup-pairs-a-stolen-device-again.md)
 - [A purge that a checkpoint does not tell of is listed under its author](an-untold-purge-is-listed-under-another-device.md)
 - [`backup` is silent about a lost earlier version of an attachment, of which `backup verify` warns](backup-is-silent-about-a-lost-earlier-attachment.md)
