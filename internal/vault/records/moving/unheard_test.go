@@ -1,0 +1,63 @@
+package moving_test
+
+import (
+	"testing"
+
+	"keystead.example/keystead/internal/vault/records/exposure"
+	"keystead.example/keystead/internal/vault/records/recordstest"
+)
+
+func TestAFollowersObjectionSparesTheOwnersValues(t *testing.T) {
+	type device = *recordstest.Device
+	for name, c := range map[string]struct {
+		before    func(mover, phone device)
+		after     func(next device)
+		path      string
+		conflicts int
+	}{
+		"in conflict with the phone's": {path: "bank", conflicts: 1, before: func(mover, phone device) {
+			phone.Set("bank", "password", "phone's")
+			mover.Set("bank", "password", "typo")
+			mover.Set("bank", "password", "mine")
+		}},
+		"replaced by the phone's": {path: "bank", before: func(mover, phone device) {
+			mover.Set("bank", "password", "mine")
+			phone.Receive(mover.Batches...)
+			phone.Set("bank", "password", "phone's")
+		}},
+		"saved to the phone's record after the move": {
+			path:   "shop",
+			before: func(_, phone device) { phone.Set("shop", "password", "phone's") },
+			after:  func(next device) { next.Set("shop", "password", "mine") },
+		},
+		"in a record that the phone renamed": {path: "work/mail", before: func(mover, phone device) {
+			mover.Set("mail", "password", "mine")
+			phone.Receive(mover.Batches...)
+			phone.Move("mail", "work/mail")
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mover, remover := recordstest.Pair(t)
+			phone := recordstest.NewDevice(t, 9)
+			mover.Set("bank", "password", "old")
+			recordstest.Meet(mover, remover, phone)
+			c.before(mover, phone)
+			phone.Set("site", "password", "evil")
+			mover.Receive(phone.Batches...)
+			next, former := recordstest.Moved(t, 20, recordstest.Former(mover.State)), recordstest.Former(remover.State)
+			if c.after != nil {
+				c.after(next)
+			}
+			former.Removed = []exposure.Reader{{ID: phone.ID, Name: "phone", Read: recordstest.Everything, Late: func(int64) bool { return false }}}
+			next.Bring(former)
+			next.AcceptAllHeld()
+			next.Want(c.path, "password", "mine")
+			next.Want("site", "username", "me", "password", "first")
+			if c.path == "bank" {
+				next.WantCounts(2, c.conflicts, 0)
+			} else {
+				next.WantCounts(3, c.conflicts, 0)
+			}
+		})
+	}
+}
