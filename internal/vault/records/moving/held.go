@@ -17,6 +17,7 @@ import (
 func Bring(s *records.State, now int64, random io.Reader, from Former) (d records.Draft, values int, err error) {
 	m, had := newMover(s, now, random, from), takenFrom(s, from.Vault)
 	m.unheard = m.unheardOf()
+	m.thieves = m.noteThieves(had)
 	absent := absentChunks(s)
 	for _, r := range from.records() {
 		b := bringing{mover: m, absent: absent, asValue: map[records.Slot]bool{}, wanted: map[records.Slot]bool{}, made: map[records.Slot][]codec.ChangeID{}}
@@ -24,6 +25,9 @@ func Bring(s *records.State, now int64, random io.Reader, from Former) (d record
 		news := b.news(r, had)
 		for _, w := range news {
 			b.wanted[w.Slot()], b.taken[ticketOf(w)] = true, true
+			if b.takenByThief(w, had) {
+				b.taken[ticketOf(w).returned()] = true
+			}
 			if w.Notable() || b.asValue[w.Slot()] {
 				m.values++
 			}

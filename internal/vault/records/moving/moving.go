@@ -110,6 +110,7 @@ type mover struct {
 	to      *records.State
 	from    Former
 	unheard []format.DeviceID // see unheardOf
+	thieves []format.DeviceID // see noteThieves
 	relics  relics
 	now     int64
 	random  io.Reader

@@ -24,16 +24,36 @@ func (m *mover) unheardOf() (ids []format.DeviceID) {
 	return ids
 }
 
+// unheardTicket, by a device, says that the first device had not heard of that one's removal.
+const unheardTicket ticket = 0
+
+// noteThieves returns the devices that are unheard of now, or were when an earlier follower came, and tells later ones.
+func (m *mover) noteThieves(had tickets) []format.DeviceID {
+	ids := slices.Clone(m.unheard)
+	for _, id := range ids {
+		m.taken[unheardTicket.by(id)] = true
+	}
+	for _, r := range exposure.Noted(m.to) {
+		if had[unheardTicket.by(r.ID)] {
+			ids = append(ids, r.ID)
+		}
+	}
+	return ids
+}
+
+// returned is the ticket which says that a follower has brought back what a thief took.
+func (t ticket) returned() ticket { return t.by(format.DeviceID{}) }
+
 // by returns the ticket which says that a device has purged or discarded what t stands for.
 func (t ticket) by(author format.DeviceID) ticket {
 	return t ^ ticket(codec.Derive("keystead settled 1", author[:]))
 }
 
-// takenByThief reports whether such a device has purged or discarded a write.
+// takenByThief reports whether such a device has purged or discarded a write that no follower has brought back.
 func (b *bringing) takenByThief(w records.Write, had tickets) bool {
-	return slices.ContainsFunc(b.unheard, func(id format.DeviceID) bool {
+	return slices.ContainsFunc(b.thieves, func(id format.DeviceID) bool {
 		return had[ticketOf(w).by(id)] || had[ticketFor(w.Of.ID(), forAllWrites).by(id)]
-	}) && b.counterparts(w) == nil
+	}) && !had[ticketOf(w).returned()] && b.counterparts(w) == nil
 }
 
 // object holds a rival to each current write that such a device made, and that does not apply in the former vault.

@@ -61,3 +61,27 @@ func TestAFollowersObjectionSparesTheOwnersValues(t *testing.T) {
 		})
 	}
 }
+
+func TestEachFollowerBringsWhatAThiefPurgedButNothingTwice(t *testing.T) {
+	mover, remover := recordstest.Pair(t)
+	second, thief := recordstest.NewDevice(t, 8), recordstest.NewDevice(t, 9)
+	second.Set("shop", "password", "new")
+	recordstest.Meet(mover, second, thief)
+	thief.Purge("site")
+	thief.Purge("shop")
+	mover.Receive(thief.Batches...)
+	next, former := recordstest.Moved(t, 20, recordstest.Former(mover.State)), recordstest.Former(remover.State)
+	former.Removed = []exposure.Reader{{ID: thief.ID, Name: "thief", Read: recordstest.Everything, Late: func(int64) bool { return false }}}
+	next.Bring(former)
+	next.AcceptAllHeld()
+	next.Purge("site")
+	next.Compact()
+
+	former.State = second.State
+	if next.Bring(former) == 0 {
+		t.Fatal("the second follower brought nothing")
+	}
+	next.AcceptAllHeld()
+	next.Want("shop", "password", "new")
+	next.WantCounts(1, 0, 0)
+}
