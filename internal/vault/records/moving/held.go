@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/exposure"
 )
 
 // Bring drafts, as held values, all that a former vault has and this one has not taken yet. It also counts them.
@@ -17,7 +18,7 @@ import (
 func Bring(s *records.State, now int64, random io.Reader, from Former) (d records.Draft, values int, err error) {
 	m, had := newMover(s, now, random, from), takenFrom(s, from.Vault)
 	m.unheard = m.unheardOf()
-	m.thieves = m.noteThieves(had)
+	m.removed = slices.Concat(from.Removed, exposure.Noted(s))
 	absent := absentChunks(s)
 	for _, r := range from.records() {
 		b := bringing{mover: m, absent: absent, asValue: map[records.Slot]bool{}, wanted: map[records.Slot]bool{}, made: map[records.Slot][]codec.ChangeID{}}

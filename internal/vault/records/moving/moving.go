@@ -110,7 +110,7 @@ type mover struct {
 	to      *records.State
 	from    Former
 	unheard []format.DeviceID // see unheardOf
-	thieves []format.DeviceID // see noteThieves
+	removed []exposure.Reader // as far as either vault knows
 	relics  relics
 	now     int64
 	random  io.Reader

@@ -24,23 +24,6 @@ func (m *mover) unheardOf() (ids []format.DeviceID) {
 	return ids
 }
 
-// unheardTicket, by a device, says that the first device had not heard of that one's removal.
-const unheardTicket ticket = 0
-
-// noteThieves returns the devices that are unheard of now, or were when an earlier follower came, and tells later ones.
-func (m *mover) noteThieves(had tickets) []format.DeviceID {
-	ids := slices.Clone(m.unheard)
-	for _, id := range ids {
-		m.taken[unheardTicket.by(id)] = true
-	}
-	for _, r := range exposure.Noted(m.to) {
-		if had[unheardTicket.by(r.ID)] {
-			ids = append(ids, r.ID)
-		}
-	}
-	return ids
-}
-
 // returned is the ticket which says that a follower has brought back what a thief took.
 func (t ticket) returned() ticket { return t.by(format.DeviceID{}) }
 
@@ -49,10 +32,10 @@ func (t ticket) by(author format.DeviceID) ticket {
 	return t ^ ticket(codec.Derive("keystead settled 1", author[:]))
 }
 
-// takenByThief reports whether such a device has purged or discarded a write that no follower has brought back.
+// takenByThief reports whether a removed device has purged or discarded a write that no follower has brought back.
 func (b *bringing) takenByThief(w records.Write, had tickets) bool {
-	return slices.ContainsFunc(b.thieves, func(id format.DeviceID) bool {
-		return had[ticketOf(w).by(id)] || had[ticketFor(w.Of.ID(), forAllWrites).by(id)]
+	return slices.ContainsFunc(b.removed, func(r exposure.Reader) bool {
+		return had[ticketOf(w).by(r.ID)] || had[ticketFor(w.Of.ID(), forAllWrites).by(r.ID)]
 	}) && !had[ticketOf(w).returned()] && b.counterparts(w) == nil
 }
 
@@ -97,10 +80,9 @@ func (b *bringing) appliesIn(here *records.Merged, w records.Write) bool {
 
 // ownersWrites returns, newest first, what devices that were never removed have done to a record of the new vault.
 func (b *bringing) ownersWrites(there *records.Merged) (writes []records.Write) {
-	removed := slices.Concat(b.from.Removed, exposure.Noted(b.to))
 	for _, c := range there.History() {
 		id, _ := b.to.EarlierAuthor(c)
-		if slices.ContainsFunc(removed, func(r exposure.Reader) bool { return r.ID == id }) {
+		if slices.ContainsFunc(b.removed, func(r exposure.Reader) bool { return r.ID == id }) {
 			continue
 		}
 		for w := range c.Writes() {

@@ -1,8 +1,10 @@
 package moving_test
 
 import (
+	"errors"
 	"testing"
 
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/vault/records/exposure"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 )
@@ -84,4 +86,56 @@ func TestEachFollowerBringsWhatAThiefPurgedButNothingTwice(t *testing.T) {
 	next.AcceptAllHeld()
 	next.Want("shop", "password", "new")
 	next.WantCounts(1, 0, 0)
+}
+
+// broughtAfterAThiefsPurge counts what a follower brings that has missed the purge.
+func broughtAfterAThiefsPurge(t *testing.T, removed bool) int {
+	mover, follower := recordstest.Pair(t)
+	thief := recordstest.NewDevice(t, 9)
+	thief.Receive(mover.Batches...)
+	thief.Purge("site")
+	mover.Receive(thief.Batches...)
+	former := recordstest.Former(mover.State)
+	if removed {
+		former.Removed = []exposure.Reader{{ID: thief.ID, Name: "thief", Read: recordstest.Everything, Late: func(int64) bool { return false }}}
+	}
+	next := recordstest.Moved(t, 20, former)
+	next.WantCounts(0, 0, 0)
+	return next.Bring(recordstest.Former(follower.State))
+}
+
+func TestAFollowerBringsWhatAThiefPurgedWhomTheMoverRemoved(t *testing.T) {
+	if broughtAfterAThiefsPurge(t, true) == 0 {
+		t.Fatal("the follower brought nothing")
+	}
+}
+
+func TestAFollowerBringsWhatAThiefPurgedWhomNobodyRemoved(t *testing.T) {
+	var wrong error
+	if broughtAfterAThiefsPurge(t, false) == 0 {
+		wrong = errors.New("the follower brought nothing")
+	}
+	knownbug.Shows(t, "a-move-makes-an-unremoved-thiefs-purge-final", wrong)
+}
+
+func TestWhatARetiredDeviceSettledStaysSoForThoseThatHeard(t *testing.T) {
+	for name, settle := range map[string]func(*recordstest.Device){
+		"discard": func(d *recordstest.Device) { d.Discard(d.Held()...) },
+		"purge":   func(d *recordstest.Device) { d.AcceptAllHeld(); d.Purge("site") },
+		"history": func(d *recordstest.Device) { d.AcceptAllHeld(); d.PurgeHistory("site") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			mover, _ := recordstest.Pair(t)
+			retired := recordstest.NewDevice(t, 17)
+			mover.RobbedAt(50)
+			recordstest.Meet(mover, retired)
+			settle(retired)
+			recordstest.Meet(mover, retired)
+			former := recordstest.Former(mover.State)
+			former.Removed = []exposure.Reader{{ID: retired.ID, Name: "retired", Read: recordstest.Everything, Late: func(int64) bool { return false }}}
+			next := recordstest.Moved(t, 20, former)
+			next.Bring(former)
+			recordstest.Equal(t, "held", len(next.Held()), 0)
+		})
+	}
 }
