@@ -204,6 +204,8 @@ func TestAMoveKeepsTheDoubtOfARestoredFolder(t *testing.T) {
 	w.is(laptop.Backup(io.Discard), keystead.ErrPartial)
 	w.replace(laptop)
 	w.is(laptop.Backup(io.Discard), keystead.ErrPartial)
+	w.ok(laptop.RenewAnyway("", passphrase))
+	w.is(laptop.Backup(io.Discard), keystead.ErrPartial)
 	w.ok(laptop.Acknowledge(found(laptop, keystead.FindingRestored).ID))
 	w.ok(laptop.Backup(io.Discard))
 }

@@ -21,14 +21,17 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
 - [A copied value outlives a purge that saw its original](a-copied-value-outlives-a-purge-that-saw-its-original.md)
+- [After `forks ack`, a copy's new edit can raise no alarm](a-copy-writes-unnoticed-after-an-ack.md)
 - [A device that has not heard of a removal gives the thief new edits](a-device-that-has-not-heard-feeds-a-thief.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
 - [A server's fast clock that runs over a month's end zeroes its count](a-fast-clock-runs-over-a-months-end.md)
 - [A thief's late edit stays applied under a checkpoint that all had agreed to](a-late-edit-stays-under-an-agreed-checkpoint.md)
 - [A stolen locked device can apply the edits that a removal holds](a-locked-devices-keep-applies-held-edits.md)
 - [Damage to both copies of an act or a seal costs more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
+- [A move makes the purge of a thief whom nobody removed final](a-move-makes-an-unremoved-thiefs-purge-final.md)
 - [A new device takes a checkpoint on its author's word](a-newcomer-takes-a-checkpoint-on-trust.md)
 - [After `purge --history`, git is given its copy of a replaced token](a-purged-history-gives-git-its-old-copy.md)
+- [A recovery in place ends the doubt of a folder that is behind](a-recovery-in-place-ends-a-doubt.md)
 - [A recovery that names no signer takes a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
 - [A short token in an address's path is shown](a-short-token-in-a-path-is-shown.md)
 - [An attachment that is slow to upload is left in one mailbox](a-slow-attachment-is-left-in-one-mailbox.md)
@@ -486,6 +489,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A follower lost the removal of a field whose history it had purged](a-follower-loses-a-removal-whose-history-it-purged.md)
 - [A follower offered a purge that the first device had applied](a-follower-offers-a-purge-that-the-mover-had.md)
 - [A follower's accepted delete did not delete](a-followers-accepted-delete-does-not-delete.md)
+- [A follower's objection undid the owner's own passwords](a-followers-objection-undoes-the-owners-own-passwords.md)
 - [A fresh edit expired with an older part](a-fresh-edit-expires-with-an-older-part.md)
 - [A held acceptance does not stand for its original](a-held-acceptance-does-not-stand-for-its-original.md)
 - [A held rename cast no doubt](a-held-rename-casts-no-doubt.md)
@@ -530,6 +534,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A save over a stranded value dropped it, and revived the one before](a-save-over-a-stranded-value-dropped-it.md)
 - [A save to a purged record passed for the whole record](a-save-to-a-purged-record-passes-for-the-whole.md)
 - [A new mailbox at a convicted one's address is convicted with no alarm](a-second-conviction-at-one-address-is-silent.md)
+- [A second follower lost what a thief had purged](a-second-follower-loses-what-a-thief-purged.md)
 - [A second follower brought back what the first had purged](a-second-follower-undoes-an-accepted-purge.md)
 - [After a second removal or a renewal, one bad mailbox cuts off an idle daemon](a-second-removal-strands-an-idle-daemon.md)
 - [A secret stayed on a page that nothing answered, even after Lock](a-secret-stays-on-a-page-that-nothing-answers.md)

@@ -11,6 +11,6 @@ State: fixed
 **Fix.** A device that lacks edits when it moves raises `restored` in the new vault, and has the doubt `lost` until the owner acknowledges that. So reads warn, and a backup exits 7 and replaces no file. `get` exits 0, where the restored folder's exited 7.
 Ending the doubt by counting followers was not built: a fresh device, or a pairing that failed, would count too.
 
-**Test.** `TestAMoveKeepsTheDoubtOfARestoredFolder`, which failed before.
+**Test.** `TestAMoveKeepsTheDoubtOfARestoredFolder`, which failed before. A model tester found that `renew` ended the new doubt, and the test now covers that.
 
 **Cost.** One alarm to acknowledge after such a move.

@@ -16,8 +16,8 @@ State: open
 
 These too have no test, and most were only read. No fix was tried.
 
-- A damaged folder is refused if it is read-only or full, and one with a bad sector on Windows or without hard links.
-- After real loss, a save before the refill can reuse a revision's number. `rsync` without `--checksum` can skip a save of the same second.
+- A damaged folder is refused if it has a bad sector, on Windows or without hard links.
+- After real loss, a purge or removal before the refill can reuse a revision's number. `rsync` without `--checksum` can skip a save of the same second.
 - The old paper key may open `kept-*.damaged` for 30 days after a move.
 - `attachment rm` ends its doubt only on the device that ran it.
 - The rule that keeps a second site's values from a settled address rests on history, so `purge --history` or a move ends it.

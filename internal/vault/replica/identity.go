@@ -125,8 +125,9 @@ func (r *Replica) succeed(w writer, d *crypt.Device, wrapped crypt.Wrapped, op *
 		return err
 	}
 	r.findings.ResolveAll(func(f *findings.Finding) bool {
-		// New keys bring back nothing that damage has cost.
-		return f.Kind == findings.Restored && f.Detail != findings.Salvaged && f.Detail != findings.RecoveredShort || f.Kind == findings.Unpaired || f.Kind == findings.Contested && w.id != r.local.ID && !findings.IsErasedEarly(f)
+		// New keys bring back nothing that damage, a recovery or a move has cost.
+		lasting := f.Detail == findings.Salvaged || f.Detail == findings.RecoveredShort || f.Detail == findings.MovedShort
+		return f.Kind == findings.Restored && !lasting || f.Kind == findings.Unpaired || f.Kind == findings.Contested && w.id != r.local.ID && !findings.IsErasedEarly(f)
 	})
 	r.eraser.KeepOldRecovery(r.eraser.OldRecovery())
 	held := r.keys.Keyring
