@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** It stops catching signals, and then looks.
 
-**Test.** `TestASignalThatWasCaughtIsNotLostWhenSignalsAreHandedBack` tests the new call, so it could not be run before. The tester's script failed before, and now loses none of 200.
+**Test.** `TestASignalThatWasCaughtIsNotLostWhenSignalsAreHandedBack` tests the new call, so it could not be run before. The tester's script failed before, and now loses none of 200. Longer runs lost [2 and 6 of 4,500](small-faults-with-no-test.md).
 
 **Cost.** None.

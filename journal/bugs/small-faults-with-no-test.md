@@ -25,3 +25,5 @@ These too have no test, and most were only read. No fix was tried.
 - `invite` waits until it is interrupted if its newcomer dies after the welcome.
 - Keystead's own `csv-exact` file imports without folders, and a split export's parts do not name their export.
 - `servers set` takes an empty list unasked, and `list sign` cannot see a wrong key on an edited list.
+- `run` still loses about one in 1,000 signals that are sent in its first 15 ms. A model tester measured that.
+- After `purge --history`, an export and an import, a git token takes its predecessor's expiry. A model tester showed that.
