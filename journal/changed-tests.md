@@ -1031,3 +1031,10 @@ A model that wrote none of them read the changes from 9b685fe to df7af99, and th
 | The renames and the split of seven packages | A script listed every changed token in tests, scenarios and the lab. No limit or assertion changed |
 | The sweep past a late kill (682fcb6, 9b685fe) | Stricter: a success must have moved, and only a run with no kill ends the sweep. By reading |
 | The mends under "Crowds, reach, fair shares and the new packages" (b599e85, 10f7b2d) | In the simulator each only adds a demand, or takes away a help. By reading |
+
+## Planted bugs, after marks in removals and standby at home
+
+Neither change has had a second reader.
+
+- The removal that states no tips now also has no marks, which had made up for them. It lacks the same field as before.
+- No script was seen to catch a visit home every 600 hours any more, since standby brings the news first. A script that started a device when its visit was due did not either. `TestHomeIsVisitedEverySixHours` catches it, and checks only the timer.

@@ -62,7 +62,7 @@ var plantedInHistory = []bug{
 
 	// Cuts.
 	{"cut without links", "vault/members/removal/cutproof.go", "if len(proof.Links) > 0 {", "if false {"},
-	{"cut without the tips that peers have stated", "vault/members/removal/cutproof.go", "min(len(proof.Stated), maxStated/len(cuts))", "0"},
+	{"cut without the tips that peers have stated", "vault/members/removal/cutproof.go", "maxStated = 2 * format.MaxPaired", "maxStated = 0"},
 
 	// The attic.
 	{"bodies not in the attic", "vault/compaction/attic/attic.go", "\te.Add(kv.Bodies, kv.PosKey(n.Pos), at.local.Body(n))\n", ""},

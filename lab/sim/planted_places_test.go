@@ -7,7 +7,6 @@ func init() {
 		{"suspended-by-unknown-recovery", "vault/peering/meeting/dismissal.go", "case m.IsFromStranger():", "case false:"},
 		{"removed-hears-after-months", "vault/peering/meeting/dismissal.go", "membership.Removed && !slices.ContainsFunc(removals, mayLackWord):", "membership.Removed && !slices.ContainsFunc(removals[:0], mayLackWord):"},
 		{"recovery-past-lying-servers", "sync/routes/choose.go", "m.replica.Places.VisitsHome():", "false:"},
-		{"recovery-is-found-on-a-visit-home", "vault/servers/places/home.go", "= 6 * time.Hour", "= 600 * time.Hour"},
 		{"first-address-fills-up", "sync/schedule/mailbox.go", " || !dp.hasMoved(l) {", " || true {"},
 		{"sleepers-miss-a-renewal-on-relays", "sync/schedule/strangers.go", "		s.speaker.takeWho(p, from)\n", ""},
 		{"long-chain-by-relay", "sync/schedule/strangers.go", "			answer(page)\n", ""},

@@ -2,6 +2,7 @@ package sim
 
 // plantedInReplica breaks rules that no script can reach, so that the tests of internal/vault/replica must catch each.
 var plantedInReplica = []bug{
+	{"home is seldom visited", "vault/servers/places/home.go", "= 6 * time.Hour", "= 600 * time.Hour"},
 	{"checkpoints that lack the same make up for each other", "vault/compaction/checkpoint/holes.go", " && !overlap(k.Op.Lacks, other.Op.Lacks)", ""},
 	{"control of the replica's tests", "vault/replica/roll.go", "package replica\n", "package replica\n"},
 
