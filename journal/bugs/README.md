@@ -25,9 +25,11 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A device that has not heard of a removal gives the thief new edits](a-device-that-has-not-heard-feeds-a-thief.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
 - [A server's fast clock that runs over a month's end zeroes its count](a-fast-clock-runs-over-a-months-end.md)
+- [A follower's objection can hide two of the owner's values](a-followers-objection-hides-two-values.md)
 - [A thief's late edit stays applied under a checkpoint that all had agreed to](a-late-edit-stays-under-an-agreed-checkpoint.md)
 - [A stolen locked device can apply the edits that a removal holds](a-locked-devices-keep-applies-held-edits.md)
 - [Damage to both copies of an act or a seal costs more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
+- [A move turns the discard of a salvaged copy into the loss of its original](a-move-loses-the-original-of-a-discarded-copy.md)
 - [A move makes the purge of a thief whom nobody removed final](a-move-makes-an-unremoved-thiefs-purge-final.md)
 - [A new device takes a checkpoint on its author's word](a-newcomer-takes-a-checkpoint-on-trust.md)
 - [After `purge --history`, git is given its copy of a replaced token](a-purged-history-gives-git-its-old-copy.md)
