@@ -1034,7 +1034,8 @@ A model that wrote none of them read the changes from 9b685fe to df7af99, and th
 
 ## Planted bugs, after marks in removals and standby at home
 
-Neither change has had a second reader.
+These changes have had no second reader.
 
 - The removal that states no tips now also has no marks, which had made up for them. It lacks the same field as before.
 - No script was seen to catch a visit home every 600 hours any more, since standby brings the news first. A script that started a device when its visit was due did not either. `TestHomeIsVisitedEverySixHours` catches it, and checks only the timer.
+- With copies kept in one slot, `copies-far-apart` no longer fails: it had not ended after two minutes. `TestOnlyACopyThatRunsAtOnceTakesAnotherSlot` is tried first.
