@@ -262,6 +262,9 @@ func (v *Vault) receiveMoved(ctx context.Context, former *core.Core, from moving
 	_, err = v.withFiles(func(batch *attachments.Batch) error {
 		for _, body := range draft.Bodies {
 			for _, id := range body.Chunks {
+				if !from.Holds(id) {
+					continue // The draft offers again an attachment that only the new vault has.
+				}
 				chunk, err := former.Replica.Readback.Chunk(id)
 				if err == nil {
 					err = batch.Add(chunk)

@@ -147,14 +147,23 @@ func (w *world) remove(d, target, third *device) {
 	w.syncAll(d)
 }
 
+func (e *event) takesValues() bool {
+	return e.command == "discard" || slices.ContainsFunc(slices.Concat(e.writes, e.accepts), func(w *write) bool { return w.key == keyPurge })
+}
+
 // move takes a device to a new paper key. The others follow, and what only they had is held.
 func (w *world) move(d *device) {
 	late := only(w.events, func(e *event) bool { return !d.knows[e] })
 	if hasDiscard(late) {
 		return
 	}
+	left := &device{d.store, d.author, maps.Clone(d.knows)}
 	d.store = w.moved(d.store)
 	for _, follower := range only(w.devices[:], func(p *device) bool { return p != d }) {
+		// A follower holds again what was purged or discarded unknown to it. The tests of package moving judge that.
+		if slices.ContainsFunc(d.knows.events(), func(e *event) bool { return !follower.knows[e] && e.takesValues() }) {
+			w.sync(left, follower)
+		}
 		next := d.invite()
 		w.carry(follower.store, next, false)
 		follower.store = next

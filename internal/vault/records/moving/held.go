@@ -10,7 +10,6 @@ import (
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
-	"keystead.example/keystead/internal/vault/records/exposure"
 )
 
 // Bring drafts, as held values, all that a former vault has and this one has not taken yet. It also counts them.
@@ -18,17 +17,14 @@ import (
 func Bring(s *records.State, now int64, random io.Reader, from Former) (d records.Draft, values int, err error) {
 	m, had := newMover(s, now, random, from), takenFrom(s, from.Vault)
 	m.unheard = m.unheardOf()
-	m.removed = slices.Concat(from.Removed, exposure.Noted(s))
+	objections := m.objections()
 	absent := absentChunks(s)
 	for _, r := range from.records() {
-		b := bringing{mover: m, absent: absent, asValue: map[records.Slot]bool{}, wanted: map[records.Slot]bool{}, made: map[records.Slot][]codec.ChangeID{}}
+		b := bringing{mover: m, absent: absent, objections: objections, asValue: map[records.Slot]bool{}, wanted: map[records.Slot]bool{}, made: map[records.Slot][]codec.ChangeID{}}
 		b.path = b.pathToKeep(r)
-		news := b.news(r, had)
+		news := b.bringPast(r, b.news(r, had))
 		for _, w := range news {
 			b.wanted[w.Slot()], b.taken[ticketOf(w)] = true, true
-			if b.takenByThief(w, had) {
-				b.taken[ticketOf(w).returned()] = true
-			}
 			if w.Notable() || b.asValue[w.Slot()] {
 				m.values++
 			}
@@ -40,7 +36,7 @@ func Bring(s *records.State, now int64, random io.Reader, from Former) (d record
 		b.bridge(r, news)
 	}
 	m.bringPurges(had)
-	m.object()
+	m.object(objections)
 	d, err = m.finish()
 	d.Holds = m.values
 	return d, m.values, err
@@ -59,6 +55,7 @@ func absentChunks(s *records.State) map[format.Hash]bool {
 type bringing struct {
 	*mover
 	absent          map[format.Hash]bool // in the new vault
+	objections      objections
 	wanted, asValue map[records.Slot]bool
 	made            map[records.Slot][]codec.ChangeID // the answers of inPlaceOf
 	// byTime has the new vault's changes to each twin.
@@ -77,7 +74,7 @@ func (b *bringing) onlyNamed(w records.Write) bool {
 // news returns the writes to bring: those that the owner has to see, and the bookkeeping of their edits.
 func (b *bringing) news(r *records.Merged, had tickets) []records.Write {
 	news := slices.DeleteFunc(b.withErasedMarks(r, b.from.worthMoving(r)), func(w records.Write) bool {
-		return (had.cover(w) || b.hasFirst(w, had)) && !b.onlyNamed(w) && !b.takenByThief(w, had) || b.from.lacksChunks(w)
+		return (had.cover(w) || b.hasFirst(w, had)) && !b.onlyNamed(w) || b.from.lacksChunks(w)
 	})
 	if there := b.to.Shown(r.ID()); there != nil && len(news) > 0 {
 		for _, list := range there.Heads(nil).Of(codec.KeyPurged) { // The owner has accepted an earlier follower's purge.
@@ -118,19 +115,45 @@ func (b *bringing) withErasedMarks(r *records.Merged, writes []records.Write) (a
 	return all
 }
 
-// hasFirst reports whether a write only repeats one that the new vault has taken, or that was purged before the move.
-// An acceptance beats a discard.
+// hasFirst reports whether a write only repeats one that the new vault has taken.
 func (b *bringing) hasFirst(w records.Write, had tickets) bool {
-	id := b.from.FirstOf(w.Of.ID())
-	if id == w.Of.ID() || !w.Of.Applied() || w.Flags&codec.WriteRevives != 0 || had[ticketFor(id, forDiscarded)] && b.counterparts(w) == nil {
+	first := b.relics[b.from.FirstOf(w.Of.ID())]
+	if first == nil || first.ID() == w.Of.ID() || !w.Of.Applied() || w.Flags&codec.WriteRevives != 0 {
 		return false
 	}
-	if first := b.from.Change(id); first != nil {
-		if original, ok := first.Find(w.Key); ok {
-			return had.cover(original) && original.Same(w.Cell)
+	original, ok := first.Find(w.Key)
+	return ok && had.cover(original) && original.Same(w.Cell)
+}
+
+// bringPast takes out of some news the old values that none of the rest replaces, if the first device had purged the
+// record's history. It writes them as past reserves, which are then held, and which only join the history if accepted.
+func (b *bringing) bringPast(r *records.Merged, news []records.Write) []records.Write {
+	if there := b.to.Shown(r.ID()); len(news) == 0 || there == nil || !there.Visible() || !there.Heads(nil).HistoryPurged() {
+		return news
+	}
+	old, todo := map[records.Slot]bool{}, slices.DeleteFunc(slices.Clone(news), records.Write.Dead)
+	for _, w := range news {
+		old[w.Slot()] = w.Dead()
+	}
+	for ; len(todo) > 0; todo = todo[1:] {
+		for p := range b.from.ParentsOf(todo[0].Of) {
+			if w, ok := p.Find(todo[0].Key); ok && old[w.Slot()] {
+				old[w.Slot()], todo = false, append(todo, w)
+			}
 		}
 	}
-	return had[ticketFor(id, forAllWrites)] || w.IsReserve() && len(w.Chunks) == 0 && had[ticketFor(id, 1)]
+	return slices.DeleteFunc(news, func(w records.Write) bool {
+		if !old[w.Slot()] || !w.IsValue() || !w.PastReserve().Valid() {
+			return false
+		}
+		e := b.editorFor(w, codec.BodyOriginal)
+		h := e.Header(w.Of.Header().Record, 0)
+		h.Flags, h.Time = codec.ChangeMoved, w.Of.Header().Time
+		e.Emit(h, []edit.Staged{{Cell: w.PastReserve(), Fresh: true}}, nil)
+		b.taken[ticketOf(w)] = true
+		b.values++
+		return true
+	})
 }
 
 // pathToKeep returns the path that a record is shown with, if it has none of its own in the new vault.
@@ -167,7 +190,7 @@ func (b *bringing) inPlaceOf(w records.Write) []codec.ChangeID {
 		ids = []codec.ChangeID{b.hold(w, nil)} // What it names may be one with a present value here.
 		b.holdList(w)
 	} else if b.wanted[w.Slot()] {
-		ids = []codec.ChangeID{b.hold(w, b.replaced(w))}
+		ids = []codec.ChangeID{b.hold(w, edit.DistinctIDs(append(b.replaced(w), b.ousted(w)...)))}
 	} else if ids = b.counterparts(w); ids == nil {
 		if ids = b.replaced(w); w.IsValue() && w.Of.Applied() {
 			ids = append(ids, w.Of.ID()) // See bridge.
@@ -268,6 +291,7 @@ func (b *bringing) hold(w records.Write, replaces []codec.ChangeID) codec.Change
 	}
 	b.hint = cmp.Or(c.Hint(), b.hint)
 	b.clock = min(max(b.clock, b.to.Clock())+1, codec.MaxClock)
+	b.lastClock = max(b.lastClock, b.clock)
 	h, made := codec.Header{Record: w.Of.Header().Record, Clock: b.clock, Time: w.Of.Header().Time}, map[string]codec.ChangeID{}
 	if c.Key == codec.KeyPurge { // The clocks are not those of the old vault.
 		c, h.Flags = codec.PurgeCell(w.PurgesHistory()), codec.ChangeExact

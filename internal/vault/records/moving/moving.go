@@ -107,18 +107,20 @@ func onlyDiscarded(r *records.Merged, h records.Heads) map[records.KeyedValue]bo
 
 // mover builds one draft out of several edits, each with values that one device wrote.
 type mover struct {
-	to      *records.State
-	from    Former
-	unheard []format.DeviceID // see unheardOf
-	removed []exposure.Reader // as far as either vault knows
-	relics  relics
-	now     int64
-	random  io.Reader
-	err     error
-	editors []*edit.Editor
-	byPart  map[movedPart]*edit.Editor
-	taken   tickets
-	values  int // that it holds
+	to        *records.State
+	from      Former
+	unheard   []format.DeviceID // see unheardOf
+	relics    relics
+	applied   map[uint64][]*records.Change // those of the relics, by record, if any device is unheard
+	now       int64
+	random    io.Reader
+	err       error
+	editors   []*edit.Editor
+	byPart    map[movedPart]*edit.Editor
+	taken     tickets
+	moved     map[movedValue]bool
+	values    int    // that it holds
+	lastClock uint64 // the highest of those
 }
 
 // movedPart says which writes share an edit.
@@ -129,7 +131,7 @@ type movedPart struct {
 }
 
 func newMover(s *records.State, now int64, random io.Reader, from Former) *mover {
-	return &mover{to: s, from: from, relics: from.relics(), now: now, random: random, byPart: map[movedPart]*edit.Editor{}, taken: tickets{}}
+	return &mover{to: s, from: from, relics: from.relics(), now: now, random: random, byPart: map[movedPart]*edit.Editor{}, taken: tickets{}, moved: map[movedValue]bool{}}
 }
 
 func (m *mover) newEditor(kind byte) *edit.Editor {
@@ -191,7 +193,13 @@ func MoveIn(s *records.State, now int64, random io.Reader, from Former) (records
 	for _, r := range from.records() {
 		m.moveRecord(r)
 	}
-	m.noteSettled()
+	m.noteReplaced()
+	for _, purge := range m.relics.purges() {
+		m.taken[ticketOf(purge)] = true
+	}
+	for _, c := range from.AllChanges() {
+		m.taken.abridge(c)
+	}
 	notes := []codec.Cell{{Key: takenPrefix(from.Vault)}, erasedNote(from)} // CameFrom needs the first, even if nothing was taken.
 	for _, w := range from.Notes() {
 		if w.Key[0] == records.TagTaken { // for a device that is two moves behind
@@ -212,11 +220,7 @@ func (m *mover) sortOut(r *records.Merged) (old, current []records.Write) {
 		if !w.Of.Applied() && !recalled || m.from.lacksChunks(w) {
 			continue
 		}
-		if isPlain(w) {
-			m.taken[ticketFor(w.Of.ID(), forPlainWrites)] = true
-		} else {
-			m.taken[ticketOf(w)] = true
-		}
+		m.taken[ticketOf(w)], m.moved[movedValue{r.ID(), w.FieldValue()}] = true, true
 		as, live := shown[w.Slot()]
 		if live && w.Key == codec.KeyState && h.Nameless() { // It may have its path from a held write that is not moved.
 			as.Value = as.Value[:1] + r.Path()

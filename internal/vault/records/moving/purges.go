@@ -11,8 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/records/edit"
 )
 
-// A purge may not have reached every device before a move. The first device's must keep followers from bringing its values
-// back, and a follower's is held like its other edits.
+// A purge that only a follower has is held, like its other edits.
 
 // relics is all the changes that a former vault has or still stores.
 type relics map[codec.ChangeID]*records.Change
@@ -57,55 +56,11 @@ func (all relics) namedBy(purge *records.Change) []codec.ChangeID {
 	return ids
 }
 
-func (m *mover) notePurges() {
-	for _, w := range m.relics.purges() {
-		m.taken[ticketOf(w)] = true
-		ended := tickets{}
-		if w.Key == codec.KeyPurge {
-			for _, id := range m.relics.namedBy(w.Of) {
-				ended[ticketFor(id, forAllWrites)] = true
-			}
-			maps.Copy(m.taken, ended)
-		}
-		for erased := range w.Mentions() {
-			if ended.add(erased); m.from.Change(erased.ID) == nil {
-				m.taken.add(erased)
-			}
-		}
-		for t := range ended {
-			m.noteAuthor(t, w.Of)
-		}
-	}
-}
-
-// noteDiscards notes what a change has discarded, by marks or with a whole record.
-func (m *mover) noteDiscards(c *records.Change) {
-	note := func(id codec.ChangeID) {
-		m.taken[ticketFor(id, forDiscarded)] = true
-		m.noteAuthor(ticketFor(id, forAllWrites), c)
-	}
-	for _, w := range c.AppendLive(nil) {
-		if id, ok := w.Discards(); ok {
-			note(id)
-		} else if discardsWhole(w) {
-			for seen := range w.Mentions() {
-				note(seen.ID)
-			}
-		}
-	}
-}
-
 func discardsWhole(w records.Write) bool {
 	for first := range w.Mentions() {
 		return w.Key == codec.KeyPurged && first.Writes == codec.OnlyHeldCopies
 	}
 	return false
-}
-
-func (m *mover) noteAuthor(t ticket, settler *records.Change) {
-	if author := settler.Source().Author; author != m.from.Self {
-		m.taken[t.by(author)] = true
-	}
 }
 
 func erasedKey(vault format.Hash) string { return string(records.TagErased) + string(vault[:]) }

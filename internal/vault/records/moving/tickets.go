@@ -11,14 +11,13 @@ import (
 
 // A ticket stands for a write of the old vault, and is no help in guessing its value. The new vault keeps those of all that
 // it has taken, so that the next device brings none of it again, even if it has been purged or discarded since.
+//
+// A value that the new vault never had gets none, whatever the reason. A thief's purge looks like the owner's, and once the
+// last device has followed, nothing could undo it.
 type ticket uint64
 
-// What is added to the start of a change's ID to make a ticket. Between these lie its writes' numbers, from 1.
-const (
-	forPlainWrites = 0                   // all but those that are taken one by one
-	forAllWrites   = codec.MaxWrites + 1 // each was taken, or had been settled
-	forDiscarded   = codec.MaxWrites + 2 // some were settled by a discard
-)
+// forPlainWrites makes the ticket for all the plain writes of a change. That of a single write has its number, from 1.
+const forPlainWrites = 0
 
 func ticketFor(id codec.ChangeID, what int) ticket {
 	return ticket(binary.BigEndian.Uint64(id[:]) + uint64(what))
@@ -35,38 +34,54 @@ func isPlain(w records.Write) bool {
 type tickets map[ticket]bool
 
 func (t tickets) cover(w records.Write) bool {
-	id := w.Of.ID()
-	return t[ticketOf(w)] || t[ticketFor(id, forAllWrites)] || isPlain(w) && t[ticketFor(id, forPlainWrites)]
+	return t[ticketOf(w)] || isPlain(w) && t[ticketFor(w.Of.ID(), forPlainWrites)]
 }
 
-// noteSettled adds tickets for what the former vault has purged, accepted or discarded, of which a follower may not have heard.
-func (m *mover) noteSettled() {
-	pending := map[*records.Change]uint64{}
-	for _, r := range m.from.records() {
-		for _, w := range m.from.worthMoving(r) {
-			if !m.taken.cover(w) {
-				pending[w.Of] |= w.Bit()
+// abridge gives a change one ticket for its plain writes, if all its writes have theirs.
+func (t tickets) abridge(c *records.Change) {
+	for i := range c.Header().Count {
+		if !t[ticketFor(c.ID(), i+1)] {
+			return
+		}
+	}
+	for _, w := range c.AppendLive(nil) { // A dead one is not plain to a follower that holds it.
+		if isPlain(w) && c.Applied() {
+			delete(t, ticketOf(w))
+			t[ticketFor(c.ID(), forPlainWrites)] = true
+		}
+	}
+}
+
+// movedValue is a value that the new vault has in a record, as a current or an old one.
+type movedValue struct {
+	record uint64
+	records.KeyedValue
+}
+
+// noteReplaced adds tickets for the writes that have been replaced and would add no value to their records, such as
+// a held one that was accepted. A follower may not have heard of that.
+func (m *mover) noteReplaced() {
+	heads, parents := map[*records.Merged]records.Heads{}, map[codec.ChangeID]bool{}
+	for _, c := range m.relics {
+		for id := range c.Header().ParentIDs() {
+			parents[id] = true
+		}
+	}
+	for id, c := range m.relics {
+		r, kept := m.from.Shown(c.Header().Record), m.from.Change(id)
+		if r == nil || !r.Visible() || kept == nil && !parents[id] {
+			continue
+		}
+		for w := range c.Writes() {
+			if m.taken.cover(w) || kept != nil && kept.DeadWrites()&w.Bit() == 0 {
+				continue
 			}
-		}
-	}
-	for id, c := range m.from.AllChanges() {
-		if c.Applied() {
-			m.noteDiscards(c)
-		}
-		switch open := pending[c] | c.UnknownWrites(); {
-		case open != 0:
-			m.taken.add(codec.Mention{ID: id, Writes: c.Header().All() &^ open})
-		case c.DeadWrites() != 0 || !m.taken[ticketFor(id, forPlainWrites)]:
-			m.taken[ticketFor(id, forAllWrites)] = true
-		}
-	}
-	m.notePurges()
-}
-
-func (t tickets) add(some codec.Mention) {
-	for i := range codec.MaxWrites {
-		if some.Writes&(1<<i) != 0 {
-			t[ticketFor(some.ID, i+1)] = true
+			if heads[r] == nil {
+				heads[r] = r.Heads(nil)
+			}
+			if !heads[r].Has(records.DiscardKey(w)) && (!w.Plain().IsValue() || m.moved[movedValue{r.ID(), w.FieldValue()}]) {
+				m.taken[ticketOf(w)] = true
+			}
 		}
 	}
 }

@@ -1,6 +1,8 @@
 package moving
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -11,7 +13,7 @@ import (
 )
 
 // The first device may have applied a thief's edits, not having heard of his removal. The new vault cannot take them
-// back, so the first follower that has heard brings, as held, what it has in their place.
+// back, so the first follower that has heard holds, in place of each, what there would be without it.
 
 // unheardOf returns the devices that the former vault has removed, and of which the new one has no note.
 func (m *mover) unheardOf() (ids []format.DeviceID) {
@@ -24,69 +26,99 @@ func (m *mover) unheardOf() (ids []format.DeviceID) {
 	return ids
 }
 
-// returned is the ticket which says that a follower has brought back what a thief took.
-func (t ticket) returned() ticket { return t.by(format.DeviceID{}) }
-
-// by returns the ticket which says that a device has purged or discarded what t stands for.
-func (t ticket) by(author format.DeviceID) ticket {
-	return t ^ ticket(codec.Derive("keystead settled 1", author[:]))
+// An objection is to a key of the new vault whose current writes are all a thief's. Where another device's write
+// stands beside his, the owner already has the choice.
+type objection struct {
+	thiefs records.Heads
+	// brought are the follower's own current writes to the key, as far as the new vault lacked them.
+	brought []records.Write
 }
 
-// takenByThief reports whether a removed device has purged or discarded a write that no follower has brought back.
-func (b *bringing) takenByThief(w records.Write, had tickets) bool {
-	return slices.ContainsFunc(b.removed, func(r exposure.Reader) bool {
-		return had[ticketOf(w).by(r.ID)] || had[ticketFor(w.Of.ID(), forAllWrites).by(r.ID)]
-	}) && !had[ticketOf(w).returned()] && b.counterparts(w) == nil
-}
+// objections are by record of the new vault, and by key.
+type objections map[*records.Merged]map[string]*objection
 
-// object holds a rival to each current write that such a device made, and that does not apply in the former vault.
-// Where another device's write stands beside it, the owner already has the choice.
-func (m *mover) object() {
+func (m *mover) objections() objections {
 	if m.unheard == nil {
+		return nil
+	}
+	m.applied = map[uint64][]*records.Change{}
+	for id, c := range m.relics {
+		if cmp.Or(m.from.Change(id), c).Applied() {
+			m.applied[c.Header().Record] = append(m.applied[c.Header().Record], c)
+		}
+	}
+	all := objections{}
+	for there := range m.to.AllShown() {
+		b := bringing{mover: m}
+		for of := range there.Heads(nil).ByKey() {
+			if !slices.ContainsFunc(of, records.Write.Notable) || slices.ContainsFunc(of, func(w records.Write) bool { return !b.isThiefs(w) }) {
+				continue
+			}
+			if all[there] == nil {
+				all[there] = map[string]*objection{}
+			}
+			all[there][of[0].Key] = &objection{thiefs: of}
+		}
+	}
+	return all
+}
+
+// ousted returns the thief's changes that a write which is being brought replaces, although it never saw them.
+func (b *bringing) ousted(w records.Write) []codec.ChangeID {
+	o := b.objections[b.to.Shown(w.Of.Header().Record)][w.Key]
+	if o == nil || w.Dead() || !w.Of.Applied() || !w.Notable() {
+		return nil
+	}
+	o.brought = append(o.brought, w)
+	return edit.Over(o.thiefs, w.Cell).Replaces
+}
+
+// object holds what the thief's writes had replaced. Each keeps its date, and so its rank beside the follower's own values.
+func (m *mover) object(all objections) {
+	if len(all) == 0 {
 		return
 	}
 	e := m.newEditor(codec.BodyQuarantined)
-	for _, there := range m.to.InOrder(func(*records.Merged) bool { return true }) {
-		b, here := bringing{mover: m}, m.from.Shown(there.ID())
-		if here == nil {
-			here = records.Unwritten(there.ID(), "")
-		}
-		for of := range there.Heads(nil).ByKey() {
-			i := slices.IndexFunc(of, records.Write.Notable)
-			if i < 0 || slices.ContainsFunc(of, func(w records.Write) bool { return !b.isThiefs(w, here) }) {
+	for _, there := range m.to.InOrder(func(r *records.Merged) bool { return all[r] != nil }) {
+		b, held := bringing{mover: m}, there.Held(there.Heads(nil))
+		for _, key := range slices.Sorted(maps.Keys(all[there.Merged])) {
+			o := all[there.Merged][key]
+			w, ok := b.withoutThiefs(there.Merged, key, len(o.brought) > 0)
+			if !ok || w.Key == key && o.brought == nil && !slices.ContainsFunc(o.thiefs, func(his records.Write) bool { return !w.Same(his.Cell) }) {
 				continue
 			}
-			if own, ok := b.inPlaceOfThiefs(here, there.Merged, of[i].Key); ok && !m.from.lacksChunks(records.Write{Cell: own}) &&
-				(of.Conflicting() || own.Key != of[i].Key || !own.Same(of[i].Cell)) {
-				e.Emit(e.Header(there.ID(), 1), []edit.Staged{edit.Over(there.Heads(nil), own)}, nil)
-				m.values++
+			h := e.Header(there.ID(), 1)
+			h.Clock = min(max(h.Clock, m.lastClock+1), codec.MaxClock)
+			if w.Of != nil {
+				h.Time = w.Of.Header().Time
 			}
+			if slices.ContainsFunc(slices.Concat(o.brought, held), func(rival records.Write) bool { return rival.Key == key && rival.Of.Header().Time >= h.Time }) {
+				h.Clock = 1 // Held values are accepted in the order of their clocks, and the last is shown.
+			}
+			e.Emit(h, []edit.Staged{edit.Over(there.Heads(nil), w.Cell)}, nil)
+			m.values++
 		}
 	}
 }
 
-func (b *bringing) isThiefs(w records.Write, here *records.Merged) bool {
+func (b *bringing) isThiefs(w records.Write) bool {
 	id, _ := b.to.EarlierAuthor(w.Of)
-	return slices.Contains(b.unheard, id) && !b.appliesIn(here, w)
+	return slices.Contains(b.unheard, id) && !b.hasApplied(w)
 }
 
-// appliesIn reports whether a write of the new vault is in the history of a record of the former one.
-func (b *bringing) appliesIn(here *records.Merged, w records.Write) bool {
-	return slices.ContainsFunc(here.History(), func(c *records.Change) bool {
-		applied, ok := c.Find(w.Key)
-		return ok && slices.Contains(b.counterparts(applied), w.Of.ID())
+// hasApplied reports whether the follower has applied a write of the new vault, even if it has purged it since.
+func (b *bringing) hasApplied(w records.Write) bool {
+	return slices.ContainsFunc(b.applied[w.Of.Header().Record], func(c *records.Change) bool {
+		old, ok := c.Find(w.Key)
+		return ok && slices.Contains(b.counterparts(old), w.Of.ID())
 	})
 }
 
-// ownersWrites returns, newest first, what devices that were never removed have done to a record of the new vault.
+// ownersWrites returns, newest first, all that was done to a record of the new vault and is not a thief's.
 func (b *bringing) ownersWrites(there *records.Merged) (writes []records.Write) {
 	for _, c := range there.History() {
-		id, _ := b.to.EarlierAuthor(c)
-		if slices.ContainsFunc(b.removed, func(r exposure.Reader) bool { return r.ID == id }) {
-			continue
-		}
 		for w := range c.Writes() {
-			if w.Notable() && w.Flags&codec.WriteFiller == 0 && there.Remembers(w) {
+			if w.Notable() && w.Flags&codec.WriteFiller == 0 && there.Remembers(w) && !b.isThiefs(w) {
 				writes = append(writes, w)
 			}
 		}
@@ -94,32 +126,23 @@ func (b *bringing) ownersWrites(there *records.Merged) (writes []records.Write) 
 	return writes
 }
 
-// inPlaceOfThiefs returns the write that makes a key what it is in the former vault, unless the owner has saved a value
-// that never reached that one. A record that is not there is deleted, if it is all the thief's.
-func (b *bringing) inPlaceOfThiefs(here, there *records.Merged, key string) (codec.Cell, bool) {
-	if !here.Visible() {
-		return codec.StateCell(codec.StateTrashed), key == codec.KeyPath && b.isAllThiefs(here, there)
-	}
-	owners := b.ownersWrites(there)
-	i := slices.IndexFunc(owners, func(w records.Write) bool { return w.Key == key && key[0] == codec.TagField })
-	switch own := here.Heads(nil).Of(key); {
-	case i >= 0 && !b.appliesIn(here, owners[i]) && !here.Heads(nil).HistoryPurged():
-		return owners[i].Cell, true
+// withoutThiefs returns the write to offer for a key: the owner's last in the new vault if it never reached the follower, or
+// else the follower's, unless that is brought anyway. A record that is all the thief's is deleted. A made-up write is of no change.
+func (b *bringing) withoutThiefs(there *records.Merged, key string, brought bool) (records.Write, bool) {
+	here := cmp.Or(b.from.Shown(there.ID()), records.Unwritten(there.ID(), ""))
+	owners, own := b.ownersWrites(there), here.Heads(nil).Of(key)
+	i := slices.IndexFunc(owners, func(w records.Write) bool { return w.Key == key && w.Content() })
+	switch {
+	case !here.Visible() && owners == nil:
+		return records.Write{Cell: codec.StateCell(codec.StateTrashed)}, key == codec.KeyPath
+	case i >= 0 && !b.hasApplied(owners[i]):
+		return owners[i], true
+	case brought || !here.Visible():
+		return records.Write{}, false
 	case key == codec.KeyState && !here.Trashed():
-		return codec.StateCell(codec.StateRestored), true
+		return records.Write{Cell: codec.StateCell(codec.StateRestored)}, true
 	case len(own) > 0:
-		return own[0].Cell, true
+		return own[0], b.counterparts(own[0]) != nil || !b.from.lacksChunks(own[0])
 	}
-	return codec.UnsetCell(key), key != codec.KeyPath && key != codec.KeyState
-}
-
-func (b *bringing) isAllThiefs(here, there *records.Merged) bool {
-	for _, c := range there.History() {
-		for w := range c.Writes() {
-			if w.Notable() && !b.isThiefs(w, here) {
-				return false
-			}
-		}
-	}
-	return true
+	return records.Write{Cell: codec.UnsetCell(key)}, key != codec.KeyPath && key != codec.KeyState
 }

@@ -1,10 +1,8 @@
 package moving_test
 
 import (
-	"errors"
 	"testing"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/vault/records/exposure"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 )
@@ -111,11 +109,33 @@ func TestAFollowerBringsWhatAThiefPurgedWhomTheMoverRemoved(t *testing.T) {
 }
 
 func TestAFollowerBringsWhatAThiefPurgedWhomNobodyRemoved(t *testing.T) {
-	var wrong error
 	if broughtAfterAThiefsPurge(t, false) == 0 {
-		wrong = errors.New("the follower brought nothing")
+		t.Fatal("the follower brought nothing")
 	}
-	knownbug.Shows(t, "a-move-makes-an-unremoved-thiefs-purge-final", wrong)
+}
+
+func TestAFollowersObjectionShowsTheOwnersNewerPassword(t *testing.T) {
+	for _, newer := range []string{"mover's", "follower's"} {
+		mover, remover := recordstest.Pair(t)
+		phone := recordstest.NewDevice(t, 9)
+		for value, d := range map[string]*recordstest.Device{"mover's": mover, "follower's": remover} {
+			if d.Now += 5000; value == newer {
+				d.Now += 5000
+			}
+			d.Set("site", "password", value)
+		}
+		phone.Receive(mover.Batches...)
+		phone.Now += 20_000
+		phone.Set("site", "password", "evil")
+		mover.Receive(phone.Batches...)
+		next, former := recordstest.Moved(t, 20, recordstest.Former(mover.State)), recordstest.Former(remover.State)
+		former.Removed = []exposure.Reader{{ID: phone.ID, Name: "phone", Read: recordstest.Everything, Late: func(int64) bool { return false }}}
+		next.Now += 60_000
+		next.Bring(former)
+		next.AcceptAllHeld()
+		next.Want("site", "username", "me", "password", newer)
+		recordstest.Equal(t, "values", recordstest.StandingValues(next.State), []string{"follower's", "me", "mover's"})
+	}
 }
 
 func TestWhatARetiredDeviceSettledStaysSoForThoseThatHeard(t *testing.T) {

@@ -1,11 +1,8 @@
 package keystead_test
 
 import (
-	"io"
 	"strings"
 	"testing"
-
-	"keystead.example/keystead/internal/knownbug"
 )
 
 func TestAFollowersObjectionKeepsTheOwnersAttachment(t *testing.T) {
@@ -28,5 +25,9 @@ func TestAFollowersObjectionKeepsTheOwnersAttachment(t *testing.T) {
 	w.ok(w.tryToFollow(laptop, nas, "d1", true))
 	w.converge(laptop, nas)
 	w.acceptAll(laptop)
-	knownbug.Shows(t, "a-followers-objection-hides-two-values", laptop.ReadAttachment("doc", "file", io.Discard))
+	w.converge(laptop, nas)
+	var got strings.Builder
+	if w.ok(laptop.ReadAttachment("doc", "file", &got)); got.String() != "one" {
+		t.Fatalf("the attachment is %q", &got)
+	}
 }
