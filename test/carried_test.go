@@ -27,10 +27,18 @@ func TestPurgesThatCrossAMove(t *testing.T) {
 	w.ok(w.tryToFollow(laptop, phone, "d1", true))
 	w.converge(laptop, phone)
 	held, err := laptop.Held()
-	if w.ok(err); len(held) != 1 || held[0].Path != "mail" || held[0].Field != keystead.FieldPurge {
-		t.Fatalf("want only the phone's purge held, got %+v", held)
+	w.ok(err)
+	var listed []string
+	for _, v := range held {
+		listed = append(listed, v.Path+" "+v.Field)
 	}
+	if !slices.Equal(listed, []string{"bank @path", "bank password", "mail @purge"}) {
+		t.Fatalf("want the phone's purge held, and the record whose purge it missed; got %q", listed)
+	}
+	_, err = phone.Get("bank")
+	w.is(err, keystead.ErrNotFound)
 	w.acceptAll(laptop)
+	w.eventuallyShows(laptop, "bank", "old")
 	_, err = laptop.Get("mail")
 	w.is(err, keystead.ErrNotFound)
 }

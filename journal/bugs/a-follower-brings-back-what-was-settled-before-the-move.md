@@ -16,3 +16,5 @@ None is current unless it is accepted. A value that is thus accepted again confl
 **Cost.** Up to 8 more bytes for each change, and a move reads all stored edits and snapshots.
 
 **Tests.** `TestCarriedWrites` in `lab/edits`.
+
+**Partly undone.** Tickets for purges and discards caused five losses, so those values [come back as held again](../what-a-follower-brings.md). An accepted value still does not, and a follower's own purge is still held.

@@ -11,3 +11,5 @@ State: fixed
 **Fix.** Discards have a ticket of their own, which does not cover an acceptance. The model now wants that value held.
 
 **Test.** `TestAFollowerBringsWhatItAcceptedAndTheMoverDiscarded`.
+
+**Later.** Discards [no longer have any ticket](../what-a-follower-brings.md). The test stays.

@@ -1,6 +1,6 @@
 # A move makes the purge of a thief whom nobody removed final
 
-State: open
+State: fixed
 
 **Found by** a model tester, on the real programs.
 
@@ -8,8 +8,8 @@ State: open
 
 **Cause.** A regression of the [fix for what was settled](a-follower-brings-back-what-was-settled-before-the-move.md). With no removal, nothing tells his purge from the owner's.
 
-**Tried.** Followers [bring back what a removed device purged](a-second-follower-loses-what-a-thief-purged.md). To do so for every device would bring back the owner's purged secrets again.
+**Fix.** A follower [holds every value that the new vault never had](../what-a-follower-brings.md), whoever had purged it.
 
-**Until then.** Remove the stolen device, and undo its purges, before the move.
+**Cost.** The owner's own purge comes back as held from a follower that missed it, as in 0.6.0.
 
-**Test.** `TestAFollowerBringsWhatAThiefPurgedWhomNobodyRemoved`, which is expected to fail.
+**Tests.** `TestAFollowerBringsWhatAThiefPurgedWhomNobodyRemoved` and `TestAFollowerDropsNoValueAndMakesNoneCurrent`, which failed before.

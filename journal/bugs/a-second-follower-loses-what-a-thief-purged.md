@@ -15,3 +15,5 @@ State: fixed
 **Cost.** What the owner purged on a device that was later removed comes back as held, if a follower had missed that purge.
 
 **Tests.** `TestEachFollowerBringsWhatAThiefPurgedButNothingTwice` and `TestAFollowerBringsWhatAThiefPurgedWhomTheMoverRemoved`.
+
+**Later.** [One rule](../what-a-follower-brings.md) has replaced these tickets. The tests stay.
