@@ -1039,3 +1039,10 @@ These changes have had no second reader.
 - The removal that states no tips now also has no marks, which had made up for them. It lacks the same field as before.
 - No script was seen to catch a visit home every 600 hours any more, since standby brings the news first. A script that started a device when its visit was due did not either. `TestHomeIsVisitedEverySixHours` catches it, and checks only the timer.
 - With copies kept in one slot, `copies-far-apart` no longer fails: it had not ended after two minutes. `TestOnlyACopyThatRunsAtOnceTakesAnotherSlot` is tried first.
+
+## A follower drops no value
+
+These follow from [the rule](what-a-follower-brings.md).
+
+- `TestPurgesThatCrossAMove` wanted a record that the mover had purged to stay out. It now wants that held, and not shown.
+- In `lab/edits`, a follower that lacks one of the mover's purges or discards first syncs with the vault that was left. The model so judges fewer crossings. `TestAFollowerDropsNoValueAndMakesNoneCurrent` takes those.
