@@ -54,6 +54,7 @@ const (
 	DoubtRestored        = DoubtReason(status.Restored)        // it is an older copy, and has not caught up
 	DoubtRestoredSponsor = DoubtReason(status.RestoredSponsor) // all that it has came from such a copy
 	DoubtHeld            = DoubtReason(status.Held)            // a held value may be newer
+	DoubtPastCut         = DoubtReason(status.PastCut)         // edits apply that Device may have made after its removal
 	DoubtRotted          = DoubtReason(status.Rotted)          // the records need data that has rotted on the disk
 	DoubtRival           = DoubtReason("rival")                // another record was given this one's path
 )
@@ -136,7 +137,7 @@ func (v *Vault) Doubts() (all Doubts, err error) {
 var doubtRemedies = map[status.Reason]Remedy{
 	status.Moved: RemedyJoin, status.Unpaired: RemedyJoin, status.Held: RemedyReviewHeld, status.NewerFormat: RemedyUpgrade,
 	status.CopyAhead: RemedyRenewOrRemove, status.TwinAhead: RemedyRenew, status.Unapproved: RemedyApproveOrRemove,
-	status.Lost: RemedyAcknowledge,
+	status.Lost: RemedyAcknowledge, status.PastCut: RemedyAcknowledge,
 }
 
 // doubtsOf puts lacks into words. It needs the lock.

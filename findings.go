@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -175,13 +176,15 @@ func VerifyProof(proof []byte) (string, error) {
 	return fmt.Sprintf("The key of device %q (%s) signed two revisions that cannot both be in its history.", p.Author.Name, p.Author.ID()), nil
 }
 
+var remediesByDetail = map[string]Remedy{findings.PastCut: RemedyAcknowledge, findings.FalseKeep: RemedyConfirmOrRemove}
+
 // describe puts a finding into words. It must be called under the lock.
 func (v *Vault) describe(f findings.Finding) Finding {
 	text := wording.Describe(v.driver.Core(), f)
 	return Finding{
 		ID: f.ID, Kind: string(f.Kind), Severity: [...]string{"info", "warning", "alarm"}[f.Kind.Severity()], Server: f.Server,
 		First: time.UnixMilli(f.First).UTC(), Last: time.UnixMilli(f.Last).UTC(), Count: f.Count,
-		HasProof: f.Proof != nil, Acknowledged: f.Acknowledged, Resolved: f.Resolved, Remedy: remedies[f.Kind],
+		HasProof: f.Proof != nil, Acknowledged: f.Acknowledged, Resolved: f.Resolved, Remedy: cmp.Or(remediesByDetail[f.Detail], remedies[f.Kind]),
 		Devices: text.Devices, DeviceIDs: text.DeviceIDs, What: text.What, Safe: text.Safe, Next: text.Next, Dated: text.Dated,
 	}
 }

@@ -1046,3 +1046,12 @@ These follow from [the rule](what-a-follower-brings.md).
 
 - `TestPurgesThatCrossAMove` wanted a record that the mover had purged to stay out. It now wants that held, and not shown.
 - In `lab/edits`, a follower that lacks one of the mover's purges or discards first syncs with the vault that was left. The model so judges fewer crossings. `TestAFollowerDropsNoValueAndMakesNoneCurrent` takes those.
+
+## Keeps that a device knows to be false
+
+A device now [refuses such a keep](bugs/a-locked-devices-keep-applies-held-edits.md). No assertion below has changed. These changes have had no second reader.
+
+- `TestLockedThiefsJunkIsBoundedAndKeepsNobodyApart`, `TestKeepSignedInAdvanceKeepsNothing`, `TestTheAlarmReturnsWhenTheKeepOfTheRestStopsApplying` and the helper `removeFromADrawerAfter` need one stored. Their receiver is now one that cannot judge it.
+- In `TestALockedDeviceCannotMakeAHeldEditApply` the owner lets the keep in. `TestALockedDeviceCannotExtendAnEarlierReleasesCut` now demands that it is refused.
+- `TestALateEditIsHeldUnderAnAgreedCheckpointToo` was expected to fail. The tests that replace it demand [a doubt on every device](bugs/a-late-edit-stays-under-an-agreed-checkpoint.md), and not that the edit is held.
+- `TestOldValuesOutliveAllWhoErasedByAgreement` needs holes, which its story no longer makes. It now adds a later device that never speaks.

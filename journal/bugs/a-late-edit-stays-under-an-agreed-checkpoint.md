@@ -1,16 +1,24 @@
-# A thief's late edit stays applied under a checkpoint that all had agreed to
+# A thief's late edit was a plain answer under a checkpoint that all had agreed to
 
-State: open
+State: fixed
 
 **Found by** a model that read the known limits. A test then reproduced it.
 
-**How it shows.** The laptop removes the phone, and forgets that, as a restored disk does. The phone saves an edit, and all agree to a checkpoint with it. When the removal comes to light, the edit stays applied.
+**How it showed.** The laptop removes the phone, and forgets that, as a restored disk does. The phone saves an edit, and all agree to a checkpoint with it. When the removal came to light, `get` gave the thief's password and exited 0.
 
 **Cause.** No cut reaches under an agreed checkpoint, since the edits there are erased.
 
-**Not fixed.** Each device that had erased now raises `contested`, which names the `log` and `undo` to run. Before, it said nothing. The edit still applies.
+**What failed.** An alarm on each device that had erased. No read heeded it, and neither the remover nor a newcomer raised it.
 
-A disk that is put back first, and then removes a lost phone, signs the same cut. The edits past it are then the owner's, and only clocks differ. To hold them in both cases would be safe, but was not built:
-a snapshot names a value's author only on its writer's word, and a locked device cannot hold part of one. To drop the checkpoint would hold the whole vault.
+**Why the edit is not held.** A disk that is put back first, and then removes a lost phone, signs the same cut, and the edits past it are then the owner's. Only clocks differ.
+Holding them in both cases is not sound either. A snapshot names a value's author on its writer's word, and that may be the thief. His purges have left nothing to hold. To drop the checkpoint would hold the whole vault.
 
-**Test.** `TestALateEditIsHeldUnderAnAgreedCheckpointToo` is expected to fail, and demands the alarm. `TestNoCutReachesUnderAnAgreedCheckpoint` holds the present rule.
+**Fix** (`reports/alarms/pastcut.go`). Every device on which an edit applies past an exact cut has the doubt `past-cut`, about every value. Reads exit 7, `run` starts nothing, and no backup is replaced.
+That follows from the acts alone, so it holds on a locked device and a newcomer, and no forged author gets round it. A recovery does not end it.
+`forks ack` ends it there, and everywhere once that device has signed for it with its unlocked key.
+
+**What is left.** The edit applies until `undo`. A device on 0.6.0 has no such doubt. Nor has one that hears of the removal only together with a later use of the paper key, whose cuts take in all that applied.
+
+**Tests.** `TestAnEditPastACutIsInDoubtEverywhereUntilAnUnlockedDeviceHasAcknowledged`, `TestARecoveryDoesNotEndTheDoubtAboutAnEditPastACut`. The simulator's `late-edit` passed over all that was agreed, and now demands the doubt.
+
+**Cost.** After a restored disk has removed a device, reads can exit 7 until one `forks ack`. A settle has a new optional field, which 0.6.0 ignores. Not timed.

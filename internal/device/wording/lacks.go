@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/device/naming"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/internal/vault/reports/status"
 )
 
@@ -58,6 +59,9 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 	case status.Held:
 		w.Missing, w.What = "what is held", "this device has "+Counted(l.Count, "held value")+", which may be newer than what it shows"
 		w.Next = NextIfHeld
+	case status.PastCut:
+		w.Missing = "your word on the edits that " + name + " may have made after its removal"
+		w.What, w.Next = "edits apply that "+name+" may have made after its removal", nextIfPastCut(l.Device)
 	case status.Behind:
 		w.Missing, w.What = "changes that "+name+" has", "this device lacks "+Counted(l.Count, "change")+" that "+name+" has"
 		w.Next = "run `keystead sync` here and there, or `keystead bundle read` a bundle from there" + orRemove
@@ -96,6 +100,11 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 	}
 	w.What = cmp.Or(w.What, "this device lacks "+w.Missing)
 	return w
+}
+
+func nextIfPastCut(device format.DeviceID) string {
+	return "check `keystead log --device " + device.String()[:naming.ShortID] + "`, use `keystead undo` and `keystead undo --paper` on what is not yours, " +
+		"and then `keystead forks ack " + findings.PastCutOf(device).ID + "`"
 }
 
 // NextIfHeld ends the doubt that a held value casts.

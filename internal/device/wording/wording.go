@@ -111,10 +111,17 @@ func wording(f findings.Finding, first, second string) (what, safe, next string)
 				"No device has been wiped. The edits of those that are out are held until they are back.",
 				"sync, and then on one device run `keystead recover --keep NAME`, with a --keep for each other device that you hold"
 		}
-		if f.Detail == findings.LateKeep {
-			return first + " had erased its history before it heard that " + second + " was removed, so edits that " + second + " made after its removal may apply.",
-				"What they replaced is in each record's history, and the paper key brings back what they purged.",
-				"check `keystead log --device " + f.Devices[1].String()[:naming.ShortID] + "`, then use `keystead undo` and `keystead undo --paper`"
+		if f.Detail == findings.PastCut {
+			return "Edits by " + first + " apply although its removal leaves them out, because devices had erased their history before they heard of that. " +
+					"They may be a thief's.",
+				"Reads exit 7 until you have looked. What those edits replaced is in each record's history, and the paper key brings back what they purged.",
+				nextIfPastCut(f.Devices[0])
+		}
+		if f.Detail == findings.FalseKeep {
+			return first + " says that all devices had agreed to some edits of a removed one, and this device never did. " +
+					"That device is in other hands, or this one's disk was put back.",
+				"Those edits stay held. Nothing that " + first + " has written since is taken from it.",
+				"if it is not in your hands, `" + remove(0) + "`; if it is, `keystead forks ack " + f.ID + "` and sync"
 		}
 		return first + " tried to remove " + second + " although it was being removed itself. One of them may be in a thief's hands.",
 			"No device has been wiped, and the paper key overrules both.",

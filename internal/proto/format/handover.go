@@ -6,7 +6,7 @@ import "slices"
 const (
 	// HandOver says what a store brought when it was paired again.
 	HandOver Kind = 12
-	// Settle says that its signer holds no value for the owner to accept or discard.
+	// Settle says that its signer holds no value for the owner to accept or discard, or that he has accepted edits past a cut.
 	Settle Kind = 13
 )
 
@@ -25,4 +25,6 @@ func validHandOver(op *Op) bool {
 	return len(op.Brought) <= MaxMembers && !slices.ContainsFunc(op.Brought, malformed)
 }
 
-func validSettle(op *Op) bool { return len(op.Settled) <= MaxMembers && len(op.After) <= MaxMembers }
+func validSettle(op *Op) bool {
+	return max(len(op.Settled), len(op.After), len(op.Reviewed)) <= MaxMembers
+}

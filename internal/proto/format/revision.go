@@ -153,6 +153,8 @@ type Op struct {
 	Follows []Ref     `cbor:"54,keyasint,omitempty"`
 	Brought []Brought `cbor:"31,keyasint,omitempty"` // HandOver
 	Settled []Ref     `cbor:"32,keyasint,omitempty"` // Settle: tips of unpaired authors. After lists hand-overs.
+	// Reviewed, in a Settle, has the tips up to which the owner has accepted edits that apply past their cuts.
+	Reviewed []Ref `cbor:"44,keyasint,omitempty"`
 	// BodyVersion is the version of an Edit's plaintext if that is above 1, for a locked device to see.
 	BodyVersion uint8 `cbor:"33,keyasint,omitempty"`
 	// Leaves marks an Edit that tells of a move to a new vault, and Stays one that takes that back, for a locked device to see.

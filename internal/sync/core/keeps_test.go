@@ -14,6 +14,9 @@ func TestKeepSignedInAdvanceKeepsNothing(t *testing.T) {
 	r.ok(owner.Remove(d[4].Replica.ID()))
 	meet(d[:4]...)
 	locked, cuts := steal(d[3]), []format.Cut{{Device: target.Replica.ID(), Tips: []format.Ref{{Author: target.Replica.ID(), Seq: format.MaxCount}}}}
+	for _, p := range owner.Replica.Peers.All() {
+		p.Asks = false // It would refuse both.
+	}
 	for _, after := range [][]format.Hash{{owner.Replica.Roster().Of(format.Remove)[0].Hash}, nil} {
 		locked.send(owner, locked.sign(format.Header{Kind: format.Keep, Op: &format.Op{Cuts: cuts, After: after}}, nil))
 	}

@@ -243,6 +243,13 @@ func (sp *speaker) gossip(l *link.Link, readers ...*peer.Peer) [][]byte {
 		isNews := func(reader *peer.Peer) bool { return exchange.NewsTo(p, reader.Known) }
 		isNewcomer := func(reader *peer.Peer) bool { return s.x.MayMisplace(p, reader.Known) }
 		passOn := !shared || exchange.OffServers(p) || slices.ContainsFunc(readers, isNewcomer)
+		// One that is being refilled must see who has agreed to a checkpoint, or it could not answer a later cut with a keep.
+		needsAgreement := func(reader *peer.Peer) bool {
+			return reader.Known.Stated.Restored && len(p.Stated.Uses) > 0 && isNews(reader)
+		}
+		if slices.ContainsFunc(readers, needsAgreement) {
+			return true
+		}
 		return passOn && !s.clock.Within(s.peers.Get(p.ID).SpokeAt, tuning.LiveFor) && slices.ContainsFunc(readers, isNews)
 	})
 }

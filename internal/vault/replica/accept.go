@@ -20,7 +20,7 @@ func (r *Replica) takeActs(m *Mail) {
 		if !offered && (!rev.Kind.IsAct() || r.trust.Holds(rev.Hash) || r.trust.Get(rev.Hash) != nil && !rev.Whole()) {
 			continue
 		}
-		if err := r.gate.Admissible(m, rev); err != nil {
+		if err := r.admissible(m, rev); err != nil {
 			m.Refuse(err)
 			continue
 		}
@@ -55,7 +55,7 @@ func (r *Replica) takeRevisions(m *Mail) {
 			m.Skipped, m.Marked = true, r.branches.MarkBranches(rev.Parents) || m.Marked
 			continue
 		}
-		err := r.gate.Admissible(m, rev)
+		err := r.admissible(m, rev)
 		if err == nil {
 			err = r.attach(rev, false)
 		}
@@ -66,6 +66,16 @@ func (r *Replica) takeRevisions(m *Mail) {
 		}
 		m.Progress = true
 	}
+}
+
+func (r *Replica) admissible(m *Mail, rev *format.Revision) error {
+	if err := r.gate.Admissible(m, rev); err != nil {
+		return err
+	}
+	if rev.Kind == format.Keep && r.tx.Has(txn.Roster) {
+		r.enact() // The acts before it may be its cause.
+	}
+	return r.alarms.CheckKeep(m.Sender.ID, rev)
 }
 
 // attach adds a checked revision, whose parents are held or which is a hole, to the history.

@@ -48,7 +48,7 @@ func (r *Replica) enact(acts ...*format.Revision) {
 		if rev.Kind == format.Keep {
 			r.current.ForgetHeld() // It may have made them apply, and then no settle will say so.
 		}
-		if rev.Kind == format.Settle && rev.Author != r.local.ID && r.trust.Roster().Counts(rev) {
+		if rev.Kind == format.Settle && rev.Op.Reviewed == nil && rev.Author != r.local.ID && r.trust.Roster().Counts(rev) {
 			r.current.ForgetHeld() // The last count is out of date, and unsettled knows better.
 		} else if rev.Kind != format.Evidence {
 			r.alarms.AnnounceAct(rev)

@@ -7,6 +7,7 @@ import (
 	"keystead.example/keystead/internal/vault/peering/mail"
 	"keystead.example/keystead/internal/vault/recovery/rollback"
 	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/txn"
 )
 
 // TakeFromTwin stores what a letter under this device's own key holds. It reports false if that is none of a twin's.
@@ -70,5 +71,6 @@ func (r *Replica) Acknowledge(id string) error {
 	if f := r.findings.Get(id); f != nil && f.Kind == findings.Restored && f.Devices[0] == r.local.ID {
 		r.rollback.Disown()
 	}
+	r.tx.MarkIf(r.findings.Any(findings.IsPastCut), txn.Upkeep)
 	return r.findings.Acknowledge(id)
 }

@@ -230,6 +230,7 @@ func TestTheAlarmReturnsWhenTheKeepOfTheRestStopsApplying(t *testing.T) {
 	v.OK(nas.Remove(desk.ID()))
 	nas.Step()
 	desk.HearsRemovals(phone)
+	phone.Peer(desk).Asks = false // An earlier release keeps without asking.
 	v.OK(desk.KeepAsEarlier(laptop.ID()))
 	desk.Step()
 	replicatest.Meet(phone, desk)

@@ -127,7 +127,7 @@ func (r *Replica) succeed(w writer, d *crypt.Device, wrapped crypt.Wrapped, op *
 	r.findings.ResolveAll(func(f *findings.Finding) bool {
 		// New keys bring back nothing that damage, a recovery or a move has cost.
 		lasting := f.Detail == findings.Salvaged || f.Detail == findings.RecoveredShort || f.Detail == findings.MovedShort
-		return f.Kind == findings.Restored && !lasting || f.Kind == findings.Unpaired || f.Kind == findings.Contested && w.id != r.local.ID && !findings.IsErasedEarly(f)
+		return f.Kind == findings.Restored && !lasting || f.Kind == findings.Unpaired || f.Kind == findings.Contested && !findings.IsPastCut(f) && w.id != r.local.ID && !findings.IsErasedEarly(f)
 	})
 	r.eraser.KeepOldRecovery(r.eraser.OldRecovery())
 	held := r.keys.Keyring

@@ -43,6 +43,7 @@ func removeFromADrawerAfter(t *testing.T, first, apart func(laptop, tablet *repl
 	v.OK(tablet.RemoveAsEarlier(laptop.ID()))
 	tablet.Step()
 	nas.HearsRemovals(tablet)
+	tablet.Peer(nas).Asks = false // An earlier release erases without asking.
 	v.OK(nas.KeepAsEarlier(laptop.ID()))
 	nas.Step()
 	for range 4 {

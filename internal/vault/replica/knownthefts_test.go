@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"crypto/rand"
-	"slices"
 	"testing"
 
 	"keystead.example/keystead/internal/knownbug"
@@ -20,7 +19,8 @@ func showsRecord(d *replicatest.Device, path string) bool {
 }
 
 // lockedKeepApplies has a locked nas sign a keep for a removed phone's held edit, and reports whether the remover then applies it.
-func lockedKeepApplies(t *testing.T, remove func(laptop, phone *replicatest.Device)) bool {
+// With letIn, the owner overrides its refusal.
+func lockedKeepApplies(t *testing.T, letIn bool, remove func(laptop, phone *replicatest.Device)) bool {
 	v, all := replicatest.NewVault(t, 3)
 	laptop, nas, phone := all[0], all[1], all[2]
 	nas.Lock()
@@ -34,55 +34,32 @@ func lockedKeepApplies(t *testing.T, remove func(laptop, phone *replicatest.Devi
 	v.OK(nas.KeepAsEarlier(phone.ID()))
 	nas.Step()
 	replicatest.Meet(laptop, nas)
-	if !laptop.HasKept() {
-		t.Fatal("the keep has not come")
+	if letIn {
+		laptop.Acknowledges(findings.FalseKeep)
+		replicatest.Meet(laptop, nas)
+	}
+	if laptop.HasKept() != letIn {
+		t.Fatal("the keep has come:", !letIn)
 	}
 	return showsRecord(laptop, "late")
 }
 
 func TestALockedDeviceCannotMakeAHeldEditApply(t *testing.T) {
 	t.Parallel()
-	if lockedKeepApplies(t, func(laptop, phone *replicatest.Device) { laptop.Removes(phone.ID()) }) {
+	if lockedKeepApplies(t, true, func(laptop, phone *replicatest.Device) { laptop.Removes(phone.ID()) }) {
 		t.Error("the edit applies")
 	}
 }
 
 func TestALockedDeviceCannotExtendAnEarlierReleasesCut(t *testing.T) {
 	t.Parallel()
-	applies := lockedKeepApplies(t, func(laptop, phone *replicatest.Device) {
+	applies := lockedKeepApplies(t, false, func(laptop, phone *replicatest.Device) {
 		laptop.World.OK(laptop.RemoveAsEarlier(phone.ID()))
 		laptop.Step()
 	})
-	knownbug.Shows(t, "a-locked-devices-keep-applies-held-edits", replicatest.WrongIf(applies, "the held edit applies"))
-}
-
-func TestALateEditIsHeldUnderAnAgreedCheckpointToo(t *testing.T) {
-	t.Parallel()
-	applies := func(erased bool) bool {
-		_, all := replicatest.NewVault(t, 3)
-		nas, phone := all[1], all[2]
-		remover := all[0].Reopened() // The original stands for its disk once that is put back.
-		remover.Removes(phone.ID())
-		if phone.Put("late"); erased {
-			phone.PurgeAmong(all...)
-		}
-		replicatest.Meet(all...)
-		for range 4 {
-			replicatest.Meet(remover, nas)
-		}
-		if nas.Roster().Get(phone.ID()).Paired() {
-			t.Fatal("the nas has not heard of the removal")
-		}
-		warned := slices.ContainsFunc(nas.Findings.Newest(), func(f findings.Finding) bool { return f.Detail == findings.LateKeep && f.Kind == findings.Contested })
-		if warned != showsRecord(nas, "late") {
-			t.Errorf("erased: %v, and the alarm: %v", erased, warned)
-		}
-		return showsRecord(nas, "late")
+	if applies {
+		t.Error("the held edit applies")
 	}
-	if applies(false) {
-		t.Fatal("the edit applies with no checkpoint")
-	}
-	knownbug.Shows(t, "a-late-edit-stays-under-an-agreed-checkpoint", replicatest.WrongIf(applies(true), "the late edit applies"))
 }
 
 func TestANewcomerNoticesARecordThatACheckpointLeftOut(t *testing.T) {

@@ -104,12 +104,12 @@ func (r *Replica) connectParts() {
 	r.meeting = meeting.New(&r.state.StoredStrangers, r.local, r.trust, r.peers, r.gate, r.envelopes, r.strangers, r.offers, services{r})
 	r.status = status.New(
 		r.local, r.trust, r.peers, r.checkpoints, r.lineage, r.access, r.carried, r.unread, r.strangers, r.basis, r.unfinished, r.current,
-		r.stock, r.contact, r.joining, r.acks, r.rollback, services{r},
+		r.stock, r.contact, r.joining, r.acks, r.rollback, r.findings, services{r},
 	)
 	r.auditor = backup.New(r.local, r.trust, r.checkpoints, r.gate)
 	r.eraser = erase.New(
 		r.local, r.trust, r.peers, r.checkpoints, r.lineage, r.attic, r.timeline, r.basis, r.unfinished, r.current, r.stock, r.readback,
-		r.reader, r.final, r.acks, r.findings, services{r},
+		r.reader, r.final, r.acks, services{r},
 	)
 	r.past = past.New(r.local, r.trust, r.seals, r.checkpoints, r.lineage, r.gate, r.reader, r.final, &r.keys, r.Records)
 	r.rejoiner = rejoin.New(

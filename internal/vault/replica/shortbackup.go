@@ -19,7 +19,7 @@ func (r *Replica) takeOverLacks(lacks []status.Lack) (shown bool) {
 		switch l.Reason {
 		case status.Behind:
 			shown = r.recallStatement(l.Device) && shown
-		case status.Moved, status.Unapproved, status.NoHistory, status.NoKey, status.NewerFormat, status.Attachments: // The history shows these.
+		case status.Moved, status.PastCut, status.Unapproved, status.NoHistory, status.NoKey, status.NewerFormat, status.Attachments: // The history shows these.
 		default:
 			shown = false
 		}
@@ -57,6 +57,11 @@ func (r *Replica) reportLacksForGood(lacks []status.Lack) {
 			return len(r.peers.All()) == 0
 		default:
 			return false
+		}
+	}
+	for _, l := range lacks {
+		if l.Reason == status.PastCut { // The roll's cut now covers those edits.
+			r.alarms.RaisePastCut(l.Device)
 		}
 	}
 	if slices.ContainsFunc(lacks, forGood) && !r.rollback.MayHaveLostEdits() {

@@ -47,6 +47,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 	}
 	r.endProvisional()
 	r.review()
+	r.alarms.NotePastCuts()
 	r.repairer.ReportErased()
 	r.repairer.CopyGenuine()
 	r.repairer.RepeatToldPurges()
@@ -73,6 +74,7 @@ func (r *Replica) Upkeep(fetching bool) (waiting bool) {
 		r.tx.Fail(r.shareKeys(false))
 		r.tx.Fail(r.sweep())
 		r.signSettle()
+		r.signReview()
 		r.summaries.LookUnderStalled()
 		r.countRecords()
 		if r.summaries.CheckpointDue() {
@@ -112,6 +114,15 @@ func (r *Replica) signSettle() {
 		r.countRecords() // The act drops the records, and the device may be locked before they are merged again.
 		_, err := r.write(r.asSelf(), format.Header{Kind: format.Settle, Op: settle}, nil)
 		r.tx.Fail(err)
+	}
+}
+
+// signReview tells the other devices that the owner has accepted edits that apply past their cuts.
+func (r *Replica) signReview() {
+	if tips := r.alarms.ReviewedHere(); len(tips) > 0 {
+		_, err := r.write(r.asSelf(), format.Header{Kind: format.Settle, Op: &format.Op{Reviewed: tips}}, nil)
+		r.tx.Fail(err)
+		r.alarms.NotePastCuts()
 	}
 }
 

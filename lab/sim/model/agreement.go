@@ -95,7 +95,8 @@ func (mo *Model) noteErasure(d *Device, k *Revision) {
 	if mo.OldErasing {
 		return
 	}
-	if d.Disk.agreed = d.Disk.agreed.With(k); !d.Stolen {
+	d.Disk.agreed, mo.erasedByAny = d.Disk.agreed.With(k), mo.erasedByAny.Union(mo.takenAsApplied(k).With(k))
+	if !d.Stolen {
 		mo.agreedTo = mo.agreedTo.Union(mo.takenAsApplied(k).With(k))
 	}
 }
@@ -132,17 +133,15 @@ const (
 	AgeSlack = time.Second
 )
 
-// CutUnderAgreed reports whether a device has erased by agreement an edit that some removal of its author leaves out.
+// CutUnderAgreed reports whether some device has erased by agreement an edit or a checkpoint of an author's, which a disk's
+// removals would hold if there were no keeps.
 func (mo *Model) CutUnderAgreed(d *Device, author format.DeviceID) bool {
-	for r := range mo.In(mo.underAgreed(&d.Disk.Holdings).Intersect(mo.Edits)) {
-		leavesOut := func(c format.Cut) bool {
-			reaches := func(t format.Ref) bool { return t.Seq >= r.Seq }
-			return c.Device == author && (mo.Forked[author] || !slices.ContainsFunc(c.Tips, reaches))
-		}
-		cuts := func(a *Revision) bool { return d.Disk.Acts.Has(a) && slices.ContainsFunc(a.Op.Cuts, leavesOut) }
-		if r.Author == author && slices.ContainsFunc(mo.Removals, cuts) {
-			return true
+	var acts Set
+	for a := range mo.In(d.Disk.Acts) {
+		if a.Kind != format.Keep {
+			acts = acts.With(a)
 		}
 	}
-	return false
+	cut := mo.erasedByAny.Intersect(d.Disk.Holds).Minus(mo.Applied(d.Disk.Holds, acts))
+	return slices.ContainsFunc(slices.Collect(mo.In(cut)), func(r *Revision) bool { return r.Author == author })
 }

@@ -35,7 +35,8 @@
 //     had that roll; or one on its list is out, although no removal from that list has crossed it; or a member's
 //     removal that no roll knew of is set aside.
 //   - `late-edit` (at each line): a device that has heard of a `banish` applies or shows what a stolen device signed
-//     after that, under any identity, unless a device of the owner's has erased it by agreement.
+//     after that, under any identity, unless a device of the owner's has erased it by agreement and this one doubts
+//     every value for that.
 //   - `checkpoint`, `holes` (at each step): a device uses a checkpoint without its snapshot; or gives up a hole that a
 //     paired peer could fill, without a week of waiting for it.
 //   - `erasure` (at each step): a device erases although a paired one has never used the checkpoint, or one is out only

@@ -57,6 +57,7 @@ type Model struct {
 	checkpoints    Set
 	Rolls          Set
 	agreedTo       Set                           // what the owner's devices have erased by agreement, as applied
+	erasedByAny    Set                           // the same, with what stolen ones have
 	MadeUp         Set                           // the checkpoints that have merged edits which had been given up
 	Branches       int                           // how many revisions have started one
 	used           map[format.DeviceID]Set       // the checkpoints that each identity has ever used

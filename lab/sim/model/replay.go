@@ -39,7 +39,7 @@ func (mo *Model) CheckRecords(d *Device, c *core.Core) (mustWarn bool) {
 		mo.checkSameRecords(d, premises{disk.Holds.key(), disk.Acts.key(), used.key(), omitted.Union(old.Edits).Union(old.Read).key()}, state)
 	}
 	applied := mo.Applied(disk.Holds, disk.Acts).Union(old.applied).Union(provisional).Union(mo.underAgreed(&disk.Holdings))
-	mo.checkLateEdits(d, state, applied, provisional)
+	mo.checkLateEdits(d, state, applied, provisional, c.Lacks())
 	known := mo.FalsehoodsIn(used).Empty()
 	merged, omitted := mo.Edits.Intersect(disk.Holds).Minus(omitted).Union(old.Edits), omitted.Union(old.Salvaged)
 	switch {

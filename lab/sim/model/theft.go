@@ -6,6 +6,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/reports/status"
 	"keystead.example/keystead/lab/sim/env"
 )
 
@@ -50,15 +51,23 @@ func (mo *Model) invalidated(k *Revision, applied, acts Set) bool {
 // LateFor returns what the thief has signed since his banishment, if a device of the owner's has heard of that.
 // It leaves out what the owner's devices have agreed to, as they can if the remover is out or has forgotten.
 func (mo *Model) LateFor(d *Device) Set {
-	if d.Stolen || !mo.Banishment.Minus(d.Disk.Acts).Empty() {
+	if !mo.knowsOfBanishment(d) {
 		return Set{}
 	}
 	return mo.Late.Minus(mo.agreedTo.Intersect(mo.Edits.Union(mo.checkpoints)))
 }
 
+func (mo *Model) knowsOfBanishment(d *Device) bool {
+	return !d.Stolen && mo.Banishment.Minus(d.Disk.Acts).Empty()
+}
+
 // checkLateEdits requires that nothing of a banished thief's has effect on a device that has heard of that.
-func (mo *Model) checkLateEdits(d *Device, state *records.State, applied, provisional Set) {
+// What was erased by agreement cannot be held, so the device must then doubt every value.
+func (mo *Model) checkLateEdits(d *Device, state *records.State, applied, provisional Set, lacks []status.Lack) {
 	late := mo.LateFor(d)
+	if mo.knowsOfBanishment(d) && !slices.ContainsFunc(lacks, func(l status.Lack) bool { return l.Reason == status.PastCut }) {
+		late = mo.Late
+	}
 	if late.Empty() {
 		return
 	}

@@ -52,6 +52,8 @@ type State struct {
 	Judged bool `cbor:"40,keyasint,omitempty"`
 	// Agreed says that it erased by agreement. Earlier releases may have done so on a timeout, and did not set it.
 	Agreed bool `cbor:"260,keyasint,omitempty"`
+	// Unused says that it has never been usable here, so that this device has not agreed to it.
+	Unused bool `cbor:"9,keyasint,omitempty"`
 	// Shed says that this device has dropped its snapshot and its spine's chunks. It is never usable again.
 	Shed bool `cbor:"269,keyasint,omitempty"`
 	// HasOldValues says that this device has no old value which the snapshot has left out (oldvalues.go).

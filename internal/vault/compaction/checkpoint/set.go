@@ -57,7 +57,7 @@ func (cs *Set) Provisional() []format.Ref { return cs.provisional }
 // Add stores a checkpoint at a position in the log.
 func (cs *Set) Add(rev *format.Revision, pos uint64, age int64) *Checkpoint {
 	k := &Checkpoint{Act: &trust.Act{Revision: rev, Pos: pos, Stored: cs.local.Wall}}
-	k.Age = age
+	k.Age, k.Unused = age, true
 	cs.all = append(cs.all, k)
 	cs.Save(k)
 	cs.local.Tx.Mark(txn.Checkpoints | txn.Upkeep)
@@ -70,6 +70,12 @@ func (cs *Set) Choose(usable func(*Checkpoint) bool) {
 	for _, k := range cs.all {
 		if usable(k) {
 			cs.usable = append(cs.usable, k)
+		}
+	}
+	for _, k := range cs.usable {
+		if k.Unused {
+			k.Unused = false
+			cs.Save(k)
 		}
 	}
 	cs.active = cs.Latest(cs.usable)

@@ -11,12 +11,10 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
-// Package agreement decides what may be erased. This file gives it the facts and stores its ledger, and sees to it that
-// no later cut reaches under a checkpoint that was agreed.
+// Package agreement decides what may be erased. This file gives it the facts and stores its ledger.
 
 // ledger reads the confirmed removals when they are first needed.
 func (er *Eraser) ledger() *agreement.Ledger {
@@ -126,34 +124,4 @@ func (er *Eraser) toErase() (waiting []agreement.Checkpoint) {
 		waiting = append(waiting, facts)
 	}
 	return waiting
-}
-
-// reportLateCuts raises the alarm, once, for a removal that would hold edits which are erased by agreement. They go on
-// applying, and only the owner can tell whether a thief wrote them.
-func (er *Eraser) reportLateCuts() {
-	for _, k := range er.checkpoints.That((*checkpoint.Checkpoint).IsAgreed) {
-		for _, m := range er.trust.Roster().Members {
-			if !er.cutsUnder(k, m) {
-				continue
-			}
-			late := findings.Finding{Kind: findings.Contested, Devices: []format.DeviceID{er.local.ID, m.ID}, Detail: findings.LateKeep}
-			if er.findings.Get(late.Name()) == nil {
-				er.findings.Report(late)
-			}
-		}
-	}
-}
-
-// cutsUnder reports whether a removal that came after a checkpoint leaves out edits of a device's which that applies.
-func (er *Eraser) cutsUnder(k *checkpoint.Checkpoint, m *membership.Member) bool {
-	for i, a := range m.Removals {
-		if er.trust.Get(a.Hash) == nil || er.trust.Get(a.Hash).Pos < k.Pos || m.ID == er.local.ID {
-			continue
-		}
-		binds, tips := slices.ContainsFunc(m.Bounds, func(b *membership.Bound) bool { return b.Removal != nil && b.Removal.Author == a.Author }), m.CutOf(i).Tips
-		if binds && er.local.Graph.HoldsAll(tips) && er.local.Graph.EditBetween(m.ID, tips, k.Applied(m.ID)) {
-			return true
-		}
-	}
-	return false
 }

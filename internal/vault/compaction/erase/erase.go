@@ -25,7 +25,6 @@ import (
 	"keystead.example/keystead/internal/vault/peering/acks"
 	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/records"
-	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/internal/vault/timeline"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -47,7 +46,6 @@ type Eraser struct {
 	reader      *replay.Reader
 	final       *final.Line
 	acks        *acks.Acks
-	findings    *findings.List
 	replica     Replica
 	tx          *txn.Tx
 	chunks      *chunks.Set
@@ -69,12 +67,12 @@ type Replica interface {
 func New(
 	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic,
 	timeline *timeline.Timeline, basis *basis.Judge, unfinished *unfinished.Edits, current *current.Records, stock *stock.Stock,
-	readback *readback.Reader, reader *replay.Reader, final *final.Line, acks *acks.Acks, findings *findings.List, replica Replica,
+	readback *readback.Reader, reader *replay.Reader, final *final.Line, acks *acks.Acks, replica Replica,
 ) *Eraser {
 	return &Eraser{
 		local: local, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, attic: attic, timeline: timeline, basis: basis,
 		unfinished: unfinished, current: current, stock: stock, readback: readback, reader: reader, final: final, acks: acks, replica: replica,
-		findings: findings, tx: local.Tx, chunks: local.Chunks,
+		tx: local.Tx, chunks: local.Chunks,
 	}
 }
 
@@ -83,7 +81,6 @@ func New(
 
 // EraseHistory erases to the newest checkpoints that are agreed and ripe.
 func (er *Eraser) EraseHistory() {
-	er.reportLateCuts()
 	agreed := er.agreedNow()
 	allowed := func(k *checkpoint.Checkpoint) bool { return slices.Contains(agreed, k.Hash) }
 	if er.local.EarlierErasing != nil {

@@ -14,13 +14,20 @@ type Bound struct {
 	// Removal is nil for a device that was paired too late, of which only an outright keep allows anything.
 	Removal *format.Revision
 	Tips    []format.Ref
+	// Meant is those of Tips that the owner stands behind: the cut's, and those that a recovery was showing.
+	Meant []format.Ref
 	// Below lists earlier revisions under the cut's tips, for a device that lacks those. They ascend.
 	Below []format.Ref
 
 	acts map[format.Hash]bool
 }
 
-func (b *Bound) extend(c format.Cut) {
+func (b *Bound) extend(c format.Cut) { b.keep(c, true) }
+
+func (b *Bound) keep(c format.Cut, meant bool) {
+	if meant {
+		b.Meant = append(b.Meant, c.Tips...)
+	}
 	b.Tips = append(b.Tips, c.Tips...)
 	for _, h := range c.Acts {
 		b.acts[h] = true
@@ -105,6 +112,7 @@ func (r *Roster) applyKeep(k *format.Revision) {
 	answers := func(a *format.Revision) bool {
 		return slices.Contains(k.Op.After, a.Hash) && (k.Op.Exact || !a.Op.Exact)
 	}
+	meant := r.inRecovery(k)
 	for _, c := range k.Op.Cuts {
 		m := r.byID[c.Device]
 		if m == nil {
@@ -113,11 +121,11 @@ func (r *Roster) applyKeep(k *format.Revision) {
 		for _, b := range m.Bounds {
 			switch {
 			case b.Removal != nil && answers(b.Removal):
-				b.extend(c)
+				b.keep(c, meant)
 			case b.Removal != nil && r.IsRoll(b.Removal) && k.Op.Exact: // A roll takes the place of the removal that it answered.
-				b.extend(c)
+				b.keep(c, meant)
 			case m.Voucher == nil && r.outright(k) && slices.ContainsFunc(slices.Concat(r.againstSponsors(m), m.Removals, r.settledVerdicts()), answers):
-				b.extend(c)
+				b.keep(c, meant)
 			}
 		}
 	}
@@ -128,4 +136,21 @@ func (r *Roster) applyKeep(k *format.Revision) {
 func (r *Roster) outright(k *format.Revision) bool {
 	admission := r.byID[k.Author].Admission
 	return k.Op.Outright || admission.Author == r.Paper.ID && k.Time <= admission.Time
+}
+
+// inRecovery reports whether a keep was signed in the step of a recovery. That ends with the device's first content key,
+// and a thief who signed a number before that would equivocate.
+func (r *Roster) inRecovery(k *format.Revision) bool {
+	admission := r.byID[k.Author].Admission
+	return admission != nil && admission.Author == r.Paper.ID && !slices.ContainsFunc(r.Acts, func(a *format.Revision) bool {
+		return a.Kind == format.Keys && a.Author == k.Author && a.Seq <= k.Seq
+	})
+}
+
+// IsExact reports whether a member's bound comes from a removal that no clock extends.
+func (r *Roster) IsExact(m *Member, b *Bound) bool {
+	if b.Removal != nil {
+		return b.Removal.Op.Exact
+	}
+	return slices.ContainsFunc(r.Against(m), func(a *format.Revision) bool { return a.Op.Exact })
 }

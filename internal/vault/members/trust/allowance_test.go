@@ -25,6 +25,7 @@ func TestLockedThiefsJunkIsBoundedAndKeepsNobodyApart(t *testing.T) {
 	v.OK(d[0].Remove(d[3].ID()))
 	replicatest.Meet(d[:3]...)
 	before, removal := replicatest.ActBytes(d[0]), d[0].Roster().Of(format.Remove)[0].Hash
+	d[0].Peer(d[2]).Asks, d[1].Peer(d[2]).Asks = false, false // They would refuse it all.
 	for range 100 {
 		for _, victim := range d[:2] {
 			d[2].Send(victim, junkKeep(d[2], d[3].ID(), removal))

@@ -58,6 +58,7 @@ func (al *Raiser) AnnounceAct(rev *format.Revision) {
 	case rev.Kind == format.Approve:
 		al.trust.AnnounceChange(rev, *rev.Op.Target)
 	case rev.Kind == format.Keep && rev.Author != al.local.ID && !rev.Op.Late:
+		al.endFalseKeeps(rev.Author)
 		// A stolen device can sign one while it is locked.
 		for _, cut := range rev.Op.Cuts {
 			if cut.Tips != nil {
@@ -77,6 +78,7 @@ func (al *Raiser) StandingChanged(before *membership.Roster) {
 			al.findings.Resolve(findings.Copied, m.ID)
 			al.findings.Resolve(findings.Equivocation, m.ID)
 			al.findings.Resolve(findings.Disputed, m.ID)
+			al.endFalseKeeps(m.ID)
 		}
 		for _, a := range al.trust.Roster().Contested(m) {
 			f := findings.Finding{Kind: findings.Contested, Devices: []format.DeviceID{a.Author, m.ID}}

@@ -29,8 +29,10 @@ const (
 	ErasedEarly = "erased"
 	// CrossedRolls says that the paper key was used on the two devices, with different lists, and neither knew of the other.
 	CrossedRolls = "rolls"
-	// LateKeep says that the second device's edits apply past its cut, since the first had erased them before it heard of that.
-	LateKeep = "keep"
+	// PastCut says that the device's edits apply past the cut of its removal.
+	PastCut = "past-cut"
+	// FalseKeep says that the device has signed a keep for edits that this one never agreed to.
+	FalseKeep = "false-keep"
 )
 
 // Recovered is the Detail of an Unpaired finding whose device was removed under the keys that it had before a recovery.
@@ -91,6 +93,8 @@ type Finding struct {
 	Resolved     bool   `cbor:"11,keyasint,omitempty"`
 	// Confessed says that an equivocation was first shown by its author's own statement.
 	Confessed bool `cbor:"12,keyasint,omitempty"`
+	// Tips end the edits that a PastCut is about.
+	Tips []format.Ref `cbor:"13,keyasint,omitempty"`
 }
 
 func (f *Finding) Name() string {

@@ -38,6 +38,16 @@ func (l *List) TakeRaised() (raised []Finding) {
 // Any reports whether some finding passes a test, which must not change it.
 func (l *List) Any(pass func(*Finding) bool) bool { return slices.ContainsFunc(l.all, pass) }
 
+// That returns the findings that pass a test. The caller must not change them.
+func (l *List) That(pass func(*Finding) bool) (some []*Finding) {
+	for _, f := range l.all {
+		if pass(f) {
+			some = append(some, f)
+		}
+	}
+	return some
+}
+
 // ResolveAll resolves those that pass a test.
 func (l *List) ResolveAll(pass func(*Finding) bool) {
 	for _, f := range l.all {
@@ -95,6 +105,7 @@ func (l *List) Report(found Finding) {
 	// Devices that are merging diverge again with each statement, which is not worth a write.
 	repeat := f.Kind == Diverged && f.Count > 0 && !f.Acknowledged && f.Last/60_000 == l.local.Wall/60_000
 	f.Count++
+	f.Tips = found.Tips
 	if f.Last, f.Acknowledged, f.Resolved = l.local.Wall, false, false; !repeat {
 		l.save(f)
 	}
@@ -179,6 +190,16 @@ const MaxFindings = 128
 func IsErasedEarly(f *Finding) bool {
 	return f.Kind == Contested && f.Detail == ErasedEarly && !f.Resolved
 }
+
+// PastCutOf returns that alarm for a device.
+func PastCutOf(device format.DeviceID) Finding {
+	f := Finding{Kind: Contested, Devices: []format.DeviceID{device}, Detail: PastCut}
+	f.ID = f.Name()
+	return f
+}
+
+// IsPastCut reports whether a finding is that alarm, and stands.
+func IsPastCut(f *Finding) bool { return f.Kind == Contested && f.Detail == PastCut && !f.Resolved }
 
 func (l *List) ResolveErased() {
 	l.ResolveAll(IsErasedEarly)

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // Lack is something that a device knows that it does not have, or does not show.
@@ -28,6 +29,7 @@ const (
 	Restored        Reason = "restored"
 	RestoredSponsor Reason = "restored-sponsor"
 	Held            Reason = "held"
+	PastCut         Reason = "past-cut"
 	Behind          Reason = "behind"
 	CopyAhead       Reason = "copy-ahead"
 	TwinAhead       Reason = "twin-ahead"
@@ -59,7 +61,7 @@ const (
 // Scope is OfVault for a reason that only a later release knows.
 func (r Reason) Scope() Scope {
 	switch r {
-	case Moved, Unpaired, Joining, Restored, RestoredSponsor, Held, Rotted:
+	case Moved, Unpaired, Joining, Restored, RestoredSponsor, Held, PastCut, Rotted:
 		return OfValue
 	case Attachments:
 		return OfFiles
@@ -87,6 +89,9 @@ func (rp *Reporter) Lacks() (all []Lack) {
 	add(restored, Lack{Reason: Restored})
 	add(!restored && rp.rollback.KnowsOnlyRestoredSponsor(), Lack{Reason: RestoredSponsor})
 	count(Held, rp.heldNow())
+	for _, f := range rp.findings.That(findings.IsPastCut) {
+		add(!f.Acknowledged, Lack{Reason: PastCut, Device: f.Devices[0]})
+	}
 	add(!restored && rp.rollback.MayHaveLostEdits(), Lack{Reason: Lost})
 
 	for _, p := range rp.peers.All() {

@@ -25,6 +25,7 @@ import (
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/recovery/carried"
 	"keystead.example/keystead/internal/vault/recovery/rollback"
+	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/internal/vault/servers/unread"
 )
 
@@ -47,6 +48,7 @@ type Reporter struct {
 	joining     *joining.Progress
 	acks        *acks.Acks
 	rollback    *rollback.Watch
+	findings    *findings.List
 	replica     Replica
 }
 
@@ -62,12 +64,12 @@ func New(
 	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *lineage.Cuts, access *access.Keys,
 	carried *carried.List, unread *unread.Deposits, strangers *strangers.List, basis *basis.Judge, unfinished *unfinished.Edits,
 	current *current.Records, stock *stock.Stock, contact *contact.Contact, joining *joining.Progress, acks *acks.Acks, rollback *rollback.Watch,
-	replica Replica,
+	findings *findings.List, replica Replica,
 ) *Reporter {
 	return &Reporter{
 		local: local, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, access: access, carried: carried, unread: unread,
 		strangers: strangers, basis: basis, unfinished: unfinished, current: current, stock: stock, contact: contact, joining: joining,
-		acks: acks, rollback: rollback, replica: replica,
+		acks: acks, rollback: rollback, findings: findings, replica: replica,
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/sim"
 	"keystead.example/keystead/lab/sim/env"
@@ -27,23 +26,14 @@ func TestStoriesOfOldErasingLoseNothingByAgreement(t *testing.T) {
 			}
 			retold.WriteString(line)
 		}
-		r := sim.Run(t.Context(), retold.String(), 1, nil)
-		givesUp := r.Failure == nil || strings.Contains(r.Failure.Error(), "given-up:")
-		if s.Name == "old-values-outlive-all-who-agreed" && givesUp {
-			// This is the one story that is known to leave holes under agreement too.
-			var wrong error
-			if r.Failure != nil {
-				wrong = r.Failure
-			}
-			knownbug.Shows(t, "L12-a-checkpoint-outlives-all-who-agreed", wrong)
-		} else if r.Failure != nil {
+		if r := sim.Run(t.Context(), retold.String(), 1, nil); r.Failure != nil {
 			t.Error(r.Failure)
 		}
 	})
 }
 
-// The known holes end that story above before its values are looked at. An upgrade at its start makes it erase by
-// agreement, with holes allowed, and then each of its expectations must hold.
+// A restored device cannot tell that a checkpoint was agreed if one that was paired since has never spoken. An upgrade at
+// this story's start makes it erase by agreement, with holes allowed, and then each of its expectations must hold.
 func TestOldValuesOutliveAllWhoErasedByAgreement(t *testing.T) {
 	t.Parallel()
 	const start = "\nvault A B C\n"
@@ -51,6 +41,7 @@ func TestOldValuesOutliveAllWhoErasedByAgreement(t *testing.T) {
 	if story == "" {
 		t.Fatal("the story has another start")
 	}
+	story = strings.Replace(story, "lan B 0\n", "pair A D\ndestroy D\nlan B 0\n", 1)
 	if r := sim.Run(t.Context(), setup+start+"upgrade\n"+story, 1, nil); r.Failure != nil {
 		t.Error(r.Failure)
 	}
