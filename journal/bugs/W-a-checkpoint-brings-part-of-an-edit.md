@@ -22,6 +22,6 @@ It names none whose alarm its author has acknowledged.
 **Changed tests.** The first was `TestAPartThatComesInACheckpointIsHiddenOrWarnedOf`, expected to fail. It no longer lets a warning pass.
 `TestTheAlarmEndsWhenTheRestOfAnErasedPartComes` needs a checkpoint over a part, and now signs one as 49c67af would. Its checks are the same.
 
-**What is left.** A checkpoint that 49c67af writes [neither leaves out a part nor names it](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md). If the rest of a named part comes inside a snapshot too, the alarm stays until it is acknowledged.
+**What is left.** A checkpoint that 49c67af writes [neither leaves out a part nor names it](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md).
 
 **Cost.** A new optional field in a checkpoint's header, which 49c67af ignores. Writing a checkpoint beside a part merges the records once more. Not measured.

@@ -42,7 +42,7 @@ Handed-over copies of one edit are now marked as its revisions were.
 It also lacks the import's fingerprint, so importing again adds the whole record. `TestTheFirstBodiesOfALargeRecordShowNoOldPassword` was expected to fail.
 
 **What is left.** Both devices must run this release.
-A device that is sent a checkpoint in place of the parts, because its peer had the whole edit and erased, shows them until the rest comes.
+A device that is sent a checkpoint in place of the parts, because its peer had the whole edit and erased, shows them until the rest comes, [with a doubt](a-part-in-a-checkpoint-left-a-stale-alarm.md).
 
 **Cost.** A purge [is not erased](S3-part-of-an-edit-stops-erasing.md) while a device has part of an edit by an absent paired one; every read warns meanwhile, and removing that device ends the wait. Up to six more bytes in the header of a part, which 49c67af ignores.
 While an edit is unfinished, the records are in memory twice, and a read after any revision merges them anew. Every read, and every commit that changes the status, looks at each author's tips. Not measured.

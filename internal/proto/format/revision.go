@@ -165,6 +165,8 @@ type Op struct {
 	Continues bool `cbor:"71,keyasint,omitempty"`
 	// Unfinished lists revisions in a Checkpoint's set that say More, and whose rest its snapshot lacks.
 	Unfinished []Ref `cbor:"72,keyasint,omitempty"`
+	// Finished lists those of earlier checkpoints whose edits this one has whole.
+	Finished []Ref `cbor:"73,keyasint,omitempty"`
 	// Purges encodes the latest purges that a Checkpoint's snapshot has merged, by their edits and the IDs of changes.
 	Purges []byte `cbor:"77,keyasint,omitempty"`
 	// Unawaited has a bit for each of a Checkpoint's attachments, set if only old or held values need it and it seemed lost.
@@ -382,7 +384,7 @@ func (r *Revision) validCheckpoint() bool {
 	if op.Summary < 0 || op.Summary >= op.Snapshot {
 		return false
 	}
-	if len(op.Without) > MaxBases || len(op.Unfinished) > MaxMembers {
+	if len(op.Without) > MaxBases || len(op.Unfinished) > MaxMembers || len(op.Finished) > MaxBases {
 		return false
 	}
 	return op.Spine > 0 && op.Spine <= len(r.Chunks)-op.Snapshot && len(op.Signatures) == len(r.Parents)

@@ -238,3 +238,25 @@ func TestTheAlarmReturnsWhenTheKeepOfTheRestStopsApplying(t *testing.T) {
 	replicatest.Meet(nas, phone)
 	phone.ExpectCut(true)
 }
+
+func TestAPartInACheckpointIsInDoubtUntilTheRestComesInAnother(t *testing.T) {
+	t.Parallel()
+	laptop, phone, desk := largeFolderOnThree(t)
+	laptop.Send(phone, laptop.MoveFolderFor(phone)[0])
+	phone.World.OK(phone.WriteCheckpointNamingParts())
+	waitWith(phone, laptop)
+	for range 4 {
+		desk.Tell(phone)
+		tellWithoutRest(phone, desk)
+	}
+	if desk.ExpectCut(true); desk.Reporter.Unread().Absent == 0 {
+		t.Error("half a folder shows, and nothing is said to be absent")
+	}
+	purgeAndWaitWith(phone, laptop)
+	purgeAndWaitWith(phone, laptop) // This checkpoint's author has the rest only as links.
+	for range 4 {
+		replicatest.Meet(desk, phone)
+	}
+	desk.ExpectUnder("new/", replicatest.FolderSize, false)
+	desk.ExpectCut(false)
+}

@@ -13,6 +13,9 @@ func (r *Replica) WriteCheckpointOverParts() error {
 	return r.writeAltered(func(op *format.Op) { op.Unfinished, op.Purges, op.NamesAll = nil, nil, false })
 }
 
+// WriteCheckpointNamingParts is WriteCheckpointOverParts as a device signs it that cannot leave them out.
+func (r *Replica) WriteCheckpointNamingParts() error { return r.writeAltered(func(*format.Op) {}) }
+
 // WriteCheckpointBlaming signs a checkpoint that puts all its purges down to one edit.
 func (r *Replica) WriteCheckpointBlaming(edit format.Ref) error {
 	return r.writeAltered(func(op *format.Op) {

@@ -267,7 +267,7 @@ func (sw *Writer) DraftCheckpoint(s *Scope) (format.Header, map[format.Hash][]by
 		op.Signatures = append(op.Signatures, sig)
 	}
 	op.Applied, op.Without, op.Unfinished = sw.checkpoints.AppliedTips(frontier), sw.checkpoints.DoingWithout(), sw.unfinished.PartsUnder(frontier)
-	op.Purges = sw.checkpoints.PurgesToTell(packed.Forgotten)
+	op.Finished, op.Purges = sw.unfinished.FinishedUnder(frontier), sw.checkpoints.PurgesToTell(packed.Forgotten)
 	if s.makesUp && state.Lacks() == nil {
 		op.Without = nil
 	}

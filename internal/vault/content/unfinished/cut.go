@@ -33,7 +33,7 @@ func (un *Edits) reportHeldRests() {
 // resolveCuts ends the alarms of edits that have become whole.
 func (un *Edits) resolveCuts() {
 	un.findings.ResolveAll(func(f *findings.Finding) bool {
-		return f.Kind == findings.CutEdit && !f.Resolved && un.restApplies(f.Devices[0], f.Detail)
+		return f.Kind == findings.CutEdit && !f.Resolved && (un.restApplies(f.Devices[0], f.Detail) || un.restIsInSnapshot(f.Detail))
 	})
 }
 
@@ -44,7 +44,11 @@ func (un *Edits) mayBeCutAgain(last format.Ref) bool {
 
 // restApplies reports whether all of an edit after one part applies. It goes by the part's hash, since that may be erased.
 func (un *Edits) restApplies(author format.DeviceID, part string) bool {
-	applies, parts := un.checkpoints.Applier(), map[string]bool{part: true}
+	return un.restPasses(author, part, un.checkpoints.Applier())
+}
+
+func (un *Edits) restPasses(author format.DeviceID, part string, applies func(format.Ref) bool) bool {
+	parts := map[string]bool{part: true}
 	for _, n := range un.local.Graph.Chain(author) {
 		isPart := func(p format.Ref) bool { return p.Author == author && p.Seq == n.Seq-1 && parts[p.Hash.String()] }
 		if !n.Continues || !slices.ContainsFunc(n.Parents, isPart) || !applies(n.Ref) {

@@ -56,15 +56,15 @@ func (un *Edits) Hidden() (parts []*history.Node, edits int) {
 	return parts, edits
 }
 
-// MayEndInPart counts the bases of release 0.4.0 that stop short of what a peer has of some chain. That release
-// neither left out a part nor named it, and a link does not say that more follows.
+// MayEndInPart counts the bases that may have part of an edit whose rest a peer has. Release 0.4.0 neither left out
+// a part nor named it, and a link does not say that more follows, so any tip of its checkpoints may be one.
 func (un *Edits) MayEndInPart() (count int) {
 	goesOn := func(t format.Ref) bool {
 		hasMore := func(p *peers.Peer) bool { return history.TopOf(p.Frontier, t.Author) > t.Seq }
 		return un.local.Graph.Top(t.Author) == t.Seq && un.peers.Any(hasMore)
 	}
 	for _, k := range un.checkpoints.All() {
-		if k.Base && !k.Op.NamesAll && slices.ContainsFunc(k.Parents, goesOn) {
+		if k.Base && (slices.ContainsFunc(k.Op.Unfinished, goesOn) || !k.Op.NamesAll && slices.ContainsFunc(k.Parents, goesOn)) {
 			count++
 		}
 	}
