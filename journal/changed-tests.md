@@ -1055,3 +1055,8 @@ A device now [refuses such a keep](bugs/a-locked-devices-keep-applies-held-edits
 - In `TestALockedDeviceCannotMakeAHeldEditApply` the owner lets the keep in. `TestALockedDeviceCannotExtendAnEarlierReleasesCut` now demands that it is refused.
 - `TestALateEditIsHeldUnderAnAgreedCheckpointToo` was expected to fail. The tests that replace it demand [a doubt on every device](bugs/a-late-edit-stays-under-an-agreed-checkpoint.md), and not that the edit is held.
 - `TestOldValuesOutliveAllWhoErasedByAgreement` needs holes, which its story no longer makes. It now adds a later device that never speaks.
+
+## Checkpoints that leave out holes
+
+The simulator's `given-up` counted a hole anywhere among a checkpoint's ancestors. It now counts those in its set, which is what a checkpoint stands for and erases, and what the model's own account of omitted edits already went by.
+The two differ only for [a checkpoint that leaves holes out](bugs/S3-erasing-waits-for-a-peer-or-a-key.md), which none did before. This has had no second reader.

@@ -29,7 +29,7 @@ Several faults were [filed as limits by mistake](bugs/C3-faults-that-were-filed-
 | A new device may store edits before it has their key. Meanwhile reads warn, `status --check` fails, and checkpoints wait. If every device that had the key is gone, only `keystead recover --keep-others` ends that. | A locked device that could pass the key on could also read the vault. |
 | A newcomer, or a disk that is put back to before the others erased their history, takes their snapshot on its author's word. It keeps what it had, and falls back to that if the author turns out to have been removed. | The edits are gone, as a purge demands, and a value that a false snapshot leaves out looks like a purged one. |
 | A purge is not erased while a paired device is away, or a removal is unconfirmed. Its values stay on disk, hidden and encrypted, and history and old attachments grow, until you sync or remove that device, or confirm. `status` names the command. | A silent device may have signed a removal that has yet to arrive, and a removal of it may be a thief's. To erase is to guess that neither is so. |
-| Nor is a purge erased while the device needs a snapshot whose key no present device has. It says that something cannot be read, until a device with the key is unlocked or you run `recover --keep-others`. | That snapshot may be the only copy of edits that apply. Whoever cannot open it can neither take a purged value out of it nor tell that it has none. |
+| Nor is a value erased from a snapshot whose key no present device has. It says that something cannot be read, until a device with the key is unlocked or you run `recover --keep-others`. | That snapshot may be the only copy of edits that apply. Whoever cannot open it can neither take a purged value out of it nor tell that it has none. |
 | If a thief has written an edit that no device can open, it stays on disk, and may hold any value that he knew. Reads warn, until `recover --keep-others`. | Only the paper key tells his rubbish from a lost device's last password. That his later, readable edits stay too is a [fault](../README.md#known-issues). |
 | The paper key opens what `purge --now` has ended, in a backup from before it, and on a device that is recovered from one. Change a password that must be dead. | Nothing reaches a file that was written earlier, and the paper key is there to open it. |
 | A thief who comes with an empty folder is a new device, which his removal does not reach. | You said yes at `invite`. Only the newcomer tells what its folder was. |

@@ -1,6 +1,6 @@
-# Erasing waits for the key of a snapshot
+# Erasing waited for the key of a snapshot
 
-State: open
+State: fixed
 
 The first of the two waits below is no longer a fault. History is now [erased only by agreement](../erasing-by-agreement.md), so it waits for any absent device until that syncs or is removed, and the seven days are no longer promised.
 
@@ -27,6 +27,11 @@ So with the only peer away, no rule keeps both that promise and the seven days.
 With the device then removed, a peer that had taken its checkpoint first still held its one new password, now by salvaging. By a reading, the device's purges and the values that it had replaced meanwhile would be lost, since a snapshot shows neither as held.
 It was not taken: it breaks the other promise, and trades a value on disk for a lost edit.
 
-**The second wait** cannot end without the key. The snapshot may be the only copy of edits that apply, and nobody who cannot open it can take a purged value out of it, or tell that it has none.
+**Fix of the second wait** (`summary/keyless.go`). Once the key has been missing for seven days, the checkpoint for a purge leaves out the holes, and all that their authors wrote later. It gives up nothing.
+The rest is erased by agreement, and the two snapshots are joined when the key comes. This is not done if the device's own chain has a hole, beside a second unusable snapshot, or in a vault that began in format version 1.
 
-**Tests.** The scenario `erasing-waits-for-the-only-peer`, and the known script `erasing-waits-for-a-key`.
+**What is left.** The unread snapshot stays. It may be the only copy of edits that apply, and nobody who cannot open it can take a purged value out of it, or tell that it has none.
+
+**Tests.** The scenarios `erasing-waits-for-the-only-peer` and `erasing-goes-around-a-missing-key`, which failed before.
+
+**Cost.** One more checkpoint when the key comes.

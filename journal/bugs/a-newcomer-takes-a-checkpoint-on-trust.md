@@ -14,4 +14,6 @@ The locked peer has ciphertexts of the same sizes in both, and the tablet the sa
 Both take the safe side: the locked peer keeps what it erased for 30 days, and `undo --paper` lists the record there. So the lie gains a thief nothing over a purge. A device that can check objects, [for old values too](a-thiefs-checkpoint-hid-old-values.md).
 Erasing only after a second device has checked would end it, and would also end all erasing beside a locked one.
 
+A device that is being refilled is [now passed the members' signed agreements](L12-a-checkpoint-outlives-all-who-agreed.md). As expected, the test below fails all the same, since a locked device agrees unread.
+
 **Test.** `TestANewcomerNoticesARecordThatACheckpointLeftOut` is expected to fail. It demands that the locked peer can bring the record back.

@@ -122,7 +122,7 @@ func (r *Replica) connectParts() {
 	)
 	r.summaries = summary.New(
 		&r.state.StoredFailure, r.local, r.trust, r.seals, r.peers, r.checkpoints, r.lineage, r.carried, r.basis, r.unfinished, r.current,
-		r.contact, r.reader, r.final, r.status, r.repairer, &r.keys, r.cfg.Rand, r.cfg.Observer, services{r},
+		r.contact, r.reader, r.final, r.status, r.repairer, &r.keys, r.cfg.Rand, r.access, r.cfg.Observer, services{r},
 	)
 	r.aside = aside.New(
 		r.local, r.trust, r.checkpoints, r.lineage, r.attic, r.basis, r.current, r.stock, r.reader, r.final, r.checker, r.status, r.eraser,

@@ -17,6 +17,7 @@ import (
 	"keystead.example/keystead/internal/vault/content/unfinished"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/access"
 	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/old/legacy"
@@ -48,6 +49,7 @@ type Writer struct {
 	final       *final.Line
 	status      *status.Reporter
 	repairer    *repair.Repairer
+	access      *access.Keys
 	keys        *keys.Ring
 	rand        io.Reader
 	observer    Observer
@@ -85,12 +87,12 @@ func New(
 	state *StoredFailure, local *local.Store, trust *trust.Acts, seals *seals.Reader, peers *peers.List,
 	checkpoints *checkpoint.Set, lineage *lineage.Cuts, carried *carried.List, basis *basis.Judge, unfinished *unfinished.Edits, current *current.Records,
 	contact *contact.Contact, reader *replay.Reader, final *final.Line, status *status.Reporter, repairer *repair.Repairer, keys *keys.Ring, rand io.Reader,
-	observer Observer, replica Replica,
+	access *access.Keys, observer Observer, replica Replica,
 ) *Writer {
 	return &Writer{
 		state: state, local: local, trust: trust, seals: seals, peers: peers, checkpoints: checkpoints, lineage: lineage, carried: carried,
 		basis: basis, unfinished: unfinished, current: current, contact: contact, reader: reader, final: final, status: status,
-		repairer: repairer, keys: keys, rand: rand, observer: observer, replica: replica, tx: local.Tx, chunks: local.Chunks,
+		repairer: repairer, access: access, keys: keys, rand: rand, observer: observer, replica: replica, tx: local.Tx, chunks: local.Chunks,
 	}
 }
 
@@ -148,7 +150,7 @@ func (sw *Writer) MayWriteCheckpoint() (overdue []*history.Node, may bool) {
 	if slices.ContainsFunc(sw.chunks.Incomplete(), func(n *history.Node) bool { return sw.waitsForChunksOf(n) && !slices.Contains(overdue, n) }) {
 		return nil, false
 	}
-	if sw.checkpoints.Holes().Digest != nil && !sw.repairer.HolesAreForGood() {
+	if sw.checkpoints.Holes().Digest != nil && !sw.repairer.HolesAreForGood() && !sw.goesAroundHoles() {
 		return nil, false
 	}
 	if len(sw.checkpoints.Provisional()) > 0 {
@@ -177,7 +179,7 @@ func (sw *Writer) WriteCheckpoint(ahead *Draft) {
 	s := sw.scopeWithoutParts(overdue, unread, found)
 	switch {
 	case s != nil:
-	case len(overdue) > 0 || unread != nil:
+	case len(overdue) > 0 || unread != nil || sw.goesAroundHoles():
 		s = sw.scopeWithout(overdue, unread, found)
 	case found.Any():
 		s = sw.scopeWith(found)
@@ -234,6 +236,8 @@ type Scope struct {
 	replay.Result
 	makesUp bool   // the records have edits that had been given up
 	draft   *Draft // nil unless one was made ahead
+	// aroundHoles says that it leaves out the holes, and so gives up none.
+	aroundHoles bool
 	// forgotten is set by DraftCheckpoint.
 	forgotten records.Forgotten
 }
@@ -268,6 +272,9 @@ func (sw *Writer) DraftCheckpoint(s *Scope) (format.Header, map[format.Hash][]by
 	}
 	op.Applied, op.Without, op.Unfinished = sw.checkpoints.AppliedTips(frontier), sw.checkpoints.DoingWithout(), sw.unfinished.PartsUnder(frontier)
 	op.Finished, op.Purges = sw.unfinished.FinishedUnder(frontier), sw.checkpoints.PurgesToTell(packed.Forgotten)
+	if s.aroundHoles {
+		op.Without = sw.checkpoints.StillWithout()
+	}
 	if s.makesUp && state.Lacks() == nil {
 		op.Without = nil
 	}

@@ -15,7 +15,11 @@ import (
 // scopeWithout returns what a checkpoint stands for that leaves out some seals and unread edits, and all that their signers
 // wrote after them. It returns nil if that would be of no use, or would forget what was done to the seals' values.
 func (sw *Writer) scopeWithout(seals, unread []*history.Node, found repair.Recovered) *Scope {
-	s := &Scope{Frontier: checkpoint.ParentsOf(sw.checkpoints.Active()), makesUp: found.Any()}
+	s := &Scope{Frontier: checkpoint.ParentsOf(sw.checkpoints.Active()), makesUp: found.Any(), aroundHoles: sw.goesAroundHoles()}
+	leavesOutEdits := unread != nil || s.aroundHoles
+	if s.aroundHoles {
+		unread = slices.Concat(unread, sw.afterHoles())
+	}
 	var nodes []*history.Node
 	for _, n := range sw.lineage.Outside(sw.checkpoints.Active()) {
 		switch {
@@ -29,7 +33,7 @@ func (sw *Writer) scopeWithout(seals, unread []*history.Node, found repair.Recov
 	slices.SortFunc(s.Frontier, format.Ref.Compare)
 	s.Frontier = sw.local.Graph.Ends(slices.Compact(s.Frontier))
 	var err error
-	if s.Result, err = sw.reader.BeginReplay(slices.Concat(sw.checkpoints.Active(), found.Snapshots), append(nodes, found.Edits...), sw.lineage.JudgeNow()); err != nil || sw.checkpoints.Holes().Digest != nil {
+	if s.Result, err = sw.reader.BeginReplay(slices.Concat(sw.checkpoints.Active(), found.Snapshots), append(nodes, found.Edits...), sw.lineage.JudgeNow()); err != nil || sw.checkpoints.Holes().Digest != nil && !s.aroundHoles {
 		return nil
 	}
 	s.State.Complete()
@@ -37,13 +41,13 @@ func (sw *Writer) scopeWithout(seals, unread []*history.Node, found repair.Recov
 	isNewEdit := func(o records.Origin) bool {
 		return sw.local.Graph.Holds(records.RefOf(o)) && !covered.Has(records.RefOf(o))
 	}
-	if unread != nil {
+	if leavesOutEdits {
 		s.State.MissSeal() // The snapshot must remember what has replaced or purged the values that it leaves out.
 	}
 	// What is left out may be all that calls for a checkpoint, and would call for the next one too.
 	useful := sw.local.Purge != 0 || s.makesUp || sw.basis.NeedsRepair() && sw.checkpoints.Repairs(s.Frontier) || sw.LongEnough() ||
 		s.Old != nil && s.Old.Erasable || unread != nil && sw.mustJoin()
-	if !useful || s.State.BuildsOnUnknown(isNewEdit) && unread == nil {
+	if !useful || s.State.BuildsOnUnknown(isNewEdit) && !leavesOutEdits {
 		return nil
 	}
 	return s
