@@ -173,6 +173,7 @@ func (v *Vault) Purge(paths ...string) (Edit, error) {
 // purge saves the draft of a purge, with what an audit must still know afterwards.
 func (v *Vault) purge(build func(*records.State, int64) (records.Draft, error)) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		s.Revocable, s.Agreed = v.driver.Replica().Revocable, v.driver.Replica().Agreed
 		draft, err := build(s, now)
 		if err != nil {
 			return draft, err
@@ -193,7 +194,6 @@ func (v *Vault) PurgeVersions(versions ...string) (Edit, error) {
 // trash, or has a conflict or a held value. Unpurge brings back the record as it was, beside the present one.
 func (v *Vault) PurgeHistory(versions ...string) (Edit, error) {
 	return v.purge(func(s *records.State, now int64) (records.Draft, error) {
-		s.Revocable = v.driver.Replica().Revocable
 		return edit.PurgeHistory(s, now, rand.Reader, versions...)
 	})
 }

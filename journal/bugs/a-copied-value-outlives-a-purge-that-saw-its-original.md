@@ -1,16 +1,16 @@
-# A copied value outlives a purge that saw its original
+# A copied value outlived a purge that saw its original
 
-State: open
-
-It is fixed where the purging device had a held value in that record, as when it [purges what another accepts](../copies-share-their-originals-fate.md).
+State: fixed
 
 **Found by** a model, in tests of the merge.
 
-**How it shows.** One device purges a record in which it knows of nothing held. Another, which has heard of a removal, meanwhile accepts a value that the first had as current, or discards one and purges the history.
-That password then stays, with a conflict on `@path`. Purging again ends it.
+**How it showed.** One device purges a record in which it knows of nothing held. Another, which has heard of a removal, meanwhile accepts a value that the first had as current, or discards one and purges the history.
+That password then stayed, with a conflict on `@path`.
 
-**Cause.** A snapshot keeps no trace of such a purge. The copy names its original, but an absent original may be purged or yet to come.
+**Cause.** A snapshot kept no trace of such a purge. The copy names its original, but an absent original may be purged or yet to come.
 
-**What was tried.** The list that voids copies could be written at every purge. Then each purged record would leave, for good, a hash of its path, which confirms a guess. That seemed worse.
+**Fix.** Every purge of a record [leaves stubs](../a-purge-leaves-stubs.md) of what it saw, apart from the record. Purges by 0.6.0 leave none.
 
-**Tests.** `TestAnAcceptanceThatCrossesAPurgeIsVoidAndThenSwept` passes. `TestAKeptValueThatCrossesAPurgeIsNotCurrent` is expected to fail.
+**Cost.** About 120 bytes for each purging edit, and 8 for each change that it names, until a later purge finds that all have agreed on it.
+
+**Tests.** `TestAKeptValueThatCrossesAPurgeIsNotCurrent`, which was expected to fail, and `TestMendedScripts` in `lab/edits`.

@@ -63,8 +63,9 @@ func (t *turn) commit(draft records.Draft, err error) {
 	has := func(key string) bool {
 		return slices.ContainsFunc(slices.Concat(t.e.writes, t.e.accepts), func(w *write) bool { return w.key == key })
 	}
-	if after := t.look(t.on.store)[t.e.record]; after != nil && t.r != nil && (has(keyState) || t.e.command == "accept") && !has(keyPath) && !has(keyPurge) {
-		if len(t.v.current(keyPath)) == 0 || strings.Count(after.path, "(") > strings.Count(t.r.path, "(") {
+	purges := slices.ContainsFunc(t.e.accepts, func(w *write) bool { return w.value == ofRecord })
+	if after := t.look(t.on.store)[t.e.record]; after != nil && t.r != nil && (has(keyState) || t.e.command == "accept") && !has(keyPath) && !purges {
+		if len(t.v.current(keyPath)) == 0 || t.numbered(after) {
 			t.v.set(t.e, keyPath, claimed(after.path))
 		}
 	}
@@ -76,21 +77,28 @@ func (t *turn) commit(draft records.Draft, err error) {
 	}
 }
 
+// numbered reports whether the turn has found the record's path taken.
+func (t *turn) numbered(after *shown) bool {
+	return strings.Count(after.path, "(") > strings.Count(t.r.path, "(")
+}
+
 // edit is the model's side of any edit to one key.
 func (t *turn) edit(key, value string) {
 	switch t.v.set(t.e, key, value); {
 	case key == keyState:
-	case t.r != nil && t.r.trashed, t.namesDeletedSurvivor():
+	case t.r != nil && t.r.trashed, t.namesSurvivor(deleted):
 		t.v.set(t.e, keyState, restored)
+	case t.namesSurvivor(unjudged):
+		t.v.set(t.e, keyState, unjudged)
 	default:
 		t.v.set(t.e, keyState, edited)
 	}
 }
 
-// namesDeletedSurvivor reports whether the turn keeps, by a choice, a record that has outlived a purge and is in conflict with a delete.
-func (t *turn) namesDeletedSurvivor() bool {
+// namesSurvivor reports whether the turn keeps, by a choice, a record that has outlived a purge and has some state.
+func (t *turn) namesSurvivor(state string) bool {
 	states := valuesOf(t.v.current(keyState))
-	return (t.e.command == "restore" || t.e.command == "resolve") && len(t.v.current(keyPath)) == 0 && slices.Contains(states, deleted)
+	return (t.e.command == "restore" || t.e.command == "resolve") && len(t.v.current(keyPath)) == 0 && slices.Contains(states, state)
 }
 
 func (t *turn) fresh() string {
@@ -258,7 +266,9 @@ func (t *turn) held() (ids []string, items listing, writes []*write) {
 
 // reserves returns the purged writes among some held values. A restore has spared them.
 func (t *turn) reserves(held listing) []*write {
-	return only(t.v.all, func(w *write) bool { return t.v.erased[w] && t.v.spared(w) && held.has(w.key, w.value) })
+	return only(t.v.all, func(w *write) bool {
+		return (t.v.erased[w] || w.neverBrought && t.e.command == "discard") && t.v.spared(w) && held.has(w.key, w.value)
+	})
 }
 
 func (t *turn) accept() {
@@ -268,16 +278,32 @@ func (t *turn) accept() {
 	}
 	t.v.accept(t.e, writes)
 	for _, w := range t.reserves(items) {
-		// An old value goes to the history.
-		replaced := t.r.values.of(w.key) != nil || slices.ContainsFunc(writes, func(h *write) bool { return h.key == w.key })
-		if !replaced && slices.ContainsFunc(t.v.all, func(r *write) bool { return !t.v.erased[r] && slices.Contains(r.spares, w) }) {
-			t.e.write(w.key, w.value, t.v.current(w.key)).revives = w
+		// An old value goes to the history. One that a held edit had replaced unaware of the restore is chosen beside that.
+		restores, seen := t.v.sparing(w), writeSet{}
+		for _, held := range only(writes, func(h *write) bool { return h.key == w.key }) {
+			seen.addLines(held.by.writes)
+		}
+		if t.r.values.of(w.key) == nil && !t.staysOld(w) && slices.ContainsFunc(restores, func(r *write) bool { return !seen[r] }) {
+			revival := t.e.write(w.key, w.value, t.v.current(w.key))
+			revival.revives, revival.sparedIn = w, restores
 		}
 	}
 	draft, err := edit.Accept(t.s, t.time, rand.Reader, ids...)
 	if !errors.Is(err, records.ErrInvalid) || !t.v.wouldErasePresent(writes) {
 		t.commit(draft, err)
 	}
+}
+
+// staysOld reports whether a value is accepted only into the history, since an edit has replaced it. A purge may have
+// erased the proof of that, so the model is told whether the device offers the value as a present one.
+func (t *turn) staysOld(w *write) bool {
+	if !t.v.outdone(w) {
+		return false
+	}
+	r := t.s.Lookup(t.r.path)
+	return r != nil && !slices.ContainsFunc(r.Stranded(r.Heads(nil)), func(reserve records.Write) bool {
+		return t.item(reserve.Plain().Show("", false)).value == w.value
+	})
 }
 
 func (t *turn) discard() {
@@ -344,7 +370,8 @@ func (t *turn) revert(of *event, plain bool) {
 			t.e.write(key, unset, gone)
 		}
 	}
-	if len(t.v.current(keyPath)) == 0 {
+	renamed := slices.ContainsFunc(t.e.writes, func(w *write) bool { return w.key == keyPath })
+	if len(t.v.current(keyPath)) == 0 || !renamed && t.numbered(after) {
 		t.v.set(t.e, keyPath, claimed(after.path))
 	}
 	if plain {

@@ -1,6 +1,8 @@
 package edits
 
 import (
+	_ "embed"
+	"strings"
 	"testing"
 
 	"keystead.example/keystead/internal/knownbug"
@@ -83,15 +85,24 @@ func TestRareCrossings(t *testing.T) {
 	}
 }
 
+// Each line has what must hold, and a shrunk script from a long run.
+func TestMendedScripts(t *testing.T) {
+	for line := range strings.Lines(mended) {
+		name, text, _ := strings.Cut(line, ": ")
+		if _, found := run(t, parse(t, text), mode{}); found != nil {
+			t.Errorf("%s: %v", name, found)
+		}
+	}
+}
+
+//go:embed testdata/mended.txt
+var mended string
+
 func TestKnownBugs(t *testing.T) {
 	for _, c := range []struct{ kind, script string }{
-		{"unpurged", "create-twice 2 1; restore 0 1; move-early 2; attach 2; accept-twice 0 1; purge 1; sync 0; mv 0; purge-history 0; remove 2 1"},
 		{"revived", "import-twice 0; set 0; move-early 1; purge-now 1; accept 2; move-early 2; accept 1"},
-		{"displaced", "create 0; meet 0; set 0; undo 2; untrash 2; purge-history 0; create-twice 0 1; unset 1; accept 1"},
-		{"unspared", "import-twice 0; rm 1; untrash 1; purge-history 1; unset 1; purge-now 2; move-early 2; accept 0"},
-		{"lost", "import-twice 0; set 2; set 1; recover 2; sync 2; resolve 2; sync 2 1; undo 1; mv 1; purge-now 0; move-early 2; restore 0; sync 1 1; set 0; undo 1; mv 2; recover 2; undo 0 1; archive 1; sync 1 1; purge 0; accept 1; sync 2; undo 1 1; remove 0"},
-		{"doubled", "create 0; import-twice 1 1; purge 1; purge 0; resolve-twice 0 1; mv 1; rm 2; empty 2; set 1; sync 1; purge-now 1; remove 0 1"},
 		{"unpurged", "import-twice 0; purge 0; move-early 2; accept 1; set 0; sync 0; purge 0; remove 2 1"},
+		{"unpurged", "create 0; meet 0; set 1; sync 1; set 1; purge-history 1; move-early 0; accept 0"},
 	} {
 		t.Run(c.kind, func(t *testing.T) {
 			var wrong error

@@ -39,14 +39,24 @@ type write struct {
 	saw []*write
 	// spares and sparesOld are the present and old values that a restore from the trash has seen.
 	spares, sparesOld []*write
+	// maySpare has those that never applied, or that only an earlier restore or undo may have kept.
+	maySpare []*write
 	// sawDiscarded is what a purge of the history took for discarded. An acceptance may have crossed that.
 	sawDiscarded []*write
+	// sawStates has the restores that it had seen.
+	sawStates []*write
 	// putsBack is the write whose value an undo has written again.
 	putsBack *write
-	// revives is the purged write whose reserve it accepts. All that accept one are one.
-	revives *write
+	// revives is the purged write whose reserve it accepts, and sparedIn the restores that took that. All that accept one are one.
+	revives  *write
+	sparedIn []*write
 	// neverBrought says that a follower of a move had purged or discarded it, and the first device never had it.
 	neverBrought bool
+}
+
+func (w *write) acceptsSameReserve(other *write) bool {
+	return other.revives == w.revives && other.by.author != w.by.author &&
+		slices.ContainsFunc(w.sparedIn, func(restore *write) bool { return slices.Contains(other.sparedIn, restore) })
 }
 
 // An event is one command's effect on one record.
@@ -116,8 +126,11 @@ func (k knowledge) judge(record int) *verdict {
 			v.erased.addLines(w.saw)
 		}
 	}
-	for _, w := range only(v.all, func(w *write) bool { return w.revives != nil && v.dead[w] && !v.erased[w] }) {
-		v.dead.add(only(v.all, func(twin *write) bool { return twin.revives == w.revives && twin.by.author != w.by.author }))
+	for _, w := range only(v.all, func(w *write) bool { return w.revives != nil && v.dead[w] }) {
+		twins := only(v.all, w.acceptsSameReserve)
+		if v.dead.add(twins); v.erased[w] {
+			v.erased.add(twins)
+		}
 	}
 	for w := range v.applied {
 		if w.value == ofHistory {
@@ -155,31 +168,72 @@ func (v *verdict) set(e *event, key, value string) {
 	if value != restored && value != unjudged {
 		return
 	}
+	replaced := writeSet{}
+	replaced.addLines(e.writes)
 	for _, old := range v.all {
 		switch {
 		case !isContent(old.key) || old.value == unset:
-		case v.applied[old] && !v.dead[old]:
+		case v.applied[old] && !v.dead[old] && !replaced[old], value == unjudged && v.erased[old] && len(v.sparing(old)) > 0: // An undo may hold a reserve again.
 			w.spares = append(w.spares, old)
-		case !v.erased[old] || v.spared(old):
+		case !v.erased[old] && v.applied[old]:
 			w.sparesOld = append(w.sparesOld, old)
+		case !v.erased[old] || v.spared(old):
+			w.maySpare = append(w.maySpare, old)
 		}
 	}
 }
 
 // spared reports whether a restore that no purge has seen may have kept a value.
 func (v *verdict) spared(w *write) bool {
-	return slices.ContainsFunc(v.all, func(r *write) bool {
-		return !v.erased[r] && (slices.Contains(r.spares, w) || slices.Contains(r.sparesOld, w))
-	})
+	return slices.ContainsFunc(v.all, func(restore *write) bool { return v.sparedBy(restore, w) })
 }
 
 func (v *verdict) purge(e *event) {
 	e.write(keyPurge, ofRecord, only(v.all, func(w *write) bool { return !v.erased[w] && (w.key != keyPurge || !v.applied[w]) }))
 }
 
+// purgeHistory sees what no purge has erased, and the ancestors of that.
 func (v *verdict) purgeHistory(e *event) {
-	purge := e.write(keyPurge, ofHistory, only(v.all, func(w *write) bool { return w.key != keyState && (v.dead[w] || !v.applied[w]) }))
+	seen := writeSet{}
+	seen.addLines(only(v.all, func(w *write) bool {
+		return !v.erased[w] && (w.key != keyPurge || !v.applied[w] || w.value == ofHistory)
+	}))
+	for _, earlier := range only(v.all, func(w *write) bool { return seen[w] && w.value == ofHistory }) {
+		seen.add(earlier.saw)
+	}
+	purge := e.write(keyPurge, ofHistory, only(v.all, func(w *write) bool {
+		return (seen[w] || v.spared(w)) && w.key != keyState && (v.dead[w] || !v.applied[w])
+	}))
 	purge.sawDiscarded = only(purge.saw, func(w *write) bool { return !v.dead[w] })
+	purge.sawStates = only(v.all, func(w *write) bool { return w.key == keyState })
+}
+
+// sparedBy reports whether a restore has kept a value: it had seen that, and no purge has seen both.
+func (v *verdict) sparedBy(restore, w *write) bool {
+	return !v.erased[restore] && slices.Contains(slices.Concat(restore.spares, restore.sparesOld, restore.maySpare), w) &&
+		!v.purgedWith(restore, w, func(purge *write) bool { return v.applied[purge] })
+}
+
+// purgedWith reports whether one of some purges of the history has seen both an old value and a restore.
+func (v *verdict) purgedWith(restore, w *write, counts func(*write) bool) bool {
+	return slices.ContainsFunc(v.all, func(purge *write) bool {
+		return counts(purge) && slices.Contains(purge.sawStates, restore) && slices.Contains(purge.saw, w)
+	})
+}
+
+// sparing returns the restores that have kept a value as a present one.
+func (v *verdict) sparing(w *write) []*write {
+	return only(v.all, func(restore *write) bool { return slices.Contains(restore.spares, w) && v.sparedBy(restore, w) })
+}
+
+// outdone reports whether an edit has replaced a value, and has outlived the purges of the record.
+func (v *verdict) outdone(w *write) bool {
+	purged, replaced := writeSet{}, writeSet{}
+	purged.addLines(only(v.all, func(p *write) bool { return v.applied[p] && p.value == ofRecord }))
+	for _, later := range only(v.all, func(x *write) bool { return x.key == w.key && v.applied[x] && !purged[x] }) {
+		replaced.addLines(later.saw)
+	}
+	return replaced[w]
 }
 
 // accept applies some held writes, each with its edit's mark on the state.

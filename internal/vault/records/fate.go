@@ -180,7 +180,10 @@ func (s *State) writeAt(id codec.ChangeID, key string) (Write, bool) {
 // voids reports whether a purge that had not seen a copy has erased the value that it repeats.
 func (f fate) voids(w Write) bool {
 	line := f.lineOf(w.Of.id)
-	if w.Flags&codec.WriteRevives != 0 {
+	if f.VoidedBy(w.Of) != nil {
+		return true
+	}
+	if w.Of.Revives() {
 		return false
 	}
 	if slices.ContainsFunc(line, func(id codec.ChangeID) bool { return f.purged[id] || f.dropped[id] && !w.Of.Applied() }) {
@@ -189,35 +192,49 @@ func (f fate) voids(w Write) bool {
 	for _, list := range f.lists {
 		nearest := slices.IndexFunc(line, func(id codec.ChangeID) bool { _, seen := list.seen[id]; return seen })
 		first := f.firstAt(w.Of.id, w.Key)
-		if nearest <= 0 || codec.Label(w.Key) == "" || list.spared[first] {
+		if nearest <= 0 || codec.Label(w.Plain().Key) == "" || list.spared[first] {
 			continue
 		}
 		id := line[nearest]
-		original, kept := f.writeAt(id, w.Key)
 		// A purge of the history ends no present value, and an acceptance beats a discard that crosses it.
 		applies, succeeded := list.applies[w.Key]
-		isPast := !w.Of.Applied() || !f.discarded[id] && (w.Dead() || f.replaced[first] || applies || !succeeded)
-		if isPast && list.seen[id] != 0 && (!kept || list.seen[id]&original.Bit() != 0) {
+		replaced, removed := succeeded && (w.Dead() || f.replaced[first]), !succeeded && !f.dropped[id]
+		isPast := !w.Of.Applied() || !f.discarded[id] && (applies || replaced || removed)
+		if may, sure := f.erases(list.seen[id], id, w.Key); isPast && (sure || may && (applies || !w.Of.Applied())) {
 			return true
 		}
 	}
 	return false
 }
 
-// FirstsBefore returns the changes whose writes a write has replaced, directly or not, themselves or in a copy.
-func (s *State) FirstsBefore(last Write) map[codec.ChangeID]bool {
-	firsts, visited := map[codec.ChangeID]bool{}, map[codec.ChangeID]bool{}
+// erases reports whether a list's set of writes has a change's write to a key. Another purge may have left a snapshot without that.
+func (f fate) erases(writes uint64, id codec.ChangeID, key string) (may, sure bool) {
+	if w, kept := f.writeAt(id, key); kept {
+		return writes&w.Bit() != 0, writes&w.Bit() != 0
+	}
+	if c := f.changes[id]; c != nil {
+		return writes != 0, writes != 0 && c.Blanks()&^writes == 0
+	}
+	return writes != 0, writes == codec.EveryWrite
+}
+
+// First returns the write for which another stands.
+func (s *State) First(w Write) Slot { return s.firstAt(w.Of.id, w.Key) }
+
+// FirstsBefore returns the first writes that a write has replaced, directly or not, themselves or in a copy.
+func (s *State) FirstsBefore(last Write) map[Slot]bool {
+	firsts, visited := map[Slot]bool{}, map[codec.ChangeID]bool{}
 	for todo := []*Change{last.Of}; len(todo) > 0; todo = todo[1:] {
 		for id := range todo[0].Header().ParentIDs() {
 			if visited[id] || todo[0].guessed[id] {
 				continue
 			}
-			visited[id], firsts[s.firstAt(id, last.Key).ID] = true, true
+			visited[id], firsts[s.firstAt(id, last.Key)] = true, true
 			if w, ok := s.writeAt(id, last.Key); ok {
 				todo = append(todo, w.Of)
 			}
 		}
 	}
-	delete(firsts, s.FirstOf(last.Of.id))
+	delete(firsts, s.First(last))
 	return firsts
 }

@@ -170,6 +170,9 @@ type State struct {
 	aliases map[codec.ChangeID][]*Change
 	// void is what Void returns.
 	void map[*Change]bool
+	// stubs has the changes that list each stub, and copies all those that repeat another's write.
+	stubs  map[codec.Stub][]*Change
+	copies []*Change
 	// crossed is what Crossed returns.
 	crossed bool
 	// basesKeepErased is what BasesKeepErased returns.
@@ -204,6 +207,8 @@ type State struct {
 	Stores func(format.Hash) bool
 	// Revocable, if not nil, reports whether a device's removal could yet hold a revision, and not the drafts that follow.
 	Revocable func(Origin) bool
+	// Agreed, if not nil, reports whether all members have had a revision.
+	Agreed func(Origin) bool
 }
 
 // Apply merges one more batch. A malformed one has no effect.
@@ -217,7 +222,7 @@ func (s *State) Apply(b Batch) {
 		known := s.changes[c.id]
 		s.unordered = s.unordered || known != nil && known.unproven || s.aliases[c.id] != nil
 	}
-	stale := s.addBatch(b, changes, nil)
+	stale := s.touchStubbed(s.addBatch(b, changes, nil))
 	s.finishPurges(stale...)
 	for _, r := range stale {
 		if r.stale { // or else it was refreshed with its family
@@ -325,6 +330,11 @@ func (s *State) Add(c *Change) *Merged {
 		s.noteGuesses(c, h)
 		s.endsAncestors = s.endsAncestors || h.Flags&codec.ChangeEndsAncestors != 0
 		r.link(c)
+		if h.Record == StubsRecord {
+			s.noteStubs(c)
+		} else if h.Flags&(codec.ChangeAccepted|codec.ChangeKept) != 0 {
+			s.copies = append(s.copies, c)
+		}
 		for p := range h.ParentIDs() {
 			if s.changes[p] == nil {
 				s.waiting[p] = append(s.waiting[p], c)

@@ -138,7 +138,7 @@ func TestPurgeErasesAllButAConcurrentEdit(t *testing.T) {
 	a.Remove("site")
 	recordstest.Equal(t, "purges", recordstest.Must(edit.Purge(a.State, a.Now, a.Random, "site")).Purges, true)
 	a.Purge("site")
-	recordstest.Equal(t, "digest", a.LiveDigest(), recordstest.Load(t, nil).LiveDigest())
+	wantOnlyStubs(t, a)
 	recordstest.Equal(t, "log", len(a.Log(0)), 0)
 
 	b.Set("site", "password", "third")

@@ -71,7 +71,7 @@ func choose(bases []Base, batches []Batch, path string) *sieve {
 			}
 		}
 	})
-	all := &sieve{families: map[codec.Family]bool{codec.FamilyOf(NotesRecord): true}, chosen: true}
+	all := &sieve{families: map[codec.Family]bool{codec.FamilyOf(NotesRecord): true, codec.FamilyOf(StubsRecord): true}, chosen: true}
 	for _, v := range each {
 		maps.Copy(all.families, v.families)
 		all.tangled = all.tangled || v.tangled

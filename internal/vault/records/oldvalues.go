@@ -42,7 +42,7 @@ func (s *State) addOldValues(first *Merged, kept map[*Change]uint64) {
 			imported := c.Header().Flags&codec.ChangeImported != 0
 			_, isCopy := c.repeats() // Its death outdates the other copies.
 			for w := range c.Writes() {
-				if !w.Dead() || !wanted(w) || w.IsReserve() || w.Key == codec.KeyState && !w.Notable() && !imported && !isCopy && s.shallow {
+				if !w.Dead() || !wanted(w) || w.IsReserve() || w.Key == codec.KeyStubs || w.Key == codec.KeyState && !w.Notable() && !imported && !isCopy && s.shallow {
 					continue
 				}
 				if s.shallow && !imported {

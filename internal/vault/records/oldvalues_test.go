@@ -85,6 +85,7 @@ func TestASnapshotKeepsEveryValueThatWasReplacedWhileHeld(t *testing.T) {
 
 func TestPurgedRecordsDoNotGrowASnapshot(t *testing.T) {
 	a, _ := recordstest.Pair(t)
+	a.Agreed = recordstest.Everything
 	var sizes []int
 	for range 2 {
 		for range 200 {

@@ -46,19 +46,25 @@ func (r *Merged) Stranded(h Heads) (out Heads) {
 	if reserves == nil {
 		return nil
 	}
-	written := map[string]bool{}
+	written, held := map[string]bool{}, Heads{}
 	for _, c := range r.live {
 		for _, w := range c.AppendLive(nil) {
-			written[w.Key] = written[w.Key] || !c.void && !w.Uncovers(reserves)
+			switch {
+			case c.void || w.Uncovers(reserves):
+			case c.Applied() || w.Key == codec.KeyCreated:
+				written[w.Key] = true
+			default:
+				held = append(held, w)
+			}
 		}
 	}
 	for of := range reserves.ByKey() {
-		// Of a record without a date nothing else may be left, and a reserve that is not listed could never be erased.
-		if key := of[0].Plain().Key; h.Has(key) || written[key] && written[codec.KeyCreated] {
-			continue
-		}
+		key := of[0].Plain().Key
 		for i, w := range of {
-			if !slices.ContainsFunc(of[:i], w.SameReserve) {
+			// Of a record without a date nothing else may be left, and a reserve that is not listed could never be erased.
+			isHeld := slices.ContainsFunc(held, func(o Write) bool { return o.Key == key && o.Same(w.Plain().Cell) })
+			covered := h.Has(key) || (written[key] || isHeld) && written[codec.KeyCreated]
+			if !covered && !slices.ContainsFunc(of[:i], w.SameReserve) {
 				out = append(out, w)
 			}
 		}

@@ -176,3 +176,18 @@ func TestSettlingAnAddressGivesItNothingOfTheOtherSite(t *testing.T) {
 		}
 	}
 }
+
+func TestASaveFromAnOlderVersionStaysAtTheSiteThatItSaw(t *testing.T) {
+	laptop, phone := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
+	for d, host := range map[*recordstest.Device]string{laptop: "bank.test", phone: "forum.test"} {
+		d.Save(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: "login", Set: map[string]string{"url": host, "password": "old at " + host}}))
+	}
+	base := recordstest.Must(laptop.Get("login")).Version
+	recordstest.Meet(laptop, phone)
+	phone.Set("login", "notes", "this ties the twins")
+	recordstest.Meet(laptop, phone)
+	laptop.Save(edit.Put(laptop.State, laptop.Now, laptop.Random, edit.Change{Path: "login", Set: map[string]string{"password": "new"}, Base: base}))
+	for host, want := range map[string]string{"bank.test": "new", "forum.test": "old at forum.test"} {
+		recordstest.Equal(t, host, laptop.Logins(recordstest.Must(site.Parse(host)))[0].Fields["password"], want)
+	}
+}

@@ -96,7 +96,7 @@ func (r *Merged) Ties(h Heads) (ids []uint64) {
 func (s *State) regroup(r *Merged) (shown []*Merged) {
 	atPath := map[string][]*Merged{}
 	for _, group := range s.TiedGroups(r) {
-		if whole := Combine(group); whole.Active() && whole.NeverMoved() {
+		if whole := Combine(group); whole.Active() && (whole.NeverMoved() || whole.unplaced()) {
 			path := names.Normal(whole.path)
 			atPath[path] = append(atPath[path], group...)
 		} else {
@@ -136,6 +136,12 @@ func (s *State) TiedGroups(r *Merged) iter.Seq2[uint64, []*Merged] {
 func (r *Merged) NeverMoved() bool {
 	paths := r.Heads(nil).Of(codec.KeyPath)
 	return len(paths) > 0 && paths[0].Prior == 0
+}
+
+// unplaced reports whether purges have taken a record's path and state, and so its ties too.
+func (r *Merged) unplaced() bool {
+	h := r.Heads(nil)
+	return r.path == NamelessPath && !h.Has(codec.KeyPath) && !h.Has(codec.KeyState)
 }
 
 // Combine returns the one record that stands for some twins.

@@ -130,8 +130,7 @@ func TestPurgeLeavesNoUnprovenBehind(t *testing.T) {
 	b.Set("mail", "password", "second")
 	a.HandOver(copying.How{}, b.Bare()...)
 	a.Purge("mail")
-	snapshot, _ := a.Snapshot()
-	recordstest.Equal(t, "changes", recordstest.Load(t, nil, records.Base{Snapshot: snapshot}).Changes(), 0)
+	wantOnlyStubs(t, a)
 }
 
 // Revisions stop applying and come to apply again, with edits and checkpoints between.

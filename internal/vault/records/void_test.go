@@ -1,11 +1,9 @@
 package records_test
 
 import (
-	"errors"
 	"slices"
 	"testing"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
@@ -33,12 +31,7 @@ func TestAKeptValueThatCrossesAPurgeIsNotCurrent(t *testing.T) {
 	b.PurgeHistory("site")
 	a.Purge("site")
 	a.Receive(b.Batches...)
-	var wrong error
-	if r := recordstest.Must(a.Get("site")); r.Fields["password"] != "" {
-		recordstest.Equal(t, "conflicts", r.Conflicts, []string{"@path"})
-		wrong = errors.New("the purged password is current")
-	}
-	knownbug.Shows(t, "a-copied-value-outlives-a-purge-that-saw-its-original", wrong)
+	a.Want("site", "notes", "unseen")
 }
 
 func TestAPurgeOfTheHistoryDoesNotConfirmAThiefsPurge(t *testing.T) {

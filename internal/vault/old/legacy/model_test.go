@@ -121,7 +121,14 @@ func (d *oldDevice) set(path string) string {
 
 // purge also writes a checkpoint, and erases to it.
 func (d *oldDevice) purge(path string) {
-	d.save(edit.Purge(d.replay(nil), int64(len(d.paths)), d.random, path))
+	before := d.replay(nil)
+	d.save(edit.Draft(before, int64(len(d.paths)), d.random, func(e *edit.Editor) error {
+		if r := before.Lookup(path); r != nil {
+			e.PurgeByClock(r)
+			return nil
+		}
+		return records.NotFoundError(path)
+	}))
 	op := &format.Op{Snapshot: 1}
 	for _, author := range slices.SortedFunc(maps.Keys(d.authors), format.DeviceID.Compare) {
 		trail := format.Trail{Author: author, From: 1}

@@ -59,7 +59,7 @@ const (
 	WriteChunks  = 2
 	WriteRedate  = 4    // it dates a record that has outlived a purge, and is no creation
 	WriteFiller  = 8    // a move made it up, to end old values or to name a held record
-	WriteRevives = 16   // it accepts a reserve, so the owner wants the value in spite of a purge
+	WriteRevives = 16   // it copies a reserve or a purged write, so the owner wants the value in spite of a purge
 	WriteInLine  = 32   // it is of a move, and its author had seen the parent's write that it replaces
 	WriteWasHeld = 64   // it is the past reserve of a value that was never accepted
 	WriteBlank   = 0x80 // in a snapshot, the place of a forgotten write
@@ -80,8 +80,10 @@ const (
 
 	// The values of these are lists of Mention.
 	KeyErased  = "g" // the changes that a purge of the history has seen, and the writes of those that it erases
-	KeyPurged  = "k" // the changes that a purge of the record has seen, and that another device may have copied meanwhile
+	KeyPurged  = "k" // changes that went with the record, and that another device may copy or bring
 	KeyPutBack = "u" // the writes whose values the edit, an undo, has written again
+
+	KeyStubs = "z" // a list of Stub
 
 	// These are followed by the name of a field or of an attachment; see records/reserve.go. They sort before all others.
 	TagFileReserve  = 'A'

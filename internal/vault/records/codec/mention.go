@@ -3,6 +3,7 @@ package codec
 import (
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 )
 
@@ -14,6 +15,9 @@ type Mention struct {
 
 // OnlyHeldCopies, as the Writes of a mention under KeyPurged, spares the copies that apply.
 const OnlyHeldCopies = 1
+
+// EveryWrite, as the Writes of a mention, needs no look at the change to tell that it leaves none out.
+const EveryWrite = math.MaxUint64
 
 const mentionSize = IDSize + 8
 

@@ -157,7 +157,7 @@ func purgeOnly(e *edit.Editor, r *records.Merged, pass func(*records.Change) boo
 func ShowsPurge(s *records.State, data []byte) bool {
 	for _, c := range (records.Batch{Body: data}).Decode(new([]byte)) {
 		alive := func(id codec.ChangeID) bool { return s.Change(id) != nil && !s.Change(id).Spent() }
-		if !c.IsPurge() || slices.ContainsFunc(slices.Collect(c.Header().ParentIDs()), alive) {
+		if !c.IsPurge() && c.Header().Record != records.StubsRecord || slices.ContainsFunc(slices.Collect(c.Header().ParentIDs()), alive) {
 			return false
 		}
 	}

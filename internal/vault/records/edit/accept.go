@@ -96,10 +96,7 @@ func (a *accepting) run(chosen []records.Write) {
 	a.markDiscarded(slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !isPast(w) })) // See heldPast.
 	reserves := slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !w.IsReserve() || isPast(w) })
 	writes := a.withMarks(slices.DeleteFunc(chosen, func(w records.Write) bool { return w.Key == codec.KeyPurge || w.IsReserve() }))
-	a.acceptReserves(slices.DeleteFunc(slices.Clone(reserves), func(reserve records.Write) bool { // An accepted edit may have replaced its value.
-		return slices.ContainsFunc(writes, func(w records.Write) bool { return w.Key == reserve.Key && w.Unset() && w.Of.Names(reserve.Of.ID()) }) &&
-			slices.ContainsFunc(writes, func(w records.Write) bool { return w.Key == reserve.Plain().Key })
-	}))
+	a.acceptReserves(slices.DeleteFunc(slices.Clone(reserves), func(reserve records.Write) bool { return a.supersede(writes, reserve) }))
 	for _, w := range writes {
 		a.chosen[w.Slot()] = true
 	}
@@ -109,6 +106,13 @@ func (a *accepting) run(chosen []records.Write) {
 	if !purging {
 		a.name(append(writes, reserves...))
 	}
+}
+
+// supersede reports whether some held writes have replaced the value of a reserve, in sight of that.
+func (a *accepting) supersede(writes []records.Write, reserve records.Write) bool {
+	return slices.ContainsFunc(writes, func(w records.Write) bool {
+		return w.Key == reserve.Key && w.Unset() && (w.Of.Names(reserve.Of.ID()) || w.Of.Names(a.State.FirstOf(reserve.Of.ID())))
+	}) && slices.ContainsFunc(writes, func(w records.Write) bool { return w.Key == reserve.Plain().Key })
 }
 
 // withMarks adds to some held values the bookkeeping of their edits, such as ties and the mark that beats a
@@ -208,7 +212,7 @@ func (a *accepting) accept(w records.Write, replaces []codec.ChangeID) codec.Cha
 		}
 	}
 	made := map[string]codec.ChangeID{}
-	a.Emit(h, []Staged{{Cell: w.Cell, Replaces: append(replaces, w.Of.ID()), Fresh: len(replaces) == 0}}, made)
+	a.Emit(h, []Staged{{Cell: a.copyOf(w), Replaces: append(replaces, w.Of.ID()), Fresh: len(replaces) == 0}}, made)
 	if w.Notable() {
 		a.credits = append(a.credits, credit{made[w.Key], a.State.Credited(w, "", false)})
 	}
@@ -229,7 +233,7 @@ func (a *accepting) acceptPurge(purge records.Write, chosen []records.Write) {
 		return !is
 	})
 	if !purge.PurgesHistory() {
-		a.voidCopies(purge.Of.Header().Record, 0, slices.Collect(a.State.ParentsOf(purge.Of)))
+		a.leaveStubs(slices.Collect(a.State.ParentsOf(purge.Of)))
 		a.noteAbsent(purge.Of)
 	}
 	a.EmitPurge(purge.Of.Header().Record, append(ids, purge.Of.ID()))

@@ -169,6 +169,8 @@ func (e *Editor) choose(r *records.Merged, chosen []records.Write) error {
 		}
 		if w.Key == codec.KeyState && !w.Notable() && h.Of(w.Key).Conflicting() {
 			w.Cell = codec.StateCell(codec.StateRestored) // If it is held, a mere mark is not offered.
+		} else if w.Key == codec.KeyState && h.Nameless() && !r.Trashed() && !w.Removes() && w.Of.Applied() && !h.Of(w.Key).Conflicting() {
+			w.Cell = codec.StateCell(codec.StateEdited) // The owner has only chosen its path.
 		}
 		i, again := at[w.Key]
 		switch {

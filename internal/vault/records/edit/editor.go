@@ -40,8 +40,9 @@ type Editor struct {
 	State *records.State
 	Now   int64
 	Err   error
-	Ticks int      // by which its later changes come after its earlier ones
-	past  [][]byte // the changes that backwards is holding back
+	Ticks int          // by which its later changes come after its earlier ones
+	past  [][]byte     // the changes that backwards is holding back
+	stubs []codec.Stub // of all that it purges
 	// Buffers that each change uses again.
 	scratch, cells, raw []byte
 	Chunks              int
@@ -66,6 +67,7 @@ func Draft(s *records.State, now int64, random io.Reader, build func(*Editor) er
 	if err := build(e); err != nil {
 		return records.Draft{}, err
 	}
+	e.emitStubs()
 	if e.Chunks > 0 && e.Chunks+int(s.Tally().Chunks) > records.MaxChunks {
 		return records.Draft{}, fmt.Errorf("%w attachment: a vault holds at most %d chunks of up to %d KiB", records.ErrInvalid, records.MaxChunks, format.ChunkSize>>10)
 	}
@@ -247,7 +249,25 @@ func (e *Editor) Change(r *records.Merged, writes []Staged, base []codec.ChangeI
 	if e.State.ErasedIn(r) > 0 || h.Nameless() {
 		header.Flags = codec.ChangeAfterPurge
 	}
+	writes, apart := splitUnseen(writes, base)
+	e.Emit(header, apart, nil)
 	e.Emit(header, discardIdleRemovals(r, h, writes), nil)
+}
+
+// splitUnseen sets apart the bookkeeping that replaces changes outside a base. The parents of a change tell which address
+// its password was saved for, so they must be those that the owner saw.
+func splitUnseen(writes []Staged, base []codec.ChangeID) (seen, apart []Staged) {
+	if base == nil {
+		return writes, nil
+	}
+	for _, w := range writes {
+		if !w.Content() && slices.ContainsFunc(w.Replaces, func(id codec.ChangeID) bool { return !slices.Contains(base, id) }) {
+			apart = append(apart, w)
+		} else {
+			seen = append(seen, w)
+		}
+	}
+	return seen, apart
 }
 
 // discardIdleRemovals adds a mark for each unlisted held removal of a key that some writes give a value. It was of a value

@@ -21,7 +21,7 @@ func Discard(s *records.State, now int64, random io.Reader, ids ...string) (reco
 			h := r.Heads(nil)
 			listed := slices.DeleteFunc(values[id], func(w records.Write) bool { return h.Has(records.DiscardKey(w)) })
 			if len(listed) == int(r.Tally().Held) && (whollyHeld(s, r, h) || r.OnlyReserves()) {
-				e.voidCopies(id, codec.OnlyHeldCopies, ToPurge(r))
+				e.voidHeldCopies(r)
 				e.purgeWith(r, func(record uint64, ids []codec.ChangeID) { // Nothing else is left of it.
 					e.EmitPurge(record, slices.DeleteFunc(ids, func(id codec.ChangeID) bool {
 						return h.Has(codec.KeyArchived) && h.Of(codec.KeyArchived)[0].Of.ID() == id

@@ -135,7 +135,7 @@ func ToPurge(r *records.Merged) (changes []*records.Change) {
 
 // purgeWhole is purge for a record that the owner has asked to be rid of. Settling a held value asks for less.
 func (e *Editor) purgeWhole(r *records.Merged) {
-	e.voidCopies(r.ID(), 0, slices.DeleteFunc(ToPurge(r), SpillFrom(e.State, r).Spills))
+	e.leaveStubs(slices.DeleteFunc(ToPurge(r), SpillFrom(e.State, r).Spills))
 	if len(e.State.Lacks()) == 0 {
 		e.purge(r)
 	} else { // Part of the record may be in the edits that were given up, and only a clock reaches that.

@@ -47,9 +47,11 @@ func (e erasing) run() {
 		}
 		e.seen[c.ID()] = c.DeadWrites()
 		if !c.Spent() && e.heads.Omits(c) {
-			ended = append(ended, c.ID()) // It would be current again once what outdates it is erased.
+			// It would be current again once what outdates it is erased.
+			e.seen[c.ID()], ended = c.Header().All(), append(ended, c.ID())
 		}
 	}
+	e.listForgottenOriginals()
 	e.spareDates()
 	leftovers := e.leftovers()
 	for _, key := range slices.Sorted(maps.Keys(leftovers)) {
@@ -65,19 +67,30 @@ func (e erasing) run() {
 	}
 	for _, list := range e.heads.Of(codec.KeyErased) {
 		e.seen[list.Of.ID()] |= list.Bit()
-		if e.revocable(list) { // If that purge is held later, this one must do its work.
-			for m := range list.Mentions() {
-				e.seen[m.ID] |= m.Writes
-			}
+		for m := range list.Mentions() { // Copies of those may still come, and that purge may yet be held.
+			e.seen[m.ID] |= m.Writes
 		}
 	}
 	var list []codec.Mention
 	for id, writes := range e.seen {
+		if c := e.State.Change(id); c != nil && writes == c.Header().All() {
+			writes = codec.EveryWrite
+		}
 		list = append(list, codec.Mention{ID: id, Writes: writes})
 	}
 	slices.SortFunc(list, func(a, b codec.Mention) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 	e.Mention(e.r, codec.KeyErased, codec.ChangeExact, list)
 	e.emitPurge(e.r.ID(), codec.ChangeExact, codec.PurgeCell(true), ended)
+}
+
+// listForgottenOriginals is for the copies whose originals have left the history already. Other copies know only those.
+func (e erasing) listForgottenOriginals() {
+	for _, id := range slices.Collect(maps.Keys(e.seen)) {
+		first := e.State.FirstOf(id)
+		if _, listed := e.seen[first]; !listed && (e.State.Change(first) == nil || e.State.Change(first).Spent()) {
+			e.seen[first] = codec.EveryWrite
+		}
+	}
 }
 
 // spareDates keeps the first write of each present value that has been saved again. An audit goes by that one.
@@ -109,7 +122,7 @@ func (e erasing) leftovers() map[string]records.Heads {
 			}
 			plain := w.Plain()
 			isSet := e.heads.Has(plain.Key)
-			present := isSet && c.Applied() && (!w.IsReserve() || !w.IsPastReserve() && plain.Valid() && e.heads.Of(plain.Key)[0].Same(plain.Cell))
+			present := isSet && c.Applied() && (!w.IsReserve() || plain.Valid() && e.heads.Of(plain.Key)[0].Same(plain.Cell))
 			if (plain.Content() || w.Key == codec.KeyPath && isSet) && !present && (!isSet || !w.Unset()) {
 				byKey[w.Key] = append(byKey[w.Key], w)
 			}
@@ -134,7 +147,7 @@ func (e erasing) replace(leftovers records.Heads) (id codec.ChangeID, needed boo
 	if needed = e.heads.Has(key) && !leftovers[0].IsReserve(); needed {
 		present := e.heads.Of(key)
 		h.Flags, h.Clock, h.Time = codec.ChangeKept, present[0].Of.Header().Clock, present[0].Of.Header().Time
-		next, leftovers = Staged{Cell: present[0].Cell, Fresh: present[0].Prior == 0}, slices.Concat(present, leftovers)
+		next, leftovers = Staged{Cell: e.copyOf(present[0]), Fresh: present[0].Prior == 0}, slices.Concat(present, leftovers)
 	}
 	for _, w := range slices.Backward(leftovers) {
 		e.seen[w.Of.ID()] |= w.Bit()
@@ -155,7 +168,7 @@ func (e erasing) voidedWithRecord(c *records.Change) bool {
 	if first == c.ID() || !e.heads.Omits(c) {
 		return false
 	}
-	return slices.ContainsFunc(e.State.WholeFamily(e.r).Heads(nil).Of(codec.KeyPurged), func(list records.Write) bool {
+	return e.State.VoidedBy(c) != nil || slices.ContainsFunc(e.State.WholeFamily(e.r).Heads(nil).Of(codec.KeyPurged), func(list records.Write) bool {
 		return slices.Contains(slices.Collect(list.Mentions()), codec.Mention{ID: first})
 	})
 }

@@ -73,9 +73,10 @@ func (e *Editor) settleReserves(r *records.Merged, h records.Heads, writes []Sta
 func (e *Editor) takeUp(r *records.Merged, h, stranded records.Heads, flags byte) (ids []codec.ChangeID) {
 	for _, w := range slices.Backward(stranded) {
 		value, made := w.Plain().Cell, map[string]codec.ChangeID{}
-		taken := Over(h, value) // An undo may have left a removal.
-		taken.Replaces, taken.Fresh = append(slices.DeleteFunc(taken.Replaces, func(id codec.ChangeID) bool { return id == w.Of.ID() }), w.Of.ID()), true
-		taken.Flags |= flags
+		taken := Over(h, value)             // An undo may have left a removal.
+		first := e.State.FirstOf(w.Of.ID()) // A snapshot forgets an accepted reserve once it is dropped.
+		taken.Replaces, taken.Fresh = append(slices.DeleteFunc(append(taken.Replaces, w.Of.ID()), func(id codec.ChangeID) bool { return id == first }), first), true
+		taken.Flags |= flags | e.copyOf(w).Flags&codec.WriteRevives
 		header := e.Header(r.ID(), 1)
 		header.Flags = codec.ChangeAccepted
 		e.Emit(header, []Staged{taken}, made)
@@ -144,7 +145,7 @@ func (e *Editor) keepPastReserves(r *records.Merged, h records.Heads) {
 	written := map[records.KeyedValue]bool{}
 	var accepted []Staged
 	chunks := e.Chunks
-	for _, w := range slices.Concat(values, r.Recalled(h)) {
+	for _, w := range slices.Concat(values, r.Stranded(h), r.Recalled(h)) {
 		if v := w.FieldValue(); !written[v] && e.State.HasChunks(w) && w.Plain().PastReserve().Valid() {
 			header := e.Header(r.ID(), 0)
 			written[v], header.Time = true, w.Of.Header().Time

@@ -9,25 +9,62 @@ import (
 	"keystead.example/keystead/internal/vault/records/codec"
 )
 
-// voidCopies lists some changes that are being purged, for the copies that other devices make meanwhile. A snapshot keeps
-// the list for good, so it is written only beside a held value, without which nothing is copied.
-func (e *Editor) voidCopies(record, which uint64, purged []*records.Change) {
-	if !slices.ContainsFunc(purged, func(c *records.Change) bool {
-		return !c.Applied() || e.State.FirstOf(c.ID()) != c.ID() || e.State.Shown(c.Header().Record).Tally().Held > 0
-	}) {
-		return
+// leaveStubs is for some changes that are being purged, since other devices may copy them meanwhile.
+func (e *Editor) leaveStubs(purged []*records.Change) {
+	for _, id := range e.withOriginals(purged) {
+		e.stubs = append(e.stubs, codec.StubOf(id))
 	}
-	var list []codec.Mention
-	for _, c := range slices.SortedFunc(slices.Values(purged), records.NewestFirst) {
-		list = append(list, codec.Mention{ID: c.ID(), Writes: which})
-		if first := e.State.FirstOf(c.ID()); first != c.ID() {
-			list = append(list, codec.Mention{ID: first, Writes: which})
+	for _, c := range purged {
+		if c.Revives() {
+			e.stubs = append(e.stubs, codec.StubOf(c.ID()).OfRevival(), codec.StubOf(e.State.FirstOf(c.ID())).OfRevival())
 		}
 	}
-	for _, id := range erasedBefore(purged) {
-		list = append(list, codec.Mention{ID: id, Writes: which})
+}
+
+// maxOwnLists is how many lists of stubs a device lets gather before it joins them. Each costs some 120 bytes beside its stubs.
+const maxOwnLists = 32
+
+// emitStubs writes those of the whole draft together. They replace the lists that all have agreed on, since any copy
+// that crossed those has come by now.
+func (e *Editor) emitStubs() {
+	if e.stubs == nil {
+		return
 	}
-	e.listPurged(record, list)
+	done, own := e.State.StubLists()
+	if len(own) >= maxOwnLists {
+		for _, list := range own {
+			done, e.stubs = append(done, list), slices.AppendSeq(e.stubs, list.Stubs())
+		}
+	}
+	for _, c := range codec.StubCells(e.stubs) {
+		e.Emit(e.Header(records.StubsRecord, 1), []Staged{Over(done[:min(len(done), codec.MaxParents)], c)}, nil)
+	}
+}
+
+// copyOf returns the write that is to stand for another. A hand-over can bring back a purged one, and a copy that is
+// made in sight of that purge must not be void.
+func (e *Editor) copyOf(w records.Write) codec.Cell {
+	if e.State.HasStub(w.Of.ID()) || e.State.HasStub(e.State.FirstOf(w.Of.ID())) {
+		w.Flags |= codec.WriteRevives
+	}
+	return w.Cell
+}
+
+// voidHeldCopies lists the changes of a record that is discarded whole.
+func (e *Editor) voidHeldCopies(r *records.Merged) {
+	var list []codec.Mention
+	for _, id := range e.withOriginals(ToPurge(r)) {
+		list = append(list, codec.Mention{ID: id, Writes: codec.OnlyHeldCopies})
+	}
+	e.listPurged(r.ID(), list)
+}
+
+// withOriginals returns the IDs of some changes, of those for which they stand, and of those that they have erased.
+func (e *Editor) withOriginals(changes []*records.Change) (ids []codec.ChangeID) {
+	for _, c := range changes {
+		ids = append(ids, c.ID(), e.State.FirstOf(c.ID()))
+	}
+	return DistinctIDs(append(ids, erasedBefore(changes)...))
 }
 
 // noteAbsent lists what a follower's purge had seen in the old vault, since another follower may yet bring that.
@@ -71,7 +108,7 @@ func Sweep(s *records.State, now int64, random io.Reader, final func(records.Ori
 	due := map[uint64][]codec.ChangeID{}
 	for _, c := range s.Void() {
 		id := c.Header().Record
-		if r := s.Shown(id); allFinal(s, r, final) && !SpillFrom(s, nil).Spills(c) {
+		if isFinal(s, c, final) && !SpillFrom(s, nil).Spills(c) {
 			due[id] = append(due[id], c.ID())
 		}
 	}
@@ -86,6 +123,12 @@ func Sweep(s *records.State, now int64, random io.Reader, final func(records.Ori
 	})
 }
 
-func allFinal(s *records.State, r *records.Merged, final func(records.Origin) bool) bool {
-	return !slices.ContainsFunc(s.WholeFamily(r).Live(), func(c *records.Change) bool { return c.Applied() && !final(c.Source().Origin) })
+func isFinal(s *records.State, void *records.Change, final func(records.Origin) bool) bool {
+	edits := s.VoidedBy(void)
+	for _, c := range s.WholeFamily(s.Shown(void.Header().Record)).Live() {
+		if c.Applied() {
+			edits = append(edits, c.Source().Origin)
+		}
+	}
+	return !slices.ContainsFunc(edits, func(o records.Origin) bool { return !final(o) })
 }

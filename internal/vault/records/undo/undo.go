@@ -249,10 +249,9 @@ func (u *reverting) planKey(key string) error {
 		}
 	}
 	u.writes = append(u.writes, edit.Over(replaced, shown))
-	for _, w := range values[min(1, len(values)):] {
-		if !staying(w) {
-			u.beneath = append(u.beneath, edit.Over(replaced, u.repeat(w)))
-		}
+	// An equal value that stays does not stand for one that is put back, since a purge or a removal may yet take it.
+	for _, w := range slices.DeleteFunc(all, func(w records.Write) bool { return staying(w) || w.Same(shown) }).Distinct() {
+		u.beneath = append(u.beneath, edit.Over(replaced, u.repeat(w)))
 	}
 	return nil
 }
@@ -310,7 +309,7 @@ func (u *reverting) unreplaced(earlier, current records.Heads) records.Heads {
 		left = slices.DeleteFunc(left, func(old records.Write) bool {
 			// Imported history, deletes and restores are kept even when the writes that came after them are forgotten.
 			outlasts := old.Of.Header().Flags&codec.ChangeImported != 0 || old.Key == codec.KeyState
-			return line.Known[old.Of.ID()] || firsts[u.s.FirstOf(old.Of.ID())] || outlasts && line.MayLeadTo(old.Of)
+			return line.Known[old.Of.ID()] || firsts[u.s.First(old)] || outlasts && line.MayLeadTo(old.Of)
 		})
 	}
 	return left
@@ -341,10 +340,10 @@ func (u *reverting) takenUp(key string) (reserves []codec.Cell) {
 	}
 	held := u.r.Stranded(u.heads).Of(codec.ReserveKey(key))
 	for _, w := range u.written.Of(key) {
-		reserve, named := w.Of.Accepts() // Releases up to 0.6.0 do not name it.
+		_, named := w.Of.Accepts() // Releases up to 0.6.0 do not name it.
 		drops := func(c *records.Change) bool {
 			drop, ok := c.Find(codec.ReserveKey(key))
-			return ok && drop.Unset() && c.Source().Edit == w.Of.Source().Edit && (!named || c.Names(reserve))
+			return ok && drop.Unset() && c.Source().Edit == w.Of.Source().Edit && (!named || slices.ContainsFunc(slices.Collect(w.Of.Header().ParentIDs()), c.Names))
 		}
 		alone := w.Prior == 0 && !w.Unset() && w.Of.Header().Count == 1
 		if w.Key = codec.ReserveKey(key); alone && u.undoes(w) && slices.ContainsFunc(slices.Collect(u.r.All()), drops) && !slices.ContainsFunc(held, w.SameReserve) {
