@@ -126,7 +126,7 @@ func (w *world) checkGoesOn(r *rota) {
 		w.pass(env.Day)
 		r.round()
 	}
-	// An edit whose key no taker has stops checkpoints, and the device says so. See the known script erasing-waits-for-a-key.
+	// An edit whose key no taker has stops checkpoints, and the device says so.
 	owner.start()
 	defer owner.stop()
 	if owner.Core.Replica.Reporter.Unread().Unreadable > 0 && w.needsKeyOfNoTaker(owner, r) {

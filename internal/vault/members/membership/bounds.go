@@ -14,7 +14,7 @@ type Bound struct {
 	// Removal is nil for a device that was paired too late, of which only an outright keep allows anything.
 	Removal *format.Revision
 	Tips    []format.Ref
-	// Meant is those of Tips that the owner stands behind: the cut's, and those that a recovery was showing.
+	// Meant has the tips that the owner stands behind: the cut's, and those that a recovery was showing.
 	Meant []format.Ref
 	// Below lists earlier revisions under the cut's tips, for a device that lacks those. They ascend.
 	Below []format.Ref
@@ -51,7 +51,11 @@ func (r *Roster) setBounds(founders []*Member) {
 			continue
 		}
 		if m.Voucher == nil {
-			m.Bounds = []*Bound{{acts: map[format.Hash]bool{}}}
+			b := &Bound{acts: map[format.Hash]bool{}}
+			for _, h := range m.leftOutBy {
+				b.Meant = append(b.Meant, h.cuts[m.ID].Tips...)
+			}
+			m.Bounds = []*Bound{b}
 			continue
 		}
 		// A removal that repeats another, as the paper key's may too, is no reason to set that one aside.

@@ -55,9 +55,8 @@ func (al *Raiser) appliesPastCut(m *membership.Member, reviewed []format.Ref) bo
 		if !al.local.Graph.HoldsAll(b.Meant) && history.TopOf(b.Meant, m.ID) > al.local.Graph.Top(m.ID) {
 			return false
 		}
-		roster := al.trust.Roster()
-		meant := slices.Concat(al.local.Graph.Reach(b.Meant, b.Below), reviewed, roster.RecoveredTips(m))
-		return al.local.Graph.ContentBetween(m.ID, meant, kept) && roster.IsExact(m, b)
+		meant := slices.Concat(al.local.Graph.Reach(b.Meant, b.Below), reviewed)
+		return al.local.Graph.ContentBetween(m.ID, meant, kept) && al.trust.Roster().IsExact(m, b)
 	})
 }
 
