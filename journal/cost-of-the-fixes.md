@@ -120,3 +120,10 @@ That commit has only the first of the fixes of stalls, and not the tests of idle
 
 This is the workload as it was before it was [made lighter](full-size-runs.md), with the slower warm-up that came then. No warm-up collapsed, and no light device was behind at the end.
 In all six runs the living mailbox reached its limit of 18,848 connections, so the late edits are probably [that bug](bugs/a-storm-fills-a-mailbox-with-connections.md). None was traced. Only the start of each report's list of violations was read.
+
+| `stale-mailbox` | Taken | Wake to current, p99 and most, s | An edit, most, s | A device's own time, ms | Violations |
+|---|---|---|---|---|---|
+| `a275872a` | 10, 22, 30 | 11.9, 11.5, 10.9; 24.9, 16.4, 20.6 | 1.56, 0.95, 0.83 | 112, 113, 112 | none |
+| `9594ac0c` | 30, 5, 28 | 13.6, 12.4, 13.1; 18.4, 16.6, 18.0 | 1.14, 1.62, 0.82 | 122, 120, 122 | none |
+
+This commit tests every idle connection and watches the far mailboxes. A device costs 9% more, and the p99 of a wake is 1.6 s later, on a machine that the run keeps over 90% busy for half a minute.
