@@ -1060,3 +1060,7 @@ A device now [refuses such a keep](bugs/a-locked-devices-keep-applies-held-edits
 
 The simulator's `given-up` counted a hole anywhere among a checkpoint's ancestors. It now counts those in its set, which is what a checkpoint stands for and erases, and what the model's own account of omitted edits already went by.
 The two differ only for [a checkpoint that leaves holes out](bugs/S3-erasing-waits-for-a-peer-or-a-key.md), which none did before. This has had no second reader.
+
+## A test of closing
+
+`TestEveryCarrierDeliversBeforeClose` no longer needs 1 MiB to leave [within half a second](bugs/a-test-of-closing-timed-the-machine.md).

@@ -45,10 +45,10 @@ func (m *Manager) leaveTimes() (flush, deliver time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.syncDue.IsZero() || time.Since(m.syncEnded) > flushTime {
-		return flushTime, deliverTime
+		return m.flush, deliverTime
 	}
 	half := max(time.Until(m.syncDue)/2, lastWords)
-	return min(flushTime, half), min(deliverTime, half)
+	return min(m.flush, half), min(deliverTime, half)
 }
 
 // isRefusal reports whether a path is down because the server or the network has said no. Waiting may mend anything else.

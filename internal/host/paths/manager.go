@@ -85,7 +85,8 @@ type Manager struct {
 	ctx     context.Context // ends when the Manager stops
 	stop    context.CancelFunc
 	wg      sync.WaitGroup
-	carried atomic.Int64 // bytes of all sessions, which share the device's link
+	flush   time.Duration // flushTime, unless a test of delivery would time the machine by it
+	carried atomic.Int64  // bytes of all sessions, which share the device's link
 
 	mu                 sync.Mutex
 	closed             bool
@@ -114,6 +115,7 @@ func New(config Config) *Manager {
 		config:  config,
 		log:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		dialer:  transport.Dialer{Dial: config.Dial},
+		flush:   flushTime,
 		passes:  loadPasses(config.Tickets),
 		tickets: config.Tickets,
 		lines:   map[wire.Path]*line{},

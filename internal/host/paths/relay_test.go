@@ -80,6 +80,7 @@ func TestEveryCarrierDeliversBeforeClose(t *testing.T) {
 		path := wire.Path{Role: wire.Relay, Server: c.server, Channel: wire.Name{byte(i)}}
 		sender, _ := connect(t, path, c.proxy)
 		_, events := connect(t, path, c.proxy)
+		sender.flush = time.Hour
 		sender.Send(path, &wire.Packet{Data: make([]byte, wire.MaxData)})
 		sender.Close()
 		select {
