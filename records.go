@@ -325,6 +325,11 @@ func (v *Vault) ReadAttachment(path, name string, w io.Writer) error {
 	return attachments.Read(v.driver, path, name, f, w)
 }
 
+// PresentID returns the ID that the record of an earlier Version has now. It changes when two devices turn out to have made the same record.
+func (v *Vault) PresentID(version string) (string, error) {
+	return driver.Query(v.driver, func(s *records.State) (string, error) { return s.PresentID(version) })
+}
+
 // History lists a record's values, newest first. All are kept until the record is purged.
 func (v *Vault) History(path string) ([]Value, error) {
 	return driver.Query(v.driver, func(s *records.State) ([]Value, error) {

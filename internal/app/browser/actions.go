@@ -40,6 +40,16 @@ type given struct {
 	settled map[string][sha256.Size]byte
 }
 
+// given returns what a page was given, under the ID that its record has now.
+func (v vault) given(c call) (g given, err error) {
+	g, ok := c.session.given[c.UUID]
+	if !ok {
+		return g, errNotGiven
+	}
+	g.id, err = ops.PresentID.Peek(v.ctx, v.client, g.version)
+	return g, err
+}
+
 // offers returns the ways to fill in a page. The library decides which records those are.
 func (v vault) offers(address string) ([]offer, error) {
 	records, err := ops.Logins.Peek(v.ctx, v.client, address)
@@ -83,9 +93,9 @@ func (v vault) getLogins(c call) (fields, error) {
 // getCode looks the page up again, since its record may have changed or left the site. A code that has become doubtful
 // is refused: the owner has seen no warning.
 func (v vault) getCode(c call) (fields, error) {
-	g, ok := c.session.given[c.UUID]
-	if !ok {
-		return nil, errNotGiven
+	g, err := v.given(c)
+	if err != nil {
+		return nil, err
 	}
 	offers, err := v.offers(g.address)
 	if err != nil {

@@ -426,3 +426,21 @@ func TestHalfASurrogatePairIsNotSavedAsAnotherCharacter(t *testing.T) {
 	x.want(x.ask("set-login", fields{"url": bank, "password": json.RawMessage(`"a\ud83d"`)}), codeDenied)
 	x.want(x.lookUp(bank), errNoLogins.code)
 }
+
+func TestAnUpdateFindsARecordThatHasBeenMergedWithItsTwin(t *testing.T) {
+	x, phone := newPair(t)
+	// The merged record has the lower of two random IDs, so go on until that has been the phone's.
+	for n, changed := 0, false; !changed; n++ {
+		path := fmt.Sprintf("twin%d.example", n)
+		login := set{"url": path, "username": "ann", "password": "old"}
+		x.put(path, login)
+		putOn(x.rig, phone, path, login)
+		id, uuid := do(x.rig, ops.Get, path).ID, x.logins("https://" + path)[0].UUID
+		x.carry(phone)
+		changed = do(x.rig, ops.Get, path).ID != id
+		x.want(x.save(uuid, "https://"+path, "ann", "new"), 0)
+		if got := do(x.rig, ops.Get, path).Fields["password"]; got != "new" {
+			t.Fatalf("%s has the password %q", path, got)
+		}
+	}
+}

@@ -68,9 +68,9 @@ func (v vault) setLogin(c call) (fields, error) {
 // moved since, and after a redirect the extension offers to update the next page's. So is one that has another site's
 // login in a conflict, which the page was not given and an edit would replace.
 func (v vault) update(c call) ([]keystead.Change, error) {
-	g, ok := c.session.given[c.UUID]
-	if !ok {
-		return nil, errNotGiven
+	g, err := v.given(c)
+	if err != nil {
+		return nil, err
 	}
 	records, err := ops.Logins.Peek(v.ctx, v.client, c.URL)
 	if err != nil {

@@ -43,6 +43,7 @@ var (
 	Held        = shaped(query("held", NeedsKeys, (*vault).Held), newValues)
 	Conflicts   = shaped(query("conflicts", NeedsKeys, (*vault).Conflicts), newConflicts)
 	ConflictsAt = shaped(method("conflicts-at", NeedsKeys, (*vault).ConflictsAt), newConflicts)
+	PresentID   = method("present-id", NeedsKeys, (*vault).PresentID)
 	List        = method("list", NeedsKeys, (*vault).List)
 	Paths       = method("paths", NeedsKeys, (*vault).Paths)
 	Search      = method("search", NeedsKeys, (*vault).Search)

@@ -40,6 +40,18 @@ func ParseVersion(text string) (id uint64, changes []codec.ChangeID, ok bool) {
 	return binary.BigEndian.Uint64(token), slices.Collect(codec.ChangeIDs(token[8 : len(token)-rest])), rest == 0 || rest == heldSumSize
 }
 
+// PresentID returns the ID under which the record of a version is shown now.
+func (s *State) PresentID(version string) (string, error) {
+	id, _, ok := ParseVersion(version)
+	if !ok {
+		return "", fmt.Errorf("%w version %.60q", ErrInvalid, version)
+	}
+	if r := s.Shown(id); r != nil {
+		id = r.ID()
+	}
+	return HexID(id), nil
+}
+
 // Unchanged returns the record that has this version.
 func (s *State) Unchanged(version string) (*Merged, error) {
 	id, _, ok := ParseVersion(version)
