@@ -66,3 +66,25 @@ func TestTheSSHAgentKeepsNoKeyBetweenRequests(t *testing.T) {
 	term.reply("", "")
 	term.exits(0)
 }
+
+func TestALockedDaemonKeepsNoPaperKey(t *testing.T) {
+	testrun.Long(t)
+	t.Parallel()
+	home := t.TempDir()
+	term := startTerminal(t, home, withVault+`
+		keystead daemon & echo $! >pid
+		trap 'kill $(cat pid); wait' EXIT
+		for i in $(seq 300); do keystead unlock && break; sleep 0.1; done
+		keystead lock
+		keystead paper-key check <paper && echo checked
+		read end`)
+	term.expect("checked")
+	paper, err := os.ReadFile(filepath.Join(home, "paper"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	firstLine, _, _ := strings.Cut(string(paper), "\n")
+	forgets(t, home, firstLine)
+	term.reply("", "")
+	term.exits(0)
+}

@@ -43,7 +43,7 @@ var (
 	})
 	// CheckPassphrase fails unless the daemon is unlocked and this is its passphrase. It is for a client
 	// that wants to know that the owner is still the one at the screen. It vouches for the session's next Decide.
-	CheckPassphrase = define("check-passphrase", ops.NeedsKeys|ops.Hashes, func(ctx context.Context, s *session, passphrase []byte) (ops.None, error) {
+	CheckPassphrase = define("check-passphrase", ops.NeedsKeys|ops.LeavesSecrets, func(ctx context.Context, s *session, passphrase []byte) (ops.None, error) {
 		err := s.keys.unlock(ctx, passphrase, func() {})
 		s.verified = err == nil
 		return ops.None{}, err

@@ -115,7 +115,7 @@ func (s *session) run(ctx context.Context, req request) (any, error) {
 		return nil, err
 	}
 	err := op.Run(ctx, ops.Session{Vault: s.vault, Stream: handOut{s}}, in, out)
-	if op.Has(ops.Hashes) {
+	if op.Has(ops.LeavesSecrets) {
 		s.keys.trim()
 	}
 	if op.Has(ops.Repeats) && s.closing.Err() != nil {

@@ -46,12 +46,12 @@ var (
 	OverruleDevice = method("overrule-device", NeedsKeys, func(v *vault, in Overruling) ([]string, error) {
 		return v.OverruleDevice(in.Device, in.PaperKey, in.Keep...)
 	})
-	ChangePassphrase = action("change-passphrase", NeedsKeys|Hashes, func(v *vault, in Rekeying) error {
+	ChangePassphrase = action("change-passphrase", NeedsKeys|LeavesSecrets, func(v *vault, in Rekeying) error {
 		defer clear(in.Old)
 		defer clear(in.New)
 		return v.ChangePassphrase(in.Old, in.New)
 	})
-	Renew = action("renew", NeedsKeys|Hashes, func(v *vault, in Renewing) error {
+	Renew = action("renew", NeedsKeys|LeavesSecrets, func(v *vault, in Renewing) error {
 		defer clear(in.Passphrase)
 		if in.Anyway && !in.KeepOld {
 			return v.RenewAnyway(in.Name, in.Passphrase)

@@ -61,10 +61,10 @@ var (
 		passwords, err := v.FieldValues("password")
 		return kit.Audit(passwords, time.Now()), err
 	})
-	ImportFile = method("import-file", NeedsKeys|Hashes, func(v *vault, in FileImport) (kit.Imported, error) {
+	ImportFile = method("import-file", NeedsKeys|LeavesSecrets, func(v *vault, in FileImport) (kit.Imported, error) {
 		return ImportFrom(v, bytes.NewReader(in.Data), in)
 	})
-	ExportFile = method("export-file", NeedsKeys|Hashes, func(v *vault, in FileExport) (ExportedFile, error) {
+	ExportFile = method("export-file", NeedsKeys|LeavesSecrets, func(v *vault, in FileExport) (ExportedFile, error) {
 		var file bytes.Buffer
 		out, err := ExportTo(v, &file, in)
 		out.Data = file.Bytes()

@@ -17,8 +17,8 @@ const (
 	WorksLocked Traits = 0
 	// NeedsKeys needs the vault unlocked, and puts off auto-lock unless it is called with Peek.
 	NeedsKeys Traits = 1 << iota
-	// Hashes leaves behind the memory in which it hashed a passphrase.
-	Hashes
+	// LeavesSecrets leaves in memory what must not wait for a lock: a passphrase, its hashing, or the paper key.
+	LeavesSecrets
 	// Repeats is network work that the next host may do again, if this one closes meanwhile.
 	Repeats
 )

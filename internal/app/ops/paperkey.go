@@ -8,7 +8,7 @@ import (
 
 // Operations on the paper key, and on the move that replaces it. The move itself closes the vault, so it is none.
 var (
-	CheckPaperKey = action("check-paper-key", WorksLocked, (*vault).CheckPaperKey)
+	CheckPaperKey = action("check-paper-key", WorksLocked|LeavesSecrets, (*vault).CheckPaperKey)
 	PlanMove      = query("plan-move", NeedsKeys, (*vault).PlanMove)
 	Stay          = query("stay", NeedsKeys, (*vault).Stay)
 	Moved         = query("moved", NeedsKeys, (*vault).Moved)
