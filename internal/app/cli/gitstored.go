@@ -53,7 +53,7 @@ func (a *app) gitChange(c gitlogin.Credential, logins []gitlogin.Login, notes *g
 		replaced = logins[i]
 		change.Path = replaced.Path
 		// An earlier password that git has not prompted for may be from a remote's address, or the owner's wish. So both stay.
-		if old, had := replaced.Wrote("password", c.Password); !had || old.Current || notes.Asking {
+		if old, had := replaced.Wrote("password", c.Password); !had || old.Current || notes.WasTyped(c) {
 			change.Base = notes.Base(replaced)
 		}
 	} else if change.Path, err = a.freePath(c.RecordPath()); err != nil {

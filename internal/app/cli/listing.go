@@ -95,7 +95,7 @@ func (a *app) listLogins(address string, long bool) error {
 		return err
 	}
 	for i := range logins {
-		logins[i].Fields = nil
+		logins[i].Fields, logins[i].Sides = nil, nil
 	}
 	return a.listRecords(logins, long, "no login is for that site")
 }

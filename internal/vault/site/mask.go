@@ -9,6 +9,9 @@ import (
 // shortestToken is the length from which a user with no password is taken for a token, as in https://TOKEN@github.com.
 const shortestToken = 20
 
+// IsToken reports whether a user's name is taken for a token, as in https://TOKEN:x-oauth-basic@github.com.
+func IsToken(user string) bool { return len(user) >= shortestToken && !strings.Contains(user, ".") }
+
 // secretParameter matches a parameter whose name suggests a secret, as in the addresses of cameras and databases.
 var secretParameter = sync.OnceValue(func() *regexp.Regexp {
 	const name = `[\w.%\[\]-]*`
@@ -36,7 +39,7 @@ func maskUser(address, mask string) string {
 	}
 	user := address[start:at]
 	switch i := strings.IndexAny(user, ":/?#"); {
-	case i >= 0 && user[i] == ':' && start > 0 && i >= shortestToken && !strings.Contains(user[:i], "."), i < 0 && start > 0 && len(user) >= shortestToken:
+	case i >= 0 && user[i] == ':' && start > 0 && IsToken(user[:i]), i < 0 && start > 0 && len(user) >= shortestToken:
 		return address[:start] + mask + address[at:]
 	case i >= 0 && user[i] == ':':
 		return address[:start+i+1] + mask + address[at:]

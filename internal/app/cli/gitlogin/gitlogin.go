@@ -65,9 +65,9 @@ func (c Credential) Addresses() []string {
 	return []string{named.String(), address}
 }
 
-// RecordPath is where git stores a login, if that is free.
+// RecordPath is where git stores a login, if that is free. A path is no secret, so it has no token.
 func (c Credential) RecordPath() string {
-	parts := []string{Folder, c.Site.Folder(), c.Path, c.Username}
+	parts := []string{Folder, c.Site.Folder(), c.Path, prose.When(!site.IsToken(c.Username), c.Username)}
 	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/")
 }
 

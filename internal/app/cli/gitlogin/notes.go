@@ -34,6 +34,8 @@ type Notes struct {
 	Versions map[string]string
 	// Asking says that git was left without a password, so that its next one is the owner's own word.
 	Asking bool
+	// AskedFor is a digest of the user whose password it lacked, if it named one.
+	AskedFor string
 	// Named says that git last asked for one user's login, and so is given none without a name.
 	Named bool
 	// Unlisted has the refusals that the vault could not take, as on a removed device, in the form of Refusals.
@@ -101,6 +103,7 @@ func (n *Notes) Unrefused(all []Login) []Login {
 func (n *Notes) Gave(asked Credential, given Login, all []Login) {
 	answer := given.Answer()
 	n.Versions, n.Asking, n.Named = map[string]string{}, answer.Password == "", asked.Username != ""
+	n.AskedFor = digest(asked.Username)
 	for _, l := range all {
 		n.Versions[l.ID] = l.Version
 	}
@@ -125,7 +128,7 @@ func (n *Notes) Erased(c Credential) {
 	if k := n.find(c); k != nil {
 		k.Uses = max(0, k.Uses-1)
 	}
-	n.Asking = true
+	n.Asking, n.AskedFor = true, "" // The owner may type another name.
 }
 
 // IsSaved reports whether git would be given the login that it stores, or only is not because that has expired.
@@ -138,10 +141,16 @@ func (n *Notes) IsSaved(c Credential, all []Login) bool {
 	return offers(c) || offers(asked) || slices.ContainsFunc(all, func(l Login) bool { return l.HasExpired() && c.IsIn(l) })
 }
 
+// WasTyped reports whether c can only be the owner's answer to git's prompt. Not while another git has yet to hand it back.
+func (n *Notes) WasTyped(c Credential) bool {
+	k := n.find(c)
+	return n.Asking && agrees(n.AskedFor, digest(c.Username)) && (k == nil || k.Uses == 0)
+}
+
 // IsEcho reports whether git only hands back a login that it had already.
 func (n *Notes) IsEcho(c Credential, all []Login) bool {
 	l, ok := c.Offer(all)
-	return n.Has(c) && (!n.Asking || ok && !l.HasExpired())
+	return n.Has(c) && (!n.WasTyped(c) || ok && !l.HasExpired())
 }
 
 // ChangedSince reports whether git got c from a version that none of the logins has any more.
