@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"keystead.example/keystead/internal/proto/datagram"
 )
 
 const (
@@ -108,12 +110,7 @@ func (a *acceptor) accept(listener int) error {
 			time.AfterFunc(acceptPause, func() { _ = a.control(a.watch) })
 			return a.loops[0].watch(unix.EPOLL_CTL_DEL, listener, 0, 0)
 		}
-		var s *socket
-		a.server.admit(addrPort(from), func(c *conn) link {
-			a.dealt = (a.dealt + 1) % len(a.loops)
-			s = &socket{conn: c, loop: a.loops[a.dealt], fd: fd}
-			return s
-		})
+		s := a.admit(fd, addrPort(from))
 		if a.taken++; a.taken == 1 {
 			a.since = a.server.now()
 		}
@@ -129,6 +126,28 @@ func (a *acceptor) accept(listener int) error {
 		}
 	}
 	return a.fitBacklog(listener, false)
+}
+
+// admit returns a socket for fd, or nil if it is turned away.
+func (a *acceptor) admit(fd int, from netip.AddrPort) (s *socket) {
+	if a.server.sheds() && saysCanWait(fd) {
+		a.server.month.Connection()
+		a.server.metrics.refused.canWait.note(from)
+		return nil
+	}
+	a.server.admit(from, func(c *conn) link {
+		a.dealt = (a.dealt + 1) % len(a.loops)
+		s = &socket{conn: c, loop: a.loops[a.dealt], fd: fd}
+		return s
+	})
+	return s
+}
+
+// saysCanWait looks at the ClientHello, which the kernel has waited for, up to its key shares.
+func saysCanWait(fd int) bool {
+	var hello [512]byte
+	n, _, err := syscall.Recvfrom(fd, hello[:], unix.MSG_PEEK)
+	return err == nil && datagram.SaysCanWait(hello[:n])
 }
 
 // fitBacklog cuts a backlog that does not empty down to what is taken from it in standingWait. If it

@@ -35,10 +35,11 @@ type conn struct {
 	memory  atomic.Int64
 
 	// Set by Hello, before other goroutines can reach the connection.
-	channel *channel
-	id      uint32
-	token   tokenID
-	tap     Interceptor
+	channel  *channel
+	id       uint32
+	token    tokenID
+	tap      Interceptor
+	ticketed bool
 
 	// The reader's own.
 	partial   []byte // input that could not be used yet

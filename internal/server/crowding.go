@@ -37,19 +37,25 @@ func (c *conn) claim() claim {
 	return own
 }
 
+// sample yields a few of the connections that are not leaving. It needs the lock.
+func (g *gate) sample(yield func(*conn) bool) {
+	looked := 0
+	for c := range g.conns { // in random order
+		if looked++; !c.leaving && !yield(c) || looked == sampleSize {
+			return
+		}
+	}
+}
+
 // weakest returns the connection that is to make way on a full server, or nil if the newcomer has no better claim.
 // It is given the newcomer's accounts, which may be nil, and needs the lock.
 func (g *gate) weakest(address, site *account) (weakest *conn) {
 	var worst claim
-	looked := 0
-	for c := range g.conns { // in random order
-		if c.account != nil && !c.leaving {
+	for c := range g.sample {
+		if c.account != nil {
 			if own := c.claim(); weakest == nil || own.compare(worst) > 0 {
 				weakest, worst = c, own
 			}
-		}
-		if looked++; looked == sampleSize {
-			break
 		}
 	}
 	exceeds := func(held int, own *account) bool { return held > household && (own == nil || held > own.conns+1) }

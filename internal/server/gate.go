@@ -14,12 +14,13 @@ import (
 
 // gate decides, before any work is done for a connection, whether to take it.
 type gate struct {
-	mu       sync.Mutex
-	conns    map[*conn]struct{}
-	accounts map[Source]*account
-	leaving  int // those of conns that have made way for others
-	shut     bool
-	empty    chan struct{} // closed once the gate is shut and the last connection is gone
+	mu        sync.Mutex
+	conns     map[*conn]struct{}
+	accounts  map[Source]*account
+	leaving   int           // those of conns that have made way for others
+	turnsPaid time.Duration // see idlest
+	shut      bool
+	empty     chan struct{} // closed once the gate is shut and the last connection is gone
 }
 
 // account is what one address is using, or one IPv6 site.
@@ -57,7 +58,11 @@ func (s *Server) admit(addr netip.AddrPort, newLink func(*conn) link) *conn {
 	a := g.accounts[source]
 	why := s.objection(addr.Addr(), a)
 	if why == nil && len(g.conns)-g.leaving >= s.limits.Conns {
-		if weakest := g.weakest(a, g.accounts[source.Site()]); weakest != nil {
+		weakest := g.weakest(a, g.accounts[source.Site()])
+		if weakest == nil {
+			weakest = s.idlest()
+		}
+		if weakest != nil {
 			weakest.leaving, g.leaving = true, g.leaving+1
 			defer weakest.abort(s.metrics.closed.madeWay)
 		} else {

@@ -198,7 +198,7 @@ func (c *conn) hello(m *wire.Hello, b *batch) {
 	s.metrics.accepted.Inc()
 	welcome := s.welcome()
 	welcome.Observed, welcome.Ticket, welcome.Alone, welcome.NearCap = c.addr, c.ticket(), c.alone(), s.nearCap() && c.knowsFlags()
-	if s.intercept != nil {
+	if c.ticketed = welcome.Ticket != ""; s.intercept != nil {
 		c.tap = s.intercept(c)
 	}
 	// Nothing may come before Welcome, and nothing sent after the client has

@@ -44,6 +44,8 @@ func (t *triage) wait(request wire.Message, behind bool) time.Duration {
 }
 
 // behind reports whether a mailbox has lately had more datagrams than it could read. Any goroutine may ask.
-func (d *datagrams) behind() bool {
-	return d != nil && d.server.now() < time.Duration(d.behindUntil.Load())
+func (d *datagrams) behind() bool { return d.behindWithin(0) }
+
+func (d *datagrams) behindWithin(ago time.Duration) bool {
+	return d != nil && max(d.server.now()-ago, 0) < time.Duration(d.behindUntil.Load())
 }

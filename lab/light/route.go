@@ -108,6 +108,7 @@ func (r *route) knock(connectBy time.Time) {
 	r.cancel = cancel
 	dialer := transport.Dialer{
 		AsksTicket: r.device.courier.WantsTicket(r.Path),
+		CanWait:    r.device.courier.Dialling(r.Path),
 		Dial:       func(ctx context.Context, _, _ string) (net.Conn, error) { return r.reach(ctx, connectBy) },
 	}
 	go func() {

@@ -20,6 +20,7 @@ func (r *route) dial(ctx context.Context) (*session, error) {
 	m.mu.Lock()
 	r.dialled, r.abandon = time.Now(), cancel
 	dialer := transport.Dialer{Dial: m.config.Dial, Pace: r.connect, Failures: r.retry.failures, Patient: r.served, AsksTicket: m.courier.WantsTicket(r.path)}
+	dialer.CanWait = m.courier.Dialling(r.path)
 	m.mu.Unlock()
 
 	conn, err := r.open(attempt, dialer)

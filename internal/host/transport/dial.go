@@ -31,6 +31,8 @@ type Dialer struct {
 	Proxy func(*http.Request) (*url.URL, error)
 	// AsksTicket has a server that takes datagrams send a ticket for them.
 	AsksTicket bool
+	// CanWait lets an overloaded server turn this dial away before others.
+	CanWait bool
 	// Failures counts the dials of this server that have failed in a row. Each begins at another of a name's addresses.
 	Failures int
 	// Patient says that the server has answered before, so that its silence more likely shows a queue than a wrong address.
@@ -224,7 +226,7 @@ func (d Dialer) secure(ctx context.Context, c *Conn, key wire.Key, proxy *url.UR
 		stage, err = StageWebSocket, c.upgrade(ctx, wsURL)
 	}
 	if err == nil {
-		stage, err = StageTLS, c.handshake(ctx, key, d.AsksTicket)
+		stage, err = StageTLS, c.handshake(ctx, d.tlsConfig(key))
 	}
 	if !interrupt() {
 		err = fmt.Errorf("no answer: %w", ctx.Err())
@@ -300,11 +302,18 @@ func hostPort(u *url.URL) string {
 	return net.JoinHostPort(u.Hostname(), "80")
 }
 
-func (c *Conn) handshake(ctx context.Context, key wire.Key, asksTicket bool) error {
+func (d Dialer) tlsConfig(key wire.Key) *tls.Config {
 	config := datagram.Decline(wire.ClientTLS(key))
-	if asksTicket {
+	if d.AsksTicket {
 		datagram.Offer(config)
 	}
+	if d.CanWait {
+		datagram.SayCanWait(config)
+	}
+	return config
+}
+
+func (c *Conn) handshake(ctx context.Context, config *tls.Config) error {
 	c.counted.Conn = c.carrier
 	c.cork = &cork{Conn: &c.counted, handshaking: true}
 	c.Conn = tls.Client(c.cork, config)

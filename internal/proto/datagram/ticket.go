@@ -1,6 +1,7 @@
 package datagram
 
 import (
+	"bytes"
 	"crypto/tls"
 	"net/netip"
 	"slices"
@@ -23,6 +24,15 @@ func Decline(config *tls.Config) *tls.Config {
 	config.NextProtos = []string{ticketlessALPN, wire.ALPN}
 	return config
 }
+
+// canWaitALPN is never agreed on. It is a sign in the ClientHello, which a server can see before it does any work.
+const canWaitALPN = "keystead-w"
+
+// SayCanWait follows Offer or Decline. It tells a server that the client dials only because its datagrams go unanswered, and will go on with them if it is turned away.
+func SayCanWait(config *tls.Config) { config.NextProtos = append(config.NextProtos, canWaitALPN) }
+
+// SaysCanWait reports whether the start of a ClientHello says so. It needs no parser, since a client gains nothing by a false match.
+func SaysCanWait(hello []byte) bool { return bytes.Contains(hello, []byte(canWaitALPN)) }
 
 // KnowsFlags reports whether a client can read a Welcome that says Alone or NearCap.
 func KnowsFlags(state *tls.ConnectionState) bool {

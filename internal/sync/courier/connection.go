@@ -34,9 +34,11 @@ type connection struct {
 	conn     stage
 	byConn   bool // no request goes by datagram until a connection has fallen idle, or none can be made
 	summoned bool // one is worth a dial, but the line stays up without
-	lingers  uint8
-	owed     int // answers
-	trip     time.Duration
+	// The latest dial has said that it can wait, and the server's machine has taken it.
+	canWait, reached bool
+	lingers          uint8
+	owed             int // answers
+	trip             time.Duration
 	// When it last carried what a datagram could not, and when the last was given up.
 	usedAt, hungUpAt time.Duration
 	summonAt         time.Duration // before which a dial is made only if the line depends on it
@@ -124,7 +126,10 @@ func (c *Courier) handshakes() (trip time.Duration, pending bool) {
 // The server could not shake hands with all who are dialling it, so a datagram gets one more chance to end the dial.
 func (c *Courier) Reached(path wire.Path, took time.Duration) (wait time.Duration) {
 	l := c.line(path)
-	if l == nil || l.conn != dialling || !l.overdue || l.refused || l.dependsOnDial() || !l.dead && took < firstSYN {
+	if l == nil || l.conn != dialling {
+		return 0
+	}
+	if l.reached = true; !l.overdue || l.refused || l.dependsOnDial() || !l.dead && took < firstSYN {
 		return 0
 	}
 	if wait = l.patience(); wait > longestChance {
@@ -282,6 +287,8 @@ func (c *Courier) Closed(path wire.Path) {
 		if c.down(l); was == dialling {
 			c.testInstead(l)
 		}
+	case l.canWait && l.reached:
+		c.noteShed(l)
 	case c.givenUp(l):
 		// Neither way works, so the server or the whole network is down. Datagrams are the cheaper way to wait for it.
 		c.noteDead(l)

@@ -1,6 +1,7 @@
 package courier
 
 import (
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/proto/datagram"
@@ -15,6 +16,8 @@ type record struct {
 	answers bool // they have been answered, and not doubted since
 	// fullAt is when a full one last came, or else when the line began. What has kept them from passing since then has had no longer to hide news.
 	fullAt time.Duration
+	// The server last turned a dial away at shedAt, and gets no other that could wait before shedUntil.
+	shedAt, shedUntil time.Duration
 }
 
 // answeredLast reports whether the server answered the last request that went with a pass. One that did not is spared
@@ -36,14 +39,43 @@ func (c *Courier) Hurry() (done func()) {
 	return func() { c.hurries-- }
 }
 
-// spared returns how long a silent server is not dialled, because it is more likely overloaded than out of reach.
-// No wait that is longer than dialBusyAfter ends later than an ask would be due, which keeps the promise.
-func (c *Courier) spared(l *line) (wait time.Duration) {
+// Dialling says that a dial begins, and reports whether it is to tell the server that it can wait.
+// A server that has turned one away and answered nothing since may be out of reach by datagram, so the next cannot.
+func (c *Courier) Dialling(path wire.Path) (canWait bool) {
+	l := c.line(path)
+	if l == nil {
+		return false
+	}
+	l.canWait, l.reached = l.overdue && c.onlyHedges(l) && l.heardAt >= l.shedAt, false
+	return l.canWait
+}
+
+// onlyHedges reports whether a dial would only stand in for datagrams that pass on this network, and that the owner does not wait for.
+func (c *Courier) onlyHedges(l *line) bool {
+	needed := l.dependsOnDial() || l.refused || l.summoned || slices.ContainsFunc(l.queue, l.awaitsConnection)
+	return !needed && !l.bringsEdit() && c.hurries == 0 && l.answers && l.pass.Network == c.network
+}
+
+func (l *line) bringsEdit() bool {
 	checkIn, writes := l.request.(*wire.CheckIn)
-	if writes && len(checkIn.Upload) > 0 { // The owner waits for that.
+	return writes && len(checkIn.Upload) > 0
+}
+
+// noteShed follows a dial that could wait, and was turned away. The server lives, so the path stays as it is: opening it again would cost a ping and a read.
+func (c *Courier) noteShed(l *line) {
+	l.shedAt, l.shedUntil, l.overdue = c.now, c.now+shedFor+c.upTo(shedFor), false
+}
+
+// spared returns how long a silent server is not dialled, because it is more likely overloaded than out of reach.
+// Unless the server has said so itself, no wait that is longer than dialBusyAfter ends later than an ask would be due, which keeps the promise.
+func (c *Courier) spared(l *line) (wait time.Duration) {
+	if l.bringsEdit() { // The owner waits for that.
 		return 0
 	}
-	if small := l.request == nil || writes && l.flight != nil && l.flight.size < datagram.MaxSize; l.up && small {
+	if c.now < l.shedUntil && c.onlyHedges(l) {
+		return l.shedUntil - l.since
+	}
+	if small := l.request == nil || isCheckIn(l.request) && l.flight != nil && l.flight.size < datagram.MaxSize; l.up && small {
 		wait = min(dialCrowdedAfter, l.heardAt+askEvery-l.since)
 	}
 	switch {

@@ -1,11 +1,9 @@
 package courier
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -136,27 +134,26 @@ func TestAServerThatIsSparedADialIsSparedRepeatsToo(t *testing.T) {
 }
 
 // In the sudden storm a mailbox has room for a connection from one in five of its devices.
-func TestMailboxesThatDropMostDatagramsAreSeldomDialled(t *testing.T) {
+func TestMailboxesThatDropMostDatagramsAreSeldomConnectedTo(t *testing.T) {
 	const devices, mailboxes = 50, 6
-	dials := 0
+	connections := 0
 	for seed := range devices {
 		r := newRig(t, mailboxes, seed)
 		r.start(0)
 		r.current(trip)
 		r.stop()
 		for _, s := range r.servers {
-			s.size = 2000
+			s.size, s.sheds = 2000, true
 		}
 		r.lose = func(up bool, _ []byte) bool { return up && r.random.IntN(5) > 0 }
 		r.start(0)
 		r.current(promise)
-		dials += r.dials
+		connections += r.handshakes
 	}
-	var wrong error
-	if dials > devices*mailboxes/5 {
-		wrong = fmt.Errorf("%d of %d paths were dialled", dials, devices*mailboxes)
+	t.Logf("%d of %d paths got a connection", connections, devices*mailboxes)
+	if connections > devices*mailboxes/5 {
+		t.Fail()
 	}
-	knownbug.Shows(t, "a-storm-fills-a-mailbox-with-connections", wrong)
 }
 
 func TestAFilteredMailboxIsReadBeforeARoundGivesItUp(t *testing.T) {
@@ -169,5 +166,48 @@ func TestAFilteredMailboxIsReadBeforeARoundGivesItUp(t *testing.T) {
 	r.pass(roundWaits - trip/2)
 	if len(r.servers[1].answers) == 0 {
 		t.Errorf("at a round trip of %v, it has under half of one to spare", trip)
+	}
+}
+
+// turnedAway returns a device whose ask has been lost, and whose dial has then been shed.
+func turnedAway(t *testing.T) (*rig, *server) {
+	r, s := awake(t)
+	r.lose, s.sheds = loseAll, true
+	r.pass(askEvery + time.Second)
+	r.expectDials(1)
+	return r, s
+}
+
+func TestADialThatIsShedLeavesThePathUp(t *testing.T) {
+	r, s := turnedAway(t)
+	r.pass(shedFor / 2)
+	r.lose = nil
+	r.pass(time.Minute)
+	r.expect(s.downs == 0 && len(s.answers) == 1, "it went down %d times, and was read %d", s.downs, len(s.answers))
+	r.expectDials(1)
+}
+
+func TestADeviceThatIsShedGetsAConnectionIfNoDatagramPasses(t *testing.T) {
+	r, s := turnedAway(t)
+	s.counter++
+	r.current(2*shedFor + 4*trip)
+	r.expectDials(2)
+}
+
+func TestWhatTheOwnerWaitsForIsNotShed(t *testing.T) {
+	for name, need := range map[string]func(*rig, *server){
+		"a sync": func(r *rig, _ *server) { r.Hurry() },
+		"an edit": func(r *rig, s *server) {
+			s.asked = &wire.ReadBox{}
+			r.Send(s.path, &wire.CheckIn{Upload: []wire.Part{{Data: []byte("an edit")}}})
+		},
+		"a letter":   func(r *rig, s *server) { r.Send(s.path, &wire.Packet{Data: make([]byte, 2000)}) },
+		"a download": func(r *rig, s *server) { r.Send(s.path, &wire.FetchRange{}) },
+	} {
+		r, s := turnedAway(t)
+		need(r, s)
+		r.step()
+		r.pass(dialBusyAfter)
+		r.expect(r.handshakes == 1, "%s made %d handshakes", name, r.handshakes)
 	}
 }

@@ -214,6 +214,9 @@ func (c *Courier) timeout(l *line) time.Duration {
 // slowestPace is the longest between two tries. All the paths that are down share one turn, so that
 // a device's load on servers in trouble does not grow with their number.
 func (c *Courier) slowestPace(l *line) (pace time.Duration) {
+	if c.now < l.shedUntil { // It lives, and a few tries must fail before a dial that it cannot turn away.
+		return shedFor / 3
+	}
 	for _, other := range c.lines {
 		if other.up && other.Path.Role == l.Path.Role && l.timeouts > spareAfter {
 			return longestBackoff

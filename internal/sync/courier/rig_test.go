@@ -58,6 +58,8 @@ type server struct {
 	limit   wire.Limit
 	busy    time.Duration
 	deaf    bool // to datagrams
+	sheds   bool // it turns away dials that can wait
+	canWait bool // the latest dial says so
 	conn    int  // counts dials and hang-ups, so that an old connection's events are dropped
 	joined  bool
 	writes  []wire.Message
@@ -215,6 +217,7 @@ func (r *rig) onConn(s *server, d time.Duration, do func()) {
 
 func (r *rig) dial(s *server) {
 	r.dials++
+	s.canWait = r.Dialling(s.path)
 	r.knock(s, 0, r.WantsTicket(s.path))
 }
 
@@ -233,6 +236,10 @@ func (r *rig) knock(s *server, waited time.Duration, wantsTicket bool) {
 }
 
 func (r *rig) shakeHands(s *server, wantsTicket bool) {
+	if s.sheds && s.canWait {
+		r.onConn(s, trip, func() { r.closeConn(s) })
+		return
+	}
 	r.handshakes++
 	r.onConn(s, trip, func() { r.Opened(s.path, trip) })
 	r.onConn(s, 3*trip/2, func() { s.joined = true })

@@ -47,6 +47,8 @@ const (
 	dialCrowdedAfter = 8 * time.Second
 	// A mailbox that used to answer has dialKnownAfter for a read, while full datagrams pass. A dial still ends before the scheduler finds it late.
 	dialKnownAfter = 4 * time.Second
+	// One that has turned a dial away is overloaded. It has from shedFor to twice that, which leaves a dial time to keep the promise once the overload is over.
+	shedFor = 11 * time.Second
 	// An ask may come askEvery after the news, which leaves little of the 30 seconds, however slow the last answer was.
 	dialIdleBy = 1800 * time.Millisecond
 	// If that dial fails too, the next follows the first unanswered try after redialGap.
