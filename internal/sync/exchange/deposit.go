@@ -26,7 +26,8 @@ type shelf struct {
 	listed  map[wire.PartID]bool
 	brought []wire.PartID // by the last check-in
 	aged    []wire.PartID // to be sent again
-	refused bool          // it has been too full for one
+	bulkRenewal
+	refused bool // it has been too full for one
 	// partKey changes with each removal, since every reader of the head learns it.
 	partKey, rendezvous crypt.Secret
 	ids                 map[format.Hash]wire.PartID

@@ -102,8 +102,10 @@ func (up *Uploader) finishAttaching(l *link.Link, parts []*exchange.Part, f Fact
 	if up.Attached == nil {
 		up.Attached = map[format.Hash][]*link.Link{}
 	}
+	alone := false // no other mailbox has one of the parts
 	for _, p := range parts {
 		if !up.Spares(l, p) {
+			alone = alone || !up.links.Any(func(o *link.Link) bool { return o != l && o.Box != nil && o.Box.Holds(p) })
 			up.Attached[p.ID] = append(up.Attached[p.ID], l)
 			if !up.IsUsual(l) {
 				up.links.ReviewBoxes(0)
@@ -111,9 +113,12 @@ func (up *Uploader) finishAttaching(l *link.Link, parts []*exchange.Part, f Fact
 		}
 	}
 	up.attachTo, up.spreading, up.SpreadAt = nil, false, max(up.SpreadAt, up.clock.Now)
-	if took := up.clock.Now - up.attachSince; took > tuning.QuickUpload {
+	switch took := up.clock.Now - up.attachSince; {
+	case f.Hurry && alone: // A sync does not stay for a rest, and one dead mailbox must not hold the file back.
+		up.SpreadAt = up.clock.Now
+	case took > tuning.QuickUpload:
 		up.SpreadAt += time.Duration(tuning.RestFactor) * took
-	} else if !f.Hurry {
+	case !f.Hurry:
 		up.SpreadAt += tuning.LiveFor // for a peer that is only late
 	}
 	up.SpreadAttachments(f)

@@ -3,6 +3,7 @@
 package upload
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ type Uploader struct {
 	replica *replica.Replica
 
 	attaching
+	renewing
 
 	uploadTo    *link.Link
 	uploadSince time.Duration
@@ -51,6 +53,9 @@ func (up *Uploader) endUpload() { up.uploadTo, up.sent = nil, gauge.Flight{} }
 
 // Deadline returns when an upload that has not moved is given up, or none.
 func (up *Uploader) Deadline() time.Duration {
+	if up.renewTo != nil {
+		return up.renewBy()
+	}
 	if len(up.sent.Spans) == 0 {
 		return 0
 	}
@@ -59,6 +64,9 @@ func (up *Uploader) Deadline() time.Duration {
 
 // Upload keeps the window full. Peers that are here come first, since they can pass on what they get.
 func (up *Uploader) Upload(f Facts) {
+	if up.awaitsRenewal() {
+		return
+	}
 	if l := up.uploadTo; l != nil {
 		drips := up.uploadPace.Rate() < tuning.DripRate && !up.clock.Within(up.uploadSince, tuning.HolderWait)
 		othersWait := up.links.Any(func(o *link.Link) bool {
@@ -78,6 +86,7 @@ func (up *Uploader) Upload(f Facts) {
 	}
 	if up.uploadTo == nil {
 		if up.uploadTo = up.nextUpload(); up.uploadTo == nil {
+			up.renewNext(f)
 			return
 		}
 		up.uploadSince, up.uploadPace = up.clock.Now, gauge.Upload(up.uploadTo.LeastTrip)
@@ -156,6 +165,10 @@ func (up *Uploader) TakeUploaded(l *link.Link, reply *wire.Uploaded, f Facts) {
 	b.TakeUploaded(reply)
 	b.NoteLimit(reply.Limit)
 	l.Failing = l.Failing || b.Full
+	if b.TakeResent(reply) {
+		up.noteRenewed(l)
+		return
+	}
 	if up.uploadTo != l || len(up.sent.Spans) == 0 {
 		return
 	}
@@ -187,8 +200,11 @@ func (up *Uploader) Stop(l *link.Link) {
 	if up.uploadTo == l {
 		up.endUpload()
 	}
+	if up.renewTo == l {
+		up.renewTo = nil
+	}
 	up.PassTurn(l)
 }
 
 // Target returns the mailbox that is being uploaded to, or nil.
-func (up *Uploader) Target() *link.Link { return up.uploadTo }
+func (up *Uploader) Target() *link.Link { return cmp.Or(up.uploadTo, up.renewTo) }
