@@ -14,6 +14,8 @@ const (
 	// Most of those that lose their place dial again. So it changes no more of them than all in turnRound, or mostTurns a second.
 	turnRound = 30 * time.Second
 	mostTurns = 400
+	// While its reader is behind, each counts as strainedTurn.
+	strainedTurn = 4
 )
 
 // sheds reports whether dials that can wait are turned away.
@@ -35,9 +37,17 @@ func (s *Server) idlest() (idlest *conn) {
 		}
 	}
 	if idlest != nil {
-		g.turnsPaid = max(g.turnsPaid, now) + max(turnRound/time.Duration(s.limits.Conns), time.Second/mostTurns)
+		g.turnsPaid = max(g.turnsPaid, now) + s.turnGap()
 	}
 	return idlest
+}
+
+func (s *Server) turnGap() time.Duration {
+	gap := max(turnRound/time.Duration(s.limits.Conns), time.Second/mostTurns)
+	if s.datagrams.Load().behind() {
+		gap *= strainedTurn
+	}
+	return gap
 }
 
 func (c *conn) isIdle() bool {

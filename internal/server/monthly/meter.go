@@ -165,7 +165,7 @@ func (m *Meter) look() {
 	now, month, other := m.config.Now().UTC(), m.month(), m.kept.Other
 	switch back := month.Before(m.kept.Since); {
 	case month.Equal(m.kept.Since):
-	case month.Equal(other.Since) && back && !now.Before(other.Until): // If the clock was ahead, what it has counted since is this month's too.
+	case month.Equal(other.Since) && back: // If the clock was ahead, what it has counted since is this month's too.
 		m.turnTo(count{Since: month, Bytes: min(other.Bytes+m.used.Load(), mostBytes)})
 		m.kept.Resumed = m.kept.Bytes
 	case month.Equal(other.Since) && !back:

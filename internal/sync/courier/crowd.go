@@ -66,6 +66,15 @@ func (c *Courier) noteShed(l *line) {
 	l.shedAt, l.shedUntil, l.overdue = c.now, c.now+shedFor+c.upTo(shedFor), false
 }
 
+// overloaded reports whether a server has lately turned a dial away.
+func (c *Courier) overloaded(l *line) bool { return l.shedAt != 0 && c.now-l.shedAt < overloadFor }
+
+// keepsAsking reports whether a lease whose asks go unanswered is kept. A new one costs a server as much as
+// several asks, so a crowd that replaced its leases at every beat would keep it overloaded for ever.
+func (c *Courier) keepsAsking(l *line) bool {
+	return c.overloaded(l) && c.now-l.heardAt < datagram.LeaseLife
+}
+
 // spared returns how long a silent server is not dialled, because it is more likely overloaded than out of reach.
 // Unless the server has said so itself, no wait that is longer than dialBusyAfter ends later than an ask would be due, which keeps the promise.
 func (c *Courier) spared(l *line) (wait time.Duration) {

@@ -211,3 +211,12 @@ func TestWhatTheOwnerWaitsForIsNotShed(t *testing.T) {
 		r.expect(r.handshakes == 1, "%s made %d handshakes", name, r.handshakes)
 	}
 }
+
+func TestAnOverloadedServerIsAskedAndNotPinged(t *testing.T) {
+	r, _ := turnedAway(t)
+	r.lose = nil
+	r.pass(askEvery / 2)
+	r.lose, r.requests = loseNth(true, 1, 2, 3), 0
+	r.pass(askEvery)
+	r.expect(r.requests == 0 && r.lines[0].since == 0, "it took %d requests, or was never heard", r.requests)
+}

@@ -56,7 +56,7 @@ func (c *Courier) tendLease(l *line) {
 		return
 	}
 	if l.askedAt != 0 && c.due(c.afterQueue(l.askedAt)+l.askIn) {
-		if c.timedOut(l); l.timeouts > 1 {
+		if c.timedOut(l); l.timeouts > 1 && !c.keepsAsking(l) {
 			c.loseLease(l)
 			return
 		}

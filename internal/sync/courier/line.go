@@ -194,7 +194,7 @@ func (l *line) patience() time.Duration {
 // timeout is how long the next try or ask is given.
 func (c *Courier) timeout(l *line) time.Duration {
 	wait := l.patience()
-	if c.quickest == 0 && l.pass.Network != c.network {
+	if c.quickest == 0 && l.pass.Network != c.network || c.overloaded(l) && c.onlyHedges(l) {
 		wait = max(wait, blindWait)
 	}
 	if l.timeouts == 0 {

@@ -49,6 +49,8 @@ const (
 	dialKnownAfter = 4 * time.Second
 	// One that has turned a dial away is overloaded. It has from shedFor to twice that, which leaves a dial time to keep the promise once the overload is over.
 	shedFor = 11 * time.Second
+	// For overloadFor, which covers two beats, its silence is put down to that.
+	overloadFor = time.Minute
 	// An ask may come askEvery after the news, which leaves little of the 30 seconds, however slow the last answer was.
 	dialIdleBy = 1800 * time.Millisecond
 	// If that dial fails too, the next follows the first unanswered try after redialGap.
