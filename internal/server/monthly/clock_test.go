@@ -46,3 +46,26 @@ func TestTrafficUnderAClockThatIsBehindCountsForThisMonth(t *testing.T) {
 		t.Errorf("February counts %d", m.Used())
 	}
 }
+
+func TestAClockThatCrossesAMonthsEndBothWaysLosesNoTraffic(t *testing.T) {
+	const february = 31 * day
+	for name, c := range map[string]struct {
+		starts []time.Duration // since the year began
+		least  int64
+	}{
+		"a fast one is put right": {[]time.Duration{30 * day, february, 24 * day}, 300},
+		"a slow one runs on":      {[]time.Duration{30 * day, february, 24 * day, february - time.Minute, february}, 400},
+	} {
+		config := config(t)
+		var m *Meter
+		for _, start := range c.starts {
+			config.Now = func() time.Time { return time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC).Add(start) }
+			m = open(t, config)
+			m.add(100)
+			shut(t, m)
+		}
+		if m.Used() < c.least {
+			t.Errorf("if %s, the count is %d", name, m.Used())
+		}
+	}
+}

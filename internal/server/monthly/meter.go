@@ -65,6 +65,8 @@ type record struct {
 	Other count `json:"other,omitzero"`
 	// Resumed is this month's count as the clock came back to it.
 	Resumed int64 `json:"resumed,omitempty"`
+	// WentBack says that it came back to a time which it had shown before.
+	WentBack bool `json:"went_back,omitempty"`
 }
 
 // Meter is safe for concurrent use. A nil one has no cap, and counts nothing.
@@ -133,6 +135,14 @@ func (m *Meter) add(bytes int) {
 // Used returns this month's count.
 func (m *Meter) Used() int64 { return m.used.Load() }
 
+// Cap returns the bytes of a month, or 0 for no cap.
+func (m *Meter) Cap() int64 {
+	if m == nil {
+		return 0
+	}
+	return m.config.Cap
+}
+
 // Stage returns the current one.
 func (m *Meter) Stage() Stage {
 	if m == nil {
@@ -167,9 +177,9 @@ func (m *Meter) look() {
 	case month.Equal(m.kept.Since):
 	case month.Equal(other.Since) && back: // If the clock was ahead, what it has counted since is this month's too.
 		m.turnTo(count{Since: month, Bytes: min(other.Bytes+m.used.Load(), mostBytes)})
-		m.kept.Resumed = m.kept.Bytes
+		m.kept.Resumed, m.kept.WentBack = m.kept.Bytes, now.Before(other.Until)
 	case month.Equal(other.Since) && !back:
-		if now.Sub(m.kept.Until) > time.Hour { // It did not run into this month, so it may have been behind all along.
+		if m.kept.WentBack || now.Sub(m.kept.Until) > time.Hour { // It has jumped, so it may have been behind all along.
 			other.Bytes = min(other.Bytes+max(m.used.Load()-m.kept.Resumed, 0), mostBytes)
 		}
 		m.turnTo(other)
