@@ -22,9 +22,12 @@ type patientFS struct {
 	patient  atomic.Bool  // unset while the store opens, which should fail, not hang
 	waiting  atomic.Int32 // writes now waiting for space
 	readOnly atomic.Bool  // the store is opened so, for lack of room: see cramped
-	pacer    pacer
-	commits  progress
-	store    atomic.Pointer[diskStore] // the latest to be opened
+	// The bytes of all commits so far that have begun, and that have ended.
+	begun, committed atomic.Int64
+
+	pacer   pacer
+	commits progress
+	store   atomic.Pointer[diskStore] // the latest to be opened
 }
 
 func isTable(name string) bool { return strings.HasSuffix(name, ".sst") }

@@ -141,8 +141,9 @@ func (s *diskStore) Apply(writes []Write) (err error) {
 	}
 	batch := s.db.NewBatch()
 	defer func() { err = errors.Join(err, batch.Close()) }()
+	freed := 0
 	for _, w := range writes {
-		s.garbage.Add(int64(w.Frees))
+		freed += w.Frees
 		if w.Value != nil {
 			op := batch.SetDeferred(len(w.Key), len(w.Value)+len(w.Tail))
 			copy(op.Key, w.Key)
@@ -155,11 +156,16 @@ func (s *diskStore) Apply(writes []Write) (err error) {
 			return err
 		}
 	}
-	s.fs.pacer.deposited.Add(int64(batch.Len()))
+	size := int64(batch.Len())
+	s.fs.pacer.deposited.Add(size)
+	s.fs.begun.Add(size)
 	if err = s.commit(batch); err != nil {
 		err = fmt.Errorf("%w: %w", errLogWrite, err)
 		s.stop(err)
 	}
+	// A compaction or a measuring that began before the commit would miss it, and yet take it for dealt with.
+	s.garbage.Add(int64(freed))
+	s.fs.committed.Add(size)
 	return err
 }
 
@@ -185,13 +191,15 @@ func (s *diskStore) Keys(from, to []byte, limit int) (keys [][]byte, err error) 
 func (s *diskStore) usage() (usage, error) {
 	p := &s.fs.pacer
 	p.previous.Store(p.deposited.Swap(0))
+	committed := s.fs.committed.Load()
 	m := s.db.Metrics()
 	p.sublevels.Store(int64(m.Levels[0].Sublevels))
 	disk, err := s.fs.GetDiskUsage(s.dir)
 	return usage{
-		used: int64(m.Table.Local.LiveSize + m.WAL.Size),
-		free: int64(disk.AvailBytes),
-		size: int64(disk.TotalBytes),
+		used:      int64(m.Table.Local.LiveSize + m.WAL.Size),
+		free:      int64(disk.AvailBytes),
+		size:      int64(disk.TotalBytes),
+		committed: committed,
 	}, s.checked(err) // as when the folder has been deleted
 }
 

@@ -10,7 +10,10 @@ import (
 )
 
 // usage is the size of the store, and the free space and size of its disk.
-type usage struct{ used, free, size int64 }
+type usage struct {
+	used, free, size int64
+	committed        int64 // the bytes of all commits that those include
+}
 
 // maxReserve is the free space below which a large disk takes no bulk data.
 // Half of it is kept from heads too, so that compaction can always run.
@@ -30,6 +33,8 @@ func (u usage) room(maxDisk int64) Room {
 func clampRoom(n int64) int { return int(max(0, min(n, int64(Ample().Head)))) }
 
 const (
+	// sourcesPerDisk is how many addresses could fill the store in a day, by default.
+	sourcesPerDisk = 16
 	// refundFor is how long it takes for contents to be worth nothing to whoever replaces or drops them.
 	refundFor = 24 * time.Hour
 	// maxDebtDays is enough for all that an address wrote to expire before it may add more.

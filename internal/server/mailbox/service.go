@@ -45,7 +45,7 @@ type Config struct {
 	WakeCache int64
 
 	// What one address may add in a day. Bytes are net growth, and default to a
-	// sixteenth of MaxDisk, so that one address needs weeks to fill it.
+	// sixteenth of MaxDisk, or of the disk if that is smaller, so that one address cannot fill it.
 	BoxesPerSource int
 	BytesPerSource int64
 
@@ -118,6 +118,9 @@ func Open(c Config) (*Service, error) {
 	if err := s.begin(); err != nil {
 		return nil, errors.Join(withRepair(err, s.dir), s.lock.Close())
 	}
+	if size := s.usage.Load().size; c.BytesPerSource == 0 && size > 0 {
+		s.sources.bytes = min(s.sources.bytes, float64(size/sourcesPerDisk))
+	}
 	ended := make(chan error, 1)
 	go func() { ended <- s.supervise() }()
 	s.close = sync.OnceValue(func() error {
@@ -143,7 +146,7 @@ func newService(c Config) *Service {
 		started: time.Now(),
 		sources: allowances{
 			boxes:    float64(cmp.Or(c.BoxesPerSource, DefaultBoxesPerSource)),
-			bytes:    float64(cmp.Or(c.BytesPerSource, c.MaxDisk/16)),
+			bytes:    float64(cmp.Or(c.BytesPerSource, c.MaxDisk/sourcesPerDisk)),
 			seed:     maphash.MakeSeed(),
 			accounts: map[uint16]account{},
 		},
@@ -170,7 +173,8 @@ func (s *Service) room() Room {
 	if s.disk.waiting.Load() > 0 || s.disk.readOnly.Load() {
 		return Room{}
 	}
-	u, since := *s.usage.Load(), s.disk.pacer.deposited.Load()
+	u := *s.usage.Load()
+	since := s.disk.begun.Load() - u.committed
 	u.used += since
 	u.free -= since
 	return u.room(s.config.MaxDisk)

@@ -75,3 +75,66 @@ func TestReclaimingNeedsLittleFreeSpace(t *testing.T) {
 		}
 	}
 }
+
+// watchedDisk calls its hooks, if they are set, in the middle of a measuring and of a commit.
+type watchedDisk struct {
+	*testDisk
+	onMeasure, onSync atomic.Pointer[func()]
+}
+
+func callOnce(hook *atomic.Pointer[func()]) {
+	if f := hook.Swap(nil); f != nil {
+		(*f)()
+	}
+}
+
+func (d *watchedDisk) GetDiskUsage(dir string) (vfs.DiskUsage, error) {
+	callOnce(&d.onMeasure)
+	return d.testDisk.GetDiskUsage(dir)
+}
+
+func (d *watchedDisk) Create(name string, c vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := d.testDisk.Create(name, c)
+	return watchedFile{f, d}, err
+}
+
+type watchedFile struct {
+	vfs.File
+	disk *watchedDisk
+}
+
+func (f watchedFile) SyncData() error {
+	callOnce(&f.disk.onSync)
+	return f.File.SyncData()
+}
+
+func TestDepositsCountWhileTheStoreIsMeasured(t *testing.T) {
+	const limit, size = 8 << 20, 1 << 20
+	disk := &watchedDisk{testDisk: newDisk(vfs.NewMem())}
+	s := open(t, disk, Config{MaxDisk: limit})
+	accepted(t, s.Serve(client{box: testBox}, deposit(testBox, 1, 1, 10, newPart(1, size))))
+	room := make(chan Room, 1)
+	disk.onMeasure.Store(new(func() { room <- s.room() }))
+	if got := (<-room).Head; got > limit-size {
+		t.Errorf("it had room for %d bytes", got)
+	}
+}
+
+func TestDeletionsAreGarbageOnlyOnceTheyAreCommitted(t *testing.T) {
+	const size = 1000
+	disk := &watchedDisk{testDisk: newDisk(vfs.NewMem())}
+	s := open(t, disk, Config{})
+	during := make(chan int64, 1)
+	disk.onSync.Store(new(func() { during <- s.store.garbage.Load() }))
+	must(t, s.store.Apply([]Write{{Key: partKey(testBox, wire.SlotID{}, wire.PartID{}), Frees: size}}))
+	if during, after := <-during, s.store.garbage.Load(); during != 0 || after != size {
+		t.Errorf("the garbage was %d during the commit, and %d after", during, after)
+	}
+}
+
+func TestAnAddressGetsAPartOfTheDiskThatThereIs(t *testing.T) {
+	s := open(t, newDisk(vfs.NewMem()), Config{MaxDisk: 1 << 40})
+	if most := (maxDebtDays + 1) * s.sources.bytes; most > float64(s.usage.Load().size)*0.6 {
+		t.Errorf("an address may come to hold %.0f bytes", most)
+	}
+}

@@ -161,5 +161,5 @@ func limitFlags(f *pflag.FlagSet, o *Options) {
 	f.Var(size(&m.WakeCache), "wake-cache", "memory for what waking devices read")
 	f.Var(bytesFlag[int]{&m.Quota, mebibyte, 2047 * mebibyte, false}, "quota", "what one device may deposit")
 	f.Var(count(&m.BoxesPerSource), "address-boxes", "new boxes a day from one address")
-	f.Var(size(&m.BytesPerSource), "address-disk", "growth of the store a day from one address (default: a sixteenth of --max-disk)")
+	f.Var(size(&m.BytesPerSource), "address-disk", "growth of the store a day from one address (default: a sixteenth of --max-disk, or of a smaller disk)")
 }

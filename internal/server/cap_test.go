@@ -1,0 +1,28 @@
+package server
+
+import (
+	"log/slog"
+	"net/netip"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"keystead.example/keystead/internal/server/monthly"
+	"keystead.example/keystead/internal/server/share"
+)
+
+func TestOneAddressCannotUseUpAPublicServersMonth(t *testing.T) {
+	const limit, piece = 400 << 20, 1 << 20
+	for _, tokens := range [][]string{nil, {"private"}} {
+		month := must(monthly.Open(monthly.Config{Cap: limit, FirstDay: 1, File: filepath.Join(t.TempDir(), "count"), Now: time.Now, Logger: slog.New(slog.DiscardHandler)}))
+		s := must(New(Config{Key: testKey, Month: month, Access: Access{Tokens: tokens}}))
+		t.Cleanup(func() { _, _ = s.Close(), month.Close() })
+		sent, greedy := 0, share.Payer{Addr: netip.MustParseAddr("192.0.2.1")}
+		for now := time.Duration(0); sent < limit && !s.traffic.Spend(now, greedy, piece); now += time.Second {
+			sent += piece
+		}
+		if tokens == nil && (sent < limit/4 || sent > limit/3) || tokens != nil && sent < limit {
+			t.Errorf("with %d tokens, it was slowed after %d MiB", len(tokens), sent>>20)
+		}
+	}
+}
