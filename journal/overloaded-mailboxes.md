@@ -1,6 +1,6 @@
 # Overloaded mailboxes
 
-**Decision.** Four small changes keep an overload from feeding itself so fast. They do not end it: [the bug is open](bugs/a-storm-fills-a-mailbox-with-connections.md).
+**Decision.** Four small changes keep an overload from feeding itself so fast. They did not end it: [shedding dials](shedding-dials.md) came later.
 
 1. **Fewer dials.** A mailbox that answered the device's last datagrams on this network has 1.5 s, not 0.3, before it is dialled. While full datagrams come from any server it has 4 s, except for a deposit. Neither holds [during a `sync`](bugs/sync-ends-before-a-spared-mailbox-is-dialled.md).
 2. **Paced handshakes.** While a mailbox's reader is behind, each of its loops starts 400 a second at most.

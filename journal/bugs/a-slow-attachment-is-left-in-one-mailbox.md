@@ -1,11 +1,15 @@
 # An attachment that is slow to upload is left in one mailbox
 
-State: open
+State: fixed
 
 **Found by** a reading of [an earlier fix](an-attachment-is-left-in-one-mailbox.md).
 
-**How it shows.** After an upload of over 2 s, the next mailbox waits nine times as long. A `sync` does not stay for that, and still counts three mailboxes. If that one is down, the file waits.
+**How it showed.** After one `sync` on a slow link, a file did not come while one mailbox of three was down.
 
-**Fix.** None was built. A sync could stay for enough copies, at twice the time or more.
+**Cause.** After an upload of over 2 s, the next mailbox waited nine times as long, and a `sync` does not stay for that.
 
-**Test.** `known/slow-attachment-is-in-one-mailbox`, expected to fail.
+**Fix.** A sync makes a second copy with no rest. The third still waits for one, or for the next sync.
+
+**Test.** The scenario `slow-attachment-is-in-two-mailboxes`, which failed before.
+
+**Cost.** Such a sync takes twice as long, and may so reach its `--timeout`.

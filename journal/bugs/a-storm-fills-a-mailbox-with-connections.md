@@ -1,16 +1,17 @@
 # A storm fills a mailbox with connections
 
-State: open
+State: fixed
 
 **Found by** the sudden storm, run on real machines.
 
-**How it shows.** A mailbox that is sent more datagrams than it can read reaches its limit of connections, and shuts out devices without UDP. It is still behind half a minute after the last return.
-Nothing was lost, but devices are late: before the changes below, up to 40 s.
+**How it showed.** A mailbox that was sent more datagrams than it could read reached its limit of connections, and stayed overloaded. It shut out devices without UDP or a ticket. Nothing was lost, but edits were up to a minute late.
 
-**Cause.** A device cannot tell a server that drops datagrams from a network that does, so in the end it must dial. Each request that it gives up costs a ping and a read more.
+**Cause.** A device cannot tell a server that drops datagrams from a network that does, so it dials. A refused dial took the path down, which cost a ping and a read more. A full server made way only by address.
 
-**Tried.** Four changes make it milder, and others did not: [overloaded mailboxes](../overloaded-mailboxes.md).
+**What failed.** [Four tunings](../overloaded-mailboxes.md) made it milder.
 
-**What may cure it.** A cheap answer that says "busy" to a read, and a first message of the handshake that says whether the device has no other way. Both change the format. More cores or mailboxes avoid it.
+**Fix.** [Such a dial says that it can wait](../shedding-dials.md), and an overloaded server turns it away. The device then keeps its path and its lease. A full mailbox gives newcomers the places of idle connections.
 
-**Test.** `TestMailboxesThatDropMostDatagramsAreSeldomDialled` is expected to fail.
+**Tests.** `internal/server/overload_test.go`, `TestOnlyAnOverloadedServerShedsAndOnlyDialsThatCanWait`, and `internal/sync/courier/crowd_test.go`.
+
+**Cost.** If UDP is blocked just while the server is overloaded, a daemon gets its connection up to 22 s later. Devices of earlier releases, and servers that are not on Linux, shed nothing.

@@ -4,8 +4,20 @@ State: open
 
 **Found by** a reading of [an earlier fix](a-fresh-edit-expires-with-an-older-part.md).
 
-**How it shows.** Older pages are not sent again if they come to over 16 KiB, or if the visit is cut short. A later edit is then of no use once those have expired, until its author is online again. Its reader knows that it is behind.
+**How it shows.** A later edit is of no use once the older pages have expired, until its author is online again. Its reader knows that it is behind, and its `sync` fails.
 
-**Fix.** Sending them again in check-ins held up the next password on a slow link, and was undone. The mailbox could renew what a check-in keeps.
+**Mended in part.** A backlog of over 16 KiB was never sent again. It now is, after the new edit, one whole page at a time (`upload/renew.go`). The scenario `fresh-edit-outlasts-a-large-backlog` failed before.
 
-**Test.** `known/edit-expires-behind-a-large-backlog`, expected to fail.
+**What is left.** It is not sent again, or not all of it:
+
+- if a page would take over 5 s, which for the usual 256 KiB is under about 420 kbit/s;
+- if the visit is cut short, or a `sync` has spent 10 s on it. The next try follows an edit 12 hours later;
+- for a peer that has been silent for two weeks.
+
+**What failed.** Pages in check-ins held up the next password on a slow link by 46 to over 100 s.
+Ranges would not, and were ruled out by reading: the first range replaces the page, so a visit that is cut short would spoil a deposit that was whole. `renewal-cut-short-loses-nothing` and `renewal-holds-up-no-password` guard against both.
+A mailbox that renewed what a check-in keeps would break its promise of seven days at most. Untried: a second copy under another key, which needs twice the quota.
+
+**Test.** `known/edit-expires-behind-a-backlog-on-a-slow-link`, expected to fail.
+
+**Cost.** While a peer is away and edits are made, its backlog of up to 16 MiB goes to each mailbox again up to twice a day. That `sync` takes up to 15 s longer.

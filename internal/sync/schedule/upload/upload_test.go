@@ -102,7 +102,8 @@ func TestAttachmentsRestBeforeTheNextMailbox(t *testing.T) {
 	}{
 		{"a quick upload", time.Second, tuning.LiveFor, false},
 		{"in a hurry", time.Second, 0, true},
-		{"a slow link stays mostly free", time.Minute, tuning.RestFactor * time.Minute, true},
+		{"a slow link stays mostly free", time.Minute, tuning.RestFactor * time.Minute, false},
+		{"a sync stays for a second copy", time.Minute, 0, true},
 	} {
 		up, _ := newUploader(t)
 		first, second, parts := up.links.All[0], up.links.All[1], attachment(100)
