@@ -459,9 +459,12 @@ func publicRecord(r records.Record, localOnly bool) Record {
 
 func (v *Vault) publicValue(x records.Value) Value {
 	device := v.deviceName(x.Writer)
-	if x.Earlier != "" {
+	switch {
+	case x.Untold:
+		device = fmt.Sprintf("unknown (checkpoint of %s)", device)
+	case x.Earlier != "":
 		device = fmt.Sprintf("%s (via %s)", x.Earlier, v.deviceName(x.Origin.Author))
-	} else if x.AcceptedOf != nil && *x.AcceptedOf != x.Writer {
+	case x.AcceptedOf != nil && *x.AcceptedOf != x.Writer:
 		device = fmt.Sprintf("%s (via %s)", v.deviceName(*x.AcceptedOf), device)
 	}
 	return Value{

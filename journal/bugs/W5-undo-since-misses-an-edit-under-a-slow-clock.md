@@ -1,8 +1,8 @@
 # `undo --since` passes over an edit that this device made while its own clock was slow
 
-State: open
+State: fixed
 
-It is fixed where the device has seen its clock step back. What is left cannot be fixed.
+Such an edit cannot always be dated. `undo` then leaves it, and says where it has stopped.
 
 **Found by** a reading of the [fix for peers' clocks](W5-undo-since-trusts-a-wrong-clock.md). A test of the command then reproduced it.
 
@@ -18,10 +18,11 @@ as late as that reading, so `log`, `undo` and `undo --paper` name it, and `undo 
 **Found on the way.** A peer's skew that was measured by the slow clock stayed in use, and dated that peer's edits two days early as well. Such skews are now [put back](W5-a-slip-of-the-own-clock-spoils-skews.md) when the clock catches up.
 
 **What is left, and why no fix exists.** A device that was last used a week ago starts two days slow, saves an edit, and has its clock put right. Another is right throughout, saves the edit two days ago, and is then switched off.
-Both read the same times in the same order, and store the same bytes. The edit must be undone in the first and kept in the second. Naming it in both would name the last edits before every pause.
+Both read the same times in the same order, and store the same bytes. The edit must be undone in the first and kept in the second.
+So it is kept in both, and before it asks, `undo --since` names the last edit of each device that stays. If the owner knows that one to be older, so are the rest. `undo --paper --since` does not name it.
 Other devices are not told of a step, so run `undo --since` on the device that made the edits.
 
 **Tests.** `TestUndoSinceNamesAnEditMadeAfterThisDevicesClockSteppedBack`, which was expected to fail, and `TestUndoPaperSinceNamesAnEditThatTwoClocksDateApart`.
-`TestUndoSinceFindsAnEditMadeUnderAClockThatNeverSteppedBack` is expected to fail, and first passes with a right clock.
+`TestUndoSinceFindsAnEditMadeUnderAClockThatNeverSteppedBack` was expected to fail too.
 
 **Cost.** About 25 bytes of state for each of the last 16 steps (field `125`, which 49c67af passes over). After a fast clock, good edits are named until `--since` is past the time that it showed.

@@ -1,13 +1,17 @@
-# After `purge --history`, git is given its copy of a replaced token
+# After `purge --history`, git was given its copy of a replaced token
 
-State: open
+State: fixed
 
 **Found by** a model tester, with real git.
 
-**How it shows.** Git has stored a token that the owner also keeps in a record of their own. The owner replaces it there, and purges that record's history. Git goes back to its own copy, until the host refuses that.
+**How it showed.** Git has stored a token that the owner also keeps in a record of their own. The owner replaces it there, and purges that record's history. Git went back to its own copy, until the host refused that.
 
 **Cause.** Only the history says that the two records once had one token.
 
-**What was considered.** After the purge, the vault looks just as it would had the owner changed a web password for that host, where git's token is the right answer. Preferring the newer record would send the web password there. Telling a purged record by its dates would mistake one whose fields were set one by one. Neither was built. Untried: have the purge itself name other records that still hold a value which it erases.
+**Fix.** The command finds such copies while the history is there, moves them to the trash after the purge, and says so.
 
-**Test.** `TestGitKeepsTheOwnersNewTokenAfterAPurgeOfItsHistory`, expected to fail.
+**Not taken.** Deciding when git asks: the vault then looks just as it would had the owner changed a web password for that host, where git's token is the right answer.
+
+**Cost.** One look-up of logins for each purged record that has an address. The library's `PurgeHistory` knows nothing of git, so an app's purge still leaves the copy. So does a crash between the two edits.
+
+**Test.** `TestGitKeepsTheOwnersNewTokenAfterAPurgeOfItsHistory`, which was expected to fail.

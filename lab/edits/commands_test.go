@@ -310,6 +310,9 @@ func (t *turn) discard() {
 	if ids, items, writes := t.held(); len(ids) > 0 {
 		t.e.discards = slices.Concat(writes, t.reserves(items))
 		t.commit(edit.Discard(t.s, t.time, rand.Reader, ids...))
+		if t.look(t.on.store)[t.e.record] == nil { // A record that has only reserves goes with the last of them.
+			t.e.discards = append(t.e.discards, only(t.v.all, func(w *write) bool { return t.v.erased[w] && t.v.spared(w) })...)
+		}
 	}
 }
 

@@ -86,9 +86,7 @@ func (v *verdict) requireKept(s *shown) {
 	}
 	for _, restore := range only(v.current(keyState), func(w *write) bool { return w.value == restored }) {
 		followers := func(purge *write) bool { return purge.by.held && restore.by.held } // It brings nothing that it had purged.
-		// A record that has only reserves goes, with its history, when the last of them is discarded.
-		givenUp := !s.listed && slices.ContainsFunc(restore.spares, func(w *write) bool { return v.discarded[w] })
-		for _, w := range slices.Concat(restore.spares, only(restore.sparesOld, func(*write) bool { return !givenUp })) {
+		for _, w := range slices.Concat(restore.spares, restore.sparesOld) {
 			if v.sparedBy(restore, w) && !v.discarded[w] && !v.purgedWith(restore, w, followers) && !s.held.has(w.key, w.value) && !s.history.has(w.key, w.value) {
 				fail("unspared", "%s=%s was restored unseen by the purge, in %v", w.key, w.value, s)
 			}
@@ -109,9 +107,9 @@ func (v *verdict) requirePurged(s *shown) {
 	purged := slices.Contains(valuesOf(v.current(keyPurge)), ofRecord)
 	for _, i := range s.held {
 		if isContent(i.key) && i.value != unset && !slices.ContainsFunc(v.all, func(w *write) bool {
-			return w.key == i.key && w.value == i.value && (v.isHeld(w) || v.spared(w) || v.discarded[w] && purged)
+			return w.key == i.key && w.value == i.value && (!v.discarded[w] || v.applied[w] || v.spared(w) || purged)
 		}) {
-			fail("unsettled", "%v is still held, in %v", i, s)
+			fail("unsettled", "%v was discarded, in %v", i, s)
 		}
 	}
 }

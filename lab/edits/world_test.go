@@ -127,17 +127,9 @@ func (w *world) recoverFrom(d *device) {
 	requireSame("backup", before, w.look(d.store))
 }
 
-// hasDiscard reports whether some events cannot be held, since a held discard is not modelled.
-func hasDiscard(events []*event) bool {
-	return slices.ContainsFunc(events, func(e *event) bool { return e.command == "discard" })
-}
-
 // remove has the third device get the last edits of the one that is removed. A new one takes its place, and all meet.
 func (w *world) remove(d, target, third *device) {
 	crossing := only(target.knows.events(), func(e *event) bool { return e.author == target.author && !d.knows[e] })
-	if hasDiscard(crossing) {
-		return
-	}
 	w.sync(target, third)
 	d.remove(target.store)
 	for _, e := range crossing {
@@ -154,9 +146,6 @@ func (e *event) takesValues() bool {
 // move takes a device to a new paper key. The others follow, and what only they had is held.
 func (w *world) move(d *device) {
 	late := only(w.events, func(e *event) bool { return !d.knows[e] })
-	if hasDiscard(late) {
-		return
-	}
 	left := &device{d.store, d.author, maps.Clone(d.knows)}
 	d.store = w.moved(d.store)
 	for _, follower := range only(w.devices[:], func(p *device) bool { return p != d }) {
@@ -169,18 +158,26 @@ func (w *world) move(d *device) {
 		follower.store = next
 		d.exchange(next)
 	}
+	offered := writeSet{}
 	for _, e := range late {
-		for _, x := range e.writes {
-			x.neverBrought = !slices.ContainsFunc(w.devices[:], func(p *device) bool {
+		brought := func(x *write) bool {
+			return slices.ContainsFunc(w.devices[:], func(p *device) bool {
 				v := p.knows.judge(e.record)
 				return p.knows[e] && !v.erased[x] && (v.applied[x] || !v.discarded[x])
 			})
 		}
+		for _, x := range e.writes {
+			x.neverBrought = !brought(x)
+		}
+		offered.add(only(e.accepts, brought))
 	}
 	for _, e := range late {
 		e.held = true
-		for _, other := range w.events { // What a follower has accepted is offered again, in spite of a discard.
-			other.discards = only(other.discards, func(x *write) bool { return x.key == keyPurge || !slices.Contains(e.accepts, x) })
+	}
+	for _, e := range w.events { // What a follower has accepted is offered again, in spite of a discard.
+		e.discards = only(e.discards, func(x *write) bool { return !offered[x] })
+		for _, purge := range e.writes {
+			purge.saw = only(purge.saw, func(x *write) bool { return !offered[x] || !slices.Contains(purge.sawDiscarded, x) })
 		}
 	}
 	clear(w.edits)

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 )
 
 // putAt saves a password on the laptop while its clock is so far ahead of the true time.
@@ -71,10 +70,11 @@ func TestUndoSinceFindsAnEditMadeUnderAClockThatNeverSteppedBack(t *testing.T) {
 		}
 		return nil
 	}
-	if err := run(0); err != nil {
-		t.Fatal(err)
+	for _, slow := range []time.Duration{0, 48 * time.Hour} {
+		if err := run(slow); err != nil {
+			t.Error(err)
+		}
 	}
-	knownbug.Shows(t, "W5-undo-since-misses-an-edit-under-a-slow-clock", run(48*time.Hour))
 }
 
 func TestUndoPaperSinceGoesByWhenEditsWereMade(t *testing.T) {

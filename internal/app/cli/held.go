@@ -123,7 +123,8 @@ func writtenBy(values []keystead.Value, device string) ([]keystead.Value, error)
 	})
 	if len(found) == 0 {
 		found = matching(func(v keystead.Value) bool {
-			return names.Same(v.Device, device) || strings.HasPrefix(names.Normal(v.Device), names.Normal(device)+" (via ")
+			listed, name := names.Normal(v.Device), names.Normal(device)
+			return listed == name || strings.HasPrefix(listed, name+" (via ") || listed == "unknown (checkpoint of "+name+")"
 		})
 	}
 	var ids []string

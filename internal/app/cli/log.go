@@ -155,6 +155,29 @@ func (a *app) warnOfDoubt(entries []keystead.LogEntry) {
 	}
 }
 
+// tellOfLastSpared names each device's newest edit that --since has not picked. An edit under a slow clock can look just
+// like an older one, and only the owner can tell. If that edit is older, so are the device's earlier ones.
+func (a *app) tellOfLastSpared(f logFilter, picked []keystead.LogEntry) error {
+	if f.since == "" {
+		return nil
+	}
+	entries, err := a.changes(logFilter{device: f.device}, 0)
+	isPicked, told := map[keystead.Edit]bool{}, map[string]bool{}
+	for _, e := range picked {
+		isPicked[e.Edit] = true
+	}
+	for _, e := range entries {
+		if !isPicked[e.Edit] && !told[e.DeviceID] && e.Action != keystead.ActionCopy {
+			told[e.DeviceID] = true
+			console.Say("the last edit by %q that stays is %s, to %q, dated %s", e.Device, prose.ShortID(e.Edit), e.Path, prose.Stamp(e.Time))
+		}
+	}
+	if len(told) > 0 {
+		console.Say("if such an edit was made later than it is dated, give an earlier --since")
+	}
+	return err
+}
+
 func newest(entries []keystead.LogEntry, limit int) []keystead.LogEntry {
 	if limit > 0 && limit < len(entries) {
 		return entries[:limit]
@@ -265,6 +288,9 @@ func (a *app) undoCmd() *cobra.Command {
 		if !filter.empty() {
 			entries, err := a.changes(filter, 0)
 			if err != nil {
+				return err
+			}
+			if err := a.tellOfLastSpared(filter, entries); err != nil {
 				return err
 			}
 			if entries = undoable(entries); len(entries) == 0 {

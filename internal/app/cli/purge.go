@@ -3,7 +3,9 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -57,23 +59,42 @@ func (a *app) purge(paths []string, history, yes bool) error {
 		return save(a, ops.Purge, paths, "purge", "purged "+records)
 	}
 	var versions []string
+	var found []keystead.Record
 	for _, path := range paths {
 		r, err := call(a, ops.Inspect, path)
 		if err != nil {
 			return fmt.Errorf("purge: %w", err)
 		}
-		versions = append(versions, r.Version)
+		versions, found = append(versions, r.Version), append(found, r)
 	}
 	if history {
 		if err := a.console.Confirm(yes, "Erase the earlier values and attachments of %s, on every device?", records); err != nil {
 			return err
 		}
-		return hintChanged(save(a, ops.PurgeHistory, versions, "purge", "purged the history of "+records))
+		return hintChanged(a.purgeHistory(found, versions))
 	}
 	if err := a.confirmPurge(false, records); err != nil {
 		return err
 	}
 	return hintChanged(save(a, ops.PurgeVersions, versions, "purge", "purged "+records))
+}
+
+// purgeHistory also trashes git's copies of the old passwords. Only the history shows that those are out of date.
+func (a *app) purgeHistory(records []keystead.Record, versions []string) error {
+	copies, err := a.outdatedGitCopies(records)
+	if err != nil {
+		return fmt.Errorf("purge: %w", err)
+	}
+	if err := save(a, ops.PurgeHistory, versions, "purge", "purged the history of "+prose.Count(len(records), "record")); err != nil {
+		return err
+	}
+	for _, path := range slices.Sorted(maps.Keys(copies)) {
+		if _, err := call(a, ops.DeleteVersion, copies[path]); err != nil {
+			return exit.Reword(err, "the purge is saved, but git still has an old password in %q; remove that record", path)
+		}
+		console.Say("moved %q to the trash: it is git's copy of an old password, and is not purged", path)
+	}
+	return nil
 }
 
 // makePurgesFinal is `purge --now`.

@@ -147,6 +147,7 @@ func LineOf(last Write, first, second *State) line {
 			earlier, found := Write{}, false
 			if parent := cmp.Or(first.changes[id], second.changes[id]); parent != nil {
 				earlier, found = parent.Find(last.Key)
+				found = found && (last.Key != codec.KeyState || !earlier.Erased()) // as after a checkpoint
 			}
 			if found && !l.Known[id] {
 				l.Known[id], todo = true, append(todo, earlier)

@@ -82,3 +82,11 @@ func (r *Merged) acceptsHeldPurge(c *Change) bool {
 		return bytes.HasSuffix(parents, held.id[:]) && held.IsPurge() && !held.Applied()
 	})
 }
+
+// onlyDiscards reports whether a change is the purge by which a whole record was discarded. If it is held, the values are on the list again, and it is not.
+func (r *Merged) onlyDiscards(c *Change) bool {
+	return c.IsPurge() && slices.ContainsFunc(r.live, func(beside *Change) bool {
+		list, _ := beside.Find(codec.KeyPurged)
+		return beside.src.Edit == c.src.Edit && list.DiscardsWhole()
+	})
+}

@@ -242,7 +242,7 @@ func (r *Merged) IdleRemovals(h Heads) []Write {
 func (r *Merged) undecided(h Heads) (out []Write) {
 	out = append(r.Stranded(h), r.heldPast(h)...)
 	for _, c := range r.live {
-		if c.Applied() || c.void || c.outdated || r.acceptsHeldPurge(c) {
+		if c.Applied() || c.void || c.outdated || r.acceptsHeldPurge(c) || r.onlyDiscards(c) {
 			continue
 		}
 		for w := range c.Writes() {

@@ -109,7 +109,7 @@ func (b branches) savedFor(page site.Site, w Write) (here, anywhere bool) {
 		}
 		together := []Heads{b.had(w, key)}
 		for _, address := range writes {
-			if had := b.had(address, w.Key); len(had) == 1 && had[0].Of == w.Of {
+			if had := b.had(address, w.Key); !had.Conflicting() && slices.ContainsFunc(had, func(o Write) bool { return o.Of == w.Of }) {
 				together = append(together, Heads{address})
 			}
 		}
@@ -134,7 +134,7 @@ func (b branches) before(w Write) branches {
 // To choose one of two addresses is not to move the other's values there.
 func (b branches) leftBehind(page site.Site) func(Write) bool {
 	type choice struct {
-		key    string
+		Write
 		chosen site.Site
 		past   branches
 	}
@@ -147,7 +147,7 @@ func (b branches) leftBehind(page site.Site) func(Write) bool {
 			if chosen, ok := w.address(); ok {
 				past := b.before(w)
 				if rivals := past.had(w, key); len(rivals) > 1 && fitsOne(chosen, rivals) {
-					choices = append(choices, choice{key, chosen, past})
+					choices = append(choices, choice{w, chosen, past})
 				}
 			}
 		}
@@ -156,8 +156,8 @@ func (b branches) leftBehind(page site.Site) func(Write) bool {
 		return !site.IsField(w.Key[1:]) && slices.ContainsFunc(choices, func(c choice) bool {
 			taken, anywhere := c.past.savedFor(c.chosen, w)
 			here, _ := c.past.savedFor(page, w)
-			had := b.had(w, c.key)
-			return anywhere && !taken && !here && !fitsOne(c.chosen, had) && !fitsOne(page, had)
+			had := b.had(w, c.Key)
+			return !b.saw(w, c.Write) && anywhere && !taken && !here && !fitsOne(c.chosen, had) && !fitsOne(page, had)
 		})
 	}
 }

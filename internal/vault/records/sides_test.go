@@ -1,6 +1,7 @@
 package records_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -8,9 +9,11 @@ import (
 
 	"pgregory.net/rapid"
 
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
+	"keystead.example/keystead/internal/vault/records/transfer"
 	"keystead.example/keystead/internal/vault/site"
 )
 
@@ -177,6 +180,18 @@ func TestSettlingAnAddressGivesItNothingOfTheOtherSite(t *testing.T) {
 	}
 }
 
+func TestASettledAddressWithholdsNoPasswordOfItsOwn(t *testing.T) {
+	settled := []string{"meet", "a url=bank.test", "b url=bank.test/login", "meet", "a url=bank.test"}
+	const first = " url=old.test password=first"
+	for page, steps := range map[string][]string{
+		"bank.test": slices.Concat([]string{"a" + first, "b" + first}, settled),
+		"app.test":  slices.Concat([]string{"a" + first}, settled, []string{"a url=new.test", "a password=second", "a url2=app.test"}),
+	} {
+		a, _ := saveAndMeet(t, steps)
+		recordstest.Equal(t, page, a.Logins(recordstest.Must(site.Parse(page)))[0].Fields["password"], recordstest.Must(a.Get("login")).Fields["password"])
+	}
+}
+
 func TestASaveFromAnOlderVersionStaysAtTheSiteThatItSaw(t *testing.T) {
 	laptop, phone := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
 	for d, host := range map[*recordstest.Device]string{laptop: "bank.test", phone: "forum.test"} {
@@ -190,4 +205,15 @@ func TestASaveFromAnOlderVersionStaysAtTheSiteThatItSaw(t *testing.T) {
 	for host, want := range map[string]string{"bank.test": "new", "forum.test": "old at forum.test"} {
 		recordstest.Equal(t, host, laptop.Logins(recordstest.Must(site.Parse(host)))[0].Fields["password"], want)
 	}
+}
+
+func TestASettledAddressGetsNothingOfTheOtherSiteAfterAnImport(t *testing.T) {
+	a, _ := saveAndMeet(t, []string{"a url=bank.test password=one totp=key", "b url=forum.test password=two", "meet", "a url=forum.test password=two"})
+	fresh := recordstest.NewDevice(t, 3)
+	fresh.Load(transfer.Export(a.State)...)
+	var wrong error
+	if fresh.Logins(recordstest.Must(site.Parse("forum.test")))[0].Fields["totp"] != "" {
+		wrong = errors.New("the forum gets the bank's one-time key")
+	}
+	knownbug.Shows(t, "a-rebuilt-record-gives-a-pin-to-another-site", wrong)
 }

@@ -42,6 +42,8 @@ type Value struct {
 	Origin                 Origin
 	// Writer is Origin's author, or if the value is a held copy, the author of its original.
 	Writer format.DeviceID
+	// Untold says that Writer has only written the checkpoint in which it shows, and that any device may have made it.
+	Untold bool
 	// Earlier, if Origin's author has moved the value here from an old vault, names the device that it says wrote it there.
 	Earlier string
 	// AcceptedOf, if Origin's author has accepted the value, is the device that it says wrote it.
@@ -66,7 +68,7 @@ func HexID(n uint64) string { return hex.EncodeToString(binary.BigEndian.AppendU
 func (w Write) Show(path string, current bool) Value {
 	v := Value{
 		ID: w.Handle(), Path: path, Field: strings.Clone(codec.Label(w.Key)), Unset: w.Unset(), Current: current, Replaced: w.Dead() || w.Of.outdated && !current,
-		Time: w.Of.Header().Time, Origin: w.Of.src.Origin, Writer: w.Of.writer(),
+		Time: w.Of.Header().Time, Origin: w.Of.src.Origin, Writer: w.Of.writer(), Untold: w.Of.untold(),
 	}
 	switch {
 	case w.Unset():

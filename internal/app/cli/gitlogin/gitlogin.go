@@ -184,6 +184,13 @@ func (l Login) isOutdatedCopyOf(owners Login) bool {
 	return had && replaced.Time.After(copied.Time)
 }
 
+// OutdatedBy returns those of some logins that are git's copies of a password which the owner has replaced in a record.
+func OutdatedBy(r keystead.Record, all []Login) []Login {
+	return slices.DeleteFunc(slices.Clone(all), func(l Login) bool {
+		return !slices.ContainsFunc(all, func(owners Login) bool { return owners.ID == r.ID && l.isOutdatedCopyOf(owners) })
+	})
+}
+
 // Ranked orders logins: the closest to c's address first, and among equals git's own, from its latest.
 func (c Credential) Ranked(all []Login) []Login {
 	rank := func(l Login) (n int) {

@@ -4,8 +4,6 @@
 package repair
 
 import (
-	"cmp"
-	"math"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -59,7 +57,7 @@ func (rp *Repairer) mayHideAPurge(k *checkpoint.Checkpoint, state *records.State
 }
 
 // deletesFor drafts a held delete of each record that an unusable snapshot has seen, by its own account, and lacks.
-// It is listed under the snapshot's author, or the device whose late purge that tells of, since it may be a thief's.
+// It is listed under the device whose late purge that tells of, or else as of an unknown one, with the snapshot's author.
 func (rp *Repairer) deletesFor(h *rejoin.HandOver, state *records.State, k *checkpoint.Checkpoint, theirs *records.State, seen func(records.Origin) bool) []rejoin.Copied {
 	folder := &copying.Folder{State: theirs, Saw: func(records.Origin) bool { return false }, Doubts: seen}
 	copies, err := h.RepeatPurges(state, folder, k.Author)
@@ -72,17 +70,13 @@ func (rp *Repairer) deletesFor(h *rejoin.HandOver, state *records.State, k *chec
 		}
 	}
 	for i, c := range copies {
-		whose := k.Author
+		original := records.UntoldBy(k.Author)
 		for _, body := range c.Draft.Bodies {
-			whose = cmp.Or(suspects[records.RecordOf(body.Data)], whose)
+			if whose, told := suspects[records.RecordOf(body.Data)]; told {
+				original = records.SomeEditOf(whose)
+			}
 		}
-		copies[i].Op = &format.Op{Original: new(unknownEditOf(whose))}
+		copies[i].Op = &format.Op{Original: &original}
 	}
 	return copies
-}
-
-// unknownEditOf is the original of a held edit that is listed under a device, but copies none of its revisions. No chain
-// reaches that number. A real one will not do, since a copy is left out once a checkpoint has seen its original.
-func unknownEditOf(author format.DeviceID) format.Ref {
-	return format.Ref{Author: author, Seq: math.MaxInt64}
 }

@@ -54,3 +54,11 @@ func (c Cell) Discards() (id ChangeID, ok bool) {
 	ok = c.Key[0] == TagDiscard && copy(id[:], c.Key[1:]) == IDSize
 	return id, ok
 }
+
+// DiscardsWhole reports whether a write is the list that goes with the discard of a whole record.
+func (c Cell) DiscardsWhole() bool {
+	for first := range c.Mentions() {
+		return c.Key == KeyPurged && first.Writes == OnlyHeldCopies
+	}
+	return false
+}

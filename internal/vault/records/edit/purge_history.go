@@ -61,6 +61,9 @@ func (e erasing) run() {
 			}
 		} else if id, needed := e.replace(leftovers[key]); needed {
 			e.seen[id] = 0
+			if key == codec.KeyPath {
+				e.tieTwins()
+			}
 		} else {
 			e.seen[id], ended = 1, append(ended, id)
 		}
@@ -81,6 +84,15 @@ func (e erasing) run() {
 	slices.SortFunc(list, func(a, b codec.Mention) int { return bytes.Compare(a.ID[:], b.ID[:]) })
 	e.Mention(e.r, codec.KeyErased, codec.ChangeExact, list)
 	e.emitPurge(e.r.ID(), codec.ChangeExact, codec.PurgeCell(true), ended)
+}
+
+// tieTwins keeps together those that were one record only by their paths, of which one is left.
+func (e erasing) tieTwins() {
+	var ties []Staged
+	for _, id := range e.r.Ties(e.heads) {
+		ties = append(ties, Over(e.heads, codec.TieCell(id)))
+	}
+	e.Emit(e.Header(e.r.ID(), 1), ties, nil)
 }
 
 // listForgottenOriginals is for the copies whose originals have left the history already. Other copies know only those.

@@ -56,13 +56,6 @@ func (all relics) namedBy(purge *records.Change) []codec.ChangeID {
 	return ids
 }
 
-func discardsWhole(w records.Write) bool {
-	for first := range w.Mentions() {
-		return w.Key == codec.KeyPurged && first.Writes == codec.OnlyHeldCopies
-	}
-	return false
-}
-
 func erasedKey(vault format.Hash) string { return string(records.TagErased) + string(vault[:]) }
 
 // erasedNote stands in for the tickets of the purges that the first device no longer stores.
@@ -87,7 +80,7 @@ func (m *mover) missedPurges(had tickets) []records.Write {
 		erased[id] = r.Uint64()
 	}
 	for _, c := range m.relics {
-		if list, ok := c.Find(codec.KeyPurged); ok && discardsWhole(list) {
+		if list, ok := c.Find(codec.KeyPurged); ok && list.DiscardsWhole() {
 			discards[c.Source().Edit] = true
 		}
 	}

@@ -1,11 +1,8 @@
 package cli_test
 
 import (
-	"errors"
 	"strings"
 	"testing"
-
-	"keystead.example/keystead/internal/knownbug"
 )
 
 func TestGitKeepsTheOwnersNewTokenAfterAPurgeOfItsHistory(t *testing.T) {
@@ -20,9 +17,7 @@ func TestGitKeepsTheOwnersNewTokenAfterAPurgeOfItsHistory(t *testing.T) {
 		helper get
 		echo ended`)
 	term.expect("ended")
-	var wrong error
 	if !strings.Contains(term.text(), "password=new") {
-		wrong = errors.New("git gets its copy of the replaced token")
+		t.Error("git gets its copy of the replaced token")
 	}
-	knownbug.Shows(t, "a-purged-history-gives-git-its-old-copy", wrong)
 }
