@@ -193,7 +193,7 @@ func (v *Vault) passOnDoubt(next *Vault) error {
 		return err
 	}
 	return next.driver.Do(func(c *core.Core) error {
-		c.Replica.Findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{c.Replica.ID()}, Detail: findings.MovedShort})
+		c.Replica.Rollback.ReportShort(findings.MovedShort)
 		return nil
 	})
 }

@@ -1069,3 +1069,7 @@ The two differ only for [a checkpoint that leaves holes out](bugs/S3-erasing-wai
 
 - `TestMailboxesThatDropMostDatagramsAreSeldomDialled` was expected to fail. It is now `...SeldomConnectedTo`, with the same loss, seeds and limit of 60. Its servers [shed dials](shedding-dials.md), and it counts handshakes (53) where it counted dials. That is looser: the dials, most of which are now turned away, are still over the limit.
 - One case of `TestAttachmentsRestBeforeTheNextMailbox` demanded that a sync rests after its first copy, which was [the bug](bugs/a-slow-attachment-is-left-in-one-mailbox.md). It demands that rest of a daemon, and a new case demands none of a sync.
+
+## A doubt outlasts new keys
+
+`TestARenewalEndsTheDoubtOfATwinThatIsAhead` and `restored_until_gone_keys_are_removed.txt` wanted no doubt after a sole device that lacked an edit had renewed. That was [the fault](bugs/new-keys-or-a-newcomer-end-a-sole-devices-doubt.md). Both now want `lost`, and no doubt once it is acknowledged.

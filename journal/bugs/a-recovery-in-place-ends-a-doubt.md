@@ -1,13 +1,15 @@
 # A recovery in place ends the doubt of a folder that is behind
 
-State: open
+State: fixed
 
 **Found by** a model tester, on the real programs.
 
 **How it shows.** A device knows that it lacks another's edits, and `recover` there removes that one. Reads then give no warning, and `backup --force` replaces a fuller file. A device that is paired after a [short move](a-move-ends-a-devices-doubts.md) has no doubt either.
 
-**Cause,** by a reading. Without a backup, a recovery asks only whether the folder was restored. A move's doubt is a finding of the mover's alone.
+**Cause.** Without a backup, a recovery asked only whether the folder was restored. A move's doubt was a finding of the mover's alone.
 
-**Fix.** None was tried. One idea: give `reportLacksForGood` the folder's own lacks.
+**Fix.** A recovery takes all that the folder lacks, as it does a backup's note. A sponsor [hands its doubt to a newcomer](new-keys-or-a-newcomer-end-a-sole-devices-doubt.md).
 
-**Test.** `TestARecoveryInPlaceKeepsTheDoubtOfAFolderThatIsBehind`, expected to fail. The move has none.
+**Cost.** An alarm to acknowledge on each such device, followers too.
+
+**Tests.** `TestARecoveryInPlaceKeepsTheDoubtOfAFolderThatIsBehind` and `TestANewcomerHasTheDoubtOfAShortMove`.

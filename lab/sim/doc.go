@@ -81,7 +81,7 @@
 //   - `records`, `conflicts`, `local-only`, `missing`, `to-come`, `holes`, `checkpoints`, `snapshots` (the checkpoints
 //     that it stores whole): a number.
 //   - `paired`, `suspended`, `unapproved` (those that the owner is asked about), `pending DEVICE`: devices.
-//   - `alarms`: the kinds of warning and alarm that stand.
+//   - `alarms`: the kinds of warning and alarm that stand. `unacknowledged KIND`: whether the owner has yet to silence one.
 //   - `finding KIND SUBJECT`, `current DEVICE`, `skewed DEVICE`, `restored`, `erased`, `attic`, `done`, `joined`: `yes`
 //     or `no`.
 //   - `uses S`: `yes`, `no`, or `standby` if the device only listens and leaves small deposits there.

@@ -126,6 +126,15 @@ var facts = map[string]func(*device, *line) string{
 		return yes(len(routes) > 0)
 	},
 	"finding": func(d *device, l *line) string { return yes(d.raised(findings.Kind(l.word()), l.word(), false)) },
+	"unacknowledged": func(d *device, l *line) string {
+		kind := findings.Kind(l.word())
+		for _, f := range d.Core.Replica.Findings.Newest() {
+			if f.Kind == kind && !f.Resolved && !f.Acknowledged {
+				return yes(true)
+			}
+		}
+		return yes(false)
+	},
 	// The kinds of warning and alarm that stand.
 	"alarms": func(d *device, _ *line) string {
 		var kinds []string

@@ -24,6 +24,7 @@ import (
 	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/members/removal"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 // Newcomer is a device that asks to be paired. The library's type of that name explains it.
@@ -228,6 +229,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 		var welcome []byte
 		if frontier = c.Replica.Graph().Frontier(); err == nil {
 			welcome, err = c.Replica.Letters.Welcome(device.ID())
+			i.reply.Short = slices.ContainsFunc(c.Lacks(), func(l status.Lack) bool { return l.Reason == status.Lost })
 		}
 		i.answer(welcome, err)
 		return err

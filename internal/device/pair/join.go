@@ -27,6 +27,7 @@ import (
 	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/members/removal"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // sponsorSilence is how long a newcomer waits without any word from its sponsor.
@@ -98,6 +99,9 @@ func (j *joining) run(ctx context.Context) error {
 		}
 		if !j.Code.MadeBy(reply.Seed, c.Replica.Vault(), c.Replica.Roster().Get(c.Replica.ID()).Admission.Author) {
 			return nil, errors.New("the answer did not come from the device that showed the code: someone else has seen it")
+		}
+		if reply.Short {
+			c.Replica.Rollback.ReportShort(findings.PairedShort)
 		}
 		if j.earlier != nil {
 			err = c.Replica.Rejoiner.Inherit(j.earlier.Replica.Rejoiner, disk.Commit)

@@ -43,7 +43,7 @@ func Describe(c *core.Core, f findings.Finding) (out Finding) {
 		out.Next = "sync here, then run `keystead devices approve " + f.Devices[0].String()[:naming.ShortID] + "` on a paired device"
 	}
 	if f.Kind == findings.Restored && f.Detail == findings.RecoveredShort {
-		out.What = "This device was recovered from a copy that lacked some changes, and the devices that had them are removed."
+		out.What = "This device was recovered from a copy that lacked some changes, and no paired device is known to have them."
 		out.Safe = "It has all that the copy had. A record may be missing, or show an older value, so keep every other backup."
 		out.Next = "pair any such device again, or recover from a fuller backup; then `keystead forks ack " + f.ID + "`"
 	}
@@ -51,6 +51,13 @@ func Describe(c *core.Core, f findings.Finding) (out Finding) {
 		out.What = "This device lacked some changes when it moved to a new paper key."
 		out.Safe = "A record may be missing, or show an older value, until the devices that have those changes follow. Keep your earlier backups."
 		out.Next = "have each follow, and see `keystead held`; then `keystead forks ack " + f.ID + "`"
+	}
+	if f.Kind == findings.Restored && (f.Detail == findings.RestoredShort || f.Detail == findings.PairedShort) {
+		if out.What = "This device's data was put back, and no other device had what it held later."; f.Detail == findings.PairedShort {
+			out.What = "The device that paired this one may have lost some changes, in a restore, a recovery or a move."
+		}
+		out.Safe = "A record may be missing, or show an older value, so keep your earlier backups."
+		out.Next = "compare with your latest backup; then `keystead forks ack " + f.ID + "`"
 	}
 	if f.Kind == findings.Restored && f.Detail == findings.Salvaged {
 		describeSalvage(&out, f, c)

@@ -109,6 +109,8 @@ type Message struct {
 	DropRemovals bool             `cbor:"9,keyasint,omitempty"`
 	// Leaves, in a request, is the vault from which the newcomer's folder follows a move.
 	Leaves *format.Hash `cbor:"43,keyasint,omitempty"`
+	// Short, with Welcome, says that the sponsor may have lost edits, which the newcomer then lacks too.
+	Short bool `cbor:"44,keyasint,omitempty"`
 	// Outdated says that its sender runs an earlier release, with which a pairing could never be completed.
 	Outdated bool `cbor:"-"`
 }

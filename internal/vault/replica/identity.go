@@ -125,8 +125,8 @@ func (r *Replica) succeed(w writer, d *crypt.Device, wrapped crypt.Wrapped, op *
 		return err
 	}
 	r.findings.ResolveAll(func(f *findings.Finding) bool {
-		// New keys bring back nothing that damage, a recovery or a move has cost.
-		lasting := f.Detail == findings.Salvaged || f.Detail == findings.RecoveredShort || f.Detail == findings.MovedShort
+		// New keys bring back nothing that is lost.
+		lasting := f.Detail == findings.Salvaged || f.IsShort()
 		return f.Kind == findings.Restored && !lasting || f.Kind == findings.Unpaired || f.Kind == findings.Contested && !findings.IsPastCut(f) && w.id != r.local.ID && !findings.IsErasedEarly(f)
 	})
 	r.eraser.KeepOldRecovery(r.eraser.OldRecovery())
@@ -148,6 +148,9 @@ func (r *Replica) CatchUp() {
 	awaited := slices.DeleteFunc(slices.Clone(sources), refilled)
 	// One that lacks what this device's own slot has announced is known not to have all its past.
 	if len(awaited) == 0 || len(awaited) < len(sources) && !r.rollback.AwaitsAnnounced() || r.rollback.RefilledByTwin() {
+		if len(sources) == 0 {
+			r.rollback.EndUnrefilled()
+		}
 		r.caughtUp()
 	}
 }

@@ -67,6 +67,7 @@ func (r *Replica) signAdmission(w writer, op *format.Op) error {
 	if err := errors.Join(op.Device.Validate(), r.gate.Welcomes(r.trust.Signers(), w.id, op)); err != nil {
 		return err
 	}
+	r.rollback.KeepDoubt()
 	op.After = trust.HashesOf(r.trust.RollsInForce())
 	_, err := r.write(w, format.Header{Kind: format.Admit, Op: op}, nil)
 	return err

@@ -38,8 +38,8 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 			return err
 		}
 		lacksPast = keepOthers && !r.takeOverLacks(lacked)
-	} else if r.lacksOwnPast() {
-		lacked = []status.Lack{{Reason: status.Restored}}
+	} else {
+		lacked = r.status.Lacks()
 	}
 	opening := r.openingKeys()
 	err = r.takeOver(w, d, wrapped, plan, keepOthers)

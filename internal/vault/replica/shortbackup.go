@@ -53,8 +53,10 @@ func (r *Replica) reportLacksForGood(lacks []status.Lack) {
 		switch l.Reason {
 		case status.Behind, status.Unopened, status.CopyAhead:
 			return r.peers.Get(l.Device) == nil
-		case status.Restored, status.RestoredSponsor, status.Joining, status.Lost, status.TwinAhead:
+		case status.Restored, status.RestoredSponsor, status.Joining, status.TwinAhead:
 			return len(r.peers.All()) == 0
+		case status.Lost: // The copy's peers had not made that good.
+			return true
 		default:
 			return false
 		}
@@ -65,6 +67,6 @@ func (r *Replica) reportLacksForGood(lacks []status.Lack) {
 		}
 	}
 	if slices.ContainsFunc(lacks, forGood) && !r.rollback.MayHaveLostEdits() {
-		r.findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{r.local.ID}, Detail: findings.RecoveredShort})
+		r.rollback.ReportShort(findings.RecoveredShort)
 	}
 }

@@ -80,6 +80,7 @@ func (rb *Watch) Disowned() uint64 { return rb.state.Copy.Disowned }
 func (rb *Watch) Disown() {
 	wasCopied := rb.local.IsCopied() || rb.state.Copy.Outleapt > 0 || rb.expectsLastWord()
 	rb.forgetCopies()
+	rb.state.Copy.DisownedAt = rb.local.Wall
 	if rb.state.Twin = (twinState{}); wasCopied {
 		rb.state.Copy.GoneAt = rb.local.Wall
 	}

@@ -36,6 +36,8 @@ type copySigns struct {
 	Number uint32 `cbor:"10,keyasint,omitempty"`
 	// GoneAt is when the owner disowned a copy whose last statements may have yet to be met, or zero.
 	GoneAt int64 `cbor:"11,keyasint,omitempty"`
+	// DisownedAt is when the owner last said that no other copy is in use.
+	DisownedAt int64 `cbor:"12,keyasint,omitempty"`
 }
 
 // copyWatch is what a running replica needs to notice its copies' revisions.
@@ -82,13 +84,17 @@ func (rb *Watch) WatchOwnChain() {
 	known := rb.ownTips
 	rb.ownTips = slices.Clone(tips)
 	for _, t := range tips {
-		if n := rb.local.Graph.Get(t.Hash); slices.Contains(known, t) || n != nil && n.Local {
+		n := rb.local.Graph.Get(t.Hash)
+		if slices.Contains(known, t) || n != nil && n.Local {
 			continue
 		}
 		superseded := func(old format.Ref) bool { return rb.local.Graph.Under([]format.Ref{t}).Has(old) }
 		signs.Tips = append(slices.DeleteFunc(signs.Tips, superseded), t)
 		if !rb.trust.LeftByCopy(t) {
 			rb.metRevision()
+			if n != nil && signs.DisownedAt != 0 && n.Time > signs.DisownedAt { // It is no last word of a copy that is gone.
+				rb.alarm()
+			}
 		}
 	}
 }

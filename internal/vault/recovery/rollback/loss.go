@@ -56,6 +56,32 @@ func (rb *Watch) MayHaveLostEdits() bool {
 		if l := rb.Loss(); f.Detail == findings.Salvaged && l != nil {
 			return !rb.IsMadeGood(l)
 		}
-		return f.Detail == findings.RecoveredShort || f.Detail == findings.MovedShort || len(rb.peers.All()) == 0
+		return f.IsShort() || len(rb.peers.All()) == 0
 	})
+}
+
+// ReportShort stores the doubt that edits are lost, as a finding that IsShort.
+func (rb *Watch) ReportShort(detail string) {
+	rb.findings.Report(findings.Finding{Kind: findings.Restored, Devices: []format.DeviceID{rb.local.ID}, Detail: detail})
+}
+
+// KeepDoubt comes before an admission. A sole device's doubt follows from its alarm and from its being alone. New keys end
+// the one and a newcomer the other, but neither brings anything back.
+func (rb *Watch) KeepDoubt() {
+	if len(rb.peers.All()) == 0 && rb.findings.Raised(findings.Restored, rb.local.ID) {
+		rb.reportUnrefilled()
+	}
+}
+
+// EndUnrefilled says that this restored device waits no longer, since no peer may hold its past.
+func (rb *Watch) EndUnrefilled() {
+	if l := rb.Loss(); !rb.MayHaveLostEdits() && (l == nil || rb.findings.Raised(findings.Restored, rb.local.ID)) { // A salvage tells its own loss.
+		rb.reportUnrefilled()
+	}
+}
+
+func (rb *Watch) reportUnrefilled() {
+	if f := rb.findings.About(findings.Restored, rb.local.ID); f == nil || !f.Acknowledged {
+		rb.ReportShort(findings.RestoredShort)
+	}
 }

@@ -20,6 +20,7 @@ type View interface {
 	HeedLoss()
 	Loss() *Loss
 	IsMadeGood(l *Loss) bool
+	ReportShort(detail string)
 	Twin() *peers.Peer
 	MetCopy() bool
 	IsAnswered() bool

@@ -47,6 +47,17 @@ const RecoveredShort = "recovered-short"
 // MovedShort is the Detail of a Restored finding whose device lacked edits when it moved to this vault.
 const MovedShort = "moved-short"
 
+// RestoredShort is the Detail of a Restored finding whose device was put back, and had no peer that could refill it.
+const RestoredShort = "restored-short"
+
+// PairedShort is the Detail of a Restored finding whose device was paired by one that may have lost edits.
+const PairedShort = "paired-short"
+
+// IsShort reports whether a finding tells of edits that may be lost, and that the device cannot name. Only the owner ends it.
+func (f *Finding) IsShort() bool {
+	return f.Kind == Restored && (f.Detail == RecoveredShort || f.Detail == MovedShort || f.Detail == RestoredShort || f.Detail == PairedShort)
+}
+
 // Rolled is the Detail of a Membership finding in which the paper key has listed the members, on the second device.
 const Rolled = "roll"
 

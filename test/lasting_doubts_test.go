@@ -1,0 +1,104 @@
+package keystead_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+// behindPhone returns a device that knows that it lacks some edits.
+func behindPhone(t *testing.T) (*world, *device) {
+	w, laptop, phone := offlinePair(t)
+	for i := range 10 {
+		large := make([]byte, 100_000)
+		_, _ = rand.Read(large)
+		w.set(laptop, fmt.Sprint("key", i), hex.EncodeToString(large))
+	}
+	whole := w.bundleFrom(laptop)
+	if phone.ReadBundle(bytes.NewReader(whole[:len(whole)/2])) == nil {
+		t.Fatal("half a bundle passes for a whole one")
+	}
+	w.is(phone.Backup(io.Discard), keystead.ErrPartial)
+	return w, phone
+}
+
+func (w *world) recoverFolder(d *device, keepOthers bool) {
+	w.ok(d.Close())
+	var err error
+	d.Vault, err = keystead.Recover(w.context(d), d.options, keystead.Recovery{PaperKey: w.paper, Name: "rescued", Passphrase: passphrase, KeepOthers: keepOthers}, nil)
+	w.ok(err)
+}
+
+func TestARecoveryInPlaceKeepsTheDoubtOfAFolderThatIsBehind(t *testing.T) {
+	t.Parallel()
+	for _, keepOthers := range []bool{false, true} {
+		w, phone := behindPhone(t)
+		w.recoverFolder(phone, keepOthers)
+		w.is(phone.Backup(io.Discard), keystead.ErrPartial)
+	}
+}
+
+// doubtsUntilAcknowledged checks that only the owner's word ends a device's doubt.
+func (w *world) doubtsUntilAcknowledged(d *device) {
+	w.reopen(d)
+	w.is(d.Backup(io.Discard), keystead.ErrPartial)
+	for _, f := range d.Findings() {
+		w.ok(d.Acknowledge(f.ID))
+	}
+	w.ok(d.Backup(io.Discard))
+}
+
+func TestASoleDeviceThatWasPutBackKeepsItsDoubt(t *testing.T) {
+	t.Parallel()
+	for name, next := range map[string]func(*world, *device){
+		"renew":   func(w *world, d *device) { w.ok(d.RenewAnyway("", passphrase)) },
+		"recover": func(w *world, d *device) { w.recoverFolder(d, true) },
+		"pair": func(w *world, d *device) {
+			newcomer := w.blank()
+			d.Connect()
+			w.pair(d, newcomer, "phone")
+			w.converge(d, newcomer)
+			w.doubtsUntilAcknowledged(newcomer)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 1, 0)
+			d := w.create("laptop")
+			before := w.snapshot(d)
+			w.set(d, "bank", "newer")
+			w.restore(d, before)
+			w.reopen(d)
+			next(w, d)
+			w.doubtsUntilAcknowledged(d)
+		})
+	}
+}
+
+func TestANewcomerHasTheDoubtOfAShortMove(t *testing.T) {
+	t.Parallel()
+	w, phone := behindPhone(t)
+	w.replace(phone)
+	phone.Connect()
+	newcomer := w.blank()
+	w.pair(phone, newcomer, "tablet")
+	w.converge(phone, newcomer)
+	w.doubtsUntilAcknowledged(newcomer)
+}
+
+func TestARestoredDeviceKeepsItsDoubtIfOnlyANewcomerIsLeft(t *testing.T) {
+	t.Parallel()
+	w, laptop, _ := offlinePair(t)
+	before := w.snapshot(laptop)
+	w.set(laptop, "bank", "newer")
+	w.restore(laptop, before)
+	w.reopen(laptop)
+	laptop.Connect()
+	w.pair(laptop, w.blank(), "tablet")
+	w.ok(laptop.RemoveDevice("d1"))
+	w.doubtsUntilAcknowledged(laptop)
+}
