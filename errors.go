@@ -35,6 +35,8 @@ var (
 
 	// ErrDoubt says that an answer rests on a Doubt of ScopeValue. See DoubtError.
 	ErrDoubt = errors.New("this device may be out of date")
+	// ErrNotRefilled refuses new keys to a restored device that has not caught up. See RenewAnyway and Recovery.CheckRestored.
+	ErrNotRefilled = replica.ErrNotRefilled
 	// ErrInvalid refuses an argument, such as a path, a name or a pairing code.
 	ErrInvalid = records.ErrInvalid
 	// ErrIncomplete says that an attachment has not wholly arrived yet. Such an error is an ErrNotFound too.

@@ -76,11 +76,17 @@ func TestAnEarlierStoreThatCannotBeBackedUpLastsAsLongAsItsBackupWould(t *testin
 	testrun.Long(t)
 	t.Parallel()
 	for days, stays := range map[int]bool{29: true, 31: false} {
-		w, folder := storedFolders(t, "paired-again-attic", days)
+		w, folder := storedFolders(t, "paired-again-attic", 0)
 		phone := folder("phone")
 		inTheWay := strings.TrimSuffix(w.keptFiles(phone, ".db")[0], ".db") + ".backup"
 		w.ok(os.MkdirAll(filepath.Join(inTheWay, "not empty"), 0o700))
 		w.openLocked(phone)
+		began := phone.options.Now()
+		for day := range days + 1 {
+			phone.options.Now = func() time.Time { return began.AddDate(0, 0, day) }
+			w.ok(phone.Close())
+			w.openLocked(phone)
+		}
 		w.reopen(phone)
 		if kept := w.keptFiles(phone, ".db"); (kept != nil) != stays {
 			t.Errorf("after %d days the folder keeps %q", days, kept)

@@ -322,9 +322,14 @@ func TestDamagedFilesAreKeptForAMonthWithoutAnEndedPassphrase(t *testing.T) {
 	for name, end := range map[string]func(*device){
 		"a final purge": func(d *device) { w.ok(d.ForgetPurged()) },
 		"a month": func(d *device) {
-			w.ok(d.Close())
-			d.options.Now = func() time.Time { return time.Now().Add(31 * 24 * time.Hour) }
-			w.openLocked(d)
+			for day := range time.Duration(31) {
+				if len(w.keptFiles(d, ".damaged")) == 0 && day < 30 {
+					t.Fatalf("after a step of the clock, it is gone on day %d", day)
+				}
+				w.ok(d.Close())
+				d.options.Now = func() time.Time { return time.Now().Add((60 + day) * 24 * time.Hour) }
+				w.openLocked(d)
+			}
 		},
 	} {
 		d, err := w.openCopy(bad)

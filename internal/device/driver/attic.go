@@ -19,7 +19,7 @@ func (d *Driver) clearAttic(expired []string) {
 	if d.store.ReadOnly() {
 		return
 	}
-	d.folder.Expire(d.options.Now())
+	d.folder.Expire(d.core.Replica.Eraser.TimeKept)
 	names, err := d.folder.Attic()
 	if err == nil {
 		err = d.folder.RemoveFromAttic(append(slices.DeleteFunc(names, d.core.Replica.Eraser.KeepsInAttic), expired...)...)

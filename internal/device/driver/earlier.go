@@ -229,7 +229,7 @@ func (d *Driver) endEarlierPassphrase() error {
 func (d *Driver) retireEarlier() {
 	names, err := store.Earlier(d.options.Dir)
 	for _, name := range names {
-		due := store.HasExpired(name, d.options.Now())
+		due := slices.Contains(d.folder.Expire(d.core.Replica.Eraser.TimeKept), name)
 		if slices.Contains(d.unadopted, name) && !due {
 			continue
 		}

@@ -66,7 +66,7 @@ func (f *Folder) openEarlier(name string) (*Store, error) {
 // Reinstate makes an earlier store the folder's vault again. The present one must have been vacated.
 func (f *Folder) Reinstate(name string) error { return f.rename(name, fileName) }
 
-// KeepSealed writes a backup of an earlier store beside it, which expires KeptFor after that was set aside.
+// KeepSealed writes a backup of an earlier store beside it, which expires as if set aside with that.
 // It does not begin one that would fill the disk.
 func (f *Folder) KeepSealed(earlier *Store, backUp func(io.Writer) error) error {
 	if !f.hasRoom(earlier.entriesSize() + leastReserve) {
@@ -74,12 +74,6 @@ func (f *Folder) KeepSealed(earlier *Store, backUp func(io.Writer) error) error 
 	}
 	name := earlier.name
 	return f.write(strings.TrimSuffix(name, filepath.Ext(name))+sealedSuffix, func(file *os.File) error { return backUp(file) })
-}
-
-// HasExpired reports whether the backup of an earlier store would have expired by now.
-func HasExpired(name string, now time.Time) bool {
-	at, err := time.Parse(keptTime, strings.TrimPrefix(strings.TrimSuffix(name, earlierSuffix), keptPrefix))
-	return err == nil && now.Sub(at) >= KeptFor
 }
 
 // DropEarlier deletes an earlier store, durably.

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -23,8 +25,6 @@ const (
 	partialName = "backup.new"
 	lockName    = "lock"
 	keptPrefix  = "kept-"
-	// KeptFor is how long a copy that was set aside for safety stays in the folder.
-	KeptFor = 30 * 24 * time.Hour
 )
 
 // Folder is a device's folder, held by this process.
@@ -197,20 +197,36 @@ func keptName(now time.Time, suffix string) string {
 	return keptPrefix + now.UTC().Format(keptTime) + suffix
 }
 
-// Expire deletes the backups set aside more than KeptFor ago, and returns the names of the rest.
-func (f *Folder) Expire(now time.Time) (kept []string) {
-	entries, _ := os.ReadDir(f.dir)
+// keptStamp returns what is the same in the names of all files that were set aside together.
+func keptStamp(name string) (string, bool) {
+	stamp, ok := strings.CutPrefix(strings.TrimSuffix(name, filepath.Ext(name)), keptPrefix)
+	_, err := time.Parse(keptTime, stamp)
+	return stamp, ok && err == nil
+}
+
+// Expire deletes the files that were set aside, once their time is up. timed is given the stamps of all, and picks those.
+// It leaves the earlier stores among them, and returns their names.
+func (f *Folder) Expire(timed func(stamps []string) (expired []string)) (earlier []string) {
+	entries, err := os.ReadDir(f.dir)
+	if err != nil {
+		return nil
+	}
+	names := map[string][]string{}
 	for _, e := range entries {
-		stamp, ok := strings.CutPrefix(strings.TrimSuffix(e.Name(), filepath.Ext(e.Name())), keptPrefix)
-		at, err := time.Parse(keptTime, stamp)
-		if !ok || err != nil || isEarlier(e.Name()) {
-			continue
-		}
-		if now.Sub(at) < KeptFor || os.Remove(f.path(e.Name())) != nil {
-			kept = append(kept, e.Name())
+		if stamp, ok := keptStamp(e.Name()); ok {
+			names[stamp] = append(names[stamp], e.Name())
 		}
 	}
-	return kept
+	for _, stamp := range timed(slices.Sorted(maps.Keys(names))) {
+		for _, name := range names[stamp] {
+			if isEarlier(name) {
+				earlier = append(earlier, name)
+			} else {
+				_ = os.Remove(f.path(name)) // The next start tries again.
+			}
+		}
+	}
+	return earlier
 }
 
 // duplicate gives a file that will not be written again a second name.

@@ -17,7 +17,7 @@ import (
 	"keystead.example/keystead/internal/vault/kv"
 )
 
-// The files of a damaged store are kept under these endings, for KeptFor.
+// The files of a damaged store are kept under these endings, until they expire.
 const damagedSuffix, damagedTailSuffix = ".damaged", ".damaged-tail"
 
 // Remains is what a damaged store still had.

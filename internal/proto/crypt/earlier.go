@@ -23,6 +23,11 @@ func (k OpeningKey) Open(vaultSecret Secret, envelope []byte) (Opened, error) {
 	return NewPost(k.link(), vaultSecret).Open(envelope)
 }
 
+// OpenSent is Post.OpenSent for an envelope that this key has sealed.
+func (k OpeningKey) OpenSent(vaultSecret Secret, envelope []byte, reader format.PublicKey) (Opened, error) {
+	return NewPost(k.link(), vaultSecret).OpenSent(envelope, reader)
+}
+
 // Shared is Post.Shared for this key.
 func (k OpeningKey) Shared(vaultSecret Secret, peer format.PublicKey) (Secret, error) {
 	return NewPost(k.link(), vaultSecret).Shared(peer)

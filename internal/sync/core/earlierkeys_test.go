@@ -35,6 +35,7 @@ func TestAnEarlierKeyIsKeptUntilEveryPeerHasHeard(t *testing.T) {
 		}
 		return nil
 	}))
+	laptop.Replica.Places.ForgetAbandoned(laptop.Replica.Places.Abandoned()[0]) // as when it has read the old key's slots
 	for i, peer := range []*member{phone, tablet} {
 		if !opensEarlier(laptop.copy(), envelope) {
 			t.Fatalf("the key is gone when %d of 2 peers have heard", i)

@@ -1,11 +1,14 @@
 package exchange
 
 import (
+	"cmp"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/servers/places"
 )
 
 // A restored or copied folder inherits its slot with a deposit in it, which may be the only copy of an edit whose
@@ -18,6 +21,7 @@ const firstRange, longestRange = 4 * Segment, 16 * Segment
 // inheritance is such a deposit, and how far it has been read.
 type inheritance struct {
 	head  []byte
+	mark  wire.Mark
 	offer *Offer // nil until the head is opened
 	// item is being fetched, and data is what has come of it.
 	item   format.Item
@@ -25,6 +29,9 @@ type inheritance struct {
 	length int              // of the next range
 	asked  *wire.FetchRange // nil once it is answered
 	short  bool             // something could not be read
+	// of is nil unless the slot is one of earlier keys. parents are then those that its edits wait for.
+	of      *places.Abandoned
+	parents []format.Ref
 }
 
 // ownPosition returns the counter up to which this device's slot need not be shown.
@@ -45,13 +52,27 @@ func (b *Mailbox) inherit(s *wire.Slot) {
 	r := b.x.replica
 	b.inherited = nil
 	if len(s.Head) > 0 && r.Rollback.MetCopy() && (b.memory().Inherited || !slices.Contains(b.x.deposited[b.path.Channel], s.Mark())) {
-		b.inherited = &inheritance{head: s.Head, length: firstRange}
+		b.inherited = &inheritance{head: s.Head, mark: s.Mark(), length: firstRange}
 	}
-	b.memory().Inherited = b.Inherits()
+	b.memory().Inherited = b.inherited != nil
 }
 
-// Inherits reports whether this device's slot has yet to be read.
-func (b *Mailbox) Inherits() bool { return b.inherited != nil }
+// Inherits reports whether this device's slot, or an abandoned one, has yet to be read.
+func (b *Mailbox) Inherits() bool { return b.reading() != nil }
+
+func (b *Mailbox) reading() *inheritance { return cmp.Or(b.inherited, b.nextAbandoned()) }
+
+// mayRead is false once the writer is removed, since its key's word is then worth nothing. Earlier keys have their own rule.
+func (b *Mailbox) mayRead(in *inheritance) bool {
+	r := b.x.replica
+	switch {
+	case in.of != nil:
+		return r.Self().Paired() && slices.Contains(r.Places.Abandoned(), in.of)
+	case in == b.inherited:
+		return r.Rollback.MayHaveTwin()
+	}
+	return b.x.Peer(in.offer.Stated.Device) != nil
+}
 
 // MustReadFirst reports whether a check-in would drop some of that. Chunks may take long, so it keeps those and offers them again.
 func (b *Mailbox) MustReadFirst() bool {
@@ -74,25 +95,35 @@ func (b *Mailbox) keepInherited(request *wire.CheckIn, letter *format.Letter) {
 // FetchInherited returns the next request for that. It returns nil while one is outstanding, and when all is read.
 // With wait it asks for nothing, and only finishes if nothing is needed.
 func (b *Mailbox) FetchInherited(wait bool) *wire.FetchRange {
-	x, in := b.x, b.inherited
-	if !x.replica.Rollback.MayHaveTwin() { // Its own key's word is worth nothing once that is removed.
-		b.endInheritance(false)
+	for in := b.reading(); in != nil; in = b.reading() {
+		if request := b.fetchFrom(in, wait); request != nil || b.reading() == in {
+			return request
+		}
+	}
+	return nil
+}
+
+func (b *Mailbox) fetchFrom(in *inheritance, wait bool) *wire.FetchRange {
+	x := b.x
+	if !b.mayRead(in) {
+		b.endInheritance(in, false)
 		return nil
 	}
 	if in.asked != nil {
 		return nil
 	}
 	if in.offer == nil {
-		m := x.replica.TakeOwnHead(in.head)
+		m := x.takeInheritedHead(in)
 		if m == nil {
-			b.endInheritance(b.HasParts())
+			b.endInheritance(in, b.HasParts())
 			return nil
 		}
-		in.offer = x.newDeposit(m, b.own, nil)
+		in.offer = x.newDeposit(m, in.mark.Slot, nil)
 	}
 	needed := slices.Concat(x.NeededPages(in.offer), x.NeededChunks(in.offer, false))
+	needed = slices.DeleteFunc(needed, func(item format.Item) bool { return in.of != nil && item.Kind == format.ActsItem })
 	if len(needed) == 0 {
-		b.endInheritance(in.short)
+		b.endInheritance(in, in.short)
 		return nil
 	}
 	if wait {
@@ -108,19 +139,36 @@ func (b *Mailbox) FetchInherited(wait bool) *wire.FetchRange {
 // due returns how many bytes the next range should bring.
 func (in *inheritance) due() int { return min(in.length, int(in.item.Size)-len(in.data)) }
 
-func (b *Mailbox) endInheritance(short bool) {
-	if b.inherited, b.memory().Inherited = nil, false; short {
+func (x *Exchange) takeInheritedHead(in *inheritance) *replica.Mail {
+	if in.of == nil {
+		return x.replica.TakeOwnHead(in.head)
+	}
+	m := x.replica.OpenAbandoned(in.of.Writer, in.head)
+	if in.parents = nil; m != nil {
+		in.parents = x.replica.TakeAbandoned(m)
+	}
+	return m
+}
+
+func (b *Mailbox) endInheritance(in *inheritance, short bool) {
+	if in != b.inherited {
+		b.endAbandoned(in)
+	} else if b.inherited, b.memory().Inherited = nil, false; short {
 		b.x.replica.Rollback.NoteOverwritten()
 	}
 }
 
 // TakeInherited reports whether a range answers FetchInherited, and takes it. After an error the connection is of no further use.
 func (b *Mailbox) TakeInherited(r *wire.Range) (asked bool, err error) {
-	in := b.inherited
-	if in == nil || in.asked == nil || r.Slot != b.own || r.Part != in.asked.Part || r.Offset != in.asked.Offset {
+	all := append([]*inheritance{b.inherited}, b.abandoned...)
+	i := slices.IndexFunc(all, func(in *inheritance) bool {
+		return in != nil && in.asked != nil && r.Slot == in.mark.Slot && r.Part == in.asked.Part && r.Offset == in.asked.Offset
+	})
+	if i < 0 {
 		return false, nil
 	}
-	if !b.x.replica.Rollback.MayHaveTwin() {
+	in := all[i]
+	if !b.mayRead(in) {
 		return true, nil
 	}
 	piece, err := in.offer.OpenRange(r.Part, r.Offset, r.Data)
@@ -152,12 +200,17 @@ func (x *Exchange) takeInheritedItem(in *inheritance) bool {
 		return !bad
 	}
 	writer := peers.Asker(in.offer.Stated, nil)
-	writer.Member = x.replica.Self()
+	writer.Member = x.replica.Roster().Get(in.offer.Stated.Device)
 	page, err := x.ReadPage(writer, in.item.ID, in.data)
 	if err != nil {
 		return false
 	}
-	if x.replica.TakeOwn(page); page.Progress {
+	if in.of == nil {
+		x.replica.TakeOwn(page)
+	} else if parents := x.replica.TakeAbandoned(page); in.parents == nil {
+		in.parents = parents
+	}
+	if page.Progress {
 		in.offer.RetryPages()
 		in.offer.stuck = false
 	}

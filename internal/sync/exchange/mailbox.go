@@ -47,6 +47,7 @@ type Mailbox struct {
 	oldParts   []wire.PartID          // asked for
 	putOff     []Head                 // strangers', whose admissions have yet to be checked
 	inherited  *inheritance
+	abandoned  []*inheritance
 	shelf
 }
 
@@ -137,7 +138,7 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 		position := wire.Position{Slot: mark.Slot}
 		unmet, strange := memory.Unmet[mark.Slot]
 		switch p := x.Peer(owner); {
-		case !known || mark.Slot == b.own:
+		case !known || mark.Slot == b.own || b.wantsAbandoned(mark):
 			continue
 		case strange && b.unreadable[mark.Slot] != mark.Counter && x.replica.Unread.MayBeMet(unmet):
 			continue // An earlier connection may have ended before the replies had crossed.
@@ -147,6 +148,11 @@ func (b *Mailbox) positions(deposits bool) []wire.Position {
 			position.Counter = mark.Counter
 		case memory.ExpiredUnread(p):
 			continue
+		case hasForgotten(p, mark.Counter-b.offset(p.ID)): // Its later statements say nothing of that deposit.
+			if b.offers[p.ID] == nil {
+				continue
+			}
+			position.Counter = mark.Counter
 		case b.hasNothing(p) && (!deposits || x.replica.Offers.HasRevisionsFor(p)): // One that is behind cannot have deposited all.
 			position.Counter = max(p.Stated.Counter+b.offset(p.ID), mark.Counter)
 		case b.offers[p.ID] != nil:
@@ -307,6 +313,7 @@ type Head struct {
 func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 	x, memory := b.x, b.memory()
 	x.read[b.path.Channel] = x.read[b.path.Channel] || a.Err == nil
+	unpaired := map[format.PublicKey][]*wire.Slot{}
 	for _, s := range a.Slots {
 		if b.isOwn(s) {
 			if counter := s.Counter - b.offset(x.replica.ID()); a.Overtaken || counter > b.accountedFor() {
@@ -328,6 +335,9 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 			rejected = append(rejected, err)
 			continue
 		}
+		if !m.Sender.Paired() {
+			unpaired[m.Key] = append(unpaired[m.Key], s)
+		}
 		head := Head{Mail: m, Slot: s.ID()}
 		if m.Letter == nil {
 			head.Earlier = x.openEarlier(s.Head)
@@ -336,6 +346,7 @@ func (b *Mailbox) OpenSlots(a Answer) (heads []Head, rejected []error) {
 		b.noteUnreadable(s, head)
 	}
 	maps.DeleteFunc(memory.Unmet, func(slot wire.SlotID, _ boxes.Unmet) bool { return memory.Receipt.Find(slot).Counter == 0 })
+	b.noteAbandoned(a, unpaired)
 	return heads, rejected
 }
 
@@ -414,6 +425,7 @@ func (b *Mailbox) TakeOffer(p *replica.Peer, head Head) bool {
 		return false
 	}
 	b.offers[p.ID] = b.x.newDeposit(head.Mail, head.Slot, earlier)
+	b.noteForgotten(p, head)
 	return true
 }
 

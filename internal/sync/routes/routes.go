@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/servers/places"
 )
 
 // How many servers a vault uses, and how far down its ranking it goes to find them.
@@ -50,6 +51,8 @@ type place struct {
 	retired bool
 	// act is the one that set its list, if the owner has since set another.
 	act *format.Revision
+	// abandoned is nil unless the place is on the map for the slots of earlier keys.
+	abandoned *places.Abandoned
 }
 
 // usual returns the mailboxes that devices use there while none fails.
@@ -101,6 +104,7 @@ func New(r *replica.Replica, noServers, wide bool) *Map {
 		p.mayBeHere, p.extra = former.MayUse, true
 		p.relays = nil // Every device keeps two at home.
 	}
+	m.addAbandoned(list)
 	full := m.homeIsFull(first)
 	if full {
 		m.addPairs(list, unmoved)

@@ -6,6 +6,7 @@ import (
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
+	"keystead.example/keystead/internal/sync/tally"
 )
 
 // fetchInherited reads what another folder has left in this device's slots. A mailbox that does not answer is
@@ -38,6 +39,12 @@ func (dp *depositor) fetchInherited() {
 		case s.clock.Passed(b.InheritBy):
 			s.drop(l)
 			s.clock.Again = true
+		}
+	}
+	for _, a := range s.replica.Places.Abandoned() {
+		// A peer's answer may bring a removal that this folder has forgotten, and so another place.
+		if s.atlas != nil && s.atlas.HasRead(a, tally.ToRead) && s.replica.Rollback.IsAnswered() {
+			s.replica.Places.ForgetAbandoned(a)
 		}
 	}
 }

@@ -80,7 +80,7 @@ func (q *Inquiry) place(routes []int, of *replica.Peer) tally.Place {
 		}
 		// A head that is for others may come with a reply for this device, such as word of its removal.
 		inherits := s.replica.Boxes.Box(l.Channel).Inherited && (l.Box == nil || l.Box.MustReadFirst())
-		read := l.ShowedAt >= q.began && !inherits && (l.Box == nil || !l.Box.AwaitsReply() && !l.Box.HasPutOff() && !l.Box.AwaitsOld())
+		read := l.ShowedAt >= q.began && !inherits && (l.Box == nil || !l.Box.AwaitsReply() && !l.Box.HasPutOff() && !l.Box.AwaitsOld() && !l.Box.ReadsAbandoned())
 		return tally.Mailbox{
 			Addr: l.Server.Addr, Read: read, Lost: of != nil && s.x.MayHaveLost(l.Channel, of), Written: read && s.boxes.hasOwnEdits(l),
 			Expected: l.Wanted && l.RefusedAt < q.began && (!read || l.Box == nil || l.Box.Outstanding()),

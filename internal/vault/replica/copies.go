@@ -48,13 +48,17 @@ func (r *Replica) TakeFromTwin(m *Mail) bool {
 // It returns nil if that cannot be read.
 func (r *Replica) TakeOwnHead(head []byte) *Mail {
 	m := r.envelopes.OpenSent(head)
-	if m == nil || m.Stated == nil || m.Old.Letter != nil || m.Stated.Device != r.local.ID || !m.Stated.SignedBy(r.trust.Self().Identity) {
+	if !isSignedHead(m) {
 		return nil
 	}
 	r.TakeOwn(m)
 	r.trust.Complete(m.Stated)
 	r.rollback.NoteAnnounced(m.Stated)
 	return m
+}
+
+func isSignedHead(m *Mail) bool {
+	return m != nil && m.Stated != nil && m.Old.Letter == nil && m.Stated.Device == m.Sender.ID && m.Stated.SignedBy(m.Sender.Identity)
 }
 
 // TakeOwn stores what a letter or a page holds that is proved to come from this device's own key.

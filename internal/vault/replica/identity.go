@@ -66,7 +66,8 @@ func (r *Replica) become(self keys.Identity) {
 	r.rosterChanged()
 }
 
-var errNotRefilledYet = errors.New("this device has not been refilled since it was restored: sync with another device first")
+// ErrNotRefilled is why a restored device does not take new keys.
+var ErrNotRefilled = errors.New("this device has not been refilled since it was restored: sync with another device first")
 
 // lacksOwnPast reports whether removing this device now would leave out what it has forgotten, and so suspend
 // those that it has paired since.
@@ -76,7 +77,7 @@ func (r *Replica) lacksOwnPast() bool { return r.state.Restored != 0 && len(r.pe
 // old identity is removed.
 func (r *Replica) Renew(d *crypt.Device, wrapped crypt.Wrapped, keepOld bool) error {
 	if r.writable() == nil && !keepOld && r.lacksOwnPast() {
-		return errNotRefilledYet
+		return ErrNotRefilled
 	}
 	return r.RenewAnyway(d, wrapped, keepOld)
 }
@@ -120,6 +121,7 @@ func (r *Replica) RenewAnyway(d *crypt.Device, wrapped crypt.Wrapped, keepOld bo
 
 // succeed has w admit d, which this core then becomes. The content keys carry over.
 func (r *Replica) succeed(w writer, d *crypt.Device, wrapped crypt.Wrapped, op *format.Op) error {
+	r.places.NoteAbandoned()
 	op.Device, op.Consent = d.Identity, d.Consent(r.self.Vault.Hint(), format.Hash{})
 	if err := r.admit(w, op); err != nil {
 		return err

@@ -23,7 +23,7 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 	}
 	lacksPast := keepOthers && !r.local.Backup && r.lacksOwnPast()
 	if lacksPast && r.trust.Self().Paired() { // No peer refills a device that is out, until it has new keys.
-		return errNotRefilledYet
+		return ErrNotRefilled
 	}
 	plan, err := r.removals.PlanRecovery(d.Identity.Name, keepOthers, keep...)
 	if err != nil {

@@ -2,6 +2,7 @@ package model
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"maps"
 	"slices"
@@ -41,11 +42,26 @@ func (mo *Model) CheckVouched(d *Device, r *Revision, before *Holdings) {
 			return
 		}
 	}
+	// A folder reads back what its own earlier keys had left. `late-edit` requires that this is held.
+	if slices.Contains([]format.Kind{format.Edit, format.Keys, format.Servers, format.Evidence, format.Checkpoint}, r.Kind) && mo.succeeds(d.ID, r.Author) {
+		return
+	}
 	copyHad := func(o *Device) bool { return o != d && o.ID == d.ID && (o.Disk.Had.Has(r) || o.Disk.Acts.Has(r)) }
 	if slices.ContainsFunc(mo.Devices, copyHad) && !mo.RemovedIn(before.Acts, d.ID) {
 		return
 	}
 	env.Fail("authentic", "%s stored %s on a removed device's word", d.Name, mo.Label(r))
+}
+
+// succeeds reports whether a folder has passed from one identity to another, by renewals or recoveries.
+func (mo *Model) succeeds(id, earlier format.DeviceID) bool {
+	return slices.ContainsFunc(mo.Revisions, func(a *Revision) bool {
+		if a.Kind != format.Admit || a.Op.Consent.Token != (format.Hash{}) || a.Op.Device.ID() != id {
+			return false
+		}
+		from := *cmp.Or(a.Op.Target, &a.Author)
+		return from == earlier || mo.succeeds(from, earlier)
+	})
 }
 
 func (mo *Model) CheckBody(d *Device, r *Revision, body []byte, before *Holdings) {

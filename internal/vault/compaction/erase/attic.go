@@ -18,7 +18,7 @@ var (
 	// AtticBeganKey holds what OldRecovery returned when the device last changed its identity.
 	AtticBeganKey = []byte("attic began")
 	// AtticKeys describe files that a backup does not hold, and so stay out of it.
-	AtticKeys = [][]byte{attic.Key, AtticBeganKey, attic.DatesKey, final.PurgesKey, final.ReadKey}
+	AtticKeys = [][]byte{attic.Key, AtticBeganKey, attic.DatesKey, final.PurgesKey, final.ReadKey, keptKey}
 )
 
 // atticHasRoomFor reports whether all that erasing to a checkpoint has yet to put in the attic fits on the disk.

@@ -14,6 +14,7 @@ type View interface {
 	AwaitsConfirming(m *membership.Member) bool
 	ErasingWait() agreement.Wait
 	KeepsInAttic(name string) bool
+	TimeKept(names []string) (expired []string)
 	AtticToRead(listed []string) []string
 	EmptyAttic(files ...string) error
 	Purges() ([]final.PurgeNote, error)

@@ -14,7 +14,7 @@ import (
 
 // Until a peer has heard that this device has new keys, it seals its deposits and bundles to the earlier ones, and
 // it may never come back to write them again. So the half of each earlier link key that opens envelopes is kept
-// until every peer has heard. It is kept only if that identity is removed: one that stays paired is another
+// until every peer has heard, and its own slots are read. It is kept only if that identity is removed: one that stays paired is another
 // device, whose letters a thief of this one must not go on reading.
 
 // earlierKeysKey is where Meta holds them. They are sealed under the present link key, so a keystore
@@ -39,7 +39,7 @@ func (po *Post) EarlierKeys() (keys []crypt.OpeningKey) {
 
 // KeepEarlierKeys stores those of some keys that are still of use, in place of all others.
 func (po *Post) KeepEarlierKeys(keys []crypt.OpeningKey) {
-	keys = slices.DeleteFunc(keys, po.peers.IsSpent)
+	keys = slices.DeleteFunc(keys, po.isSpent)
 	var data, sealed []byte
 	for _, key := range keys[max(len(keys)-maxEarlierKeys, 0):] {
 		data = append(data, key[:]...)
@@ -58,9 +58,25 @@ func (po *Post) ForgetEarlierKeys() {
 	if po.trust.Roster().Of(format.Remove) == nil {
 		return // There are none, so the disk need not be read.
 	}
-	if keys := po.EarlierKeys(); slices.ContainsFunc(keys, po.peers.IsSpent) {
+	if keys := po.EarlierKeys(); slices.ContainsFunc(keys, po.isSpent) {
 		po.KeepEarlierKeys(keys)
 	}
+}
+
+func (po *Post) isSpent(key crypt.OpeningKey) bool {
+	return po.peers.IsSpent(key) && po.places.AbandonedBy(key.Public()) == nil
+}
+
+// OpenSentBy is OpenSent for a letter that earlier keys of this device have sealed.
+func (po *Post) OpenSentBy(sender *membership.Member, envelope []byte) *mail.Mail {
+	for _, key := range po.EarlierKeys() {
+		if key.Public() == sender.LinkDH {
+			return po.openSent(sender, func(reader format.PublicKey) (crypt.Opened, error) {
+				return key.OpenSent(po.places.HomeSecret(), envelope, reader)
+			})
+		}
+	}
+	return nil
 }
 
 // KnownPairSecret is PairSecret under the latest keys of this folder's that a peer has heard of.

@@ -10,6 +10,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/local"
+	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/peering/mail"
 	"keystead.example/keystead/internal/vault/peering/peers"
@@ -64,9 +65,13 @@ func (po *Post) Open(envelope []byte) (*mail.Mail, error) {
 // OpenSent opens a letter that this device's key has sealed to any member. It returns nil if it cannot.
 // The caller must have checked a signature of this device's on the envelope.
 func (po *Post) OpenSent(envelope []byte) *mail.Mail {
+	return po.openSent(po.trust.Self(), func(reader format.PublicKey) (crypt.Opened, error) { return po.post.OpenSent(envelope, reader) })
+}
+
+func (po *Post) openSent(sender *membership.Member, open func(reader format.PublicKey) (crypt.Opened, error)) *mail.Mail {
 	for _, reader := range po.trust.Roster().Members {
-		o, err := po.post.OpenSent(envelope, reader.LinkDH)
-		m := &mail.Mail{Key: o.Sender, Sender: po.trust.Self()}
+		o, err := open(reader.LinkDH)
+		m := &mail.Mail{Key: o.Sender, Sender: sender}
 		if err == nil && m.Parse(po.local.Vault, o.Version, o.Letter) == nil {
 			return m
 		}

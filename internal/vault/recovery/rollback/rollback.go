@@ -95,6 +95,9 @@ const (
 	slotLanes = 4
 )
 
+// HasLeapt reports whether a device must have been restored or copied between two of its counters.
+func HasLeapt(from, to uint64) bool { return from/era < to/era }
+
 // MetCounter notes a counter that this device's key is proved to have signed, in a statement that it did not make.
 func (rb *Watch) MetCounter(counter uint64) {
 	if counter <= rb.trust.RenewedUpTo() {

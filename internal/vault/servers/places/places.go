@@ -40,6 +40,8 @@ type StoredVisits struct {
 	// VisitedHome is when it last read all the usual mailboxes at home.
 	VisitedHome int64 `cbor:"70,keyasint,omitempty"`
 	Swept       int64 `cbor:"13,keyasint,omitempty"`
+	// Abandoned has the slots of this folder's earlier keys that it has yet to read.
+	Abandoned []*Abandoned `cbor:"840,keyasint,omitempty"`
 }
 
 // New returns a replica's Places.

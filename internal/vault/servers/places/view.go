@@ -16,6 +16,10 @@ type View interface {
 	Swept() int64
 	SetSwept(wall int64)
 	FormerPlaces() []Former
+	Abandoned() []*Abandoned
+	PlacesOfAbandoned(a *Abandoned) []crypt.Secret
+	SetUnread(a *Abandoned, box wire.Name, left []wire.Mark)
+	ForgetAbandoned(a *Abandoned)
 	HomeSecret() crypt.Secret
 	Convictions() []*format.Fault
 	Convicted(server wire.Key) bool

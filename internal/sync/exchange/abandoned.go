@@ -1,0 +1,81 @@
+package exchange
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/recovery/rollback"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// An abandoned deposit is one that its writer no longer stands for, so no statement will lead anybody to it. It is read like
+// an inherited one. It is under keys that this folder has replaced, or is a peer's from before that peer was restored.
+
+// hasForgotten reports whether a peer has been restored since one of its counters. Copies speak for their own deposits.
+func hasForgotten(p *replica.Peer, counter uint64) bool {
+	return len(p.Copies) == 0 && rollback.HasLeapt(counter, p.Stated.Counter)
+}
+
+// noteForgotten takes a peer's head that may be from before its restore.
+func (b *Mailbox) noteForgotten(p *replica.Peer, head Head) {
+	if hasForgotten(p, head.Stated.Counter) && !b.x.replica.Graph().HoldsAll(head.Stated.Frontier()) {
+		b.abandoned = append(b.abandoned, &inheritance{offer: b.x.newDeposit(head.Mail, head.Slot, nil), mark: wire.Mark{Slot: head.Slot}, length: firstRange})
+	}
+}
+
+// noteAbandoned takes the slots of earlier keys from an answer, by the link keys that their heads claim.
+func (b *Mailbox) noteAbandoned(answer Answer, slots map[format.PublicKey][]*wire.Slot) {
+	r, box := b.x.replica, b.path.Channel
+	for _, a := range r.Places.Abandoned() {
+		left, shown := a.Unread[box]
+		if answer.Err != nil || a.IsRead(box) {
+			continue
+		}
+		for _, s := range slots[r.Roster().Get(a.Writer).LinkDH] {
+			if !shown {
+				left = append(left, s.Mark())
+			}
+			if slices.Contains(left, s.Mark()) && !slices.ContainsFunc(b.abandoned, func(in *inheritance) bool { return in.mark == s.Mark() }) {
+				b.abandoned = append(b.abandoned, &inheritance{head: s.Head, mark: s.Mark(), length: firstRange, of: a})
+			}
+		}
+		r.Places.SetUnread(a, box, slices.DeleteFunc(left, func(m wire.Mark) bool { return b.memory().Receipt.Find(m.Slot) != m }))
+	}
+}
+
+// wantsAbandoned reports whether a slot must be shown again, since an earlier connection may not have finished with it.
+func (b *Mailbox) wantsAbandoned(mark wire.Mark) bool {
+	for _, a := range b.x.replica.Places.Abandoned() {
+		if left, shown := a.Unread[b.path.Channel]; !shown || slices.Contains(left, mark) {
+			return !slices.ContainsFunc(b.abandoned, func(in *inheritance) bool { return in.mark == mark })
+		}
+	}
+	return false
+}
+
+// ReadsAbandoned reports whether such a deposit is being read.
+func (b *Mailbox) ReadsAbandoned() bool { return b.nextAbandoned() != nil }
+
+// nextAbandoned returns one that can be read now, or nil.
+func (b *Mailbox) nextAbandoned() *inheritance {
+	for _, in := range b.abandoned {
+		if in.offer != nil || b.x.replica.Graph().HoldsAll(in.parents) {
+			return in
+		}
+	}
+	return nil
+}
+
+// endAbandoned follows a reading. Edits may build on what a peer has yet to bring back, so those are read again when it has.
+func (b *Mailbox) endAbandoned(in *inheritance) {
+	r, box := b.x.replica, b.path.Channel
+	b.abandoned = slices.DeleteFunc(b.abandoned, func(o *inheritance) bool { return o == in })
+	switch {
+	case in.of == nil || !b.mayRead(in):
+	case in.parents != nil:
+		b.abandoned = append(b.abandoned, &inheritance{head: in.head, mark: in.mark, length: firstRange, of: in.of, parents: in.parents})
+	default:
+		r.Places.SetUnread(in.of, box, slices.DeleteFunc(in.of.Unread[box], func(m wire.Mark) bool { return m == in.mark }))
+	}
+}

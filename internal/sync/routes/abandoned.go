@@ -1,0 +1,34 @@
+package routes
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/servers/places"
+)
+
+// addAbandoned keeps in use the mailboxes where this folder's earlier keys may have slots, until those are read.
+func (m *Map) addAbandoned(list *serverlist.List) {
+	for _, a := range m.replica.Places.Abandoned() {
+		for _, secret := range m.replica.Places.PlacesOfAbandoned(a) {
+			p := m.addPlace(secret, list)
+			p.relays, p.extra, p.abandoned = nil, true, a
+			p.mayBeHere = func(*replica.Peer) bool { return slices.Contains(m.replica.Places.Abandoned(), a) }
+		}
+	}
+}
+
+// HasRead reports whether enough of those mailboxes have been read in each place. needed says how many of n that is.
+func (m *Map) HasRead(a *places.Abandoned, needed func(n int) int) (mapped bool) {
+	for _, p := range m.places {
+		if p.abandoned != a {
+			continue
+		}
+		read := slices.DeleteFunc(slices.Clone(p.inner()), func(route int) bool { return !a.IsRead(m.Routes[route].Channel) })
+		if mapped = true; len(read) < needed(len(p.inner())) {
+			return false
+		}
+	}
+	return mapped
+}

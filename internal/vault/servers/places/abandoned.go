@@ -1,0 +1,94 @@
+package places
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/txn"
+)
+
+// A folder that takes new keys removes the old ones, and no peer reads their slots after that. If it had been put back,
+// those may have the only copy of an edit that it was told had been left for the others. So it goes back and reads them.
+
+// Abandoned stands for the slots of keys that this folder has replaced.
+type Abandoned struct {
+	Writer format.DeviceID `cbor:"1,keyasint"`
+	// At is when that was, and Pos the position of the log then.
+	At  int64  `cbor:"2,keyasint"`
+	Pos uint64 `cbor:"3,keyasint"`
+	// Removal chose the place where it was then. It is zero for home.
+	Removal format.Hash `cbor:"4,keyasint,omitzero"`
+	// Unread has the deposits that are left of those which each box showed first. Later ones are a copy's, or a thief's.
+	Unread map[wire.Name][]wire.Mark `cbor:"5,keyasint,omitempty"`
+}
+
+// IsRead reports whether a box has nothing more to give.
+func (a *Abandoned) IsRead(box wire.Name) bool {
+	left, shown := a.Unread[box]
+	return shown && len(left) == 0
+}
+
+// NoteAbandoned comes before this device takes new keys.
+func (pl *Places) NoteAbandoned() {
+	if pl.local.Backup || !pl.trust.Self().Paired() || pl.editions.Servers() == nil || len(pl.editions.Servers().Mailboxes) == 0 {
+		return
+	}
+	a := &Abandoned{Writer: pl.local.ID, At: pl.local.Wall, Pos: pl.local.Pos}
+	if _, removal := pl.Rendezvous(); removal != nil {
+		a.Removal = removal.Hash
+	}
+	// The earliest stay, since only those can be from before a restore.
+	all := append(pl.Abandoned(), a)
+	pl.state.Abandoned = all[:min(len(all), maxFormer)]
+}
+
+// Abandoned returns those that are still to be read.
+func (pl *Places) Abandoned() []*Abandoned {
+	return slices.DeleteFunc(slices.Clone(pl.state.Abandoned), func(a *Abandoned) bool {
+		writer := pl.trust.Roster().Get(a.Writer)
+		return writer == nil || writer.Standing() != membership.Removed || len(pl.peers.All()) == 0 || pl.local.Since(a.At).Abs() > wire.Retention
+	})
+}
+
+// AbandonedBy returns the one of those that has a link key, or nil.
+func (pl *Places) AbandonedBy(key format.PublicKey) *Abandoned {
+	for _, a := range pl.Abandoned() {
+		if pl.trust.Roster().Get(a.Writer).LinkDH == key {
+			return a
+		}
+	}
+	return nil
+}
+
+// PlacesOfAbandoned returns where the slots may be: where the folder was, and where a removal that it had forgotten took it.
+func (pl *Places) PlacesOfAbandoned(a *Abandoned) []crypt.Secret {
+	secrets := []crypt.Secret{pl.secret}
+	for _, r := range pl.trust.LatestFirst(pl.trust.Roster().Of(format.Remove)) {
+		switch {
+		case !r.Whole():
+		case r.Hash == a.Removal:
+			secrets[0] = addressSecret(r)
+		case len(secrets) == 1 && pl.trust.Get(r.Hash).Pos > a.Pos && r.Time < a.At:
+			secrets = append(secrets, addressSecret(r))
+		}
+	}
+	return secrets
+}
+
+// SetUnread says what is left in one box.
+func (pl *Places) SetUnread(a *Abandoned, box wire.Name, left []wire.Mark) {
+	if a.Unread == nil {
+		a.Unread = map[wire.Name][]wire.Mark{}
+	}
+	a.Unread[box] = append([]wire.Mark{}, left...)
+	pl.observer.Unsaved(true)
+}
+
+// ForgetAbandoned says that enough boxes have been read.
+func (pl *Places) ForgetAbandoned(a *Abandoned) {
+	pl.state.Abandoned = slices.DeleteFunc(pl.Abandoned(), func(o *Abandoned) bool { return o == a })
+	pl.local.Tx.Mark(txn.State | txn.Upkeep)
+}
