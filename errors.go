@@ -94,7 +94,7 @@ var errorCodes = []struct {
 	{ErrMaybeSaved, "maybe-saved"}, {ErrReplaced, "replaced"}, {ErrDamaged, "damaged"}, {ErrKeystore, "keystore"},
 	{ErrReadOnly, "read-only"}, {syscall.ENOSPC, "no-space"}, {ErrNoLocks, "no-locks"}, {ErrClosed, "closed"},
 	{ErrNoVault, "no-vault"}, {ErrInUse, "in-use"}, {ErrChanged, "changed"},
-	{ErrPassphrase, "passphrase"}, {ErrLocked, "locked"}, {ErrNotPaired, "not-paired"}, {ErrJoining, "joining"}, {ErrMoved, "moved"},
+	{ErrPassphrase, "passphrase"}, {ErrLocked, "locked"}, {ErrNotPaired, "not-paired"}, {ErrJoining, "joining"}, {ErrNotRefilled, "not-refilled"}, {ErrMoved, "moved"},
 	{ErrNameTaken, "name-taken"}, {ErrDeclined, "declined"}, {ErrExpired, "expired"}, {ErrNoAnswer, "no-answer"},
 	{ErrDropsRemoval, "drops-removal"}, {ErrListOrder, "list-order"}, {ErrPartial, "partial"}, {ErrSigner, "signer"},
 	{ErrIncomplete, "incomplete"}, {ErrDoubt, "in-doubt"}, {ErrNotFound, "not-found"}, {ErrExists, "exists"}, {ErrInvalid, "invalid"},

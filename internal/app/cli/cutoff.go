@@ -155,7 +155,7 @@ func (a *app) syncForRenewal(f roundFlags, yes bool) error {
 	}
 	// The vault would refuse, whatever the answer.
 	if !yes && !f.skip && status.Restored && slices.ContainsFunc(status.Devices, func(d keystead.Device) bool { return !d.Self && d.State == keystead.Paired }) {
-		return errors.New("renew: this device has not been refilled since it was restored: sync with another device first")
+		return fmt.Errorf("renew: %w", keystead.ErrNotRefilled)
 	}
 	a.warnOfOwnPast(shortfall)
 	return a.console.Confirm(yes, "Renew all the same?")
