@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -146,7 +147,7 @@ type LogEntry struct {
 	Fields   []string  `json:"fields"`
 	// Stamped is set if a clock may have been wrong, and the edit may have been made as late as this. It is the edit's own time if that is
 	// after its arrival; or, if this device made it after its clock had stepped back, the time when that had caught up.
-	// If its author's clock has never been measured, it is the time of arrival.
+	// If its author's clock has never been measured, it is the time of arrival. For an edit that was salvaged or handed over, it is the time of that.
 	Stamped time.Time `json:"stamped,omitzero"`
 	// Purged says that values which the edit replaced have been purged, so that Undo cannot put them back.
 	Purged bool `json:"purged,omitempty"`
@@ -370,6 +371,9 @@ func (v *Vault) Log(limit int) ([]LogEntry, error) {
 	return driver.MapInTurns(v.driver, records.LogOf(all, limit), err, func(e records.LogEntry) LogEntry {
 		entry := v.logEntry(e.Origin, e.Action)
 		entry.Path, entry.Fields, entry.Purged = e.Path, e.Fields, e.Purged
+		if written := recordTime(e.Written); e.Written != 0 && written.Before(entry.Time) { // That is only its signer's word.
+			entry.Time, entry.Stamped = written, cmp.Or(entry.Stamped, entry.Time)
+		}
 		return entry
 	})
 }

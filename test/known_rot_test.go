@@ -42,9 +42,8 @@ func TestACopiedBaseKeepsItsDates(t *testing.T) {
 	w.expect(d, "mail", "erased")
 	log, err := d.Log(0)
 	if w.ok(err); slices.ContainsFunc(log, func(e keystead.LogEntry) bool { return e.Path == "mail" && e.Time.After(tomorrow) }) {
-		err = errors.New("an old edit is dated at the salvage")
+		t.Error("an old edit is dated at the salvage")
 	}
-	knownbug.Shows(t, "what-a-rotted-snapshot-still-costs", err)
 }
 
 func TestAFolderIsRecoveredWithoutItsSeal(t *testing.T) {

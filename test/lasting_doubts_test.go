@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"crypto/rand"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/kv"
 )
 
 // behindPhone returns a device that knows that it lacks some edits.
@@ -101,4 +105,21 @@ func TestARestoredDeviceKeepsItsDoubtIfOnlyANewcomerIsLeft(t *testing.T) {
 	w.pair(laptop, w.blank(), "tablet")
 	w.ok(laptop.RemoveDevice("d1"))
 	w.doubtsUntilAcknowledged(laptop)
+}
+
+func TestAShortBackupThatAnEarlierReleaseRecoveredLeavesADoubt(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	d := w.create("laptop")
+	w.ok(d.Close())
+	folder, err := store.Lock(d.options.Dir, false)
+	w.ok(err)
+	s, err := folder.Open()
+	w.ok(err)
+	note := kv.Write{Table: kv.Meta, Key: []byte("backup lacks"), Value: format.Encode([]map[int]any{{1: "restored", 2: format.DeviceID{}}})}
+	w.ok(errors.Join(s.Commit([]kv.Write{note}), s.Settle(), s.Close(), folder.Unlock()))
+	w.openLocked(d)
+	w.doubtsUntilAcknowledged(d)
+	w.reopen(d)
+	w.ok(d.Backup(io.Discard))
 }

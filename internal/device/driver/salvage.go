@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keystead.example/keystead/internal/host/store"
@@ -12,6 +13,8 @@ import (
 	"keystead.example/keystead/internal/vault/members/keys"
 	"keystead.example/keystead/internal/vault/recovery/salvage"
 	"keystead.example/keystead/internal/vault/replica"
+	"keystead.example/keystead/internal/vault/reports/findings"
+	"keystead.example/keystead/internal/vault/reports/status"
 )
 
 // ReadFolder opens the folder's vault, and salvages it first if it is damaged. The caller must close the store.
@@ -64,6 +67,9 @@ func (d *Driver) readCore(disk *store.Store) (*core.Core, error) {
 		}
 	}
 	c.Replica.Rollback.HeedLoss()
+	if slices.ContainsFunc(c.Replica.Auditor.TakeLeftNote(), func(l status.Lack) bool { return l.Reason.Scope() != status.OfFiles }) {
+		c.Replica.Rollback.ReportShort(findings.RecoveredShort)
+	}
 	return c, nil
 }
 

@@ -41,6 +41,7 @@ type loggedEdit struct {
 	last     *Source
 	highest  uint64 // of its clocks
 	date     int64
+	written  int64    // see LogEntry
 	replaces []uint64 // edits
 }
 
@@ -49,6 +50,7 @@ func (e *loggedEdit) add(part loggedEdit) {
 		e.last = part.last
 	}
 	e.highest, e.date = max(e.highest, part.highest), max(e.date, part.date)
+	e.written = max(e.written, part.written)
 	e.replaces = append(e.replaces, part.replaces...)
 }
 

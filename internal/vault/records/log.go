@@ -18,6 +18,8 @@ type LogEntry struct {
 	Fields []string
 	// Purged says that values which it replaced have been purged, so that it cannot be undone in this record.
 	Purged bool
+	// Written, if not zero, says that the revision is a copy, and when its changes say that they were first made.
+	Written int64
 }
 
 // Log lists what the applied edits did, newest first, as far back as history is kept.
@@ -45,7 +47,9 @@ func (s *State) SurveyLog(madeAt func(Origin) int64) *Survey[*Logged] {
 			for ; n < len(rest) && rest[n].src.Edit == it.last.Edit; n++ {
 				it.add(s.logged(rest[n]))
 			}
-			it.date = madeAt(it.last.Origin)
+			if it.date = madeAt(it.last.Origin); it.written != 0 {
+				it.date = min(it.date, it.written)
+			}
 			if it.entry.Path = path; r.visible {
 				h = r.Written(rest[:n], h[:0])
 				it.entry.Action, it.entry.Fields = describe(h)
@@ -62,6 +66,9 @@ func (s *State) SurveyLog(madeAt func(Origin) int64) *Survey[*Logged] {
 
 func (s *State) logged(c *Change) loggedEdit {
 	e := loggedEdit{last: c.src, highest: c.Header().Clock}
+	if c.src.original.Seq != 0 {
+		e.written = c.Header().Time
+	}
 	for p := range s.ParentsOf(c) {
 		e.replaces = append(e.replaces, p.src.Edit)
 	}
@@ -88,7 +95,7 @@ func LogOf(all []*Logged, limit int) (out []LogEntry) {
 		all = all[:min(limit, len(all))]
 	}
 	for _, it := range all {
-		it.entry.Origin = edits[it.last.Edit].last.Origin
+		it.entry.Origin, it.entry.Written = edits[it.last.Edit].last.Origin, edits[it.last.Edit].written
 		out = append(out, it.entry)
 	}
 	return out

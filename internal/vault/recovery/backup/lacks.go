@@ -90,3 +90,13 @@ func (au *Auditor) WriterLacked() ([]status.Lack, error) {
 	}
 	return nil, err
 }
+
+// TakeLeftNote returns, once, what the backup lacked from which an earlier release recovered this store, leaving its note unread.
+func (au *Auditor) TakeLeftNote() (lacks []status.Lack) {
+	if data := au.tx.Optional(lacksKey); data != nil {
+		if lacks, _ = decodeLacks(data); lacks != nil {
+			au.tx.Put(kv.Meta, lacksKey, nil)
+		}
+	}
+	return lacks
+}

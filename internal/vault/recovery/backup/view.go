@@ -8,5 +8,6 @@ import (
 // View is all that the layers above the replica may call of the Auditor.
 type View interface {
 	BackupSigner() (signer *membership.Member, time int64, err error)
+	TakeLeftNote() []status.Lack
 	WriterLacked() ([]status.Lack, error)
 }
