@@ -8,7 +8,14 @@ State: open
 
 **Cause.** [The file alone cannot say](S2-a-thief-imitates-the-backup-of-his-own-line.md) whose it is, and naming the signer is optional.
 
-**Not fixed.** The phone writes the same file in its owner's hands, so only the owner can tell. A terminal asks him for the ID. A script, or an app with no `CheckBackup`, is not asked.
-To refuse those would stop documented recoveries of owners who have lost every device and never noted an ID, and a waiver would be pasted into each script. That was not built.
+**Why no fix can tell.** In one history the owner saves a password on his phone, backs up there, and loses every device. In the other a thief does the same on that phone, after a removal that it never hears of. The file and the paper key are the same bytes. The first recovery must succeed, and the second must not.
+
+| Option | Why not |
+|---|---|
+| Refuse a backup unless its signer is named | It ends the documented recovery of an owner who noted no ID, and of every script |
+| Go on, with an alarm until `forks ack` | The thief's password is still given, and every plain recovery would fail `status --check` |
+| Sign backups with the unlocked key | They run locked, from a timer, so an honest one would look like a stolen locked device's |
+
+**What guards it.** A terminal asks for the ID, and stops by default. `--signer` refuses any other.
 
 **Test.** `TestARecoveryTakesNoThiefsBackupUnasked` is expected to fail. It first passes with the signer named.

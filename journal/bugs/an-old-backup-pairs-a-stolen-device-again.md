@@ -8,8 +8,14 @@ State: open
 
 **Cause.** The backup has no sign of the removal.
 
-**Not fixed.** A device cannot act on a removal that it has not heard of. `--keep` names the devices that stay, and a terminal asks before the list is signed.
-The backup is the same file whether or not the phone was removed afterwards. The only safe rule would refuse `--keep-others` with a backup, which the manual promises and scripts use.
+**Why no fix can tell.** In one history the laptop backs up and is lost. In the other it backs up, removes the phone, and is lost. The file is the same, and `--keep-others` must keep the phone only in the first.
+
+| Option | Why not |
+|---|---|
+| Refuse `--keep-others` with a backup, or suspend the devices that it keeps | The manual promises that they stay paired, and scripts rely on it |
+| Go on, with an alarm until `forks ack` | The phone is paired all the same |
+
+**What guards it.** By default all others are removed. `--keep` names those that stay. A terminal shows the list, and stops by default.
 When the removal does come, it binds, and the thief's edits are held: `TestARemovalThatABackupLackedHoldsTheThiefsEditsWhenItComes`.
 
 **Test.** `TestARecoveryPairsNoRemovedDeviceAgain` is expected to fail. It first passes with a backup from after the removal.
