@@ -17,7 +17,7 @@ import (
 const asideFor = 24 * time.Hour
 
 // storeFile matches the names that Pebble gives its files. Any other is the operator's, and is neither moved nor removed.
-var storeFile = regexp.MustCompile(`^(LOCK|(MANIFEST|OPTIONS)-\d+|\d+\.(log|sst|blob)|temporary\.\d+\.dbtmp|marker\.(manifest|format-version)\.\d+\..+)$`)
+var storeFile = regexp.MustCompile(`^(LOCK|` + watermarkFile + `|(MANIFEST|OPTIONS)-\d+|\d+\.(log|sst|blob)|temporary\.\d+\.dbtmp|marker\.(manifest|format-version)\.\d+\..+)$`)
 
 func isForeign(name string) bool { return !storeFile.MatchString(name) }
 

@@ -22,6 +22,7 @@ type diskStore struct {
 	db      *pebble.DB
 	fs      *patientFS
 	dir     string
+	mark    watermark
 	garbage atomic.Int64 // bytes deleted or erased, and perhaps not yet reclaimed
 
 	// broken ends, with a cause, when the store is damaged or cannot write. It never recovers.
@@ -40,8 +41,13 @@ func newDiskStore(fs *patientFS, dir string) *diskStore {
 func openDiskStore(fs *patientFS, dir string, cache int64, report func(error)) (*diskStore, error) {
 	s := newDiskStore(fs, dir)
 	err := s.starting(func() (err error) {
-		s.db, err = pebble.Open(dir, s.options(cache, report))
-		return err
+		if s.db, err = pebble.Open(dir, s.options(cache, report)); err != nil {
+			return err
+		}
+		if err = s.mark.open(fs, dir, s.db); err != nil {
+			return errors.Join(err, s.close())
+		}
+		return nil
 	})
 	// Pebble has no value for this error.
 	if err != nil && strings.Contains(err.Error(), "unknown format major version") {
@@ -93,6 +99,7 @@ func catch(err *error) {
 
 func (s *diskStore) close() (err error) {
 	defer catch(&err)
+	s.mark.close()
 	return s.db.Close()
 }
 
@@ -173,7 +180,10 @@ func (s *diskStore) commit(batch *pebble.Batch) (err error) {
 	s.fs.commits.start()
 	defer s.fs.commits.finish()
 	defer catch(&err)
-	return batch.Commit(pebble.Sync)
+	if err = batch.Commit(pebble.Sync); err == nil {
+		s.mark.raise(batch)
+	}
+	return err
 }
 
 func (s *diskStore) Keys(from, to []byte, limit int) (keys [][]byte, err error) {
