@@ -86,8 +86,10 @@ func (t *turn) numbered(after *shown) bool {
 func (t *turn) edit(key, value string) {
 	switch t.v.set(t.e, key, value); {
 	case key == keyState:
-	case t.r != nil && t.r.trashed, t.namesSurvivor(deleted):
+	case t.r != nil && t.r.trashed, t.namesSurvivor(deleted) && key == keyPath:
 		t.v.set(t.e, keyState, restored)
+	case t.namesSurvivor(deleted):
+		t.v.spare(t.e.write(keyState, edited, t.v.current(keyState)))
 	case t.namesSurvivor(unjudged):
 		t.v.set(t.e, keyState, unjudged)
 	default:
@@ -283,7 +285,7 @@ func (t *turn) accept() {
 		for _, held := range only(writes, func(h *write) bool { return h.key == w.key }) {
 			seen.addLines(held.by.writes)
 		}
-		if t.r.values.of(w.key) == nil && !t.staysOld(w) && slices.ContainsFunc(restores, func(r *write) bool { return !seen[r] }) {
+		if t.r.values.of(w.key) == nil && !t.staysOld(w) && slices.ContainsFunc(restores, func(r *write) bool { return !seen[r] && t.v.applied[r] }) {
 			revival := t.e.write(w.key, w.value, t.v.current(w.key))
 			revival.revives, revival.sparedIn = w, restores
 		}
@@ -311,7 +313,9 @@ func (t *turn) discard() {
 		t.e.discards = slices.Concat(writes, t.reserves(items))
 		t.commit(edit.Discard(t.s, t.time, rand.Reader, ids...))
 		if t.look(t.on.store)[t.e.record] == nil { // A record that has only reserves goes with the last of them.
-			t.e.discards = append(t.e.discards, only(t.v.all, func(w *write) bool { return t.v.erased[w] && t.v.spared(w) })...)
+			t.e.discards = append(t.e.discards, only(t.v.all, func(w *write) bool {
+				return t.v.erased[w] && t.v.spared(w) || w.key == keyPath && t.v.applied[w]
+			})...)
 		}
 	}
 }

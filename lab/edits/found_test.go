@@ -100,13 +100,15 @@ var mended string
 
 func TestKnownBugs(t *testing.T) {
 	for _, c := range []struct{ kind, script string }{
-		{"revived", "import-twice 0; set 0; move-early 1; purge-now 1; accept 2; move-early 2; accept 1"},
 		{"unpurged", "import-twice 0; purge 0; move-early 2; accept 1; set 0; sync 0; purge 0; remove 2 1"},
-		{"unpurged", "create 0; meet 0; set 1; sync 1; set 1; purge-history 1; move-early 0; accept 0"},
+		{"unpurged", "import-twice 0; rm 2; untrash 2; purge-now 0; sync 0; sync 2 1; set 2; purge 1; move-early 2; accept 2"},
+		{"checkpoint", "import 0; meet 0; undo 2; remove 0; empty 1; untrash 2; import-twice 2; accept 2; set 2; purge-history 2; accept 1; meet 0; checkpoint 0"},
+		{"revived", "set 1; set 1; sync 2 1; purge-history 1; set 2; move-early 0; accept 0"},
+		{"trash", "create 1; remove 0; accept 0; accept 2 9; remove 0 1; rm 1; move 1; accept 2"},
 	} {
 		t.Run(c.kind, func(t *testing.T) {
 			var wrong error
-			if _, found := run(t, parse(t, c.script), mode{replicas: true}); found != nil && found.kind != c.kind {
+			if _, found := run(t, parse(t, c.script), mode{}); found != nil && found.kind != c.kind {
 				t.Fatal(found)
 			} else if found != nil {
 				wrong = found

@@ -38,7 +38,8 @@ func (v *verdict) require(s *shown) {
 	case listed && len(states) > 0 && !slices.Contains(states, unjudged) && s.trashed != slices.Equal(states, []string{deleted}):
 		fail("trash", "the states are %q, in %v", states, s)
 	}
-	if paths := valuesOf(v.current(keyPath)); listed && len(paths) > 0 && !slices.Contains(paths, claimed(s.path)) {
+	paths := valuesOf(only(v.current(keyPath), func(w *write) bool { return !v.discarded[w] || w.by.held }))
+	if listed && len(paths) > 0 && !slices.Contains(paths, claimed(s.path)) {
 		fail("path", "want one of %q, in %v", paths, s)
 	}
 }

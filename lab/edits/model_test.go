@@ -164,16 +164,19 @@ func distinct(values []string) []string { return slices.Compact(slices.Sorted(sl
 
 // set replaces all that is current in a key.
 func (v *verdict) set(e *event, key, value string) {
-	w := e.write(key, value, v.current(key))
-	if value != restored && value != unjudged {
-		return
+	if w := e.write(key, value, v.current(key)); value == restored || value == unjudged {
+		v.spare(w)
 	}
+}
+
+// spare notes the values that a write of the state takes reserves of.
+func (v *verdict) spare(w *write) {
 	replaced := writeSet{}
-	replaced.addLines(e.writes)
+	replaced.addLines(w.by.writes)
 	for _, old := range v.all {
 		switch {
 		case !isContent(old.key) || old.value == unset:
-		case v.applied[old] && !v.dead[old] && !replaced[old], value == unjudged && v.erased[old] && len(v.sparing(old)) > 0: // An undo may hold a reserve again.
+		case v.applied[old] && !v.dead[old] && !replaced[old], w.value == unjudged && v.erased[old] && len(v.sparing(old)) > 0: // An undo may hold a reserve again.
 			w.spares = append(w.spares, old)
 		case !v.erased[old] && v.applied[old]:
 			w.sparesOld = append(w.sparesOld, old)

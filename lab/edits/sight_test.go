@@ -112,9 +112,12 @@ func (w *world) lookAnew(d store) sight {
 			fail("doubled", "%s and %s are one record", r.Path, all[n].path)
 		}
 		all[n] = w.lookAt(d, s, r.Path, conflicts)
-		// Both are in order of path, but an export leaves out a record that has only held values.
-		if len(export) > 0 && export[0].Created == r.Created && export[0].Modified == r.Modified && claimed(export[0].Path) == claimed(r.Path) {
-			all[n].exported, export = w.exported(d, export[0]), export[1:]
+		// An export has no IDs, and leaves out a record that has only held values.
+		if i := slices.IndexFunc(export, func(e transfer.Entry) bool {
+			return e.Created == r.Created && e.Modified == r.Modified && claimed(e.Path) == claimed(r.Path)
+		}); i >= 0 {
+			all[n].exported = w.exported(d, export[i])
+			export = slices.Delete(export, i, i+1)
 		}
 	}
 	// The list of held values gives no record's ID, and a path may be another's too.

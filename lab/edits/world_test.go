@@ -143,6 +143,19 @@ func (e *event) takesValues() bool {
 	return e.command == "discard" || slices.ContainsFunc(slices.Concat(e.writes, e.accepts), func(w *write) bool { return w.key == keyPurge })
 }
 
+// showsErased reports whether a device has a current value that is purged on another, where an edit has replaced it again.
+func (w *world) showsErased(d, other *device) bool {
+	for _, record := range w.records {
+		v := d.knows.judge(record)
+		for x := range other.knows.judge(record).erased {
+			if v.applied[x] && !v.dead[x] {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // move takes a device to a new paper key. The others follow, and what only they had is held.
 func (w *world) move(d *device) {
 	late := only(w.events, func(e *event) bool { return !d.knows[e] })
@@ -150,7 +163,7 @@ func (w *world) move(d *device) {
 	d.store = w.moved(d.store)
 	for _, follower := range only(w.devices[:], func(p *device) bool { return p != d }) {
 		// A follower holds again what was purged or discarded unknown to it. The tests of package moving judge that.
-		if slices.ContainsFunc(d.knows.events(), func(e *event) bool { return !follower.knows[e] && e.takesValues() }) {
+		if slices.ContainsFunc(d.knows.events(), func(e *event) bool { return !follower.knows[e] && e.takesValues() }) || w.showsErased(follower, d) {
 			w.sync(left, follower)
 		}
 		next := d.invite()

@@ -83,10 +83,24 @@ func (r *Merged) acceptsHeldPurge(c *Change) bool {
 	})
 }
 
-// onlyDiscards reports whether a change is the purge by which a whole record was discarded. If it is held, the values are on the list again, and it is not.
-func (r *Merged) onlyDiscards(c *Change) bool {
-	return c.IsPurge() && slices.ContainsFunc(r.live, func(beside *Change) bool {
-		list, _ := beside.Find(codec.KeyPurged)
-		return beside.src.Edit == c.src.Edit && list.DiscardsWhole()
+// restsOnDiscard reports whether a held change only carries out a discard that is held too: as the purge of the whole record,
+// or as part of a purge of the history. The values are on the list again, and it must not take them from an owner who accepts all.
+func (r *Merged) restsOnDiscard(c *Change) bool {
+	original, _ := c.repeats()
+	if !c.IsPurge() && (!c.isKept() || !slices.ContainsFunc(r.live, func(o *Change) bool { return o.id == original && c.Rivals(o) })) {
+		return false
+	}
+	marks, lists := map[codec.ChangeID]bool{}, []Write{}
+	for _, other := range r.live {
+		for w := range other.Writes() {
+			if _, discards := w.Discards(); discards && !other.Applied() {
+				marks[other.id] = true
+			} else if other.src.Edit == c.src.Edit && (w.Key == codec.KeyErased || w.DiscardsWhole()) {
+				lists = append(lists, w)
+			}
+		}
+	}
+	return slices.ContainsFunc(lists, func(list Write) bool {
+		return list.DiscardsWhole() || slices.ContainsFunc(slices.Collect(list.Mentions()), func(m codec.Mention) bool { return marks[m.ID] })
 	})
 }

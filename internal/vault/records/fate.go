@@ -53,9 +53,10 @@ func (s *State) outdate(r *Merged) {
 func (f fate) addsNothing(w Write) bool {
 	id, accepts := w.Of.Accepts()
 	original, kept := f.writeAt(id, w.Key)
-	settled := f.discarded[id]
+	discarded := f.discards[id] != nil
+	settled := discarded
 	for _, list := range f.lists {
-		if erased, seen := list.seen[w.Of.id]; seen && erased == 0 && !f.discarded[id] && kept && !original.Dead() {
+		if erased, seen := list.seen[w.Of.id]; seen && erased == 0 && !discarded && kept && !original.Dead() {
 			return false // The purge has left the value in this write alone.
 		}
 		settled = settled || list.seen[id] != 0
@@ -71,7 +72,9 @@ type fate struct {
 	// lists has the purges of the history, by edit.
 	lists map[uint64]*purgedPast
 	// purged has what purges of the record have seen, and dropped also what went with a record that was discarded whole.
-	purged, dropped, discarded map[codec.ChangeID]bool
+	purged, dropped map[codec.ChangeID]bool
+	// discards has, for each discarded change, those with the marks.
+	discards map[codec.ChangeID][]codec.ChangeID
 	// relayed has the copies that have given way to another of the same write.
 	relayed map[codec.ChangeID]bool
 }
@@ -87,7 +90,7 @@ type purgedPast struct {
 
 func (s *State) fateIn(r *Merged) fate {
 	type set = map[codec.ChangeID]bool
-	f := fate{s, map[Slot]bool{}, map[uint64]*purgedPast{}, set{}, set{}, set{}, set{}}
+	f := fate{s, map[Slot]bool{}, map[uint64]*purgedPast{}, set{}, set{}, map[codec.ChangeID][]codec.ChangeID{}, set{}}
 	for m := range s.Members(r) {
 		for _, c := range m.copies {
 			for id := range c.Header().ParentIDs() {
@@ -126,7 +129,7 @@ func (f fate) noteLists(c *Change) {
 				f.purged[m.ID], f.dropped[m.ID] = f.purged[m.ID] || m.Writes != codec.OnlyHeldCopies, true
 			}
 		case discards:
-			f.discarded[id] = true
+			f.discards[id] = append(f.discards[id], c.id)
 		}
 	}
 }
@@ -141,7 +144,7 @@ func (f fate) noteWrites(c *Change) {
 				list.spared[own], list.applies[w.Key] = true, list.applies[w.Key] || c.Applied()
 			}
 		}
-		if w.Erased() || codec.Label(w.Key) == "" || !c.Applied() && (!w.Dead() || f.discarded[c.id] && !f.keepsHeld(w)) {
+		if w.Erased() || codec.Label(w.Key) == "" || !c.Applied() && (!w.Dead() || f.discards[c.id] != nil && !f.keepsHeld(w)) {
 			continue
 		}
 		if isCopy && c.Applied() {
@@ -199,7 +202,8 @@ func (f fate) voids(w Write) bool {
 		// A purge of the history ends no present value, and an acceptance beats a discard that crosses it.
 		applies, succeeded := list.applies[w.Key]
 		replaced, removed := succeeded && (w.Dead() || f.replaced[first]), !succeeded && !f.dropped[id]
-		isPast := !w.Of.Applied() || !f.discarded[id] && (applies || replaced || removed)
+		discarded := slices.ContainsFunc(f.discards[id], func(mark codec.ChangeID) bool { _, seen := list.seen[mark]; return seen || !w.Dead() })
+		isPast := !w.Of.Applied() || !discarded && (applies || replaced || removed || w.IsReserve())
 		if may, sure := f.erases(list.seen[id], id, w.Key); isPast && (sure || may && (applies || !w.Of.Applied())) {
 			return true
 		}

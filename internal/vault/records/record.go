@@ -79,7 +79,7 @@ func (r *Merged) All() iter.Seq[*Change] {
 
 // Remembers reports whether a write is current or part of the record's history.
 func (r *Merged) Remembers(w Write) bool {
-	if !w.Of.Applied() || w.Key == codec.KeyPurge || w.Erased() || w.Of.void || w.Purged() && w.Unset() {
+	if !w.Of.Applied() || w.Key == codec.KeyPurge || w.Erased() || w.Of.void || w.Purged() && (w.Unset() || w.IsReserve()) {
 		return false
 	}
 	if !w.Dead() {
@@ -242,7 +242,7 @@ func (r *Merged) IdleRemovals(h Heads) []Write {
 func (r *Merged) undecided(h Heads) (out []Write) {
 	out = append(r.Stranded(h), r.heldPast(h)...)
 	for _, c := range r.live {
-		if c.Applied() || c.void || c.outdated || r.acceptsHeldPurge(c) || r.onlyDiscards(c) {
+		if c.Applied() || c.void || c.outdated || r.acceptsHeldPurge(c) || r.restsOnDiscard(c) {
 			continue
 		}
 		for w := range c.Writes() {

@@ -33,7 +33,7 @@ func (h Heads) Reserves() (out Heads) {
 		if w.Key[0] > codec.TagFieldReserve {
 			break
 		}
-		if w.IsReserve() && !w.Unset() && w.Plain().Valid() {
+		if w.IsReserve() && !w.Unset() && !w.Purged() && w.Plain().Valid() {
 			out = append(out, w)
 		}
 	}

@@ -17,7 +17,7 @@ func (h Heads) PastReserves() (out Heads) {
 		if w.Key[0] > codec.TagPastReserve {
 			break
 		}
-		if w.IsPastReserve() && w.Plain().Valid() {
+		if w.IsPastReserve() && !w.Purged() && w.Plain().Valid() {
 			out = append(out, w)
 		}
 	}

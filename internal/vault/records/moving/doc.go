@@ -9,6 +9,8 @@
 // has none, so it undoes no purge. Its own purges are held. Further tickets say what was discarded, and who purged or
 // discarded it; see unheard.go.
 //
+// A moved acceptance also has a ticket of its date plus bytes 8 to 15 of its original's ID.
+//
 // The notes of a move have these keys. All but the last are in the record 6d6f76696e670000.
 //
 //	m                                the ID of the vault to which the owner has moved

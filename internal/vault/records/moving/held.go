@@ -16,7 +16,7 @@ import (
 // Accepting one replaces what its author had seen, as it would have there. SetStore must have been called.
 func Bring(s *records.State, now int64, random io.Reader, from Former) (d records.Draft, values int, err error) {
 	m, had := newMover(s, now, random, from), takenFrom(s, from.Vault)
-	m.unheard = m.unheardOf()
+	m.had, m.unheard, m.removals = had, m.unheardOf(), m.erasedRemovals(had)
 	objections := m.objections()
 	absent := absentChunks(s)
 	for _, r := range from.records() {
@@ -34,6 +34,8 @@ func Bring(s *records.State, now int64, random io.Reader, from Former) (d record
 		}
 		b.name(news)
 		b.bridge(r, news)
+		b.bridgeLists(r, news)
+		b.noteDroppedReserves(r, news)
 	}
 	m.bringPurges(had)
 	m.object(objections)
@@ -82,6 +84,9 @@ func (b *bringing) news(r *records.Merged, had tickets) []records.Write {
 				news = slices.DeleteFunc(news, func(w records.Write) bool { return w.Of.ID() == m.ID })
 			}
 		}
+		for _, list := range there.Heads(nil).Of(codec.KeyErased) {
+			news = slices.DeleteFunc(news, func(w records.Write) bool { return w.Notable() && mentions(list, w) })
+		}
 		for _, c := range there.Live() {
 			b.clock = max(b.clock, c.Header().Clock)
 		}
@@ -96,6 +101,21 @@ func (b *bringing) news(r *records.Merged, had tickets) []records.Write {
 		b.asValue[w.Slot()] = !edits[w.Of.Source().Edit]
 	}
 	return slices.DeleteFunc(news, func(w records.Write) bool { return !edits[w.Of.Source().Edit] && !b.asValue[w.Slot()] })
+}
+
+// noteDroppedReserves keeps a later follower from bringing, as a value, a reserve that one of some news has taken up.
+func (b *bringing) noteDroppedReserves(r *records.Merged, news []records.Write) {
+	values := map[records.KeyedValue]bool{}
+	for _, w := range news {
+		values[w.FieldValue()] = values[w.FieldValue()] || w.IsValue()
+	}
+	for c := range r.All() {
+		for w := range c.Writes() {
+			if w.IsReserve() && w.Dead() && !w.Erased() && values[w.FieldValue()] {
+				b.taken[ticketOf(w)] = true
+			}
+		}
+	}
 }
 
 // withErasedMarks adds the marks that a purge of the history has taken from some values. Only its mark lets an edit beat a delete.
@@ -190,7 +210,7 @@ func (b *bringing) inPlaceOf(w records.Write) []codec.ChangeID {
 		ids = []codec.ChangeID{b.hold(w, nil)} // What it names may be one with a present value here.
 		b.holdList(w)
 	} else if b.wanted[w.Slot()] {
-		ids = []codec.ChangeID{b.hold(w, edit.DistinctIDs(append(b.replaced(w), b.ousted(w)...)))}
+		ids = []codec.ChangeID{b.hold(w, edit.DistinctIDs(slices.Concat(b.replaced(w), b.ousted(w), b.removedBefore(w))))}
 	} else if ids = b.counterparts(w); ids == nil {
 		if ids = b.replaced(w); w.IsValue() && w.Of.Applied() {
 			ids = append(ids, w.Of.ID()) // See bridge.
@@ -265,12 +285,55 @@ func (b *bringing) counterparts(w records.Write) (ids []codec.ChangeID) {
 		}
 		b.byTime[h.Record] = at
 	}
-	for _, c := range b.byTime[h.Record][h.Time] {
-		if _, has := c.Find(w.Key); has && isPartOf(c, w.Of) {
-			ids = append(ids, c.ID())
+	if w.IsReserve() && !b.had.cover(w) && !b.hasFirst(w, b.had) {
+		return nil // Those of two restores look the same.
+	}
+	for _, date := range b.datesOf(w) {
+		for _, c := range b.byTime[h.Record][date] {
+			if _, has := c.Find(w.Key); has && isPartOf(c, w.Of) {
+				ids = append(ids, c.ID())
+			}
 		}
 	}
+	if w.IsReserve() && len(ids) > 1 {
+		slices.SortFunc(ids, func(x, y codec.ChangeID) int { return slices.Compare(x[:], y[:]) })
+		return ids[min(b.rankAmongEquals(w), len(ids)-1):][:1]
+	}
 	return ids
+}
+
+// rankAmongEquals gives each of several equal reserves a counterpart of its own, so that a purge ends only as many as it saw.
+func (b *bringing) rankAmongEquals(w records.Write) (rank int) {
+	if b.reserves == nil {
+		b.reserves = map[movedValue][]records.Write{}
+		for _, c := range b.relics {
+			for reserve := range c.Writes() {
+				if at := (movedValue{c.Header().Record, reserve.FieldValue()}); reserve.IsReserve() && b.had.cover(reserve) {
+					b.reserves[at] = append(b.reserves[at], reserve)
+				}
+			}
+		}
+	}
+	h := w.Of.Header()
+	for _, other := range b.reserves[movedValue{h.Record, w.FieldValue()}] {
+		if other.Key == w.Key && other.Of.Header().Time == h.Time && records.NewestFirst(other.Of, w.Of) < 0 {
+			rank++
+		}
+	}
+	return rank
+}
+
+// datesOf returns a write's date, and those of the copies that the new vault has taken of it.
+func (b *bringing) datesOf(w records.Write) []int64 {
+	h, first := w.Of.Header(), b.from.FirstOf(w.Of.ID())
+	dates := []int64{h.Time}
+	for date := range b.byTime[h.Record] {
+		if date != h.Time && b.had[ticketForCopy(first, date)] {
+			dates = append(dates, date)
+		}
+	}
+	slices.Sort(dates[1:])
+	return dates
 }
 
 // isPartOf reports whether each of a change's writes is one of another's, as far as that is remembered.

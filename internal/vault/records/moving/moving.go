@@ -107,20 +107,22 @@ func onlyDiscarded(r *records.Merged, h records.Heads) map[records.KeyedValue]bo
 
 // mover builds one draft out of several edits, each with values that one device wrote.
 type mover struct {
-	to        *records.State
-	from      Former
-	unheard   []format.DeviceID // see unheardOf
-	relics    relics
-	applied   map[uint64][]*records.Change // those of the relics, by record, if any device is unheard
-	now       int64
-	random    io.Reader
-	err       error
-	editors   []*edit.Editor
-	byPart    map[movedPart]*edit.Editor
-	taken     tickets
-	moved     map[movedValue]bool
-	values    int    // that it holds
-	lastClock uint64 // the highest of those
+	to         *records.State
+	from       Former
+	unheard    []format.DeviceID // see unheardOf
+	relics     relics
+	applied    map[uint64][]*records.Change // those of the relics, by record, if any device is unheard
+	now        int64
+	random     io.Reader
+	err        error
+	editors    []*edit.Editor
+	byPart     map[movedPart]*edit.Editor
+	taken, had tickets                        // in this draft, and before it
+	removals   map[field][]records.Write      // see erasedRemovals
+	reserves   map[movedValue][]records.Write // see rankAmongEquals
+	moved      map[movedValue]bool
+	values     int    // that it holds
+	lastClock  uint64 // the highest of those
 }
 
 // movedPart says which writes share an edit.
@@ -221,6 +223,9 @@ func (m *mover) sortOut(r *records.Merged) (old, current []records.Write) {
 			continue
 		}
 		m.taken[ticketOf(w)], m.moved[movedValue{r.ID(), w.FieldValue()}] = true, true
+		if first := m.from.FirstOf(w.Of.ID()); first != w.Of.ID() && !w.Of.Revives() {
+			m.taken[ticketForCopy(first, w.Of.Header().Time)] = true
+		}
 		as, live := shown[w.Slot()]
 		if live && w.Key == codec.KeyState && h.Nameless() { // It may have its path from a held write that is not moved.
 			as.Value = as.Value[:1] + r.Path()

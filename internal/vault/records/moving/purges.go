@@ -129,11 +129,17 @@ func (b *bringing) bringPurge(purge records.Write, all relics) {
 			lacking = append(lacking, id)
 		}
 	}
-	if ids != nil {
+	if ids != nil || lacking != nil && b.isShown(purge) {
 		b.hold(purge, edit.DistinctIDs(slices.Concat(ids, earlier, lacking)))
 		b.taken[ticketOf(purge)] = true
 		b.values++
 	}
+}
+
+// isShown reports whether the new vault lists the record of a write.
+func (b *bringing) isShown(w records.Write) bool {
+	there := b.to.Shown(w.Of.Header().Record)
+	return there != nil && there.Visible()
 }
 
 // erasedBy returns the writes that a purge of the history lists.
@@ -146,34 +152,121 @@ func (all relics) erasedBy(list records.Write) (writes []records.Write) {
 	return writes
 }
 
-// bringRemovals holds the removals of fields that a purge of the history has ended, and that the first device never had.
+// removalsIn returns the removals of fields that a purge of the history has ended, and that the first device never had.
+func (all relics) removalsIn(list records.Write, had tickets) []records.Write {
+	return slices.DeleteFunc(all.erasedBy(list), func(w records.Write) bool {
+		return !w.Content() || !w.Unset() || w.Prior == 0 || !w.Of.Applied() || had.cover(w)
+	})
+}
+
+type field struct {
+	record *records.Merged
+	key    string
+}
+
+// erasedRemovals returns those of all the purges that the first device had missed.
+func (m *mover) erasedRemovals(had tickets) map[field][]records.Write {
+	all := map[field][]records.Write{}
+	for _, list := range m.missedPurges(had) {
+		for _, w := range m.relics.removalsIn(list, had) {
+			at := field{m.from.Shown(list.Of.Header().Record), w.Key}
+			all[at] = append(all[at], w)
+		}
+	}
+	return all
+}
+
+// removedBefore returns what such removals had replaced, if a write has given their field a value again.
+func (b *bringing) removedBefore(w records.Write) (ids []codec.ChangeID) {
+	for _, removal := range b.removals[field{b.from.Shown(w.Of.Header().Record), w.Key}] {
+		if w.Prior == 0 && w.Of.Applied() {
+			ids = append(ids, b.replaced(removal)...)
+		}
+	}
+	return ids
+}
+
+// bringRemovals holds such removals, if their fields have had no write since.
 func (b *bringing) bringRemovals(list records.Write, had tickets) {
-	for _, w := range b.relics.erasedBy(list) {
+	for _, w := range b.relics.removalsIn(list, had) {
 		r := b.from.Shown(list.Of.Header().Record)
-		if !w.Content() || !w.Unset() || w.Prior == 0 || !w.Of.Applied() || had.cover(w) || b.taken.cover(w) || r == nil || len(r.Heads(nil).Of(w.Key)) > 0 {
+		if b.taken.cover(w) || r == nil || len(r.Heads(nil).Of(w.Key)) > 0 {
 			continue
 		}
 		b.hold(w, b.replaced(w))
+		if mark, ok := w.Of.Find(codec.KeyState); ok && !mark.Notable() && !b.taken.cover(mark) { // See withErasedMarks.
+			mark.Value = mark.Value[:1]
+			b.hold(mark, b.replaced(mark))
+			b.taken[ticketOf(mark)] = true
+		}
 		b.taken[ticketOf(w)] = true
 		b.values++
 	}
 }
 
+// bringList also names, by their old IDs, the values that the new vault lacks. See bridgeLists.
 func (b *bringing) bringList(old records.Write, all relics) {
-	var list []codec.Mention
+	var list, lacking []codec.Mention
+	var drops []codec.ChangeID
 	spared := b.sparedBy(old)
 	for _, w := range all.erasedBy(old) {
-		if w.Notable() && !spared[b.first(w)] {
-			list = append(list, b.mentions(w.Key, b.counterparts(w))...)
+		if !w.Plain().Notable() || spared[b.first(w)] {
+			continue
+		}
+		switch there := b.counterparts(w); {
+		case there == nil:
+			lacking = append(lacking, codec.Mention{ID: w.Of.ID(), Writes: w.Bit()})
+		case w.IsReserve():
+			drops = append(drops, b.hold(records.Write{Cell: codec.UnsetCell(w.Key), Of: old.Of}, there))
+			fallthrough
+		default:
+			list = append(list, b.mentions(w.Key, there)...)
 		}
 	}
-	if list != nil {
+	if list != nil || drops != nil || lacking != nil && b.isShown(old) {
 		purge := records.Write{Cell: codec.PurgeCell(true), Of: old.Of}
-		b.hold(purge, nil)
-		b.emitList(purge, list)
+		b.hold(purge, drops)
+		b.emitList(purge, append(list, lacking...))
 		b.taken[ticketOf(old)] = true
 		b.values++
 	}
+}
+
+// bridgeLists is bridge for an earlier follower's purges of the history.
+func (b *bringing) bridgeLists(r *records.Merged, news []records.Write) {
+	first := b.to.Family(codec.FamilyOf(r.ID()))
+	if len(news) == 0 || first == nil {
+		return
+	}
+	there := b.to.WholeFamily(first)
+	for _, purge := range there.Held(there.Heads(nil)) {
+		var more []codec.Mention
+		for _, c := range there.Live() {
+			list, ok := c.Find(codec.KeyErased)
+			if !ok || !purge.PurgesHistory() || c.Source().Edit != purge.Of.Source().Edit {
+				continue
+			}
+			for _, w := range news {
+				if w.Notable() && mentions(list, w) {
+					more = append(more, b.mentions(w.Key, b.made[w.Slot()])...)
+				}
+			}
+		}
+		if more != nil {
+			b.hold(purge, nil)
+			b.emitList(purge, more)
+			b.values++
+		}
+	}
+}
+
+func mentions(list, w records.Write) bool {
+	for m := range list.Mentions() {
+		if m.ID == w.Of.ID() && m.Writes&w.Bit() != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // holdList brings the list that goes with a held purge of the history, in the terms of the new vault.
@@ -216,11 +309,12 @@ func (b *bringing) emitList(purge records.Write, list []codec.Mention) {
 // mentions names the writes to a key of some changes of the new vault.
 func (b *bringing) mentions(key string, ids []codec.ChangeID) (list []codec.Mention) {
 	for _, id := range ids {
-		var there records.Write // One that is only drafted is alone in its change.
-		if c := b.to.Change(id); c != nil {
-			there, _ = c.Find(key)
+		m := codec.Mention{ID: id, Writes: codec.EveryWrite} // One that is only drafted is alone in its change.
+		if c := b.to.Change(id); c != nil && c.Header().Count > 1 {
+			there, _ := c.Find(key)
+			m.Writes = there.Bit()
 		}
-		list = append(list, codec.Mention{ID: id, Writes: there.Bit()})
+		list = append(list, m)
 	}
 	return list
 }

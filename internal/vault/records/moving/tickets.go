@@ -25,6 +25,12 @@ func ticketFor(id codec.ChangeID, what int) ticket {
 
 func ticketOf(w records.Write) ticket { return ticketFor(w.Of.ID(), w.Index+1) }
 
+// ticketForCopy says that the new vault has taken a copy of a change's write, with this date. A slow clock gives an
+// acceptance another date than its original, and followers know a moved write only by that.
+func ticketForCopy(original codec.ChangeID, date int64) ticket {
+	return ticket(binary.BigEndian.Uint64(original[8:]) + uint64(date))
+}
+
 // isPlain is false for a write that may be taken without the rest of its change. A held value that was replaced moves
 // as history, and the rest of its change as held.
 func isPlain(w records.Write) bool {
