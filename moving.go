@@ -221,6 +221,10 @@ func (v *Vault) prepareMove(s Setup) (Options, Setup, error) {
 		} else if c.Replica.Joining() {
 			return ErrJoining
 		}
+		// In the new vault nothing could tell those edits from the owner's, or undo them.
+		if late := slices.DeleteFunc(c.Lacks(), func(l status.Lack) bool { return l.Reason != status.PastCut }); len(late) > 0 {
+			return &DoubtError{errors.New("a move takes every value as yours"), doubtsOf(c, late)}
+		}
 		if s.Name == "" {
 			s.Name = c.Replica.Self().Name
 		}

@@ -17,8 +17,14 @@ Holding them in both cases is not sound either. A snapshot names a value's autho
 That follows from the acts alone, so it holds on a locked device and a newcomer, and no forged author gets round it. A recovery does not end it.
 `forks ack` ends it there, and everywhere once that device has signed for it with its unlocked key.
 
-**What is left.** The edit applies until `undo`. A device on 0.6.0 has no such doubt. Nor has one that hears of the removal only together with a later use of the paper key, whose cuts take in all that applied.
+**What is left.** The edit applies until `undo`. A device on 0.6.0 has no such doubt.
 
-**Tests.** `TestAnEditPastACutIsInDoubtEverywhereUntilAnUnlockedDeviceHasAcknowledged`, `TestARecoveryDoesNotEndTheDoubtAboutAnEditPastACut`. The simulator's `late-edit` passed over all that was agreed, and now demands the doubt.
+**What the first fix missed,** found by a model tester. A roll's cuts take in all that applies, so devices that heard of the removal after one had no doubt. A roll now marks those tips.
+A move to a new paper key ended the doubt too, and is now refused until the owner has looked. By a reading, a thief could also have signed the acknowledgement himself. That no longer counts, and has no test.
 
-**Cost.** After a restored disk has removed a device, reads can exit 7 until one `forks ack`. A settle has a new optional field, which 0.6.0 ignores. Not timed.
+**It also did harm,** as the same tester found. With no thief, a recovery or renewal on an old copy made every read exit 7, since its cut lacks what was agreed long before.
+Such a cut, or a suspension, now casts doubt only if the keep's signer got the checkpoint after the removal was signed. So there a slow clock on that signer, a fast one on the remover, or a signer that is stolen or on 0.6.0 hides a late edit.
+
+**Tests.** `TestARecoveryFromAnOldBackupCastsNoDoubtOnWhatWasAgreedBefore`, `TestAnEditPastACutIsInDoubtEverywhereUntilAnUnlockedDeviceHasAcknowledged`, `TestARecoveryDoesNotEndTheDoubtAboutAnEditPastACut`, `TestAnErasedEditPastARecoverysCutIsInDoubtUntilAcknowledged`. The simulator's `late-edit` passed over all that was agreed, and now demands the doubt.
+
+**Cost.** After a restored disk has removed a device, reads can exit 7 until one `forks ack`. A settle, a keep and a roll each have a new optional field, which 0.6.0 ignores. Not timed.

@@ -17,7 +17,10 @@ A device that stores a keep and ignores it would show other records than a newco
 Like the allowance, this judges nothing that another peer passes on, so all honest devices end with the same acts.
 
 **What is left.** A device that was restored, or has never been in step with the signer, has the same bytes whether the keep is true or false. It takes the keep, and [every device then doubts every value](a-late-edit-stays-under-an-agreed-checkpoint.md),
-unless the removal is older than 0.6.0.
+unless the removal is a renewal's, the paper key's, or older than 0.6.0, or the edits are a suspended device's.
+
+**A fault of the first fix,** found by a model tester. A device that had been removed and was brought back refused a true keep, for a checkpoint that nobody had asked it about.
+After an approval or a roll, a device now judges a peer's keeps only once it has been in step with that peer again. `TestADeviceThatWasOutTakesATrueKeep` shows that.
 
 **Tests.** `TestALockedDeviceCannotExtendAnEarlierReleasesCut` and `TestALinkKeyCannotExtendAnExactCut` were expected to fail. `TestWhatAFalseKeepAppliesIsInDoubt` has the rest.
 

@@ -118,6 +118,11 @@ func wording(f findings.Finding, first, second string) (what, safe, next string)
 				"No device has been wiped. The edits of those that are out are held until they are back.",
 				"sync, and then on one device run `keystead recover --keep NAME`, with a --keep for each other device that you hold"
 		}
+		if f.Detail == findings.LateKeep {
+			return first + " had erased its history before it heard that " + second + " was removed, so edits that " + second + " made after its removal may apply.",
+				"What they replaced is in each record's history, and the paper key brings back what they purged.",
+				"check `keystead log --device " + f.Devices[1].String()[:naming.ShortID] + "`, then use `keystead undo` and `keystead undo --paper`"
+		}
 		if f.Detail == findings.PastCut {
 			return "Edits by " + first + " apply although its removal leaves them out, because devices had erased their history before they heard of that. " +
 					"They may be a thief's.",

@@ -17,7 +17,7 @@ func TestEveryFindingHasWordsAndNoNameInItsCommands(t *testing.T) {
 		findings.Diverged: {""}, findings.Equivocation: {""}, findings.ServerFault: {""}, findings.ServerReset: {"", "again"},
 		findings.ServerRefusal: {"full"}, findings.Stale: {""}, findings.Outdated: {""}, findings.Disputed: {""},
 		findings.CutEdit: {""}, findings.Restored: {""}, findings.Unpaired: {"", findings.Recovered},
-		findings.Contested:  {"", findings.ErasedEarly, findings.CrossedRolls, findings.PastCut, findings.FalseKeep},
+		findings.Contested:  {"", findings.ErasedEarly, findings.CrossedRolls, findings.LateKeep, findings.PastCut, findings.FalseKeep},
 		findings.Membership: {"admit", "approve", "remove", "keep", "servers", findings.Rolled},
 	} {
 		for _, detail := range details {

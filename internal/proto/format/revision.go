@@ -137,6 +137,8 @@ type Op struct {
 	Summary int `cbor:"21,keyasint,omitempty"`
 	// Late marks a Keep that an earlier release signed for what it had erased, whenever that came. It does nothing.
 	Late bool `cbor:"40,keyasint,omitempty"`
+	// Unheard marks a Keep whose signer got the checkpoint after the removal's time, and so had not heard of one that was signed already.
+	Unheard bool `cbor:"46,keyasint,omitempty"`
 	// Outright marks a Keep whose signer knew that its targets were not admitted.
 	Outright bool `cbor:"53,keyasint,omitempty"`
 	// Salvaged marks a Checkpoint that may hold values of edits which were lost or are in doubt, for a locked device to see.
@@ -155,6 +157,8 @@ type Op struct {
 	Settled []Ref     `cbor:"32,keyasint,omitempty"` // Settle: tips of unpaired authors. After lists hand-overs.
 	// Reviewed, in a Settle, has the tips up to which the owner has accepted edits that apply past their cuts.
 	Reviewed []Ref `cbor:"44,keyasint,omitempty"`
+	// Unreviewed, in a roll, has the tips of those that its cuts take in although he has not.
+	Unreviewed []Ref `cbor:"45,keyasint,omitempty"`
 	// BodyVersion is the version of an Edit's plaintext if that is above 1, for a locked device to see.
 	BodyVersion uint8 `cbor:"33,keyasint,omitempty"`
 	// Leaves marks an Edit that tells of a move to a new vault, and Stays one that takes that back, for a locked device to see.

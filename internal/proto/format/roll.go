@@ -31,7 +31,7 @@ func validRoll(op *Op) bool {
 	if len(roll.Members) > MaxPaired || len(roll.Seen) > MaxRollSeen || len(roll.Was) > MaxRollWas || slices.ContainsFunc(roll.Was, listed) {
 		return false
 	}
-	if !listed(*op.Target) || !ascending(roll.Members, DeviceID.Compare) || !ascending(roll.Seen, Hash.Compare) {
+	if len(op.Unreviewed) > MaxTips || !listed(*op.Target) || !ascending(roll.Members, DeviceID.Compare) || !ascending(roll.Seen, Hash.Compare) {
 		return false
 	}
 	tips, keeps := 0, 0

@@ -74,6 +74,7 @@ func (r *Replica) signRoll(w writer, call membership.Call) error {
 		op.Cuts = append(op.Cuts, format.Cut{Device: exit.ID, Tips: r.removals.ExitTips(exit.Member), Acts: exit.Keeps})
 	}
 	removal.TrimTips(op.Cuts)
+	op.Unreviewed = r.alarms.UnreviewedIn(roll)
 	r.removals.ProveCuts(op, r.trust.LatestCuts(op.Cuts))
 	_, err := r.write(w, format.Header{Kind: format.Approve, Op: op}, nil)
 	return err

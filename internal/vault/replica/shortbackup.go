@@ -61,11 +61,6 @@ func (r *Replica) reportLacksForGood(lacks []status.Lack) {
 			return false
 		}
 	}
-	for _, l := range lacks {
-		if l.Reason == status.PastCut { // The roll's cut now covers those edits.
-			r.alarms.RaisePastCut(l.Device)
-		}
-	}
 	if slices.ContainsFunc(lacks, forGood) && !r.rollback.MayHaveLostEdits() {
 		r.rollback.ReportShort(findings.RecoveredShort)
 	}

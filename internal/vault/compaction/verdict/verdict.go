@@ -67,6 +67,12 @@ func (ch *Checker) Check(k *checkpoint.Checkpoint) {
 	}
 	by := lineage.Judge{Applies: ch.checkpoints.AppliedBy(k).Has, OldCuts: ch.checkpoints.SummaryOf(k).Cuts}
 	theirs, err := ch.reader.ReplayAs([]*checkpoint.Checkpoint{k}, nil, by)
+	if err != nil {
+		for _, h := range k.SnapshotChunks() {
+			_, rot := ch.local.Chunks.Read(h)
+			ch.tx.Fail(rot) // Bytes that do not match their hash are not the author's.
+		}
+	}
 	if ch.tx.Err() != nil {
 		return
 	}

@@ -14,7 +14,7 @@ type Bound struct {
 	// Removal is nil for a device that was paired too late, of which only an outright keep allows anything.
 	Removal *format.Revision
 	Tips    []format.Ref
-	// Meant has the tips that the owner stands behind: the cut's, and those that a recovery was showing.
+	// Meant has the tips that cast no doubt: the cut's, what a recovery was showing, and what it only lacked.
 	Meant []format.Ref
 	// Below lists earlier revisions under the cut's tips, for a device that lacks those. They ascend.
 	Below []format.Ref
@@ -116,13 +116,14 @@ func (r *Roster) applyKeep(k *format.Revision) {
 	answers := func(a *format.Revision) bool {
 		return slices.Contains(k.Op.After, a.Hash) && (k.Op.Exact || !a.Op.Exact)
 	}
-	meant := r.inRecovery(k)
+	recovering := r.inRecovery(k)
 	for _, c := range k.Op.Cuts {
 		m := r.byID[c.Device]
 		if m == nil {
 			continue
 		}
 		for _, b := range m.Bounds {
+			meant := recovering || !k.Op.Unheard && r.MayFallShort(m, b)
 			switch {
 			case b.Removal != nil && answers(b.Removal):
 				b.keep(c, meant)
@@ -149,6 +150,12 @@ func (r *Roster) inRecovery(k *format.Revision) bool {
 	return admission != nil && admission.Author == r.Paper.ID && !slices.ContainsFunc(r.Acts, func(a *format.Revision) bool {
 		return a.Kind == format.Keys && a.Author == k.Author && a.Seq <= k.Seq
 	})
+}
+
+// MayFallShort reports whether a bound comes from a recovery or a renewal, or suspends its device. Those are often
+// signed on an old copy, which lacks what all have long agreed to.
+func (r *Roster) MayFallShort(m *Member, b *Bound) bool {
+	return m.Voucher == nil || b.Removal.Author == r.Paper.ID || r.Replaces(b.Removal, format.Cut{Device: m.ID})
 }
 
 // IsExact reports whether a member's bound comes from a removal that no clock extends.

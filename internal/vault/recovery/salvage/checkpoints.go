@@ -98,7 +98,7 @@ func (m *mender) dropLooseCheckpoints(graph *history.Graph) {
 		case k.state.Spine == nil:
 		case !k.state.Base && !graph.HoldsAll(k.Parents):
 			m.put(kv.Checkpoints, k.pos, nil)
-		case !k.state.Shed:
+		case !k.state.Shed && (k.state.Base || !k.state.Unused): // Another may never have been fetched.
 			for _, h := range m.lostChunks(k) {
 				m.writes = append(m.writes, kv.Write{Table: kv.Chunks, Key: h[:], Value: []byte{0}})
 			}

@@ -45,6 +45,9 @@ func (al *Raiser) Contest(m *mail.Mail, roster *membership.Roster, sender *membe
 // AnnounceAct tells the owner of a newly stored act. What happened before a device
 // joined is not news to it.
 func (al *Raiser) AnnounceAct(rev *format.Revision) {
+	if rev.Kind == format.Approve {
+		al.forgetAsks()
+	}
 	switch {
 	case al.local.Joining != nil, al.trust.Roster().IsRoll(rev):
 	case rev.Kind == format.Admit:

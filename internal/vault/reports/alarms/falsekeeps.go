@@ -25,11 +25,18 @@ func (al *Raiser) NoteAsks(p *peers.Peer) {
 	p.Asks = len(slices.DeleteFunc(al.checkpoints.BasesOf(p), func(k *checkpoint.Checkpoint) bool { return k.Unused })) == len(p.Stated.Bases)
 }
 
+// forgetAsks follows an approval or a roll. This device may have been out until then, unknown to itself.
+func (al *Raiser) forgetAsks() {
+	for _, p := range al.peers.All() {
+		p.Asks = false
+	}
+}
+
 // CheckKeep returns an error for a keep that this device knows to be false, and raises the alarm. A disk that was put back
 // unnoticed would take a true one for false, so the owner can let it in by acknowledging that.
 func (al *Raiser) CheckKeep(sender format.DeviceID, keep *format.Revision) error {
 	p := al.peers.Get(sender)
-	if keep.Kind != format.Keep || keep.Author != sender || p == nil || !p.Asks || al.trust.Get(keep.Hash) != nil || al.mayHaveForgotten() {
+	if keep.Kind != format.Keep || keep.Author != sender || p == nil || !p.Asks || al.trust.Get(keep.Hash) != nil || !al.canJudge() {
 		return nil
 	}
 	f := findings.Finding{Kind: findings.Contested, Devices: []format.DeviceID{sender}, Detail: findings.FalseKeep}
@@ -43,10 +50,10 @@ func (al *Raiser) CheckKeep(sender format.DeviceID, keep *format.Revision) error
 	return errFalseKeep
 }
 
-// mayHaveForgotten reports whether this device's keys are known to have said more than its store has.
-func (al *Raiser) mayHaveForgotten() bool {
-	return al.local.IsRestored() || al.local.IsCopied() ||
-		al.findings.Any(func(f *findings.Finding) bool { return f.Kind == findings.Restored && f.Devices[0] == al.local.ID })
+// canJudge reports whether this device is still asked, and its keys are not known to have said more than its store has.
+func (al *Raiser) canJudge() bool {
+	return al.trust.Self().Paired() && !al.local.IsRestored() && !al.local.IsCopied() &&
+		!al.findings.Any(func(f *findings.Finding) bool { return f.Kind == findings.Restored && f.Devices[0] == al.local.ID })
 }
 
 func (al *Raiser) neverAgreedTo(c format.Cut) bool {

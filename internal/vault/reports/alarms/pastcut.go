@@ -18,30 +18,54 @@ func (al *Raiser) NotePastCuts() {
 	if al.local.Joining != nil || !al.trust.Self().Paired() {
 		return
 	}
-	reviewed, open := al.reviewed(), map[format.DeviceID]bool{}
-	for _, m := range al.trust.Roster().Members {
-		if open[m.ID] = !m.Paired() && al.appliesPastCut(m, reviewed); open[m.ID] {
-			al.RaisePastCut(m.ID)
-		}
+	open := al.pastTheirCuts()
+	for _, id := range open {
+		al.raisePastCut(id)
 	}
-	// A roll takes into its cuts whatever applied, which is no sign that the owner has looked.
-	al.findings.ResolveAll(func(f *findings.Finding) bool {
-		if !findings.IsPastCut(f) || open[f.Devices[0]] {
-			return false
-		}
-		m := al.trust.Roster().Get(f.Devices[0])
-		return m == nil || m.Paired() || !history.AllApply(f.Tips, al.checkpoints.Applier()) || !al.local.Graph.ContentBetween(m.ID, reviewed, f.Tips)
-	})
+	al.findings.ResolveAll(func(f *findings.Finding) bool { return findings.IsPastCut(f) && !slices.Contains(open, f.Devices[0]) })
 }
 
-// RaisePastCut raises the alarm for all that applies of an unpaired device's, unless the owner has been told of that.
-func (al *Raiser) RaisePastCut(id format.DeviceID) {
-	m := al.trust.Roster().Get(id)
-	if m == nil || m.Paired() {
-		return
+// pastTheirCuts returns the devices of which such edits apply, and no settle has accepted them.
+func (al *Raiser) pastTheirCuts() (ids []format.DeviceID) {
+	roster := al.trust.Roster()
+	var inRolls []format.Ref
+	for _, a := range roster.Of(format.Approve) {
+		if roster.IsRoll(a) {
+			inRolls = append(inRolls, a.Op.Unreviewed...)
+		}
 	}
+	reviewed := al.reviewed(inRolls)
+	for _, m := range roster.Members {
+		if m.Paired() {
+			continue
+		}
+		marked := history.Of(inRolls, m.ID)
+		if al.appliesPastCut(m, reviewed) || len(marked) > 0 && al.local.Graph.ContentBetween(m.ID, reviewed, al.local.Graph.Meet(m.ID, marked, al.checkpoints.Kept(m))) {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// UnreviewedIn returns the tips that a roll must mark. Its cuts take in whatever applies, which is no sign that the owner has looked.
+func (al *Raiser) UnreviewedIn(roll *format.Roll) (tips []format.Ref) {
+	for _, id := range al.pastTheirCuts() {
+		if !slices.Contains(roll.Members, id) {
+			tips = append(tips, al.applied(id)...)
+		}
+	}
+	return tips[:min(len(tips), format.MaxTips)]
+}
+
+// applied returns the tips of what is held here of an unpaired device's, and applies.
+func (al *Raiser) applied(id format.DeviceID) []format.Ref {
+	return al.local.Graph.Meet(id, al.checkpoints.Kept(al.trust.Roster().Get(id)), al.local.Graph.Tips(id))
+}
+
+// raisePastCut raises the alarm for all that applies of an unpaired device's, unless the owner has been told of that.
+func (al *Raiser) raisePastCut(id format.DeviceID) {
 	f := findings.PastCutOf(id)
-	f.Tips = al.local.Graph.Meet(id, al.checkpoints.Kept(m), al.local.Graph.Tips(id))
+	f.Tips = al.applied(id)
 	if told := al.findings.Get(f.ID); told == nil || told.Resolved || al.local.Graph.ContentBetween(id, told.Tips, f.Tips) {
 		al.findings.Report(f)
 	}
@@ -56,16 +80,27 @@ func (al *Raiser) appliesPastCut(m *membership.Member, reviewed []format.Ref) bo
 			return false
 		}
 		meant := slices.Concat(al.local.Graph.Reach(b.Meant, b.Below), reviewed)
+		if !al.local.Graph.ContentBetween(m.ID, meant, kept) {
+			return false
+		}
+		if al.trust.Roster().MayFallShort(m, b) { // A restored device has yet to sign its keep.
+			before, _ := al.checkpoints.AgreedAround(m, b)
+			meant = append(meant, before...)
+		}
 		return al.local.Graph.ContentBetween(m.ID, meant, kept) && al.trust.Roster().IsExact(m, b)
 	})
 }
 
-// reviewed returns the tips up to which the owner has accepted such edits, on any unlocked device.
-func (al *Raiser) reviewed() (tips []format.Ref) {
-	applies := al.checkpoints.Applier()
+// reviewed returns the tips up to which the owner has accepted such edits, on any unlocked device. A thief could sign
+// that too, so it does not count of the signer's own edits, nor if the settle is itself past a cut or marked in a roll.
+func (al *Raiser) reviewed(marked []format.Ref) (tips []format.Ref) {
 	for _, a := range al.trust.Roster().Of(format.Settle) {
-		if a.Op.Reviewed != nil && applies(a.Ref()) {
-			tips = append(tips, a.Op.Reviewed...)
+		signer, graph := al.trust.Roster().Get(a.Author), al.local.Graph
+		leavesOut := func(b *membership.Bound) bool {
+			return !graph.Under(graph.Reach(b.Meant, b.Below)).Has(a.Ref()) || graph.Under(marked).Has(a.Ref())
+		}
+		if a.Op.Reviewed != nil && !slices.ContainsFunc(signer.Bounds, leavesOut) {
+			tips = append(tips, slices.DeleteFunc(slices.Clone(a.Op.Reviewed), func(t format.Ref) bool { return t.Author == a.Author })...)
 		}
 	}
 	return tips

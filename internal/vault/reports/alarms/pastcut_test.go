@@ -69,9 +69,16 @@ func TestARecoveryDoesNotEndTheDoubtAboutAnEditPastACut(t *testing.T) {
 	t.Parallel()
 	_, nas := lateEditErased(t)
 	nas.Recovers()
-	expectDoubt(true, nas, nas.Reopened())
+	nas.Recovers()
+	tablet, _ := nas.Invite("tablet")
+	for range 3 {
+		replicatest.Meet(nas, tablet)
+	}
+	tablet.Expect("late")
+	expectDoubt(true, nas, nas.Reopened(), tablet)
 	nas.Acknowledges(findings.PastCut)
-	expectDoubt(false, nas)
+	replicatest.Meet(nas, tablet)
+	expectDoubt(false, nas, tablet)
 }
 
 // holdLateEdit returns a laptop and a nas that hold a removed phone's edit, and a keep for that under the nas's link key.

@@ -29,6 +29,8 @@ const (
 	ErasedEarly = "erased"
 	// CrossedRolls says that the paper key was used on the two devices, with different lists, and neither knew of the other.
 	CrossedRolls = "rolls"
+	// LateKeep was raised by earlier releases: the second device's edits apply past its cut, since the first had erased them.
+	LateKeep = "keep"
 	// PastCut says that the device's edits apply past the cut of its removal.
 	PastCut = "past-cut"
 	// FalseKeep says that the device has signed a keep for edits that this one never agreed to.
