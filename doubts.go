@@ -56,7 +56,7 @@ const (
 	DoubtHeld            = DoubtReason(status.Held)            // a held value may be newer
 	DoubtPastCut         = DoubtReason(status.PastCut)         // edits apply that Device may have made after its removal
 	DoubtRotted          = DoubtReason(status.Rotted)          // the records need data that has rotted on the disk
-	DoubtRival           = DoubtReason("rival")                // another record was given this one's path
+	DoubtRival           = DoubtReason(status.Rival)           // another record was given this one's path
 )
 
 // The reasons of ScopeVault, and the one of ScopeFiles.
@@ -94,7 +94,7 @@ func (all Doubts) String() string {
 // warnings says them of a copy of the whole vault.
 func (all Doubts) warnings() []string {
 	return lists.OrEmpty(lists.Map(all, func(d Doubt) string {
-		if d.Scope == ScopeFiles || d.Reason == DoubtHeld {
+		if d.Scope == ScopeFiles || status.Reason(d.Reason).IsOfSomeRecords() {
 			return d.What
 		}
 		return d.What + ", so records may be missing or out of date"
@@ -137,7 +137,7 @@ func (v *Vault) Doubts() (all Doubts, err error) {
 var doubtRemedies = map[status.Reason]Remedy{
 	status.Moved: RemedyJoin, status.Unpaired: RemedyJoin, status.Held: RemedyReviewHeld, status.NewerFormat: RemedyUpgrade,
 	status.CopyAhead: RemedyRenewOrRemove, status.TwinAhead: RemedyRenew, status.Unapproved: RemedyApproveOrRemove,
-	status.Lost: RemedyAcknowledge, status.PastCut: RemedyAcknowledge,
+	status.Lost: RemedyAcknowledge, status.PastCut: RemedyAcknowledge, status.Rival: RemedyResolve,
 }
 
 // doubtsOf puts lacks into words. It needs the lock.
@@ -155,9 +155,9 @@ func doubtsOf(c *core.Core, lacks []status.Lack) Doubts {
 	}))
 }
 
-// ofEveryRecord returns the lacks that each record is told of. One has its own word of what is held. It needs the lock.
+// ofEveryRecord returns the lacks that each record is told of. One has its own word of what is held, and of its rivals. It needs the lock.
 func ofEveryRecord(c *core.Core) []status.Lack {
-	return slices.DeleteFunc(status.OfReads(c.Lacks()), func(l status.Lack) bool { return l.Reason == status.Held })
+	return slices.DeleteFunc(status.OfReads(c.Lacks()), func(l status.Lack) bool { return l.Reason.IsOfSomeRecords() })
 }
 
 // leftBehind says what a device that leaves its vault knows of there, and cannot take along. It needs the lock.
@@ -187,7 +187,7 @@ func (r Record) ownDoubts() (all Doubts) {
 	for _, rival := range r.Rivals {
 		all = append(all, Doubt{
 			Reason: DoubtRival, Scope: ScopeValue, What: fmt.Sprintf("another record was given its path, and is shown as %q", rival),
-			Next: "see `keystead conflicts`, then `keystead mv` or `keystead rm` one of them", Remedy: RemedyResolve,
+			Next: wording.NextIfRival, Remedy: RemedyResolve,
 		})
 	}
 	return all

@@ -67,6 +67,7 @@ type Newcomer struct {
 
 // Wait waits for a device to present the code, asks confirm about it, pairs it, and
 // returns once it holds the whole vault, or all that it can get from this device: see Newcomer.Incomplete.
+// It fails with ErrNoAnswer if that device falls silent for two minutes, and with ErrExpired after a Renew.
 func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (Newcomer, error) {
 	n, err := i.inner.Wait(ctx, func(n pair.Newcomer) bool { return confirm(publicNewcomer(n)) })
 	return publicNewcomer(n), err

@@ -29,7 +29,7 @@ type Status struct {
 	// Standing is this device's own DeviceState.
 	Standing DeviceState `json:"standing"`
 	// Doubts is all that the device knows that it lacks, and that may put a record out of date. Show it, and infer none from the other fields.
-	// Its DoubtHeld is only about the records that have one of their own.
+	// Its DoubtHeld and DoubtRival are only about the records that have one of their own.
 	Doubts Doubts `json:"doubts"`
 	// Restored is set from when a rollback is noticed until a peer has refilled the device.
 	Restored bool `json:"restored"`

@@ -67,7 +67,12 @@ func (a *app) initCmd() *cobra.Command {
 			shown = true
 			return console.PrintDurably(key)
 		}
-		vault, key, err := keystead.Create(a.ctx, cfg.Options, setup)
+		var vault *keystead.Vault
+		var key string
+		err = a.withSettings(cfg.Options.Dir, func() (err error) {
+			vault, key, err = keystead.Create(a.ctx, cfg.Options, setup)
+			return err
+		})
 		if err != nil {
 			return fmt.Errorf("make a vault: %w%s", err, prose.When(shown, "; that paper key is void"))
 		}
@@ -206,9 +211,6 @@ func (a *app) joinCmd() *cobra.Command {
 			})
 		})
 		p.Stop()
-		if errors.Is(err, keystead.ErrJoining) { // the device exists, and its next sync must keep to its settings
-			err = errors.Join(err, a.keepSettings(cfg.Options.Dir))
-		}
 		if errors.Is(err, keystead.ErrExists) && !follow {
 			err = exit.WithHint(err, "--dir picks another folder; if you have replaced the paper key, and that code is from your own device, pass --follow")
 		}
@@ -232,11 +234,13 @@ func (a *app) joinCmd() *cobra.Command {
 
 // replaceDevice runs work that gives the folder a new identity, with no daemon in the way.
 func (a *app) replaceDevice(cfg daemon.Config, work func(waiting func()) (*keystead.Vault, error)) error {
-	return daemon.Alone(a.ctx, cfg, func(waiting func()) error {
-		vault, err := work(waiting)
-		if err != nil {
-			return err
-		}
-		return vault.Close()
+	return a.withSettings(cfg.Options.Dir, func() error {
+		return daemon.Alone(a.ctx, cfg, func(waiting func()) error {
+			vault, err := work(waiting)
+			if err != nil {
+				return err
+			}
+			return vault.Close()
+		})
 	})
 }

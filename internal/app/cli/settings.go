@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"os"
@@ -45,16 +46,43 @@ func (a *app) givenSettings() map[string]string {
 	return given
 }
 
-// keepSettings saves the settings that a new device was set up with.
-func (a *app) keepSettings(dir string) error {
+// withSettings runs work that makes the folder a new device. The settings on the command line are saved first,
+// since a device that a kill left without them would contact more than its owner allowed. Work that makes none takes them back.
+func (a *app) withSettings(dir string, work func() error) error {
 	given := a.givenSettings()
 	if len(given) == 0 {
-		return nil
+		return work()
 	}
-	if err := settings.Update(dir, func(saved map[string]string) { maps.Copy(saved, given) }); err != nil {
-		return fmt.Errorf("the device is set up, but its settings were not saved: %w", err)
+	var before map[string]string
+	installed, err := store.Prepare(dir)
+	if err == nil {
+		err = settings.Update(dir, func(saved map[string]string) {
+			before = maps.Clone(saved)
+			maps.Copy(saved, given)
+		})
 	}
-	console.Say("saved as this device's settings: %s", prose.Phrases(slices.Sorted(maps.Keys(given))...))
+	if err != nil {
+		return fmt.Errorf("save the settings: %w", err)
+	}
+	if err = work(); err == nil || installed() {
+		return err
+	}
+	return errors.Join(err, settings.Update(dir, func(saved map[string]string) {
+		for name := range given {
+			if value, had := before[name]; had {
+				saved[name] = value
+			} else {
+				delete(saved, name)
+			}
+		}
+	}))
+}
+
+// keepSettings says which settings withSettings has saved.
+func (a *app) keepSettings(string) error {
+	if given := a.givenSettings(); len(given) > 0 {
+		console.Say("saved as this device's settings: %s", prose.Phrases(slices.Sorted(maps.Keys(given))...))
+	}
 	return nil
 }
 

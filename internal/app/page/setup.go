@@ -62,7 +62,11 @@ func (c *call) create(in newDevice) (ops.None, error) {
 		}
 		return nil
 	}
-	vault, _, err := keystead.Create(c.ctx, c.Daemon.Options, setup)
+	var vault *keystead.Vault
+	err = c.SetUp(func() (err error) {
+		vault, _, err = keystead.Create(c.ctx, c.Daemon.Options, setup)
+		return err
+	})
 	if err != nil {
 		return ops.None{}, fmt.Errorf("no vault was made, so any paper key that was shown is void: %w", err)
 	}
@@ -90,7 +94,7 @@ func (c *call) join(in newDevice) (out joined, err error) {
 	defer c.questions.Delete(question)
 	_ = c.step(map[string]any{"question": question}) // If the tab has gone, ctx ends.
 	hadDaemon := daemon.Runs(c.ctx, c.Daemon)
-	err = daemon.Alone(ctx, c.Daemon, func(waiting func()) error {
+	pair := func(waiting func()) error {
 		vault, err := keystead.Join(ctx, c.Daemon.Options, setup, code, func(p keystead.JoinProgress) {
 			waiting()
 			_ = c.step(map[string]any{"check": p.Check, "missing": p.Missing})
@@ -99,7 +103,8 @@ func (c *call) join(in newDevice) (out joined, err error) {
 			return err
 		}
 		return vault.Close()
-	})
+	}
+	err = c.SetUp(func() error { return daemon.Alone(ctx, c.Daemon, pair) })
 	if out.Incomplete = errors.Is(err, keystead.ErrJoining); err != nil && !out.Incomplete { // After that one the daemon goes on.
 		return out, err
 	}
@@ -111,12 +116,11 @@ func (c *call) join(in newDevice) (out joined, err error) {
 
 // open has a daemon serve a new device, unlocked.
 func (c *call) open(passphrase string) error {
-	kept := c.SetUp()
 	_, err := c.start(ops.None{})
 	if err == nil {
 		_, err = c.unlock(passphrase)
 	}
-	return errors.Join(kept, err)
+	return err
 }
 
 func (c *call) setServers(ops.None) (ops.None, error) {

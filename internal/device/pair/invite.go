@@ -1,8 +1,10 @@
 package pair
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -43,6 +45,7 @@ type Invitation struct {
 
 	reason  func(error) string
 	device  *driver.Driver
+	sponsor format.DeviceID
 	code    *pairing.Code
 	paths   []wire.Path
 	expiry  *time.Timer
@@ -62,7 +65,8 @@ func Invite(d *driver.Driver, reason func(error) string) (*Invitation, error) {
 	i := &Invitation{device: d, reason: reason, expired: make(chan struct{}), asked: make(chan struct{}), replied: map[wire.Path]time.Time{}}
 	i.ends = d.Options().Now().Round(0).Add(codeLifetime)
 	err := d.View(func(c *core.Core) error {
-		i.code = pairing.NewCode(crypt.NewSecret(rand.Reader), c.Replica.Vault(), c.Replica.ID())
+		i.sponsor = c.Replica.ID()
+		i.code = pairing.NewCode(crypt.NewSecret(rand.Reader), c.Replica.Vault(), i.sponsor)
 		return c.Replica.CanAdmit("")
 	})
 	if err != nil {
@@ -197,8 +201,8 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 	err := d.View(func(c *core.Core) error {
 		if i.request.Outdated {
 			return errOutdatedNewcomer
-		} else if unrelated != nil {
-			return unrelated
+		} else if err := cmp.Or(unrelated, i.checkKeys(c)); err != nil {
+			return err
 		}
 		for _, id := range was {
 			if m := c.Replica.Roster().Get(id); m.Paired() && !m.Paper && id != c.Replica.ID() {
@@ -222,7 +226,12 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 		err = errs.ErrExpired
 	}
 	if err == nil {
-		err = d.Do(func(c *core.Core) error { return c.Replica.Admit(device, i.request.Consent, was...) })
+		err = d.Do(func(c *core.Core) error {
+			if err := i.checkKeys(c); err != nil {
+				return err
+			}
+			return c.Replica.Admit(device, i.request.Consent, was...)
+		})
 	}
 	var frontier []format.Ref
 	if viewErr := d.View(func(c *core.Core) error {
@@ -241,7 +250,7 @@ func (i *Invitation) Wait(ctx context.Context, confirm func(Newcomer) bool) (New
 		}
 		return n, viewErr
 	}
-	if err := awaitNewcomer(ctx, d, &n, device.ID(), frontier); err != nil {
+	if err := awaitNewcomer(ctx, d, &n, device.ID(), frontier, newcomerPause); err != nil {
 		return n, err
 	}
 	if n.Returning {
@@ -267,18 +276,10 @@ func (i *Invitation) awaitPresence(ctx context.Context, name string) error {
 	return errs.Also(fmt.Errorf("%q has stopped asking to join, so it was not paired: invite it again", name), errs.ErrNoAnswer)
 }
 
-// awaitNewcomer waits until a device that has been admitted has signed that it holds a frontier.
-func awaitNewcomer(ctx context.Context, d *driver.Driver, n *Newcomer, id format.DeviceID, frontier []format.Ref) error {
-	out := false
-	err := d.Await(ctx, func(c *core.Core) bool {
-		out, n.Incomplete = !c.Replica.Roster().Get(id).Paired(), c.Replica.Newcomers.LacksParts(id)
-		return out || c.Replica.Newcomers.Reached(id, frontier)
-	})
-	switch {
-	case err != nil:
-		return fmt.Errorf("%q is paired, but has not confirmed that it holds the vault: %w", n.Name, err)
-	case out:
-		return fmt.Errorf("%q was removed or suspended before it held the vault", n.Name)
+// checkKeys fails after a renewal. The code names the old keys, so the newcomer would take the new ones for an onlooker's.
+func (i *Invitation) checkKeys(c *core.Core) error {
+	if c.Replica.ID() != i.sponsor {
+		return errs.Also(errors.New("the inviting device has got new keys since it showed the code: invite again"), errs.ErrExpired)
 	}
 	return nil
 }

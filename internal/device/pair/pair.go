@@ -22,6 +22,8 @@ const (
 	refusalWait = 4 * requestEvery
 	// newcomerSilence is how long a sponsor whose owner has confirmed waits for the newcomer to ask again.
 	newcomerSilence = 15 * time.Second
+	// A sponsor gives up an admitted newcomer after so many pauses, of this length, in which it has sent nothing.
+	newcomerPauses, newcomerPause = 4, 30 * time.Second
 	// tellWait is the longest that a sponsor stays to pass a pairing on.
 	tellWait = 3 * time.Second
 )

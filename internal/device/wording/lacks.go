@@ -59,6 +59,9 @@ func Lack(c *core.Core, l status.Lack) (w Lacking) {
 	case status.Held:
 		w.Missing, w.What = "what is held", "this device has "+Counted(l.Count, "held value")+", which may be newer than what it shows"
 		w.Next = NextIfHeld
+	case status.Rival:
+		w.Missing, w.What = "your word on which record a path gives", "a record was given a path that another has, so that path may give the older one"
+		w.Next = NextIfRival
 	case status.PastCut:
 		w.Missing = "your word on the edits that " + name + " may have made after its removal"
 		w.What, w.Next = "edits apply that "+name+" may have made after its removal", nextIfPastCut(l.Device)
@@ -109,6 +112,9 @@ func nextIfPastCut(device format.DeviceID) string {
 
 // NextIfHeld ends the doubt that a held value casts.
 const NextIfHeld = "see `keystead held`, then `keystead held accept` or `keystead held discard`"
+
+// NextIfRival ends that of two records with one path.
+const NextIfRival = "see `keystead conflicts`, then `keystead mv` or `keystead rm` one of them"
 
 // NextIfAttachments ends the wait for their parts.
 const NextIfAttachments = "sync while a device that has them is online; if none is left, `keystead export` names the file, and `keystead attachment rm` gives it up; " +

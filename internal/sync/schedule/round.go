@@ -98,6 +98,14 @@ func (s *Scheduler) Answered(id format.DeviceID) bool {
 	return p != nil && s.answered(p)
 }
 
+// SpokeAt returns when, by the scheduler's clock, a peer last sent anything by a live path.
+func (s *Scheduler) SpokeAt(id format.DeviceID) time.Duration {
+	if p := s.peers.Get(id); p != nil {
+		return p.SpokeAt
+	}
+	return 0
+}
+
 // Idle reports whether, as of the last Flush, the round is over and nothing more is expected from any path.
 func (s *Scheduler) Idle() bool { return s.round.roundOver && !s.round.newRound && !s.round.busy() }
 

@@ -11,9 +11,12 @@ import (
 // A path gives one record, but others may claim it too, and any of them may have the newer password.
 // Every read of the record says so.
 
+// RivalCount counts the records outside the trash whose path gives another.
+func (s *State) RivalCount() int { return int(s.total.records) - s.owned }
+
 // rivals returns the shown paths of the other records outside the trash that claim r's path.
 func (s *State) rivals(r *Merged) (paths []string) {
-	if !r.Active() || int(s.total.records) == s.owned {
+	if !r.Active() || s.RivalCount() == 0 {
 		return nil
 	}
 	for _, other := range s.paths[names.Normal(r.path)] {

@@ -8,8 +8,8 @@ export const peers = (overview) => overview.devices.filter((d) => !d.self && d.s
 /** @param {Doubt} doubt */
 export const worded = ({ what, next }) => `${sentence(what)} ${sentence(next)}`;
 
-/** The doubts that bear on every record. One about a held edit shows on its record, and under Review. @param {Overview} o */
-export const doubts = (o) => (o.doubts ?? []).filter((d) => d.reason !== "held");
+/** The doubts that bear on every record. One about a held edit or a rival shows on its record, and under Review. @param {Overview} o */
+export const doubts = (o) => (o.doubts ?? []).filter((d) => d.reason !== "held" && d.reason !== "rival");
 
 /** @param {Overview} o @returns {{tone: import("./dom.js").Tone, text: string}} */
 export function summary(o) {
@@ -22,7 +22,7 @@ export function summary(o) {
   if (doubts(o).length || o.missing_chunks) return { tone: "warning", text: "This device is behind" };
   const untold = o.devices.filter((d) => d.state === "removed" && d.pending?.length);
   if (untold.length) return { tone: "warning", text: untold.every((d) => d.renewed) ? "New keys are pending" : "A removal is pending" };
-  if (o.doubts?.length) return { tone: "warning", text: "An edit is held" };
+  if (o.doubts?.length) return { tone: "warning", text: o.doubts[0].reason === "held" ? "An edit is held" : "Two records share a path" };
   return { tone: "good", text: "Your edits are synced" };
 }
 

@@ -3,14 +3,22 @@ package current
 // TakeCounts remembers the counts that Status shows while locked. The records must be merged.
 func (cr *Records) TakeCounts() {
 	cr.noteMove(cr.records)
-	if newer := cr.records.NewerCount(); newer != cr.state.Newer {
-		cr.state.Newer = newer
+	if newer, rivals := cr.records.NewerCount(), cr.records.RivalCount(); newer != cr.state.Newer || rivals != cr.state.Rivals {
+		cr.state.Newer, cr.state.Rivals = newer, rivals
 		cr.observer.Unsaved(false)
 	}
 	if _, conflicts, held := cr.records.Counts(); conflicts != cr.state.Conflicts || held != cr.state.Held || cr.state.Uncounted {
 		cr.state.Conflicts, cr.state.Held, cr.state.Uncounted = conflicts, held, false
 		cr.observer.Unsaved(false)
 	}
+}
+
+// Rivals counts the records whose path gives another, as the records last showed.
+func (cr *Records) Rivals() int {
+	if cr.Merged() {
+		return cr.State().RivalCount()
+	}
+	return cr.state.Rivals
 }
 
 // DoubtCounts notes whether they may have changed.

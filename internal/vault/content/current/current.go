@@ -54,6 +54,7 @@ type StoredCounts struct {
 	Held      int  `cbor:"15,keyasint,omitempty"`
 	Uncounted bool `cbor:"17,keyasint,omitempty"` // they may have changed since
 	Newer     int  `cbor:"30,keyasint,omitempty"` // edits in a later format
+	Rivals    int  `cbor:"618,keyasint,omitempty"`
 	// Moves are the edits that tell of a move to a new vault, or take that back, in the order in which they came.
 	Moves []wordOfMove `cbor:"612,keyasint,omitempty"`
 }

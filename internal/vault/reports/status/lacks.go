@@ -12,7 +12,7 @@ type Lack struct {
 	Reason Reason
 	// Device has what is lacking, or caused the lack. It is zero if no one device is known to.
 	Device format.DeviceID
-	// Count is of edits, held values or chunks. It is zero if they cannot be counted.
+	// Count is of edits, records, held values or chunks. It is zero if they cannot be counted.
 	Count int
 	// Coming says that a running round is fetching it. Only package core can tell.
 	Coming bool
@@ -29,6 +29,7 @@ const (
 	Restored        Reason = "restored"
 	RestoredSponsor Reason = "restored-sponsor"
 	Held            Reason = "held"
+	Rival           Reason = "rival"
 	PastCut         Reason = "past-cut"
 	Behind          Reason = "behind"
 	CopyAhead       Reason = "copy-ahead"
@@ -61,7 +62,7 @@ const (
 // Scope is OfVault for a reason that only a later release knows.
 func (r Reason) Scope() Scope {
 	switch r {
-	case Moved, Unpaired, Joining, Restored, RestoredSponsor, Held, PastCut, Rotted:
+	case Moved, Unpaired, Joining, Restored, RestoredSponsor, Held, Rival, PastCut, Rotted:
 		return OfValue
 	case Attachments:
 		return OfFiles
@@ -70,6 +71,9 @@ func (r Reason) Scope() Scope {
 	}
 	return OfVault
 }
+
+// IsOfSomeRecords reports whether what is not shown is stored all the same, and the records that it bears on say so themselves.
+func (r Reason) IsOfSomeRecords() bool { return r == Held || r == Rival }
 
 // Lacks is the one account of what the device knows that it lacks, the gravest first. Being offline is not in it, nor a peer's silence.
 // It merges no records, so while they are locked it goes by headers and by what they last showed.
@@ -117,6 +121,7 @@ func (rp *Reporter) Lacks() (all []Lack) {
 	if !rotted {
 		count(Attachments, rp.stock.ChunksLacked())
 	}
+	count(Rival, rp.current.Rivals())
 	add(rp.unread.HasUnmet(), Lack{Reason: Unmet})
 	return all
 }
@@ -145,7 +150,7 @@ func OfExport(all []Lack) []Lack {
 	return slices.DeleteFunc(all, func(l Lack) bool { return l.Reason.Scope() == OfFiles || l.Reason.Scope() == OfRound })
 }
 
-// OfBackup leaves those by which a copy of all that is stored falls short. It has the held values.
+// OfBackup leaves those by which a copy of all that is stored falls short. It has the held values, and rival records.
 func OfBackup(all []Lack) []Lack {
-	return slices.DeleteFunc(all, func(l Lack) bool { return l.Reason == Held || l.Reason.Scope() == OfRound })
+	return slices.DeleteFunc(all, func(l Lack) bool { return l.Reason.IsOfSomeRecords() || l.Reason.Scope() == OfRound })
 }
