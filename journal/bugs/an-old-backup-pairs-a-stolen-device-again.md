@@ -15,7 +15,7 @@ State: open
 | Refuse `--keep-others` with a backup, or suspend the devices that it keeps | The manual promises that they stay paired, and scripts rely on it |
 | Go on, with an alarm until `forks ack` | The phone is paired all the same |
 
-**What guards it.** By default all others are removed. `--keep` names those that stay. A terminal shows the list, and stops by default.
+**What guards it.** By default all others are removed. `--keep` names those that stay. A terminal asks about each device that the backup alone keeps, and stops by default.
 When the removal does come, it binds, and the thief's edits are held: `TestARemovalThatABackupLackedHoldsTheThiefsEditsWhenItComes`.
 
 **Test.** `TestARecoveryPairsNoRemovedDeviceAgain` is expected to fail. It first passes with a backup from after the removal.

@@ -39,6 +39,7 @@ func (a *app) backupCmd() *cobra.Command {
 		}
 		if short == "" {
 			console.Say("backed up; with the paper key, `keystead recover --backup FILE` restores the vault from it")
+			a.warnOfGivenUp(status)
 		} else {
 			console.Warn("%s", short)
 			console.Say("  next: `keystead status` says how to end that; then back up again")
@@ -55,6 +56,26 @@ func (a *app) backupCmd() *cobra.Command {
 	out.Register(cmd)
 	cmd.AddCommand(a.verifyBackupCmd())
 	return cmd
+}
+
+// warnOfGivenUp follows a backup that is not short. That has waited for what was coming, so the earlier status may be out of date.
+func (a *app) warnOfGivenUp(before keystead.Status) {
+	if before.MissingChunks == 0 {
+		return
+	}
+	if now, err := a.status(); err == nil && now.MissingChunks > 0 {
+		console.Warn("this backup lacks earlier versions of attachments that you gave up; `keystead backup verify` names them")
+	}
+}
+
+// confirmKept asks about each device that only a backup says is paired. It knows of no later removal.
+func (a *app) confirmKept(devices []keystead.DeviceName) error {
+	for _, d := range devices {
+		if err := a.console.Confirm(false, "Is %q (%s) still in your hands?", d.Name, prose.ShortID(d.ID)); err != nil {
+			return exit.WithHint(err, "in place of --keep-others, give --keep for each device that is")
+		}
+	}
+	return nil
 }
 
 func (a *app) recoverCmd() *cobra.Command {
@@ -100,6 +121,11 @@ func (a *app) recoverCmd() *cobra.Command {
 		}
 		r.CheckRoll = func(roll keystead.Roll) error {
 			a.sayRoll(roll)
+			if backup != "" && len(keep) == 0 && !yes {
+				if err := a.confirmKept(roll.Members); err != nil {
+					return err
+				}
+			}
 			return a.console.Confirm(yes || !keepOthers, "Sign that list with the paper key?")
 		}
 		r.CheckBackup = func(origin keystead.BackupOrigin) error {

@@ -199,9 +199,11 @@ func TestTerminalKeepsAQuestionOnTheScreenAndChecksTheSigner(t *testing.T) {
 			t.Fatal(err)
 		}
 		if code == 0 {
-			term.expect("Sign that list with the paper key? [y/N]")
-			if _, err := term.pty.WriteString("y\n"); err != nil {
-				t.Fatal(err)
+			for _, question := range []string{"still in your hands? [y/N]", "Sign that list with the paper key? [y/N]"} {
+				term.expect(question)
+				if _, err := term.pty.WriteString("y\n"); err != nil {
+					t.Fatal(err)
+				}
 			}
 		}
 		term.exits(code)

@@ -3,7 +3,6 @@ package keystead_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"testing"
 
 	"keystead.example/keystead"
@@ -11,7 +10,7 @@ import (
 
 func TestABackupAndItsCheckAgreeAboutALostAttachment(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "backup-is-silent-about-a-lost-earlier-attachment", func(detached bool) error {
+	for _, detached := range []bool{false, true} {
 		w := newWorld(t, 1, 0)
 		laptop, phone := w.create("laptop"), w.blank()
 		laptop.Connect()
@@ -27,9 +26,11 @@ func TestABackupAndItsCheckAgreeAboutALostAttachment(t *testing.T) {
 		var backup bytes.Buffer
 		said := phone.Backup(&backup)
 		checked, err := keystead.VerifyBackup(t.Context(), w.paper, &backup)
-		if w.ok(err); errors.Is(said, keystead.ErrPartial) != (len(checked.Warnings) > 0) {
-			return errors.Join(fmt.Errorf("only one of the backup and its check warns; the check says %q", checked.Warnings), said)
+		if w.ok(err); errors.Is(said, keystead.ErrPartial) == detached || len(checked.Origin.Doubts) > 0 == detached {
+			t.Errorf("given up: %v; the backup says %v, and its check %v", detached, said, checked.Origin.Doubts)
 		}
-		return nil
-	})
+		if missing := w.status(phone).MissingChunks; missing == 0 || len(checked.Warnings) == 0 {
+			t.Errorf("given up: %v; %d chunks are missing, and the check says %q", detached, missing, checked.Warnings)
+		}
+	}
 }
