@@ -70,7 +70,7 @@ type bringing struct {
 // onlyNamed reports whether the new vault has an attachment without all its contents, as after a try that was cut short.
 // Its ticket then says too much: this may be the only copy.
 func (b *bringing) onlyNamed(w records.Write) bool {
-	return slices.ContainsFunc(w.AppendChunks(nil), func(h format.Hash) bool { return b.absent[h] })
+	return slices.ContainsFunc(w.AppendChunks(nil), func(h format.Hash) bool { return b.absent[h] || b.wasLeftBehind(h) })
 }
 
 // news returns the writes to bring: those that the owner has to see, and the bookkeeping of their edits.

@@ -123,6 +123,8 @@ type mover struct {
 	moved      map[movedValue]bool
 	values     int    // that it holds
 	lastClock  uint64 // the highest of those
+
+	leftBehind tickets // see wasLeftBehind
 }
 
 // movedPart says which writes share an edit.
@@ -208,7 +210,7 @@ func MoveIn(s *records.State, now int64, random io.Reader, from Former) (records
 			notes = append(notes, w.Cell)
 		}
 	}
-	return m.finish(notes...)
+	return m.finish(append(notes, leftBehindNotes(from)...)...)
 }
 
 // sortOut returns a record's old values and its current ones, each oldest first.

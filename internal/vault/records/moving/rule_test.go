@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/testrun/property"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/copying"
@@ -123,4 +124,20 @@ func TestAnOldValueWhosePurgeAFollowerMissedIsHeldForTheHistory(t *testing.T) {
 		recordstest.Equal(t, "listed, and kept", []bool{slices.Contains(next.PasswordsInHistory(), "first"), next.Keeps("first")}, []bool{accept, accept})
 		recordstest.Equal(t, "brought by the next device", next.Bring(recordstest.Former(follower.State)), 0)
 	}
+}
+
+func TestAnAttachmentThatASecondMoveLeftBehindComesFromTheFirstVault(t *testing.T) {
+	mover, follower := recordstest.Pair(t)
+	follower.AttachText("site", "scan", "contents")
+	second := recordstest.Moved(t, 20, recordstest.Former(mover.State))
+	second.Bring(recordstest.Former(follower.State))
+	lacking := recordstest.Former(second.State)
+	lacking.Vault, lacking.Holds = format.Hash{2}, func(format.Hash) bool { return false }
+	third := recordstest.Moved(t, 21, lacking)
+	third.SetStore(lacking.Holds)
+	draft, _, err := moving.Bring(third.State, third.Now, third.Random, recordstest.Former(follower.State))
+	third.Save(draft, err)
+	recordstest.Equal(t, "brought again once it is stored", third.Bring(recordstest.Former(follower.State)), 0)
+	third.AcceptAllHeld()
+	recordstest.Equal(t, "attachments", recordstest.Must(third.Get("site")).Files, recordstest.Must(follower.Get("site")).Files)
 }
