@@ -23,3 +23,32 @@
 | Who makes way | An idle connection, first one that has just been given a ticket | Only those: in this workload nearly all are devices without UDP |
 
 Only the first column was built.
+
+## Runs
+
+These are a tenth of `fleet-servers-die-full`: 19,681 light devices, 300 real ones, 15 relays and a limit of 1,885 connections. Signals held the mailbox to a part of a core.
+Each row is one run, on eight cores of a machine at load averages of 35 to 400. What that part of a core could do changed with the load, so read the rows as examples. "Late" is the light devices' timers at p99; seconds of it spread the load out.
+
+| Cores | Build | Late, s | Unanswered | An edit: p99, most, s | Violations |
+|---|---|--:|--:|---|--:|
+| 0.2 | before | 0.7 | 73,179 | 16.2, 34.6 | 32 |
+| | before | 0.01 | 22,583 | 0.57, 11.6 | 0 |
+| | first form | 4.0 | 386 | 0.28, 1.8 | 0 |
+| | **kept** | 0.2 | 3 | 0.22, 0.8 | 0 |
+| 0.17 | before | 0.03 | 105,676 | 3.9, 12.6 | 0 |
+| | first form | 0.1 | 81,102 | 5.8, 18.1 | 0 |
+| | **kept** | 0.2 | 85 | 0.82, 6.8 | 0 |
+| 0.22, and 0.05 for 15 s | before | 1.6 | 287 | 1.8, 7.3 | 0 |
+| | before | 0.1 | 19,466 | 12.4, 35.8 | 6 |
+| | **kept** | 0.02 | 388 | 4.4, 14.4 | 0 |
+| | **kept** | 0.09 | 107 | 1.4, 13.1 | 0 |
+
+**The first form failed at 0.17.** It shed dials, but devices still replaced their leases, and turns were given at the full rate. The mailbox never caught up. Both were changed at once, so we do not know what each gains.
+
+A fifth of `fleet-sudden-storm`, at 0.3 cores, filled its 3,770 places before, and light devices took up to 35 s. The first form held 2,798, and took 24 s. The kept one held 1,275 and took 28 s, but its timers were 12 s late.
+A tenth of `fleet-breach-day-full`, at 0.25 cores, had no violation with the kept form, and left no device behind.
+
+## What it does not mend
+
+**A crowd whose own host is starved.** `return-16` is meant for two cores. On one that it shared with other work, it had 16,003 violations before and 15,459 after. All were `converged`, but for 105 `fork_flagged` in the second, which were not traced. None was `no_loss`.
+At the 50 ms that each device needs elsewhere, they need over a minute of a whole core, so no rule of the servers could keep the 30 s there. Milder starving was not run.
