@@ -12,4 +12,4 @@ State: fixed
 
 **Cost.** An alarm to acknowledge on each such device, followers too.
 
-**Tests.** `TestARecoveryInPlaceKeepsTheDoubtOfAFolderThatIsBehind` and `TestANewcomerHasTheDoubtOfAShortMove`.
+**Tests.** `TestARecoveryInPlaceKeepsTheDoubtOfAFolderThatIsBehind` and `TestANewcomerHasTheDoubtOfAShortMove`, which failed before.

@@ -14,4 +14,4 @@ State: fixed
 
 **Cost.** After `renew`, a sole device still has an alarm until it is acknowledged. A newcomer of an earlier release ignores the sponsor's word.
 
-**Tests.** `TestASoleDeviceThatWasPutBackKeepsItsDoubt` and `TestARestoredDeviceKeepsItsDoubtIfOnlyANewcomerIsLeft`.
+**Tests.** `TestASoleDeviceThatWasPutBackKeepsItsDoubt` and `TestARestoredDeviceKeepsItsDoubtIfOnlyANewcomerIsLeft`, which failed before.
