@@ -3,6 +3,7 @@ package alarms_test
 import (
 	"testing"
 
+	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
@@ -123,4 +124,31 @@ func TestWhatAFalseKeepAppliesIsInDoubt(t *testing.T) {
 		laptop.Expect("late")
 		expectDoubt(true, laptop)
 	}
+}
+
+func TestADeviceThatWasOutTakesATrueKeep(t *testing.T) {
+	t.Parallel()
+	v, all := replicatest.NewVault(t, 3)
+	laptop, nas, mislaid := all[0], all[1], all[2]
+	rescued := laptop.BackupFor("rescued")
+	laptop.Removes(mislaid.ID())
+	replicatest.Meet(laptop, nas)
+	v.OK(nas.Eraser.ConfirmRemoval(nas.Eraser.Unconfirmed()[0].Act.Hash))
+	laptop.Put("bank")
+	laptop.Put("junk")
+	replicatest.Meet(laptop, nas)
+	laptop.Purge("junk")
+	laptop.Aside.WriteCheckpoint()
+	laptop.Step()
+	if replicatest.Meet(laptop, nas); nas.StoresEdits() {
+		t.Fatal("the nas has not erased")
+	}
+	v.OK(rescued.Recover(v.Paper, rescued.Keys, crypt.Wrapped{}, true, nas.ID(), mislaid.ID()))
+	rescued.Step()
+	replicatest.Meet(rescued, nas)
+	for range 3 {
+		replicatest.Meet(nas, mislaid)
+	}
+	mislaid.Expect("bank")
+	mislaid.ExpectQuiet()
 }
