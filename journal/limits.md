@@ -53,7 +53,7 @@ for devices that have been away ([places](../docs/spec/sync.md#places)).
 | [Push service](../docs/operate/push.md) | See when a phone is woken, and from which address. Drop, delay or repeat pushes. | Read or change one, tell its size, or make an edit look synced. |
 | A copy of a folder whose link key a [keystore](../docs/develop/apps.md#keys) wraps | Guess the passphrase offline. See device names, the server list, push endpoints and who edited when. Watch and jam the vault's addresses. | Speak for the device, or acknowledge an edit. |
 | All of a vault's servers together | Keep devices apart until they meet directly, by bundle, or on one of the further servers that they try when the usual ones fail. | Stop the `stale` warning, or roll a device back. |
-| A stolen locked device, until it is removed | Guess the passphrase offline, at the cost of Argon2id. Open recorded envelopes for its earlier keys, until every peer has heard of the new ones. See device names, the server list, push endpoints and who edited when. Watch and jam the vault's addresses. Sign a backup, and replace one that it can write to. Acknowledge edits that it then destroys. With a copy of a device that is still in use, make that one seem current with a peer. Make held edits apply, by signing a [keep](../docs/spec/membership.md), if some device cannot tell that it is false. Every value is then in doubt. Fill a mailbox's slots, so that an honest one makes room and draws `server-reset`. Have your other devices post rationed pushes to a public https address of its choice. Leave about 512 KiB of junk in the history through each other device; two stolen devices that pass on each other's can leave more. | Read a record, write one, pair or remove a device, raise an alarm about another device, or move the vault off a mailbox. |
+| A stolen locked device, until it is removed | Guess the passphrase offline, at the cost of Argon2id. Open recorded envelopes for its earlier keys, until every peer has heard of the new ones. See device names, the server list, push endpoints and who edited when. Watch and jam the vault's addresses. Sign a backup, and replace one that it can write to. Acknowledge edits that it then destroys. With a copy of a device that is still in use, make that one seem current with a peer. Make held edits apply, by signing a [keep](../docs/spec/membership.md), if some device cannot tell that it is false. Every device announces that, and after a plain removal doubts every value. Fill a mailbox's slots, so that an honest one makes room and draws `server-reset`. Have your other devices post rationed pushes to a public https address of its choice. Leave about 512 KiB of junk in the history through each other device; two stolen devices that pass on each other's can leave more. | Read a record, write one, pair or remove a device, raise an alarm about another device, or move the vault off a mailbox. |
 | A stolen unlocked device, until it is removed | All that the owner can: read, change and purge records, and pair and remove devices. Hide records behind a false checkpoint, as a purge would; unlocked devices that hold the history raise an alarm, unless it claims to have edits that they lack: withheld ones, given-up ones, or ones from version 1. Write under a key that nobody can open, which holds up checkpoints, and so the erasing of purged values, for a week or until it is removed; what it writes after that stays on disk until `recover --keep-others`. Stop the records' logical clock, so that history is ordered by time alone. Use up the 3,500 devices that a vault can ever have, so that the owner must move to a new one. Say that the owner has moved, which stops saves until `paper-key stay`. | Remove the paper key, destroy what it purges on another device before 30 days are up, make another device seem to have signed anything, change the membership or the server list unannounced, or keep the owner from changing that list. |
 | A removed device | Wake a phone, until that gets a new endpoint. Read what it had, and what a device writes before hearing of the removal. Watch and jam the vault's first address, and so delay a device that has not heard of the removal, or fail a `sync` that no device answers. Pose there as a device that yours has yet to meet, so that `sync` exits 7 for one week in five. Replace a backup file that it can write to, by an older one or by one of its own; `recover` says who signed it and when, through which devices that one was paired, and which it shows as removed; or that nobody signed it. Have an edit applied that reached its remover before the removal was signed. Stay in through a machine that it paired before its removal, until that is removed too; `devices remove` names those that it knows of. Know the current address, if another removal crossed its own, until an unlocked device has both. Reach a device that has not yet heard of the removal, and through it remove the others, until you list them in `devices remove --paper`. Be believed by such a device until it hears, and with a program of his own hand it a false snapshot, for which it erases nothing. | Otherwise read later edits, or have its own applied on a device that has heard of the removal, whatever it renews, pairs or removes, and even when it is paired again. The [known faults](../README.md#known-issues) have the exceptions. |
 | Someone with a device's [tickets](../docs/spec/datagrams.md), or a server's `tickets.key` | On the path, read that device's datagrams, or those of all the server's devices, and pose as the server in all but receipts: see which box an address uses, and withhold or delay. Take a device's lease. With the server's file, also open datagrams that were recorded in the last 30 days; the envelopes inside stay sealed. | Do more to a vault than a relay can, sign a receipt, or have an honest mailbox blamed. Use a ticket more than 30 days after its handshake. |

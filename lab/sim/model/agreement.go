@@ -134,14 +134,17 @@ const (
 )
 
 // CutUnderAgreed reports whether some device has erased by agreement an edit or a checkpoint of an author's, which a disk's
-// removals would hold if there were no keeps.
+// removals would hold if there were no keeps, or would have held before a roll that marks it.
 func (mo *Model) CutUnderAgreed(d *Device, author format.DeviceID) bool {
-	var acts Set
+	var acts, cut Set
 	for a := range mo.In(d.Disk.Acts) {
+		if mo.isRoll(a) {
+			cut = cut.Union(mo.Closure(a.Op.Unreviewed).Minus(mo.Applied(d.Disk.Holds, acts)))
+		}
 		if a.Kind != format.Keep {
 			acts = acts.With(a)
 		}
 	}
-	cut := mo.erasedByAny.Intersect(d.Disk.Holds).Minus(mo.Applied(d.Disk.Holds, acts))
+	cut = cut.Union(d.Disk.Holds.Minus(mo.Applied(d.Disk.Holds, acts))).Intersect(mo.erasedByAny)
 	return slices.ContainsFunc(slices.Collect(mo.In(cut)), func(r *Revision) bool { return r.Author == author })
 }
