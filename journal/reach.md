@@ -31,10 +31,10 @@ Most of such a `sync` is the wait for the usual mailboxes, which its exit code n
 | When an author goes | A peer has lacked an edit for an hour, whatever it has said since | Only if the peer has been silent since, as first designed. Mailboxes that hide in one direction would then hold an edit for ever |
 | Deposits over 32 KiB | To all twelve, once the peer has spoken and still lacks them. A device in a drawer never does that | To all twelve after the hour: each import would be uploaded nine more times for the drawer |
 | A reader's slot | Written only to answer, and once a day | With each read: six fsyncs an hour for every device that is online |
-| The pace | 55 minutes, and six hours for a peer that has been silent for a week | Doubling from the first hour: an edit after a quiet weekend would miss the two turns. A full hour: an hourly `sync` would skip every other visit |
+| The pace | 55 minutes | Six hours for a peer that has been silent for a week, which was built and [broke the two hours](bugs/a-silent-week-slows-the-outer-mailboxes.md). Doubling from the first hour: an edit after a quiet weekend would miss the two turns. A full hour: an hourly `sync` would skip every other visit |
 | The age of a peer's word | Its own date, but not after its arrival, nor before the statement that it echoes | Its arrival: a liar could deal out old statements, one an hour |
 
-Only the first column was built.
+Otherwise only the first column was built.
 
 ## What it costs
 An idle device's kB an hour in the simulator, with five relays, over six hours with one beacon. One seed.
@@ -60,5 +60,4 @@ The rest is nine leases and the calls on two relays, each every 26 s, and the fi
 
 ## Limits
 - The simulator has no dials that hang. Its black holes take a connection and never answer.
-- After a week of silence a first edit can take six hours, if only outer mailboxes are honest and the daily writes did not get through either.
 - A device of an earlier release reads none of them.

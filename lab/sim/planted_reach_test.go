@@ -8,7 +8,7 @@ func init() {
 		{"outer-mailbox-when-few-work", "sync/reach/reach.go", "if f.Working < Enough && p.Away", "if false && p.Away"},
 		{"outer-mailboxes-stand-in-for-six", "sync/reach/reach.go", "case v.stranded && f.Online:", "case false:"},
 		{"large-deposit-passes-hidden-mailboxes", "sync/reach/reach.go", "return WriteAll //", "return Write //"},
-		{"drawer-device-makes-few-visits", "sync/reach/reach.go", "gap = drawerGap", "gap = hour"},
+		{"drawer-device-makes-few-visits", "sync/reach/reach.go", " && f.since(p.SpokeAt) < drawerAfter", ""},
 		{"full-mailboxes-get-stand-ins", "sync/schedule/link/box.go", "limit != 0 && limit != wire.LimitQuota", "false"},
 		{"first-wake-passes-black-holes", "sync/schedule/tuning/tuning.go", "HedgeAfter = time.Second", "HedgeAfter = time.Minute"},
 		{"quick-answer-spares-no-liar", "sync/schedule/deposit.go", "l.Box.Witness = true", "l.Box.Witness = false"},

@@ -8,8 +8,8 @@ import (
 const (
 	// hour is a little short, so that a sync which runs every hour is never just too early.
 	hour = 55 * time.Minute
-	// A peer that has been silent for drawerAfter is worth a visit only every drawerGap.
-	drawerAfter, drawerGap = 7 * 24 * time.Hour, 6 * time.Hour
+	// A peer that has been silent for drawerAfter is worth the hourly visit, but not one with each sync.
+	drawerAfter = 7 * 24 * time.Hour
 	// renewEvery keeps deposits from expiring, and lets devices that have no edits hear each other before either is stale.
 	renewEvery = 24 * time.Hour
 	// stay is how long the paths stay open after their work, for the next edit or a peer's answer.
@@ -179,17 +179,14 @@ func (v *Visitor) due(f *Facts, m Memory) (need Need) {
 
 // routine returns what one peer's silence or lag calls for, at the pace that it is worth.
 func routine(f *Facts, m Memory, p Peer) Need {
-	silence, gap := f.since(p.SpokeAt), hour
-	if silence >= drawerAfter {
-		gap = drawerGap
-	}
-	mayWrite := p.Away && f.since(m.WroteAt) >= gap
+	silence := f.since(p.SpokeAt)
+	mayWrite := p.Away && f.since(m.WroteAt) >= hour
 	switch {
 	case mayWrite && f.hourOld(p.LacksSince) && p.SpokeAt > max(p.LacksSince, m.WroteAt):
 		return WriteAll // It has come and gone without the edit, which may be too large for a mailbox on standby.
 	case mayWrite && f.hourOld(p.UnsentSince), min(silence, f.since(m.WroteAt)) >= renewEvery:
 		return Write
-	case silence >= hour && f.since(m.ReadAt) >= gap:
+	case silence >= hour && f.since(m.ReadAt) >= hour:
 		return Read
 	}
 	return None

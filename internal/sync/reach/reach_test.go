@@ -38,9 +38,9 @@ func TestWhatAVisitIsFor(t *testing.T) {
 		{"others have yet to answer", lacking(day, day), day, day, func(f *Facts) { f.Calm = false }, None},
 		{"a short list", lacking(day, h), day, day, func(f *Facts) { f.NoOuter = true }, None},
 		{"the clock was put back", silent(-day), -day, h, nil, Read},
-		{"in a drawer", silent(8 * day), 5 * h, 5 * h, nil, None},
-		{"in a drawer, with an edit for it", lacking(8*day, 2*h), 5 * h, 5 * h, nil, None},
-		{"in a drawer, six hours on", silent(8 * day), 6 * h, 6 * h, nil, Read},
+		{"in a drawer", silent(8 * day), 50 * m, 5 * h, nil, None},
+		{"in a drawer, with an edit for it", lacking(8*day, 2*h), 5 * h, 5 * h, nil, Write},
+		{"in a drawer, an hour on", silent(8 * day), h, 6 * h, nil, Read},
 		{"a day without a write", silent(day), m, day, nil, Write},
 		{"a new edit", lacking(55*m, 50*m), m, 2 * h, nil, None},
 		{"an edit lacked for an hour, just after a read", lacking(2*h, h), m, 2 * h, nil, Write},
@@ -91,7 +91,7 @@ func TestADrawerDeviceCostsFewVisits(t *testing.T) {
 		t.Errorf("%d visits on the first day", n)
 	}
 	visits(v, &f, m, 7*day)
-	if n := visits(v, &f, m, 10*day); n != 40 {
+	if n := visits(v, &f, m, 10*day); n != 270 {
 		t.Errorf("%d visits in ten later days", n)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/reach"
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
@@ -50,6 +51,9 @@ func (s *Scheduler) Missed(path wire.Path) {
 	l := s.links.ByPath[path]
 	if l == nil || !l.Open {
 		return
+	}
+	if l.Outer && l.Standby && !s.round.hurry && s.dials.outer.Need() == reach.Read {
+		return // This visit awaits no answer, and the next one reads it again.
 	}
 	if wait := s.noteGap(l); l.Box != nil {
 		l.Box.Noticed = false
