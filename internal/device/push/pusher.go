@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -30,6 +31,8 @@ const (
 	authorWait, holderStep = 15 * time.Second, 5 * time.Second
 	// wakeWait is how long Sync waits for a peer that it has just woken, and Close for a push to leave.
 	wakeWait = 3 * time.Second
+	// Just after a Sync has run out of time, a push has only lastChance.
+	lastChance = 300 * time.Millisecond
 )
 
 // Device is what a Pusher needs of the driver, which says what each does.
@@ -64,6 +67,8 @@ type Pusher struct {
 	ctx    context.Context // ends when the vault closes
 	cancel context.CancelFunc
 	timer  *time.Timer
+
+	timedOut time.Time // when a Sync last passed its deadline
 
 	roster  *membership.Roster // from which targets were listed
 	targets map[format.DeviceID]*pushTarget
@@ -285,11 +290,25 @@ func (p *Pusher) pushing() bool {
 
 // Finish sends what is owed at once, since the process may be about to end, and waits a while for it to leave.
 func (p *Pusher) Finish(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, wakeWait)
+	wait := wakeWait
+	_ = p.device.View(func(*core.Core) error {
+		if time.Since(p.timedOut) < wakeWait {
+			wait = lastChance
+		}
+		return nil
+	})
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	for range 2 { // A request that is under way may lack the latest edit.
 		p.push(true)
 		_ = p.device.Await(ctx, func(*core.Core) bool { return !p.pushing() })
+	}
+}
+
+// EndSync follows a Sync. If that has used up its time, the Close that usually comes next must not add much to it.
+func (p *Pusher) EndSync(ctx context.Context) {
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		_ = p.device.View(func(*core.Core) error { p.timedOut = time.Now(); return nil })
 	}
 }
 

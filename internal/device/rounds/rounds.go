@@ -27,8 +27,8 @@ const (
 	knockWait, linkWait = 2 * time.Second, 10 * time.Second
 	// Without a deadline, it waits for longestWait on the answers that it needs.
 	longestWait = 30 * time.Second
-	// A pairing waits for slotWait on the mailboxes.
-	slotWait = 2 * time.Second
+	// A pairing waits for slotWait on mailboxes that are not failing. A dial, a read and a check-in take seconds on a poor link.
+	slotWait = 10 * time.Second
 )
 
 // round is one Sync, and how things stood when it began.
@@ -41,6 +41,7 @@ type round struct {
 
 // Sync does one round by every path, and says how it fell short. With stay, the device stays connected.
 func Sync(ctx context.Context, d *driver.Driver, stay bool) error {
+	defer d.Pusher().EndSync(ctx)
 	defer d.Release(ctx)
 	var r round
 	err := d.AcquireNow(stay, func() {
