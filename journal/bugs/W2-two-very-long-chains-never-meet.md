@@ -15,4 +15,7 @@ Nothing crosses between them, by servers or by bundle. Each keeps its own edits.
 
 **Test.** The scenario `strangers-with-two-very-long-chains`, which failed before.
 
-**Limit.** Both must have this release, and a server or a direct link. Bundles carry no requests, so with those alone, pair one folder again.
+**By bundle.** Bundles carry no requests, so one that follows a stranger's has all the bare pages, and its reader no longer stops at an envelope for others. They come late in the bundle, where a stranger on an earlier release, who would drop their removals, never gets.
+`very-long-chains-meet-by-bundle` failed before. Each such bundle is longer by its writer's chain.
+
+**Limit.** Both must have this release.

@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/frames"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/sync/schedule"
 )
 
 const bundleKind = "bundle"
@@ -66,6 +67,7 @@ func bundleChunk(d *driver.Driver, writer format.DeviceID, h format.Hash) (envel
 // Read takes in a bundle, envelope by envelope.
 func Read(d *driver.Driver, r io.Reader) error {
 	began := false
+	var skipped error
 	err := frames.Read(r, bundleKind, func(envelope []byte) error {
 		var refusal error
 		err := d.Do(func(c *core.Core) error { refusal = c.Scheduler.Unbundle(envelope); return nil })
@@ -73,10 +75,13 @@ func Read(d *driver.Driver, r io.Reader) error {
 			return fmt.Errorf("only part of the bundle was saved: %w", unsaved.Cause)
 		}
 		if began = true; err == nil && refusal != nil {
-			return fmt.Errorf("bundle (altered, or of another vault?): %w", refusal)
+			err = fmt.Errorf("bundle (altered, or of another vault?): %w", refusal)
+		}
+		if errors.Is(err, schedule.ErrStrangersBundle) {
+			skipped, err = err, nil
 		}
 		return err
 	})
 	// A bundle of version 1 may end without an attachment that its edits were waiting for.
-	return cmp.Or(err, d.Do(func(c *core.Core) error { return c.Replica.Migrator.FinishOldLetters() }))
+	return cmp.Or(err, skipped, d.Do(func(c *core.Core) error { return c.Replica.Migrator.FinishOldLetters() }))
 }

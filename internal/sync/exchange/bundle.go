@@ -79,6 +79,11 @@ func (x *Exchange) BeginBundle(all bool, receipts []format.Receipt, emit func(en
 		seal(x.replica.Readback.EncloseChunk(new(format.Letter), h))
 	}
 	x.replica.Letters.Paginate(nil, nodes, -1, sealPage)
+	for _, envelope := range x.replica.Meeting.BarePages() {
+		if err == nil {
+			err = emit(envelope)
+		}
+	}
 	return held(chunks), errors.Join(err, x.replica.Err(), x.replica.Chunks.RotIn(essential...))
 }
 

@@ -397,6 +397,9 @@ func (s *Scheduler) BeginBundle(all bool, emit func(envelope []byte) error) (lat
 // BundleChunk seals one of those chunks, or returns nil if it has been erased since.
 func (s *Scheduler) BundleChunk(h format.Hash) ([]byte, error) { return s.x.BundleChunk(h) }
 
+// ErrStrangersBundle is no reason to stop reading a bundle, whose end may show who its writer is.
+var ErrStrangersBundle = errors.New("the bundle's writer and this device do not know each other: if both have new keys, carry bundles both ways until they do")
+
 // Unbundle takes in one envelope of a bundle. Flush after each.
 func (s *Scheduler) Unbundle(envelope []byte) error {
 	s.replica.Tick()
@@ -413,7 +416,7 @@ func (s *Scheduler) Unbundle(envelope []byte) error {
 	case m.Sender != nil && m.Sender.ID == s.replica.ID():
 		return errors.New("this device wrote the bundle itself")
 	case m.Letter == nil && s.replica.Meeting.NoteStranger(opened):
-		return errors.New("the bundle's writer and this device do not know each other: if both have new keys, carry bundles both ways until they do")
+		return ErrStrangersBundle
 	case m.Letter == nil:
 		s.replica.Meeting.NoteUnpaired(opened)
 		return errors.New("the bundle's writer did not count this device as paired")

@@ -26,6 +26,9 @@ func (lw *Writer) NoteStranger(m *mail.Mail) bool {
 		}
 		return false
 	}
+	if n := len(lw.state.Strangers); n > 0 && lw.state.Strangers[n-1] == m.Key {
+		return true // Each further envelope of its bundle would cost a write.
+	}
 	others := slices.DeleteFunc(lw.state.Strangers, func(key format.PublicKey) bool { return key == m.Key })
 	others = append(others, m.Key)
 	lw.state.Strangers = others[max(len(others)-maxStrangers, 0):]
@@ -49,6 +52,18 @@ func (lw *Writer) Introduction() []byte {
 		letter.Serial = 1 // As a page it does not stop a peer that needs the pages behind it.
 	}
 	return lw.envelopes.Seal(lw.replica.Enclose(letter, chain, nil), lw.bundleReaders()...)
+}
+
+// BarePages returns the rest of a chain that is too long for the Introduction, with no addresses. They must follow an
+// envelope that is for peers alone: a stranger on an earlier release stops there, and would not store their removals.
+func (lw *Writer) BarePages() (envelopes [][]byte) {
+	if len(lw.state.Strangers) == 0 {
+		return nil
+	}
+	for _, page := range lw.chainPagesPast(offers.ChainLimit, func(*format.Revision) bool { return false }, format.MaxMembers, true) {
+		envelopes = append(envelopes, lw.envelopes.Seal(page, lw.bundleReaders()...))
+	}
+	return envelopes
 }
 
 // unpairedWriter is the writer of a bundle, and the removals that explain why that was refused.

@@ -13,6 +13,7 @@ type View interface {
 	NoteUnpaired(m *mail.Mail)
 	DismissalByBundle() []byte
 	Introduction() []byte
+	BarePages() [][]byte
 	Dismissal(key format.PublicKey, removals []*format.Revision) []byte
 	DismissalOf(m *mail.Mail) []byte
 	DismissalOfDepositor(m *mail.Mail) []byte
