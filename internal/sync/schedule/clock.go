@@ -71,7 +71,7 @@ func (s *Scheduler) nextWake() time.Duration {
 	}
 	for _, l := range s.links.All {
 		if b := l.Box; b != nil {
-			add(l.GreetAt, b.ReadAt, b.ReviewAt, b.RecheckAt, b.InheritBy, b.Pause.At, clock.After(b.LateAt, s.links.Patience()), clock.After(b.DeadAt, 2*s.links.Patience()), b.BacklogBy, b.StrangersAfter)
+			add(l.GreetAt, b.ReadAt, b.ReviewAt, b.RecheckAt, b.InheritBy, b.Pause.At, clock.After(b.LateAt, s.links.Patience()), clock.After(b.DeadAt, 2*s.links.Patience()), b.BacklogBy, b.RestUntil, b.StrangersAfter)
 		}
 	}
 	return wake

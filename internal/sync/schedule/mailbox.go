@@ -45,7 +45,7 @@ func (dp *depositor) tendMailboxes() {
 		}
 		switch {
 		case s.clock.Passed(b.ReadAt) && !s.links.Leaving:
-			if s.peers.MailboxesWaitUntil() <= s.clock.Now {
+			if s.peers.MailboxesWaitUntil() <= s.clock.Now && !dp.yieldsToPages(b) {
 				dp.readBox(l)
 			}
 		case s.clock.Passed(b.ReviewAt) && !s.links.Jammed() && s.peers.MailboxesWaitUntil() <= s.clock.Now && !dp.expectsEdits():
@@ -55,6 +55,12 @@ func (dp *depositor) tendMailboxes() {
 	}
 	dp.plans = nil
 	dp.watchAnswers()
+}
+
+// yieldsToPages reports whether the read for a notice waits. Heads repeat the acts that any peer lacks, and their writer
+// makes new ones in every mailbox as this device catches up. Reading them all would leave the pages no room.
+func (dp *depositor) yieldsToPages(b *link.Box) bool {
+	return b.Noticed && b.RestUntil > dp.s.clock.Now && dp.s.downloads.Promising(link.PageLane)
 }
 
 func (dp *depositor) awaitAnswer(l *link.Link) {
@@ -158,7 +164,9 @@ func (dp *depositor) takeCheckedIn(l *link.Link, reply *wire.CheckedIn) {
 	}
 	s.links.Reject(l, a.FalseNotices...)
 	s.links.AnsweredByMailbox(l)
-	s.links.ChargeMailboxes(reply)
+	if s.links.ChargeMailboxes(reply); link.SizeOf(reply) > tuning.LongAnswer {
+		b.RestUntil = s.clock.Now + tuning.LongestRest
+	}
 	b.LateAt, b.DeadAt, b.BacklogBy = 0, 0, 0
 	b.Arrival, l.MadeWay, dp.answeredAt = link.Arrival{}, false, s.clock.Now
 	s.links.AllowForBacklog(l)

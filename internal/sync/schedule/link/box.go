@@ -35,6 +35,8 @@ type Box struct {
 	hedged                 bool          // its first read asked for a few of them all the same
 	Heavy                  bool          // the outstanding request carries parts
 
+	RestUntil time.Duration // before which its notices give way to pages
+
 	StrangersAfter time.Duration // when the heads that were put off are checked
 
 	Pending     []*exchange.Part // listed, and yet to be uploaded

@@ -115,6 +115,8 @@ const (
 	MailboxShare = 5
 	PartnerFor   = 15 * time.Second
 	LongestRest  = 20 * time.Second
+	// After an answer of over LongAnswer bytes, a mailbox's notices wait as long for the pages that are coming, on any link.
+	LongAnswer = 16 << 10
 	// Urgent acts of more than FreeActs bytes, and receipts, go to a peer that is behind again after BriefFor.
 	FreeActs = 1 << 10
 	BriefFor = 30 * time.Second
