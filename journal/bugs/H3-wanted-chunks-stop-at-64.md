@@ -13,7 +13,10 @@ A bundle that is written with no letter at hand carries all that the peer's stat
 
 **Designs not taken.** A stored cursor needs four round trips for each 64 MiB that is lost, and never shows that a peer has everything. A hash alone shows that, but does not say what to send. A bitmap needs a list that both have.
 
-**What remains.** With over 2,048 chunks missing, a given one is asked for by chance, in one letter of 16 at worst for 32,768. Nothing is concluded then unless both lack the same. A device on 49c67af ignores the names, so what it gives is still rationed.
+**A cursor after all.** A source is given up after four empty answers, so chance left chunks unasked. A device now asks a peer for one stretch after another, and only a whole round of empty answers is a failure.
+Before that, `TestAPeerIsAskedForEveryMissingChunk` saw 4,096 of 12,288 named. It costs a request for each 2,048 that are missing.
+
+**What remains.** With over 2,048 chunks missing, a deposit or bundle names a given one by chance, in one letter of 16 at worst for 32,768. Nothing is concluded then unless both lack the same. A device on 49c67af ignores the names, so what it gives is still rationed.
 
 **Tests.** The scenarios `many-lost-chunks-hide-no-others` and `erased-attachment-by-bundle` (5 of 5 seeds fail without the fix), `replica/wants_test.go` and `replica/listed_test.go`. Their author never saw those two files fail. Each of their four tests has since been seen to, with its part of the fix taken out: no brief names, a cut list taken as whole, every chunk sized as the largest, wants cut to the room, and no earlier acts listed.
 

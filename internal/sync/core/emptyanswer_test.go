@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/content/chunks"
 )
 
 // emptyAnswer is a reader whose first request for an attachment has just been answered with nothing.
@@ -15,7 +16,8 @@ type emptyAnswer struct {
 	relay          wire.Path
 	later          [][]byte // brings the edit of a second attachment, without its contents
 	pulls          int
-	gaveUp         bool // it has been idle without the attachment
+	named          []format.Digest // by those
+	gaveUp         bool            // it has been idle without the attachment
 }
 
 func newEmptyAnswer(t *testing.T) *emptyAnswer {
@@ -62,6 +64,9 @@ func (e *emptyAnswer) step() {
 		}
 		if tag := packet.Data[0]; tag != callTag && tag != upToDateTag {
 			if letter := peer.letterIn(packet.Data); letter.Purpose == format.PullChunks {
+				if letter.Lacks != nil {
+					e.named = append(e.named, letter.Lacks.Names...)
+				}
 				if e.pulls++; e.pulls == 1 {
 					e.reader.Scheduler.Receive(e.relay, &wire.Packet{Data: peer.seal(e.reader, &format.Letter{Purpose: format.Answer, Serial: letter.Serial})})
 					continue
@@ -101,4 +106,27 @@ func TestEmptyAnswerDelaysNoOtherChunk(t *testing.T) {
 		}
 	}
 	t.Fatal("an attachment that the peer was never asked for waits, because it had not given another")
+}
+
+func TestAPeerIsAskedForEveryMissingChunk(t *testing.T) {
+	e := newEmptyAnswer(t)
+	for e.reader.Replica.Newcomers.Missing() > 0 && !e.gaveUp {
+		e.step()
+	}
+	lost := make([]format.Hash, 6*format.MaxLacks)
+	for i := range lost {
+		lost[i] = format.Sum("lost", format.Encode(i))
+	}
+	e.reader.Replica.Chunks.(*chunks.Set).Await(lost)
+	for range 30 {
+		e.reader.rig.elapsed += 90 * time.Millisecond
+		e.step()
+	}
+	named := map[format.Digest]bool{}
+	for _, name := range e.named {
+		named[name] = true
+	}
+	if len(named) != len(lost) {
+		t.Fatalf("%d requests have named %d chunks of %d", e.pulls, len(named), len(lost))
+	}
 }

@@ -72,6 +72,9 @@ func (cl *calling) replied(p *peer.Peer, m peer.Delivery) {
 	s.peers.NoteFull(p, m)
 	if p.EchoedAt == s.clock.Now {
 		s.links.TimePath(m.Link, s.replica.Since(p.Known.Heard))
+		if m.Link.PromptAt == s.clock.Now {
+			p.Source(m.Link, false).PromptAt = s.clock.Now
+		}
 	}
 	cl.spoke(p, m.Contact)
 }

@@ -174,7 +174,7 @@ func (dn *Downloader) Download() {
 			l.source.Pace.Stalled(dn.links.TransferPatience())
 			dn.preferLiveLinks(kind)
 			if l.pull == 0 || !dn.clock.Within(l.pulledAt, tuning.LiveFor) {
-				dn.racePaths(l.source)
+				dn.racePaths(l)
 			}
 			dn.giveUp(kind)
 		}
@@ -186,7 +186,7 @@ func (dn *Downloader) Download() {
 			if slices.ContainsFunc(dn.candidates(kind), sure) {
 				dn.failLane(kind)
 			} else {
-				dn.racePaths(l.source)
+				dn.racePaths(l)
 			}
 		}
 		if l.source != nil && (dn.replica.Self().Standing() == membership.Removed || !dn.hasMore(l.source.Peer, kind)) {
@@ -427,6 +427,9 @@ func (dn *Downloader) pull(kind int) {
 	}
 	p := l.source.Peer
 	letter := dn.replica.Enclose(dn.x.Letter(purpose), dn.peers.UrgentActs(peer.InReply, p), nil)
+	if kind == link.ChunkLane {
+		letter.Lacks = dn.replica.Offers.LacksIn(p.Stretch)
+	}
 	l.pull, l.pulledAt, l.pulled, p.OwedAck = letter.Serial, dn.clock.Now, true, false
 	p.Offers[kind] = nil
 	dn.links.SendTo(dn.address(l.source, kind), dn.peers.Seal(letter, nil, p.Known))

@@ -12,6 +12,7 @@ import (
 	"keystead.example/keystead/internal/sync/schedule/link"
 	"keystead.example/keystead/internal/sync/schedule/peer"
 	"keystead.example/keystead/internal/sync/schedule/tuning"
+	"keystead.example/keystead/internal/vault/content/chunks"
 )
 
 // AwaitsTurn reports whether an author has just told this device to wait.
@@ -90,7 +91,7 @@ func (dn *Downloader) doubt(src *peer.Source) int {
 	switch {
 	case dn.probablyGone(src):
 		return 2
-	case !src.Deposit && src.Heard && !src.Outlived && src.Fails == [link.Lanes]int{} && (dn.links.Prompt(src.Link) || src.Link.Role == wire.Direct):
+	case !src.Deposit && src.Heard && !src.Outlived && !src.Suspect() && (dn.links.Prompt(src.Link) || src.Link.Role == wire.Direct):
 		return 0
 	}
 	return 1
@@ -138,9 +139,11 @@ func (dn *Downloader) preferLiveLinks(kind int) {
 
 // racePaths greets a source's peer by every path at once, when a transfer from it stalls or drips. It answers the
 // first copy only, so the answer shows the quickest path.
-func (dn *Downloader) racePaths(src *peer.Source) {
-	p := src.Peer
-	busy := dn.links.Jammed() || dn.links.Own.FilledUntil(dn.clock.Now) > dn.clock.Now+tuning.LiveFor || p.FullUntil > dn.clock.Now
+func (dn *Downloader) racePaths(l *lane) {
+	p := l.source.Peer
+	// Slow servers can make a peer take its own link for full. One that is would have sent something by now.
+	peerFull := p.FullUntil > dn.clock.Now && dn.clock.Within(max(l.pulledAt, l.MovedAt), tuning.MaxStall)
+	busy := dn.links.Jammed() || dn.links.Own.FilledUntil(dn.clock.Now) > dn.clock.Now+tuning.LiveFor || peerFull
 	if !dn.clock.Within(p.SpokeAt, tuning.PaceLife) || busy || !dn.clock.Throttle(&p.RacedAt, tuning.MaxStall) {
 		return
 	}
@@ -163,6 +166,13 @@ func (dn *Downloader) failLane(kind int) {
 // failPeer is failLane for a peer that has answered that it has nothing, which says nothing against the link.
 func (dn *Downloader) failPeer(kind int) {
 	src := dn.lanes[kind].source
+	if kind == link.ChunkLane {
+		src.Peer.Stretch++
+		if int(src.Peer.Stretch) < chunks.Stretches(len(dn.replica.Stock.MissingChunks())) {
+			return // It has yet to be asked for the rest.
+		}
+		src.Peer.Stretch = 0
+	}
 	failedAt := src.Link.FailedAt[kind]
 	dn.failLane(kind)
 	src.Link.FailedAt[kind] = failedAt

@@ -43,6 +43,7 @@ func (dn *Downloader) TakeOffer(p *peer.Peer, m peer.Delivery) {
 	if !progress && m.Offer == nil && dn.peers.Copied(p) {
 		return
 	}
+	l.source = p.Source(m.Link, false) // The path that has brought the offer works, and the one that was asked may not.
 	dn.links.TimePath(m.Link, dn.clock.Now-l.pulledAt)
 	p.Trip.Note(dn.clock.OnNetwork(dn.clock.Now-l.pulledAt), dn.clock.Now)
 	l.source.Pace.Reached(dn.clock.OnNetwork(dn.clock.Now - l.pulledAt))
@@ -66,8 +67,8 @@ func (dn *Downloader) takeLateOffer(p *peer.Peer, m peer.Delivery) {
 		if p.Pulls[kind].At = 0; m.Offer != nil && p.Offers[kind] == nil {
 			p.Offers[kind] = exchange.NewOffer(m.Mail)
 			dn.HeardOn(p, m.Contact).Retry[kind].At = 0
-			if l := &dn.lanes[kind]; l.source != nil && l.source.Peer == p {
-				l.pull = 0 // The second request need not be waited for.
+			if l := &dn.lanes[kind]; l.pull != 0 && l.source.Peer == p {
+				l.source, l.pull = p.Source(m.Link, false), 0 // The second request need not be waited for.
 			}
 		}
 	}

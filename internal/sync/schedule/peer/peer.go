@@ -64,13 +64,15 @@ type Peer struct {
 	repeats
 	briefing
 
-	Pulls      [link.Lanes]LatePull
-	Offers     [link.Lanes]*exchange.Offer // from the peer itself
-	Trip       gauge.Trip                  // of a pull
-	AskedFor   map[format.Hash]bool        // the chunks that were missing at the last pull from it
-	IdleAt     time.Duration               // when its word of that last came so promptly that its link must be idle
-	RacedAt    time.Duration               // when it was last greeted by every path
-	FullUntil  time.Duration               // it has said that its link is full
+	Pulls    [link.Lanes]LatePull
+	Offers   [link.Lanes]*exchange.Offer // from the peer itself
+	Trip     gauge.Trip                  // of a pull
+	AskedFor map[format.Hash]bool        // the chunks that were missing at the last pull from it
+	// Stretch is the one of their names to ask it for next, if they are too many for a letter.
+	Stretch    uint32
+	IdleAt     time.Duration // when its word of that last came so promptly that its link must be idle
+	RacedAt    time.Duration // when it was last greeted by every path
+	FullUntil  time.Duration // it has said that its link is full
 	SaidFullAt time.Duration
 	// EnclosedLast ends the last long backlog that rode in an answer to it. It outlasts the peer's restarts.
 	EnclosedLast format.Ref

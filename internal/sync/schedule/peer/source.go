@@ -23,6 +23,7 @@ type Source struct {
 	Outlived  bool          // its next process has since been heard elsewhere, and may not be back here
 	RefusedAt time.Duration // when the peer was last refused a range that it asked for here
 	GaveUpOn  time.Duration // when the range was asked for that it was last given up on
+	PromptAt  time.Duration // when the peer last echoed a statement promptly here
 	Pace      gauge.Pace
 	Fails     [link.Lanes]int
 	Retry     [link.Lanes]clock.Retry
@@ -70,6 +71,13 @@ func (p *Peer) Rate() int {
 // HasFailed reports whether any request to the peer itself has failed, with no success by that path since.
 func (p *Peer) HasFailed() bool {
 	return slices.ContainsFunc(p.Sources, func(src *Source) bool { return !src.Deposit && src.Fails != [link.Lanes]int{} })
+}
+
+// Suspect reports whether a source's failures count against it. A single one is forgiven once the peer has answered
+// promptly there. More are not, or a server that passes only small letters would win the transfer back each time.
+func (src *Source) Suspect() bool {
+	fails := slices.Max(src.Fails[:])
+	return fails > 1 || fails == 1 && src.PromptAt <= slices.Max(src.Link.FailedAt[:])
 }
 
 // Offer returns what a source has offered for a lane, or nil.

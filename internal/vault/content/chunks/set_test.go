@@ -115,7 +115,7 @@ func TestALetterIsWholeOnlyIfItNamesEveryMissingChunk(t *testing.T) {
 		}
 		letter := &format.Letter{Want: asker.Wanted(fit)}
 		if !chunks.ListsAll(letter.Want) {
-			letter.Lacks = asker.Lacks(1, 0, c.noRoom)
+			letter.Lacks = asker.Lacks(0, c.noRoom)
 		}
 		reader, _ := newSet()
 		l := reader.LackingIn(letter)

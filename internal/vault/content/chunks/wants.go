@@ -2,7 +2,6 @@ package chunks
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -35,17 +34,19 @@ func ListsAll(wanted []format.Hash) bool {
 }
 
 // Lacks returns what a letter says beside a Wanted that does not list all. Where even the brief names are too
-// many, each turn has another stretch of them, so that every chunk is asked for without a cursor to lose.
-func (s *Set) Lacks(counter, turn uint64, noRoom bool) *format.Lacks {
+// many, it has one stretch of them. Any Stretches consecutive ones have them all.
+func (s *Set) Lacks(stretch uint32, noRoom bool) *format.Lacks {
 	names := s.missingNames()
 	lacks := &format.Lacks{Names: names, NoRoom: noRoom}
 	if len(names) > format.MaxLacks {
-		start := format.Sum("turn", format.Encode([]uint64{counter, turn}))
-		first := binary.BigEndian.Uint64(start[:]) % uint64(len(names))
+		first := uint64(stretch) * format.MaxLacks % uint64(len(names))
 		lacks.Names, lacks.Sum = slices.Concat(names[first:], names[:first])[:format.MaxLacks], new(sumOfNames(names))
 	}
 	return lacks
 }
+
+// Stretches returns how many letters it takes to name so many missing chunks.
+func Stretches(missing int) int { return (missing + format.MaxLacks - 1) / format.MaxLacks }
 
 func (s *Set) missingNames() []format.Digest {
 	names := make([]format.Digest, len(s.missing))

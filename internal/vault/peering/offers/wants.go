@@ -2,6 +2,7 @@ package offers
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -15,12 +16,19 @@ import (
 // WantedChunks is what a letter asks for by hash.
 func (of *Offers) WantedChunks() []format.Hash { return of.chunks.Wanted(of.stock.MissingChunks()) }
 
-// Lacks returns what a letter says beside WantedChunks, or nil if that is all. It may differ from turn to turn.
+// Lacks returns what a letter says beside WantedChunks, or nil if that is all. Its stretch differs from turn
+// to turn by chance, since nothing says who will read a deposit, and a short process would lose a cursor.
 func (of *Offers) Lacks(turn uint64) *format.Lacks {
+	drawn := format.Sum("turn", format.Encode([]uint64{of.rollback.Counter(), turn}))
+	return of.LacksIn(binary.BigEndian.Uint32(drawn[:]))
+}
+
+// LacksIn is Lacks with a given stretch.
+func (of *Offers) LacksIn(stretch uint32) *format.Lacks {
 	if chunks.ListsAll(of.WantedChunks()) {
 		return nil
 	}
-	return of.chunks.Lacks(of.rollback.Counter(), turn, of.stock.ChunksThatFit() == 0)
+	return of.chunks.Lacks(stretch, of.stock.ChunksThatFit() == 0)
 }
 
 // TakeWants notes what a peer's latest letter asks for, and reports whether that has changed.
