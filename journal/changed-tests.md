@@ -1073,3 +1073,11 @@ The two differ only for [a checkpoint that leaves holes out](bugs/S3-erasing-wai
 ## A doubt outlasts new keys
 
 `TestARenewalEndsTheDoubtOfATwinThatIsAhead` and `restored_until_gone_keys_are_removed.txt` wanted no doubt after a sole device that lacked an edit had renewed. That was [the fault](bugs/new-keys-or-a-newcomer-end-a-sole-devices-doubt.md). Both now want `lost`, and no doubt once it is acknowledged.
+
+## Visits for a device in a drawer, and two set-ups
+
+These have had no second reader.
+
+- `TestWhatAVisitIsFor`, `TestADrawerDeviceCostsFewVisits` and `drawer-device-makes-few-visits` demanded the six-hour pace that [was the bug](bugs/a-silent-week-slows-the-outer-mailboxes.md). They now allow an hourly visit, which is looser. Their planted bug is now a visit with each sync.
+- `known/dropped-notice` froze its mailbox, which then never stored the deposit. The mailbox now hides it from the reader.
+- `afterAThiefsRenewals` now has the laptop sync. `TestANewcomerPassesOnWordOfAThiefsNewKeys` failed once under load: nothing had made the laptop read the thief's deposits before it closed, and the newcomer then [rightly doubts](bugs/a-thief-poses-as-a-stranger.md). A slow dial to the mailbox gave the same message.

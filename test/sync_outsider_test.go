@@ -18,7 +18,8 @@ func afterAThiefsRenewals(t *testing.T, renewals int) (*world, *device) {
 	}
 	w.ok(phone.Close())
 	w.ok(laptop.RemoveDevice("d1"))
-	laptop.Connect()
+	// Only the laptop can open those deposits, and a pairing by relay does not wait until it has read them.
+	w.ok(laptop.ConnectAndSync(w.context(laptop)))
 	return w, laptop
 }
 

@@ -16,7 +16,11 @@ None loses an edit. The first four were then shown in the simulator, each in 20 
 
 The second, [fourth](a-removed-device-fills-the-box-at-home.md) and [sixth](W2-two-very-long-chains-never-meet.md) were fixed as their last column says. [Word of a removal](../word-of-a-removal.md) has the costs.
 
-**Left.** The third would keep every device on servers that its owner has given up, and an idle device has 15 kB an hour of its budget left, which is about two mailboxes. The fifth changes the form of a statement. Neither was built.
+**Left.** The third would keep every device on servers that its owner has given up, and an idle device has 15 kB an hour of its budget left, which is about two mailboxes. The fifth changes the form of a statement, and was not built.
+
+**Tried for the third.** One mailbox of each earlier list stayed on standby, while fewer than ten paths were open (`lab/trials/watch-earlier-lists.patch`). The script then passed 4 seeds of 4.
+But `new-server-list` and two more scenarios demand that a vault leaves its old servers, and failed. A full list has no room for it either. It was not kept.
+A peer that does leave them gets no byte from the restored disk, so it cannot know when to go back.
 
 **Tests.** The scenarios `old-password-ahead-of-a-cut` and `recovery-behind-a-liar-at-home` for the first two. The third is `known/restored-to-an-earlier-list-waits`, which passes when given seven hours.
 The fifth is `TestTwoStolenDevicesCannotSplitTheOthersByBranching`, with 257 branches on each side; 255 pass. One stolen device passes on another's branches there.

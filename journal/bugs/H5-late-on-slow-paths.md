@@ -67,7 +67,7 @@ Four more tries, in failing seeds of 800. Only the first was kept; the others ar
 | Ranges go by the path of a late offer | 13 | 5 |
 | A turn lasts as long as all readers' windows need | | 4 |
 
-**Test.** `lab/sim/known/ranges-on-a-closed-path.txt` and `lab/sim/known/slow-liars-keep-a-transfer.txt`, with more seeds now that they are rarer, and `attachment-goes-up-three-times.txt` beside them. The last cause in the list has none.
+**Test.** `lab/sim/known/ranges-on-a-closed-path.txt` and `attachment-goes-up-three-times.txt` beside it. [The slow liars](slow-liars-keep-a-transfer.md) and [large heads](large-heads-crowd-out-pages.md) are fixed. The last cause in the list has none.
 
 **Changed tests.** `TestCosts` allows a backlog 150 device flushes on its way up, not 135. It took 135 before these changes, and 139 after. The likely one is the reader that keeps to the path of a busy source; that was not isolated.
 
@@ -85,6 +85,19 @@ Neither of these was kept. Counts are failing seeds.
 | A holder that is not the author refuses a second reader only if its link is known to be narrow | 3 | not run, 8 | 5 |
 
 In two traced seeds of `ranges-on-a-closed-path`, no path was closed. Quick holders told the slow reader that they were busy, and it waited for each in turn. The second try is for that, and its gain may be chance.
+
+## Longer waits at both ends
+
+In five traced seeds, ranges lay behind other bytes on a link of 64 kbit/s. In four, the reader gave up after about 2 s and asked again by another path, which lengthened the queue.
+None of these ended the failures, so none was kept. They are in `lab/trials/longer-turns-on-narrow-links.patch`. Counts are failing seeds of 500.
+
+| Try | Ranges | Attachment |
+|---|---|---|
+| None | 4 | 6 |
+| A narrow reader waits 5 s, and puts off standby and reads while chunks come | 3 | 8 |
+| A reader waits 5 s for a source that has said `full`, or gives under 16 kB a second | 3 | 3 |
+| That, and a narrow source keeps a reader's turn for 8 s | not run | 2 |
+| All of them | 6 | not run |
 
 ## Chunks that came late
 

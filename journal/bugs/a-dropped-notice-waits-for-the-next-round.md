@@ -4,8 +4,18 @@ State: open
 
 **Found by** a reading of [an earlier fix](H5-devices-stop-asking.md).
 
-**How it shows.** A mailbox drops its notice of a deposit, on a connection that stays open, and the author goes offline. The reader can wait six hours. A lease would show the gap.
+**How it shows.** A mailbox hides its notice of a deposit, on a connection that stays open, and the author goes offline. The reader can wait six hours. A lease would show the gap.
+It takes a lie: by a reading, Keystead's own mailbox hangs up if it cannot queue a notice.
 
-**Fix.** None was built. By an estimate, reading three mailboxes every 26 s would pass the idle budget.
+**Cause.** The reader gets the same bytes, none, whether a notice was hidden or nothing was deposited. Only asking again tells them apart.
 
-**Test.** `known/dropped-notice`, expected to fail.
+**Tried.** Reading each mailbox again on a timer (`lab/trials/reread-mailboxes.patch`). Neither pace gives 30 s, and both break the simulator's limits on idle messages, so neither was kept.
+
+| Pace | The edit comes, with one mailbox | Cost |
+|---|---|---|
+| Each mailbox every 30 minutes | within 34 minutes, in 10 seeds of 10 | Four scenarios that demand near silence fail, such as `trap04-silence` with 8 messages |
+| Six reads an hour in all | within 12 minutes, in 20 of 20 | Not run on those four. One of them fails at 4 messages |
+
+By an estimate, reading three mailboxes every 26 s would pass the idle budget.
+
+**Test.** `known/dropped-notice`, expected to fail. It had used a frozen mailbox, which never stored the deposit, so that no fix could have passed it.
