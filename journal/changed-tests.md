@@ -1081,3 +1081,12 @@ These have had no second reader.
 - `TestWhatAVisitIsFor`, `TestADrawerDeviceCostsFewVisits` and `drawer-device-makes-few-visits` demanded the six-hour pace that [was the bug](bugs/a-silent-week-slows-the-outer-mailboxes.md). They now allow an hourly visit, which is looser. Their planted bug is now a visit with each sync.
 - `known/dropped-notice` froze its mailbox, which then never stored the deposit. The mailbox now hides it from the reader.
 - `afterAThiefsRenewals` now has the laptop sync. `TestANewcomerPassesOnWordOfAThiefsNewKeys` failed once under load: nothing had made the laptop read the thief's deposits before it closed, and the newcomer then [rightly doubts](bugs/a-thief-poses-as-a-stranger.md). A slow dial to the mailbox gave the same message.
+
+## A second reading: records, closing and three planted bugs
+
+A model that wrote none of them read these changes. It ran none.
+
+- **`TestEveryCarrierDeliversBeforeClose`** is as strict about delivery. It no longer shows that half a second is enough on a quiet machine, which nothing promises.
+- **The records' unit tests** (9731265d, b49793a6) are as strict, but for `wantOnlyStubs`. That allows a record of stubs after a purge where nothing was allowed, and does not look inside it. `TestAnUntoldPurgeIsNotListedUnderTheCheckpointsAuthor` now wants that author with the flag `Untold`, so it rests on clients heeding the flag.
+- **`lab/edits`** is stricter in judging held discards and a restore's old values. It is looser in three ways. `staysOld` asks the product whether a value is offered. A discard that makes a record vanish is taken to have discarded all its reserves, so a record that vanishes wrongly then passes. And `unsettled`, which 9731265d added, was narrowed by b49793a6 to discarded values.
+- **The planted bugs after marks and standby.** `maxStated = 0` is a larger fault than the one before, so the loss of tips alone is no longer shown to be caught. The other two plants are unchanged. Their catchers check the rule, and no longer its effect on devices.
