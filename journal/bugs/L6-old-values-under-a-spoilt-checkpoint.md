@@ -35,7 +35,8 @@ The merge of given-up edits is still unchanged. The device now [regains the old 
 Unlike the three attempts, that asks no snapshot for a complete list of purges. It requires the record's creation to be alive, and merges the spoilt snapshot with every stored edit, so with the purges among them.
 
 **What remains.** A value is not regained if the device that erased it was locked and never merged that snapshot, and its author is gone; or if an earlier release has since erased the spoilt snapshot too.
-`undo --paper` is then the way to it, while the attic has it.
+`undo --paper` is then the way to it, and the attic now waits until the owner has run that or acknowledged the alarm.
+The scenario `attic-waits-for-the-owner` failed 8 seeds of 8. The cost is that later purges stay in that attic as long.
 
 **Test.** The scenario `old-value-under-an-invalidated-checkpoint` fails 20 seeds of 20 at 22f47cc and under the simulator's `old-erasing`, and none now.
 `TestVaultsOfRelease050SyncAndErase` excused `mail-2`, and no longer does. `TestRegainingFillsInAnEditThatWasGivenUp` has the case of the crossing purge.

@@ -15,10 +15,9 @@ Devices of this release could refuse to erase to such a checkpoint, but the one 
 **Fix.** That release writes no checkpoint once it has heard of an upgraded device, so only those that it has already written matter. A warning after every such gap is then affordable.
 While a base of that release ends at the last revision held of some chain, and a peer says that the chain goes on, reads warn that history is absent.
 
-**What is left is a limit.** If no peer that the device has heard from has the rest, the part still shows with no warning. Its link and the snapshot have the same form as after a smaller edit that was whole.
-The one rule that would cover it is to warn until each author under the checkpoint has been heard. That was not built: every newcomer to an upgraded vault with a device in a drawer would then warn at each read, and fail each `sync`.
-`TestSuchAPartIsWarnedOfThoughNoPeerThatWasHeardHasTheRest` is expected to fail, and requires the warning as soon as the author is heard.
+Reads also warn while no statement of that chain's paired author reaches that revision, since the rest may be with it alone. A statement that another device passes on will do.
+`TestSuchAPartIsWarnedOfThoughNoPeerThatWasHeardHasTheRest` was expected to fail.
 
 **Test.** `TestACheckpointOfRelease040BringsNoPartInSilence`, which was expected to fail. Its checkpoint now also lacks the mark that the fourth release did not write, and it requires that the warning ends.
 
-**Cost.** Such a warning can be needless, until the next revision of that chain has come.
+**Cost.** Such a warning can be needless, until the next revision of that chain has come, or its author is heard or removed.

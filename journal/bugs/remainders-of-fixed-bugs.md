@@ -29,7 +29,7 @@ Rows 13 and 14 are [stated limits](../../docs/security.md#limits-that-no-design-
 | 11: a copy of a running vault lacks its last edits | [Fixed](a-copy-of-a-running-folder-lacks-saves.md) |
 | 12: a crossed restore loses old passwords | [Fixed](L8-a-crossed-restore-loses-old-passwords.md) |
 | 15: a killed export leaves plain text | [Fixed](W8-no-file-is-written-without-hard-links.md) where a file can be written with no name, as on Linux. Elsewhere [what is left is visible](a-failed-export-spoils-the-last-one.md) |
-| 16: part of a large edit shows | [Fixed](W-a-peer-shows-part-of-a-large-edit.md), but for [a stated limit](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md), which `TestSuchAPartIsWarnedOfThoughNoPeerThatWasHeardHasTheRest` shows |
+| 16: part of a large edit shows | [Fixed](W-a-peer-shows-part-of-a-large-edit.md), and [warned of](W-a-checkpoint-of-the-last-release-has-part-of-an-edit.md) under an old checkpoint |
 | 17: a purge waits for an absent device's part | The price of [erasing by agreement](../erasing-by-agreement.md#the-price) |
 | 19: false `restored` alarms | [Fixed](W4-reading-a-copy-marks-the-live-folder.md) after a move, at a second start, and after 49c67af has opened a copy, unless the live folder has erased history that the copy lacks |
 

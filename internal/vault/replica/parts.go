@@ -108,7 +108,7 @@ func (r *Replica) connectParts() {
 	)
 	r.auditor = backup.New(r.local, r.trust, r.checkpoints, r.gate)
 	r.eraser = erase.New(
-		r.local, r.trust, r.peers, r.checkpoints, r.lineage, r.attic, r.timeline, r.basis, r.unfinished, r.current, r.stock, r.readback,
+		r.local, r.findings, r.trust, r.peers, r.checkpoints, r.lineage, r.attic, r.timeline, r.basis, r.unfinished, r.current, r.stock, r.readback,
 		r.reader, r.final, r.acks, services{r},
 	)
 	r.past = past.New(r.local, r.trust, r.seals, r.checkpoints, r.lineage, r.gate, r.reader, r.final, &r.keys, r.Records)

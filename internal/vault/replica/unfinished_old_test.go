@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
@@ -55,7 +54,9 @@ func TestSuchAPartIsWarnedOfThoughNoPeerThatWasHeardHasTheRest(t *testing.T) {
 	replicatest.Meet(laptop, phone, desk, nas)
 	erasePartWith(phone, laptop)
 	passOnPart(phone, desk)
-	knownbug.Shows(t, "remainders-of-fixed-bugs", replicatest.WrongIf(passOnPart(desk, nas), "part of the folder has moved, with no warning"))
+	if passOnPart(desk, nas) {
+		t.Error("part of the folder has moved, with no warning")
+	}
 	if tellWithoutRest(laptop, nas); nas.Reporter.Unread().Absent == 0 {
 		t.Error("the author's word of the rest brings no warning")
 	}

@@ -9,6 +9,7 @@ import (
 	"keystead.example/keystead/internal/vault/compaction/checkpoint"
 	"keystead.example/keystead/internal/vault/compaction/final"
 	"keystead.example/keystead/internal/vault/kv"
+	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
 // Whatever is erased first goes to the attic: files that only the paper key opens, kept for AtticFor. So a
@@ -129,7 +130,7 @@ func (er *Eraser) AtticToRead(listed []string) []string {
 
 func (er *Eraser) ExpireAttic() {
 	er.attic.Date()
-	if er.atticAwaitsAgreement() {
+	if er.atticWaits() {
 		er.timeline.WaitIf(true)
 		return
 	}
@@ -142,6 +143,12 @@ func (er *Eraser) ExpireAttic() {
 	}
 	er.dropFromAttic(expired)
 	er.timeline.WaitIf(er.attic.Lasts() > 0)
+}
+
+// atticWaits also holds while the owner has yet to answer the alarm which says that only the attic may have some edits.
+func (er *Eraser) atticWaits() bool {
+	unanswered := func(f *findings.Finding) bool { return findings.IsErasedEarly(f) && !f.Acknowledged }
+	return er.local.EarlierErasing == nil && er.findings.Any(unanswered) || er.atticAwaitsAgreement()
 }
 
 func (er *Eraser) dropFromAttic(drop func(attic.File) bool) {
@@ -157,5 +164,5 @@ func (er *Eraser) AtticIsDue() bool {
 	}
 	surely, now := er.attic.TimeBounds()
 	expired := func(e attic.File) bool { return e.Expired(er.timeline.Age(), surely) }
-	return now != 0 && (slices.ContainsFunc(er.attic.Files(), attic.File.Undated) || slices.ContainsFunc(er.attic.Files(), expired) && !er.atticAwaitsAgreement())
+	return now != 0 && (slices.ContainsFunc(er.attic.Files(), attic.File.Undated) || slices.ContainsFunc(er.attic.Files(), expired) && !er.atticWaits())
 }

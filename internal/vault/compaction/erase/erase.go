@@ -25,6 +25,7 @@ import (
 	"keystead.example/keystead/internal/vault/peering/acks"
 	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/internal/vault/timeline"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -32,6 +33,7 @@ import (
 // Eraser erases one device's history, and keeps its ledger of confirmed removals.
 type Eraser struct {
 	local       *local.Store
+	findings    *findings.List
 	trust       *trust.Acts
 	peers       *peers.List
 	checkpoints *checkpoint.Set
@@ -65,12 +67,12 @@ type Replica interface {
 
 // New returns a replica's Eraser.
 func New(
-	local *local.Store, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic,
+	local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, checkpoints *checkpoint.Set, lineage *lineage.Cuts, attic *attic.Attic,
 	timeline *timeline.Timeline, basis *basis.Judge, unfinished *unfinished.Edits, current *current.Records, stock *stock.Stock,
 	readback *readback.Reader, reader *replay.Reader, final *final.Line, acks *acks.Acks, replica Replica,
 ) *Eraser {
 	return &Eraser{
-		local: local, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, attic: attic, timeline: timeline, basis: basis,
+		local: local, findings: findings, trust: trust, peers: peers, checkpoints: checkpoints, lineage: lineage, attic: attic, timeline: timeline, basis: basis,
 		unfinished: unfinished, current: current, stock: stock, readback: readback, reader: reader, final: final, acks: acks, replica: replica,
 		tx: local.Tx, chunks: local.Chunks,
 	}

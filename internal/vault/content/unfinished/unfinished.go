@@ -56,15 +56,20 @@ func (un *Edits) Hidden() (parts []*history.Node, edits int) {
 	return parts, edits
 }
 
-// MayEndInPart counts the bases that may have part of an edit whose rest a peer has. Release 0.4.0 neither left out
+// MayEndInPart counts the bases that may have part of an edit whose rest a peer may have. Release 0.4.0 neither left out
 // a part nor named it, and a link does not say that more follows, so any tip of its checkpoints may be one.
 func (un *Edits) MayEndInPart() (count int) {
 	goesOn := func(t format.Ref) bool {
 		hasMore := func(p *peers.Peer) bool { return history.TopOf(p.Frontier, t.Author) > t.Seq }
 		return un.local.Graph.Top(t.Author) == t.Seq && un.peers.Any(hasMore)
 	}
+	// An author states no tip in the middle of an edit.
+	mayGoOn := func(t format.Ref) bool {
+		author := un.peers.Get(t.Author)
+		return goesOn(t) || author != nil && un.local.Graph.Top(t.Author) == t.Seq && history.TopOf(author.Frontier, t.Author) < t.Seq
+	}
 	for _, k := range un.checkpoints.All() {
-		if k.Base && (slices.ContainsFunc(k.Op.Unfinished, goesOn) || !k.Op.NamesAll && slices.ContainsFunc(k.Parents, goesOn)) {
+		if k.Base && (slices.ContainsFunc(k.Op.Unfinished, goesOn) || !k.Op.NamesAll && slices.ContainsFunc(k.Parents, mayGoOn)) {
 			count++
 		}
 	}
