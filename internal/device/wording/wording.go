@@ -110,7 +110,7 @@ func wording(f findings.Finding, first, second string) (what, safe, next string)
 	case findings.Contested:
 		if f.Detail == findings.ErasedEarly {
 			return "This device had erased its history before it heard of a removal, and the summary that it kept has edits that no longer apply.",
-				"Other devices send it what they have. The rest is held, or in this device's attic for 30 days, and until then a record may show an older value.",
+				"Other devices send it what they have. The rest is held, or in this device's attic, which stays while this alarm does. Meanwhile a record may show an older value.",
 				"run `keystead sync` on every device, then `keystead undo --paper` here, which takes back the erased edits; then look at `keystead held --reveal`"
 		}
 		if f.Detail == findings.CrossedRolls {
