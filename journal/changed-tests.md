@@ -1054,6 +1054,7 @@ A device now [refuses such a keep](bugs/a-locked-devices-keep-applies-held-edits
 - `TestLockedThiefsJunkIsBoundedAndKeepsNobodyApart`, `TestKeepSignedInAdvanceKeepsNothing`, `TestTheAlarmReturnsWhenTheKeepOfTheRestStopsApplying` and the helper `removeFromADrawerAfter` need one stored. Their receiver is now one that cannot judge it.
 - In `TestALockedDeviceCannotMakeAHeldEditApply` the owner lets the keep in. `TestALockedDeviceCannotExtendAnEarlierReleasesCut` now demands that it is refused.
 - `TestALateEditIsHeldUnderAnAgreedCheckpointToo` was expected to fail. The tests that replace it demand [a doubt on every device](bugs/a-late-edit-stays-under-an-agreed-checkpoint.md), and not that the edit is held.
+- The simulator's `false-alarm` allowed the alarm for edits past a cut only on a device that had erased them. All devices now raise it, so it is allowed wherever the removals alone would hold an edit that any device erased by agreement, also before a roll that marks it.
 - `TestOldValuesOutliveAllWhoErasedByAgreement` needs holes, which its story no longer makes. It now adds a later device that never speaks.
 
 ## Checkpoints that leave out holes
