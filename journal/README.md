@@ -85,6 +85,10 @@ To understand today's design, start with these:
 | | [large-vaults](large-vaults.md) | keeping work that grows with the vault out of an edit's way |
 | Programs | [replica](replica.md) | splitting what is accepted from when it is sent |
 | | [one-account-of-doubt](one-account-of-doubt.md) | one list of what a device lacks, for every client |
+| | [what-a-follower-brings](what-a-follower-brings.md) | one rule for the values that a move left behind |
+| | [a-purge-leaves-stubs](a-purge-leaves-stubs.md), [a-purge-after-the-backup](a-purge-after-the-backup.md) | purges that cross a copy or a recovery |
+| | [reading-abandoned-deposits](reading-abandoned-deposits.md) | edits that a restored device has forgotten in a mailbox |
+| | [shedding-dials](shedding-dials.md) | what an overloaded server turns away |
 | | [git-helper-notes](git-helper-notes.md) | how the git helper tells a new login from an echo |
 | | [sides-of-a-login](sides-of-a-login.md) | which values of a conflict go to which site |
 | | [telling-a-reload-from-a-reopened-tab](telling-a-reload-from-a-reopened-tab.md) | keeping a closed tab of the page closed |

@@ -127,3 +127,10 @@ In all six runs the living mailbox reached its limit of 18,848 connections, so t
 | `9594ac0c` | 30, 5, 28 | 13.6, 12.4, 13.1; 18.4, 16.6, 18.0 | 1.14, 1.62, 0.82 | 122, 120, 122 | none |
 
 This commit tests every idle connection and watches the far mailboxes. A device costs 9% more, and the p99 of a wake is 1.6 s later, on a machine that the run keeps over 90% busy for half a minute.
+
+| `fleet-servers-die-full`, again | Taken | An edit, p99 and most, s | Unanswered, thousands | `converged` |
+|---|---|---|---|---|
+| `a275872a` | 126, 7, 35 | 5.1, 0.73, 9.6; 57, 42, 58 | 984, 231, 229 | 14, 24, 20 |
+| `e7eaab1a` | 28, 26, 63 | 0.56, 2.0, 0.25; 24, 41, 45 | 14, 40, 35 | 0, 6, 8 |
+
+This commit [sheds dials](shedding-dials.md). That is better, and [not yet within the promise](bugs/a-crowd-is-late-or-collapses.md). No run had a violation of another kind, or a light device behind at the end.

@@ -12,32 +12,20 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A vault of several times the quota takes as many turns to erase](H10-a-vault-of-many-quotas-takes-many-turns.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
 - [A vault in which an earlier release erased too early can still lose an edit, or show an old password](L11-what-an-earlier-release-erased-too-early.md)
-- [A device gives up edits, if it was handed an agreed checkpoint and no device that agreed is left](L12-a-checkpoint-outlives-all-who-agreed.md)
 - [Beside a device on 49c67af: its `undo` applies a thief's password, and two waits do not end](S1-beside-a-device-on-the-last-release.md)
 - [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
-- [Erasing waits for the key of a snapshot](S3-erasing-waits-for-a-peer-or-a-key.md)
 - [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
 - [An honest server can be blamed](W4-honest-server-is-blamed.md)
-- [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
-- [A copied value outlives a purge that saw its original](a-copied-value-outlives-a-purge-that-saw-its-original.md)
-- [After `forks ack`, a copy's new edit can raise no alarm](a-copy-writes-unnoticed-after-an-ack.md)
+- [A crowd is still late when most servers die, and collapses on a starved host](a-crowd-is-late-or-collapses.md)
 - [A device that has not heard of a removal gives the thief new edits](a-device-that-has-not-heard-feeds-a-thief.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
-- [A server's fast clock that runs over a month's end zeroes its count](a-fast-clock-runs-over-a-months-end.md)
-- [A follower's objection can hide two of the owner's values](a-followers-objection-hides-two-values.md)
-- [A thief's late edit stays applied under a checkpoint that all had agreed to](a-late-edit-stays-under-an-agreed-checkpoint.md)
-- [A stolen locked device can apply the edits that a removal holds](a-locked-devices-keep-applies-held-edits.md)
+- [A renewal loses a left edit that follows a change of members which no other device has](a-left-edit-behind-a-forgotten-removal.md)
 - [Damage to both copies of an act or a seal costs more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
-- [A move turns the discard of a salvaged copy into the loss of its original](a-move-loses-the-original-of-a-discarded-copy.md)
-- [A move makes the purge of a thief whom nobody removed final](a-move-makes-an-unremoved-thiefs-purge-final.md)
 - [A new device takes a checkpoint on its author's word](a-newcomer-takes-a-checkpoint-on-trust.md)
-- [After `purge --history`, git is given its copy of a replaced token](a-purged-history-gives-git-its-old-copy.md)
-- [A recovery in place ends the doubt of a folder that is behind](a-recovery-in-place-ends-a-doubt.md)
+- [A rebuilt record gives a settled address the other site's fields](a-rebuilt-record-gives-a-pin-to-another-site.md)
 - [A recovery that names no signer takes a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
 - [A short token in an address's path is shown](a-short-token-in-a-path-is-shown.md)
-- [An attachment that is slow to upload is left in one mailbox](a-slow-attachment-is-left-in-one-mailbox.md)
-- [A storm fills a mailbox with connections](a-storm-fills-a-mailbox-with-connections.md)
 - [A synced edit is held if its device's remover lacked it](a-synced-edit-is-held-if-the-remover-lacked-it.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
 - [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
@@ -47,8 +35,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`add --generate` ignores a password that reaches its stdin after a second](add-generate-misses-late-input.md)
 - [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
 - [A recovery from an old backup pairs a stolen device again](an-old-backup-pairs-a-stolen-device-again.md)
-- [A purge that a checkpoint does not tell of is listed under its author](an-untold-purge-is-listed-under-another-device.md)
-- [`backup` is silent about a lost earlier version of an attachment, of which `backup verify` warns](backup-is-silent-about-a-lost-earlier-attachment.md)
 - [A short saved password can outlast a lock in the browser's host](browser-host-may-keep-a-short-remnant.md)
 - [An old extension is served where its version cannot be read](browser-temporary-extension-is-not-checked.md)
 - [Edits far below a cut whose tip is lost are held, though the remover had them](edits-far-below-a-lost-cut-are-held.md)
@@ -62,7 +48,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [The ssh-agent cannot read a key in most of OpenSSH's other ciphers](ssh-agent-lacks-some-ciphers.md)
 - [With fourteen mailboxes and faulty datagrams, a device can pass the idle budget](untraced-chatter-on-fourteen-mailboxes.md)
 - [Scripts in which devices do not settle in time](untraced-scripts-that-do-not-settle.md)
-- [A rotted snapshot stops backups beside a peer, and its copies are dated late](what-a-rotted-snapshot-still-costs.md)
+- [A rotted snapshot stops saves and backups beside a peer](what-a-rotted-snapshot-still-costs.md)
 
 ## Fixed
 
@@ -176,6 +162,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A device that had erased too early raised no alarm, if its peers had already given the edits up](L11-no-alarm-for-edits-that-peers-gave-up.md)
 - [After an upgrade, the attic expired with the last copy of an edit](L11-the-attic-expires-after-the-upgrade.md)
 - [Weeks beside a removed device lost an edit, called one synced, and brought back old values](L11-weeks-beside-a-removed-device.md)
+- [A device gave up edits, if it was handed an agreed checkpoint and no device that agreed was left](L12-a-checkpoint-outlives-all-who-agreed.md)
 - [Old values were lost with a snapshot that had become unusable](L12-old-values-are-not-salvaged.md)
 - [A piece of an erased snapshot could leave the disk without passing through the attic](L13-a-shared-piece-skips-the-attic.md)
 - [Following again left an attachment behind](L14-a-second-follow-leaves-an-attachment-behind.md)
@@ -309,6 +296,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A large vault never erased, on a disk with room for its history only once](S3-a-tight-disk-never-erases-a-large-vault.md)
 - [An absent device's half-sent attachment stopped all erasing](S3-an-unsent-attachment-stops-erasing.md)
 - [S3. Two purges that cross are never erased](S3-crossed-purges-are-never-erased.md)
+- [Erasing waited for the key of a snapshot](S3-erasing-waits-for-a-peer-or-a-key.md)
 - [Erasing waited without limit for what an absent peer had not sent](S3-erasing-waits-for-an-absent-peer.md)
 - [`held` listed the name of a purged attachment](S3-held-names-a-purged-file.md)
 - [S3. Holes and a dead peer stop all erasing](S3-holes-and-a-dead-peer.md)
@@ -425,6 +413,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A slow clock lets the earlier of two recoveries win](W5-slow-clock-voids-the-later-recovery.md)
 - [A slow clock on the remover turns a synced password into a held one](W5-slow-remover-holds-a-synced-edit.md)
 - [`status` dated a pairing at this device's next sync, and did not say so](W5-status-dates-a-pairing-when-it-was-heard.md)
+- [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
 - [`undo --since` went by the author's clock, even if that was known to be wrong](W5-undo-since-trusts-a-wrong-clock.md)
 - [An honest join of two checkpoints raises `disputed` in a vault from version 1](W6-a-join-with-a-lacking-checkpoint-is-disputed.md)
 - [A locked device did not warn of held values of version 1](W6-a-locked-device-does-not-warn-of-old-held-values.md)
@@ -463,12 +452,16 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`set` took a one-time-code key that gives no codes](W8-set-takes-a-broken-totp-key.md)
 - [After a removal, `status` had two equal lines for each server](W8-status-lists-each-server-twice.md)
 - [A backup that `Close` cut short had the wrong error](a-backup-cut-by-close-has-the-wrong-code.md)
+- [A browser's update missed a record that had been merged with its twin](a-browser-update-misses-a-merged-record.md)
 - [A busier device's edits pass for the newest](a-busier-devices-edits-pass-for-the-newest.md)
 - [A cancelled `ReceivePush` returns before it has let go of the folder](a-cancelled-wake-keeps-the-folder.md)
 - [A checkpoint changes whether undo deletes a record again](a-checkpoint-changes-whether-undo-deletes-again.md)
+- [A step of the clock deleted the kept files of a damaged store](a-clock-step-deletes-kept-files.md)
 - [A closed tab came back unlocked](a-closed-tab-comes-back-unlocked.md)
+- [A copied value outlived a purge that saw its original](a-copied-value-outlives-a-purge-that-saw-its-original.md)
 - [`sync` exited 0 while a copy's edits were known to be on their way](a-copy-hides-what-the-other-has-stated.md)
 - [A copy of a running folder lacked its last saves, and said nothing](a-copy-of-a-running-folder-lacks-saves.md)
+- [After `forks ack`, a copy's new edit can raise no alarm](a-copy-writes-unnoticed-after-an-ack.md)
 - [A clock that was put right gave a server a new month's allowance](a-corrected-clock-renews-the-cap.md)
 - [A restore that crosses an emptied trash loses its old attachments](a-crossed-restore-loses-old-attachments.md)
 - [An edit is 2 to 4 s late if the relays fall silent while a peer's letter is on its way](a-crossing-letter-is-taken-for-an-answer.md)
@@ -481,6 +474,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A failed export deleted or spoilt the last one](a-failed-export-spoils-the-last-one.md)
 - [A failure leaves an earlier store's key unwrapped](a-failure-leaves-an-earlier-stores-key-bare.md)
 - [One false "expired" hid an edit for good from a device that had been off](a-false-expiry-hides-an-edit-after-an-absence.md)
+- [A server's fast clock that runs over a month's end zeroes its count](a-fast-clock-runs-over-a-months-end.md)
 - [A server's clock that runs into the next month zeroes its count of traffic](a-fast-clock-zeroes-the-monthly-count.md)
 - [A device that was dismissed by mistake said nothing until its next call](a-first-dismissal-waits-for-the-next-call.md)
 - [A folder that has lost its keystore cannot follow a move](a-folder-cannot-follow-without-its-keystore.md)
@@ -491,39 +485,52 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A follower lost the removal of a field whose history it had purged](a-follower-loses-a-removal-whose-history-it-purged.md)
 - [A follower offered a purge that the first device had applied](a-follower-offers-a-purge-that-the-mover-had.md)
 - [A follower's accepted delete did not delete](a-followers-accepted-delete-does-not-delete.md)
+- [A follower's objection can hide two of the owner's values](a-followers-objection-hides-two-values.md)
 - [A follower's objection undid the owner's own passwords](a-followers-objection-undoes-the-owners-own-passwords.md)
 - [A fresh edit expired with an older part](a-fresh-edit-expires-with-an-older-part.md)
 - [A held acceptance does not stand for its original](a-held-acceptance-does-not-stand-for-its-original.md)
 - [A held rename cast no doubt](a-held-rename-casts-no-doubt.md)
+- [A hung push service keeps `sync` 3 s past its timeout](a-hung-push-service-prolongs-sync.md)
+- [A `join` that was killed forgot its network flags](a-killed-join-forgets-its-network-flags.md)
+- [A thief's late edit was a plain answer under a checkpoint that all had agreed to](a-late-edit-stays-under-an-agreed-checkpoint.md)
 - [A device that comes late to a standby relay waits for the next routine call](a-late-standby-relay-waits-for-the-next-call.md)
 - [A lease on a standby relay loses a peer's calls, and nobody is asked](a-lease-on-standby-loses-calls.md)
+- [A locked daemon kept the paper key after `paper-key check`](a-locked-daemon-keeps-the-paper-key.md)
 - [A locked device believed a removed thief's move](a-locked-device-believes-a-removed-thiefs-move.md)
 - [A locked device does not count the values that a follower brings as held](a-locked-device-misses-values-held-by-a-move.md)
+- [A stolen locked device could apply the edits that a removal holds](a-locked-devices-keep-applies-held-edits.md)
 - [A lost idle connection was noticed after 25 s for each that the device had](a-lost-idle-connection-is-noticed-late.md)
 - [One lost page of chunks refused the whole folder](a-lost-page-of-chunks-refuses-the-folder.md)
+- [A mailbox dropped the end of a damaged log in silence](a-mailbox-drops-a-damaged-log-in-silence.md)
+- [A mailbox miscounted its room during a measuring or a commit](a-mailbox-miscounts-its-room-for-a-moment.md)
 - [When thousands wake at once, a fork may not be flagged in time](a-mass-wake-flags-a-fork-late.md)
 - [A move does not carry reserves as they are](a-move-does-not-carry-reserves-as-they-are.md)
 - [A move dropped a removal that the first device had not heard of](a-move-drops-a-removal-that-the-mover-had-not-heard-of.md)
 - [A new paper key ended the doubts of the device that moved](a-move-ends-a-devices-doubts.md)
 - [A move forgets what a held delete had seen](a-move-forgets-what-a-held-delete-had-seen.md)
 - [After a new paper key, `undo --paper` calls a sound folder damaged](a-move-leaves-the-old-vaults-attic.md)
+- [A move turns the discard of a salvaged copy into the loss of its original](a-move-loses-the-original-of-a-discarded-copy.md)
+- [A move makes the purge of a thief whom nobody removed final](a-move-makes-an-unremoved-thiefs-purge-final.md)
 - [A move scrambled a history with a wrong date](a-move-scrambles-a-history-with-a-wrong-date.md)
 - [A move that could not tell the other devices said nothing](a-move-that-told-nobody-says-nothing.md)
 - [A new paper key forgets which mailboxes have lied](a-new-paper-key-forgets-convictions.md)
 - [A change of passphrase deletes the vault that a move left, and does not say so](a-new-passphrase-deletes-the-vault-that-was-left.md)
 - [At a very small quota, a newcomer that takes turns with a wrong clock can stall](a-newcomer-in-turns-stalls-at-a-small-quota.md)
 - [A newcomer that had given up was paired](a-newcomer-that-has-given-up-is-paired.md)
+- [Part of a large edit in a checkpoint cast no doubt, and its alarm outlasted it](a-part-in-a-checkpoint-left-a-stale-alarm.md)
 - [A key pasted at a hidden prompt ran on into the shell](a-paste-runs-on-into-the-shell.md)
 - [A peer waited for edits that a restore had lost](a-peer-waits-for-edits-that-a-restore-lost.md)
 - [A purge accepted after a move erases an old value that it never saw](a-purge-accepted-after-a-move-erases-an-unseen-old-value.md)
 - [A purge erased old values that it had never seen](a-purge-erases-old-values-that-it-never-saw.md)
 - [After `purge --history`, a new token took the old one's expiry](a-purge-gives-a-token-the-old-expiry.md)
 - [A purge put an older edit first in the log](a-purge-puts-an-older-edit-first-in-the-log.md)
+- [After `purge --history`, git was given its copy of a replaced token](a-purged-history-gives-git-its-old-copy.md)
 - [A purged old password returned as held](a-purged-old-password-returns-as-held.md)
 - [A purged old password cannot be brought back if its author is then removed](a-purged-password-of-a-removed-author-cannot-return.md)
 - [A damaged folder could not be read unless it could be rebuilt](a-reader-cannot-open-a-damaged-folder.md)
 - [A recovered device forgot after a week that it was behind](a-recovered-device-forgets-that-it-is-behind.md)
 - [A recovery forgot that its backup was short](a-recovery-forgets-that-its-backup-was-short.md)
+- [A recovery in place ends the doubt of a folder that is behind](a-recovery-in-place-ends-a-doubt.md)
 - [At a very small quota, a deposit that was refused is sent again for ever](a-refused-deposit-is-sent-again-for-ever.md)
 - [A removal held its target's stranded edits](a-removal-held-its-targets-stranded-edits.md)
 - [A removed device filled the box at home, and a sleeper heard nothing for a week](a-removed-device-fills-the-box-at-home.md)
@@ -532,21 +539,33 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [After crossed `servers set`, a renewal changed the list, and `sync` exited 0 without an edit](a-renewal-flips-crossed-lists.md)
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
 - [A restored device refused the owner's word](a-restored-device-refuses-the-owners-word.md)
+- [`status` and `export` knew nothing of a rival record](a-rival-passes-status-and-export.md)
+- [After one bad bit was mended, a device accused an honest peer](a-salvage-accuses-an-honest-peer.md)
 - [A save on a salvaged device reused a revision's number](a-save-before-the-refill-reused-a-number.md)
 - [A save over a stranded value dropped it, and revived the one before](a-save-over-a-stranded-value-dropped-it.md)
 - [A save to a purged record passed for the whole record](a-save-to-a-purged-record-passes-for-the-whole.md)
 - [A new mailbox at a convicted one's address is convicted with no alarm](a-second-conviction-at-one-address-is-silent.md)
 - [A second follower lost what a thief had purged](a-second-follower-loses-what-a-thief-purged.md)
 - [A second follower brought back what the first had purged](a-second-follower-undoes-an-accepted-purge.md)
+- [A git that got no password let a slower one bring back a removed token](a-second-git-revives-a-removed-token.md)
+- [A second move lost an attachment that it had only by name](a-second-move-tickets-an-attachment-it-never-had.md)
 - [After a second removal or a renewal, one bad mailbox cuts off an idle daemon](a-second-removal-strands-an-idle-daemon.md)
 - [A secret stayed on a page that nothing answered, even after Lock](a-secret-stays-on-a-page-that-nothing-answers.md)
+- [A settled address withheld its own password](a-settled-address-withholds-later-passwords.md)
+- [A short backup that 0.6.0 had recovered left no doubt after the upgrade](a-short-backup-recovered-by-060-leaves-no-doubt.md)
 - [A server's first address that accepts and stays silent costs a whole dial](a-silent-first-address-costs-a-whole-dial.md)
+- [After a silent week, an edit through the outer mailboxes takes six hours](a-silent-week-slows-the-outer-mailboxes.md)
+- [An attachment that is slow to upload is left in one mailbox](a-slow-attachment-is-left-in-one-mailbox.md)
 - [A snapshot of copies erased the old values of their originals](a-snapshot-of-copies-erased-old-values.md)
 - [A device that knew of no peer took one mailbox of three for enough](a-sole-device-reads-one-mailbox.md)
+- [A pairing ends before a slow mailbox has the sponsor's slot](a-sponsor-leaves-before-its-slot-is-written.md)
+- [A save from an older version gave its password to another site](a-stale-save-gives-a-password-to-another-site.md)
 - [A store that had lost its keys was refused, or taken for another device](a-store-without-keys-was-taken-for-another.md)
+- [A storm fills a mailbox with connections](a-storm-fills-a-mailbox-with-connections.md)
 - [A stray key in the editor replaced a hidden value](a-stray-key-replaces-a-hidden-value.md)
 - [A suspended device's recovery holds its earlier edits](a-suspended-devices-recovery-holds-its-edits.md)
 - [A sync straight after a purge can end before the snapshot is deposited](a-sync-leaves-a-purges-snapshot-behind.md)
+- [`TestEveryCarrierDeliversBeforeClose` failed on a busy machine](a-test-of-closing-timed-the-machine.md)
 - [A thief's checkpoint could hide old values](a-thiefs-checkpoint-hid-old-values.md)
 - [A removal took peers back to dead servers, in silence](a-voided-list-strands-peers.md)
 - [A wrong length of a spare's key made stray entries](a-wrong-key-length-made-stray-spares.md)
@@ -572,6 +591,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [An old slot in an outer mailbox let `sync` exit 0 with an old password](an-old-slot-in-an-outer-mailbox-speaks-for-a-peer.md)
 - [`both` overwrote an operator's list, and `list` commands replaced a link](an-operators-list-is-replaced.md)
 - [An unreadable block refused the vault](an-unreadable-block-refused-the-vault.md)
+- [A purge that a checkpoint does not tell of was listed under its author](an-untold-purge-is-listed-under-another-device.md)
 - [An upgrade from 0.4.0 or 0.5.0 brings back a purged record's values as held](an-upgrade-brings-back-a-purged-record.md)
 - [`attach` checked its limit last](attach-checks-its-limit-last.md)
 - [`attachment rm` did not end its doubt](attachment-rm-does-not-end-its-doubt.md)
@@ -581,6 +601,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`audit` on a new or upgraded device missed a password that was saved unaware of a removal](audit-on-a-newcomer-goes-by-dates.md)
 - [`audit` listed nothing after a removal under a wrong clock](audit-trusts-the-removers-clock.md)
 - [`backup` and `export` ignored a failed flush of the folder](backup-ignores-a-failed-flush.md)
+- [`backup` is silent about a lost earlier version of an attachment, of which `backup verify` warns](backup-is-silent-about-a-lost-earlier-attachment.md)
 - [`both` refused `--metrics-listen` and `--ws-listen`](both-lacks-two-options.md)
 - [An address that accepted and failed hid a working one](broken-address-hides-a-working-one.md)
 - [A browser that was approved for one vault could read the next in that folder](browser-approval-outlives-its-vault.md)
@@ -621,6 +642,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Four small faults of the clients](four-small-faults-of-clients.md)
 - [Three frozen mailboxes stall devices that take turns, beside an honest fourth](frozen-mailboxes-stall-turns-beside-an-honest-one.md)
 - [Git was denied a valid token](git-is-denied-a-valid-token.md)
+- [Git's helper named a record after a token](git-names-a-record-after-a-token.md)
 - [On a removed device git was given a refused token for ever](git-never-prompts-on-a-removed-device.md)
 - [A git that began on a full disk put the old token back](git-on-a-full-disk-puts-the-old-token-back.md)
 - [Git failed every second time once one of two tokens in conflict was revoked](git-refusal-is-of-the-whole-conflict.md)
@@ -633,18 +655,23 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`held accept --device` missed values that a move had brought](held-accept-by-device-misses-moved-values.md)
 - [Import misplaced or misdated passwords](import-misplaces-or-misdates-a-password.md)
 - [Import named a login after its user's mail host](import-names-a-login-after-a-mail-host.md)
+- [`invite` waited for ever if its newcomer died after the welcome](invite-waits-for-a-dead-newcomer.md)
 - [`--json` put plain text in a `.kdbx` file](json-flag-writes-plain-text-to-a-kdbx-file.md)
+- [Mailboxes' heads crowd out the pages that a device is fetching](large-heads-crowd-out-pages.md)
 - [A server took limits under which nobody could pair](limits-that-stop-pairing.md)
 - [`list convict` and `list sign` passed over slips in silence](list-commands-pass-over-slips.md)
 - [A listing showed part of an address's password](listing-shows-part-of-a-password.md)
 - [With no daemon, `lock` left a waiting `export` open](lock-with-no-daemon-leaves-a-command-open.md)
 - [Six long answers shared a narrow link, and none came whole](long-answers-share-a-narrow-link-and-none-ends.md)
+- [The advice for lost keys went in a circle](lost-keys-advice-goes-in-a-circle.md)
 - [A mailbox did not restart on a full disk](mailbox-does-not-start-on-a-full-disk.md)
 - [Mending a snapshot from its spare stored the plaintext](mending-from-a-spare-stored-plaintext.md)
 - [Changing `--month-starts` forgot the month's traffic](month-day-forgets-the-traffic.md)
 - [`mv` left a folder whose name begins with a slash](mv-leaves-a-folder-with-a-slash.md)
 - [A nearly full mailbox refused a single password](nearly-full-mailbox-refuses-an-edit.md)
+- [New keys or a newcomer ended the doubt of a sole device that was put back](new-keys-or-a-newcomer-end-a-sole-devices-doubt.md)
 - [Two devices that share only a standby relay never agree](nobody-calls-on-a-standby-relay.md)
+- [One address could use up a month's traffic, or a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
 - [One bad bit refused the whole vault](one-bad-bit-refuses-the-vault.md)
 - [One file imported on two devices can show an old password, and exports its history twice](one-file-imported-on-two-devices.md)
 - [One lost act cost a folder, or its peer](one-lost-act-cost-a-folder.md)
@@ -667,6 +694,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Purging a history confirms a removal that is held later](purging-a-history-confirms-a-removal-that-is-held-later.md)
 - [A device that knew it was behind gave old passwords in silence](reads-are-silent-while-behind.md)
 - [A recovery on a slow link could reach some devices late](recovery-on-a-slow-link-arrives-late.md)
+- [A renewal after a restore lost an edit that lay in the mailboxes](renew-after-a-restore-loses-a-left-edit.md)
+- [A `renew` during an `invite` paired a device whose `join` failed](renew-during-an-invite-accuses-an-onlooker.md)
 - [`renew --name` was refused in a vault of 32 devices](renew-with-a-name-is-refused-in-a-full-vault.md)
 - [`restore` says that a record is not in the trash, once its path is used again](restore-misses-a-record-whose-path-is-used-again.md)
 - [A revoked token went on working](revoked-token-goes-on-working.md)
@@ -674,11 +703,13 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`run` gave a name and a password from two versions](run-mixes-two-versions.md)
 - [`run` swallowed a signal that came just before its program started](run-swallows-a-late-signal.md)
 - [`search` and `show` gave away hidden values](search-and-listings-give-away-hidden-values.md)
+- [`search --site --json` printed the secrets of a login with a conflict](search-by-site-prints-a-conflicts-secrets.md)
 - [Secrets stayed in an app's memory after a lock](secrets-outlast-a-lock-in-apps.md)
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)
 - [A settled address got the other site's one-time code and PIN](settled-address-gets-the-other-sites-values.md)
 - [Short backups passed for whole ones](short-backups-pass-for-whole.md)
 - [An export without an attachment replaced one that had it](skip-missing-replaces-a-whole-export.md)
+- [Slow servers keep a transfer from a relay that is prompt again](slow-liars-keep-a-transfer.md)
 - [A device can go on using spare servers after the usual ones are back](spare-servers-stay-in-use-after-a-return.md)
 - [A split export deleted the owner's numbered copies](split-export-deletes-numbered-copies.md)
 - [The ssh-agent dropped good keys, and signed with SHA-1](ssh-agent-gives-up-too-soon.md)
@@ -688,6 +719,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Beside a daemon, `sync` skipped a mailbox that was back](sync-beside-a-daemon-skips-a-mailbox.md)
 - [`sync` exited 0 before it had dialled a mailbox whose UDP was newly filtered](sync-ends-before-a-spared-mailbox-is-dialled.md)
 - [On a far link, `sync` exited 0 without a mailbox whose UDP had been filtered](sync-gives-up-a-far-mailbox-without-udp.md)
+- [`sync` passed over an edit that a peer had left before it was restored](sync-passes-over-a-left-edit-of-a-restored-peer.md)
 - [`sync` exited 0 without an edit that lay in mailboxes which it could reach](sync-passes-over-an-edit-in-the-outer-mailboxes.md)
 - [`sync` succeeded in a vault that the owner had left](sync-succeeds-in-a-vault-that-was-left.md)
 - [`sync` took the word of a mailbox that had gone back, or was convicted](sync-trusts-a-mailbox-that-went-back.md)
@@ -715,6 +747,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`undo --paper` listed a held password as the owner's own](undo-paper-gives-a-thiefs-password-to-the-owner.md)
 - [`undo --paper` split a record whose purge had crossed an acceptance](undo-paper-splits-a-record-with-a-void-copy.md)
 - [Undo revives a copy whose original was replaced](undo-revives-a-copy-whose-original-was-replaced.md)
+- [`undo --since` offered to trash salvaged records](undo-since-trashes-salvaged-records.md)
 - [`undo` took a later equal value for that of the undone edit](undo-takes-an-equal-value-for-its-own.md)
 - [A vault stopped taking editions](vault-stops-taking-editions.md)
 - [Verify passed a chunk with one wrong byte](verify-passed-a-chunk-with-one-wrong-byte.md)
