@@ -17,7 +17,7 @@ Holding them in both cases is not sound either. A snapshot names a value's autho
 That follows from the acts alone, so it holds on a locked device and a newcomer, and no forged author gets round it. A recovery does not end it.
 `forks ack` ends it there, and everywhere once that device has signed for it with its unlocked key.
 
-**What is left.** The edit applies until `undo`. A device on 0.6.0 has no such doubt.
+**What is left** is [open](a-late-edit-can-still-apply.md). The edit applies until `undo`. A device on 0.6.0 has no such doubt.
 
 **What the first fix missed,** found by a model tester. A roll's cuts take in all that applies, so devices that heard of the removal after one had no doubt. A roll now marks those tips.
 A move to a new paper key ended the doubt too, and is now refused until the owner has looked. By a reading, a thief could also have signed the acknowledgement himself. That no longer counts, and has no test.

@@ -16,7 +16,7 @@ A device that stores a keep and ignores it would show other records than a newco
 **Fix** (`reports/alarms/falsekeeps.go`). Agreement includes the receiver, which knows what it has used. It refuses a keep for anything else from its signer, and raises `contested`. The edits stay held.
 Like the allowance, this judges nothing that another peer passes on, so all honest devices end with the same acts.
 
-**What is left.** A device that was restored, or has never been in step with the signer, has the same bytes whether the keep is true or false. It takes the keep, and [every device then doubts every value](a-late-edit-stays-under-an-agreed-checkpoint.md),
+**What is left** is [open](a-late-edit-can-still-apply.md). A device that was restored, or has never been in step with the signer, has the same bytes whether the keep is true or false. It takes the keep, and [every device then doubts every value](a-late-edit-stays-under-an-agreed-checkpoint.md),
 unless the removal is a renewal's, the paper key's, or older than 0.6.0, or the edits are a suspended device's.
 
 **A fault of the first fix,** found by a model tester. A device that had been removed and was brought back refused a true keep, for a checkpoint that nobody had asked it about.

@@ -13,10 +13,14 @@ import (
 
 // lateEditErased has all agree to erase an edit that a phone made after a removal which was forgotten, and then brings that to light.
 func lateEditErased(t *testing.T) (remover, nas *replicatest.Device) {
+	return lateEditErasedAfter(t, func(remover, phone *replicatest.Device) { remover.Removes(phone.ID()) })
+}
+
+func lateEditErasedAfter(t *testing.T, remove func(remover, phone *replicatest.Device)) (remover, nas *replicatest.Device) {
 	_, all := replicatest.NewVault(t, 3)
 	nas, phone := all[1], all[2]
 	remover = all[0].Reopened() // The original stands for its disk once that is put back.
-	remover.Removes(phone.ID())
+	remove(remover, phone)
 	phone.Put("late")
 	phone.Put("junk")
 	phone.Purge("junk")
