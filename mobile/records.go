@@ -38,6 +38,9 @@ func (v *Vault) FieldValues(field string) (string, error) { return show(v, ops.F
 // Audit returns a JSON array of the passwords that should be changed, by path and kind. It holds no secret.
 func (v *Vault) Audit() (string, error) { return show(v, ops.Audit, ops.None{}) }
 
+// PresentID returns the ID that the record of an earlier version has now.
+func (v *Vault) PresentID(version string) (string, error) { return plain(v.vault.PresentID(version)) }
+
 // History returns a JSON array of a record's values, newest first.
 func (v *Vault) History(path string) (string, error) { return show(v, ops.History, path) }
 
