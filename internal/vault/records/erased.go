@@ -127,8 +127,8 @@ func (s *State) eraseAncestors(seen map[*Change]uint64, meant map[uint64]bool) {
 	}
 	todo = slices.DeleteFunc(todo, func(w Write) bool { return !w.Of.Applied() && !w.Dead() })
 	for ; len(todo) > 0; todo = todo[1:] {
-		if todo[0].Of.Header().Flags&codec.ChangeMoved != 0 && todo[0].Flags&codec.WriteInLine == 0 {
-			continue // A move puts concurrent old values in one line, so its parents need not be what it had seen.
+		if !todo[0].SawParents() {
+			continue
 		}
 		for p := range s.ParentsOf(todo[0].Of) {
 			if old, ok := p.Find(todo[0].Key); ok && seen[p]&old.Bit() == 0 && meant[p.Header().Record] && old.Dead() {
@@ -136,6 +136,11 @@ func (s *State) eraseAncestors(seen map[*Change]uint64, meant map[uint64]bool) {
 			}
 		}
 	}
+}
+
+// SawParents reports whether a write's author had seen what it replaces. A move puts concurrent old values in one line.
+func (w Write) SawParents() bool {
+	return w.Of.Header().Flags&codec.ChangeMoved == 0 || w.Flags&codec.WriteInLine != 0
 }
 
 func sameFamily(a, b *Change) bool {

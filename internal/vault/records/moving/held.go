@@ -215,6 +215,8 @@ func (b *bringing) inPlaceOf(w records.Write) []codec.ChangeID {
 		if ids = b.replaced(w); w.IsValue() && w.Of.Applied() {
 			ids = append(ids, w.Of.ID()) // See bridge.
 		}
+	} else {
+		ids = append(ids, b.bridgeNow(w, ids)...)
 	}
 	b.made[w.Slot()] = ids
 	return ids
@@ -247,6 +249,10 @@ func (b *bringing) bridge(r *records.Merged, news []records.Write) {
 	held := there.Held(there.Heads(nil))
 	slices.SortStableFunc(held, func(x, y records.Write) int { return records.NewestFirst(y.Of, x.Of) })
 	for _, later := range held {
+		if b.made[later.Slot()] != nil { // by bridgeNow
+			news = append(news, later)
+			continue
+		}
 		var ids []codec.ChangeID
 		for _, w := range news {
 			if (later.Key == w.Key || later.Key == codec.KeyPurge) && later.Of.Names(w.Of.ID()) {
@@ -257,6 +263,24 @@ func (b *bringing) bridge(r *records.Merged, news []records.Write) {
 			b.made[later.Slot()], news = []codec.ChangeID{b.hold(later, ids)}, append(news, later)
 		}
 	}
+}
+
+// bridgeNow is bridge for the counterparts of a write that this device has replaced, since that must end both.
+func (b *bringing) bridgeNow(w records.Write, counterparts []codec.ChangeID) (ids []codec.ChangeID) {
+	for _, id := range counterparts {
+		later, _ := b.to.Change(id).Find(w.Key)
+		brought := func(p *records.Change) bool {
+			return b.wanted[records.Slot{ID: p.ID(), Key: w.Key}] && later.Of.Names(p.ID())
+		}
+		if !slices.ContainsFunc(b.parentsOf(w.Of), brought) {
+			continue
+		}
+		if there := b.to.Shown(later.Of.Header().Record); !later.Dead() && !later.Of.Applied() && !there.Heads(nil).Has(records.DiscardKey(later)) {
+			b.made[later.Slot()] = []codec.ChangeID{b.hold(later, b.replaced(w))}
+			ids = append(ids, b.made[later.Slot()]...)
+		}
+	}
+	return ids
 }
 
 // parentsOf includes those that a purge of the history has taken, since the new vault may still have them.

@@ -265,7 +265,7 @@ func (m *mover) moveRecord(r *records.Merged) {
 			s := edit.Staged{Cell: w.Cell, Fresh: true}
 			s.Flags &^= codec.WriteInLine
 			if id, ok := last[w.Key]; ok {
-				s.Flags |= codec.WriteInLine * codec.BoolByte(w.Of.Names(lastWas[w.Key]))
+				s.Flags |= codec.WriteInLine * codec.BoolByte(w.SawParents() && w.Of.Names(lastWas[w.Key]))
 				s.Replaces, s.Fresh = []codec.ChangeID{id}, w.Prior == 0
 			} else if w.Key == codec.KeyPath && w.Prior != 0 { // A record that seemed never to have moved would join a twin.
 				s.Replaces, s.Fresh = []codec.ChangeID{w.Of.ID()}, false

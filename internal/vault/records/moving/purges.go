@@ -118,11 +118,15 @@ func (all relics) acceptsTaken(purge records.Write, had tickets) bool {
 // bringPurge also names the old changes that the new vault lacks, since another follower may bring them.
 func (b *bringing) bringPurge(purge records.Write, all relics) {
 	var ids, lacking, earlier []codec.ChangeID // A purge of the history may have taken the earlier ones.
-	for _, id := range all.namedBy(purge.Of) {
+	named := all.namedBy(purge.Of)
+	for _, id := range slices.DeleteFunc(named, b.droppedBeforeMove(named)) {
 		before := len(ids)
 		if c := all[id]; c != nil {
 			for w := range c.Writes() {
-				ids, earlier = append(ids, b.counterparts(w)...), append(earlier, b.replaced(w)...)
+				there := b.counterparts(w)
+				if ids = append(ids, there...); there == nil || !w.IsReserve() {
+					earlier = append(earlier, b.replaced(w)...)
+				}
 			}
 		}
 		if len(ids) == before {
@@ -134,6 +138,24 @@ func (b *bringing) bringPurge(purge records.Write, all relics) {
 		b.taken[ticketOf(purge)] = true
 		b.values++
 	}
+}
+
+// droppedBeforeMove returns a test for the reserves that some changes had dropped on the first device too. It has not moved
+// those, but a later restore's look the same.
+func (b *bringing) droppedBeforeMove(changes []codec.ChangeID) func(codec.ChangeID) bool {
+	dropped := map[codec.ChangeID]bool{}
+	for _, id := range changes {
+		if c := b.relics[id]; c != nil {
+			for w := range c.Writes() {
+				if w.IsPastReserve() && w.Unset() && w.Of.Applied() && b.had.cover(w) {
+					for parent := range c.Header().ParentIDs() {
+						dropped[parent] = true
+					}
+				}
+			}
+		}
+	}
+	return func(id codec.ChangeID) bool { return dropped[id] }
 }
 
 // isShown reports whether the new vault lists the record of a write.
