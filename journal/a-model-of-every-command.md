@@ -50,7 +50,7 @@ The others are open, each with its script in `TestKnownBugs`.
 - the comparison without checkpoints, once undo was tried in a record that had been deleted.
 
 **It does not cover** `undo --paper`, so `purge --now` is judged only as a purge; erasing from disks; `undo --device` or `--since`; dates, authors and the log; folders; saves from an older version;
-Unicode; twins that part; a held discard; the undo of an acceptance, or of a creation that others have built on; or whether an undo leaves a once-deleted record in the trash.
+Unicode; twins that part; the undo of an acceptance, or of a creation that others have built on; or whether an undo leaves a once-deleted record in the trash.
 The export is read as entries, before it is written as JSON. All devices meet after a removal, a recovery or a move. The model is told which side of a conflict an undo shows.
 
 ## Wrong guesses

@@ -1047,6 +1047,9 @@ These follow from [the rule](what-a-follower-brings.md).
 - `TestPurgesThatCrossAMove` wanted a record that the mover had purged to stay out. It now wants that held, and not shown.
 - In `lab/edits`, a follower that lacks one of the mover's purges or discards first syncs with the vault that was left. The model so judges fewer crossings. `TestAFollowerDropsNoValueAndMakesNoneCurrent` takes those.
 
+A second reader, a model, finds the first as exact as before, for a weaker rule: the purged password is in the new vault until it is discarded. The second is **looser**, and stands.
+The new test checks that no value is dropped or made current, but not what accepting them gives. The tests of clients only gained cases.
+
 ## Keeps that a device knows to be false
 
 A device now [refuses such a keep](bugs/a-locked-devices-keep-applies-held-edits.md). No assertion below has changed. These changes have had no second reader.
@@ -1091,3 +1094,8 @@ A model that wrote none of them read these changes. It ran none.
 - **The records' unit tests** (9731265d, b49793a6) are as strict, but for `wantOnlyStubs`. That allows a record of stubs after a purge where nothing was allowed, and does not look inside it. `TestAnUntoldPurgeIsNotListedUnderTheCheckpointsAuthor` now wants that author with the flag `Untold`, so it rests on clients heeding the flag.
 - **`lab/edits`** is stricter in judging held discards and a restore's old values. It is looser in three ways. `staysOld` asks the product whether a value is offered. A discard that makes a record vanish is taken to have discarded all its reserves, so a record that vanishes wrongly then passes. And `unsettled`, which 9731265d added, was narrowed by b49793a6 to discarded values.
 - **The planted bugs after marks and standby.** `maxStated = 0` is a larger fault than the one before, so the loss of tips alone is no longer shown to be caught. The other two plants are unchanged. Their catchers check the rule, and no longer its effect on devices.
+
+## Records
+
+See [the stubs of a purge](a-purge-leaves-stubs.md#changed-tests), [the model](bugs/rare-scripts-that-the-model-rejects.md) and [an untold purge](bugs/an-untold-purge-is-listed-under-another-device.md).
+`TestKnownBugs` in `lab/edits` now runs on bare stores, since one of its scripts fails only there.

@@ -18,7 +18,7 @@ Only those in bold were built.
 | | Hide it, and purge it at once | An honest device would confirm a thief's purge |
 | | **Hide it, and purge it once all have agreed** | 0.6.0 shows it until then |
 | Knowing of the purge after a checkpoint | A list at every purge | Every purged record leaves a hash of its path |
-| | **A list only beside a held value** | [A narrow case](bugs/a-copied-value-outlives-a-purge-that-saw-its-original.md) is left |
+| | **A list only beside a held value** | [A narrow case](bugs/a-copied-value-outlives-a-purge-that-saw-its-original.md) was left, so [stubs](a-purge-leaves-stubs.md) took its place |
 | What was settled before a move | Each author's last number | Loses a restored disk's edits |
 | | **Tickets from the stored purges** | Needs no new trust, and 0.6.0 ignores them |
 

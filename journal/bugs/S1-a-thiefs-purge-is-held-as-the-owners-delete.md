@@ -13,7 +13,7 @@ The original has the number 2^63 - 1, which no chain reaches.
 
 **Not taken.** Naming the checkpoint itself: a copy is left out once a later checkpoint has seen its original. Withdrawing the delete when the attic shows the purge: it now goes with the thief's other edits.
 
-**Limit.** If an honest device wrote the checkpoint and it does not tell of the purge, the delete is listed under that device.
+**Limit.** If an honest device wrote the checkpoint and it does not tell of the purge, the delete is [listed as of an unknown device](an-untold-purge-is-listed-under-another-device.md).
 
 **Test.** `TestAHeldDeleteIsListedUnderWhoeverMayHavePurged`, whose two cases failed before.
 

@@ -4,18 +4,39 @@ State: open
 
 **Found by** a model, with [random scripts of commands](../a-model-of-every-command.md) in memory.
 
-**How it shows.** Of 100,002 fresh seeds from 2000001, one in 400 on whole replicas, 58 fail. Those that were read have a purge that crosses a restore, a removal or a move. Some are the model's mistakes, and most were not traced.
+**How it shows.** Of 100,002 fresh seeds from 8000001, one in 400 on whole replicas, 16 failed, where 58 of as many had before. That took 58 minutes of processor time.
+Of 24,000 more from 9000001, 9 failed. Four of the 25 lost a value, and [are mended](rare-crossings-that-lost-a-value.md). Each long run so far has found a loss, so more are likely.
 
-| Seeds | Kind | Example |
-|---|---|---|
-| 16 | A purged value stays listed | A purge is held later, and a second purge had not named what the first erased |
-| 13 | A value is current, or in conflict, and should not be | 2063582: a follower's purge misses an acceptance that crossed it. 2025913: an accepted reserve outlives a second purge |
-| 11 | A value is in the history, and should be current | 2096078: a held old value is accepted after its field was removed. The product may be right |
-| 6 | A value that a purge or discard had seen is not offered again | 2056960 |
-| 2 | An old value is gone | 2052431, not traced. In 2052221 the owner accepts a purge that he had once discarded |
-| 10 | A path, the trash or an export differs, or a move or checkpoint changes a listing | |
+Nearly every script is of its own kind. Most have a purge that crosses a removal or a move. These were traced:
 
-**What was tried.** [Copies now share their originals' fate](../copies-share-their-originals-fate.md), and then failures were mended, the commonest and the losses first. Two of those were losses: a discard purged an old value that it had not seen, and a purge of the history confirmed a thief's purge of an accepted password.
-Of the eight seeds first listed here, 34907 still fails: twins that outlive purges are two records.
+| Kind | Cause |
+|---|---|
+| A purged value stays in the history | A move keeps only one line of old values, and forgets that a value came from a reserve |
+| A replaced or removed value is current again, or an undo leaves one out | Two devices accepted one reserve, and a purge of the history or a removal took what showed them to be one |
+| Twins part, and one is listed as `recovered` | A second purge ended their tie, and the first is held later |
+| A record is in the trash when it should be in conflict, or the reverse | An edit was accepted in part, or its acceptance was held |
+| Two acceptances change which side of a conflict is shown | Equal clocks and dates leave that to the IDs |
 
-**Tests.** `TestKnownBugs` in `lab/edits` has samples, and is expected to fail. `TestRareCrossings` and `TestAPurgeOfTheHistoryDoesNotConfirmAThiefsPurge` have the mended ones.
+Some are the model's mistakes. It takes a record's purge not to have seen a discarded value whose history was purged, and it can take an equal value for a reserve.
+
+**What was tried.** [Copies share their originals' fate](../copies-share-their-originals-fate.md), and [every purge leaves stubs](../a-purge-leaves-stubs.md). Then the failures were traced and mended one by one, through four more runs.
+
+**Changes to the model.** These have had no second reader.
+
+| Change | Effect |
+|---|---|
+| A discard can be held by a removal or a move | Stricter. It found two losses |
+| A restore that crosses a purge keeps the old values too, and not only the present ones | Stricter. It found four losses |
+| A discarded value is not held again, unless a purge has ended the discard | Stricter |
+| A purge of the history sees only what is not erased, with its ancestors. It ends the reserves of a restore that it has seen | Rule of what an edit has seen. It cuts both ways |
+| A purge of one acceptance of a reserve erases the others | Two acceptances are one |
+| A reserve that is accepted with a held value conflicts with it, unless that had seen the restore | The purge has erased what would tell. An older test already demanded this |
+| A replaced value that a restore reserved joins the history if accepted. The model is told whether it is offered as a present one instead | **Looser.** It had demanded that the value become current |
+| A value that is discarded with its whole record takes the old values and the path along | As documented |
+| A follower that shows a value which the mover has erased syncs first | **Looser**, like [the other such case](../what-a-follower-brings.md) |
+| Paths that an undo numbers, the state after a choice, what a follower offers again, and the order of an export | Gaps in the model |
+
+A second reader had called two expectations loose. Both stay. A purged old value is not offered when its edit is held later, since a purge had seen it.
+An acceptance that crosses a discard and a purge of the history stays in the history once replaced, since it has been the password since then.
+
+**Tests.** `TestKnownBugs` in `lab/edits` has samples, and is expected to fail. `TestMendedScripts` and `TestRareCrossings` have the mended ones.

@@ -309,7 +309,7 @@ func (b *bringing) counterparts(w records.Write) (ids []codec.ChangeID) {
 		}
 		b.byTime[h.Record] = at
 	}
-	if w.IsReserve() && !b.had.cover(w) && !b.hasFirst(w, b.had) {
+	if w.IsReserve() && (!b.had.cover(w) && !b.hasFirst(w, b.had) || b.had[ticketForDropped(w)]) {
 		return nil // Those of two restores look the same.
 	}
 	for _, date := range b.datesOf(w) {
@@ -332,7 +332,7 @@ func (b *bringing) rankAmongEquals(w records.Write) (rank int) {
 		b.reserves = map[movedValue][]records.Write{}
 		for _, c := range b.relics {
 			for reserve := range c.Writes() {
-				if at := (movedValue{c.Header().Record, reserve.FieldValue()}); reserve.IsReserve() && b.had.cover(reserve) {
+				if at := (movedValue{c.Header().Record, reserve.FieldValue()}); reserve.IsReserve() && b.had.cover(reserve) && !b.had[ticketForDropped(reserve)] {
 					b.reserves[at] = append(b.reserves[at], reserve)
 				}
 			}

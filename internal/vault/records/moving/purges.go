@@ -118,15 +118,11 @@ func (all relics) acceptsTaken(purge records.Write, had tickets) bool {
 // bringPurge also names the old changes that the new vault lacks, since another follower may bring them.
 func (b *bringing) bringPurge(purge records.Write, all relics) {
 	var ids, lacking, earlier []codec.ChangeID // A purge of the history may have taken the earlier ones.
-	named := all.namedBy(purge.Of)
-	for _, id := range slices.DeleteFunc(named, b.droppedBeforeMove(named)) {
+	for _, id := range all.namedBy(purge.Of) {
 		before := len(ids)
 		if c := all[id]; c != nil {
 			for w := range c.Writes() {
-				there := b.counterparts(w)
-				if ids = append(ids, there...); there == nil || !w.IsReserve() {
-					earlier = append(earlier, b.replaced(w)...)
-				}
+				ids, earlier = append(ids, b.counterparts(w)...), append(earlier, b.replaced(w)...)
 			}
 		}
 		if len(ids) == before {
@@ -140,22 +136,9 @@ func (b *bringing) bringPurge(purge records.Write, all relics) {
 	}
 }
 
-// droppedBeforeMove returns a test for the reserves that some changes had dropped on the first device too. It has not moved
-// those, but a later restore's look the same.
-func (b *bringing) droppedBeforeMove(changes []codec.ChangeID) func(codec.ChangeID) bool {
-	dropped := map[codec.ChangeID]bool{}
-	for _, id := range changes {
-		if c := b.relics[id]; c != nil {
-			for w := range c.Writes() {
-				if w.IsPastReserve() && w.Unset() && w.Of.Applied() && b.had.cover(w) {
-					for parent := range c.Header().ParentIDs() {
-						dropped[parent] = true
-					}
-				}
-			}
-		}
-	}
-	return func(id codec.ChangeID) bool { return dropped[id] }
+// wasMoved reports whether a write applies in the new vault.
+func (b *bringing) wasMoved(w records.Write) bool {
+	return slices.ContainsFunc(b.counterparts(w), func(id codec.ChangeID) bool { return b.to.Change(id).Applied() })
 }
 
 // isShown reports whether the new vault lists the record of a write.
@@ -232,7 +215,8 @@ func (b *bringing) bringList(old records.Write, all relics) {
 	var drops []codec.ChangeID
 	spared := b.sparedBy(old)
 	for _, w := range all.erasedBy(old) {
-		if !w.Plain().Notable() || spared[b.first(w)] {
+		// A held write was discarded, and the owner may be asked again. If it was accepted, its copy is listed too.
+		if !w.Plain().Notable() || spared[b.first(w)] || !w.Of.Applied() && !b.wasMoved(w) {
 			continue
 		}
 		switch there := b.counterparts(w); {

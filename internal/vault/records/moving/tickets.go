@@ -25,6 +25,9 @@ func ticketFor(id codec.ChangeID, what int) ticket {
 
 func ticketOf(w records.Write) ticket { return ticketFor(w.Of.ID(), w.Index+1) }
 
+// ticketForDropped says that a reserve has its ticket without having been moved, so that an equal one is another restore's.
+func ticketForDropped(w records.Write) ticket { return ticketOf(w) + 2*codec.MaxWrites }
+
 // ticketForCopy says that the new vault has taken a copy of a change's write, with this date. A slow clock gives an
 // acceptance another date than its original, and followers know a moved write only by that.
 func ticketForCopy(original codec.ChangeID, date int64) ticket {
@@ -87,6 +90,9 @@ func (m *mover) noteReplaced() {
 			}
 			if !heads[r].Has(records.DiscardKey(w)) && (!w.Plain().IsValue() || m.moved[movedValue{r.ID(), w.FieldValue()}]) {
 				m.taken[ticketOf(w)] = true
+				if w.IsReserve() {
+					m.taken[ticketForDropped(w)] = true
+				}
 			}
 		}
 	}
