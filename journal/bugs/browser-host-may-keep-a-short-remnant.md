@@ -8,6 +8,7 @@ State: open
 
 **Cause.** It looks like vector registers saved at a signal, which Go does not wipe. That was not proved.
 
-**Fix.** None. [Two collections](browser-host-keeps-a-saved-password.md) clear only the heap.
+**What was tried.** [Two collections](browser-host-keeps-a-saved-password.md) clear only the heap. The host now runs without preemption by signals, which [ended such remnants in the daemon](a-locked-daemon-keeps-exported-passwords.md).
+That probably fixes this too. It stays open until some hundreds of runs show that.
 
 **Test.** `TestALockLeavesNoSavedPasswordInTheHost` fails for any part of about 512 bytes. It reports a shorter one as this bug, but cannot make it show.

@@ -21,9 +21,10 @@ These too have no test, and most were only read. No fix was tried.
 - The old paper key may open `kept-*.damaged` for 30 days after a move.
 - `attachment rm` ends its doubt only on the device that ran it.
 - The rule that keeps a second site's values from a settled address rests on history, so `purge --history` or a move ends it.
-- The git helper does not see a later helper that is set for one address.
-- `invite` waits until it is interrupted if its newcomer dies after the welcome.
+- The git helper does not see a later helper if it is itself set only for one address.
+- The browser's host says "no logins", with no notice, if the login is only held. Its update of a name alone writes the page's old password beside a newer one, as a conflict.
+- An imported custom field named `url` becomes an address at which the login is filled in.
 - Keystead's own `csv-exact` file imports without folders, and a split export's parts do not name their export.
-- `servers set` takes an empty list unasked, and `list sign` cannot see a wrong key on an edited list.
+- `list sign` cannot see a wrong key on an edited list.
 - `run` still loses about one in 1,000 signals that are sent in its first 15 ms. A model tester measured that.
 - After `purge --history`, an export and an import, a git token takes its predecessor's expiry. A model tester showed that.

@@ -99,6 +99,9 @@ func (a *app) setServersCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := a.confirmIfEmpty(args[0], servers, yes); err != nil {
+			return err
+		}
 		_, err = call(a, ops.SetServers, servers)
 		if errors.Is(err, keystead.ErrListOrder) && a.console.Confirm(yes, "%s: %v. Adopt it all the same?", args[0], err) == nil {
 			_, err = call(a, ops.ReplaceServers, servers)

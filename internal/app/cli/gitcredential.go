@@ -119,7 +119,7 @@ func (a *app) gitStore(c gitlogin.Credential) error {
 		}
 		// The notes miss what was given out while they could not be written.
 		replaced := !notes.WasTyped(c) && slices.ContainsFunc(notes.Unrefused(logins), c.WasReplacedIn)
-		if echo || replaced || notes.Has(c) && gitlogin.HelperFollows(a.ctx) {
+		if echo || replaced || notes.Has(c) && gitlogin.HelperFollows(a.ctx, c) {
 			if !slices.ContainsFunc(logins, c.IsIn) {
 				console.Say("keystead: the login for %s has been changed or removed since git got it, so git's is not saved. To go back to it, use `keystead set`.", c.Site)
 			}

@@ -64,7 +64,8 @@ func (a *app) historyCmd() *cobra.Command {
 		}
 		values = slices.DeleteFunc(values, func(v keystead.Value) bool { return field != "" && !names.Same(v.Field, field) })
 		if field != "" && len(values) == 0 {
-			return exit.Reword(keystead.ErrNotFound, "the history of %q has no field %q", args[0], field)
+			record, _ := call(a, ops.Inspect, args[0]) // Its history has just been read.
+			return ops.InDoubt(exit.Reword(keystead.ErrNotFound, "the history of %q has no field %q", args[0], field), record, field)
 		}
 		return list(a, showValues(values, reveal), "no values", Value.row)
 	})

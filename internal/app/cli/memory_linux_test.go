@@ -16,14 +16,21 @@ import (
 	"keystead.example/keystead/internal/testrun"
 )
 
-// forgets waits until the process that a script has noted in the file "pid" no longer holds a secret.
-func forgets(t *testing.T, home, secret string) {
+// notedProcess returns the process that a script has noted in the file "pid".
+func notedProcess(t *testing.T, home string) int {
 	t.Helper()
 	text, _ := os.ReadFile(filepath.Join(home, "pid"))
 	pid, err := strconv.Atoi(strings.TrimSpace(string(text)))
 	if err != nil || !testrun.InMemory(t, pid, home) {
 		t.Fatalf("the search does not even find the process's folder (%v)", err)
 	}
+	return pid
+}
+
+// forgets waits until that process no longer holds a secret.
+func forgets(t *testing.T, home, secret string) {
+	t.Helper()
+	pid := notedProcess(t, home)
 	for end := time.Now().Add(30 * time.Second); testrun.InMemory(t, pid, secret); time.Sleep(100 * time.Millisecond) {
 		if time.Now().After(end) {
 			t.Fatal("the secret stays in memory")
@@ -74,8 +81,7 @@ func TestALockedDaemonKeepsNoPaperKey(t *testing.T) {
 	term := startTerminal(t, home, withVault+`
 		keystead daemon & echo $! >pid
 		trap 'kill $(cat pid); wait' EXIT
-		for i in $(seq 300); do keystead unlock && break; sleep 0.1; done
-		keystead lock
+		for i in $(seq 300); do keystead status --json | grep -q '"daemon": true' && break; sleep 0.1; done
 		keystead paper-key check <paper && echo checked
 		read end`)
 	term.expect("checked")
@@ -84,7 +90,14 @@ func TestALockedDaemonKeepsNoPaperKey(t *testing.T) {
 		t.Fatal(err)
 	}
 	firstLine, _, _ := strings.Cut(string(paper), "\n")
-	forgets(t, home, firstLine)
+	pid := notedProcess(t, home)
+	if testrun.InMemory(t, pid, firstLine) { // After a wait, a collection that was due anyway would hide the fault.
+		t.Error("the paper key stays in memory")
+	}
+	// What preemption leaves shows only in about one lock of ten.
+	if env, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/environ"); !strings.Contains(string(env), "asyncpreemptoff=1") {
+		t.Errorf("the daemon is preempted by signals (%v)", err)
+	}
 	term.reply("", "")
 	term.exits(0)
 }

@@ -117,10 +117,7 @@ func (a *app) fieldOf(record keystead.Record, field string) (string, keystead.Do
 	doubts := record.Doubts.About(field)
 	name, ok := record.FieldName(field)
 	if !ok {
-		err := fmt.Errorf("field %q of %q: %w", field, record.Path, keystead.ErrNotFound)
-		if len(doubts) > 0 {
-			err = &keystead.DoubtError{Err: err, Doubts: doubts}
-		}
+		err := ops.InDoubt(fmt.Errorf("field %q of %q: %w", field, record.Path, keystead.ErrNotFound), record, field)
 		return "", nil, exit.WithHint(err, "its fields are: %s", cmp.Or(prose.Phrases(prose.FieldNames(record.Fields)...), "none"))
 	}
 	a.warnOfConflicts(record, name)

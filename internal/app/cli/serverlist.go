@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"strings"
 	"time"
 
 	"keystead.example/keystead/internal/app/cli/console"
 	"keystead.example/keystead/internal/app/cli/exit"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/host/publisher"
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/serverlist"
@@ -30,6 +32,15 @@ func (a *app) readServers(name string) ([]byte, error) {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	return data, nil
+}
+
+// confirmIfEmpty asks a person before a list ends all syncing through servers. A script may rely on that.
+func (a *app) confirmIfEmpty(name string, servers []byte, yes bool) error {
+	list, err := serverlist.Parse(servers)
+	if err != nil || len(list.Relays)+len(list.Mailboxes) > 0 {
+		return err
+	}
+	return a.console.Confirm(yes || !system.IsTerminal(os.Stdin), "%s names no server, so your devices would sync only directly. Adopt it?", name)
 }
 
 // fetchServers trusts the web site this once, as a download would, unless the address ends in the

@@ -1,7 +1,6 @@
 package daemon
 
 import (
-	"bufio"
 	"context"
 	"fmt"
 	"io"
@@ -45,8 +44,8 @@ func (h *host) serve(conn net.Conn) {
 	go func() {
 		defer cancel()
 		defer close(frames)
-		for r := bufio.NewReader(conn); ; {
-			f, err := readFrame(r)
+		for {
+			f, err := readFrame(conn) // A buffer would keep a request's secrets for as long as the client stays.
 			if err != nil {
 				return
 			}

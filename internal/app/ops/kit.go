@@ -55,7 +55,7 @@ type (
 // Vault.Add, and package kit. The files travel whole, so that a client needs no stream.
 var (
 	Add      = method("add", NeedsKeys, func(v *vault, in Adding) (keystead.Edit, error) { return v.Add(in.Path, in.Fields) })
-	Generate = method("generate", WorksLocked, func(_ *vault, in kit.Recipe) (string, error) { return kit.Generate(in) })
+	Generate = method("generate", WorksLocked|LeavesSecrets, func(_ *vault, in kit.Recipe) (string, error) { return kit.Generate(in) })
 	Code     = method("code", NeedsKeys, recordCode)
 	Audit    = query("audit", NeedsKeys, func(v *vault) ([]kit.Risk, error) {
 		passwords, err := v.FieldValues("password")
@@ -80,7 +80,7 @@ func recordCode(v *vault, in KeyField) (RecordCode, error) {
 	in.Field = cmp.Or(in.Field, "totp")
 	name, ok := record.FieldName(in.Field)
 	if !ok {
-		return RecordCode{}, fmt.Errorf("field %q of %q: %w", in.Field, in.Path, keystead.ErrNotFound)
+		return RecordCode{}, InDoubt(fmt.Errorf("field %q of %q: %w", in.Field, in.Path, keystead.ErrNotFound), record, in.Field)
 	}
 	code, err := kit.OneTimeCode(record.Fields[name], time.Now())
 	return RecordCode{code, record.MayBeOutdated() || slices.Contains(record.Conflicts, name)}, err

@@ -14,6 +14,9 @@ func Detached() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true}
 // WipeFreedMemory makes the collector overwrite what it frees, since strings
 // cannot be cleared and would outlast a lock. The runtime reads that setting
 // only as it starts, so this starts the program again in the same process.
+//
+// It also ends preemption by signals. Each has the kernel copy the registers, through which
+// secrets pass, to a stack that is never freed.
 func WipeFreedMemory() error {
 	const name, setting = "GODEBUG", "clobberfree="
 	settings := os.Getenv(name)
@@ -24,7 +27,7 @@ func WipeFreedMemory() error {
 	if err != nil {
 		return err
 	}
-	return HandOver(self, os.Args, append(Without(os.Environ(), name), name+"="+setting+"1,"+settings))
+	return HandOver(self, os.Args, append(Without(os.Environ(), name), name+"="+setting+"1,asyncpreemptoff=1,"+settings))
 }
 
 // HandOver replaces this process with the program, so that signals and the exit status are its own.
