@@ -83,9 +83,10 @@ func (a *app) initCmd() *cobra.Command {
 		if setup.Servers == nil {
 			console.Say("With no server list, devices sync on the local network; `keystead servers set FILE` adds one.")
 		}
-		if err := cmp.Or(vault.Close(), a.keepSettings(cfg.Options.Dir)); err != nil {
+		if err := vault.Close(); err != nil {
 			return err
 		}
+		a.saySettings()
 		if os.Getenv(console.EnvPassphraseFile) == "" { // A script that was started from a terminal must not begin to wait.
 			a.askWordsBack(key)
 		}
@@ -224,7 +225,8 @@ func (a *app) joinCmd() *cobra.Command {
 		}
 		a.sayBrought("this folder", last.Brought)
 		a.sayFollowed(last.Followed)
-		return a.keepSettings(cfg.Options.Dir)
+		a.saySettings()
+		return nil
 	})
 	device.register(a, cmd, true)
 	cmd.Flags().BoolVar(&follow, "follow", false, "take all that this folder holds to the vault that paper-key replace has made")

@@ -169,7 +169,8 @@ func (a *app) recoverCmd() *cobra.Command {
 		} else {
 			console.Say("Every other device is removed. Run `keystead sync`, then pair those you still have with `keystead invite`.")
 		}
-		return a.keepSettings(cfg.Options.Dir)
+		a.saySettings()
+		return nil
 	})
 	cmd.Long = `Take the vault back with the paper key, read from a prompt or stdin.
 

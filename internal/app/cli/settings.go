@@ -78,12 +78,11 @@ func (a *app) withSettings(dir string, work func() error) error {
 	}))
 }
 
-// keepSettings says which settings withSettings has saved.
-func (a *app) keepSettings(string) error {
+// saySettings says which settings withSettings has saved.
+func (a *app) saySettings() {
 	if given := a.givenSettings(); len(given) > 0 {
 		console.Say("saved as this device's settings: %s", prose.Phrases(slices.Sorted(maps.Keys(given))...))
 	}
-	return nil
 }
 
 // dir returns the device's folder. The default never roams between machines,
