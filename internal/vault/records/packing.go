@@ -132,11 +132,19 @@ func (p *Packing) Encode() (out Packed) {
 	}
 	slices.SortFunc(gone, func(a, b codec.ChangeID) int { return bytes.Compare(a[:], b[:]) })
 	out.Attachments, out.Present, out.Forgotten = onceEach(out.Attachments), onceEach(out.Present), p.forgotten()
-	if groups := divide(entries); groups == nil {
+	var stubs, rest []*entry
+	for _, e := range entries {
+		if e.record == StubsRecord {
+			stubs = append(stubs, e)
+		} else {
+			rest = append(rest, e)
+		}
+	}
+	if groups := divide(rest); groups == nil {
 		out.Pieces = []*Piece{encodePiece(p.clock, gone, entries)}
 	} else {
-		// The clock moves with every edit, so it has a piece to itself.
-		out.Pieces = p.appendGroups([]*Piece{encodePiece(p.clock, gone, nil)}, groups)
+		// The clock moves with every edit, and the stubs with every purge, so they have a piece to themselves.
+		out.Pieces = p.appendGroups([]*Piece{encodePiece(p.clock, gone, stubs)}, groups)
 	}
 	if p.awaited != nil {
 		out.Pieces = append(out.Pieces, &Piece{Data: p.awaited})
