@@ -73,14 +73,12 @@ func New(config Config) (*Server, error) {
 		return nil, err
 	}
 	limits := config.Limits.withDefaults()
-	rates := share.Config{Rate: limits.ByteRate, AddressRate: limits.AddrByteRate, Burst: byteBurst, Seed: rand.Uint64()}
-	rates.Ration, rates.RationRate = config.ration()
 	s := &Server{
 		key: config.Key, tls: datagram.Offer(tlsConfig), handler: config.Handler, limits: limits, intercept: config.Intercept, started: time.Now(),
 		log:      cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		gate:     gate{conns: map[*conn]struct{}{}, accounts: map[Source]*account{}, empty: make(chan struct{})},
 		hub:      hub{channels: map[wire.Name]*channel{}},
-		traffic:  share.New(rates),
+		traffic:  share.New(share.Config{Rate: limits.ByteRate, AddressRate: limits.AddrByteRate, Burst: byteBurst, Seed: rand.Uint64()}),
 		month:    config.Month,
 		indebted: make(chan struct{}, 1),
 		checkIns: newTurns(maxCheckIns),

@@ -1,20 +1,21 @@
-# One address could use up a month's traffic, or a small disk
+# One address can use up a month's traffic, and could fill a small disk
 
-State: fixed
+State: open
 
 **Found by** a model's reading of the manual, which gave both as limits.
 
 **Causes.** At the default rate one address could use a cap of 200 GB in under four hours. Its allowance of disk was a sixteenth of `--max-disk`, even on a disk of less than that.
 
-**Fix.** On a server with a cap and no token, a site has a quarter of the cap at full speed, and then an eighth a month. The allowance of disk follows the disk, if that is smaller.
+**Fixed: the disk.** The allowance of disk follows the disk, if that is smaller.
 The manual's "two weeks" to fill a store were from before [an earlier fix](S5-one-address-takes-too-much.md).
 
-**Tests.** `TestOneAddressCannotUseUpAPublicServersMonth`, `TestASiteIsHeldToItsRationAndOthersAreNot` and `TestAnAddressGetsAPartOfTheDiskThatThereIs`.
+**Tests.** `TestAnAddressGetsAPartOfTheDiskThatThereIs`. `TestOneAddressCannotUseUpAPublicServersMonth` is expected to fail.
 
-**Cost.** A household that uses over a quarter of its own server's cap is slowed, unless the server has a token.
+**Tried for the month, and undone.** A site got a quarter of the cap at full speed, and then an eighth a month or 10 kB a second ([the code](../../lab/trials/rations-by-address.patch)).
+A household's own server with no token was then slowed with three quarters of its cap unused, and nothing told the owner. A case in which devices use up a small cap no longer reached it.
+That is a stall in plain use, traded for a guard that a flood gets round. A server cannot tell its owner's address from a greedy one.
 
-**What it does not cover.**
+**What no ration covers.**
 
 - Packets that a server only drops are billed too. To leave them uncounted would break the cap's promise, so a flood of the cap's size still ends the month.
-- A site always keeps 10 kB a second, so that no household's edits stall. That is 27 GB a month, and can use up a small cap. A restart forgets the rations.
 - Many addresses look like a crowd. So do many vaults at one address: [a megabyte beside 500 of them](../fair-shares.md#greedy-tenants) takes its equal share, 60 s. To prefer older vaults was not built, since a relay keeps nothing of a vault, and a flood can wait.
