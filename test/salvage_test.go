@@ -322,12 +322,12 @@ func TestDamagedFilesAreKeptForAMonthWithoutAnEndedPassphrase(t *testing.T) {
 	for name, end := range map[string]func(*device){
 		"a final purge": func(d *device) { w.ok(d.ForgetPurged()) },
 		"a month": func(d *device) {
-			for day := range time.Duration(31) {
+			for day := range 31 {
 				if len(w.keptFiles(d, ".damaged")) == 0 && day < 30 {
 					t.Fatalf("after a step of the clock, it is gone on day %d", day)
 				}
 				w.ok(d.Close())
-				d.options.Now = func() time.Time { return time.Now().Add((60 + day) * 24 * time.Hour) }
+				d.options.Now = func() time.Time { return time.Now().Add(time.Duration(60+day) * 24 * time.Hour) }
 				w.openLocked(d)
 			}
 		},

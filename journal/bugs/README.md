@@ -20,6 +20,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A crowd is still late when most servers die, and collapses on a starved host](a-crowd-is-late-or-collapses.md)
 - [A device that has not heard of a removal gives the thief new edits](a-device-that-has-not-heard-feeds-a-thief.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
+- [A removed device's late edit can still apply, not always with a doubt](a-late-edit-can-still-apply.md)
 - [A renewal loses a left edit that follows a change of members which no other device has](a-left-edit-behind-a-forgotten-removal.md)
 - [Damage to both copies of an act or a seal costs more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [A new device takes a checkpoint on its author's word](a-newcomer-takes-a-checkpoint-on-trust.md)
@@ -40,6 +41,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Edits far below a cut whose tip is lost are held, though the remover had them](edits-far-below-a-lost-cut-are-held.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
 - [New keys with no sync suspend the devices that a disk has forgotten](new-keys-with-no-sync-suspend-forgotten-devices.md)
+- [One address can use up a month's traffic, and could fill a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
 - [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
@@ -470,6 +472,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A deposit that was shown as expired too soon passed for read](a-deposit-that-expires-early-is-never-read.md)
 - [A device that never goes online raises no `stale`](a-device-that-stays-offline-raises-no-stale.md)
 - [A discarded purge was held again](a-discarded-purge-is-held-again.md)
+- [`history --field` said "not found" of a field that is in doubt](a-doubted-field-is-plainly-not-found.md)
 - [A doubted value came with exit 0](a-doubted-value-exits-0.md)
 - [A failed export deleted or spoilt the last one](a-failed-export-spoils-the-last-one.md)
 - [A failure leaves an earlier store's key unwrapped](a-failure-leaves-an-earlier-stores-key-bare.md)
@@ -495,6 +498,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A thief's late edit was a plain answer under a checkpoint that all had agreed to](a-late-edit-stays-under-an-agreed-checkpoint.md)
 - [A device that comes late to a standby relay waits for the next routine call](a-late-standby-relay-waits-for-the-next-call.md)
 - [A lease on a standby relay loses a peer's calls, and nobody is asked](a-lease-on-standby-loses-calls.md)
+- [A locked daemon kept a password from an export](a-locked-daemon-keeps-exported-passwords.md)
 - [A locked daemon kept the paper key after `paper-key check`](a-locked-daemon-keeps-the-paper-key.md)
 - [A locked device believed a removed thief's move](a-locked-device-believes-a-removed-thiefs-move.md)
 - [A locked device does not count the values that a follower brings as held](a-locked-device-misses-values-held-by-a-move.md)
@@ -568,6 +572,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`TestEveryCarrierDeliversBeforeClose` failed on a busy machine](a-test-of-closing-timed-the-machine.md)
 - [A thief's checkpoint could hide old values](a-thiefs-checkpoint-hid-old-values.md)
 - [A removal took peers back to dead servers, in silence](a-voided-list-strands-peers.md)
+- [One wrong length kept a salvage from saying that nothing was missing](a-wrong-key-length-adds-a-note.md)
 - [A wrong length of a spare's key made stray entries](a-wrong-key-length-made-stray-spares.md)
 - [Accepting a held password erased the one before it](accepting-a-held-password-erases-the-one-before.md)
 - [Accepting a purge of the history erased a present value](accepting-a-purge-of-the-history-erases-a-present-value.md)
@@ -642,6 +647,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Four small faults of the clients](four-small-faults-of-clients.md)
 - [Three frozen mailboxes stall devices that take turns, beside an honest fourth](frozen-mailboxes-stall-turns-beside-an-honest-one.md)
 - [Git was denied a valid token](git-is-denied-a-valid-token.md)
+- [The git helper missed a later helper that was set for one address](git-misses-a-helper-for-one-address.md)
 - [Git's helper named a record after a token](git-names-a-record-after-a-token.md)
 - [On a removed device git was given a refused token for ever](git-never-prompts-on-a-removed-device.md)
 - [A git that began on a full disk put the old token back](git-on-a-full-disk-puts-the-old-token-back.md)
@@ -658,6 +664,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`invite` waited for ever if its newcomer died after the welcome](invite-waits-for-a-dead-newcomer.md)
 - [`--json` put plain text in a `.kdbx` file](json-flag-writes-plain-text-to-a-kdbx-file.md)
 - [Mailboxes' heads crowd out the pages that a device is fetching](large-heads-crowd-out-pages.md)
+- [Four leads on records](leads-on-records.md)
 - [A server took limits under which nobody could pair](limits-that-stop-pairing.md)
 - [`list convict` and `list sign` passed over slips in silence](list-commands-pass-over-slips.md)
 - [A listing showed part of an address's password](listing-shows-part-of-a-password.md)
@@ -671,7 +678,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A nearly full mailbox refused a single password](nearly-full-mailbox-refuses-an-edit.md)
 - [New keys or a newcomer ended the doubt of a sole device that was put back](new-keys-or-a-newcomer-end-a-sole-devices-doubt.md)
 - [Two devices that share only a standby relay never agree](nobody-calls-on-a-standby-relay.md)
-- [One address could use up a month's traffic, or a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
 - [One bad bit refused the whole vault](one-bad-bit-refuses-the-vault.md)
 - [One file imported on two devices can show an old password, and exports its history twice](one-file-imported-on-two-devices.md)
 - [One lost act cost a folder, or its peer](one-lost-act-cost-a-folder.md)
@@ -692,6 +698,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`purge --history` passed for an edit that created the record](purge-history-passes-for-an-edit.md)
 - [Purging a history trashed a record that had outlived a purge](purge-history-trashes-a-record-that-outlived-a-purge.md)
 - [Purging a history confirms a removal that is held later](purging-a-history-confirms-a-removal-that-is-held-later.md)
+- [Rare crossings that lost a value, or showed a wrong one](rare-crossings-that-lost-a-value.md)
 - [A device that knew it was behind gave old passwords in silence](reads-are-silent-while-behind.md)
 - [A recovery on a slow link could reach some devices late](recovery-on-a-slow-link-arrives-late.md)
 - [A renewal after a restore lost an edit that lay in the mailboxes](renew-after-a-restore-loses-a-left-edit.md)
@@ -705,6 +712,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`search` and `show` gave away hidden values](search-and-listings-give-away-hidden-values.md)
 - [`search --site --json` printed the secrets of a login with a conflict](search-by-site-prints-a-conflicts-secrets.md)
 - [Secrets stayed in an app's memory after a lock](secrets-outlast-a-lock-in-apps.md)
+- [`servers set` took an empty list unasked](servers-set-takes-an-empty-list.md)
 - [A mailbox hung at its first write, ran out of files, or emptied a later store; a fetch leaked its socket](servers-start-and-descriptors.md)
 - [A settled address got the other site's one-time code and PIN](settled-address-gets-the-other-sites-values.md)
 - [Short backups passed for whole ones](short-backups-pass-for-whole.md)
