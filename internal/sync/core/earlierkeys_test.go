@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -46,6 +47,21 @@ func TestAnEarlierKeyIsKeptUntilEveryPeerHasHeard(t *testing.T) {
 	}
 	if opensEarlier(laptop.copy(), envelope) {
 		t.Error("the key is kept although every peer has heard")
+	}
+}
+
+func TestAnEarlierKeyWhoseSlotsAreNeverReadIsKeptForAWeek(t *testing.T) {
+	_, all := newRig(t, 2)
+	laptop, envelope := all[0], all[1].envelopes()[0]
+	takeNewKeys(laptop, "d0", false)
+	meet(all...)
+	slots := laptop.Replica.Places.Abandoned()[0]
+	for _, kept := range []bool{true, false} {
+		slots.At -= (wire.Retention * 3 / 5).Milliseconds()
+		laptop.Replica.RequestUpkeep()
+		if laptop.flush(); opensEarlier(laptop.copy(), envelope) != kept {
+			t.Errorf("the key is kept: %v", !kept)
+		}
 	}
 }
 

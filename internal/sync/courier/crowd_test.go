@@ -136,7 +136,7 @@ func TestAServerThatIsSparedADialIsSparedRepeatsToo(t *testing.T) {
 // In the sudden storm a mailbox has room for a connection from one in five of its devices.
 func TestMailboxesThatDropMostDatagramsAreSeldomConnectedTo(t *testing.T) {
 	const devices, mailboxes = 50, 6
-	connections := 0
+	connections, dials := 0, 0
 	for seed := range devices {
 		r := newRig(t, mailboxes, seed)
 		r.start(0)
@@ -148,10 +148,10 @@ func TestMailboxesThatDropMostDatagramsAreSeldomConnectedTo(t *testing.T) {
 		r.lose = func(up bool, _ []byte) bool { return up && r.random.IntN(5) > 0 }
 		r.start(0)
 		r.current(promise)
-		connections += r.handshakes
+		connections, dials = connections+r.handshakes, dials+r.dials
 	}
-	t.Logf("%d of %d paths got a connection", connections, devices*mailboxes)
-	if connections > devices*mailboxes/5 {
+	t.Logf("%d of %d paths got a connection, by %d dials", connections, devices*mailboxes, dials)
+	if connections > devices*mailboxes/5 || dials > devices*mailboxes*7/10 { // A dial that is shed still costs an accept.
 		t.Fail()
 	}
 }

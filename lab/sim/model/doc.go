@@ -104,7 +104,8 @@
 //   - If a device says that it erased too early, `settle` takes the edits back from its attic. It checks before that
 //     too, but for the edits that are in an attic and what only they link.
 //   - `authentic` lets a device take from its attic what it has stored before. It also lets it take from anyone an
-//     admission that a stored roll's signer had. A folder with new keys may read back the edits of its earlier ones.
+//     admission that a stored roll's signer had. For seven days after it has replaced its keys, a folder that is not
+//     removed may read back their revisions, but for those that bear on members or on whose edits apply.
 //   - Once given-up edits have been merged, `replay` compares the values that are shown, held or in the trash, and not
 //     paths or dates.
 //   - A removed device gets a second 30 s to learn of its removal.

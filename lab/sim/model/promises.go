@@ -2,13 +2,14 @@ package model
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"maps"
 	"slices"
+	"time"
 
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/lab/sim/env"
@@ -42,8 +43,7 @@ func (mo *Model) CheckVouched(d *Device, r *Revision, before *Holdings) {
 			return
 		}
 	}
-	// A folder reads back what its own earlier keys had left. `late-edit` requires that this is held.
-	if slices.Contains([]format.Kind{format.Edit, format.Keys, format.Servers, format.Evidence, format.Checkpoint}, r.Kind) && mo.succeeds(d.ID, r.Author) {
+	if mo.mayReadBack(d, r, before) && !removed(d.ID) {
 		return
 	}
 	copyHad := func(o *Device) bool { return o != d && o.ID == d.ID && (o.Disk.Had.Has(r) || o.Disk.Acts.Has(r)) }
@@ -53,15 +53,20 @@ func (mo *Model) CheckVouched(d *Device, r *Revision, before *Holdings) {
 	env.Fail("authentic", "%s stored %s on a removed device's word", d.Name, mo.Label(r))
 }
 
-// succeeds reports whether a folder has passed from one identity to another, by renewals or recoveries.
-func (mo *Model) succeeds(id, earlier format.DeviceID) bool {
-	return slices.ContainsFunc(mo.Revisions, func(a *Revision) bool {
-		if a.Kind != format.Admit || a.Op.Consent.Token != (format.Hash{}) || a.Op.Device.ID() != id {
-			return false
+// mayReadBack reports whether a revision is one that this very folder may fetch from the slots of keys that it has
+// replaced, for as long as a mailbox keeps those. `replay` and `late-edit` require that an edit past the cut is held.
+func (mo *Model) mayReadBack(d *Device, r *Revision, before *Holdings) bool {
+	inert := []format.Kind{format.Edit, format.Keys, format.Servers, format.Evidence, format.Checkpoint}
+	next := slices.Index(before.Selves, r.Author) + 1
+	if !slices.Contains(inert, r.Kind) || next == 0 || next == len(before.Selves) {
+		return false
+	}
+	for a := range mo.In(before.Acts) {
+		if a.Kind == format.Admit && a.Op.Consent.Token == (format.Hash{}) && a.Op.Device.ID() == before.Selves[next] {
+			return d.Wall().Sub(time.UnixMilli(a.Time)).Abs() <= wire.Retention+AgeSlack
 		}
-		from := *cmp.Or(a.Op.Target, &a.Author)
-		return from == earlier || mo.succeeds(from, earlier)
-	})
+	}
+	return false
 }
 
 func (mo *Model) CheckBody(d *Device, r *Revision, body []byte, before *Holdings) {
