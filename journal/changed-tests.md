@@ -1052,7 +1052,7 @@ The new test checks that no value is dropped or made current, but not what accep
 
 ## Keeps that a device knows to be false
 
-A device now [refuses such a keep](bugs/a-locked-devices-keep-applies-held-edits.md). No assertion below has changed. These changes have had no second reader.
+A device now [refuses such a keep](bugs/a-locked-devices-keep-applies-held-edits.md). These changes have had a [second reading](#a-second-reading-false-keeps-holes-and-restores).
 
 - `TestLockedThiefsJunkIsBoundedAndKeepsNobodyApart`, `TestKeepSignedInAdvanceKeepsNothing`, `TestTheAlarmReturnsWhenTheKeepOfTheRestStopsApplying` and the helper `removeFromADrawerAfter` need one stored. Their receiver is now one that cannot judge it.
 - In `TestALockedDeviceCannotMakeAHeldEditApply` the owner lets the keep in. `TestALockedDeviceCannotExtendAnEarlierReleasesCut` now demands that it is refused.
@@ -1063,7 +1063,7 @@ A device now [refuses such a keep](bugs/a-locked-devices-keep-applies-held-edits
 ## Checkpoints that leave out holes
 
 The simulator's `given-up` counted a hole anywhere among a checkpoint's ancestors. It now counts those in its set, which is what a checkpoint stands for and erases, and what the model's own account of omitted edits already went by.
-The two differ only for [a checkpoint that leaves holes out](bugs/S3-erasing-waits-for-a-peer-or-a-key.md), which none did before. This has had no second reader.
+The two differ only for [a checkpoint that leaves holes out](bugs/S3-erasing-waits-for-a-peer-or-a-key.md), which none did before. This has had a [second reading](#a-second-reading-false-keeps-holes-and-restores).
 
 ## A test of closing
 
@@ -1080,7 +1080,7 @@ The two differ only for [a checkpoint that leaves holes out](bugs/S3-erasing-wai
 
 ## Visits for a device in a drawer, and two set-ups
 
-These have had no second reader.
+These have had a [second reading](#a-second-reading-earlier-keys-dials-and-visits).
 
 - `TestWhatAVisitIsFor`, `TestADrawerDeviceCostsFewVisits` and `drawer-device-makes-few-visits` demanded the six-hour pace that [was the bug](bugs/a-silent-week-slows-the-outer-mailboxes.md). They now allow an hourly visit, which is looser. Their planted bug is now a visit with each sync.
 - `known/dropped-notice` froze its mailbox, which then never stored the deposit. The mailbox now hides it from the reader.
@@ -1099,3 +1099,50 @@ A model that wrote none of them read these changes. It ran none.
 
 See [the stubs of a purge](a-purge-leaves-stubs.md#changed-tests), [the model](bugs/rare-scripts-that-the-model-rejects.md) and [an untold purge](bugs/an-untold-purge-is-listed-under-another-device.md).
 `TestKnownBugs` in `lab/edits` now runs on bare stores, since one of its scripts fails only there.
+
+## A second reading: false keeps, holes and restores
+
+A model that wrote none of these changes read their diffs, and ran no experiment on them.
+
+| Change | Verdict |
+|---|---|
+| The four tests whose receiver cannot judge a keep, and `TestOldValuesOutliveAllWhoErasedByAgreement` | As strict. Only the set-up changed |
+| The two tests of a locked device's keep | One is as strict, and the other was an expected failure |
+| `TestALateEditIsHeldUnderAnAgreedCheckpointToo` is gone | **A lesser aim:** no test asks any more that the edit be held. `late-edit` is stricter |
+| `false-alarm` accepts `past-cut` if any device has erased such an edit | Wider than the device's own erasure, as it must be now that all raise it |
+| `given-up` goes by a checkpoint's set | Narrower, but the model derives that set itself |
+| `authentic` lets a folder store revisions of its earlier keys | **Looser,** since the product now reads those back. It has no limit in time. Acts of membership stay barred |
+| `TestAnEarlierKeyIsKeptUntilEveryPeerHasHeard` first marks the old slots read | The same assertions, after one more condition |
+| Two tests of kept files pass their days one by one | As strict. One also checks that a jump of the clock ends nothing |
+
+## Given-up attachments, and kept devices
+
+These have had a [second reading](#a-second-reading-earlier-keys-dials-and-visits).
+
+- `TestABackupAndItsCheckAgreeAboutALostAttachment` was expected to fail, and wanted a backup to be short whenever its check warns. The manual says that a given-up attachment does not make it so. The test now compares the doubts of both, and `backup_incomplete.txt` wants the warning.
+- `TestTerminalKeepsAQuestionOnTheScreenAndChecksTheSigner` answers one more question.
+
+## A second reading: earlier keys, dials and visits
+
+A model that wrote none of these changes read them. It made the mends in the last column, and those have had no second reader.
+
+| Change | Verdict | Mend |
+|---|---|---|
+| `authentic` lets a folder store revisions of its earlier keys (2be3c2a2) | **Looser,** and by more than the fix needs | Only the folder that had those keys, while it is not removed, for seven days. A reading that lasts longer was planted, and caught. The check does not know which deposit was shown first; a new scenario covers that |
+| `TestAnEarlierKeyIsKeptUntilEveryPeerHasHeard` first marks the old slots read | Looser: nothing demanded that the key goes if they are never read | A new test does |
+| Two tests of kept files pass their days one by one | As strict, for a rule that counts days of use | |
+| `TestSuchAPartIsWarnedOfThoughNoPeerThatWasHeardHasTheRest` (9e43b370) | Stricter: it was expected to fail | |
+| `false-alarm` accepts `past-cut` on every device (c95825db) | **Looser.** That much is needed, but it also accepts the alarm after an honest recovery from an old copy, which only a unit test forbids | |
+| `...SeldomConnectedTo` counts handshakes | **Looser:** 300 paths make 200 dials, where 60 were the aim. Its servers always shed, which is the best case | At most 210 dials |
+| `TestAttachmentsRestBeforeTheNextMailbox` | As strict for a daemon | |
+| Visits for a device in a drawer | **Looser,** as the fix needs. The unit tests are still exact. The scenario forbade a visit for only half of the hour | 50 minutes |
+| `known/dropped-notice`, `afterAThiefsRenewals` | The same assertions. The second no longer covers a pairing before the laptop has synced | |
+| A doubt outlasts new keys | Stricter | |
+| `TestABackupAndItsCheckAgreeAboutALostAttachment` | Exact in both cases, for **a lesser aim:** the command warns of a given-up attachment, but the library's `Backup` returns nil, and only `Status` tells | |
+| `TestTerminalKeepsAQuestionOnTheScreenAndChecksTheSigner` | Stricter | |
+
+**What a thief gains from the reading of old slots.** In the simulator his edit is held, his removal is not taken, and no edit becomes synced. By reading, his lists and checkpoints have no effect, and his evidence needs the mailbox's own receipts.
+Release 0.6.0 held such an edit only if a peer that had not heard passed it on (20 runs of 20, and 0 of 8 without one). Now the renewed device stores it on the removed key's word alone.
+He has until each mailbox is first read, and at most seven days. So the second promise holds of what has effect, and is narrower in what is stored.
+
+**The idle budget** is promised while all devices are online, and that case is unchanged. [Its known excess](bugs/idle-budget-is-missed-while-a-peer-is-away.md) beside a device in a drawer is larger with hourly visits. The limits of `TestIdleCostsOfTheOuterMailboxes` have not changed.
