@@ -15,3 +15,5 @@ State: fixed
 **Cost.** One look-up of logins for each purged record that has an address. The library's `PurgeHistory` knows nothing of git, so an app's purge still leaves the copy. So does a crash between the two edits.
 
 **Test.** `TestGitKeepsTheOwnersNewTokenAfterAPurgeOfItsHistory`, which was expected to fail.
+
+**What the fix first broke,** as a model tester found. It trashed git's login for a repository that the owner's record does not answer for. And it failed if the purge named git's copy too, since that changed its version. `git_purged_history.txt` shows both.

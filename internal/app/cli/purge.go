@@ -89,12 +89,25 @@ func (a *app) purgeHistory(records []keystead.Record, versions []string) error {
 		return err
 	}
 	for _, path := range slices.Sorted(maps.Keys(copies)) {
-		if _, err := call(a, ops.DeleteVersion, copies[path]); err != nil {
+		if err := a.trashAfterPurge(path, copies[path], records); err != nil {
 			return exit.Reword(err, "the purge is saved, but git still has an old password in %q; remove that record", path)
 		}
 		console.Say("moved %q to the trash: it is git's copy of an old password, and is not purged", path)
 	}
 	return nil
+}
+
+// trashAfterPurge trashes a record unless it has been edited. A purge of its own history gives it a new version, and is no edit.
+func (a *app) trashAfterPurge(path, version string, purged []keystead.Record) error {
+	now, err := call(a, ops.Inspect, path)
+	if err != nil {
+		return err
+	}
+	if len(now.Conflicts) == 0 && slices.ContainsFunc(purged, func(r keystead.Record) bool { return r.Version == version && maps.Equal(r.Fields, now.Fields) }) {
+		version = now.Version
+	}
+	_, err = call(a, ops.DeleteVersion, version)
+	return err
 }
 
 // makePurgesFinal is `purge --now`.

@@ -187,7 +187,10 @@ func (l Login) isOutdatedCopyOf(owners Login) bool {
 // OutdatedBy returns those of some logins that are git's copies of a password which the owner has replaced in a record.
 func OutdatedBy(r keystead.Record, all []Login) []Login {
 	return slices.DeleteFunc(slices.Clone(all), func(l Login) bool {
-		return !slices.ContainsFunc(all, func(owners Login) bool { return owners.ID == r.ID && l.isOutdatedCopyOf(owners) })
+		return !slices.ContainsFunc(all, func(owners Login) bool {
+			standsIn := owners.Scope == "" || names.AtOrUnder(l.Scope, owners.Scope) // Another repository may still take the old one.
+			return owners.ID == r.ID && standsIn && l.isOutdatedCopyOf(owners)
+		})
 	})
 }
 
