@@ -14,17 +14,18 @@ State: open
 
 ## Seen while fixing others
 
-These too have no test, and most were only read. No fix was tried.
+A test that is named here is expected to fail. The other faults have none, and most were only read. No fix was tried.
 
 - A damaged folder is refused if it has a bad sector, on Windows or without hard links.
 - After real loss, a purge or removal before the refill can reuse a revision's number. `rsync` without `--checksum` can skip a save of the same second.
-- The old paper key may open `kept-*.damaged` for 30 days after a move.
-- `attachment rm` ends its doubt only on the device that ran it.
-- The rule that keeps a second site's values from a settled address rests on history, so `purge --history` or a move ends it.
-- The git helper does not see a later helper if it is itself set only for one address.
-- The browser's host says "no logins", with no notice, if the login is only held. Its update of a name alone writes the page's old password beside a newer one, as a conflict.
-- An imported custom field named `url` becomes an address at which the login is filled in.
-- Keystead's own `csv-exact` file imports without folders, and a split export's parts do not name their export.
+- The old paper key opens `kept-*.damaged` for 30 days after a move. Test: `TestAMoveEndsThePaperKeyOfDamagedFiles`.
+- `attachment rm` ends its doubt only on the device that ran it. Test: `TestRemovingALostAttachmentEndsItsDoubtEverywhere`.
+- The rule that keeps a second site's values from a settled address rests on history, so `purge --history` or a move ends it. Test, of the purge: `TestASettledAddressGetsNothingOfTheOtherSiteAfterAPurgeOfHistory`.
+- The git helper does not see a later helper if it is itself set only for one address. Test: `TestAHelperForOneAddressSeesALaterHelper`.
+- The browser's host says "no logins", with no notice, if the login is only held. Test: `TestALoginThatIsOnlyHeldGetsANotice`. Its update of a name alone writes the page's old password beside a newer one, as a conflict. Test: `TestAnUpdateOfTheNameAloneLeavesANewerPassword`.
+- An imported custom field named `url` becomes an address at which the login is filled in. Test: `TestACustomFieldIsNotTheLoginsAddress`.
+- Keystead's own `csv-exact` file imports without folders. Test: `TestAnExactCSVComesBackWithItsFolders`.
+- A split export's parts do not name their export.
 - `list sign` cannot see a wrong key on an edited list.
 - `run` still loses about one in 1,000 signals that are sent in its first 15 ms. A model tester measured that.
-- After `purge --history`, an export and an import, a git token takes its predecessor's expiry. A model tester showed that.
+- After `purge --history`, an export and an import, a git token takes its predecessor's expiry. A model tester showed that. Test: `TestAnImportedTokenDoesNotTakeAPurgedOnesExpiry`.

@@ -1,0 +1,56 @@
+package keystead_test
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"path/filepath"
+	"testing"
+
+	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
+)
+
+func TestRemovingALostAttachmentEndsItsDoubtEverywhere(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	all := w.fleet(3)
+	gone, laptop, phone := all[0], all[1], all[2]
+	w.set(gone, "bank", "one")
+	w.converge(all...)
+	for _, d := range all {
+		d.Disconnect()
+	}
+	_, err := gone.Attach("bank", "scan", bytes.NewReader(noise(9_000_000)))
+	w.ok(err)
+	if laptop.ReadBundle(bytes.NewReader(w.bundleFrom(gone)[:5_000_000])) == nil {
+		t.Fatal("a cut bundle was read whole")
+	}
+	w.is(laptop.Backup(io.Discard), keystead.ErrPartial)
+	_, err = laptop.Detach("bank", "scan")
+	w.ok(err)
+	w.ok(laptop.Backup(io.Discard))
+	w.ok(phone.Backup(io.Discard))
+	w.ok(phone.ReadBundle(bytes.NewReader(w.bundleFrom(laptop))))
+	wrong := phone.Backup(io.Discard)
+	if wrong != nil {
+		w.is(wrong, keystead.ErrPartial)
+	}
+	knownbug.Shows(t, "small-faults-with-no-test", wrong)
+}
+
+func TestAMoveEndsThePaperKeyOfDamagedFiles(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 0, 0)
+	d, err := w.openCopy(w.losing(w.create("only"), "bank"))
+	w.ok(err)
+	w.ok(d.ReplacePaperKey(w.context(d), passphrase, func(string) error { return nil }))
+	kept := w.copyOf(files{"vault.db": w.fileOf(d, filepath.Base(w.keptFiles(d, ".damaged")[0]))})
+	kept.Vault, err = keystead.Recover(w.context(kept), kept.options, keystead.Recovery{PaperKey: w.paper, Name: "back", Passphrase: passphrase}, nil)
+	var wrong error
+	if err == nil {
+		w.expect(kept, "later", "only here")
+		wrong = errors.New("the old paper key reads a password in the damaged store")
+	}
+	knownbug.Shows(t, "small-faults-with-no-test", wrong)
+}
