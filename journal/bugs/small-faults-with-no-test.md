@@ -7,7 +7,6 @@ State: open
 | How it shows | What a test needs |
 |---|---|
 | `sync` can pass its `--timeout`: by up to 3 s beside a stopped daemon, or by a large vault's merge | A measured time |
-| A second `--clip` of one password is cleared by the first one's timer | A hold on a detached process's timer |
 | A move made by 0.6.0 is known to a locked device only after its next unlock, so its backups until then do not warn | A stored folder |
 | If a file that 0.6.0 imported is imported again, an entry whose path or custom field is now read differently is added again | A stored folder |
 | A full disk quota, which free space does not show, ends a mailbox's start | A file system with quotas |
@@ -26,6 +25,7 @@ A test that is named here is expected to fail. The other faults have none, and m
 - An imported custom field named `url` becomes an address at which the login is filled in. Test: `TestACustomFieldIsNotTheLoginsAddress`.
 - Keystead's own `csv-exact` file imports without folders. Test: `TestAnExactCSVComesBackWithItsFolders`.
 - A split export's parts do not name their export.
-- `list sign` cannot see a wrong key on an edited list.
+- `list sign` cannot see a wrong key on an edited list. Test: `TestSigningAnEditedListWarnsOfAnotherKey`.
 - `run` still loses about one in 1,000 signals that are sent in its first 15 ms. A model tester measured that.
 - After `purge --history`, an export and an import, a git token takes its predecessor's expiry. A model tester showed that. Test: `TestAnImportedTokenDoesNotTakeAPurgedOnesExpiry`.
+- A second `--clip` of one password is cleared by the first one's timer. Test: `TestASecondCopyOutlastsTheFirstOnesTimer`.
