@@ -1145,4 +1145,4 @@ A model that wrote none of these changes read them. It made the mends in the las
 Release 0.6.0 held such an edit only if a peer that had not heard passed it on (20 runs of 20, and 0 of 8 without one). Now the renewed device stores it on the removed key's word alone.
 He has until each mailbox is first read, and at most seven days. So the second promise holds of what has effect, and is narrower in what is stored.
 
-**The idle budget** is promised while all devices are online, and that case is unchanged. [Its known excess](bugs/idle-budget-is-missed-while-a-peer-is-away.md) beside a device in a drawer is larger with hourly visits. The limits of `TestIdleCostsOfTheOuterMailboxes` have not changed.
+**The idle budget** is promised while all devices are online, and that case is unchanged. [Its known excess](bugs/idle-budget-is-missed-while-a-peer-is-away.md) beside a device in a drawer measures 203 kB an hour, as was recorded before the visits became hourly. The limits of `TestIdleCostsOfTheOuterMailboxes` have not changed.
