@@ -8,8 +8,11 @@ State: fixed
 
 **Cause.** Without a backup, a recovery asked only whether the folder was restored. A move's doubt was a finding of the mover's alone.
 
-**Fix.** A recovery takes all that the folder lacks, as it does a backup's note. A sponsor [hands its doubt to a newcomer](new-keys-or-a-newcomer-end-a-sole-devices-doubt.md).
+**Fix.** A recovery takes what the folder lacks, as it does a backup's note. A sponsor [hands its doubt to a newcomer](new-keys-or-a-newcomer-end-a-sole-devices-doubt.md).
 
 **Cost.** An alarm to acknowledge on each such device, followers too.
+
+**What is left.** A recovery in place that removes a peer still ends the doubt `unopened` about it, even if that peer's deposit had an edit.
+Keeping that doubt raised a false alarm in seed 3 of `crossed-recoveries-beside-a-removal`, on a device that had every revision. A device that cannot open the statement cannot tell the two apart.
 
 **Tests.** `TestARecoveryInPlaceKeepsTheDoubtOfAFolderThatIsBehind` and `TestANewcomerHasTheDoubtOfAShortMove`, which failed before.
