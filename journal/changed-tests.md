@@ -1146,3 +1146,7 @@ Release 0.6.0 held such an edit only if a peer that had not heard passed it on (
 He has until each mailbox is first read, and at most seven days. So the second promise holds of what has effect, and is narrower in what is stored.
 
 **The idle budget** is promised while all devices are online, and that case is unchanged. [Its known excess](bugs/idle-budget-is-missed-while-a-peer-is-away.md) beside a device in a drawer measures 203 kB an hour, as was recorded before the visits became hourly. The limits of `TestIdleCostsOfTheOuterMailboxes` have not changed.
+
+## The paper key in a locked daemon
+
+`TestALockedDaemonKeepsNoPaperKey` first passed without its fix, since a lock's collection hid the fault. It now looks at once, and failed 10 of 10 times without the fix. This has had no second reader.

@@ -21,11 +21,13 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A device that has not heard of a removal gives the thief new edits](a-device-that-has-not-heard-feeds-a-thief.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
 - [A removed device's late edit can still apply, not always with a doubt](a-late-edit-can-still-apply.md)
+- [A restored device's left backlog counts as read where only its head lies](a-left-backlog-is-lost-behind-six-mailboxes.md)
 - [A renewal loses a left edit that follows a change of members which no other device has](a-left-edit-behind-a-forgotten-removal.md)
 - [Damage to both copies of an act or a seal costs more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [A new device takes a checkpoint on its author's word](a-newcomer-takes-a-checkpoint-on-trust.md)
 - [A rebuilt record gives a settled address the other site's fields](a-rebuilt-record-gives-a-pin-to-another-site.md)
 - [A recovery that names no signer takes a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
+- [A shed dial makes an edit late](a-shed-dial-makes-an-edit-late.md)
 - [A short token in an address's path is shown](a-short-token-in-a-path-is-shown.md)
 - [A synced edit is held if its device's remover lacked it](a-synced-edit-is-held-if-the-remover-lacked-it.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
@@ -34,6 +36,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A throwaway copy of a folder makes an edit count as synced](a-throwaway-copy-acknowledges-an-edit.md)
 - [A whole disk that is put back shows old passwords with no doubt](a-whole-disk-put-back-raises-no-alarm.md)
 - [`add --generate` ignores a password that reaches its stdin after a second](add-generate-misses-late-input.md)
+- [A follower's purge is dropped if the new vault has never had the record](an-earlier-followers-purge-is-dropped.md)
 - [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
 - [A recovery from an old backup pairs a stolen device again](an-old-backup-pairs-a-stolen-device-again.md)
 - [A short saved password can outlast a lock in the browser's host](browser-host-may-keep-a-short-remnant.md)

@@ -29,3 +29,4 @@ A test that is named here is expected to fail. The other faults have none, and m
 - `run` still loses about one in 1,000 signals that are sent in its first 15 ms. A model tester measured that.
 - After `purge --history`, an export and an import, a git token takes its predecessor's expiry. A model tester showed that. Test: `TestAnImportedTokenDoesNotTakeAPurgedOnesExpiry`.
 - A second `--clip` of one password is cleared by the first one's timer. Test: `TestASecondCopyOutlastsTheFirstOnesTimer`.
+- A `join` that is killed on a folder that is already paired leaves that device with the flags of the `join`. This came with saving them first. A model tester showed it.

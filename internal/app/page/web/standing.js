@@ -22,7 +22,7 @@ export function summary(o) {
   if (doubts(o).length || o.missing_chunks) return { tone: "warning", text: "This device is behind" };
   const untold = o.devices.filter((d) => d.state === "removed" && d.pending?.length);
   if (untold.length) return { tone: "warning", text: untold.every((d) => d.renewed) ? "New keys are pending" : "A removal is pending" };
-  if (o.doubts?.length) return { tone: "warning", text: o.doubts[0].reason === "held" ? "An edit is held" : "Two records share a path" };
+  if (o.doubts?.length) return { tone: "warning", text: o.doubts[0]?.reason === "held" ? "An edit is held" : "Two records share a path" };
   return { tone: "good", text: "Your edits are synced" };
 }
 
