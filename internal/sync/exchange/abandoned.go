@@ -17,10 +17,21 @@ func hasForgotten(p *replica.Peer, counter uint64) bool {
 	return len(p.Copies) == 0 && rollback.HasLeapt(counter, p.Stated.Counter)
 }
 
-// noteForgotten takes a peer's head that may be from before its restore.
-func (b *Mailbox) noteForgotten(p *replica.Peer, head Head) {
-	if hasForgotten(p, head.Stated.Counter) && !b.x.replica.Graph().HoldsAll(head.Stated.Frontier()) {
-		b.abandoned = append(b.abandoned, &inheritance{offer: b.x.newDeposit(head.Mail, head.Slot, nil), mark: wire.Mark{Slot: head.Slot}, length: firstRange})
+// noteForgotten takes, once each, the offers from before their writers' restores. Word of a restore may come after the
+// head, and by any path.
+func (b *Mailbox) noteForgotten() {
+	for _, p := range b.x.replica.Peers.All() {
+		if !hasForgotten(p, 0) { // This runs at every step, and few peers have ever been restored.
+			continue
+		}
+		o := b.offers[p.ID]
+		if o == nil || o.forgotten || !hasForgotten(p, o.Stated.Counter) {
+			continue
+		}
+		if o.forgotten = true; !b.x.replica.Graph().HoldsAll(o.Stated.Frontier()) {
+			afresh := &Offer{Deposit: o.Deposit, items: o.items, done: map[format.Hash]bool{}, tried: map[format.Hash]bool{}}
+			b.abandoned = append(b.abandoned, &inheritance{offer: afresh, mark: wire.Mark{Slot: o.Slot}, length: firstRange})
+		}
 	}
 }
 
@@ -59,6 +70,7 @@ func (b *Mailbox) ReadsAbandoned() bool { return b.nextAbandoned() != nil }
 
 // nextAbandoned returns one that can be read now, or nil.
 func (b *Mailbox) nextAbandoned() *inheritance {
+	b.noteForgotten()
 	for _, in := range b.abandoned {
 		if in.offer != nil || b.x.replica.Graph().HoldsAll(in.parents) {
 			return in

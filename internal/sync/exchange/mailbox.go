@@ -425,7 +425,6 @@ func (b *Mailbox) TakeOffer(p *replica.Peer, head Head) bool {
 		return false
 	}
 	b.offers[p.ID] = b.x.newDeposit(head.Mail, head.Slot, earlier)
-	b.noteForgotten(p, head)
 	return true
 }
 

@@ -17,6 +17,7 @@ type Offer struct {
 	// An item is done when it has no more to give, and tried when it might after other progress.
 	done, tried map[format.Hash]bool
 	stuck       bool // a page needed parents that this device lacks
+	forgotten   bool // its writer has been restored since, and that has been noted
 }
 
 // Deposit is where in a mailbox a peer has left its offer.
