@@ -1150,3 +1150,7 @@ He has until each mailbox is first read, and at most seven days. So the second p
 ## The paper key in a locked daemon
 
 `TestALockedDaemonKeepsNoPaperKey` first passed without its fix, since a lock's collection hid the fault. It now looks at once, and failed 10 of 10 times without the fix. This has had no second reader.
+
+## A recovery from before a purge
+
+`TestARecoveryFromBeforeAPurgeBringsNoRecordBack` failed on the commit that added it, and on 9594ac0c. It wanted an edit from after the backup to apply, but [such edits are held](a-purge-after-the-backup.md). It now wants that edit held, and accepts it before the same checks. This has had no second reader.

@@ -29,6 +29,10 @@ func TestARecoveryFromBeforeAPurgeBringsNoRecordBack(t *testing.T) {
 	w.ok(err)
 	d.Connect()
 	w.converge(d, phone)
+	// The recovery removed the laptop as of its backup, so its later edit waits for the owner.
+	w.eventually("the later edit is held", func() bool { held, _ := d.Held(); return len(held) > 0 })
+	w.acceptAll(d)
+	w.converge(d, phone)
 	for _, each := range []*device{d, phone} {
 		w.eventuallyShows(each, "bank", "successor")
 		if paths, err := each.Paths(true); err != nil || !slices.Equal(paths, []string{"bank"}) {
