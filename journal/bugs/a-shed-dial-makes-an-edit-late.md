@@ -10,4 +10,4 @@ State: open
 
 **Tried.** Nothing yet. The wait could be bounded by the time since the server was last heard. Shedding stays, since without it a crowd's edits were later still.
 
-**Test.** None yet.
+**Test.** `TestAShedDialDoesNotStretchThePromise` in `internal/sync/courier`, expected to fail. News takes 39 s on its fake clock.

@@ -10,4 +10,4 @@ State: open
 
 **Tried.** Nothing yet.
 
-**Test.** None yet.
+**Test.** `TestAPurgeSurvivesWhicheverDeviceFollowsFirst` in `test`, expected to fail. With the other order it ends well.

@@ -1,9 +1,11 @@
 package courier
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/wire"
 )
 
@@ -219,4 +221,20 @@ func TestAnOverloadedServerIsAskedAndNotPinged(t *testing.T) {
 	r.lose, r.requests = loseNth(true, 1, 2, 3), 0
 	r.pass(askEvery)
 	r.expect(r.requests == 0 && r.lines[0].since == 0, "it took %d requests, or was never heard", r.requests)
+}
+
+func TestAShedDialDoesNotStretchThePromise(t *testing.T) {
+	blockDatagrams := func(sheds bool) error {
+		r, s := awake(t)
+		r.lose, s.sheds = loseAll, sheds
+		s.counter++
+		if took := r.current(2 * promise); took > promise {
+			return fmt.Errorf("the news was read after %v", took)
+		}
+		return nil
+	}
+	if err := blockDatagrams(false); err != nil {
+		t.Fatalf("with no dial shed: %v", err)
+	}
+	knownbug.Shows(t, "a-shed-dial-makes-an-edit-late", blockDatagrams(true))
 }
