@@ -11,4 +11,4 @@ After `renew --no-sync` the backlog is never applied or held. With no renewal, a
 
 **Tried.** Nothing yet. It is a gap in [reading abandoned deposits](../reading-abandoned-deposits.md).
 
-**Test.** None yet.
+**Test.** `lab/sim/known/a-left-backlog-is-lost-behind-six-mailboxes.txt`, for the case with a renewal. With all six down, edits are held afterwards.
