@@ -44,6 +44,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Edits far below a cut whose tip is lost are held, though the remover had them](edits-far-below-a-lost-cut-are-held.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
 - [New keys with no sync suspend the devices that a disk has forgotten](new-keys-with-no-sync-suspend-forgotten-devices.md)
+- [A new server list ends the reading of old keys' slots](new-servers-end-the-reading-of-old-keys-slots.md)
 - [One address can use up a month's traffic, and could fill a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
 - [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
@@ -728,6 +729,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`status --check` hid a local-only edit behind a doubt](status-check-hides-a-local-only-edit.md)
 - [Devices that count each other as strangers pass the idle budget on a lossy link](strangers-chatter-on-a-lossy-link.md)
 - [Beside a daemon, `sync` skipped a mailbox that was back](sync-beside-a-daemon-skips-a-mailbox.md)
+- [`sync` dropped a left edit when it heard of its author's restore during the fetch](sync-drops-a-left-edit-when-the-restore-is-heard-second.md)
 - [`sync` exited 0 before it had dialled a mailbox whose UDP was newly filtered](sync-ends-before-a-spared-mailbox-is-dialled.md)
 - [On a far link, `sync` exited 0 without a mailbox whose UDP had been filtered](sync-gives-up-a-far-mailbox-without-udp.md)
 - [`sync` passed over an edit that a peer had left before it was restored](sync-passes-over-a-left-edit-of-a-restored-peer.md)
