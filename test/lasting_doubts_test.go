@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
@@ -122,4 +123,38 @@ func TestAShortBackupThatAnEarlierReleaseRecoveredLeavesADoubt(t *testing.T) {
 	w.doubtsUntilAcknowledged(d)
 	w.reopen(d)
 	w.ok(d.Backup(io.Discard))
+}
+
+// putBackLaptop returns a device that has forgotten an edit, and its only peer, which has that.
+func putBackLaptop(t *testing.T) (w *world, laptop, phone *device) {
+	w, laptop, phone = offlinePair(t)
+	before := w.snapshot(laptop)
+	w.set(laptop, "bank", "newer")
+	w.agreeByBundles(laptop, phone)
+	w.restore(laptop, before)
+	w.reopen(laptop)
+	return w, laptop, phone
+}
+
+func TestARefilledDeviceHasNoDoubtOnceItIsAlone(t *testing.T) {
+	t.Parallel()
+	w, laptop, phone := putBackLaptop(t)
+	w.agreeByBundles(laptop, phone)
+	w.expect(laptop, "bank", "newer")
+	w.ok(laptop.RemoveDevice("d1"))
+	w.ok(laptop.RenewAnyway("", passphrase))
+	knownbug.Shows(t, "a-refilled-device-keeps-a-false-doubt", laptop.Backup(io.Discard))
+}
+
+func TestARefillDoesNotCountForALaterRestore(t *testing.T) {
+	t.Parallel()
+	w, laptop, phone := putBackLaptop(t)
+	w.agreeByBundles(laptop, phone)
+	w.ok(laptop.RemoveDevice("d1"))
+	before := w.snapshot(laptop)
+	w.set(laptop, "bank", "newest")
+	w.restore(laptop, before)
+	w.reopen(laptop)
+	w.ok(laptop.RenewAnyway("", passphrase))
+	w.doubtsUntilAcknowledged(laptop)
 }

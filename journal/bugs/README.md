@@ -24,9 +24,11 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A restored device's left backlog counts as read where only its head lies](a-left-backlog-is-lost-behind-six-mailboxes.md)
 - [A renewal loses a left edit that follows a change of members which no other device has](a-left-edit-behind-a-forgotten-removal.md)
 - [Damage to both copies of an act or a seal costs more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
+- [A newcomer misses a doubt that its sponsor gets later](a-newcomer-misses-its-sponsors-later-doubt.md)
 - [A new device takes a checkpoint on its author's word](a-newcomer-takes-a-checkpoint-on-trust.md)
 - [A rebuilt record gives a settled address the other site's fields](a-rebuilt-record-gives-a-pin-to-another-site.md)
 - [A recovery that names no signer takes a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
+- [A device that was refilled kept a false doubt](a-refilled-device-keeps-a-false-doubt.md)
 - [A shed dial makes an edit late](a-shed-dial-makes-an-edit-late.md)
 - [A short token in an address's path is shown](a-short-token-in-a-path-is-shown.md)
 - [A synced edit is held if its device's remover lacked it](a-synced-edit-is-held-if-the-remover-lacked-it.md)
@@ -49,6 +51,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
+- [A renewal while the peer is away ends a restored device's doubt](renew-with-a-peer-away-ends-the-doubt.md)
 - [Three or more restores can pass for a copy](restores-alone-can-pass-for-a-copy.md)
 - [Small faults that have no test yet](small-faults-with-no-test.md)
 - [The ssh-agent cannot read a key in most of OpenSSH's other ciphers](ssh-agent-lacks-some-ciphers.md)
