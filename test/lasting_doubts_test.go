@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 )
