@@ -1154,3 +1154,7 @@ He has until each mailbox is first read, and at most seven days. So the second p
 ## A recovery from before a purge
 
 `TestARecoveryFromBeforeAPurgeBringsNoRecordBack` failed on the commit that added it, and on 9594ac0c. It wanted an edit from after the backup to apply, but [such edits are held](a-purge-after-the-backup.md). It now wants that edit held, and accepts it before the same checks. This has had no second reader.
+
+## Going on without a refill
+
+`restored_offline.txt` and `restored_sponsor_offline.txt` wanted no doubt after `--no-sync`, or after a newcomer had removed the awaited peer. That [let a backup replace a fuller one](bugs/renew-with-a-peer-away-ends-the-doubt.md). They now want `lost`, and that `forks ack` ends it with no network. This has had no second reader.
