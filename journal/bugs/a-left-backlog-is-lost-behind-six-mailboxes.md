@@ -1,14 +1,19 @@
-# A restored device's left backlog counts as read where only its head lies
+# A restored device's left backlog counted as read where only its head lay
 
-State: open
+State: fixed
 
 **Found by** a model tester, on the real programs.
 
-**How it shows.** With six mailboxes, a device leaves 1,000 records, and its folder is put back. The three usual mailboxes are out of reach for one `sync`.
-After `renew --no-sync` the backlog is never applied or held. With no renewal, a peer's `sync` exits 0 without it. With three mailboxes, all down for that sync, everything comes back.
+**How it showed.** With six mailboxes, a device left 1,000 records or an attachment, and its folder was put back. The three usual mailboxes were out of reach for one `sync`.
+After `renew --no-sync` the backlog was never applied or held. With no renewal, a peer's `sync` exited 0 without it.
 
-**Cause,** by reading. Only the usual mailboxes get pages and chunks. `endAbandoned` counts a box as read once its head offers no more, though the edits that the head names are not held. Three such boxes are a reader's quorum.
+**Cause.** Only the usual mailboxes get pages and chunks. [The reading](../reading-abandoned-deposits.md) counted a box as read once its head offered no more, though the edits that the head named were not held. Three such boxes were a reader's quorum.
 
-**Tried.** Nothing yet. It is a gap in [reading abandoned deposits](../reading-abandoned-deposits.md).
+**Fix.** A deposit of earlier keys stays unread until its frontier is held. While any chunk is missing, the reading ends only with all the mailboxes.
+For a `sync`, a mailbox beyond the first three does not count while such a deposit there names an edit that has not come.
 
-**Test.** `lab/sim/known/a-left-backlog-is-lost-behind-six-mailboxes.txt`, for the case with a renewal. With all six down, edits are held afterwards.
+**Rejected,** by reasoning. Discounting the first three as well would fail every `sync` after an upload that was cut short, although nothing had been called left.
+
+**Test.** The scenarios `renewal-waits-for-a-left-backlog` and `renewal-waits-for-a-left-attachment` each failed 5 seeds of 5. `TestJudge` has the count.
+
+**Cost.** If the edits are nowhere, the old keys' mailboxes stay open for seven days. If one of the first three is dead too, `sync` needs each peer's own answer for as long as that deposit lasts.

@@ -97,6 +97,9 @@ func whyShort(read tally.Count, onEarlierList bool) string {
 	if lost != nil {
 		faults, advice = append(faults, "has seen "+strings.Join(lost, ", ")+" lose data"), syncThere
 	}
+	if slices.ContainsFunc(read.Place, func(m tally.Mailbox) bool { return m.Read && m.Announces }) {
+		faults = append(faults, "found only word of a restored device's edits in the others")
+	}
 	if onEarlierList {
 		advice = " (it was last on an earlier list of servers; if those are gone, sync with it nearby or by bundle, or remove it)"
 	}

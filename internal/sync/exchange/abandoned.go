@@ -68,6 +68,18 @@ func (b *Mailbox) wantsAbandoned(mark wire.Mark) bool {
 // ReadsAbandoned reports whether such a deposit is being read.
 func (b *Mailbox) ReadsAbandoned() bool { return b.nextAbandoned() != nil }
 
+// AnnouncesAbandoned reports whether such a deposit names edits that this device lacks. They may lie in another mailbox.
+func (b *Mailbox) AnnouncesAbandoned() bool {
+	ofPeer := func(p *replica.Peer) bool {
+		o := b.offers[p.ID]
+		return o != nil && o.forgotten && !b.x.replica.Graph().HoldsAll(o.Stated.Frontier())
+	}
+	ofEarlierKeys := func(in *inheritance) bool {
+		return in.of != nil && b.mayRead(in) && slices.Contains(in.of.Unread[b.path.Channel], in.mark)
+	}
+	return slices.ContainsFunc(b.x.replica.Peers.All(), ofPeer) || slices.ContainsFunc(b.abandoned, ofEarlierKeys)
+}
+
 // nextAbandoned returns one that can be read now, or nil.
 func (b *Mailbox) nextAbandoned() *inheritance {
 	b.noteForgotten()
@@ -79,10 +91,14 @@ func (b *Mailbox) nextAbandoned() *inheritance {
 	return nil
 }
 
-// endAbandoned follows a reading. Edits may build on what a peer has yet to bring back, so those are read again when it has.
+// endAbandoned follows a reading. Edits may build on what a peer has yet to bring back, and a head may name edits that
+// only other mailboxes have. Such a deposit stays unread, and is read again when those have come.
 func (b *Mailbox) endAbandoned(in *inheritance) {
 	r, box := b.x.replica, b.path.Channel
 	b.abandoned = slices.DeleteFunc(b.abandoned, func(o *inheritance) bool { return o == in })
+	if in.parents == nil && in.offer != nil && !r.Graph().HoldsAll(in.offer.Stated.Frontier()) {
+		in.parents = in.offer.Stated.Frontier()
+	}
 	switch {
 	case in.of == nil || !b.mayRead(in):
 	case in.parents != nil:

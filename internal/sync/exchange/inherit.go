@@ -29,7 +29,7 @@ type inheritance struct {
 	length int              // of the next range
 	asked  *wire.FetchRange // nil once it is answered
 	short  bool             // something could not be read
-	// of is nil unless the slot is one of earlier keys. parents are then those that its edits wait for.
+	// of is nil unless the slot is one of earlier keys. parents are then the revisions that it waits for.
 	of      *places.Abandoned
 	parents []format.Ref
 }

@@ -42,8 +42,12 @@ func (dp *depositor) fetchInherited() {
 		}
 	}
 	for _, a := range s.replica.Places.Abandoned() {
+		needed := tally.ToRead
+		if len(s.replica.Stock.MissingChunks()) > 0 {
+			needed = func(all int) int { return all } // Any one may be the only one with an attachment.
+		}
 		// A peer's answer may bring a removal that this folder has forgotten, and so another place.
-		if s.atlas != nil && s.atlas.HasRead(a, tally.ToRead) && s.replica.Rollback.IsAnswered() {
+		if s.atlas != nil && s.atlas.HasRead(a, needed) && s.replica.Rollback.IsAnswered() {
 			s.replica.Places.ForgetAbandoned(a)
 		}
 	}

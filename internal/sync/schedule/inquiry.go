@@ -83,7 +83,8 @@ func (q *Inquiry) place(routes []int, of *replica.Peer) tally.Place {
 		read := l.ShowedAt >= q.began && !inherits && (l.Box == nil || !l.Box.AwaitsReply() && !l.Box.HasPutOff() && !l.Box.AwaitsOld() && !l.Box.ReadsAbandoned())
 		return tally.Mailbox{
 			Addr: l.Server.Addr, Read: read, Lost: of != nil && s.x.MayHaveLost(l.Channel, of), Written: read && s.boxes.hasOwnEdits(l),
-			Expected: l.Wanted && l.RefusedAt < q.began && (!read || l.Box == nil || l.Box.Outstanding()),
+			Expected:  l.Wanted && l.RefusedAt < q.began && (!read || l.Box == nil || l.Box.Outstanding()),
+			Announces: l.Box != nil && l.Box.AnnouncesAbandoned(),
 		}
 	})
 }

@@ -133,7 +133,7 @@ func (s *Scheduler) lose(l *link.Link) {
 		return
 	}
 	s.out.StatusChanged = true
-	if l.Box != nil && l.Box.ReadsAbandoned() {
+	if l.Box != nil && (l.Box.ReadsAbandoned() || l.Box.AnnouncesAbandoned()) {
 		l.ShowedAt = 0 // No statement would tell a sync that it lacks the rest.
 	}
 	l.Open, l.Welcomed, l.Box, l.Greet, l.RTT, l.CalledBy, l.Hushed = false, false, nil, false, 0, nil, nil

@@ -21,6 +21,8 @@ type Mailbox struct {
 	Read bool
 	// Lost says that it may have lost or withheld a deposit of the peer in question.
 	Lost bool
+	// Announces says that a deposit there, which its writer has forgotten, names edits that have not come.
+	Announces bool
 	// Written says that it has shown this device's slot, with word of its latest edit.
 	Written bool
 	// Expected says that it has been asked, and has neither answered nor refused.
@@ -41,8 +43,16 @@ func (p Place) count(pass func(Mailbox) bool) (n int) {
 	return n
 }
 
+// Beyond the usual mailboxes an author leaves only word of a backlog. A reader is then behind that author, unless the
+// author has forgotten it. So such a mailbox must not stand in for a usual one.
 func (p Place) reads() Count {
-	return Count{p, p.count(func(m Mailbox) bool { return m.Read && !m.Lost }), ToRead(len(p))}
+	read := Count{Place: p, Needed: ToRead(len(p))}
+	for rank, m := range p {
+		if m.Read && !m.Lost && (!m.Announces || rank < mostRead) {
+			read.Got++
+		}
+	}
+	return read
 }
 
 func (p Place) writes() Count {

@@ -8,10 +8,11 @@ import (
 	"keystead.example/keystead/internal/lists"
 )
 
-// drawn returns a place from a picture. r was read, w also written, l has lost data, ? is expected, and x has refused.
+// drawn returns a place from a picture. r was read, w also written, l has lost data, a announces a forgotten edit,
+// ? is expected, and x has refused.
 func drawn(picture string) (p Place) {
 	for _, c := range picture {
-		p = append(p, Mailbox{Read: strings.ContainsRune("rwl", c), Written: c == 'w', Lost: c == 'l', Expected: c == '?'})
+		p = append(p, Mailbox{Read: strings.ContainsRune("rwla", c), Announces: c == 'a', Written: c == 'w', Lost: c == 'l', Expected: c == '?'})
 	}
 	return p
 }
@@ -66,6 +67,9 @@ func TestJudge(t *testing.T) {
 		{name: "one of three, and one may come", places: "r?x", peer: Peer{HasSlot: true}, waits: true},
 		{name: "the others have refused", places: "rxx", peer: Peer{HasSlot: true}},
 		{name: "one that went back is unread", places: "rlx", peer: Peer{HasSlot: true}},
+		{name: "the last three have only word of a forgotten backlog", places: "xxxaaa", peer: Peer{HasSlot: true}},
+		{name: "its pages may be in the one that is late", places: "r?raaa", peer: Peer{HasSlot: true}, waits: true},
+		{name: "the usual ones show that it was never left", places: "aaaxxa", peer: Peer{HasSlot: true}, reached: true},
 		{name: "each place counts", places: "rrr x", peer: Peer{HasSlot: true}},
 		{name: "an edit may be in the last", places: "r?r", peer: Peer{HasSlot: true, Ahead: true}, reached: true, waits: true},
 		{name: "no slot", places: "rrr"},
