@@ -16,4 +16,4 @@ A folder that takes new keys notes the old ones and their place. It cannot know 
 It reads there until it has finished with as many mailboxes as a `sync` needs and a peer has answered, or for seven days.
 
 The old keys may be a thief's. So it takes only the deposits that each mailbox showed first, and nothing from them that changes members or standing. Their edits lie past the cut, and are held.
-An edit whose parents only a peer has is read again when those have come.
+An edit whose parents only a peer has is read again when those have come. So is a head [whose pages lie elsewhere](bugs/a-left-backlog-is-lost-behind-six-mailboxes.md).

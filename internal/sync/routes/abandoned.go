@@ -9,13 +9,22 @@ import (
 )
 
 // addAbandoned keeps in use the mailboxes where this folder's earlier keys may have slots, until those are read.
-func (m *Map) addAbandoned(list *serverlist.List) {
+func (m *Map) addAbandoned(current *serverlist.List, earlier []places.EarlierList) {
 	for _, a := range m.replica.Places.Abandoned() {
-		for _, secret := range m.replica.Places.PlacesOfAbandoned(a) {
-			p := m.addPlace(secret, list)
-			p.relays, p.extra, p.abandoned = nil, true, a
-			p.mayBeHere = func(*replica.Peer) bool { return slices.Contains(m.replica.Places.Abandoned(), a) }
+		m.addAbandonedOn(current, a)
+		for _, list := range earlier {
+			if list.MayHold(a) {
+				m.addAbandonedOn(list.List, a)
+			}
 		}
+	}
+}
+
+func (m *Map) addAbandonedOn(list *serverlist.List, a *places.Abandoned) {
+	for _, secret := range m.replica.Places.PlacesOfAbandoned(a) {
+		p := m.addPlace(secret, list)
+		p.relays, p.extra, p.abandoned = nil, true, a
+		p.mayBeHere = func(*replica.Peer) bool { return slices.Contains(m.replica.Places.Abandoned(), a) }
 	}
 }
 

@@ -104,12 +104,12 @@ func New(r *replica.Replica, noServers, wide bool) *Map {
 		p.mayBeHere, p.extra = former.MayUse, true
 		p.relays = nil // Every device keeps two at home.
 	}
-	m.addAbandoned(list)
+	lists, otherList := r.Places.EarlierLists()
+	m.addAbandoned(list, lists)
 	full := m.homeIsFull(first)
 	if full {
 		m.addPairs(list, unmoved)
 	}
-	lists, otherList := r.Places.EarlierLists()
 	m.outdated = func() bool { return otherList() || m.homeIsFull(first) != full }
 	for i, earlier := range lists {
 		retired := earlier.Replaced == nil || i+1 < len(lists) && lists[i+1].Replaced == earlier.Replaced
@@ -139,8 +139,9 @@ func (m *Map) FormerList(path wire.Path) (act *format.Revision) {
 	return act
 }
 
+// hasMailbox leaves out the places of earlier keys, which say nothing of which list a mailbox is on.
 func (m *Map) hasMailbox(p *place, path wire.Path) bool {
-	return slices.ContainsFunc(p.mailboxes, func(route int) bool { return m.Routes[route].Path == path })
+	return p.abandoned == nil && slices.ContainsFunc(p.mailboxes, func(route int) bool { return m.Routes[route].Path == path })
 }
 
 func (m *Map) addPlace(secret crypt.Secret, list *serverlist.List) *place {

@@ -72,6 +72,9 @@ func (el *Lists) MayBeOn(p *peers.Peer, e *Series, i int) bool {
 	return i == stated || i > stated && e.recent(i)
 }
 
+// LeftAt returns the time of day at which an edition gave way to the next.
+func (el *Lists) LeftAt(e Edition) int64 { return el.local.Wall - (el.age() - e.Left) }
+
 // statedBy returns the index of the edition that a peer last stated. Serials give no order, as a new key may start
 // lower. So one that is not kept counts as the oldest, which the two are the likeliest to have had in common.
 func (e *Series) statedBy(p *peers.Peer) int {

@@ -33,7 +33,7 @@ func (a *Abandoned) IsRead(box wire.Name) bool {
 
 // NoteAbandoned comes before this device takes new keys.
 func (pl *Places) NoteAbandoned() {
-	if pl.local.Backup || !pl.trust.Self().Paired() || pl.editions.Servers() == nil || len(pl.editions.Servers().Mailboxes) == 0 {
+	if pl.local.Backup || !pl.trust.Self().Paired() || pl.editions.Servers() == nil || len(pl.editions.Servers().Mailboxes) == 0 && !pl.HasChangedServers() {
 		return
 	}
 	a := &Abandoned{Writer: pl.local.ID, At: pl.local.Wall, Pos: pl.local.Pos}

@@ -5,6 +5,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/servers/editions"
 )
@@ -23,6 +24,15 @@ type EarlierList struct {
 	MayUse func(*peers.Peer) bool
 	// Stated reports whether Replaced is the act that a peer has last confirmed. Only a replaced list's last edition has it.
 	Stated func(*peers.Peer) bool
+
+	// leftAt is when its successor was set or came. If that is an act, leftPos is its position in this device's log.
+	leftAt  int64
+	leftPos uint64
+}
+
+// MayHold reports whether it may have been in use late enough to have a deposit of some earlier keys.
+func (l EarlierList) MayHold(a *Abandoned) bool {
+	return l.leftPos > a.Pos || l.leftAt > a.At-wire.Retention.Milliseconds()
 }
 
 // EarlierLists returns the lists on which a peer may be. They hold until the roster
@@ -36,13 +46,18 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 	add := func(e *editions.Series, count int, replaced *format.Revision, mayFollow func(*peers.Peer) bool) {
 		for i, edition := range e.Kept[:count] {
 			mayUse := func(p *peers.Peer) bool { return mayFollow(p) && pl.editions.MayBeOn(p, e, i) }
-			earlier = append(earlier, EarlierList{List: edition.List, Replaced: replaced, MayUse: mayUse})
+			list := EarlierList{List: edition.List, Replaced: replaced, MayUse: mayUse}
+			if i < len(e.Kept)-1 && (replaced == nil || pl.trust.Roster().Counts(replaced)) {
+				list.leftAt = pl.editions.LeftAt(edition)
+			}
+			earlier = append(earlier, list)
 		}
 	}
 	current := pl.editions.Current()
 	add(current, len(current.Kept)-1, nil, func(*peers.Peer) bool { return true })
 	stated, leftOut := pl.statedLists(), map[*format.Revision]bool{}
-	acts = acts[slices.Index(acts, inForce[0])+1:]
+	successors := acts[slices.Index(acts, inForce[0]):]
+	acts = successors[1:]
 	turn := pl.visitTurn(len(acts))
 	voided := slices.DeleteFunc(pl.trust.Roster().Of(format.Servers), pl.trust.Roster().Counts)
 	rivals := pl.trust.Roster().Heads(format.Servers, pl.trust.Roster().Counts)
@@ -65,6 +80,9 @@ func (pl *Places) EarlierLists() (earlier []EarlierList, outdated func() bool) {
 			})
 			last := &earlier[len(earlier)-1]
 			last.Visited, last.Stated = visited, func(p *peers.Peer) bool { return stated(p) == act }
+			if !void {
+				last.leftAt, last.leftPos = successors[i].Time, pl.trust.Get(successors[i].Hash).Pos
+			}
 		}
 	}
 	return earlier, func() bool {
