@@ -3,7 +3,7 @@
 **Decision.**
 
 1. A dial that only stands in for unanswered datagrams says that it **can wait**, by a name in its ClientHello. One for an edit, a `sync`, a transfer or a first ticket does not.
-2. A server that is behind, or three quarters full, closes such a connection before the handshake.
+2. A server that is behind, or three quarters full, closes such a connection before the handshake. One that is only full [spares a few](bugs/an-idle-server-sheds-a-lone-dial.md).
 3. The device takes that as word of overload. It keeps its path up, goes on asking on its lease, and repeats more slowly. Only after 11 to 22 s with no answer does it make a dial that cannot wait.
 4. A full mailbox gives a newcomer the place of a connection that has been idle for 5 s, at a bounded rate.
 

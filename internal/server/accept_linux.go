@@ -130,7 +130,7 @@ func (a *acceptor) accept(listener int) error {
 
 // admit returns a socket for fd, or nil if it is turned away.
 func (a *acceptor) admit(fd int, from netip.AddrPort) (s *socket) {
-	if a.server.sheds() && saysCanWait(fd) {
+	if a.server.mayShed() && saysCanWait(fd) && a.server.sheds() {
 		a.server.month.Connection()
 		a.server.metrics.refused.canWait.note(from)
 		return nil

@@ -19,8 +19,11 @@ type gate struct {
 	accounts  map[Source]*account
 	leaving   int           // those of conns that have made way for others
 	turnsPaid time.Duration // see idlest
-	shut      bool
-	empty     chan struct{} // closed once the gate is shut and the last connection is gone
+	// hedges counts the dials that can wait, until hedgesUntil. See sheds.
+	hedges      int
+	hedgesUntil time.Duration
+	shut        bool
+	empty       chan struct{} // closed once the gate is shut and the last connection is gone
 }
 
 // account is what one address is using, or one IPv6 site.

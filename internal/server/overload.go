@@ -7,8 +7,10 @@ import "time"
 const (
 	// strainedFor is how long after its reader was behind a mailbox takes a dial for the result of that.
 	strainedFor = 2 * time.Second
-	// One part in keptForNeed of the connections is kept from dials that can wait.
-	keptForNeed = 4
+	// One part in keptForNeed of the connections is kept from a crowd's dials that can wait. Up to loneDials in
+	// loneWithin are no crowd: those devices' datagrams were lost elsewhere, and waiting would only make their news late.
+	keptForNeed           = 4
+	loneDials, loneWithin = 32, time.Minute
 	// A full mailbox gives a newcomer the place of a connection that has been idle for turnAfter.
 	turnAfter = 5 * time.Second
 	// Most of those that lose their place dial again. So it changes no more of them than all in turnRound, or mostTurns a second.
@@ -18,8 +20,20 @@ const (
 	strainedTurn = 4
 )
 
-// sheds reports whether dials that can wait are turned away.
+// sheds reports whether a dial that can wait is turned away, by a server that mayShed.
 func (s *Server) sheds() bool {
+	g, now := &s.gate, s.now()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if now >= g.hedgesUntil {
+		g.hedges, g.hedgesUntil = 0, now+loneWithin
+	}
+	g.hedges++
+	return g.hedges > loneDials || s.datagrams.Load().behindWithin(strainedFor)
+}
+
+// mayShed reports whether the server is behind, or nearly full.
+func (s *Server) mayShed() bool {
 	return s.datagrams.Load().behindWithin(strainedFor) || s.gate.count() >= s.limits.Conns-s.limits.Conns/keptForNeed
 }
 
