@@ -1158,3 +1158,7 @@ He has until each mailbox is first read, and at most seven days. So the second p
 ## Going on without a refill
 
 `restored_offline.txt` and `restored_sponsor_offline.txt` wanted no doubt after `--no-sync`, or after a newcomer had removed the awaited peer. That [let a backup replace a fuller one](bugs/renew-with-a-peer-away-ends-the-doubt.md). They now want `lost`, and that `forks ack` ends it with no network. This has had no second reader.
+
+## A nearly full server's shedding
+
+`TestOnlyAnOverloadedServerShedsAndOnlyDialsThatCanWait` wanted a nearly full server to shed a lone dial, which was [a bug](bugs/an-idle-server-sheds-a-lone-dial.md). That case now follows a crowd's dials, with the same checks. This has had no second reader.
