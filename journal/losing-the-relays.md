@@ -38,7 +38,7 @@ One calm phase proves little: by our estimate one vault in a hundred has two rel
 ## What is left
 
 - Behind two such relays, the first edits still wait 100 to 560 ms, and sometimes for the slow relay itself. A relay that only reorders is often first, and so is not seen to trail.
-- In a 32nd of `total-outage`, edits and paths are back sooner than at 22f47cc (p99 1.2 and 3.7 s, for 4.4 and 7.3). **Mailboxes are not:** 23 s for 7.6, and 25 s before these changes. We did not trace that.
+- In a 32nd of `total-outage`, edits and paths are back sooner than at 22f47cc (p99 1.2 and 3.7 s, for 4.4 and 7.3). **Mailboxes are not:** 23 s for 7.6, and 25 s before these changes. That is [probably their rest](bugs/mailboxes-are-back-late-after-an-outage.md).
 - **Idle time was not cut.** In the calm phase a device uses 0.13 ms a second, with its edits and the lab's share. A quarter is steps, which include a look at the clock every 10 s, a fifth Go's scheduler and a tenth the leases.
   With no relay it uses 0.29, and a third of that is failed dials. Their pace is what finds a relay back within 2 s.
 - **The [idle budget](bugs/idle-budget-is-missed-while-a-peer-is-away.md) is still missed.** With a peer away and six mailboxes, a plain hour is 178 kB in the simulator. The beacon adds 40 kB every six hours, with three dials to spare relays.
