@@ -32,7 +32,7 @@ func TestALockedDeviceCountsWhatAFollowerBringsAsHeld(t *testing.T) {
 
 func TestAPurgeSurvivesWhicheverDeviceFollowsFirst(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "an-earlier-followers-purge-is-dropped", func(purgerFirst bool) error {
+	endsWellEitherWay(t, func(purgerFirst bool) error {
 		w, laptop, nas, phone := offlineTrio(t)
 		w.set(phone, "mail", "secret")
 		w.sendBundle(phone, nas)

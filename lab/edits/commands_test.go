@@ -314,7 +314,7 @@ func (t *turn) discard() {
 		t.commit(edit.Discard(t.s, t.time, rand.Reader, ids...))
 		if t.look(t.on.store)[t.e.record] == nil { // A record that has only reserves goes with the last of them.
 			t.e.discards = append(t.e.discards, only(t.v.all, func(w *write) bool {
-				return t.v.erased[w] && t.v.spared(w) || w.key == keyPath && t.v.applied[w]
+				return t.v.erased[w] && t.v.spared(w) || w.key == keyPath && t.v.applied[w] && t.r.listed
 			})...)
 		}
 	}

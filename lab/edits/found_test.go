@@ -100,13 +100,16 @@ var mended string
 
 func TestKnownBugs(t *testing.T) {
 	for _, c := range []struct{ kind, script string }{
-		{"unpurged", "import-twice 0; purge 0; move-early 2; accept 1; set 0; sync 0; purge 0; remove 2 1"},
-		{"unpurged", "import-twice 0; rm 2; untrash 2; purge-now 0; sync 0; sync 2 1; set 2; purge 1; move-early 2; accept 2"},
 		{"checkpoint", "import 0; meet 0; undo 2; remove 0; empty 1; untrash 2; import-twice 2; accept 2; set 2; purge-history 2; accept 1; meet 0; checkpoint 0"},
 		{"revived", "import-twice 0; rm 1; untrash 1; purge 0; sync 0; accept 1; accept 0; unset 1; purge-history 1; resolve-twice 1 1"},
+		{"lost", "create 0; meet 0; set 2; remove 1; discard 0; sync 2; set 2; sync 1; purge-history 1; remove 0 1"},
+		{"unpurged", "create 0; meet 0; undo 1; untrash 1; remove 0; set 1; sync 1; accept 1; accept-twice 2; purge-history 0; sync 2 1; move-early 2; accept 1"},
+		{"revived", "set 2; remove 1; accept 0; discard 1; accept 2; sync 1; unset 2; purge-history 2; meet 0"},
+		{"housekeeping", "create 0; undo 0; untrash 0; purge-history 0; recover 0; checkpoint 0; mv 1; rm 0; recover 1; undo 0 1"},
+		{"trash", "create 0; meet 0; set 2 11; sync 1; unset 1; purge-history 1; sync 1; rm 2; move-early 0; accept 0"},
+		{"displaced", "import 0; meet 0; set 2; move-early 1; discard 1; recover 1; set 1 10; remove 2 1; mv 1; set 0 10; accept-twice 2 1; set 2; sync 1 1; purge-history 0; sync 2"},
+		{"path", "import-twice 0; rm 0; untrash 0; mv 2; purge-now 1; sync 1; sync 1 1; discard 1; set 0; remove 0 1; set 0; mv 2 4; remove 0"},
 		{"doubled", "import-twice 0; mv 1; recover 2; set 0; purge-now 2; sync 0 1; purge-now 0; remove 1"},
-		{"displaced", "create 0; meet 0; undo 1; untrash 1; purge-now 0; sync 1 1; accept 0; accept 1; set 1; remove 0; set 2; accept 2; attach 0; remove 2 1; undo 1 1"},
-		{"trash", "create 1; remove 0; accept 0; accept 2 9; remove 0 1; rm 1; move 1; accept 2"},
 	} {
 		t.Run(c.kind, func(t *testing.T) {
 			var wrong error

@@ -99,7 +99,7 @@ func (v *verdict) requireKept(s *shown) {
 func (v *verdict) requirePurged(s *shown) {
 	for _, i := range slices.Concat(s.history, s.exported, s.held) {
 		if isContent(i.key) && i.value != unset && !slices.ContainsFunc(v.all, func(w *write) bool {
-			return w.key == i.key && w.value == i.value && (!v.erased[w] || v.spared(w))
+			return w.key == i.key && w.value == i.value && (!v.erased[w] || v.spared(w) || v.mayBeMissed(w) && !s.held.has(i.key, i.value))
 		}) {
 			fail("unpurged", "%v is still in %v", i, s)
 		}

@@ -43,6 +43,10 @@ type write struct {
 	maySpare []*write
 	// sawDiscarded is what a purge of the history took for discarded. An acceptance may have crossed that.
 	sawDiscarded []*write
+	// sawErased is what an earlier purge had taken from its sight.
+	sawErased []*write
+	// sawRemovals has the present removals that it had seen. They hold the names of old fields, and so leave the history.
+	sawRemovals []*write
 	// sawStates has the restores that it had seen.
 	sawStates []*write
 	// putsBack is the write whose value an undo has written again.
@@ -64,7 +68,9 @@ type event struct {
 	number, author, record int
 	command                string
 	// held says that it has crossed its author's removal, or a move.
-	held                      bool
+	held bool
+	// untraced says that a purge cannot reach its writes as ancestors: they were moved, or made a twin.
+	untraced                  bool
 	writes, accepts, discards []*write
 }
 
@@ -164,7 +170,11 @@ func distinct(values []string) []string { return slices.Compact(slices.Sorted(sl
 
 // set replaces all that is current in a key.
 func (v *verdict) set(e *event, key, value string) {
-	if w := e.write(key, value, v.current(key)); value == restored || value == unjudged {
+	saw := v.current(key)
+	if key == keyPath && len(saw) == 0 && e.command != "mv" { // To keep the name that a held write gave settles that write.
+		saw = only(v.all, func(w *write) bool { return w.key == key && w.value == value && v.isHeld(w) })
+	}
+	if w := e.write(key, value, saw); value == restored || value == unjudged {
 		v.spare(w)
 	}
 }
@@ -208,7 +218,16 @@ func (v *verdict) purgeHistory(e *event) {
 		return (seen[w] || v.spared(w)) && w.key != keyState && (v.dead[w] || !v.applied[w])
 	}))
 	purge.sawDiscarded = only(purge.saw, func(w *write) bool { return !v.dead[w] })
+	purge.sawErased = only(purge.saw, func(w *write) bool { return v.erased[w] })
+	purge.sawRemovals = only(v.all, func(w *write) bool { return isContent(w.key) && w.value == unset && v.applied[w] && !v.dead[w] })
 	purge.sawStates = only(v.all, func(w *write) bool { return w.key == keyState })
+}
+
+// mayBeMissed reports whether every purge that had a value in sight is held by now, and the others cannot trace it.
+func (v *verdict) mayBeMissed(w *write) bool {
+	return w.by.untraced && !slices.ContainsFunc(v.all, func(purge *write) bool {
+		return purge.key == keyPurge && (v.applied[purge] || v.dead[purge]) && slices.Contains(purge.saw, w) && !slices.Contains(purge.sawErased, w)
+	})
 }
 
 // sparedBy reports whether a restore has kept a value: it had seen that, and no purge has seen both.
@@ -287,5 +306,14 @@ func (v *verdict) without(of *event, key string) (gone, stay, back []*write) {
 	for _, w := range slices.Concat(stay, back) {
 		replaced.addLines(w.saw)
 	}
-	return gone, stay, only(back, func(w *write) bool { return !replaced[w] && !v.erased[w] })
+	for _, w := range only(v.all, func(w *write) bool { return w.revives != nil && replaced[w] }) {
+		replaced.add(only(v.all, w.acceptsSameReserve))
+	}
+	back = only(back, func(w *write) bool { return !replaced[w] && !v.erased[w] })
+	if kept := only(back, func(w *write) bool {
+		return !slices.ContainsFunc(v.all, func(purge *write) bool { return v.applied[purge] && slices.Contains(purge.sawRemovals, w) })
+	}); len(kept) > 0 {
+		back = kept // A conflict with a purged removal does not come back.
+	}
+	return gone, stay, back
 }

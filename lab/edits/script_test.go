@@ -115,6 +115,11 @@ func (w *world) twice(name string, s step, a, b *device) {
 	w.command(name, a, s.record, s.pick)
 	once := w.look(a.store)
 	w.command(name, b, s.record, s.pick)
+	if name == "create" || name == "import" {
+		for _, e := range w.events[len(w.events)-2:] {
+			e.untraced = true
+		}
+	}
 	if meet(); name != "create" {
 		requireSame("twice", once, w.look(a.store))
 	}

@@ -186,8 +186,14 @@ func (w *world) move(d *device) {
 	}
 	for _, e := range late {
 		e.held = true
+		for _, purge := range e.writes { // Its discards stay behind, so its list names no value that it had only discarded.
+			purge.saw = only(purge.saw, func(x *write) bool {
+				return !slices.Contains(purge.sawDiscarded, x) || !d.knows[x.by] || !d.knows.judge(e.record).isHeld(x)
+			})
+		}
 	}
 	for _, e := range w.events { // What a follower has accepted is offered again, in spite of a discard.
+		e.untraced = true
 		e.discards = only(e.discards, func(x *write) bool { return !offered[x] })
 		for _, purge := range e.writes {
 			purge.saw = only(purge.saw, func(x *write) bool { return !offered[x] || !slices.Contains(purge.sawDiscarded, x) })

@@ -86,8 +86,7 @@ func (r *Merged) acceptsHeldPurge(c *Change) bool {
 // restsOnDiscard reports whether a held change only carries out a discard that is held too: as the purge of the whole record,
 // or as part of a purge of the history. The values are on the list again, and it must not take them from an owner who accepts all.
 func (r *Merged) restsOnDiscard(c *Change) bool {
-	original, _ := c.repeats()
-	if !c.IsPurge() && (!c.isKept() || !slices.ContainsFunc(r.live, func(o *Change) bool { return o.id == original && c.Rivals(o) })) {
+	if !c.IsPurge() && !c.removesUnseen() && (!c.isKept() || !r.HasOriginalOf(c)) {
 		return false
 	}
 	marks, lists := map[codec.ChangeID]bool{}, []Write{}
@@ -103,4 +102,33 @@ func (r *Merged) restsOnDiscard(c *Change) bool {
 	return slices.ContainsFunc(lists, func(list Write) bool {
 		return list.DiscardsWhole() || slices.ContainsFunc(slices.Collect(list.Mentions()), func(m codec.Mention) bool { return marks[m.ID] })
 	})
+}
+
+// removesUnseen reports whether a change only removes a field in which its author saw no value, as a purge of the history may.
+func (c *Change) removesUnseen() bool {
+	for w := range c.Writes() {
+		return w.Content() && w.Unset() && w.Prior == 0 && c.Header().Count == 1
+	}
+	return false
+}
+
+// Keeps returns the change whose present value c has written again, if it is part of a purge of the history.
+func (c *Change) Keeps() (id codec.ChangeID, ok bool) { return c.lastParentIf(codec.ChangeKept) }
+
+// HasOriginalOf reports whether a change is a copy of a write that the record still has, if only as an old one.
+func (r *Merged) HasOriginalOf(c *Change) bool {
+	id, isCopy := c.repeats()
+	if !isCopy {
+		return false
+	}
+	for other := range r.All() {
+		if other.id != id {
+			continue
+		}
+		for w := range c.Writes() {
+			original, ok := other.Find(w.Key)
+			return ok && !original.Erased()
+		}
+	}
+	return false
 }

@@ -41,7 +41,8 @@ func (s *State) outdate(r *Merged) {
 	for _, c := range copies {
 		for w := range c.Writes() {
 			if s.setVoid(c, f.voids(w)); c.Applied() {
-				c.outdated = f.replaced[s.firstAt(c.id, w.Key)]
+				// What would show that a purged removal has been replaced is erased with it.
+				c.outdated = f.replaced[s.firstAt(c.id, w.Key)] || w.Content() && w.Unset() && w.Purged()
 			} else {
 				c.outdated = f.addsNothing(w)
 			}

@@ -63,13 +63,30 @@ func (r *Merged) Stranded(h Heads) (out Heads) {
 		for i, w := range of {
 			// Of a record without a date nothing else may be left, and a reserve that is not listed could never be erased.
 			isHeld := slices.ContainsFunc(held, func(o Write) bool { return o.Key == key && o.Same(w.Plain().Cell) })
-			covered := h.Has(key) || (written[key] || isHeld) && written[codec.KeyCreated]
+			covered := h.Has(key) || (written[key] || isHeld) && written[codec.KeyCreated] || r.removedInSight(h, w.Plain())
 			if !covered && !slices.ContainsFunc(of[:i], w.SameReserve) {
 				out = append(out, w)
 			}
 		}
 	}
 	return out
+}
+
+// removedInSight reports whether an edit has removed a value, which is in the history of a record that has others.
+func (r *Merged) removedInSight(h Heads, value Write) bool {
+	removals := h.Of(value.Key)
+	if len(removals) == 0 || removals[0].Uncovers(h.Reserves()) || !h.edited() || !slices.ContainsFunc(h, Write.IsValue) {
+		return false
+	}
+	return r.HasHad(value)
+}
+
+// HasHad reports whether an equal value is current, or in the record's own history.
+func (r *Merged) HasHad(value Write) bool {
+	return slices.ContainsFunc(r.History(), func(c *Change) bool {
+		old, ok := c.Find(value.Key)
+		return ok && old.Same(value.Cell) && r.Remembers(old)
+	})
 }
 
 // Uncovers reports whether a write removes a field so that its reserves are held again. Only an undo writes both in one edit.

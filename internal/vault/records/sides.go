@@ -282,3 +282,26 @@ func (b branches) side(w Write, rivals Heads, fields []Heads) (side Heads) {
 	}
 	return side
 }
+
+// Withheld lists the present fields that some present address of a record does not get, since they were saved for one
+// that lost a conflict. Only the history tells that.
+func (s *State) Withheld(r *Merged) (fields []string) {
+	if !r.mayHaveChosenAddress() {
+		return nil
+	}
+	b, h := s.branchesOf(r), r.Heads(nil)
+	for _, address := range h {
+		page, ok := address.address()
+		if !ok {
+			continue
+		}
+		leftBehind := b.leftBehind(page)
+		for of := range h.ByKey() {
+			if w := of[0]; w.Key[0] == codec.TagField && !w.Unset() && !slices.ContainsFunc(of, func(w Write) bool { return !leftBehind(w) }) {
+				fields = append(fields, strings.Clone(w.Key[1:]))
+			}
+		}
+	}
+	slices.Sort(fields)
+	return slices.Compact(fields)
+}

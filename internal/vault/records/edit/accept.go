@@ -241,8 +241,34 @@ func (a *accepting) acceptPurge(purge records.Write, chosen []records.Write) {
 	for _, list := range a.listsOf(purge) {
 		h := a.Header(list.Of.Header().Record, 1)
 		h.Flags = codec.ChangeExact
-		a.Emit(h, []Staged{{Cell: list.Cell, Replaces: []codec.ChangeID{list.Of.ID()}, Fresh: true}}, nil)
+		a.Emit(h, []Staged{{Cell: a.sparingKept(list, chosen), Replaces: []codec.ChangeID{list.Of.ID()}, Fresh: true}}, nil)
 	}
+}
+
+// sparingKept returns a held list without the values that it erases only because they were written again, unless those
+// copies apply too.
+func (a *accepting) sparingKept(list records.Write, chosen []records.Write) codec.Cell {
+	spared := map[codec.ChangeID]uint64{}
+	for _, c := range a.held {
+		id, kept := c.Keeps()
+		if !kept || c.Source().Edit != list.Of.Source().Edit || a.State.Change(id) == nil ||
+			slices.ContainsFunc(chosen, func(w records.Write) bool { return w.Of == c }) {
+			continue
+		}
+		for w := range c.Writes() {
+			if original, ok := a.State.Change(id).Find(w.Key); ok {
+				spared[id] |= original.Bit()
+			}
+		}
+	}
+	mentions := slices.Collect(list.Mentions())
+	for i, m := range mentions {
+		mentions[i].Writes &^= spared[m.ID]
+	}
+	if cells := codec.MentionCells(list.Key, mentions); len(cells) == 1 {
+		return cells[0]
+	}
+	return list.Cell
 }
 
 // endsPresentValue reports whether a held purge would end a value that only held writes, none of them chosen, have replaced.
@@ -254,7 +280,7 @@ func (a *accepting) endsPresentValue(purge records.Write, chosen []records.Write
 				for _, old := range wouldReplace(todo[0].Of, todo[0].Key, p) {
 					if !passed[old.Slot()] {
 						passed[old.Slot()], todo = true, append(todo, old)
-						found = found || p.Applied() && old.IsValue()
+						found = found || p.Applied() && old.IsValue() && !a.heads.Omits(p)
 					}
 				}
 			}
@@ -263,6 +289,7 @@ func (a *accepting) endsPresentValue(purge records.Write, chosen []records.Write
 	}
 	reachesValue(slices.DeleteFunc(slices.Clone(chosen), records.Write.PurgesHistory)...) // The owner means these to go.
 	for _, list := range a.listsOf(purge) {
+		list.Cell = a.sparingKept(list, chosen)
 		for w := range a.State.Mentioned(list) {
 			if w.Of.Applied() && !w.Dead() && w.IsValue() && !passed[w.Slot()] && !a.heads.Omits(w.Of) {
 				return true // It would go at the next edit.

@@ -24,7 +24,7 @@ type Staged struct {
 // Over stages a write that replaces all the current values of its key.
 func Over(h records.Heads, c codec.Cell) Staged {
 	w := Staged{Cell: c}
-	if c.Notable() { // The owner may choose a value that was carried along.
+	if c.Notable() || c.IsReserve() { // The owner may choose a value that was carried along.
 		w.Flags &^= codec.WriteFiller | codec.WriteRevives | codec.WriteInLine | codec.WriteWasHeld
 	}
 	for _, old := range h.Of(c.Key) {

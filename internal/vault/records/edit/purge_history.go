@@ -23,6 +23,10 @@ func PurgeHistory(s *records.State, now int64, random io.Reader, versions ...str
 			if s.InConflict(r) || r.Tally().Held > 0 || r.Trashed() {
 				return fmt.Errorf("%w purge: %q is in the trash, or has a conflict or a held value; settle that first", records.ErrInvalid, s.ShownPath(r))
 			}
+			if fields := s.Withheld(r); fields != nil {
+				return fmt.Errorf("%w purge: only the history of %q shows that %q were saved for another site; remove those fields or save them again first",
+					records.ErrInvalid, s.ShownPath(r), fields)
+			}
 			erasing{e, r, r.Heads(nil), map[codec.ChangeID]uint64{}}.run()
 		}
 		e.Chunks = 0 // It adds no attachment.
@@ -46,6 +50,9 @@ func (e erasing) run() {
 			continue // To end it would confirm that purge, which a removal may yet hold.
 		}
 		e.seen[c.ID()] = c.DeadWrites()
+		if e.repeatsOldState(c) {
+			e.seen[c.ID()] = c.Header().All()
+		}
 		if !c.Spent() && e.heads.Omits(c) {
 			// It would be current again once what outdates it is erased.
 			e.seen[c.ID()], ended = c.Header().All(), append(ended, c.ID())
@@ -183,4 +190,14 @@ func (e erasing) voidedWithRecord(c *records.Change) bool {
 	return e.State.VoidedBy(c) != nil || slices.ContainsFunc(e.State.WholeFamily(e.r).Heads(nil).Of(codec.KeyPurged), func(list records.Write) bool {
 		return slices.Contains(slices.Collect(list.Mentions()), codec.Mention{ID: first})
 	})
+}
+
+// repeatsOldState reports whether a change is the held acceptance of a delete or restore that is past. To spare it
+// would spare the other acceptances of that.
+func (e erasing) repeatsOldState(c *records.Change) bool {
+	w, ok := c.Find(codec.KeyState)
+	if _, accepted := c.Accepts(); !ok || !accepted || c.Applied() || !w.Notable() {
+		return false
+	}
+	return !slices.ContainsFunc(e.heads.Of(w.Key), func(now records.Write) bool { return !e.State.FirstsBefore(now)[e.State.First(w)] })
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/records/codec"
@@ -30,8 +31,11 @@ func (e *Editor) keepReserves(r *records.Merged, h records.Heads, writes []Stage
 		}
 	}
 	chunks := e.Chunks
-	e.Emit(e.Header(r.ID(), 0), beneath, nil)
-	e.Emit(e.Header(r.ID(), 1), shown, nil)
+	for step, reserves := range [][]Staged{beneath, shown} {
+		for _, w := range reserves { // Stubs name whole changes, and a purge may see the acceptance of only one field.
+			e.Emit(e.Header(r.ID(), step), []Staged{w}, nil)
+		}
+	}
 	e.Chunks = chunks // The vault has them already.
 	e.keepPastReserves(r, h)
 }
@@ -94,6 +98,8 @@ func (e *Editor) acceptReserves(chosen []records.Write) {
 		key string
 	}
 	done := map[field]bool{}
+	// Each advances the clock, which decides what a conflict shows. That must not be left to their IDs.
+	slices.SortStableFunc(chosen, func(a, b records.Write) int { return strings.Compare(a.Key, b.Key) })
 	for _, w := range chosen {
 		if f := (field{e.State.Shown(w.Of.Header().Record), w.Key}); !done[f] {
 			h := f.Heads(nil)
@@ -118,7 +124,7 @@ func (e *Editor) discardReserves(r *records.Merged, h records.Heads, discarded [
 	}
 	e.dropReserves(drop)
 	e.dropPastReserves(r, h, func(past records.Write) bool {
-		return slices.ContainsFunc(discarded, func(w records.Write) bool { return w.FieldValue() == past.FieldValue() })
+		return slices.ContainsFunc(discarded, func(w records.Write) bool { return w.FieldValue() == past.FieldValue() }) && !r.HasHad(past.Plain())
 	})
 }
 

@@ -11,7 +11,7 @@ import (
 
 // leaveStubs is for some changes that are being purged, since other devices may copy them meanwhile.
 func (e *Editor) leaveStubs(purged []*records.Change) {
-	for _, id := range e.withOriginals(purged) {
+	for _, id := range e.withOriginals(slices.DeleteFunc(slices.Clone(purged), e.onlyMarksLeft)) {
 		e.stubs = append(e.stubs, codec.StubOf(id))
 	}
 	for _, c := range purged {
@@ -19,6 +19,16 @@ func (e *Editor) leaveStubs(purged []*records.Change) {
 			e.stubs = append(e.stubs, codec.StubOf(c.ID()).OfRevival(), codec.StubOf(e.State.FirstOf(c.ID())).OfRevival())
 		}
 	}
+}
+
+// onlyMarksLeft reports whether a held change's values were discarded, and went with the history. An acceptance beats that.
+func (e *Editor) onlyMarksLeft(c *records.Change) bool {
+	if c.Applied() {
+		return false
+	}
+	h := e.State.Shown(c.Header().Record).Heads(nil)
+	values := slices.DeleteFunc(slices.Collect(c.Writes()), func(w records.Write) bool { return !w.Notable() })
+	return len(values) > 0 && !slices.ContainsFunc(values, func(w records.Write) bool { return !w.Erased() || !h.Has(records.DiscardKey(w)) })
 }
 
 // maxOwnLists is how many lists of stubs a device lets gather before it joins them. Each costs some 120 bytes beside its stubs.

@@ -8,7 +8,7 @@
 // from 1, or plus nothing if that change was taken whole. A later device brings all that has none. So it drops no value
 // that the new vault never had, and undoes no purge that was made there. Its own purges are held.
 //
-// A moved acceptance also has a ticket of its date plus bytes 8 to 15 of its original's ID, and a dropped reserve its own plus 128.
+// A moved or brought acceptance also has a ticket of its date plus bytes 8 to 15 of its original's ID, and a dropped reserve its own plus 128.
 //
 // The notes of a move have these keys. All but the last are in the record 6d6f76696e670000.
 //

@@ -22,9 +22,10 @@ func Bring(s *records.State, now int64, random io.Reader, from Former) (d record
 	for _, r := range from.records() {
 		b := bringing{mover: m, absent: absent, objections: objections, asValue: map[records.Slot]bool{}, wanted: map[records.Slot]bool{}, made: map[records.Slot][]codec.ChangeID{}}
 		b.path = b.pathToKeep(r)
-		news := b.bringPast(r, b.news(r, had))
+		news := b.bringPast(r, b.withoutOutdated(r, b.news(r, had)))
 		for _, w := range news {
 			b.wanted[w.Slot()], b.taken[ticketOf(w)] = true, true
+			b.noteCopy(w)
 			if w.Notable() || b.asValue[w.Slot()] {
 				m.values++
 			}
@@ -137,12 +138,63 @@ func (b *bringing) withErasedMarks(r *records.Merged, writes []records.Write) (a
 
 // hasFirst reports whether a write only repeats one that the new vault has taken.
 func (b *bringing) hasFirst(w records.Write, had tickets) bool {
-	first := b.relics[b.from.FirstOf(w.Of.ID())]
-	if first == nil || first.ID() == w.Of.ID() || !w.Of.Applied() || w.Flags&codec.WriteRevives != 0 {
+	return slices.ContainsFunc(b.originals(w), had.cover) || b.revivedAndReplaced(w)
+}
+
+// originals returns the equal writes for which an applied one stands.
+func (b *bringing) originals(w records.Write) (all []records.Write) {
+	if !w.Of.Applied() || w.Flags&codec.WriteRevives != 0 {
+		return nil
+	}
+	held, _ := w.Of.Accepts() // The first may be a reserve.
+	for _, id := range []codec.ChangeID{held, b.from.FirstOf(w.Of.ID())} {
+		if c := b.relics[id]; c != nil && id != w.Of.ID() {
+			if original, ok := c.Find(w.Key); ok && original.Same(w.Cell) {
+				all = append(all, original)
+			}
+		}
+	}
+	return all
+}
+
+// noteCopy keeps a later follower from bringing its own acceptance of the same write.
+func (b *bringing) noteCopy(w records.Write) {
+	for _, original := range b.originals(w) {
+		if !original.Of.Applied() && !w.IsReserve() {
+			b.taken[ticketOf(original)], b.taken[ticketForCopy(original.Of.ID(), w.Of.Header().Time)] = true, true
+		}
+	}
+}
+
+// revivedAndReplaced reports whether a write accepts a reserve that the first device had accepted too, and then replaced.
+func (b *bringing) revivedAndReplaced(w records.Write) bool {
+	reserve, ok := b.reserveOf(w)
+	there := b.to.Twin(w.Of.Header().Record)
+	if !ok || !w.Of.Revives() || there == nil || !b.had[ticketForDropped(reserve)] {
 		return false
 	}
-	original, ok := first.Find(w.Key)
-	return ok && had.cover(original) && original.Same(w.Cell)
+	return slices.ContainsFunc(there.History(), func(c *records.Change) bool {
+		old, ok := c.Find(w.Key)
+		return ok && old.Dead() && old.Flags&codec.WriteRevives != 0 && old.Same(w.Cell)
+	})
+}
+
+// reserveOf returns the reserve that a write has taken up.
+func (b *bringing) reserveOf(w records.Write) (records.Write, bool) {
+	id, isCopy := w.Of.Accepts()
+	if !isCopy || !w.IsValue() || b.relics[id] == nil {
+		return records.Write{}, false
+	}
+	return b.relics[id].Find(codec.ReserveKey(w.Key))
+}
+
+// withoutOutdated leaves out of some news each copy that is outdated by another among them, which has been replaced.
+func (b *bringing) withoutOutdated(r *records.Merged, news []records.Write) []records.Write {
+	h, replaced := r.Heads(nil), map[records.Slot]bool{}
+	for _, w := range news {
+		replaced[b.from.First(w)] = replaced[b.from.First(w)] || w.Dead() && w.Of.Applied()
+	}
+	return slices.DeleteFunc(news, func(w records.Write) bool { return !w.Dead() && h.Omits(w.Of) && replaced[b.from.First(w)] })
 }
 
 // bringPast takes out of some news the old values that none of the rest replaces, if the first device had purged the
@@ -163,13 +215,14 @@ func (b *bringing) bringPast(r *records.Merged, news []records.Write) []records.
 		}
 	}
 	return slices.DeleteFunc(news, func(w records.Write) bool {
-		if !old[w.Slot()] || !w.IsValue() || !w.PastReserve().Valid() {
+		isOld := old[w.Slot()] && w.IsValue() || b.asValue[w.Slot()] && w.IsPastReserve()
+		if !isOld || !w.Plain().PastReserve().Valid() {
 			return false
 		}
 		e := b.editorFor(w, codec.BodyOriginal)
 		h := e.Header(w.Of.Header().Record, 0)
 		h.Flags, h.Time = codec.ChangeMoved, w.Of.Header().Time
-		e.Emit(h, []edit.Staged{{Cell: w.PastReserve(), Fresh: true}}, nil)
+		e.Emit(h, []edit.Staged{{Cell: w.Plain().PastReserve(), Fresh: true}}, nil)
 		b.taken[ticketOf(w)] = true
 		b.values++
 		return true
@@ -228,6 +281,9 @@ func (b *bringing) replaced(w records.Write) (ids []codec.ChangeID) {
 		for old := range p.Writes() {
 			if w.Key == codec.KeyPurge || old.Key == w.Key && !w.Of.Guesses(p) {
 				ids = append(ids, b.inPlaceOf(old)...)
+			}
+			if w.Key == codec.KeyPurge {
+				ids = append(ids, b.takenUp(old)...)
 			}
 		}
 		// A snapshot forgets the mark of an edit, and a purged value. The new vault may have either.
@@ -309,7 +365,7 @@ func (b *bringing) counterparts(w records.Write) (ids []codec.ChangeID) {
 		}
 		b.byTime[h.Record] = at
 	}
-	if w.IsReserve() && (!b.had.cover(w) && !b.hasFirst(w, b.had) || b.had[ticketForDropped(w)]) {
+	if w.IsReserve() && (!b.had.cover(w) && !b.hasFirst(w, b.had) || b.had[ticketForDropped(w)] && !b.movedAsCopy(w)) {
 		return nil // Those of two restores look the same.
 	}
 	for _, date := range b.datesOf(w) {
@@ -326,13 +382,31 @@ func (b *bringing) counterparts(w records.Write) (ids []codec.ChangeID) {
 	return ids
 }
 
+// movedAsCopy reports whether the new vault has a held reserve by an acceptance, and this device has had none.
+func (b *bringing) movedAsCopy(reserve records.Write) bool {
+	there := b.to.Twin(reserve.Of.Header().Record)
+	if there == nil || reserve.Of.Applied() {
+		return false
+	}
+	for _, c := range b.relics {
+		if of, accepts := c.Accepts(); accepts && of == reserve.Of.ID() {
+			return false
+		}
+	}
+	return slices.ContainsFunc(there.History(), func(c *records.Change) bool {
+		_, has := c.Find(reserve.Key)
+		return has && b.had[ticketForCopy(reserve.Of.ID(), c.Header().Time)]
+	})
+}
+
 // rankAmongEquals gives each of several equal reserves a counterpart of its own, so that a purge ends only as many as it saw.
 func (b *bringing) rankAmongEquals(w records.Write) (rank int) {
 	if b.reserves == nil {
 		b.reserves = map[movedValue][]records.Write{}
 		for _, c := range b.relics {
 			for reserve := range c.Writes() {
-				if at := (movedValue{c.Header().Record, reserve.FieldValue()}); reserve.IsReserve() && b.had.cover(reserve) && !b.had[ticketForDropped(reserve)] {
+				if at := (movedValue{c.Header().Record, reserve.FieldValue()}); reserve.IsReserve() && b.had.cover(reserve) &&
+					(!b.had[ticketForDropped(reserve)] || b.movedAsCopy(reserve)) {
 					b.reserves[at] = append(b.reserves[at], reserve)
 				}
 			}
@@ -383,7 +457,19 @@ func (b *bringing) hold(w records.Write, replaces []codec.ChangeID) codec.Change
 	if c.Key == codec.KeyPurge { // The clocks are not those of the old vault.
 		c, h.Flags = codec.PurgeCell(w.PurgesHistory()), codec.ChangeExact
 	}
+	fresh := w.Prior == 0 || len(replaces) == 0
+	if reserves := b.reserveBehind(w); len(reserves) == 1 && len(replaces) < codec.MaxParents {
+		h.Flags, replaces = codec.ChangeAccepted, append(replaces, reserves...)
+	}
 	// To replace too little only leaves a conflict, whereas an error would let a thief's edit stop the move.
-	e.Emit(h, []edit.Staged{{Cell: c, Replaces: replaces[:min(len(replaces), codec.MaxParents)], Fresh: w.Prior == 0 || len(replaces) == 0}}, made)
+	e.Emit(h, []edit.Staged{{Cell: c, Replaces: replaces[:min(len(replaces), codec.MaxParents)], Fresh: fresh}}, made)
 	return made[c.Key]
+}
+
+// reserveBehind returns the counterpart of the reserve that a write has put in the history, so that it shares the fate of that.
+func (b *bringing) reserveBehind(w records.Write) []codec.ChangeID {
+	if reserve, ok := b.reserveOf(w); ok && w.Dead() && !w.Of.Revives() {
+		return b.counterparts(reserve)
+	}
+	return nil
 }

@@ -83,7 +83,7 @@ func (f Former) worthMoving(r *records.Merged) (out []records.Write) {
 	}
 	for _, c := range slices.Backward(inOrder(r)) {
 		for w := range c.Writes() {
-			heldMark := !c.Applied() && !w.Dead() && !w.Notable()
+			heldMark := !c.Applied() && !w.Dead() && !w.Notable() && (w.Key != codec.KeyState || !r.HasOriginalOf(c))
 			if listed[w.Slot()] || (r.Remembers(w) || heldMark) && (!w.IsReserve() || !w.Dead() && !discarded[w.FieldValue()]) && !w.NamesChanges() {
 				out = append(out, w)
 			}
@@ -96,6 +96,9 @@ func (f Former) worthMoving(r *records.Merged) (out []records.Write) {
 func onlyDiscarded(r *records.Merged, h records.Heads) map[records.KeyedValue]bool {
 	values := map[records.KeyedValue]bool{}
 	for c := range r.All() {
+		if !c.Applied() && r.HasOriginalOf(c) {
+			continue // The owner settles only its original.
+		}
 		for w := range c.Writes() {
 			if so, seen := values[w.FieldValue()]; w.IsValue() && !w.Erased() {
 				values[w.FieldValue()] = (so || !seen) && !c.Applied() && h.Has(records.DiscardKey(w))
@@ -107,22 +110,23 @@ func onlyDiscarded(r *records.Merged, h records.Heads) map[records.KeyedValue]bo
 
 // mover builds one draft out of several edits, each with values that one device wrote.
 type mover struct {
-	to         *records.State
-	from       Former
-	unheard    []format.DeviceID // see unheardOf
-	relics     relics
-	applied    map[uint64][]*records.Change // those of the relics, by record, if any device is unheard
-	now        int64
-	random     io.Reader
-	err        error
-	editors    []*edit.Editor
-	byPart     map[movedPart]*edit.Editor
-	taken, had tickets                        // in this draft, and before it
-	removals   map[field][]records.Write      // see erasedRemovals
-	reserves   map[movedValue][]records.Write // see rankAmongEquals
-	moved      map[movedValue]bool
-	values     int    // that it holds
-	lastClock  uint64 // the highest of those
+	to          *records.State
+	from        Former
+	unheard     []format.DeviceID // see unheardOf
+	relics      relics
+	applied     map[uint64][]*records.Change // those of the relics, by record, if any device is unheard
+	now         int64
+	random      io.Reader
+	err         error
+	editors     []*edit.Editor
+	byPart      map[movedPart]*edit.Editor
+	taken, had  tickets                        // in this draft, and before it
+	removals    map[field][]records.Write      // see erasedRemovals
+	reserves    map[movedValue][]records.Write // see rankAmongEquals
+	moved       map[movedValue]bool
+	purgedThere map[uint64]bool // see mayYetCome
+	values      int             // that it holds
+	lastClock   uint64          // the highest of those
 
 	leftBehind tickets // see wasLeftBehind
 }

@@ -122,18 +122,49 @@ func (b *bringing) bringPurge(purge records.Write, all relics) {
 		before := len(ids)
 		if c := all[id]; c != nil {
 			for w := range c.Writes() {
-				ids, earlier = append(ids, b.counterparts(w)...), append(earlier, b.replaced(w)...)
+				ids, earlier = slices.Concat(ids, b.counterparts(w), b.takenUp(w)), append(earlier, b.replaced(w)...)
 			}
 		}
 		if len(ids) == before {
 			lacking = append(lacking, id)
 		}
 	}
-	if ids != nil || lacking != nil && b.isShown(purge) {
+	if ids != nil || lacking != nil && (b.isShown(purge) || b.mayYetCome(purge)) {
 		b.hold(purge, edit.DistinctIDs(slices.Concat(ids, earlier, lacking)))
 		b.taken[ticketOf(purge)] = true
 		b.values++
 	}
+}
+
+// mayYetCome reports whether the first device had no other purge of a record, so that only this one can stop a later
+// follower's copy.
+func (b *bringing) mayYetCome(purge records.Write) bool {
+	if b.purgedThere == nil {
+		b.purgedThere = map[uint64]bool{}
+		for _, w := range b.relics.purges() {
+			if w.Key == codec.KeyPurge && !w.PurgesHistory() && b.had.cover(w) {
+				b.purgedThere[w.Of.Header().Record] = true
+			}
+		}
+	}
+	return !b.purgedThere[purge.Of.Header().Record]
+}
+
+// takenUp returns the changes of the new vault by which edits had put a reserve in the history.
+func (b *bringing) takenUp(reserve records.Write) (ids []codec.ChangeID) {
+	there := b.to.Family(codec.FamilyOf(reserve.Of.Header().Record))
+	if there == nil || !reserve.IsReserve() || reserve.IsPastReserve() || reserve.Unset() {
+		return nil
+	}
+	value, first := reserve.Plain(), b.from.FirstOf(reserve.Of.ID())
+	for twin := range b.to.Members(there) {
+		for _, c := range twin.History() {
+			if w, ok := c.Find(value.Key); ok && c.Spent() && c.Header().Count == 1 && w.Same(value.Cell) && b.had[ticketForCopy(first, c.Header().Time)] {
+				ids = append(ids, c.ID())
+			}
+		}
+	}
+	return ids
 }
 
 // wasMoved reports whether a write applies in the new vault.
