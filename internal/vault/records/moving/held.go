@@ -170,7 +170,7 @@ func (b *bringing) noteCopy(w records.Write) {
 func (b *bringing) revivedAndReplaced(w records.Write) bool {
 	reserve, ok := b.reserveOf(w)
 	there := b.to.Twin(w.Of.Header().Record)
-	if !ok || !w.Of.Revives() || there == nil || !b.had[ticketForDropped(reserve)] {
+	if !ok || !w.Of.Revives() || !w.Of.Applied() || there == nil || !b.had[ticketForDropped(reserve)] {
 		return false
 	}
 	return slices.ContainsFunc(there.History(), func(c *records.Change) bool {
