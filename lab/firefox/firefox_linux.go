@@ -113,7 +113,10 @@ func (f *Browser) Call(method string, params Object, result any) error {
 		Error, Message string
 		Result         any
 	}{Result: result}
-	must(f.T, wsjson.Read(ctx, f.conn, &reply)) // No event is subscribed to, so the next message is the reply.
+	// No event is subscribed to, so the next message is the reply.
+	if err := wsjson.Read(ctx, f.conn, &reply); err != nil {
+		f.Fatalf("no answer to %s %v: %v", method, params, err)
+	}
 	if reply.Error != "" {
 		return fmt.Errorf("%s: %s: %s", method, reply.Error, reply.Message)
 	}

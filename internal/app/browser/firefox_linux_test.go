@@ -168,14 +168,20 @@ func begin(t *testing.T, install bool) (o owner, f extended, version string) {
 	return o, startFirefox(t, browserEnv, sites.Listener.Addr().(*net.TCPAddr), extension, install), manifest.Version
 }
 
+// ask is an expression for the extension's answer, which throws if none comes. When the extension connects, as it does
+// by itself soon after it starts, it ends the host that it had, and never answers what was waiting for that one.
+func ask(action string) string {
+	return fmt.Sprintf(`Promise.race([browser.runtime.sendMessage({action: %q}), new Promise((_, fail) => setTimeout(fail, 5000, "no answer"))])`, action)
+}
+
 // awaitStatus waits until an expression holds of s, the status that the popup shows.
 func (f extended) awaitStatus(holds string) {
 	f.Helper()
 	f.Open(popup)
 	// The extension gives its host 500 ms to start. On a busy machine it needs its Reload button, as it would for a person.
 	firefox.Until(f.T, func() error {
-		if err := f.Is(`browser.runtime.sendMessage({action: "get_status"}).then(s => `+holds+`)`, "true"); err != nil {
-			return errors.Join(err, f.Is(`browser.runtime.sendMessage({action: "reconnect"}).then(Boolean)`, "true"))
+		if err := f.Is(ask("get_status")+".then(s => "+holds+")", "true"); err != nil {
+			return errors.Join(err, f.Is(ask("reconnect")+".then(Boolean)", "true"))
 		}
 		return nil
 	})
@@ -187,10 +193,15 @@ func (o owner) approve() error { _, err := o.try("", "browser", "approve"); retu
 func TestNoInstalledExtensionFillsAcrossFrames(t *testing.T) {
 	o, f, version := begin(t, true)
 	refusal := "Keystead does not serve version " + version
-	f.awaitStatus(`s.keePassXCAvailable && !s.databaseClosed || String(s.error).includes("` + refusal + `")`)
-	f.Open(popup)
-	refused := false
+	var refused bool
+	var opened time.Time
 	firefox.Until(t, func() error {
+		// A popup asks once, and goes on showing "not connected" if its host took over 500 ms.
+		if time.Since(opened) > 10*time.Second {
+			f.awaitStatus(`s.keePassXCAvailable && !s.databaseClosed || String(s.error).includes("` + refusal + `")`)
+			f.Open(popup)
+			opened = time.Now()
+		}
 		text, err := f.Text("() => document.body.innerText")
 		if refused = strings.Contains(text, refusal); refused || f.Shows("connect-button") == nil {
 			return nil
