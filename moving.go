@@ -369,6 +369,8 @@ func (v *Vault) followTo(ctx context.Context, s Setup, code *pairing.Code, progr
 	if err != nil {
 		return last, err
 	}
+	admitted := s.Admitted
+	s.Admitted = nil // This folder changes only when it gives way.
 	next, err := join(ctx, options, s, code, &leaves, func(p JoinProgress) { last = p; progress(p) })
 	defer v.abandonMove(next)
 	const ghost = "this folder is as it was; remove %q on the inviting device, which has paired it"
@@ -379,6 +381,9 @@ func (v *Vault) followTo(ctx context.Context, s Setup, code *pairing.Code, progr
 	}
 	last.Followed = followed
 	if err = v.carry(ctx, next, bringing(&last.Followed.Held)); err == nil {
+		err = admitted()
+	}
+	if err == nil {
 		err = v.giveWay(context.WithoutCancel(ctx), next)
 	}
 	if err != nil && !errors.Is(err, ErrMaybeSaved) {

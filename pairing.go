@@ -113,6 +113,9 @@ func Join(ctx context.Context, o Options, s Setup, code string, progress func(Jo
 	if progress == nil {
 		progress = func(JoinProgress) {}
 	}
+	if s.Admitted == nil {
+		s.Admitted = func() error { return nil }
+	}
 	v, err := join(ctx, o, s, c, nil, progress)
 	if errors.Is(err, errs.ErrVaultExists) {
 		return followMove(ctx, o, s, c, progress)
@@ -131,6 +134,7 @@ func join(ctx context.Context, o Options, s Setup, c *pairing.Code, leaves *form
 	return start(ctx, o, true, func(v *Vault) error {
 		return pair.Join(ctx, v.driver, pair.Request{
 			Code: c, Servers: list, Name: s.Name, Passphrase: s.Passphrase, DropRemovals: s.DropRemovals, Leaves: leaves, Reason: ErrorCode, Owner: v,
+			Admitted: s.Admitted,
 			Progress: func(p pair.Progress) {
 				progress(JoinProgress{Check: p.Check, Missing: p.Missing, Brought: publicHandOver(p.Brought)})
 			},

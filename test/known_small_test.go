@@ -2,9 +2,7 @@ package keystead_test
 
 import (
 	"bytes"
-	"errors"
 	"io"
-	"path/filepath"
 	"testing"
 
 	"keystead.example/keystead"
@@ -35,22 +33,6 @@ func TestRemovingALostAttachmentEndsItsDoubtEverywhere(t *testing.T) {
 	wrong := phone.Backup(io.Discard)
 	if wrong != nil {
 		w.is(wrong, keystead.ErrPartial)
-	}
-	knownbug.Shows(t, "small-faults-with-no-test", wrong)
-}
-
-func TestAMoveEndsThePaperKeyOfDamagedFiles(t *testing.T) {
-	t.Parallel()
-	w := newWorld(t, 0, 0)
-	d, err := w.openCopy(w.losing(w.create("only"), "bank"))
-	w.ok(err)
-	w.ok(d.ReplacePaperKey(w.context(d), passphrase, func(string) error { return nil }))
-	kept := w.copyOf(files{"vault.db": w.fileOf(d, filepath.Base(w.keptFiles(d, ".damaged")[0]))})
-	kept.Vault, err = keystead.Recover(w.context(kept), kept.options, keystead.Recovery{PaperKey: w.paper, Name: "back", Passphrase: passphrase}, nil)
-	var wrong error
-	if err == nil {
-		w.expect(kept, "later", "only here")
-		wrong = errors.New("the old paper key reads a password in the damaged store")
 	}
 	knownbug.Shows(t, "small-faults-with-no-test", wrong)
 }

@@ -454,6 +454,7 @@ func TestAMoveEndsTheKeysInDamagedFiles(t *testing.T) {
 	d, err := w.openCopy(w.losing(w.create("only"), "bank"))
 	w.ok(err)
 	w.ok(d.ReplacePaperKey(w.context(d), passphrase, func(string) error { return nil }))
+	d.options.Dir = filepath.Join(d.options.Dir, "moved-from")
 	_, err = w.openCopy(files{"vault.db": w.fileOf(d, filepath.Base(w.keptFiles(d, ".damaged")[0]))})
 	w.is(err, keystead.ErrDamaged)
 }

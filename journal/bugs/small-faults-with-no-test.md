@@ -17,7 +17,6 @@ A test that is named here is expected to fail. The other faults have none, and m
 
 - A damaged folder is refused if it has a bad sector, on Windows or without hard links.
 - After real loss, a purge or removal before the refill can reuse a revision's number. `rsync` without `--checksum` can skip a save of the same second.
-- The old paper key opens `kept-*.damaged` for 30 days after a move. Test: `TestAMoveEndsThePaperKeyOfDamagedFiles`.
 - `attachment rm` ends its doubt only on the device that ran it. Test: `TestRemovingALostAttachmentEndsItsDoubtEverywhere`.
 - The rule that keeps a second site's values from a settled address rests on history, so `purge --history` or a move ends it. Test, of the purge: `TestASettledAddressGetsNothingOfTheOtherSiteAfterAPurgeOfHistory`.
 - The git helper does not see a later helper if it is itself set only for one address. Test: `TestAHelperForOneAddressSeesALaterHelper`.
@@ -29,4 +28,3 @@ A test that is named here is expected to fail. The other faults have none, and m
 - `run` still loses about one in 1,000 signals that are sent in its first 15 ms. A model tester measured that.
 - After `purge --history`, an export and an import, a git token takes its predecessor's expiry. A model tester showed that. Test: `TestAnImportedTokenDoesNotTakeAPurgedOnesExpiry`.
 - A second `--clip` of one password is cleared by the first one's timer. Test: `TestASecondCopyOutlastsTheFirstOnesTimer`.
-- A `join` that is killed on a folder that is already paired leaves that device with the flags of the `join`. This came with saving them first. A model tester showed it.

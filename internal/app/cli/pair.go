@@ -69,7 +69,7 @@ func (a *app) initCmd() *cobra.Command {
 		}
 		var vault *keystead.Vault
 		var key string
-		err = a.withSettings(cfg.Options.Dir, func() (err error) {
+		err = a.withSettings(cfg.Options.Dir, func(func() error) (err error) {
 			vault, key, err = keystead.Create(a.ctx, cfg.Options, setup)
 			return err
 		})
@@ -201,7 +201,8 @@ func (a *app) joinCmd() *cobra.Command {
 		defer p.Stop()
 		var showCheck sync.Once
 		var last keystead.JoinProgress
-		err = a.replaceDevice(cfg, func(waiting func()) (*keystead.Vault, error) {
+		err = a.replaceDevice(cfg, func(waiting func(), save func() error) (*keystead.Vault, error) {
+			setup.Admitted = save
 			return keystead.Join(a.ctx, cfg.Options, setup, code, func(step keystead.JoinProgress) {
 				waiting()
 				last = step
@@ -234,11 +235,11 @@ func (a *app) joinCmd() *cobra.Command {
 	return cmd
 }
 
-// replaceDevice runs work that gives the folder a new identity, with no daemon in the way.
-func (a *app) replaceDevice(cfg daemon.Config, work func(waiting func()) (*keystead.Vault, error)) error {
-	return a.withSettings(cfg.Options.Dir, func() error {
+// replaceDevice runs work that gives the folder a new identity, with no daemon in the way. save is as for withSettings.
+func (a *app) replaceDevice(cfg daemon.Config, work func(waiting func(), save func() error) (*keystead.Vault, error)) error {
+	return a.withSettings(cfg.Options.Dir, func(save func() error) error {
 		return daemon.Alone(a.ctx, cfg, func(waiting func()) error {
-			vault, err := work(waiting)
+			vault, err := work(waiting, save)
 			if err != nil {
 				return err
 			}

@@ -119,7 +119,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		} else {
 			r.CheckRestored = func() error { a.warnOfOwnPast("it was restored, and has not synced"); return nil }
 		}
-		r.CheckRoll = func(roll keystead.Roll) error {
+		confirmRoll := func(roll keystead.Roll) error {
 			a.sayRoll(roll)
 			if backup != "" && len(keep) == 0 && !yes {
 				if err := a.confirmKept(roll.Members); err != nil {
@@ -144,7 +144,13 @@ func (a *app) recoverCmd() *cobra.Command {
 				return err
 			}
 		}
-		err = a.replaceDevice(cfg, func(func()) (vault *keystead.Vault, err error) {
+		err = a.replaceDevice(cfg, func(_ func(), save func() error) (vault *keystead.Vault, err error) {
+			r.CheckRoll = func(roll keystead.Roll) error {
+				if err := confirmRoll(roll); err != nil {
+					return err
+				}
+				return save()
+			}
 			if backup == "" {
 				return keystead.Recover(a.ctx, cfg.Options, r, nil)
 			}

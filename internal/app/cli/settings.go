@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -48,23 +49,34 @@ func (a *app) givenSettings() map[string]string {
 
 // withSettings runs work that makes the folder a new device. The settings on the command line are saved first,
 // since a device that a kill left without them would contact more than its owner allowed. Work that makes none takes them back.
-func (a *app) withSettings(dir string, work func() error) error {
+// A device that is there already keeps its own until work calls save, just before it replaces that.
+func (a *app) withSettings(dir string, work func(save func() error) error) error {
 	given := a.givenSettings()
 	if len(given) == 0 {
-		return work()
+		return work(func() error { return nil })
 	}
 	var before map[string]string
-	installed, err := store.Prepare(dir)
-	if err == nil {
-		err = settings.Update(dir, func(saved map[string]string) {
-			before = maps.Clone(saved)
+	changed := false
+	save := sync.OnceValue(func() error {
+		err := settings.Update(dir, func(saved map[string]string) {
+			before, changed = maps.Clone(saved), true
 			maps.Copy(saved, given)
 		})
-	}
+		if err != nil {
+			return fmt.Errorf("save the settings: %w", err)
+		}
+		return nil
+	})
+	hadVault, installed, err := store.Prepare(dir)
 	if err != nil {
 		return fmt.Errorf("save the settings: %w", err)
 	}
-	if err = work(); err == nil || installed() {
+	if !hadVault {
+		if err := save(); err != nil {
+			return err
+		}
+	}
+	if err = work(save); err == nil || !changed || installed() {
 		return err
 	}
 	return errors.Join(err, settings.Update(dir, func(saved map[string]string) {

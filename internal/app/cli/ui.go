@@ -19,7 +19,7 @@ func (a *app) uiCmd() *cobra.Command {
 			return err
 		}
 		server, err := page.Listen(a.ctx, page.Config{
-			Daemon: cfg, ClearClipboard: clearLater, SetUp: func(work func() error) error { return a.withSettings(cfg.Options.Dir, work) },
+			Daemon: cfg, ClearClipboard: clearLater, SetUp: func(work func(func() error) error) error { return a.withSettings(cfg.Options.Dir, work) },
 		})
 		if err != nil {
 			return err

@@ -27,8 +27,8 @@ const stallLimit = 10 * time.Second
 type Config struct {
 	// Daemon names the vault. If no daemon runs for it, the page runs this one.
 	Daemon daemon.Config
-	// SetUp runs the work by which the page makes the folder a device.
-	SetUp func(work func() error) error
+	// SetUp runs the work by which the page makes the folder a device. That calls save just before it replaces one.
+	SetUp func(work func(save func() error) error) error
 	// ClearClipboard is told of a secret that is about to be copied. It says when it will clear that: never, if zero.
 	ClearClipboard func(secret string) time.Duration
 }

@@ -53,7 +53,7 @@ func newFolder(t testing.TB) *rig {
 	r := &rig{TB: t, ctx: labhook.With(t.Context(), &labhook.Hooks{CheapKDF: true})}
 	options := keystead.Options{Dir: filepath.Join(t.TempDir(), "vault"), StateDir: t.TempDir(), Network: keystead.Network{NoDiscovery: true, NoPunching: true}}
 	var err error
-	r.Server, err = Listen(r.ctx, Config{daemon.Config{Options: options}, func(work func() error) error { return work() }, func(string) time.Duration { return 0 }})
+	r.Server, err = Listen(r.ctx, Config{daemon.Config{Options: options}, func(work func(func() error) error) error { return work(func() error { return nil }) }, func(string) time.Duration { return 0 }})
 	r.ok(err)
 	served := make(chan error, 1)
 	go func() { served <- r.Serve(r.ctx) }()

@@ -63,7 +63,7 @@ func (c *call) create(in newDevice) (ops.None, error) {
 		return nil
 	}
 	var vault *keystead.Vault
-	err = c.SetUp(func() (err error) {
+	err = c.SetUp(func(func() error) (err error) {
 		vault, _, err = keystead.Create(c.ctx, c.Daemon.Options, setup)
 		return err
 	})
@@ -104,7 +104,10 @@ func (c *call) join(in newDevice) (out joined, err error) {
 		}
 		return vault.Close()
 	}
-	err = c.SetUp(func() error { return daemon.Alone(ctx, c.Daemon, pair) })
+	err = c.SetUp(func(save func() error) error {
+		setup.Admitted = save
+		return daemon.Alone(ctx, c.Daemon, pair)
+	})
 	if out.Incomplete = errors.Is(err, keystead.ErrJoining); err != nil && !out.Incomplete { // After that one the daemon goes on.
 		return out, err
 	}

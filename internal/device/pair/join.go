@@ -33,13 +33,14 @@ import (
 // sponsorSilence is how long a newcomer waits without any word from its sponsor.
 const sponsorSilence = 30 * time.Second
 
-// Request says how to join. The library's Setup explains Name, Passphrase and DropRemovals.
+// Request says how to join. The library's Setup explains Name, Passphrase, DropRemovals and Admitted.
 type Request struct {
 	Code         *pairing.Code
 	Servers      *serverlist.List // may be nil
 	Name         string
 	Passphrase   []byte
 	DropRemovals bool
+	Admitted     func() error // may be nil
 	Progress     func(Progress)
 	// Leaves is the vault from which the device follows a move, or nil.
 	Leaves *format.Hash
@@ -99,6 +100,11 @@ func (j *joining) run(ctx context.Context) error {
 		}
 		if !j.Code.MadeBy(reply.Seed, c.Replica.Vault(), c.Replica.Roster().Get(c.Replica.ID()).Admission.Author) {
 			return nil, errors.New("the answer did not come from the device that showed the code: someone else has seen it")
+		}
+		if j.Admitted != nil {
+			if err := j.Admitted(); err != nil {
+				return nil, err
+			}
 		}
 		if reply.Short {
 			c.Replica.Rollback.ReportShort(findings.PairedShort)

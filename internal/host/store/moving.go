@@ -58,7 +58,7 @@ func (f *Folder) SettleMove() (err error) {
 	case f.has(filepath.Join(nextDir, fileName)):
 		err = errors.Join(f.removeAtticOf(nextDir), os.RemoveAll(f.path(leavingDir)))
 	case f.has(leavingDir):
-		if err = errors.Join(f.removeAtticOf(leavingDir), f.DropOld()); err == nil { // The store that takes its place has all that it had.
+		if err = errors.Join(f.removeAtticOf(leavingDir), f.moveDamagedTo(leavingDir), f.DropOld()); err == nil { // The store that takes its place has all that it had.
 			err = f.rename(leavingDir, oldDir)
 		}
 	}

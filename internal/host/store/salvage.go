@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -247,6 +248,17 @@ func (f *Folder) WipeFromDamaged(keys ...[]byte) error {
 			if err = errors.Join(err, readErr); slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Contains(data, key) }) {
 				err = errors.Join(err, f.discard(name), f.flushNames())
 			}
+		}
+	}
+	return err
+}
+
+// moveDamagedTo puts the damaged files with a vault that is being left. Its paper key opens them, so they must not outlast it.
+func (f *Folder) moveDamagedTo(dir string) error {
+	files, err := os.ReadDir(f.dir)
+	for _, file := range files {
+		if name, ending := file.Name(), filepath.Ext(file.Name()); strings.HasPrefix(name, keptPrefix) && (ending == damagedSuffix || ending == damagedTailSuffix) {
+			err = errors.Join(err, f.rename(name, filepath.Join(dir, name)), f.flushDir(f.path(dir)))
 		}
 	}
 	return err
