@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 	"testing"
 
 	"keystead.example/keystead"
@@ -156,4 +158,25 @@ func TestARefillDoesNotCountForALaterRestore(t *testing.T) {
 	w.reopen(laptop)
 	w.ok(laptop.RenewAnyway("", passphrase))
 	w.doubtsUntilAcknowledged(laptop)
+}
+
+func TestASalvageDoesNotHideThatTheFolderWasPutBack(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 1, 0)
+	d := w.create("laptop")
+	before := w.snapshot(d)
+	w.set(d, "bank", "newer")
+	w.restore(d, before)
+	data := w.fileOf(d, "vault.db")
+	for at := range data {
+		if bytes.HasPrefix(data[at:], []byte("spare 0000")) {
+			data[at+40] ^= 1
+		}
+	}
+	w.ok(os.WriteFile(filepath.Join(d.options.Dir, "vault.db"), data, 0o600))
+	w.reopen(d)
+	if len(w.keptFiles(d, ".damaged")) == 0 {
+		t.Fatal("there was no salvage")
+	}
+	w.doubtsUntilAcknowledged(d)
 }

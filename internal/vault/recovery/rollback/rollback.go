@@ -289,6 +289,9 @@ func (rb *Watch) CompareOnce(m kv.Mark) {
 func (rb *Watch) heed(head format.Hash, counter uint64) {
 	if !rb.leapt || counter > rb.counter {
 		rb.swappedBack(counter)
+	} else if l := rb.Loss(); l != nil && rb.IsMadeGood(l) { // The leap was a salvage's, whose loss does not explain the mark.
+		rb.suspect(math.MaxUint64)
+		rb.alarm()
 	}
 	rb.state.Heeded = head
 	rb.tx.Mark(txn.State)
