@@ -8,10 +8,10 @@ State: fixed
 
 **Cause.** `expectsLastWord` took any sign for the gone copy's last word, until a peer had answered.
 
-**Fix.** A revision under the device's own key that is dated after the acknowledgement raises the alarm again.
+**Fix.** A revision under the device's own key that is dated after the acknowledgement raises the alarm again. In a folder that has known of a copy, so does one of any date that arrives after it.
 
-**Not chosen.** An alarm for any revision that comes later, which needs no clock. The last edits of a copy that really is gone would then raise it.
+**Cost.** If the last edits of a copy that really is gone come late, they take a second `forks ack`.
 
-**What is left.** A copy whose clock is slow by more than the time since the acknowledgement is still passed once.
+**What is left.** In a folder that took its copy for a mere restore, a copy whose clock is slow by more than the time since the acknowledgement is still passed once.
 
-**Test.** The scenario `copy-edits-after-an-acknowledgement`, which failed 20 seeds of 20 without the fix.
+**Test.** The scenarios `copy-edits-after-an-acknowledgement` and `slow-copy-edits-after-an-acknowledgement`, which each failed 20 seeds of 20 without their fix.

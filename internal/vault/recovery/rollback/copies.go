@@ -92,7 +92,8 @@ func (rb *Watch) WatchOwnChain() {
 		signs.Tips = append(slices.DeleteFunc(signs.Tips, superseded), t)
 		if !rb.trust.LeftByCopy(t) {
 			rb.metRevision()
-			if n != nil && signs.DisownedAt != 0 && n.Time > signs.DisownedAt { // It is no last word of a copy that is gone.
+			// Its date is by its writer's clock, so that is trusted only in a folder that has never known of a copy.
+			if signs.DisownedAt != 0 && (signs.Number != 0 || n != nil && n.Time > signs.DisownedAt) {
 				rb.alarm()
 			}
 		}
