@@ -14,7 +14,6 @@ Several faults were [filed as limits by mistake](bugs/C3-faults-that-were-filed-
 | A mailbox that is run twice under one key, or resumed from a snapshot of its memory, is convicted. | It signs the same bytes as a liar. |
 | `sync` can exit 0 without an edit that its author left in too few mailboxes, and said so, or that a mailbox hides or has lost unnoticed. It also does without a peer that is `stale`, and names it. | It looks as if the edit were still on its author's disk. [The rule](what-sync-claims.md) covers the rest. |
 | A whole disk that is rolled back is noticed only from a peer or a mailbox. So it shows an old password with no alarm while it reaches neither, or if the edit went by relay and both devices were killed within two seconds, until its author is back. | Nothing on the device is newer than the rest. A peer has such an edit before any mailbox can have stored a sign of it, and the kill can fall between. |
-| A copy of a running folder can lack its last edits with no alarm, if it took `vault.tail` before `vault.db`, or has no tail and was made after a power cut. Use `keystead backup`, or copy a closed folder. | It has the same bytes as a whole copy from a moment earlier. |
 | If a disk that was rolled back takes new keys before it has synced, by `renew` or `recover --keep-others`, the edits that it has forgotten are held. A device that it had paired since must be approved or paired again, and a server list that it had set must be set again. | They look like what a thief has signed with a copy of the old keys. |
 | A disk that is rolled back to before a change of the server list must meet a peer directly or by bundle, if no server that it has ever known is still in use. Its `sync` exits 7, and its peers turn `stale`. A [publisher's editions](../docs/operate/server-lists.md) avoid that. | It knows nobody else to ask. |
 | Until [both have been used](a-stored-standing-for-copies.md), a folder and a copy of it are one device, so an edit that either has acknowledged is synced. `renew` on a copy ends the alarms about it; it needs the passphrase, and is announced as a pairing. | They have the same keys. Look at pairings that you did not make. |
@@ -38,7 +37,7 @@ Several faults were [filed as limits by mistake](bugs/C3-faults-that-were-filed-
 | If 0.4.0 began to pair a folder again, a purge that only this folder had, and had erased, comes as a held delete; or not at all, if that release has also deleted the earlier store. Accepting it leaves the record in the trash, so purge it again. | That release did not note what the folder's snapshots had seen. A purged record then looks like one whose edits were lost, and a purge on that guess could destroy the only copy. |
 | A thief's late edit stays applied until `undo`, if every paired device had agreed to a checkpoint with it before his removal came to light. That takes a remover which had forgotten its removal, as a restored disk has, or which had itself been put out. | The edits under that checkpoint are gone everywhere. To hold his would hold yours with it. Every read exits 7 until you have looked. |
 | A checkpoint of 0.4.0 may end inside a large edit. Reads warn of that only once a peer that has the rest has been heard. | That release did not mark the part, and erased it. What is left has the same form as a smaller, whole edit. |
-| Except on Linux with a file system that has unnamed files, a killed `export` [leaves plain text](../docs/use/import-export.md#export) in a hidden file. | There a file needs a name before it is written. Under its final name, half an export could pass for a whole one. |
+| Except on Linux with a file system that has unnamed files, a killed `export` [leaves plain text](../docs/use/import-export.md#export) in a `keystead-*.partial` file. | There a file needs a name before it is written. Under its final name, half an export could pass for a whole one. |
 | In a vault from version 1, an edit that survives only in a removed device's old checkpoint is [held](../docs/use/upgrading.md). | Version 1 erased its signature, so nothing tells it from a forgery. |
 
 ## The attackers
