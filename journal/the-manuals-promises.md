@@ -21,7 +21,7 @@ Most were judged by the tests that are named. Only row 12 was tried at a shell, 
 | 8 | No part of a large edit shows | Holds while the rest can come. If it cannot, the part is the only copy, and shows with `cut-edit` | `TestACheckpointBringsNoPartOfAnEdit` |
 | 9 | `sync` exits 0 only when in step | [Holds for every edit that was left](what-sync-claims.md), but for the README's issues. Impossible for one on an absent author's disk. The help says so | `sync_claims` |
 | 10 | `both` takes `--metrics-listen` and `--ws-listen` | Fixed earlier | `TestBothSharesItsWebSocketAndMetricsPorts` |
-| 11 | `mobile` has the same calls | [Open](bugs/mobile-lacks-three-options.md) | See there |
+| 11 | `mobile` has the same calls | [Fixed](bugs/mobile-lacks-three-options.md) | See there |
 | 12 | Every command works with no daemon | `lock` does. `unlock`, the ssh-agent and the browser need one, since it holds their keys | At a shell |
 | 13 | The page does "all of this" | It installs neither the daemon nor the browser's host. That is a missing feature, and was not built | |
 | 14 | Devices leave a convicted mailbox | Not while a peer may need it or no other is left, which would break the 30 s. The guide now says so | |

@@ -1,6 +1,6 @@
 # An app can make a vault whose paper key nobody has seen
 
-State: open
+State: fixed
 
 **Found by** a model that [compared the manual's pages](../the-manuals-promises.md).
 
@@ -8,4 +8,8 @@ State: open
 
 **Cause.** `mobile` does not pass on the library's `ShowPaperKey`, nor `Listen` and `AlwaysOn`. Its test compares only methods.
 
-**Test.** `TestMobileHasTheLibrarysOptions` is expected to fail.
+**Fix.** Its `Options` have all three.
+
+**Tests.** `TestNoVaultIsMadeUntilTheAppHasShownItsPaperKey` and `TestAnAppCanListenAndBeAlwaysOn`, which failed until the options were passed on.
+
+**Cost.** None.
