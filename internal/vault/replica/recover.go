@@ -39,7 +39,8 @@ func (r *Replica) Recover(paper, d *crypt.Device, wrapped crypt.Wrapped, keepOth
 		}
 		lacksPast = keepOthers && !r.takeOverLacks(lacked)
 	} else {
-		lacked = r.status.Lacks()
+		// Any peer that has not heard of these keys leaves a statement that they cannot open. That shows no edit.
+		lacked = slices.DeleteFunc(r.status.Lacks(), func(l status.Lack) bool { return l.Reason == status.Unopened })
 	}
 	opening := r.openingKeys()
 	err = r.takeOver(w, d, wrapped, plan, keepOthers)
