@@ -1162,3 +1162,7 @@ He has until each mailbox is first read, and at most seven days. So the second p
 ## A nearly full server's shedding
 
 `TestOnlyAnOverloadedServerShedsAndOnlyDialsThatCanWait` wanted a nearly full server to shed a lone dial, which was [a bug](bugs/an-idle-server-sheds-a-lone-dial.md). That case now follows a crowd's dials, with the same checks. This has had no second reader.
+
+## Two connections of an online device
+
+`TestAnOnlineDeviceHoldsTwoConnections` gave standby 30 s, though [a busy device may put it off for longer](bugs/a-test-of-connections-waited-for-standby.md). It now syncs before the same checks, so it no longer shows that standby starts by itself. This has had no second reader.

@@ -141,6 +141,8 @@ func TestAnOnlineDeviceHoldsTwoConnections(t *testing.T) {
 	laptop, phone := w.takingTurns()
 	s := w.watchSockets(phone)
 	phone.Connect()
+	// A device whose timers run late puts off standby for longer than the wait below, unless its owner syncs.
+	w.ok(phone.Sync(w.context(phone)))
 	w.eventually("eleven paths on two connections", func() bool {
 		paths := slices.DeleteFunc(w.status(phone).Paths, func(p keystead.PathInfo) bool { return !p.Up })
 		return len(paths) == 11 && s.open.Load() == 2
