@@ -191,7 +191,8 @@ func (v *Vault) PurgeVersions(versions ...string) (Edit, error) {
 }
 
 // PurgeHistory is PurgeVersions for the records' earlier values and attachments alone. It refuses a record that is in the
-// trash, or has a conflict or a held value. Unpurge brings back the record as it was, beside the present one.
+// trash, or has a conflict, a held value or a field that was saved for an address which lost a conflict.
+// Unpurge brings back the record as it was, beside the present one.
 func (v *Vault) PurgeHistory(versions ...string) (Edit, error) {
 	return v.purge(func(s *records.State, now int64) (records.Draft, error) {
 		return edit.PurgeHistory(s, now, rand.Reader, versions...)

@@ -1166,3 +1166,7 @@ He has until each mailbox is first read, and at most seven days. So the second p
 ## Two connections of an online device
 
 `TestAnOnlineDeviceHoldsTwoConnections` gave standby 30 s, though [a busy device may put it off for longer](bugs/a-test-of-connections-waited-for-standby.md). It now syncs before the same checks, so it no longer shows that standby starts by itself. This has had no second reader.
+## Six changes to the model of commands
+
+They are the last six rows of [its table](bugs/rare-scripts-that-the-model-rejects.md). The last is looser: a purged old value may return while its purge is held. Five have a script in `mended.txt` whose name begins with "model".
+`TestASettledAddressGetsNothingOfTheOtherSiteAfterAPurgeOfHistory` wanted the purge to succeed and leak nothing, and was expected to fail. It now wants a refusal. None of this has had a second reader.

@@ -1,6 +1,8 @@
 # After `purge --history`, git was given its copy of a replaced token
 
-State: fixed
+State: open
+
+The command is mended. An app's purge is not.
 
 **Found by** a model tester, with real git.
 
@@ -14,6 +16,6 @@ State: fixed
 
 **Cost.** One look-up of logins for each purged record that has an address. The library's `PurgeHistory` knows nothing of git, so an app's purge still leaves the copy. So does a crash between the two edits.
 
-**Test.** `TestGitKeepsTheOwnersNewTokenAfterAPurgeOfItsHistory`, which was expected to fail.
+**Test.** `TestGitKeepsTheOwnersNewTokenAfterAPurgeOfItsHistory`, which was expected to fail. `TestGitKeepsTheOwnersNewTokenAfterAnAppPurgesItsHistory` still is, and no fix has been tried for it.
 
 **What the fix first broke,** as a model tester found. It trashed git's login for a repository that the owner's record does not answer for. And it failed if the purge named git's copy too, since that changed its version. `git_purged_history.txt` shows both.

@@ -7,6 +7,14 @@ State: open
 **How it shows.** Of 100,002 fresh seeds from 8000001, one in 400 on whole replicas, 16 failed, where 58 of as many had before. That took 58 minutes of processor time.
 Of 24,000 more from 9000001, 9 failed. Four of the 25 lost a value, and [are mended](rare-crossings-that-lost-a-value.md). Each long run so far has found a loss, so more are likely.
 
+Five more runs had 100,000 fresh seeds each. Mending some 25 scripts has hardly moved the rate.
+
+| First seed | Code | Failed |
+|---|---|---|
+| 20000001, 20100001 | before | 19, 17 |
+| 20200001, 20300001 | partly mended | 16, 16; a fix had caused three, and was corrected |
+| 20400001 | 7b4a0459 | 14, whose shrunk scripts all failed before too. One lacks a value, and is not traced |
+
 Nearly every script is of its own kind. Most have a purge that crosses a removal or a move. These were traced:
 
 | Kind | Cause |
@@ -15,11 +23,15 @@ Nearly every script is of its own kind. Most have a purge that crosses a removal
 | A replaced or removed value is current again, or an undo leaves one out | Two devices accepted one reserve, and a purge of the history or a removal took what showed them to be one |
 | Twins part, and one is listed as `recovered` | A second purge ended their tie, and the first is held later |
 | A record is in the trash when it should be in conflict, or the reverse | An edit was accepted in part, or its acceptance was held |
+| A removed device's password stays current, and the one before is gone | A purge of the history had written it again before it was held |
+| An old value is in no listing | The owner discarded an equal held one, which hides its past reserve, and then accepted a purge |
+| An accepted value is only in the history | A follower had discarded it, and its kept write leads a later edit to replace it |
 | Two acceptances change which side of a conflict is shown | Equal clocks and dates leave that to the IDs |
 
-Some are the model's mistakes. It takes a record's purge not to have seen a discarded value whose history was purged, and it can take an equal value for a reserve.
+Some are the model's mistakes: it can take an equal value for a reserve. Most failures of the last three runs were shrunk and read, but not traced.
 
 **What was tried.** [Copies share their originals' fate](../copies-share-their-originals-fate.md), and [every purge leaves stubs](../a-purge-leaves-stubs.md). Then the failures were traced and mended one by one, through four more runs.
+For a value that two devices accept and a third discards, neither ending the discard's mark with the history nor ignoring a mark that the purge had not seen mended the scripts. Both were taken out.
 
 **Changes to the model.** These have had no second reader.
 
@@ -35,6 +47,12 @@ Some are the model's mistakes. It takes a record's purge not to have seen a disc
 | A value that is discarded with its whole record takes the old values and the path along | As documented |
 | A follower that shows a value which the mover has erased syncs first | **Looser**, like [the other such case](../what-a-follower-brings.md) |
 | Paths that an undo numbers, the state after a choice, what a follower offers again, and the order of an export | Gaps in the model |
+| An undo does not bring back an acceptance of a reserve if another of the same has been replaced | Two acceptances are one |
+| An undo does not bring back a conflict with a removal that a purge of the history had seen | Such a purge erases removals |
+| A follower's purge of the history erases no value that it had only discarded, and that the mover holds | As the product had been mended. Stricter |
+| Keeping the name that a held write gave a record settles that write | As `adopt` says |
+| Discarding a record that was never listed leaves an applied path | A gap in the model |
+| A moved or a twin's old value may return to the history if every purge that had it in sight is held | **Looser.** The later purge never showed it, and rule and spec promise no tracing through a move. For twins only the code says so |
 
 A second reader had called two expectations loose. Both stay. A purged old value is not offered when its edit is held later, since a purge had seen it.
 An acceptance that crosses a discard and a purge of the history stays in the history once replaced, since it has been the password since then.
