@@ -1170,3 +1170,5 @@ He has until each mailbox is first read, and at most seven days. So the second p
 
 They are the last six rows of [its table](bugs/rare-scripts-that-the-model-rejects.md). The last is looser: a purged old value may return while its purge is held. Five have a script in `mended.txt` whose name begins with "model".
 `TestASettledAddressGetsNothingOfTheOtherSiteAfterAPurgeOfHistory` wanted the purge to succeed and leak nothing, and was expected to fail. It now wants a refusal. None of this has had a second reader.
+
+The change that made `restored_offline.txt` and `restored_sponsor_offline.txt` expect `lost` was undone with its fix.

@@ -134,3 +134,18 @@ This commit tests every idle connection and watches the far mailboxes. A device 
 | `e7eaab1a` | 28, 26, 63 | 0.56, 2.0, 0.25; 24, 41, 45 | 14, 40, 35 | 0, 6, 8 |
 
 This commit [sheds dials](shedding-dials.md). That is better, and [not yet within the promise](bugs/a-crowd-is-late-or-collapses.md). No run had a violation of another kind, or a light device behind at the end.
+
+## From 0.6.0 to `6a8fe5fe`
+
+In turn, three runs each on 32 cores. The host took 567 s from the first `relay-storm` of `a275872a`, and 250 s from that of `6a8fe5fe`.
+
+| | `a275872a` | `6a8fe5fe` |
+|---|---|---|
+| `bench edit --count 600 --settle 30ms`, p50 in ms | 3.74, 4.01, 3.56 | 4.09, 4.20, 3.99 |
+| p99 | 6.05, 6.64, 5.79 | 6.02, 6.23, 6.21 |
+| Its bytes | 14,786, 14,738, 14,707 | 16,118, 16,111, 16,104 |
+| `bench join --count 3`, p50 in ms | 85, 79, 77 | 88, 79, 87 |
+| That command with its set-up, in seconds (not traced) | 10.4, 10.3, 10.2 | 13.2, 13.0, 13.1 |
+| `relay-storm`: an edit, p99 in s | 2.05, 1.08, 1.35 | 1.78, 1.51, 1.24 |
+| The most | 4.45, 4.19, 3.19 | 7.01, 3.92, 5.20 |
+| Violations | none | none |

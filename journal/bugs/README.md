@@ -16,16 +16,18 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
 - [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
 - [An honest server can be blamed](W4-honest-server-is-blamed.md)
+- [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
 - [A crowd is still late when most servers die, and collapses on a starved host](a-crowd-is-late-or-collapses.md)
 - [A device that has not heard of a removal gives the thief new edits](a-device-that-has-not-heard-feeds-a-thief.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
+- [A mailbox that claims an early expiry is not convicted](a-false-expiry-is-not-convicted.md)
 - [A removed device's late edit can still apply, not always with a doubt](a-late-edit-can-still-apply.md)
-- [A restored device's left backlog counts as read where only its head lies](a-left-backlog-is-lost-behind-six-mailboxes.md)
 - [A renewal loses a left edit that follows a change of members which no other device has](a-left-edit-behind-a-forgotten-removal.md)
 - [Damage to both copies of an act or a seal costs more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
 - [A newcomer misses a doubt that its sponsor gets later](a-newcomer-misses-its-sponsors-later-doubt.md)
 - [A new device takes a checkpoint on its author's word](a-newcomer-takes-a-checkpoint-on-trust.md)
+- [After `purge --history`, git was given its copy of a replaced token](a-purged-history-gives-git-its-old-copy.md)
 - [A rebuilt record gives a settled address the other site's fields](a-rebuilt-record-gives-a-pin-to-another-site.md)
 - [A recovery that names no signer takes a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
 - [A device that was refilled kept a false doubt](a-refilled-device-keeps-a-false-doubt.md)
@@ -38,15 +40,15 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A throwaway copy of a folder makes an edit count as synced](a-throwaway-copy-acknowledges-an-edit.md)
 - [A whole disk that is put back shows old passwords with no doubt](a-whole-disk-put-back-raises-no-alarm.md)
 - [`add --generate` ignores a password that reaches its stdin after a second](add-generate-misses-late-input.md)
-- [A follower's purge is dropped if the new vault has never had the record](an-earlier-followers-purge-is-dropped.md)
 - [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
+- [An edit takes up to two hours if only the outer mailboxes deliver](an-edit-is-late-through-the-outer-mailboxes.md)
 - [A recovery from an old backup pairs a stolen device again](an-old-backup-pairs-a-stolen-device-again.md)
 - [A short saved password can outlast a lock in the browser's host](browser-host-may-keep-a-short-remnant.md)
 - [An old extension is served where its version cannot be read](browser-temporary-extension-is-not-checked.md)
 - [Edits far below a cut whose tip is lost are held, though the remover had them](edits-far-below-a-lost-cut-are-held.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
+- [Mailboxes are back late after an outage](mailboxes-are-back-late-after-an-outage.md)
 - [New keys with no sync suspend the devices that a disk has forgotten](new-keys-with-no-sync-suspend-forgotten-devices.md)
-- [A new server list ends the reading of old keys' slots](new-servers-end-the-reading-of-old-keys-slots.md)
 - [One address can use up a month's traffic, and could fill a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
 - [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
@@ -422,7 +424,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A slow clock lets the earlier of two recoveries win](W5-slow-clock-voids-the-later-recovery.md)
 - [A slow clock on the remover turns a synced password into a held one](W5-slow-remover-holds-a-synced-edit.md)
 - [`status` dated a pairing at this device's next sync, and did not say so](W5-status-dates-a-pairing-when-it-was-heard.md)
-- [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
 - [`undo --since` went by the author's clock, even if that was known to be wrong](W5-undo-since-trusts-a-wrong-clock.md)
 - [An honest join of two checkpoints raises `disputed` in a vault from version 1](W6-a-join-with-a-lacking-checkpoint-is-disputed.md)
 - [A locked device did not warn of held values of version 1](W6-a-locked-device-does-not-warn-of-old-held-values.md)
@@ -461,6 +462,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`set` took a one-time-code key that gives no codes](W8-set-takes-a-broken-totp-key.md)
 - [After a removal, `status` had two equal lines for each server](W8-status-lists-each-server-twice.md)
 - [A backup that `Close` cut short had the wrong error](a-backup-cut-by-close-has-the-wrong-code.md)
+- [A test in Firefox hung on one call](a-browser-test-hung.md)
 - [A browser's update missed a record that had been merged with its twin](a-browser-update-misses-a-merged-record.md)
 - [A busier device's edits pass for the newest](a-busier-devices-edits-pass-for-the-newest.md)
 - [A cancelled `ReceivePush` returns before it has let go of the folder](a-cancelled-wake-keeps-the-folder.md)
@@ -501,10 +503,12 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A held acceptance does not stand for its original](a-held-acceptance-does-not-stand-for-its-original.md)
 - [A held rename cast no doubt](a-held-rename-casts-no-doubt.md)
 - [A hung push service keeps `sync` 3 s past its timeout](a-hung-push-service-prolongs-sync.md)
+- [A killed `join` changed the settings of a folder that was paired already](a-killed-join-changes-a-paired-folders-settings.md)
 - [A `join` that was killed forgot its network flags](a-killed-join-forgets-its-network-flags.md)
 - [A thief's late edit was a plain answer under a checkpoint that all had agreed to](a-late-edit-stays-under-an-agreed-checkpoint.md)
 - [A device that comes late to a standby relay waits for the next routine call](a-late-standby-relay-waits-for-the-next-call.md)
 - [A lease on a standby relay loses a peer's calls, and nobody is asked](a-lease-on-standby-loses-calls.md)
+- [A restored device's left backlog counted as read where only its head lay](a-left-backlog-is-lost-behind-six-mailboxes.md)
 - [A locked daemon kept a password from an export](a-locked-daemon-keeps-exported-passwords.md)
 - [A locked daemon kept the paper key after `paper-key check`](a-locked-daemon-keeps-the-paper-key.md)
 - [A locked device believed a removed thief's move](a-locked-device-believes-a-removed-thiefs-move.md)
@@ -535,7 +539,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A purge erased old values that it had never seen](a-purge-erases-old-values-that-it-never-saw.md)
 - [After `purge --history`, a new token took the old one's expiry](a-purge-gives-a-token-the-old-expiry.md)
 - [A purge put an older edit first in the log](a-purge-puts-an-older-edit-first-in-the-log.md)
-- [After `purge --history`, git was given its copy of a replaced token](a-purged-history-gives-git-its-old-copy.md)
 - [A purged old password returned as held](a-purged-old-password-returns-as-held.md)
 - [A purged old password cannot be brought back if its author is then removed](a-purged-password-of-a-removed-author-cannot-return.md)
 - [A damaged folder could not be read unless it could be rebuilt](a-reader-cannot-open-a-damaged-folder.md)
@@ -552,6 +555,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A restored device refused the owner's word](a-restored-device-refuses-the-owners-word.md)
 - [`status` and `export` knew nothing of a rival record](a-rival-passes-status-and-export.md)
 - [After one bad bit was mended, a device accused an honest peer](a-salvage-accuses-an-honest-peer.md)
+- [A salvage hid that the folder had been put back](a-salvage-hides-that-the-folder-was-put-back.md)
 - [A save on a salvaged device reused a revision's number](a-save-before-the-refill-reused-a-number.md)
 - [A save over a stranded value dropped it, and revived the one before](a-save-over-a-stranded-value-dropped-it.md)
 - [A save to a purged record passed for the whole record](a-save-to-a-purged-record-passes-for-the-whole.md)
@@ -577,6 +581,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A suspended device's recovery holds its earlier edits](a-suspended-devices-recovery-holds-its-edits.md)
 - [A sync straight after a purge can end before the snapshot is deposited](a-sync-leaves-a-purges-snapshot-behind.md)
 - [`TestEveryCarrierDeliversBeforeClose` failed on a busy machine](a-test-of-closing-timed-the-machine.md)
+- [A test of connections waited for a standby that was put off](a-test-of-connections-waited-for-standby.md)
 - [A thief's checkpoint could hide old values](a-thiefs-checkpoint-hid-old-values.md)
 - [A removal took peers back to dead servers, in silence](a-voided-list-strands-peers.md)
 - [One wrong length kept a salvage from saying that nothing was missing](a-wrong-key-length-adds-a-note.md)
@@ -591,9 +596,11 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [An accepted value was put down to the device that accepted it](an-accepted-value-is-put-down-to-the-acceptor.md)
 - [A sync left an attachment in one mailbox only](an-attachment-is-left-in-one-mailbox.md)
 - [An awaited attachment was called not found](an-awaited-attachment-is-called-not-found.md)
+- [A follower's purge is dropped if the new vault has never had the record](an-earlier-followers-purge-is-dropped.md)
 - [An ended passphrase opened the damaged files](an-ended-passphrase-opened-the-damaged-files.md)
 - [An unlock key that has been ended still opens the vault that a move left](an-ended-unlock-key-opens-the-vault-that-was-left.md)
 - [An expired deposit passed for word of its author](an-expired-deposit-passes-for-word-of-its-author.md)
+- [An idle server shed a lone dial](an-idle-server-sheds-a-lone-dial.md)
 - [Some imported passwords are dated by their item's last edit](an-imported-password-is-dated-by-its-items-last-edit.md)
 - [An offer listed a part that never came, and held up the rest for good](an-offer-lists-a-part-that-never-comes.md)
 - [An idle device was not told by relay of a removal that was signed offline](an-offline-removal-is-not-told-by-relay.md)
@@ -680,10 +687,12 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [The advice for lost keys went in a circle](lost-keys-advice-goes-in-a-circle.md)
 - [A mailbox did not restart on a full disk](mailbox-does-not-start-on-a-full-disk.md)
 - [Mending a snapshot from its spare stored the plaintext](mending-from-a-spare-stored-plaintext.md)
+- [An app can make a vault whose paper key nobody has seen](mobile-lacks-three-options.md)
 - [Changing `--month-starts` forgot the month's traffic](month-day-forgets-the-traffic.md)
 - [`mv` left a folder whose name begins with a slash](mv-leaves-a-folder-with-a-slash.md)
 - [A nearly full mailbox refused a single password](nearly-full-mailbox-refuses-an-edit.md)
 - [New keys or a newcomer ended the doubt of a sole device that was put back](new-keys-or-a-newcomer-end-a-sole-devices-doubt.md)
+- [A new server list ended the reading of old keys' slots](new-servers-end-the-reading-of-old-keys-slots.md)
 - [Two devices that share only a standby relay never agree](nobody-calls-on-a-standby-relay.md)
 - [One bad bit refused the whole vault](one-bad-bit-refuses-the-vault.md)
 - [One file imported on two devices can show an old password, and exports its history twice](one-file-imported-on-two-devices.md)
@@ -746,6 +755,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`--clip` wiped an image, and an old `wl-copy` wrote the secret to disk](the-clipboard-loses-an-image-or-writes-a-secret.md)
 - [The daemon said "locked", kept its keys, and paired a newcomer](the-daemon-says-locked-and-keeps-its-keys.md)
 - [The editor hid a conflict, or made a false one](the-editor-hides-or-invents-a-conflict.md)
+- [After a move, the old paper key opened the files of a damaged store](the-old-paper-key-opens-damaged-files.md)
 - [The page could not export while an attachment was missing](the-page-cannot-export-without-an-attachment.md)
 - [The page could not save a record with a field named "URL"](the-page-cannot-save-a-field-named-URL.md)
 - [The page copied the password of another record](the-page-copies-another-records-password.md)

@@ -11,3 +11,5 @@ State: open
 **Fix.** None was tried. One idea: a mark in the sponsor's statements, which changes what every peer parses.
 
 **Test.** `TestANewcomerHasItsSponsorsLaterDoubt`, expected to fail.
+
+**Tried and undone.** Keeping the doubt until an awaited peer answers passed this bug's script. Four of the simulator's scenarios then failed with false alarms (`unrefilled`, `recovered-short`). Whether the alarms or the checker were wrong was not traced. The code is in `lab/trials/doubt-until-an-awaited-peer-answers.patch`.

@@ -11,3 +11,5 @@ State: open
 **Tried.** Storing that every peer has refilled the device ended the false doubt. It was left out because `TestARecoveryFromBeforeAPurgeBringsNoRecordBack` timed out in the one full run. That test proved [to be wrong](../changed-tests.md), so [the fix](../../lab/trials/refilled-device-keeps-no-doubt.patch) wants only a whole run.
 
 **Tests.** `TestARefilledDeviceHasNoDoubtOnceItIsAlone`, expected to fail. `TestARefillDoesNotCountForALaterRestore` guards the other side.
+
+**Tried and undone.** Keeping the doubt until an awaited peer answers passed this bug's script. Four of the simulator's scenarios then failed with false alarms (`unrefilled`, `recovered-short`). Whether the alarms or the checker were wrong was not traced. The code is in `lab/trials/doubt-until-an-awaited-peer-answers.patch`.

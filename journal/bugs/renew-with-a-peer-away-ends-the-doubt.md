@@ -11,3 +11,5 @@ State: open
 **Fix.** None was tried. Storing `lost` at the renewal would not do, since a later sync with the old peer must end the doubt. One idea: remember the peers that were awaited, and store `lost` if the last is removed unheard.
 
 **Test.** `TestARenewalWithAPeerAwayKeepsTheDoubt`, expected to fail.
+
+**Tried and undone.** Keeping the doubt until an awaited peer answers passed this bug's script. Four of the simulator's scenarios then failed with false alarms (`unrefilled`, `recovered-short`). Whether the alarms or the checker were wrong was not traced. The code is in `lab/trials/doubt-until-an-awaited-peer-answers.patch`.
