@@ -25,14 +25,18 @@ func (b *Mailbox) noteForgotten() {
 			continue
 		}
 		o := b.offers[p.ID]
-		if o == nil || o.forgotten || !hasForgotten(p, o.Stated.Counter) {
+		if b.noteParked(o); o == nil || o.forgotten || !hasForgotten(p, o.Stated.Counter) {
 			continue
 		}
 		if o.forgotten = true; !b.x.replica.Graph().HoldsAll(o.Stated.Frontier()) {
-			afresh := &Offer{Deposit: o.Deposit, items: o.items, done: map[format.Hash]bool{}, tried: map[format.Hash]bool{}}
-			b.abandoned = append(b.abandoned, &inheritance{offer: afresh, mark: wire.Mark{Slot: o.Slot}, length: firstRange})
+			b.readAfresh(o)
 		}
 	}
+}
+
+func (b *Mailbox) readAfresh(o *Offer) {
+	afresh := &Offer{Deposit: o.Deposit, items: o.items, done: map[format.Hash]bool{}, tried: map[format.Hash]bool{}}
+	b.abandoned = append(b.abandoned, &inheritance{offer: afresh, mark: wire.Mark{Slot: o.Slot}, length: firstRange})
 }
 
 // noteAbandoned takes the slots of earlier keys from an answer, by the link keys that their heads claim.
@@ -96,12 +100,12 @@ func (b *Mailbox) nextAbandoned() *inheritance {
 func (b *Mailbox) endAbandoned(in *inheritance) {
 	r, box := b.x.replica, b.path.Channel
 	b.abandoned = slices.DeleteFunc(b.abandoned, func(o *inheritance) bool { return o == in })
-	if in.parents == nil && in.offer != nil && !r.Graph().HoldsAll(in.offer.Stated.Frontier()) {
-		in.parents = in.offer.Stated.Frontier()
+	if in.of != nil && in.offer != nil {
+		in.parents = slices.DeleteFunc(slices.Clone(in.offer.Stated.Frontier()), func(t format.Ref) bool { return r.Graph().Holds(t) || in.of.HasSetAside(t) })
 	}
 	switch {
 	case in.of == nil || !b.mayRead(in):
-	case in.parents != nil:
+	case len(in.parents) > 0:
 		b.abandoned = append(b.abandoned, &inheritance{head: in.head, mark: in.mark, length: firstRange, of: in.of, parents: in.parents})
 	default:
 		r.Places.SetUnread(in.of, box, slices.DeleteFunc(in.of.Unread[box], func(m wire.Mark) bool { return m == in.mark }))

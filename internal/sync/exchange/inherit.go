@@ -145,7 +145,7 @@ func (x *Exchange) takeInheritedHead(in *inheritance) *replica.Mail {
 	}
 	m := x.replica.OpenAbandoned(in.of.Writer, in.head)
 	if in.parents = nil; m != nil {
-		in.parents = x.replica.TakeAbandoned(m)
+		x.replica.TakeAbandoned(in.of, m)
 	}
 	return m
 }
@@ -205,10 +205,13 @@ func (x *Exchange) takeInheritedItem(in *inheritance) bool {
 	if err != nil {
 		return false
 	}
-	if in.of == nil {
+	switch {
+	case in.of != nil:
+		x.replica.TakeAbandoned(in.of, page)
+	case writer.Member.ID == x.replica.ID():
+		x.replica.TakeOwnPage(page)
+	default:
 		x.replica.TakeOwn(page)
-	} else if parents := x.replica.TakeAbandoned(page); in.parents == nil {
-		in.parents = parents
 	}
 	if page.Progress {
 		in.offer.RetryPages()

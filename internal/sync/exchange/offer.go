@@ -17,6 +17,7 @@ type Offer struct {
 	// An item is done when it has no more to give, and tried when it might after other progress.
 	done, tried map[format.Hash]bool
 	stuck       bool // a page needed parents that this device lacks
+	parkedNoted bool
 	forgotten   bool // its writer has been restored since, and that has been noted
 }
 
@@ -131,9 +132,9 @@ func (x *Exchange) NeededPages(o *Offer) []format.Item {
 	}
 	g, frontier := x.replica.Graph(), o.Stated.Frontier()
 	if g.HoldsAll(frontier) {
-		return items
+		return append(items, o.pick(isParked)...)
 	}
-	isRevisions := func(item format.Item) bool { return item.Kind == format.RevisionsItem }
+	isRevisions := func(item format.Item) bool { return item.Kind == format.RevisionsItem && !isParked(item) }
 	newer := o.pick(func(item format.Item) bool { return isRevisions(item) && x.goesPastTips(item, o.Stated) })
 	// The pages that go past a branch's top may not have fitted, so a chain that has two tips here counts too.
 	branched := slices.ContainsFunc(frontier, func(t format.Ref) bool {
@@ -144,7 +145,7 @@ func (x *Exchange) NeededPages(o *Offer) []format.Item {
 		// The numbers in an offer say nothing about the other branch of a chain, or about an author that has no row.
 		newer = o.pick(isRevisions)
 	}
-	return append(items, newer...)
+	return slices.Concat(items, newer, o.pick(isParked))
 }
 
 func (x *Exchange) goesPastTips(item format.Item, s *format.SignedStatement) bool {

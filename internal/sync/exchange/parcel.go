@@ -36,6 +36,7 @@ type Parcel struct {
 	acts   []*format.Revision
 	nodes  []*history.Node
 	chunks []format.Hash // of a pack
+	parked []*format.Revision
 	// mentioned holds the acts among the nodes that its reader has, or gets from an earlier page.
 	mentioned mentions
 }
@@ -109,6 +110,8 @@ func (x *Exchange) encode(p *Parcel) []byte {
 		if x.replica.Stock.HoldsChunk(p.ID) {
 			data = x.replica.Readback.ChunkData(p.ID)
 		}
+	case p.parked != nil:
+		data = encodePage(x.replica.EncloseParked(new(format.Letter), p.parked), int(p.Size))
 	case !slices.ContainsFunc(p.nodes, erased):
 		letter := x.replica.Enclose(new(format.Letter), p.acts, p.nodes)
 		for i, n := range p.nodes {

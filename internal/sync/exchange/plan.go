@@ -44,6 +44,8 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 	slices.SortStableFunc(peers, func(a, b *replica.Peer) int { return cmp.Compare(silence(a), silence(b)) })
 	limit := min(format.PageSize, quota/4)
 	acts, revisions, chunks := x.actParts(peers, limit, quota/2), x.revisionParts(peers, limit), chunkParts{}
+	parked, parkedChunks := x.parkedParts(peers, limit)
+	revisions = append(revisions, parked...)
 	var claims []*claim
 	for _, p := range peers {
 		lacked := func(parts []*Part) []*Part {
@@ -51,7 +53,7 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 		}
 		snapshots := x.chunkParcels(x.snapshotChunksFor(p), maxPacked, min(packSize, limit))
 		sealed := x.chunkParcels(x.replica.Offers.SealedChunksFor(p), maxPacked, min(packSize, limit))
-		attachments := x.chunkParcels(x.attachmentsFor(p), maxPacked, min(packSize, limit))
+		attachments := x.chunkParcels(append(x.attachmentsFor(p), parkedChunks...), maxPacked, min(packSize, limit))
 		// A snapshot of history that the peer gets anyway goes behind the attachments, and like them.
 		attachments = append(attachments, x.chunkParcels(x.replica.Offers.NewSnapshotsFor(p), maxPacked, min(packSize, limit))...)
 		// What a copy of the peer may lack comes last, or it could fill the room with what the peer already has.

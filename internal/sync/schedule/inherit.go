@@ -47,7 +47,10 @@ func (dp *depositor) fetchInherited() {
 			needed = func(all int) int { return all } // Any one may be the only one with an attachment.
 		}
 		// A peer's answer may bring a removal that this folder has forgotten, and so another place.
-		if s.atlas != nil && s.atlas.HasRead(a, needed) && s.replica.Rollback.IsAnswered() {
+		if s.atlas == nil {
+			continue
+		}
+		if s.replica.Places.NoteRead(a, s.atlas.HasRead(a, needed)); a.Read && s.replica.Rollback.IsAnswered() {
 			s.replica.Places.ForgetAbandoned(a)
 		}
 	}

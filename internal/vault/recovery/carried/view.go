@@ -7,6 +7,8 @@ type View interface {
 	Predecessors() (ids []format.DeviceID)
 	AsksForPredecessors() bool
 	HandingOver() bool
+	HasLoose() bool
+	Loose() (parked []*format.Revision)
 	HandedOver(id format.DeviceID) (brought []format.Brought, ok bool)
 	NameOf(id format.DeviceID) string
 }

@@ -23,6 +23,21 @@ type Abandoned struct {
 	Removal format.Hash `cbor:"4,keyasint,omitzero"`
 	// Unread has the deposits that are left of those which each box showed first. Later ones are a copy's, or a thief's.
 	Unread map[wire.Name][]wire.Mark `cbor:"5,keyasint,omitempty"`
+	// Aside names the revisions in them that the history could not take. The edits among them are held as copies.
+	Aside []format.Digest `cbor:"6,keyasint,omitempty"`
+	// Read says that it waits only for a peer's answer, which may show another place.
+	Read bool `cbor:"7,keyasint,omitempty"`
+}
+
+// HasSetAside reports whether a revision is among those.
+func (a *Abandoned) HasSetAside(ref format.Ref) bool {
+	return slices.Contains(a.Aside, ref.Hash.Short())
+}
+
+// SetAside adds one.
+func (pl *Places) SetAside(a *Abandoned, ref format.Ref) {
+	a.Aside = append(a.Aside, ref.Hash.Short())
+	pl.local.Tx.Mark(txn.State)
 }
 
 // IsRead reports whether a box has nothing more to give.
@@ -40,9 +55,23 @@ func (pl *Places) NoteAbandoned() {
 	if _, removal := pl.Rendezvous(); removal != nil {
 		a.Removal = removal.Hash
 	}
-	// The earliest stay, since only those can be from before a restore.
-	all := append(pl.Abandoned(), a)
-	pl.state.Abandoned = all[:min(len(all), maxFormer)]
+	// Any of them can be from just before a restore. So only one that has been read makes room.
+	all := pl.Abandoned()
+	if i := slices.IndexFunc(all, func(o *Abandoned) bool { return o.Read }); i >= 0 && len(all) >= maxFormer {
+		all = slices.Delete(all, i, i+1)
+	}
+	pl.state.Abandoned = append(all, a)[:min(len(all)+1, maxAbandoned)]
+}
+
+// maxAbandoned is as many as there are earlier keys to open them with.
+const maxAbandoned = 16
+
+// NoteRead says that enough of its mailboxes have been read, in the places that are known so far.
+func (pl *Places) NoteRead(a *Abandoned, read bool) {
+	if a.Read != read {
+		a.Read = read
+		pl.observer.Unsaved(true)
+	}
 }
 
 // Abandoned returns those that are still to be read.

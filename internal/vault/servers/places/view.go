@@ -20,6 +20,7 @@ type View interface {
 	PlacesOfAbandoned(a *Abandoned) []crypt.Secret
 	SetUnread(a *Abandoned, box wire.Name, left []wire.Mark)
 	ForgetAbandoned(a *Abandoned)
+	NoteRead(a *Abandoned, read bool)
 	HomeSecret() crypt.Secret
 	Convictions() []*format.Fault
 	Convicted(server wire.Key) bool

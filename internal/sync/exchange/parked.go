@@ -1,0 +1,44 @@
+package exchange
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/replica"
+)
+
+// What a device has parked goes back in its slot. A peer with the parents then takes it from there, and a second
+// restore finds it again. No statement names it, so its pages are marked, and are read whatever the statement says.
+
+// parkedMark is the Item.Last of such a page. It names no row, so earlier releases pass it over.
+var parkedMark = []uint64{format.MaxMembers, 0}
+
+func isParked(item format.Item) bool {
+	return item.Kind == format.RevisionsItem && slices.Equal(item.Last, parkedMark)
+}
+
+// parkedParts returns those pages, and the chunks that they name.
+func (x *Exchange) parkedParts(peers []*replica.Peer, limit int) (pages []*Part, chunks []format.Hash) {
+	sizeOf := func(rev *format.Revision) int { return rev.Raw.Size() }
+	for parked := x.replica.Carried.Loose(); len(parked) > 0; {
+		page := offers.Page(parked, sizeOf, limit)
+		hashes, size := make([]format.Hash, len(page)), pageLength+pageFraming+pinSize
+		for i, rev := range page {
+			hashes[i], size, chunks = rev.Hash, size+sizeOf(rev), append(chunks, rev.Chunks...)
+		}
+		item := format.Item{ID: format.PageID(nil, hashes), Kind: format.RevisionsItem, Size: uint32(size), Last: parkedMark}
+		pages, parked = append(pages, &Part{Parcel: &Parcel{Item: item, parked: page}, For: peers, stated: peers}), parked[len(page):]
+	}
+	return pages, chunks
+}
+
+// noteParked has a peer's marked pages read like an abandoned deposit, once for each head.
+func (b *Mailbox) noteParked(o *Offer) {
+	if o == nil || o.parkedNoted {
+		return
+	}
+	if o.parkedNoted = true; slices.ContainsFunc(o.items, isParked) {
+		b.readAfresh(o)
+	}
+}
