@@ -45,7 +45,10 @@ func (w *world) usePaperKey() {
 		}
 		w.env.Logf("%s is recovered, for the paper key's content keys", d.Name)
 		w.env.Stats["recoveries for want of a key"]++
-		env.Must(0, d.command(func(c *core.Core) error { return c.Replica.Recover(w.model.Paper, d.nextKeys(), crypt.Wrapped{}, true) }))
+		env.Must(0, d.command(func(c *core.Core) error {
+			d.noteRecovery(c)
+			return c.Replica.Recover(w.model.Paper, d.nextKeys(), crypt.Wrapped{}, true)
+		}))
 		w.converge(func(_, _ *device) bool { return true })
 	}
 }

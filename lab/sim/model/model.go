@@ -46,6 +46,7 @@ type Model struct {
 	EverChunks map[HeldChunk]bool
 	// Forked identities have signed two revisions with one number; copied ones were restored or cloned.
 	Forked, Copied map[format.DeviceID]bool
+	CopiedAt       map[format.DeviceID]int               // how many revisions there were when that first happened
 	claims         map[[2]format.DeviceID][][]format.Ref // by reader and signer: the signer's own tips in each statement
 	Genuine        map[uint64]Utterance                  // the packets and slots that devices sent, by hash
 	Writes         []*Write
@@ -82,7 +83,7 @@ func New(e *env.Env) *Model {
 		env: e, Keys: map[format.DeviceID]*crypt.Device{},
 		byHeader: map[string]*Revision{}, ByHash: map[format.Hash]*Revision{},
 		Ever: map[format.DeviceID]Set{}, everWhole: map[format.DeviceID]Set{}, EverChunks: map[HeldChunk]bool{},
-		Forked: map[format.DeviceID]bool{}, Copied: map[format.DeviceID]bool{},
+		Forked: map[format.DeviceID]bool{}, Copied: map[format.DeviceID]bool{}, CopiedAt: map[format.DeviceID]int{},
 		claims: map[[2]format.DeviceID][][]format.Ref{}, Genuine: map[uint64]Utterance{}, Values: map[string]*Write{},
 		used: map[format.DeviceID]Set{}, rosters: map[string]*membership.Roster{}, sightings: map[premises]sighting{}, keyring: crypt.Keyring{},
 		sets:     map[*Revision]Set{},
@@ -292,4 +293,11 @@ func (mo *Model) Name(id format.DeviceID) string {
 		return k.Identity.Name
 	}
 	return id.String()
+}
+
+// NoteCopied notes that an identity is restored or cloned.
+func (mo *Model) NoteCopied(id format.DeviceID) {
+	if !mo.Copied[id] {
+		mo.Copied[id], mo.CopiedAt[id] = true, len(mo.Revisions)
+	}
 }
