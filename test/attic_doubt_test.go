@@ -154,7 +154,7 @@ func TestAFinalPurgeStaysFinalInABackup(t *testing.T) {
 	w.ok(laptop.Backup(&backup))
 	d := w.blank()
 	var err error
-	d.Vault, err = keystead.Recover(w.context(d), d.options, keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase}, &backup)
+	d.Vault, err = keystead.Recover(w.context(d), d.options, vouched(keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase}), &backup)
 	w.ok(err)
 	w.reopen(d)
 	w.expectAllButTheFinalPurgeUndone(d)

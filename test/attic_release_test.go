@@ -57,7 +57,7 @@ func TestAFolderThatALargeErasureRuinedOpensWhole(t *testing.T) {
 	recovered := r.blankBeside(d)
 	var err error
 	recovery := keystead.Recovery{PaperKey: r.paper, Name: "new", Passphrase: passphrase}
-	recovered.Vault, err = keystead.Recover(r.context(recovered), recovered.options, recovery, &backup)
+	recovered.Vault, err = keystead.Recover(r.context(recovered), recovered.options, vouched(recovery), &backup)
 	r.ok(err)
 	r.reopen(recovered)
 	for _, d := range []*device{d, recovered} {

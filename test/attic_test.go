@@ -166,7 +166,7 @@ func TestAFolderThatIsPairedAgainCanStillUndoItsPurges(t *testing.T) {
 		desktop := w.blank()
 		var err error
 		recovery := keystead.Recovery{PaperKey: w.paper, Name: "desktop", Passphrase: passphrase}
-		desktop.Vault, err = keystead.Recover(w.context(desktop), desktop.options, recovery, &backup)
+		desktop.Vault, err = keystead.Recover(w.context(desktop), desktop.options, vouched(recovery), &backup)
 		w.ok(err)
 		desktop.Connect()
 		w.converge(desktop, w.pair(desktop, laptop, "laptop"))

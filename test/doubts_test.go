@@ -240,7 +240,7 @@ func TestARecoveredDeviceDoesNotForgetThatItIsBehind(t *testing.T) {
 	var passed atomic.Int64
 	d.options.Now = func() time.Time { return time.Now().Add(time.Duration(passed.Load())) }
 	var err error
-	d.Vault, err = keystead.Recover(w.context(d), d.options, keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase, KeepOthers: true}, &backup)
+	d.Vault, err = keystead.Recover(w.context(d), d.options, vouched(keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase, KeepOthers: true}), &backup)
 	w.ok(err)
 	w.fails("its sync", d.Sync(t.Context()), keystead.ErrBehind)
 	passed.Store(int64(8 * 24 * time.Hour))

@@ -45,7 +45,7 @@ func (w *world) recoverFrom(d *device, backup []byte) *device {
 	if backup == nil {
 		d.Vault, err = keystead.Recover(w.context(d), d.options, recovery, nil)
 	} else {
-		d.Vault, err = keystead.Recover(w.context(d), d.options, recovery, bytes.NewReader(backup))
+		d.Vault, err = keystead.Recover(w.context(d), d.options, vouched(recovery), bytes.NewReader(backup))
 	}
 	w.ok(err)
 	return d

@@ -38,7 +38,7 @@ func TestAReadOnlyFolderIsReadExportedAndBackedUp(t *testing.T) {
 	w.ok(errors.Join(d.Backup(&backup), d.Close()))
 
 	next := w.blank()
-	next.Vault, err = keystead.Recover(w.context(next), next.options, keystead.Recovery{PaperKey: w.paper, Name: "next", Passphrase: passphrase}, &backup)
+	next.Vault, err = keystead.Recover(w.context(next), next.options, vouched(keystead.Recovery{PaperKey: w.paper, Name: "next", Passphrase: passphrase}), &backup)
 	w.ok(err)
 	w.expect(next, "bank", "one")
 }

@@ -34,7 +34,7 @@ func (w *world) pairAndPart(sponsor *device, name string) *device {
 
 func TestARecoveryTakesNoThiefsBackupUnasked(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "a-recovery-with-no-signer-takes-any-backup", func(unnamed bool) error {
+	endsWellEitherWay(t, func(unnamed bool) error {
 		w, laptop, phone := offlinePair(t)
 		w.ok(laptop.RemoveDevice("d1"))
 		w.set(phone, "bank", "the thief's")
@@ -90,22 +90,25 @@ func TestAuditListsAPasswordCopiedFromAPurgedRecord(t *testing.T) {
 
 func TestARecoveryPairsNoRemovedDeviceAgain(t *testing.T) {
 	t.Parallel()
-	showsIfTriggered(t, "an-old-backup-pairs-a-stolen-device-again", func(old bool) error {
-		w, laptop, phone := offlinePair(t)
-		var before, after bytes.Buffer
-		w.ok(laptop.Backup(&before))
-		w.ok(laptop.RemoveDevice("d1"))
-		w.ok(laptop.Backup(&after))
-		backup := &after
-		if old {
-			backup = &before
-		}
-		d := w.blank()
-		var err error
-		d.Vault, err = keystead.Recover(w.context(d), d.options, keystead.Recovery{PaperKey: w.paper, Name: "rescued", Passphrase: passphrase, KeepOthers: true}, backup)
-		if w.ok(err); stateOf(w.status(d), w.status(phone).Device) == keystead.Paired {
-			return errors.New("the removed phone is paired")
-		}
-		return nil
-	})
+	w, laptop, _, _ := offlineTrio(t)
+	var before bytes.Buffer
+	w.ok(laptop.Backup(&before))
+	w.ok(laptop.RemoveDevice("d2"))
+	d, recovery := w.blank(), keystead.Recovery{PaperKey: w.paper, Name: "rescued", Passphrase: passphrase, AnySigner: true, KeepOthers: true}
+	_, err := keystead.Recover(w.context(d), d.options, recovery, bytes.NewReader(before.Bytes()))
+	w.is(err, keystead.ErrInvalid)
+	recovery.Keep = []string{"d1"}
+	d.Vault, err = keystead.Recover(w.context(d), d.options, recovery, &before)
+	if w.ok(err); stateOf(w.status(d), "d2") != keystead.Removed || stateOf(w.status(d), "d1") != keystead.Paired {
+		t.Errorf("the devices are %+v", w.status(d).Devices)
+	}
+}
+
+// vouched answers for an owner who trusts a backup, and holds every device that it lists.
+func vouched(r keystead.Recovery) keystead.Recovery {
+	r.AnySigner = true
+	if r.CheckRoll == nil {
+		r.CheckRoll = func(keystead.Roll) error { return nil }
+	}
+	return r
 }

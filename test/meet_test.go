@@ -218,7 +218,7 @@ func (c *community) recovered(backup []byte, r keystead.Recovery) *device {
 	d := c.blank()
 	r.PaperKey, r.Name, r.Passphrase = c.paper, "new", passphrase
 	var err error
-	d.Vault, err = keystead.Recover(c.context(d), d.options, r, bytes.NewReader(backup))
+	d.Vault, err = keystead.Recover(c.context(d), d.options, vouched(r), bytes.NewReader(backup))
 	c.ok(err)
 	return d
 }

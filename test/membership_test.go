@@ -147,11 +147,11 @@ func TestBackupOpensWithThePaperKeyAlone(t *testing.T) {
 
 	fresh, recovery := w.blank(), keystead.Recovery{PaperKey: w.paper, Name: "fresh", Passphrase: []byte("another")}
 	for _, bad := range [][]byte{backup.Bytes()[:backup.Len()-60], append(bytes.Clone(backup.Bytes()[:5000]), backup.Bytes()[4999:]...)} {
-		if _, err := keystead.Recover(w.context(fresh), fresh.options, recovery, bytes.NewReader(bad)); err == nil {
+		if _, err := keystead.Recover(w.context(fresh), fresh.options, vouched(recovery), bytes.NewReader(bad)); err == nil {
 			t.Fatal("a damaged backup was accepted")
 		}
 	}
-	fresh.Vault, err = keystead.Recover(w.context(fresh), fresh.options, recovery, &backup)
+	fresh.Vault, err = keystead.Recover(w.context(fresh), fresh.options, vouched(recovery), &backup)
 	w.ok(err)
 	w.expect(fresh, "bank", "one")
 	w.expectFile(fresh, "bank", file)
@@ -205,7 +205,7 @@ func TestRecoveryFromABackupCanLeaveItsWriterPaired(t *testing.T) {
 	var backup bytes.Buffer
 	w.ok(nas.Backup(&backup))
 	var err error
-	fresh.Vault, err = keystead.Recover(w.context(fresh), fresh.options, keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase, KeepOthers: true}, &backup)
+	fresh.Vault, err = keystead.Recover(w.context(fresh), fresh.options, vouched(keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase, KeepOthers: true}), &backup)
 	w.ok(err)
 	w.set(nas, "bank", "after the backup")
 	nas.Connect()

@@ -25,7 +25,7 @@ func TestARecoveryFromBeforeAPurgeBringsNoRecordBack(t *testing.T) {
 	d := w.blank()
 	recovery := keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase, Keep: []string{"d1"}}
 	var err error
-	d.Vault, err = keystead.Recover(w.context(d), d.options, recovery, bytes.NewReader(backup))
+	d.Vault, err = keystead.Recover(w.context(d), d.options, vouched(recovery), bytes.NewReader(backup))
 	w.ok(err)
 	d.Connect()
 	w.converge(d, phone)

@@ -23,7 +23,7 @@ func (w *world) shiftClock(d *device) *atomic.Int64 {
 }
 
 func (w *world) recoverAs(backup []byte, d *device, name string) (err error) {
-	d.Vault, err = keystead.Recover(w.context(d), d.options, keystead.Recovery{PaperKey: w.paper, Name: name, Passphrase: passphrase}, bytes.NewReader(backup))
+	d.Vault, err = keystead.Recover(w.context(d), d.options, vouched(keystead.Recovery{PaperKey: w.paper, Name: name, Passphrase: passphrase}), bytes.NewReader(backup))
 	return err
 }
 
@@ -88,7 +88,7 @@ func TestAThiefWithTheFirstDeviceCannotImitateTheOwnersBackup(t *testing.T) {
 	fresh := w.blank()
 	attempt := func(signer string, backup io.Reader) (err error) {
 		r := keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase, Signer: signer}
-		fresh.Vault, err = keystead.Recover(w.context(fresh), fresh.options, r, backup)
+		fresh.Vault, err = keystead.Recover(w.context(fresh), fresh.options, vouched(r), backup)
 		return err
 	}
 	w.is(attempt(ids[0], &backups[1]), keystead.ErrSigner)

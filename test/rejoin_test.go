@@ -59,7 +59,7 @@ func TestAFolderOfRelease010ThatIsStillPairedBringsItsEditsAsTheyAre(t *testing.
 	sponsor, desk := r.folder("new"), r.folder("desk")
 	recovery := keystead.Recovery{PaperKey: r.paper, Name: "new", Passphrase: passphrase, KeepOthers: true}
 	var err error
-	sponsor.Vault, err = keystead.Recover(r.context(sponsor), sponsor.options, recovery, bytes.NewReader(r.file("backup")))
+	sponsor.Vault, err = keystead.Recover(r.context(sponsor), sponsor.options, vouched(recovery), bytes.NewReader(r.file("backup")))
 	r.ok(err)
 	code, wait := r.admit(r.context(sponsor), sponsor)
 	desk.Vault, err = keystead.Join(r.context(desk), desk.options, r.setup("again"), code, nil)

@@ -202,7 +202,7 @@ func (f *storedStory) expectWholeBackup() {
 	d, before := f.folder("recovered"), f.showed(f.devices[1])
 	var err error
 	recovery := keystead.Recovery{PaperKey: f.paper, Name: "recovered", Passphrase: passphrase}
-	d.Vault, err = keystead.Recover(f.context(d), d.options, recovery, bytes.NewReader(f.file("backup")))
+	d.Vault, err = keystead.Recover(f.context(d), d.options, vouched(recovery), bytes.NewReader(f.file("backup")))
 	f.ok(err)
 	now := f.shown(d)
 	if f.expectKept("the backup", before, now); !slices.Equal(now.Values, before.Values) {

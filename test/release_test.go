@@ -320,7 +320,7 @@ func TestReleaseBackupRecovers(t *testing.T) {
 	r := unpackRelease(t, time.Hour)
 	d := r.folder("recovered")
 	var err error
-	d.Vault, err = keystead.Recover(r.context(d), d.options, keystead.Recovery{PaperKey: r.paper, Name: "recovered", Passphrase: passphrase}, bytes.NewReader(r.file("backup")))
+	d.Vault, err = keystead.Recover(r.context(d), d.options, vouched(keystead.Recovery{PaperKey: r.paper, Name: "recovered", Passphrase: passphrase}), bytes.NewReader(r.file("backup")))
 	r.ok(err)
 	r.same(r.contents(d), "laptop.contents")
 	r.set(d, "bank", "fourth")

@@ -166,7 +166,7 @@ func TestAnUpgradedVaultIsBackedUpAndRecovered(t *testing.T) {
 	r.ok(r.open("desk").Backup(&backup))
 	d := r.folder("recovered")
 	var err error
-	d.Vault, err = keystead.Recover(r.context(d), d.options, keystead.Recovery{PaperKey: r.paper, Name: "again", Passphrase: passphrase}, &backup)
+	d.Vault, err = keystead.Recover(r.context(d), d.options, vouched(keystead.Recovery{PaperKey: r.paper, Name: "again", Passphrase: passphrase}), &backup)
 	r.ok(err)
 	r.same(r.contents(d), "desk.contents")
 }

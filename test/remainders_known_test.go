@@ -31,7 +31,7 @@ func TestAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup(t *testing.T) {
 		}
 		d := w.blank()
 		var err error
-		d.Vault, err = keystead.Recover(w.context(d), d.options, keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase}, backup)
+		d.Vault, err = keystead.Recover(w.context(d), d.options, vouched(keystead.Recovery{PaperKey: w.paper, Name: "new", Passphrase: passphrase}), backup)
 		w.ok(err)
 		w.reopen(d)
 		if _, err := d.Get("final"); !errors.Is(err, keystead.ErrNotFound) {

@@ -118,7 +118,7 @@ func TestARemovalThatABackupLackedHoldsTheThiefsEditsWhenItComes(t *testing.T) {
 	rescued := w.blank()
 	var err error
 	recovery := keystead.Recovery{PaperKey: w.paper, Name: "rescued", Passphrase: passphrase, KeepOthers: true}
-	rescued.Vault, err = keystead.Recover(w.context(rescued), rescued.options, recovery, bytes.NewReader(backup))
+	rescued.Vault, err = keystead.Recover(w.context(rescued), rescued.options, vouched(recovery), bytes.NewReader(backup))
 	w.ok(err)
 	w.sendBundle(rescued, phone)
 	w.set(phone, "bank", "the thief's")

@@ -57,7 +57,7 @@ func TestABackupIsOfOneMomentWhateverIsErasedWhileItsReaderStalls(t *testing.T) 
 		t.Fatalf("the store still has %d bytes", size)
 	}
 	heir := w.blank()
-	heir.Vault, err = keystead.Recover(w.context(heir), heir.options, keystead.Recovery{PaperKey: w.paper, Name: "heir", Passphrase: passphrase}, backup)
+	heir.Vault, err = keystead.Recover(w.context(heir), heir.options, vouched(keystead.Recovery{PaperKey: w.paper, Name: "heir", Passphrase: passphrase}), backup)
 	w.ok(err)
 	w.hasAttachment(heir, "scans", file)
 }

@@ -253,7 +253,7 @@ func TestARecoveredDeviceLearnsInTurnsWhichListItsPeersAreOn(t *testing.T) {
 	w.ok(laptop.Sync(w.context(laptop)))
 	var err error
 	recovery := keystead.Recovery{PaperKey: w.paper, Name: "phone", Passphrase: passphrase, KeepOthers: true}
-	phone.Vault, err = keystead.Recover(w.context(phone), phone.options, recovery, bytes.NewReader(w.backupOf(laptop)))
+	phone.Vault, err = keystead.Recover(w.context(phone), phone.options, vouched(recovery), bytes.NewReader(w.backupOf(laptop)))
 	w.ok(err)
 	w.refuse(phone, old...)
 	for range 2 {

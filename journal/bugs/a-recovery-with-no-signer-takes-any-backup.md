@@ -1,6 +1,6 @@
-# A recovery that names no signer takes a thief's backup
+# A recovery that names no signer took a thief's backup
 
-State: open
+State: fixed
 
 **Found by** a model that read the known limits. A test then reproduced it.
 
@@ -8,14 +8,14 @@ State: open
 
 **Cause.** [The file alone cannot say](S2-a-thief-imitates-the-backup-of-his-own-line.md) whose it is, and naming the signer is optional.
 
-**Why no fix can tell.** In one history the owner saves a password on his phone, backs up there, and loses every device. In the other a thief does the same on that phone, after a removal that it never hears of. The file and the paper key are the same bytes. The first recovery must succeed, and the second must not.
+**Why no check can tell.** In one history the owner saves a password on his phone, backs up there, and loses every device. In the other a thief does the same on that phone, after a removal that it never hears of. The file and the paper key are the same bytes.
 
-| Option | Why not |
+**Fix.** So the owner must say. `Recover` refuses a backup unless it has `Signer`, `AnySigner` or a `CheckBackup` that asks him. The command needs `--signer` or `--any-signer`, or else a terminal, where `--yes` does not answer. See [silence means no](../silence-means-no.md).
+
+| Option | Result |
 |---|---|
-| Refuse a backup unless its signer is named | It ends the documented recovery of an owner who noted no ID, and of every script |
+| Refuse a backup unless its signer is named | Chosen. It was first turned down, since it ends every script and the recovery of an owner who noted no ID. One flag mends both |
 | Go on, with an alarm until `forks ack` | The thief's password is still given, and every plain recovery would fail `status --check` |
 | Sign backups with the unlocked key | They run locked, from a timer, so an honest one would look like a stolen locked device's |
 
-**What guards it.** A terminal asks for the ID, and stops by default. `--signer` refuses any other.
-
-**Test.** `TestARecoveryTakesNoThiefsBackupUnasked` is expected to fail. It first passes with the signer named.
+**Tests.** `TestARecoveryTakesNoThiefsBackupUnasked`, which was expected to fail, and the transcript `backup_signer.txt`.

@@ -94,7 +94,7 @@ func (w *world) hiddenRecoveryScript(liar int) {
 	for _, d := range []*device{a, b, c} {
 		w.inflict(fault{Harm: removeDevice, Vault: d.vault, Target: d.name, Detail: fresh.name}, func() {})
 	}
-	fresh.must(call{Stdin: paperKey}, "recover", "--name", fresh.name, "--backup", backup)
+	fresh.must(call{Stdin: paperKey}, "recover", "--name", fresh.name, "--backup", backup, "--any-signer")
 	runDaemons(fresh)
 	removed := expectation{Promise: promiseApart, Exits: []int{exitAlarm}, Shows: []string{`"kind": "removed"`}}
 	inParallel([]*device{a, b}, func(d *device) { d.soon(removed, convergeLimit, "forks", "--json") })

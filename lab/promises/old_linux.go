@@ -42,7 +42,7 @@ func (w *world) oldScript(kind string, relays int) {
 	} else {
 		age()
 		old = w.spare(a.vault, "fresh")
-		old.must(call{Stdin: paperKey}, "recover", "--name", old.name, "--backup", backup, "--keep-others")
+		old.must(call{Stdin: paperKey}, "recover", "--name", old.name, "--backup", backup, "--any-signer", "--keep", a.name, "--keep", b.name)
 		all = append(all, old)
 	}
 	old.save()

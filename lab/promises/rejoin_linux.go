@@ -102,7 +102,7 @@ func (w *world) takeBackScript() {
 	for _, d := range []*device{a, b, c} {
 		w.inflict(fault{Harm: removeDevice, Vault: d.vault, Target: d.name, Detail: fresh.name}, func() {})
 	}
-	fresh.must(call{Stdin: paperKey}, "recover", "--name", fresh.name, "--backup", backup)
+	fresh.must(call{Stdin: paperKey}, "recover", "--name", fresh.name, "--backup", backup, "--any-signer")
 	later := fresh.save()
 	inStep(fresh, c)
 	c.lacks(promiseRejoin, later)

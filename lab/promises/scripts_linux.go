@@ -130,7 +130,7 @@ func (w *world) recoveryScript(servers string) {
 	saved, backup := a.set(opSave, "saved"), filepath.Join(w.dir, "disks", "backup")
 	a.must(call{}, "backup", backup)
 	fresh := w.spare(a.vault, "fresh")
-	fresh.must(call{Stdin: paperKey}, "recover", "--name", fresh.name, "--backup", backup, "--keep-others")
+	fresh.must(call{Stdin: paperKey}, "recover", "--name", fresh.name, "--backup", backup, "--any-signer", "--keep", a.name, "--keep", b.name)
 	fresh.expect(promiseRecovery, []int{0}, []string{saved.Value}, "get", saved.Key)
 	for _, d := range []*device{fresh, a, b, fresh, a, b} {
 		d.expect(promiseRecovery, []int{0, exitLocalOnly}, []string{`"standing": "paired"`}, "sync", "--json", "--timeout", "3s")

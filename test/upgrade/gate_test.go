@@ -116,7 +116,7 @@ func acrossTheGate(t *testing.T, release string) {
 
 	v.stopServers()
 	recovered := v.device("recovered", today)
-	recovered.must(v.paperKey, "recover", "--backup", v.path("backup"), "--name", "recovered", "--yes", "--no-servers")
+	recovered.must(v.paperKey, "recover", "--backup", v.path("backup"), "--any-signer", "--name", "recovered", "--yes", "--no-servers")
 	recovered.expect(inBackup)
 }
 

@@ -196,7 +196,7 @@ func TestOldBundlesAndBackupsOpenAfterTheUpgrade(t *testing.T) {
 		}
 
 		recovered := v.device("recovered", today)
-		recovered.must(v.paperKey, "recover", "--backup", v.path("backup"), "--name", "recovered", "--yes", "--servers-only")
+		recovered.must(v.paperKey, "recover", "--backup", v.path("backup"), "--any-signer", "--name", "recovered", "--yes", "--servers-only")
 		recovered.expect(map[string]string{"bank": "in the snapshot", "mail": "in the log"})
 	})
 }

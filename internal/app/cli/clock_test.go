@@ -132,7 +132,7 @@ func TestRecoverReadsNoClock(t *testing.T) {
 	var backup bytes.Buffer
 	h.ok(h.laptop.Backup(&backup))
 	h.ok(os.WriteFile(filepath.Join(h.home, "backup"), backup.Bytes(), 0o600))
-	args := []string{"recover", "--backup", "backup", "--name", "new"}
+	args := []string{"recover", "--backup", "backup", "--any-signer", "--name", "new"}
 	h.run(append(args, "--dir", "new")...)
 	h.run(append(args, "--dir", "scripted", "--trust-clock")...) // as an earlier release demanded
 	if got := h.run("get", "bank", "--dir", "new"); !strings.Contains(got, "good") {

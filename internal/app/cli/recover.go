@@ -69,10 +69,14 @@ func (a *app) warnOfGivenUp(before keystead.Status) {
 }
 
 // confirmKept asks about each device that only a backup says is paired. It knows of no later removal.
-func (a *app) confirmKept(devices []keystead.DeviceName) error {
+func (a *app) confirmKept(devices []keystead.DeviceName, asks bool) error {
+	const hint = "in place of --keep-others, give --keep NAME for each device that is still in your hands"
+	if !asks {
+		return exit.WithHint(exit.Usagef("a backup knows of no later removal, so the devices that stay must be named"), hint)
+	}
 	for _, d := range devices {
 		if err := a.console.Confirm(false, "Is %q (%s) still in your hands?", d.Name, prose.ShortID(d.ID)); err != nil {
-			return exit.WithHint(err, "in place of --keep-others, give --keep for each device that is")
+			return exit.WithHint(err, hint)
 		}
 	}
 	return nil
@@ -83,6 +87,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		device          newDevice
 		backup, signer  string
 		keepOthers, yes bool
+		anySigner       bool
 		keep            []string
 		round           roundFlags
 	)
@@ -90,13 +95,8 @@ func (a *app) recoverCmd() *cobra.Command {
 		if backup == "-" {
 			return exit.Usagef("--backup needs a file, since stdin carries the paper key")
 		}
-		if a.flags.Changed("signer") {
-			if backup == "" {
-				return exit.Usagef("--signer needs --backup")
-			}
-			if err := (keystead.BackupOrigin{}).CheckSigner(signer); errors.Is(err, keystead.ErrInvalid) {
-				return exit.Usagef("--signer: %w", err)
-			}
+		if err := a.checkSignerFlags(backup, signer, anySigner); err != nil {
+			return err
 		}
 		if err := round.check(); err != nil {
 			return err
@@ -113,7 +113,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		if err := a.console.Confirm(yes || keepOthers, "This removes every other device (--keep-others would not). Go on?"); err != nil {
 			return err
 		}
-		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers, Keep: keep, Signer: signer}
+		r := keystead.Recovery{Name: setup.Name, KeepOthers: keepOthers, Keep: keep, Signer: signer, AnySigner: anySigner}
 		if !round.skip {
 			r.SyncFor, r.Synced = round.timeout, a.sayRecoveryBrought
 		} else {
@@ -121,8 +121,8 @@ func (a *app) recoverCmd() *cobra.Command {
 		}
 		confirmRoll := func(roll keystead.Roll) error {
 			a.sayRoll(roll)
-			if backup != "" && len(keep) == 0 && !yes {
-				if err := a.confirmKept(roll.Members); err != nil {
+			if backup != "" && keepOthers && len(keep) == 0 {
+				if err := a.confirmKept(roll.Members, !yes); err != nil {
 					return err
 				}
 			}
@@ -130,7 +130,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		}
 		r.CheckBackup = func(origin keystead.BackupOrigin) error {
 			warnOfShortBackup(lists.Map(origin.Doubts, func(d keystead.Doubt) string { return d.What }))
-			return a.checkOrigin(origin, signer == "" && !yes)
+			return a.checkOrigin(origin, signer == "" && !anySigner)
 		}
 		if r.PaperKey, err = a.readPaperKey(); err != nil {
 			return err
@@ -170,7 +170,7 @@ func (a *app) recoverCmd() *cobra.Command {
 		if keepOthers {
 			console.Say("The devices on the list are paired; run `keystead sync` to tell them.")
 			if backup != "" {
-				console.Say("The backup knows of no later removal: check `keystead devices`, and remove again what you had removed. If `keystead sync` names a device that was paired after the backup, approve it only if it is still yours.")
+				console.Say("If `keystead sync` names a device that was paired after the backup, approve it only if it is still yours.")
 			}
 		} else {
 			console.Say("Every other device is removed. Run `keystead sync`, then pair those you still have with `keystead invite`.")
@@ -186,7 +186,8 @@ and a new passphrase.`
 	device.register(a, cmd, false)
 	cmd.Flags().StringVar(&backup, "backup", "", "start from this `file` written by keystead backup")
 	cmd.Flags().StringVar(&signer, "signer", "", "refuse the backup unless the device with this `ID` signed it; keystead backup prints it")
-	cmd.Flags().BoolVar(&keepOthers, "keep-others", false, "leave the other devices paired, as after a forgotten passphrase")
+	cmd.Flags().BoolVar(&anySigner, "any-signer", false, "take the backup whoever signed it, if no thief can have replaced the file")
+	cmd.Flags().BoolVar(&keepOthers, "keep-others", false, "leave the other devices paired, as after a forgotten passphrase; with --backup, name each with --keep")
 	keepFlag(cmd, &keep)
 	round.register(cmd, "do not sync first, as --keep-others does with no --keep; what the old keys signed elsewhere is then held")
 	// A script that had to pass it must still be able to recover.
@@ -194,6 +195,25 @@ and a new passphrase.`
 	_ = cmd.Flags().MarkHidden("trust-clock")
 	yesFlag(cmd, &yes)
 	return cmd
+}
+
+// checkSignerFlags refuses a backup for whose signer nobody will vouch. Only a terminal can be asked later.
+func (a *app) checkSignerFlags(backup, signer string, anySigner bool) error {
+	named := a.flags.Changed("signer")
+	switch {
+	case (named || anySigner) && backup == "":
+		return exit.Usagef("--signer and --any-signer need --backup")
+	case named && anySigner:
+		return exit.Usagef("give either --signer or --any-signer")
+	case named:
+		if err := (keystead.BackupOrigin{}).CheckSigner(signer); errors.Is(err, keystead.ErrInvalid) {
+			return exit.Usagef("--signer: %w", err)
+		}
+	case backup != "" && !anySigner && !system.IsTerminal(os.Stdin):
+		return exit.WithHint(exit.Usagef("--backup needs --signer ID, since a removed device can still write a backup"),
+			"`keystead backup` printed that ID; if you have not kept it, and no thief can have replaced the file, give --any-signer")
+	}
+	return nil
 }
 
 func hintBackup(err error) error {
