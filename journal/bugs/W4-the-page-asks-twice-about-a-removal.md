@@ -12,4 +12,4 @@ State: fixed
 
 **What remains.** A removal that is worded otherwise, as that of a renewed device's old keys, keeps its notice.
 
-**Test.** The step `confirmOnTheDesktop` of `TestThePageInFirefox`.
+**Test.** The step `confirmOnTheDesktop` of `TestThePageFromFirstUseToLast`.

@@ -23,8 +23,8 @@ import (
 	"keystead.example/keystead/internal/app/totp"
 	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/labhook"
-	"keystead.example/keystead/lab/firefox"
 	"keystead.example/keystead/lab/rig"
+	"keystead.example/keystead/lab/webdriver"
 )
 
 func TestMain(m *testing.M) {
@@ -102,7 +102,7 @@ func must(t *testing.T, err error) {
 const extensionOrigin = "11111111-2222-4333-8444-555555555555"
 
 // extended is a Firefox that has the extension.
-type extended struct{ *firefox.Browser }
+type extended struct{ *webdriver.Browser }
 
 const (
 	extensionID       = "keepassxc-browser@keepassxc.org"
@@ -119,12 +119,12 @@ func startFirefox(t *testing.T, env []string, proxy *net.TCPAddr, extension stri
 		must(t, errors.Join(w.AddFS(os.DirFS(extension)), w.Close(), os.Mkdir(folder, 0o700)))
 		must(t, os.WriteFile(filepath.Join(folder, extensionID+".xpi"), packed.Bytes(), 0o600))
 	}
-	f := firefox.StartIn(t, profile, env, proxy, firefox.Object{
+	f := webdriver.StartFirefox(t, profile, env, proxy, webdriver.Object{
 		"extensions.webextensions.uuids": `{"` + extensionID + `":"` + extensionOrigin + `"}`,
 		"extensions.autoDisableScopes":   0, "xpinstall.signatures.required": false,
 	})
 	if !install {
-		must(t, f.Call("webExtension.install", firefox.Object{"extensionData": firefox.Object{"type": "path", "path": extension}}, nil))
+		must(t, f.Call("webExtension.install", webdriver.Object{"extensionData": webdriver.Object{"type": "path", "path": extension}}, nil))
 	}
 	return extended{f}
 }
@@ -138,7 +138,7 @@ func (f extended) logIn(user, password string) {
 	f.Helper()
 	must(f.T, f.Is(fmt.Sprintf("(user.value = %q, pass.value = %q)", user, password), password))
 	must(f.T, f.Click("send"))
-	firefox.Until(f.T, func() error { return f.Is("document.title", "Welcome") })
+	webdriver.Until(f.T, func() error { return f.Is("document.title", "Welcome") })
 }
 
 // begin returns the owner of a vault with the bank's login, and a Firefox with some version of the extension.
@@ -157,7 +157,7 @@ func begin(t *testing.T, install bool) (o owner, f extended, version string) {
 		o.set("bank", field, value)
 	}
 	rig.Background(t, o.command("daemon"))
-	firefox.Until(t, func() error { _, err := o.try("", "unlock"); return err })
+	webdriver.Until(t, func() error { _, err := o.try("", "unlock"); return err })
 	o.run("browser", "install", "firefox")
 
 	sites := httptest.NewServer(http.HandlerFunc(loginPage))
@@ -179,7 +179,7 @@ func (f extended) awaitStatus(holds string) {
 	f.Helper()
 	f.Open(popup)
 	// The extension gives its host 500 ms to start. On a busy machine it needs its Reload button, as it would for a person.
-	firefox.Until(f.T, func() error {
+	webdriver.Until(f.T, func() error {
 		if err := f.Is(ask("get_status")+".then(s => "+holds+")", "true"); err != nil {
 			return errors.Join(err, f.Is(ask("reconnect")+".then(Boolean)", "true"))
 		}
@@ -195,7 +195,7 @@ func TestNoInstalledExtensionFillsAcrossFrames(t *testing.T) {
 	refusal := "Keystead does not serve version " + version
 	var refused bool
 	var opened time.Time
-	firefox.Until(t, func() error {
+	webdriver.Until(t, func() error {
 		// A popup asks once, and goes on showing "not connected" if its host took over 500 ms.
 		if time.Since(opened) > 10*time.Second {
 			f.awaitStatus(`s.keePassXCAvailable && !s.databaseClosed || String(s.error).includes("` + refusal + `")`)
@@ -278,7 +278,7 @@ func TestTheRealExtensionInFirefox(t *testing.T) {
 	must(t, f.Is(`(user.value = pass.value = "")`, ""))
 	f.Open("http://other.test/")
 	o.run("lock")
-	firefox.Until(t, func() error { return f.Shows("lock-moz") })
+	webdriver.Until(t, func() error { return f.Shows("lock-moz") })
 	f.Show(behind)
 	f.forgets("bank (ada)")
 
@@ -313,7 +313,7 @@ func (f extended) withholdsFromFramer(stranger, site string) error {
 		time.Sleep(wait)
 		must(f.T, f.Is(`void document.body.insertAdjacentHTML("afterbegin", "<form><input name=username><input id=pass type=password></form>")`, "undefined"))
 		time.Sleep(wait)
-		firefox.Until(f.T, func() error { return f.Click("kpxc-username-icon") })
+		webdriver.Until(f.T, func() error { return f.Click("kpxc-username-icon") })
 		time.Sleep(wait)
 		if err := f.Is("pass.value", ""); err != nil {
 			return err
@@ -325,7 +325,7 @@ func (f extended) withholdsFromFramer(stranger, site string) error {
 // forgets waits until neither the list under a field nor the icon gives a login.
 func (f extended) forgets(login string) {
 	f.Helper()
-	firefox.Until(f.T, func() error {
+	webdriver.Until(f.T, func() error {
 		if err := f.Click("user"); err != nil {
 			return err
 		}

@@ -6,16 +6,15 @@ import (
 	"strings"
 	"testing"
 
-	"keystead.example/keystead/internal/testrun"
-	"keystead.example/keystead/lab/firefox"
 	"keystead.example/keystead/lab/rig"
+	"keystead.example/keystead/lab/webdriver"
 )
 
 func TestWhatThePageSaysOfOtherDevices(t *testing.T) {
-	testrun.Long(t)
-	s := newHousehold(t)
-	s.openLaptop()
-	s.each(syncWithLocalOnlyEdits, findNewKeysWithNoAlarm, joinByATakenNameAndCancel, exportWithoutAFile, removeWhileAnotherIsAway, syncAlone)
+	inHousehold(t, func(s *story) {
+		s.openLaptop()
+		s.each(syncWithLocalOnlyEdits, findNewKeysWithNoAlarm, joinByATakenNameAndCancel, exportWithoutAFile, removeWhileAnotherIsAway, syncAlone)
+	})
 }
 
 func syncWithLocalOnlyEdits(s *story) {
@@ -40,7 +39,7 @@ func joinByATakenNameAndCancel(s *story) {
 	s.openDesktop()
 	s.click("Join my vault")
 	s.paste("Code", code)
-	s.enter("Name of this device", "phone"+firefox.Tab+passphrase+firefox.Tab+passphrase+firefox.Enter)
+	s.enter("Name of this device", "phone"+webdriver.Tab+passphrase+webdriver.Tab+passphrase+webdriver.Enter)
 	s.sees("remove it under Devices")
 	s.Show(s.laptopTab)
 	s.sees("remove it under Devices")
@@ -62,7 +61,7 @@ func joinByATakenNameAndCancel(s *story) {
 func exportWithoutAFile(s *story) {
 	host, owner := newMachine(s.T), newMachine(s.T)
 	rig.Background(s.T, exec.Command("keystead-server", "both", "--dir", host.home, "--relay-listen", "127.0.0.1:0", "--mailbox-listen", "127.0.0.1:0", "--advertise", "127.0.0.1", "--quota", "1MiB"))
-	firefox.Until(s.T, func() error { _, err := os.Stat(host.path("servers.json")); return err })
+	webdriver.Until(s.T, func() error { _, err := os.Stat(host.path("servers.json")); return err })
 	owner.run("init", "--name", "owner", "--servers", host.path("servers.json"))
 	s.desktop = owner.pairs("desktop")
 	owner.set(bank, "x")
@@ -71,7 +70,7 @@ func exportWithoutAFile(s *story) {
 	s.desktop.gets(bank, "x")
 	s.reopenDesktop()
 	s.click("Tools", "Export")
-	s.enter("Password for the file", "outer"+firefox.Tab+"outer")
+	s.enter("Password for the file", "outer"+webdriver.Tab+"outer")
 	s.givePassphrase()
 	s.sees(`"scan" has not reached this device, and is left out`)
 	s.click("Save the file")

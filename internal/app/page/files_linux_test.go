@@ -6,15 +6,14 @@ import (
 	"strings"
 	"testing"
 
-	"keystead.example/keystead/internal/testrun"
-	"keystead.example/keystead/lab/firefox"
+	"keystead.example/keystead/lab/webdriver"
 )
 
 func TestFilesAndTabs(t *testing.T) {
-	testrun.Long(t)
-	s := newHousehold(t)
-	s.openLaptop()
-	s.each(attachAFileThatHasGrown, importAFileThatWasMended, useAServerListThatHasGrown, saveAPDF, reopenAClosedTab)
+	inHousehold(t, func(s *story) {
+		s.openLaptop()
+		s.each(attachAFileThatHasGrown, importAFileThatWasMended, useAServerListThatHasGrown, saveAPDF, reopenAClosedTab)
+	})
 }
 
 // chooseAndSaveAgain has the browser note a file's length before it changes, as its file picker does.
@@ -24,11 +23,23 @@ func (s *story) chooseAndSaveAgain(label, name, first, second string) {
 	s.laptop.write(name, second)
 }
 
+// chooseAgainIfAsked follows the sending of a file that has changed since it was chosen. Firefox reads that as it is now.
+// Chromium refuses to, so the page must ask for it again, and send must then work.
+func (s *story) chooseAgainIfAsked(label, name string, send func()) {
+	s.Helper()
+	if s.Kind == webdriver.Chromium {
+		s.sees("Choose it again")
+		s.choose(label, s.laptop.path(name))
+		send()
+	}
+}
+
 func attachAFileThatHasGrown(s *story) {
 	s.openNew("bank", "password", "x")
 	s.click("Attach")
 	s.chooseAndSaveAgain("File", "codes", "1111\n", "2222\n3333\n4444\n")
 	s.click("Attach")
+	s.chooseAgainIfAsked("File", "codes", func() { s.click("Attach") })
 	s.dialogCloses()
 	s.laptop.prints("2222\n3333\n4444\n", "attachment", "get", "bank", "codes", "-")
 }
@@ -41,6 +52,7 @@ func importAFileThatWasMended(s *story) {
 	s.sees("2 records to add")
 	s.laptop.write("logins.csv", fmt.Sprintf(rows, "1234567890123456")+"third,https://third.example/,ann,3\n")
 	s.click("Import")
+	s.chooseAgainIfAsked("File", "logins.csv", func() { s.click("Import") })
 	s.sees("The file has changed")
 	s.sees("3 records to add")
 	s.laptop.prints("", "get", "shop")
@@ -55,19 +67,20 @@ func useAServerListThatHasGrown(s *story) {
 	s.click("Tools", "Change servers")
 	s.chooseAndSaveAgain("Server list", "list.json", "{}", string(list))
 	s.givePassphrase()
+	s.chooseAgainIfAsked("Server list", "list.json", func() { s.click("Use this list") })
 	s.sees("The vault uses that list now")
 }
 
-// inChrome runs a script in the browser's own window.
-func (s *story) inChrome(script string) string {
+// inFirefox runs a script in Firefox's own window.
+func (s *story) inFirefox(script string) string {
 	s.Helper()
 	var tree struct{ Contexts []struct{ Context string } }
-	must(s.T, s.Call("browsingContext.getTree", firefox.Object{"moz:scope": "chrome"}, &tree))
+	must(s.T, s.Call("browsingContext.getTree", webdriver.Object{"moz:scope": "chrome"}, &tree))
 	var out struct {
 		Result           struct{ Value string }
 		ExceptionDetails *struct{ Text string }
 	}
-	must(s.T, s.Call("script.evaluate", firefox.Object{"target": firefox.Object{"context": tree.Contexts[0].Context}, "expression": script, "awaitPromise": true}, &out))
+	must(s.T, s.Call("script.evaluate", webdriver.Object{"target": webdriver.Object{"context": tree.Contexts[0].Context}, "expression": script, "awaitPromise": true}, &out))
 	if out.ExceptionDetails != nil {
 		s.Fatal(out.ExceptionDetails.Text)
 	}
@@ -79,7 +92,7 @@ func (s *story) tabsAt(text string) (tabs []string) {
 	var tree struct {
 		Contexts []struct{ Context, URL string }
 	}
-	must(s.T, s.Call("browsingContext.getTree", firefox.Object{}, &tree))
+	must(s.T, s.Call("browsingContext.getTree", webdriver.Object{}, &tree))
 	for _, c := range tree.Contexts {
 		if strings.Contains(c.URL, text) {
 			tabs = append(tabs, c.Context)
@@ -95,7 +108,10 @@ func saveAPDF(s *story) {
 		s.sees(name)
 		s.click("Save")
 		s.downloaded(name, "%PDF-1.1\n")
-		got := s.inChrome(`Downloads.getList(Downloads.ALL).then(l => l.getAll()).then(all => all.map(d => d.launchWhenSucceeded ? "shown " : "saved ").join(""))`)
+		if s.Kind != webdriver.Firefox { // which alone opens what it has saved
+			continue
+		}
+		got := s.inFirefox(`Downloads.getList(Downloads.ALL).then(l => l.getAll()).then(all => all.map(d => d.launchWhenSucceeded ? "shown " : "saved ").join(""))`)
 		if got != strings.Repeat("saved ", i+1) {
 			s.Fatalf("up to %s, the files were: %s", name, got)
 		}
@@ -108,15 +124,18 @@ func reopenAClosedTab(s *story) {
 	s.holds(`!window.old`)
 	s.sees("diary")
 
+	if s.Kind != webdriver.Firefox {
+		s.Skip("only Firefox lets a test reopen a tab")
+	}
 	origin, _, _ := strings.Cut(s.address, "#")
-	must(s.T, s.Call("browsingContext.close", firefox.Object{"context": s.laptopTab}, nil))
-	firefox.Until(s.T, func() error {
-		if s.inChrome(`new Promise(later => setTimeout(later, 1000)).then(() => String(!!SessionStore.undoCloseTab(window, 0)))`) != "true" {
+	must(s.T, s.Call("browsingContext.close", webdriver.Object{"context": s.laptopTab}, nil))
+	webdriver.Until(s.T, func() error {
+		if s.inFirefox(`new Promise(later => setTimeout(later, 1000)).then(() => String(!!SessionStore.undoCloseTab(window, 0)))`) != "true" {
 			return os.ErrNotExist
 		}
 		return nil
 	})
-	firefox.Until(s.T, func() error {
+	webdriver.Until(s.T, func() error {
 		for _, tab := range s.tabsAt(origin) {
 			s.Show(tab)
 			return nil

@@ -1,51 +1,30 @@
 package page_test
 
 import (
-	"bufio"
 	"fmt"
-	"net"
-	"net/http"
-	"net/http/httptest"
 	"os"
-	"os/exec"
 	"strings"
 	"testing"
 
-	"keystead.example/keystead/internal/testrun"
-	"keystead.example/keystead/lab/firefox"
 	"keystead.example/keystead/lab/rig"
+	"keystead.example/keystead/lab/webdriver"
 )
 
-// newHousehold is a story that begins with a paired laptop and phone, and a browser.
-func newHousehold(t *testing.T) *story {
-	if _, err := exec.LookPath("firefox-esr"); err != nil {
-		t.Skip(err)
-	}
-	s, host := &story{laptop: newMachine(t)}, newMachine(t)
-	rig.Servers(t, "keystead-server", host.path("servers"))
-	s.servers = host.path("servers/servers.json")
-	proxy := httptest.NewServer(http.NotFoundHandler())
-	t.Cleanup(proxy.Close)
-	s.Browser = firefox.Start(t, []string{"PATH=" + os.Getenv("PATH"), "HOME=" + host.home}, proxy.Listener.Addr().(*net.TCPAddr), firefox.Object{
-		"browser.download.folderList": 2, "browser.download.dir": s.laptop.home, "browser.download.alwaysOpenPanel": false,
+// inHousehold runs, in each browser, a story that begins with a paired laptop and phone.
+func inHousehold(t *testing.T, test func(*story)) {
+	inEachBrowser(t, func(s *story) {
+		s.laptop.run("init", "--name", "laptop", "--servers", s.servers)
+		s.phone = s.laptop.pairs("phone")
+		test(s)
 	})
-	firefox.Until(t, func() error { _, err := os.Stat(s.servers); return err })
-	s.laptop.run("init", "--name", "laptop", "--servers", s.servers)
-	s.phone = s.laptop.pairs("phone")
-	return s
 }
 
 func (m machine) pairs(name string) machine {
-	invite, other := m.command("invite", "--yes"), newMachine(m.T)
-	stdout, err := invite.StdoutPipe()
+	m.Helper()
+	invite, other := rig.Background(m.T, m.command("invite", "--yes")), newMachine(m.T)
+	_, err := other.try(m.line(invite, "the pairing code"), "join", "--name", name)
 	must(m.T, err)
-	must(m.T, invite.Start())
-	m.Cleanup(func() { _ = invite.Process.Kill() })
-	code, err := bufio.NewReader(stdout).ReadString('\n')
-	must(m.T, err)
-	_, err = other.try(code, "join", "--name", name)
-	must(m.T, err)
-	must(m.T, invite.Wait())
+	webdriver.Await(m.T, "invite to end", invite.Wait)
 	return other
 }
 
@@ -62,35 +41,35 @@ func (s *story) insert(label, text string) {
 }
 
 func TestTheEditorSavesNoLineEndThatWasNotMeant(t *testing.T) {
-	testrun.Long(t)
-	s := newHousehold(t)
-	for field, value := range map[string]string{"notes": "one\r\ntwo\r\n", "untouched": " a\rb\xff\n"} {
-		_, err := s.laptop.try(value, "set", "bank", "--field", field)
-		must(t, err)
-	}
-	s.openLaptop()
-	s.find("bank", "bank")
-	s.click("Edit")
-	s.clickIn(".edited:nth-child(5) button", "Show")
-	s.holds(element("label", "Notes") + `.control.value !== ""`)
-	s.insert("Notes", "three\n")
-	for name, typed := range map[string]string{"pin": "1234" + firefox.Enter, "key": "a" + firefox.Enter + "b" + firefox.Enter} {
-		s.clickIn(".another input", "")
-		s.Type(name + firefox.Enter + typed)
-	}
-	s.enter("untouched", firefox.Enter)
-	s.insert("User name", " ada \n")
-	s.insert("Password", "pasted\n")
-	s.Type(firefox.Enter)
-	s.holds(`(document.querySelector("dialog form")?.requestSubmit(), true)`) // in case Enter has not saved
-	s.sees("Changed.")
-	for field, want := range map[string]string{
-		"password": "pasted", "username": " ada ", "pin": "1234", "key": "a\nb\n", "notes": "one\r\ntwo\r\nthree\r\n", "untouched": " a\rb\xff\n",
-	} {
-		if got, err := s.laptop.try("", "get", "bank", "--field", field); got != want {
-			t.Errorf("%s is %q, want %q (%v)", field, got, want, err)
+	inHousehold(t, func(s *story) {
+		for field, value := range map[string]string{"notes": "one\r\ntwo\r\n", "untouched": " a\rb\xff\n"} {
+			_, err := s.laptop.try(value, "set", "bank", "--field", field)
+			must(s.T, err)
 		}
-	}
+		s.openLaptop()
+		s.find("bank", "bank")
+		s.click("Edit")
+		s.clickIn(".edited:nth-child(5) button", "Show")
+		s.holds(element("label", "Notes") + `.control.value !== ""`)
+		s.insert("Notes", "three\n")
+		for name, typed := range map[string]string{"pin": "1234" + webdriver.Enter, "key": "a" + webdriver.Enter + "b" + webdriver.Enter} {
+			s.clickIn(".another input", "")
+			s.Type(name + webdriver.Enter + typed)
+		}
+		s.enter("untouched", webdriver.Enter)
+		s.insert("User name", " ada \n")
+		s.insert("Password", "pasted\n")
+		s.Type(webdriver.Enter)
+		s.holds(`(document.querySelector("dialog form")?.requestSubmit(), true)`) // in case Enter has not saved
+		s.sees("Changed.")
+		for field, want := range map[string]string{
+			"password": "pasted", "username": " ada ", "pin": "1234", "key": "a\nb\n", "notes": "one\r\ntwo\r\nthree\r\n", "untouched": " a\rb\xff\n",
+		} {
+			if got, err := s.laptop.try("", "get", "bank", "--field", field); got != want {
+				s.Errorf("%s is %q, want %q (%v)", field, got, want, err)
+			}
+		}
+	})
 }
 
 // outcome submits the open dialog, and returns its error, or "" if it closes.
@@ -111,110 +90,110 @@ func (s *story) shelf(name string) {
 }
 
 func TestADialogActsOnlyOnWhatItShowed(t *testing.T) {
-	testrun.Long(t)
-	s := newHousehold(t)
-	arrives := func(path, password string) {
-		s.phone.sync()
-		s.phone.set(path, password)
-		s.laptop.gets(path, password)
-	}
-	s.phone.set("bank", "first")
-	s.phone.set("old", "first")
-	s.phone.run("rm", "old")
-	s.phone.run("attach", "bank", s.phone.write("codes", "used up"))
-	s.phone.ui("--no-open")
-	s.openLaptop()
-	arrives("mail", "first")
+	inHousehold(t, func(s *story) {
+		arrives := func(path, password string) {
+			s.phone.sync()
+			s.phone.set(path, password)
+			s.laptop.gets(path, password)
+		}
+		s.phone.set("bank", "first")
+		s.phone.set("old", "first")
+		s.phone.run("rm", "old")
+		s.phone.run("attach", "bank", s.phone.write("codes", "used up"))
+		s.phone.ui("--no-open")
+		s.openLaptop()
+		arrives("mail", "first")
 
-	s.find("bank", "bank")
-	s.click("Remove")
-	s.phone.run("attach", "bank", s.phone.write("codes", "fresh"))
-	arrives("mark", "1")
-	said := s.outcome("Remove")
-	if got, _ := s.laptop.try("", "attachment", "ls", "bank"); said == "" || !strings.Contains(got, "codes") {
-		t.Errorf("an attachment that came during the question was removed; the page said %q", said)
-	}
+		s.find("bank", "bank")
+		s.click("Remove")
+		s.phone.run("attach", "bank", s.phone.write("codes", "fresh"))
+		arrives("mark", "1")
+		said := s.outcome("Remove")
+		if got, _ := s.laptop.try("", "attachment", "ls", "bank"); said == "" || !strings.Contains(got, "codes") {
+			s.Errorf("an attachment that came during the question was removed; the page said %q", said)
+		}
 
-	for i, action := range []string{"Rename", "Attach"} {
-		arrives("mail", "before "+action)
+		for i, action := range []string{"Rename", "Attach"} {
+			arrives("mail", "before "+action)
+			s.find("mail", "mail")
+			if s.click(action); action == "Rename" {
+				s.paste("Name", "closed account")
+			} else {
+				s.choose("File", s.laptop.write("codes", "of the old account"))
+			}
+			s.phone.run("mv", "mail", fmt.Sprint("former", i))
+			s.phone.set("mail", "another account")
+			s.phone.run("attach", "mail", s.phone.path("codes"))
+			arrives("mark", action)
+			said = s.outcome(action)
+			if got, err := s.laptop.try("", "attachment", "get", "mail", "codes", "-"); said == "" || got != "fresh" {
+				s.Errorf("%s changed another record, which had taken the name: it has %q (%v), and the page said %q", action, got, err, said)
+			}
+		}
+
 		s.find("mail", "mail")
-		if s.click(action); action == "Rename" {
-			s.paste("Name", "closed account")
-		} else {
-			s.choose("File", s.laptop.write("codes", "of the old account"))
+		s.click("Edit")
+		s.phone.run("mv", "mail", "renamed")
+		arrives("mail", "another account")
+		s.enter("Password", "edited"+webdriver.Enter)
+		s.laptop.gets("renamed", "edited")
+		s.holds(`!document.querySelector("dialog")`)
+		s.paneShows("renamed")
+
+		s.shelf("trash")
+		s.clickIn(".item .name", "old")
+		s.click("Erase")
+		s.phone.run("restore", "old")
+		arrives("old", "in use again")
+		if s.outcome("Erase") == "" {
+			s.Error("the page did not say that it had erased nothing")
 		}
-		s.phone.run("mv", "mail", fmt.Sprint("former", i))
-		s.phone.set("mail", "another account")
-		s.phone.run("attach", "mail", s.phone.path("codes"))
-		arrives("mark", action)
-		said = s.outcome(action)
-		if got, err := s.laptop.try("", "attachment", "get", "mail", "codes", "-"); said == "" || got != "fresh" {
-			t.Errorf("%s changed another record, which had taken the name: it has %q (%v), and the page said %q", action, got, err, said)
-		}
-	}
+		s.laptop.gets("old", "in use again")
 
-	s.find("mail", "mail")
-	s.click("Edit")
-	s.phone.run("mv", "mail", "renamed")
-	arrives("mail", "another account")
-	s.enter("Password", "edited"+firefox.Enter)
-	s.laptop.gets("renamed", "edited")
-	s.holds(`!document.querySelector("dialog")`)
-	s.paneShows("renamed")
-
-	s.shelf("trash")
-	s.clickIn(".item .name", "old")
-	s.click("Erase")
-	s.phone.run("restore", "old")
-	arrives("old", "in use again")
-	if s.outcome("Erase") == "" {
-		t.Error("the page did not say that it had erased nothing")
-	}
-	s.laptop.gets("old", "in use again")
-
-	// With nothing in between, each does its work.
-	s.phone.run("rm", "old")
-	s.click("Erase", "Erase")
-	s.sees("Nothing here matches")
-	s.shelf("")
-	s.find("bank", "bank")
-	s.click("Remove", "Remove")
-	s.seesNo("Attachment,")
-	s.click("Rename")
-	s.paste("Name", "savings")
-	s.click("Rename")
-	s.phone.gets("savings", "first")
+		// With nothing in between, each does its work.
+		s.phone.run("rm", "old")
+		s.click("Erase", "Erase")
+		s.sees("Nothing here matches")
+		s.shelf("")
+		s.find("bank", "bank")
+		s.click("Remove", "Remove")
+		s.seesNo("Attachment,")
+		s.click("Rename")
+		s.paste("Name", "savings")
+		s.click("Rename")
+		s.phone.gets("savings", "first")
+	})
 }
 
 func TestARestoredFolderWarnsOfItsBackupAndGetsNewKeys(t *testing.T) {
-	testrun.Long(t)
-	s := newHousehold(t)
-	s.laptop.set("bank", "first")
-	s.laptop.sync()
-	earlier := s.laptop.clone()
-	s.laptop.set("bank", "second")
-	s.laptop.sync()
-	s.phone.gets("bank", "second")
-	must(t, os.RemoveAll(s.laptop.path("vault")))
-	must(t, os.Rename(earlier.path("vault"), s.laptop.path("vault")))
-	s.openLaptop()
-	s.sees("was restored from an older copy")
-	s.click("Tools", "Back up")
-	if said := s.read("dialog > div"); !strings.Contains(said, "The backup was written, but this device was restored") {
-		t.Errorf("of a backup that may lack edits, the page said %q", said)
-	}
-	s.click("Close")
+	inHousehold(t, func(s *story) {
+		s.laptop.set("bank", "first")
+		s.laptop.sync()
+		earlier := s.laptop.clone()
+		s.laptop.set("bank", "second")
+		s.laptop.sync()
+		s.phone.gets("bank", "second")
+		must(s.T, os.RemoveAll(s.laptop.path("vault")))
+		must(s.T, os.Rename(earlier.path("vault"), s.laptop.path("vault")))
+		s.openLaptop()
+		s.sees("was restored from an older copy")
+		s.click("Tools", "Back up")
+		if said := s.read("dialog > div"); !strings.Contains(said, "The backup was written, but this device was restored") {
+			s.Errorf("of a backup that may lack edits, the page said %q", said)
+		}
+		s.click("Close")
 
-	s.phone.ui("--no-open")
-	s.seesNo("was restored from an older copy")
-	s.click("See what to do", "Give this device new keys")
-	s.clickIn("label > span", "It was restored")
-	s.click("Continue")
-	s.givePassphrase()
-	s.sees("This device has new keys")
-	s.laptop.gets("bank", "second")
-	s.find("bank", "bank")
-	s.click("Edit")
-	s.enter("Password", "third"+firefox.Enter)
-	s.phone.gets("bank", "third")
+		s.phone.ui("--no-open")
+		s.seesNo("was restored from an older copy")
+		s.click("See what to do", "Give this device new keys")
+		s.clickIn("label > span", "It was restored")
+		s.click("Continue")
+		s.givePassphrase()
+		s.sees("This device has new keys")
+		s.laptop.gets("bank", "second")
+		s.find("bank", "bank")
+		s.click("Edit")
+		s.enter("Password", "third"+webdriver.Enter)
+		s.phone.gets("bank", "third")
+	})
 }

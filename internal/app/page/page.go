@@ -4,7 +4,8 @@
 // and web/ is the page itself, which is served as it is written.
 //
 // In this folder, `tsc` checks the types of web/ and `biome check` its style; .ci/run installs both.
-// The test in Firefox needs Debian's firefox-esr and zbar-tools, and saves each screen if KEYSTEAD_SCREENSHOTS names a folder.
+// The tests in browsers need Debian's firefox-esr, chromium, chromium-driver and zbar-tools.
+// They save each screen if KEYSTEAD_SCREENSHOTS names a folder.
 package page
 
 import (

@@ -9,14 +9,15 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/rogpeppe/go-internal/testscript"
 
 	"keystead.example/keystead/internal/app/cli"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/server/servercmd"
-	"keystead.example/keystead/lab/firefox"
 	"keystead.example/keystead/lab/rig"
+	"keystead.example/keystead/lab/webdriver"
 )
 
 const passphrase = "plum orbit canvas ladder tulip"
@@ -51,7 +52,8 @@ func newMachine(t *testing.T) machine {
 
 func (m machine) clone() machine {
 	clone := machine{m.T, m.TempDir()}
-	must(m.T, exec.Command("cp", "-a", m.home+"/.", clone.home).Run())
+	_, err := output(exec.Command("cp", "-a", m.home+"/.", clone.home), "")
+	must(m.T, err)
 	return clone
 }
 
@@ -71,15 +73,46 @@ func (m machine) command(args ...string) *exec.Cmd {
 	return cmd
 }
 
-func (m machine) try(input string, args ...string) (string, error) {
-	var stderr strings.Builder
-	cmd := m.command(args...)
-	cmd.Stdin, cmd.Stderr = strings.NewReader(input), &stderr
-	out, err := cmd.Output()
-	if err != nil {
-		return "", fmt.Errorf("%v: %w: %s", cmd.Args, err, &stderr)
+// output runs a command to its end, or kills it once that is overdue. An error has its arguments, and what it said.
+func output(cmd *exec.Cmd, input string) (string, error) {
+	var stdout, stderr strings.Builder
+	cmd.Stdin, cmd.Stdout, cmd.Stderr, cmd.WaitDelay = strings.NewReader(input), &stdout, &stderr, webdriver.Patience
+	p, _ := rig.Start(cmd) // Wait returns that error.
+	var err error
+	select {
+	case <-p.Done():
+		err = p.Wait()
+	case <-time.After(webdriver.Patience):
+		p.Kill()
+		err = fmt.Errorf("it had not ended after %v", webdriver.Patience)
 	}
-	return string(out), nil
+	if err != nil {
+		err = fmt.Errorf("%v: %w: %s", cmd.Args, err, &stderr)
+	}
+	return stdout.String(), err
+}
+
+func (m machine) try(input string, args ...string) (string, error) {
+	out, err := output(m.command(args...), input)
+	if err != nil {
+		return "", err
+	}
+	return out, nil
+}
+
+// line waits for the next line that a program prints.
+func (m machine) line(p *rig.Process, what string) (text string) {
+	m.Helper()
+	webdriver.Await(m.T, what, func() (err error) { text, err = p.Line(); return err })
+	return strings.TrimSpace(text)
+}
+
+// serves runs a relay and a mailbox, the same ones each time, and returns their list's file.
+func (m machine) serves() (list string, servers *rig.Process) {
+	m.Helper()
+	servers = rig.Background(m.T, exec.Command("keystead-server", "cluster", "--relays", "1", "--mailboxes", "1", "--dir", m.path("servers")))
+	m.line(servers, "the servers to start")
+	return m.path("servers/servers.json"), servers
 }
 
 func (m machine) run(args ...string) {
@@ -97,7 +130,7 @@ func (m machine) set(path, password string) {
 // gets syncs until a record has a password.
 func (m machine) gets(path, want string) {
 	m.Helper()
-	firefox.Until(m.T, func() error {
+	webdriver.Until(m.T, func() error {
 		m.sync()
 		if got, err := m.try("", "get", path); got != want {
 			return fmt.Errorf("%s has the password %q, want %q (%v)", path, got, want, err)
@@ -109,8 +142,8 @@ func (m machine) gets(path, want string) {
 // getsBesideHeld requires a password, and the doubt that a held one casts on it.
 func (m machine) getsBesideHeld(path, want string) {
 	m.Helper()
-	got, err := m.command("get", path).Output()
-	if failed, ok := errors.AsType[*exec.ExitError](err); string(got) != want || !ok || failed.ExitCode() != 7 || !strings.Contains(string(failed.Stderr), "is held") {
+	got, err := output(m.command("get", path), "")
+	if failed, ok := errors.AsType[*exec.ExitError](err); got != want || !ok || failed.ExitCode() != 7 || !strings.Contains(err.Error(), "is held") {
 		m.Fatalf("%s has the password %q, want %q and exit 7 (%v)", path, got, want, err)
 	}
 }
@@ -126,15 +159,16 @@ func (m machine) ui(args ...string) (address string, stop func()) {
 
 func (m machine) uiToSignal(args ...string) (address string, stop func(), signal func(os.Signal) error) {
 	p := rig.Background(m.T, m.command(append([]string{"ui"}, args...)...))
-	stop = func() { _, _ = p.Signal(os.Interrupt), p.Wait() }
+	stop = func() {
+		_ = p.Signal(os.Interrupt) // It may have ended, or been killed.
+		webdriver.Await(m.T, "ui to end", func() error { <-p.Done(); return nil })
+	}
 	m.Cleanup(stop)
-	address, err := p.Line()
-	must(m.T, err)
-	return strings.TrimSpace(address), stop, p.Signal
+	return m.line(p, "the page's address"), stop, p.Signal
 }
 
 // person finds things on the page by their words, and uses the mouse and the keyboard.
-type person struct{ *firefox.Browser }
+type person struct{ *webdriver.Browser }
 
 // element is an expression for the first visible element whose text begins so. An open dialog covers the rest.
 func element(selector, text string) string {
@@ -144,7 +178,7 @@ func element(selector, text string) string {
 
 func (p person) until(what string, try func() error) {
 	p.Helper()
-	firefox.Until(p.T, func() error {
+	webdriver.Until(p.T, func() error {
 		err := try()
 		if err != nil {
 			text, _ := p.Text("() => document.body.innerText")
@@ -201,7 +235,7 @@ func (p person) choose(label, file string) {
 
 func (p person) givePassphrase() {
 	p.Helper()
-	p.enter("This device's passphrase", passphrase+firefox.Enter)
+	p.enter("This device's passphrase", passphrase+webdriver.Enter)
 }
 
 func (p person) read(selector string) (text string) {
@@ -220,7 +254,7 @@ func (p person) look(name string) {
 	shoot := func(width, scheme string) {
 		if folder != "" {
 			must(p.T, p.Is(fmt.Sprintf("document.documentElement.style.colorScheme = %q", scheme), scheme))
-			p.Screenshot(filepath.Join(folder, name+"-"+width+"-"+scheme+".png"))
+			p.Screenshot(filepath.Join(folder, name+"-"+string(p.Kind)+"-"+width+"-"+scheme+".png"))
 		}
 	}
 	p.Resize(380, 760)

@@ -4,16 +4,15 @@ import (
 	"strings"
 	"testing"
 
-	"keystead.example/keystead/internal/testrun"
-	"keystead.example/keystead/lab/firefox"
+	"keystead.example/keystead/lab/webdriver"
 )
 
 func TestChangingRecords(t *testing.T) {
-	testrun.Long(t)
-	s := newHousehold(t)
-	s.openLaptop()
-	s.each(lookOnOtherShelves, editAPurgedRecord, editAFieldInConflict, renameIntoAFolder, keepLineEnds, followARenamedRecord,
-		addAFieldThatExists, restoreNoDeletion, retryAfterAChange, editWhatWasShownLater, editWhileHistoryIsPurged, editWhatWasNeverShown)
+	inHousehold(t, func(s *story) {
+		s.openLaptop()
+		s.each(lookOnOtherShelves, editAPurgedRecord, editAFieldInConflict, renameIntoAFolder, keepLineEnds, followARenamedRecord,
+			addAFieldThatExists, restoreNoDeletion, retryAfterAChange, editWhatWasShownLater, editWhileHistoryIsPurged, editWhatWasNeverShown)
+	})
 }
 
 func lookOnOtherShelves(s *story) {
@@ -24,7 +23,7 @@ func lookOnOtherShelves(s *story) {
 	s.laptop.set("bank", "another")
 	s.shelf("trash")
 	s.clickIn("#search", "")
-	s.Type("lovelace" + firefox.Enter)
+	s.Type("lovelace" + webdriver.Enter)
 	s.paneShows("bank")
 	s.seesNo("bank~")
 	s.click("Put back")
@@ -36,7 +35,7 @@ func editAPurgedRecord(s *story) {
 	s.openNew("purged", "password", "x")
 	s.click("Edit")
 	s.laptop.run("purge", "purged", "--yes")
-	s.enter("User name", "ada"+firefox.Enter)
+	s.enter("User name", "ada"+webdriver.Enter)
 	s.sees("only what you changed is left")
 	s.laptop.prints("ada", "get", "purged", "--field", "username")
 	s.click("Close")
@@ -65,7 +64,7 @@ func renameIntoAFolder(s *story) {
 		s.holds(`document.querySelector(".item[aria-current]")?.value === "` + c[1] + `"`)
 	}
 	s.click("New")
-	s.Type("Team/" + firefox.Enter)
+	s.Type("Team/" + webdriver.Enter)
 	s.sees("Give the record a name")
 	s.click("Cancel")
 }
@@ -93,7 +92,7 @@ func followARenamedRecord(s *story) {
 	s.openNew("before", "password", "x")
 	s.click("Edit")
 	s.laptop.run("mv", "before", "after")
-	s.enter("User name", "ada"+firefox.Enter)
+	s.enter("User name", "ada"+webdriver.Enter)
 	s.dialogCloses()
 	s.paneShows("after")
 }
@@ -102,7 +101,7 @@ func addAFieldThatExists(s *story) {
 	s.openNew("forum", "password", "real")
 	s.click("Edit")
 	s.clickIn(".another input", "")
-	s.Type("Password" + firefox.Enter + "other")
+	s.Type("Password" + webdriver.Enter + "other")
 	s.sees("That field is above already")
 	if s.outcome("Save") == "" {
 		s.Error("what was typed was dropped or saved, with no word")
@@ -129,6 +128,7 @@ func retryAfterAChange(s *story) {
 	s.sees("Try again to go on")
 	s.laptop.write("large", "small")
 	s.click("Attach")
+	s.chooseAgainIfAsked("File", "large", func() { s.click("Attach") })
 	s.sees("Attachment, 5 bytes")
 
 	s.dialogCloses()
@@ -165,7 +165,7 @@ func editWhileHistoryIsPurged(s *story) {
 	s.openNew("tidied", "password", "second")
 	s.click("Edit")
 	s.laptop.run("purge", "--history", "tidied", "--yes")
-	s.enter("Password", "third"+firefox.Enter)
+	s.enter("Password", "third"+webdriver.Enter)
 	s.wantConflict("tidied", false)
 }
 
@@ -181,12 +181,12 @@ func editWhatWasNeverShown(s *story) {
 }
 
 func TestARecordWithFieldsThatDifferInCaseCanBeSaved(t *testing.T) {
-	testrun.Long(t)
-	s := newHousehold(t)
-	s.laptop.run("import", s.laptop.write("bitwarden.json", `{"encrypted": false, "folders": [], "items": [{"type": 1, "name": "shop", "login": {"password": "first"}, "fields": [{"name": "URL", "value": "x", "type": 0}]}]}`))
-	s.openLaptop()
-	s.find("shop", "shop")
-	s.click("Edit")
-	s.enter("Password", "second"+firefox.Enter)
-	s.laptop.gets("shop", "second")
+	inHousehold(t, func(s *story) {
+		s.laptop.run("import", s.laptop.write("bitwarden.json", `{"encrypted": false, "folders": [], "items": [{"type": 1, "name": "shop", "login": {"password": "first"}, "fields": [{"name": "URL", "value": "x", "type": 0}]}]}`))
+		s.openLaptop()
+		s.find("shop", "shop")
+		s.click("Edit")
+		s.enter("Password", "second"+webdriver.Enter)
+		s.laptop.gets("shop", "second")
+	})
 }

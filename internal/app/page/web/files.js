@@ -8,7 +8,10 @@
 export async function readChosen(chosen, mebibytes, otherwise = "") {
   const file = chosen.files?.[0];
   if (!file) return undefined;
-  const unreadable = () => Promise.reject(new Error("that file cannot be read, or has changed since it was chosen. Choose it again"));
+  function unreadable() {
+    chosen.value = ""; // or choosing the same file would count as no change
+    return Promise.reject(new Error("that file cannot be read, or has changed since it was chosen. Choose it again"));
+  }
   const bytes = file.size <= mebibytes << 20 && new Uint8Array(await file.arrayBuffer().catch(unreadable));
   if (!bytes || bytes.length > mebibytes << 20) throw new Error(`choose a file of at most ${mebibytes} MiB${otherwise}`);
   return bytes;

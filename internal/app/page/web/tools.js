@@ -44,7 +44,8 @@ export function importFile() {
       const done = await call("import", { ...secrets, dry_run: false }, { file });
       tell(`Added ${count(done.added, "record")}`, warned(done.warnings), p("If the file is not encrypted, delete it: it has all those passwords."));
     }
-    ask(`Import from ${plan.format}?`, { body: preview, submit: "Import", run: add });
+    // The file's box comes along, since Chromium reads a file that has been mended only once it is chosen again.
+    ask(`Import from ${plan.format}?`, { body: [preview, field("File", chosen)], submit: "Import", run: add });
   }
   const body = [field("File", chosen), field("Its password, if it has one", password), field("Its key file, if it has one", keyFile)];
   ask("Import a file", { body, submit: "Continue", onlyLooks: true, run });

@@ -14,8 +14,7 @@ import (
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/release"
 	"keystead.example/keystead/internal/testrun"
-	"keystead.example/keystead/lab/firefox"
-	"keystead.example/keystead/lab/rig"
+	"keystead.example/keystead/lab/webdriver"
 )
 
 const (
@@ -34,47 +33,46 @@ type story struct {
 	stopLaptop, stopDesktop func()
 }
 
-// TestThePageInFirefox needs firefox-esr and zbarimg.
-func TestThePageInFirefox(t *testing.T) {
+// inEachBrowser runs, in each browser, a story that begins with servers and machines that have no vault.
+func inEachBrowser(t *testing.T, test func(*story)) {
 	testrun.Long(t)
-	for _, program := range []string{"firefox-esr", "zbarimg"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(err)
-		}
-	}
-	s := &story{laptop: newMachine(t), desktop: newMachine(t), phone: newMachine(t)}
-	host := newMachine(t)
-	rig.Servers(t, "keystead-server", host.path("servers"))
-	s.servers = host.path("servers/servers.json")
-	s.address, s.stopLaptop = s.laptop.ui()
+	webdriver.InEach(t, func(t *testing.T, kind webdriver.Kind) {
+		s := &story{laptop: newMachine(t), desktop: newMachine(t), phone: newMachine(t)}
+		s.servers, _ = newMachine(t).serves()
 
-	// This is also the proxy, at which the browser's own requests end.
-	stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodConnect {
-			w.WriteHeader(http.StatusForbidden)
-		}
-		fmt.Fprint(w, "<!doctype html><title>Stranger</title><p>Hello")
-	}))
-	t.Cleanup(stranger.Close)
-	s.stranger = stranger.URL + "/"
-	s.Browser = firefox.Start(t, []string{"PATH=" + os.Getenv("PATH"), "HOME=" + host.home}, stranger.Listener.Addr().(*net.TCPAddr), firefox.Object{
-		"browser.download.folderList": 2, "browser.download.dir": s.laptop.home, "browser.download.alwaysOpenPanel": false,
-		"dom.events.testing.asyncClipboard": true,
+		// This is also the proxy, at which the browser's own requests end.
+		stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodConnect {
+				w.WriteHeader(http.StatusForbidden)
+			}
+			fmt.Fprint(w, "<!doctype html><title>Stranger</title><p>Hello")
+		}))
+		t.Cleanup(stranger.Close)
+		s.stranger = stranger.URL + "/"
+		s.Browser = kind.Start(t, stranger.Listener.Addr().(*net.TCPAddr), s.laptop.home)
+		test(s)
 	})
-	firefox.Until(t, func() error { _, err := os.Stat(s.servers); return err })
+}
 
-	for _, step := range []func(){
-		s.openThroughAPrivateFile, s.makeAVault, s.addRecordsByKeyboard, s.pairThePhoneByItsQRCode, s.importAttachAndExport, s.settleAConflict,
-		s.restoreAnOldValue, s.joinOnTheDesktop, s.removeThePhoneAfterAnAlarm, s.acceptItsHeldEdit, s.changeWhatItKnew, s.confirmOnTheDesktop,
-		s.overruleAndRejoin, s.renewACopy, s.allowABrowser, s.chooseAPasskey, s.keepStrangersOut, s.lockAndStop,
-	} {
-		step()
+func TestThePageFromFirstUseToLast(t *testing.T) {
+	if _, err := exec.LookPath("zbarimg"); err != nil {
+		t.Skip(err)
 	}
+	inEachBrowser(t, func(s *story) {
+		s.address, s.stopLaptop = s.laptop.ui()
+		for _, step := range []func(){
+			s.openThroughAPrivateFile, s.makeAVault, s.addRecordsByKeyboard, s.pairThePhoneByItsQRCode, s.importAttachAndExport, s.settleAConflict,
+			s.restoreAnOldValue, s.joinOnTheDesktop, s.removeThePhoneAfterAnAlarm, s.acceptItsHeldEdit, s.changeWhatItKnew, s.confirmOnTheDesktop,
+			s.overruleAndRejoin, s.renewACopy, s.allowABrowser, s.chooseAPasskey, s.keepStrangersOut, s.lockAndStop,
+		} {
+			step()
+		}
+	})
 }
 
 func (s *story) openThroughAPrivateFile() {
 	var file string
-	firefox.Until(s.T, func() (err error) { file, err = os.Readlink(s.laptop.path("opened")); return err })
+	webdriver.Until(s.T, func() (err error) { file, err = os.Readlink(s.laptop.path("opened")); return err })
 	info, err := os.Stat(file)
 	must(s.T, err)
 	if _, code, _ := strings.Cut(s.address, "#"); strings.Contains(file, code) || info.Mode() != 0o600 {
@@ -92,7 +90,7 @@ func (s *story) makeAVault() {
 	s.enter("Passphrase", "Summer2024!")
 	s.sees("That is weak")
 	s.look("weak")
-	s.enter("Name of this device", "laptop"+firefox.Tab+passphrase+firefox.Tab+passphrase)
+	s.enter("Name of this device", "laptop"+webdriver.Tab+passphrase+webdriver.Tab+passphrase)
 	s.seesNo("That is weak")
 	s.look("create")
 	s.click("Continue")
@@ -115,14 +113,14 @@ func (s *story) find(words, heading string) {
 	s.Helper()
 	s.holds(`!document.querySelector("dialog")`)
 	s.click("Records")
-	s.Type("/" + words + firefox.Enter)
+	s.Type("/" + words + webdriver.Enter)
 	s.holds(fmt.Sprintf(`document.querySelector(".record h1")?.textContent === %q`, heading))
 }
 
 func (s *story) addRecordsByKeyboard() {
-	s.Type(firefox.Tab) // out of the search box
+	s.Type(webdriver.Tab) // out of the search box
 	for _, path := range []string{hostile, bank} {
-		s.Type("n" + path + firefox.Tab + "ada" + firefox.Tab + "first" + firefox.Enter)
+		s.Type("n" + path + webdriver.Tab + "ada" + webdriver.Tab + "first" + webdriver.Enter)
 		s.holds(`!document.querySelector("dialog")`)
 	}
 	s.find("bold", hostile)
@@ -156,12 +154,11 @@ func (s *story) pairThePhoneByItsQRCode() {
 	s.invite()
 	s.look("invite")
 	s.Screenshot(s.phone.path("camera.png"))
-	code, err := exec.Command("zbarimg", "--quiet", "--raw", "--nodbus", "-Sdisable", "-Sqrcode.enable", s.phone.path("camera.png")).Output()
+	code, err := output(exec.Command("zbarimg", "--quiet", "--raw", "--nodbus", "-Sdisable", "-Sqrcode.enable", s.phone.path("camera.png")), "")
 	must(s.T, err)
-	joined := make(chan error, 1)
-	go func() { _, err := s.phone.try(string(code), "join", "--name", "phone"); joined <- err }()
+	joined := webdriver.Begin(s.T, "the phone to join", func() error { _, err := s.phone.try(code, "join", "--name", "phone"); return err })
 	s.admit("phone")
-	must(s.T, <-joined)
+	joined()
 	s.sees("Last heard")
 	s.sees("Your edits are synced")
 }
@@ -193,7 +190,7 @@ func (s *story) importAttachAndExport() {
 	s.downloaded("card.html", "<script>alert(1)</script>")
 
 	s.click("Tools", "Export")
-	s.enter("Password for the file", "outer"+firefox.Tab+"outer")
+	s.enter("Password for the file", "outer"+webdriver.Tab+"outer")
 	s.sees("That is weak")
 	s.givePassphrase()
 	s.click("Save the file")
@@ -262,7 +259,7 @@ func (s *story) joinOnTheDesktop() {
 	s.openDesktop()
 	s.click("Join my vault")
 	s.paste("Code", code)
-	s.enter("Name of this device", "desktop"+firefox.Tab+passphrase+firefox.Tab+passphrase+firefox.Enter)
+	s.enter("Name of this device", "desktop"+webdriver.Tab+passphrase+webdriver.Tab+passphrase+webdriver.Enter)
 	s.compareAndAdmit()
 	s.Show(s.laptopTab)
 	s.look("devices")
@@ -301,7 +298,7 @@ func (s *story) removeThePhoneAfterAnAlarm() {
 	s.sees("Every edit that reaches this device is kept")
 	s.look("alarm")
 	s.click("Remove phone")
-	s.enter("This device's passphrase", "x"+firefox.Enter)
+	s.enter("This device's passphrase", "x"+webdriver.Enter)
 	s.sees("Wrong passphrase")
 	s.look("remove")
 	s.paste("This device's passphrase", "")
@@ -367,7 +364,7 @@ func (s *story) overruleAndRejoin() {
 	s.Show(s.desktopTab)
 	s.click("Pair again")
 	s.paste("Code", code)
-	s.enter("Name of this device", "desktop"+firefox.Tab+passphrase+firefox.Enter)
+	s.enter("Name of this device", "desktop"+webdriver.Tab+passphrase+webdriver.Enter)
 	s.compareAndAdmit()
 }
 
@@ -389,17 +386,16 @@ func (s *story) renewACopy() {
 }
 
 func (s *story) allowABrowser() {
-	allowed := make(chan error, 1)
-	go func() {
+	allowed := webdriver.Begin(s.T, "the request to be allowed", func() error {
 		client := daemon.NewGuest(daemon.Config{Options: keystead.Options{Dir: s.laptop.path("vault"), Version: "keystead " + release.Build()}})
 		defer func() { _ = client.Release() }()
 		_, err := daemon.AwaitApproval.Call(s.Context(), client, daemon.Approval{Kind: "browser", Name: "firefox-1"})
-		allowed <- err
-	}()
+		return err
+	})
 	s.sees("A browser asks")
 	s.click("Review", "Allow")
 	s.givePassphrase()
-	must(s.T, <-allowed)
+	allowed()
 }
 
 func (s *story) keepStrangersOut() {
