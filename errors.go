@@ -7,7 +7,7 @@ import (
 	"syscall"
 
 	"keystead.example/keystead/internal/device/errs"
-	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/host/wholefile"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/members/keys"
@@ -20,7 +20,7 @@ import (
 var (
 	ErrNoVault    = kv.ErrNoVault
 	ErrExists     = errs.ErrExists
-	ErrInUse      = store.ErrInUse
+	ErrInUse      = storage.ErrInUse
 	ErrDamaged    = kv.ErrDamaged
 	ErrPassphrase = errs.ErrPassphrase
 	ErrLocked     = replica.ErrLocked
@@ -52,7 +52,7 @@ var (
 	ErrKeystore = keys.ErrKeystore
 	// ErrChanged says that a Reader needs data that the app has erased since. Open another.
 	// From Resolve and PurgeVersions, it says that a record is no longer as the owner saw it. Ask again.
-	ErrChanged = store.ErrChanged
+	ErrChanged = storage.ErrChanged
 
 	// These end a pairing. All but ErrNoAnswer reach both sides.
 	ErrNoAnswer  = errs.ErrNoAnswer
@@ -75,14 +75,14 @@ var (
 
 	// ErrMaybeSaved says that the disk failed so late in a save that the change may yet appear.
 	// After any other error it does not. If the change was of the passphrase, keep both.
-	ErrMaybeSaved = store.ErrMaybeSaved
+	ErrMaybeSaved = storage.ErrMaybeSaved
 	// ErrReplaced says that another program, such as a file-sync tool, has replaced or removed the
 	// files of an open vault. The vault closes itself.
-	ErrReplaced = store.ErrReplaced
+	ErrReplaced = storage.ErrReplaced
 	// ErrReadOnly refuses a change in a folder that can only be read. Reading, Export and Backup work there.
-	ErrReadOnly = store.ErrReadOnly
+	ErrReadOnly = storage.ErrReadOnly
 	// ErrNoLocks says that the folder is on a file system that cannot keep a second process out.
-	ErrNoLocks = store.ErrNoLocks
+	ErrNoLocks = storage.ErrNoLocks
 )
 
 // errorCodes is the one table of errors: it also says which cross a daemon's socket.

@@ -17,7 +17,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
-	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/labhook"
 )
 
@@ -278,7 +278,7 @@ func TestDaemonStopsWithItsVault(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
 	defer cancel()
-	check(t, h.reside(ctx, nil), store.ErrReplaced)
+	check(t, h.reside(ctx, nil), storage.ErrReplaced)
 }
 
 type largestWrite struct {

@@ -5,7 +5,7 @@ import (
 	"runtime"
 	"time"
 
-	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -103,7 +103,7 @@ func (d *Driver) scrubber() func(txn.Turn) {
 	disk := d.store
 	d.aside.scrub = false
 	return func(turn txn.Turn) {
-		if err := disk.ScrubInTurns(turn); errors.Is(err, store.ErrInterrupted) {
+		if err := disk.ScrubInTurns(turn); errors.Is(err, storage.ErrInterrupted) {
 			_ = d.View(func(*core.Core) error { d.aside.scrub = d.store.Unscrubbed(); return nil })
 		} else if err != nil {
 			d.options.Logger.Warn("cannot rewrite the store without its erased data", "error", err)

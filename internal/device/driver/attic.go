@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/device/errs"
-	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/records/unpurge"
@@ -33,7 +33,7 @@ func (d *Driver) clearAttic(expired []string) {
 // retireEarlier seals those. The vault must open whatever comes of it. It needs the lock.
 func (d *Driver) adoptEarlierAttic() {
 	d.unadopted = nil
-	stores, _ := store.Earlier(d.options.Dir)
+	stores, _ := d.options.Storage.Earlier(d.options.Dir)
 	if len(stores) == 0 || d.store.ReadOnly() {
 		return
 	}
@@ -77,7 +77,7 @@ func (d *Driver) Vanished(paper *crypt.Device, takenBack *int) (*unpurge.Vanishe
 	}
 	vanished, damaged, err := d.core.Replica.Past.Vanished(paper, attic)
 	for i, name := range damaged {
-		damaged[i] = store.AtticFileName(name)
+		damaged[i] = storage.AtticFileName(name)
 	}
 	return vanished, damaged, err
 }
@@ -86,7 +86,7 @@ func (d *Driver) Vanished(paper *crypt.Device, takenBack *int) (*unpurge.Vanishe
 func (d *Driver) ForgetPurged(editCount *int) error {
 	return d.View(func(c *core.Core) error {
 		if editCount != nil && *editCount != c.Replica.Final.EditCount() {
-			return errs.Also(errors.New("an edit has come meanwhile, and it may be a purge"), store.ErrChanged)
+			return errs.Also(errors.New("an edit has come meanwhile, and it may be a purge"), storage.ErrChanged)
 		}
 		if c.Replica.Joining() {
 			return replica.ErrJoining // The earlier store may be the only whole copy.

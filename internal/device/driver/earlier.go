@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/members/keys"
@@ -28,7 +28,7 @@ type earlier struct {
 }
 
 func (d *Driver) loadEarlier(name string) (*earlier, error) {
-	disk, err := store.OpenEarlier(d.options.Dir, name)
+	disk, err := d.options.Storage.OpenEarlier(d.options.Dir, name)
 	if err != nil {
 		return nil, err
 	}
@@ -51,12 +51,12 @@ func (e *earlier) close() {
 
 // isUseless reports whether an earlier store that did not load never will.
 func isUseless(err error) bool {
-	return slices.ContainsFunc([]error{replica.ErrJoining, kv.ErrDamaged, kv.ErrNoVault, store.ErrNotEarlier, fs.ErrNotExist}, func(kind error) bool { return errors.Is(err, kind) })
+	return slices.ContainsFunc([]error{replica.ErrJoining, kv.ErrDamaged, kv.ErrNoVault, storage.ErrNotEarlier, fs.ErrNotExist}, func(kind error) bool { return errors.Is(err, kind) })
 }
 
 // standIn opens the latest whole store that a joining device has taken over. With none, it fails with ErrJoining. It needs the lock.
 func (d *Driver) standIn() (best *earlier, err error) {
-	names, err := store.Earlier(d.options.Dir)
+	names, err := d.options.Storage.Earlier(d.options.Dir)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (d *Driver) askEarlier() {
 	if !d.core.Replica.Carried.AsksForPredecessors() {
 		return
 	}
-	names, _ := store.Earlier(d.options.Dir)
+	names, _ := d.options.Storage.Earlier(d.options.Dir)
 	for _, name := range names {
 		if e, err := d.loadEarlier(name); err == nil {
 			d.core.Replica.Rejoiner.NoteReachOf(e.core.Replica.Rejoiner)
@@ -203,7 +203,7 @@ func (d *Driver) tendEarlier() {
 // guardEarlier leaves in the earlier stores no key that the present one would not: the link key is wrapped by any keystore,
 // and the unlock key opens nothing. Once the present one has the vault, no passphrase does either. It needs the lock.
 func (d *Driver) guardEarlier() error {
-	names, err := store.Earlier(d.options.Dir)
+	names, err := d.options.Storage.Earlier(d.options.Dir)
 	for _, name := range names {
 		fault := d.folder.AmendEarlier(name, func(disk kv.Disk) ([]kv.Write, error) { return d.guard.Disarm(disk, !d.core.Replica.Joining()) })
 		if !isUseless(fault) {
@@ -215,7 +215,7 @@ func (d *Driver) guardEarlier() error {
 
 // endEarlierPassphrase fails if an earlier store would still open with the passphrase that is to be changed. It needs the lock.
 func (d *Driver) endEarlierPassphrase() error {
-	if names, err := store.Earlier(d.options.Dir); d.core.Replica.Joining() && (d.core.Replica.Carried.HandingOver() || names != nil || err != nil) {
+	if names, err := d.options.Storage.Earlier(d.options.Dir); d.core.Replica.Joining() && (d.core.Replica.Carried.HandingOver() || names != nil || err != nil) {
 		return replica.ErrJoining
 	}
 	if err := d.guardEarlier(); err != nil {
@@ -227,7 +227,7 @@ func (d *Driver) endEarlierPassphrase() error {
 // retireEarlier replaces the earlier stores with backups, once the present one has the vault. One that cannot be copied now,
 // as on a full disk, waits for the next start, but no longer than its backup would last. It needs the lock.
 func (d *Driver) retireEarlier() {
-	names, err := store.Earlier(d.options.Dir)
+	names, err := d.options.Storage.Earlier(d.options.Dir)
 	for _, name := range names {
 		due := slices.Contains(d.folder.Expire(d.core.Replica.Eraser.TimeKept), name)
 		if slices.Contains(d.unadopted, name) && !due {

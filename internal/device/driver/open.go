@@ -10,7 +10,7 @@ import (
 	"keystead.example/keystead/internal/device/marks"
 	"keystead.example/keystead/internal/device/push"
 	"keystead.example/keystead/internal/device/rejections"
-	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/format"
@@ -21,11 +21,11 @@ import (
 
 // New locks a folder. Open, Install, LoadToRecover or Rehearse then gives the driver its store and core.
 func New(ctx context.Context, o Options, create bool) (*Driver, error) {
-	folder, err := store.Lock(o.Dir, create)
+	folder, err := o.Storage.Lock(o.Dir, create)
 	if err != nil {
 		return nil, err
 	}
-	d := &Driver{options: o, hooks: labhook.From(ctx), folder: folder, marks: marks.New(o.StateDir, o.Dir, o.Logger), started: time.Now(), done: make(chan struct{})}
+	d := &Driver{options: o, hooks: labhook.From(ctx), folder: folder, marks: marks.New(o.Storage.Marks(o.StateDir), o.Dir, o.Logger), started: time.Now(), done: make(chan struct{})}
 	dialer := transport.Dialer{Dial: o.Network.Dial}
 	d.follower, d.rejections = follower.New(d, dialer, d.hooks.PublisherTLS, o.Logger), rejections.New(o.Logger)
 	d.pusher, err = push.NewPusher(d, push.Config{
@@ -40,7 +40,7 @@ func New(ctx context.Context, o Options, create bool) (*Driver, error) {
 		folder.SkipFlushes()
 	}
 	if space := d.hooks.DiskSpace; space != nil {
-		folder.Space = func(string) (s store.Space) { s.Free, s.Total = space(); return s }
+		folder.MeasureBy(func() (s storage.Space) { s.Free, s.Total = space(); return s })
 	}
 	d.stirred, d.timer = make(chan struct{}, 1), time.NewTimer(time.Hour)
 	d.timer.Stop()
@@ -113,7 +113,7 @@ func (d *Driver) LoadToRecover(paper format.DeviceID, recovery func(*core.Core) 
 }
 
 // Rehearse is Install for a core that is only to be read. Nothing is put in place, and Abort must follow.
-func (d *Driver) Rehearse(build func(*store.Store) (*core.Core, error)) (err error) {
+func (d *Driver) Rehearse(build func(storage.Store) (*core.Core, error)) (err error) {
 	if d.store, err = d.folder.Stage(); err == nil {
 		d.core, err = build(d.store)
 	}
@@ -155,7 +155,7 @@ func (d *Driver) checkStanding(c *core.Core) {
 
 // Install makes the folder's vault from the core that build returns. Nothing is in
 // place until all of it is durable.
-func (d *Driver) Install(build func(*store.Store) (*core.Core, error), before func() error) error {
+func (d *Driver) Install(build func(storage.Store) (*core.Core, error), before func() error) error {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	first := !d.folder.HasVault()
@@ -201,7 +201,7 @@ func (d *Driver) shutDown(clean bool) error {
 		_ = d.Flush()
 		d.finishScrub()
 		_ = d.store.Settle()
-		if err := d.store.Check(); errors.Is(err, store.ErrReplaced) {
+		if err := d.store.Check(); errors.Is(err, storage.ErrReplaced) {
 			replaced = err
 		}
 		d.rejections.Flush()

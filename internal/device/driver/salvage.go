@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/members/keys"
@@ -18,11 +18,11 @@ import (
 )
 
 // ReadFolder opens the folder's vault, and salvages it first if it is damaged. The caller must close the store.
-func (d *Driver) ReadFolder() (*store.Store, *core.Core, error) {
+func (d *Driver) ReadFolder() (storage.Store, *core.Core, error) {
 	disk, c, err := d.readFolderAsItIs()
 	damaged := errors.Is(err, kv.ErrDamaged) && !errors.Is(err, keys.ErrLost) || err == nil && disk.HasBrokenTail()
 	lostBase := err == nil && d.baseIsLost(c)
-	if damaged = damaged || lostBase; !damaged && !store.IsDiskFault(err) {
+	if damaged = damaged || lostBase; !damaged && !storage.IsDiskFault(err) {
 		return disk, c, err
 	}
 	_ = disk.Close() // Nothing was written.
@@ -36,19 +36,19 @@ func (d *Driver) ReadFolder() (*store.Store, *core.Core, error) {
 		}
 		d.options.Logger.Error("the store cannot be rebuilt, and is only read", "error", failure)
 		left, c, err := d.salvageInMemory(d.folder.SalvageInMemory)
-		return cmp.Or(left, disk), c, err
+		return cmp.Or[storage.Store](left, disk), c, err
 	}
 	return d.readFolderAsItIs()
 }
 
-func (d *Driver) readFolderAsItIs() (disk *store.Store, c *core.Core, err error) {
+func (d *Driver) readFolderAsItIs() (disk storage.Store, c *core.Core, err error) {
 	if disk, err = d.folder.Open(); err == nil {
 		c, err = d.readCore(disk)
 	}
 	return disk, c, err
 }
 
-func (d *Driver) readCore(disk *store.Store) (*core.Core, error) {
+func (d *Driver) readCore(disk storage.Store) (*core.Core, error) {
 	config := d.configFor(disk)
 	if !disk.InMemory() {
 		config = d.Config(disk)
@@ -76,9 +76,9 @@ func (d *Driver) readCore(disk *store.Store) (*core.Core, error) {
 // salvage puts what is left of the folder's vault in its place. It changes nothing unless that can be loaded.
 // A store that is not known to be damaged is left as it is, unless it has a bad block.
 func (d *Driver) salvage(damaged, lostBase bool) error {
-	left, _, err := d.mend(lostBase, func(tableOf store.TableOf) (*store.Remains, error) {
+	left, _, err := d.mend(lostBase, func(tableOf storage.TableOf) (storage.Remains, error) {
 		left, err := d.folder.Salvage(tableOf)
-		if err == nil && !damaged && !left.BadBlocks {
+		if err == nil && !damaged && !left.Found().BadBlocks {
 			return nil, left.Close()
 		}
 		return left, err
@@ -90,16 +90,16 @@ func (d *Driver) salvage(damaged, lostBase bool) error {
 }
 
 // salvager reads the remains of a vault. It may return none.
-type salvager func(store.TableOf) (*store.Remains, error)
+type salvager func(storage.TableOf) (storage.Remains, error)
 
 // salvageInMemory is for a folder that cannot be written to, or has no room.
-func (d *Driver) salvageInMemory(read salvager) (*store.Store, *core.Core, error) {
+func (d *Driver) salvageInMemory(read salvager) (storage.Remains, *core.Core, error) {
 	left, c, err := d.mend(false, read)
 	if err != nil {
 		return nil, nil, err
 	}
 	left.Seal()
-	return left.Store, c, nil
+	return left, c, nil
 }
 
 // leaveMemory rebuilds a store that was salvaged in memory, once its folder has room. It needs the lock.
@@ -116,13 +116,14 @@ func (d *Driver) leaveMemory() {
 }
 
 // mend makes some remains into a store that loads. It strands a base only if told to, or if there is no other way.
-func (d *Driver) mend(strandBases bool, read salvager) (left *store.Remains, c *core.Core, err error) {
+func (d *Driver) mend(strandBases bool, read salvager) (left storage.Remains, c *core.Core, err error) {
 	if left, err = read(salvage.TableOf); left == nil {
 		return nil, nil, err
 	}
-	err = replica.Salvage(replica.Remains{Disk: left.Store, Others: left.Others, Latest: left.Latest, Whole: left.Whole, StrandBases: strandBases})
+	found := left.Found()
+	err = replica.Salvage(replica.Remains{Disk: left, Others: found.Others, Latest: found.Latest, Whole: found.Whole, StrandBases: strandBases})
 	if err == nil {
-		c, err = d.readCore(left.Store)
+		c, err = d.readCore(left)
 	}
 	if err == nil && (strandBases || !d.baseIsLost(c)) {
 		return left, c, nil

@@ -4,14 +4,14 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/device/marks"
-	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/members/keys"
 )
 
 // OpenSnapshot returns a driver that only reads. It has no store, and so is never flushed. Forget closes it.
 // seemsRolledBack says that the marks are ahead of the snapshot, and that the device did not know.
-func OpenSnapshot(o Options, snapshot *store.Snapshot) (d *Driver, seemsRolledBack bool, err error) {
+func OpenSnapshot(o Options, snapshot storage.Snapshot) (d *Driver, seemsRolledBack bool, err error) {
 	d = onlyReading(o)
 	if d.core, err = core.Open(d.configFor(snapshot)); err != nil {
 		return nil, false, err
@@ -26,9 +26,9 @@ func OpenSnapshot(o Options, snapshot *store.Snapshot) (d *Driver, seemsRolledBa
 }
 
 // OpenDamaged is OpenSnapshot for what a damaged folder still has. outdated reports whether that has been written to since.
-func OpenDamaged(o Options, failed *store.Snapshot) (d *Driver, outdated func() bool, err error) {
+func OpenDamaged(o Options, failed storage.Snapshot) (d *Driver, outdated func() bool, err error) {
 	d = onlyReading(o)
-	var left *store.Store
+	var left storage.Remains
 	if left, d.core, err = d.salvageInMemory(failed.SalvageInMemory); err != nil {
 		return nil, nil, err
 	}
@@ -36,7 +36,7 @@ func OpenDamaged(o Options, failed *store.Snapshot) (d *Driver, outdated func() 
 }
 
 func onlyReading(o Options) *Driver {
-	return &Driver{options: o, marks: marks.New(o.StateDir, o.Dir, o.Logger), started: time.Now(), guard: keys.LinkGuard{Optional: true}}
+	return &Driver{options: o, marks: marks.New(o.Storage.Marks(o.StateDir), o.Dir, o.Logger), started: time.Now(), guard: keys.LinkGuard{Optional: true}}
 }
 
 // Forget drops the keys and records of a driver on a snapshot.

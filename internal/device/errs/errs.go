@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strings"
 
-	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
@@ -48,7 +48,7 @@ func Public(err error) error {
 	case errors.Is(err, records.ErrExists):
 		return Also(err, ErrExists)
 	case errors.Is(err, records.ErrChanged):
-		return Also(err, store.ErrChanged)
+		return Also(err, storage.ErrChanged)
 	}
 	return err
 }

@@ -11,7 +11,7 @@ import (
 	"log/slog"
 	"path/filepath"
 
-	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/sync/core"
@@ -20,16 +20,16 @@ import (
 
 // Keeper has the marks of one folder. Its device's lock guards it.
 type Keeper struct {
-	files  store.Marks
+	files  storage.Marks
 	dir    string
 	logger *slog.Logger
 	tenant format.DeviceID // the device that the marks name as this folder's
 	failed bool            // a mark could not be written, and that has been logged
 }
 
-// New returns the keeper of the marks, in stateDir, for the device in dir.
-func New(stateDir, dir string, logger *slog.Logger) *Keeper {
-	return &Keeper{files: store.Marks(stateDir), dir: dir, logger: logger}
+// New returns the keeper of the marks for the device in dir.
+func New(files storage.Marks, dir string, logger *slog.Logger) *Keeper {
+	return &Keeper{files: files, dir: dir, logger: logger}
 }
 
 func (k *Keeper) path() []byte {
@@ -133,6 +133,6 @@ func (k *Keeper) NameTenant(c *core.Core, mark kv.Mark) error {
 }
 
 // Tickets returns the file of this folder's tickets, which is kept beside its marks.
-func (k *Keeper) Tickets(key crypt.Secret) store.Tickets {
+func (k *Keeper) Tickets(key crypt.Secret) storage.Tickets {
 	return k.files.Tickets(markName("tickets", k.path()), key)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 )
@@ -13,7 +14,7 @@ func TestTheDevicesMarkOnlyRisesWhileEachFolderKeepsItsOwn(t *testing.T) {
 	at := func(n byte) kv.Mark {
 		return kv.Mark{Version: kv.MarkVersion, Device: id, Pos: uint64(n), Counter: uint64(n), Head: format.Hash{n}}
 	}
-	original, older := New(state, "original", nil), New(state, "copy", nil)
+	original, older := New(store.Marks(state), "original", nil), New(store.Marks(state), "copy", nil)
 	if err := errors.Join(original.writeMark(id, at(9)), older.writeMark(id, at(4))); err != nil {
 		t.Fatal(err)
 	}

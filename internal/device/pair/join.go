@@ -16,7 +16,7 @@ import (
 	"keystead.example/keystead/internal/device/rounds"
 	"keystead.example/keystead/internal/device/wording"
 	"keystead.example/keystead/internal/host/paths"
-	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
@@ -69,7 +69,7 @@ type joining struct {
 	device *driver.Driver
 
 	earlier      *core.Core
-	earlierStore *store.Store
+	earlierStore storage.Store
 }
 
 func (j *joining) close() {
@@ -93,7 +93,7 @@ func (j *joining) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = d.Install(func(disk *store.Store) (*core.Core, error) {
+	err = d.Install(func(disk storage.Store) (*core.Core, error) {
 		c, err := core.Join(d.Config(disk), fresh, wrapping(), j.Code.Vault, reply.Welcome)
 		if err != nil {
 			return nil, err

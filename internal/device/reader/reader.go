@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"keystead.example/keystead/internal/device/driver"
-	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/sync/core"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/records"
@@ -57,7 +57,7 @@ func (r *Reader) load(ctx context.Context, damaged bool) error {
 	for range readerTries {
 		f, err := freeze(ctx, r.options, damaged)
 		// The second copy of the head is ahead of a snapshot also if the app has written since.
-		if errors.Is(err, store.ErrChanged) || err == nil && f.seemsRolledBack && f.outdated() {
+		if errors.Is(err, storage.ErrChanged) || err == nil && f.seemsRolledBack && f.outdated() {
 			continue
 		}
 		if err == nil {
@@ -65,12 +65,15 @@ func (r *Reader) load(ctx context.Context, damaged bool) error {
 		}
 		return err
 	}
-	return store.ErrChanged
+	return storage.ErrChanged
 }
 
 // freeze salvages in memory a store that turns out to be damaged, or is known to be.
 func freeze(ctx context.Context, o driver.Options, damaged bool) (*frozen, error) {
-	snapshot, err := store.TakeSnapshot(ctx, o.Dir)
+	snapshot, err := o.Storage.Snapshot(ctx, o.Dir)
+	if snapshot == nil {
+		return nil, err
+	}
 	f := &frozen{outdated: snapshot.Outdated}
 	if err == nil && !damaged {
 		f.device, f.seemsRolledBack, err = driver.OpenSnapshot(o, snapshot)
@@ -95,12 +98,12 @@ func (r *Reader) Unlock(open func(*driver.Driver) error) error {
 			err = d.Read(func(*records.State) error { return nil })
 		}
 		damaged := try == 0 && errors.Is(err, kv.ErrDamaged) // Only merging reads the snapshot.
-		if !errors.Is(err, store.ErrChanged) && !damaged {
+		if !errors.Is(err, storage.ErrChanged) && !damaged {
 			return err
 		}
 		if err := r.load(context.Background(), damaged); err != nil {
 			return err
 		}
 	}
-	return store.ErrChanged
+	return storage.ErrChanged
 }

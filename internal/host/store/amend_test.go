@@ -10,6 +10,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -32,7 +33,7 @@ func amendAndLook(t *testing.T, killed bool) {
 		want = want.with(writes)
 	}
 	ok(t, s.SetAside(now))
-	name, plan := keptName(now, earlierSuffix), func(kv.Disk) ([]kv.Write, error) { return key("nothing"), nil }
+	name, plan := storage.KeptName(now, storage.EarlierSuffix), func(kv.Disk) ([]kv.Write, error) { return key("nothing"), nil }
 	if err := s.folder.AmendEarlier(name, plan); err == nil {
 		t.Error("it amended a second name of the folder's vault")
 	}

@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 
+	"keystead.example/keystead/internal/host/storage"
+	"keystead.example/keystead/internal/host/storage/checksum"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
@@ -32,7 +34,7 @@ func audit(file *os.File, keep keeper) (found audited, err error) {
 	err = found.read(file, keep)
 	// A reader takes no lock.
 	if now, metaErr := latestMeta(file); err != nil && metaErr == nil && now != found.meta {
-		return found, ErrChanged
+		return found, storage.ErrChanged
 	}
 	return found, err
 }
@@ -58,7 +60,7 @@ func (a *audited) read(file *os.File, keep keeper) error {
 	if c.fault != nil {
 		return c.fault
 	} else if tallied && stored != c.tally {
-		return fmt.Errorf("%w: an entry is missing or out of date", kv.ErrDamaged)
+		return storage.ErrTally
 	}
 	a.tally = c.tally
 	// Without a tally, the fault could as well be in the tree.
@@ -135,7 +137,7 @@ func (c *contents) visit(buckets [][]byte, key []byte, value extent) error {
 		}
 	}
 	if c.fault == nil {
-		c.fault = checkStored(key, stored)
+		c.fault = checksum.Check(key, stored)
 	}
 	return nil
 }
@@ -168,7 +170,7 @@ func (s *Store) AuditInTurns(turn txn.Turn) error {
 		if err := s.Check(); err != nil {
 			return err
 		} else if s.memory != nil {
-			return fmt.Errorf("%w: %w", kv.ErrDamaged, errInMemory)
+			return fmt.Errorf("%w: %w", kv.ErrDamaged, storage.ErrInMemory)
 		} else if s.db == nil {
 			return errClosed
 		}
@@ -191,18 +193,4 @@ func (s *Store) AuditInTurns(turn txn.Turn) error {
 }
 
 // RewriteMended stores anew the chunks that reads have had to mend, before a second byte rots. If there were any, it says so with ErrDamaged.
-func (s *Store) RewriteMended() (found error) {
-	for name := range s.folder.mended.Range {
-		key := fmt.Append(nil, name)
-		chunk, err := s.Get(kv.Chunks, key)
-		if chunk != nil {
-			err = s.Commit([]kv.Write{{Table: kv.Chunks, Key: key, Value: chunk}})
-		}
-		if err != nil {
-			return fmt.Errorf("%w: a chunk has a wrong byte, and cannot be written anew: %w", kv.ErrDamaged, err)
-		}
-		s.folder.mended.Delete(name)
-		found = fmt.Errorf("%w: a chunk had a wrong byte, which is now mended; nothing is lost, but check the disk", kv.ErrDamaged)
-	}
-	return found
-}
+func (s *Store) RewriteMended() error { return s.folder.mended.Rewrite(s) }

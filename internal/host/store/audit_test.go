@@ -11,6 +11,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
+	"keystead.example/keystead/internal/host/storage/checksum"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
@@ -43,7 +44,7 @@ func asAnEarlierRelease(t *testing.T, s *Store, change func(*bolt.Tx) error) {
 	db, err := bolt.Open(s.folder.path(fileName), 0o600, &bolt.Options{NoSync: true})
 	ok(t, err)
 	ok(t, errors.Join(db.Update(func(tx *bolt.Tx) error {
-		return errors.Join(change(tx), tx.Bucket(versionKey).Put(generationKey, withChecksum(generationKey, generationAfter(nil))))
+		return errors.Join(change(tx), tx.Bucket(versionKey).Put(generationKey, checksum.Add(generationKey, generationAfter(nil))))
 	}), db.Close()))
 }
 
@@ -118,7 +119,7 @@ func TestALostWriteIsDamage(t *testing.T) {
 	s := fresh(t)
 	ok(t, errors.Join(s.Commit(put("before")), s.Settle(), s.Close()))
 	data := read(t, s, fileName)
-	stale := bytes.ReplaceAll(data, withChecksum([]byte{0}, []byte("before")), withChecksum([]byte{0}, []byte("sooner")))
+	stale := bytes.ReplaceAll(data, checksum.Add([]byte{0}, []byte("before")), checksum.Add([]byte{0}, []byte("sooner")))
 	ok(t, os.WriteFile(s.folder.path(fileName), stale, 0o600))
 	if err := crash(t, s); !errors.Is(err, kv.ErrDamaged) {
 		t.Fatalf("got %v", err)

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"syscall"
+
+	"keystead.example/keystead/internal/host/storage"
 )
 
 const (
@@ -14,9 +16,6 @@ const (
 	// mostBadBlocks tells rot from a disk that is failing as a whole.
 	mostBadBlocks = 256
 )
-
-// IsDiskFault reports whether an error is the one that a bad sector gives. Other faults give it too.
-func IsDiskFault(err error) bool { return errors.Is(err, syscall.EIO) }
 
 // patchyFile reads zeros for the blocks that the disk cannot read.
 type patchyFile struct {
@@ -38,13 +37,13 @@ func (f *Folder) patchy(file *os.File) (*patchyFile, error) {
 }
 
 func (p *patchyFile) ReadAt(data []byte, at int64) (done int, err error) {
-	if done, err = p.from.ReadAt(data, at); !IsDiskFault(err) {
+	if done, err = p.from.ReadAt(data, at); !storage.IsDiskFault(err) {
 		return done, err
 	}
 	for done < len(data) {
 		from := at + int64(done)
 		part := data[done:min(done+diskBlock-int(from%diskBlock), len(data))]
-		if n, err := p.from.ReadAt(part, from); IsDiskFault(err) && (len(p.bad) < mostBadBlocks || p.bad[from/diskBlock]) {
+		if n, err := p.from.ReadAt(part, from); storage.IsDiskFault(err) && (len(p.bad) < mostBadBlocks || p.bad[from/diskBlock]) {
 			p.bad[from/diskBlock] = true
 			clear(part)
 		} else if err != nil {
@@ -58,7 +57,7 @@ func (p *patchyFile) ReadAt(data []byte, at int64) (done int, err error) {
 // confirm fails if a block that was given up can be read after all. A fault that passes must cost nothing.
 func (p *patchyFile) confirm() error {
 	for block := range p.bad {
-		if _, err := p.from.ReadAt(make([]byte, diskBlock), block*diskBlock); !IsDiskFault(err) {
+		if _, err := p.from.ReadAt(make([]byte, diskBlock), block*diskBlock); !storage.IsDiskFault(err) {
 			return fmt.Errorf("the disk fails now and then: %w", syscall.EIO)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -42,7 +43,7 @@ func TestAnUnreadableBlockCostsWhatIsInItAndOnlyIfItStaysSo(t *testing.T) {
 			}
 			return &badSector{file, at - at%diskBlock, times}
 		}
-		if _, err := s.folder.Salvage(bodiesOnly); !IsDiskFault(err) {
+		if _, err := s.folder.Salvage(bodiesOnly); !storage.IsDiskFault(err) {
 			t.Fatalf("a fault of %s that passes gives %v", name, err)
 		}
 		times = -1

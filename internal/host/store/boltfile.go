@@ -14,6 +14,7 @@ import (
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -145,7 +146,7 @@ func (b *boltFile) audit(forWriting bool) error {
 func (b *boltFile) explain(err error) error {
 	switch {
 	case errors.Is(err, bolterrors.ErrTimeout):
-		return ErrInUse
+		return storage.ErrInUse
 	case errors.Is(err, bolterrors.ErrInvalid), errors.Is(err, bolterrors.ErrChecksum), errors.Is(err, bolterrors.ErrVersionMismatch):
 		return fmt.Errorf("%w: %w", kv.ErrDamaged, err)
 	case b.info.Size() > 0 && b.info.Size() < 2*int64(os.Getpagesize()):
@@ -271,7 +272,7 @@ func (b *boltFile) judgeFailure(tried stamp, cause error) error {
 		b.stamp = tried
 	}
 	_ = b.rewriteMetas() // for the next process to flush, if this one writes no more
-	return maybeSaved(cause)
+	return storage.MaybeSaved(cause)
 }
 
 // rewriteMetas puts the meta pages back on the system's list of work. Linux drops them from it when their flush

@@ -10,6 +10,7 @@ import (
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -33,7 +34,7 @@ func TestOnlyWhatTheFileHoldsMakesItDamaged(t *testing.T) {
 	s := fresh(t)
 	for cause, want := range map[error]error{
 		syscall.ENOMEM: syscall.ENOMEM, syscall.EIO: syscall.EIO, syscall.EMFILE: syscall.EMFILE,
-		syscall.ENOLCK: ErrNoLocks, syscall.EOPNOTSUPP: ErrNoLocks, bolterrors.ErrTimeout: ErrInUse,
+		syscall.ENOLCK: storage.ErrNoLocks, syscall.EOPNOTSUPP: storage.ErrNoLocks, bolterrors.ErrTimeout: storage.ErrInUse,
 		bolterrors.ErrInvalid: kv.ErrDamaged, bolterrors.ErrChecksum: kv.ErrDamaged,
 	} {
 		got := s.db.explain(cause)
@@ -70,7 +71,7 @@ func TestAFailureAfterTheMetaPageIsInDoubt(t *testing.T) {
 		tx.OnCommit(func() { panic("in place of a last flush that fails") })
 		return nil
 	})
-	if !errors.Is(err, ErrMaybeSaved) {
+	if !errors.Is(err, storage.ErrMaybeSaved) {
 		t.Fatalf("got %v", err)
 	}
 	ok(t, s.Commit(put(large))) // The file is still this process's own.
@@ -97,7 +98,7 @@ func TestAFailedCommitIsInDoubtOnlyIfARestartMayFindIt(t *testing.T) {
 		ok(t, s.Commit(want))
 		c.fail(s)
 		failFolds(s)
-		if err := s.Commit(put(value)); err == nil || errors.Is(err, ErrMaybeSaved) != c.found {
+		if err := s.Commit(put(value)); err == nil || errors.Is(err, storage.ErrMaybeSaved) != c.found {
 			t.Errorf("%s: %v", name, err)
 		}
 		if c.found {

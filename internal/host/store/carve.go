@@ -10,15 +10,14 @@ import (
 	"os"
 	"slices"
 
+	"keystead.example/keystead/internal/host/storage"
+	"keystead.example/keystead/internal/host/storage/checksum"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
 // A damaged file is read without its tree, any page of which may be what is damaged. The carver looks at every place
 // where a leaf or one of its elements could lie, and takes the entries whose checksums hold. A checksum does not name
 // its table, so the caller tells that from the contents.
-
-// TableOf says to which table an entry belongs, or false if it is no entry of any.
-type TableOf func(key, value []byte) (kv.Table, bool)
 
 const (
 	// notesTable stands for the bucket "version".
@@ -47,7 +46,7 @@ func (s slot) word(n int) int64 { return int64(native.Uint32(s[4*n:])) }
 // fits reports whether the entry could be one of a table's, and lies within some room.
 func (s slot) fits(room int64) bool {
 	at, key, value := s.word(1), s.word(2), s.word(3)
-	return key > 0 && key <= longestKey && at >= elementSize && value >= checksumSize && at+key+value <= room
+	return key > 0 && key <= longestKey && at >= elementSize && value >= checksum.Size && at+key+value <= room
 }
 
 // variants yields the slots that differ in one byte of a position or a length.
@@ -68,7 +67,7 @@ func (s slot) variants() iter.Seq[slot] {
 type carver struct {
 	file           *os.File
 	readable       *patchyFile
-	tableOf        TableOf
+	tableOf        storage.TableOf
 	size, pageSize int64
 	inUse          []bool // for each page; nil if the list of free pages is lost too
 	err            error
@@ -82,7 +81,7 @@ type carver struct {
 }
 
 // carve returns all the entries that a file has, or has had.
-func (f *Folder) carve(file *os.File, tableOf TableOf) (found []remnant, badBlocks bool, err error) {
+func (f *Folder) carve(file *os.File, tableOf storage.TableOf) (found []remnant, badBlocks bool, err error) {
 	readable, err := f.patchy(file)
 	if err != nil {
 		return nil, false, err
@@ -157,7 +156,7 @@ func (c *carver) lookAt(at int64, data []byte) int64 {
 		c.takeLeaf(at, count, further)
 	case slot(data).word(0) == 0 && slot(data).fits(min(c.size-at, carveWindow)):
 		s := slot(data)
-		if _, known := c.taken[at+s.word(1)]; !known && s.word(3) < apartSize+checksumSize {
+		if _, known := c.taken[at+s.word(1)]; !known && s.word(3) < apartSize+checksum.Size {
 			c.take(at+s.word(1), c.read(at+s.word(1), s.word(2)+s.word(3)), s.word(2), false)
 		}
 	}
@@ -193,7 +192,7 @@ func (c *carver) takeSlot(at int64, data []byte) (found bool) {
 		}
 	}
 	// What a variant leads to may be a neighbour of the same size.
-	return s.fits(room) && slices.ContainsFunc(mendings(entryOf(s)), func(entry []byte) bool { return c.take(at+s.word(1), entry, s.word(2), true) }) || found
+	return s.fits(room) && slices.ContainsFunc(checksum.Mendings(entryOf(s)), func(entry []byte) bool { return c.take(at+s.word(1), entry, s.word(2), true) }) || found
 }
 
 // isName helps to catch a key that is cut short. The checksum does not show where a key ends.
@@ -204,12 +203,12 @@ func isName(text []byte) bool {
 // take notes a key, value and checksum, if they are an entry.
 func (c *carver) take(at int64, entry []byte, keySize int64, mended bool) bool {
 	key, stored := entry[:keySize], entry[keySize:]
-	if checkStored(key, stored) != nil {
+	if checksum.Check(key, stored) != nil {
 		return false
 	}
 	t, known := notesTable, bytes.Equal(key, generationKey) || bytes.Equal(key, tallyKey)
 	if !known {
-		if t, known = c.tableOf(key, stored[:len(stored)-checksumSize]); !known {
+		if t, known = c.tableOf(key, stored[:len(stored)-checksum.Size]); !known {
 			return false
 		}
 	}
@@ -230,12 +229,12 @@ func (c *carver) findApart() {
 		size := slot(head[pageHeaderSize:]).word(3)
 		rest := c.read(at+valueAt, min(max(size, (int64(native.Uint32(head[12:]))+1)*c.pageSize), carveWindow))
 		var names [][]byte
-		if size >= checksumSize && size <= int64(len(rest)) {
-			hash := sha256.Sum256(rest[:size-checksumSize])
+		if size >= checksum.Size && size <= int64(len(rest)) {
+			hash := sha256.Sum256(rest[:size-checksum.Size])
 			names = [][]byte{hash[:]}
-			if checkStored(hash[:], rest[:size]) != nil {
-				sum := checksumOfKey(rest[:size])
-				names = slices.Concat(keys[sum], endingsWith(sum, rest[:size-checksumSize]))
+			if checksum.Check(hash[:], rest[:size]) != nil {
+				sum := checksum.OfKey(rest[:size])
+				names = slices.Concat(keys[sum], endingsWith(sum, rest[:size-checksum.Size]))
 			}
 		}
 		for _, name := range slices.Concat(names, c.names[at]) {
@@ -251,7 +250,7 @@ func (c *carver) findApart() {
 // endingsWith returns the key with a checksum, if a value ends in it, as a small chunk's spare does.
 func endingsWith(sum uint32, value []byte) (keys [][]byte) {
 	for key := value[max(len(value)-longestKey, 0):]; len(key) > 0; key = key[1:] {
-		if checksum(key, nil) == sum {
+		if checksum.Of(key, nil) == sum {
 			keys = append(keys, key)
 		}
 	}
@@ -261,7 +260,7 @@ func endingsWith(sum uint32, value []byte) (keys [][]byte) {
 // likelyKeys returns, by their checksums, the keys that a value may have if its bucket is lost.
 func (c *carver) likelyKeys() map[uint32][][]byte {
 	keys := map[uint32][][]byte{}
-	note := func(key []byte) { keys[checksum(key, nil)] = [][]byte{key} }
+	note := func(key []byte) { keys[checksum.Of(key, nil)] = [][]byte{key} }
 	for _, names := range c.names {
 		for _, name := range names {
 			note(name)

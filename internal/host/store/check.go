@@ -7,6 +7,8 @@ import (
 	"io"
 	"io/fs"
 	"os"
+
+	"keystead.example/keystead/internal/host/storage"
 )
 
 // Check returns ErrReplaced, from then on, once the folder no longer holds what this process
@@ -19,11 +21,11 @@ func (s *Store) Check() error {
 	err := s.db.inPlace()
 	if err == nil {
 		err = cmp.Or(s.folder.stillLocked(), s.tailInPlace())
-		if errors.Is(err, ErrReplaced) && s.tail.end > 0 {
+		if errors.Is(err, storage.ErrReplaced) && s.tail.end > 0 {
 			_ = s.fold(nil) // bbolt's file is still ours, and can rescue the tail's commits from memory.
 		}
 	}
-	if errors.Is(err, ErrReplaced) {
+	if errors.Is(err, storage.ErrReplaced) {
 		s.replaced = err
 	}
 	return err
@@ -58,7 +60,7 @@ func (s *Store) tailInPlace() error {
 		return nil
 	}
 	err := s.tail.inPlace(s.folder.path(tailName))
-	if err != nil && !errors.Is(err, ErrReplaced) {
+	if err != nil && !errors.Is(err, storage.ErrReplaced) {
 		s.tail.doubt = true
 		return nil
 	}

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/testrun"
 )
 
@@ -112,9 +113,9 @@ func TestACommitAfterMeddlingIsRefusedOrLasts(t *testing.T) {
 			switch err := s.Commit(want); {
 			case err == nil:
 				model{}.with(want).check(t, restart(t, s))
-			case !errors.Is(err, ErrReplaced):
+			case !errors.Is(err, storage.ErrReplaced):
 				t.Fatalf("%s %s in round %d: %v", name, how, round, err)
-			case errors.Is(err, ErrMaybeSaved) && name != tailName: // A tail's exact copy shows only once it lacks a commit.
+			case errors.Is(err, storage.ErrMaybeSaved) && name != tailName: // A tail's exact copy shows only once it lacks a commit.
 				t.Fatalf("%s %s in round %d is noticed only after the write", name, how, round)
 			default:
 				refused++
@@ -147,7 +148,7 @@ func TestNothingIsWrittenToAnotherMachinesFiles(t *testing.T) {
 			ok(t, s.Commit(put("ours  "+large)))
 			theirs := elsewhere(t, elsewhere(t, shared, "theirs"+large), "theirs")
 			swap(s.folder.dir, theirs)
-			if err := use(s); !errors.Is(err, ErrReplaced) {
+			if err := use(s); !errors.Is(err, storage.ErrReplaced) {
 				t.Errorf("%s, %s: %v", how, name, err)
 			}
 			if !theirs.areIn(t, s.folder.dir) {
@@ -165,7 +166,7 @@ func TestALostTailIsRescuedFromMemory(t *testing.T) {
 		older := read(t, s, tailName)
 		ok(t, s.Commit(put("second")))
 		ok(t, meddle(s.folder.path(tailName), older))
-		if err := s.Check(); !errors.Is(err, ErrReplaced) {
+		if err := s.Check(); !errors.Is(err, storage.ErrReplaced) {
 			t.Errorf("%s: %v", how, err)
 		}
 		model{}.with(put("second")).check(t, restart(t, s))
@@ -177,7 +178,7 @@ func TestACommitIsInDoubtIfTheFilesGoMeanwhile(t *testing.T) {
 	s := fresh(t)
 	before := read(t, s, fileName)
 	s.folder.flush = func(*os.File) error { return meddlings["renamed over"](s.folder.path(fileName), before) }
-	if err := s.Commit(put("first")); !errors.Is(err, ErrReplaced) || !errors.Is(err, ErrMaybeSaved) {
+	if err := s.Commit(put("first")); !errors.Is(err, storage.ErrReplaced) || !errors.Is(err, storage.ErrMaybeSaved) {
 		t.Fatalf("got %v", err)
 	}
 }
@@ -191,7 +192,7 @@ func TestReadingAnOverwrittenFileNeitherHangsNorCallsItDamaged(t *testing.T) {
 		ok(t, s.Commit(put(large)))
 		ok(t, meddlings[how](s.folder.path(fileName), older))
 		for range 2 {
-			if _, err := s.Get(put("")[0].Table, []byte{0}); !errors.Is(err, ErrReplaced) {
+			if _, err := s.Get(put("")[0].Table, []byte{0}); !errors.Is(err, storage.ErrReplaced) {
 				t.Errorf("%s: %v", how, err)
 			}
 		}

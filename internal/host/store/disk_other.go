@@ -2,4 +2,6 @@
 
 package store
 
-func diskSpace(string) Space { return Space{} }
+import "keystead.example/keystead/internal/host/storage"
+
+func diskSpace(string) storage.Space { return storage.Space{} }

@@ -2,17 +2,21 @@
 
 package store
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
 
-func diskSpace(dir string) Space {
+	"keystead.example/keystead/internal/host/storage"
+)
+
+func diskSpace(dir string) storage.Space {
 	var disk unix.Statfs_t
 	if unix.Statfs(dir, &disk) != nil {
-		return Space{}
+		return storage.Space{}
 	}
 	return spaceOf(&disk)
 }
 
-func spaceOf(disk *unix.Statfs_t) Space {
+func spaceOf(disk *unix.Statfs_t) storage.Space {
 	block := blockSize(disk)
-	return Space{Free: int64(disk.Bavail) * block, Total: int64(disk.Blocks) * block}
+	return storage.Space{Free: int64(disk.Bavail) * block, Total: int64(disk.Blocks) * block}
 }

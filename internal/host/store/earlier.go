@@ -1,25 +1,13 @@
 package store
 
 import (
-	"errors"
 	"io"
 	"os"
-	"path/filepath"
-	"strings"
 	"syscall"
 	"time"
-)
 
-// An earlier store is the one that a folder had before it was paired again. It may be the only copy of the
-// vault that can be read, so no timer deletes it.
-const (
-	earlierSuffix = ".db"
-	sealedSuffix  = ".backup"
+	"keystead.example/keystead/internal/host/storage"
 )
-
-func isEarlier(name string) bool {
-	return strings.HasPrefix(name, keptPrefix) && strings.HasSuffix(name, earlierSuffix)
-}
 
 // Vacate closes the vault, durable in its one file, so that another can take its place.
 func (s *Store) Vacate() error { return s.seal() }
@@ -29,22 +17,19 @@ func (s *Store) SetAside(now time.Time) error {
 	if err := s.seal(); err != nil {
 		return err
 	}
-	return s.folder.duplicate(fileName, keptName(now, earlierSuffix))
+	return s.folder.duplicate(fileName, storage.KeptName(now, storage.EarlierSuffix))
 }
 
 // Earlier names the earlier stores in dir.
 func Earlier(dir string) (names []string, err error) {
 	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
-		if isEarlier(e.Name()) {
+		if storage.IsEarlier(e.Name()) {
 			names = append(names, e.Name())
 		}
 	}
 	return names, err
 }
-
-// ErrNotEarlier says that a file is only a second name of the vault's own, which a pairing left when it was cut short.
-var ErrNotEarlier = errors.New("the store that was set aside is still the folder's vault")
 
 // OpenEarlier opens an earlier store for reading. It needs no lock on the folder, since AmendEarlier waits for readers.
 func OpenEarlier(dir, name string) (*Store, error) {
@@ -57,7 +42,7 @@ func (f *Folder) openEarlier(name string) (*Store, error) {
 		return nil, err
 	}
 	if stillNamed(f.path(fileName), info) == nil {
-		return nil, ErrNotEarlier
+		return nil, storage.ErrNotEarlier
 	}
 	s := &Store{folder: f}
 	return s, s.open(name)
@@ -68,12 +53,12 @@ func (f *Folder) Reinstate(name string) error { return f.rename(name, fileName) 
 
 // KeepSealed writes a backup of an earlier store beside it, which expires as if set aside with that.
 // It does not begin one that would fill the disk.
-func (f *Folder) KeepSealed(earlier *Store, backUp func(io.Writer) error) error {
-	if !f.hasRoom(earlier.entriesSize() + leastReserve) {
+func (f *Folder) KeepSealed(kept storage.Store, backUp func(io.Writer) error) error {
+	earlier := kept.(*Store)
+	if !f.hasRoom(earlier.entriesSize() + storage.LeastReserve) {
 		return syscall.ENOSPC
 	}
-	name := earlier.name
-	return f.write(strings.TrimSuffix(name, filepath.Ext(name))+sealedSuffix, func(file *os.File) error { return backUp(file) })
+	return f.write(storage.SealedName(earlier.name), func(file *os.File) error { return backUp(file) })
 }
 
 // DropEarlier deletes an earlier store, durably.

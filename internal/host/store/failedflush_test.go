@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -57,7 +58,7 @@ func TestAnEarlierStoreIsMadeDurableBeforeItIsAmended(t *testing.T) {
 	s, now := fresh(t), time.Now()
 	ok(t, s.SetAside(now))
 	ok(t, s.folder.discard(fileName))
-	name := keptName(now, earlierSuffix)
+	name := storage.KeptName(now, storage.EarlierSuffix)
 	before := string(read(t, s, name))
 	s.folder.flush = func(*os.File) error { return syscall.EIO }
 	err := s.folder.AmendEarlier(name, func(kv.Disk) ([]kv.Write, error) { return put("amended"), nil })

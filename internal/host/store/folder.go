@@ -4,18 +4,15 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/gofrs/flock"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/host/wholefile"
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -24,7 +21,6 @@ const (
 	stagedName  = "vault.db.new"
 	partialName = "backup.new"
 	lockName    = "lock"
-	keptPrefix  = "kept-"
 )
 
 // Folder is a device's folder, held by this process.
@@ -35,7 +31,7 @@ type Folder struct {
 	// bbolt's own lock keeps writers out.
 	locked fs.FileInfo
 	// Space measures the folder's disk.
-	Space func(dir string) Space
+	Space func(dir string) storage.Space
 	// NoSync has every commit go straight to bbolt, unflushed, unless keepsTail is set too.
 	NoSync, keepsTail bool
 	// These are syncData and wholefile.SyncDir, unless a test watches.
@@ -44,10 +40,10 @@ type Folder struct {
 	// reader, if a test sets it, stands between a salvage and the files.
 	reader  func(*os.File) io.ReaderAt
 	above   []string // the folders to flush before a first vault is installed
-	frozen  []*Frozen
+	frozen  storage.Freezer
 	rewrite *rewrite    // nil unless the vault's file is being copied
 	named   atomic.Bool // this process has made the vault's name durable
-	mended  sync.Map    // the keys of the chunks in which a read has met a wrong byte
+	mended  storage.Mended
 }
 
 // SkipFlushes is labhook.Hooks.NoSync. Commits take the same way as ever, and only the flushes are left out.
@@ -85,7 +81,7 @@ func Lock(dir string, create bool) (*Folder, error) {
 	case err != nil:
 		return nil, explainLock(err)
 	case !ok:
-		return nil, ErrInUse
+		return nil, storage.ErrInUse
 	}
 	if f.locked, err = f.lock.Stat(); err != nil {
 		return nil, errors.Join(err, f.Unlock())
@@ -191,19 +187,6 @@ func (f *Folder) flushFile(name string) error {
 	return errors.Join(f.flush(file), file.Close())
 }
 
-const keptTime = "20060102T150405.000Z"
-
-func keptName(now time.Time, suffix string) string {
-	return keptPrefix + now.UTC().Format(keptTime) + suffix
-}
-
-// keptStamp returns what is the same in the names of all files that were set aside together.
-func keptStamp(name string) (string, bool) {
-	stamp, ok := strings.CutPrefix(strings.TrimSuffix(name, filepath.Ext(name)), keptPrefix)
-	_, err := time.Parse(keptTime, stamp)
-	return stamp, ok && err == nil
-}
-
 // Expire deletes the files that were set aside, once their time is up. timed is given the stamps of all, and picks those.
 // It leaves the earlier stores among them, and returns their names.
 func (f *Folder) Expire(timed func(stamps []string) (expired []string)) (earlier []string) {
@@ -211,20 +194,9 @@ func (f *Folder) Expire(timed func(stamps []string) (expired []string)) (earlier
 	if err != nil {
 		return nil
 	}
-	names := map[string][]string{}
-	for _, e := range entries {
-		if stamp, ok := keptStamp(e.Name()); ok {
-			names[stamp] = append(names[stamp], e.Name())
-		}
-	}
-	for _, stamp := range timed(slices.Sorted(maps.Keys(names))) {
-		for _, name := range names[stamp] {
-			if isEarlier(name) {
-				earlier = append(earlier, name)
-			} else {
-				_ = os.Remove(f.path(name)) // The next start tries again.
-			}
-		}
+	earlier, others := storage.Expired(lists.Map(entries, fs.DirEntry.Name), timed)
+	for _, name := range others {
+		_ = os.Remove(f.path(name)) // The next start tries again.
 	}
 	return earlier
 }

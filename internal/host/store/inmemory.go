@@ -5,6 +5,8 @@ import (
 	"os"
 	"slices"
 
+	"keystead.example/keystead/internal/host/storage"
+	"keystead.example/keystead/internal/host/storage/checksum"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -32,7 +34,7 @@ func newInMemory(f *Folder, seen []os.FileInfo, present map[cell]remnant) *Store
 func (m *inMemory) commit(writes []kv.Write) {
 	for _, w := range writes {
 		if delete(m.tables[w.Table], string(w.Key)); w.Value != nil {
-			stored := withChecksum(w.Key, w.Value)
+			stored := checksum.Add(w.Key, w.Value)
 			m.tables[w.Table][string(w.Key)] = extent{start: stored, size: int64(len(stored))}
 		}
 	}
@@ -52,8 +54,8 @@ func (s *Store) storedInMemory(t kv.Table, key string) ([]byte, error) {
 	}
 	defer file.Close()
 	stored := make([]byte, place.size)
-	if _, err = file.ReadAt(stored, place.at); checkStored([]byte(key), stored) != nil && s.Outdated() {
-		return nil, ErrChanged
+	if _, err = file.ReadAt(stored, place.at); checksum.Check([]byte(key), stored) != nil && s.Outdated() {
+		return nil, storage.ErrChanged
 	}
 	return stored, err
 }
@@ -98,6 +100,6 @@ func (f *Folder) HasRoomToSalvage() bool {
 func (r *Remains) Seal() { r.memory.sealed = true }
 
 // SalvageInMemory is that of the folder which a snapshot could not be taken of.
-func (s *Snapshot) SalvageInMemory(tableOf TableOf) (*Remains, error) {
-	return s.folder.SalvageInMemory(tableOf)
+func (s *Snapshot) SalvageInMemory(tableOf storage.TableOf) (storage.Remains, error) {
+	return asRemains(s.folder.SalvageInMemory(tableOf))
 }

@@ -1,12 +1,12 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 )
@@ -20,28 +20,20 @@ func (m Marks) path(device format.DeviceID) string {
 }
 
 // Read returns a device's mark, or a zero one.
-func (m Marks) Read(device format.DeviceID) (mark kv.Mark) {
+func (m Marks) Read(device format.DeviceID) kv.Mark {
 	file, err := openOften(m.path(device), os.O_RDONLY)
 	if err != nil {
-		return mark
+		return kv.Mark{}
 	}
 	defer file.Close()
 	var buffer [128]byte // more than a mark takes
 	n, _ := file.Read(buffer[:])
-	data := buffer[:n]
-	end := len(data) - checksumSize
-	if end < 0 || checksum(nil, data[:end]) != binary.BigEndian.Uint32(data[end:]) {
-		return mark
-	}
-	if _, err := binary.Decode(data[:end], binary.BigEndian, &mark); err != nil || mark.Version != kv.MarkVersion {
-		return kv.Mark{}
-	}
-	return mark
+	return storage.DecodeMark(buffer[:n])
 }
 
 // Write replaces a device's mark.
 func (m Marks) Write(device format.DeviceID, mark kv.Mark) error {
-	data, err := binary.Append(nil, binary.BigEndian, &mark)
+	data, err := storage.EncodeMark(mark)
 	if err != nil {
 		return err
 	}
@@ -52,6 +44,6 @@ func (m Marks) Write(device format.DeviceID, mark kv.Mark) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(binary.BigEndian.AppendUint32(data, checksum(nil, data)))
+	_, err = file.Write(data)
 	return errors.Join(err, file.Close())
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"keystead.example/keystead/internal/host/storage/checksum"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 )
@@ -15,7 +16,7 @@ func FuzzMark(f *testing.F) {
 	seed, _ := binary.Append(nil, binary.BigEndian, &kv.Mark{Version: kv.MarkVersion, Counter: 1})
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, data []byte) {
-		ok(t, os.WriteFile(marks.path(device), binary.BigEndian.AppendUint32(data, checksum(nil, data)), 0o600))
+		ok(t, os.WriteFile(marks.path(device), binary.BigEndian.AppendUint32(data, checksum.Of(nil, data)), 0o600))
 		mark := marks.Read(device)
 		ok(t, os.Remove(marks.path(device)))
 		if ok(t, marks.Write(device, mark)); marks.Read(device) != mark {

@@ -6,24 +6,25 @@ import (
 	"os"
 	"path/filepath"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
 // A folder changes to another vault by one rename. The new vault is first made whole in a folder of its own, so until
 // then nothing has changed, and from then on nothing is missing.
 const (
-	nextDir    = "move-next"
+	nextDir    = storage.NextDir
 	leavingDir = "move-leaving"
-	oldDir     = "moved-from"
+	oldDir     = storage.OldDir
 )
 
 // NextDir returns where to make the vault that is to take this one's place. The next Open deletes what is left there.
 func (f *Folder) NextDir() (string, error) { return f.path(nextDir), f.SettleMove() }
 
-// Supplant closes both stores, and makes next, which is in NextDir, the folder's vault. This one stays in OldDir.
+// Supplant closes both stores, and makes the successor, which is in NextDir, the folder's vault. This one stays in OldDir.
 // After ErrMaybeSaved the folder has either vault, and after any other error this one.
-func (s *Store) Supplant(next *Store) error {
-	f := s.folder
+func (s *Store) Supplant(successor storage.Store) error {
+	f, next := s.folder, successor.(*Store)
 	if err := errors.Join(next.seal(), s.seal()); err != nil {
 		return err
 	}
@@ -35,16 +36,16 @@ func (s *Store) Supplant(next *Store) error {
 	}
 	err = f.duplicate(fileName, filepath.Join(leavingDir, fileName))
 	for _, name := range ours {
-		err = errors.Join(err, f.duplicate(AtticFileName(name), filepath.Join(leavingDir, AtticFileName(name))))
+		err = errors.Join(err, f.duplicate(storage.AtticFileName(name), filepath.Join(leavingDir, storage.AtticFileName(name))))
 	}
 	for _, name := range theirs { // SettleMove deletes those of the vault that does not end up here.
-		err = errors.Join(err, f.duplicate(filepath.Join(nextDir, AtticFileName(name)), AtticFileName(name)))
+		err = errors.Join(err, f.duplicate(filepath.Join(nextDir, storage.AtticFileName(name)), storage.AtticFileName(name)))
 	}
 	if err := errors.Join(err, f.flushDir(f.path(leavingDir))); err != nil {
 		return err
 	}
 	if err := f.rename(filepath.Join(nextDir, fileName), fileName); err != nil {
-		return fmt.Errorf("%w: %w", ErrMaybeSaved, err)
+		return fmt.Errorf("%w: %w", storage.ErrMaybeSaved, err)
 	}
 	_ = f.SettleMove() // The next Open tries again.
 	return nil

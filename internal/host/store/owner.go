@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+
+	"keystead.example/keystead/internal/host/storage"
 )
 
 // CheckWritable fails with ErrReadOnly for a folder that must not be written, although its permissions may allow it.
 func CheckWritable(dir string) error {
 	if isInsideVault(dir, oldDir) {
-		return fmt.Errorf("%w, since it is the vault that this device has left, and will be deleted", ErrReadOnly)
+		return fmt.Errorf("%w, since it is the vault that this device has left, and will be deleted", storage.ErrReadOnly)
 	}
 	return checkOwner(dir)
 }
@@ -29,7 +31,7 @@ func checkOwner(dir string) error {
 	defer os.Remove(trial.Name()) //nolint:errcheck // It is empty.
 	defer trial.Close()
 	if ours, err := trial.Stat(); err == nil && owner(ours) != owner(vault) {
-		return fmt.Errorf("%w for this user, since the vault belongs to user %d", ErrReadOnly, owner(vault))
+		return fmt.Errorf("%w for this user, since the vault belongs to user %d", storage.ErrReadOnly, owner(vault))
 	}
 	return nil
 }

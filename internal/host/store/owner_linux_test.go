@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"golang.org/x/sys/unix"
+
+	"keystead.example/keystead/internal/host/storage"
 )
 
 func TestRootOnlyReadsAnotherUsersFolder(t *testing.T) {
@@ -22,7 +24,7 @@ func TestRootOnlyReadsAnotherUsersFolder(t *testing.T) {
 	ok(t, err)
 	_, replacing := Lock(dir, true)
 	for i, err := range []error{s.Commit(put("refused")), s.Scrub(), s.Shrink(), replacing} {
-		if !errors.Is(err, ErrReadOnly) {
+		if !errors.Is(err, storage.ErrReadOnly) {
 			t.Errorf("write %d gives %v", i, err)
 		}
 	}
@@ -34,7 +36,7 @@ func TestRootOnlyReadsAnotherUsersFolder(t *testing.T) {
 
 // A folder that Docker Desktop shares is read a mebibyte at a time, and counted in blocks of 4 KiB.
 func TestSpaceIsCountedInTheUnitOfTheCounts(t *testing.T) {
-	if got := spaceOf(&unix.Statfs_t{Bsize: 1 << 20, Frsize: 4096, Blocks: 10, Bavail: 2}); got != (Space{Free: 8192, Total: 40960}) {
+	if got := spaceOf(&unix.Statfs_t{Bsize: 1 << 20, Frsize: 4096, Blocks: 10, Bavail: 2}); got != (storage.Space{Free: 8192, Total: 40960}) {
 		t.Errorf("got %+v", got)
 	}
 }

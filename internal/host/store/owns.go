@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"keystead.example/keystead/internal/host/storage"
 )
 
 // Owns reports whether a path is that of a file which the store keeps in some device's folder.
@@ -14,5 +16,5 @@ func Owns(path string) bool {
 		return false
 	}
 	name = strings.ToLower(name) // as some file systems take it
-	return name == lockName || slices.ContainsFunc([]string{fileName, tailName, atticPrefix, keptPrefix}, func(own string) bool { return strings.HasPrefix(name, own) })
+	return name == lockName || slices.ContainsFunc([]string{fileName, tailName, storage.AtticPrefix, storage.KeptPrefix}, func(own string) bool { return strings.HasPrefix(name, own) })
 }

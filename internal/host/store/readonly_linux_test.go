@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/host/store/storetest"
 )
 
@@ -23,7 +24,7 @@ func TestAReadOnlyFolderIsReadAndLeftAlone(t *testing.T) {
 		ok(t, err)
 		s.Prepare()
 		for i, err := range []error{s.Commit(put("refused")), s.Tidy(), s.Settle(), s.Scrub(), s.Shrink()} {
-			if !errors.Is(err, ErrReadOnly) || errors.Is(err, ErrMaybeSaved) {
+			if !errors.Is(err, storage.ErrReadOnly) || errors.Is(err, storage.ErrMaybeSaved) {
 				t.Errorf("write %d gives %v", i, err)
 			}
 		}

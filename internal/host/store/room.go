@@ -7,6 +7,8 @@ import (
 	"runtime"
 
 	bolt "go.etcd.io/bbolt"
+
+	"keystead.example/keystead/internal/host/storage"
 )
 
 const (
@@ -15,15 +17,9 @@ const (
 	// A 32-bit program seldom finds the addresses for a map above 1 GiB, since the next size is 2 GiB.
 	// Bulk data stops short of that, so that records can go on growing.
 	maxBulkFile32 = 1<<30 - 128<<20
-	// Bulk data leaves a twentieth of the disk free, within these bounds, for records and other programs.
-	reserveShare               = 20
-	leastReserve, largeReserve = 8 << 20, 256 << 20
 	// bbolt's map doubles up to this size, and then grows by it.
 	mapStep = 1 << 30
 )
-
-// Space is a disk's size in bytes, and how much of it this user may still fill. It is zero if unknown.
-type Space struct{ Free, Total int64 }
 
 // Room returns how many more bytes of attachments the store should take. It leaves enough of
 // the disk, and of what this build can map, for records to go on being saved.
@@ -47,10 +43,7 @@ func (s *Store) CanMap(size int64) error {
 // copyCannotFit reports whether the disk lacks room for the store's entries, however tightly they are packed.
 func (s *Store) copyCannotFit() bool { return !s.folder.hasRoom(s.entriesSize()) }
 
-func (f *Folder) hasRoom(size int64) bool {
-	disk := f.Space(f.dir)
-	return disk.Total == 0 || disk.Free >= size
-}
+func (f *Folder) hasRoom(size int64) bool { return f.Space(f.dir).Fits(size) }
 
 func (s *Store) entriesSize() (least int64) {
 	_ = s.view(func(tx *bolt.Tx) error { // If they cannot be counted, a copy is tried.
@@ -74,7 +67,7 @@ func (s *Store) measure() measures {
 
 // measures are what the room for bulk data depends on.
 type measures struct {
-	disk        Space
+	disk        storage.Space
 	addressBits int
 	// used is where the last page in use ends.
 	used int64
@@ -91,11 +84,8 @@ func (m measures) room() int64 {
 }
 
 func (m measures) diskRoom() int64 {
-	if m.disk.Total == 0 {
-		return math.MaxInt64
-	}
-	spare := m.disk.Free - min(max(m.disk.Total/reserveShare, leastReserve), largeReserve)
-	if m.allotted == 0 {
+	spare := m.disk.ForBulk()
+	if m.disk.Total == 0 || m.allotted == 0 {
 		return spare
 	}
 	// Only whole steps of growth count, and records need room of their own before the next.
@@ -103,5 +93,5 @@ func (m measures) diskRoom() int64 {
 	for size+min(size, mapStep) <= m.allotted+spare {
 		size += min(size, mapStep)
 	}
-	return size - m.used - leastReserve
+	return size - m.used - storage.LeastReserve
 }

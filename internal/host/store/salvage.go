@@ -14,39 +14,41 @@ import (
 	"syscall"
 	"time"
 
+	"keystead.example/keystead/internal/host/storage"
+	"keystead.example/keystead/internal/host/storage/checksum"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
 // The files of a damaged store are kept under these endings, until they expire.
-const damagedSuffix, damagedTailSuffix = ".damaged", ".damaged-tail"
+const damagedSuffix, damagedTailSuffix = storage.DamagedSuffix, ".damaged-tail"
 
 // Remains is what a damaged store still had.
 type Remains struct {
 	// Store is staged, or in memory. It has the entries that are known to have been the present ones.
 	*Store
-	// Latest says that they are of the last commit, and Whole that the tally proves that none is missing.
-	Latest, Whole bool
-	// Others are entries that may have been replaced or deleted since. There are none if it is whole.
-	Others []kv.Write
-	// BadBlocks says that the disk cannot read some of the files, however often it is asked.
-	BadBlocks bool
+	storage.Finds
 
 	oldTail []byte // nil if there was no such file
 }
 
+// Found implements storage.Remains.
+func (r *Remains) Found() storage.Finds { return r.Finds }
+
 // Salvage reads all that it can of the folder's vault, which it does not change.
-func (f *Folder) Salvage(tableOf TableOf) (*Remains, error) {
+func (f *Folder) Salvage(tableOf storage.TableOf) (*Remains, error) {
 	if f.locked == nil {
-		return nil, ErrReadOnly
+		return nil, storage.ErrReadOnly
 	}
 	return f.salvage(tableOf, false)
 }
 
 // SalvageInMemory is Salvage that writes nothing. It needs no lock.
-func (f *Folder) SalvageInMemory(tableOf TableOf) (*Remains, error) { return f.salvage(tableOf, true) }
+func (f *Folder) SalvageInMemory(tableOf storage.TableOf) (*Remains, error) {
+	return f.salvage(tableOf, true)
+}
 
-func (f *Folder) salvage(tableOf TableOf, inMemory bool) (_ *Remains, err error) {
+func (f *Folder) salvage(tableOf storage.TableOf, inMemory bool) (_ *Remains, err error) {
 	seen := f.describeFiles()
 	file, err := os.Open(f.path(fileName))
 	if err != nil {
@@ -71,7 +73,7 @@ func (f *Folder) salvage(tableOf TableOf, inMemory bool) (_ *Remains, err error)
 	t := tail{}
 	t.generation, _ = readGeneration(generation) // The carver has checked it.
 	recent, doubtful := t.salvage(oldTail, file)
-	left := &Remains{Latest: tallied && !t.behind(), BadBlocks: badFile || badTail, oldTail: oldTail}
+	left := &Remains{Finds: storage.Finds{Latest: tallied && !t.behind(), BadBlocks: badFile || badTail}, oldTail: oldTail}
 	if left.Whole = left.Latest && want == 0; !left.Whole {
 		left.Others = doubtful
 		for _, r := range others {
@@ -84,7 +86,7 @@ func (f *Folder) salvage(tableOf TableOf, inMemory bool) (_ *Remains, err error)
 	}
 	if inMemory {
 		if left.Store = newInMemory(f, seen, present); left.Outdated() {
-			return nil, ErrChanged
+			return nil, storage.ErrChanged
 		}
 		return left, left.Commit(recent)
 	}
@@ -101,7 +103,7 @@ func (f *Folder) salvage(tableOf TableOf, inMemory bool) (_ *Remains, err error)
 }
 
 func (r remnant) write(stored []byte) kv.Write {
-	return kv.Write{Table: r.table, Key: []byte(r.key), Value: stored[:len(stored)-checksumSize]}
+	return kv.Write{Table: r.table, Key: []byte(r.key), Value: stored[:len(stored)-checksum.Size]}
 }
 
 // sortOut takes for present an entry whose page is in use, unless another such page has another value for it.
@@ -178,8 +180,8 @@ func (t *tail) mendRecord(data []byte) []byte {
 		return nil
 	}
 	if h := header(data); h.length() <= recordLimit && h.size() <= len(data) {
-		for _, mended := range mendings(slices.Concat(data[lengthAt:h.size()], data[:lengthAt])) {
-			end := len(mended) - checksumSize
+		for _, mended := range checksum.Mendings(slices.Concat(data[lengthAt:h.size()], data[:lengthAt])) {
+			end := len(mended) - checksum.Size
 			if record := intact(slices.Concat(mended[end:], mended[:end])); record != nil {
 				return record
 			}
@@ -222,11 +224,11 @@ func (r *Remains) Replace(now time.Time) error {
 	// The tail is overwritten in place, so a second name would not keep it.
 	if r.oldTail != nil {
 		fill := func(file *os.File) error { _, err := file.Write(r.oldTail); return err }
-		if err := f.write(keptName(now, damagedTailSuffix), fill); err != nil {
+		if err := f.write(storage.KeptName(now, damagedTailSuffix), fill); err != nil {
 			return err
 		}
 	}
-	if err := f.duplicate(fileName, keptName(now, damagedSuffix)); err != nil {
+	if err := f.duplicate(fileName, storage.KeptName(now, damagedSuffix)); err != nil {
 		return err
 	}
 	if err := r.Install(); err != nil {
@@ -240,7 +242,7 @@ func (f *Folder) WipeFromDamaged(keys ...[]byte) error {
 	files, err := os.ReadDir(f.dir)
 	for _, file := range files {
 		switch name := file.Name(); {
-		case !strings.HasPrefix(name, keptPrefix):
+		case !strings.HasPrefix(name, storage.KeptPrefix):
 		case strings.HasSuffix(name, damagedSuffix):
 			err = errors.Join(err, f.wipeEntries(name, keys))
 		case strings.HasSuffix(name, damagedTailSuffix):
@@ -257,7 +259,7 @@ func (f *Folder) WipeFromDamaged(keys ...[]byte) error {
 func (f *Folder) moveDamagedTo(dir string) error {
 	files, err := os.ReadDir(f.dir)
 	for _, file := range files {
-		if name, ending := file.Name(), filepath.Ext(file.Name()); strings.HasPrefix(name, keptPrefix) && (ending == damagedSuffix || ending == damagedTailSuffix) {
+		if name, ending := file.Name(), filepath.Ext(file.Name()); strings.HasPrefix(name, storage.KeptPrefix) && (ending == damagedSuffix || ending == damagedTailSuffix) {
 			err = errors.Join(err, f.rename(name, filepath.Join(dir, name)), f.flushDir(f.path(dir)))
 		}
 	}

@@ -2,53 +2,22 @@ package store
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"errors"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
 	"testing"
 
+	"keystead.example/keystead/internal/host/storage/checksum"
 	"keystead.example/keystead/internal/vault/kv"
 )
-
-func TestAnyOneByteIsMendedByItsChecksum(t *testing.T) {
-	random := rand.NewChaCha8([32]byte{})
-	key, value := []byte("key"), make([]byte, 60)
-	_, _ = random.Read(value)
-	good := slices.Concat(key, withChecksum(key, value))
-	if checksumOfKey(good[len(key):]) != checksum(key, nil) || mendings(good) != nil {
-		t.Fatal("an intact entry is misread")
-	}
-	for at := range good {
-		for wrong := range byte(255) {
-			bad := bytes.Clone(good)
-			if bad[at] ^= wrong + 1; !slices.EqualFunc(mendings(bad), [][]byte{good}, bytes.Equal) {
-				t.Fatalf("byte %d, wrong by %x, is not mended", at, wrong+1)
-			}
-		}
-	}
-}
-
-func TestAChunkIsMendedOnlyIfItsNameProvesIt(t *testing.T) {
-	chunk := []byte(large)
-	name := sha256.Sum256(chunk)
-	for key, mended := range map[string]bool{string(name[:]): true, "another name": false} {
-		stored := withChecksum([]byte(key), chunk)
-		stored[100] ^= 4
-		if got, err := checkedIn(kv.Chunks, []byte(key), stored); bytes.Equal(got, chunk) != mended || errors.Is(err, kv.ErrDamaged) == mended {
-			t.Errorf("%d bytes, and the error %v", len(got), err)
-		}
-	}
-}
 
 func bodiesOnly(key, _ []byte) (kv.Table, bool) { return kv.Bodies, len(key) == 1 }
 
 // A peer chooses the bytes of its edits.
 func TestAValueCannotImitateAnEntry(t *testing.T) {
 	s, key := fresh(t), []byte{1}
-	stored := withChecksum(key, []byte("forged"))
+	stored := checksum.Add(key, []byte("forged"))
 	var forged []byte
 	for _, word := range []int{0, elementSize, len(key), len(stored)} {
 		forged = native.AppendUint32(forged, uint32(word))

@@ -12,12 +12,10 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/vault/kv"
 	"keystead.example/keystead/internal/vault/txn"
 )
-
-// ErrInterrupted ends a ScrubInTurns that must be begun again.
-var ErrInterrupted = errors.New("the rewriting of the store was interrupted")
 
 // What one turn of a rewrite reads.
 const rewriteBytes, rewriteEntries = 1 << 20, 2048
@@ -66,7 +64,7 @@ func (s *Store) ScrubInTurns(turn txn.Turn) error {
 	step := func(f func() error) error {
 		return inTurn(turn, func() error {
 			if s.folder.rewrite != w {
-				return ErrInterrupted
+				return storage.ErrInterrupted
 			}
 			return f()
 		})
@@ -83,7 +81,7 @@ func (s *Store) ScrubInTurns(turn txn.Turn) error {
 
 func inTurn(turn txn.Turn, f func() error) (err error) {
 	if !turn(func() { err = f() }) {
-		return cmp.Or(err, ErrInterrupted)
+		return cmp.Or(err, storage.ErrInterrupted)
 	}
 	return err
 }
@@ -163,7 +161,7 @@ func (w *rewrite) with(f func(*boltFile) error) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.next == nil {
-		return ErrInterrupted
+		return storage.ErrInterrupted
 	}
 	return f(w.next.db)
 }
@@ -198,7 +196,7 @@ func (w *rewrite) catchUp(s *Store) error {
 			return err
 		}
 		if w.sum != s.db.tally() {
-			return fmt.Errorf("%w: an entry is missing or out of date", kv.ErrDamaged)
+			return storage.ErrTally
 		}
 		return w.next.db.update(func(next *bolt.Tx) error {
 			notes := next.Bucket(versionKey)

@@ -7,6 +7,7 @@ import (
 	"os"
 	"testing"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -42,7 +43,7 @@ func TestAScrubThatIsOvertakenAtAnyTurnLeavesNothingErased(t *testing.T) {
 				f()
 				return true
 			})
-			if errors.Is(err, ErrInterrupted) {
+			if errors.Is(err, storage.ErrInterrupted) {
 				err = crash(t, s) // Opening finishes it.
 			}
 			ok(t, err)

@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keystead.example/keystead/internal/host/storage"
+	"keystead.example/keystead/internal/host/storage/checksum"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -23,9 +25,6 @@ const (
 	// that is being added to the tail can look like damage for an instant.
 	sameFailures = 3
 )
-
-// ErrChanged says that another process changed the vault while it was being read.
-var ErrChanged = errors.New("another process changed the vault while it was being read")
 
 // Snapshot is a vault's tables as they stood at one moment. It implements kv.Disk.
 //
@@ -77,8 +76,8 @@ func (s *Snapshot) copyFrom(from *glimpse) error {
 		s.tables[t] = map[string][]byte{}
 	}
 	err := s.survey(from, func(t kv.Table, key []byte, at extent, stored []byte) {
-		if s.tables[t][string(key)] = bytes.Clone(stored[:max(len(stored)-checksumSize, 0)]); t == kv.Chunks {
-			s.sizes[string(key)] = int(at.size) - checksumSize
+		if s.tables[t][string(key)] = bytes.Clone(stored[:max(len(stored)-checksum.Size, 0)]); t == kv.Chunks {
+			s.sizes[string(key)] = int(at.size) - checksum.Size
 		}
 	})
 	for c, value := range from.tail.values {
@@ -110,7 +109,7 @@ func (s *Snapshot) look(ctx context.Context, read func(*glimpse) error) error {
 	giveUp := time.Now().Add(snapshotWait)
 	for failures := 0; ; {
 		err := s.lookOnce(read)
-		if !errors.Is(err, ErrChanged) {
+		if !errors.Is(err, storage.ErrChanged) {
 			failures++
 		}
 		if err == nil || failures == sameFailures || time.Now().After(giveUp) {
@@ -142,10 +141,10 @@ func (s *Snapshot) lookOnce(read func(*glimpse) error) error {
 		err = read(from)
 	}
 	if now, _ := latestMeta(file); now != from.meta || stillNamed(path, before) != nil {
-		return ErrChanged
+		return storage.ErrChanged
 	}
 	if after, statErr := file.Stat(); err != nil && statErr == nil && !sameState(before, after) {
-		return ErrChanged
+		return storage.ErrChanged
 	}
 	if err == nil {
 		s.folder.flushVault(&from.tail) // as in Store.secure
@@ -199,7 +198,7 @@ func (s *Snapshot) Get(t kv.Table, key []byte) (value []byte, err error) {
 		return err
 	})
 	if err == nil && value == nil {
-		err = fmt.Errorf("%w: open it again", ErrChanged)
+		err = fmt.Errorf("%w: open it again", storage.ErrChanged)
 	}
 	return value, err
 }
@@ -214,7 +213,7 @@ func (s *Snapshot) chunkIn(file *os.File, key []byte) ([]byte, error) {
 	if _, err := file.ReadAt(stored, place.at); err != nil {
 		return nil, err
 	}
-	return checkedIn(kv.Chunks, key, stored)
+	return checksum.StripIn(kv.Chunks, key, stored)
 }
 
 func (s *Snapshot) keys(t kv.Table) []string { return slices.Sorted(maps.Keys(s.tables[t])) }

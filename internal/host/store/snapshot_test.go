@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -42,7 +43,7 @@ func TestASnapshotFindsAChunkThatHasMoved(t *testing.T) {
 			t.Errorf("%s has %d bytes: %v", key, len(got), err)
 		}
 	}
-	if _, err := reader.Get(kv.Chunks, []byte("erased")); !errors.Is(err, ErrChanged) {
+	if _, err := reader.Get(kv.Chunks, []byte("erased")); !errors.Is(err, storage.ErrChanged) {
 		t.Errorf("an erased chunk gives %v", err)
 	}
 }

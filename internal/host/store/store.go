@@ -5,12 +5,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"os"
 
 	bolt "go.etcd.io/bbolt"
 
+	"keystead.example/keystead/internal/host/storage"
+	"keystead.example/keystead/internal/host/storage/checksum"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 )
@@ -34,10 +35,7 @@ var (
 	versionKey    = []byte("version")
 	generationKey = []byte("generation")
 	scrubKey      = []byte("scrub")
-	castagnoli    = crc32.MakeTable(crc32.Castagnoli)
 )
-
-const checksumSize = 4
 
 func bucketName(t kv.Table) []byte { return []byte{'t', byte('0' + t)} }
 
@@ -50,11 +48,11 @@ func (s *Store) writable() error {
 	case s.replaced != nil:
 		return s.replaced
 	case s.memory != nil:
-		return errInMemory
+		return storage.ErrInMemory
 	case s.db == nil:
 		return errClosed
 	case s.ReadOnly():
-		return ErrReadOnly
+		return storage.ErrReadOnly
 	}
 	return nil
 }
@@ -156,7 +154,7 @@ func readGeneration(stored []byte) ([]byte, error) {
 	if stored == nil {
 		return nil, nil
 	}
-	return checked(generationKey, stored)
+	return checksum.Strip(generationKey, stored)
 }
 
 // findTail reads the tail that goes with bbolt's contents, unless it is in memory.

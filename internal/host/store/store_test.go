@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/internal/vault/kv"
 )
@@ -224,11 +225,11 @@ func TestScrubLeavesNoOldValue(t *testing.T) {
 func TestScrubBeginsNoCopyThatCannotFit(t *testing.T) {
 	s := fresh(t)
 	ok(t, s.Commit([]kv.Write{{Table: kv.Chunks, Key: []byte("file"), Value: make([]byte, 1<<20)}}))
-	s.folder.Space = func(string) Space { return Space{Free: 1 << 19, Total: 1 << 30} }
+	s.folder.Space = func(string) storage.Space { return storage.Space{Free: 1 << 19, Total: 1 << 30} }
 	if err := s.Scrub(); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("with room for half of it: %v", err)
 	}
-	s.folder.Space = func(string) Space { return Space{Free: 2 << 20, Total: 1 << 30} }
+	s.folder.Space = func(string) storage.Space { return storage.Space{Free: 2 << 20, Total: 1 << 30} }
 	ok(t, s.Scrub())
 }
 
@@ -268,6 +269,6 @@ func TestAVaultSetAsideStaysUntilAnotherIsInstalled(t *testing.T) {
 	ok(t, next.Commit(put("later")))
 	ok(t, next.Install())
 	model{}.with(put("later")).check(t, next)
-	ok(t, s.open(keptName(now, ".db")))
+	ok(t, s.open(storage.KeptName(now, ".db")))
 	model{}.with(put("earlier")).check(t, s)
 }

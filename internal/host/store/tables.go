@@ -2,15 +2,15 @@ package store
 
 import (
 	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"slices"
+	"sync"
 
 	bolt "go.etcd.io/bbolt"
 
+	"keystead.example/keystead/internal/host/storage"
+	"keystead.example/keystead/internal/host/storage/checksum"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -27,41 +27,6 @@ func (s *Store) view(f func(*bolt.Tx) error) error {
 		return errClosed
 	}
 	return s.db.view(f)
-}
-
-func checksum(key, value []byte) uint32 {
-	return crc32.Update(crc32.Checksum(key, castagnoli), castagnoli, value)
-}
-
-func checkStored(key, stored []byte) error {
-	end := len(stored) - checksumSize
-	if end < 0 || checksum(key, stored[:end]) != binary.BigEndian.Uint32(stored[end:]) {
-		return fmt.Errorf("%w: a checksum does not match", kv.ErrDamaged)
-	}
-	return nil
-}
-
-// checked returns a copy of a stored value, if it is intact.
-func checked(key, stored []byte) ([]byte, error) {
-	if err := checkStored(key, stored); err != nil {
-		return nil, err
-	}
-	return bytes.Clone(stored[:len(stored)-checksumSize]), nil
-}
-
-// checkedIn is checked for a value of a table. No audit reads the chunks, so one wrong byte in one is mended here, and proved by its name.
-func checkedIn(t kv.Table, key, stored []byte) ([]byte, error) {
-	value, err := checked(key, stored)
-	if err == nil || t != kv.Chunks {
-		return value, err
-	}
-	for _, entry := range mendings(slices.Concat(key, stored)) {
-		chunk := entry[len(key):max(len(entry)-checksumSize, len(key))]
-		if name := sha256.Sum256(chunk); bytes.HasSuffix(key, name[:]) {
-			return chunk, nil
-		}
-	}
-	return nil, err
 }
 
 // lookUp returns what is stored under a key, or nil.
@@ -81,19 +46,14 @@ func (s *Store) Get(t kv.Table, key []byte) (value []byte, err error) {
 		if value, err = s.storedInMemory(t, string(key)); value == nil || err != nil {
 			return nil, err
 		}
-		return checkedIn(t, key, value)
+		return checksum.StripIn(t, key, value)
 	}
 	if value, ok := s.tail.values[cell{t, string(key)}]; ok || s.lacks(t) {
 		return bytes.Clone(value), nil
 	}
 	err = s.view(func(tx *bolt.Tx) error {
 		if stored := lookUp(tx.Bucket(bucketName(t)), key); stored != nil {
-			if value, err = checked(key, stored); err == nil {
-				return nil
-			}
-			if value, err = checkedIn(t, key, stored); err == nil {
-				s.folder.mended.Store(string(key), true)
-			}
+			value, err = s.folder.mended.Strip(t, key, stored)
 		}
 		return err
 	})
@@ -127,7 +87,7 @@ func (s *Store) each(t kv.Table, visit func(key, stored []byte) error) error {
 			var err error
 			if len(recent) > 0 && (key == nil || bytes.Compare(recent[0].Key, key) <= 0) {
 				if w := recent[0]; w.Value != nil {
-					err = visit(w.Key, withChecksum(w.Key, w.Value))
+					err = visit(w.Key, checksum.Add(w.Key, w.Value))
 				}
 				recent = recent[1:]
 			} else {
@@ -155,7 +115,7 @@ func (s *Store) each(t kv.Table, visit func(key, stored []byte) error) error {
 // Scan implements kv.Disk.
 func (s *Store) Scan(t kv.Table, visit func(key, value []byte) error) error {
 	return s.each(t, func(key, stored []byte) error {
-		value, err := checkedIn(t, key, stored)
+		value, err := checksum.StripIn(t, key, stored)
 		if err != nil {
 			return err
 		}
@@ -167,14 +127,21 @@ func (s *Store) Scan(t kv.Table, visit func(key, value []byte) error) error {
 func (s *Store) Sizes(t kv.Table, visit func(key []byte, size int)) error {
 	if m := s.memory; m != nil {
 		for _, key := range m.keys(t) {
-			visit([]byte(key), int(m.tables[t][key].size)-checksumSize)
+			visit([]byte(key), int(m.tables[t][key].size)-checksum.Size)
 		}
 		return nil
 	}
 	return s.each(t, func(key, stored []byte) error {
-		visit(key, len(stored)-checksumSize)
+		visit(key, len(stored)-checksum.Size)
 		return nil
 	})
+}
+
+// Freeze implements storage.Store.
+func (s *Store) Freeze(owner sync.Locker) (*storage.Frozen, error) {
+	return s.folder.frozen.Freeze(s, func(t kv.Table, visit func(key, stored []byte, size int) error) error {
+		return s.each(t, func(key, stored []byte) error { return visit(key, stored, len(stored)-checksum.Size) })
+	}, owner)
 }
 
 // Commit makes all the writes or none, and returns once they are durable where the next Open
@@ -187,9 +154,7 @@ func (s *Store) Commit(writes []kv.Write) error {
 	if err := s.beforeWriting(); err != nil {
 		return err
 	}
-	for _, f := range s.folder.frozen {
-		f.rescue(writes)
-	}
+	s.folder.frozen.Rescue(writes)
 	if w := s.folder.rewrite; w != nil {
 		w.note(writes)
 	}
@@ -199,13 +164,13 @@ func (s *Store) Commit(writes []kv.Write) error {
 	}
 	if !durable {
 		if err := s.fold(writes); err != nil && visible {
-			return maybeSaved(err)
+			return storage.MaybeSaved(err)
 		} else if err != nil {
 			return err
 		}
 	}
 	s.tail.sign(s.db.file)
-	return maybeSaved(s.Check())
+	return storage.MaybeSaved(s.Check())
 }
 
 func (s *Store) usesTail() bool {
@@ -289,7 +254,7 @@ func (s *Store) fold(writes []kv.Write) error {
 // note ends a fold. A store that is not the vault has no use for a new generation.
 func (s *Store) note(notes *bolt.Bucket, generation []byte, sum tally) (err error) {
 	if generation != nil {
-		err = notes.Put(generationKey, withChecksum(generationKey, generation))
+		err = notes.Put(generationKey, checksum.Add(generationKey, generation))
 	}
 	if err == nil && generation != nil && s.unscrubbed {
 		err = notes.Put(scrubKey, []byte{1})
@@ -300,21 +265,16 @@ func (s *Store) note(notes *bolt.Bucket, generation []byte, sum tally) (err erro
 	return notes.Put(tallyKey, sum.record(notes.Get(generationKey)))
 }
 
-func withChecksum(key, value []byte) []byte {
-	stored := append(make([]byte, 0, len(value)+checksumSize), value...)
-	return binary.BigEndian.AppendUint32(stored, checksum(key, value))
-}
-
 func apply(b *bolt.Bucket, w kv.Write, sum *tally) error {
 	if w.Value != nil {
-		w.Value = withChecksum(w.Key, w.Value)
+		w.Value = checksum.Add(w.Key, w.Value)
 	}
 	return putStored(b, w, sum)
 }
 
 // putStored is apply for a value that has its checksum.
 func putStored(b *bolt.Bucket, w kv.Write, sum *tally) (err error) {
-	stored, apart := w.Value, len(w.Value) >= apartSize+checksumSize
+	stored, apart := w.Value, len(w.Value) >= apartSize+checksum.Size
 	if old := lookUp(b, w.Key); old != nil {
 		*sum -= tallyOf(w.Table, w.Key, int64(len(old)), old)
 	}

@@ -5,13 +5,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"slices"
 
+	"keystead.example/keystead/internal/host/storage/checksum"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/kv"
 )
@@ -37,7 +37,7 @@ const (
 	tailStart = 6 * tailBlock
 
 	generationSize = 8
-	lengthAt       = checksumSize
+	lengthAt       = checksum.Size
 	generationAt   = lengthAt + 4
 	writesAt       = generationAt + generationSize
 )
@@ -124,7 +124,7 @@ func intact(data []byte) []byte {
 		return nil
 	}
 	record := data[:h.size()]
-	if crc32.Checksum(record[lengthAt:], castagnoli) != binary.BigEndian.Uint32(record) {
+	if checksum.Of(nil, record[lengthAt:]) != binary.BigEndian.Uint32(record) {
 		return nil
 	}
 	return record
@@ -199,7 +199,7 @@ func (t *tail) record(writes []kv.Write) []byte {
 	binary.BigEndian.PutUint32(record[lengthAt:], uint32(len(data)))
 	copy(record[generationAt:], t.generation)
 	copy(record[writesAt:], data)
-	binary.BigEndian.PutUint32(record, crc32.Checksum(record[lengthAt:writesAt+len(data)], castagnoli))
+	binary.BigEndian.PutUint32(record, checksum.Of(nil, record[lengthAt:writesAt+len(data)]))
 	return record
 }
 

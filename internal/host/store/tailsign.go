@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"os"
+
+	"keystead.example/keystead/internal/host/storage/checksum"
 )
 
 // A tail that lacks its last records looks whole, and a closed vault has none at all. So bbolt's file has a sign of how
@@ -13,13 +15,13 @@ import (
 //
 // It is written once a record is durable, and the next fold voids it. It needs no flush: a copy reads it at once, one
 // that lags raises no false alarm, and Open brings it up to date. Releases up to 0.6.0 wrote only the generation.
-const tailSignAt, tailSignSize = 128, generationSize + 4 + checksumSize
+const tailSignAt, tailSignSize = 128, generationSize + 4 + checksum.Size
 
 func (t *tail) sign(db *os.File) {
 	if t.end <= t.signed {
 		return
 	}
-	sign := withChecksum(nil, binary.BigEndian.AppendUint32(bytes.Clone(t.generation), uint32(t.end)))
+	sign := checksum.Add(nil, binary.BigEndian.AppendUint32(bytes.Clone(t.generation), uint32(t.end)))
 	if _, err := db.WriteAt(sign, tailSignAt); err == nil { // Otherwise the next commit tries again.
 		t.signed = t.end
 	}
@@ -32,7 +34,7 @@ func (t *tail) readSign(db *os.File) error {
 	switch {
 	case !bytes.Equal(sign[:generationSize], t.generation):
 		t.signed = 0
-	case checkStored(nil, sign) == nil:
+	case checksum.Check(nil, sign) == nil:
 		t.signed = int(min(binary.BigEndian.Uint32(sign[generationSize:]), tailLimit))
 	default:
 		t.signed = tailBlock

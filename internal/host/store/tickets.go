@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 )
@@ -19,7 +20,7 @@ type Tickets struct {
 }
 
 // Tickets returns the file with a name, as it is sealed under a key. Under any other it reads as empty.
-func (m Marks) Tickets(name format.DeviceID, key crypt.Secret) Tickets {
+func (m Marks) Tickets(name format.DeviceID, key crypt.Secret) storage.Tickets {
 	return Tickets{filepath.Join(string(m), name.String()+".tickets"), key}
 }
 

@@ -10,7 +10,7 @@ import (
 )
 
 func TestTicketsAreWrittenOverTheirFile(t *testing.T) {
-	tickets := Marks(t.TempDir()).Tickets(format.DeviceID{1}, crypt.Secret{1})
+	tickets := Marks(t.TempDir()).Tickets(format.DeviceID{1}, crypt.Secret{1}).(Tickets)
 	var first os.FileInfo
 	for _, size := range []int{3000, 9000, 10, 9000} {
 		data := bytes.Repeat([]byte{byte(size)}, size)
@@ -32,7 +32,7 @@ func FuzzTicketsFile(f *testing.F) {
 	f.Add([]byte{})
 	f.Add([]byte{255, 255, 255, 255, 0})
 	f.Add(append([]byte{0, 0, 0, 64}, make([]byte, 64)...))
-	tickets := Marks(f.TempDir()).Tickets(format.DeviceID{1}, crypt.Secret{1})
+	tickets := Marks(f.TempDir()).Tickets(format.DeviceID{1}, crypt.Secret{1}).(Tickets)
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if err := os.WriteFile(tickets.path, file, 0o600); err != nil || tickets.Load() != nil {
 			t.Fatalf("a file that nobody sealed was read: %v", err)

@@ -1,6 +1,10 @@
 package store
 
-import "errors"
+import (
+	"errors"
+
+	"keystead.example/keystead/internal/host/storage"
+)
 
 // Trim gives back the memory in which the file is mapped, by opening it again.
 func (s *Store) Trim() error {
@@ -8,7 +12,7 @@ func (s *Store) Trim() error {
 		return nil
 	}
 	// Opening it again is also the cure for any other failure.
-	if err := s.Check(); errors.Is(err, ErrReplaced) {
+	if err := s.Check(); errors.Is(err, storage.ErrReplaced) {
 		return err
 	}
 	held := s.db

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keystead.example/keystead/internal/device/driver"
-	"keystead.example/keystead/internal/host/store"
+	"keystead.example/keystead/internal/host/storage"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/sync/core"
@@ -23,7 +23,7 @@ func New(t *testing.T) (*driver.Driver, *labhook.Hooks) {
 	t.Helper()
 	hooks := &labhook.Hooks{CheapKDF: true, NoSync: true}
 	d, err := driver.New(labhook.With(t.Context(), hooks), driver.Options{
-		Dir: t.TempDir(), StateDir: t.TempDir(), Network: driver.Network{NoServers: true, TCPOnly: true},
+		Storage: driver.DefaultStorage(), Dir: t.TempDir(), StateDir: t.TempDir(), Network: driver.Network{NoServers: true, TCPOnly: true},
 		Logger: slog.New(slog.DiscardHandler), Now: time.Now,
 		Flag: func([]findings.Finding) {}, Publish: func(core.Output) {}, Closed: func() {},
 	}, true)
@@ -33,7 +33,7 @@ func New(t *testing.T) (*driver.Driver, *labhook.Hooks) {
 	t.Cleanup(d.Abort)
 	keys, wrapped, err := d.NewDevice("laptop", []byte(Passphrase))
 	if err == nil {
-		err = d.Install(func(disk *store.Store) (*core.Core, error) {
+		err = d.Install(func(disk storage.Store) (*core.Core, error) {
 			return core.Create(d.Config(disk), keys, wrapped, crypt.PaperDevice(crypt.NewSecret(rand.Reader)).Identity, nil)
 		}, nil)
 	}

@@ -1,4 +1,4 @@
-package store
+package storage
 
 import (
 	"bytes"
@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 
+	"keystead.example/keystead/internal/host/storage/checksum"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -13,9 +14,10 @@ import (
 // It implements kv.Disk, but the chunks can be scanned only once, and not be read after that. They may be gigabytes,
 // so each stays in the store, as other large values do, unless a commit is about to erase it.
 type Frozen struct {
-	store  *Store
-	owner  sync.Locker
-	tables [kv.NumTables][]frozenEntry
+	store   kv.Disk
+	freezer *Freezer
+	owner   sync.Locker
+	tables  [kv.NumTables][]frozenEntry
 }
 
 type frozenEntry struct {
@@ -24,14 +26,20 @@ type frozenEntry struct {
 	inStore    bool // in place of value
 }
 
+// Freezer has a store's Frozens that are open. The store's lock guards it.
+type Freezer struct{ open []*Frozen }
+
+// Each visits a table in the order of its keys. A chunk may come with its size alone, and any other value with its checksum.
+type Each func(t kv.Table, visit func(key, stored []byte, size int) error) error
+
 // Freeze must be called under owner, the lock that guards the store. The Frozen's methods take it themselves.
-func (s *Store) Freeze(owner sync.Locker) (*Frozen, error) {
-	f := &Frozen{store: s, owner: owner}
+func (z *Freezer) Freeze(store kv.Disk, each Each, owner sync.Locker) (*Frozen, error) {
+	f := &Frozen{store: store, freezer: z, owner: owner}
 	for t := range kv.NumTables {
-		err := s.each(t, func(key, stored []byte) (err error) {
-			e := frozenEntry{key: bytes.Clone(key), size: len(stored) - checksumSize}
-			if e.inStore = t == kv.Chunks || t == kv.Bodies && e.size >= apartSize; !e.inStore {
-				e.value, err = checked(key, stored)
+		err := each(t, func(key, stored []byte, size int) (err error) {
+			e := frozenEntry{key: bytes.Clone(key), size: size}
+			if e.inStore = t == kv.Chunks || t == kv.Bodies && e.size >= kv.ApartSize; !e.inStore {
+				e.value, err = checksum.Strip(key, stored)
 			}
 			f.tables[t] = append(f.tables[t], e)
 			return err
@@ -40,7 +48,7 @@ func (s *Store) Freeze(owner sync.Locker) (*Frozen, error) {
 			return nil, err
 		}
 	}
-	s.folder.frozen = append(s.folder.frozen, f)
+	z.open = append(z.open, f)
 	return f, nil
 }
 
@@ -66,8 +74,7 @@ func (f *Frozen) MendChunk(key, data []byte) {
 func (f *Frozen) Close() {
 	f.owner.Lock()
 	defer f.owner.Unlock()
-	folder := f.store.folder
-	folder.frozen = slices.DeleteFunc(folder.frozen, func(other *Frozen) bool { return other == f })
+	f.freezer.open = slices.DeleteFunc(f.freezer.open, func(other *Frozen) bool { return other == f })
 }
 
 // Get implements kv.Disk.
@@ -116,7 +123,13 @@ func (f *Frozen) read(t kv.Table, e *frozenEntry, last bool) (value []byte, err 
 	return value, err
 }
 
-// rescue copies the values that some writes will erase. read reports a failure.
+// Rescue comes before each commit, and copies the values that it will erase. A later read reports any failure.
+func (z *Freezer) Rescue(writes []kv.Write) {
+	for _, f := range z.open {
+		f.rescue(writes)
+	}
+}
+
 func (f *Frozen) rescue(writes []kv.Write) {
 	for _, w := range writes {
 		if i, found := f.find(w.Table, w.Key); found && w.Value == nil && f.tables[w.Table][i].inStore {

@@ -1,4 +1,4 @@
-package store
+package checksum
 
 import (
 	"bytes"
@@ -27,9 +27,9 @@ func stepBack(register uint32) uint32 {
 	return (register^castagnoli[row])<<8 | uint32(row)
 }
 
-// mendings returns each way in which one other byte makes some data end in its checksum, those that change fewest bits first.
-func mendings(stored []byte) (all [][]byte) {
-	end := len(stored) - checksumSize
+// Mendings returns each way in which one other byte makes some data end in its checksum, those that change fewest bits first.
+func Mendings(stored []byte) (all [][]byte) {
+	end := len(stored) - Size
 	if end < 0 {
 		return nil
 	}
@@ -39,7 +39,7 @@ func mendings(stored []byte) (all [][]byte) {
 	}
 	var flaws []flaw
 	difference := crc32.Checksum(stored[:end], castagnoli) ^ binary.BigEndian.Uint32(stored[end:])
-	for i := range checksumSize {
+	for i := range Size {
 		if wrong := bits.RotateLeft32(difference, 8*(i+1)); wrong != 0 && wrong <= 0xff {
 			flaws = append(flaws, flaw{end + i, wrong})
 		}
@@ -58,9 +58,9 @@ func mendings(stored []byte) (all [][]byte) {
 	return all
 }
 
-// checksumOfKey returns that of the key under which an intact value was stored.
-func checksumOfKey(stored []byte) uint32 {
-	end := len(stored) - checksumSize
+// OfKey returns that of the key under which an intact value was stored.
+func OfKey(stored []byte) uint32 {
+	end := len(stored) - Size
 	register := ^binary.BigEndian.Uint32(stored[end:])
 	for _, b := range slices.Backward(stored[:end]) {
 		register = stepBack(register) ^ uint32(b)
