@@ -44,7 +44,7 @@ func awaitLaggards(ctx context.Context, d *driver.Driver) {
 
 // CheckNetwork says what stands between the device and its servers, and their list.
 func CheckNetwork(ctx context.Context, d *driver.Driver) (checks []paths.Check) {
-	var manager *paths.Manager
+	var manager driver.Links
 	hasServers := false
 	_ = d.View(func(c *core.Core) error {
 		manager, hasServers = d.Paths(), c.Replica.Editions.Servers() != nil

@@ -13,7 +13,7 @@ import (
 
 // use changes who needs the network, and goes online or offline to match.
 func (d *Driver) use(change func()) error {
-	var closing *paths.Manager
+	var closing Links
 	err := d.View(func(c *core.Core) error {
 		change()
 		if d.reconnect(); !d.connected && d.users == 0 && d.manager != nil {

@@ -229,7 +229,7 @@ func (j *joining) request(d *crypt.Device) *pairing.Message {
 func (j *joining) ask(ctx context.Context, m *pairing.Message, wrapping func() crypt.Wrapped) (*pairing.Message, error) {
 	id, request := m.Device.ID(), j.Code.Seal(rand.Reader, m)
 	var up sync.Map
-	var manager *paths.Manager
+	var manager driver.Links
 	send := func(path wire.Path) { wrapping(); manager.Send(path, request) }
 	replies, done := make(chan *pairing.Message), make(chan struct{})
 	config := j.device.PathsConfig(func(e paths.Event) {
@@ -251,7 +251,7 @@ func (j *joining) ask(ctx context.Context, m *pairing.Message, wrapping func() c
 	})
 	config.Opening = func(path wire.Path, _ time.Duration, _ bool) { send(path) }
 	config.NoPunching = true
-	manager = paths.New(config)
+	manager = j.device.OpenLinks(config)
 	defer manager.Abort()
 	defer close(done)
 	var widen <-chan time.Time

@@ -23,7 +23,8 @@ func New(t *testing.T) (*driver.Driver, *labhook.Hooks) {
 	t.Helper()
 	hooks := &labhook.Hooks{CheapKDF: true, NoSync: true}
 	d, err := driver.New(labhook.With(t.Context(), hooks), driver.Options{
-		Storage: driver.DefaultStorage(), Dir: t.TempDir(), StateDir: t.TempDir(), Network: driver.Network{NoServers: true, TCPOnly: true},
+		Storage: driver.DefaultStorage(), Links: driver.DefaultLinks,
+		Dir: t.TempDir(), StateDir: t.TempDir(), Network: driver.Network{NoServers: true, TCPOnly: true},
 		Logger: slog.New(slog.DiscardHandler), Now: time.Now,
 		Flag: func([]findings.Finding) {}, Publish: func(core.Output) {}, Closed: func() {},
 	}, true)
