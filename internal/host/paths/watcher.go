@@ -2,14 +2,12 @@ package paths
 
 import (
 	"hash/crc32"
-	"maps"
 	"net/netip"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
-	"keystead.example/keystead/internal/host/transport"
+	"keystead.example/keystead/internal/host/sleep"
 	"keystead.example/keystead/internal/sync/courier"
 )
 
@@ -19,29 +17,18 @@ const (
 	sleptAfter = 5 * time.Second
 )
 
-// watcher serves every Manager in the process, since they share the machine.
-var watcher = machineWatcher{managers: map[*Manager]bool{}}
-
-// machineWatcher notices sleep and changed addresses without sending anything.
-type machineWatcher struct {
-	mu       sync.Mutex
-	managers map[*Manager]bool
-	stop     chan struct{}
-	network  courier.Network
-}
-
-// add returns the network that the machine is on.
-func (w *machineWatcher) add(m *Manager) courier.Network {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if len(w.managers) == 0 {
-		first := look{time.Now(), transport.LocalAddrs()}
-		w.stop, w.network = make(chan struct{}), networkOf(first.addrs)
-		go w.run(w.stop, first)
+// watch notices sleep and changed addresses without sending anything, until the Manager stops.
+func (m *Manager) watch(last look) {
+	for sleep.For(m.ctx, watchEvery) == nil {
+		now := m.look()
+		if lost, changed := now.since(last); changed {
+			m.networkChanged(lost, networkOf(now.addrs))
+		}
+		last = now
 	}
-	w.managers[m] = true
-	return w.network
 }
+
+func (m *Manager) look() look { return look{time.Now(), m.config.LocalAddrs()} }
 
 // networkOf names a network by the machine's addresses on it. It leaves out the part of IPv6's that changes daily.
 func networkOf(addrs []netip.Addr) courier.Network {
@@ -52,39 +39,6 @@ func networkOf(addrs []netip.Addr) courier.Network {
 		}
 	}
 	return courier.Network(crc32.ChecksumIEEE([]byte(strings.Join(slices.Compact(lasting), ""))))
-}
-
-func (w *machineWatcher) remove(m *Manager) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.managers[m] {
-		if delete(w.managers, m); len(w.managers) == 0 {
-			close(w.stop)
-		}
-	}
-}
-
-func (w *machineWatcher) run(stop <-chan struct{}, last look) {
-	ticker := time.NewTicker(watchEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-stop:
-			return
-		case <-ticker.C:
-		}
-		now := look{time.Now(), transport.LocalAddrs()}
-		if lost, changed := now.since(last); changed {
-			w.mu.Lock()
-			managers, network := slices.Collect(maps.Keys(w.managers)), networkOf(now.addrs)
-			w.network = network
-			w.mu.Unlock()
-			for _, m := range managers {
-				m.networkChanged(lost, network)
-			}
-		}
-		last = now
-	}
 }
 
 type look struct {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"keystead.example/keystead/internal/proto/wire"
@@ -81,8 +82,8 @@ type Service struct {
 	unsigned groups[struct{}, *wire.Receipt]
 
 	// The present life.
-	open       sync.RWMutex // read-held while a request uses the store
-	store      *diskStore   // nil once the last life has ended
+	open       storeLock  // read-held while a request uses the store
+	store      *diskStore // nil once the last life has ended
 	boxes      *Boxes
 	stopUpkeep context.CancelFunc
 	upkeep     sync.WaitGroup
@@ -143,6 +144,7 @@ func newService(c Config) *Service {
 		disk:    disk,
 		aside:   aside{fs: disk.FS, dir: dir + ".damaged", within: filepath.Join(dir, "damaged")},
 		locks:   boxLocks{held: map[wire.Name]*boxLock{}},
+		open:    storeLock{semaphore.NewWeighted(allUsers)},
 		started: time.Now(),
 		sources: allowances{
 			boxes:    float64(cmp.Or(c.BoxesPerSource, DefaultBoxesPerSource)),
