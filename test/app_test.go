@@ -13,7 +13,10 @@ import (
 )
 
 func TestEachRecordSaysWhetherItIsSynced(t *testing.T) {
-	t.Parallel()
+	virtual(t, testEachRecordSaysWhetherItIsSynced)
+}
+
+func testEachRecordSaysWhetherItIsSynced(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	a, b := all[0], all[1]
@@ -57,8 +60,9 @@ func TestEachRecordSaysWhetherItIsSynced(t *testing.T) {
 	}
 }
 
-func TestEventsNameWhatChanged(t *testing.T) {
-	t.Parallel()
+func TestEventsNameWhatChanged(t *testing.T) { virtual(t, testEventsNameWhatChanged) }
+
+func testEventsNameWhatChanged(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	a, b := all[0], all[1]
@@ -108,8 +112,11 @@ func (w *world) tryPair(sponsor *device, name string, confirm bool) (joinErr, wa
 }
 
 func TestOneCodePairsADeviceAndBothSidesCanTellWhyNot(t *testing.T) {
+	virtual(t, testOneCodePairsADeviceAndBothSidesCanTellWhyNot)
+}
+
+func testOneCodePairsADeviceAndBothSidesCanTellWhyNot(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	for _, servers := range [][2]int{{4, 4}, {0, 1}} {
 		w := newWorld(t, servers[0], servers[1])
 		sponsor := w.fleet(1)[0]
@@ -133,8 +140,9 @@ func TestOneCodePairsADeviceAndBothSidesCanTellWhyNot(t *testing.T) {
 	}
 }
 
-func TestErrorsAndChecksHaveCodes(t *testing.T) {
-	t.Parallel()
+func TestErrorsAndChecksHaveCodes(t *testing.T) { virtual(t, testErrorsAndChecksHaveCodes) }
+
+func testErrorsAndChecksHaveCodes(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("alone")
 	_, missing := d.Get("bank")
@@ -153,7 +161,10 @@ func TestErrorsAndChecksHaveCodes(t *testing.T) {
 }
 
 func TestEachPeersVersionIsShownAndRemembered(t *testing.T) {
-	t.Parallel()
+	virtual(t, testEachPeersVersionIsShownAndRemembered)
+}
+
+func testEachPeersVersionIsShownAndRemembered(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	for _, version := range []string{"Acme 2.1", "Acme 2.2"} {

@@ -33,7 +33,10 @@ func (w *world) missChangeAndPurge(changed string) (laptop, phone *device) {
 }
 
 func TestAGuessIsNotOfferedOnceTheRecordHasComeBack(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAGuessIsNotOfferedOnceTheRecordHasComeBack)
+}
+
+func testAGuessIsNotOfferedOnceTheRecordHasComeBack(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.missChangeAndPurge("bank")
 	w.unpurge(laptop, "bank")
@@ -47,7 +50,10 @@ func TestAGuessIsNotOfferedOnceTheRecordHasComeBack(t *testing.T) {
 }
 
 func TestARecordThatMayBeOutOfDateLeavesItsPathFree(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARecordThatMayBeOutOfDateLeavesItsPathFree)
+}
+
+func testARecordThatMayBeOutOfDateLeavesItsPathFree(t *testing.T) {
 	for changed, want := range map[string][]string{"bank": {"bank", "bank (last seen)"}, "mail": {"bank", "mail"}} {
 		w := newWorld(t, 1, 0)
 		laptop, phone := w.missChangeAndPurge(changed)
@@ -66,7 +72,10 @@ func TestARecordThatMayBeOutOfDateLeavesItsPathFree(t *testing.T) {
 }
 
 func TestALostAtticFileIsNamedAndNoOldPasswordTakesThePath(t *testing.T) {
-	t.Parallel()
+	virtual(t, testALostAtticFileIsNamedAndNoOldPasswordTakesThePath)
+}
+
+func testALostAtticFileIsNamedAndNoOldPasswordTakesThePath(t *testing.T) {
 	for _, holdsThePurge := range []bool{true, false} {
 		w := newWorld(t, 0, 0)
 		d := w.create("only")
@@ -102,7 +111,10 @@ func TestALostAtticFileIsNamedAndNoOldPasswordTakesThePath(t *testing.T) {
 }
 
 func TestImportKnowsARecordThatHasComeBack(t *testing.T) {
-	t.Parallel()
+	virtual(t, testImportKnowsARecordThatHasComeBack)
+}
+
+func testImportKnowsARecordThatHasComeBack(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	entries := []keystead.Entry{{Path: "site", Fields: map[string]string{"password": "old"}}}
@@ -146,8 +158,9 @@ func (w *world) expectAllButTheFinalPurgeUndone(d *device) {
 	w.expectWithPast(d, "later")
 }
 
-func TestAFinalPurgeStaysFinalInABackup(t *testing.T) {
-	t.Parallel()
+func TestAFinalPurgeStaysFinalInABackup(t *testing.T) { virtual(t, testAFinalPurgeStaysFinalInABackup) }
+
+func testAFinalPurgeStaysFinalInABackup(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, _ := w.finalWhileAPeerIsAway()
 	var backup bytes.Buffer
@@ -161,7 +174,10 @@ func TestAFinalPurgeStaysFinalInABackup(t *testing.T) {
 }
 
 func TestAFinalPurgeStaysFinalInAFolderThatIsPairedAgain(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFinalPurgeStaysFinalInAFolderThatIsPairedAgain)
+}
+
+func testAFinalPurgeStaysFinalInAFolderThatIsPairedAgain(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.finalWhileAPeerIsAway()
 	w.ok(laptop.Close())
@@ -173,7 +189,10 @@ func TestAFinalPurgeStaysFinalInAFolderThatIsPairedAgain(t *testing.T) {
 
 // The vault never gets the history that the line names, and must still erase, and undo later purges.
 func TestALineAboveWhatTheVaultHasHindersNothing(t *testing.T) {
-	t.Parallel()
+	virtual(t, testALineAboveWhatTheVaultHasHindersNothing)
+}
+
+func testALineAboveWhatTheVaultHasHindersNothing(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
@@ -190,7 +209,10 @@ func TestALineAboveWhatTheVaultHasHindersNothing(t *testing.T) {
 }
 
 func TestAtticFilesThatAKillLeftAreNotReadAndAreDeleted(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAtticFilesThatAKillLeftAreNotReadAndAreDeleted)
+}
+
+func testAtticFilesThatAKillLeftAreNotReadAndAreDeleted(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "bank", "password")

@@ -9,7 +9,10 @@ import (
 )
 
 func TestWhatIsLeftOfAFinallyPurgedRecordDoesNotTakeItsPath(t *testing.T) {
-	t.Parallel()
+	virtual(t, testWhatIsLeftOfAFinallyPurgedRecordDoesNotTakeItsPath)
+}
+
+func testWhatIsLeftOfAFinallyPurgedRecordDoesNotTakeItsPath(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	laptop, phone := all[0], all[1]
@@ -33,7 +36,10 @@ func TestWhatIsLeftOfAFinallyPurgedRecordDoesNotTakeItsPath(t *testing.T) {
 }
 
 func TestARecordThatComesBackFromAFloorHasADate(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARecordThatComesBackFromAFloorHasADate)
+}
+
+func testARecordThatComesBackFromAFloorHasADate(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	laptop, phone := all[0], all[1]

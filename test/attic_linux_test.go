@@ -8,7 +8,10 @@ import (
 )
 
 func TestTheAtticStaysIfThePurgesCouldNotBeMadeFinal(t *testing.T) {
-	t.Parallel()
+	virtual(t, testTheAtticStaysIfThePurgesCouldNotBeMadeFinal)
+}
+
+func testTheAtticStaysIfThePurgesCouldNotBeMadeFinal(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "bank", "password")

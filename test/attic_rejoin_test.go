@@ -12,7 +12,10 @@ import (
 )
 
 func TestAFolderThatRelease040PairedAgainGivesBackPurgedAttachments(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderThatRelease040PairedAgainGivesBackPurgedAttachments)
+}
+
+func testAFolderThatRelease040PairedAgainGivesBackPurgedAttachments(t *testing.T) {
 	w, folder := storedFolders(t, "paired-again-attic", 20)
 	phone := folder("phone")
 	w.openLocked(phone)
@@ -31,8 +34,11 @@ func TestAFolderThatRelease040PairedAgainGivesBackPurgedAttachments(t *testing.T
 }
 
 func TestPurgesThatAreFinalStaySoInAFolderThatRelease040PairedAgain(t *testing.T) {
+	virtual(t, testPurgesThatAreFinalStaySoInAFolderThatRelease040PairedAgain)
+}
+
+func testPurgesThatAreFinalStaySoInAFolderThatRelease040PairedAgain(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w, folder := storedFolders(t, "paired-again-attic", 1)
 	phone := folder("phone")
 	w.openLocked(phone)
@@ -48,8 +54,7 @@ func TestAFullDiskPutsOffTheSealingOfAnEarlierStore(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for name, restarts := range map[string]bool{"restarted": true, "left running": false} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w, folder := storedFolders(t, "paired-again-attic", 1)
 			phone := folder("phone")
 			disk := smallDisk(phone, 1)
@@ -73,8 +78,11 @@ func TestAFullDiskPutsOffTheSealingOfAnEarlierStore(t *testing.T) {
 }
 
 func TestAnEarlierStoreThatCannotBeBackedUpLastsAsLongAsItsBackupWould(t *testing.T) {
+	virtual(t, testAnEarlierStoreThatCannotBeBackedUpLastsAsLongAsItsBackupWould)
+}
+
+func testAnEarlierStoreThatCannotBeBackedUpLastsAsLongAsItsBackupWould(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	for days, stays := range map[int]bool{29: true, 31: false} {
 		w, folder := storedFolders(t, "paired-again-attic", 0)
 		phone := folder("phone")

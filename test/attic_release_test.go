@@ -47,7 +47,10 @@ func (r *release) lengthenAtticNote(d *device, chunks uint16) {
 }
 
 func TestAFolderThatALargeErasureRuinedOpensWhole(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderThatALargeErasureRuinedOpensWhole)
+}
+
+func testAFolderThatALargeErasureRuinedOpensWhole(t *testing.T) {
 	r := unpackAttics(t)
 	r.lengthenAtticNote(r.folder("laptop"), 33_600)
 	d := r.open("laptop")
@@ -72,7 +75,10 @@ func TestAFolderThatALargeErasureRuinedOpensWhole(t *testing.T) {
 }
 
 func TestAnAtticOfRelease040GivesBackItsRecordsOnce(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnAtticOfRelease040GivesBackItsRecordsOnce)
+}
+
+func testAnAtticOfRelease040GivesBackItsRecordsOnce(t *testing.T) {
 	r := unpackAttics(t)
 	d := r.open("laptop")
 	r.ok(d.Unlock(passphrase))
@@ -91,7 +97,10 @@ func TestAnAtticOfRelease040GivesBackItsRecordsOnce(t *testing.T) {
 }
 
 func TestPurgesThatRelease040MadeFinalSpareLaterOnes(t *testing.T) {
-	t.Parallel()
+	virtual(t, testPurgesThatRelease040MadeFinalSpareLaterOnes)
+}
+
+func testPurgesThatRelease040MadeFinalSpareLaterOnes(t *testing.T) {
 	r := unpackAttics(t)
 	d := r.open("phone")
 	r.ok(d.Unlock(passphrase))

@@ -8,7 +8,10 @@ import (
 )
 
 func TestWhatIsInTheAtticAheadOfAnErasureNeedsNoRoomAgain(t *testing.T) {
-	t.Parallel()
+	virtual(t, testWhatIsInTheAtticAheadOfAnErasureNeedsNoRoomAgain)
+}
+
+func testWhatIsInTheAtticAheadOfAnErasureNeedsNoRoomAgain(t *testing.T) {
 	const values, size = 12, 200 << 10
 	w := newWorld(t, 0, 0)
 	d := w.create("only")

@@ -84,7 +84,10 @@ func (w *world) attached(d *device, path, name string) string {
 }
 
 func TestMakingPurgesFinalSparesLaterOnes(t *testing.T) {
-	t.Parallel()
+	virtual(t, testMakingPurgesFinalSparesLaterOnes)
+}
+
+func testMakingPurgesFinalSparesLaterOnes(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
@@ -109,7 +112,10 @@ func TestMakingPurgesFinalSparesLaterOnes(t *testing.T) {
 }
 
 func TestAPurgeThatComesWhileTheOwnerIsAskedIsNotMadeFinal(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAPurgeThatComesWhileTheOwnerIsAskedIsNotMadeFinal)
+}
+
+func testAPurgeThatComesWhileTheOwnerIsAskedIsNotMadeFinal(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "bank", "password")
@@ -123,8 +129,9 @@ func TestAPurgeThatComesWhileTheOwnerIsAskedIsNotMadeFinal(t *testing.T) {
 	w.ok(d.ForgetPurgedAt(count + 2))
 }
 
-func TestADamagedAtticFileSpoilsNoOther(t *testing.T) {
-	t.Parallel()
+func TestADamagedAtticFileSpoilsNoOther(t *testing.T) { virtual(t, testADamagedAtticFileSpoilsNoOther) }
+
+func testADamagedAtticFileSpoilsNoOther(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "junk", "junk")
@@ -147,7 +154,10 @@ func TestADamagedAtticFileSpoilsNoOther(t *testing.T) {
 }
 
 func TestAFolderThatIsPairedAgainCanStillUndoItsPurges(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderThatIsPairedAgainCanStillUndoItsPurges)
+}
+
+func testAFolderThatIsPairedAgainCanStillUndoItsPurges(t *testing.T) {
 	for _, backupIsOlder := range []bool{false, true} {
 		w := newWorld(t, 1, 0)
 		all := w.fleet(2)
@@ -177,7 +187,10 @@ func TestAFolderThatIsPairedAgainCanStillUndoItsPurges(t *testing.T) {
 }
 
 func TestAFolderThatIsPairedAgainKeepsWhatTheVaultErasedMeanwhile(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderThatIsPairedAgainKeepsWhatTheVaultErasedMeanwhile)
+}
+
+func testAFolderThatIsPairedAgainKeepsWhatTheVaultErasedMeanwhile(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
@@ -194,7 +207,10 @@ func TestAFolderThatIsPairedAgainKeepsWhatTheVaultErasedMeanwhile(t *testing.T) 
 
 // With the keys, a thief can put back a likeness of what he purged, and then spoil that.
 func TestALikenessDoesNotStandInForAPurgedRecord(t *testing.T) {
-	t.Parallel()
+	virtual(t, testALikenessDoesNotStandInForAPurgedRecord)
+}
+
+func testALikenessDoesNotStandInForAPurgedRecord(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	likeness := []keystead.Entry{{Path: "bank", Fields: map[string]string{"password": "real"}}}
@@ -210,8 +226,9 @@ func TestALikenessDoesNotStandInForAPurgedRecord(t *testing.T) {
 	w.expect(d, "bank (2)", "real")
 }
 
-func TestAPurgeOnAFullPhoneIsErased(t *testing.T) {
-	t.Parallel()
+func TestAPurgeOnAFullPhoneIsErased(t *testing.T) { virtual(t, testAPurgeOnAFullPhoneIsErased) }
+
+func testAPurgeOnAFullPhoneIsErased(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.create("laptop"), w.blank()
 	laptop.Connect()
@@ -226,8 +243,9 @@ func TestAPurgeOnAFullPhoneIsErased(t *testing.T) {
 	w.eventually("both have erased", func() bool { return w.atticFiles(laptop) != nil && w.atticFiles(phone) != nil })
 }
 
-func TestErasingWaitsForRoomInTheAttic(t *testing.T) {
-	t.Parallel()
+func TestErasingWaitsForRoomInTheAttic(t *testing.T) { virtual(t, testErasingWaitsForRoomInTheAttic) }
+
+func testErasingWaitsForRoomInTheAttic(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.create("laptop"), w.blank()
 	laptop.Connect()
@@ -248,8 +266,9 @@ func TestErasingWaitsForRoomInTheAttic(t *testing.T) {
 	w.eventually("the phone has erased", func() bool { return w.atticFiles(phone) != nil })
 }
 
-func TestUndoTakesBackAnUnpurge(t *testing.T) {
-	t.Parallel()
+func TestUndoTakesBackAnUnpurge(t *testing.T) { virtual(t, testUndoTakesBackAnUnpurge) }
+
+func testUndoTakesBackAnUnpurge(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.setWithPast(d, "bank")

@@ -8,6 +8,10 @@ import (
 
 // Each device that is upgraded seals all its history, and so brings the purged record again.
 func TestAFinalPurgeStaysFinalWhenLaterSealsCome(t *testing.T) {
+	virtual(t, testAFinalPurgeStaysFinalWhenLaterSealsCome)
+}
+
+func testAFinalPurgeStaysFinalWhenLaterSealsCome(t *testing.T) {
 	testrun.Long(t)
 	r := servedRelease(t)
 	laptop := r.upgrade("laptop")

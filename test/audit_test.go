@@ -127,8 +127,7 @@ func TestAPasswordIsExposedUntilItIsChanged(t *testing.T) {
 			w.acceptAll(w.laptop)
 		}, []string{"unaware"}},
 	} {
-		t.Run(c.name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, c.name, func(t *testing.T) {
 			w := beforeTheft(t).remove()
 			c.then(w)
 			want := append([]string{"kept"}, c.also...)
@@ -158,8 +157,7 @@ func TestAWrongClockHidesNoExposedPassword(t *testing.T) {
 		},
 	} {
 		for _, off := range []time.Duration{time.Hour, -time.Hour} {
-			t.Run(fmt.Sprint(name, " after ", off), func(t *testing.T) {
-				t.Parallel()
+			subtest(t, fmt.Sprint(name, " after ", off), func(t *testing.T) {
 				w := beforeTheft(t)
 				clock := w.shiftClock(w.laptop)
 				w.laptop.Connect()
@@ -177,7 +175,10 @@ func TestAWrongClockHidesNoExposedPassword(t *testing.T) {
 }
 
 func TestRemovingAThiefsSuspendedDeviceExposesNothingAnew(t *testing.T) {
-	t.Parallel()
+	virtual(t, testRemovingAThiefsSuspendedDeviceExposesNothingAnew)
+}
+
+func testRemovingAThiefsSuspendedDeviceExposesNothingAnew(t *testing.T) {
 	w := beforeTheft(t)
 	accomplice := w.pair(w.phone, w.blank(), "accomplice")
 	w.converge(w.phone, w.nas, accomplice)
@@ -187,7 +188,10 @@ func TestRemovingAThiefsSuspendedDeviceExposesNothingAnew(t *testing.T) {
 }
 
 func TestAForgottenPassphraseExposesNothing(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAForgottenPassphraseExposesNothing)
+}
+
+func testAForgottenPassphraseExposesNothing(t *testing.T) {
 	w := beforeTheft(t)
 	w.ok(w.laptop.Close())
 	w.recoverBesideOthers(w.laptop)
@@ -195,7 +199,10 @@ func TestAForgottenPassphraseExposesNothing(t *testing.T) {
 }
 
 func TestWhatARemovedFolderHandsOverIsExposed(t *testing.T) {
-	t.Parallel()
+	virtual(t, testWhatARemovedFolderHandsOverIsExposed)
+}
+
+func testWhatARemovedFolderHandsOverIsExposed(t *testing.T) {
 	w := beforeTheft(t)
 	w.phone.Disconnect()
 	w.nas.Disconnect()
@@ -219,8 +226,7 @@ func TestANewcomerSaysWhatMayHaveBeenSavedUnawareOfARemoval(t *testing.T) {
 		"after erasing": func(w theft, tablet *device) { eraseAgain(w, tablet); w.reopen(tablet); tablet.Connect() },
 		"after a move":  func(w theft, tablet *device) { w.replace(tablet) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w := beforeTheft(t).remove()
 			w.setLater(w.nas, "unaware", "late")
 			w.erase()
@@ -236,7 +242,10 @@ func TestANewcomerSaysWhatMayHaveBeenSavedUnawareOfARemoval(t *testing.T) {
 }
 
 func TestANewcomerJudgesAStoredEditByItsKey(t *testing.T) {
-	t.Parallel()
+	virtual(t, testANewcomerJudgesAStoredEditByItsKey)
+}
+
+func testANewcomerJudgesAStoredEditByItsKey(t *testing.T) {
 	w := beforeTheft(t).remove()
 	w.purge(w.laptop, "changed")
 	w.reopen(w.laptop) // That finishes its checkpoint, which so has the removal and not the next edit.
@@ -252,7 +261,10 @@ func TestANewcomerJudgesAStoredEditByItsKey(t *testing.T) {
 }
 
 func TestADeviceThatSawTheHistoryStaysSure(t *testing.T) {
-	t.Parallel()
+	virtual(t, testADeviceThatSawTheHistoryStaysSure)
+}
+
+func testADeviceThatSawTheHistoryStaysSure(t *testing.T) {
 	w := beforeTheft(t).remove()
 	w.tellNAS()
 	w.setLater(w.nas, "aware", "safe")
@@ -264,7 +276,10 @@ func TestADeviceThatSawTheHistoryStaysSure(t *testing.T) {
 }
 
 func TestWhatAnEarlierReleaseErasedMayBeExposed(t *testing.T) {
-	t.Parallel()
+	virtual(t, testWhatAnEarlierReleaseErasedMayBeExposed)
+}
+
+func testWhatAnEarlierReleaseErasedMayBeExposed(t *testing.T) {
 	f := unpackStory(t, "holes-mended") // The NAS saved two passwords while it heard only the thief.
 	for _, name := range f.devices {
 		f.ok(theft{world: f.world}.exposed(f.open(name), "bank", "mail?", "nas/own?", "shop"))
@@ -272,7 +287,10 @@ func TestWhatAnEarlierReleaseErasedMayBeExposed(t *testing.T) {
 }
 
 func TestARemovalOfVersionOneExposesNoLaterPassword(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARemovalOfVersionOneExposesNoLaterPassword)
+}
+
+func testARemovalOfVersionOneExposesNoLaterPassword(t *testing.T) {
 	r := unpackRelease(t, time.Hour)
 	laptop := r.open("laptop")
 	r.ok(laptop.Unlock(passphrase))
@@ -285,8 +303,7 @@ func TestAPasswordDatedAheadAndErasedBeforeARemovalIsExposed(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for i, fast := range []string{"the remover", "another device"} {
-		t.Run("by "+fast, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, "by "+fast, func(t *testing.T) {
 			w := beforeTheft(t)
 			all := []*device{w.laptop, w.nas, w.phone}
 			clock := w.shiftClock(all[i])
@@ -315,8 +332,7 @@ func TestAWrongClockHidesNothingFromANewcomer(t *testing.T) {
 	t.Parallel()
 	for name, shift := range map[string]struct{ writer, newcomer time.Duration }{"a fast writer": {writer: time.Hour}, "a slow newcomer": {newcomer: -time.Hour}} {
 		for _, rewritten := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, " ", rewritten), func(t *testing.T) {
-				t.Parallel()
+			subtest(t, fmt.Sprint(name, " ", rewritten), func(t *testing.T) {
 				w := beforeTheft(t)
 				clock := w.shiftClock(w.nas)
 				w.remove()

@@ -17,7 +17,10 @@ func (closeVault closingWriter) Write(p []byte) (int, error) {
 }
 
 func TestABackupThatCloseCutsShortSaysSo(t *testing.T) {
-	t.Parallel()
+	virtual(t, testABackupThatCloseCutsShortSaysSo)
+}
+
+func testABackupThatCloseCutsShortSaysSo(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "bank", "value")

@@ -9,7 +9,10 @@ import (
 )
 
 func TestABackupAndItsCheckAgreeAboutALostAttachment(t *testing.T) {
-	t.Parallel()
+	virtual(t, testABackupAndItsCheckAgreeAboutALostAttachment)
+}
+
+func testABackupAndItsCheckAgreeAboutALostAttachment(t *testing.T) {
 	for _, detached := range []bool{false, true} {
 		w := newWorld(t, 1, 0)
 		laptop, phone := w.create("laptop"), w.blank()

@@ -11,7 +11,10 @@ import (
 
 // Some stored lists have no bound, such as the chunks that wait to be handed over.
 func TestABackupTakesAStoredValueOfAnySize(t *testing.T) {
-	t.Parallel()
+	virtual(t, testABackupTakesAStoredValueOfAnySize)
+}
+
+func testABackupTakesAStoredValueOfAnySize(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "bank", "value")

@@ -10,7 +10,10 @@ import (
 
 // Erasing that has waited for room falls due just as the bundle is written, and ends the lease of counters.
 func TestACrashAfterABundleRaisesNoAlarm(t *testing.T) {
-	t.Parallel()
+	virtual(t, testACrashAfterABundleRaisesNoAlarm)
+}
+
+func testACrashAfterABundleRaisesNoAlarm(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, nas := w.create("laptop"), w.blank()
 	laptop.Connect()

@@ -40,7 +40,10 @@ func (w *world) serveFreezable() *freezable {
 }
 
 func TestBundlesConvictAMailboxThatHidesEdits(t *testing.T) {
-	t.Parallel()
+	virtual(t, testBundlesConvictAMailboxThatHidesEdits)
+}
+
+func testBundlesConvictAMailboxThatHidesEdits(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	mailbox := w.serveFreezable()
 	list := serverlist.List{Serial: 1, Relays: []wire.Server{w.serve(wire.Relay)}, Mailboxes: []wire.Server{mailbox.entry}}

@@ -9,8 +9,9 @@ import (
 )
 
 // Each purges a record that only a snapshot has, and restarts, so that its records have forgotten the purge.
-func TestPurgesThatCrossAMove(t *testing.T) {
-	t.Parallel()
+func TestPurgesThatCrossAMove(t *testing.T) { virtual(t, testPurgesThatCrossAMove) }
+
+func testPurgesThatCrossAMove(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.twoWithABank()
 	w.set(laptop, "mail", "secret")
@@ -44,7 +45,10 @@ func TestPurgesThatCrossAMove(t *testing.T) {
 }
 
 func TestAnAcceptanceThatCrossesAPurgeIsNotListed(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnAcceptanceThatCrossesAPurgeIsNotListed)
+}
+
+func testAnAcceptanceThatCrossesAPurgeIsNotListed(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	laptop, phone, desk := all[0], all[1], all[2]

@@ -36,7 +36,10 @@ func (w *world) hasConvicted(d *device, mailbox wire.Key) (convicted bool) {
 }
 
 func TestAConvictionOutlivesANewPaperKey(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAConvictionOutlivesANewPaperKey)
+}
+
+func testAConvictionOutlivesANewPaperKey(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("laptop")
 	mailbox := w.convictNewMailbox(d, 1, w.serve(wire.Mailbox).Addr)
@@ -47,7 +50,10 @@ func TestAConvictionOutlivesANewPaperKey(t *testing.T) {
 }
 
 func TestASecondConvictionAtOneAddressRaisesAnAlarm(t *testing.T) {
-	t.Parallel()
+	virtual(t, testASecondConvictionAtOneAddressRaisesAnAlarm)
+}
+
+func testASecondConvictionAtOneAddressRaisesAnAlarm(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d, addr := w.create("laptop"), w.serve(wire.Mailbox).Addr
 	w.convictNewMailbox(d, 1, addr)

@@ -38,8 +38,7 @@ func TestSyncFailsWhileACopysEditsAreOnTheirWay(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for _, order := range [][]int{{3, 1, 2, 0}, {3, 1, 0}} {
-		t.Run(fmt.Sprint(order), func(t *testing.T) {
-			t.Parallel()
+		subtest(t, fmt.Sprint(order), func(t *testing.T) {
 			w, all, copied := besideACopy(t)
 			for i := range 150 { // several quotas
 				w.set(copied, fmt.Sprint("large/", i), base32.StdEncoding.EncodeToString(noise(12500)))
@@ -74,8 +73,11 @@ func TestSyncFailsWhileACopysEditsAreOnTheirWay(t *testing.T) {
 }
 
 func TestAFolderPassesOnWhatItsCopyLeftInTheirSlot(t *testing.T) {
+	virtual(t, testAFolderPassesOnWhatItsCopyLeftInTheirSlot)
+}
+
+func testAFolderPassesOnWhatItsCopyLeftInTheirSlot(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w, all, copied := besideACopy(t)
 	w.set(copied, "bank", "by the copy")
 	w.ok(w.takeTurns(copied, all[0], all[1], all[2], all[1]))
@@ -83,8 +85,11 @@ func TestAFolderPassesOnWhatItsCopyLeftInTheirSlot(t *testing.T) {
 }
 
 func TestARestoredFolderFetchesItsOwnLastDeposit(t *testing.T) {
+	virtual(t, testARestoredFolderFetchesItsOwnLastDeposit)
+}
+
+func testARestoredFolderFetchesItsOwnLastDeposit(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w, all, _ := besideACopy(t)
 	laptop, file := all[0], noise(300_000)
 	before := w.snapshot(laptop)
@@ -116,8 +121,11 @@ func (w *world) finding(d *device, kind string) keystead.Finding {
 }
 
 func TestARestoredFolderSaysThatItsDepositLackedEdits(t *testing.T) {
+	virtual(t, testARestoredFolderSaysThatItsDepositLackedEdits)
+}
+
+func testARestoredFolderSaysThatItsDepositLackedEdits(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w, all, _ := besideACopy(t)
 	laptop := all[0]
 	before := w.snapshot(laptop)
@@ -139,8 +147,7 @@ func TestOnlyWhatEveryKnownCopyHasIsSynced(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for _, end := range []string{"the copy is renewed", "the copy is gone"} {
-		t.Run(end, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, end, func(t *testing.T) {
 			w, laptop, phone := offlinePair(t)
 			copied := w.imageOf(phone)
 			w.openLocked(copied)
@@ -175,7 +182,10 @@ func TestOnlyWhatEveryKnownCopyHasIsSynced(t *testing.T) {
 }
 
 func TestAPeerWaitsForLostEditsUntilTheyAreDisowned(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAPeerWaitsForLostEditsUntilTheyAreDisowned)
+}
+
+func testAPeerWaitsForLostEditsUntilTheyAreDisowned(t *testing.T) {
 	for _, wholeDisk := range []bool{false, true} {
 		w, laptop, phone := offlinePair(t)
 		image := w.imageOf(laptop)
@@ -199,7 +209,10 @@ func TestAPeerWaitsForLostEditsUntilTheyAreDisowned(t *testing.T) {
 }
 
 func TestAnEditThatOnlyACopyTookIsLocalOnlyOnceTheOriginalAnswers(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnEditThatOnlyACopyTookIsLocalOnlyOnceTheOriginalAnswers)
+}
+
+func testAnEditThatOnlyACopyTookIsLocalOnlyOnceTheOriginalAnswers(t *testing.T) {
 	w, laptop, phone := offlinePair(t)
 	copied := w.imageOf(phone)
 	w.openLocked(copied)
@@ -219,7 +232,10 @@ func TestAnEditThatOnlyACopyTookIsLocalOnlyOnceTheOriginalAnswers(t *testing.T) 
 }
 
 func TestASalvagedFolderDoesNotTakeItsOwnDepositForATwins(t *testing.T) {
-	t.Parallel()
+	virtual(t, testASalvagedFolderDoesNotTakeItsOwnDepositForATwins)
+}
+
+func testASalvagedFolderDoesNotTakeItsOwnDepositForATwins(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	w.ok(all[1].Close())

@@ -42,8 +42,9 @@ func (w *world) rewrite(d *device, table kv.Table, change func(value []byte) []b
 }
 
 // An earlier release may have let damage spread, and then written it all out again.
-func TestAnEditWithoutItsBodyIsDamage(t *testing.T) {
-	t.Parallel()
+func TestAnEditWithoutItsBodyIsDamage(t *testing.T) { virtual(t, testAnEditWithoutItsBodyIsDamage) }
+
+func testAnEditWithoutItsBodyIsDamage(t *testing.T) {
 	for _, body := range [][]byte{nil, []byte("another page's value")} {
 		w := newWorld(t, 0, 0)
 		d := w.create("only")
@@ -57,7 +58,10 @@ func TestAnEditWithoutItsBodyIsDamage(t *testing.T) {
 }
 
 func TestNoBackupIsWrittenThatARecoveryWouldRefuse(t *testing.T) {
-	t.Parallel()
+	virtual(t, testNoBackupIsWrittenThatARecoveryWouldRefuse)
+}
+
+func testNoBackupIsWrittenThatARecoveryWouldRefuse(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "bank", "value")
@@ -76,7 +80,10 @@ func TestNoBackupIsWrittenThatARecoveryWouldRefuse(t *testing.T) {
 }
 
 func TestACopyWhoseFilesAreFromTwoMomentsSaysSo(t *testing.T) {
-	t.Parallel()
+	virtual(t, testACopyWhoseFilesAreFromTwoMomentsSaysSo)
+}
+
+func testACopyWhoseFilesAreFromTwoMomentsSaysSo(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "first", "in vault.db")
@@ -98,7 +105,10 @@ func TestACopyWhoseFilesAreFromTwoMomentsSaysSo(t *testing.T) {
 }
 
 func TestACopyOfAnOpenFolderWithoutItsTailSaysSo(t *testing.T) {
-	t.Parallel()
+	virtual(t, testACopyOfAnOpenFolderWithoutItsTailSaysSo)
+}
+
+func testACopyOfAnOpenFolderWithoutItsTailSaysSo(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "first", "in vault.db")
@@ -120,7 +130,10 @@ func TestACopyOfAnOpenFolderWithoutItsTailSaysSo(t *testing.T) {
 
 // A backup program copies the tail first, and vault.db after one more edit.
 func TestACopyOfAnOpenFolderWithAnOlderTailSaysSo(t *testing.T) {
-	t.Parallel()
+	virtual(t, testACopyOfAnOpenFolderWithAnOlderTailSaysSo)
+}
+
+func testACopyOfAnOpenFolderWithAnOlderTailSaysSo(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "first", "in vault.db")

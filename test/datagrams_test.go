@@ -51,17 +51,17 @@ func (c narrowConn) Read(b []byte) (int, error) {
 func (w *world) watchSockets(d *device) *sockets {
 	s := new(sockets)
 	s.largest.Store(1500)
-	d.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+	d.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := w.dial(ctx, network, addr)
 		if err != nil {
 			return nil, err
 		}
 		s.open.Add(1)
 		return countedConn{conn, sync.OnceFunc(func() { s.open.Add(-1) })}, nil
-	}
+	})
 	d.options.Network.DialUDP = func(ctx context.Context, network, addr string) (net.Conn, error) {
 		s.udp.Add(1)
-		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+		conn, err := w.dial(ctx, network, addr)
 		return narrowConn{conn, &s.largest}, err
 	}
 	w.reopen(d)
@@ -109,34 +109,43 @@ func (w *world) ticketFile(d *device) string {
 	return files[0]
 }
 
-func withoutTCP(d *device) {
-	d.options.Network.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed }
-	d.options.Network.DialUDP = new(net.Dialer).DialContext
+func (w *world) withoutTCP(d *device) {
+	d.dialBy(func(context.Context, string, string) (net.Conn, error) { return nil, net.ErrClosed })
+	d.options.Network.DialUDP = w.dial
 }
 
 func TestDevicesWithTicketsTakeTurnsWithNoConnection(t *testing.T) {
-	t.Parallel()
+	virtual(t, testDevicesWithTicketsTakeTurnsWithNoConnection)
+}
+
+func testDevicesWithTicketsTakeTurnsWithNoConnection(t *testing.T) {
 	w := newWorld(t, 2, 6)
 	laptop, phone := w.takingTurns()
 	w.expectDatagrams(phone, "8 of 8")
-	withoutTCP(laptop)
-	withoutTCP(phone)
+	w.withoutTCP(laptop)
+	w.withoutTCP(phone)
 	w.reopen(laptop)
 	w.leaveEdit(laptop, phone, "by datagram")
 	w.ok(laptop.Sync(w.context(laptop)))
 }
 
 func TestWithoutRelaysASyncNeedsNoConnection(t *testing.T) {
+	virtual(t, testWithoutRelaysASyncNeedsNoConnection)
+}
+
+func testWithoutRelaysASyncNeedsNoConnection(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 0, 3)
 	laptop, phone := w.takingTurns()
-	withoutTCP(phone)
+	w.withoutTCP(phone)
 	w.leaveEdit(laptop, phone, "by datagram")
 }
 
 func TestAnOnlineDeviceHoldsTwoConnections(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnOnlineDeviceHoldsTwoConnections)
+}
+
+func testAnOnlineDeviceHoldsTwoConnections(t *testing.T) {
 	w := newWorld(t, 5, 6)
 	laptop, phone := w.takingTurns()
 	s := w.watchSockets(phone)
@@ -147,7 +156,7 @@ func TestAnOnlineDeviceHoldsTwoConnections(t *testing.T) {
 		paths := slices.DeleteFunc(w.status(phone).Paths, func(p keystead.PathInfo) bool { return !p.Up })
 		return len(paths) == 11 && s.open.Load() == 2
 	})
-	withoutTCP(laptop)
+	w.withoutTCP(laptop)
 	w.reopen(laptop)
 	laptop.Connect()
 	w.ok(laptop.WaitSynced(w.context(laptop), w.set(laptop, "bank", "by notice")))
@@ -158,8 +167,7 @@ func TestADeviceFallsBackWhereDatagramsAreLost(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for largest, detail := range map[int32]string{0: "blocks it for 5", 1000: "the way to 5 loses"} {
-		t.Run(detail, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, detail, func(t *testing.T) {
 			w := newWorld(t, 2, 3)
 			laptop, phone := w.takingTurns()
 			w.watchSockets(phone).largest.Store(largest)
@@ -170,8 +178,11 @@ func TestADeviceFallsBackWhereDatagramsAreLost(t *testing.T) {
 }
 
 func TestTCPOnlyAtEitherEndOpensNoUDPSocket(t *testing.T) {
+	virtual(t, testTCPOnlyAtEitherEndOpensNoUDPSocket)
+}
+
+func testTCPOnlyAtEitherEndOpensNoUDPSocket(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	for detail, atServer := range map[string]bool{"turned off": false, "the servers take none": true} {
 		w := newWorld(t, 0, 0)
 		w.list = (&serverlist.List{Serial: 1, Mailboxes: []wire.Server{w.serveWith(servercmd.Options{Role: wire.Mailbox, TCPOnly: atServer})}}).Marshal()
@@ -190,8 +201,9 @@ func TestTCPOnlyAtEitherEndOpensNoUDPSocket(t *testing.T) {
 	}
 }
 
-func TestTicketsAreOnlyACache(t *testing.T) {
-	t.Parallel()
+func TestTicketsAreOnlyACache(t *testing.T) { virtual(t, testTicketsAreOnlyACache) }
+
+func testTicketsAreOnlyACache(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	laptop, phone := w.takingTurns()
 	file := w.ticketFile(phone)
@@ -209,8 +221,11 @@ func TestTicketsAreOnlyACache(t *testing.T) {
 }
 
 func TestNoTicketOutlivesNewKeysOrARemoval(t *testing.T) {
+	virtual(t, testNoTicketOutlivesNewKeysOrARemoval)
+}
+
+func testNoTicketOutlivesNewKeysOrARemoval(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	for name, change := range map[string]func(*device) error{
 		"renewal": func(d *device) error { return d.Renew("", passphrase, false) },
 		"removal": func(d *device) error { return d.RemoveDevice("d0") },
@@ -220,7 +235,7 @@ func TestNoTicketOutlivesNewKeysOrARemoval(t *testing.T) {
 		w.ok(change(phone))
 		s := w.watchSockets(phone)
 		dialUDP := phone.options.Network.DialUDP
-		withoutTCP(phone)
+		w.withoutTCP(phone)
 		phone.options.Network.DialUDP = dialUDP
 		w.reopen(phone)
 		if _ = phone.Sync(w.context(phone)); s.udp.Load() > 0 {

@@ -112,8 +112,7 @@ func (w *world) fallBehind(a, b *device) []byte {
 func TestADeviceThatIsBehindSaysSoEverywhere(t *testing.T) {
 	t.Parallel()
 	for _, end := range []string{"the edits come", "their author is removed"} {
-		t.Run(end, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, end, func(t *testing.T) {
 			w := newWorld(t, 1, 0)
 			a, b := w.twoWithABank()
 			bundle := w.fallBehind(a, b)
@@ -129,7 +128,10 @@ func TestADeviceThatIsBehindSaysSoEverywhere(t *testing.T) {
 }
 
 func TestARestoredDeviceSaysSoEverywhere(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARestoredDeviceSaysSoEverywhere)
+}
+
+func testARestoredDeviceSaysSoEverywhere(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	a, b := w.twoWithABank()
 	w.ok(b.Close())
@@ -145,8 +147,9 @@ func TestARestoredDeviceSaysSoEverywhere(t *testing.T) {
 	w.doubtsEverywhere(b, keystead.DoubtRestored)
 }
 
-func TestARemovedDeviceSaysSoEverywhere(t *testing.T) {
-	t.Parallel()
+func TestARemovedDeviceSaysSoEverywhere(t *testing.T) { virtual(t, testARemovedDeviceSaysSoEverywhere) }
+
+func testARemovedDeviceSaysSoEverywhere(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	a, b := w.twoWithABank()
 	w.ok(a.RemoveDevice("d1"))
@@ -156,7 +159,10 @@ func TestARemovedDeviceSaysSoEverywhere(t *testing.T) {
 }
 
 func TestADeviceThatIsNeverUnlockedKnowsThatItsBackupIsForAnOldPaperKey(t *testing.T) {
-	t.Parallel()
+	virtual(t, testADeviceThatIsNeverUnlockedKnowsThatItsBackupIsForAnOldPaperKey)
+}
+
+func testADeviceThatIsNeverUnlockedKnowsThatItsBackupIsForAnOldPaperKey(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	a, nas := w.twoWithABank()
 	phone := w.pair(a, w.blank(), "phone")
@@ -176,7 +182,10 @@ func TestADeviceThatIsNeverUnlockedKnowsThatItsBackupIsForAnOldPaperKey(t *testi
 }
 
 func TestAnEventNamesEveryRecordWhenADoubtBeginsAndEnds(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnEventNamesEveryRecordWhenADoubtBeginsAndEnds)
+}
+
+func testAnEventNamesEveryRecordWhenADoubtBeginsAndEnds(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	a, b := w.twoWithABank()
 	var bundle []byte
@@ -195,7 +204,10 @@ func TestAnEventNamesEveryRecordWhenADoubtBeginsAndEnds(t *testing.T) {
 }
 
 func TestBeingOfflineOrUnansweredIsNoDoubt(t *testing.T) {
-	t.Parallel()
+	virtual(t, testBeingOfflineOrUnansweredIsNoDoubt)
+}
+
+func testBeingOfflineOrUnansweredIsNoDoubt(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	a, b := w.twoWithABank()
 	a.Disconnect()
@@ -206,8 +218,9 @@ func TestBeingOfflineOrUnansweredIsNoDoubt(t *testing.T) {
 	w.doubtsEverywhere(a)
 }
 
-func TestDataAfterABackupsEndIsRefused(t *testing.T) {
-	t.Parallel()
+func TestDataAfterABackupsEndIsRefused(t *testing.T) { virtual(t, testDataAfterABackupsEndIsRefused) }
+
+func testDataAfterABackupsEndIsRefused(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	d := w.create("laptop")
 	var file bytes.Buffer
@@ -224,7 +237,10 @@ func TestDataAfterABackupsEndIsRefused(t *testing.T) {
 }
 
 func TestARecoveredDeviceDoesNotForgetThatItIsBehind(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARecoveredDeviceDoesNotForgetThatItIsBehind)
+}
+
+func testARecoveredDeviceDoesNotForgetThatItIsBehind(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	a := w.create("laptop")
 	w.set(a, "bank", "old")
@@ -249,8 +265,9 @@ func TestARecoveredDeviceDoesNotForgetThatItIsBehind(t *testing.T) {
 	w.wantDoubts("alone, it", w.status(d).Doubts)
 }
 
-func TestBundlesEndTheDoubtOfRot(t *testing.T) {
-	t.Parallel()
+func TestBundlesEndTheDoubtOfRot(t *testing.T) { virtual(t, testBundlesEndTheDoubtOfRot) }
+
+func testBundlesEndTheDoubtOfRot(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	a, d := w.twoWithABank()
 	value := fmt.Sprintf("%x", noise(4000))
@@ -272,7 +289,10 @@ func TestBundlesEndTheDoubtOfRot(t *testing.T) {
 }
 
 func TestABundleEndsTheDoubtOfAJoinThatWasCutShort(t *testing.T) {
-	t.Parallel()
+	virtual(t, testABundleEndsTheDoubtOfAJoinThatWasCutShort)
+}
+
+func testABundleEndsTheDoubtOfAJoinThatWasCutShort(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.withAttachment(1000), w.blank()
 	w.pair(laptop, phone, "phone")

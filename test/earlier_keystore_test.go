@@ -31,14 +31,20 @@ func (w *world) openKept(d *device) error {
 }
 
 func TestAnEarlierStoreKeepsItsLinkKeyWrapped(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnEarlierStoreKeepsItsLinkKeyWrapped)
+}
+
+func testAnEarlierStoreKeepsItsLinkKeyWrapped(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	_, phone := w.halfJoined()
 	w.is(w.openKept(phone), keystead.ErrKeystore)
 }
 
 func TestAFirstKeystoreCoversTheEarlierStoreToo(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFirstKeystoreCoversTheEarlierStoreToo)
+}
+
+func testAFirstKeystoreCoversTheEarlierStoreToo(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
@@ -51,7 +57,10 @@ func TestAFirstKeystoreCoversTheEarlierStoreToo(t *testing.T) {
 }
 
 func TestAnUnlockKeyDoesNotOpenTheEarlierStore(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnUnlockKeyDoesNotOpenTheEarlierStore)
+}
+
+func testAnUnlockKeyDoesNotOpenTheEarlierStore(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]

@@ -21,8 +21,7 @@ func TestAFolderThatVersion1BeganToPairAgainIsBackedUpAndRecovered(t *testing.T)
 	testrun.Long(t)
 	t.Parallel()
 	for _, name := range []string{"after", "twice", "later", "reader"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w, folder := storedFolders(t, "paired-again-1", 60)
 			d := folder(name)
 			w.openLocked(d)
@@ -43,7 +42,10 @@ func TestAFolderThatVersion1BeganToPairAgainIsBackedUpAndRecovered(t *testing.T)
 }
 
 func TestAnOlderStoreOfVersion1DoesNotPassForTheLatest(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnOlderStoreOfVersion1DoesNotPassForTheLatest)
+}
+
+func testAnOlderStoreOfVersion1DoesNotPassForTheLatest(t *testing.T) {
 	w, folder := storedFolders(t, "paired-again-1", 1)
 
 	// The clock was wrong, so the names are in the wrong order.
@@ -69,7 +71,10 @@ func TestAnOlderStoreOfVersion1DoesNotPassForTheLatest(t *testing.T) {
 }
 
 func TestARecoveryDoesNotWaitForThePairingThatItUndid(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARecoveryDoesNotWaitForThePairingThatItUndid)
+}
+
+func testARecoveryDoesNotWaitForThePairingThatItUndid(t *testing.T) {
 	c := newCommunity(t, 1, 1)
 	all := c.devices(3)
 	laptop, phone, away := all[0], all[1], all[2]

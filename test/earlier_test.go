@@ -11,8 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/klauspost/compress/zstd"
-
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/testrun"
 )
@@ -79,7 +77,10 @@ func (w *world) halfJoined() (laptop, phone *device) {
 }
 
 func TestAFolderWhosePairingWasCutShortIsReadBackedUpAndRecovered(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderWhosePairingWasCutShortIsReadBackedUpAndRecovered)
+}
+
+func testAFolderWhosePairingWasCutShortIsReadBackedUpAndRecovered(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.halfJoined()
 	w.cutShort(laptop, phone, "once more")
@@ -134,7 +135,10 @@ func (w *world) readerOf(d *device, path string) keystead.Record {
 }
 
 func TestAPairingThatEndsWhileLockedSealsTheEarlierStoreAndShowsItsEdits(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAPairingThatEndsWhileLockedSealsTheEarlierStoreAndShowsItsEdits)
+}
+
+func testAPairingThatEndsWhileLockedSealsTheEarlierStoreAndShowsItsEdits(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.halfJoined()
 	laptop.Connect()
@@ -175,7 +179,7 @@ func (w *world) unpackStored(set, folder string) (dir string, made time.Time) {
 	dir = w.TempDir()
 	packed, err := os.ReadFile(filepath.Join("testdata", set, "data.zip.zst"))
 	w.ok(err)
-	data, err := zstd.DecodeTo(nil, packed)
+	data, err := unpack(packed)
 	w.ok(err)
 	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	w.ok(err)
@@ -218,8 +222,7 @@ func TestFoldersThatRelease040PairedAgainAreWhole(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for _, name := range []string{"before", "after", "twice", "complete"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w, folder := pairedAgain(t, 60)
 			d := folder(name)
 			w.openLocked(d)
@@ -244,8 +247,7 @@ func TestAPairingThatRelease040BeganIsCompleted(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for _, name := range []string{"after", "twice", "complete"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w, folder := pairedAgain(t, 1)
 			laptop, d := folder("laptop"), folder(name)
 			w.openLocked(laptop)
@@ -262,7 +264,10 @@ func TestAPairingThatRelease040BeganIsCompleted(t *testing.T) {
 
 // Release 0.4.0 deleted the earlier store after 30 days. The new one has taken over its values, but cannot tell which applied.
 func TestAHalfPairedFolderThatHasLostItsEarlierStoreIsRecovered(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAHalfPairedFolderThatHasLostItsEarlierStoreIsRecovered)
+}
+
+func testAHalfPairedFolderThatHasLostItsEarlierStoreIsRecovered(t *testing.T) {
 	w, folder := pairedAgain(t, 60)
 	d := folder("after")
 	w.ok(os.Remove(w.keptFiles(d, ".db")[0]))

@@ -13,8 +13,11 @@ import (
 )
 
 func TestTheOldPassphraseOpensNothingOnATightDisk(t *testing.T) {
+	virtual(t, testTheOldPassphraseOpensNothingOnATightDisk)
+}
+
+func testTheOldPassphraseOpensNothingOnATightDisk(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w, folder := storedFolders(t, "paired-again-attic", 1)
 	phone := folder("phone")
 	smallDisk(phone, 1)
@@ -41,7 +44,10 @@ func TestTheOldPassphraseOpensNothingOnATightDisk(t *testing.T) {
 
 // The small disk only reports its size, so the write that would fill a real one succeeds here.
 func TestNoBackupOfAnEarlierStoreIsWrittenWithoutRoom(t *testing.T) {
-	t.Parallel()
+	virtual(t, testNoBackupOfAnEarlierStoreIsWrittenWithoutRoom)
+}
+
+func testNoBackupOfAnEarlierStoreIsWrittenWithoutRoom(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
@@ -61,7 +67,10 @@ func TestNoBackupOfAnEarlierStoreIsWrittenWithoutRoom(t *testing.T) {
 }
 
 func TestARenewedFolderThatIsPairedAgainListsNoPurgeThatIsHeld(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARenewedFolderThatIsPairedAgainListsNoPurgeThatIsHeld)
+}
+
+func testARenewedFolderThatIsPairedAgainListsNoPurgeThatIsHeld(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]

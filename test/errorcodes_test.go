@@ -12,7 +12,9 @@ import (
 )
 
 // No program can list a package's variables, so this reads the source.
-func TestEveryErrorHasACode(t *testing.T) {
+func TestEveryErrorHasACode(t *testing.T) { virtual(t, testEveryErrorHasACode) }
+
+func testEveryErrorHasACode(t *testing.T) {
 	declared, listed := []string{}, map[string]bool{}
 	names, _ := filepath.Glob("../*.go")
 	for _, name := range names {

@@ -11,7 +11,10 @@ import (
 )
 
 func TestUnreadEventsMergeByKindAndByFinding(t *testing.T) {
-	t.Parallel()
+	virtual(t, testUnreadEventsMergeByKindAndByFinding)
+}
+
+func testUnreadEventsMergeByKindAndByFinding(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("laptop")
 	events := d.Events(t.Context())

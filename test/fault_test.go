@@ -22,7 +22,10 @@ func (w *world) failASave(d *device) {
 }
 
 func TestSyncAfterAFailedWriteDoesItsRound(t *testing.T) {
-	t.Parallel()
+	virtual(t, testSyncAfterAFailedWriteDoesItsRound)
+}
+
+func testSyncAfterAFailedWriteDoesItsRound(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	w.failASave(all[0])
@@ -34,7 +37,10 @@ func TestSyncAfterAFailedWriteDoesItsRound(t *testing.T) {
 }
 
 func TestSyncThatAFailedWriteCutsShortSaysSo(t *testing.T) {
-	t.Parallel()
+	virtual(t, testSyncThatAFailedWriteCutsShortSaysSo)
+}
+
+func testSyncThatAFailedWriteCutsShortSaysSo(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	d := all[0]
@@ -53,7 +59,10 @@ func TestSyncThatAFailedWriteCutsShortSaysSo(t *testing.T) {
 }
 
 func TestOneDamagedAttachmentSpoilsNothingElse(t *testing.T) {
-	t.Parallel()
+	virtual(t, testOneDamagedAttachmentSpoilsNothingElse)
+}
+
+func testOneDamagedAttachmentSpoilsNothingElse(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "mail", "one")
@@ -84,8 +93,9 @@ func (r hookedReader) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
-func TestABundleThatIsPartlySavedSaysSo(t *testing.T) {
-	t.Parallel()
+func TestABundleThatIsPartlySavedSaysSo(t *testing.T) { virtual(t, testABundleThatIsPartlySavedSaysSo) }
+
+func testABundleThatIsPartlySavedSaysSo(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	from, to := all[0], all[1]

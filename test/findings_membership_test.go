@@ -6,8 +6,9 @@ import (
 	"time"
 )
 
-func TestAPairingHasBothItsDates(t *testing.T) {
-	t.Parallel()
+func TestAPairingHasBothItsDates(t *testing.T) { virtual(t, testAPairingHasBothItsDates) }
+
+func testAPairingHasBothItsDates(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]

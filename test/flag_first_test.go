@@ -1,61 +1,49 @@
 package keystead_test
 
 import (
-	"context"
-	"net"
 	"sync/atomic"
 	"testing"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/labhook"
+	"keystead.example/keystead/internal/proto/wire"
 )
-
-// heldConn calls hold before each write.
-type heldConn struct {
-	net.Conn
-	hold func()
-}
-
-func (c heldConn) Write(b []byte) (int, error) {
-	c.hold()
-	return c.Conn.Write(b)
-}
 
 // A datagram is sent within the step, and on a starved machine that can take seconds.
 func TestAForkIsFlaggedBeforeItIsAnswered(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAForkIsFlaggedBeforeItIsAnswered)
+}
+
+func testAForkIsFlaggedBeforeItIsAnswered(t *testing.T) {
 	w := newWorld(t, 2, 3)
 	laptop, phone := w.takingTurns()
 	w.set(laptop, "bank", "the laptop's")
 	w.is(laptop.Sync(w.context(laptop)), keystead.ErrLocalOnly)
 	w.set(phone, "mail", "the phone's")
 
-	var heard atomic.Bool
-	flagged := make(chan struct{})
-	defer close(flagged)
+	var heard, flagged, answered atomic.Bool
+	var events <-chan keystead.Event
 	phone.hooks.OnCommit = func(step labhook.Commit) {
 		if len(step.Exchanges) > 0 {
 			heard.Store(true)
 		}
 	}
-	withoutTCP(phone)
-	phone.options.Network.DialUDP = func(ctx context.Context, network, addr string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
-		return heldConn{conn, func() {
-			if heard.Load() {
-				<-flagged
-			}
-		}}, err
-	}
-	w.reopen(phone)
-	events := phone.Events(t.Context())
-	phone.Connect()
-	w.eventually("the flag, while no datagram can leave", func() bool {
-		select {
-		case e := <-events:
-			return e.Kind == keystead.Found && e.Finding.Kind == keystead.FindingDiverged
-		default:
-			return false
+	phone.hooks.OnSend = func(wire.Path, wire.Message) {
+		if !heard.Load() || answered.Load() {
+			return
 		}
-	})
+		defer answered.Store(true)
+		for len(events) > 0 {
+			if e := <-events; e.Kind == keystead.Found && e.Finding.Kind == keystead.FindingDiverged {
+				flagged.Store(true)
+			}
+		}
+	}
+	w.withoutTCP(phone)
+	w.reopen(phone)
+	events = phone.Events(t.Context())
+	phone.Connect()
+	if w.eventually("an answer", answered.Load); !flagged.Load() {
+		t.Error("the phone answered before its app had the flag")
+	}
 }

@@ -10,7 +10,10 @@ import (
 )
 
 func TestAReadOnlyFolderIsReadExportedAndBackedUp(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAReadOnlyFolderIsReadExportedAndBackedUp)
+}
+
+func testAReadOnlyFolderIsReadExportedAndBackedUp(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all, file := w.fleet(2), noise(1000)
 	d := all[1]

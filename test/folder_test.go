@@ -33,8 +33,7 @@ func isClosed(d *device) bool {
 
 func TestADeviceWhoseFilesWereReplacedAcknowledgesNothing(t *testing.T) {
 	for _, name := range []string{"vault.db", "vault.tail", "lock", "."} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w := newWorld(t, 1, 0)
 			all := w.fleet(2)
 			writer, d := all[0], all[1]
@@ -53,7 +52,10 @@ func TestADeviceWhoseFilesWereReplacedAcknowledgesNothing(t *testing.T) {
 }
 
 func TestCloseSaysThatEarlierSavesWentWithTheFiles(t *testing.T) {
-	t.Parallel()
+	virtual(t, testCloseSaysThatEarlierSavesWentWithTheFiles)
+}
+
+func testCloseSaysThatEarlierSavesWentWithTheFiles(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "bank", "one")
@@ -65,7 +67,10 @@ func TestCloseSaysThatEarlierSavesWentWithTheFiles(t *testing.T) {
 
 // An exact copy of the tail shows only once it lacks a commit, which is then rescued from memory.
 func TestASaveThatMayAppearIsNotCalledUnsaved(t *testing.T) {
-	t.Parallel()
+	virtual(t, testASaveThatMayAppearIsNotCalledUnsaved)
+}
+
+func testASaveThatMayAppearIsNotCalledUnsaved(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "bank", "zero")
@@ -80,7 +85,10 @@ func TestASaveThatMayAppearIsNotCalledUnsaved(t *testing.T) {
 }
 
 func TestWhatWritesNothingNoticesReplacedFilesToo(t *testing.T) {
-	t.Parallel()
+	virtual(t, testWhatWritesNothingNoticesReplacedFilesToo)
+}
+
+func testWhatWritesNothingNoticesReplacedFilesToo(t *testing.T) {
 	for name, use := range map[string]func(*device) error{
 		"status": func(d *device) error { _, err := d.Status(); return err },
 		"the same value": func(d *device) error {

@@ -12,7 +12,10 @@ func vpnLogin(password string) keystead.Entry {
 }
 
 func TestALiveEntryGetsItsPathBeforeAnArchivedOne(t *testing.T) {
-	t.Parallel()
+	virtual(t, testALiveEntryGetsItsPathBeforeAnArchivedOne)
+}
+
+func testALiveEntryGetsItsPathBeforeAnArchivedOne(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d, dead := w.create("only"), vpnLogin("dead")
 	dead.Archived = true
@@ -25,7 +28,10 @@ func TestALiveEntryGetsItsPathBeforeAnArchivedOne(t *testing.T) {
 }
 
 func TestAnEntryThatOnlyLostAFieldIsNamed(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnEntryThatOnlyLostAFieldIsNamed)
+}
+
+func testAnEntryThatOnlyLostAFieldIsNamed(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d, moved := w.create("only"), vpnLogin("same")
 	moved.Path, moved.Fields["pin"] = "work/vpn", "1234"
@@ -38,7 +44,10 @@ func TestAnEntryThatOnlyLostAFieldIsNamed(t *testing.T) {
 
 // Release 0.6.0 read the same files without the version that dates the password.
 func TestAVersionThatOnlyDatesAnEntryMakesNoNewRecord(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAVersionThatOnlyDatesAnEntryMakesNoNewRecord)
+}
+
+func testAVersionThatOnlyDatesAnEntryMakesNoNewRecord(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d, entry := w.create("only"), vpnLogin("old")
 	_, err := d.Import([]keystead.Entry{entry}, false)

@@ -16,8 +16,11 @@ import (
 
 // Of five relays one works, so two codes in five rank only dead ones first. The vault itself uses no more than five.
 func TestAPairingFindsTheServerThatWorks(t *testing.T) {
+	virtual(t, testAPairingFindsTheServerThatWorks)
+}
+
+func testAPairingFindsTheServerThatWorks(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 0, 0)
 	live := w.serve(wire.Relay)
 	list := serverlist.List{Serial: 1, Relays: []wire.Server{live}}
@@ -29,10 +32,10 @@ func TestAPairingFindsTheServerThatWorks(t *testing.T) {
 		if addr != live.Addr {
 			return nil, errors.New("connection refused")
 		}
-		return new(net.Dialer).DialContext(ctx, network, addr)
+		return w.dial(ctx, network, addr)
 	}
 	sponsor := w.blank()
-	sponsor.options.Network.Dial = dial
+	sponsor.dialBy(dial)
 	var err error
 	sponsor.Vault, _, err = keystead.Create(w.context(sponsor), sponsor.options, w.setup("sponsor"))
 	w.ok(err)
@@ -49,7 +52,7 @@ func TestAPairingFindsTheServerThatWorks(t *testing.T) {
 		}
 		w.ok(err)
 		d, setup, code := w.blank(), w.setup(fmt.Sprint("d", i)), invitation.Words
-		if d.options.Network.Dial = dial; i%2 == 0 {
+		if d.dialBy(dial); i%2 == 0 {
 			setup.Servers, code = nil, invitation.Code
 		}
 		done, ctx := make(chan error, 1), w.context(d)

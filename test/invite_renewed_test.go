@@ -11,8 +11,7 @@ import (
 func TestARenewalEndsAnOpenInvitation(t *testing.T) {
 	t.Parallel()
 	for name, atPrompt := range map[string]bool{"before the newcomer asks": false, "before the owner answers": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w := newWorld(t, 1, 0)
 			sponsor, d := w.create("a"), w.blank()
 			invitation, err := sponsor.Invite()

@@ -16,7 +16,7 @@ func TestACodeExpiresDuringSleep(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for name, atPrompt := range map[string]bool{"before the newcomer asks": false, "before the owner answers": true} {
-		t.Run(name, func(t *testing.T) {
+		subtest(t, name, func(t *testing.T) {
 			w := newWorld(t, 1, 0)
 			var slept atomic.Int64
 			sponsor, d := w.create("a"), w.blank()
@@ -45,8 +45,9 @@ func TestACodeExpiresDuringSleep(t *testing.T) {
 }
 
 // A packet may be lost, and the newcomer asks again only four times a second.
-func TestASponsorStaysToRepeatARefusal(t *testing.T) {
-	t.Parallel()
+func TestASponsorStaysToRepeatARefusal(t *testing.T) { virtual(t, testASponsorStaysToRepeatARefusal) }
+
+func testASponsorStaysToRepeatARefusal(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	sponsor, d := w.create("a"), w.blank()
 	invitation, err := sponsor.Invite()
@@ -67,8 +68,11 @@ func TestASponsorStaysToRepeatARefusal(t *testing.T) {
 }
 
 func TestANewcomerThatHasGivenUpIsNotPaired(t *testing.T) {
+	virtual(t, testANewcomerThatHasGivenUpIsNotPaired)
+}
+
+func testANewcomerThatHasGivenUpIsNotPaired(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 1)
 	sponsor, d := w.create("a"), w.blank()
 	invitation, err := sponsor.Invite()

@@ -9,8 +9,11 @@ import (
 
 // An absent device keeps the sponsor from erasing, so a newcomer gets the history before the snapshot of it.
 func TestASponsorDoesNotWaitForANewcomerThatLeftWithoutASnapshot(t *testing.T) {
+	virtual(t, testASponsorDoesNotWaitForANewcomerThatLeftWithoutASnapshot)
+}
+
+func testASponsorDoesNotWaitForANewcomerThatLeftWithoutASnapshot(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	sponsor := all[0]

@@ -13,13 +13,16 @@ import (
 )
 
 func TestAJoinThatFailsNamesTheServersThatItCouldNotReach(t *testing.T) {
+	virtual(t, testAJoinThatFailsNamesTheServersThatItCouldNotReach)
+}
+
+func testAJoinThatFailsNamesTheServersThatItCouldNotReach(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 0)
 	invitation, err := w.create("laptop").Invite()
 	w.ok(err)
 	phone := w.blank()
-	phone.options.Network.Dial = func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no such name here") }
+	phone.dialBy(func(context.Context, string, string) (net.Conn, error) { return nil, errors.New("no such name here") })
 	ctx, cancel := context.WithTimeout(w.context(phone), 3*time.Second)
 	defer cancel()
 	_, err = keystead.Join(ctx, phone.options, w.setup("phone"), invitation.Code, nil)

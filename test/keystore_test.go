@@ -53,8 +53,9 @@ func (w *world) folderHas(d *device, secret []byte) bool {
 	return false
 }
 
-func TestAnUnlockKeyWorksUntilItIsEnded(t *testing.T) {
-	t.Parallel()
+func TestAnUnlockKeyWorksUntilItIsEnded(t *testing.T) { virtual(t, testAnUnlockKeyWorksUntilItIsEnded) }
+
+func testAnUnlockKeyWorksUntilItIsEnded(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("phone")
 	w.set(d, "bank", "one")
@@ -82,7 +83,10 @@ func TestAnUnlockKeyWorksUntilItIsEnded(t *testing.T) {
 }
 
 func TestAKeystoreKeepsTheLinkKeyOutOfTheFolder(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAKeystoreKeepsTheLinkKeyOutOfTheFolder)
+}
+
+func testAKeystoreKeepsTheLinkKeyOutOfTheFolder(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	phone, keystore := all[1], newChip()
@@ -112,7 +116,10 @@ func TestAKeystoreKeepsTheLinkKeyOutOfTheFolder(t *testing.T) {
 }
 
 func TestAKeystoreThatCannotUnwrapIsNotEntrustedWithTheKey(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAKeystoreThatCannotUnwrapIsNotEntrustedWithTheKey)
+}
+
+func testAKeystoreThatCannotUnwrapIsNotEntrustedWithTheKey(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("phone")
 	w.set(d, "bank", "one")
@@ -125,8 +132,9 @@ func TestAKeystoreThatCannotUnwrapIsNotEntrustedWithTheKey(t *testing.T) {
 	w.expect(d, "bank", "one")
 }
 
-func TestEditsOutlastTheLossOfAKeystore(t *testing.T) {
-	t.Parallel()
+func TestEditsOutlastTheLossOfAKeystore(t *testing.T) { virtual(t, testEditsOutlastTheLossOfAKeystore) }
+
+func testEditsOutlastTheLossOfAKeystore(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	owner := w.fleet(1)[0]
 	lose := func(name string) *device {
@@ -144,8 +152,9 @@ func TestEditsOutlastTheLossOfAKeystore(t *testing.T) {
 	w.expect(joined, "joins", "only here")
 
 	d := lose("recovers")
-	_, strangersKey, err := keystead.Create(w.context(d), w.blank().options, w.setup("stranger"))
+	stranger, strangersKey, err := keystead.Create(w.context(d), w.blank().options, w.setup("stranger"))
 	w.ok(err)
+	w.ok(stranger.Close())
 	recovery := keystead.Recovery{PaperKey: strangersKey, Name: "recovered", Passphrase: passphrase, KeepOthers: true}
 	_, err = keystead.Recover(w.context(d), d.options, recovery, nil)
 	w.is(err, keystead.ErrPassphrase)

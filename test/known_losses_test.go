@@ -37,7 +37,10 @@ func (w *world) bankPassword(d *device) string {
 }
 
 func TestAThrowawayCopyMakesNoEditSynced(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAThrowawayCopyMakesNoEditSynced)
+}
+
+func testAThrowawayCopyMakesNoEditSynced(t *testing.T) {
 	showsIfTriggered(t, "a-throwaway-copy-acknowledges-an-edit", func(copied bool) error {
 		w, laptop, phone := offlinePair(t)
 		reader := phone
@@ -55,7 +58,10 @@ func TestAThrowawayCopyMakesNoEditSynced(t *testing.T) {
 }
 
 func TestARestoreThatCrossesAnEmptiedTrashKeepsOldAttachments(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARestoreThatCrossesAnEmptiedTrashKeepsOldAttachments)
+}
+
+func testARestoreThatCrossesAnEmptiedTrashKeepsOldAttachments(t *testing.T) {
 	endsWellEitherWay(t, func(emptied bool) error {
 		w, laptop, phone := offlinePair(t)
 		w.setWithPast(laptop, "bank")
@@ -93,7 +99,10 @@ func (w *world) writeOver(dir, from string) {
 }
 
 func TestAWholeDiskThatIsPutBackDoubtsItsValues(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAWholeDiskThatIsPutBackDoubtsItsValues)
+}
+
+func testAWholeDiskThatIsPutBackDoubtsItsValues(t *testing.T) {
 	showsIfTriggered(t, "a-whole-disk-put-back-raises-no-alarm", func(whole bool) error {
 		w, laptop, phone := offlinePair(t)
 		image := w.imageOf(laptop)

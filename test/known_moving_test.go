@@ -8,7 +8,10 @@ import (
 )
 
 func TestALockedDeviceCountsWhatAFollowerBringsAsHeld(t *testing.T) {
-	t.Parallel()
+	virtual(t, testALockedDeviceCountsWhatAFollowerBringsAsHeld)
+}
+
+func testALockedDeviceCountsWhatAFollowerBringsAsHeld(t *testing.T) {
 	endsWellEitherWay(t, func(locked bool) error {
 		w, laptop, phone := offlinePair(t)
 		w.set(phone, "bank", "new")
@@ -31,7 +34,10 @@ func TestALockedDeviceCountsWhatAFollowerBringsAsHeld(t *testing.T) {
 }
 
 func TestAPurgeSurvivesWhicheverDeviceFollowsFirst(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAPurgeSurvivesWhicheverDeviceFollowsFirst)
+}
+
+func testAPurgeSurvivesWhicheverDeviceFollowsFirst(t *testing.T) {
 	endsWellEitherWay(t, func(purgerFirst bool) error {
 		w, laptop, nas, phone := offlineTrio(t)
 		w.set(phone, "mail", "secret")

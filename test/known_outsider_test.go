@@ -3,7 +3,10 @@ package keystead_test
 import "testing"
 
 func TestAThiefsUnopenedDepositFailsNoSync(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAThiefsUnopenedDepositFailsNoSync)
+}
+
+func testAThiefsUnopenedDepositFailsNoSync(t *testing.T) {
 	showsIfTriggered(t, "a-thief-poses-as-a-stranger", func(renews bool) error {
 		w := newWorld(t, 1, 1)
 		all := w.fleet(2)

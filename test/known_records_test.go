@@ -68,8 +68,9 @@ func editAfterABusierPeer(t *testing.T, unsynced bool) (w *world, phone *device,
 	return w, phone, last
 }
 
-func TestTheLogBeginsWithTheNewestEdit(t *testing.T) {
-	t.Parallel()
+func TestTheLogBeginsWithTheNewestEdit(t *testing.T) { virtual(t, testTheLogBeginsWithTheNewestEdit) }
+
+func testTheLogBeginsWithTheNewestEdit(t *testing.T) {
 	endsWellEitherWay(t, func(unsynced bool) error {
 		w, phone, last := editAfterABusierPeer(t, unsynced)
 		log, err := phone.Log(50)
@@ -80,8 +81,9 @@ func TestTheLogBeginsWithTheNewestEdit(t *testing.T) {
 	})
 }
 
-func TestARecordIsDatedByItsLastChange(t *testing.T) {
-	t.Parallel()
+func TestARecordIsDatedByItsLastChange(t *testing.T) { virtual(t, testARecordIsDatedByItsLastChange) }
+
+func testARecordIsDatedByItsLastChange(t *testing.T) {
 	endsWellEitherWay(t, func(unsynced bool) error {
 		w, phone, _ := editAfterABusierPeer(t, unsynced)
 		record, err := phone.Get("bank")
@@ -113,7 +115,10 @@ func (w *world) makeOtherEdits(d *device) {
 }
 
 func TestOneFileImportedOnTwoDevicesExportsItsHistoryOnce(t *testing.T) {
-	t.Parallel()
+	virtual(t, testOneFileImportedOnTwoDevicesExportsItsHistoryOnce)
+}
+
+func testOneFileImportedOnTwoDevicesExportsItsHistoryOnce(t *testing.T) {
 	endsWellEitherWay(t, func(twice bool) error {
 		w, laptop, phone := offlinePair(t)
 		entry := vpnLogin("new")
@@ -144,7 +149,10 @@ func TestOneFileImportedOnTwoDevicesExportsItsHistoryOnce(t *testing.T) {
 }
 
 func TestAnImportOnAnotherDeviceLeavesAChangedPasswordShown(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnImportOnAnotherDeviceLeavesAChangedPasswordShown)
+}
+
+func testAnImportOnAnotherDeviceLeavesAChangedPasswordShown(t *testing.T) {
 	endsWellEitherWay(t, func(busier bool) error {
 		w, laptop, phone := offlinePair(t)
 		entry := vpnLogin("of 2019")
@@ -165,7 +173,10 @@ func TestAnImportOnAnotherDeviceLeavesAChangedPasswordShown(t *testing.T) {
 }
 
 func TestATrashedRecordIsFoundAfterItsPathIsUsedAgain(t *testing.T) {
-	t.Parallel()
+	virtual(t, testATrashedRecordIsFoundAfterItsPathIsUsedAgain)
+}
+
+func testATrashedRecordIsFoundAfterItsPathIsUsedAgain(t *testing.T) {
 	endsWellEitherWay(t, func(usedAgain bool) error {
 		w := newWorld(t, 0, 0)
 		d := w.create("only")

@@ -17,7 +17,10 @@ import (
 )
 
 func TestABackupGoesOnBesideARottedSnapshot(t *testing.T) {
-	t.Parallel()
+	virtual(t, testABackupGoesOnBesideARottedSnapshot)
+}
+
+func testABackupGoesOnBesideARottedSnapshot(t *testing.T) {
 	w, all, snapshot, _ := withSnapshotAndSpine(t, 2)
 	w.rotAndNotice(all[1], snapshot)
 	err := all[1].Backup(io.Discard)
@@ -29,8 +32,9 @@ func TestABackupGoesOnBesideARottedSnapshot(t *testing.T) {
 	knownbug.Shows(t, "what-a-rotted-snapshot-still-costs", err)
 }
 
-func TestACopiedBaseKeepsItsDates(t *testing.T) {
-	t.Parallel()
+func TestACopiedBaseKeepsItsDates(t *testing.T) { virtual(t, testACopiedBaseKeepsItsDates) }
+
+func testACopiedBaseKeepsItsDates(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.erasedAfterRenewal(1)
 	files, tomorrow := w.filesOf(all[0]), time.Now().AddDate(0, 0, 1)
@@ -47,7 +51,10 @@ func TestACopiedBaseKeepsItsDates(t *testing.T) {
 }
 
 func TestAFolderIsRecoveredWithoutItsSeal(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderIsRecoveredWithoutItsSeal)
+}
+
+func testAFolderIsRecoveredWithoutItsSeal(t *testing.T) {
 	r := unpackRelease(t, time.Hour)
 	d := r.open("laptop")
 	r.ok(d.Close())

@@ -10,7 +10,10 @@ import (
 )
 
 func TestRemovingALostAttachmentEndsItsDoubtEverywhere(t *testing.T) {
-	t.Parallel()
+	virtual(t, testRemovingALostAttachmentEndsItsDoubtEverywhere)
+}
+
+func testRemovingALostAttachmentEndsItsDoubtEverywhere(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	gone, laptop, phone := all[0], all[1], all[2]

@@ -33,7 +33,10 @@ func (w *world) pairAndPart(sponsor *device, name string) *device {
 }
 
 func TestARecoveryTakesNoThiefsBackupUnasked(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARecoveryTakesNoThiefsBackupUnasked)
+}
+
+func testARecoveryTakesNoThiefsBackupUnasked(t *testing.T) {
 	endsWellEitherWay(t, func(unnamed bool) error {
 		w, laptop, phone := offlinePair(t)
 		w.ok(laptop.RemoveDevice("d1"))
@@ -57,7 +60,10 @@ func TestARecoveryTakesNoThiefsBackupUnasked(t *testing.T) {
 }
 
 func TestRemovingAThiefPutsOutTheMachineThatHePaired(t *testing.T) {
-	t.Parallel()
+	virtual(t, testRemovingAThiefPutsOutTheMachineThatHePaired)
+}
+
+func testRemovingAThiefPutsOutTheMachineThatHePaired(t *testing.T) {
 	showsIfTriggered(t, "a-thiefs-machine-outlives-his-removal", func(heard bool) error {
 		w, laptop, phone := offlinePair(t)
 		if w.pairAndPart(phone, "machine"); heard {
@@ -72,7 +78,10 @@ func TestRemovingAThiefPutsOutTheMachineThatHePaired(t *testing.T) {
 }
 
 func TestAuditListsAPasswordCopiedFromAPurgedRecord(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAuditListsAPasswordCopiedFromAPurgedRecord)
+}
+
+func testAuditListsAPasswordCopiedFromAPurgedRecord(t *testing.T) {
 	endsWellEitherWay(t, func(purged bool) error {
 		w, laptop, _ := offlinePair(t)
 		w.ok(laptop.RemoveDevice("d1"))
@@ -89,7 +98,10 @@ func TestAuditListsAPasswordCopiedFromAPurgedRecord(t *testing.T) {
 }
 
 func TestARecoveryPairsNoRemovedDeviceAgain(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARecoveryPairsNoRemovedDeviceAgain)
+}
+
+func testARecoveryPairsNoRemovedDeviceAgain(t *testing.T) {
 	w, laptop, _, _ := offlineTrio(t)
 	var before bytes.Buffer
 	w.ok(laptop.Backup(&before))

@@ -13,8 +13,8 @@ import (
 )
 
 func TestASyncAfterALargePurgeLeavesTheSnapshotInAMailbox(t *testing.T) {
+	realClock(t, "it sleeps under the vault's lock")
 	testrun.Long(t)
-	t.Parallel()
 	for range 25 { // A sync that happens to last longer does deposit it.
 		w := newWorld(t, 0, 1)
 		w.ok(w.snapshotArrives())

@@ -48,8 +48,11 @@ func (w *world) hasAny(d *device, samples [][]byte) (has bool) {
 }
 
 func TestALargeVaultPurgesBesideEditsListsAndBackups(t *testing.T) {
+	virtual(t, testALargeVaultPurgesBesideEditsListsAndBackups)
+}
+
+func testALargeVaultPurgesBesideEditsListsAndBackups(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	w.fillLarge(all[0])
@@ -87,8 +90,11 @@ func TestALargeVaultPurgesBesideEditsListsAndBackups(t *testing.T) {
 }
 
 func TestALargeVaultFinishesAPurgeWhenItCloses(t *testing.T) {
+	virtual(t, testALargeVaultFinishesAPurgeWhenItCloses)
+}
+
+func testALargeVaultFinishesAPurgeWhenItCloses(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	for _, edits := range []int{0, 20, 60, 120} { // Closing meets the work at different stages.
 		w := newWorld(t, 0, 0)
 		d := w.create("laptop")
@@ -108,7 +114,10 @@ func TestALargeVaultFinishesAPurgeWhenItCloses(t *testing.T) {
 }
 
 func TestAWrongBodyOfTheRightSizeIsDamageWhenItIsRead(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAWrongBodyOfTheRightSizeIsDamageWhenItIsRead)
+}
+
+func testAWrongBodyOfTheRightSizeIsDamageWhenItIsRead(t *testing.T) {
 	for _, asideFrom := range []int{0, 1} {
 		w := newWorld(t, 0, 0)
 		d := w.create("only")
@@ -125,7 +134,10 @@ func TestAWrongBodyOfTheRightSizeIsDamageWhenItIsRead(t *testing.T) {
 }
 
 func TestOneGetOfALargeVaultMergesNothingElse(t *testing.T) {
-	t.Parallel()
+	virtual(t, testOneGetOfALargeVaultMergesNothingElse)
+}
+
+func testOneGetOfALargeVaultMergesNothingElse(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	all[1].Lock()

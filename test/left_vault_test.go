@@ -31,7 +31,10 @@ func (w *world) readLeft(o keystead.Options, read func(*keystead.Reader)) {
 }
 
 func TestTheAtticOfTheOldVaultGoesWithIt(t *testing.T) {
-	t.Parallel()
+	virtual(t, testTheAtticOfTheOldVaultGoesWithIt)
+}
+
+func testTheAtticOfTheOldVaultGoesWithIt(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.twoWithABank()
 	w.purgeAndErase([]*device{laptop, phone}, "bank")
@@ -51,7 +54,10 @@ func TestTheAtticOfTheOldVaultGoesWithIt(t *testing.T) {
 }
 
 func TestTheUnlockKeyDoesNotOpenTheVaultThatWasLeft(t *testing.T) {
-	t.Parallel()
+	virtual(t, testTheUnlockKeyDoesNotOpenTheVaultThatWasLeft)
+}
+
+func testTheUnlockKeyDoesNotOpenTheVaultThatWasLeft(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("phone")
 	w.set(d, "bank", "secret")
@@ -66,7 +72,10 @@ func TestTheUnlockKeyDoesNotOpenTheVaultThatWasLeft(t *testing.T) {
 }
 
 func TestAKeystoreThatComesAfterAMoveGuardsTheVaultThatWasLeft(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAKeystoreThatComesAfterAMoveGuardsTheVaultThatWasLeft)
+}
+
+func testAKeystoreThatComesAfterAMoveGuardsTheVaultThatWasLeft(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("phone")
 	w.replace(d)
@@ -80,7 +89,10 @@ func TestAKeystoreThatComesAfterAMoveGuardsTheVaultThatWasLeft(t *testing.T) {
 }
 
 func TestTheVaultThatWasLeftTakesANewPassphrase(t *testing.T) {
-	t.Parallel()
+	virtual(t, testTheVaultThatWasLeftTakesANewPassphrase)
+}
+
+func testTheVaultThatWasLeftTakesANewPassphrase(t *testing.T) {
 	w, laptop, _ := offlinePair(t)
 	w.replace(laptop)
 	next := []byte("another passphrase")
@@ -94,7 +106,10 @@ func TestTheVaultThatWasLeftTakesANewPassphrase(t *testing.T) {
 }
 
 func TestAFolderFollowsAMoveWithoutItsKeystore(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderFollowsAMoveWithoutItsKeystore)
+}
+
+func testAFolderFollowsAMoveWithoutItsKeystore(t *testing.T) {
 	w, laptop, phone := offlinePair(t)
 	phone.options.Keystore = newChip()
 	w.reopen(phone)
@@ -132,7 +147,10 @@ func (c *tiringChip) Wrap(secret []byte) ([]byte, error) {
 }
 
 func TestOpenFailsIfItLeavesAnEarlierStoresKeyBare(t *testing.T) {
-	t.Parallel()
+	virtual(t, testOpenFailsIfItLeavesAnEarlierStoresKeyBare)
+}
+
+func testOpenFailsIfItLeavesAnEarlierStoresKeyBare(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.twoWithABank()
 	w.ok(phone.Close())
@@ -153,7 +171,10 @@ func TestOpenFailsIfItLeavesAnEarlierStoresKeyBare(t *testing.T) {
 }
 
 func TestAFolderPutBackToBeforeItFollowedIsRestored(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderPutBackToBeforeItFollowedIsRestored)
+}
+
+func testAFolderPutBackToBeforeItFollowedIsRestored(t *testing.T) {
 	w, laptop, phone := offlinePair(t)
 	before := w.snapshot(phone)
 	w.replace(laptop)
@@ -166,7 +187,10 @@ func TestAFolderPutBackToBeforeItFollowedIsRestored(t *testing.T) {
 }
 
 func TestARecoveryEndsThePassphraseOfTheVaultThatWasLeft(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARecoveryEndsThePassphraseOfTheVaultThatWasLeft)
+}
+
+func testARecoveryEndsThePassphraseOfTheVaultThatWasLeft(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("phone")
 	key, left := w.replace(d), w.leftBy(d)
@@ -179,7 +203,10 @@ func TestARecoveryEndsThePassphraseOfTheVaultThatWasLeft(t *testing.T) {
 }
 
 func TestAChangeThatWasCutShortLeavesNoPassphraseBehindTheNext(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAChangeThatWasCutShortLeavesNoPassphraseBehindTheNext)
+}
+
+func testAChangeThatWasCutShortLeavesNoPassphraseBehindTheNext(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("phone")
 	w.replace(d)
@@ -195,7 +222,10 @@ func TestAChangeThatWasCutShortLeavesNoPassphraseBehindTheNext(t *testing.T) {
 }
 
 func TestAMoveKeepsTheDoubtOfARestoredFolder(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAMoveKeepsTheDoubtOfARestoredFolder)
+}
+
+func testAMoveKeepsTheDoubtOfARestoredFolder(t *testing.T) {
 	w, laptop, _ := offlinePair(t)
 	before := w.snapshot(laptop)
 	w.set(laptop, "bank", "newer")

@@ -8,7 +8,10 @@ import (
 )
 
 func TestADeviceThatNeverGoesOnlineWarnsOfItsPeersSilence(t *testing.T) {
-	t.Parallel()
+	virtual(t, testADeviceThatNeverGoesOnlineWarnsOfItsPeersSilence)
+}
+
+func testADeviceThatNeverGoesOnlineWarnsOfItsPeersSilence(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	laptop, phone := w.twoWithABank()
 	w.ok(phone.Close())

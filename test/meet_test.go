@@ -17,7 +17,6 @@ import (
 
 // strangers returns a phone, and a device that was recovered from a backup made before that was paired.
 func strangers(t *testing.T, r keystead.Recovery) (c *community, phone, recovered *device) {
-	t.Parallel()
 	c = newCommunity(t, 1, 1)
 	laptop := c.devices(1)[0]
 	c.set(laptop, "bank", "old")
@@ -44,6 +43,10 @@ func (c *community) turn(d *device) (behind bool) {
 }
 
 func TestARecoveredDeviceMeetsAPhoneThatWasPairedAfterItsBackup(t *testing.T) {
+	virtual(t, testARecoveredDeviceMeetsAPhoneThatWasPairedAfterItsBackup)
+}
+
+func testARecoveredDeviceMeetsAPhoneThatWasPairedAfterItsBackup(t *testing.T) {
 	testrun.Long(t)
 	c, phone, recovered := strangers(t, keystead.Recovery{KeepOthers: true})
 	c.set(recovered, "bank", "new")
@@ -65,6 +68,10 @@ func TestARecoveredDeviceMeetsAPhoneThatWasPairedAfterItsBackup(t *testing.T) {
 }
 
 func TestADeviceThatARecoveryLeftOutIsNotWaitedFor(t *testing.T) {
+	virtual(t, testADeviceThatARecoveryLeftOutIsNotWaitedFor)
+}
+
+func testADeviceThatARecoveryLeftOutIsNotWaitedFor(t *testing.T) {
 	c, _, recovered := strangers(t, keystead.Recovery{})
 	if c.turn(recovered) {
 		t.Fatal("it waits for the phone")
@@ -73,6 +80,10 @@ func TestADeviceThatARecoveryLeftOutIsNotWaitedFor(t *testing.T) {
 
 // The phone stands for a thief's made-up keys: it writes at the first address again and again, and never reads a reply.
 func TestAStrangerAtAnEarlierAddressIsWaitedForOnlyAWeek(t *testing.T) {
+	virtual(t, testAStrangerAtAnEarlierAddressIsWaitedForOnlyAWeek)
+}
+
+func testAStrangerAtAnEarlierAddressIsWaitedForOnlyAWeek(t *testing.T) {
 	c, phone, recovered := strangers(t, keystead.Recovery{KeepOthers: true})
 	c.ok(recovered.RemoveDevice(c.status(recovered).Devices[0].ID))
 	if !c.turn(recovered) {
@@ -94,6 +105,10 @@ func (c *community) wipeMailbox() {
 }
 
 func TestARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice(t *testing.T) {
+	virtual(t, testARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice)
+}
+
+func testARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice(t *testing.T) {
 	c, phone, recovered := removedStranger(t, 1)
 	c.turn(recovered)
 	if err := phone.Sync(c.context(phone)); c.status(phone).Standing != "removed" {
@@ -105,6 +120,10 @@ func TestARemovedPhoneHearsOfItBeforeItMeetsARecoveredDevice(t *testing.T) {
 }
 
 func TestARecoveredDeviceDoesNotAskAboutAPhoneThatHasHeardOfItsRemoval(t *testing.T) {
+	virtual(t, testARecoveredDeviceDoesNotAskAboutAPhoneThatHasHeardOfItsRemoval)
+}
+
+func testARecoveredDeviceDoesNotAskAboutAPhoneThatHasHeardOfItsRemoval(t *testing.T) {
 	c, phone, recovered := removedStranger(t, 1)
 	c.turn(recovered)
 	if err := phone.Sync(c.context(phone)); c.status(phone).Standing != keystead.Removed {
@@ -118,6 +137,10 @@ func TestARecoveredDeviceDoesNotAskAboutAPhoneThatHasHeardOfItsRemoval(t *testin
 
 // With no mailbox, nothing that either device can reach has the removal.
 func TestARemovalThatDiedWithItsSignersKeepsAPhoneOut(t *testing.T) {
+	virtual(t, testARemovalThatDiedWithItsSignersKeepsAPhoneOut)
+}
+
+func testARemovalThatDiedWithItsSignersKeepsAPhoneOut(t *testing.T) {
 	testrun.Long(t)
 	c, phone, recovered := removedStranger(t, 0)
 	recovered.Connect()
@@ -166,6 +189,10 @@ func (c *community) expectUnapproved(d *device, name string) {
 }
 
 func TestAPhoneThatIsPairedAgainDoesNotWaitForItsEarlierKeys(t *testing.T) {
+	virtual(t, testAPhoneThatIsPairedAgainDoesNotWaitForItsEarlierKeys)
+}
+
+func testAPhoneThatIsPairedAgainDoesNotWaitForItsEarlierKeys(t *testing.T) {
 	c, phone, recovered := strangers(t, keystead.Recovery{KeepOthers: true})
 	c.ok(recovered.RemoveDevice(c.status(recovered).Devices[0].ID))
 	c.turn(recovered)
@@ -189,7 +216,6 @@ func stateOf(s keystead.Status, name string) keystead.DeviceState {
 
 // removedStranger returns a phone that was paired and removed after a backup, and a device that was recovered from that.
 func removedStranger(t *testing.T, mailboxes int) (c *community, phone, recovered *device) {
-	t.Parallel()
 	c = newCommunity(t, 1, mailboxes)
 	laptop := c.devices(1)[0]
 	c.set(laptop, "bank", "old")

@@ -28,7 +28,10 @@ func (w *world) restore(d *device, snapshot string) {
 }
 
 func TestRemovedDeviceIsShutOutAndCanJoinAgain(t *testing.T) {
-	t.Parallel()
+	virtual(t, testRemovedDeviceIsShutOutAndCanJoinAgain)
+}
+
+func testRemovedDeviceIsShutOutAndCanJoinAgain(t *testing.T) {
 	w := newWorld(t, 2, 2)
 	all := w.fleet(3)
 	a, b, lost := all[0], all[1], all[2]
@@ -65,8 +68,7 @@ func TestRemovedDeviceIsShutOutAndCanJoinAgain(t *testing.T) {
 
 func TestRestoredDeviceLosesNothing(t *testing.T) {
 	for _, wholeDisk := range []bool{false, true} {
-		t.Run(map[bool]string{false: "folder", true: "disk"}[wholeDisk], func(t *testing.T) {
-			t.Parallel()
+		subtest(t, map[bool]string{false: "folder", true: "disk"}[wholeDisk], func(t *testing.T) {
 			w := newWorld(t, 1, 1)
 			all := w.fleet(2)
 			a, b := all[0], all[1]
@@ -102,8 +104,9 @@ func TestRestoredDeviceLosesNothing(t *testing.T) {
 	}
 }
 
-func TestPaperKeyTakesTheVaultBack(t *testing.T) {
-	t.Parallel()
+func TestPaperKeyTakesTheVaultBack(t *testing.T) { virtual(t, testPaperKeyTakesTheVaultBack) }
+
+func testPaperKeyTakesTheVaultBack(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	owner, thief := all[0], all[1]
@@ -135,7 +138,10 @@ func (w *world) paperOfNewVault() string {
 }
 
 func TestBackupOpensWithThePaperKeyAlone(t *testing.T) {
-	t.Parallel()
+	virtual(t, testBackupOpensWithThePaperKeyAlone)
+}
+
+func testBackupOpensWithThePaperKeyAlone(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d, file := w.create("only"), noise(2<<20)
 	w.set(d, "bank", "one")
@@ -157,8 +163,9 @@ func TestBackupOpensWithThePaperKeyAlone(t *testing.T) {
 	w.expectFile(fresh, "bank", file)
 }
 
-func TestDeclinedPairingAdmitsNobody(t *testing.T) {
-	t.Parallel()
+func TestDeclinedPairingAdmitsNobody(t *testing.T) { virtual(t, testDeclinedPairingAdmitsNobody) }
+
+func testDeclinedPairingAdmitsNobody(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	a, b := w.create("a"), w.blank()
 	invitation, err := a.Invite()
@@ -178,7 +185,10 @@ func TestDeclinedPairingAdmitsNobody(t *testing.T) {
 }
 
 func TestRemovalTakesNothingFromTheDeviceOrItsRecovery(t *testing.T) {
-	t.Parallel()
+	virtual(t, testRemovalTakesNothingFromTheDeviceOrItsRecovery)
+}
+
+func testRemovalTakesNothingFromTheDeviceOrItsRecovery(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	owner, thief := all[0], all[1]
@@ -199,7 +209,10 @@ func TestRemovalTakesNothingFromTheDeviceOrItsRecovery(t *testing.T) {
 }
 
 func TestRecoveryFromABackupCanLeaveItsWriterPaired(t *testing.T) {
-	t.Parallel()
+	virtual(t, testRecoveryFromABackupCanLeaveItsWriterPaired)
+}
+
+func testRecoveryFromABackupCanLeaveItsWriterPaired(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	nas, fresh := w.create("nas"), w.blank()
 	var backup bytes.Buffer
@@ -216,8 +229,11 @@ func TestRecoveryFromABackupCanLeaveItsWriterPaired(t *testing.T) {
 }
 
 func TestClonesConvergeThroughAMailboxAlone(t *testing.T) {
+	virtual(t, testClonesConvergeThroughAMailboxAlone)
+}
+
+func testClonesConvergeThroughAMailboxAlone(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 0, 1)
 	all := w.fleet(2)
 	a, b, clone := all[0], all[1], w.blank()
@@ -239,7 +255,10 @@ func TestClonesConvergeThroughAMailboxAlone(t *testing.T) {
 }
 
 func TestLockedDeviceSaysThatItHasNotCountedConflicts(t *testing.T) {
-	t.Parallel()
+	virtual(t, testLockedDeviceSaysThatItHasNotCountedConflicts)
+}
+
+func testLockedDeviceSaysThatItHasNotCountedConflicts(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	a, b := all[0], all[1]

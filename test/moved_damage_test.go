@@ -6,7 +6,10 @@ import (
 )
 
 func TestAMoveEndsThePaperKeyOfDamagedFiles(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAMoveEndsThePaperKeyOfDamagedFiles)
+}
+
+func testAMoveEndsThePaperKeyOfDamagedFiles(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	d, err := w.openCopy(w.losing(w.create("only"), "bank"))
 	w.ok(err)

@@ -67,8 +67,11 @@ func (w *world) heldTexts(d *device) (texts []string) {
 }
 
 func TestANewPaperKeyTakesEverythingAlong(t *testing.T) {
+	virtual(t, testANewPaperKeyTakesEverythingAlong)
+}
+
+func testANewPaperKeyTakesEverythingAlong(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(3)
 	a, b, c := all[0], all[1], all[2]
@@ -146,7 +149,10 @@ func TestANewPaperKeyTakesEverythingAlong(t *testing.T) {
 }
 
 func TestAThiefsWordOfAMoveOnlyStopsSavesUntilItIsTakenBack(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAThiefsWordOfAMoveOnlyStopsSavesUntilItIsTakenBack)
+}
+
+func testAThiefsWordOfAMoveOnlyStopsSavesUntilItIsTakenBack(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(3)
 	a, b, thief := all[0], all[1], all[2]
@@ -167,7 +173,10 @@ func TestAThiefsWordOfAMoveOnlyStopsSavesUntilItIsTakenBack(t *testing.T) {
 }
 
 func TestADeviceThatAThiefHasRemovedCanMove(t *testing.T) {
-	t.Parallel()
+	virtual(t, testADeviceThatAThiefHasRemovedCanMove)
+}
+
+func testADeviceThatAThiefHasRemovedCanMove(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	a, thief := all[0], all[1]
@@ -189,7 +198,10 @@ func TestADeviceThatAThiefHasRemovedCanMove(t *testing.T) {
 }
 
 func TestAFolderGivesNothingToAVaultThatWasNotMadeFromIt(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderGivesNothingToAVaultThatWasNotMadeFromIt)
+}
+
+func testAFolderGivesNothingToAVaultThatWasNotMadeFromIt(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	home, work := w.create("home"), w.create("work")
 	w.set(home, "bank", "private")
@@ -202,7 +214,10 @@ func TestAFolderGivesNothingToAVaultThatWasNotMadeFromIt(t *testing.T) {
 }
 
 func TestAMoveWhoseKeyIsNotShownChangesNothing(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAMoveWhoseKeyIsNotShownChangesNothing)
+}
+
+func testAMoveWhoseKeyIsNotShownChangesNothing(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	a := w.create("a")
 	head := w.status(a).Head
@@ -213,7 +228,10 @@ func TestAMoveWhoseKeyIsNotShownChangesNothing(t *testing.T) {
 }
 
 func TestAnEditThatArrivesDuringAMoveIsHeld(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnEditThatArrivesDuringAMoveIsHeld)
+}
+
+func testAnEditThatArrivesDuringAMoveIsHeld(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	a, b := all[0], all[1]
@@ -252,8 +270,11 @@ func TestFoldersOfEarlierReleasesMoveWhole(t *testing.T) {
 }
 
 func TestFollowingAgainBringsAnAttachmentThatTheFirstTryOnlyNamed(t *testing.T) {
+	virtual(t, testFollowingAgainBringsAnAttachmentThatTheFirstTryOnlyNamed)
+}
+
+func testFollowingAgainBringsAnAttachmentThatTheFirstTryOnlyNamed(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	for _, acceptedBetween := range []bool{false, true} {
 		w := newWorld(t, 1, 0)
 		all := w.fleet(2)
@@ -303,8 +324,9 @@ func TestFollowingAgainBringsAnAttachmentThatTheFirstTryOnlyNamed(t *testing.T) 
 	}
 }
 
-func TestTheOldStoreCanOnlyBeRead(t *testing.T) {
-	t.Parallel()
+func TestTheOldStoreCanOnlyBeRead(t *testing.T) { virtual(t, testTheOldStoreCanOnlyBeRead) }
+
+func testTheOldStoreCanOnlyBeRead(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	a := w.create("a")
 	w.set(a, "bank", "first")

@@ -31,8 +31,11 @@ func (m *noNewBoxes) Serve(c server.Client, request wire.Message) wire.Message {
 }
 
 func TestAVaultKeepsANearlyFullMailboxAfterARemoval(t *testing.T) {
+	virtual(t, testAVaultKeepsANearlyFullMailboxAfterARemoval)
+}
+
+func testAVaultKeepsANearlyFullMailboxAfterARemoval(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	c, mailbox := newCommunity(t, 1, 0), new(noNewBoxes)
 	c.edition.Mailboxes = []wire.Server{c.run(&volunteer{options: servercmd.Options{
 		Role: wire.Mailbox, Dir: t.TempDir(), Listen: "127.0.0.1:0",

@@ -6,7 +6,10 @@ import (
 )
 
 func TestAFollowersObjectionKeepsTheOwnersAttachment(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFollowersObjectionKeepsTheOwnersAttachment)
+}
+
+func testAFollowersObjectionKeepsTheOwnersAttachment(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	laptop, nas, phone := all[0], all[1], all[2]

@@ -28,7 +28,10 @@ func (w *world) markAsEarlierReleasesDid(d *device) {
 }
 
 func TestACopyThatAnEarlierReleaseOpensAlarmsTheLiveFolderOnlyIfItWrites(t *testing.T) {
-	t.Parallel()
+	virtual(t, testACopyThatAnEarlierReleaseOpensAlarmsTheLiveFolderOnlyIfItWrites)
+}
+
+func testACopyThatAnEarlierReleaseOpensAlarmsTheLiveFolderOnlyIfItWrites(t *testing.T) {
 	for _, writes := range []bool{false, true} {
 		w, live := aloneWithBank(t)
 		old := w.copyFolder(live)

@@ -19,7 +19,10 @@ func restoredInPlace(t *testing.T) (*world, *device) {
 }
 
 func TestAStoreThatIsPutBackInItsPlaceRaisesOneAlarm(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAStoreThatIsPutBackInItsPlaceRaisesOneAlarm)
+}
+
+func testAStoreThatIsPutBackInItsPlaceRaisesOneAlarm(t *testing.T) {
 	w, live := restoredInPlace(t)
 	if w.alarmedOnRead(live) {
 		t.Error("the next start raises the alarm again")
@@ -27,7 +30,10 @@ func TestAStoreThatIsPutBackInItsPlaceRaisesOneAlarm(t *testing.T) {
 }
 
 func TestAFolderThatWasOnceRestoredIsNotAlarmedAgainWhenItIsMoved(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderThatWasOnceRestoredIsNotAlarmedAgainWhenItIsMoved)
+}
+
+func testAFolderThatWasOnceRestoredIsNotAlarmedAgainWhenItIsMoved(t *testing.T) {
 	w, live := restoredInPlace(t)
 	w.ok(live.Close())
 	moved := filepath.Join(t.TempDir(), "moved")
@@ -38,7 +44,10 @@ func TestAFolderThatWasOnceRestoredIsNotAlarmedAgainWhenItIsMoved(t *testing.T) 
 }
 
 func TestACopyThatHasHadItsAlarmRaisesAnotherInTheLiveFoldersPlace(t *testing.T) {
-	t.Parallel()
+	virtual(t, testACopyThatHasHadItsAlarmRaisesAnotherInTheLiveFoldersPlace)
+}
+
+func testACopyThatHasHadItsAlarmRaisesAnotherInTheLiveFoldersPlace(t *testing.T) {
 	w, live := aloneWithBank(t)
 	older := w.copyFolder(live)
 	w.set(live, "bank", "new")
@@ -53,7 +62,10 @@ func TestACopyThatHasHadItsAlarmRaisesAnotherInTheLiveFoldersPlace(t *testing.T)
 }
 
 func TestAFolderThatIsMovedAfterALevelCopyWasReadIsNotAlarmed(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderThatIsMovedAfterALevelCopyWasReadIsNotAlarmed)
+}
+
+func testAFolderThatIsMovedAfterALevelCopyWasReadIsNotAlarmed(t *testing.T) {
 	w, live := aloneWithBank(t)
 	level := w.copyFolder(live)
 	w.bundleFrom(live) // which raises its counter, and adds no history

@@ -46,7 +46,10 @@ func aloneWithBank(t *testing.T) (*world, *device) {
 }
 
 func TestReadingACopyOfTheFolderLeavesTheLiveOneAsItWas(t *testing.T) {
-	t.Parallel()
+	virtual(t, testReadingACopyOfTheFolderLeavesTheLiveOneAsItWas)
+}
+
+func testReadingACopyOfTheFolderLeavesTheLiveOneAsItWas(t *testing.T) {
 	w, live := aloneWithBank(t)
 	first, second, inPlace := w.copyFolder(live), w.copyFolder(live), w.copyFolder(live)
 	w.set(live, "bank", "new")
@@ -65,7 +68,10 @@ func TestReadingACopyOfTheFolderLeavesTheLiveOneAsItWas(t *testing.T) {
 }
 
 func TestReadingACopyBesideARunningDeviceHidesNoRollback(t *testing.T) {
-	t.Parallel()
+	virtual(t, testReadingACopyBesideARunningDeviceHidesNoRollback)
+}
+
+func testReadingACopyBesideARunningDeviceHidesNoRollback(t *testing.T) {
 	w, live := aloneWithBank(t)
 	oldest := w.copyFolder(live)
 	w.set(live, "bank", "newer")
@@ -83,7 +89,10 @@ func TestReadingACopyBesideARunningDeviceHidesNoRollback(t *testing.T) {
 }
 
 func TestACopyThatWasCurrentOnceIsAlarmedAfterAnOlderOneIsRead(t *testing.T) {
-	t.Parallel()
+	virtual(t, testACopyThatWasCurrentOnceIsAlarmedAfterAnOlderOneIsRead)
+}
+
+func testACopyThatWasCurrentOnceIsAlarmedAfterAnOlderOneIsRead(t *testing.T) {
 	w, live := aloneWithBank(t)
 	older := w.copyFolder(live)
 	w.set(live, "bank", "newer")
@@ -107,8 +116,9 @@ func TestACopyThatWasCurrentOnceIsAlarmedAfterAnOlderOneIsRead(t *testing.T) {
 	}
 }
 
-func TestOneRollbackRaisesOneAlarm(t *testing.T) {
-	t.Parallel()
+func TestOneRollbackRaisesOneAlarm(t *testing.T) { virtual(t, testOneRollbackRaisesOneAlarm) }
+
+func testOneRollbackRaisesOneAlarm(t *testing.T) {
 	w, live := aloneWithBank(t)
 	old := w.copyFolder(live)
 	w.set(live, "bank", "new")
@@ -122,7 +132,10 @@ func TestOneRollbackRaisesOneAlarm(t *testing.T) {
 }
 
 func TestAFolderThatWasKeptAtARestoreIsAlarmedOnceTheDeviceGoesOn(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderThatWasKeptAtARestoreIsAlarmedOnceTheDeviceGoesOn)
+}
+
+func testAFolderThatWasKeptAtARestoreIsAlarmedOnceTheDeviceGoesOn(t *testing.T) {
 	w, live := aloneWithBank(t)
 	older := w.copyFolder(live)
 	for _, path := range []string{"a", "b", "c", "d", "e"} {
@@ -141,7 +154,10 @@ func TestAFolderThatWasKeptAtARestoreIsAlarmedOnceTheDeviceGoesOn(t *testing.T) 
 }
 
 func TestAFolderThatStaysInItsPlaceIsAlarmedOnceAnOlderCopyGoesOn(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderThatStaysInItsPlaceIsAlarmedOnceAnOlderCopyGoesOn)
+}
+
+func testAFolderThatStaysInItsPlaceIsAlarmedOnceAnOlderCopyGoesOn(t *testing.T) {
 	for unsynced := 1; unsynced <= 3; unsynced += 2 { // As much history as the copy will have, and more.
 		w, kept := aloneWithBank(t)
 		older := w.copyFolder(kept)

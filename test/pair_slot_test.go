@@ -11,22 +11,25 @@ import (
 )
 
 func TestASponsorLeavesItsSlotInAMailboxThatIsSlowToDial(t *testing.T) {
+	virtual(t, testASponsorLeavesItsSlotInAMailboxThatIsSlowToDial)
+}
+
+func testASponsorLeavesItsSlotInAMailboxThatIsSlowToDial(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 1)
 	list, err := serverlist.ParseWritten(w.list)
 	w.ok(err)
 	laptop := w.create("laptop")
 	laptop.options.Network.TCPOnly = true
-	laptop.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+	laptop.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
 		if addr == list.Mailboxes[0].Addr {
 			select {
 			case <-time.After(4 * time.Second):
 			case <-ctx.Done():
 			}
 		}
-		return new(net.Dialer).DialContext(ctx, network, addr)
-	}
+		return w.dial(ctx, network, addr)
+	})
 	w.reopen(laptop)
 	phone := w.pair(laptop, w.blank(), "phone")
 	w.ok(laptop.Close())

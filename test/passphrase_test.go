@@ -18,7 +18,7 @@ func TestAPassphraseThatWasReportedAsSetWorks(t *testing.T) {
 		"change": func(d *device) error { return d.ChangePassphrase(passphrase, []byte("rival")) },
 		"renew":  func(d *device) error { return d.Renew("", passphrase, false) },
 	} {
-		t.Run(name, func(t *testing.T) {
+		subtest(t, name, func(t *testing.T) {
 			w := newWorld(t, 0, 0)
 			for range 20 {
 				d, next, done := w.create("a"), []byte("next"), make(chan error)
@@ -47,7 +47,7 @@ func TestCreateMakesNoVaultWhosePaperKeyIsLost(t *testing.T) {
 			return errors.Join(os.Remove(staged), os.WriteFile(staged, []byte("garbage"), 0o600))
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
+		subtest(t, name, func(t *testing.T) {
 			w := newWorld(t, 0, 0)
 			d, setup := w.blank(), w.setup("a")
 			setup.ShowPaperKey = func(string) error {
@@ -70,7 +70,10 @@ func TestCreateMakesNoVaultWhosePaperKeyIsLost(t *testing.T) {
 }
 
 func TestAFailedRenewLeavesTheVaultUnlocked(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFailedRenewLeavesTheVaultUnlocked)
+}
+
+func testAFailedRenewLeavesTheVaultUnlocked(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("a")
 	w.set(d, "mail", "one")

@@ -21,7 +21,10 @@ func (w *world) hasHeardItsFrontier(d *device) (heard bool) {
 }
 
 func TestAFollowerAcknowledgesNothingUntilItsStoreIsTheFolders(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFollowerAcknowledgesNothingUntilItsStoreIsTheFolders)
+}
+
+func testAFollowerAcknowledgesNothingUntilItsStoreIsTheFolders(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
@@ -59,7 +62,10 @@ func TestAFollowerAcknowledgesNothingUntilItsStoreIsTheFolders(t *testing.T) {
 }
 
 func TestAFolderOfAnUnrelatedVaultIsRefusedBeforeItIsPaired(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderOfAnUnrelatedVaultIsRefusedBeforeItIsPaired)
+}
+
+func testAFolderOfAnUnrelatedVaultIsRefusedBeforeItIsPaired(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.create("laptop"), w.create("phone")
 	w.set(laptop, "bank", "only on the laptop")

@@ -51,8 +51,11 @@ func (c *community) expectMoved(ahead, behind *device) {
 }
 
 func TestANewKeysEditionWithALowerSerialReachesAPeer(t *testing.T) {
+	virtual(t, testANewKeysEditionWithALowerSerialReachesAPeer)
+}
+
+func testANewKeysEditionWithALowerSerialReachesAPeer(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)
 	c.edition.Serial = 9e12
@@ -71,12 +74,11 @@ func TestANewKeysEditionWithALowerSerialReachesAPeer(t *testing.T) {
 func TestANewKeysEditionWithTheOldSerialReachesAPeer(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
-	t.Run("both had the old key's", func(t *testing.T) { reuseSerial(t, false) })
-	t.Run("one skipped the old key's", func(t *testing.T) { reuseSerial(t, true) })
+	subtest(t, "both had the old key's", func(t *testing.T) { reuseSerial(t, false) })
+	subtest(t, "one skipped the old key's", func(t *testing.T) { reuseSerial(t, true) })
 }
 
 func reuseSerial(t *testing.T, skips bool) {
-	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)
 	ahead, behind := all[0], all[1]
@@ -106,7 +108,10 @@ func reuseSerial(t *testing.T, skips bool) {
 }
 
 func TestAPeerIsLookedForOnTheLastEditionOfAListThatWasReplaced(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAPeerIsLookedForOnTheLastEditionOfAListThatWasReplaced)
+}
+
+func testAPeerIsLookedForOnTheLastEditionOfAListThatWasReplaced(t *testing.T) {
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)
 	c.moveOn(all...)
@@ -121,8 +126,11 @@ func TestAPeerIsLookedForOnTheLastEditionOfAListThatWasReplaced(t *testing.T) {
 }
 
 func TestAPeerIsLookedForOnAnEditionThatItTookWithoutSayingSo(t *testing.T) {
+	virtual(t, testAPeerIsLookedForOnAnEditionThatItTookWithoutSayingSo)
+}
+
+func testAPeerIsLookedForOnAnEditionThatItTookWithoutSayingSo(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)
 	c.stop(c.replaceAll())

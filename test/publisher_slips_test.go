@@ -9,7 +9,10 @@ import (
 )
 
 func TestAnEditionWithoutAnAddressDoesNotEndTheFollowing(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnEditionWithoutAnAddressDoesNotEndTheFollowing)
+}
+
+func testAnEditionWithoutAnAddressDoesNotEndTheFollowing(t *testing.T) {
 	c := newCommunity(t, 1, 1)
 	d := c.devices(1)[0]
 	for range 2 {
@@ -21,7 +24,10 @@ func TestAnEditionWithoutAnAddressDoesNotEndTheFollowing(t *testing.T) {
 }
 
 func TestAnAnswerFromBeforeASleepDoesNotPutOffTheNextFetch(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnAnswerFromBeforeASleepDoesNotPutOffTheNextFetch)
+}
+
+func testAnAnswerFromBeforeASleepDoesNotPutOffTheNextFetch(t *testing.T) {
 	c := newCommunity(t, 1, 1)
 	c.edition.Sign(c.key, time.Now())
 	next := c.edition.Marshal()
@@ -34,8 +40,11 @@ func TestAnAnswerFromBeforeASleepDoesNotPutOffTheNextFetch(t *testing.T) {
 }
 
 func TestADeviceThatOnlySyncsTakesASlowPublishersEdition(t *testing.T) {
+	virtual(t, testADeviceThatOnlySyncsTakesASlowPublishersEdition)
+}
+
+func testADeviceThatOnlySyncsTakesASlowPublishersEdition(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)
 	c.delay.Store(int64(5 * time.Second))
@@ -53,8 +62,11 @@ func TestADeviceThatOnlySyncsTakesASlowPublishersEdition(t *testing.T) {
 }
 
 func TestRetiringMailboxesAreUsedWhileThereIsNoOther(t *testing.T) {
+	virtual(t, testRetiringMailboxesAreUsedWhileThereIsNoOther)
+}
+
+func testRetiringMailboxesAreUsedWhileThereIsNoOther(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	c.edition.Retiring = []wire.Key{c.edition.Mailboxes[0].Key}
 	c.publish()

@@ -52,7 +52,7 @@ func newKey() ed25519.PrivateKey {
 
 func newCommunity(t *testing.T, relays, mailboxes int) *community {
 	c := &community{world: &world{TB: t}, key: newKey(), running: map[wire.Key]*volunteer{}}
-	c.site = httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	c.site = c.website(func(w http.ResponseWriter, r *http.Request) {
 		select {
 		case <-time.After(time.Duration(c.delay.Load())):
 		case <-r.Context().Done():
@@ -67,8 +67,8 @@ func newCommunity(t *testing.T, relays, mailboxes int) *community {
 		}
 		w.Header().Set("ETag", tag)
 		http.ServeContent(w, r, "servers.json", time.Time{}, bytes.NewReader(data))
-	}))
-	t.Cleanup(c.site.Close)
+	})
+	c.site.StartTLS()
 	c.edition = serverlist.List{URL: c.site.URL, Refresh: time.Hour}
 	c.recruit(relays, mailboxes)
 	c.publish()
@@ -80,7 +80,7 @@ func (c *community) run(v *volunteer) wire.Server {
 	ctx, cancel := context.WithCancel(context.Background())
 	ready, done := make(chan wire.Server, 1), make(chan error, 1)
 	v.options.Ready = func(s wire.Server) { ready <- s }
-	go func() { done <- runServer(ctx, v.options) }()
+	go func() { done <- c.runServer(ctx, v.options) }()
 	v.stop = sync.OnceFunc(func() { cancel(); c.ok(<-done) })
 	select {
 	case s := <-ready:
@@ -171,7 +171,10 @@ func (c *community) hasLatest(d *device) bool {
 }
 
 func TestOneDeviceFetchesAnEditionForItsLockedPeers(t *testing.T) {
-	t.Parallel()
+	virtual(t, testOneDeviceFetchesAnEditionForItsLockedPeers)
+}
+
+func testOneDeviceFetchesAnEditionForItsLockedPeers(t *testing.T) {
 	c := newCommunity(t, 2, 2)
 	all := c.devices(3)
 	head := c.status(all[0]).Head
@@ -205,8 +208,11 @@ func TestOneDeviceFetchesAnEditionForItsLockedPeers(t *testing.T) {
 }
 
 func TestADeviceThatSleptThroughAChangeOfAllServersAndKeysFindsItsVault(t *testing.T) {
+	virtual(t, testADeviceThatSleptThroughAChangeOfAllServersAndKeysFindsItsVault)
+}
+
+func testADeviceThatSleptThroughAChangeOfAllServersAndKeysFindsItsVault(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)
 	awake, asleep := all[0], all[1]
@@ -235,8 +241,11 @@ func TestADeviceThatSleptThroughAChangeOfAllServersAndKeysFindsItsVault(t *testi
 }
 
 func TestAPeerThatCannotReachThePublisherIsNotLeftBehind(t *testing.T) {
+	virtual(t, testAPeerThatCannotReachThePublisherIsNotLeftBehind)
+}
+
+func testAPeerThatCannotReachThePublisherIsNotLeftBehind(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)
 	all[1].hooks.PublisherTLS = nil
@@ -258,8 +267,9 @@ func TestAPeerThatCannotReachThePublisherIsNotLeftBehind(t *testing.T) {
 	c.expect(all[0], "mail", "new")
 }
 
-func TestAFalsePublisherMovesNobody(t *testing.T) {
-	t.Parallel()
+func TestAFalsePublisherMovesNobody(t *testing.T) { virtual(t, testAFalsePublisherMovesNobody) }
+
+func testAFalsePublisherMovesNobody(t *testing.T) {
 	c := newCommunity(t, 1, 1)
 	stale, retiredKey, next := c.edition, c.key, newKey()
 	c.edition.HandOver(c.key, wire.Key(next[ed25519.SeedSize:]))
@@ -295,8 +305,11 @@ func TestAFalsePublisherMovesNobody(t *testing.T) {
 
 // Edits go on while every server restarts in turn, and then while the list is replaced bit by bit.
 func TestServersThatComeAndGoCostNoEditAndNoAlarm(t *testing.T) {
+	virtual(t, testServersThatComeAndGoCostNoEditAndNoAlarm)
+}
+
+func testServersThatComeAndGoCostNoEditAndNoAlarm(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	c := newCommunity(t, 4, 4)
 	all := c.devices(3)
 	all[0].Connect()

@@ -9,8 +9,11 @@ import (
 
 // No slot is old enough here to be rewritten for that alone.
 func TestAnEditionIsPassedOnBetweenProcessesThatTakeTurns(t *testing.T) {
+	virtual(t, testAnEditionIsPassedOnBetweenProcessesThatTakeTurns)
+}
+
+func testAnEditionIsPassedOnBetweenProcessesThatTakeTurns(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)
 	ahead, behind := all[0], all[1]

@@ -10,6 +10,10 @@ import (
 )
 
 func TestACancelledWakeHasLetGoOfTheFolderWhenItReturns(t *testing.T) {
+	virtual(t, testACancelledWakeHasLetGoOfTheFolderWhenItReturns)
+}
+
+func testACancelledWakeHasLetGoOfTheFolderWhenItReturns(t *testing.T) {
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.set(w.laptop, "bank", "one")
 	ctx, cancel := context.WithCancel(t.Context())

@@ -13,6 +13,10 @@ import (
 )
 
 func TestWaitSyncedPushesBeforeItGoesOffline(t *testing.T) {
+	virtual(t, testWaitSyncedPushesBeforeItGoesOffline)
+}
+
+func testWaitSyncedPushesBeforeItGoesOffline(t *testing.T) {
 	w := newPushWorld(t, keystead.PushSubscription{})
 	nas := w.blank()
 	nas.options.Network.NoPush = true
@@ -29,6 +33,10 @@ func TestWaitSyncedPushesBeforeItGoesOffline(t *testing.T) {
 }
 
 func TestWhatAnEarlierIdentityWroteIsPushed(t *testing.T) {
+	virtual(t, testWhatAnEarlierIdentityWroteIsPushed)
+}
+
+func testWhatAnEarlierIdentityWroteIsPushed(t *testing.T) {
 	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.laptop.Disconnect()
@@ -43,9 +51,17 @@ func TestWhatAnEarlierIdentityWroteIsPushed(t *testing.T) {
 	w.expect(w.phone, "bank", "one")
 }
 
-func TestAHolderWakesAPhoneThatTheAuthorCannot(t *testing.T) { holderWakesAPhone(t, 30*time.Second) }
+func TestAHolderWakesAPhoneThatTheAuthorCannot(t *testing.T) {
+	virtual(t, testAHolderWakesAPhoneThatTheAuthorCannot)
+}
 
-func TestAHolderThatSyncsOnceWakesAPhone(t *testing.T) { holderWakesAPhone(t, 0) }
+func testAHolderWakesAPhoneThatTheAuthorCannot(t *testing.T) { holderWakesAPhone(t, 30*time.Second) }
+
+func TestAHolderThatSyncsOnceWakesAPhone(t *testing.T) {
+	virtual(t, testAHolderThatSyncsOnceWakesAPhone)
+}
+
+func testAHolderThatSyncsOnceWakesAPhone(t *testing.T) { holderWakesAPhone(t, 0) }
 
 func holderWakesAPhone(t *testing.T, after time.Duration) {
 	testrun.Long(t)
@@ -76,6 +92,10 @@ func holderWakesAPhone(t *testing.T, after time.Duration) {
 }
 
 func TestAPhoneThatLacksAnAttachmentIsPushedToAgain(t *testing.T) {
+	virtual(t, testAPhoneThatLacksAnAttachmentIsPushedToAgain)
+}
+
+func testAPhoneThatLacksAnAttachmentIsPushedToAgain(t *testing.T) {
 	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.set(w.laptop, "passport", "one")
@@ -105,6 +125,10 @@ func TestAPhoneThatLacksAnAttachmentIsPushedToAgain(t *testing.T) {
 }
 
 func TestAnEndpointThatARemovedDeviceKnowsStaysStale(t *testing.T) {
+	virtual(t, testAnEndpointThatARemovedDeviceKnowsStaysStale)
+}
+
+func testAnEndpointThatARemovedDeviceKnowsStaysStale(t *testing.T) {
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.pair(w.laptop, w.blank(), "d2")
 	w.ok(w.laptop.RemoveDevice("d2"))
@@ -138,20 +162,23 @@ func (c forgettable) Write(p []byte) (int, error) {
 }
 
 func TestSyncOutlastsConnectionsThatHaveDied(t *testing.T) {
+	virtual(t, testSyncOutlastsConnectionsThatHaveDied)
+}
+
+func testSyncOutlastsConnectionsThatHaveDied(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	w.ok(all[1].Close())
 	var era atomic.Int32
 	d := all[0]
-	d.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+	d.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := w.dial(ctx, network, addr)
 		if err != nil {
 			return nil, err
 		}
 		return forgettable{conn, era.Load(), &era}, nil
-	}
+	})
 	w.reopen(d)
 	d.Connect()
 	w.ok(d.Sync(w.context(d)))
@@ -160,6 +187,10 @@ func TestSyncOutlastsConnectionsThatHaveDied(t *testing.T) {
 }
 
 func TestAHoldersOwnOldNewsDoesNotHideAnothersEdit(t *testing.T) {
+	virtual(t, testAHoldersOwnOldNewsDoesNotHideAnothersEdit)
+}
+
+func testAHoldersOwnOldNewsDoesNotHideAnothersEdit(t *testing.T) {
 	w := newPushWorld(t, keystead.PushSubscription{})
 	author := w.blank()
 	author.options.Network.NoPush = true

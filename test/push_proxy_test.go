@@ -3,6 +3,10 @@ package keystead_test
 import "testing"
 
 func TestAVaultsPushesLookUpNoNameBehindSOCKS(t *testing.T) {
+	virtualAlone(t, testAVaultsPushesLookUpNoNameBehindSOCKS)
+}
+
+func testAVaultsPushesLookUpNoNameBehindSOCKS(t *testing.T) {
 	for _, name := range []string{"HTTPS_PROXY", "https_proxy", "ALL_PROXY", "all_proxy", "NO_PROXY", "no_proxy"} {
 		t.Setenv(name, "")
 	}

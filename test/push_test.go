@@ -31,15 +31,14 @@ type pushWorld struct {
 }
 
 func newPushWorld(t *testing.T, s keystead.PushSubscription) *pushWorld {
-	t.Parallel()
 	w := &pushWorld{world: newWorld(t, 1, 1), bodies: make(chan []byte, 1000)}
 	w.answer.Store(http.StatusCreated)
-	w.service = httptest.NewServer(http.HandlerFunc(func(answer http.ResponseWriter, request *http.Request) {
+	w.service = w.website(func(answer http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
 		answer.WriteHeader(int(w.answer.Load()))
 		w.bodies <- body
-	}))
-	t.Cleanup(w.service.Close)
+	})
+	w.service.Start()
 	all := w.fleet(2)
 	w.laptop, w.phone = all[0], all[1]
 	w.laptop.options.Network.PushServers = []string{w.service.URL}
@@ -78,6 +77,7 @@ func (w *pushWorld) wake(message []byte) bool {
 func (w *pushWorld) wakeOffline(message []byte) (changed bool, dials int32, err error) {
 	var count atomic.Int32
 	options := w.phone.options
+	options.Network.DialUDP = nil
 	options.Network.Dial = func(context.Context, string, string) (net.Conn, error) {
 		count.Add(1)
 		return nil, errors.New("no network")
@@ -95,6 +95,10 @@ func (w *pushWorld) phoneHas(path, password string) {
 }
 
 func TestAPushCarriesAnEditAndTheWokenPhoneAcknowledgesIt(t *testing.T) {
+	virtual(t, testAPushCarriesAnEditAndTheWokenPhoneAcknowledgesIt)
+}
+
+func testAPushCarriesAnEditAndTheWokenPhoneAcknowledgesIt(t *testing.T) {
 	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	edit := w.set(w.laptop, "bank", "one")
@@ -114,6 +118,10 @@ func TestAPushCarriesAnEditAndTheWokenPhoneAcknowledgesIt(t *testing.T) {
 }
 
 func TestAWokenPhoneAcknowledgesToALaptopThatHasLeft(t *testing.T) {
+	virtual(t, testAWokenPhoneAcknowledgesToALaptopThatHasLeft)
+}
+
+func testAWokenPhoneAcknowledgesToALaptopThatHasLeft(t *testing.T) {
 	w := newPushWorld(t, keystead.PushSubscription{})
 	edit := w.set(w.laptop, "bank", "one")
 	w.ok(w.laptop.Close()) // It pushes on its way out.
@@ -122,7 +130,9 @@ func TestAWokenPhoneAcknowledgesToALaptopThatHasLeft(t *testing.T) {
 	w.ok(w.laptop.WaitSynced(w.context(w.laptop), edit))
 }
 
-func TestWhatDoesNotFitIsHintedAt(t *testing.T) {
+func TestWhatDoesNotFitIsHintedAt(t *testing.T) { virtual(t, testWhatDoesNotFitIsHintedAt) }
+
+func testWhatDoesNotFitIsHintedAt(t *testing.T) {
 	w := newPushWorld(t, keystead.PushSubscription{})
 	long := strings.Repeat("x", 5000)
 	edit := w.set(w.laptop, "bank", long)
@@ -134,6 +144,10 @@ func TestWhatDoesNotFitIsHintedAt(t *testing.T) {
 }
 
 func TestAServiceThatMisbehavesChangesNoAnswer(t *testing.T) {
+	virtual(t, testAServiceThatMisbehavesChangesNoAnswer)
+}
+
+func testAServiceThatMisbehavesChangesNoAnswer(t *testing.T) {
 	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	var bodies [][]byte
@@ -156,7 +170,9 @@ func TestAServiceThatMisbehavesChangesNoAnswer(t *testing.T) {
 	}
 }
 
-func TestABurstOfEditsCostsAFewPushes(t *testing.T) {
+func TestABurstOfEditsCostsAFewPushes(t *testing.T) { virtual(t, testABurstOfEditsCostsAFewPushes) }
+
+func testABurstOfEditsCostsAFewPushes(t *testing.T) {
 	w := newPushWorld(t, keystead.PushSubscription{})
 	began := time.Now()
 	for i := range 100 {
@@ -177,6 +193,10 @@ func TestABurstOfEditsCostsAFewPushes(t *testing.T) {
 }
 
 func TestTheServicesStatusIsHonouredAndShown(t *testing.T) {
+	virtual(t, testTheServicesStatusIsHonouredAndShown)
+}
+
+func testTheServicesStatusIsHonouredAndShown(t *testing.T) {
 	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.answer.Store(http.StatusRequestEntityTooLarge)
@@ -201,6 +221,10 @@ func TestTheServicesStatusIsHonouredAndShown(t *testing.T) {
 }
 
 func TestAPrivateServiceNeedsTheSendersOwnSetting(t *testing.T) {
+	virtual(t, testAPrivateServiceNeedsTheSendersOwnSetting)
+}
+
+func testAPrivateServiceNeedsTheSendersOwnSetting(t *testing.T) {
 	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.laptop.options.Network.PushServers = nil
@@ -217,7 +241,9 @@ func TestAPrivateServiceNeedsTheSendersOwnSetting(t *testing.T) {
 	w.next()
 }
 
-func TestAPlatformMayHoldTheKeys(t *testing.T) {
+func TestAPlatformMayHoldTheKeys(t *testing.T) { virtual(t, testAPlatformMayHoldTheKeys) }
+
+func testAPlatformMayHoldTheKeys(t *testing.T) {
 	key, _ := ecdh.P256().GenerateKey(rand.Reader)
 	platform := webpush.Receiver{Key: key, Auth: [webpush.AuthSize]byte{1}}
 	w := newPushWorld(t, keystead.PushSubscription{PublicKey: key.PublicKey().Bytes(), Auth: platform.Auth[:]})
@@ -229,6 +255,10 @@ func TestAPlatformMayHoldTheKeys(t *testing.T) {
 }
 
 func TestARemovalIsOnlyHintedAtAndOutdatesSubscriptions(t *testing.T) {
+	virtual(t, testARemovalIsOnlyHintedAtAndOutdatesSubscriptions)
+}
+
+func testARemovalIsOnlyHintedAtAndOutdatesSubscriptions(t *testing.T) {
 	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	thief := w.blank()
@@ -271,6 +301,10 @@ func TestARemovalIsOnlyHintedAtAndOutdatesSubscriptions(t *testing.T) {
 }
 
 func TestARemovedDeviceCannotMakeAPhoneDial(t *testing.T) {
+	virtual(t, testARemovedDeviceCannotMakeAPhoneDial)
+}
+
+func testARemovedDeviceCannotMakeAPhoneDial(t *testing.T) {
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.set(w.laptop, "bank", "one")
 	body := w.next()
@@ -290,6 +324,10 @@ func (c stuckChip) Wrap([]byte) ([]byte, error)   { <-c; return nil, errors.New(
 func (c stuckChip) Unwrap([]byte) ([]byte, error) { return c.Wrap(nil) }
 
 func TestAWakeReturnsAtItsDeadlineWhateverHangs(t *testing.T) {
+	virtual(t, testAWakeReturnsAtItsDeadlineWhateverHangs)
+}
+
+func testAWakeReturnsAtItsDeadlineWhateverHangs(t *testing.T) {
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.set(w.laptop, "bank", "one")
 	body, options, stuck := w.next(), w.phone.options, make(stuckChip)
@@ -306,8 +344,9 @@ func TestAWakeReturnsAtItsDeadlineWhateverHangs(t *testing.T) {
 	w.phoneHas("bank", "one")
 }
 
-func TestSubscribingTooOftenIsRefused(t *testing.T) {
-	t.Parallel()
+func TestSubscribingTooOftenIsRefused(t *testing.T) { virtual(t, testSubscribingTooOftenIsRefused) }
+
+func testSubscribingTooOftenIsRefused(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("phone")
 	for i := range 200 {

@@ -10,6 +10,10 @@ import (
 )
 
 func TestAPushServicesWaitOutlastsTheProcess(t *testing.T) {
+	virtual(t, testAPushServicesWaitOutlastsTheProcess)
+}
+
+func testAPushServicesWaitOutlastsTheProcess(t *testing.T) {
 	testrun.Long(t)
 	w := newPushWorld(t, keystead.PushSubscription{})
 	w.answer.Store(http.StatusGone)

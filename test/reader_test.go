@@ -22,7 +22,10 @@ func (w *world) reader(d *device, key []byte) *keystead.Reader {
 }
 
 func TestAReaderSeesWhatTheOpenVaultHasSaved(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAReaderSeesWhatTheOpenVaultHasSaved)
+}
+
+func testAReaderSeesWhatTheOpenVaultHasSaved(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("phone")
 	d.options.Keystore = newChip()
@@ -57,8 +60,11 @@ func TestAReaderSeesWhatTheOpenVaultHasSaved(t *testing.T) {
 
 // The writer uses the tail, folds it, grows the file, writes checkpoints, and replaces and reopens the file.
 func TestAReaderNeverSeesHalfAnEditOrAnOlderOne(t *testing.T) {
+	virtual(t, testAReaderNeverSeesHalfAnEditOrAnOlderOne)
+}
+
+func testAReaderNeverSeesHalfAnEditOrAnOlderOne(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 0, 0)
 	d := w.create("phone")
 	key, err := d.NewUnlockKey()
@@ -100,8 +106,9 @@ func TestAReaderNeverSeesHalfAnEditOrAnOlderOne(t *testing.T) {
 	}
 }
 
-func TestAReaderNoticesASwappedFolder(t *testing.T) {
-	t.Parallel()
+func TestAReaderNoticesASwappedFolder(t *testing.T) { virtual(t, testAReaderNoticesASwappedFolder) }
+
+func testAReaderNoticesASwappedFolder(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d, old := w.create("phone"), w.blank()
 	key, err := d.NewUnlockKey()

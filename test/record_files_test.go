@@ -18,8 +18,7 @@ func (r brokenReader) Read([]byte) (int, error) {
 
 func TestUnfinishedAttachmentLeavesNoChunks(t *testing.T) {
 	for _, killed := range []bool{false, true} {
-		t.Run(map[bool]string{false: "failed", true: "killed"}[killed], func(t *testing.T) {
-			t.Parallel()
+		subtest(t, map[bool]string{false: "failed", true: "killed"}[killed], func(t *testing.T) {
 			w := newWorld(t, 0, 0)
 			d, kept := w.create("only"), noise(1000)
 			w.set(d, "bank", "one")

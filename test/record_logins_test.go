@@ -8,7 +8,10 @@ import (
 )
 
 func TestAReaderGivesALoginOnlyToItsSite(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAReaderGivesALoginOnlyToItsSite)
+}
+
+func testAReaderGivesALoginOnlyToItsSite(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("phone")
 	key, err := d.NewUnlockKey()
@@ -75,7 +78,10 @@ func BenchmarkLogins(b *testing.B) {
 }
 
 func TestDeleteAndArchiveRefuseAVersionThatHasChanged(t *testing.T) {
-	t.Parallel()
+	virtual(t, testDeleteAndArchiveRefuseAVersionThatHasChanged)
+}
+
+func testDeleteAndArchiveRefuseAVersionThatHasChanged(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("phone")
 	after := func(_ keystead.Edit, err error) keystead.Record {
@@ -96,7 +102,10 @@ func TestDeleteAndArchiveRefuseAVersionThatHasChanged(t *testing.T) {
 }
 
 func TestALocalKeyIsForOnePurposeAndOneUnlockedDevice(t *testing.T) {
-	t.Parallel()
+	virtual(t, testALocalKeyIsForOnePurposeAndOneUnlockedDevice)
+}
+
+func testALocalKeyIsForOnePurposeAndOneUnlockedDevice(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	a, b := w.create("phone"), w.create("laptop")
 	text := func(key []byte, err error) string { w.ok(err); return string(key) }

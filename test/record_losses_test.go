@@ -22,7 +22,10 @@ func expectLines(t *testing.T, got []string, want ...string) {
 }
 
 func TestASecondImportNamesTheLoginsThatChanged(t *testing.T) {
-	t.Parallel()
+	virtual(t, testASecondImportNamesTheLoginsThatChanged)
+}
+
+func testASecondImportNamesTheLoginsThatChanged(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("laptop")
 	login := func(path, user string) keystead.Entry {
@@ -39,7 +42,10 @@ func TestASecondImportNamesTheLoginsThatChanged(t *testing.T) {
 }
 
 func TestAnExportNamesConflictsAndEarlierAttachments(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnExportNamesConflictsAndEarlierAttachments)
+}
+
+func testAnExportNamesConflictsAndEarlierAttachments(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	a, b := all[0], all[1]

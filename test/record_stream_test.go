@@ -9,8 +9,9 @@ import (
 	"keystead.example/keystead"
 )
 
-func TestAStreamedImportIsAllOrNone(t *testing.T) {
-	t.Parallel()
+func TestAStreamedImportIsAllOrNone(t *testing.T) { virtual(t, testAStreamedImportIsAllOrNone) }
+
+func testAStreamedImportIsAllOrNone(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	var entries []keystead.Entry

@@ -30,7 +30,9 @@ func orPanic[T any](v T, err error) T {
 	return v
 }
 
-func TestRecordLifeCycle(t *testing.T) {
+func TestRecordLifeCycle(t *testing.T) { virtual(t, testRecordLifeCycle) }
+
+func testRecordLifeCycle(t *testing.T) {
 	v := recordVault(t)
 	set := func(path, password string) keystead.Edit {
 		return orPanic(v.Put(keystead.Change{Path: path, Set: map[string]string{"password": password}}))
@@ -60,7 +62,9 @@ func TestRecordLifeCycle(t *testing.T) {
 	}
 }
 
-func TestRecordsMoveBetweenVaults(t *testing.T) {
+func TestRecordsMoveBetweenVaults(t *testing.T) { virtual(t, testRecordsMoveBetweenVaults) }
+
+func testRecordsMoveBetweenVaults(t *testing.T) {
 	testrun.Long(t)
 	day := func(n int) time.Time { return time.Date(2020, 1, n, 0, 0, 0, 0, time.UTC) }
 	large := bytes.Repeat([]byte("several batches of chunks"), 400_000)
@@ -94,6 +98,10 @@ func TestRecordsMoveBetweenVaults(t *testing.T) {
 }
 
 func TestAppThatAsksActsOnlyOnWhatItShowed(t *testing.T) {
+	virtual(t, testAppThatAsksActsOnlyOnWhatItShowed)
+}
+
+func testAppThatAsksActsOnlyOnWhatItShowed(t *testing.T) {
 	v := recordVault(t)
 	save := func(password, base string) {
 		orPanic(v.Put(keystead.Change{Path: "site", Set: map[string]string{"password": password}, Base: base}))

@@ -24,7 +24,10 @@ func (w *world) expectPartial(d *device, reason string) {
 }
 
 func TestAnExportWithHeldEditsIsNotWhole(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnExportWithHeldEditsIsNotWhole)
+}
+
+func testAnExportWithHeldEditsIsNotWhole(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	owner, phone := all[0], all[1]
@@ -44,7 +47,10 @@ func TestAnExportWithHeldEditsIsNotWhole(t *testing.T) {
 }
 
 func TestAnExportOfARestoredDeviceIsNotWhole(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnExportOfARestoredDeviceIsNotWhole)
+}
+
+func testAnExportOfARestoredDeviceIsNotWhole(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	d := all[0]
@@ -64,7 +70,10 @@ func TestAnExportOfARestoredDeviceIsNotWhole(t *testing.T) {
 }
 
 func TestAnExportWithUnreadableEditsIsNotWhole(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnExportWithUnreadableEditsIsNotWhole)
+}
+
+func testAnExportWithUnreadableEditsIsNotWhole(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	laptop, nas := all[0], all[1]
@@ -83,8 +92,9 @@ func TestAnExportWithUnreadableEditsIsNotWhole(t *testing.T) {
 	w.expectPartial(phone, "cannot read")
 }
 
-func TestASkippedEntryIsMadeUpOrNamed(t *testing.T) {
-	t.Parallel()
+func TestASkippedEntryIsMadeUpOrNamed(t *testing.T) { virtual(t, testASkippedEntryIsMadeUpOrNamed) }
+
+func testASkippedEntryIsMadeUpOrNamed(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	lost, d, scan := w.create("lost"), w.blank(), noise(5<<20)
 	lost.Connect()
@@ -127,7 +137,10 @@ func TestASkippedEntryIsMadeUpOrNamed(t *testing.T) {
 }
 
 func TestAnImportKeepsTheFirstMomentOf1970(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnImportKeepsTheFirstMomentOf1970)
+}
+
+func testAnImportKeepsTheFirstMomentOf1970(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("laptop")
 	epoch, later := time.Unix(0, 0).UTC(), time.Unix(1e9, 0).UTC()

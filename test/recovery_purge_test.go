@@ -9,7 +9,10 @@ import (
 )
 
 func TestARecoveryFromBeforeAPurgeBringsNoRecordBack(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARecoveryFromBeforeAPurgeBringsNoRecordBack)
+}
+
+func testARecoveryFromBeforeAPurgeBringsNoRecordBack(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]

@@ -28,7 +28,10 @@ func (w *world) recoverAs(backup []byte, d *device, name string) (err error) {
 }
 
 func TestNoClockDecidesBetweenTwoRecoveries(t *testing.T) {
-	t.Parallel()
+	virtual(t, testNoClockDecidesBetweenTwoRecoveries)
+}
+
+func testNoClockDecidesBetweenTwoRecoveries(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	laptop := w.create("laptop")
 	w.set(laptop, "bank", "good")
@@ -63,7 +66,10 @@ func TestNoClockDecidesBetweenTwoRecoveries(t *testing.T) {
 
 // Owner and thief start from one folder, and each pairs a tablet that removes it.
 func TestAThiefWithTheFirstDeviceCannotImitateTheOwnersBackup(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAThiefWithTheFirstDeviceCannotImitateTheOwnersBackup)
+}
+
+func testAThiefWithTheFirstDeviceCannotImitateTheOwnersBackup(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, stolen := w.create("laptop"), w.blank()
 	w.ok(laptop.Close())

@@ -6,7 +6,10 @@ import (
 )
 
 func TestAFolderWithManyErasedEditsOfAFieldIsPairedAgainWithNoConflict(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderWithManyErasedEditsOfAFieldIsPairedAgainWithNoConflict)
+}
+
+func testAFolderWithManyErasedEditsOfAFieldIsPairedAgainWithNoConflict(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]

@@ -28,7 +28,6 @@ func (w *world) purgeUntilErasedOn(d, peer *device, path string) {
 // rejoinAfterARestore has a laptop's folder put back after a purge of "leaked", which the phone has erased. The laptop
 // then saves "wallet" under a number that it has used before. It returns a vault from that laptop's backup, with all that the phone brings accepted.
 func rejoinAfterARestore(t *testing.T) (*world, *device) {
-	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
@@ -51,11 +50,19 @@ func rejoinAfterARestore(t *testing.T) (*world, *device) {
 }
 
 func TestPairingAgainPurgesNoRecordThatTheFolderNeverSaw(t *testing.T) {
+	virtual(t, testPairingAgainPurgesNoRecordThatTheFolderNeverSaw)
+}
+
+func testPairingAgainPurgesNoRecordThatTheFolderNeverSaw(t *testing.T) {
 	w, rescued := rejoinAfterARestore(t)
 	w.expect(rescued, "wallet", "precious")
 }
 
 func TestPairingAgainHandsOverAPurgeBelowAFork(t *testing.T) {
+	virtual(t, testPairingAgainHandsOverAPurgeBelowAFork)
+}
+
+func testPairingAgainHandsOverAPurgeBelowAFork(t *testing.T) {
 	_, rescued := rejoinAfterARestore(t)
 	if _, err := rescued.Inspect("leaked"); err == nil {
 		t.Error("the purged record is back")
@@ -63,7 +70,10 @@ func TestPairingAgainHandsOverAPurgeBelowAFork(t *testing.T) {
 }
 
 func TestPairingAgainHandsOverThePurgeOfAReusedPath(t *testing.T) {
-	t.Parallel()
+	virtual(t, testPairingAgainHandsOverThePurgeOfAReusedPath)
+}
+
+func testPairingAgainHandsOverThePurgeOfAReusedPath(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
@@ -92,7 +102,10 @@ func TestPairingAgainHandsOverThePurgeOfAReusedPath(t *testing.T) {
 }
 
 func TestAPairingThatRelease040BeganHoldsItsErasedPurgeAsADelete(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAPairingThatRelease040BeganHoldsItsErasedPurgeAsADelete)
+}
+
+func testAPairingThatRelease040BeganHoldsItsErasedPurgeAsADelete(t *testing.T) {
 	w, folder := storedFolders(t, "paired-again-purged", 1)
 	sponsor, phone := folder("new"), folder("phone")
 	w.openLocked(sponsor)
@@ -114,7 +127,10 @@ func TestAPairingThatRelease040BeganHoldsItsErasedPurgeAsADelete(t *testing.T) {
 }
 
 func TestAFolderThatIsPairedAgainStillListsItsPurges(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderThatIsPairedAgainStillListsItsPurges)
+}
+
+func testAFolderThatIsPairedAgainStillListsItsPurges(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	laptop, phone, thief := all[0], all[1], all[2]
@@ -135,7 +151,10 @@ func TestAFolderThatIsPairedAgainStillListsItsPurges(t *testing.T) {
 }
 
 func TestAFolderThatIsPairedAgainListsNoPurgeThatIsHeld(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderThatIsPairedAgainListsNoPurgeThatIsHeld)
+}
+
+func testAFolderThatIsPairedAgainListsNoPurgeThatIsHeld(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
@@ -154,8 +173,11 @@ func TestAFolderThatIsPairedAgainListsNoPurgeThatIsHeld(t *testing.T) {
 }
 
 func TestARemovedFolderThatIsPairedAgainListsItsPurgeThatApplies(t *testing.T) {
+	virtual(t, testARemovedFolderThatIsPairedAgainListsItsPurgeThatApplies)
+}
+
+func testARemovedFolderThatIsPairedAgainListsItsPurgeThatApplies(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]

@@ -12,7 +12,10 @@ import (
 )
 
 func TestInterruptedRejoinKeepsLocalEdits(t *testing.T) {
-	t.Parallel()
+	virtual(t, testInterruptedRejoinKeepsLocalEdits)
+}
+
+func testInterruptedRejoinKeepsLocalEdits(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	owner, phone := all[0], all[1]
@@ -55,6 +58,10 @@ func (w *world) acceptAll(d *device) {
 }
 
 func TestAFolderOfRelease010ThatIsStillPairedBringsItsEditsAsTheyAre(t *testing.T) {
+	virtual(t, testAFolderOfRelease010ThatIsStillPairedBringsItsEditsAsTheyAre)
+}
+
+func testAFolderOfRelease010ThatIsStillPairedBringsItsEditsAsTheyAre(t *testing.T) {
 	r := servedRelease(t)
 	sponsor, desk := r.folder("new"), r.folder("desk")
 	recovery := keystead.Recovery{PaperKey: r.paper, Name: "new", Passphrase: passphrase, KeepOthers: true}
@@ -72,7 +79,10 @@ func TestAFolderOfRelease010ThatIsStillPairedBringsItsEditsAsTheyAre(t *testing.
 }
 
 func TestAPurgeThatAFolderHadErasedIsHeldWhenItIsPairedAgain(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAPurgeThatAFolderHadErasedIsHeldWhenItIsPairedAgain)
+}
+
+func testAPurgeThatAFolderHadErasedIsHeldWhenItIsPairedAgain(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
@@ -97,8 +107,11 @@ func TestAPurgeThatAFolderHadErasedIsHeldWhenItIsPairedAgain(t *testing.T) {
 }
 
 func TestAnInvitationStaysForTheAttachmentsThatAreHandedOver(t *testing.T) {
+	virtual(t, testAnInvitationStaysForTheAttachmentsThatAreHandedOver)
+}
+
+func testAnInvitationStaysForTheAttachmentsThatAreHandedOver(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all, file := w.fleet(2), noise(8<<20)
 	laptop, phone := all[0], all[1]

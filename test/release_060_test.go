@@ -15,8 +15,7 @@ func forEachStoryOf060(t *testing.T, test func(f *storedStory)) {
 	t.Parallel()
 	two := []string{"laptop", "nas"}
 	for story, devices := range map[string][]string{"plain": {"laptop", "nas", "phone"}, "held": two, "housekeeping": two, "moved": two} {
-		t.Run(story, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, story, func(t *testing.T) {
 			f := &storedStory{world: &world{TB: t}, ending: ending{devices: devices}}
 			f.dir, f.made = f.unpackStored("release-6", story)
 			test(f)

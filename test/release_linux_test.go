@@ -10,7 +10,10 @@ import (
 )
 
 func TestAReadOnlyFolderOfVersion1IsReadAndBackedUp(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAReadOnlyFolderOfVersion1IsReadAndBackedUp)
+}
+
+func testAReadOnlyFolderOfVersion1IsReadAndBackedUp(t *testing.T) {
 	r := unpackRelease(t, time.Hour)
 	storetest.ReadOnly(t, r.folder("desk").options.Dir)
 	desk := r.upgrade("desk")

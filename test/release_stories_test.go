@@ -85,7 +85,7 @@ func unpackStory(t *testing.T, story string) *storedStory {
 func forEachStory(t *testing.T, test func(f *storedStory)) {
 	t.Parallel()
 	for story := range endings {
-		t.Run(story, func(t *testing.T) { t.Parallel(); test(unpackStory(t, story)) })
+		subtest(t, story, func(t *testing.T) { test(unpackStory(t, story)) })
 	}
 }
 
@@ -211,7 +211,10 @@ func (f *storedStory) expectWholeBackup() {
 }
 
 func TestBundlesOfRelease050AreReadWhole(t *testing.T) {
-	t.Parallel()
+	virtual(t, testBundlesOfRelease050AreReadWhole)
+}
+
+func testBundlesOfRelease050AreReadWhole(t *testing.T) {
 	for _, story := range []string{"plain", "keeps", "holes"} {
 		f := unpackStory(t, story)
 		laptop := f.open("laptop")
@@ -256,7 +259,10 @@ func TestVaultsOfRelease050SyncAndErase(t *testing.T) {
 
 // The laptop took a record out of the trash while the NAS emptied that. It hears so before its first unlock.
 func TestARestoreOfRelease050KeepsOldPasswordsFromACrossingPurge(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARestoreOfRelease050KeepsOldPasswordsFromACrossingPurge)
+}
+
+func testARestoreOfRelease050KeepsOldPasswordsFromACrossingPurge(t *testing.T) {
 	f := unpackStory(t, "restore")
 	f.passwords = nil // The purge excuses no loss.
 	laptop, nas := f.folder("laptop"), f.open("nas")

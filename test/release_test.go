@@ -54,13 +54,23 @@ func unpackRelease(t *testing.T, later time.Duration) *release {
 	r := newRelease(t, later)
 	packed, err := os.ReadFile("testdata/release-1/data.zip.zst")
 	r.ok(err)
-	data, err := zstd.DecodeTo(nil, packed)
+	data, err := unpack(packed)
 	r.ok(err)
 	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	r.ok(err)
 	r.ok(os.CopyFS(r.dir, archive))
 	r.list, r.paper = r.file("servers.json"), string(r.file("paper-key"))
 	return r
+}
+
+// unpack is zstd.DecodeTo without its shared decoder, whose channels would belong to one bubble.
+func unpack(packed []byte) ([]byte, error) {
+	decoder, err := zstd.NewReader(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	return decoder.DecodeAll(packed, nil)
 }
 
 func (r *release) file(name string) []byte {
@@ -75,7 +85,7 @@ func (r *release) run(role wire.Role) (stop func()) {
 	ctx, cancel := context.WithCancel(r.Context())
 	ready, done := make(chan wire.Server, 1), make(chan error, 1)
 	go func() {
-		done <- runServer(ctx, servercmd.Options{
+		done <- r.runServer(ctx, servercmd.Options{
 			Role: role, Dir: filepath.Join(r.dir, role.String()), Listen: "127.0.0.1:0", Now: r.now, Ready: func(s wire.Server) { ready <- s },
 		})
 		close(ready)
@@ -92,13 +102,14 @@ func (r *release) dial(ctx context.Context, network, addr string) (net.Conn, err
 	if r.serving[addr] == "" {
 		return nil, fmt.Errorf("%s is down", addr)
 	}
-	return new(net.Dialer).DialContext(ctx, network, r.serving[addr])
+	return r.world.dial(ctx, network, r.serving[addr])
 }
 
 func (r *release) folder(name string) *device {
 	d := r.blank()
 	d.options.Dir, d.options.StateDir = filepath.Join(r.dir, name, "vault"), filepath.Join(r.dir, name, "state")
-	d.options.Now, d.options.Network.Dial = r.now, r.dial
+	d.options.Now = r.now
+	d.dialBy(r.dial)
 	return d
 }
 
@@ -193,8 +204,7 @@ func (r *release) sameStanding(d *device, name string) {
 func TestReleaseFoldersOpenWhole(t *testing.T) {
 	testrun.Long(t)
 	for _, name := range append([]string{"lost"}, releasePaired...) {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			r := unpackRelease(t, time.Hour)
 			d := r.open(name)
 			r.sameStanding(d, name)
@@ -209,8 +219,7 @@ func TestReleaseFoldersOpenWhole(t *testing.T) {
 func TestReleaseFoldersSyncAndWrite(t *testing.T) {
 	testrun.Long(t)
 	for name, later := range map[string]time.Duration{"an hour later": time.Hour, "two years later": 2 * 365 * 24 * time.Hour} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			r := unpackRelease(t, later)
 			r.run(wire.Relay)
 			r.run(wire.Mailbox)
@@ -279,8 +288,9 @@ func (r *release) agree(all []*device, want map[string]string) {
 	}
 }
 
-func TestReleaseMailboxDelivers(t *testing.T) {
-	t.Parallel()
+func TestReleaseMailboxDelivers(t *testing.T) { virtual(t, testReleaseMailboxDelivers) }
+
+func testReleaseMailboxDelivers(t *testing.T) {
 	r := unpackRelease(t, time.Hour)
 	r.run(wire.Mailbox)
 	nas := r.open("nas")
@@ -293,8 +303,9 @@ func TestReleaseMailboxDelivers(t *testing.T) {
 	}
 }
 
-func TestReleaseFilesOpen(t *testing.T) {
-	t.Parallel()
+func TestReleaseFilesOpen(t *testing.T) { virtual(t, testReleaseFilesOpen) }
+
+func testReleaseFilesOpen(t *testing.T) {
 	r := unpackRelease(t, time.Hour)
 
 	nas := r.open("nas")
@@ -315,8 +326,9 @@ func TestReleaseFilesOpen(t *testing.T) {
 	}
 }
 
-func TestReleaseBackupRecovers(t *testing.T) {
-	t.Parallel()
+func TestReleaseBackupRecovers(t *testing.T) { virtual(t, testReleaseBackupRecovers) }
+
+func testReleaseBackupRecovers(t *testing.T) {
 	r := unpackRelease(t, time.Hour)
 	d := r.folder("recovered")
 	var err error
@@ -328,7 +340,10 @@ func TestReleaseBackupRecovers(t *testing.T) {
 }
 
 func TestReleaseSecondHeadExposesARollback(t *testing.T) {
-	t.Parallel()
+	virtual(t, testReleaseSecondHeadExposesARollback)
+}
+
+func testReleaseSecondHeadExposesARollback(t *testing.T) {
 	r := unpackRelease(t, time.Hour)
 	r.ok(os.Remove(filepath.Join(r.dir, "desk", "vault", "vault.tail")))
 	if !r.status(r.open("desk")).Restored {

@@ -20,7 +20,6 @@ import (
 // These tests start from release 0.1.0's folders, and upgrade them at different times.
 
 func servedRelease(t *testing.T) *release {
-	t.Parallel()
 	r := unpackRelease(t, time.Hour)
 	r.run(wire.Relay)
 	return r
@@ -64,6 +63,10 @@ func (r *release) expectNoNewAlarm(all ...*device) {
 }
 
 func TestOldEditsStayLocalOnlyUntilAPeerHasThem(t *testing.T) {
+	virtual(t, testOldEditsStayLocalOnlyUntilAPeerHasThem)
+}
+
+func testOldEditsStayLocalOnlyUntilAPeerHasThem(t *testing.T) {
 	r := servedRelease(t)
 	desk := r.upgrade("desk")
 	history, err := desk.History("only/tail")
@@ -78,6 +81,10 @@ func TestOldEditsStayLocalOnlyUntilAPeerHasThem(t *testing.T) {
 }
 
 func TestAPurgeOutlivesALateUpgradeAndCanBeUndone(t *testing.T) {
+	virtual(t, testAPurgeOutlivesALateUpgradeAndCanBeUndone)
+}
+
+func testAPurgeOutlivesALateUpgradeAndCanBeUndone(t *testing.T) {
 	testrun.Long(t)
 	r := servedRelease(t)
 	laptop, nas := r.upgrade("laptop"), r.open("nas")
@@ -117,6 +124,10 @@ func TestAPurgeOutlivesALateUpgradeAndCanBeUndone(t *testing.T) {
 }
 
 func TestARemovalCutsOldEditsThatACheckpointHasApplied(t *testing.T) {
+	virtual(t, testARemovalCutsOldEditsThatACheckpointHasApplied)
+}
+
+func testARemovalCutsOldEditsThatACheckpointHasApplied(t *testing.T) {
 	testrun.Long(t)
 	r := servedRelease(t)
 	laptop := r.upgrade("laptop")
@@ -144,8 +155,7 @@ func TestARemovalCutsOldEditsThatACheckpointHasApplied(t *testing.T) {
 
 func TestARecoveryKeepsWhatAnOldFolderShowed(t *testing.T) {
 	for name, path := range map[string]string{"desk": "only/tail", "lost": "phone"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			r := unpackRelease(t, time.Hour)
 			d := r.folder(name)
 			var err error
@@ -160,7 +170,10 @@ func TestARecoveryKeepsWhatAnOldFolderShowed(t *testing.T) {
 }
 
 func TestAnUpgradedVaultIsBackedUpAndRecovered(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnUpgradedVaultIsBackedUpAndRecovered)
+}
+
+func testAnUpgradedVaultIsBackedUpAndRecovered(t *testing.T) {
 	r := unpackRelease(t, time.Hour)
 	var backup bytes.Buffer
 	r.ok(r.open("desk").Backup(&backup))
@@ -184,8 +197,7 @@ func TestRandomUpgradesOfTheStoredFolders(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for seed := range uint64(upgradeSeeds) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
+		subtest(t, fmt.Sprint(seed), func(t *testing.T) {
 			r, random := unpackRelease(t, time.Hour), rand.New(rand.NewPCG(seed, 1))
 			var passed atomic.Int64
 			clock := r.now
@@ -248,6 +260,10 @@ func TestRandomUpgradesOfTheStoredFolders(t *testing.T) {
 const upgradeSeeds = 12
 
 func TestAnOldFolderThatIsPairedAgainHandsOverItsEdits(t *testing.T) {
+	virtual(t, testAnOldFolderThatIsPairedAgainHandsOverItsEdits)
+}
+
+func testAnOldFolderThatIsPairedAgainHandsOverItsEdits(t *testing.T) {
 	r := servedRelease(t)
 	laptop := r.upgrade("laptop")
 	r.ok(laptop.RemoveDevice("desk"))
@@ -263,7 +279,10 @@ func TestAnOldFolderThatIsPairedAgainHandsOverItsEdits(t *testing.T) {
 }
 
 func TestAnOldEditThatAPeerHadStaysSynced(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnOldEditThatAPeerHadStaysSynced)
+}
+
+func testAnOldEditThatAPeerHadStaysSynced(t *testing.T) {
 	r := unpackRelease(t, time.Hour)
 	desk := r.upgrade("desk")
 	for path, want := range map[string]bool{"desk/after": true, "conflict/early": true, "only/bundle": false, "only/tail": false} {

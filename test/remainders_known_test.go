@@ -11,7 +11,10 @@ import (
 
 // The backup has the purge. It is made before or after that is made final.
 func TestAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup)
+}
+
+func testAFinalPurgeStaysFinalAfterRecoveryFromAnOlderBackup(t *testing.T) {
 	run := func(older bool) error {
 		w := newWorld(t, 1, 0)
 		all := w.fleet(2)

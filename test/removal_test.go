@@ -26,8 +26,11 @@ func (w *world) pairAgain(sponsor, d *device) (keystead.Newcomer, error) {
 }
 
 func TestAFolderIsNotPairedAgainBesideTheMachineOfAThiefThatItRemoved(t *testing.T) {
+	virtual(t, testAFolderIsNotPairedAgainBesideTheMachineOfAThiefThatItRemoved)
+}
+
+func testAFolderIsNotPairedAgainBesideTheMachineOfAThiefThatItRemoved(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	laptop, phone, nas := all[0], all[1], all[2]
@@ -47,7 +50,10 @@ func TestAFolderIsNotPairedAgainBesideTheMachineOfAThiefThatItRemoved(t *testing
 }
 
 func TestAStolenFolderIsPairedAgainWithoutItsRemovals(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAStolenFolderIsPairedAgainWithoutItsRemovals)
+}
+
+func testAStolenFolderIsPairedAgainWithoutItsRemovals(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	laptop, phone := all[0], all[1]
@@ -74,7 +80,10 @@ func (w *world) originOf(d *device) (origin keystead.BackupOrigin) {
 }
 
 func TestARemovedDevicesBackupDoesNotPassForItsRemovers(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARemovedDevicesBackupDoesNotPassForItsRemovers)
+}
+
+func testARemovedDevicesBackupDoesNotPassForItsRemovers(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
@@ -97,7 +106,10 @@ func TestARemovedDevicesBackupDoesNotPassForItsRemovers(t *testing.T) {
 }
 
 func TestAFolderThatWasPairedAgainAndRemovedHoldsNothing(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderThatWasPairedAgainAndRemovedHoldsNothing)
+}
+
+func testAFolderThatWasPairedAgainAndRemovedHoldsNothing(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]

@@ -12,7 +12,10 @@ import (
 
 // The owner's last edit comes before the removal, and a thief's first after it. No device can tell which it has.
 func TestAnEditThatCrossesItsRemovalIsHeldAndDoubtedInEitherOrder(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnEditThatCrossesItsRemovalIsHeldAndDoubtedInEitherOrder)
+}
+
+func testAnEditThatCrossesItsRemovalIsHeldAndDoubtedInEitherOrder(t *testing.T) {
 	for _, thiefs := range []bool{false, true} {
 		w, laptop, nas, phone := offlineTrio(t)
 		if thiefs {
@@ -45,7 +48,10 @@ func TestAnEditThatCrossesItsRemovalIsHeldAndDoubtedInEitherOrder(t *testing.T) 
 }
 
 func TestAuditListsWhatADeviceSavedBeforeItHeardOfARemoval(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAuditListsWhatADeviceSavedBeforeItHeardOfARemoval)
+}
+
+func testAuditListsWhatADeviceSavedBeforeItHeardOfARemoval(t *testing.T) {
 	w, laptop, nas, phone := offlineTrio(t)
 	after := theft{world: w}
 	w.ok(laptop.RemoveDevice("d2"))
@@ -63,7 +69,10 @@ func TestAuditListsWhatADeviceSavedBeforeItHeardOfARemoval(t *testing.T) {
 }
 
 func TestASuspendedDevicesRecoveryKeepsItsEdits(t *testing.T) {
-	t.Parallel()
+	virtual(t, testASuspendedDevicesRecoveryKeepsItsEdits)
+}
+
+func testASuspendedDevicesRecoveryKeepsItsEdits(t *testing.T) {
 	for _, told := range []bool{false, true} {
 		w, laptop, phone := offlinePair(t)
 		tablet := w.pairAndPart(phone, "tablet")
@@ -86,7 +95,10 @@ func TestASuspendedDevicesRecoveryKeepsItsEdits(t *testing.T) {
 }
 
 func TestSeveralDevicesAreRemovedTogetherOrNotAtAll(t *testing.T) {
-	t.Parallel()
+	virtual(t, testSeveralDevicesAreRemovedTogetherOrNotAtAll)
+}
+
+func testSeveralDevicesAreRemovedTogetherOrNotAtAll(t *testing.T) {
 	w, laptop, _, _ := offlineTrio(t)
 	both := []string{"d1", "d2"}
 	expect := func(want keystead.DeviceState) {
@@ -111,7 +123,10 @@ func TestSeveralDevicesAreRemovedTogetherOrNotAtAll(t *testing.T) {
 }
 
 func TestARemovalThatABackupLackedHoldsTheThiefsEditsWhenItComes(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARemovalThatABackupLackedHoldsTheThiefsEditsWhenItComes)
+}
+
+func testARemovalThatABackupLackedHoldsTheThiefsEditsWhenItComes(t *testing.T) {
 	w, laptop, phone := offlinePair(t)
 	backup := w.backupOf(laptop)
 	w.ok(laptop.RemoveDevice("d1"))
@@ -132,8 +147,9 @@ func TestARemovalThatABackupLackedHoldsTheThiefsEditsWhenItComes(t *testing.T) {
 	}
 }
 
-func TestAnEditThatItsRemoverHadApplies(t *testing.T) {
-	t.Parallel()
+func TestAnEditThatItsRemoverHadApplies(t *testing.T) { virtual(t, testAnEditThatItsRemoverHadApplies) }
+
+func testAnEditThatItsRemoverHadApplies(t *testing.T) {
 	w, laptop, nas, phone := offlineTrio(t)
 	w.set(phone, "bank", "new")
 	w.agreeByBundles(phone, nas)
@@ -145,7 +161,10 @@ func TestAnEditThatItsRemoverHadApplies(t *testing.T) {
 }
 
 func TestARemovedDeviceReadsNothingFromOneThatHasHeard(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARemovedDeviceReadsNothingFromOneThatHasHeard)
+}
+
+func testARemovedDeviceReadsNothingFromOneThatHasHeard(t *testing.T) {
 	w, laptop, nas, phone := offlineTrio(t)
 	w.ok(laptop.RemoveDevice("d2"))
 	w.sendBundle(laptop, nas)

@@ -11,8 +11,11 @@ import (
 
 // What release 0.4.0 applied and erased goes on applying. A thief's later edit that it still had whole is held.
 func TestRemovalsOfRelease040AreJudgedAnew(t *testing.T) {
+	virtual(t, testRemovalsOfRelease040AreJudgedAnew)
+}
+
+func testRemovalsOfRelease040AreJudgedAnew(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w, folder := storedFolders(t, "release-4-removals", 1)
 	laptop, nas := folder("laptop"), folder("nas")
 	check := func(d *device) {

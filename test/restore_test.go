@@ -27,8 +27,7 @@ func TestAFolderSwappedBackAcrossNewIdentitiesIsNoticed(t *testing.T) {
 		"renew": {renew}, "renew beside": {renewBeside}, "recover": {recoverIt}, "pair again": {pairAgain},
 		"several": {renew, pairAgain, renew, recoverIt},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w := newWorld(t, 1, 0)
 			all := w.fleet(2)
 			d, dir := all[1], all[1].options.Dir
@@ -51,7 +50,10 @@ func TestAFolderSwappedBackAcrossNewIdentitiesIsNoticed(t *testing.T) {
 }
 
 func TestBundlesReachADiskThatIsPutBackToBeforeItsPeersRenewal(t *testing.T) {
-	t.Parallel()
+	virtual(t, testBundlesReachADiskThatIsPutBackToBeforeItsPeersRenewal)
+}
+
+func testBundlesReachADiskThatIsPutBackToBeforeItsPeersRenewal(t *testing.T) {
 	w, laptop, phone := offlinePair(t)
 	image := w.imageOf(phone)
 	w.ok(laptop.RenewAnyway("", passphrase))

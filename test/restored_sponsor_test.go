@@ -17,7 +17,6 @@ func restoredSponsor(t *testing.T) (w *world, laptop, phone, tablet *device) {
 
 // restoredSponsorAt gives the laptop a clock once it is restored.
 func restoredSponsorAt(t *testing.T, now func() time.Time) (w *world, laptop, phone, tablet *device) {
-	t.Parallel()
 	w = newWorld(t, 1, 0)
 	all := w.fleet(2)
 	laptop, phone = all[0], all[1]
@@ -39,6 +38,10 @@ func restoredSponsorAt(t *testing.T, now func() time.Time) (w *world, laptop, ph
 }
 
 func TestANewcomerDoesNotRefillItsRestoredSponsor(t *testing.T) {
+	virtual(t, testANewcomerDoesNotRefillItsRestoredSponsor)
+}
+
+func testANewcomerDoesNotRefillItsRestoredSponsor(t *testing.T) {
 	w, laptop, phone, tablet := restoredSponsor(t)
 	w.reopen(laptop)
 	w.ok(tablet.Renew("renewed", passphrase, true))
@@ -53,6 +56,10 @@ func TestANewcomerDoesNotRefillItsRestoredSponsor(t *testing.T) {
 }
 
 func TestANewcomerIsBehindUntilItsRestoredSponsorHasNobodyToWaitFor(t *testing.T) {
+	virtual(t, testANewcomerIsBehindUntilItsRestoredSponsorHasNobodyToWaitFor)
+}
+
+func testANewcomerIsBehindUntilItsRestoredSponsorHasNobodyToWaitFor(t *testing.T) {
 	w, laptop, _, tablet := restoredSponsor(t)
 	w.is(tablet.Sync(w.context(tablet)), keystead.ErrBehind)
 	w.ok(laptop.RemoveDevice("d1"))
@@ -60,6 +67,10 @@ func TestANewcomerIsBehindUntilItsRestoredSponsorHasNobodyToWaitFor(t *testing.T
 }
 
 func TestARenewalThatKeepsTheOldKeysIsNoRefill(t *testing.T) {
+	virtual(t, testARenewalThatKeepsTheOldKeysIsNoRefill)
+}
+
+func testARenewalThatKeepsTheOldKeysIsNoRefill(t *testing.T) {
 	w, laptop, phone, tablet := restoredSponsor(t)
 	w.ok(laptop.Renew("renewed", passphrase, true))
 	w.reopen(laptop)
@@ -74,6 +85,10 @@ func TestARenewalThatKeepsTheOldKeysIsNoRefill(t *testing.T) {
 }
 
 func TestAPeersFolderThatIsPairedAgainRefillsItsRestoredSponsor(t *testing.T) {
+	virtual(t, testAPeersFolderThatIsPairedAgainRefillsItsRestoredSponsor)
+}
+
+func testAPeersFolderThatIsPairedAgainRefillsItsRestoredSponsor(t *testing.T) {
 	w, laptop, phone, _ := restoredSponsor(t)
 	w.ok(phone.Close())
 	w.pair(laptop, phone, "again")
@@ -82,10 +97,18 @@ func TestAPeersFolderThatIsPairedAgainRefillsItsRestoredSponsor(t *testing.T) {
 }
 
 func TestTwoNewcomersOfARestoredSponsorDoNotVouchForEachOther(t *testing.T) {
+	virtual(t, testTwoNewcomersOfARestoredSponsorDoNotVouchForEachOther)
+}
+
+func testTwoNewcomersOfARestoredSponsorDoNotVouchForEachOther(t *testing.T) {
 	twoNewcomersStayBehind(t, nil)
 }
 
 func TestARestoredSponsorsSlowClockMakesNoNewcomerTheEarliestPeer(t *testing.T) {
+	virtual(t, testARestoredSponsorsSlowClockMakesNoNewcomerTheEarliestPeer)
+}
+
+func testARestoredSponsorsSlowClockMakesNoNewcomerTheEarliestPeer(t *testing.T) {
 	twoNewcomersStayBehind(t, func() time.Time { return time.Now().Add(-time.Hour) })
 }
 
@@ -104,6 +127,10 @@ func twoNewcomersStayBehind(t *testing.T, now func() time.Time) {
 }
 
 func TestANewcomersOwnEditDoesNotMakeUpForItsRestoredSponsor(t *testing.T) {
+	virtual(t, testANewcomersOwnEditDoesNotMakeUpForItsRestoredSponsor)
+}
+
+func testANewcomersOwnEditDoesNotMakeUpForItsRestoredSponsor(t *testing.T) {
 	testrun.Long(t)
 	w, laptop, _, tablet := restoredSponsor(t)
 	w.ok(laptop.Close())
@@ -112,6 +139,10 @@ func TestANewcomersOwnEditDoesNotMakeUpForItsRestoredSponsor(t *testing.T) {
 }
 
 func TestANewcomersNewcomerIsBehindARestoredSponsorToo(t *testing.T) {
+	virtual(t, testANewcomersNewcomerIsBehindARestoredSponsorToo)
+}
+
+func testANewcomersNewcomerIsBehindARestoredSponsorToo(t *testing.T) {
 	w, laptop, phone, tablet := restoredSponsor(t)
 	desktop := w.pair(tablet, w.blank(), "desktop")
 	w.eventually("the laptop has heard of the desktop", func() bool { return w.status(laptop).Head == w.status(desktop).Head })
@@ -121,6 +152,10 @@ func TestANewcomersNewcomerIsBehindARestoredSponsorToo(t *testing.T) {
 }
 
 func TestANewcomersRecoveryDoesNotRefillItsRestoredSponsor(t *testing.T) {
+	virtual(t, testANewcomersRecoveryDoesNotRefillItsRestoredSponsor)
+}
+
+func testANewcomersRecoveryDoesNotRefillItsRestoredSponsor(t *testing.T) {
 	w, laptop, _, tablet := restoredSponsor(t)
 	if !w.status(laptop).Restored {
 		t.Fatal("the laptop is not restored")
@@ -140,8 +175,11 @@ func TestANewcomersRecoveryDoesNotRefillItsRestoredSponsor(t *testing.T) {
 }
 
 func TestADevicePairedBeforeItsSponsorsRestoreIsNotBehind(t *testing.T) {
+	virtual(t, testADevicePairedBeforeItsSponsorsRestoreIsNotBehind)
+}
+
+func testADevicePairedBeforeItsSponsorsRestoreIsNotBehind(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	laptop, tablet := all[0], all[1]
@@ -173,6 +211,10 @@ func TestADevicePairedBeforeItsSponsorsRestoreIsNotBehind(t *testing.T) {
 }
 
 func TestARestoredDeviceNamesThePeersThatItWaitsFor(t *testing.T) {
+	virtual(t, testARestoredDeviceNamesThePeersThatItWaitsFor)
+}
+
+func testARestoredDeviceNamesThePeersThatItWaitsFor(t *testing.T) {
 	w, laptop, _, _ := restoredSponsor(t)
 	doubts, err := laptop.Doubts()
 	if w.ok(err); len(doubts) == 0 || !strings.Contains(doubts[0].Next, `waits for "d1":`) {

@@ -34,8 +34,7 @@ func storeSize(d *device) int64 {
 func TestAnAttachmentWaitsForRoomWhilePasswordsSync(t *testing.T) {
 	testrun.Long(t)
 	for path, servers := range map[string][2]int{"relay": {1, 0}, "mailbox": {0, 1}} {
-		t.Run(path, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, path, func(t *testing.T) {
 			w := newWorld(t, servers[0], servers[1])
 			laptop, phone, file := w.create("laptop"), w.blank(), noise(7<<20)
 			laptop.Connect()
@@ -68,7 +67,10 @@ func TestAnAttachmentWaitsForRoomWhilePasswordsSync(t *testing.T) {
 }
 
 func TestADeviceWithNoRoomForAttachmentsJoinsFromASnapshot(t *testing.T) {
-	t.Parallel()
+	virtual(t, testADeviceWithNoRoomForAttachmentsJoinsFromASnapshot)
+}
+
+func testADeviceWithNoRoomForAttachmentsJoinsFromASnapshot(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.create("laptop"), w.blank()
 	w.set(laptop, "bank", "one")
@@ -89,7 +91,10 @@ func TestADeviceWithNoRoomForAttachmentsJoinsFromASnapshot(t *testing.T) {
 }
 
 func TestAJoinDoesNotCountALostAttachmentThatWasRemoved(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAJoinDoesNotCountALostAttachmentThatWasRemoved)
+}
+
+func testAJoinDoesNotCountALostAttachmentThatWasRemoved(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.create("laptop"), w.blank()
 	laptop.Connect()
@@ -113,7 +118,10 @@ func TestAJoinDoesNotCountALostAttachmentThatWasRemoved(t *testing.T) {
 }
 
 func TestAnOwnAttachmentThatWasLostAndRemovedIsNotLocalOnly(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnOwnAttachmentThatWasLostAndRemovedIsNotLocalOnly)
+}
+
+func testAnOwnAttachmentThatWasLostAndRemovedIsNotLocalOnly(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.create("laptop"), w.blank()
 	laptop.Connect()

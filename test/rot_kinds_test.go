@@ -100,8 +100,7 @@ func (w *world) rotEach(d, peer *device, least int) {
 func TestEachKindOfChunkIsFetchedAgainByMailbox(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
-	t.Run("an attachment, a held one, one in the attic, a snapshot and a spine", func(t *testing.T) {
-		t.Parallel()
+	subtest(t, "an attachment, a held one, one in the attic, a snapshot and a spine", func(t *testing.T) {
 		w := newWorld(t, 1, 1)
 		all := w.fleet(3)
 		d, peer, stolen := all[0], all[1], all[2]
@@ -127,8 +126,7 @@ func TestEachKindOfChunkIsFetchedAgainByMailbox(t *testing.T) {
 		w.unpurge(d, "scrap")
 		w.ok(d.ReadAttachment("scrap", "file", io.Discard))
 	})
-	t.Run("the seals of an upgraded vault", func(t *testing.T) {
-		t.Parallel()
+	subtest(t, "the seals of an upgraded vault", func(t *testing.T) {
 		r := unpackRelease(t, time.Hour)
 		r.run(wire.Relay)
 		r.run(wire.Mailbox)
@@ -192,8 +190,7 @@ func TestRotThatPeersHaveErasedIsMadeUpForByTheirLaterCheckpoint(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for _, kind := range []string{"snapshot", "spine"} {
-		t.Run(kind, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, kind, func(t *testing.T) {
 			w, all, chunk, spine := withSnapshotAndSpine(t, 3)
 			if kind == "spine" {
 				chunk = spine
@@ -213,8 +210,11 @@ func TestRotThatPeersHaveErasedIsMadeUpForByTheirLaterCheckpoint(t *testing.T) {
 }
 
 func TestASpineThatRotsWhileAPeerIsBehindItIsFetchedAgain(t *testing.T) {
+	virtual(t, testASpineThatRotsWhileAPeerIsBehindItIsFetchedAgain)
+}
+
+func testASpineThatRotsWhileAPeerIsBehindItIsFetchedAgain(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w, all, _, _ := withSnapshotAndSpine(t, 3)
 	d := all[1]
 	w.set(all[0], "bank", "new")
@@ -229,8 +229,9 @@ func TestASpineThatRotsWhileAPeerIsBehindItIsFetchedAgain(t *testing.T) {
 	w.eventuallyShows(all[2], "bank", "newer")
 }
 
-func TestRotFailsOnlyWhatNeedsIt(t *testing.T) {
-	t.Parallel()
+func TestRotFailsOnlyWhatNeedsIt(t *testing.T) { virtual(t, testRotFailsOnlyWhatNeedsIt) }
+
+func testRotFailsOnlyWhatNeedsIt(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	d := w.create("only")
 	w.set(d, "bank", "old")
@@ -246,7 +247,10 @@ func TestRotFailsOnlyWhatNeedsIt(t *testing.T) {
 }
 
 func TestASponsorWithUnnoticedRotPairsANewcomer(t *testing.T) {
-	t.Parallel()
+	virtual(t, testASponsorWithUnnoticedRotPairsANewcomer)
+}
+
+func testASponsorWithUnnoticedRotPairsANewcomer(t *testing.T) {
 	for _, size := range []int{500, 600_000} { // One goes in a letter, and one is asked for in parts.
 		w := newWorld(t, 1, 0)
 		d := w.create("sponsor")
@@ -279,7 +283,10 @@ func (w *world) rotOneCopy(d *device, chunk []byte, spare bool) (hit bool) {
 }
 
 func TestAVaultWithCrossedPurgesOpensWhicheverChunkRots(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAVaultWithCrossedPurgesOpensWhicheverChunkRots)
+}
+
+func testAVaultWithCrossedPurgesOpensWhicheverChunkRots(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	d := all[0]
@@ -320,7 +327,10 @@ func TestAVaultWithCrossedPurgesOpensWhicheverChunkRots(t *testing.T) {
 }
 
 func TestACheckpointThatRotsBeforeAPeerHasItIsReplaced(t *testing.T) {
-	t.Parallel()
+	virtual(t, testACheckpointThatRotsBeforeAPeerHasItIsReplaced)
+}
+
+func testACheckpointThatRotsBeforeAPeerHasItIsReplaced(t *testing.T) {
 	for i, count := 0, 1; i < count; i++ {
 		w := newWorld(t, 1, 0)
 		all := w.fleet(2)

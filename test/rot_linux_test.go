@@ -8,7 +8,10 @@ import (
 )
 
 func TestAReadOnlyFolderIsBackedUpFromItsSpares(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAReadOnlyFolderIsBackedUpFromItsSpares)
+}
+
+func testAReadOnlyFolderIsBackedUpFromItsSpares(t *testing.T) {
 	w, all, snapshot, spine := withSnapshotAndSpine(t, 2)
 	d := all[1]
 	w.rotOneCopy(d, snapshot, false)

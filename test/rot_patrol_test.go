@@ -21,8 +21,7 @@ func (w *world) withUnnoticedRot() (good, bad *device, file []byte) {
 func TestADeviceFindsRotBeforeItErases(t *testing.T) {
 	t.Parallel()
 	for name, asideFrom := range map[string]int{"at once": 0, "aside": 1} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w := newWorld(t, 1, 0)
 			laptop, phone, file := w.withUnnoticedRot()
 			phone.hooks.AsideFrom = asideFrom
@@ -37,7 +36,10 @@ func TestADeviceFindsRotBeforeItErases(t *testing.T) {
 }
 
 func TestALockedDeviceFindsRotWithinAWeek(t *testing.T) {
-	t.Parallel()
+	virtual(t, testALockedDeviceFindsRotWithinAWeek)
+}
+
+func testALockedDeviceFindsRotWithinAWeek(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone, file := w.withUnnoticedRot()
 	phone.options.Now = func() time.Time { return time.Now().AddDate(0, 0, 8) }
@@ -51,7 +53,10 @@ func TestALockedDeviceFindsRotWithinAWeek(t *testing.T) {
 }
 
 func TestABackupDoesWithoutARottedAttachment(t *testing.T) {
-	t.Parallel()
+	virtual(t, testABackupDoesWithoutARottedAttachment)
+}
+
+func testABackupDoesWithoutARottedAttachment(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	_, phone, _ := w.withUnnoticedRot()
 	w.openLocked(phone)

@@ -17,7 +17,10 @@ import (
 )
 
 func TestDoctorFindsTheRottedChunkThatABackupLacks(t *testing.T) {
-	t.Parallel()
+	virtual(t, testDoctorFindsTheRottedChunkThatABackupLacks)
+}
+
+func testDoctorFindsTheRottedChunkThatABackupLacks(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "scans", "x")
@@ -83,8 +86,7 @@ func TestARottedChunkIsFetchedAgainHoweverItIsFound(t *testing.T) {
 		"one that is to go to a peer":    {isAttachment, false, func(d *device) error { return d.WriteBundle(io.Discard, true) }},
 		"the snapshot under the records": {isSnapshot, false, read},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w := newWorld(t, 1, 0)
 			all := w.fleet(2)
 			d := all[1]
@@ -114,8 +116,11 @@ func TestARottedChunkIsFetchedAgainHoweverItIsFound(t *testing.T) {
 
 // A failed step takes a device offline for a while, so one for each read would keep it from ever fetching the chunk.
 func TestReadsOfARottedSnapshotDoNotKeepTheDeviceOffline(t *testing.T) {
+	virtual(t, testReadsOfARottedSnapshotDoNotKeepTheDeviceOffline)
+}
+
+func testReadsOfARottedSnapshotDoNotKeepTheDeviceOffline(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	d, value := all[1], hex.EncodeToString(noise(4000))

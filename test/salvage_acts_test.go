@@ -40,8 +40,9 @@ func (w *world) aged(all []*device) []*device {
 	return all
 }
 
-func TestNoActIsLostToDamageInOnePlace(t *testing.T) {
-	t.Parallel()
+func TestNoActIsLostToDamageInOnePlace(t *testing.T) { virtual(t, testNoActIsLostToDamageInOnePlace) }
+
+func testNoActIsLostToDamageInOnePlace(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	for i, d := range w.aged(w.fleet(2)) {
 		if i == 1 {
@@ -80,7 +81,10 @@ func TestNoActIsLostToDamageInOnePlace(t *testing.T) {
 }
 
 func TestADeviceThatHasLostItsPeersAdmissionIsInDoubt(t *testing.T) {
-	t.Parallel()
+	virtual(t, testADeviceThatHasLostItsPeersAdmissionIsInDoubt)
+}
+
+func testADeviceThatHasLostItsPeersAdmissionIsInDoubt(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	d, forgot := w.aged(w.fleet(2))[0], 0
 	for _, act := range w.storedActs(d, true) {
@@ -100,7 +104,10 @@ func TestADeviceThatHasLostItsPeersAdmissionIsInDoubt(t *testing.T) {
 }
 
 func TestAFolderOpensWithoutAnActThatHadNoSpare(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderOpensWithoutAnActThatHadNoSpare)
+}
+
+func testAFolderOpensWithoutAnActThatHadNoSpare(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	d := w.aged(w.fleet(2))[1]
 	var refusals error
@@ -119,7 +126,10 @@ func TestAFolderOpensWithoutAnActThatHadNoSpare(t *testing.T) {
 
 // A checksum does not show where a key ends, so a wrong length of it could also be made up for in that of the value.
 func TestAWrongLengthOfASparesKeyCostsNothing(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAWrongLengthOfASparesKeyCostsNothing)
+}
+
+func testAWrongLengthOfASparesKeyCostsNothing(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	d, hits := w.aged(w.fleet(2))[0], 0
 	good := w.filesOf(d)["vault.db"]

@@ -22,7 +22,10 @@ func (w *world) withPurgedScan() (*device, []byte) {
 }
 
 func TestALostNoteCostsTheAtticNoAttachment(t *testing.T) {
-	t.Parallel()
+	virtual(t, testALostNoteCostsTheAtticNoAttachment)
+}
+
+func testALostNoteCostsTheAtticNoAttachment(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d, file := w.withPurgedScan()
 	stored, err := store.TakeSnapshot(t.Context(), d.options.Dir)
@@ -38,8 +41,9 @@ func TestALostNoteCostsTheAtticNoAttachment(t *testing.T) {
 	w.hasAttachment(d, "scan", file)
 }
 
-func TestVerifyReadsTheAttic(t *testing.T) {
-	t.Parallel()
+func TestVerifyReadsTheAttic(t *testing.T) { virtual(t, testVerifyReadsTheAttic) }
+
+func testVerifyReadsTheAttic(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d, _ := w.withPurgedScan()
 	bad := w.filesOf(d)

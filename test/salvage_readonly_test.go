@@ -18,7 +18,10 @@ func (w *world) damagedWithAScan() (*device, []byte) {
 }
 
 func TestAReaderGetsWhatADamagedFolderStillHas(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAReaderGetsWhatADamagedFolderStillHas)
+}
+
+func testAReaderGetsWhatADamagedFolderStillHas(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d, file := w.damagedWithAScan()
 	before := w.filesOf(d)
@@ -42,7 +45,10 @@ func TestAReaderGetsWhatADamagedFolderStillHas(t *testing.T) {
 }
 
 func TestADamagedFolderOnAFullDiskCanBeReadAndBackedUp(t *testing.T) {
-	t.Parallel()
+	virtual(t, testADamagedFolderOnAFullDiskCanBeReadAndBackedUp)
+}
+
+func testADamagedFolderOnAFullDiskCanBeReadAndBackedUp(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d, file := w.damagedWithAScan()
 	before := w.filesOf(d)
@@ -63,7 +69,10 @@ func TestADamagedFolderOnAFullDiskCanBeReadAndBackedUp(t *testing.T) {
 }
 
 func TestAFolderThatWasSalvagedInMemoryIsRebuiltOnceThereIsRoom(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderThatWasSalvagedInMemoryIsRebuiltOnceThereIsRoom)
+}
+
+func testAFolderThatWasSalvagedInMemoryIsRebuiltOnceThereIsRoom(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d, _ := w.damagedWithAScan()
 	var free atomic.Int64

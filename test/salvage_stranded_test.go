@@ -31,7 +31,10 @@ func (w *world) strandedBy(d *device, others func()) *device {
 }
 
 func TestASaveOverAStrandedValueKeepsItAndRevivesNothing(t *testing.T) {
-	t.Parallel()
+	virtual(t, testASaveOverAStrandedValueKeepsItAndRevivesNothing)
+}
+
+func testASaveOverAStrandedValueKeepsItAndRevivesNothing(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	w.set(all[0], "bank", "first")
@@ -55,8 +58,7 @@ func TestASaveOverAStrandedValueKeepsItAndRevivesNothing(t *testing.T) {
 func TestARemovalKeepsItsTargetsStrandedEdits(t *testing.T) {
 	t.Parallel()
 	for name, size := range map[string]int{"alone": 2, "with a peer that fills the gap": 3} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w := newWorld(t, 1, 0)
 			all := w.fleet(size)
 			w.set(all[0], "bank", "old")
@@ -84,7 +86,10 @@ func TestARemovalKeepsItsTargetsStrandedEdits(t *testing.T) {
 }
 
 func TestASalvagedDeviceAppliesNoEditThatARemovalHolds(t *testing.T) {
-	t.Parallel()
+	virtual(t, testASalvagedDeviceAppliesNoEditThatARemovalHolds)
+}
+
+func testASalvagedDeviceAppliesNoEditThatARemovalHolds(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	thief, remover := all[1], all[2]
@@ -107,7 +112,10 @@ func TestASalvagedDeviceAppliesNoEditThatARemovalHolds(t *testing.T) {
 }
 
 func TestPairingAgainKeepsAStrandedValue(t *testing.T) {
-	t.Parallel()
+	virtual(t, testPairingAgainKeepsAStrandedValue)
+}
+
+func testPairingAgainKeepsAStrandedValue(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	w.set(all[0], "bank", "first")
@@ -129,8 +137,7 @@ func TestPairingAgainKeepsAStrandedValue(t *testing.T) {
 func TestASaveBeforeTheRefillReusesNoNumber(t *testing.T) {
 	t.Parallel()
 	for name, later := range map[string][]string{"the last edit is lost": nil, "others follow the lost one": {"mail"}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w := newWorld(t, 1, 0)
 			all := w.fleet(2)
 			d := w.strandedBy(all[0], func() {
@@ -164,7 +171,10 @@ func TestASaveBeforeTheRefillReusesNoNumber(t *testing.T) {
 
 // Only the salvaged device has the last edit, and the peer fills the gap below it.
 func TestACutOverStrandedEditsServesAPeerThatHasOnlySome(t *testing.T) {
-	t.Parallel()
+	virtual(t, testACutOverStrandedEditsServesAPeerThatHasOnlySome)
+}
+
+func testACutOverStrandedEditsServesAPeerThatHasOnlySome(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	lost, peer := all[1], all[2]
@@ -190,7 +200,10 @@ func TestACutOverStrandedEditsServesAPeerThatHasOnlySome(t *testing.T) {
 }
 
 func TestDiscardingAStrandedEditsCopySparesItsOriginal(t *testing.T) {
-	t.Parallel()
+	virtual(t, testDiscardingAStrandedEditsCopySparesItsOriginal)
+}
+
+func testDiscardingAStrandedEditsCopySparesItsOriginal(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	d := w.strandedBy(all[0], func() {
@@ -212,8 +225,9 @@ func TestDiscardingAStrandedEditsCopySparesItsOriginal(t *testing.T) {
 	w.expect(d, "bank", "theirs")
 }
 
-func TestALostStrandedSaveLeavesADoubt(t *testing.T) {
-	t.Parallel()
+func TestALostStrandedSaveLeavesADoubt(t *testing.T) { virtual(t, testALostStrandedSaveLeavesADoubt) }
+
+func testALostStrandedSaveLeavesADoubt(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	d := w.strandedBy(all[0], func() { all[0].Connect(); w.converge(all...) })

@@ -138,8 +138,7 @@ func eachUsedFolder(t *testing.T, test func(*world, usedFolder, *rand.Rand)) {
 	testrun.Long(t)
 	t.Parallel()
 	for name, withPeer := range map[string]bool{"alone": false, "with a peer": true} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w := newWorld(t, 1, 0)
 			test(w, w.useFolder(withPeer), rand.New(rand.NewPCG(5, 6)))
 		})
@@ -278,7 +277,10 @@ func (w *world) losing(d *device, path string) files {
 }
 
 func TestALostEditIsInDoubtUntilTheOwnerHasSeenTheAlarm(t *testing.T) {
-	t.Parallel()
+	virtual(t, testALostEditIsInDoubtUntilTheOwnerHasSeenTheAlarm)
+}
+
+func testALostEditIsInDoubtUntilTheOwnerHasSeenTheAlarm(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "bank", "older")
@@ -297,7 +299,10 @@ func TestALostEditIsInDoubtUntilTheOwnerHasSeenTheAlarm(t *testing.T) {
 }
 
 func TestADamagedFolderCanBeRecoveredOrPairedAgain(t *testing.T) {
-	t.Parallel()
+	virtual(t, testADamagedFolderCanBeRecoveredOrPairedAgain)
+}
+
+func testADamagedFolderCanBeRecoveredOrPairedAgain(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	all[0].Disconnect()
@@ -316,7 +321,10 @@ func TestADamagedFolderCanBeRecoveredOrPairedAgain(t *testing.T) {
 }
 
 func TestDamagedFilesAreKeptForAMonthWithoutAnEndedPassphrase(t *testing.T) {
-	t.Parallel()
+	virtual(t, testDamagedFilesAreKeptForAMonthWithoutAnEndedPassphrase)
+}
+
+func testDamagedFilesAreKeptForAMonthWithoutAnEndedPassphrase(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	bad := w.losing(w.create("only"), "bank")
 	for name, end := range map[string]func(*device){
@@ -349,7 +357,10 @@ func TestDamagedFilesAreKeptForAMonthWithoutAnEndedPassphrase(t *testing.T) {
 }
 
 func TestARecoveryEndsThePassphraseOfDamagedFiles(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARecoveryEndsThePassphraseOfDamagedFiles)
+}
+
+func testARecoveryEndsThePassphraseOfDamagedFiles(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.recoverFrom(w.copyOf(w.losing(w.create("only"), "bank")), nil)
 	_, err := w.openCopy(files{"vault.db": w.fileOf(d, filepath.Base(w.keptFiles(d, ".damaged")[0]))})
@@ -357,7 +368,10 @@ func TestARecoveryEndsThePassphraseOfDamagedFiles(t *testing.T) {
 }
 
 func TestThePaperKeyOpensAFolderWhoseOwnKeysAreLost(t *testing.T) {
-	t.Parallel()
+	virtual(t, testThePaperKeyOpensAFolderWhoseOwnKeysAreLost)
+}
+
+func testThePaperKeyOpensAFolderWhoseOwnKeysAreLost(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	wrong := w.paperOfNewVault()
 	d := w.create("only")
@@ -378,7 +392,10 @@ func TestThePaperKeyOpensAFolderWhoseOwnKeysAreLost(t *testing.T) {
 }
 
 func TestAnExportCanLeaveOutADamagedAttachment(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnExportCanLeaveOutADamagedAttachment)
+}
+
+func testAnExportCanLeaveOutADamagedAttachment(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.attach(d, "scan", 20_000)
@@ -391,7 +408,10 @@ func TestAnExportCanLeaveOutADamagedAttachment(t *testing.T) {
 }
 
 func TestASalvagedDeviceNeverUsesACounterAgain(t *testing.T) {
-	t.Parallel()
+	virtual(t, testASalvagedDeviceNeverUsesACounterAgain)
+}
+
+func testASalvagedDeviceNeverUsesACounterAgain(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	d := w.fleet(2)[0]
 	state := func(d *device) (s *format.SignedStatement) {
@@ -412,8 +432,9 @@ func TestASalvagedDeviceNeverUsesACounterAgain(t *testing.T) {
 	}
 }
 
-func TestBundlesMendARottedSnapshot(t *testing.T) {
-	t.Parallel()
+func TestBundlesMendARottedSnapshot(t *testing.T) { virtual(t, testBundlesMendARottedSnapshot) }
+
+func testBundlesMendARottedSnapshot(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all, large := w.fleet(2), fmt.Sprintf("%x", noise(6000))
 	d, peer := all[0], all[1]
@@ -433,7 +454,10 @@ func TestBundlesMendARottedSnapshot(t *testing.T) {
 }
 
 func TestVerifyReportsAndRewritesAChunkWithOneWrongByte(t *testing.T) {
-	t.Parallel()
+	virtual(t, testVerifyReportsAndRewritesAChunkWithOneWrongByte)
+}
+
+func testVerifyReportsAndRewritesAChunkWithOneWrongByte(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.attach(d, "scan", 20_000)
@@ -448,8 +472,9 @@ func TestVerifyReportsAndRewritesAChunkWithOneWrongByte(t *testing.T) {
 	w.ok(d.Verify())
 }
 
-func TestAMoveEndsTheKeysInDamagedFiles(t *testing.T) {
-	t.Parallel()
+func TestAMoveEndsTheKeysInDamagedFiles(t *testing.T) { virtual(t, testAMoveEndsTheKeysInDamagedFiles) }
+
+func testAMoveEndsTheKeysInDamagedFiles(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d, err := w.openCopy(w.losing(w.create("only"), "bank"))
 	w.ok(err)

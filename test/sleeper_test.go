@@ -9,7 +9,6 @@ import (
 
 // waitingBesideASleeper returns a recovered device on which a removed tablet waits, and a phone that has slept since the backup.
 func waitingBesideASleeper(t *testing.T) (c *community, recovered, phone, tablet *device) {
-	t.Parallel()
 	c = newCommunity(t, 1, 1)
 	d := c.devices(2)
 	laptop, phone := d[0], d[1]
@@ -43,6 +42,10 @@ func (c *community) turns(devices ...*device) {
 }
 
 func TestASleeperDoesNotLetInADeviceThatWaits(t *testing.T) {
+	virtual(t, testASleeperDoesNotLetInADeviceThatWaits)
+}
+
+func testASleeperDoesNotLetInADeviceThatWaits(t *testing.T) {
 	testrun.Long(t)
 	c, recovered, phone, tablet := waitingBesideASleeper(t)
 	c.turns(phone, recovered)
@@ -55,6 +58,10 @@ func TestASleeperDoesNotLetInADeviceThatWaits(t *testing.T) {
 }
 
 func TestRemovingADeviceThatWaitsKeepsItFromASleeper(t *testing.T) {
+	virtual(t, testRemovingADeviceThatWaitsKeepsItFromASleeper)
+}
+
+func testRemovingADeviceThatWaitsKeepsItFromASleeper(t *testing.T) {
 	testrun.Long(t)
 	c, recovered, phone, tablet := waitingBesideASleeper(t)
 	c.ok(recovered.RemoveDevice("tablet"))

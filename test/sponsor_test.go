@@ -17,8 +17,9 @@ import (
 )
 
 // A stolen device that sees a code could lead the newcomer into its own branch of the vault.
-func TestJoinRefusesAFalseSponsor(t *testing.T) {
-	t.Parallel()
+func TestJoinRefusesAFalseSponsor(t *testing.T) { virtual(t, testJoinRefusesAFalseSponsor) }
+
+func testJoinRefusesAFalseSponsor(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	owner, thief, newcomer := all[0], all[1], w.blank()
@@ -44,8 +45,9 @@ func TestJoinRefusesAFalseSponsor(t *testing.T) {
 	}
 }
 
-func TestInvitationEndsWithItsVault(t *testing.T) {
-	t.Parallel()
+func TestInvitationEndsWithItsVault(t *testing.T) { virtual(t, testInvitationEndsWithItsVault) }
+
+func testInvitationEndsWithItsVault(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	d := w.create("a")
 	invitation, err := d.Invite()
@@ -69,7 +71,10 @@ func (r *rejectionLog) Write(line []byte) (int, error) {
 }
 
 func TestBothSidesLogAForgedPairingMessage(t *testing.T) {
-	t.Parallel()
+	virtual(t, testBothSidesLogAForgedPairingMessage)
+}
+
+func testBothSidesLogAForgedPairingMessage(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	var logs [2]rejectionLog
 	sponsor, newcomer := w.create("a"), w.blank()
@@ -89,7 +94,7 @@ func TestBothSidesLogAForgedPairingMessage(t *testing.T) {
 	list, err := serverlist.Parse(w.list)
 	w.ok(err)
 	path := code.Paths(list, 1)[0]
-	forger, err := transport.Dialer{}.Connect(ctx, path.Server, path.Channel)
+	forger, err := transport.Dialer{Dial: w.dial}.Connect(ctx, path.Server, path.Channel)
 	w.ok(err)
 	defer forger.Close()
 	w.eventually("both log it", func() bool {
@@ -101,8 +106,9 @@ func TestBothSidesLogAForgedPairingMessage(t *testing.T) {
 	w.ok(errors.Join(err, <-joined))
 }
 
-func TestJoinEndsIfTheNewcomerIsRemoved(t *testing.T) {
-	t.Parallel()
+func TestJoinEndsIfTheNewcomerIsRemoved(t *testing.T) { virtual(t, testJoinEndsIfTheNewcomerIsRemoved) }
+
+func testJoinEndsIfTheNewcomerIsRemoved(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	sponsor, newcomer := w.create("a"), w.blank()
 	sponsor.Connect()

@@ -32,7 +32,10 @@ func (w *world) putBack(wholeDisk bool) (laptop, nas, phone *device) {
 }
 
 func TestARecoveryThatKeepsTheOthersWaitsUntilARestoredFolderIsRefilled(t *testing.T) {
-	t.Parallel()
+	virtual(t, testARecoveryThatKeepsTheOthersWaitsUntilARestoredFolderIsRefilled)
+}
+
+func testARecoveryThatKeepsTheOthersWaitsUntilARestoredFolderIsRefilled(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, nas, phone := w.putBack(false)
 	recovery := keystead.Recovery{PaperKey: w.paper, Name: "back", Passphrase: passphrase, KeepOthers: true}
@@ -52,7 +55,10 @@ func TestARecoveryThatKeepsTheOthersWaitsUntilARestoredFolderIsRefilled(t *testi
 }
 
 func TestRenewingADiskThatWasPutBackLeavesTheOthersPaired(t *testing.T) {
-	t.Parallel()
+	virtual(t, testRenewingADiskThatWasPutBackLeavesTheOthersPaired)
+}
+
+func testRenewingADiskThatWasPutBackLeavesTheOthersPaired(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, nas, _ := w.putBack(true)
 	w.openLocked(laptop)

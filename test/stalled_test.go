@@ -40,7 +40,10 @@ func (w *world) hasAttachment(d *device, path string, want []byte) {
 }
 
 func TestABackupIsOfOneMomentWhateverIsErasedWhileItsReaderStalls(t *testing.T) {
-	t.Parallel()
+	virtual(t, testABackupIsOfOneMomentWhateverIsErasedWhileItsReaderStalls)
+}
+
+func testABackupIsOfOneMomentWhateverIsErasedWhileItsReaderStalls(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d, file := w.create("only"), noise(4<<20)
 	w.set(d, "scans", "x")
@@ -63,7 +66,10 @@ func TestABackupIsOfOneMomentWhateverIsErasedWhileItsReaderStalls(t *testing.T) 
 }
 
 func TestTheVaultGoesOnWhileTheReaderOfABundleStalls(t *testing.T) {
-	t.Parallel()
+	virtual(t, testTheVaultGoesOnWhileTheReaderOfABundleStalls)
+}
+
+func testTheVaultGoesOnWhileTheReaderOfABundleStalls(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all, file := w.fleet(2), noise(1<<20)
 	w.reopen(all[0])

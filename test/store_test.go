@@ -14,8 +14,9 @@ import (
 	"keystead.example/keystead/internal/testrun"
 )
 
-func TestPassphraseGuardsAndChanges(t *testing.T) {
-	t.Parallel()
+func TestPassphraseGuardsAndChanges(t *testing.T) { virtual(t, testPassphraseGuardsAndChanges) }
+
+func testPassphraseGuardsAndChanges(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	w.set(d, "bank", "a secret value")
@@ -43,8 +44,11 @@ func TestPassphraseGuardsAndChanges(t *testing.T) {
 
 // Damage gives an error, or leaves the answers right, or at worst says that it may have lost some.
 func TestDamagedStoreNeverGivesAWrongAnswer(t *testing.T) {
+	virtual(t, testDamagedStoreNeverGivesAWrongAnswer)
+}
+
+func testDamagedStoreNeverGivesAWrongAnswer(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	const count = 40
@@ -100,8 +104,9 @@ func TestDamagedStoreNeverGivesAWrongAnswer(t *testing.T) {
 	}
 }
 
-func TestReadsMeetLocksAndIncomingEdits(t *testing.T) {
-	t.Parallel()
+func TestReadsMeetLocksAndIncomingEdits(t *testing.T) { virtual(t, testReadsMeetLocksAndIncomingEdits) }
+
+func testReadsMeetLocksAndIncomingEdits(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	writer, reader := all[0], all[1]
@@ -128,7 +133,10 @@ func TestReadsMeetLocksAndIncomingEdits(t *testing.T) {
 }
 
 func TestOpenRewritesAStoreThatCouldNotBeRewrittenBefore(t *testing.T) {
-	t.Parallel()
+	virtual(t, testOpenRewritesAStoreThatCouldNotBeRewrittenBefore)
+}
+
+func testOpenRewritesAStoreThatCouldNotBeRewrittenBefore(t *testing.T) {
 	w := newWorld(t, 0, 0)
 	d := w.create("only")
 	name := filepath.Join(d.options.Dir, "vault.db")

@@ -12,7 +12,6 @@ import (
 // acrossASecondRemoval returns two offline devices that can meet only at home, since one has signed a removal
 // after both had left that. further is a mailbox that is not among the usual ones there.
 func acrossASecondRemoval(t *testing.T) (w *world, remover, peer *device, further string) {
-	t.Parallel()
 	w = newWorld(t, 1, 6)
 	remover, peer, home := afterARemoval(w)
 	w.endVisits(remover, peer)
@@ -31,6 +30,10 @@ func acrossASecondRemoval(t *testing.T) (w *world, remover, peer *device, furthe
 }
 
 func TestTheRemoverReadsItsPeerInAFurtherMailboxAtHome(t *testing.T) {
+	virtual(t, testTheRemoverReadsItsPeerInAFurtherMailboxAtHome)
+}
+
+func testTheRemoverReadsItsPeerInAFurtherMailboxAtHome(t *testing.T) {
 	testrun.Long(t)
 	w, remover, peer, further := acrossASecondRemoval(t)
 	w.leaveNews(peer)
@@ -40,6 +43,10 @@ func TestTheRemoverReadsItsPeerInAFurtherMailboxAtHome(t *testing.T) {
 }
 
 func TestAPeerReadsTheRemoverInAFurtherMailboxAtHome(t *testing.T) {
+	virtual(t, testAPeerReadsTheRemoverInAFurtherMailboxAtHome)
+}
+
+func testAPeerReadsTheRemoverInAFurtherMailboxAtHome(t *testing.T) {
 	testrun.Long(t)
 	w, remover, peer, further := acrossASecondRemoval(t)
 	w.refuseIf(remover, func(addr string) bool { return addr != further })
@@ -50,6 +57,10 @@ func TestAPeerReadsTheRemoverInAFurtherMailboxAtHome(t *testing.T) {
 
 // A peer that stays connected keeps only its first slot at home up to date.
 func TestAnOldSlotAtHomeDoesNotSpeakForAPeerBetweenTwoRemovals(t *testing.T) {
+	virtual(t, testAnOldSlotAtHomeDoesNotSpeakForAPeerBetweenTwoRemovals)
+}
+
+func testAnOldSlotAtHomeDoesNotSpeakForAPeerBetweenTwoRemovals(t *testing.T) {
 	testrun.Long(t)
 	w, remover, peer, further := acrossASecondRemoval(t)
 	w.ok(peer.Close())

@@ -9,8 +9,11 @@ import (
 )
 
 func TestDevicesThatShareOnlyAMailboxMakeADirectLink(t *testing.T) {
+	virtual(t, testDevicesThatShareOnlyAMailboxMakeADirectLink)
+}
+
+func testDevicesThatShareOnlyAMailboxMakeADirectLink(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 0, 1)
 	all := w.fleet(2)
 	for _, d := range all {

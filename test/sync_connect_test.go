@@ -7,7 +7,10 @@ import (
 )
 
 func TestConnectAndSyncFetchesAndStaysConnected(t *testing.T) {
-	t.Parallel()
+	virtual(t, testConnectAndSyncFetchesAndStaysConnected)
+}
+
+func testConnectAndSyncFetchesAndStaysConnected(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	laptop, phone := w.takingTurns()
 	w.set(laptop, "bank", "before")

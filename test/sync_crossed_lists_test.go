@@ -12,8 +12,11 @@ import (
 
 // Of two lists that were set apart, a paired signer's goes first. So new keys for the winner's put the other in force.
 func TestAPeerIsLookedForOnTheListThatARenewalHasOutranked(t *testing.T) {
+	virtual(t, testAPeerIsLookedForOnTheListThatARenewalHasOutranked)
+}
+
+func testAPeerIsLookedForOnTheListThatARenewalHasOutranked(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w, won, lost := newWorld(t, 1, 1), newWorld(t, 1, 1), newWorld(t, 1, 1)
 	all := w.fleet(2)
 	setter, other := all[0], all[1]

@@ -32,21 +32,24 @@ func (c rationedConn) Read(p []byte) (int, error) {
 func (w *world) syncWithin(d *device, bytes int64) (int64, error) {
 	var ration atomic.Int64
 	ration.Store(bytes)
-	d.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-		conn, err := refusing(func(string) bool { return ration.Load() <= 0 })(ctx, network, addr)
+	d.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := w.refusing(func(string) bool { return ration.Load() <= 0 })(ctx, network, addr)
 		if err != nil {
 			return nil, err
 		}
 		return rationedConn{conn, &ration}, nil
-	}
+	})
 	w.reopen(d)
 	err := w.takeTurns(d)
 	return bytes - ration.Load(), err
 }
 
 func TestADownloadThatIsCutShortFailsItsSyncAndIsResumed(t *testing.T) {
+	virtual(t, testADownloadThatIsCutShortFailsItsSyncAndIsResumed)
+}
+
+func testADownloadThatIsCutShortFailsItsSyncAndIsResumed(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 3)
 	all := w.fleet(3)
 	laptop, phone, tablet := all[0], all[1], all[2]

@@ -10,7 +10,6 @@ import (
 
 // apart returns two devices that are offline, and have only a mailbox between them.
 func apart(t *testing.T) (w *world, laptop, phone *device) {
-	t.Parallel()
 	w = newWorld(t, 0, 1)
 	all := w.fleet(2)
 	w.set(all[0], "bank", "old")
@@ -36,7 +35,7 @@ func TestNewKeysOpenWhatWasLeftForTheEarlierOnes(t *testing.T) {
 		"twice":     func(w *world, laptop, _ *device) { renew(w, laptop); renew(w, laptop) },
 		"recovered": func(w *world, laptop, _ *device) { w.recoverInPlace(laptop, "recovered") },
 	} {
-		t.Run(name, func(t *testing.T) {
+		subtest(t, name, func(t *testing.T) {
 			w, laptop, phone := apart(t)
 			change(w, laptop, phone)
 			w.leaveNews(phone)
@@ -52,6 +51,10 @@ func TestNewKeysOpenWhatWasLeftForTheEarlierOnes(t *testing.T) {
 
 // The phone's new content key is granted to the laptop's earlier author key, which is not kept.
 func TestTwoRenewedDevicesMeetInOneTurnAndWaitForTheKey(t *testing.T) {
+	virtual(t, testTwoRenewedDevicesMeetInOneTurnAndWaitForTheKey)
+}
+
+func testTwoRenewedDevicesMeetInOneTurnAndWaitForTheKey(t *testing.T) {
 	testrun.Long(t)
 	w, laptop, phone := apart(t)
 	w.ok(laptop.RenewAnyway("", passphrase))
@@ -71,6 +74,10 @@ func TestTwoRenewedDevicesMeetInOneTurnAndWaitForTheKey(t *testing.T) {
 }
 
 func TestNewKeysOpenABundleForTheEarlierOnes(t *testing.T) {
+	virtual(t, testNewKeysOpenABundleForTheEarlierOnes)
+}
+
+func testNewKeysOpenABundleForTheEarlierOnes(t *testing.T) {
 	w, laptop, phone := apart(t)
 	w.ok(laptop.RenewAnyway("", passphrase))
 	w.set(phone, "bank", "new")
@@ -82,6 +89,10 @@ func TestNewKeysOpenABundleForTheEarlierOnes(t *testing.T) {
 
 // The earlier identity stays paired, so its key is not kept.
 func TestADepositThatCannotBeOpenedIsASignOfBeingBehind(t *testing.T) {
+	virtual(t, testADepositThatCannotBeOpenedIsASignOfBeingBehind)
+}
+
+func testADepositThatCannotBeOpenedIsASignOfBeingBehind(t *testing.T) {
 	w, laptop, phone := apart(t)
 	w.ok(laptop.Renew("clone", passphrase, true))
 	w.leaveNews(phone)

@@ -13,6 +13,10 @@ import (
 )
 
 func TestAnOldFolderThatIsPairedAgainDoesNotWaitForItsOwnDeposit(t *testing.T) {
+	virtual(t, testAnOldFolderThatIsPairedAgainDoesNotWaitForItsOwnDeposit)
+}
+
+func testAnOldFolderThatIsPairedAgainDoesNotWaitForItsOwnDeposit(t *testing.T) {
 	testrun.Long(t)
 	r := servedRelease(t)
 	r.run(wire.Mailbox)
@@ -27,8 +31,11 @@ func TestAnOldFolderThatIsPairedAgainDoesNotWaitForItsOwnDeposit(t *testing.T) {
 }
 
 func TestACopyThatIsPairedAgainIsBehindItsOriginalsLaterDeposit(t *testing.T) {
+	virtual(t, testACopyThatIsPairedAgainIsBehindItsOriginalsLaterDeposit)
+}
+
+func testACopyThatIsPairedAgainIsBehindItsOriginalsLaterDeposit(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)
 	laptop, phone := all[0], all[1]
@@ -55,6 +62,10 @@ func TestACopyThatIsPairedAgainIsBehindItsOriginalsLaterDeposit(t *testing.T) {
 }
 
 func TestACopyThatHasOutcountedItsUnheardOriginalIsBehindItsDeposit(t *testing.T) {
+	virtual(t, testACopyThatHasOutcountedItsUnheardOriginalIsBehindItsDeposit)
+}
+
+func testACopyThatHasOutcountedItsUnheardOriginalIsBehindItsDeposit(t *testing.T) {
 	testrun.Long(t)
 	r := servedRelease(t)
 	nas := r.upgrade("nas")

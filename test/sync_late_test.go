@@ -31,8 +31,11 @@ func (b busyDisk) Outbound(m wire.Message) wire.Message {
 }
 
 func TestSyncWaitsForMailboxesWhoseDiskIsBusy(t *testing.T) {
+	virtual(t, testSyncWaitsForMailboxesWhoseDiskIsBusy)
+}
+
+func testSyncWaitsForMailboxesWhoseDiskIsBusy(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	var until atomic.Pointer[time.Time]
 	until.Store(new(time.Time))
 	busy := servercmd.Options{Role: wire.Mailbox, Intercept: func(c server.Client) server.Interceptor { return busyDisk{c, &until} }}

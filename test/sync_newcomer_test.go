@@ -11,8 +11,11 @@ import (
 )
 
 func TestANewcomerIsBehindADepositThatItsSponsorHasNotSeen(t *testing.T) {
+	virtual(t, testANewcomerIsBehindADepositThatItsSponsorHasNotSeen)
+}
+
+func testANewcomerIsBehindADepositThatItsSponsorHasNotSeen(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(2)
 	laptop, phone := all[0], all[1]

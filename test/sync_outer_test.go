@@ -10,7 +10,6 @@ import (
 
 // onALongList returns two devices of a vault that has outer mailboxes, and the addresses of its first six.
 func onALongList(t *testing.T) (w *world, laptop, phone *device, six []string) {
-	t.Parallel()
 	w = newWorld(t, 1, 8)
 	all := w.fleet(2)
 	laptop, phone = all[0], all[1]
@@ -33,6 +32,10 @@ func (w *world) takeTurns(devices ...*device) (err error) {
 }
 
 func TestOuterMailboxesCarryEditsAndSpeakForNobody(t *testing.T) {
+	virtual(t, testOuterMailboxesCarryEditsAndSpeakForNobody)
+}
+
+func testOuterMailboxesCarryEditsAndSpeakForNobody(t *testing.T) {
 	testrun.Long(t)
 	w, laptop, phone, six := onALongList(t)
 	w.refuse(laptop, six...)
@@ -52,6 +55,10 @@ func TestOuterMailboxesCarryEditsAndSpeakForNobody(t *testing.T) {
 }
 
 func TestSyncFindsAnEditThatOnlyOuterMailboxesWouldTake(t *testing.T) {
+	virtual(t, testSyncFindsAnEditThatOnlyOuterMailboxesWouldTake)
+}
+
+func testSyncFindsAnEditThatOnlyOuterMailboxesWouldTake(t *testing.T) {
 	w, laptop, phone, six := onALongList(t)
 	w.set(laptop, "bank", "old")
 	w.ok(w.takeTurns(laptop, phone, laptop, phone))

@@ -24,7 +24,10 @@ func afterAThiefsRenewals(t *testing.T, renewals int) (*world, *device) {
 }
 
 func TestAThiefsNewKeysDoNotFailANewcomersSync(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAThiefsNewKeysDoNotFailANewcomersSync)
+}
+
+func testAThiefsNewKeysDoNotFailANewcomersSync(t *testing.T) {
 	w, laptop := afterAThiefsRenewals(t, 1)
 	newcomer := w.pair(laptop, w.blank(), "new")
 	w.converge(laptop, newcomer)
@@ -33,7 +36,10 @@ func TestAThiefsNewKeysDoNotFailANewcomersSync(t *testing.T) {
 }
 
 func TestANewcomerPassesOnWordOfAThiefsNewKeys(t *testing.T) {
-	t.Parallel()
+	virtual(t, testANewcomerPassesOnWordOfAThiefsNewKeys)
+}
+
+func testANewcomerPassesOnWordOfAThiefsNewKeys(t *testing.T) {
 	w, laptop := afterAThiefsRenewals(t, 2)
 	first := w.pair(laptop, w.blank(), "first")
 	w.converge(laptop, first)
@@ -48,7 +54,10 @@ func TestANewcomerPassesOnWordOfAThiefsNewKeys(t *testing.T) {
 }
 
 func TestWordOfAThiefsLaterKeysComesByMailbox(t *testing.T) {
-	t.Parallel()
+	virtual(t, testWordOfAThiefsLaterKeysComesByMailbox)
+}
+
+func testWordOfAThiefsLaterKeysComesByMailbox(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]

@@ -16,8 +16,7 @@ func TestNoSyncSucceedsWithoutAnEditThatWasCalledLeft(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for n := 1; n <= 6; n++ {
-		t.Run(fmt.Sprint(n, " mailboxes"), func(t *testing.T) {
-			t.Parallel()
+		subtest(t, fmt.Sprint(n, " mailboxes"), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(uint64(n), 0))
 			w := newWorld(t, 1, n)
 			all := w.fleet(5)
@@ -61,7 +60,10 @@ func TestNoSyncSucceedsWithoutAnEditThatWasCalledLeft(t *testing.T) {
 }
 
 func TestASuccessNamesThePeersThatItDidWithout(t *testing.T) {
-	t.Parallel()
+	virtual(t, testASuccessNamesThePeersThatItDidWithout)
+}
+
+func testASuccessNamesThePeersThatItDidWithout(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	w.ok(all[2].Close())

@@ -24,16 +24,16 @@ func (w *world) refuse(d *device, addrs ...string) {
 
 func (w *world) refuseIf(d *device, refused func(addr string) bool) {
 	w.Helper()
-	d.options.Network.Dial = refusing(refused)
+	d.dialBy(w.refusing(refused))
 	w.reopen(d)
 }
 
-func refusing(refused func(addr string) bool) func(ctx context.Context, network, addr string) (net.Conn, error) {
+func (w *world) refusing(refused func(addr string) bool) dialFunc {
 	return func(ctx context.Context, network, addr string) (net.Conn, error) {
 		if refused(addr) {
 			return nil, errors.New("prohibited")
 		}
-		return new(net.Dialer).DialContext(ctx, network, addr)
+		return w.dial(ctx, network, addr)
 	}
 }
 
@@ -93,8 +93,11 @@ func (w *world) firstAtHome(d *device) (first string, others []string) {
 
 // Ranks are random, so without the rule this passes when both places have the same mailboxes.
 func TestAnEmptyNewPlaceDoesNotSpeakForAPeerThatHasNotMoved(t *testing.T) {
+	virtual(t, testAnEmptyNewPlaceDoesNotSpeakForAPeerThatHasNotMoved)
+}
+
+func testAnEmptyNewPlaceDoesNotSpeakForAPeerThatHasNotMoved(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 16)
 	all := w.fleet(3)
 	remover, peer := all[0], all[1]
@@ -130,8 +133,11 @@ func (w *world) allMailboxesOf(d *device) (addrs []string) {
 }
 
 func TestAPeerThatCannotReachTheFirstMailboxAtHomeWritesToBothOthers(t *testing.T) {
+	virtual(t, testAPeerThatCannotReachTheFirstMailboxAtHomeWritesToBothOthers)
+}
+
+func testAPeerThatCannotReachTheFirstMailboxAtHomeWritesToBothOthers(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 3)
 	remover, peer, _ := afterARemoval(w)
 	w.endVisits(remover, peer)
@@ -145,7 +151,10 @@ func TestAPeerThatCannotReachTheFirstMailboxAtHomeWritesToBothOthers(t *testing.
 }
 
 func TestSyncReadsPastTheFirstMailboxAtHomeIfTheRemoverHadTo(t *testing.T) {
-	t.Parallel()
+	virtual(t, testSyncReadsPastTheFirstMailboxAtHomeIfTheRemoverHadTo)
+}
+
+func testSyncReadsPastTheFirstMailboxAtHomeIfTheRemoverHadTo(t *testing.T) {
 	w := newWorld(t, 1, 3)
 	remover, peer, _ := afterARemoval(w)
 	w.endVisits(remover, peer)
@@ -158,7 +167,10 @@ func TestSyncReadsPastTheFirstMailboxAtHomeIfTheRemoverHadTo(t *testing.T) {
 }
 
 func TestSyncAfterARemovalDoesWithoutAnyOneMailbox(t *testing.T) {
-	t.Parallel()
+	virtual(t, testSyncAfterARemovalDoesWithoutAnyOneMailbox)
+}
+
+func testSyncAfterARemovalDoesWithoutAnyOneMailbox(t *testing.T) {
 	w := newWorld(t, 1, 3)
 	remover, peer, home := afterARemoval(w)
 	w.endVisits(remover, peer)
@@ -169,8 +181,11 @@ func TestSyncAfterARemovalDoesWithoutAnyOneMailbox(t *testing.T) {
 }
 
 func TestAPeerOnAListOutOfReachFailsSyncUntilItIsStale(t *testing.T) {
+	virtual(t, testAPeerOnAListOutOfReachFailsSyncUntilItIsStale)
+}
+
+func testAPeerOnAListOutOfReachFailsSyncUntilItIsStale(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(3)
 	laptop, desktop, tablet := all[0], all[1], all[2]
@@ -201,7 +216,10 @@ func TestAPeerOnAListOutOfReachFailsSyncUntilItIsStale(t *testing.T) {
 }
 
 func TestADeviceInADrawerIsWaitedForOnlyOnTheListThatItStated(t *testing.T) {
-	t.Parallel()
+	virtual(t, testADeviceInADrawerIsWaitedForOnlyOnTheListThatItStated)
+}
+
+func testADeviceInADrawerIsWaitedForOnlyOnTheListThatItStated(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(3)
 	laptop, desktop := all[0], all[1]
@@ -220,7 +238,10 @@ func TestADeviceInADrawerIsWaitedForOnlyOnTheListThatItStated(t *testing.T) {
 }
 
 func TestANewcomerDoesNotWaitForAListThatAllHaveLeft(t *testing.T) {
-	t.Parallel()
+	virtual(t, testANewcomerDoesNotWaitForAListThatAllHaveLeft)
+}
+
+func testANewcomerDoesNotWaitForAListThatAllHaveLeft(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	laptop := all[0]
@@ -239,8 +260,11 @@ func TestANewcomerDoesNotWaitForAListThatAllHaveLeft(t *testing.T) {
 }
 
 func TestARecoveredDeviceLearnsInTurnsWhichListItsPeersAreOn(t *testing.T) {
+	virtual(t, testARecoveredDeviceLearnsInTurnsWhichListItsPeersAreOn)
+}
+
+func testARecoveredDeviceLearnsInTurnsWhichListItsPeersAreOn(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	laptop, tablet, phone := all[0], all[1], w.blank()

@@ -29,19 +29,18 @@ func TestSyncWaitsForAConfiguredPeerThatIsSlowerThanTheMailbox(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	// The device with the lower ID dials, and the other's first letter follows its handshake more closely.
-	t.Run("the NAS dials", func(t *testing.T) { syncWithDistantNAS(t, true) })
-	t.Run("the laptop dials", func(t *testing.T) { syncWithDistantNAS(t, false) })
+	subtest(t, "the NAS dials", func(t *testing.T) { syncWithDistantNAS(t, true) })
+	subtest(t, "the laptop dials", func(t *testing.T) { syncWithDistantNAS(t, false) })
 }
 
 func syncWithDistantNAS(t *testing.T, nasDials bool) {
-	t.Parallel()
 	w := newWorld(t, 0, 1)
 	all := w.fleet(2)
 	laptop, nas := all[0], all[1]
 	if first := slices.MinFunc(w.status(nas).Devices, func(a, b keystead.Device) int { return strings.Compare(a.ID, b.ID) }); first.Self != nasDials {
 		laptop, nas = nas, laptop
 	}
-	socket, err := net.ListenPacket("udp", "127.0.0.1:0")
+	socket, err := w.listenPacket()
 	w.ok(err)
 	nas.options.Network.NoServers, nas.options.Network.Listen = true, socket.LocalAddr().String()
 	nas.options.Network.ListenPacket = func(string, string) (net.PacketConn, error) { return distant{socket}, nil }

@@ -18,8 +18,11 @@ func (w *world) findsStale(d *device) {
 }
 
 func TestAnAlwaysOnDevicesSilenceCountsFromWhenItLastSpoke(t *testing.T) {
+	virtual(t, testAnAlwaysOnDevicesSilenceCountsFromWhenItLastSpoke)
+}
+
+func testAnAlwaysOnDevicesSilenceCountsFromWhenItLastSpoke(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	laptop, nas := all[0], all[1]
@@ -33,7 +36,10 @@ func TestAnAlwaysOnDevicesSilenceCountsFromWhenItLastSpoke(t *testing.T) {
 }
 
 func TestAClockThatWasAheadAtAPairingDoesNotStopStale(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAClockThatWasAheadAtAPairingDoesNotStopStale)
+}
+
+func testAClockThatWasAheadAtAPairingDoesNotStopStale(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	laptop := w.create("laptop")
 	clock := w.shiftClock(laptop)
@@ -47,11 +53,12 @@ func TestAClockThatWasAheadAtAPairingDoesNotStopStale(t *testing.T) {
 	w.findsStale(laptop)
 }
 
-func TestServersThatHangDoNotStopStale(t *testing.T) {
-	t.Parallel()
+func TestServersThatHangDoNotStopStale(t *testing.T) { virtual(t, testServersThatHangDoNotStopStale) }
+
+func testServersThatHangDoNotStopStale(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	laptop := w.fleet(2)[0]
-	laptop.options.Network.Dial = func(ctx context.Context, _, _ string) (net.Conn, error) { <-ctx.Done(); return nil, ctx.Err() }
+	laptop.dialBy(func(ctx context.Context, _, _ string) (net.Conn, error) { <-ctx.Done(); return nil, ctx.Err() })
 	w.shiftClock(laptop).Store(int64(4 * 24 * time.Hour))
 	short, cancel := context.WithTimeout(w.context(laptop), 200*time.Millisecond)
 	defer cancel()

@@ -24,19 +24,18 @@ func hindered(t *testing.T, hinder func(context.Context) error) (w *world, lapto
 
 // hinderedAmong is hindered for a vault of so many devices. The others are offline too.
 func hinderedAmong(t *testing.T, devices int, hinder func(context.Context) error) (w *world, laptop, phone *device) {
-	t.Parallel()
 	w = newWorld(t, 1, 6)
 	all := w.fleet(devices)
 	laptop, phone = all[0], all[1]
 	usual := w.mailboxesOf(laptop, 3)
-	phone.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+	phone.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
 		if slices.Contains(usual, addr) {
 			if err := hinder(ctx); err != nil {
 				return nil, err
 			}
 		}
-		return new(net.Dialer).DialContext(ctx, network, addr)
-	}
+		return w.dial(ctx, network, addr)
+	})
 	laptop.Disconnect()
 	for _, d := range all[1:] {
 		w.reopen(d)
@@ -48,7 +47,9 @@ func hinderedAmong(t *testing.T, devices int, hinder func(context.Context) error
 	return w, laptop, phone
 }
 
-func TestSyncWaitsForTheUsualMailboxes(t *testing.T) {
+func TestSyncWaitsForTheUsualMailboxes(t *testing.T) { virtual(t, testSyncWaitsForTheUsualMailboxes) }
+
+func testSyncWaitsForTheUsualMailboxes(t *testing.T) {
 	testrun.Long(t)
 	w, _, phone := hindered(t, func(context.Context) error { time.Sleep(3 * time.Second); return nil })
 	w.ok(phone.Sync(w.context(phone)))
@@ -61,7 +62,7 @@ func TestSyncBehindAFirewallGetsEachPasswordFromTheFurtherMailboxes(t *testing.T
 		"refuses": func(context.Context) error { return errors.New("prohibited") },
 		"drops":   func(ctx context.Context) error { <-ctx.Done(); return ctx.Err() },
 	} {
-		t.Run(name, func(t *testing.T) {
+		subtest(t, name, func(t *testing.T) {
 			w, laptop, phone := hindered(t, firewall)
 			w.ok(phone.Sync(w.context(phone)))
 			w.expect(phone, "bank", "new")
@@ -76,6 +77,10 @@ func TestSyncBehindAFirewallGetsEachPasswordFromTheFurtherMailboxes(t *testing.T
 }
 
 func TestSyncAfterAChangeOfServersWaitsForTheMailboxesThatPeersKnow(t *testing.T) {
+	virtual(t, testSyncAfterAChangeOfServersWaitsForTheMailboxesThatPeersKnow)
+}
+
+func testSyncAfterAChangeOfServersWaitsForTheMailboxesThatPeersKnow(t *testing.T) {
 	testrun.Long(t)
 	w, _, phone := hindered(t, func(context.Context) error { time.Sleep(3 * time.Second); return nil })
 	w.ok(phone.ReplaceServers(newWorld(t, 1, 1).list))
@@ -84,6 +89,10 @@ func TestSyncAfterAChangeOfServersWaitsForTheMailboxesThatPeersKnow(t *testing.T
 }
 
 func TestSyncAfterARemovalWaitsForTheMailboxesThatPeersKnow(t *testing.T) {
+	virtual(t, testSyncAfterARemovalWaitsForTheMailboxesThatPeersKnow)
+}
+
+func testSyncAfterARemovalWaitsForTheMailboxesThatPeersKnow(t *testing.T) {
 	testrun.Long(t)
 	w, _, phone := hinderedAmong(t, 3, func(context.Context) error { time.Sleep(5 * time.Second); return nil })
 	w.ok(phone.RemoveDevice("d2"))
@@ -92,6 +101,10 @@ func TestSyncAfterARemovalWaitsForTheMailboxesThatPeersKnow(t *testing.T) {
 }
 
 func TestALargeDepositFollowsAPeerThatIsBehindAFirewall(t *testing.T) {
+	virtual(t, testALargeDepositFollowsAPeerThatIsBehindAFirewall)
+}
+
+func testALargeDepositFollowsAPeerThatIsBehindAFirewall(t *testing.T) {
 	testrun.Long(t)
 	w, laptop, phone := hindered(t, func(context.Context) error { return errors.New("prohibited") })
 	file := noise(100 << 10)
@@ -108,6 +121,10 @@ func TestALargeDepositFollowsAPeerThatIsBehindAFirewall(t *testing.T) {
 
 // The phone was last behind the firewall when the laptop had no reason to go further.
 func TestTheFurtherMailboxesStayCurrentWhileNobodyNeedsThem(t *testing.T) {
+	virtual(t, testTheFurtherMailboxesStayCurrentWhileNobodyNeedsThem)
+}
+
+func testTheFurtherMailboxesStayCurrentWhileNobodyNeedsThem(t *testing.T) {
 	testrun.Long(t)
 	var atHome atomic.Bool
 	w, laptop, phone := hindered(t, func(context.Context) error {
@@ -130,14 +147,17 @@ func TestTheFurtherMailboxesStayCurrentWhileNobodyNeedsThem(t *testing.T) {
 }
 
 func TestAMailboxWithoutAPeersSlotDoesNotSpeakForIt(t *testing.T) {
+	virtual(t, testAMailboxWithoutAPeersSlotDoesNotSpeakForIt)
+}
+
+func testAMailboxWithoutAPeersSlotDoesNotSpeakForIt(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 2)
 	laptop := w.create("laptop")
 	laptop.Connect()
 	mailboxes := w.mailboxesOf(laptop, 2)
 	phone := w.blank()
-	phone.options.Network.Dial = refusing(func(addr string) bool { return addr == mailboxes[0] })
+	phone.dialBy(w.refusing(func(addr string) bool { return addr == mailboxes[0] }))
 	w.pair(laptop, phone, "phone")
 	w.refuse(laptop, mailboxes[1])
 	w.leaveNews(phone)
@@ -147,7 +167,10 @@ func TestAMailboxWithoutAPeersSlotDoesNotSpeakForIt(t *testing.T) {
 }
 
 func TestAPairingThatWasCutShortFailsNoSync(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAPairingThatWasCutShortFailsNoSync)
+}
+
+func testAPairingThatWasCutShortFailsNoSync(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	w.ok(all[0].AdmitInVain("tablet"))
@@ -160,36 +183,42 @@ func TestAPairingThatWasCutShortFailsNoSync(t *testing.T) {
 }
 
 func TestANewcomerLeavesWordBeforeItsPairingEnds(t *testing.T) {
-	t.Parallel()
+	virtual(t, testANewcomerLeavesWordBeforeItsPairingEnds)
+}
+
+func testANewcomerLeavesWordBeforeItsPairingEnds(t *testing.T) {
 	w := newWorld(t, 1, 2)
 	laptop, phone := w.create("laptop"), w.blank()
 	laptop.Connect()
 	// The mailboxes are further away than the relay.
 	mailboxes := w.mailboxesOf(laptop, 2)
-	phone.options.Network.Dial = refusing(func(addr string) bool {
+	phone.dialBy(w.refusing(func(addr string) bool {
 		if slices.Contains(mailboxes, addr) {
 			time.Sleep(300 * time.Millisecond)
 		}
 		return false
-	})
+	}))
 	w.ok(w.pair(laptop, phone, "phone").Close())
 	w.ok(laptop.Sync(w.context(laptop)))
 }
 
 func TestAHungMailboxCostsASyncItsWaitAndNoMore(t *testing.T) {
+	virtual(t, testAHungMailboxCostsASyncItsWaitAndNoMore)
+}
+
+func testAHungMailboxCostsASyncItsWaitAndNoMore(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 3)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
 	hung := w.mailboxesOf(laptop, 3)[0]
-	phone.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+	phone.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
 		if addr == hung {
 			<-ctx.Done()
 			return nil, ctx.Err()
 		}
-		return new(net.Dialer).DialContext(ctx, network, addr)
-	}
+		return w.dial(ctx, network, addr)
+	})
 	w.reopen(phone)
 	w.leaveNews(laptop)
 	ctx := w.context(phone)
@@ -212,8 +241,11 @@ func TestAHungMailboxCostsASyncItsWaitAndNoMore(t *testing.T) {
 }
 
 func TestAMailboxOfAnEarlierListDoesNotSpeakForAListOfRelays(t *testing.T) {
+	virtual(t, testAMailboxOfAnEarlierListDoesNotSpeakForAListOfRelays)
+}
+
+func testAMailboxOfAnEarlierListDoesNotSpeakForAListOfRelays(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
@@ -229,18 +261,21 @@ func TestAMailboxOfAnEarlierListDoesNotSpeakForAListOfRelays(t *testing.T) {
 }
 
 func TestAMailboxOfAnEarlierListDoesNotEndTheWaitForABusyPeer(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAMailboxOfAnEarlierListDoesNotEndTheWaitForABusyPeer)
+}
+
+func testAMailboxOfAnEarlierListDoesNotEndTheWaitForABusyPeer(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
 	var busyUntil atomic.Int64
-	laptop.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
-		conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+	laptop.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := w.dial(ctx, network, addr)
 		if err != nil {
 			return nil, err
 		}
 		return lateConn{conn, &busyUntil}, nil
-	}
+	})
 	w.reopen(laptop)
 	laptop.Connect()
 	w.ok(laptop.ReplaceServers(newWorld(t, 1, 0).list))
@@ -253,20 +288,23 @@ func TestAMailboxOfAnEarlierListDoesNotEndTheWaitForABusyPeer(t *testing.T) {
 }
 
 func TestSyncWaitsForAPeerThatCameJustAfterItsGreeting(t *testing.T) {
-	t.Parallel()
+	virtual(t, testSyncWaitsForAPeerThatCameJustAfterItsGreeting)
+}
+
+func testSyncWaitsForAPeerThatCameJustAfterItsGreeting(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
 	var moved atomic.Bool
-	phoneDials := sync.OnceFunc(func() { time.Sleep(300 * time.Millisecond) }) // By then its Sync has begun.
+	phoneDials := sync.OnceValue(func() time.Time { return time.Now().Add(300 * time.Millisecond) }) // By then its Sync has begun.
 	for d, late := range map[*device]time.Duration{phone: 0, laptop: 20 * time.Millisecond} {
-		d.options.Network.Dial = refusing(func(string) bool {
+		d.dialBy(w.refusing(func(string) bool {
 			if moved.Load() {
-				phoneDials()
+				time.Sleep(time.Until(phoneDials()))
 				time.Sleep(late)
 			}
 			return false
-		})
+		}))
 		w.reopen(d)
 		d.Connect()
 	}
@@ -310,8 +348,7 @@ func TestSyncAcrossASecondRemovalWaitsForTheMailboxAtHome(t *testing.T) {
 	testrun.Long(t)
 	t.Parallel()
 	for _, reader := range []string{"the remover", "its peer"} {
-		t.Run(reader, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, reader, func(t *testing.T) {
 			w := newWorld(t, 1, 16)
 			all := w.fleet(4)
 			laptop, phone := all[0], all[1]
@@ -340,12 +377,12 @@ func TestSyncAcrossASecondRemovalWaitsForTheMailboxAtHome(t *testing.T) {
 				t.Fatalf("the writer's Sync returned %v", err)
 			}
 			w.ok(from.Close())
-			to.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			to.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
 				if slices.Contains(slow, addr) {
 					time.Sleep(5 * time.Second)
 				}
-				return new(net.Dialer).DialContext(ctx, network, addr)
-			}
+				return w.dial(ctx, network, addr)
+			})
 			w.reopen(to)
 			if err := to.Sync(w.context(to)); err == nil {
 				w.expect(to, "bank", "new")

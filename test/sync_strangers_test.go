@@ -20,8 +20,7 @@ func TestOneSyncMeetsAStrangerBesideSilentMailboxes(t *testing.T) {
 		silent  int
 		timeout time.Duration
 	}{"a short one": {1, 14 * time.Second}, "with none that answers": {2, time.Minute}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		subtest(t, name, func(t *testing.T) {
 			w := newWorld(t, 1, 2)
 			all := w.fleet(2)
 			laptop, phone := all[0], all[1]
@@ -34,13 +33,13 @@ func TestOneSyncMeetsAStrangerBesideSilentMailboxes(t *testing.T) {
 			w.set(laptop, "bank", "new")
 			w.refuse(laptop, silent...)
 			laptop.Connect()
-			phone.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+			phone.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
 				if slices.Contains(silent, addr) {
 					<-ctx.Done()
 					return nil, ctx.Err()
 				}
-				return new(net.Dialer).DialContext(ctx, network, addr)
-			}
+				return w.dial(ctx, network, addr)
+			})
 			w.reopen(phone)
 			phone.Connect() // as the command does
 			ctx, cancel := context.WithTimeout(w.context(phone), c.timeout)

@@ -28,8 +28,7 @@ func (w *world) expectFile(d *device, path string, want []byte) {
 func TestEditReachesEveryDevice(t *testing.T) {
 	testrun.Long(t)
 	for _, servers := range [][2]int{{2, 3}, {1, 0}, {0, 1}} {
-		t.Run(fmt.Sprint(servers), func(t *testing.T) {
-			t.Parallel()
+		subtest(t, fmt.Sprint(servers), func(t *testing.T) {
 			w := newWorld(t, servers[0], servers[1])
 			all := w.fleet(3)
 			all[2].Lock()
@@ -50,9 +49,10 @@ func TestEditReachesEveryDevice(t *testing.T) {
 	}
 }
 
-func TestEditIsLocalOnlyUntilAPeerHasIt(t *testing.T) {
+func TestEditIsLocalOnlyUntilAPeerHasIt(t *testing.T) { virtual(t, testEditIsLocalOnlyUntilAPeerHasIt) }
+
+func testEditIsLocalOnlyUntilAPeerHasIt(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(2)
 	a, b := all[0], all[1]
@@ -76,8 +76,11 @@ func TestEditIsLocalOnlyUntilAPeerHasIt(t *testing.T) {
 }
 
 func TestSyncThatReachesNobodyIsNoSuccess(t *testing.T) {
+	virtual(t, testSyncThatReachesNobodyIsNoSuccess)
+}
+
+func testSyncThatReachesNobodyIsNoSuccess(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	a, b := all[0], all[1]
@@ -93,8 +96,11 @@ func TestSyncThatReachesNobodyIsNoSuccess(t *testing.T) {
 }
 
 func TestBacklogLargerThanTheQuotaCrossesAMailbox(t *testing.T) {
+	virtual(t, testBacklogLargerThanTheQuotaCrossesAMailbox)
+}
+
+func testBacklogLargerThanTheQuotaCrossesAMailbox(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 0, 1)
 	all := w.fleet(2)
 	a, b := all[0], all[1]
@@ -118,7 +124,10 @@ func TestBacklogLargerThanTheQuotaCrossesAMailbox(t *testing.T) {
 }
 
 func TestOfflineEditsDivergeWithoutAlarm(t *testing.T) {
-	t.Parallel()
+	virtual(t, testOfflineEditsDivergeWithoutAlarm)
+}
+
+func testOfflineEditsDivergeWithoutAlarm(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	all := w.fleet(3)
 	for i, d := range all {
@@ -141,8 +150,11 @@ func TestOfflineEditsDivergeWithoutAlarm(t *testing.T) {
 }
 
 func TestCheckpointsBoundHistoryAndStrandNobody(t *testing.T) {
+	virtual(t, testCheckpointsBoundHistoryAndStrandNobody)
+}
+
+func testCheckpointsBoundHistoryAndStrandNobody(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	a, b := all[0], all[1]
@@ -169,8 +181,9 @@ func TestCheckpointsBoundHistoryAndStrandNobody(t *testing.T) {
 	w.quiet(a, b, c)
 }
 
-func TestBundleSyncsWithNoNetwork(t *testing.T) {
-	t.Parallel()
+func TestBundleSyncsWithNoNetwork(t *testing.T) { virtual(t, testBundleSyncsWithNoNetwork) }
+
+func testBundleSyncsWithNoNetwork(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	a, b := all[0], all[1]
@@ -196,8 +209,11 @@ func TestBundleSyncsWithNoNetwork(t *testing.T) {
 }
 
 func TestNewServerListReachesEveryDevice(t *testing.T) {
+	virtual(t, testNewServerListReachesEveryDevice)
+}
+
+func testNewServerListReachesEveryDevice(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 1)
 	all := w.fleet(3)
 	all[2].Disconnect()

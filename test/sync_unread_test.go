@@ -39,7 +39,10 @@ func (w *world) failsWithout(d *device, refused ...string) {
 }
 
 func TestSyncFailsIfAPeerReachedOnlyAMailboxThatDoesNotAnswer(t *testing.T) {
-	t.Parallel()
+	virtual(t, testSyncFailsIfAPeerReachedOnlyAMailboxThatDoesNotAnswer)
+}
+
+func testSyncFailsIfAPeerReachedOnlyAMailboxThatDoesNotAnswer(t *testing.T) {
 	w := newWorld(t, 1, 2)
 	all := w.fleet(2)
 	laptop, phone, mailboxes := all[0], all[1], w.listedMailboxes()
@@ -50,8 +53,11 @@ func TestSyncFailsIfAPeerReachedOnlyAMailboxThatDoesNotAnswer(t *testing.T) {
 }
 
 func TestARestoredDiskDoesNotTrustAMailboxThatItsPeerHasLeft(t *testing.T) {
+	virtual(t, testARestoredDiskDoesNotTrustAMailboxThatItsPeerHasLeft)
+}
+
+func testARestoredDiskDoesNotTrustAMailboxThatItsPeerHasLeft(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 5)
 	all := w.fleet(2)
 	laptop, phone := all[0], all[1]
@@ -95,8 +101,11 @@ func afterAMissedRemoval(w *world) (peer *device, usual, home []string) {
 }
 
 func TestSyncFailsIfTooFewMailboxesAtHomeAnswer(t *testing.T) {
+	virtual(t, testSyncFailsIfTooFewMailboxesAtHomeAnswer)
+}
+
+func testSyncFailsIfTooFewMailboxesAtHomeAnswer(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 16)
 	peer, _, home := afterAMissedRemoval(w)
 	w.failsWithout(peer, home[:4]...)
@@ -104,6 +113,10 @@ func TestSyncFailsIfTooFewMailboxesAtHomeAnswer(t *testing.T) {
 
 // It runs alone: beside the other tests, so many more servers could use up the file descriptors.
 func TestSyncBringsTheNewsIfNoUsualMailboxAtHomeAnswers(t *testing.T) {
+	virtual(t, testSyncBringsTheNewsIfNoUsualMailboxAtHomeAnswers)
+}
+
+func testSyncBringsTheNewsIfNoUsualMailboxAtHomeAnswers(t *testing.T) {
 	testrun.Long(t)
 	w := newWorld(t, 1, 16)
 	peer, usual, _ := afterAMissedRemoval(w)
@@ -114,7 +127,10 @@ func TestSyncBringsTheNewsIfNoUsualMailboxAtHomeAnswers(t *testing.T) {
 
 // The paper key can have added a device of which this one has yet to hear.
 func TestADeviceWithNoKnownPeerReadsAsManyMailboxes(t *testing.T) {
-	t.Parallel()
+	virtual(t, testADeviceWithNoKnownPeerReadsAsManyMailboxes)
+}
+
+func testADeviceWithNoKnownPeerReadsAsManyMailboxes(t *testing.T) {
 	w := newWorld(t, 1, 3)
 	only, mailboxes := w.create("only"), w.listedMailboxes()
 	w.refuse(only, mailboxes[1:]...)
@@ -127,8 +143,11 @@ func TestADeviceWithNoKnownPeerReadsAsManyMailboxes(t *testing.T) {
 }
 
 func TestSyncFailsIfAPeerHadToGoPastTheFirstMailboxAtHome(t *testing.T) {
+	virtual(t, testSyncFailsIfAPeerHadToGoPastTheFirstMailboxAtHome)
+}
+
+func testSyncFailsIfAPeerHadToGoPastTheFirstMailboxAtHome(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 3)
 	remover, peer, _ := afterARemoval(w)
 	w.endVisits(remover, peer)
@@ -143,7 +162,10 @@ func TestSyncFailsIfAPeerHadToGoPastTheFirstMailboxAtHome(t *testing.T) {
 
 // It is the reader that has been off. Its peer only looks stale.
 func TestSyncFailsIfALongSilentPeersMailboxDoesNotAnswer(t *testing.T) {
-	t.Parallel()
+	virtual(t, testSyncFailsIfALongSilentPeersMailboxDoesNotAnswer)
+}
+
+func testSyncFailsIfALongSilentPeersMailboxDoesNotAnswer(t *testing.T) {
 	w := newWorld(t, 1, 3)
 	all := w.fleet(2)
 	laptop, phone, mailboxes := all[0], all[1], w.listedMailboxes()
@@ -154,8 +176,11 @@ func TestSyncFailsIfALongSilentPeersMailboxDoesNotAnswer(t *testing.T) {
 }
 
 func TestSyncFailsIfTheMailboxOfAPeersEditionDoesNotAnswer(t *testing.T) {
+	virtual(t, testSyncFailsIfTheMailboxOfAPeersEditionDoesNotAnswer)
+}
+
+func testSyncFailsIfTheMailboxOfAPeersEditionDoesNotAnswer(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	c := newCommunity(t, 1, 2)
 	all := c.devices(2)
 	ahead, behind, mailboxes := all[0], all[1], c.listedMailboxes()
@@ -171,8 +196,11 @@ func TestSyncFailsIfTheMailboxOfAPeersEditionDoesNotAnswer(t *testing.T) {
 }
 
 func TestAPeerThatMovedOnWithinAnEarlierEditionIsReadAtItsHome(t *testing.T) {
+	virtual(t, testAPeerThatMovedOnWithinAnEarlierEditionIsReadAtItsHome)
+}
+
+func testAPeerThatMovedOnWithinAnEarlierEditionIsReadAtItsHome(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	c := newCommunity(t, 1, 1)
 	all := c.devices(4)
 	ahead, behind := all[0], all[1]
@@ -189,9 +217,10 @@ func TestAPeerThatMovedOnWithinAnEarlierEditionIsReadAtItsHome(t *testing.T) {
 	c.expect(ahead, "bank", "new")
 }
 
-func TestOnePeersAnswerExcusesNoMailbox(t *testing.T) {
+func TestOnePeersAnswerExcusesNoMailbox(t *testing.T) { virtual(t, testOnePeersAnswerExcusesNoMailbox) }
+
+func testOnePeersAnswerExcusesNoMailbox(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 3)
 	all := w.fleet(3)
 	laptop, phone, nas := all[0], all[1], all[2]
@@ -203,7 +232,10 @@ func TestOnePeersAnswerExcusesNoMailbox(t *testing.T) {
 }
 
 func TestAnAuthorSaysThatItReachedTooFewMailboxes(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnAuthorSaysThatItReachedTooFewMailboxes)
+}
+
+func testAnAuthorSaysThatItReachedTooFewMailboxes(t *testing.T) {
 	w := newWorld(t, 1, 3)
 	all := w.fleet(2)
 	w.ok(all[1].Close())
@@ -216,15 +248,18 @@ func TestAnAuthorSaysThatItReachedTooFewMailboxes(t *testing.T) {
 
 // The other two would do for the verdict, so only the retry can bring the edit.
 func TestAConnectedDevicesSyncTriesAMailboxThatIsBack(t *testing.T) {
+	virtual(t, testAConnectedDevicesSyncTriesAMailboxThatIsBack)
+}
+
+func testAConnectedDevicesSyncTriesAMailboxThatIsBack(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 3)
 	all := w.fleet(2)
 	laptop, phone, mailboxes := all[0], all[1], w.listedMailboxes()
 	w.refuse(laptop, mailboxes[1:]...)
 	var back atomic.Bool
 	var refusals atomic.Int32
-	phone.options.Network.Dial = refusing(func(addr string) bool { return addr == mailboxes[0] && !back.Load() && refusals.Add(1) > 0 })
+	phone.dialBy(w.refusing(func(addr string) bool { return addr == mailboxes[0] && !back.Load() && refusals.Add(1) > 0 }))
 	w.reopen(phone)
 	w.leaveNews(laptop)
 	phone.Connect()
@@ -235,17 +270,20 @@ func TestAConnectedDevicesSyncTriesAMailboxThatIsBack(t *testing.T) {
 }
 
 func TestSyncWaitsForAMailboxThatItNeeds(t *testing.T) {
+	virtual(t, testSyncWaitsForAMailboxThatItNeeds)
+}
+
+func testSyncWaitsForAMailboxThatItNeeds(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 2)
 	all := w.fleet(2)
 	laptop, phone, mailboxes := all[0], all[1], w.listedMailboxes()
-	phone.options.Network.Dial = func(ctx context.Context, network, addr string) (net.Conn, error) {
+	phone.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {
 		if addr == mailboxes[1] {
 			time.Sleep(5 * time.Second)
 		}
-		return new(net.Dialer).DialContext(ctx, network, addr)
-	}
+		return w.dial(ctx, network, addr)
+	})
 	w.reopen(phone)
 	w.refuse(laptop, mailboxes[0])
 	w.leaveNews(laptop)
@@ -257,8 +295,11 @@ func TestSyncWaitsForAMailboxThatItNeeds(t *testing.T) {
 }
 
 func TestDoctorFailsForTheSameReasonAsSync(t *testing.T) {
+	virtual(t, testDoctorFailsForTheSameReasonAsSync)
+}
+
+func testDoctorFailsForTheSameReasonAsSync(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 0)
 	all := w.fleet(2)
 	phone := all[1]

@@ -11,8 +11,11 @@ import (
 )
 
 func TestAPeerIsFetchedBackFromAListThatARemovalHasVoided(t *testing.T) {
+	virtual(t, testAPeerIsFetchedBackFromAListThatARemovalHasVoided)
+}
+
+func testAPeerIsFetchedBackFromAListThatARemovalHasVoided(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 0, 1)
 	all := w.fleet(4)
 	laptop, phone, nas, tablet := all[0], all[1], all[2], all[3]

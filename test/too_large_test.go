@@ -8,7 +8,10 @@ import (
 )
 
 func TestStatusNamesACheckpointThatIsTooLarge(t *testing.T) {
-	t.Parallel()
+	virtual(t, testStatusNamesACheckpointThatIsTooLarge)
+}
+
+func testStatusNamesACheckpointThatIsTooLarge(t *testing.T) {
 	w := newWorld(t, 1, 1)
 	d := w.create("laptop")
 	d.hooks.MaxListed = 2

@@ -130,8 +130,7 @@ func TestAPurgedPasswordLeavesNoBytesOnAnyDisk(t *testing.T) {
 	}
 	for situation, purge := range purgings {
 		for ending, end := range endings {
-			t.Run(situation+", "+ending, func(t *testing.T) {
-				t.Parallel()
+			subtest(t, situation+", "+ending, func(t *testing.T) {
 				w := newWorld(t, 1, 0)
 				all := w.fleet(2)
 				w.set(all[0], "kept", "stays")

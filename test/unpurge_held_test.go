@@ -8,7 +8,10 @@ import (
 )
 
 func TestAPurgedPasswordOfARemovedAuthorCanReturn(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAPurgedPasswordOfARemovedAuthorCanReturn)
+}
+
+func testAPurgedPasswordOfARemovedAuthorCanReturn(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all := w.fleet(3)
 	remover, author, purger := all[0], all[1], all[2]

@@ -26,7 +26,10 @@ func (w *world) expectLocalOnly(d *device, path string) {
 }
 
 func TestAnEditOfACopyStaysLocalOnlyWhenTheCopyIsRenewed(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnEditOfACopyStaysLocalOnlyWhenTheCopyIsRenewed)
+}
+
+func testAnEditOfACopyStaysLocalOnlyWhenTheCopyIsRenewed(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	all, moved := w.fleet(2), w.blank()
 	w.ok(all[0].Close())
@@ -50,11 +53,13 @@ func (w *world) admit(ctx context.Context, sponsor *device) (code string, wait f
 	w.Helper()
 	invitation, err := sponsor.Invite()
 	w.ok(err)
-	wait = sync.OnceValues(func() (keystead.Newcomer, error) {
-		return invitation.Wait(ctx, func(keystead.Newcomer) bool { return true })
-	})
-	go func() { _, _ = wait() }()
-	return invitation.Code, wait
+	var newcomer keystead.Newcomer
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		newcomer, err = invitation.Wait(ctx, func(keystead.Newcomer) bool { return true })
+	}()
+	return invitation.Code, func() (keystead.Newcomer, error) { <-done; return newcomer, err }
 }
 
 func (w *world) withAttachment(size int) *device {
@@ -67,8 +72,11 @@ func (w *world) withAttachment(size int) *device {
 }
 
 func TestJoinFailsIfTheSponsorLeavesBeforeItHasSentTheAttachments(t *testing.T) {
+	virtual(t, testJoinFailsIfTheSponsorLeavesBeforeItHasSentTheAttachments)
+}
+
+func testJoinFailsIfTheSponsorLeavesBeforeItHasSentTheAttachments(t *testing.T) {
 	testrun.Long(t)
-	t.Parallel()
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.withAttachment(40<<20), w.blank()
 	code, _ := w.admit(t.Context(), laptop)
@@ -85,7 +93,10 @@ func TestJoinFailsIfTheSponsorLeavesBeforeItHasSentTheAttachments(t *testing.T) 
 }
 
 func TestBothSidesSayThatANewcomerHasNoRoomForTheAttachments(t *testing.T) {
-	t.Parallel()
+	virtual(t, testBothSidesSayThatANewcomerHasNoRoomForTheAttachments)
+}
+
+func testBothSidesSayThatANewcomerHasNoRoomForTheAttachments(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.withAttachment(4<<20), w.blank()
 	smallDisk(phone, reserve)
@@ -101,7 +112,10 @@ func TestBothSidesSayThatANewcomerHasNoRoomForTheAttachments(t *testing.T) {
 }
 
 func TestAnInvitationEndsIfItsNewcomerIsRemoved(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAnInvitationEndsIfItsNewcomerIsRemoved)
+}
+
+func testAnInvitationEndsIfItsNewcomerIsRemoved(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.create("laptop"), w.blank()
 	ctx := w.context(laptop)
@@ -115,7 +129,10 @@ func TestAnInvitationEndsIfItsNewcomerIsRemoved(t *testing.T) {
 }
 
 func TestEditsOfRelease010AreLocalOnlyWhereNoPeerHoldsThem(t *testing.T) {
-	t.Parallel()
+	virtual(t, testEditsOfRelease010AreLocalOnlyWhereNoPeerHoldsThem)
+}
+
+func testEditsOfRelease010AreLocalOnlyWhereNoPeerHoldsThem(t *testing.T) {
 	r := unpackRelease(t, time.Hour)
 	desk := r.upgrade("desk")
 	if only, err := desk.Get("only/tail"); err != nil || only.Sync != keystead.RecordLocalOnly {
@@ -127,7 +144,10 @@ func TestEditsOfRelease010AreLocalOnlyWhereNoPeerHoldsThem(t *testing.T) {
 }
 
 func TestAFolderThatBringsAnEditWithoutItsAttachmentIsPairedAgain(t *testing.T) {
-	t.Parallel()
+	virtual(t, testAFolderThatBringsAnEditWithoutItsAttachmentIsPairedAgain)
+}
+
+func testAFolderThatBringsAnEditWithoutItsAttachmentIsPairedAgain(t *testing.T) {
 	w := newWorld(t, 1, 0)
 	laptop, phone := w.create("laptop"), w.blank()
 	smallDisk(phone, reserve)

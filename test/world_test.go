@@ -16,7 +16,7 @@ import (
 
 var passphrase = []byte("correct horse")
 
-// world is some real servers on loopback, and the devices that use them.
+// world is some real servers, and the devices that use them.
 type world struct {
 	testing.TB
 	list  []byte
@@ -58,7 +58,7 @@ func (w *world) serve(role wire.Role) wire.Server { return w.serveWith(servercmd
 func (w *world) serveWith(options servercmd.Options) wire.Server {
 	ready, done := make(chan wire.Server, 1), make(chan error, 1)
 	options.Dir, options.Listen, options.Ready = w.TempDir(), "127.0.0.1:0", func(s wire.Server) { ready <- s }
-	go func() { done <- runServer(w.Context(), options) }()
+	go func() { done <- w.runServer(w.Context(), options) }()
 	select {
 	case s := <-ready:
 		w.Cleanup(func() { w.ok(<-done) })
@@ -70,7 +70,10 @@ func (w *world) serveWith(options servercmd.Options) wire.Server {
 }
 
 // runServer runs a server that outwaits a busy disk when it stops.
-func runServer(ctx context.Context, options servercmd.Options) error {
+func (w *world) runServer(ctx context.Context, options servercmd.Options) error {
+	if n := w.network(); n != nil {
+		options.OpenPorts = n.ServerPorts
+	}
 	options.Mailbox.CloseWithin = time.Minute
 	return servercmd.Run(ctx, options)
 }
@@ -81,6 +84,9 @@ func (w *world) blank() *device {
 		Dir: filepath.Join(dir, "vault"), StateDir: filepath.Join(dir, "state"),
 		Network: keystead.Network{NoDiscovery: true, NoPunching: true},
 	}}
+	if n := w.network(); n != nil {
+		d.options.Network.Dial, d.options.Network.DialUDP, d.options.Network.ListenPacket = n.Dial, n.Dial, n.ListenPacket
+	}
 	w.Cleanup(func() {
 		if d.Vault != nil {
 			_ = d.Close()

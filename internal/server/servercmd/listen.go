@@ -11,6 +11,13 @@ import (
 
 // listen opens the TCP port, and gives srv the UDP port of the same number. Without that one a server still serves.
 func (o *Options) listen(ctx context.Context, srv *server.Server) (net.Listener, error) {
+	if o.OpenPorts != nil {
+		ln, port, err := o.OpenPorts(o.Listen, o.TCPOnly)
+		if port != nil {
+			srv.ServeDatagrams(port, o.Dir)
+		}
+		return ln, err
+	}
 	for tries := 10; ; tries-- {
 		ln, err := server.Listen(ctx, o.Listen)
 		if err != nil || o.TCPOnly {

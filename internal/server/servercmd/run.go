@@ -23,6 +23,7 @@ import (
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 
+	"keystead.example/keystead/internal/host/udpport"
 	"keystead.example/keystead/internal/proto/serverlist"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/server"
@@ -71,6 +72,7 @@ type Options struct {
 	Now         func() time.Time
 	WrapHandler func(server.Handler, ed25519.PrivateKey) server.Handler
 	Intercept   func(server.Client) server.Interceptor
+	OpenPorts   func(addr string, tcpOnly bool) (net.Listener, udpport.Port, error) // for Listen, in place of the system's
 
 	access  *accessWatch   // Access, if it has been read already
 	month   *monthly.Meter // for MonthlyCap, if it is open already
