@@ -173,7 +173,7 @@ func testEachPeersVersionIsShownAndRemembered(t *testing.T) {
 		all[0].Connect()
 		w.ok(all[1].WaitSynced(w.context(all[1]), w.set(all[1], "bank", version)))
 		w.reopen(all[0])
-		if peer := w.status(all[0]).Devices[1]; peer.Version != version || peer.Format != 3 {
+		if peer := w.status(all[0]).Devices[1]; peer.Version != version || peer.Format != 4 {
 			t.Fatalf("the peer is %+v, want %s", peer, version)
 		}
 	}

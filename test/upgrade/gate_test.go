@@ -142,7 +142,9 @@ func TestAnEarlierReleaseHasNothingNewToGiveAThief(t *testing.T) {
 		laptop, nas, phone := all[0], all[1], all[2]
 		laptop.set("bank", "old")
 		rounds(all...)
-		phone.release = gated[1] // The fourth does not say whose folder a recovery was.
+		if release == gated[0] { // It does not say whose folder a recovery was.
+			phone.release = gated[1]
+		}
 		phone.must(v.paperKey, "recover", "--keep-others", "--name", "recovered", "--yes")
 		v.ok(phone.carry(nas))
 		laptop.upgrade()

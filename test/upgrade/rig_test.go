@@ -25,8 +25,8 @@ import (
 // releases are the commits that stored format version 1.
 var releases = []string{"72bdadd", "29536ac", "f97c062"}
 
-// gated are the commits that stored version 2, and whose statements began with that byte.
-var gated = []string{"49c67af", "22f47cc"}
+// gated are the commits that stored version 2: two of protocol 2, and the last of protocol 3.
+var gated = []string{"49c67af", "22f47cc", "9a759ccc"}
 
 // programs has, for each release and for today, a function that builds its programs once and returns their folder.
 var programs = map[string]func() (string, error){}
@@ -240,6 +240,9 @@ func (d *device) outdated() (names []string) {
 // passwords returns the password of each record. The export may exit 7 only for the given doubts.
 func (d *device) passwords(doubts ...keystead.DoubtReason) map[string]string {
 	d.Helper()
+	if d.release == gated[2] { // It doubts its vault once it has heard a later release.
+		doubts = append(doubts, keystead.DoubtNewerFormat)
+	}
 	var export struct{ Entries []keystead.Entry }
 	out, said, err := d.run("", "export", "--format", "json", "--yes")
 	if exit, ok := errors.AsType[*exec.ExitError](err); err != nil && (!ok || exit.ExitCode() != 7 || !strings.Contains(said, "may not be the whole vault")) {

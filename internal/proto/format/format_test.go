@@ -42,7 +42,7 @@ func TestBytesArePinned(t *testing.T) {
 		{"header", hex.EncodeToString(edit("a").Raw.Header), "0288095073dffed396ac270c885e49a35a509c0c0381835073dffed396ac270c885e49a35a509c0c02582002000000000000000000000000000000000000000000000000000000000000001b000001a3185c50005820ca978112ca1bbdcafac231b39a23dc4da786eff8147c4e72b9807785afee48bbf6f6"},
 		{"revision hash", edit("a").Hash.String(), "74883d7c18c57f8505deac92349c5257b1254957598be533b166b7e1c7b9b6b3"},
 		{"revision hash of version 1", first(edit("a")).Hash.String(), "2ff867b6ffb9e18017a707d0960ab17ddd1c45bd3fc364c4822a8ba26c12a9f0"},
-		{"statement hash", statement().Hash.String(), "4c9a5feea61f6bedc68f0bce1de1f032828e90397bd0cf954a8b35b0bc0cb8f9"},
+		{"statement hash", statement().Hash.String(), "75162f3ad2c3efe89e6e798c025d4476367859ec58cd69f67d765fe0f6b25436"},
 	} {
 		if c.got != c.want {
 			t.Errorf("%s is %s", c.name, c.got)

@@ -7,7 +7,7 @@ import (
 )
 
 // Letter is what an envelope holds, on every path. Fields that this release does
-// not know are ignored. Keys 21 to 23 are gatedLetter's.
+// not know are ignored. Negative keys, and 21 to 24, are in gate.go.
 type Letter struct {
 	// Release names the sender's program and its version.
 	Release string `cbor:"40,keyasint,omitempty"`
@@ -115,7 +115,7 @@ const (
 
 // ParseLetter decodes an opened envelope.
 func ParseLetter(data []byte) (*Letter, error) {
-	var sent gatedLetter
+	var sent anyLetter
 	if err := Decode(data, &sent); err != nil {
 		return nil, err
 	}

@@ -5,7 +5,7 @@ const Version = 2
 
 // Protocol is the first byte of a statement. It rises whenever devices must not sync with earlier releases, which
 // then say that they are outdated. The two share their numbers, so the next Version is above it.
-const Protocol = 3
+const Protocol = 4
 
 // oldestProtocol is the first byte of the oldest statement that is still read.
 const oldestProtocol = 2

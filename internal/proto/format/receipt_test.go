@@ -91,7 +91,7 @@ func TestBatchedReceiptsMakeEachKindOfProof(t *testing.T) {
 }
 
 func TestAnEarlierReleaseMeetsNoBatchedReceipt(t *testing.T) {
-	for fault, visible := range map[*Fault]int{staleAnswer(): 3, batchedFaults()["split view"]: 0} {
+	for fault, visible := range map[*Fault]int{staleAnswer(): 1, batchedFaults()["split view"]: 0} {
 		evidence := Signed{Header: encodeVersioned(&Header{Kind: Evidence, Op: &Op{Fault: fault}})}
 		sent := &Letter{Receipts: fault.Receipts, Acts: []Signed{evidence}}
 		data := must(sent.Marshal())

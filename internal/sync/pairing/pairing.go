@@ -116,11 +116,11 @@ type Message struct {
 }
 
 // gatedMessage is a message as it is sent. The consent's signature travels under a key that an earlier release
-// ignores, so such a sponsor answers, and cannot admit the newcomer.
+// ignores, so such a sponsor answers, and cannot admit the newcomer. Protocol 3 used key 42.
 type gatedMessage struct {
 	Message
 	Protocol   uint8            `cbor:"41,keyasint,omitempty"`
-	ConsentSig format.Signature `cbor:"42,keyasint,omitzero"`
+	ConsentSig format.Signature `cbor:"45,keyasint,omitzero"`
 }
 
 // Seal encrypts a message under the code.

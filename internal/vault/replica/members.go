@@ -127,7 +127,7 @@ func (r *Replica) signRemoval(w writer, op *format.Op) error {
 	op.After = trust.HashesOf(r.trust.Roster().Heads(format.Remove, (*format.Revision).Whole))
 	op.Exact = true
 	if w.id != r.trust.Roster().Paper.ID { // The roll that follows proves its own.
-		op.ListsHeirs = r.removals.MaySuspendHeirs(op.Cuts)
+		op.ListsHeirs = len(op.Cuts) > 0
 		r.removals.ProveCuts(op, op.Cuts)
 	}
 	r.places.OweHomeVisit()

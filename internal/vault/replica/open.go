@@ -33,23 +33,32 @@ func (r *Replica) loadAs(foreign bool) error {
 		r.state.Layout = stateLayout
 		return r.migrator.LoadOld(foreign)
 	}
-	upgraded := r.state.Layout < stateLayout
+	was := r.state.Layout
 	r.state.Layout = stateLayout
-	if err = r.loadTables(foreign); err == nil && upgraded && !foreign {
-		// An earlier release may have let damage spread. From now on the disk's own checks suffice, which cost a start far less.
-		for _, n := range r.local.Graph.Log() {
-			if !n.Kind.IsAct() {
-				r.local.CheckBody(n)
-			}
-		}
-		if err := r.tx.Err(); err != nil {
-			return err
-		}
-		r.repairer.NoteUnreserved()
-		r.boxes.ForgetUnreadSlots()
-		r.alarms.HeedStoredRolls()
+	if err = r.loadTables(foreign); err != nil || was == stateLayout || foreign {
+		return err
 	}
-	return err
+	r.boxes.NoteUpgrade()
+	if was == oldestLayout {
+		return r.repairOldestLayout()
+	}
+	return nil
+}
+
+// repairOldestLayout makes up for what releases 0.4.0 and 0.5.0 did not do.
+func (r *Replica) repairOldestLayout() error {
+	// They may have let damage spread. From now on the disk's own checks suffice, which cost a start far less.
+	for _, n := range r.local.Graph.Log() {
+		if !n.Kind.IsAct() {
+			r.local.CheckBody(n)
+		}
+	}
+	if err := r.tx.Err(); err != nil {
+		return err
+	}
+	r.repairer.NoteUnreserved()
+	r.alarms.HeedStoredRolls()
+	return nil
 }
 
 func (r *Replica) loadTables(foreign bool) error {

@@ -54,7 +54,7 @@ type state struct {
 }
 
 // An earlier release refuses a state of stateLayout, since it would drop the keys that it does not know.
-// One of oldestLayout is read as it is.
+// Those from oldestLayout on are read as they are.
 const stateLayout, oldestLayout = format.Protocol, 2
 
 func (s *state) makeMaps() {

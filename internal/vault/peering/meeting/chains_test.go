@@ -77,7 +77,7 @@ func TestARemovalReachesAFolderThatWasPairedAgainTwice(t *testing.T) {
 	}
 }
 
-func TestARemovalSuspendsNoFolderThatAnEarlierReleaseWouldKeep(t *testing.T) {
+func TestARemovalSuspendsAFolderPairedAgainBesideAnEarlierRelease(t *testing.T) {
 	t.Parallel()
 	_, d := replicatest.NewVault(t, 3)
 	laptop, phone, nas := d[0], d[1], d[2]
@@ -85,8 +85,8 @@ func TestARemovalSuspendsNoFolderThatAnEarlierReleaseWouldKeep(t *testing.T) {
 	replicatest.Meet(laptop, nas)
 	laptop.Removes(phone.ID())
 	heir := nas.AdmitsAgain(phone.ID())
-	if replicatest.Meet(laptop, nas); !laptop.Roster().Get(heir).Paired() {
-		t.Error("the laptop shows a folder as out that the NAS syncs with")
+	if replicatest.Meet(laptop, nas); laptop.Roster().Get(heir).Paired() {
+		t.Error("the removed folder is paired")
 	}
 }
 

@@ -78,7 +78,7 @@ func (pl *List) AwaitsTipOf(author format.DeviceID) bool {
 func (pl *List) Vouches(p *Peer) bool { return pl.isSound(p) && len(p.Copies) == 0 }
 
 // isSound reports whether a peer's statement says that of its store.
-// Release 0.6.0 says so while it joins, and shows that it has joined by reaching its admission, or by a row about itself.
+// A newcomer also shows that it has joined: by reaching its admission, or by a row about itself.
 func (pl *List) isSound(p *Peer) bool {
 	admission := p.Admission.Ref()
 	joining := p.Admission.Version == format.Version &&

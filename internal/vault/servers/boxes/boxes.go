@@ -159,9 +159,11 @@ func (bx *Boxes) SetOuterVisits(visits OuterVisits) {
 	bx.observer.Unsaved(false)
 }
 
-// ForgetUnreadSlots has the mailboxes show again what the earlier release saw of upgraded peers, and could not read.
-func (bx *Boxes) ForgetUnreadSlots() {
+// NoteUpgrade has the mailboxes show again what the earlier release saw of upgraded peers, and could not read.
+// The device's own slots are written again, since their statements no longer count.
+func (bx *Boxes) NoteUpgrade() {
 	for _, b := range bx.state.Boxes {
+		b.WroteAt = 0
 		maps.DeleteFunc(b.Owners, func(_ wire.SlotID, owner format.DeviceID) bool {
 			p := bx.peers.Get(owner)
 			return p != nil && p.Wrote != 0
