@@ -81,10 +81,10 @@ func (v *Vault) PlanRemoval(nameOrID string, overrule bool, keep ...string) (pla
 // RemoveDevice removes another device for good, and moves the vault to a new content
 // key and new addresses. Status shows the removal as pending until every peer has it.
 // The devices that it is known to have paired stay paired, and may be a thief's. Ask the owner about each
-// that PlanRemoval lists, and pass those that are not his to RemoveDevices with it.
+// that PlanRemoval lists, and pass those that are not his to RemoveDevices with it. Each of the others is a DoubtUnvouched until ApproveDevice.
 //
 // Of its edits, only those apply that are stored here now. Do not sync first, which would let in what a thief has
-// left waiting. Sync afterwards, and show the owner what is Held and who is Suspended.
+// left waiting. Sync afterwards, and show the owner its RecentChanges, what is Held and who is Suspended.
 func (v *Vault) RemoveDevice(nameOrID string) error { return v.RemoveDevices([]string{nameOrID}) }
 
 // RemoveDevices is RemoveDevice for several, in one write: all are removed or none is, and nothing arrives in between.
@@ -103,12 +103,22 @@ func (v *Vault) RemoveDevices(namesOrIDs []string) error {
 		if ids == nil {
 			return errs.Also(errors.New("no device is named"), ErrInvalid)
 		}
-		return c.Remove(ids...)
+		if err := c.Remove(ids...); err != nil {
+			return err
+		}
+		noteDisowned(c, ids...)
+		return nil
 	})
 }
 
+// noteDisowned follows the owner's removal of some devices. That answers the notices of their pairing, and casts doubt on those that they paired.
+func noteDisowned(c *core.Core, ids ...format.DeviceID) {
+	c.Replica.Findings.AnswerAbout(ids...)
+	c.Replica.Strangers.DoubtPairedBy(ids...)
+}
+
 // ApproveDevice lifts the suspension of a device whose sponsor was removed, or that was paired without
-// the knowledge of a device on which the paper key was used.
+// the knowledge of a device on which the paper key was used. For a paired device it ends a DoubtUnvouched, on this device alone.
 func (v *Vault) ApproveDevice(nameOrID string) error {
 	return v.driver.Do(func(c *core.Core) error {
 		// New keys that wait have the name of their earlier ones, which are paired until the approval.
@@ -119,7 +129,12 @@ func (v *Vault) ApproveDevice(nameOrID string) error {
 		if err != nil {
 			return err
 		}
-		return c.Replica.Approve(id)
+		if c.Replica.Strangers.Vouch(id) {
+			return nil
+		}
+		err = c.Replica.Approve(id)
+		c.Replica.Strangers.Vouch(id) // It may be paired only now.
+		return err
 	})
 }
 
@@ -131,7 +146,15 @@ func (v *Vault) ConfirmRemoval(id string) error {
 		if err != nil || len(act) != len(format.Hash{}) {
 			return fmt.Errorf("removal %q: %w", id, ErrNotFound)
 		}
-		return c.Replica.Eraser.ConfirmRemoval(format.Hash(act))
+		if err := c.Replica.Eraser.ConfirmRemoval(format.Hash(act)); err != nil {
+			return err
+		}
+		for _, a := range c.Replica.Roster().Of(format.Remove) {
+			if a.Hash == format.Hash(act) {
+				c.Replica.Findings.AnswerRemoval(a)
+			}
+		}
+		return nil
 	})
 }
 
@@ -175,7 +198,7 @@ func planOverruling(c *core.Core, id format.DeviceID, keep []string) (*Roll, err
 
 // OverruleDevice has the paper key remove a device, which may be removed already, and sign the list of members. That is
 // this device and those in keep, by name or ID, and all others are removed. With no keep, it is this device and those that are
-// paired here. No device that is off the list can then undo that. PlanRemoval shows the list first.
+// paired here, and those that it had paired are in doubt, as after RemoveDevice. No device that is off the list can then undo that. PlanRemoval shows the list first.
 // It returns the names of the devices that are paired again, and works on such a device too.
 func (v *Vault) OverruleDevice(nameOrID, paperKey string, keep ...string) (back []string, err error) {
 	paper, err := paperDevice(paperKey)
@@ -188,6 +211,10 @@ func (v *Vault) OverruleDevice(nameOrID, paperKey string, keep ...string) (back 
 			return err
 		}
 		members, err := c.Replica.Overrule(paper, ids[0], ids[1:]...)
+		if err == nil {
+			noteDisowned(c, ids[0])
+			c.Replica.Strangers.Vouch(ids[1:]...)
+		}
 		back = lists.Map(members, func(m *membership.Member) string { return m.Name })
 		return err
 	})

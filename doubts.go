@@ -66,6 +66,7 @@ const (
 	DoubtTwinAhead   = DoubtReason(status.TwinAhead)   // so has another copy of this folder
 	DoubtUnopened    = DoubtReason(status.Unopened)    // Device left changes before it had heard of this one's keys
 	DoubtUnapproved  = DoubtReason(status.Unapproved)  // Device waits for approval, and its changes with it
+	DoubtUnvouched   = DoubtReason(status.Unvouched)   // Device was paired through one that was removed here, and may be a thief's
 	DoubtLost        = DoubtReason(status.Lost)        // its store was damaged or put back, and no other device has made that good
 	DoubtNoHistory   = DoubtReason(status.NoHistory)   // stored edits wait for more history
 	DoubtNoKey       = DoubtReason(status.NoKey)       // or for their key
@@ -137,7 +138,8 @@ func (v *Vault) Doubts() (all Doubts, err error) {
 var doubtRemedies = map[status.Reason]Remedy{
 	status.Moved: RemedyJoin, status.Unpaired: RemedyJoin, status.Held: RemedyReviewHeld, status.NewerFormat: RemedyUpgrade,
 	status.CopyAhead: RemedyRenewOrRemove, status.TwinAhead: RemedyRenew, status.Unapproved: RemedyApproveOrRemove,
-	status.Lost: RemedyAcknowledge, status.PastCut: RemedyAcknowledge, status.Rival: RemedyResolve,
+	status.Unvouched: RemedyApproveOrRemove,
+	status.Lost:      RemedyAcknowledge, status.PastCut: RemedyAcknowledge, status.Rival: RemedyResolve,
 }
 
 // doubtsOf puts lacks into words. It needs the lock.

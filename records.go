@@ -1,7 +1,6 @@
 package keystead
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -365,17 +364,7 @@ func (v *Vault) Held() ([]Value, error) {
 // Log lists changes, newest first. A limit of 0 means all that are kept. Times are by this device's clock: another
 // device's are corrected by its ClockSkew, and are never later than the edit's arrival.
 func (v *Vault) Log(limit int) ([]LogEntry, error) {
-	all, err := driver.Surveyed(v.driver, func(s *records.State) *records.Survey[*records.Logged] {
-		return s.SurveyLog(v.driver.Replica().Timeline.MadeAt)
-	})
-	return driver.MapInTurns(v.driver, records.LogOf(all, limit), err, func(e records.LogEntry) LogEntry {
-		entry := v.logEntry(e.Origin, e.Action)
-		entry.Path, entry.Fields, entry.Purged = e.Path, e.Fields, e.Purged
-		if written := recordTime(e.Written); e.Written != 0 && written.Before(entry.Time) { // That is only its signer's word.
-			entry.Time, entry.Stamped = written, cmp.Or(entry.Stamped, entry.Time)
-		}
-		return entry
-	})
+	return v.logWhere(limit, func(records.Origin) bool { return true })
 }
 
 // Reader reads a vault as it stood at one moment, no earlier than the call of OpenReader. It is for a second

@@ -2,6 +2,7 @@ package mobile
 
 import (
 	"strings"
+	"time"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
@@ -71,6 +72,15 @@ func (v *Vault) RemoveDevices(namesOrIDs string) error {
 	return coded(v.vault.RemoveDevices(lines(namesOrIDs)))
 }
 
+// RecentChanges returns, as JSON, what some devices, one to a line, have changed since a time in Unix milliseconds, or if that is 0, lately.
+func (v *Vault) RecentChanges(namesOrIDs string, sinceMillis int64) (string, error) {
+	in := ops.Reviewing{Devices: lines(namesOrIDs)}
+	if sinceMillis != 0 {
+		in.Since = time.UnixMilli(sinceMillis)
+	}
+	return show(v, ops.RecentChanges, in)
+}
+
 // PlanOverruling is PlanRemoval for OverruleDeviceKeeping. Show the owner its roll.
 func (v *Vault) PlanOverruling(nameOrID, keep string) (string, error) {
 	return show(v, ops.PlanRemoval, ops.Planning{Device: nameOrID, Overrule: true, Keep: lines(keep)})
@@ -94,7 +104,7 @@ func lines(text string) []string {
 // ConfirmRemoval takes the owner's word that one of the status's unconfirmed removals was his doing.
 func (v *Vault) ConfirmRemoval(id string) error { return coded(v.vault.ConfirmRemoval(id)) }
 
-// ApproveDevice lifts the suspension of a device whose sponsor was removed.
+// ApproveDevice lifts the suspension of a device whose sponsor was removed, or ends the doubt "unvouched" about one that is paired.
 func (v *Vault) ApproveDevice(nameOrID string) error { return coded(v.vault.ApproveDevice(nameOrID)) }
 
 // Renew gives a restored or cloned device new keys.

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"keystead.example/keystead"
 )
@@ -59,22 +61,51 @@ func testARecoveryTakesNoThiefsBackupUnasked(t *testing.T) {
 	})
 }
 
-func TestRemovingAThiefPutsOutTheMachineThatHePaired(t *testing.T) {
-	virtual(t, testRemovingAThiefPutsOutTheMachineThatHePaired)
+func TestRemovingAThiefPutsOutOrDoubtsTheMachineThatHePaired(t *testing.T) {
+	virtual(t, testRemovingAThiefPutsOutOrDoubtsTheMachineThatHePaired)
 }
 
-func testRemovingAThiefPutsOutTheMachineThatHePaired(t *testing.T) {
-	showsIfTriggered(t, "a-thiefs-machine-outlives-his-removal", func(heard bool) error {
+func testRemovingAThiefPutsOutOrDoubtsTheMachineThatHePaired(t *testing.T) {
+	endsWellEitherWay(t, func(heard bool) error {
 		w, laptop, phone := offlinePair(t)
 		if w.pairAndPart(phone, "machine"); heard {
 			w.sendBundle(phone, laptop)
 		}
 		w.ok(laptop.RemoveDevice("d1"))
-		if stateOf(w.status(laptop), "machine") == keystead.Paired {
-			return errors.New("the thief's machine is still paired")
+		w.reopen(laptop)
+		s := w.status(laptop)
+		doubted := len(s.Doubts) == 1 && s.Doubts[0].Reason == keystead.DoubtUnvouched && s.Doubts[0].Device == "machine"
+		if doubted != (stateOf(s, "machine") == keystead.Paired) {
+			return fmt.Errorf("the thief's machine is %q, and the doubts are %v", stateOf(s, "machine"), s.Doubts)
 		}
 		return nil
 	})
+}
+
+func TestRecentChangesHasAnEditThatAThiefBackdatedOrMadeUnderEarlierKeys(t *testing.T) {
+	virtual(t, testRecentChangesHasAnEditThatAThiefBackdatedOrMadeUnderEarlierKeys)
+}
+
+func testRecentChangesHasAnEditThatAThiefBackdatedOrMadeUnderEarlierKeys(t *testing.T) {
+	w, laptop, phone := offlinePair(t)
+	w.set(laptop, "own", "mine")
+	w.shiftClock(phone).Store(int64(-90 * 24 * time.Hour))
+	backdated := w.set(phone, "bank", "the thief's")
+	w.shiftClock(phone).Store(0)
+	w.sendBundle(phone, laptop)
+	w.ok(phone.RenewAnyway("", passphrase))
+	w.sendBundle(phone, laptop)
+	w.ok(laptop.RemoveDevice("d1"))
+	recent, err := laptop.RecentChanges(time.Time{}, "d1")
+	if w.ok(err); !slices.Equal(recent.Undo, []keystead.Edit{backdated}) {
+		t.Fatalf("the recent changes are %+v", recent)
+	}
+	_, err = laptop.Undo(recent.Undo...)
+	w.ok(err)
+	w.expect(laptop, "bank", "old")
+	if recent, err = laptop.RecentChanges(time.Now().Add(time.Hour), "d1"); err != nil || len(recent.Edits) > 0 {
+		t.Errorf("after a later time: %+v, %v", recent, err)
+	}
 }
 
 func TestAuditListsAPasswordCopiedFromAPurgedRecord(t *testing.T) {

@@ -1,6 +1,6 @@
-# A machine that a thief paired stays in after his removal
+# A machine that a thief paired stayed in, with no doubt, after his removal
 
-State: open
+State: fixed
 
 **Found by** a model that read the known limits. A test then reproduced it.
 
@@ -11,7 +11,8 @@ State: open
 **Fixed in a terminal.** Before it signs, `devices remove` asks about each such device, with no default, and removes those that are not the owner's in the same write.
 Apps have `PlanRemoval` and `RemoveDevices` for that.
 
-**What is left.** With `--yes`, or `RemoveDevice` alone, they stay. The command then names them, and does not sync. The owner's pairing and a thief's are the same bytes.
-To suspend them all was not built: every device descends from the first, so retiring that one would put out the rest and hold all their edits.
+**Fixed for the rest.** With `--yes`, or `RemoveDevice` alone, the removal is signed at once, since the thief may be waiting. Each such device is then the doubt `unvouched` on the remover, until `devices approve` or `devices remove` names it: reads warn, and `status --check` exits 7. The same goes for `--paper` in a script with no `--keep`. See [silence means no](../silence-means-no.md).
 
-**Tests.** `TestTerminalRemovesADisownedDeviceWithItsSponsor`. `TestRemovingAThiefPutsOutTheMachineThatHePaired`, which nobody is asked in, is expected to fail.
+**The machine stays paired meanwhile.** To suspend them all was not built: every device descends from the first, so retiring that one would put out the rest and hold all their edits.
+
+**Tests.** `TestTerminalRemovesADisownedDeviceWithItsSponsor`, and the transcript `thief_leftovers.txt`. `TestRemovingAThiefPutsOutOrDoubtsTheMachineThatHePaired` replaces an expected failure, which asked that the machine be out with nobody asked.

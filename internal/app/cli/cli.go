@@ -37,7 +37,8 @@ type app struct {
 	dirFlag  string
 	json     bool
 	settings settings.Settings
-	flags    *pflag.FlagSet // of the command that is running
+	name     string // of the command that is running
+	flags    *pflag.FlagSet
 
 	client          *daemon.Client // nil until the first call
 	folder          string         // the client's
@@ -128,7 +129,7 @@ func (a *app) command(use, short string, least, most int, run func(args []string
 			return nil
 		},
 		RunE: func(cmd *cobra.Command, args []string) error {
-			a.flags = cmd.Flags()
+			a.name, a.flags = cmd.Name(), cmd.Flags()
 			return run(args)
 		},
 	}

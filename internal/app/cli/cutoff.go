@@ -128,9 +128,6 @@ func (a *app) offerCutOff(plans []keystead.Removal, before []keystead.Device, as
 	return nil
 }
 
-// renewalEdits is how many edits a renewal names, before it leaves the rest to `log`.
-const renewalEdits = 20
-
 // syncForRenewal fetches what this device's keys have signed and this disk lacks, and names that. If it cannot, it asks whether to go on.
 func (a *app) syncForRenewal(f roundFlags, yes bool) error {
 	shortfall := "it has not synced"
@@ -186,8 +183,8 @@ func (a *app) sayRenewalBrought(plan keystead.RenewalPlan) {
 	}
 	console.Say("The sync brought %s that this folder lacked. They stay in force; if one is not yours, run `keystead undo EDIT`, or `keystead undo --paper` for a purge.",
 		prose.Count(len(plan.Edits), "change"))
-	prose.WriteTable(os.Stderr, newest(plan.Edits, renewalEdits), describe.LogRow)
-	if more := len(plan.Edits) - renewalEdits; more > 0 {
+	prose.WriteTable(os.Stderr, newest(plan.Edits, reviewedEdits), describe.LogRow)
+	if more := len(plan.Edits) - reviewedEdits; more > 0 {
 		console.Say("and %d more, which `keystead log` lists", more)
 	}
 }

@@ -3,6 +3,7 @@
 package cli_test
 
 import (
+	"strings"
 	"testing"
 
 	"keystead.example/keystead"
@@ -77,7 +78,13 @@ func TestTerminalRemovesADisownedDeviceWithItsSponsor(t *testing.T) {
 	}
 	term.expect(`removed "phone"`)
 	term.expect(`removed "machine"`)
+	term.expect("Undo them?")
+	_, err = term.pty.WriteString("\n")
+	h.ok(err)
 	term.exits(0)
+	if got := h.run("get", "first"); !strings.Contains(got, "known") {
+		t.Errorf("with no answer, get says:\n%s", got)
+	}
 }
 
 func hasRecord(v *keystead.Vault, path string) bool {

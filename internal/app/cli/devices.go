@@ -27,7 +27,7 @@ func (a *app) devicesCmd() *cobra.Command {
 		})
 	})
 	cmd.AddCommand(a.removeDeviceCmd(), a.confirmRemovalCmd(),
-		a.command("approve NAME", "Vouch for a device that is suspended, as when its sponsor was removed", 1, 1, func(args []string) error {
+		a.command("approve NAME", "Say that a device is yours which is suspended, or was paired through one that you removed", 1, 1, func(args []string) error {
 			if _, err := call(a, ops.ApproveDevice, args[0]); err != nil {
 				return fmt.Errorf("approve %q: %w", args[0], err)
 			}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -14,30 +15,39 @@ import (
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/outfile"
 	"keystead.example/keystead/internal/app/cli/prose"
+	"keystead.example/keystead/internal/app/cli/system"
 	"keystead.example/keystead/internal/app/ops"
 )
 
 // isAnnouncement tells a plain change of membership from a finding that something is amiss.
 func isAnnouncement(f keystead.Finding) bool { return f.Kind == "membership" }
 
-// announce shows each membership change once, and each alarm until it is
-// acknowledged. The command has done its work, so a failure here is not its failure.
+// readsValues has the commands whose stderr a script may take for a warning about the value.
+var readsValues = []string{"get", "show", "totp", "run", "git-credential"}
+
+// announce shows each alarm and each change of membership until the owner has answered it. To print one is no answer,
+// since a timer may be running the command. That has done its work, so a failure here is not its failure.
 func (a *app) announce() {
 	a.warnIfMoved()
 	findings, err := ask(a, ops.Findings)
 	if err != nil {
 		return
 	}
+	var notices []string
+	withNotices := system.IsTerminal(os.Stderr) || !slices.Contains(readsValues, a.name)
 	for _, f := range slices.Backward(findings) {
 		switch {
 		case describe.IsOpenAlarm(f):
 			if !a.alarmsShown {
 				describe.WriteFinding(os.Stderr, f)
 			}
-		case isAnnouncement(f) && !f.Acknowledged:
+		case isAnnouncement(f) && !f.Acknowledged && withNotices:
 			console.Say("notice: %s", f.What)
-			_, _ = call(a, ops.Acknowledge, f.ID) // or it is shown again
+			notices = append(notices, f.ID)
 		}
+	}
+	if notices != nil {
+		console.Say("notice: if that was you, run `keystead forks ack %s`; if not, `keystead forks --all` says what to do", strings.Join(notices, " "))
 	}
 }
 
@@ -143,6 +153,6 @@ func (a *app) ackCmd() *cobra.Command {
 		console.Say("acknowledged %s", prose.Count(len(ids), "finding"))
 		return nil
 	})
-	cmd.Flags().BoolVar(&all, "all", false, "every open finding")
+	cmd.Flags().BoolVar(&all, "all", false, "every open finding, but for notices, which need their IDs")
 	return cmd
 }

@@ -147,7 +147,7 @@ func (a *app) confirmPurge(yes bool, what string) error {
 
 // unpurge is `undo --paper`.
 func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
-	u := keystead.Unpurging{Paths: paths, DryRun: true}
+	u := keystead.Unpurging{Paths: paths}
 	if filter.device != "" && filter.since == "" {
 		return exit.Usagef("with --paper, --device needs --since")
 	}
@@ -157,6 +157,12 @@ func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
 	if u.Devices, err = a.devicesOf(filter); err != nil {
 		return err
 	}
+	return a.unpurgeWith(u, yes)
+}
+
+// unpurgeWith reads the paper key, shows what would come back, and asks.
+func (a *app) unpurgeWith(u keystead.Unpurging, yes bool) (err error) {
+	u.DryRun = true
 	if u.PaperKey, err = a.readPaperKey(); err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -55,7 +54,7 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := a.removeDevices(plans); err != nil {
+		if err := a.removeDevices(plans, len(keep) > 0 || system.IsTerminal(os.Stdin)); err != nil {
 			return fmt.Errorf("remove %s: %w", namesIn(plans), err)
 		}
 		for _, plan := range plans {
@@ -65,6 +64,9 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 				console.Say("removed %q", plan.Name)
 			}
 		}
+		if err := a.keepOwned(owned); err != nil {
+			return err
+		}
 		a.followRemovals(plans, round, owned)
 		if !paper {
 			console.Say("Other devices erase no old or purged value until you run `keystead devices confirm` on each.")
@@ -72,11 +74,15 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		console.Say("The removed device keeps what it already held. If it was stolen, change those passwords: `keystead audit --kind exposed` lists what is left to do.")
 		console.Say("Edits that it had not synced stay behind. If you still have it, look at its `keystead status` before you wipe it: pairing its folder again brings them.")
 		a.warnUnprotected()
-		purges, _ := ask(a, ops.Purges) // The removal is saved even if this fails.
-		for _, name := range slices.Compact(args) {
-			a.tellOfPurges(a.passing(logFilter{device: name}, slices.Clone(purges), time.Time{}))
+		if err := a.offerCutOff(plans, before.Devices, !yes); err != nil {
+			return err
 		}
-		return a.offerCutOff(plans, before.Devices, !yes)
+		for _, plan := range plans {
+			if err := a.offerUndo(plan, !yes && system.IsTerminal(os.Stdin)); err != nil {
+				console.Warn("the removal is saved, but %v; `keystead log --device %s` lists what that device changed", err, prose.ShortID(plan.ID))
+			}
+		}
+		return nil
 	})
 	a.registerRound(cmd, &round, "only save the removal, for a later sync or a bundle")
 	yesFlag(cmd, &yes)
@@ -144,9 +150,28 @@ func refuses(answer string) bool {
 	return strings.EqualFold(answer, "n") || strings.EqualFold(answer, "no")
 }
 
-func (a *app) removeDevices(plans []keystead.Removal) error {
+// keepOwned ends the doubt about the devices that the owner has just said are his.
+func (a *app) keepOwned(owned map[string]bool) error {
+	for _, id := range slices.Sorted(maps.Keys(owned)) {
+		doubts, err := ask(a, ops.Doubts) // To keep one ends the doubt about those that it paired.
+		if owned[id] && isUnvouched(doubts, id) {
+			_, err = call(a, ops.ApproveDevice, id)
+		}
+		if err != nil {
+			return fmt.Errorf("the removal is saved, but: %w", err)
+		}
+	}
+	return nil
+}
+
+func isUnvouched(doubts keystead.Doubts, id string) bool {
+	return slices.ContainsFunc(doubts, func(d keystead.Doubt) bool { return d.Reason == keystead.DoubtUnvouched && d.DeviceID == id })
+}
+
+// removeDevices signs. vouched says that the owner has named the devices on the paper key's list, or sees it before he types that key.
+func (a *app) removeDevices(plans []keystead.Removal, vouched bool) error {
 	if plans[0].Roll != nil {
-		return a.overrule(plans[0])
+		return a.overrule(plans[0], vouched)
 	}
 	_, err := call(a, ops.RemoveDevices, lists.Map(plans, func(plan keystead.Removal) string { return plan.ID }))
 	return err
@@ -173,6 +198,7 @@ func (a *app) followRemovals(plans []keystead.Removal, round roundFlags, owned m
 // warnOfStaying names the devices that the removed ones had paired, but for those that it has named before. It asks anew,
 // since one may have come meanwhile. After the paper key, a plain removal would confirm the removals that such a device has signed.
 func (a *app) warnOfStaying(plans []keystead.Removal, named map[string]bool) {
+	doubts, _ := ask(a, ops.Doubts) // The removal is saved even if this fails.
 	for _, plan := range plans {
 		paper := plan.Roll != nil
 		if now, err := call(a, ops.PlanRemoval, ops.Planning{Device: plan.ID}); err == nil {
@@ -183,8 +209,9 @@ func (a *app) warnOfStaying(plans []keystead.Removal, named map[string]bool) {
 				continue
 			}
 			named[d.ID] = true
-			console.Warn("%q was paired through %q, and stays paired; if it is not yours, run `keystead devices remove %s%s` before you change passwords",
-				d.Name, plan.Name, prose.ShortID(d.ID), prose.When(paper, " --paper"))
+			console.Warn("%q was paired through %q, and stays paired; if it is not yours, run `keystead devices remove %s%s` before you change passwords%s",
+				d.Name, plan.Name, prose.ShortID(d.ID), prose.When(paper, " --paper"),
+				prose.When(isUnvouched(doubts, d.ID), "; if it is, `keystead devices approve "+prose.ShortID(d.ID)+"`"))
 		}
 	}
 }

@@ -36,8 +36,8 @@ func (a *app) sayRoll(roll keystead.Roll) {
 	}
 }
 
-// overrule has the paper key sign the list that was shown, whatever has happened since.
-func (a *app) overrule(plan keystead.Removal) error {
+// overrule has the paper key sign the list that was shown, whatever has happened since. If nobody has vouched for that, it names no device.
+func (a *app) overrule(plan keystead.Removal, vouched bool) error {
 	key, err := a.readPaperKey()
 	if err != nil {
 		return err
@@ -45,6 +45,9 @@ func (a *app) overrule(plan keystead.Removal) error {
 	keep := []string{plan.Roll.Self.ID}
 	for _, d := range plan.Roll.Members {
 		keep = append(keep, d.ID)
+	}
+	if !vouched {
+		keep = nil
 	}
 	back, err := call(a, ops.OverruleDevice, ops.Overruling{Device: plan.ID, PaperKey: key, Keep: keep})
 	for _, name := range back {

@@ -41,10 +41,11 @@ func (a *app) statusCmd() *cobra.Command {
 		case check:
 			_, err := ask(a, ops.Verify)
 			// While edits are missing, a peer's word cannot be checked, so that even its own edits count as local-only.
-			if len(status.Doubts) > 0 && status.LocalOnly == status.Unchecked {
+			missing := slices.ContainsFunc(status.Doubts, func(d keystead.Doubt) bool { return d.Reason != keystead.DoubtUnvouched })
+			if missing && status.LocalOnly == status.Unchecked {
 				return cmp.Or(err, describe.Unshown(status))
 			}
-			return cmp.Or(err, localOnly(status), describe.Unshown(status), describe.UnsentRemovals(status))
+			return cmp.Or(err, localOnly(status), describe.UnsentRemovals(status), describe.Unshown(status))
 		}
 		return nil
 	})

@@ -125,6 +125,8 @@ func (r round) lacks(known status.Status) (what []string) {
 	for _, l := range r.core.Lacks() {
 		switch words := wording.Lack(r.core, l); l.Reason {
 		case status.Held, status.Rival, status.NewerFormat: // These are here already, and wait for the owner.
+		case status.Unvouched: // Nothing of that device's is lacking.
+			continue
 		case status.CopyAhead, status.TwinAhead, status.Unapproved: // Syncing here again does not end these.
 			what = append(what, words.Missing+" ("+words.Next+")")
 		default:

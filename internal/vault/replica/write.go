@@ -41,7 +41,8 @@ func (r *Replica) write(w writer, h format.Header, body []byte) (*format.Revisio
 	if err != nil {
 		return nil, err
 	}
-	return rev, r.attach(rev, true)
+	r.findings.WhileSigning(rev, func() { err = r.attach(rev, true) })
+	return rev, err
 }
 
 // signed signs a revision that has its number and its parents.

@@ -9,5 +9,7 @@ import (
 type View interface {
 	MadeAt(o records.Origin) int64
 	MadeBy(o records.Origin) int64
+	SeenBy(o records.Origin) int64
+	Now() int64
 	Readers() []exposure.Reader
 }

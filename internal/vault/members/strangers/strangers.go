@@ -34,6 +34,9 @@ type Observer interface {
 type StoredOutsiders struct {
 	// Outsiders says when each of those link keys last showed that it is not paired.
 	Outsiders map[format.PublicKey]int64 `cbor:"370,keyasint,omitempty"`
+	// Ousted were removed here, and have paired devices that are Unvouched. Kept are those of them that the owner has since named as his.
+	Ousted []format.DeviceID `cbor:"1371,keyasint,omitempty"`
+	Kept   []format.DeviceID `cbor:"1372,keyasint,omitempty"`
 }
 
 // New returns a replica's List.

@@ -13,4 +13,6 @@ type View interface {
 	Listed() []*membership.Member
 	Find(id format.DeviceID) *membership.Member
 	NeedsRoll() bool
+	DoubtPairedBy(removed ...format.DeviceID)
+	Vouch(ids ...format.DeviceID) (doubted bool)
 }

@@ -121,6 +121,9 @@ func (l *List) makeRoom() {
 		if f.Acknowledged || f.Resolved {
 			return 2 * int(f.Kind.Severity())
 		}
+		if f.Kind == Membership { // It waits for a person, so nothing that he has dealt with may push it out.
+			return 2*int(Warning) + 3
+		}
 		return 2*int(f.Kind.Severity()) + 3
 	}
 	least := slices.MinFunc(l.all, func(a, b *Finding) int { return cmp.Or(weight(a)-weight(b), cmp.Compare(a.Last, b.Last)) })

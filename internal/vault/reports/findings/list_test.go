@@ -52,3 +52,19 @@ func TestAFloodOfWarningsDoesNotCrowdOutAnAlarm(t *testing.T) {
 		t.Fatalf("%d findings are kept, or the alarm is not", len(l.Newest()))
 	}
 }
+
+func TestAnUnansweredNoticeOutlastsWhatWasDealtWith(t *testing.T) {
+	l := NewList(local.New(nil))
+	notice := Finding{Kind: Membership, Detail: "servers"}
+	l.Report(notice)
+	for i := range 2 * MaxFindings {
+		f := Finding{Kind: ServerFault, Server: fmt.Sprint("s", i)}
+		l.Report(f)
+		if err := l.Acknowledge(f.Name()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if l.Get(notice.Name()) == nil {
+		t.Error("the notice is forgotten")
+	}
+}

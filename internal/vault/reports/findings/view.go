@@ -12,6 +12,8 @@ type View interface {
 	Imply(func() []Finding)
 	Newest() []Finding
 	Acknowledge(id string) error
+	AnswerAbout(removed ...format.DeviceID)
+	AnswerRemoval(removal *format.Revision)
 	Distrust(mailbox wire.Server)
 	Unreliable(mailbox wire.Server) bool
 	NoteAnswer(mailbox wire.Server, message wire.Message)

@@ -36,6 +36,7 @@ const (
 	TwinAhead       Reason = "twin-ahead"
 	Unopened        Reason = "unopened"
 	Unapproved      Reason = "unapproved"
+	Unvouched       Reason = "unvouched"
 	Lost            Reason = "lost"
 	Rotted          Reason = "rotted"
 	NoHistory       Reason = "no-history"
@@ -74,6 +75,9 @@ func (r Reason) Scope() Scope {
 
 // IsOfSomeRecords reports whether what is not shown is stored all the same, and the records that it bears on say so themselves.
 func (r Reason) IsOfSomeRecords() bool { return r == Held || r == Rival }
+
+// shortensNoCopy reports whether a copy of the vault is whole in spite of it.
+func (r Reason) shortensNoCopy() bool { return r == Unvouched || r.Scope() == OfRound }
 
 // Lacks is the one account of what the device knows that it lacks, the gravest first. Being offline is not in it, nor a peer's silence.
 // It merges no records, so while they are locked it goes by headers and by what they last showed.
@@ -114,6 +118,9 @@ func (rp *Reporter) Lacks() (all []Lack) {
 	for _, m := range rp.strangers.Unapproved() {
 		add(paired && !rp.strangers.RenewedAlone(), Lack{Reason: Unapproved, Device: m.ID})
 	}
+	for _, m := range rp.strangers.Unvouched() {
+		add(paired, Lack{Reason: Unvouched, Device: m.ID})
+	}
 
 	unread, rotted := rp.Unread(), rp.basis.RestsOnRot()
 	add(rotted, Lack{Reason: Rotted})
@@ -147,10 +154,10 @@ func OfReads(all []Lack) []Lack {
 
 // OfExport leaves those by which the records, as they are shown now, fall short. An export names its missing attachments itself.
 func OfExport(all []Lack) []Lack {
-	return slices.DeleteFunc(all, func(l Lack) bool { return l.Reason.Scope() == OfFiles || l.Reason.Scope() == OfRound })
+	return slices.DeleteFunc(all, func(l Lack) bool { return l.Reason.Scope() == OfFiles || l.Reason.shortensNoCopy() })
 }
 
 // OfBackup leaves those by which a copy of all that is stored falls short. It has the held values, and rival records.
 func OfBackup(all []Lack) []Lack {
-	return slices.DeleteFunc(all, func(l Lack) bool { return l.Reason.IsOfSomeRecords() || l.Reason.Scope() == OfRound })
+	return slices.DeleteFunc(all, func(l Lack) bool { return l.Reason.IsOfSomeRecords() || l.Reason.shortensNoCopy() })
 }

@@ -1,0 +1,43 @@
+package cli_test
+
+import (
+	"strings"
+	"testing"
+
+	"keystead.example/keystead"
+)
+
+func TestTerminalUndoesWhatARemovedDeviceChangedAndKeepsTheOwnersMachine(t *testing.T) {
+	t.Parallel()
+	h := newHousehold(t)
+	h.putAt(0, "bank", "good")
+	h.putAt(0, "mail", "good")
+	phone := h.pair(h.laptop, "phone", h.now)
+	h.pair(phone, "machine", h.now).Disconnect()
+	_, err := phone.Purge("mail")
+	h.ok(err)
+	_, err = phone.Put(keystead.Change{Path: "bank", Set: map[string]string{"password": "bad"}}, keystead.Change{Path: "junk", Set: map[string]string{"password": "x"}})
+	h.ok(err)
+	if !poll(func() bool { return hasRecord(h.laptop, "junk") }) {
+		t.Fatal("the laptop has not heard of the thief's edits")
+	}
+	h.ok(h.laptop.Close())
+	term := startTerminal(t, h.home, "XDG_STATE_HOME=$PWD KEYSTEAD_PASSPHRASE_FILE=passphrase KEYSTEAD_DIR=laptop exec keystead devices remove phone --no-sync")
+	answer := func(question, text string) {
+		term.expect(question)
+		_, err := term.pty.WriteString(text + "\n")
+		h.ok(err)
+	}
+	answer(`Remove "phone" for good?`, "y")
+	answer("Is it yours?", "y")
+	answer("Undo them?", "y")
+	answer("Have you got it here?", "y")
+	term.secret("Paper key", h.paper+"\n")
+	answer("Bring back 1 record?", "y")
+	term.exits(0)
+	for _, path := range []string{"bank", "mail"} {
+		if got := h.run("get", path); !strings.Contains(got, "good") || strings.Contains(got, "warning") {
+			t.Errorf("get %s says:\n%s", path, got)
+		}
+	}
+}

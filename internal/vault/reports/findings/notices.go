@@ -1,0 +1,51 @@
+package findings
+
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/proto/format"
+)
+
+// A Membership finding is a notice: it asks the owner whether he did something. Only he can answer, by Acknowledge or by one of the deeds here.
+
+// WhileSigning runs the storing of a revision that this device has just signed. A change of members or servers that the
+// owner makes here asks him nothing. One that comes from elsewhere does, even under this device's keys.
+func (l *List) WhileSigning(rev *format.Revision, store func()) {
+	if !rev.Kind.IsMembership() && rev.Kind != format.Servers {
+		store()
+		return
+	}
+	before := slices.Clone(l.raised)
+	store()
+	for _, f := range l.raised {
+		isOld := slices.ContainsFunc(before, func(was Finding) bool { return was.ID == f.ID && was.Count == f.Count })
+		if f.Kind == Membership && f.Devices[0] == rev.Author && !isOld {
+			l.answer(func(o *Finding) bool { return o.ID == f.ID })
+		}
+	}
+}
+
+// AnswerAbout answers the notices that some devices were paired, approved or removed, since the owner has removed them himself.
+func (l *List) AnswerAbout(removed ...format.DeviceID) {
+	l.answer(func(f *Finding) bool {
+		changed := f.Detail == format.Admit.String() || f.Detail == format.Approve.String() || f.Detail == format.Remove.String()
+		return changed && slices.Contains(removed, f.Devices[1])
+	})
+}
+
+// AnswerRemoval answers the notices of a removal that the owner has confirmed.
+func (l *List) AnswerRemoval(removal *format.Revision) {
+	l.answer(func(f *Finding) bool {
+		return f.Detail == format.Remove.String() && f.Devices[0] == removal.Author &&
+			slices.ContainsFunc(removal.Op.Cuts, func(c format.Cut) bool { return c.Device == f.Devices[1] })
+	})
+}
+
+func (l *List) answer(pass func(*Finding) bool) {
+	for _, f := range l.all {
+		if f.Kind == Membership && !f.Acknowledged && pass(f) {
+			f.Acknowledged = true
+			l.save(f)
+		}
+	}
+}
