@@ -77,7 +77,7 @@ func (a *app) markForAgent(args []string) error {
 			"save the key with `keystead set PATH --field key < FILE`, and its passphrase, if it has one, with `keystead set PATH`")
 	}
 	change := keystead.Change{Path: record.Path, Base: record.Version, Set: map[string]string{sshagent.Mark: sshagent.Marked}}
-	return save(a, ops.Put, []keystead.Change{change}, fmt.Sprintf("mark %q", record.Path), fmt.Sprintf("marked %q, which has %s", record.Path, prose.Count(len(keys), "key")))
+	return save(a, ops.Put, []keystead.Change{change}, fmt.Sprintf("mark %q", record.Path), fmt.Sprintf("marked %q, which has %s", record.Path, prose.Count(len(sshagent.Distinct(keys)), "key")))
 }
 
 func (a *app) unmarkForAgent(args []string) error {
@@ -106,7 +106,7 @@ func (a *app) listAgentKeys([]string) error {
 		console.Warn("a key may be missing: %v", doubts)
 	}
 	var rows []listed
-	for _, key := range keys {
+	for _, key := range sshagent.Distinct(keys) {
 		a.warnOfNewer(keystead.Record{Path: key.Path, Doubts: key.Doubts})
 		rows = append(rows, listed{key.Path, strings.TrimSpace(string(ssh.MarshalAuthorizedKey(key.Public))), ssh.FingerprintSHA256(key.Public)})
 	}

@@ -9,6 +9,7 @@ import (
 	"crypto/rand"
 	"crypto/rsa"
 	"crypto/x509"
+	"encoding/base64"
 	"encoding/pem"
 	"errors"
 	"slices"
@@ -42,6 +43,8 @@ const (
 	rsaBits = 2048
 	// maxPEM has room for an RSA key of 8,192 bits. A larger one is slow even to check.
 	maxPEM = 8 << 10
+
+	pemBegin, pemEnd = "-----BEGIN PRIVATE KEY-----", "-----END PRIVATE KEY-----"
 )
 
 // ErrKey says that a record's fields are no passkey that can be used.
@@ -59,6 +62,9 @@ type Key struct {
 // IsField reports whether a field is part of a passkey.
 func IsField(name string) bool { return strings.HasPrefix(name, fieldPrefix) }
 
+// MayBeIn reports whether a field's name speaks of a passkey, as any product spells that.
+func MayBeIn(name string) bool { return strings.Contains(strings.ToLower(name), "passkey") }
+
 // User returns the name of the account that a record's passkey is for.
 func User(fields map[string]string) string { return cmp.Or(fields[fieldUser], fields["username"]) }
 
@@ -70,11 +76,14 @@ func Read(fields map[string]string) (Key, error) {
 	if err != nil || k.party == "" || len(k.id) == 0 || len(text) > maxPEM {
 		return Key{}, ErrKey
 	}
-	block, _ := pem.Decode([]byte(text))
-	if block == nil {
+	// This is not pem.Decode, since KeePassXC writes no line ends in a key that it has taken from Bitwarden.
+	_, text, _ = strings.Cut(text, pemBegin)
+	text, _, _ = strings.Cut(text, pemEnd)
+	der, err := base64.StdEncoding.DecodeString(strings.Join(strings.Fields(text), ""))
+	if err != nil {
 		return Key{}, ErrKey
 	}
-	private, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	private, err := x509.ParsePKCS8PrivateKey(der)
 	k.private, _ = private.(crypto.Signer)
 	if ec, is := private.(*ecdsa.PrivateKey); err != nil || k.private == nil || is && ec.Curve != elliptic.P256() {
 		return Key{}, ErrKey

@@ -150,3 +150,14 @@ func FuzzKey(f *testing.F) {
 		}
 	})
 }
+
+func TestAKeyIsReadWhateverHasBecomeOfItsLineEnds(t *testing.T) {
+	fields := must(Registration{Request: Request{party: "a"}, algorithm: es256}.NewKey())
+	text, want := fields[records.FieldPasskey], must(Read(fields)).private.(*ecdsa.PrivateKey)
+	for _, end := range []string{"", " ", "\r\n"} {
+		fields[records.FieldPasskey] = strings.ReplaceAll(text, "\n", end)
+		if key, err := Read(fields); err != nil || !want.Equal(key.private) {
+			t.Errorf("with line ends %q: %v", end, err)
+		}
+	}
+}

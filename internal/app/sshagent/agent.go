@@ -79,7 +79,7 @@ func (s *session) release() {
 
 func (s *session) List() (listed []*agent.Key, _ error) {
 	defer s.release()
-	for _, key := range s.keys() {
+	for _, key := range Distinct(s.keys()) {
 		listed = append(listed, &agent.Key{Format: key.Public.Type(), Blob: key.Public.Marshal(), Comment: key.Comment()})
 	}
 	doubts, _ := ops.Doubts.Peek(s.ctx, s.vault, ops.None{}) // keys has said if there is no daemon.

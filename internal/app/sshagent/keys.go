@@ -17,6 +17,7 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/ops"
+	"keystead.example/keystead/internal/app/passkey"
 )
 
 // Mark is the field that has a record's keys served, if it is Marked.
@@ -134,7 +135,10 @@ func (k Key) public() (ssh.PublicKey, error) {
 // contents goes on past an attachment that cannot be read, such as one that has yet to arrive.
 func contents(ctx context.Context, vault ops.Caller, record keystead.Record) (texts [][]byte, unread error) {
 	for _, name := range slices.Sorted(maps.Keys(record.Fields)) {
-		texts = append(texts, []byte(record.Fields[name]))
+		// The agent signs any bytes with no approval, so with a passkey it would sign in at that site.
+		if !passkey.MayBeIn(name) {
+			texts = append(texts, []byte(record.Fields[name]))
+		}
 	}
 	for _, file := range record.Attachments {
 		if file.Size > largestKey {
@@ -151,4 +155,15 @@ func contents(ctx context.Context, vault ops.Caller, record keystead.Record) (te
 		texts = append(texts, text.Bytes())
 	}
 	return texts, unread
+}
+
+// Distinct returns the first copy of each key. A server counts every key that is offered against its few tries.
+func Distinct(keys []Key) (distinct []Key) {
+	seen := map[string]bool{}
+	for _, key := range keys {
+		if public := string(key.Public.Marshal()); !seen[public] {
+			seen[public], distinct = true, append(distinct, key)
+		}
+	}
+	return distinct
 }

@@ -2,9 +2,12 @@ package sshagent
 
 import (
 	"context"
+	"crypto/ecdsa"
 	"crypto/ed25519"
+	"crypto/elliptic"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/x509"
 	"encoding/pem"
 	"errors"
 	"log/slog"
@@ -102,4 +105,35 @@ func TestAKeyInAnotherOfOpenSSHsCiphersSigns(t *testing.T) {
 
 	must(exec.Command("ssh-keygen", "-p", "-Z", "aes256-ctr", "-f", file, "-P", "right", "-N", "right").Output())
 	must(keyIn(t, must(os.ReadFile(file))).Signer())
+}
+
+// savedFields is a vault whose every record has these fields.
+type savedFields map[string]string
+
+func (fields savedFields) Call(_ context.Context, r ops.Request) error {
+	*r.Out.(*keystead.Record) = keystead.Record{Fields: fields}
+	return nil
+}
+
+func newPKCS8() string {
+	key := must(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))
+	return string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: must(x509.MarshalPKCS8PrivateKey(key))}))
+}
+
+func TestAPasskeyIsNoKeyForSSH(t *testing.T) {
+	for _, name := range []string{"KPEX_PASSKEY_PRIVATE_KEY_PEM", "other site: KPEX_PASSKEY_PRIVATE_KEY_PEM", "content.Passkeys.key", "passkey2"} {
+		own := newPKCS8()
+		keys, err := KeysOf(t.Context(), savedFields{name: newPKCS8(), "key": own}, "ssh")
+		if err != nil || len(keys) != 1 || string(keys[0].pem) != own {
+			t.Errorf("beside %q there are %d keys: %v", name, len(keys), err)
+		}
+	}
+}
+
+func TestAKeyThatIsSavedTwiceIsListedOnce(t *testing.T) {
+	twice := newPKCS8()
+	keys := must(KeysOf(t.Context(), savedFields{"privateKey": twice, "metadata.privateKey": twice, "other": newPKCS8()}, "ssh"))
+	if listed := Distinct(keys); len(listed) != 2 {
+		t.Errorf("%d keys are listed", len(listed))
+	}
 }
