@@ -108,7 +108,14 @@ func parseQuery(uri string) (url.Values, error) {
 	return params, nil
 }
 
+// steamsOwn matches 20 bytes in Base64, which is how Steam gives a secret. A query has turned each "+" into a space.
+var steamsOwn = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^(?:[A-Za-z0-9+/]{27}|[A-Za-z0-9+/ ]{27}=)$`) })
+
 func fromParams(p url.Values) (Key, error) {
+	// One such secret in fifteen has only Base32's letters, though in both cases.
+	if s := p.Get("secret"); steamsOwn().MatchString(s) && s != strings.ToUpper(s) && s != strings.ToLower(s) {
+		return Key{}, errors.New("the one-time-code secret is in Base64, as Steam's own is: convert it with `base64 -d | base32`")
+	}
 	text := strings.Map(func(r rune) rune {
 		if unicode.IsSpace(r) || r == '-' {
 			return -1

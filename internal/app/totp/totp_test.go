@@ -112,3 +112,18 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestASecretInBase64GivesNoCodes(t *testing.T) {
+	const secret = "kQ3vTzRaWm5xLpYc2HdNfB7uGeo"
+	for _, field := range []string{"steam://" + secret + "=", "steam://" + secret, secret + "=", "otpauth://totp/Steam?encoder=steam&secret=" + secret + "%3D",
+		"otpauth://steam/x?secret=" + strings.Replace(secret, "T", "+", 1) + "="} {
+		if _, err := Parse(field); err == nil || !strings.Contains(err.Error(), "Base64") {
+			t.Errorf("Parse(%q) = %v", field, err)
+		}
+	}
+	for _, field := range []string{strings.ToUpper(secret), strings.ToLower(secret), "Jbsw y3dp ehpk 3pxp jbsw y3"} {
+		if _, err := Parse(field); err != nil {
+			t.Errorf("Parse(%q) = %v", field, err)
+		}
+	}
+}
