@@ -53,6 +53,9 @@ func createPrivate(name string) (file *os.File, err error) {
 	return file, err
 }
 
+// closeTwin does nothing, since Windows tells a file system only of the last handle's end.
+func closeTwin(*os.File) error { return nil }
+
 // abandoned leaves it to Windows, which removes no file that its writer has open.
 func abandoned(string) bool { return true }
 

@@ -1,10 +1,13 @@
 package wholefile
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 )
 
 func TestAKillLeavesNothingOfAnUnfinishedFile(t *testing.T) {
@@ -40,5 +43,23 @@ func TestRemnantsGoAndFilesInUseStay(t *testing.T) {
 		if _, err := os.Stat(name); stays != (err == nil) {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestAFileThatFailsToCloseReplacesNothing(t *testing.T) {
+	dir := t.TempDir()
+	name := filepath.Join(dir, "backup")
+	write := func(text string) error {
+		return Write(name, Rename, func(f *os.File) error { _, err := f.WriteString(text); return err })
+	}
+	if err := write("first"); err != nil {
+		t.Fatal(err)
+	}
+	closeFD = func(fd int) error { return errors.Join(unix.Close(fd), unix.EIO) }
+	defer func() { closeFD = unix.Close }()
+	err := write("second")
+	left, _ := os.ReadFile(name)
+	if files, _ := os.ReadDir(dir); !errors.Is(err, unix.EIO) || string(left) != "first" || len(files) != 1 {
+		t.Errorf("got %v, and the folder has %v with %q", err, files, left)
 	}
 }

@@ -39,25 +39,38 @@ func Write(name string, place func(temporary, name string) error, fill func(*os.
 	if err := fill(f); err != nil {
 		return err
 	}
-	if err := f.Sync(); err != nil {
+	if err := Flush(f); err != nil {
 		return err
 	}
 	switch {
 	case unnamed:
 		// The second flush is for the file's count of names.
 		if link(f, name) == nil {
-			return f.Sync()
+			return errors.Join(f.Sync(), f.Close())
 		}
-		if err = link(f, temporary); err == nil {
-			err = f.Sync()
+		if err := link(f, temporary); err != nil {
+			return err
+		}
+		if err := f.Sync(); err != nil {
+			return err
 		}
 	case runtime.GOOS == "windows": // which moves no open file
-		err = f.Close()
+		if err := f.Close(); err != nil {
+			return err
+		}
+		return place(temporary, name)
 	}
-	if err != nil {
+	// It stays open, and so locked, until it has its name.
+	return errors.Join(place(temporary, name), f.Close())
+}
+
+// Flush returns once a file is stored, and leaves it open. A mounted cloud folder may ignore fsync, upload
+// the file when it is closed, and report a failure only then. So Flush also closes a second handle of it.
+func Flush(f *os.File) error {
+	if err := f.Sync(); err != nil {
 		return err
 	}
-	return place(temporary, name)
+	return closeTwin(f)
 }
 
 // RenameIfFree gives a file a name that no other has. Memory sticks have no hard links, so there it looks
