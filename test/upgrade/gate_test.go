@@ -186,3 +186,21 @@ func TestDaemonsMeetAcrossTheGate(t *testing.T) {
 		v.eventually("the deposit is read", func() bool { return nas.passwords()["bank"] != "" })
 	})
 }
+
+// Release 0.4.0's checkpoints do not say where an edit ends, so only the peers' statements show that a backup is whole.
+func TestABackupOverAnEarlierCheckpointVerifies(t *testing.T) {
+	v, all := newVault(t, gated[0], "laptop", "phone")
+	laptop, phone := all[0], all[1]
+	phone.set("bank", "secret")
+	laptop.set("junk", "soon")
+	rounds(all...)
+	laptop.purge("junk")
+	rounds(all...)
+	laptop.upgrade()
+	phone.upgrade()
+	rounds(all...)
+	for _, d := range all {
+		d.must("", "backup", v.path(d.name+".backup"))
+		d.must(v.paperKey, "backup", "verify", v.path(d.name+".backup"))
+	}
+}

@@ -240,8 +240,8 @@ func (d *device) outdated() (names []string) {
 // passwords returns the password of each record. The export may exit 7 only for the given doubts.
 func (d *device) passwords(doubts ...keystead.DoubtReason) map[string]string {
 	d.Helper()
-	if d.release == gated[2] { // It doubts its vault once it has heard a later release.
-		doubts = append(doubts, keystead.DoubtNewerFormat)
+	if d.release == gated[2] { // It doubts its vault once it has heard a later release, or of its own removal.
+		doubts = append(doubts, keystead.DoubtNewerFormat, keystead.DoubtUnpaired)
 	}
 	var export struct{ Entries []keystead.Entry }
 	out, said, err := d.run("", "export", "--format", "json", "--yes")

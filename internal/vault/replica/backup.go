@@ -42,4 +42,14 @@ func (d withoutSpares) Scan(t kv.Table, visit func(key, value []byte) error) err
 
 // LoadBackup reads a dump that has been written to an empty disk, as a copy that only
 // Recover can put to use. Any past member could have made it, so all is checked anew.
-func (r *Replica) LoadBackup() error { return r.loadAs(true) }
+func (r *Replica) LoadBackup() error {
+	if err := r.loadAs(true); err != nil {
+		return err
+	}
+	if r.unfinished.MayEndInPart() > 0 { // Its writer told that by its peers' statements.
+		for _, p := range r.peers.All() {
+			r.recallStatement(p.ID)
+		}
+	}
+	return nil
+}
