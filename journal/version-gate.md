@@ -1,6 +1,6 @@
 # Releases do not sync with each other
 
-**Decision.** A statement begins with the byte 3. An earlier release gets no edit and no content key, hears removals, and says that it must be upgraded. Its own edits and bundles are still taken.
+**Decision.** A statement begins with its protocol's number: 3 in 0.6.0 and 0.7.0, and 4 [since 0.8.0](#the-second-gate-080). An earlier release gets no edit and no content key, hears removals, and says that it must be upgraded. Its own edits and bundles are still taken.
 Its statements count for nothing, it cannot pair with this release, and it refuses a folder that this release has opened. [Upgrading](../docs/use/upgrading.md) has what users see.
 
 ## The problem
@@ -39,3 +39,18 @@ No stored statement counts after an upgrade, so every edit shows as local-only u
 
 `testdata/release-5` has eleven vaults that the fifth release's library left, some in the middle of a repair. Each folder must show what that release showed, and each vault must then sync and erase.
 One value does not survive: an old password that the fifth release had erased into a thief's checkpoint leaves the history when that checkpoint becomes void, as it did on that release.
+
+## The second gate: 0.8.0
+
+0.6.0 and 0.7.0 synced with each other, and that had its price again. No fix could change which writes are dead. A removal left a thief's folder in if a peer's version string had "0.6.0" in it. And the bytes of a revision and a datagram were frozen.
+
+So a statement now begins with 4, and the same contents move once more: from the letter's keys 21 to 24 to the keys -1 to -4. Positive keys of one byte had run out, and CBOR's first 24 negative numbers take one byte too, so a letter is no longer.
+Receipts now always move, which deleted a condition. The consent's signature moves from key 42 to 45. The earlier keys are still read, since bundles and deposits have them.
+
+| What was found | How |
+|---|---|
+| The repairs that follow an upgrade from 0.5.0 would have run again on a folder of 0.7.0 | By reading. They now depend on the layout that was stored |
+| [Slots with a statement of the earlier protocol](bugs/turns-stay-local-only-after-an-upgrade.md) were not written again | A study had shown it for the first gate |
+| **A wrong guess:** the rule that a newcomer's word counts only once it has reached its admission looked like code for 0.6.0, as its comment said | I deleted it, and five scenarios failed `synced`. It stays |
+
+`test/upgrade` runs the gate against the real programs of 0.4.0, 0.5.0 and 0.7.0. `test/testdata/release-7` has six vaults that 0.7.0's library left, two of them with accepted purges and crossed decisions, since this release changes those rules.

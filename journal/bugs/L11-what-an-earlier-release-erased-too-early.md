@@ -1,13 +1,13 @@
 # A vault in which an earlier release erased too early can still lose an edit, or show an old password
 
-State: open
+State: limit
 
 **Found by** a model that [checked the changed tests](../changed-tests.md#agreement-exact-cuts-and-the-roll). Several bugs were closed when [erasing by agreement](../erasing-by-agreement.md) took their cause away, and their scripts became
 plain scenarios. Eight of the nine still fail if their devices erase by the old rule and are upgraded only then. None was tried on the real programs.
 
 **How it shows.** Before the upgrade, a device heard only a removed one for a week or more, and erased to a checkpoint that the removal invalidates. The removal arrives after the upgrade.
 
-| Script in `lab/sim/known` | What happens | Seeds that fail, of 10 | First filed as |
+| Script, as it was in `lab/sim/known` | What happens | Seeds that fail, of 10 | First filed as |
 |---|---|---|---|
 | `upgraded-after-a-thiefs-purge` | An edit that the thief purged is lost, after six weeks | 10 | [S1](S1-after-erasing-too-early.md) |
 | `upgraded-without-an-own-edit` | A device no longer shows an edit of its own | 6 | [L11](L11-weeks-beside-a-removed-device.md) |
@@ -43,4 +43,5 @@ An upgrade in mid-theft showed [a fault of this release](L11-an-upgrade-confirms
 
 **What to do.** After upgrading a vault from which a device was removed, sync all its devices. On `contested`, run `undo --paper`, and look at `held`.
 
-**Tests.** Those scripts, each of which passes without the old erasing. All are expected to fail. The two histories are the scenarios `upgraded-while-locked-holds-the-last-password` and `upgraded-while-locked-beside-a-forged-password`.
+**Tests.** Those scripts asked for values that no disk had any more, so they could never pass. Filing them as a limit fixes nothing. Each is now a scenario that holds the safe side, which is the alarm and the held value:
+`upgraded-after-a-thiefs-purge-raises-the-alarm`, `upgraded-after-weeks-beside-removed-devices`, `upgraded-while-locked-beside-a-thiefs-purge` and `upgraded-with-a-broken-line-asks-the-owner`. The two histories are the scenarios `upgraded-while-locked-holds-the-last-password` and `upgraded-while-locked-beside-a-forged-password`.

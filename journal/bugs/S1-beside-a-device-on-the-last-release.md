@@ -1,8 +1,8 @@
 # Beside a device on 49c67af: its `undo` applies a thief's password, and two waits do not end
 
-State: open
+State: limit
 
-**Found by** a model tester (the fixes to history and attachments), on the real programs. Each passes if every device runs this release. Only the first changes a value, and only the first is still open. It is a [stated limit](../../docs/security.md#limits-that-no-design-removes), since the fault is in the earlier program.
+**Found by** a model tester (the fixes to history and attachments), on the real programs. Each passes if every device runs this release. Only the first changes a value, and only the first remains. It is a [stated limit](../../docs/security.md#limits-that-no-design-removes), since the fault is in the earlier program.
 
 ## Its `undo` applies a held value
 
@@ -12,6 +12,9 @@ State: open
 A checkpoint of this release used to end the risk, by dropping the value. Since [replaced held values are kept](L6-values-replaced-while-held-leave-the-history.md), it does not.
 
 **Considered, not built.** Dropping them again while such a device is paired would bring back the loss of synced passwords from the history, and the fault would remain until a checkpoint.
+
+**Why it is a limit.** The owner who reads the held password on that device and saves it with `set` leaves the same edit: one write of that value, with the same parent. The choice is made in a program that cannot be changed.
+An upgraded device could refuse it only by refusing each edit that an earlier release left in a mailbox or bundle, and those must open.
 
 **What to avoid.** After a removal, run `undo` only on an upgraded device.
 
@@ -36,6 +39,6 @@ Under an unlocked daemon it shows none. Later edits do not end it, nor does upgr
 
 ## Tests
 
-`TestAnUndoOfRelease040AppliesNoHeldValue` imitates that release, and is expected to fail. It first passes with this release's `undo`.
+`TestUndoDoesNotApplyAHeldValue` holds this release's `undo`. A test that imitated the earlier one, and was expected to fail, is gone: it ran none of the product's code for the faulty step.
 `TestAcrossTheGateOneAtATime` shows on the real programs that no edit or checkpoint reaches the earlier release. `TestAHeldAttachmentThatRelease040PurgedIsNotNeededWhileLocked` covers the third. It was expected to fail,
 and now lets the device write a checkpoint that is due before it is locked.

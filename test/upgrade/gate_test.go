@@ -204,3 +204,20 @@ func TestABackupOverAnEarlierCheckpointVerifies(t *testing.T) {
 		d.must(v.paperKey, "backup", "verify", v.path(d.name+".backup"))
 	}
 }
+
+// Each slot is fresh, and has a statement that no longer counts.
+func TestUpgradedDevicesThatTakeTurnsAreInStep(t *testing.T) {
+	forEachGated(t, func(t *testing.T, release string) {
+		_, all := newVault(t, release, "laptop", "phone")
+		all[0].set("bank", "secret")
+		rounds(all...)
+		for _, d := range all {
+			d.upgrade()
+		}
+		rounds(all...)
+		for _, d := range all {
+			d.must("", "sync", "--servers-only")
+			d.expectOutdated()
+		}
+	})
+}

@@ -10,21 +10,27 @@ import (
 	"keystead.example/keystead/internal/testrun"
 )
 
-func forEachStoryOf060(t *testing.T, test func(f *storedStory)) {
+// forEachLaterStory goes through the stored data of releases 0.6.0 and 0.7.0.
+func forEachLaterStory(t *testing.T, test func(f *storedStory)) {
 	testrun.Long(t)
 	t.Parallel()
-	two := []string{"laptop", "nas"}
-	for story, devices := range map[string][]string{"plain": {"laptop", "nas", "phone"}, "held": two, "housekeeping": two, "moved": two} {
-		subtest(t, story, func(t *testing.T) {
-			f := &storedStory{world: &world{TB: t}, ending: ending{devices: devices}}
-			f.dir, f.made = f.unpackStored("release-6", story)
-			test(f)
-		})
+	both := []string{"plain", "held", "housekeeping", "moved"}
+	for release, stories := range map[string][]string{"release-6": both, "release-7": append(both, "held-purge", "crossed")} {
+		for _, story := range stories {
+			subtest(t, release+"/"+story, func(t *testing.T) {
+				f := &storedStory{world: &world{TB: t}, ending: ending{devices: []string{"laptop", "nas"}}}
+				if story == "plain" {
+					f.devices = append(f.devices, "phone")
+				}
+				f.dir, f.made = f.unpackStored(release, story)
+				test(f)
+			})
+		}
 	}
 }
 
-func TestFoldersOfRelease060OpenWhole(t *testing.T) {
-	forEachStoryOf060(t, func(f *storedStory) {
+func TestFoldersOfLaterReleasesOpenWhole(t *testing.T) {
+	forEachLaterStory(t, func(f *storedStory) {
 		for _, name := range f.devices {
 			d := f.open(name)
 			for range 2 { // as it was stored, and as this release has stored it
@@ -42,12 +48,12 @@ func TestFoldersOfRelease060OpenWhole(t *testing.T) {
 	})
 }
 
-func TestBackupsOfRelease060AreRecoveredWhole(t *testing.T) {
-	forEachStoryOf060(t, (*storedStory).expectWholeBackup)
+func TestBackupsOfLaterReleasesAreRecoveredWhole(t *testing.T) {
+	forEachLaterStory(t, (*storedStory).expectWholeBackup)
 }
 
-func TestVaultsOfRelease060SyncAndLoseNothing(t *testing.T) {
-	forEachStoryOf060(t, func(f *storedStory) {
+func TestVaultsOfLaterReleasesSyncAndLoseNothing(t *testing.T) {
+	forEachLaterStory(t, func(f *storedStory) {
 		var all []*device
 		for _, name := range f.devices {
 			all = append(all, f.open(name))
