@@ -249,8 +249,8 @@ func TestExcusesOfForkFlagged(t *testing.T) {
 			s.advance(96 * time.Hour)
 			s.wait(5 * sec)
 			s.a.flag(stale, s.c) // c is online, but unheard
-			if bad {
-				s.a.hear(s.c)
+			if s.a.hear(s.c); bad {
+				s.a.log(&record.Withdrawn{Peer: s.c.key})
 			}
 			s.wait(sec)
 			s.c.online(false)
@@ -260,27 +260,21 @@ func TestExcusesOfForkFlagged(t *testing.T) {
 			s.wait(5 * sec)
 			s.a.hear(s.c) // passed on, and too old to withdraw the warning
 		}},
-		{"a warning that stands since the peer could echo nothing recent", `device 0 did not flag "stale"`, func(s *story, bad bool) {
+		{"a warning that stands through a short visit", `device 0 did not flag "stale"`, func(s *story, bad bool) {
 			s.c.online(false)
 			s.wait(5 * sec)
 			s.advance(96 * time.Hour)
 			s.a.flag(stale, s.c)
 			s.b.flag(stale, s.c)
 			s.wait(5 * sec)
-			s.a.online(false)
-			if s.wait(5 * sec); !bad {
-				s.advance(96 * time.Hour)
-			}
-			s.wait(5 * sec)
 			s.c.online(true)
-			s.wait(5 * sec)
+			s.wait(sec)
+			if s.a.hear(s.c); bad { // It says nothing of a withdrawal.
+				s.a.current(s.c, 0)
+			}
 			s.c.online(false)
 			s.wait(5 * sec)
-			s.a.online(true)
-			s.a.hear(s.c)
-			s.wait(5 * sec)
 			s.advance(9600 * time.Hour)
-			s.b.flag(stale, s.c)
 		}},
 		{"a warning about the wrong peer", `device 1 did not flag "stale"`, func(s *story, bad bool) {
 			s.c.online(false)

@@ -54,26 +54,27 @@ func (v *vault) demandStale(m *member, jumped, due time.Duration) {
 		if peer == m || peer.out <= due || v.jumped(heard+lag, jumped)-m.drift(due) < staleAfter {
 			continue
 		}
-		if v.judged[ForkFlagged]++; !m.flagged(stale, peer.key, v.standsSince(m, peer, heard, due), due) {
+		if v.judged[ForkFlagged]++; !m.flagged(stale, peer.key, m.lastWithdrawal(peer.key, due), due) {
 			v.blame(ForkFlagged, m, due, "did not flag %q, though %v had been silent for three days", stale, peer.id)
 		}
 	}
 }
 
-// standsSince is the time from which a stale warning about a peer, silent since heard, still stands at due.
-// A peer may be online and unheard, so a warning can be older than its silence. Only its recent word withdraws one,
-// and its word is as old as the statement of m's that it echoes.
-func (v *vault) standsSince(m, peer *member, heard, due time.Duration) time.Duration {
-	echoed := heard
-	if online := m.audible.within(always, heard+v.Tolerance); len(online) > 0 {
-		echoed = min(heard, online[len(online)-1].to)
-	}
-	for _, x := range slices.Backward(between(m.exchanges, always, due)) {
-		if x.body.Peer == peer.key && v.jumped(echoed+lag, x.at-lag)-m.drift(due) < staleAfter {
-			return min(x.at, heard)
+// lastWithdrawal returns when m last ceased, before t, to warn of a peer. A claim to be current with it counts too,
+// so that no device passes by never withdrawing a warning.
+func (m *member) lastWithdrawal(peer record.Hash, t time.Duration) time.Duration {
+	last := always
+	for _, w := range between(m.withdrawn, always, t) {
+		if w.body.Peer == peer {
+			last = w.at
 		}
 	}
-	return always
+	for _, c := range between(m.current, last, t) {
+		if slices.ContainsFunc(c.body.Claims, func(claim record.Claim) bool { return claim.Peer == peer }) {
+			last = max(last, c.at-c.body.Took)
+		}
+	}
+	return last
 }
 
 // flagged reports whether m made such a finding about that device between from and to.

@@ -37,6 +37,7 @@ type member struct {
 	exchanges   []timed[*record.Exchange]
 	findings    []timed[*record.Finding]
 	published   []timed[*record.Finding]
+	withdrawn   []timed[*record.Withdrawn]
 	synced      []timed[*record.Synced]
 	current     []timed[*record.Current]
 	arrived     []timed[*record.Arrived]

@@ -182,6 +182,8 @@ func (p *player) play(at time.Duration, body record.Body) {
 		p.name(b.Server, naming{how: b.Kind, device: m.id, at: at})
 	case *record.Published:
 		m.published = append(m.published, timed[*record.Finding]{at, (*record.Finding)(b)})
+	case *record.Withdrawn:
+		m.withdrawn = append(m.withdrawn, timed[*record.Withdrawn]{at, b})
 	case *record.Arrived:
 		m.arrived = append(m.arrived, timed[*record.Arrived]{at, b})
 	case *record.Rejected:

@@ -53,6 +53,7 @@ type device struct {
 	changed  chan struct{}          // closed when session is set
 	unsynced map[keystead.Edit]bool // its edits that it has not yet shown as synced
 	findings map[string]repeat      // the last recorded of each
+	warnings map[string]repeat      // those of silent peers that are not known to be withdrawn
 }
 
 // session is one life of a device's program, from opening to crash or close.
@@ -76,7 +77,7 @@ func (w *worker) newDevice(i int) (*device, error) {
 		faultLog: faultLog{log: w.log, node: node, disk: w.share.deviceDisk(i)},
 		net:      newNetwork(w, i),
 		poke:     make(chan struct{}, 1), changed: make(chan struct{}),
-		unsynced: map[keystead.Edit]bool{}, findings: map[string]repeat{},
+		unsynced: map[keystead.Edit]bool{}, findings: map[string]repeat{}, warnings: map[string]repeat{},
 	}
 	d.killed.Store(w.share.Resume)
 	for _, peer := range d.plan.Direct {

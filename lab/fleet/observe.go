@@ -81,7 +81,7 @@ func (d *device) beginWatching(s *session) {
 		for e := range events {
 			if e.Kind == keystead.Found {
 				d.noteFinding(e.Finding)
-			} else if e.Kind == keystead.StatusChanged && len(changed) == 0 && d.awaitsSync() {
+			} else if e.Kind == keystead.StatusChanged && len(changed) == 0 && d.watchesStatus() {
 				changed <- struct{}{}
 			}
 		}
@@ -110,6 +110,7 @@ func (d *device) watchStatus(s *session, changed <-chan struct{}) {
 	defer sample.Stop()
 	for open := true; open; {
 		d.noteSynced(s)
+		d.noteWithdrawn(s)
 		select {
 		case <-sample.C:
 			d.noteClaims(s)
@@ -129,19 +130,45 @@ func (d *device) noteFinding(f *keystead.Finding) {
 	d.mu.Lock()
 	latest := repeat{f.Count, f.Last.UnixMilli()}
 	known := d.findings[f.ID] == latest
-	d.findings[f.ID] = latest
+	if d.findings[f.ID] = latest; f.Kind == "stale" {
+		d.warnings[f.ID] = latest
+	}
 	d.mu.Unlock()
 	if !known {
 		d.log.add(d.node, &record.Finding{Kind: f.Kind, Devices: each(f.DeviceIDs, short), Server: d.serverAt[f.Server]})
 	}
 }
 
-// awaitsSync reports whether a change of status can matter. An edit that is listed
+// noteWithdrawn records the warnings of silent peers that the device has taken back.
+func (d *device) noteWithdrawn(s *session) {
+	d.mu.Lock()
+	standing := maps.Clone(d.warnings)
+	d.mu.Unlock()
+	if len(standing) == 0 {
+		return
+	}
+	asked := d.log.now()
+	for _, f := range s.Findings() {
+		was, stood := standing[f.ID]
+		if !stood || !f.Resolved {
+			continue
+		}
+		d.mu.Lock()
+		if d.warnings[f.ID] == was {
+			delete(d.warnings, f.ID)
+			delete(d.findings, f.ID) // A crash can undo a withdrawal, and the warning is then recorded again.
+		}
+		d.mu.Unlock()
+		d.log.addAt(asked, d.node, &record.Withdrawn{Peer: short(f.DeviceIDs[0])})
+	}
+}
+
+// watchesStatus reports whether a change of status can matter. An edit that is listed
 // only afterwards is looked at by whoever lists it.
-func (d *device) awaitsSync() bool {
+func (d *device) watchesStatus() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return len(d.unsynced) > 0
+	return len(d.unsynced)+len(d.warnings) > 0
 }
 
 // noteSynced records the edits that the device has begun to show as synced.

@@ -15,7 +15,7 @@ func Abridge(event Body) Body {
 		if e.Kind == "diverged" || e.Kind == "stale" { // they accuse nobody, and only exchanges show whether they were due
 			return nil
 		}
-	case *Current, *Traffic, *Silence, *Complaint, *Published:
+	case *Current, *Traffic, *Silence, *Complaint, *Published, *Withdrawn:
 		return nil
 	}
 	return event

@@ -45,6 +45,7 @@ const (
 	tagConnected
 	tagPublished
 	tagArrived
+	tagWithdrawn
 )
 
 func blank[T any, P interface {
@@ -63,7 +64,7 @@ var blanks = [...]func() Body{
 	tagSynced: blank[Synced], tagCurrent: blank[Current], tagFinding: blank[Finding],
 	tagRejected: blank[Rejected], tagFinal: blank[Final], tagSilence: blank[Silence], tagOverdue: blank[Overdue],
 	tagComplaint: blank[Complaint], tagClock: blank[Clock], tagConnected: blank[Connected], tagPublished: blank[Published],
-	tagArrived: blank[Arrived],
+	tagArrived: blank[Arrived], tagWithdrawn: blank[Withdrawn],
 }
 
 var errDamaged = errors.New("damaged event")

@@ -121,6 +121,9 @@ type Finding struct {
 // So it is in order with the device's Commits. It names no server. A Finding follows when the lab's reader has its turn.
 type Published Finding
 
+// Withdrawn says that a device has taken back its warning that a peer is stale. Take the event's time before asking the device.
+type Withdrawn struct{ Peer Hash }
+
 // Print is the fingerprint of a message.
 type Print = [8]byte
 
@@ -250,6 +253,9 @@ func (e *Finding) code(c *codec) {
 	list(c, &e.Devices, c.key)
 	c.node(&e.Server)
 }
+
+func (*Withdrawn) tag() tag        { return tagWithdrawn }
+func (e *Withdrawn) code(c *codec) { c.key(&e.Peer) }
 
 func (*Published) tag() tag        { return tagPublished }
 func (e *Published) code(c *codec) { (*Finding)(e).code(c) }
