@@ -239,19 +239,33 @@ func (v *Vault) Export() ([]Entry, error) {
 func (v *Vault) ExportPartial(skipMissing bool) (Exported, error) {
 	v.driver.AwaitComing()
 	var out Exported
-	var all *records.Survey[transfer.Entry]
-	var conflicts *records.Survey[records.Conflict]
-	var earlier *records.Survey[transfer.EarlierFile]
-	err := v.driver.Survey(func(s *records.State) []driver.Stepper {
-		all, conflicts, earlier = transfer.SurveyExport(s), s.SurveyConflicts(), transfer.SurveyEarlierFiles(s)
-		return []driver.Stepper{all, conflicts, earlier}
-	}, func(*records.State) { out.Doubts = doubtsOf(v.driver.Core(), status.OfExport(v.driver.Core().Lacks())) })
+	var all exportSurvey
+	err := v.driver.Survey(all.begin, func(*records.State) { out.Doubts = doubtsOf(v.driver.Core(), status.OfExport(v.driver.Core().Lacks())) })
 	if err != nil {
 		return Exported{}, err
 	}
-	entries := all.Result()
 	out.Warnings = out.Doubts.warnings()
-	out.Losses = exportLosses(conflicts.Result(), earlier.Result())
+	return all.addTo(out, skipMissing, func(path string, f transfer.NamedFile, w io.Writer) error {
+		return attachments.Read(v.driver, path, f.Name, f.File, w)
+	})
+}
+
+// exportSurvey is all that an export reads of the records.
+type exportSurvey struct {
+	entries   *records.Survey[transfer.Entry]
+	conflicts *records.Survey[records.Conflict]
+	earlier   *records.Survey[transfer.EarlierFile]
+}
+
+func (x *exportSurvey) begin(s *records.State) []driver.Stepper {
+	*x = exportSurvey{transfer.SurveyExport(s), s.SurveyConflicts(), transfer.SurveyEarlierFiles(s)}
+	return []driver.Stepper{x.entries, x.conflicts, x.earlier}
+}
+
+// addTo follows the last step.
+func (x *exportSurvey) addTo(out Exported, skipMissing bool, read func(path string, f transfer.NamedFile, w io.Writer) error) (Exported, error) {
+	entries := x.entries.Result()
+	out.Losses = exportLosses(x.conflicts.Result(), x.earlier.Result())
 	out.Entries = lists.Map(entries, func(e transfer.Entry) Entry {
 		return Entry{
 			Path: e.Path, Fields: e.Fields, Archived: e.Archived, Trashed: e.Trashed,
@@ -265,7 +279,7 @@ func (v *Vault) ExportPartial(skipMissing bool) (Exported, error) {
 		}
 		for _, f := range e.Files {
 			data := bytes.NewBuffer(make([]byte, 0, f.Size))
-			switch err := attachments.Read(v.driver, e.Path, f.Name, f.File, data); {
+			switch err := read(e.Path, f, data); {
 			case err == nil:
 				entry.Files = append(entry.Files, File{Name: f.Name, Data: data.Bytes()})
 			case skipMissing && errors.Is(err, ErrIncomplete):

@@ -213,7 +213,10 @@ func (v *Vault) ExportEntries() (string, error) {
 // which say why they may not be the whole vault. It works where ExportEntries fails with the code "partial",
 // and with skipMissing also where that fails with "incomplete".
 func (v *Vault) ExportPartial(skipMissing bool) (string, error) {
-	all, err := v.vault.ExportPartial(skipMissing)
+	return exportedJSON(v.vault.ExportPartial(skipMissing))
+}
+
+func exportedJSON(all keystead.Exported, err error) (string, error) {
 	return asJSON(struct {
 		keystead.Exported
 		Entries any `json:"entries"`

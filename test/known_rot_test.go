@@ -22,14 +22,25 @@ func TestABackupGoesOnBesideARottedSnapshot(t *testing.T) {
 
 func testABackupGoesOnBesideARottedSnapshot(t *testing.T) {
 	w, all, snapshot, _ := withSnapshotAndSpine(t, 2)
-	w.rotAndNotice(all[1], snapshot)
-	err := all[1].Backup(io.Discard)
-	if errors.Is(err, keystead.ErrPartial) {
-		err = nil
-	} else {
-		w.is(err, keystead.ErrDamaged)
+	d := all[1]
+	w.openLocked(d)
+	w.ok(d.Unlock(passphrase))
+	w.set(d, "new", "only here")
+	w.ok(d.Close())
+	w.rotAndNotice(d, snapshot)
+	var file bytes.Buffer
+	w.is(d.Backup(&file), keystead.ErrPartial)
+	w.is(d.Verify(), keystead.ErrDamaged) // It still waits for the piece.
+	back, short := w.blank(), false
+	recovery := keystead.Recovery{PaperKey: w.paper, Name: "back", Passphrase: passphrase, AnySigner: true}
+	recovery.CheckBackup = func(o keystead.BackupOrigin) error { short = len(o.Doubts) > 0; return nil }
+	v, err := keystead.Recover(w.context(back), back.options, recovery, &file)
+	w.ok(err)
+	defer v.Close()
+	back.Vault = v
+	if w.expect(back, "new", "only here"); !short || len(w.status(back).Doubts) == 0 {
+		t.Error("the backup, or the recovered device, does not say that records are lost")
 	}
-	knownbug.Shows(t, "what-a-rotted-snapshot-still-costs", err)
 }
 
 func TestACopiedBaseKeepsItsDates(t *testing.T) { virtual(t, testACopiedBaseKeepsItsDates) }

@@ -5,11 +5,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 	"testing"
 
+	"keystead.example/keystead"
 	"keystead.example/keystead/internal/host/store"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/vault/kv"
 )
 
@@ -103,25 +104,51 @@ func testADeviceThatHasLostItsPeersAdmissionIsInDoubt(t *testing.T) {
 	}
 }
 
-func TestAFolderOpensWithoutAnActThatHadNoSpare(t *testing.T) {
-	virtual(t, testAFolderOpensWithoutAnActThatHadNoSpare)
+func TestAFolderThatIsRefusedForALostActStillGivesItsRecords(t *testing.T) {
+	virtual(t, testAFolderThatIsRefusedForALostActStillGivesItsRecords)
 }
 
-func testAFolderOpensWithoutAnActThatHadNoSpare(t *testing.T) {
+func testAFolderThatIsRefusedForALostActStillGivesItsRecords(t *testing.T) {
 	w := newWorld(t, 1, 0)
-	d := w.aged(w.fleet(2))[1]
-	var refusals error
+	all := w.fleet(2)
+	w.set(all[0], "mail", "erased")
+	w.converge(all...)
+	d, refusals := w.aged(all)[1], 0
+	w.openLocked(d)
+	w.ok(d.Unlock(passphrase))
+	w.set(d, "bank", "only here")
+	_, err := d.Attach("bank", "scan", strings.NewReader("a file"))
+	w.ok(errors.Join(err, d.Close()))
 	for _, act := range w.storedActs(d, true) {
 		bad := w.filesOf(d)
 		bad["vault.db"] = bytes.ReplaceAll(bad["vault.db"], act, make([]byte, len(act)))
 		c, err := w.openCopy(bad)
 		if err != nil {
+			refusals++
 			w.is(err, kv.ErrDamaged)
+			_, err = keystead.ExportRemains(t.Context(), c.options, []byte("wrong"))
+			w.is(err, keystead.ErrPassphrase)
+			left, err := keystead.ExportRemains(t.Context(), c.options, passphrase)
+			w.ok(err)
+			var got []string
+			for _, e := range left.Entries {
+				got = append(got, e.Path, e.Fields["password"])
+				for _, f := range e.Files {
+					got = append(got, string(f.Data))
+				}
+			}
+			if !slices.Equal(got, []string{"bank", "only here", "a file", "mail", "erased"}) || len(left.Warnings) != 1 {
+				t.Errorf("the export has %q, and warns %q", got, left.Warnings)
+			}
+			if !bytes.Equal(w.fileOf(c, "vault.db"), bad["vault.db"]) {
+				t.Error("the folder was changed")
+			}
 		}
-		refusals = errors.Join(refusals, err)
 		w.discard(c)
 	}
-	knownbug.Shows(t, "a-lost-sector-can-cost-a-sole-device-more", refusals)
+	if refusals < 2 {
+		t.Errorf("%d folders were refused, not those without the genesis and the admission", refusals)
+	}
 }
 
 // A checksum does not show where a key ends, so a wrong length of it could also be made up for in that of the value.

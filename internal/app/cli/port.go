@@ -171,6 +171,10 @@ func (a *app) exportCmd() *cobra.Command {
 		var entries daemon.Entries
 		read := a.now()
 		said, err := stream(a, daemon.Export, skipMissing, ops.Streams{Out: &entries})
+		if errors.Is(err, keystead.ErrDamaged) && errors.Is(a.attach(), keystead.ErrDamaged) {
+			said, err = a.exportRemains()
+			entries = said.Entries
+		}
 		if errors.Is(err, keystead.ErrIncomplete) {
 			err = exit.WithHint(err, "run `keystead sync`, or pass --skip-missing to export all the rest")
 		}

@@ -46,7 +46,12 @@ func New(disk kv.Disk) *Store {
 func (st *Store) Recent(wall int64) bool { return wall <= st.Wall && st.Since(wall) < 10*time.Minute }
 
 func (st *Store) ContentContext(label string, device format.DeviceID) format.Hash {
-	return format.Sum(label, st.Vault[:], device[:])
+	return ContentContext(label, st.Vault, device)
+}
+
+// ContentContext is the Store's, in a given vault.
+func ContentContext(label string, vault format.Hash, device format.DeviceID) format.Hash {
+	return format.Sum(label, vault[:], device[:])
 }
 
 // Since returns how long ago a time of day was, and is never negative.

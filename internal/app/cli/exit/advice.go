@@ -29,7 +29,7 @@ var advice = []Failure{
 	{keystead.ErrReadOnly, Error, "records can be read, exported and backed up here; to change or sync them, make the folder writable or move it to a disk that is, and run keystead as the user who owns its files"},
 	{keystead.ErrKeystore, Error, "use that app; if its key is lost, `keystead join` or `keystead recover` in this folder keeps all that it holds"},
 	{keystead.ErrNoLocks, Error, "move the folder to a local disk, and name it with --dir"},
-	{keystead.ErrDamaged, Error, "keep this folder, and open it again, which rebuilds what it can; if its keys are lost, `keystead recover --keep-others --no-sync` here keeps its edits; if another error stays, pair again into a new one with `keystead join --dir NEW`, or use `keystead recover --backup FILE --dir NEW`"},
+	{keystead.ErrDamaged, Error, "keep this folder, and open it again, which rebuilds what it can; if its keys are lost, `keystead recover --keep-others --no-sync` here keeps its edits; if another error stays, save what is left with `keystead export FILE`, and pair again into a new one with `keystead join --dir NEW`, or use `keystead recover --backup FILE --dir NEW`"},
 	{keystead.ErrNotRefilled, Error, "if it cannot sync, add --no-sync; the edits in this folder are kept"},
 	{keystead.ErrNotPaired, Error, "its records are still readable; follow the alarm in `keystead status`, or run `keystead invite` on a paired device and `keystead join` here"},
 	{keystead.ErrJoining, Error, "run `keystead sync` while another device is online"},

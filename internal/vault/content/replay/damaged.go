@@ -10,11 +10,19 @@ import (
 )
 
 // SoundPieces joins those pieces of a snapshot that some chunks still have whole. Other chunks are passed over.
-func (rd *Reader) SoundPieces(chunks []format.Hash) (snapshot []byte) {
-	var piece []byte
-	for _, h := range chunks {
+func (rd *Reader) SoundPieces(chunks []format.Hash) []byte {
+	return JoinSound(chunks, func(h format.Hash) []byte {
 		sealed, _ := rd.chunks.Read(h) // It then does not open.
 		part, _ := rd.keys.Open(rd.SnapshotContext(), sealed)
+		return part
+	})
+}
+
+// JoinSound is SoundPieces for any store. open returns a chunk's plaintext, or nil.
+func JoinSound(chunks []format.Hash, open func(format.Hash) []byte) (snapshot []byte) {
+	var piece []byte
+	for _, h := range chunks {
+		part := open(h)
 		piece = append(piece, part...)
 		if _, err := (records.Base{Snapshot: piece}).Changes(); err == nil {
 			snapshot, piece = append(snapshot, piece...), nil
@@ -37,14 +45,15 @@ func (rd *Reader) ReplaySound(checkpoints []*checkpoint.Checkpoint, nodes []*his
 	for _, k := range checkpoints {
 		saw := in.Asking(func() func(format.Ref) bool { return rd.checkpoints.SetOf(k).Has })
 		if rd.chunks.AnyRotted(k.Pieces()) {
-			saw = sawNothing // What it lacks must not pass for purged.
+			saw = SawNothing // What it lacks must not pass for purged.
 		}
 		bases = append(bases, records.Base{Snapshot: rd.SoundPieces(k.Pieces()), Saw: saw, Lifted: in.Asking(in.applier)})
 	}
 	for _, chunks := range snapshots {
-		bases = append(bases, records.Base{Snapshot: rd.SoundPieces(chunks), Saw: sawNothing})
+		bases = append(bases, records.Base{Snapshot: rd.SoundPieces(chunks), Saw: SawNothing})
 	}
 	return records.Load(slices.DeleteFunc(bases, func(b records.Base) bool { return b.Snapshot == nil }), slices.Concat(from.Batches, more))
 }
 
-func sawNothing(records.Origin) bool { return false }
+// SawNothing is for a snapshot that may lack any value.
+func SawNothing(records.Origin) bool { return false }

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/vault/members/membership"
 )
 
 // earlierIDs returns the keys that a Keys revision says it seals under its new one.
@@ -16,10 +15,10 @@ func earlierIDs(a *format.Revision) []format.KeyID {
 	return a.Op.Earlier.IDs
 }
 
-// followChain adds to some keys all that they lead to. next returns the keys that an act seals under its own.
-func followChain(roster *membership.Roster, keys map[format.KeyID]bool, next func(*format.Revision) []format.KeyID) {
+// followChain adds to some keys all that they lead to by some Keys revisions. next returns the keys that an act seals under its own.
+func followChain(acts []*format.Revision, keys map[format.KeyID]bool, next func(*format.Revision) []format.KeyID) {
 	sealers := map[format.KeyID][]*format.Revision{}
-	for _, a := range roster.Of(format.Keys) {
+	for _, a := range acts {
 		if earlierIDs(a) != nil {
 			sealers[*a.Op.Fresh] = append(sealers[*a.Op.Fresh], a)
 		}

@@ -27,7 +27,7 @@ func (all *Grants) To(roster *membership.Roster, to format.DeviceID) map[format.
 			}
 		}
 	}
-	followChain(roster, keys, earlierIDs)
+	followChain(roster.Of(format.Keys), keys, earlierIDs)
 	if all.given == nil {
 		all.given = map[format.DeviceID]map[format.KeyID]bool{}
 	}

@@ -36,7 +36,7 @@ func (r *Ring) PlanGrants(f Facts) (plan Plan, err error) {
 		member format.DeviceID
 		key    format.KeyID
 	}
-	r.openEarlier(roster)
+	r.openEarlier(roster.Of(format.Keys))
 	granted, recent, exposed := map[holding]bool{}, map[format.KeyID]bool{}, map[format.KeyID]bool{}
 	removals := roster.Exclusions()
 	for _, a := range roster.Of(format.Keys) {
@@ -117,7 +117,7 @@ func (r *Ring) outerKeys(roster *membership.Roster) []format.KeyID {
 			reached[id] = true
 		}
 	}
-	followChain(roster, reached, func(a *format.Revision) []format.KeyID { return r.sealedUnder[a.Hash] })
+	followChain(roster.Of(format.Keys), reached, func(a *format.Revision) []format.KeyID { return r.sealedUnder[a.Hash] })
 	// A thief can seal keys under each other in a ring, to which nothing leads.
 	outer := maps.Clone(r.Keyring)
 	maps.DeleteFunc(outer, func(id format.KeyID, _ crypt.Secret) bool { return inner[id] && reached[id] })

@@ -37,8 +37,13 @@ func (r *Ring) grantContext(to format.DeviceID) format.Hash {
 
 // OpenGrants adds the keys granted to a member, and all that those lead to.
 func (r *Ring) OpenGrants(roster *membership.Roster, id format.DeviceID, author *crypt.Author) {
+	r.OpenGrantsOf(roster.Of(format.Keys), id, author)
+}
+
+// OpenGrantsOf is OpenGrants for some Keys revisions.
+func (r *Ring) OpenGrantsOf(acts []*format.Revision, id format.DeviceID, author *crypt.Author) {
 	unknown := func(id format.KeyID) bool { return !r.Has(id) }
-	for _, a := range roster.Of(format.Keys) {
+	for _, a := range acts {
 		for _, g := range a.Op.Grants {
 			if g.To != id || !slices.ContainsFunc(g.IDs, unknown) {
 				continue
@@ -47,11 +52,11 @@ func (r *Ring) OpenGrants(roster *membership.Roster, id format.DeviceID, author 
 			r.addKeys(keys, g.IDs)
 		}
 	}
-	r.openEarlier(roster)
+	r.openEarlier(acts)
 }
 
 // openEarlier adds the keys that are sealed under those that this device has.
-func (r *Ring) openEarlier(roster *membership.Roster) {
+func (r *Ring) openEarlier(acts []*format.Revision) {
 	if r.sealedUnder == nil {
 		r.sealedUnder = map[format.Hash][]format.KeyID{}
 	}
@@ -59,7 +64,7 @@ func (r *Ring) openEarlier(roster *membership.Roster) {
 	for id := range r.Keyring {
 		held[id] = true
 	}
-	followChain(roster, held, func(a *format.Revision) []format.KeyID {
+	followChain(acts, held, func(a *format.Revision) []format.KeyID {
 		found, opened := r.sealedUnder[a.Hash]
 		if !opened {
 			plain, _ := r.Keyring[*a.Op.Fresh].Derive("earlier keys").Open(a.Op.Earlier.Sealed, r.vault[:])

@@ -150,15 +150,19 @@ func (m *mender) keep(t kv.Table, all []*revision, pass func(*revision) bool) []
 	})
 }
 
-func (m *mender) read() error {
+func (m *mender) readTables() error {
 	err := errors.Join(
 		m.revisions(kv.Acts, &m.acts), m.revisions(kv.Log, &m.log), m.revisions(kv.Checkpoints, &m.checkpoints),
 		m.scan(kv.Bodies, func(pos uint64, body []byte) { m.bodies[pos] = body }),
 	)
-	if err != nil {
+	m.shareActs()
+	return err
+}
+
+func (m *mender) read() error {
+	if err := m.readTables(); err != nil {
 		return err
 	}
-	m.shareActs()
 	for _, a := range m.acts {
 		for _, d := range []*format.Identity{cmp.Or(a.Op, new(format.Op)).Device, cmp.Or(a.Op, new(format.Op)).Paper} {
 			if d != nil {
