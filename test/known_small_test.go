@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 )
 
 func TestRemovingALostAttachmentEndsItsDoubtEverywhere(t *testing.T) {
@@ -33,9 +32,5 @@ func testRemovingALostAttachmentEndsItsDoubtEverywhere(t *testing.T) {
 	w.ok(laptop.Backup(io.Discard))
 	w.ok(phone.Backup(io.Discard))
 	w.ok(phone.ReadBundle(bytes.NewReader(w.bundleFrom(laptop))))
-	wrong := phone.Backup(io.Discard)
-	if wrong != nil {
-		w.is(wrong, keystead.ErrPartial)
-	}
-	knownbug.Shows(t, "small-faults-with-no-test", wrong)
+	w.ok(phone.Backup(io.Discard))
 }

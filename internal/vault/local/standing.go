@@ -25,7 +25,7 @@ type Standing struct {
 	Purge uint64 `cbor:"11,keyasint,omitempty"`
 	// Looked is when the device last read its mailboxes.
 	Looked int64 `cbor:"33,keyasint,omitempty"`
-	// GivenUp has the chunks that were missing when the owner removed their attachment here. Package stock keeps it.
+	// GivenUp has the chunks that were missing when the owner removed their attachment. Package stock keeps it.
 	GivenUp []format.Hash `cbor:"613,keyasint,omitempty"`
 }
 

@@ -120,7 +120,9 @@ func (r *Replica) attach(rev *format.Revision, own bool) error {
 	case rev.Kind == format.Edit:
 		r.alarms.NoteBody(n)
 		r.current.HearOfMove(rev)
-		r.stock.WantAgain(n.Chunks)
+		if r.stock.WantAgain(n.Chunks); r.trust.Roster().Get(n.Author).Paired() {
+			r.stock.GiveUp(rev)
+		}
 		r.merge(n, rev.Raw.Body)
 	}
 	r.unfinished.NoteSequel(n, rev)

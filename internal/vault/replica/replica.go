@@ -104,7 +104,7 @@ type Config struct {
 	EarlierErasing func(k format.Hash, age time.Duration, used bool) bool
 	// SpineSpan replaces history.Span. All devices of a vault must have the same.
 	SpineSpan uint64
-	// MaxListed replaces the number of chunks of attachments that a checkpoint can list, with a lower one.
+	// MaxListed replaces the number of chunks of attachments that a checkpoint can list, with a lower one. It bounds those of a snapshot too.
 	MaxListed int
 	// AsideFrom is the size in bytes of history and snapshots from which long work is left to NextWork. Zero means never.
 	AsideFrom int

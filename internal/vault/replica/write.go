@@ -7,6 +7,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
+	"keystead.example/keystead/internal/vault/compaction/summary"
 	"keystead.example/keystead/internal/vault/local"
 	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/records"
@@ -86,6 +87,9 @@ func (r *Replica) Save(draft records.Draft) (format.Hash, error) {
 			return format.Hash{}, errors.New("the attachment's contents are no longer on this device")
 		}
 	}
+	if len(draft.Bodies) > 0 && !draft.Purges && !draft.Leaves && !draft.Stays && r.summaries.IsNearlyTooLarge() {
+		return format.Hash{}, summary.ErrFull
+	}
 	last, err := r.saveAs(draft, nil)
 	if err == nil && draft.Holds > 0 { // A locked device cannot tell from the edits that they are held.
 		brought := format.Brought{Author: r.local.ID, Name: r.Self().Name, Edits: uint32(draft.Holds), Held: uint32(draft.Holds)}
@@ -108,9 +112,9 @@ func (r *Replica) saveAs(draft records.Draft, op *format.Op) (last format.Hash, 
 		r.tx.MarkIf(held > 0, txn.Upkeep)                          // This may settle the last of them.
 		r.tx.MarkIf(len(r.current.State().Void()) > 0, txn.Upkeep) // A device that only syncs does not merge, and so cannot sweep.
 	}
-	if draft.Leaves || draft.Stays {
+	if lost := r.stock.MissingAmong(draft.GivesUp); draft.Leaves || draft.Stays || len(lost) > 0 {
 		op = new(*cmp.Or(op, &format.Op{}))
-		op.Leaves, op.Stays = draft.Leaves, draft.Stays
+		op.Leaves, op.Stays, op.GivesUp = draft.Leaves, draft.Stays, lost
 	}
 	for i, b := range draft.Bodies {
 		h := format.Header{Kind: format.Edit, Chunks: b.Chunks, Op: op}
@@ -131,7 +135,6 @@ func (r *Replica) saveAs(draft records.Draft, op *format.Op) (last format.Hash, 
 		}
 		last = rev.Hash
 	}
-	r.stock.GiveUp(draft.GivesUp)
 	if draft.Purges {
 		r.state.Purge = r.state.Pos
 	}

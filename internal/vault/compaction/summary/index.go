@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/compaction/checkpoint"
 	"keystead.example/keystead/internal/vault/peering/offers"
+	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/txn"
 )
 
@@ -42,6 +44,16 @@ func makeFit(h *format.Header, made map[format.Hash][]byte, maxListed int) bool 
 	h.Chunks, h.Op.Snapshot = slices.Concat(index, h.Chunks[:essential]), h.Op.Snapshot+len(index)
 	h.Op.Keys = append(h.Op.Keys, format.KeyID(binary.BigEndian.AppendUint16([]byte(checkpoint.IndexLabel), uint16(len(index)))))
 	return fitsCheckpoint(h)
+}
+
+// ErrFull is why a vault takes no more saves.
+var ErrFull = fmt.Errorf("%w save: a vault holds at most about 2 GiB of values, with the old ones; purge the history of a record that has often changed", records.ErrInvalid)
+
+// IsNearlyTooLarge reports whether the last snapshot took half of the chunks that a checkpoint can name. The rest is left for
+// what devices add until the next one, and while apart. Without a checkpoint nothing is erased.
+func (sw *Writer) IsNearlyTooLarge() bool {
+	most := min(format.MaxChunksPerCheckpoint, sw.local.MaxListed) / 2
+	return slices.ContainsFunc(sw.checkpoints.Active(), func(k *checkpoint.Checkpoint) bool { return len(k.Pieces()) > most })
 }
 
 // tooLarge is stored, so that a locked device can say why it erases nothing.
