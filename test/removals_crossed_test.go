@@ -37,9 +37,6 @@ func testAnEditThatCrossesItsRemovalIsHeldAndDoubtedInEitherOrder(t *testing.T) 
 				t.Fatalf("the password is %q, and %q is held", w.bankPassword(d), held)
 			}
 		}
-		if got := w.bankPassword(nas); !thiefs {
-			knownbug.Shows(t, "a-synced-edit-is-held-if-the-remover-lacked-it", replicatest.WrongIf(got != "new", "the owner's password is held"))
-		}
 		w.acceptAll(laptop)
 		if w.sendBundle(laptop, nas); w.bankPassword(nas) != "new" {
 			t.Error("the owner's word has not brought the password back")

@@ -1,6 +1,6 @@
 # An honest server can be blamed
 
-State: open
+State: limit
 
 **Found by** readings ([one](../reading-version-2.md), [another](../damaged-mailboxes.md)) and an [outside check](../promises.md).
 
@@ -15,6 +15,6 @@ After a bad bit the mailbox has in fact lost deposits, which is all that `server
 **The third is fixed.** It was wider than shared transfers: each piece is sealed by a peer, so a whole item that fails its check is never the fault of the server that carried it.
 The log now names no path, and says which device sent the last piece.
 
-**Test.** `TestABadPageIsNotLoggedAgainstAServer`, which failed before. `lab/sim/known/mailbox-run-twice.txt` shows the blame for two copies with one key. It uses the simulator's liar `twins`, since the two cannot be told apart.
+**Test.** `TestABadPageIsNotLoggedAgainstAServer`, which failed before. The scenario `mailbox-run-twice` holds the safe side for two copies with one key: the mailbox is convicted, and every edit arrives. It uses the simulator's liar `twins`, since the two cannot be told apart. It once wished for no conviction.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # `undo --since` passes over an edit that this device made while its own clock was slow
 
-State: open
+State: limit
 
 Such an edit cannot always be dated. `undo` then leaves it, and says where it has stopped.
 
@@ -23,6 +23,6 @@ So it is kept in both, and before it asks, `undo --since` names the last edit of
 Other devices are not told of a step, so run `undo --since` on the device that made the edits.
 
 **Tests.** `TestUndoSinceNamesAnEditMadeAfterThisDevicesClockSteppedBack`, which was expected to fail, and `TestUndoPaperSinceNamesAnEditThatTwoClocksDateApart`.
-`TestUndoSinceFindsAnEditMadeUnderAClockThatNeverSteppedBack` was expected to fail too. `TestUndoSinceUndoesAnEditMadeUnderAClockThatNeverSteppedBack` shows what is left, and is expected to fail.
+`TestUndoSinceNamesAnEditMadeUnderAClockThatNeverSteppedBack` holds the safe side of what is left: the edit stays, is named, and can be undone by that name. It replaces a test that wished for it to be undone.
 
 **Cost.** About 25 bytes of state for each of the last 16 steps (field `125`, which 49c67af passes over). After a fast clock, good edits are named until `--since` is past the time that it showed.

@@ -1,6 +1,6 @@
 # A mailbox that claims an early expiry is not convicted
 
-State: open
+State: limit
 
 **Found by** a model. It was shown in the simulator only.
 
@@ -8,6 +8,9 @@ State: open
 
 **Cause.** The receipt is true, and the claim of expiry is not signed.
 
-**Not built.** Signing the date of expiry, which changes the protocol.
+**Why it is a limit.** An honest mailbox whose clock jumps eight days ahead expires the same deposit, and gives the same answer. Signing the date of expiry would not part them: the liar signs the date that the wrong clock would.
+A conviction must be a proof that anybody can check, and no signature proves what time it was. A mailbox can also always stay silent, which gains it as much.
 
-**Test.** `lab/sim/known/false-expiry-is-not-convicted.txt`.
+**The safe side.** The device logs the answer, counts that mailbox as unread for the peer, so that `sync` does not exit 0 on its word, uses another, and asks again. Nothing was fixed.
+
+**Tests.** `TestDepositThatExpiresEarlyIsLoggedAndBlamesNobody`, `TestADepositThatExpiresEarlySpeaksForNobody`, and the scenario `false-expiry-is-not-believed`, which replaces one that wished for a conviction.

@@ -1,6 +1,6 @@
 # A new device takes a checkpoint on its author's word
 
-State: open
+State: limit
 
 **Found by** a model that read the known limits. A test then reproduced it.
 
@@ -8,12 +8,13 @@ State: open
 
 **Cause.** The edits are gone, so a record that was left out looks like a purged one.
 
-**Not fixed.** Take two histories. In one, the phone's last edit purges the record. In the other it does something else, and the snapshot leaves the record out.
+**Why it is a limit.** Take two histories. In one, the phone's last edit purges the record. In the other it does something else, and the snapshot leaves the record out.
 The locked peer has ciphertexts of the same sizes in both, and the tablet the same records and a hash. Signed agreements would be the same too. An alarm in one is an alarm at every honest purge.
 
 Both take the safe side: the locked peer keeps what it erased for 30 days, and `undo --paper` lists the record there. So the lie gains a thief nothing over a purge. A device that can check objects, [for old values too](a-thiefs-checkpoint-hid-old-values.md).
 Erasing only after a second device has checked would end it, and would also end all erasing beside a locked one.
 
-A device that is being refilled is [now passed the members' signed agreements](L12-a-checkpoint-outlives-all-who-agreed.md). As expected, the test below fails all the same, since a locked device agrees unread.
+A device that is being refilled is [now passed the members' signed agreements](L12-a-checkpoint-outlives-all-who-agreed.md). That does not help here, since a locked device agrees unread.
 
-**Test.** `TestANewcomerNoticesARecordThatACheckpointLeftOut` is expected to fail. It demands that the locked peer can bring the record back.
+**Test.** `TestARecordThatACheckpointLeftOutComesBackAsAPurgedOneDoes` runs both histories, and requires the same of each: no record and no alarm on the tablet, and the record back by the paper key.
+It replaces a test that wished for an alarm. Nothing was fixed.

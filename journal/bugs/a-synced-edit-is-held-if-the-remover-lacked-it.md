@@ -1,6 +1,6 @@
 # A synced edit is held if its device's remover lacked it
 
-State: open
+State: limit
 
 **Found by** a model that read the known limits. A test then reproduced it.
 
@@ -18,4 +18,4 @@ Leaving the edit in force on the NAS alone would show a thief's password there, 
 **The safe side, in both.** Each device that has the edit holds it, marks the record, and exits 7 on reads. `devices remove` syncs after it has signed, and offers the edit. One `held accept` applies it everywhere.
 In a load run's record, in which a wiped device was removed five seconds after its remover woke, the command listed the held values.
 
-**Test.** `TestAnEditThatCrossesItsRemovalIsHeldAndDoubtedInEitherOrder` requires that of both histories. Its wish for the first, that the edit applies, is expected to fail.
+**Test.** `TestAnEditThatCrossesItsRemovalIsHeldAndDoubtedInEitherOrder` requires that of both histories. Its wish for the first, that the edit applies, was dropped. Nothing was fixed.

@@ -1,12 +1,13 @@
 # `add --generate` ignores a password that reaches its stdin after a second
 
-State: open
+State: limit
 
 **Found by** a reading of the code.
 
 **How it shows.** It refuses to run if stdin has something, which it would ignore. But it waits only a second at a silent pipe, and then saves a generated password with no warning.
 
-**Why it is open.** A pipe that will speak later looks the same as one that never will, as under `ssh` or in CI. Waiting for its end would hang those scripts, and refusing would fail them. Neither was built.
-The command saves and prints the generated password that it was asked for.
+**Why it is a limit.** However long the command waits, a pipe that will speak later has given the same bytes as one that never will, as under `ssh` or in CI. It could refuse the first only by refusing, or hanging, at every open pipe.
 
-**Test.** `TestInputThatComesLateIsNoticed`, expected to fail.
+**The safe side.** It does what its flag asks, never over an old record, and prints the password that it saved. It reads nothing, so the late input is still there for the script. Nothing was fixed.
+
+**Test.** `TestASilentPipeIsWaitedForAndThenLeftAlone`, which replaces one that wished for a refusal.

@@ -108,15 +108,19 @@ With `--aside`, one of 596 scenarios fails at seed 1. `late-falsehood-built-on` 
 `TestAnInvitationStaysForTheAttachmentsThatAreHandedOver` once failed under the race detector on a busy machine. It passed 92 more such runs. With eight at once on one core it takes 20 to 23 s,
 and a sponsor waits 30 s for a hand-over, so that wait may have run out. That is a guess.
 
-## Six more, two of which lose an edit
+## Six more, of which three are left
 
-These are shrunk, with scripts in `lab/sim/known`. No cause was traced in the code, no fix was tried, and none was run on the real programs.
+None of the three loses a value. They are shrunk, with scripts in `lab/sim/known`. No cause was traced in the code, no fix was tried, and none was run on the real programs.
 
 | Seed | How it shows | What is known | Script |
 |---|---|---|---|
-| `--midway` 7100334 | A device does not show its own edit | 3 seeds of 8 fail, and none without the old erasing. It may be [that limit](L11-what-an-earlier-release-erased-too-early.md) | `upgraded-after-weeks-without-an-own-edit` |
-| `--traitor statements,checkpoints` 7201302 | The paper key does not find a password that a traitor purged | 3 of 8 fail. None does without the lie, or without the first purge, which crosses the edit | `edit-beside-a-traitors-two-purges` |
-| `--thieves` 7300216 | A locked device does not flag a divergence | 4 of 60 fail | `locked-device-misses-a-thiefs-fork` |
 | `--tangles` 7400529 | A device that is paired again stays at the genesis | 8 of 8 fail, and none with 5 s between its first pairing and its removal | `removed-while-joining-and-paired-again` |
 | `--midway` 7100085 | Still restored | 4 of 8 fail, with slow processors and no upgrade | `restored-after-a-peer-rejoins` |
 | `--copies` 247 | An edit stays local-only | 3 of 8 fail | `local-only-beside-a-running-copy` |
+
+The other three were traced.
+
+- `--traitor statements,checkpoints` 7201302 lost a value, and [is fixed](the-paper-key-missed-a-value-beside-a-false-snapshot.md).
+- `--midway` 7100334 is [an earlier release's erasing](L11-what-an-earlier-release-erased-too-early.md). In all five failing seeds of 16 the edit was held with a warning, and none was gone. The scenario `upgraded-after-weeks-holds-an-own-edit` requires that, and that accepting it brings it back.
+- `--thieves` 7300216 was the check's fault. In the seed that was traced, D had flagged C a millisecond before. C's next statement left out the rows in which they differed, by removals that D could not match, and the check demanded a second flag.
+  It now lets that pass if the device has flagged that peer and not agreed with it since, the peer has two removals or more, and no row that it gives shows the divergence. `locked-device-flags-a-thiefs-fork` failed 18 seeds of 150, and now none.

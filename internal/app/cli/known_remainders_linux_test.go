@@ -47,17 +47,3 @@ func TestGitKeepsTheOwnersNewTokenAfterAnAppPurgesItsHistory(t *testing.T) {
 	}
 	knownbug.Shows(t, "a-purged-history-gives-git-its-old-copy", wrong)
 }
-
-func TestUndoSinceUndoesAnEditMadeUnderAClockThatNeverSteppedBack(t *testing.T) {
-	t.Parallel()
-	h := newHouseholdAt(t, -7*24*time.Hour)
-	h.putAt(-7*24*time.Hour, "bank", "good")
-	h.putAt(-48*time.Hour, "bank", "bad")
-	h.putAt(0, "mail", "bad")
-	h.run("undo", "--since", "1h", "--yes")
-	var wrong error
-	if !strings.Contains(h.run("get", "bank"), "good") {
-		wrong = errors.New("the edit that was made under the slow clock stays")
-	}
-	knownbug.Shows(t, "W5-undo-since-misses-an-edit-under-a-slow-clock", wrong)
-}

@@ -20,9 +20,10 @@ type Device struct {
 	Locked            bool
 	TakingBack        bool // from its attic
 	Stolen, Destroyed bool
-	Fooled            bool        // it has at some time rested on a false checkpoint
-	Joining           bool        // as of its last commit
-	Forged            []wire.Path // where forgeries came from since the last flush
+	Fooled            bool                     // it has at some time rested on a false checkpoint
+	Joining           bool                     // as of its last commit
+	Forged            []wire.Path              // where forgeries came from since the last flush
+	Flagged           map[format.DeviceID]bool // the peers with which it has flagged a divergence, and not agreed since
 	OwedFlags         []owedFlag
 	Stated            uint64 // the counter of its latest statement that a peer has taken in
 }

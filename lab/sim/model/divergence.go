@@ -30,6 +30,7 @@ func (mo *Model) NoteDivergence(d *Device, x labhook.Exchange, acts Set) {
 	// Only the side that is further along a branched chain can see the branch.
 	along := func(t format.Ref) bool { return history.TopOf(ours, t.Author) >= mo.topUnder(theirs, t.Author) }
 	if !exceeds(theirs, ours, func(format.Ref) bool { return true }) || !exceeds(ours, theirs, along) {
+		delete(d.Flagged, x.Peer)
 		return
 	}
 	mo.env.Stats["diverged exchanges"]++
@@ -48,6 +49,11 @@ func (mo *Model) NoteDivergence(d *Device, x labhook.Exchange, acts Set) {
 		return history.TopOf(theirs, author) > 0 || !mo.suspendedBy(d.Disk.Acts, mo.Closure(theirs), author) && !slices.ContainsFunc(mo.Devices, removedIt)
 	}
 	given := func(t format.Ref) bool { return along(t) && !mo.RemovedIn(removals, t.Author) && hasRow(t.Author) }
+	// Rows that are left out may be ones that the reader cannot work out. It need not flag one divergence twice for those.
+	inARow := func(t format.Ref) bool { return given(t) && history.TopOf(theirs, t.Author) > 0 }
+	if d.Flagged[x.Peer] && removals.Count() >= 2 && !exceeds(ours, theirs, inARow) {
+		return
+	}
 	if removals.Count() < 2 || exceeds(ours, theirs, given) {
 		removals = Set{}
 	}
@@ -58,6 +64,10 @@ func (mo *Model) NoteDivergence(d *Device, x labhook.Exchange, acts Set) {
 func (mo *Model) CheckFlags(d *Device, raised []findings.Finding) {
 	d.OwedFlags = slices.DeleteFunc(d.OwedFlags, func(o owedFlag) bool {
 		if slices.ContainsFunc(raised, func(f findings.Finding) bool { return f.Kind == findings.Diverged && f.Devices[0] == o.peer }) {
+			if d.Flagged == nil {
+				d.Flagged = map[format.DeviceID]bool{}
+			}
+			d.Flagged[o.peer] = true
 			return true
 		}
 		if !o.removals.Empty() && mo.RemovedIn(d.Disk.Acts, o.peer) {

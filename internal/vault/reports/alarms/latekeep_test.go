@@ -4,16 +4,14 @@ import (
 	"testing"
 	"time"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 	"keystead.example/keystead/internal/vault/reports/status"
 )
 
-const stillApplies = "a-late-edit-can-still-apply"
-
-func TestADeviceThatWasRestoredRefusesAFalseKeepToo(t *testing.T) {
+// A device that was put back cannot know that it never agreed, so it takes the keep.
+func TestAFalseKeepThatARestoredDeviceTakesIsInDoubtEverywhere(t *testing.T) {
 	t.Parallel()
-	takes := func(restored bool) bool {
+	for _, restored := range []bool{false, true} {
 		laptop, nas, keep := holdLateEdit(t, func(*replicatest.Device) {})
 		old := laptop.Reopened()
 		laptop.Put("mail")
@@ -21,13 +19,19 @@ func TestADeviceThatWasRestoredRefusesAFalseKeepToo(t *testing.T) {
 			laptop = old
 			replicatest.Meet(laptop, nas)
 		}
-		nas.Send(laptop, keep)
-		return laptop.HasKept()
+		if nas.Send(laptop, keep); laptop.HasKept() != restored {
+			t.Fatalf("restored is %t, and that it has taken the keep %t", restored, laptop.HasKept())
+		}
+		if !restored {
+			laptop.ExpectHeld("late")
+			continue
+		}
+		tablet, _ := laptop.Invite("tablet")
+		for range 3 {
+			replicatest.Meet(laptop, tablet)
+		}
+		expectDoubt(true, laptop, tablet)
 	}
-	if takes(false) {
-		t.Fatal("a sound device takes the keep")
-	}
-	knownbug.Shows(t, stillApplies, replicatest.WrongIf(takes(true), "the keep is stored"))
 }
 
 func TestAFastClockOnThePaperKeyHidesNoLateEdit(t *testing.T) {
