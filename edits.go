@@ -97,12 +97,18 @@ func (v *Vault) withFiles(seal func(*attachments.Batch) error, draft func(*recor
 // Put saves the changes durably, all or none. A path that only a record in the trash
 // has gets a new record. If there is nothing to save, the Edit is empty.
 func (v *Vault) Put(changes ...Change) (Edit, error) {
+	if err := checkRules(changes...); err != nil {
+		return "", err
+	}
 	in := lists.Map(changes, func(c Change) edit.Change { return edit.Change(c) })
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) { return edit.Put(s, now, rand.Reader, in...) })
 }
 
 // Add saves a new record. If one outside the trash has that path, it fails with ErrExists and changes nothing.
 func (v *Vault) Add(path string, fields map[string]string) (Edit, error) {
+	if err := checkRules(Change{Path: path, Set: fields}); err != nil {
+		return "", err
+	}
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
 		if r, err := s.Get(path); err == nil && !r.Trashed {
 			return records.Draft{}, fmt.Errorf("record %q %w", path, ErrExists)

@@ -1,6 +1,7 @@
 package keystead
 
 import (
+	"fmt"
 	"time"
 
 	"keystead.example/keystead/internal/device/driver"
@@ -26,14 +27,36 @@ type Side struct {
 // never given to http; one for http is given to https. Other schemes, such as androidapp, need the same scheme, user and host.
 // The trash and the archive are left out. Text that is no address is an ErrInvalid.
 //
+// A record's own rules are obeyed, so give the page's whole address. They are fields, which Put changes: "url match" and so on
+// for each address, "url pattern", "never fill on", "never fill on pattern", "expires" and "fill rule". Two words in the last
+// are for the caller to obey: with "on-request" fill in only what the owner has chosen, and with "no-submit" send no form.
+//
 // A record with a conflict fits at each of its addresses, with only the values that were saved for that one. Let the owner
 // choose from its Sides. ConflictsAt would give the other sites' values too. Once an address has been chosen, what was
 // saved only for the other is still left out.
-func (v *Vault) Logins(address string) ([]Record, error) {
-	page, err := site.Parse(address)
+func (v *Vault) Logins(address string) ([]Record, error) { return v.logins(address, false) }
+
+// HTTPLogins is Logins for HTTP's own authentication, where Logins is for a form. A record's rules may allow only one of the two.
+func (v *Vault) HTTPLogins(address string) ([]Record, error) { return v.logins(address, true) }
+
+// checkRules refuses a rule that cannot be understood, which would silently keep its login from every page.
+func checkRules(changes ...Change) error {
+	for _, c := range changes {
+		for name, value := range c.Set {
+			if err := site.Check(name, value); err != nil {
+				return fmt.Errorf("%w rule for %q: %w", ErrInvalid, c.Path, err)
+			}
+		}
+	}
+	return nil
+}
+
+func (v *Vault) logins(address string, httpAuth bool) ([]Record, error) {
+	page, err := site.ParsePage(address)
 	if err != nil {
 		return nil, errs.Also(err, ErrInvalid)
 	}
+	page.HTTPAuth, page.Now = httpAuth, v.options.Now()
 	if err := v.driver.Survey(func(s *records.State) []driver.Stepper { return []driver.Stepper{driver.StepFunc(s.IndexSites)} }, nil); err != nil {
 		return nil, err
 	}

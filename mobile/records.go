@@ -29,6 +29,9 @@ func (v *Vault) SearchPaths(words string) (string, error) { return show(v, ops.S
 // Logins returns a JSON array of the records that may be filled in at an address, each as Get gives it.
 func (v *Vault) Logins(address string) (string, error) { return show(v, ops.Logins, address) }
 
+// HTTPLogins is Logins for HTTP's own authentication, where Logins is for a form.
+func (v *Vault) HTTPLogins(address string) (string, error) { return show(v, ops.HTTPLogins, address) }
+
 // NearPaths returns a JSON array of the paths for which this one may be a slip.
 func (v *Vault) NearPaths(path string) (string, error) { return show(v, ops.NearPaths, path) }
 

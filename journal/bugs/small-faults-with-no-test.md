@@ -19,8 +19,6 @@ A test that is named here is expected to fail. The other faults have none, and m
 - After real loss, a purge or removal before the refill can reuse a revision's number. `rsync` without `--checksum` can skip a save of the same second.
 - The git helper does not see a later helper if it is itself set only for one address. Test: `TestAHelperForOneAddressSeesALaterHelper`.
 - The browser's host says "no logins", with no notice, if the login is only held. Test: `TestALoginThatIsOnlyHeldGetsANotice`. Its update of a name alone writes the page's old password beside a newer one, as a conflict. Test: `TestAnUpdateOfTheNameAloneLeavesANewerPassword`.
-- An imported custom field named `url` becomes an address at which the login is filled in. Test: `TestACustomFieldIsNotTheLoginsAddress`.
-- Keystead's own `csv-exact` file imports without folders. Test: `TestAnExactCSVComesBackWithItsFolders`.
 - A split export's parts do not name their export.
 - `list sign` cannot see a wrong key on an edited list. Test: `TestSigningAnEditedListWarnsOfAnotherKey`.
 - `run` still loses about one in 1,000 signals that are sent in its first 15 ms. A model tester measured that.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/app/page/origin"
@@ -30,10 +31,23 @@ var actions = map[string]func(vault, call) (fields, error){
 	"lock-database":       vault.lock,
 }
 
+// place is what asks for a login. A record's rules may depend on all of its address.
+type place struct {
+	address  string
+	httpAuth bool
+}
+
+func (v vault) logins(p place) ([]keystead.Record, error) {
+	if p.httpAuth {
+		return ops.HTTPLogins.Peek(v.ctx, v.client, p.address)
+	}
+	return ops.Logins.Peek(v.ctx, v.client, p.address)
+}
+
 // given is what the host remembers of an offer that it has sent. It outlasts a lock, since a
 // banner that offers an update does, and so it has no value in the clear.
 type given struct {
-	address           string
+	place
 	id, path, version string
 	sure              bool
 	// settled has a digest of each field that an update can change, unless that field has a conflict.
@@ -51,8 +65,8 @@ func (v vault) given(c call) (g given, err error) {
 }
 
 // offers returns the ways to fill in a page. The library decides which records those are.
-func (v vault) offers(address string) ([]offer, error) {
-	records, err := ops.Logins.Peek(v.ctx, v.client, address)
+func (v vault) offers(p place) ([]offer, error) {
+	records, err := v.logins(p)
 	if err != nil {
 		return nil, err
 	}
@@ -68,8 +82,8 @@ func (v vault) getLogins(c call) (fields, error) {
 	if err != nil || origin.Is(page) {
 		return nil, errNoLogins
 	}
-	address := page.String()
-	offers, err := v.offers(address)
+	at := place{c.URL, c.HTTPAuth == "true"}
+	offers, err := v.offers(at)
 	if err != nil {
 		return nil, err
 	}
@@ -79,7 +93,7 @@ func (v vault) getLogins(c call) (fields, error) {
 	}
 	for _, o := range offers {
 		r := o.record
-		g := given{address, r.ID, r.Path, r.Version, o.doubt == "", map[string][sha256.Size]byte{}}
+		g := given{at, r.ID, r.Path, r.Version, o.doubt == "", map[string][sha256.Size]byte{}}
 		for field, value := range map[string]string{"username": o.login(), "password": o.fields["password"]} {
 			if !slices.Contains(r.Conflicts, field) {
 				g.settled[field] = digest(value)
@@ -97,7 +111,7 @@ func (v vault) getCode(c call) (fields, error) {
 	if err != nil {
 		return nil, err
 	}
-	offers, err := v.offers(g.address)
+	offers, err := v.offers(g.place)
 	if err != nil {
 		return nil, err
 	}

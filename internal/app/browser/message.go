@@ -109,6 +109,7 @@ type request struct {
 		Key []byte `json:"key"`
 	} `json:"keys"`
 	URL       string `json:"url"`
+	HTTPAuth  string `json:"httpAuth"` // "true" if no form asks, but HTTP itself
 	UUID      string `json:"uuid"`
 	Login     string `json:"login"`
 	Password  string `json:"password"`

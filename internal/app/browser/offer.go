@@ -57,7 +57,7 @@ var marks = map[keystead.DoubtReason]string{
 // recordDoubt says why a record may not be the right one, or the fields that are used be wrong, or returns "".
 func recordDoubt(r keystead.Record, used func(field string) bool) string {
 	bears := func(field string) bool {
-		return used(field) || site.IsField(field) || slices.Contains([]string{keystead.FieldState, keystead.FieldArchived, keystead.FieldPath}, field)
+		return used(field) || site.IsField(field) || site.IsRule(field) || slices.Contains([]string{keystead.FieldState, keystead.FieldArchived, keystead.FieldPath}, field)
 	}
 	switch {
 	case slices.ContainsFunc(r.Conflicts, bears):
@@ -107,6 +107,9 @@ func (o offer) code(now time.Time) string {
 // entry fails for a value that is not text, which JSON would change.
 func (o offer) entry(now time.Time) (e entry, ok bool) {
 	e = entry{UUID: o.uuid, Name: o.record.Path, Login: o.login(), Password: o.fields["password"], TOTP: o.code(now), StringFields: []map[string]string{}}
+	if rules := site.RulesOf(o.record.Fields); rules.Says(site.NoSubmit) || rules.Says(site.OnRequest) {
+		e.SkipAutoSubmit = "true"
+	}
 	if o.doubt != "" { // first, since the extension cuts a long name short
 		e.Name, e.SkipAutoSubmit = "["+strings.TrimSuffix(o.doubt+": "+o.side, ": ")+"] "+e.Name, "true"
 	}
@@ -122,10 +125,10 @@ func (o offer) entry(now time.Time) (e entry, ok bool) {
 }
 
 // entriesOf lists the offers that have something to fill in. The extension fills a lone entry, and in some settings
-// the first, without showing its name. So if anything is amiss, the list begins with a notice that fills in nothing.
+// the first, without showing its name. So if anything is amiss, or a login is only filled in on request, the list begins with a notice that fills in nothing.
 func entriesOf(offers []offer, now time.Time) []entry {
 	var entries []entry
-	notice, room := "", maxEntryBytes
+	notice, room, onRequest := "", maxEntryBytes, false
 	for _, o := range offers {
 		e, ok := o.entry(now)
 		if ok && o.doubt == "" && e.Login+e.Password+e.TOTP == "" && len(e.StringFields) == 0 {
@@ -139,7 +142,11 @@ func entriesOf(offers []offer, now time.Time) []entry {
 		if o.doubt != "" {
 			notice = cmp.Or(notice, "[!] Keystead is unsure: see `keystead status`")
 		}
+		onRequest = onRequest || site.RulesOf(o.record.Fields).Says(site.OnRequest)
 		entries, room = append(entries, e), room-len(encoded)-1
+	}
+	if onRequest {
+		notice = cmp.Or(notice, "Choose a login")
 	}
 	if notice == "" {
 		return entries

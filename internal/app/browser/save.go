@@ -72,7 +72,12 @@ func (v vault) update(c call) ([]keystead.Change, error) {
 	if err != nil {
 		return nil, err
 	}
-	records, err := ops.Logins.Peek(v.ctx, v.client, c.URL)
+	at := place{address: c.URL}
+	page, _ := site.Parse(c.URL)
+	if asked, _ := site.Parse(g.address); asked == page { // The extension cuts the address short, and a rule may need all of it.
+		at = g.place
+	}
+	records, err := v.logins(at)
 	if err != nil {
 		return nil, err
 	}

@@ -179,7 +179,7 @@ func (a *app) gitRefused(c gitlogin.Credential, l gitlogin.Login, refusals map[s
 func (a *app) logins(c gitlogin.Credential) ([]gitlogin.Login, error) {
 	var found []keystead.Record
 	for _, address := range c.Addresses() {
-		more, err := call(a, ops.Logins, address)
+		more, err := call(a, ops.HTTPLogins, address)
 		if err != nil {
 			return nil, err
 		}

@@ -2,7 +2,6 @@ package cli_test
 
 import (
 	"errors"
-	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -23,11 +22,9 @@ func vaultFrom(t *testing.T, export string) func(script string) *exec.Cmd {
 func TestAnExactCSVComesBackWithItsFolders(t *testing.T) {
 	t.Parallel()
 	export := output(t, unlockedVault(t)("echo x | keystead set work/mail >&2 && keystead export - --format csv-exact"))
-	var wrong error
 	if got := output(t, vaultFrom(t, export)("keystead ls")); got != "work/mail\n" {
-		wrong = fmt.Errorf("the paths are %q", got)
+		t.Errorf("the paths are %q", got)
 	}
-	knownbug.Shows(t, "small-faults-with-no-test", wrong)
 }
 
 func TestAnImportedTokenDoesNotTakeAPurgedOnesExpiry(t *testing.T) {

@@ -2,6 +2,7 @@ package exporter
 
 import (
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
 	"io"
 	"maps"
@@ -22,6 +23,10 @@ var (
 // guardColumn names the cells of its row that were guarded.
 const guardColumn = "KeysteadGuarded"
 
+// rulesColumn has, as JSON, a record's further addresses and its rules for filling. A file has it only if that or a folder
+// needs it, since it also tells the importer that a title is a path.
+const rulesColumn = "KeysteadRules"
+
 // CSV writes one row for each record outside the trash.
 type CSV struct {
 	// Guard puts an apostrophe before a cell that a spreadsheet would run.
@@ -30,8 +35,14 @@ type CSV struct {
 
 func (c CSV) Write(w io.Writer, entries []keystead.Entry) error {
 	rows := [][]string{csvColumns}
+	withRules := slices.ContainsFunc(entries, func(e keystead.Entry) bool {
+		return !e.Trashed && (csvRules(e.Fields) != nil || !c.Guard && strings.Contains(e.Path, "/"))
+	})
 	if c.Guard {
-		rows[0] = append(slices.Clip(csvColumns), guardColumn)
+		rows[0] = append(slices.Clip(rows[0]), guardColumn)
+	}
+	if withRules {
+		rows[0] = append(slices.Clip(rows[0]), rulesColumn)
 	}
 	for _, e := range entries {
 		if e.Trashed {
@@ -46,6 +57,12 @@ func (c CSV) Write(w io.Writer, entries []keystead.Entry) error {
 				}
 			}
 			cells = append(cells, strings.Join(guarded, " "))
+		}
+		if rules := csvRules(e.Fields); rules != nil {
+			text, _ := json.Marshal(rules) // Strings cannot fail.
+			cells = append(cells, string(text))
+		} else if withRules {
+			cells = append(cells, "")
 		}
 		rows = append(rows, cells)
 	}
@@ -121,6 +138,8 @@ func (c CSV) Losses(entries []keystead.Entry) []string {
 	note("CSV leaves out earlier values", func(e keystead.Entry) bool { return len(e.History) > 0 })
 	note("CSV shows archived records among the others", func(e keystead.Entry) bool { return e.Archived })
 	note("fields that have no column go into the notes", func(e keystead.Entry) bool { return len(otherFields(e)) > 0 })
+	note("only Keystead reads its rules for filling from a CSV file, so another program may fill it in anywhere at its site",
+		func(e keystead.Entry) bool { return hasRules(e.Fields) })
 	note("CSV alters a value that is not UTF-8, or has a zero byte", func(e keystead.Entry) bool {
 		return slices.ContainsFunc(slices.Collect(maps.Values(e.Fields)), func(value string) bool { return asText(value) != value })
 	})
@@ -128,7 +147,7 @@ func (c CSV) Losses(entries []keystead.Entry) []string {
 		note("a value that begins with =, +, - or @ gets a ' before it, so that no spreadsheet runs it. "+
 			"Another password manager would take that for part of the value: give it the format csv-exact", HasFormula)
 	} else {
-		note("the folder becomes part of the title, and comes back to Keystead as a folder only from the format csv",
+		note("another password manager takes the folder for part of the title",
 			func(e keystead.Entry) bool { return strings.Contains(e.Path, "/") })
 		note("a spreadsheet would run a value as a formula, so do not open this file in one", HasFormula)
 	}

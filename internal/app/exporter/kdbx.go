@@ -15,6 +15,7 @@ import (
 	"github.com/tobischo/gokeepasslib/v3/wrappers"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/vault/site"
 )
 
 // How a record is spelled in KDBX, which the importer undoes.
@@ -116,7 +117,7 @@ func database(entries []keystead.Entry) *kp.Database {
 			inner.Binaries = append(inner.Binaries, kp.Binary{ID: len(inner.Binaries), Content: f.Data})
 		}
 		if e.Archived {
-			entry.CustomData = []kp.CustomData{{Key: KDBXArchived, Value: "true"}}
+			entry.CustomData = append(entry.CustomData, kp.CustomData{Key: KDBXArchived, Value: "true"})
 		}
 		if untidy(e.Path) {
 			entry.CustomData = append(entry.CustomData, kp.CustomData{Key: KDBXPath, Value: e.Path})
@@ -164,6 +165,9 @@ func version(id kp.UUID, title string, fields map[string]string, created, modifi
 	e.UUID, e.AutoType.Enabled = id, wrappers.NewBoolWrapper(true)
 	e.Times.CreationTime = &wrappers.TimeWrapper{Time: created}
 	e.Times.LastModificationTime = &wrappers.TimeWrapper{Time: modified}
+	for _, setting := range KDBXRules(fields) {
+		e.CustomData = append(e.CustomData, kp.CustomData{Key: setting.Key, Value: setting.Value})
+	}
 	rest := maps.Clone(fields)
 	// A protected value is stored as Base64, which also carries what XML cannot.
 	put := func(key, value string, secret bool) {
@@ -201,7 +205,7 @@ func version(id kp.UUID, title string, fields map[string]string, created, modifi
 	stale := staleTimeOtp(fields)
 	for _, name := range slices.Sorted(maps.Keys(rest)) {
 		key := escape(name)
-		if stale && strings.HasPrefix(name, timeOtp) {
+		if stale && strings.HasPrefix(name, timeOtp) || site.Governs(name, rest[name]) {
 			key = KDBXEscape + name
 		}
 		put(key, rest[name], true)

@@ -39,6 +39,9 @@ func KDBXLosses(entries []keystead.Entry) []string {
 		if marked {
 			losses = append(losses, fmt.Sprintf("%q: a value begins with a byte order mark (U+FEFF), which KeePassXC drops", e.Path))
 		}
+		if !e.Trashed && hiddenInKDBX(e.Fields) {
+			losses = append(losses, fmt.Sprintf("%q: KeePassXC has no such rule for matching, so the entry is hidden from its browser extension", e.Path))
+		}
 		losses = append(losses, misreadings(e)...)
 		for _, f := range e.Files {
 			names = append(names, f.Name)

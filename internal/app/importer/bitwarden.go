@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"strings"
+
+	"keystead.example/keystead/internal/vault/site"
 )
 
 var bitwardenCategories = categories{
@@ -11,6 +13,11 @@ var bitwardenCategories = categories{
 }
 
 const bitwardenHidden = "1" // a type of custom field
+
+// bitwardenMatches gives our names for the ways to match an address, of which bitwardenPattern is one more.
+var bitwardenMatches = map[string]string{"": "", "0": "", "1": site.MatchHost, "2": site.MatchPrefix, "3": site.MatchExact, "5": site.Never}
+
+const bitwardenPattern = "4"
 
 func isBitwarden(doc object) bool {
 	if doc["encrypted"] == false {
@@ -74,8 +81,11 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport, attachments bit
 	it.add("password", login.text("password"))
 	it.add("totp", login.text("totp"))
 	for _, uri := range login.children("uris") {
-		it.add("url", uri.text("uri"))
-		r.leave("autofill settings", uri.drop("match"))
+		if way := uri.text("match"); way == bitwardenPattern {
+			it.rule(site.FieldPattern, uri.text("uri"))
+		} else {
+			it.matchedBy(bitwardenMatches, way, uri.text("uri"))
+		}
 		r.leave(derivedValues, uri.drop("uriChecksum"))
 	}
 	it.closeIfLogin()
@@ -115,12 +125,20 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport, attachments bit
 		it.doubt("it has attachments that the export lacks; Bitwarden's ZIP export holds them")
 	}
 
-	r.leave("autofill settings", login.drop("autofillOnPageLoad"))
-	r.leave("password re-prompts", o.drop("reprompt"))
+	if login.text("autofillOnPageLoad") == "false" {
+		it.ruleWord(site.OnRequest)
+	}
+	r.bitwardenReprompt(it, o.drop("reprompt"))
 	o.child("secureNote").drop("type")
 	o.drop("id", "attachments", "organizationId", "key", "object")
 	it.rest("", o)
 	return it
+}
+
+func (r *reader) bitwardenReprompt(it *item, asks bool) {
+	if r.leave("password re-prompts", asks); asks && it.hasAddress() {
+		it.neverBecause("Bitwarden asked for the master password before filling it in, and Keystead cannot")
+	}
 }
 
 func (r *reader) bitwardenRow(it *item, row *row) {
@@ -138,7 +156,7 @@ func (r *reader) bitwardenRow(it *item, row *row) {
 	joined := row.take("loginuri")
 	addresses, sure := splitURLs(joined)
 	for _, address := range addresses {
-		it.add("url", address)
+		it.address(address, "")
 	}
 	if !sure {
 		it.keepWhole("addresses", joined)
@@ -148,7 +166,7 @@ func (r *reader) bitwardenRow(it *item, row *row) {
 		it.category = kind
 	}
 	it.Archived = row.take("archiveddate") != ""
-	r.leave("password re-prompts", isTrue(row.take("reprompt")))
+	r.bitwardenReprompt(it, isTrue(row.take("reprompt")))
 
 	// The fields are lines of "name: value", with nothing escaped.
 	text := row.take("fields")

@@ -180,7 +180,7 @@ func (row *row) login(it *item) {
 	}
 	it.add("username", row.take("username"))
 	it.add("password", row.take("password"))
-	it.add("url", row.take("url", "website"))
+	it.address(row.take("url", "website"), "")
 	it.add("notes", row.take("notes", "note"))
 	it.add("totp", row.take("totp", "otpauth", "otpurl", "otpsecret"))
 	it.add("tags", row.take("tags"))

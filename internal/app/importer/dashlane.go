@@ -23,7 +23,7 @@ func (r *reader) dashlane(doc object) error {
 			email, _ := scalar(o["email"])
 			it.add("username", cmp.Or(o.text("login"), email))
 			it.add("password", o.text("password"))
-			it.add("url", o.text("domain"))
+			it.address(o.text("domain"), "")
 			it.add("notes", o.text("note"))
 			it.rest("", o)
 			if err := r.finish(it); err != nil {

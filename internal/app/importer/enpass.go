@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"keystead.example/keystead/internal/vault/site"
 )
 
 var enpassCategories = categories{"login": "", "password": "", "note": "", "creditcard": "card", "license": "licence"}
@@ -67,7 +69,9 @@ func (r *reader) enpassItem(o object, folders folderTree) *item {
 	}
 	r.leave(derivedValues, o.drop("subtitle"))
 	r.leave("icons", o.drop("icon"))
-	r.leave("autofill settings", o.drop("auto_submit"))
+	if o.text("auto_submit") == "0" && it.hasAddress() {
+		it.ruleWord(site.NoSubmit)
+	}
 	o.drop("uuid", "template_type")
 	it.rest("", o)
 	return it
@@ -134,7 +138,11 @@ func (it *item) enpassLogin(fields []*enpassField) {
 		if f.value == "" || !slices.Contains([]string{"username", "email", "password", "url", "totp"}, f.kind) || taken && !repeats {
 			continue
 		}
-		f.stored = it.custom(f.kind, f.value)
+		if f.kind == "url" {
+			f.stored = it.address(f.value, "")
+		} else {
+			f.stored = it.custom(f.kind, f.value)
+		}
 		if (!first || it.category != "") && fold(f.label) != f.kind {
 			it.add(f.stored+" label", f.label)
 		}
@@ -174,7 +182,7 @@ func (r *reader) enpassRow(it *item, row *row) {
 	for ; len(pairs) >= 2; pairs = pairs[2:] {
 		label, value := pairs[0], pairs[1]
 		if name := commonNames[fold(label)]; name != "" {
-			it.add(name, value)
+			it.common(name, value)
 		} else if label+value != "" { // in a row that a spreadsheet padded, the label may be the note
 			it.custom(label, value)
 		}

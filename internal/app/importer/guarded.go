@@ -1,12 +1,15 @@
 package importer
 
 import (
+	"encoding/json"
+	"maps"
+	"slices"
 	"strings"
 
 	"keystead.example/keystead/internal/vault/records"
 )
 
-// guardedRow reads Keystead's own CSV, whose last column names the cells that were given an apostrophe.
+// guardedRow reads Keystead's own CSV, in which one column names the cells that were given an apostrophe, and one has the rules.
 func (r *reader) guardedRow(it *item, row *row) {
 	for name := range strings.FieldsSeq(row.take("keysteadguarded")) {
 		if i, ok := row.column[fold(name)]; ok && i < len(row.cells) {
@@ -19,5 +22,14 @@ func (r *reader) guardedRow(it *item, row *row) {
 	}
 	slash := strings.LastIndexByte(path, '/')
 	it.folder, it.title = splitFolder(path[:max(slash, 0)], "/"), path[slash+1:]
+	it.rule("url", row.take("url"))
 	row.login(it)
+	var rules map[string]string
+	if text := row.take("keysteadrules"); text != "" && json.Unmarshal([]byte(text), &rules) != nil {
+		it.add("rules as exported", text)
+		it.neverBecause("its rules for filling cannot be read")
+	}
+	for _, name := range slices.Sorted(maps.Keys(rules)) {
+		it.store(name, rules[name])
+	}
 }

@@ -39,6 +39,7 @@ type item struct {
 
 	oldValues  []oldValue
 	sections   []string
+	addresses  map[string]bool // see furtherAddress
 	fieldNames names
 	fileNames  names
 	doubts     []string
@@ -101,8 +102,18 @@ func (it *item) add(name, value string) {
 }
 
 // custom stores a field that the owner made, even an empty one, since its name may
-// be all that it has to say. It returns the name used: url, then url2, url3.
+// be all that it has to say. It returns the name used: pin, then pin2, pin3.
 func (it *item) custom(name, value string) string {
+	if it.ours || !site.Governs(cleanName(name), value) {
+		return it.store(name, value)
+	}
+	stored := it.store("custom "+cleanName(name), value)
+	it.doubt("its custom field %q has no say in where it is filled in, so it is kept in %q", cleanName(name), stored)
+	return stored
+}
+
+// store is custom under any name.
+func (it *item) store(name, value string) string {
 	if !it.afford(len(name)) || it.crowded() {
 		return ""
 	}
@@ -138,7 +149,7 @@ func (it *item) closeLogin() {
 
 // closeIfLogin is closeLogin for a product that has other kinds of item too. A note's "password" is the only one that it has.
 func (it *item) closeIfLogin() {
-	if it.Fields["username"]+it.Fields["password"]+it.Fields["url"] != "" {
+	if it.Fields["username"]+it.Fields["password"] != "" || it.hasAddress() {
 		it.closeLogin()
 	}
 }
@@ -271,6 +282,7 @@ func (r *reader) finish(it *item) error {
 		}
 	}
 	it.checkPasskey()
+	it.checkRules()
 	it.checkCharacters()
 	it.attachLongValues(it.Fields, "")
 	for _, past := range it.History {

@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/app/exporter"
 	"keystead.example/keystead/internal/app/kdbx"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/site"
 )
 
 // keepassTree turns the groups of an opened database into entries.
@@ -20,26 +21,28 @@ type keepassTree struct {
 	expander *kdbx.Expander
 	// ours says that Keystead made the file, though KeePass may have edited it since.
 	ours bool
+	// keeMatches has ways to match, by domain.
+	keeMatches map[string]string
 }
 
 func (r *reader) keepass(db *kdbx.Database) error {
-	t := keepassTree{reader: r, db: db, expander: db.Expander(), ours: db.Generator == exporter.KDBXGenerator}
+	t := keepassTree{reader: r, db: db, expander: db.Expander(), ours: db.Generator == exporter.KDBXGenerator, keeMatches: keeMatches(db)}
 	for i := range db.Roots {
-		if err := t.group(&db.Roots[i], nil, false); err != nil {
+		if err := t.group(&db.Roots[i], nil, false, inherited{}.under(&db.Roots[i], false)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (t keepassTree) group(g *kdbx.Group, folder []string, trashed bool) error {
+func (t keepassTree) group(g *kdbx.Group, folder []string, trashed bool, settings inherited) error {
 	if len(folder) > maxDepth && !t.ours { // An earlier release made a group of every folder.
 		return errTooDeep
 	}
 	first := len(t.Entries)
 	t.leave("tags of groups", g.Tags != "")
 	for i := range g.Entries {
-		it, err := t.entry(&g.Entries[i], folder)
+		it, err := t.entry(&g.Entries[i], folder, settings)
 		if err != nil {
 			return err
 		}
@@ -56,7 +59,7 @@ func (t keepassTree) group(g *kdbx.Group, folder []string, trashed bool) error {
 			below = folder
 		}
 		t.leave("empty folders", !isBin && len(child.Entries)+len(child.Groups) == 0)
-		if err := t.group(child, below, trashed || isBin); err != nil {
+		if err := t.group(child, below, trashed || isBin, settings.under(child, isBin)); err != nil {
 			return err
 		}
 	}
@@ -80,7 +83,7 @@ func (t keepassTree) groupNotes(g *kdbx.Group, entries []keystead.Entry) {
 	t.warn("the notes of the group %q have no entry to go with, and are left behind", g.Name)
 }
 
-func (t keepassTree) entry(e *kdbx.Entry, folder []string) (*item, error) {
+func (t keepassTree) entry(e *kdbx.Entry, folder []string, groups inherited) (*item, error) {
 	it := t.fields(e)
 	it.folder = folder
 	writtenTitle := it.title
@@ -93,12 +96,13 @@ func (t keepassTree) entry(e *kdbx.Entry, folder []string) (*item, error) {
 				it.Path = data.Value
 			}
 		default:
-			t.leave("plug-in settings", true)
+			t.leave("plug-in settings", !isFillSetting(data.Key))
 		}
 	}
 	if err := t.expand(it, e, t.expander, t.ours); err != nil {
 		return nil, err
 	}
+	t.rules(it, e, groups)
 	it.Created = it.keepassTime("created", e.Times.CreationTime)
 	it.Modified = it.keepassTime("modified", e.Times.LastModificationTime)
 	attached := map[kdbx.Blob]bool{}
@@ -116,6 +120,7 @@ func (t keepassTree) entry(e *kdbx.Entry, folder []string) (*item, error) {
 	for i := range e.History {
 		old := &e.History[i]
 		past := t.fields(old)
+		t.rules(past, old, groups)
 		if past.folder, past.Path = folder, it.Path; past.title == writtenTitle {
 			past.place()
 		} else {
@@ -133,6 +138,17 @@ func (t keepassTree) entry(e *kdbx.Entry, folder []string) (*item, error) {
 	t.leave("icons", cmp.Or(e.IconID, "0") != "0" || e.CustomIconUUID.Hex() != "")
 	t.leave("colours", e.ForegroundColor != "" || e.BackgroundColor != "")
 	return it, nil
+}
+
+// expire takes the field's name from a custom one, which is then only a note.
+func (it *item) expire(when time.Time) {
+	note, taken := it.Fields[site.FieldExpires]
+	if taken {
+		it.store(site.FieldExpires, note)
+		it.Fields[site.FieldExpires] = when.Format(time.RFC3339)
+	} else {
+		it.store(site.FieldExpires, when.Format(time.RFC3339))
+	}
 }
 
 // keepassTime keeps a time that cannot be read as text, in the field name.
@@ -153,32 +169,36 @@ func (t keepassTree) fields(e *kdbx.Entry) *item {
 		switch name, standard := exporter.KDBXFields[s.Key]; {
 		case s.Key == "Title" && it.title == "":
 			it.title = s.Value
+		case name == "url" && t.ours:
+			it.rule(name, s.Value)
 		case standard:
-			it.add(name, s.Value)
-		case strings.HasPrefix(s.Key, exporter.KDBXExtraURL):
+			it.common(name, s.Value)
+		case strings.HasPrefix(s.Key, exporter.KDBXExtraURL), !t.ours && !s.Protected && furtherURL().MatchString(s.Key):
 			urls = append(urls, s)
 		case s.Key != "otp":
 			custom = append(custom, s)
 		}
 	}
-	slices.SortStableFunc(urls, func(a, b kdbx.Pair) int {
-		return cmp.Or(len(a.Key)-len(b.Key), strings.Compare(a.Key, b.Key))
-	})
-	for _, s := range urls {
-		it.add("url", s.Value)
-	}
+	it.keepassAddresses(urls)
 	it.keepassTOTP(e, t.ours)
 	if !t.ours {
 		it.closeLogin()
 	}
 	for _, s := range custom {
 		hidden := s.Protected && !t.ours // our export protects every one
-		it.custom(it.typed(strings.TrimPrefix(s.Key, exporter.KDBXEscape), !hidden, hidden), s.Value)
+		switch name, escaped := strings.CutPrefix(s.Key, exporter.KDBXEscape); {
+		case escaped && site.Governs(name, s.Value): // from our export, even if another program has saved that since
+			it.store(name, s.Value)
+		case site.IsPlugIn(name) && !t.ours:
+			it.custom(name+" as exported", s.Value)
+		default:
+			it.custom(it.typed(name, !hidden, hidden), s.Value)
+		}
 	}
 	it.add("tags", e.Tags)
 	if e.Times.Expires.True() {
 		if expires := it.keepassTime("expires", e.Times.ExpiryTime); !expires.IsZero() {
-			it.add("expires", expires.Format(time.RFC3339))
+			it.expire(expires)
 		}
 	}
 	it.add("url override", e.OverrideURL)

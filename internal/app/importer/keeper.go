@@ -35,7 +35,7 @@ func (r *reader) keeperItem(o object) *item {
 	it.Modified = it.time("modified", o.text("last_modified"))
 	it.add("username", o.text("login"))
 	it.add("password", o.text("password"))
-	it.add("url", o.text("login_url"))
+	it.address(o.text("login_url"), "")
 	it.add("notes", o.text("notes"))
 	for i, f := range o.children("folders") {
 		path := strings.Trim(f.text("shared_folder")+`\`+f.text("folder"), `\`)
@@ -48,7 +48,13 @@ func (r *reader) keeperItem(o object) *item {
 	}
 	fields := o.child("custom_fields")
 	for _, key := range slices.Sorted(maps.Keys(fields)) {
-		it.rest(it.keeperFieldName(key), fields[key])
+		name := it.keeperFieldName(key)
+		if name == "url" && strings.HasPrefix(key, "$url") { // a further address
+			for _, address := range append(fields.texts(key), fields.text(key)) {
+				it.address(address, "")
+			}
+		}
+		it.rest(name, fields[key])
 		delete(fields, key)
 	}
 	o.drop("uid")

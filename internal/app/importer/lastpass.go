@@ -18,7 +18,7 @@ func (r *reader) lastPassRow(it *item, row *row) {
 			row.skip = true
 		}
 	default:
-		it.add("url", address)
+		it.address(address, "")
 	}
 	row.login(it)
 	if address != "http://sn" || !strings.HasPrefix(extra, "NoteType:") {

@@ -1,5 +1,7 @@
 package importer
 
+import "keystead.example/keystead/internal/vault/site"
+
 // layout is the CSV of one product.
 type layout struct {
 	product  string
@@ -16,7 +18,7 @@ type layout struct {
 // layouts are tried in order, so the most particular come first.
 var layouts = []layout{
 	{product: "Bitwarden", needs: "name,loginusername,loginpassword", read: (*reader).bitwardenRow,
-		lacks: "Bitwarden's CSV export holds no cards, identities, passkeys or attachments; its ZIP export does"},
+		lacks: "Bitwarden's CSV export holds no cards, identities, passkeys, attachments or rules for matching addresses; its ZIP export does"},
 	{product: "LastPass", needs: "url,password,extra,grouping", read: (*reader).lastPassRow},
 	{product: "Proton Pass", needs: "type,name,password,note,createtime", read: (*reader).protonRow},
 	{product: "KeePassXC", needs: "group,title,username,password,icon,lastmodified", lacks: unmarkedBin, read: (*reader).keepassRow},
@@ -35,6 +37,7 @@ var layouts = []layout{
 	{product: "RoboForm", needs: "name,url,matchurl,login,password", ragged: true, read: (*reader).roboFormRow},
 	{product: "1Password", needs: "title,password,otpauth,archived", read: (*reader).plainRow},
 	{product: "Keystead", needs: "title,url,username,password,keysteadguarded", read: (*reader).guardedRow},
+	{product: "Keystead", needs: "title,url,username,password,keysteadrules", read: (*reader).guardedRow},
 	{product: "Safari", needs: "title,url,username,password", only: "notes,otpauth", read: (*reader).plainRow},
 	{product: "Chrome", needs: "name,url,username,password", only: "note", optional: 1, read: (*reader).plainRow},
 	{needs: "password,username", read: (*reader).unknownRow},
@@ -64,9 +67,21 @@ func (r *reader) unknownRow(it *item, row *row) {
 	}
 	for i, cell := range row.cells[:min(len(row.cells), len(row.keys))] {
 		if name := commonNames[row.keys[i]]; name != "" && it.Fields[name] == "" {
-			it.add(name, cell)
+			it.common(name, cell)
+			row.cells[i] = ""
+		} else if site.IsField(row.names[i]) {
+			it.address(cell, "")
 			row.cells[i] = ""
 		}
+	}
+}
+
+// common adds a field that has one of commonNames.
+func (it *item) common(name, value string) {
+	if name == "url" {
+		it.address(value, "")
+	} else {
+		it.add(name, value)
 	}
 }
 

@@ -18,7 +18,7 @@ func (r *reader) nordPassRow(it *item, row *row) {
 	if json.Unmarshal([]byte(row.peek("additionalurls")), &addresses) == nil {
 		row.take("additionalurls")
 		for _, address := range addresses {
-			it.add("url", address)
+			it.address(address, "")
 		}
 	}
 	var fields []struct{ Label, Type, Value string }

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"keystead.example/keystead/internal/vault/site"
 )
 
 // onePasswordCategories leaves logins, notes and bare passwords without a category.
@@ -97,19 +99,7 @@ func (r *reader) onePasswordItem(o object, files *archive) *item {
 	}
 	it.add("password", details.text("password"))
 	it.add("notes", details.text("notesPlain"))
-	first := overview.text("url")
-	it.add("url", first)
-	for _, link := range overview.children("urls") {
-		name := "url"
-		if address := link.text("url"); address != first && address != "" {
-			name = it.custom("url", address)
-		}
-		if label := link.text("label"); label != "website" {
-			it.add(name+" label", label)
-		}
-		mode := link.text("mode")
-		r.leave("autofill settings", mode != "" && mode != "default")
-	}
+	it.onePasswordAddresses(overview.text("url"), overview.children("urls"))
 	for _, section := range details.children("sections") {
 		var stored []string
 		for _, field := range section.children("fields") {
@@ -147,6 +137,29 @@ func (r *reader) onePasswordItem(o object, files *archive) *item {
 	o.drop("uuid")
 	it.rest("", o)
 	return it
+}
+
+// onePasswordMatches gives our names for the ways to match an address.
+var onePasswordMatches = map[string]string{"": "", "default": "", "host": site.MatchHost, "never": site.Never}
+
+// onePasswordAddresses reads an item's links. First repeats one of them, without its mode.
+func (it *item) onePasswordAddresses(first string, links []object) {
+	main := slices.IndexFunc(links, func(link object) bool { return link.peek("url") == first })
+	if main < 0 {
+		it.address(first, "")
+	} else {
+		links = slices.Concat(links[main:main+1], links[:main], links[main+1:])
+	}
+	for _, link := range links {
+		address, mode := link.text("url"), link.text("mode")
+		name := cmp.Or(it.matchedBy(onePasswordMatches, mode, address), "url")
+		if label := link.text("label"); label != "website" {
+			it.add(name+" label", label)
+		}
+		if _, err := site.Parse(address); err == nil && mode == "never" && (len(links) > 1 || main < 0 && first != "") {
+			it.rule(site.FieldBlocked, address) // or another address could let it in
+		}
+	}
 }
 
 // onePasswordField reads one field of a section, and returns the name it was given.

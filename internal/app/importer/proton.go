@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"keystead.example/keystead/internal/vault/site"
 )
 
 const protonTrashed = "2"
@@ -17,9 +19,11 @@ var (
 		"cardType": {"0": "", "1": "Other", "2": "Visa", "3": "Mastercard", "4": "American Express"},
 		"security": {"0": "", "1": "WPA", "2": "WPA2", "3": "WPA3", "4": "WEP"},
 	}
-	// protonURLNames keeps out of "url" what is not a site to sign in to, by its autofill mode.
-	protonURLNames = map[string]string{"2": "never fill on", "4": "fill on pattern", "5": "fill on pattern"}
+	// protonMatches gives our names for the autofill modes of an address. Those below are the others.
+	protonMatches = map[string]string{"": "", "0": "", "1": site.MatchHost, "3": site.MatchPrefix, "6": site.MatchExact}
 )
+
+const protonNever, protonGlob, protonRegexp = "2", "4", "5"
 
 func isProton(doc object) bool {
 	vaults := doc.child("vaults")
@@ -88,7 +92,10 @@ func (r *reader) protonItem(o object, files *archive) *item {
 		it.attachFirst(files.named("files/"+strings.NewReplacer("/", "_", `\`, "_").Replace(name)), name)
 	}
 
-	r.leave("autofill settings", data.drop("platformSpecific"))
+	for _, app := range data.child("platformSpecific").child("android").children("allowedApps") {
+		it.app(app.text("packageName"), len(app.texts("hashes")) > 0)
+	}
+	data.drop("platformSpecific")
 	metadata.drop("itemUuid")
 	o.drop("itemId", "shareId", "contentFormatVersion", "shareCount")
 	it.rest("", o)
@@ -98,23 +105,43 @@ func (r *reader) protonItem(o object, files *archive) *item {
 // protonURLs reads a login's addresses. Rules are all of them, each with an autofill mode;
 // plain repeats those of the default mode, and is all that an older export has.
 func (r *reader) protonURLs(it *item, plain []string, rules []object) {
-	listed := map[string]bool{}
+	ruled := map[string]bool{}
+	for _, rule := range rules {
+		ruled[rule.peek("url")] = true
+	}
 	for _, address := range plain {
-		it.add("url", address)
-		listed[address] = true
+		if !ruled[address] {
+			it.address(address, "")
+		}
 	}
 	for _, rule := range rules {
-		address, mode := rule.text("url"), rule.text("mode")
-		if name, special := protonURLNames[mode]; special {
-			it.add(name, address)
-			continue
-		}
-		r.leave("autofill settings", cmp.Or(mode, "0") != "0")
-		if !listed[address] {
-			it.add("url", address)
-			listed[address] = true
+		switch address, mode := rule.text("url"), rule.text("mode"); {
+		case address == "":
+		case mode == protonNever:
+			it.rule(site.FieldBlocked, address)
+			it.doubt("Proton Pass withheld it from one page, and %q withholds it from those under that too", site.FieldBlocked)
+		case mode == protonGlob:
+			it.rule(site.FieldPattern, globPattern(address, protonWildcards))
+		case mode == protonRegexp:
+			it.rule(site.FieldPattern, "(?-i)"+address)
+		default:
+			if it.matchedBy(protonMatches, mode, address); protonMatches[mode] == site.MatchExact {
+				it.doubt("an exact address is matched with its query too, which Proton Pass may have ignored")
+			}
 		}
 	}
+}
+
+// protonWildcards spells a part of a pattern, in which "*" stops at a dot or a slash, and "**" does not.
+func protonWildcards(part string, inHost bool) string {
+	pieces := strings.Split(part, "**")
+	for i, piece := range pieces {
+		pieces[i] = site.Wildcards(piece, "[^./]*")
+	}
+	if inHost {
+		return strings.Join(pieces, "[^/]*")
+	}
+	return strings.Join(pieces, ".*")
 }
 
 // protonUser keeps both, and signs in with the address where there is no user name.

@@ -17,7 +17,9 @@ func (r *reader) roboFormRow(it *item, row *row) {
 	it.add("password", row.take("pwd"))
 	row.login(it)
 	if match := row.take("matchurl"); match != it.Fields["url"] {
-		it.add("match url", match)
+		if it.add("match url", match); match != "" && host(match) != host(it.Fields["url"]) {
+			it.doubt("RoboForm matched it with another site, which is kept in %q; it is filled in only at %q", "match url", "url")
+		}
 	}
 	// The form's fields begin in the last column, and go on in as many cells as they need.
 	first, has := row.column["rffieldsv2"]

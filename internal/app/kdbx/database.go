@@ -14,6 +14,7 @@ type Database struct {
 	HeaderHash string  `xml:"Meta>HeaderHash"`
 	RecycleBin UUID    `xml:"Meta>RecycleBinUUID"`
 	Pool       []Blob  `xml:"Meta>Binaries>Binary"` // attachments, before KDBX 4
+	CustomData []Pair  `xml:"Meta>CustomData>Item"`
 	Roots      []Group `xml:"Root>Group"`
 
 	files map[string][]byte // by ID
@@ -26,6 +27,10 @@ type Group struct {
 	Name, Notes, Tags string
 	Entries           []Entry `xml:"Entry"`
 	Groups            []Group `xml:"Group"`
+
+	// These are neither true nor false if the group above decides.
+	EnableSearching, EnableAutoType Bool
+	CustomData                      []Pair `xml:"CustomData>Item"`
 }
 
 // Entry is a record, or an earlier version of one.
@@ -39,6 +44,7 @@ type Entry struct {
 		Expires                                        Bool
 	}
 	AutoType struct {
+		Enabled         Bool
 		DefaultSequence string
 		Associations    []struct{ Window, KeystrokeSequence string } `xml:"Association"`
 	}
@@ -130,6 +136,11 @@ type Bool string
 
 // True reads it.
 func (b Bool) True() bool { return b == "1" || strings.EqualFold(strings.TrimSpace(string(b)), "true") }
+
+// False is not the opposite of True, since a value may be missing or "null".
+func (b Bool) False() bool {
+	return b == "0" || strings.EqualFold(strings.TrimSpace(string(b)), "false")
+}
 
 // UUID is an ID as the file spells it.
 type UUID string

@@ -39,6 +39,7 @@ var (
 	GetAll      = shaped(method("get-all", NeedsKeys, func(v *vault, paths []string) ([]keystead.Record, error) { return v.GetAll(paths...) }), newRecords)
 	Inspect     = shaped(method("inspect", NeedsKeys, (*vault).Inspect), newRecord)
 	Logins      = shaped(method("logins", NeedsKeys, (*vault).Logins), newRecords)
+	HTTPLogins  = shaped(method("http-logins", NeedsKeys, (*vault).HTTPLogins), newRecords)
 	History     = shaped(method("history", NeedsKeys, (*vault).History), newValues)
 	Held        = shaped(query("held", NeedsKeys, (*vault).Held), newValues)
 	Conflicts   = shaped(query("conflicts", NeedsKeys, (*vault).Conflicts), newConflicts)

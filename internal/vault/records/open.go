@@ -18,7 +18,7 @@ var openFields = []string{
 
 // IsSecret errs towards hiding: an imported field of any name may hold a PIN.
 func IsSecret(field string) bool {
-	return !slices.Contains(openFields, strings.TrimRight(field, "0123456789"))
+	return !site.IsRule(field) && !slices.Contains(openFields, strings.TrimRight(field, "0123456789"))
 }
 
 // Masked returns a value with mask in place of what is secret. An address may hold a password, also in a title.
@@ -26,7 +26,7 @@ func Masked(field, value, mask string) string {
 	switch {
 	case IsSecret(field):
 		return mask
-	case site.IsField(field) || strings.Contains(value, "://"):
+	case site.IsField(field) || strings.HasPrefix(field, site.FieldBlocked) || strings.Contains(value, "://"):
 		return site.Mask(value, mask)
 	}
 	return value

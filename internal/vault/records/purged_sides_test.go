@@ -20,6 +20,6 @@ func TestASettledAddressGetsNothingOfTheOtherSiteAfterAPurgeOfHistory(t *testing
 		recordstest.Equal(t, "refused", errors.Is(err, records.ErrInvalid), true)
 		a.Save(edit.Put(a.State, a.Now, a.Random, answer))
 		a.PurgeHistory("login")
-		recordstest.Equal(t, "the forum's key", a.Logins(recordstest.Must(site.Parse("forum.test")))[0].Fields["totp"], want)
+		recordstest.Equal(t, "the forum's key", a.Logins(recordstest.Must(site.ParsePage("forum.test")))[0].Fields["totp"], want)
 	}
 }

@@ -139,9 +139,15 @@ func (c *Change) AppendLive(buf []Write) []Write {
 	return buf
 }
 
-// ShownFirst orders concurrent writes to one key: a value beats its removal, and an edit beats another device's import.
+// ShownFirst orders concurrent writes to one key: anything beats an import's rival, a value beats its removal, and an edit
+// beats another device's import.
 func ShownFirst(a, b Write) int {
-	return cmp.Or(FalseFirst(a.Removes(), b.Removes()), FalseFirst(a.Of.Imported(), b.Of.Imported()), NewestFirst(a.Of, b.Of))
+	return cmp.Or(FalseFirst(a.IsRival(), b.IsRival()), FalseFirst(a.Removes(), b.Removes()), FalseFirst(a.Of.Imported(), b.Of.Imported()), NewestFirst(a.Of, b.Of))
+}
+
+// IsRival reports whether an import has set a write beside the record's own, for the owner to choose.
+func (w Write) IsRival() bool {
+	return w.Flags&codec.WriteRival != 0 && w.Key != codec.KeyCreated && w.Of.Imported()
 }
 
 // Imported reports whether a change came from an imported file.

@@ -1,6 +1,7 @@
 package records
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -14,59 +15,83 @@ type siteIndex struct {
 	walk
 	built  bool
 	byHost map[string][]*Merged
-	sites  map[*Merged][]site.Site // nil until it is begun
+	hosts  map[*Merged][]string // nil until it is begun
 }
 
 func (x *siteIndex) add(r *Merged) {
-	if x.sites == nil || !r.visible || r.trashed || r.archived {
+	if x.hosts == nil || !r.visible || r.trashed || r.archived {
 		return
 	}
 	for _, w := range r.Heads(make(Heads, 0, 16)) {
-		if saved, _ := w.address(); saved.Host() != "" {
-			x.sites[r], x.byHost[saved.Host()] = append(x.sites[r], saved), append(x.byHost[saved.Host()], r)
+		saved, _ := w.address()
+		host := saved.Host()
+		if w.Key[0] == codec.TagField && !w.Unset() && site.IsPattern(w.Key[1:]) {
+			host = anyHost
+		}
+		if host != "" {
+			x.hosts[r], x.byHost[host] = append(x.hosts[r], host), append(x.byHost[host], r)
 		}
 	}
 }
 
+// anyHost stands in the index for the hosts of a pattern.
+const anyHost = "*"
+
 func (x *siteIndex) remove(r *Merged) {
-	for _, saved := range x.sites[r] {
-		host := saved.Host()
+	for _, host := range x.hosts[r] {
 		if x.byHost[host] = slices.DeleteFunc(x.byHost[host], func(other *Merged) bool { return other == r }); len(x.byHost[host]) == 0 {
 			delete(x.byHost, host)
 		}
 	}
-	delete(x.sites, r)
+	delete(x.hosts, r)
 }
 
-// Logins returns the records outside the trash and the archive that have an address, shown or in conflict, whose logins
-// a page gets. Those for the nearest host come first, and equals are in order of path.
-func (s *State) Logins(page site.Site) (out []Login) {
+// Rules returns what says where a record is filled in. An import's rival has no say until the owner has chosen it.
+func (h Heads) Rules() site.Rules {
+	rules := site.Rules{}
+	for _, w := range h {
+		if w.Key[0] == codec.TagField && !w.IsRival() {
+			rules.Add(w.Key[1:], w.Value)
+		}
+	}
+	return rules
+}
+
+// Logins returns the records outside the trash and the archive whose addresses and rules, shown or in conflict, give a page
+// their logins. Those for the nearest host come first, and equals are in order of path.
+func (s *State) Logins(page site.Page) (out []Login) {
 	x := &s.bySite
 	for !x.built {
 		s.IndexSites()
 	}
-	found := map[*Merged]bool{}
-	for _, host := range page.Hosts() {
-		nearer := len(out)
+	tried, distances := map[*Merged]bool{}, map[string]int{}
+	for _, host := range append(page.Hosts(), anyHost) {
 		for _, r := range x.byHost[host] {
-			if !found[r] && slices.ContainsFunc(x.sites[r], func(saved site.Site) bool { return saved.Host() == host && page.Gets(saved) }) {
-				found[r], out = true, append(out, s.login(r, page))
+			if tried[r] {
+				continue
+			}
+			tried[r] = true
+			if distance, ok := r.Heads(nil).Rules().Allow(page); ok {
+				l := s.login(r, page.Site)
+				out, distances[l.Path] = append(out, l), distance
 			}
 		}
-		slices.SortFunc(out[nearer:], func(a, b Login) int { return strings.Compare(a.Path, b.Path) })
 	}
+	slices.SortFunc(out, func(a, b Login) int {
+		return cmp.Or(distances[a.Path]-distances[b.Path], strings.Compare(a.Path, b.Path))
+	})
 	return out
 }
 
 // IndexSites does a little of the work of the first call of Logins, and reports whether none is left.
 func (s *State) IndexSites() (done bool) {
 	x := &s.bySite
-	if x.sites == nil {
-		x.s, x.byHost, x.sites = s, make(map[string][]*Merged, len(s.paths)), make(map[*Merged][]site.Site, len(s.paths))
+	if x.hosts == nil {
+		x.s, x.byHost, x.hosts = s, make(map[string][]*Merged, len(s.paths)), make(map[*Merged][]string, len(s.paths))
 	}
 	x.built = x.built || x.step(func(_ codec.Family, first *Merged) {
 		for m := range s.Members(first) {
-			if x.sites[m.shown] == nil {
+			if x.hosts[m.shown] == nil {
 				x.add(m.shown)
 			}
 		}

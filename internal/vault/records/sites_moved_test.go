@@ -14,6 +14,6 @@ func TestALoginThatMovesToHTTPSIsNoLongerGivenToHTTP(t *testing.T) {
 	page := recordstest.Must(site.Parse("http://a.test"))
 	for i, address := range []string{"http://a.test", "https://a.test"} {
 		d.Save(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: "x", Set: map[string]string{"url": address}}))
-		recordstest.Equal(t, "logins", len(d.Logins(page)), 1-i)
+		recordstest.Equal(t, "logins", len(d.Logins(site.Page{Site: page})), 1-i)
 	}
 }

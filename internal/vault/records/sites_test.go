@@ -48,7 +48,7 @@ func TestLoginsFollowEveryChange(t *testing.T) {
 				recordstest.Meet(devices...)
 			default:
 				page := recordstest.Must(site.Parse(rapid.SampledFrom(addresses[:4]).Draw(t, "page")))
-				recordstest.Equal(t, "logins", slices.Sorted(slices.Values(lists.Map(d.Logins(page), func(l records.Login) string { return l.Path }))), loginsByScan(d.State, page))
+				recordstest.Equal(t, "logins", slices.Sorted(slices.Values(lists.Map(d.Logins(site.Page{Site: page}), func(l records.Login) string { return l.Path }))), loginsByScan(d.State, page))
 			}
 		}
 	})

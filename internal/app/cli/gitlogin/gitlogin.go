@@ -57,7 +57,7 @@ func (c Credential) URL() string {
 
 // Addresses returns those under which the vault may have a login. Outside the web, as in smtp://ann@host, a user is part of one.
 func (c Credential) Addresses() []string {
-	address := c.Site.String()
+	address := c.URL()
 	named, err := site.Parse(strings.Replace(address, "://", "://"+url.User(c.Username).String()+"@", 1))
 	if err != nil || named == c.Site {
 		return []string{address}
