@@ -78,7 +78,15 @@ func Main(ctx context.Context) int {
 		a.askOfRemovals()
 	}
 	err = cmp.Or(err, a.finish())
-	return a.report(cmd, err)
+	return a.report(cmd, cmp.Or(closeOutput(), err)) // Exit 7 would say that the output has been written.
+}
+
+// closeOutput closes stdout if that is a file, since a mounted cloud folder reports a failed write only then.
+func closeOutput() error {
+	if info, err := os.Stdout.Stat(); err == nil && info.Mode().IsRegular() {
+		return os.Stdout.Close()
+	}
+	return nil
 }
 
 func (a *app) root() *cobra.Command {
