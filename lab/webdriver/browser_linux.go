@@ -228,7 +228,7 @@ const (
 // Type presses a key for each character.
 func (b *Browser) Type(text string) {
 	b.Helper()
-	var keys []Object
+	keys := []Object{}
 	for _, r := range text {
 		keys = append(keys, Object{"type": "keyDown", "value": string(r)}, Object{"type": "keyUp", "value": string(r)})
 	}

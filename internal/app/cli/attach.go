@@ -135,5 +135,17 @@ func (a *app) attachmentCmd() *cobra.Command {
 		return save(a, ops.Detach, ops.FileName{Path: args[0], Name: args[1]},
 			fmt.Sprintf("remove %q", args[1]), fmt.Sprintf("removed %q from %q", args[1], args[0]))
 	})
-	return a.parent("attachment", "List, get or remove attachments", ls, get, rm)
+	return a.parent("attachment", "List, get or remove attachments", ls, get, a.attachmentVersionCmd(), rm)
+}
+
+func (a *app) attachmentVersionCmd() *cobra.Command {
+	var out outfile.File
+	cmd := a.command("version ID [FILE]", "Write the attachment that has this ID in `held`, `conflicts` or `history`", 1, 2, func(args []string) error {
+		if err := out.Choose(args[1:]); err != nil {
+			return err
+		}
+		return download(a, out, ops.ReadAttachmentValue, args[0])
+	})
+	out.Register(cmd)
+	return cmd
 }

@@ -88,30 +88,6 @@ func (a *app) serversCmd() *cobra.Command {
 		return nil
 	}
 	cmd := a.command("servers", "Show or replace the vault's server list", 0, 0, show)
-	cmd.AddCommand(a.command("show", "Print the server list, in the form that `join --servers` reads", 0, 0, show), a.setServersCmd())
-	return cmd
-}
-
-func (a *app) setServersCmd() *cobra.Command {
-	var yes bool
-	cmd := a.command("set FILE|URL", "Adopt a server list on all devices", 1, 1, func(args []string) error {
-		servers, err := a.readServers(args[0])
-		if err != nil {
-			return err
-		}
-		if err := a.confirmIfEmpty(args[0], servers, yes); err != nil {
-			return err
-		}
-		_, err = call(a, ops.SetServers, servers)
-		if errors.Is(err, keystead.ErrListOrder) && a.console.Confirm(yes, "%s: %v. Adopt it all the same?", args[0], err) == nil {
-			_, err = call(a, ops.ReplaceServers, servers)
-		}
-		if err != nil {
-			return fmt.Errorf("adopt %s: %w", args[0], err)
-		}
-		a.saved("adopted the server list")
-		return nil
-	})
-	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "adopt it even if it is older than the vault's, or has another publisher")
+	cmd.AddCommand(a.command("show", "Print the server list, in the form that `join --servers` reads", 0, 0, show), a.setServersCmd(), a.revertServersCmd())
 	return cmd
 }

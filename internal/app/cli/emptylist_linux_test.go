@@ -7,6 +7,6 @@ func TestAnEmptyServerListIsAskedAbout(t *testing.T) {
 	term := startTerminal(t, t.TempDir(), withVault+`
 		echo '{"version": 1, "serial": 1, "relays": [], "mailboxes": []}' >empty.json
 		keystead servers set empty.json`)
-	term.reply("names no server", "n")
+	term.reply("Adopt empty.json?", "n")
 	term.exits(1)
 }

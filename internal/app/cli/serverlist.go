@@ -9,9 +9,13 @@ import (
 	"strings"
 	"time"
 
+	"github.com/spf13/cobra"
+
+	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/system"
+	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/host/publisher"
 	"keystead.example/keystead/internal/host/transport"
 	"keystead.example/keystead/internal/proto/serverlist"
@@ -34,13 +38,81 @@ func (a *app) readServers(name string) ([]byte, error) {
 	return data, nil
 }
 
-// confirmIfEmpty asks a person before a list ends all syncing through servers. A script may rely on that.
-func (a *app) confirmIfEmpty(name string, servers []byte, yes bool) error {
-	list, err := serverlist.Parse(servers)
-	if err != nil || len(list.Relays)+len(list.Mailboxes) > 0 {
-		return err
+func (a *app) setServersCmd() *cobra.Command {
+	var yes bool
+	cmd := a.command("set FILE|URL", "Adopt a server list on all devices", 1, 1, func(args []string) error {
+		servers, err := a.readServers(args[0])
+		if err != nil {
+			return err
+		}
+		change, err := a.previewServers(servers)
+		if err != nil {
+			return err
+		}
+		// A script that moves a vault to other servers means that. One that leaves it with none has most likely lost its file's contents.
+		if change.Relays+change.Mailboxes == 0 || len(change.Dropped) > 0 && system.IsTerminal(os.Stdin) {
+			if err := a.console.Confirm(yes, "Adopt %s?", args[0]); err != nil {
+				return err
+			}
+		}
+		_, err = call(a, ops.SetServers, servers)
+		if errors.Is(err, keystead.ErrListOrder) && a.console.Confirm(yes, "%s: %v. Adopt it all the same?", args[0], err) == nil {
+			_, err = call(a, ops.ReplaceServers, servers)
+		}
+		if err != nil {
+			return fmt.Errorf("adopt %s: %w", args[0], err)
+		}
+		a.saved("adopted the server list")
+		if len(change.Dropped) > 0 {
+			console.Say("To go back, run `keystead servers revert`.")
+		}
+		return nil
+	})
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "adopt it even if it drops servers, is older than the vault's, or has another publisher")
+	return cmd
+}
+
+func (a *app) revertServersCmd() *cobra.Command {
+	var yes bool
+	cmd := a.command("revert", "Go back to the server list that the last one replaced", 0, 0, func([]string) error {
+		servers, err := ask(a, ops.PreviousServers)
+		if err != nil {
+			return err
+		}
+		if _, err := a.previewServers(servers); err != nil {
+			return err
+		}
+		if err := a.console.Confirm(yes, "Go back to that list?"); err != nil {
+			return err
+		}
+		if _, err := call(a, ops.ReplaceServers, servers); err != nil {
+			return err
+		}
+		a.saved("went back to the earlier server list")
+		return nil
+	})
+	cmd.Flags().BoolVarP(&yes, "yes", "y", false, "do not ask")
+	return cmd
+}
+
+// previewServers says what a list would change.
+func (a *app) previewServers(servers []byte) (keystead.ServerChange, error) {
+	change, err := call(a, ops.PlanServers, servers)
+	const most = 10 // A list may have thousands.
+	say := func(verb string, named []string) {
+		if len(named) > most {
+			named = append(named[:most:most], fmt.Sprintf("and %d more", len(named)-most))
+		}
+		if len(named) > 0 {
+			console.Say("That list %s: %s.", verb, strings.Join(named, ", "))
+		}
 	}
-	return a.console.Confirm(yes || !system.IsTerminal(os.Stdin), "%s names no server, so your devices would sync only directly. Adopt it?", name)
+	say("adds", change.Added)
+	say("drops", change.Dropped)
+	for _, loss := range change.Losses {
+		console.Warn("%s", loss)
+	}
+	return change, err
 }
 
 // fetchServers trusts the web site this once, as a download would, unless the address ends in the

@@ -1,7 +1,9 @@
 package ops
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -37,6 +39,7 @@ var Browse = method("browse", NeedsKeys, func(v *vault, in Browsing) (Browsed, e
 	if err != nil {
 		return Browsed{}, err
 	}
+	sortForPeople(paths)
 	page := max(0, min(in.Page, (len(paths)-1)/PageSize))
 	out := Browsed{Total: len(paths), Page: page, First: page * PageSize}
 	for _, path := range paths[out.First:min(out.First+PageSize, len(paths))] {
@@ -51,6 +54,19 @@ var Browse = method("browse", NeedsKeys, func(v *vault, in Browsing) (Browsed, e
 	}
 	return out, nil
 })
+
+// sortForPeople puts paths in the order of the alphabet, whatever their case and accents.
+func sortForPeople(paths []string) {
+	type keyed struct{ key, path string }
+	all := make([]keyed, len(paths))
+	for i, path := range paths {
+		all[i] = keyed{names.Fold(path), path}
+	}
+	slices.SortFunc(all, func(a, b keyed) int { return cmp.Or(strings.Compare(a.key, b.key), strings.Compare(a.path, b.path)) })
+	for i := range all {
+		paths[i] = all[i].path
+	}
+}
 
 func matching(v *vault, in Browsing) (paths []string, err error) {
 	words := strings.Fields(names.Fold(in.Words))

@@ -23,8 +23,9 @@ func (a actions) has(name string) bool {
 var plain = actions{
 	ops.Allowed{
 		ops.MoveVersion.Row, ops.ArchiveVersion.Row, ops.DeleteVersion.Row, ops.EmptyTrash.Row, ops.DetachVersion.Row, ops.Generate.Row,
-		ops.Resolve.Row, ops.Accept.Row, ops.Discard.Row,
+		ops.Resolve.Row, ops.Discard.Row,
 		ops.Sync.Row, ops.LastSync.Row, ops.Doctor.Row, ops.Acknowledge.Row, ops.PlanRemoval.Row, ops.PlanRenewal.Row,
+		ops.SearchPaths.Row,
 	},
 	map[string]action{
 		"events": typed((*call).events), "answer": typed((*call).answer), "start": typed((*call).start),
@@ -32,7 +33,9 @@ var plain = actions{
 		"browse": typed((*call).browse), "record": typed((*call).record), "review": typed((*call).review),
 		"lock": typed((*call).lock), "audit": typed((*call).audit), "is-weak": typed((*call).isWeak),
 		"reveal": typed((*call).reveal), "copy": typed((*call).copy), "save": typed((*call).save),
-		"code": typed((*call).code), "copy-code": typed((*call).copyCode), "undelete": typed((*call).undelete),
+		"code": typed((*call).code), "copy-code": typed((*call).copyCode), "copy-typed": typed((*call).copyTyped),
+		"undelete": typed((*call).undelete), "accept": typed((*call).accept),
+		"attachment-value": typed((*call).attachmentValue), "plan-servers": typed((*call).planServers),
 		"attach": typed((*call).attach), "attachment": typed((*call).attachment), "import": typed((*call).importFile),
 		"backup": typed((*call).backup), "backup-lacks": typed((*call).backupLacks), "proof": typed((*call).proof),
 		"overview": typed((*call).overview), "refuse": typed(decide(false)), "revoke-browser": typed((*call).revokeBrowser),

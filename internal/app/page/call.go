@@ -48,10 +48,18 @@ func (s *Server) act(w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler) // breaks the connection, so that a part is not saved as the whole
 	case err != nil:
 		_, _ = io.Copy(io.Discard, io.LimitReader(r.Body, maxImport)) // A browser reads no answer until it has sent the whole file.
-		_ = c.send("error", map[string]string{"code": keystead.ErrorCode(err), "message": err.Error()})
+		_ = c.send("error", map[string]string{"code": codeOf(err), "message": err.Error()})
 	case !c.sentFile:
 		_ = c.send("result", json.RawMessage(result))
 	}
+}
+
+// codeOf has the tab treat a daemon that stopped in a call as it does this server: the work may have been done.
+func codeOf(err error) string {
+	if errors.Is(err, daemon.ErrInterrupted) {
+		return "unanswered"
+	}
+	return keystead.ErrorCode(err)
 }
 
 func (c *call) run(name string, body io.Reader) (string, error) {

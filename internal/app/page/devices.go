@@ -100,7 +100,7 @@ func (c *call) isRemoved(id string) bool {
 
 func (c *call) renew(in struct {
 	Name, Passphrase string
-	KeepOld          bool
+	KeepOld, Anyway  bool
 }) (ops.None, error) {
-	return ops.Renew.Call(c.ctx, c.client, ops.Renewing{Name: in.Name, Passphrase: []byte(in.Passphrase), KeepOld: in.KeepOld})
+	return ops.Renew.Call(c.ctx, c.client, ops.Renewing{Name: in.Name, Passphrase: []byte(in.Passphrase), KeepOld: in.KeepOld, Anyway: in.Anyway})
 }

@@ -93,3 +93,9 @@ func (c *call) attachment(in struct{ Path, ID, Name string }) (ops.None, error) 
 		return ops.ReadAttachment.Stream(c.ctx, c.client, ops.FileName{Path: r.Path, Name: in.Name}, ops.Streams{Out: w})
 	})
 }
+
+func (c *call) attachmentValue(id string) (ops.None, error) {
+	return c.sendFile(func(w io.Writer) (ops.None, error) {
+		return ops.ReadAttachmentValue.Stream(c.ctx, c.client, id, ops.Streams{Out: w})
+	})
+}

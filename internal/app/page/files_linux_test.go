@@ -66,8 +66,9 @@ func useAServerListThatHasGrown(s *story) {
 	must(s.T, err)
 	s.click("Tools", "Change servers")
 	s.chooseAndSaveAgain("Server list", "list.json", "{}", string(list))
+	s.click("Continue")
+	s.chooseAgainIfAsked("Server list", "list.json", func() { s.click("Continue") })
 	s.givePassphrase()
-	s.chooseAgainIfAsked("Server list", "list.json", func() { s.click("Use this list") })
 	s.sees("The vault uses that list now")
 }
 

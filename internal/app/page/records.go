@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -37,13 +38,18 @@ func (s *Server) hideField(r keystead.Record, history []keystead.Value, field st
 type value struct {
 	keystead.Value
 	text
+	// Size is that of an attachment. Its digest stays hidden, since that would confirm a guess at a short file.
+	Size int64 `json:"size,omitempty"`
 }
 
 func hideValues(all []keystead.Value) (out []value) {
 	for _, v := range all {
-		shown := hide(v.Field, v.Value)
-		v.Value = ""
-		out = append(out, value{v, shown})
+		shown := value{Value: v, text: hide(v.Field, v.Value)}
+		if strings.HasPrefix(v.Field, keystead.FieldFile) {
+			_, _ = fmt.Sscan(v.Value, &shown.Size) // One that was removed has none.
+		}
+		shown.Value.Value = ""
+		out = append(out, shown)
 	}
 	return out
 }
@@ -166,6 +172,11 @@ func (c *call) copy(in secret) (copied, error) {
 	if err != nil {
 		return copied{}, err
 	}
+	return c.copyTyped(value)
+}
+
+// copyTyped is told of a secret that the tab has, and is about to copy.
+func (c *call) copyTyped(value string) (copied, error) {
 	return copied{value, int(c.ClearClipboard(value).Seconds())}, nil
 }
 

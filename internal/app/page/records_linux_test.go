@@ -28,6 +28,8 @@ func lookOnOtherShelves(s *story) {
 	s.seesNo("bank~")
 	s.click("Put back")
 	s.paneShows("bank (2)")
+	s.sees("It is back as bank (2)")
+	s.click("Close")
 	s.shelf("")
 }
 
@@ -115,8 +117,8 @@ func restoreNoDeletion(s *story) {
 	s.laptop.run("restore", "back")
 	s.find("back", "back")
 	s.click("History")
-	s.sees("Kept or deleted")
-	must(s.T, s.Is(`[...document.querySelectorAll(".history .line")].some(e => /Kept or deleted.*Restore/.test(e.textContent))`, "false"))
+	s.sees("In use or in the trash")
+	must(s.T, s.Is(`[...document.querySelectorAll(".history .line")].some(e => /In use or in the trash.*Restore/.test(e.textContent))`, "false"))
 }
 
 func retryAfterAChange(s *story) {

@@ -40,6 +40,8 @@ type heldValue struct {
 	Record  string `json:"record"`
 	Now     *text  `json:"now"`
 	Trashed bool   `json:"trashed"`
+	// NowFile is Now for an attachment.
+	NowFile *keystead.Attachment `json:"now_file"`
 }
 
 func (c *call) review(none ops.None) (out review, err error) {
@@ -71,7 +73,8 @@ func (c *call) addHeld(to *heldOf, v value) error {
 	} else {
 		to.Edits = append(to.Edits, v.ID)
 	}
-	if len(to.Shown) == maxReviewed {
+	// One press settles all that is shown of a record, so none is shown in part.
+	if len(to.Shown) >= maxReviewed && !slices.ContainsFunc(to.Shown, func(shown heldValue) bool { return shown.Path == v.Path }) {
 		return nil
 	}
 	r, err := ops.Inspect.Peek(c.ctx, c.client, v.Path)
@@ -82,6 +85,26 @@ func (c *call) addHeld(to *heldOf, v value) error {
 	if _, ok := r.Fields[v.Field]; ok {
 		shown.Now = new(c.hideField(r, nil, v.Field))
 	}
+	if i := slices.IndexFunc(r.Attachments, func(a keystead.Attachment) bool { return keystead.FieldFile+a.Name == v.Field }); i >= 0 {
+		shown.NowFile = &r.Attachments[i]
+	}
 	to.Shown = append(to.Shown, shown)
 	return nil
+}
+
+// accept returns the paths of the records that it has brought in or renamed. One whose path is taken gets a number.
+func (c *call) accept(ids []string) (appeared []string, err error) {
+	before, err := ops.Paths.Call(c.ctx, c.client, false)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := ops.Accept.Call(c.ctx, c.client, ids); err != nil {
+		return nil, err
+	}
+	known := map[string]bool{}
+	for _, path := range before {
+		known[path] = true
+	}
+	after, _ := ops.Paths.Call(c.ctx, c.client, false) // They are accepted either way.
+	return slices.DeleteFunc(after, func(path string) bool { return known[path] }), nil
 }

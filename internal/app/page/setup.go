@@ -125,13 +125,3 @@ func (c *call) open(passphrase string) error {
 	}
 	return err
 }
-
-func (c *call) setServers(ops.None) (ops.None, error) {
-	list, err := c.serverList()
-	if err != nil {
-		return ops.None{}, err
-	} else if list == nil {
-		return ops.None{}, fmt.Errorf("%w server list: the file is empty", keystead.ErrInvalid)
-	}
-	return ops.SetServers.Call(c.ctx, c.client, list)
-}

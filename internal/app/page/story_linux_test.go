@@ -14,6 +14,7 @@ import (
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/release"
 	"keystead.example/keystead/internal/testrun"
+	"keystead.example/keystead/lab/rig"
 	"keystead.example/keystead/lab/webdriver"
 )
 
@@ -26,6 +27,8 @@ const (
 type story struct {
 	person
 	laptop, desktop, phone  machine
+	host                    machine // of the servers
+	serving                 *rig.Process
 	servers, paperKey       string
 	address                 string // of the laptop's page
 	stranger                string // another site on this machine
@@ -38,7 +41,8 @@ func inEachBrowser(t *testing.T, test func(*story)) {
 	testrun.Long(t)
 	webdriver.InEach(t, func(t *testing.T, kind webdriver.Kind) {
 		s := &story{laptop: newMachine(t), desktop: newMachine(t), phone: newMachine(t)}
-		s.servers, _ = newMachine(t).serves()
+		s.host = newMachine(t)
+		s.servers, s.serving = s.host.serves()
 
 		// This is also the proxy, at which the browser's own requests end.
 		stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -8,7 +8,17 @@ type Phase = "new" | "starting" | "stopped" | "locked" | "open";
 
 type Shown = { text: string; hidden: boolean; mark?: string };
 type Secret = { path: string; record: string; field: string } | { path: string; value: string };
-type Value = Shown & { id: string; path: string; field: string; unset: boolean; device: string; time: string; current: boolean; was_held?: boolean };
+type Value = Shown & {
+  id: string;
+  path: string;
+  field: string;
+  unset: boolean;
+  device: string;
+  time: string;
+  current: boolean;
+  was_held?: boolean;
+  size?: number;
+};
 
 type Doubt = { reason: string; what: string; next: string };
 
@@ -33,7 +43,7 @@ interface VaultRecord extends Marked {
 }
 
 type Conflict = { path: string; field: string; version: string; values: Value[] };
-type HeldValue = Value & { record: string; now: Shown | null; trashed: boolean };
+type HeldValue = Value & { record: string; now: Shown | null; now_file: { name: string; size: number } | null; trashed: boolean };
 type HeldOf = { device: Named; shown: HeldValue[]; edits: List<string>; purges: List<string> };
 
 interface Device extends Named {
@@ -101,6 +111,15 @@ type Risk = { path: string; kind: "exposed" | "reused" | "weak" | "old"; detail:
 type ShownRecord = { path: string; id: string };
 type Versioned = { version: string; name: string };
 type Imported = { format: string; added: number; renamed: number; duplicates: number; warnings: List<string> };
+type ServerPlan = {
+  relays: number;
+  mailboxes: number;
+  added: List<string>;
+  dropped: List<string>;
+  losses: List<string>;
+  out_of_order: string;
+  list: string;
+};
 type RenewalPlan = { paired: List<Device>; edits: List<{ path: string; action: string; device: string }>; shortfall: string };
 
 /** Each action's input, its result, and the steps that it sends meanwhile. */
@@ -116,10 +135,12 @@ interface Actions {
   touch: [Nothing, Nothing];
 
   browse: [{ words: string; shelf: string; page: number }, { total: number; page: number; first: number; rows: List<Listed> }];
+  "search-paths": [string, List<string>];
   audit: [Nothing, Risk[]];
   record: [ShownRecord & { history: boolean }, VaultRecord];
   reveal: [Secret, string];
   copy: [Secret, { text: string; seconds: number }];
+  "copy-typed": [string, { text: string; seconds: number }];
   code: [ShownRecord, { code: string; seconds_left: number; doubtful: boolean }];
   "copy-code": [ShownRecord, { code: string; seconds_left: number; doubtful: boolean }];
   generate: [{ words?: number }, string];
@@ -131,11 +152,12 @@ interface Actions {
   "empty-trash": [string[], string];
   attach: [Versioned, string];
   attachment: [ShownRecord & { name: string }, Nothing];
+  "attachment-value": [string, Nothing];
   "detach-version": [Versioned, string];
 
   review: [Nothing, { conflicts: List<Conflict>; more_conflicts: number; held: List<HeldOf> }];
   resolve: [{ id: string; base: string }[], string];
-  accept: [string[], string];
+  accept: [string[], List<string>];
   discard: [string[], string];
 
   overview: [Nothing, Overview];
@@ -151,7 +173,7 @@ interface Actions {
   "approve-device": [string, Nothing];
   "confirm-removal": [string, Nothing];
   "plan-renewal": [string, RenewalPlan];
-  renew: [NewDevice & { keepOld: boolean }, Nothing];
+  renew: [NewDevice & { keepOld: boolean; anyway: boolean }, Nothing];
   allow: [{ id: string; path: string }, Nothing];
   refuse: [{ id: string }, Nothing];
   "revoke-browser": [string, Nothing];
@@ -163,7 +185,8 @@ interface Actions {
   ];
   backup: [string, Nothing];
   "backup-lacks": [string, string];
-  "set-servers": [Nothing, Nothing];
+  "plan-servers": [{ previous: boolean }, ServerPlan];
+  "set-servers": [{ list: string; told: boolean }, Nothing];
 }
 type StepOf<A extends keyof Actions> = Actions[A] extends [unknown, unknown, infer Step] ? Step : never;
 

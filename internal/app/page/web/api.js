@@ -20,9 +20,39 @@ export function cancelCalls() {
   running = new AbortController();
 }
 
-const unanswered = () => new Failure("unanswered", "Keystead did not answer, so this may or may not have been done");
+const unanswered = () => new Failure("unanswered", "Keystead did not answer");
 
-/** @typedef {{passphrase?: string, file?: Uint8Array<ArrayBuffer>, signal?: AbortSignal}} Options */
+/** A call that was sent to change something, and whose end is unknown. */
+export class Unsure extends Error {}
+
+/** What each action that changes something may have done, if no answer comes. @type {{[A in keyof Actions]?: string}} */
+const outcomes = {
+  save: "your edit may have been saved",
+  import: "the file may have been imported",
+  remove: "the device may have been removed",
+  "overrule-device": "the device may have been removed",
+  "approve-device": "the device may have been approved",
+  "confirm-removal": "the removal may have been confirmed",
+  renew: "this device may have new keys",
+  "set-servers": "the servers may have been changed",
+  "move-version": "the record may have been renamed",
+  "archive-version": "the record may have been moved",
+  "delete-version": "the record may have been moved to the trash",
+  undelete: "the record may have been put back",
+  "empty-trash": "the record may have been erased",
+  attach: "the file may have been attached",
+  "detach-version": "the attachment may have been removed",
+  resolve: "your choice may have been saved",
+  accept: "the held values may have been accepted",
+  discard: "the held values may have been discarded",
+  allow: "the request may have been allowed",
+  "revoke-browser": "the browser may have been shut out",
+};
+
+/** @param {unknown} error */
+export const isGivenUp = (error) => error instanceof DOMException && error.name === "AbortError";
+
+/** @typedef {{passphrase?: string, file?: Uint8Array<ArrayBuffer>, signal?: AbortSignal, onlyLooks?: boolean}} Options */
 
 /** @param {string} action @param {unknown} input @param {Options} options */
 async function post(action, input, { passphrase, file, signal = running.signal }) {
@@ -62,7 +92,14 @@ async function resultOf(response, onStep) {
  * @param {A} action @param {Actions[A][0]} input @param {Options & {onStep?: (step: StepOf<A>) => void}} options
  */
 export async function call(action, input, options = {}) {
-  return /** @type {Actions[A][1]} */ (await resultOf(await post(action, input, options), options.onStep));
+  try {
+    return /** @type {Actions[A][1]} */ (await resultOf(await post(action, input, options), options.onStep));
+  } catch (error) {
+    const outcome = !options.onlyLooks && outcomes[action];
+    throw outcome && (isGivenUp(error) || hasCode(error, "unanswered"))
+      ? new Unsure(`no answer came, so ${outcome}. Check before you try again`)
+      : error;
+  }
 }
 
 /**

@@ -15,14 +15,14 @@ export function auditShelf() {
     forget() {
       last = null;
     },
-    /** Answers as the action "browse" does, but searches paths alone. @param {{words: string, page: number}} asked */
+    /** Answers as the action "browse" does. @param {{words: string, page: number}} asked */
     async browse(asked) {
       last ??= call("audit", {});
-      const words = asked.words.toLowerCase().split(/\s+/);
+      const found = asked.words.trim() ? new Set(await call("search-paths", asked.words)) : null;
       /** @type {Map<string, Risk[]>} */
       const byPath = new Map();
       for (const risk of await last) {
-        if (words.every((word) => risk.path.toLowerCase().includes(word))) byPath.set(risk.path, [...(byPath.get(risk.path) ?? []), risk]);
+        if (!found || found.has(risk.path)) byPath.set(risk.path, [...(byPath.get(risk.path) ?? []), risk]);
       }
       const page = Math.max(0, Math.min(asked.page, Math.ceil(byPath.size / pageSize) - 1));
       const first = page * pageSize;

@@ -1,13 +1,21 @@
 // Buttons, forms and dialogs. Each runs its work once at a time, and shows what went wrong.
 
+import { isGivenUp, Unsure } from "./api.js";
 import { fill, h, hint, note, row } from "./dom.js";
 import { sentence } from "./words.js";
 
 export const toasts = h("div", { id: "toasts", role: "status" });
 
+/** An open dialog hides and disables all else, so messages go inside it. */
+function placeToasts() {
+  const top = [...document.querySelectorAll("dialog")].pop() ?? document.body;
+  if (toasts.parentElement !== top) top.append(toasts);
+}
+
 /** @param {Child} text @param {"good" | "warning" | "alarm"} tone */
 export function toast(text, tone = "good") {
   const shown = h("div", `toast ${tone}`, text);
+  placeToasts();
   fill(toasts, shown);
   if (tone === "good") setTimeout(() => shown.remove(), 6000);
   else shown.append(button("Close", () => shown.remove(), "quiet"));
@@ -16,13 +24,13 @@ export function toast(text, tone = "good") {
 
 /** Words an error, unless it only says that the page itself gave up. @param {unknown} error */
 export function explain(error) {
-  if (error instanceof DOMException && error.name === "AbortError") return "";
+  if (isGivenUp(error)) return "";
   return sentence(error instanceof Error ? error.message : String(error));
 }
 
 /** @param {unknown} error */
 export function report(error) {
-  if (explain(error)) toast(explain(error), "alarm");
+  if (explain(error)) toast(explain(error), "alarm").classList.toggle("lasting", error instanceof Unsure);
 }
 
 /** @param {HTMLElement} control @param {() => unknown} work @param {(error: unknown) => void} failed */
@@ -84,12 +92,20 @@ export function form({ body, submit, danger, run, others }) {
   node.onsubmit = (event) => {
     event.preventDefault();
     fill(failure);
-    whileBusy(send, run, (error) => fill(failure, explain(error) && note("alarm", explain(error))));
+    whileBusy(send, run, (error) => {
+      fill(failure, explain(error) && note("alarm", explain(error)));
+      if (error instanceof Unsure && !node.isConnected) report(error); // The screen has changed under it.
+    });
   };
   return node;
 }
 
-/** @typedef {"typed" | "running" | ""} Stake what closing a dialog would drop, or leave unknown */
+/** @typedef {string} Stake what the owner must be told if a dialog is closed for him, or "" if that costs nothing */
+
+export const stakes = {
+  typed: "What you had typed in the editor was not saved. If you have given a site a new password, change it there again.",
+  running: "What you had last asked for may or may not have been done. Check it.",
+};
 
 /** @type {Set<{stake: () => Stake, close: () => void}>} */
 const dialogs = new Set();
@@ -117,6 +133,7 @@ export function dialog(title) {
   const close = () => {
     node.close();
     node.remove();
+    if (node.contains(toasts)) placeToasts();
     closed.abort();
     dialogs.delete(box);
   };
@@ -131,7 +148,7 @@ export function dialog(title) {
     /** Replaces what it shows. The focus starts on no button that does something. @param {Child[]} children */
     show(...children) {
       const heading = h("h2", { id: "dialog-title", tabIndex: -1 }, title);
-      fill(node, h("div", "stack", heading, children));
+      fill(node, h("div", "stack", heading, children), node.contains(toasts) && toasts);
       const first = node.querySelector("input, textarea, select");
       (first instanceof HTMLElement ? first : heading).focus();
     },
@@ -163,11 +180,15 @@ export function ask(title, options) {
   const box = dialog(title);
   const passphrase = askPassphrase();
   const cancel = button("Cancel", box.close);
-  box.stake = () => (cancel.disabled ? "running" : options.typed?.() ? "typed" : "");
+  let unsure = ""; // A later try that is refused does not settle what an unanswered one did.
+  box.stake = () => unsure || (cancel.disabled ? stakes.running : options.typed?.() ? stakes.typed : "");
   async function run() {
     cancel.disabled = !options.onlyLooks;
     try {
       await options.run({ passphrase: passphrase.control.value, signal: box.signal });
+    } catch (error) {
+      if (error instanceof Unsure) unsure = explain(error);
+      throw error;
     } finally {
       cancel.disabled = false;
     }

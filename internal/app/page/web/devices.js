@@ -3,9 +3,9 @@
 import { call, deadline } from "./api.js";
 import { ask, button, tell } from "./controls.js";
 import { badge, commands, h, hint, keep, named, note, p, row, since } from "./dom.js";
-import { approve, overrule, remove, renew } from "./membership.js";
+import { approve, overrule, pairAgain, remove, renew } from "./membership.js";
 import { pair } from "./pair.js";
-import { peers } from "./standing.js";
+import { connections, peers } from "./standing.js";
 import { syncNow } from "./sync.js";
 import { count, sentence } from "./words.js";
 
@@ -55,7 +55,7 @@ function deviceLine(d) {
       d.not_upgraded && hint("It needs a newer Keystead, and hears of no removal until then."),
       d.clock_skew_ns !== 0 && hint(`Its clock is ${d.clock_skew_ns > 0 ? "ahead of" : "behind"} this device's.`),
     ),
-    d.self && d.state === "paired" && button("New keys", renew, "quiet"),
+    d.self && (d.state === "paired" ? button("New keys", renew, "quiet") : pairAgain()),
     !d.self &&
       row(
         d.state === "suspended" && button("Approve", () => approve(d)),
@@ -75,13 +75,12 @@ function browserLine(b) {
   return h("div", "line spread", h("div", {}, h("h3", {}, named(b.name)), hint("Allowed ", since(b.since))), button("Revoke", revoke));
 }
 
-/** One entry for each server, to which a device may want several connections. @param {Overview} o */
-function connections(o) {
-  const all = o.paths ?? [];
-  return [...new Set(all.map((path) => `${path.role} ${path.addr}`))].map((name) => {
-    const those = all.filter((path) => `${path.role} ${path.addr}` === name);
-    return { name, up: those.some((path) => path.up), error: those.find((path) => path.error)?.error };
-  });
+/** @param {ReturnType<typeof connections>[number]} c */
+function connectionLine({ name, up, error }) {
+  const why =
+    error &&
+    h("details", {}, h("summary", {}, up ? "One connection to it has failed" : "It cannot be reached. This device keeps trying"), hint(error));
+  return h("div", "line spread", h("div", {}, name, why), badge(up ? "good" : "warning", up ? "up" : "down"));
 }
 
 /** @returns {View} */
@@ -118,12 +117,7 @@ export function devicesView() {
       );
       keep(fingerprint, [o.fingerprint], (words) => h("span", {}, words));
       list(browsers, o.browsers, browserLine, o.browsers_fault || "None fills in your logins. To set that up, run `keystead browser install`.");
-      list(
-        paths,
-        connections(o),
-        (c) => h("div", "line spread", h("div", {}, c.name, c.error && hint(c.error)), badge(c.up ? "good" : "warning", c.up ? "up" : "down")),
-        "None at the moment.",
-      );
+      list(paths, connections(o), connectionLine, "None at the moment.");
       list(changes, o.changes, (f) => h("div", "line spread", h("span", {}, f.what), hint("heard ", since(f.last))), "None yet.");
     },
   };

@@ -5,6 +5,7 @@ import { call } from "./api.js";
 import { ask, button, field, input, toast } from "./controls.js";
 import { h, hint, note, row } from "./dom.js";
 import { lineEndsOf } from "./lineends.js";
+import { copy, copyTyped } from "./secret.js";
 import { inOrder, label, pathFor, usualFields } from "./words.js";
 
 /** A single line loses the line ends that a paste or the Enter key has put around it, which nobody sees. @param {string} text */
@@ -67,6 +68,7 @@ function fieldEditor(record, name) {
   }
   const show = button("Show", toggle, "quiet");
   async function toggle() {
+    if (!area.matches(".covered")) return cover(true); // Hiding reads nothing, or the owner would count as having seen it.
     if (record && untouched()) {
       // The mark is read first, so it never stands for a newer value than the one shown.
       const now = await reread(record);
@@ -77,31 +79,61 @@ function fieldEditor(record, name) {
       [withLineEnds, seen] = [lineEndsOf(text), now.fields[name]?.mark ?? ""];
       update();
     }
-    cover(!area.matches(".covered"));
+    cover(false);
   }
   const secret = unread || name === "password" || name === "totp";
   cover(secret);
 
+  /** Chromium would hand over the dots that it draws. @param {DataTransfer | null} to */
+  function giveSelection(to) {
+    const text = area.value.slice(area.selectionStart, area.selectionEnd);
+    if (!text || !to || !area.matches(".covered")) return false;
+    to.clearData();
+    to.setData("text/plain", text);
+    return true;
+  }
+  area.ondragstart = (event) => void giveSelection(event.dataTransfer);
+  area.oncopy = area.oncut = (event) => {
+    if (!giveSelection(event.clipboardData)) return;
+    event.preventDefault();
+    if (event.type === "cut") document.execCommand("delete"); // which can be undone
+  };
+
+  /** The new value: "" to remove the field, or null if it is unchanged. */
+  function change() {
+    if (area.value === before && !(removed && before === "")) return null;
+    if (untouched()) return removed ? "" : null;
+    return name === "notes" || (!oneLine && /[\r\n]/.test(original)) || bare(area.value) === area.value ? exact() : bare(area.value);
+  }
+
+  /** Copies what the field would have after a save. */
+  function copyValue() {
+    if (record && unread && change() === null) return copy({ path: record.path, record: record.id, field: name });
+    const text = change() ?? original;
+    if (!text) throw new Error("that box is empty, so nothing was copied");
+    return copyTyped(text, "what is in the box");
+  }
+
   async function generate() {
     area.value = await call("generate", {});
+    update();
     cover(false);
   }
   function remove() {
     [area.value, removed] = ["", true];
     update();
   }
-  const controls = [secret && show, name === "password" && button("Generate", generate, "quiet"), stored && button("Remove", remove, "quiet")];
+  const controls = [
+    secret && [show, button("Copy", copyValue, "quiet")],
+    name === "password" && button("Generate", generate, "quiet"),
+    stored && button("Remove", remove, "quiet"),
+  ];
   return {
     name,
     area,
     node: h("div", "edited", field(label(name), area), row(controls), replacing, record?.conflicts?.includes(name) && note("warning", settles)),
     seen: () => seen,
-    /** The new value: "" to remove the field, or null if it is unchanged. */
-    change() {
-      if (area.value === before && !(removed && before === "")) return null;
-      if (untouched()) return removed ? "" : null;
-      return name === "notes" || (!oneLine && /[\r\n]/.test(original)) || bare(area.value) === area.value ? exact() : bare(area.value);
-    },
+    change,
   };
 }
 

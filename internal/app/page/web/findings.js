@@ -3,7 +3,7 @@
 import { call, download } from "./api.js";
 import { ask, button, toast } from "./controls.js";
 import { badge, commands, h, hint, named, note, p, row, since } from "./dom.js";
-import { overrule, remove, renew } from "./membership.js";
+import { overrule, pairAgain, remove, renew } from "./membership.js";
 import { syncNow } from "./sync.js";
 
 const titles = new Map([
@@ -49,7 +49,7 @@ function nextStep(f, devices, go) {
       return [
         "See who removed it. If that was you, pair it again. If not, remove that device with the paper key.",
         button("See the devices", () => go("Devices"), "primary"),
-        button("Pair again", () => dispatchEvent(new Event("rejoin"))),
+        pairAgain(),
       ];
     case "send-proof":
       return ["Send the proof to whoever publishes your server list. It holds no secret."];

@@ -11,7 +11,7 @@ import { count, titleOf } from "./words.js";
 
 const recordKeys = [..."cuteh"];
 
-/** @param {(to: "Review") => void} go @returns {View} */
+/** @param {(to: "Review") => void} go @returns {View & {close: () => unknown}} */
 export function recordsView(go) {
   let page = 0;
   let foundBy = ""; // the search that the rows are of
@@ -42,8 +42,9 @@ export function recordsView(go) {
     if ("risks" in r) return item(reasons(r), r.path);
     const [folder, name] = titleOf(r);
     const below = [folder.slice(0, -1), r.login].filter(Boolean).map((text, i) => [i > 0 && " · ", named(text)]);
+    const deleted = r.trashed && h("small", {}, `Deleted ${new Date(r.modified).toLocaleString()}`); // Several may have had one name.
     const initial = h("span", { className: "initial", ariaHidden: "true" }, [...name][0]?.toUpperCase());
-    return item([initial, h("span", "lines", named(name), h("small", {}, below)), h("span", "marks", marks(r))], r.id);
+    return item([initial, h("span", "lines", named(name), h("small", {}, below), deleted), h("span", "marks", marks(r))], r.id);
   }
 
   /** @param {number} to */
@@ -132,5 +133,5 @@ export function recordsView(go) {
     audit.forget();
     await Promise.all([list(), pane.refresh()]);
   }
-  return { node, refresh };
+  return { node, refresh, close: () => pane.open("") };
 }

@@ -1,6 +1,7 @@
 // Follows the daemon's state, and shows the screen for it.
 
 import { call, cancelCalls, hasCode } from "./api.js";
+import { onBack } from "./back.js";
 import { closeDialogs, explain, toast, toasts } from "./controls.js";
 import { fill } from "./dom.js";
 import { endedScreen, lockedScreen, lockingScreen, silentScreen, startingScreen, stoppedScreen } from "./screens.js";
@@ -12,11 +13,6 @@ import { shell } from "./shell.js";
 
 /** Several of the server's heartbeats. */
 const silenceMs = 5000;
-
-const costs = {
-  typed: "What you had typed in the editor was not saved. If you have given a site a new password, change it there again.",
-  running: "What you had last asked for may or may not have been done. Check it.",
-};
 
 /** @type {Actions["events"][1]} */
 let latest = { phase: "starting", serial: 0 };
@@ -30,8 +26,9 @@ let putAway = [];
 function show(name, make) {
   if (shown.name === name) return false;
   cancelCalls();
+  onBack(() => {}); // It would keep the last screen, and what that showed, in memory.
   const cost = closeDialogs();
-  if (cost) toast(costs[cost], "alarm").classList.add("lasting");
+  if (cost) toast(cost, "alarm").classList.add("lasting");
   fill(toasts, toasts.querySelector(".lasting"));
   [shown, putAway] = [{ name, ...make() }, []];
   fill(document.body, shown.node, toasts);

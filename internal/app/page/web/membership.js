@@ -89,6 +89,8 @@ export async function overrule(device) {
   ask(["Remove ", named(device.name), " with the paper key"], { body, submit: "Continue", run });
 }
 
+export const pairAgain = () => button("Pair again", () => dispatchEvent(new Event("rejoin")));
+
 /** @param {Device} device */
 export const approve = (device) =>
   ask(["Approve ", named(device.name), "?"], {
@@ -120,17 +122,19 @@ export async function renew() {
     const keepOld = copied.checked;
     // A copy removes nobody, and a sync under the keys that it shares would only raise alarms.
     const plan = !keepOld && (await call("plan-renewal", deadline(), { signal }));
+    const anyway = !!plan && !!plan.shortfall;
     const name = input({ required: true, value: keepOld ? `${device}-2` : device });
     ask("Give this device new keys?", {
       body: [
         p("It keeps every record. ", keepOld ? "The original stays paired." : "Its old keys are removed."),
         plan && brought(plan),
+        anyway && choice(input({ type: "checkbox", required: true }), "Go on all the same."),
         field("Name of this device", name),
       ],
       guarded: true,
       submit: "Make new keys",
       run: ({ passphrase }) =>
-        call("renew", { name: name.value.trim(), passphrase, keepOld }, { passphrase }).then(() => toast("This device has new keys.")),
+        call("renew", { name: name.value.trim(), passphrase, keepOld, anyway }, { passphrase }).then(() => toast("This device has new keys.")),
     });
   }
   const body = [

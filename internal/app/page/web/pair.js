@@ -1,8 +1,9 @@
 // Inviting a new device.
 
 import { call, hasCode } from "./api.js";
-import { askPassphrase, button, dialog, form, toast } from "./controls.js";
+import { askPassphrase, button, dialog, form, stakes, toast } from "./controls.js";
 import { drawing, h, hint, named, note, p, row } from "./dom.js";
+import { copyTyped } from "./secret.js";
 import { nameTaken } from "./words.js";
 
 /** @param {boolean[][]} dots */
@@ -21,7 +22,7 @@ export function pair() {
   function confirm(question, n) {
     /** @param {boolean} yes */
     const answer = (yes) => {
-      box.stake = () => (yes ? "running" : "");
+      box.stake = () => (yes ? stakes.running : "");
       box.show(yes ? [hint("Sending the vault…"), row(button("Stop waiting", stopWaiting))] : hint("Refusing…"));
       return call("answer", { question, yes });
     };
@@ -53,7 +54,10 @@ export function pair() {
         "It works once, for ten minutes. ",
         step.code.includes("@") ? "On the same network, the words before the @ are enough." : "Both devices must be on the same network.",
       ),
-      row(cancel()),
+      row(
+        button("Copy the code", () => copyTyped(step.code, "the code")),
+        cancel(),
+      ),
     );
   }
 

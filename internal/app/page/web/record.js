@@ -1,11 +1,12 @@
 // The record that is open.
 
 import { call, download, hasCode } from "./api.js";
+import { leaveHome } from "./back.js";
 import { ask, button, coalesced, field, input, toast } from "./controls.js";
 import { badge, h, hint, keep, named, note, p, row, since } from "./dom.js";
 import { edit, reread } from "./editor.js";
 import { readChosen } from "./files.js";
-import { codeBox, listedValue, valueBox } from "./secret.js";
+import { codeBox, fileBox, listedValue, valueBox } from "./secret.js";
 import { inOrder, label, pathFor, size, titleOf } from "./words.js";
 
 const erased = "That record has been erased, or merged with another of its name.";
@@ -31,11 +32,12 @@ const shortcuts = {
   l: "lock",
 };
 
-/** @param {string} why */
-const nothingOpen = (why) =>
+/** @param {string} why @param {Child} back */
+const nothingOpen = (why, back) =>
   h(
     "div",
     "empty",
+    back,
     p(why),
     h(
       "div",
@@ -49,6 +51,8 @@ export function recordPane(review, opened) {
   let asked = { path: "", history: false, id: "" };
   const node = h("section", { className: "record", ariaLabel: "The open record" });
 
+  const back = () => button("‹ All records", () => open(""), "quiet back");
+
   const refresh = coalesced(async () => {
     const mine = asked;
     /** @param {unknown} error */
@@ -56,13 +60,14 @@ export function recordPane(review, opened) {
     const found = mine.path ? await call("record", mine).catch(gone) : "Choose a record.";
     if (typeof found !== "string") [mine.id, mine.path] = [found.id, found.path];
     opened();
-    if (mine === asked) keep(node, [found], (r) => (typeof r === "string" ? nothingOpen(r) : draw(r)));
+    if (mine === asked) keep(node, [found], (r) => (typeof r === "string" ? nothingOpen(r, back()) : draw(r)));
   });
 
   /** @param {string} path */
   async function open(path, history = false, id = "") {
     if (path !== asked.path) node.replaceChildren(); // or a quick key would copy from the last one
     asked = { path, history, id };
+    if (path) leaveHome();
     opened();
     await refresh();
   }
@@ -78,7 +83,7 @@ export function recordPane(review, opened) {
     return h(
       "article",
       "stack",
-      button("‹ All records", () => open(""), "quiet back"),
+      back(),
       h("div", {}, hint(named(folder)), h("h1", {}, named(name))),
       row(
         r.doubts?.length ? badge("warning", "may be out of date") : r.sync === "synced" && badge("good", "synced"),
@@ -153,11 +158,8 @@ const attachments = (r) =>
         submit: "Remove",
         run: retrying(r, (version) => call("detach-version", { version, name: file.name })),
       });
-    const save = button("Save", () => download(file.name, "attachment", which), "quiet");
-    return line(
-      `Attachment, ${size(file.size)}`,
-      h("div", "value", h("bdi", "text", file.name), save, !r.trashed && button("Remove", remove, "quiet")),
-    );
+    const save = () => download(file.name, "attachment", which);
+    return line(`Attachment, ${size(file.size)}`, fileBox(file.name, save, !r.trashed && button("Remove", remove, "quiet")));
   });
 
 /** @param {VaultRecord} r @param {Value} value */
@@ -210,8 +212,11 @@ function trashActions(r, open) {
     await open("");
   }
   const erase = () => ask("Erase this record?", { body, submit: "Erase", danger: true, run });
-  return [
-    button("Put back", () => call("undelete", { path: r.path, id: r.id }).then(() => toast("It is back among your records.")), "primary"),
-    button("Erase", erase),
-  ];
+  async function putBack() {
+    await call("undelete", { path: r.path, id: r.id });
+    const now = await reread(r).catch(() => null); // It is back either way.
+    if (now && now.path !== titleOf(r).join("")) toast(["It is back as ", named(now.path), ", since another record has its name."], "warning");
+    else toast("It is back among your records.");
+  }
+  return [button("Put back", putBack, "primary"), button("Erase", erase)];
 }

@@ -1,12 +1,12 @@
 // All that waits for the owner: alarms, questions, conflicts and held edits.
 
-import { call } from "./api.js";
+import { call, download } from "./api.js";
 import { ask, button, toast } from "./controls.js";
 import { badge, h, hint, keep, named, p, row, since } from "./dom.js";
 import { findingCard, requestCard, unconfirmedCard } from "./findings.js";
-import { absent, listedValue, valueBox } from "./secret.js";
+import { absent, fileBox, listedValue, valueBox } from "./secret.js";
 import { noticesOf, openFindings } from "./standing.js";
-import { count, label } from "./words.js";
+import { attachmentIn, count, label, size } from "./words.js";
 
 /** @param {(to: "Devices" | "Tools") => void} go @returns {View} */
 export function reviewView(go) {
@@ -70,47 +70,94 @@ const discard = (ids) =>
     body: p("Your records stay as they are now."),
     submit: "Discard",
     danger: true,
-    run: () => call("discard", ids),
+    run: () => call("discard", ids).then(() => toast(`Discarded ${count(ids.length, "held value")}.`)),
   });
+
+/** A held record whose name is in use is listed with its ID after that. @param {Value} v */
+const nameOf = (v) => v.path.replace(/~[0-9a-f]{16}~*$/, "");
 
 /** An accepted value replaces only what its author had seen, so it need not be the one in use. @param {string[]} ids @param {Value[]} shown */
 async function acceptValues(ids, shown) {
-  await call("accept", ids);
+  const numbered = (await call("accept", ids))?.filter((path) => / \(\d+\)$/.test(path) && !shown.some((v) => nameOf(v) === path)) ?? [];
+  const names = numbered.length > 0 && [" A record whose name is taken gets a number. Look for ", named(numbered.slice(0, 5).join(", ")), "."];
   const { conflicts, more_conflicts } = await call("review", {});
-  if (conflicts?.some((c) => shown.some((v) => v.path === c.path && v.field === c.field)))
-    toast("Accepted, beside a value that was saved meanwhile. Choose which of them to use.", "warning");
-  else toast(more_conflicts || (conflicts && ids.length > shown.length) ? "Accepted. Some may be among the conflicts." : "Accepted.");
+  if (conflicts?.some((c) => shown.some((v) => nameOf(v) === c.path && v.field === c.field)))
+    toast(["Accepted, beside a value that was saved meanwhile. Choose which of them to use.", names], "warning");
+  else
+    toast(
+      [more_conflicts || (conflicts && ids.length > shown.length) ? "Accepted. Some may be among the conflicts." : "Accepted.", names],
+      names ? "warning" : "good",
+    );
 }
 
 /** @param {HeldValue} v */
-function heldValue(v) {
-  const accept = () => acceptValues([v.id], [v]);
+function inVault(v) {
+  const file = v.now_file;
+  if (file) return fileBox(`A file of ${size(file.size)}`, () => download(file.name, "attachment", { path: v.path, id: v.record, name: file.name }));
+  return v.now ? valueBox(v.now, { path: v.path, record: v.record, field: v.field }) : absent("nothing");
+}
+
+/** @param {HeldValue[]} values @param {string} which @param {string} className */
+function decide(values, which = "", className = "") {
+  const ids = values.map((v) => v.id);
+  const accept = () => acceptValues(ids, values);
+  const purge = values.find((v) => v.field === "@purge");
   const erase = () =>
-    ask("Erase this record?", { body: p(named(v.path), " and its history are erased on every device."), submit: "Erase", danger: true, run: accept });
-  const now = v.now ? valueBox(v.now, { path: v.path, record: v.record, field: v.field }) : absent("nothing");
-  return h(
-    "div",
-    "stack",
-    h("h3", {}, named(v.path), ": ", named(label(v.field))),
+    ask("Erase this record?", {
+      body: p(named(purge?.path ?? ""), " and its history are erased on every device."),
+      submit: "Erase",
+      danger: true,
+      run: accept,
+    });
+  return row(
+    button(`Accept${which}`, purge ? erase : accept, className),
+    button(`Discard${which}`, () => discard(ids), className),
+  );
+}
+
+/** Every edit says that its record is in use, and a new one gives its name. Beside other values, those need no words. @param {HeldValue} v */
+const goesWithoutSaying = (v) =>
+  (v.field === "@state" && v.text === "kept" && !v.trashed) || (v.field === "@path" && (v.text === v.path || !v.record));
+
+/** All that is held of one record, as one decision. @param {HeldValue[]} values */
+function heldRecord(values) {
+  const telling = values.filter((v) => !goesWithoutSaying(v));
+  const name = values.find((v) => v.field === "@path" && !v.record)?.text ?? values[0]?.path;
+  const listed = telling.length ? telling : values;
+  /** @param {HeldValue} v */
+  const compared = (v) =>
     h(
       "div",
       "sides",
-      !v.field.startsWith("@") && side(v.trashed ? "In the trash now" : "In your vault now", now),
-      side(
-        ["Held ·", since(v.time)],
-        listedValue(v),
-        row(
-          button("Accept", v.field === "@purge" ? erase : accept),
-          button("Discard", () => discard([v.id])),
-        ),
-      ),
-    ),
+      !!v.record &&
+        (!v.field.startsWith("@") || !!attachmentIn(v.field)) &&
+        side([named(label(v.field)), v.trashed ? "in the trash now" : "in your vault now"], inVault(v)),
+      side([named(label(v.field)), "held ·", since(v.time)], listedValue(v), !!v.record && listed.length > 1 && decide([v], " only this", "quiet")),
+    );
+  return h(
+    "div",
+    "stack",
+    row(h("h3", {}, named(name ?? "")), !values[0]?.record && badge("info", "a new record")),
+    listed.map(compared),
+    decide(values),
   );
+}
+
+/** A purge stands alone, since it is never accepted with anything else. @param {HeldValue[]} values */
+function byRecord(values) {
+  /** @type {Map<string, HeldValue[]>} */
+  const groups = new Map();
+  for (const v of values) {
+    const key = v.field === "@purge" ? v.id : `/${v.path}`;
+    groups.set(key, [...(groups.get(key) ?? []), v]);
+  }
+  return [...groups.values()];
 }
 
 /** @param {HeldOf} held */
 function heldCard({ device, shown, edits, purges }) {
   const all = [...(edits ?? []), ...(purges ?? [])];
+  const groups = byRecord(shown);
   const acceptAll = () =>
     ask(`Accept ${count(edits?.length ?? 0, "held value")}?`, {
       body: [
@@ -125,9 +172,9 @@ function heldCard({ device, shown, edits, purges }) {
     "card stack held",
     row(badge("warning", "held"), h("h2", {}, "Edits by ", named(device.name))),
     hint("They have no effect unless you accept them. If that device was removed because it was lost, they may be a thief's."),
-    shown.map(heldValue),
+    groups.map(heldRecord),
     all.length > shown.length && hint(`${count(all.length - shown.length, "more value")} will show as you settle these.`),
-    all.length > 1 &&
+    (groups.length > 1 || all.length > shown.length) &&
       row(
         edits && button("Accept all", acceptAll),
         button("Discard all", () => discard(all)),

@@ -1,19 +1,29 @@
 // Values. The page has a secret only while it shows or copies that.
 
-import { call } from "./api.js";
+import { call, download } from "./api.js";
 import { button, toast } from "./controls.js";
 import { badge, fill, h, named } from "./dom.js";
+import { attachmentIn, size } from "./words.js";
 
 /** How long a revealed value stays on the screen. */
 const revealedMs = 60_000;
 
-/** @param {Secret} secret */
-async function copy(secret) {
-  const { text, seconds } = await call("copy", secret);
+/** @param {Actions["copy"][1]} copied @param {Child} what */
+async function putOnClipboard({ text, seconds }, what) {
   await navigator.clipboard.writeText(text);
-  const until = seconds ? `The clipboard clears in ${seconds} seconds.` : "It stays on the clipboard until you copy something else.";
-  toast(["Copied from ", named(secret.path), ". ", until]);
+  toast([
+    "Copied ",
+    what,
+    ". ",
+    seconds ? `The clipboard clears in ${seconds} seconds.` : "It stays on the clipboard until you copy something else.",
+  ]);
 }
+
+/** @param {Secret} secret */
+export const copy = async (secret) => putOnClipboard(await call("copy", secret), ["from ", named(secret.path)]);
+
+/** Copies a secret that only the page has. @param {string} text @param {string} what */
+export const copyTyped = async (text, what) => putOnClipboard(await call("copy-typed", text), what);
 
 /** Only a web address becomes a link. @param {Shown} shown */
 const linked = ({ text, hidden }) =>
@@ -59,8 +69,24 @@ export function valueBox(shown, secret, key = "") {
 /** @param {string} why */
 export const absent = (why) => h("div", "value", h("span", "text hint", `(${why})`));
 
+/** What a value that is no field's text does to its record. @param {Value} value */
+function effectOf({ field, text, unset }) {
+  if (field === "@state") return text === "deleted" ? "In the trash" : "In use";
+  if (field === "@archived") return unset ? "Not archived" : "Archived";
+  return field === "@purge" ? "Erased on every device, with its history" : "";
+}
+
+/** An attachment, which is saved and never shown. @param {string} text @param {() => Promise<void>} save @param {Child[]} more */
+export const fileBox = (text, save, ...more) => h("div", "value", h("bdi", "text", text), button("Save", save, "quiet"), more);
+
 /** A value from a history, a conflict or a held edit. @param {Value} value */
-export const listedValue = (value) => (value.unset ? absent("removed") : valueBox(value, { path: value.path, value: value.id }));
+export function listedValue(value) {
+  if (effectOf(value)) return h("div", "value", h("span", "text", effectOf(value)));
+  if (value.unset) return absent("removed");
+  const name = attachmentIn(value.field);
+  if (name) return fileBox(`A file of ${size(value.size ?? 0)}`, () => download(name, "attachment-value", value.id));
+  return valueBox(value, { path: value.path, value: value.id });
+}
 
 /** A record's one-time code, which shows until it has run out. @param {ShownRecord} record */
 export function codeBox({ path, id }) {

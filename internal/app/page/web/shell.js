@@ -1,14 +1,16 @@
 // The unlocked page: its sections, and what shows in all of them.
 
 import { call, hasCode } from "./api.js";
+import { leaveHome, onBack } from "./back.js";
+import { banners, drawBanner } from "./banners.js";
 import { button, coalesced, withKey } from "./controls.js";
 import { devicesView } from "./devices.js";
-import { badge, commands, drawing, fill, h, keep, named, note } from "./dom.js";
+import { badge, drawing, fill, h, keep, named } from "./dom.js";
 import { recordsView } from "./list.js";
 import { reviewView } from "./review.js";
 import { brand } from "./screens.js";
-import { doubts, summary, waiting, worded } from "./standing.js";
-import { dropOutdatedToast } from "./sync.js";
+import { summary, waiting } from "./standing.js";
+import { dropOutdatedVerdict } from "./sync.js";
 import { toolsView } from "./tools.js";
 
 const icons = {
@@ -21,25 +23,13 @@ const icons = {
 
 /** @typedef {Exclude<keyof typeof icons, "Lock">} Section */
 
-/** What the owner must see in every section. @param {Overview} o @param {Section} section */
-function banners(o, section) {
-  /** @type {{tone: import("./dom.js").Tone, text: string, leads?: boolean}[]} */
-  const all = [
-    { tone: "alarm", text: o.alarms?.[0] ? `Alarm: ${o.alarms[0].what}` : "", leads: true },
-    { tone: "alarm", text: o.fault && `This device cannot save: ${o.fault}` },
-    { tone: "warning", text: doubts(o).map(worded).join(" ") },
-    { tone: "warning", text: o.no_room ? "Attachments wait until there is more room on the disk. Passwords go on syncing." : "" },
-    { tone: "info", text: o.requests?.length ? `A browser asks to ${o.requests[0]?.What || "fill in your logins"}.` : "", leads: true },
-  ];
-  return all.filter(({ text, leads }) => text && !(leads && section === "Review"));
-}
-
 /** @param {() => unknown} lockNow */
 export function shell(lockNow) {
   /** @type {Section} */
   let section = "Records";
+  const records = recordsView(go);
   /** @type {Record<Section, View>} */
-  const views = { Records: recordsView(go), Review: reviewView(go), Devices: devicesView(), Tools: toolsView() };
+  const views = { Records: records, Review: reviewView(go), Devices: devicesView(), Tools: toolsView() };
   const [toReview, standing, notices, main] = [
     h("span"),
     h("div", { className: "standing", role: "status" }),
@@ -55,11 +45,11 @@ export function shell(lockNow) {
 
   async function load() {
     const o = await call("overview", {});
-    dropOutdatedToast(o);
+    dropOutdatedVerdict(o);
     const tone = o.alarms?.length ? "alarm" : "warning";
     keep(toReview, waiting(o) ? [[waiting(o), tone]] : [], ([n]) => badge(tone, `${n}`));
     keep(standing, [{ device: o.device, ...summary(o) }], (s) => button([named(s.device), badge(s.tone, s.text)], () => go("Devices"), "tab"));
-    keep(notices, banners(o, section), (b) => note(b.tone, h("span", {}, commands(b.text)), b.leads && button("See what to do", () => go("Review"))));
+    keep(notices, banners(o, section === "Review"), (banner) => drawBanner(banner, go));
     await views[section].refresh(o);
   }
   // The event that says so is on its way, if the vault has just been locked.
@@ -68,11 +58,17 @@ export function shell(lockNow) {
   /** @param {Section} to */
   function go(to) {
     section = to;
+    if (to !== "Records") leaveHome();
     for (const { name, tab } of tabs) tab.ariaCurrent = name === to ? "page" : null;
     fill(main, views[to].node);
     refresh();
   }
   go(section);
+  onBack(() => {
+    if (!main.isConnected) return;
+    records.close();
+    go("Records");
+  });
 
   const lock = button(labelled("Lock"), lockNow, "tab lock", "l");
   const side = h(

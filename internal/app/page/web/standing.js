@@ -1,12 +1,21 @@
 // How this device stands, in a few words.
 
-import { count, sentence } from "./words.js";
+import { count } from "./words.js";
 
 /** @param {Overview} overview */
 export const peers = (overview) => overview.devices.filter((d) => !d.self && d.state === "paired");
 
-/** @param {Doubt} doubt */
-export const worded = ({ what, next }) => `${sentence(what)} ${sentence(next)}`;
+/** One entry for each server, to which a device may want several connections. @param {Overview} o */
+export function connections(o) {
+  const all = o.paths ?? [];
+  return [...new Set(all.map((path) => `${path.role} ${path.addr}`))].map((name) => {
+    const those = all.filter((path) => `${path.role} ${path.addr}` === name);
+    return { name, up: those.some((path) => path.up), error: those.find((path) => path.error)?.error };
+  });
+}
+
+/** @param {Overview} o */
+export const isOutOfTouch = (o) => connections(o).some((c) => !c.up);
 
 /** The doubts that bear on every record. One about a held edit or a rival shows on its record, and under Review. @param {Overview} o */
 export const doubts = (o) => (o.doubts ?? []).filter((d) => d.reason !== "held" && d.reason !== "rival");

@@ -1,31 +1,44 @@
 // Syncing when the owner asks.
 
 import { call, deadline, hasCode } from "./api.js";
-import { explain, toast, toasts } from "./controls.js";
-import { peers, summary } from "./standing.js";
+import { explain, toast } from "./controls.js";
+import { h } from "./dom.js";
+import { isOutOfTouch, peers, summary } from "./standing.js";
+
+/** What the last verdict said, and how things stood then. @type {{node: Element, stood: Overview} | null} */
+let verdict = null;
 
 /** Says "Synced." only if the command would have nothing to add. */
 export async function syncNow() {
-  try {
-    await call("sync", deadline());
-  } catch (error) {
-    if (!hasCode(error, "local-only")) throw error;
-    const o = await call("overview", {});
-    if (o.local_only && peers(o).length) return toast(explain(error), "alarm").classList.add("local-only");
-  }
+  const failure = await call("sync", deadline()).then(
+    () => null,
+    (error) => (["local-only", "unreached", "behind"].some((code) => hasCode(error, code)) ? error : Promise.reject(error)),
+  );
   const [{ unheard, left }, o] = await Promise.all([call("last-sync", {}), call("overview", {})]);
   const { tone, text } = summary(o);
+  const alone = peers(o).length === 0;
+  // Edits that were local-only may have been confirmed since.
+  const failed = failure && (!hasCode(failure, "local-only") || (o.local_only > 0 && !alone));
   const short = [
-    peers(o).length === 0 ? "No other device is paired, so there is nothing to sync with." : tone !== "good" && `${text}.`,
+    alone ? "No other device is paired, so there is nothing to sync with." : tone !== "good" && `${text}.`,
+    failed && isOutOfTouch(o) && "Some of your servers cannot be reached.",
     unheard.length > 0 && `No word from ${unheard.map((name) => `“${name}”`).join(", ")}: edits made there may be missing here.`,
     left &&
       left.mailboxes < left.needed &&
-      `This device's edits reached too few mailboxes (${left.mailboxes} of the ${left.needed} needed), so another device may sync without them. Sync here again.`,
+      "Too few of your servers have this device's edits, so another device may sync without them. Sync here again.",
   ].filter(Boolean);
-  toast(short.join(" ") || "Synced.", short.length ? "warning" : "good");
+  const node = failed
+    ? toast(["The sync is not complete. ", short.join(" "), h("details", {}, h("summary", {}, "Details"), explain(failure))], "alarm")
+    : toast(short.join(" ") || "Synced.", short.length ? "warning" : "good");
+  verdict = failed || short.length ? { node, stood: o } : null;
+  dropOutdatedVerdict(await call("overview", {})); // News may have come before there was a verdict to drop.
 }
 
-/** @param {Overview} o */
-export function dropOutdatedToast(o) {
-  if (!o.local_only) toasts.querySelector(".local-only")?.remove();
+/** A complaint goes as soon as anything that it rested on has mended, since the rest of the page then says otherwise. @param {Overview} now */
+export function dropOutdatedVerdict(now) {
+  if (!verdict) return;
+  const { node, stood } = verdict;
+  /** @type {((o: Overview) => unknown)[]} */
+  const troubles = [(o) => o.local_only, (o) => summary(o).tone !== "good", isOutOfTouch];
+  if (troubles.some((has) => has(stood) && !has(now))) node.remove();
 }

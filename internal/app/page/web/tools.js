@@ -1,9 +1,10 @@
 // Moving in and out, backups, and the server list.
 
 import { call, download, hasCode } from "./api.js";
-import { ask, button, field, input, passwordInput, tell, toast } from "./controls.js";
+import { ask, button, field, input, passwordInput, tell } from "./controls.js";
 import { bullets, fill, h, hint, note, p } from "./dom.js";
-import { readChosen, readServerList, sameBytes } from "./files.js";
+import { readChosen, sameBytes } from "./files.js";
+import { changeServers } from "./servers.js";
 import { weakWarning } from "./strength.js";
 import { count, sentence } from "./words.js";
 
@@ -30,14 +31,14 @@ export function importFile() {
   async function run({ signal }) {
     let [file, key] = [await read(), await readChosen(keyFile, 10, " as the key file. The command keystead import takes more")];
     const secrets = { password: password.value, key_file: key ? base64(key) : null };
-    const plan = await call("import", { ...secrets, dry_run: true }, { file, signal }).catch((error) => {
+    const plan = await call("import", { ...secrets, dry_run: true }, { file, signal, onlyLooks: true }).catch((error) => {
       throw hasCode(error, "passphrase") ? new Error("the file is encrypted, and its password or key file is missing or wrong") : error;
     });
     const preview = h("div", "stack", previewOf(plan));
     async function add() {
       const now = await read();
       if (!sameBytes(now, file)) {
-        fill(preview, previewOf(await call("import", { ...secrets, dry_run: true }, { file: now })));
+        fill(preview, previewOf(await call("import", { ...secrets, dry_run: true }, { file: now, onlyLooks: true })));
         file = now;
         throw new Error("the file has changed, so nothing was imported. The preview is now of the new file: press Import if it is right");
       }
@@ -83,7 +84,8 @@ function exportFile() {
 async function backup() {
   const o = await call("overview", {});
   const began = new Date().toISOString();
-  await download(`keystead-${began.slice(0, 10)}.backup`, "backup", began);
+  const name = `keystead-${began.slice(0, 10)}.backup`;
+  await download(name, "backup", began);
   const id = o.devices.find((d) => d.self)?.id.slice(0, 24);
   const lacks = await call("backup-lacks", began);
   tell(
@@ -94,18 +96,9 @@ async function backup() {
       p("Note this device's ID beside your paper key. A recovery asks for it, to tell your backup from a thief's."),
       h("code", "invitation", id),
     ],
+    p("If you ever lose all your devices, install Keystead on a new one and run this there. It asks for your paper key."),
+    h("code", "invitation", `keystead recover --backup ${name} --signer ${o.joining ? "ID" : id}`),
   );
-}
-
-function setServers() {
-  const chosen = input({ type: "file", required: true });
-  ask("Change the servers", {
-    body: field("Server list", chosen, "All your devices will use it."),
-    guarded: true,
-    submit: "Use this list",
-    run: async (given) =>
-      call("set-servers", {}, { ...given, file: await readServerList(chosen) }).then(() => toast("The vault uses that list now.")),
-  });
 }
 
 /** @param {string} title @param {string} text @param {() => unknown} work */
@@ -123,7 +116,7 @@ export const toolsView = () => ({
       tool("Import", "From Bitwarden, 1Password, KeePass, a browser and others. No record of yours is changed.", importFile),
       tool("Export", "Every record, for another program.", exportFile),
       tool("Back up", "The whole vault, in a file that only your paper key opens.", backup),
-      tool("Change servers", "They carry encrypted edits between networks, and keep them for devices that are away.", setServers),
+      tool("Change servers", "They carry encrypted edits between networks, and keep them for devices that are away.", changeServers),
     ),
   ),
   refresh() {},

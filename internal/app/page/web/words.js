@@ -28,12 +28,15 @@ const labels = new Map([
   ["totp", "Key for one-time codes"],
   ["notes", "Notes"],
   ["@path", "Name"],
-  ["@state", "Kept or deleted"],
-  ["@archived", "Archived"],
-  ["@purge", "Erased with its history"],
+  ["@state", "In use or in the trash"],
+  ["@archived", "Archive"],
+  ["@purge", "The whole record"],
 ]);
 
 export const usualFields = [...labels.keys()].filter((field) => !field.startsWith("@"));
+
+/** The name of the attachment for which a field stands, or "". @param {string} field */
+export const attachmentIn = (field) => (field.startsWith("@file/") ? field.slice("@file/".length) : "");
 
 /** A field that is named like another's label is quoted. @param {string} field */
 export const label = (field) => labels.get(field) ?? ([...labels.values()].includes(field) ? `“${field}”` : field.replace(/^@file\//, "Attachment "));

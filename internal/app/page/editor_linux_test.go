@@ -1,0 +1,128 @@
+package page_test
+
+import (
+	"fmt"
+	"testing"
+
+	"keystead.example/keystead/lab/webdriver"
+)
+
+func TestTheEditorAndTheList(t *testing.T) {
+	inHousehold(t, func(s *story) {
+		s.openLaptop()
+		s.each(copyFromACoveredBox, hideAnEmptiedBox, seeAnErrorInTheEditor, findRecordsAsPeopleDo, getBackToTheListOnAPhone)
+	})
+}
+
+// box is an expression for what a box holds.
+func box(label string) string { return element("label", label) + ".control.value" }
+
+func (s *story) boxHas(label, want string) {
+	s.Helper()
+	s.until("the box "+label, func() error { return s.Is(box(label), want) })
+}
+
+// inPassword is the selector of a button beside the editor's password.
+const inPassword = ".edited:nth-child(2) button"
+
+func copyFromACoveredBox(s *story) {
+	s.openNew("copied", "password", "stored")
+	s.click("Edit")
+	s.enter("Password", "typed é")
+	s.TypeWithControl("ac")
+	s.enter("User name", "")
+	s.TypeWithControl("v")
+	s.boxHas("User name", "typed é")
+
+	s.enter("Password", "")
+	s.TypeWithControl("a")
+	s.Type("cut out")
+	s.TypeWithControl("ax")
+	s.boxHas("Password", "")
+	s.enter("Site", "")
+	s.TypeWithControl("v")
+	s.boxHas("Site", "cut out")
+
+	clipboardHas := func(want string) {
+		s.holds(fmt.Sprintf(`navigator.clipboard.readText().then(text => text === %q)`, want))
+	}
+	s.clickIn(inPassword, "Copy")
+	clipboardHas("stored")
+	s.enter("Password", "new")
+	s.clickIn(inPassword, "Copy")
+	clipboardHas("new")
+	s.look("edit-copy")
+	s.click("Cancel")
+}
+
+func hideAnEmptiedBox(s *story) {
+	s.openNew("emptied", "password", "first")
+	s.click("Edit")
+	s.enter("Password", "x")
+	s.clickIn(inPassword, "Show")
+	s.enter("Password", webdriver.Backspace)
+	s.laptop.set("emptied", "never readable")
+	s.clickIn(inPassword, "Hide")
+	s.holds(element(inPassword, "Show") + " !== undefined")
+	s.enter("Password", "")
+	s.TypeWithControl("a")
+	s.Type("mine" + webdriver.Enter)
+	s.wantConflict("emptied", true)
+	s.click("Close")
+}
+
+func seeAnErrorInTheEditor(s *story) {
+	s.openNew("vanishing", "notes", "x")
+	s.click("Edit")
+	s.laptop.run("purge", "vanishing", "--yes")
+	s.clickIn(".edited:nth-child(5) button", "Show")
+	s.sees("not found")
+	s.look("edit-error")
+	s.clickIn(".toast button", "Close") // which the mouse would miss behind the backdrop
+	s.click("Cancel")
+}
+
+func (s *story) rowsAre(want string) {
+	s.Helper()
+	s.until("the rows", func() error { return s.Is(`[...document.querySelectorAll(".item")].map(e => e.value).join()`, want) })
+}
+
+func findRecordsAsPeopleDo(s *story) {
+	for _, name := range []string{"Zoom", "amazon", "Émail"} {
+		s.laptop.set("sorted/"+name, "123456")
+	}
+	s.laptop.setField("sorted/Zoom", "username", "Lövelace")
+	s.shelf("")
+	s.clickIn("#search", "")
+	s.Type("sorted")
+	s.rowsAre("sorted/amazon,sorted/Émail,sorted/Zoom")
+	s.shelf("audit")
+	s.clickIn("#search", "")
+	s.Type("lovelace")
+	s.rowsAre("sorted/Zoom")
+
+	s.laptop.run("rm", "sorted/Zoom")
+	s.shelf("trash")
+	s.holds(`/Deleted .*\d:\d\d:\d\d/.test(document.querySelector(".item")?.textContent)`)
+	s.look("trash")
+	s.shelf("")
+}
+
+func getBackToTheListOnAPhone(s *story) {
+	const listShows = `!!document.querySelector(".list")?.checkVisibility()`
+	s.openNew("narrow", "password", "x")
+	s.Resize(380, 760)
+	s.holds("!" + listShows)
+	s.holds("(history.back(), true)")
+	s.holds(listShows)
+	s.click("Devices")
+	s.holds("(history.back(), true)")
+	s.holds(listShows)
+
+	s.clickIn(".item .name", "narrow")
+	s.paneShows("narrow")
+	s.laptop.run("purge", "narrow", "--yes")
+	s.sees("That record has been erased")
+	s.click("‹ All records")
+	s.holds(listShows)
+}

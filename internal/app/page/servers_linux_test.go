@@ -1,0 +1,68 @@
+package page_test
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestServersAndAbsentDevices(t *testing.T) {
+	inHousehold(t, func(s *story) {
+		s.openLaptop()
+		s.each(goBackFromAnEmptyServerList, syncWhileTheServersAreDown, pairAgainAfterDismissing)
+	})
+}
+
+func (m machine) hasServers(want bool) {
+	m.Helper()
+	if list, err := m.try("", "servers"); err != nil || strings.Contains(list, `"addr"`) != want {
+		m.Fatalf("the server list is %q (%v); want servers in it: %v", list, err, want)
+	}
+}
+
+func goBackFromAnEmptyServerList(s *story) {
+	s.click("Tools", "Change servers")
+	s.choose("Server list", s.laptop.write("empty.json", `{"version": 1, "serial": 99999999999999, "relays": [], "mailboxes": []}`))
+	s.click("Continue")
+	s.sees("names no server")
+	s.sees("Dropped")
+	s.look("servers")
+	s.laptop.hasServers(true)
+	s.givePassphrase()
+	s.sees("The vault uses that list now")
+	s.laptop.hasServers(false)
+
+	s.click("Change servers", "Go back to the last list")
+	s.sees("Added")
+	s.givePassphrase()
+	s.dialogCloses()
+	s.laptop.hasServers(true)
+	s.laptop.set("bank", "through the old servers")
+	s.phone.gets("bank", "through the old servers")
+}
+
+func syncWhileTheServersAreDown(s *story) {
+	s.serving.Stop()
+	s.laptop.set("mail", "x")
+	s.click("Devices", "Sync now")
+	s.read(".toast.alarm")
+	s.look("unreached")
+	if shown := s.read("body"); strings.Contains(shown, "dial tcp") || strings.Contains(shown, "1 of 1") {
+		s.Errorf("the page speaks as a log does: %q", shown)
+	}
+	s.host.serves()
+	s.syncs(s.phone, "Your edits are synced")
+	s.holds(`!document.querySelector(".toast")`)
+	s.phone.run("devices", "remove", "laptop", "--yes")
+	s.syncs(s.phone, "no longer paired")
+}
+
+func pairAgainAfterDismissing(s *story) {
+	s.click("Review")
+	s.clickIn(".finding.alarm button", "Dismiss")
+	s.click("Dismiss")
+	s.dialogCloses()
+	s.holds(`!document.querySelector(".finding.alarm")`)
+	s.look("unpaired")
+	s.click("Pair again")
+	s.sees("Pair this device again")
+}

@@ -1,0 +1,74 @@
+// What the owner must see in every section.
+
+import { button } from "./controls.js";
+import { commands, h, note, p, row } from "./dom.js";
+import { pairAgain } from "./membership.js";
+import { doubts } from "./standing.js";
+import { syncNow } from "./sync.js";
+import { sentence } from "./words.js";
+
+/** @typedef {"sync" | "join" | "review" | "devices"} Step */
+/** @typedef {{tone: import("./dom.js").Tone, text: string, steps?: Step[], advice?: string[]}} Banner */
+
+const bySyncing = "Switch on another of your devices, and sync. If it is gone for good, remove it under Devices.";
+
+/** How this page ends each doubt. The library's advice is for a terminal, and one that is not listed here has only that. @type {Record<string, [string, Step]>} */
+const cures = {
+  restored: [bySyncing, "sync"],
+  "restored-sponsor": [bySyncing, "sync"],
+  joining: [bySyncing, "sync"],
+  behind: [bySyncing, "sync"],
+  unopened: [bySyncing, "sync"],
+  "no-history": [bySyncing, "sync"],
+  "no-key": ["Unlock another of your devices, and sync.", "sync"],
+  unpaired: ["Devices says who removed it.", "join"],
+  moved: ["To follow, pair it with a device that has moved.", "join"],
+  unapproved: ["Approve or remove it under Devices.", "devices"],
+  lost: ["", "review"],
+  "past-cut": ["", "review"],
+  "twin-ahead": ["", "review"],
+  "copy-ahead": ["", "review"],
+};
+
+/** @param {Doubt[]} all @returns {Banner} */
+function ofDoubts(all) {
+  const known = all.map((d) => cures[d.reason]).filter((cure) => !!cure);
+  const text = [...new Set([...all.map((d) => sentence(d.what)), ...known.map(([how]) => how)])].join(" ").trim();
+  return { tone: "warning", text, steps: [...new Set(known.map(([, step]) => step))], advice: all.map((d) => sentence(d.next)) };
+}
+
+/** @param {Overview} o @param {boolean} inReview which has a card for some of them */
+export function banners(o, inReview) {
+  /** @type {Banner[]} */
+  const all = [
+    { tone: "alarm", text: o.alarms?.[0] && !inReview ? `Alarm: ${o.alarms[0].what}` : "", steps: ["review"] },
+    { tone: "alarm", text: o.fault && `This device cannot save: ${o.fault}` },
+    ofDoubts(doubts(o)),
+    { tone: "warning", text: o.no_room ? "Attachments wait until there is more room on the disk. Passwords go on syncing." : "" },
+    {
+      tone: "info",
+      text: o.requests?.length && !inReview ? `A browser asks to ${o.requests[0]?.What || "fill in your logins"}.` : "",
+      steps: ["review"],
+    },
+  ];
+  return all.filter(({ text }) => text).map((b) => ({ ...b, steps: b.steps?.filter((step) => !inReview || step !== "review") }));
+}
+
+/** @param {Banner} banner @param {(to: "Review" | "Devices") => void} go */
+export function drawBanner({ tone, text, steps = [], advice }, go) {
+  const buttons = {
+    sync: () => button("Sync now", syncNow),
+    join: pairAgain,
+    review: () => button("See what to do", () => go("Review")),
+    devices: () => button("See the devices", () => go("Devices")),
+  };
+  const forTerminal =
+    advice &&
+    h(
+      "details",
+      {},
+      h("summary", {}, "The full advice, for a terminal"),
+      advice.map((next) => p(commands(next))),
+    );
+  return note(tone, h("div", {}, commands(text), forTerminal), steps.length > 0 && row(steps.map((step) => buttons[step]())));
+}

@@ -1,0 +1,91 @@
+package keystead
+
+import (
+	"fmt"
+	"slices"
+
+	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/sync/core"
+)
+
+// ServerChange is what adopting a server list would do. Show it to the owner before SetServers.
+type ServerChange struct {
+	// Relays and Mailboxes count those of the new list.
+	Relays    int `json:"relays"`
+	Mailboxes int `json:"mailboxes"`
+	// Added and Dropped name servers, as in "relay example.org:7443". One that has a new key or token is in both.
+	Added   []string `json:"added"`
+	Dropped []string `json:"dropped"`
+	// Losses has a clause for each way of syncing that would end.
+	Losses []string `json:"losses"`
+	// OutOfOrder, unless it is empty, says why the list may need ReplaceServers.
+	OutOfOrder string `json:"out_of_order"`
+}
+
+// PlanServers compares a server list file with the list in use. It changes nothing.
+func (v *Vault) PlanServers(list []byte) (change ServerChange, err error) {
+	next, err := serverlist.Parse(list)
+	if err != nil {
+		return change, err
+	}
+	err = v.driver.View(func(c *core.Core) error {
+		now := c.Replica.Editions.Servers()
+		if err := next.MayReplace(now); err != nil {
+			change.OutOfOrder = err.Error()
+		}
+		if now == nil {
+			now = new(serverlist.List)
+		}
+		change.Relays, change.Mailboxes = len(next.Relays), len(next.Mailboxes)
+		change.Added, change.Dropped = serversOnlyIn(next, now), serversOnlyIn(now, next)
+		change.Losses = serverLosses(now, next, len(change.Dropped))
+		return nil
+	})
+	return change, err
+}
+
+func serversOnlyIn(list, other *serverlist.List) (named []string) {
+	add := func(role string, servers, others []wire.Server) {
+		for _, s := range servers {
+			if !slices.ContainsFunc(others, func(o wire.Server) bool { return o.Addr == s.Addr && o.Key == s.Key && o.Token == s.Token }) {
+				named = append(named, role+" "+s.Addr)
+			}
+		}
+	}
+	add("relay", list.Relays, other.Relays)
+	add("mailbox", list.Mailboxes, other.Mailboxes)
+	return named
+}
+
+func serverLosses(now, next *serverlist.List, dropped int) (losses []string) {
+	if len(next.Relays)+len(next.Mailboxes) == 0 {
+		return []string{"this list names no server, so your devices would sync only directly"}
+	}
+	if dropped > 0 && dropped == len(now.Relays)+len(now.Mailboxes) {
+		losses = append(losses, "this list keeps none of your servers: leave those running until every device has synced")
+	}
+	if len(next.Mailboxes) == 0 && len(now.Mailboxes) > 0 {
+		losses = append(losses, "this list has no mailbox, so your devices would sync only while online together")
+	}
+	if len(next.Relays) == 0 && len(now.Relays) > 0 {
+		losses = append(losses, "this list has no relay, so devices on different networks could not talk to each other live")
+	}
+	return losses
+}
+
+// PreviousServers returns the list that the last SetServers or ReplaceServers replaced, on whichever device.
+// ReplaceServers goes back to it. With no such list, the error is ErrNotFound.
+func (v *Vault) PreviousServers() (list []byte, err error) {
+	err = v.driver.View(func(c *core.Core) error {
+		earlier, _ := c.Replica.Places.EarlierLists()
+		for _, l := range earlier {
+			if l.Visited { // That is the last edition of a list, and of none that a removal has voided.
+				list = l.Marshal()
+				return nil
+			}
+		}
+		return fmt.Errorf("an earlier server list: %w", ErrNotFound)
+	})
+	return list, err
+}
