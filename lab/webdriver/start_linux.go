@@ -81,8 +81,9 @@ func StartFirefox(t *testing.T, profile string, env []string, proxy *net.TCPAddr
 		fmt.Fprintf(&prefs, "user_pref(%q, %s);\n", name, encoded)
 	}
 	must(t, os.WriteFile(filepath.Join(profile, "user.js"), []byte(prefs.String()), 0o600))
-	address := launch(t, env, "WebDriver BiDi listening on ",
+	address, err := launch(t, env, "WebDriver BiDi listening on ",
 		"firefox-esr", "--headless", "--profile", profile, "--remote-debugging-port", "0", "--remote-allow-system-access")
+	must(t, err)
 	return connect(t, Firefox, address, Object{})
 }
 
@@ -99,7 +100,14 @@ func startChromium(t *testing.T, profile string, env []string, proxy *net.TCPAdd
 	if os.Geteuid() == 0 {
 		args = append(args, "--no-sandbox") // It does not start as root otherwise.
 	}
-	port := launch(t, env, "started successfully on port ", "chromedriver", "--port=0")
+	var port string
+	Until(t, func() (err error) {
+		// It takes any free port of IPv6, and gives up if that number is in use in IPv4.
+		if port, err = launch(t, env, "started successfully on port ", "chromedriver", "--port=0"); err != nil && !strings.Contains(err.Error(), "port not available") {
+			t.Fatal(err)
+		}
+		return err
+	})
 	return connect(t, Chromium, "ws://127.0.0.1:"+strings.TrimSuffix(port, "."), Object{"goog:chromeOptions": Object{
 		"binary": binary, "args": args, "prefs": Object{
 			"download.default_directory":                                 downloads,
@@ -110,7 +118,7 @@ func startChromium(t *testing.T, profile string, env []string, proxy *net.TCPAdd
 }
 
 // launch runs a program until the test ends, and returns the rest of the line in which it says that it listens.
-func launch(t *testing.T, env []string, listens, program string, args ...string) (rest string) {
+func launch(t *testing.T, env []string, listens, program string, args ...string) (rest string, ended error) {
 	t.Helper()
 	ours, theirs, err := os.Pipe()
 	must(t, err)
@@ -130,9 +138,10 @@ func launch(t *testing.T, env []string, listens, program string, args ...string)
 				return nil
 			}
 		}
-		return fmt.Errorf("it ended as it started, and said %q", said)
+		ended = fmt.Errorf("%s ended as it started, and said %q", program, said)
+		return nil
 	})
-	return rest
+	return rest, ended
 }
 
 func connect(t *testing.T, kind Kind, address string, capabilities Object) *Browser {
