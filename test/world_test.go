@@ -80,7 +80,7 @@ func (w *world) runServer(ctx context.Context, options servercmd.Options) error 
 
 func (w *world) blank() *device {
 	dir := w.TempDir()
-	d := &device{hooks: &labhook.Hooks{CheapKDF: true}, options: keystead.Options{
+	d := &device{hooks: &labhook.Hooks{CheapKDF: true, LocalAddrs: labhook.Stationary}, options: keystead.Options{
 		Dir: filepath.Join(dir, "vault"), StateDir: filepath.Join(dir, "state"),
 		Network: keystead.Network{NoDiscovery: true, NoPunching: true},
 	}}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"io"
+	"net/netip"
 	"time"
 
 	"keystead.example/keystead/internal/proto/crypt"
@@ -56,6 +57,9 @@ func AfterAWeek(_ format.Hash, age time.Duration, used bool) bool {
 	return used || age > 7*24*time.Hour
 }
 
+// Stationary is the LocalAddrs of a machine that never changes networks.
+func Stationary() []netip.Addr { return nil }
+
 // Hooks are the lab's handles on one device.
 type Hooks struct {
 	// CheapKDF wraps new keys with a minimal Argon2id cost.
@@ -75,6 +79,8 @@ type Hooks struct {
 	AsideFrom int
 	// DiskSpace replaces the measuring of the disk, in bytes.
 	DiskSpace func() (free, total int64)
+	// LocalAddrs replaces the asking for the machine's addresses, which each device that is online repeats every few seconds.
+	LocalAddrs func() []netip.Addr
 	// PublisherTLS replaces the settings for fetching server lists, so that a test's own certificate is trusted.
 	PublisherTLS *tls.Config
 	// OnCommit runs under the vault's lock and must not call the vault.

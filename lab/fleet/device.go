@@ -114,7 +114,7 @@ func (d *device) options() keystead.Options {
 
 func (d *device) newSession(ctx context.Context) *session {
 	s := &session{}
-	s.hooks = &labhook.Hooks{CheapKDF: true, NoSync: !d.share.Fsync, OnCommit: d.committed, OnStep: d.meter.stepped, OnOpen: func(c labhook.Commit) {
+	s.hooks = &labhook.Hooks{CheapKDF: true, LocalAddrs: labhook.Stationary, NoSync: !d.share.Fsync, OnCommit: d.committed, OnStep: d.meter.stepped, OnOpen: func(c labhook.Commit) {
 		s.frontier = refs(c.Frontier)
 		d.recallUnsynced(c.Revisions)
 	}}
