@@ -12,4 +12,4 @@ State: fixed
 
 **Test.** `TestSettlingAnAddressGivesItNothingOfTheOtherSite`.
 
-**Cost.** `Logins` reads the history of a record with three or more writes of addresses (not timed). If both addresses were one site's, such a value must be removed and saved anew to be filled in. The rule rests on the history, so it cannot be relied on once [that is rebuilt](a-rebuilt-record-gives-a-pin-to-another-site.md).
+**Cost.** `Logins` reads the history of a record with three or more writes of addresses (not timed). If both addresses were one site's, such a value must be removed and saved anew to be filled in. The rule rests on the history, so such values get other names when [that is rebuilt](a-rebuilt-record-gives-a-pin-to-another-site.md).

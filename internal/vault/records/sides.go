@@ -1,6 +1,7 @@
 package records
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -42,26 +43,55 @@ type branches struct {
 	writes  map[string]Heads // to each field, replaced ones too, newest first
 	parents map[*Change][]*Change
 	seen    map[*Change]map[*Change]bool
+	// accepted has the acceptances of each held change, and putBack the write for which each of an undo's stands.
+	accepted map[*Change][]*Change
+	putBack  map[Slot]Write
 }
 
 func (s *State) branchesOf(r *Merged) branches {
-	b := branches{map[string]Heads{}, map[*Change][]*Change{}, map[*Change]map[*Change]bool{}}
+	b := branches{map[string]Heads{}, map[*Change][]*Change{}, map[*Change]map[*Change]bool{}, map[*Change][]*Change{}, map[Slot]Write{}}
 	// A move to a new vault puts all old values in one line, whoever had seen them. But it makes one edit of each
 	// device's changes, and a device has seen its own.
-	later := map[uint64]*Change{}
-	for _, c := range r.History() {
+	later, repeated := map[uint64]*Change{}, map[uint64]Heads{}
+	for _, c := range slices.SortedFunc(r.All(), NewestFirst) {
 		if c.Header().Flags&codec.ChangeMoved == 0 {
 			b.parents[c] = slices.Collect(s.ParentsOf(c))
 		} else {
 			b.parents[later[c.src.Edit]], later[c.src.Edit] = []*Change{c}, c
 		}
+		if !c.Applied() {
+			continue
+		}
+		if id, ok := c.Accepts(); ok && s.Change(id) != nil {
+			b.accepted[s.Change(id)] = append(b.accepted[s.Change(id)], c)
+		}
+		note, _ := c.Find(codec.KeyPutBack)
+		repeated[c.src.Edit] = slices.AppendSeq(repeated[c.src.Edit], s.Mentioned(note))
 		for w := range c.Writes() {
 			if w.Key[0] == codec.TagField && r.Remembers(w) {
 				b.writes[w.Key] = append(b.writes[w.Key], w)
 			}
 		}
 	}
+	for _, writes := range b.writes {
+		for _, w := range slices.Backward(writes) {
+			isFirst := func(first Write) bool {
+				return first.Key == w.Key && first.Same(w.Cell) && NewestFirst(w.Of, first.Of) < 0
+			}
+			if of := repeated[w.Of.src.Edit]; slices.ContainsFunc(of, isFirst) {
+				b.putBack[w.Slot()] = b.first(of[slices.IndexFunc(of, isFirst)])
+			}
+		}
+	}
 	return b
+}
+
+// first returns the write that an undo has put back as w, or else w. An undo says nothing of what goes together.
+func (b branches) first(w Write) Write {
+	if first, ok := b.putBack[w.Slot()]; ok {
+		return first
+	}
+	return w
 }
 
 // saw reports whether earlier is of the same change as w, or of an ancestor.
@@ -69,7 +99,7 @@ func (b branches) saw(w, earlier Write) bool {
 	if b.seen[w.Of] == nil {
 		seen := map[*Change]bool{w.Of: true}
 		for todo := []*Change{w.Of}; len(todo) > 0; todo = todo[1:] {
-			for _, p := range b.parents[todo[0]] {
+			for _, p := range slices.Concat(b.parents[todo[0]], b.accepted[todo[0]]) {
 				if !seen[p] {
 					seen[p], todo = true, append(todo, p)
 				}
@@ -103,13 +133,14 @@ func allFit(page site.Site, writes Heads) (some, all bool) {
 
 // savedFor reports whether someone put a value together with the page's address, and if not, whether with any.
 func (b branches) savedFor(page site.Site, w Write) (here, anywhere bool) {
+	w = b.first(w)
 	for key, writes := range b.writes {
 		if !site.IsField(key[1:]) {
 			continue
 		}
 		together := []Heads{b.had(w, key)}
 		for _, address := range writes {
-			if had := b.had(address, w.Key); !had.Conflicting() && slices.ContainsFunc(had, func(o Write) bool { return o.Of == w.Of }) {
+			if had := b.had(address, w.Key); !had.Conflicting() && slices.ContainsFunc(had, func(o Write) bool { return o.Of == w.Of }) && b.takesAlong(address) {
 				together = append(together, Heads{address})
 			}
 		}
@@ -121,43 +152,79 @@ func (b branches) savedFor(page site.Site, w Write) (here, anywhere bool) {
 	return here, anywhere
 }
 
+// takesAlong reports whether an address was saved for all that its writer had. One that was chosen from those of several sites, or put back, was not.
+func (b branches) takesAlong(address Write) bool {
+	_, putBack := b.putBack[address.Slot()]
+	rivals := b.before(address).had(address, address.Key)
+	return !putBack && (!isChoice(address, rivals) || !ofSeveralSites(rivals))
+}
+
 // before returns the record as w's writer found it.
 func (b branches) before(w Write) branches {
-	past := branches{map[string]Heads{}, b.parents, b.seen}
+	past := b
+	past.writes = map[string]Heads{}
 	for key, writes := range b.writes {
 		past.writes[key] = slices.DeleteFunc(slices.Clone(writes), func(o Write) bool { return o.Of == w.Of || !b.saw(w, o) })
 	}
 	return past
 }
 
-// leftBehind returns a test for values that were saved only for an address which lost a conflict, and is not the page's.
-// To choose one of two addresses is not to move the other's values there.
-func (b branches) leftBehind(page site.Site) func(Write) bool {
-	type choice struct {
-		Write
-		chosen site.Site
-		past   branches
+func fitsOne(page site.Site, addresses Heads) bool {
+	return slices.ContainsFunc(addresses, func(w Write) bool { saved, ok := w.address(); return ok && page.Gets(saved) })
+}
+
+// isChoice reports whether a write picks one of the addresses that it replaces.
+func isChoice(w Write, replaced Heads) bool {
+	chosen, ok := w.address()
+	return ok && len(replaced) > 1 && fitsOne(chosen, replaced)
+}
+
+func ofSeveralSites(writes Heads) bool {
+	sites := map[site.Site]bool{}
+	for _, w := range writes {
+		if saved, ok := w.address(); ok {
+			sites[saved] = true
+		}
 	}
-	fitsOne := func(page site.Site, addresses Heads) bool {
-		return slices.ContainsFunc(addresses, func(w Write) bool { saved, ok := w.address(); return ok && page.Gets(saved) })
-	}
-	var choices []choice
+	return len(sites) > 1
+}
+
+// choice is a write that picked one of the rival addresses which it replaced.
+type choice struct {
+	Write
+	rivals Heads
+	past   branches
+}
+
+func (b branches) choices() (all []choice) {
 	for key, writes := range b.writes {
 		for _, w := range writes {
-			if chosen, ok := w.address(); ok {
+			if _, ok := w.address(); ok {
 				past := b.before(w)
-				if rivals := past.had(w, key); len(rivals) > 1 && fitsOne(chosen, rivals) {
-					choices = append(choices, choice{w, chosen, past})
+				if rivals := past.had(w, key); isChoice(w, rivals) {
+					all = append(all, choice{w, rivals, past})
 				}
 			}
 		}
 	}
+	return all
+}
+
+// leftBehind returns a test for values that were saved only for one side of a conflict of addresses, and not the page's.
+// To choose one of two addresses is not to move the other's values there, and nor is to go back on that choice.
+func (b branches) leftBehind(page site.Site) func(Write) bool {
+	choices := b.choices()
 	return func(w Write) bool {
+		w = b.first(w)
+		_, accepted := w.Of.Accepts() // A snapshot forgets what its author had seen.
 		return !site.IsField(w.Key[1:]) && slices.ContainsFunc(choices, func(c choice) bool {
-			taken, anywhere := c.past.savedFor(c.chosen, w)
+			chosen, _ := c.address()
+			taken, anywhere := c.past.savedFor(chosen, w)
 			here, _ := c.past.savedFor(page, w)
 			had := b.had(w, c.Key)
-			return !b.saw(w, c.Write) && anywhere && !taken && !here && !fitsOne(c.chosen, had) && !fitsOne(page, had)
+			lost := fitsOne(page, c.rivals) && !page.Gets(chosen)
+			comesAlong := (taken || fitsOne(chosen, had)) && !lost
+			return !b.saw(w, c.Write) && (anywhere || accepted && ofSeveralSites(c.rivals)) && !here && !fitsOne(page, had) && !comesAlong
 		})
 	}
 }
@@ -212,35 +279,45 @@ func (b branches) beside(w Write, rivals, of Heads) (Write, bool) {
 	return of[0], of[0].Of.Header().Record == w.Of.Header().Record // A twin's value is of another login.
 }
 
+// fieldsFor returns the current values of each field, and those of them that a page may have. mixed is as in Login.
+func (b branches) fieldsFor(page site.Site, h Heads) (all, kept []Heads, mixed bool) {
+	all = slices.DeleteFunc(slices.Collect(h.ByKey()), func(of Heads) bool { return of[0].Key[0] != codec.TagField || isApart(of[0].Key[1:]) })
+	disputed := false
+	for _, of := range all {
+		if _, fit := allFit(page, of); ofSeveralSites(of) {
+			mixed, disputed = true, disputed || !fit
+		}
+	}
+	leftBehind := b.leftBehind(page)
+	for i, of := range all {
+		kept = append(kept, b.forPage(page, slices.DeleteFunc(slices.Clone(of), leftBehind), disputed))
+		mixed = mixed || of.Conflicting() && len(kept[i].Distinct()) < len(of.Distinct())
+	}
+	return all, kept, mixed
+}
+
+// mayMixSites is false for a record whose every value goes to each of its addresses.
+func (r *Merged) mayMixSites() bool {
+	if r.tally.Conflicts > 0 {
+		for of := range r.Heads(nil).ByKey() {
+			if of[0].Key[0] == codec.TagField && of.Conflicting() {
+				return true
+			}
+		}
+	}
+	return r.mayHaveChosenAddress()
+}
+
 // login returns a record that has an address which the page gets.
 func (s *State) login(r *Merged, page site.Site) Login {
 	out := Login{Record: s.whole(r)}
-	chosen := r.mayHaveChosenAddress()
-	if r.tally.Conflicts == 0 && !chosen {
+	if !r.mayMixSites() {
+		maps.DeleteFunc(out.Fields, func(name, _ string) bool { return isApart(name) })
 		return out
 	}
-	all := slices.DeleteFunc(slices.Collect(r.Heads(nil).ByKey()), func(of Heads) bool { return of[0].Key[0] != codec.TagField })
-	if !slices.ContainsFunc(all, Heads.Conflicting) && !chosen {
-		return out
-	}
-	disputed := false
-	for _, of := range all {
-		sites := map[site.Site]bool{}
-		for _, w := range of {
-			if saved, ok := w.address(); ok {
-				sites[saved] = true
-			}
-		}
-		if _, fit := allFit(page, of); len(sites) > 1 {
-			out.Mixed, disputed = true, disputed || !fit
-		}
-	}
-	b, kept := s.branchesOf(r), make([]Heads, len(all))
-	leftBehind := b.leftBehind(page)
-	for i, of := range all {
-		kept[i] = b.forPage(page, slices.DeleteFunc(slices.Clone(of), leftBehind), disputed)
-		out.Mixed = out.Mixed || of.Conflicting() && len(kept[i].Distinct()) < len(of.Distinct())
-	}
+	b := s.branchesOf(r)
+	all, kept, mixed := b.fieldsFor(page, r.Heads(nil))
+	out.Mixed = mixed
 	shown := slices.Concat(kept...)
 	out.Fields, out.User, out.Address = shown.Fields(), shown.firstOf("fusername", "femail"), shown.firstOf("furl")
 	var contested []Heads // the passwords first, since most other values belong with one of them
@@ -281,27 +358,4 @@ func (b branches) side(w Write, rivals Heads, fields []Heads) (side Heads) {
 		}
 	}
 	return side
-}
-
-// Withheld lists the present fields that some present address of a record does not get, since they were saved for one
-// that lost a conflict. Only the history tells that.
-func (s *State) Withheld(r *Merged) (fields []string) {
-	if !r.mayHaveChosenAddress() {
-		return nil
-	}
-	b, h := s.branchesOf(r), r.Heads(nil)
-	for _, address := range h {
-		page, ok := address.address()
-		if !ok {
-			continue
-		}
-		leftBehind := b.leftBehind(page)
-		for of := range h.ByKey() {
-			if w := of[0]; w.Key[0] == codec.TagField && !w.Unset() && !slices.ContainsFunc(of, func(w Write) bool { return !leftBehind(w) }) {
-				fields = append(fields, strings.Clone(w.Key[1:]))
-			}
-		}
-	}
-	slices.Sort(fields)
-	return slices.Compact(fields)
 }

@@ -161,6 +161,9 @@ func (e *Editor) choose(r *records.Merged, chosen []records.Write) error {
 	if chosen = slices.DeleteFunc(chosen, records.Write.PurgesHistory); len(chosen) == 0 {
 		return nil
 	}
+	if err := e.State.CheckRestore(r, chosen); err != nil {
+		return err
+	}
 	var writes []Staged
 	h, at, spill := r.Heads(nil), map[string]int{}, SpillFrom(e.State, r)
 	for _, w := range chosen {

@@ -223,6 +223,7 @@ func (m *mover) sortOut(r *records.Merged) (old, current []records.Write) {
 	for _, w := range h {
 		shown[w.Slot()] = w
 	}
+	apart := m.from.Apart(r)
 	for _, w := range m.from.worthMoving(r) {
 		recalled := otherPast[w.Slot()]
 		if !w.Of.Applied() && !recalled || m.from.lacksChunks(w) {
@@ -240,7 +241,7 @@ func (m *mover) sortOut(r *records.Merged) (old, current []records.Write) {
 			as.Flags |= codec.WriteFiller
 		}
 		if live && !recalled {
-			current = append(current, as)
+			current = append(current, apart.Renamed(as))
 		}
 		shadowed := live && !as.Same(w.Cell)
 		if recalled || shadowed || !live && (w.Notable() || w.Of.Header().Flags&codec.ChangeImported != 0) {

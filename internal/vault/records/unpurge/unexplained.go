@@ -149,9 +149,10 @@ func (s *search) remains(group []*relic, missing selection, unsure bool) (found 
 			}
 		}
 	}
-	for r := range s.build(chosen).AllShown() {
+	state := s.build(chosen)
+	for r := range state.AllShown() {
 		if slices.ContainsFunc(r.Heads(nil), s.lostValue) {
-			found = append(found, casualty{r, r, clock, unsure, nil, nil})
+			found = append(found, casualty{r, r, clock, unsure, nil, nil, state.Apart(r)})
 		}
 	}
 	return found

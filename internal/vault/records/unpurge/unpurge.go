@@ -88,6 +88,7 @@ type revival struct {
 	mark, to string
 	unsure   bool
 	held     []records.Write
+	apart    records.Apart
 	// lives has its marks of life, if it comes back whole and as it surely ended.
 	lives []string
 	// guessed is the record, if a device that was unsure has brought it back and was right. It needs only its path.
@@ -131,7 +132,7 @@ func (v *Vanished) due(u Unpurging) (due []revival) {
 			continue
 		}
 		marks[mark], marks[mark[:halfMark]] = true, true // Two devices may have purged it at once.
-		due = append(due, revival{Merged: c.Merged, mark: mark, unsure: c.unsure, held: c.held, lives: lives})
+		due = append(due, revival{Merged: c.Merged, mark: mark, unsure: c.unsure, held: c.held, apart: c.apart, lives: lives})
 	}
 	return due
 }
@@ -236,6 +237,7 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 	dead, live, step := map[string][]codec.ChangeID{}, map[string][]codec.ChangeID{}, 0
 	h, history := r.Heads(nil), r.History()
 	var last *records.Change
+	others := map[string][]codec.ChangeID{} // those that must not stay, such as another site's values
 	e.Backwards(func() {
 		for _, c := range slices.Backward(history) {
 			old := c.Header()
@@ -260,6 +262,9 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 					} else {
 						live[w.Key] = append(live[w.Key], made[w.Key])
 					}
+					if r.apart.Has(w) {
+						others[w.Key] = append(others[w.Key], made[w.Key])
+					}
 				}
 			}
 		}
@@ -269,6 +274,15 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 		at := e.Header(id, step)
 		at.Time = last.Header().Time
 		e.Emit(at, []edit.Staged{{Cell: codec.StateCell(codec.StateEdited), Fresh: true}}, nil)
+	}
+	for key, ids := range dead { // After a move, an old value can rank above the one that has replaced it.
+		if key[0] == codec.TagField {
+			others[key] = append(others[key], ids...)
+		}
+	}
+	if len(others) > 0 {
+		step++
+		setApart(e, e.Header(id, step), h, r.apart, others)
 	}
 	chunks := e.Chunks
 	for _, w := range slices.DeleteFunc(r.held, lacks) { // As a past reserve it is in the history, and can never apply by itself.
@@ -297,6 +311,23 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 		closing = append(closing, edit.Staged{Cell: codec.CreatedCell(r.Created()), Fresh: true})
 	}
 	e.Emit(e.Header(id, step+1), closing, nil)
+}
+
+// setApart renames the values of another site, and puts each field's own in the place of some new changes. Each key is written alone, as in revivable.
+func setApart(e *edit.Editor, at codec.Header, h records.Heads, apart records.Apart, written map[string][]codec.ChangeID) {
+	for of := range h.ByKey() {
+		own := codec.UnsetCell(of[0].Key)
+		for _, w := range slices.Backward(of) {
+			if apart.Has(w) {
+				e.Emit(at, []edit.Staged{{Cell: apart.Renamed(w).Cell, Fresh: true}}, nil)
+			} else {
+				own = w.Cell
+			}
+		}
+		if ids := written[of[0].Key]; ids != nil {
+			e.Emit(at, []edit.Staged{{Cell: own, Replaces: ids}}, nil)
+		}
+	}
 }
 
 // revivable returns a change's writes that come back, in the groups that can be written together. A change replaces
