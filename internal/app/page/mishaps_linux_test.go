@@ -13,7 +13,9 @@ import (
 // inHousehold runs, in each browser, a story that begins with a paired laptop and phone.
 func inHousehold(t *testing.T, test func(*story)) {
 	inEachBrowser(t, func(s *story) {
-		s.laptop.run("init", "--name", "laptop", "--servers", s.servers)
+		var err error
+		s.paperKey, err = s.laptop.try("", "init", "--name", "laptop", "--servers", s.servers)
+		must(s.T, err)
 		s.phone = s.laptop.pairs("phone")
 		test(s)
 	})

@@ -20,7 +20,7 @@ type Value = Shown & {
   size?: number;
 };
 
-type Doubt = { reason: string; what: string; next: string };
+type Doubt = { reason: string; what: string; next: string; device?: string; device_id?: string };
 
 interface Marked {
   id: string;
@@ -120,6 +120,9 @@ type ServerPlan = {
   out_of_order: string;
   list: string;
 };
+type LogEntry = { edit: string; time: string; device: string; path: string; action: string; fields: List<string>; purged?: boolean };
+type RecentChanges = { since: string; edits: LogEntry[]; undo: string[]; purges: LogEntry[]; device_ids: string[] };
+type Unpurged = { paths: List<string>; incomplete?: string[]; unsure?: string[]; damaged?: string[]; in_doubt?: LogEntry[]; taken_back?: number };
 type RenewalPlan = { paired: List<Device>; edits: List<{ path: string; action: string; device: string }>; shortfall: string };
 
 /** Each action's input, its result, and the steps that it sends meanwhile. */
@@ -170,6 +173,9 @@ interface Actions {
   "plan-removal": [{ device: string; overrule?: boolean; keep?: string[] }, Named & { stays: List<Named>; roll?: Roll; refusal?: string }];
   remove: [string[], Nothing];
   "overrule-device": [{ device: string; paperKey: string; keep: string[] }, List<string>];
+  "recent-changes": [{ devices: string[]; since?: string }, RecentChanges];
+  undo: [string[], string];
+  unpurge: [{ paperKey: string; since: string; devices: string[]; paths: string[]; dryRun: boolean }, Unpurged];
   "approve-device": [string, Nothing];
   "confirm-removal": [string, Nothing];
   "plan-renewal": [string, RenewalPlan];

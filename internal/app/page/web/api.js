@@ -33,6 +33,8 @@ const outcomes = {
   "overrule-device": "the device may have been removed",
   "approve-device": "the device may have been approved",
   "confirm-removal": "the removal may have been confirmed",
+  undo: "the changes may have been undone",
+  unpurge: "the records may have been brought back",
   renew: "this device may have new keys",
   "set-servers": "the servers may have been changed",
   "move-version": "the record may have been renamed",

@@ -7,7 +7,7 @@ import { doubts } from "./standing.js";
 import { syncNow } from "./sync.js";
 import { sentence } from "./words.js";
 
-/** @typedef {"sync" | "join" | "review" | "devices"} Step */
+/** @typedef {"sync" | "join" | "review"} Step */
 /** @typedef {{tone: import("./dom.js").Tone, text: string, steps?: Step[], advice?: string[]}} Banner */
 
 const bySyncing = "Switch on another of your devices, and sync. If it is gone for good, remove it under Devices.";
@@ -23,7 +23,8 @@ const cures = {
   "no-key": ["Unlock another of your devices, and sync.", "sync"],
   unpaired: ["Devices says who removed it.", "join"],
   moved: ["To follow, pair it with a device that has moved.", "join"],
-  unapproved: ["Approve or remove it under Devices.", "devices"],
+  unapproved: ["", "review"],
+  unvouched: ["", "review"],
   lost: ["", "review"],
   "past-cut": ["", "review"],
   "twin-ahead": ["", "review"],
@@ -54,13 +55,12 @@ export function banners(o, inReview) {
   return all.filter(({ text }) => text).map((b) => ({ ...b, steps: b.steps?.filter((step) => !inReview || step !== "review") }));
 }
 
-/** @param {Banner} banner @param {(to: "Review" | "Devices") => void} go */
+/** @param {Banner} banner @param {(to: "Review") => void} go */
 export function drawBanner({ tone, text, steps = [], advice }, go) {
   const buttons = {
     sync: () => button("Sync now", syncNow),
     join: pairAgain,
     review: () => button("See what to do", () => go("Review")),
-    devices: () => button("See the devices", () => go("Devices")),
   };
   const forTerminal =
     advice &&

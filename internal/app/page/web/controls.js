@@ -76,6 +76,8 @@ export function coalesced(work) {
 export const input = (properties = {}) => h("input", { autocomplete: "off", autocapitalize: "off", spellcheck: false, ...properties });
 export const passwordInput = (required = true) => input({ type: "password", required });
 
+export const paperKeyInput = () => h("textarea", { required: true, rows: 3, autocomplete: "off", spellcheck: false });
+
 /** @param {string} text @param {HTMLElement} control @param {string} help */
 export const field = (text, control, help = "") => h("label", "field", h("span", {}, text), control, help && hint(help));
 

@@ -3,7 +3,7 @@
 import { call, download } from "./api.js";
 import { ask, button, toast } from "./controls.js";
 import { badge, commands, h, hint, named, note, p, row, since } from "./dom.js";
-import { overrule, pairAgain, remove, renew } from "./membership.js";
+import { approve, overrule, pairAgain, remove, renew } from "./membership.js";
 import { syncNow } from "./sync.js";
 
 const titles = new Map([
@@ -106,6 +106,22 @@ export function unconfirmedCard(u, notices) {
     row(
       button("Yes, it was", confirm),
       button("No, use the paper key", () => overrule(u.signer)),
+    ),
+  );
+}
+
+/** @param {Doubt} doubt about whether a device is the owner's */
+export function deviceCard({ what, device = "", device_id = "" }) {
+  const which = { id: device_id, name: device };
+  return h(
+    "section",
+    "card stack",
+    row(badge("warning", "to confirm"), h("h2", {}, "Is ", named(device), " in your hands?")),
+    p(what),
+    hint(`Its own page shows the ID ${device_id.slice(0, 12)} under Devices. A thief can give his machine any name.`),
+    row(
+      button("Yes, it is mine", () => approve(which)),
+      button("No, remove it", () => remove(which)),
     ),
   );
 }

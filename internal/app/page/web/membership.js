@@ -1,8 +1,9 @@
 // Removing and approving devices, and giving this one new keys.
 
 import { call, deadline } from "./api.js";
-import { ask, button, choice, field, input, tell, toast } from "./controls.js";
+import { ask, button, choice, field, input, paperKeyInput, toast } from "./controls.js";
 import { bullets, h, named, note, p } from "./dom.js";
+import { showRecentChanges } from "./recent.js";
 import { count } from "./words.js";
 
 /** A box to tick for each device. @template {Named} D @param {D[]} devices @param {(d: D) => boolean} ticked @param {(d: D) => string} about */
@@ -14,13 +15,15 @@ function ticks(devices, ticked, about) {
   };
 }
 
-const tellOfRemoval = () =>
-  tell(
+/** @param {string[]} devices */
+const tellOfRemoval = (devices) =>
+  showRecentChanges(
     "Removed",
+    devices,
     bullets([
       "It keeps what it already held. If it was stolen, change those passwords: Records lists them under “Passwords to change”.",
       "Edits of its that arrive from now on are held, and show under Review.",
-      "Devices shows which of the others have yet to hear of this, and any that it had paired.",
+      "Devices shows which of the others have yet to hear of this. Review asks about any that it had paired.",
     ]),
   );
 
@@ -46,7 +49,11 @@ export async function remove(device) {
     guarded: true,
     submit: "Remove",
     danger: true,
-    run: (given) => call("remove", [device.id, ...also.ids()], { passphrase: given.passphrase }).then(tellOfRemoval),
+    async run({ passphrase }) {
+      const ids = [device.id, ...also.ids()];
+      await call("remove", ids, { passphrase });
+      tellOfRemoval(ids);
+    },
     others: button("Use the paper key", usePaper, "quiet"),
   });
 }
@@ -67,7 +74,7 @@ export async function overrule(device) {
     const self = devices.filter((d) => d.self);
     const keep = [...self.map((d) => d.id), ...held.ids()]; // An empty list would mean all that are paired.
     const { roll } = await call("plan-removal", { device: device.id, overrule: true, keep });
-    const key = h("textarea", { required: true, rows: 3, autocomplete: "off", spellcheck: false });
+    const key = paperKeyInput();
     ask("Sign this list of members?", {
       body: [
         listed("Members", [...self, ...(roll?.members ?? [])]),
@@ -78,7 +85,10 @@ export async function overrule(device) {
       guarded: true,
       submit: "Sign",
       danger: true,
-      run: (given) => call("overrule-device", { device: device.id, paperKey: key.value.trim(), keep }, given).then(tellOfRemoval),
+      run: (given) =>
+        call("overrule-device", { device: device.id, paperKey: key.value.trim(), keep }, given).then(() =>
+          tellOfRemoval([device.id, ...(roll?.removed ?? []).map((d) => d.id)]),
+        ),
     });
   }
   const body = [
@@ -91,10 +101,10 @@ export async function overrule(device) {
 
 export const pairAgain = () => button("Pair again", () => dispatchEvent(new Event("rejoin")));
 
-/** @param {Device} device */
+/** @param {Named} device */
 export const approve = (device) =>
   ask(["Approve ", named(device.name), "?"], {
-    body: p("Say no unless you paired it yourself. Its edits then apply, and it can read the whole vault."),
+    body: p("Say no unless you paired it yourself. Its edits apply, and it can read the whole vault."),
     guarded: true,
     submit: "Approve",
     run: (given) => call("approve-device", device.id, given),

@@ -3,15 +3,15 @@
 import { call, download } from "./api.js";
 import { ask, button, toast } from "./controls.js";
 import { badge, h, hint, keep, named, p, row, since } from "./dom.js";
-import { findingCard, requestCard, unconfirmedCard } from "./findings.js";
+import { deviceCard, findingCard, requestCard, unconfirmedCard } from "./findings.js";
 import { absent, fileBox, listedValue, valueBox } from "./secret.js";
-import { noticesOf, openFindings } from "./standing.js";
+import { inQuestion, noticesOf, openFindings } from "./standing.js";
 import { attachmentIn, count, label, size } from "./words.js";
 
 /** @param {(to: "Devices" | "Tools") => void} go @returns {View} */
 export function reviewView(go) {
   const part = () => h("div", "stack");
-  const parts = { findings: part(), requests: part(), unconfirmed: part(), conflicts: part(), held: part() };
+  const parts = { findings: part(), devices: part(), requests: part(), unconfirmed: part(), conflicts: part(), held: part() };
   const last = part();
   return {
     node: h("div", "sheet stack", h("h1", {}, "Review"), Object.values(parts), last),
@@ -22,6 +22,7 @@ export function reviewView(go) {
         openFindings(o).map((finding) => ({ finding, devices })),
         (f) => findingCard(f.finding, f.devices, go),
       );
+      keep(parts.devices, inQuestion(o), deviceCard);
       keep(parts.requests, o.requests, requestCard);
       keep(
         parts.unconfirmed,
@@ -122,7 +123,7 @@ const goesWithoutSaying = (v) =>
 /** All that is held of one record, as one decision. @param {HeldValue[]} values */
 function heldRecord(values) {
   const telling = values.filter((v) => !goesWithoutSaying(v));
-  const name = values.find((v) => v.field === "@path" && !v.record)?.text ?? values[0]?.path;
+  const name = values.find((v) => v.field === "@path" && !v.record)?.text ?? values.map(nameOf)[0];
   const listed = telling.length ? telling : values;
   /** @param {HeldValue} v */
   const compared = (v) =>
@@ -131,8 +132,8 @@ function heldRecord(values) {
       "sides",
       !!v.record &&
         (!v.field.startsWith("@") || !!attachmentIn(v.field)) &&
-        side([named(label(v.field)), v.trashed ? "in the trash now" : "in your vault now"], inVault(v)),
-      side([named(label(v.field)), "held ·", since(v.time)], listedValue(v), !!v.record && listed.length > 1 && decide([v], " only this", "quiet")),
+        side([named(label(v.field)), v.trashed ? "· in the trash now" : "· in your vault now"], inVault(v)),
+      side([named(label(v.field)), "· held ·", since(v.time)], listedValue(v), !!v.record && listed.length > 1 && decide([v], " only this", "quiet")),
     );
   return h(
     "div",

@@ -28,15 +28,13 @@ export function summary(o) {
   if (o.alarms?.length) return { tone: "alarm", text: count(o.alarms.length, "alarm") };
   if (peers(o).length === 0) return { tone: "warning", text: "No other device" };
   if (o.local_only) return { tone: "warning", text: `${count(o.local_only, "edit")} local-only` };
+  if (inQuestion(o).length) return { tone: "warning", text: "A device needs your word" };
   if (doubts(o).length || o.missing_chunks) return { tone: "warning", text: "This device is behind" };
   const untold = o.devices.filter((d) => d.state === "removed" && d.pending?.length);
   if (untold.length) return { tone: "warning", text: untold.every((d) => d.renewed) ? "New keys are pending" : "A removal is pending" };
   if (o.doubts?.length) return { tone: "warning", text: o.doubts[0]?.reason === "held" ? "An edit is held" : "Two records share a path" };
   return { tone: "good", text: "Your edits are synced" };
 }
-
-/** A change that this device took part in is none. If a copy of it signed that, or it was removed, there is an alarm. @param {Finding} change @param {Overview} o */
-const isNews = (change, o) => !change.acknowledged && !o.devices.some((d) => d.self && change.device_ids?.includes(d.id));
 
 /** The notices that say no more than a removal's question does. A pairing names the same two devices, so the words count too. @param {Unconfirmed} u @param {Overview} o */
 export const noticesOf = (u, o) =>
@@ -47,8 +45,12 @@ export const noticesOf = (u, o) =>
 /** The findings that wait for the owner, the gravest first. @param {Overview} o */
 export function openFindings(o) {
   const asked = (o.unconfirmed ?? []).flatMap((u) => noticesOf(u, o));
-  return [...(o.alarms ?? []), ...(o.warnings ?? []), ...(o.changes ?? []).filter((f) => isNews(f, o) && !asked.includes(f))];
+  return [...(o.alarms ?? []), ...(o.warnings ?? []), ...(o.changes ?? []).filter((f) => !f.acknowledged && !asked.includes(f))];
 }
 
+/** The devices that stay paired, or wait to be, on nobody's word. @param {Overview} o */
+export const inQuestion = (o) => (o.doubts ?? []).filter((d) => d.reason === "unvouched" || d.reason === "unapproved");
+
 /** How many things wait for the owner. @param {Overview} o */
-export const waiting = (o) => openFindings(o).length + (o.unconfirmed?.length ?? 0) + (o.requests?.length ?? 0) + o.conflicts + o.held;
+export const waiting = (o) =>
+  openFindings(o).length + inQuestion(o).length + (o.unconfirmed?.length ?? 0) + (o.requests?.length ?? 0) + o.conflicts + o.held;

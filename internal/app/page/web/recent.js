@@ -1,0 +1,126 @@
+// What a removed device has changed lately. A thief's edits apply if they came before his removal, and only the owner can tell them from his own.
+
+import { call } from "./api.js";
+import { ask, button, choice, coalesced, dialog, field, input, paperKeyInput, toast } from "./controls.js";
+import { bullets, fill, h, hint, named, note, p, row, since } from "./dom.js";
+import { count, label } from "./words.js";
+
+const verbs = new Map(
+  Object.entries({
+    create: "made",
+    edit: "changed",
+    move: "renamed",
+    delete: "moved to the trash",
+    undelete: "put back",
+    archive: "archived",
+    unarchive: "taken from the archive",
+    copy: "copied",
+  }),
+);
+
+/** One edit may have changed thousands of records. @param {LogEntry[]} entries */
+function describe(entries) {
+  const most = 5;
+  /** @param {LogEntry} e */
+  const line = ({ path, action, fields }) =>
+    h("div", {}, named(path), `: ${verbs.get(action) ?? action}`, !!fields?.length && [" (", named(fields.map(label).join(", ")), ")"]);
+  const first = entries[0];
+  return [
+    entries.slice(0, most).map(line),
+    entries.length > most && h("div", {}, `and ${count(entries.length - most, "more record")}`),
+    first && h("small", {}, named(first.device), " · ", since(first.time)),
+  ];
+}
+
+/** @param {RecentChanges} recent @param {() => unknown} undone */
+function editsToUndo(recent, undone) {
+  /** @type {Map<string, LogEntry[]>} */
+  const byEdit = new Map(recent.edits.map((e) => [e.edit, []]));
+  for (const e of recent.edits) byEdit.get(e.edit)?.push(e);
+  const undoable = new Set(recent.undo);
+  const boxes = [...byEdit.keys()].map((edit) => input({ type: "checkbox", value: edit, disabled: !undoable.has(edit) }));
+  async function undo() {
+    const ticked = boxes.filter((box) => box.checked).map((box) => box.value);
+    if (ticked.length === 0) throw new Error("tick the changes that were not yours");
+    const edit = await call("undo", ticked);
+    toast(edit ? `Undid ${count(ticked.length, "change")}, except where a record has been saved again since.` : "Nothing was left to undo.");
+    await undone();
+  }
+  function tickAll() {
+    for (const box of boxes) box.checked = !box.disabled;
+  }
+  return [
+    p("These changes stay in force. Tick any that was not yours."),
+    h(
+      "div",
+      "stack changes",
+      boxes.map((box) => choice(box, describe(byEdit.get(box.value) ?? []), box.disabled && hint("This cannot be undone here."))),
+    ),
+    row(button("Undo the ticked", undo), button("Tick all", tickAll, "quiet")),
+  ];
+}
+
+/** @param {Unpurged} found */
+const doubtsAbout = (found) =>
+  [
+    found.damaged && "Part of this device's store of erased records is damaged. Another of your devices may have more.",
+    found.in_doubt && `${count(found.in_doubt.length, "edit")} that come back may have been made later than their dates say. Check each record.`,
+    found.unsure && `This device may lack the last edits of ${count(found.unsure.length, "record")}. Their names end in “(last seen)”.`,
+    found.incomplete && `An attachment of ${count(found.incomplete.length, "record")} never reached this device, and stays lost.`,
+  ].map((text) => text && note("warning", text));
+
+/** @param {RecentChanges} recent */
+function bringBack(recent) {
+  const key = paperKeyInput();
+  /** @param {{passphrase: string}} given */
+  async function run({ passphrase }) {
+    const asked = { paperKey: key.value.trim(), since: recent.since, devices: recent.device_ids };
+    const found = await call("unpurge", { ...asked, paths: [], dryRun: true }, { passphrase, onlyLooks: true });
+    const paths = found.paths ?? [];
+    if (paths.length === 0) throw new Error("this device has no erased record to bring back. Another of your devices may have it");
+    const renamed = "One whose name is taken has a number after it.";
+    ask(`Bring back ${count(paths.length, "record")}?`, {
+      body: [bullets(paths.map(named)), doubtsAbout(found)],
+      submit: "Bring back",
+      run: () =>
+        call("unpurge", { ...asked, paths, dryRun: false }, { passphrase }).then((done) =>
+          toast(`Brought back ${count(done.paths?.length ?? 0, "record")}. ${renamed}`),
+        ),
+    });
+  }
+  const state = `They come back as they were before what that device has done since ${new Date(recent.since).toLocaleString()}.`;
+  ask("Bring back what it erased", { body: [p(state), field("Paper key", key)], guarded: true, submit: "Continue", onlyLooks: true, run });
+}
+
+/** @param {RecentChanges} recent */
+const purgesToUndo = (recent) => [
+  note("warning", `It has erased records or their history ${count(recent.purges.length, "time")}. For 30 days the paper key can bring records back.`),
+  row(button("Bring them back", () => bringBack(recent))),
+];
+
+/** @param {Child} title @param {string[]} devices @param {Child[]} more */
+export function showRecentChanges(title, devices, ...more) {
+  const periods = Object.entries({ 30: "In the last 30 days", 7: "In the last week", 3: "In the last 3 days", 1: "In the last 24 hours" }).reverse();
+  const period = h(
+    "select",
+    {},
+    periods.map(([value, text]) => h("option", { value }, text)),
+  );
+  const changes = h("div", "stack", hint("Looking…"));
+  const load = coalesced(async () => {
+    // The daemon's clock decides the longest period, since that must cover every purge that can be undone.
+    const from = period.selectedIndex > 0 ? { since: new Date(Date.now() - Number(period.value) * 24 * 3600_000).toISOString() } : {};
+    const recent = await call("recent-changes", { devices, ...from });
+    const nothing = recent.edits.length + recent.purges.length === 0;
+    fill(
+      changes,
+      nothing && hint("Nothing that has reached this device."),
+      recent.purges.length > 0 && purgesToUndo(recent),
+      recent.edits.length > 0 && editsToUndo(recent, load),
+    );
+  });
+  period.onchange = load;
+  const box = dialog(title);
+  box.show(more, field("What it has changed", period), changes, row(button("Close", box.close, "primary")));
+  load();
+}
