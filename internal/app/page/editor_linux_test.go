@@ -2,6 +2,7 @@ package page_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"keystead.example/keystead/lab/webdriver"
@@ -10,7 +11,7 @@ import (
 func TestTheEditorAndTheList(t *testing.T) {
 	inHousehold(t, func(s *story) {
 		s.openLaptop()
-		s.each(copyFromACoveredBox, hideAnEmptiedBox, seeAnErrorInTheEditor, findRecordsAsPeopleDo, getBackToTheListOnAPhone)
+		s.each(copyFromACoveredBox, hideAnEmptiedBox, seeAnErrorInTheEditor, setRulesForFilling, findRecordsAsPeopleDo, getBackToTheListOnAPhone)
 	})
 }
 
@@ -80,6 +81,50 @@ func seeAnErrorInTheEditor(s *story) {
 	s.look("edit-error")
 	s.clickIn(".toast button", "Close") // which the mouse would miss behind the backdrop
 	s.click("Cancel")
+}
+
+// pick chooses the option of a list whose text begins so.
+func (s *story) pick(text string) {
+	s.Helper()
+	s.holds(fmt.Sprintf(`[...document.querySelectorAll("dialog option")].find(e => e.text.startsWith(%q)).selected = true`, text))
+}
+
+func setRulesForFilling(s *story) {
+	gets := func(page string, want bool) {
+		s.Helper()
+		if found, _ := s.laptop.try("", "search", "--site", page); strings.Contains(found, "ruled") != want {
+			s.Errorf("%s would get %q; want the login: %v", page, found, want)
+		}
+	}
+	s.laptop.set("ruled", "x")
+	s.openNew("ruled", "url", "https://bank.example/")
+	gets("https://forum.bank.example/", true)
+	s.click("Edit")
+	s.pick("Matching for Site")
+	s.click("Add rule")
+	s.pick("That host alone")
+	s.pick("Site 2")
+	s.click("Add rule")
+	s.Type("https://cards.example/")
+	s.pick("Limits on filling")
+	s.click("Add rule")
+	s.clickIn("label > span", "Never send the form")
+	s.look("edit-rules")
+	s.click("Save")
+	s.dialogCloses()
+	s.sees("That host alone")
+	s.sees("Never send the form")
+	s.look("rules")
+	gets("https://forum.bank.example/", false)
+	gets("https://bank.example/", true)
+	gets("https://cards.example/", true)
+
+	s.click("Edit")
+	s.pick("As usual")
+	s.click("Save")
+	s.seesNo("That host alone")
+	gets("https://forum.bank.example/", true)
+	s.laptop.prints("no-submit", "get", "ruled", "--field", "fill rule")
 }
 
 func (s *story) rowsAre(want string) {

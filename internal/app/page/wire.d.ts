@@ -175,7 +175,7 @@ interface Actions {
   "overrule-device": [{ device: string; paperKey: string; keep: string[] }, List<string>];
   "recent-changes": [{ devices: string[]; since?: string }, RecentChanges];
   undo: [string[], string];
-  unpurge: [{ paperKey: string; since: string; devices: string[]; paths: string[]; dryRun: boolean }, Unpurged];
+  unpurge: [{ paperKey: string; since?: string; devices?: string[]; paths: string[]; dryRun: boolean }, Unpurged];
   "approve-device": [string, Nothing];
   "confirm-removal": [string, Nothing];
   "plan-renewal": [string, RenewalPlan];

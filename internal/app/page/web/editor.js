@@ -3,8 +3,9 @@
 
 import { call } from "./api.js";
 import { ask, button, field, input, toast } from "./controls.js";
-import { h, hint, note, row } from "./dom.js";
+import { fill, h, hint, note, row } from "./dom.js";
 import { lineEndsOf } from "./lineends.js";
+import { ruleEditor, ruleExample, rulesToAdd } from "./rules.js";
 import { copy, copyTyped } from "./secret.js";
 import { inOrder, label, pathFor, usualFields } from "./words.js";
 
@@ -27,13 +28,19 @@ async function tellOfChange(before, fields) {
   else toast("Changed.");
 }
 
-/**
- * One field. It is a text area, since an input would drop a key's line ends, and browsers offer to save a password input.
- * @param {VaultRecord | null} record @param {string} name
- */
+/** @param {VaultRecord | null} record @param {string} name */
 function fieldEditor(record, name) {
   const stored = record && Object.hasOwn(record.fields, name) ? record.fields[name] : undefined;
-  const oneLine = usualFields.includes(name) && name !== "notes";
+  const warning = record?.conflicts?.includes(name) && note("warning", settles);
+  return ruleEditor(name, stored, warning) ?? textEditor(record, name, stored, warning);
+}
+
+/**
+ * It is a text area, since an input would drop a key's line ends, and browsers offer to save a password input.
+ * @param {VaultRecord | null} record @param {string} name @param {Shown | undefined} stored @param {Child} warning
+ */
+function textEditor(record, name, stored, warning) {
+  const oneLine = (usualFields.includes(name) && name !== "notes") || ruleExample(name) !== "";
   const area = h("textarea", { rows: name === "notes" ? 3 : 1, autocomplete: "off", autocapitalize: "off", spellcheck: false });
   let unread = !!stored?.hidden;
   let removed = false;
@@ -50,7 +57,7 @@ function fieldEditor(record, name) {
   function update() {
     exact();
     replacing.hidden = !unread || untouched() || removed || oneLine;
-    area.placeholder = removed ? "will be removed" : unread ? "hidden; typing replaces it" : "";
+    area.placeholder = removed ? "will be removed" : unread ? "hidden; typing replaces it" : ruleExample(name);
     area.rows = Math.min(12, Math.max(area.rows, area.value.split("\n").length));
   }
   area.oninput = update;
@@ -131,7 +138,7 @@ function fieldEditor(record, name) {
   return {
     name,
     area,
-    node: h("div", "edited", field(label(name), area), row(controls), replacing, record?.conflicts?.includes(name) && note("warning", settles)),
+    node: h("div", "edited", field(label(name), area), row(controls), replacing, warning),
     seen: () => seen,
     change,
   };
@@ -154,12 +161,23 @@ export function edit(record, saved) {
     if (name === "") return another.focus();
     taken.hidden = !editors.some((e) => e.name.normalize() === name || label(e.name) === name);
     if (!taken.hidden) return another.focus();
+    another.value = "";
+    append(name);
+  }
+  /** @param {string} name */
+  function append(name) {
     const editor = fieldEditor(record, name);
     editors.push(editor);
     fields.append(editor.node);
-    another.value = "";
     editor.area.focus();
+    offerRules();
   }
+  const rule = h("select", { ariaLabel: "Another site, or a rule for filling" });
+  function offerRules() {
+    const options = rulesToAdd(editors.map((e) => e.name)).map((value) => h("option", { value }, label(value)));
+    fill(rule, h("option", { value: "" }, "Another site, or a rule for filling"), options);
+  }
+  offerRules();
   another.onkeydown = (event) => {
     if (event.key !== "Enter") return;
     event.preventDefault();
@@ -183,6 +201,12 @@ export function edit(record, saved) {
     fields,
     h("div", "another", another, button("Add field", addField)),
     taken,
+    h(
+      "div",
+      "another",
+      rule,
+      button("Add rule", () => (rule.value ? append(rule.value) : rule.focus())),
+    ),
   ];
   const typed = () => editors.some((e) => e.change() !== null);
   ask(record ? ["Edit ", h("bdi", {}, record.path)] : "New record", { body, submit: "Save", typed, run });

@@ -2,7 +2,7 @@
 
 import { call } from "./api.js";
 import { ask, button, choice, coalesced, dialog, field, input, paperKeyInput, toast } from "./controls.js";
-import { bullets, fill, h, hint, named, note, p, row, since } from "./dom.js";
+import { fill, h, hint, named, note, p, row, since } from "./dom.js";
 import { count, label } from "./words.js";
 
 const verbs = new Map(
@@ -69,32 +69,65 @@ const doubtsAbout = (found) =>
     found.incomplete && `An attachment of ${count(found.incomplete.length, "record")} never reached this device, and stays lost.`,
   ].map((text) => text && note("warning", text));
 
+/** @param {string} about @param {string[]} paths @param {boolean} checked */
+function pathsToTick(about, paths, checked) {
+  const boxes = paths.map((value) => input({ type: "checkbox", value, checked }));
+  return {
+    node: paths.length > 0 && [
+      p(about),
+      h(
+        "div",
+        "stack changes",
+        boxes.map((box) => choice(box, named(box.value))),
+      ),
+    ],
+    ticked: () => boxes.filter((box) => box.checked).map((box) => box.value),
+  };
+}
+
+/**
+ * A record that was made on that device in that time has no earlier state, and may still be the owner's. So the rest are offered too.
+ * @param {RecentChanges} recent @param {string} paperKey @param {string} passphrase
+ */
+async function chooseErased(recent, paperKey, passphrase) {
+  const [earlier, last] = [{ paperKey, since: recent.since, devices: recent.device_ids }, { paperKey }];
+  /** @param {typeof last} how */
+  const look = (how) => call("unpurge", { ...how, paths: [], dryRun: true }, { passphrase, onlyLooks: true });
+  const [found, all] = [await look(earlier), await look(last)];
+  const listed = new Set(found.paths);
+  const others = (all.paths ?? []).filter((path) => !listed.has(path));
+  if (listed.size + others.length === 0) throw new Error("this device has no erased record to bring back. Another of your devices may have it");
+  const before = `These come back as they were before what that device has done since ${new Date(recent.since).toLocaleString()}.`;
+  const groups = [
+    { how: earlier, ...pathsToTick(before, [...listed], true) },
+    { how: last, ...pathsToTick("These come back as they were when erased, with whatever it had put in them.", others, false) },
+  ];
+  async function run() {
+    let back = 0;
+    for (const { how, ticked } of groups) {
+      const paths = ticked(); // None would mean all.
+      if (paths.length) back += (await call("unpurge", { ...how, paths, dryRun: false }, { passphrase })).paths?.length ?? 0;
+    }
+    toast(`Brought back ${count(back, "record")}. One whose name is taken has a number after it.`);
+  }
+  ask("Bring these back?", { body: [groups.map((group) => group.node), doubtsAbout({ ...all, ...found })], submit: "Bring back", run });
+}
+
 /** @param {RecentChanges} recent */
 function bringBack(recent) {
   const key = paperKeyInput();
-  /** @param {{passphrase: string}} given */
-  async function run({ passphrase }) {
-    const asked = { paperKey: key.value.trim(), since: recent.since, devices: recent.device_ids };
-    const found = await call("unpurge", { ...asked, paths: [], dryRun: true }, { passphrase, onlyLooks: true });
-    const paths = found.paths ?? [];
-    if (paths.length === 0) throw new Error("this device has no erased record to bring back. Another of your devices may have it");
-    const renamed = "One whose name is taken has a number after it.";
-    ask(`Bring back ${count(paths.length, "record")}?`, {
-      body: [bullets(paths.map(named)), doubtsAbout(found)],
-      submit: "Bring back",
-      run: () =>
-        call("unpurge", { ...asked, paths, dryRun: false }, { passphrase }).then((done) =>
-          toast(`Brought back ${count(done.paths?.length ?? 0, "record")}. ${renamed}`),
-        ),
-    });
-  }
-  const state = `They come back as they were before what that device has done since ${new Date(recent.since).toLocaleString()}.`;
-  ask("Bring back what it erased", { body: [p(state), field("Paper key", key)], guarded: true, submit: "Continue", onlyLooks: true, run });
+  ask("Bring back what it erased", {
+    body: field("Paper key", key),
+    guarded: true,
+    submit: "Continue",
+    onlyLooks: true,
+    run: ({ passphrase }) => chooseErased(recent, key.value.trim(), passphrase),
+  });
 }
 
 /** @param {RecentChanges} recent */
 const purgesToUndo = (recent) => [
-  note("warning", `It has erased records or their history ${count(recent.purges.length, "time")}. For 30 days the paper key can bring records back.`),
+  note("warning", "It has erased records, or their history. For 30 days the paper key can bring records back."),
   row(button("Bring them back", () => bringBack(recent))),
 ];
 

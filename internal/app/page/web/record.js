@@ -6,6 +6,7 @@ import { ask, button, coalesced, field, input, toast } from "./controls.js";
 import { badge, h, hint, keep, named, note, p, row, since } from "./dom.js";
 import { edit, reread } from "./editor.js";
 import { readChosen } from "./files.js";
+import { ruleInWords } from "./rules.js";
 import { codeBox, fileBox, listedValue, valueBox } from "./secret.js";
 import { inOrder, label, pathFor, size, titleOf } from "./words.js";
 
@@ -133,6 +134,12 @@ const copyKeys = new Map([
   ["username", "u"],
 ]);
 
+/** @param {VaultRecord} r @param {string} name @param {Shown} shown */
+function fieldBox(r, name, shown) {
+  const rule = ruleInWords(name, shown.text);
+  return rule ? h("div", "value", h("span", "text", rule)) : valueBox(shown, { path: r.path, record: r.id, field: name }, copyKeys.get(name));
+}
+
 /** @param {VaultRecord} r */
 const fields = (r) =>
   inOrder(Object.keys(r.fields)).map((name) => {
@@ -142,10 +149,7 @@ const fields = (r) =>
       r.conflicts?.includes(name) && badge("alarm", "conflict"),
       r.held?.includes(name) && badge("alarm", "held edit"),
     ];
-    return [
-      name === "totp" && shown?.text && !r.trashed && line("One-time code", codeBox(r)),
-      shown && line(title, valueBox(shown, { path: r.path, record: r.id, field: name }, copyKeys.get(name))),
-    ];
+    return [name === "totp" && shown?.text && !r.trashed && line("One-time code", codeBox(r)), shown && line(title, fieldBox(r, name, shown))];
   });
 
 /** @param {VaultRecord} r */

@@ -28,7 +28,7 @@ export function summary(o) {
   if (o.alarms?.length) return { tone: "alarm", text: count(o.alarms.length, "alarm") };
   if (peers(o).length === 0) return { tone: "warning", text: "No other device" };
   if (o.local_only) return { tone: "warning", text: `${count(o.local_only, "edit")} local-only` };
-  if (inQuestion(o).length) return { tone: "warning", text: "A device needs your word" };
+  if (inQuestion(o).length) return { tone: "warning", text: "A device to confirm" };
   if (doubts(o).length || o.missing_chunks) return { tone: "warning", text: "This device is behind" };
   const untold = o.devices.filter((d) => d.state === "removed" && d.pending?.length);
   if (untold.length) return { tone: "warning", text: untold.every((d) => d.renewed) ? "New keys are pending" : "A removal is pending" };

@@ -27,19 +27,35 @@ const labels = new Map([
   ["url", "Site"],
   ["totp", "Key for one-time codes"],
   ["notes", "Notes"],
+  ["fill rule", "Limits on filling"],
+  ["expires", "Expires"],
   ["@path", "Name"],
   ["@state", "In use or in the trash"],
   ["@archived", "Archive"],
   ["@purge", "The whole record"],
 ]);
 
-export const usualFields = [...labels.keys()].filter((field) => !field.startsWith("@"));
+export const usualFields = ["username", "password", "url", "totp", "notes"];
 
 /** The name of the attachment for which a field stands, or "". @param {string} field */
 export const attachmentIn = (field) => (field.startsWith("@file/") ? field.slice("@file/".length) : "");
 
+/** Further addresses and rules for filling, which may have a number. vault/site/rules.go names them. */
+const numberedLabels = new Map([
+  ["url#", "Site #"],
+  ["url# match", "Matching for Site #"],
+  ["url pattern#", "Also fill on pattern #"],
+  ["never fill on#", "Never fill on #"],
+  ["never fill on pattern#", "Never fill on pattern #"],
+]);
+
 /** A field that is named like another's label is quoted. @param {string} field */
-export const label = (field) => labels.get(field) ?? ([...labels.values()].includes(field) ? `“${field}”` : field.replace(/^@file\//, "Attachment "));
+export function label(field) {
+  const number = field.match(/\d+/)?.[0] ?? "";
+  const known = new Map([...numberedLabels].map(([name, text]) => [name.replace("#", number), text.replace("#", number).trim()]));
+  for (const [name, text] of labels) known.set(name, text);
+  return known.get(field) ?? ([...known.values()].includes(field) ? `“${field}”` : field.replace(/^@file\//, "Attachment "));
+}
 
 /** The usual fields first, and the rest by name. @param {string[]} fields */
 export const inOrder = (fields) => [...usualFields.filter((f) => fields.includes(f)), ...fields.filter((f) => !usualFields.includes(f)).sort()];
