@@ -284,7 +284,8 @@ func pairedSince(before, now []Device) []Device {
 	return slices.DeleteFunc(now, func(d Device) bool { return known[d.ID] || d.State != Paired })
 }
 
-// Renew gives a restored or cloned device new keys under the same passphrase, and
+// Renew is for a clone, or for keys in other hands. A mere restore needs only Sync and Acknowledge.
+// It gives the device new keys under the same passphrase, and
 // leaves it unlocked. An empty name keeps the old one. The old identity is removed
 // unless keepOld, which is for a clone whose original is still in use. Otherwise call PlanRenewal
 // first: any edit of the old identity's that is not stored here will be held. Without that, it is refused

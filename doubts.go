@@ -137,9 +137,8 @@ func (v *Vault) Doubts() (all Doubts, err error) {
 
 var doubtRemedies = map[status.Reason]Remedy{
 	status.Moved: RemedyJoin, status.Unpaired: RemedyJoin, status.Held: RemedyReviewHeld, status.NewerFormat: RemedyUpgrade,
-	status.CopyAhead: RemedyRenewOrRemove, status.TwinAhead: RemedyRenew, status.Unapproved: RemedyApproveOrRemove,
-	status.Unvouched: RemedyApproveOrRemove,
-	status.Lost:      RemedyAcknowledge, status.PastCut: RemedyAcknowledge, status.Rival: RemedyResolve,
+	status.Unapproved: RemedyApproveOrRemove, status.Unvouched: RemedyApproveOrRemove,
+	status.Lost: RemedyAcknowledge, status.PastCut: RemedyAcknowledge, status.Rival: RemedyResolve,
 }
 
 // doubtsOf puts lacks into words. It needs the lock.

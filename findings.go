@@ -81,12 +81,14 @@ const (
 	RemedyAcknowledge Remedy = "acknowledge"
 	// RemedySync: bring the other device online, and Sync both.
 	RemedySync Remedy = "sync"
-	// RemedyRenew: Sync, then Renew this device.
+	// RemedyRenew: a copy of this folder is in use, so Renew on the copy, with keepOld. A mere restore needs no new keys.
 	RemedyRenew Remedy = "renew"
-	// RemedyRenewOrRemove: if the owner restored or copied that device, Renew there; if not, RemoveDevice.
+	// RemedyRenewOrRemove: if the owner copied that device, Renew on the copy, with keepOld; if not, RemoveDevice.
 	RemedyRenewOrRemove Remedy = "renew-or-remove"
 	// RemedyConfirmOrRemove: ask whether the owner did this; if not, RemoveDevice on that device, and on one that it has paired.
 	RemedyConfirmOrRemove Remedy = "confirm-or-remove"
+	// RemedyRemoveAgain: ask whether the owner had removed that device; if so, RemoveDevice, and if not, Acknowledge.
+	RemedyRemoveAgain Remedy = "remove-again"
 	// RemedyConfirmRemoval: ask the owner about each of Status.Unconfirmed, and ConfirmRemoval if it was his doing.
 	RemedyConfirmRemoval Remedy = "confirm-removal"
 	// RemedySyncOrRemove: bring each of ErasingWait.Devices online, or RemoveDevice on one that is gone for good.
@@ -122,7 +124,7 @@ const (
 )
 
 var remedies = map[findings.Kind]Remedy{
-	FindingEquivocation:  RemedyRenewOrRemove,
+	FindingEquivocation:  RemedyConfirmOrRemove,
 	FindingServerFault:   RemedySendProof,
 	FindingServerReset:   RemedyAcknowledge,
 	FindingServerRefusal: RemedyChangeServers,
@@ -131,7 +133,7 @@ var remedies = map[findings.Kind]Remedy{
 	FindingContested:     RemedyRecover,
 	FindingDisputed:      RemedyReviewHeld,
 	FindingCutEdit:       RemedyAcknowledge,
-	FindingRestored:      RemedyRenew,
+	FindingRestored:      RemedyAcknowledge,
 	FindingRemoved:       RemedyJoin,
 	FindingOutdated:      RemedyUpgrade,
 	FindingMembership:    RemedyConfirmOrRemove,
@@ -176,7 +178,26 @@ func VerifyProof(proof []byte) (string, error) {
 	return fmt.Sprintf("The key of device %q (%s) signed two revisions that cannot both be in its history.", p.Author.Name, p.Author.ID()), nil
 }
 
-var remediesByDetail = map[string]Remedy{findings.PastCut: RemedyAcknowledge, findings.FalseKeep: RemedyConfirmOrRemove}
+var remediesByDetail = map[string]Remedy{
+	findings.PastCut: RemedyAcknowledge, findings.LateKeep: RemedyAcknowledge, findings.FalseKeep: RemedyConfirmOrRemove,
+	findings.ForgottenRemoval: RemedyRemoveAgain, findings.ErasedEarly: RemedySync, findings.Unrefilled: RemedySync, findings.Recovered: RemedyRecover,
+	"servers-outranked": RemedyChangeServers, "servers-undone": RemedyChangeServers,
+}
+
+// remedyFor returns the step with which a finding's Next begins.
+func remedyFor(c *core.Core, f findings.Finding) Remedy {
+	own := len(f.Devices) > 0 && f.Devices[0] == c.Replica.ID()
+	putBack := own && f.Kind == findings.Restored && f.Detail == ""
+	switch {
+	case putBack && c.Replica.Rollback.Copy() != 0:
+		return RemedyRenew
+	case putBack && c.Replica.IsRestored():
+		return RemedySync
+	case own && f.Kind == findings.Unpaired && c.Replica.Strangers.AwaitsApproval():
+		return RemedySync
+	}
+	return cmp.Or(remediesByDetail[f.Detail], remedies[f.Kind])
+}
 
 // describe puts a finding into words. It must be called under the lock.
 func (v *Vault) describe(f findings.Finding) Finding {
@@ -184,7 +205,7 @@ func (v *Vault) describe(f findings.Finding) Finding {
 	return Finding{
 		ID: f.ID, Kind: string(f.Kind), Severity: [...]string{"info", "warning", "alarm"}[f.Kind.Severity()], Server: f.Server,
 		First: time.UnixMilli(f.First).UTC(), Last: time.UnixMilli(f.Last).UTC(), Count: f.Count,
-		HasProof: f.Proof != nil, Acknowledged: f.Acknowledged, Resolved: f.Resolved, Remedy: cmp.Or(remediesByDetail[f.Detail], remedies[f.Kind]),
+		HasProof: f.Proof != nil, Acknowledged: f.Acknowledged, Resolved: f.Resolved, Remedy: remedyFor(v.driver.Core(), f),
 		Devices: text.Devices, DeviceIDs: text.DeviceIDs, What: text.What, Safe: text.Safe, Next: text.Next, Dated: text.Dated,
 	}
 }

@@ -107,7 +107,7 @@ func (v *Vault) ConfirmRemoval(id string) error { return coded(v.vault.ConfirmRe
 // ApproveDevice lifts the suspension of a device whose sponsor was removed, or ends the doubt "unvouched" about one that is paired.
 func (v *Vault) ApproveDevice(nameOrID string) error { return coded(v.vault.ApproveDevice(nameOrID)) }
 
-// Renew gives a restored or cloned device new keys.
+// Renew gives new keys to a clone, or to a device whose keys may be in other hands. A mere restore needs none.
 func (v *Vault) Renew(name string, passphrase []byte, keepOld bool) error {
 	return coded(v.vault.Renew(name, passphrase, keepOld))
 }

@@ -23,8 +23,8 @@ func TestCommandsReplacePlainTextInOneStepAndHideNone(t *testing.T) {
 	if _, err := unix.InotifyAddWatch(watch, out, unix.IN_MOVED_FROM|unix.IN_DELETE); err != nil {
 		t.Fatal(err)
 	}
-	const prepare = "export KEYSTEAD_PASSPHRASE_FILE=p; echo horse >p; echo old >out/earlier; "
-	startTerminal(t, home, prepare+"keystead init --name a && echo secret | keystead set bank && keystead attach bank p").exits(0)
+	const prepare = "export KEYSTEAD_PASSPHRASE_FILE=p; echo horse >p; "
+	startTerminal(t, home, prepare+"keystead init --name a && echo secret | keystead set bank && keystead attach bank p && keystead export --format json out/earlier </dev/null").exits(0)
 	for _, command := range []string{"export --format json --force out/earlier", "attachment get --force bank p out/earlier"} {
 		startTerminal(t, home, prepare+"keystead "+command+` </dev/null && test "$(ls -A out)" = earlier`).exits(0)
 		events := make([]byte, 4096)

@@ -189,6 +189,10 @@ func (a *app) exportCmd() *cobra.Command {
 		} else if short {
 			out.Force = false // An earlier export's later parts may still be there.
 		}
+		earlier, err := ask(a, ops.WrittenFiles)
+		if err != nil {
+			return fmt.Errorf("export: %w", err)
+		}
 		if err := a.finish(); err != nil {
 			return err
 		}
@@ -220,9 +224,11 @@ func (a *app) exportCmd() *cobra.Command {
 		if err := a.mayStillUse(read); err != nil {
 			return fmt.Errorf("export: %w", err)
 		}
+		guardExports(files.Parts, earlier)
 		if err := files.Write("exporting", func(w io.Writer, part int) error { return export.Write(w, part, password) }); err != nil {
 			return fmt.Errorf("export: %w", err)
 		}
+		a.noteWritten(false, files.Parts...)
 		for _, name := range files.Surplus {
 			console.Warn("%s is no part of this export, and is left as it is", name)
 		}

@@ -120,6 +120,7 @@ func (a *app) makePurgesFinal(yes bool) error {
 		console.Say("their bytes have yet to leave this device's store")
 		a.tellOfErasing()
 	}
+	a.nameWrittenFiles()
 	return nil
 }
 

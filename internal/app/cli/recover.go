@@ -278,7 +278,7 @@ func (a *app) renewCmd() *cobra.Command {
 		keepOld, yes bool
 		round        roundFlags
 	)
-	cmd := a.command("renew", "Give a restored or cloned device a clean identity", 0, 0, func([]string) error {
+	cmd := a.command("renew", "Give new keys to a copy of a device, or to one whose keys may be in other hands", 0, 0, func([]string) error {
 		if err := a.prepareRound(round); err != nil {
 			return err
 		}
@@ -293,7 +293,7 @@ func (a *app) renewCmd() *cobra.Command {
 				return err
 			}
 			if keepOld = console.Agrees(answer); !keepOld && !refuses(answer) {
-				return exit.WithHint(console.ErrDeclined, "pass --keep-old for a clone, or --yes after a restore")
+				return exit.WithHint(console.ErrDeclined, "pass --keep-old for a clone, or --yes to remove the old keys; a device that was only restored needs no new ones")
 			}
 		}
 		if !keepOld { // A clone removes nobody, and a sync under the keys that it shares would only raise alarms.

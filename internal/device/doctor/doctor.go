@@ -62,5 +62,14 @@ func CheckNetwork(ctx context.Context, d *driver.Driver) (checks []paths.Check) 
 	if manager != nil {
 		checks = append(checks, manager.Diagnose(ctx)...)
 	}
+	_ = d.View(func(c *core.Core) error {
+		for i, check := range checks {
+			if !check.OK && check.Mailbox != nil && c.Scheduler.OnlyForEarlierKeys(*check.Mailbox) {
+				checks[i].OK, checks[i].Hint = true, ""
+				checks[i].Detail = "is on an earlier list, and asked only for what this device's earlier keys may have left there: " + check.Detail
+			}
+		}
+		return nil
+	})
 	return checks
 }

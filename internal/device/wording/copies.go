@@ -9,8 +9,15 @@ import (
 	"keystead.example/keystead/internal/vault/reports/findings"
 )
 
+// nextIfNotRestored has the two causes of that alarm which call for new keys. A restore does not: they would
+// turn the edits that it has forgotten into a removed device's.
+const nextIfNotRestored = "on a copy whose original is still in use, `keystead renew --keep-old`; if you did neither, `keystead renew --no-sync` shuts out whoever has its keys"
+
 // describeCopies adds to the alarm `restored` what this device has found out since.
 func describeCopies(out *Finding, f findings.Finding, c *core.Core) {
+	if c.Replica.IsRestored() {
+		out.Next = "run `keystead sync` here, on another device, and here again; then, " + out.Next
+	}
 	if c.Replica.Rollback.Copy() != 0 {
 		out.What = "Another copy of this device's folder is in use, with the same keys."
 		out.Safe = "The edits of both are kept. Other devices count an edit as synced here only once each copy has it, and erase no history."

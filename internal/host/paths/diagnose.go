@@ -32,6 +32,8 @@ type Check struct {
 	OK     bool
 	Detail string
 	Hint   string
+	// Mailbox is the one that was tried, if any was.
+	Mailbox *wire.Server
 }
 
 // Diagnose dials each wanted server afresh, and says what stands in the way.
@@ -124,6 +126,9 @@ func (m *Manager) checkUDP(reach direct.Reach) (checks []Check) {
 
 func (m *Manager) checkServer(ctx context.Context, path wire.Path, said trouble, datagrams *passage) Check {
 	check := Check{Name: fmt.Sprintf("%s %s", path.Role, path.Server.Addr)}
+	if path.Role == wire.Mailbox {
+		check.Mailbox = new(path.Server)
+	}
 	_, _ = rand.Read(path.Channel[:]) // not the vault's, whose traffic this connection would be sent
 	dialling, cancel := context.WithTimeout(ctx, diagnoseTime)
 	defer cancel()

@@ -121,7 +121,6 @@ func (b *Mailbox) fetchFrom(in *inheritance, wait bool) *wire.FetchRange {
 		in.offer = x.newDeposit(m, in.mark.Slot, nil)
 	}
 	needed := slices.Concat(x.NeededPages(in.offer), x.NeededChunks(in.offer, false))
-	needed = slices.DeleteFunc(needed, func(item format.Item) bool { return in.of != nil && item.Kind == format.ActsItem })
 	if len(needed) == 0 {
 		b.endInheritance(in, in.short)
 		return nil
@@ -208,7 +207,7 @@ func (x *Exchange) takeInheritedItem(in *inheritance) bool {
 	switch {
 	case in.of != nil:
 		x.replica.TakeAbandoned(in.of, page)
-	case writer.Member.ID == x.replica.ID():
+	case writer.ID == x.replica.ID():
 		x.replica.TakeOwnPage(page)
 	default:
 		x.replica.TakeOwn(page)

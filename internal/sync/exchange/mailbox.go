@@ -11,6 +11,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/peering/peers"
+	"keystead.example/keystead/internal/vault/recovery/rollback"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/servers/boxes"
 )
@@ -357,10 +358,24 @@ func (b *Mailbox) noteExpired(s *wire.Slot) {
 	if p := x.Peer(memory.Owners[s.ID()]); p != nil && s.Counter > b.offset(p.ID) {
 		memory.NoteExpired(p, s.Counter-b.offset(p.ID))
 	}
+	if memory.NoteUnowned(s.Mark()) {
+		for _, p := range x.replica.Peers.All() {
+			if b.mayHaveWritten(p, s) {
+				memory.NoteExpired(p, p.Stated.Counter+1) // Any later word of its ends that, since the slot may be another's.
+			}
+		}
+	}
 	if !slices.ContainsFunc(x.replica.Peers.All(), func(p *replica.Peer) bool { return !x.HasSlot(b.path.Channel, p) }) {
 		b.noteShown(s.ID())
 	}
 	x.replica.Unread.NoteHead(memory, b.place, s, nil)
+}
+
+// mayHaveWritten reports whether an expired slot that this device has never read may have had a peer's news. It had none
+// if it is older than that peer's last answer, or than these keys, whose sponsor answers for what came before.
+func (b *Mailbox) mayHaveWritten(p *replica.Peer, s *wire.Slot) bool {
+	since := b.x.replica.Since(max(p.Known, p.Heard))
+	return !b.x.HasSlot(b.path.Channel, p) && s.Counter > b.offset(p.ID)+p.Stated.Counter && (since < 0 || since >= wire.Retention)
 }
 
 // PutOff keeps a head that has not been checked, in place of an earlier one of its slot. The slot counts as unread
@@ -407,6 +422,9 @@ func (b *Mailbox) noteUnreadable(s *wire.Slot, m Head) {
 		b.memory().Owners[s.ID()], b.unreadable[s.ID()] = m.Sender.ID, s.Counter
 		if offset := b.offset(m.Sender.ID); s.Counter > offset {
 			b.x.replica.Unread.NoteUnopened(m.Sender.ID, s.Counter-offset)
+			if p := b.x.Peer(m.Sender.ID); p != nil && p.Stated.Row(b.x.replica.ID()) != nil && rollback.HasLeapt(p.Stated.Counter, s.Counter-offset) {
+				b.x.replica.Unread.NoteForgetful(p, b.place, s.Counter-offset, b.x.replica.Rollback.Counter()+1)
+			}
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 // What a device has parked goes back in its slot. A peer with the parents then takes it from there, and a second
 // restore finds it again. No statement names it, so its pages are marked, and are read whatever the statement says.
 
-// parkedMark is the Item.Last of such a page. It names no row, so earlier releases pass it over.
+// parkedMark is the Item.Last of such a page. It names no row of a statement.
 var parkedMark = []uint64{format.MaxMembers, 0}
 
 func isParked(item format.Item) bool {

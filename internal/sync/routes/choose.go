@@ -74,7 +74,7 @@ func (m *Map) Choose(c Conditions) (want []Choice, reach Reach) {
 			}
 			reach.Relays = choose(p.relays, relayCount, c.Follow.Relays)
 			reach.Mailboxes = choose(p.mailboxes, mailboxCount, c.Follow.Mailboxes)
-		case m.anyPeer(p.mayBeHere):
+		case m.anyPeer(p.mayBeHere) || m.readsAbandoned(p):
 			choose(p.relays, relayCount, m.reachAt(p).Relays)
 			choose(p.mailboxes, mailboxCount, m.reachAt(p).Mailboxes)
 		case p.lasting:

@@ -65,3 +65,8 @@ func (dp *depositor) takeInherited(l *link.Link, r *wire.Range) bool {
 	}
 	return asked
 }
+
+// OnlyForEarlierKeys reports whether a mailbox is in use only for what this folder's earlier keys may have left there.
+func (s *Scheduler) OnlyForEarlierKeys(server wire.Server) bool {
+	return s.atlas != nil && s.atlas.OnlyForEarlierKeys(server)
+}

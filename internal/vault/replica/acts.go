@@ -59,6 +59,7 @@ func (r *Replica) enact(acts ...*format.Revision) {
 	}
 	r.current.DoubtCounts(slices.ContainsFunc(acts, func(rev *format.Revision) bool { return rev.Kind != format.Evidence && rev.Kind != format.Servers }))
 	r.alarms.StandingChanged(before)
+	r.endForgotten()
 	r.advanced()
 }
 

@@ -30,8 +30,8 @@ func (r *Replica) retryParked() {
 
 // holdParked ends the wait once every peer has given what it has, and no running copy may bring the parents.
 func (r *Replica) holdParked() {
-	if !r.local.IsRestored() && (!r.local.IsCopied() || !r.rollback.AwaitsAnnounced()) {
-		r.carried.HoldParked()
+	if !r.local.IsRestored() && (!r.local.IsCopied() || !r.rollback.AwaitsAnnounced()) && r.carried.HoldParked() {
+		r.rejoiner.HandOver(r.secrets()) // This step's upkeep is over, and a read may come before the next.
 	}
 }
 

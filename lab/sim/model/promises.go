@@ -54,7 +54,8 @@ func (mo *Model) CheckVouched(d *Device, r *Revision, before *Holdings) {
 }
 
 // mayReadBack reports whether a revision is one that this very folder may fetch from the slots of keys that it has
-// replaced, for as long as a mailbox keeps those. `replay` and `late-edit` require that an edit past the cut is held.
+// replaced, for as long as a mailbox keeps those, by its clock or by its store's age.
+// `replay` and `late-edit` require that an edit past the cut is held.
 func (mo *Model) mayReadBack(d *Device, r *Revision, before *Holdings) bool {
 	inert := []format.Kind{format.Edit, format.Keys, format.Servers, format.Evidence, format.Checkpoint}
 	next := slices.Index(before.Selves, r.Author) + 1
@@ -63,7 +64,8 @@ func (mo *Model) mayReadBack(d *Device, r *Revision, before *Holdings) bool {
 	}
 	for a := range mo.In(before.Acts) {
 		if a.Kind == format.Admit && a.Op.Consent.Token == (format.Hash{}) && a.Op.Device.ID() == before.Selves[next] {
-			return d.Wall().Sub(time.UnixMilli(a.Time)).Abs() <= wire.Retention+AgeSlack
+			lived := time.Duration(d.Core.Replica.Timeline.Age()-mo.bornAt[before.Selves[next]]) * time.Millisecond
+			return min(d.Wall().Sub(time.UnixMilli(a.Time)).Abs(), lived) <= wire.Retention+AgeSlack
 		}
 	}
 	return false

@@ -159,6 +159,9 @@ type Kept struct {
 	// Unopened is the counter of a deposit of its that was not for this device's keys, and UnopenedAt when that was met.
 	Unopened   uint64 `cbor:"80,keyasint,omitempty"`
 	UnopenedAt int64  `cbor:"81,keyasint,omitempty"`
+	// Forgetful is the counter of such a deposit that it left after a restore, and ForgetfulAt our first counter after that was met.
+	Forgetful   uint64 `cbor:"82,keyasint,omitempty"`
+	ForgetfulAt uint64 `cbor:"83,keyasint,omitempty"`
 	// Deposited says that it has left a statement for this folder in a mailbox, and so had read one without finding itself restored.
 	Deposited bool `cbor:"300,keyasint,omitempty"`
 	// Outsiders is as in its latest letter.

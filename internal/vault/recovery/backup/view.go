@@ -8,6 +8,9 @@ import (
 // View is all that the layers above the replica may call of the Auditor.
 type View interface {
 	BackupSigner() (signer *membership.Member, time int64, err error)
+	Compare(own, earlier Label) Coverage
+	Files() []File
+	NoteFile(f File)
 	TakeLeftNote() []status.Lack
 	WriterLacked() ([]status.Lack, error)
 }

@@ -77,10 +77,10 @@ func (cl *List) RetryParked(attach func(*format.Revision)) (some bool) {
 	return some
 }
 
-// HoldParked ends the wait. The next hand-over writes a held copy of each edit.
-func (cl *List) HoldParked() {
+// HoldParked ends the wait, and reports whether there was one. The next hand-over writes a held copy of each edit.
+func (cl *List) HoldParked() bool {
 	if !cl.HasParked() {
-		return
+		return false
 	}
 	names := cl.unparked()
 	for i := range cl.carriedEdits {
@@ -91,6 +91,7 @@ func (cl *List) HoldParked() {
 	}
 	cl.tx.Put(kv.Meta, unparkedKey, format.Encode(names[max(len(names)-maxUnparked, 0):]))
 	cl.tx.Mark(txn.Upkeep | txn.Status)
+	return true
 }
 
 // unparkedKey is where Meta names the latest revisions whose wait has ended so.

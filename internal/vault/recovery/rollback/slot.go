@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
-	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/history"
 	"keystead.example/keystead/internal/vault/txn"
 )
@@ -27,7 +26,7 @@ func (rb *Watch) NoteAnnounced(s *format.SignedStatement) {
 			continue // A salvage has told of that already.
 		}
 		if rb.trust.Roster().Get(tip.Author).Paired() && !rb.local.Graph.Holds(tip) && !slices.Contains(signs.Announced, tip) {
-			signs.Announced, signs.AnnouncedAt = append(signs.Announced[max(len(signs.Announced)-maxAnnounced+1, 0):], tip), rb.local.Wall
+			signs.Announced = append(signs.Announced[max(len(signs.Announced)-maxAnnounced+1, 0):], tip)
 			rb.tx.Mark(txn.State | txn.Status)
 			if s.Counter > max(signs.Disowned, rb.trust.RenewedUpTo()) {
 				rb.alarm() // The owner ends the wait by acknowledging it.
@@ -36,11 +35,8 @@ func (rb *Watch) NoteAnnounced(s *format.SignedStatement) {
 	}
 }
 
-// AwaitsAnnounced reports whether one has named an edit that has not come, and still may.
-func (rb *Watch) AwaitsAnnounced() bool {
-	signs := &rb.state.Copy
-	return rb.local.Since(signs.AnnouncedAt) <= wire.Retention && !rb.local.Graph.HoldsAll(signs.Announced)
-}
+// AwaitsAnnounced reports whether one has named an edit that has not come. Only the owner ends that wait, and no clock.
+func (rb *Watch) AwaitsAnnounced() bool { return !rb.local.Graph.HoldsAll(rb.state.Copy.Announced) }
 
 // NoteOverwritten says that one could not be read whole.
 func (rb *Watch) NoteOverwritten() {

@@ -77,6 +77,8 @@ type Box struct {
 	Restarted bool `cbor:"731,keyasint,omitempty"`
 	// Expired has, for each peer, the counter of its last deposit that was gone before this device came.
 	Expired map[format.DeviceID]uint64 `cbor:"790,keyasint,omitempty"`
+	// Unowned has the slots that had expired before this device learnt whose they were.
+	Unowned []wire.Mark `cbor:"793,keyasint,omitempty"`
 	// PagesAt is when this device last began to upload all the pages that it has there.
 	PagesAt int64 `cbor:"791,keyasint,omitempty"`
 	// Inherited says that this device's slot has a deposit which another folder wrote, and this one has yet to read.

@@ -56,5 +56,15 @@ func (b *Box) NoteExpired(p *peers.Peer, counter uint64) {
 	b.Expired[p.ID] = counter
 }
 
+// NoteUnowned follows any slot that has come without its head. It reports, once for each deposit, that its writer is unknown.
+func (b *Box) NoteUnowned(mark wire.Mark) bool {
+	b.Unowned = slices.DeleteFunc(b.Unowned, func(m wire.Mark) bool { return b.Receipt.Find(m.Slot) != m })
+	if _, known := b.Owners[mark.Slot]; known || slices.Contains(b.Unowned, mark) {
+		return false
+	}
+	b.Unowned = append(b.Unowned, mark)
+	return true
+}
+
 // ExpiredUnread reports whether a peer had left something here that is later than all that has come from it.
 func (b *Box) ExpiredUnread(p *peers.Peer) bool { return b.Expired[p.ID] > p.Stated.Counter }

@@ -25,6 +25,8 @@ type Abandoned struct {
 	Unread map[wire.Name][]wire.Mark `cbor:"5,keyasint,omitempty"`
 	// Aside names the revisions in them that the history could not take. The edits among them are held as copies.
 	Aside []format.Digest `cbor:"6,keyasint,omitempty"`
+	// Age is the store's when the keys were replaced.
+	Age int64 `cbor:"8,keyasint,omitempty"`
 	// Read says that it waits only for a peer's answer, which may show another place.
 	Read bool `cbor:"7,keyasint,omitempty"`
 }
@@ -51,7 +53,7 @@ func (pl *Places) NoteAbandoned() {
 	if pl.local.Backup || !pl.trust.Self().Paired() || pl.editions.Servers() == nil || len(pl.editions.Servers().Mailboxes) == 0 && !pl.HasChangedServers() {
 		return
 	}
-	a := &Abandoned{Writer: pl.local.ID, At: pl.local.Wall, Pos: pl.local.Pos}
+	a := &Abandoned{Writer: pl.local.ID, At: pl.local.Wall, Pos: pl.local.Pos, Age: pl.age()}
 	if _, removal := pl.Rendezvous(); removal != nil {
 		a.Removal = removal.Hash
 	}
@@ -78,7 +80,9 @@ func (pl *Places) NoteRead(a *Abandoned, read bool) {
 func (pl *Places) Abandoned() []*Abandoned {
 	return slices.DeleteFunc(slices.Clone(pl.state.Abandoned), func(a *Abandoned) bool {
 		writer := pl.trust.Roster().Get(a.Writer)
-		return writer == nil || writer.Standing() != membership.Removed || len(pl.peers.All()) == 0 || pl.local.Since(a.At).Abs() > wire.Retention
+		// A disk that is put back often starts with the date of its image. The step to the right one must not end the wait.
+		expired := pl.local.Since(a.At).Abs() > wire.Retention && pl.age()-a.Age > wire.Retention.Milliseconds()
+		return writer == nil || writer.Standing() != membership.Removed || expired
 	})
 }
 

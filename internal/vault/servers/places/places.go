@@ -24,6 +24,7 @@ type Places struct {
 	trust    *trust.Acts
 	peers    *peers.List
 	editions *editions.Lists
+	age      func() int64
 	observer Observer
 
 	state  *StoredVisits
@@ -47,10 +48,10 @@ type StoredVisits struct {
 // New returns a replica's Places.
 func New(
 	state *StoredVisits, local *local.Store, findings *findings.List, trust *trust.Acts, peers *peers.List, editions *editions.Lists,
-	observer Observer,
+	age func() int64, observer Observer,
 ) *Places {
 	return &Places{
-		state: state, local: local, findings: findings, trust: trust, peers: peers, editions: editions, observer: observer,
+		state: state, local: local, findings: findings, trust: trust, peers: peers, editions: editions, age: age, observer: observer,
 	}
 }
 

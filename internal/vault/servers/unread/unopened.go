@@ -3,6 +3,7 @@ package unread
 import (
 	"cmp"
 
+	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/peering/peers"
@@ -16,6 +17,17 @@ import (
 func (dp *Deposits) NoteUnopened(id format.DeviceID, counter uint64) {
 	if p := dp.peers.Get(id); p != nil && counter > max(p.Unopened, p.Stated.Counter) {
 		p.Unopened, p.UnopenedAt = counter, dp.local.Wall
+		dp.tx.Mark(txn.Status)
+		dp.observer.Unsaved(true)
+	}
+}
+
+// NoteForgetful is NoteUnopened for a peer that has been restored since its last statement here. That statement may know this
+// device, and its disk no longer does. next is the counter of this device's next statement.
+func (dp *Deposits) NoteForgetful(p *peers.Peer, place crypt.Secret, counter, next uint64) {
+	// Nothing proves whose slot it is, and at an earlier address a removed device can write one.
+	if current, _ := dp.places.Rendezvous(); place == current && counter != p.Forgetful {
+		p.Forgetful, p.ForgetfulAt = counter, next
 		dp.tx.Mark(txn.Status)
 		dp.observer.Unsaved(true)
 	}
@@ -35,6 +47,9 @@ func (dp *Deposits) NoteUnopenedStranger() {
 // The sign is unproved, so it ends as soon as the peer shows that it knows this device. It also expires with the deposit,
 // but not on a device that no peer has ever answered, as after a recovery from a backup: that has not caught up with anyone.
 func (dp *Deposits) LeftUnopened(p *peers.Peer) bool {
+	if p.Forgetful > p.Stated.Counter && p.Echoed < p.ForgetfulAt {
+		return true
+	}
 	return p.Stated.Row(dp.local.ID) == nil && p.Unopened > dp.accountedFor(p) &&
 		(dp.local.Since(p.UnopenedAt) < wire.Retention || !dp.peers.Any((*peers.Peer).HasEverEchoed))
 }

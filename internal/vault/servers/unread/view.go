@@ -5,6 +5,7 @@ import (
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
 	"keystead.example/keystead/internal/vault/peering/mail"
+	"keystead.example/keystead/internal/vault/peering/peers"
 	"keystead.example/keystead/internal/vault/servers/boxes"
 )
 
@@ -17,5 +18,6 @@ type View interface {
 	MayBeMet(u boxes.Unmet) bool
 	HasUnmet() bool
 	NoteUnopened(id format.DeviceID, counter uint64)
+	NoteForgetful(p *peers.Peer, place crypt.Secret, counter, next uint64)
 	NoteUnopenedStranger()
 }

@@ -1,0 +1,93 @@
+package keystead
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"keystead.example/keystead/internal/device/backupfile"
+	"keystead.example/keystead/internal/device/errs"
+	"keystead.example/keystead/internal/lists"
+	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/recovery/backup"
+)
+
+// BackupVerdict says whether a new backup may take the place of a file.
+type BackupVerdict string
+
+const (
+	// BackupCovered is a backup of which this device has all.
+	BackupCovered BackupVerdict = "covered"
+	// BackupFuller has edits that this device lacks. It may be their only copy.
+	BackupFuller BackupVerdict = "fuller"
+	// BackupUnknown is any other file: of an earlier release or another vault, damaged, unreadable, or with an attachment
+	// that this device may lack. Keep it.
+	BackupUnknown BackupVerdict = "unknown"
+)
+
+var verdicts = map[backup.Coverage]BackupVerdict{backup.Covered: BackupCovered, backup.Fuller: BackupFuller, backup.Unproved: BackupUnknown}
+
+// CompareBackup reads a file that a new backup is about to replace. It needs no paper key, and works while locked.
+// A device that was put back may know of no Doubt, so call it first.
+func (v *Vault) CompareBackup(earlier io.Reader) (BackupVerdict, error) {
+	var home crypt.Secret
+	if err := v.driver.View(func(c *core.Core) error { home = c.Replica.Places.HomeSecret(); return nil }); err != nil {
+		return BackupUnknown, err
+	}
+	label, found := backupfile.ReadLabel(earlier, home)
+	if !found {
+		return BackupUnknown, nil
+	}
+	v.driver.AwaitComing()
+	verdict := BackupUnknown
+	err := v.driver.View(func(c *core.Core) error {
+		verdict = verdicts[c.Replica.Auditor.Compare(c.Replica.Label(), label)]
+		return nil
+	})
+	return verdict, err
+}
+
+// WrittenFile is a backup or an export that was written from this device. The vault never opens it.
+type WrittenFile struct {
+	// Path is absolute. With Size and Modified it tells whether a file is still that one.
+	Path     string    `json:"path"`
+	Size     int64     `json:"size"`
+	Modified time.Time `json:"modified"`
+	// Backup is false for an export.
+	Backup bool `json:"backup"`
+	// Covered says that the device still has all that an export had, so that a new one may replace it. NoteFile ignores it.
+	Covered bool `json:"covered"`
+}
+
+// maxPath is the longest that Windows allows, which allows the most.
+const maxPath = 32 << 10
+
+// NoteFile remembers a file that has just been written, for WrittenFiles. It works while locked.
+func (v *Vault) NoteFile(f WrittenFile) error {
+	if f.Path == "" || len(f.Path) > maxPath {
+		return errs.Also(errors.New("a file's path is empty or too long"), ErrInvalid)
+	}
+	return v.driver.Do(func(c *core.Core) error {
+		noted := backup.File{Path: f.Path, Size: f.Size, Modified: f.Modified.UnixNano(), Backup: f.Backup}
+		if !f.Backup {
+			noted.Label = c.Replica.Label()
+		}
+		c.Replica.Auditor.NoteFile(noted)
+		return nil
+	})
+}
+
+// WrittenFiles lists the latest 256 that NoteFile was given, oldest first. A device that was put back has forgotten the later
+// ones, so replace no export that is not among them. The backups may have values that have since been purged.
+func (v *Vault) WrittenFiles() (files []WrittenFile, err error) {
+	err = v.driver.View(func(c *core.Core) error {
+		own := c.Replica.Label()
+		files = lists.Map(c.Replica.Auditor.Files(), func(f backup.File) WrittenFile {
+			covered := !f.Backup && c.Replica.Auditor.Compare(own, f.Label) == backup.Covered
+			return WrittenFile{Path: f.Path, Size: f.Size, Modified: time.Unix(0, f.Modified).UTC(), Backup: f.Backup, Covered: covered}
+		})
+		return nil
+	})
+	return files, err
+}
