@@ -2,7 +2,6 @@ package keystead_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -34,27 +33,6 @@ func (w *world) bankPassword(d *device) string {
 	r, err := d.Get("bank")
 	w.ok(err)
 	return r.Fields["password"]
-}
-
-func TestAThrowawayCopyMakesNoEditSynced(t *testing.T) {
-	virtual(t, testAThrowawayCopyMakesNoEditSynced)
-}
-
-func testAThrowawayCopyMakesNoEditSynced(t *testing.T) {
-	showsIfTriggered(t, "a-throwaway-copy-acknowledges-an-edit", func(copied bool) error {
-		w, laptop, phone := offlinePair(t)
-		reader := phone
-		if copied {
-			reader = w.imageOf(phone)
-			w.openLocked(reader)
-		}
-		edit := w.set(laptop, "bank", "new")
-		w.agreeByBundles(laptop, reader)
-		if laptop.Synced(edit) && w.bankPassword(phone) != "new" {
-			return errors.New("the edit counts as synced, and only a copy of the phone has it")
-		}
-		return nil
-	})
 }
 
 func TestARestoreThatCrossesAnEmptiedTrashKeepsOldAttachments(t *testing.T) {
@@ -98,25 +76,36 @@ func (w *world) writeOver(dir, from string) {
 	}))
 }
 
-func TestAWholeDiskThatIsPutBackDoubtsItsValues(t *testing.T) {
-	virtual(t, testAWholeDiskThatIsPutBackDoubtsItsValues)
+func TestAWholeDiskThatIsPutBackDestroysNothingAndDoubtsAtTheFirstSign(t *testing.T) {
+	virtual(t, testAWholeDiskThatIsPutBackDestroysNothingAndDoubtsAtTheFirstSign)
 }
 
-func testAWholeDiskThatIsPutBackDoubtsItsValues(t *testing.T) {
-	showsIfTriggered(t, "a-whole-disk-put-back-raises-no-alarm", func(whole bool) error {
-		w, laptop, phone := offlinePair(t)
-		image := w.imageOf(laptop)
-		w.set(laptop, "bank", "new")
-		w.agreeByBundles(laptop, phone)
-		w.ok(laptop.Close())
-		if w.writeOver(laptop.options.Dir, image.options.Dir); whole {
-			w.writeOver(laptop.options.StateDir, image.options.StateDir)
-		}
-		w.reopen(laptop)
-		r, err := laptop.Get("bank")
-		if w.ok(err); r.Fields["password"] != "new" && len(r.Doubts) == 0 {
-			return errors.New("the old password is shown with no doubt")
-		}
-		return nil
-	})
+func testAWholeDiskThatIsPutBackDestroysNothingAndDoubtsAtTheFirstSign(t *testing.T) {
+	w, laptop, phone := offlinePair(t)
+	image := w.imageOf(laptop)
+	w.set(laptop, "bank", "new")
+	w.agreeByBundles(laptop, phone)
+	var backup bytes.Buffer
+	w.ok(laptop.Backup(&backup))
+	w.ok(laptop.Close())
+	w.writeOver(laptop.options.Dir, image.options.Dir)
+	w.writeOver(laptop.options.StateDir, image.options.StateDir)
+	w.reopen(laptop)
+
+	if verdict, err := laptop.CompareBackup(&backup); err != nil || verdict != keystead.BackupFuller {
+		t.Errorf("its later backup is %q: %v", verdict, err)
+	}
+	if laptop.Renew("", passphrase, false) == nil {
+		t.Error("it has taken new keys before a sync")
+	}
+	w.sendBundle(phone, laptop)
+	r, err := laptop.Get("bank")
+	if w.ok(err); r.Fields["password"] != "new" && len(r.Doubts) == 0 {
+		t.Error("after a peer's word, the old password is shown with no doubt")
+	}
+	if !slices.ContainsFunc(w.status(laptop).Alarms, func(f keystead.Finding) bool { return f.Kind == keystead.FindingRestored }) {
+		t.Error("that word has raised no alarm")
+	}
+	w.agreeByBundles(laptop, phone)
+	w.expect(laptop, "bank", "new")
 }

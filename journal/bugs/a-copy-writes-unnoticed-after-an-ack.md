@@ -8,10 +8,10 @@ State: fixed
 
 **Cause.** `expectsLastWord` took any sign for the gone copy's last word, until a peer had answered.
 
-**Fix.** A revision under the device's own key that is dated after the acknowledgement raises the alarm again. In a folder that has known of a copy, so does one of any date that arrives after it.
+**Fix.** Any revision under the device's own key that arrives after the acknowledgement raises the alarm again.
 
 **Cost.** If the last edits of a copy that really is gone come late, they take a second `forks ack`.
 
-**What is left.** In a folder that took its copy for a mere restore, a copy whose clock is slow by more than the time since the acknowledgement is still passed once.
+**A fix that fell short** trusted the revision's date in a folder that had taken its copy for a mere restore. A copy with a slow clock was then passed once, in 20 seeds of 20. [No clock excuses anything](../no-clock-excuses-anything.md) now.
 
-**Test.** The scenarios `copy-edits-after-an-acknowledgement` and `slow-copy-edits-after-an-acknowledgement`, which each failed 20 seeds of 20 without their fix.
+**Test.** The scenarios `copy-edits-after-an-acknowledgement`, `slow-copy-edits-after-an-acknowledgement` and `slow-copy-passes-for-a-restore-and-edits`, which each failed 20 seeds of 20 without their fix.

@@ -1,6 +1,6 @@
 # A throwaway copy of a folder makes an edit count as synced
 
-State: open
+State: limit
 
 **Found by** a model that read the known limits. A test then reproduced it.
 
@@ -17,4 +17,4 @@ The laptop keeps the edit, and shows it as local-only again after one exchange w
 **Not built.** Noting the folder's file numbers or path. That misses an image, and would stop the word of every folder that was moved.
 
 **Tests.** `TestOnlyWhatEveryKnownCopyHasIsSynced` and the scenario `running-copy-is-thrown-away` show the fix, and `TestAnEditThatOnlyACopyTookIsLocalOnlyOnceTheOriginalAnswers` the safe side.
-`TestAThrowawayCopyMakesNoEditSynced` shows what is left, and is expected to fail.
+A test that asked for the impossible, and was expected to fail, is gone. Filing this as a limit fixes nothing.

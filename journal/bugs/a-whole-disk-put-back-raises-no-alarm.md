@@ -1,6 +1,6 @@
 # A whole disk that is put back shows old passwords with no doubt
 
-State: open
+State: limit
 
 **Found by** a model that read the known limits. A test then reproduced it.
 
@@ -16,4 +16,6 @@ It is current with nobody until a peer has answered, and the first sign raises t
 
 **Not built.** Comparing the files' change times with a time inside them. An image keeps those, and a home folder that moves to a new machine does not, though that must raise no alarm.
 
-**Test.** `TestAWholeDiskThatIsPutBackDoubtsItsValues` is expected to fail. It first passes with the folder alone put back.
+**What it no longer costs.** Such a disk [replaced a fuller backup](a-restored-disk-replaces-a-fuller-file.md), and [wrote over its left edit](a-restored-device-overwrites-its-left-edit.md). Those needed no doubt to be fixed.
+
+**Test.** `TestAWholeDiskThatIsPutBackDestroysNothingAndDoubtsAtTheFirstSign` holds the safe side. It replaces one that asked for a doubt with no sign, and was expected to fail. Filing this as a limit fixes nothing.

@@ -1,6 +1,6 @@
 # New keys with no sync suspend the devices that a disk has forgotten
 
-State: open
+State: limit
 
 **Found by** a model tester.
 
@@ -9,4 +9,6 @@ State: open
 **It cannot be fixed.** The same bytes arrive if a thief made that pairing with a copy of the disk. Suspending is safe in both histories, and each device lists it.
 The [case with a witness](W-renewal-of-an-unnoticed-restore-suspends-others.md) and [that with none](W-a-renewed-disk-suspends-its-only-peer.md) have what was tried, and what is fixed.
 
-**Tests.** `renewed-after-an-unnoticed-restore`, `recovered-after-an-unnoticed-restore` and `renewal-suspends-the-only-peer` in `lab/sim/known` ask that it stay paired, and are expected to fail.
+It is also rarer, since [nothing advises new keys after a restore](../a-restore-needs-no-new-keys.md) any more. Filing it as a limit fixes nothing.
+
+**Tests.** The scenarios `renewed-after-an-unnoticed-restore`, `recovered-after-an-unnoticed-restore` and `renewal-suspends-the-only-peer` hold the safe side: the device is suspended and listed, and one approval brings it back with its edit. Three scripts that asked that it stay paired are gone.

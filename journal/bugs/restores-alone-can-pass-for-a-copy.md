@@ -1,6 +1,6 @@
 # Three or more restores can pass for a copy
 
-State: open
+State: limit
 
 **Found by** a model tester, in one of eight random runs of restores. The simulator shows a way that is left.
 
@@ -8,6 +8,6 @@ State: open
 
 **Cause.** It meets a leap past its own, [which is the sign of a copy](../a-stored-standing-for-copies.md). Had the image been started on a second machine and not put back, it would meet the same bytes.
 
-**Not fixed.** It errs on the safe side, and the alarm names the command that ends it with no new keys.
+**This is a limit.** To pass over those bytes would call an edit synced that only one of two running copies has. So it takes the safe side, and the alarm names the command that ends it with no new keys. Filing it so fixes nothing.
 
-**Test.** `lab/sim/known/restores-alone-pass-for-a-copy.txt` is expected to fail.
+**Test.** The scenario `restores-alone-pass-for-a-copy` holds that the warning is raised, that one acknowledgement ends it, and that no edit is lost.

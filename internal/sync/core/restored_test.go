@@ -82,8 +82,8 @@ func TestNoClockEndsTheDoubtOfAnEditThatItsOwnSlotAnnounced(t *testing.T) {
 	post.turn(restored) // Both are put back, so "bank" is nowhere.
 	meet(restored, forgetful)
 	meet(restored, forgetful)
-	for _, days := range []time.Duration{0, 8} {
-		r.elapsed += days * 24 * time.Hour
+	for _, days := range []int{0, 8} {
+		r.elapsed += time.Duration(days) * 24 * time.Hour
 		if post.turn(restored); !restored.lacks(status.TwinAhead) {
 			t.Errorf("after %d days it lacks only %+v", days, restored.Replica.Reporter.Lacks())
 		}

@@ -1,0 +1,18 @@
+# A restored device writes over the edit that it had left in the mailboxes
+
+State: fixed
+
+**Found by** a model tester, on the real programs. Release 0.6.0 lost the edit too.
+
+**How it showed.** Back up a laptop's disk, and sync any one edit. With the phone off, change a password; `sync` says that it is left for the others. Put the disk back, and sync.
+The password is on no device, and the phone's `sync`, `get` and `backup` exit 0.
+
+**Cause.** The laptop read its own slot before writing there, but the edit's parent was only on the phone. So it skipped the edit, took the slot for read, and checked in over the only copy.
+The scenarios had missed it, since their backups always had the parent.
+
+**Fix.** The revision is parked, and goes back into the slot. [The design](../a-slot-is-left-only-when-all-is-kept.md) has the options and numbers.
+
+**Two faults of that fix.** A copied device ended the parking after its step's upkeep, so a read could come before the held copy (`a-parked-edit-is-handed-over-at-once`).
+And the wait for the parent ended after seven days by the clock, at the first peer's answer. An edit was then held although another peer had its parent (`TestNoClockEndsTheDoubtOfAnEditThatItsOwnSlotAnnounced`).
+
+**Tests.** `a-left-edit-whose-parent-only-a-peer-has`, and the other scenarios named `a-parked-edit-...`. Each failed before.
