@@ -58,6 +58,7 @@ func TestAnEarlierKeyWhoseSlotsAreNeverReadIsKeptForAWeek(t *testing.T) {
 	slots := laptop.Replica.Places.Abandoned()[0]
 	for _, kept := range []bool{true, false} {
 		slots.At -= (wire.Retention * 3 / 5).Milliseconds()
+		slots.Age -= (wire.Retention * 3 / 5).Milliseconds()
 		laptop.Replica.RequestUpkeep()
 		if laptop.flush(); opensEarlier(laptop.copy(), envelope) != kept {
 			t.Errorf("the key is kept: %v", !kept)
