@@ -25,9 +25,11 @@ func (a *app) readCredential() (gitlogin.Credential, error) {
 		if line == "" {
 			at, _ := site.Of(attrs["protocol"], attrs["host"])
 			password, given := attrs["password"]
+			_, bearer := attrs["credential"]
 			return gitlogin.Credential{
-				Site: at, Path: attrs["path"], Blank: given && password == "",
-				Username: attrs["username"], Password: password, Expiry: attrs[gitlogin.FieldExpiry], RefreshToken: attrs[gitlogin.FieldRefreshToken],
+				Site: at, Path: attrs["path"], Blank: password == "" && (given || bearer),
+				Ephemeral: slices.Contains([]string{"1", "true"}, attrs["ephemeral"]),
+				Username:  attrs["username"], Password: password, Expiry: attrs[gitlogin.FieldExpiry], RefreshToken: attrs[gitlogin.FieldRefreshToken],
 			}, err
 		}
 		name, value, _ := strings.Cut(line, "=")
@@ -92,7 +94,10 @@ func (a *app) gitGet(c gitlogin.Credential) error {
 }
 
 func (a *app) gitStore(c gitlogin.Credential) error {
-	if c.Password == "" {
+	if c.Password == "" && site.IsToken(c.Username) {
+		console.Say("keystead: the login for %s has no password, so it is not saved. Give the token as the password.", c.Site)
+	}
+	if c.Password == "" || c.Ephemeral {
 		return nil
 	}
 	return a.withGitNotes(c, func(notes *gitlogin.Notes) error {

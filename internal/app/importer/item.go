@@ -335,11 +335,15 @@ func (it *item) name() string {
 // as custom fields, or under a key that a product adds later. Only a whole one of KeePassXC's can be used.
 func (it *item) checkPasskey() {
 	if _, err := passkey.Read(it.Fields); err == nil {
+		// No default suits all: KeePassXC before 2.7.12 told sites no, and other programs that leave the field out said yes.
+		if it.Fields[passkey.FieldEligible] == "" {
+			it.doubt("its passkey does not say whether it can be backed up; if the site refuses it, as some do with one from KeePassXC before 2.7.12, set the field %s to 0", passkey.FieldEligible)
+		}
 		return
 	}
 	var names []string
 	for name, value := range it.Fields {
-		if value != "" && strings.Contains(strings.ToLower(name), "passkey") {
+		if value != "" && passkey.MayBeIn(name) {
 			names = append(names, name)
 		}
 	}

@@ -22,12 +22,13 @@ import (
 const (
 	fieldPrefix = "KPEX_PASSKEY_"
 	// FieldParty holds the relying party's ID.
-	FieldParty    = fieldPrefix + "RELYING_PARTY"
-	fieldID       = fieldPrefix + "CREDENTIAL_ID"
-	fieldOldID    = fieldPrefix + "GENERATED_USER_ID" // an earlier name of fieldID
-	fieldHandle   = fieldPrefix + "USER_HANDLE"
-	fieldUser     = fieldPrefix + "USERNAME"
-	fieldEligible = fieldPrefix + "FLAG_BE"
+	FieldParty  = fieldPrefix + "RELYING_PARTY"
+	fieldID     = fieldPrefix + "CREDENTIAL_ID"
+	fieldOldID  = fieldPrefix + "GENERATED_USER_ID" // an earlier name of fieldID
+	fieldHandle = fieldPrefix + "USER_HANDLE"
+	fieldUser   = fieldPrefix + "USERNAME"
+	// FieldEligible is 1 if the site was told that the passkey can be backed up.
+	FieldEligible = fieldPrefix + "FLAG_BE"
 	fieldBackedUp = fieldPrefix + "FLAG_BS"
 )
 
@@ -71,7 +72,7 @@ func User(fields map[string]string) string { return cmp.Or(fields[fieldUser], fi
 // Read returns the passkey in a record's fields.
 func Read(fields map[string]string) (Key, error) {
 	k, text := Key{party: fields[FieldParty]}, fields[records.FieldPasskey]
-	k.eligible = slices.Contains([]string{"", "1", "true"}, fields[fieldEligible])
+	k.eligible = slices.Contains([]string{"", "1", "true"}, fields[FieldEligible])
 	err := errors.Join(k.id.UnmarshalText([]byte(cmp.Or(fields[fieldID], fields[fieldOldID]))), k.handle.UnmarshalText([]byte(fields[fieldHandle])))
 	if err != nil || k.party == "" || len(k.id) == 0 || len(text) > maxPEM {
 		return Key{}, ErrKey
@@ -113,6 +114,6 @@ func (r Registration) NewKey() (fields map[string]string, err error) {
 		FieldParty: r.party, fieldID: id.String(), fieldHandle: r.handle.String(), fieldUser: r.User,
 		records.FieldPasskey: string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der})),
 		// The second is for a program that is given an export, which is a second copy. Keystead goes by Facts.
-		fieldEligible: "1", fieldBackedUp: "1",
+		FieldEligible: "1", fieldBackedUp: "1",
 	}, err
 }

@@ -38,8 +38,10 @@ const (
 type Credential struct {
 	Site                                           site.Site
 	Path, Username, Password, Expiry, RefreshToken string
-	// Blank says that git has tried an empty password. With no password at all, it speaks of any.
+	// Blank says that git has tried an empty password, or another helper's token in its place. With neither, it speaks of any.
 	Blank bool
+	// Ephemeral says that the helper which made the password has asked that none keep it.
+	Ephemeral bool
 }
 
 // agrees reports whether an attribute is absent or has a value. Git before 2.40 drops a token's.

@@ -1,0 +1,14 @@
+# A passkey from KeePassXC before 2.7.12 signed in with a changed backup flag
+
+State: limit
+
+**Found by** a model, in a study of public reports. By those, some sites refuse such a sign-in.
+
+**Cause.** Those releases told sites that a passkey cannot be backed up, and stored no field for that. Keystead, like KeePassXC 2.7.12, reads a missing field as yes.
+
+**Why it is a limit.** Other programs also leave the field out, and told sites yes. The two entries have the same fields, and only the site knows. Either default is refused by some sites, and neither gives anything away.
+Keystead could refuse only by refusing every such passkey, most of which work.
+
+**What is done.** `import` names each such record, and the field to set.
+
+**Test.** `TestAPasskeyWithNoBackupFlagIsNamed`, which failed before.
