@@ -36,7 +36,8 @@ func (s *Server) WebSocket(trusted []netip.Prefix) http.Handler {
 			return
 		}
 		m := &meter{ResponseWriter: w, stream: st}
-		ws, err := websocket.Accept(m, r, &websocket.AcceptOptions{Subprotocols: []string{wire.ALPN}})
+		// A device in a browser comes from any origin. A page gains nothing by the visitor's browser, since no cookie is read.
+		ws, err := websocket.Accept(m, r, &websocket.AcceptOptions{Subprotocols: []string{wire.ALPN}, InsecureSkipVerify: true})
 		if err != nil {
 			st.end()
 			return
