@@ -18,7 +18,7 @@ os = $(word 1,$(subst -, ,$*))
 arch = $(word 2,$(subst -, ,$*))
 target = GOOS=$(os) GOARCH=$(arch)
 
-.PHONY: all dist dist-start cross clean
+.PHONY: all dist dist-start cross browser clean
 
 all:
 	$(build) -o bin/ $(PROGRAMS:%=./cmd/%)
@@ -39,7 +39,7 @@ dist-%: dist-start
 deb-%: dist-linux-%
 	packaging/deb $(DIST) $* $(VERSION)
 
-cross: $(PLATFORMS:%=cross-%) $(MOBILE:%=mobile-%)
+cross: $(PLATFORMS:%=cross-%) $(MOBILE:%=mobile-%) browser
 
 cross-%:
 	$(target) go build -trimpath $(PROGRAMS:%=./cmd/%)
@@ -47,6 +47,11 @@ cross-%:
 # The library alone: linking an app needs the platform's SDK.
 mobile-%:
 	$(target) go build -trimpath . ./mobile
+
+# The library for a browser, which has a store of its own.
+browser:
+	GOOS=js GOARCH=wasm go build -trimpath .
+	! GOOS=js GOARCH=wasm go list -deps . | grep bbolt
 
 clean:
 	rm -rf bin dist

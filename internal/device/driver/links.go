@@ -40,6 +40,3 @@ type Links interface {
 
 // OpenLinks returns links that contact nothing until they are told what to keep open.
 func (d *Driver) OpenLinks(config paths.Config) Links { return d.options.Links(config) }
-
-// DefaultLinks is Options.Links on this platform.
-func DefaultLinks(config paths.Config) Links { return paths.New(config) }

@@ -159,6 +159,7 @@ func (d Dialer) Open(ctx context.Context, server wire.Server) (*Conn, error) {
 	if err != nil {
 		return nil, &Error{StageTCP, err}
 	}
+	d = d.onPlatform(wsURL)
 	proxy, err := d.proxyFor(target)
 	if err != nil {
 		return nil, &Error{StageProxy, err}
