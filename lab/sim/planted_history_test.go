@@ -66,8 +66,8 @@ var plantedInHistory = []bug{
 
 	// The attic.
 	{"bodies not in the attic", "vault/compaction/attic/attic.go", "\te.Add(kv.Bodies, kv.PosKey(n.Pos), at.local.Body(n))\n", ""},
-	{"snapshots not in the attic", "vault/compaction/erase/erase.go", "r.dueForAttic(k, pieces),", "r.dueForAttic(k, pieces)[:0],"},
-	{"piece of a shed snapshot not in the attic", "vault/compaction/erase/erase.go", "if erasing[h] && !k.Base", "if false && !k.Base"},
+	{"snapshots not in the attic", "vault/compaction/erase/erase.go", "r.dueForAttic(pieces),", "r.dueForAttic(pieces)[:0],"},
+	{"piece of a shed snapshot not in the attic", "vault/compaction/erase/erase.go", "range er.checkpoints.Bases() {", "range er.checkpoints.Unshed() {"},
 	{"attic's attachments deleted", "vault/content/stock/stock.go", "inAttic[h] = true", "inAttic[h] = false"},
 	{"attic emptied early", "vault/compaction/attic/attic.go", "const KeptFor = 30 * local.Day", "const KeptFor = 28 * local.Day"},
 	{"attic never emptied", "vault/replica/upkeep.go", "r.eraser.ExpireAttic()\n\t", ""},

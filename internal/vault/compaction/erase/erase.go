@@ -188,7 +188,7 @@ func (er *Eraser) EraseTo(k *checkpoint.Checkpoint) {
 	k.Base, k.Erased = true, true
 	er.checkpoints.Save(k)
 	er.replica.RebuildGraph(kept)
-	er.AddPieces(&erased, slices.DeleteFunc(er.dueForAttic(k, pieces), func(h format.Hash) bool { return er.attic.ClaimAhead(h) != nil }))
+	er.AddPieces(&erased, slices.DeleteFunc(er.dueForAttic(pieces), func(h format.Hash) bool { return er.attic.ClaimAhead(h) != nil }))
 	erased.Attachments = er.attic.StoredOutside(k, erased.Attachments)
 	er.attic.Store(&erased)
 	er.attic.EndAhead()
@@ -199,24 +199,16 @@ func (er *Eraser) EraseTo(k *checkpoint.Checkpoint) {
 	er.replica.Review()
 }
 
-// dueForAttic returns those of some pieces that will not pass through the attic later, as the base's own will.
-// Another checkpoint that has one may be shed instead.
-func (er *Eraser) dueForAttic(base *checkpoint.Checkpoint, pieces []format.Hash) []format.Hash {
-	erasing := map[format.Hash]bool{}
-	for _, h := range pieces {
-		erasing[h] = true
-	}
-	for _, h := range base.SnapshotChunks() {
-		delete(erasing, h)
-	}
-	due := er.stock.Unnamed(slices.Values(pieces))
-	for _, k := range er.checkpoints.Unshed() {
-		for _, h := range k.Pieces() {
-			if erasing[h] && !k.Base && er.chunks.Has(h) {
-				due = append(due, h)
-			}
+// dueForAttic returns those of some pieces that will not pass through the attic later, as a base's will. Whatever else names
+// one, such as a checkpoint that is shed or a revision that is carried, may drop it without that.
+func (er *Eraser) dueForAttic(pieces []format.Hash) []format.Hash {
+	later := map[format.Hash]bool{}
+	for _, k := range er.checkpoints.Bases() {
+		for _, h := range k.SnapshotChunks() {
+			later[h] = true
 		}
 	}
+	due := slices.DeleteFunc(pieces, func(h format.Hash) bool { return later[h] })
 	slices.SortFunc(due, format.Hash.Compare)
 	return slices.Compact(due)
 }
