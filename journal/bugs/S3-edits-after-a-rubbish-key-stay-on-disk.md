@@ -18,4 +18,6 @@ If it was a lost device's real password, `recover --keep-others` there would mis
 What a design could do is erase his later, readable edits: the checkpoint would carry the unreadable one as chunks, and every merge would try to open it again. That touches checking, backups, the attic and the hand-over, and was not built.
 It would hide from a second thief only what the first had chosen to write readably.
 
+**Not a limit.** A device can read the later edits, and so could tell that they are purged. It stays open: no smaller fix was found, since a body cannot be erased apart from the set that a checkpoint stands for.
+
 **Test.** `TestWhatAThiefWroteAfterARubbishKeyIsErasedWhenPurged`, expected to fail. It first passes without the rubbish.

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/format"
@@ -127,8 +128,11 @@ func (r *Replica) strandedEnd() (end format.Ref, ok bool) {
 	return slices.MaxFunc(append(tips, r.carried.StrandedTips(r.local.ID)...), format.Ref.Compare), true
 }
 
+// A purge cannot wait among the stranded edits, and in the history it would take a number that a peer may have.
+var errPurgeBeforeRefill = errors.New("damage has cost this device some of its own edits, so nothing was purged: sync with another device first, or remove those that are gone")
+
 // writeEdit is write for an edit of this device's. It goes on from a stranded end, and waits there too, or it would reuse a number.
-// One that the history itself must act on at once, as on a purge, cannot wait.
+// One that the history itself must act on at once, as on a move, cannot wait.
 func (r *Replica) writeEdit(h format.Header, body []byte, mayWait bool) (*format.Revision, error) {
 	end, stranded := r.strandedEnd()
 	if !stranded || !mayWait {

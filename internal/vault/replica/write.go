@@ -90,6 +90,9 @@ func (r *Replica) Save(draft records.Draft) (format.Hash, error) {
 	if len(draft.Bodies) > 0 && !draft.Purges && !draft.Leaves && !draft.Stays && r.summaries.IsNearlyTooLarge() {
 		return format.Hash{}, summary.ErrFull
 	}
+	if _, stranded := r.strandedEnd(); stranded && draft.Purges {
+		return format.Hash{}, errPurgeBeforeRefill
+	}
 	last, err := r.saveAs(draft, nil)
 	if err == nil && draft.Holds > 0 { // A locked device cannot tell from the edits that they are held.
 		brought := format.Brought{Author: r.local.ID, Name: r.Self().Name, Edits: uint32(draft.Holds), Held: uint32(draft.Holds)}
