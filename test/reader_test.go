@@ -118,7 +118,7 @@ func testAReaderNoticesASwappedFolder(t *testing.T) {
 	w.reopen(d)
 	w.set(d, "bank", "new")
 	old.options.StateDir = d.options.StateDir
-	if all := w.reader(old, key).Findings(); len(all) != 1 || all[0].Remedy != keystead.RemedyAcknowledge {
+	if all := w.reader(old, key).Findings(); len(all) != 1 || all[0].Remedy != keystead.RemedySync {
 		t.Fatalf("the findings are %+v", all)
 	}
 }
