@@ -179,7 +179,7 @@ func (v *Vault) Purge(paths ...string) (Edit, error) {
 // purge saves the draft of a purge, with what an audit must still know afterwards.
 func (v *Vault) purge(build func(*records.State, int64) (records.Draft, error)) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
-		s.Revocable, s.Agreed = v.driver.Replica().Revocable, v.driver.Replica().Agreed
+		v.driver.Replica().Inform(s)
 		draft, err := build(s, now)
 		if err != nil {
 			return draft, err
@@ -198,7 +198,7 @@ func (v *Vault) PurgeVersions(versions ...string) (Edit, error) {
 
 // PurgeHistory is PurgeVersions for the records' earlier values and attachments alone. It refuses a record that is in the
 // trash, or has a conflict, a held value or a field that was saved for an address which lost a conflict.
-// Unpurge brings back the record as it was, beside the present one.
+// It may have to wait: see ErrUnconfirmed. Unpurge brings back the record as it was, beside the present one.
 func (v *Vault) PurgeHistory(versions ...string) (Edit, error) {
 	return v.purge(func(s *records.State, now int64) (records.Draft, error) {
 		return edit.PurgeHistory(s, now, rand.Reader, versions...)
@@ -247,6 +247,7 @@ func (v *Vault) Resolve(choices ...Choice) (Edit, error) {
 
 // Accept applies the held values with these IDs (or unique prefixes). Each replaces only what its
 // author had seen, so a value that was saved meanwhile is not overwritten: the two conflict.
+// It fails with ErrInvalid if one is of FieldPurge. Discard that, and purge again if the owner wants it.
 func (v *Vault) Accept(ids ...string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
 		return edit.Accept(s, now, rand.Reader, ids...)

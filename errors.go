@@ -47,6 +47,9 @@ var (
 	// ErrMoved refuses a save to a vault that the owner has left, since whoever has its paper key could read it.
 	// Join follows to the new vault, and Vault.Stay takes the move back.
 	ErrMoved = errors.New("the owner has moved to a new vault")
+	// ErrUnconfirmed refuses PurgeHistory or ReplacePaperKey while an acceptance, a discard, a purge or a restore from the trash
+	// has not been confirmed by every paired device. It names those. Sync with them, or remove one that is gone.
+	ErrUnconfirmed = records.ErrUnconfirmed
 	// ErrKeystore says that the link key is wrapped, and that Options.Keystore is missing or has failed.
 	// If its key is gone for good, Join or Recover in the same folder keeps all that the folder holds.
 	ErrKeystore = keys.ErrKeystore
@@ -95,6 +98,7 @@ var errorCodes = []struct {
 	{ErrReadOnly, "read-only"}, {syscall.ENOSPC, "no-space"}, {ErrNoLocks, "no-locks"}, {ErrClosed, "closed"},
 	{ErrNoVault, "no-vault"}, {ErrInUse, "in-use"}, {ErrChanged, "changed"},
 	{ErrPassphrase, "passphrase"}, {ErrLocked, "locked"}, {ErrNotPaired, "not-paired"}, {ErrJoining, "joining"}, {ErrNotRefilled, "not-refilled"}, {ErrMoved, "moved"},
+	{ErrUnconfirmed, "unconfirmed"},
 	{ErrNameTaken, "name-taken"}, {ErrDeclined, "declined"}, {ErrExpired, "expired"}, {ErrNoAnswer, "no-answer"},
 	{ErrDropsRemoval, "drops-removal"}, {ErrListOrder, "list-order"}, {ErrPartial, "partial"}, {ErrSigner, "signer"},
 	{ErrIncomplete, "incomplete"}, {ErrDoubt, "in-doubt"}, {ErrNotFound, "not-found"}, {ErrExists, "exists"}, {ErrInvalid, "invalid"},

@@ -83,6 +83,8 @@ type MovePlan struct {
 	Others []Device `json:"others"`
 	// Warnings say what this device knows of and cannot take along. They hold no secret.
 	Warnings []string `json:"warnings"`
+	// Waits, if not empty, is the ErrUnconfirmed with which ReplacePaperKey would fail.
+	Waits string `json:"waits,omitempty"`
 }
 
 // PlanMove says what ReplacePaperKey would leave for other devices to bring.
@@ -96,12 +98,25 @@ func (v *Vault) PlanMove() (MovePlan, error) {
 	})}
 	err = v.asFormer(func(c *core.Core, from moving.Former) error {
 		plan.Warnings = append(leftBehind(c), unmovable(from)...)
+		if err := awaitOthers(c, from); err != nil {
+			plan.Waits = err.Error()
+		}
 		return nil
 	})
 	if status.Standing != Paired {
 		plan.Warnings = append(plan.Warnings, "this device is not paired, so it cannot tell the others of the move")
 	}
 	return plan, err
+}
+
+// awaitOthers refuses a move from which a follower would bring back, as held, what has been settled here.
+// A device that is no longer paired can get no confirmation.
+func awaitOthers(c *core.Core, from moving.Former) error {
+	if self := c.Replica.Self(); self == nil || !self.Paired() {
+		return nil
+	}
+	c.Replica.Inform(from.State)
+	return from.AwaitAll()
 }
 
 // unmovable names the attachments that this device could not give to another. It needs the lock.
@@ -134,7 +149,21 @@ func (v *Vault) asFormer(f func(*core.Core, moving.Former) error) error {
 // one vault or the other, whole, and CheckPaperKey tells which. After any other error it has the old one, and the new key is void.
 //
 // On success the Vault is closed, as it may be after an error: Open the folder again. The unlock key and the subscription end.
+//
+// Sync first: it fails with ErrUnconfirmed while another device may not have heard of a purge or the like.
 func (v *Vault) ReplacePaperKey(ctx context.Context, passphrase []byte, show func(paperKey string) error) error {
+	if err := v.Unlock(passphrase); err != nil {
+		return err
+	}
+	if err := v.asFormer(awaitOthers); err != nil {
+		return err
+	}
+	return v.ReplacePaperKeyAnyway(ctx, passphrase, show)
+}
+
+// ReplacePaperKeyAnyway is ReplacePaperKey with no wait, as after a theft. A device that follows without having heard of a purge
+// or a discard brings those values as held.
+func (v *Vault) ReplacePaperKeyAnyway(ctx context.Context, passphrase []byte, show func(paperKey string) error) error {
 	if err := v.Unlock(passphrase); err != nil {
 		return err
 	}

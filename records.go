@@ -104,7 +104,7 @@ const (
 	FieldPath     = records.FieldPath
 	FieldState    = records.FieldState    // "kept" or "deleted"
 	FieldArchived = records.FieldArchived // "yes" or unset
-	FieldPurge    = records.FieldPurge    // only among held values
+	FieldPurge    = records.FieldPurge    // only among held values; its value is "history" if it is of the history alone
 	FieldFile     = records.FieldFile     // followed by the attachment's name
 )
 

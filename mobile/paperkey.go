@@ -21,10 +21,19 @@ func (v *Vault) PlanMove() (string, error) { return show(v, ops.PlanMove, ops.No
 
 // ReplacePaperKey moves this device to a new vault, and closes this one. The new key is first written to show, whose error ends the move.
 func (v *Vault) ReplacePaperKey(t *Task, passphrase []byte, show Sink) error {
+	return move(v.vault.ReplacePaperKey, t, passphrase, show)
+}
+
+// ReplacePaperKeyAnyway is ReplacePaperKey where that would fail with the code "unconfirmed".
+func (v *Vault) ReplacePaperKeyAnyway(t *Task, passphrase []byte, show Sink) error {
+	return move(v.vault.ReplacePaperKeyAnyway, t, passphrase, show)
+}
+
+func move(replace func(context.Context, []byte, func(string) error) error, t *Task, passphrase []byte, show Sink) error {
 	if show == nil {
 		return coded(fmt.Errorf("%w sink: there is none", keystead.ErrInvalid))
 	}
-	return coded(v.vault.ReplacePaperKey(t.context(), passphrase, func(key string) error { return show.Write([]byte(key)) }))
+	return coded(replace(t.context(), passphrase, func(key string) error { return show.Write([]byte(key)) }))
 }
 
 // Moved returns the library's Move as JSON, or null.

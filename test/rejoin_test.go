@@ -42,7 +42,7 @@ func testInterruptedRejoinKeepsLocalEdits(t *testing.T) {
 	w.expect(owner, "only here", "one")
 }
 
-// acceptAll accepts the held values, of which there must be some.
+// acceptAll accepts the held values, of which there must be some. It makes each held purge again, since none can be accepted.
 func (w *world) acceptAll(d *device) {
 	w.Helper()
 	held, err := d.Held()
@@ -51,7 +51,14 @@ func (w *world) acceptAll(d *device) {
 	}
 	var ids []string
 	for _, v := range held {
-		ids = append(ids, v.ID)
+		if v.Field != keystead.FieldPurge {
+			ids = append(ids, v.ID)
+			continue
+		}
+		_, err = d.Discard(v.ID)
+		w.ok(err)
+		_, err = d.Purge(v.Path)
+		w.ok(err)
 	}
 	_, err = d.Accept(ids...)
 	w.ok(err)

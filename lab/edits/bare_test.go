@@ -18,6 +18,8 @@ type bare struct {
 	merged    *records.State
 	batches   []records.Batch
 	has, cuts marks
+	// heard has what each other member is known to have had. Hearsay counts, so a wait ends no later than on a replica.
+	heard     map[format.DeviceID]marks
 	snapshots []*snapshot
 	chunks    map[format.Hash][]byte // shared by a vault's devices
 	sight     sight                  // until the records change
@@ -35,8 +37,8 @@ type snapshot struct {
 }
 
 func newBare() store {
-	b := &bare{vault: sha256.Sum256([]byte(rand.Text())), has: marks{}, cuts: marks{}, chunks: map[format.Hash][]byte{}}
-	return b.invite()
+	b := &bare{vault: sha256.Sum256([]byte(rand.Text())), has: marks{}, cuts: marks{}, heard: map[format.DeviceID]marks{}, chunks: map[format.Hash][]byte{}}
+	return b.recovered()
 }
 
 func (b *bare) newVault() store { return newBare() }
@@ -85,6 +87,14 @@ func (b *bare) receive(batch records.Batch) {
 
 func (b *bare) state() *records.State {
 	b.merged.Revocable = func(o records.Origin) bool { return o.Author != b.id }
+	b.merged.Unconfirmed = func(o records.Origin) (names []string) {
+		for id, has := range b.heard {
+			if _, removed := b.cuts[id]; !removed && id != b.id && !has.cover(o) {
+				names = append(names, id.String())
+			}
+		}
+		return names
+	}
 	return b.merged
 }
 
@@ -105,12 +115,31 @@ func (b *bare) putChunk(data []byte) { b.chunks[sha256.Sum256(data)] = data }
 func (b *bare) invite() store {
 	d := b.reopened().(*bare)
 	copy(d.id[:], rand.Text())
+	b.hear(d)
+	d.hear(b)
 	return d
 }
 
 func (b *bare) exchange(with store) {
-	b.take(with.(*bare))
-	with.(*bare).take(b)
+	other := with.(*bare)
+	b.take(other)
+	other.take(b)
+	b.hear(other)
+	other.hear(b)
+}
+
+func (b *bare) hear(from *bare) {
+	learn := func(id format.DeviceID, has marks) {
+		known := maps.Clone(has)
+		for author, seq := range b.heard[id] {
+			known[author] = max(known[author], seq)
+		}
+		b.heard[id] = known
+	}
+	for id, has := range from.heard {
+		learn(id, has)
+	}
+	learn(from.id, from.has)
 }
 
 func (b *bare) take(from *bare) {
@@ -140,12 +169,19 @@ func (b *bare) checkpoint() {
 func (b *bare) forgetPurged() {}
 
 func (b *bare) reopened() store {
-	d := &bare{b.vault, b.id, nil, slices.Clone(b.batches), maps.Clone(b.has), maps.Clone(b.cuts), slices.Clone(b.snapshots), b.chunks, nil}
+	d := &bare{b.vault, b.id, nil, slices.Clone(b.batches), maps.Clone(b.has), maps.Clone(b.cuts), maps.Clone(b.heard), slices.Clone(b.snapshots), b.chunks, nil}
 	d.load()
 	return d
 }
 
-func (b *bare) recovered(...store) store { return b.invite() }
+func (b *bare) recovered(kept ...store) store {
+	d := b.reopened().(*bare)
+	copy(d.id[:], rand.Text())
+	if kept != nil {
+		d.remove(b)
+	}
+	return d
+}
 
 func (b *bare) former() moving.Former {
 	return moving.Former{State: b.merged, Vault: b.vault, Self: b.id, Name: format.DeviceID.String, Holds: b.holds, Past: b.past}

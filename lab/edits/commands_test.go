@@ -63,8 +63,7 @@ func (t *turn) commit(draft records.Draft, err error) {
 	has := func(key string) bool {
 		return slices.ContainsFunc(slices.Concat(t.e.writes, t.e.accepts), func(w *write) bool { return w.key == key })
 	}
-	purges := slices.ContainsFunc(t.e.accepts, func(w *write) bool { return w.value == ofRecord })
-	if after := t.look(t.on.store)[t.e.record]; after != nil && t.r != nil && (has(keyState) || t.e.command == "accept") && !has(keyPath) && !purges {
+	if after := t.look(t.on.store)[t.e.record]; after != nil && t.r != nil && (has(keyState) || t.e.command == "accept") && !has(keyPath) {
 		if len(t.v.current(keyPath)) == 0 || t.numbered(after) {
 			t.v.set(t.e, keyPath, claimed(after.path))
 		}
@@ -242,7 +241,10 @@ func (t *turn) emptyTrash() {
 
 func (t *turn) purgeHistory() {
 	draft, err := edit.PurgeHistory(t.s, t.time, rand.Reader, t.r.version)
-	if !t.r.trashed && len(t.r.conflicts)+len(t.r.held) == 0 {
+	if errors.Is(err, records.ErrUnconfirmed) {
+		t.note("refused")
+	} else if !t.r.trashed && len(t.r.conflicts)+len(t.r.held) == 0 {
+		t.requireConfirmed()
 		t.v.purgeHistory(t.e)
 		t.commit(draft, err)
 	} else if err == nil {
@@ -250,8 +252,19 @@ func (t *turn) purgeHistory() {
 	}
 }
 
-// held picks all of a record's held values, or at times those of one key.
-func (t *turn) held() (ids []string, items listing, writes []*write) {
+// requireConfirmed says that no device lacks a decision on the record of which this one knows.
+func (t *turn) requireConfirmed() {
+	for _, e := range t.on.knows.events() {
+		_, here := t.edits[e]
+		decides := slices.Contains([]string{"accept", "discard", "untrash", "purge-history"}, e.command)
+		if here && decides && !e.held && e.record == t.e.record && slices.ContainsFunc(t.devices[:], func(d *device) bool { return !d.knows[e] }) {
+			fail("unrefused", "a purge of the history, while a device lacks the %s", e.command)
+		}
+	}
+}
+
+// held picks all of a record's held values, or at times those of one key, but none of the key without.
+func (t *turn) held(without string) (ids []string, items listing, writes []*write) {
 	var keys []string
 	for _, i := range t.r.held {
 		keys = append(keys, i.key)
@@ -259,6 +272,7 @@ func (t *turn) held() (ids []string, items listing, writes []*write) {
 	if keys = distinct(keys); t.pick >= 8 && len(keys) > 0 {
 		keys = keys[t.pick%len(keys):][:1]
 	}
+	keys = only(keys, func(key string) bool { return key != without })
 	items = only(t.r.allHeld, func(i item) bool { return slices.Contains(keys, i.key) })
 	for _, i := range items {
 		ids = append(ids, i.id)
@@ -274,7 +288,12 @@ func (t *turn) reserves(held listing) []*write {
 }
 
 func (t *turn) accept() {
-	ids, items, writes := t.held()
+	for _, purge := range only(t.r.allHeld, func(i item) bool { return i.key == keyPurge }) {
+		if _, err := edit.Accept(t.s, t.time, rand.Reader, purge.id); !errors.Is(err, records.ErrInvalid) {
+			fail("unrefused", "accepting a purge of %v: %v", t.r, err)
+		}
+	}
+	ids, items, writes := t.held(keyPurge)
 	if len(ids) == 0 {
 		return
 	}
@@ -290,10 +309,7 @@ func (t *turn) accept() {
 			revival.revives, revival.sparedIn = w, restores
 		}
 	}
-	draft, err := edit.Accept(t.s, t.time, rand.Reader, ids...)
-	if !errors.Is(err, records.ErrInvalid) || !t.v.wouldErasePresent(writes) {
-		t.commit(draft, err)
-	}
+	t.commit(edit.Accept(t.s, t.time, rand.Reader, ids...))
 }
 
 // staysOld reports whether a value is accepted only into the history, since an edit has replaced it. A purge may have
@@ -309,7 +325,7 @@ func (t *turn) staysOld(w *write) bool {
 }
 
 func (t *turn) discard() {
-	if ids, items, writes := t.held(); len(ids) > 0 {
+	if ids, items, writes := t.held(""); len(ids) > 0 {
 		t.e.discards = slices.Concat(writes, t.reserves(items))
 		t.commit(edit.Discard(t.s, t.time, rand.Reader, ids...))
 		if t.look(t.on.store)[t.e.record] == nil { // A record that has only reserves goes with the last of them.

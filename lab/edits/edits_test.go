@@ -13,6 +13,8 @@ var (
 	firstSeed = flag.Uint64("first", 1, "the first seed")
 	seeds     = flag.Uint64("seeds", 300, "how many seeds to run")
 	every     = flag.Uint64("replicas", 40, "run each seed that this divides on whole replicas, which is far slower")
+	dense     = flag.Bool("dense", false, "draw short scripts on one record, from the steps whose crossings fail most")
+	anyway    = flag.Bool("anyway", false, "let no move wait")
 	oneScript = flag.String("script", "", "a script for TestScript")
 )
 
@@ -24,8 +26,15 @@ func TestSeeds(t *testing.T) {
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			m := mode{*every > 0 && seed%*every == 0}
-			if _, found := run(t, draw(seed), m); found != nil {
-				t.Error(explain(t, shrink(t, draw(seed), m, found.kind), m))
+			s := draw(seed)
+			if *dense {
+				s = drawDense(seed)
+			}
+			if *anyway {
+				s = s.insisting()
+			}
+			if _, found := run(t, s, m); found != nil {
+				t.Error(explain(t, shrink(t, s, m, found.kind), m))
 			}
 		})
 	}

@@ -23,7 +23,7 @@ func TestAcceptingAPurgeOfTheHistoryErasesNoPresentValue(t *testing.T) {
 }
 
 func TestAPurgeAcceptedAfterAMoveSparesAnUnseenOldValue(t *testing.T) {
-	requirePasses(t, "create 0; create-twice 2; purge-now 0; purge 2; resolve-twice 0; set 2; purge 0; set 2; remove 1 1; move-early 0; accept 0")
+	requirePasses(t, "create 0; create-twice 2; purge-now 0; purge 2; resolve-twice 0; set 2; purge 0; set 2; remove 1 1; move-anyway 0; accept 0")
 }
 
 // Each of these fails on release 0.6.0.
@@ -36,7 +36,7 @@ func TestWhatAnEditHasSeen(t *testing.T) {
 		"a purge of the history revives no record": "import 0; meet 0; purge 2; purge-history 1; meet 0",
 		"a purge of the history beats no delete":   "import 0; meet 0; rm 0; purge-history 2; meet 0",
 		"undo leaves an equal value":               "create 0; set 0 10; set 0 10; undo 0 1",
-		"two acceptances are one":                  "create 1; move-early 0; accept 2; accept 0; set 2; meet 0",
+		"two acceptances are one":                  "create 1; move-anyway 0; accept 2; accept 0; set 2; meet 0",
 		"an export has a replaced held value":      "create 0; meet 0; set 2; sync 1; set 1; remove 0 1",
 	} {
 		t.Run(name, func(t *testing.T) { requirePasses(t, text) })
@@ -48,24 +48,24 @@ func TestCarriedWrites(t *testing.T) {
 	for _, c := range []struct{ bug, script string }{
 		{"a-checkpoint-changes-whether-undo-deletes-again", "create 0; meet 0; rm 2; set 0; meet 0; checkpoint 0; undo 0"},
 		{"a-copied-value-outlives-a-purge-that-saw-its-original", "create 0; meet 0; set 1; remove 0; accept 0; purge 2; meet 0"},
-		{"a-follower-brings-back-what-was-settled-before-the-move", "create 0; meet 0; purge-now 0; move-early 0"},
-		{"a-follower-brings-back-what-was-settled-before-the-move", "import 0; meet 0; set 0; remove 2; accept 0; move-early 0; set 2; accept 2"},
-		{"a-follower-leaves-behind-an-equal-value", "import 0; meet 0; set 2; restore 0 1; move-early 1"},
+		{"a-follower-brings-back-what-was-settled-before-the-move", "create 0; meet 0; purge-now 0; move-anyway 0"},
+		{"a-follower-brings-back-what-was-settled-before-the-move", "import 0; meet 0; set 0; remove 2; accept 0; move-anyway 0; set 2; accept 2"},
+		{"a-follower-leaves-behind-an-equal-value", "import 0; meet 0; set 2; restore 0 1; move-anyway 1"},
 		{"a-held-acceptance-does-not-stand-for-its-original", "create 0; meet 0; set 1; remove 0; accept-twice 1 1; remove 2; set 1; accept 2; meet 0"},
 		{"a-move-does-not-carry-reserves-as-they-are", "create 0; rm 0; meet 0; purge 1; untrash 2; remove 1; move 0; accept 2"},
 		{"a-move-does-not-carry-reserves-as-they-are", "import 0; meet 0; rm 1; untrash 1; purge-history 0; move 0; accept 1"},
 		{"a-move-forgets-what-a-held-delete-had-seen", "create-twice 0; set 2; sync 1; purge 0; rm 1; remove 0; move 1; accept 0"},
-		{"a-move-forgets-what-a-held-delete-had-seen", "import-twice 0; rm 0; restore 2; sync 0 1; resolve 2; rm 1; resolve 0 1; move-early 2; accept 0"},
+		{"a-move-forgets-what-a-held-delete-had-seen", "import-twice 0; rm 0; restore 2; sync 0 1; resolve 2; rm 1; resolve 0 1; move-anyway 2; accept 0"},
 		{"an-accepted-purge-spares-accepted-values-that-it-saw", "create 0; meet 0; set 2; set 2; purge-history 2; remove 1; accept 1"},
 		{"an-accepted-reserve-passes-for-a-new-edit", "create 0; rm 0; meet 0; empty 1; untrash 2; meet 0; accept 0; accept 1; set 0; meet 0"},
 		{"purging-a-history-confirms-a-removal-that-is-held-later", "create 0; meet 0; unset 1; sync 0; purge-history 0; remove 2 1"},
-		{"rare-scripts-that-the-model-rejects", "create 0; meet 0; purge-history 0; remove 2; purge-now 2; move-early 0; set 2; accept 2"},
+		{"rare-scripts-that-the-model-rejects", "create 0; meet 0; purge-history 0; remove 2; purge-now 2; move-anyway 0; set 2; accept 2"},
 		{"rare-scripts-that-the-model-rejects", "create 0; meet 0; set 1; purge-now 2; remove 1 1; mv 0; sync 0; checkpoint 1; unset 1; archive 1; undo 1 11"},
 		{"rare-scripts-that-the-model-rejects", "create 0; set 0 3; meet 1; set 1 3; remove 2 1; discard 2; set 2; accept-twice 0 1; purge-now 1; sync 1 1; purge-now 0; remove 2 1"},
 		{"rare-scripts-that-the-model-rejects", "create-twice 0; resolve-twice 1 1; set 2; sync 0 1; sync 0; undo 1; undo 1 11"},
-		{"rare-scripts-that-the-model-rejects", "import-twice 0; archive 0; purge 2; remove 0 1; set 1; purge 0; move-early 1; accept 0"},
-		{"rare-scripts-that-the-model-rejects", "set 2; set 2; sync 2; purge-history 0; move-early 1"},
-		{"rare-scripts-that-the-model-rejects", "create 0; meet 0; restore 2; sync 1; set 1; purge-history 1; purge 1; move-early 2; accept 0"},
+		{"rare-scripts-that-the-model-rejects", "import-twice 0; archive 0; purge 2; remove 0 1; set 1; purge 0; move-anyway 1; accept 0"},
+		{"rare-scripts-that-the-model-rejects", "set 2; set 2; sync 2; purge-history 0; move-anyway 1"},
+		{"rare-scripts-that-the-model-rejects", "create 0; meet 0; restore 2; sync 1; set 1; purge-history 1; purge 1; move-anyway 2; accept 0"},
 		{"rare-scripts-that-the-model-rejects", "create 0; meet 0; set 0; set 2; restore 0 1; restore 2; purge-history 0; sync 0 1; undo 2 1"},
 		{"undo-revives-a-copy-whose-original-was-replaced", "create 0; meet 0; set 1; remove 0; discard 0; meet 1; purge-history 1; unset 0; set 1; meet 1; undo 1"},
 	} {
@@ -79,7 +79,7 @@ func TestRareCrossings(t *testing.T) {
 		5101, 14619, 23388, 24176, 36178, 51846, 90165, 90364, 91581, 114521, 122440, 208050, 209427, 216506,
 		217155, 222223, 228458, 233603, 237683, 237727, 247789, 301797, 303042, 303595,
 	} {
-		if _, found := run(t, draw(seed), mode{}); found != nil {
+		if _, found := run(t, draw(seed).insisting(), mode{}); found != nil {
 			t.Errorf("seed %d: %v", seed, found)
 		}
 	}
@@ -100,17 +100,9 @@ var mended string
 
 func TestKnownBugs(t *testing.T) {
 	for _, c := range []struct{ kind, script string }{
-		{"checkpoint", "import 0; meet 0; undo 2; remove 0; empty 1; untrash 2; import-twice 2; accept 2; set 2; purge-history 2; accept 1; meet 0; checkpoint 0"},
-		{"revived", "import-twice 0; rm 1; untrash 1; purge 0; sync 0; accept 1; accept 0; unset 1; purge-history 1; resolve-twice 1 1"},
 		{"lost", "create 0; meet 0; set 2; remove 1; discard 0; sync 2; set 2; sync 1; purge-history 1; remove 0 1"},
-		{"unpurged", "create 0; meet 0; undo 1; untrash 1; remove 0; set 1; sync 1; accept 1; accept-twice 2; purge-history 0; sync 2 1; move-early 2; accept 1"},
-		{"revived", "set 2; remove 1; accept 0; discard 1; accept 2; sync 1; unset 2; purge-history 2; meet 0"},
-		{"housekeeping", "create 0; undo 0; untrash 0; purge-history 0; recover 0; checkpoint 0; mv 1; rm 0; recover 1; undo 0 1"},
-		{"trash", "create 0; meet 0; set 2 11; sync 1; unset 1; purge-history 1; sync 1; rm 2; move-early 0; accept 0"},
-		{"displaced", "import 0; meet 0; set 2; move-early 1; discard 1; recover 1; set 1 10; remove 2 1; mv 1; set 0 10; accept-twice 2 1; set 2; sync 1 1; purge-history 0; sync 2"},
+		{"displaced", "import 0; meet 0; set 2; move-anyway 1; discard 1; recover 1; set 1 10; remove 2 1; mv 1; set 0 10; accept-twice 2 1; set 2; sync 1 1; purge-history 0; sync 2"},
 		{"path", "import-twice 0; rm 0; untrash 0; mv 2; purge-now 1; sync 1; sync 1 1; discard 1; set 0; remove 0 1; set 0; mv 2 4; remove 0"},
-		{"unspared", "create 0; meet 0; rm 2; restore 2; purge 0; move-early 1; discard 2 8 1; sync 2; accept 0"},
-		{"displaced", "create 0; meet 0; set 2; move-early 1; discard 0; purge-history 0; set 0; move-early 2; accept 2"},
 		{"move", "import 0; meet 0; set 1; set 0; untrash 0; move 0; unset 2; undo 2; remove 0 1; accept 2; rm 2; move 2"},
 		{"lost", "create 0; meet 0; rm 2; sync 2 1; untrash 1; purge 0; restore 2; remove 0 1; rm 2; purge 1; accept 2; meet 0"},
 		{"doubled", "import-twice 0; mv 1; recover 2; set 0; purge-now 2; sync 0 1; purge-now 0; remove 1"},

@@ -265,18 +265,6 @@ func (v *verdict) accept(e *event, held []*write) {
 	}
 }
 
-// wouldErasePresent reports whether a purge of the history, among some held writes, names a value that is current without
-// it. Accepting those may then be refused.
-func (v *verdict) wouldErasePresent(held []*write) bool {
-	replaced := writeSet{}
-	replaced.addLines(held)
-	return slices.ContainsFunc(held, func(purge *write) bool {
-		named := writeSet{}
-		named.addLines(purge.saw)
-		return purge.value == ofHistory && slices.ContainsFunc(v.all, func(w *write) bool { return named[w] && v.applied[w] && !v.dead[w] && !replaced[w] })
-	})
-}
-
 // undone returns the write of an event for which a current one stands, or nil.
 func undone(w *write, of *event) *write {
 	for w != nil && w.by != of {

@@ -32,7 +32,7 @@ func (r replica) state() *records.State {
 	s, err := r.Shown()
 	ok(err)
 	s.SetStore(r.Stock.HoldsChunk)
-	s.Revocable, s.Agreed = r.Revocable, r.Agreed
+	r.Inform(s)
 	return s
 }
 

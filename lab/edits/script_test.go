@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"testing/cryptotest"
+
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // Times are in milliseconds. Each device dates its edits some steps behind the one before it.
@@ -37,13 +39,24 @@ func (s script) String() string {
 	return strings.Join(steps, "; ")
 }
 
+// insisting returns the script with moves that do not wait, as with --no-sync.
+func (s script) insisting() script {
+	s = slices.Clone(s)
+	for i := range s {
+		if s[i].name == "move-early" {
+			s[i].name = "move-anyway"
+		}
+	}
+	return s
+}
+
 func parse(t *testing.T, text string) (s script) {
 	for line := range strings.SplitSeq(text, ";") {
 		words := append(strings.Fields(line), "0", "0", "0", "0")
 		var n [3]int
 		for i := range n {
 			var err error
-			if n[i], err = strconv.Atoi(words[i+1]); err != nil || n[i] < 0 || !slices.Contains(slices.Concat(usual, optional), words[0]) {
+			if n[i], err = strconv.Atoi(words[i+1]); err != nil || n[i] < 0 || !slices.Contains(slices.Concat(usual, optional, []string{"move-anyway"}), words[0]) {
 				t.Fatalf("%q is no step", line)
 			}
 		}
@@ -59,6 +72,20 @@ var (
 		purge purge-history purge-history purge-now empty accept accept accept discard remove remove
 		checkpoint checkpoint restart rehearse recover move move-early meet create-twice import-twice resolve-twice accept-twice`)
 )
+
+// crossing has the steps whose crossings failed most.
+var crossing = strings.Fields(`set set set unset sync sync sync sync meet rm untrash restore undo resolve mv purge purge-history purge-history
+	accept accept accept accept accept accept-twice discard discard discard remove remove move-early move-early checkpoint`)
+
+// drawDense returns a short script of those on one record.
+func drawDense(seed uint64) script {
+	random := rand.New(rand.NewPCG(seed, 0))
+	s := script{{name: []string{"create", "import", "import-twice"}[random.IntN(3)]}, {name: "meet"}}
+	for range 24 {
+		s = append(s, step{crossing[random.IntN(len(crossing))], random.IntN(3), random.IntN(12), 0})
+	}
+	return append(s, step{name: "meet"}, step{name: "checkpoint"}, step{name: "rehearse"})
+}
 
 func draw(seed uint64) script {
 	random := rand.New(rand.NewPCG(seed, 0))
@@ -97,7 +124,16 @@ func (w *world) do(s step) {
 		w.move(d)
 		requireSame("move", before, w.look(d.store))
 	case name == "move-early":
+		w.endWait(d, func() error { return d.state().AwaitAll() })
 		w.move(d)
+	case name == "move-anyway":
+		w.move(d)
+	case name == "purge-history" && s.pick%2 == 1: // Otherwise the owner gives up if he has to wait.
+		w.endWait(d, func() error {
+			_, err := edit.PurgeHistory(d.state(), w.wall(), strings.NewReader(strings.Repeat("x", 64)), w.look(d.store).version(s.record))
+			return err
+		})
+		w.command(name, d, s.record, s.pick)
 	case name == "set" && len(w.look(d.store)) == 0:
 		w.command("create", d, 0, 0)
 	default:

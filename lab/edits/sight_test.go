@@ -61,6 +61,14 @@ type sight map[int]*shown
 
 func (s sight) numbers() []int { return slices.Sorted(maps.Keys(s)) }
 
+// version returns that of the record which a step's number picks.
+func (s sight) version(pick int) string {
+	if len(s) == 0 {
+		return ""
+	}
+	return s[s.numbers()[pick%len(s)]].version
+}
+
 func (s sight) String() string {
 	var b strings.Builder
 	for _, n := range s.numbers() {

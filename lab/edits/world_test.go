@@ -2,6 +2,7 @@ package edits
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -94,6 +95,18 @@ func (w *world) syncAll(hub *device) {
 	for _, d := range others {
 		maps.Copy(d.knows, hub.knows)
 		requireSame("diverged", w.check(hub), w.check(d))
+	}
+}
+
+// endWait does what a refusal says, if there is one. That must end it.
+func (w *world) endWait(d *device, try func() error) {
+	if errors.Is(try(), records.ErrUnconfirmed) {
+		w.note("after a wait")
+		w.syncAll(d)
+		w.syncAll(d)
+		if err := try(); errors.Is(err, records.ErrUnconfirmed) {
+			fail("waiting", "%v", err)
+		}
 	}
 }
 

@@ -91,21 +91,14 @@ func settleHeld(accept bool) func(*device, *line) error {
 	return func(d *device, l *line) error {
 		author := l.optional("")
 		var settled []*model.Write
-		var purged []string
 		known := len(l.model.Revisions)
 		err := d.edit(nil, func(state *records.State, now int64) (records.Draft, error) {
 			var ids []string
 			for _, v := range state.Held() {
-				if author != "" && baseName(d.Core.Replica.Carried.NameOf(v.Writer)) != author {
+				if author != "" && baseName(d.Core.Replica.Carried.NameOf(v.Writer)) != author || accept && v.Field == records.FieldPurge {
 					continue
 				}
 				ids = append(ids, v.ID)
-				if v.Field == records.FieldPurge {
-					purged = append(purged, v.Path)
-					if i := slices.IndexFunc(l.model.Writes, func(o *model.Write) bool { return o.Revision.Hash == v.Origin.Rev }); i >= 0 && accept {
-						settled = append(settled, l.model.Writes[i]) // It is now the owner's own, even if a thief wrote it.
-					}
-				}
 				if write := cmp.Or(l.model.Values[strings.TrimPrefix(v.Field, records.FieldFile)], l.model.Values[v.Value]); write != nil {
 					settled = append(settled, write)
 				}
@@ -120,11 +113,9 @@ func settleHeld(accept bool) func(*device, *line) error {
 		})
 		for _, r := range l.model.Revisions[known:] {
 			for _, write := range settled {
-				// To discard a whole record is to purge it. If that is held in turn, accepting it discards the value again.
-				again := len(write.Discarded) > 0 && slices.Contains(purged, write.Path)
 				switch {
 				case r.Kind != format.Edit:
-				case accept && !again:
+				case accept:
 					write.Accepted = write.Accepted.With(r)
 				default:
 					write.Discarded = append(write.Discarded, r)

@@ -10,7 +10,6 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/console"
-	"keystead.example/keystead/internal/app/cli/describe"
 	"keystead.example/keystead/internal/app/cli/exit"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/app/cli/system"
@@ -39,33 +38,22 @@ func (a *app) heldCmd() *cobra.Command {
 }
 
 func (a *app) acceptHeldCmd() *cobra.Command {
-	var yes bool
-	cmd := a.settleHeldCmd("accept", "Apply held edits, signed by this device", func(values []keystead.Value) error {
-		if a.flags.Changed("device") && !yes {
-			return a.acceptPurgesApart(values)
-		}
-		purges, _ := splitPurges(values)
-		if err := a.confirmPurge(yes || purges == nil, describe.QuotedPaths(purges)); err != nil {
-			return err
-		}
-		return a.accept(values)
-	})
-	yesFlag(cmd, &yes)
+	cmd := a.settleHeldCmd("accept", "Apply held edits, signed by this device", a.accept)
+	cmd.Flags().BoolP("yes", "y", false, "has no effect: nothing is asked")
 	return cmd
 }
 
+// accept leaves the purges among some values, and says how to make each again.
 func (a *app) accept(values []keystead.Value) error {
-	return save(a, ops.Accept, valueIDs(values), "accept", "accepted "+prose.Count(len(values), "held value"))
-}
-
-// acceptPurgesApart accepts values, but the purges among them only if the owner agrees to those as well.
-func (a *app) acceptPurgesApart(values []keystead.Value) error {
 	purges, others := splitPurges(values)
-	if purges != nil && a.confirmPurge(false, describe.QuotedPaths(purges)) != nil {
-		console.Say("left %s held, of %s; `keystead held accept ID --yes` carries one out", prose.Count(len(purges), "purge"), describe.QuotedPaths(purges))
-		values = others
+	for _, p := range purges {
+		console.Say("the purge of %q stays held: run `keystead held discard %s`, and then `keystead purge%s` if you want that",
+			p.Path, p.ID, prose.When(p.Value == "history", " --history"))
 	}
-	return a.accept(values)
+	if purges != nil && others == nil {
+		return exit.Reword(keystead.ErrInvalid, "accept: a held purge cannot be accepted")
+	}
+	return save(a, ops.Accept, valueIDs(others), "accept", "accepted "+prose.Count(len(others), "held value"))
 }
 
 func splitPurges(values []keystead.Value) (purges, others []keystead.Value) {
@@ -184,5 +172,5 @@ func (a *app) offerValues(values []keystead.Value, device string, asks bool) err
 	if !asks || a.console.Confirm(false, "Accept these from %q? Say no if it has been in other hands.", device) != nil {
 		return nil
 	}
-	return a.acceptPurgesApart(values)
+	return a.accept(values)
 }

@@ -33,12 +33,13 @@ func TestSponsorIsAskedAboutHeldEdits(t *testing.T) {
 
 	sponsor := startTerminal(t, home, prelude+`laptop invite >code; echo "bank=$(laptop get bank) mail=$(laptop get mail)."`)
 	newcomer := startTerminal(t, home, prelude+"join")
-	for _, step := range [][2]string{{"same check code?", "y\n"}, {`Accept these from "phone"?`, "y\n"}, {`Erase "mail"`, "n\n"}} {
+	for _, step := range [][2]string{{"same check code?", "y\n"}, {`Accept these from "phone"?`, "y\n"}} {
 		sponsor.expect(step[0])
 		if _, err := sponsor.pty.WriteString(step[1]); err != nil {
 			t.Fatal(err)
 		}
 	}
+	sponsor.expect(`the purge of "mail" stays held`)
 	sponsor.expect("bank=new mail=kept.")
 	sponsor.exits(0)
 	newcomer.exits(0)

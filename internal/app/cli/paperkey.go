@@ -75,7 +75,7 @@ func (a *app) replaceCmd() *cobra.Command {
 		if err := a.console.Confirm(yes, "Move to a new vault?"); err != nil {
 			return err
 		}
-		key, err := a.replacePaperKey()
+		key, err := a.replacePaperKey(round.skip)
 		if err != nil {
 			return err
 		}
@@ -97,7 +97,7 @@ func (a *app) replaceCmd() *cobra.Command {
 History, attachments, conflicts, the trash and held values all move. In the old
 vault, reads then warn and saves are refused. Each other device follows with one
 pairing, and values that only it had come as held.`
-	a.registerRound(cmd, &round, "do not sync first, as after a theft; edits that are waiting then come as held")
+	a.registerRound(cmd, &round, "do not sync or wait first, as after a theft; edits that are waiting then come as held")
 	yesFlag(cmd, &yes)
 	return cmd
 }
@@ -118,6 +118,12 @@ func (a *app) planMove(round roundFlags) (plan keystead.MovePlan, err error) {
 	if err != nil {
 		return plan, fmt.Errorf("replace the paper key: %w", err)
 	}
+	if plan.Waits != "" && !round.skip {
+		return plan, exit.WithHint(exit.Reword(keystead.ErrUnconfirmed, "replace the paper key: %s", plan.Waits),
+			"then run this again; --no-sync moves at once, and what you purged or discarded may then come back as held")
+	} else if plan.Waits != "" {
+		console.Warn("not every device has confirmed what you purged, accepted or discarded, so that may come back as held")
+	}
 	for _, d := range plan.Others {
 		if d.Current && !d.LastHeard.Before(began) {
 			console.Say("%q has just answered, and has no edit that this device lacks.", d.Name)
@@ -132,7 +138,7 @@ func (a *app) planMove(round roundFlags) (plan keystead.MovePlan, err error) {
 	return plan, a.finish()
 }
 
-func (a *app) replacePaperKey() (key string, err error) {
+func (a *app) replacePaperKey(anyway bool) (key string, err error) {
 	cfg, err := a.config()
 	if err != nil {
 		return "", err
@@ -149,7 +155,11 @@ func (a *app) replacePaperKey() (key string, err error) {
 			return err
 		}
 		defer vault.Close()
-		err = vault.ReplacePaperKey(a.ctx, passphrase, func(words string) error {
+		replace := vault.ReplacePaperKey
+		if anyway {
+			replace = vault.ReplacePaperKeyAnyway
+		}
+		err = replace(a.ctx, passphrase, func(words string) error {
 			p.Stop()
 			console.Say("This is the new paper key, shown only this once. Keep the old one too until this command has ended:")
 			key = words

@@ -112,9 +112,6 @@ func (c *Change) removesUnseen() bool {
 	return false
 }
 
-// Keeps returns the change whose present value c has written again, if it is part of a purge of the history.
-func (c *Change) Keeps() (id codec.ChangeID, ok bool) { return c.lastParentIf(codec.ChangeKept) }
-
 // HasOriginalOf reports whether a change is a copy of a write that the record still has, if only as an old one.
 func (r *Merged) HasOriginalOf(c *Change) bool {
 	id, isCopy := c.repeats()

@@ -3,6 +3,7 @@ package records_test
 import (
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
@@ -73,17 +74,19 @@ func TestThePurgeOfAHistoryVouchesForNoValue(t *testing.T) {
 	a.WantCounts(1, 1, 0)
 }
 
-func TestAHeldPurgeOfAHistoryNeedsItsOwnAcceptance(t *testing.T) {
-	for _, settle := range []func(*recordstest.Device, ...records.Value){(*recordstest.Device).Accept, (*recordstest.Device).Choose} {
+func TestAHeldPurgeOfAHistoryMustBeMadeAgain(t *testing.T) {
+	for _, settle := range []func(*records.State, int64, io.Reader, ...string) (records.Draft, error){edit.Accept, edit.Choose} {
 		a, thief := recordstest.Pair(t)
 		thief.Set("site", "password", "second")
 		thief.PurgeHistory("site")
 		a.Receive(thief.Batches...)
 		a.Hold(thief, 0)
 		check := func(d *recordstest.Device) {
-			d.Accept(d.Held()[1])
+			_, err := settle(d.State, d.Now, d.Random, recordstest.IDsOf(d.Held())...)
+			recordstest.Equal(t, "refused", errors.Is(err, records.ErrInvalid), true)
+			d.AcceptAllHeld()
 			wantOld(t, d, "first")
-			settle(d, d.Held()...)
+			d.PurgeAgain()
 			d.Want("site", "username", "me", "password", "second")
 			d.WantCounts(1, 0, 0)
 			recordstest.Equal(t, "keeps the old value", d.Keeps("first"), false)
@@ -184,7 +187,7 @@ func TestTwoAcceptancesOfOneWriteAreOne(t *testing.T) {
 	eachMerge(t, laptop, desk, func(d *recordstest.Device) { recordstest.Equal(t, "paths", d.Paths(false), []string{"other"}) })
 }
 
-func TestAnAcceptedPurgeEndsAnOutdatedAcceptance(t *testing.T) {
+func TestARepeatedPurgeEndsAnOutdatedAcceptance(t *testing.T) {
 	laptop, desk := acceptedTwice(t)
 	laptop.Set("site", "password", "changed")
 	tablet := recordstest.NewDevice(t, 4)
@@ -193,7 +196,7 @@ func TestAnAcceptedPurgeEndsAnOutdatedAcceptance(t *testing.T) {
 	purge := tablet.Newest()
 	purge.Held = true
 	desk.Receive(append(laptop.Batches, purge)...)
-	desk.AcceptAllHeld()
+	desk.PurgeAgain()
 	recordstest.Equal(t, "keeps it", desk.Keeps("exposed"), false)
 }
 

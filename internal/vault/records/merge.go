@@ -209,6 +209,8 @@ type State struct {
 	Revocable func(Origin) bool
 	// Agreed, if not nil, reports whether all members have had a revision.
 	Agreed func(Origin) bool
+	// Unconfirmed, if not nil, names the paired devices that may lack a revision, or have edits that crossed it and are not here.
+	Unconfirmed func(Origin) []string
 }
 
 // Apply merges one more batch. A malformed one has no effect.

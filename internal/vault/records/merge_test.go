@@ -236,7 +236,7 @@ func TestHeldPurgeErasesNothing(t *testing.T) {
 	a.Compact()
 	recordstest.Equal(t, "history", recordstest.Texts(recordstest.Must(a.History("site"))), []string{"second", "first", "me"})
 	recordstest.Equal(t, "held", a.Held()[0].Field, records.FieldPurge)
-	a.Choose(a.Held()...)
+	a.PurgeAgain()
 	a.WantCounts(0, 0, 0)
 }
 

@@ -318,6 +318,8 @@ func (m *model) seenBy(pass func(records.Origin) bool) map[string]bool {
 
 func (m *model) accept(o *owner) {
 	some, all := m.someHeld(o)
+	all = all && !slices.ContainsFunc(some, recordstest.IsPurge)
+	some = slices.DeleteFunc(some, recordstest.IsPurge)
 	m.say("  accepts %v", recordstest.Texts(some))
 	before := recordstest.Look(o.State)
 	// The phone may have replaced a value by way of an earlier edit.

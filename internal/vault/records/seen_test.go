@@ -158,19 +158,6 @@ func repeatPurges(d, folder *recordstest.Device, saw func(records.Origin) bool) 
 	}
 }
 
-func TestAnInferredPurgeTakesNoClockFromAHeldEdit(t *testing.T) {
-	a, folder := recordstest.Pair(t)
-	a.RobbedAt(50)
-	folder.Receive(a.Batches...)
-	folder.Purge("site")
-	a.Set("site", "note", "unseen")
-	repeatPurges(a, folder, func(o records.Origin) bool { return folder.Has[o.Rev] })
-	a.Set("site", "note", "later")
-	a.Accept(slices.DeleteFunc(a.Held(), func(v records.Value) bool { return v.Field != records.FieldPurge })...)
-	a.Want("site", "note", "later")
-	wantOld(t, a, "unseen")
-}
-
 func TestADiscardedPurgeIsNotInferredAgain(t *testing.T) {
 	a, folder := recordstest.Pair(t)
 	folder.Purge("site")

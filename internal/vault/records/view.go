@@ -64,6 +64,9 @@ func (w Write) Handle() string {
 
 func HexID(n uint64) string { return hex.EncodeToString(binary.BigEndian.AppendUint64(nil, n)) }
 
+// OfHistory is the value of a held purge that is of the history alone.
+const OfHistory = "history"
+
 // Show returns a write as the owner sees it.
 func (w Write) Show(path string, current bool) Value {
 	v := Value{
@@ -76,6 +79,8 @@ func (w Write) Show(path string, current bool) Value {
 		v.Value = "deleted"
 	case w.Key == codec.KeyState:
 		v.Value = "kept"
+	case w.PurgesHistory():
+		v.Value = OfHistory
 	case w.Key == codec.KeyArchived || w.Key == codec.KeyPurge:
 		v.Value = "yes"
 	case w.Key[0] == codec.TagFile:

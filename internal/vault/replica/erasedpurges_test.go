@@ -53,8 +53,14 @@ func (f *folder) expectActive(want ...string) {
 	}
 }
 
+// acceptAll makes each held purge again, since none can be accepted.
 func (f *folder) acceptAll() {
 	var ids []string
+	for _, v := range f.state().Held() {
+		if v.Field == records.FieldPurge {
+			f.purge(v.Path)
+		}
+	}
 	for _, v := range f.state().Held() {
 		ids = append(ids, v.ID)
 	}

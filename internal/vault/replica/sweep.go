@@ -5,6 +5,24 @@ import (
 	"keystead.example/keystead/internal/vault/records/edit"
 )
 
+// Inform tells some records what the drafts that erase must know of the other devices.
+func (r *Replica) Inform(s *records.State) {
+	s.Revocable, s.Agreed, s.Unconfirmed = r.Revocable, r.Agreed, r.unconfirmed
+}
+
+// unconfirmed names the paired devices whose statements do not show an edit, or show others that are not here.
+func (r *Replica) unconfirmed(o records.Origin) (names []string) {
+	if r.Agreed(o) {
+		return nil
+	}
+	for _, p := range r.peers.All() {
+		if frontier := r.peers.Acknowledged(p); !r.local.Graph.Under(frontier).Has(records.RefOf(o)) || !r.local.Graph.HoldsAll(p.Frontier) {
+			names = append(names, r.Roster().Get(p.ID).Name)
+		}
+	}
+	return names
+}
+
 // Agreed reports whether an edit has been erased, so that all members had it and no removal can hold it.
 func (r *Replica) Agreed(o records.Origin) bool { return o.Seq <= r.local.Graph.Floor(o.Author) }
 

@@ -2,8 +2,6 @@ package describe
 
 import (
 	"cmp"
-	"slices"
-	"strconv"
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/exit"
@@ -13,14 +11,6 @@ import (
 func RecordMarks(r keystead.Record) string {
 	return prose.Phrases(prose.When(r.Trashed, "in the trash"), prose.When(r.Archived, "archived"), prose.When(len(r.Conflicts) > 0, "conflict"),
 		prose.When(len(r.Held) > 0, "held edit"), prose.When(r.Sync == keystead.RecordLocalOnly, cmp.Or(prose.When(r.Unchecked, "unchecked"), "local-only")))
-}
-
-func QuotedPaths(values []keystead.Value) string {
-	var paths []string
-	for _, v := range values {
-		paths = append(paths, strconv.Quote(v.Path))
-	}
-	return prose.Phrases(slices.Compact(paths)...)
 }
 
 func LogRow(e keystead.LogEntry) []string {

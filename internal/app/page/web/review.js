@@ -101,17 +101,14 @@ function inVault(v) {
 /** @param {HeldValue[]} values @param {string} which @param {string} className */
 function decide(values, which = "", className = "") {
   const ids = values.map((v) => v.id);
-  const accept = () => acceptValues(ids, values);
-  const purge = values.find((v) => v.field === "@purge");
-  const erase = () =>
-    ask("Erase this record?", {
-      body: p(named(purge?.path ?? ""), " and its history are erased on every device."),
-      submit: "Erase",
-      danger: true,
-      run: accept,
-    });
+  const edits = values.filter((v) => v.field !== "@purge");
+  const accept = () =>
+    acceptValues(
+      edits.map((v) => v.id),
+      edits,
+    );
   return row(
-    button(`Accept${which}`, purge ? erase : accept, className),
+    edits.length > 0 && button(`Accept${which}`, accept, className),
     button(`Discard${which}`, () => discard(ids), className),
   );
 }
@@ -140,6 +137,7 @@ function heldRecord(values) {
     "stack",
     row(h("h3", {}, named(name ?? "")), !values[0]?.record && badge("info", "a new record")),
     listed.map(compared),
+    values.some((v) => v.field === "@purge") && hint("A held erasure cannot be accepted. Discard it, and erase again if you want that."),
     decide(values),
   );
 }
@@ -161,10 +159,7 @@ function heldCard({ device, shown, edits, purges }) {
   const groups = byRecord(shown);
   const acceptAll = () =>
     ask(`Accept ${count(edits?.length ?? 0, "held value")}?`, {
-      body: [
-        p("Say no if ", named(device.name), " has been in other hands."),
-        purges && p("Those that erase a record stay held. Accept each by itself."),
-      ],
+      body: [p("Say no if ", named(device.name), " has been in other hands."), purges && p("Those that erase a record or its history stay held.")],
       submit: "Accept",
       run: () => acceptValues(edits ?? [], shown),
     });

@@ -73,7 +73,8 @@ export const absent = (why) => h("div", "value", h("span", "text hint", `(${why}
 function effectOf({ field, text, unset }) {
   if (field === "@state") return text === "deleted" ? "In the trash" : "In use";
   if (field === "@archived") return unset ? "Not archived" : "Archived";
-  return field === "@purge" ? "Erased on every device, with its history" : "";
+  if (field !== "@purge") return "";
+  return text === "history" ? "Its earlier values erased on every device" : "Erased on every device, with its history";
 }
 
 /** An attachment, which is saved and never shown. @param {string} text @param {() => Promise<void>} save @param {Child[]} more */

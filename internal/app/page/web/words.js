@@ -32,7 +32,7 @@ const labels = new Map([
   ["@path", "Name"],
   ["@state", "In use or in the trash"],
   ["@archived", "Archive"],
-  ["@purge", "The whole record"],
+  ["@purge", "Erasure"],
 ]);
 
 export const usualFields = ["username", "password", "url", "totp", "notes"];

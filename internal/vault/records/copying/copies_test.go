@@ -110,13 +110,14 @@ func TestAcceptOneAtATime(t *testing.T) {
 	a.WantCounts(1, 0, 0)
 }
 
-func TestAcceptedPurgeSparesANewerValue(t *testing.T) {
+func TestAHandedOverPurgeStaysHeld(t *testing.T) {
 	a, b := recordstest.PairOf(t)
 	b.Purge("bank")
 	a.Set("bank", "note", "newer")
 	a.HandOver(copying.How{Hold: true}, b.Batches...)
-	a.Accept(a.Held()...)
-	a.Want("bank", "note", "newer")
+	a.AcceptAllHeld()
+	a.Want("bank", "password", "old", "note", "newer")
+	a.WantCounts(1, 0, 1)
 }
 
 func TestAcceptRefusesAValueThatIsNotHeld(t *testing.T) {

@@ -22,6 +22,9 @@ func Accept(s *records.State, now int64, random io.Reader, ids ...string) (recor
 		// A held edit may have replaced values of any twin, whether or not they are shown as one record here.
 		families := map[codec.Family][]records.Write{}
 		for _, id := range slices.Sorted(maps.Keys(values)) {
+			if err := refusePurges(s, values[id]); err != nil {
+				return err
+			}
 			families[codec.FamilyOf(id)] = append(families[codec.FamilyOf(id)], values[id]...)
 		}
 		var credits []credit
@@ -34,6 +37,17 @@ func Accept(s *records.State, now int64, random io.Reader, ids ...string) (recor
 		e.noteAuthors(credits)
 		return nil
 	})
+}
+
+// refusePurges keeps a held purge from being carried out. Its author had seen another record than the owner sees now.
+func refusePurges(s *records.State, chosen []records.Write) error {
+	for _, w := range chosen {
+		if w.Key == codec.KeyPurge {
+			return fmt.Errorf("%w choice: the held purge of %q cannot be accepted; discard it, and purge again if you want that",
+				records.ErrInvalid, s.ShownPath(s.Shown(w.Of.Header().Record)))
+		}
+	}
+	return nil
 }
 
 // heldValues is values, for IDs that must all be of held ones.
@@ -82,20 +96,12 @@ func newAccepting(e *Editor, r *records.Merged) *accepting {
 }
 
 func (a *accepting) run(chosen []records.Write) {
-	// Purges go first. What they erase is then visited before it is chosen, and so is not written again.
-	purging := false
-	for _, w := range chosen {
-		if w.Key == codec.KeyPurge {
-			purging = purging || !w.PurgesHistory()
-			a.acceptPurge(w, chosen)
-		}
-	}
 	isPast := func(w records.Write) bool {
 		return w.IsReserve() && a.State.Shown(w.Of.Header().Record).Heads(nil).IsPast(w)
 	}
 	a.markDiscarded(slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !isPast(w) })) // See heldPast.
 	reserves := slices.DeleteFunc(slices.Clone(chosen), func(w records.Write) bool { return !w.IsReserve() || isPast(w) })
-	writes := a.withMarks(slices.DeleteFunc(chosen, func(w records.Write) bool { return w.Key == codec.KeyPurge || w.IsReserve() }))
+	writes := a.withMarks(slices.DeleteFunc(chosen, records.Write.IsReserve))
 	a.acceptReserves(slices.DeleteFunc(slices.Clone(reserves), func(reserve records.Write) bool { return a.supersede(writes, reserve) }))
 	for _, w := range writes {
 		a.chosen[w.Slot()] = true
@@ -103,9 +109,7 @@ func (a *accepting) run(chosen []records.Write) {
 	for _, w := range writes {
 		a.inPlaceOf(w)
 	}
-	if !purging {
-		a.name(append(writes, reserves...))
-	}
+	a.name(append(writes, reserves...))
 }
 
 // supersede reports whether some held writes have replaced the value of a reserve, in sight of that.
@@ -168,10 +172,10 @@ func (a *accepting) acceptedParents(w records.Write) (ids []codec.ChangeID) {
 	}
 	for _, id := range parents {
 		for _, acceptance := range a.earlier[id] {
-			if _, isCopy := w.Of.Accepts(); acceptance.Flags&codec.WriteRevives != 0 && (isCopy || w.Key == codec.KeyPurge) {
+			if _, isCopy := w.Of.Accepts(); acceptance.Flags&codec.WriteRevives != 0 && isCopy {
 				continue // Only the reserve was seen, which is no value.
 			}
-			if w.Key == acceptance.Key && !a.heads.Omits(acceptance.Of) || w.Key == codec.KeyPurge {
+			if w.Key == acceptance.Key && !a.heads.Omits(acceptance.Of) {
 				ids = append(ids, acceptance.Of.ID())
 			}
 		}
@@ -217,115 +221,6 @@ func (a *accepting) accept(w records.Write, replaces []codec.ChangeID) codec.Cha
 		a.credits = append(a.credits, credit{made[w.Key], a.State.Credited(w, "", false)})
 	}
 	return made[w.Key]
-}
-
-// acceptPurge carries out a held purge, on what its author had seen and on the acceptances of that.
-func (a *accepting) acceptPurge(purge records.Write, chosen []records.Write) {
-	if purge.PurgesHistory() && a.endsPresentValue(purge, chosen) {
-		path := a.State.ShownPath(a.State.Shown(purge.Of.Header().Record))
-		a.Err = cmp.Or(a.Err, fmt.Errorf("%w choice: the held purge of the history of %q would erase a present value; accept it with the held edits before it, or discard it", records.ErrInvalid, path))
-		return
-	}
-	ids := a.purgedBy(purge, map[*records.Change]bool{})
-	// A purge kills all the writes of a parent, so it names only acceptances, which have one.
-	ids = slices.DeleteFunc(DistinctIDs(ids), func(id codec.ChangeID) bool {
-		_, is := a.State.Change(id).Accepts()
-		return !is
-	})
-	if !purge.PurgesHistory() {
-		a.leaveStubs(slices.Collect(a.State.ParentsOf(purge.Of)))
-		a.noteAbsent(purge.Of)
-	}
-	a.EmitPurge(purge.Of.Header().Record, append(ids, purge.Of.ID()))
-	// A purge of the history has its list beside it, which must not pass for the bookkeeping of an accepted value.
-	for _, list := range a.listsOf(purge) {
-		h := a.Header(list.Of.Header().Record, 1)
-		h.Flags = codec.ChangeExact
-		a.Emit(h, []Staged{{Cell: a.sparingKept(list, chosen), Replaces: []codec.ChangeID{list.Of.ID()}, Fresh: true}}, nil)
-	}
-}
-
-// sparingKept returns a held list without the values that it erases only because they were written again, unless those
-// copies apply too.
-func (a *accepting) sparingKept(list records.Write, chosen []records.Write) codec.Cell {
-	spared := map[codec.ChangeID]uint64{}
-	for _, c := range a.held {
-		id, kept := c.Keeps()
-		if !kept || c.Source().Edit != list.Of.Source().Edit || a.State.Change(id) == nil ||
-			slices.ContainsFunc(chosen, func(w records.Write) bool { return w.Of == c }) {
-			continue
-		}
-		for w := range c.Writes() {
-			if original, ok := a.State.Change(id).Find(w.Key); ok {
-				spared[id] |= original.Bit()
-			}
-		}
-	}
-	mentions := slices.Collect(list.Mentions())
-	for i, m := range mentions {
-		mentions[i].Writes &^= spared[m.ID]
-	}
-	if cells := codec.MentionCells(list.Key, mentions); len(cells) == 1 {
-		return cells[0]
-	}
-	return list.Cell
-}
-
-// endsPresentValue reports whether a held purge would end a value that only held writes, none of them chosen, have replaced.
-func (a *accepting) endsPresentValue(purge records.Write, chosen []records.Write) bool {
-	passed := map[records.Slot]bool{}
-	reachesValue := func(todo ...records.Write) (found bool) {
-		for ; len(todo) > 0; todo = todo[1:] {
-			for p := range a.State.ParentsOf(todo[0].Of) {
-				for _, old := range wouldReplace(todo[0].Of, todo[0].Key, p) {
-					if !passed[old.Slot()] {
-						passed[old.Slot()], todo = true, append(todo, old)
-						found = found || p.Applied() && old.IsValue() && !a.heads.Omits(p)
-					}
-				}
-			}
-		}
-		return found
-	}
-	reachesValue(slices.DeleteFunc(slices.Clone(chosen), records.Write.PurgesHistory)...) // The owner means these to go.
-	for _, list := range a.listsOf(purge) {
-		list.Cell = a.sparingKept(list, chosen)
-		for w := range a.State.Mentioned(list) {
-			if w.Of.Applied() && !w.Dead() && w.IsValue() && !passed[w.Slot()] && !a.heads.Omits(w.Of) {
-				return true // It would go at the next edit.
-			}
-		}
-	}
-	return reachesValue(purge)
-}
-
-// listsOf returns the lists beside a held purge of the history.
-func (a *accepting) listsOf(purge records.Write) (lists []records.Write) {
-	for _, c := range a.held {
-		if list, ok := c.Find(codec.KeyErased); ok && c.Source().Edit == purge.Of.Source().Edit && c.Header().Record == purge.Of.Header().Record {
-			lists = append(lists, list)
-		}
-	}
-	return lists
-}
-
-// purgedBy visits the held writes that a held purge names, also by way of an earlier one, and returns what is in their place.
-func (a *accepting) purgedBy(purge records.Write, visited map[*records.Change]bool) []codec.ChangeID {
-	ids := a.acceptedParents(purge)
-	for p := range a.State.ParentsOf(purge.Of) {
-		if p.Applied() || visited[p] {
-			continue
-		}
-		visited[p] = true
-		for w := range p.Writes() {
-			if w.Key == codec.KeyPurge {
-				ids = append(ids, a.purgedBy(w, visited)...)
-			} else {
-				ids = append(ids, a.inPlaceOf(w)...)
-			}
-		}
-	}
-	return ids
 }
 
 // name gives a path to each record that the accepted writes would leave without one, because it was

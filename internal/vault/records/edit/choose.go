@@ -122,7 +122,7 @@ func Resolve(s *records.State, now int64, random io.Reader, choices ...Choice) (
 				keys[w.Plain().Key] = true
 			}
 			for _, w := range r.Heads(nil) {
-				if !seen[w.Of.ID()] && (keys[w.Key] || keys[codec.KeyPurge] || w.Key == codec.KeyState && w.Removes()) {
+				if !seen[w.Of.ID()] && (keys[w.Key] || w.Key == codec.KeyState && w.Removes()) {
 					return records.ChangedError(s.ShownPath(r))
 				}
 			}
@@ -149,17 +149,8 @@ func (e *Editor) chooseAll(ids []string, check func(*records.Merged, []records.W
 }
 
 func (e *Editor) choose(r *records.Merged, chosen []records.Write) error {
-	if slices.ContainsFunc(chosen, func(w records.Write) bool { return w.Key == codec.KeyPurge && !w.PurgesHistory() }) {
-		e.purgeWhole(r)
-		return nil
-	}
-	for _, w := range chosen {
-		if w.PurgesHistory() {
-			newAccepting(e, r).acceptPurge(w, chosen)
-		}
-	}
-	if chosen = slices.DeleteFunc(chosen, records.Write.PurgesHistory); len(chosen) == 0 {
-		return nil
+	if err := refusePurges(e.State, chosen); err != nil {
+		return err
 	}
 	if err := e.State.CheckRestore(r, chosen); err != nil {
 		return err

@@ -27,6 +27,9 @@ func PurgeHistory(s *records.State, now int64, random io.Reader, versions ...str
 				return fmt.Errorf("%w purge: only the history of %q shows that %q were saved for another site; remove those fields or save them again first",
 					records.ErrInvalid, s.ShownPath(r), fields)
 			}
+			if err := s.AwaitRecord(r); err != nil {
+				return err
+			}
 			erasing{e, r, r.Heads(nil), map[codec.ChangeID]uint64{}}.run()
 		}
 		e.Chunks = 0 // It adds no attachment.
@@ -151,7 +154,7 @@ func (e erasing) leftovers() map[string]records.Heads {
 }
 
 // mustStay reports whether the leftovers of a key can only be taken off the lists. To kill them takes the key's present write,
-// and if that is held later, what it replaced could not come back.
+// and if that is held later, what it replaced could not come back. Nor could a move bring it to a device that lacks it.
 func (e erasing) mustStay(leftovers records.Heads) bool {
 	return slices.ContainsFunc(e.heads.Of(leftovers[0].Key), func(w records.Write) bool {
 		return w.Content() && w.Unset() && e.revocable(w)
@@ -178,7 +181,8 @@ func (e erasing) replace(leftovers records.Heads) (id codec.ChangeID, needed boo
 }
 
 func (e erasing) revocable(w records.Write) bool {
-	return e.State.Revocable != nil && e.State.Revocable(w.Of.Source().Origin)
+	s, o := e.State, w.Of.Source().Origin
+	return s.Revocable != nil && s.Revocable(o) || s.Unconfirmed != nil && s.Unconfirmed(o) != nil
 }
 
 // voidedWithRecord reports whether a change is a copy of what a purge of the whole record had seen.

@@ -49,7 +49,7 @@ func TestPurgeDoesNotDependOnTheEditsBetween(t *testing.T) {
 	}
 }
 
-func TestAcceptedPurgeErasesWhatWasAcceptedBeforeIt(t *testing.T) {
+func TestARepeatedPurgeErasesWhatWasAcceptedBeforeIt(t *testing.T) {
 	for _, apart := range []bool{false, true} {
 		a, b := recordstest.PairOf(t)
 		b.Set("bank", "password", "secret")
@@ -61,7 +61,7 @@ func TestAcceptedPurgeErasesWhatWasAcceptedBeforeIt(t *testing.T) {
 			a.Accept(heldValue(a, "secret"))
 			a.Want("bank", "password", "secret", "note", "keeps the record")
 		}
-		a.Accept(a.Held()...)
+		a.PurgeAgain()
 		recordstest.Equal(t, "it is remembered", recordstest.Remembers(a.State, "secret"), false)
 	}
 }

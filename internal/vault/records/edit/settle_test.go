@@ -102,7 +102,7 @@ func TestAcceptingAcrossACheckpointMakesNoConflict(t *testing.T) {
 	a.WantCounts(1, 0, 0)
 }
 
-func TestAcceptedPurgeSparesWhatTheOwnerSavedSince(t *testing.T) {
+func TestAHeldPurgeSparesWhatTheOwnerSavedSince(t *testing.T) {
 	owner, phone, tablet := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2), recordstest.NewDevice(t, 3)
 	phone.Set("bank", "password", "phone's")
 	tablet.Receive(phone.Batches...)
@@ -114,7 +114,7 @@ func TestAcceptedPurgeSparesWhatTheOwnerSavedSince(t *testing.T) {
 		owner.Set("bank", "password", value)
 	}
 	recordstest.Equal(t, "held after a set", heldValue(owner, "phone's").Field, "password")
-	owner.Accept(owner.Held()...)
+	owner.Discard(owner.Held()...)
 	owner.Want("bank", "password", "three", "url", "bank.example")
 	recordstest.Equal(t, "history", recordstest.Texts(recordstest.Must(owner.History("bank"))), []string{"three", "two", "one", "bank.example"})
 }

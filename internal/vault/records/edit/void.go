@@ -77,17 +77,6 @@ func (e *Editor) withOriginals(changes []*records.Change) (ids []codec.ChangeID)
 	return DistinctIDs(append(ids, erasedBefore(changes)...))
 }
 
-// noteAbsent lists what a follower's purge had seen in the old vault, since another follower may yet bring that.
-func (e *Editor) noteAbsent(purge *records.Change) {
-	var list []codec.Mention
-	for id := range purge.Header().ParentIDs() {
-		if e.State.Change(id) == nil {
-			list = append(list, codec.Mention{ID: id})
-		}
-	}
-	e.listPurged(purge.Header().Record, list)
-}
-
 func (e *Editor) listPurged(record uint64, list []codec.Mention) {
 	for _, c := range codec.MentionCells(codec.KeyPurged, list) {
 		e.Emit(e.Header(record, 1), []Staged{{Cell: c, Fresh: true}}, nil)

@@ -68,6 +68,7 @@ func TestAFollowerBringsARemovalWhoseHistoryItPurged(t *testing.T) {
 	next := recordstest.Moved(t, 20, recordstest.Former(mover.State))
 	next.Bring(recordstest.Former(follower.State))
 	next.AcceptAllHeld()
+	next.PurgeAgain()
 	next.Want("site", "username", "me")
 	recordstest.Equal(t, "in the history", slices.Contains(next.PasswordsInHistory(), "first"), false)
 }
@@ -81,7 +82,7 @@ func TestAMoveKeepsTheOrderOfAHistoryWithAWrongDate(t *testing.T) {
 	recordstest.Equal(t, "export", transfer.Export(recordstest.Moved(t, 20, recordstest.Former(d.State)).State), transfer.Export(d.State))
 }
 
-func TestAFollowersPurgeOfTheHistoryIsRefusedIfItNamesAPresentValue(t *testing.T) {
+func TestAFollowersPurgeOfTheHistoryIsRefused(t *testing.T) {
 	mover, follower := recordstest.Pair(t)
 	follower.Set("site", "password", "typo")
 	follower.PurgeHistory("site")
@@ -92,7 +93,7 @@ func TestAFollowersPurgeOfTheHistoryIsRefusedIfItNamesAPresentValue(t *testing.T
 	recordstest.Equal(t, "refused", errors.Is(err, records.ErrInvalid), true)
 }
 
-func TestASecondFollowerBringsNothingThatAnAcceptedPurgeHadSeen(t *testing.T) {
+func TestASecondFollowerHoldsWhatARepeatedPurgeHadNotSeen(t *testing.T) {
 	mover, first := recordstest.Pair(t)
 	second := recordstest.NewDevice(t, 9)
 	second.Receive(mover.Batches...)
@@ -101,8 +102,10 @@ func TestASecondFollowerBringsNothingThatAnAcceptedPurgeHadSeen(t *testing.T) {
 	first.Purge("site")
 	next := recordstest.Moved(t, 20, recordstest.Former(mover.State))
 	next.Bring(recordstest.Former(first.State))
-	next.AcceptAllHeld()
+	next.PurgeAgain()
 	next.WantCounts(0, 0, 0)
 	next.Compact()
-	recordstest.Equal(t, "brought", next.Bring(recordstest.Former(second.State)), 0)
+	next.Bring(recordstest.Former(second.State))
+	next.WantCounts(0, 0, 1)
+	recordstest.Equal(t, "held", recordstest.Texts(next.Held()), []string{"leaked"})
 }

@@ -35,7 +35,6 @@ func Bring(s *records.State, now int64, random io.Reader, from Former) (d record
 		}
 		b.name(news)
 		b.bridge(r, news)
-		b.bridgeLists(r, news)
 		b.noteDroppedReserves(r, news)
 	}
 	m.bringPurges(had)
@@ -80,14 +79,6 @@ func (b *bringing) news(r *records.Merged, had tickets) []records.Write {
 		return (had.cover(w) || b.hasFirst(w, had)) && !b.onlyNamed(w) || b.from.lacksChunks(w)
 	})
 	if there := b.to.Shown(r.ID()); there != nil && len(news) > 0 {
-		for _, list := range there.Heads(nil).Of(codec.KeyPurged) { // The owner has accepted an earlier follower's purge.
-			for m := range list.Mentions() {
-				news = slices.DeleteFunc(news, func(w records.Write) bool { return w.Of.ID() == m.ID })
-			}
-		}
-		for _, list := range there.Heads(nil).Of(codec.KeyErased) {
-			news = slices.DeleteFunc(news, func(w records.Write) bool { return w.Notable() && mentions(list, w) })
-		}
 		for _, c := range there.Live() {
 			b.clock = max(b.clock, c.Header().Clock)
 		}
@@ -259,9 +250,8 @@ func (b *bringing) inPlaceOf(w records.Write) []codec.ChangeID {
 		return ids
 	}
 	b.made[w.Slot()] = nil // A forged snapshot could have a loop.
-	if b.wanted[w.Slot()] && w.PurgesHistory() {
-		ids = []codec.ChangeID{b.hold(w, nil)} // What it names may be one with a present value here.
-		b.holdList(w)
+	if b.wanted[w.Slot()] && w.Key == codec.KeyPurge {
+		ids = []codec.ChangeID{b.hold(w, nil)}
 	} else if b.wanted[w.Slot()] {
 		ids = []codec.ChangeID{b.hold(w, edit.DistinctIDs(slices.Concat(b.replaced(w), b.ousted(w), b.removedBefore(w))))}
 	} else if ids = b.counterparts(w); ids == nil {
@@ -279,15 +269,12 @@ func (b *bringing) inPlaceOf(w records.Write) []codec.ChangeID {
 func (b *bringing) replaced(w records.Write) (ids []codec.ChangeID) {
 	for _, p := range b.parentsOf(w.Of) {
 		for old := range p.Writes() {
-			if w.Key == codec.KeyPurge || old.Key == w.Key && !w.Of.Guesses(p) {
+			if old.Key == w.Key && !w.Of.Guesses(p) {
 				ids = append(ids, b.inPlaceOf(old)...)
-			}
-			if w.Key == codec.KeyPurge {
-				ids = append(ids, b.takenUp(old)...)
 			}
 		}
 		// A snapshot forgets the mark of an edit, and a purged value. The new vault may have either.
-		if _, has := b.relics[p.ID()].Find(w.Key); !has && p.Blanks() != 0 && w.Key != codec.KeyPurge && !w.IsReserve() && !w.Of.Guesses(p) {
+		if _, has := b.relics[p.ID()].Find(w.Key); !has && p.Blanks() != 0 && !w.IsReserve() && !w.Of.Guesses(p) {
 			ids = append(ids, b.inPlaceOf(records.Write{Cell: codec.UnsetCell(w.Key), Of: p, Index: bits.TrailingZeros64(p.Blanks())})...)
 		}
 	}
@@ -311,7 +298,7 @@ func (b *bringing) bridge(r *records.Merged, news []records.Write) {
 		}
 		var ids []codec.ChangeID
 		for _, w := range news {
-			if (later.Key == w.Key || later.Key == codec.KeyPurge) && later.Of.Names(w.Of.ID()) {
+			if later.Key == w.Key && later.Of.Names(w.Of.ID()) {
 				ids = append(ids, b.made[w.Slot()]...)
 			}
 		}

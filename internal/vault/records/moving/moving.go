@@ -110,23 +110,22 @@ func onlyDiscarded(r *records.Merged, h records.Heads) map[records.KeyedValue]bo
 
 // mover builds one draft out of several edits, each with values that one device wrote.
 type mover struct {
-	to          *records.State
-	from        Former
-	unheard     []format.DeviceID // see unheardOf
-	relics      relics
-	applied     map[uint64][]*records.Change // those of the relics, by record, if any device is unheard
-	now         int64
-	random      io.Reader
-	err         error
-	editors     []*edit.Editor
-	byPart      map[movedPart]*edit.Editor
-	taken, had  tickets                        // in this draft, and before it
-	removals    map[field][]records.Write      // see erasedRemovals
-	reserves    map[movedValue][]records.Write // see rankAmongEquals
-	moved       map[movedValue]bool
-	purgedThere map[uint64]bool // see mayYetCome
-	values      int             // that it holds
-	lastClock   uint64          // the highest of those
+	to         *records.State
+	from       Former
+	unheard    []format.DeviceID // see unheardOf
+	relics     relics
+	applied    map[uint64][]*records.Change // those of the relics, by record, if any device is unheard
+	now        int64
+	random     io.Reader
+	err        error
+	editors    []*edit.Editor
+	byPart     map[movedPart]*edit.Editor
+	taken, had tickets                        // in this draft, and before it
+	removals   map[field][]records.Write      // see erasedRemovals
+	reserves   map[movedValue][]records.Write // see rankAmongEquals
+	moved      map[movedValue]bool
+	values     int    // that it holds
+	lastClock  uint64 // the highest of those
 
 	leftBehind tickets // see wasLeftBehind
 }

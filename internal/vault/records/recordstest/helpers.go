@@ -243,7 +243,21 @@ func StandingValues(s *records.State) (values []string) {
 	return slices.Compact(values)
 }
 
-func (d *Device) AcceptAllHeld() { d.Save(edit.Accept(d.State, d.Now, d.Random, IDsOf(d.Held())...)) }
+// IsPurge reports whether a held value is one that cannot be accepted.
+func IsPurge(v records.Value) bool { return v.Field == records.FieldPurge }
+
+// AcceptAllHeld leaves the purges.
+func (d *Device) AcceptAllHeld() { d.Accept(slices.DeleteFunc(d.Held(), IsPurge)...) }
+
+// PurgeAgain does what the refusal of the first held purge says.
+func (d *Device) PurgeAgain() {
+	purge := d.Held()[slices.IndexFunc(d.Held(), IsPurge)]
+	if d.Discard(purge); purge.Value == records.OfHistory {
+		d.PurgeHistory(purge.Path)
+	} else {
+		d.Purge(purge.Path)
+	}
+}
 
 // world is a random history of three devices that edit a few paths and seldom meet.
 type world struct {
@@ -357,7 +371,7 @@ func (w *world) step(t *rapid.T, d *Device, value string, versions map[*Device]s
 		}
 	case "accept":
 		d.Hold(w.Devices[0], w.Cut)
-		if v := Pick(t, d.Held()); v.ID != "" {
+		if v := Pick(t, d.Held()); v.ID != "" && !IsPurge(v) {
 			d.Choose(v)
 			Equal(t, "still held", slices.Contains(IDsOf(d.Held()), v.ID), false)
 		}

@@ -214,7 +214,7 @@ func (d *Device) Edit(change func(*records.State) (records.Draft, error)) {
 	v.Helper()
 	state, err := d.Records()
 	v.OK(err)
-	state.Revocable, state.Agreed = d.Revocable, d.Agreed
+	d.Inform(state)
 	draft, err := change(state)
 	v.OK(err)
 	_, err = d.Save(draft)

@@ -1,0 +1,102 @@
+package records
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"keystead.example/keystead/internal/vault/records/codec"
+)
+
+// Some commands decide what becomes of values that other edits wrote. One that erases must not be built on such a decision
+// while another device may be making a different one, or a removal may yet hold it. See journal/refusing-crossings.md.
+
+// ErrUnconfirmed refuses a command until every paired device has confirmed an earlier one.
+var ErrUnconfirmed = errors.New("not every device has confirmed an earlier command")
+
+// A wait is an ErrUnconfirmed that says what it is for.
+type wait struct {
+	what    string
+	devices []string
+}
+
+func (w wait) Error() string {
+	return fmt.Sprintf("%s has yet to be confirmed by %s; sync there and then here, or remove a device that is gone", w.what, strings.Join(w.devices, " and "))
+}
+
+func (wait) Unwrap() error { return ErrUnconfirmed }
+
+// decision names the command that a change is part of, if that is one to wait for. saves has the edits that mark a record as edited.
+func (c *Change) decision(saves map[uint64]bool) string {
+	if !c.Applied() || c.Header().Flags&codec.ChangeMoved != 0 {
+		return ""
+	} else if _, accepts := c.Accepts(); accepts {
+		return "an acceptance"
+	}
+	for w := range c.Writes() {
+		_, discards := w.Discards()
+		switch {
+		case w.Key == codec.KeyErased, w.Key == codec.KeyStubs, w.Key == codec.KeyPurged:
+			return "a purge"
+		case discards, w.IsReserve() && w.Unset() && !saves[c.src.Edit]:
+			return "a discard"
+		case w.Key == codec.KeyState && w.Value[0] == codec.StateRestored:
+			return "a restore from the trash"
+		}
+	}
+	return ""
+}
+
+// AwaitRecord fails with ErrUnconfirmed while some paired device has not confirmed a decision about a record or its twins.
+func (s *State) AwaitRecord(r *Merged) error {
+	var changes []*Change
+	for twin := range s.Members(r) {
+		for c := range twin.All() {
+			changes = append(changes, c)
+			for id := range c.Header().ParentIDs() { // A checkpoint keeps only the stubs of a purge that the record has outlived.
+				changes = append(changes, s.stubs[codec.StubOf(id)]...)
+			}
+		}
+	}
+	return s.await(changes, fmt.Sprintf(" in %q", s.ShownPath(r)))
+}
+
+// AwaitAll is AwaitRecord for the whole vault.
+func (s *State) AwaitAll() error { return s.await(slices.Collect(maps.Values(s.changes)), "") }
+
+func (s *State) await(changes []*Change, where string) error {
+	if s.Unconfirmed == nil {
+		return nil
+	}
+	lacking, saves := map[Origin][]string{}, map[uint64]bool{}
+	changes = slices.DeleteFunc(changes, func(c *Change) bool {
+		if _, asked := lacking[c.src.Origin]; !asked {
+			lacking[c.src.Origin] = s.Unconfirmed(c.src.Origin)
+		}
+		return lacking[c.src.Origin] == nil
+	})
+	for _, c := range changes {
+		if _, marks := c.Find(codec.KeyState); marks {
+			saves[c.src.Edit] = true
+		}
+	}
+	slices.SortFunc(changes, NewestFirst)
+	var w wait
+	for _, c := range changes {
+		if what := c.decision(saves); what != "" {
+			w.what, w.devices = cmp.Or(w.what, what+where), append(w.devices, lacking[c.src.Origin]...)
+		}
+	}
+	if w.devices == nil {
+		return nil
+	}
+	w.devices = slices.Compact(slices.Sorted(slices.Values(w.devices)))
+	for i, name := range w.devices {
+		w.devices[i] = strconv.Quote(name)
+	}
+	return w
+}
