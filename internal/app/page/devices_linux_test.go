@@ -116,3 +116,19 @@ func syncAlone(s *story) {
 	s.click("Sync now")
 	s.sees("No other device is paired")
 }
+
+func TestPairAgainOutlastsItsAlarm(t *testing.T) {
+	inHousehold(t, func(s *story) {
+		s.openLaptop()
+		_, _ = s.phone.try("", "devices", "remove", "laptop", "--yes") // No other device can confirm it.
+		s.syncs(s.phone, "no longer paired")
+		s.click("Review")
+		s.clickIn(".finding.alarm button", "Dismiss")
+		s.click("Dismiss")
+		s.dialogCloses()
+		s.holds(`!document.querySelector(".finding.alarm")`)
+		s.look("unpaired")
+		s.click("Pair again")
+		s.sees("Pair this device again")
+	})
+}

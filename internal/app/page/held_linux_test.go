@@ -40,8 +40,7 @@ func TestChoosingAmongHeldValues(t *testing.T) {
 // decideHeld presses a button for all that is held of a record.
 func (s *story) decideHeld(path, button string) {
 	s.Helper()
-	s.holds(fmt.Sprintf(`(document.querySelector(".chosen")?.classList.remove("chosen"), %s.closest(".stack").classList.add("chosen"), true)`, element(".held h3", path)))
-	s.clickIn(".chosen > .row > button", button)
+	s.clickOn(button+" for "+path, fmt.Sprintf(`[...%s.closest(".stack").lastChild.children].find(e => e.textContent === %q)`, element(".held h3", path), button))
 }
 
 func lookAtAHeldAttachment(s *story) {

@@ -2,7 +2,6 @@ package page_test
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
@@ -164,38 +163,5 @@ func TestADialogActsOnlyOnWhatItShowed(t *testing.T) {
 		s.paste("Name", "savings")
 		s.click("Rename")
 		s.phone.gets("savings", "first")
-	})
-}
-
-func TestARestoredFolderWarnsOfItsBackupAndGetsNewKeys(t *testing.T) {
-	inHousehold(t, func(s *story) {
-		s.laptop.set("bank", "first")
-		s.laptop.sync()
-		earlier := s.laptop.clone()
-		s.laptop.set("bank", "second")
-		s.laptop.sync()
-		s.phone.gets("bank", "second")
-		must(s.T, os.RemoveAll(s.laptop.path("vault")))
-		must(s.T, os.Rename(earlier.path("vault"), s.laptop.path("vault")))
-		s.openLaptop()
-		s.sees("was restored from an older copy")
-		s.click("Tools", "Back up")
-		if said := s.read("dialog > div"); !strings.Contains(said, "The backup was written, but this device was restored") {
-			s.Errorf("of a backup that may lack edits, the page said %q", said)
-		}
-		s.click("Close")
-
-		s.phone.ui("--no-open")
-		s.seesNo("was restored from an older copy")
-		s.click("See what to do", "Give this device new keys")
-		s.clickIn("label > span", "It was restored")
-		s.click("Continue")
-		s.givePassphrase()
-		s.sees("This device has new keys")
-		s.laptop.gets("bank", "second")
-		s.find("bank", "bank")
-		s.click("Edit")
-		s.enter("Password", "third"+webdriver.Enter)
-		s.phone.gets("bank", "third")
 	})
 }

@@ -107,7 +107,7 @@ func (m machine) line(p *rig.Process, what string) (text string) {
 	return strings.TrimSpace(text)
 }
 
-// serves runs a relay and a mailbox, the same ones each time, and returns their list's file.
+// serves runs a relay and a mailbox, and returns their list's file.
 func (m machine) serves() (list string, servers *rig.Process) {
 	m.Helper()
 	servers = rig.Background(m.T, exec.Command("keystead-server", "cluster", "--relays", "1", "--mailboxes", "1", "--dir", m.path("servers")))
@@ -203,11 +203,16 @@ func (p person) seesNo(text string) {
 	p.holds(fmt.Sprintf("!document.body.textContent.includes(%q)", text))
 }
 
-// clickIn clicks once. It tries again only if the mouse has missed, as when news from another device has moved the button.
 func (p person) clickIn(selector, text string) {
 	p.Helper()
-	noting := `(e => (e.addEventListener("click", () => window.clicked = true), window.clicked = false, e))(` + element(selector, text) + `)`
-	p.until("click "+text, func() error {
+	p.clickOn(text, element(selector, text))
+}
+
+// clickOn clicks once. It tries again only if the mouse has missed, as when news from another device has moved the button.
+func (p person) clickOn(what, expression string) {
+	p.Helper()
+	noting := `(e => (e.addEventListener("click", () => window.clicked = true), window.clicked = false, e))(` + expression + `)`
+	p.until("click "+what, func() error {
 		if err := p.ClickOn(noting); err != nil {
 			return err
 		}

@@ -13,10 +13,10 @@ func (s *story) each(steps ...func(*story)) {
 		name := runtime.FuncForPC(reflect.ValueOf(step).Pointer()).Name()
 		outer := s.T
 		passed := outer.Run(name[strings.LastIndexByte(name, '.')+1:], func(t *testing.T) {
-			s.T, s.laptop.T, s.phone.T, s.host.T = t, t, t, t
+			s.T, s.laptop.T, s.phone.T = t, t, t
 			step(s)
 		})
-		if s.T, s.laptop.T, s.phone.T, s.host.T = outer, outer, outer, outer; !passed {
+		if s.T, s.laptop.T, s.phone.T = outer, outer, outer; !passed {
 			return
 		}
 	}

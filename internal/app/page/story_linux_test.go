@@ -27,7 +27,6 @@ const (
 type story struct {
 	person
 	laptop, desktop, phone  machine
-	host                    machine // of the servers
 	serving                 *rig.Process
 	servers, paperKey       string
 	address                 string // of the laptop's page
@@ -41,8 +40,7 @@ func inEachBrowser(t *testing.T, test func(*story)) {
 	testrun.Long(t)
 	webdriver.InEach(t, func(t *testing.T, kind webdriver.Kind) {
 		s := &story{laptop: newMachine(t), desktop: newMachine(t), phone: newMachine(t)}
-		s.host = newMachine(t)
-		s.servers, s.serving = s.host.serves()
+		s.servers, s.serving = newMachine(t).serves()
 
 		// This is also the proxy, at which the browser's own requests end.
 		stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -75,7 +75,7 @@ interface Finding {
   has_proof: boolean;
   acknowledged: boolean;
 }
-type Unconfirmed = { id: string; signer: Named; signer_out: boolean; removes: Named[]; what: string };
+type Unconfirmed = { id: string; signer: Named; signer_out: boolean; new_keys: boolean; removes: Named[]; what: string };
 type ApprovalOption = { Path: string; User: string; Doubt: string };
 type Approval = { ID: string; Kind: string; Name: string; Since: string; What: string; Options: List<ApprovalOption>; Saves: string };
 interface Overview {

@@ -5,7 +5,7 @@ import { ask, button, tell } from "./controls.js";
 import { badge, commands, h, hint, keep, named, note, p, row, since } from "./dom.js";
 import { approve, overrule, pairAgain, remove, renew } from "./membership.js";
 import { pair } from "./pair.js";
-import { showRecentChanges } from "./recent.js";
+import { lastChanges } from "./recent.js";
 import { connections, peers } from "./standing.js";
 import { syncNow } from "./sync.js";
 import { count, sentence } from "./words.js";
@@ -60,7 +60,7 @@ function deviceLine(d) {
     !d.self &&
       row(
         d.state === "suspended" && button("Approve", () => approve(d)),
-        removed && !d.renewed && button("Its last changes", () => showRecentChanges(named(d.name), [d.id]), "quiet"),
+        removed && !d.renewed && lastChanges(d),
         removed ? button("Use the paper key", () => overrule(d), "quiet") : button("Remove", () => remove(d)),
       ),
   );

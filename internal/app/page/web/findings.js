@@ -4,6 +4,7 @@ import { call, download } from "./api.js";
 import { ask, button, toast } from "./controls.js";
 import { badge, commands, h, hint, named, note, p, row, since } from "./dom.js";
 import { approve, overrule, pairAgain, remove, renew } from "./membership.js";
+import { lastChanges } from "./recent.js";
 import { syncNow } from "./sync.js";
 
 const titles = new Map([
@@ -22,7 +23,7 @@ const titles = new Map([
   ["membership", "Was this you?"],
 ]);
 
-/** @typedef {Pick<Device, "id" | "name" | "self" | "state">} Member */
+/** @typedef {Pick<Device, "id" | "name" | "self" | "state" | "renewed">} Member */
 
 /** The next step in words, and its buttons. @param {Finding} f @param {Member[]} devices @param {(to: "Devices" | "Tools") => void} go @returns {[Child, ...Child[]]} */
 function nextStep(f, devices, go) {
@@ -30,15 +31,34 @@ function nextStep(f, devices, go) {
   const first = those.filter((d) => d.id === f.device_ids?.[0]);
   /** @param {Member[]} some */
   const removals = (some) => some.map((d) => !d.self && d.state !== "removed" && button(["Remove ", named(d.name)], () => remove(d)));
-  const renewal = button("Give this device new keys", renew, "primary");
+  const renewal = button("Give this device new keys", renew);
+  if (f.kind === "equivocation")
+    return first[0]?.self
+      ? ["If you restored this device, say that it was you. If it is a copy, give it new keys. If neither, remove it on another device.", renewal]
+      : [
+          "If you restored that device, say that it was you. If you copied it, give the copy new keys on its own page. If neither, remove it.",
+          removals(first),
+        ];
   switch (f.remedy) {
     case "sync":
+      if (f.kind === "restored")
+        return ["Switch on another of your devices, and sync. This one needs no new keys.", button("Sync now", syncNow, "primary")];
+      if (f.kind !== "stale") return [commands(f.next), button("Sync now", syncNow, "primary")];
       return ["Switch that device on and let it sync. If it is gone for good, remove it.", button("Sync now", syncNow, "primary"), removals(first)];
+    case "acknowledge":
+      if (f.kind === "restored")
+        return [
+          "Check that nothing is missing, and end this alarm. Only if a copy of this device is in use, or in other hands, does it need New keys, under Devices.",
+        ];
+      if (f.kind === "server-reset") return ["Nothing. You can dismiss this."];
+      return ["Look at what that device has changed, and undo what was not yours. Then end this alarm.", those.slice(-1).map(lastChanges)];
     case "renew":
-      return ["Bring another device online, and then give this one new keys.", renewal];
+      return ["Give the copy new keys. If this is the original, do that on the copy's own page.", renewal];
     case "renew-or-remove":
-      if (first[0]?.self) return ["If you restored or copied this device, give it new keys. If not, remove it on another device.", renewal];
-      return ["If you restored or copied that device, give it new keys on its own page. If not, remove it.", removals(first)];
+      if (first[0]?.self) return ["If you copied this device, give the copy new keys. If not, remove it on another device.", renewal];
+      return ["If you copied that device, give the copy new keys on its own page. If not, remove it.", removals(first)];
+    case "remove-again":
+      return ["If you had removed that device, remove it again. If not, dismiss this.", removals(first)];
     case "confirm-or-remove":
       return ["If it was not you, remove the device that did it, and any that it has paired.", removals(those)];
     case "review-held":
@@ -66,17 +86,21 @@ export function findingCard(f, devices, go) {
   const acknowledge = () => call("acknowledge", f.id);
   const dismiss = () =>
     ask("Dismiss this alarm?", { body: p("That mends nothing. It shows again only if it happens again."), submit: "Dismiss", run: acknowledge });
+  function ending() {
+    if (f.kind === "membership" || f.kind === "equivocation") {
+      const isDealtWith = devices.some((d) => d.id === f.device_ids?.[0] && d.state === "removed" && !d.renewed);
+      return [button("It was me", acknowledge), isDealtWith && button("It was not, and I have removed that device", acknowledge)];
+    }
+    if (f.severity !== "alarm") return button("Dismiss", acknowledge);
+    return f.remedy === "acknowledge" ? button("End this alarm", acknowledge, "primary") : button("Dismiss", dismiss);
+  }
   return h(
     "section",
     `card stack finding ${f.severity}`,
     row(badge(f.severity, f.severity === "info" ? "notice" : f.severity), h("h2", {}, titles.get(f.kind) ?? f.kind), hint(since(f.last))),
     p(f.what),
     h("dl", {}, h("dt", {}, "What is safe"), h("dd", {}, f.safe), h("dt", {}, "Next step"), h("dd", {}, next)),
-    row(
-      buttons,
-      f.has_proof && button("Save the proof", () => download("keystead-proof.txt", "proof", f.id)),
-      f.kind === "membership" ? button("It was me", acknowledge) : button("Dismiss", f.severity === "alarm" ? dismiss : acknowledge),
-    ),
+    row(buttons, f.has_proof && button("Save the proof", () => download("keystead-proof.txt", "proof", f.id)), ending()),
     f.next && h("details", {}, h("summary", {}, "The full advice, for a terminal"), p(commands(f.next))),
   );
 }

@@ -2,7 +2,7 @@
 
 import { call, deadline } from "./api.js";
 import { ask, button, choice, field, input, paperKeyInput, toast } from "./controls.js";
-import { bullets, h, named, note, p } from "./dom.js";
+import { bullets, h, hint, named, note, p } from "./dom.js";
 import { showRecentChanges } from "./recent.js";
 import { count } from "./words.js";
 
@@ -126,7 +126,7 @@ const brought = ({ paired, edits, shortfall }) => [
 
 export async function renew() {
   const { device } = await call("overview", {});
-  const [restored, copied] = [input({ type: "radio", name: "why", required: true }), input({ type: "radio", name: "why" })];
+  const [exposed, copied] = [input({ type: "radio", name: "why", required: true }), input({ type: "radio", name: "why" })];
   /** @param {{signal: AbortSignal}} given */
   async function run({ signal }) {
     const keepOld = copied.checked;
@@ -148,8 +148,9 @@ export async function renew() {
     });
   }
   const body = [
-    choice(restored, "It was restored from a backup, or moved here."),
     choice(copied, "It was copied from a machine that is still in use."),
+    choice(exposed, "Someone else may have a copy of it."),
+    hint("If it was only restored from a backup, or moved here, it needs no new keys: sync, and end the alarm under Review."),
   ];
   ask("What happened to this device's folder?", { body, submit: "Continue", onlyLooks: true, run });
 }

@@ -157,3 +157,6 @@ export function showRecentChanges(title, devices, ...more) {
   box.show(more, field("What it has changed", period), changes, row(button("Close", box.close, "primary")));
   load();
 }
+
+/** @param {Named} device */
+export const lastChanges = (device) => button("Its last changes", () => showRecentChanges(named(device.name), [device.id]), "quiet");

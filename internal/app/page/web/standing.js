@@ -36,11 +36,17 @@ export function summary(o) {
   return { tone: "good", text: "Your edits are synced" };
 }
 
-/** The notices that say no more than a removal's question does. A pairing names the same two devices, so the words count too. @param {Unconfirmed} u @param {Overview} o */
+/**
+ * The notices that say no more than a removal's question does. A pairing names the same two devices, so the words count too.
+ * New keys make two notices: the old keys admit them, and they remove the old.
+ * @param {Unconfirmed} u @param {Overview} o
+ */
 export const noticesOf = (u, o) =>
-  (o.changes ?? []).filter(
-    ({ device_ids: ids, what }) => ids?.[0] === u.signer.id && u.removes.some((d) => d.id === ids[1]) && u.what.startsWith(what.slice(0, -1)),
-  );
+  (o.changes ?? []).filter(({ device_ids: [by, of] = [], what }) => {
+    const removes = (id = "") => u.removes.some((d) => d.id === id);
+    if (by === u.signer.id && removes(of)) return u.what.startsWith(what.slice(0, -1)) || (u.new_keys && what.endsWith("no longer count."));
+    return u.new_keys && of === u.signer.id && removes(by) && what.includes(" has new keys");
+  });
 
 /** The findings that wait for the owner, the gravest first. @param {Overview} o */
 export function openFindings(o) {
