@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Capitalised words, and numbers of one or two digits between hyphens, count as plain words.
 
-**Test.** `TestMaskFindsSecretsWhereverAnAddressHasThem`.
-
 **Cost.** A token under 20 letters that happens to read as such words shows. Other ordinary names, such as `oauth2-callback`, are still hidden.
+
+**Since then** the guess has gone, with its test: [only the host is shown](a-short-token-in-a-path-is-shown.md).

@@ -424,13 +424,17 @@ func (it *item) place() {
 // host returns the host of a URL, which may lack a scheme, and never a part of its password.
 func host(address string) string {
 	address = strings.TrimSpace(address)
-	plain, masked := authority(address), authority(site.Mask(address, "x")) // People do not escape their passwords.
+	plain, afterUser := authority(address), authority(address)
+	// People do not escape their passwords, so one may run from a colon to the last "@".
+	if at := strings.LastIndexByte(address, '@'); at >= 0 && strings.Contains(strings.Replace(address[:at], "://", "", 1), ":") {
+		afterUser = authority(address[at+1:])
+	}
 	isWeb := plain.Scheme == "" || plain.Scheme == "http" || plain.Scheme == "https"
-	if plain.Host != "" && plain.Host != masked.Host && (isWeb || strings.Contains(plain.Host, ".")) {
+	if plain.Host != "" && plain.Host != afterUser.Host && (isWeb || strings.Contains(plain.Host, ".")) {
 		// In nas.example:8443/?user=ann@mail.example the host comes first. The port stays out, in case it begins a password.
 		return plain.Hostname()
 	}
-	return masked.Host
+	return afterUser.Host
 }
 
 // authority returns the scheme and the host of an address. Either may be empty.

@@ -49,7 +49,7 @@ func TestSearchAgreesWithThePlainWay(t *testing.T) {
 		var want, wantShown []string
 		for _, path := range d.Paths(false) {
 			f := shown[path]
-			if text := names.Fold(path + " " + f["username"] + " " + f["url"]); strings.Contains(text, names.Fold(first)) && strings.Contains(text, names.Fold(second)) {
+			if text := names.Fold(path + " " + f["username"] + " " + records.Masked("url", f["url"], " ")); strings.Contains(text, names.Fold(first)) && strings.Contains(text, names.Fold(second)) {
 				wantShown = append(wantShown, path)
 			}
 			text := names.Fold(strings.Join([]string{path, f["username"], f["url"], f["notes"], f["other"]}, " "))

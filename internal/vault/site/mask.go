@@ -4,76 +4,52 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"unicode"
 )
 
-// shortestToken is the length from which a user with no password is taken for a token, as in https://TOKEN@github.com.
+// shortestToken is the length from which a user's name is taken for a token.
 const shortestToken = 20
 
 // IsToken reports whether a user's name is taken for a token, as in https://TOKEN:x-oauth-basic@github.com.
 func IsToken(user string) bool { return len(user) >= shortestToken && !strings.Contains(user, ".") }
 
-// secretParameter matches a parameter whose name suggests a secret, as in the addresses of cameras and databases.
-var secretParameter = sync.OnceValue(func() *regexp.Regexp {
-	const name = `[\w.%\[\]-]*`
-	return regexp.MustCompile(`(?i)((?:^|[?&;#/\s])(?:p|pin|code|` + name + `(?:pass|pw|secret|token|key|auth|sig)` + name + `) *=)[^&]+`)
+// hostAndPort matches what may be shown of an address.
+var hostAndPort = sync.OnceValue(func() *regexp.Regexp {
+	return regexp.MustCompile(`^(\[[[:xdigit:]:.]+\]|[\pL\pM\pN_*.-]*)(:\d{1,5})?$`)
 })
 
-// Mask returns an address with mask in place of each secret that it holds. It errs towards hiding, and need not be given a valid
-// address: people do not escape their passwords, so one runs from the colon after the user to the last "@".
+// Mask returns an address with mask in place of all but its scheme, host and port, since nothing says which of the rest is a secret.
+// It need not be given a valid address, and hides the host too if that may be part of a password.
 func Mask(address, mask string) string {
 	lines := strings.Split(address, "\n")
 	for i, line := range lines {
-		lines[i] = secretParameter().ReplaceAllString(maskUser(line, mask), "${1}"+mask)
-		lines[i] = maskTokens(lines[i], mask)
+		lines[i] = maskLine(line, mask)
 	}
 	return strings.Join(lines, "\n")
 }
 
-func maskUser(address, mask string) string {
-	start, at := 0, strings.LastIndexByte(address, '@')
-	if i := strings.Index(address, "://"); i >= 0 && i < at && !strings.Contains(address[:i], "@") {
-		start = i + len("://")
+func maskLine(address, mask string) string {
+	shown, rest := "", address
+	if before, after, ok := strings.Cut(address, "://"); ok && !strings.ContainsAny(before, "@/?#=") {
+		shown, rest = before+"://", after
 	}
-	if at < start {
-		return address
+	host, tail := rest, ""
+	if end := strings.IndexFunc(rest, func(r rune) bool { return strings.ContainsRune(`/?#\`, r) || unicode.IsSpace(r) }); end >= 0 {
+		host, tail = rest[:end], rest[end:]
 	}
-	user := address[start:at]
-	switch i := strings.IndexAny(user, ":/?#"); {
-	case i >= 0 && user[i] == ':' && start > 0 && IsToken(user[:i]), i < 0 && start > 0 && len(user) >= shortestToken:
-		return address[:start] + mask + address[at:]
-	case i >= 0 && user[i] == ':':
-		return address[:start+i+1] + mask + address[at:]
-	case i >= 0:
-		// This may be a path with an "@", but a user's name can have these characters too, and a query can hold another address.
-		if colon := strings.IndexByte(strings.ReplaceAll(user, "://", "///"), ':'); colon >= 0 {
-			return address[:start+colon+1] + mask + address[at:]
-		}
+	// People do not escape their passwords, so one may run from a colon to any later "@".
+	if at := strings.LastIndexByte(tail, '@'); at >= 0 && strings.Contains(host+tail[:at], ":") {
+		return shown + mask
 	}
-	return address
-}
-
-// longWord matches what may be a token in a path, as in a webhook's or a shared file's address.
-var longWord = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`[\w+-]{12,}`) })
-
-// plainWords matches what people write between hyphens: "login", "ServiceLogin" or "2".
-var plainWords = sync.OnceValue(func() *regexp.Regexp { return regexp.MustCompile(`^([A-Z]?[a-z]+([A-Z][a-z]{3,})*|\d\d?)$`) })
-
-// maskTokens hides each long word after the host, unless it reads as plain words.
-func maskTokens(address, mask string) string {
-	_, rest, hasScheme := strings.Cut(address, "://")
-	if !hasScheme {
-		rest = address
+	user := ""
+	if at := strings.LastIndexByte(host, '@'); at >= 0 {
+		user, host = mask+"@", host[at+1:]
 	}
-	end := strings.IndexAny(rest, "/?#")
-	if end < 0 {
-		return address
+	switch {
+	case !hostAndPort().MatchString(host):
+		return shown + mask
+	case strings.TrimSpace(tail) == "" || tail == "/":
+		return shown + user + host + tail
 	}
-	return address[:len(address)-len(rest)+end] + longWord().ReplaceAllStringFunc(rest[end:], func(word string) string {
-		for part := range strings.FieldsFuncSeq(word, func(r rune) bool { return r == '-' || r == '_' }) {
-			if len(part) >= shortestToken || !plainWords().MatchString(part) {
-				return mask
-			}
-		}
-		return word
-	})
+	return shown + user + host + "/" + mask
 }

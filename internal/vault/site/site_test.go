@@ -123,34 +123,6 @@ func FuzzGets(f *testing.F) {
 	})
 }
 
-func TestMask(t *testing.T) {
-	for address, want := range map[string]string{
-		"ftp://ann:secret@files.example/":                  "ftp://ann:*@files.example/",
-		"ftp://ann@mail.example:s/e#c?r@et@files.example":  "ftp://ann@mail.example:*@files.example",
-		"ann:secret@files.example":                         "ann:*@files.example",
-		"redis://:secret@db":                               "redis://:*@db",
-		"jdbc:mysql://ann:secret@db/x":                     "jdbc:mysql://ann:*@db/x",
-		"https://ghp_0123456789abcdefghij@git.example/a":   "https://*@git.example/a",
-		"https://ghp_0123456789abcdefghij:x@git.example/a": "https://*@git.example/a",
-		"http://cam/shot.cgi?user=ann&PWD=se;cret&size=2":  "http://cam/shot.cgi?user=ann&PWD=*&size=2",
-		"sqlserver://db;user=ann;password=secret":          "sqlserver://db;user=ann;password=*",
-		"https://a.example/#access_token=secret":           "https://a.example/#access_token=*",
-		"https://a.example\nftp://ann:secret@b":            "https://a.example\nftp://ann:*@b",
-		"https://medium.example/@ann":                      "",
-		"https://a.example:8443/login?next=/home":          "",
-		"https://a.example/?to=https://b&mail=ann@c":       "",
-		"ssh://git@git.example":                            "",
-		"a.rather.long.name.indeed@mail.example":           "",
-	} {
-		if want == "" {
-			want = address
-		}
-		if got := Mask(address, "*"); got != want {
-			t.Errorf("%q is shown as %q, want %q", address, got, want)
-		}
-	}
-}
-
 func FuzzMask(f *testing.F) {
 	f.Add("p@ss/w:o#rd", "/a?b=c@d")
 	f.Fuzz(func(t *testing.T, password, path string) {
