@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -67,7 +68,24 @@ func (a *app) askToUndo(plan keystead.Removal, recent keystead.RecentChanges) er
 	if len(recent.Purges) == 0 || a.console.Confirm(false, "Purged records need the paper key. Have you got it here?") != nil {
 		return a.ctx.Err()
 	}
-	return a.unpurgeWith(keystead.Unpurging{Since: recent.Since, Devices: recent.DeviceIDs}, false)
+	return a.undoPurges(recent)
+}
+
+// undoPurges brings back records as they were before those changes. One that was first saved among them had no such state,
+// and may be the owner's all the same, so it then offers what is still purged as that last stood.
+func (a *app) undoPurges(recent keystead.RecentChanges) error {
+	key, err := a.readPaperKey()
+	if err != nil {
+		return err
+	}
+	before := a.unpurgeWith(keystead.Unpurging{PaperKey: key, Since: recent.Since, Devices: recent.DeviceIDs}, false)
+	if before != nil && !errors.Is(before, keystead.ErrNotFound) {
+		return before
+	}
+	if err := a.unpurgeWith(keystead.Unpurging{PaperKey: key}, false); before != nil || !errors.Is(err, keystead.ErrNotFound) {
+		return err
+	}
+	return nil
 }
 
 // askSince asks how far back to undo. A zero time means all that was shown.

@@ -14,7 +14,9 @@ func TestTerminalUndoesWhatARemovedDeviceChangedAndKeepsTheOwnersMachine(t *test
 	h.putAt(0, "mail", "good")
 	phone := h.pair(h.laptop, "phone", h.now)
 	h.pair(phone, "machine", h.now).Disconnect()
-	_, err := phone.Purge("mail")
+	h.set(phone, "made there", "good")
+	h.set(phone, "mail", "bad")
+	_, err := phone.Purge("mail", "made there")
 	h.ok(err)
 	_, err = phone.Put(keystead.Change{Path: "bank", Set: map[string]string{"password": "bad"}}, keystead.Change{Path: "junk", Set: map[string]string{"password": "x"}})
 	h.ok(err)
@@ -34,8 +36,10 @@ func TestTerminalUndoesWhatARemovedDeviceChangedAndKeepsTheOwnersMachine(t *test
 	answer("Have you got it here?", "y")
 	term.secret("Paper key", h.paper+"\n")
 	answer("Bring back 1 record?", "y")
+	term.expect("brought back 1 record")
+	answer("made there", "y")
 	term.exits(0)
-	for _, path := range []string{"bank", "mail"} {
+	for _, path := range []string{"bank", "mail", "made there"} {
 		if got := h.run("get", path); !strings.Contains(got, "good") || strings.Contains(got, "warning") {
 			t.Errorf("get %s says:\n%s", path, got)
 		}

@@ -158,15 +158,15 @@ func (a *app) unpurge(paths []string, filter logFilter, yes bool) (err error) {
 	if u.Devices, err = a.devicesOf(filter); err != nil {
 		return err
 	}
-	return a.unpurgeWith(u, yes)
-}
-
-// unpurgeWith reads the paper key, shows what would come back, and asks.
-func (a *app) unpurgeWith(u keystead.Unpurging, yes bool) (err error) {
-	u.DryRun = true
 	if u.PaperKey, err = a.readPaperKey(); err != nil {
 		return err
 	}
+	return a.unpurgeWith(u, yes)
+}
+
+// unpurgeWith shows what would come back, and asks.
+func (a *app) unpurgeWith(u keystead.Unpurging, yes bool) error {
+	u.DryRun = true
 	found, err := call(a, ops.Unpurge, u)
 	if err != nil {
 		return fmt.Errorf("undo: %w", hintPaperKey(err))
