@@ -11,6 +11,8 @@
 | [Is this device, which the removed one paired, yours?](bugs/a-thiefs-machine-outlives-his-removal.md) | `--yes` | `devices approve` or `devices remove` for each |
 | [Was this pairing or removal you?](bugs/a-timer-answered-was-this-you.md) | any command that printed it | `forks ack ID`, or a deed that answers it |
 | [Are the removed device's last edits yours?](bugs/a-removal-hid-what-the-thief-had-changed.md) | nobody was asked | they are shown, with an offer to undo them |
+| [Is this extension new enough?](bugs/browser-temporary-extension-is-not-checked.md) | an unreadable version | an approval as such |
+| [May this part of an address be shown?](bugs/a-short-token-in-a-path-is-shown.md) | a guess at tokens | `--reveal` |
 
 ## The doubt about a paired machine
 

@@ -1,6 +1,6 @@
-# A short saved password can outlast a lock in the browser's host
+# A short saved password could outlast a lock in the browser's host
 
-State: open
+State: fixed
 
 **Found by** a model, in a test.
 
@@ -8,7 +8,7 @@ State: open
 
 **Cause.** It looks like vector registers saved at a signal, which Go does not wipe. That was not proved.
 
-**What was tried.** [Two collections](browser-host-keeps-a-saved-password.md) clear only the heap. The host now runs without preemption by signals, which [ended such remnants in the daemon](a-locked-daemon-keeps-exported-passwords.md).
-That probably fixes this too. It stays open until some hundreds of runs show that.
+**Fix.** [Two collections](browser-host-keeps-a-saved-password.md) clear only the heap. The host now runs without preemption by signals, which [ended such remnants in the daemon](a-locked-daemon-keeps-exported-passwords.md).
+That ended this too, as far as runs can show: 200 runs on two cores of a busy machine found no remnant, and an earlier study by a model found none in 300. At the first rate, 1 in 72, both together would be clean less than once in a thousand tries. No product code was changed to close this.
 
-**Test.** `TestALockLeavesNoSavedPasswordInTheHost` fails for any part of about 512 bytes. It reports a shorter one as this bug, but cannot make it show.
+**Test.** `TestALockLeavesNoSavedPasswordInTheHost` now fails for any part of 20 bytes.

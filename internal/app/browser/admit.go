@@ -22,25 +22,25 @@ func (h *host) admit(c call, vault string) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if c.Action != "get-logins" && c.Action != actionRegister && c.Action != actionSignIn {
-		return h.stillApproved(c.session, vault)
+		return h.stillApproved(c, vault)
 	}
 	var keys [][]byte
 	for _, k := range c.Keys {
 		keys = append(keys, k.Key)
 	}
-	_, err := h.prove(c.session, vault, keys...)
+	_, err := h.prove(c, vault, keys...)
 	return err
 }
 
 // prove returns the name of the browser that has one of the keys, and keeps that key for the session. It needs mu.
-func (h *host) prove(s *session, vault string, keys ...[]byte) (name string, err error) {
-	name, s.key, err = h.approved.find(vault, keys...)
+func (h *host) prove(c call, vault string, keys ...[]byte) (name string, err error) {
+	name, c.session.key, err = h.approved.find(vault, c.unknown != nil, keys...)
 	return name, err
 }
 
 // stillApproved reads the list again, so that a browser is out as soon as it is revoked. It needs mu.
-func (h *host) stillApproved(s *session, vault string) error {
-	_, _, err := h.approved.find(vault, s.key)
+func (h *host) stillApproved(c call, vault string) error {
+	_, _, err := h.approved.find(vault, c.unknown != nil, c.session.key)
 	return err
 }
 
@@ -50,7 +50,7 @@ func (h *host) testApproval(c call) (fields, error) {
 	if h.state.closed != nil {
 		return nil, h.state.closed
 	}
-	name, err := h.prove(c.session, h.state.vault, c.Key)
+	name, err := h.prove(c, h.state.vault, c.Key)
 	return fields{"id": name, "hash": h.state.vault}, err
 }
 
@@ -68,7 +68,7 @@ func (h *host) askApproval(ctx context.Context, c call) {
 		h.answer(c, nil, errNotApproved)
 	default:
 		if s.pending = append(s.pending, c); len(s.pending) == 1 {
-			go h.awaitOwner(ctx, s, h.state.vault)
+			go h.awaitOwner(ctx, s, h.state.vault, c.unknown)
 		}
 	}
 }
@@ -76,11 +76,15 @@ func (h *host) askApproval(ctx context.Context, c call) {
 // requestName lets the owner tell a request from others of its kind.
 func requestName(kind string) string { return kind + "-" + strings.ToLower(rand.Text()[:4]) }
 
-func (h *host) awaitOwner(ctx context.Context, s *session, vault string) {
+func (h *host) awaitOwner(ctx context.Context, s *session, vault string, unknown error) {
 	name := requestName(h.family)
 	client := daemon.NewGuest(h.daemon)
 	defer client.Release() //nolint:errcheck // only closing a vault can fail
-	_, err := daemon.AwaitApproval.Peek(ctx, client, daemon.Approval{Kind: ApprovalKind, Name: name})
+	request := daemon.Approval{Kind: ApprovalKind, Name: name, Unlisted: errors.Is(unknown, errUnlisted)}
+	if unknown != nil {
+		request.Caution = caution(unknown)
+	}
+	_, err := daemon.AwaitApproval.Peek(ctx, client, request)
 	if errors.Is(err, keystead.ErrDeclined) || errors.Is(err, keystead.ErrExpired) {
 		err = errDeclined
 	}
@@ -88,7 +92,7 @@ func (h *host) awaitOwner(ctx context.Context, s *session, vault string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if key := s.pending[len(s.pending)-1].IDKey; err == nil { // Each click makes a key, and the extension keeps the last.
-		if err = h.approved.add(vault, name, key); err == nil {
+		if err = h.approved.add(vault, name, key, unknown != nil); err == nil {
 			s.key = key // Not every version of the extension goes on to test it.
 		}
 	}

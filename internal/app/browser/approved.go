@@ -28,6 +28,8 @@ type Approval struct {
 	Since time.Time `json:"since"`
 	// KeyHash is the SHA-256 of the browser's key, so that a copy of the folder cannot pass for the browser.
 	KeyHash []byte `json:"key_hash"`
+	// AnyVersion says that the owner let it in although its extension's version could not be read.
+	AnyVersion bool `json:"any_version,omitempty"`
 }
 
 func (a Approved) file() string { return filepath.Join(a.Dir, "browsers.json") }
@@ -63,22 +65,23 @@ func (a Approved) Revoke(name string) error {
 	})
 }
 
-func (a Approved) add(vault, name string, key []byte) error {
+func (a Approved) add(vault, name string, key []byte, anyVersion bool) error {
 	hash := sha256.Sum256(key)
 	return a.update(func(all []Approval) ([]Approval, error) {
-		return append(all, Approval{vault, name, time.Now().UTC().Truncate(time.Second), hash[:]}), nil
+		return append(all, Approval{vault, name, time.Now().UTC().Truncate(time.Second), hash[:], anyVersion}), nil
 	})
 }
 
-// find returns the first of the keys that is approved, with its browser's name.
-func (a Approved) find(vault string, keys ...[]byte) (name string, key []byte, err error) {
+// find returns the first of the keys that is approved, with its browser's name. An extension that is loaded in
+// the place of another has its keys, so one of unknown version must have been approved as such.
+func (a Approved) find(vault string, unknownVersion bool, keys ...[]byte) (name string, key []byte, err error) {
 	all, err := a.List(vault)
 	if err != nil {
 		return "", nil, err
 	}
 	for _, key := range keys {
 		hash := sha256.Sum256(key)
-		if i := slices.IndexFunc(all, func(b Approval) bool { return bytes.Equal(b.KeyHash, hash[:]) }); i >= 0 {
+		if i := slices.IndexFunc(all, func(b Approval) bool { return bytes.Equal(b.KeyHash, hash[:]) && (b.AnyVersion || !unknownVersion) }); i >= 0 {
 			return all[i].Name, key, nil
 		}
 	}

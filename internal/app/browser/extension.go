@@ -2,6 +2,7 @@ package browser
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -28,26 +29,42 @@ func firefoxProfile() string {
 	return ""
 }
 
-// checkExtension refuses an extension that Firefox itself lists with a version before LeastExtension. No request names its version.
+// An extension's version is known, or else it is one of these. No request names it.
+var (
+	errUnlisted   = errors.New("it is not among those that Firefox has installed from the store")
+	errUnreadList = errors.New("this browser does not say which version it is")
+)
+
+// caution words those for the owner, who must approve such an extension knowingly.
+func caution(unknown error) string {
+	return fmt.Sprintf("Keystead cannot check this extension: %v. A version before %s can fill one site's login into another's form.", unknown, LeastExtension)
+}
+
+// checkExtension refuses an extension that Firefox itself lists with a version before LeastExtension. unknown says why it has found no version.
 // The list is read each time, since Firefox writes it only after a new extension has started.
-func checkExtension(profile string) error {
+func checkExtension(profile string) (unknown, refused error) {
+	if profile == "" {
+		return errUnreadList, nil
+	}
 	var list struct {
 		Addons []struct {
 			ID, Version string
 			Active      bool
 		}
 	}
-	if profile != "" {
-		data, _ := os.ReadFile(filepath.Join(profile, "extensions.json"))
-		_ = json.Unmarshal(data, &list) // A list that cannot be read is no evidence.
-	}
+	data, _ := os.ReadFile(filepath.Join(profile, "extensions.json"))
+	_ = json.Unmarshal(data, &list) // A list that cannot be read has no extension.
+	unknown = errUnlisted
 	for _, a := range list.Addons {
-		if a.ID == firefoxID && a.Active && fillsAcrossFrames(a.Version) {
-			return refusal{codeLocked, fmt.Sprintf("Keystead does not serve version %s of this extension, which can fill one site's login into another's form: "+
+		if a.ID != firefoxID || !a.Active {
+			continue
+		}
+		if unknown = nil; fillsAcrossFrames(a.Version) {
+			return nil, refusal{codeLocked, fmt.Sprintf("Keystead does not serve version %s of this extension, which can fill one site's login into another's form: "+
 				"add %s or later from your browser's store", a.Version, LeastExtension)}
 		}
 	}
-	return nil
+	return unknown, nil
 }
 
 // fillsAcrossFrames spares one early version, whose check the next one loosened.

@@ -4,10 +4,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 )
 
-func TestOnlyAnExtensionThatIsListedAsOldIsRefused(t *testing.T) {
+func TestAnExtensionThatIsListedAsOldIsRefusedAndOneThatIsNotListedIsUnknown(t *testing.T) {
 	addon := func(id, version string, active bool) string {
 		return fmt.Sprintf(`{"id": %q, "version": %q, "active": %t}`, id, version, active)
 	}
@@ -26,8 +27,23 @@ func TestOnlyAnExtensionThatIsListedAsOldIsRefused(t *testing.T) {
 		if err := os.WriteFile(filepath.Join(profile, "extensions.json"), []byte(`{"addons": [`+addons+`]}`), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if err := checkExtension(profile); (err != nil) != refused {
-			t.Errorf("%s gave %v", addons, err)
+		if unknown, err := checkExtension(profile); (err != nil) != refused || (unknown == nil) != strings.Contains(addons, firefoxID) {
+			t.Errorf("%s gave %v, %v", addons, unknown, err)
+		}
+	}
+}
+
+func TestAnExtensionOfUnknownVersionMustHaveBeenApprovedAsSuch(t *testing.T) {
+	for _, asSuch := range []bool{false, true} {
+		approved, key := Approved{t.TempDir()}, []byte("key")
+		if err := approved.add("vault", "firefox", key, asSuch); err != nil {
+			t.Fatal(err)
+		}
+		for _, unknown := range []error{nil, errUnlisted, errUnreadList} {
+			h := &host{approved: approved}
+			if _, err := h.prove(call{session: new(session), unknown: unknown}, "vault", key); (err == nil) != (asSuch || unknown == nil) {
+				t.Errorf("approved as such: %v; version: %v; got %v", asSuch, unknown, err)
+			}
 		}
 	}
 }

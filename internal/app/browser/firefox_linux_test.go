@@ -21,7 +21,6 @@ import (
 
 	"keystead.example/keystead/internal/app/cli"
 	"keystead.example/keystead/internal/app/totp"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/labhook"
 	"keystead.example/keystead/lab/rig"
 	"keystead.example/keystead/lab/webdriver"
@@ -187,6 +186,11 @@ func (f extended) awaitStatus(holds string) {
 	})
 }
 
+func (o owner) approveAnyVersion() error {
+	_, err := o.try("", "browser", "approve", "--any-version")
+	return err
+}
+
 func (o owner) approve() error { _, err := o.try("", "browser", "approve"); return err }
 
 // Whichever version is installed, it is refused or it keeps a frame's login to that frame.
@@ -225,13 +229,22 @@ func TestNoInstalledExtensionFillsAcrossFrames(t *testing.T) {
 // TestTheRealExtensionInFirefox follows an owner through the commands and the unchanged extension. It needs firefox-esr,
 // and the extension's folder in KEYSTEAD_BROWSER_EXTENSION.
 func TestTheRealExtensionInFirefox(t *testing.T) {
-	o, f, version := begin(t, false)
+	o, f, _ := begin(t, false)
 
 	t.Log("connect")
 	f.awaitStatus("s.keePassXCAvailable && !s.databaseClosed")
 	must(t, f.Is(`browser.storage.local.get("settings").then(s => browser.storage.local.set({settings: {...s.settings, usePasswordGeneratorIcons: true}}))`, "undefined"))
 	f.Open(popup)
-	f.ClickUntil("connect-button", o.approve)
+	f.ClickUntil("connect-button", func() error {
+		if list := o.run("browser", "list"); !strings.Contains(list, "waiting") {
+			return fmt.Errorf("no browser waits: %q", list)
+		}
+		return nil
+	})
+	if o.approve() == nil {
+		t.Fatal("a script has let in an extension that is loaded for one run, without naming that")
+	}
+	must(t, o.approveAnyVersion())
 
 	t.Log("fill")
 	f.Open("http://www.bank.test/code")
@@ -294,13 +307,9 @@ func TestTheRealExtensionInFirefox(t *testing.T) {
 
 	t.Log("connect again")
 	f.Open(popup)
-	f.ClickUntil("connect-button", o.approve)
+	f.ClickUntil("connect-button", o.approveAnyVersion)
 	f.Open("http://bank.test/last")
 	f.fills(password)
-
-	if version == "1.8.4" {
-		knownbug.Shows(t, "browser-temporary-extension-is-not-checked", f.withholdsFromFramer("stranger.test", "http://bank.test/"))
-	}
 }
 
 // withholdsFromFramer fails if a stranger's page that shows a site in a frame has its own form filled.

@@ -51,6 +51,7 @@ type call struct {
 	request
 	envelope envelope
 	session  *session
+	unknown  error // why the extension's version could not be read for it, or nil
 }
 
 // Serve answers a browser until in or ctx ends. Family, such as "firefox", is for the owner to know it by.
@@ -118,7 +119,7 @@ func (h *host) open(body []byte) (c call, err error) {
 	case c.session == nil:
 		err = errUnreadable
 	default:
-		if err = checkExtension(h.profile); err == nil {
+		if c.unknown, err = checkExtension(h.profile); err == nil {
 			c.request, err = c.session.open(c.envelope)
 		}
 	}

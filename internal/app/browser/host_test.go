@@ -146,7 +146,7 @@ func TestNothingIsServedAfterALock(t *testing.T) {
 func TestALoginThatWasReadBeforeALockIsKeptBack(t *testing.T) {
 	var out bytes.Buffer
 	h := &host{out: &out, session: &session{sealer: new(sealer)}}
-	lookup := call{request{Action: "get-logins"}, envelope{Nonce: make([]byte, nonceSize)}, h.session}
+	lookup := call{request{Action: "get-logins"}, envelope{Nonce: make([]byte, nonceSize)}, h.session, nil}
 	before := h.locks
 	h.adopt(state{closed: errLocked})
 	if h.deliver(lookup, fields{}, nil, before); !strings.Contains(out.String(), `"errorCode":1}`) {

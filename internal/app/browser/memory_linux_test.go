@@ -2,7 +2,6 @@ package browser
 
 import (
 	"encoding/hex"
-	"errors"
 	"io"
 	"os"
 	"os/exec"
@@ -11,7 +10,6 @@ import (
 
 	"keystead.example/keystead/internal/app/daemon"
 	"keystead.example/keystead/internal/app/ops"
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/release"
 	"keystead.example/keystead/internal/testrun"
 )
@@ -40,7 +38,5 @@ func TestALockLeavesNoSavedPasswordInTheHost(t *testing.T) {
 	}
 	do(r, daemon.Lock, ops.None{})
 	r.until("the host has forgotten the password", func() bool { return !testrun.InMemory(t, id, password[:512]) })
-	if testrun.InMemory(t, id, part) { // Only now and then, so its absence proves nothing.
-		knownbug.Shows(t, "browser-host-may-keep-a-short-remnant", errors.New("20 bytes of the password have outlasted the lock"))
-	}
+	r.until("the host has no part of it", func() bool { return !testrun.InMemory(t, id, part) })
 }

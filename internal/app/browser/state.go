@@ -138,7 +138,7 @@ func (h *host) adopt(s state) (closed bool) {
 func (h *host) recallIfRevoked() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.exposed && h.state.closed == nil && h.stillApproved(h.session, h.state.vault) != nil {
+	if h.exposed && h.state.closed == nil && h.stillApproved(call{session: h.session}, h.state.vault) != nil {
 		h.exposed = false
 		h.notify("database-locked")
 	}

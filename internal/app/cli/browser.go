@@ -25,8 +25,10 @@ const approvalPatience = 10 * time.Second
 
 func (a *app) browserCmd() *cobra.Command {
 	var passkey string
-	approve := a.command("approve [NAME]", "Allow the browser or the use of a passkey that is waiting", 0, 1, func(names []string) error { return a.approveBrowser(names, passkey) })
+	var anyVersion bool
+	approve := a.command("approve [NAME]", "Allow the browser or the use of a passkey that is waiting", 0, 1, func(names []string) error { return a.approveBrowser(names, passkey, anyVersion) })
 	approve.Flags().StringVar(&passkey, "passkey", "", "sign in with the passkey at this `path`, if several fit or it is in doubt")
+	approve.Flags().BoolVar(&anyVersion, "any-version", false, "allow an extension whose version cannot be read, without asking")
 	return a.parent("browser", "Fill in logins with the KeePassXC-Browser extension",
 		a.browserInstallCmd(), a.browserUninstallCmd(),
 		approve,
@@ -70,7 +72,7 @@ func (a *app) approvedBrowsers() ([]browser.Approval, error) {
 	return browser.Approved{Dir: a.folder}.List(status.Vault)
 }
 
-func (a *app) approveBrowser(names []string, passkey string) error {
+func (a *app) approveBrowser(names []string, passkey string, anyVersion bool) error {
 	waiting, err := a.waitingBrowsers(names...)
 	switch {
 	case err != nil:
@@ -87,6 +89,9 @@ func (a *app) approveBrowser(names []string, passkey string) error {
 	} else if passkey != "" {
 		return exit.Reword(keystead.ErrNotFound, "%s asks to connect, and not for a passkey", w.Name)
 	}
+	if err := a.vouchForExtension(w, anyVersion); err != nil {
+		return err
+	}
 	if _, err := call(a, daemon.Decide, daemon.Decision{ID: w.ID, Allow: true}); err != nil {
 		return err
 	}
@@ -101,6 +106,26 @@ func (a *app) approveBrowser(names []string, passkey string) error {
 		}
 	}
 	return exit.WithHint(errors.New("the browser has not taken up its approval"), "it may have closed, or the disk be full; click Connect again")
+}
+
+// vouchForExtension has the owner answer for an extension whose version cannot be read. Most browsers never tell it, so there
+// a script's approval is taken for that answer.
+func (a *app) vouchForExtension(w daemon.Approval, anyVersion bool) error {
+	if w.Caution == "" {
+		return nil
+	}
+	console.Warn("%s", w.Caution)
+	const hint = "look up its version in the browser; if that is new enough, run this again with --any-version"
+	switch {
+	case anyVersion:
+	case system.IsTerminal(os.Stdin):
+		if err := a.console.Confirm(false, "Is it version %s or later?", browser.LeastExtension); err != nil {
+			return exit.WithHint(err, hint)
+		}
+	case w.Unlisted:
+		return exit.WithHint(console.ErrDeclined, hint)
+	}
+	return nil
 }
 
 func (a *app) listBrowsers([]string) error {

@@ -31,6 +31,11 @@ type Approval struct {
 	ID    string
 	Since time.Time
 
+	// Caution, if not empty, must be shown before the owner allows the request. Unlisted says that the asker is a
+	// developer's copy of an extension, which no script may allow unless it names that.
+	Caution  string
+	Unlisted bool
+
 	// What ends the sentence "A browser asks to", for a request that is about records. It is not logged, or listed while the daemon is locked.
 	What string
 	// Options are the records of which the owner must choose one, if there are any. Saves is the path of one that would be made.
