@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
-	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
 // The owner's last edit comes before the removal, and a thief's first after it. No device can tell which it has.
@@ -54,7 +52,6 @@ func testAuditListsWhatADeviceSavedBeforeItHeardOfARemoval(t *testing.T) {
 	w.ok(laptop.RemoveDevice("d2"))
 	after.setLater(nas, "bank", "unaware")
 	w.sendBundle(nas, phone)
-	knownbug.Shows(t, "a-device-that-has-not-heard-feeds-a-thief", replicatest.WrongIf(w.bankPassword(phone) == "unaware", "the phone reads a later password"))
 	w.agreeByBundles(laptop, nas)
 	for _, d := range []*device{laptop, nas} {
 		if after.exposed(d, "bank?") != nil {
@@ -63,6 +60,9 @@ func testAuditListsWhatADeviceSavedBeforeItHeardOfARemoval(t *testing.T) {
 	}
 	after.setLater(nas, "bank", "aware")
 	w.ok(after.exposed(nas))
+	if err := phone.ReadBundle(bytes.NewReader(w.bundleFrom(nas))); w.bankPassword(phone) == "aware" {
+		t.Errorf("the phone reads what was saved once the removal had come (%v)", err)
+	}
 }
 
 func TestASuspendedDevicesRecoveryKeepsItsEdits(t *testing.T) {

@@ -1,6 +1,6 @@
 # A device that has not heard of a removal gives the thief new edits
 
-State: open
+State: limit
 
 **Found by** a model that read the known limits. A test then reproduced it.
 
@@ -8,9 +8,9 @@ State: open
 
 **Cause.** The NAS still uses keys that the phone has.
 
-**No fix is possible.** In one history the laptop is switched off. In the other it has removed the phone, and is offline, or its word waits in a mailbox that has yet to answer.
-The NAS has the same bytes in both. In the first it must give the phone the password within 30 s, and in the second never. To wait for every mailbox would let one that hangs stop the vault, and would not help beside an offline remover.
+**Why it is a limit.** In one history the laptop is switched off. In the other it has removed the phone, and is offline, or its word waits in a mailbox that has yet to answer.
+The NAS has the same bytes in both. In the first it must give the phone the password within 30 s, and in the second never. To wait for every mailbox would let one that hangs stop the vault, and would not help beside an offline remover. So it could refuse only by refusing always.
 
 **What it does.** Once the removal has come, `audit --kind exposed` lists each password that was saved meanwhile.
 
-**Test.** `TestAuditListsWhatADeviceSavedBeforeItHeardOfARemoval` requires that. Its wish that the phone reads nothing is expected to fail.
+**Test.** `TestAuditListsWhatADeviceSavedBeforeItHeardOfARemoval` requires that, and that the phone reads nothing which is saved from then on. To call this a limit has changed no behaviour.

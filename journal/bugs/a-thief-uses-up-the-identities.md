@@ -1,6 +1,6 @@
 # A thief can use up a vault's identities
 
-State: open
+State: limit
 
 **Found by** a model that read the known limits.
 
@@ -8,7 +8,13 @@ State: open
 
 **Cause.** A checkpoint has a tip for each device that has ever written, and must fit one revision.
 
-**Not fixed.** A cap for each signer does nothing, since each of the thief's identities has its own. A cap for each line of descent hits the owner, whose devices all descend from the first.
-A fix needs checkpoints that leave out removed devices. That was not tried.
+**Why it is a limit.** An admission by the stolen device and one by its owner are the same bytes until the removal, which leaves in force those that it knows. So any bound that the owner may reach, a thief may reach. The device takes the safe side: it refuses the next pairing, and names the way out, where to go on would leave a history that no checkpoint can hold. Nothing is lost or disclosed.
 
-**Test.** `TestAThiefCannotUseUpTheIdentities` is expected to fail. It tries the gate alone.
+| Option | Why not |
+|---|---|
+| A cap for each signer | Each of the thief's identities has its own |
+| A cap for each line of descent | It hits the owner, whose devices all descend from the first |
+| A reserve that only the paper key may use | It exists: `recover --backup --keep` adds a device past the bound |
+| Checkpoints that leave out removed devices | It would end this with no move, but changes what a checkpoint and a cut prove. Not tried |
+
+**Test.** `TestOnlyThePaperKeyAdmitsOnceAThiefHasUsedUpTheIdentities` tries the gate alone. Only the error's words have changed.

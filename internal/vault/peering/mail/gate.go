@@ -45,7 +45,7 @@ var (
 	errFarAhead      = errors.New("a revision that is impossibly far ahead")
 	errNoProof       = errors.New("evidence whose receipts prove nothing")
 	ErrOldVersion    = errors.New("a revision of version 1 where none can be")
-	errCrowd         = fmt.Errorf("more than %d devices", format.MaxMembers)
+	errCrowd         = fmt.Errorf("a vault can have had only %d devices; a move to a new paper key starts that count anew", format.MaxMembers)
 )
 
 // Authentic checks a revision against the keys in roster. It is the only gate

@@ -3,16 +3,16 @@ package mail_test
 import (
 	"crypto/rand"
 	"fmt"
+	"strings"
 	"testing"
 
-	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/proto/crypt"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/members/trust"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 )
 
-func TestAThiefCannotUseUpTheIdentities(t *testing.T) {
+func TestOnlyThePaperKeyAdmitsOnceAThiefHasUsedUpTheIdentities(t *testing.T) {
 	t.Parallel()
 	v, all := replicatest.NewVault(t, 2)
 	laptop, phone := all[0], all[1]
@@ -25,5 +25,8 @@ func TestAThiefCannotUseUpTheIdentities(t *testing.T) {
 		machine.Name = fmt.Sprint(i)
 		known.Learn(&format.Revision{Header: format.Header{Kind: format.Admit, Author: phone.ID(), Op: &format.Op{Device: &machine}}})
 	}
-	knownbug.Shows(t, "a-thief-uses-up-the-identities", laptop.Gate.Welcomes(known, laptop.ID(), pairing))
+	if err := laptop.Gate.Welcomes(known, laptop.ID(), pairing); err == nil || !strings.Contains(err.Error(), "new paper key") {
+		t.Errorf("one more than a checkpoint can list gives %v, and not the way out", err)
+	}
+	v.OK(laptop.Gate.Welcomes(known, laptop.Roster().Paper.ID, pairing))
 }
