@@ -27,7 +27,7 @@ const worker = `importScripts("wasm_exec.js");
 onmessage = async ({ data }) => {
 	const go = Object.assign(new Go(), data), decoder = new TextDecoder();
 	fs.writeSync = (_, bytes) => (postMessage(decoder.decode(bytes, { stream: true })), bytes.length);
-	go.exit = (code) => postMessage("\nexit " + code + "\n");
+	go.exit = (code) => (postMessage("\nexit " + code + "\n"), close());
 	try {
 		await go.run((await WebAssembly.instantiateStreaming(fetch("tests.wasm"), go.importObject)).instance);
 	} catch (thrown) {
@@ -100,7 +100,8 @@ func (tab Tab) Run(pattern string, env map[string]string) {
 func (tab Tab) Passes() {
 	tab.Helper()
 	said := tab.Await("\nexit ")
-	if tab.Log(said); !strings.HasSuffix(said, "\nexit 0\n") || !strings.Contains(said, "--- PASS") {
+	_, code, _ := strings.Cut(said, "\nexit ") // An event that comes after the end throws, which does not count.
+	if tab.Log(said); !strings.HasPrefix(code, "0\n") || !strings.Contains(said, "--- PASS") {
 		tab.Fatal("the tests did not pass in the browser")
 	}
 }

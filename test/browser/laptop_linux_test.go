@@ -22,7 +22,7 @@ func TestADeviceInABrowser(t *testing.T) {
 		tab := site.Open(kind.Start(t, wasmtest.NoProxy(t), t.TempDir()))
 		pairAndSync(t, tab, startServers(t, filepath.Join(bin, "keystead-server")))
 		endInMidSave(tab)
-		tab.Run("^TestMovesAndRecovers$", nil)
+		tab.Run("^Test(MovesAndRecovers|Mishap)", nil)
 		tab.Run("^TestAttaches$", nil)
 		tab.Run("^TestReadsItsAttachments$", nil)
 	})

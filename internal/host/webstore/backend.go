@@ -50,7 +50,8 @@ var (
 	// ErrDisconnected passes, since the next call connects again.
 	ErrDisconnected = errors.New("the browser dropped the connection to its database")
 
-	ErrFull error = kindOf{"the browser has no more room for this site: free some space on the device", syscall.ENOSPC}
+	ErrFull    error = kindOf{"the browser has no more room for this site: free some space on the device", syscall.ENOSPC}
+	ErrNoLocks error = kindOf{"the browser gives this page no locks: it must be served by https", storage.ErrNoLocks}
 )
 
 // Errors of a store that is no longer as it was left.

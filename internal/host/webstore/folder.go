@@ -53,7 +53,13 @@ func (f *folder) open(name string) (*store, error) {
 	} else if s.place == "" {
 		return s, fs.ErrNotExist
 	}
-	return s, s.load()
+	if err = s.load(); errors.Is(err, kv.ErrDamaged) {
+		// A reader holds no lock, and a store that has just been replaced is gone.
+		if now, fault := f.names(); fault == nil && now[name] != s.place {
+			return s, storage.ErrChanged
+		}
+	}
+	return s, err
 }
 
 func (f *folder) Open() (storage.Store, error) {

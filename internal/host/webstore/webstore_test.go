@@ -89,6 +89,27 @@ func TestASecondWriterStopsTheFirst(t *testing.T) {
 	must(0, second.Audit())
 }
 
+// overtaken runs something just before the first reading of a store.
+type overtaken struct {
+	webstore.Backend
+	by func()
+}
+
+func (o overtaken) Range(prefix, after string, limit int) ([]webstore.Entry, error) {
+	if strings.HasPrefix(prefix, "data/") {
+		o.by()
+	}
+	return o.Backend.Range(prefix, after, limit)
+}
+
+func TestAReaderDoesNotTakeAReplacedStoreForADamagedOne(t *testing.T) {
+	d := newDevice()
+	reader := webstore.New(overtaken{d.db, func() { must(0, must(d.folder.Stage()).Install()) }}, d.db)
+	if _, err := reader.Snapshot(t.Context(), "phone"); !errors.Is(err, storage.ErrChanged) {
+		t.Fatal(err)
+	}
+}
+
 func TestAStoreOfALaterVersionIsNeitherDamagedNorSalvaged(t *testing.T) {
 	d := newDevice()
 	key := d.head().Key

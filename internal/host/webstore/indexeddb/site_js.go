@@ -1,7 +1,6 @@
 package indexeddb
 
 import (
-	"errors"
 	"sync"
 	"syscall/js"
 	"time"
@@ -14,7 +13,7 @@ import (
 func (d *Database) Lock(name string) (unlock func() error, err error) {
 	locks := js.Global().Get("navigator").Get("locks")
 	if !locks.Truthy() {
-		return nil, errors.Join(errors.New("this browser gives the page no locks: it must be served by https"), storage.ErrNoLocks)
+		return nil, webstore.ErrNoLocks
 	}
 	// The lock is held until the promise that its callback returns is kept.
 	var free js.Value
