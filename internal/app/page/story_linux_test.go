@@ -258,6 +258,8 @@ func (s *story) compareAndAdmit() {
 
 func (s *story) joinOnTheDesktop() {
 	code := s.invite()
+	s.click("Copy the code")
+	s.holds(fmt.Sprintf(`navigator.clipboard.readText().then(text => text === %q)`, code))
 	s.openDesktop()
 	s.click("Join my vault")
 	s.paste("Code", code)

@@ -110,7 +110,7 @@ type NewDevice = { name: string; passphrase: string };
 type Risk = { path: string; kind: "exposed" | "reused" | "weak" | "old"; detail: string };
 type ShownRecord = { path: string; id: string };
 type Versioned = { version: string; name: string };
-type Imported = { format: string; added: number; renamed: number; duplicates: number; warnings: List<string> };
+type Imported = { format: string; added: number; renamed: number; duplicates: number; updated?: string[]; warnings: List<string> };
 type ServerPlan = {
   relays: number;
   mailboxes: number;

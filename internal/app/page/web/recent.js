@@ -87,12 +87,12 @@ function pathsToTick(about, paths, checked) {
 
 /**
  * A record that was made on that device in that time has no earlier state, and may still be the owner's. So the rest are offered too.
- * @param {RecentChanges} recent @param {string} paperKey @param {string} passphrase
+ * @param {RecentChanges} recent @param {string} paperKey @param {{passphrase: string, signal: AbortSignal}} given
  */
-async function chooseErased(recent, paperKey, passphrase) {
+async function chooseErased(recent, paperKey, { passphrase, signal }) {
   const [earlier, last] = [{ paperKey, since: recent.since, devices: recent.device_ids }, { paperKey }];
   /** @param {typeof last} how */
-  const look = (how) => call("unpurge", { ...how, paths: [], dryRun: true }, { passphrase, onlyLooks: true });
+  const look = (how) => call("unpurge", { ...how, paths: [], dryRun: true }, { passphrase, signal, onlyLooks: true });
   const [found, all] = [await look(earlier), await look(last)];
   const listed = new Set(found.paths);
   const others = (all.paths ?? []).filter((path) => !listed.has(path));
@@ -121,7 +121,7 @@ function bringBack(recent) {
     guarded: true,
     submit: "Continue",
     onlyLooks: true,
-    run: ({ passphrase }) => chooseErased(recent, key.value.trim(), passphrase),
+    run: (given) => chooseErased(recent, key.value.trim(), given),
   });
 }
 

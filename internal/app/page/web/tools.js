@@ -2,7 +2,7 @@
 
 import { call, download, hasCode } from "./api.js";
 import { ask, button, field, input, passwordInput, tell } from "./controls.js";
-import { bullets, fill, h, hint, note, p } from "./dom.js";
+import { bullets, fill, h, hint, named, note, p } from "./dom.js";
 import { readChosen, sameBytes } from "./files.js";
 import { changeServers } from "./servers.js";
 import { weakWarning } from "./strength.js";
@@ -19,6 +19,7 @@ function previewOf(plan) {
   const counts = [
     `${count(plan.added, "record")} to add`,
     plan.renamed > 0 && `${plan.renamed} of them with a number after the name, since that is taken`,
+    plan.updated && [`${count(plan.updated.length, "record")} to update from an earlier import: `, named(plan.updated.join(", "))],
     plan.duplicates > 0 && `${plan.duplicates} already in the vault`,
   ];
   return [bullets(counts.filter(Boolean)), warned(plan.warnings)];
@@ -43,7 +44,11 @@ export function importFile() {
         throw new Error("the file has changed, so nothing was imported. The preview is now of the new file: press Import if it is right");
       }
       const done = await call("import", { ...secrets, dry_run: false }, { file });
-      tell(`Added ${count(done.added, "record")}`, warned(done.warnings), p("If the file is not encrypted, delete it: it has all those passwords."));
+      tell(
+        `Added ${count(done.added, "record")}${done.updated ? `, and updated ${done.updated.length}` : ""}`,
+        warned(done.warnings),
+        p("If the file is not encrypted, delete it: it has all those passwords."),
+      );
     }
     // The file's box comes along, since Chromium reads a file that has been mended only once it is chosen again.
     ask(`Import from ${plan.format}?`, { body: [preview, field("File", chosen)], submit: "Import", run: add });
@@ -113,7 +118,7 @@ export const toolsView = () => ({
     h(
       "div",
       "card lined",
-      tool("Import", "From Bitwarden, 1Password, KeePass, a browser and others. No record of yours is changed.", importFile),
+      tool("Import", "From Bitwarden, 1Password, KeePass, a browser and others. You see first what it would add or update.", importFile),
       tool("Export", "Every record, for another program.", exportFile),
       tool("Back up", "The whole vault, in a file that only your paper key opens.", backup),
       tool("Change servers", "They carry encrypted edits between networks, and keep them for devices that are away.", changeServers),
