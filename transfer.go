@@ -31,6 +31,17 @@ type Entry struct {
 	Archived bool              `json:"archived,omitempty"`
 	Trashed  bool              `json:"trashed,omitempty"`
 	History  []Past            `json:"history,omitempty"` // oldest first
+	Source   Source            `json:"source,omitzero"`
+}
+
+// Source says which item of another product an entry is, so that a later export finds what this one brings.
+// Exports of Keystead's own have none.
+type Source struct {
+	Product string `json:"product"`
+	// ID is empty if the product's file has none.
+	ID string `json:"id,omitempty"`
+	// Revive brings the item although its record was deleted here.
+	Revive bool `json:"revive,omitempty"`
 }
 
 // File is an attachment with its contents.
@@ -51,9 +62,16 @@ type Imported struct {
 	Renamed    int  `json:"renamed"`    // of Added, those whose path was taken
 	Duplicates int  `json:"duplicates"` // already in the vault, so skipped
 	Edit       Edit `json:"edit,omitempty"`
+	// These name, by path, what an earlier export has brought. Updated records take new values, and keep the old in their history.
+	// Conflicted ones get values beside their own. Deleted ones stay in the trash, or purged. Gone ones are no longer among the entries, and stay.
+	Updated    []string `json:"updated,omitempty"`
+	Conflicted []string `json:"conflicted,omitempty"`
+	Deleted    []string `json:"deleted,omitempty"`
+	Gone       []string `json:"gone,omitempty"`
 	// Completed counts the attachments of duplicates that had not reached this device, and were filled in.
 	Completed int `json:"completed,omitempty"`
-	// Warnings name the duplicates of which the vault lacks something, and the records of which another version is added.
+	// Warnings name the duplicates of which the vault lacks something, the records of which another version is added,
+	// and those that are Conflicted, Deleted or Gone.
 	// They hold no secret. Show them to the owner.
 	Warnings []string `json:"warnings,omitempty"`
 }
@@ -79,12 +97,13 @@ func unsealed(e Entry, sums []FileSum) transfer.Entry {
 	}
 	return transfer.Entry{
 		Path: e.Path, Fields: e.Fields, Archived: e.Archived, Trashed: e.Trashed,
-		Created: entryTime(e.Created), Modified: entryTime(e.Modified), Files: files,
+		Created: entryTime(e.Created), Modified: entryTime(e.Modified), Files: files, Source: transfer.Source(e.Source),
 		History: lists.Map(e.History, func(p Past) transfer.Past { return transfer.Past{Time: entryTime(p.Time), Fields: p.Fields} }),
 	}
 }
 
-// Import adds the entries that the vault lacks, all or none, and changes no record.
+// Import adds the entries that the vault lacks, all or none. An entry with no Source changes no record.
+// One with a Source is compared with what an earlier export brought: docs/use/import-export.md has the rules.
 // An entry whose path is taken is added as "path (2)". Values are kept exactly; control
 // characters in paths and names become spaces. A dry run only counts.
 // If the vault has an entry but not all that it holds, or another version of it, Imported.Warnings names the record.
@@ -134,6 +153,7 @@ func (v *Vault) importFrom(in []transfer.Entry, dryRun bool, contents func(entry
 		done.Warnings = append(done.Warnings, fmt.Sprintf("%q is in the vault already and stays as it is, but the file has another %s; the file's version goes to %q",
 			c.Path, strings.Join(lists.Map(c.Fields, strconv.Quote), ", "), c.AddedAs))
 	}
+	needed := done.describeMatched(review, in)
 	takeFiles := func(b *attachments.Batch) error {
 		for i, e := range in {
 			var had *transfer.Skipped
@@ -146,7 +166,8 @@ func (v *Vault) importFrom(in []transfer.Entry, dryRun bool, contents func(entry
 				if !dryRun {
 					data, err = contents(i, j)
 				}
-				if err == nil && !dryRun && outcomes[i] != transfer.Duplicate {
+				added := outcomes[i] == transfer.Added || outcomes[i] == transfer.Renamed
+				if err == nil && !dryRun && (added || slices.Contains(needed[i], [sha256.Size]byte(f.Digest))) {
 					e.Files[j].File, err = b.Seal(bytes.NewReader(data))
 				}
 				if err != nil {
@@ -164,6 +185,9 @@ func (v *Vault) importFrom(in []transfer.Entry, dryRun bool, contents func(entry
 	} else {
 		done.Edit, err = v.withFiles(takeFiles, func(s *records.State, now int64) (d records.Draft, err error) {
 			d, outcomes, err = transfer.Import(s, now, rand.Reader, in)
+			if err == nil && slices.ContainsFunc(outcomes, writesToRecord) && !slices.Equal(outcomes, review.Outcomes) {
+				err = fmt.Errorf("%w: the vault changed during the import, so nothing was saved; import again", ErrChanged)
+			}
 			return d, err
 		})
 	}
@@ -179,12 +203,13 @@ func (v *Vault) importFrom(in []transfer.Entry, dryRun bool, contents func(entry
 			done.Renamed++
 		case transfer.Duplicate:
 			done.Duplicates++
+		case transfer.Updated, transfer.Conflicted, transfer.Trashed, transfer.Purged: // These are listed.
 		}
 	}
 	return done, nil
 }
 
-const importAgain = "; to get all of it, move the record to the trash and import again"
+const importAgain = "; to get all of it, move the record to the trash and import again, with what was deleted (--with-deleted)"
 
 func (done *Imported) warnIf(applies bool, s *transfer.Skipped, but string) {
 	if applies {

@@ -36,6 +36,8 @@ type Import struct {
 	Records int
 	// Warnings name what was doubtful or left behind. They hold no secret.
 	Warnings []string
+	// WithDeleted, if set, has Into bring again what an earlier export brought and the owner has deleted since.
+	WithDeleted bool
 
 	file importer.Result
 }
@@ -58,7 +60,7 @@ func ReadImport(r io.Reader, size int64, s Secrets) (*Import, error) {
 	case err != nil:
 		return nil, err
 	}
-	return &Import{file.Format, len(file.Entries), file.Warnings, file}, nil
+	return &Import{Format: file.Format, Records: len(file.Entries), Warnings: file.Warnings, file: file}, nil
 }
 
 // Close deletes the encrypted temporary file that holds a large export's attachments.
@@ -83,8 +85,11 @@ type Imported struct {
 	Warnings []string `json:"warnings"`
 }
 
-// Into adds the records that the vault lacks, as [keystead.Vault.Import] does. A dry run only counts.
+// Into adds the records that the vault lacks, and updates those of an earlier export, as [keystead.Vault.Import] does. A dry run only counts.
 func (im *Import) Into(v Vault, dryRun bool) (done Imported, err error) {
+	for i := range im.file.Entries {
+		im.file.Entries[i].Source.Revive = im.WithDeleted
+	}
 	if entries := im.file.Entries; im.file.Stash == nil {
 		done.Imported, err = v.Import(entries, dryRun)
 	} else {

@@ -26,7 +26,7 @@ import (
 )
 
 func (a *app) importCmd() *cobra.Command {
-	var dryRun bool
+	var dryRun, withDeleted bool
 	var keyFile string
 	cmd := a.command("import FILE", "Add the records from another password manager's export", 1, 1, func(args []string) error {
 		p := progress.Start("importing")
@@ -43,6 +43,7 @@ func (a *app) importCmd() *cobra.Command {
 			console.Warn("%s", warning)
 		}
 		p.Set(prose.Count(file.Records, "record"))
+		file.WithDeleted = withDeleted
 		result, err := file.Into(importTarget{a}, dryRun)
 		p.Stop()
 		if err != nil {
@@ -59,12 +60,21 @@ func (a *app) importCmd() *cobra.Command {
 		}
 		a.line("%s: %s", file.Format, prose.Phrases(prose.When(dryRun, "would add ")+prose.When(!dryRun, "added ")+prose.Count(result.Added, "record"),
 			prose.When(result.Renamed > 0, fmt.Sprintf("%d of them renamed because the path was taken", result.Renamed)),
+			prose.When(result.Updated != nil, fmt.Sprintf("%d updated", len(result.Updated))),
+			prose.When(result.Conflicted != nil, fmt.Sprintf("%d in conflict (see `keystead conflicts`)", len(result.Conflicted))),
+			prose.When(result.Deleted != nil, fmt.Sprintf("%d left deleted (--with-deleted brings them)", len(result.Deleted))),
+			prose.When(result.Gone != nil, fmt.Sprintf("%d no longer in the file", len(result.Gone))),
 			prose.When(result.Duplicates > 0, fmt.Sprintf("%d already in the vault", result.Duplicates)),
 			prose.When(result.Completed > 0, prose.Count(result.Completed, "missing attachment")+" filled in")))
+		for _, path := range result.Updated {
+			a.line("%s %q", prose.When(dryRun, "would update")+prose.When(!dryRun, "updated"), path)
+		}
 		return nil
 	})
-	cmd.Long = "Add the records from another password manager's export, whose format is told\nfrom its content. An encrypted file's password is read from a prompt or stdin."
-	cmd.Flags().BoolVarP(&dryRun, "dry-run", "n", false, "only count what would be added")
+	cmd.Long = "Add the records from another password manager's export, whose format is told\nfrom its content. An encrypted file's password is read from a prompt or stdin.\n" +
+		"A later export from the same product updates what the earlier one brought."
+	cmd.Flags().BoolVarP(&dryRun, "dry-run", "n", false, "only say what would be done")
+	cmd.Flags().BoolVar(&withDeleted, "with-deleted", false, "also bring what an earlier export brought and you have deleted since")
 	cmd.Flags().StringVar(&keyFile, "key-file", "", "the `file` that a KeePass database needs besides its password")
 	return cmd
 }

@@ -130,7 +130,8 @@ func (r *reader) bitwardenItem(o object, export bitwardenExport, attachments bit
 	}
 	r.bitwardenReprompt(it, o.drop("reprompt"))
 	o.child("secureNote").drop("type")
-	o.drop("id", "attachments", "organizationId", "key", "object")
+	it.Source.ID = o.text("id")
+	o.drop("attachments", "organizationId", "key", "object")
 	it.rest("", o)
 	return it
 }

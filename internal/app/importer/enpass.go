@@ -72,7 +72,8 @@ func (r *reader) enpassItem(o object, folders folderTree) *item {
 	if o.text("auto_submit") == "0" && it.hasAddress() {
 		it.ruleWord(site.NoSubmit)
 	}
-	o.drop("uuid", "template_type")
+	it.Source.ID = o.text("uuid")
+	o.drop("template_type")
 	it.rest("", o)
 	return it
 }

@@ -60,6 +60,7 @@ func read(o Options, file func(*reader) error) (Result, error) {
 	if err := r.spend(0); err != nil { // the last warnings
 		return Result{}, err
 	}
+	r.nameSource()
 	var left []string
 	for _, what := range slices.Sorted(maps.Keys(r.left)) {
 		left = append(left, fmt.Sprintf("%s (%d)", what, r.left[what]))
@@ -70,11 +71,26 @@ func read(o Options, file func(*reader) error) (Result, error) {
 	return r.Result, nil
 }
 
+// nameSource gives each entry its product, which is the same in all of that product's formats. Our own exports get none:
+// they are backups, which must bring back what was deleted, and their IDs are new each time.
+func (r *reader) nameSource() {
+	product, _, _ := strings.Cut(r.Format, " ")
+	if strings.HasPrefix(product, "KeePass") {
+		product = "KeePass"
+	}
+	for i := range r.Entries {
+		if r.Entries[i].Source.Product = product; r.ours || product == "Keystead" {
+			r.Entries[i].Source = keystead.Source{}
+		}
+	}
+}
+
 // reader gathers the result of one Read.
 type reader struct {
 	Result
 	options Options
 	room    int            // bytes that the entries may still take
+	ours    bool           // the file is a KDBX export of our own
 	left    map[string]int // what has no place in a vault, counted by kind
 }
 

@@ -27,6 +27,7 @@ type keepassTree struct {
 
 func (r *reader) keepass(db *kdbx.Database) error {
 	t := keepassTree{reader: r, db: db, expander: db.Expander(), ours: db.Generator == exporter.KDBXGenerator, keeMatches: keeMatches(db)}
+	r.ours = t.ours
 	for i := range db.Roots {
 		if err := t.group(&db.Roots[i], nil, false, inherited{}.under(&db.Roots[i], false)); err != nil {
 			return err
@@ -85,7 +86,7 @@ func (t keepassTree) groupNotes(g *kdbx.Group, entries []keystead.Entry) {
 
 func (t keepassTree) entry(e *kdbx.Entry, folder []string, groups inherited) (*item, error) {
 	it := t.fields(e)
-	it.folder = folder
+	it.folder, it.Source.ID = folder, e.UUID.Hex()
 	writtenTitle := it.title
 	for _, data := range e.CustomData {
 		switch data.Key {

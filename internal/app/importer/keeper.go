@@ -57,7 +57,7 @@ func (r *reader) keeperItem(o object) *item {
 		it.rest(name, fields[key])
 		delete(fields, key)
 	}
-	o.drop("uid")
+	it.Source.ID = o.text("uid")
 	it.rest("", o)
 	return it
 }

@@ -96,5 +96,5 @@ func (r *reader) firefoxRow(it *item, row *row) {
 	it.Created = it.time("created", row.take("timecreated"))
 	it.Modified = it.time("modified", row.take("timepasswordchanged"))
 	r.leave("times of last use", row.take("timelastused") != "")
-	row.take("guid")
+	it.Source.ID = row.take("guid")
 }

@@ -134,7 +134,7 @@ func (r *reader) onePasswordItem(o object, files *archive) *item {
 	r.leave("autofill settings", details.drop("htmlForm"))
 	r.leave(derivedValues, overview.drop("subtitle", "ainfo", "ps", "pbe", "pgrng"))
 	overview.drop("icons")
-	o.drop("uuid")
+	it.Source.ID = o.text("uuid")
 	it.rest("", o)
 	return it
 }

@@ -97,7 +97,8 @@ func (r *reader) protonItem(o object, files *archive) *item {
 	}
 	data.drop("platformSpecific")
 	metadata.drop("itemUuid")
-	o.drop("itemId", "shareId", "contentFormatVersion", "shareCount")
+	it.Source.ID = o.text("itemId")
+	o.drop("shareId", "contentFormatVersion", "shareCount")
 	it.rest("", o)
 	return it
 }

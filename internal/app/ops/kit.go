@@ -35,6 +35,8 @@ type (
 		Password string `json:"password"`
 		KeyFile  []byte `json:"key_file"`
 		DryRun   bool   `json:"dry_run"`
+		// WithDeleted is as in kit.Import.
+		WithDeleted bool `json:"with_deleted"`
 	}
 	// FileExport asks for an export. A dry run needs no password, and gives only the count and the warnings.
 	FileExport struct {
@@ -93,6 +95,7 @@ func ImportFrom(v *vault, r io.Reader, in FileImport) (kit.Imported, error) {
 		return kit.Imported{}, err
 	}
 	defer file.Close()
+	file.WithDeleted = in.WithDeleted
 	return file.Into(v, in.DryRun)
 }
 

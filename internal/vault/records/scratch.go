@@ -12,9 +12,6 @@ import (
 // Unwritten returns a record that has no changes yet.
 func Unwritten(id uint64, path string) *Merged { return &Merged{id: id, path: path} }
 
-// Placeholder returns a record that is visible and has nothing, to stand for one that a draft adds.
-func Placeholder() *Merged { return &Merged{visible: true} }
-
 // WholeFamily returns a record with the live changes of all of r's family, however those are shown.
 func (s *State) WholeFamily(r *Merged) *Merged {
 	whole := new(Merged)

@@ -77,6 +77,7 @@ const (
 	KeyArchived = "r"
 	KeyCreated  = "c"
 	KeyImported = "i" // the fingerprint of the entry that the record was made from
+	KeySource   = "v" // which item of another product it is; see transfer/source.go
 	KeyPurge    = "x"
 
 	// The values of these are lists of Mention.
@@ -98,6 +99,12 @@ const (
 	StateEdited   = 'e'
 	StateRestored = 'r'
 	StateTrashed  = 't'
+)
+
+// The first byte of a KeySource value.
+const (
+	SourceImported = 'i'
+	SourceUndone   = 'u' // the record went to the trash with its import, so another import may bring the item again
 )
 
 // ChangeID names a change.

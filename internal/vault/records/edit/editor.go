@@ -40,6 +40,7 @@ type Editor struct {
 	State *records.State
 	Now   int64
 	Err   error
+	Flags byte         // that Change gives its changes
 	Ticks int          // by which its later changes come after its earlier ones
 	past  [][]byte     // the changes that backwards is holding back
 	stubs []codec.Stub // of all that it purges
@@ -246,8 +247,8 @@ func (e *Editor) Change(r *records.Merged, writes []Staged, base []codec.ChangeI
 		e.keepReserves(r, h, writes)
 	}
 	header := e.Header(r.ID(), 1)
-	if e.State.ErasedIn(r) > 0 || h.Nameless() {
-		header.Flags = codec.ChangeAfterPurge
+	if header.Flags = e.Flags; e.State.ErasedIn(r) > 0 || h.Nameless() {
+		header.Flags |= codec.ChangeAfterPurge
 	}
 	writes, apart := splitUnseen(writes, base)
 	e.Emit(header, apart, nil)

@@ -1,12 +1,14 @@
 package transfer
 
 import (
+	"crypto/sha256"
 	"maps"
 	"slices"
 	"strings"
 
 	"keystead.example/keystead/internal/names"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
 )
 
@@ -39,7 +41,7 @@ func contents(fields map[string]string, files []NamedFile) string {
 }
 
 // at returns, by their contents, the records that were given a path or are shown with it.
-func (im importer) at(path string) map[string]*alike {
+func (im *importer) at(path string) map[string]*alike {
 	found, ok := im.byPath[path]
 	first := im.State.Lookup(path)
 	if ok || first == nil {
@@ -65,7 +67,7 @@ func (im importer) at(path string) map[string]*alike {
 
 // duplicate returns what the vault has of a clean entry, or nil. Its fingerprint finds it again
 // after it was renamed or edited.
-func (im importer) duplicate(in Entry, fingerprint string) *alike {
+func (im *importer) duplicate(in Entry, fingerprint string) *alike {
 	if there := im.at(in.Path); there != nil {
 		if same := there[contents(in.Fields, in.Files)]; same != nil && Covers(same.records[0], in) {
 			return same
@@ -111,44 +113,107 @@ func (a *alike) remembers(s *records.State, value string) bool {
 	return a.values[value]
 }
 
+// Matched is an entry that an earlier export has brought, and of which the owner must hear.
+type Matched struct {
+	Index int    // among the entries
+	Path  string // of its record, as that is shown now; or its own, if that was purged
+	// Updated and Rivals name the values that replace the record's, and those that go beside them.
+	Updated, Rivals []string
+	// Files has the digests of the attachments among those.
+	Files [][sha256.Size]byte
+	// Moved says that the entry has a new path, which the record does not take.
+	Moved bool
+	// LacksValues is as in Skipped, for a record in the trash.
+	LacksValues bool
+}
+
 // Review is what an import would do.
 type Review struct {
 	Outcomes []Outcome
 	Skipped  []Skipped
 	Changed  []Changed
+	Matched  []Matched
+	// Gone has the paths of the records that an earlier export brought, and that this one lacks.
+	Gone []string
+	// Unsure has the paths of the added entries that have no ID, if an earlier export is known. Any may have been purged here.
+	Unsure []string
 }
 
 // ReviewImport says what Import would do, and what the vault has of the entries already.
 // Files need only their digest and size.
 func ReviewImport(s *records.State, entries []Entry) (review Review, err error) {
-	var added []Entry
-	add := func(_ uint64, in Entry, _ string) error {
-		added = append(added, in)
-		return nil
-	}
-	review.Outcomes, err = plan(edit.New(s, 0), entries, add, func(i int, in Entry, same *alike) {
-		r := same.records[0]
-		review.Skipped = append(review.Skipped, Skipped{i, strings.Clone(s.ShownPath(r)), same.lacksValues(s, in), allFilesOf(r.Heads(nil))})
-	})
+	im, err := plan(edit.New(s, 0), entries)
 	if err != nil {
 		return Review{}, err
 	}
-	logins, addedAt := loginsIn(s), map[string]Entry{}
-	for _, in := range added {
-		if !in.Trashed {
-			addedAt[in.Path] = in
+	var added []int
+	repeated := false
+	for i, st := range im.steps {
+		review.Outcomes = append(review.Outcomes, st.outcome)
+		same := st.same
+		if same == nil && st.record != nil {
+			same = &alike{records: []*records.Merged{st.record.Merged}}
+		}
+		if st.record != nil {
+			repeated = repeated || slices.ContainsFunc(st.record.marks, func(m mark) bool { return m.product == st.Source.Product })
+		}
+		switch {
+		case st.adds():
+			added = append(added, i)
+		case st.outcome == Purged:
+			review.Matched = append(review.Matched, Matched{Index: i, Path: st.Path})
+		case st.outcome == Duplicate && same != nil:
+			r := same.records[0]
+			review.Skipped = append(review.Skipped, Skipped{i, strings.Clone(s.ShownPath(r)), same.lacksValues(s, st.Entry), allFilesOf(r.Heads(nil))})
+		}
+		if st.record != nil && (st.outcome != Duplicate || st.diff.moved) {
+			m := matchedOf(i, st, strings.Clone(s.ShownPath(st.record.Merged)))
+			m.LacksValues = st.outcome == Trashed && same.lacksValues(s, st.Entry)
+			review.Matched = append(review.Matched, m)
 		}
 	}
-	for i, outcome := range review.Outcomes {
-		if outcome == Duplicate {
-			continue
+	review.Gone, review.Changed = im.gone(), im.changed(added, entries)
+	for _, i := range added {
+		if st := im.steps[i]; repeated && st.Source.ID == "" && !st.Trashed {
+			review.Unsure = append(review.Unsure, st.Path)
 		}
-		if changed, ok := logins.changed(entries[i].Path, added[0]); ok {
-			review.Changed = append(review.Changed, changed)
-		} else if first, ok := addedAt[entries[i].Path]; ok && outcome == Renamed && hasOtherPassword(first, added[0]) {
-			review.Changed = append(review.Changed, Changed{Path: first.Path, AddedAs: added[0].Path, InFile: true})
-		}
-		added = added[1:]
 	}
 	return review, nil
+}
+
+func matchedOf(index int, st *step, path string) Matched {
+	m := Matched{Index: index, Path: path, Moved: st.diff.moved}
+	labels := func(cells []codec.Cell) (names []string) {
+		for _, c := range cells {
+			if names = append(names, strings.Clone(codec.Label(c.Key))); c.Key[0] == codec.TagFile {
+				m.Files = append(m.Files, codec.FileOf(c).Digest)
+			}
+		}
+		slices.Sort(names)
+		return names
+	}
+	m.Updated, m.Rivals = labels(st.diff.updates), labels(st.diff.rivals)
+	return m
+}
+
+// changed compares the entries that are added, given by their indexes, with the vault's logins and with each other.
+func (im *importer) changed(added []int, entries []Entry) (all []Changed) {
+	if added == nil {
+		return nil
+	}
+	logins, addedAt := loginsIn(im.State), make(map[string]*step, len(added))
+	for _, i := range added {
+		if st := im.steps[i]; !st.Trashed {
+			addedAt[st.Path] = st
+		}
+	}
+	for _, i := range added {
+		st := im.steps[i]
+		if changed, ok := logins.changed(entries[i].Path, st.Entry); ok {
+			all = append(all, changed)
+		} else if first, ok := addedAt[entries[i].Path]; ok && st.outcome == Renamed && hasOtherPassword(first.Entry, st.Entry) {
+			all = append(all, Changed{Path: first.Path, AddedAs: st.Path, InFile: true})
+		}
+	}
+	return all
 }

@@ -35,6 +35,7 @@ type Entry struct {
 	Created, Modified int64
 	Archived, Trashed bool
 	History           []Past // oldest first
+	Source            Source
 }
 
 // NamedFile is an attachment of an Entry.
@@ -54,9 +55,13 @@ type Outcome int
 
 // The outcomes.
 const (
-	Added     Outcome = iota
-	Renamed           // added under another path, because its own was taken
-	Duplicate         // skipped, because the vault has it
+	Added      Outcome = iota
+	Renamed            // added under another path, because its own was taken
+	Duplicate          // skipped, because the vault has it
+	Updated            // its earlier record takes its new values
+	Conflicted         // some of its values go beside its earlier record's
+	Trashed            // skipped, because its earlier record is in the trash
+	Purged             // skipped, because its earlier record was purged
 )
 
 // cleanName turns what another program allowed into a valid name.
@@ -118,6 +123,9 @@ func cleanFields(fields map[string]string) (map[string]string, error) {
 func (in Entry) Clean() (out Entry, err error) {
 	out = in
 	out.Path, out.Files, out.History = cleanName(in.Path, records.MaxPath), slices.Clone(in.Files), slices.Clone(in.History)
+	if len(in.Source.Product) > maxSource || len(in.Source.ID) > maxSource {
+		out.Source.Product, out.Source.ID = codec.Truncate(in.Source.Product, maxSource), ""
+	}
 	if out.Fields, err = cleanFields(in.Fields); err != nil {
 		return out, err
 	}
@@ -158,18 +166,9 @@ func (in Entry) Fingerprint() string {
 	return string(sum[:16])
 }
 
-// importer decides where entries go.
-type importer struct {
-	*edit.Editor
-	known  map[string]*records.Merged // by fingerprint; one outside the trash if there is any
-	probes map[string]int             // the next number to try for each seed of an ID
-	byPath map[string]map[string]*alike
-	own    uint32 // the random half of the IDs
-}
-
 // id returns a new record ID for an entry. Its family is derived, so that one file imported on two devices makes
 // twins; and not from secrets, because IDs are shown. The rest is random, since two entries with one name may be unrelated.
-func (im importer) id(in Entry) uint64 {
+func (im *importer) id(in Entry) uint64 {
 	seed := codec.AppendList(codec.AppendList(codec.AppendList(nil, in.Path, 1), in.Fields["username"], 1), in.Fields["url"], 1)
 	own := im.own
 	if in.Trashed {
@@ -186,80 +185,54 @@ func (im importer) id(in Entry) uint64 {
 	}
 }
 
-// plan calls add for each entry that the vault lacks, cleaned and with a free path, and skip for
-// each that a record of the vault has.
-func plan(e *edit.Editor, entries []Entry, add func(id uint64, in Entry, fingerprint string) error, skip func(int, Entry, *alike)) ([]Outcome, error) {
-	im := importer{e, make(map[string]*records.Merged, len(entries)), map[string]int{}, map[string]map[string]*alike{}, e.OwnHalf()}
-	var h records.Heads
-	for r := range e.State.AllShown() {
-		h = r.Heads(h[:0])
-		for _, w := range h.Of(codec.KeyImported) {
-			if r.Visible() && !im.known[w.Value].Active() {
-				im.known[w.Value] = r
-			}
-		}
-	}
-	outcomes, added := make([]Outcome, len(entries)), records.Placeholder()
-	var news []planned
-	for i, entry := range entries {
-		in, err := entry.Clean()
-		if err != nil {
-			return nil, fmt.Errorf("%q: %w", in.Path, err)
-		}
-		fingerprint := in.Fingerprint()
-		if same := im.duplicate(in, fingerprint); same != nil {
-			if outcomes[i] = Duplicate; same.records[0] != added {
-				skip(i, in, same)
-			}
-			continue
-		}
-		news, im.known[fingerprint] = append(news, planned{in, i, im.id(in), fingerprint}), added
-	}
-	for _, archived := range []bool{false, true} { // A path goes to an entry that is in use, if one wants it.
-		for i, n := range news {
-			if n.Trashed || n.Archived != archived {
-				continue
-			}
-			if news[i].Path = e.FreePath(n.Path, nil); news[i].Path != n.Path {
-				outcomes[n.index] = Renamed
-			}
-		}
-	}
-	for _, n := range news {
-		if err := add(n.id, n.Entry, n.fingerprint); err != nil {
-			return nil, fmt.Errorf("%q: %w", n.Path, err)
-		}
-	}
-	return outcomes, nil
-}
-
-// planned is an entry that the vault lacks.
-type planned struct {
-	Entry
-	index       int
-	id          uint64
-	fingerprint string
-}
-
-// Import drafts adding the entries that the vault lacks. It never changes a record.
+// Import drafts adding the entries that the vault lacks, and bringing up to date what an earlier export has brought.
 func Import(s *records.State, now int64, random io.Reader, entries []Entry) (d records.Draft, outcomes []Outcome, err error) {
 	d, err = edit.Draft(s, now, random, func(e *edit.Editor) error {
-		outcomes, err = plan(e, entries, func(id uint64, in Entry, fingerprint string) (err error) { return importEntry(e, id, in, fingerprint) }, func(int, Entry, *alike) {})
-		return err
+		im, err := plan(e, entries)
+		if err != nil {
+			return err
+		}
+		collection := im.collection()
+		for _, st := range im.steps {
+			outcomes = append(outcomes, st.outcome)
+			if err := im.emit(st, collection, random); err != nil {
+				return fmt.Errorf("%q: %w", st.Path, err)
+			}
+		}
+		im.ledger.emit(e)
+		return nil
 	})
 	return d, outcomes, err
 }
 
-func importEntry(e *edit.Editor, id uint64, in Entry, fingerprint string) (err error) {
-	if len(in.History) == 0 {
-		return emitVersions(e, id, in, fingerprint)
+func (im *importer) emit(st *step, collection uint32, random io.Reader) (err error) {
+	m, marks := markFor(st, collection)
+	// A fingerprint would confirm a guess of a value that is purged from the history, so a mark takes its place.
+	origin := codec.Cell{Key: codec.KeyImported, Value: st.fingerprint}
+	if marks {
+		origin, err = m.cell(), im.ledger.add(st.Source, random)
 	}
-	e.Backwards(func() { err = emitVersions(e, id, in, fingerprint) })
+	switch first := cmp.Or(st.copyOf, st); {
+	case err != nil:
+	case st.adds() && len(st.History) == 0:
+		err = emitVersions(im.Editor, st.id, st.Entry, origin)
+	case st.adds():
+		im.Backwards(func() { err = emitVersions(im.Editor, st.id, st.Entry, origin) })
+	case first.record != nil:
+		if st.record != nil {
+			err = emitDiff(im.Editor, st)
+		}
+		if marks {
+			emitMark(im.Editor, first.record.ID(), m)
+		}
+	case first.adds() && marks:
+		emitMark(im.Editor, first.id, m)
+	}
 	return err
 }
 
 // emitVersions emits each past version in turn, and then the present one.
-func emitVersions(e *edit.Editor, id uint64, in Entry, fingerprint string) error {
+func emitVersions(e *edit.Editor, id uint64, in Entry, origin codec.Cell) error {
 	modified := codec.ClampTime(knownTime(in.Modified, in.Created, e.Now))
 	created := codec.ClampTime(knownTime(in.Created, modified))
 	var (
@@ -272,7 +245,7 @@ func emitVersions(e *edit.Editor, id uint64, in Entry, fingerprint string) error
 	for i, past := range append(in.History, Past{cmp.Or(modified, Epoch), in.Fields}) {
 		cells := []codec.Cell{codec.StateCell(codec.StateEdited)}
 		if i == 0 {
-			cells = append(cells, codec.Cell{Key: codec.KeyPath, Value: in.Path}, codec.CreatedCell(created), codec.Cell{Key: codec.KeyImported, Value: fingerprint})
+			cells = append(cells, codec.Cell{Key: codec.KeyPath, Value: in.Path}, codec.CreatedCell(created), origin)
 		}
 		if i == len(in.History) {
 			if in.Trashed {
@@ -283,7 +256,7 @@ func emitVersions(e *edit.Editor, id uint64, in Entry, fingerprint string) error
 			}
 			for _, f := range in.Files {
 				if cells = append(cells, f.Cell(f.Name)); !codec.ValidFile(cells[len(cells)-1]) {
-					return fmt.Errorf("attachment %q was not stored, because the vault changed meanwhile; import again", f.Name)
+					return notStored(f.Name)
 				}
 			}
 		}

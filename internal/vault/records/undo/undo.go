@@ -132,6 +132,10 @@ func (u *reverting) plan() error {
 		if !u.othersWrote() {
 			if u.trashed = true; !u.r.Trashed() {
 				u.writes = []edit.Staged{edit.Over(u.heads, codec.StateCell(codec.StateTrashed))}
+				if marks := u.heads.Of(codec.KeySource); len(marks) > 0 && marks[0].Value != "" {
+					undone := codec.Cell{Key: codec.KeySource, Value: string(codec.SourceUndone) + marks[0].Value[1:]}
+					u.writes = append(u.writes, edit.Over(u.heads, undone))
+				}
 			}
 			return nil
 		}

@@ -250,7 +250,9 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 			for _, writes := range revivable(c, h, lacks) {
 				var again []edit.Staged
 				for _, w := range writes {
-					w.Flags &^= codec.WriteRedate // This edit does create the record.
+					if w.Redates() {
+						w.Flags &^= codec.WriteRedate // This edit does create the record.
+					}
 					again = append(again, edit.Staged{Cell: w.Cell, Replaces: dead[w.Key], Fresh: dead[w.Key] == nil})
 				}
 				made, chunks := map[string]codec.ChangeID{}, e.Chunks

@@ -1,0 +1,144 @@
+package transfer
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"io"
+	"slices"
+
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
+)
+
+// Source says which item of another product an entry is. An entry of Keystead's own has none.
+type Source struct {
+	Product string
+	ID      string // empty if the file has none
+	// Revive brings the item although it was deleted here.
+	Revive bool
+}
+
+// maxSource bounds a product's name, and an ID.
+const maxSource = 256
+
+// A mark is a value of KeySource. It has nothing that follows from the item's values, so it may outlast a purge of the
+// history. Marks replace nothing: a record has one for each date at which an import has seen its item.
+type mark struct {
+	product, id string
+	date        int64  // the item's, or 0
+	collection  uint32 // the same for the items of one file and of its later exports
+	undone      bool
+}
+
+func (m mark) cell() codec.Cell {
+	b := binary.BigEndian.AppendUint32([]byte{codec.SourceImported}, m.collection)
+	b = codec.AppendList(codec.AppendList(binary.BigEndian.AppendUint64(b, uint64(m.date)), m.product, 1), m.id, 1)
+	return codec.Cell{Key: codec.KeySource, Value: string(b)}
+}
+
+func parseMark(value string) (m mark, ok bool) {
+	r := codec.Reader{Rest: []byte(value)}
+	m.undone = r.Byte() == codec.SourceUndone
+	m.collection, m.date = binary.BigEndian.Uint32(r.Take(4)), int64(binary.BigEndian.Uint64(r.Take(8)))
+	m.product, m.id = string(r.List(1)), string(r.List(1))
+	return m, !r.Bad && m.product != ""
+}
+
+// marksOf returns a record's latest mark for each item.
+func marksOf(h records.Heads) (marks []mark) {
+	for _, w := range h.Of(codec.KeySource) {
+		m, ok := parseMark(w.Value)
+		if !ok {
+			continue
+		}
+		// A later delete is the owner's own.
+		m.undone = m.undone && slices.ContainsFunc(h.Of(codec.KeyState), func(state records.Write) bool {
+			return state.Of.Source().Edit == w.Of.Source().Edit && state.Of.Header().Time == w.Of.Header().Time
+		})
+		if i := slices.IndexFunc(marks, func(o mark) bool { return o.product == m.product && o.id == m.id }); i < 0 {
+			marks = append(marks, m)
+		} else if marks[i].date == 0 || m.date > marks[i].date {
+			marks[i] = m
+		}
+	}
+	return marks
+}
+
+// emitMark leaves the record's state alone, so that it neither dates the record nor beats a delete.
+func emitMark(e *edit.Editor, record uint64, m mark) {
+	e.Emit(e.Header(record, 1), []edit.Staged{{Cell: m.cell(), Fresh: true}}, nil)
+}
+
+const (
+	ledgerKeySize = 16
+	digestSize    = 8
+	digestsInNote = 2048
+)
+
+// ledger knows the IDs of all the items that were ever imported. One whose record is gone has been purged. It is written
+// with the import, so no way of purging has to remember it. Each of its notes is a key and some digests under that key.
+type ledger struct {
+	keys    []string
+	macs    []hash.Hash
+	digests map[[digestSize]byte]bool
+	fresh   []byte
+}
+
+func readLedger(s *records.State) *ledger {
+	l := &ledger{digests: map[[digestSize]byte]bool{}}
+	for _, w := range s.Notes() {
+		if w.Key[0] != records.TagLedger || len(w.Value) < ledgerKeySize {
+			continue
+		}
+		l.useKey(w.Value[:ledgerKeySize])
+		for rest := w.Value[ledgerKeySize:]; len(rest) >= digestSize; rest = rest[digestSize:] {
+			l.digests[[digestSize]byte([]byte(rest[:digestSize]))] = true
+		}
+	}
+	return l
+}
+
+// useKey adds a key. There are several if devices have each made their first import while apart.
+func (l *ledger) useKey(key string) {
+	if !slices.Contains(l.keys, key) {
+		l.keys, l.macs = append(l.keys, key), append(l.macs, hmac.New(sha256.New, []byte(key)))
+	}
+}
+
+func digestOf(mac hash.Hash, s Source) [digestSize]byte {
+	mac.Reset()
+	mac.Write(codec.AppendList(codec.AppendList(nil, s.Product, 1), s.ID, 1))
+	return [digestSize]byte(mac.Sum(nil))
+}
+
+func (l *ledger) has(s Source) bool {
+	return s.ID != "" && slices.ContainsFunc(l.macs, func(mac hash.Hash) bool { return l.digests[digestOf(mac, s)] })
+}
+
+// add notes an item. One with no ID leaves nothing, since a digest of its name would confirm a guess of that.
+func (l *ledger) add(s Source, random io.Reader) error {
+	if s.ID == "" || l.has(s) {
+		return nil
+	}
+	if l.keys == nil {
+		key := make([]byte, ledgerKeySize)
+		if _, err := io.ReadFull(random, key); err != nil {
+			return err
+		}
+		l.useKey(string(key))
+	}
+	digest := digestOf(l.macs[0], s)
+	l.fresh = append(l.fresh, digest[:]...)
+	return nil
+}
+
+// emit comes last in an edit, so that a device which has only a part of that takes no record for purged.
+func (l *ledger) emit(e *edit.Editor) {
+	for some := range slices.Chunk(l.fresh, digestsInNote*digestSize) {
+		note := codec.Cell{Key: string(records.TagLedger) + string(some[:digestSize]), Value: l.keys[0] + string(some)}
+		e.Emit(e.Header(records.NotesRecord, 1), []edit.Staged{{Cell: note, Fresh: true}}, nil)
+	}
+}

@@ -1,0 +1,275 @@
+package transfer
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/site"
+)
+
+// diff is what an entry writes to its earlier record.
+type diff struct {
+	updates []codec.Cell // replace the record's values
+	rivals  []codec.Cell // go beside them, as conflicts
+	// echoes are values that both sides have come to by themselves. They are written so that the next import knows them.
+	echoes []codec.Cell
+	since  int64 // the item's date at the last import
+	later  bool  // it has a later one now
+	moved  bool  // it has another path than at the last import, and than the record
+}
+
+// comparison is the work of compare on one entry.
+type comparison struct {
+	*step
+	state  *records.State
+	ours   records.Heads // without rivals
+	heads  records.Heads
+	older  bool
+	sameID bool
+	// ruleless says that the record came by a release or a format that dropped rules for filling.
+	ruleless bool
+}
+
+// compare decides what an entry does to its record.
+func (im *importer) compare(st *step) {
+	r := st.record
+	if st.outcome = Duplicate; r.Trashed() && !st.Trashed {
+		st.outcome = Trashed
+	}
+	if r.Trashed() || st.Trashed || st.same != nil {
+		return
+	}
+	c := comparison{step: st, state: im.State, heads: r.Heads(nil)}
+	c.ours = slices.DeleteFunc(slices.Clone(c.heads), records.Write.IsRival)
+	m, marked := r.markOf(st.Source)
+	// A record that stands for two items follows neither.
+	c.sameID = marked && m.id != "" && r.ids(m.product) == 1
+	c.ruleless = r.marks == nil || st.Source.ID != "" && r.ids(st.Source.Product) == 0
+	if date := knownTime(st.Modified); date != 0 && m.date != 0 {
+		st.diff.since, st.diff.later, c.older = m.date, date > m.date, date < m.date
+	}
+	c.run()
+	if st.diff.later && unnumbered(st.Path) != unnumbered(r.Path()) {
+		was, known := r.imported()[codec.KeyPath]
+		st.diff.moved = known && unnumbered(was.Value) != unnumbered(st.Path)
+	}
+	if len(st.diff.rivals) > 0 {
+		st.outcome = Conflicted
+	} else if len(st.diff.updates) > 0 {
+		st.outcome = Updated
+	}
+}
+
+// theirs returns the entry's values. A field that it lacks is a removal only in a file with IDs, since others are often poorer.
+// A missing attachment never is: several formats leave those out.
+func (c comparison) theirs() (cells []codec.Cell) {
+	for _, name := range slices.Sorted(maps.Keys(c.Fields)) {
+		cells = append(cells, codec.FieldCell(name, c.Fields[name]))
+	}
+	for _, f := range c.Files {
+		cells = append(cells, f.Cell(f.Name))
+	}
+	for of := range c.heads.ByKey() {
+		w := of[0]
+		if w.Key[0] != codec.TagField || w.Unset() || c.Source.ID == "" || c.older {
+			continue
+		}
+		if _, has := c.Fields[w.Key[1:]]; has || !c.diff.later && !governs(w.Cell) {
+			continue
+		}
+		if _, imported := c.record.imported()[w.Key]; imported {
+			cells = append(cells, codec.UnsetCell(w.Key))
+		}
+	}
+	return cells
+}
+
+func governs(c codec.Cell) bool {
+	return c.Key[0] == codec.TagField && site.Governs(c.Key[1:], c.Value)
+}
+
+func (c comparison) run() {
+	d, purged, changesFilling := &c.diff, c.heads.HistoryPurged(), false
+	var repairs []codec.Cell
+	for _, cell := range c.theirs() {
+		ours := c.ours.Of(cell.Key)
+		shown := slices.ContainsFunc(c.heads.Of(cell.Key), func(w records.Write) bool { return w.Same(cell) })
+		if shown && !d.later {
+			continue
+		}
+		base, known := c.record.imported()[cell.Key]
+		untouched := !known && len(ours) == 0 && !purged || known && len(ours) > 0 && !c.heads.Of(cell.Key).Conflicting() && ours[0].Same(base.Cell)
+		switch {
+		case known && base.Same(cell): // It has changed only here, if at all.
+		case shown:
+			if c.sameID && cell.Key[0] == codec.TagField && !c.heads.Of(cell.Key).Conflicting() {
+				d.echoes = append(d.echoes, cell)
+			}
+		case d.since != 0 && !d.later && (purged && (c.older || !known && !governs(cell)) || c.older && c.had(cell)): // An earlier import has brought it.
+		case c.ruleless && len(c.heads.Of(cell.Key)) == 0 && c.narrows(cell):
+			repairs = append(repairs, cell)
+		default:
+			changesFilling = changesFilling || c.changesFilling(cell, ours)
+			if c.sameID && d.later && untouched && !cell.Unset() && !c.had(cell) {
+				d.updates = append(d.updates, cell)
+			} else {
+				d.rivals = append(d.rivals, cell)
+			}
+		}
+	}
+	// What was saved for one site must not become another's. So it goes beside the record's own, with its addresses.
+	if elsewhere := c.otherAddresses(); len(d.updates)+len(d.rivals) > 0 && (changesFilling || elsewhere != nil) {
+		d.updates, d.rivals = nil, append(d.rivals, d.updates...)
+		for _, address := range elsewhere {
+			if !slices.ContainsFunc(d.rivals, func(o codec.Cell) bool { return o.Key == address.Key }) {
+				d.rivals = append(d.rivals, address)
+			}
+		}
+	}
+	d.updates = append(d.updates, repairs...)
+}
+
+// had reports whether the record has ever had a value under its key, even as a held one.
+func (c comparison) had(cell codec.Cell) bool {
+	for change := range c.record.All() {
+		if w, ok := change.Find(cell.Key); ok && !w.Erased() && w.Same(cell) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(c.state.OtherPast(c.record.Merged), func(w records.Write) bool { return w.Plain().Key == cell.Key && w.Plain().Same(cell) })
+}
+
+// narrows reports whether a field is a rule that only withholds the login, and means in the record what it does in the entry.
+func (c comparison) narrows(cell codec.Cell) bool {
+	name := cell.Key[1:]
+	if address, is := strings.CutSuffix(name, site.MatchSuffix); is && (cell.Value == site.MatchDomain || c.shown(address) != c.Fields[address]) {
+		return false
+	}
+	return cell.Key[0] == codec.TagField && !cell.Unset() && site.IsRule(name) && !site.IsPattern(name)
+}
+
+func (c comparison) shown(field string) string {
+	if of := c.ours.Of(fieldKey(field)); len(of) > 0 {
+		return of[0].Value
+	}
+	return ""
+}
+
+// sameSite reports whether two addresses are equal, or name one site.
+func sameSite(a, b string) bool {
+	if a == b {
+		return true
+	}
+	x, err := site.Parse(a)
+	y, _ := site.Parse(b)
+	return err == nil && x == y
+}
+
+// changesFilling reports whether a value, in place of ours, could change which pages get the login.
+func (c comparison) changesFilling(cell codec.Cell, ours records.Heads) bool {
+	if !governs(cell) && (len(ours) == 0 || !governs(ours[0].Cell)) {
+		return false
+	}
+	name := cell.Key[1:]
+	byPath := c.shown(name+site.MatchSuffix) != "" || site.HasWildcard(cell.Value) || site.HasWildcard(c.shown(name))
+	return !site.IsField(name) || byPath || !sameSite(cell.Value, c.shown(name))
+}
+
+// otherAddresses returns those of the entry in whose place the record has another site. Where it has none, the owner
+// has only taken one away, or not accepted it, and the two still share the rest.
+func (c comparison) otherAddresses() (cells []codec.Cell) {
+	for name, value := range c.Fields {
+		if ours := c.shown(name); site.IsField(name) && ours != "" && !sameSite(value, ours) {
+			cells = append(cells, codec.FieldCell(name, value))
+		}
+	}
+	return cells
+}
+
+func notStored(name string) error {
+	return fmt.Errorf("attachment %q was not stored, because the vault changed meanwhile; import again", name)
+}
+
+// emitDiff writes to an entry's record.
+func emitDiff(e *edit.Editor, st *step) error {
+	r, d := st.record.Merged, st.diff
+	for _, c := range slices.Concat(d.updates, d.rivals) {
+		if c.Key[0] == codec.TagFile && !codec.ValidFile(c) {
+			return notStored(c.Key[1:])
+		}
+	}
+	current := slices.Concat(d.updates, d.echoes)
+	if len(current)+len(d.rivals) == 0 {
+		return nil
+	}
+	defer func(now int64) { e.Now, e.Ticks, e.Flags = now, 0, 0 }(e.Now)
+	h := r.Heads(nil)
+	if len(d.updates) > 0 || len(d.rivals) == 0 { // The owner's own later edit still dates the record.
+		e.Now = min(e.Now, max(cmp.Or(knownTime(st.Modified), e.Now), r.Modified()))
+	}
+	var writes []edit.Staged
+	for _, c := range current {
+		writes = append(writes, edit.Over(h, c))
+	}
+	e.Backwards(func() {
+		emitBetween(e, st, writes[:len(d.updates)])
+		if len(writes) > 0 {
+			e.Flags = codec.ChangeImported
+		}
+		e.Change(r, writes, nil)
+	})
+	var absent, rivals []edit.Staged
+	for _, c := range d.rivals {
+		c.Flags |= codec.WriteRival
+		w := edit.Staged{Cell: c, Fresh: true}
+		for _, old := range h.Of(c.Key) {
+			if old.IsRival() && (d.later || old.Same(c)) {
+				w.Replaces = append(w.Replaces, old.Of.ID())
+			}
+		}
+		if rivals = append(rivals, w); len(h.Of(c.Key)) == 0 { // Ours is that there is none, and a conflict needs that said.
+			absent = append(absent, edit.Staged{Cell: codec.UnsetCell(c.Key), Fresh: true})
+		}
+	}
+	e.Emit(e.Header(r.ID(), 1), absent, nil)
+	header := e.Header(r.ID(), 2)
+	header.Flags, header.Time = codec.ChangeImported, codec.ClampTime(cmp.Or(knownTime(st.Modified), e.Now))
+	e.Emit(header, rivals, nil)
+	return nil
+}
+
+// emitBetween puts before some updates the values that the item has had between the two exports.
+func emitBetween(e *edit.Editor, st *step, updates []edit.Staged) {
+	for i, w := range updates {
+		if w.Key[0] != codec.TagField || len(st.History) == 0 {
+			continue
+		}
+		seen := map[string]bool{"": true, w.Value: true}
+		for c := range st.record.All() {
+			if old, ok := c.Find(w.Key); ok {
+				seen[old.Value] = true
+			}
+		}
+		// Some products date a value by when it was replaced. Its place is then unsure, and it may be one that was purged here.
+		purged := st.record.Heads(nil).HistoryPurged()
+		for _, past := range st.History {
+			value := past.Fields[w.Key[1:]]
+			if seen[value] || purged || past.Time <= st.diff.since {
+				continue
+			}
+			old, made := updates[i], map[string]codec.ChangeID{}
+			old.Cell, seen[value] = codec.FieldCell(w.Key[1:], value), true
+			header := e.Header(st.record.ID(), 1)
+			header.Flags, header.Time = codec.ChangeImported, codec.ClampTime(min(past.Time, e.Now))
+			e.Emit(header, []edit.Staged{old}, made)
+			updates[i].Replaces, updates[i].Fresh = []codec.ChangeID{made[w.Key]}, false
+			e.Ticks++
+		}
+	}
+}

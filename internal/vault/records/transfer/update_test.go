@@ -1,0 +1,262 @@
+package transfer_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"keystead.example/keystead/internal/lists"
+	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/edit"
+	"keystead.example/keystead/internal/vault/records/recordstest"
+	"keystead.example/keystead/internal/vault/records/transfer"
+	"keystead.example/keystead/internal/vault/site"
+)
+
+// item is the bank's login at a date, with some more fields as names and values.
+func item(date int64, password string, more ...string) transfer.Entry {
+	fields := map[string]string{"username": "ann", "url": "https://bank.test", "password": password}
+	for pair := range slices.Chunk(more, 2) {
+		fields[pair[0]] = pair[1]
+	}
+	return transfer.Entry{Path: "bank", Fields: fields, Modified: date, Source: transfer.Source{Product: "Other", ID: "item-1"}}
+}
+
+// row is an item in a file with no IDs or dates.
+func row(password string) transfer.Entry {
+	e := item(0, password)
+	e.Source.ID = ""
+	return e
+}
+
+func wantOutcome(d *recordstest.Device, want transfer.Outcome, e transfer.Entry) string {
+	d.T.Helper()
+	saved, outcomes := d.Load(e)
+	recordstest.Equal(d.T, "outcome", outcomes, []transfer.Outcome{want})
+	return saved
+}
+
+func wantPasswords(d *recordstest.Device, shownFirst ...string) {
+	d.T.Helper()
+	got := lists.Map(d.Lookup("bank").Heads(nil).Of("fpassword").Distinct(), func(w records.Write) string { return w.Value })
+	recordstest.Equal(d.T, "passwords", got, shownFirst)
+	recordstest.Equal(d.T, "records", len(d.List(true)), 1)
+}
+
+func filledAt(d *recordstest.Device, address string) (passwords []string) {
+	for _, l := range d.Logins(recordstest.Must(site.ParsePage(address))) {
+		passwords = append(passwords, l.Fields["password"])
+		for _, side := range l.Sides {
+			passwords = append(passwords, side.Fields["password"])
+		}
+	}
+	return slices.Compact(passwords)
+}
+
+// eachVault runs a story with nothing between its steps, with a checkpoint, and with a move to a new vault.
+func eachVault(t *testing.T, story func(d *recordstest.Device, between func())) {
+	for _, kind := range []string{"plain", "checkpoint", "move"} {
+		t.Run(kind, func(t *testing.T) {
+			d, name := recordstest.NewDevice(t, 1), byte(1)
+			story(d, func() {
+				if name++; kind == "checkpoint" {
+					d.Compact()
+				} else if kind == "move" {
+					*d = *recordstest.Moved(t, name, recordstest.Former(d.State))
+				}
+			})
+		})
+	}
+}
+
+func TestALaterExportUpdatesAndAnOlderRollsNothingBack(t *testing.T) {
+	eachVault(t, func(d *recordstest.Device, between func()) {
+		d.Load(item(10, "one"))
+		d.Set("bank", "pin", "ours")
+		between()
+		third := item(30, "three")
+		third.History = []transfer.Past{{Time: 20, Fields: item(0, "two").Fields}}
+		wantOutcome(d, transfer.Updated, third)
+		between()
+		for _, older := range []transfer.Entry{item(10, "one"), item(20, "two"), third} {
+			recordstest.Equal(t, "saved", wantOutcome(d, transfer.Duplicate, older), "")
+		}
+		wantPasswords(d, "three")
+		recordstest.Equal(t, "pin", recordstest.Must(d.Get("bank")).Fields["pin"], "ours")
+		recordstest.Equal(t, "in the history", recordstest.Remembers(d.State, "one") && recordstest.Remembers(d.State, "two"), true)
+		wantOutcome(d, transfer.Conflicted, item(25, "unseen"))
+		between()
+		wantPasswords(d, "three", "unseen")
+	})
+}
+
+func TestAnyOtherDifferenceIsAConflictInWhichOursStays(t *testing.T) {
+	for name, story := range map[string]func(d *recordstest.Device) (ours string, theirs transfer.Entry){
+		"changed on both sides": func(d *recordstest.Device) (string, transfer.Entry) {
+			d.Set("bank", "password", "ours")
+			return "ours", item(20, "two")
+		},
+		"the same date": func(*recordstest.Device) (string, transfer.Entry) { return "one", item(10, "two") },
+		"no date":       func(*recordstest.Device) (string, transfer.Entry) { return "one", item(0, "two") },
+		"no ID":         func(*recordstest.Device) (string, transfer.Entry) { return "one", row("two") },
+		"a value that it had": func(d *recordstest.Device) (string, transfer.Entry) {
+			d.Load(item(20, "two"))
+			return "two", item(30, "one")
+		},
+		"older than an export that changed nothing": func(d *recordstest.Device) (string, transfer.Entry) {
+			d.Load(item(30, "one"))
+			return "one", item(20, "two")
+		},
+		"a new rule": func(*recordstest.Device) (string, transfer.Entry) { return "one", item(20, "two", "url match", "host") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			eachVault(t, func(d *recordstest.Device, between func()) {
+				d.Load(item(10, "one"))
+				ours, theirs := story(d)
+				between()
+				wantOutcome(d, transfer.Conflicted, theirs)
+				between()
+				wantPasswords(d, ours, theirs.Fields["password"])
+				recordstest.Equal(t, "the rule", recordstest.Must(d.Get("bank")).Fields["url match"], "")
+				d.Set("bank", "password", ours)
+				between()
+				wantOutcome(d, transfer.Duplicate, theirs)
+				wantPasswords(d, ours)
+			})
+		})
+	}
+}
+
+func TestAnotherSiteGetsNothingUntilTheOwnerChooses(t *testing.T) {
+	d := recordstest.NewDevice(t, 1)
+	d.Load(item(10, "one"))
+	wantOutcome(d, transfer.Updated, item(15, "one", "url", "https://bank.test/in"))
+	wantOutcome(d, transfer.Conflicted, item(20, "two", "url", "https://other.test", "url2", "https://third.test"))
+	for address, want := range map[string][]string{"bank.test": {"one"}, "other.test": nil, "third.test": nil} {
+		recordstest.Equal(t, address, filledAt(d, address), want)
+	}
+	d.Choose(lists.Map(d.Conflicts(), func(c records.Conflict) records.Value { return c.Values[0] })...)
+	wantOutcome(d, transfer.Conflicted, item(30, "three", "url", "https://other.test"))
+	recordstest.Equal(t, "after another export", filledAt(d, "bank.test"), []string{"one"})
+}
+
+func TestWhatWasDeletedHereStaysDeleted(t *testing.T) {
+	eachVault(t, func(d *recordstest.Device, between func()) {
+		d.Load(item(10, "one"))
+		d.Move("bank", "old bank")
+		d.Remove("old bank")
+		between()
+		wantOutcome(d, transfer.Trashed, item(20, "two"))
+		wantOutcome(d, transfer.Trashed, row("two"))
+		d.Purge("old bank")
+		between()
+		wantOutcome(d, transfer.Purged, item(30, "three"))
+		if d.Compact(); d.Keeps("item-1") || len(d.List(true)) > 0 {
+			t.Error("the purge has left the item or its ID")
+		}
+		again := item(30, "three")
+		again.Source.Revive = true
+		wantOutcome(d, transfer.Added, again)
+		wantOutcome(d, transfer.Updated, item(40, "four"))
+	})
+}
+
+func TestAPurgedValueDoesNotComeBackWithTheSameExport(t *testing.T) {
+	d := recordstest.NewDevice(t, 1)
+	first := item(10, "one", "pin", "1234")
+	d.Load(first)
+	d.Save(edit.Put(d.State, d.Now, d.Random, edit.Change{Path: "bank", Set: map[string]string{"password": "ours"}, Unset: []string{"pin"}}))
+	d.PurgeHistory("bank")
+	if d.Compact(); d.Keeps(first.Fingerprint()) {
+		t.Error("a hash of the purged values is left")
+	}
+	recordstest.Equal(t, "saved", wantOutcome(d, transfer.Duplicate, first), "")
+	wantOutcome(d, transfer.Conflicted, item(20, "one", "pin", "1234"))
+	recordstest.Equal(t, "shown", recordstest.Must(d.Get("bank")).Fields, item(0, "ours").Fields)
+}
+
+func TestAnUndoneImportCanBeMadeAgain(t *testing.T) {
+	for _, compact := range []func(*recordstest.Device){func(*recordstest.Device) {}, (*recordstest.Device).Compact} {
+		d := recordstest.NewDevice(t, 1)
+		d.Undo(wantOutcome(d, transfer.Added, item(10, "one")))
+		wantOutcome(d, transfer.Added, item(10, "one"))
+		update := wantOutcome(d, transfer.Updated, item(20, "two"))
+		compact(d)
+		d.Undo(update)
+		recordstest.Equal(t, "after an undo", recordstest.Must(d.Get("bank")).Fields["password"], "one")
+		d.Undo(wantOutcome(d, transfer.Conflicted, item(30, "three", "url2", "https://b.test")))
+		recordstest.Equal(t, "conflicts", len(d.Conflicts()), 0)
+	}
+}
+
+func TestARecordOfAnEarlierReleaseIsFoundAndGetsItsRules(t *testing.T) {
+	d := recordstest.NewDevice(t, 1)
+	old := item(10, "one")
+	old.Source = transfer.Source{}
+	d.Load(old)
+	d.Move("bank", "moved")
+	wantOutcome(d, transfer.Updated, item(10, "one", "url match", "never"))
+	recordstest.Equal(t, "filled", filledAt(d, "bank.test"), []string(nil))
+	wantOutcome(d, transfer.Updated, item(20, "two", "url match", "never"))
+	d.Move("moved", "bank")
+	wantPasswords(d, "two")
+}
+
+func TestTwoItemsOfOneNameStayTwo(t *testing.T) {
+	d := recordstest.NewDevice(t, 1)
+	other := item(20, "two")
+	other.Source.ID = "item-2"
+	d.Load(item(10, "one"))
+	review := recordstest.Must(transfer.ReviewImport(d.State, []transfer.Entry{other}))
+	recordstest.Equal(t, "review", []any{review.Outcomes, review.Gone}, []any{[]transfer.Outcome{transfer.Renamed}, []string{"bank"}})
+
+	rows := recordstest.NewDevice(t, 2)
+	rows.Load(row("one"), row("two"))
+	_, outcomes := rows.Load(row("three"), row("one"))
+	recordstest.Equal(t, "rows", outcomes, []transfer.Outcome{transfer.Conflicted, transfer.Duplicate})
+	recordstest.Equal(t, "in conflict", rows.Conflicts()[0].Path, "bank (2)")
+}
+
+// Two devices import the exports of one changing item in any order, between edits of their own.
+func TestExportsInAnyOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
+		saved := map[string]bool{}
+		for i := range rapid.IntRange(1, 12).Draw(t, "steps") {
+			d := recordstest.Pick(t, []*recordstest.Device{a, b})
+			before, _ := d.Get("bank")
+			switch rapid.IntRange(0, 5).Draw(t, "step") {
+			case 0:
+				recordstest.Meet(a, b)
+			case 1:
+				d.Compact()
+			case 2:
+				if before.Fields != nil {
+					saved[fmt.Sprint("ours", i)] = true
+					d.Set("bank", "password", fmt.Sprint("ours", i))
+				}
+			default:
+				date := rapid.Int64Range(1, 5).Draw(t, "date")
+				e := item(date, fmt.Sprint("theirs", date))
+				d.Load(e)
+				saved[e.Fields["password"]] = true
+				was, now := before.Fields["password"], recordstest.Must(d.Get("bank")).Fields["password"]
+				if was != "" && now != was && (strings.HasPrefix(was, "ours") || now < was) {
+					t.Fatalf("an import has changed %s to %s", was, now)
+				}
+				if again, _ := d.Load(e); again != "" {
+					t.Fatal("the same import saves something twice")
+				}
+			}
+		}
+		recordstest.Meet(a, b)
+		recordstest.Equal(t, "both devices", transfer.Export(a.State), transfer.Export(b.State))
+		for _, value := range slices.Sorted(maps.Keys(saved)) {
+			recordstest.Equal(t, value+" is kept, in one record", recordstest.Remembers(a.State, value) && len(a.List(true)) == 1, true)
+		}
+	})
+}
