@@ -3,6 +3,7 @@ package cli_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"keystead.example/keystead"
 )
@@ -43,5 +44,25 @@ func TestTerminalUndoesWhatARemovedDeviceChangedAndKeepsTheOwnersMachine(t *test
 		if got := h.run("get", path); !strings.Contains(got, "good") || strings.Contains(got, "warning") {
 			t.Errorf("get %s says:\n%s", path, got)
 		}
+	}
+}
+
+func TestTerminalUndoesOnlyTheChangesSinceATime(t *testing.T) {
+	t.Parallel()
+	h := newHouseholdAt(t, -5*24*time.Hour)
+	phone := h.pair(h.laptop, "phone", h.now)
+	h.set(phone, "bank", "good")
+	h.passed.Store(0)
+	h.set(phone, "bank", "bad")
+	h.ok(h.laptop.Close())
+	term := startTerminal(t, h.home, "XDG_STATE_HOME=$PWD KEYSTEAD_PASSPHRASE_FILE=passphrase KEYSTEAD_DIR=laptop exec keystead devices remove phone --no-sync")
+	for _, step := range [][2]string{{`Remove "phone" for good?`, "y"}, {"Undo them?", "soon"}, {"is neither", "2d"}, {"Undo those?", "y"}} {
+		term.expect(step[0])
+		_, err := term.pty.WriteString(step[1] + "\n")
+		h.ok(err)
+	}
+	term.exits(0)
+	if got := h.run("get", "bank"); !strings.Contains(got, "good") {
+		t.Errorf("get says:\n%s", got)
 	}
 }
