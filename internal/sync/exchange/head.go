@@ -3,8 +3,10 @@ package exchange
 import (
 	"slices"
 
+	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/proto/wire"
+	"keystead.example/keystead/internal/vault/replica"
 )
 
 // The heads of a box share its room, and a mailbox refuses a whole check-in whose head does not fit. What makes heads
@@ -24,7 +26,7 @@ func (b *Mailbox) sealHead(letter *format.Letter, more []*format.Revision, count
 	x := b.x
 	fit := headFit{
 		share: headShare(len(x.replica.Peers.All())+1, len(b.memory().Receipt.Marks)), most: wire.MaxHead,
-		seal: func() []byte { return x.SealFull(letter, x.replica.Peers.All()...) },
+		seal: func() []byte { return x.replica.Envelopes.Seal(letter, x.readersOfHead(letter)...) },
 		fewerActs: func() {
 			letter.Acts, letter.Pin = nil, nil
 			x.replica.Enclose(letter, x.replica.Offers.HeadActs(more, true), nil)
@@ -34,6 +36,16 @@ func (b *Mailbox) sealHead(letter *format.Letter, more []*format.Revision, count
 		fit.share, fit.most = leastShare, leastShare
 	}
 	return fit.head(letter, counter)
+}
+
+// readersOfHead returns the peers' keys. A writer opens its own head only through a reader that it knows, and a disk that
+// is put back may know none of them. So a head with parts is also for the paper key, which every copy of the folder knows.
+func (x *Exchange) readersOfHead(letter *format.Letter) []format.PublicKey {
+	keys := lists.Map(x.replica.Peers.All(), func(p *replica.Peer) format.PublicKey { return p.LinkDH })
+	if len(keys) > 0 && len(letter.Offer) > 0 {
+		keys = append(keys, x.replica.Roster().Paper.LinkDH)
+	}
+	return keys
 }
 
 // headFit leaves things out of a letter until it fits.
