@@ -11,6 +11,10 @@ Several faults were [filed as limits by mistake](bugs/C3-faults-that-were-filed-
 |---|---|
 | Data that a link cannot carry in 30 s takes longer. | The link's rate bounds it. |
 | A mailbox that only stays silent is not convicted. Nor is one that shows an old view, if nothing proves that it was asked after the deposit came. | Only a signed answer proves a lie. Silence looks like a lost packet, and such a view like an earlier answer. |
+| A mailbox that expires a deposit early is not convicted, and counts as unread. | [An honest one with a wrong clock](bugs/a-false-expiry-is-not-convicted.md) gives the same answer. |
+| A removed device under new keys can fail a newcomer's `sync` for one week in five. | [Its deposit](bugs/a-thief-poses-as-a-stranger.md) looks like a paired stranger's. |
+| A stolen locked device's false keep gets in through a restored or new device. Every read then exits 7. | [That device cannot know](bugs/a-late-edit-can-still-apply.md) that it never agreed. |
+| `add --generate` does not notice input that comes after a second. | [Such a pipe](bugs/add-generate-misses-late-input.md) looks like one that stays silent. |
 | A mailbox that is run twice under one key, or resumed from a snapshot of its memory, is convicted. | It signs the same bytes as a liar. |
 | `sync` can exit 0 without an edit that its author left in too few mailboxes, and said so, or that a mailbox hides or has lost unnoticed. It also does without a peer that is `stale`, and names it. | It looks as if the edit were still on its author's disk. [The rule](what-sync-claims.md) covers the rest. |
 | A whole disk that is rolled back is noticed only from a peer or a mailbox. So it shows an old password with no alarm while it reaches neither, or if the edit went by relay and both devices were killed within two seconds, until its author is back. | Nothing on the device is newer than the rest. A peer has such an edit before any mailbox can have stored a sign of it, and the kill can fall between. |

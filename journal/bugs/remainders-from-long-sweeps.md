@@ -124,3 +124,14 @@ The other three were traced.
 - `--midway` 7100334 is [an earlier release's erasing](L11-what-an-earlier-release-erased-too-early.md). In all five failing seeds of 16 the edit was held with a warning, and none was gone. The scenario `upgraded-after-weeks-holds-an-own-edit` requires that, and that accepting it brings it back.
 - `--thieves` 7300216 was the check's fault. In the seed that was traced, D had flagged C a millisecond before. C's next statement left out the rows in which they differed, by removals that D could not match, and the check demanded a second flag.
   It now lets that pass if the device has flagged that peer and not agreed with it since, the peer has two removals or more, and no row that it gives shows the divergence. `locked-device-flags-a-thiefs-fork` failed 18 seeds of 150, and now none.
+
+## Seeds from 91000001
+
+Sixty seeds of each of thirteen modes were run in turn, again and again. One lost data, and [is fixed](a-piece-of-a-forgotten-checkpoint-missed-the-attic.md). These lose nothing, and are not traced in the code.
+
+| Seeds | How it shows | What is known |
+|---|---|---|
+| `--turns` 91019039, 91058035 | A newcomer stays joining, and says so | The first shrinks to two recoveries that cross beside a copy: `known/newcomer-of-crossed-recoveries`, 4 seeds of 10 |
+| `--turns` 91123059 | A device is three edits behind after twelve rounds | Not examined |
+| `--turns` 91149058; `--aside` 91154011 | An edit is not erased after four days; edits stay local-only | Not examined |
+| `--checkpoint 2` 91004055; `--mailboxes 14` 88000126 | 65 and 88 messages in an idle hour | Not examined. 88000017 and 88000170, which failed in that mode in an earlier study by a model, now pass; why was not traced |
