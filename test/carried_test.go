@@ -23,7 +23,10 @@ func testPurgesThatCrossAMove(t *testing.T) {
 		w.purge(d, path)
 		w.reopen(d)
 	}
-	w.replace(laptop)
+	show := func(string) error { return nil }
+	w.is(laptop.ReplacePaperKey(w.context(laptop), passphrase, show), keystead.ErrUnconfirmed)
+	w.ok(laptop.ReplacePaperKeyAnyway(w.context(laptop), passphrase, show))
+	w.reopen(laptop)
 	laptop.Connect()
 	w.ok(w.tryToFollow(laptop, phone, "d1", true))
 	w.converge(laptop, phone)

@@ -250,7 +250,7 @@ func TestFoldersOfEarlierReleasesMoveWhole(t *testing.T) {
 		before := w.shown(d)
 		ctx, cancel := context.WithCancel(w.context(d)) // No peer would answer the last sync.
 		defer cancel()
-		w.ok(d.ReplacePaperKey(ctx, passphrase, func(string) error { cancel(); return nil }))
+		w.ok(d.ReplacePaperKeyAnyway(ctx, passphrase, func(string) error { cancel(); return nil }))
 		w.reopen(d)
 		if now := w.shown(d); !slices.Equal(now.Values, before.Values) || !slices.Equal(now.Past, before.Past) || !slices.Equal(now.Held, before.Held) {
 			w.Errorf("%s showed\n%+v, and now\n%+v", d.options.Dir, before, now)

@@ -53,15 +53,19 @@ func (w *world) acceptAll(d *device) {
 	for _, v := range held {
 		if v.Field != keystead.FieldPurge {
 			ids = append(ids, v.ID)
-			continue
 		}
-		_, err = d.Discard(v.ID)
-		w.ok(err)
-		_, err = d.Purge(v.Path)
-		w.ok(err)
 	}
 	_, err = d.Accept(ids...)
 	w.ok(err)
+	held, err = d.Held()
+	w.ok(err)
+	for _, v := range held {
+		_, err = d.Discard(v.ID)
+		w.ok(err)
+		if _, err = d.Purge(v.Path); !errors.Is(err, keystead.ErrNotFound) {
+			w.ok(err)
+		}
+	}
 }
 
 func TestAFolderOfRelease010ThatIsStillPairedBringsItsEditsAsTheyAre(t *testing.T) {

@@ -252,9 +252,13 @@ func (t *turn) purgeHistory() {
 	}
 }
 
-// requireConfirmed says that no device lacks a decision on the record of which this one knows.
+// requireConfirmed says that no device lacks a decision on the record of which this one knows. A purge of the record
+// may have erased every trace of the earlier ones.
 func (t *turn) requireConfirmed() {
-	for _, e := range t.on.knows.events() {
+	for _, e := range slices.Backward(t.on.knows.events()) {
+		if e.record == t.e.record && !e.held && slices.ContainsFunc(e.writes, func(w *write) bool { return w.value == ofRecord }) {
+			return
+		}
 		_, here := t.edits[e]
 		decides := slices.Contains([]string{"accept", "discard", "untrash", "purge-history"}, e.command)
 		if here && decides && !e.held && e.record == t.e.record && slices.ContainsFunc(t.devices[:], func(d *device) bool { return !d.knows[e] }) {
@@ -287,6 +291,17 @@ func (t *turn) reserves(held listing) []*write {
 	})
 }
 
+// withoutThoseOf leaves out one listed value for each equal held write. That is the write, and no reserve.
+func withoutThoseOf(items listing, held []*write) listing {
+	items = slices.Clone(items)
+	for _, w := range held {
+		if i := slices.IndexFunc(items, func(i item) bool { return i.key == w.key && i.value == w.value }); i >= 0 {
+			items = slices.Delete(items, i, i+1)
+		}
+	}
+	return items
+}
+
 func (t *turn) accept() {
 	for _, purge := range only(t.r.allHeld, func(i item) bool { return i.key == keyPurge }) {
 		if _, err := edit.Accept(t.s, t.time, rand.Reader, purge.id); !errors.Is(err, records.ErrInvalid) {
@@ -298,7 +313,7 @@ func (t *turn) accept() {
 		return
 	}
 	t.v.accept(t.e, writes)
-	for _, w := range t.reserves(items) {
+	for _, w := range t.reserves(withoutThoseOf(items, writes)) {
 		// An old value goes to the history. One that a held edit had replaced unaware of the restore is chosen beside that.
 		restores, seen := t.v.sparing(w), writeSet{}
 		for _, held := range only(writes, func(h *write) bool { return h.key == w.key }) {
@@ -330,7 +345,8 @@ func (t *turn) discard() {
 		t.commit(edit.Discard(t.s, t.time, rand.Reader, ids...))
 		if t.look(t.on.store)[t.e.record] == nil { // A record that has only reserves goes with the last of them.
 			t.e.discards = append(t.e.discards, only(t.v.all, func(w *write) bool {
-				return t.v.erased[w] && t.v.spared(w) || w.key == keyPath && t.v.applied[w] && t.r.listed
+				reserved := slices.ContainsFunc(t.v.all, func(restore *write) bool { return slices.Contains(slices.Concat(restore.spares, restore.sparesOld), w) })
+				return t.v.erased[w] && t.v.spared(w) && (reserved || t.v.applied[w]) || w.key == keyPath && t.v.applied[w] && t.r.listed
 			})...)
 		}
 	}

@@ -3,19 +3,22 @@ package edits
 import (
 	"flag"
 	"fmt"
+	"os"
 	"runtime/debug"
+	"strings"
 	"testing"
 
 	"keystead.example/keystead/internal/testrun"
 )
 
 var (
-	firstSeed = flag.Uint64("first", 1, "the first seed")
-	seeds     = flag.Uint64("seeds", 300, "how many seeds to run")
-	every     = flag.Uint64("replicas", 40, "run each seed that this divides on whole replicas, which is far slower")
-	dense     = flag.Bool("dense", false, "draw short scripts on one record, from the steps whose crossings fail most")
-	anyway    = flag.Bool("anyway", false, "let no move wait")
-	oneScript = flag.String("script", "", "a script for TestScript")
+	firstSeed  = flag.Uint64("first", 1, "the first seed")
+	seeds      = flag.Uint64("seeds", 300, "how many seeds to run")
+	every      = flag.Uint64("replicas", 40, "run each seed that this divides on whole replicas, which is far slower")
+	dense      = flag.Bool("dense", false, "draw short scripts on one record, from the steps whose crossings fail most")
+	anyway     = flag.Bool("anyway", false, "let no move wait")
+	scriptFile = flag.String("scripts", "", "a file with a script on each line, for TestScriptsInAFile")
+	oneScript  = flag.String("script", "", "a script for TestScript")
 )
 
 func TestSeeds(t *testing.T) {
@@ -51,6 +54,21 @@ func requirePasses(t *testing.T, text string) {
 	for _, m := range []mode{{}, {replicas: true}} {
 		if _, found := run(t, parse(t, text), m); found != nil {
 			t.Errorf("%+v %s", m, explain(t, parse(t, text), m))
+		}
+	}
+}
+
+func TestScriptsInAFile(t *testing.T) {
+	if *scriptFile == "" {
+		t.Skip("no -scripts is given")
+	}
+	text, err := os.ReadFile(*scriptFile)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for line := range strings.Lines(string(text)) {
+		if _, found := run(t, parse(t, line), mode{}); found != nil {
+			t.Errorf("%s: %s", found.kind, line)
 		}
 	}
 }

@@ -100,11 +100,8 @@ var mended string
 
 func TestKnownBugs(t *testing.T) {
 	for _, c := range []struct{ kind, script string }{
-		{"lost", "create 0; meet 0; set 2; remove 1; discard 0; sync 2; set 2; sync 1; purge-history 1; remove 0 1"},
-		{"displaced", "import 0; meet 0; set 2; move-anyway 1; discard 1; recover 1; set 1 10; remove 2 1; mv 1; set 0 10; accept-twice 2 1; set 2; sync 1 1; purge-history 0; sync 2"},
 		{"path", "import-twice 0; rm 0; untrash 0; mv 2; purge-now 1; sync 1; sync 1 1; discard 1; set 0; remove 0 1; set 0; mv 2 4; remove 0"},
 		{"move", "import 0; meet 0; set 1; set 0; untrash 0; move 0; unset 2; undo 2; remove 0 1; accept 2; rm 2; move 2"},
-		{"lost", "create 0; meet 0; rm 2; sync 2 1; untrash 1; purge 0; restore 2; remove 0 1; rm 2; purge 1; accept 2; meet 0"},
 		{"doubled", "import-twice 0; mv 1; recover 2; set 0; purge-now 2; sync 0 1; purge-now 0; remove 1"},
 	} {
 		t.Run(c.kind, func(t *testing.T) {

@@ -292,6 +292,10 @@ func (v *verdict) without(of *event, key string) (gone, stay, back []*write) {
 	}
 	replaced := writeSet{}
 	for _, w := range slices.Concat(stay, back) {
+		// An undo that put back two equal values has not made one replace the other.
+		if w.putsBack != nil && slices.ContainsFunc(gone, func(g *write) bool { return g.by == w.by && g.value == w.value }) {
+			w = w.putsBack
+		}
 		replaced.addLines(w.saw)
 	}
 	for _, w := range only(v.all, func(w *write) bool { return w.revives != nil && replaced[w] }) {

@@ -15,8 +15,8 @@ import (
 // A purge that has seen the original has seen its copies too, wherever they were made. Those are void: no listing has
 // them, and edit.Sweep kills them once that purge is beyond recall.
 
-// repeats returns the change for whose write c's only one stands.
-func (c *Change) repeats() (id codec.ChangeID, ok bool) {
+// Repeats returns the change for whose write c's only one stands.
+func (c *Change) Repeats() (id codec.ChangeID, ok bool) {
 	return c.lastParentIf(codec.ChangeAccepted | codec.ChangeKept)
 }
 
@@ -42,7 +42,7 @@ func (c *Change) lastParentIf(flags byte) (id codec.ChangeID, ok bool) {
 // OutdatedCopy returns a live write that repeats a change's write to a key, and is outdated.
 func (r *Merged) OutdatedCopy(of codec.ChangeID, key string) (Write, bool) {
 	for _, c := range r.live {
-		original, _ := c.repeats()
+		original, _ := c.Repeats()
 		if w, ok := c.Find(key); ok && c.outdated && c.Applied() && !c.void && original == of {
 			return w, true
 		}
@@ -86,7 +86,7 @@ func (r *Merged) acceptsHeldPurge(c *Change) bool {
 // restsOnDiscard reports whether a held change only carries out a discard that is held too: as the purge of the whole record,
 // or as part of a purge of the history. The values are on the list again, and it must not take them from an owner who accepts all.
 func (r *Merged) restsOnDiscard(c *Change) bool {
-	if !c.IsPurge() && !c.removesUnseen() && (!c.isKept() || !r.HasOriginalOf(c)) {
+	if !c.IsPurge() && !c.removesUnseen() {
 		return false
 	}
 	marks, lists := map[codec.ChangeID]bool{}, []Write{}
@@ -114,7 +114,7 @@ func (c *Change) removesUnseen() bool {
 
 // HasOriginalOf reports whether a change is a copy of a write that the record still has, if only as an old one.
 func (r *Merged) HasOriginalOf(c *Change) bool {
-	id, isCopy := c.repeats()
+	id, isCopy := c.Repeats()
 	if !isCopy {
 		return false
 	}

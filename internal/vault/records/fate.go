@@ -13,7 +13,7 @@ func (s *State) lineOf(id codec.ChangeID) []codec.ChangeID {
 	line := []codec.ChangeID{id}
 	for c := s.changes[id]; c != nil; c = s.changes[id] {
 		var isCopy bool
-		if id, isCopy = c.repeats(); !isCopy || slices.Contains(line, id) { // A forged snapshot could have a loop.
+		if id, isCopy = c.Repeats(); !isCopy || slices.Contains(line, id) { // A forged snapshot could have a loop.
 			break
 		}
 		line = append(line, id)
@@ -137,7 +137,7 @@ func (f fate) noteLists(c *Change) {
 
 // noteWrites notes the first writes that a change shows to have been replaced or spared.
 func (f fate) noteWrites(c *Change) {
-	original, isCopy := c.repeats()
+	original, isCopy := c.Repeats()
 	for w := range c.Writes() {
 		own := f.firstAt(c.id, w.Key)
 		for _, list := range f.lists {

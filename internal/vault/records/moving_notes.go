@@ -22,10 +22,10 @@ const (
 	TagErased = 'n'
 	// TagLedger, in any vault, is followed by a unique number. It lists keyed digests of the IDs of imported items.
 	TagLedger = 'v'
-	// KeyCredit, in the record whose ID is that of an edit, has the ID and name of the device that wrote its values in an old vault.
+	// KeyCredit, in the record whose ID is that of an edit or is a change's NoteRecord, has the ID and name of the device that wrote its values in an old vault.
 	KeyCredit = "w"
 	// KeyAcceptedOf, in the record whose ID is that of an edit or is a change's NoteRecord, has the ID of the device whose
-	// held values that accepts. A checkpoint forgets the held ones.
+	// held values that accepts, or whose purged ones it brings back. A checkpoint forgets the originals.
 	KeyAcceptedOf = "o"
 
 	TicketsPerNote = 2048
@@ -64,6 +64,9 @@ func (s *State) Credited(w Write, path string, current bool) Value {
 func (s *State) EarlierAuthor(c *Change) (id format.DeviceID, name string) {
 	r := s.records[c.src.Edit]
 	if r == nil {
+		r = s.records[NoteRecord(c.id)]
+	}
+	if r == nil {
 		return id, ""
 	}
 	for _, credit := range r.Heads(nil).Of(KeyCredit) {
@@ -79,10 +82,11 @@ func (s *State) EarlierAuthor(c *Change) (id format.DeviceID, name string) {
 func NoteRecord(id codec.ChangeID) uint64 { return codec.Derive("keystead note 1", id[:]) }
 
 func (s *State) acceptedOf(c *Change) *format.DeviceID {
-	if _, accepted := c.Accepts(); !accepted {
-		return nil
+	notes := []*Merged{s.records[NoteRecord(c.id)]}
+	if _, accepted := c.Accepts(); accepted {
+		notes = append(notes, s.records[c.src.Edit])
 	}
-	for _, r := range []*Merged{s.records[NoteRecord(c.id)], s.records[c.src.Edit]} {
+	for _, r := range notes {
 		if r == nil {
 			continue
 		}

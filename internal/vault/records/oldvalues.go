@@ -40,7 +40,7 @@ func (s *State) addOldValues(first *Merged, kept map[*Change]uint64) {
 		clear(depths)
 		for _, c := range newestFirst {
 			imported := c.Header().Flags&codec.ChangeImported != 0
-			_, isCopy := c.repeats() // Its death outdates the other copies.
+			_, isCopy := c.Repeats() // Its death outdates the other copies.
 			for w := range c.Writes() {
 				if !w.Dead() || !wanted(w) || w.IsReserve() || w.Key == codec.KeyStubs || w.Key == codec.KeyState && !w.Notable() && !imported && !isCopy && s.shallow {
 					continue
@@ -66,7 +66,17 @@ func (s *State) addOldValues(first *Merged, kept map[*Change]uint64) {
 
 // keepsHeld reports whether a dead write of heldHistory is kept.
 func (s *State) keepsHeld(w Write) bool {
-	return w.Key != codec.KeyPurge && !w.Erased() && !w.Of.void && !s.discarded(w)
+	return w.Key != codec.KeyPurge && !w.Erased() && !w.Of.void && (!s.discarded(w) || s.accepted(w))
+}
+
+// accepted reports whether a held write has an acceptance that applies. That beats a discard, and leads by way of the
+// write to what this had replaced.
+func (s *State) accepted(w Write) bool {
+	return slices.ContainsFunc(s.records[w.Of.Header().Record].copies, func(c *Change) bool {
+		id, accepts := c.Accepts()
+		own, has := c.Find(w.Key)
+		return accepts && id == w.Of.id && c.Applied() && has && !own.Erased()
+	})
 }
 
 // heldHistory returns, newest first, the held changes that have dead writes, but for those of SalvagedPast. A purge that goes by a

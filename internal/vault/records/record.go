@@ -55,7 +55,7 @@ func (r *Merged) link(c *Change) {
 	c.Next, r.Changes, r.live = r.Changes, c, append(r.live, c)
 	if c.Header().Flags&codec.ChangeExact != 0 {
 		r.erasers = append(r.erasers, c)
-	} else if _, ok := c.repeats(); ok {
+	} else if _, ok := c.Repeats(); ok {
 		r.copies = append(r.copies, c)
 	} else if c.hasReserves() {
 		r.reserves = append(r.reserves, c)
@@ -248,7 +248,7 @@ func (r *Merged) IdleRemovals(h Heads) []Write {
 func (r *Merged) undecided(h Heads) (out []Write) {
 	out = append(r.Stranded(h), r.heldPast(h)...)
 	for _, c := range r.live {
-		if c.Applied() || c.void || c.outdated || r.acceptsHeldPurge(c) || r.restsOnDiscard(c) {
+		if c.Applied() || c.void || c.outdated || r.acceptsHeldPurge(c) || r.restsOnDiscard(c) || c.isKept() && r.HasOriginalOf(c) {
 			continue
 		}
 		for w := range c.Writes() {

@@ -176,3 +176,17 @@ func TestARemovalUnderAPurgedHistoryIsInferred(t *testing.T) {
 	a.AcceptAllHeld()
 	a.Want("site", "password", "first")
 }
+
+func TestAPurgeByAClockSparesAnOldValueThatItNeverSaw(t *testing.T) {
+	a, b := recordstest.Pair(t)
+	b.Set("site", "password", "unseen")
+	b.Set("site", "password", "last")
+	for i := range 3 {
+		a.Set("site", "password", fmt.Sprint("seen ", i))
+	}
+	a.Save(edit.Draft(a.State, a.Now, a.Random, func(e *edit.Editor) error { e.PurgeByClock(a.Lookup("site")); return nil }))
+	eachMerge(t, a, b, func(d *recordstest.Device) {
+		wantOld(t, d, "unseen")
+		recordstest.Equal(t, "keeps what it saw", d.Keeps("first") || d.Keeps("seen 0") || d.Keeps("seen 2"), false)
+	})
+}

@@ -1,10 +1,13 @@
 package records
 
-import "keystead.example/keystead/internal/vault/records/codec"
+import (
+	"slices"
+
+	"keystead.example/keystead/internal/vault/records/codec"
+)
 
 // A purge without the flag ChangeExact erases dead writes by their clocks, since its author may have forgotten some.
-// A value that it never saw
-// can have such a clock too. That value stays current, and must stay in the history when the owner replaces it.
+// A value that it never saw can have such a clock too. That value stays current, and must stay in the history when the owner replaces it.
 
 // ErasedIn returns the highest clock up to which any record of r's family has been purged.
 func (s *State) ErasedIn(r *Merged) (erased uint64) {
@@ -45,6 +48,7 @@ func (s *State) noteSurvivors(r *Merged) {
 			}
 		}
 	}
+	s.noteUnseen(r, outlived)
 	// A change that was held when it was purged may have a higher clock than the purge erases, and may apply by now.
 	for _, c := range named {
 		for w := range c.Writes() {
@@ -53,5 +57,44 @@ func (s *State) noteSurvivors(r *Merged) {
 	}
 	for m := range s.Members(r) {
 		s.heads = m.summarize(s.heads) // Whether a past reserve is held depends on what the record remembers.
+	}
+}
+
+// noteUnseen reads such purges by name where it can. It spares each old value that a live write has replaced, directly or not,
+// and to which nothing that they name leads. Behind a change that is absent any could lie, so there the clock still decides.
+func (s *State) noteUnseen(r *Merged, outlived map[Slot]bool) {
+	var blind uint64 // the clock up to which it does
+	var todo []*Change
+	for m := range s.Members(r) {
+		blind = max(blind, s.purgedUpTo(m.id))
+		for c := range m.All() {
+			h := c.Header()
+			if w, ok := c.purge(h); ok && w.Dead() && h.Flags&codec.ChangeExact == 0 {
+				todo = append(todo, c)
+			}
+		}
+	}
+	if todo == nil {
+		return
+	}
+	seen := map[*Change]bool{}
+	for ; len(todo) > 0; todo = todo[1:] {
+		c, h := todo[0], todo[0].Header()
+		if c.unproven || h.Flags&codec.ChangeEndsAncestors != 0 || slices.ContainsFunc(slices.Collect(h.ParentIDs()), func(id codec.ChangeID) bool { return s.changes[id] == nil }) {
+			blind = max(blind, h.Clock)
+		}
+		for p := range s.ParentsOf(c) {
+			if !seen[p] {
+				seen[p], todo = true, append(todo, p)
+			}
+		}
+	}
+	visited := map[Slot]bool{}
+	for writes := s.WholeFamily(r).Heads(nil); len(writes) > 0; writes = writes[1:] {
+		for p := range s.ParentsOf(writes[0].Of) {
+			if old, ok := p.Find(writes[0].Key); ok && old.Content() && !visited[old.Slot()] && !seen[p] && p.Header().Clock >= blind {
+				visited[old.Slot()], outlived[old.Slot()], writes = true, true, append(writes, old)
+			}
+		}
 	}
 }

@@ -46,7 +46,7 @@ type Value struct {
 	Untold bool
 	// Earlier, if Origin's author has moved the value here from an old vault, names the device that it says wrote it there.
 	Earlier string
-	// AcceptedOf, if Origin's author has accepted the value, is the device that it says wrote it.
+	// AcceptedOf, if Origin's author has accepted the value or brought it back, is the device that it says wrote it.
 	AcceptedOf *format.DeviceID
 }
 

@@ -52,23 +52,31 @@ func (c *Change) decision(saves map[uint64]bool) string {
 }
 
 // AwaitRecord fails with ErrUnconfirmed while some paired device has not confirmed a decision about a record or its twins.
+// If the record has discarded values, it also waits for saves. Those values can only be erased by writing the present
+// one again, and a removal or a move may yet show that to be another.
 func (s *State) AwaitRecord(r *Merged) error {
+	discarded := slices.ContainsFunc(s.WholeFamily(r).live, func(c *Change) bool {
+		return !c.Applied() && slices.ContainsFunc(c.AppendLive(nil), func(w Write) bool { return w.Content() || w.Key == codec.KeyPath })
+	})
 	var changes []*Change
 	for twin := range s.Members(r) {
 		for c := range twin.All() {
+			if c.IsPurge() || c.dead&c.erased == c.Header().All() {
+				continue // A checkpoint forgets these, and must change no answer.
+			}
 			changes = append(changes, c)
 			for id := range c.Header().ParentIDs() { // A checkpoint keeps only the stubs of a purge that the record has outlived.
 				changes = append(changes, s.stubs[codec.StubOf(id)]...)
 			}
 		}
 	}
-	return s.await(changes, fmt.Sprintf(" in %q", s.ShownPath(r)))
+	return s.await(changes, fmt.Sprintf(" in %q", s.ShownPath(r)), discarded)
 }
 
 // AwaitAll is AwaitRecord for the whole vault.
-func (s *State) AwaitAll() error { return s.await(slices.Collect(maps.Values(s.changes)), "") }
+func (s *State) AwaitAll() error { return s.await(slices.Collect(maps.Values(s.changes)), "", false) }
 
-func (s *State) await(changes []*Change, where string) error {
+func (s *State) await(changes []*Change, where string, savesToo bool) error {
 	if s.Unconfirmed == nil {
 		return nil
 	}
@@ -87,7 +95,11 @@ func (s *State) await(changes []*Change, where string) error {
 	slices.SortFunc(changes, NewestFirst)
 	var w wait
 	for _, c := range changes {
-		if what := c.decision(saves); what != "" {
+		what := c.decision(saves)
+		if what == "" && savesToo && c.Applied() {
+			what = "a save"
+		}
+		if what != "" {
 			w.what, w.devices = cmp.Or(w.what, what+where), append(w.devices, lacking[c.src.Origin]...)
 		}
 	}

@@ -112,11 +112,23 @@ func (a *accepting) run(chosen []records.Write) {
 	a.name(append(writes, reserves...))
 }
 
-// supersede reports whether some held writes have replaced the value of a reserve, in sight of that.
+// supersede reports whether some held writes have replaced the value of a reserve, in sight of that. Their author has then
+// dropped the reserve, with them or before.
 func (a *accepting) supersede(writes []records.Write, reserve records.Write) bool {
-	return slices.ContainsFunc(writes, func(w records.Write) bool {
-		return w.Key == reserve.Key && w.Unset() && (w.Of.Names(reserve.Of.ID()) || w.Of.Names(a.State.FirstOf(reserve.Of.ID())))
-	}) && slices.ContainsFunc(writes, func(w records.Write) bool { return w.Key == reserve.Plain().Key })
+	return slices.ContainsFunc(a.held, func(c *records.Change) bool {
+		drop, ok := c.Find(reserve.Key)
+		if !ok || !drop.Unset() || !c.Names(reserve.Of.ID()) && !c.Names(a.State.FirstOf(reserve.Of.ID())) {
+			return false
+		}
+		chosen := slices.ContainsFunc(writes, func(w records.Write) bool { return w.Slot() == drop.Slot() })
+		return slices.ContainsFunc(writes, func(w records.Write) bool { return w.Key == reserve.Plain().Key && (chosen || follows(w.Of, c)) })
+	})
+}
+
+// follows reports whether one device wrote a held change after another. The order of copies says nothing.
+func follows(c, earlier *records.Change) bool {
+	a, b := c.Source(), earlier.Source()
+	return c.HeldAsSigned() && earlier.HeldAsSigned() && a.Author == b.Author && a.Seq > b.Seq
 }
 
 // withMarks adds to some held values the bookkeeping of their edits, such as ties and the mark that beats a

@@ -1,6 +1,7 @@
 package edit
 
 import (
+	"cmp"
 	"slices"
 
 	"keystead.example/keystead/internal/vault/records"
@@ -35,4 +36,16 @@ func (e *Editor) noteAuthors(credits []credit) {
 		}
 	}
 	e.EmitEach(notes)
+}
+
+// Credit says who wrote the purged value that a drafted change brings back.
+func (e *Editor) Credit(change codec.ChangeID, original records.Write) {
+	v := e.State.Credited(original, "", false)
+	note := codec.Cell{Key: records.KeyAcceptedOf, Value: string(cmp.Or(v.AcceptedOf, &v.Writer)[:])}
+	if id, name := e.State.EarlierAuthor(original.Of); name != "" {
+		note = codec.Cell{Key: records.KeyCredit, Value: string(id[:]) + name}
+	}
+	if !v.Untold {
+		e.Emit(e.Header(records.NoteRecord(change), 1), []Staged{{Cell: note, Fresh: true}}, nil)
+	}
 }

@@ -70,7 +70,9 @@ func (e erasing) run() {
 				e.seen[w.Of.ID()] |= w.Bit()
 			}
 		} else if id, needed := e.replace(leftovers[key]); needed {
-			e.seen[id] = 0
+			if e.seen[id] = 0; e.heads.Of(key)[0].Purged() { // A removal has made it current again, and it still goes once it is replaced.
+				e.seen[id] = 1
+			}
 			if key == codec.KeyPath {
 				e.tieTwins()
 			}

@@ -137,7 +137,7 @@ func (b *bringing) originals(w records.Write) (all []records.Write) {
 	if !w.Of.Applied() || w.Flags&codec.WriteRevives != 0 {
 		return nil
 	}
-	held, _ := w.Of.Accepts() // The first may be a reserve.
+	held, _ := w.Of.Repeats() // The first may be a reserve.
 	for _, id := range []codec.ChangeID{held, b.from.FirstOf(w.Of.ID())} {
 		if c := b.relics[id]; c != nil && id != w.Of.ID() {
 			if original, ok := c.Find(w.Key); ok && original.Same(w.Cell) {
@@ -278,7 +278,21 @@ func (b *bringing) replaced(w records.Write) (ids []codec.ChangeID) {
 			ids = append(ids, b.inPlaceOf(records.Write{Cell: codec.UnsetCell(w.Key), Of: p, Index: bits.TrailingZeros64(p.Blanks())})...)
 		}
 	}
-	return edit.DistinctIDs(ids)
+	return edit.DistinctIDs(append(ids, b.acceptedReserves(w)...))
+}
+
+// acceptedReserves returns the counterparts of the acceptances of the reserves that a held write drops.
+func (b *bringing) acceptedReserves(drop records.Write) (ids []codec.ChangeID) {
+	r := b.from.Shown(drop.Of.Header().Record)
+	if r == nil || !drop.IsReserve() || drop.Of.Applied() {
+		return nil
+	}
+	for _, w := range r.Heads(nil).Of(drop.Key) {
+		if original, accepts := w.Of.Accepts(); accepts && drop.Of.Names(original) {
+			ids = append(ids, b.counterparts(w)...)
+		}
+	}
+	return ids
 }
 
 // bridge is for values that an earlier follower had replaced or purged, and so could not bring. Its held writes name those

@@ -127,7 +127,8 @@ type mover struct {
 	values     int    // that it holds
 	lastClock  uint64 // the highest of those
 
-	leftBehind tickets // see wasLeftBehind
+	leftBehind  tickets         // see wasLeftBehind
+	purgedThere map[uint64]bool // see mayYetCome
 }
 
 // movedPart says which writes share an edit.

@@ -95,13 +95,27 @@ func (m *mover) bringPurges(had tickets) {
 	}
 }
 
-// isStillThere reports whether the new vault has something that a purge, or the list of one, had erased.
+// isStillThere reports whether the new vault has, or may get, something that a purge, or the list of one, had erased.
 func (b *bringing) isStillThere(purge records.Write) bool {
 	if purge.Key == codec.KeyErased {
 		return slices.ContainsFunc(b.relics.erasedBy(purge), func(w records.Write) bool { return w.Plain().Notable() && b.counterparts(w) != nil })
 	}
 	there := b.to.Shown(purge.Of.Header().Record)
-	return !purge.PurgesHistory() && there != nil && (there.Visible() || there.Tally().Held > 0)
+	return !purge.PurgesHistory() && (there != nil && (there.Visible() || there.Tally().Held > 0) || b.mayYetCome(purge))
+}
+
+// mayYetCome reports whether the first device had no other purge of a record, so that only this one can warn the owner of
+// a later follower's copy.
+func (b *bringing) mayYetCome(purge records.Write) bool {
+	if b.purgedThere == nil {
+		b.purgedThere = map[uint64]bool{}
+		for _, w := range b.relics.purges() {
+			if w.Key == codec.KeyPurge && !w.PurgesHistory() && b.had.cover(w) {
+				b.purgedThere[w.Of.Header().Record] = true
+			}
+		}
+	}
+	return !b.purgedThere[purge.Of.Header().Record]
 }
 
 // erasedBy returns the writes that a purge of the history lists.
@@ -148,11 +162,11 @@ func (b *bringing) removedBefore(w records.Write) (ids []codec.ChangeID) {
 	return ids
 }
 
-// bringRemovals holds such removals, if their fields have had no write since.
+// bringRemovals holds such removals, unless their fields have had a write since, or their records a purge.
 func (b *bringing) bringRemovals(list records.Write, had tickets) {
 	for _, w := range b.relics.removalsIn(list, had) {
 		r := b.from.Shown(list.Of.Header().Record)
-		if b.taken.cover(w) || r == nil || len(r.Heads(nil).Of(w.Key)) > 0 {
+		if b.taken.cover(w) || r == nil || b.from.HasStub(w.Of.ID()) || len(r.Heads(nil).Of(w.Key)) > 0 {
 			continue
 		}
 		b.hold(w, b.replaced(w))

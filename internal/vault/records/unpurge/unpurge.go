@@ -258,7 +258,12 @@ func revive(e *edit.Editor, r revival, lacks func(records.Write) bool) {
 				made, chunks := map[string]codec.ChangeID{}, e.Chunks
 				e.Emit(at, again, made)
 				e.Chunks = chunks // Only current attachments count against the vault's limit.
+				credited := map[codec.ChangeID]bool{}
 				for _, w := range writes {
+					if id := made[w.Key]; w.Notable() && !credited[id] {
+						credited[id] = true
+						e.Credit(id, w)
+					}
 					if delete(dead, w.Key); w.Dead() {
 						dead[w.Key] = []codec.ChangeID{made[w.Key]}
 					} else {

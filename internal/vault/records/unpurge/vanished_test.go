@@ -34,3 +34,26 @@ func TestAnUnreadEditPassesForThePurgeOnlyIfTheSnapshotIsItsAuthors(t *testing.T
 		recordstest.Equal(t, "the first password is a guess", done[0].Unsure, hidden)
 	}
 }
+
+func TestAValueThatComesBackIsCreditedToItsWriter(t *testing.T) {
+	laptop, phone := recordstest.Pair(t)
+	phone.Set("site", "password", "second")
+	recordstest.Meet(laptop, phone)
+	laptop.Purge("site")
+	desk := recordstest.NewDevice(t, 7)
+	desk.Receive(laptop.Batches...)
+	v := unpurge.Search(desk.State)
+	for _, b := range desk.Batches {
+		v.AddEdit(b)
+	}
+	draft, _, err := v.Unpurge(desk.Now, desk.Random, unpurge.Unpurging{Holds: recordstest.StoresAll})
+	desk.Save(draft, err)
+	desk.Compact()
+	writers := map[string]format.DeviceID{}
+	for _, value := range recordstest.Must(desk.History("site")) {
+		if value.AcceptedOf != nil {
+			writers[value.Value] = *value.AcceptedOf
+		}
+	}
+	recordstest.Equal(t, "writers", writers, map[string]format.DeviceID{"first": laptop.ID, "me": laptop.ID, "second": phone.ID})
+}
