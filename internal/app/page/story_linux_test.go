@@ -393,11 +393,14 @@ func (s *story) allowABrowser() {
 	allowed := webdriver.Begin(s.T, "the request to be allowed", func() error {
 		client := daemon.NewGuest(daemon.Config{Options: keystead.Options{Dir: s.laptop.path("vault"), Version: "keystead " + release.Build()}})
 		defer func() { _ = client.Release() }()
-		_, err := daemon.AwaitApproval.Call(s.Context(), client, daemon.Approval{Kind: "browser", Name: "firefox-1"})
+		_, err := daemon.AwaitApproval.Call(s.Context(), client, daemon.Approval{Kind: "browser", Name: "firefox-1", Caution: "its version cannot be read"})
 		return err
 	})
 	s.sees("A browser asks")
-	s.click("Review", "Allow")
+	s.click("Review")
+	s.sees("Its version cannot be read")
+	s.click("Allow")
+	s.read("dialog .note.warning")
 	s.givePassphrase()
 	allowed()
 }

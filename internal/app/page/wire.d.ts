@@ -77,7 +77,16 @@ interface Finding {
 }
 type Unconfirmed = { id: string; signer: Named; signer_out: boolean; new_keys: boolean; removes: Named[]; what: string };
 type ApprovalOption = { Path: string; User: string; Doubt: string };
-type Approval = { ID: string; Kind: string; Name: string; Since: string; What: string; Options: List<ApprovalOption>; Saves: string };
+type Approval = {
+  ID: string;
+  Kind: string;
+  Name: string;
+  Since: string;
+  What: string;
+  Options: List<ApprovalOption>;
+  Saves: string;
+  Caution?: string;
+};
 interface Overview {
   device: string;
   fingerprint: string;
@@ -100,7 +109,7 @@ interface Overview {
   devices: Device[];
   paths: List<{ role: string; addr: string; up: boolean; error?: string }>;
   requests: List<Approval>;
-  browsers: List<{ name: string; since: string }>;
+  browsers: List<{ name: string; since: string; any_version?: boolean }>;
   browsers_fault: string;
 }
 

@@ -66,7 +66,7 @@ function deviceLine(d) {
   );
 }
 
-/** @param {{name: string, since: string}} b */
+/** @param {{name: string, since: string, any_version?: boolean}} b */
 function browserLine(b) {
   const revoke = () =>
     ask("Shut this browser out?", {
@@ -74,7 +74,12 @@ function browserLine(b) {
       submit: "Revoke",
       run: () => call("revoke-browser", b.name),
     });
-  return h("div", "line spread", h("div", {}, h("h3", {}, named(b.name)), hint("Allowed ", since(b.since))), button("Revoke", revoke));
+  return h(
+    "div",
+    "line spread",
+    h("div", {}, h("h3", {}, named(b.name)), hint("Allowed ", since(b.since), b.any_version && ", with an extension of unknown version")),
+    button("Revoke", revoke),
+  );
 }
 
 /** @param {ReturnType<typeof connections>[number]} c */

@@ -6,6 +6,7 @@ import { badge, commands, h, hint, named, note, p, row, since } from "./dom.js";
 import { approve, overrule, pairAgain, remove, renew } from "./membership.js";
 import { lastChanges } from "./recent.js";
 import { syncNow } from "./sync.js";
+import { sentence } from "./words.js";
 
 const titles = new Map([
   ["equivocation", "One device has two histories"],
@@ -156,9 +157,11 @@ export function requestCard(request) {
   const warning = request.What
     ? "Allow it only if you have just asked that site for this."
     : "Allow it only if you have just clicked Connect in the extension. It can then read your logins while the vault is unlocked.";
+  const caution = () => !!request.Caution && note("warning", sentence(request.Caution));
   const who = () => (request.What ? "A browser" : named(request.Name));
   const title = () => (request.What ? ["Let it ", request.What, "?"] : ["Allow ", who(), "?"]);
-  const allow = (path = "") => ask(title(), { body: p(warning), guarded: true, submit: "Allow", run: (given) => call("allow", { id, path }, given) });
+  const allow = (path = "") =>
+    ask(title(), { body: [p(warning), caution()], guarded: true, submit: "Allow", run: (given) => call("allow", { id, path }, given) });
   const options = (request.Options ?? []).map((o) =>
     row(
       button(o.Doubt ? "Use anyway" : "Use", () => allow(o.Path)),
@@ -172,6 +175,7 @@ export function requestCard(request) {
     "card stack",
     row(badge("info", request.Kind), h("h2", {}, who(), " asks to ", request.What || "connect"), hint(since(request.Since))),
     hint(warning),
+    caution(),
     request.Saves && p("It becomes ", named(request.Saves), ". While that is local-only, keep another way to sign in."),
     options,
     row(

@@ -49,8 +49,9 @@ export function valueBox(shown, secret, key = "") {
     toggle.textContent = "Show";
   }
   async function reveal() {
-    text.textContent = await call("reveal", secret);
-    fill(unseen, unseenIn(text.textContent));
+    const whole = await call("reveal", secret);
+    fill(text, linked({ text: whole, hidden: false }));
+    fill(unseen, unseenIn(whole));
     text.classList.add("revealed");
     toggle.textContent = "Hide";
     timer = setTimeout(hide, revealedMs);
