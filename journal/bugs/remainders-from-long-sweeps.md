@@ -127,11 +127,12 @@ The other three were traced.
 
 ## Seeds from 91000001
 
-Sixty seeds of each of thirteen modes were run in turn, again and again. One lost data, and [is fixed](a-piece-of-a-forgotten-checkpoint-missed-the-attic.md). These lose nothing, and are not traced in the code.
+Sixty seeds of each of thirteen modes were run in turn, and 19 of about 11,400 runs failed. About half failed `hand-over` or raised a false `restored`, and are not listed here. One lost data, and [is fixed](a-piece-of-a-forgotten-checkpoint-missed-the-attic.md). These lose nothing, and are not traced in the code.
 
 | Seeds | How it shows | What is known |
 |---|---|---|
 | `--turns` 91019039, 91058035 | A newcomer stays joining, and says so | The first shrinks to two recoveries that cross beside a copy: `known/newcomer-of-crossed-recoveries`, 4 seeds of 10 |
 | `--turns` 91123059 | A device is three edits behind after twelve rounds | Not examined |
-| `--turns` 91149058; `--aside` 91154011 | An edit is not erased after four days; edits stay local-only | Not examined |
+| `--turns` 91149058, 91162025 | An edit is not erased after four days | The first shrinks to 114 kB of edits at a quota of 48 kB, so it is probably [a vault of several quotas](H10-a-vault-of-many-quotas-takes-many-turns.md). 12 seeds of 40 fail, at 793cb7fb too |
+| `--aside` 91154011 | Edits stay local-only, at a quota of 48 kB | Not traced |
 | `--checkpoint 2` 91004055; `--mailboxes 14` 88000126 | 65 and 88 messages in an idle hour | Not examined. 88000017 and 88000170, which failed in that mode in an earlier study by a model, now pass; why was not traced |
