@@ -56,7 +56,7 @@ func (v *Vault) logins(address string, httpAuth bool) ([]Record, error) {
 	if err != nil {
 		return nil, errs.Also(err, ErrInvalid)
 	}
-	page.HTTPAuth, page.Now = httpAuth, v.options.Now()
+	page.HTTPAuth, page.Now = httpAuth, v.driver.Now()
 	if err := v.driver.Survey(func(s *records.State) []driver.Stepper { return []driver.Stepper{driver.StepFunc(s.IndexSites)} }, nil); err != nil {
 		return nil, err
 	}
