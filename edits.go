@@ -197,10 +197,14 @@ func (v *Vault) PurgeVersions(versions ...string) (Edit, error) {
 }
 
 // PurgeHistory is PurgeVersions for the records' earlier values and attachments alone. It refuses a record that is in the
-// trash, or has a conflict, a held value or a field that was saved for an address which lost a conflict.
+// trash, or has a conflict, a held value or a field that was saved for an address which lost a conflict,
+// or one of whose old passwords is still in a login that git has stored.
 // It may have to wait: see ErrUnconfirmed. Unpurge brings back the record as it was, beside the present one.
 func (v *Vault) PurgeHistory(versions ...string) (Edit, error) {
 	return v.purge(func(s *records.State, now int64) (records.Draft, error) {
+		if err := edit.CheckGitsCopies(s, versions...); err != nil {
+			return records.Draft{}, err
+		}
 		return edit.PurgeHistory(s, now, rand.Reader, versions...)
 	})
 }

@@ -1,8 +1,6 @@
 # After `purge --history`, git was given its copy of a replaced token
 
-State: open
-
-The command is mended. An app's purge is not.
+State: fixed
 
 **Found by** a model tester, with real git.
 
@@ -10,12 +8,13 @@ The command is mended. An app's purge is not.
 
 **Cause.** Only the history says that the two records once had one token.
 
-**Fix.** The command finds such copies while the history is there, moves them to the trash after the purge, and says so.
+**Fix.** `PurgeHistory` refuses while git's copy has one of the old passwords, and names that copy. That holds for the command, the page and every app, and leaves no moment at which a crash could do harm.
+
+**The first fix,** in 0.7.0, was the command's own: it found such copies, purged, and then moved them to the trash. An app's purge still left the copy, and so did a crash between the two edits.
+At first it also trashed git's login for a repository that the owner's record does not answer for, and failed if the purge named git's copy too. That code is gone.
 
 **Not taken.** Deciding when git asks: the vault then looks just as it would had the owner changed a web password for that host, where git's token is the right answer.
 
-**Cost.** One look-up of logins for each purged record that has an address. The library's `PurgeHistory` knows nothing of git, so an app's purge still leaves the copy. So does a crash between the two edits.
+**Cost.** One more command for the owner, and one look-up of logins for each purged record that has an address.
 
-**Test.** `TestGitKeepsTheOwnersNewTokenAfterAPurgeOfItsHistory`, which was expected to fail. `TestGitKeepsTheOwnersNewTokenAfterAnAppPurgesItsHistory` still is, and no fix has been tried for it.
-
-**What the fix first broke,** as a model tester found. It trashed git's login for a repository that the owner's record does not answer for. And it failed if the purge named git's copy too, since that changed its version. `git_purged_history.txt` shows both.
+**Tests.** `TestGitKeepsTheOwnersNewTokenAfterAnAppPurgesItsHistory`, which was expected to fail, and `git_purged_history.txt`.

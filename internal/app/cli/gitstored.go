@@ -9,12 +9,12 @@ import (
 	"keystead.example/keystead/internal/app/cli/gitlogin"
 	"keystead.example/keystead/internal/app/ops"
 	"keystead.example/keystead/internal/names"
-	"keystead.example/keystead/internal/vault/site"
+	"keystead.example/keystead/internal/vault/records/edit"
 )
 
 // The owner may keep a login under any path, with any fields, so a record's looks never say that git stored it.
 // Git writes gitMark with every login, and the record is git's while it has no value that another edit wrote.
-const gitMark, gitMarkValue = gitlogin.FieldMark, "git-credential"
+const gitMark, gitMarkValue = gitlogin.FieldMark, edit.StoredByGit
 
 var gitFields = []string{"url", "username", "password", gitlogin.FieldExpiry, gitlogin.FieldRefreshToken, gitMark}
 
@@ -79,25 +79,4 @@ func (a *app) freePath(first string) (string, error) {
 			return "", err
 		}
 	}
-}
-
-// outdatedGitCopies returns, by path, the versions of git's records that have only a password which one of some records has replaced.
-func (a *app) outdatedGitCopies(records []keystead.Record) (map[string]string, error) {
-	copies := map[string]string{}
-	for _, r := range records {
-		saved, err := site.Parse(r.Fields["url"])
-		if err != nil {
-			continue
-		}
-		logins, err := a.logins(gitlogin.Credential{Site: saved.Server()})
-		if err != nil {
-			return nil, err
-		}
-		for _, l := range gitlogin.OutdatedBy(r, logins) {
-			if len(l.Conflicts)+len(l.Held) == 0 {
-				copies[l.Path] = l.Version
-			}
-		}
-	}
-	return copies, nil
 }

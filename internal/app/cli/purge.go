@@ -3,9 +3,7 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -59,55 +57,23 @@ func (a *app) purge(paths []string, history, yes bool) error {
 		return save(a, ops.Purge, paths, "purge", "purged "+records)
 	}
 	var versions []string
-	var found []keystead.Record
 	for _, path := range paths {
 		r, err := call(a, ops.Inspect, path)
 		if err != nil {
 			return fmt.Errorf("purge: %w", err)
 		}
-		versions, found = append(versions, r.Version), append(found, r)
+		versions = append(versions, r.Version)
 	}
 	if history {
 		if err := a.console.Confirm(yes, "Erase the earlier values and attachments of %s, on every device?", records); err != nil {
 			return err
 		}
-		return hintChanged(a.purgeHistory(found, versions))
+		return hintChanged(save(a, ops.PurgeHistory, versions, "purge", "purged the history of "+records))
 	}
 	if err := a.confirmPurge(false, records); err != nil {
 		return err
 	}
 	return hintChanged(save(a, ops.PurgeVersions, versions, "purge", "purged "+records))
-}
-
-// purgeHistory also trashes git's copies of the old passwords. Only the history shows that those are out of date.
-func (a *app) purgeHistory(records []keystead.Record, versions []string) error {
-	copies, err := a.outdatedGitCopies(records)
-	if err != nil {
-		return fmt.Errorf("purge: %w", err)
-	}
-	if err := save(a, ops.PurgeHistory, versions, "purge", "purged the history of "+prose.Count(len(records), "record")); err != nil {
-		return err
-	}
-	for _, path := range slices.Sorted(maps.Keys(copies)) {
-		if err := a.trashAfterPurge(path, copies[path], records); err != nil {
-			return exit.Reword(err, "the purge is saved, but git still has an old password in %q; remove that record", path)
-		}
-		console.Say("moved %q to the trash: it is git's copy of an old password, and is not purged", path)
-	}
-	return nil
-}
-
-// trashAfterPurge trashes a record unless it has been edited. A purge of its own history gives it a new version, and is no edit.
-func (a *app) trashAfterPurge(path, version string, purged []keystead.Record) error {
-	now, err := call(a, ops.Inspect, path)
-	if err != nil {
-		return err
-	}
-	if len(now.Conflicts) == 0 && slices.ContainsFunc(purged, func(r keystead.Record) bool { return r.Version == version && maps.Equal(r.Fields, now.Fields) }) {
-		version = now.Version
-	}
-	_, err = call(a, ops.DeleteVersion, version)
-	return err
 }
 
 // makePurgesFinal is `purge --now`.

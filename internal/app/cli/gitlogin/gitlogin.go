@@ -16,6 +16,7 @@ import (
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/app/cli/prose"
 	"keystead.example/keystead/internal/names"
+	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/site"
 )
 
@@ -27,7 +28,7 @@ const (
 	Refusals = Folder + "/refused logins"
 
 	// FieldMark is written with every login that git stores.
-	FieldMark = "stored_by"
+	FieldMark = edit.FieldStoredBy
 
 	// These attributes of a token are kept in fields of the same names.
 	FieldExpiry       = "password_expiry_utc"
@@ -73,11 +74,6 @@ func (c Credential) RecordPath() string {
 	return strings.Join(slices.DeleteFunc(parts, func(part string) bool { return part == "" }), "/")
 }
 
-// repository returns the one spelling of a path. A remote's ends in ".git" where the browser's does not.
-func repository(path string) string {
-	return strings.TrimSuffix(strings.TrimSuffix(strings.Trim(path, "/"), ".git"), "/")
-}
-
 // Login is a record for the address that git has named, with one side of any conflict as its Fields.
 // Getting, storing and erasing all start from the same list of them.
 type Login struct {
@@ -96,13 +92,13 @@ type Login struct {
 // Match returns the logins that a record has for c's address. Scheme, host and port must be
 // equal, so that no password goes to a lookalike or over plain HTTP.
 func (c Credential) Match(r keystead.Record, history []keystead.Value, stored bool) (all []Login) {
-	sides, path := r.Sides, repository(c.Path)
+	sides, path := r.Sides, site.Repository(c.Path)
 	if len(sides) == 0 {
 		sides = []keystead.Side{{Fields: r.Fields}}
 	}
 	for _, side := range sides {
 		saved, err := site.Parse(side.Fields["url"])
-		l := Login{Record: r, History: history, Scope: repository(site.Path(side.Fields["url"])), Refusal: r.ID}
+		l := Login{Record: r, History: history, Scope: site.Repository(site.Path(side.Fields["url"])), Refusal: r.ID}
 		if err != nil || saved.Server() != c.Site || side.Fields["password"] == "" || path != "" && l.Scope != "" && !names.AtOrUnder(path, l.Scope) {
 			continue
 		}
@@ -184,16 +180,6 @@ func (l Login) isOutdatedCopyOf(owners Login) bool {
 	copied, _ := l.Wrote("password", password)
 	replaced, _ := owners.Wrote("password", owners.Fields["password"])
 	return had && replaced.Time.After(copied.Time)
-}
-
-// OutdatedBy returns those of some logins that are git's copies of a password which the owner has replaced in a record.
-func OutdatedBy(r keystead.Record, all []Login) []Login {
-	return slices.DeleteFunc(slices.Clone(all), func(l Login) bool {
-		return !slices.ContainsFunc(all, func(owners Login) bool {
-			standsIn := owners.Scope == "" || names.AtOrUnder(l.Scope, owners.Scope) // Another repository may still take the old one.
-			return owners.ID == r.ID && standsIn && l.isOutdatedCopyOf(owners)
-		})
-	})
 }
 
 // Ranked orders logins: the closest to c's address first, and among equals git's own, from its latest.

@@ -15,6 +15,7 @@ import (
 	"keystead.example/keystead/internal/host/store"
 	"keystead.example/keystead/internal/host/wholefile"
 	"keystead.example/keystead/internal/proto/crypt"
+	"keystead.example/keystead/internal/vault/site"
 )
 
 // Git hands back a login after every use, in a new process, and does not say where it got it. The vault may have
@@ -181,7 +182,7 @@ func WithNotes(dir string, key []byte, c Credential, use func(*Notes) error) err
 		if err != nil {
 			return err
 		}
-		n := Notes{Address: digest(c.Site.String() + "/" + repository(c.Path))}
+		n := Notes{Address: digest(c.Site.String() + "/" + site.Repository(c.Path))}
 		if i := slices.IndexFunc(all, func(o Notes) bool { return o.Address == n.Address }); i >= 0 {
 			n = all[i]
 			all = slices.Delete(all, i, i+1)
