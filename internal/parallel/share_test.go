@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func TestShareDoesEachItemOnceAndNothingAfterItReturns(t *testing.T) {
@@ -28,4 +30,20 @@ func TestShareDoesEachItemOnceAndNothingAfterItReturns(t *testing.T) {
 			t.Fatalf("items were done %v times, and %d goroutines worked too late", done, late.Load())
 		}
 	}
+}
+
+// A virtual clock would stand still if the caller waited for a mutex.
+func TestShareWaitsForAHelperThatSleeps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var ended atomic.Int64
+		Share(make([]struct{}, 8), 8, func(share iter.Seq2[int, struct{}]) {
+			for i := range share {
+				time.Sleep(time.Duration(i+1) * time.Second)
+				ended.Add(1)
+			}
+		})
+		if ended.Load() != 8 {
+			t.Errorf("%d items had been done", ended.Load())
+		}
+	})
 }
