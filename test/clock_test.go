@@ -2,9 +2,13 @@ package keystead_test
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -17,6 +21,33 @@ import (
 
 // virtualStart is later than all that is stored in testdata.
 var virtualStart = time.Date(2027, 2, 1, 0, 0, 0, 0, time.UTC)
+
+// longestTest catches a wait that would be a hang on the real clock.
+const longestTest = 10 * time.Minute
+
+// mostOnRealClock bounds the tests that a busy machine could fail.
+const mostOnRealClock = 30
+
+// onRealClock has the name of each test that has asked for the real clock, or has made a server or a device on it.
+var onRealClock sync.Map
+
+func noteRealClock(tb testing.TB) {
+	name, _, _ := strings.Cut(tb.Name(), "/")
+	onRealClock.Store(name, nil)
+}
+
+func TestMain(m *testing.M) {
+	code := m.Run()
+	var names []string
+	for name := range onRealClock.Range {
+		names = append(names, name.(string))
+	}
+	if slices.Sort(names); len(names) > mostOnRealClock {
+		fmt.Printf("FAIL: %d tests use the real clock, and only %d may: see docs/develop/testing.md\n%s\n", len(names), mostOnRealClock, strings.Join(names, "\n"))
+		code = 1
+	}
+	os.Exit(code)
+}
 
 // networks has the *memnet.Network of each test that is on the virtual clock.
 var networks sync.Map
@@ -47,6 +78,9 @@ func virtualAlone(t *testing.T, test func(*testing.T)) {
 		})
 		time.Sleep(time.Until(virtualStart))
 		test(t)
+		if took := time.Since(virtualStart); took > longestTest {
+			t.Errorf("the test took %v on its clock: something has hung, or it should move Options.Now and not sleep", took)
+		}
 	})
 	if skipped {
 		t.SkipNow()
@@ -56,6 +90,7 @@ func virtualAlone(t *testing.T, test func(*testing.T)) {
 // realClock runs a test on the machine's clock and sockets, in parallel with others. It must pass however slowly it runs.
 func realClock(t *testing.T, why string) {
 	t.Helper()
+	noteRealClock(t)
 	t.Log("on the real clock, since", why)
 	t.Parallel()
 }
@@ -64,6 +99,9 @@ func realClock(t *testing.T, why string) {
 func (w *world) network() *memnet.Network {
 	found, _ := networks.Load(w.TB)
 	n, _ := found.(*memnet.Network)
+	if n == nil {
+		noteRealClock(w.TB)
+	}
 	return n
 }
 

@@ -162,14 +162,17 @@ func (c forgettable) Write(p []byte) (int, error) {
 }
 
 func TestSyncOutlastsConnectionsThatHaveDied(t *testing.T) {
-	virtual(t, testSyncOutlastsConnectionsThatHaveDied)
+	testrun.Long(t)
+	subtest(t, "to a mailbox", func(t *testing.T) { syncOnDeadConnections(t, 1) })
+	subtest(t, "to a relay alone", func(t *testing.T) { syncOnDeadConnections(t, 0) })
 }
 
-func testSyncOutlastsConnectionsThatHaveDied(t *testing.T) {
-	testrun.Long(t)
-	w := newWorld(t, 1, 1)
+func syncOnDeadConnections(t *testing.T, mailboxes int) {
+	w := newWorld(t, 1, mailboxes)
 	all := w.fleet(2)
-	w.ok(all[1].Close())
+	if mailboxes > 0 {
+		w.ok(all[1].Close())
+	}
 	var era atomic.Int32
 	d := all[0]
 	d.dialBy(func(ctx context.Context, network, addr string) (net.Conn, error) {

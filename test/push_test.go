@@ -174,13 +174,12 @@ func TestABurstOfEditsCostsAFewPushes(t *testing.T) { virtual(t, testABurstOfEdi
 
 func testABurstOfEditsCostsAFewPushes(t *testing.T) {
 	w := newPushWorld(t, keystead.PushSubscription{})
-	began := time.Now()
 	for i := range 100 {
 		w.set(w.laptop, "bank", fmt.Sprint(i))
+		time.Sleep(5 * time.Millisecond) // in which a push could leave
 	}
 	w.ok(w.laptop.Close())
-	allowed := 3 + int(time.Since(began).Seconds()) // A busy machine makes a longer burst.
-	if len(w.bodies) == 0 || len(w.bodies) > allowed {
+	if len(w.bodies) == 0 || len(w.bodies) > 3 {
 		t.Fatalf("100 edits cost %d pushes", len(w.bodies))
 	}
 	// Another process has nothing new to push.
@@ -335,6 +334,9 @@ func testAWakeReturnsAtItsDeadlineWhateverHangs(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
 	_, err := keystead.ReceivePush(ctx, options, body)
+	if deadline, _ := ctx.Deadline(); time.Now().After(deadline) {
+		t.Errorf("it returned %v late", time.Since(deadline))
+	}
 	close(stuck)
 	w.is(err, context.DeadlineExceeded)
 	w.eventually("the folder is let go", func() bool {

@@ -85,16 +85,21 @@ func testAReaderNeverSeesHalfAnEditOrAnOlderOne(t *testing.T) {
 	w.ok(save(1))
 	var writer sync.WaitGroup
 	defer writer.Wait()
-	const edits = 200
-	writer.Go(func() {
-		defer saved.Store(edits)
-		for n := 2; n <= edits && !t.Failed(); n++ {
-			if err := save(n); err != nil {
-				t.Error(err)
-			}
+	// A reader that meets a change pauses, and the clock waits for the writer to end. So that writes in short runs.
+	const edits, run = 201, 4
+	for least, last := int64(0), int64(1); least < edits && !t.Failed(); {
+		if least == last {
+			writer.Wait()
+			first := int(last) + 1
+			last += run
+			writer.Go(func() {
+				for n := range run {
+					if err := save(first + n); err != nil {
+						t.Error(err)
+					}
+				}
+			})
 		}
-	})
-	for least := int64(0); least < edits; {
 		least = saved.Load()
 		r := w.reader(d, key)
 		a, errA := r.Get("a")

@@ -40,10 +40,7 @@ func (w *world) hasAttachment(d *device, path string, want []byte) {
 }
 
 func TestABackupIsOfOneMomentWhateverIsErasedWhileItsReaderStalls(t *testing.T) {
-	virtual(t, testABackupIsOfOneMomentWhateverIsErasedWhileItsReaderStalls)
-}
-
-func testABackupIsOfOneMomentWhateverIsErasedWhileItsReaderStalls(t *testing.T) {
+	realClock(t, "its bug is a wait for the vault's lock")
 	w := newWorld(t, 0, 0)
 	d, file := w.create("only"), noise(4<<20)
 	w.set(d, "scans", "x")
@@ -66,10 +63,7 @@ func testABackupIsOfOneMomentWhateverIsErasedWhileItsReaderStalls(t *testing.T) 
 }
 
 func TestTheVaultGoesOnWhileTheReaderOfABundleStalls(t *testing.T) {
-	virtual(t, testTheVaultGoesOnWhileTheReaderOfABundleStalls)
-}
-
-func testTheVaultGoesOnWhileTheReaderOfABundleStalls(t *testing.T) {
+	realClock(t, "its bug is a wait for the vault's lock")
 	w := newWorld(t, 1, 0)
 	all, file := w.fleet(2), noise(1<<20)
 	w.reopen(all[0])

@@ -265,8 +265,11 @@ func testAConnectedDevicesSyncTriesAMailboxThatIsBack(t *testing.T) {
 	phone.Connect()
 	w.eventually("a long back-off", func() bool { return refusals.Load() >= 8 })
 	back.Store(true)
-	w.ok(phone.Sync(w.context(phone)))
+	brief, cancel := context.WithTimeout(w.context(phone), 100*time.Millisecond)
+	defer cancel()
+	_ = phone.Sync(brief)
 	w.expect(phone, "bank", "new")
+	w.ok(phone.Sync(w.context(phone)))
 }
 
 func TestSyncWaitsForAMailboxThatItNeeds(t *testing.T) {
