@@ -17,7 +17,7 @@ A test that is named here is expected to fail. The other faults have none, and m
 
 - A damaged folder is refused if it has a bad sector, on Windows or without hard links.
 - After real loss, a removal or a move before the refill can reuse a revision's number, [since those must not wait](a-purge-before-the-refill-reused-a-number.md). `rsync` without `--checksum` can skip a save of the same second.
-- The browser's host says "no logins", with no notice, if the login is only held. Test: `TestALoginThatIsOnlyHeldGetsANotice`. Its update of a name alone writes the page's old password beside a newer one, as a conflict. Test: `TestAnUpdateOfTheNameAloneLeavesANewerPassword`.
+- The browser's update of a name alone writes the page's old password beside a newer one, as a conflict. Test: `TestAnUpdateOfTheNameAloneLeavesANewerPassword`. Leaving that password out failed `TestAnUpdateSavesItsPasswordAlsoIfThePageWasGivenIt`: the owner may mean the pair, and the conflict keeps both.
 - A split export's parts do not name their export.
 - `list sign` cannot see a wrong key on an edited list. Test: `TestSigningAnEditedListWarnsOfAnotherKey`.
 - `run` still loses about one in 1,000 signals that are sent in its first 15 ms. A model tester measured that.

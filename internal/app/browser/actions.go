@@ -89,7 +89,11 @@ func (v vault) getLogins(c call) (fields, error) {
 	}
 	entries := entriesOf(offers, time.Now())
 	if len(entries) == 0 {
-		return nil, errNoLogins
+		// The login may be held, or not have come back since a restore.
+		if doubts, _ := ops.Doubts.Peek(v.ctx, v.client, ops.None{}); len(doubts.About()) == 0 {
+			return nil, errNoLogins
+		}
+		entries = []entry{noticeOf(unsure)}
 	}
 	for _, o := range offers {
 		r := o.record

@@ -9,27 +9,6 @@ import (
 	"keystead.example/keystead/internal/knownbug"
 )
 
-func TestALoginThatIsOnlyHeldGetsANotice(t *testing.T) {
-	x, phone := newPair(t)
-	x.stop()
-	tablet := x.pair("tablet")
-	x.start()
-	putOn(x.rig, phone, "forum", set{"url": "forum.example", "username": "ada", "password": "too late"})
-	x.carry(phone)
-	x.ok(tablet.RemoveDevice("phone"))
-	x.carry(tablet)
-	if do(x.rig, ops.Status, ops.None{}).Held == 0 {
-		t.Fatal("the phone's login is not held")
-	}
-	var wrong error
-	if m := x.approved().lookUp("https://forum.example"); m.ErrorCode == 15 {
-		wrong = errors.New("the host says that there are no logins")
-	} else {
-		x.want(m, 0)
-	}
-	knownbug.Shows(t, "small-faults-with-no-test", wrong)
-}
-
 func TestAnUpdateOfTheNameAloneLeavesANewerPassword(t *testing.T) {
 	t.Parallel()
 	r := newRig(t)

@@ -140,7 +140,7 @@ func entriesOf(offers []offer, now time.Time) []entry {
 			continue
 		}
 		if o.doubt != "" {
-			notice = cmp.Or(notice, "[!] Keystead is unsure: see `keystead status`")
+			notice = cmp.Or(notice, unsure)
 		}
 		onRequest = onRequest || site.RulesOf(o.record.Fields).Says(site.OnRequest)
 		entries, room = append(entries, e), room-len(encoded)-1
@@ -151,7 +151,13 @@ func entriesOf(offers []offer, now time.Time) []entry {
 	if notice == "" {
 		return entries
 	}
-	return slices.Insert(entries, 0, entry{UUID: noticeUUID, Name: notice, StringFields: []map[string]string{}, SkipAutoSubmit: "true"})
+	return slices.Insert(entries, 0, noticeOf(notice))
+}
+
+const unsure = "[!] Keystead is unsure: see `keystead status`"
+
+func noticeOf(notice string) entry {
+	return entry{UUID: noticeUUID, Name: notice, StringFields: []map[string]string{}, SkipAutoSubmit: "true"}
 }
 
 // noticeUUID is no record's, so the notice cannot be updated.
