@@ -10,12 +10,14 @@ import (
 
 	"keystead.example/keystead"
 	"keystead.example/keystead/internal/proto/serverlist"
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/rig"
 	"keystead.example/keystead/lab/wasmtest"
 	"keystead.example/keystead/lab/webdriver"
 )
 
 func TestADeviceInABrowser(t *testing.T) {
+	testrun.Long(t)
 	site, bin := wasmtest.Serve(t), t.TempDir()
 	must(0, rig.Build(t.Context(), "", bin, "cmd/keystead-server"))
 	webdriver.InEach(t, func(t *testing.T, kind webdriver.Kind) {

@@ -4,11 +4,13 @@ import (
 	"os"
 	"testing"
 
+	"keystead.example/keystead/internal/testrun"
 	"keystead.example/keystead/lab/wasmtest"
 	"keystead.example/keystead/lab/webdriver"
 )
 
 func TestInRealBrowsers(t *testing.T) {
+	testrun.Long(t)
 	site := wasmtest.Serve(t)
 	webdriver.InEach(t, func(t *testing.T, kind webdriver.Kind) {
 		site.Open(kind.Start(t, wasmtest.NoProxy(t), t.TempDir())).Run("^Test(Suite|A)", nil)
