@@ -9,17 +9,7 @@ import (
 	"time"
 
 	"keystead.example/keystead"
-	"keystead.example/keystead/internal/knownbug"
 )
-
-// showsIfTriggered expects a story to end well without its trigger, and to show an open bug with it.
-func showsIfTriggered(t *testing.T, bug string, story func(trigger bool) error) {
-	t.Helper()
-	if err := story(false); err != nil {
-		t.Fatalf("without the trigger: %v", err)
-	}
-	knownbug.Shows(t, bug, story(true))
-}
 
 // endsWellEitherWay expects a story to end well, without its trigger and with it.
 func endsWellEitherWay(t *testing.T, story func(trigger bool) error) {
