@@ -19,7 +19,7 @@
 - An old value whose successor the new vault has would conflict with that if accepted. Where the history was purged it comes as a past reserve, which is held and can only join the history.
 - What is purged or discarded in the new vault stays out, since it has a ticket.
 
-**Cost.** A purge or discard must be repeated if a device follows without having synced since, or from a disk that was put back. A moved change that has old values takes a ticket of 8 bytes for each.
+**Cost.** A move [waits](refusing-crossings.md) until all have confirmed each purge and discard. After `--no-sync`, or if a device follows from a disk that was put back, those [must be repeated](bugs/a-move-that-does-not-wait.md). A moved change that has old values takes a ticket of 8 bytes for each.
 
 **Check.** `TestAFollowerDropsNoValueAndMakesNoneCurrent` moves one device of a random history and has two follow. The earlier rule fails within its 100 histories.
 In some 49,000 others no value was dropped or became current. In one, a record whose path had been purged was listed under a held write's name.

@@ -45,4 +45,4 @@ Until it was upgraded, 0.6.0 showed the second acceptance as a conflict, and did
 ## The price
 
 A purge of the history leaves 28 bytes for each change that the record had, until its next one. An undo adds a change, with 28 bytes for each value.
-Purges by earlier releases still go by their clocks, since one cannot tell whether they named all that they had seen.
+Purges by earlier releases went on erasing by their clocks, until [they were read by name](bugs/a-purge-by-a-clock-erases-what-it-never-saw.md) where that can be proved.

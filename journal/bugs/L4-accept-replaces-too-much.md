@@ -16,7 +16,7 @@ With the flag, a chain also survives a checkpoint between two acceptances, which
 
 Whether a `set` ended a held value of its field depended on whether the record needed its path or date from the same held change. It no longer does: see [shared parents](L8-save-overwrites-an-unseen-value.md).
 
-**Tests.** `TestAcceptedPurgeSparesWhatTheOwnerSavedSince`, `TestAcceptingAHeldTwinIsLikeSyncing`, `TestAcceptingOneValueOfAHeldTwinMakesNoSecondRecord`, `TestAcceptedTwinIsNotShownOverALaterValue`,
+**Tests.** `TestAHeldPurgeSparesWhatTheOwnerSavedSince`, `TestAcceptingAHeldTwinIsLikeSyncing`, `TestAcceptingOneValueOfAHeldTwinMakesNoSecondRecord`, `TestAcceptedTwinIsNotShownOverALaterValue`,
 `TestAcceptingAcrossACheckpointMakesNoConflict`, `TestAcceptingCostsInProportionToTheEdits`.
 
 **Changed tests.** Four planted bugs follow the moved code: "accepting overwrites", "accepted purge leaves accepted values as history", "purge names only live changes" and "purge misses a held twin".

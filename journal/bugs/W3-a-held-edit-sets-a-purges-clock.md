@@ -16,3 +16,5 @@ Both name the held changes above that, and a value that a purge names is forgott
 **Later.** An inferred purge (`purgeOnly`) still took the clocks of all that it named. Purges now [go by name](../what-an-edit-has-seen.md): `TestAnInferredPurgeTakesNoClockFromAHeldEdit`.
 
 **Tests.** `TestAHeldEditsClockHasNoSayInThePurgeOfAHistory` and `TestAHeldEditsClockTakesNoHistoryFromWhatOutlivesAPurge`, which failed before.
+
+**Since then** a held purge [is never accepted](../refusing-crossings.md), so the test of an inferred one is gone.

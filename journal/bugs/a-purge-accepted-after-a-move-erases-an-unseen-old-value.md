@@ -11,3 +11,5 @@ State: fixed
 **Fix.** A purge does not follow the parents of a moved change. It names all that its device has, so it erases less only on a device that has just part of the move.
 
 **Tests.** `TestAPurgeAcceptedAfterAMoveSparesAnUnseenOldValue`, in `lab/edits`.
+
+**Since then** a held purge [is never accepted](../refusing-crossings.md), and the code of this fix is gone.

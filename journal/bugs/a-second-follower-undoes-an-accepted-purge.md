@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** Accepting it lists those that the new vault lacks, and no follower brings them.
 
-**Test.** `TestASecondFollowerBringsNothingThatAnAcceptedPurgeHadSeen`.
+**Test.** `TestASecondFollowerHoldsWhatARepeatedPurgeHadNotSeen`.
+
+**Since then** a held purge [is never accepted](../refusing-crossings.md), and the code of this fix is gone.

@@ -11,3 +11,5 @@ State: fixed
 **Fix.** Such an acceptance is refused, unless an edit that replaces the value is accepted with it. An owner who wants only the purge must discard it, and purge the history himself.
 
 **Tests.** `TestAcceptingAPurgeOfTheHistoryErasesNoPresentValue`, in `lab/edits`.
+
+**Since then** a held purge [is never accepted](../refusing-crossings.md), and the code of this fix is gone.

@@ -10,4 +10,6 @@ State: fixed
 
 **Fix.** Such a purge is refused, like one that would end a present value at once. It can be discarded.
 
-**Test.** `TestAFollowersPurgeOfTheHistoryIsRefusedIfItNamesAPresentValue`.
+**Test.** `TestAFollowersPurgeOfTheHistoryIsRefused`.
+
+**Since then** a held purge [is never accepted](../refusing-crossings.md), and the code of this fix is gone.

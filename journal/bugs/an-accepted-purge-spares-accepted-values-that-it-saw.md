@@ -11,3 +11,5 @@ State: fixed
 **Fix.** A copy of a value that a purge has erased is void. See [the decision](../copies-share-their-originals-fate.md).
 
 **Tests.** `TestCarriedWrites` in `lab/edits`.
+
+**Since then** a held purge [is never accepted](../refusing-crossings.md), and the code of this fix is gone.

@@ -101,8 +101,14 @@ var mended string
 func TestKnownBugs(t *testing.T) {
 	for _, c := range []struct{ kind, script string }{
 		{"path", "import-twice 0; rm 0; untrash 0; mv 2; purge-now 1; sync 1; sync 1 1; discard 1; set 0; remove 0 1; set 0; mv 2 4; remove 0"},
-		{"move", "import 0; meet 0; set 1; set 0; untrash 0; move 0; unset 2; undo 2; remove 0 1; accept 2; rm 2; move 2"},
 		{"doubled", "import-twice 0; mv 1; recover 2; set 0; purge-now 2; sync 0 1; purge-now 0; remove 1"},
+		{"path", "create 0; meet 0; purge 1; rm 2; sync 0 1; untrash 0; remove 1 1; accept-twice 1; discard 2; accept 1; sync 0; sync 2; unset 0; remove 1"},
+		{"unpurged", "create 0; meet 0; undo 1; accept-twice 0; purge 2; untrash 0; untrash 1; remove 0; discard 1; accept 2; accept 0 8; sync 0; accept 0; purge 0; set 2; move-early 0"},
+		{"trash", "import 0; meet 0; undo 2; move-early 1; set 2; sync 1; undo 1; remove 2 1; accept-twice 1 8; rm 1; accept 0; meet 0"},
+		{"unsettled", "import-twice 0; set 1; move-early 2; discard 2; accept 0; set 0; remove 2; accept 0; move-early 2"},
+		{"displaced", "create 0; meet 0; purge 0; rm 2; untrash 2; remove 2 1; set 0; move-early 1; set 1; undo 1; sync 0; accept 0"},
+		{"unheld", "import 0; meet 0; purge-history 0; accept-twice 2; set 1 7; set 0 11; purge-history 2 1; set 2 11; unset 2 7; sync 2 1; purge-history 1; move-early 0"},
+		{"path", "import-twice 0; mv 2; import-twice 2 1; purge-now 1; set 2; mv 1; import-twice 1; archive 0; mv 1 1; remove 0"},
 	} {
 		t.Run(c.kind, func(t *testing.T) {
 			var wrong error

@@ -21,7 +21,7 @@ func (s *State) setVoid(c *Change, void bool) {
 func (s *State) Void() []*Change { return slices.SortedFunc(maps.Keys(s.void), NewestFirst) }
 
 // voidLateReserves is for the reserves that an upgrade writes, long after their restore. A purge may have seen that and not
-// them. Any other restore leaves a state in its record.
+// them. Any other restore leaves a state in its record, though a move does not take along one that is held and discarded.
 func (s *State) voidLateReserves(r *Merged) {
 	var reserves []*Change
 	for m := range s.Members(r) {
@@ -35,7 +35,7 @@ func (s *State) voidLateReserves(r *Merged) {
 		return ok && !w.Dead()
 	})
 	for _, c := range reserves {
-		s.setVoid(c, purged && c.Applied() && !slices.ContainsFunc(c.AppendLive(nil), func(w Write) bool { return !w.IsReserve() }))
+		s.setVoid(c, purged && c.Applied() && c.Header().Flags&codec.ChangeMoved == 0 && !slices.ContainsFunc(c.AppendLive(nil), func(w Write) bool { return !w.IsReserve() }))
 	}
 }
 

@@ -328,11 +328,11 @@ func (m *mover) notePurgedHistory(beside records.Write, purged []codec.Mention) 
 
 // ranksOf returns new clocks for a record's changes. They alone must keep the order, since the IDs that broke ties will change.
 func ranksOf(r *records.Merged) map[*records.Change]uint64 {
-	ranks := map[*records.Change]uint64{}
+	ranks, conflict := map[*records.Change]uint64{}, hasConflict(r)
 	var before *records.Change
 	for _, c := range slices.Backward(inOrder(r)) {
 		ranks[c] = ranks[before]
-		if before == nil || r.Tally().Conflicts > 0 || before.Source().Edit != c.Source().Edit || before.Header().Clock != c.Header().Clock {
+		if before == nil || conflict || r.Tally().Conflicts > 0 || before.Source().Edit != c.Source().Edit || before.Header().Clock != c.Header().Clock {
 			ranks[c]++
 		}
 		before = c
@@ -343,10 +343,18 @@ func ranksOf(r *records.Merged) map[*records.Change]uint64 {
 // inOrder returns a record's changes as its history lists them, unless the logical clocks decide what a conflict shows.
 func inOrder(r *records.Merged) []*records.Change {
 	changes := slices.SortedFunc(r.All(), records.NewestFirst)
-	for of := range r.Heads(nil).ByKey() {
-		if of.Conflicting() {
-			return changes
-		}
+	if hasConflict(r) {
+		return changes
 	}
 	return records.ByDate(changes)
+}
+
+// hasConflict reports whether some key has different values, in the trash too.
+func hasConflict(r *records.Merged) bool {
+	for of := range r.Heads(nil).ByKey() {
+		if of.Conflicting() {
+			return true
+		}
+	}
+	return false
 }
