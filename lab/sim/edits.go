@@ -149,7 +149,13 @@ func (d *device) purge(l *line) error {
 		noted.Buries = d.behindPlanted(state, noted)
 		noted.Replaces = append(noted.Replaces, noted.Buries...)
 		if r := state.Lookup(noted.Path); r != nil && d.w.model.OldErasing {
-			return edit.Draft(state, now, d.random, func(e *edit.Editor) error { e.PurgeByClock(r); return nil })
+			return edit.Draft(state, now, d.random, func(e *edit.Editor) error {
+				e.PurgeByClock(r)
+				// Those releases erased all up to the clock. Today's merge does so only behind a change that is absent.
+				blind := edit.Staged{Cell: codec.Cell{Key: codec.KeyPurge, Value: codec.NumberValue(1)}, Replaces: []codec.ChangeID{{0: 1}}, Fresh: true}
+				e.Emit(e.Header(r.ID(), 1), []edit.Staged{blind}, nil)
+				return nil
+			})
 		}
 		return edit.Purge(state, now, d.random, noted.Path)
 	})
