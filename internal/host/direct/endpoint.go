@@ -101,6 +101,7 @@ func New(config Config) *Endpoint {
 		config: config, id: newNodeID(config.Self), changed: make(chan struct{}, 1), knocks: newKnockLimit(),
 		links: map[nodeID]*link{}, calls: map[nodeID]*call{}, dialling: map[nodeID]bool{},
 		barred: map[nodeID]bool{}, expected: map[netip.AddrPort]bool{}, cards: map[Tag]*card{},
+		mirror: mirror{turn: make(chan struct{}, 1)},
 	}
 	e.ctx, e.stop = context.WithCancel(context.Background())
 	for _, addr := range config.Peers {

@@ -28,7 +28,7 @@ type mirror struct {
 	stale   atomic.Bool
 	pending sync.Map // reflector.ID to chan netip.AddrPort
 
-	mu       sync.Mutex // held for a whole observation, so that callers share it
+	turn     chan struct{} // held for a whole observation, so that callers share it
 	at       time.Time
 	observed []netip.AddrPort
 }
@@ -43,8 +43,12 @@ func (m *mirror) answered(id reflector.ID, observed netip.AddrPort) {
 // observe returns the socket's address as each of the relays sees it.
 func (e *Endpoint) observe(ctx context.Context, relays []*Relay) []netip.AddrPort {
 	m := &e.mirror
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	select {
+	case m.turn <- struct{}{}:
+		defer func() { <-m.turn }()
+	case <-ctx.Done():
+		return nil
+	}
 	if !m.stale.Swap(false) && time.Since(m.at) < observedFor {
 		return m.observed
 	}
