@@ -13,6 +13,9 @@ func trio(t *testing.T) (nodes []*node, signals func() int64) {
 		n := startAs(t, Tag{i + 1}, loopback(t))
 		n.SetNeed(Need{Spared: []Tag{{(i+1)%3 + 1}, {(i+2)%3 + 1}}}, false)
 		n.Meet(secretA)
+		for n.socket.Load() == nil { // Until then it ignores an offer, and an unanswered one is not repeated.
+			time.Sleep(time.Millisecond)
+		}
 		nodes = append(nodes, n)
 	}
 	return nodes, joinChannel(t, false, nodes...).Load
