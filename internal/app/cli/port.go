@@ -200,7 +200,7 @@ func (a *app) exportCmd() *cobra.Command {
 			out.Force = false // An earlier export's later parts may still be there.
 		}
 		earlier, err := ask(a, ops.WrittenFiles)
-		if err != nil {
+		if err != nil && !errors.Is(err, keystead.ErrDamaged) { // The remains of a folder are short, and replace no file.
 			return fmt.Errorf("export: %w", err)
 		}
 		if err := a.finish(); err != nil {
