@@ -109,6 +109,8 @@ func TestKnownBugs(t *testing.T) {
 		{"displaced", "create 0; meet 0; purge 0; rm 2; untrash 2; remove 2 1; set 0; move-early 1; set 1; undo 1; sync 0; accept 0"},
 		{"unheld", "import 0; meet 0; purge-history 0; accept-twice 2; set 1 7; set 0 11; purge-history 2 1; set 2 11; unset 2 7; sync 2 1; purge-history 1; move-early 0"},
 		{"path", "import-twice 0; mv 2; import-twice 2 1; purge-now 1; set 2; mv 1; import-twice 1; archive 0; mv 1 1; remove 0"},
+		{"unpurged", "import 0; rm 0; sync 2; restore 2; sync 2 1; purge-history 1 1; sync 2 1; set 1; purge 2; remove 0"},
+		{"displaced", "import-twice 0; set 2 3; move-early 1; set 1 3; accept 2; accept 0; sync 1 1; unset 1 11; remove 2; undo 1"},
 	} {
 		t.Run(c.kind, func(t *testing.T) {
 			var wrong error

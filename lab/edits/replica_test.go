@@ -96,6 +96,10 @@ func (r replica) recovered(kept ...store) store {
 	for _, peer := range kept {
 		d.ShowsChain(peer.(replica).Device)
 	}
+	if kept != nil { // Nothing could be confirmed by the device whose place it takes.
+		replica{d}.exchange(kept[0])
+		d.Removes(r.ID())
+	}
 	return replica{d}
 }
 

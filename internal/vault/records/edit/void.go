@@ -18,6 +18,11 @@ func (e *Editor) leaveStubs(purged []*records.Change) {
 		if c.Revives() {
 			e.stubs = append(e.stubs, codec.StubOf(c.ID()).OfRevival(), codec.StubOf(e.State.FirstOf(c.ID())).OfRevival())
 		}
+		if slices.ContainsFunc(c.AppendLive(nil), func(w records.Write) bool { return w.IsReserve() && w.Unset() }) {
+			for id := range c.Header().ParentIDs() { // A checkpoint forgets a reserve once it is dropped.
+				e.stubs = append(e.stubs, codec.StubOf(id))
+			}
+		}
 	}
 }
 
