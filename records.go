@@ -122,6 +122,8 @@ type Value struct {
 	Current  bool      `json:"current"` // the value that is shown
 	// WasHeld marks, in a history, a value that a removal would hold had it not been replaced. A thief may have written it.
 	WasHeld bool `json:"was_held,omitempty"`
+	// Imported marks a value that an import has set beside the record's own, as a conflict.
+	Imported bool `json:"imported,omitempty"`
 }
 
 // Conflict lists the concurrent values of one field, the shown one first.
@@ -461,7 +463,7 @@ func (v *Vault) publicValue(x records.Value) Value {
 		device = fmt.Sprintf("%s (via %s)", v.deviceName(*x.AcceptedOf), device)
 	}
 	return Value{
-		ID: x.ID, Path: x.Path, Field: x.Field, Value: x.Value, Unset: x.Unset, Current: x.Current, WasHeld: x.Unapplied,
+		ID: x.ID, Path: x.Path, Field: x.Field, Value: x.Value, Unset: x.Unset, Current: x.Current, WasHeld: x.Unapplied, Imported: x.Rival,
 		Device: device, DeviceID: x.Writer.String(), Time: recordTime(x.Time), Edit: Edit(x.Origin.Rev.String()),
 	}
 }

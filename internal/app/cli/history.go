@@ -45,7 +45,7 @@ func (v Value) row() []string {
 	} else if v.Text != nil {
 		text = *v.Text
 	}
-	return []string{prose.ShortID(v.ID), prose.Stamp(v.Time), v.Device, v.Field, text, prose.When(v.Current, "(current)") + prose.When(v.WasHeld, "(never accepted)")}
+	return []string{prose.ShortID(v.ID), prose.Stamp(v.Time), v.Device, v.Field, text, prose.When(v.Current, "(current)") + prose.When(v.WasHeld, "(never accepted)") + prose.When(v.Imported, "(imported)")}
 }
 
 func (v Value) rowWithPath() []string { return slices.Insert(v.row(), 3, v.Path) }
@@ -155,7 +155,7 @@ func (a *app) resolveCmd() *cobra.Command {
 	})
 	fieldFlag(cmd, &field, "")
 	revealFlag(cmd, &reveal)
-	cmd.Flags().StringVar(&keep, "keep", "", "keep the value that is \"current\", or from this `device` (default: ask)")
+	cmd.Flags().StringVar(&keep, "keep", "", "keep the value that is \"current\" or \"imported\", or from this `device` (default: ask)")
 	return cmd
 }
 
@@ -185,7 +185,7 @@ func (a *app) pickValue(c keystead.Conflict, keep string, reveal bool) (string, 
 		return "", cmp.Or(err, console.ErrDeclined)
 	}
 	matches := slices.DeleteFunc(slices.Clone(c.Values), func(v keystead.Value) bool {
-		return !names.Same(v.Device, keep) && !hasID(v, keep) && (keep != "current" || !v.Current)
+		return !names.Same(v.Device, keep) && !hasID(v, keep) && (keep != "current" || !v.Current) && (keep != "imported" || !v.Imported)
 	})
 	if len(matches) != 1 {
 		return "", exit.WithHint(fmt.Errorf("--keep fits %s of %q", prose.Count(len(matches), "value"), c.Path),

@@ -107,7 +107,7 @@ func (it *item) custom(name, value string) string {
 	if it.ours || !site.Governs(cleanName(name), value) {
 		return it.store(name, value)
 	}
-	stored := it.store("custom "+cleanName(name), value)
+	stored := it.store(site.CustomPrefix+cleanName(name), value)
 	it.doubt("its custom field %q has no say in where it is filled in, so it is kept in %q", cleanName(name), stored)
 	return stored
 }

@@ -43,11 +43,11 @@ func (a Apart) Fields(h Heads) map[string]string {
 	return renamed.Fields()
 }
 
-// shownSites returns the site of the first address in each field.
+// shownSites returns the site of the first address in each field, unless that is an import's rival.
 func shownSites(h Heads) (byKey map[string]site.Site) {
 	byKey = map[string]site.Site{}
 	for _, w := range slices.Backward(h) {
-		if saved, ok := w.address(); ok {
+		if saved, ok := w.address(); ok && !w.IsRival() {
 			byKey[w.Key] = saved
 		}
 	}

@@ -38,6 +38,7 @@ type Value struct {
 	Unset, Current         bool
 	Replaced               bool  // it is history, and neither current nor in conflict
 	Unapplied              bool  // it is of HeldPast
+	Rival                  bool  // an import has set it beside the record's own
 	Time                   int64 // when it was written, even if it was imported later
 	Origin                 Origin
 	// Writer is Origin's author, or if the value is a held copy, the author of its original.
@@ -71,7 +72,7 @@ const OfHistory = "history"
 func (w Write) Show(path string, current bool) Value {
 	v := Value{
 		ID: w.Handle(), Path: path, Field: strings.Clone(codec.Label(w.Key)), Unset: w.Unset(), Current: current, Replaced: w.Dead() || w.Of.outdated && !current,
-		Time: w.Of.Header().Time, Origin: w.Of.src.Origin, Writer: w.Of.writer(), Untold: w.Of.untold(),
+		Time: w.Of.Header().Time, Origin: w.Of.src.Origin, Writer: w.Of.writer(), Untold: w.Of.untold(), Rival: w.IsRival(),
 	}
 	switch {
 	case w.Unset():

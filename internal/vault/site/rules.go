@@ -24,6 +24,9 @@ const (
 	FieldExpires = "expires"
 )
 
+// CustomPrefix goes before the name of an imported custom field that would otherwise be an address or a rule.
+const CustomPrefix = "custom "
+
 // The ways in which an address matches a page.
 const (
 	MatchDomain = "domain" // its host and the subdomains of that, which is the default

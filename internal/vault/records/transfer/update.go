@@ -19,9 +19,12 @@ type diff struct {
 	rivals  []codec.Cell // go beside them, as conflicts
 	// echoes are values that both sides have come to by themselves. They are written so that the next import knows them.
 	echoes []codec.Cell
-	since  int64 // the item's date at the last import
-	later  bool  // it has a later one now
-	moved  bool  // it has another path than at the last import, and than the record
+	// along are the values that both have, if an address is among the rivals. They are written with it, or else its site would
+	// not get them once the owner has chosen it.
+	along []codec.Cell
+	since int64 // the item's date at the last import
+	later bool  // it has a later one now
+	moved bool  // it has another path than at the last import, and than the record
 }
 
 // comparison is the work of compare on one entry.
@@ -112,7 +115,7 @@ func (c comparison) run() {
 				d.echoes = append(d.echoes, cell)
 			}
 		case d.since != 0 && !d.later && (purged && (c.older || !known && !governs(cell)) || c.older && c.had(cell)): // An earlier import has brought it.
-		case c.ruleless && len(c.heads.Of(cell.Key)) == 0 && c.narrows(cell):
+		case c.ruleless && (len(c.heads.Of(cell.Key)) == 0 && c.narrows(cell) || untouched && c.relabels(cell)):
 			repairs = append(repairs, cell)
 		default:
 			changesFilling = changesFilling || c.changesFilling(cell, ours)
@@ -133,6 +136,24 @@ func (c comparison) run() {
 		}
 	}
 	d.updates = append(d.updates, repairs...)
+	if slices.ContainsFunc(d.rivals, func(o codec.Cell) bool { return o.IsValue() && governs(o) && site.IsField(o.Key[1:]) }) {
+		d.along, d.echoes = c.unchanged(), nil
+	}
+}
+
+// unchanged returns those of the entry's fields that the record has already, and that are not among the rivals.
+func (c comparison) unchanged() (cells []codec.Cell) {
+	rivals := map[string]bool{}
+	for _, cell := range c.diff.rivals {
+		rivals[cell.Key] = true
+	}
+	for name, value := range c.Fields {
+		cell := codec.FieldCell(name, value)
+		if !rivals[cell.Key] && slices.ContainsFunc(c.heads.Of(cell.Key), func(w records.Write) bool { return w.Same(cell) }) {
+			cells = append(cells, cell)
+		}
+	}
+	return cells
 }
 
 // had reports whether the record has ever had a value under its key, even as a held one.
@@ -152,6 +173,26 @@ func (c comparison) narrows(cell codec.Cell) bool {
 		return false
 	}
 	return cell.Key[0] == codec.TagField && !cell.Unset() && site.IsRule(name) && !site.IsPattern(name)
+}
+
+// relabels reports whether a cell takes out of the addresses a value that was none, or puts it where it belongs.
+// Releases up to 0.7.0 made addresses of Bitwarden's patterns, and of custom fields named "url".
+func (c comparison) relabels(cell codec.Cell) bool {
+	for name, value := range c.Fields {
+		if !site.IsPattern(name) && !strings.HasPrefix(name, site.CustomPrefix+"url") {
+			continue
+		}
+		if cell.Unset() && site.IsField(cell.Key[1:]) && c.shown(cell.Key[1:]) == value {
+			return true
+		}
+		wasAddress := func(w records.Write) bool {
+			return w.Key[0] == codec.TagField && site.IsField(w.Key[1:]) && w.Value == value
+		}
+		if cell.Key == fieldKey(name) && len(c.heads.Of(cell.Key)) == 0 && slices.ContainsFunc(c.ours, wasAddress) {
+			return true
+		}
+	}
+	return false
 }
 
 func (c comparison) shown(field string) string {
@@ -225,7 +266,7 @@ func emitDiff(e *edit.Editor, st *step) error {
 		e.Change(r, writes, nil)
 	})
 	var absent, rivals []edit.Staged
-	for _, c := range d.rivals {
+	for _, c := range slices.Concat(d.rivals, d.along) {
 		c.Flags |= codec.WriteRival
 		w := edit.Staged{Cell: c, Fresh: true}
 		for _, old := range h.Of(c.Key) {

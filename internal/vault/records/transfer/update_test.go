@@ -11,6 +11,7 @@ import (
 
 	"keystead.example/keystead/internal/lists"
 	"keystead.example/keystead/internal/vault/records"
+	"keystead.example/keystead/internal/vault/records/codec"
 	"keystead.example/keystead/internal/vault/records/edit"
 	"keystead.example/keystead/internal/vault/records/recordstest"
 	"keystead.example/keystead/internal/vault/records/transfer"
@@ -142,6 +143,72 @@ func TestAnotherSiteGetsNothingUntilTheOwnerChooses(t *testing.T) {
 	d.Choose(lists.Map(d.Conflicts(), func(c records.Conflict) records.Value { return c.Values[0] })...)
 	wantOutcome(d, transfer.Conflicted, item(30, "three", "url", "https://other.test"))
 	recordstest.Equal(t, "after another export", filledAt(d, "bank.test"), []string{"one"})
+	d.Choose(lists.Map(d.Conflicts(), func(c records.Conflict) records.Value { return c.Values[1] })...)
+	recordstest.Equal(t, "once chosen", d.Logins(recordstest.Must(site.ParsePage("other.test")))[0].Fields, item(0, "three", "url", "https://other.test").Fields)
+}
+
+func TestAFurtherAddressWorksOnceChosen(t *testing.T) {
+	eachVault(t, func(d *recordstest.Device, between func()) {
+		d.Load(item(10, "one"))
+		wantOutcome(d, transfer.Conflicted, item(20, "one", "url2", "https://other.test"))
+		recordstest.Equal(t, "before", [][]string{filledAt(d, "bank.test"), filledAt(d, "other.test")}, [][]string{{"one"}, nil})
+		d.Choose(d.Conflicts()[0].Values[1])
+		between()
+		recordstest.Equal(t, "after", [][]string{filledAt(d, "bank.test"), filledAt(d, "other.test")}, [][]string{{"one"}, {"one"}})
+		wantOutcome(d, transfer.Updated, item(30, "two", "url2", "https://other.test"))
+		recordstest.Equal(t, "updated", [][]string{filledAt(d, "bank.test"), filledAt(d, "other.test")}, [][]string{{"two"}, {"two"}})
+	})
+}
+
+func TestANewSiteIsSettledEitherWay(t *testing.T) {
+	for side, chosen := range []string{"bank.test", "other.test"} {
+		eachVault(t, func(d *recordstest.Device, between func()) {
+			d.Load(item(10, "one"))
+			wantOutcome(d, transfer.Conflicted, item(20, "one", "url", "https://other.test"))
+			d.Choose(d.Conflicts()[0].Values[side])
+			between()
+			recordstest.Equal(t, chosen, filledAt(d, chosen), []string{"one"})
+			recordstest.Equal(t, "exported", transfer.Export(d.State)[0].Fields, item(0, "one", "url", "https://"+chosen).Fields)
+			d.PurgeHistory("bank")
+			recordstest.Equal(t, "after a purge of the history", filledAt(d, chosen), []string{"one"})
+		})
+	}
+}
+
+func TestOursStaysCurrentIfARecordIsRebuiltBeforeTheChoice(t *testing.T) {
+	for _, field := range []string{"url", "url2"} {
+		d := recordstest.NewDevice(t, 1)
+		d.Load(item(10, "one"))
+		d.Load(item(20, "two", field, "https://other.test"))
+		exported := recordstest.NewDevice(t, 2)
+		exported.Load(transfer.Export(d.State)...)
+		for _, next := range []*recordstest.Device{exported, recordstest.Moved(t, 3, recordstest.Former(d.State))} {
+			bank := filledAt(next, "bank.test")
+			if field == "url2" { // The file's password is for this site too, so it may stay a side of a conflict.
+				bank = bank[:1]
+			}
+			recordstest.Equal(t, field, [][]string{bank, filledAt(next, "other.test")}, [][]string{{"one"}, nil})
+			recordstest.Equal(t, "theirs is kept", recordstest.Remembers(next.State, "two"), true)
+		}
+	}
+}
+
+func FuzzMark(f *testing.F) {
+	f.Add("i\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x05\x05Other\x06item-1", "sixteen byte key and a digest")
+	f.Fuzz(func(t *testing.T, mark, ledger string) {
+		d := recordstest.NewDevice(t, 1)
+		d.Set("bank", "password", "ours")
+		d.Save(edit.Draft(d.State, d.Now, d.Random, func(e *edit.Editor) error {
+			for id, c := range map[uint64]codec.Cell{d.Lookup("bank").ID(): {Key: codec.KeySource, Value: mark}, records.NotesRecord: {Key: "v1", Value: ledger}} {
+				if c.Valid() {
+					e.Emit(e.Header(id, 1), []edit.Staged{{Cell: c, Fresh: true}}, nil)
+				}
+			}
+			return nil
+		}))
+		d.Load(item(10, "one"))
+		recordstest.Equal(t, "ours", recordstest.Must(d.Get("bank")).Fields["password"], "ours")
+	})
 }
 
 func TestWhatWasDeletedHereStaysDeleted(t *testing.T) {
@@ -195,13 +262,13 @@ func TestAnUndoneImportCanBeMadeAgain(t *testing.T) {
 
 func TestARecordOfAnEarlierReleaseIsFoundAndGetsItsRules(t *testing.T) {
 	d := recordstest.NewDevice(t, 1)
-	old := item(10, "one")
+	old := item(10, "one", "url2", "https://forum.test")
 	old.Source = transfer.Source{}
 	d.Load(old)
 	d.Move("bank", "moved")
-	wantOutcome(d, transfer.Updated, item(10, "one", "url match", "never"))
-	recordstest.Equal(t, "filled", filledAt(d, "bank.test"), []string(nil))
-	wantOutcome(d, transfer.Updated, item(20, "two", "url match", "never"))
+	wantOutcome(d, transfer.Updated, item(10, "one", "url match", "never", "custom url", "https://forum.test"))
+	recordstest.Equal(t, "filled", append(filledAt(d, "bank.test"), filledAt(d, "forum.test")...), []string(nil))
+	wantOutcome(d, transfer.Updated, item(20, "two", "url match", "never", "custom url", "https://forum.test"))
 	d.Move("moved", "bank")
 	wantPasswords(d, "two")
 }
