@@ -8,7 +8,6 @@ State: open
 |---|---|
 | `sync` can pass its `--timeout`: by up to 3 s beside a stopped daemon, or by a large vault's merge | A measured time |
 | A move made by 0.6.0 is known to a locked device only after its next unlock, so its backups until then do not warn | A stored folder |
-| If a file that 0.6.0 imported is imported again, an entry whose path or custom field is now read differently is added again | A stored folder |
 | A full disk quota, which free space does not show, ends a mailbox's start | A file system with quotas |
 
 ## Seen while fixing others

@@ -273,6 +273,14 @@ func TestARecordOfAnEarlierReleaseIsFoundAndGetsItsRules(t *testing.T) {
 	wantPasswords(d, "two")
 }
 
+func TestAnEntryThatAnEarlierReleaseReadDifferentlyIsNotAddedAgain(t *testing.T) {
+	d := recordstest.NewDevice(t, 1)
+	old := item(10, "one")
+	old.Path, old.Source = "mail.example", transfer.Source{}
+	d.Load(old)
+	wantOutcome(d, transfer.Duplicate, item(10, "one"))
+}
+
 func TestTwoItemsOfOneNameStayTwo(t *testing.T) {
 	d := recordstest.NewDevice(t, 1)
 	other := item(20, "two")
