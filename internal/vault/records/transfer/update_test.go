@@ -193,6 +193,33 @@ func TestOursStaysCurrentIfARecordIsRebuiltBeforeTheChoice(t *testing.T) {
 	}
 }
 
+// Whatever another device does meanwhile, both end alike, its edit is not replaced, and the file's value is not lost.
+func TestAnImportThatCrossesAnotherCommand(t *testing.T) {
+	commands := map[string]func(*recordstest.Device){
+		"save":   func(d *recordstest.Device) { d.Set("bank", "password", "ours") },
+		"move":   func(d *recordstest.Device) { d.Move("bank", "moved") },
+		"delete": func(d *recordstest.Device) { d.Remove("bank") },
+		"purge":  func(d *recordstest.Device) { d.Purge("bank") },
+	}
+	for name, command := range commands {
+		for _, later := range []transfer.Entry{item(20, "theirs"), item(20, "theirs", "url", "https://other.test"), row("theirs")} {
+			a, b := recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)
+			a.Load(item(10, "first"))
+			recordstest.Meet(a, b)
+			a.Load(later)
+			command(b)
+			recordstest.Meet(a, b)
+			b.Compact()
+			all := transfer.Export(a.State)
+			recordstest.Equal(t, name, transfer.Export(b.State), all)
+			recordstest.Equal(t, name+": records, theirs, the first", []any{len(all), recordstest.Remembers(b.State, "theirs"), recordstest.Remembers(b.State, "first")},
+				[]any{1, true, name != "purge"})
+			recordstest.Equal(t, name+": ours is shown", all[0].Fields["password"] == "ours", name == "save")
+			recordstest.Equal(t, name+": the owner is asked", len(b.Conflicts()) > 0, name != "move" || later.Source.ID == "" || later.Fields["url"] != "https://bank.test")
+		}
+	}
+}
+
 func FuzzMark(f *testing.F) {
 	f.Add("i\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x05\x05Other\x06item-1", "sixteen byte key and a digest")
 	f.Fuzz(func(t *testing.T, mark, ledger string) {
