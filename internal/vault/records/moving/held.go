@@ -255,11 +255,14 @@ func (b *bringing) inPlaceOf(w records.Write) []codec.ChangeID {
 	} else if b.wanted[w.Slot()] {
 		ids = []codec.ChangeID{b.hold(w, edit.DistinctIDs(slices.Concat(b.replaced(w), b.ousted(w), b.removedBefore(w))))}
 	} else if ids = b.counterparts(w); ids == nil {
-		if ids = b.replaced(w); w.IsValue() && w.Of.Applied() {
+		if ids = b.replaced(w); (w.IsValue() || w.Key == codec.KeyPath) && w.Of.Applied() {
 			ids = append(ids, w.Of.ID()) // See bridge.
 		}
 	} else {
 		ids = append(ids, b.bridgeNow(w, ids)...)
+		if w.Of.Header().Flags&codec.ChangeKept != 0 { // It stands for the equal values of all twins.
+			ids = append(ids, slices.DeleteFunc(b.replaced(w), func(id codec.ChangeID) bool { return b.to.Change(id) == nil || !b.to.Change(id).Applied() })...)
+		}
 	}
 	b.made[w.Slot()] = ids
 	return ids
