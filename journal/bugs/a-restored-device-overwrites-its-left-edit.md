@@ -12,7 +12,7 @@ The scenarios had missed it, since their backups always had the parent.
 
 **Fix.** The revision is parked, and goes back into the slot. [The design](../a-slot-is-left-only-when-all-is-kept.md) has the options and numbers.
 
-**Two faults of that fix.** A copied device ended the parking after its step's upkeep, so a read could come before the held copy (`a-parked-edit-is-handed-over-at-once`).
+**Three faults of that fix.** A locked device kept the doubt `no-key` for such an edit after a peer had brought it and its key (`TestALockedDeviceEndsTheDoubtOfALeftEditThatAPeerBrings`). A copied device ended the parking after its step's upkeep, so a read could come before the held copy (`a-parked-edit-is-handed-over-at-once`).
 And the wait for the parent ended after seven days by the clock, at the first peer's answer. An edit was then held although another peer had its parent (`TestNoClockEndsTheDoubtOfAnEditThatItsOwnSlotAnnounced`).
 
 **Another way,** found by trying ten things that a disk can forget against five things that its owner does next: the disk goes back to before it knew any of its present peers. A writer opens its own head only through a reader that it knows, so it could not read the slot, and wrote over it or abandoned it.

@@ -29,3 +29,23 @@ func TestARecoveryKeepsALeftEditWhoseGrantIsLate(t *testing.T) {
 	}
 	restored.ExpectHeld("bank")
 }
+
+func TestALockedDeviceEndsTheDoubtOfALeftEditThatAPeerBrings(t *testing.T) {
+	_, d := replicatest.NewVault(t, 3)
+	laptop, phone, restored := d[0], d[1], d[0].Reopened()
+	phone.Removes(d[2].ID())
+	phone.Put("mail")
+	replicatest.Meet(phone, laptop)
+	laptop.Put("bank")
+	replicatest.Meet(phone, laptop)
+
+	restored.HoldOrphan(laptop.LastEdit(t))
+	restored.Step()
+	restored.Lock()
+	for range 3 {
+		replicatest.Meet(phone, restored)
+	}
+	if restored.Doubts(status.NoKey) {
+		t.Errorf("with the edit and its grant, it lacks %+v", restored.Reporter.Lacks())
+	}
+}
