@@ -26,4 +26,14 @@
 | with parking | the first | 31 | 150 | 0 |
 | with parking | any | 39 | 197 | 0 |
 
+These were measured again on fresh seeds, with jumps of days. A third or more of the runs take new keys at once after each restore:
+
+| Programs | Runs | Restores | Left edits | Runs with an avoidable loss | Runs that met the limit below |
+|---|--:|--:|--:|--:|--:|
+| with parking | 147 | 630 | 3,039 | 0 | 2 |
+| with the later fixes; a disk may also forget its own removal or change of servers | 88 | 385 | 1,811 | [1](bugs/an-untraced-left-edit-is-lost-after-many-renewals.md) | 2 |
+
+In the first row, one more run reported an edit that was held, and two ended with a suspended device, which still had its records. The harness was mended for both.
+The study once saw `sync` keep exiting 4, and guessed that an edit was parked again at each run. So each is parked only once. No run here showed it, but for a device whose only peer was suspended, and no script fails without that rule.
+
 **The limit.** A peer confirms an edit, its author empties the slot, and then both disks are put back. No copy is left, and there may be no sign. Every byte is as if the edit had never been made.
