@@ -5,7 +5,7 @@ State: open
 **Found by** the harness of [restores on real programs](../a-slot-is-left-only-when-all-is-kept.md), in one run of 88.
 
 **How it shows.** Two devices are put back six times between them, and each time run `renew --no-sync`. One restore also forgets a change of servers, which the other device had followed.
-The first device saves, and its `sync` says that the edit is left. It is put back to just after its last renewal, and renews again. In the end the two agree and exit 0, and neither shows nor holds the edit. Seven edits of earlier keys are held, as they should be.
+The first device saves, and its `sync` says that the edit is left. It is put back to just after its last renewal, and renews again. In the end the two agree and exit 0, and neither shows nor holds the edit. Eight records of earlier keys are held, as they should be.
 
 **Cause.** Not traced. The `sync` that left the edit also first heard of the other device's renewals, which moves the vault's address. A guess is that the slot then lay at an address which `PlacesOfAbandoned` does not give: that returns two at most.
 
