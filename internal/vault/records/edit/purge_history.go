@@ -135,7 +135,7 @@ func (e erasing) spareDates() {
 }
 
 // leftovers returns, by key, the live writes that have an old value or name: removals, reserves of anything but a
-// present value, and held writes, all of which have been discarded. It spares one that would take a value of another record with it.
+// present value, an import's hash of its values, and held writes, all of which have been discarded. It spares one that would take a value of another record with it.
 func (e erasing) leftovers() map[string]records.Heads {
 	byKey, spill := map[string]records.Heads{}, SpillFrom(e.State, e.r)
 	spill.orHeld = true
@@ -147,7 +147,7 @@ func (e erasing) leftovers() map[string]records.Heads {
 			plain := w.Plain()
 			isSet := e.heads.Has(plain.Key)
 			present := isSet && c.Applied() && (!w.IsReserve() || plain.Valid() && e.heads.Of(plain.Key)[0].Same(plain.Cell))
-			if (plain.Content() || w.Key == codec.KeyPath && isSet) && !present && (!isSet || !w.Unset()) {
+			if w.Key == codec.KeyImported && c.Imported() || (plain.Content() || w.Key == codec.KeyPath && isSet) && !present && (!isSet || !w.Unset()) {
 				byKey[w.Key] = append(byKey[w.Key], w)
 			}
 		}
@@ -168,7 +168,7 @@ func (e erasing) mustStay(leftovers records.Heads) bool {
 func (e erasing) replace(leftovers records.Heads) (id codec.ChangeID, needed bool) {
 	key := leftovers[0].Key
 	h, next := e.Header(e.r.ID(), 1), Staged{Cell: codec.UnsetCell(key), Fresh: true}
-	if needed = e.heads.Has(key) && !leftovers[0].IsReserve(); needed {
+	if needed = e.heads.Has(key) && !leftovers[0].IsReserve() && key != codec.KeyImported; needed {
 		present := e.heads.Of(key)
 		h.Flags, h.Clock, h.Time = codec.ChangeKept, present[0].Of.Header().Clock, present[0].Of.Header().Time
 		next, leftovers = Staged{Cell: e.copyOf(present[0]), Fresh: present[0].Prior == 0}, slices.Concat(present, leftovers)
