@@ -130,7 +130,7 @@ func unmovable(from moving.Former) (warnings []string) {
 // asFormer runs f under the lock, on the vault as one that is being left.
 func (v *Vault) asFormer(f func(*core.Core, moving.Former) error) error {
 	return v.driver.View(func(c *core.Core) error {
-		s, err := c.Replica.Shown()
+		s, err := c.Replica.ShownForMove()
 		if err != nil {
 			return err
 		}

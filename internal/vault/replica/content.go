@@ -108,21 +108,37 @@ func (r *Replica) Shown() (*records.State, error) {
 	}
 	parts, _ := r.unfinished.Hidden()
 	stranded := r.carried.Stranded()
-	return r.current.ShowOther(len(parts)+len(stranded), func() (*records.State, error) {
-		before := r.checkpoints.Latest(slices.DeleteFunc(slices.Clone(r.checkpoints.Usable()), func(k *checkpoint.Checkpoint) bool { return r.basis.CoversAny(parts, k) }))
-		nodes := slices.DeleteFunc(r.lineage.Outside(before), func(n *history.Node) bool { return slices.Contains(parts, n) })
-		if snapshots := r.carried.SnapshotsAmong(stranded); snapshots != nil {
-			return r.reader.ReplaySound(before, nodes, snapshots, r.batchesOf(stranded))
-		}
-		whole, err := r.reader.ReplayAs(before, nodes, r.lineage.JudgeNow(), r.batchesOf(stranded)...)
-		if err != nil {
-			return nil, err
-		}
-		if r.checkpoints.Holes().Digest != nil {
-			r.reader.DoWithoutHoles(whole.State)
-		}
-		return whole.State, nil
-	})
+	return r.current.ShowOther(len(parts)+len(stranded), func() (*records.State, error) { return r.mergeShown(parts, stranded) })
+}
+
+// ShownForMove is Shown for a vault that is being left. It also has, as held, the edits that came without their parents.
+// They would wait here for a peer's answer, and the next vault has no other way to get them.
+func (r *Replica) ShownForMove() (*records.State, error) {
+	shown, err := r.Shown()
+	orphans := r.carried.Orphans()
+	if err != nil || len(orphans) == 0 {
+		return shown, err
+	}
+	parts, _ := r.unfinished.Hidden()
+	orphans = slices.DeleteFunc(orphans, func(o carried.Entry) bool { return !o.IsEdit() || r.local.Graph.Holds(o.Ref) })
+	return r.mergeShown(parts, append(r.carried.Stranded(), orphans...))
+}
+
+// mergeShown merges the history without the parts of unfinished edits, and with some carried edits.
+func (r *Replica) mergeShown(parts []*history.Node, more []carried.Entry) (*records.State, error) {
+	before := r.checkpoints.Latest(slices.DeleteFunc(slices.Clone(r.checkpoints.Usable()), func(k *checkpoint.Checkpoint) bool { return r.basis.CoversAny(parts, k) }))
+	nodes := slices.DeleteFunc(r.lineage.Outside(before), func(n *history.Node) bool { return slices.Contains(parts, n) })
+	if snapshots := r.carried.SnapshotsAmong(more); snapshots != nil {
+		return r.reader.ReplaySound(before, nodes, snapshots, r.batchesOf(more))
+	}
+	whole, err := r.reader.ReplayAs(before, nodes, r.lineage.JudgeNow(), r.batchesOf(more)...)
+	if err != nil {
+		return nil, err
+	}
+	if r.checkpoints.Holes().Digest != nil {
+		r.reader.DoWithoutHoles(whole.State)
+	}
+	return whole.State, nil
 }
 
 // ShownDespiteRot stands in for Shown while that fails with chunks.ErrRotted. It lacks the records of the rotted pieces, and is only to be read.
@@ -139,7 +155,7 @@ func (r *Replica) ShownDespiteRot() (*records.State, error) {
 func (r *Replica) batchesOf(edits []carried.Entry) (batches []records.Batch) {
 	for _, o := range edits {
 		n := &history.Node{Link: format.Link{Ref: o.Ref}, Time: o.Time, Original: o.Original}
-		if b, err := r.reader.OpenEdit(n, o.Body, false); err == nil {
+		if b, err := r.reader.OpenEdit(n, o.Body, o.Held); err == nil {
 			batches = append(batches, b)
 		}
 	}
