@@ -22,6 +22,8 @@ func TestWorkWhoseAnswerIsLostIsNotDenied(t *testing.T) {
 		outlastsALock := func(said string) {
 			s.Helper()
 			s.sees(said)
+			// A call that is on its way at the lock fails, and says so.
+			s.holds(`import("./controls.js").then(({report}) => (report(new Error("it is locked")), true))`)
 			s.laptop.run("lock")
 			s.sees("Unlock your vault")
 			s.sees(said)

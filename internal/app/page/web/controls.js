@@ -12,11 +12,17 @@ function placeToasts() {
   if (toasts.parentElement !== top) top.append(toasts);
 }
 
+/** Word of a possible loss stays until the owner closes it. */
+export function clearToasts() {
+  fill(toasts, [...toasts.querySelectorAll(".lasting")]);
+}
+
 /** @param {Child} text @param {"good" | "warning" | "alarm"} tone */
 export function toast(text, tone = "good") {
   const shown = h("div", `toast ${tone}`, text);
   placeToasts();
-  fill(toasts, shown);
+  clearToasts();
+  toasts.append(shown);
   if (tone === "good") setTimeout(() => shown.remove(), 6000);
   else shown.append(button("Close", () => shown.remove(), "quiet"));
   return shown;

@@ -2,7 +2,7 @@
 
 import { call, cancelCalls, hasCode } from "./api.js";
 import { onBack } from "./back.js";
-import { closeDialogs, explain, toast, toasts } from "./controls.js";
+import { clearToasts, closeDialogs, explain, toast, toasts } from "./controls.js";
 import { fill } from "./dom.js";
 import { endedScreen, lockedScreen, lockingScreen, silentScreen, startingScreen, stoppedScreen } from "./screens.js";
 import { openSession } from "./session.js";
@@ -29,7 +29,7 @@ function show(name, make) {
   onBack(() => {}); // It would keep the last screen, and what that showed, in memory.
   const cost = closeDialogs();
   if (cost) toast(cost, "alarm").classList.add("lasting");
-  fill(toasts, toasts.querySelector(".lasting"));
+  clearToasts();
   [shown, putAway] = [{ name, ...make() }, []];
   fill(document.body, shown.node, toasts);
   shown.node.querySelector("input")?.focus();
