@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"keystead.example/keystead"
+	"keystead.example/keystead/internal/knownbug"
 )
 
 // No device in use can open the deposit, so it looks like that of one which was paired unknown to the newcomer.
@@ -26,7 +27,9 @@ func testAThiefsUnopenedDepositFailsASyncAndHoldsUpNoEdit(t *testing.T) {
 	w.ok(phone.Renew("", passphrase, false))
 	_ = phone.Sync(w.context(phone)) // It hears of its removal.
 	w.ok(phone.Close())
-	w.is(newcomer.Sync(w.context(newcomer)), keystead.ErrBehind)
+	failure := newcomer.Sync(w.context(newcomer))
+	knownbug.Shows(t, "a-thief-poses-as-a-stranger", failure)
+	w.is(failure, keystead.ErrBehind)
 	if r, err := newcomer.Get("bank"); err != nil || r.Fields["password"] != "later" || len(r.Doubts) > 0 {
 		t.Errorf("the record is %+v (%v)", r, err)
 	}

@@ -14,6 +14,5 @@ State: fixed
 
 **Test.** The scenario `distant-dismissal`, which failed before.
 
-**Cost and limit.** Beside a peer that has long been away, a welcome can have 96 KiB of admissions, which is about 60. Past that, a newcomer whose sponsor vanishes before the first sync still stays joining, and says so.
-With the last 60 admissions and a stranger's removal, it has the same bytes whether or not that stranger is further back in its chain. So it neither believes that it is out nor that it is in: it saves nothing, and its reads are in doubt.
-The scenario `dismissal-beyond-the-welcome` holds that, after 70 renewals.
+**Cost.** Beside a peer that has long been away, a welcome can have 96 KiB of admissions, which is about 60. Past that, a newcomer whose sponsor vanishes before the first sync still stays joining, and says so.
+That [is open](a-newcomer-beyond-the-welcome-is-not-told.md).

@@ -45,3 +45,5 @@ An upgrade in mid-theft showed [a fault of this release](L11-an-upgrade-confirms
 
 **Tests.** Those scripts asked for values that no disk had any more, so they could never pass. Filing them as a limit fixes nothing. Each is now a scenario that holds the safe side, which is the alarm and the held value:
 `upgraded-after-a-thiefs-purge-raises-the-alarm`, `upgraded-after-weeks-beside-removed-devices`, `upgraded-while-locked-beside-a-thiefs-purge` and `upgraded-with-a-broken-line-asks-the-owner`. The two histories are the scenarios `upgraded-while-locked-holds-the-last-password` and `upgraded-while-locked-beside-a-forged-password`.
+
+**Second reading.** A model that wrote none of this finds that it is a limit. What would part the histories was erased by a program that is already out, so no new format helps, and the value is held under an alarm. The scenario of the first row demands only that alarm.

@@ -1,8 +1,8 @@
 # Beside a device on 49c67af: its `undo` applies a thief's password, and two waits do not end
 
-State: limit
+State: open
 
-**Found by** a model tester (the fixes to history and attachments), on the real programs. Each passes if every device runs this release. Only the first changes a value, and only the first remains. It is a [stated limit](../../docs/security.md#limits-that-no-design-removes), since the fault is in the earlier program.
+**Found by** a model tester (the fixes to history and attachments), on the real programs. Each passes if every device runs this release. Only the first changes a value, and only the first remains.
 
 ## Its `undo` applies a held value
 
@@ -13,7 +13,7 @@ A checkpoint of this release used to end the risk, by dropping the value. Since 
 
 **Considered, not built.** Dropping them again while such a device is paired would bring back the loss of synced passwords from the history, and the fault would remain until a checkpoint.
 
-**Why it is a limit.** The owner who reads the held password on that device and saves it with `set` leaves the same edit: one write of that value, with the same parent. The choice is made in a program that cannot be changed.
+**Why it was filed as a limit.** The owner who reads the held password on that device and saves it with `set` leaves the same edit: one write of that value, with the same parent. The choice is made in a program that cannot be changed.
 An upgraded device could refuse it only by refusing each edit that an earlier release left in a mailbox or bundle, and those must open.
 
 **What to avoid.** After a removal, run `undo` only on an upgraded device.
@@ -39,6 +39,9 @@ Under an unlocked daemon it shows none. Later edits do not end it, nor does upgr
 
 ## Tests
 
-`TestUndoDoesNotApplyAHeldValue` holds this release's `undo`. A test that imitated the earlier one, and was expected to fail, is gone: it ran none of the product's code for the faulty step.
+`TestUndoDoesNotApplyAHeldValue` holds this release's `undo`.
 `TestAcrossTheGateOneAtATime` shows on the real programs that no edit or checkpoint reaches the earlier release. `TestAHeldAttachmentThatRelease040PurgedIsNotNeededWhileLocked` covers the third. It was expected to fail,
 and now lets the device write a checkpoint that is due before it is locked.
+
+**Second reading.** A model that wrote none of this finds that it is not a limit, and has opened it again. The bytes are the same, but the product takes the unsafe side, a plain answer, and need not refuse every old edit. An upgraded device still has the held value, and could doubt just an earlier release's write of that same value to that field. Only the device that is not upgraded is beyond help.
+`TestAnUndoOfRelease040AppliesNoHeldValue` is back, and expected to fail. A fix will have to make its edit look like that release's.

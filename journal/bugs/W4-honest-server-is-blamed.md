@@ -18,3 +18,5 @@ The log now names no path, and says which device sent the last piece.
 **Test.** `TestABadPageIsNotLoggedAgainstAServer`, which failed before. The scenario `mailbox-run-twice` holds the safe side for two copies with one key: the mailbox is convicted, and every edit arrives. It uses the simulator's liar `twins`, since the two cannot be told apart. It once wished for no conviction.
 
 **Cost.** None.
+
+**Second reading.** A model that wrote none of this finds that it is a limit. A liar can run two honest copies, so no format parts them. To convict is the safe side, and costs no edit.

@@ -26,3 +26,5 @@ Other devices are not told of a step, so run `undo --since` on the device that m
 `TestUndoSinceNamesAnEditMadeUnderAClockThatNeverSteppedBack` holds the safe side of what is left: the edit stays, is named, and can be undone by that name. It replaces a test that wished for it to be undone.
 
 **Cost.** About 25 bytes of state for each of the last 16 steps (field `125`, which 49c67af passes over). After a fast clock, good edits are named until `--since` is past the time that it showed.
+
+**Second reading.** A model that wrote none of this finds that it is a limit. A device that nobody else heard has only its own clock, and any edit may be such a one, so it could refuse only every `--since`. It changes nothing, and names the edit. `undo --paper --since` should name it too.

@@ -14,3 +14,5 @@ The NAS has the same bytes in both. In the first it must give the phone the pass
 **What it does.** Once the removal has come, `audit --kind exposed` lists each password that was saved meanwhile.
 
 **Test.** `TestAuditListsWhatADeviceSavedBeforeItHeardOfARemoval` requires that, and that the phone reads nothing which is saved from then on. To call this a limit has changed no behaviour.
+
+**Second reading.** A model that wrote none of this finds that it is a limit. An offline remover sends no byte in any format, so to withhold an edit would be to withhold every edit while any device is away.

@@ -14,3 +14,5 @@ A conviction must be a proof that anybody can check, and no signature proves wha
 **The safe side.** The device logs the answer, counts that mailbox as unread for the peer, so that `sync` does not exit 0 on its word, uses another, and asks again. Nothing was fixed.
 
 **Tests.** `TestDepositThatExpiresEarlyIsLoggedAndBlamesNobody`, `TestADepositThatExpiresEarlySpeaksForNobody`, and the scenario `false-expiry-is-not-believed`, which replaces one that wished for a conviction.
+
+**Second reading.** A model that wrote none of this finds that it is a limit. A liar can run the honest program under a wrong clock. The mailbox counts as unread in both, so the lie gains no more than silence.

@@ -22,3 +22,5 @@ It still happens after `--no-sync`, which warns of it, and if a follower's disk 
 **The safe side.** Nothing is dropped, nothing that a follower brings becomes current, and a read of a field with a held value exits 7. A move syncs first, and names each device that did not answer.
 
 **Tests.** `TestPurgesThatCrossAMove`, `TestAFollowerBringsWhatAThiefPurgedWhomNobodyRemoved`, `TestAFollowerHoldsWhatAThiefTookBeforeTheMoverHeard`, and the transcript `unconfirmed`.
+
+**Second reading.** A model that wrote none of this finds that it is a limit. In both cases only the owner can say which device is stolen, and the values are held or doubted until he does. The scripts that were known to fail with an early move pass also when it does not wait.

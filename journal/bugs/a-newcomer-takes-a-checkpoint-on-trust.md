@@ -18,3 +18,5 @@ A device that is being refilled is [now passed the members' signed agreements](L
 
 **Test.** `TestARecordThatACheckpointLeftOutComesBackAsAPurgedOneDoes` runs both histories, and requires the same of each: no record and no alarm on the tablet, and the record back by the paper key.
 It replaces a test that wished for an alarm. Nothing was fixed.
+
+**Second reading.** A model that wrote none of this finds that it is a limit, of a record that is left out. Whatever a format asked of a true purge, the unlocked author could sign, and a locked peer can read neither. The test shows the same way back in both.

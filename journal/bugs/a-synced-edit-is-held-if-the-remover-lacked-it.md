@@ -19,3 +19,5 @@ Leaving the edit in force on the NAS alone would show a thief's password there, 
 In a load run's record, in which a wiped device was removed five seconds after its remover woke, the command listed the held values.
 
 **Test.** `TestAnEditThatCrossesItsRemovalIsHeldAndDoubtedInEitherOrder` requires that of both histories. Its wish for the first, that the edit applies, was dropped. Nothing was fixed.
+
+**Second reading.** A model that wrote none of this finds that it is a limit. No message passes between the edit and the removal, so no format can order them. The value is kept, and reads exit 7.

@@ -1,6 +1,6 @@
 # A thief can use up a vault's identities
 
-State: limit
+State: open
 
 **Found by** a model that read the known limits.
 
@@ -8,7 +8,7 @@ State: limit
 
 **Cause.** A checkpoint has a tip for each device that has ever written, and must fit one revision.
 
-**Why it is a limit.** An admission by the stolen device and one by its owner are the same bytes until the removal, which leaves in force those that it knows. So any bound that the owner may reach, a thief may reach. The device takes the safe side: it refuses the next pairing, and names the way out, where to go on would leave a history that no checkpoint can hold. Nothing is lost or disclosed.
+**Why it was filed as a limit.** An admission by the stolen device and one by its owner are the same bytes until the removal, which leaves in force those that it knows. So any bound that the owner may reach, a thief may reach. The device takes the safe side: it refuses the next pairing, and names the way out, where to go on would leave a history that no checkpoint can hold. Nothing is lost or disclosed.
 
 | Option | Why not |
 |---|---|
@@ -18,3 +18,6 @@ State: limit
 | Checkpoints that leave out removed devices | It would end this with no move, but changes what a checkpoint and a cut prove. Not tried |
 
 **Test.** `TestOnlyThePaperKeyAdmitsOnceAThiefHasUsedUpTheIdentities` tries the gate alone. Only the error's words have changed.
+
+**Second reading.** A model that wrote none of this finds that it is not a limit, and has opened it again. The admissions look alike only until the removal, and the harm outlasts that. The table's last row is a fix that was not tried.
+The test now also wishes that the owner can pair, and is expected to fail in that. A fix will have to add the removal to it.

@@ -18,3 +18,5 @@ The laptop keeps the edit, and shows it as local-only again after one exchange w
 
 **Tests.** `TestOnlyWhatEveryKnownCopyHasIsSynced` and the scenario `running-copy-is-thrown-away` show the fix, and `TestAnEditThatOnlyACopyTookIsLocalOnlyOnceTheOriginalAnswers` the safe side.
 A test that asked for the impossible, and was expected to fail, is gone. Filing this as a limit fixes nothing.
+
+**Second reading.** A model that wrote none of this finds that it is a limit. The histories part only after the acknowledgement, and a refusal would call nothing synced. The edit stays on its author's disk.

@@ -19,3 +19,5 @@ It is current with nobody until a peer has answered, and the first sign raises t
 **What it no longer costs.** Such a disk [replaced a fuller backup](a-restored-disk-replaces-a-fuller-file.md), and [wrote over its left edit](a-restored-device-overwrites-its-left-edit.md). Those needed no doubt to be fixed.
 
 **Test.** `TestAWholeDiskThatIsPutBackDestroysNothingAndDoubtsAtTheFirstSign` holds the safe side. It replaces one that asked for a doubt with no sign, and was expected to fail. Filing this as a limit fixes nothing.
+
+**Second reading.** A model that wrote none of this finds that it is a limit. An image has every byte that a format could add, so the device could doubt only by doubting every offline read.

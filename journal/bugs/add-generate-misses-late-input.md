@@ -11,3 +11,5 @@ State: limit
 **The safe side.** It does what its flag asks, never over an old record, and prints the password that it saved. It reads nothing, so the late input is still there for the script. Nothing was fixed.
 
 **Test.** `TestASilentPipeIsWaitedForAndThenLeftAlone`, which replaces one that wished for a refusal.
+
+**Second reading.** A model that wrote none of this finds that it is a limit, but narrowly. To refuse each pipe that is still open is not to refuse always, so that half of the argument fails. The other half holds: in both histories the command does what its flag says, replaces nothing, and consumes nothing.

@@ -12,3 +12,5 @@ Keystead could refuse only by refusing every such passkey, most of which work.
 **What is done.** `import` names each such record, and the field to set.
 
 **Test.** `TestAPasskeyWithNoBackupFlagIsNamed`, which failed before.
+
+**Second reading.** A model that wrote none of this finds that it is a limit. The file is another program's, and lacks the fact. The key is kept, the record is named, and a wrong guess costs one refused sign-in.

@@ -17,3 +17,5 @@ and a device whose tip has that number cannot tell it from a thief's branch. All
 **Tests.** `TestARemovalProvesEditsFarBelowItsLinksThatNoPeerHadStated`, and `cut-tip-never-comes`. The scenario `cut-tip-never-comes-between-marks` requires the warning, and that one `held accept` brings the password back everywhere. It replaces a script that wished for the edit to apply.
 
 **Cost.** Up to 64 references in the removal of a device with over 1,024 revisions.
+
+**Second reading.** A model that wrote none of this finds that it is a limit. A device with only the start of a chain needs a hash from that start, so a removal would have to grow with the chain. Holding is the safe side. The number 1,024 is a choice; that there is one is not.

@@ -12,3 +12,5 @@ The [case with a witness](W-renewal-of-an-unnoticed-restore-suspends-others.md) 
 It is also rarer, since [nothing advises new keys after a restore](../a-restore-needs-no-new-keys.md) any more. Filing it as a limit fixes nothing.
 
 **Tests.** The scenarios `renewed-after-an-unnoticed-restore`, `recovered-after-an-unnoticed-restore` and `renewal-suspends-the-only-peer` hold the safe side: the device is suspended and listed, and one approval brings it back with its edit. Three scripts that asked that it stay paired are gone.
+
+**Second reading.** A model that wrote none of this finds that it is a limit. A thief with a copy signs whatever the disk would have signed. Suspending is the safe side, and one approval ends it.

@@ -11,3 +11,5 @@ State: limit
 **This is a limit.** To pass over those bytes would call an edit synced that only one of two running copies has. So it takes the safe side, and the alarm names the command that ends it with no new keys. Filing it so fixes nothing.
 
 **Test.** The scenario `restores-alone-pass-for-a-copy` holds that the warning is raised, that one acknowledgement ends it, and that no edit is lost.
+
+**Second reading.** A model that wrote none of this finds that it is a limit. An image that is started again has the same bytes on whichever machine. The warning is the safe side, and loses nothing.

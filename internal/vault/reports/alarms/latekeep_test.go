@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keystead.example/keystead/internal/knownbug"
 	"keystead.example/keystead/internal/vault/replica/replicatest"
 	"keystead.example/keystead/internal/vault/reports/status"
 )
@@ -31,6 +32,7 @@ func TestAFalseKeepThatARestoredDeviceTakesIsInDoubtEverywhere(t *testing.T) {
 			replicatest.Meet(laptop, tablet)
 		}
 		expectDoubt(true, laptop, tablet)
+		knownbug.Shows(t, "a-late-edit-can-still-apply", replicatest.WrongIf(laptop.HasKept(), "the keep is stored"))
 	}
 }
 
