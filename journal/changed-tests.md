@@ -1172,3 +1172,42 @@ They are the last six rows of [its table](bugs/rare-scripts-that-the-model-rejec
 `TestASettledAddressGetsNothingOfTheOtherSiteAfterAPurgeOfHistory` wanted the purge to succeed and leak nothing, and was expected to fail. It now wants a refusal. None of this has had a second reader.
 
 The change that made `restored_offline.txt` and `restored_sponsor_offline.txt` expect `lost` was undone with its fix.
+
+## A second reading: limits, restores, crossings and the virtual clock
+
+A model that wrote none of these changes read them, from 9a759ccc on. It made the mends in the last column, and those have had no second reader.
+Each fault in that column was planted, and the check missed it before its mend. A verdict with no mend is by reading alone. The page's tests, the store's and the importers' outputs were only skimmed.
+
+| Change | Verdict | Mend |
+|---|---|---|
+| `authentic` lets earlier keys' slots be read until the store's age passes a week | **Looser,** and by the product's own count | The model's count. With an age that stands still, 3 seeds of 3 now fail this check. The scenario's last line was left out for that run |
+| `false-alarm` allows `recovered-short` after any recovery that had a doubt | **Looser** than it must be | Only if the doubted peer is out. An alarm beside a peer that is kept fails 5 seeds of 20 |
+| It allows `unrefilled` once the product has said that its sponsor was restored | **Looser,** on the product's word | The device must descend from a restored one. Taking any restored peer for a sponsor fails 3 seeds of 3 |
+| `upgrade-rejoin-with-an-erased-purge` purges again, where it accepted | **Looser:** its last line could no longer fail | The purge must be held first. Handing over no purge fails 3 seeds of 3 |
+| The model of commands accepts no purge | Right for the new rule, but **looser:** nothing missed a follower's purge that was dropped | It must be held. Bringing none fails 27 scripts |
+| Its random moves wait | **Looser:** no usual seed crossed an unconfirmed command. The fixed scripts still do | The 300 seeds also run with no wait |
+| It takes a refusal as unconfirmed on the product's word | **Looser,** and stands. The wait must end after a sync, and a missing refusal fails | |
+| Its `recover` removes the device that it replaces | **Looser,** as the wait needs: no script keeps both | |
+| Twelve of its known scripts are now mended ones | Stricter. They pass whether or not the move waits | |
+| It takes no equal held value for a reserve, and lets an undo put back equal values | Gaps in the model. A discard now ends fewer values, which is stricter | |
+| `false-alarm` allows `forgotten-removal`, and a short newcomer after a restore | Looser for new alarms, by the model's own facts | |
+| `fork` owes no second flag beside two removals | **Looser,** and stands. The first flag is still owed, and so is any that a stated row shows. It rests on one traced seed | |
+| The checker's `stale` goes by recorded withdrawals | **Looser** for a device that neither withdraws nor claims to be current, but its warning then still stands. The fleet's recording has no test | |
+| The simulator's old purge carries a blind write | Set-up. It no longer has the very bytes of those releases; their stored folders do | |
+| `accepted-late-purge`, and tests that accepted a purge and now repeat it | As strict for the new rule. `TestASecondFollowerHoldsWhatARepeatedPurgeHadNotSeen` has **a lesser aim:** the value returns as held | |
+| Wishes that became tests of a limit's safe side | **A lesser aim** in each. Two `upgraded-` scenarios demand only the alarm, and do not settle | Six are open bugs again, and expected to fail. Each entry in [bugs](bugs/) gives its verdict |
+| The test of a lost genesis or admission wants an export | A lesser aim, and stricter in it. The bug stays open, with a test of the seal only | |
+| Stored folders of later releases may show more edits as local-only | **Looser,** as the gate needs. The next test wants none after a sync | |
+| The upgrade tests allow 0.7.0 two doubts in every export | **Looser** than needed, but only of the earlier program | |
+| The gate's pinned hash, receipts, versions, and the removal beside an earlier release | As strict, for the new gate | |
+| An expired deposit, `past-cut` after a recovery, `lost` after `--no-sync`, the remedy of a restore | As strict: each names its doubt exactly | |
+| An earlier key's week also moves the store's age | The same assertions | |
+| `--any-signer`, `--keep`, `vouched`, the answered notice and `devices approve` in transcripts | Set-up. `backup_signer.txt` is stricter | |
+| A thief's machine is out or in doubt | A lesser aim, and exact | |
+| Masks, the extension's version, git's helpers, exact CSV | Stricter | |
+| Git's copy beside a purge of the history | As strict. One test takes either outcome of the purge, and two others demand the refusal | |
+| A saved password's remnant in the browser's host | Stricter, but it waits for the remnant to go, and no code was changed for that bug | |
+| The flag before the answer, a burst's pushes, a wake's deadline, a mailbox that is back, dead connections | As strict or stricter | |
+| A reader beside a writer that works in runs of four | The same assertions on 200 edits. No fault has been planted to show that they still overlap | |
+| The library's tests use a network in memory | **Narrower:** only a few still use real sockets | |
+| The page's tests in two browsers | As strict in Firefox, but new keys after a catching up are no longer driven | |

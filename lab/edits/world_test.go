@@ -174,6 +174,7 @@ func (w *world) move(d *device) {
 	late := only(w.events, func(e *event) bool { return !d.knows[e] })
 	left := &device{d.store, d.author, maps.Clone(d.knows)}
 	d.store = w.moved(d.store)
+	purges := w.purgesUnheardBy(d, late)
 	for _, follower := range only(w.devices[:], func(p *device) bool { return p != d }) {
 		// A follower holds again what was purged or discarded unknown to it. The tests of package moving judge that.
 		if slices.ContainsFunc(d.knows.events(), func(e *event) bool { return !follower.knows[e] && e.takesValues() }) || w.showsErased(follower, d) {
@@ -214,6 +215,7 @@ func (w *world) move(d *device) {
 	}
 	clear(w.edits)
 	w.syncAll(d)
+	w.requireHeldPurges(d, purges)
 }
 
 func (w *world) moved(from store) store {

@@ -8,6 +8,7 @@ import (
 
 	"keystead.example/keystead/internal/proto/format"
 	"keystead.example/keystead/internal/vault/members/membership"
+	"keystead.example/keystead/internal/vault/records"
 	"keystead.example/keystead/internal/vault/replica"
 	"keystead.example/keystead/internal/vault/reports/findings"
 	"keystead.example/keystead/internal/vault/reports/status"
@@ -62,6 +63,15 @@ var facts = map[string]func(*device, *line) string{
 			}
 		}
 		return model.List(values)
+	},
+	"held-purges": func(d *device, _ *line) string {
+		var paths []string
+		for _, v := range env.Must(d.Core.Replica.Records()).Held() {
+			if v.Field == records.FieldPurge {
+				paths = append(paths, v.Path)
+			}
+		}
+		return model.List(paths)
 	},
 	"records": func(d *device, _ *line) string {
 		state, err := d.Core.Replica.Records()

@@ -2,6 +2,9 @@ package sim
 
 // rules lists, for each rule of the exchange, a change that takes it out and the scenario that then fails.
 var rules = []struct{ scenario, file, old, new string }{
+	{"a-recovery-that-keeps-a-peer-is-not-short", "vault/replica/shortbackup.go", "return r.peers.Get(l.Device) == nil", "return true"},
+	{"a-restored-peer-is-no-sponsor", "vault/recovery/rollback/rollback.go", "rb.trust.Roster().Descends(rb.trust.Self(), func(m *membership.Member) bool {\n\t\tsponsor := rb.peers.Get(m.ID)",
+		"_, _ = membership.Paired, slices.ContainsFunc(rb.peers.All(), func(sponsor *peers.Peer) bool {"},
 	{"download-in-short-wakes", "sync/schedule/fetch/take.go", "		dn.partial().Save()\n", ""},
 	{"upload-in-short-wakes", "sync/exchange/deposit.go", "b.held[p.Part] = int(p.Size)\n", "b.held[p.Part] = 0\n"},
 	{"restored-after-two-kills", "sync/schedule/deposit.go", "		dp.traceUpTo = own[len(own)-1].Pos\n", ""},

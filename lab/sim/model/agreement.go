@@ -33,7 +33,7 @@ func (mo *Model) CheckQuestion(d *Device, r *Revision) {
 func (mo *Model) NoteVouching(d *Device, before *Holdings, signed []*Revision) {
 	if !slices.Contains(d.Disk.Selves, d.ID) {
 		d.Disk.Selves = append(slices.Clip(d.Disk.Selves), d.ID)
-		mo.bornAt[d.ID] = d.Core.Replica.Timeline.Age()
+		mo.bornAt[d.ID] = d.Disk.Age
 	}
 	if slices.ContainsFunc(signed, func(r *Revision) bool { return r.Kind == format.Admit && r.Author == mo.Paper.Identity.ID() }) {
 		d.Disk.Confirmed = d.Disk.Confirmed.Union(before.Acts)

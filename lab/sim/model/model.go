@@ -47,7 +47,7 @@ type Model struct {
 	// Forked identities have signed two revisions with one number; copied ones were restored or cloned.
 	Forked, Copied map[format.DeviceID]bool
 	CopiedAt       map[format.DeviceID]int               // how many revisions there were when that first happened
-	bornAt         map[format.DeviceID]int64             // the age of its folder's store when an identity began
+	bornAt         map[format.DeviceID]time.Duration     // the age of its folder's store when an identity began
 	claims         map[[2]format.DeviceID][][]format.Ref // by reader and signer: the signer's own tips in each statement
 	Genuine        map[uint64]Utterance                  // the packets and slots that devices sent, by hash
 	Writes         []*Write
@@ -85,7 +85,7 @@ func New(e *env.Env) *Model {
 		byHeader: map[string]*Revision{}, ByHash: map[format.Hash]*Revision{},
 		Ever: map[format.DeviceID]Set{}, everWhole: map[format.DeviceID]Set{}, EverChunks: map[HeldChunk]bool{},
 		Forked: map[format.DeviceID]bool{}, Copied: map[format.DeviceID]bool{}, CopiedAt: map[format.DeviceID]int{},
-		bornAt: map[format.DeviceID]int64{},
+		bornAt: map[format.DeviceID]time.Duration{},
 		claims: map[[2]format.DeviceID][][]format.Ref{}, Genuine: map[uint64]Utterance{}, Values: map[string]*Write{},
 		used: map[format.DeviceID]Set{}, rosters: map[string]*membership.Roster{}, sightings: map[premises]sighting{}, keyring: crypt.Keyring{},
 		sets:     map[*Revision]Set{},

@@ -64,7 +64,7 @@ func (mo *Model) mayReadBack(d *Device, r *Revision, before *Holdings) bool {
 	}
 	for a := range mo.In(before.Acts) {
 		if a.Kind == format.Admit && a.Op.Consent.Token == (format.Hash{}) && a.Op.Device.ID() == before.Selves[next] {
-			lived := time.Duration(d.Core.Replica.Timeline.Age()-mo.bornAt[before.Selves[next]]) * time.Millisecond
+			lived := d.Disk.Age - mo.bornAt[before.Selves[next]]
 			return min(d.Wall().Sub(time.UnixMilli(a.Time)).Abs(), lived) <= wire.Retention+AgeSlack
 		}
 	}
