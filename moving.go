@@ -110,11 +110,7 @@ func (v *Vault) PlanMove() (MovePlan, error) {
 }
 
 // awaitOthers refuses a move from which a follower would bring back, as held, what has been settled here.
-// A device that is no longer paired can get no confirmation.
 func awaitOthers(c *core.Core, from moving.Former) error {
-	if self := c.Replica.Self(); self == nil || !self.Paired() {
-		return nil
-	}
 	c.Replica.Inform(from.State)
 	return from.AwaitAll()
 }

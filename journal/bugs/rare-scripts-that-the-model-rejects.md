@@ -4,7 +4,14 @@ State: open
 
 **Found by** a model, with [random scripts of commands](../a-model-of-every-command.md) in memory.
 
-**How it shows.** Of 100,002 fresh seeds from 8000001, one in 400 on whole replicas, 16 failed, where 58 of as many had before. That took 58 minutes of processor time.
+**How it shows now.** Since [crossings are refused](../refusing-crossings.md), 17 of 243,000 fresh scripts fail, most of them dense. Seven revive a value, two keep a purged one, and three lose one or fail to hold it.
+Most often a replaced value stands in conflict with its successor after the owner has accepted both, or a purged old value is in the history again. A value can be gone after two purges or two discards, of which one is held later. Most were not traced.
+
+    go test ./lab/edits -run Seeds -dense -first 60000001 -seeds 100000 -replicas 0 -timeout 0
+
+On whole replicas, one script ends with a wait that syncing does not end, since the reopened copy of a running disk takes itself for restored: `import-twice 0; purge-history 2; attach 0; purge 1; resolve-twice 1 1; restart 0; remove 2 1; move-early 2`. Why it does was not traced.
+
+**How it showed before.** Of 100,002 fresh seeds from 8000001, one in 400 on whole replicas, 16 failed, where 58 of as many had before. That took 58 minutes of processor time.
 Of 24,000 more from 9000001, 9 failed. Four of the 25 lost a value, and [are mended](rare-crossings-that-lost-a-value.md). Each long run so far has found a loss, so more are likely.
 
 Five more runs had 100,000 fresh seeds each. Mending some 25 scripts has hardly moved the rate.
@@ -52,6 +59,10 @@ For a value that two devices accept and a third discards, neither ending the dis
 | A follower's purge of the history erases no value that it had only discarded, and that the mover holds | As the product had been mended. Stricter |
 | Keeping the name that a held write gave a record settles that write | As `adopt` says |
 | Discarding a record that was never listed leaves an applied path | A gap in the model |
+| A held purge is refused, and so is a purge of the history while a device lacks a decision. Syncing must end each wait | The meaning has changed. The demands are new |
+| A listed value that a held write accounts for is not also taken for a reserve | **Looser.** It had demanded a second acceptance of an equal value, which nobody had made |
+| A record that is discarded whole takes along only values that have applied, or have a reserve | Stricter: another is held again |
+| An undo that puts back two equal values has not made one replace the other | It cuts both ways |
 | A moved or a twin's old value may return to the history if every purge that had it in sight is held | **Looser.** The later purge never showed it, and rule and spec promise no tracing through a move. For twins only the code says so |
 
 A second reader had called two expectations loose. Both stay. A purged old value is not offered when its edit is held later, since a purge had seen it.

@@ -113,6 +113,9 @@ func TestKnownBugs(t *testing.T) {
 		{"displaced", "import-twice 0; set 2 3; move-early 1; set 1 3; accept 2; accept 0; sync 1 1; unset 1 11; remove 2; undo 1"},
 		{"lost", "create 0; meet 0; rm 1; untrash 1; purge 2; sync 0; move-early 0; accept 1; move-early 0; purge 0; accept 1; meet 0"},
 		{"revived", "import 0; rm 0; remove 0; undo 2; purge 1; move-early 2; accept 1; restore 2; undo 2; accept 2; set 1; meet 0"},
+		{"lost", "import-twice 0; set 0; remove 2; set 1; accept 1; sync 0; purge 2; sync 2; purge 0; remove 1"},
+		{"unheld", "set 1; remove 2 1; discard 1 11; sync 2 1; discard 2; remove 0"},
+		{"revived", "set 2; sync 1; unset 1; purge-history 1; move-early 0; accept 0"},
 	} {
 		t.Run(c.kind, func(t *testing.T) {
 			var wrong error

@@ -25,7 +25,7 @@ type wait struct {
 }
 
 func (w wait) Error() string {
-	return fmt.Sprintf("%s has yet to be confirmed by %s; sync there and then here, or remove a device that is gone", w.what, strings.Join(w.devices, " and "))
+	return fmt.Sprintf("%s has yet to be confirmed by %s; sync here, then there, then here again, or remove a device that is gone", w.what, strings.Join(w.devices, " and "))
 }
 
 func (wait) Unwrap() error { return ErrUnconfirmed }

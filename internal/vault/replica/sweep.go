@@ -11,8 +11,9 @@ func (r *Replica) Inform(s *records.State) {
 }
 
 // unconfirmed names the paired devices whose statements do not show an edit, or show others that are not here.
+// A device that is no longer paired can get no confirmation, and so waits for none.
 func (r *Replica) unconfirmed(o records.Origin) (names []string) {
-	if r.Agreed(o) {
+	if self := r.Self(); self == nil || !self.Paired() || r.Agreed(o) {
 		return nil
 	}
 	for _, p := range r.peers.All() {

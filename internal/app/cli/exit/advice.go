@@ -19,7 +19,7 @@ var advice = []Failure{
 	{keystead.ErrBehind, NotCurrent, "sync again, with a longer --timeout on a slow link, or while the other devices are online"},
 	{keystead.ErrDoubt, NotCurrent, "`keystead status` says how to end that doubt"},
 	{keystead.ErrPartial, NotCurrent, "`keystead status` says how to end that doubt; then run this again"},
-	{keystead.ErrUnconfirmed, NotCurrent, "run `keystead sync` on each device named and then here, or `keystead devices remove NAME` if one is gone; then run this again"},
+	{keystead.ErrUnconfirmed, NotCurrent, "run `keystead sync` here, on each device named, and here again, or `keystead devices remove NAME` if one is gone; if the wait goes on, `keystead status` there says why, such as an old release or a copied folder"},
 	{keystead.ErrIncomplete, NotCurrent, "run `keystead sync` while a device that has it is online"},
 	{keystead.ErrNotFound, NotFound, ""},
 	{keystead.ErrListOrder, Error, "if you trust this list, or did not choose the present one, pass --yes"},
