@@ -18,6 +18,8 @@ To understand today's design, start with these:
 |---|---|---|
 | History | [erasing-by-agreement](erasing-by-agreement.md) | why nothing is erased until every device has agreed, and what that costs |
 | | [what-an-edit-has-seen](what-an-edit-has-seen.md) | why a purge ends only what it names, and housekeeping is no edit |
+| | [refusing-crossings](refusing-crossings.md) | two waits, and no acceptance of a held purge |
+| | [no-clock-excuses-anything](no-clock-excuses-anything.md) | six guards that asked a clock, and what each costs without one |
 | | [old-values](old-values.md), [regaining-old-values](regaining-old-values.md) | keeping every earlier value, also those that a checkpoint left out |
 | | [exact-history](exact-history.md) ‡ | erasing old revisions and still knowing which they were |
 | | [late-history](late-history.md) ‡ | keeping records the same whether an edit comes before a checkpoint or after |
@@ -39,6 +41,9 @@ To understand today's design, start with these:
 | | [copies-and-locked-thieves](copies-and-locked-thieves.md), [running-copies](running-copies.md) | restored, copied and stolen devices |
 | | [beyond-peers](beyond-peers.md) | suspended devices, long sleepers, and copies with no peer |
 | | [a-stored-standing-for-copies](a-stored-standing-for-copies.md) | telling a copied folder from a restored one |
+| | [a-slot-is-left-only-when-all-is-kept](a-slot-is-left-only-when-all-is-kept.md) | what a restored device does with the edits in its own mailbox slots |
+| | [a-restore-needs-no-new-keys](a-restore-needs-no-new-keys.md) | why a restore is cured by syncing and an acknowledgement |
+| | [silence-means-no](silence-means-no.md) | who may answer for the owner |
 | | [word-of-a-removal](word-of-a-removal.md) | getting a removal to every device, on every path |
 | | [version-gate](version-gate.md) | why releases do not sync with each other |
 | | [thousands-of-devices](thousands-of-devices.md) | keeping messages small as devices come and go |
@@ -70,6 +75,7 @@ To understand today's design, start with these:
 | | [wake-bytes](wake-bytes.md) † | the bytes of a connection |
 | Servers | [server-protocol-2](server-protocol-2.md) | reads, ranges and slow links |
 | | [server-lists](server-lists.md) | lists that vaults follow |
+| | [the-server-list](the-server-list.md) | the design of the list's next version: weights, vouching, anchors and differences. It is not built |
 | | [relay-event-loop](relay-event-loop.md) | goroutines or epoll |
 | | [mailbox-store](mailbox-store.md), [mailbox-tail](mailbox-tail.md), [mailbox-signatures](mailbox-signatures.md) | the mailbox's commit, compaction and signing |
 | | [damaged-mailboxes](damaged-mailboxes.md) | healing after damage |
@@ -79,6 +85,8 @@ To understand today's design, start with these:
 | | [overloaded-mailboxes](overloaded-mailboxes.md) | why an overload fed itself |
 | The store | [store-faults](store-faults.md), [power-cuts](power-cuts.md) | replaced files, full disks and lost power |
 | | [salvage](salvage.md) | keeping all that verifies of a damaged store |
+| | [what-a-file-may-replace](what-a-file-may-replace.md) | why a backup or an export replaces a file only on proof |
+| | [the-phones-seam](the-phones-seam.md) | the interfaces under the driver, and a store for IndexedDB |
 | | [a-lost-base](a-lost-base.md) | going on without part of a snapshot |
 | | [stranded-edits](stranded-edits.md) | what an edit above lost history counts for |
 | | [tail-on-slow-disks](tail-on-slow-disks.md) | whether the write-ahead tail earns its place |
@@ -98,13 +106,17 @@ To understand today's design, start with these:
 | | [daemon](daemon.md) | sharing one vault between commands |
 | | [operations](operations.md) | one table of operations for every client |
 | | [page](page.md) | the local page |
+| | [the-page-in-two-browsers](the-page-in-two-browsers.md) | testing the page in Chromium too |
 | | [browser](browser.md), [site-matching](site-matching.md) | filling in a browser, and which site gets a login |
 | | [passkeys](passkeys.md) | signing in without a password, through the browser's host |
 | | [first-hour](first-hour.md) | what tripped a model that began from the README |
 | | [audit](audit.md), [desktop](desktop.md) | which passwords to change, and CSV; the user service, notifications and the SSH agent |
 | | [import-export](import-export.md) | other password managers' files |
+| | [rules-for-filling](rules-for-filling.md) | keeping each product's rules against filling |
+| | [a-later-export](a-later-export.md) | what a second import may change |
 | Testing | [simulator](simulator.md) †, [simulated-links](simulated-links.md), [simulated-turns](simulated-turns.md), [long-runs](long-runs.md) | the simulator, and what it found |
 | | [a-model-of-every-command](a-model-of-every-command.md) | judging the merge by a model that shares none of it |
+| | [virtual-clock](virtual-clock.md) | the library's tests on a virtual clock, and what they still catch |
 | | [two-reports-of-loss](two-reports-of-loss.md) | a starved fleet, and attachments after many restores |
 | | [simulating-agreement](simulating-agreement.md) | holding erasing and cuts to their rules |
 | | [lab-fleet](lab-fleet.md), [checker](checker.md), [fleet-runs](fleet-runs.md) | running real devices by the thousand, and judging them |

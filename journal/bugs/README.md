@@ -11,55 +11,53 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Six faults that the manual had filed as limits](C3-faults-that-were-filed-as-limits.md)
 - [A vault of several times the quota takes as many turns to erase](H10-a-vault-of-many-quotas-takes-many-turns.md)
 - [On very slow paths, agreement is sometimes late](H5-late-on-slow-paths.md)
-- [A vault in which an earlier release erased too early can still lose an edit, or show an old password](L11-what-an-earlier-release-erased-too-early.md)
 - [Beside a device on 49c67af: its `undo` applies a thief's password, and two waits do not end](S1-beside-a-device-on-the-last-release.md)
 - [What a thief wrote after an unreadable edit stays on disk, though it is purged](S3-edits-after-a-rubbish-key-stay-on-disk.md)
 - [Beside a hung mailbox, `sync` ended before it met a stranger](W2-a-short-sync-never-meets-a-stranger.md)
-- [An honest server can be blamed](W4-honest-server-is-blamed.md)
-- [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
 - [A program started by `run` no longer ignores the signals that its caller ignored](W8-run-resets-ignored-signals.md)
 - [A crowd is still late when most servers die, and collapses on a starved host](a-crowd-is-late-or-collapses.md)
-- [A device that has not heard of a removal gives the thief new edits](a-device-that-has-not-heard-feeds-a-thief.md)
 - [A notice that a mailbox drops is not made up until the next round](a-dropped-notice-waits-for-the-next-round.md)
-- [A mailbox that claims an early expiry is not convicted](a-false-expiry-is-not-convicted.md)
-- [A removed device's late edit can still apply, not always with a doubt](a-late-edit-can-still-apply.md)
-- [A renewal loses a left edit that follows a change of members which no other device has](a-left-edit-behind-a-forgotten-removal.md)
-- [Damage to both copies of an act or a seal costs more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
-- [A newcomer misses a doubt that its sponsor gets later](a-newcomer-misses-its-sponsors-later-doubt.md)
-- [A new device takes a checkpoint on its author's word](a-newcomer-takes-a-checkpoint-on-trust.md)
-- [After `purge --history`, git was given its copy of a replaced token](a-purged-history-gives-git-its-old-copy.md)
-- [A rebuilt record gives a settled address the other site's fields](a-rebuilt-record-gives-a-pin-to-another-site.md)
-- [A recovery that names no signer takes a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
-- [A device that was refilled kept a false doubt](a-refilled-device-keeps-a-false-doubt.md)
+- [A removed device's late edit can still apply, and is then in doubt](a-late-edit-can-still-apply.md)
+- [Damage to both copies of an act or a seal cost more than was in them](a-lost-sector-can-cost-a-sole-device-more.md)
+- [After some 60 renewals, a newcomer is not told that it is suspended](a-newcomer-beyond-the-welcome-is-not-told.md)
+- [Beside two running copies, a peer is late to call their edit synced](a-peer-beside-two-copies-is-late-to-call-an-edit-synced.md)
 - [A shed dial makes an edit late](a-shed-dial-makes-an-edit-late.md)
-- [A short token in an address's path is shown](a-short-token-in-a-path-is-shown.md)
-- [A synced edit is held if its device's remover lacked it](a-synced-edit-is-held-if-the-remover-lacked-it.md)
 - [A removed device under new keys can fail a newcomer's `sync` for a week](a-thief-poses-as-a-stranger.md)
 - [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
-- [A machine that a thief paired stays in after his removal](a-thiefs-machine-outlives-his-removal.md)
-- [A throwaway copy of a folder makes an edit count as synced](a-throwaway-copy-acknowledges-an-edit.md)
-- [A whole disk that is put back shows old passwords with no doubt](a-whole-disk-put-back-raises-no-alarm.md)
-- [`add --generate` ignores a password that reaches its stdin after a second](add-generate-misses-late-input.md)
 - [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
 - [An edit takes up to two hours if only the outer mailboxes deliver](an-edit-is-late-through-the-outer-mailboxes.md)
-- [A recovery from an old backup pairs a stolen device again](an-old-backup-pairs-a-stolen-device-again.md)
-- [A short saved password can outlast a lock in the browser's host](browser-host-may-keep-a-short-remnant.md)
-- [An old extension is served where its version cannot be read](browser-temporary-extension-is-not-checked.md)
-- [Edits far below a cut whose tip is lost are held, though the remover had them](edits-far-below-a-lost-cut-are-held.md)
+- [A left edit is lost after several restores with new keys and no sync](an-untraced-left-edit-is-lost-after-many-renewals.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
 - [Mailboxes are back late after an outage](mailboxes-are-back-late-after-an-outage.md)
-- [New keys with no sync suspend the devices that a disk has forgotten](new-keys-with-no-sync-suspend-forgotten-devices.md)
 - [One address can use up a month's traffic, and could fill a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
 - [Rare scripts that the model rejects](rare-scripts-that-the-model-rejects.md)
 - [Rare failures of the simulator that have no holes](remainders-from-long-sweeps.md)
 - [What fixed bugs have left](remainders-of-fixed-bugs.md)
-- [A renewal while the peer is away ends a restored device's doubt](renew-with-a-peer-away-ends-the-doubt.md)
-- [Three or more restores can pass for a copy](restores-alone-can-pass-for-a-copy.md)
 - [Small faults that have no test yet](small-faults-with-no-test.md)
 - [The ssh-agent cannot read a key in most of OpenSSH's other ciphers](ssh-agent-lacks-some-ciphers.md)
+- [After a move, the old paper key opens `moved-from` and its damaged files](the-old-paper-key-opens-the-vault-that-was-left.md)
 - [With fourteen mailboxes and faulty datagrams, a device can pass the idle budget](untraced-chatter-on-fourteen-mailboxes.md)
 - [Scripts in which devices do not settle in time](untraced-scripts-that-do-not-settle.md)
-- [A rotted snapshot stops saves and backups beside a peer](what-a-rotted-snapshot-still-costs.md)
+
+## Limits
+
+Each of these has the argument why no program could do better, a second reading of that by a model, and a passing test of the safe side. None of them was fixed.
+
+- [A vault in which an earlier release erased too early can still lose an edit, or show an old password](L11-what-an-earlier-release-erased-too-early.md)
+- [An honest server can be blamed](W4-honest-server-is-blamed.md)
+- [`undo --since` passes over an edit that this device made while its own clock was slow](W5-undo-since-misses-an-edit-under-a-slow-clock.md)
+- [A device that has not heard of a removal gives the thief new edits](a-device-that-has-not-heard-feeds-a-thief.md)
+- [A mailbox that claims an early expiry is not convicted](a-false-expiry-is-not-convicted.md)
+- [A move cannot take along what its device has not heard](a-move-that-does-not-wait.md)
+- [A new device takes a checkpoint on its author's word](a-newcomer-takes-a-checkpoint-on-trust.md)
+- [A synced edit is held if its device's remover lacked it](a-synced-edit-is-held-if-the-remover-lacked-it.md)
+- [A throwaway copy of a folder makes an edit count as synced](a-throwaway-copy-acknowledges-an-edit.md)
+- [A whole disk that is put back shows old passwords with no doubt](a-whole-disk-put-back-raises-no-alarm.md)
+- [`add --generate` ignores a password that reaches its stdin after a second](add-generate-misses-late-input.md)
+- [A passkey from KeePassXC before 2.7.12 signed in with a changed backup flag](an-imported-passkey-changes-its-backup-flag.md)
+- [Edits far below a cut whose tip is lost are held, though the remover had them](edits-far-below-a-lost-cut-are-held.md)
+- [New keys with no sync suspend the devices that a disk has forgotten](new-keys-with-no-sync-suspend-forgotten-devices.md)
+- [Three or more restores can pass for a copy](restores-alone-can-pass-for-a-copy.md)
 
 ## Fixed
 
@@ -462,6 +460,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`set` took a one-time-code key that gives no codes](W8-set-takes-a-broken-totp-key.md)
 - [After a removal, `status` had two equal lines for each server](W8-status-lists-each-server-twice.md)
 - [A backup that `Close` cut short had the wrong error](a-backup-cut-by-close-has-the-wrong-code.md)
+- [`backup` and `export` exited 0 when nothing was stored](a-backup-to-a-full-cloud-folder-exits-0.md)
 - [A test in Firefox hung on one call](a-browser-test-hung.md)
 - [A browser's update missed a record that had been merged with its twin](a-browser-update-misses-a-merged-record.md)
 - [A busier device's edits pass for the newest](a-busier-devices-edits-pass-for-the-newest.md)
@@ -501,6 +500,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A follower's objection undid the owner's own passwords](a-followers-objection-undoes-the-owners-own-passwords.md)
 - [A fresh edit expired with an older part](a-fresh-edit-expires-with-an-older-part.md)
 - [A held acceptance does not stand for its original](a-held-acceptance-does-not-stand-for-its-original.md)
+- [A held attachment had to be chosen blind](a-held-attachment-is-chosen-blind.md)
 - [A held rename cast no doubt](a-held-rename-casts-no-doubt.md)
 - [A hung push service keeps `sync` 3 s past its timeout](a-hung-push-service-prolongs-sync.md)
 - [A killed `join` changed the settings of a folder that was paired already](a-killed-join-changes-a-paired-folders-settings.md)
@@ -509,17 +509,20 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A device that comes late to a standby relay waits for the next routine call](a-late-standby-relay-waits-for-the-next-call.md)
 - [A lease on a standby relay loses a peer's calls, and nobody is asked](a-lease-on-standby-loses-calls.md)
 - [A restored device's left backlog counted as read where only its head lay](a-left-backlog-is-lost-behind-six-mailboxes.md)
+- [New keys lose an edit that the old ones had left in the mailboxes](a-left-edit-behind-a-forgotten-removal.md)
 - [A locked daemon kept a password from an export](a-locked-daemon-keeps-exported-passwords.md)
 - [A locked daemon kept the paper key after `paper-key check`](a-locked-daemon-keeps-the-paper-key.md)
 - [A locked device believed a removed thief's move](a-locked-device-believes-a-removed-thiefs-move.md)
 - [A locked device does not count the values that a follower brings as held](a-locked-device-misses-values-held-by-a-move.md)
 - [A stolen locked device could apply the edits that a removal holds](a-locked-devices-keep-applies-held-edits.md)
+- [`attachment rm` ended the doubt about a lost file only on the device that ran it](a-lost-attachment-was-given-up-on-one-device.md)
 - [A lost idle connection was noticed after 25 s for each that the device had](a-lost-idle-connection-is-noticed-late.md)
 - [One lost page of chunks refused the whole folder](a-lost-page-of-chunks-refuses-the-folder.md)
 - [A mailbox dropped the end of a damaged log in silence](a-mailbox-drops-a-damaged-log-in-silence.md)
 - [A mailbox miscounted its room during a measuring or a commit](a-mailbox-miscounts-its-room-for-a-moment.md)
 - [When thousands wake at once, a fork may not be flagged in time](a-mass-wake-flags-a-fork-late.md)
 - [A move does not carry reserves as they are](a-move-does-not-carry-reserves-as-they-are.md)
+- [A move dropped an edit that a restored device had parked](a-move-dropped-a-parked-edit.md)
 - [A move dropped a removal that the first device had not heard of](a-move-drops-a-removal-that-the-mover-had-not-heard-of.md)
 - [A new paper key ended the doubts of the device that moved](a-move-ends-a-devices-doubts.md)
 - [A move forgets what a held delete had seen](a-move-forgets-what-a-held-delete-had-seen.md)
@@ -531,28 +534,41 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A new paper key forgets which mailboxes have lied](a-new-paper-key-forgets-convictions.md)
 - [A change of passphrase deletes the vault that a move left, and does not say so](a-new-passphrase-deletes-the-vault-that-was-left.md)
 - [At a very small quota, a newcomer that takes turns with a wrong clock can stall](a-newcomer-in-turns-stalls-at-a-small-quota.md)
+- [A newcomer misses a doubt that its sponsor gets later](a-newcomer-misses-its-sponsors-later-doubt.md)
 - [A newcomer that had given up was paired](a-newcomer-that-has-given-up-is-paired.md)
 - [Part of a large edit in a checkpoint cast no doubt, and its alarm outlasted it](a-part-in-a-checkpoint-left-a-stale-alarm.md)
+- [A passkey that came to KeePassXC from Bitwarden could not sign in](a-passkey-on-one-line-is-unusable.md)
 - [A key pasted at a hidden prompt ran on into the shell](a-paste-runs-on-into-the-shell.md)
 - [A peer waited for edits that a restore had lost](a-peer-waits-for-edits-that-a-restore-lost.md)
+- [A piece of an erased snapshot never reached the attic](a-piece-of-a-forgotten-checkpoint-missed-the-attic.md)
 - [A purge accepted after a move erases an old value that it never saw](a-purge-accepted-after-a-move-erases-an-unseen-old-value.md)
+- [After damage, a purge before the refill reused a revision's number](a-purge-before-the-refill-reused-a-number.md)
+- [A purge by release 0.6.0 erased old values that it had never seen](a-purge-by-a-clock-erases-what-it-never-saw.md)
 - [A purge erased old values that it had never seen](a-purge-erases-old-values-that-it-never-saw.md)
 - [After `purge --history`, a new token took the old one's expiry](a-purge-gives-a-token-the-old-expiry.md)
 - [A purge put an older edit first in the log](a-purge-puts-an-older-edit-first-in-the-log.md)
+- [After `purge --history`, git was given its copy of a replaced token](a-purged-history-gives-git-its-old-copy.md)
 - [A purged old password returned as held](a-purged-old-password-returns-as-held.md)
 - [A purged old password cannot be brought back if its author is then removed](a-purged-password-of-a-removed-author-cannot-return.md)
 - [A damaged folder could not be read unless it could be rebuilt](a-reader-cannot-open-a-damaged-folder.md)
+- [A rebuilt record gave a settled address the other site's fields](a-rebuilt-record-gives-a-pin-to-another-site.md)
 - [A recovered device forgot after a week that it was behind](a-recovered-device-forgets-that-it-is-behind.md)
 - [A recovery forgot that its backup was short](a-recovery-forgets-that-its-backup-was-short.md)
 - [A recovery in place ends the doubt of a folder that is behind](a-recovery-in-place-ends-a-doubt.md)
+- [A recovery that names no signer took a thief's backup](a-recovery-with-no-signer-takes-any-backup.md)
+- [A device that was refilled kept a false doubt](a-refilled-device-keeps-a-false-doubt.md)
 - [At a very small quota, a deposit that was refused is sent again for ever](a-refused-deposit-is-sent-again-for-ever.md)
+- [A finding's `remedy` is not the step that its `next` names](a-remedy-is-not-the-next-step.md)
 - [A removal held its target's stranded edits](a-removal-held-its-targets-stranded-edits.md)
+- [A removal said nothing of what the thief had changed](a-removal-hid-what-the-thief-had-changed.md)
 - [A removed device filled the box at home, and a sleeper heard nothing for a week](a-removed-device-fills-the-box-at-home.md)
 - [A recovered device asked the owner about a phone that had heard of its removal](a-removed-stranger-leaves-only-its-admission.md)
 - [Removing a stolen device made its remover deaf to its own removal](a-remover-is-deaf-to-its-own-removal.md)
 - [After crossed `servers set`, a renewal changed the list, and `sync` exited 0 without an edit](a-renewal-flips-crossed-lists.md)
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
+- [A restored device writes over the edit that it had left in the mailboxes](a-restored-device-overwrites-its-left-edit.md)
 - [A restored device refused the owner's word](a-restored-device-refuses-the-owners-word.md)
+- [`backup --force` and `export --force` destroy the only fuller file](a-restored-disk-replaces-a-fuller-file.md)
 - [`status` and `export` knew nothing of a rival record](a-rival-passes-status-and-export.md)
 - [After one bad bit was mended, a device accused an honest peer](a-salvage-accuses-an-honest-peer.md)
 - [A salvage hid that the folder had been put back](a-salvage-hides-that-the-folder-was-put-back.md)
@@ -563,11 +579,14 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A second follower lost what a thief had purged](a-second-follower-loses-what-a-thief-purged.md)
 - [A second follower brought back what the first had purged](a-second-follower-undoes-an-accepted-purge.md)
 - [A git that got no password let a slower one bring back a removed token](a-second-git-revives-a-removed-token.md)
+- [A second import leaves the dead password current, and brings back deleted logins](a-second-import-keeps-the-dead-password.md)
 - [A second move lost an attachment that it had only by name](a-second-move-tickets-an-attachment-it-never-had.md)
 - [After a second removal or a renewal, one bad mailbox cuts off an idle daemon](a-second-removal-strands-an-idle-daemon.md)
 - [A secret stayed on a page that nothing answered, even after Lock](a-secret-stays-on-a-page-that-nothing-answers.md)
+- [A server list was taken unseen, with no way back](a-server-list-is-taken-unseen.md)
 - [A settled address withheld its own password](a-settled-address-withholds-later-passwords.md)
 - [A short backup that 0.6.0 had recovered left no doubt after the upgrade](a-short-backup-recovered-by-060-leaves-no-doubt.md)
+- [A short token in an address's path was shown](a-short-token-in-a-path-is-shown.md)
 - [A server's first address that accepts and stays silent costs a whole dial](a-silent-first-address-costs-a-whole-dial.md)
 - [After a silent week, an edit through the outer mailboxes takes six hours](a-silent-week-slows-the-outer-mailboxes.md)
 - [An attachment that is slow to upload is left in one mailbox](a-slow-attachment-is-left-in-one-mailbox.md)
@@ -575,6 +594,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A device that knew of no peer took one mailbox of three for enough](a-sole-device-reads-one-mailbox.md)
 - [A pairing ends before a slow mailbox has the sponsor's slot](a-sponsor-leaves-before-its-slot-is-written.md)
 - [A save from an older version gave its password to another site](a-stale-save-gives-a-password-to-another-site.md)
+- [A Steam secret in Base64 could give wrong codes](a-steam-secret-in-base64-gives-wrong-codes.md)
 - [A store that had lost its keys was refused, or taken for another device](a-store-without-keys-was-taken-for-another.md)
 - [A storm fills a mailbox with connections](a-storm-fills-a-mailbox-with-connections.md)
 - [A stray key in the editor replaced a hidden value](a-stray-key-replaces-a-hidden-value.md)
@@ -583,6 +603,9 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`TestEveryCarrierDeliversBeforeClose` failed on a busy machine](a-test-of-closing-timed-the-machine.md)
 - [A test of connections waited for a standby that was put off](a-test-of-connections-waited-for-standby.md)
 - [A thief's checkpoint could hide old values](a-thiefs-checkpoint-hid-old-values.md)
+- [A machine that a thief paired stayed in, with no doubt, after his removal](a-thiefs-machine-outlives-his-removal.md)
+- [A timer's command answered "was this you?"](a-timer-answered-was-this-you.md)
+- [After `undo --paper`, `history` credited every value to the device that ran it](a-value-that-comes-back-loses-its-writer.md)
 - [A removal took peers back to dead servers, in silence](a-voided-list-strands-peers.md)
 - [One wrong length kept a salvage from saying that nothing was missing](a-wrong-key-length-adds-a-note.md)
 - [A wrong length of a spare's key made stray entries](a-wrong-key-length-made-stray-spares.md)
@@ -601,10 +624,13 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [An unlock key that has been ended still opens the vault that a move left](an-ended-unlock-key-opens-the-vault-that-was-left.md)
 - [An expired deposit passed for word of its author](an-expired-deposit-passes-for-word-of-its-author.md)
 - [An idle server shed a lone dial](an-idle-server-sheds-a-lone-dial.md)
+- [An imported login is filled in where the old product would not fill it](an-import-fills-where-the-owner-said-never.md)
 - [Some imported passwords are dated by their item's last edit](an-imported-password-is-dated-by-its-items-last-edit.md)
+- [A hash of an imported password outlasted `purge --history`](an-imports-hash-outlasts-a-purged-history.md)
 - [An offer listed a part that never came, and held up the rest for good](an-offer-lists-a-part-that-never-comes.md)
 - [An idle device was not told by relay of a removal that was signed offline](an-offline-removal-is-not-told-by-relay.md)
 - [A publisher's answer from before a sleep put off the next fetch](an-old-answer-puts-off-the-next-edition.md)
+- [A recovery from an old backup paired a stolen device again](an-old-backup-pairs-a-stolen-device-again.md)
 - [An old peer's checkpoint kept a purged history on every disk](an-old-peers-checkpoint-keeps-a-purged-history.md)
 - [Word of an old renewal gave a silent device three fresh days](an-old-renewal-ends-stale.md)
 - [An old slot in an outer mailbox let `sync` exit 0 with an old password](an-old-slot-in-an-outer-mailbox-speaks-for-a-peer.md)
@@ -625,8 +651,10 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [An address that accepted and failed hid a working one](broken-address-hides-a-working-one.md)
 - [A browser that was approved for one vault could read the next in that folder](browser-approval-outlives-its-vault.md)
 - [The browser's host kept a saved password after a lock](browser-host-keeps-a-saved-password.md)
+- [A short saved password could outlast a lock in the browser's host](browser-host-may-keep-a-short-remnant.md)
 - [Old versions of the extension fill one site's login into another site's form](browser-old-extension-fills-across-frames.md)
 - [The browser saved half a surrogate pair as another character](browser-saves-half-a-character.md)
+- [An old extension was served unasked where its version cannot be read](browser-temporary-extension-is-not-checked.md)
 - [A browser's update lost its user name](browser-update-drops-the-user-name.md)
 - [A browser's update was confirmed, and its password was then not offered, or offered to another site](browser-update-misses-its-site.md)
 - [Bundles did not mend a rotted snapshot](bundles-did-not-mend-a-rotted-snapshot.md)
@@ -647,6 +675,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Devices stayed away for two minutes after a cap was raised](devices-stay-away-after-a-cap-is-raised.md)
 - [Devices that had met only by mailbox never made a direct link](devices-that-meet-by-mailbox-never-link.md)
 - [Discarding a held copy purged its original](discarding-a-held-copy-purged-its-original.md)
+- [After new keys, `doctor` fails for servers that the vault has left](doctor-fails-for-retired-servers-after-new-keys.md)
 - [`doctor` passed a device whose `sync` failed](doctor-passes-a-device-that-cannot-sync.md)
 - [Edits were held after a restore and a renewal](edits-are-held-after-a-restore-and-a-renewal.md)
 - [Edits are pushed only to silent relays](edits-are-pushed-only-to-silent-relays.md)
@@ -661,6 +690,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Four small faults of the clients](four-small-faults-of-clients.md)
 - [Three frozen mailboxes stall devices that take turns, beside an honest fourth](frozen-mailboxes-stall-turns-beside-an-honest-one.md)
 - [Git was denied a valid token](git-is-denied-a-valid-token.md)
+- [Beside another helper, git's login was trashed, or a purged one came back](git-misjudges-other-helpers.md)
 - [The git helper missed a later helper that was set for one address](git-misses-a-helper-for-one-address.md)
 - [Git's helper named a record after a token](git-names-a-record-after-a-token.md)
 - [On a removed device git was given a refused token for ever](git-never-prompts-on-a-removed-device.md)
@@ -673,6 +703,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Handshakes greet a server that is back](handshakes-greet-a-server-that-is-back.md)
 - [Healing a mailbox deleted the operator's files](healing-deletes-the-operators-files.md)
 - [`held accept --device` missed values that a move had brought](held-accept-by-device-misses-moved-values.md)
+- [Hide counted a value as seen](hide-counts-a-value-as-seen.md)
 - [Import misplaced or misdated passwords](import-misplaces-or-misdates-a-password.md)
 - [Import named a login after its user's mail host](import-names-a-login-after-a-mail-host.md)
 - [`invite` waited for ever if its newcomer died after the welcome](invite-waits-for-a-dead-newcomer.md)
@@ -720,6 +751,7 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A renewal after a restore lost an edit that lay in the mailboxes](renew-after-a-restore-loses-a-left-edit.md)
 - [A `renew` during an `invite` paired a device whose `join` failed](renew-during-an-invite-accuses-an-onlooker.md)
 - [`renew --name` was refused in a vault of 32 devices](renew-with-a-name-is-refused-in-a-full-vault.md)
+- [A renewal while the peer is away ends a restored device's doubt](renew-with-a-peer-away-ends-the-doubt.md)
 - [`restore` says that a record is not in the trash, once its path is used again](restore-misses-a-record-whose-path-is-used-again.md)
 - [A revoked token went on working](revoked-token-goes-on-working.md)
 - [A device erased without looking for rot in its attachments](rot-in-an-attachment-is-not-looked-for.md)
@@ -743,32 +775,45 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [Beside a daemon, `sync` skipped a mailbox that was back](sync-beside-a-daemon-skips-a-mailbox.md)
 - [`sync` dropped a left edit when it heard of its author's restore during the fetch](sync-drops-a-left-edit-when-the-restore-is-heard-second.md)
 - [`sync` exited 0 before it had dialled a mailbox whose UDP was newly filtered](sync-ends-before-a-spared-mailbox-is-dialled.md)
+- [`sync` exits 0 although a mailbox shows a deposit that it could not read](sync-exits-0-without-an-edit-that-it-could-not-read.md)
 - [On a far link, `sync` exited 0 without a mailbox whose UDP had been filtered](sync-gives-up-a-far-mailbox-without-udp.md)
 - [`sync` passed over an edit that a peer had left before it was restored](sync-passes-over-a-left-edit-of-a-restored-peer.md)
 - [`sync` exited 0 without an edit that lay in mailboxes which it could reach](sync-passes-over-an-edit-in-the-outer-mailboxes.md)
 - [`sync` succeeded in a vault that the owner had left](sync-succeeds-in-a-vault-that-was-left.md)
 - [`sync` took the word of a mailbox that had gone back, or was convicted](sync-trusts-a-mailbox-that-went-back.md)
 - [Syncing both devices in turns did not end `stale`](syncing-in-turns-does-not-end-stale.md)
+- [The browser was told "no logins" for a held one](the-browser-is-told-no-logins-for-a-held-one.md)
 - [A server behind a reverse proxy never announced its monthly cap](the-cap-is-not-announced-behind-a-proxy.md)
 - [The lab's checker saw a fork in a row that was left out](the-checker-sees-a-fork-in-a-row-that-is-left-out.md)
 - [The lab's checker took an old echo to end `stale`](the-checker-takes-an-old-echo-to-end-stale.md)
 - [`--clip` wiped an image, and an old `wl-copy` wrote the secret to disk](the-clipboard-loses-an-image-or-writes-a-secret.md)
 - [The daemon said "locked", kept its keys, and paired a newcomer](the-daemon-says-locked-and-keeps-its-keys.md)
 - [The editor hid a conflict, or made a false one](the-editor-hides-or-invents-a-conflict.md)
+- [The lab guessed that a warning of a silent peer had been withdrawn](the-lab-guessed-that-a-warning-was-withdrawn.md)
 - [After a move, the old paper key opened the files of a damaged store](the-old-paper-key-opens-damaged-files.md)
 - [The page could not export while an attachment was missing](the-page-cannot-export-without-an-attachment.md)
 - [The page could not save a record with a field named "URL"](the-page-cannot-save-a-field-named-URL.md)
 - [The page copied the password of another record](the-page-copies-another-records-password.md)
+- [The editor copied dots for a password](the-page-copies-dots.md)
 - [The page cut a file that was saved again after it was chosen](the-page-cuts-a-file-that-was-saved-again.md)
+- [The page said "was not saved" of a save that was stored](the-page-denies-a-stored-save.md)
 - [The page did other than was asked](the-page-does-other-than-was-asked.md)
 - [The page dropped a generated password in silence, and denied work that it had done](the-page-drops-a-generated-password.md)
+- [After a removal, the page said that nothing needed the owner](the-page-hides-a-thiefs-edits.md)
 - [The page was green when the commands warned](the-page-is-green-when-commands-warn.md)
+- ["Still local-only" stayed beside "Your edits are synced"](the-page-keeps-an-old-verdict.md)
 - [The page lost a record that was renamed](the-page-loses-a-record-that-is-renamed.md)
+- [Dismissing an alarm took "Pair again" with it](the-page-loses-pair-again.md)
+- [The page offered a restored device new keys, for ever](the-page-offers-new-keys-for-ever.md)
 - [Firefox showed a PDF attachment that was to be saved](the-page-shows-a-pdf-attachment.md)
 - [The page saved a short backup with no warning, during a long fetch](the-pages-backup-is-short-during-a-fetch.md)
+- [The paper key missed a value that a purge took beside a false snapshot](the-paper-key-missed-a-value-beside-a-false-snapshot.md)
+- [The ssh-agent signed with a passkey's private key, and listed one key twice](the-ssh-agent-signs-with-a-passkey.md)
 - [The year benchmark waited for a password that its device could not get](the-year-benchmark-waits-for-a-password-it-cannot-get.md)
 - [A pasted one-time-code key gave wrong codes](totp-misreads-a-pasted-key.md)
+- [Two upgraded devices that took turns each told the owner to upgrade the other](turns-stay-local-only-after-an-upgrade.md)
 - [One site was offered another's password](two-sites-logins-merge.md)
+- [Two clocks that are equally slow delete the attic at once](two-slow-clocks-end-the-attic.md)
 - [`undo --device NAME` also reverted the device that replaced it](undo-by-name-reverts-the-replacement-device.md)
 - [`undo --paper` listed a held password as the owner's own](undo-paper-gives-a-thiefs-password-to-the-owner.md)
 - [`undo --paper` split a record whose purge had crossed an acceptance](undo-paper-splits-a-record-with-a-void-copy.md)
@@ -776,6 +821,8 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [`undo --since` offered to trash salvaged records](undo-since-trashes-salvaged-records.md)
 - [`undo` took a later equal value for that of the undone edit](undo-takes-an-equal-value-for-its-own.md)
 - [A vault stopped taking editions](vault-stops-taking-editions.md)
+- [`backup verify` called a whole backup short, after an upgrade from 0.4.0](verify-calls-a-whole-backup-short.md)
 - [Verify passed a chunk with one wrong byte](verify-passed-a-chunk-with-one-wrong-byte.md)
+- [A rotted snapshot stopped backups beside a peer](what-a-rotted-snapshot-still-costs.md)
 - [Five small things that tripped a newcomer](what-tripped-a-newcomer.md)
 - [Word of a removal expired hours after its remover's last sync](word-of-a-removal-expires-though-kept.md)
