@@ -60,9 +60,15 @@ func (s *State) Apart(r *Merged) (apart Apart) {
 		return nil
 	}
 	b, h := s.branchesOf(r), r.Heads(nil)
-	shown, foreign := shownSites(h), map[KeyedValue]bool{}
+	own := b.asShown(h)
+	shown, foreign := shownSites(own), map[KeyedValue]bool{}
+	for _, w := range h {
+		if !slices.ContainsFunc(own.Of(w.Key), func(o Write) bool { return o.Same(w.Cell) }) {
+			foreign[KeyedValue{w.Key, w.Value}] = true
+		}
+	}
 	for _, page := range shown {
-		all, kept, _ := b.fieldsFor(page, h)
+		all, kept, _ := b.fieldsFor(page, own)
 		for i, of := range all {
 			for _, w := range of {
 				other := !slices.ContainsFunc(kept[i], func(o Write) bool { return o.Same(w.Cell) })

@@ -22,6 +22,9 @@ import (
 
 var twoSites = []string{"x.test", "y.test"}
 
+// further has what goes before a site's name in its other hosts, by the field that names them.
+var further = map[string]string{"url": "", "url2": "app-", site.FieldPattern: "sso-"}
+
 // twoLogins has two devices that have each saved "login" for a site of their own. Every value names its site.
 func twoLogins(t *rapid.T) (a, b *recordstest.Device) {
 	devices := []*recordstest.Device{recordstest.NewDevice(t, 1), recordstest.NewDevice(t, 2)}
@@ -33,8 +36,11 @@ func twoLogins(t *rapid.T) (a, b *recordstest.Device) {
 		addressAt := rapid.IntRange(0, 2).Draw(t, "address")
 		for step := range 3 {
 			set := map[string]string{}
-			for _, field := range rapid.SliceOfN(rapid.SampledFrom([]string{"url", "password", "totp", "pin"}), 0, 2).Draw(t, "fields") {
-				set[field] = fmt.Sprint(twoSites[who], "/", step)
+			for _, field := range rapid.SliceOfN(rapid.SampledFrom([]string{"url", "password", "totp", "pin", "url2", site.FieldPattern}), 0, 2).Draw(t, "fields") {
+				set[field] = fmt.Sprint(further[field], twoSites[who], "/", step)
+				if field == site.FieldPattern {
+					set[field] = "https://" + further[field] + twoSites[who] + "/.*"
+				}
 			}
 			if step == addressAt {
 				set["url"] = fmt.Sprint(twoSites[who], "/", step)
@@ -183,7 +189,9 @@ func TestARebuiltRecordKeepsTheShownSitesOwnLogin(t *testing.T) {
 				own := map[string]map[string]string{twoSites[0]: recordstest.Must(a.Get("login")).Fields, twoSites[1]: recordstest.Must(b.Get("login")).Fields}
 				d := rebuilds[step](t, meetings[meeting](t, a, b), 4)
 				host, _, _ := strings.Cut(recordstest.Must(d.Get("login")).Fields["url"], "/")
-				if got := d.Logins(recordstest.Must(site.ParsePage(host)))[0].Fields; !maps.Equal(got, own[host]) {
+				delete(own[host], "url2") // A page is not told of other addresses while they may be another site's.
+				got := d.Logins(recordstest.Must(site.ParsePage(host)))[0].Fields
+				if delete(got, "url2"); !maps.Equal(got, own[host]) {
 					t.Fatalf("after %s and %s, %s gets %v, want %v", meeting, step, host, got, own[host])
 				}
 			})
@@ -193,9 +201,11 @@ func TestARebuiltRecordKeepsTheShownSitesOwnLogin(t *testing.T) {
 
 func wantOnlyOwnValues(t *rapid.T, d *recordstest.Device, after string) {
 	for who, host := range twoSites {
-		for _, l := range d.Logins(recordstest.Must(site.ParsePage(host))) {
-			if got := fmt.Sprint(l.Fields, l.Sides); strings.Contains(got, twoSites[1-who]) {
-				t.Fatalf("after %s, %s gets %v, with the sides %v", after, host, l.Fields, l.Sides)
+		for _, prefix := range slices.Sorted(maps.Values(further)) {
+			for _, l := range d.Logins(recordstest.Must(site.ParsePage("https://" + prefix + host + "/"))) {
+				if got := fmt.Sprint(l.Fields, l.Sides); strings.Contains(got, twoSites[1-who]) {
+					t.Fatalf("after %s, %s gets %v, with the sides %v", after, prefix+host, l.Fields, l.Sides)
+				}
 			}
 		}
 	}

@@ -133,21 +133,26 @@ func allFit(page site.Site, writes Heads) (some, all bool) {
 
 // savedFor reports whether someone put a value together with the page's address, and if not, whether with any.
 func (b branches) savedFor(page site.Site, w Write) (here, anywhere bool) {
-	w = b.first(w)
-	for key, writes := range b.writes {
-		if !site.IsField(key[1:]) {
-			continue
+	for key := range b.writes {
+		if site.IsField(key[1:]) {
+			fits, some := b.savedIn(key, page, b.first(w))
+			here, anywhere = here || fits, anywhere || some
 		}
-		together := []Heads{b.had(w, key)}
-		for _, address := range writes {
-			if had := b.had(address, w.Key); !had.Conflicting() && slices.ContainsFunc(had, func(o Write) bool { return o.Of == w.Of }) && b.takesAlong(address) {
-				together = append(together, Heads{address})
-			}
+	}
+	return here, anywhere
+}
+
+// savedIn is savedFor, for the addresses in one field.
+func (b branches) savedIn(key string, page site.Site, w Write) (here, anywhere bool) {
+	together := []Heads{b.had(w, key)}
+	for _, address := range b.writes[key] {
+		if had := b.had(address, w.Key); !had.Conflicting() && slices.ContainsFunc(had, func(o Write) bool { return o.Of == w.Of }) && b.takesAlong(address) {
+			together = append(together, Heads{address})
 		}
-		for _, addresses := range together {
-			some, all := allFit(page, addresses)
-			here, anywhere = here || some && all, anywhere || some
-		}
+	}
+	for _, addresses := range together {
+		some, all := allFit(page, addresses)
+		here, anywhere = here || some && all, anywhere || some
 	}
 	return here, anywhere
 }
@@ -316,7 +321,7 @@ func (s *State) login(r *Merged, page site.Site) Login {
 		return out
 	}
 	b := s.branchesOf(r)
-	all, kept, mixed := b.fieldsFor(page, r.Heads(nil))
+	all, kept, mixed := b.fieldsFor(page, b.withoutLosers(r.Heads(nil)))
 	out.Mixed = mixed
 	shown := slices.Concat(kept...)
 	out.Fields, out.User, out.Address = shown.Fields(), shown.firstOf("fusername", "femail"), shown.firstOf("furl")

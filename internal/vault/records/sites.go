@@ -71,7 +71,7 @@ func (s *State) Logins(page site.Page) (out []Login) {
 				continue
 			}
 			tried[r] = true
-			if distance, ok := r.Heads(nil).Rules().Allow(page); ok {
+			if distance, ok := s.fillingHeads(r).Rules().Allow(page); ok {
 				l := s.login(r, page.Site)
 				out, distances[l.Path] = append(out, l), distance
 			}
