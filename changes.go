@@ -8,6 +8,7 @@ import (
 	"keystead.example/keystead/internal/device/driver"
 	"keystead.example/keystead/internal/device/naming"
 	"keystead.example/keystead/internal/sync/core"
+	"keystead.example/keystead/internal/vault/members/membership"
 	"keystead.example/keystead/internal/vault/records"
 )
 
@@ -20,19 +21,28 @@ type RecentChanges struct {
 	// Edits are newest first. Undo has those of them that Vault.Undo takes, each once.
 	Edits []LogEntry `json:"edits"`
 	Undo  []Edit     `json:"undo"`
+	// Older has those of Undo that are dated before Since, and have only reached this device since then. A thief may have
+	// set his clock back, but on a device that was paired lately they are the owner's whole past. Ask about them apart.
+	Older []Edit `json:"older"`
+	// Beneath has the edits of that time, by devices that were removed before, whose values Undo would bring back.
+	// A thief may have had those devices too. Vault.Undo takes them, with the others or afterwards.
+	Beneath []LogEntry `json:"beneath"`
 	// Purges are as in Vault.Purges. Unpurge undoes them, with the paper key.
 	Purges []LogEntry `json:"purges"`
-	// DeviceIDs are those devices and their earlier keys, for Unpurging.Devices.
+	// DeviceIDs are those devices and their earlier keys, for Unpurging.Devices and Unpurging.PurgedBy.
 	DeviceIDs []string `json:"device_ids"`
 }
 
 // RecentChanges lists what some devices, paired or not, have changed or purged since a time, or if that is zero, in 30 days.
 // Show it after a removal, and offer to undo it: a thief's edits apply if they came before that. He sets his own clock
 // and can take new keys, so an edit also counts if it reached this device in that time, or is by earlier keys of the same folder.
+// Name all that were removed together in one call: to undo one's edit after another's can bring the first back.
 func (v *Vault) RecentChanges(since time.Time, namesOrIDs ...string) (RecentChanges, error) {
-	out := RecentChanges{Edits: []LogEntry{}, Undo: []Edit{}, Purges: []LogEntry{}, DeviceIDs: []string{}}
+	out := RecentChanges{Edits: []LogEntry{}, Undo: []Edit{}, Older: []Edit{}, Beneath: []LogEntry{}, Purges: []LogEntry{}, DeviceIDs: []string{}}
+	var gone map[string]bool
 	err := v.driver.View(func(c *core.Core) error {
 		out.Since = cmp.Or(since, recordTime(c.Replica.Timeline.Now()).Add(-lately))
+		gone = goneDevices(c.Replica.Roster())
 		ids, err := naming.FindAll(c, namesOrIDs)
 		for _, id := range ids {
 			for earlier := range c.Replica.Roster().Folder(c.Replica.Roster().Get(id)) {
@@ -47,13 +57,14 @@ func (v *Vault) RecentChanges(since time.Time, namesOrIDs ...string) (RecentChan
 	slices.Sort(out.DeviceIDs)
 	out.DeviceIDs = slices.Compact(out.DeviceIDs)
 	log, err := v.logWhere(0, func(o records.Origin) bool {
-		return slices.Contains(out.DeviceIDs, o.Author.String()) && v.driver.Replica().Timeline.SeenBy(o) >= out.Since.UnixMilli()
+		return v.driver.Replica().Timeline.SeenBy(o) >= out.Since.UnixMilli()
 	})
 	if err != nil {
 		return out, err
 	}
-	out.Edits = append(out.Edits, log...)
-	out.Undo = append(out.Undo, undoable(log)...)
+	out.sortOut(log, gone)
+	out.Undo = append(out.Undo, undoable(out.Edits)...)
+	out.Older = append(out.Older, undoable(slices.DeleteFunc(slices.Clone(out.Edits), func(e LogEntry) bool { return !e.Time.Before(out.Since) }))...)
 	purges, err := v.Purges() // A purge that can still be undone is recent, whatever its date says.
 	for _, p := range purges {
 		if slices.Contains(out.DeviceIDs, p.DeviceID) {
@@ -61,6 +72,45 @@ func (v *Vault) RecentChanges(since time.Time, namesOrIDs ...string) (RecentChan
 		}
 	}
 	return out, err
+}
+
+// goneDevices has the IDs of the devices that are not paired, under those keys or later ones.
+func goneDevices(roster *membership.Roster) map[string]bool {
+	gone := map[string]bool{}
+	for _, m := range roster.Members {
+		gone[m.ID.String()] = true
+	}
+	for _, m := range roster.Members {
+		if m.Paired() {
+			for id := range roster.Folder(m) {
+				delete(gone, id.String())
+			}
+		}
+	}
+	return gone
+}
+
+// sortOut fills Edits and Beneath from a log.
+func (r *RecentChanges) sortOut(log []LogEntry, gone map[string]bool) {
+	type place struct{ path, field string }
+	uncovered := map[place]bool{} // by undoing the newer entries
+	for _, e := range log {
+		fields := e.Fields
+		if len(fields) == 0 {
+			fields = []string{""} // its path, or whether it is in use
+		}
+		named := slices.Contains(r.DeviceIDs, e.DeviceID)
+		beneath := !named && gone[e.DeviceID] && e.Action != ActionCopy && !e.Purged &&
+			slices.ContainsFunc(fields, func(field string) bool { return uncovered[place{e.Path, field}] })
+		if named {
+			r.Edits = append(r.Edits, e)
+		} else if beneath {
+			r.Beneath = append(r.Beneath, e)
+		}
+		for _, field := range fields {
+			uncovered[place{e.Path, field}] = named || beneath
+		}
+	}
 }
 
 // undoable returns the edits of some entries that Undo takes, each once.

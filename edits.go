@@ -333,6 +333,8 @@ type Unpurging struct {
 	// every device, or only those of the devices whose IDs are listed.
 	Since   time.Time
 	Devices []string
+	// PurgedBy, unless it is empty, leaves out the records that only devices with other IDs have purged.
+	PurgedBy []string
 	// DryRun only lists them.
 	DryRun bool
 }
@@ -406,6 +408,9 @@ func (u Unpurging) inner(paper *crypt.Device, v *Vault, inDoubt *[]LogEntry) unp
 			picked[names.Normal(path)] = true
 		}
 		inner.Picks = func(path string) bool { return picked[names.Normal(path)] }
+	}
+	if len(u.PurgedBy) > 0 {
+		inner.PurgedBy = func(id format.DeviceID) bool { return slices.Contains(u.PurgedBy, id.String()) }
 	}
 	if !u.Since.IsZero() {
 		noted := map[format.Hash]bool{}

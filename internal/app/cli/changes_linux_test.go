@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"bytes"
 	"strings"
 	"testing"
 	"time"
@@ -64,5 +65,107 @@ func TestTerminalUndoesOnlyTheChangesSinceATime(t *testing.T) {
 	term.exits(0)
 	if got := h.run("get", "bank"); !strings.Contains(got, "good") {
 		t.Errorf("get says:\n%s", got)
+	}
+}
+
+// stolenPhone returns a household whose phone has paired "machine". Each has overwritten "bank" in turn, and the laptop has heard.
+func stolenPhone(t *testing.T) *household {
+	h := newHousehold(t)
+	h.putAt(0, "bank", "good")
+	phone := h.pair(h.laptop, "phone", h.now)
+	h.set(phone, "bank", "bad")
+	h.set(h.pair(phone, "machine", h.now), "bank", "worse")
+	h.ok(h.laptop.Close())
+	return h
+}
+
+// removeAtTerminal runs `devices remove`, and types the answer to each question.
+func removeAtTerminal(t *testing.T, h *household, args string, steps ...[2]string) *terminal {
+	term := startTerminal(t, h.home, "XDG_STATE_HOME=$PWD KEYSTEAD_PASSPHRASE_FILE=passphrase KEYSTEAD_DIR=laptop exec keystead devices remove --no-sync "+args)
+	for _, step := range steps {
+		if step[0] == "Paper key" {
+			term.secret(step[0], h.paper+"\n")
+			continue
+		}
+		term.expect(step[0])
+		_, err := term.pty.WriteString(step[1] + "\n")
+		h.ok(err)
+	}
+	return term
+}
+
+func TestUndoingARemovalOfTwoBringsBackNeithersValue(t *testing.T) {
+	t.Parallel()
+	sure, undo := [2]string{"for good?", "y"}, [2]string{"Undo them?", "y"}
+	for name, remove := range map[string]func(*testing.T, *household){
+		"together": func(t *testing.T, h *household) {
+			removeAtTerminal(t, h, "phone", sure, [2]string{"Is it yours?", "n"}, undo).exits(0)
+		},
+		"by the paper key": func(t *testing.T, h *household) {
+			removeAtTerminal(t, h, "phone --paper --keep laptop", sure, [2]string{"Paper key"}, undo).exits(0)
+		},
+		"in turn": func(t *testing.T, h *household) {
+			removeAtTerminal(t, h, "phone --yes").exits(0)
+			removeAtTerminal(t, h, "machine", sure, undo, [2]string{"Undo those too?", "y"}).exits(0)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			h := stolenPhone(t)
+			remove(t, h)
+			if got := h.run("get", "bank"); !strings.Contains(got, "good") {
+				t.Errorf("get says:\n%s", got)
+			}
+		})
+	}
+}
+
+func TestUndoingARemovalLeavesTheOwnersPurgeAndNamesWhatItCannotUndo(t *testing.T) {
+	t.Parallel()
+	h := newHousehold(t)
+	h.putAt(0, "bank", "good")
+	h.putAt(0, "diary", "meant to go")
+	phone := h.pair(h.laptop, "phone", h.now)
+	h.set(phone, "bank", "bad")
+	bank, err := phone.Get("bank")
+	h.ok(err)
+	_, err = phone.PurgeHistory(bank.Version)
+	h.ok(err)
+	h.set(phone, "junk", "x")
+	_, err = h.laptop.Purge("diary")
+	h.ok(err)
+	h.ok(h.laptop.Close())
+	term := removeAtTerminal(t, h, "phone", [2]string{"for good?", "y"}, [2]string{"Undo them?", "y"},
+		[2]string{"Have you got it here?", "y"}, [2]string{"Paper key"}, [2]string{"Bring back 1 record?", "y"})
+	term.expect(`what "phone" saved in "bank" is not undone`)
+	term.exits(0)
+	if got := h.run("ls"); strings.Contains(got, "diary") || !strings.Contains(got, "bank (2)") {
+		t.Errorf("ls says:\n%s", got)
+	}
+}
+
+func TestUndoingARemovalAsksApartAboutEditsThatOnlyArrivedLately(t *testing.T) {
+	t.Parallel()
+	h := newHouseholdAt(t, -5*24*time.Hour)
+	h.set(h.laptop, "mail", "good")
+	phone := h.pair(h.laptop, "phone", h.now)
+	phone.Disconnect()
+	save := func(path, password string) {
+		_, err := phone.Put(keystead.Change{Path: path, Set: map[string]string{"password": password}})
+		h.ok(err)
+	}
+	save("bank", "good")
+	h.passed.Store(0)
+	save("mail", "bad")
+	var bundle bytes.Buffer
+	h.ok(phone.WriteBundle(&bundle, true))
+	h.ok(h.laptop.ReadBundle(&bundle))
+	h.ok(h.laptop.Close())
+	removeAtTerminal(t, h, "phone", [2]string{"for good?", "y"}, [2]string{"Undo them?", "2d"}, [2]string{"Undo those?", "y"},
+		[2]string{"Undo the older ones too?", "n"}).exits(0)
+	for _, path := range []string{"bank", "mail"} {
+		if got := h.run("get", path); !strings.Contains(got, "good") {
+			t.Errorf("get %s says:\n%s", path, got)
+		}
 	}
 }

@@ -77,10 +77,8 @@ func (a *app) removeDeviceCmd() *cobra.Command {
 		if err := a.offerCutOff(plans, before.Devices, !yes); err != nil {
 			return err
 		}
-		for _, plan := range plans {
-			if err := a.offerUndo(plan, !yes && system.IsTerminal(os.Stdin)); err != nil {
-				console.Warn("the removal is saved, but %v; `keystead log --device %s` lists what that device changed", err, prose.ShortID(plan.ID))
-			}
+		if err := a.offerUndo(allRemoved(plans), !yes && system.IsTerminal(os.Stdin)); err != nil {
+			console.Warn("the removal is saved, but %v; `keystead log --device NAME` lists what a device changed", err)
 		}
 		return nil
 	})
@@ -110,6 +108,17 @@ func (a *app) planRemovals(names []string, how ops.Planning) (plans []keystead.R
 
 func removes(plans []keystead.Removal, id string) bool {
 	return slices.ContainsFunc(plans, func(plan keystead.Removal) bool { return plan.ID == id })
+}
+
+// allRemoved returns the devices that some plans remove, with those that the paper key's list leaves out.
+func allRemoved(plans []keystead.Removal) (all []keystead.DeviceName) {
+	for _, plan := range plans {
+		all = append(all, keystead.DeviceName{ID: plan.ID, Name: plan.Name})
+	}
+	if roll := plans[0].Roll; roll != nil {
+		all = append(all, slices.DeleteFunc(slices.Clone(roll.Removed), func(d keystead.DeviceName) bool { return removes(plans, d.ID) })...)
+	}
+	return all
 }
 
 func namesIn(plans []keystead.Removal) string {

@@ -130,7 +130,15 @@ type ServerPlan = {
   list: string;
 };
 type LogEntry = { edit: string; time: string; device: string; path: string; action: string; fields: List<string>; purged?: boolean };
-type RecentChanges = { since: string; edits: LogEntry[]; undo: string[]; purges: LogEntry[]; device_ids: string[] };
+type RecentChanges = {
+  since: string;
+  edits: LogEntry[];
+  undo: string[];
+  older: string[];
+  beneath: LogEntry[];
+  purges: LogEntry[];
+  device_ids: string[];
+};
 type Unpurged = { paths: List<string>; incomplete?: string[]; unsure?: string[]; damaged?: string[]; in_doubt?: LogEntry[]; taken_back?: number };
 type RenewalPlan = { paired: List<Device>; edits: List<{ path: string; action: string; device: string }>; shortfall: string };
 
@@ -184,7 +192,7 @@ interface Actions {
   "overrule-device": [{ device: string; paperKey: string; keep: string[] }, List<string>];
   "recent-changes": [{ devices: string[]; since?: string }, RecentChanges];
   undo: [string[], string];
-  unpurge: [{ paperKey: string; since?: string; devices?: string[]; paths: string[]; dryRun: boolean }, Unpurged];
+  unpurge: [{ paperKey: string; since?: string; devices?: string[]; purgedBy: string[]; paths: string[]; dryRun: boolean }, Unpurged];
   "approve-device": [string, Nothing];
   "confirm-removal": [string, Nothing];
   "plan-renewal": [string, RenewalPlan];

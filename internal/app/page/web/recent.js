@@ -32,30 +32,44 @@ function describe(entries) {
   ];
 }
 
+/** A box to tick for each edit. @param {LogEntry[]} entries @param {Set<string>} undoable */
+function editsToTick(entries, undoable) {
+  /** @type {Map<string, LogEntry[]>} */
+  const byEdit = new Map(entries.map((e) => [e.edit, []]));
+  for (const e of entries) byEdit.get(e.edit)?.push(e);
+  const boxes = [...byEdit.keys()].map((edit) => input({ type: "checkbox", value: edit, disabled: !undoable.has(edit) }));
+  const node = h(
+    "div",
+    "stack changes",
+    boxes.map((box) => choice(box, describe(byEdit.get(box.value) ?? []), box.disabled && hint("This cannot be undone here."))),
+  );
+  return { boxes, node };
+}
+
 /** @param {RecentChanges} recent @param {() => unknown} undone */
 function editsToUndo(recent, undone) {
-  /** @type {Map<string, LogEntry[]>} */
-  const byEdit = new Map(recent.edits.map((e) => [e.edit, []]));
-  for (const e of recent.edits) byEdit.get(e.edit)?.push(e);
-  const undoable = new Set(recent.undo);
-  const boxes = [...byEdit.keys()].map((edit) => input({ type: "checkbox", value: edit, disabled: !undoable.has(edit) }));
+  const own = editsToTick(recent.edits, new Set(recent.undo));
+  const beneath = editsToTick(recent.beneath, new Set(recent.beneath.map((e) => e.edit)));
   async function undo() {
-    const ticked = boxes.filter((box) => box.checked).map((box) => box.value);
+    const ticked = [...own.boxes, ...beneath.boxes].filter((box) => box.checked).map((box) => box.value);
     if (ticked.length === 0) throw new Error("tick the changes that were not yours");
     const edit = await call("undo", ticked);
     toast(edit ? `Undid ${count(ticked.length, "change")}, except where a record has been saved again since.` : "Nothing was left to undo.");
     await undone();
   }
   function tickAll() {
-    for (const box of boxes) box.checked = !box.disabled;
+    const older = new Set(recent.older);
+    for (const box of own.boxes) box.checked ||= !box.disabled && !older.has(box.value);
   }
   return [
     p("These changes stay in force. Tick any that was not yours."),
-    h(
-      "div",
-      "stack changes",
-      boxes.map((box) => choice(box, describe(byEdit.get(box.value) ?? []), box.disabled && hint("This cannot be undone here."))),
-    ),
+    recent.older.length > 0 &&
+      hint("Some are dated earlier, and only reached this device in that time. Tick all leaves those out, though a thief can set his clock back."),
+    own.node,
+    beneath.boxes.length > 0 && [
+      note("warning", "Undoing those brings back these, by a device that was removed before. Tick any that was not yours either."),
+      beneath.node,
+    ],
     row(button("Undo the ticked", undo), button("Tick all", tickAll, "quiet")),
   ];
 }
@@ -90,7 +104,8 @@ function pathsToTick(about, paths, checked) {
  * @param {RecentChanges} recent @param {string} paperKey @param {{passphrase: string, signal: AbortSignal}} given
  */
 async function chooseErased(recent, paperKey, { passphrase, signal }) {
-  const [earlier, last] = [{ paperKey, since: recent.since, devices: recent.device_ids }, { paperKey }];
+  const last = { paperKey, purgedBy: recent.device_ids };
+  const earlier = { ...last, since: recent.since, devices: recent.device_ids };
   /** @param {typeof last} how */
   const look = (how) => call("unpurge", { ...how, paths: [], dryRun: true }, { passphrase, signal, onlyLooks: true });
   const [found, all] = [await look(earlier), await look(last)];

@@ -23,6 +23,8 @@ type Unpurging struct {
 	Secret []byte
 	// Picks, if not nil, chooses records by their paths.
 	Picks func(path string) bool
+	// PurgedBy, if not nil, chooses them by who purged them. One that has vanished with no purge passes.
+	PurgedBy func(format.DeviceID) bool
 	// Leaves, if not nil, reports the edits that the records are to come back without.
 	Leaves func(records.Origin) bool
 	// Holds reports whether a chunk of an attachment is stored.
@@ -147,6 +149,9 @@ func (v *Vanished) guessOf(c casualty, mark string) *records.Merged {
 }
 
 func (u Unpurging) picks(c casualty) bool {
+	if u.PurgedBy != nil && c.purger != nil && !u.PurgedBy(*c.purger) {
+		return false
+	}
 	return u.Picks == nil || u.Picks(c.Path()) || u.Picks(c.last.Path()) || u.Picks(records.NamelessPath) && !c.Heads(nil).Has(codec.KeyPath)
 }
 
