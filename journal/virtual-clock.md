@@ -77,5 +77,17 @@ Servers in a bubble read connections with a goroutine each, and not with Linux's
 
 ## Runs
 
+All were on a machine with a load of 170 to 400 on 32 cores, so the times say little. The pauses lasted up to 3 s and came every 0.5 to 3.5 s. No limit was lengthened.
+
+| The whole folder | Passed | Each took |
+|---|---|---|
+| Before the change to `parallel.Share`, under pauses or on two cores | One of 7 hung. In the others only a test that reads the source failed, since our copy lacked it | 169 to 212 s |
+| After it, under pauses, on three processors | 12 of 12, and 10 of 10 at a later commit | 240 to 314 s |
+| On two cores | 4 of 4 | 183 to 198 s |
+| With 32 tests at once, on four cores | 2 of 2 | 94 and 99 s |
+| With `-race`, as in CI | 1 of 1 | 13 minutes of processor time |
+
+The 152 tests that depend most on the network were also repeated for 14 minutes, with no failure. So few runs still allow a rate of failure of up to one run in ten.
+
 CI now also runs `test/` and the concurrent packages with `-race`. It reported no race in any of them, with or without `-short`. Without `-short` the mailbox's tests took 299 s there, and with it 79, so CI uses `-short` outside `test/`.
 One run failed `TestUnknownDeviceIsNotSpared`, in `host/direct`: it sent an offer before the other endpoint had opened its socket. With that opening delayed it failed at once, and it now waits.
