@@ -8,6 +8,8 @@ State: open
 The first device saves, and its `sync` says that the edit is left. It is put back to just after its last renewal, and renews again. In the end the two agree and exit 0, and neither shows nor holds the edit. Eight records of earlier keys are held, as they should be.
 
 **Cause.** Not traced. The `sync` that left the edit also first heard of the other device's renewals, which moves the vault's address. A guess is that the slot then lay at an address which `PlacesOfAbandoned` does not give: that returns two at most.
+A tester replayed that run's folders with a build that visits more places. The writer's slot did lie at an address that is not visited: one that it had chosen itself after two removals crossed, which ranks below a paired peer's removal.
+Its head opened there, but its pages were not served, so visiting that place is not the whole fix. Some forty scripts with forgotten removals and server lists lost nothing.
 
 **What to do.** After a restore, sync, and take no new keys.
 
