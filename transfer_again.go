@@ -30,6 +30,9 @@ func (done *Imported) describeMatched(review transfer.Review, in []transfer.Entr
 			done.Conflicted = append(done.Conflicted, m.Path)
 			warn("%q is in the vault already and keeps its own %s; the file's is beside that, as a conflict to resolve", m.Path, quotedList(m.Rivals))
 		}
+		if m.LeftOut != nil {
+			warn("%q keeps its own %s; the file has another, which is left out since it may be one that was purged here", m.Path, quotedList(m.LeftOut))
+		}
 		if m.Moved {
 			warn("%q stays where it is, though the file now has it as %q", m.Path, in[m.Index].Path)
 		}
@@ -46,7 +49,7 @@ func (done *Imported) describeMatched(review transfer.Review, in []transfer.Entr
 		done.Deleted = append(done.Deleted, m.Path)
 	}
 	if done.Gone = review.Gone; done.Gone != nil {
-		warn("these came with an earlier export, and stay, though this one lacks them or has them in its trash: %s", quotedList(done.Gone))
+		warn("these came with an earlier export, and stay, though this one lacks them or has them in its trash or archive: %s", quotedList(done.Gone))
 	}
 	if review.Unsure != nil {
 		warn("the file has no IDs, so any of these that you had purged comes back: %s", quotedList(review.Unsure))

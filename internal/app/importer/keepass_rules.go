@@ -70,7 +70,7 @@ func (it *item) keepassAddresses(urls []kdbx.Pair) {
 			it.store("url", address)
 		case len(address) > 2 && address[0] == '"' && address[len(address)-1] == '"':
 			it.address(address[1:len(address)-1], site.MatchExact)
-		case notSite != nil && strings.Contains(address, "*"):
+		case strings.Contains(address, "*") && (notSite != nil || !site.HasWildcard(address)):
 			it.rule(site.FieldPattern, globPattern(address, func(part string, inHost bool) string {
 				return site.Wildcards(part, map[bool]string{true: "[^/:]*", false: ".*"}[inHost])
 			}))

@@ -224,8 +224,8 @@ func (b branches) leftBehind(page site.Site) func(Write) bool {
 		_, accepted := w.Of.Accepts() // A snapshot forgets what its author had seen.
 		return !site.IsField(w.Key[1:]) && slices.ContainsFunc(choices, func(c choice) bool {
 			chosen, _ := c.address()
-			taken, anywhere := c.past.savedFor(chosen, w)
-			here, _ := c.past.savedFor(page, w)
+			taken, anywhere := c.past.meantFor(chosen, w)
+			here, _ := c.past.meantFor(page, w)
 			had := b.had(w, c.Key)
 			lost := fitsOne(page, c.rivals) && !page.Gets(chosen)
 			comesAlong := (taken || fitsOne(chosen, had)) && !lost
@@ -254,11 +254,12 @@ func (b branches) forPage(page site.Site, of Heads, disputed bool) Heads {
 		if saved, ok := w.address(); ok {
 			return !page.Gets(saved)
 		}
-		here, anywhere := b.savedFor(page, w)
+		here, anywhere := b.meantFor(page, w)
 		return !here && (anywhere || disputed)
 	})
-	if len(kept) == 0 && !disputed { // The record has been given a new address, and its values go with it.
-		return of
+	// The record has been given a new address, and its values go with it. An import's rival does not take their place.
+	if isOurs := func(w Write) bool { return !w.IsRival() }; !disputed && !slices.ContainsFunc(kept, isOurs) {
+		return slices.Concat(slices.DeleteFunc(slices.Clone(of), Write.IsRival), kept)
 	}
 	return kept
 }
@@ -313,15 +314,15 @@ func (r *Merged) mayMixSites() bool {
 	return r.mayHaveChosenAddress()
 }
 
-// login returns a record that has an address which the page gets.
-func (s *State) login(r *Merged, page site.Site) Login {
+// login returns a record that has an address which the page gets, with those of some heads that the page may have.
+func (s *State) login(r *Merged, page site.Site, h Heads) Login {
 	out := Login{Record: s.whole(r)}
 	if !r.mayMixSites() {
 		maps.DeleteFunc(out.Fields, func(name, _ string) bool { return isApart(name) })
 		return out
 	}
 	b := s.branchesOf(r)
-	all, kept, mixed := b.fieldsFor(page, b.withoutLosers(r.Heads(nil)))
+	all, kept, mixed := b.fieldsFor(page, h)
 	out.Mixed = mixed
 	shown := slices.Concat(kept...)
 	out.Fields, out.User, out.Address = shown.Fields(), shown.firstOf("fusername", "femail"), shown.firstOf("furl")

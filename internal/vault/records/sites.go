@@ -71,8 +71,9 @@ func (s *State) Logins(page site.Page) (out []Login) {
 				continue
 			}
 			tried[r] = true
-			if distance, ok := s.fillingHeads(r).Rules().Allow(page); ok {
-				l := s.login(r, page.Site)
+			h := s.fillingHeads(r)
+			if distance, ok := h.Rules().Allow(page); ok {
+				l := s.login(r, page.Site, h.offeredAt(page))
 				out, distances[l.Path] = append(out, l), distance
 			}
 		}

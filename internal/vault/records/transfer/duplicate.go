@@ -119,6 +119,8 @@ type Matched struct {
 	Path  string // of its record, as that is shown now; or its own, if that was purged
 	// Updated and Rivals name the values that replace the record's, and those that go beside them.
 	Updated, Rivals []string
+	// LeftOut names the values that are not brought, since they may have been purged here.
+	LeftOut []string
 	// Files has the digests of the attachments among those.
 	Files [][sha256.Size]byte
 	// Moved says that the entry has a new path, which the record does not take.
@@ -164,9 +166,10 @@ func ReviewImport(s *records.State, entries []Entry) (review Review, err error) 
 			review.Matched = append(review.Matched, Matched{Index: i, Path: st.Path})
 		case st.outcome == Duplicate && same != nil:
 			r := same.records[0]
-			review.Skipped = append(review.Skipped, Skipped{i, strings.Clone(s.ShownPath(r)), same.lacksValues(s, st.Entry), allFilesOf(r.Heads(nil))})
+			lacks := st.diff.leftOut == nil && same.lacksValues(s, st.Entry)
+			review.Skipped = append(review.Skipped, Skipped{i, strings.Clone(s.ShownPath(r)), lacks, allFilesOf(r.Heads(nil))})
 		}
-		if st.record != nil && (st.outcome != Duplicate || st.diff.moved) {
+		if st.record != nil && (st.outcome != Duplicate || st.diff.moved || st.diff.leftOut != nil) {
 			m := matchedOf(i, st, strings.Clone(s.ShownPath(st.record.Merged)))
 			m.LacksValues = st.outcome == Trashed && same.lacksValues(s, st.Entry)
 			review.Matched = append(review.Matched, m)
@@ -182,7 +185,7 @@ func ReviewImport(s *records.State, entries []Entry) (review Review, err error) 
 }
 
 func matchedOf(index int, st *step, path string) Matched {
-	m := Matched{Index: index, Path: path, Moved: st.diff.moved}
+	m := Matched{Index: index, Path: path, Moved: st.diff.moved, LeftOut: st.diff.leftOut}
 	labels := func(cells []codec.Cell) (names []string) {
 		for _, c := range cells {
 			if names = append(names, strings.Clone(codec.Label(c.Key))); c.Key[0] == codec.TagFile {

@@ -39,17 +39,32 @@ func (r *earlier) ids(product string) (n int) {
 	return n
 }
 
-// imported returns the latest write to each key that an import has made and the record remembers.
+// imported returns the latest write to each key that an import has made and the record remembers. An import that was undone
+// does not count, or its undo would pass for the owner's own edit, and keep the file's value out for good.
 func (r *earlier) imported() map[string]records.Write {
 	if r.was != nil {
 		return r.was
 	}
-	r.was = map[string]records.Write{}
-	for _, c := range slices.Backward(r.History()) {
+	history, undos, all := r.History(), map[uint64]bool{}, map[string]records.Heads{}
+	for _, c := range history {
+		if _, is := c.Find(codec.KeyPutBack); is {
+			undos[c.Source().Edit] = true
+		}
+	}
+	for _, c := range slices.Backward(history) {
 		for w := range c.Writes() {
 			if c.Imported() && r.Remembers(w) {
-				r.was[w.Key] = w
+				all[w.Key] = append(all[w.Key], w)
+			} else if of := all[w.Key]; undos[c.Source().Edit] && len(of) > 0 && c.Names(of[len(of)-1].Of.ID()) {
+				undone := of[len(of)-1].Of.Source().Edit
+				all[w.Key] = slices.DeleteFunc(of, func(o records.Write) bool { return o.Of.Source().Edit == undone })
 			}
+		}
+	}
+	r.was = make(map[string]records.Write, len(all))
+	for key, of := range all {
+		if len(of) > 0 {
+			r.was[key] = of[len(of)-1]
 		}
 	}
 	return r.was
@@ -78,7 +93,7 @@ var likenesses = []struct {
 	{true, func(l likeness) likeness {
 		return onlyIf(l.created != "", likeness{path: l.path, username: l.username, url: l.url, created: l.created})
 	}},
-	{false, func(l likeness) likeness { return likeness{path: l.path, username: l.username, url: l.url} }},
+	{false, likeness.login},
 	{true, func(l likeness) likeness {
 		return onlyIf(l.url != "" && l.password != "", likeness{username: l.username, url: l.url, password: l.password})
 	}},
@@ -90,6 +105,8 @@ var likenesses = []struct {
 		return onlyIf(l.password != "", likeness{path: l.path, username: l.username, password: l.password})
 	}},
 }
+
+func (l likeness) login() likeness { return likeness{path: l.path, username: l.username, url: l.url} }
 
 func onlyIf(telling bool, l likeness) likeness {
 	if telling {

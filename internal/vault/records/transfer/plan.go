@@ -28,6 +28,15 @@ func (st *step) likeness() likeness {
 	return likenessOf(st.Path, knownTime(st.Created), func(name string) string { return st.Fields[name] })
 }
 
+// newlyArchived reports whether the entry is archived, and its record neither is nor came so.
+func (st *step) newlyArchived() bool {
+	if !st.Archived {
+		return false
+	}
+	_, came := st.record.imported()[codec.KeyArchived]
+	return !came && !st.record.Archived()
+}
+
 func (st *step) adds() bool { return st.outcome == Added || st.outcome == Renamed }
 
 // importer decides where entries go.
@@ -165,20 +174,23 @@ func (im *importer) collection() uint32 {
 	return im.own
 }
 
-// gone lists the records in use that came with an earlier export, and that this one lacks or has in its trash.
-// If no item shows which export that was, it is any of the same product.
+// gone lists the records in use that came with an earlier export, and that this one lacks or has put away since.
+// If no item shows which export that was, it is any of the same product. A second record of one item is among them: nothing
+// updates it. Devices make one if they import while apart, and releases up to 0.7.0 made one of each changed item.
 func (im *importer) gone() (paths []string) {
 	type kind struct {
 		product string
 		hasIDs  bool // A file without them is often a poorer one.
 	}
 	kinds, collections, present := map[kind]bool{}, map[uint32]bool{}, map[*earlier]bool{}
+	items, logins := map[itemID]bool{}, map[likeness]bool{}
 	for _, st := range im.steps {
 		kinds[kind{st.Source.Product, st.Source.ID != ""}] = true
 		if st.record == nil {
 			continue
 		}
-		present[st.record] = present[st.record] || !st.Trashed
+		present[st.record] = present[st.record] || !st.Trashed && !st.newlyArchived()
+		items[itemID{st.Source.Product, st.Source.ID}], logins[st.likeness().login()] = true, true
 		if m, ok := st.record.markOf(st.Source); ok {
 			collections[m.collection] = true
 		}
@@ -186,9 +198,13 @@ func (im *importer) gone() (paths []string) {
 	for _, r := range im.all {
 		stays, listed := present[r]
 		cameWith := func(m mark) bool {
-			return kinds[kind{m.product, m.id != ""}] && (collections[m.collection] || len(collections) == 0 && m.id != "")
+			byID := m.id != "" && (len(collections) == 0 || items[itemID{m.product, m.id}])
+			return kinds[kind{m.product, m.id != ""}] && (collections[m.collection] || byID)
 		}
-		if r.Active() && !stays && (listed || slices.ContainsFunc(r.marks, cameWith)) {
+		isTwin := func() bool {
+			return len(logins) > 0 && r.marks == nil && r.likeness().url != "" && logins[r.likeness().login()]
+		}
+		if r.Active() && !stays && (listed || slices.ContainsFunc(r.marks, cameWith) || isTwin()) {
 			paths = append(paths, strings.Clone(im.State.ShownPath(r.Merged)))
 		}
 	}

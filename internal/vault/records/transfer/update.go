@@ -17,11 +17,15 @@ import (
 type diff struct {
 	updates []codec.Cell // replace the record's values
 	rivals  []codec.Cell // go beside them, as conflicts
-	// echoes are values that both sides have come to by themselves. They are written so that the next import knows them.
+	// echoes are values that both sides have come to by themselves. They are written so that the next import knows them,
+	// and end the conflict with an earlier export's value, which the owner would otherwise take for the file's.
 	echoes []codec.Cell
 	// along are the values that both have, if an address is among the rivals. They are written with it, or else its site would
 	// not get them once the owner has chosen it.
 	along []codec.Cell
+	// leftOut names the values that no date tells from those that were purged here.
+	leftOut []string
+
 	since int64 // the item's date at the last import
 	later bool  // it has a later one now
 	moved bool  // it has another path than at the last import, and than the record
@@ -80,7 +84,8 @@ func (c comparison) theirs() (cells []codec.Cell) {
 	}
 	for of := range c.heads.ByKey() {
 		w := of[0]
-		if w.Key[0] != codec.TagField || w.Unset() || c.Source.ID == "" || c.older {
+		// Where ours is that there is none, an earlier export's value may still stand beside that.
+		if w.Key[0] != codec.TagField || w.Unset() && (!c.diff.later || !of.Conflicting()) || c.Source.ID == "" || c.older {
 			continue
 		}
 		if _, has := c.Fields[w.Key[1:]]; has || !c.diff.later && !governs(w.Cell) {
@@ -111,10 +116,12 @@ func (c comparison) run() {
 		switch {
 		case known && base.Same(cell): // It has changed only here, if at all.
 		case shown:
-			if c.sameID && cell.Key[0] == codec.TagField && !c.heads.Of(cell.Key).Conflicting() {
+			if c.sameID && cell.Key[0] == codec.TagField && len(ours) > 0 && !ours.Conflicting() && ours[0].Same(cell) {
 				d.echoes = append(d.echoes, cell)
 			}
 		case d.since != 0 && !d.later && (purged && (c.older || !known && !governs(cell)) || c.older && c.had(cell)): // An earlier import has brought it.
+		case d.since == 0 && !known && len(ours) > 0 && !governs(cell) && c.purgedSince():
+			d.leftOut = append(d.leftOut, codec.Label(cell.Key))
 		case c.ruleless && (len(c.heads.Of(cell.Key)) == 0 && c.narrows(cell) || untouched && c.relabels(cell)):
 			repairs = append(repairs, cell)
 		default:
@@ -127,7 +134,17 @@ func (c comparison) run() {
 		}
 	}
 	// What was saved for one site must not become another's. So it goes beside the record's own, with its addresses.
-	if elsewhere := c.otherAddresses(); len(d.updates)+len(d.rivals) > 0 && (changesFilling || elsewhere != nil) {
+	elsewhere := c.otherAddresses()
+	if elsewhere != nil { // An echo over a rival would count as saved for both sites, and so go to neither.
+		d.echoes = slices.DeleteFunc(d.echoes, func(echo codec.Cell) bool {
+			contested := slices.ContainsFunc(c.heads.Of(echo.Key), records.Write.IsRival)
+			if contested {
+				d.rivals = append(d.rivals, echo)
+			}
+			return contested
+		})
+	}
+	if len(d.updates)+len(d.rivals) > 0 && (changesFilling || elsewhere != nil) {
 		d.updates, d.rivals = nil, append(d.rivals, d.updates...)
 		for _, address := range elsewhere {
 			if !slices.ContainsFunc(d.rivals, func(o codec.Cell) bool { return o.Key == address.Key }) {
@@ -139,6 +156,12 @@ func (c comparison) run() {
 	if slices.ContainsFunc(d.rivals, func(o codec.Cell) bool { return o.IsValue() && governs(o) && site.IsField(o.Key[1:]) }) {
 		d.along, d.echoes = c.unchanged(), nil
 	}
+}
+
+// purgedSince reports whether the record's history was purged after the entry's date, or the entry has none.
+func (c comparison) purgedSince() bool {
+	date := knownTime(c.Modified)
+	return c.heads.HistoryPurged() && (date == 0 || slices.ContainsFunc(c.heads.Of(codec.KeyErased), func(w records.Write) bool { return w.Of.Header().Time >= date }))
 }
 
 // unchanged returns those of the entry's fields that the record has already, and that are not among the rivals.
@@ -223,14 +246,32 @@ func (c comparison) changesFilling(cell codec.Cell, ours records.Heads) bool {
 }
 
 // otherAddresses returns those of the entry in whose place the record has another site. Where it has none, the owner
-// has only taken one away, or not accepted it, and the two still share the rest.
+// has only taken one away, or not accepted it. But if the two share no site or pattern, all the entry's are others,
+// and it lacks all the record's.
 func (c comparison) otherAddresses() (cells []codec.Cell) {
+	isPlace := func(name, value string) bool { return value != "" && (site.IsField(name) || site.IsPattern(name)) }
+	places := slices.DeleteFunc(slices.Clone(c.ours), func(w records.Write) bool { return w.Key[0] != codec.TagField || !isPlace(w.Key[1:], w.Value) })
+	var all []codec.Cell
+	shares := len(places) == 0
 	for name, value := range c.Fields {
+		if !isPlace(name, value) {
+			continue
+		}
+		all = append(all, codec.FieldCell(name, value))
+		shares = shares || slices.ContainsFunc(places, func(w records.Write) bool { return sameSite(value, w.Value) })
 		if ours := c.shown(name); site.IsField(name) && ours != "" && !sameSite(value, ours) {
 			cells = append(cells, codec.FieldCell(name, value))
 		}
 	}
-	return cells
+	if shares || all == nil {
+		return cells
+	}
+	for of := range places.ByKey() {
+		if _, has := c.Fields[of[0].Key[1:]]; !has {
+			all = append(all, codec.UnsetCell(of[0].Key))
+		}
+	}
+	return all
 }
 
 func notStored(name string) error {

@@ -334,6 +334,10 @@ func (u *reverting) write(e *edit.Editor) {
 		e.Ticks++
 	}
 	e.Mention(u.r, codec.KeyPutBack, 0, u.repeated)
+	if ofImport := func(w records.Write) bool { return w.Of.Imported() }; u.repeated == nil && !u.trashed && slices.ContainsFunc(u.written, ofImport) {
+		// An empty list still tells the next import that this is an undo.
+		e.Emit(e.Header(u.r.ID(), 1), []edit.Staged{edit.Over(u.heads, codec.Cell{Key: codec.KeyPutBack})}, nil)
+	}
 	e.Change(u.r, writes, nil)
 }
 
