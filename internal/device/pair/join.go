@@ -110,6 +110,8 @@ func (j *joining) run(ctx context.Context) error {
 			c.Replica.Rollback.ReportShort(findings.PairedShort)
 		}
 		if j.earlier != nil {
+			c.Replica.Findings.InheritNotices(j.earlier.Replica.Findings.Newest())
+			c.Replica.Strangers.InheritDoubts(j.earlier.Replica.Strangers.Doubted())
 			err = c.Replica.Rejoiner.Inherit(j.earlier.Replica.Rejoiner, disk.Commit)
 		}
 		return c, err

@@ -54,6 +54,17 @@ func (sl *List) Vouch(ids ...format.DeviceID) (doubted bool) {
 	return doubted
 }
 
+// Doubted returns what Unvouched rests on, for InheritDoubts.
+func (sl *List) Doubted() (ousted, kept []format.DeviceID) {
+	return slices.Clone(sl.state.Ousted), slices.Clone(sl.state.Kept)
+}
+
+// InheritDoubts takes over those of the folder's earlier store. To pair again is to vouch for nobody.
+func (sl *List) InheritDoubts(ousted, kept []format.DeviceID) {
+	sl.state.Ousted, sl.state.Kept = ousted, kept
+	sl.tx.Mark(txn.State | txn.Status)
+}
+
 func (sl *List) saveVouching() {
 	if sl.Unvouched() == nil {
 		sl.state.Ousted, sl.state.Kept = nil, nil

@@ -14,5 +14,7 @@ type View interface {
 	Find(id format.DeviceID) *membership.Member
 	NeedsRoll() bool
 	DoubtPairedBy(removed ...format.DeviceID)
+	Doubted() (ousted, kept []format.DeviceID)
+	InheritDoubts(ousted, kept []format.DeviceID)
 	Vouch(ids ...format.DeviceID) (doubted bool)
 }

@@ -41,6 +41,17 @@ func (l *List) AnswerRemoval(removal *format.Revision) {
 	})
 }
 
+// InheritNotices takes over the unanswered notices among the findings of the folder's earlier store. To pair again is no answer.
+func (l *List) InheritNotices(earlier []Finding) {
+	for _, f := range earlier {
+		if f.Kind == Membership && !f.Acknowledged && l.Get(f.ID) == nil {
+			l.makeRoom()
+			l.all = append(l.all, &f)
+			l.save(&f)
+		}
+	}
+}
+
 func (l *List) answer(pass func(*Finding) bool) {
 	for _, f := range l.all {
 		if f.Kind == Membership && !f.Acknowledged && pass(f) {

@@ -13,6 +13,7 @@ type View interface {
 	Newest() []Finding
 	Acknowledge(id string) error
 	AnswerAbout(removed ...format.DeviceID)
+	InheritNotices(earlier []Finding)
 	AnswerRemoval(removal *format.Revision)
 	Distrust(mailbox wire.Server)
 	Unreliable(mailbox wire.Server) bool
