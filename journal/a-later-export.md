@@ -26,7 +26,7 @@ A date that has advanced is saved even if no value changed. Otherwise an export 
 - The conflict first had only the values that differed. Once the owner chose the new address, the [rule for sites](sides-of-a-login.md) withheld the user name, as saved only for the old one. The equal values are now written beside the address too.
 - An export or a move took an unchosen further address for a shown one, and so made the file's password current. Only shown addresses count now.
 - An undone import leaves its records in the trash, where they would have stayed for good. `undo` now marks them.
-- A tester then found [eight faults in longer stories](bugs/a-later-export-misleads-in-longer-stories.md).
+- A tester then found [nine faults in longer stories](bugs/a-later-export-misleads-in-longer-stories.md).
 
 ## Cost
 

@@ -10,6 +10,7 @@ State: fixed
 | An item's pattern moved to another site, and the owner kept the old one. The next export updated the password, which the old site then got | Only addresses were compared, each with the field of its name | If the two share no site or pattern, all is a conflict |
 | During such a conflict, or one over a rule, the file's password was offered wherever ours was | Only addresses said what a value was saved for | The file's values are offered only where its own addresses and rules allow |
 | The owner took the file's new site. In the next conflict over the password, git, the browser and `export` had only the file's, though `get` gave ours | Ours counted as saved for the old site once the rival that repeated it was replaced | Such a repeat goes on counting, and a rival displaces no value that has moved with the record |
+| While the file's new site was in conflict, our own site got no password, and `export` had it only as `other site: password`, if the history had been purged | Nothing showed any more which site it was saved for | An import's address disputes no value that was saved before it came |
 | The owner changed a password in both products. `resolve --keep imported` then made current a dead one, from an export in between | An export that agreed with ours left the earlier conflict standing | It ends that conflict |
 | A login that was archived in the old product went on being filled in, with no word | Archiving was ignored | It is listed with what has gone |
 | An item had two records, and the one with the dead password was never named | 0.7.0 made a twin of each changed item, and so do devices that import a renamed item while apart | The other record is listed with what has gone |

@@ -36,3 +36,24 @@ func (b branches) meantFor(page site.Site, w Write) (here, anywhere bool) {
 	}
 	return here, anywhere
 }
+
+// disputedSince reports whether only imports dispute the page's address, and did so after our values of a field were saved.
+// Those are then still the page's, even if their history no longer shows for which site they were.
+func (b branches) disputedSince(page site.Site, fields []Heads, of Heads) bool {
+	for _, addresses := range fields {
+		if !ofSeveralSites(addresses) {
+			continue
+		}
+		if _, fit := allFit(page, slices.DeleteFunc(slices.Clone(addresses), Write.IsRival)); !fit {
+			return false
+		}
+		writes := b.writes[addresses[0].Key]
+		for _, rival := range writes {
+			knew := func(w Write) bool { return !w.IsRival() && b.saw(w, rival) }
+			if settled := slices.ContainsFunc(writes, knew); rival.IsRival() && !settled && slices.ContainsFunc(of, knew) {
+				return false
+			}
+		}
+	}
+	return true
+}

@@ -296,7 +296,8 @@ func (b branches) fieldsFor(page site.Site, h Heads) (all, kept []Heads, mixed b
 	}
 	leftBehind := b.leftBehind(page)
 	for i, of := range all {
-		kept = append(kept, b.forPage(page, slices.DeleteFunc(slices.Clone(of), leftBehind), disputed))
+		left := slices.DeleteFunc(slices.Clone(of), leftBehind)
+		kept = append(kept, b.forPage(page, left, disputed && !b.disputedSince(page, all, left)))
 		mixed = mixed || of.Conflicting() && len(kept[i].Distinct()) < len(of.Distinct())
 	}
 	return all, kept, mixed

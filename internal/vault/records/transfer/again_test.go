@@ -1,6 +1,7 @@
 package transfer_test
 
 import (
+	"fmt"
 	"testing"
 
 	"keystead.example/keystead/internal/vault/records/recordstest"
@@ -157,6 +158,41 @@ func TestOursStaysFirstInAConflictAfterANewSiteWasChosen(t *testing.T) {
 			between()
 			recordstest.Equal(t, "filled", filledAt(d, "other.test"), []string{ours, "one"})
 			recordstest.Equal(t, "exported", transfer.Export(d.State)[0].Fields["password"], ours)
+		})
+	}
+}
+
+func TestAFilesNewSiteTakesNothingFromOurs(t *testing.T) {
+	elsewhere := func(date int64) transfer.Entry {
+		return item(date, fmt.Sprint("theirs", date), "url", "https://other.test")
+	}
+	for name, story := range map[string]struct {
+		steps func(*recordstest.Device)
+		want  []string
+	}{
+		"after a purge of the history": {func(d *recordstest.Device) {
+			d.Set("bank", "password", "between")
+			d.Set("bank", "password", "ours")
+			d.PurgeHistory("bank")
+			d.Compact()
+		}, []string{"ours"}},
+		"saved in an earlier conflict": {func(d *recordstest.Device) {
+			d.Load(elsewhere(20))
+			d.Set("bank", "password", "ours")
+			d.Choose(d.Conflicts()[0].Values[0])
+		}, []string{"ours"}},
+		"saved in this conflict, so perhaps for the other site": {func(d *recordstest.Device) {
+			d.Load(elsewhere(20))
+			d.Set("bank", "password", "ours")
+		}, []string{""}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := recordstest.NewDevice(t, 1)
+			d.Load(item(10, "one"))
+			story.steps(d)
+			wantOutcome(d, transfer.Conflicted, elsewhere(30))
+			recordstest.Equal(t, "filled", [][]string{filledAt(d, "bank.test"), filledAt(d, "other.test")}, [][]string{story.want, nil})
+			recordstest.Equal(t, "exported", transfer.Export(d.State)[0].Fields["password"], story.want[0])
 		})
 	}
 }
