@@ -1188,8 +1188,10 @@ Each fault in that column was planted, and the check missed it before its mend. 
 | Its random moves wait | **Looser:** no usual seed crossed an unconfirmed command. The fixed scripts still do | The 300 seeds also run with no wait |
 | It takes a refusal as unconfirmed on the product's word | **Looser,** and stands. The wait must end after a sync, and a missing refusal fails | |
 | Its `recover` removes the device that it replaces | **Looser,** as the wait needs: no script keeps both | |
-| Twelve of its known scripts are now mended ones | Stricter. They pass whether or not the move waits | |
-| It takes no equal held value for a reserve, and lets an undo put back equal values | Gaps in the model. A discard now ends fewer values, which is stricter | |
+| Twelve of its known scripts are now mended ones | They pass whether or not the move waits, but most only because a command is now refused | |
+| It takes no equal held value for a reserve | **Looser:** three scripts passed with no change to the product. It stands, since a reserve that was not listed was not accepted, and its value must still be held or in the history | |
+| Its discard ends fewer values, and its undo may put back equal ones | The first is stricter. The second cuts both ways | |
+| No test drafts the acceptance of a purge any more | **Narrower:** earlier releases stored those, and the merge still reads them | |
 | `false-alarm` allows `forgotten-removal`, and a short newcomer after a restore | Looser for new alarms, by the model's own facts | |
 | `fork` owes no second flag beside two removals | **Looser,** and stands. The first flag is still owed, and so is any that a stated row shows. It rests on one traced seed | |
 | The checker's `stale` goes by recorded withdrawals | **Looser** for a device that neither withdraws nor claims to be current, but its warning then still stands. The fleet's recording has no test | |
@@ -1211,3 +1213,4 @@ Each fault in that column was planted, and the check missed it before its mend. 
 | A reader beside a writer that works in runs of four | The same assertions on 200 edits. No fault has been planted to show that they still overlap | |
 | The library's tests use a network in memory | **Narrower:** only a few still use real sockets | |
 | The page's tests in two browsers | As strict in Firefox, but new keys after a catching up are no longer driven | |
+| Rebuilt records also draw further addresses, and one test leaves `url2` out of its comparison | Stricter. It had never drawn that field | |

@@ -23,4 +23,4 @@ It still happens after `--no-sync`, which warns of it, and if a follower's disk 
 
 **Tests.** `TestPurgesThatCrossAMove`, `TestAFollowerBringsWhatAThiefPurgedWhomNobodyRemoved`, `TestAFollowerHoldsWhatAThiefTookBeforeTheMoverHeard`, and the transcript `unconfirmed`.
 
-**Second reading.** A model that wrote none of this finds that it is a limit. In both cases only the owner can say which device is stolen, and the values are held or doubted until he does. The scripts that were known to fail with an early move pass also when it does not wait.
+**Second reading.** A model that wrote none of this finds that it is a limit. In both cases only the owner can say which device is stolen, and the values are held or doubted until he does. The five scripts with an early move that were known to fail in 0.7.0 pass also when it does not wait.
