@@ -23,7 +23,7 @@ func (c *Change) Repeats() (id codec.ChangeID, ok bool) {
 // Accepts returns the held change of which c repeats one write, if it is an acceptance.
 func (c *Change) Accepts() (id codec.ChangeID, ok bool) { return c.lastParentIf(codec.ChangeAccepted) }
 
-// isKept reports whether c is the copy of a present value, made by a purge of the history.
+// isKept reports whether c is the copy of a present value, made by a purge of the history or by an import that agrees with it.
 func (c *Change) isKept() bool { return c.Header().Flags&codec.ChangeKept != 0 }
 
 // edited reports whether the heads have the mark or the path of an edit, which no purge has then seen.
@@ -69,7 +69,7 @@ func (h Heads) withoutOutdated() Heads {
 func (c *Change) Housekeeping() bool {
 	flags := c.Header().Flags
 	if flags&codec.ChangeAfterPurge == 0 {
-		return flags&(codec.ChangeMoved|codec.ChangeKept) != 0
+		return flags&codec.ChangeMoved != 0 || c.isKept() && !c.Imported() // An import may bring other values too.
 	}
 	date, ok := c.Find(codec.KeyCreated)
 	return ok && date.isRewrite()

@@ -48,7 +48,7 @@ const (
 
 	ChangeExact = 16 // it is a purge that erases by name, and not by its clock; see records/erased.go
 	ChangeMoved = 32 // it repeats writes of a vault that the owner has left
-	ChangeKept  = 64 // its one write repeats that of its last parent, which a purge of the history had to end
+	ChangeKept  = 64 // its one write repeats that of its last parent, which a purge of the history or an import had to end
 
 	ChangeSweeps = 128 // it is a purge of void copies, and erases nothing that those replaced
 )

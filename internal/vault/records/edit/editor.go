@@ -19,6 +19,8 @@ type Staged struct {
 	codec.Cell
 	Replaces []codec.ChangeID
 	Fresh    bool // there was no value to be seen in any of them
+	// sawLast has the last of Replaces count as the value that was seen, in place of the first.
+	sawLast bool
 }
 
 // Over stages a write that replaces all the current values of its key.
@@ -31,6 +33,14 @@ func Over(h records.Heads, c codec.Cell) Staged {
 		w.Replaces = append(w.Replaces, old.Of.ID())
 	}
 	w.Fresh = len(w.Replaces) == 0
+	return w
+}
+
+// Keep stages the one write of a kept change: the shown value of a key, in place of all that the key has now.
+func (e *Editor) Keep(present records.Heads) Staged {
+	w := Over(present, present[0].Cell)
+	slices.Reverse(w.Replaces) // The original is the last parent.
+	w.Cell, w.sawLast = e.copyOf(present[0]), true
 	return w
 }
 
@@ -167,7 +177,9 @@ func (e *Editor) pack(h codec.Header, writes []Staged, made map[string]codec.Cha
 					parents[id], h.Parents = uint64(len(parents)+1), append(h.Parents, id[:]...)
 				}
 			}
-			if w.Prior = 0; !w.Fresh {
+			if w.Prior = 0; w.sawLast {
+				w.Prior = parents[w.Replaces[len(w.Replaces)-1]]
+			} else if !w.Fresh {
 				w.Prior = parents[w.Replaces[0]]
 			}
 			cells, h.Count = w.Append(cells), h.Count+1

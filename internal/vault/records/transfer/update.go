@@ -286,21 +286,21 @@ func emitDiff(e *edit.Editor, st *step) error {
 			return notStored(c.Key[1:])
 		}
 	}
-	current := slices.Concat(d.updates, d.echoes)
-	if len(current)+len(d.rivals) == 0 {
+	emitEchoes(e, r, d.echoes)
+	if len(d.updates)+len(d.rivals) == 0 {
 		return nil
 	}
 	defer func(now int64) { e.Now, e.Ticks, e.Flags = now, 0, 0 }(e.Now)
 	h := r.Heads(nil)
-	if len(d.updates) > 0 || len(d.rivals) == 0 { // The owner's own later edit still dates the record.
+	if len(d.updates) > 0 { // The owner's own later edit still dates the record.
 		e.Now = min(e.Now, max(cmp.Or(knownTime(st.Modified), e.Now), r.Modified()))
 	}
 	var writes []edit.Staged
-	for _, c := range current {
+	for _, c := range d.updates {
 		writes = append(writes, edit.Over(h, c))
 	}
 	e.Backwards(func() {
-		emitBetween(e, st, writes[:len(d.updates)])
+		emitBetween(e, st, writes)
 		if len(writes) > 0 {
 			e.Flags = codec.ChangeImported
 		}
