@@ -7,6 +7,7 @@
 - A revision without its parents is **parked**, with its chunks. It is deposited again in marked pages, so a peer with the parents takes it even if the author dies.
 - It joins the history when the parents come. Once every peer has answered without them, an edit is held.
 - Under earlier keys it is held at once, since a thief may have written it. Its key grant is taken, and a removal is named.
+- A part that is superseded stays until the mailbox has its successor.
 - Nothing is dropped for want of a key. If not even the paper key opens it, its doubt ends, and comes back with the next grant that names its key.
 
 | Option | Why not |
@@ -31,7 +32,7 @@ These were measured again on fresh seeds, with jumps of days. A third or more of
 | Programs | Runs | Restores | Left edits | Runs with an avoidable loss | Runs that met the limit below |
 |---|--:|--:|--:|--:|--:|
 | with parking | 147 | 630 | 3,039 | 0 | 2 |
-| with the later fixes; a disk may also forget its own removal or change of servers | 88 | 385 | 1,811 | [1](bugs/an-untraced-left-edit-is-lost-after-many-renewals.md) | 2 |
+| with the later fixes; a disk may also forget its own removal or change of servers | 88 | 385 | 1,811 | [1, since fixed](bugs/a-check-in-drops-a-left-edit.md) | 2 |
 
 In the first row, one more run reported an edit that was held, and two ended with a suspended device, which still had its records. The harness was mended for both.
 The study once saw `sync` keep exiting 4, and guessed that an edit was parked again at each run. So each is parked only once. No run here showed it, but for a device whose only peer was suspended, and no script fails without that rule.

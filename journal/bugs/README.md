@@ -26,7 +26,6 @@ An open bug's test goes through `internal/knownbug`: it passes while the bug sho
 - [A thief can use up a vault's identities](a-thief-uses-up-the-identities.md)
 - [An edit can expire early behind a large backlog](an-edit-expires-early-behind-a-large-backlog.md)
 - [An edit takes up to two hours if only the outer mailboxes deliver](an-edit-is-late-through-the-outer-mailboxes.md)
-- [A left edit is lost after several restores with new keys and no sync](an-untraced-left-edit-is-lost-after-many-renewals.md)
 - [An idle device spends more than its budget while a peer is away](idle-budget-is-missed-while-a-peer-is-away.md)
 - [Mailboxes are back late after an outage](mailboxes-are-back-late-after-an-outage.md)
 - [One address can use up a month's traffic, and could fill a small disk](one-address-uses-up-a-month-or-a-small-disk.md)
@@ -567,6 +566,7 @@ Each of these has the argument why no program could do better, a second reading 
 - [After crossed `servers set`, a renewal changed the list, and `sync` exited 0 without an edit](a-renewal-flips-crossed-lists.md)
 - [A synced password vanished if it was replaced, and its device then removed](a-replaced-held-value-is-listed-nowhere.md)
 - [A restored device writes over the edit that it had left in the mailboxes](a-restored-device-overwrites-its-left-edit.md)
+- [A check-in drops a left edit before it is uploaded again](a-check-in-drops-a-left-edit.md)
 - [A restored device refused the owner's word](a-restored-device-refuses-the-owners-word.md)
 - [`backup --force` and `export --force` destroy the only fuller file](a-restored-disk-replaces-a-fuller-file.md)
 - [`status` and `export` knew nothing of a rival record](a-rival-passes-status-and-export.md)

@@ -97,6 +97,10 @@ var facts = map[string]func(*device, *line) string{
 		held := slices.Collect(d.w.model.In(d.Disk.Holds))
 		return fmt.Sprint(len(slices.DeleteFunc(held, func(r *model.Revision) bool { return r.Kind != format.Checkpoint })))
 	},
+	"left": func(d *device, _ *line) string {
+		left := d.inquiry.Verdict().Left
+		return yes(left != nil && left.Enough())
+	},
 	"fooled":    func(d *device, _ *line) string { return yes(d.Fooled) },
 	"done":      func(d *device, _ *line) string { return yes(d.Core.Scheduler.Idle()) },
 	"paired":    func(d *device, _ *line) string { return d.members(membership.Paired) },

@@ -47,8 +47,10 @@ type Letter struct {
 	// PartKey opens the parts of a deposit. Complete says that they hold every revision that a peer lacks.
 	PartKey  *[32]byte `cbor:"17,keyasint,omitempty"`
 	Complete bool      `cbor:"18,keyasint,omitempty"`
-	Range    *Range    `cbor:"19,keyasint,omitempty"`
-	Piece    *Piece    `cbor:"20,keyasint,omitempty"`
+	// EarlierParts has the keys of those parts that PartKey does not open.
+	EarlierParts EarlierParts `cbor:"84,keyasint,omitempty"`
+	Range        *Range       `cbor:"19,keyasint,omitempty"`
+	Piece        *Piece       `cbor:"20,keyasint,omitempty"`
 	// Held names acts that the sender has, so that it is not sent them again.
 	Held []Digest `cbor:"25,keyasint,omitempty"`
 	// Full says that the sender's link is so busy that its answers will be late.

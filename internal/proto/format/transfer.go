@@ -1,5 +1,7 @@
 package format
 
+import "slices"
+
 // MaxItem bounds a page or a chunk that is fetched by ranges.
 const MaxItem = 1 << 20
 
@@ -12,6 +14,26 @@ type Item struct {
 	// Last holds, for revisions in a deposit, pairs of a statement row's index and the highest
 	// sequence number of that author in the page, so that a reader can tell whether it needs it.
 	Last []uint64
+}
+
+// EarlierParts lists the items of a deposit that were left under earlier keys.
+type EarlierParts []PartsUnder
+
+// PartsUnder is those of one key.
+type PartsUnder struct {
+	_     struct{} `cbor:",toarray"`
+	Key   [32]byte
+	Items []Digest
+}
+
+// With adds an item.
+func (e EarlierParts) With(key [32]byte, id Hash) EarlierParts {
+	i := slices.IndexFunc(e, func(p PartsUnder) bool { return p.Key == key })
+	if i < 0 {
+		return append(e, PartsUnder{Key: key, Items: []Digest{id.Short()}})
+	}
+	e[i].Items = append(e[i].Items, id.Short())
+	return e
 }
 
 // ItemKind says what an item holds.

@@ -90,6 +90,15 @@ func (b *Mailbox) Held(p *Part) int {
 // Holds reports whether the mailbox has all of a part.
 func (b *Mailbox) Holds(p *Part) bool { return b.Held(p) == int(p.Size) }
 
+// NoteWhole goes by the mailbox's own list of parts. A head is written before its pages, and an upload may never end.
+func (b *Mailbox) NoteWhole(w Write) {
+	uncovered := func(p *replica.Peer) bool { return !b.Covers(p) }
+	lacksOwn := slices.ContainsFunc(w.Plan.Own, func(p *Part) bool { return !b.Holds(p) && slices.ContainsFunc(p.For, uncovered) })
+	if b.memory().WholePos = 0; !lacksOwn && !slices.ContainsFunc(w.Due, func(p *Part) bool { return !p.Attachment && !b.Holds(p) }) {
+		b.memory().WholePos = b.x.replica.Position()
+	}
+}
+
 // Lists reports whether the slot's head offers a part.
 func (b *Mailbox) Lists(p *Part) bool { return b.listed[b.partID(p)] }
 
@@ -233,12 +242,17 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 	b.addDismissals(request)
 	b.addReplies(request, w.Plan)
 	b.listed = map[wire.PartID]bool{}
+	superseded := b.newKeeper(w.Plan, request, letter)
+	superseded.keepRegrouped(w, s)
 	for _, p := range w.Plan.Parts {
+		standsIn := !b.Holds(p) && !slices.Contains(w.Inline, p) && superseded.keep(p.entry(s))
 		if b.Held(p) == 0 && !slices.Contains(w.Due, p) {
 			continue
 		}
 		id := b.partID(p)
-		request.Keep, letter.Offer, b.listed[id] = append(request.Keep, id), append(letter.Offer, p.entry(s)), true
+		if request.Keep, b.listed[id] = append(request.Keep, id), true; !standsIn {
+			letter.Offer = append(letter.Offer, p.entry(s))
+		}
 		if slices.Contains(w.Inline, p) {
 			request.Upload = append(request.Upload, wire.Part{ID: id, Data: x.sealSegments(b.partKey, p.ID, 0, x.encode(p.Parcel))})
 		}
@@ -249,8 +263,9 @@ func (b *Mailbox) CheckIn(w Write) *wire.CheckIn {
 		b.brought = append(b.brought, p.ID)
 	}
 	if letter.Offer != nil {
-		letter.PartKey = new([32]byte(b.partKey))
+		letter.PartKey = new([32]byte(b.sealingKey()))
 	}
+	b.rememberOffer(offerIn(letter, s))
 	request.Slot = wire.NewSlot(b.key, b.path.Channel, s.Counter+b.offset(x.replica.ID()), b.sealHead(letter, w.Acts, s.Counter))
 	x.replica.Boxes.AllowDeposits(b.path.Channel)
 	// The others that have been read will probably be written too, and one write to the disk does for all.

@@ -77,7 +77,7 @@ func (b *Mailbox) mayRead(in *inheritance) bool {
 // MustReadFirst reports whether a check-in would drop some of that. Chunks may take long, so it keeps those and offers them again.
 func (b *Mailbox) MustReadFirst() bool {
 	in := b.inherited
-	return in != nil && (in.offer == nil || in.offer.stuck || in.offer.key != b.sealingKey() || len(b.x.NeededPages(in.offer)) > 0)
+	return in != nil && (in.offer == nil || in.offer.stuck || in.offer.key != b.sealingKey() || len(in.offer.earlier) > 0 || len(b.x.NeededPages(in.offer)) > 0)
 }
 
 // keepInherited adds those chunks to a check-in and its letter.
@@ -118,8 +118,11 @@ func (b *Mailbox) fetchFrom(in *inheritance, wait bool) *wire.FetchRange {
 			b.endInheritance(in, b.HasParts())
 			return nil
 		}
-		in.offer = x.newDeposit(m, in.mark.Slot, nil)
+		if in.offer = x.newDeposit(m, in.mark.Slot, nil); in == b.inherited {
+			b.rememberOffer(in.offer)
+		}
 	}
+	in.offer.inherited = true
 	needed := slices.Concat(x.NeededPages(in.offer), x.NeededChunks(in.offer, false))
 	if len(needed) == 0 {
 		b.endInheritance(in, in.short)

@@ -1,6 +1,7 @@
 package exchange
 
 import (
+	"cmp"
 	"slices"
 
 	"keystead.example/keystead/internal/proto/crypt"
@@ -17,6 +18,7 @@ type Offer struct {
 	// An item is done when it has no more to give, and tried when it might after other progress.
 	done, tried map[format.Hash]bool
 	stuck       bool // a page needed parents that this device lacks
+	inherited   bool // its writer has gone back, and may have used the numbers in it again
 	parkedNoted bool
 	forgotten   bool // its writer has been restored since, and that has been noted
 }
@@ -28,7 +30,8 @@ type Deposit struct {
 	Complete bool
 	madeAt   int64 // by its writer's clock, or when it was read if that is earlier
 	key      crypt.Secret
-	parts    map[wire.PartID]int // made when the first range comes
+	earlier  map[format.Digest]crypt.Secret // the keys of the items that have another
+	parts    map[wire.PartID]int            // made when the first range comes
 }
 
 // NewOffer returns the offer in a letter from a live path.
@@ -38,11 +41,8 @@ func NewOffer(m *replica.Mail) *Offer {
 
 // newDeposit returns the offer in a slot's head. It takes the place of an earlier one, which may be nil.
 func (x *Exchange) newDeposit(m *replica.Mail, slot wire.SlotID, earlier *Offer) *Offer {
-	o := NewOffer(m)
-	o.Deposit = &Deposit{Slot: slot, Stated: m.Stated, Complete: m.Complete, madeAt: min(m.Stated.Time, x.replica.Now())}
-	if m.PartKey != nil {
-		o.key = *m.PartKey
-	}
+	o := offerIn(m.Letter, m.Stated)
+	o.Slot, o.madeAt = slot, min(m.Stated.Time, x.replica.Now())
 	for _, item := range o.items {
 		if earlier != nil && earlier.done[item.ID] {
 			o.done[item.ID] = true
@@ -50,6 +50,23 @@ func (x *Exchange) newDeposit(m *replica.Mail, slot wire.SlotID, earlier *Offer)
 	}
 	return o
 }
+
+// offerIn returns the offer in the letter of a head.
+func offerIn(letter *format.Letter, s *format.SignedStatement) *Offer {
+	o := NewOffer(&replica.Mail{Letter: letter})
+	o.Deposit = &Deposit{Stated: s, Complete: letter.Complete, earlier: map[format.Digest]crypt.Secret{}}
+	if letter.PartKey != nil {
+		o.key = *letter.PartKey
+	}
+	for _, parts := range letter.EarlierParts {
+		for _, name := range parts.Items {
+			o.earlier[name] = parts.Key
+		}
+	}
+	return o
+}
+
+func (d *Deposit) keyOf(id format.Hash) crypt.Secret { return cmp.Or(d.earlier[id.Short()], d.key) }
 
 // Item finds an item by its ID.
 func (o *Offer) Item(id format.Hash) (format.Item, bool) {
@@ -141,7 +158,7 @@ func (x *Exchange) NeededPages(o *Offer) []format.Item {
 		return !g.Holds(t) && (t.Seq <= g.Top(t.Author) || len(g.Tips(t.Author)) > 1)
 	})
 	lacksRetired := len(o.Stated.Retired) > 0 && (len(o.Stated.Implied) == 0 || !g.HoldsAll(format.TipsOf(o.Stated.Implied)))
-	if len(newer) == 0 && (branched || lacksRetired || o.stuck) {
+	if len(newer) == 0 && (branched || lacksRetired || o.stuck || o.inherited) {
 		// The numbers in an offer say nothing about the other branch of a chain, or about an author that has no row.
 		newer = o.pick(isRevisions)
 	}
@@ -160,7 +177,7 @@ func (x *Exchange) goesPastTips(item format.Item, s *format.SignedStatement) boo
 // Fetch returns the request for a range of a deposited item.
 func (o *Offer) Fetch(id format.Hash, offset, length int) *wire.FetchRange {
 	return &wire.FetchRange{
-		Slot: o.Slot, Part: partID(o.key, id), Offset: uint32(sealedSize(offset)), Length: uint32(sealedSize(length)),
+		Slot: o.Slot, Part: partID(o.keyOf(id), id), Offset: uint32(sealedSize(offset)), Length: uint32(sealedSize(length)),
 	}
 }
 
@@ -172,7 +189,7 @@ func (o *Offer) OpenRange(part wire.PartID, sealedOffset uint32, sealed []byte) 
 	}
 	id := o.items[i].ID
 	offset := plainSize(int(sealedOffset), format.Item{})
-	data, err := openSegments(o.key, id, offset, sealed)
+	data, err := openSegments(o.keyOf(id), id, offset, sealed)
 	return &format.Piece{ID: id, Offset: uint32(offset), Data: data}, err
 }
 
@@ -181,7 +198,7 @@ func (o *Offer) places() map[wire.PartID]int {
 	if o.parts == nil {
 		o.parts = map[wire.PartID]int{}
 		for i, item := range o.items {
-			o.parts[partID(o.key, item.ID)] = i
+			o.parts[partID(o.keyOf(item.ID), item.ID)] = i
 		}
 	}
 	return o.parts

@@ -29,6 +29,8 @@ type Plan struct {
 	Parts []*Part
 	// Cut says that some revisions or acts did not fit.
 	Cut bool
+	// Own lists the pages that have revisions of this device's, also those that did not fit.
+	Own []*Part
 }
 
 // Plan works out a deposit within a quota. It has all that each peer's own statement lacks, whatever authors have said
@@ -76,6 +78,9 @@ func (x *Exchange) Plan(peers []*replica.Peer, quota int) *Plan {
 			plan.Parts = append(plan.Parts, page)
 		} else {
 			plan.Cut = true
+		}
+		if slices.ContainsFunc(page.nodes, func(n *history.Node) bool { return n.Author == x.replica.ID() }) {
+			plan.Own = append(plan.Own, page)
 		}
 	}
 	for _, attachments := range []bool{false, true} {

@@ -23,8 +23,10 @@ type Mailbox struct {
 	Lost bool
 	// Announces says that a deposit there, which its writer has forgotten, names edits that have not come.
 	Announces bool
-	// Written says that it has shown this device's slot, with word of its latest edit.
+	// Written says that it has shown this device's slot, with its edits in it.
 	Written bool
+	// Told says that it is on standby, where only word of a backlog is left, and has shown that word.
+	Told bool
 	// Expected says that it has been asked, and has neither answered nor refused.
 	Expected bool
 	// Convicted says that it has been proved to lie, and is used only for lack of another. All else is then false.
@@ -55,8 +57,13 @@ func (p Place) reads() Count {
 	return read
 }
 
+// Word of a backlog keeps a reader from succeeding without it, but is worth nothing unless the backlog lies somewhere.
 func (p Place) writes() Count {
-	return Count{p, p.count(func(m Mailbox) bool { return m.Written }), ToWrite(len(p))}
+	left := Count{Place: p, Needed: ToWrite(len(p))}
+	if slices.ContainsFunc(p, func(m Mailbox) bool { return m.Written }) {
+		left.Got = p.count(func(m Mailbox) bool { return m.Written || m.Told })
+	}
+	return left
 }
 
 func (p Place) anyRead() bool {

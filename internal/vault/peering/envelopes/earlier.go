@@ -110,7 +110,7 @@ func (po *Post) OpenEarlier(envelope []byte) (m *mail.Mail, stated *format.Signe
 		}
 		letter := &format.Letter{
 			Gossip: whole.Gossip, Acts: whole.Acts, Revisions: whole.Revisions, Pin: whole.Pin, Chunks: whole.Chunks,
-			Offer: whole.Offer, PartKey: whole.PartKey,
+			Offer: whole.Offer, PartKey: whole.PartKey, EarlierParts: whole.EarlierParts,
 		}
 		if whole.Stated != nil {
 			letter.Gossip = append(letter.Gossip, whole.Statement)
