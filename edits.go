@@ -169,7 +169,7 @@ func (v *Vault) Undelete(path string) (Edit, error) {
 }
 
 // Purge erases records with their history, on every device. For 30 days after a device has erased them,
-// Unpurge there can bring them back with the paper key, unless ForgetPurged has ended that.
+// Unpurge there can bring them back with the paper key, unless ForgetPurged has ended that. It may have to wait: see ErrUnconfirmed.
 func (v *Vault) Purge(paths ...string) (Edit, error) {
 	return v.purge(func(s *records.State, now int64) (records.Draft, error) {
 		return edit.Purge(s, now, rand.Reader, paths...)
@@ -258,9 +258,10 @@ func (v *Vault) Accept(ids ...string) (Edit, error) {
 	})
 }
 
-// Discard drops the held values with these IDs (or unique prefixes).
+// Discard drops the held values with these IDs (or unique prefixes). If nothing else is left of a record, it may wait like Purge.
 func (v *Vault) Discard(ids ...string) (Edit, error) {
 	return v.draft(func(s *records.State, now int64) (records.Draft, error) {
+		v.driver.Replica().Inform(s)
 		return edit.Discard(s, now, rand.Reader, ids...)
 	})
 }

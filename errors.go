@@ -49,6 +49,7 @@ var (
 	ErrMoved = errors.New("the owner has moved to a new vault")
 	// ErrUnconfirmed refuses PurgeHistory or ReplacePaperKey while an acceptance, a discard, a purge or a restore from the trash
 	// has not been confirmed by every paired device. It names those. Sync with them, or remove one that is gone.
+	// A purge of a whole record waits only for another device's purge or discard in that record.
 	ErrUnconfirmed = records.ErrUnconfirmed
 	// ErrKeystore says that the link key is wrapped, and that Options.Keystore is missing or has failed.
 	// If its key is gone for good, Join or Recover in the same folder keeps all that the folder holds.

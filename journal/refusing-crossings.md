@@ -62,5 +62,4 @@ With no move waiting, 8,000 scripts passed on nearly the last code, which is too
 
 ## What is left
 
-[The open bug](bugs/rare-scripts-that-the-model-rejects.md) has it. Much of it is reserves: a restore writes each value again under another key, and the copies of those copies must all be known as one.
-The next thing to try is a reserve that only ever joins the history, from where the owner restores it by a plain save. That changes what `held` lists, and was not built.
+[The open bug](bugs/rare-scripts-that-the-model-rejects.md) has it. Sorting it [by cause](causes-of-rejected-scripts.md) has led to a third wait.

@@ -4,8 +4,9 @@ State: open
 
 **Found by** a model, with [random scripts of commands](../a-model-of-every-command.md) in memory.
 
-**How it shows now.** Since [crossings are refused](../refusing-crossings.md), 17 of 243,000 fresh scripts fail, most of them dense. Seven revive a value, two keep a purged one, and three lose one or fail to hold it.
-Most often a replaced value stands in conflict with its successor after the owner has accepted both, or a purged old value is in the history again. A value can be gone after two purges or two discards, of which one is held later. Most were not traced.
+**How it shows now.** About one fresh script in 15,000 to 30,000 fails, most of them dense. [The causes are sorted](../causes-of-rejected-scripts.md), with what was tried and what to try next.
+Most often a replaced value stands in conflict with its successor after the owner has accepted both, and it may be the one that is shown. A purged old value can be in the history again, a discarded one held again, or a record have the wrong path or be out of the trash.
+One sample is of the kind `lost`, and there a purge had seen the value. Each long run so far has found a loss, so others are likely.
 
     go test ./lab/edits -run Seeds -dense -first 60000001 -seeds 100000 -replicas 0 -timeout 0
 
@@ -60,6 +61,7 @@ For a value that two devices accept and a third discards, neither ending the dis
 | Keeping the name that a held write gave a record settles that write | As `adopt` says |
 | Discarding a record that was never listed leaves an applied path | A gap in the model |
 | A held purge is refused, and so is a purge of the history while a device lacks a decision. Syncing must end each wait | The meaning has changed. The demands are new |
+| A purge or a discard may be refused after another device's purge, discard or acceptance in the record. Syncing must end the wait | The meaning has changed. The model allows this refusal, and does not demand it |
 | A listed value that a held write accounts for is not also taken for a reserve | **Looser.** It had demanded a second acceptance of an equal value, which nobody had made |
 | A record that is discarded whole takes along only values that have applied, or have a reserve | Stricter: another is held again |
 | An undo that puts back two equal values has not made one replace the other | It cuts both ways |
@@ -68,4 +70,4 @@ For a value that two devices accept and a third discards, neither ending the dis
 A second reader had called two expectations loose. Both stay. A purged old value is not offered when its edit is held later, since a purge had seen it.
 An acceptance that crosses a discard and a purge of the history stays in the history once replaced, since it has been the password since then.
 
-**Tests.** `TestKnownBugs` in `lab/edits` has samples, and is expected to fail. `TestMendedScripts` and `TestRareCrossings` have the mended ones.
+**Tests.** `TestKnownBugs` in `lab/edits` runs the samples in `testdata/open.txt`, and is expected to fail. `TestMendedScripts` and `TestRareCrossings` have the mended ones.

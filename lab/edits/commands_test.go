@@ -25,6 +25,8 @@ type turn struct {
 	pick int
 	// time is by the device's own clock.
 	time int64
+	// refused says that the command has to wait.
+	refused bool
 }
 
 // commands tell the model and the device the same thing. One that does not fit the record does nothing.
@@ -52,6 +54,15 @@ func (w *world) command(name string, d *device, record, pick int) {
 	t.time = w.wall() - int64(slices.Index(w.devices[:], d))*skew
 	commands[name](t)
 	w.check(d)
+	if t.refused && pick%2 == 1 { // Otherwise the owner gives up.
+		if w.metAt == w.now {
+			fail("waiting", "%s is refused, and all have met", name)
+		}
+		w.syncAll(d)
+		w.syncAll(d)
+		w.metAt = w.now
+		w.command(name, d, record, pick)
+	}
 }
 
 // commit saves a draft and the turn's event.
@@ -73,6 +84,21 @@ func (t *turn) commit(draft records.Draft, err error) {
 		if w.value != edited {
 			t.note("%s=%s", w.key, w.value)
 		}
+	}
+}
+
+// commitUnlessWaiting is commit for a command that erases a whole record. Only another device's purge or discard lets it
+// wait, or the acceptance of an old value, which is stored as a discard.
+func (t *turn) commitUnlessWaiting(draft records.Draft, err error) {
+	if t.refused = errors.Is(err, records.ErrUnconfirmed); !t.refused {
+		t.commit(draft, err)
+		return
+	}
+	t.note("refused")
+	if !slices.ContainsFunc(t.on.knows.events(), func(e *event) bool {
+		return e.record == t.e.record && !e.held && e.author != t.on.author && (e.takesValues() || e.command == "accept")
+	}) {
+		fail("refused", "%s: %v", t.e.command, err)
 	}
 }
 
@@ -224,7 +250,7 @@ func (t *turn) resolve() {
 
 func (t *turn) purge() {
 	t.v.purge(t.e)
-	t.commit(edit.PurgeVersions(t.s, t.time, rand.Reader, t.r.version))
+	t.commitUnlessWaiting(edit.PurgeVersions(t.s, t.time, rand.Reader, t.r.version))
 }
 
 func (t *turn) purgeNow() {
@@ -235,7 +261,7 @@ func (t *turn) purgeNow() {
 func (t *turn) emptyTrash() {
 	if t.r.trashed {
 		t.v.purge(t.e)
-		t.commit(edit.EmptyTrash(t.s, t.time, rand.Reader, t.r.version))
+		t.commitUnlessWaiting(edit.EmptyTrash(t.s, t.time, rand.Reader, t.r.version))
 	}
 }
 
@@ -342,7 +368,7 @@ func (t *turn) staysOld(w *write) bool {
 func (t *turn) discard() {
 	if ids, items, writes := t.held(""); len(ids) > 0 {
 		t.e.discards = slices.Concat(writes, t.reserves(items))
-		t.commit(edit.Discard(t.s, t.time, rand.Reader, ids...))
+		t.commitUnlessWaiting(edit.Discard(t.s, t.time, rand.Reader, ids...))
 		if t.look(t.on.store)[t.e.record] == nil { // A record that has only reserves goes with the last of them.
 			t.e.discards = append(t.e.discards, only(t.v.all, func(w *write) bool {
 				reserved := slices.ContainsFunc(t.v.all, func(restore *write) bool { return slices.Contains(slices.Concat(restore.spares, restore.sparesOld), w) })

@@ -4,8 +4,6 @@ import (
 	_ "embed"
 	"strings"
 	"testing"
-
-	"keystead.example/keystead/internal/knownbug"
 )
 
 func TestExportHasBothOfTwoAcceptedValues(t *testing.T) {
@@ -97,34 +95,3 @@ func TestMendedScripts(t *testing.T) {
 
 //go:embed testdata/mended.txt
 var mended string
-
-func TestKnownBugs(t *testing.T) {
-	for _, c := range []struct{ kind, script string }{
-		{"path", "import-twice 0; rm 0; untrash 0; mv 2; purge-now 1; sync 1; sync 1 1; discard 1; set 0; remove 0 1; set 0; mv 2 4; remove 0"},
-		{"doubled", "import-twice 0; mv 1; recover 2; set 0; purge-now 2; sync 0 1; purge-now 0; remove 1"},
-		{"path", "create 0; meet 0; purge 1; rm 2; sync 0 1; untrash 0; remove 1 1; accept-twice 1; discard 2; accept 1; sync 0; sync 2; unset 0; remove 1"},
-		{"unpurged", "create 0; meet 0; undo 1; accept-twice 0; purge 2; untrash 0; untrash 1; remove 0; discard 1; accept 2; accept 0 8; sync 0; accept 0; purge 0; set 2; move-early 0"},
-		{"trash", "import 0; meet 0; undo 2; move-early 1; set 2; sync 1; undo 1; remove 2 1; accept-twice 1 8; rm 1; accept 0; meet 0"},
-		{"unsettled", "import-twice 0; set 1; move-early 2; discard 2; accept 0; set 0; remove 2; accept 0; move-early 2"},
-		{"displaced", "create 0; meet 0; purge 0; rm 2; untrash 2; remove 2 1; set 0; move-early 1; set 1; undo 1; sync 0; accept 0"},
-		{"unheld", "import 0; meet 0; purge-history 0; accept-twice 2; set 1 7; set 0 11; purge-history 2 1; set 2 11; unset 2 7; sync 2 1; purge-history 1; move-early 0"},
-		{"path", "import-twice 0; mv 2; import-twice 2 1; purge-now 1; set 2; mv 1; import-twice 1; archive 0; mv 1 1; remove 0"},
-		{"unpurged", "import 0; rm 0; sync 2; restore 2; sync 2 1; purge-history 1 1; sync 2 1; set 1; purge 2; remove 0"},
-		{"displaced", "import-twice 0; set 2 3; move-early 1; set 1 3; accept 2; accept 0; sync 1 1; unset 1 11; remove 2; undo 1"},
-		{"lost", "create 0; meet 0; rm 1; untrash 1; purge 2; sync 0; move-early 0; accept 1; move-early 0; purge 0; accept 1; meet 0"},
-		{"revived", "import 0; rm 0; remove 0; undo 2; purge 1; move-early 2; accept 1; restore 2; undo 2; accept 2; set 1; meet 0"},
-		{"lost", "import-twice 0; set 0; remove 2; set 1; accept 1; sync 0; purge 2; sync 2; purge 0; remove 1"},
-		{"unheld", "set 1; remove 2 1; discard 1 11; sync 2 1; discard 2; remove 0"},
-		{"revived", "set 2; sync 1; unset 1; purge-history 1; move-early 0; accept 0"},
-	} {
-		t.Run(c.kind, func(t *testing.T) {
-			var wrong error
-			if _, found := run(t, parse(t, c.script), mode{}); found != nil && found.kind != c.kind {
-				t.Fatal(found)
-			} else if found != nil {
-				wrong = found
-			}
-			knownbug.Shows(t, "rare-scripts-that-the-model-rejects", wrong)
-		})
-	}
-}

@@ -43,6 +43,7 @@ type world struct {
 	devices [3]*device
 	// now is the number of the present step, from 1.
 	now     int
+	metAt   int // the last step in which all met to end the wait of a purge or discard
 	events  []*event
 	edits   map[*event]format.Hash // those that undo can be given
 	records map[string]int         // the step that made each family

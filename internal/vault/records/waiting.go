@@ -40,7 +40,7 @@ func (c *Change) decision(saves map[uint64]bool) string {
 	for w := range c.Writes() {
 		_, discards := w.Discards()
 		switch {
-		case w.Key == codec.KeyErased, w.Key == codec.KeyStubs, w.Key == codec.KeyPurged:
+		case w.listsPurged():
 			return "a purge"
 		case discards, w.IsReserve() && w.Unset() && !saves[c.src.Edit]:
 			return "a discard"
@@ -58,7 +58,40 @@ func (s *State) AwaitRecord(r *Merged) error {
 	discarded := slices.ContainsFunc(s.WholeFamily(r).live, func(c *Change) bool {
 		return !c.Applied() && slices.ContainsFunc(c.AppendLive(nil), func(w Write) bool { return w.Content() || w.Key == codec.KeyPath })
 	})
-	var changes []*Change
+	return s.await(s.changesAbout(r), s.inRecord(r), discarded)
+}
+
+// AwaitErasures fails with ErrUnconfirmed while a removal may yet hold another device's purge or discard in a record. What
+// that hides would then be back, so it is too early to erase the record: the owner cannot see all that would go.
+func (s *State) AwaitErasures(r *Merged) error {
+	if s.Revocable == nil {
+		return nil
+	}
+	hiding := slices.DeleteFunc(s.changesAbout(r), func(c *Change) bool { return !c.hides() || !s.Revocable(c.src.Origin) })
+	if len(hiding) == 0 {
+		return nil
+	}
+	return s.await(hiding, s.inRecord(r), false)
+}
+
+// hides reports whether a change has a discard, or the list of a purge.
+func (c *Change) hides() bool {
+	for w := range c.Writes() {
+		if _, discards := w.Discards(); discards || w.listsPurged() {
+			return true
+		}
+	}
+	return false
+}
+
+func (w Write) listsPurged() bool {
+	return w.Key == codec.KeyErased || w.Key == codec.KeyStubs || w.Key == codec.KeyPurged
+}
+
+func (s *State) inRecord(r *Merged) string { return fmt.Sprintf(" in %q", s.ShownPath(r)) }
+
+// changesAbout returns the changes that tell of the decisions about a record or its twins.
+func (s *State) changesAbout(r *Merged) (changes []*Change) {
 	for twin := range s.Members(r) {
 		for c := range twin.All() {
 			if c.IsPurge() || c.dead&c.erased == c.Header().All() {
@@ -70,7 +103,7 @@ func (s *State) AwaitRecord(r *Merged) error {
 			}
 		}
 	}
-	return s.await(changes, fmt.Sprintf(" in %q", s.ShownPath(r)), discarded)
+	return changes
 }
 
 // AwaitAll is AwaitRecord for the whole vault.

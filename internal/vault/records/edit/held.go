@@ -9,7 +9,8 @@ import (
 	"keystead.example/keystead/internal/vault/records/codec"
 )
 
-// Discard drafts taking held values off the list. No current value is touched.
+// Discard drafts taking held values off the list. No current value is touched. The last ones of a record that has
+// nothing else take it along, and that waits as a purge does.
 func Discard(s *records.State, now int64, random io.Reader, ids ...string) (records.Draft, error) {
 	return Draft(s, now, random, func(e *Editor) error {
 		values, err := heldValues(s, ids)
@@ -21,6 +22,9 @@ func Discard(s *records.State, now int64, random io.Reader, ids ...string) (reco
 			h := r.Heads(nil)
 			listed := slices.DeleteFunc(values[id], func(w records.Write) bool { return h.Has(records.DiscardKey(w)) })
 			if len(listed) == int(r.Tally().Held) && (whollyHeld(s, r, h) || r.OnlyReserves()) {
+				if err := s.AwaitErasures(r); err != nil {
+					return err
+				}
 				e.voidHeldCopies(r)
 				e.purgeWith(r, func(record uint64, ids []codec.ChangeID) { // Nothing else is left of it.
 					e.EmitPurge(record, slices.DeleteFunc(ids, func(id codec.ChangeID) bool {

@@ -11,7 +11,7 @@ import (
 	"keystead.example/keystead/internal/vault/records/codec"
 )
 
-// Purge drafts erasing records, in the trash or not, with their history and held writes.
+// Purge drafts erasing records, in the trash or not, with their history and held writes. It may have to wait: see AwaitErasures.
 func Purge(s *records.State, now int64, random io.Reader, paths ...string) (records.Draft, error) {
 	return Draft(s, now, random, func(e *Editor) error {
 		for _, path := range paths {
@@ -19,7 +19,9 @@ func Purge(s *records.State, now int64, random io.Reader, paths ...string) (reco
 			if r == nil {
 				return records.NotFoundError(path)
 			}
-			e.purgeWhole(r)
+			if err := e.purgeWhole(r); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
@@ -33,7 +35,9 @@ func PurgeVersions(s *records.State, now int64, random io.Reader, versions ...st
 			if err != nil {
 				return err
 			}
-			e.purgeWhole(r)
+			if err := e.purgeWhole(r); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
@@ -51,7 +55,9 @@ func EmptyTrash(s *records.State, now int64, random io.Reader, chosen ...string)
 				return fmt.Errorf("%w record ID %.60q", records.ErrInvalid, text)
 			}
 			if r != nil && r.Visible() && r.Trashed() {
-				e.purgeWhole(r)
+				if err := e.purgeWhole(r); err != nil {
+					return err
+				}
 			}
 		}
 		return nil
@@ -134,13 +140,17 @@ func ToPurge(r *records.Merged) (changes []*records.Change) {
 }
 
 // purgeWhole is purge for a record that the owner has asked to be rid of. Settling a held value asks for less.
-func (e *Editor) purgeWhole(r *records.Merged) {
+func (e *Editor) purgeWhole(r *records.Merged) error {
+	if err := e.State.AwaitErasures(r); err != nil {
+		return err
+	}
 	e.leaveStubs(slices.DeleteFunc(ToPurge(r), SpillFrom(e.State, r).Spills))
 	if len(e.State.Lacks()) == 0 {
 		e.purge(r)
 	} else { // Part of the record may be in the edits that were given up, and only a clock reaches that.
 		e.PurgeByClock(r)
 	}
+	return nil
 }
 
 // PurgeByClock purges a record as earlier releases did, with all dead writes up to its newest value's clock.

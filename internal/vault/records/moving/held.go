@@ -78,7 +78,8 @@ func (b *bringing) news(r *records.Merged, had tickets) []records.Write {
 	news := slices.DeleteFunc(b.withErasedMarks(r, b.from.worthMoving(r)), func(w records.Write) bool {
 		return (had.cover(w) || b.hasFirst(w, had)) && !b.onlyNamed(w) || b.from.lacksChunks(w)
 	})
-	if there := b.to.Shown(r.ID()); there != nil && len(news) > 0 {
+	there := b.to.Shown(r.ID())
+	if there != nil && len(news) > 0 {
 		for _, c := range there.Live() {
 			b.clock = max(b.clock, c.Header().Clock)
 		}
@@ -90,7 +91,9 @@ func (b *bringing) news(r *records.Merged, had tickets) []records.Write {
 	// A reserve is accepted with its restore. One that is listed here, and comes without that, is held as a value.
 	h := r.Heads(nil)
 	for _, w := range slices.Concat(r.Stranded(h), r.Recalled(h)) {
-		b.asValue[w.Slot()] = !edits[w.Of.Source().Edit]
+		// A past one matters only as the last copy of its value.
+		needless := w.IsPastReserve() && there != nil && there.Visible() && there.HasHad(w.Plain())
+		b.asValue[w.Slot()] = !edits[w.Of.Source().Edit] && !needless
 	}
 	return slices.DeleteFunc(news, func(w records.Write) bool { return !edits[w.Of.Source().Edit] && !b.asValue[w.Slot()] })
 }
@@ -306,7 +309,8 @@ func (b *bringing) bridge(r *records.Merged, news []records.Write) {
 		return
 	}
 	there := b.to.WholeFamily(first)
-	held := there.Held(there.Heads(nil))
+	h := there.Heads(nil)
+	held := slices.Concat(there.Held(h), there.IdleRemovals(h)) // What a removal had replaced may only come now.
 	slices.SortStableFunc(held, func(x, y records.Write) int { return records.NewestFirst(y.Of, x.Of) })
 	for _, later := range held {
 		if b.made[later.Slot()] != nil { // by bridgeNow
