@@ -18,6 +18,14 @@ State: fixed
 
 The last has a price: if a password was changed in both products and purged here, a CSV file's new one is only named. Nothing that may outlast a purge can tell it from the purged one.
 
+**A second reading of the last, by another model.** The design says both that any other difference is a conflict, and that what was deleted here stays deleted. The same CSV file and one with a new password leave the device
+nothing to tell them by, so one of the two must give way. The rule stays, since ours remains current, the warning names the field, and the file still has the value. But it is a trade, and no proved limit, since the import could ask:
+
+- The price is not paid once. No later CSV file can bring that field, and an owner who overlooks the warning and deletes the file loses the new password.
+- It covers only a field that the record still has. One that was removed and purged comes back with the same file, as a conflict.
+
+Both are now [an open bug](an-import-cannot-tell-a-purged-password-from-a-new-one.md), with tests.
+
 Ending a conflict first withheld our password from our own site, if the file still had another. Random stories on the real programs showed that. The file's side is now written anew in that case.
 
 Also, KeePassXC matches a further address with `*` only in its query by host and path. The import had made that a match by domain, and now makes it a pattern.

@@ -218,7 +218,9 @@ func markFor(st *step, collection uint32) (mark, bool) {
 	if r := cmp.Or(st.copyOf, st).record; r != nil {
 		if had, ok := r.markOf(st.Source); ok {
 			m.collection = had.collection
-			return m, m.date > had.date && !r.Trashed()
+			// In the trash the date is kept too, or an older export would update the record once it is restored. But one whose
+			// history is purged takes no update, and would leave out this file's values as if they had been brought.
+			return m, m.date > had.date && (!r.Trashed() || !had.undone && !r.Heads(nil).HistoryPurged())
 		}
 	}
 	return m, m.product != "" && st.outcome != Purged && (st.copyOf == nil || m.id != "")

@@ -119,14 +119,15 @@ func (c comparison) run() {
 			if c.sameID && cell.Key[0] == codec.TagField && len(ours) > 0 && !ours.Conflicting() && ours[0].Same(cell) {
 				d.echoes = append(d.echoes, cell)
 			}
-		case d.since != 0 && !d.later && (purged && (c.older || !known && !governs(cell)) || c.older && c.had(cell)): // An earlier import has brought it.
-		case d.since == 0 && !known && len(ours) > 0 && !governs(cell) && c.purgedSince():
+		case c.older && (purged || c.had(cell)): // An earlier import has brought it.
+		case purged && !known && !governs(cell) && (d.since != 0 && !d.later || d.since == 0 && len(ours) > 0 && c.purgedSince()):
 			d.leftOut = append(d.leftOut, codec.Label(cell.Key))
 		case c.ruleless && (len(c.heads.Of(cell.Key)) == 0 && c.narrows(cell) || untouched && c.relabels(cell)):
 			repairs = append(repairs, cell)
 		default:
 			changesFilling = changesFilling || c.changesFilling(cell, ours)
-			if c.sameID && d.later && untouched && !cell.Unset() && !c.had(cell) {
+			// After a purge of the history, nothing shows that the record never had a value.
+			if c.sameID && d.later && untouched && !cell.Unset() && !purged && !c.had(cell) {
 				d.updates = append(d.updates, cell)
 			} else {
 				d.rivals = append(d.rivals, cell)
